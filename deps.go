@@ -1,0 +1,35 @@
+//go:build ignore_deps
+
+package deps
+
+import (
+	_ "github.com/anishathalye/porcupine"
+	_ "github.com/jackc/pgx/v5"
+	_ "github.com/jackc/pgx/v5/pgproto3"
+	_ "github.com/ncruces/go-sqlite3"
+	_ "github.com/prometheus/client_golang/prometheus/promhttp"
+	_ "github.com/prometheus/client_golang/prometheus/collectors"
+	_ "github.com/prometheus/procfs"
+	_ "github.com/prometheus/procfs/blockdevice"
+	_ "github.com/rogpeppe/go-internal/testscript"
+	_ "github.com/spf13/cobra"
+	_ "github.com/vbauerster/mpb/v8"
+	_ "github.com/xdg-go/scram"
+	_ "github.com/zeebo/xxh3"
+	_ "github.com/dustin/go-humanize"
+	_ "github.com/hashicorp/golang-lru/v2"
+	_ "github.com/google/renameio/v2"
+	_ "go.etcd.io/etcd/client/v3"
+	_ "go.etcd.io/etcd/client/v3/concurrency"
+	_ "go.etcd.io/etcd/server/v3/embed"
+	_ "go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	_ "golang.org/x/sync/errgroup"
+	_ "golang.org/x/sys/unix"
+	_ "golang.org/x/term"
+	_ "golang.org/x/time/rate"
+	_ "gonum.org/v1/gonum/dsp/fourier"
+	_ "gonum.org/v1/plot/plotter"
+	_ "gonum.org/v1/plot/palette/moreland"
+	_ "gonum.org/v1/plot/vg/vgimg"
+	_ "pgregory.net/rapid"
+)

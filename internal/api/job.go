@@ -1,0 +1,111 @@
+// Package api holds the requests and replies that clients and nodes share.
+// The command line, SQL and the HTTP API are all spellings of these.
+package api
+
+import (
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/transform"
+)
+
+// Caller is an authenticated user.
+type Caller struct {
+	Name  string `json:"name"`
+	Admin bool   `json:"admin"`
+}
+
+// Owns reports whether the caller may drop, replace or cancel what owner made.
+func (c Caller) Owns(owner string) bool { return c.Admin || c.Name == owner }
+
+// JobRequest asks for a transform of a stored signal.
+type JobRequest struct {
+	transform.Args
+	Input     string `json:"input"`              // NAME or NAME@VERSION
+	Response  string `json:"response,omitempty"` // likewise, for a filter
+	Into      string `json:"into,omitempty"`
+	Placement string `json:"placement,omitempty"` // auto, stay, spread or rebalance
+	Method    string `json:"method,omitempty"`    // auto, transpose or blocks
+	// Width forces the number of nodes of a spread. It is for benchmarks.
+	Width int `json:"width,omitempty"`
+	// Key makes a submission safe to repeat: one user's key names one job.
+	Key string `json:"key,omitempty"`
+	// Keep is how many seconds the results live; 0 means until dropped.
+	Keep float64 `json:"keep_seconds,omitempty"`
+}
+
+// JobState is where a job is in its life.
+type JobState string
+
+// A job is queued, then running, and ends in one of the other three states.
+const (
+	Queued    JobState = "queued"
+	Running   JobState = "running"
+	Done      JobState = "done"
+	Failed    JobState = "failed"
+	Cancelled JobState = "cancelled"
+)
+
+// Ended reports whether the state is final.
+func (s JobState) Ended() bool { return s != Queued && s != Running }
+
+// Job is what is known of a job. The embedded result is the first of Results.
+type Job struct {
+	ID        string      `json:"job"`
+	User      string      `json:"user"`
+	State     JobState    `json:"state"`
+	Request   JobRequest  `json:"request"`
+	Submitted time.Time   `json:"submitted"`
+	Error     *errs.Error `json:"failure,omitempty"`
+
+	JobResult
+	Results         []JobResult `json:"results"`
+	TransformLength int64       `json:"transform_length"`
+
+	Method           string  `json:"method"`
+	Placement        string  `json:"placement"`
+	Nodes            int     `json:"nodes"`
+	Driver           int     `json:"driver"`
+	Seconds          float64 `json:"seconds"` // from submit to commit
+	QueuedSeconds    float64 `json:"queued_seconds"`
+	PlanSeconds      float64 `json:"plan_seconds"`
+	CommitSeconds    float64 `json:"commit_seconds"`
+	PredictedSeconds float64 `json:"predicted_seconds"`
+	WireBytes        int64   `json:"wire_bytes"`
+	SpilledBytes     int64   `json:"spilled_bytes"`
+	Tasks            int     `json:"tasks"`
+	TasksDone        int     `json:"tasks_done"`
+	TasksRedone      int     `json:"tasks_redone"`
+
+	Stages []JobStage `json:"stages,omitempty"`
+}
+
+// JobResult is one signal that a job makes. Version is 0 until the commit.
+type JobResult struct {
+	Signal      string `json:"signal"`
+	Version     int64  `json:"version"`
+	Samples     int64  `json:"samples"`
+	FirstSample int64  `json:"first_sample"`
+}
+
+// JobStage sets what the planner expected of a stage beside what happened.
+type JobStage struct {
+	Name             string  `json:"name"`
+	Tasks            int     `json:"tasks"`
+	TasksDone        int     `json:"tasks_done"`
+	Nodes            int     `json:"nodes"`
+	Seconds          float64 `json:"seconds"`
+	PredictedSeconds float64 `json:"predicted_seconds"`
+	WireBytes        int64   `json:"wire_bytes"`
+}
+
+// Span is one attempt at a task, in seconds since the job was submitted.
+type Span struct {
+	Node  int     `json:"node"`
+	Stage int     `json:"stage"`
+	Task  int     `json:"task"`
+	Start float64 `json:"start"`
+	End   float64 `json:"end"`
+	// Wasted marks an attempt that failed, or that another attempt beat.
+	Wasted bool `json:"wasted,omitempty"`
+}

@@ -1,0 +1,120 @@
+package signal
+
+import "iter"
+
+// Box selects the same samples from each of some consecutive streams: either
+// all of [From, To), or, when Stride is set, those samples i of that range
+// with (i - Offset) mod Stride < Run.
+//
+// A box's samples are laid out stream by stream, each in time order, with
+// nothing between them. Each stream of a stored box is one row.
+type Box struct {
+	Stream  int   `json:"stream"`
+	Streams int   `json:"streams"`
+	From    int64 `json:"from"`
+	To      int64 `json:"to"`
+	Stride  int64 `json:"stride,omitempty"`
+	Offset  int64 `json:"offset,omitempty"` // may be negative or past Stride
+	Run     int64 `json:"run,omitempty"`    // 0 < Run <= Stride
+}
+
+// Len returns how many samples the box takes from each stream.
+func (b Box) Len() int64 { return b.Index(b.To) }
+
+// Index returns how many of a stream's selected samples come before sample i.
+func (b Box) Index(i int64) int64 {
+	i = max(b.From, min(i, b.To))
+	return b.rank(i) - b.rank(b.From)
+}
+
+// rank counts selected samples before i from an arbitrary origin.
+func (b Box) rank(i int64) int64 {
+	if b.Stride == 0 {
+		return i
+	}
+	period, within := b.locate(i)
+	return period*b.Run + min(within, b.Run)
+}
+
+// locate splits i - Offset into whole strides and a remainder in [0, Stride).
+func (b Box) locate(i int64) (period, within int64) {
+	period, within = (i-b.Offset)/b.Stride, (i-b.Offset)%b.Stride
+	if within < 0 {
+		return period - 1, within + b.Stride
+	}
+	return period, within
+}
+
+// Runs yields each run of consecutive selected samples as [from, to), in order.
+func (b Box) Runs() iter.Seq2[int64, int64] {
+	return func(yield func(int64, int64) bool) {
+		if b.Stride == 0 {
+			_ = b.From < b.To && yield(b.From, b.To)
+			return
+		}
+		_, within := b.locate(b.From)
+		for start := b.From - within; start < b.To; start += b.Stride {
+			from, to := max(start, b.From), min(start+b.Run, b.To)
+			if from < to && !yield(from, to) {
+				return
+			}
+		}
+	}
+}
+
+// Clip returns the part of b that lies in [from, to).
+func (b Box) Clip(from, to int64) Box {
+	b.From = max(b.From, from)
+	b.To = max(b.From, min(b.To, to))
+	return b
+}
+
+// SharedStreams returns the streams [from, to) that both boxes cover.
+func (b Box) SharedStreams(o Box) (from, to int) {
+	from = max(b.Stream, o.Stream)
+	return from, max(from, min(b.Stream+b.Streams, o.Stream+o.Streams))
+}
+
+// SharedRuns yields the runs of samples that both boxes select, in order.
+func (b Box) SharedRuns(o Box) iter.Seq2[int64, int64] {
+	return func(yield func(int64, int64) bool) {
+		for from, to := range b.Clip(o.From, o.To).Runs() {
+			for from, to := range o.Clip(from, to).Runs() {
+				if !yield(from, to) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Overlap returns how many samples, over all streams, both boxes select.
+func (b Box) Overlap(o Box) int64 {
+	first, end := b.SharedStreams(o)
+	if first == end {
+		return 0
+	}
+	if b.Stride != 0 {
+		b, o = o, b // walk the runs of a contiguous box, if there is one
+	}
+	var n int64
+	for from, to := range b.Clip(o.From, o.To).Runs() {
+		n += o.Index(to) - o.Index(from)
+	}
+	return n * int64(end-first)
+}
+
+// Copy copies the samples that both boxes select from src to dst. A sample is
+// size bytes.
+func Copy(dst []byte, to Box, src []byte, from Box, size int64) {
+	first, end := to.SharedStreams(from)
+	toLen, fromLen := to.Len(), from.Len()
+	for a, b := range to.SharedRuns(from) {
+		toAt, fromAt := to.Index(a), from.Index(a)
+		for s := first; s < end; s++ {
+			d := (int64(s-to.Stream)*toLen + toAt) * size
+			o := (int64(s-from.Stream)*fromLen + fromAt) * size
+			copy(dst[d:d+(b-a)*size], src[o:])
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package signal
+
+import "unsafe"
+
+// Coding says how samples are stored. A complex sample is its real part, then
+// its imaginary part. Values are little-endian, and those under 8 bits fill a
+// byte from its low bits up. Each row starts on a byte.
+type Coding struct {
+	// Bits in one real value: 1, 2, 4, 8 or 16 for an integer, 32 for a float.
+	Bits    int  `json:"bits"`
+	Complex bool `json:"complex"`
+	// Levels gives the value of each of the 2^Bits codes, for 8 bits or fewer.
+	// Without it, integers are two's complement at face value.
+	Levels []float32 `json:"levels,omitempty"`
+}
+
+// The plain codings: the only ones that readers and jobs meet.
+var (
+	Int8        = Coding{Bits: 8}
+	ComplexInt8 = Coding{Bits: 8, Complex: true}
+	Float32     = Coding{Bits: 32}
+	Complex64   = Coding{Bits: 32, Complex: true}
+)
+
+// Values returns the number of real values in a sample.
+func (c Coding) Values() int64 {
+	if c.Complex {
+		return 2
+	}
+	return 1
+}
+
+// Bytes returns the size of a row of n samples.
+func (c Coding) Bytes(n int64) int64 { return (n*c.Values()*int64(c.Bits) + 7) / 8 }
+
+// IsPlain reports whether samples are face-value int8, or float32.
+func (c Coding) IsPlain() bool { return c.Bits == 32 || c.Bits == 8 && c.Levels == nil }
+
+// Plain returns the coding in which samples stored as c are read.
+func (c Coding) Plain() Coding {
+	if c.IsPlain() {
+		return c
+	}
+	return Coding{Bits: 32, Complex: c.Complex}
+}
+
+// Decode fills dst with the real values of src from value number first on.
+func (c Coding) Decode(dst []float32, src []byte, first int64) {
+	switch {
+	case c.Bits == 32:
+		copy(As[byte](dst), src[4*first:])
+	case c.Bits == 16:
+		for i, v := range As[int16](src[2*first:])[:len(dst)] {
+			dst[i] = float32(v)
+		}
+	case c.IsPlain():
+		for i, v := range src[first:][:len(dst)] {
+			dst[i] = float32(int8(v))
+		}
+	default:
+		var levels [256]float32
+		for code := range 1 << c.Bits {
+			levels[code] = float32(int8(code<<(8-c.Bits)) >> (8 - c.Bits))
+		}
+		copy(levels[:], c.Levels)
+		bit, mask := first*int64(c.Bits), byte(1<<c.Bits-1)
+		for i := range dst {
+			dst[i] = levels[src[bit>>3]>>(bit&7)&mask]
+			bit += int64(c.Bits)
+		}
+	}
+}
+
+// Number is a type whose slices As can reinterpret.
+type Number interface {
+	~int8 | ~uint8 | ~int16 | ~uint16 | ~int32 | ~uint32 | ~int64 | ~uint64 |
+		~float32 | ~float64 | ~complex64 | ~complex128
+}
+
+// As views the memory of s as a slice of another number type. ChirpDB runs on
+// little-endian machines only, so this is also the stored form.
+func As[To, From Number](s []From) []To {
+	var from From
+	var to To
+	n := uintptr(len(s)) * unsafe.Sizeof(from) / unsafe.Sizeof(to)
+	if n == 0 {
+		return nil
+	}
+	return unsafe.Slice((*To)(unsafe.Pointer(unsafe.SliceData(s))), n)
+}
