@@ -1,0 +1,74 @@
+// Command chirpdb is the whole of ChirpDB: a node, a local cluster, and the
+// client commands. Each command has its own file, and adds itself to root.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+var root = &cobra.Command{
+	Use:           "chirpdb",
+	Short:         "A sharded database that runs Fourier transforms where the signal is stored",
+	SilenceErrors: true,
+	SilenceUsage:  true,
+}
+
+// global holds the flags that every command takes.
+var global struct {
+	cluster string
+	json    bool
+}
+
+func main() {
+	root.PersistentFlags().StringVar(&global.cluster, "cluster", os.Getenv("CHIRPDB_CLUSTER"),
+		"a cluster's or a user's `directory` (default $CHIRPDB_CLUSTER)")
+	root.PersistentFlags().BoolVar(&global.json, "json", false, "print JSON")
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return errs.Invalid.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
+	})
+
+	// The first signal asks the command to stop; a second one kills it.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "chirpdb:", err)
+		os.Exit(1)
+	}
+}
+
+// report prints v if --json was given. Otherwise it calls text, whose
+// tab-separated columns are aligned.
+func report(v any, text func(w io.Writer)) error {
+	if global.json {
+		out := json.NewEncoder(os.Stdout)
+		out.SetIndent("", "  ")
+		out.SetEscapeHTML(false)
+		return out.Encode(v)
+	}
+	w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	text(w)
+	return w.Flush()
+}
+
+// group returns a command that only holds others.
+func group(name, short string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   name,
+		Short: short,
+		Args:  cobra.NoArgs, // without this and RunE, a mistyped subcommand would succeed
+		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(commands...)
+	return cmd
+}
