@@ -1,0 +1,102 @@
+package exchange_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/exchange"
+	"github.com/kestrel-ridge/chirpdb/internal/exchange/exchangetest"
+)
+
+func TestBodiesOfAnySizeArriveWholeAndAreCounted(t *testing.T) {
+	nodes := exchangetest.New(t, 2)
+	nodes[1].Mux.HandleFunc("POST /node/echo", func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		_, _ = w.Write(body)
+	})
+	data := make([]byte, 3<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	for _, size := range []int{0, 1, 16 << 10, 16<<10 + 1, 256 << 10, 1<<20 - 1, len(data)} {
+		var meter atomic.Int64
+		reply, err := nodes[0].Do(exchange.Metered(t.Context(), &meter), 1, "POST", "/node/echo", data[:size/3], data[size/3:size])
+		if err != nil {
+			t.Fatal(err)
+		}
+		got, err := io.ReadAll(reply)
+		reply.Close()
+		if err != nil || !bytes.Equal(got, data[:size]) || meter.Load() != int64(2*size) {
+			t.Errorf("%d bytes: got %d, metered %d, error %v", size, len(got), meter.Load(), err)
+		}
+	}
+}
+
+func TestABusyPeerIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	nodes := exchangetest.New(t, 2)
+	nodes[1].Mux.Handle("POST /node/slow", exchange.JSON(func(_ context.Context, name string) (int, error) {
+		time.Sleep(3 * time.Second)
+		return 0, errs.NotFound.Errorf("no %s", name)
+	}))
+	err := nodes[0].Call(t.Context(), 1, "/node/slow", "pulsar", nil)
+	if !errors.Is(err, errs.NotFound) || err.Error() != "no pulsar" || nodes[0].Suspect(1) {
+		t.Errorf("got %v; suspect %v", err, nodes[0].Suspect(1))
+	}
+}
+
+func TestASilentPeerIsSuspectUntilItAnswers(t *testing.T) {
+	t.Parallel()
+	nodes := exchangetest.New(t, 2)
+	nodes[1].Stop()
+	mute, err := net.Listen("tcp", nodes[1].Addr) // connects, as a paused process does
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = nodes[0].Call(t.Context(), 1, "/node/any", 0, nil)
+	if !errors.Is(err, errs.Unavailable) || !errors.Is(err, exchange.ErrUnreachable) || !nodes[0].Suspect(1) {
+		t.Fatalf("got %v; suspect %v", err, nodes[0].Suspect(1))
+	}
+	mute.Close()
+	nodes[1].Start()
+	for nodes[0].Suspect(1) {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func TestANodeCannotAnswerForAnother(t *testing.T) {
+	nodes := exchangetest.New(t, 3)
+	misled := exchange.NewPeers(0, nodes[0].Identity, func(int) string { return nodes[2].Addr })
+	defer misled.Close()
+	if err := misled.Call(t.Context(), 1, "/node/ping", 0, nil); !errors.Is(err, exchange.ErrUnreachable) {
+		t.Errorf("node 2 passed for node 1: %v", err)
+	}
+}
+
+func BenchmarkFetch(b *testing.B) {
+	nodes, block := exchangetest.New(b, 2), make([]byte, 4<<20)
+	nodes[1].Mux.HandleFunc("GET /node/block", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Length", strconv.Itoa(len(block)))
+		_, _ = w.Write(block)
+	})
+	into := make([]byte, len(block))
+	b.SetBytes(int64(len(block)))
+	for b.Loop() {
+		reply, err := nodes[0].Do(b.Context(), 1, "GET", "/node/block")
+		if err != nil {
+			b.Fatal(err)
+		}
+		if _, err := io.ReadFull(reply, into); err != nil {
+			b.Fatal(err)
+		}
+		reply.Close()
+	}
+}

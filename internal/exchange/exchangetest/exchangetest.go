@@ -1,0 +1,77 @@
+// Package exchangetest connects some in-process nodes over loopback.
+package exchangetest
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/exchange"
+	"github.com/kestrel-ridge/chirpdb/internal/trust"
+)
+
+// Node is one end of the exchange. Routes can be added to Mux at any time.
+type Node struct {
+	*exchange.Peers
+	Mux      *http.ServeMux
+	Addr     string
+	Identity *trust.Identity
+
+	t    testing.TB
+	stop func()
+}
+
+// New starts n nodes, which stop with the test.
+func New(t testing.TB, n int) []*Node {
+	t.Helper()
+	authority, err := trust.NewAuthority("test nodes")
+	must(t, err)
+	nodes := make([]*Node, n)
+	for i := range nodes {
+		pair, err := authority.IssueNode(i, "127.0.0.1")
+		must(t, err)
+		id, err := trust.NewIdentity(pair, authority.Cert, nil)
+		must(t, err)
+		node := &Node{Mux: http.NewServeMux(), Identity: id, t: t}
+		node.Peers = exchange.NewPeers(i, id, func(to int) string { return nodes[to].Addr })
+		node.Addr = node.listen("127.0.0.1:0")
+		nodes[i] = node
+		t.Cleanup(func() {
+			node.Stop()
+			node.Close()
+		})
+	}
+	return nodes
+}
+
+// Stop closes the node's port and the connections to it.
+func (n *Node) Stop() { n.stop() }
+
+// Start opens the port of a stopped node again.
+func (n *Node) Start() { n.listen(n.Addr) }
+
+func (n *Node) listen(addr string) string {
+	l, err := net.Listen("tcp", addr)
+	must(n.t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan struct{})
+	n.stop = func() {
+		cancel()
+		<-stopped
+	}
+	go func() {
+		defer close(stopped)
+		if err := exchange.Serve(ctx, l, n.Identity, n.Mux); err != nil {
+			n.t.Error(err)
+		}
+	}()
+	return l.Addr().String()
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

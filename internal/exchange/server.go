@@ -1,0 +1,75 @@
+package exchange
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/trust"
+)
+
+const (
+	// Prefix starts every path that only nodes may call.
+	Prefix   = "/node/"
+	pingPath = Prefix + "ping"
+	// maxMessage bounds a JSON request.
+	maxMessage = 256 << 20
+)
+
+type connKey struct{}
+
+// Serve answers nodes and users on a TCP listener until ctx ends. It keeps
+// users out of Prefix, and sets each request's TLS field for trust.PeerOf.
+// A handler that sends much should set Content-Length and write large slices.
+func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http.Handler) error {
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			state := r.Context().Value(connKey{}).(*conn).ConnectionState()
+			r.TLS = &state
+			switch {
+			case strings.HasPrefix(r.URL.Path, Prefix) && !trust.PeerOf(r.TLS).IsNode:
+				errs.Write(w, errs.Denied.Errorf("only nodes may call %s", Prefix))
+			case r.URL.Path != pingPath:
+				handler.ServeHTTP(w, r)
+			}
+		}),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		ReadHeaderTimeout: 30 * time.Second,
+		IdleTimeout:       2 * idleTimeout, // so that the caller closes first
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(listener{l, id.Server()}); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// JSON makes the handler for a Call.
+func JSON[In, Out any](handle func(context.Context, In) (Out, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var in In
+		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxMessage)).Decode(&in); err != nil {
+			errs.Write(w, errs.Invalid.Errorf("reading the request: %w", err))
+			return
+		}
+		out, err := handle(r.Context(), in)
+		var reply []byte
+		if err == nil {
+			reply, err = json.Marshal(out)
+		}
+		if err != nil {
+			errs.Write(w, err)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_, _ = w.Write(reply) // the caller has gone if this fails
+	}
+}

@@ -1,0 +1,70 @@
+package trust
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+)
+
+// Identity is one party's own pair, and the authorities that it believes.
+type Identity struct {
+	own     tls.Certificate
+	nodes   *x509.CertPool
+	callers *x509.CertPool
+}
+
+// NewIdentity takes the authorities' certificates in PEM. A client has no need
+// of usersCert.
+func NewIdentity(own Pair, nodesCert, usersCert []byte) (*Identity, error) {
+	cert, err := tls.X509KeyPair(own.Cert, own.Key)
+	if err != nil {
+		return nil, fmt.Errorf("reading the credential: %w", err)
+	}
+	id := &Identity{own: cert, nodes: x509.NewCertPool()}
+	if !id.nodes.AppendCertsFromPEM(nodesCert) {
+		return nil, errors.New("the nodes' authority is not a PEM certificate")
+	}
+	id.callers = id.nodes.Clone()
+	if usersCert != nil && !id.callers.AppendCertsFromPEM(usersCert) {
+		return nil, errors.New("the users' authority is not a PEM certificate")
+	}
+	return id, nil
+}
+
+// Self returns who this identity is.
+func (id *Identity) Self() Peer { return peerOf(id.own.Leaf) }
+
+// Server returns the settings of a port for nodes and users.
+func (id *Identity) Server() *tls.Config {
+	c := id.config()
+	c.ClientAuth, c.ClientCAs = tls.RequireAndVerifyClientCert, id.callers
+	return c
+}
+
+// Client returns the settings for reaching a node with this name: AnyNode, or
+// a NodeName.
+func (id *Identity) Client(name string) *tls.Config {
+	c := id.config()
+	c.RootCAs, c.ServerName = id.nodes, name
+	return c
+}
+
+func (id *Identity) config() *tls.Config {
+	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{id.own}, DynamicRecordSizingDisabled: true}
+}
+
+// Peer is the other end of a connection.
+type Peer struct {
+	IsNode bool
+	Name   string // a user's name, or a NodeName
+	Serial string // tells one of a user's credentials from another
+}
+
+// PeerOf returns who is on a connection accepted with the Server settings.
+func PeerOf(state *tls.ConnectionState) Peer { return peerOf(state.VerifiedChains[0][0]) }
+
+// Only a node's certificate has names to serve under, whatever a user is called.
+func peerOf(cert *x509.Certificate) Peer {
+	return Peer{IsNode: cert.VerifyHostname(AnyNode) == nil, Name: cert.Subject.CommonName, Serial: cert.SerialNumber.Text(16)}
+}
