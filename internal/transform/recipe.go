@@ -40,15 +40,26 @@ type Args struct {
 // where H is the result's Chirp for the stream's channel, times the stored
 // response if there is one. FFT and IFFT do only their half.
 //
-// Real input is padded to 2*Length. Bins [0, Length) of its transform, rotated
-// by Length/2 to centre the band, stand for fft(x); all counts below are then
-// in complex samples at half the recorded rate.
+// Real input is complex input with no imaginary part, unless it is Halved.
+// Halved input is padded to 2*Length. Bins [0, Length) of its transform,
+// rotated by Length/2 to centre the band, stand for fft(x); all counts below
+// are then in complex samples at half the recorded rate, and Length is even.
 type Recipe struct {
 	Args     Args // with defaults filled in
 	Input    signal.Meta
 	Response *signal.Meta // of Length samples, for Filter
 	Length   int64
 	Results  []Result // one for each DM
+}
+
+// Halved reports whether the input is real and is to be dedispersed.
+func (r *Recipe) Halved() bool { return !r.Input.Coding.Complex && len(r.Args.DMs) > 0 }
+
+// ResponseStream returns the stream of the stored response that multiplies a
+// stream of the input. Its samples, real or complex, are bins in natural order.
+func (r *Recipe) ResponseStream(stream int) int {
+	channel, pol := stream/r.Input.NPol, stream%r.Input.NPol
+	return channel%r.Response.NChan*r.Response.NPol + pol%r.Response.NPol
 }
 
 // Result is one signal that a job makes.
@@ -58,6 +69,8 @@ type Result struct {
 	First, Samples int64
 	// Chirps has one entry for each channel, or is nil if there is no DM.
 	Chirps []Chirp
+	// Detection is nil if y itself is stored.
+	Detection *Detection
 }
 
 // Chirp is the response of one channel. At u cycles a sample, -1/2 <= u < 1/2,
