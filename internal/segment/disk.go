@@ -1,0 +1,101 @@
+package segment
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// Disk is one flat directory: the seam between a segment and the file system.
+// A new file survives a power cut only after both its own Sync and the Disk's.
+type Disk interface {
+	// Create makes a new file, and fails if the name is taken.
+	Create(name string) (File, error)
+	Open(name string) (File, error)
+	Remove(name string) error
+	Size(name string) (int64, error)
+	List() ([]string, error)
+	Sync() error
+	Space() (free, total int64, err error)
+}
+
+// File is a file being either written, from start to end, or read.
+type File interface {
+	io.WriteCloser
+	io.ReaderAt
+	Sync() error
+	// Uncache makes later reads come from the device.
+	Uncache()
+}
+
+// Dir returns the Disk for a directory, which it makes if need be. If that
+// fails, so does every use of the Disk, and its segment starts as failed.
+func Dir(path string) Disk {
+	_ = makeDir(path)
+	return dir(path)
+}
+
+// makeDir is os.MkdirAll with each new entry synced.
+func makeDir(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(path)
+	return errors.Join(makeDir(parent), os.Mkdir(path, 0o700), dir(parent).Sync())
+}
+
+type dir string
+
+func (d dir) path(name string) string { return filepath.Join(string(d), name) }
+
+func (d dir) Create(name string) (File, error) {
+	f, err := os.OpenFile(d.path(name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	return file{f}, err
+}
+
+func (d dir) Open(name string) (File, error) {
+	f, err := os.Open(d.path(name))
+	return file{f}, err
+}
+
+func (d dir) Remove(name string) error { return os.Remove(d.path(name)) }
+
+func (d dir) Size(name string) (int64, error) {
+	info, err := os.Stat(d.path(name))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (d dir) List() ([]string, error) {
+	f, err := os.Open(string(d))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return f.Readdirnames(0)
+}
+
+func (d dir) Sync() error {
+	f, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return f.Sync()
+}
+
+func (d dir) Space() (free, total int64, err error) {
+	var s unix.Statfs_t
+	err = unix.Statfs(string(d), &s)
+	return int64(s.Bavail) * s.Bsize, int64(s.Blocks) * s.Bsize, err
+}
+
+type file struct{ *os.File }
+
+func (f file) Uncache() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) } // only advice

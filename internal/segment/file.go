@@ -1,0 +1,219 @@
+package segment
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+// A file is its data, then a checksum for each page of the data, then a footer:
+// the data's length and the magic, whose last byte is the format's version.
+// Checksums are seeded with the file's name and the page's number, so a page
+// that is intact but in the wrong place or the wrong file fails too.
+const (
+	pageSize   = 16 << 10
+	sumSize    = 8
+	magic      = "chirpdb\x01"
+	footerSize = 8 + len(magic)
+
+	// chunkSize is the unit of I/O: small enough to stay in a core's cache
+	// between the socket, the checksum and the disk.
+	chunkSize = 512 << 10
+)
+
+type chunk struct {
+	data [chunkSize]byte
+	sums [chunkSize / pageSize * sumSize]byte
+}
+
+var chunks = sync.Pool{New: func() any { return new(chunk) }}
+
+// Name identifies a file. A name is never used for different bytes.
+type Name struct {
+	Owner  uint64 // whoever wrote it
+	Serial uint64
+}
+
+func (n Name) String() string { return fmt.Sprintf("%016x-%016x", n.Owner, n.Serial) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (n Name) MarshalText() ([]byte, error) { return []byte(n.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (n *Name) UnmarshalText(text []byte) error {
+	var raw [16]byte
+	if len(text) != 33 || text[16] != '-' || !unhex(raw[:8], text[:16]) || !unhex(raw[8:], text[17:]) {
+		return errs.Invalid.Errorf("%.40q is not the name of a stored file", text)
+	}
+	*n = Name{binary.BigEndian.Uint64(raw[:]), binary.BigEndian.Uint64(raw[8:])}
+	return nil
+}
+
+func unhex(dst, src []byte) bool {
+	_, err := hex.Decode(dst, src)
+	return err == nil
+}
+
+// appendSums appends the checksums of data, which starts a page at offset.
+func (n Name) appendSums(sums, data []byte, offset int64) []byte {
+	page := uint64(offset / pageSize)
+	for bytes := range slices.Chunk(data, pageSize) {
+		sums = binary.LittleEndian.AppendUint64(sums, xxh3.HashSeed(bytes, n.Owner^(n.Serial+page*0x9e3779b97f4a7c15)))
+		page++
+	}
+	return sums
+}
+
+func pages(size int64) int64 { return (size + pageSize - 1) / pageSize }
+
+// storedSize returns the length of a file with size bytes of data.
+func storedSize(size int64) int64 { return size + pages(size)*sumSize + int64(footerSize) }
+
+// dataSize is the inverse of storedSize.
+func dataSize(stored int64) int64 {
+	n := max(0, stored-int64(footerSize))
+	return max(0, n-(n+pageSize+sumSize-1)/(pageSize+sumSize)*sumSize)
+}
+
+// Write stores size bytes from r as a new file, durably. A failed write leaves
+// nothing behind, and an existing file is never touched.
+func (s *Segment) Write(ctx context.Context, c Class, name Name, size int64, r io.Reader) error {
+	if err := s.roomFor(size); err != nil {
+		return err
+	}
+	f, err := s.disk.Create(name.String())
+	if errors.Is(err, fs.ErrExist) {
+		return errs.Exists.Errorf("segment %d already has file %s", s.ID, name)
+	} else if err != nil {
+		return s.writeFailed(err)
+	}
+	err = s.fill(ctx, c, f, name, size, r)
+	if err = errors.Join(err, f.Close()); err != nil {
+		_ = s.disk.Remove(name.String()) // else it is collected after the next start
+		return err
+	}
+	s.index(name, size)
+	return nil
+}
+
+func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, size int64, r io.Reader) error {
+	buf := chunks.Get().(*chunk)
+	defer chunks.Put(buf)
+	tail := make([]byte, 0, storedSize(size)-size)
+	for at := int64(0); at < size; at += chunkSize {
+		data := buf.data[:min(chunkSize, size-at)]
+		if _, err := io.ReadFull(r, data); err != nil {
+			return errs.Unavailable.Errorf("receiving a file for segment %d: %w", s.ID, err)
+		}
+		tail = name.appendSums(tail, data, at)
+		err := s.queue.do(ctx, c, func() error {
+			_, err := f.Write(data)
+			return s.writeFailed(err)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	tail = append(binary.LittleEndian.AppendUint64(tail, uint64(size)), magic...)
+	return s.queue.do(ctx, c, func() error {
+		if _, err := f.Write(tail); err != nil {
+			return s.writeFailed(err)
+		}
+		if err := f.Sync(); err != nil {
+			return s.writeFailed(err)
+		}
+		return s.writeFailed(s.disk.Sync())
+	})
+}
+
+// Span is the bytes [From, To) of a file's data.
+type Span struct{ From, To int64 }
+
+// Read sends spans of a file with size bytes of data to w. No byte is sent
+// before its page has been verified. The spans must start in rising order.
+func (s *Segment) Read(ctx context.Context, c Class, name Name, size int64, spans []Span, w io.Writer) error {
+	f, err := s.disk.Open(name.String())
+	if err != nil {
+		return s.readFailed(name, err)
+	}
+	defer f.Close()
+	return s.send(ctx, c, f, name, size, spans, w)
+}
+
+// Reread sends a whole file to w from the device, not from the kernel's cache.
+func (s *Segment) Reread(ctx context.Context, c Class, name Name, size int64, w io.Writer) error {
+	f, err := s.disk.Open(name.String())
+	if err != nil {
+		return s.readFailed(name, err)
+	}
+	defer f.Close()
+	f.Uncache()
+	return s.send(ctx, c, f, name, size, []Span{{0, size}}, w)
+}
+
+func (s *Segment) send(ctx context.Context, c Class, f File, name Name, size int64, spans []Span, w io.Writer) error {
+	buf := chunks.Get().(*chunk)
+	defer chunks.Put(buf)
+	var held Span // what buf holds
+	for i, span := range spans {
+		if span.From < 0 || span.To > size {
+			return errs.Invalid.Errorf("bytes %d to %d are outside file %s, which has %d", span.From, span.To, name, size)
+		}
+		for at := span.From; at < span.To; at = held.To {
+			if at < held.From || at >= held.To {
+				held = window(at, spans[i:], size)
+				err := s.queue.do(ctx, c, func() error { return s.readFailed(name, buf.load(f, name, size, held)) })
+				if err != nil {
+					return err
+				}
+			}
+			if _, err := w.Write(buf.data[at-held.From : min(span.To, held.To)-held.From]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// window returns the pages to read in one go, from the one that holds at for as
+// long as the spans need every page.
+func window(at int64, spans []Span, size int64) Span {
+	from := at - at%pageSize
+	limit, to := min(from+chunkSize, size), from+pageSize
+	for _, span := range spans {
+		if to >= limit || span.From >= to+pageSize {
+			break
+		}
+		to = max(to, pages(span.To)*pageSize)
+	}
+	return Span{from, min(to, limit)}
+}
+
+var errChecksum = errors.New("a page does not match its checksum")
+
+func (c *chunk) load(f File, name Name, size int64, part Span) error {
+	data := c.data[:part.To-part.From]
+	stored := c.sums[:pages(part.To-part.From)*sumSize]
+	if _, err := f.ReadAt(data, part.From); err != nil {
+		return err
+	}
+	if _, err := f.ReadAt(stored, size+part.From/pageSize*sumSize); err != nil {
+		return err
+	}
+	var sums [len(c.sums)]byte
+	if !bytes.Equal(stored, name.appendSums(sums[:0], data, part.From)) {
+		return errChecksum
+	}
+	return nil
+}
