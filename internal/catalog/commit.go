@@ -1,0 +1,210 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+// Limits on one commit.
+const (
+	MaxOps   = 8192 // conditions, and also changes
+	MaxBytes = 4 << 20
+)
+
+// maxSlots bounds one node's commits in flight.
+const maxSlots = 64
+
+// A slot is a key that makes a commit safe to repeat. The commit is conditional
+// on the slot's revision, and writes its own token and outcome there. So of all
+// its copies only one takes effect, the others read the outcome, and a copy that
+// was given up on is void once the slot has been used again.
+type slot struct {
+	key string
+	rev int64
+}
+
+// slots is a stack, so that a node uses only as many keys as it has had commits at once.
+type slots struct {
+	room *semaphore.Weighted
+	mu   sync.Mutex
+	free []*slot
+}
+
+func (s *slots) init(node int) {
+	s.room = semaphore.NewWeighted(maxSlots)
+	for i := range maxSlots {
+		s.free = append(s.free, &slot{key: fmt.Sprintf("catalog/commit/%d/%d", node, i)})
+	}
+}
+
+func (s *slots) take(ctx context.Context) (*slot, error) {
+	if err := s.room.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	top := s.free[len(s.free)-1]
+	s.free = s.free[:len(s.free)-1]
+	return top, nil
+}
+
+func (s *slots) give(top *slot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.free = append(s.free, top)
+	s.room.Release(1)
+}
+
+// Commit makes all the changes if all the conditions hold, and returns the
+// revision of the keys it wrote. On errs.Conflict a condition failed and nothing
+// changed. On errs.Unavailable, or if ctx ends, the outcome is unknown.
+func (c *Catalog) Commit(ctx context.Context, conds []Cond, ops ...Op) (int64, error) {
+	if err := validate(conds, ops); err != nil {
+		return 0, err
+	}
+	ops = slices.Clone(ops)
+	var lease *lease
+	for i := range ops {
+		if ops[i].verb != pin {
+			continue
+		}
+		if lease == nil {
+			var err error
+			if lease, err = c.lease(ctx, c.pins); err != nil {
+				return 0, err
+			}
+		}
+		ops[i].lease = lease.id
+	}
+	rev, err := c.commit(ctx, conds, ops)
+	if lease != nil && errors.Is(err, errSessionLost) {
+		lease.end()
+	}
+	return rev, err
+}
+
+func validate(conds []Cond, ops []Op) error {
+	size := 0
+	for _, cond := range conds {
+		size += len(cond.Key)
+	}
+	for _, op := range ops {
+		if op.err != nil {
+			return fmt.Errorf("encoding catalog record %q: %w", op.key, op.err)
+		}
+		if op.key == "" {
+			return errs.Invalid.Errorf("a catalog key may not be empty")
+		}
+		size += len(op.key) + len(op.value)
+	}
+	if len(conds) > MaxOps || len(ops) > MaxOps || size > MaxBytes {
+		return errs.Invalid.Errorf("a catalog commit of %d conditions, %d changes and %d bytes is over the limit of %d, %d and %d: split it",
+			len(conds), len(ops), size, MaxOps, MaxOps, MaxBytes)
+	}
+	return nil
+}
+
+func (c *Catalog) commit(ctx context.Context, conds []Cond, ops []Op) (int64, error) {
+	slot, err := c.slots.take(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer c.slots.give(slot)
+
+	token := rand.Text()
+	applied, refused := "+"+token, "-"+token
+	inner := &pb.TxnRequest{
+		Success: []*pb.RequestOp{Put(slot.key, []byte(applied)).request()},
+		Failure: []*pb.RequestOp{Put(slot.key, []byte(refused)).request()},
+	}
+	for _, cond := range conds {
+		inner.Compare = append(inner.Compare, cond.compare())
+	}
+	var adds, frees bool
+	for _, op := range ops {
+		inner.Success = append(inner.Success, op.request())
+		adds = adds || op.verb == put && op.lease == 0
+		frees = frees || op.verb == remove || op.verb == removePrefix
+	}
+	if adds && !frees {
+		ctx = metadata.AppendToOutgoingContext(ctx, GrowsHeader, "1")
+	}
+
+	var got receipt
+	// Another token in the slot is that of an abandoned commit, or of an earlier process.
+	for got.token != applied && got.token != refused {
+		if got, err = c.send(ctx, *slot, inner); err != nil {
+			return 0, err
+		}
+		slot.rev = got.rev
+	}
+	// A conflict is witnessed too: it may be with the caller's own earlier attempt,
+	// which the caller will then take as saved. Keys that die with the node need no witness.
+	lasting := slices.ContainsFunc(ops, func(op Op) bool { return op.lease == 0 })
+	if c.cfg.Witness != nil && (lasting || len(ops) == 0) {
+		if err := c.cfg.Witness(ctx, got.mark); err != nil {
+			return 0, err
+		}
+	}
+	if got.token == refused {
+		return 0, errs.Conflict.Errorf("the catalog changed since it was read")
+	}
+	return got.rev, nil
+}
+
+// receipt is what a slot held after an attempt, and how far the log had come.
+type receipt struct {
+	token string
+	rev   int64
+	mark  Mark
+}
+
+func (c *Catalog) send(ctx context.Context, s slot, inner *pb.TxnRequest) (receipt, error) {
+	txn := &pb.TxnRequest{
+		Compare: []*pb.Compare{Cond{Key: s.key, Rev: s.rev}.compare()},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: inner}}, get(s.key)},
+		Failure: []*pb.RequestOp{get(s.key)},
+	}
+	return call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (receipt, error) {
+		var trailer metadata.MD
+		resp, err := pb.NewKVClient(conn).Txn(ctx, txn, grpc.Trailer(&trailer))
+		if err != nil {
+			return receipt{}, err
+		}
+		held := found(s.key, resp.Responses[len(resp.Responses)-1])
+		mark, err := markIn(trailer)
+		return receipt{string(held.Value), held.Rev, mark}, err
+	})
+}
+
+// Update reads a JSON record (the zero T if it is absent), lets change alter it,
+// and writes it back, starting again if somebody else wrote it meanwhile.
+func Update[T any](ctx context.Context, c *Catalog, key string, change func(record *T, exists bool) error) error {
+	for {
+		old, err := c.Get(ctx, key)
+		if err != nil {
+			return err
+		}
+		var record T
+		if err := old.Decode(&record); err != nil {
+			return err
+		}
+		if err := change(&record, old.Rev != 0); err != nil {
+			return err
+		}
+		if _, err = c.Commit(ctx, []Cond{old.Same()}, PutJSON(key, record)); !errors.Is(err, errs.Conflict) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+const (
+	// claimSeconds is how long a silent node keeps its claims, and so how soon it
+	// counts as down. A new catalog leader starts every node's time afresh.
+	claimSeconds = 3
+	pinSeconds   = 20
+	// A lease is renewed this often in its lifetime, so that most of it is slack.
+	renewals = 6
+)
+
+var errSessionLost = errs.Unavailable.Errorf("this node was out of touch with the catalog and lost its session: try again")
+
+// A session is a succession of leases: one that has run out is replaced when next needed.
+type session struct {
+	seconds  int64
+	granting chan struct{} // held while a lease is being obtained
+	current  atomic.Pointer[lease]
+}
+
+type lease struct {
+	id int64
+	// life ends once the catalog has said that the lease is gone.
+	life context.Context
+	end  context.CancelFunc
+}
+
+func newSession(seconds int64) *session {
+	return &session{seconds: seconds, granting: make(chan struct{}, 1)}
+}
+
+func (s *session) live() *lease {
+	if l := s.current.Load(); l != nil && l.life.Err() == nil {
+		return l
+	}
+	return nil
+}
+
+func (c *Catalog) lease(ctx context.Context, s *session) (*lease, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	select {
+	case s.granting <- struct{}{}:
+		defer func() { <-s.granting }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if l := s.live(); l != nil {
+		return l, nil
+	}
+	l := &lease{id: rand.Int64() | 1}
+	_, err := call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (any, error) {
+		_, err := pb.NewLeaseClient(conn).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: l.id, TTL: s.seconds})
+		if errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseExist) {
+			err = nil // another copy of this request got there first
+		}
+		return nil, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.life, l.end = context.WithCancel(c.life)
+	s.current.Store(l)
+	return l, nil
+}
+
+// keep renews a session's lease until the catalog is closed, and then gives it up.
+func (c *Catalog) keep(s *session) {
+	lifetime := time.Duration(s.seconds) * time.Second
+	for wait := lifetime / renewals; Pause(c.life, wait); {
+		wait = lifetime / renewals
+		if l := s.live(); l != nil && c.renew(l, lifetime/2) != nil {
+			wait = retryAfter
+		}
+	}
+	if l := s.current.Load(); l != nil {
+		ctx, cancel := context.WithTimeout(needLeader(context.Background()), hedgeAfter)
+		defer cancel()
+		order, _ := c.routes.order()
+		_, _ = pb.NewLeaseClient(order[0].conn).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: l.id}) // otherwise it runs out
+	}
+}
+
+func (c *Catalog) renew(l *lease, within time.Duration) error {
+	ctx, cancel := context.WithTimeout(c.life, within)
+	defer cancel()
+	resp, err := call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*pb.LeaseKeepAliveResponse, error) {
+		stream, err := pb.NewLeaseClient(conn).LeaseKeepAlive(ctx)
+		if err != nil {
+			return nil, err
+		}
+		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: l.id}) // Recv gives the cause of a failure
+		return stream.Recv()
+	})
+	if err == nil && resp.TTL <= 0 {
+		l.end()
+	}
+	return err
+}
+
+// Claim is a key that stays only while its node keeps in touch with the catalog:
+// it goes about three seconds after the node dies, pauses or is cut off.
+type Claim struct {
+	// Fence holds for as long as the claim does. Put it in every commit made under the claim.
+	Fence Cond
+	lease *lease
+}
+
+// Lost is closed once this node has learnt that the claim ran out. A node that is
+// cut off learns it only on its return, so safety rests on Fence alone.
+func (cl *Claim) Lost() <-chan struct{} { return cl.lease.life.Done() }
+
+// Claim sets a key to v's JSON as a claim, if the conditions hold. Delete the key to give it up.
+func (c *Catalog) Claim(ctx context.Context, conds []Cond, key string, v any) (*Claim, error) {
+	op := PutJSON(key, v)
+	if err := validate(conds, []Op{op}); err != nil {
+		return nil, err
+	}
+	l, err := c.lease(ctx, c.claims)
+	if err != nil {
+		return nil, err
+	}
+	op.lease = l.id
+	rev, err := c.commit(ctx, conds, []Op{op})
+	if errors.Is(err, errSessionLost) {
+		l.end()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Claim{Fence: Cond{Key: key, Rev: rev}, lease: l}, nil
+}
