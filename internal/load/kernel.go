@@ -1,0 +1,129 @@
+package load
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs/blockdevice"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+)
+
+// counters is one reading of the kernel's running totals. Times are seconds.
+type counters struct {
+	at       time.Time
+	busy     map[int64]float64 // by processor, stolen time included
+	allowed  []uint64          // the processors that this process may use
+	runnable float64           // threads on the whole machine, at this instant
+	ownCPU   float64
+
+	diskBusy, diskWait float64 // means over the node's devices; wait counts each request
+	diskBytes, ownDisk float64
+	received, sent     float64 // apart from loopback
+}
+
+// device returns the device of a directory and its free bytes.
+func device(dir string) (id uint64, free int64, err error) {
+	var file unix.Stat_t
+	var fs unix.Statfs_t
+	if err := errors.Join(unix.Stat(dir, &file), unix.Statfs(dir, &fs)); err != nil {
+		return 0, 0, fmt.Errorf("%s: %w", dir, err)
+	}
+	return uint64(file.Dev), int64(fs.Bavail) * int64(fs.Bsize), nil //nolint:unconvert // the types differ by platform
+}
+
+// readCounters returns what it could read, with an error for the rest.
+func readCounters(devices map[uint64]int64) (counters, error) {
+	c := counters{at: time.Now(), busy: map[int64]float64{}}
+	fs, errFS := procfs.NewDefaultFS()
+	block, errBlock := blockdevice.NewDefaultFS()
+	self, errSelf := procfs.Self()
+	if err := errors.Join(errFS, errBlock, errSelf); err != nil {
+		return c, err
+	}
+	stat, errStat := fs.Stat()
+	for cpu, t := range stat.CPU {
+		c.busy[cpu] = t.User + t.Nice + t.System + t.Steal
+	}
+	c.runnable = max(0, float64(stat.ProcessesRunning)-1) // less the thread that asks
+	status, errStatus := self.NewStatus()
+	own, errOwn := self.Stat()
+	io, errIO := self.IO()
+	c.allowed, c.ownCPU, c.ownDisk = status.CpusAllowedList, own.CPUTime(), float64(io.ReadBytes+io.WriteBytes)
+
+	disks, errDisks := block.ProcDiskstats()
+	for _, d := range disks {
+		if _, ours := devices[unix.Mkdev(d.MajorNumber, d.MinorNumber)]; ours {
+			c.diskBusy += float64(d.IOsTotalTicks) / 1000 / float64(len(devices))
+			c.diskWait += float64(d.WeightedIOTicks) / 1000 / float64(len(devices))
+			c.diskBytes += float64(d.ReadSectors+d.WriteSectors) * 512
+		}
+	}
+	// A bond or a bridge repeats its members' bytes, so take the busiest link.
+	links, errLinks := fs.NetDev()
+	for name, link := range links {
+		if name != "lo" {
+			c.received, c.sent = max(c.received, float64(link.RxBytes)), max(c.sent, float64(link.TxBytes))
+		}
+	}
+	return c, errors.Join(errStat, errStatus, errOwn, errIO, errDisks, errLinks)
+}
+
+// cpuShare is the part of its processors that the node would get if it used
+// cores of them, against the threads of other programs.
+//
+// Busy time cannot tell one rival on a processor from ten. The run queue can,
+// but is counted for the whole machine, so its excess is laid on the
+// processors that were full.
+func cpuShare(from, to *counters, cores int) float64 {
+	seconds := to.at.Sub(from.at).Seconds()
+	use := func(cpu int64) float64 { return min(1, (to.busy[cpu]-from.busy[cpu])/seconds) }
+	const full = 0.85
+	var machine, fullOnMachine, ours, fullOfOurs float64
+	for cpu := range to.busy {
+		if machine += use(cpu); use(cpu) > full {
+			fullOnMachine++
+		}
+	}
+	for _, cpu := range to.allowed {
+		if ours += use(int64(cpu)); use(int64(cpu)) > full {
+			fullOfOurs++
+		}
+	}
+	if ours <= 0 {
+		return 1
+	}
+	waiting := max(0, (from.runnable+to.runnable)/2-machine) * fullOfOurs / max(1, fullOnMachine)
+	foreign := max(0, 1-(to.ownCPU-from.ownCPU)/seconds/ours)
+	return min(1, float64(len(to.allowed))/(float64(cores)+foreign*(ours+waiting)))
+}
+
+// diskShare is the same for the node's devices. One program can keep many
+// requests waiting, so a deep queue counts as two rivals at most.
+func diskShare(from, to *counters) float64 {
+	bytes := to.diskBytes - from.diskBytes
+	if bytes <= 0 {
+		return 1
+	}
+	busy := to.diskBusy - from.diskBusy
+	rivals := min(2*busy, max(busy, to.diskWait-from.diskWait)) / to.at.Sub(from.at).Seconds()
+	return 1 / (1 + rivals*max(0, 1-(to.ownDisk-from.ownDisk)/bytes))
+}
+
+// linkRate is the bytes a second in the busier direction.
+func linkRate(from, to *counters) float64 {
+	return max(0, to.received-from.received, to.sent-from.sent) / to.at.Sub(from.at).Seconds()
+}
+
+// machineID is the same for processes that share a kernel and a network.
+// Machines cloned from one image can have the same name, but not the same
+// addresses.
+func machineID() uint64 {
+	name, _ := os.Hostname()         // either is enough
+	addrs, _ := net.InterfaceAddrs() // without the other
+	return xxh3.HashString(fmt.Sprint(name, addrs))
+}

@@ -1,0 +1,85 @@
+package load
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A sample is taken after this much busy time, and only if it moved enough
+	// bytes to show a rate rather than a latency.
+	sampleTime  = 100 * time.Millisecond
+	sampleBytes = 2 << 20
+	keptSamples = 12
+)
+
+// meter finds the capacity of a resource that overlapping transfers share.
+//
+// One transfer's rate says little, since it falls with the number in flight.
+// So the meter divides all bytes by the time during which any was in flight.
+// That still reads low whenever the other end was the limit, and never high,
+// so the estimate is near the top of the recent samples, not their mean.
+type meter struct {
+	active  int
+	last    time.Time
+	busy    time.Duration // since the last sample
+	pending time.Duration // the sum of the transfers' own times in busy
+	ended   time.Duration // the same, of the transfers that have ended
+	bytes   int64         // of the transfers that have ended
+	samples []float64
+}
+
+func (m *meter) advance(now time.Time) {
+	if m.active > 0 {
+		m.busy += now.Sub(m.last)
+		m.pending += time.Duration(m.active) * now.Sub(m.last)
+	}
+	m.last = now
+}
+
+func (m *meter) begin(now time.Time) {
+	m.advance(now)
+	m.active++
+}
+
+// end records a transfer that ran with the given share of the resource.
+func (m *meter) end(began, now time.Time, bytes int64, share float64) {
+	m.advance(now)
+	m.active--
+	m.bytes += bytes
+	m.ended += now.Sub(began)
+	if m.busy < sampleTime || m.ended <= 0 {
+		return
+	}
+	// Transfers straddle samples, so bytes over busy time would jump about.
+	// The mean rate of one transfer times the mean number in flight does not.
+	if m.bytes >= sampleBytes {
+		inFlight := m.pending.Seconds() / m.busy.Seconds()
+		m.samples = append(m.samples, float64(m.bytes)/m.ended.Seconds()*inFlight/share)
+		m.samples = m.samples[max(0, len(m.samples)-keptSamples):]
+	}
+	m.busy, m.pending, m.ended, m.bytes = 0, 0, 0, 0
+}
+
+// rate returns the upper quartile of the samples, or 0 if there are none.
+func (m *meter) rate() float64 {
+	if len(m.samples) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(m.samples))[len(m.samples)*3/4]
+}
+
+// ratio is a quotient of two sums that forgets: a new term of weight span
+// halves all that came before.
+type ratio struct{ over, under, span float64 }
+
+func (r *ratio) add(over, under float64) {
+	keep := r.span / (r.span + under)
+	r.over, r.under = r.over*keep+over, r.under*keep+under
+}
+
+// value counts the prior as a twentieth of a span of evidence.
+func (r *ratio) value(prior float64) float64 {
+	weight := r.span / 20
+	return (r.over + prior*weight) / (r.under + weight)
+}

@@ -1,0 +1,201 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// tick is how often an idle node reads the kernel's counters, and so the
+	// longest span that a report averages over.
+	tick = time.Second
+	// window is the shortest such span. The kernel counts in 10 ms steps.
+	window = 200 * time.Millisecond
+)
+
+// Config describes the node to watch.
+type Config struct {
+	Node int
+	Dirs []string // the segments' directories
+}
+
+// Transfer is a kind of work that moves bytes.
+type Transfer int
+
+// The transfers from which rates are learnt.
+const (
+	Fetch Transfer = iota // tiles or rows from another node
+	Send                  // tiles to another node
+	Read                  // rows from this node's own disks
+	Store                 // result rows, counted once, to both their copies
+	transfers
+)
+
+// Monitor watches one node. Its methods are safe for concurrent use.
+type Monitor struct {
+	config  Config
+	machine uint64
+	warn    sync.Once
+
+	reading sync.Mutex // held while the kernel is read, which tasks must not wait for
+	last    counters
+
+	mu      sync.Mutex
+	report  Report
+	made    time.Time
+	usage   func() Usage
+	meters  [transfers]meter
+	compute ratio // model seconds over core-seconds
+	handle  ratio // bytes over core-seconds
+	// computed and handled are the core-seconds and bytes since handle last
+	// learnt, when the process had used handleFrom core-seconds.
+	computed, handled, handleFrom float64
+	linkPeak                      float64
+}
+
+// NewMonitor returns a monitor, which should then be Run.
+func NewMonitor(c Config) *Monitor {
+	m := &Monitor{
+		config: c, machine: machineID(), usage: func() Usage { return Usage{} },
+		compute: ratio{span: 10}, handle: ratio{span: 5},
+		report: Report{Node: c.Node, CPU: 1, Disk: 1, Network: 1},
+	}
+	m.refresh()
+	return m
+}
+
+// SetUsage names the source of each report's Usage.
+func (m *Monitor) SetUsage(usage func() Usage) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.usage = usage
+}
+
+// Run keeps the monitor's readings recent until ctx ends.
+func (m *Monitor) Run(ctx context.Context) error {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			m.refresh()
+		}
+	}
+}
+
+// Report returns the node's state.
+func (m *Monitor) Report() Report {
+	m.refresh()
+	m.mu.Lock()
+	r, usage := m.report, m.usage
+	r.Age, r.Rates = time.Since(m.made).Seconds(), m.rates()
+	m.mu.Unlock()
+	r.Usage = usage()
+	return r
+}
+
+// Observe learns from a finished task. model is its part of its stage's
+// Seconds, and took is the time for which it held a core, transfers left out.
+func (m *Monitor) Observe(model float64, took time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	core := took.Seconds() * m.report.CPU
+	m.compute.add(model, core)
+	m.computed += core
+}
+
+// Begin marks the start of a transfer. Call end exactly once, with the bytes
+// that were moved.
+func (m *Monitor) Begin(t Transfer) (end func(bytes int64)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	began := time.Now()
+	m.meters[t].begin(began)
+	return func(bytes int64) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		share, passes := 1.0, 1.0
+		if t == Read || t == Store {
+			share = m.report.Disk
+		}
+		if t == Store {
+			passes = 4 // sent, received, and written twice
+		}
+		m.meters[t].end(began, time.Now(), bytes, share)
+		m.handled += passes * float64(bytes)
+	}
+}
+
+func (m *Monitor) rates() Rates {
+	prior := Prior()
+	// A node that sent no faster than its peers asked has not shown its limit,
+	// so what it sent can only raise the estimate. A storing node writes about
+	// as many of the others' second copies as first copies of its own.
+	return Rates{
+		Compute: m.compute.value(prior.Compute),
+		Handle:  min(4*prior.Handle, max(prior.Handle/4, m.handle.value(prior.Handle))),
+		Wire:    max(cmp.Or(m.meters[Fetch].rate(), prior.Wire), m.meters[Send].rate(), m.linkPeak),
+		Read:    cmp.Or(m.meters[Read].rate(), prior.Read),
+		Write:   cmp.Or(2*m.meters[Store].rate(), prior.Write),
+	}
+}
+
+// refresh reads the kernel's counters, unless that was done within the window.
+func (m *Monitor) refresh() {
+	m.reading.Lock()
+	defer m.reading.Unlock()
+	from := m.last
+	if time.Since(from.at) < window {
+		return
+	}
+	devices := map[uint64]int64{}
+	for _, dir := range m.config.Dirs {
+		if id, free, err := device(dir); err == nil { // a lost disk has no room
+			devices[id] = free
+		}
+	}
+	now, err := readCounters(devices)
+	if err != nil {
+		m.warn.Do(func() { slog.Warn("some of this machine's load is hidden from the planner", "error", err) })
+	}
+	m.last = now
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r := &m.report
+	m.made, r.DiskFree = now.at, 0
+	for _, free := range devices {
+		r.DiskFree += free
+	}
+	r.PoolCores = cmp.Or(len(now.allowed), runtime.NumCPU())
+	r.Cores = min(runtime.GOMAXPROCS(0), r.PoolCores)
+	r.Machine, r.Pool = m.machine, xxh3.HashString(fmt.Sprint(m.machine, now.allowed))
+	if !from.at.IsZero() {
+		m.learn(&from, &now)
+	}
+}
+
+func (m *Monitor) learn(from, to *counters) {
+	link := linkRate(from, to)
+	// The peak halves in about two minutes, in case the link has got worse.
+	m.linkPeak = max(link, m.linkPeak*max(0, 1-to.at.Sub(from.at).Seconds()/180))
+	r := &m.report
+	r.CPU, r.Disk, r.Network = cpuShare(from, to, r.Cores), diskShare(from, to), 1/(1+link/m.rates().Wire)
+
+	// Processor time that tasks did not spend computing went on moving bytes.
+	// The books are closed only over spans of steady work, which leaves out
+	// what an idle node spends.
+	if m.handled >= 64<<20 {
+		m.handle.add(m.handled, max(0, to.ownCPU-m.handleFrom-m.computed))
+	}
+	m.computed, m.handled, m.handleFrom = 0, 0, to.ownCPU
+}

@@ -1,0 +1,59 @@
+// Package load says what each node can do right now.
+//
+// A Monitor watches one node: the kernel's counters show what other programs
+// take, and the node's own finished work shows how fast it is. A Picture
+// gathers the reports of many nodes for the planner.
+package load
+
+// Report is one node's state. Rates describe the node when nothing else runs
+// on it, and the shares say how much of that can be had now.
+type Report struct {
+	Node int `json:"node"`
+	// Age is the seconds since the report was made, by the reader's clock.
+	Age float64 `json:"age"`
+
+	// Cores is the number of tasks that the node computes at once.
+	Cores int `json:"cores"`
+	// Nodes with one Machine talk through memory. Nodes with one Pool also
+	// share PoolCores processors. Zero means that nothing is shared.
+	Machine   uint64 `json:"machine"`
+	Pool      uint64 `json:"pool"`
+	PoolCores int    `json:"pool_cores"`
+
+	// CPU, Disk and Network are the shares, in (0, 1], that new work would get
+	// beside what is running. A node at triple load has a third.
+	CPU     float64 `json:"cpu"`
+	Disk    float64 `json:"disk"`
+	Network float64 `json:"network"`
+
+	Usage
+	DiskFree int64 `json:"disk_free"`
+	Rates    Rates `json:"rates"`
+}
+
+// Usage is what only the node's worker knows.
+type Usage struct {
+	MemoryBudget int64 `json:"memory_budget"`
+	MemoryUsed   int64 `json:"memory_used"`
+	// Tasks counts the tasks that are running or waiting to.
+	Tasks int `json:"tasks"`
+}
+
+// Rates are the speeds of a whole node, however many tasks share them.
+type Rates struct {
+	// Compute is the seconds of a stage's model that one core does in a second.
+	Compute float64 `json:"compute"`
+	// Handle is the bytes that one core passes through a socket or a file in a
+	// second, with encryption and checksums. On one machine it is all that the
+	// wire costs.
+	Handle float64 `json:"handle"`
+	Wire   float64 `json:"wire"`  // bytes a second, each way
+	Read   float64 `json:"read"`  // bytes a second
+	Write  float64 `json:"write"` // synced bytes a second
+}
+
+// Prior returns the rates assumed of a node that has finished no work: those
+// of a small rented machine.
+func Prior() Rates {
+	return Rates{Compute: 1, Handle: 1.5e9, Wire: 160 << 20, Read: 1e9, Write: 250e6}
+}

@@ -1,0 +1,261 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+)
+
+const (
+	// Each doubling of the width must gain this much, so that a job does not
+	// take nodes that barely help it.
+	widthPrice = 0.02
+	// A rebalance must gain this much, because the uses that it counts on may
+	// never come.
+	rebalanceMargin = 0.1
+	// Larger tasks gain nothing, and make recovery and second attempts coarse.
+	usualTaskMemory = 256 << 20
+)
+
+// candidate is a judged plan with all that is needed to compare and run it.
+type candidate struct {
+	judged
+	placement string
+	shape     flow.Shape
+	move      Cost
+	score     float64
+}
+
+type cutKey struct {
+	method string
+	tasks  int
+}
+
+type cut struct {
+	shape  flow.Shape
+	stages []flow.Stage
+	err    error
+}
+
+// search is the state of one call of Choose.
+type search struct {
+	*pricer
+	Request
+	budget, mostCores float64 // the least memory and the most cores of any node
+	cuts              map[cutKey]cut
+	found             []candidate
+}
+
+// Choose prices the plans that the request allows, and returns the best.
+func Choose(r Request) (Choice, Explanation, error) {
+	if err := r.normalise(); err != nil {
+		return Choice{}, Explanation{}, err
+	}
+	s := &search{pricer: newPricer(newCluster(r)), Request: r, cuts: map[cutKey]cut{}, budget: math.Inf(1)}
+	for i := range s.nodes {
+		s.budget, s.mostCores = min(s.budget, s.nodes[i].budget), max(s.mostCores, s.nodes[i].cores)
+	}
+	input, err := newLayout(s.cluster, r.Pieces, r.Placement == Naive)
+	if err != nil {
+		return Choice{}, Explanation{}, err
+	}
+	var refused []Refusal
+	var reasons []string
+	for _, method := range []string{Blocks, Transpose} {
+		if r.Method != "" && r.Method != method {
+			continue
+		}
+		if err := s.tryMethod(method, input); err != nil {
+			refused = append(refused, Refusal{Method: method, Reason: err.Error()})
+			reasons = append(reasons, fmt.Sprintf("the %s method cannot do this job: %v", method, err))
+		}
+	}
+	if len(s.found) == 0 {
+		return Choice{}, Explanation{Refused: refused}, errs.Invalid.Errorf("%s", strings.Join(reasons, "; "))
+	}
+	slices.SortStableFunc(s.found, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
+	choice := s.choice(&s.found[0])
+	return choice, s.explain(choice, input, refused), nil
+}
+
+// normalise checks what is forced, and spells Auto as nothing.
+func (r *Request) normalise() error {
+	if r.Method == Auto {
+		r.Method = ""
+	}
+	if r.Placement == Auto {
+		r.Placement = ""
+	}
+	if r.Width > 0 && r.Placement == "" {
+		r.Placement = Spread
+	}
+	switch {
+	case !slices.Contains([]string{"", Transpose, Blocks}, r.Method):
+		return errs.Invalid.Errorf("there is no method %q; use auto, transpose or blocks", r.Method)
+	case !slices.Contains([]string{"", Stay, Spread, Rebalance, Naive}, r.Placement):
+		return errs.Invalid.Errorf("there is no placement %q; use auto, stay, spread or rebalance", r.Placement)
+	case len(r.Nodes) == 0:
+		return errs.Unavailable.Errorf("no node is up to run the job; start the cluster")
+	case r.Width < 0 || r.Width > len(r.Nodes):
+		return errs.Invalid.Errorf("a width of %d is impossible with %d nodes up; choose from 1 to %[2]d", r.Width, len(r.Nodes))
+	case r.Width > 0 && (r.Placement == Stay || r.Placement == Naive):
+		return errs.Invalid.Errorf("the rows fix the width of placement %s; leave the width out, or use spread", r.Placement)
+	}
+	return nil
+}
+
+// cut asks for a method's stages. Tasks get more memory than usual only if the
+// method cannot work otherwise.
+func (s *search) cut(method string, tasks int) cut {
+	key := cutKey{method, tasks}
+	c, known := s.cuts[key]
+	if known {
+		return c
+	}
+	usual := min(usualTaskMemory, s.budget/4/s.mostCores)
+	for _, memory := range []float64{usual, max(usual, s.budget/2/s.mostCores), s.budget / 2} {
+		c.shape = flow.Shape{Tasks: tasks, TaskMemory: int64(memory), Seed: s.Seed}
+		if c.stages, c.err = s.Stages(method, c.shape); c.err == nil {
+			break
+		}
+	}
+	s.cuts[key] = c
+	return c
+}
+
+// tasksFor returns the power of two nearest to perCore tasks for each core.
+// Rounding lets different widths share a cut.
+func (s *search) tasksFor(nodes []int, perCore float64) int {
+	cores := 0.0
+	for _, i := range nodes {
+		cores += s.nodes[i].cores
+	}
+	return 1 << int(math.Round(math.Log2(cores*perCore)))
+}
+
+func (s *search) tryMethod(method string, input *layout) error {
+	first := s.cut(method, s.tasksFor(input.holders[:min(4, len(input.holders))], 4))
+	if first.err != nil {
+		return first.err
+	}
+	order, healthy := s.rankFor(first.stages, input, s.Seed)
+	allowed := func(placement string) bool { return s.Placement == "" || s.Placement == placement }
+	try := func(placement string, nodes []int, in *layout, move Cost) float64 {
+		c := s.bestCut(layoutPlan{method: method, nodes: nodes, input: in, dealt: placement == Naive}, first)
+		c.placement, c.move = placement, move
+		if c.score = s.score(&c.judged); placement == Rebalance {
+			c.score = (c.score + move.Seconds/float64(1+max(0, s.Uses))) * (1 + rebalanceMargin)
+		}
+		s.found = append(s.found, c)
+		return c.score
+	}
+
+	holders := slices.DeleteFunc(slices.Clone(order), func(i int) bool { return input.held[i] == 0 })
+	if s.Placement == Naive {
+		try(Naive, holders, input, Cost{})
+	} else if allowed(Stay) {
+		try(Stay, holders, input, Cost{})
+	}
+	widths := widths(len(order), healthy)
+	if s.Width > 0 {
+		widths = []int{s.Width}
+	}
+	if allowed(Spread) {
+		widen(widths, func(w int) float64 { return try(Spread, order[:w], input, Cost{}) })
+	}
+	even := evenLayout(order, len(s.Pieces), input.bytes)
+	skewed := slices.Max(input.supply)*float64(len(even.holders)) > 1.9 && len(even.holders) > len(input.holders)
+	if s.Placement == Rebalance || allowed(Rebalance) && skewed {
+		move := flow.Stage{Tasks: len(s.Pieces), ReadBytes: int64(input.bytes), StoreBytes: int64(input.bytes)}
+		cost := s.judge(layoutPlan{stages: []flow.Stage{move}, nodes: even.holders, input: input}).Cost
+		// Only the best width is worth showing.
+		before := len(s.found)
+		widen(widths, func(w int) float64 { return try(Rebalance, order[:w], even, cost) })
+		best := slices.MinFunc(s.found[before:], func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
+		s.found = append(s.found[:before], best)
+	}
+	return nil
+}
+
+func (p *pricer) rankFor(stages []flow.Stage, input *layout, seed uint64) (order []int, healthy int) {
+	var seconds, moved, stored float64
+	for _, st := range stages {
+		seconds += st.Seconds
+		moved += float64(st.ReadBytes + st.FetchBytes + st.StoreBytes)
+		stored += float64(2 * st.StoreBytes)
+	}
+	return p.rank(seconds, moved, stored, input, seed)
+}
+
+// widths lists the widths worth pricing. The powers of two are there on any
+// cluster, so that a larger one offers every plan that a smaller one does.
+func widths(nodes, healthy int) []int {
+	list := []int{nodes, max(1, healthy)}
+	for w := 1; w < nodes; w *= 2 {
+		list = append(list, w)
+	}
+	slices.Sort(list)
+	return slices.Compact(list)
+}
+
+// widen scores ever greater widths until they are clearly past the best.
+func widen(widths []int, score func(width int) float64) {
+	best := math.Inf(1)
+	for _, w := range widths {
+		got := score(w)
+		if best = min(best, got); got > 1.25*best && w > 8 {
+			return
+		}
+	}
+}
+
+// bestCut judges a plan with ever more tasks, for as long as that helps.
+func (s *search) bestCut(plan layoutPlan, fallback cut) (best candidate) {
+	for perCore := 2.0; perCore <= 16; perCore *= 2 {
+		c := s.cut(plan.method, s.tasksFor(plan.nodes, perCore))
+		if c.err != nil {
+			c = fallback
+		}
+		plan.stages = c.stages
+		j := s.judge(plan)
+		if best.worst > 0 && j.worst > 0.99*best.worst {
+			break
+		}
+		best = candidate{judged: j, shape: c.shape}
+	}
+	return best
+}
+
+// score is the worst plausible time, raised for what the plan takes from other
+// jobs. On an idle cluster only time counts; on a full one, so does work.
+func (p *pricer) score(j *judged) float64 {
+	score := j.worst * (1 + widthPrice*math.Log2(float64(len(j.nodes))))
+	score += p.busy * p.busy * 8 * j.work / float64(len(p.nodes))
+	if j.overflow {
+		score *= 100
+	}
+	return score
+}
+
+func (s *search) choice(c *candidate) Choice {
+	out := Choice{
+		Method: c.method, Placement: c.placement, Shape: c.shape, Nodes: s.ids(c.nodes), Stages: c.priced.stages,
+		Seconds: c.move.Seconds + c.Seconds, MoveSeconds: c.move.Seconds, Work: c.work, Disk: c.SpillBytes,
+	}
+	var working int64
+	for _, st := range out.Stages {
+		out.Memory += st.KeepBytes
+		out.Disk += 2 * st.StoreBytes
+		working = max(working, st.Memory*int64(min(st.Tasks, st.Nodes*int(s.mostCores))))
+	}
+	out.Memory += working
+	if c.placement == Rebalance {
+		out.Disk += 2 * int64(c.input.bytes)
+	}
+	return out
+}

@@ -1,0 +1,186 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/load"
+)
+
+const (
+	// trustSeconds is the age at which a report has lost 63% of its weight to
+	// the cluster's typical load.
+	trustSeconds = 10
+	// leastDoubt is the doubt in a fresh report: load can start at any moment.
+	leastDoubt = 0.15
+	// A learnt rate within this factor of the median is taken for noise.
+	// Believing it would send every job to the same nodes.
+	rateNoise = 1.5
+	// leastShare keeps one bad reading from making a node look dead.
+	leastShare = 0.02
+)
+
+// node is a report made ready for pricing. Costs are seconds a unit, under the
+// load that is believed.
+type node struct {
+	id      int
+	cores   float64
+	pool    int     // index into cluster.pools, or -1
+	compute float64 // core-seconds for one second of a stage's model
+	handle  float64 // core-seconds a byte
+	chore   float64 // core-seconds for one second of overhead
+	wire    float64
+	read    float64
+	write   float64
+	doubt   float64 // from leastDoubt to 1
+
+	budget, memory, disk float64   // bytes: all memory, free memory, free disk
+	others               []float64 // seconds left of each other job here
+}
+
+// cluster is the nodes that are up. Everywhere in this package a node is an
+// index into nodes; only requests and choices hold ids.
+type cluster struct {
+	nodes []node
+	index map[int]int
+	pools []float64 // processors in each set that several nodes share
+	busy  float64   // the fraction of nodes that have other jobs
+}
+
+func newCluster(r Request) *cluster {
+	c := &cluster{nodes: make([]node, len(r.Nodes)), index: make(map[int]int, len(r.Nodes))}
+	rate := func(of func(*load.Rates) float64) func(*load.Report) float64 {
+		prior := load.Prior()
+		own := func(p *load.Report) float64 { return cmp.Or(of(&p.Rates), of(&prior)) }
+		typical := median(r.Nodes, own)
+		return func(p *load.Report) float64 {
+			if v := own(p); v > typical*rateNoise || v < typical/rateNoise {
+				return v
+			}
+			return typical
+		}
+	}
+	share := func(of func(*load.Report) float64) func(*load.Report, float64) float64 {
+		typical := median(r.Nodes, of)
+		return func(p *load.Report, trust float64) float64 {
+			return min(1, max(leastShare, trust*of(p)+(1-trust)*typical))
+		}
+	}
+	compute := rate(func(r *load.Rates) float64 { return r.Compute })
+	handle := rate(func(r *load.Rates) float64 { return r.Handle })
+	wire := rate(func(r *load.Rates) float64 { return r.Wire })
+	read := rate(func(r *load.Rates) float64 { return r.Read })
+	write := rate(func(r *load.Rates) float64 { return r.Write })
+	cpuShare := share(func(p *load.Report) float64 { return p.CPU })
+	diskShare := share(func(p *load.Report) float64 { return p.Disk })
+	wireShare := share(func(p *load.Report) float64 { return p.Network })
+
+	machines := map[uint64]bool{}
+	for i := range r.Nodes {
+		c.index[r.Nodes[i].Node] = i
+		machines[r.Nodes[i].Machine] = true
+	}
+	oneMachine := len(machines) == 1 && !machines[0]
+	for _, job := range r.Admitted {
+		for _, id := range job.Nodes {
+			if i, up := c.index[id]; up {
+				c.nodes[i].others = append(c.nodes[i].others, max(job.Seconds, stageSeconds))
+			}
+		}
+	}
+	for i := range r.Nodes {
+		p, n := &r.Nodes[i], &c.nodes[i]
+		trust := math.Exp(-p.Age / trustSeconds)
+		cpu, disk := cpuShare(p, trust), diskShare(p, trust)
+		n.id, n.cores, n.doubt = p.Node, float64(max(1, p.Cores)), 1-trust*(1-leastDoubt)
+		n.compute, n.handle, n.chore = 1/(compute(p)*cpu), 1/(handle(p)*cpu), 1/cpu
+		n.read, n.write = 1/(read(p)*disk), 1/(write(p)*disk)
+		n.budget, n.disk = float64(p.MemoryBudget), float64(p.DiskFree)
+		n.memory = max(0, n.budget-trust*float64(p.MemoryUsed))
+		if len(n.others) == 0 && p.Tasks > 0 && p.Age < 1 {
+			n.others = []float64{1} // a job that the caller has not heard of
+		}
+		if !oneMachine {
+			n.wire = 1 / wire(p)
+			if len(n.others) == 0 { // or else the traffic is theirs, and counted as queue
+				n.wire /= wireShare(p, trust)
+			}
+		}
+		if len(n.others) > 0 {
+			c.busy += 1 / float64(len(r.Nodes))
+		}
+	}
+	c.findPools(r.Nodes)
+	return c
+}
+
+func (c *cluster) findPools(reports []load.Report) {
+	first := map[uint64]int{}
+	for i := range reports {
+		p := &reports[i]
+		c.nodes[i].pool = -1
+		j, seen := first[p.Pool]
+		if !seen || p.Pool == 0 {
+			first[p.Pool] = i
+			continue
+		}
+		if c.nodes[j].pool < 0 {
+			c.nodes[j].pool = len(c.pools)
+			c.pools = append(c.pools, float64(max(1, p.PoolCores)))
+		}
+		c.nodes[i].pool = c.nodes[j].pool
+	}
+}
+
+func median(reports []load.Report, of func(*load.Report) float64) float64 {
+	values := make([]float64, len(reports))
+	for i := range reports {
+		values[i] = of(&reports[i])
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+// crowd is how many times slower the node is for a job of this length, because
+// it shares the node with others for as long as they last.
+func (n *node) crowd(seconds float64) float64 {
+	factor := 1.0
+	for _, left := range n.others {
+		factor += min(1, left/seconds)
+	}
+	return factor
+}
+
+// rank orders the nodes from the most useful to the least, for work with the
+// given model seconds and bytes. It also counts those that are not much slower
+// than the median.
+func (c *cluster) rank(seconds, moved, stored float64, in *layout, seed uint64) (order []int, healthy int) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	order = make([]int, len(c.nodes))
+	alone, key := make([]float64, len(c.nodes)), make([]float64, len(c.nodes))
+	for i := range c.nodes {
+		n := &c.nodes[i]
+		alone[i] = (seconds*n.compute+2*moved*n.handle)/n.cores + moved*n.wire + stored*n.write
+		alone[i] *= n.crowd(max(alone[i]/float64(len(c.nodes)), stageSeconds))
+		// Chance settles near ties, so that a shared picture makes no herd.
+		key[i] = alone[i] * (1 + 0.1*random.Float64() + 0.1*n.doubt) * (1 - 0.5*min(1, in.held[i]))
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Or(cmp.Compare(key[a], key[b]), a-b) })
+	limit := 1.4 * alone[order[(len(order)-1)/2]]
+	for healthy < len(order) && alone[order[healthy]] <= limit {
+		healthy++
+	}
+	return order, healthy
+}
+
+func (c *cluster) ids(nodes []int) []int {
+	ids := make([]int, len(nodes))
+	for k, i := range nodes {
+		ids[k] = c.nodes[i].id
+	}
+	slices.Sort(ids)
+	return ids
+}

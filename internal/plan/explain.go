@@ -1,0 +1,187 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Explanation shows the plans that were priced, and why one won.
+type Explanation struct {
+	Method           string  `json:"method"`
+	Placement        string  `json:"placement"`
+	Nodes            int     `json:"nodes"`
+	PredictedSeconds float64 `json:"predicted_seconds"`
+	Why              string  `json:"why"`
+
+	Stages  []Stage   `json:"stages"` // of the chosen plan
+	Plans   []Plan    `json:"plans"`  // best first
+	Refused []Refusal `json:"refused,omitempty"`
+
+	InputBytes   int64 `json:"input_bytes"`
+	Holders      int   `json:"holders"` // nodes with either copy of the input
+	ClusterNodes int   `json:"cluster_nodes"`
+}
+
+// Plan is one priced way to run the job. Its cost includes any move.
+type Plan struct {
+	Method    string `json:"method"`
+	Placement string `json:"placement"`
+	Nodes     int    `json:"nodes"`
+	Tasks     int    `json:"tasks"`
+	Cost
+	WorstSeconds float64 `json:"worst_seconds"`
+	MoveSeconds  float64 `json:"move_seconds,omitempty"`
+	Chosen       bool    `json:"chosen"`
+}
+
+// Refusal says why a method cannot do the job.
+type Refusal struct {
+	Method string `json:"method"`
+	Reason string `json:"reason"`
+}
+
+func (s *search) explain(choice Choice, input *layout, refused []Refusal) Explanation {
+	e := Explanation{
+		Method: choice.Method, Placement: choice.Placement, Nodes: len(choice.Nodes),
+		PredictedSeconds: choice.Seconds, Stages: choice.Stages, Refused: refused,
+		InputBytes: int64(input.bytes), Holders: len(input.holders), ClusterNodes: len(s.nodes),
+	}
+	for k := range s.found {
+		c := &s.found[k]
+		p := Plan{
+			Method: c.method, Placement: c.placement, Nodes: len(c.nodes), Cost: c.Cost,
+			WorstSeconds: c.worst + c.move.Seconds, MoveSeconds: c.move.Seconds, Chosen: k == 0,
+		}
+		p.add(c.move)
+		for _, st := range c.priced.stages {
+			p.Tasks += st.Tasks
+		}
+		e.Plans = append(e.Plans, p)
+	}
+	e.Why = why(e.Plans, s.Uses)
+	return e
+}
+
+// why sets the winner against the best plan that differs by more than width.
+func why(plans []Plan, uses int) string {
+	won := plans[0]
+	if len(plans) == 1 {
+		return "It is the only plan that the request allows."
+	}
+	rival := plans[max(1, slices.IndexFunc(plans, func(p Plan) bool { return p.Placement != won.Placement }))]
+	switch {
+	case won.Placement == Rebalance && rival.Placement != Rebalance:
+		return fmt.Sprintf("The signal had %d recent jobs. Moving it once takes %s, and then each job takes %s instead of %s with %s.",
+			uses, seconds(won.MoveSeconds), seconds(won.Seconds-won.MoveSeconds), seconds(rival.Seconds), rival.name())
+	case rival.WorstSeconds > 1.005*won.WorstSeconds:
+		return fmt.Sprintf("At worst it takes %s, against %s for %s, which mostly waits for %s.",
+			seconds(won.WorstSeconds), seconds(rival.WorstSeconds), rival.name(), rival.limit())
+	default:
+		return fmt.Sprintf("At worst it takes %s. With %s it would be %s, which is not enough of a gain to move more rows or to take more from other jobs.",
+			seconds(won.WorstSeconds), rival.name(), seconds(rival.WorstSeconds))
+	}
+}
+
+func (p Plan) name() string {
+	return fmt.Sprintf("%s by %s on %s", p.Placement, p.Method, countNodes(p.Nodes))
+}
+
+func (c Cost) limit() string {
+	switch max(c.CPU, c.Disk, c.Network) {
+	case c.Network:
+		return "the network"
+	case c.Disk:
+		return "disks"
+	default:
+		return "processors"
+	}
+}
+
+func countNodes(n int) string {
+	if n == 1 {
+		return "1 node"
+	}
+	return fmt.Sprintf("%d nodes", n)
+}
+
+func seconds(s float64) string {
+	if s >= 10 {
+		return fmt.Sprintf("%.1f s", s)
+	}
+	return fmt.Sprintf("%.3f s", s)
+}
+
+func size(bytes int64) string { return humanize.IBytes(uint64(max(0, bytes))) }
+
+// Text renders the explanation for a terminal.
+func (e Explanation) Text() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "Input: %s on %d of %s\n", size(e.InputBytes), e.Holders, countNodes(e.ClusterNodes))
+	fmt.Fprintf(&b, "Plan:  %s by %s on %s, %s\n", e.Placement, e.Method, countNodes(e.Nodes), seconds(e.PredictedSeconds))
+	fmt.Fprintf(&b, "Why:   %s\n\n", e.Why)
+
+	const heading = "seconds\tcpu\tdisk\tnetwork\tqueue\twire\tspill\t"
+	costs := func(c Cost) string {
+		return fmt.Sprintf("%.3f\t%.3f\t%.3f\t%.3f\t%.3f\t%s\t%s\t", c.Seconds, c.CPU, c.Disk, c.Network, c.Queue, size(c.WireBytes), size(c.SpillBytes))
+	}
+	rows := []string{"\tplacement\tmethod\tnodes\tworst\t" + heading}
+	for _, p := range e.Plans {
+		mark := ""
+		if p.Chosen {
+			mark = "*"
+		}
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%.3f\t%s", mark, p.Placement, p.Method, p.Nodes, p.WorstSeconds, costs(p.Cost)))
+	}
+	rows = append(rows, "", "stage\ttasks\tnodes\t"+heading)
+	for _, st := range e.Stages {
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%s", st.Name, st.Tasks, st.Nodes, costs(st.Predicted)))
+	}
+	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', tabwriter.AlignRight)
+	_, _ = fmt.Fprintln(table, strings.Join(rows, "\n")) // a strings.Builder cannot fail
+	_ = table.Flush()
+	for _, r := range e.Refused {
+		fmt.Fprintf(&b, "\nNot by %s: %s\n", r.Method, r.Reason)
+	}
+	return b.String()
+}
+
+// Motions renders the explanation as the rows of an SQL EXPLAIN: a tree with
+// the last stage at the top, and a motion wherever data changes nodes.
+func (e Explanation) Motions() []string {
+	lines := []string{fmt.Sprintf("Commit  (method=%s placement=%s nodes=%d time=%s)", e.Method, e.Placement, e.Nodes, seconds(e.PredictedSeconds))}
+	step := func(format string, args ...any) {
+		lines = append(lines, strings.Repeat("   ", len(lines)-1)+"  ->  "+fmt.Sprintf(format, args...))
+	}
+	for _, st := range slices.Backward(e.Stages) {
+		c, moved := st.Predicted, st.Predicted.WireBytes-st.StoreBytes
+		if st.StoreBytes > 0 {
+			step("Mirror Motion %d:%d  (bytes=%s)", st.Nodes, e.ClusterNodes, size(st.StoreBytes))
+		}
+		step("Stage %s  (tasks=%d nodes=%d time=%s cpu=%.3f disk=%.3f network=%.3f queue=%.3f)",
+			st.Name, st.Tasks, st.Nodes, seconds(c.Seconds), c.CPU, c.Disk, c.Network, c.Queue)
+		if moved > 1<<10 && st.Nodes == 1 {
+			step("Gather Motion %d:1  (bytes=%s)", st.Sources, size(moved))
+		} else if moved > 1<<10 {
+			step("Redistribute Motion %d:%d  (bytes=%s)", st.Sources, st.Nodes, size(moved))
+		}
+	}
+	if e.Placement == Rebalance && len(e.Plans) > 0 {
+		step("Redistribute Motion %d:%d  (lasting, bytes=%s time=%s)", e.Holders, e.ClusterNodes, size(e.InputBytes), seconds(e.Plans[0].MoveSeconds))
+	}
+	step("Signal Scan  (nodes=%d bytes=%s)", e.Holders, size(e.InputBytes))
+	lines = append(lines, "Why: "+e.Why)
+	for _, p := range e.Plans {
+		if !p.Chosen {
+			lines = append(lines, fmt.Sprintf("Rejected: %s  (time=%s worst=%s cpu=%.3f disk=%.3f network=%.3f queue=%.3f)",
+				p.name(), seconds(p.Seconds), seconds(p.WorstSeconds), p.CPU, p.Disk, p.Network, p.Queue))
+		}
+	}
+	for _, r := range e.Refused {
+		lines = append(lines, fmt.Sprintf("Refused: %s: %s", r.Method, r.Reason))
+	}
+	return lines
+}

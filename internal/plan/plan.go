@@ -1,0 +1,114 @@
+// Package plan is the cost model. It prices the ways to run a job in seconds,
+// and takes the one whose worst plausible outcome is best.
+//
+// It does no I/O and reads no clock: the same request gives the same plan.
+package plan
+
+import (
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/load"
+)
+
+// The methods and placements. Auto, or nothing, leaves the choice to Choose.
+const (
+	Auto = "auto"
+
+	Transpose = "transpose"
+	Blocks    = "blocks"
+
+	Stay      = "stay"      // compute on the nodes that hold either copy of the rows
+	Spread    = "spread"    // move rows to chosen nodes for this job alone
+	Rebalance = "rebalance" // move the rows for good, then compute
+	// Naive deals equal shares to the holders of first copies. It is a
+	// yardstick for benchmarks, and is never chosen unless forced.
+	Naive = "naive"
+)
+
+// Piece is a stored part of a job's input.
+type Piece struct {
+	Bytes int64
+	Nodes [2]int // of the first and second copy; a node with no report is down
+}
+
+// Admitted is another job that is running or about to.
+type Admitted struct {
+	Nodes   []int
+	Seconds float64 // that it is predicted still to take
+}
+
+// Request is all that the planner knows.
+type Request struct {
+	Nodes    []load.Report // one for every node that is up
+	Admitted []Admitted
+	Pieces   []Piece
+	// Uses counts recent jobs on the input. As many again are expected, and
+	// share the price of a rebalance.
+	Uses int
+
+	// Method, Placement and Width force a choice when set. A width implies
+	// Spread unless the placement is Rebalance.
+	Method, Placement string
+	Width             int
+
+	// Seed becomes Shape.Seed, and sends jobs that are planned from the same
+	// picture to different nodes.
+	Seed uint64
+	// Stages cuts the job up, or says why the method cannot do it. It must add
+	// Shape.Stored itself. Revise does not call it.
+	Stages func(method string, shape flow.Shape) ([]flow.Stage, error)
+}
+
+// Cost is a prediction in seconds. CPU, Disk and Network are each the time of
+// the node that needs that resource longest. They overlap, so Seconds is less
+// than their sum. Queue is the part of Seconds that is due to other jobs.
+type Cost struct {
+	Seconds float64 `json:"seconds"`
+	CPU     float64 `json:"cpu"`
+	Disk    float64 `json:"disk"`
+	Network float64 `json:"network"`
+	Queue   float64 `json:"queue"`
+
+	WireBytes  int64 `json:"wire_bytes"`
+	SpillBytes int64 `json:"spill_bytes"`
+}
+
+func (c *Cost) add(o Cost) {
+	c.Seconds += o.Seconds
+	c.CPU += o.CPU
+	c.Disk += o.Disk
+	c.Network += o.Network
+	c.Queue += o.Queue
+	c.WireBytes += o.WireBytes
+	c.SpillBytes += o.SpillBytes
+}
+
+// Stage is a stage of the program with what is expected of it.
+type Stage struct {
+	flow.Stage
+	Nodes     int  `json:"nodes"`   // that run its tasks
+	Sources   int  `json:"sources"` // nodes that it reads or fetches from
+	Predicted Cost `json:"predicted"`
+}
+
+// Choice is a plan to carry out.
+//
+// For Rebalance the caller first spreads the input evenly, for good, and then
+// calls Choose again with the new pieces and this Method. If the move fails or
+// runs far past MoveSeconds, it can do the same with the old pieces and no Uses.
+type Choice struct {
+	Method    string     `json:"method"`
+	Placement string     `json:"placement"`
+	Shape     flow.Shape `json:"shape"`
+	// Nodes, in ascending order, run every stage that is not AtData.
+	Nodes  []int   `json:"nodes"`
+	Stages []Stage `json:"stages"` // as the program numbers them
+
+	Seconds     float64 `json:"seconds"` // of the move and all stages
+	MoveSeconds float64 `json:"move_seconds,omitempty"`
+
+	// Work, in node-seconds, and the Memory and Disk to reserve are totals over
+	// the cluster.
+	Work   float64 `json:"work"`
+	Memory int64   `json:"memory"`
+	Disk   int64   `json:"disk"`
+}

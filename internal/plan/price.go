@@ -1,0 +1,298 @@
+package plan
+
+import (
+	"math"
+
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+)
+
+// Overheads that do not grow with bytes. They are what limits a job's width
+// and its number of tasks.
+const (
+	stageSeconds   = 2e-3     // a barrier, and the first round trips after it
+	enlistSeconds  = 100e-6   // of the driver, for each node in each stage
+	handOutSeconds = 60e-6    // of the driver, for each task
+	taskSeconds    = 200e-6   // of a worker's core, for each task
+	requestSeconds = 60e-6    // of a core at each end, for each request for tiles
+	requestBytes   = 16 << 10 // what a request costs the wire, as if it were bytes
+	tileSeconds    = 0.2e-6   // of a core at each end, for each tile
+	syncSeconds    = 3e-3     // until the last file of a stage is durable
+
+	// secondAttempt bounds the wait for a slow node's last task, in typical
+	// tasks: by then another node has done it again.
+	secondAttempt = 3
+)
+
+// layoutPlan is one way to run some stages.
+type layoutPlan struct {
+	method string
+	stages []flow.Stage
+	nodes  []int // best first
+	input  *layout
+	dealt  bool // equal shares, whatever the nodes' speeds
+	// kept holds the bytes that each node keeps of each stage that is over.
+	// Pricing starts at stage len(kept).
+	kept [][]float64
+}
+
+// outlook is a way in which the picture may be wrong. The zero value is that
+// it is right, and that no other job runs.
+type outlook struct {
+	lasts    float64 // if set, share nodes with other jobs as a job this long would
+	hogs     bool    // a tenth of the plan's nodes get up to triple load
+	slowWire bool    // the wire is a fifth slower than was learnt
+}
+
+// priced is the outcome of a layoutPlan under one outlook.
+type priced struct {
+	Cost
+	stages   []Stage
+	work     float64 // node-seconds of each node's scarcest resource
+	overflow bool    // some node would run out of disk
+}
+
+// pricer holds working memory, by node, that is reused from plan to plan.
+type pricer struct {
+	*cluster
+	active                []int // the plan's nodes, and all that hold its data
+	seen                  []bool
+	slowCore, slowWire    []float64
+	cores                 []float64
+	share, held, diskUsed []float64
+	keepers               [][]float64 // by stage: the fraction of its tiles on each node
+	poolLoad              []float64
+}
+
+func newPricer(c *cluster) *pricer {
+	floats := func() []float64 { return make([]float64, len(c.nodes)) }
+	return &pricer{
+		cluster: c, seen: make([]bool, len(c.nodes)), poolLoad: make([]float64, len(c.pools)),
+		slowCore: floats(), slowWire: floats(), cores: floats(), share: floats(), held: floats(), diskUsed: floats(),
+	}
+}
+
+func (p *pricer) price(plan *layoutPlan, o outlook) priced {
+	p.prepare(plan, o)
+	out := priced{stages: make([]Stage, 0, len(plan.stages))}
+	for s := len(plan.kept); s < len(plan.stages); s++ {
+		stage, work := p.stage(plan, s)
+		out.stages = append(out.stages, stage)
+		out.add(stage.Predicted)
+		out.work += work
+	}
+	for _, i := range plan.nodes {
+		out.overflow = out.overflow || p.diskUsed[i] > p.nodes[i].disk
+	}
+	return out
+}
+
+func (p *pricer) prepare(plan *layoutPlan, o outlook) {
+	for len(p.keepers) < len(plan.stages) {
+		p.keepers = append(p.keepers, make([]float64, len(p.nodes)))
+	}
+	clear(p.seen)
+	p.active = p.active[:0]
+	enlist := func(i int) {
+		if p.seen[i] {
+			return
+		}
+		p.seen[i], p.active = true, append(p.active, i)
+		p.held[i], p.diskUsed[i], p.slowCore[i] = 0, 0, 1
+		if o.lasts > 0 {
+			p.slowCore[i] = p.nodes[i].crowd(o.lasts)
+		}
+		if p.slowWire[i] = p.slowCore[i]; o.slowWire {
+			p.slowWire[i] *= 1.25
+		}
+	}
+	for k, i := range plan.nodes {
+		if enlist(i); o.hogs && k%10 == 0 {
+			p.slowCore[i] *= 1 + 2*p.nodes[i].doubt
+		}
+	}
+	for _, i := range plan.input.holders {
+		enlist(i)
+	}
+	for s, kept := range plan.kept {
+		total := 0.0
+		for i, bytes := range kept {
+			if bytes > 0 {
+				enlist(i) // its report already counts these tiles as memory used
+				total += bytes
+			}
+		}
+		for i, bytes := range kept {
+			p.keepers[s][i] = bytes / max(total, 1)
+		}
+	}
+}
+
+// source guesses which earlier stage's tiles a stage fetches: the latest that
+// kept enough, or else the one that kept most. It returns -1 for none.
+func source(stages []flow.Stage, s int) int {
+	best := -1
+	for e := s - 1; e >= 0 && stages[s].FetchBytes > 0; e-- {
+		if 4*stages[e].KeepBytes >= stages[s].FetchBytes {
+			return e
+		}
+		if best < 0 || stages[e].KeepBytes > stages[best].KeepBytes {
+			best = e
+		}
+	}
+	return best
+}
+
+// divide sets each node's share of a stage's tasks, and the cores that it can
+// give them. Tasks are pulled, so shares follow speed. It returns how many
+// nodes take part.
+func (p *pricer) divide(plan *layoutPlan, st *flow.Stage) (workers int) {
+	for _, i := range p.active {
+		n := &p.nodes[i]
+		p.share[i] = 0
+		p.cores[i] = max(1, min(n.cores, n.budget/2/float64(st.Memory+1)))
+	}
+	if st.AtData {
+		for _, i := range plan.input.holders {
+			if p.share[i] = plan.input.supply[i]; p.share[i] > 1e-12 {
+				workers++
+			}
+		}
+		return max(1, workers)
+	}
+	nodes := plan.nodes[:max(1, min(len(plan.nodes), st.Tasks))]
+	fetch, read, store := float64(st.FetchBytes), float64(st.ReadBytes), float64(st.StoreBytes)
+	total := 0.0
+	for _, i := range nodes {
+		n := &p.nodes[i]
+		cpu := (st.Seconds*n.compute + (2*fetch+read+3*store)*n.handle) / p.cores[i]
+		alone := max(max(cpu, 2*store*n.write)*p.slowCore[i], (fetch+store)*n.wire*p.slowWire[i], 1e-9)
+		if plan.dealt {
+			alone = 1
+		}
+		p.share[i] = 1 / alone
+		total += p.share[i]
+	}
+	for _, i := range nodes {
+		p.share[i] /= total
+	}
+	return len(nodes)
+}
+
+// stage prices one stage as its slowest node's scarcest resource, plus what
+// cannot be overlapped with that.
+func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
+	st, in := &plan.stages[s], plan.input
+	out = Stage{Stage: *st, Nodes: p.divide(plan, st)}
+	tasks, workers := float64(max(1, st.Tasks)), float64(out.Nodes)
+	fetch, read, store := float64(st.FetchBytes), float64(st.ReadBytes), float64(st.StoreBytes)
+
+	// A task of the blocks method takes nearly all it fetches from the one task
+	// that had the same block, and so can run beside it. Other fetches are from
+	// every task of the source stage.
+	from, tiles, follows := p.share, 0.0, false
+	if e := source(plan.stages, s); e >= 0 {
+		from, tiles = p.keepers[e], tasks*float64(plan.stages[e].Tasks)
+		if follows = plan.method == Blocks && plan.stages[e].Tasks == st.Tasks; follows {
+			tiles = tasks
+		}
+	}
+	farRead := read
+	for _, i := range p.active {
+		farRead -= read * min(p.share[i], in.held[i])
+		if fetch > 0 && from[i] > 1e-12 || fetch == 0 && in.supply[i] > 1e-12 {
+			out.Sources++
+		}
+	}
+	requests := min(tiles, tasks*float64(out.Sources))
+	mirrored := store / float64(len(p.nodes)) // second copies land all over the cluster
+
+	clear(p.poolLoad)
+	var worst, wire, spilled, slowestTask, meanTask float64
+	c := &out.Predicted
+	for _, i := range p.active {
+		n, share := &p.nodes[i], p.share[i]
+		near := share * from[i]
+		if follows {
+			near = min(share, from[i])
+		}
+		nearRead, sentRead := read*min(share, in.held[i]), farRead*in.supply[i]
+		asked, answered := share-near, from[i]-near
+		received := share*read - nearRead + asked*fetch + mirrored
+		sent := sentRead + answered*fetch + share*store
+		written := share*store + mirrored
+
+		kept := share * float64(st.KeepBytes)
+		room := n.memory - min(share*tasks, p.cores[i])*float64(st.Memory) - p.held[i]
+		spill := kept - max(0, min(kept, room))
+		p.held[i] += kept - spill
+		p.diskUsed[i] += written + spill
+
+		chores := share*tasks*taskSeconds + (asked+answered)*requests*requestSeconds + (share+from[i])*tiles*tileSeconds
+		own := (share*st.Seconds*n.compute + (received+share*read+written)*n.handle + chores*n.chore) * p.slowCore[i]
+		core := own + (sent+sentRead+2*spill)*n.handle*p.slowCore[i]
+		cpu := core / p.cores[i]
+		disk := ((nearRead+sentRead+spill)*n.read + (written+spill)*n.write) * p.slowCore[i]
+		net := (max(received, sent) + max(asked, answered)*requests*requestBytes) * n.wire * p.slowWire[i]
+		if n.pool >= 0 {
+			p.poolLoad[n.pool] += core
+		}
+
+		// A task's steps follow one another, so the lesser resources hide behind
+		// the scarcest only as far as there are other tasks to overlap with.
+		most := max(cpu, disk, net)
+		worst = max(worst, most+(cpu+disk+net-most)/max(1, share*tasks/p.cores[i]))
+		if share > 1e-12 {
+			task := max(own, disk, net) / max(1, share*tasks)
+			slowestTask, meanTask = max(slowestTask, task), meanTask+task/workers
+		}
+		c.CPU, c.Disk, c.Network = max(c.CPU, cpu), max(c.Disk, disk), max(c.Network, net)
+		wire, spilled, work = wire+sent, spilled+spill, work+most/p.slowCore[i]
+	}
+	for pool, core := range p.poolLoad {
+		c.CPU = max(c.CPU, core/p.pools[pool])
+	}
+	for _, i := range p.active {
+		p.keepers[s][i] = p.share[i]
+	}
+
+	// Whole tasks do not divide evenly: the stage ends about half a task after
+	// the fluid finish, and lasts at least one.
+	if !plan.dealt {
+		slowestTask = min(slowestTask, secondAttempt*meanTask)
+	}
+	busy := max(worst, c.CPU)
+	busy = max(busy+slowestTask/2*(1-1/tasks), slowestTask)
+	c.Seconds = stageSeconds + workers*enlistSeconds + math.Hypot(busy, tasks*handOutSeconds)
+	if store > 0 {
+		c.Seconds += syncSeconds
+	}
+	c.WireBytes, c.SpillBytes = int64(wire), int64(spilled)
+	return out, work
+}
+
+// judged is a plan with its expected and worst plausible outcomes.
+type judged struct {
+	layoutPlan
+	priced
+	worst float64
+}
+
+// judge prices a plan as the picture stands, and then as it may well be.
+func (p *pricer) judge(plan layoutPlan) judged {
+	j := judged{layoutPlan: plan, priced: p.price(&plan, outlook{})}
+	var o outlook
+	if p.busy > 0 {
+		o.lasts = j.Seconds
+		alone := j.priced
+		j.priced = p.price(&plan, o)
+		j.work = alone.work
+		for s := range j.priced.stages {
+			c := &j.priced.stages[s].Predicted
+			c.Queue = max(0, c.Seconds-alone.stages[s].Predicted.Seconds)
+			j.Queue += c.Queue
+		}
+	}
+	o.hogs, o.slowWire = true, true
+	j.worst = max(j.Seconds, p.price(&plan, o).Seconds)
+	return j
+}
