@@ -1,0 +1,74 @@
+package tile
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/exchange/exchangetest"
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/memory"
+)
+
+func TestTilesComeBackFromMemoryDiskAndOtherNodes(t *testing.T) {
+	const tasks, each = 20, 5
+	r := rand.New(rand.NewPCG(1, 1))
+	nodes := exchangetest.New(t, 3)
+	var stores []*Store
+	for _, node := range nodes {
+		store := NewStore([]string{t.TempDir(), filepath.Join(t.TempDir(), "broken")})
+		store.Routes(node.Mux)
+		store.Open("run")
+		stores = append(stores, store)
+	}
+	var want [tasks][each][]byte
+	holders := make([]int, tasks)
+	for task := range tasks {
+		sizes := []int{0, r.IntN(9), r.IntN(1000), r.IntN(400_000), 64}
+		set, tiles := NewSet(sizes)
+		for i, tile := range tiles {
+			_, _ = rand.NewChaCha8([32]byte{byte(task), byte(i)}).Read(tile)
+			want[task][i] = bytes.Clone(tile)
+		}
+		holders[task] = task % len(nodes)
+		stores[holders[task]].Put("run", flow.Task{Index: task}, set)
+	}
+	for _, store := range stores {
+		budget := store.Resident() / 2
+		if spilled, err := store.Shrink(budget); err != nil || spilled < budget || store.Resident() > budget {
+			t.Fatalf("spilled %d for a budget of %d, left %d: %v", spilled, budget, store.Resident(), err)
+		}
+	}
+	fetch := func(tile int) (*Tiles, error) {
+		return stores[0].Fetch(t.Context(), nodes[0].Peers, Fetch{"run", flow.Need{From: 2, To: tasks, Tile: tile}, holders[2:], func(int) {}})
+	}
+	for tile := range each {
+		got, err := fetch(tile)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, data := range got.Data {
+			if !bytes.Equal(data, want[2+i][tile]) {
+				t.Errorf("tile %d of task %d differs", tile, 2+i)
+			}
+		}
+		got.Release()
+	}
+
+	stores[2].Forget("run")
+	_, err := fetch(3)
+	if blame, ok := errors.AsType[*HolderError](err); !ok || blame.Holder != 2 || !errors.Is(err, errs.NotFound) {
+		t.Errorf("after node 2 forgot its tiles: %v", err)
+	}
+	stores[0].Forget("run")
+	stores[1].Forget("run")
+	for start := time.Now(); memory.InUse() != 0; time.Sleep(time.Millisecond) { // a handler may still be returning
+		if time.Since(start) > time.Minute {
+			t.Fatalf("%d bytes leaked", memory.InUse())
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package tile
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/exchange"
+	"github.com/kestrel-ridge/chirpdb/internal/memory"
+)
+
+// A query is answered with each tile in turn: its size in 8 bytes, its data,
+// and padding to a multiple of 8.
+const (
+	path = exchange.Prefix + "tiles"
+	word = 8
+)
+
+func framed(size int) int { return word + (size+word-1)&^(word-1) }
+
+// writers join small tiles into writes that the exchange sends in one batch.
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 240<<10) }}
+
+// Routes serves the store's tiles to other nodes.
+func (s *Store) Routes(mux *http.ServeMux) { mux.HandleFunc("POST "+path, s.serve) }
+
+func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
+	var q query
+	if err := json.NewDecoder(r.Body).Decode(&q); err != nil {
+		errs.Write(w, err)
+		return
+	}
+	tiles, err := s.get(q)
+	if err != nil {
+		errs.Write(w, err)
+		return
+	}
+	defer tiles.Release()
+	total := 0
+	for _, tile := range tiles.Data {
+		total += framed(len(tile))
+	}
+	w.Header().Set("Content-Length", strconv.Itoa(total))
+	out := writers.Get().(*bufio.Writer)
+	defer writers.Put(out)
+	out.Reset(w)
+	// The first error sticks, and means that the caller has gone.
+	var padding [word]byte
+	for _, tile := range tiles.Data {
+		_, _ = out.Write(binary.LittleEndian.AppendUint64(out.AvailableBuffer(), uint64(len(tile))))
+		_, _ = out.Write(tile)
+		_, _ = out.Write(padding[:framed(len(tile))-word-len(tile)])
+	}
+	_ = out.Flush()
+}
+
+// request asks another node for tiles.
+func request(ctx context.Context, peers *exchange.Peers, node int, q query) (*Tiles, error) {
+	body, err := json.Marshal(q)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := peers.Do(ctx, node, http.MethodPost, path, body)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Close()
+	buffer := memory.Get(int(reply.Size))
+	if _, err := io.ReadFull(reply, buffer.Bytes); err != nil {
+		buffer.Release()
+		return nil, err
+	}
+	tiles, rest := &Tiles{release: []func(){buffer.Release}}, buffer.Bytes
+	for range q.Tasks {
+		if len(rest) < word || binary.LittleEndian.Uint64(rest) > uint64(len(rest)-word) {
+			buffer.Release()
+			return nil, errs.Corrupt.Errorf("node %d sent fewer tiles than it was asked for", node)
+		}
+		size := int(binary.LittleEndian.Uint64(rest))
+		tiles.Data, rest = append(tiles.Data, rest[word:word+size:word+size]), rest[framed(size):]
+	}
+	return tiles, nil
+}
