@@ -1,0 +1,182 @@
+package fft
+
+import (
+	"fmt"
+	"slices"
+	"unsafe"
+)
+
+// leafVecs is the most Vecs that several passes can work on within a level-1 cache.
+const leafVecs = 256
+
+// Smooth reports whether n is a length that the package can transform.
+func Smooth(n int64) bool {
+	for _, p := range [...]int64{2, 3, 5} {
+		for n > 0 && n%p == 0 {
+			n /= p
+		}
+	}
+	return n == 1
+}
+
+// Columns transforms the columns of panels of one length, in place.
+type Columns struct {
+	levels []level // from the longest span down
+	leaf   int     // the longest span of at most leafVecs
+	bins   []int32 // by position
+	places []int32 // positions, by bin
+}
+
+// level splits each span of Vecs into radix shorter ones.
+type level struct {
+	span, radix      int
+	kernel           func(base unsafe.Pointer, bytes int, s *pass)
+	forward, inverse pass
+}
+
+// pass tells a kernel how to do the butterflies of a level. Forward passes
+// decimate in frequency and inverse ones in time, so neither reorders anything.
+type pass struct {
+	in            int            // bytes between a butterfly's inputs
+	first, out    int            // bytes from output 0 to output 1, and between later ones
+	before, after bool           // when to apply the twiddles, if at all
+	twiddles      unsafe.Pointer // radix-1 of them for each butterfly of a span
+}
+
+// twiddle holds its imaginary part with both signs, because the simd package has
+// a fused multiply-add but no multiply-subtract.
+type twiddle struct{ re, im, minusIm float32 }
+
+const twiddleBytes = int(unsafe.Sizeof(twiddle{}))
+
+// NewColumns plans transforms of length n, which must be Smooth.
+func NewColumns(n int) *Columns {
+	if !Smooth(int64(n)) {
+		panic(fmt.Sprintf("fft: length %d is not 2^a 3^b 5^c", n))
+	}
+	c := &Columns{leaf: 1, bins: []int32{0}, places: make([]int32, n)}
+	for span := n; span > 1; span /= c.levels[len(c.levels)-1].radix {
+		c.levels = append(c.levels, newLevel(span))
+		if span <= leafVecs {
+			c.leaf = max(c.leaf, span)
+		}
+	}
+	for _, l := range slices.Backward(c.levels) {
+		inner := c.bins
+		c.bins = make([]int32, l.span)
+		for pos := range c.bins {
+			c.bins[pos] = int32(pos/len(inner)) + int32(l.radix)*inner[pos%len(inner)]
+		}
+	}
+	for pos, bin := range c.bins {
+		c.places[bin] = int32(pos)
+	}
+	return c
+}
+
+func newLevel(span int) level {
+	l := level{span: span}
+	switch {
+	case span%5 == 0:
+		l.radix, l.kernel = 5, radix5
+	case span%3 == 0:
+		l.radix, l.kernel = 3, radix3
+	case span == 2:
+		l.radix, l.kernel = 2, radix2
+	case span == 4 || span == 16:
+		l.radix, l.kernel = 4, radix4
+	default:
+		l.radix, l.kernel = 8, radix8
+	}
+	m := span / l.radix
+	forward, inverse := make([]twiddle, 0, span-m), make([]twiddle, 0, span-m)
+	for j := range m {
+		root, w := Ratio(-int64(j), int64(span)).Phasor(), complex128(1)
+		for range l.radix - 1 {
+			w *= root
+			re, im := float32(real(w)), float32(imag(w))
+			forward, inverse = append(forward, twiddle{re, im, -im}), append(inverse, twiddle{re, -im, im})
+		}
+	}
+	in := m * VecBytes
+	l.forward = pass{in: in, first: in, out: in, after: m > 1, twiddles: address(forward)}
+	l.inverse = pass{in: in, first: (l.radix - 1) * in, out: -in, before: m > 1, twiddles: address(inverse)}
+	return l
+}
+
+// Len returns the length of a column.
+func (c *Columns) Len() int { return len(c.bins) }
+
+// Bin returns the bin that Forward leaves at a position.
+func (c *Columns) Bin(pos int) int { return int(c.bins[pos]) }
+
+// Pos returns the position at which Forward leaves a bin.
+func (c *Columns) Pos(bin int) int { return int(c.places[bin]) }
+
+// Forward transforms each column of p from natural order to scrambled order.
+func (c *Columns) Forward(p []Vec) { c.transform(p, toSpectrum, nil) }
+
+// Inverse transforms each column of p from scrambled order to natural order.
+func (c *Columns) Inverse(p []Vec) { c.transform(p, toSamples, nil) }
+
+// direction says which halves of a round trip to do.
+type direction int
+
+const (
+	toSpectrum direction = 1 << iota
+	toSamples
+)
+
+// transform calls visit, if it is not nil, with the position of each leaf of the
+// spectrum, while that is in cache.
+func (c *Columns) transform(p []Vec, d direction, visit func(pos int)) {
+	c.check(p)
+	c.walk(p, 0, c.levels, d, visit)
+}
+
+func (c *Columns) check(p []Vec) {
+	if len(p) != c.Len() {
+		panic(fmt.Sprintf("fft: panel of %d rows given to a plan for %d", len(p), c.Len()))
+	}
+}
+
+// walk works depth first, so that each span stays in the smallest cache it fits.
+func (c *Columns) walk(p []Vec, pos int, levels []level, d direction, visit func(pos int)) {
+	here := levels
+	if len(p) > c.leaf {
+		here = levels[:1]
+	}
+	if d&toSpectrum != 0 {
+		for i := range here {
+			here[i].kernel(address(p), len(p)*VecBytes, &here[i].forward)
+		}
+	}
+	if len(p) > c.leaf {
+		for at, m := 0, len(p)/levels[0].radix; at < len(p); at += m {
+			c.walk(p[at:at+m], pos+at, levels[1:], d, visit)
+		}
+	} else if visit != nil {
+		visit(pos)
+	}
+	if d&toSamples != 0 {
+		for i := len(here) - 1; i >= 0; i-- {
+			here[i].kernel(address(p), len(p)*VecBytes, &here[i].inverse)
+		}
+	}
+}
+
+// Twiddle multiplies lane l of p[pos] by exp(-2 pi i Bin(pos) (column+l) / total),
+// or by its conjugate if inverse is set.
+func (c *Columns) Twiddle(p []Vec, column, total int64, inverse bool) {
+	c.check(p)
+	first, step := Ratio(-column, total), Ratio(-1, total)
+	if inverse {
+		first, step = -first, -step
+	}
+	var turns [batch]phases
+	for at := 0; at < len(p); at += batch {
+		part := p[at:min(at+batch, len(p))]
+		ramps(turns[:len(part)], c.bins[at:], first, step)
+		rotate(part, part, turns[:], 1)
+	}
+}

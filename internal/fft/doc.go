@@ -1,0 +1,19 @@
+// Package fft computes single-precision Fourier transforms of any length
+// 2^a 3^b 5^c, and what goes around them: unpacking, twiddles, chirps and
+// weighted sums.
+//
+// Forward transforms have the kernel exp(-2 pi i k n / N). Inverses have the
+// other sign and are not scaled. Plans never change once made, so goroutines
+// may share them. A wrong length is a programmer's error, and panics.
+//
+// All arithmetic is on panels: slices of Vec, with one column in each lane and
+// real and imaginary parts apart, so that butterflies need no shuffles. Spectra
+// stay in a scrambled order, which is the same on every machine.
+//
+// The files named *_simd.go hold the kernels, written once for any vector width.
+// They take raw addresses, which their callers have checked. A toolchain without
+// the simd package builds their generated twins, *_twin.go, on package onelane.
+// Only the files named shuffle_*.go know a processor.
+package fft
+
+//go:generate go run ./twin

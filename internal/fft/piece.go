@@ -1,0 +1,86 @@
+package fft
+
+import (
+	"math"
+
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
+)
+
+// Piece is a part of a Row's spectrum that fits the level-1 cache. Lanes that
+// stand for no bin must stay zero; the methods see to that.
+type Piece struct {
+	Data []Vec
+	At   int // index of Data in its spectrum
+
+	// Lane l < width of Data[i] is bin first + l + step()*row.pieceOrder[i].
+	row          *Row
+	first, width int
+}
+
+func (p Piece) step() int { return p.row.Len() / len(p.Data) }
+
+// Of returns the same piece of another spectrum.
+func (p Piece) Of(spec []Vec) []Vec { return spec[p.At:][:len(p.Data)] }
+
+// Times sets the piece to from * h. from may be the piece's own Data.
+func (p Piece) Times(from, h []Vec) { multiply(p.Data, from, h) }
+
+// Load fills the piece from a whole spectrum in natural order, in a plain coding.
+func (p Piece) Load(src []byte, c signal.Coding) {
+	for i, n := range p.row.pieceOrder {
+		Load(p.Data[i:i+1], src[c.Bytes(int64(p.first+p.step()*int(n))):], c, 0, p.width)
+	}
+}
+
+// Store copies the piece to its places in a whole spectrum in natural order.
+func (p Piece) Store(dst []complex64) {
+	for i, n := range p.row.pieceOrder {
+		Store(dst[p.first+p.step()*int(n):], p.Data[i:i+1], 0, p.width)
+	}
+}
+
+// Chirp is a response for a row whose bin j is bin k = First + Stride*j of a
+// transform of Length samples. With u = k/Length, less 1 if that is 1/2 or more,
+// it is Gain exp(2 pi i turns), where
+//
+//	turns = A u^2 / (1 + B u) + Phase + (Delay + Shift) u
+//
+// Turns are reduced in float64, and Shift's part in integers, before anything is
+// narrowed to float32.
+type Chirp struct {
+	A, B, Phase, Delay float64
+	Shift, Length      int64
+	First, Stride      int64
+	Gain               float32
+}
+
+// chirpRun is a Chirp in terms of signed bins, for the Vecs of one piece.
+type chirpRun struct {
+	wide                [batch][Lanes]float64 // working space
+	bins                [Lanes]float64        // of the first Vec: even lanes, then odd ones
+	start               phases                // Phase, and Shift's part at those bins, by lane
+	a, b, delay, length float64
+	rowBins             float64 // from one Vec to the next in natural order
+	rowShift            Turn    // Shift's part over that distance
+}
+
+// Chirp sets the piece to from times c. from may be the piece's own Data.
+func (p Piece) Chirp(from []Vec, c *Chirp) {
+	n, rowBins := float64(c.Length), c.Stride*int64(p.step())
+	run := chirpRun{
+		a: c.A / (n * n), b: c.B / n, delay: c.Delay / n, length: n,
+		rowBins: float64(rowBins), rowShift: Ratio(c.Shift, c.Length).Times(rowBins),
+	}
+	phase, shift := Turn((c.Phase-math.Floor(c.Phase))*(1<<63))<<1, Ratio(c.Shift, c.Length)
+	for l := range Lanes {
+		k := c.First + c.Stride*int64(p.first+min(l, p.width-1))
+		run.bins[l/2+l%2*Lanes/2] = float64(k)
+		run.start[l] = (phase + shift.Times(k)).short()
+	}
+	var turns [batch]phases
+	for at := 0; at < len(p.Data); at += batch {
+		part := p.Data[at:min(at+batch, len(p.Data))]
+		chirpPhases(turns[:len(part)], p.row.pieceOrder[at:], &run)
+		rotate(part, from[at:], turns[:], c.Gain)
+	}
+}

@@ -1,0 +1,196 @@
+package fft
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
+)
+
+// Row transforms one contiguous run of samples.
+//
+// It sees the run as a matrix, x[r*width + c]. The outer step takes a few panels
+// of columns at a time, transforms and twiddles them, and transposes them into the
+// spectrum. There each group of Lanes rows is a panel, which the inner step
+// transforms in place. So each Vec of a spectrum holds consecutive bins, and the
+// samples cross the memory bus about once in each step.
+type Row struct {
+	outer, inner  *Columns
+	height, width int   // of the matrix
+	groups        int   // panels in a spectrum
+	columns       int   // taken at a time by the outer step
+	laneTwiddles  []Vec // for each row k, w^(k*lane)
+	pieceOrder    []int32
+}
+
+// outerVecs is the most Vecs that the outer step works on at a time.
+var outerVecs, maxHeight = 2048, 256
+
+// NewRow plans transforms of length n, which must be Smooth.
+func NewRow(n int) *Row {
+	r := layout(n)
+	r.outer, r.inner = NewColumns(r.height), NewColumns(r.width)
+	r.laneTwiddles = make([]Vec, r.height)
+	for k := range r.laneTwiddles {
+		root, w := Ratio(-int64(k), int64(n)).Phasor(), complex128(1)
+		for l := range Lanes {
+			r.laneTwiddles[k].Set(l, complex64(w))
+			w *= root
+		}
+	}
+	for _, bin := range r.inner.bins[:r.inner.leaf] {
+		r.pieceOrder = append(r.pieceOrder, bin/int32(r.width/r.inner.leaf))
+	}
+	return r
+}
+
+// layout chooses the matrix: one that fills its lanes, and is nearly square
+// until its columns would outgrow the cache.
+func layout(n int) *Row {
+	if !Smooth(int64(n)) {
+		panic(fmt.Sprintf("fft: length %d is not 2^a 3^b 5^c", n))
+	}
+	ideal := min(math.Sqrt(float64(n)), float64(maxHeight))
+	r, best := &Row{}, math.Inf(1)
+	for height := 1; height <= min(n, 4*maxHeight); height++ {
+		if n%height != 0 {
+			continue
+		}
+		cost := 0.1 * math.Abs(math.Log(float64(height)/ideal))
+		for _, side := range [...]int{height, n / height} {
+			cost += float64(ceilDiv(side, Lanes)*Lanes) / float64(side)
+		}
+		if cost < best {
+			r.height, best = height, cost
+		}
+	}
+	r.width, r.groups = n/r.height, ceilDiv(r.height, Lanes)
+	r.columns = Lanes * min(max(1, outerVecs/r.height), ceilDiv(r.width, Lanes))
+	return r
+}
+
+// Len returns the number of samples in a row.
+func (r *Row) Len() int { return r.height * r.width }
+
+// Size returns the length of a spectrum buffer, which includes working space.
+func (r *Row) Size() int { return r.groups*r.width + r.columns/Lanes*r.height + 2*Lanes }
+
+// RowSize returns NewRow(n).Size() without making tables.
+func RowSize(n int) int { return layout(n).Size() }
+
+// Seconds estimates one transform of length n, on a core with 512-bit vectors.
+func Seconds(n int) float64 {
+	bits := math.Log2(float64(n))
+	return float64(n) * (0.05*bits + 0.1*max(0, bits-16)) * 1e-9
+}
+
+// Locate returns where a bin is in a spectrum.
+func (r *Row) Locate(bin int) (vec, lane int) {
+	k := bin % r.height
+	return k/Lanes*r.width + r.inner.Pos(bin/r.height), k % Lanes
+}
+
+// Forward transforms src, in a plain coding, into spec. If visit is not nil, it is
+// given each piece of the spectrum as that is finished, and may change it.
+func (r *Row) Forward(spec []Vec, src []byte, c signal.Coding, visit func(Piece)) {
+	r.outerForward(spec, src, c)
+	r.innerStep(spec, toSpectrum, visit)
+}
+
+// Inverse transforms spec into dst, and destroys spec. If visit is not nil, it is
+// given each piece just before that is used, and may change it or fill it.
+func (r *Row) Inverse(dst []complex64, spec []Vec, visit func(Piece)) {
+	r.innerStep(spec, toSamples, visit)
+	r.outerInverse(dst, spec)
+}
+
+// Filter is Forward and then Inverse, with one pass over memory fewer. dst may be
+// the same memory as src.
+func (r *Row) Filter(dst []complex64, src []byte, c signal.Coding, spec []Vec, visit func(Piece)) {
+	r.outerForward(spec, src, c)
+	r.innerStep(spec, toSpectrum|toSamples, visit)
+	r.outerInverse(dst, spec)
+}
+
+func (r *Row) innerStep(spec []Vec, d direction, visit func(Piece)) {
+	for g := range r.groups {
+		at := g * r.width
+		r.inner.transform(spec[at:at+r.width], d, func(pos int) {
+			if visit != nil {
+				visit(Piece{
+					Data: spec[at+pos:][:r.inner.leaf], At: at + pos, row: r,
+					first: g*Lanes + r.height*r.inner.Bin(pos), width: min(Lanes, r.height-g*Lanes),
+				})
+			}
+		})
+	}
+}
+
+func (r *Row) outerForward(spec []Vec, src []byte, c signal.Coding) {
+	for from := 0; from < r.width; from += r.columns {
+		work, columns := r.work(spec, from)
+		Load(work, src[c.Bytes(int64(from)):], c, r.width, columns)
+		for at := 0; at < len(work); at += r.height {
+			r.outer.Forward(work[at : at+r.height])
+			r.cross(spec, work[at:at+r.height], from+at/r.height*Lanes, toSpectrum)
+		}
+	}
+}
+
+func (r *Row) outerInverse(dst []complex64, spec []Vec) {
+	for from := 0; from < r.width; from += r.columns {
+		work, columns := r.work(spec, from)
+		for at := 0; at < len(work); at += r.height {
+			r.cross(spec, work[at:at+r.height], from+at/r.height*Lanes, toSamples)
+			r.outer.Inverse(work[at : at+r.height])
+		}
+		Store(dst[from:], work, r.width, columns)
+	}
+}
+
+// work returns the panels for the columns taken with this one, and how many those are.
+func (r *Row) work(spec []Vec, from int) (panels []Vec, columns int) {
+	columns = min(r.columns, r.width-from)
+	return spec[r.groups*r.width+2*Lanes : r.Size()][:ceilDiv(columns, Lanes)*r.height], columns
+}
+
+var inOrder = []int32{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
+
+// cross twiddles and transposes between the spectrum and the panel that starts at
+// a column, a square at a time. Lanes past the last row or column are zero.
+func (r *Row) cross(spec, panel []Vec, column int, d direction) {
+	squares := spec[r.groups*r.width:]
+	square, ragged := (*[Lanes]Vec)(squares), (*[Lanes]Vec)(squares[Lanes:])
+	step := Ratio(-int64(column), int64(r.Len()))
+	var turns [batch]phases
+	var rowTwiddles [batch]Vec
+	for g := range r.groups {
+		if g%batch == 0 {
+			count := min(batch, r.groups-g)
+			for k := range count * Lanes {
+				turns[k/Lanes][k%Lanes] = step.Times(int64(g*Lanes + k)).short()
+			}
+			rotate(rowTwiddles[:count], ones[:], turns[:], 1)
+		}
+		places, lanes := r.outer.places[g*Lanes:], r.laneTwiddles[g*Lanes:min(r.height, (g+1)*Lanes)]
+		there := spec[g*r.width:][column:min(r.width, column+Lanes)]
+		switch {
+		case d == toSpectrum:
+			twiddleRows(square[:], inOrder, panel, places, lanes, &rowTwiddles[g%batch], 1)
+			clear(square[len(lanes):])
+			if len(there) == Lanes {
+				shuffles.transpose((*[Lanes]Vec)(there), square)
+			} else {
+				shuffles.transpose(ragged, square)
+				copy(there, ragged[:])
+			}
+		default:
+			if len(there) < Lanes {
+				clear(ragged[copy(ragged[:], there):])
+				there = ragged[:]
+			}
+			shuffles.transpose(square, (*[Lanes]Vec)(there))
+			twiddleRows(panel, places, square[:], inOrder, lanes, &rowTwiddles[g%batch], -1)
+		}
+	}
+}

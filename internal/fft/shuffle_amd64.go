@@ -1,0 +1,169 @@
+//go:build go1.27 && goexperiment.simd
+
+package fft
+
+import (
+	"simd"
+	"simd/archsimd"
+	"unsafe"
+)
+
+func init() {
+	switch simd.VectorBitSize() {
+	case 512:
+		shuffles = shuffler{unpackInt8x8, unpackComplexInt8x16, unpackComplex64x16, packx16, transposex16}
+	case 256:
+		shuffles = shuffler{unpackInt8x8, unpackComplexInt8x8, unpackComplex64x8, packx8, transposex8}
+	}
+}
+
+// Indices into two vectors end to end: for alternating their lanes, and for
+// undoing that.
+var (
+	zipLow    = [Lanes]uint32{0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23}
+	zipHigh   = [Lanes]uint32{8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31}
+	unzipEven = [Lanes]uint32{0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30}
+	unzipOdd  = [Lanes]uint32{1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31}
+)
+
+func unpackComplexInt8x16(g grid) {
+	for row := range g.rows {
+		for panel := range g.panels {
+			v, p := g.at(row, panel, 2)
+			pairs := (*archsimd.Int16x16)(p).ExtendToInt32()
+			pairs.ShiftAllLeft(24).ShiftAllRight(24).ConvertToFloat32().StoreArray(&v.Re)
+			pairs.ShiftAllRight(8).ConvertToFloat32().StoreArray(&v.Im)
+		}
+	}
+}
+
+func unpackComplex64x16(g grid) {
+	even, odd := archsimd.LoadUint32x16Array(&unzipEven), archsimd.LoadUint32x16Array(&unzipOdd)
+	for row := range g.rows {
+		for panel := range g.panels {
+			v, p := g.at(row, panel, 8)
+			x := (*[2]archsimd.Float32x16)(p)
+			low, high := x[0], x[1]
+			low.ConcatPermute(high, even).StoreArray(&v.Re)
+			low.ConcatPermute(high, odd).StoreArray(&v.Im)
+		}
+	}
+}
+
+func packx16(g grid) {
+	low, high := archsimd.LoadUint32x16Array(&zipLow), archsimd.LoadUint32x16Array(&zipHigh)
+	for row := range g.rows {
+		for panel := range g.panels {
+			v, p := g.at(row, panel, 8)
+			re, im := archsimd.LoadFloat32x16Array(&v.Re), archsimd.LoadFloat32x16Array(&v.Im)
+			x := (*[2]archsimd.Float32x16)(p)
+			x[0], x[1] = re.ConcatPermute(im, low), re.ConcatPermute(im, high)
+		}
+	}
+}
+
+// transposex16 shuffles the 256 numbers like a pack of cards, four times.
+func transposex16(dst, src *[Lanes]Vec) {
+	low, high := archsimd.LoadUint32x16Array(&zipLow), archsimd.LoadUint32x16Array(&zipHigh)
+	twice := func(a, b, c, d archsimd.Float32x16) (_, _, _, _ archsimd.Float32x16) {
+		a, b, c, d = a.ConcatPermute(c, low), a.ConcatPermute(c, high), b.ConcatPermute(d, low), b.ConcatPermute(d, high)
+		return a.ConcatPermute(c, low), a.ConcatPermute(c, high), b.ConcatPermute(d, low), b.ConcatPermute(d, high)
+	}
+	x, y := (*[Lanes][2]archsimd.Float32x16)(unsafe.Pointer(src)), (*[Lanes][2]archsimd.Float32x16)(unsafe.Pointer(dst))
+	for h := range 2 {
+		a0, a1, a2, a3 := twice(x[0][h], x[4][h], x[8][h], x[12][h])
+		b0, b1, b2, b3 := twice(x[1][h], x[5][h], x[9][h], x[13][h])
+		c0, c1, c2, c3 := twice(x[2][h], x[6][h], x[10][h], x[14][h])
+		d0, d1, d2, d3 := twice(x[3][h], x[7][h], x[11][h], x[15][h])
+		y[0][h], y[1][h], y[2][h], y[3][h] = twice(a0, b0, c0, d0)
+		y[4][h], y[5][h], y[6][h], y[7][h] = twice(a1, b1, c1, d1)
+		y[8][h], y[9][h], y[10][h], y[11][h] = twice(a2, b2, c2, d2)
+		y[12][h], y[13][h], y[14][h], y[15][h] = twice(a3, b3, c3, d3)
+	}
+}
+
+// eights views a Vec, or Lanes complex samples, as 256-bit vectors.
+func eights[T any](p *T) *[4]archsimd.Float32x8 { return (*[4]archsimd.Float32x8)(unsafe.Pointer(p)) }
+
+func unpackInt8x8(g grid) {
+	var zero archsimd.Float32x8
+	for row := range g.rows {
+		for panel := range g.panels {
+			v, p := g.at(row, panel, 1)
+			words, y := (*archsimd.Int8x16)(p).ExtendToInt16(), eights(v)
+			y[0], y[1] = words.GetLo().ExtendToInt32().ConvertToFloat32(), words.GetHi().ExtendToInt32().ConvertToFloat32()
+			y[2], y[3] = zero, zero
+		}
+	}
+}
+
+func unpackComplexInt8x8(g grid) {
+	for row := range g.rows {
+		for panel := range g.panels {
+			v, p := g.at(row, panel, 2)
+			x, y := (*[2]archsimd.Int16x8)(p), eights(v)
+			for h := range 2 {
+				pairs := x[h].ExtendToInt32()
+				y[h], y[2+h] = pairs.ShiftAllLeft(24).ShiftAllRight(24).ConvertToFloat32(), pairs.ShiftAllRight(8).ConvertToFloat32()
+			}
+		}
+	}
+}
+
+// swapHalves exchanges a's high 128 bits with b's low ones.
+func swapHalves(a, b archsimd.Float32x8) (_, _ archsimd.Float32x8) {
+	return a.ConcatPermute128Scalars(0, 2, b), a.ConcatPermute128Scalars(1, 3, b)
+}
+
+// zipHalves alternates the lanes of a and b within each 128 bits.
+func zipHalves(a, b archsimd.Float32x8) (_, _ archsimd.Float32x8) {
+	return a.ToBits().InterleaveLoGrouped(b.ToBits()).BitsToFloat32(), a.ToBits().InterleaveHiGrouped(b.ToBits()).BitsToFloat32()
+}
+
+func unpackComplex64x8(g grid) {
+	for row := range g.rows {
+		for panel := range g.panels {
+			v, p := g.at(row, panel, 8)
+			x, y := eights((*Vec)(p)), eights(v)
+			for h := range 2 {
+				a, b := swapHalves(x[2*h], x[2*h+1])
+				y[h], y[2+h] = a.ConcatPermuteScalarsGrouped(0, 2, 4, 6, b), a.ConcatPermuteScalarsGrouped(1, 3, 5, 7, b)
+			}
+		}
+	}
+}
+
+func packx8(g grid) {
+	for row := range g.rows {
+		for panel := range g.panels {
+			v, p := g.at(row, panel, 8)
+			x, y := eights(v), eights((*Vec)(p))
+			for h := range 2 {
+				y[2*h], y[2*h+1] = swapHalves(zipHalves(x[h], x[2+h]))
+			}
+		}
+	}
+}
+
+// transposex8 works on the eight squares of 8 by 8 numbers.
+func transposex8(dst, src *[Lanes]Vec) {
+	fourByFour := func(a, b, c, d archsimd.Float32x8) (_, _, _, _ archsimd.Float32x8) {
+		a, c = zipHalves(a, c)
+		b, d = zipHalves(b, d)
+		a, b = zipHalves(a, b)
+		c, d = zipHalves(c, d)
+		return a, b, c, d
+	}
+	type square [8][4]archsimd.Float32x8
+	for from := range 4 {
+		for rows := range 2 {
+			x, y, to := (*square)(unsafe.Pointer(&src[8*rows])), (*square)(unsafe.Pointer(&dst[from&1*8])), from&2|rows
+			a0, a1, a2, a3 := fourByFour(x[0][from], x[1][from], x[2][from], x[3][from])
+			b0, b1, b2, b3 := fourByFour(x[4][from], x[5][from], x[6][from], x[7][from])
+			y[0][to], y[4][to] = swapHalves(a0, b0)
+			y[1][to], y[5][to] = swapHalves(a1, b1)
+			y[2][to], y[6][to] = swapHalves(a2, b2)
+			y[3][to], y[7][to] = swapHalves(a3, b3)
+		}
+	}
+}

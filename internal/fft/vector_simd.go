@@ -1,0 +1,79 @@
+//go:build go1.27 && goexperiment.simd && (amd64 || arm64)
+
+package fft
+
+import (
+	"fmt"
+	"runtime"
+	"simd"
+	"unsafe"
+)
+
+// Kernels names the vector instructions in use.
+func Kernels() string {
+	switch bits := simd.VectorBitSize(); {
+	case simd.Emulated():
+		return "scalar"
+	case runtime.GOARCH == "arm64":
+		return "NEON"
+	case bits == 512:
+		return "AVX-512"
+	default:
+		return fmt.Sprintf("AVX (%d-bit)", bits)
+	}
+}
+
+// cx is a vector of complex numbers: some lanes of a Vec.
+type cx struct{ re, im simd.Float32s }
+
+// vectorBytes returns the size of v. Taking a vector makes it a constant in the
+// compiler's copy of each kernel for each width.
+func vectorBytes(v simd.Float32s) int { return v.Len() * 4 }
+
+// next returns the offset in a panel of the cx after the one at i.
+func (x cx) next(i int) int {
+	i += vectorBytes(x.re)
+	return i + i&half
+}
+
+func load(p unsafe.Pointer) cx {
+	return cx{*(*simd.Float32s)(p), *(*simd.Float32s)(unsafe.Add(p, half))}
+}
+
+func (x cx) store(p unsafe.Pointer) {
+	*(*simd.Float32s)(p), *(*simd.Float32s)(unsafe.Add(p, half)) = x.re, x.im
+}
+
+func (x cx) add(y cx) cx { return cx{x.re.Add(y.re), x.im.Add(y.im)} }
+
+// both returns x + y and x - y.
+func (x cx) both(y cx) (sum, difference cx) {
+	return cx{x.re.Add(y.re), x.im.Add(y.im)}, cx{x.re.Sub(y.re), x.im.Sub(y.im)}
+}
+
+// bothTurned returns x - iy and x + iy.
+func (x cx) bothTurned(y cx) (minus, plus cx) {
+	return cx{x.re.Add(y.im), x.im.Sub(y.re)}, cx{x.re.Sub(y.im), x.im.Add(y.re)}
+}
+
+// scale returns x*k.
+func (x cx) scale(k simd.Float32s) cx { return cx{x.re.Mul(k), x.im.Mul(k)} }
+
+// scaleAdd returns x*k + y.
+func (x cx) scaleAdd(k simd.Float32s, y cx) cx {
+	return cx{x.re.MulAdd(k, y.re), x.im.MulAdd(k, y.im)}
+}
+
+// times returns x * (re + i im).
+func (x cx) times(re, im simd.Float32s) cx {
+	return cx{x.re.Mul(re).Sub(x.im.Mul(im)), x.re.MulAdd(im, x.im.Mul(re))}
+}
+
+// twiddled returns x*w.
+func (x cx) twiddled(w *twiddle) cx {
+	re := simd.BroadcastFloat32s(w.re)
+	return cx{
+		x.re.MulAdd(re, x.im.Mul(simd.BroadcastFloat32s(w.minusIm))),
+		x.im.MulAdd(re, x.re.Mul(simd.BroadcastFloat32s(w.im))),
+	}
+}
