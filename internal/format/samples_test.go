@@ -30,7 +30,7 @@ func TestRealRecordings(t *testing.T) {
 		power     float64
 	}{
 		{"dada/sample.dada", Overrides{}, [3]int{16000, 1, 2}, "2013-07-02T01:39:20Z", []complex128{-38 - 38i, -38 - 38i, -105 + 60i}, 623096},
-		{"dada/sample_mkbf.dada", Overrides{}, [3]int{256, 1024, 2}, "2023-07-19T15:27:16.198", []complex128{-1 - 3i, -6 - 7i, -6 - 4i}, 227889624},
+		{"dada/sample_mkbf.dada", Overrides{}, [3]int{256, 1024, 2}, "2023-07-19T15:27:16.197919789296Z", []complex128{-1 - 3i, -6 - 7i, -6 - 4i}, 227889624},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			got := readAll(t, []string{sample(t, c.name)}, c.overrides, 1000)
