@@ -1,0 +1,93 @@
+//go:build go1.27 && goexperiment.simd && (amd64 || arm64)
+
+package fft
+
+import (
+	"math"
+	"simd"
+	"unsafe"
+)
+
+func floatsAt(p unsafe.Pointer, offset int) *simd.Float32s {
+	return (*simd.Float32s)(unsafe.Add(p, offset))
+}
+
+func wordsAt(p unsafe.Pointer, offset int) *simd.Uint32s {
+	return (*simd.Uint32s)(unsafe.Add(p, offset))
+}
+
+// packBlock packs the four Vecs at src, stride bytes apart. The first three keep
+// their places, in the high 24 bits of each word, and the fourth is spread over
+// their low bytes. So no number changes its lane.
+func packBlock(dst, src unsafe.Pointer, stride int) {
+	magnitude := simd.BroadcastUint32s(1<<31 - 1)
+	peaks := simd.BroadcastUint32s(leastScale)
+	step := vectorBytes(cx{}.re)
+	for i := 0; i < VecBytes; i += step {
+		a, b := wordsAt(src, i).And(magnitude), wordsAt(src, i+stride).And(magnitude)
+		c, d := wordsAt(src, i+2*stride).And(magnitude), wordsAt(src, i+3*stride).And(magnitude)
+		peaks = peaks.Max(a.Max(b)).Max(c.Max(d))
+	}
+	var lanes [Lanes]uint32
+	peaks.Store(lanes[:])
+	var peak uint32
+	for _, lane := range lanes[:peaks.Len()] {
+		peak = max(peak, lane)
+	}
+	*(*uint32)(unsafe.Add(dst, 3*VecBytes)) = peak
+
+	// One factor would overflow for a tiny peak.
+	unit, full := simd.BroadcastFloat32s(1/math.Float32frombits(peak)), simd.BroadcastFloat32s(fullScale)
+	round, high, low := simd.BroadcastUint32s(1<<7), simd.BroadcastUint32s(0xffffff00), simd.BroadcastUint32s(0xff)
+	for i := 0; i < VecBytes; i += step {
+		a := floatsAt(src, i).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round)
+		b := floatsAt(src, i+stride).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round)
+		c := floatsAt(src, i+2*stride).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round)
+		d := floatsAt(src, i+3*stride).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round)
+		*wordsAt(dst, i) = a.And(high).Or(d.ShiftAllRight(8).And(low))
+		*wordsAt(dst, i+VecBytes) = b.And(high).Or(d.ShiftAllRight(16).And(low))
+		*wordsAt(dst, i+2*VecBytes) = c.And(high).Or(d.ShiftAllRight(24))
+	}
+}
+
+// unpackBlock undoes packBlock.
+func unpackBlock(dst, src unsafe.Pointer, stride int) {
+	unit, peak := simd.BroadcastFloat32s(1.0/fullScale), simd.BroadcastFloat32s(*(*float32)(unsafe.Add(src, 3*VecBytes)))
+	high, low := simd.BroadcastUint32s(0xffffff00), simd.BroadcastUint32s(0xff)
+	for i := 0; i < VecBytes; i += vectorBytes(unit) {
+		a, b, c := *wordsAt(src, i), *wordsAt(src, i+VecBytes), *wordsAt(src, i+2*VecBytes)
+		d := a.And(low).ShiftAllLeft(8).Or(b.And(low).ShiftAllLeft(16)).Or(c.ShiftAllLeft(24))
+		*floatsAt(dst, i) = a.And(high).BitsToInt32().ConvertToFloat32().Mul(unit).Mul(peak)
+		*floatsAt(dst, i+stride) = b.And(high).BitsToInt32().ConvertToFloat32().Mul(unit).Mul(peak)
+		*floatsAt(dst, i+2*stride) = c.And(high).BitsToInt32().ConvertToFloat32().Mul(unit).Mul(peak)
+		*floatsAt(dst, i+3*stride) = d.BitsToInt32().ConvertToFloat32().Mul(unit).Mul(peak)
+	}
+}
+
+// weighBlocks is Weights.Sum in float32, for as many whole blocks as outer has.
+func weighBlocks(z unsafe.Pointer, outer []complex64, w *Weights) (sum complex128, energy float64) {
+	var total cx
+	var squares, moreSquares simd.Float32s
+	toRe, toIm, step := unsafe.Pointer(&w.toRe), unsafe.Pointer(&w.toIm), vectorBytes(squares)
+	for n, factor := range outer {
+		var block cx
+		for i := 0; i < 8*Block; i += 2 * step {
+			x, y := *floatsAt(z, n*8*Block+i), *floatsAt(z, n*8*Block+i+step)
+			block = block.add(cx{
+				x.MulAdd(*floatsAt(toRe, i), y.Mul(*floatsAt(toRe, i+step))),
+				x.MulAdd(*floatsAt(toIm, i), y.Mul(*floatsAt(toIm, i+step))),
+			})
+			squares, moreSquares = x.MulAdd(x, squares), y.MulAdd(y, moreSquares)
+		}
+		total = total.add(block.times(simd.BroadcastFloat32s(real(factor)), simd.BroadcastFloat32s(imag(factor))))
+	}
+	var re, im, square [Lanes]float32
+	total.re.Store(re[:])
+	total.im.Store(im[:])
+	squares.Add(moreSquares).Store(square[:])
+	for l := range squares.Len() {
+		sum += complex(float64(re[l]), float64(im[l]))
+		energy += float64(square[l])
+	}
+	return sum, energy
+}
