@@ -28,12 +28,14 @@ var root = &cobra.Command{
 var global struct {
 	cluster string
 	json    bool
+	via     []int
 }
 
 func main() {
 	root.PersistentFlags().StringVar(&global.cluster, "cluster", os.Getenv("CHIRPDB_CLUSTER"),
 		"a cluster's or a user's `directory` (default $CHIRPDB_CLUSTER)")
 	root.PersistentFlags().BoolVar(&global.json, "json", false, "print JSON")
+	root.PersistentFlags().IntSliceVar(&global.via, "via", nil, "talk only to these `nodes`")
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return errs.Invalid.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})

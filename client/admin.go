@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+)
+
+// Nodes lists the cluster's nodes. The client starts to use any that it didn't
+// know of, and stops using those that were removed.
+func (c *Client) Nodes(ctx context.Context) ([]Node, error) {
+	list, err := call[api.NodeList](ctx, c, brief, get("/v1/nodes"))
+	if err != nil || c.only != nil {
+		return list.Nodes, err
+	}
+	addresses := make([]string, len(list.Nodes))
+	for i, n := range list.Nodes {
+		if n.State != "removed" {
+			addresses[i] = n.Address
+		}
+	}
+	c.addresses.Store(&addresses)
+	return list.Nodes, nil
+}
+
+// Health says which nodes are up, and which versions lack copies.
+func (c *Client) Health(ctx context.Context) (Health, error) {
+	return call[Health](ctx, c, brief, get("/v1/cluster"))
+}
+
+// Users lists the users.
+func (c *Client) Users(ctx context.Context) ([]User, error) {
+	list, err := call[api.UserList](ctx, c, brief, get("/v1/users"))
+	return list.Users, err
+}
+
+// AddUser lets in the holder of a new credential. It needs an administrator, as
+// do the calls below.
+func (c *Client) AddUser(ctx context.Context, a Account) error {
+	_, err := call[struct{}](ctx, c, brief, post("/v1/users", a))
+	return err
+}
+
+// RemoveUser returns once no node accepts the user's credential.
+func (c *Client) RemoveUser(ctx context.Context, name string) error {
+	return c.destroy(ctx, named("/v1/users", name), &struct{}{})
+}
+
+func nodePath(node int) string { return fmt.Sprintf("/v1/nodes/%d", node) }
+
+// PlaceNode adds the next node, or moves one that is down.
+func (c *Client) PlaceNode(ctx context.Context, node int, p PlaceNode) (Node, error) {
+	return call[Node](ctx, c, brief, request{http.MethodPut, nodePath(node), p})
+}
+
+// DrainNode starts moving a node's rows to the others, or with drain false,
+// calls that off.
+func (c *Client) DrainNode(ctx context.Context, node int, drain bool) (Node, error) {
+	if drain {
+		return call[Node](ctx, c, brief, post(nodePath(node)+"/drain", nil))
+	}
+	return call[Node](ctx, c, brief, remove(nodePath(node)+"/drain"))
+}
+
+// RemoveNode retires a node for good. It fails with ErrConflict while any row
+// needs the node.
+func (c *Client) RemoveNode(ctx context.Context, node int) (Node, error) {
+	return call[Node](ctx, c, brief, remove(nodePath(node)))
+}

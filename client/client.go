@@ -1,0 +1,220 @@
+// Package client is the Go client of ChirpDB.
+//
+// Any node answers any call. A call goes to the node that last answered, and
+// moves on if that one is down, falls silent for two seconds, or has lost touch
+// with the rest. Every call is safe to repeat, so that is done unasked.
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/exchange"
+)
+
+// patience is how long a call goes on after its first failure.
+type patience struct {
+	// answering applies while some node answers, and silent while none does.
+	answering, silent time.Duration
+	// busy says to wait out Overloaded too, for work that has already begun.
+	busy bool
+}
+
+var (
+	// brief outlasts an election in the catalog, but is quick to say that no
+	// cluster is running.
+	brief = patience{answering: 10 * time.Second, silent: 2 * time.Second}
+	// reading is brief, except that a busy node is not a reason to stop.
+	reading = patience{answering: 15 * time.Second, silent: 5 * time.Second, busy: true}
+	// lasting outlasts a restart of the whole cluster.
+	lasting = patience{answering: 2 * time.Minute, silent: 2 * time.Minute, busy: true}
+)
+
+// Client is one user's way to a cluster. It is safe for concurrent use.
+type Client struct {
+	user      string
+	only      []int
+	peers     *exchange.Peers
+	addresses atomic.Pointer[[]string] // by node; "" for one that was removed
+	home      atomic.Int64             // the node to try first
+}
+
+// Open reads the credentials in a user's directory, or the administrator's in a
+// cluster's directory. It makes no call. If some nodes are named, the client
+// talks only to those.
+func Open(dir string, only ...int) (*Client, error) {
+	credential, err := cluster.OpenCredential(dir)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{user: credential.User, only: only}
+	c.addresses.Store(&credential.Nodes)
+	for _, node := range only {
+		if c.address(node) == "" {
+			return nil, errs.NotFound.Errorf("the credentials in %s list no node %d", credential.Dir, node)
+		}
+	}
+	nodes := c.nodes()
+	if len(nodes) == 0 {
+		return nil, errs.Invalid.Errorf("the credentials in %s list no nodes", credential.Dir)
+	}
+	c.home.Store(int64(nodes[rand.IntN(len(nodes))]))
+	c.peers = exchange.NewPeers(-1, credential.Identity, c.address)
+	return c, nil
+}
+
+// Close closes the client's connections.
+func (c *Client) Close() error {
+	c.peers.Close()
+	return nil
+}
+
+// User returns whose credentials the client has.
+func (c *Client) User() string { return c.user }
+
+func (c *Client) address(node int) string {
+	addresses := *c.addresses.Load()
+	if node < 0 || node >= len(addresses) || c.only != nil && !slices.Contains(c.only, node) {
+		return ""
+	}
+	return addresses[node]
+}
+
+func (c *Client) nodes() []int {
+	var nodes []int
+	for node := range *c.addresses.Load() {
+		if c.address(node) != "" {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// anyNode is no preference.
+const anyNode = -1
+
+// choose picks the node for an attempt: the preferred one, or else any that has
+// not been tried, or else any; and never a silent one before one that is not.
+func (c *Client) choose(preferred int, tried map[int]bool) int {
+	good := func(node int) bool { return c.address(node) != "" && !tried[node] && !c.peers.Suspect(node) }
+	if good(preferred) {
+		return preferred
+	}
+	if home := int(c.home.Load()); preferred == anyNode && good(home) {
+		return home
+	}
+	rank := func(node int) (r int) {
+		if tried[node] {
+			r++
+		}
+		if c.peers.Suspect(node) {
+			r += 2
+		}
+		return r
+	}
+	nodes := c.nodes()
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return slices.MinFunc(nodes, func(a, b int) int { return rank(a) - rank(b) })
+}
+
+// retry makes attempts on one node after another until one gets an answer.
+func (c *Client) retry(ctx context.Context, p patience, preferred int, attempt func(node int) error) error {
+	const leastAttempts = 3 // each may take longer than all the patience
+	tried := map[int]bool{}
+	var since time.Time
+	var answer error // the last failure that a node reported itself
+	for n := 1; ; n++ {
+		node := c.choose(preferred, tried)
+		err := attempt(node)
+		if !errors.Is(err, errs.Unavailable) && (!p.busy || !errors.Is(err, errs.Overloaded)) {
+			if preferred == anyNode {
+				c.home.Store(int64(node))
+			}
+			return err
+		}
+		if n == 1 {
+			since = time.Now()
+		}
+		if !errors.Is(err, exchange.ErrUnreachable) {
+			answer = err
+		}
+		switch waited := time.Since(since); {
+		case n < leastAttempts:
+		case answer != nil && waited > p.answering:
+			return answer
+		case answer == nil && waited > p.silent && len(tried) >= min(len(c.nodes()), 2*leastAttempts):
+			return errs.Unavailable.Errorf("no node answers (%w): check the cluster with `chirpdb cluster status`", err)
+		}
+		var pause time.Duration
+		if tried[node] || n >= leastAttempts {
+			pause = min(time.Duration(n)*25*time.Millisecond, 500*time.Millisecond)
+		}
+		tried[node] = true
+		select {
+		case <-ctx.Done():
+			return errs.From(ctx.Err()).Kind.Errorf("%w, after: %s", ctx.Err(), err.Error())
+		case <-time.After(pause):
+		}
+	}
+}
+
+// request is one call of the HTTP API.
+type request struct {
+	method, path string
+	body         any // sent as JSON, unless nil
+}
+
+func get(path string) request            { return request{http.MethodGet, path, nil} }
+func post(path string, body any) request { return request{http.MethodPost, path, body} }
+func remove(path string) request         { return request{http.MethodDelete, path, nil} }
+
+// call makes a request of any node.
+func call[Out any](ctx context.Context, c *Client, p patience, r request) (out Out, err error) {
+	err = c.retry(ctx, p, anyNode, func(node int) error { return c.send(ctx, node, r, &out) })
+	return out, err
+}
+
+// send makes one attempt. Samples, if any, follow the body on the next line.
+func (c *Client) send(ctx context.Context, node int, r request, out any, samples ...[]byte) error {
+	var body [][]byte
+	if r.body != nil {
+		text, err := json.Marshal(r.body)
+		if err != nil {
+			return errs.Invalid.Errorf("the request has a number that is not finite: %w", err)
+		}
+		body = append([][]byte{append(text, '\n')}, samples...)
+	}
+	reply, err := c.peers.Do(ctx, node, r.method, r.path, body...)
+	if err != nil {
+		return err
+	}
+	defer reply.Close()
+	text, err := io.ReadAll(reply)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, out)
+}
+
+// destroy makes a request that deletes something. If it has gone after an
+// attempt whose outcome is unknown, that attempt did it.
+func (c *Client) destroy(ctx context.Context, path string, out any) error {
+	unsure := false
+	return c.retry(ctx, brief, anyNode, func(node int) error {
+		err := c.send(ctx, node, remove(path), out)
+		if unsure && errors.Is(err, errs.NotFound) {
+			return nil
+		}
+		unsure = true
+		return err
+	})
+}

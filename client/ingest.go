@@ -1,0 +1,212 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/format"
+	"github.com/kestrel-ridge/chirpdb/internal/memory"
+)
+
+// A batch spends most of its time waiting for two disks, so many are in flight,
+// within a bound on their memory.
+const (
+	parallelBatches = 32
+	ingestMemory    = 256 << 20
+)
+
+// Source is samples to ingest.
+type Source struct {
+	// Meta describes them. If its Samples is 0 the length is unknown, and Read
+	// is called in order; otherwise it is called concurrently.
+	Meta Meta
+	// Fingerprint identifies the content, in at most 128 bytes. Ingesting the
+	// same fingerprint under the same name again resumes. If it is empty, the
+	// ingest cannot be resumed.
+	Fingerprint string
+	// Read puts samples [from, from+n) of every stream in dst, as rows of
+	// Meta.Coding.Bytes(n) bytes. n is to-from unless the source ends sooner.
+	Read func(dst []byte, from, to int64) (n int64, gaps []Gap, err error)
+}
+
+// OpenRecording reads the headers of one observation's files.
+func OpenRecording(paths []string, o Overrides) (*Recording, error) { return format.Open(paths, o) }
+
+// FromRecording returns the samples of a recording.
+func FromRecording(r *Recording) Source { return Source{r.Meta, r.Fingerprint, r.Read} }
+
+// FromBytes returns samples that lie in memory, stream by stream.
+func FromBytes(meta Meta, data []byte) Source {
+	row := meta.Coding.Bytes(meta.Samples)
+	read := func(dst []byte, from, to int64) (int64, []Gap, error) {
+		if want := row * int64(meta.Streams()); want != int64(len(data)) {
+			return 0, nil, errs.Invalid.Errorf("the description gives %d bytes of samples, and there are %d", want, len(data))
+		}
+		n := max(0, min(to, meta.Samples)-from)
+		size := meta.Coding.Bytes(n)
+		for s := range int64(meta.Streams()) {
+			copy(dst[s*size:][:size], data[s*row+meta.Coding.Bytes(from):])
+		}
+		return n, nil, nil
+	}
+	return Source{meta, fmt.Sprintf("%x", xxh3.Hash128(data).Bytes()), read}
+}
+
+// IngestOptions may be left zero.
+type IngestOptions struct {
+	Distribution
+	// Append makes a new version with these samples after the latest one's.
+	Append bool
+	// Saved is told of each batch once it is durable, in any order but one at a time.
+	Saved func(Batch)
+}
+
+// Batch is samples [From, To) of a source, in every stream.
+type Batch struct {
+	Ref
+	From, To int64
+	// Earlier says that a former attempt at the ingest had saved it.
+	Earlier bool
+}
+
+// Ingest stores a source as a signal. If it fails, the batches saved so far
+// stay as an open version, and calling it again sends only the others.
+func (c *Client) Ingest(ctx context.Context, name string, source Source, o IngestOptions) (SignalInfo, error) {
+	if source.Fingerprint == "" {
+		source.Fingerprint = rand.Text()
+	}
+	begun, err := call[api.Ingest](ctx, c, brief, post("/v1/ingest", api.IngestRequest{
+		Name: name, Meta: source.Meta, Source: source.Fingerprint, Append: o.Append, Distribution: o.Distribution,
+	}))
+	if err != nil {
+		return SignalInfo{}, err
+	}
+	if begun.Closed {
+		return c.Info(ctx, begun.String())
+	}
+	if c.only == nil && slices.ContainsFunc(begun.Route, func(node int) bool { return c.address(node) == "" }) {
+		if _, err := c.Nodes(ctx); err != nil {
+			return SignalInfo{}, err
+		}
+	}
+	in := &ingest{Client: c, Ingest: begun, source: source, saved: o.Saved}
+	samples, err := in.sendAll(ctx)
+	if err != nil {
+		return SignalInfo{}, fmt.Errorf("%s is left open with the batches saved so far (ingest it again to resume, or drop it): %w", begun.Ref, err)
+	}
+	return call[SignalInfo](ctx, c, lasting, post("/v1/ingest/close", api.CloseIngest{Ref: begun.Ref, Samples: samples}))
+}
+
+// ingest is an ingest under way.
+type ingest struct {
+	*Client
+	api.Ingest
+	source Source
+	mu     sync.Mutex // held while saved runs
+	saved  func(Batch)
+}
+
+// batch is samples that have been read, and not yet acknowledged.
+type batch struct {
+	api.Batch
+	buffer *memory.Buffer
+}
+
+func (in *ingest) bytes(samples int64) int64 {
+	return int64(in.source.Meta.Streams()) * in.source.Meta.Coding.Bytes(samples)
+}
+
+// sendAll returns the length of the source.
+func (in *ingest) sendAll(ctx context.Context) (int64, error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(int(max(2, min(parallelBatches, ingestMemory/in.bytes(in.BatchSamples)))))
+	length := in.source.Meta.Samples
+	var err error
+	if length == 0 {
+		length, err = in.sendInOrder(ctx, group)
+	} else {
+		err = in.sendMissing(ctx, group)
+	}
+	if sendErr := group.Wait(); sendErr != nil {
+		return 0, sendErr
+	}
+	return length, err
+}
+
+func (in *ingest) sendMissing(ctx context.Context, group *errgroup.Group) error {
+	length := in.source.Meta.Samples
+	for index := int64(0); index*in.BatchSamples < length && ctx.Err() == nil; index++ {
+		samples := min(in.BatchSamples, length-index*in.BatchSamples)
+		if _, earlier := slices.BinarySearch(in.Saved, index); earlier {
+			in.tell(index, samples, true)
+			continue
+		}
+		group.Go(func() error {
+			b, err := in.read(index, samples)
+			if err != nil {
+				return err
+			}
+			if b.Samples != samples {
+				b.buffer.Release()
+				return errs.Invalid.Errorf("the source ended after %d of its %d samples", index*in.BatchSamples+b.Samples, length)
+			}
+			return in.put(ctx, b)
+		})
+	}
+	return ctx.Err()
+}
+
+func (in *ingest) sendInOrder(ctx context.Context, group *errgroup.Group) (length int64, err error) {
+	for index := int64(0); length == index*in.BatchSamples && ctx.Err() == nil; index++ {
+		b, err := in.read(index, in.BatchSamples)
+		if err != nil {
+			return 0, err
+		}
+		if b.Samples == 0 {
+			b.buffer.Release()
+			break
+		}
+		length += b.Samples
+		group.Go(func() error { return in.put(ctx, b) })
+	}
+	return length, ctx.Err()
+}
+
+func (in *ingest) read(index, samples int64) (batch, error) {
+	b := batch{api.Batch{Ref: in.Ref, Index: index}, memory.Get(int(in.bytes(samples)))}
+	from := index * in.BatchSamples
+	var err error
+	if b.Samples, b.Gaps, err = in.source.Read(b.buffer.Bytes, from, from+samples); err != nil {
+		b.buffer.Release()
+	}
+	return b, err
+}
+
+// put sends a batch until it is acknowledged, and releases it.
+func (in *ingest) put(ctx context.Context, b batch) error {
+	defer b.buffer.Release()
+	err := in.retry(ctx, lasting, in.Route[b.Index%int64(len(in.Route))], func(node int) error {
+		return in.send(ctx, node, post("/v1/ingest/batch", b.Batch), &struct{}{}, b.buffer.Bytes[:in.bytes(b.Samples)])
+	})
+	if err == nil {
+		in.tell(b.Index, b.Samples, false)
+	}
+	return err
+}
+
+func (in *ingest) tell(index, samples int64, earlier bool) {
+	if in.saved != nil {
+		in.mu.Lock()
+		defer in.mu.Unlock()
+		from := index * in.BatchSamples
+		in.saved(Batch{in.Ref, from, from + samples, earlier})
+	}
+}

@@ -1,0 +1,103 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"math"
+	"net/url"
+	"strconv"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+// A node answers a wait as soon as the job ends, and otherwise after this many
+// seconds: few enough to move a progress bar, and to leave a node that has lost
+// touch with the job.
+const waitSeconds = 0.25
+
+func jobPath(id string) string { return "/v1/jobs/" + url.PathEscape(id) }
+
+// finite refuses the numbers that JSON cannot carry to a node.
+func finite(r JobRequest) error {
+	for what, values := range map[string][]float64{"DM": r.DMs, "period": {r.Period}, "sub-integration": {r.Subint}} {
+		for _, v := range values {
+			if math.IsNaN(v) || math.IsInf(v, 0) {
+				return errs.Invalid.Errorf("the %s is %v: give a finite number", what, v)
+			}
+		}
+	}
+	return nil
+}
+
+// Submit queues a job, which then outlives the client. A request without a key
+// is given a random one, so that repeating the call cannot make two jobs.
+func (c *Client) Submit(ctx context.Context, r JobRequest) (Job, error) {
+	if err := finite(r); err != nil {
+		return Job{}, err
+	}
+	if r.Key == "" {
+		r.Key = rand.Text()
+	}
+	return call[Job](ctx, c, brief, post("/v1/jobs", r))
+}
+
+// Wait returns a job once it has ended, with its error if it failed or was
+// cancelled. progress, unless nil, is shown the job from time to time.
+func (c *Client) Wait(ctx context.Context, id string, progress func(Job)) (Job, error) {
+	for {
+		job, err := call[Job](ctx, c, lasting, get(fmt.Sprintf("%s?wait=%g", jobPath(id), waitSeconds)))
+		switch {
+		case err != nil:
+			return Job{ID: id}, err
+		case job.State.Ended() && job.Error != nil:
+			return job, job.Error
+		case job.State.Ended() && job.State != api.Done:
+			return job, errs.Cancelled.Errorf("job %s was %s", id, job.State)
+		case job.State.Ended():
+			return job, nil
+		case progress != nil:
+			progress(job)
+		}
+	}
+}
+
+// Run is Submit and then Wait.
+func (c *Client) Run(ctx context.Context, r JobRequest, progress func(Job)) (Job, error) {
+	job, err := c.Submit(ctx, r)
+	if err != nil {
+		return job, err
+	}
+	return c.Wait(ctx, job.ID, progress)
+}
+
+// Explain prices a job's plans without running it.
+func (c *Client) Explain(ctx context.Context, r JobRequest) (Explanation, error) {
+	if err := finite(r); err != nil {
+		return Explanation{}, err
+	}
+	return call[Explanation](ctx, c, brief, post("/v1/explain", r))
+}
+
+// Job returns a job as it is now.
+func (c *Client) Job(ctx context.Context, id string) (Job, error) {
+	return call[Job](ctx, c, brief, get(jobPath(id)))
+}
+
+// Jobs lists jobs, the newest first.
+func (c *Client) Jobs(ctx context.Context, f JobFilter) ([]Job, error) {
+	query := url.Values{"user": {f.User}, "active": {strconv.FormatBool(f.Active)}, "limit": {strconv.Itoa(f.Limit)}}
+	list, err := call[api.JobList](ctx, c, brief, get("/v1/jobs?"+query.Encode()))
+	return list.Jobs, err
+}
+
+// Cancel stops a job that has not ended, and returns it.
+func (c *Client) Cancel(ctx context.Context, id string) (Job, error) {
+	return call[Job](ctx, c, brief, remove(jobPath(id)))
+}
+
+// Timeline returns every attempt at a job's tasks.
+func (c *Client) Timeline(ctx context.Context, id string) ([]Span, error) {
+	return call[[]Span](ctx, c, brief, get(jobPath(id)+"/timeline"))
+}

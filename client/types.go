@@ -1,0 +1,86 @@
+package client
+
+import (
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/format"
+	"github.com/kestrel-ridge/chirpdb/internal/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/reference"
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/transform"
+)
+
+// The types of requests and replies, under names that other modules can import.
+//
+//revive:disable:exported each is described where it is defined
+type (
+	Box    = signal.Box
+	Coding = signal.Coding
+	Gap    = signal.Gap
+	Meta   = signal.Meta
+	Ref    = signal.Ref
+	Time   = signal.Time
+
+	Overrides = format.Overrides
+	Recording = format.Recording
+
+	Check               = api.Check
+	Distribution        = api.Distribution
+	Dropped             = api.Dropped
+	ListRequest         = api.ListRequest
+	Redistributed       = api.Redistributed
+	RedistributeRequest = api.RedistributeRequest
+	Signal              = api.Signal
+	SignalInfo          = api.SignalInfo
+
+	Args        = transform.Args
+	Explanation = plan.Explanation
+	Job         = api.Job
+	JobFilter   = api.JobFilter
+	JobRequest  = api.JobRequest
+	Report      = reference.Report
+	Span        = api.Span
+
+	Account   = api.Account
+	Health    = api.Health
+	Node      = api.Node
+	PlaceNode = api.PlaceNode
+	User      = api.User
+
+	Error = errs.Error
+)
+
+// The operations of a job, and the kinds of signal.
+const (
+	Dedisperse = transform.Dedisperse
+	Filter     = transform.Filter
+	FFT        = transform.FFT
+	IFFT       = transform.IFFT
+
+	Voltage    = signal.Voltage
+	Spectrum   = signal.Spectrum
+	Filterbank = signal.Filterbank
+	Profile    = signal.Profile
+)
+
+// The kinds of error, for errors.Is. After ErrUnavailable, a change may or may
+// not have been made.
+const (
+	ErrInvalid     = errs.Invalid
+	ErrNotFound    = errs.NotFound
+	ErrExists      = errs.Exists
+	ErrDenied      = errs.Denied
+	ErrConflict    = errs.Conflict
+	ErrUnavailable = errs.Unavailable
+	ErrOverloaded  = errs.Overloaded
+	ErrCorrupt     = errs.Corrupt
+	ErrCancelled   = errs.Cancelled
+)
+
+// The codings in which samples are read.
+var (
+	Int8        = signal.Int8
+	ComplexInt8 = signal.ComplexInt8
+	Float32     = signal.Float32
+	Complex64   = signal.Complex64
+)

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/reference"
+	"github.com/kestrel-ridge/chirpdb/internal/transform"
+)
+
+// Verify works out again, on this machine and in float64, the result of the job
+// that made s, and compares every sample. A wrong result is not an error here:
+// see Report.Err.
+func (c *Client) Verify(ctx context.Context, s Signal) (Report, error) {
+	if s.Made == nil {
+		return Report{}, errs.Invalid.Errorf("%s was ingested, not computed, so it has no reference: `chirpdb check` tests its checksums", s.Ref())
+	}
+	source := func(ref Ref) (Signal, error) {
+		info, err := c.Info(ctx, ref.String())
+		if errors.Is(err, errs.NotFound) {
+			err = errs.NotFound.Errorf("%s cannot be verified, since it was made from %s, which has been dropped", s.Ref(), ref)
+		}
+		return info.Signal, err
+	}
+	input, err := source(s.Made.Input)
+	if err != nil {
+		return Report{}, err
+	}
+	var responseMeta *Meta
+	var readResponse reference.Reader
+	if s.Made.Response.Name != "" {
+		response, err := source(s.Made.Response)
+		if err != nil {
+			return Report{}, err
+		}
+		responseMeta, readResponse = &response.Meta, c.Reader(response)
+	}
+	recipe, err := transform.Resolve(s.Made.Request.Args, input.Meta, responseMeta)
+	if err != nil {
+		return Report{}, err
+	}
+	if want := recipe.Results[s.Made.Result].Meta; want.Samples != s.Samples || want.Streams() != s.Streams() {
+		return Report{}, errs.Corrupt.Errorf("%s has %d streams of %d samples, and the reference has %d of %d",
+			s.Ref(), s.Streams(), s.Samples, want.Streams(), want.Samples)
+	}
+	return reference.Verify(ctx, recipe, s.Made.Result, c.Reader(input), readResponse, c.Reader(s))
+}

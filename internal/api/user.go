@@ -1,0 +1,48 @@
+package api
+
+import (
+	"regexp"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+// User is someone who may use the cluster.
+type User struct {
+	Caller
+	Created time.Time `json:"created"`
+}
+
+// Account is a user with what proves who they are. It holds no secret of the
+// user's.
+type Account struct {
+	User
+	// Serial is that of the user's one valid certificate.
+	Serial   string   `json:"serial"`
+	Verifier Verifier `json:"verifier"`
+}
+
+// Verifier checks a SQL password by SCRAM-SHA-256.
+type Verifier struct {
+	Salt       []byte `json:"salt"`
+	Iterations int    `json:"iterations"`
+	StoredKey  []byte `json:"stored_key"`
+	ServerKey  []byte `json:"server_key"`
+}
+
+// UserList is every user, in order of name.
+type UserList struct {
+	Users []User `json:"users"`
+}
+
+// A user's name goes into signals' names, directories' names and SQL logins.
+// It has no capitals, which some file systems and SQL would fold.
+var userName = regexp.MustCompile(`^[a-z0-9_][a-z0-9_.-]{0,31}$`)
+
+// CheckUserName refuses a name that a user cannot have.
+func CheckUserName(name string) error {
+	if !userName.MatchString(name) {
+		return errs.Invalid.Errorf("%.40q cannot be a user's name: use 1 to 32 of a-z, 0-9 and _ . -, not starting with . or -", name)
+	}
+	return nil
+}

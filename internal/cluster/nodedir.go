@@ -1,0 +1,99 @@
+package cluster
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/trust"
+)
+
+const nodeFile = "node.json"
+
+// NodeDir is a node's directory. Its list of nodes is only a way in: once the
+// node reaches the catalog, it believes that.
+type NodeDir struct {
+	header
+	Cluster   string      `json:"cluster"`
+	ID        int         `json:"node"`
+	Nodes     []Node      `json:"nodes"` // by number
+	Founders  []int       `json:"founders"`
+	FirstUser api.Account `json:"first_user"`
+	// Fresh is true only in the directories that Init made.
+	Fresh bool `json:"fresh,omitempty"`
+
+	Dir      string          `json:"-"`
+	Identity *trust.Identity `json:"-"`
+}
+
+func nodeFiles(own *trust.Pair, nodesCert, usersCert *[]byte) map[string]*[]byte {
+	return map[string]*[]byte{"node.pem": &own.Cert, "node.key": &own.Key, nodesCertFile: nodesCert, "users.pem": usersCert}
+}
+
+// NodeDir returns a node's directory.
+func (c *Cluster) NodeDir(node int) string { return filepath.Join(c.Dir, "nodes", strconv.Itoa(node)) }
+
+func (c *Cluster) writeNode(node int, fresh bool) error {
+	nodes, users, err := c.authorities()
+	if err != nil {
+		return err
+	}
+	host, _ := c.Nodes[node].Address.split()
+	own, err := nodes.IssueNode(node, host)
+	if err != nil {
+		return err
+	}
+	if err := writeFiles(c.NodeDir(node), nodeFiles(&own, &nodes.Cert, &users.Cert)); err != nil {
+		return err
+	}
+	return writeSettings(filepath.Join(c.NodeDir(node), nodeFile), NodeDir{
+		header: header{format}, Cluster: c.ID, ID: node, Nodes: c.Nodes, Founders: c.Founders, FirstUser: c.FirstUser, Fresh: fresh,
+	})
+}
+
+// OpenNode reads a node's directory.
+func OpenNode(dir string) (*NodeDir, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	d := &NodeDir{Dir: dir}
+	var own trust.Pair
+	var nodesCert, usersCert []byte
+	if err = readSettings(filepath.Join(dir, nodeFile), d); err == nil {
+		err = readFiles(dir, nodeFiles(&own, &nodesCert, &usersCert))
+	}
+	if errors.Is(err, errs.NotFound) || errors.Is(err, os.ErrNotExist) {
+		return nil, errs.NotFound.Errorf("%w: name a copy of nodes/N from the cluster's directory, or make a new one with `chirpdb cluster replace`", err)
+	} else if err != nil {
+		return nil, err
+	}
+	if d.Identity, err = trust.NewIdentity(own, nodesCert, usersCert); err != nil {
+		return nil, err
+	}
+	if d.ID < 0 || d.ID >= len(d.Nodes) || d.Identity.Self().Name != trust.NodeName(d.ID) {
+		return nil, errs.Invalid.Errorf("the settings and the certificate in %s are not of one node: copy the directory again", dir)
+	}
+	return d, nil
+}
+
+// Self returns the node's own entry.
+func (d *NodeDir) Self() Node { return d.Nodes[d.ID] }
+
+// Share divides this machine between the nodes that have its host name. Half
+// of the memory is left for the system's file cache and for other programs.
+func (d *NodeDir) Share() (memory int64, cores int, err error) {
+	own, _ := d.Self().Address.split()
+	sharing := 0
+	for _, n := range d.Nodes {
+		if host, _ := n.Address.split(); host == own && !n.Removed {
+			sharing++
+		}
+	}
+	memory, err = machineMemory()
+	return memory / 2 / int64(sharing), (runtime.GOMAXPROCS(0) + sharing - 1) / sharing, err
+}
