@@ -1,0 +1,30 @@
+//go:build go1.27 && goexperiment.simd && (amd64 || arm64)
+
+package fft
+
+import (
+	"simd"
+	"unsafe"
+)
+
+func (x cx) power() simd.Float32s { return x.re.MulAdd(x.re, x.im.Mul(x.im)) }
+
+// products equals, in each lane of each row,
+//
+//	p, q = complex(|p|^2, |q|^2), conj(p)*q   // with cross terms
+//	p = complex(|p|^2 + |q|^2, |q|^2)         // without
+func products(p, q []Vec, cross bool) {
+	var x cx
+	for i := 0; i < len(p)*VecBytes; i = x.next(i) {
+		atP, atQ := unsafe.Add(address(p), i), unsafe.Add(address(q), i)
+		x = load(atP)
+		y := load(atQ)
+		pp, qq := x.power(), y.power()
+		if cross {
+			cx{x.re.MulAdd(y.re, x.im.Mul(y.im)), x.re.Mul(y.im).Sub(x.im.Mul(y.re))}.store(atQ)
+		} else {
+			pp = pp.Add(qq)
+		}
+		cx{pp, qq}.store(atP)
+	}
+}
