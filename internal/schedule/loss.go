@@ -42,19 +42,28 @@ func (s *Schedule) Accuse(accuser, holder int) bool {
 	if !s.Has(accuser) || !s.Has(holder) {
 		return false
 	}
+	s.StandDown(accuser)
 	s.workers[accuser].accuses = holder
-	if s.round != nil {
-		s.round.queues = nil
-	}
 	accusers, others := 0, 0
 	for node, w := range s.workers {
-		if w.accuses == holder {
+		if w.accuses == holder && node != holder {
 			accusers++
 		} else if w.takesTasks() && node != holder {
 			others++
 		}
 	}
 	return accusers >= 2 || others == 0
+}
+
+// StandDown gives a worker no more tasks until the next Choose. It still serves
+// its tiles.
+func (s *Schedule) StandDown(node int) {
+	if w := s.workers[node]; w != nil {
+		w.accuses = node
+	}
+	if s.round != nil {
+		s.round.queues = nil
+	}
 }
 
 func (w *worker) takesTasks() bool { return w.chosen && w.accuses == Nobody }

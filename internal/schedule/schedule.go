@@ -54,7 +54,8 @@ type worker struct {
 	// chosen is false for a node that only serves its tiles and runs AtData tasks.
 	chosen  bool
 	running map[*Attempt]struct{}
-	// accuses is the holder that this node could not reach, or Nobody.
+	// accuses is the holder that this node could not reach, itself if it has
+	// stood down for its own reasons, or Nobody.
 	accuses int
 }
 
@@ -98,10 +99,12 @@ func (s *Schedule) Join(node, slots int, chosen bool, held []flow.Task) {
 	}
 }
 
-// Choose sets which workers take tasks from now on.
+// Choose sets which workers take tasks from now on, and gives those that had
+// stood down another chance. The nodes are in ascending order.
 func (s *Schedule) Choose(nodes []int) {
 	for node, w := range s.workers {
-		w.chosen = slices.Contains(nodes, node)
+		_, w.chosen = slices.BinarySearch(nodes, node)
+		w.accuses = Nobody
 	}
 	if s.round != nil {
 		s.round.queues = nil

@@ -68,7 +68,7 @@ func (s *Store) Fetch(ctx context.Context, peers *exchange.Peers, f Fetch) (*Til
 		if holder == peers.Self() {
 			a.tiles, a.err = s.get(q)
 		} else {
-			a.tiles, a.err = request(ctx, peers, holder, q)
+			a.tiles, a.err = s.request(ctx, peers, holder, q)
 		}
 		answers <- a
 	}

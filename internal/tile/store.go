@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/load"
 	"github.com/kestrel-ridge/chirpdb/internal/memory"
 )
 
@@ -66,7 +67,8 @@ func (s *Set) bounds(i int) (from, to int) {
 // Store holds one node's sets. Past its budget the oldest go to disk: they are
 // the likeliest to have been used already, and to be kept only for recovery.
 type Store struct {
-	dirs []string
+	dirs    []string
+	monitor *load.Monitor
 
 	mu struct {
 		sync.Mutex
@@ -77,9 +79,10 @@ type Store struct {
 	}
 }
 
-// NewStore returns a store that spills into each of dirs in turn.
-func NewStore(dirs []string) *Store {
-	s := &Store{dirs: dirs}
+// NewStore returns a store that spills into each of dirs in turn, and tells
+// the monitor of its transfers.
+func NewStore(dirs []string, monitor *load.Monitor) *Store {
+	s := &Store{dirs: dirs, monitor: monitor}
 	s.mu.runs = map[string]map[flow.Task]*Set{}
 	return s
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/exchange/exchangetest"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/load"
 	"github.com/kestrel-ridge/chirpdb/internal/memory"
 )
 
@@ -20,7 +21,7 @@ func TestTilesComeBackFromMemoryDiskAndOtherNodes(t *testing.T) {
 	nodes := exchangetest.New(t, 3)
 	var stores []*Store
 	for _, node := range nodes {
-		store := NewStore([]string{t.TempDir(), filepath.Join(t.TempDir(), "broken")})
+		store := NewStore([]string{t.TempDir(), filepath.Join(t.TempDir(), "broken")}, load.NewMonitor(load.Config{}))
 		store.Routes(node.Mux)
 		store.Open("run")
 		stores = append(stores, store)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/exchange"
+	"github.com/kestrel-ridge/chirpdb/internal/load"
 	"github.com/kestrel-ridge/chirpdb/internal/memory"
 )
 
@@ -46,6 +47,7 @@ func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
 	for _, tile := range tiles.Data {
 		total += framed(len(tile))
 	}
+	defer s.monitor.Begin(load.Send)(int64(total))
 	w.Header().Set("Content-Length", strconv.Itoa(total))
 	out := writers.Get().(*bufio.Writer)
 	defer writers.Put(out)
@@ -61,11 +63,13 @@ func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
 }
 
 // request asks another node for tiles.
-func request(ctx context.Context, peers *exchange.Peers, node int, q query) (*Tiles, error) {
+func (s *Store) request(ctx context.Context, peers *exchange.Peers, node int, q query) (*Tiles, error) {
 	body, err := json.Marshal(q)
 	if err != nil {
 		return nil, err
 	}
+	received, end := int64(0), s.monitor.Begin(load.Fetch)
+	defer func() { end(received) }()
 	reply, err := peers.Do(ctx, node, http.MethodPost, path, body)
 	if err != nil {
 		return nil, err
@@ -76,6 +80,7 @@ func request(ctx context.Context, peers *exchange.Peers, node int, q query) (*Ti
 		buffer.Release()
 		return nil, err
 	}
+	received = reply.Size
 	tiles, rest := &Tiles{release: []func(){buffer.Release}}, buffer.Bytes
 	for range q.Tasks {
 		if len(rest) < word || binary.LittleEndian.Uint64(rest) > uint64(len(rest)-word) {
