@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster"
 )
 
 // Nodes lists the cluster's nodes. The client starts to use any that it didn't
@@ -23,6 +24,16 @@ func (c *Client) Nodes(ctx context.Context) ([]Node, error) {
 	}
 	c.addresses.Store(&addresses)
 	return list.Nodes, nil
+}
+
+// SQLURL returns a PostgreSQL connection string, with the user's password, for
+// a node that has just answered.
+func (c *Client) SQLURL(ctx context.Context) (url string, err error) {
+	err = c.retry(ctx, brief, anyNode, func(node int) error {
+		url = c.credential.URL(cluster.Address(c.address(node)))
+		return c.send(ctx, node, get("/v1/health"), &struct{}{})
+	})
+	return url, err
 }
 
 // Health says which nodes are up, and which versions lack copies.
@@ -64,8 +75,8 @@ func (c *Client) DrainNode(ctx context.Context, node int, drain bool) (Node, err
 	return call[Node](ctx, c, brief, remove(nodePath(node)+"/drain"))
 }
 
-// RemoveNode retires a node for good. It fails with ErrConflict while any row
-// needs the node.
+// RemoveNode drains a node and retires it for good. It fails with ErrConflict
+// while any row still needs the node: call it again later.
 func (c *Client) RemoveNode(ctx context.Context, node int) (Node, error) {
 	return call[Node](ctx, c, brief, remove(nodePath(node)))
 }

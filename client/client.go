@@ -41,11 +41,11 @@ var (
 
 // Client is one user's way to a cluster. It is safe for concurrent use.
 type Client struct {
-	user      string
-	only      []int
-	peers     *exchange.Peers
-	addresses atomic.Pointer[[]string] // by node; "" for one that was removed
-	home      atomic.Int64             // the node to try first
+	credential *cluster.Credential
+	only       []int
+	peers      *exchange.Peers
+	addresses  atomic.Pointer[[]string] // by node; "" for one that was removed
+	home       atomic.Int64             // the node to try first
 }
 
 // Open reads the credentials in a user's directory, or the administrator's in a
@@ -56,7 +56,7 @@ func Open(dir string, only ...int) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{user: credential.User, only: only}
+	c := &Client{credential: credential, only: only}
 	c.addresses.Store(&credential.Nodes)
 	for _, node := range only {
 		if c.address(node) == "" {
@@ -79,7 +79,7 @@ func (c *Client) Close() error {
 }
 
 // User returns whose credentials the client has.
-func (c *Client) User() string { return c.user }
+func (c *Client) User() string { return c.credential.User }
 
 func (c *Client) address(node int) string {
 	addresses := *c.addresses.Load()

@@ -29,6 +29,7 @@ var global struct {
 	cluster string
 	json    bool
 	via     []int
+	dir     string // of the commands that need a whole cluster's directory
 }
 
 func main() {

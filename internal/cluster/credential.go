@@ -36,7 +36,8 @@ const scramIterations = 4096
 // Credential is a user's directory.
 type Credential struct {
 	header
-	User string `json:"user"`
+	Cluster string `json:"cluster"`
+	User    string `json:"user"`
 	// Nodes and SQL have each node's addresses, or "" for one that was removed.
 	Nodes       []string `json:"nodes"`
 	SQL         []string `json:"sql"`
@@ -71,22 +72,16 @@ func OpenCredential(dir string) (*Credential, error) {
 	return c, err
 }
 
-// URL returns a PostgreSQL connection string, password included, for the SQL
-// port of one node.
-func (c *Credential) URL(node int) (string, error) {
-	if node < 0 || node >= len(c.SQL) || c.SQL[node] == "" {
-		return "", errs.NotFound.Errorf("%s lists no node %d", filepath.Join(c.Dir, clientFile), node)
-	}
+// URL returns a PostgreSQL connection string for a node, password included.
+func (c *Credential) URL(node Address) string {
 	// libpq decodes %20 as a space, but not +.
-	rootCert := spaces.Replace(url.QueryEscape(filepath.Join(c.Dir, nodesCertFile)))
+	rootCert := strings.ReplaceAll(url.QueryEscape(filepath.Join(c.Dir, nodesCertFile)), "+", "%20")
 	u := url.URL{
-		Scheme: "postgresql", User: url.UserPassword(c.User, c.SQLPassword), Host: c.SQL[node], Path: "/chirpdb",
+		Scheme: "postgresql", User: url.UserPassword(c.User, c.SQLPassword), Host: node.SQL(), Path: "/chirpdb",
 		RawQuery: "sslmode=verify-full&sslrootcert=" + rootCert,
 	}
-	return u.String(), nil
+	return u.String()
 }
-
-var spaces = strings.NewReplacer("+", "%20")
 
 func (c *Credential) setNodes(nodes []Node) {
 	c.Nodes, c.SQL = make([]string, len(nodes)), make([]string, len(nodes))
@@ -119,7 +114,7 @@ func (c *Cluster) AddUser(who api.Caller, register func(api.Account) error) erro
 	if err != nil {
 		return err
 	}
-	credential := Credential{header: header{format}, User: who.Name, SQLPassword: rand.Text()}
+	credential := Credential{header: header{format}, Cluster: c.ID, User: who.Name, SQLPassword: rand.Text()}
 	credential.setNodes(c.Nodes)
 	account := api.Account{User: api.User{Caller: who, Created: time.Now().UTC()}, Serial: id.Self().Serial}
 	if account.Verifier, err = newVerifier(who.Name, credential.SQLPassword); err != nil {

@@ -86,9 +86,10 @@ func (c *Cluster) mustBeLocal() error {
 	return nil
 }
 
-// Start runs program as each node that has no process, and returns once all
-// serve and see each other. The processes outlive the caller.
-func (c *Cluster) Start(ctx context.Context, program string) error {
+// Start runs program as each of some nodes that has no process, or as each of
+// all if none is named. It returns once they serve and see each other. The
+// processes outlive the caller.
+func (c *Cluster) Start(ctx context.Context, program string, waiting ...Node) error {
 	if err := c.mustBeLocal(); err != nil {
 		return err
 	}
@@ -100,7 +101,9 @@ func (c *Cluster) Start(ctx context.Context, program string) error {
 	ctx, cancel := context.WithTimeout(ctx, startLimit)
 	defer cancel()
 
-	waiting := c.Members()
+	if len(waiting) == 0 {
+		waiting = c.Members()
+	}
 	total := len(waiting)
 	started := map[int]bool{}
 	exits := make(chan error, total)

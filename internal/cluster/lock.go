@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -30,12 +32,31 @@ func Lock(dir string) (io.Closer, error) {
 	}
 	if err := unix.FcntlFlock(f.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
 		f.Close()
-		if pid, _ := holder(dir); pid != 0 {
+		if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES) {
+			pid, _ := holder(dir)
 			return nil, errs.Conflict.Errorf("process %d is using %s: wait for it to end, or stop it", pid, dir)
 		}
 		return nil, &os.PathError{Op: "lock", Path: dir, Err: err}
 	}
 	return f, nil
+}
+
+// Lock waits until no other command is changing the cluster's directory, holds
+// it, and reads the settings again.
+func (c *Cluster) Lock(ctx context.Context) (io.Closer, error) {
+	lock, err := Lock(c.Dir)
+	for errors.Is(err, errs.Conflict) && ctx.Err() == nil {
+		time.Sleep(pollPeriod)
+		lock, err = Lock(c.Dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := readSettings(filepath.Join(c.Dir, clusterFile), c); err != nil {
+		lock.Close()
+		return nil, err
+	}
+	return lock, nil
 }
 
 // holder returns the process that holds a directory, or 0 if none does.

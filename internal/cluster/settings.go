@@ -42,6 +42,12 @@ func (a Address) Catalog() string { return a.plus(1) }
 // SQL returns where the node speaks the PostgreSQL protocol.
 func (a Address) SQL() string { return a.plus(2) }
 
+// Port returns the first of the node's ports.
+func (a Address) Port() int {
+	_, port := a.split()
+	return port
+}
+
 func (a Address) plus(n int) string {
 	host, port := a.split()
 	return string(join(host, port+n))

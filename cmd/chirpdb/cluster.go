@@ -1,0 +1,239 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+// clusterCommand holds the commands that work on a cluster's directory.
+var clusterCommand = group("cluster", "Make, run and change a cluster")
+
+func init() {
+	dirFlag(clusterCommand.PersistentFlags())
+	clusterCommand.AddCommand(initCommand(), startCommand(), stopCommand(), urlCommand())
+	root.AddCommand(clusterCommand)
+}
+
+func dirFlag(f *pflag.FlagSet) {
+	f.StringVar(&global.dir, "dir", "", "the cluster's `directory` (default: that of --cluster)")
+}
+
+func clusterDir() (string, error) {
+	dir := cmp.Or(global.dir, global.cluster)
+	if dir == "" {
+		return "", errs.Invalid.Errorf("no cluster was named: give --dir DIRECTORY, or set CHIRPDB_CLUSTER")
+	}
+	return dir, nil
+}
+
+func openCluster() (*cluster.Cluster, error) {
+	dir, err := clusterDir()
+	if err != nil {
+		return nil, err
+	}
+	return cluster.Open(dir)
+}
+
+// connectTo opens a client of the cluster in dir: as the user that --cluster
+// names if that is one of this cluster's, and otherwise as its first administrator.
+func connectTo(dir *cluster.Cluster) (*client.Client, error) {
+	if credential, err := cluster.OpenCredential(global.cluster); err == nil && credential.Cluster == dir.ID {
+		return connect()
+	}
+	return client.Open(dir.Dir, global.via...)
+}
+
+// administering makes the RunE of a command that changes both a cluster's
+// directory and its catalog. Only one runs at a time.
+func administering(run func(context.Context, *cluster.Cluster, *client.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		dir, err := openCluster()
+		if err != nil {
+			return err
+		}
+		unlock, err := dir.Lock(cmd.Context())
+		if err != nil {
+			return err
+		}
+		defer unlock.Close()
+		c, err := connectTo(dir)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return run(cmd.Context(), dir, c, args)
+	}
+}
+
+func initCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "init --dir D --hosts HOST[:PORT],...",
+		Short: "Make the credentials and settings of a cluster of separate machines",
+		Long: fmt.Sprintf(`Make the credentials and settings of a cluster of separate machines.
+Each node takes %d ports, from %d on unless its entry has a port. A host may be named more than once.`, cluster.PortsPerNode, cluster.DefaultPort),
+		Args: cobra.ArbitraryArgs, // hosts may also be set apart by spaces
+	}
+	hosts := cmd.Flags().StringSlice("hosts", nil, "where each node is reached")
+	segments := cmd.Flags().Int("segments-per-node", 4, "segments on each node: usually one for each disk")
+	cmd.RunE = func(_ *cobra.Command, more []string) error {
+		path, err := clusterDir()
+		if err != nil {
+			return err
+		}
+		dir, err := cluster.Init(path, append(*hosts, more...), *segments, nil)
+		if err != nil {
+			return err
+		}
+		return reportPlaces(dir, dir.Nodes...)
+	}
+	return cmd
+}
+
+// reportPlaces says where to run some nodes.
+func reportPlaces(dir *cluster.Cluster, nodes ...cluster.Node) error {
+	type place struct {
+		cluster.Node
+		Dir string `json:"dir"`
+	}
+	var places []place
+	for _, n := range nodes {
+		places = append(places, place{n, dir.NodeDir(n.ID)})
+	}
+	return report(map[string]any{"nodes": places}, func(w io.Writer) {
+		fmt.Fprintln(w, "NODE\tADDRESS\tDIRECTORY")
+		for _, p := range places {
+			fmt.Fprintf(w, "%d\t%s\t%s\n", p.ID, p.Address, p.Dir)
+		}
+		if dir.Local == nil {
+			fmt.Fprintln(w, "Copy each directory to its machine, and there run: chirpdb node --dir DIRECTORY")
+		}
+	})
+}
+
+func startCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "start --dir D",
+		Short: "Run a cluster on this machine, or start whichever of its nodes are down",
+		Args:  cobra.NoArgs,
+	}
+	f := cmd.Flags()
+	nodes := f.Int("nodes", 4, "nodes in a new cluster")
+	segments := f.Int("segments-per-node", 4, "segments on each node of a new cluster")
+	port := f.Int("port", 0, "the first port of a new cluster (default: any that are free)")
+	var local cluster.Local
+	f.Var((*sizeFlag)(&local.Memory), "memory", "each node's budget for jobs (default: an equal share of half the machine's)")
+	f.BoolVar(&local.Pin, "pin", false, "keep each node on its own cores")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		path, err := clusterDir()
+		if err != nil {
+			return err
+		}
+		dir, err := cluster.Open(path)
+		if errors.Is(err, errs.NotFound) {
+			dir, err = cluster.InitLocal(path, *nodes, *segments, *port, local)
+		}
+		if err != nil {
+			return err
+		}
+		unlock, err := dir.Lock(cmd.Context())
+		if err != nil {
+			return err
+		}
+		defer unlock.Close()
+		if err := reconcile(f, dir, local); err != nil {
+			return err
+		}
+		if err := startNodes(cmd.Context(), dir); err != nil {
+			return err
+		}
+		statuses, err := dir.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return report(map[string]any{"nodes": statuses}, func(w io.Writer) {
+			fmt.Fprintf(w, "%d nodes are serving. To use them: export CHIRPDB_CLUSTER=%s\n", len(statuses), dir.Dir)
+		})
+	}
+	return cmd
+}
+
+// reconcile refuses flags that contradict an existing cluster's shape, and keeps
+// those that say how its nodes are run.
+func reconcile(f *pflag.FlagSet, dir *cluster.Cluster, local cluster.Local) error {
+	for name, has := range map[string]int{
+		"nodes": len(dir.Members()), "segments-per-node": len(dir.Nodes[0].Segments), "port": dir.Nodes[0].Address.Port(),
+	} {
+		if given, _ := f.GetInt(name); f.Changed(name) && given != has && given != 0 {
+			return errs.Invalid.Errorf("the cluster in %s already has --%s %d: leave the option out, or name a new directory", dir.Dir, name, has)
+		}
+	}
+	if dir.Local == nil {
+		return nil
+	}
+	if f.Changed("memory") {
+		dir.Local.Memory = local.Memory
+	}
+	if f.Changed("pin") {
+		dir.Local.Pin = local.Pin
+	}
+	return dir.Save()
+}
+
+func startNodes(ctx context.Context, dir *cluster.Cluster, nodes ...cluster.Node) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return dir.Start(ctx, program, nodes...)
+}
+
+func stopCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "stop --dir D",
+		Short: "Stop the nodes of a cluster on this machine",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			dir, err := openCluster()
+			if err != nil {
+				return err
+			}
+			if err := dir.Stop(cmd.Context(), dir.Nodes...); err != nil {
+				return err
+			}
+			return report(map[string]bool{"stopped": true}, func(w io.Writer) { fmt.Fprintln(w, "stopped") })
+		},
+	}
+}
+
+func urlCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "url",
+		Short: "Print a PostgreSQL connection string, with your password, for a node that is up",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if global.cluster, err = clusterDir(); err != nil {
+				return err
+			}
+			return connected(printURL)(cmd, args)
+		},
+	}
+}
+
+func printURL(ctx context.Context, c *client.Client, _ []string) error {
+	url, err := c.SQLURL(ctx)
+	if err != nil {
+		return err
+	}
+	return report(map[string]string{"url": url}, func(w io.Writer) { fmt.Fprintln(w, url) })
+}

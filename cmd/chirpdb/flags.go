@@ -1,0 +1,56 @@
+package main
+
+import (
+	"errors"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/pflag"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+)
+
+// sizeFlag is a number of bytes, such as 512MiB.
+type sizeFlag int64
+
+func (s *sizeFlag) Type() string   { return "size" }
+func (s *sizeFlag) String() string { return strconv.FormatInt(int64(*s), 10) }
+
+func (s *sizeFlag) Set(text string) error {
+	n, err := humanize.ParseBytes(text)
+	if err != nil || n > math.MaxInt64 {
+		return errors.New("write a size such as 512MiB or 8GiB")
+	}
+	*s = sizeFlag(n)
+	return nil
+}
+
+// secondsFlag is a positive duration, such as 90m or 7d.
+type secondsFlag float64
+
+func (s *secondsFlag) Type() string   { return "duration" }
+func (s *secondsFlag) String() string { return strconv.FormatFloat(float64(*s), 'g', -1, 64) }
+
+func (s *secondsFlag) Set(text string) error {
+	scale := 1.0
+	if days, ok := strings.CutSuffix(text, "d"); ok {
+		text, scale = days+"h", 24
+	}
+	d, err := time.ParseDuration(text)
+	if err != nil || d <= 0 {
+		return errors.New("write a positive duration such as 90s, 30m, 12h or 7d")
+	}
+	*s = secondsFlag(d.Seconds() * scale)
+	return nil
+}
+
+func distributionFlags(f *pflag.FlagSet, d *api.Distribution) {
+	f.StringVar(&d.Key, "distributed-by", "", "the `key` that places rows: block (the default), stream or scan")
+	f.IntSliceVar(&d.OnSegments, "on-segments", nil, "put first copies only on these `segments`")
+	f.StringVar(&d.Mirrors, "mirrors", "", "the `kind` of second copies: scattered or paired")
+}
+
+func sizeText(n int64) string { return humanize.IBytes(uint64(n)) }

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
+)
+
+func init() { root.AddCommand(ingestCommand()) }
+
+func ingestCommand() *cobra.Command {
+	var overrides client.Overrides
+	var options client.IngestOptions
+	cmd := &cobra.Command{
+		Use:   "ingest NAME FILE...",
+		Short: "Store a recording as a signal",
+		Long: `Store the files of one observation, given in any order, as a signal.
+They may be PSRDADA, GUPPI RAW, VDIF or NumPy; - reads standard input.
+An interrupted ingest resumes when the same command is run again.`,
+		Args: cobra.MinimumNArgs(2),
+		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
+			if err := signal.CheckName(args[0]); err != nil {
+				return err
+			}
+			recording, err := client.OpenRecording(args[1:], overrides)
+			if err != nil {
+				return err
+			}
+			defer recording.Close()
+			return ingest(ctx, c, args[0], recording, options)
+		}),
+	}
+	overrides.Flags(cmd.Flags())
+	distributionFlags(cmd.Flags(), &options.Distribution)
+	cmd.Flags().BoolVar(&options.Append, "append", false, "make a new version, with these samples after the latest one's")
+	return cmd
+}
+
+func ingest(ctx context.Context, c *client.Client, name string, recording *client.Recording, options client.IngestOptions) error {
+	began := time.Now()
+	bar := newProgress("ingest " + name)
+	var saved, sent int64
+	options.Saved = func(b client.Batch) {
+		if saved += b.To - b.From; !b.Earlier {
+			sent += b.To - b.From
+		}
+		bar.Set(saved, recording.Meta.Samples)
+	}
+	info, err := c.Ingest(ctx, name, client.FromRecording(recording), options)
+	bar.Close()
+	for _, note := range recording.Notes() {
+		fmt.Fprintln(os.Stderr, "note:", note)
+	}
+	if err != nil {
+		return err
+	}
+	took := time.Since(began).Seconds()
+	return report(struct {
+		client.SignalInfo
+		Sent    int64   `json:"samples_sent"`
+		Seconds float64 `json:"seconds"`
+	}{info, sent, took}, func(w io.Writer) {
+		fmt.Fprintf(w, "%s: %s, %s, in %.2f s\n", info.Ref(), shape(info.Meta), sizeText(info.Bytes), took)
+		if sent == 0 {
+			fmt.Fprintln(w, "All of it had been saved before.")
+		} else if sent < saved {
+			fmt.Fprintf(w, "Resumed: %d samples had been saved before.\n", saved-sent)
+		}
+		if info.GapSamples > 0 {
+			fmt.Fprintf(w, "Gaps: %s\n", gaps(info))
+		}
+	})
+}

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+)
+
+func init() { root.AddCommand(jobCommand(), jobsCommand()) }
+
+func jobCommand() *cobra.Command {
+	var wait, cancel bool
+	cmd := &cobra.Command{
+		Use:   "job ID",
+		Short: "Show a job, wait for it, or cancel it",
+		Args:  cobra.ExactArgs(1),
+		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
+			fetch := c.Job
+			if cancel {
+				fetch = c.Cancel
+			}
+			job, err := fetch(ctx, args[0])
+			if err == nil && wait && !cancel {
+				job, err = await(ctx, c, job)
+			}
+			if err != nil {
+				return err
+			}
+			return report(job, func(w io.Writer) {
+				summarise(w, job)
+				listStages(w, job)
+			})
+		}),
+	}
+	cmd.Flags().BoolVar(&wait, "wait", false, "wait for the job to end, and fail if it does")
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "stop the job, unless it has committed")
+	return cmd
+}
+
+func jobsCommand() *cobra.Command {
+	var filter client.JobFilter
+	cmd := &cobra.Command{
+		Use:   "jobs",
+		Short: "List jobs, the newest first",
+		Args:  cobra.NoArgs,
+		RunE: connected(func(ctx context.Context, c *client.Client, _ []string) error {
+			jobs, err := c.Jobs(ctx, filter)
+			if err != nil {
+				return err
+			}
+			return report(api.JobList{Jobs: jobs}, func(w io.Writer) {
+				fmt.Fprintln(w, "JOB\tUSER\tSUBMITTED\tSTATE\tTASKS\tSECONDS\tWHAT")
+				for _, j := range jobs {
+					fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d/%d\t%.2f\t%s %s\n",
+						j.ID, j.User, timeText(j.Submitted), j.State, j.TasksDone, j.Tasks, j.Seconds, j.Request.Op, j.Request.Input)
+				}
+			})
+		}),
+	}
+	cmd.Flags().StringVar(&filter.User, "user", "", "only this user's")
+	cmd.Flags().BoolVar(&filter.Active, "active", false, "only those queued or running")
+	cmd.Flags().IntVar(&filter.Limit, "limit", 100, "the most to list")
+	return cmd
+}
+
+// await shows a job's progress until it ends. It fails unless the job commits.
+func await(ctx context.Context, c *client.Client, job client.Job) (client.Job, error) {
+	bar := newProgress(fmt.Sprintf("%s %s", job.Request.Op, job.Request.Input))
+	defer bar.Close()
+	last, err := c.Wait(ctx, job.ID, func(j client.Job) { bar.Set(int64(j.TasksDone), int64(j.Tasks)) })
+	switch {
+	case err == nil:
+		return last, nil
+	case last.State.Ended() && last.State != "":
+		return last, fmt.Errorf("job %s: %w", job.ID, err)
+	}
+	return last, fmt.Errorf("stopped waiting (%w), but the job goes on: see `chirpdb job %s`, with --wait or --cancel", err, job.ID)
+}
+
+func summarise(w io.Writer, j client.Job) {
+	if j.State != api.Done {
+		fmt.Fprintf(w, "job %s (%s %s, by %s): %s, %d of %d tasks done\n", j.ID, j.Request.Op, j.Request.Input, j.User, j.State, j.TasksDone, j.Tasks)
+		if j.Error != nil {
+			fmt.Fprintln(w, j.Error)
+		}
+		return
+	}
+	for _, r := range j.Results {
+		fmt.Fprintf(w, "%s@%d: %d samples, from input sample %d\n", r.Signal, r.Version, r.Samples, r.FirstSample)
+	}
+	fmt.Fprintf(w, "job %s: %.2f s (%.2f predicted, %.2f queued); %s, %s on %d nodes; %s on the wire; %d tasks, %d redone\n",
+		j.ID, j.Seconds, j.PredictedSeconds, j.QueuedSeconds, j.Method, j.Placement, j.Nodes, sizeText(j.WireBytes), j.Tasks, j.TasksRedone)
+}
+
+func listStages(w io.Writer, j client.Job) {
+	if len(j.Stages) > 0 {
+		fmt.Fprintln(w, "\nSTAGE\tTASKS\tNODES\tSECONDS\tPREDICTED\tWIRE")
+	}
+	for _, s := range j.Stages {
+		fmt.Fprintf(w, "%s\t%d/%d\t%d\t%.3f\t%.3f\t%s\n", s.Name, s.TasksDone, s.Tasks, s.Nodes, s.Seconds, s.PredictedSeconds, sizeText(s.WireBytes))
+	}
+}

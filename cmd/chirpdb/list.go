@@ -1,0 +1,47 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+)
+
+func init() { root.AddCommand(listCommand()) }
+
+func listCommand() *cobra.Command {
+	var request client.ListRequest
+	cmd := &cobra.Command{
+		Use:   "list [PREFIX]",
+		Short: "List signals",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
+			if len(args) > 0 {
+				request.Prefix = args[0]
+			}
+			list := api.SignalList{Signals: []client.Signal{}}
+			for s, err := range c.List(ctx, request) {
+				if err != nil {
+					return err
+				}
+				list.Signals = append(list.Signals, s)
+			}
+			return report(list, func(w io.Writer) {
+				fmt.Fprintln(w, "NAME\tVERSION\tKIND\tSAMPLES\tCHAN\tPOL\tSIZE\tOWNER")
+				for _, s := range list.Signals {
+					version := fmt.Sprint(s.Version)
+					if s.Open {
+						version += " (open)"
+					}
+					fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\n", s.Name, version, s.Kind, s.Samples, s.NChan, s.NPol, sizeText(s.Bytes), s.Owner)
+				}
+			})
+		}),
+	}
+	cmd.Flags().BoolVar(&request.Versions, "versions", false, "list every version, not only the latest")
+	return cmd
+}

@@ -1,0 +1,148 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+func init() {
+	clusterCommand.AddCommand(addCommand(), drainCommand(), removeCommand(), replaceCommand())
+}
+
+func nodeArg(dir *cluster.Cluster, text string) (cluster.Node, error) {
+	id, err := strconv.Atoi(text)
+	if err != nil {
+		return cluster.Node{}, errs.Invalid.Errorf("%q is not a node's number: `chirpdb cluster status` lists them", text)
+	}
+	n, err := dir.Member(id)
+	if err != nil {
+		return cluster.Node{}, err
+	}
+	return *n, nil
+}
+
+// placer enters a node's address in the catalog.
+func placer(ctx context.Context, c *client.Client) func(cluster.Node) error {
+	return func(n cluster.Node) error {
+		_, err := c.PlaceNode(ctx, n.ID, client.PlaceNode{Address: string(n.Address), Segments: len(n.Segments)})
+		return err
+	}
+}
+
+// launch starts a node if the cluster is local, and says where it belongs.
+func launch(ctx context.Context, dir *cluster.Cluster, node int) error {
+	if dir.Local != nil {
+		if err := startNodes(ctx, dir, dir.Nodes[node]); err != nil {
+			return err
+		}
+	}
+	return reportPlaces(dir, dir.Nodes[node])
+}
+
+func addCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "add --dir D [--host HOST[:PORT]]", Short: "Add a node to a running cluster", Args: cobra.NoArgs}
+	host := cmd.Flags().String("host", "", "where the node is reached; a local cluster needs none")
+	segments := cmd.Flags().Int("segments", 0, "segments on the node (default: as many as the last one has)")
+	cmd.RunE = administering(func(ctx context.Context, dir *cluster.Cluster, c *client.Client, _ []string) error {
+		if !cmd.Flags().Changed("segments") {
+			*segments = len(dir.Nodes[len(dir.Nodes)-1].Segments)
+		}
+		added, err := dir.AddNode(*host, *segments, placer(ctx, c))
+		if err != nil {
+			return err
+		}
+		return launch(ctx, dir, added.ID)
+	})
+	return cmd
+}
+
+func replaceCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "replace NODE [--host HOST[:PORT]]",
+		Short: "Give a lost node's place to a new machine, whose rows are then rebuilt",
+		Args:  cobra.ExactArgs(1),
+	}
+	host := cmd.Flags().String("host", "", "where the new machine is reached (default: where the old one was)")
+	cmd.RunE = administering(func(ctx context.Context, dir *cluster.Cluster, c *client.Client, args []string) error {
+		n, err := nodeArg(dir, args[0])
+		if err != nil {
+			return err
+		}
+		if err := dir.ReplaceNode(n.ID, *host, placer(ctx, c)); err != nil {
+			return err
+		}
+		return launch(ctx, dir, n.ID)
+	})
+	return cmd
+}
+
+func drainCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "drain NODE", Short: "Start moving a node's rows and duties to the others", Args: cobra.ExactArgs(1)}
+	undo := cmd.Flags().Bool("cancel", false, "put the node back in use")
+	cmd.RunE = administering(func(ctx context.Context, dir *cluster.Cluster, c *client.Client, args []string) error {
+		n, err := nodeArg(dir, args[0])
+		if err != nil {
+			return err
+		}
+		now, err := c.DrainNode(ctx, n.ID, !*undo)
+		if err != nil {
+			return err
+		}
+		return reportState(now)
+	})
+	return cmd
+}
+
+func reportState(n client.Node) error {
+	return report(n, func(w io.Writer) { fmt.Fprintf(w, "node %d is %s\n", n.ID, n.State) })
+}
+
+func removeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "remove NODE",
+		Short: "Drain a node, wait until every row has two copies elsewhere, and retire it for good",
+		Args:  cobra.ExactArgs(1),
+		RunE:  administering(removeNode),
+	}
+}
+
+func removeNode(ctx context.Context, dir *cluster.Cluster, c *client.Client, args []string) error {
+	n, err := nodeArg(dir, args[0])
+	if err != nil {
+		return err
+	}
+	var said string
+	removed, err := c.RemoveNode(ctx, n.ID)
+	for errors.Is(err, errs.Conflict) && catalog.Pause(ctx, time.Second/2) {
+		if said != err.Error() {
+			said = err.Error()
+			fmt.Fprintln(os.Stderr, "waiting:", said)
+		}
+		removed, err = c.RemoveNode(ctx, n.ID)
+	}
+	if err != nil {
+		return err
+	}
+	if dir.Local != nil {
+		if err := dir.Stop(ctx, n); err != nil {
+			return err
+		}
+	}
+	dir.Nodes[n.ID].Removed = true
+	if err := dir.Save(); err != nil {
+		return err
+	}
+	return reportState(removed)
+}

@@ -1,0 +1,125 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+)
+
+func init() {
+	clusterCommand.AddCommand(&cobra.Command{
+		Use:   "status --dir D",
+		Short: "Show which nodes are up, and what has only one copy",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			dir, err := openCluster()
+			if err != nil {
+				return err
+			}
+			s, err := statusOf(cmd.Context(), dir)
+			if err != nil {
+				return err
+			}
+			return report(s, s.print)
+		},
+	})
+}
+
+// healthLimit bounds the wait for a catalog that may have no majority.
+const healthLimit = 6 * time.Second
+
+type clusterStatus struct {
+	Nodes []nodeStatus `json:"nodes"`
+	// Storage is nil, and Problem says why, if the catalog could not be asked.
+	Storage *api.StorageHealth `json:"storage,omitempty"`
+	Problem string             `json:"problem,omitempty"`
+}
+
+type nodeStatus struct {
+	cluster.Status
+	State string `json:"state,omitempty"` // in the catalog
+}
+
+func statusOf(ctx context.Context, dir *cluster.Cluster) (clusterStatus, error) {
+	var s clusterStatus
+	statuses, err := dir.Status(ctx)
+	if err != nil {
+		return s, err
+	}
+	var up []int
+	for _, n := range statuses {
+		if s.Nodes = append(s.Nodes, nodeStatus{Status: n}); n.Up {
+			up = append(up, n.Node)
+		}
+	}
+	if len(up) == 0 {
+		s.Problem = "no node is serving"
+		return s, nil
+	}
+	global.via = up
+	health, err := askHealth(ctx, dir)
+	if err != nil {
+		s.Problem = err.Error()
+		return s, nil
+	}
+	s.Storage = &health.StorageHealth
+	for i, n := range s.Nodes {
+		if n.Node < len(health.Nodes) {
+			s.Nodes[i].State = health.Nodes[n.Node].State
+		}
+	}
+	return s, nil
+}
+
+func askHealth(ctx context.Context, dir *cluster.Cluster) (client.Health, error) {
+	c, err := connectTo(dir)
+	if err != nil {
+		return client.Health{}, err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, healthLimit)
+	defer cancel()
+	return c.Health(ctx)
+}
+
+func (s clusterStatus) print(w io.Writer) {
+	fmt.Fprintln(w, "NODE\tADDRESS\tUP\tSTATE\tPID\tSTORED\tNOTE")
+	for _, n := range s.Nodes {
+		var stored int64
+		for _, segment := range n.Segments {
+			stored += segment.Bytes
+			if segment.Failure != "" {
+				n.Problem += fmt.Sprintf("segment %d has failed: %s. ", segment.Segment, segment.Failure)
+			} else if segment.Full {
+				n.Problem += fmt.Sprintf("segment %d is full. ", segment.Segment)
+			}
+		}
+		fmt.Fprintf(w, "%d\t%s\t%t\t%s\t%d\t%s\t%s\n", n.Node, n.Address, n.Up, n.State, n.PID, sizeText(stored), n.Problem)
+	}
+	fmt.Fprintln(w)
+	if s.Storage == nil {
+		fmt.Fprintln(w, "The number of copies is unknown:", s.Problem)
+		return
+	}
+	for _, r := range s.Storage.AtRisk {
+		fmt.Fprintf(w, "%s has %d rows with only one copy and %d with none within reach; they lack nodes %v.\n", r.Ref, r.SingleRows, r.UnavailableRows, r.Nodes)
+	}
+	switch {
+	case s.Storage.Partial:
+		fmt.Fprintln(w, "More versions may lack copies: there were too many to look at them all.")
+	case len(s.Storage.Auditing) > 0:
+		fmt.Fprintf(w, "The files of nodes %v are still being compared with the catalog.\n", s.Storage.Auditing)
+	case len(s.Storage.AtRisk) == 0:
+		fmt.Fprintln(w, "Every row has two copies.")
+	}
+	if s.Storage.Reconciling {
+		fmt.Fprintln(w, "The catalog was restored, and is being compared with the segments. No file is deleted meanwhile.")
+	}
+}

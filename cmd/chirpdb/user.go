@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+)
+
+func init() {
+	add := &cobra.Command{
+		Use:   "add NAME",
+		Short: "Add a user, and make the directory to hand to them",
+		Args:  cobra.ExactArgs(1),
+	}
+	admin := add.Flags().Bool("admin", false, "let the user manage users and nodes, and drop or cancel anything")
+	add.RunE = administering(func(ctx context.Context, dir *cluster.Cluster, c *client.Client, args []string) error {
+		who := api.Caller{Name: args[0], Admin: *admin}
+		if err := dir.AddUser(who, func(a api.Account) error { return c.AddUser(ctx, a) }); err != nil {
+			return err
+		}
+		home := dir.UserDir(who.Name)
+		return report(map[string]any{"name": who.Name, "admin": who.Admin, "dir": home}, func(w io.Writer) {
+			fmt.Fprintf(w, "Added %s. Give them a private copy of %s, to name with --cluster or CHIRPDB_CLUSTER.\n", who.Name, home)
+		})
+	})
+	dirFlag(add.Flags())
+
+	root.AddCommand(group("user", "Add, remove and list users", add, &cobra.Command{
+		Use:   "remove NAME",
+		Short: "End a user's access on every node; their signals stay",
+		Args:  cobra.ExactArgs(1),
+		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
+			if err := c.RemoveUser(ctx, args[0]); err != nil {
+				return err
+			}
+			return report(map[string]string{"name": args[0]}, func(w io.Writer) { fmt.Fprintf(w, "removed %s\n", args[0]) })
+		}),
+	}, &cobra.Command{
+		Use:   "list",
+		Short: "List the users",
+		Args:  cobra.NoArgs,
+		RunE: connected(func(ctx context.Context, c *client.Client, _ []string) error {
+			users, err := c.Users(ctx)
+			if err != nil {
+				return err
+			}
+			return report(api.UserList{Users: users}, func(w io.Writer) {
+				fmt.Fprintln(w, "NAME\tADMIN\tSINCE")
+				for _, u := range users {
+					fmt.Fprintf(w, "%s\t%t\t%s\n", u.Name, u.Admin, timeText(u.Created))
+				}
+			})
+		}),
+	}))
+}
