@@ -103,10 +103,7 @@ func (w weave) fill(b *batch, origin, end int64, read func(dst []byte, offset in
 			return err
 		}
 		if w.recode != nil {
-			words := signal.As[uint64](scratch.Bytes[:size+7])
-			for i, word := range words {
-				words[i] = w.recode(word)
-			}
+			recodeWords(scratch.Bytes[:size+7], w.recode)
 		}
 		w.split(b, scratch.Bytes[:size], at, at+n)
 	}
@@ -143,7 +140,13 @@ func (w weave) split(b *batch, src []byte, from, to int64) {
 	}
 }
 
-// Recodings of 8 bytes at a time.
+// recodeWords applies a recoding to each whole 8 bytes.
+func recodeWords(data []byte, recode func(uint64) uint64) {
+	words := signal.As[uint64](data)
+	for i, word := range words {
+		words[i] = recode(word)
+	}
+}
 
 // swapFields exchanges each pair of neighbouring fields of some bits.
 func swapFields(w uint64, bits uint, low uint64) uint64 { return w&low<<bits | w>>bits&low }

@@ -35,9 +35,10 @@ var dadaStructure = setOf(`HEADER HDR_VERSION HDR_SIZE DADA_VERSION FILE_NAME FI
 // dadaKey finds a key that every usable header has. The format has no magic.
 var dadaKey = regexp.MustCompile(`(?im)(^|\r|\x{feff})[ \t]*(HDR_SIZE|HDR_VERSION|HEADER|NBIT|UTC_START)[ \t]+\S`)
 
-func isDADA(head []byte) bool {
+func isDADA(in *input) (bool, error) {
+	head, err := in.head(16 * dadaHeaderSize)
 	text, _, _ := bytes.Cut(head, []byte{0})
-	return dadaKey.Match(text)
+	return dadaKey.Match(text), err
 }
 
 // parseDADA reads "KEY value" lines. As in PSRDADA's own library, the first of

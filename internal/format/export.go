@@ -46,6 +46,8 @@ type output struct {
 var outputs = map[string]func(m signal.Meta, path string) (output, error){
 	".dada": dadaOutput,
 	".npy":  npyOutput,
+	".fil":  filterbankOutput,
+	".dat":  prestoOutput,
 }
 
 // Export writes samples [from, to) of a signal to path, in the format that its

@@ -61,7 +61,10 @@ type npyReader struct {
 	bigEndian  bool
 }
 
-func isNPY(head []byte) bool { return hasPrefix(head, npyMagic) && len(head) >= 12 }
+func isNPY(in *input) (bool, error) {
+	head, err := in.head(12)
+	return hasPrefix(head, npyMagic) && len(head) == 12, err
+}
 
 func openNPY(r *Recording) (sampleReader, error) {
 	o, m := r.overrides, &r.Meta

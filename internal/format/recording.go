@@ -51,14 +51,16 @@ type sampleReader interface {
 // the recording's Meta, but for Samples.
 type codec struct {
 	name    string
-	matches func(head []byte) bool
+	matches func(*input) (bool, error)
 	open    func(*Recording) (sampleReader, error)
 }
 
 // codecs is ordered from the surest signature to the weakest.
 var codecs = []codec{
 	{"NumPy", isNPY, openNPY},
+	{"GUPPI RAW", isGUPPI, openGUPPI},
 	{"PSRDADA", isDADA, openDADA},
+	{"VDIF", isVDIF, openVDIF},
 }
 
 // Open reads the headers of one observation's files, given in any order. The
@@ -119,7 +121,7 @@ var foreign = map[string]string{
 }
 
 func identify(in *input) (codec, error) {
-	head, err := in.head(dadaHeaderSize)
+	head, err := in.head(16)
 	if err != nil {
 		return codec{}, err
 	}
@@ -132,8 +134,8 @@ func identify(in *input) (codec, error) {
 		}
 	}
 	for _, c := range codecs {
-		if c.matches(head) {
-			return c, nil
+		if found, err := c.matches(in); found || err != nil {
+			return c, err
 		}
 	}
 	return codec{}, in.errorf("not a recognised format; give a PSRDADA, GUPPI RAW, VDIF or NumPy .npy file")

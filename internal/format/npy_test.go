@@ -1,0 +1,50 @@
+package format
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+func TestNPYOfAnyTypeAndOrder(t *testing.T) {
+	trials(t, 150, func(t *testing.T, r *rand.Rand) {
+		kind, fortran, axes := oneOf(r, "i1", "u1", "i2", "i4", "i8", "f4", "f8", "c8", "c16"), r.IntN(2) == 0, 1+r.IntN(3)
+		shape := []int{1 + r.IntN(200), 1, 1}
+		copy(shape[1:axes], []int{1 + r.IntN(5), 1 + r.IntN(2)})
+		c := randomCodes(r.Uint64(), shape[0], shape[1], shape[2], map[bool]int{false: 1, true: 2}[kind[0] == 'c'], 7)
+		values := c.values
+		if fortran {
+			values = c.heaps(c.samples, false)
+		}
+		mark := oneOf(r, "<", ">")
+		var data []byte
+		for _, v := range values {
+			typed := map[string]any{"i1": int8(v), "u1": uint8(v), "i2": int16(v), "i4": int32(v), "i8": int64(v),
+				"f4": float32(v), "f8": float64(v), "c8": float32(v), "c16": float64(v)}
+			data, _ = binary.Append(data, map[string]binary.ByteOrder{"<": binary.LittleEndian, ">": binary.BigEndian}[mark], typed[kind])
+		}
+		var text string
+		for _, size := range shape[:axes] {
+			text += fmt.Sprint(size, ", ")
+		}
+		file, want := npyBytes(mark+kind, text, fortran, data), c.streams(func(code uint32) float32 { return float32(code) })
+		if wantStreams(t, readAll(t, save(t, file), Overrides{}, anyBatch(r)), want); !fortran {
+			wantStreams(t, readAll(t, pipe(t, file), Overrides{}, anyBatch(r)), want)
+		}
+	})
+}
+
+func TestNPYRefusalsNameTheCause(t *testing.T) {
+	data := make([]byte, 64)
+	for cause, file := range map[string][]byte{
+		"astype":       npyBytes("|O", "8,", false, data),
+		"transpose":    npyBytes("<f4", "2, 1, 8", false, data),
+		"reshape":      npyBytes("<f4", "99999999999999999999,", false, data),
+		"ends after 8": npyBytes("<c8", "4000000000000,", false, data),
+		"damaged":      []byte("\x93NUMPY\x02\x00\xff\xff\xff\xff{}"),
+	} {
+		wantRefusal(t, save(t, file), Overrides{}, cause)
+	}
+	wantRefusal(t, save(t, npyBytes("<c8", "8,", false, data)), Overrides{FreqMHz: 1400}, "--bw")
+}

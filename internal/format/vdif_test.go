@@ -1,0 +1,144 @@
+package format
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func (c codes) vdifValue(code uint32) float32 {
+	switch v := float32(code); c.bits {
+	case 1:
+		return 2*v - 1
+	case 2:
+		return []float32{-3.316505, -1, 1, 3.316505}[code]
+	case 4:
+		return (v - 8) / 2.95
+	case 8:
+		return (v - 127.5) / 35.5
+	default:
+		return v - 32768
+	}
+}
+
+// vdifBand gives what a file of 5 frames a second lacks.
+func (c codes) vdifBand(length int) Overrides {
+	rate := float64(5 * length)
+	return Overrides{FreqMHz: 600, Rate: rate, BWMHz: rate * float64(c.channels*c.dims) / 2e6}
+}
+
+func TestVDIFPlacesFramesByTimeAndThread(t *testing.T) {
+	trials(t, 200, func(t *testing.T, r *rand.Rand) {
+		channels, dims, bits, steps, legacy := oneOf(r, 1, 2, 4, 64), 1+r.IntN(2), oneOf(r, 1, 2, 4, 8, 16), 4+r.IntN(20), r.IntN(4) == 0
+		length := max(64/(channels*dims*bits), 1) * oneOf(r, 1, 3, 20)
+		c := randomCodes(r.Uint64(), steps*length, channels, 1+r.IntN(2), dims, bits)
+		want, lost := c.streams(c.vdifValue), 0
+		var frames [][]byte
+		for step := range steps {
+			for pol := range c.pols {
+				frame, fate := c.vdifFrame(step*length, length, pol, legacy), r.IntN(12)
+				if vital := pol == 0 && (step == 0 || step == steps-1) || step == 1; vital || fate > 2 {
+					frames = append(frames, slices.Repeat([][]byte{frame}, 1+fate/11)...)
+					continue
+				}
+				for channel := range channels {
+					clear(want[channel*c.pols+pol][step*length:][:length])
+					lost += length
+				}
+				if fate == 0 {
+					frame[3] |= 0x80
+					frames = append(frames, frame)
+				} else if fate == 1 && step > 4 {
+					frames = append(frames, bytes.Repeat([]byte{0x44, 0x33, 0x22, 0x11}, len(frame)/4))
+				}
+			}
+		}
+		for near := range slices.Chunk(frames, 3) {
+			r.Shuffle(len(near), func(i, j int) { near[i], near[j] = near[j], near[i] })
+		}
+		file := append(slices.Concat(frames...), "junk!"...)
+		for _, paths := range [][]string{pipe(t, file), save(t, file)} {
+			got := readAll(t, paths, c.vdifBand(length), anyBatch(r))
+			if wantStreams(t, got, want); gapSamples(got) != lost || got.Start.String() != "2020-01-01T00:01:40.6Z" {
+				t.Errorf("gaps %v from %v; want %d lost", got.gaps, got.Start, lost)
+			}
+		}
+	})
+}
+
+func (c codes) vdifFrames(length int, pols ...int) (frames [][]byte) {
+	for time := 0; time < c.samples; time += length {
+		for _, pol := range pols {
+			frames = append(frames, c.vdifFrame(time, length, pol, false))
+		}
+	}
+	return frames
+}
+
+func TestVDIFLongerThanAPipesWindow(t *testing.T) {
+	const length = 1 << 14
+	c := randomCodes(1, length, 1, 2, 2, 16)
+	frames, want := c.vdifFrames(length, 0, 1), c.streams(c.vdifValue)
+	var file []byte
+	const steps = (vdifPipeSlack + 3) * vdifChunkBytes / (8 * length)
+	for step := range steps {
+		for _, frame := range frames {
+			number := step ^ 1 + 3 // neighbours change places
+			frame[0], frame[4] = byte(100+number/5), byte(number%5)
+			file = append(file, frame...)
+		}
+	}
+	for s := range want {
+		want[s] = slices.Repeat(want[s], steps)
+	}
+	for _, paths := range [][]string{pipe(t, file), save(t, file[len(file)/2:], file[:len(file)/2])} {
+		wantStreams(t, readAll(t, paths, c.vdifBand(length), 50000), want)
+	}
+}
+
+func TestVDIFRecorderFaults(t *testing.T) {
+	c := randomCodes(1, 20*32, 1, 2, 1, 2)
+	o, want := c.vdifBand(32), c.streams(c.vdifValue)
+
+	frames := c.vdifFrames(32, 0, 1)
+	for i := 1; i < len(frames); i += 2 {
+		frames[i][2] = 0x40
+	}
+	wantStreams(t, readAll(t, save(t, slices.Concat(frames...)), o, 64), want) // one thread's clock is wrong
+
+	o.Rate, o.Threads = 0, []int{5, 4}
+	got := readAll(t, save(t, slices.Concat(c.vdifFrames(32, 0)...), slices.Concat(c.vdifFrames(32, 1)...)), o, 64)
+	if wantStreams(t, got, [][]complex64{want[1], want[0]}); got.Rate != 160 {
+		t.Errorf("counted %v samples a second, want 160", got.Rate)
+	}
+
+	frames = c.vdifFrames(32, 0, 1)
+	frames[6][2] = 0x40
+	clear(want[0][3*32:][:32])
+	wantStreams(t, readAll(t, save(t, slices.Concat(frames...)), c.vdifBand(32), 64), want) // one stamp is damaged
+}
+
+func TestVDIFRefusalsNameTheCause(t *testing.T) {
+	c := randomCodes(1, 64, 1, 2, 1, 2)
+	file := slices.Concat(c.vdifFrames(32, 0, 1)...)
+	for cause, o := range map[string]Overrides{
+		"--freq MHZ and --bw MHZ": {},
+		"--sample-rate HZ":        {FreqMHz: 600, BWMHz: 1},
+		"whole number":            {FreqMHz: 600, BWMHz: 1, Rate: 170},
+		"make only 4 frames":      {FreqMHz: 600, BWMHz: 1, Rate: 128},
+		"threads [4 5]":           {Threads: []int{0}},
+		"--npol must be":          {NPol: 2, Threads: []int{4}},
+	} {
+		wantRefusal(t, save(t, file), o, cause)
+	}
+	other := slices.Concat(randomCodes(2, 64, 1, 2, 1, 2).vdifFrames(32, 0, 1)...)
+	wantRefusal(t, save(t, file, other), c.vdifBand(32), "two different frames")
+	wantRefusal(t, save(t, file, slices.Concat(c.vdifFrames(64, 0, 1)...)), c.vdifBand(32), "different recordings")
+	for i := 0; i < len(other); i += 40 {
+		other[i+2] = 0x40
+	}
+	wantRefusal(t, save(t, file, other), c.vdifBand(32), "span")
+	file[11] = 31
+	wantRefusal(t, save(t, file), c.vdifBand(32), "2147483648 channels")
+}
