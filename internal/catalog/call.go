@@ -43,6 +43,7 @@ type routes struct {
 	mu    sync.Mutex
 	all   []route
 	first int
+	heard time.Time
 	// current ends when another member becomes the first, which moves the watches.
 	current context.Context
 	moved   context.CancelFunc
@@ -122,9 +123,17 @@ func (r *routes) order() ([]route, context.Context) {
 func (r *routes) prefer(to route) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.heard = time.Now()
 	if i := slices.Index(r.all, to); i >= 0 && i != r.first {
 		r.moveLocked(i)
 	}
+}
+
+// Heard returns when a member last answered. A node that has joined hears from one twice a second.
+func (c *Catalog) Heard() time.Time {
+	c.routes.mu.Lock()
+	defer c.routes.mu.Unlock()
+	return c.routes.heard
 }
 
 func (r *routes) close() {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 
 	"google.golang.org/grpc/metadata"
@@ -9,13 +10,14 @@ import (
 // Mark is a position in the catalog's Raft log. A log that has reached the mark
 // of a commit holds that commit and all before it.
 type Mark struct {
-	Term  uint64 `json:"term"`
-	Index uint64 `json:"index"`
+	Incarnation uint64 `json:"incarnation"`
+	Term        uint64 `json:"term"`
+	Index       uint64 `json:"index"`
 }
 
-// Before reports whether m is less up to date than o, in Raft's sense.
+// Before reports whether m is less up to date than o, in Raft's sense. A restored log is ahead of all earlier ones.
 func (m Mark) Before(o Mark) bool {
-	return m.Term < o.Term || m.Term == o.Term && m.Index < o.Index
+	return cmp.Or(cmp.Compare(m.Incarnation, o.Incarnation), cmp.Compare(m.Term, o.Term), cmp.Compare(m.Index, o.Index)) < 0
 }
 
 // Names in the gRPC metadata of a commit.
@@ -26,13 +28,13 @@ const (
 	GrowsHeader = "chirpdb-grows"
 )
 
-func (m Mark) String() string { return fmt.Sprintf("%d/%d", m.Term, m.Index) }
+func (m Mark) String() string { return fmt.Sprintf("%d/%d/%d", m.Incarnation, m.Term, m.Index) }
 
 func markIn(trailer metadata.MD) (m Mark, err error) {
 	values := trailer.Get(MarkTrailer)
 	if len(values) != 1 {
 		return m, fmt.Errorf("the answer has %d log positions", len(values))
 	}
-	_, err = fmt.Sscanf(values[0], "%d/%d", &m.Term, &m.Index)
+	_, err = fmt.Sscanf(values[0], "%d/%d/%d", &m.Incarnation, &m.Term, &m.Index)
 	return m, err
 }

@@ -33,7 +33,7 @@ func Start(t testing.TB) catalog.Member {
 	}
 	server.Start()
 	<-server.ReadyNotify()
-	clients := replica.Clients(server)
+	clients := replica.Clients(server, 0)
 	go clients.Serve(listener) //nolint:errcheck // it ends with the test
 	t.Cleanup(func() {
 		clients.Stop()

@@ -71,9 +71,9 @@ func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.Ser
 }
 
 // Clients returns the server for the catalog's clients.
-func Clients(s *etcdserver.EtcdServer) *grpc.Server {
+func Clients(s *etcdserver.EtcdServer, incarnation uint64) *grpc.Server {
 	intercept := func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-		if _, ok := req.(*pb.TxnRequest); !ok {
+		if txn, ok := req.(*pb.TxnRequest); !ok || len(txn.Compare) == 0 { // only commits have conditions
 			return handle(ctx, req)
 		}
 		if len(metadata.ValueFromIncomingContext(ctx, catalog.GrowsHeader)) > 0 && s.Backend().SizeInUse() > quota {
@@ -87,6 +87,7 @@ func Clients(s *etcdserver.EtcdServer) *grpc.Server {
 		if err != nil {
 			return nil, err
 		}
+		mark.Incarnation = incarnation
 		return resp, grpc.SetTrailer(ctx, metadata.Pairs(catalog.MarkTrailer, mark.String()))
 	}
 	return v3rpc.Server(s, nil, intercept, grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))

@@ -1,0 +1,174 @@
+// Package host is a node's part in the catalog. Every node is a client. Up to six
+// have a seat as witnesses, and one, three or five of those run a member.
+//
+// Raft is safe only if voters never forget, and a disk that was wiped or put back
+// from a copy breaks that. Three rules restore it:
+//
+//  1. A commit is acknowledged only once a majority of the witnesses have synced its
+//     position in the log.
+//  2. A member whose log ends before the furthest position witnessed talks only to
+//     members whose logs do not, until it has caught up.
+//  3. A member with no log, or one that fails on its log, is removed from Raft and
+//     comes back as a learner. Only the mark left by Init lets it found a catalog.
+package host
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/exchange"
+	"github.com/kestrel-ridge/chirpdb/internal/member"
+	"github.com/kestrel-ridge/chirpdb/internal/trust"
+)
+
+const (
+	witnessPath = exchange.Prefix + "catalog/witness"
+	greetPath   = exchange.Prefix + "catalog/greet"
+	logPath     = exchange.Prefix + "catalog/log"
+
+	founderFile = "founder"
+)
+
+// Config is a node's settings.
+type Config struct {
+	Node int
+	// Dir is the catalog's own directory on this node.
+	Dir string
+	// Listen is where a member on this node listens.
+	Listen string
+	// Nodes is the cluster when this node's settings were written, indexed by number.
+	Nodes []member.Node
+	// The node's pair, and the nodes' authority.
+	CertFile, KeyFile, CAFile string
+}
+
+func (c Config) credentials() replica.Credentials {
+	return replica.Credentials{CertFile: c.CertFile, KeyFile: c.KeyFile, CAFile: c.CAFile}
+}
+
+// memberDir differs by incarnation, so that a restore leaves the data that it replaces.
+func memberDir(dir string, incarnation uint64) string {
+	return filepath.Join(dir, fmt.Sprint("member-", incarnation))
+}
+
+// Init marks a directory as that of a new cluster's node. Call it once, when the cluster is made.
+func Init(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, founderFile), nil, 0o600)
+}
+
+// Host does a node's duties to the catalog until it is closed.
+type Host struct {
+	cfg     Config
+	catalog *catalog.Catalog
+	peers   *exchange.Peers // its own, since it must work before there is a view
+	ledger  *ledger
+	view    atomic.Pointer[member.View]
+
+	adopting sync.Mutex
+	roster   atomic.Pointer[Roster]
+
+	life  context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+}
+
+// Open starts a node's duties, and returns without waiting for other nodes.
+func Open(cfg Config) (*Host, error) {
+	if cfg.Node < 0 || cfg.Node >= len(cfg.Nodes) || cfg.Nodes[cfg.Node].State == member.Removed {
+		return nil, errs.Invalid.Errorf("node %d is not among the %d in its settings", cfg.Node, len(cfg.Nodes))
+	}
+	id, err := cfg.credentials().Identity()
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	h := &Host{cfg: cfg, ledger: openLedger(cfg.Dir)}
+	r := readRoster(cfg.Dir)
+	if r.Version == 0 {
+		r = founders(cfg.Nodes)
+	}
+	h.roster.Store(&r)
+	h.catalog, err = catalog.New(catalog.Config{Node: cfg.Node, Members: r.members(), TLS: id.Client(trust.AnyNode), Witness: h.witness})
+	if err != nil {
+		return nil, err
+	}
+	h.peers = exchange.NewPeers(cfg.Node, id, h.addr)
+	h.life, h.stop = context.WithCancel(context.Background())
+	h.tasks.Go(func() { h.supervise(h.life) })
+	h.tasks.Go(func() { h.askAround(h.life) })
+	return h, nil
+}
+
+func (h *Host) addr(node int) string {
+	if node == h.cfg.Node {
+		return h.cfg.Nodes[node].Addr
+	}
+	if view := h.view.Load(); view != nil && view.Live(node) {
+		return view.Addr(node)
+	}
+	for _, s := range h.Roster().Seats {
+		if s.Node == node {
+			return s.Addr
+		}
+	}
+	if view := h.view.Load(); view != nil {
+		return view.Addr(node)
+	}
+	return ""
+}
+
+// Routes adds the calls between hosts. They must be served before Join, which may depend on them.
+func (h *Host) Routes(mux *http.ServeMux) {
+	mux.Handle(witnessPath, exchange.JSON(h.serveWitness))
+	mux.Handle(greetPath, exchange.JSON(h.serveGreeting))
+	mux.Handle(logPath, exchange.JSON(h.serveLog))
+}
+
+// Catalog returns the node's client.
+func (h *Host) Catalog() *catalog.Catalog { return h.catalog }
+
+// Join waits for the catalog, registers the nodes if the cluster is new, and keeps
+// this node alive in the view until ctx ends.
+func (h *Host) Join(ctx context.Context) (*member.View, error) {
+	var roster *catalog.Follower
+	err := member.Persist(ctx, "waiting for the catalog", func() (err error) {
+		if err := member.Seed(ctx, h.catalog, h.cfg.Nodes); err != nil {
+			return err
+		}
+		roster, err = h.catalog.Follow(ctx, rosterKey)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	h.tasks.Go(func() { h.followRoster(h.life, roster) })
+	view, err := member.Join(ctx, h.catalog, h.cfg.Node)
+	if err != nil {
+		return nil, err
+	}
+	h.view.Store(view)
+	h.tasks.Go(func() { view.Lead(h.life, "catalog", h.steward) })
+	return view, nil
+}
+
+// Close gives up the node's session, and then stops its member.
+func (h *Host) Close() {
+	h.catalog.Close()
+	h.stop()
+	h.tasks.Wait()
+	h.peers.Close()
+	h.ledger.close()
+}

@@ -1,0 +1,220 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/member"
+)
+
+const (
+	// format is the version of the roster and witness files.
+	format     = 1
+	rosterKey  = "catalog/roster"
+	rosterFile = "roster.json"
+	// lonelyAfter is how long a node hears nothing from the catalog before it asks around for a newer roster.
+	lonelyAfter = time.Second
+)
+
+// Seat is a node with a duty to the catalog. Every seat is a witness, and some are members too.
+type Seat struct {
+	Node int `json:"node"`
+	member.Addrs
+	Member bool `json:"member"`
+}
+
+// Roster lists the seats. The catalog holds it, and every node keeps a copy by which to find the catalog.
+type Roster struct {
+	Format      int    `json:"format"`
+	Incarnation uint64 `json:"incarnation"`
+	// Version is 0 for the guess that a node makes from its settings, and 1 for the founders.
+	Version int    `json:"version"`
+	Seats   []Seat `json:"seats"`
+}
+
+// Holds reports whether a node has a duty to the catalog.
+func (r Roster) Holds(node int) bool {
+	return slices.ContainsFunc(r.Seats, func(s Seat) bool { return s.Node == node })
+}
+
+func (r Roster) members() (members []catalog.Member) {
+	for _, s := range r.Seats {
+		if s.Member {
+			members = append(members, catalog.Member{Node: s.Node, Addr: s.CatalogAddr})
+		}
+	}
+	return members
+}
+
+func (r Roster) memberAt(addr string) bool {
+	return slices.ContainsFunc(r.members(), func(m catalog.Member) bool { return m.Addr == addr })
+}
+
+func (r Roster) before(o Roster) bool {
+	return cmp.Or(cmp.Compare(r.Incarnation, o.Incarnation), cmp.Compare(r.Version, o.Version)) < 0
+}
+
+// sizes returns how many members and seats a cluster of some nodes should have. Seats
+// are even in number where possible: two majorities of them then share two, so one may forget.
+func sizes(nodes int) (members, seats int) {
+	switch {
+	case nodes < 3:
+		return 1, 1
+	case nodes < 6:
+		return 3, min(nodes, 4)
+	case nodes < 16:
+		return 3, 6
+	}
+	return 5, 6
+}
+
+// founders seats the lowest-numbered nodes.
+func founders(nodes []member.Node) Roster {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n member.Node) bool { return n.State == member.Removed })
+	members, seats := sizes(len(nodes))
+	r := Roster{Format: format}
+	for i, n := range nodes[:seats] {
+		r.Seats = append(r.Seats, Seat{Node: n.ID, Addrs: n.Addrs, Member: i < members})
+	}
+	return r
+}
+
+// readRoster returns the copy in dir, or the zero Roster, since a lost copy can be had again from others.
+func readRoster(dir string) (r Roster) {
+	text, err := os.ReadFile(filepath.Join(dir, rosterFile))
+	if err == nil {
+		err = json.Unmarshal(text, &r)
+	}
+	if err != nil || r.Format != format || len(r.members()) == 0 {
+		if !errors.Is(err, fs.ErrNotExist) {
+			slog.Warn("ignoring an unreadable copy of the catalog's roster", "dir", dir, "error", err)
+		}
+		return Roster{}
+	}
+	return r
+}
+
+func writeRoster(dir string, r Roster) error {
+	text, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(filepath.Join(dir, rosterFile), text, 0o600); err != nil {
+		return err
+	}
+	return syncDir(dir)
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
+
+// Roster returns the newest roster that this node knows.
+func (h *Host) Roster() Roster { return *h.roster.Load() }
+
+func (h *Host) adopt(r Roster) {
+	h.adopting.Lock()
+	defer h.adopting.Unlock()
+	if !h.Roster().before(r) {
+		return
+	}
+	if err := h.catalog.SetMembers(r.members()); err != nil {
+		slog.Error("ignoring a roster", "error", err)
+		return
+	}
+	h.roster.Store(&r)
+	if err := writeRoster(h.cfg.Dir, r); err != nil {
+		slog.Error("saving the catalog's roster", "error", err)
+	}
+}
+
+// fetchRoster adopts and returns the catalog's own record, which is absent at first.
+func (h *Host) fetchRoster(ctx context.Context) (catalog.Entry, error) {
+	e, err := h.catalog.Get(ctx, rosterKey)
+	if err != nil {
+		return e, err
+	}
+	return e, h.adoptRecord(e)
+}
+
+func (h *Host) adoptRecord(e catalog.Entry) error {
+	var r Roster
+	err := e.Decode(&r)
+	if err == nil {
+		h.adopt(r)
+	}
+	return err
+}
+
+func (h *Host) followRoster(ctx context.Context, f *catalog.Follower) {
+	for ctx.Err() == nil {
+		changed := f.Changed()
+		if err := h.adoptRecord(f.Get(rosterKey)); err != nil {
+			slog.Error("ignoring a roster", "error", err)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// askAround finds a catalog that moved while this node was away.
+func (h *Host) askAround(ctx context.Context) {
+	for catalog.Pause(ctx, lonelyAfter) {
+		if time.Since(h.catalog.Heard()) > lonelyAfter {
+			h.greetAll(ctx, h.Roster().nodes())
+		}
+	}
+}
+
+func (r Roster) nodes() (nodes []int) {
+	for _, s := range r.Seats {
+		nodes = append(nodes, s.Node)
+	}
+	return nodes
+}
+
+// greeting is what two nodes tell each other, so that both end with the newer roster.
+type greeting struct {
+	Roster Roster `json:"roster"`
+	// Witnessed is in the reply only.
+	Witnessed catalog.Mark `json:"witnessed"`
+}
+
+func (h *Host) greet(ctx context.Context, node int) (reply greeting, err error) {
+	if err = h.peers.Call(ctx, node, greetPath, greeting{Roster: h.Roster()}, &reply); err == nil {
+		h.adopt(reply.Roster)
+	}
+	return reply, err
+}
+
+func (h *Host) greetAll(ctx context.Context, nodes []int) {
+	var wg sync.WaitGroup
+	for _, node := range nodes {
+		wg.Go(func() { _, _ = h.greet(ctx, node) }) // those that are down are tried again
+	}
+	wg.Wait()
+}
+
+func (h *Host) serveGreeting(_ context.Context, in greeting) (greeting, error) {
+	h.adopt(in.Roster)
+	return greeting{Roster: h.Roster(), Witnessed: h.ledger.last()}, nil
+}

@@ -1,0 +1,169 @@
+package host
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/member"
+)
+
+const (
+	// lostAfter is how long a seat's node may be down before another takes its place. It outlasts a reboot.
+	lostAfter   = 10 * time.Minute
+	stewardTick = time.Second
+)
+
+// steward runs on one node at a time. It moves seats off nodes that are leaving or
+// lost, and adds seats as the cluster grows.
+func (h *Host) steward(ctx context.Context, fence catalog.Cond) {
+	view := h.view.Load()
+	h.tasks.Go(func() { h.callBack(ctx, view) })
+	for ctx.Err() == nil {
+		busy, err := h.tend(ctx, view, fence)
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("tending the catalog's roster", "error", err)
+		}
+		if busy && err == nil {
+			catalog.Pause(ctx, retryAfter)
+		} else {
+			catalog.Pause(ctx, stewardTick)
+		}
+	}
+}
+
+// callBack gives the roster to nodes that are down, in case they only cannot find the catalog.
+func (h *Host) callBack(ctx context.Context, view *member.View) {
+	for {
+		var absent []int
+		for _, n := range view.Nodes() {
+			if n.State != member.Removed && !view.Live(n.ID) {
+				absent = append(absent, n.ID)
+			}
+		}
+		h.greetAll(ctx, absent)
+		if !catalog.Pause(ctx, stewardTick) {
+			return
+		}
+	}
+}
+
+// tend makes at most one change, and reports whether more may follow at once.
+func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond) (busy bool, err error) {
+	// Read in this order, a replica that the roster lacks cannot be one that has just been invited.
+	replicas, err := h.catalog.Replicas(ctx)
+	if err != nil {
+		return false, err
+	}
+	record, err := h.fetchRoster(ctx)
+	if err != nil {
+		return false, err
+	}
+	r := h.Roster()
+	next, changed := r, record.Rev == 0
+	if !changed {
+		for _, old := range replicas {
+			if !r.memberAt(old.Addr) {
+				return true, h.catalog.RemoveReplica(ctx, old.ID)
+			}
+		}
+		var nodes []standing
+		for _, n := range view.Nodes() {
+			live := view.Live(n.ID)
+			nodes = append(nodes, standing{
+				Node: n, live: live, lost: !live && time.Since(view.DownSince(n.ID)) > lostAfter,
+				votes: slices.ContainsFunc(replicas, func(r catalog.Replica) bool { return r.Addr == n.CatalogAddr && !r.Learner }),
+			})
+		}
+		if next.Seats = step(r.Seats, nodes); slices.Equal(next.Seats, r.Seats) {
+			return slices.ContainsFunc(r.Seats, func(s Seat) bool { return s.Member && nodes[s.Node].live && !nodes[s.Node].votes }), nil
+		}
+	}
+	next.Version++
+	// Seats change one at a time, and the empty commits have the old and the new witnesses catch up.
+	if _, err := h.catalog.Commit(ctx, nil); err != nil {
+		return false, err
+	}
+	if _, err := h.catalog.Commit(ctx, []catalog.Cond{fence, record.Same()}, catalog.PutJSON(rosterKey, next)); err != nil {
+		return false, err
+	}
+	h.adopt(next)
+	slog.Info("the catalog has a new roster", "members", next.members(), "witnesses", next.nodes())
+	_, err = h.catalog.Commit(ctx, nil)
+	return true, err
+}
+
+// standing is what step knows of a node.
+type standing struct {
+	member.Node
+	live, lost bool
+	votes      bool // it runs one of Raft's voters
+}
+
+func (n standing) stays() bool { return n.State == member.Active && !n.lost }
+
+// step returns the seats one change nearer to what the nodes call for. It adds before
+// it takes away, so that a move never lowers the number of failures that can be borne.
+func step(seats []Seat, nodes []standing) []Seat {
+	seats = slices.Clone(seats)
+	var active, available, staying, members int
+	for _, n := range nodes {
+		if n.State == member.Active {
+			active++
+			if n.live {
+				available++
+			}
+		}
+	}
+	for i, s := range seats {
+		n := nodes[s.Node]
+		if s.Addrs != n.Addrs {
+			seats[i].Addrs = n.Addrs
+			return seats
+		}
+		if n.stays() {
+			staying++
+			if s.Member {
+				members++
+			}
+		}
+	}
+	joining := slices.ContainsFunc(seats, func(s Seat) bool { return s.Member && nodes[s.Node].stays() && !nodes[s.Node].votes })
+	// Two seats would be worse than one: either could stop the cluster.
+	if joining || len(seats) == 1 && staying == 1 && available < 3 {
+		return seats
+	}
+	wantMembers, wantSeats := sizes(active)
+	find := func(isMember bool, test func(standing) bool) int {
+		return slices.IndexFunc(seats, func(s Seat) bool { return s.Member == isMember && test(nodes[s.Node]) })
+	}
+	ready := func(n standing) bool { return n.stays() && n.live }
+	leaves := func(n standing) bool { return !n.stays() }
+	// surplus picks a seat to give up: one that is leaving, or else one too many, best of all one that is down.
+	surplus := func(isMember bool, have, want int) int {
+		if i := find(isMember, leaves); i >= 0 && have >= want {
+			return i
+		}
+		if have <= want {
+			return -1
+		}
+		if i := find(isMember, func(n standing) bool { return !n.live }); i >= 0 {
+			return i
+		}
+		return find(isMember, ready)
+	}
+	spare := slices.IndexFunc(nodes, func(n standing) bool { return ready(n) && !(Roster{Seats: seats}).Holds(n.ID) })
+
+	if i := find(false, ready); i >= 0 && members < wantMembers {
+		seats[i].Member = true
+	} else if spare >= 0 && (staying < wantSeats || members < wantMembers) {
+		seats = append(seats, Seat{Node: spare, Addrs: nodes[spare].Addrs})
+	} else if i := surplus(true, members, wantMembers); i >= 0 {
+		seats[i].Member = false
+	} else if i := surplus(false, staying, wantSeats); i >= 0 {
+		seats = slices.Delete(seats, i, i+1)
+	}
+	return seats
+}

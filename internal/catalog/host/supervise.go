@@ -1,0 +1,238 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+const (
+	// rosterTick is how often the supervisor looks at the roster in memory.
+	rosterTick = 200 * time.Millisecond
+	// longestRest bounds the pause between starts of a member that keeps failing.
+	longestRest = 5 * time.Second
+)
+
+// errDamaged is the end of a member whose data cannot be used again.
+var errDamaged = errors.New("its data is old, damaged or no longer wanted")
+
+// supervise runs this node's member for as long as it should have one.
+func (h *Host) supervise(ctx context.Context) {
+	for rest := retryAfter; ctx.Err() == nil; {
+		began := time.Now()
+		err := h.runOnce(ctx)
+		if errors.Is(err, errDamaged) && ctx.Err() == nil {
+			slog.Warn("the catalog member on this node is starting afresh", "cause", err)
+			err = h.rejoin(ctx)
+		}
+		if err == nil || time.Since(began) > longestRest {
+			rest = retryAfter
+		}
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("the catalog member on this node is not running", "error", err)
+			catalog.Pause(ctx, rest)
+			rest = min(2*rest, longestRest)
+		}
+	}
+}
+
+func (h *Host) spec(r Roster) replica.Spec {
+	addr := h.cfg.Nodes[h.cfg.Node].CatalogAddr
+	return replica.Spec{
+		Credentials: h.cfg.credentials(), Dir: memberDir(h.cfg.Dir, r.Incarnation), Incarnation: r.Incarnation,
+		Listen: h.cfg.Listen, Addr: addr, Peers: []string{addr},
+	}
+}
+
+// runOnce runs the member on what its directory holds, until it ends.
+func (h *Host) runOnce(ctx context.Context) error {
+	r := h.Roster()
+	spec := h.spec(r)
+	log, err := replica.ReadLog(spec.Dir, r.Incarnation)
+	switch {
+	case errors.Is(err, fs.ErrNotExist) && !r.memberAt(spec.Addr):
+		catalog.Pause(ctx, rosterTick)
+		return nil
+	case errors.Is(err, fs.ErrNotExist) && h.isFounder(r):
+		spec.Found, spec.Peers = true, nil
+		for _, m := range r.members() {
+			spec.Peers = append(spec.Peers, m.Addr)
+		}
+	case err != nil:
+		return errors.Join(errDamaged, err)
+	}
+
+	if spec.Floor, err = h.awaitFloor(ctx, r); err != nil || r.Incarnation != h.Roster().Incarnation {
+		return err
+	}
+	spec.Behind = log.End.Before(spec.Floor)
+	if spec.Behind {
+		slog.Info("the catalog member on this node is catching up", "has", log.End, "acknowledged", spec.Floor)
+	}
+	return h.run(ctx, spec)
+}
+
+func (h *Host) isFounder(r Roster) bool {
+	_, err := os.Stat(filepath.Join(h.cfg.Dir, founderFile))
+	return err == nil && r.Incarnation == 0 && r.Version <= 1
+}
+
+// awaitFloor asks the newest witnesses known until enough answer.
+func (h *Host) awaitFloor(ctx context.Context, r Roster) (catalog.Mark, error) {
+	for warned := time.Now(); ; r = h.Roster() {
+		floor, err := h.floor(ctx, r)
+		if err == nil && !r.before(h.Roster()) {
+			return floor, nil
+		}
+		if err != nil && time.Since(warned) > longestRest {
+			slog.Warn("waiting to start the catalog member on this node", "error", err)
+			warned = time.Now()
+		}
+		if !catalog.Pause(ctx, retryAfter) {
+			return floor, ctx.Err()
+		}
+	}
+}
+
+// rejoin makes the member a new replica. Its data goes only after a majority of the
+// others have agreed to remove the old one, which proves that they hold every commit.
+func (h *Host) rejoin(ctx context.Context) error {
+	if _, err := h.fetchRoster(ctx); err != nil {
+		return err
+	}
+	r := h.Roster()
+	spec := h.spec(r)
+	replicas, err := h.catalog.Replicas(ctx)
+	if err != nil {
+		return err
+	}
+	for _, old := range replicas {
+		if old.Addr == spec.Addr {
+			if err := h.catalog.RemoveReplica(ctx, old.ID); err != nil {
+				return err
+			}
+		}
+	}
+	if err := errors.Join(h.forgetFounding(), os.RemoveAll(spec.Dir)); err != nil || !r.memberAt(spec.Addr) {
+		return err
+	}
+	if err := h.catalog.AddLearner(ctx, spec.Addr); err != nil {
+		return err
+	}
+	if replicas, err = h.catalog.Replicas(ctx); err != nil {
+		return err
+	}
+	spec.Peers = nil
+	for _, peer := range replicas {
+		spec.Peers = append(spec.Peers, peer.Addr)
+	}
+	if !slices.ContainsFunc(replicas, func(p catalog.Replica) bool { return p.Addr == spec.Addr && p.Learner }) {
+		return errs.Conflict.Errorf("the catalog's replicas changed while this one was joining")
+	}
+	return h.run(ctx, spec)
+}
+
+func (h *Host) forgetFounding() error { return os.RemoveAll(filepath.Join(h.cfg.Dir, founderFile)) }
+
+// run returns when the member's process has ended.
+func (h *Host) run(ctx context.Context, spec replica.Spec) error {
+	process, err := replica.Start(spec)
+	if err != nil {
+		return err
+	}
+	running, end := context.WithCancelCause(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() {
+		settling, settled := context.WithCancel(running)
+		defer settled()
+		if spec.Behind {
+			tasks.Go(func() { h.introduce(settling, process, spec.Floor) })
+		}
+		if err := h.settle(settling, spec); err != nil {
+			end(err)
+		}
+	})
+	for running.Err() == nil && h.Roster().Incarnation == spec.Incarnation {
+		select {
+		case <-process.Done():
+			end(errors.New("its process ended"))
+		case <-running.Done():
+		case <-time.After(rosterTick):
+		}
+	}
+	err = context.Cause(running)
+	end(nil)
+	tasks.Wait()
+	if process.Stop() {
+		return errDamaged
+	}
+	return err
+}
+
+// settle sees that a member that has just started is one of Raft's voters, promoting it
+// if it is a learner. It returns once the member has caught up.
+func (h *Host) settle(ctx context.Context, spec replica.Spec) error {
+	for rest := retryAfter; catalog.Pause(ctx, rest); rest = min(2*rest, time.Second) {
+		log, err := replica.ReadLog(spec.Dir, spec.Incarnation)
+		if err != nil || log.End.Index == 0 {
+			continue
+		}
+		if err := h.forgetFounding(); err != nil {
+			return err
+		}
+		replicas, err := h.catalog.Replicas(ctx)
+		if err != nil {
+			continue
+		}
+		switch i := slices.IndexFunc(replicas, func(r catalog.Replica) bool { return r.ID == log.ID }); {
+		case i < 0:
+			return errDamaged
+		case replicas[i].Learner:
+			if h.catalog.Promote(ctx, log.ID) == nil {
+				slog.Info("the catalog member on this node has caught up, and votes again")
+				return nil
+			}
+		case !log.End.Before(spec.Floor):
+			return nil
+		}
+	}
+	return nil
+}
+
+// introduce tells a confined member of each peer whose log reaches the floor.
+func (h *Host) introduce(ctx context.Context, process *replica.Process, floor catalog.Mark) {
+	var asking sync.WaitGroup
+	var telling sync.Mutex
+	for _, node := range h.Roster().nodes() {
+		if node == h.cfg.Node {
+			continue
+		}
+		asking.Go(func() {
+			for rest := retryAfter; ctx.Err() == nil; rest = min(2*rest, time.Second) {
+				var log replica.Log
+				if h.peers.Call(ctx, node, logPath, floor.Incarnation, &log) == nil && !log.End.Before(floor) {
+					telling.Lock()
+					defer telling.Unlock()
+					process.Trust(log.ID)
+					return
+				}
+				catalog.Pause(ctx, rest)
+			}
+		})
+	}
+	asking.Wait()
+}
+
+func (h *Host) serveLog(_ context.Context, incarnation uint64) (replica.Log, error) {
+	return replica.ReadLog(memberDir(h.cfg.Dir, incarnation), incarnation)
+}

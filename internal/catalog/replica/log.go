@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"io/fs"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+// Log says whose Raft log a directory holds, and where it ends.
+type Log struct {
+	ID  uint64       `json:"id"`
+	End catalog.Mark `json:"end"`
+}
+
+// ReadLog reads the log in dir, whether or not its member is running.
+// Without a log it returns fs.ErrNotExist.
+func ReadLog(dir string, incarnation uint64) (Log, error) {
+	dir = datadir.ToWALDir(dir)
+	if !wal.Exist(dir) {
+		return Log{}, fs.ErrNotExist
+	}
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
+	if err != nil {
+		return Log{}, err
+	}
+	if len(snapshots) == 0 {
+		return Log{}, errs.Corrupt.Errorf("the log in %s has no beginning", dir)
+	}
+	last := snapshots[len(snapshots)-1]
+	w, err := wal.OpenForRead(zap.NewNop(), dir, last)
+	if err != nil {
+		return Log{}, err
+	}
+	defer w.Close()
+	header, _, entries, err := w.ReadAll()
+	if err != nil {
+		return Log{}, err
+	}
+	var owner pb.Metadata
+	if err := proto.Unmarshal(header, &owner); err != nil {
+		return Log{}, err
+	}
+	end := catalog.Mark{Incarnation: incarnation, Term: last.GetTerm(), Index: last.GetIndex()}
+	if n := len(entries); n > 0 {
+		end.Term, end.Index = entries[n-1].GetTerm(), entries[n-1].GetIndex()
+	}
+	return Log{ID: owner.GetNodeID(), End: end}, nil
+}

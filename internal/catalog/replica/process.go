@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"os/exec"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/trust"
+)
+
+// Credentials names the files of a node's pair and of the nodes' authority.
+type Credentials struct{ CertFile, KeyFile, CAFile string }
+
+// Identity reads the files. It does not know the users' authority, so its Server settings admit only nodes.
+func (c Credentials) Identity() (*trust.Identity, error) {
+	cert, certErr := os.ReadFile(c.CertFile)
+	key, keyErr := os.ReadFile(c.KeyFile)
+	authority, authorityErr := os.ReadFile(c.CAFile)
+	if err := errors.Join(certErr, keyErr, authorityErr); err != nil {
+		return nil, err
+	}
+	return trust.NewIdentity(trust.Pair{Cert: cert, Key: key}, authority, nil)
+}
+
+// Spec is all that a member's process is told at its start.
+type Spec struct {
+	Credentials
+	Dir         string
+	Incarnation uint64
+	Listen      string
+	// Addr is where the others reach it. Peers, which includes Addr, matters only while Dir has no log.
+	Addr  string
+	Peers []string
+	// Found starts a new catalog of Peers, instead of joining them.
+	Found bool
+	// Behind confines the member, until its log reaches Floor, to the peers given to Trust.
+	Behind bool
+	Floor  catalog.Mark
+}
+
+// order is a later line on the process's standard input.
+type order struct {
+	Trust uint64
+	Stop  bool
+}
+
+// stopGrace is how long a member may take to hand over its leadership.
+const stopGrace = time.Second
+
+// Process is a member, run as a child of the node. etcd answers a full disk, a rotten
+// file or a peer that knows better by ending its process, and the node's segments must outlive that.
+type Process struct {
+	cmd    *exec.Cmd
+	orders *json.Encoder
+	done   chan struct{}
+}
+
+// Start runs a member from this program's own binary.
+func Start(spec Spec) (*Process, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.Command(self)
+	cmd.Args[0], cmd.Stderr = processName, os.Stderr
+	cmd.Env = append(os.Environ(), "NO_PROXY=*") // Raft's HTTP client would heed a proxy meant for the internet
+	stdin, err := cmd.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	p := &Process{cmd: cmd, orders: json.NewEncoder(stdin), done: make(chan struct{})}
+	go func() {
+		_ = cmd.Wait() // Stop reads the status
+		close(p.done)
+	}()
+	p.send(spec)
+	return p, nil
+}
+
+func (p *Process) send(v any) { _ = p.orders.Encode(v) } // it fails only if the process has ended
+
+// Trust lets a confined member talk to a replica whose log reaches the floor.
+func (p *Process) Trust(id uint64) { p.send(order{Trust: id}) }
+
+// Done is closed when the process has ended.
+func (p *Process) Done() <-chan struct{} { return p.done }
+
+// Stop ends the process, and reports whether it had failed in a way that puts its data in doubt.
+func (p *Process) Stop() (damaged bool) {
+	p.send(order{Stop: true})
+	select {
+	case <-p.done:
+	case <-time.After(stopGrace):
+		_ = p.cmd.Process.Kill() // it may have ended just now
+		<-p.done
+	}
+	status := p.cmd.ProcessState.ExitCode() // -1 if it was killed
+	return status > 0 && status != exitInnocent
+}
