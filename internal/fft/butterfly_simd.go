@@ -27,11 +27,11 @@ func radix2(base unsafe.Pointer, bytes int, s *pass) {
 			p, w := unsafe.Add(base, block+i), (*[1]twiddle)(unsafe.Add(s.twiddles, i>>vecShift*1*twiddleBytes))
 			x0, x1 := load(p), load(unsafe.Add(p, in))
 			if s.before {
-				x1 = x1.twiddled(&w[0])
+				x1 = twiddled(x1.re, x1.im, &w[0])
 			}
 			y0, y1 := x0.both(x1)
 			if s.after {
-				y1 = y1.twiddled(&w[0])
+				y1 = twiddled(y1.re, y1.im, &w[0])
 			}
 			y0.store(p)
 			p = unsafe.Add(p, s.first)
@@ -49,13 +49,15 @@ func radix3(base unsafe.Pointer, bytes int, s *pass) {
 			x0, x1 := load(p), load(unsafe.Add(p, in))
 			x2 := load(unsafe.Add(p, 2*in))
 			if s.before {
-				x1, x2 = x1.twiddled(&w[0]), x2.twiddled(&w[1])
+				x1 = twiddled(x1.re, x1.im, &w[0])
+				x2 = twiddled(x2.re, x2.im, &w[1])
 			}
 			sum, difference := x1.both(x2)
 			y0 := x0.add(sum)
 			y1, y2 := sum.scaleAdd(minusHalf, x0).bothTurned(difference.scale(sin))
 			if s.after {
-				y1, y2 = y1.twiddled(&w[0]), y2.twiddled(&w[1])
+				y1 = twiddled(y1.re, y1.im, &w[0])
+				y2 = twiddled(y2.re, y2.im, &w[1])
 			}
 			y0.store(p)
 			p = unsafe.Add(p, s.first)
@@ -73,14 +75,18 @@ func radix4(base unsafe.Pointer, bytes int, s *pass) {
 			x0, x1 := load(p), load(unsafe.Add(p, in))
 			x2, x3 := load(unsafe.Add(p, 2*in)), load(unsafe.Add(p, 3*in))
 			if s.before {
-				x1, x2, x3 = x1.twiddled(&w[0]), x2.twiddled(&w[1]), x3.twiddled(&w[2])
+				x1 = twiddled(x1.re, x1.im, &w[0])
+				x2 = twiddled(x2.re, x2.im, &w[1])
+				x3 = twiddled(x3.re, x3.im, &w[2])
 			}
 			a0, a1 := x0.both(x2)
 			b0, b1 := x1.both(x3)
 			y0, y2 := a0.both(b0)
 			y1, y3 := a1.bothTurned(b1)
 			if s.after {
-				y1, y2, y3 = y1.twiddled(&w[0]), y2.twiddled(&w[1]), y3.twiddled(&w[2])
+				y1 = twiddled(y1.re, y1.im, &w[0])
+				y2 = twiddled(y2.re, y2.im, &w[1])
+				y3 = twiddled(y3.re, y3.im, &w[2])
 			}
 			y0.store(p)
 			p = unsafe.Add(p, s.first)
@@ -102,7 +108,10 @@ func radix5(base unsafe.Pointer, bytes int, s *pass) {
 			x2, x3 := load(unsafe.Add(p, 2*in)), load(unsafe.Add(p, 3*in))
 			x4 := load(unsafe.Add(p, 4*in))
 			if s.before {
-				x1, x2, x3, x4 = x1.twiddled(&w[0]), x2.twiddled(&w[1]), x3.twiddled(&w[2]), x4.twiddled(&w[3])
+				x1 = twiddled(x1.re, x1.im, &w[0])
+				x2 = twiddled(x2.re, x2.im, &w[1])
+				x3 = twiddled(x3.re, x3.im, &w[2])
+				x4 = twiddled(x4.re, x4.im, &w[3])
 			}
 			a1, b1 := x1.both(x4)
 			a2, b2 := x2.both(x3)
@@ -110,7 +119,10 @@ func radix5(base unsafe.Pointer, bytes int, s *pass) {
 			y1, y4 := a1.scaleAdd(c1, a2.scaleAdd(c2, x0)).bothTurned(b1.scaleAdd(s1, b2.scale(s2)))
 			y2, y3 := a1.scaleAdd(c2, a2.scaleAdd(c1, x0)).bothTurned(b1.scaleAdd(s2, b2.scale(minusS1)))
 			if s.after {
-				y1, y2, y3, y4 = y1.twiddled(&w[0]), y2.twiddled(&w[1]), y3.twiddled(&w[2]), y4.twiddled(&w[3])
+				y1 = twiddled(y1.re, y1.im, &w[0])
+				y2 = twiddled(y2.re, y2.im, &w[1])
+				y3 = twiddled(y3.re, y3.im, &w[2])
+				y4 = twiddled(y4.re, y4.im, &w[3])
 			}
 			y0.store(p)
 			p = unsafe.Add(p, s.first)
@@ -133,8 +145,13 @@ func radix8(base unsafe.Pointer, bytes int, s *pass) {
 			x4, x5 := load(unsafe.Add(p, 4*in)), load(unsafe.Add(p, 5*in))
 			x6, x7 := load(unsafe.Add(p, 6*in)), load(unsafe.Add(p, 7*in))
 			if s.before {
-				x1, x2, x3, x4 = x1.twiddled(&w[0]), x2.twiddled(&w[1]), x3.twiddled(&w[2]), x4.twiddled(&w[3])
-				x5, x6, x7 = x5.twiddled(&w[4]), x6.twiddled(&w[5]), x7.twiddled(&w[6])
+				x1 = twiddled(x1.re, x1.im, &w[0])
+				x2 = twiddled(x2.re, x2.im, &w[1])
+				x3 = twiddled(x3.re, x3.im, &w[2])
+				x4 = twiddled(x4.re, x4.im, &w[3])
+				x5 = twiddled(x5.re, x5.im, &w[4])
+				x6 = twiddled(x6.re, x6.im, &w[5])
+				x7 = twiddled(x7.re, x7.im, &w[6])
 			}
 			a0, b0 := x0.both(x4)
 			a1, b1 := x1.both(x5)
@@ -150,8 +167,13 @@ func radix8(base unsafe.Pointer, bytes int, s *pass) {
 			y1, y5 := f0.scaleAdd(root, e0), f0.scaleAdd(minusRoot, e0)
 			y3, y7 := f1.scaleAdd(minusRoot, e1), f1.scaleAdd(root, e1)
 			if s.after {
-				y1, y2, y3, y4 = y1.twiddled(&w[0]), y2.twiddled(&w[1]), y3.twiddled(&w[2]), y4.twiddled(&w[3])
-				y5, y6, y7 = y5.twiddled(&w[4]), y6.twiddled(&w[5]), y7.twiddled(&w[6])
+				y1 = twiddled(y1.re, y1.im, &w[0])
+				y2 = twiddled(y2.re, y2.im, &w[1])
+				y3 = twiddled(y3.re, y3.im, &w[2])
+				y4 = twiddled(y4.re, y4.im, &w[3])
+				y5 = twiddled(y5.re, y5.im, &w[4])
+				y6 = twiddled(y6.re, y6.im, &w[5])
+				y7 = twiddled(y7.re, y7.im, &w[6])
 			}
 			y0.store(p)
 			p = unsafe.Add(p, s.first)

@@ -163,11 +163,19 @@ func TestRowMatchesGonum(t *testing.T) {
 		raw, x := noise(c, n)
 		spec, ordered := guarded(t, RowSize(n)), make([]complex64, n)
 		step := Ratio(int64(n/3), int64(n))
-		probe, sum, energy := r.NewProbe(step), complex128(0), 0.0
+		probe, sum, energy, visited := r.NewProbe(step), complex128(0), 0.0, 0
 		r.Forward(spec, raw, c, func(p Piece) {
 			p.Store(ordered)
+			p.Each(n/3, n-n/4, func(bin int, v *Vec, lane int) {
+				if visited++; v.At(lane) != ordered[bin] || bin < n/3 || bin >= n-n/4 {
+					t.Fatalf("length %d: Each misplaces bin %d", n, bin)
+				}
+			})
 			sum, energy = sum+p.Sum(probe), energy+Energy(p.Data)
 		})
+		if visited != n-n/4-n/3 {
+			t.Fatalf("length %d: Each visited %d bins", n, visited)
+		}
 		want := oracle.Coefficients(nil, x)
 		near(t, fmt.Sprint("forward ", n), widen(ordered), want, transformTolerance)
 		for bin, v := range ordered {
@@ -239,6 +247,26 @@ func TestToneSums(t *testing.T) {
 			}
 			if got := tone.Sum(raw, c); !(cmplx.Abs(got-want) <= 1e-6*cmplxs.Norm(x, 2)) {
 				t.Errorf("%+v, %d samples: sum %v, want %v", c, n, got, want)
+			}
+		}
+	}
+}
+
+func TestDecimatorMatchesAPlainLoop(t *testing.T) {
+	weight := func(i, tap int) float64 { return math.Cos(float64(i*Taps + tap)) }
+	for i, factor := range []int{16, 48, 64, 4096} {
+		d := NewDecimator(factor, weight)
+		for _, skip := range []int{0, 5, factor - 1} {
+			for _, n := range []int{1, 30, 10_000} {
+				raw, x := noise(codings[i], n)
+				want := make([]complex128, ceilDiv(skip+n, factor)+Taps-1)
+				for j := range n * Taps {
+					at, tap := skip+j/Taps, j%Taps
+					want[at/factor+tap] += x[j/Taps] * complex(weight(at%factor, tap), 0)
+				}
+				got := make([]complex64, len(want))
+				d.Decimate(got, raw, codings[i], skip)
+				near(t, fmt.Sprint(factor, skip, n), widen(got), want, filterTolerance)
 			}
 		}
 	}

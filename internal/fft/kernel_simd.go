@@ -119,3 +119,23 @@ func squares(sum *Vec, p []Vec) {
 		total.store(unsafe.Add(unsafe.Pointer(sum), l))
 	}
 }
+
+// filterTaps adds the sum of p[i] * weights[i][tap] to ring[(first+tap)%Taps]. It
+// takes four taps at a time, which is as many as 16 registers hold.
+func filterTaps(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) {
+	weights = weights[:len(p)]
+	for tap := 0; tap < Taps; tap += 4 {
+		for l := 0; l < half; l += vectorBytes(cx{}.re) {
+			var a, b, c, d cx
+			for i := range p {
+				x, w := load(unsafe.Add(unsafe.Pointer(&p[i]), l)), unsafe.Add(unsafe.Pointer(&weights[i]), tap*half+l)
+				a, b = x.scaleAdd(*(*simd.Float32s)(w), a), x.scaleAdd(*(*simd.Float32s)(unsafe.Add(w, half)), b)
+				c, d = x.scaleAdd(*(*simd.Float32s)(unsafe.Add(w, 2*half)), c), x.scaleAdd(*(*simd.Float32s)(unsafe.Add(w, 3*half)), d)
+			}
+			a.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap)%Taps]), l))
+			b.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+1)%Taps]), l))
+			c.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+2)%Taps]), l))
+			d.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+3)%Taps]), l))
+		}
+	}
+}

@@ -20,7 +20,8 @@ type Row struct {
 	groups        int   // panels in a spectrum
 	columns       int   // taken at a time by the outer step
 	laneTwiddles  []Vec // for each row k, w^(k*lane)
-	pieceOrder    []int32
+	// The rank by bin of each Vec of a piece, and the Vec of each rank.
+	pieceOrder, piecePlaces []int32
 }
 
 // outerVecs is the most Vecs that the outer step works on at a time.
@@ -38,9 +39,8 @@ func NewRow(n int) *Row {
 			w *= root
 		}
 	}
-	for _, bin := range r.inner.bins[:r.inner.leaf] {
-		r.pieceOrder = append(r.pieceOrder, bin/int32(r.width/r.inner.leaf))
-	}
+	piece := NewColumns(r.inner.leaf)
+	r.pieceOrder, r.piecePlaces = piece.bins, piece.places
 	return r
 }
 
@@ -52,16 +52,17 @@ func layout(n int) *Row {
 	}
 	ideal := min(math.Sqrt(float64(n)), float64(maxHeight))
 	r, best := &Row{}, math.Inf(1)
-	for height := 1; height <= min(n, 4*maxHeight); height++ {
-		if n%height != 0 {
-			continue
-		}
-		cost := 0.1 * math.Abs(math.Log(float64(height)/ideal))
-		for _, side := range [...]int{height, n / height} {
-			cost += float64(ceilDiv(side, Lanes)*Lanes) / float64(side)
-		}
-		if cost < best {
-			r.height, best = height, cost
+	for fives := 1; n%fives == 0; fives *= 5 {
+		for threes := fives; n%threes == 0; threes *= 3 {
+			for height := threes; n%height == 0 && height <= 4*maxHeight; height *= 2 {
+				cost := 0.05 * max(float64(height)/ideal, ideal/float64(height))
+				for _, side := range [...]int{height, n / height} {
+					cost += float64(ceilDiv(side, Lanes)*Lanes) / float64(side)
+				}
+				if cost < best {
+					r.height, best = height, cost
+				}
+			}
 		}
 	}
 	r.width, r.groups = n/r.height, ceilDiv(r.height, Lanes)

@@ -48,6 +48,8 @@ func (x cx) store(p unsafe.Pointer) {
 
 func (x cx) add(y cx) cx { return cx{x.re.Add(y.re), x.im.Add(y.im)} }
 
+func (x cx) addTo(p unsafe.Pointer) { x.add(load(p)).store(p) }
+
 // both returns x + y and x - y.
 func (x cx) both(y cx) (sum, difference cx) {
 	return cx{x.re.Add(y.re), x.im.Add(y.im)}, cx{x.re.Sub(y.re), x.im.Sub(y.im)}
@@ -71,11 +73,12 @@ func (x cx) times(re, im simd.Float32s) cx {
 	return cx{x.re.Mul(re).Sub(x.im.Mul(im)), x.re.MulAdd(im, x.im.Mul(re))}
 }
 
-// twiddled returns x*w.
-func (x cx) twiddled(w *twiddle) cx {
-	re := simd.BroadcastFloat32s(w.re)
+// twiddled returns (re + i im) * w. It takes vectors rather than a cx because the
+// compiler then allows it to be three times as big and still inlined.
+func twiddled(re, im simd.Float32s, w *twiddle) cx {
+	r := simd.BroadcastFloat32s(w.re)
 	return cx{
-		x.re.MulAdd(re, x.im.Mul(simd.BroadcastFloat32s(w.minusIm))),
-		x.im.MulAdd(re, x.re.Mul(simd.BroadcastFloat32s(w.im))),
+		re.MulAdd(r, im.Mul(simd.BroadcastFloat32s(w.minusIm))),
+		im.MulAdd(r, re.Mul(simd.BroadcastFloat32s(w.im))),
 	}
 }
