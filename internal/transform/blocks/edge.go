@@ -1,0 +1,210 @@
+package blocks
+
+import (
+	"context"
+	"math"
+
+	"github.com/kestrel-ridge/chirpdb/internal/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/transform"
+	"github.com/kestrel-ridge/chirpdb/internal/transform/proof"
+)
+
+// witnesses is the number of random frequencies at which a piece and its series
+// can be compared. Damage to the series shows at nearly every frequency. Rounding
+// can pass the tolerance only at the few where a strong tone gathers it, because
+// its total is bounded. So the check passes if any witness agrees, and almost
+// always the first does.
+const witnesses = 4
+
+// sliver filters the edge of the band out of stored samples.
+type sliver struct {
+	factor int64
+	filter *fft.Decimator
+	// Each witness is a frequency in the sliver: as a step from one sample of
+	// the input to the next, and the filter's gain there.
+	steps [witnesses]fft.Turn
+	gains [witnesses]float64
+	tones [witnesses]*fft.Tone
+}
+
+func newSliver(factor int64, seed uint64) *sliver {
+	s := &sliver{factor: factor}
+	s.filter = fft.NewDecimator(int(factor), func(i, tap int) float64 {
+		// Alternating signs move the edge of the band to zero frequency.
+		return float64(1-i%2*2) * window(float64(i)/float64(factor)+early-float64(tap))
+	})
+	for w := range witnesses {
+		const parts = 1 << 30
+		f := proof.Rand(seed, decimateStage, w).Int64N(parts/4) - parts/8
+		s.steps[w], s.gains[w] = fft.Ratio(1, 2)-fft.Ratio(f, parts*factor), windowGain(float64(f)/parts)
+		s.tones[w] = fft.NewTone(s.steps[w])
+	}
+	return s
+}
+
+// decimate gives what the samples from time at on add to the series. Filters are
+// linear, so pieces need no halo: their series overlap and are added.
+func (s *sliver) decimate(dst []complex64, src []byte, c signal.Coding, at int64) error {
+	skip := at % s.factor
+	s.filter.Decimate(dst, src, c, int(skip))
+	for w, step := range s.steps {
+		var samples [1]complex128
+		energy := fft.Sums(samples[:], s.tones[w:w+1], src, c)
+		if err := proof.Finite(energy); err != nil {
+			return err
+		}
+		var series complex128
+		weight, turn := step.Times(-skip-early*s.factor).Phasor()/complex(s.gains[w], 0), step.Times(s.factor).Phasor()
+		for _, x := range dst {
+			series += complex128(x) * weight
+			weight *= turn
+		}
+		if proof.Agree(samples[0], series, math.Sqrt(energy)) {
+			return nil
+		}
+	}
+	return proof.Failed("samples and their edge series disagree")
+}
+
+// runDecimate keeps one tile for each edge task, with a row for each of its streams.
+func (p *program) runDecimate(ctx context.Context, task int, env flow.Env) error {
+	piece := p.pieces[task]
+	rowBytes, n := int(piece.Len()*p.sampleBytes), int(p.decimated(piece))
+	rows := env.Scratch(piece.Streams * rowBytes)
+	if err := env.Read(ctx, flow.Read{Box: piece}, rows); err != nil {
+		return err
+	}
+	sizes := make([]int, p.edgeTasks())
+	for edge := range sizes {
+		from, to := piece.SharedStreams(p.edgeStreams(edge))
+		sizes[edge] = proof.SealBytes + 8*n*(to-from)
+	}
+	for edge, tile := range env.Keep(sizes) {
+		from, to := piece.SharedStreams(p.edgeStreams(edge))
+		series := signal.As[complex64](tile[proof.SealBytes:])
+		for stream := from; stream < to; stream++ {
+			row := rows[(stream-piece.Stream)*rowBytes:][:rowBytes]
+			if err := p.sliver().decimate(series[(stream-from)*n:][:n], row, p.Input.Coding.Plain(), piece.From); err != nil {
+				return err
+			}
+		}
+		proof.Seal(tile, decimateStage, task, edge)
+	}
+	return nil
+}
+
+// seriesTables serve the transform of a whole edge series.
+type seriesTables struct {
+	row   *proof.Row
+	gains []float32 // by distance in bins from the edge: the taper, over the window's gain
+}
+
+func newSeriesTables(n int, seed uint64) *seriesTables {
+	t := &seriesTables{proof.NewRow(n, seed), make([]float32, n/2+1)}
+	for i := range n/4 + 1 {
+		f := float64(i) / float64(n)
+		t.gains[i] = float32(edgeTaper(f) / windowGain(f))
+	}
+	return t
+}
+
+// response returns H E for a series whose middle bin is the edge of the band.
+func (t *seriesTables) response(c transform.Chirp, length int64) response {
+	n := t.row.Len()
+	chirp := unshifted(c, length)
+	chirp.First = (length - int64(n)) / 2
+	return func(piece fft.Piece, from []fft.Vec) {
+		piece.Chirp(from, chirp)
+		piece.Each(0, n, func(bin int, v *fft.Vec, lane int) {
+			gain := t.gains[max(bin-n/2, n/2-bin)]
+			v.Re[lane] *= gain
+			v.Im[lane] *= gain
+		})
+	}
+}
+
+// unshifted returns a chirp without its Shift, scaled for a transform of a length.
+func unshifted(c transform.Chirp, length int64) *fft.Chirp {
+	return &fft.Chirp{A: c.A, B: c.B, Phase: c.Phase, Delay: c.Delay, Length: length, Stride: 1, Gain: float32(1 / float64(length))}
+}
+
+// runEdge keeps one tile for each block task of its channels. That holds the
+// filtered series at the task's times, by stream and then by result.
+func (p *program) runEdge(ctx context.Context, t flow.Task, env flow.Env) error {
+	slivers, err := env.Fetch(ctx, p.Needs(t)[0])
+	if err != nil {
+		return err
+	}
+	rows := make([][]complex64, len(slivers))
+	for task, tile := range slivers {
+		data, err := proof.Open(tile, decimateStage, task, t.Index)
+		if err != nil {
+			return err
+		}
+		rows[task] = signal.As[complex64](data)
+	}
+	first := t.Index * p.groupsPerEdge * p.segments
+	parts := make([]part, min(p.groupsPerEdge*p.segments, p.stages[p.blockStage].Tasks-first))
+	sizes := make([]int, len(parts))
+	for i := range parts {
+		parts[i] = p.part(first + i)
+		sizes[i] = int(p.seriesTile(int64(parts[i].streams), parts[i].to-parts[i].from))
+	}
+	tiles, tables, streams := env.Keep(sizes), p.seriesTables(), p.edgeStreams(t.Index)
+	joined, series := scratch(env, tables.row.Len()), scratch(env, tables.row.Len())
+	bank := p.newBank(env, tables.row, 1)
+	for stream := streams.Stream; stream < streams.Stream+streams.Streams; stream++ {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		p.join(joined, rows, stream)
+		group := (stream - streams.Stream) / int(p.streams())
+		for r := range p.Results {
+			h := tables.response(p.Results[r].Chirps[stream/p.Input.NPol], p.Length)
+			if err := bank.filter(series, 0, r == 0, func() []byte { return signal.As[byte](joined) }, signal.Complex64, h); err != nil {
+				return err
+			}
+			for i := group * p.segments; i < (group+1)*p.segments; i++ {
+				dst := p.seriesRow(tiles[i][proof.SealBytes:], parts[i], stream, r)
+				at := (parts[i].from - floorTo(parts[i].from, p.Length)) / p.factor
+				for ; len(dst) > 0; at = 0 {
+					dst = dst[copy(dst, series[at:]):]
+				}
+			}
+		}
+	}
+	for i, tile := range tiles {
+		proof.Seal(tile, edgeStage, first+i)
+	}
+	return nil
+}
+
+// join adds up the next row of each piece that has the stream, and takes those
+// rows off. Alternating signs move zero frequency to the middle bin.
+func (p *program) join(series []complex64, rows [][]complex64, stream int) {
+	clear(series)
+	for task, piece := range p.pieces {
+		if stream < piece.Stream || stream >= piece.Stream+piece.Streams {
+			continue
+		}
+		n, at := p.decimated(piece), int(piece.From/p.factor-early+int64(len(series)))%len(series)
+		for _, x := range rows[task][:n] {
+			if at%2 == 1 {
+				x = -x
+			}
+			series[at] += x
+			if at++; at == len(series) {
+				at = 0
+			}
+		}
+		rows[task] = rows[task][n:]
+	}
+}
+
+// seriesRow finds one stream and result in a block task's part of the series.
+func (p *program) seriesRow(tile []byte, part part, stream, result int) []complex64 {
+	n := int((part.to - part.from) / p.factor)
+	return signal.As[complex64](tile)[((stream-part.stream)*len(p.Results)+result)*n:][:n]
+}

@@ -1,0 +1,238 @@
+package blocks
+
+import (
+	"context"
+	"math"
+
+	"github.com/kestrel-ridge/chirpdb/internal/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/transform/detect"
+	"github.com/kestrel-ridge/chirpdb/internal/transform/proof"
+)
+
+func scratch(env flow.Env, samples int) []complex64 {
+	return signal.As[complex64](env.Scratch(8 * samples))
+}
+
+func spectrum(env flow.Env, r *proof.Row) []fft.Vec {
+	return fft.Vecs(env.Scratch(r.Size() * fft.VecBytes))
+}
+
+// response sets a piece to the same piece of a spectrum, filtered.
+type response func(piece fft.Piece, from []fft.Vec)
+
+// bank filters samples once for each result, with one forward transform.
+type bank struct {
+	row  *proof.Row
+	work []fft.Vec
+	kept [][]fft.Vec // a spectrum for each polarisation, if there are several results
+}
+
+func (p *program) newBank(env flow.Env, row *proof.Row, polarisations int) *bank {
+	b := &bank{row: row, work: spectrum(env, row)}
+	for range p.spectra(polarisations) - 1 {
+		b.kept = append(b.kept, spectrum(env, row))
+	}
+	return b
+}
+
+// filter sets dst to the samples filtered by h. Unless they are fresh, they are
+// those of the last call for this polarisation, and are not asked for again.
+func (b *bank) filter(dst []complex64, pol int, fresh bool, samples func() []byte, c signal.Coding, h response) error {
+	if b.kept == nil {
+		return b.row.Filter(dst, samples(), c, b.work, func(piece fft.Piece) { h(piece, piece.Data) })
+	}
+	if fresh {
+		if err := b.row.Forward(b.kept[pol], samples(), c, nil); err != nil {
+			return err
+		}
+	}
+	return b.row.Inverse(dst, b.work, func(piece fft.Piece) { h(piece, piece.Of(b.kept[pol])) })
+}
+
+// blockTask is one running task of the block stage.
+type blockTask struct {
+	*program
+	part part
+	env  flow.Env
+
+	boxes  []signal.Box // of the input
+	rows   [][]byte     // for each box
+	padded []byte       // a block that is not all in one box
+
+	series      []byte      // this task's part of the edge series
+	blockSeries []complex64 // one block's part of that
+	sliverBins  []complex64 // and its transform
+	sliverWork  []fft.Vec
+
+	bank     *bank
+	filtered [2][]complex64      // a block, for each polarisation
+	voltages [][]complex64       // to store, for each result; nil if direct or detected
+	power    *detect.Accumulator // nil unless detected
+}
+
+func (p *program) runBlocks(ctx context.Context, task flow.Task, env flow.Env) (flow.Proof, error) {
+	t := &blockTask{program: p, part: p.part(task.Index), env: env}
+	if err := t.gather(ctx, task); err != nil {
+		return nil, err
+	}
+	t.bank = p.newBank(env, p.blockRow(), p.together())
+	for pol := range p.together() {
+		t.filtered[pol] = scratch(env, int(p.block))
+	}
+	if p.detected() {
+		t.power = p.detector.Begin(task.Index, env)
+	} else if !p.direct() {
+		for _, box := range t.part.Boxes {
+			t.voltages = append(t.voltages, scratch(env, box.Streams*int(box.Len())))
+		}
+	}
+
+	for stream := t.part.stream; stream < t.part.stream+t.part.streams; stream += p.together() {
+		from, to := t.times(stream / p.Input.NPol)
+		for at := from; at < to; at += p.advance {
+			if err := t.runBlock(ctx, stream, at); err != nil {
+				return nil, err
+			}
+		}
+	}
+
+	if p.detected() {
+		return t.power.Finish(), nil
+	}
+	for r, voltages := range t.voltages {
+		if len(voltages) > 0 {
+			if err := proof.Store(ctx, env, r, t.part.Boxes[r], signal.As[byte](voltages)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+// gather gets the task's samples and its part of the edge series.
+func (t *blockTask) gather(ctx context.Context, task flow.Task) error {
+	t.boxes = t.inputBoxes(t.part)
+	for _, box := range t.boxes {
+		rows := t.env.Scratch(box.Streams * int(box.Len()*t.sampleBytes))
+		if err := t.env.Read(ctx, flow.Read{Box: box}, rows); err != nil {
+			return err
+		}
+		t.rows = append(t.rows, rows)
+	}
+	if t.whole() {
+		return nil
+	}
+	t.blockSeries, t.sliverBins = scratch(t.env, int(t.block/t.factor)), scratch(t.env, int(t.block/t.factor))
+	t.sliverWork = spectrum(t.env, t.blockSliverRow())
+	tiles, err := t.env.Fetch(ctx, t.Needs(task)[0])
+	if err == nil {
+		t.series, err = proof.Open(tiles[0], edgeStage, task.Index)
+	}
+	return err
+}
+
+// times returns those at which the task needs a channel's filtered samples, from
+// the start of a block's exact output on.
+func (t *blockTask) times(channel int) (from, to int64) {
+	if t.whole() {
+		return 0, t.Length
+	}
+	from, to = math.MaxInt64, math.MinInt64
+	for r, box := range t.part.Boxes {
+		if origin := t.origin(t.part.group, r, channel); box.Len() > 0 {
+			from, to = min(from, origin+box.From), max(to, origin+box.To-t.frame+1)
+		}
+	}
+	return floorTo(from, t.align()), to
+}
+
+// runBlock makes the frames that start in the advance samples from a time on, for
+// the polarisations that go together with a stream.
+func (t *blockTask) runBlock(ctx context.Context, stream int, at int64) error {
+	channel, start, fresh := stream/t.Input.NPol, at-t.lead, true
+	for r, box := range t.part.Boxes {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		origin := t.origin(t.part.group, r, channel)
+		first := floorTo(at-origin+t.frame-1, t.frame)
+		made := box.Clip(first, floorTo(at+t.advance-origin+t.frame-1, t.frame))
+		if made.Len() == 0 {
+			continue
+		}
+		var y [2][]complex64
+		for pol := range t.together() {
+			h, err := t.response(stream+pol, r, start)
+			if err != nil {
+				return err
+			}
+			samples := func() []byte { return t.samples(stream+pol, start) }
+			if err := t.bank.filter(t.filtered[pol], pol, fresh, samples, t.Input.Coding.Plain(), h); err != nil {
+				return err
+			}
+			y[pol] = t.filtered[pol][made.From+origin-start:][:made.Len()]
+		}
+		fresh = false
+		switch {
+		case t.detected():
+			t.power.Add(r, channel, made.From, y[0], y[1])
+		case t.direct():
+			if err := proof.Store(ctx, t.env, r, made, signal.As[byte](y[0])); err != nil {
+				return err
+			}
+		default:
+			copy(t.voltages[r][int64(stream-box.Stream)*box.Len()+made.From-box.From:], y[0])
+		}
+	}
+	return nil
+}
+
+// samples returns a block of a stream from a time on. Where the task has not read
+// it, it is zero: those times are padding, or too late to matter.
+func (t *blockTask) samples(stream int, start int64) []byte {
+	size := t.sampleBytes
+	start -= floorTo(start, t.Length)
+	row := func(i int) []byte { return t.rows[i][int64(stream-t.part.stream)*t.boxes[i].Len()*size:] }
+	for i, box := range t.boxes {
+		if box.From <= start && start+t.block <= box.To {
+			return row(i)[(start-box.From)*size:][:t.block*size]
+		}
+	}
+	if t.padded == nil {
+		t.padded = t.env.Scratch(int(t.block * size))
+	}
+	clear(t.padded)
+	for ; start+t.block > 0; start -= t.Length {
+		for i, box := range t.boxes {
+			if part := box.Clip(start, start+t.block); part.Len() > 0 {
+				copy(t.padded[(part.From-start)*size:], row(i)[(part.From-box.From)*size:][:part.Len()*size])
+			}
+		}
+	}
+	return t.padded
+}
+
+// response returns the filter for a block that starts at a time. It is good until
+// the next call.
+func (t *blockTask) response(stream, result int, start int64) (response, error) {
+	own := t.Results[result].Chirps[stream/t.Input.NPol]
+	chirp := unshifted(own, t.block)
+	if t.whole() {
+		chirp.Shift = own.Shift
+		return func(piece fft.Piece, from []fft.Vec) { piece.Chirp(from, chirp) }, nil
+	}
+	bins, tapers := t.sliverBins, t.blockTapers()
+	clear(t.blockSeries[copy(t.blockSeries, t.seriesRow(t.series, t.part, stream, result)[(start-t.part.from)/t.factor:]):])
+	err := t.blockSliverRow().Forward(t.sliverWork, signal.As[byte](t.blockSeries), signal.Complex64, func(piece fft.Piece) { piece.Store(bins) })
+	first := (int(t.block) - len(bins)) / 2
+	return func(piece fft.Piece, from []fft.Vec) {
+		piece.Chirp(from, chirp)
+		piece.Each(first, first+len(bins), func(bin int, v *fft.Vec, lane int) {
+			x, taper := bins[bin-first], tapers[bin-first]
+			v.Re[lane] = v.Re[lane]*taper.own + real(x)*taper.series
+			v.Im[lane] = v.Im[lane]*taper.own + imag(x)*taper.series
+		})
+	}, err
+}
