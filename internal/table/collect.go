@@ -1,0 +1,161 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
+)
+
+// How many owners a tick takes up: of those in recent doubt, and of those found
+// on the disks at the start.
+const (
+	doubtsPerTick  = 4096
+	backlogPerTick = 128
+)
+
+// collector deletes this node's files that nothing needs.
+//
+// A file can come to be needed only through its owner, while that is live, or
+// through a version that needs it already. Owners never come back to life and
+// file names are never reused. So once a file's owner is dead and no version
+// lists it, it is garbage for ever, and deleting it races with nothing.
+type collector struct {
+	*Store
+	notices *catalog.Follower
+	seen    int64    // the last notice's revision
+	backlog []uint64 // owners not looked at since the node started
+}
+
+func (c *collector) step(ctx context.Context) (err error) {
+	if c.notices == nil {
+		if c.notices, err = c.catalog.Follow(ctx, sweepPrefix); err != nil {
+			return err
+		}
+		for _, seg := range c.segments {
+			c.backlog = append(c.backlog, seg.Owners()...)
+		}
+		slices.Sort(c.backlog)
+		c.backlog = slices.Compact(c.backlog)
+	}
+	seen := c.seen
+	for _, e := range c.notices.Entries() {
+		var owners []uint64
+		if e.Rev > seen && e.Decode(&owners) == nil {
+			c.seen = max(c.seen, e.Rev)
+			for _, owner := range owners {
+				c.doubted.add(owner)
+			}
+		}
+	}
+	rest := max(0, len(c.backlog)-backlogPerTick)
+	for _, owner := range c.backlog[rest:] {
+		c.doubted.add(owner)
+	}
+	c.backlog = c.backlog[:rest]
+	return c.collect(ctx, c.doubted.take(doubtsPerTick))
+}
+
+// collect deletes the unneeded files of dead owners, and keeps the rest in doubt.
+func (s *Store) collect(ctx context.Context, owners []uint64) error {
+	var files [][]Copy // listed before the owner is seen to be dead
+	keys := []string{catalog.RestoredKey}
+	for _, owner := range owners {
+		var held []Copy
+		for id, seg := range s.segments {
+			for name := range seg.Files(owner) {
+				held = append(held, Copy{Site{id, s.self}, name})
+			}
+		}
+		if len(held) > 0 {
+			files, keys = append(files, held), append(keys, liveKey(owner))
+		}
+	}
+	if len(files) == 0 {
+		return nil
+	}
+	entries, unread := s.catalog.GetMany(ctx, keys...)
+	failure := unread
+	for i, held := range files {
+		settled := unread == nil && entries[0].Rev == 0 && entries[i+1].Rev == 0
+		if settled {
+			err := s.sweep(ctx, held)
+			if settled = err == nil; !errors.Is(err, errRaced) {
+				failure = cmp.Or(failure, err)
+			}
+		}
+		if !settled {
+			s.doubted.add(held[0].File.Owner)
+		}
+	}
+	return failure
+}
+
+// sweep deletes those of a dead owner's files that no version needs.
+func (s *Store) sweep(ctx context.Context, held []Copy) error {
+	needed, err := s.needed(ctx, held[0].File.Owner)
+	if err != nil {
+		return err
+	}
+	held = slices.DeleteFunc(held, func(c Copy) bool { return needed[c] != nil })
+	if len(held) == 0 {
+		return nil
+	}
+	if restored, err := s.catalog.Get(ctx, catalog.RestoredKey); err != nil || restored.Rev != 0 {
+		return cmp.Or(err, errRaced)
+	}
+	var disks sync.WaitGroup
+	var failure atomic.Pointer[error]
+	for id, seg := range s.segments {
+		disks.Go(func() {
+			for _, c := range held {
+				if c.Segment != id {
+					continue
+				}
+				if err := seg.Remove(ctx, c.File); err != nil {
+					failure.Store(&err)
+					return
+				}
+			}
+		})
+	}
+	disks.Wait()
+	return *cmp.Or(failure.Load(), new(error))
+}
+
+// needed returns the versions that use each of an owner's files on this node.
+func (s *Store) needed(ctx context.Context, owner uint64) (map[Copy][]signal.Ref, error) {
+	uses, rev, err := s.catalog.List(ctx, usesOf(owner), catalog.ListOptions{KeysOnly: true})
+	if err != nil || len(uses) == 0 {
+		return nil, err
+	}
+	needed := map[Copy][]signal.Ref{}
+	for _, use := range uses {
+		l, err := s.load(ctx, segment.Background, refIn(use.Key))
+		if errors.Is(err, errs.NotFound) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		for _, p := range l.files() {
+			for _, c := range p.Copies {
+				if c.Node == s.self && c.File.Owner == owner {
+					needed[c] = append(needed[c], l.Ref())
+				}
+			}
+		}
+	}
+	// An append may have taken over files from a version before we read that one.
+	uses, _, err = s.catalog.List(ctx, usesOf(owner), catalog.ListOptions{KeysOnly: true})
+	if slices.ContainsFunc(uses, func(e catalog.Entry) bool { return e.Rev > rev }) {
+		err = errRaced
+	}
+	return needed, err
+}

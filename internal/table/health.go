@@ -1,0 +1,135 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/member"
+	"github.com/kestrel-ridge/chirpdb/internal/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
+)
+
+// maxAssessed bounds the versions that one health report looks at.
+const maxAssessed = 500
+
+// Health says which versions have rows with one copy within reach, or none. With
+// every node up and audited it reads no version at all.
+func (s *Store) Health(ctx context.Context) (api.StorageHealth, error) {
+	roster := s.roster()
+	health := api.StorageHealth{
+		AtRisk: []api.AtRisk{}, FailedSegments: slices.Sorted(maps.Keys(roster.failed)), FullSegments: slices.Sorted(maps.Keys(roster.full)),
+	}
+	restored, err1 := s.catalog.Get(ctx, catalog.RestoredKey)
+	asked, _, err2 := s.catalog.List(ctx, auditPrefix, catalog.ListOptions{KeysOnly: true})
+	hurt, _, err3 := s.catalog.List(ctx, hurtPrefix, catalog.ListOptions{KeysOnly: true, Limit: maxAssessed + 1})
+	if err := cmp.Or(err1, err2, err3); err != nil {
+		return health, err
+	}
+	health.Reconciling = restored.Rev != 0
+	for _, e := range asked {
+		health.Auditing = append(health.Auditing, numberIn(e.Key))
+	}
+	slices.Sort(health.Auditing)
+	doubtful := slices.Clone(health.Auditing)
+	for node, n := range roster.nodes {
+		// A removed node's versions were mended, or marked hurt, by its audit.
+		if n.State != member.Removed && (!roster.isLive(node) || len(n.Failed) > 0) {
+			doubtful = append(doubtful, node)
+		}
+	}
+	var refs []signal.Ref
+	for _, e := range hurt {
+		refs = append(refs, refIn(e.Key))
+	}
+	if len(doubtful) > 0 {
+		for v, err := range s.versionsOn(ctx, doubtful) {
+			if err != nil {
+				return health, err
+			}
+			if len(refs) > maxAssessed {
+				break
+			}
+			if !slices.Contains(refs, v.Ref()) {
+				refs = append(refs, v.Ref())
+			}
+		}
+	}
+	health.Partial = len(refs) > maxAssessed
+	risks := make([]api.AtRisk, min(len(refs), maxAssessed))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readWidth)
+	for i := range risks {
+		group.Go(func() (err error) {
+			risks[i], err = s.riskOf(ctx, refs[i])
+			return err
+		})
+	}
+	err := group.Wait()
+	health.AtRisk = append(health.AtRisk, slices.DeleteFunc(risks, func(r api.AtRisk) bool { return len(r.Nodes) == 0 })...)
+	return health, err
+}
+
+// riskOf surveys a version. Its rows are only as safe as its manifest.
+func (s *Store) riskOf(ctx context.Context, ref signal.Ref) (api.AtRisk, error) {
+	l, err := s.record(ctx, ref)
+	if errors.Is(err, errs.NotFound) || err == nil && l.Dropped {
+		return api.AtRisk{}, nil
+	} else if err != nil {
+		return api.AtRisk{}, err
+	}
+	var ofManifest api.AtRisk
+	if l.Manifest.Size > 0 {
+		found, err := s.survey(ctx, []Piece{l.Manifest}, byName, everyNode)
+		if err != nil {
+			return api.AtRisk{}, err
+		}
+		ofManifest = assess(ref, []Piece{l.Manifest}, found)
+		var m *manifest
+		if ofManifest.UnavailableRows == 0 {
+			m, _ = s.readManifest(ctx, segment.Background, l.Manifest) // its absence is the finding
+		}
+		if m == nil {
+			return api.AtRisk{Ref: ref, UnavailableRows: l.Rows, Nodes: ofManifest.Nodes}, nil
+		}
+		l.listed = m.Pieces
+	}
+	pieces := l.all()
+	found, err := s.survey(ctx, pieces, byName, everyNode)
+	if err != nil {
+		return api.AtRisk{}, err
+	}
+	risk := assess(ref, pieces, found)
+	if len(risk.Nodes) == 0 && len(ofManifest.Nodes) > 0 {
+		risk.SingleRows, risk.Nodes = l.Rows, ofManifest.Nodes
+	}
+	return risk, nil
+}
+
+// Drained reports whether no version has a copy on a node that is draining, so
+// that it can be removed without anything being left with one copy.
+func (s *Store) Drained(ctx context.Context, node int) (bool, error) {
+	if err := s.newEpoch(ctx); err != nil {
+		return false, err
+	}
+	for v, err := range s.versionsOn(ctx, []int{node}) {
+		if err != nil || !v.Open {
+			return false, err
+		}
+		l, err := s.load(ctx, segment.Background, v.Ref())
+		if errors.Is(err, errs.NotFound) {
+			continue
+		}
+		if err != nil || slices.ContainsFunc(l.files(), func(p Piece) bool { return onNode(p.Copies, node) }) {
+			return false, err
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,163 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/member"
+	"github.com/kestrel-ridge/chirpdb/internal/segment"
+)
+
+const manifestsPath = "/node/table/manifests"
+
+// manifestsHere lists this node's manifests, each with its one copy.
+func (s *Store) manifestsHere(context.Context, struct{}) (files []Piece, _ error) {
+	for id, seg := range s.segments {
+		for _, owner := range seg.Owners() {
+			for name, size := range seg.Files(owner) {
+				if name.Serial&manifestBit != 0 {
+					file := blob(size)
+					file.Copies = []Copy{{Site{id, s.self}, name}}
+					files = append(files, file)
+				}
+			}
+		}
+	}
+	return files, nil
+}
+
+// reconcile brings a restored catalog up to date from the manifests on the
+// segments: versions made since the backup come back, and those that have moved
+// are found. Only then may files be collected again.
+func (s *Store) reconcile(ctx context.Context, restored catalog.Entry) error {
+	found, err := s.unknownManifests(ctx)
+	if err != nil {
+		return err
+	}
+	// Newest first: a job that lost a race for a number left a manifest under it,
+	// and then published under a higher one.
+	slices.SortFunc(found, func(a, b version) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(b.Version, a.Version), cmp.Compare(b.Placement, a.Placement))
+	})
+	type result struct{ job, name string }
+	numbered := map[result]int64{}
+	for _, v := range found {
+		if v.Made != nil {
+			r := result{v.Made.Job, v.Name}
+			if numbered[r] = max(numbered[r], v.Version); numbered[r] != v.Version {
+				continue
+			}
+		}
+		if err := untilSettled(ctx, func() error { return s.adopt(ctx, v) }); err != nil {
+			return err
+		}
+	}
+	ops := []catalog.Op{catalog.Delete(restored.Key)}
+	for node := range s.roster().nodes {
+		ops = append(ops, askAudit(node))
+	}
+	return s.commit(ctx, []catalog.Cond{restored.Same()}, ops...)
+}
+
+// unknownManifests returns the records in the manifests that no version points to.
+func (s *Store) unknownManifests(ctx context.Context) ([]version, error) {
+	roster := s.roster()
+	files := map[segment.Name]Piece{}
+	var nodes []int
+	for node := range roster.nodes {
+		if nodes = append(nodes, node); roster.is(node, member.Removed) {
+			continue
+		}
+		var held []Piece
+		if err := s.peers.Call(ctx, node, manifestsPath, struct{}{}, &held); err != nil {
+			return nil, errs.Unavailable.Errorf("the restored catalog must be compared with every node, so start or remove node %d: %w", node, err)
+		}
+		for _, file := range held {
+			name := file.Copies[0].File
+			other, ok := files[name]
+			switch {
+			case !ok || other.Size < file.Size: // the shorter was torn
+				files[name] = file
+			case other.Size == file.Size && len(other.Copies) < copies && !onNode(other.Copies, node):
+				other.Copies = append(other.Copies, file.Copies...)
+				files[name] = other
+			}
+		}
+	}
+	for v, err := range s.versionsOn(ctx, nodes) {
+		if err != nil {
+			return nil, err
+		}
+		for _, c := range v.Manifest.Copies {
+			delete(files, c.File)
+		}
+	}
+	var found []version
+	for name, file := range files {
+		m, err := s.readManifest(ctx, segment.Background, file)
+		if err != nil {
+			// A torn file is no loss, but one that is merely out of reach may be.
+			seen, _ := s.survey(ctx, []Piece{file}, byName, everyNode)
+			if ctx.Err() != nil || file.Size > 0 && readableCopies(seen[0]) > 0 || slices.Contains(seen[0], away) {
+				return nil, err
+			}
+			slog.Warn("ignoring an unreadable manifest", "file", name, "error", err)
+			continue
+		}
+		if v := m.Version; !v.Open && !v.Dropped {
+			v.Manifest = file
+			found = append(found, v)
+		}
+	}
+	return found, nil
+}
+
+// adopt makes v its version's record, if it is newer and all its rows exist.
+func (s *Store) adopt(ctx context.Context, v version) error {
+	h, sameHead, err := s.head(ctx, v.Name)
+	if err != nil {
+		return err
+	}
+	old, err := s.record(ctx, v.Ref())
+	if errors.Is(err, errs.NotFound) {
+		old = &layout{same: catalog.Cond{Key: refKey(versionPrefix, v.Ref())}}
+	} else if err != nil {
+		return err
+	} else if old.Dropped || !old.Created.Equal(v.Created) || !old.Open && old.Placement >= v.Placement {
+		return nil
+	}
+	m, err := s.readManifest(ctx, segment.Background, v.Manifest)
+	if err != nil {
+		return err
+	}
+	found, err := s.survey(ctx, m.Pieces, byName, everyNode)
+	if err != nil {
+		return err
+	}
+	for _, c := range found {
+		if readableCopies(c) == 0 && slices.Contains(c, away) {
+			return errs.Unavailable.Errorf("nodes with rows of %s are out of reach", v.Ref())
+		}
+	}
+	h.Last = max(h.Last, v.Version)
+	if assess(v.Ref(), m.Pieces, found).UnavailableRows > 0 { // dropped or moved, and partly collected
+		return s.commit(ctx, []catalog.Cond{sameHead}, catalog.PutJSON(sameHead.Key, h))
+	}
+	ops := append(saveOps(&layout{version: v, listed: m.Pieces}, old.Owners), catalog.DeletePrefix(batchesOf(v.Ref())))
+	if v.Version >= h.Latest {
+		h.Latest, h.Owner, h.Open = v.Version, v.Owner, false
+	}
+	if old.Open {
+		ops = append(ops, catalog.Delete(liveKey(old.Ingest.Writer)))
+	}
+	if !v.Expires.IsZero() {
+		ops = append(ops, catalog.Put(expiryKey(&v), nil))
+	}
+	slog.Info("recovered a version from the segments", "signal", v.Ref())
+	return s.commit(ctx, []catalog.Cond{sameHead, old.same}, append(ops, catalog.PutJSON(sameHead.Key, h))...)
+}

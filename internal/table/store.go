@@ -1,0 +1,232 @@
+// Package table stores signals on the cluster's segments.
+//
+// A piece is an immutable box of samples with a copy on each of two nodes. A
+// manifest lists a version's pieces, and is stored as they are. A version is a
+// small catalog record that points to its manifest. Every change writes new
+// files first, and then makes them count with one conditional transaction, so
+// a crash at any point leaves only files that nothing refers to.
+//
+// Any node can do anything. Work that needs doing once for the whole cluster
+// falls to an elected janitor, whose transactions are safe without the election.
+package table
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/exchange"
+	"github.com/kestrel-ridge/chirpdb/internal/member"
+	"github.com/kestrel-ridge/chirpdb/internal/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
+)
+
+// Background intervals are multiples of Config.Pace.
+const (
+	defaultPace = 2 * time.Second
+	lostPaces   = 30  // a node that is down this long has its copies rebuilt
+	retryPaces  = 15  // between tries at a version that could not be mended
+	termPaces   = 300 // life of a sweep notice, and of an idle ingest's writer
+	scrubPaces  = 43200
+)
+
+// bufferBudget bounds the memory of batches in hand, and again of pieces being copied.
+const bufferBudget = 256 << 20
+
+// Config is what a node gives its Store.
+type Config struct {
+	Node    int
+	Dirs    map[int]string // by segment
+	Catalog *catalog.Catalog
+	Members *member.View
+	Peers   *exchange.Peers
+	// Pace is the tick of background work, 2 s if zero. A node that is down for
+	// 30 ticks has its copies rebuilt.
+	Pace time.Duration
+	// Disk opens a segment's directory. It is segment.Dir if nil.
+	Disk func(dir string) segment.Disk
+}
+
+// Store is one node's access to the stored signals.
+type Store struct {
+	self     int
+	pace     time.Duration
+	catalog  *catalog.Catalog
+	members  *member.View
+	peers    *exchange.Peers
+	segments map[int]*segment.Segment
+
+	full       atomic.Pointer[catalog.Follower] // nil until Run has reached the catalog
+	lastRoster atomic.Pointer[roster]
+
+	reads, writes *speeds
+	turns         struct {
+		sync.Mutex
+		next [copies]int // where choose looks first, for each role
+	}
+
+	manifests *lru.Cache[segment.Name, *manifest]
+	ingests   *lru.Cache[signal.Ref, *ingestState]
+	pins      pins
+
+	batchRoom, copyRoom *semaphore.Weighted
+	repairRate          *rate.Limiter
+
+	doubted inbox[uint64]       // owners that may have files to collect here
+	damaged inbox[segment.Name] // files that a read here found missing or rotten
+}
+
+// New opens the node's segments. One whose disk doesn't work starts as failed.
+func New(c Config) (*Store, error) {
+	s := &Store{
+		self: c.Node, pace: cmp.Or(c.Pace, defaultPace), catalog: c.Catalog, members: c.Members, peers: c.Peers,
+		segments: map[int]*segment.Segment{}, reads: newSpeeds(c.Node), writes: newSpeeds(c.Node),
+		batchRoom: semaphore.NewWeighted(bufferBudget), copyRoom: semaphore.NewWeighted(bufferBudget),
+		repairRate: rate.NewLimiter(repairBytesPerSecond, repairBytesPerSecond),
+	}
+	s.turns.next[1] = rand.IntN(1 << 20)
+	if c.Disk == nil {
+		c.Disk = segment.Dir
+	}
+	for id, dir := range c.Dirs {
+		s.segments[id] = segment.Open(id, c.Disk(dir), s.damaged.add)
+	}
+	var err1, err2 error
+	s.manifests, err1 = lru.New[segment.Name, *manifest](64)
+	s.ingests, err2 = lru.New[signal.Ref, *ingestState](256)
+	return s, errors.Join(err1, err2)
+}
+
+// Routes adds the calls that other nodes make.
+func (s *Store) Routes(mux *http.ServeMux) {
+	mux.HandleFunc("PUT "+putPath, s.servePut)
+	mux.HandleFunc("POST "+getPath, s.serveGet)
+	mux.Handle("POST "+inspectPath, exchange.JSON(s.inspectHere))
+	mux.Handle("POST "+recopyPath, exchange.JSON(s.recopyHere))
+	mux.Handle("POST "+mendPath, exchange.JSON(s.mend))
+	mux.Handle("POST "+manifestsPath, exchange.JSON(s.manifestsHere))
+}
+
+// Run does the node's background work until ctx ends.
+func (s *Store) Run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { s.every(ctx, "releasing pins", s.releasePins) })
+	tasks.Go(func() { s.every(ctx, "watching disks", (&diskWatch{Store: s, audit: true}).step) })
+	tasks.Go(func() { s.every(ctx, "reporting damage", s.reportDamage) })
+	tasks.Go(func() { s.every(ctx, "collecting files", (&collector{Store: s}).step) })
+	tasks.Go(func() { s.scrub(ctx) })
+	s.members.Lead(ctx, "table", func(ctx context.Context, _ catalog.Cond) {
+		var duties sync.WaitGroup
+		duties.Go(func() { s.every(ctx, "tidying the catalog", s.tidy) })
+		s.every(ctx, "repairing", (&auditor{Store: s}).step)
+		duties.Wait()
+	})
+	tasks.Wait()
+	return nil
+}
+
+// every runs step at each tick. An error that repeats is logged once.
+func (s *Store) every(ctx context.Context, what string, step func(context.Context) error) {
+	for failing := false; ctx.Err() == nil; catalog.Pause(ctx, s.pace) {
+		err := step(ctx)
+		if err != nil && !failing && ctx.Err() == nil {
+			slog.Warn("background work failed and will be retried", "node", s.self, "work", what, "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+// Segments returns the state of this node's disks, in order.
+func (s *Store) Segments() []api.SegmentStatus {
+	var all []api.SegmentStatus
+	for _, id := range slices.Sorted(maps.Keys(s.segments)) {
+		st := s.segments[id].Status()
+		status := api.SegmentStatus{Segment: id, Node: s.self, Files: st.Files, Bytes: st.Bytes, FreeBytes: st.Free, Queue: st.Queue, Full: st.Full}
+		if st.Failure != nil {
+			status.Failure = st.Failure.Error()
+		}
+		all = append(all, status)
+	}
+	return all
+}
+
+// withBuffer runs use with size bytes, once they fit in a budget.
+func withBuffer(ctx context.Context, room *semaphore.Weighted, size int64, use func([]byte) error) error {
+	if err := room.Acquire(ctx, min(size, bufferBudget)); err != nil {
+		return err
+	}
+	defer room.Release(min(size, bufferBudget))
+	buffer := memory.Get(int(size))
+	defer buffer.Release()
+	return use(buffer.Bytes)
+}
+
+// errRaced says that a transaction lost a race, and is worth planning again.
+var errRaced = errs.Conflict.Errorf("the signal kept changing: try again")
+
+// commit is a catalog transaction whose failed conditions are errRaced.
+func (s *Store) commit(ctx context.Context, conds []catalog.Cond, ops ...catalog.Op) error {
+	_, err := s.catalog.Commit(ctx, conds, ops...)
+	if errors.Is(err, errs.Conflict) {
+		return errRaced
+	}
+	return err
+}
+
+// untilSettled repeats try while it loses races.
+func untilSettled(ctx context.Context, try func() error) error {
+	const tries = 100
+	for i := 0; ; i++ {
+		if err := try(); !errors.Is(err, errRaced) || i == tries {
+			return err
+		}
+		if !catalog.Pause(ctx, rand.N(time.Millisecond<<min(i, 7))) {
+			return ctx.Err()
+		}
+	}
+}
+
+// inbox is a set that one goroutine empties from time to time.
+type inbox[T comparable] struct {
+	mu    sync.Mutex
+	items map[T]struct{}
+}
+
+func (b *inbox[T]) add(item T) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.items == nil {
+		b.items = map[T]struct{}{}
+	}
+	b.items[item] = struct{}{}
+}
+
+// take removes and returns up to n items.
+func (b *inbox[T]) take(n int) (items []T) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for item := range b.items {
+		if len(items) == n {
+			break
+		}
+		items = append(items, item)
+		delete(b.items, item)
+	}
+	return items
+}
