@@ -39,15 +39,16 @@ type dispersion struct {
 	linear, constant, inverse *big.Float
 }
 
-func newDispersion(r *transform.Recipe, result, channel int) *dispersion {
+// newDispersion returns a result's filter on the bins of a transform of some length.
+func newDispersion(r *transform.Recipe, result, channel int, length int64) *dispersion {
 	in := r.Input
-	sideband, samples := math.Copysign(1, in.BWMHz), r.Length
+	sideband, samples := math.Copysign(1, in.BWMHz), length
 	if r.Halved() {
 		samples *= 2
 	}
 	fromCentre := number(float64(channel) + 0.5 - float64(in.NChan)/2)
 	d := &dispersion{
-		length:  r.Length,
+		length:  length,
 		centre:  add(number(in.FreqMHz), quo(mul(fromCentre, number(in.BWMHz)), number(float64(in.NChan)))),
 		spacing: quo(number(sideband*in.Rate), mul(number(1e6), number(float64(samples)))),
 		linear:  number(0), constant: number(0), inverse: number(0),
@@ -69,6 +70,13 @@ func (d *dispersion) include(removed signal.Dedispersion, sign float64) {
 	d.linear = add(d.linear, quo(over, reference))
 	d.constant = sub(d.constant, add(over, over))
 	d.inverse = add(d.inverse, scale)
+}
+
+// lag returns how many samples late a frequency, in cycles a sample, arrives.
+func (d *dispersion) lag(u float64) float64 {
+	band := mul(d.spacing, number(float64(d.length)))
+	f := add(d.centre, mul(number(u), band))
+	return rounded(mul(sub(d.linear, quo(d.inverse, mul(f, f))), band))
 }
 
 // read is the filter as a source of bins in natural order. It works out the

@@ -90,6 +90,8 @@ type job struct {
 	mu           sync.Mutex // guards the rest
 	inputEnergy  float64
 	responsePeak float64 // the largest |H|^2
+	wrong, norm  float64 // the energies of the difference, and of the reference
+	compared     int64
 }
 
 // sink takes a box of a result, in the box's layout.
@@ -112,35 +114,49 @@ func newJob(r *transform.Recipe, result int, input, response Reader) (*job, erro
 func power(v complex128) float64 { return real(v)*real(v) + imag(v)*imag(v) }
 
 func (j *job) verify(ctx context.Context, stored Reader) (Report, error) {
-	var wrong, norm float64
-	m := j.result.Meta
-	err := j.run(ctx, func(ctx context.Context, box signal.Box, want []complex128) error {
-		got, release := j.buffer(int64(len(want)))
-		defer release()
-		if err := decode(ctx, stored, m.Coding, box, got); err != nil {
-			return fmt.Errorf("reading the result: %w", err)
-		}
-		var difference, size float64
-		for i, v := range want {
-			difference, size = difference+power(got[i]-v), size+power(v)
-		}
-		j.mu.Lock()
-		defer j.mu.Unlock()
-		wrong, norm = wrong+difference, norm+size
-		return nil
-	})
-	if err != nil {
+	if err := j.run(ctx, j.compareWith(stored)); err != nil {
 		return Report{}, err
 	}
-	if most := j.inputEnergy * j.responsePeak; j.result.Detection == nil && norm < most/2 {
-		norm = most
+	if most := j.inputEnergy * j.responsePeak; j.result.Detection == nil && j.norm < most/2 {
+		j.norm = most
 	}
-	return j.report(wrong, norm, int64(m.Streams())*m.Samples)
+	return j.report()
 }
 
-// report turns the energies of the difference and of its yardstick into a Report.
-func (j *job) report(wrong, norm float64, values int64) (Report, error) {
-	report := Report{Tolerance: Tolerance, Values: values}
+// compareWith returns a sink that compares its values with the stored ones.
+func (j *job) compareWith(stored Reader) sink {
+	return func(ctx context.Context, box signal.Box, want []complex128) error {
+		got, release := j.buffer(int64(len(want)))
+		defer release()
+		if err := j.readResult(ctx, stored, box, got); err != nil {
+			return err
+		}
+		j.compare(got, want)
+		return nil
+	}
+}
+
+func (j *job) readResult(ctx context.Context, stored Reader, box signal.Box, dst []complex128) error {
+	if err := decode(ctx, stored, j.result.Meta.Coding, box, dst); err != nil {
+		return fmt.Errorf("reading the result: %w", err)
+	}
+	return nil
+}
+
+func (j *job) compare(got, want []complex128) {
+	var wrong, norm float64
+	for i, v := range want {
+		wrong, norm = wrong+power(got[i]-v), norm+power(v)
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.wrong, j.norm, j.compared = j.wrong+wrong, j.norm+norm, j.compared+int64(len(want))
+}
+
+// report sums up what has been compared.
+func (j *job) report() (Report, error) {
+	wrong, norm := j.wrong, j.norm
+	report := Report{Tolerance: Tolerance, Values: j.compared}
 	if j.result.Detection != nil {
 		report.Tolerance = DetectedTolerance
 	}
@@ -168,17 +184,22 @@ func (j *job) run(ctx context.Context, out sink) error {
 		})
 	}
 	return parallel(ctx, j.recipe.Input.Streams(), together, func(ctx context.Context, stream int) error {
-		y, err := j.stream(ctx, stream)
-		if err != nil {
+		return j.runStream(ctx, stream, out)
+	})
+}
+
+// runStream hands out one stream of a result that isn't detected.
+func (j *job) runStream(ctx context.Context, stream int, out sink) error {
+	y, err := j.stream(ctx, stream)
+	if err != nil {
+		return err
+	}
+	defer y.close()
+	return j.chunks(ctx, j.result.Samples, 1, func(ctx context.Context, from int64, values []complex128) error {
+		if err := y.read(ctx, j.result.First+from, values); err != nil {
 			return err
 		}
-		defer y.close()
-		return j.chunks(ctx, j.result.Samples, 1, func(ctx context.Context, from int64, values []complex128) error {
-			if err := y.read(ctx, j.result.First+from, values); err != nil {
-				return err
-			}
-			return out(ctx, streamBox(stream, from, values), values)
-		})
+		return out(ctx, streamBox(stream, from, values), values)
 	})
 }
 
@@ -192,7 +213,7 @@ func (j *job) stream(ctx context.Context, stream int) (*series, error) {
 	case transform.IFFT:
 		return j.transformed(ctx, r.Length, x, inverse)
 	}
-	s, err := j.spectrum(ctx, x)
+	s, err := j.spectrum(ctx, r.Length, x)
 	if err != nil {
 		return nil, err
 	}
@@ -203,9 +224,8 @@ func (j *job) stream(ctx context.Context, stream int) (*series, error) {
 	return s, nil
 }
 
-// spectrum returns what stands for fft(x) in the recipe.
-func (j *job) spectrum(ctx context.Context, x source) (*series, error) {
-	n := j.recipe.Length
+// spectrum returns what stands for fft(x) in the recipe, at length n.
+func (j *job) spectrum(ctx context.Context, n int64, x source) (*series, error) {
 	if !j.recipe.Halved() {
 		return j.transformed(ctx, n, x, forward)
 	}
@@ -214,14 +234,7 @@ func (j *job) spectrum(ctx context.Context, x source) (*series, error) {
 		return nil, err
 	}
 	defer whole.close()
-	return j.load(ctx, n, func(ctx context.Context, from int64, dst []complex128) error {
-		bin := (from + n/2) % n
-		before := min(n-bin, int64(len(dst)))
-		if err := whole.read(ctx, bin, dst[:before]); err != nil {
-			return err
-		}
-		return whole.read(ctx, 0, dst[before:])
-	})
+	return j.load(ctx, n, periodic(whole.read, n, n/2))
 }
 
 // filter returns the bins of H for one stream.
@@ -230,7 +243,7 @@ func (j *job) filter(stream int) source {
 	if len(r.Args.DMs) == 0 {
 		return j.responseSource(stream)
 	}
-	chirp := newDispersion(r, j.index, stream/r.Input.NPol).read
+	chirp := newDispersion(r, j.index, stream/r.Input.NPol, r.Length).read
 	if r.Response == nil {
 		return chirp
 	}

@@ -229,3 +229,18 @@ func padded(src source, n int64) source {
 		return src(ctx, from, dst[:have])
 	}
 }
+
+// periodic returns a source that starts at some element of another, which
+// repeats after n.
+func periodic(src source, n, start int64) source {
+	return func(ctx context.Context, from int64, dst []complex128) error {
+		for at := modulo(start+from, n); len(dst) > 0; at = 0 {
+			part := dst[:min(int64(len(dst)), n-at)]
+			if err := src(ctx, at, part); err != nil {
+				return err
+			}
+			dst = dst[len(part):]
+		}
+		return nil
+	}
+}

@@ -19,6 +19,9 @@ const (
 	defaultResolution = 64e-6
 )
 
+// states are DADA's names for each number of products.
+var states = map[int]string{1: "Intensity", 4: "Coherence"}
+
 // Detection says how power is made from the voltages y of a Result.
 //
 // Each stream of y is cut into frames of Frame samples from y[0] on, and
@@ -62,6 +65,7 @@ func (r *Recipe) detect() error {
 		m := &result.Meta
 		m.Coding, m.NChan, m.NPol = signal.Float32, a.Channels, a.Products
 		m.Samples, m.Rate = result.Samples/frame, m.Rate/float64(frame)
+		m.Header = withKey(m.Header, "STATE", states[a.Products])
 		if frame > 1 {
 			// Bin Frame/2 is centred on its input channel, not beside the centre.
 			m.FreqMHz -= m.BWMHz / float64(2*m.NChan)

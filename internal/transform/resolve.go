@@ -100,13 +100,20 @@ func (r *Recipe) checkBand() error {
 	return nil
 }
 
+// withKey returns a copy of a header with one key set.
+func withKey(header map[string]string, key, value string) map[string]string {
+	out := make(map[string]string, len(header)+1)
+	maps.Copy(out, header)
+	out[key] = value
+	return out
+}
+
 // makeResults describes each result as if it were voltages of the input's length.
 func (r *Recipe) makeResults() error {
 	meta := r.Input
 	meta.Coding, meta.Samples, meta.Rate, meta.Bins = signal.Complex64, r.samples(), r.rate(), 0
 	if isDetected(meta.Kind) {
-		meta.Header = map[string]string{detectedKey: "1"}
-		maps.Copy(meta.Header, r.Input.Header)
+		meta.Header = withKey(meta.Header, detectedKey, "1")
 	}
 	if r.Args.Op != Filter || meta.Kind != signal.Spectrum {
 		meta.Kind = r.Args.Output
