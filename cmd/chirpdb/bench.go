@@ -1,0 +1,158 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/bench"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+func init() { root.AddCommand(benchCommand) }
+
+// benchCommand times the main job. Other benchmarks are its subcommands.
+var benchCommand = newBenchCommand()
+
+// benchCluster holds the flags that say where any benchmark runs.
+var benchCluster struct {
+	nodes, segments int
+	under           string
+	local           cluster.Local
+}
+
+type jobBench struct {
+	bench.Observation
+	request                   client.JobRequest
+	log2, sweep, packed, nDMs int
+	warmups, repeats          int
+}
+
+func newBenchCommand() *cobra.Command {
+	var b jobBench
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Time dedispersion on fresh data, checking every result",
+		Long: "Time dedispersion from submit to commit, on a 400 MHz band made from a seed. Every result is checked\n" +
+			"against the float64 reference. The median is printed last. Without --cluster, a local cluster is made for the run.",
+		Args: cobra.NoArgs,
+		RunE: benchmarking(b.run),
+	}
+	where := cmd.PersistentFlags()
+	where.IntVar(&benchCluster.nodes, "nodes", 4, "nodes of the local cluster")
+	where.IntVar(&benchCluster.segments, "segments-per-node", 4, "segments on each of its nodes")
+	where.StringVar(&benchCluster.under, "under", os.TempDir(), "the `directory` in which it is made")
+	where.Int64Var(&benchCluster.local.Memory, "memory", 0, "each of its nodes' budget for jobs, in `bytes`")
+	where.BoolVar(&benchCluster.local.Pin, "pin", false, "pin each of its nodes to its own cores")
+
+	f := cmd.Flags()
+	f.IntVar(&b.log2, "log2", 26, "the signal has 2^`N` samples in each stream")
+	f.Int64Var(&b.Samples, "samples", 0, "or this many")
+	f.IntVar(&b.sweep, "sweep", 20, "the DM is that of a sweep of 2^`N` samples")
+	f.IntVar(&b.NChan, "nchan", 1, "channels")
+	f.IntVar(&b.NPol, "npol", 1, "polarisations")
+	f.BoolVar(&b.Float, "float", false, "store float32, not 8-bit samples")
+	f.Uint64Var(&b.Seed, "seed", 0, "the data's seed (default: a new one)")
+	f.IntVar(&b.packed, "packed", 0, "pack the signal on one segment of each of `N` nodes")
+	f.StringVar(&b.Mirrors, "mirrors", "", "scattered or paired")
+	f.StringVar(&b.request.Method, "method", "", "force transpose or blocks")
+	f.StringVar(&b.request.Placement, "placement", "", "force stay, spread, rebalance, or naive: equal shares on the nodes with the rows")
+	f.IntVar(&b.request.Width, "width", 0, "force the `nodes` of a spread")
+	f.StringVar((*string)(&b.request.Output), "output", "", "voltage, filterbank or profile")
+	f.IntVar(&b.request.Channels, "channels", 0, "channels of a detected output")
+	f.IntVar(&b.request.Average, "average", 0, "spectra in one filterbank sample")
+	f.Float64Var(&b.request.Period, "period", 0, "seconds to fold at")
+	f.IntVar(&b.nDMs, "dms", 1, "DMs in each job")
+	f.IntVar(&b.warmups, "warmups", 1, "jobs before the timed ones")
+	f.IntVar(&b.repeats, "repeats", 3, "timed jobs")
+	return cmd
+}
+
+// benchmarking makes the RunE of a benchmark. Unless a cluster is named, it runs
+// on a local one that is then removed.
+func benchmarking(run func(context.Context, *client.Client) error) func(*cobra.Command, []string) error {
+	onCluster := connected(func(ctx context.Context, c *client.Client, _ []string) error { return run(ctx, c) })
+	return func(cmd *cobra.Command, args []string) (err error) {
+		if global.cluster != "" {
+			return onCluster(cmd, args)
+		}
+		program, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		if global.cluster, err = os.MkdirTemp(benchCluster.under, "chirpdb-bench-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(global.cluster)
+		local, err := cluster.InitLocal(global.cluster, benchCluster.nodes, benchCluster.segments, 0, benchCluster.local)
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, local.Stop(context.WithoutCancel(cmd.Context()), local.Members()...)) }()
+		if err := local.Start(cmd.Context(), program); err != nil {
+			return err
+		}
+		return onCluster(cmd, args)
+	}
+}
+
+func (b *jobBench) run(ctx context.Context, c *client.Client) (err error) {
+	if b.repeats < 1 || b.warmups < 0 || b.nDMs < 1 || min(b.log2, b.sweep) < 0 || max(b.log2, b.sweep) > 40 {
+		return errs.Invalid.Errorf("--repeats and --dms must be at least 1, and --log2 and --sweep between 0 and 40")
+	}
+	if b.Samples == 0 {
+		b.Samples = 1 << b.log2
+	}
+	if b.Seed == 0 {
+		b.Seed = rand.Uint64N(1e9)
+	}
+	b.Sweep = 1 << b.sweep
+	if b.OnSegments, err = bench.Packed(ctx, c, b.packed); err != nil {
+		return err
+	}
+	input, err := b.Ingest(ctx, c, fmt.Sprint("bench-", rand.Uint32()), nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _, _ = c.Drop(context.WithoutCancel(ctx), input.Name) }() // the figures stand even so
+	b.request.Op, b.request.Input = client.Dedisperse, input.Name
+	for i := range b.nDMs {
+		b.request.DMs = append(b.request.DMs, input.DM*(1+float64(i)/64))
+	}
+	samples := float64(input.Samples) * float64(input.Streams())
+	fmt.Fprintf(os.Stderr, "%d streams of %d samples, DM %g, seed %d\n", input.Streams(), input.Samples, input.DM, b.Seed)
+
+	var jobs []client.Job
+	var seconds []float64
+	for i := -b.warmups; i < b.repeats; i++ {
+		job, err := c.Run(ctx, b.request, nil)
+		if err != nil {
+			return err
+		}
+		worst, err := input.Check(ctx, c, job)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(os.Stderr, "%.3f s (predicted %.3f, planning %.3f, commit %.3f): %s, %s on %d nodes, %d tasks, %d redone, %.1f wire bytes a sample, error %.1e;",
+			job.Seconds, job.PredictedSeconds, job.PlanSeconds, job.CommitSeconds, job.Method, job.Placement, job.Nodes,
+			job.Tasks, job.TasksRedone, float64(job.WireBytes)/samples, worst)
+		for _, stage := range job.Stages {
+			fmt.Fprintf(os.Stderr, " %s %.2f", stage.Name, stage.Seconds)
+		}
+		fmt.Fprintln(os.Stderr)
+		if i >= 0 {
+			jobs, seconds = append(jobs, job), append(seconds, job.Seconds)
+		}
+	}
+	median := bench.Quantile(seconds, 0.5)
+	return report(map[string]any{"seed": b.Seed, "jobs": jobs, "seconds": median}, func(w io.Writer) {
+		fmt.Fprintf(w, "range %.3f to %.3f s, median %.3f s\n", bench.Quantile(seconds, 0), bench.Quantile(seconds, 1), median)
+	})
+}

@@ -1,0 +1,38 @@
+package bench
+
+import (
+	"context"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/reference"
+	"github.com/kestrel-ridge/chirpdb/internal/transform"
+)
+
+// Check compares each result of a job on the observation with the float64
+// reference, drops it, and returns the largest error. The reference reads the
+// generator, not the cluster, so the ingest is checked as well.
+func (s *Stored) Check(ctx context.Context, c *client.Client, job client.Job) (worst float64, err error) {
+	recipe, err := transform.Resolve(job.Request.Args, s.pulsar.Meta(), nil)
+	if err != nil {
+		return 0, err
+	}
+	for i, result := range job.Results {
+		name := client.Ref{Name: result.Signal, Version: result.Version}.String()
+		info, err := c.Info(ctx, name)
+		if err != nil {
+			return 0, err
+		}
+		report, err := reference.Verify(ctx, recipe, i, s.pulsar.Read, nil, c.Reader(info.Signal))
+		if err == nil {
+			err = report.Err()
+		}
+		if err == nil {
+			_, err = c.Drop(ctx, name)
+		}
+		if err != nil {
+			return 0, err
+		}
+		worst = max(worst, report.RelL2)
+	}
+	return worst, nil
+}

@@ -1,0 +1,157 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/admit"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/plan"
+)
+
+// retryPause spaces the tries at something that was unavailable.
+const retryPause = 200 * time.Millisecond
+
+// admitter is the one node that starts jobs and sees that each has a driver. It
+// keeps nothing that its successor needs.
+type admitter struct {
+	*Service
+	fence catalog.Cond
+	// records caches the decoded queue, and known the jobs that have a supervisor.
+	records map[string]*record
+	known   map[string]time.Time // when each was started
+	ended   []admit.Job
+}
+
+func (s *Service) admit(ctx context.Context, fence catalog.Cond) {
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	queue, err := s.Catalog.Follow(ctx, activePrefix)
+	for ; err != nil; queue, err = s.Catalog.Follow(ctx, activePrefix) {
+		if !catalog.Pause(ctx, retryPause) {
+			return
+		}
+	}
+	tasks.Go(func() { s.pruneHistory(ctx) })
+	tasks.Go(func() { // keeps the picture of capacity current while jobs wait
+		for ok := true; ok; ok = catalog.Pause(ctx, 2*time.Second) {
+			if len(queue.Entries()) > 0 {
+				s.Picture.Take(ctx, s.up(), nil)
+			}
+		}
+	})
+	a := &admitter{Service: s, fence: fence, records: map[string]*record{}, known: map[string]time.Time{}}
+	for ctx.Err() == nil {
+		changed := queue.Changed()
+		for _, r := range a.due(queue.Entries()) {
+			tasks.Go(func() { a.supervise(ctx, r) })
+		}
+		select {
+		case <-changed:
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// due returns the jobs that need a supervisor: those to start now, and running
+// ones left by an earlier admitter.
+func (a *admitter) due(entries []catalog.Entry) (due []record) {
+	now, previous := time.Now(), a.records
+	a.records = make(map[string]*record, len(entries))
+	var jobs []admit.Job
+	for _, entry := range entries {
+		id := entry.Key[len(activePrefix):]
+		r := previous[id]
+		if r == nil || r.rev != entry.Rev {
+			var err error
+			if r, err = decodeRecord(entry); err != nil {
+				slog.Error("a job's record is unreadable", "job", id, "cause", err)
+				continue
+			}
+		}
+		a.records[id] = r
+		if _, ok := a.known[id]; !ok && r.State == api.Running {
+			a.known[id], due = r.Started, append(due, *r)
+		}
+		job := r.demand()
+		job.Started = a.known[id] // the catalog may not show it yet
+		jobs = append(jobs, job)
+	}
+	for id, started := range a.known {
+		if a.records[id] == nil {
+			job := previous[id].demand()
+			job.Started, job.Ended = started, now
+			a.ended = append(a.ended, job)
+			delete(a.known, id)
+		}
+	}
+	a.ended = slices.DeleteFunc(a.ended, func(job admit.Job) bool { return now.Sub(job.Ended) > admit.History })
+	if len(a.known) == len(jobs) {
+		return due
+	}
+	for _, id := range admit.Next(append(jobs, a.ended...), admit.CapacityOf(a.Picture.Cached(a.up())), now) {
+		a.known[id], due = now, append(due, *a.records[id])
+	}
+	return due
+}
+
+// supervise starts a job, then keeps a call open to its driver until the job
+// ends. The call's failure is how a lost driver is noticed.
+func (a *admitter) supervise(ctx context.Context, first record) {
+	r, lost := &first, -1
+	for {
+		err := a.appoint(ctx, r, lost)
+		if err == nil {
+			lost = -1
+			if err = a.Peers.Call(ctx, r.Driver, drivePath, appointment{r, r.rev}, nil); err != nil {
+				lost = r.Driver
+			}
+		}
+		if err != nil && lost < 0 && !errors.Is(err, errs.Conflict) || r.Epoch > 2 {
+			catalog.Pause(ctx, retryPause)
+		}
+		for r, err = a.active(ctx, first.ID); err != nil; r, err = a.active(ctx, first.ID) {
+			if errors.Is(err, errs.NotFound) || !catalog.Pause(ctx, retryPause) {
+				return
+			}
+		}
+	}
+}
+
+// appoint starts a queued job, or replaces a lost driver.
+func (a *admitter) appoint(ctx context.Context, r *record, lost int) error {
+	if r.State == api.Running && r.Driver != lost {
+		return nil
+	}
+	if r.State == api.Queued {
+		r.State, r.Started = api.Running, time.Now().UTC()
+		r.QueuedSeconds = max(0, r.Started.Sub(r.Submitted).Seconds()-r.PlanSeconds)
+		if r.QueuedSeconds < freshPlan.Seconds() && r.Plan.Placement != plan.Rebalance {
+			r.Run = 1
+		}
+	} else {
+		slog.Warn("replacing a job's driver", "job", r.ID, "driver", lost)
+	}
+	// The node that took the submission drives, since it has the manifest and the
+	// waiting client. But not this one: losing both roles at once would add an
+	// election to the takeover.
+	unfit := func(node int) bool { return node == lost || node == a.Peers.Self() || !a.reachable(node) }
+	if unfit(r.Driver) {
+		r.Driver = a.Peers.Self()
+		if others := slices.DeleteFunc(a.up(), unfit); len(others) > 0 {
+			r.Driver = others[rand.IntN(len(others))]
+		}
+	}
+	r.Epoch++
+	return a.save(ctx, r, a.fence)
+}

@@ -1,0 +1,213 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+)
+
+const (
+	// patience is how long a job waits, without progress, for something that is
+	// unavailable. It spans a restart of the nodes that hold both copies of a row.
+	patience = 45 * time.Second
+	// maxRuns bounds the fresh starts of a job whose checks keep failing.
+	maxRuns = 3
+	// fenceEvery is how often a driver looks whether the job is still its own.
+	fenceEvery = 2 * time.Second
+)
+
+// appointment makes a node the driver of a job.
+type appointment struct {
+	Record *record `json:"record"`
+	Rev    int64   `json:"rev"`
+}
+
+// driver takes one job to its end, under one epoch.
+type driver struct {
+	*Service
+	id         string
+	epoch      int
+	cancel     context.CancelFunc
+	done       chan struct{}
+	complaints chan worker.Complaint
+	books      books
+
+	// The rest belongs to the driver's goroutine.
+	record  *record
+	problem *worker.Problem
+	// resumed is set once workers may hold something of the present run.
+	resumed bool
+	enlist  sync.Map // the nodes that were asked to work
+}
+
+// drive answers the admitter when this node is done with the job. The driver
+// goes on if the admitter hangs up, and its successor's call joins it.
+func (s *Service) drive(ctx context.Context, a appointment) (any, error) {
+	a.Record.rev = a.Rev
+	select {
+	case <-s.driverFor(a.Record).done:
+		return nil, s.life.Err()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s *Service) driverFor(r *record) *driver {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.mu.drivers[r.ID]
+	if old != nil && old.epoch >= r.Epoch {
+		return old
+	}
+	if old != nil {
+		old.cancel()
+	}
+	ctx, cancel := context.WithCancel(s.life)
+	d := &driver{
+		Service: s, id: r.ID, epoch: r.Epoch, record: r, resumed: r.Epoch > 1 || time.Since(r.Started) > fenceEvery,
+		cancel: cancel, done: make(chan struct{}), complaints: make(chan worker.Complaint, 256),
+	}
+	d.books.open(r.Job)
+	s.mu.drivers[r.ID] = d
+	go d.watchFence(ctx)
+	go func() {
+		d.finish(ctx)
+		cancel()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.mu.drivers[r.ID] == d {
+			delete(s.mu.drivers, r.ID)
+		}
+		close(d.done)
+	}()
+	return d
+}
+
+func (s *Service) driverOf(id string) *driver {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mu.drivers[id]
+}
+
+// stop tells a driver at once what watchFence would soon find.
+func (s *Service) stop(_ context.Context, id string) (any, error) {
+	if d := s.driverOf(id); d != nil {
+		d.cancel()
+	}
+	return nil, nil
+}
+
+func (s *Service) complain(_ context.Context, c worker.Complaint) (any, error) {
+	if d := s.driverOf(c.Job); d != nil {
+		select {
+		case d.complaints <- c:
+		default:
+		}
+	}
+	return nil, nil
+}
+
+// watchFence saves the work of a driver that could no longer commit.
+func (d *driver) watchFence(ctx context.Context) {
+	for catalog.Pause(ctx, fenceEvery) {
+		if _, err := d.own(ctx); errors.Is(err, errs.Conflict) && !d.books.status().State.Ended() {
+			d.cancel()
+		}
+	}
+}
+
+// own returns the job's record, or errs.Conflict if the job has ended or has
+// another driver.
+func (d *driver) own(ctx context.Context) (*record, error) {
+	r, err := d.active(ctx, d.id)
+	if errors.Is(err, errs.NotFound) || err == nil && r.Epoch != d.epoch {
+		return nil, errs.Conflict.Errorf("job %s has ended, or has another driver", d.id)
+	}
+	return r, err
+}
+
+// finish tries the job until it commits, fails, or is no longer this node's.
+// Every try after the first is a takeover from itself: it reads the record, and
+// asks the workers what they hold.
+func (d *driver) finish(ctx context.Context) {
+	fresh, progress, stalled := d.record.Run == 0, 0, time.Time{}
+	for {
+		err := d.try(ctx, fresh)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		slog.Warn("a job was held up", "job", d.id, "cause", err)
+		d.books.heldUp(err)
+		if done := d.books.status().TasksDone; done > progress || stalled.IsZero() {
+			progress, stalled = done, time.Now()
+		}
+		r, ok := d.reread(ctx)
+		if !ok {
+			return
+		}
+		d.record = r
+		switch kind := errs.From(err).Kind; {
+		case kind == errs.Corrupt && r.Run > 0 && r.Run < maxRuns:
+			d.dismiss()
+			fresh, progress = true, 0
+		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && time.Since(stalled) < patience:
+			fresh = fresh && !d.resumed
+			catalog.Pause(ctx, retryPause+time.Since(stalled)/10)
+		default:
+			if d.abort(ctx, r, d.books.status(), api.Failed, err) == nil {
+				d.dismiss()
+				return
+			}
+			catalog.Pause(ctx, retryPause)
+		}
+	}
+}
+
+// reread waits for the catalog, and returns the record if the job is still ours.
+func (d *driver) reread(ctx context.Context) (*record, bool) {
+	for {
+		r, err := d.own(ctx)
+		if err == nil || errors.Is(err, errs.Conflict) || !catalog.Pause(ctx, retryPause) {
+			return r, err == nil
+		}
+	}
+}
+
+func (d *driver) try(ctx context.Context, fresh bool) (err error) {
+	if d.problem == nil {
+		if d.problem, err = worker.Attach(ctx, d.Store, d.record.Request.Args, d.record.Inputs); err != nil {
+			return err
+		}
+	}
+	if fresh || d.record.Run == 0 {
+		d.resumed = false
+		if err := d.replan(ctx); err != nil {
+			return err
+		}
+		d.books.open(d.record.Job)
+	}
+	program, err := d.problem.Program(d.record.Plan.Method, d.record.Plan.Shape)
+	if err != nil {
+		return err
+	}
+	reports, err := d.runTasks(ctx, program)
+	if err != nil {
+		return err
+	}
+	return d.commit(ctx, program, reports)
+}
+
+// dismiss lets the workers free the present run's tiles.
+func (d *driver) dismiss() {
+	run := d.record.run()
+	for node := range d.enlist.Range {
+		go func() { _ = d.Peers.Call(d.life, node.(int), worker.ForgetPath, run, nil) }() // or their sweep will
+	}
+}

@@ -1,0 +1,168 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
+)
+
+const (
+	// freshPlan is the longest wait in the queue after which the plan made at
+	// submission is still used.
+	freshPlan = 500 * time.Millisecond
+	// usesSpan is how long after its last job a signal still counts as in use.
+	usesSpan = 24 * time.Hour
+)
+
+// uses counts the jobs on one version. Updates may be lost, which is harmless.
+type uses struct {
+	Count int       `json:"count"`
+	Last  time.Time `json:"last"`
+}
+
+func (u uses) recent(now time.Time) int {
+	if now.Sub(u.Last) > usesSpan {
+		return 0
+	}
+	return u.Count
+}
+
+func usesKey(ref signal.Ref) string { return usesPrefix + ref.String() }
+
+func (s *Service) usesOf(ctx context.Context, ref signal.Ref) (u uses, err error) {
+	entry, err := s.Catalog.Get(ctx, usesKey(ref))
+	if err == nil {
+		err = entry.Decode(&u)
+	}
+	return u, err
+}
+
+// planRequest describes a job and the cluster's present load to the planner.
+func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Problem) plan.Request {
+	ask := plan.Request{
+		Method: r.Request.Method, Placement: r.Request.Placement, Width: r.Request.Width, Seed: rand.Uint64(),
+		Pieces: pieces(problem),
+		Stages: func(method string, shape flow.Shape) ([]flow.Stage, error) {
+			program, err := problem.Program(method, shape)
+			if err != nil {
+				return nil, err
+			}
+			return program.Stages(), nil
+		},
+	}
+	ask.Nodes = s.Picture.Take(ctx, s.up(), holders(ask.Pieces))
+	return ask
+}
+
+func pieces(problem *worker.Problem) []plan.Piece {
+	var all []plan.Piece
+	for _, input := range problem.Inputs {
+		for _, piece := range input.Pieces {
+			all = append(all, plan.Piece{
+				Bytes: int64(piece.Box.Streams) * input.Coding.Bytes(piece.Box.Len()),
+				Nodes: [2]int{piece.Copies[0].Node, piece.Copies[len(piece.Copies)-1].Node},
+			})
+		}
+	}
+	return all
+}
+
+// holders lists, in order, the nodes with a copy of any piece.
+func holders(pieces []plan.Piece) []int {
+	nodes := map[int]bool{}
+	for _, piece := range pieces {
+		nodes[piece.Nodes[0]], nodes[piece.Nodes[1]] = true, true
+	}
+	return slices.Sorted(maps.Keys(nodes))
+}
+
+// admitted lists the other jobs that are running, or only just submitted and so
+// likely to start before any load report shows them.
+func admitted(records []*record, except string) []plan.Admitted {
+	var others []plan.Admitted
+	for _, r := range records {
+		left := r.Plan.Seconds
+		if r.State == api.Running {
+			left = max(left-time.Since(r.Started).Seconds(), left/10)
+		} else if time.Since(r.Submitted) > freshPlan {
+			continue
+		}
+		if r.ID != except {
+			others = append(others, plan.Admitted{Nodes: r.Plan.Nodes, Seconds: left})
+		}
+	}
+	return others
+}
+
+// replan starts the job's next run, from a fresh picture, first moving the input
+// if that is the plan.
+func (d *driver) replan(ctx context.Context) error {
+	r := *d.record
+	others, err := d.allActive(ctx)
+	if err != nil {
+		return err
+	}
+	used, err := d.usesOf(ctx, r.Refs[0])
+	if err != nil {
+		return err
+	}
+	ask := d.planRequest(ctx, &r, d.problem)
+	ask.Admitted, ask.Uses = admitted(others, r.ID), max(0, used.recent(time.Now())-1)
+	choice, _, err := plan.Choose(ask)
+	if err != nil {
+		return err
+	}
+	if choice.Placement == plan.Rebalance {
+		if choice, err = d.rebalance(ctx, &r, choice, ask.Admitted); err != nil {
+			return err
+		}
+	}
+	r.Run++
+	r.setPlan(choice)
+	if err := d.save(ctx, &r); err != nil {
+		return err
+	}
+	*d.record = r
+	return nil
+}
+
+// rebalance spreads the input for good, and plans the job on what results. A
+// move that the planner chose is abandoned at three times its price.
+func (d *driver) rebalance(ctx context.Context, r *record, move plan.Choice, others []plan.Admitted) (plan.Choice, error) {
+	moving, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if r.Request.Placement != plan.Rebalance {
+		defer time.AfterFunc(time.Second+time.Duration(3*move.MoveSeconds*float64(time.Second)), cancel).Stop()
+	}
+	moved, moveErr := d.Store.Rebalance(moving, r.Refs[0])
+	if moveErr != nil {
+		slog.Info("abandoned a rebalance", "job", r.ID, "cause", moveErr)
+	}
+	r.WireBytes += moved
+	input, err := d.Store.Peek(ctx, r.Refs[0].String())
+	if err == nil {
+		r.Inputs = slices.Concat(append(r.Inputs[:0:0], input.Handle()), r.Inputs[1:])
+		d.problem.Inputs[0] = input
+	} else if !errors.Is(err, errs.NotFound) { // once dropped, it stays where it is
+		return plan.Choice{}, err
+	}
+	ask := d.planRequest(ctx, r, d.problem)
+	ask.Admitted, ask.Method, ask.Placement = others, move.Method, plan.Auto
+	choice, _, err := plan.Choose(ask)
+	if moveErr == nil {
+		choice.Placement, choice.MoveSeconds = plan.Rebalance, move.MoveSeconds
+		choice.Seconds += move.MoveSeconds
+	}
+	return choice, err
+}

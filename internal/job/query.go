@@ -1,0 +1,156 @@
+package job
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+// maxListed bounds the ended jobs in one listing.
+const maxListed = 10_000
+
+// Get returns a job as the catalog has it, without live progress.
+func (s *Service) Get(ctx context.Context, id string) (job api.Job, err error) {
+	entries, err := s.Catalog.GetMany(ctx, endedPrefix+id, activePrefix+id)
+	if err != nil {
+		return job, err
+	}
+	for _, entry := range entries {
+		if entry.Rev != 0 {
+			err = entry.Decode(&job)
+			return job, err
+		}
+	}
+	return job, errs.NotFound.Errorf("there is no job %q: `chirpdb jobs` lists those of the last %d days", id, historyDays)
+}
+
+// Wait returns a job when it ends, or with its progress after maxWait.
+func (s *Service) Wait(ctx context.Context, id string, maxWait time.Duration) (api.Job, error) {
+	deadline := time.Now().Add(maxWait)
+	for pause := 2 * time.Millisecond; ; pause = min(pause*3/2, retryPause) {
+		job, err := s.Get(ctx, id)
+		if err != nil || job.State.Ended() {
+			return job, err
+		}
+		var live progress
+		if job.State == api.Running && s.Peers.Call(ctx, job.Driver, progressPath, inquiry{ID: id, Wait: time.Until(deadline)}, &live) == nil {
+			job = live.Job
+		}
+		if job.State.Ended() {
+			return job, nil
+		}
+		if !time.Now().Before(deadline) || !catalog.Pause(ctx, pause) {
+			job.Seconds = time.Since(job.Submitted).Seconds()
+			return job, ctx.Err()
+		}
+	}
+}
+
+// inquiry asks a driver how its job is going.
+type inquiry struct {
+	ID    string        `json:"id"`
+	Wait  time.Duration `json:"wait"`
+	Spans bool          `json:"spans"`
+}
+
+type progress struct {
+	Job   api.Job    `json:"job"`
+	Spans []api.Span `json:"spans,omitempty"`
+}
+
+func (s *Service) progress(ctx context.Context, q inquiry) (p progress, err error) {
+	d := s.driverOf(q.ID)
+	if d == nil {
+		return p, errs.NotFound.Errorf("node %d is not driving job %s", s.Peers.Self(), q.ID)
+	}
+	select {
+	case <-d.done:
+	case <-time.After(q.Wait):
+	case <-ctx.Done():
+	}
+	if p.Job = d.books.status(); q.Spans {
+		p.Spans = d.books.timeline()
+	}
+	return p, nil
+}
+
+// Timeline returns the attempts of a running job, or of a recent finished one.
+func (s *Service) Timeline(ctx context.Context, id string) ([]api.Span, error) {
+	job, err := s.Get(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	var live progress
+	if job.State != api.Queued && s.reachable(job.Driver) &&
+		s.Peers.Call(ctx, job.Driver, progressPath, inquiry{ID: id, Spans: true}, &live) == nil {
+		return live.Spans, nil
+	}
+	return s.keptTimeline(ctx, id)
+}
+
+// List returns every unfinished job and the latest ended ones, newest first.
+func (s *Service) List(ctx context.Context, filter api.JobFilter) ([]api.Job, error) {
+	entries, rev, err := s.Catalog.List(ctx, activePrefix, catalog.ListOptions{})
+	if err != nil {
+		return nil, err
+	}
+	var jobs []api.Job
+	add := func(entry catalog.Entry) error {
+		var job api.Job
+		err := entry.Decode(&job)
+		if filter.User == "" || job.User == filter.User {
+			jobs = append(jobs, job)
+		}
+		return err
+	}
+	for _, entry := range entries {
+		if err := add(entry); err != nil {
+			return nil, err
+		}
+	}
+	want := len(jobs) + min(cmp.Or(filter.Limit, 100), maxListed)
+	page := catalog.ListOptions{Descending: true, Rev: rev, Limit: min(want, 1000)}
+	for more := !filter.Active; more && len(jobs) < want; more = len(entries) == page.Limit {
+		if entries, _, err = s.Catalog.List(ctx, endedPrefix, page); err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			if page.After = entry.Key; len(jobs) < want {
+				if err := add(entry); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	slices.SortFunc(jobs, func(a, b api.Job) int { return cmp.Compare(b.ID, a.ID) })
+	return jobs, nil
+}
+
+// Cancel ends a queued or running job without a result. It returns the job as it
+// ended, which is Done if the commit came first.
+func (s *Service) Cancel(ctx context.Context, caller api.Caller, id string) (api.Job, error) {
+	for {
+		job, err := s.Get(ctx, id)
+		if err == nil && !caller.Owns(job.User) {
+			return api.Job{}, errs.Denied.Errorf("job %s belongs to %s: only they or an admin can cancel it", id, job.User)
+		}
+		if err != nil || job.State.Ended() {
+			return job, err
+		}
+		r, err := s.active(ctx, id)
+		if err == nil {
+			err = s.abort(ctx, r, r.Job, api.Cancelled, errs.Cancelled.Errorf("cancelled by %s", caller.Name))
+		}
+		if err == nil {
+			go func() { _ = s.Peers.Call(s.life, r.Driver, stopPath, id, nil) }() // or it finds out by itself
+		} else if !errors.Is(err, errs.NotFound) && !errors.Is(err, errs.Conflict) {
+			return api.Job{}, err
+		}
+	}
+}

@@ -1,0 +1,115 @@
+// Package job takes a transform from submission to its commit.
+//
+// A job's life, and who may change its catalog record at each step:
+//
+//  1. Any node checks and prices the request, and queues it (submit.go).
+//  2. The one elected admitter starts it and names its driver. It names another,
+//     under the next epoch, if that one falls silent (admitter.go).
+//  3. The driver plans it, and hands its tasks to workers (driver.go, run.go).
+//  4. The driver checks the tasks' proofs, and publishes all results in one
+//     transaction that also ends the job (commit.go).
+//
+// Each change is conditional on the record's revision. So a job ends once, and
+// a driver that was replaced, or whose job was cancelled, commits nothing.
+package job
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/exchange"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/load"
+	"github.com/kestrel-ridge/chirpdb/internal/member"
+	"github.com/kestrel-ridge/chirpdb/internal/table"
+)
+
+const (
+	drivePath    = exchange.Prefix + "job/drive"
+	progressPath = exchange.Prefix + "job/progress"
+	stopPath     = exchange.Prefix + "job/stop"
+)
+
+// Config is what the service is made of.
+type Config struct {
+	Catalog *catalog.Catalog
+	Members *member.View
+	Peers   *exchange.Peers
+	Store   *table.Store
+	Monitor *load.Monitor
+	Picture *load.Picture
+	// Memory is this node's budget for running tasks and kept tiles. Tiles past
+	// it go to unnamed files in SpillDirs.
+	Memory    int64
+	SpillDirs []string
+}
+
+// Service is one node's part in jobs: front desk, driver, worker, and candidate
+// for admitter.
+type Service struct {
+	Config
+	worker *worker.Worker
+	// life outlasts the requests that start drivers.
+	life context.Context
+	end  context.CancelFunc
+
+	mu struct {
+		sync.Mutex
+		drivers map[string]*driver
+	}
+}
+
+// New returns a service, which should then be given Routes and be Run.
+func New(c Config) *Service {
+	s := &Service{Config: c}
+	s.life, s.end = context.WithCancel(context.Background())
+	s.mu.drivers = map[string]*driver{}
+	s.worker = worker.New(worker.Config{
+		Peers: c.Peers, Store: c.Store, Monitor: c.Monitor, Memory: c.Memory, SpillDirs: c.SpillDirs, Current: s.current,
+	})
+	return s
+}
+
+// Routes adds the calls that nodes make to each other.
+func (s *Service) Routes(mux *http.ServeMux) {
+	s.worker.Routes(mux)
+	mux.Handle("POST "+drivePath, exchange.JSON(s.drive))
+	mux.Handle("POST "+progressPath, exchange.JSON(s.progress))
+	mux.Handle("POST "+stopPath, exchange.JSON(s.stop))
+	mux.Handle("POST "+worker.ComplainPath, exchange.JSON(s.complain))
+}
+
+// Run does the background work until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	defer s.end()
+	go s.worker.Run(ctx)
+	s.Members.Lead(ctx, "admission", s.admit)
+	return nil
+}
+
+func (s *Service) current(ctx context.Context, run worker.Run) (bool, error) {
+	r, err := s.active(ctx, run.Job)
+	if errors.Is(err, errs.NotFound) {
+		return false, nil
+	}
+	return err == nil && r.Run <= run.Number, err
+}
+
+// up lists, in order, the nodes that are fit to be given work.
+func (s *Service) up() []int {
+	var nodes []int
+	for _, node := range s.Members.Nodes() {
+		if node.State != member.Removed && s.reachable(node.ID) {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
+}
+
+func (s *Service) reachable(node int) bool {
+	return node == s.Peers.Self() || s.Members.Live(node) && !s.Peers.Suspect(node)
+}

@@ -1,0 +1,88 @@
+package worker
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+// gate admits the tasks of all jobs to one node, earliest due first, while
+// there are slots and memory for them. A task that is alone always gets in.
+type gate struct {
+	slots  int
+	memory int64
+
+	mu struct {
+		sync.Mutex
+		waiting []*ticket // by due time, then arrival
+		running int
+		memory  int64
+	}
+}
+
+type ticket struct {
+	due    time.Time
+	memory int64
+	in     chan struct{}
+}
+
+// enter waits for a turn, unless spare. Call leave when the task ends.
+func (g *gate) enter(ctx context.Context, due time.Time, memory int64, spare bool) (leave func(), err error) {
+	t := &ticket{due, memory, make(chan struct{})}
+	g.mu.Lock()
+	if spare && (len(g.mu.waiting) > 0 || !g.fits(t)) {
+		g.mu.Unlock()
+		return nil, errs.Overloaded.Errorf("too busy for a spare attempt")
+	}
+	at := len(g.mu.waiting)
+	for at > 0 && g.mu.waiting[at-1].due.After(due) {
+		at--
+	}
+	g.mu.waiting = slices.Insert(g.mu.waiting, at, t)
+	g.admit()
+	g.mu.Unlock()
+
+	select {
+	case <-t.in:
+		return func() { g.leave(t) }, nil
+	case <-ctx.Done():
+		g.leave(t)
+		return nil, ctx.Err()
+	}
+}
+
+func (g *gate) leave(t *ticket) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if i := slices.Index(g.mu.waiting, t); i >= 0 {
+		g.mu.waiting = slices.Delete(g.mu.waiting, i, i+1)
+	} else {
+		g.mu.running--
+		g.mu.memory -= t.memory
+	}
+	g.admit()
+}
+
+func (g *gate) fits(t *ticket) bool {
+	return g.mu.running == 0 || g.mu.running < g.slots && g.mu.memory+t.memory <= g.memory
+}
+
+func (g *gate) admit() {
+	for len(g.mu.waiting) > 0 && g.fits(g.mu.waiting[0]) {
+		t := g.mu.waiting[0]
+		g.mu.waiting = g.mu.waiting[1:]
+		g.mu.running++
+		g.mu.memory += t.memory
+		close(t.in)
+	}
+}
+
+// usage returns the tasks inside or waiting, and the memory of those inside.
+func (g *gate) usage() (tasks int, memory int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.mu.running + len(g.mu.waiting), g.mu.memory
+}

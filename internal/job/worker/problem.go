@@ -1,0 +1,90 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/table"
+	"github.com/kestrel-ridge/chirpdb/internal/transform"
+	"github.com/kestrel-ridge/chirpdb/internal/transform/blocks"
+)
+
+// Problem is a job's recipe with its inputs open, before it is cut into tasks.
+type Problem struct {
+	Recipe *transform.Recipe
+	Inputs []*table.Snapshot // the signal, then any stored response
+	stored [][]signal.Box
+}
+
+// NewProblem checks a job's arguments against its inputs.
+func NewProblem(args transform.Args, inputs []*table.Snapshot) (*Problem, error) {
+	var response *signal.Meta
+	if len(inputs) > 1 {
+		response = &inputs[1].Meta
+	}
+	recipe, err := transform.Resolve(args, inputs[0].Meta, response)
+	if err != nil {
+		return nil, err
+	}
+	p := &Problem{Recipe: recipe, Inputs: inputs, stored: make([][]signal.Box, len(inputs))}
+	for i, input := range inputs {
+		for _, piece := range input.Pieces {
+			p.stored[i] = append(p.stored[i], piece.Box)
+		}
+	}
+	return p, nil
+}
+
+// Attach opens the problem of a job that holds its inputs.
+func Attach(ctx context.Context, store *table.Store, args transform.Args, handles []table.Handle) (*Problem, error) {
+	inputs := make([]*table.Snapshot, len(handles))
+	for i, handle := range handles {
+		var err error
+		if inputs[i], err = store.Attach(ctx, handle); err != nil {
+			return nil, err
+		}
+	}
+	return NewProblem(args, inputs)
+}
+
+// Program cuts the problem into tasks, or says why the method cannot.
+func (p *Problem) Program(method string, shape flow.Shape) (flow.Program, error) {
+	shape.Stored = p.stored
+	if method == plan.Blocks {
+		return blocks.New(p.Recipe, shape)
+	}
+	return nil, errs.Invalid.Errorf("unknown method %q", method)
+}
+
+// Near lists the nodes that store a third or more of a box, most first, and
+// first copies before second ones.
+func Near(input *table.Snapshot, box signal.Box) []int {
+	var nodes []int
+	samples := map[int]int64{}
+	for i := range input.Pieces {
+		piece := &input.Pieces[i]
+		if piece.Box.To <= box.From || piece.Box.From >= box.To {
+			continue
+		}
+		shared := box.Len() * int64(box.Streams)
+		if piece.Box != box {
+			if piece.Box.Stride != 0 && box.Stride != 0 {
+				continue // stripes meet only themselves, and walking both is slow
+			}
+			shared = piece.Box.Overlap(box)
+		}
+		for _, c := range piece.Copies {
+			if _, seen := samples[c.Node]; !seen {
+				nodes = append(nodes, c.Node)
+			}
+			samples[c.Node] += shared
+		}
+	}
+	slices.SortStableFunc(nodes, func(a, b int) int { return cmp.Compare(samples[b], samples[a]) })
+	return slices.DeleteFunc(nodes, func(node int) bool { return 3*samples[node] < box.Len()*int64(box.Streams) })
+}

@@ -1,0 +1,96 @@
+package worker
+
+import (
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/exchange"
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/load"
+	"github.com/kestrel-ridge/chirpdb/internal/table"
+	"github.com/kestrel-ridge/chirpdb/internal/transform"
+)
+
+// The calls that a driver makes to workers, and the one they make to it.
+const (
+	JoinPath     = exchange.Prefix + "job/join"     // Join to Joined
+	RunPath      = exchange.Prefix + "job/run"      // Order to Outcome
+	ForgetPath   = exchange.Prefix + "job/forget"   // Run
+	ComplainPath = exchange.Prefix + "job/complain" // Complaint
+)
+
+// Run names one way of cutting a job into tasks. A job that fails its
+// self-check starts a run with the next number, which shares nothing with it.
+type Run struct {
+	Job    string `json:"job"`
+	Number int    `json:"number"`
+}
+
+// Join asks a node to work on a run, or to work on for a new driver.
+type Join struct {
+	Run Run `json:"run"`
+	// Epoch rises with each change of driver. A worker obeys only the highest.
+	Epoch  int `json:"epoch"`
+	Driver int `json:"driver"`
+	// IfKnown makes a node that has not worked on the run answer with no slots.
+	IfKnown bool `json:"if_known,omitempty"`
+
+	Args   transform.Args `json:"args"`
+	Inputs []table.Handle `json:"inputs"`
+	Method string         `json:"method"`
+	Shape  flow.Shape     `json:"shape"`
+	// Due orders the tasks of different jobs on one node, earliest first.
+	Due time.Time `json:"due"`
+}
+
+// Joined says how many tasks to give a node at once, and which it has done.
+type Joined struct {
+	Slots int      `json:"slots"`
+	Held  []Report `json:"held,omitempty"`
+}
+
+// Order asks for one task. It is answered when the task ends, and hanging up
+// stops the task.
+type Order struct {
+	Run   Run       `json:"run"`
+	Epoch int       `json:"epoch"`
+	Task  flow.Task `json:"task"`
+	// Holders has, for each of the task's Needs, the node of each task in it.
+	Holders [][]int `json:"holders,omitempty"`
+	// Spare tasks are refused unless they can start at once.
+	Spare bool `json:"spare,omitempty"`
+	// Avoid lists nodes that should not get copies of the task's rows.
+	Avoid []int `json:"avoid,omitempty"`
+}
+
+// Outcome is how a task ended. An error of the call itself is about the worker,
+// not the task.
+type Outcome struct {
+	Report Report      `json:"report"`
+	Error  *errs.Error `json:"error,omitempty"`
+	// Holder is the node whose tiles could not be had, if that was the error.
+	Holder *int        `json:"holder,omitempty"`
+	Load   load.Report `json:"load"`
+}
+
+// Report is all that must be remembered of a finished task.
+type Report struct {
+	Task    flow.Task  `json:"task"`
+	Proof   flow.Proof `json:"proof,omitempty"`
+	Stored  []Stored   `json:"stored,omitempty"`
+	Wire    int64      `json:"wire,omitempty"`
+	Spilled int64      `json:"spilled,omitempty"`
+}
+
+// Stored is a durable piece of one of the job's results.
+type Stored struct {
+	Result int         `json:"result"`
+	Piece  table.Piece `json:"piece"`
+}
+
+// Complaint says that a node's tasks are being held up by one holder.
+type Complaint struct {
+	Job    string `json:"job"`
+	Node   int    `json:"node"`
+	Holder int    `json:"holder"`
+}

@@ -1,0 +1,137 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/exchange"
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/load"
+	"github.com/kestrel-ridge/chirpdb/internal/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/table"
+	"github.com/kestrel-ridge/chirpdb/internal/tile"
+)
+
+// task is the flow.Env of one attempt.
+type task struct {
+	worker *Worker
+	run    *run
+	order  Order
+
+	report   Report
+	kept     *tile.Set
+	release  []func()
+	wire     atomic.Int64
+	onCore   time.Time // zero while it holds no core
+	computed time.Duration
+}
+
+// execute runs the task. A panic in a program fails one job, not the node.
+func (t *task) execute(ctx context.Context) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("a task panicked", "job", t.run.Job, "task", t.order.Task, "cause", cause, "stack", string(debug.Stack()))
+			err = fmt.Errorf("task %d of stage %d panicked on node %d: %v", t.order.Task.Index, t.order.Task.Stage, t.worker.Peers.Self(), cause)
+		}
+		t.leaveCore()
+		for _, release := range t.release {
+			release()
+		}
+		if err != nil && t.kept != nil {
+			t.kept.Discard()
+		}
+	}()
+	t.takeCore()
+	t.report.Proof, err = t.run.program.Run(exchange.Metered(ctx, &t.wire), t.order.Task, t)
+	t.report.Wire = t.wire.Load()
+	return err
+}
+
+func (t *task) takeCore() {
+	t.worker.cores <- struct{}{}
+	t.onCore = time.Now()
+}
+
+func (t *task) leaveCore() {
+	if !t.onCore.IsZero() {
+		t.computed += time.Since(t.onCore)
+		t.onCore = time.Time{}
+		<-t.worker.cores
+	}
+}
+
+// transfer lends the task's core to another while move waits for bytes.
+func (t *task) transfer(ctx context.Context, move func() error) error {
+	t.leaveCore()
+	if err := move(); err != nil {
+		return err
+	}
+	t.takeCore()
+	return ctx.Err()
+}
+
+// Scratch implements flow.Env.
+func (t *task) Scratch(bytes int) []byte {
+	buffer := memory.Get(bytes)
+	t.release = append(t.release, buffer.Release)
+	return buffer.Bytes
+}
+
+// Keep implements flow.Env.
+func (t *task) Keep(sizes []int) (tiles [][]byte) {
+	t.kept, tiles = tile.NewSet(sizes)
+	return tiles
+}
+
+// Read implements flow.Env.
+func (t *task) Read(ctx context.Context, r flow.Read, dst []byte) error {
+	return t.transfer(ctx, func() error {
+		input := t.run.problem.Inputs[r.Input]
+		kind, bytes := load.Fetch, int64(r.Box.Streams)*input.Coding.Bytes(r.Box.Len())
+		if slices.Contains(Near(input, r.Box), t.worker.Peers.Self()) {
+			kind = load.Read
+		}
+		defer t.worker.Monitor.Begin(kind)(bytes)
+		return input.Read(ctx, r.Box, dst)
+	})
+}
+
+// Fetch implements flow.Env.
+func (t *task) Fetch(ctx context.Context, need flow.Need) (data [][]byte, err error) {
+	i := slices.Index(t.run.program.Needs(t.order.Task), need)
+	err = t.transfer(ctx, func() error {
+		tiles, err := t.worker.tiles.Fetch(ctx, t.worker.Peers, tile.Fetch{
+			Run: t.run.String(), Need: need, Holders: t.order.Holders[i],
+			Slow: func(holder int) { go t.complain(ctx, holder) },
+		})
+		if err == nil {
+			data, t.release = tiles.Data, append(t.release, tiles.Release)
+		}
+		return err
+	})
+	return data, err
+}
+
+func (t *task) complain(ctx context.Context, holder int) {
+	w := t.worker
+	w.mu.Lock()
+	driver := t.run.driver
+	w.mu.Unlock()
+	_ = w.Peers.Call(ctx, driver, ComplainPath, Complaint{t.run.Job, w.Peers.Self(), holder}, nil) // only advice
+}
+
+// Store implements flow.Env.
+func (t *task) Store(ctx context.Context, result int, box signal.Box, data []byte) error {
+	return t.transfer(ctx, func() error {
+		defer t.worker.Monitor.Begin(load.Store)(int64(len(data)))
+		piece, err := t.worker.Store.WritePiece(ctx, t.run.Job, box, data, table.Hints{Avoid: t.order.Avoid})
+		t.report.Stored = append(t.report.Stored, Stored{result, piece})
+		return err
+	})
+}

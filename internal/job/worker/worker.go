@@ -1,0 +1,210 @@
+// Package worker runs the tasks that jobs' drivers send to a node.
+//
+// A worker keeps each finished task's tiles and report until the job ends.
+// That is all the state a job has outside the catalog, so a new driver
+// recovers it by asking.
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/exchange"
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/load"
+	"github.com/kestrel-ridge/chirpdb/internal/table"
+	"github.com/kestrel-ridge/chirpdb/internal/tile"
+)
+
+// sweepEvery is how often a worker looks for runs that it was never told to forget.
+const sweepEvery = 5 * time.Second
+
+// Config is what a worker is made of.
+type Config struct {
+	Peers   *exchange.Peers
+	Store   *table.Store
+	Monitor *load.Monitor
+	// Memory is the budget for running tasks and kept tiles together.
+	Memory    int64
+	SpillDirs []string
+	// Current reports whether a run may still commit.
+	Current func(context.Context, Run) (bool, error)
+}
+
+// Worker is one node's part in all jobs.
+type Worker struct {
+	Config
+	tiles *tile.Store
+	gate  gate
+	// cores has a token for each task that is computing. There are more tasks
+	// than cores, so that some fetch while others compute.
+	cores chan struct{}
+
+	mu struct {
+		sync.Mutex
+		runs map[Run]*run
+	}
+}
+
+type run struct {
+	Run
+	problem *Problem
+	program flow.Program
+	stages  []flow.Stage
+	due     time.Time
+
+	// Guarded by the worker's lock.
+	epoch, driver int
+	done          map[flow.Task]Report
+}
+
+func (r Run) String() string { return fmt.Sprintf("%s/%d", r.Job, r.Number) }
+
+// New returns a worker, which should then be given Routes and be Run.
+func New(c Config) *Worker {
+	cores := runtime.GOMAXPROCS(0)
+	w := &Worker{Config: c, tiles: tile.NewStore(c.SpillDirs, c.Monitor), cores: make(chan struct{}, cores)}
+	w.gate.slots, w.gate.memory = max(3, 2*cores), c.Memory/2
+	w.mu.runs = map[Run]*run{}
+	c.Monitor.SetUsage(func() load.Usage {
+		tasks, memory := w.gate.usage()
+		return load.Usage{MemoryBudget: c.Memory, MemoryUsed: memory + w.tiles.Resident(), Tasks: tasks}
+	})
+	return w
+}
+
+// Routes adds the calls that drivers and other workers make.
+func (w *Worker) Routes(mux *http.ServeMux) {
+	w.tiles.Routes(mux)
+	mux.Handle("POST "+JoinPath, exchange.JSON(w.join))
+	mux.Handle("POST "+RunPath, exchange.JSON(w.runTask))
+	mux.Handle("POST "+ForgetPath, exchange.JSON(func(_ context.Context, id Run) (any, error) {
+		w.forget(id)
+		return nil, nil
+	}))
+}
+
+// Run frees the tiles of jobs that ended without word, until ctx ends.
+func (w *Worker) Run(ctx context.Context) {
+	for catalog.Pause(ctx, sweepEvery) {
+		w.mu.Lock()
+		ids := slices.Collect(maps.Keys(w.mu.runs))
+		w.mu.Unlock()
+		for _, id := range ids {
+			if current, err := w.Current(ctx, id); err == nil && !current {
+				w.forget(id)
+			}
+		}
+	}
+}
+
+func (w *Worker) forget(id Run) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	delete(w.mu.runs, id)
+	w.tiles.Forget(id.String())
+}
+
+func (w *Worker) join(ctx context.Context, j Join) (Joined, error) {
+	r, err := w.find(j.Run, j.Epoch)
+	if errors.Is(err, errs.NotFound) {
+		if j.IfKnown {
+			return Joined{}, nil
+		}
+		r, err = w.open(ctx, j)
+	}
+	if err != nil {
+		return Joined{}, err
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if j.Epoch >= r.epoch {
+		r.epoch, r.driver = j.Epoch, j.Driver
+	}
+	return Joined{Slots: w.gate.slots, Held: slices.Collect(maps.Values(r.done))}, nil
+}
+
+func (w *Worker) open(ctx context.Context, j Join) (*run, error) {
+	problem, err := Attach(ctx, w.Store, j.Args, j.Inputs)
+	if err != nil {
+		return nil, err
+	}
+	program, err := problem.Program(j.Method, j.Shape)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{Run: j.Run, problem: problem, program: program, stages: program.Stages(), due: j.Due, done: map[flow.Task]Report{}}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.mu.runs[j.Run] == nil {
+		w.mu.runs[j.Run] = r
+		w.tiles.Open(j.Run.String())
+	}
+	return w.mu.runs[j.Run], nil
+}
+
+// find returns a run to a driver that has not been replaced.
+func (w *Worker) find(id Run, epoch int) (*run, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	r := w.mu.runs[id]
+	if r == nil {
+		return nil, errs.NotFound.Errorf("node %d has restarted, or is done with job %s", w.Peers.Self(), id.Job)
+	}
+	if epoch < r.epoch {
+		return nil, errs.Conflict.Errorf("job %s has a new driver", id.Job)
+	}
+	return r, nil
+}
+
+func (w *Worker) runTask(ctx context.Context, order Order) (Outcome, error) {
+	r, err := w.find(order.Run, order.Epoch)
+	if err != nil {
+		return Outcome{}, err
+	}
+	var outcome Outcome
+	if outcome.Report, err = w.do(ctx, r, order); err != nil {
+		outcome.Error = errs.From(err)
+		if blame, ok := errors.AsType[*tile.HolderError](err); ok {
+			outcome.Holder = &blame.Holder
+		}
+	}
+	outcome.Load = w.Monitor.Report()
+	return outcome, nil
+}
+
+func (w *Worker) do(ctx context.Context, r *run, order Order) (Report, error) {
+	stage := r.stages[order.Task.Stage]
+	leave, err := w.gate.enter(ctx, r.due, stage.Memory, order.Spare)
+	if err != nil {
+		return Report{}, err
+	}
+	defer leave()
+	// Room is made first, so that the budget holds while the task runs.
+	_, running := w.gate.usage()
+	spilled, err := w.tiles.Shrink(w.Memory - running)
+	if err != nil {
+		return Report{}, err
+	}
+	t := &task{worker: w, run: r, order: order, report: Report{Task: order.Task, Spilled: spilled}}
+	if err := t.execute(ctx); err != nil {
+		return Report{}, err
+	}
+	w.Monitor.Observe(stage.Seconds/float64(stage.Tasks), t.computed)
+	if t.kept != nil {
+		w.tiles.Put(r.String(), order.Task, t.kept)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	r.done[order.Task] = t.report
+	return t.report, nil
+}
