@@ -78,8 +78,8 @@ func (r *ratio) add(over, under float64) {
 	r.over, r.under = r.over*keep+over, r.under*keep+under
 }
 
-// value counts the prior as a twentieth of a span of evidence.
+// value counts the prior as a fiftieth of a span of evidence.
 func (r *ratio) value(prior float64) float64 {
-	weight := r.span / 20
+	weight := r.span / 50
 	return (r.over + prior*weight) / (r.under + weight)
 }

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/load"
+)
+
+const (
+	mostHogThreads = 1024
+	longestHog     = time.Hour
+	// Two writers leave a third program a third of the disk.
+	hogWriters = 2
+)
+
+func init() { root.AddCommand(hogCommand()) }
+
+func hogCommand() *cobra.Command {
+	var threads int
+	var dirs []string
+	var length time.Duration
+	cmd := &cobra.Command{
+		Use:   "hog",
+		Short: "Load this machine's processors or disks for a while",
+		Example: `  taskset -c 0,1 chirpdb hog --cpu 4 --for 30s    # triple load on two cores
+  chirpdb hog --disk /data/segment7`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			switch {
+			case threads < 0 || threads > mostHogThreads:
+				return errs.Invalid.Errorf("--cpu is %d; give from 1 to %d threads", threads, mostHogThreads)
+			case threads == 0 && len(dirs) == 0:
+				return errs.Invalid.Errorf("nothing to load; give --cpu THREADS, --disk DIRECTORY or both")
+			case length <= 0 || length > longestHog:
+				return errs.Invalid.Errorf("--for is %v; give a time up to %v, such as 30s", length, longestHog)
+			}
+			return hog(cmd.Context(), threads, dirs, length)
+		},
+	}
+	cmd.Flags().IntVar(&threads, "cpu", 0, "busy `threads`; two for each core make triple load")
+	cmd.Flags().StringArrayVar(&dirs, "disk", nil, "keep the disk under this `directory` at triple load (may be repeated)")
+	cmd.Flags().DurationVar(&length, "for", time.Minute, "how long, up to 1h")
+	return cmd
+}
+
+func hog(ctx context.Context, threads int, dirs []string, length time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, length)
+	defer cancel()
+	// The kernel shares a core between threads, so each goroutine needs its own.
+	runtime.GOMAXPROCS(threads + hogWriters*len(dirs) + 1)
+	began := time.Now()
+	var written atomic.Int64
+	hogs, ctx := errgroup.WithContext(ctx)
+	for range threads {
+		hogs.Go(func() error { load.HogCPU(ctx); return nil })
+	}
+	for k := range hogWriters * len(dirs) {
+		hogs.Go(func() error {
+			n, err := load.HogDisk(ctx, dirs[k/hogWriters])
+			written.Add(n)
+			return err
+		})
+	}
+	if err := hogs.Wait(); err != nil {
+		return err
+	}
+	seconds := time.Since(began).Seconds()
+	return report(map[string]any{"seconds": seconds, "threads": threads, "written_bytes": written.Load()}, func(w io.Writer) {
+		fmt.Fprintf(w, "ran %d busy threads and wrote %s in %.1f s\n", threads, humanize.IBytes(uint64(written.Load())), seconds)
+	})
+}

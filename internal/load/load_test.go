@@ -1,0 +1,145 @@
+package load
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/exchange/exchangetest"
+)
+
+func near(got, want float64) bool { return math.Abs(got-want) <= 0.05*want }
+
+func TestCPUShare(t *testing.T) {
+	for name, c := range map[string]struct {
+		busy          [4]float64 // the node may use the first two
+		own, runnable float64
+		cores         int
+		want          float64
+	}{
+		"idle":                       {[4]float64{}, 0, 0, 2, 1},
+		"busy with its own work":     {[4]float64{1, 1}, 2, 2, 2, 1},
+		"hogs on other cores":        {[4]float64{0, 0, 1, 1}, 0, 8, 2, 1},
+		"one rival a core":           {[4]float64{1, 1}, 0, 2, 2, 0.5},
+		"triple load":                {[4]float64{1, 1}, 0, 4, 2, 1.0 / 3},
+		"triple load while it works": {[4]float64{1, 1}, 2.0 / 3, 6, 2, 1.0 / 3},
+		"a rival on a spare core":    {[4]float64{1, 0}, 0, 1, 1, 1},
+	} {
+		from := counters{runnable: c.runnable}
+		to := counters{at: from.at.Add(time.Second), busy: map[int64]float64{}, allowed: []uint64{0, 1}, ownCPU: c.own, runnable: c.runnable}
+		for cpu, busy := range c.busy {
+			to.busy[int64(cpu)] = busy
+		}
+		if got := cpuShare(&from, &to, c.cores); !near(got, c.want) {
+			t.Errorf("%s: %.2f, want %.2f", name, got, c.want)
+		}
+	}
+}
+
+func TestDiskShareLeavesOutOwnWrites(t *testing.T) {
+	var from counters
+	to := counters{at: from.at.Add(time.Second), diskBusy: 1, diskWait: 30, diskBytes: 1e8}
+	if got := diskShare(&from, &to); !near(got, 1.0/3) {
+		t.Errorf("against a hog: %.2f", got)
+	}
+	if to.ownDisk = to.diskBytes; diskShare(&from, &to) != 1 {
+		t.Error("the node's own writes count as load")
+	}
+}
+
+// Flows share a link of 100 MB/s, with long pauses between bursts. One burst in
+// three is held back by its sender.
+func TestMeterFindsTheLinkRateWhateverTheOverlap(t *testing.T) {
+	for _, flows := range []int{1, 4, 32} {
+		var m meter
+		now := time.Unix(0, 0)
+		for burst := range 30 {
+			began, rate := now, 100e6
+			if burst%3 == 0 {
+				rate = 10e6
+			}
+			for range flows {
+				m.begin(began)
+			}
+			now = now.Add(time.Duration(32e6 / rate * 1e9))
+			for range flows {
+				m.end(began, now, int64(32e6/flows), 1)
+			}
+			now = now.Add(time.Minute)
+		}
+		if got := m.rate(); !near(got, 100e6) {
+			t.Errorf("%d flows: %.0f bytes a second", flows, got)
+		}
+	}
+}
+
+func TestMonitorLearnsComputeRateApartFromLoad(t *testing.T) {
+	m := NewMonitor(Config{Node: 3, Dirs: []string{t.TempDir(), "/no/such/disk"}})
+	m.report.CPU = 1.0 / 3
+	for range 1000 {
+		m.Observe(0.05, 300*time.Millisecond)
+	}
+	m.SetUsage(func() Usage { return Usage{MemoryBudget: 7} })
+	r := m.Report()
+	if !near(r.Rates.Compute, 0.5) || r.Rates.Write != Prior().Write || r.Node != 3 || r.Cores < 1 || r.DiskFree <= 0 || r.MemoryBudget != 7 {
+		t.Errorf("%+v", r)
+	}
+}
+
+func TestPictureDoesNotWaitForASilentNode(t *testing.T) {
+	nodes, release := exchangetest.New(t, 3), make(chan struct{})
+	defer close(release)
+	other := NewMonitor(Config{Node: 1})
+	other.SetUsage(func() Usage { return Usage{Tasks: 5} })
+	NewPicture(other, nodes[1].Peers).Routes(nodes[1].Mux)
+	nodes[2].Mux.HandleFunc(reportPath, func(http.ResponseWriter, *http.Request) { <-release })
+	p := NewPicture(NewMonitor(Config{}), nodes[0].Peers)
+	for ; ; time.Sleep(time.Millisecond) {
+		got := p.Take(t.Context(), []int{0, 1, 2}, []int{2, 9})
+		if got[2].Node != 2 || got[2].Age != unknownAge || got[2].Cores < 1 {
+			t.Fatalf("the silent node: %+v", got[2])
+		}
+		if got[1].Tasks == 5 && got[1].Age < unknownAge {
+			return
+		}
+	}
+}
+
+func TestPictureSamplesALargeCluster(t *testing.T) {
+	p := NewPicture(nil, exchangetest.New(t, 1)[0].Peers)
+	up := make([]int, 1000)
+	for i := range up {
+		up[i] = i
+	}
+	asked := p.pick(up, []int{700, 800})
+	if len(asked) != mostAsked || asked[0]+asked[1] != 1500 {
+		t.Errorf("asked %v", asked)
+	}
+	if again := p.pick(asked, nil); len(again) > 0 {
+		t.Errorf("asked %v twice at once", again)
+	}
+}
+
+func TestHogDiskLeavesNothing(t *testing.T) {
+	dir := t.TempDir()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	_, err := HogDisk(ctx, dir)
+	if left, _ := os.ReadDir(dir); err != nil || len(left) > 0 {
+		t.Errorf("%v, left %v", err, left)
+	}
+	if _, err := HogDisk(ctx, dir+"/missing"); err == nil {
+		t.Error("a missing directory is accepted")
+	}
+}
+
+func BenchmarkRefresh(b *testing.B) {
+	m := NewMonitor(Config{Dirs: []string{b.TempDir()}})
+	for b.Loop() {
+		m.last.at = m.last.at.Add(-tick)
+		m.refresh()
+	}
+}
