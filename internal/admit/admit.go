@@ -34,7 +34,7 @@ const (
 	smallRatio = 3
 	// headroom is the part of memory that is kept for jobs that fit in it.
 	headroom = 0.15
-	// patience is the wait that makes a job count as a quarter of its size.
+	// patience is the wait that makes a job count as half its size.
 	patience = 60 * time.Second
 )
 
@@ -165,37 +165,50 @@ func fits(j *Job, running []*Job, c Capacity, blocked *Job) bool {
 }
 
 // order sorts the queued jobs by the work that their user will have had once
-// they are done, which favours light users and small jobs. Waiting shrinks
-// that without bound, so that every job comes first in the end.
+// they are done, which favours light users and small jobs.
+//
+// That amount halves with each patience of waiting. So how two jobs compare
+// depends on when they came and not on the time now, and only those that come
+// within a bounded time of a job can pass it.
 func order(jobs []Job, now time.Time) []*Job {
 	type entry struct {
 		*Job
-		age, rank float64
+		rank float64 // a logarithm
+	}
+	rank := func(work float64, since time.Time) float64 {
+		return math.Log2(work+1e-3) - now.Sub(since).Seconds()/patience.Seconds()
 	}
 	var queue []entry
-	served := map[string]float64{}
+	served, begun := map[string]float64{}, map[string][]*Job{}
 	for i := range jobs {
 		switch j := &jobs[i]; {
 		case j.queued():
-			age := 1 + max(0, now.Sub(j.Submitted).Seconds())/patience.Seconds()
-			queue = append(queue, entry{j, age * age, j.Work / (age * age)})
+			queue = append(queue, entry{j, rank(j.Work, j.Submitted)})
 		case j.running():
-			served[j.User] += j.Work
+			served[j.User], begun[j.User] = served[j.User]+j.Work, append(begun[j.User], j)
 		case !j.Started.IsZero():
-			served[j.User] += j.Work * math.Exp2(-5*max(0, now.Sub(j.Ended).Seconds())/History.Seconds())
+			left := math.Exp2(-5 * max(0, now.Sub(j.Ended).Seconds()) / History.Seconds())
+			served[j.User], begun[j.User] = served[j.User]+left*j.Work, append(begun[j.User], j)
 		}
 	}
 	byRank := func(a, b entry) int {
 		if a.rank != b.rank {
 			return cmp.Compare(a.rank, b.rank)
 		}
-		return cmp.Or(a.Submitted.Compare(b.Submitted), cmp.Compare(a.ID, b.ID))
+		return cmp.Compare(a.ID, b.ID)
 	}
 	slices.SortFunc(queue, byRank)
 	for k := range queue {
-		e := &queue[k]
+		// Against other users, waiting behind one's own jobs earns nothing, or
+		// else an old burst would shut everyone out.
+		e, since := &queue[k], queue[k].Submitted
+		for _, own := range begun[e.User] {
+			if own.Work*smallRatio > e.Work && own.Started.After(since) {
+				since = own.Started
+			}
+		}
 		served[e.User] += e.Work
-		e.rank = served[e.User] / e.age
+		e.rank = rank(served[e.User], since)
 	}
 	slices.SortFunc(queue, byRank)
 	sorted := make([]*Job, len(queue))
