@@ -27,7 +27,7 @@ type candidate struct {
 	judged
 	placement string
 	shape     flow.Shape
-	move      Cost
+	move      judged // of a rebalance
 	score     float64
 }
 
@@ -78,7 +78,7 @@ func Choose(r Request) (Choice, Explanation, error) {
 	if len(s.found) == 0 {
 		return Choice{}, Explanation{Refused: refused}, errs.Invalid.Errorf("%s", strings.Join(reasons, "; "))
 	}
-	slices.SortStableFunc(s.found, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
+	slices.SortStableFunc(s.found, byScore)
 	choice := s.choice(&s.found[0])
 	return choice, s.explain(choice, input, refused), nil
 }
@@ -145,11 +145,11 @@ func (s *search) tryMethod(method string, input *layout) error {
 	}
 	order, healthy := s.rankFor(first.stages, input, s.Seed)
 	allowed := func(placement string) bool { return s.Placement == "" || s.Placement == placement }
-	try := func(placement string, nodes []int, in *layout, move Cost) float64 {
+	try := func(placement string, nodes []int, in *layout, move judged) float64 {
 		c := s.bestCut(layoutPlan{method: method, nodes: nodes, input: in, dealt: placement == Naive}, first)
 		c.placement, c.move = placement, move
 		if c.score = s.score(&c.judged); placement == Rebalance {
-			c.score = (c.score + move.Seconds/float64(1+max(0, s.Uses))) * (1 + rebalanceMargin)
+			c.score = (c.score + move.worst/float64(1+max(0, s.Uses))) * (1 + rebalanceMargin)
 		}
 		s.found = append(s.found, c)
 		return c.score
@@ -157,29 +157,45 @@ func (s *search) tryMethod(method string, input *layout) error {
 
 	holders := slices.DeleteFunc(slices.Clone(order), func(i int) bool { return input.held[i] == 0 })
 	if s.Placement == Naive {
-		try(Naive, holders, input, Cost{})
+		try(Naive, holders, input, judged{})
 	} else if allowed(Stay) {
-		try(Stay, holders, input, Cost{})
+		try(Stay, holders, input, judged{})
 	}
-	widths := widths(len(order), healthy)
-	if s.Width > 0 {
-		widths = []int{s.Width}
+	// Of some kinds of plan, only the best width is worth showing.
+	bestOf := func(placement string, from []int, widths []int, in *layout, move judged) {
+		before := len(s.found)
+		narrow(widths, func(w int) float64 { return try(placement, from[:w], in, move) })
+		s.found = append(s.found[:before], slices.MinFunc(s.found[before:], byScore))
 	}
 	if allowed(Spread) {
-		widen(widths, func(w int) float64 { return try(Spread, order[:w], input, Cost{}) })
+		narrow(s.widths(order, healthy), func(w int) float64 { return try(Spread, order[:w], input, judged{}) })
+		// A few holders that also compute take most of the first tasks, which are
+		// quickest for them, and then cannot hand on the results fast enough.
+		others := slices.DeleteFunc(slices.Clone(order), func(i int) bool { return input.held[i] > 0 })
+		if !first.stages[0].AtData && len(others) >= max(len(holders), s.Width) {
+			bestOf(Spread, others, s.widths(others, len(others)), input, judged{})
+		}
 	}
 	even := evenLayout(order, len(s.Pieces), input.bytes)
 	skewed := slices.Max(input.supply)*float64(len(even.holders)) > 1.9 && len(even.holders) > len(input.holders)
 	if s.Placement == Rebalance || allowed(Rebalance) && skewed {
 		move := flow.Stage{Tasks: len(s.Pieces), ReadBytes: int64(input.bytes), StoreBytes: int64(input.bytes)}
-		cost := s.judge(layoutPlan{stages: []flow.Stage{move}, nodes: even.holders, input: input}).Cost
-		// Only the best width is worth showing.
-		before := len(s.found)
-		widen(widths, func(w int) float64 { return try(Rebalance, order[:w], even, cost) })
-		best := slices.MinFunc(s.found[before:], func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
-		s.found = append(s.found[:before], best)
+		cost := s.judge(layoutPlan{stages: []flow.Stage{move}, nodes: even.holders, input: input, dealt: true})
+		bestOf(Rebalance, order, s.widths(order, healthy), even, cost)
+		if s.Uses <= 0 && s.Placement == "" {
+			s.found[len(s.found)-1].score = math.Inf(1) // one job never moves a user's rows
+		}
 	}
 	return nil
+}
+
+func byScore(a, b candidate) int { return cmp.Compare(a.score, b.score) }
+
+func (s *search) widths(nodes []int, healthy int) []int {
+	if s.Width > 0 {
+		return []int{s.Width}
+	}
+	return widths(len(nodes), healthy)
 }
 
 func (p *pricer) rankFor(stages []flow.Stage, input *layout, seed uint64) (order []int, healthy int) {
@@ -203,12 +219,12 @@ func widths(nodes, healthy int) []int {
 	return slices.Compact(list)
 }
 
-// widen scores ever greater widths until they are clearly past the best.
-func widen(widths []int, score func(width int) float64) {
+// narrow scores ever smaller widths until they are clearly past the best.
+func narrow(widths []int, score func(width int) float64) {
 	best := math.Inf(1)
-	for _, w := range widths {
+	for _, w := range slices.Backward(widths) {
 		got := score(w)
-		if best = min(best, got); got > 1.25*best && w > 8 {
+		if best = min(best, got); got > 1.3*best {
 			return
 		}
 	}
@@ -244,7 +260,7 @@ func (p *pricer) score(j *judged) float64 {
 
 func (s *search) choice(c *candidate) Choice {
 	out := Choice{
-		Method: c.method, Placement: c.placement, Shape: c.shape, Nodes: s.ids(c.nodes), Stages: c.priced.stages,
+		Method: c.method, Placement: c.placement, Shape: c.shape, Nodes: s.ids(c.nodes), Stages: c.priced.stages, SlowDisks: s.slowDisks,
 		Seconds: c.move.Seconds + c.Seconds, MoveSeconds: c.move.Seconds, Work: c.work, Disk: c.SpillBytes,
 	}
 	var working int64

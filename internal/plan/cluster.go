@@ -35,6 +35,7 @@ type node struct {
 	read    float64
 	write   float64
 	doubt   float64 // from leastDoubt to 1
+	mirror  float64 // its fraction of a result's second copies
 
 	budget, memory, disk float64   // bytes: all memory, free memory, free disk
 	others               []float64 // seconds left of each other job here
@@ -47,6 +48,8 @@ type cluster struct {
 	index map[int]int
 	pools []float64 // processors in each set that several nodes share
 	busy  float64   // the fraction of nodes that have other jobs
+
+	slowDisks []int // ids
 }
 
 func newCluster(r Request) *cluster {
@@ -113,7 +116,25 @@ func newCluster(r Request) *cluster {
 		}
 	}
 	c.findPools(r.Nodes)
+	c.findSlowDisks()
 	return c
+}
+
+// findSlowDisks keeps second copies from the nodes that would take them far
+// more slowly than most. Those are always under half of the cluster.
+func (c *cluster) findSlowDisks() {
+	cost := func(n *node) float64 { return max(n.write, n.wire/2) }
+	limit := 1.8 * median(c.nodes, cost)
+	for i := range c.nodes {
+		if n := &c.nodes[i]; cost(n) > limit {
+			c.slowDisks = append(c.slowDisks, n.id)
+		}
+	}
+	for i := range c.nodes {
+		if n := &c.nodes[i]; cost(n) <= limit {
+			n.mirror = 1 / float64(len(c.nodes)-len(c.slowDisks))
+		}
+	}
 }
 
 func (c *cluster) findPools(reports []load.Report) {
@@ -134,10 +155,10 @@ func (c *cluster) findPools(reports []load.Report) {
 	}
 }
 
-func median(reports []load.Report, of func(*load.Report) float64) float64 {
-	values := make([]float64, len(reports))
-	for i := range reports {
-		values[i] = of(&reports[i])
+func median[T any](items []T, of func(*T) float64) float64 {
+	values := make([]float64, len(items))
+	for i := range items {
+		values[i] = of(&items[i])
 	}
 	slices.Sort(values)
 	return values[len(values)/2]

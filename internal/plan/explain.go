@@ -32,6 +32,8 @@ type Plan struct {
 	Placement string `json:"placement"`
 	Nodes     int    `json:"nodes"`
 	Tasks     int    `json:"tasks"`
+	// Apart marks a spread that leaves the input's holders only to send it.
+	Apart bool `json:"apart,omitempty"`
 	Cost
 	WorstSeconds float64 `json:"worst_seconds"`
 	MoveSeconds  float64 `json:"move_seconds,omitempty"`
@@ -54,9 +56,10 @@ func (s *search) explain(choice Choice, input *layout, refused []Refusal) Explan
 		c := &s.found[k]
 		p := Plan{
 			Method: c.method, Placement: c.placement, Nodes: len(c.nodes), Cost: c.Cost,
-			WorstSeconds: c.worst + c.move.Seconds, MoveSeconds: c.move.Seconds, Chosen: k == 0,
+			WorstSeconds: c.worst + c.move.worst, MoveSeconds: c.move.Seconds, Chosen: k == 0,
 		}
-		p.add(c.move)
+		p.Apart = c.placement == Spread && !slices.ContainsFunc(c.nodes, func(i int) bool { return input.held[i] > 0 })
+		p.add(c.move.Cost)
 		for _, st := range c.priced.stages {
 			p.Tasks += st.Tasks
 		}
@@ -77,6 +80,8 @@ func why(plans []Plan, uses int) string {
 	case won.Placement == Rebalance && rival.Placement != Rebalance:
 		return fmt.Sprintf("The signal had %d recent jobs. Moving it once takes %s, and then each job takes %s instead of %s with %s.",
 			uses, seconds(won.MoveSeconds), seconds(won.Seconds-won.MoveSeconds), seconds(rival.Seconds), rival.name())
+	case rival.Placement == Rebalance && won.Placement != Rebalance && uses <= 0:
+		return fmt.Sprintf("At worst it takes %s. A rebalance is only for a signal that has had other recent jobs.", seconds(won.WorstSeconds))
 	case rival.WorstSeconds > 1.005*won.WorstSeconds:
 		return fmt.Sprintf("At worst it takes %s, against %s for %s, which mostly waits for %s.",
 			seconds(won.WorstSeconds), seconds(rival.WorstSeconds), rival.name(), rival.limit())
@@ -87,7 +92,14 @@ func why(plans []Plan, uses int) string {
 }
 
 func (p Plan) name() string {
-	return fmt.Sprintf("%s by %s on %s", p.Placement, p.Method, countNodes(p.Nodes))
+	return fmt.Sprintf("%s by %s on %s", p.placement(), p.Method, countNodes(p.Nodes))
+}
+
+func (p Plan) placement() string {
+	if p.Apart {
+		return p.Placement + " apart"
+	}
+	return p.Placement
 }
 
 func (c Cost) limit() string {
@@ -134,7 +146,7 @@ func (e Explanation) Text() string {
 		if p.Chosen {
 			mark = "*"
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%.3f\t%s", mark, p.Placement, p.Method, p.Nodes, p.WorstSeconds, costs(p.Cost)))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%.3f\t%s", mark, p.placement(), p.Method, p.Nodes, p.WorstSeconds, costs(p.Cost)))
 	}
 	rows = append(rows, "", "stage\ttasks\tnodes\t"+heading)
 	for _, st := range e.Stages {

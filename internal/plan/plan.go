@@ -88,6 +88,9 @@ type Stage struct {
 	Nodes     int  `json:"nodes"`   // that run its tasks
 	Sources   int  `json:"sources"` // nodes that it reads or fetches from
 	Predicted Cost `json:"predicted"`
+	// Pinned asks that the stage be scheduled as if it were AtData, because
+	// moving a task's data takes far longer than waiting for its node.
+	Pinned bool `json:"pinned,omitempty"`
 }
 
 // Choice is a plan to carry out.
@@ -102,6 +105,8 @@ type Choice struct {
 	// Nodes, in ascending order, run every stage that is not AtData.
 	Nodes  []int   `json:"nodes"`
 	Stages []Stage `json:"stages"` // as the program numbers them
+	// SlowDisks lists the nodes that should get no second copies of the result.
+	SlowDisks []int `json:"slow_disks,omitempty"`
 
 	Seconds     float64 `json:"seconds"` // of the move and all stages
 	MoveSeconds float64 `json:"move_seconds,omitempty"`

@@ -57,7 +57,7 @@ type pricer struct {
 	active                []int // the plan's nodes, and all that hold its data
 	seen                  []bool
 	slowCore, slowWire    []float64
-	cores                 []float64
+	cores, alone          []float64
 	share, held, diskUsed []float64
 	keepers               [][]float64 // by stage: the fraction of its tiles on each node
 	poolLoad              []float64
@@ -67,7 +67,7 @@ func newPricer(c *cluster) *pricer {
 	floats := func() []float64 { return make([]float64, len(c.nodes)) }
 	return &pricer{
 		cluster: c, seen: make([]bool, len(c.nodes)), poolLoad: make([]float64, len(c.pools)),
-		slowCore: floats(), slowWire: floats(), cores: floats(), share: floats(), held: floats(), diskUsed: floats(),
+		slowCore: floats(), slowWire: floats(), cores: floats(), alone: floats(), share: floats(), held: floats(), diskUsed: floats(),
 	}
 }
 
@@ -122,89 +122,35 @@ func (p *pricer) prepare(plan *layoutPlan, o outlook) {
 			}
 		}
 		for i, bytes := range kept {
-			p.keepers[s][i] = bytes / max(total, 1)
+			p.keepers[s][i] = bytes / greater(total, 1)
 		}
 	}
-}
-
-// source guesses which earlier stage's tiles a stage fetches: the latest that
-// kept enough, or else the one that kept most. It returns -1 for none.
-func source(stages []flow.Stage, s int) int {
-	best := -1
-	for e := s - 1; e >= 0 && stages[s].FetchBytes > 0; e-- {
-		if 4*stages[e].KeepBytes >= stages[s].FetchBytes {
-			return e
-		}
-		if best < 0 || stages[e].KeepBytes > stages[best].KeepBytes {
-			best = e
-		}
-	}
-	return best
-}
-
-// divide sets each node's share of a stage's tasks, and the cores that it can
-// give them. Tasks are pulled, so shares follow speed. It returns how many
-// nodes take part.
-func (p *pricer) divide(plan *layoutPlan, st *flow.Stage) (workers int) {
-	for _, i := range p.active {
-		n := &p.nodes[i]
-		p.share[i] = 0
-		p.cores[i] = max(1, min(n.cores, n.budget/2/float64(st.Memory+1)))
-	}
-	if st.AtData {
-		for _, i := range plan.input.holders {
-			if p.share[i] = plan.input.supply[i]; p.share[i] > 1e-12 {
-				workers++
-			}
-		}
-		return max(1, workers)
-	}
-	nodes := plan.nodes[:max(1, min(len(plan.nodes), st.Tasks))]
-	fetch, read, store := float64(st.FetchBytes), float64(st.ReadBytes), float64(st.StoreBytes)
-	total := 0.0
-	for _, i := range nodes {
-		n := &p.nodes[i]
-		cpu := (st.Seconds*n.compute + (2*fetch+read+3*store)*n.handle) / p.cores[i]
-		alone := max(max(cpu, 2*store*n.write)*p.slowCore[i], (fetch+store)*n.wire*p.slowWire[i], 1e-9)
-		if plan.dealt {
-			alone = 1
-		}
-		p.share[i] = 1 / alone
-		total += p.share[i]
-	}
-	for _, i := range nodes {
-		p.share[i] /= total
-	}
-	return len(nodes)
 }
 
 // stage prices one stage as its slowest node's scarcest resource, plus what
 // cannot be overlapped with that.
 func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 	st, in := &plan.stages[s], plan.input
-	out = Stage{Stage: *st, Nodes: p.divide(plan, st)}
+	out = Stage{Stage: *st}
+	out.Nodes, out.Pinned = p.divide(plan, s)
 	tasks, workers := float64(max(1, st.Tasks)), float64(out.Nodes)
 	fetch, read, store := float64(st.FetchBytes), float64(st.ReadBytes), float64(st.StoreBytes)
 
-	// A task of the blocks method takes nearly all it fetches from the one task
-	// that had the same block, and so can run beside it. Other fetches are from
-	// every task of the source stage.
 	from, tiles, follows := p.share, 0.0, false
 	if e := source(plan.stages, s); e >= 0 {
 		from, tiles = p.keepers[e], tasks*float64(plan.stages[e].Tasks)
-		if follows = plan.method == Blocks && plan.stages[e].Tasks == st.Tasks; follows {
+		if follows = plan.follows(s, e); follows {
 			tiles = tasks
 		}
 	}
 	farRead := read
 	for _, i := range p.active {
-		farRead -= read * min(p.share[i], in.held[i])
-		if fetch > 0 && from[i] > 1e-12 || fetch == 0 && in.supply[i] > 1e-12 {
+		farRead -= read * lesser(p.share[i], in.held[i])
+		if fetch > 0 && from[i] > nothing || fetch == 0 && in.supply[i] > nothing {
 			out.Sources++
 		}
 	}
-	requests := min(tiles, tasks*float64(out.Sources))
-	mirrored := store / float64(len(p.nodes)) // second copies land all over the cluster
+	requests := lesser(tiles, tasks*float64(out.Sources))
 
 	clear(p.poolLoad)
 	var worst, wire, spilled, slowestTask, meanTask float64
@@ -213,17 +159,17 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 		n, share := &p.nodes[i], p.share[i]
 		near := share * from[i]
 		if follows {
-			near = min(share, from[i])
+			near = lesser(share, from[i])
 		}
-		nearRead, sentRead := read*min(share, in.held[i]), farRead*in.supply[i]
+		nearRead, sentRead := read*lesser(share, in.held[i]), farRead*in.supply[i]
 		asked, answered := share-near, from[i]-near
-		received := share*read - nearRead + asked*fetch + mirrored
+		received := share*read - nearRead + asked*fetch + n.mirror*store
 		sent := sentRead + answered*fetch + share*store
-		written := share*store + mirrored
+		written := share*store + n.mirror*store
 
 		kept := share * float64(st.KeepBytes)
-		room := n.memory - min(share*tasks, p.cores[i])*float64(st.Memory) - p.held[i]
-		spill := kept - max(0, min(kept, room))
+		room := n.memory - lesser(share*tasks, p.cores[i])*float64(st.Memory) - p.held[i]
+		spill := kept - greater(0, lesser(kept, room))
 		p.held[i] += kept - spill
 		p.diskUsed[i] += written + spill
 
@@ -232,20 +178,20 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 		core := own + (sent+sentRead+2*spill)*n.handle*p.slowCore[i]
 		cpu := core / p.cores[i]
 		disk := ((nearRead+sentRead+spill)*n.read + (written+spill)*n.write) * p.slowCore[i]
-		net := (max(received, sent) + max(asked, answered)*requests*requestBytes) * n.wire * p.slowWire[i]
+		net := (greater(received, sent) + greater(asked, answered)*requests*requestBytes) * n.wire * p.slowWire[i]
 		if n.pool >= 0 {
 			p.poolLoad[n.pool] += core
 		}
 
 		// A task's steps follow one another, so the lesser resources hide behind
 		// the scarcest only as far as there are other tasks to overlap with.
-		most := max(cpu, disk, net)
-		worst = max(worst, most+(cpu+disk+net-most)/max(1, share*tasks/p.cores[i]))
-		if share > 1e-12 {
-			task := max(own, disk, net) / max(1, share*tasks)
-			slowestTask, meanTask = max(slowestTask, task), meanTask+task/workers
+		most := greater(cpu, greater(disk, net))
+		worst = greater(worst, most+(cpu+disk+net-most)/greater(1, share*tasks/p.cores[i]))
+		if share > nothing {
+			task := greater(own, greater(disk, net)) / greater(1, share*tasks)
+			slowestTask, meanTask = greater(slowestTask, task), meanTask+task/workers
 		}
-		c.CPU, c.Disk, c.Network = max(c.CPU, cpu), max(c.Disk, disk), max(c.Network, net)
+		c.CPU, c.Disk, c.Network = greater(c.CPU, cpu), greater(c.Disk, disk), greater(c.Network, net)
 		wire, spilled, work = wire+sent, spilled+spill, work+most/p.slowCore[i]
 	}
 	for pool, core := range p.poolLoad {

@@ -51,6 +51,7 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 
 	var best []int
 	var bestScore float64
+	var bestStages []Stage
 	try := func(nodes []int, handicap float64) float64 {
 		if len(nodes) == 0 {
 			return 0
@@ -59,7 +60,7 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 		j := p.judge(plan)
 		score := p.score(&j) * (1 + handicap)
 		if best == nil || score < bestScore {
-			best, bestScore = nodes, score
+			best, bestScore, bestStages = nodes, score, j.priced.stages
 		}
 		return score
 	}
@@ -77,7 +78,7 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 		if e := source(plan.stages, len(kept)); e >= 0 {
 			try(pick(func(i int) bool { return plan.kept[e][i] > 0 }), reviseMargin)
 		}
-		widen(widths(len(order), healthy), func(w int) float64 { return try(order[:w], reviseMargin) })
+		narrow(widths(len(order), healthy), func(w int) float64 { return try(order[:w], reviseMargin) })
 	}
 
 	nodes := p.ids(best)
@@ -86,6 +87,10 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 			c.Placement = Spread
 		}
 	}
-	c.Nodes = nodes
+	c.Stages = slices.Clone(c.Stages)
+	for k, st := range bestStages {
+		c.Stages[len(kept)+k].Pinned = st.Pinned
+	}
+	c.Nodes, c.SlowDisks = nodes, p.slowDisks
 	return c, nil
 }

@@ -1,0 +1,219 @@
+package plan
+
+import (
+	"flag"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/load"
+	"github.com/kestrel-ridge/chirpdb/internal/schedule"
+)
+
+// This file runs a choice task by task, as a check on the planner's closed
+// forms. Every node has four resources, each shared equally by the demands on
+// it. The real scheduler gives out two tasks a core. It shares the planner's overhead constants,
+// so it tests the model's structure and not those.
+
+const (
+	onCPU = iota
+	onDisk
+	onIn
+	onOut
+	resources
+)
+
+var greedy = flag.Bool("greedy", false, "simulate without pinned stages")
+
+type demand struct {
+	resource int // node*resources + kind
+	seconds  float64
+	task     *simTask
+}
+
+type simTask struct {
+	attempt *schedule.Attempt
+	waiting int
+	steps   [][]demand
+}
+
+type sim struct {
+	nodes    []load.Report // the truth, by id
+	pieces   []Piece
+	choice   Choice
+	queues   [][]demand
+	schedule *schedule.Schedule
+	now      float64
+	random   *rand.Rand
+}
+
+// simulate returns how long a choice takes on nodes, which may not be as the
+// planner saw them. revise, if set, is called between stages.
+func simulate(c Choice, pieces []Piece, nodes []load.Report, revise func(Choice, []map[int]int64) Choice) float64 {
+	s := &sim{nodes: nodes, pieces: pieces, choice: c, random: rand.New(rand.NewPCG(1, 2)), queues: make([][]demand, resources*len(nodes))}
+	stages := make([]flow.Stage, len(c.Stages))
+	for k := range stages {
+		stages[k] = c.Stages[k].Stage
+	}
+	s.schedule = schedule.New(schedule.Graph{Stages: stages, Needs: s.needs, Near: s.near, Deal: c.Placement == Naive})
+	for _, n := range nodes {
+		s.schedule.Join(n.Node, 2*n.Cores, false, nil)
+	}
+	var kept []map[int]int64
+	for k, st := range c.Stages {
+		if k > 0 && revise != nil {
+			s.choice = revise(s.choice, kept)
+		}
+		stages[k].AtData = st.AtData || s.choice.Stages[k].Pinned && !*greedy
+		s.schedule.Choose(s.choice.Nodes)
+		s.stage(k)
+		kept = append(kept, map[int]int64{})
+		for index := range st.Tasks {
+			kept[k][s.schedule.Holder(flow.Task{Stage: k, Index: index})] += st.KeepBytes / int64(st.Tasks)
+		}
+	}
+	return s.now
+}
+
+func (s *sim) cpu(node int, seconds, bytes float64) demand {
+	n := &s.nodes[node]
+	return demand{resource: node*resources + onCPU, seconds: (seconds + bytes/n.Rates.Handle) / n.CPU}
+}
+
+func (s *sim) disk(node int, bytes, rate float64) demand {
+	return demand{resource: node*resources + onDisk, seconds: bytes / rate / s.nodes[node].Disk}
+}
+
+func (s *sim) send(from, to int, bytes float64) []demand {
+	if from == to || bytes == 0 {
+		return nil
+	}
+	wire := func(node int) float64 {
+		return (bytes + requestBytes) / s.nodes[node].Rates.Wire / s.nodes[node].Network
+	}
+	return []demand{
+		{resource: from*resources + onOut, seconds: wire(from)}, {resource: to*resources + onIn, seconds: wire(to)},
+		s.cpu(from, requestSeconds, bytes), s.cpu(to, requestSeconds, bytes),
+	}
+}
+
+func (s *sim) near(t flow.Task) []int {
+	if st := s.choice.Stages[t.Stage]; st.ReadBytes > 0 {
+		return s.pieces[t.Index*len(s.pieces)/st.Tasks].Nodes[:]
+	}
+	return nil
+}
+
+func (s *sim) needs(t flow.Task) []flow.Need {
+	switch {
+	case t.Stage == 0:
+		return nil
+	case s.choice.Method == Blocks:
+		return []flow.Need{{Stage: t.Stage - 1, From: t.Index, To: t.Index + 1}}
+	}
+	return []flow.Need{{Stage: t.Stage - 1, To: s.choice.Stages[t.Stage-1].Tasks}}
+}
+
+func (s *sim) task(a *schedule.Attempt) *simTask {
+	st, index, node := s.choice.Stages[a.Stage], a.Index, a.Node
+	part := func(total int64) float64 { return float64(total) / float64(st.Tasks) }
+	var get, put []demand
+	if st.ReadBytes > 0 {
+		first := index * len(s.pieces) / st.Tasks
+		pieces := s.pieces[first:max(first+1, (index+1)*len(s.pieces)/st.Tasks)]
+		for k, p := range pieces {
+			from, bytes := p.Nodes[(first+k)/3%2], part(st.ReadBytes)/float64(len(pieces))
+			if slices.Contains(p.Nodes[:], node) {
+				from = node
+			} else if a, b := s.backlog(p.Nodes[0]), s.backlog(p.Nodes[1]); a > 2*b {
+				from = p.Nodes[1]
+			} else if b > 2*a {
+				from = p.Nodes[0]
+			}
+			get = append(append(get, s.disk(from, bytes, s.nodes[from].Rates.Read), s.cpu(from, 0, bytes)), s.send(from, node, bytes)...)
+		}
+	}
+	for _, need := range s.needs(a.Task) {
+		bytes := make([]float64, len(s.nodes))
+		for maker := need.From; maker < need.To; maker++ {
+			bytes[s.schedule.Holder(flow.Task{Stage: need.Stage, Index: maker})] += part(st.FetchBytes) / float64(need.To-need.From)
+		}
+		for from := range bytes {
+			get = append(get, s.send(from, node, bytes[from])...)
+		}
+	}
+	if bytes := part(st.StoreBytes); bytes > 0 {
+		other := node
+		for other == node || slices.Contains(s.choice.SlowDisks, other) {
+			other = s.random.IntN(len(s.nodes))
+		}
+		put = s.send(node, other, bytes)
+		for _, at := range []int{node, other} {
+			put = append(put, s.disk(at, bytes, s.nodes[at].Rates.Write), s.cpu(at, 0, bytes))
+		}
+	}
+	compute := s.cpu(node, taskSeconds+st.Seconds/float64(st.Tasks)/s.nodes[node].Rates.Compute, 0)
+	return &simTask{attempt: a, steps: [][]demand{get, {compute}, put}}
+}
+
+func (s *sim) backlog(node int) int { return len(s.queues[node*resources+onOut]) }
+
+// advance starts a task's next step, and reports whether it had one.
+func (s *sim) advance(t *simTask) bool {
+	for t.waiting == 0 && len(t.steps) > 0 {
+		for _, d := range t.steps[0] {
+			d.task = t
+			s.queues[d.resource] = append(s.queues[d.resource], d)
+		}
+		t.waiting, t.steps = len(t.steps[0]), t.steps[1:]
+	}
+	return t.waiting > 0
+}
+
+func (s *sim) stage(k int) {
+	speed := func(resource int) float64 {
+		if resource%resources == onCPU {
+			return min(1, float64(s.nodes[resource/resources].Cores)/float64(len(s.queues[resource])))
+		}
+		return 1 / float64(len(s.queues[resource]))
+	}
+	clock := func() time.Duration { return time.Duration(s.now * 1e9) }
+	for began := s.now; s.schedule.Stage() == k; {
+		for _, a := range s.schedule.Offer(clock()) {
+			s.advance(s.task(a))
+		}
+		step := math.Inf(1)
+		for r, queue := range s.queues {
+			for _, d := range queue {
+				step = min(step, d.seconds/speed(r))
+			}
+		}
+		step = max(step, (s.now-began)/1000) // coarse steps keep large cases quick
+		s.now += step
+		var ready []*simTask
+		for r, queue := range s.queues {
+			done, left := step*speed(r), queue[:0]
+			for _, d := range queue {
+				if d.seconds -= done; d.seconds > 1e-12 {
+					left = append(left, d)
+				} else if d.task.waiting--; d.task.waiting == 0 {
+					ready = append(ready, d.task)
+				}
+			}
+			s.queues[r] = left
+		}
+		for _, t := range ready {
+			if s.advance(t) {
+				continue
+			}
+			_, beaten := s.schedule.Finish(t.attempt, clock())
+			for r := 0; r < len(s.queues) && len(beaten) > 0; r++ {
+				s.queues[r] = slices.DeleteFunc(s.queues[r], func(d demand) bool { return slices.Contains(beaten, d.task.attempt) })
+			}
+		}
+	}
+	clear(s.queues)
+	s.now += stageSeconds + enlistSeconds*float64(len(s.choice.Nodes))
+}
