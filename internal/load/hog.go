@@ -12,7 +12,7 @@ const hogFileBytes = 64 << 20
 
 // HogCPU keeps one thread busy until ctx ends.
 func HogCPU(ctx context.Context) {
-	for ctx.Err() == nil {
+	for ctx.Err() == nil { //nolint:revive // spinning is the work
 	}
 }
 

@@ -161,42 +161,35 @@ func (s *search) tryMethod(method string, input *layout) error {
 	} else if allowed(Stay) {
 		try(Stay, holders, input, judged{})
 	}
-	// Of some kinds of plan, only the best width is worth showing.
-	bestOf := func(placement string, from []int, widths []int, in *layout, move judged) {
-		before := len(s.found)
-		narrow(widths, func(w int) float64 { return try(placement, from[:w], in, move) })
-		s.found = append(s.found[:before], slices.MinFunc(s.found[before:], byScore))
+	widths := widths(len(order), healthy)
+	if s.Width > 0 {
+		widths = []int{s.Width}
 	}
 	if allowed(Spread) {
-		narrow(s.widths(order, healthy), func(w int) float64 { return try(Spread, order[:w], input, judged{}) })
-		// A few holders that also compute take most of the first tasks, which are
-		// quickest for them, and then cannot hand on the results fast enough.
-		others := slices.DeleteFunc(slices.Clone(order), func(i int) bool { return input.held[i] > 0 })
-		if !first.stages[0].AtData && len(others) >= max(len(holders), s.Width) {
-			bestOf(Spread, others, s.widths(others, len(others)), input, judged{})
-		}
+		stay := len(s.found) - 1
+		narrow(widths, func(w int) float64 {
+			if allowed(Stay) && slices.Equal(order[:w], holders) {
+				return s.found[stay].score // the same plan
+			}
+			return try(Spread, order[:w], input, judged{})
+		})
 	}
 	even := evenLayout(order, len(s.Pieces), input.bytes)
 	skewed := slices.Max(input.supply)*float64(len(even.holders)) > 1.9 && len(even.holders) > len(input.holders)
 	if s.Placement == Rebalance || allowed(Rebalance) && skewed {
 		move := flow.Stage{Tasks: len(s.Pieces), ReadBytes: int64(input.bytes), StoreBytes: int64(input.bytes)}
 		cost := s.judge(layoutPlan{stages: []flow.Stage{move}, nodes: even.holders, input: input, dealt: true})
-		bestOf(Rebalance, order, s.widths(order, healthy), even, cost)
+		before := len(s.found)
+		narrow(widths, func(w int) float64 { return try(Rebalance, order[:w], even, cost) })
+		s.found = append(s.found[:before], slices.MinFunc(s.found[before:], byScore)) // one width is enough to show
 		if s.Uses <= 0 && s.Placement == "" {
-			s.found[len(s.found)-1].score = math.Inf(1) // one job never moves a user's rows
+			s.found[before].score = math.Inf(1) // one job never moves a user's rows
 		}
 	}
 	return nil
 }
 
 func byScore(a, b candidate) int { return cmp.Compare(a.score, b.score) }
-
-func (s *search) widths(nodes []int, healthy int) []int {
-	if s.Width > 0 {
-		return []int{s.Width}
-	}
-	return widths(len(nodes), healthy)
-}
 
 func (p *pricer) rankFor(stages []flow.Stage, input *layout, seed uint64) (order []int, healthy int) {
 	var seconds, moved, stored float64
@@ -232,10 +225,13 @@ func narrow(widths []int, score func(width int) float64) {
 
 // bestCut judges a plan with ever more tasks, for as long as that helps.
 func (s *search) bestCut(plan layoutPlan, fallback cut) (best candidate) {
-	for perCore := 2.0; perCore <= 16; perCore *= 2 {
+	for perCore := 2.0; perCore <= 128; perCore *= 2 {
 		c := s.cut(plan.method, s.tasksFor(plan.nodes, perCore))
 		if c.err != nil {
 			c = fallback
+		}
+		if slices.Equal(plan.stages, c.stages) {
+			continue // memory or the method, not the number asked for, sets this cut
 		}
 		plan.stages = c.stages
 		j := s.judge(plan)

@@ -1,17 +1,15 @@
 package plan
 
-import "github.com/kestrel-ridge/chirpdb/internal/flow"
+import (
+	"math"
+	"time"
 
-const (
-	// pinRatio is how much dearer than doing a task it must be to move its data
-	// before nobody may take it from its node. Even triple load is then worth
-	// waiting for.
-	pinRatio = 3
-	// tasksPerCore is how many tasks a node holds at once for each core.
-	tasksPerCore = 2
-	// nothing is the largest fraction that is only rounding.
-	nothing = 1e-12
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/schedule"
 )
+
+// nothing is the largest fraction that is only rounding.
+const nothing = 1e-12
 
 // source guesses which earlier stage's tiles a stage fetches: the latest that
 // kept enough, or else the one that kept most. It returns -1 for none.
@@ -38,7 +36,7 @@ func (l *layoutPlan) follows(s, e int) bool {
 // divide predicts each node's share of a stage's tasks, and sets the cores that
 // it can give them. Tasks are pulled, so shares follow speed, and a node is
 // quicker at tasks whose data it has.
-func (p *pricer) divide(plan *layoutPlan, s int) (workers int, pinned bool) {
+func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.Advice) {
 	st := &plan.stages[s]
 	for _, i := range p.active {
 		n := &p.nodes[i]
@@ -46,36 +44,33 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, pinned bool) {
 		p.cores[i] = greater(1, lesser(n.cores, n.budget/2/float64(st.Memory+1)))
 	}
 	if st.AtData {
-		return p.settle(plan.input.supply), false
+		return p.settle(plan.input.supply), advice
 	}
 	// Each task has its data of homeBytes on some node, which sends it if another
 	// takes the task. The scattered bytes move wherever the task runs.
 	fetch, read, store := float64(st.FetchBytes), float64(st.ReadBytes), float64(st.StoreBytes)
-	home, homeBytes, scattered := plan.input.supply, read, fetch
+	whole := plan.input.whole(st)
+	home, homeBytes, scattered := plan.input.supply, read*whole, fetch+read*(1-whole)
 	if e := source(plan.stages, s); plan.follows(s, e) && fetch > read {
 		home, homeBytes, scattered = p.keepers[e], fetch, read
 	}
 	nodes := plan.nodes[:max(1, min(len(plan.nodes), st.Tasks))]
-	var covered, homes, strangers, slowest, wire float64
+	var covered, strangers, senders, move, work float64
 	for _, i := range nodes {
 		n := &p.nodes[i]
 		cpu := (st.Seconds*n.compute + (2*scattered+read+3*store)*n.handle) / p.cores[i]
 		disk := read*n.read + 2*store*n.write
 		p.alone[i] = greater(greater(cpu, disk)*p.slowCore[i], (scattered+store)*n.wire*p.slowWire[i]) + 1e-9
-		if covered += home[i]; home[i] > nothing {
-			homes++
-		} else {
+		if covered += home[i]; home[i] <= nothing {
 			strangers++
 		}
-		slowest, wire = greater(slowest, p.alone[i]*home[i]), wire+n.wire/float64(len(nodes))
+		move, work = move+homeBytes*n.wire, work+p.alone[i]
 	}
-	if strangers == 0 && covered > 1-1e-9 && homeBytes*wire > pinRatio*slowest*homes && !plan.dealt {
-		return p.settle(home), true
+	each := float64(time.Second) / float64(len(nodes)*max(1, st.Tasks))
+	advice = schedule.Advice{Move: time.Duration(move * each), Work: time.Duration(work * each)}
+	if 2*strangers >= float64(len(nodes)) && move > 0 && plan.feeds(s) {
+		advice.Quota = int(math.Ceil(float64(st.Tasks) / float64(len(nodes))))
 	}
-
-	// With no tasks of its own, a node goes no faster than its part of what the
-	// nodes with data can send.
-	senders := 0.0
 	for _, i := range p.active {
 		if home[i] > nothing {
 			senders++
@@ -88,27 +83,37 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, pinned bool) {
 		switch {
 		case plan.dealt:
 			p.alone[i] = 1
-		case home[i] <= nothing:
+		case advice.Quota > 0:
+			p.alone[i] = greater(p.alone[i], moving)
+		case home[i] <= nothing: // it gets its part of what the holders can send
 			p.alone[i] = greater(p.alone[i]+2*homeBytes*n.handle/p.cores[i], moving*greater(1, strangers/greater(1, senders)))
 		default:
 			p.alone[i] = greater(p.alone[i], moving*(1-covered))
 		}
 		total += 1 / p.alone[i]
 	}
-	// However slowly it fetches, such a node fills its slots when the stage opens.
-	taken, rest := 0.0, total
-	for _, i := range nodes {
-		opening := lesser(tasksPerCore*p.cores[i]/float64(max(1, st.Tasks)), 1/float64(len(nodes)))
-		if homeBytes > 0 && home[i] <= nothing && 1/p.alone[i]/total < 0.99*opening {
-			p.share[i], taken, rest = opening, taken+opening, rest-1/p.alone[i]
-		}
+	// Among holders, work evens out only as far as moving it is cheap.
+	stuck := 0.0
+	if strangers == 0 && !plan.dealt {
+		stuck = covered * move / (move + 4*work)
 	}
 	for _, i := range nodes {
-		if p.share[i] == 0 {
-			p.share[i] = (1 - taken) / p.alone[i] / rest
+		p.share[i] = (1-stuck)/p.alone[i]/total + stuck*home[i]/greater(covered, nothing)
+	}
+	return len(nodes), advice
+}
+
+// feeds reports whether stage s turns stored rows into tiles that load their
+// nodes more, in later stages, than the rows would have cost to move.
+func (l *layoutPlan) feeds(s int) bool {
+	var later int64
+	for k := s + 1; k < len(l.stages); k++ {
+		if later += l.stages[k].StoreBytes; !l.follows(k, source(l.stages, k)) {
+			later += l.stages[k].FetchBytes
 		}
 	}
-	return len(nodes), false
+	read := l.stages[s].ReadBytes
+	return read > 0 && 2*min(later, l.stages[s].KeepBytes) >= read
 }
 
 // settle gives each node the tasks whose data it has, and counts those nodes.

@@ -1,10 +1,14 @@
 package plan
 
-import "github.com/kestrel-ridge/chirpdb/internal/errs"
+import (
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+)
 
 // layout says where a job's input is. Slices are fractions of it, by node.
 type layout struct {
-	bytes float64
+	bytes  float64
+	pieces int
 	// held counts either copy, and so sums to 2 when all nodes are up. supply
 	// is what each node provides when reads are balanced between the copies.
 	held, supply []float64
@@ -13,7 +17,7 @@ type layout struct {
 
 // newLayout balances the pieces over their copies, or reads only first copies.
 func newLayout(c *cluster, pieces []Piece, firstOnly bool) (*layout, error) {
-	l := &layout{held: make([]float64, len(c.nodes)), supply: make([]float64, len(c.nodes))}
+	l := &layout{pieces: len(pieces), held: make([]float64, len(c.nodes)), supply: make([]float64, len(c.nodes))}
 	copies := make([][2]int, len(pieces))
 	for k, p := range pieces {
 		a, upA := c.index[p.Nodes[0]]
@@ -60,9 +64,18 @@ func newLayout(c *cluster, pieces []Piece, firstOnly bool) (*layout, error) {
 	return l, nil
 }
 
+// whole is the part of a task's rows that can be sure to be on its node.
+// Neighbouring pieces are on different nodes, so a long task finds only one.
+func (l *layout) whole(st *flow.Stage) float64 {
+	if st.AtData {
+		return 1
+	}
+	return min(1, float64(st.Tasks)/float64(l.pieces))
+}
+
 // evenLayout is the input after a rebalance, on as many nodes as it has pieces.
 func evenLayout(order []int, pieces int, bytes float64) *layout {
-	l := &layout{bytes: bytes, held: make([]float64, len(order)), supply: make([]float64, len(order))}
+	l := &layout{bytes: bytes, pieces: pieces, held: make([]float64, len(order)), supply: make([]float64, len(order))}
 	l.holders = order[:min(len(order), pieces)]
 	for _, i := range l.holders {
 		l.supply[i] = 1 / float64(len(l.holders))

@@ -7,6 +7,7 @@ package plan
 import (
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/load"
+	"github.com/kestrel-ridge/chirpdb/internal/schedule"
 )
 
 // The methods and placements. Auto, or nothing, leaves the choice to Choose.
@@ -88,9 +89,8 @@ type Stage struct {
 	Nodes     int  `json:"nodes"`   // that run its tasks
 	Sources   int  `json:"sources"` // nodes that it reads or fetches from
 	Predicted Cost `json:"predicted"`
-	// Pinned asks that the stage be scheduled as if it were AtData, because
-	// moving a task's data takes far longer than waiting for its node.
-	Pinned bool `json:"pinned,omitempty"`
+	// Advice is for the scheduler. Revise keeps it up to date.
+	Advice schedule.Advice `json:"advice"`
 }
 
 // Choice is a plan to carry out.

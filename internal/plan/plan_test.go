@@ -165,8 +165,9 @@ func TestRevise(t *testing.T) {
 	if got := revise(nil); got.Placement != Stay || len(got.Nodes) != 6 {
 		t.Errorf("on a slow wire the move goes on: %s on %v", got.Placement, got.Nodes)
 	}
-	if got := revise([]map[int]int64{{20: 1 << 30, 21: 1 << 30}}); !slices.Equal(got.Nodes, []int{20, 21}) {
-		t.Errorf("on a slow wire the work leaves its tiles: %v", got.Nodes)
+	got := revise([]map[int]int64{{20: 1 << 30, 21: 1 << 30}})
+	if advice := got.Stages[1].Advice; !slices.Contains(got.Nodes, 20) || advice.Move < 9*c.Stages[1].Advice.Move {
+		t.Errorf("on a slow wire the work is free to leave its tiles: %v, %+v", got.Nodes, advice)
 	}
 	r.Nodes = machines(32)[1:]
 	if got := revise(nil); slices.Contains(got.Nodes, 0) {

@@ -16,11 +16,12 @@ const (
 	requestSeconds = 60e-6    // of a core at each end, for each request for tiles
 	requestBytes   = 16 << 10 // what a request costs the wire, as if it were bytes
 	tileSeconds    = 0.2e-6   // of a core at each end, for each tile
+	fileSeconds    = 0.5e-3   // of a disk, for each copy of a task's rows
 	syncSeconds    = 3e-3     // until the last file of a stage is durable
 
 	// secondAttempt bounds the wait for a slow node's last task, in typical
 	// tasks: by then another node has done it again.
-	secondAttempt = 3
+	secondAttempt = 2
 )
 
 // layoutPlan is one way to run some stages.
@@ -132,7 +133,7 @@ func (p *pricer) prepare(plan *layoutPlan, o outlook) {
 func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 	st, in := &plan.stages[s], plan.input
 	out = Stage{Stage: *st}
-	out.Nodes, out.Pinned = p.divide(plan, s)
+	out.Nodes, out.Advice = p.divide(plan, s)
 	tasks, workers := float64(max(1, st.Tasks)), float64(out.Nodes)
 	fetch, read, store := float64(st.FetchBytes), float64(st.ReadBytes), float64(st.StoreBytes)
 
@@ -143,9 +144,13 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 			tiles = tasks
 		}
 	}
+	whole, files := in.whole(st), min(tasks, store)
+	ownRead := func(i int) float64 {
+		return read * (whole*lesser(p.share[i], in.held[i]) + (1-whole)*p.share[i]*in.held[i])
+	}
 	farRead := read
 	for _, i := range p.active {
-		farRead -= read * lesser(p.share[i], in.held[i])
+		farRead -= ownRead(i)
 		if fetch > 0 && from[i] > nothing || fetch == 0 && in.supply[i] > nothing {
 			out.Sources++
 		}
@@ -161,7 +166,7 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 		if follows {
 			near = lesser(share, from[i])
 		}
-		nearRead, sentRead := read*lesser(share, in.held[i]), farRead*in.supply[i]
+		nearRead, sentRead := ownRead(i), farRead*in.supply[i]
 		asked, answered := share-near, from[i]-near
 		received := share*read - nearRead + asked*fetch + n.mirror*store
 		sent := sentRead + answered*fetch + share*store
@@ -177,7 +182,7 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 		own := (share*st.Seconds*n.compute + (received+share*read+written)*n.handle + chores*n.chore) * p.slowCore[i]
 		core := own + (sent+sentRead+2*spill)*n.handle*p.slowCore[i]
 		cpu := core / p.cores[i]
-		disk := ((nearRead+sentRead+spill)*n.read + (written+spill)*n.write) * p.slowCore[i]
+		disk := ((nearRead+sentRead+spill)*n.read + (written+spill)*n.write + (share+n.mirror)*files*fileSeconds) * p.slowCore[i]
 		net := (greater(received, sent) + greater(asked, answered)*requests*requestBytes) * n.wire * p.slowWire[i]
 		if n.pool >= 0 {
 			p.poolLoad[n.pool] += core

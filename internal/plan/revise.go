@@ -8,7 +8,7 @@ import (
 
 // reviseMargin is what a change of nodes must gain. Pulling already absorbs
 // small differences, and the picture is noisy while the job itself runs.
-const reviseMargin = 0.1
+const reviseMargin = 0.03
 
 // Revise picks the nodes for the stages that remain, from a fresh request whose
 // Admitted leaves this job out. kept has an entry for each finished stage,
@@ -89,7 +89,7 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 	}
 	c.Stages = slices.Clone(c.Stages)
 	for k, st := range bestStages {
-		c.Stages[len(kept)+k].Pinned = st.Pinned
+		c.Stages[len(kept)+k].Advice = st.Advice
 	}
 	c.Nodes, c.SlowDisks = nodes, p.slowDisks
 	return c, nil

@@ -3,7 +3,6 @@ package plan
 import (
 	"flag"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -25,7 +24,7 @@ const (
 	resources
 )
 
-var greedy = flag.Bool("greedy", false, "simulate without pinned stages")
+var greedy = flag.Bool("greedy", false, "simulate without advice to the scheduler")
 
 type demand struct {
 	resource int // node*resources + kind
@@ -46,18 +45,22 @@ type sim struct {
 	queues   [][]demand
 	schedule *schedule.Schedule
 	now      float64
-	random   *rand.Rand
+	turns    []int // each node sends second copies to the others in turn
 }
 
 // simulate returns how long a choice takes on nodes, which may not be as the
 // planner saw them. revise, if set, is called between stages.
 func simulate(c Choice, pieces []Piece, nodes []load.Report, revise func(Choice, []map[int]int64) Choice) float64 {
-	s := &sim{nodes: nodes, pieces: pieces, choice: c, random: rand.New(rand.NewPCG(1, 2)), queues: make([][]demand, resources*len(nodes))}
+	s := &sim{nodes: nodes, pieces: pieces, choice: c, turns: make([]int, len(nodes)), queues: make([][]demand, resources*len(nodes))}
 	stages := make([]flow.Stage, len(c.Stages))
 	for k := range stages {
 		stages[k] = c.Stages[k].Stage
 	}
-	s.schedule = schedule.New(schedule.Graph{Stages: stages, Needs: s.needs, Near: s.near, Deal: c.Placement == Naive})
+	graph := schedule.Graph{Stages: stages, Needs: s.needs, Near: s.near, Deal: c.Placement == Naive}
+	if !*greedy {
+		graph.Advice = func(k int) schedule.Advice { return s.choice.Stages[k].Advice }
+	}
+	s.schedule = schedule.New(graph)
 	for _, n := range nodes {
 		s.schedule.Join(n.Node, 2*n.Cores, false, nil)
 	}
@@ -66,7 +69,6 @@ func simulate(c Choice, pieces []Piece, nodes []load.Report, revise func(Choice,
 		if k > 0 && revise != nil {
 			s.choice = revise(s.choice, kept)
 		}
-		stages[k].AtData = st.AtData || s.choice.Stages[k].Pinned && !*greedy
 		s.schedule.Choose(s.choice.Nodes)
 		s.stage(k)
 		kept = append(kept, map[int]int64{})
@@ -147,11 +149,12 @@ func (s *sim) task(a *schedule.Attempt) *simTask {
 	if bytes := part(st.StoreBytes); bytes > 0 {
 		other := node
 		for other == node || slices.Contains(s.choice.SlowDisks, other) {
-			other = s.random.IntN(len(s.nodes))
+			s.turns[node]++
+			other = (node + s.turns[node]) % len(s.nodes)
 		}
 		put = s.send(node, other, bytes)
 		for _, at := range []int{node, other} {
-			put = append(put, s.disk(at, bytes, s.nodes[at].Rates.Write), s.cpu(at, 0, bytes))
+			put = append(put, s.disk(at, bytes+fileSeconds*s.nodes[at].Rates.Write, s.nodes[at].Rates.Write), s.cpu(at, 0, bytes))
 		}
 	}
 	compute := s.cpu(node, taskSeconds+st.Seconds/float64(st.Tasks)/s.nodes[node].Rates.Compute, 0)

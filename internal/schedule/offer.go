@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,10 +15,14 @@ type round struct {
 	// none. A task may be in two, so entries are checked as they are taken. It is
 	// nil when it must be rebuilt.
 	queues map[int][]int
-	// stealable has the idle tasks that any chosen node may take once its own are
-	// gone, those that their own node would reach last at the front.
-	stealable []int
+	// These are rebuilt with queues. Backlogs hold the tasks that may be stolen.
+	advice    Advice
+	backlogs  map[int]*backlog // by node
+	claims    map[int]claim    // by idle task
+	holds     map[int]bool     // nodes that some task is near
+	strangers bool             // a third of the nodes that take tasks hold none
 
+	given      map[int]int     // tasks started on each node
 	took       []time.Duration // sorted
 	pace       map[int]time.Duration
 	declined   map[int]bool // refused a spare attempt
@@ -32,7 +37,10 @@ func (s *Schedule) Offer(now time.Duration) (started []*Attempt) {
 		return nil
 	}
 	if s.round == nil || s.round.stage != stage {
-		s.round = &round{stage: stage, pace: map[int]time.Duration{}, declined: map[int]bool{}, complaints: map[int]map[int]bool{}}
+		s.round = &round{
+			stage: stage, given: map[int]int{}, pace: map[int]time.Duration{},
+			declined: map[int]bool{}, complaints: map[int]map[int]bool{},
+		}
 	}
 	r := s.round
 	if r.queues == nil {
@@ -41,33 +49,39 @@ func (s *Schedule) Offer(now time.Duration) (started []*Attempt) {
 	r.turn++
 	var free []int
 	for i := range s.order {
-		if node := s.order[(i+r.turn)%len(s.order)]; s.hasRoom(node) {
+		if node := s.order[(i+r.turn)%len(s.order)]; s.hasRoom(node) && !r.overQuota(node) {
 			free = append(free, node)
 		}
 	}
 	// In each turn, every node takes what is near it before any takes another's.
 	for len(free) > 0 {
 		var served, unserved []int
-		offer := func(node, index int) {
-			started = append(started, s.start(flow.Task{Stage: stage, Index: index}, node, now))
-			if s.hasRoom(node) {
-				served = append(served, node)
+		offer := func(a *Attempt) {
+			if started = append(started, a); s.hasRoom(a.Node) && !r.overQuota(a.Node) {
+				served = append(served, a.Node)
 			}
 		}
 		for _, node := range free {
 			if index, ok := s.takeFrom(r, node); ok {
-				offer(node, index)
+				offer(s.start(flow.Task{Stage: stage, Index: index}, node, now))
 			} else if s.workers[node].takesTasks() {
 				unserved = append(unserved, node)
 			}
 		}
+		victim, wait, known := Nobody, 0.0, false
 		for _, node := range unserved {
-			index, ok := s.takeFrom(r, Nobody)
-			if !ok {
-				index, r.stealable, ok = s.take(r.stage, r.stealable)
+			if index, ok := s.takeFrom(r, Nobody); ok {
+				offer(s.start(flow.Task{Stage: stage, Index: index}, node, now))
+				continue
 			}
-			if ok {
-				offer(node, index)
+			if !known {
+				victim, wait = s.victim(r, now)
+				known = true
+			}
+			// The thief's own tasks share its link too.
+			if victim != Nobody && float64(len(s.workers[node].running)+1)*float64(r.advice.Move) <= wait {
+				offer(s.steal(r, victim, node, now))
+				known = false
 			}
 		}
 		free = served
@@ -80,25 +94,23 @@ func (s *Schedule) hasRoom(node int) bool {
 	return len(w.running) < w.slots && w.accuses == Nobody
 }
 
+// takeFrom returns the first idle task of a queue.
 func (s *Schedule) takeFrom(r *round, queue int) (index int, ok bool) {
-	if len(r.queues[queue]) > 0 {
-		index, r.queues[queue], ok = s.take(r.stage, r.queues[queue])
-	}
-	return index, ok
-}
-
-// take returns the first idle task of a queue, and what follows it.
-func (s *Schedule) take(stage int, queue []int) (index int, rest []int, ok bool) {
-	for i, index := range queue {
-		if s.idle(flow.Task{Stage: stage, Index: index}) {
-			return index, queue[i+1:], true
+	for i, index := range r.queues[queue] {
+		if s.idle(flow.Task{Stage: r.stage, Index: index}) {
+			r.queues[queue] = r.queues[queue][i+1:]
+			return index, true
 		}
 	}
-	return 0, nil, false
+	delete(r.queues, queue)
+	return 0, false
 }
 
 func (s *Schedule) fillQueues(r *round) {
-	r.queues, r.stealable = map[int][]int{}, nil
+	r.queues, r.backlogs, r.claims, r.holds = map[int][]int{}, map[int]*backlog{}, map[int]claim{}, map[int]bool{}
+	if s.graph.Advice != nil {
+		r.advice = s.graph.Advice(r.stage)
+	}
 	atData := s.graph.Stages[r.stage].AtData
 	chosen := slices.DeleteFunc(slices.Clone(s.order), func(node int) bool { return !s.workers[node].takesTasks() })
 	second := map[int][]int{}
@@ -116,7 +128,12 @@ func (s *Schedule) fillQueues(r *round) {
 		case len(near) == 0:
 			near = []int{Nobody}
 		case !atData:
-			r.stealable = append(r.stealable, index)
+			c := claim{cmp.Or(r.backlogs[near[0]], &backlog{}), 1 / float64(len(near))}
+			c.tasks, c.own = append(c.tasks, index), c.own+c.weight
+			r.backlogs[near[0]], r.claims[index] = c.backlog, c
+			for _, node := range near {
+				r.holds[node] = true
+			}
 		}
 		r.queues[near[0]] = append(r.queues[near[0]], index)
 		for _, node := range near[1:] {
@@ -128,7 +145,7 @@ func (s *Schedule) fillQueues(r *round) {
 		slices.Reverse(indexes)
 		r.queues[node] = append(r.queues[node], indexes...)
 	}
-	slices.Reverse(r.stealable)
+	r.strangers = 3*len(r.holds) <= 2*len(chosen)
 }
 
 // near returns the workers that could run a task without moving its data.

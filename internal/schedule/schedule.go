@@ -31,6 +31,8 @@ type Graph struct {
 	// Deal fixes each node's share in advance and never runs a task twice. It is
 	// the naive plan that benchmarks compare with.
 	Deal bool
+	// Advice may be nil.
+	Advice func(stage int) Advice
 }
 
 // Attempt is one run of a task on a node.
@@ -40,6 +42,8 @@ type Attempt struct {
 	Start time.Duration
 	// Spare marks a second attempt, which a busy node should refuse.
 	Spare bool
+
+	lender *worker // from whose backlog the task was stolen, or nil
 }
 
 type task struct {
@@ -54,6 +58,7 @@ type worker struct {
 	// chosen is false for a node that only serves its tiles and runs AtData tasks.
 	chosen  bool
 	running map[*Attempt]struct{}
+	lent    int // running attempts that were stolen from it
 	// accuses is the holder that this node could not reach, itself if it has
 	// stood down for its own reasons, or Nobody.
 	accuses int
@@ -174,6 +179,7 @@ func (s *Schedule) start(t flow.Task, node int, now time.Duration) *Attempt {
 	a := &Attempt{Task: t, Node: node, Start: now, Spare: len(task.attempts) > 0}
 	task.attempts = append(task.attempts, a)
 	s.workers[node].running[a] = struct{}{}
+	s.round.gave(a)
 	return a
 }
 
@@ -186,6 +192,9 @@ func (s *Schedule) end(a *Attempt) bool {
 	}
 	t.attempts = slices.Delete(t.attempts, i, i+1)
 	delete(s.workers[a.Node].running, a)
+	if a.lender != nil {
+		a.lender.lent--
+	}
 	return true
 }
 

@@ -129,7 +129,13 @@ func TestAJobEndsWhateverComesAndGoes(t *testing.T) {
 	for seed := range uint64(200) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		nodes := 2 + r.IntN(8)
-		s := simulate(t, transposes(nodes, 1+r.IntN(4)), nodes)
+		graph := transposes(nodes, 1+r.IntN(4))
+		if seed%2 == 1 { // the first stage may be stolen, from two nodes, under any advice
+			advice := Advice{Move: time.Duration(r.IntN(300)) * time.Millisecond, Quota: r.IntN(4)}
+			graph.Stages[0].AtData, graph.Advice = false, func(int) Advice { return advice }
+			graph.Near = func(t flow.Task) []int { return []int{t.Index % 2, 1 - t.Index%2}[:max(0, 2-t.Stage)] }
+		}
+		s := simulate(t, graph, nodes)
 		s.run(func() {
 			node, other := r.IntN(nodes), r.IntN(nodes)
 			switch event := r.IntN(200); {
