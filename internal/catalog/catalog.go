@@ -1,6 +1,6 @@
 // Package catalog is the cluster's linearizable key-value store, kept by etcd
 // on one, three or five nodes. Other packages own their key prefixes and their
-// JSON records; keys under "catalog/" belong to this package.
+// JSON records; keys under OwnPrefix belong to this package.
 //
 // Every call is repeated on further members until one answers, so a dead, paused
 // or cut-off member costs a fraction of a second. A commit takes effect at most
@@ -22,6 +22,8 @@ type Entry struct {
 	Value []byte
 	// Rev is the revision of the commit that last wrote the key, or 0 if it is absent.
 	Rev int64
+
+	fleeting bool // a pin or a claim
 }
 
 // Decode parses the value as JSON. An absent key leaves v as it is.

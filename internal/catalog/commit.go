@@ -44,7 +44,7 @@ type slots struct {
 func (s *slots) init(node int) {
 	s.room = semaphore.NewWeighted(maxSlots)
 	for i := range maxSlots {
-		s.free = append(s.free, &slot{key: fmt.Sprintf("catalog/commit/%d/%d", node, i)})
+		s.free = append(s.free, &slot{key: fmt.Sprintf("%scommit/%d/%d", OwnPrefix, node, i)})
 	}
 }
 

@@ -123,7 +123,9 @@ func (c *Catalog) fetch(ctx context.Context, req *pb.RangeRequest) ([]Entry, int
 	return entries, resp.Header.Revision, nil
 }
 
-func entry(kv *mvccpb.KeyValue) Entry { return Entry{string(kv.Key), kv.Value, kv.ModRevision} }
+func entry(kv *mvccpb.KeyValue) Entry {
+	return Entry{string(kv.Key), kv.Value, kv.ModRevision, kv.Lease != 0}
+}
 
 func get(key string) *pb.RequestOp {
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(key)}}}

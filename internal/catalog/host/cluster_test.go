@@ -194,7 +194,7 @@ func (c *cluster) wipe(node int) { check(os.RemoveAll(c.catalogDir(node))) }
 func (c *cluster) await(what string, done func() bool) {
 	c.t.Helper()
 	for began := time.Now(); !done(); time.Sleep(20 * time.Millisecond) {
-		if time.Since(began) > 90*time.Second {
+		if time.Since(began) > 60*time.Second {
 			c.t.Fatalf("still waiting for %s; the roster is %+v", what, c.Roster())
 		}
 	}

@@ -22,7 +22,7 @@ import (
 const (
 	// format is the version of the roster and witness files.
 	format     = 1
-	rosterKey  = "catalog/roster"
+	rosterKey  = catalog.OwnPrefix + "roster"
 	rosterFile = "roster.json"
 	// lonelyAfter is how long a node hears nothing from the catalog before it asks around for a newer roster.
 	lonelyAfter = time.Second

@@ -46,18 +46,18 @@ func (h *Host) supervise(ctx context.Context) {
 	}
 }
 
-func (h *Host) spec(r Roster) replica.Spec {
-	addr := h.cfg.Nodes[h.cfg.Node].CatalogAddr
+func (c Config) spec(r Roster) replica.Spec {
+	addr := c.Nodes[c.Node].CatalogAddr
 	return replica.Spec{
-		Credentials: h.cfg.credentials(), Dir: memberDir(h.cfg.Dir, r.Incarnation), Incarnation: r.Incarnation,
-		Listen: h.cfg.Listen, Addr: addr, Peers: []string{addr},
+		Credentials: c.credentials(), Dir: memberDir(c.Dir, r.Incarnation), Incarnation: r.Incarnation,
+		Listen: c.Listen, Addr: addr, Peers: []string{addr},
 	}
 }
 
 // runOnce runs the member on what its directory holds, until it ends.
 func (h *Host) runOnce(ctx context.Context) error {
 	r := h.Roster()
-	spec := h.spec(r)
+	spec := h.cfg.spec(r)
 	log, err := replica.ReadLog(spec.Dir, r.Incarnation)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && !r.memberAt(spec.Addr):
@@ -111,7 +111,7 @@ func (h *Host) rejoin(ctx context.Context) error {
 		return err
 	}
 	r := h.Roster()
-	spec := h.spec(r)
+	spec := h.cfg.spec(r)
 	replicas, err := h.catalog.Replicas(ctx)
 	if err != nil {
 		return err

@@ -1,0 +1,154 @@
+package host_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog/host"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/trust"
+)
+
+func (c *cluster) awaitMembers(nodes ...int) {
+	c.t.Helper()
+	c.await("the members to change", func() bool {
+		var members []int
+		for _, s := range c.Roster().Seats {
+			if s.Member {
+				members = append(members, s.Node)
+			}
+		}
+		return slices.Equal(slices.Sorted(slices.Values(members)), nodes)
+	})
+	c.awaitWhole()
+}
+
+// Each write is conditional on its key being absent, so one that took effect twice would conflict.
+func TestPausedLeaderIsLeftAndComesBack(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	leader := c.leader()
+	follower := must(c.Catalog().Follow(t.Context(), "key/"))
+	c.await("the leader's node to join", func() bool { return c.view.Live(leader) })
+	boot := c.view.Boot(leader)
+	c.write(5)
+	c.signal(leader, syscall.SIGSTOP)
+	c.write(20)
+	c.await("the follower to catch up", func() bool { return len(follower.Entries()) == c.keys })
+	c.await("the paused node to be down", func() bool { return !c.view.Live(leader) })
+	c.signal(leader, syscall.SIGCONT)
+	c.await("the same process to be live", func() bool { return c.view.Boot(leader) == boot })
+	c.verify()
+}
+
+func TestMembersAreDrainedAndReplaced(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, 4), t.Context()
+	c.write(10)
+	c.nodes = append(c.nodes, must(c.view.Add(ctx, freeAddrs(), 1)))
+	c.start(4)
+	check(c.view.Drain(ctx, 0))
+	c.await("the drained node to lose its seat", func() bool {
+		c.write(1)
+		return !c.Roster().Holds(0)
+	})
+	c.awaitMembers(1, 2, 3)
+	c.kill(0, 1)
+	c.write(1)
+
+	c.await("node 1 to be down", func() bool { return !c.view.Live(1) })
+	c.nodes[1] = must(c.view.Replace(ctx, 1, freeAddrs()))
+	c.wipe(1)
+	c.start(1)
+	c.await("the new address", func() bool {
+		return slices.Contains(c.Roster().Seats, host.Seat{Node: 1, Addrs: c.nodes[1].Addrs, Member: true})
+	})
+	c.awaitWhole()
+	c.kill(2)
+	c.write(1)
+	c.verify()
+}
+
+func TestRottenMemberIsRebuilt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.write(10)
+	c.kill(0)
+	db := filepath.Join(c.catalogDir(0), "member-0", "member", "snap", "db")
+	check(os.WriteFile(db, bytes.Repeat([]byte("rot"), 1<<14), 0o600))
+	c.start(0)
+	c.awaitLog(0, "votes again")
+	c.kill(1)
+	c.write(1)
+	c.verify()
+}
+
+func TestRestore(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, 4), t.Context()
+	c.write(10)
+	must(c.Catalog().Commit(ctx, nil, catalog.Put("pin", nil).InSession()))
+	var backup bytes.Buffer
+	check(c.Catalog().Backup(ctx, "ours", &backup))
+	before := must(c.Catalog().Commit(ctx, nil, catalog.Put("later", nil)))
+	c.kill(0, 1, 2)
+	c.wipe(0)
+	c.wipe(1)
+
+	sound := backup.Bytes()
+	flipped := slices.Clone(sound)
+	flipped[len(flipped)-6] ^= 1
+	for name, bad := range map[string]struct {
+		cluster string
+		file    []byte
+		kind    errs.Kind
+	}{
+		"empty":           {"ours", nil, errs.Invalid},
+		"another cluster": {"theirs", sound, errs.Invalid},
+		"cut short":       {"ours", sound[:len(sound)-20], errs.Corrupt},
+		"flipped bit":     {"ours", flipped, errs.Corrupt},
+	} {
+		_, err := host.Restore(ctx, c.config(0), bad.cluster, bytes.NewReader(bad.file))
+		if left, _ := os.ReadDir(c.catalogDir(0)); !errors.Is(err, bad.kind) || len(left) > 0 {
+			t.Errorf("%s: got %v, and left %v", name, err, left)
+		}
+	}
+
+	must(host.Restore(ctx, c.config(0), "ours", &backup))
+	c.start(0, 1, 2)
+	c.await("the new incarnation to spread", func() bool { return c.Roster().Incarnation > 0 && len(c.Roster().Seats) == 4 })
+	c.awaitWhole()
+	c.kill(0)
+	c.verify()
+	got := must(c.Catalog().GetMany(ctx, "pin", "later", catalog.RestoredKey, "key/000000"))
+	if got[0].Rev != 0 || got[1].Rev != 0 || got[2].Rev == 0 || got[3].Rev <= before || must(c.Catalog().Incarnation(ctx)) == "" {
+		t.Errorf("after the restore: %+v", got)
+	}
+	c.write(1)
+}
+
+func TestUsersAreKeptOutOfTheCatalogPort(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	user := must(trust.NewIdentity(must(must(trust.NewAuthority("users")).IssueUser("admin")), c.authority.Cert, nil))
+	for _, protocol := range []string{"h2", "http/1.1"} {
+		for id, admitted := range map[*trust.Identity]bool{user: false, identity(c.config(1)): true} {
+			config := id.Client(trust.AnyNode)
+			config.NextProtos = []string{protocol}
+			conn := must((&tls.Dialer{Config: config}).DialContext(context.Background(), "tcp", c.nodes[0].CatalogAddr))
+			_, _ = conn.Write([]byte("GET /version HTTP/1.1\r\nHost: a\r\n\r\n")) // a refusal shows in the read
+			if _, err := conn.Read(make([]byte, 1)); (err == nil) != admitted {
+				t.Errorf("%s over %s: %v", id.Self().Name, protocol, err)
+			}
+			conn.Close()
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package host
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/member"
+)
+
+// Restore makes a stopped node the only seat of a new incarnation of the catalog, holding a
+// backup of this cluster. Once the node runs, the others learn of it, leave the catalog that
+// they knew, and take seats again. Nothing changes unless the whole backup is sound.
+func Restore(ctx context.Context, cfg Config, cluster string, backup io.Reader) (catalog.BackupInfo, error) {
+	info, entries, err := catalog.ReadBackup(backup)
+	if err != nil {
+		return info, err
+	}
+	if info.Cluster != cluster {
+		return info, errs.Invalid.Errorf("the backup is of cluster %s, and this node belongs to cluster %s", info.Cluster, cluster)
+	}
+	// An incarnation must exceed all earlier ones, even those that this disk has forgotten: hence the clock.
+	r := Roster{
+		Format: format, Version: 1,
+		Incarnation: max(uint64(time.Now().UnixMicro()), uint64(info.Revision)+1, readRoster(cfg.Dir).Incarnation+1),
+		Seats:       []Seat{{Node: cfg.Node, Addrs: cfg.Nodes[cfg.Node].Addrs, Member: true}},
+	}
+	roster, err := json.Marshal(r)
+	if err != nil {
+		return info, err
+	}
+	spec := cfg.spec(r)
+	err = replica.Build(ctx, spec, func(yield func(catalog.Entry, error) bool) {
+		incarnation := fmt.Append(nil, r.Incarnation)
+		for key, value := range map[string][]byte{rosterKey: roster, catalog.IncarnationKey: incarnation, catalog.RestoredKey: incarnation} {
+			if !yield(catalog.Entry{Key: key, Value: value}, nil) {
+				return
+			}
+		}
+		member.Amend(entries, cfg.Nodes, cfg.Node)(yield)
+	})
+	if err != nil {
+		return info, errors.Join(err, os.RemoveAll(spec.Dir))
+	}
+	return info, writeRoster(cfg.Dir, r)
+}
