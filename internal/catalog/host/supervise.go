@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -23,15 +24,15 @@ const (
 	longestRest = 5 * time.Second
 )
 
-// errDamaged is the end of a member whose data cannot be used again.
-var errDamaged = errors.New("its data is old, damaged or no longer wanted")
+// errUnfit is the end of a member whose data cannot be used again.
+var errUnfit = errors.New("its data cannot be used")
 
 // supervise runs this node's member for as long as it should have one.
 func (h *Host) supervise(ctx context.Context) {
 	for rest := retryAfter; ctx.Err() == nil; {
 		began := time.Now()
 		err := h.runOnce(ctx)
-		if errors.Is(err, errDamaged) && ctx.Err() == nil {
+		if errors.Is(err, errUnfit) && ctx.Err() == nil {
 			slog.Warn("the catalog member on this node is starting afresh", "cause", err)
 			err = h.rejoin(ctx)
 		}
@@ -68,8 +69,10 @@ func (h *Host) runOnce(ctx context.Context) error {
 		for _, m := range r.members() {
 			spec.Peers = append(spec.Peers, m.Addr)
 		}
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%w: it has no log", errUnfit)
 	case err != nil:
-		return errors.Join(errDamaged, err)
+		return fmt.Errorf("%w: %w", errUnfit, err)
 	}
 
 	if spec.Floor, err = h.awaitFloor(ctx, r); err != nil || r.Incarnation != h.Roster().Incarnation {
@@ -174,7 +177,7 @@ func (h *Host) run(ctx context.Context, spec replica.Spec) error {
 	end(nil)
 	tasks.Wait()
 	if process.Stop() {
-		return errDamaged
+		return fmt.Errorf("%w: its process failed", errUnfit)
 	}
 	return err
 }
@@ -196,7 +199,7 @@ func (h *Host) settle(ctx context.Context, spec replica.Spec) error {
 		}
 		switch i := slices.IndexFunc(replicas, func(r catalog.Replica) bool { return r.ID == log.ID }); {
 		case i < 0:
-			return errDamaged
+			return fmt.Errorf("%w: it has been removed from Raft", errUnfit)
 		case replicas[i].Learner:
 			if h.catalog.Promote(ctx, log.ID) == nil {
 				slog.Info("the catalog member on this node has caught up, and votes again")

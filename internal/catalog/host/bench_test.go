@@ -1,0 +1,143 @@
+package host_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog/host"
+	"github.com/kestrel-ridge/chirpdb/internal/trust"
+)
+
+func timed(f func()) time.Duration {
+	began := time.Now()
+	f()
+	return time.Since(began)
+}
+
+func reportSpread(b *testing.B, name string, times []time.Duration) {
+	slices.Sort(times)
+	for label, at := range map[string]int{"p50": 50, "p99": 99} {
+		b.ReportMetric(times[len(times)*at/100].Seconds()*1000, name+"-"+label+"-ms")
+	}
+}
+
+// unwitnessed returns a client like the node's own, but for the witnesses.
+func (c *cluster) unwitnessed(node int) *catalog.Catalog {
+	cfg := catalog.Config{Node: node, TLS: identity(c.config(c.view.Self())).Client(trust.AnyNode)}
+	for _, s := range c.Roster().Seats {
+		if s.Member {
+			cfg.Members = append(cfg.Members, catalog.Member{Node: s.Node, Addr: s.CatalogAddr})
+		}
+	}
+	client := must(catalog.New(cfg))
+	c.t.Cleanup(client.Close)
+	return client
+}
+
+// BenchmarkCommit alternates commits with and without witnesses, and reads.
+func BenchmarkCommit(b *testing.B) {
+	for _, nodes := range []int{4, 16} {
+		b.Run(fmt.Sprint(nodes, "nodes"), func(b *testing.B) {
+			c, op := newCluster(b, nodes), catalog.Put("k", make([]byte, 1024))
+			plain := c.unwitnessed(100 + c.view.Self())
+			var with, without, reads []time.Duration
+			for b.Loop() {
+				with = append(with, timed(func() { must(c.Catalog().Commit(b.Context(), nil, op)) }))
+				without = append(without, timed(func() { must(plain.Commit(b.Context(), nil, op)) }))
+				reads = append(reads, timed(func() { must(c.Catalog().Get(b.Context(), "k")) }))
+			}
+			reportSpread(b, "commit", with)
+			reportSpread(b, "unwitnessed", without)
+			reportSpread(b, "get", reads)
+
+			var writers sync.WaitGroup
+			took := timed(func() {
+				for range 64 {
+					writers.Go(func() {
+						for range 100 {
+							must(c.Catalog().Commit(b.Context(), nil, op))
+						}
+					})
+				}
+				writers.Wait()
+			})
+			b.ReportMetric(6400/took.Seconds(), "commits/s-64-writers")
+		})
+	}
+}
+
+// BenchmarkFailover times the first commit after a member fails, and its node being seen as down.
+func BenchmarkFailover(b *testing.B) {
+	for role, offset := range map[string]int{"leader": 0, "follower": 1} {
+		for fault, signal := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "paused": syscall.SIGSTOP} {
+			b.Run(role+"-"+fault, func(b *testing.B) {
+				c := newCluster(b, 4)
+				var commits, downs []time.Duration
+				for b.Loop() {
+					c.await("all nodes", func() bool { return c.view.Live(0) && c.view.Live(1) && c.view.Live(2) })
+					time.Sleep(time.Second + rand.N(time.Second))
+					victim := (c.leader() + offset) % 3
+					client := c.unwitnessed(victim + 300) // it starts with the victim
+					must(client.Get(b.Context(), "k"))
+					c.signal(victim, signal)
+					began := time.Now()
+					must(client.Commit(b.Context(), nil))
+					c.write(1)
+					commits = append(commits, time.Since(began))
+					c.await("the node to be down", func() bool { return !c.view.Live(victim) })
+					downs = append(downs, time.Since(began))
+					if signal == syscall.SIGSTOP {
+						c.kill(victim)
+					} else {
+						_ = c.processes[victim].Wait() // it was killed
+					}
+					c.start(victim)
+					c.awaitWhole()
+				}
+				reportSpread(b, "commit", commits)
+				reportSpread(b, "down", downs)
+			})
+		}
+	}
+}
+
+// BenchmarkMillionKeys needs about 7 GB of disk. Run it with -benchtime 1x -v.
+func BenchmarkMillionKeys(b *testing.B) {
+	c, ctx := newCluster(b, 4), b.Context()
+	step := func(name string, f func()) { fmt.Println(name, timed(f)) }
+	record := bytes.Repeat([]byte("0123456789"), 60)
+	step("load", func() {
+		for batch := range 1000 {
+			var ops []catalog.Op
+			for i := range 1000 {
+				ops = append(ops, catalog.Put(fmt.Sprintf("version/signal%04d/%010d", batch, i), record))
+			}
+			must(c.Catalog().Commit(ctx, nil, ops...))
+		}
+	})
+	step("1000 commits", func() { c.write(1000) })
+	step("first 100", func() { _, _, err := c.Catalog().List(ctx, "version/", catalog.ListOptions{Limit: 100}); check(err) })
+	step("last of a signal", func() {
+		_, _, err := c.Catalog().List(ctx, "version/signal0500/", catalog.ListOptions{Limit: 1, Descending: true})
+		check(err)
+	})
+	step("list all", func() {
+		for _, err := range c.Catalog().All(ctx, "version/", catalog.ListOptions{}) {
+			check(err)
+		}
+	})
+	var backup bytes.Buffer
+	step("backup", func() { check(c.Catalog().Backup(ctx, "", &backup)) })
+	step("restart of all members", func() { c.kill(0, 1, 2); c.start(0, 1, 2); c.verify() })
+	step("wiped member votes again", func() { c.kill(0); c.wipe(0); c.start(0); c.awaitWhole() })
+	c.kill(0, 1, 2)
+	c.wipe(0)
+	step("restore", func() { must(host.Restore(ctx, c.config(0), "", &backup)) })
+}
