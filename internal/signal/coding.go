@@ -53,22 +53,71 @@ func (c Coding) Decode(dst []float32, src []byte, first int64) {
 		for i, v := range As[int16](src[2*first:])[:len(dst)] {
 			dst[i] = float32(v)
 		}
-	case c.IsPlain():
-		for i, v := range src[first:][:len(dst)] {
-			dst[i] = float32(int8(v))
-		}
+	case c.Bits == 8:
+		decodeBytes(dst, src[first:], c.levels())
 	default:
-		var levels [256]float32
-		for code := range 1 << c.Bits {
-			levels[code] = float32(int8(code<<(8-c.Bits)) >> (8 - c.Bits))
-		}
-		copy(levels[:], c.Levels)
-		bit, mask := first*int64(c.Bits), byte(1<<c.Bits-1)
+		c.decodePacked(dst, src, first)
+	}
+}
+
+// faceValues holds the value of each two's-complement byte.
+var faceValues = func() (values [256]float32) {
+	for code := range values {
+		values[code] = float32(int8(code))
+	}
+	return values
+}()
+
+// levels returns the value of each 8-bit code.
+func (c Coding) levels() *[256]float32 {
+	if c.Levels == nil {
+		return &faceValues
+	}
+	return (*[256]float32)(c.Levels)
+}
+
+func decodeBytes(dst []float32, src []byte, levels *[256]float32) {
+	src = src[:len(dst)]
+	for ; len(dst) >= 4 && len(src) >= 4; dst, src = dst[4:], src[4:] {
+		dst[0], dst[1], dst[2], dst[3] = levels[src[0]], levels[src[1]], levels[src[2]], levels[src[3]]
+	}
+	for i := range dst {
+		dst[i] = levels[src[i]]
+	}
+}
+
+// decodePacked decodes values of under 8 bits. A long run repays a table of all
+// the values in each possible byte.
+func (c Coding) decodePacked(dst []float32, src []byte, first int64) {
+	var levels [16]float32
+	for code := range 1 << c.Bits {
+		levels[code] = float32(int8(code<<(8-c.Bits)) >> (8 - c.Bits))
+	}
+	copy(levels[:], c.Levels)
+	oneByOne := func(dst []float32, src []byte, first int64) {
 		for i := range dst {
-			dst[i] = levels[src[bit>>3]>>(bit&7)&mask]
-			bit += int64(c.Bits)
+			bit := (first + int64(i)) * int64(c.Bits)
+			dst[i] = levels[src[bit>>3]>>(bit&7)&(1<<c.Bits-1)]
 		}
 	}
+	perByte := int64(8 / c.Bits)
+	if int64(len(dst)) < 512*perByte {
+		oneByOne(dst, src, first)
+		return
+	}
+	var table [256][8]float32
+	for code := range table {
+		oneByOne(table[code][:perByte], []byte{byte(code)}, 0)
+	}
+	done := -first & (perByte - 1)
+	oneByOne(dst[:done], src, first)
+	// Each copy runs past its byte's values, and the next overwrites the excess.
+	for _, code := range src[(first+done)/perByte:][:(int64(len(dst))-done-8)/perByte] {
+		values := table[code] // a local cannot overlap dst, so the copy needs no call
+		*(*[8]float32)(dst[done:]) = values
+		done += perByte
+	}
+	oneByOne(dst[done:], src, first+done)
 }
 
 // Number is a type whose slices As can reinterpret.
