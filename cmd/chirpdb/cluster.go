@@ -134,6 +134,7 @@ func startCommand() *cobra.Command {
 	var local cluster.Local
 	f.Var((*sizeFlag)(&local.Memory), "memory", "each node's budget for jobs (default: an equal share of half the machine's)")
 	f.BoolVar(&local.Pin, "pin", false, "keep each node on its own cores")
+	repairFlag(f, &local.RepairAfter)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		path, err := clusterDir()
 		if err != nil {
@@ -186,6 +187,9 @@ func reconcile(f *pflag.FlagSet, dir *cluster.Cluster, local cluster.Local) erro
 	}
 	if f.Changed("pin") {
 		dir.Local.Pin = local.Pin
+	}
+	if f.Changed("repair-after") {
+		dir.Local.RepairAfter = local.RepairAfter
 	}
 	return dir.Save()
 }

@@ -53,4 +53,8 @@ func distributionFlags(f *pflag.FlagSet, d *api.Distribution) {
 	f.StringVar(&d.Mirrors, "mirrors", "", "the `kind` of second copies: scattered or paired")
 }
 
+func repairFlag(f *pflag.FlagSet, d *time.Duration) {
+	f.DurationVar(d, "repair-after", time.Minute, "rebuild a node's copies once it has been down this long")
+}
+
 func sizeText(n int64) string { return humanize.IBytes(uint64(n)) }

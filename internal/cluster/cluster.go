@@ -28,8 +28,6 @@ type Cluster struct {
 	header
 	ID    string `json:"cluster"`
 	Nodes []Node `json:"nodes"` // by number
-	// Founders are the nodes that held the catalog at first.
-	Founders []int `json:"founders"`
 	// FirstUser is entered in the catalog when the cluster first runs.
 	FirstUser api.Account `json:"first_user"`
 	// Local is set if Start runs the nodes on this machine.
@@ -69,7 +67,6 @@ func Init(dir string, hosts []string, segmentsPerNode int, local *Local) (*Clust
 			return nil, err
 		}
 	}
-	c.Founders = founders(c.Nodes)
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
@@ -95,27 +92,6 @@ func Init(dir string, hosts []string, segmentsPerNode int, local *Local) (*Clust
 		}
 	}
 	return c, c.Save()
-}
-
-// founders picks the first nodes on different hosts, as far as there are any.
-// Five survive the loss of two, but make each commit a little slower.
-func founders(nodes []Node) []int {
-	want := 1
-	if len(nodes) >= 16 {
-		want = 5
-	} else if len(nodes) >= 3 {
-		want = 3
-	}
-	onHost := map[string]int{}
-	turn := make([]int, len(nodes))
-	ids := make([]int, len(nodes))
-	for i, n := range nodes {
-		host, _ := n.Address.split()
-		ids[i], turn[i] = n.ID, onHost[host]
-		onHost[host]++
-	}
-	slices.SortStableFunc(ids, func(a, b int) int { return turn[a] - turn[b] })
-	return slices.Sorted(slices.Values(ids[:want]))
 }
 
 func (c *Cluster) appendNode(host string, segments int) error {

@@ -19,7 +19,6 @@ import (
 
 const (
 	loopback = "127.0.0.1"
-	logFile  = "node.log"
 
 	// Free ports are drawn from below the range of outgoing connections, one of
 	// which could otherwise take a port while its node restarts.
@@ -36,6 +35,9 @@ type Local struct {
 	Memory int64 `json:"memory,omitempty"`
 	// Pin gives each node its own share of the cores that Start may use.
 	Pin bool `json:"pin,omitempty"`
+	// RepairAfter is how long a node may be down before its copies are rebuilt,
+	// or 0 for the default.
+	RepairAfter time.Duration `json:"repair_after_ns,omitempty"`
 }
 
 // InitLocal makes the directory of a cluster on loopback. Its ports follow on
@@ -79,6 +81,12 @@ func free(address string) bool {
 	return err == nil && l.Close() == nil
 }
 
+// LogFile returns where a node that Start ran has its log.
+func (c *Cluster) LogFile(node int) string { return filepath.Join(c.NodeDir(node), "node.log") }
+
+// PID returns the process that runs a node on this machine, or 0 if none does.
+func (c *Cluster) PID(node int) (int, error) { return holder(c.NodeDir(node)) }
+
 func (c *Cluster) mustBeLocal() error {
 	if c.Local == nil {
 		return errs.Invalid.Errorf("%s was made for separate machines: start and stop `chirpdb node` on each of them", c.Dir)
@@ -111,7 +119,7 @@ func (c *Cluster) Start(ctx context.Context, program string, waiting ...Node) er
 		// This is asked each time round, since a process that was just killed
 		// holds its directory for a moment longer.
 		for _, n := range waiting {
-			if pid, err := holder(c.NodeDir(n.ID)); err != nil {
+			if pid, err := c.PID(n.ID); err != nil {
 				return err
 			} else if pid == 0 && !started[n.ID] {
 				started[n.ID] = true
@@ -134,7 +142,7 @@ func (c *Cluster) Start(ctx context.Context, program string, waiting ...Node) er
 			return err
 		case <-ctx.Done():
 			return errs.Unavailable.Errorf("gave up waiting for %d of %d nodes to serve: see `chirpdb cluster status`, and %s",
-				len(waiting), total, filepath.Join(c.NodeDir(waiting[0].ID), logFile))
+				len(waiting), total, c.LogFile(waiting[0].ID))
 		case <-time.After(pollPeriod + time.Duration(total)*time.Millisecond):
 		}
 	}
@@ -148,15 +156,18 @@ func (c *Cluster) spawn(program string, node int, exits chan<- error) error {
 			return err
 		}
 	}
-	logPath := filepath.Join(dir, logFile)
+	logPath := c.LogFile(node)
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(program, "node", "--dir", dir, "--listen", string(c.Nodes[node].Address))
+	cmd := exec.Command(program, "node", "--dir", dir)
 	if c.Local.Memory != 0 {
 		cmd.Args = append(cmd.Args, "--memory", strconv.FormatInt(c.Local.Memory, 10))
+	}
+	if c.Local.RepairAfter != 0 {
+		cmd.Args = append(cmd.Args, "--repair-after", c.Local.RepairAfter.String())
 	}
 	cmd.Stdout, cmd.Stderr, cmd.Dir = log, log, "/"
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
@@ -190,7 +201,7 @@ func (c *Cluster) Stop(ctx context.Context, nodes ...Node) error {
 		}
 		running := 0
 		for _, n := range nodes {
-			pid, err := holder(c.NodeDir(n.ID))
+			pid, err := c.PID(n.ID)
 			if err != nil {
 				return err
 			} else if pid == 0 {

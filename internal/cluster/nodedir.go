@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -12,7 +13,15 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
-const nodeFile = "node.json"
+// The files of a node's directory, besides nodesCertFile.
+const (
+	nodeFile     = "node.json"
+	nodeCertFile = "node.pem"
+	nodeKeyFile  = "node.key"
+	// freshFile is there from Init until the node first runs. Without it, a node
+	// with no data knows that it has lost some, and never founds a catalog.
+	freshFile = "fresh"
+)
 
 // NodeDir is a node's directory. Its list of nodes is only a way in: once the
 // node reaches the catalog, it believes that.
@@ -21,17 +30,14 @@ type NodeDir struct {
 	Cluster   string      `json:"cluster"`
 	ID        int         `json:"node"`
 	Nodes     []Node      `json:"nodes"` // by number
-	Founders  []int       `json:"founders"`
 	FirstUser api.Account `json:"first_user"`
-	// Fresh is true only in the directories that Init made.
-	Fresh bool `json:"fresh,omitempty"`
 
 	Dir      string          `json:"-"`
 	Identity *trust.Identity `json:"-"`
 }
 
 func nodeFiles(own *trust.Pair, nodesCert, usersCert *[]byte) map[string]*[]byte {
-	return map[string]*[]byte{"node.pem": &own.Cert, "node.key": &own.Key, nodesCertFile: nodesCert, "users.pem": usersCert}
+	return map[string]*[]byte{nodeCertFile: &own.Cert, nodeKeyFile: &own.Key, nodesCertFile: nodesCert, "users.pem": usersCert}
 }
 
 // NodeDir returns a node's directory.
@@ -47,11 +53,17 @@ func (c *Cluster) writeNode(node int, fresh bool) error {
 	if err != nil {
 		return err
 	}
-	if err := writeFiles(c.NodeDir(node), nodeFiles(&own, &nodes.Cert, &users.Cert)); err != nil {
+	files := nodeFiles(&own, &nodes.Cert, &users.Cert)
+	if fresh {
+		files[freshFile] = new([]byte)
+	} else if err := os.RemoveAll(filepath.Join(c.NodeDir(node), freshFile)); err != nil {
+		return err
+	}
+	if err := writeFiles(c.NodeDir(node), files); err != nil {
 		return err
 	}
 	return writeSettings(filepath.Join(c.NodeDir(node), nodeFile), NodeDir{
-		header: header{format}, Cluster: c.ID, ID: node, Nodes: c.Nodes, Founders: c.Founders, FirstUser: c.FirstUser, Fresh: fresh,
+		header: header{format}, Cluster: c.ID, ID: node, Nodes: c.Nodes, FirstUser: c.FirstUser,
 	})
 }
 
@@ -83,6 +95,48 @@ func OpenNode(dir string) (*NodeDir, error) {
 
 // Self returns the node's own entry.
 func (d *NodeDir) Self() Node { return d.Nodes[d.ID] }
+
+// TLSFiles returns the paths of the node's certificate and key, and of the
+// nodes' authority.
+func (d *NodeDir) TLSFiles() (cert, key, authority string) {
+	return filepath.Join(d.Dir, nodeCertFile), filepath.Join(d.Dir, nodeKeyFile), filepath.Join(d.Dir, nodesCertFile)
+}
+
+// IfFresh calls found if the node has never run, and records that it now has.
+func (d *NodeDir) IfFresh(found func() error) error {
+	path := filepath.Join(d.Dir, freshFile)
+	if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err := found(); err != nil {
+		return err
+	}
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	dir, err := os.Open(d.Dir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
+
+// Under returns the node's own place on a disk, or its directory if disk is
+// empty. The name keeps apart nodes, and clusters, that are given the same disk:
+// each would take the other's files for rubbish.
+func (d *NodeDir) Under(disk string) string {
+	if disk == "" {
+		return d.Dir
+	}
+	return filepath.Join(disk, fmt.Sprintf("chirpdb-%.8s-node-%d", d.Cluster, d.ID))
+}
+
+// CatalogDir returns where the node keeps its part of the catalog, given its
+// data directory.
+func (d *NodeDir) CatalogDir(dataDir string) string {
+	return filepath.Join(d.Under(dataDir), "catalog")
+}
 
 // Share divides this machine between the nodes that have its host name. Half
 // of the memory is left for the system's file cache and for other programs.

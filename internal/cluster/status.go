@@ -35,7 +35,7 @@ func (c *Cluster) Status(ctx context.Context) ([]Status, error) {
 	defer probe.Close()
 	statuses := c.ask(ctx, probe, c.Members())
 	for i := range statuses {
-		if statuses[i].PID, err = holder(statuses[i].Dir); err != nil {
+		if statuses[i].PID, err = c.PID(statuses[i].Node); err != nil {
 			return nil, err
 		}
 	}

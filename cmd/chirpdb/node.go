@@ -1,0 +1,62 @@
+package main
+
+import (
+	"cmp"
+	"log/slog"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/node"
+)
+
+func init() { root.AddCommand(nodeCommand()) }
+
+// leastMemory is the smallest budget in which a job's tasks fit.
+const leastMemory = 16 << 20
+
+func nodeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "node --dir D",
+		Short: "Run one node in the foreground, logging to standard error",
+		Args:  cobra.NoArgs,
+	}
+	var c node.Config
+	level := slog.LevelInfo
+	f := cmd.Flags()
+	dir := f.String("dir", "", "the node's `directory`: a copy of nodes/N from the cluster's")
+	_ = cmd.MarkFlagRequired("dir") // fails only for a flag that doesn't exist
+	listen := f.String("listen", "", "the `address` to listen on, as [HOST]:PORT (default: the node's own)")
+	f.StringVar(&c.DataDir, "data-dir", "", "keep the catalog and segments under this `directory` (default: the node's)")
+	f.StringSliceVar(&c.SegmentDirs, "segment-dirs", nil, "deal the segments over these `directories`, one on each disk")
+	f.Var((*sizeFlag)(&c.Memory), "memory", "the budget for jobs (default: half the machine's, divided between its nodes)")
+	cores := f.Int("cores", 0, "cores to compute on (default: the machine's, divided between its nodes)")
+	repairFlag(f, &c.RepairAfter)
+	f.TextVar(&level, "log-level", level, "the least `level` to log: debug, info, warn or error")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if c.NodeDir, err = cluster.OpenNode(*dir); err != nil {
+			return err
+		}
+		if c.Listen, err = cluster.ParseAddress(cmp.Or(*listen, string(c.Self().Address))); err != nil {
+			return err
+		}
+		memoryShare, coreShare, err := c.Share()
+		if err != nil {
+			return err
+		}
+		if c.Memory = cmp.Or(c.Memory, memoryShare); c.Memory < leastMemory || *cores < 0 {
+			return errs.Invalid.Errorf("a node needs a core and %s of memory: check --cores and --memory", sizeText(leastMemory))
+		}
+		if c.RepairAfter < time.Second {
+			return errs.Invalid.Errorf("--repair-after must be at least 1s")
+		}
+		runtime.GOMAXPROCS(cmp.Or(*cores, coreShare))
+		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", c.ID))
+		return node.Run(cmd.Context(), c)
+	}
+	return cmd
+}

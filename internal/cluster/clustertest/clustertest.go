@@ -1,0 +1,158 @@
+// Package clustertest gives tests a real cluster: the chirpdb binary, one
+// process for each node, on loopback.
+package clustertest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+
+	// Without this, go test would keep a cached pass after the server changed.
+	_ "github.com/kestrel-ridge/chirpdb/internal/node"
+)
+
+// How the nodes are run.
+const (
+	Memory      = 256 << 20
+	RepairAfter = 6 * time.Second
+)
+
+// The binary is kept in the repository's bin directory, so that packages which
+// are tested together link it only once.
+var build = sync.OnceValues(func() (string, error) {
+	goMod, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", err
+	}
+	root := filepath.Dir(strings.TrimSpace(string(goMod)))
+	dir := filepath.Join(root, "bin", "test", strings.ReplaceAll(runtime.Version(), " ", "-"))
+	lock, err := cluster.Lock(dir)
+	for ; errors.Is(err, errs.Conflict); lock, err = cluster.Lock(dir) {
+		time.Sleep(50 * time.Millisecond)
+	}
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	program := filepath.Join(dir, "chirpdb")
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-s -w", "-o", program, "./cmd/chirpdb")
+	cmd.Dir = root
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%w: %s", err, out)
+	}
+	return program, nil
+})
+
+// Binary returns the path of chirpdb, built from this source tree.
+func Binary(t testing.TB) string {
+	t.Helper()
+	program, err := build()
+	must(t, err)
+	return program
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Cluster is a running local cluster.
+type Cluster struct {
+	*cluster.Cluster
+	t testing.TB
+}
+
+// Start runs a new cluster until the test ends. If the test fails, the end of
+// each node's log is shown.
+func Start(t testing.TB, nodes, segmentsPerNode int) *Cluster {
+	t.Helper()
+	dir, err := cluster.InitLocal(filepath.Join(t.TempDir(), "cluster"), nodes, segmentsPerNode, 0, cluster.Local{Memory: Memory, RepairAfter: RepairAfter})
+	must(t, err)
+	c := &Cluster{dir, t}
+
+	// The nodes are stopped when this pipe closes, so also if the test's process dies.
+	stopper := exec.Command("sh", "-c", `read -r _; exec "$0" cluster stop --dir "$1"`, Binary(t), c.Dir)
+	stopper.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	pipe, err := stopper.StdinPipe()
+	must(t, err)
+	must(t, stopper.Start())
+	t.Cleanup(func() {
+		if t.Failed() {
+			c.showLogs()
+		}
+		pipe.Close()
+		must(t, stopper.Wait())
+	})
+	c.Restart()
+	return c
+}
+
+func (c *Cluster) showLogs() {
+	const tail = 4 << 10
+	for _, n := range c.Nodes {
+		text, _ := os.ReadFile(c.LogFile(n.ID))
+		c.t.Logf("node %d:\n%s", n.ID, text[max(0, len(text)-tail):])
+	}
+}
+
+// Restart starts whichever nodes are down, and waits until all serve.
+func (c *Cluster) Restart() {
+	c.t.Helper()
+	must(c.t, c.Start(context.Background(), Binary(c.t)))
+}
+
+// Client returns the administrator's client. If some nodes are named, it talks
+// only to those.
+func (c *Cluster) Client(only ...int) *client.Client {
+	c.t.Helper()
+	return c.open(c.Dir, only)
+}
+
+// User adds an ordinary user, and returns their client.
+func (c *Cluster) User(name string, only ...int) *client.Client {
+	c.t.Helper()
+	must(c.t, c.AddUser(api.Caller{Name: name}, func(a api.Account) error { return c.Client().AddUser(c.t.Context(), a) }))
+	return c.open(c.UserDir(name), only)
+}
+
+func (c *Cluster) open(dir string, only []int) *client.Client {
+	c.t.Helper()
+	opened, err := client.Open(dir, only...)
+	must(c.t, err)
+	c.t.Cleanup(func() { opened.Close() })
+	return opened
+}
+
+// Signal sends a signal to a node, and to its catalog member if it has one.
+func (c *Cluster) Signal(node int, signal syscall.Signal) {
+	c.t.Helper()
+	pid, err := c.PID(node)
+	must(c.t, err)
+	if pid == 0 {
+		c.t.Fatalf("node %d is not running", node)
+	}
+	must(c.t, syscall.Kill(-pid, signal))
+}
+
+// Kill ends a node as a crash would, and waits until it has gone.
+func (c *Cluster) Kill(node int) {
+	c.t.Helper()
+	c.Signal(node, syscall.SIGKILL)
+	must(c.t, c.Stop(context.Background(), c.Nodes[node]))
+}
