@@ -113,8 +113,7 @@ func (c Coding) decodePacked(dst []float32, src []byte, first int64) {
 	oneByOne(dst[:done], src, first)
 	// Each copy runs past its byte's values, and the next overwrites the excess.
 	for _, code := range src[(first+done)/perByte:][:(int64(len(dst))-done-8)/perByte] {
-		values := table[code] // a local cannot overlap dst, so the copy needs no call
-		*(*[8]float32)(dst[done:]) = values
+		*(*[8]float32)(dst[done:]) = table[code]
 		done += perByte
 	}
 	oneByOne(dst[done:], src, first+done)

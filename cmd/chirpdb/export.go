@@ -1,0 +1,100 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/format"
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
+)
+
+func init() {
+	var path string
+	var part sampleRange
+	cmd := &cobra.Command{
+		Use:   "export NAME -o FILE",
+		Short: "Write a signal, or some of its samples, to a file",
+		Long: `The extension chooses the format:
+
+  .npy   any signal, decoded, with shape (time, channel, polarisation)
+  .dada  voltages, as PSRDADA
+  .fil   a filterbank's total power, for SIGPROC
+  .dat   a filterbank summed over the band, with an .inf, for PRESTO
+
+The file appears whole or not at all.`,
+		Args: cobra.ExactArgs(1),
+		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
+			info, err := c.Info(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			from, to, err := part.of(info.Signal)
+			if err != nil {
+				return err
+			}
+			if info.Open {
+				fmt.Fprintf(os.Stderr, "%s is still being ingested; it has %d samples so far\n", info.Ref(), info.Samples)
+			}
+			return writeFile(ctx, path, info.Meta, from, to, c.Reader(info.Signal))
+		}),
+	}
+	outputFlag(cmd, &path, "the `file` to write")
+	part.flags(cmd.Flags())
+	root.AddCommand(cmd)
+}
+
+func outputFlag(cmd *cobra.Command, path *string, usage string) {
+	cmd.Flags().StringVarP(path, "output", "o", "", usage)
+	_ = cmd.MarkFlagRequired("output") // fails only for a flag that does not exist
+}
+
+// sampleRange is the part of a signal chosen by --start and --samples.
+type sampleRange struct {
+	start, samples int64
+	set            *pflag.FlagSet
+}
+
+func (r *sampleRange) flags(f *pflag.FlagSet) {
+	r.set = f
+	f.Int64Var(&r.start, "start", 0, "the first `sample`, counting from 0")
+	f.Int64Var(&r.samples, "samples", 0, "how many `samples` of each stream (default: to the end)")
+}
+
+func (r *sampleRange) of(s client.Signal) (from, to int64, err error) {
+	n := r.samples
+	if !r.set.Changed("samples") {
+		n = s.Samples - r.start
+	}
+	if r.start < 0 || n < 1 || n > s.Samples-r.start {
+		return 0, 0, errs.Invalid.Errorf("%s has %d samples, and the range asked for is not within them; change --start or --samples", s.Ref(), s.Samples)
+	}
+	return r.start, r.start + n, nil
+}
+
+// writeFile exports with a progress bar, and reports what it wrote.
+func writeFile(ctx context.Context, path string, m signal.Meta, from, to int64, read format.Source) error {
+	bar := newProgress("writing " + path)
+	var done atomic.Int64
+	err := format.Export(ctx, path, m, from, to, func(ctx context.Context, box signal.Box, dst []byte) error {
+		defer func() { bar.Set(done.Add(box.Len()), to-from) }()
+		return read(ctx, box, dst)
+	})
+	if bar.Close(); err != nil {
+		return err
+	}
+	file, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return report(map[string]any{"file": path, "bytes": file.Size()}, func(w io.Writer) {
+		fmt.Fprintf(w, "wrote %s (%s)\n", path, sizeText(file.Size()))
+	})
+}

@@ -1,0 +1,36 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-ridge/chirpdb/internal/generate"
+)
+
+func init() {
+	var path string
+	var config generate.Config
+	cmd := &cobra.Command{
+		Use:   "generate -o FILE.dada --samples N --dm X",
+		Short: "Make up a recording of a dispersed pulsar in noise",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			pulsar, err := generate.New(config)
+			if err != nil {
+				return err
+			}
+			return writeFile(cmd.Context(), path, pulsar.Meta(), 0, pulsar.Meta().Samples, pulsar.Read)
+		},
+	}
+	outputFlag(cmd, &path, "the `file` to write: .dada or .npy")
+	f := cmd.Flags()
+	f.Int64Var(&config.Samples, "samples", 0, "`samples` in each stream")
+	f.Float64Var(&config.DM, "dm", 0, "dispersion measure in `pc/cm^3`")
+	f.Float64Var(&config.FreqMHz, "freq", 0, "centre of the band in `MHz` (default 1400)")
+	f.Float64Var(&config.BWMHz, "bw", 0, "width of the band in `MHz`, negative for lower sideband (default 64)")
+	f.IntVar(&config.NPol, "npol", 0, "`polarisations`: 1 (the default) or 2")
+	f.IntVar(&config.NChan, "nchan", 0, "`channels` (default 1)")
+	f.Float64Var(&config.Period, "period", 0, "`seconds` between pulses (default: up to 8 pulses in the file)")
+	f.Uint64Var(&config.Seed, "seed", 0, "the same `seed` gives the same samples")
+	f.BoolVar(&config.Float, "float", false, "make 32-bit floats, not 8-bit integers")
+	root.AddCommand(cmd)
+}

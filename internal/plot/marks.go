@@ -1,0 +1,127 @@
+package plot
+
+import (
+	"image"
+	"image/color"
+	"slices"
+
+	"gonum.org/v1/plot"
+	"gonum.org/v1/plot/palette"
+	"gonum.org/v1/plot/palette/moreland"
+	"gonum.org/v1/plot/plotter"
+	"gonum.org/v1/plot/vg"
+)
+
+// span is a range on an axis.
+type span struct{ low, high float64 }
+
+func (s span) at(fraction float64) float64 { return s.low + fraction*(s.high-s.low) }
+
+func (s span) set(axis *plot.Axis) { axis.Min, axis.Max = s.low, s.high }
+
+// quantile returns the value below which some fraction of values lie.
+func quantile(values []float64, fraction float64) float64 {
+	return slices.Sorted(slices.Values(values))[int(fraction*float64(len(values)-1))]
+}
+
+// around returns a range that holds all the values with a little to spare.
+func around(values ...[]float64) span {
+	all := slices.Concat(values...)
+	s := span{slices.Min(all), slices.Max(all)}
+	if s.low == s.high {
+		return span{s.low - 1, s.high + 1}
+	}
+	return span{s.at(-0.06), s.at(1.06)}
+}
+
+// addCurve draws values that evenly fill a range of x.
+func addCurve(p *plot.Plot, values []float64, x span) {
+	line := &plotter.Line{XYs: make(plotter.XYs, len(values)), LineStyle: plotter.DefaultLineStyle}
+	for i, v := range values {
+		line.XYs[i] = plotter.XY{X: x.at((float64(i) + 0.5) / float64(len(values))), Y: v}
+	}
+	line.Width = 0.6
+	p.Add(line)
+	x.set(&p.X)
+	around(values).set(&p.Y)
+}
+
+// shades returns a colour scale for some images. It ignores their few most
+// extreme values, which would leave the rest one colour.
+func shades(images ...[][]float64) palette.ColorMap {
+	all := slices.Concat(slices.Concat(images...)...)
+	s := span{quantile(all, 0.01), quantile(all, 0.998)}
+	if s.low == s.high {
+		s = around(all)
+	}
+	colours := moreland.ExtendedBlackBody()
+	colours.SetMin(s.low)
+	colours.SetMax(s.high)
+	return colours
+}
+
+// addImage draws rows of values from the bottom up.
+func addImage(p *plot.Plot, rows [][]float64, x, y span, colours palette.ColorMap) {
+	// Enlarging it here keeps a coarse image's cells square-edged.
+	wide, high := max(1, 1000/len(rows[0])), max(1, 600/len(rows))
+	picture := image.NewRGBA(image.Rect(0, 0, wide*len(rows[0]), high*len(rows)))
+	table := colours.Palette(256).Colors()
+	for r, row := range rows {
+		for c, v := range row {
+			level := (v - colours.Min()) / (colours.Max() - colours.Min())
+			shade := color.RGBAModel.Convert(table[int(255*max(0, min(level, 1)))]).(color.RGBA)
+			for i := range wide * high {
+				picture.SetRGBA(c*wide+i%wide, (len(rows)-1-r)*high+i/wide, shade)
+			}
+		}
+	}
+	p.Add(plotter.NewImage(picture, x.low, y.low, x.high, y.high))
+	x.set(&p.X)
+	y.set(&p.Y)
+}
+
+// addColourBar explains a colour scale in the right margin.
+func (f *Figure) addColourBar(colours palette.ColorMap, y0, y1 vg.Length, label string) {
+	p := f.add(figureWidth-18, y0, figureWidth-8, y1, "", label)
+	p.X.Tick.Marker = plot.ConstantTicks{}
+	p.Y.Label.Padding = 2
+	s, ramp := span{colours.Min(), colours.Max()}, make([][]float64, 256)
+	for i := range ramp {
+		ramp[i] = []float64{s.at(float64(i) / 255)}
+	}
+	addImage(p, ramp, span{0, 1}, s, colours)
+}
+
+func mean(values []float64) (sum float64) {
+	for _, v := range values {
+		sum += v
+	}
+	return sum / float64(len(values))
+}
+
+// columnMeans averages an image's rows.
+func columnMeans(rows [][]float64) []float64 {
+	means := make([]float64, len(rows[0]))
+	for _, row := range rows {
+		for c, v := range row {
+			means[c] += v / float64(len(rows))
+		}
+	}
+	return means
+}
+
+// flatten divides each row by its median, which takes out the bandpass.
+func flatten(rows [][]float64) [][]float64 {
+	for _, row := range rows {
+		scale := quantile(row, 0.5)
+		if scale <= 0 {
+			scale = mean(row)
+		}
+		for c := range row {
+			if scale > 0 {
+				row[c] /= scale
+			}
+		}
+	}
+	return rows
+}
