@@ -28,3 +28,17 @@ func LoadFrames(dst []Vec, src []complex64, squares *[FrameScratch]Vec) {
 // terms, p becomes complex(|p|^2, |q|^2) and q becomes conj(p)*q. Without, the
 // real parts of p become |p|^2 + |q|^2, and q is unchanged.
 func Detect(p, q []Vec, cross bool) { products(p, q[:len(p)], cross) }
+
+// SumLanes adds up runs of lanes. Run i ends before lane ends[i], where the next
+// begins. Lane j of sums[i] gets its total in row j of the square, and the rest of
+// sums is scratch.
+func SumLanes(sums, square *[Lanes]Vec, ends []int) {
+	shuffles.transpose(sums, square)
+	from := 0
+	for i, to := range ends {
+		if to > i+1 { // or else the run is one lane, and already in place
+			addRows(&sums[i], sums[from:to])
+		}
+		from = to
+	}
+}

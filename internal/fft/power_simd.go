@@ -28,3 +28,14 @@ func products(p, q []Vec, cross bool) {
 		cx{pp, qq}.store(atP)
 	}
 }
+
+// addRows equals: for each row of p, sum += row, from zero.
+func addRows(sum *Vec, p []Vec) {
+	for l := 0; l < half; l += vectorBytes(cx{}.re) {
+		var total cx
+		for i := range p {
+			total = total.add(load(unsafe.Add(unsafe.Pointer(&p[i]), l)))
+		}
+		total.store(unsafe.Add(unsafe.Pointer(sum), l))
+	}
+}

@@ -97,11 +97,8 @@ func (d *Detector) addTile(sums []float64, tile []byte, task, reducer int) error
 	values, width := signal.As[float32](data), int64(d.width)
 	for group, s := range l.runs() {
 		at := (group-cells.groups.from)*cells.samples.len() + s.from - cells.samples.from
-		dst := sums[at*width:][:s.len()*width]
-		for i, v := range values[:len(dst)] {
-			dst[i] += float64(v)
-		}
-		values = values[len(dst):]
+		addTo(sums[at*width:], values[:s.len()*width])
+		values = values[s.len()*width:]
 	}
 	return nil
 }

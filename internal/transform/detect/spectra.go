@@ -1,6 +1,8 @@
 package detect
 
 import (
+	"slices"
+
 	"github.com/kestrel-ridge/chirpdb/internal/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
@@ -27,44 +29,38 @@ func newFramePlan(frame, products int) *framePlan {
 // spectra detects frames of more than one sample. It collects a frame for each
 // lane, whatever cells they go to, and transforms them together.
 type spectra struct {
-	columns *fft.Columns
-	frame   int
-	cross   bool
+	columns         *fft.Columns
+	frame, products int
 
 	samples [][]complex64 // for each polarisation, the frames that are waiting
-	panels  [2][]fft.Vec  // the second stays zero if there is one polarisation
+	// Panels have at least Lanes rows. The second stays zero if there is one
+	// polarisation.
+	panels  [2][]fft.Vec
 	squares *[fft.FrameScratch]fft.Vec
-	waiting []laneRun
-	lanes   int // that are waiting
 	energy  float64
-}
 
-// laneRun is consecutive lanes that go to one cell.
-type laneRun struct {
-	cell     []float64
-	from, to int
+	// Lanes up to ends[i], from the end before, are waiting to go to cells[i].
+	cells [][]float64
+	ends  []int
+	lanes int
 }
 
 func frameScratchBytes(frame int) int {
 	if frame == 1 {
 		return 0
 	}
-	return (fft.FrameScratch + 4*frame + 2) * fft.VecBytes
+	return (fft.FrameScratch + 4*max(frame, fft.Lanes)) * fft.VecBytes
 }
 
 func newSpectra(d *Detector, env flow.Env) *spectra {
-	s := &spectra{columns: d.frames().columns, frame: d.Frame, cross: d.Products == 4}
+	s := &spectra{columns: d.frames().columns, frame: d.Frame, products: d.Products}
 	scratch := env.Scratch(frameScratchBytes(d.Frame))
 	clear(scratch)
-	take := func(vecs int) []byte {
-		b := scratch[:vecs*fft.VecBytes]
-		scratch = scratch[len(b):]
-		return b
-	}
-	s.squares = (*[fft.FrameScratch]fft.Vec)(fft.Vecs(take(fft.FrameScratch)))
-	s.panels = [2][]fft.Vec{fft.Vecs(take(d.Frame)), fft.Vecs(take(d.Frame))}
-	for range d.recipe.Input.NPol {
-		s.samples = append(s.samples, signal.As[complex64](take(d.Frame+1)))
+	s.squares = (*[fft.FrameScratch]fft.Vec)(fft.Vecs(scratch))
+	parts := slices.Collect(slices.Chunk(scratch[fft.FrameScratch*fft.VecBytes:], max(d.Frame, fft.Lanes)*fft.VecBytes))
+	s.panels = [2][]fft.Vec{fft.Vecs(parts[0]), fft.Vecs(parts[1])}
+	for _, part := range parts[2:][:d.recipe.Input.NPol] {
+		s.samples = append(s.samples, signal.As[complex64](part))
 	}
 	return s
 }
@@ -72,15 +68,22 @@ func newSpectra(d *Detector, env flow.Env) *spectra {
 // add adds the power of whole frames to a cell, now or by the time of finish.
 func (s *spectra) add(cell []float64, p, q []complex64) {
 	for len(p) > 0 {
+		pols := [][]complex64{p, q}[:len(s.samples)]
 		at := s.lanes * s.frame
-		n := copy(s.samples[0][at:fft.Lanes*s.frame], p)
-		if p = p[n:]; len(q) > 0 {
-			q = q[copy(s.samples[1][at:], q[:n]):]
+		n := min(len(p), fft.Lanes*s.frame-at)
+		s.lanes += n / s.frame
+		s.cells, s.ends = append(s.cells, cell), append(s.ends, s.lanes)
+		if at == 0 && len(p) >= len(s.samples[0]) {
+			s.flush(pols)
+		} else {
+			for pol, samples := range pols {
+				copy(s.samples[pol][at:], samples[:n])
+			}
+			if s.lanes == fft.Lanes {
+				s.flush(s.samples)
+			}
 		}
-		run := laneRun{cell, s.lanes, s.lanes + n/s.frame}
-		if s.waiting, s.lanes = append(s.waiting, run), run.to; s.lanes == fft.Lanes {
-			s.flush()
-		}
+		p, q = p[n:], q[min(n, len(q)):]
 	}
 }
 
@@ -89,42 +92,39 @@ func (s *spectra) finish() float64 {
 	for _, samples := range s.samples {
 		clear(samples[s.lanes*s.frame:])
 	}
-	s.flush()
+	s.flush(s.samples)
 	return s.energy
 }
 
-func (s *spectra) flush() {
-	for pol, samples := range s.samples {
-		fft.LoadFrames(s.panels[pol], samples, s.squares)
-		s.energy += fft.Energy(s.panels[pol])
-		s.columns.Forward(s.panels[pol])
+// flush detects the frames at the start of each polarisation.
+func (s *spectra) flush(pols [][]complex64) {
+	for pol, samples := range pols {
+		panel := s.panels[pol][:s.frame]
+		fft.LoadFrames(panel, samples, s.squares)
+		s.energy += fft.Energy(panel)
+		s.columns.Forward(panel)
 	}
-	fft.Detect(s.panels[0], s.panels[1], s.cross)
-	for _, run := range s.waiting {
-		for product := range len(run.cell) / s.frame {
-			addLanes(run.cell[product*s.frame:], s.panels[product/2], product%2 == 1, run.from, run.to)
-		}
-	}
-	s.waiting, s.lanes = s.waiting[:0], 0
-}
+	fft.Detect(s.panels[0][:s.frame], s.panels[1], s.products == 4)
 
-// addLanes adds to each sum lanes [from, to) of the real or imaginary part of a row.
-func addLanes(sums []float64, panel []fft.Vec, imaginary bool, from, to int) {
-	sums = sums[:len(panel)]
-	for i := range panel {
-		v := &panel[i].Re
-		if imaginary {
-			v = &panel[i].Im
-		}
-		var sum float32
-		if to-from == fft.Lanes {
-			sum = (v[0] + v[1] + (v[2] + v[3]) + (v[4] + v[5] + (v[6] + v[7]))) +
-				(v[8] + v[9] + (v[10] + v[11]) + (v[12] + v[13] + (v[14] + v[15])))
-		} else {
-			for _, x := range v[from:to] {
-				sum += x
+	sums, rows := (*[fft.Lanes]fft.Vec)(s.squares[:]), min(s.frame, fft.Lanes)
+	for product := 0; product < s.products; product += 2 { // a panel holds two
+		for row := 0; row < s.frame; row += rows {
+			fft.SumLanes(sums, (*[fft.Lanes]fft.Vec)(s.panels[product/2][row:]), s.ends)
+			for i, cell := range s.cells {
+				addTo(cell[product*s.frame+row:], sums[i].Re[:rows])
+				if s.products > 1 {
+					addTo(cell[(product+1)*s.frame+row:], sums[i].Im[:rows])
+				}
 			}
 		}
-		sums[i] += float64(sum)
+	}
+	s.cells, s.ends, s.lanes = s.cells[:0], s.ends[:0], 0
+}
+
+// addTo adds values to the first sums.
+func addTo(sums []float64, values []float32) {
+	sums = sums[:len(values)]
+	for i, v := range values {
+		sums[i] += float64(v)
 	}
 }
