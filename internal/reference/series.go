@@ -56,13 +56,19 @@ type source func(ctx context.Context, from int64, dst []complex128) error
 // load makes a series from a source. The caller closes it.
 func (w *workspace) load(ctx context.Context, n int64, src source) (*series, error) {
 	s := &series{w: w, n: n, rows: 1, cols: n}
-	for rows := int64(2); n > minChunk && rows <= maxRows && rows*rows <= n; rows++ {
+	if err := s.allocate(); err != nil {
+		return nil, fmt.Errorf("making room for %d MiB of the reference: %w", n*valueBytes>>20, err)
+	}
+	most := int64(maxRows)
+	if s.file != nil {
+		// Each row of a chunk of columns is a system call, so rows are as few as
+		// keep a whole one within a chunk.
+		most = min(most, max(n/maxChunk, 256))
+	}
+	for rows := int64(2); n > minChunk && rows <= most && rows*rows <= n; rows++ {
 		if n%rows == 0 {
 			s.rows, s.cols = rows, n/rows
 		}
-	}
-	if err := s.allocate(); err != nil {
-		return nil, fmt.Errorf("making room for %d MiB of the reference: %w", n*valueBytes>>20, err)
 	}
 	if err := s.fill(ctx, src); err != nil {
 		s.close()
