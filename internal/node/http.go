@@ -58,6 +58,9 @@ func (s *services) publicRoutes() {
 	s.forAdmins("POST /v1/nodes/{id}/drain", s.onNode(func(c *call, id int) error { return s.members.Drain(c.ctx, id) }))
 	s.forAdmins("DELETE /v1/nodes/{id}/drain", s.onNode(func(c *call, id int) error { return s.members.Activate(c.ctx, id) }))
 
+	s.forUsers("GET /v1/catalog", s.catalogSeats)
+	s.forAdmins("GET /v1/catalog/backup", s.backUpCatalog)
+
 	s.routes.HandleFunc("GET /metrics", s.serveMetrics)
 	s.forAdmins("GET /debug/pprof/", plain(pprof.Index))
 	s.forAdmins("GET /debug/pprof/profile", plain(pprof.Profile))

@@ -4,14 +4,19 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog/host"
+	"github.com/kestrel-ridge/chirpdb/internal/member"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
@@ -140,4 +145,81 @@ func BenchmarkMillionKeys(b *testing.B) {
 	c.kill(0, 1, 2)
 	c.wipe(0)
 	step("restore", func() { must(host.Restore(ctx, c.config(0), "", &backup)) })
+}
+
+// BenchmarkBusyNode counts how often a two-core node loses its claim in 20 s beside goroutines that never yield.
+func BenchmarkBusyNode(b *testing.B) {
+	for _, spinners := range []int{2, 8, 32, 128} {
+		b.Run(fmt.Sprint(spinners, "spinners"), func(b *testing.B) {
+			c := newCluster(b, 4)
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+			var stop atomic.Bool
+			defer stop.Store(true)
+			for range spinners {
+				go func() {
+					for !stop.Load() { //nolint:revive // it spins
+					}
+				}()
+			}
+			lost := 0
+			var commits []time.Duration
+			for began := time.Now(); time.Since(began) < 20*time.Second; {
+				claim, err := c.Catalog().Claim(b.Context(), nil, "claim", 0)
+				for err == nil && time.Since(began) < 20*time.Second {
+					commits = append(commits, timed(func() { _, err = c.Catalog().Commit(b.Context(), []catalog.Cond{claim.Fence}) }))
+				}
+				if err != nil {
+					lost++
+				}
+			}
+			b.ReportMetric(float64(lost), "lost")
+			reportSpread(b, "commit", append(commits, 0))
+		})
+	}
+}
+
+// BenchmarkThousandNodes joins a thousand views in this process, and measures them and the members at rest.
+func BenchmarkThousandNodes(b *testing.B) {
+	const nodes = 1000
+	c, ctx := newCluster(b, 4), b.Context()
+	for node := 4; node < nodes; node++ {
+		must(c.view.Add(ctx, member.Addrs{Addr: fmt.Sprint(node)}, 4))
+	}
+	var joins sync.WaitGroup
+	took := timed(func() {
+		for node := 4; node < nodes; node++ {
+			client := c.unwitnessed(node)
+			joins.Go(func() { must(member.Join(ctx, client, node)) })
+		}
+		joins.Wait()
+	})
+	b.ReportMetric(took.Seconds(), "join-s")
+	cpu := func() (clients, members float64) {
+		for _, p := range must(procfs.AllProcs()) {
+			stat, _ := p.Stat()
+			for _, node := range c.processes {
+				if stat.PPID == node.Process.Pid {
+					members += stat.CPUTime()
+				}
+			}
+		}
+		return must(must(procfs.Self()).Stat()).CPUTime(), members
+	}
+	time.Sleep(5 * time.Second)
+	clients, members := cpu()
+	time.Sleep(20 * time.Second)
+	clientsAfter, membersAfter := cpu()
+	b.ReportMetric((clientsAfter-clients)/20/nodes*100, "%core/node")
+	b.ReportMetric((membersAfter-members)/20/3*100, "%core/member")
+
+	victim, condemned := c.leader(), map[int]bool{}
+	c.kill(victim)
+	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(10 * time.Millisecond) {
+		for node := range nodes {
+			if !c.view.Live(node) && node != victim {
+				condemned[node] = true
+			}
+		}
+	}
+	b.ReportMetric(float64(len(condemned)), "condemned-with-leader")
 }

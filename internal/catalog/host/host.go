@@ -74,6 +74,7 @@ type Host struct {
 	peers   *exchange.Peers // its own, since it must work before there is a view
 	ledger  *ledger
 	view    atomic.Pointer[member.View]
+	joined  uint64
 
 	adopting sync.Mutex
 	roster   atomic.Pointer[Roster]
@@ -154,6 +155,10 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := h.adoptRecord(roster.Get(rosterKey)); err != nil {
+		return nil, err
+	}
+	h.joined = h.Roster().Incarnation
 	h.tasks.Go(func() { h.followRoster(h.life, roster) })
 	view, err := member.Join(ctx, h.catalog, h.cfg.Node)
 	if err != nil {
@@ -163,6 +168,9 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	h.tasks.Go(func() { view.Lead(h.life, "catalog", h.steward) })
 	return view, nil
 }
+
+// Joined returns the incarnation that Join found.
+func (h *Host) Joined() uint64 { return h.joined }
 
 // Close gives up the node's session, and then stops its member.
 func (h *Host) Close() {

@@ -51,3 +51,11 @@ func Restore(ctx context.Context, cfg Config, cluster string, backup io.Reader) 
 	}
 	return info, writeRoster(cfg.Dir, r)
 }
+
+// Announce tells a stopped node of a restore made on another, so that it never serves the catalog that it knew.
+func Announce(restored, to Config) error {
+	if err := os.MkdirAll(to.Dir, 0o700); err != nil {
+		return err
+	}
+	return writeRoster(to.Dir, readRoster(restored.Dir))
+}

@@ -1,0 +1,39 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net/http"
+)
+
+// CatalogSeat is a node that witnesses the catalog's commits. A member also keeps a copy of the catalog.
+type CatalogSeat struct {
+	Node    int    `json:"node"`
+	Address string `json:"addr"`
+	Member  bool   `json:"member"`
+}
+
+// CatalogStatus says where the catalog is kept.
+type CatalogStatus struct {
+	// Incarnation is 0 until the first restore, and then the time of the last, in microseconds since 1970.
+	Incarnation uint64        `json:"incarnation"`
+	Seats       []CatalogSeat `json:"seats"`
+}
+
+// CatalogStatus returns where the catalog is kept.
+func (c *Client) CatalogStatus(ctx context.Context) (CatalogStatus, error) {
+	return call[CatalogStatus](ctx, c, brief, get("/v1/catalog"))
+}
+
+// BackUpCatalog gives save a backup of the catalog, and a new one each time that
+// save fails with errs.Unavailable. It needs an administrator.
+func (c *Client) BackUpCatalog(ctx context.Context, save func(io.Reader) error) error {
+	return c.retry(ctx, brief, anyNode, func(node int) error {
+		reply, err := c.peers.Do(ctx, node, http.MethodGet, "/v1/catalog/backup")
+		if err != nil {
+			return err
+		}
+		defer reply.Close()
+		return save(reply)
+	})
+}

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/clustertest"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+func TestCatalogBackupOutlivesEveryMember(t *testing.T) {
+	t.Parallel()
+	c, dir := clustertest.Start(t, 3, 1), t.TempDir()
+	run := func(succeeds bool, args ...string) string {
+		t.Helper()
+		cmd := exec.Command(clustertest.Binary(t), append(args, "--cluster", c.Dir)...)
+		cmd.Dir = dir
+		out, err := cmd.CombinedOutput()
+		if (err == nil) != succeeds {
+			t.Fatalf("chirpdb %s: %v\n%s", strings.Join(args, " "), err, out)
+		}
+		return string(out)
+	}
+	run(true, "generate", "-o", "a.dada", "--samples", "65536", "--dm", "0.1")
+	run(true, "ingest", "kept", "a.dada")
+	before := run(true, "check", "kept", "--json")
+	run(true, "catalog", "backup", "backup.gz")
+	run(true, "ingest", "later", "a.dada")
+	if err := c.User("ada").BackUpCatalog(t.Context(), func(io.Reader) error { return nil }); !errors.Is(err, errs.Denied) {
+		t.Errorf("a backup by an ordinary user: %v", err)
+	}
+	if out := run(false, "catalog", "restore", "backup.gz"); !strings.Contains(out, "must be stopped") {
+		t.Errorf("a restore into a running cluster: %s", out)
+	}
+
+	for node := range c.Nodes {
+		c.Kill(node)
+		if err := os.RemoveAll(filepath.Join(c.NodeDir(node), "catalog")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if out := run(false, "catalog", "restore", "a.dada"); !strings.Contains(out, "not a catalog backup") {
+		t.Errorf("a restore from a recording: %s", out)
+	}
+	run(true, "catalog", "restore", "backup.gz")
+	c.Restart()
+	if after := run(true, "check", "kept", "--json"); after != before {
+		t.Errorf("the signal was %s, and is %s", before, after)
+	}
+	// Storage finds on the segments what was ingested after the backup.
+	admin := c.Client()
+	for _, err := admin.Info(t.Context(), "later"); err != nil; _, err = admin.Info(t.Context(), "later") {
+		if !errors.Is(err, errs.NotFound) {
+			t.Fatal(err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	if users := run(true, "user", "list"); strings.Contains(users, "ada") {
+		t.Errorf("a user added after the backup is listed:\n%s", users)
+	}
+	run(true, "ingest", "new", "a.dada")
+}

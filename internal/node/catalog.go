@@ -1,0 +1,64 @@
+package node
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog/host"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/member"
+)
+
+func (c Config) hostConfig() host.Config {
+	config := host.Config{Node: c.ID, Dir: c.CatalogDir(c.DataDir), Listen: c.Listen.Catalog()}
+	config.CertFile, config.KeyFile, config.CAFile = c.TLSFiles()
+	for _, n := range c.Nodes {
+		state := member.Active
+		if n.Removed {
+			state = member.Removed
+		}
+		config.Nodes = append(config.Nodes, member.Node{ID: n.ID, Addrs: addrsOf(n.Address), Segments: n.Segments, State: state})
+	}
+	return config
+}
+
+func (s *services) catalogSeats(*call) (any, error) { return s.host.Roster(), nil }
+
+// backUpCatalog streams a backup. One that fails part-way lacks its end, which the client checks for.
+func (s *services) backUpCatalog(c *call) (any, error) {
+	c.w.Header().Set("Content-Type", "application/gzip")
+	return nil, s.host.Catalog().Backup(c.ctx, s.Cluster, c.w)
+}
+
+// leaveIfRestored ends a node that ran through a restore. What it remembers of
+// versions and jobs may be of a history that no longer happened.
+func (s *services) leaveIfRestored(ctx context.Context) error {
+	for joined := s.host.Joined(); catalog.Pause(ctx, time.Second/4); {
+		if s.host.Roster().Incarnation != joined {
+			return errs.Conflict.Errorf("the catalog was restored from a backup while node %d was running: start the node again", s.ID)
+		}
+	}
+	return nil
+}
+
+// RestoreCatalog restores a backup on the first of some stopped nodes, and tells the rest.
+func RestoreCatalog(ctx context.Context, backup io.Reader, nodes ...Config) (catalog.BackupInfo, error) {
+	for _, c := range nodes {
+		lock, err := cluster.Lock(c.Dir)
+		if err != nil {
+			return catalog.BackupInfo{}, errs.From(err).Kind.Errorf("node %d must be stopped for a restore: %w", c.ID, err)
+		}
+		defer lock.Close()
+	}
+	first := nodes[0].hostConfig()
+	info, err := host.Restore(ctx, first, nodes[0].Cluster, backup)
+	for _, other := range nodes[1:] {
+		if err == nil {
+			err = host.Announce(first, other.hostConfig())
+		}
+	}
+	return info, err
+}
