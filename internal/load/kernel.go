@@ -74,12 +74,13 @@ func readCounters(devices map[uint64]int64) (counters, error) {
 }
 
 // cpuShare is the part of its processors that the node would get if it used
-// cores of them, against the threads of other programs.
+// cores of them, against the threads of other programs. It also returns the
+// mean number of its own runnable threads.
 //
 // Busy time cannot tell one rival on a processor from ten. The run queue can,
 // but is counted for the whole machine, so its excess is laid on the
 // processors that were full.
-func cpuShare(from, to *counters, cores int) float64 {
+func cpuShare(from, to *counters, cores int) (share, own float64) {
 	seconds := to.at.Sub(from.at).Seconds()
 	use := func(cpu int64) float64 { return min(1, (to.busy[cpu]-from.busy[cpu])/seconds) }
 	const full = 0.85
@@ -95,11 +96,11 @@ func cpuShare(from, to *counters, cores int) float64 {
 		}
 	}
 	if ours <= 0 {
-		return 1
+		return 1, 0
 	}
 	waiting := max(0, (from.runnable+to.runnable)/2-machine) * fullOfOurs / max(1, fullOnMachine)
 	foreign := max(0, 1-(to.ownCPU-from.ownCPU)/seconds/ours)
-	return min(1, float64(len(to.allowed))/(float64(cores)+foreign*(ours+waiting)))
+	return min(1, float64(len(to.allowed))/(float64(cores)+foreign*(ours+waiting))), (1 - foreign) * (ours + waiting)
 }
 
 // diskShare is the same for the node's devices. One program can keep many

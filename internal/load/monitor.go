@@ -189,7 +189,11 @@ func (m *Monitor) learn(from, to *counters) {
 	// The peak halves in about two minutes, in case the link has got worse.
 	m.linkPeak = max(link, m.linkPeak*max(0, 1-to.at.Sub(from.at).Seconds()/180))
 	r := &m.report
-	r.CPU, r.Disk, r.Network = cpuShare(from, to, r.Cores), diskShare(from, to), 1/(1+link/m.rates().Wire)
+	r.CPU, r.Threads = cpuShare(from, to, r.Cores)
+	r.Disk, r.Network = diskShare(from, to), 1/(1+link/m.rates().Wire)
+	if m.handled > 0 || m.meters[Fetch].active+m.meters[Send].active+m.meters[Store].active > 0 {
+		r.Network = 1 // the traffic is that of jobs, which the planner counts as queue
+	}
 
 	// Processor time that tasks did not spend computing went on moving bytes.
 	// The books are closed only over spans of steady work, which leaves out

@@ -25,6 +25,9 @@ type Report struct {
 	CPU     float64 `json:"cpu"`
 	Disk    float64 `json:"disk"`
 	Network float64 `json:"network"`
+	// Threads is the mean number of this node's own runnable threads. The other
+	// nodes of its Pool take them for another program's.
+	Threads float64 `json:"threads"`
 
 	Usage
 	DiskFree int64 `json:"disk_free"`

@@ -15,6 +15,9 @@ const (
 	// Each doubling of the width must gain this much, so that a job does not
 	// take nodes that barely help it.
 	widthPrice = 0.02
+	// Staying is preferred by this much. A move loads links that others need,
+	// and a narrow gain rests on the least certain of the rates.
+	stayBonus = 0.02
 	// A rebalance must gain this much, because the uses that it counts on may
 	// never come.
 	rebalanceMargin = 0.1
@@ -25,10 +28,10 @@ const (
 // candidate is a judged plan with all that is needed to compare and run it.
 type candidate struct {
 	judged
-	placement string
-	shape     flow.Shape
-	move      judged // of a rebalance
-	score     float64
+	method, placement string
+	shape             flow.Shape
+	move              judged // of a rebalance
+	score             float64
 }
 
 type cutKey struct {
@@ -146,10 +149,16 @@ func (s *search) tryMethod(method string, input *layout) error {
 	order, healthy := s.rankFor(first.stages, input, s.Seed)
 	allowed := func(placement string) bool { return s.Placement == "" || s.Placement == placement }
 	try := func(placement string, nodes []int, in *layout, move judged) float64 {
-		c := s.bestCut(layoutPlan{method: method, nodes: nodes, input: in, dealt: placement == Naive}, first)
-		c.placement, c.move = placement, move
+		c := s.bestCut(method, layoutPlan{nodes: nodes, input: in, dealt: placement == Naive}, first)
+		c.method, c.placement, c.move = method, placement, move
 		if c.score = s.score(&c.judged); placement == Rebalance {
 			c.score = (c.score + move.worst/float64(1+max(0, s.Uses))) * (1 + rebalanceMargin)
+		} else if placement == Stay {
+			c.score *= 1 - stayBonus
+		}
+		if placement == Spread && s.Width == 0 { // more nodes than tasks would only stand by
+			most := slices.MaxFunc(c.layoutPlan.stages, func(a, b flow.Stage) int { return a.Tasks - b.Tasks })
+			c.nodes = nodes[:max(1, min(len(nodes), most.Tasks))]
 		}
 		s.found = append(s.found, c)
 		return c.score
@@ -161,35 +170,45 @@ func (s *search) tryMethod(method string, input *layout) error {
 	} else if allowed(Stay) {
 		try(Stay, holders, input, judged{})
 	}
-	widths := widths(len(order), healthy)
-	if s.Width > 0 {
-		widths = []int{s.Width}
+	// Of some kinds of plan, one width is enough to show.
+	bestOf := func(placement string, from []int, healthy int, in *layout, move judged) {
+		before := len(s.found)
+		narrow(s.widths(from, healthy), func(w int) float64 { return try(placement, from[:w], in, move) })
+		s.found = append(s.found[:before], slices.MinFunc(s.found[before:], byScore))
 	}
 	if allowed(Spread) {
 		stay := len(s.found) - 1
-		narrow(widths, func(w int) float64 {
+		narrow(s.widths(order, healthy), func(w int) float64 {
 			if allowed(Stay) && slices.Equal(order[:w], holders) {
 				return s.found[stay].score // the same plan
 			}
 			return try(Spread, order[:w], input, judged{})
 		})
+		if others := apart(order, input, first.stages); len(others) >= max(1, s.Width) {
+			bestOf(Spread, others, len(others), input, judged{})
+		}
 	}
 	even := evenLayout(order, len(s.Pieces), input.bytes)
 	skewed := slices.Max(input.supply)*float64(len(even.holders)) > 1.9 && len(even.holders) > len(input.holders)
 	if s.Placement == Rebalance || allowed(Rebalance) && skewed {
 		move := flow.Stage{Tasks: len(s.Pieces), ReadBytes: int64(input.bytes), StoreBytes: int64(input.bytes)}
 		cost := s.judge(layoutPlan{stages: []flow.Stage{move}, nodes: even.holders, input: input, dealt: true})
-		before := len(s.found)
-		narrow(widths, func(w int) float64 { return try(Rebalance, order[:w], even, cost) })
-		s.found = append(s.found[:before], slices.MinFunc(s.found[before:], byScore)) // one width is enough to show
+		bestOf(Rebalance, order, healthy, even, cost)
 		if s.Uses <= 0 && s.Placement == "" {
-			s.found[before].score = math.Inf(1) // one job never moves a user's rows
+			s.found[len(s.found)-1].score = math.Inf(1) // one job never moves a user's rows
 		}
 	}
 	return nil
 }
 
 func byScore(a, b candidate) int { return cmp.Compare(a.score, b.score) }
+
+func (s *search) widths(nodes []int, healthy int) []int {
+	if s.Width > 0 {
+		return []int{s.Width}
+	}
+	return widths(len(nodes), healthy)
+}
 
 func (p *pricer) rankFor(stages []flow.Stage, input *layout, seed uint64) (order []int, healthy int) {
 	var seconds, moved, stored float64
@@ -224,9 +243,9 @@ func narrow(widths []int, score func(width int) float64) {
 }
 
 // bestCut judges a plan with ever more tasks, for as long as that helps.
-func (s *search) bestCut(plan layoutPlan, fallback cut) (best candidate) {
-	for perCore := 2.0; perCore <= 128; perCore *= 2 {
-		c := s.cut(plan.method, s.tasksFor(plan.nodes, perCore))
+func (s *search) bestCut(method string, plan layoutPlan, fallback cut) (best candidate) {
+	for perCore := 1.0; perCore <= 128; perCore *= 2 {
+		c := s.cut(method, s.tasksFor(plan.nodes, perCore))
 		if c.err != nil {
 			c = fallback
 		}

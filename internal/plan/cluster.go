@@ -52,7 +52,27 @@ type cluster struct {
 	slowDisks []int // ids
 }
 
+// withoutSiblings returns the reports with the load that the nodes of a pool put
+// on each other taken out. It is the load of jobs, which counts as queue, and is
+// gone the moment that they end.
+func withoutSiblings(reports []load.Report) []load.Report {
+	threads := map[uint64]float64{}
+	for i := range reports {
+		threads[reports[i].Pool] += reports[i].Threads
+	}
+	reports = slices.Clone(reports)
+	for i := range reports {
+		p := &reports[i]
+		if siblings := threads[p.Pool] - p.Threads; p.Pool != 0 && siblings > 0 && p.CPU > 0 {
+			all := float64(max(1, p.PoolCores))
+			p.CPU = all / max(all, all/p.CPU-siblings)
+		}
+	}
+	return reports
+}
+
 func newCluster(r Request) *cluster {
+	r.Nodes = withoutSiblings(r.Nodes)
 	c := &cluster{nodes: make([]node, len(r.Nodes)), index: make(map[int]int, len(r.Nodes))}
 	rate := func(of func(*load.Rates) float64) func(*load.Report) float64 {
 		prior := load.Prior()

@@ -1,7 +1,7 @@
 package plan
 
 import (
-	"math"
+	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
@@ -26,13 +26,6 @@ func source(stages []flow.Stage, s int) int {
 	return best
 }
 
-// follows reports whether each task of stage s takes nearly all it fetches
-// from one task of stage e, and so can run beside it. That is so for the tasks
-// of one block. Other fetches are from every task of the source.
-func (l *layoutPlan) follows(s, e int) bool {
-	return e >= 0 && l.method == Blocks && l.stages[e].Tasks == l.stages[s].Tasks
-}
-
 // divide predicts each node's share of a stage's tasks, and sets the cores that
 // it can give them. Tasks are pulled, so shares follow speed, and a node is
 // quicker at tasks whose data it has.
@@ -44,16 +37,13 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 		p.cores[i] = greater(1, lesser(n.cores, n.budget/2/float64(st.Memory+1)))
 	}
 	if st.AtData {
-		return p.settle(plan.input.supply), advice
+		return p.settle(plan.input.local), advice
 	}
 	// Each task has its data of homeBytes on some node, which sends it if another
 	// takes the task. The scattered bytes move wherever the task runs.
 	fetch, read, store := float64(st.FetchBytes), float64(st.ReadBytes), float64(st.StoreBytes)
 	whole := plan.input.whole(st)
 	home, homeBytes, scattered := plan.input.supply, read*whole, fetch+read*(1-whole)
-	if e := source(plan.stages, s); plan.follows(s, e) && fetch > read {
-		home, homeBytes, scattered = p.keepers[e], fetch, read
-	}
 	nodes := plan.nodes[:max(1, min(len(plan.nodes), st.Tasks))]
 	var covered, strangers, senders, move, work float64
 	for _, i := range nodes {
@@ -68,9 +58,6 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 	}
 	each := float64(time.Second) / float64(len(nodes)*max(1, st.Tasks))
 	advice = schedule.Advice{Move: time.Duration(move * each), Work: time.Duration(work * each)}
-	if 2*strangers >= float64(len(nodes)) && move > 0 && plan.feeds(s) {
-		advice.Quota = int(math.Ceil(float64(st.Tasks) / float64(len(nodes))))
-	}
 	for _, i := range p.active {
 		if home[i] > nothing {
 			senders++
@@ -83,37 +70,30 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 		switch {
 		case plan.dealt:
 			p.alone[i] = 1
-		case advice.Quota > 0:
-			p.alone[i] = greater(p.alone[i], moving)
 		case home[i] <= nothing: // it gets its part of what the holders can send
 			p.alone[i] = greater(p.alone[i]+2*homeBytes*n.handle/p.cores[i], moving*greater(1, strangers/greater(1, senders)))
-		default:
-			p.alone[i] = greater(p.alone[i], moving*(1-covered))
+		default: // its own second copies share its link with what it sends
+			asking := strangers / greater(1, senders) * moving / (moving + p.alone[i])
+			mirroring := store * n.wire * p.slowWire[i] * (1 + asking)
+			p.alone[i] = greater(p.alone[i], greater(mirroring, moving*(1-covered)))
 		}
 		total += 1 / p.alone[i]
 	}
-	// Among holders, work evens out only as far as moving it is cheap.
-	stuck := 0.0
-	if strangers == 0 && !plan.dealt {
-		stuck = covered * move / (move + 4*work)
-	}
 	for _, i := range nodes {
-		p.share[i] = (1-stuck)/p.alone[i]/total + stuck*home[i]/greater(covered, nothing)
+		p.share[i] = 1 / p.alone[i] / total
 	}
 	return len(nodes), advice
 }
 
-// feeds reports whether stage s turns stored rows into tiles that load their
-// nodes more, in later stages, than the rows would have cost to move.
-func (l *layoutPlan) feeds(s int) bool {
-	var later int64
-	for k := s + 1; k < len(l.stages); k++ {
-		if later += l.stages[k].StoreBytes; !l.follows(k, source(l.stages, k)) {
-			later += l.stages[k].FetchBytes
-		}
+// apart returns the nodes of order that hold none of the input, or nil unless
+// it may pay to compute on those alone. A holder that computes sends second
+// copies of its results over the link that all the others wait for.
+func apart(order []int, input *layout, stages []flow.Stage) []int {
+	readsAndStores := func(st flow.Stage) bool { return !st.AtData && st.ReadBytes > 0 && st.StoreBytes > 0 }
+	if 2*len(input.holders) > len(order) || !slices.ContainsFunc(stages, readsAndStores) {
+		return nil
 	}
-	read := l.stages[s].ReadBytes
-	return read > 0 && 2*min(later, l.stages[s].KeepBytes) >= read
+	return slices.DeleteFunc(slices.Clone(order), func(i int) bool { return input.held[i] > 0 })
 }
 
 // settle gives each node the tasks whose data it has, and counts those nodes.

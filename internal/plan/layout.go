@@ -10,14 +10,15 @@ type layout struct {
 	bytes  float64
 	pieces int
 	// held counts either copy, and so sums to 2 when all nodes are up. supply
-	// is what each node provides when reads are balanced between the copies.
-	held, supply []float64
-	holders      []int // the nodes with held > 0
+	// is what each node provides when reads by others are balanced between the
+	// copies, and local the same when each node reads for itself.
+	held, supply, local []float64
+	holders             []int // the nodes with held > 0
 }
 
 // newLayout balances the pieces over their copies, or reads only first copies.
 func newLayout(c *cluster, pieces []Piece, firstOnly bool) (*layout, error) {
-	l := &layout{pieces: len(pieces), held: make([]float64, len(c.nodes)), supply: make([]float64, len(c.nodes))}
+	l := &layout{pieces: len(pieces), held: make([]float64, len(c.nodes))}
 	copies := make([][2]int, len(pieces))
 	for k, p := range pieces {
 		a, upA := c.index[p.Nodes[0]]
@@ -36,24 +37,11 @@ func newLayout(c *cluster, pieces []Piece, firstOnly bool) (*layout, error) {
 	if l.bytes <= 0 {
 		return nil, errs.Invalid.Errorf("the signal has no stored samples; ingest some first")
 	}
-	finish := func(i int, part float64) float64 {
-		n := &c.nodes[i]
-		return (l.supply[i] + part) * max(n.wire, n.read, 2*n.handle/n.cores)
-	}
-	// Each piece goes to the copy that would finish sooner. Later passes let
-	// early pieces move away from nodes that turned out to be popular.
-	for pass := range 3 {
-		for k, p := range pieces {
-			part, pair := float64(p.Bytes)/l.bytes, &copies[k]
-			if pass > 0 {
-				l.supply[pair[0]] -= part
-			} else if l.held[pair[0]] += part; pair[1] != pair[0] {
-				l.held[pair[1]] += part
-			}
-			if finish(pair[1], part) < finish(pair[0], part) {
-				pair[0], pair[1] = pair[1], pair[0]
-			}
-			l.supply[pair[0]] += part
+	parts := make([]float64, len(pieces))
+	for k, pair := range copies {
+		parts[k] = float64(pieces[k].Bytes) / l.bytes
+		if l.held[pair[0]] += parts[k]; pair[1] != pair[0] {
+			l.held[pair[1]] += parts[k]
 		}
 	}
 	for i, held := range l.held {
@@ -61,7 +49,34 @@ func newLayout(c *cluster, pieces []Piece, firstOnly bool) (*layout, error) {
 			l.holders = append(l.holders, i)
 		}
 	}
+	reading, sending := make([]float64, len(c.nodes)), make([]float64, len(c.nodes))
+	for i := range c.nodes {
+		n := &c.nodes[i]
+		reading[i] = max(n.read, 2*n.handle/n.cores)
+		sending[i] = max(reading[i], n.wire)
+	}
+	l.local, l.supply = balance(copies, parts, reading), balance(copies, parts, sending)
 	return l, nil
+}
+
+// balance gives each part to the copy that would finish it sooner, at the
+// nodes' costs, and returns their totals. Later passes let early parts move
+// away from nodes that turned out to be popular.
+func balance(copies [][2]int, parts, cost []float64) []float64 {
+	total := make([]float64, len(cost))
+	for pass := range 3 {
+		for k, part := range parts {
+			pair := &copies[k]
+			if pass > 0 {
+				total[pair[0]] -= part
+			}
+			if (total[pair[1]]+part)*cost[pair[1]] < (total[pair[0]]+part)*cost[pair[0]] {
+				pair[0], pair[1] = pair[1], pair[0]
+			}
+			total[pair[0]] += part
+		}
+	}
+	return total
 }
 
 // whole is the part of a task's rows that can be sure to be on its node.
@@ -76,7 +91,7 @@ func (l *layout) whole(st *flow.Stage) float64 {
 // evenLayout is the input after a rebalance, on as many nodes as it has pieces.
 func evenLayout(order []int, pieces int, bytes float64) *layout {
 	l := &layout{bytes: bytes, pieces: pieces, held: make([]float64, len(order)), supply: make([]float64, len(order))}
-	l.holders = order[:min(len(order), pieces)]
+	l.holders, l.local = order[:min(len(order), pieces)], l.supply
 	for _, i := range l.holders {
 		l.supply[i] = 1 / float64(len(l.holders))
 		l.held[i] = min(1, 2*l.supply[i])

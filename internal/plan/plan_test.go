@@ -123,6 +123,9 @@ func TestNodesOnOneMachineShareItsCores(t *testing.T) {
 		for i := range nodes {
 			nodes[i].Machine, nodes[i].Pool, nodes[i].PoolCores, nodes[i].Cores = 1, pool(i), poolCores, 4
 			nodes[i].Rates.Write = 1e10
+			if nodes[i].Threads = 4; pool(0) == pool(1) {
+				nodes[i].CPU = 0.25 // from each other's last job
+			}
 		}
 		c := choose(t, job{28, 2, 20, false, even}.on(nodes, Transpose))
 		if network := c.Stages[2].Predicted.Network; network != 0 {
@@ -131,7 +134,7 @@ func TestNodesOnOneMachineShareItsCores(t *testing.T) {
 		return c.Seconds
 	}
 	pinned, shared := seconds(func(i int) uint64 { return uint64(i + 1) }, 4), seconds(func(int) uint64 { return 1 }, 4)
-	if shared < 2*pinned {
+	if shared < 2*pinned || shared > 4*pinned {
 		t.Errorf("%.2f s on 4 cores, %.2f s on 16", shared, pinned)
 	}
 }
@@ -165,9 +168,9 @@ func TestRevise(t *testing.T) {
 	if got := revise(nil); got.Placement != Stay || len(got.Nodes) != 6 {
 		t.Errorf("on a slow wire the move goes on: %s on %v", got.Placement, got.Nodes)
 	}
-	got := revise([]map[int]int64{{20: 1 << 30, 21: 1 << 30}})
-	if advice := got.Stages[1].Advice; !slices.Contains(got.Nodes, 20) || advice.Move < 9*c.Stages[1].Advice.Move {
-		t.Errorf("on a slow wire the work is free to leave its tiles: %v, %+v", got.Nodes, advice)
+	got := revise([]map[int]int64{{0: 1 << 20}, {1: 1 << 20}})
+	if advice := got.Stages[2].Advice; got.Placement != Stay || advice.Move < 9*c.Stages[2].Advice.Move {
+		t.Errorf("before the last stage, on a slow wire: %s on %v, %+v", got.Placement, got.Nodes, advice)
 	}
 	r.Nodes = machines(32)[1:]
 	if got := revise(nil); slices.Contains(got.Nodes, 0) {

@@ -26,7 +26,6 @@ const (
 
 // layoutPlan is one way to run some stages.
 type layoutPlan struct {
-	method string
 	stages []flow.Stage
 	nodes  []int // best first
 	input  *layout
@@ -137,12 +136,9 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 	tasks, workers := float64(max(1, st.Tasks)), float64(out.Nodes)
 	fetch, read, store := float64(st.FetchBytes), float64(st.ReadBytes), float64(st.StoreBytes)
 
-	from, tiles, follows := p.share, 0.0, false
+	from, tiles := p.share, 0.0
 	if e := source(plan.stages, s); e >= 0 {
 		from, tiles = p.keepers[e], tasks*float64(plan.stages[e].Tasks)
-		if follows = plan.follows(s, e); follows {
-			tiles = tasks
-		}
 	}
 	whole, files := in.whole(st), min(tasks, store)
 	ownRead := func(i int) float64 {
@@ -151,7 +147,7 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 	farRead := read
 	for _, i := range p.active {
 		farRead -= ownRead(i)
-		if fetch > 0 && from[i] > nothing || fetch == 0 && in.supply[i] > nothing {
+		if fetch > read && from[i] > nothing || fetch <= read && in.supply[i] > nothing {
 			out.Sources++
 		}
 	}
@@ -163,9 +159,6 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 	for _, i := range p.active {
 		n, share := &p.nodes[i], p.share[i]
 		near := share * from[i]
-		if follows {
-			near = lesser(share, from[i])
-		}
 		nearRead, sentRead := ownRead(i), farRead*in.supply[i]
 		asked, answered := share-near, from[i]-near
 		received := share*read - nearRead + asked*fetch + n.mirror*store
@@ -191,7 +184,8 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 		// A task's steps follow one another, so the lesser resources hide behind
 		// the scarcest only as far as there are other tasks to overlap with.
 		most := greater(cpu, greater(disk, net))
-		worst = greater(worst, most+(cpu+disk+net-most)/greater(1, share*tasks/p.cores[i]))
+		served := greater(share, greater(answered, sentRead/(read+1)))
+		worst = greater(worst, most+(cpu+disk+net-most)/greater(1, served*tasks/p.cores[i]))
 		if share > nothing {
 			task := greater(own, greater(disk, net)) / greater(1, share*tasks)
 			slowestTask, meanTask = greater(slowestTask, task), meanTask+task/workers

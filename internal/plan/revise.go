@@ -23,12 +23,19 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 	if err := r.normalise(); err != nil || len(kept) >= len(c.Stages) {
 		return c, err
 	}
+	// The tasks that nodes report may be this job's own.
+	r.Nodes = slices.Clone(r.Nodes)
+	for i := range r.Nodes {
+		if _, own := slices.BinarySearch(c.Nodes, r.Nodes[i].Node); own {
+			r.Nodes[i].Tasks = 0
+		}
+	}
 	p := newPricer(newCluster(r))
 	input, err := newLayout(p.cluster, r.Pieces, c.Placement == Naive)
 	if err != nil {
 		return c, err
 	}
-	plan := layoutPlan{method: c.Method, input: input, stages: make([]flow.Stage, len(c.Stages))}
+	plan := layoutPlan{input: input, stages: make([]flow.Stage, len(c.Stages))}
 	for s := range c.Stages {
 		plan.stages[s] = c.Stages[s].Stage
 	}
@@ -73,8 +80,9 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 	default:
 		try(current, 0)
 		if r.Placement == "" {
-			try(holders, reviseMargin)
+			try(holders, -stayBonus)
 		}
+		try(apart(order, input, plan.stages[len(kept):]), reviseMargin)
 		if e := source(plan.stages, len(kept)); e >= 0 {
 			try(pick(func(i int) bool { return plan.kept[e][i] > 0 }), reviseMargin)
 		}

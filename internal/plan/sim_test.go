@@ -109,11 +109,8 @@ func (s *sim) near(t flow.Task) []int {
 }
 
 func (s *sim) needs(t flow.Task) []flow.Need {
-	switch {
-	case t.Stage == 0:
+	if t.Stage == 0 {
 		return nil
-	case s.choice.Method == Blocks:
-		return []flow.Need{{Stage: t.Stage - 1, From: t.Index, To: t.Index + 1}}
 	}
 	return []flow.Need{{Stage: t.Stage - 1, To: s.choice.Stages[t.Stage-1].Tasks}}
 }

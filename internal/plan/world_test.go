@@ -56,8 +56,9 @@ func (j job) stages(method string, shape flow.Shape) ([]flow.Stage, error) {
 			return nil, errors.New("the sweep is too long")
 		}
 		return []flow.Stage{
-			{Name: "forward", Tasks: tasks, ReadBytes: j.width * n, KeepBytes: 8 * n, Seconds: seconds / 2, Memory: memory},
-			{Name: "inverse", Tasks: tasks, FetchBytes: 8 * n, StoreBytes: result, Seconds: seconds / 2, Memory: memory},
+			{Name: "decimate", Tasks: j.pieces(), AtData: true, ReadBytes: j.width * n, KeepBytes: n / 256, Seconds: 0.5e-9 * float64(n), Memory: 16 << 20},
+			{Name: "edge", Tasks: 1, FetchBytes: n / 256, KeepBytes: n / 256, Seconds: seconds / 2048, Memory: n / 128},
+			{Name: "blocks", Tasks: tasks, ReadBytes: j.width * n, FetchBytes: n / 256, StoreBytes: result, Seconds: seconds, Memory: memory},
 		}, nil
 	}
 	return []flow.Stage{

@@ -16,13 +16,10 @@ type round struct {
 	// nil when it must be rebuilt.
 	queues map[int][]int
 	// These are rebuilt with queues. Backlogs hold the tasks that may be stolen.
-	advice    Advice
-	backlogs  map[int]*backlog // by node
-	claims    map[int]claim    // by idle task
-	holds     map[int]bool     // nodes that some task is near
-	strangers bool             // a third of the nodes that take tasks hold none
+	advice   Advice
+	backlogs map[int]*backlog // by node
+	claims   map[int]claim    // by idle task
 
-	given      map[int]int     // tasks started on each node
 	took       []time.Duration // sorted
 	pace       map[int]time.Duration
 	declined   map[int]bool // refused a spare attempt
@@ -38,7 +35,7 @@ func (s *Schedule) Offer(now time.Duration) (started []*Attempt) {
 	}
 	if s.round == nil || s.round.stage != stage {
 		s.round = &round{
-			stage: stage, given: map[int]int{}, pace: map[int]time.Duration{},
+			stage: stage, pace: map[int]time.Duration{},
 			declined: map[int]bool{}, complaints: map[int]map[int]bool{},
 		}
 	}
@@ -49,7 +46,7 @@ func (s *Schedule) Offer(now time.Duration) (started []*Attempt) {
 	r.turn++
 	var free []int
 	for i := range s.order {
-		if node := s.order[(i+r.turn)%len(s.order)]; s.hasRoom(node) && !r.overQuota(node) {
+		if node := s.order[(i+r.turn)%len(s.order)]; s.hasRoom(node) {
 			free = append(free, node)
 		}
 	}
@@ -57,7 +54,7 @@ func (s *Schedule) Offer(now time.Duration) (started []*Attempt) {
 	for len(free) > 0 {
 		var served, unserved []int
 		offer := func(a *Attempt) {
-			if started = append(started, a); s.hasRoom(a.Node) && !r.overQuota(a.Node) {
+			if started = append(started, a); s.hasRoom(a.Node) {
 				served = append(served, a.Node)
 			}
 		}
@@ -107,7 +104,7 @@ func (s *Schedule) takeFrom(r *round, queue int) (index int, ok bool) {
 }
 
 func (s *Schedule) fillQueues(r *round) {
-	r.queues, r.backlogs, r.claims, r.holds = map[int][]int{}, map[int]*backlog{}, map[int]claim{}, map[int]bool{}
+	r.queues, r.backlogs, r.claims = map[int][]int{}, map[int]*backlog{}, map[int]claim{}
 	if s.graph.Advice != nil {
 		r.advice = s.graph.Advice(r.stage)
 	}
@@ -131,9 +128,6 @@ func (s *Schedule) fillQueues(r *round) {
 			c := claim{cmp.Or(r.backlogs[near[0]], &backlog{}), 1 / float64(len(near))}
 			c.tasks, c.own = append(c.tasks, index), c.own+c.weight
 			r.backlogs[near[0]], r.claims[index] = c.backlog, c
-			for _, node := range near {
-				r.holds[node] = true
-			}
 		}
 		r.queues[near[0]] = append(r.queues[near[0]], index)
 		for _, node := range near[1:] {
@@ -145,13 +139,12 @@ func (s *Schedule) fillQueues(r *round) {
 		slices.Reverse(indexes)
 		r.queues[node] = append(r.queues[node], indexes...)
 	}
-	r.strangers = 3*len(r.holds) <= 2*len(chosen)
 }
 
 // near returns the workers that could run a task without moving its data.
 func (s *Schedule) near(t flow.Task) []int {
 	nodes := slices.Clone(s.graph.Near(t))
-	if len(nodes) == 0 {
+	if len(nodes) == 0 && s.graph.Stages[t.Stage].ReadBytes == 0 {
 		// A task that needs few others goes where the middle one's tiles are.
 		for _, need := range s.graph.Needs(t) {
 			if n := need.To - need.From; n > 0 && n <= 3 {

@@ -131,7 +131,7 @@ func TestAJobEndsWhateverComesAndGoes(t *testing.T) {
 		nodes := 2 + r.IntN(8)
 		graph := transposes(nodes, 1+r.IntN(4))
 		if seed%2 == 1 { // the first stage may be stolen, from two nodes, under any advice
-			advice := Advice{Move: time.Duration(r.IntN(300)) * time.Millisecond, Quota: r.IntN(4)}
+			advice := Advice{Move: time.Duration(r.IntN(300)) * time.Millisecond}
 			graph.Stages[0].AtData, graph.Advice = false, func(int) Advice { return advice }
 			graph.Near = func(t flow.Task) []int { return []int{t.Index % 2, 1 - t.Index%2}[:max(0, 2-t.Stage)] }
 		}

@@ -41,7 +41,7 @@ func (s *Schedule) offerSpares(r *round, now time.Duration) (started []*Attempt)
 	}
 	var idle []int
 	for _, node := range s.order {
-		if w := s.workers[node]; len(w.running) == 0 && w.takesTasks() && !r.declined[node] && !r.overQuota(node) {
+		if w := s.workers[node]; len(w.running) == 0 && w.takesTasks() && !r.declined[node] {
 			idle = append(idle, node)
 		}
 	}

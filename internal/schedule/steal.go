@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
@@ -15,10 +14,6 @@ type Advice struct {
 	Move time.Duration `json:"move,omitempty"`
 	// Work is a node's time for each task whose data it has, until it is timed.
 	Work time.Duration `json:"work,omitempty"`
-	// Quota, if set, is the most tasks for a node that has data, while enough
-	// that have none can work. Otherwise a few holders would do most of a quick
-	// stage, and then have to serve most of what the next one needs.
-	Quota int `json:"quota,omitempty"`
 }
 
 // backlog is the idle tasks that are nearest to one node.
@@ -32,11 +27,6 @@ type backlog struct {
 type claim struct {
 	*backlog
 	weight float64
-}
-
-// overQuota reports whether a node must leave the stage's tasks to others.
-func (r *round) overQuota(node int) bool {
-	return r.advice.Quota > 0 && r.strangers && r.holds[node] && r.given[node] >= r.advice.Quota
 }
 
 // victim returns the node that would gain most by losing a task, and how long
@@ -55,9 +45,6 @@ func (s *Schedule) victim(r *round, now time.Duration) (victim int, wait float64
 			each = max(each, (now-a.Start)/time.Duration(w.slots))
 		}
 		left := b.own * float64(each)
-		if r.overQuota(node) {
-			left = b.own * math.MaxInt64
-		}
 		// Tasks already on their way share the link.
 		if g := left - float64(w.lent+1)*float64(r.advice.Move); g >= 0 && (g > gain || g == gain && node < victim) {
 			victim, wait, gain = node, left, g
@@ -82,7 +69,6 @@ func (s *Schedule) steal(r *round, victim, thief int, now time.Duration) *Attemp
 
 // gave keeps the open stage's books when a task starts.
 func (r *round) gave(a *Attempt) {
-	r.given[a.Node]++
 	if c, ok := r.claims[a.Index]; ok {
 		c.own -= c.weight
 		delete(r.claims, a.Index)

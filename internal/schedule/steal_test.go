@@ -17,7 +17,6 @@ func TestAdviceDecidesWhatLeavesAHolder(t *testing.T) {
 		"dearer to move":          {Advice{Move: 5 * time.Second, Work: 100 * time.Millisecond}, 1, 37, 40},
 		"but the holder is stuck": {Advice{Move: 5 * time.Second, Work: 100 * time.Millisecond}, 0.001, 0, 0},
 		"a quick holder":          {Advice{}, 10, 20, 40},
-		"with a quota":            {Advice{Move: 5 * time.Second, Quota: 10}, 10, 10, 13},
 	} {
 		s := simulate(t, Graph{
 			Stages: []flow.Stage{{Tasks: 40}}, Advice: func(int) Advice { return c.advice },
