@@ -59,10 +59,15 @@ func (j *job) detectChannel(ctx context.Context, channel int, total *detected) e
 			}
 			j.short(values, frame, forward)
 		}
+		samples := make([]int64, int64(len(p))/frame)
+		for i := range samples {
+			samples[i] = j.sampleOf(from/frame + int64(i))
+		}
 		total.mu.Lock()
 		defer total.mu.Unlock()
-		for at := int64(0); at < int64(len(p)); at += frame {
-			total.add(j.sampleOf((from+at)/frame), p[at:at+frame], q[at:at+frame])
+		for _, sample := range samples {
+			total.add(sample, p[:frame], q[:frame])
+			p, q = p[frame:], q[frame:]
 		}
 		return nil
 	})
@@ -84,7 +89,7 @@ func (d *detected) add(sample int64, p, q []complex128) {
 	sums, scale := d.sums[sample*int64(d.streams):], 1/float64(n)
 	d.hits[sample]++
 	for bin := range p {
-		channel := (bin + n/2) % n
+		channel := (bin + n/2) & (n - 1)
 		if d.streams == n {
 			sums[channel] += scale * (power(p[bin]) + power(q[bin]))
 			continue

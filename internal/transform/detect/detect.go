@@ -25,7 +25,7 @@ const (
 	leastReduceBytes = 4 << 20
 	// Times on one core, from this package's benchmarks.
 	secondsPerSample = 0.4e-9
-	secondsPerPass   = 0.08e-9 // for each sample and each doubling of a frame
+	secondsPerPass   = 0.14e-9 // for each sample and each doubling of a frame
 	secondsPerValue  = 2e-9    // for each value of a tile, on each side
 )
 

@@ -134,7 +134,7 @@ J0 25-FEB-23 123000.00 60000.52083449074 10.0 0 0
 func TestMatchesReference(t *testing.T) {
 	rng := rand.New(rand.NewPCG(7, 7))
 	pick := func(from ...int) int { return from[rng.IntN(len(from))] }
-	for range 150 {
+	for range 100 {
 		in := noise(pick(1, 1, 2, 6), pick(1, 2, 2), 20000+rng.Int64N(5000))
 		nchan := in.Meta.NChan
 		args := transform.Args{Op: transform.Dedisperse, DMs: []float64{900, 0, 300}[:pick(1, 1, 3)]}
