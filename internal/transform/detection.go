@@ -91,8 +91,8 @@ func (r *Recipe) checkDetection() error {
 		return errs.Invalid.Errorf("--channels is %d: ask for 1 to %d", a.Channels, max(MaxChannels, in.NChan))
 	case finer && (a.Channels%in.NChan != 0 || bits.OnesCount(uint(a.Channels/in.NChan)) != 1), !finer && in.NChan%a.Channels != 0:
 		return errs.Invalid.Errorf("%d channels can't be made from the signal's %d: ask for %[2]d times a power of two, or for a divisor of %[2]d", a.Channels, in.NChan)
-	case finer && in.NChan > 1 && r.rate()/1e6 > 1.01*math.Abs(in.ChannelBW()):
-		return errs.Invalid.Errorf("the signal's channels overlap, so finer ones would not be evenly spaced: ask for at most %d --channels", in.NChan)
+	case finer && in.BWMHz != 0 && r.rate()/1e6 > 1.01*math.Abs(in.ChannelBW()):
+		return errs.Invalid.Errorf("the signal is oversampled, so finer channels would not tile its band: ask for at most %d --channels", in.NChan)
 	case a.Reference == Channel && in.NChan > 1 && (a.Channels < in.NChan || a.Polyco != ""):
 		return errs.Invalid.Errorf("--reference channel leaves the channels out of step, so they can't be added or folded by a polyco: use --reference band")
 	}
