@@ -33,7 +33,7 @@ func init() {
   profile    power against pulse phase (folded results)
   spectrum   power against frequency (results of fft)
 
-A plot fetches a few hundred MB at most. Its caption says what was left out.`,
+A panel fetches 2^26 samples at most. Its caption says what was left out.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: connected(o.run),
 	}

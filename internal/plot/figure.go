@@ -54,7 +54,7 @@ func sans(size vg.Length) font.Font {
 func (f *Figure) add(x0, y0, x1, y1 vg.Length, xLabel, yLabel string) *plot.Plot {
 	p := plot.New()
 	p.BackgroundColor = nil
-	p.Title.TextStyle.Font, p.Title.Padding, p.Legend.TextStyle.Font = sans(10), 4, sans(9)
+	p.Title.TextStyle.Font, p.Legend.TextStyle.Font = sans(10), sans(9)
 	for axis, label := range map[*plot.Axis]string{&p.X: xLabel, &p.Y: yLabel} {
 		axis.Label.Text, axis.Label.TextStyle.Font, axis.Label.Padding = label, sans(10), 4
 		axis.Tick.Label.Font, axis.Tick.Length, axis.Padding = sans(9), 4, 0
@@ -108,7 +108,9 @@ func (f *Figure) Save(path string) error {
 // draw grows a canvas until its data area is the panel's, so that panels line
 // up whatever their labels.
 func (p panel) draw(c draw.Canvas) {
-	c.Rectangle = p.area
+	c.FillText(p.Title.TextStyle, vg.Point{X: (p.area.Min.X + p.area.Max.X) / 2, Y: p.area.Max.Y + 15}, p.Title.Text)
+	untitled := *p.Plot
+	untitled.Title.Text, p.Plot, c.Rectangle = "", &untitled, p.area
 	for range 8 {
 		got := p.DataCanvas(c)
 		c.Min, c.Max = c.Min.Add(p.area.Min.Sub(got.Min)), c.Max.Add(p.area.Max.Sub(got.Max))
@@ -138,7 +140,7 @@ func (r roundTicks) Ticks(low, high float64) (ticks []plot.Tick) {
 	for n := math.Ceil(low/step - 1e-9); n*step <= high+1e-9*step; n++ {
 		tick := plot.Tick{Value: max(low, min(n*step, high))}
 		if r.labelled {
-			tick.Label = strconv.FormatFloat(n*step+0, 'f', max(0, -int(math.Floor(math.Log10(step)+1e-9))), 64)
+			tick.Label = strconv.FormatFloat(n*step, 'f', max(0, -int(math.Floor(math.Log10(step)+1e-9))), 64)
 			if tick.Label = strings.Replace(tick.Label, "-", "−", 1); n == 0 {
 				tick.Label = "0"
 			}

@@ -47,10 +47,15 @@ func addCurve(p *plot.Plot, values []float64, x span) {
 }
 
 // shades returns a colour scale for some images. It ignores their few most
-// extreme values, which would leave the rest one colour.
+// extreme values, which would leave the rest one colour, but not a pulse that is
+// in most rows, however narrow.
 func shades(images ...[][]float64) palette.ColorMap {
 	all := slices.Concat(slices.Concat(images...)...)
-	s := span{quantile(all, 0.01), quantile(all, 0.998)}
+	var peaks []float64
+	for _, row := range slices.Concat(images...) {
+		peaks = append(peaks, slices.Max(row))
+	}
+	s := span{quantile(all, 0.01), max(quantile(all, 0.998), quantile(peaks, 0.25))}
 	if s.low == s.high {
 		s = around(all)
 	}

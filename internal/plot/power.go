@@ -16,7 +16,7 @@ import (
 
 const (
 	// fetchValues bounds the samples, over all streams, behind one panel.
-	fetchValues = 1 << 25
+	fetchValues = 1 << 26
 	// readValues is about how many are fetched at a time.
 	readValues = 1 << 19
 

@@ -111,8 +111,9 @@ func Pulse(ctx context.Context, before, after Signal) (*Figure, error) {
 	curve0, image0 := sides[0].draw(f, left, middle-6, zero, perSecond, label, colours)
 	curve1, image1 := sides[1].draw(f, middle+6, right, zero, perSecond, label, colours)
 	curve0.Title.Text, curve1.Title.Text = "Before dedispersion", "After dedispersion"
+	times := span{min(image0.X.Min, image1.X.Min), max(image0.X.Max, image1.X.Max)}
 	for _, p := range []*plot.Plot{curve0, curve1, image0, image1} {
-		span{seconds.low * perSecond, seconds.high * perSecond}.set(&p.X)
+		times.set(&p.X)
 	}
 	heights := around(sides[0].sum, sides[1].sum)
 	heights.set(&curve0.Y)

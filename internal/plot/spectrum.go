@@ -43,7 +43,8 @@ func (s Signal) averageSpectrum(ctx context.Context, f *Figure) ([]float64, span
 	if varying {
 		s.Kind, s.FreqMHz, s.BWMHz = signal.Voltage, 0, 0
 	}
-	g := s.newGrid(128, s.fineChannels(spectrumPoints, float64(s.To-s.From)/16), spectrumPoints)
+	// Few long pieces would catch a pulsar's sweep at some frequencies only.
+	g := s.newGrid(1024, s.fineChannels(spectrumPoints, float64(s.To-s.From)/16), spectrumPoints)
 	rows, err := s.power(ctx, g)
 	if err != nil {
 		return nil, span{}, "", err
