@@ -131,15 +131,7 @@ func Run(ctx context.Context, c Config) error {
 }
 
 func openHost(c Config) (*host.Host, error) {
-	config := host.Config{Node: c.ID, Dir: c.CatalogDir(c.DataDir), Listen: c.Listen.Catalog()}
-	config.CertFile, config.KeyFile, config.CAFile = c.TLSFiles()
-	for _, n := range c.Nodes {
-		state := member.Active
-		if n.Removed {
-			state = member.Removed
-		}
-		config.Nodes = append(config.Nodes, member.Node{ID: n.ID, Addrs: addrsOf(n.Address), Segments: n.Segments, State: state})
-	}
+	config := c.hostConfig()
 	err := c.IfFresh(func() error {
 		if _, err := os.Stat(config.Dir); !errors.Is(err, os.ErrNotExist) {
 			return err // the settings were copied again, over a node that has run
@@ -196,7 +188,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	s.publicRoutes()
 
 	// Each of these runs until ctx ends, and ends the node if it fails.
-	for _, run := range []func(context.Context) error{s.store.Run, s.monitor.Run, s.jobs.Run, s.leaveIfRemoved} {
+	for _, run := range []func(context.Context) error{s.store.Run, s.monitor.Run, s.jobs.Run, s.leaveIfRemoved, s.leaveIfRestored} {
 		group.Go(func() error { return run(ctx) })
 	}
 	n.joined.Store(s)

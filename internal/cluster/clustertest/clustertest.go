@@ -39,7 +39,7 @@ var build = sync.OnceValues(func() (string, error) {
 		return "", err
 	}
 	root := filepath.Dir(strings.TrimSpace(string(goMod)))
-	dir := filepath.Join(root, "bin", "test", strings.ReplaceAll(runtime.Version(), " ", "-"))
+	dir := filepath.Join(root, "bin", "test", strings.NewReplacer(" ", "-", ":", "-").Replace(runtime.Version()))
 	lock, err := cluster.Lock(dir)
 	for ; errors.Is(err, errs.Conflict); lock, err = cluster.Lock(dir) {
 		time.Sleep(50 * time.Millisecond)
