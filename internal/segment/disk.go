@@ -93,9 +93,7 @@ func (d dir) Sync() error {
 func (d dir) Space() (free, total int64, err error) {
 	var s unix.Statfs_t
 	err = unix.Statfs(string(d), &s)
-	return int64(s.Bavail) * s.Bsize, int64(s.Blocks) * s.Bsize, err
+	return int64(s.Bavail) * int64(s.Bsize), int64(s.Blocks) * int64(s.Bsize), err //nolint:unconvert // its type varies by system
 }
 
 type file struct{ *os.File }
-
-func (f file) Uncache() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) } // only advice

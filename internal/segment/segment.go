@@ -8,9 +8,12 @@ package segment
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -18,9 +21,11 @@ import (
 )
 
 const (
-	// marker is a small file whose absence shows that the directory has been
-	// emptied or unmounted under a running node.
-	marker = "segment"
+	// markerPrefix and the segment's number name a small file. Its absence shows
+	// that the directory has been emptied or unmounted under a running node, and
+	// another's presence that disks have been mixed up.
+	markerPrefix = "segment-"
+	probeFile    = "probe"
 	// A disk is full when less than 1/reserveShare of it, or maxReserve if that
 	// is smaller, is free: the catalog and the logs may share it.
 	reserveShare = 50
@@ -61,6 +66,13 @@ func (s *Segment) mount() error {
 	if err != nil {
 		return err
 	}
+	marker := s.marker()
+	for _, text := range names {
+		if other, ok := strings.CutPrefix(text, markerPrefix); ok && text != marker {
+			// Its files would look unneeded here, so they must not be indexed.
+			return fmt.Errorf("its directory holds segment %s: put each disk back in its own place", other)
+		}
+	}
 	for _, text := range names {
 		var name Name
 		if name.UnmarshalText([]byte(text)) != nil {
@@ -70,8 +82,21 @@ func (s *Segment) mount() error {
 			s.index(name, dataSize(stored))
 		}
 	}
-	_ = s.disk.Remove(marker) // if this matters, Create fails
-	f, err := s.disk.Create(marker)
+	if !slices.Contains(names, marker) {
+		if err := s.touch(marker); err != nil {
+			return err
+		}
+	}
+	_ = s.disk.Remove(probeFile) // if this matters, Create fails
+	if err := s.touch(probeFile); err != nil && !noSpace(err) {
+		return err
+	}
+	return nil
+}
+
+// touch makes a small file durably. Only its name matters if the disk is full.
+func (s *Segment) touch(name string) error {
+	f, err := s.disk.Create(name)
 	if err != nil {
 		return err
 	}
@@ -82,6 +107,8 @@ func (s *Segment) mount() error {
 	return err
 }
 
+func (s *Segment) marker() string { return markerPrefix + strconv.Itoa(s.ID) }
+
 // Probe notices a disk that has vanished, filled, emptied or come back. On a
 // healthy disk it does no I/O. It reports whether a failed disk has returned,
 // perhaps without its files. Calls must not overlap.
@@ -91,7 +118,7 @@ func (s *Segment) Probe() (returned bool) {
 	if failed {
 		err = s.mount()
 	} else {
-		_, err = s.disk.Size(marker)
+		_, err = s.disk.Size(s.marker())
 	}
 	s.mu.Lock()
 	if failed || err != nil {

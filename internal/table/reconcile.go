@@ -110,7 +110,7 @@ func (s *Store) unknownManifests(ctx context.Context) ([]version, error) {
 			continue
 		}
 		if v := m.Version; !v.Open && !v.Dropped {
-			v.Manifest = file
+			v.Manifest, v.Manifest.Sum = file, m.sum
 			found = append(found, v)
 		}
 	}

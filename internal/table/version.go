@@ -53,6 +53,8 @@ func (v *version) mayUse(node int) bool {
 type manifest struct {
 	Version version `json:"version"`
 	Pieces  []Piece `json:"pieces"`
+
+	sum uint64 // of the file that it was read from
 }
 
 // layout is a version and all its pieces, as the catalog had them at one moment.
@@ -223,7 +225,7 @@ func (s *Store) readManifest(ctx context.Context, class segment.Class, file Piec
 	if err := s.fetchRows(ctx, class, file, file, text); err != nil {
 		return nil, err
 	}
-	m := new(manifest)
+	m := &manifest{sum: file.sumOf(text)}
 	if err := json.Unmarshal(text, m); err != nil {
 		return nil, errs.Corrupt.Errorf("manifest %s is unreadable: %w", file.Copies[0].File, err)
 	}
