@@ -107,13 +107,10 @@ func (s *Store) Attach(ctx context.Context, h Handle) (*Snapshot, error) {
 
 // Read fills dst with a box of samples in the plain coding. Gaps read as zero.
 func (snap *Snapshot) Read(ctx context.Context, box signal.Box, dst []byte) error {
-	if box.Stream < 0 || box.Streams < 0 || box.Streams > snap.Streams()-box.Stream ||
-		box.From < 0 || box.To < box.From || box.To > snap.Samples ||
-		box.Stride < 0 || box.Stride > 0 && (box.Run <= 0 || box.Run > box.Stride) {
-		return errs.Invalid.Errorf("samples %d to %d of streams %d to %d are not within %s, which has %d samples in %d streams",
-			box.From, box.To, box.Stream, box.Stream+box.Streams, snap.Ref(), snap.Samples, snap.Streams())
+	if err := snap.CheckBox(box); err != nil {
+		return err
 	}
-	if size := int64(box.Streams) * snap.Coding.Plain().Bytes(box.Len()); int64(len(dst)) < size {
+	if size := snap.BoxBytes(box); int64(len(dst)) < size {
 		return errs.Invalid.Errorf("a box of %d bytes does not fit in %d", size, len(dst))
 	}
 	for {

@@ -246,7 +246,7 @@ func (s *Store) writeManifest(ctx context.Context, owner uint64, v *version, pie
 	v.Format, v.Manifest, v.Owners, v.Nodes = format, Piece{}, nil, nil
 	v.Placement++
 	tally(&v.Signal, pieces)
-	text, err := json.Marshal(manifest{*v, pieces})
+	text, err := json.Marshal(manifest{Version: *v, Pieces: pieces})
 	if err != nil {
 		return errs.Invalid.Errorf("describing %s: %w", v.Ref(), err)
 	}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
@@ -173,69 +172,6 @@ func finished(attempts []*attempt) (held []Copy) {
 		}
 	}
 	return held
-}
-
-// choose returns the best untried site for a copy, on a node that has no
-// promising attempt. Among equals it takes turns, so copies spread evenly.
-func (s *Store) choose(to target, role int, attempts []*attempt) (best Site, ok bool) {
-	roster := s.roster()
-	const (
-		shared = 1 << iota
-		remote
-		outside
-		slow
-		troubled
-		doubtful
-		barred
-	)
-	penalty := func(site Site) (p int) {
-		if !roster.takesWrites(site) {
-			return barred
-		}
-		for _, a := range attempts {
-			switch {
-			case a.Node != site.Node:
-			case a.Segment == site.Segment || a.promising() || errors.Is(a.err, exchange.ErrUnreachable):
-				return barred
-			case a.stalled:
-				p |= troubled
-			}
-		}
-		if !s.reachable(roster, site.Node) {
-			p |= doubtful
-		}
-		if want := to.Want[role]; p == 0 && want != nil && *want == site {
-			return -1
-		}
-		isSlow, busy := s.writes.state(site.Segment)
-		other := to.Want[1-role]
-		if isSlow || slices.Contains(to.avoid, site.Node) || role == 0 && other != nil && other.Node == site.Node {
-			p |= slow
-		}
-		if role == 0 && len(to.Within) > 0 && !slices.Contains(to.Within, site.Segment) {
-			p |= outside
-		}
-		if role == 0 && to.Want[0] == nil && to.Kept[1] == nil && site.Node != s.self {
-			p |= remote
-		}
-		if busy > 0 {
-			p |= shared
-		}
-		return p
-	}
-	if want := to.Want[role]; want != nil && penalty(*want) < 0 {
-		return *want, true
-	}
-	s.turns.Lock()
-	defer s.turns.Unlock()
-	least, first := barred, s.turns.next[role]
-	for i := 0; i < len(roster.sites) && least > 0; i++ {
-		at := (first + i) % len(roster.sites)
-		if p := penalty(roster.sites[at]); p < least {
-			best, least, s.turns.next[role] = roster.sites[at], p, at+1
-		}
-	}
-	return best, least < barred
 }
 
 func (s *Store) cannotWrite(attempts []*attempt) error {
