@@ -4,14 +4,12 @@ import "golang.org/x/sys/unix"
 
 func (f file) Uncache() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) } // only advice
 
-// Write sends whole pages past the page cache.
-func (f *newFile) Write(p []byte) (int, error) {
-	if aligned := len(p) == chunkSize; aligned != f.direct {
-		flags := 0
-		if f.direct = aligned; aligned {
-			flags = unix.O_DIRECT
-		}
-		_, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, flags) // refused where it is not supported
+// Write also sets the device to work, so that it writes one chunk while the next
+// crosses the network, and the final sync has little left to wait for.
+func (f file) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	if n == chunkSize {
+		_ = unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE) // Sync reports any failure
 	}
-	return f.File.Write(p)
+	return n, err
 }

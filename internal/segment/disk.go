@@ -54,7 +54,7 @@ func (d dir) path(name string) string { return filepath.Join(string(d), name) }
 
 func (d dir) Create(name string) (File, error) {
 	f, err := os.OpenFile(d.path(name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	return &newFile{file: file{f}}, err
+	return file{f}, err
 }
 
 func (d dir) Open(name string) (File, error) {
@@ -97,8 +97,3 @@ func (d dir) Space() (free, total int64, err error) {
 }
 
 type file struct{ *os.File }
-
-type newFile struct {
-	file
-	direct bool
-}
