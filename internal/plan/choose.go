@@ -236,30 +236,31 @@ func narrow(widths []int, score func(width int) float64) {
 	best := math.Inf(1)
 	for _, w := range slices.Backward(widths) {
 		got := score(w)
-		if best = min(best, got); got > 1.3*best {
+		if best = min(best, got); got > 1.15*best {
 			return
 		}
 	}
 }
 
-// bestCut judges a plan with ever more tasks, for as long as that helps.
-func (s *search) bestCut(method string, plan layoutPlan, fallback cut) (best candidate) {
+// bestCut tries a plan with ever more tasks, for as long as that helps its worst
+// outcome, and judges the best.
+func (s *search) bestCut(method string, plan layoutPlan, fallback cut) candidate {
+	best, least := fallback, math.Inf(1)
 	for perCore := 1.0; perCore <= 128; perCore *= 2 {
 		c := s.cut(method, s.tasksFor(plan.nodes, perCore))
-		if c.err != nil {
-			c = fallback
-		}
-		if slices.Equal(plan.stages, c.stages) {
-			continue // memory or the method, not the number asked for, sets this cut
+		// Memory or the method, not the number asked for, may set the cut.
+		if c.err != nil || slices.Equal(plan.stages, c.stages) {
+			continue
 		}
 		plan.stages = c.stages
-		j := s.judge(plan)
-		if best.worst > 0 && j.worst > 0.99*best.worst {
+		seconds := s.price(&plan, outlook{hogs: true, slowWire: true}).Seconds
+		if seconds > 0.99*least {
 			break
 		}
-		best = candidate{judged: j, shape: c.shape}
+		best, least = c, seconds
 	}
-	return best
+	plan.stages = best.stages
+	return candidate{judged: s.judge(plan), shape: best.shape}
 }
 
 // score is the worst plausible time, raised for what the plan takes from other
