@@ -1,0 +1,59 @@
+# Admission
+
+**Problem.** Jobs differ 128-fold in size, 60 users share the cluster, and the admitting node can change at any time.
+Small jobs must not wait behind large ones, and large ones must not starve.
+
+Admission is a pure function of the job list, so nothing is rebuilt on a change. With 1,000 jobs queued a decision takes
+0.3 ms on a shared machine.
+
+## Policies
+
+All figures are simulated (`go test ./internal/admit -run Compare -v -compare`). There are 75 nodes. Jobs of 2^26, 2^28,
+2^30 and 2^33 samples make 50, 30, 17 and 3% of arrivals, and take 0.4, 1, 3.3 and 23 s alone. Running jobs share the
+nodes equally and lose nothing by it, which flatters policies that run many at once. "Flood" is the fraction of jobs
+that three users send in bursts of 20. The runs last 40,000 s at half load and 3,600 s at triple load.
+
+The four times are p95 seconds from submit to end, of the jobs that were not refused. "Others" is the p95 slowdown of
+the 57 other users, with a refusal counted as infinite. "Done" counts jobs by size while arrivals went on.
+
+| Load, flood | Policy | 2^26 | 2^28 | 2^30 | 2^33 | Others | Done | Refused | Busy |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.5, 0 | first come | 22.6 | 23.3 | 26.2 | 59 | 34.2 | [8710 5309 2967 538] | 0 | 0.52 |
+| 0.5, 0 | all that fit memory | 0.8 | 3.2 | 12.6 | 70 | 3.1 | [8710 5309 2967 538] | 0 | 0.52 |
+| 0.5, 0 | smallest first | 9.1 | 14.7 | 22.4 | 66 | 13.5 | [8710 5309 2967 538] | 0 | 0.52 |
+| 0.5, 0 | ours | 0.7 | 2.6 | 10.3 | 76 | 2.4 | [8710 5309 2967 538] | 0 | 0.52 |
+| 0.5, 0.3 | first come | 39.3 | 40.3 | 41.8 | 74 | 59.2 | [8834 5358 3043 554] | 0 | 0.53 |
+| 0.5, 0.3 | all that fit memory | 15.7 | 19.4 | 34.4 | 88 | 14.7 | [8839 5360 3041 554] | 0 | 0.53 |
+| 0.5, 0.3 | smallest first | 11.5 | 16.9 | 32.6 | 88 | 17.6 | [8839 5360 3044 554] | 0 | 0.53 |
+| 0.5, 0.3 | ours | 2.6 | 9.4 | 28.3 | 102 | 2.7 | [8839 5360 3044 554] | 0 | 0.53 |
+| 3, 0.85 | first come | 722.6 | 723.6 | 729.7 | 766 | 1801.1 | [1574 939 515 94] | 5629 | 0.99 |
+| 3, 0.85 | all that fit memory | 740.8 | 742.5 | 765.0 | 819 | 1829.7 | [1588 962 513 95] | 5569 | 1.00 |
+| 3, 0.85 | smallest first | 5.3 | 22.0 | 884.1 | 4081 | 253.7 | [3131 1900 876 0] | 3048 | 0.96 |
+| 3, 0.85 | ours | 12.6 | 229.5 | 2261.4 | 2992 | 8.8 | [2373 1429 552 67] | 4603 | 1.00 |
+| 3, 0 | first come | 1218.3 | 1218.9 | 1223.5 | 1255 | +Inf | [1605 980 536 88] | 5196 | 0.99 |
+| 3, 0 | all that fit memory | 1193.9 | 1201.4 | 1218.1 | 1261 | +Inf | [1670 1049 572 82] | 5032 | 1.00 |
+| 3, 0 | smallest first | 3.9 | 7.3 | 2172.2 | 6404 | +Inf | [4071 2500 651 1] | 1182 | 0.96 |
+| 3, 0 | ours | 2.6 | 1072.4 | 3749.8 | 4966 | +Inf | [3439 1968 481 50] | 2463 | 1.00 |
+
+Ours limits concurrency only among jobs of about one size, and orders by the user's recent work. Smallest-first alone
+fails because a small job still waits for the large ones that are running. Starting all that fits in memory is nearly as
+good as ours until a burst fills the memory. The price is paid by the largest jobs: 76 s against 59 s at half load.
+
+At half load without bursts, 2^26 and 2^28 are within three times their time alone, and 2^30 and 2^33 just miss (3.1
+and 3.3 times). With bursts, the flooding users' own jobs miss it by far, while the other users stay at 2.7.
+
+## A wrong guess about ageing
+
+The first version divided a job's size by the square of its wait (commit "Simulate admission with waits that shrink a
+job quadratically"). Under lasting overload the small jobs in the queue age too, and a large job starved: one 2^33 job
+finished in an hour at triple load. Halving the size each minute makes the order of two jobs independent of the present
+time, and 50 finished.
+
+Ageing from submission also let an old burst outrank everyone else. So against other users a job ages only from its
+owner's last start of a job of like size or larger. Together, the two changes took the other users' slowdown in a flood
+from 127 to 8.8.
+
+## Weak points
+
+- When all users overload the cluster, the queue fills with large jobs and small ones are refused with the rest.
+- Reservations are totals over the cluster. One node can still fill up, and then spills.

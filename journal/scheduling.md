@@ -1,0 +1,40 @@
+# Who runs which task
+
+**Problem.** Some nodes are slow, the picture of which is stale, and a stage ends with its last task. All figures are
+from simulation.
+
+## Pulling, not dealing
+
+`TestSlowNodesDoNotSetTheTime` runs four stages of 16 tasks a node, with a tenth of the nodes at a third of their speed.
+It has no network. A quiet cluster takes 6.4 s, and perfect sharing would take 6.86 s.
+
+| Policy | Seconds |
+|---|---|
+| equal shares | 19.2 |
+| pulling | 7.5 |
+| pulling, and second attempts at late tasks | 7.3 |
+
+The first and last rows are the same on 20, 80 and 1,000 nodes; the middle one was run on 20. Second attempts gain
+little at triple load. They are there for nodes that are far slower, or stuck.
+
+## When to take a task from its data
+
+At first any free node took any task. The planner's simulation, which has links and disks, showed that a node could take
+a task whose data needed longer to move than its holder needed to reach it. That was with a stand-in for the blocks
+method that kept 8 bytes a sample between two passes. It also showed a packed signal's holders taking most of the first
+pass, and then choking on the second.
+
+| Option | Result | Fate |
+|---|---|---|
+| Pin a whole stage when moving costs three times the work | does nothing for a spread, and cannot relieve a stuck holder | commit "Check the cost model against a task-by-task simulation"; removed |
+| Steal only if the holder's backlog outlasts the transfer, and give holders a quota | packed 2^30 on 75 nodes: about 3.2 s against 8.6 s | commit "Let the planner advise the scheduler on stealing" |
+| The backlog rule alone | see below | kept |
+
+The real blocks method turned out to read its rows twice and keep almost nothing, so the quota had no case left and was
+removed. With a stand-in of that shape the backlog rule is worth much less. Over the blocks cases of the grid
+(`-greedy` turns it off), greedy stealing took from 0.94 to 1.09 times as long, with a median of 1.00. The rule gained
+most on folded jobs, whose rows are dear to move and cheap to process. It was kept for those, and because it steals from
+the longest backlog first.
+
+A holder's pace is its measured one, or the age of its oldest attempt if that is worse. So a stuck holder loses its tasks
+however dear they are to move.
