@@ -49,15 +49,22 @@ cost of building 15 to 28 cuts. With them, one measurement before the last speed
 
 Four pinned nodes on one machine under heavy outside load, storing to tmpfs, blocks at 2^26, five jobs in a row: they
 took 0.27, 0.25, 0.21, 0.22 and 0.21 s, and the predictions were 1.37, 0.56, 0.38, 0.34 and 0.41 s. The first rests on
-the assumed disk rate. The later ones are still 1.5 to 2.3 times too long, which misses the goal of 25%. The cause is
-not yet known. One suspect is that on tmpfs the learnt disk time is processor time, and is counted twice.
+the assumed disk rate. The later ones are still 1.5 to 2.3 times too long, which misses the goal of 25%. In a second
+run (load average 44), jobs 3 to 8 took from 0.26 to 0.53 s against predictions of 0.45 to 0.62 s, so the noise is as
+large as the error. It needs measuring on a quiet machine. One suspect is that on tmpfs the learnt disk time is processor
+time, and is counted twice.
+
+That run also showed a node learning a wire rate of 23 to 42 MB/s over loopback, in jobs that fetch almost nothing. A
+sample now needs 2 MiB in flight, not merely 2 MiB moved; only a unit test has checked that. A node that only ever
+fetches from a few overloaded holders can still learn too low a rate, until its link's counters show more.
 
 ## The grid
 
 "Paired" and "scattered" signals have first copies on three nodes. "Holders hogged" puts those three at triple processor
 and disk load. In "hogs moved" the planner saw the hogs on two other nodes, so its first prediction is bound to be low,
 and it revises between stages. The best forced plan is the best of stay and three widths, planned from the truth.
-Rebalance is not simulated. The planner's losses are the rows above 1.10 in the last column.
+Rebalance is not simulated. The planner's losses are the rows above 1.10 in the last column. On 75 nodes three
+predictions at 2^26 with hogged holders miss by more than 25%, so that grid fails the test's limits.
 
 ### 16 nodes
 

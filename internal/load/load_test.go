@@ -76,6 +76,18 @@ func TestMeterFindsTheLinkRateWhateverTheOverlap(t *testing.T) {
 	}
 }
 
+func TestMeterIgnoresSmallTransfers(t *testing.T) {
+	var m meter
+	for k := range int64(1000) {
+		began := time.UnixMilli(2 * k)
+		m.begin(began)
+		m.end(began, began.Add(2*time.Millisecond), 64<<10, 1)
+	}
+	if got := m.rate(); got != 0 {
+		t.Errorf("round trips were taken for a link of %.0f bytes a second", got)
+	}
+}
+
 func TestMonitorLearnsComputeRateApartFromLoad(t *testing.T) {
 	m := NewMonitor(Config{Node: 3, Dirs: []string{t.TempDir(), "/no/such/disk"}})
 	m.report.CPU = 1.0 / 3

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// A sample is taken after this much busy time, and only if it moved enough
-	// bytes to show a rate rather than a latency.
+	// A sample is taken after this much busy time, and only if enough bytes
+	// were in flight to show a rate rather than a latency.
 	sampleTime  = 100 * time.Millisecond
 	sampleBytes = 2 << 20
 	keptSamples = 12
@@ -26,6 +26,7 @@ type meter struct {
 	pending time.Duration // the sum of the transfers' own times in busy
 	ended   time.Duration // the same, of the transfers that have ended
 	bytes   int64         // of the transfers that have ended
+	count   int           // of those
 	samples []float64
 }
 
@@ -46,19 +47,19 @@ func (m *meter) begin(now time.Time) {
 func (m *meter) end(began, now time.Time, bytes int64, share float64) {
 	m.advance(now)
 	m.active--
-	m.bytes += bytes
+	m.bytes, m.count = m.bytes+bytes, m.count+1
 	m.ended += now.Sub(began)
 	if m.busy < sampleTime || m.ended <= 0 {
 		return
 	}
 	// Transfers straddle samples, so bytes over busy time would jump about.
 	// The mean rate of one transfer times the mean number in flight does not.
-	if m.bytes >= sampleBytes {
-		inFlight := m.pending.Seconds() / m.busy.Seconds()
+	inFlight := m.pending.Seconds() / m.busy.Seconds()
+	if float64(m.bytes)/float64(m.count)*inFlight >= sampleBytes {
 		m.samples = append(m.samples, float64(m.bytes)/m.ended.Seconds()*inFlight/share)
 		m.samples = m.samples[max(0, len(m.samples)-keptSamples):]
 	}
-	m.busy, m.pending, m.ended, m.bytes = 0, 0, 0, 0
+	m.busy, m.pending, m.ended, m.bytes, m.count = 0, 0, 0, 0, 0
 }
 
 // rate returns the upper quartile of the samples, or 0 if there are none.
