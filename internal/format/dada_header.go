@@ -81,7 +81,7 @@ func readDADAHeader(in *input, o Overrides) (*fields, int64, error) {
 	if f.err != nil {
 		return nil, 0, in.errorf("%w", f.err)
 	}
-	if head, err = in.head(size + 1); err != nil {
+	if head, err = in.head(size); err != nil {
 		return nil, 0, err
 	}
 	if int64(len(head)) < size {

@@ -1,7 +1,10 @@
 package format
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"math/big"
 	"os"
@@ -70,7 +73,7 @@ func Export(ctx context.Context, path string, m signal.Meta, from, to int64, rea
 	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666))
 	if err != nil {
-		return fileError(err)
+		return fmt.Errorf("cannot write %s: %w", path, fileError(cmp.Or(errors.Unwrap(err), err)))
 	}
 	defer file.Cleanup() //nolint:errcheck // at worst a hidden file with no header stays
 	if err := out.writeSamples(ctx, file.File, m, from, read); err != nil {

@@ -226,6 +226,9 @@ func (g *guppiReader) place(b guppiBlock) error {
 			return nil
 		}
 	}
+	if b.header.number("NDROP") > 0 {
+		g.notef("the recorder lost packets within some blocks (NDROP); it does not say where, so they are not among the gaps")
+	}
 	g.blocks = append(g.blocks, placedBlock{b.input, b.offset, index * g.advance})
 	g.placed++
 	return nil

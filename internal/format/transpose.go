@@ -22,7 +22,7 @@ func transpose(dst, src grid, rows, columns, bits int64) {
 		dst.data[size-1] &= 0xff >> (-rows * bits & 7)
 	case dense && columns == 2 && bits <= 16:
 		unzip(dst, src, rows, bits)
-	case dense && bits < 8 && (src.row%8 == 0 || 8%src.row == 0):
+	case dense && bits <= 8 && (src.row%16 == 0 || 16%src.row == 0):
 		transposeInGroups(dst, src, rows, columns, bits)
 	case bits < 8:
 		transposeBits(dst, src, rows, columns, bits)
@@ -130,10 +130,10 @@ func swapMiddle(w uint64, bits uint, second uint64) uint64 {
 	return w ^ t ^ t<<bits
 }
 
-// transposeInGroups takes items of under a byte apart in stages that each move
-// many at once: first bytes or half rows, then the items within those.
+// transposeInGroups takes items of up to a byte apart in stages that each move
+// many at once: first pairs of bytes or half rows, then the items within those.
 func transposeInGroups(dst, src grid, rows, columns, bits int64) {
-	groupBits := min(8, src.row/2)
+	groupBits := min(16, src.row/2)
 	groups, members := src.row/groupBits, groupBits/bits
 	line := (rows*groupBits + 7) / 8
 	scratch := memory.Get(int(groups * line))

@@ -50,7 +50,7 @@ func (v *vdifReader) frames(data []byte) (frames []vdifFrame, junk int64) {
 	for frame := range slices.Chunk(data, int(v.model.frameBytes())) {
 		if h := parseVDIF(frame[:16]); h.sameShape(v.model) {
 			frames = append(frames, vdifFrame{h.thread(), makeStamp(h.second()-v.clockError[h.thread()], h.number()), frame[h.size():]})
-		} else if !h.invalid() {
+		} else if !h.invalid() || h.frameBytes() != v.model.frameBytes() {
 			junk++
 		}
 	}
