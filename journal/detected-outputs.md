@@ -21,7 +21,7 @@ way decimal arithmetic says. A polyco is taken as linear for 10 ms at a time, on
 3e-9 turn.
 
 **Sums are float64 in a task, float32 on the wire, and float64 again in the last stage**, added in task order. Given
-exact voltages, 100 random cases stay within 3e-7 of the reference. On a local cluster of 4 nodes with the block method,
+exact voltages, 60 random cases stay within 3e-7 of the reference. On a local cluster of 4 nodes with the block method,
 five filterbanks and profiles were off by 4e-8 to 2.9e-7, beside 2.4e-7 for the voltages. The stated tolerance is 4e-6,
 because squaring doubles a relative error.
 

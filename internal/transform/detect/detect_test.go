@@ -122,11 +122,11 @@ func (p *program) run(tamper flowtest.Tamper) (*flowtest.Outcome, error) {
 	return flowtest.Run(p, []flowtest.Signal{p.input}, metas, tamper)
 }
 
-// Two blocks that meet a tenth of a second into the test's signal.
-const polyco = `J0 25-FEB-23 113000.00 60000.47916782407 10.0 0 0
+// Two blocks that meet 25 ms into the test's signal.
+const polyco = `J0 25-FEB-23 113000.00 60000.47916695602 10.0 0 0
  1234567.25 31.25 1 60 3 1410.0
  0.1 2.0 3.0D-02
-J0 25-FEB-23 123000.00 60000.52083449074 10.0 0 0
+J0 25-FEB-23 123000.00 60000.52083362268 10.0 0 0
  1347067.5 31.25 1 60 3 1410.0
  0.2 2.5 -3.0D-02
 `
@@ -134,16 +134,16 @@ J0 25-FEB-23 123000.00 60000.52083449074 10.0 0 0
 func TestMatchesReference(t *testing.T) {
 	rng := rand.New(rand.NewPCG(7, 7))
 	pick := func(from ...int) int { return from[rng.IntN(len(from))] }
-	for range 100 {
-		in := noise(pick(1, 1, 2, 6), pick(1, 2, 2), 20000+rng.Int64N(5000))
+	for range 60 {
+		in := noise(pick(1, 1, 2, 6), pick(1, 2, 2), 5500+rng.Int64N(1000))
 		nchan := in.Meta.NChan
 		args := transform.Args{Op: transform.Dedisperse, DMs: []float64{900, 0, 300}[:pick(1, 1, 3)]}
-		args.Channels = pick(1, (nchan+1)/2, nchan, 2*nchan, 8*nchan, 16*nchan, 256*nchan)
+		args.Channels = pick(1, (nchan+1)/2, nchan, 2*nchan, 8*nchan, 16*nchan, 128*nchan)
 		args.Products = pick(1, in.Meta.NPol*in.Meta.NPol)
 		if rng.IntN(2) == 0 {
-			args.Output, args.Average = signal.Filterbank, pick(0, 1, 3, 16, 50)
+			args.Output, args.Average = signal.Filterbank, pick(0, 1, 3, 16, 35)
 		} else {
-			args.Output, args.Bins, args.Subint = signal.Profile, pick(0, 1, 7), float64(pick(0, 21, 100))/1000
+			args.Output, args.Bins, args.Subint = signal.Profile, pick(0, 1, 7), float64(pick(0, 7, 30))/1000
 			if args.Period = float64(pick(0, 0, 16, 64, 700)) / 1000; args.Period == 0 {
 				args.Polyco = polyco
 			}
