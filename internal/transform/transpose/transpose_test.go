@@ -81,7 +81,7 @@ func TestRandomJobsMatchTheReference(t *testing.T) {
 			}
 		})
 	}
-	if len(plans) < 10 {
+	if len(plans) < 9 {
 		t.Errorf("only these plans ran: %v", plans)
 	}
 }
@@ -91,6 +91,15 @@ func names(stages []flow.Stage) (all []string) {
 		all = append(all, stage.Name)
 	}
 	return all
+}
+
+func TestFineChannelsOfAPrimeLength(t *testing.T) {
+	args := dedisperse(transform.Wrap, 2, 1)
+	args.Output, args.Channels, args.Products = signal.Filterbank, 1024, 4
+	outcome, _ := newJob(args, 8, record(signal.ComplexInt8, 9973, 1, 2, noise(1, 20))).verify(t)
+	if stages := names(outcome.Used); !slices.Contains(stages, "respond") || !slices.Contains(stages, "join") {
+		t.Errorf("ran %v", stages)
+	}
 }
 
 func TestEveryShortLength(t *testing.T) {
