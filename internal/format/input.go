@@ -5,10 +5,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
-	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/memory"
 )
 
 // input lets a file and a pipe be read alike, by offset. A pipe keeps what has
@@ -19,14 +20,22 @@ type input struct {
 	size     int64 // of a pipe: the bytes that have arrived
 	modified int64
 
-	pipe  bool
-	ended bool
-	held  []byte // a pipe's bytes from size - len(held) on
+	pipe     bool
+	ended    bool
+	pages    []*memory.Buffer // a pipe's bytes, after those of the pages released
+	released int64
+}
+
+const pageBytes = 1 << 20
+
+func pipeInput(name string, file *os.File) *input {
+	widenPipe(file)
+	return &input{name: name, file: file, pipe: true}
 }
 
 func openInput(path string) (*input, error) {
 	if path == "-" {
-		return &input{name: "standard input", file: os.Stdin, pipe: true}, nil
+		return pipeInput("standard input", os.Stdin), nil
 	}
 	file, err := os.Open(path)
 	if err != nil {
@@ -41,7 +50,7 @@ func openInput(path string) (*input, error) {
 		return nil, err
 	}
 	if !info.Mode().IsRegular() {
-		return &input{name: path, file: file, pipe: true}, nil
+		return pipeInput(path, file), nil
 	}
 	return &input{name: path, file: file, size: info.Size(), modified: info.ModTime().UnixNano()}, nil
 }
@@ -65,10 +74,11 @@ func (in *input) errorf(format string, args ...any) error {
 // only as bytes arrive, whatever a header has promised.
 func (in *input) reach(end int64) (int64, error) {
 	for in.pipe && !in.ended && in.size < end {
-		want := int(min(end-in.size, 1<<20))
-		in.held = slices.Grow(in.held, want)
-		n, err := in.file.Read(in.held[len(in.held):][:want])
-		in.held, in.size = in.held[:len(in.held)+n], in.size+int64(n)
+		if in.size == (in.released+int64(len(in.pages)))*pageBytes {
+			in.pages = append(in.pages, memory.Get(pageBytes))
+		}
+		n, err := in.file.Read(in.pages[len(in.pages)-1].Bytes[in.size%pageBytes:])
+		in.size += int64(n)
 		if in.ended = errors.Is(err, io.EOF); err != nil && !in.ended {
 			return 0, err
 		}
@@ -76,18 +86,26 @@ func (in *input) reach(end int64) (int64, error) {
 	return min(end, in.size), nil
 }
 
-// release lets a pipe forget the bytes before offset. It waits until they
-// outweigh the rest, so that moving the rest stays cheap.
+// release lets a pipe forget the bytes before offset.
 func (in *input) release(offset int64) {
-	if keep := in.size - min(offset, in.size); in.pipe && keep <= int64(len(in.held))/2 {
-		in.held = in.held[:copy(in.held, in.held[int64(len(in.held))-keep:])]
+	for ; len(in.pages) > 0 && (in.released+1)*pageBytes <= offset; in.released++ {
+		in.pages[0].Release()
+		in.pages = in.pages[1:]
 	}
+}
+
+func (in *input) close() error {
+	in.release(math.MaxInt64)
+	return in.file.Close()
 }
 
 // read fills dst with bytes that are within reach.
 func (in *input) read(dst []byte, offset int64) error {
 	if in.pipe {
-		copy(dst, in.held[int64(len(in.held))-(in.size-offset):])
+		for len(dst) > 0 {
+			n := copy(dst, in.pages[offset/pageBytes-in.released].Bytes[offset%pageBytes:])
+			dst, offset = dst[n:], offset+int64(n)
+		}
 		return nil
 	}
 	_, err := in.file.ReadAt(dst, offset)

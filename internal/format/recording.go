@@ -215,7 +215,7 @@ func (r *Recording) notef(format string, args ...any) {
 func (r *Recording) Close() error {
 	var all error
 	for _, in := range r.inputs {
-		all = errors.Join(all, in.file.Close())
+		all = errors.Join(all, in.close())
 	}
 	return all
 }
