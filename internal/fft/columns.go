@@ -30,24 +30,22 @@ type Columns struct {
 // level splits each span of Vecs into radix shorter ones.
 type level struct {
 	span, radix      int
-	kernel           func(base unsafe.Pointer, bytes int, s *pass)
+	kernel           func(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer)
 	forward, inverse pass
 }
 
-// pass tells a kernel how to do the butterflies of a level. Forward passes
-// decimate in frequency and inverse ones in time, so neither reorders anything.
+// pass tells a kernel how to do the butterflies of a level. Neither direction
+// reorders anything. Both apply their twiddles after the butterfly, where the
+// stores between them stop the compiler from loading them all at once and spilling.
+// So a forward twiddle depends on the butterfly's place in its span, and an inverse
+// one on which span it is.
 type pass struct {
-	in            int            // bytes between a butterfly's inputs
-	first, out    int            // bytes from output 0 to output 1, and between later ones
-	before, after bool           // when to apply the twiddles, if at all
-	twiddles      unsafe.Pointer // radix-1 of them for each butterfly of a span
+	in                int         // bytes between a butterfly's inputs
+	first, out        int         // bytes from output 0 to output 1, and between later ones
+	twiddles          []complex64 // radix-1 for each row or span
+	eachRow, eachSpan int         // bytes by which those advance
+	plain             bool        // they are all 1
 }
-
-// twiddle holds its imaginary part with both signs, because the simd package has
-// a fused multiply-add but no multiply-subtract.
-type twiddle struct{ re, im, minusIm float32 }
-
-const twiddleBytes = int(unsafe.Sizeof(twiddle{}))
 
 // NewColumns plans transforms of length n, which must be Smooth.
 func NewColumns(n int) *Columns {
@@ -71,6 +69,9 @@ func NewColumns(n int) *Columns {
 	for pos, bin := range c.bins {
 		c.places[bin] = int32(pos)
 	}
+	for i := range c.levels {
+		c.levels[i].plan(c.bins)
+	}
 	return c
 }
 
@@ -88,20 +89,38 @@ func newLevel(span int) level {
 	default:
 		l.radix, l.kernel = 8, radix8
 	}
-	m := span / l.radix
-	forward, inverse := make([]twiddle, 0, span-m), make([]twiddle, 0, span-m)
-	for j := range m {
-		root, w := Ratio(-int64(j), int64(span)).Phasor(), complex128(1)
-		for range l.radix - 1 {
-			w *= root
-			re, im := float32(real(w)), float32(imag(w))
-			forward, inverse = append(forward, twiddle{re, im, -im}), append(inverse, twiddle{re, -im, im})
-		}
-	}
-	in := m * VecBytes
-	l.forward = pass{in: in, first: in, out: in, after: m > 1, twiddles: address(forward)}
-	l.inverse = pass{in: in, first: (l.radix - 1) * in, out: -in, before: m > 1, twiddles: address(inverse)}
 	return l
+}
+
+func (l *level) plan(bins []int32) {
+	n, m, each := len(bins), l.span/l.radix, 8*(l.radix-1)
+	in := m * VecBytes
+	l.forward = pass{in: in, first: in, out: in, eachRow: each, plain: m == 1}
+	for row := range m {
+		l.forward.twiddles = appendPowers(l.forward.twiddles, Ratio(-int64(row), int64(l.span)), l.radix-1)
+	}
+	l.inverse = pass{in: in, first: (l.radix - 1) * in, out: -in, eachSpan: each, plain: l.span == n}
+	for pos := 0; pos < n; pos += l.span {
+		l.inverse.twiddles = appendPowers(l.inverse.twiddles, Ratio(int64(bins[pos])*int64(m), int64(n)), l.radix-1)
+		slices.Reverse(l.inverse.twiddles[len(l.inverse.twiddles)-(l.radix-1):])
+	}
+	// A kernel's pointer steps once past the last span.
+	l.inverse.twiddles = append(l.inverse.twiddles, 0)
+}
+
+// appendPowers appends the phasors of t, 2t, ... count*t.
+func appendPowers(dst []complex64, t Turn, count int) []complex64 {
+	root, w := t.Phasor(), complex128(1)
+	for range count {
+		w *= root
+		dst = append(dst, complex64(w))
+	}
+	return dst
+}
+
+// run does a pass over the spans in p, which starts at a position in its panel.
+func (l *level) run(s *pass, p []Vec, pos int) {
+	l.kernel(address(p), len(p)*VecBytes, s, unsafe.Add(address(s.twiddles), pos/l.span*s.eachSpan))
 }
 
 // Len returns the length of a column.
@@ -148,7 +167,7 @@ func (c *Columns) walk(p []Vec, pos int, levels []level, d direction, visit func
 	}
 	if d&toSpectrum != 0 {
 		for i := range here {
-			here[i].kernel(address(p), len(p)*VecBytes, &here[i].forward)
+			here[i].run(&here[i].forward, p, pos)
 		}
 	}
 	if len(p) > c.leaf {
@@ -160,7 +179,7 @@ func (c *Columns) walk(p []Vec, pos int, levels []level, d direction, visit func
 	}
 	if d&toSamples != 0 {
 		for i := len(here) - 1; i >= 0; i-- {
-			here[i].kernel(address(p), len(p)*VecBytes, &here[i].inverse)
+			here[i].run(&here[i].inverse, p, pos)
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"gonum.org/v1/gonum/cmplxs"
 	"gonum.org/v1/gonum/dsp/fourier"
 
+	"github.com/kestrel-ridge/chirpdb/internal/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
 
@@ -313,8 +314,13 @@ func BenchmarkFilter(b *testing.B) {
 		b.Run(fmt.Sprint("2^", bits), func(b *testing.B) {
 			n := 1 << bits
 			r := NewRow(n)
-			raw, _ := noise(signal.Complex64, n)
-			spec := make([]Vec, r.Size())
+			samples, work := memory.Get(8*n), memory.Get(r.Size()*VecBytes)
+			defer samples.Release()
+			defer work.Release()
+			values, _ := noise(signal.Complex64, n)
+			raw, spec := samples.Bytes, Vecs(work.Bytes)
+			copy(raw, values)
+			clear(spec)
 			chirp := &Chirp{A: 1e6, B: 0.1, Length: int64(n), Stride: 1, Gain: 1 / float32(n)}
 			for b.Loop() {
 				r.Filter(signal.As[complex64](raw), raw, signal.Complex64, spec, func(p Piece) { p.Chirp(p.Data, chirp) })

@@ -18,16 +18,16 @@ func multiply(dst, x, h []Vec) {
 	}
 }
 
-// twiddleRows sets dst[to[i]] = src[from[i]] * lanes[i] * rows(lane i), or times the
-// conjugate of that factor if sign is -1.
-func twiddleRows(dst []Vec, to []int32, src []Vec, from []int32, lanes []Vec, rows *Vec, sign float32) {
+// twiddleSquare multiplies each p[i] by near[i] * far, or by the conjugate of that
+// if sign is -1.
+func twiddleSquare(p []Vec, near *[Lanes]Vec, far *Vec, sign float32) {
 	flip := simd.BroadcastFloat32s(sign)
-	for i := range lanes {
-		re, im := simd.BroadcastFloat32s(rows.Re[i]), simd.BroadcastFloat32s(rows.Im[i])
-		d, s, t := unsafe.Pointer(&dst[to[i]]), unsafe.Pointer(&src[from[i]]), unsafe.Pointer(&lanes[i])
-		for l := 0; l < half; l += vectorBytes(re) {
-			w := load(unsafe.Add(t, l)).times(re, im)
-			load(unsafe.Add(s, l)).times(w.re, w.im.Mul(flip)).store(unsafe.Add(d, l))
+	for l := 0; l < half; l += vectorBytes(flip) {
+		f := load(unsafe.Add(unsafe.Pointer(far), l))
+		a, b, c, d := f.re, f.im.Mul(flip), f.re.Mul(flip), f.im.Mul(simd.BroadcastFloat32s(-1))
+		for i := range near[:len(p)] {
+			w, x := load(unsafe.Add(unsafe.Pointer(&near[i]), l)), unsafe.Add(unsafe.Pointer(&p[i]), l)
+			load(x).times(w.re.MulAdd(a, w.im.Mul(d)), w.re.MulAdd(b, w.im.Mul(c))).store(x)
 		}
 	}
 }
@@ -63,34 +63,39 @@ func ramps(dst []phases, rows []int32, first, step Turn) {
 	}
 }
 
-// chirpPhases sets dst[i] to the phases of the Vec whose number in its piece,
-// in natural order, is rows[i].
-func chirpPhases(dst []phases, rows []int32, c *chirpRun) {
-	f := simd.BroadcastFloat64s
-	a, b, delay, one := f(c.a), f(c.b), f(c.delay), f(1)
-	length, nyquist := f(c.length), f(c.length/2)
-	// Adding whole rounds to an integer. Adding fixed leaves the fraction of a turn
-	// in the low 32 bits. Both have a value's sign carried into a higher bit.
-	whole, fixed := f(3<<51), f(3<<19)
-	wide := c.wide[:len(dst)]
-	for l := 0; l < Lanes; l += one.Len() {
-		lanes := simd.LoadFloat64s(c.bins[l:])
-		for i := range wide {
-			k := lanes.Add(f(float64(rows[i]) * c.rowBins))
-			k = k.IfElse(k.Less(nyquist), k.Sub(length))
-			turns := a.Mul(k).Div(b.MulAdd(k, one)).Add(delay).Mul(k)
-			*(*simd.Float64s)(unsafe.Add(unsafe.Pointer(&wide[i]), 8*l)) = turns.Sub(turns.Add(whole).Sub(whole)).Add(fixed)
+// consecutive sets lane l of dst[i] to first + (i*Lanes + l)*step.
+func consecutive(dst []phases, first, step Turn) {
+	by := simd.BroadcastUint32s(step.short())
+	for i := range dst {
+		from := simd.BroadcastUint32s((first + step.Times(int64(i*Lanes))).short())
+		for l := 0; l < Lanes; l += from.Len() {
+			simd.LoadUint32s(laneNumbers[l:]).Mul(by).Add(from).Store(dst[i][l:])
 		}
 	}
-	// Even lanes came first, so their low words are in place. Those of the odd
-	// lanes fall into place when read 4 bytes early.
-	for l := 0; l < half; l += vectorBytes(cx{}.re) {
-		isOdd, start := simd.LoadUint32s(oddLanes[l/4:]), simd.LoadUint32s(c.start[l/4:])
-		for i := range wide {
-			p := unsafe.Add(unsafe.Pointer(&wide[i]), l)
-			even, odd := *(*simd.Uint32s)(p), *(*simd.Uint32s)(unsafe.Add(p, half-4))
-			shift := simd.BroadcastUint32s(c.rowShift.Times(int64(rows[i])).short())
-			*(*simd.Uint32s)(unsafe.Add(unsafe.Pointer(&dst[i]), l)) = even.Xor(odd).And(isOdd).Xor(even).Add(start).Add(shift)
+}
+
+// chirpPhases sets dst[i] to the phases of the Vec whose rank by bin in its piece
+// is ranks[i].
+func chirpPhases(dst []phases, ranks []float64, c *chirpRun) {
+	f := simd.BroadcastFloat64s
+	a, b, delay, one := f(c.a), f(c.b), f(c.delay), f(1)
+	length, nyquist, rankBins, rankShift := f(c.length), f(c.nyquist), f(c.rankBins), f(c.rankShift)
+	whole := f(3 << 51) // adding it rounds to an integer
+	phase := func(rank, bins, start simd.Float64s) simd.Uint64s {
+		k := rank.MulAdd(rankBins, bins)
+		k = k.IfElse(k.Less(nyquist), k.Sub(length))
+		slope := a.Div(b.MulAdd(k, one)).MulAdd(k, delay)
+		fraction := slope.MulAdd(k, whole.Sub(slope.MulAdd(k, whole)))
+		return fraction.Add(rank.MulAdd(rankShift, start)).ToBits()
+	}
+	low := simd.BroadcastUint64s(1<<32 - 1)
+	for l := 0; l < Lanes/2; l += one.Len() {
+		evenBins, evenStart := simd.LoadFloat64s(c.bins[0][l:]), simd.LoadFloat64s(c.start[0][l:])
+		oddBins, oddStart := simd.LoadFloat64s(c.bins[1][l:]), simd.LoadFloat64s(c.start[1][l:])
+		for i := range ranks[:len(dst)] {
+			rank := f(ranks[i])
+			even, odd := phase(rank, evenBins, evenStart), phase(rank, oddBins, oddStart)
+			*(*simd.Uint64s)(unsafe.Add(unsafe.Pointer(&dst[i]), 8*l)) = even.And(low).Or(odd.ShiftAllLeft(32))
 		}
 	}
 }

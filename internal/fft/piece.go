@@ -1,8 +1,6 @@
 package fft
 
 import (
-	"math"
-
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
 
@@ -67,31 +65,32 @@ type Chirp struct {
 
 // chirpRun is a Chirp in terms of signed bins, for the Vecs of one piece.
 type chirpRun struct {
-	wide                [batch][Lanes]float64 // working space
-	bins                [Lanes]float64        // of the first Vec: even lanes, then odd ones
-	start               phases                // Phase, and Shift's part at those bins, by lane
-	a, b, delay, length float64
-	rowBins             float64 // from one Vec to the next in natural order
-	rowShift            Turn    // Shift's part over that distance
+	// These are for the Vec of rank 0, even lanes and then odd ones. start is Phase
+	// and Shift's part, plus fixedPoint.
+	bins, start [2][Lanes / 2]float64
+	// These are added for each further rank.
+	rankBins, rankShift          float64
+	a, b, delay, length, nyquist float64
 }
+
+// fixedPoint, added to some turns, leaves their fraction in the low 32 bits.
+const fixedPoint = 3 << 19
 
 // Chirp sets the piece to from times c. from may be the piece's own Data.
 func (p Piece) Chirp(from []Vec, c *Chirp) {
-	n, rowBins := float64(c.Length), c.Stride*int64(p.step())
+	n, rankBins, shift := float64(c.Length), c.Stride*int64(p.step()), Ratio(c.Shift, c.Length)
 	run := chirpRun{
-		a: c.A / (n * n), b: c.B / n, delay: c.Delay / n, length: n,
-		rowBins: float64(rowBins), rowShift: Ratio(c.Shift, c.Length).Times(rowBins),
+		a: c.A / (n * n), b: c.B / n, delay: c.Delay / n, length: n, nyquist: n / 2,
+		rankBins: float64(rankBins), rankShift: shift.Times(rankBins).turns(),
 	}
-	phase, shift := Turn((c.Phase-math.Floor(c.Phase))*(1<<63))<<1, Ratio(c.Shift, c.Length)
 	for l := range Lanes {
 		k := c.First + c.Stride*int64(p.first+min(l, p.width-1))
-		run.bins[l/2+l%2*Lanes/2] = float64(k)
-		run.start[l] = (phase + shift.Times(k)).short()
+		run.bins[l%2][l/2], run.start[l%2][l/2] = float64(k), c.Phase+shift.Times(k).turns()+fixedPoint
 	}
 	var turns [batch]phases
 	for at := 0; at < len(p.Data); at += batch {
 		part := p.Data[at:min(at+batch, len(p.Data))]
-		chirpPhases(turns[:len(part)], p.row.pieceOrder[at:], &run)
+		chirpPhases(turns[:len(part)], p.row.pieceRanks[at:], &run)
 		rotate(part, from[at:], turns[:], c.Gain)
 	}
 }

@@ -16,12 +16,13 @@ import (
 // samples cross the memory bus about once in each step.
 type Row struct {
 	outer, inner  *Columns
-	height, width int   // of the matrix
-	groups        int   // panels in a spectrum
-	columns       int   // taken at a time by the outer step
-	laneTwiddles  []Vec // for each row k, w^(k*lane)
+	height, width int          // of the matrix
+	groups        int          // panels in a spectrum
+	columns       int          // taken at a time by the outer step
+	nearTwiddles  [][Lanes]Vec // for the first square of each panel of the spectrum
 	// The rank by bin of each Vec of a piece, and the Vec of each rank.
 	pieceOrder, piecePlaces []int32
+	pieceRanks              []float64 // pieceOrder again
 }
 
 // outerVecs is the most Vecs that the outer step works on at a time.
@@ -31,16 +32,17 @@ var outerVecs, maxHeight = 2048, 256
 func NewRow(n int) *Row {
 	r := layout(n)
 	r.outer, r.inner = NewColumns(r.height), NewColumns(r.width)
-	r.laneTwiddles = make([]Vec, r.height)
-	for k := range r.laneTwiddles {
-		root, w := Ratio(-int64(k), int64(n)).Phasor(), complex128(1)
-		for l := range Lanes {
-			r.laneTwiddles[k].Set(l, complex64(w))
-			w *= root
+	r.nearTwiddles = make([][Lanes]Vec, r.groups)
+	for k := range r.height {
+		for c, w := range appendPowers([]complex64{1}, Ratio(-int64(k), int64(n)), Lanes-1) {
+			r.nearTwiddles[k/Lanes][c].Set(k%Lanes, w)
 		}
 	}
 	piece := NewColumns(r.inner.leaf)
 	r.pieceOrder, r.piecePlaces = piece.bins, piece.places
+	for _, rank := range r.pieceOrder {
+		r.pieceRanks = append(r.pieceRanks, float64(rank))
+	}
 	return r
 }
 
@@ -155,43 +157,56 @@ func (r *Row) work(spec []Vec, from int) (panels []Vec, columns int) {
 	return spec[r.groups*r.width+2*Lanes : r.Size()][:ceilDiv(columns, Lanes)*r.height], columns
 }
 
-var inOrder = []int32{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
+var inOrder = [Lanes]int32{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
 
-// cross twiddles and transposes between the spectrum and the panel that starts at
-// a column, a square at a time. Lanes past the last row or column are zero.
+// cross transposes and twiddles between the spectrum and the panel that starts at
+// a column, a square at a time. Ragged squares go through spare ones, in which
+// they are padded with zeros.
 func (r *Row) cross(spec, panel []Vec, column int, d direction) {
-	squares := spec[r.groups*r.width:]
-	square, ragged := (*[Lanes]Vec)(squares), (*[Lanes]Vec)(squares[Lanes:])
+	spare := spec[r.groups*r.width:]
+	spareHere, spareThere := spare[:Lanes], spare[Lanes:2*Lanes]
+	// Row k of this square's twiddles is that of the first, times w^(k*column).
 	step := Ratio(-int64(column), int64(r.Len()))
 	var turns [batch]phases
-	var rowTwiddles [batch]Vec
+	var far [batch]Vec
 	for g := range r.groups {
 		if g%batch == 0 {
 			count := min(batch, r.groups-g)
-			for k := range count * Lanes {
-				turns[k/Lanes][k%Lanes] = step.Times(int64(g*Lanes + k)).short()
-			}
-			rotate(rowTwiddles[:count], ones[:], turns[:], 1)
+			consecutive(turns[:count], step.Times(int64(g*Lanes)), step)
+			rotate(far[:count], ones[:], turns[:], 1)
 		}
-		places, lanes := r.outer.places[g*Lanes:], r.laneTwiddles[g*Lanes:min(r.height, (g+1)*Lanes)]
-		there := spec[g*r.width:][column:min(r.width, column+Lanes)]
-		switch {
-		case d == toSpectrum:
-			twiddleRows(square[:], inOrder, panel, places, lanes, &rowTwiddles[g%batch], 1)
-			clear(square[len(lanes):])
-			if len(there) == Lanes {
-				shuffles.transpose((*[Lanes]Vec)(there), square)
-			} else {
-				shuffles.transpose(ragged, square)
-				copy(there, ragged[:])
+		places := r.outer.places[g*Lanes : min(r.height, (g+1)*Lanes)]
+		inSpec := spec[g*r.width:][column:min(r.width, column+Lanes)]
+		here, rows, there := spareHere, &inOrder, spareThere
+		if len(places) == Lanes {
+			here, rows = panel, (*[Lanes]int32)(places)
+		}
+		if len(inSpec) == Lanes {
+			there = inSpec
+		}
+		if d == toSpectrum {
+			if len(places) < Lanes {
+				clear(here)
+				for i, pos := range places {
+					here[i] = panel[pos]
+				}
 			}
-		default:
-			if len(there) < Lanes {
-				clear(ragged[copy(ragged[:], there):])
-				there = ragged[:]
+			shuffles.transposeRows(square{&there[0], &inOrder}, square{&here[0], rows})
+			twiddleSquare(there, &r.nearTwiddles[g], &far[g%batch], 1)
+			if len(inSpec) < Lanes {
+				copy(inSpec, there)
 			}
-			shuffles.transpose(square, (*[Lanes]Vec)(there))
-			twiddleRows(panel, places, square[:], inOrder, lanes, &rowTwiddles[g%batch], -1)
+			continue
+		}
+		if len(inSpec) < Lanes {
+			clear(there[copy(there, inSpec):])
+		}
+		twiddleSquare(there, &r.nearTwiddles[g], &far[g%batch], -1)
+		shuffles.transposeRows(square{&here[0], rows}, square{&there[0], &inOrder})
+		if len(places) < Lanes {
+			for i, pos := range places {
+				panel[pos] = here[i]
+			}
 		}
 	}
 }

@@ -6,8 +6,24 @@ import "unsafe"
 // simd package cannot do. They do no arithmetic.
 type shuffler struct {
 	unpackInt8, unpackComplexInt8, unpackComplex64, pack func(grid)
-	// transpose sets lane j of dst[i] to lane i of src[j]. They must not overlap.
-	transpose func(dst, src *[Lanes]Vec)
+	// transposeRows sets lane j of row i of dst to lane i of row j of src. They must not overlap.
+	transposeRows func(dst, src square)
+}
+
+// transpose sets lane j of dst[i] to lane i of src[j].
+func (s *shuffler) transpose(dst, src *[Lanes]Vec) {
+	s.transposeRows(square{&dst[0], &inOrder}, square{&src[0], &inOrder})
+}
+
+// square is Lanes rows of a panel.
+type square struct {
+	panel *Vec
+	rows  *[Lanes]int32
+}
+
+// row returns the address of a byte in a row.
+func (s square) row(i, offset int) unsafe.Pointer {
+	return unsafe.Add(unsafe.Pointer(s.panel), int(s.rows[i])*VecBytes+offset)
 }
 
 // shuffles starts as plain loops, and is replaced where a processor has better.
@@ -46,10 +62,10 @@ func pack(g grid) {
 	}
 }
 
-func transpose(dst, src *[Lanes]Vec) {
+func transpose(dst, src square) {
 	for i := range Lanes {
 		for j := range Lanes {
-			dst[i].Set(j, src[j].At(i))
+			(*Vec)(dst.row(i, 0)).Set(j, (*Vec)(src.row(j, 0)).At(i))
 		}
 	}
 }

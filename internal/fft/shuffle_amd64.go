@@ -63,22 +63,23 @@ func packx16(g grid) {
 }
 
 // transposex16 shuffles the 256 numbers like a pack of cards, four times.
-func transposex16(dst, src *[Lanes]Vec) {
+func transposex16(dst, src square) {
 	low, high := archsimd.LoadUint32x16Array(&zipLow), archsimd.LoadUint32x16Array(&zipHigh)
 	twice := func(a, b, c, d archsimd.Float32x16) (_, _, _, _ archsimd.Float32x16) {
 		a, b, c, d = a.ConcatPermute(c, low), a.ConcatPermute(c, high), b.ConcatPermute(d, low), b.ConcatPermute(d, high)
 		return a.ConcatPermute(c, low), a.ConcatPermute(c, high), b.ConcatPermute(d, low), b.ConcatPermute(d, high)
 	}
-	x, y := (*[Lanes][2]archsimd.Float32x16)(unsafe.Pointer(src)), (*[Lanes][2]archsimd.Float32x16)(unsafe.Pointer(dst))
-	for h := range 2 {
-		a0, a1, a2, a3 := twice(x[0][h], x[4][h], x[8][h], x[12][h])
-		b0, b1, b2, b3 := twice(x[1][h], x[5][h], x[9][h], x[13][h])
-		c0, c1, c2, c3 := twice(x[2][h], x[6][h], x[10][h], x[14][h])
-		d0, d1, d2, d3 := twice(x[3][h], x[7][h], x[11][h], x[15][h])
-		y[0][h], y[1][h], y[2][h], y[3][h] = twice(a0, b0, c0, d0)
-		y[4][h], y[5][h], y[6][h], y[7][h] = twice(a1, b1, c1, d1)
-		y[8][h], y[9][h], y[10][h], y[11][h] = twice(a2, b2, c2, d2)
-		y[12][h], y[13][h], y[14][h], y[15][h] = twice(a3, b3, c3, d3)
+	for h := 0; h < VecBytes; h += half {
+		x := func(i int) archsimd.Float32x16 { return *(*archsimd.Float32x16)(src.row(i, h)) }
+		y := func(i int) *archsimd.Float32x16 { return (*archsimd.Float32x16)(dst.row(i, h)) }
+		a0, a1, a2, a3 := twice(x(0), x(4), x(8), x(12))
+		b0, b1, b2, b3 := twice(x(1), x(5), x(9), x(13))
+		c0, c1, c2, c3 := twice(x(2), x(6), x(10), x(14))
+		d0, d1, d2, d3 := twice(x(3), x(7), x(11), x(15))
+		*y(0), *y(1), *y(2), *y(3) = twice(a0, b0, c0, d0)
+		*y(4), *y(5), *y(6), *y(7) = twice(a1, b1, c1, d1)
+		*y(8), *y(9), *y(10), *y(11) = twice(a2, b2, c2, d2)
+		*y(12), *y(13), *y(14), *y(15) = twice(a3, b3, c3, d3)
 	}
 }
 
@@ -146,7 +147,7 @@ func packx8(g grid) {
 }
 
 // transposex8 works on the eight squares of 8 by 8 numbers.
-func transposex8(dst, src *[Lanes]Vec) {
+func transposex8(dst, src square) {
 	fourByFour := func(a, b, c, d archsimd.Float32x8) (_, _, _, _ archsimd.Float32x8) {
 		a, c = zipHalves(a, c)
 		b, d = zipHalves(b, d)
@@ -154,16 +155,16 @@ func transposex8(dst, src *[Lanes]Vec) {
 		c, d = zipHalves(c, d)
 		return a, b, c, d
 	}
-	type square [8][4]archsimd.Float32x8
 	for from := range 4 {
 		for rows := range 2 {
-			x, y, to := (*square)(unsafe.Pointer(&src[8*rows])), (*square)(unsafe.Pointer(&dst[from&1*8])), from&2|rows
-			a0, a1, a2, a3 := fourByFour(x[0][from], x[1][from], x[2][from], x[3][from])
-			b0, b1, b2, b3 := fourByFour(x[4][from], x[5][from], x[6][from], x[7][from])
-			y[0][to], y[4][to] = swapHalves(a0, b0)
-			y[1][to], y[5][to] = swapHalves(a1, b1)
-			y[2][to], y[6][to] = swapHalves(a2, b2)
-			y[3][to], y[7][to] = swapHalves(a3, b3)
+			x := func(i int) archsimd.Float32x8 { return *(*archsimd.Float32x8)(src.row(8*rows+i, 32*from)) }
+			y := func(i int) *archsimd.Float32x8 { return (*archsimd.Float32x8)(dst.row(from&1*8+i, 32*(from&2|rows))) }
+			a0, a1, a2, a3 := fourByFour(x(0), x(1), x(2), x(3))
+			b0, b1, b2, b3 := fourByFour(x(4), x(5), x(6), x(7))
+			*y(0), *y(4) = swapHalves(a0, b0)
+			*y(1), *y(5) = swapHalves(a1, b1)
+			*y(2), *y(6) = swapHalves(a2, b2)
+			*y(3), *y(7) = swapHalves(a3, b3)
 		}
 	}
 }

@@ -24,9 +24,12 @@ func (t Turn) Times(k int64) Turn { return t * Turn(k) }
 
 // Phasor returns exp(2 pi i t).
 func (t Turn) Phasor() complex128 {
-	sin, cos := math.Sincos(float64(int64(t)) * (2 * math.Pi / (1 << 64)))
+	sin, cos := math.Sincos(2 * math.Pi * t.turns())
 	return complex(cos, sin)
 }
+
+// turns returns t as a number from -1/2 to 1/2.
+func (t Turn) turns() float64 { return float64(int64(t)) / (1 << 64) }
 
 // short rounds t to units of 2^-32 of a turn.
 func (t Turn) short() uint32 { return uint32((t + 1<<31) >> 32) }
@@ -37,15 +40,7 @@ type phases [Lanes]uint32
 // batch is the number of Vecs whose phases are worked out at a time.
 const batch = 32
 
-var (
-	laneNumbers = phases{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
-	oddLanes    = func() (mask phases) {
-		for l := 1; l < Lanes; l += 2 {
-			mask[l] = math.MaxUint32
-		}
-		return mask
-	}()
-)
+var laneNumbers = phases{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
 
 // ones is a panel to rotate when the phasors themselves are wanted.
 var ones = func() (p [batch]Vec) {

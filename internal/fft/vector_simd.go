@@ -71,12 +71,12 @@ func (x cx) times(re, im simd.Float32s) cx {
 	return cx{x.re.Mul(re).Sub(x.im.Mul(im)), x.re.MulAdd(im, x.im.Mul(re))}
 }
 
-// twiddled returns (re + i im) * w. It takes vectors rather than a cx because the
-// compiler then allows it to be three times as big and still inlined.
-func twiddled(re, im simd.Float32s, w *twiddle) cx {
-	r := simd.BroadcastFloat32s(w.re)
-	return cx{
-		re.MulAdd(r, im.Mul(simd.BroadcastFloat32s(w.minusIm))),
-		im.MulAdd(r, re.Mul(simd.BroadcastFloat32s(w.im))),
+// put stores (re + i im) * w, or leaves out w if plain is set. It takes vectors
+// rather than a cx because the compiler then inlines three times as much.
+func put(p unsafe.Pointer, re, im simd.Float32s, w *complex64, plain bool) {
+	if !plain {
+		c, s := simd.BroadcastFloat32s(real(*w)), simd.BroadcastFloat32s(imag(*w))
+		re, im = re.Mul(c).Sub(im.Mul(s)), re.MulAdd(s, im.Mul(c))
 	}
+	*(*simd.Float32s)(p), *(*simd.Float32s)(unsafe.Add(p, half)) = re, im
 }

@@ -11,6 +11,7 @@ type (
 	Float32s float32
 	Float64s float64
 	Uint32s  uint32
+	Uint64s  uint64
 	Int32s   int32
 )
 
@@ -54,3 +55,9 @@ func (x Uint32s) BitsToInt32() Int32s     { return Int32s(x) }
 func (x Uint32s) BitsToFloat32() Float32s { return Float32s(math.Float32frombits(uint32(x))) }
 
 func (x Int32s) ConvertToFloat32() Float32s { return Float32s(x) }
+
+func BroadcastUint64s(x uint64) Uint64s         { return Uint64s(x) }
+func (x Float64s) ToBits() Uint64s              { return Uint64s(math.Float64bits(float64(x))) }
+func (x Uint64s) And(y Uint64s) Uint64s         { return x & y }
+func (x Uint64s) Or(y Uint64s) Uint64s          { return x | y }
+func (x Uint64s) ShiftAllLeft(n uint64) Uint64s { return x << n }
