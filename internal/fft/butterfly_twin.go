@@ -23,54 +23,55 @@ const (
 // outputs 1 to N-1 in reverse order.
 
 func radix2(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
-	in := s.in
+	in, back := s.in, s.back
 	for block := 0; block < bytes; block, twiddles = block+2*in, unsafe.Add(twiddles, s.eachSpan) {
 		for i := 0; i < in; i = (cx{}).next(i) {
 			p, w := unsafe.Add(base, block+i), (*[1]complex64)(unsafe.Add(twiddles, i>>vecShift*s.eachRow))
-			x0, x1 := load(p), load(unsafe.Add(p, in))
+			x0, q := load(p), p
+			x1, _ := loadNext(q, back)
 			y0, y1 := x0.both(x1)
 			y0.store(p)
-			p = unsafe.Add(p, s.first)
-			put(p, y1.re, y1.im, &w[0], s.plain)
+			put(unsafe.Add(p, -s.first), y1.re, y1.im, &w[0], s.plain)
 		}
 	}
 }
 
 func radix3(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	minusHalf, sin := simd.BroadcastFloat32s(-0.5), simd.BroadcastFloat32s(sin60)
-	in, out := s.in, s.out
+	in, back, out := s.in, s.back, s.out
 	for block := 0; block < bytes; block, twiddles = block+3*in, unsafe.Add(twiddles, s.eachSpan) {
 		for i := 0; i < in; i = (cx{}).next(i) {
 			p, w := unsafe.Add(base, block+i), (*[2]complex64)(unsafe.Add(twiddles, i>>vecShift*s.eachRow))
-			x0, x1 := load(p), load(unsafe.Add(p, in))
-			x2 := load(unsafe.Add(p, 2*in))
+			x0, q := load(p), p
+			x1, q := loadNext(q, back)
+			x2, _ := loadNext(q, back)
 			sum, difference := x1.both(x2)
 			y0 := x0.add(sum)
 			y1, y2 := sum.scaleAdd(minusHalf, x0).bothTurned(difference.scale(sin))
 			y0.store(p)
-			p = unsafe.Add(p, s.first)
-			put(p, y1.re, y1.im, &w[0], s.plain)
-			put(unsafe.Add(p, out), y2.re, y2.im, &w[1], s.plain)
+			p = put(unsafe.Add(p, -s.first), y1.re, y1.im, &w[0], s.plain)
+			put(unsafe.Add(p, -out), y2.re, y2.im, &w[1], s.plain)
 		}
 	}
 }
 
 func radix4(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
-	in, out := s.in, s.out
+	in, back, out := s.in, s.back, s.out
 	for block := 0; block < bytes; block, twiddles = block+4*in, unsafe.Add(twiddles, s.eachSpan) {
 		for i := 0; i < in; i = (cx{}).next(i) {
 			p, w := unsafe.Add(base, block+i), (*[3]complex64)(unsafe.Add(twiddles, i>>vecShift*s.eachRow))
-			x0, x1 := load(p), load(unsafe.Add(p, in))
-			x2, x3 := load(unsafe.Add(p, 2*in)), load(unsafe.Add(p, 3*in))
+			x0, q := load(p), p
+			x1, q := loadNext(q, back)
+			x2, q := loadNext(q, back)
+			x3, _ := loadNext(q, back)
 			a0, a1 := x0.both(x2)
 			b0, b1 := x1.both(x3)
 			y0, y2 := a0.both(b0)
 			y1, y3 := a1.bothTurned(b1)
 			y0.store(p)
-			p = unsafe.Add(p, s.first)
-			put(p, y1.re, y1.im, &w[0], s.plain)
-			put(unsafe.Add(p, out), y2.re, y2.im, &w[1], s.plain)
-			put(unsafe.Add(p, 2*out), y3.re, y3.im, &w[2], s.plain)
+			p = put(unsafe.Add(p, -s.first), y1.re, y1.im, &w[0], s.plain)
+			p = put(unsafe.Add(p, -out), y2.re, y2.im, &w[1], s.plain)
+			put(unsafe.Add(p, -out), y3.re, y3.im, &w[2], s.plain)
 		}
 	}
 }
@@ -78,38 +79,43 @@ func radix4(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 func radix5(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	c1, c2 := simd.BroadcastFloat32s(cos72), simd.BroadcastFloat32s(cos144)
 	s1, s2, minusS1 := simd.BroadcastFloat32s(sin72), simd.BroadcastFloat32s(sin144), simd.BroadcastFloat32s(-sin72)
-	in, out := s.in, s.out
+	in, back, out := s.in, s.back, s.out
 	for block := 0; block < bytes; block, twiddles = block+5*in, unsafe.Add(twiddles, s.eachSpan) {
 		for i := 0; i < in; i = (cx{}).next(i) {
 			p, w := unsafe.Add(base, block+i), (*[4]complex64)(unsafe.Add(twiddles, i>>vecShift*s.eachRow))
-			x0, x1 := load(p), load(unsafe.Add(p, in))
-			x2, x3 := load(unsafe.Add(p, 2*in)), load(unsafe.Add(p, 3*in))
-			x4 := load(unsafe.Add(p, 4*in))
+			x0, q := load(p), p
+			x1, q := loadNext(q, back)
+			x2, q := loadNext(q, back)
+			x3, q := loadNext(q, back)
+			x4, _ := loadNext(q, back)
 			a1, b1 := x1.both(x4)
 			a2, b2 := x2.both(x3)
 			y0 := x0.add(a1.add(a2))
 			y1, y4 := a1.scaleAdd(c1, a2.scaleAdd(c2, x0)).bothTurned(b1.scaleAdd(s1, b2.scale(s2)))
 			y2, y3 := a1.scaleAdd(c2, a2.scaleAdd(c1, x0)).bothTurned(b1.scaleAdd(s2, b2.scale(minusS1)))
 			y0.store(p)
-			p = unsafe.Add(p, s.first)
-			put(p, y1.re, y1.im, &w[0], s.plain)
-			put(unsafe.Add(p, out), y2.re, y2.im, &w[1], s.plain)
-			put(unsafe.Add(p, 2*out), y3.re, y3.im, &w[2], s.plain)
-			put(unsafe.Add(p, 3*out), y4.re, y4.im, &w[3], s.plain)
+			p = put(unsafe.Add(p, -s.first), y1.re, y1.im, &w[0], s.plain)
+			p = put(unsafe.Add(p, -out), y2.re, y2.im, &w[1], s.plain)
+			p = put(unsafe.Add(p, -out), y3.re, y3.im, &w[2], s.plain)
+			put(unsafe.Add(p, -out), y4.re, y4.im, &w[3], s.plain)
 		}
 	}
 }
 
 func radix8(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	root, minusRoot := simd.BroadcastFloat32s(math.Sqrt2/2), simd.BroadcastFloat32s(-math.Sqrt2/2)
-	in, out := s.in, s.out
+	in, back, out := s.in, s.back, s.out
 	for block := 0; block < bytes; block, twiddles = block+8*in, unsafe.Add(twiddles, s.eachSpan) {
 		for i := 0; i < in; i = (cx{}).next(i) {
 			p, w := unsafe.Add(base, block+i), (*[7]complex64)(unsafe.Add(twiddles, i>>vecShift*s.eachRow))
-			x0, x1 := load(p), load(unsafe.Add(p, in))
-			x2, x3 := load(unsafe.Add(p, 2*in)), load(unsafe.Add(p, 3*in))
-			x4, x5 := load(unsafe.Add(p, 4*in)), load(unsafe.Add(p, 5*in))
-			x6, x7 := load(unsafe.Add(p, 6*in)), load(unsafe.Add(p, 7*in))
+			x0, q := load(p), p
+			x1, q := loadNext(q, back)
+			x2, q := loadNext(q, back)
+			x3, q := loadNext(q, back)
+			x4, q := loadNext(q, back)
+			x5, q := loadNext(q, back)
+			x6, q := loadNext(q, back)
+			x7, _ := loadNext(q, back)
 			a0, b0 := x0.both(x4)
 			a1, b1 := x1.both(x5)
 			a2, b2 := x2.both(x6)
@@ -124,14 +130,13 @@ func radix8(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 			y1, y5 := f0.scaleAdd(root, e0), f0.scaleAdd(minusRoot, e0)
 			y3, y7 := f1.scaleAdd(minusRoot, e1), f1.scaleAdd(root, e1)
 			y0.store(p)
-			p = unsafe.Add(p, s.first)
-			put(p, y1.re, y1.im, &w[0], s.plain)
-			put(unsafe.Add(p, out), y2.re, y2.im, &w[1], s.plain)
-			put(unsafe.Add(p, 2*out), y3.re, y3.im, &w[2], s.plain)
-			put(unsafe.Add(p, 3*out), y4.re, y4.im, &w[3], s.plain)
-			put(unsafe.Add(p, 4*out), y5.re, y5.im, &w[4], s.plain)
-			put(unsafe.Add(p, 5*out), y6.re, y6.im, &w[5], s.plain)
-			put(unsafe.Add(p, 6*out), y7.re, y7.im, &w[6], s.plain)
+			p = put(unsafe.Add(p, -s.first), y1.re, y1.im, &w[0], s.plain)
+			p = put(unsafe.Add(p, -out), y2.re, y2.im, &w[1], s.plain)
+			p = put(unsafe.Add(p, -out), y3.re, y3.im, &w[2], s.plain)
+			p = put(unsafe.Add(p, -out), y4.re, y4.im, &w[3], s.plain)
+			p = put(unsafe.Add(p, -out), y5.re, y5.im, &w[4], s.plain)
+			p = put(unsafe.Add(p, -out), y6.re, y6.im, &w[5], s.plain)
+			put(unsafe.Add(p, -out), y7.re, y7.im, &w[6], s.plain)
 		}
 	}
 }

@@ -40,7 +40,7 @@ type level struct {
 // So a forward twiddle depends on the butterfly's place in its span, and an inverse
 // one on which span it is.
 type pass struct {
-	in                int         // bytes between a butterfly's inputs
+	in, back          int         // bytes between a butterfly's inputs
 	first, out        int         // bytes from output 0 to output 1, and between later ones
 	twiddles          []complex64 // radix-1 for each row or span
 	eachRow, eachSpan int         // bytes by which those advance
@@ -95,11 +95,11 @@ func newLevel(span int) level {
 func (l *level) plan(bins []int32) {
 	n, m, each := len(bins), l.span/l.radix, 8*(l.radix-1)
 	in := m * VecBytes
-	l.forward = pass{in: in, first: in, out: in, eachRow: each, plain: m == 1}
+	l.forward = pass{in: in, back: -in, first: -in, out: -in, eachRow: each, plain: m == 1}
 	for row := range m {
 		l.forward.twiddles = appendPowers(l.forward.twiddles, Ratio(-int64(row), int64(l.span)), l.radix-1)
 	}
-	l.inverse = pass{in: in, first: (l.radix - 1) * in, out: -in, eachSpan: each, plain: l.span == n}
+	l.inverse = pass{in: in, back: -in, first: -(l.radix - 1) * in, out: in, eachSpan: each, plain: l.span == n}
 	for pos := 0; pos < n; pos += l.span {
 		l.inverse.twiddles = appendPowers(l.inverse.twiddles, Ratio(int64(bins[pos])*int64(m), int64(n)), l.radix-1)
 		slices.Reverse(l.inverse.twiddles[len(l.inverse.twiddles)-(l.radix-1):])

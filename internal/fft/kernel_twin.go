@@ -63,17 +63,6 @@ func ramps(dst []phases, rows []int32, first, step Turn) {
 	}
 }
 
-// consecutive sets lane l of dst[i] to first + (i*Lanes + l)*step.
-func consecutive(dst []phases, first, step Turn) {
-	by := simd.BroadcastUint32s(step.short())
-	for i := range dst {
-		from := simd.BroadcastUint32s((first + step.Times(int64(i*Lanes))).short())
-		for l := 0; l < Lanes; l += from.Len() {
-			simd.LoadUint32s(laneNumbers[l:]).Mul(by).Add(from).Store(dst[i][l:])
-		}
-	}
-}
-
 // chirpPhases sets dst[i] to the phases of the Vec whose rank by bin in its piece
 // is ranks[i].
 func chirpPhases(dst []phases, ranks []float64, c *chirpRun) {

@@ -3,6 +3,7 @@ package fft
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
@@ -26,7 +27,7 @@ type Row struct {
 }
 
 // outerVecs is the most Vecs that the outer step works on at a time.
-var outerVecs, maxHeight = 2048, 256
+var outerVecs, maxHeight = 4096, 256
 
 // NewRow plans transforms of length n, which must be Smooth.
 func NewRow(n int) *Row {
@@ -68,7 +69,7 @@ func layout(n int) *Row {
 		}
 	}
 	r.width, r.groups = n/r.height, ceilDiv(r.height, Lanes)
-	r.columns = Lanes * min(max(1, outerVecs/r.height), ceilDiv(r.width, Lanes))
+	r.columns = Lanes * min(max(1, outerVecs/r.height), ceilDiv(r.width, Lanes), batch)
 	return r
 }
 
@@ -133,19 +134,19 @@ func (r *Row) outerForward(spec []Vec, src []byte, c signal.Coding) {
 	for from := 0; from < r.width; from += r.columns {
 		work, columns := r.work(spec, from)
 		Load(work, src[c.Bytes(int64(from)):], c, r.width, columns)
-		for at := 0; at < len(work); at += r.height {
-			r.outer.Forward(work[at : at+r.height])
-			r.cross(spec, work[at:at+r.height], from+at/r.height*Lanes, toSpectrum)
+		for panel := range slices.Chunk(work, r.height) {
+			r.outer.Forward(panel)
 		}
+		r.cross(spec, work, from, toSpectrum)
 	}
 }
 
 func (r *Row) outerInverse(dst []complex64, spec []Vec) {
 	for from := 0; from < r.width; from += r.columns {
 		work, columns := r.work(spec, from)
-		for at := 0; at < len(work); at += r.height {
-			r.cross(spec, work[at:at+r.height], from+at/r.height*Lanes, toSamples)
-			r.outer.Inverse(work[at : at+r.height])
+		r.cross(spec, work, from, toSamples)
+		for panel := range slices.Chunk(work, r.height) {
+			r.outer.Inverse(panel)
 		}
 		Store(dst[from:], work, r.width, columns)
 	}
@@ -159,54 +160,57 @@ func (r *Row) work(spec []Vec, from int) (panels []Vec, columns int) {
 
 var inOrder = [Lanes]int32{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
 
-// cross transposes and twiddles between the spectrum and the panel that starts at
-// a column, a square at a time. Ragged squares go through spare ones, in which
-// they are padded with zeros.
-func (r *Row) cross(spec, panel []Vec, column int, d direction) {
-	spare := spec[r.groups*r.width:]
-	spareHere, spareThere := spare[:Lanes], spare[Lanes:2*Lanes]
-	// Row k of this square's twiddles is that of the first, times w^(k*column).
-	step := Ratio(-int64(column), int64(r.Len()))
+// cross transposes and twiddles between the spectrum and the panels that start at
+// a column. It goes through the spectrum in runs as long as it can, for the sake
+// of the processor's prefetching.
+func (r *Row) cross(spec, work []Vec, from int, d direction) {
+	var columns [batch]int32
 	var turns [batch]phases
 	var far [batch]Vec
+	panels, step := len(work)/r.height, Ratio(-1, int64(r.Len()))
+	for i := range panels {
+		columns[i] = int32(from + i*Lanes)
+	}
+	spare := (*[2 * Lanes]Vec)(spec[r.groups*r.width:])
 	for g := range r.groups {
-		if g%batch == 0 {
-			count := min(batch, r.groups-g)
-			consecutive(turns[:count], step.Times(int64(g*Lanes)), step)
-			rotate(far[:count], ones[:], turns[:], 1)
-		}
+		// Row k of a square's twiddles is that of the first square, times w^(k*column).
+		ramps(turns[:panels], columns[:], step.Times(int64(g*Lanes)), step)
+		rotate(far[:panels], ones[:], turns[:], 1)
 		places := r.outer.places[g*Lanes : min(r.height, (g+1)*Lanes)]
-		inSpec := spec[g*r.width:][column:min(r.width, column+Lanes)]
-		here, rows, there := spareHere, &inOrder, spareThere
-		if len(places) == Lanes {
-			here, rows = panel, (*[Lanes]int32)(places)
+		for i, column := range columns[:panels] {
+			there := spec[g*r.width:][column:min(r.width, int(column)+Lanes)]
+			crossSquare(work[i*r.height:], places, there, spare, &r.nearTwiddles[g], &far[i], d)
 		}
-		if len(inSpec) == Lanes {
-			there = inSpec
+	}
+}
+
+// crossSquare does cross for the rows of a panel at some places. If those, or the
+// rows there in the spectrum, are too few, it pads them with zeros in spare.
+func crossSquare(panel []Vec, places []int32, there []Vec, spare *[2 * Lanes]Vec, near *[Lanes]Vec, far *Vec, d direction) {
+	if len(there) < Lanes {
+		padded := spare[Lanes:]
+		clear(padded[copy(padded, there):])
+		crossSquare(panel, places, padded, spare, near, far, d)
+		copy(there, padded)
+		return
+	}
+	if len(places) < Lanes {
+		clear(spare[len(places):Lanes])
+		for i, pos := range places {
+			spare[i] = panel[pos]
 		}
-		if d == toSpectrum {
-			if len(places) < Lanes {
-				clear(here)
-				for i, pos := range places {
-					here[i] = panel[pos]
-				}
-			}
-			shuffles.transposeRows(square{&there[0], &inOrder}, square{&here[0], rows})
-			twiddleSquare(there, &r.nearTwiddles[g], &far[g%batch], 1)
-			if len(inSpec) < Lanes {
-				copy(inSpec, there)
-			}
-			continue
+		crossSquare(spare[:], inOrder[:], there, spare, near, far, d)
+		for i, pos := range places {
+			panel[pos] = spare[i]
 		}
-		if len(inSpec) < Lanes {
-			clear(there[copy(there, inSpec):])
-		}
-		twiddleSquare(there, &r.nearTwiddles[g], &far[g%batch], -1)
-		shuffles.transposeRows(square{&here[0], rows}, square{&there[0], &inOrder})
-		if len(places) < Lanes {
-			for i, pos := range places {
-				panel[pos] = here[i]
-			}
-		}
+		return
+	}
+	columns, rows := square{&panel[0], (*[Lanes]int32)(places)}, square{&there[0], &inOrder}
+	if d == toSpectrum {
+		shuffles.transposeRows(rows, columns)
+		twiddleSquare(there, near, far, 1)
+	} else {
+		twiddleSquare(there, near, far, -1)
+		shuffles.transposeRows(columns, rows)
 	}
 }

@@ -73,10 +73,16 @@ func (x cx) times(re, im simd.Float32s) cx {
 
 // put stores (re + i im) * w, or leaves out w if plain is set. It takes vectors
 // rather than a cx because the compiler then inlines three times as much.
-func put(p unsafe.Pointer, re, im simd.Float32s, w *complex64, plain bool) {
+func put(p unsafe.Pointer, re, im simd.Float32s, w *complex64, plain bool) unsafe.Pointer {
 	if !plain {
 		c, s := simd.BroadcastFloat32s(real(*w)), simd.BroadcastFloat32s(imag(*w))
 		re, im = re.Mul(c).Sub(im.Mul(s)), re.MulAdd(s, im.Mul(c))
 	}
 	*(*simd.Float32s)(p), *(*simd.Float32s)(unsafe.Add(p, half)) = re, im
+	return p
+}
+
+func loadNext(p unsafe.Pointer, back int) (cx, unsafe.Pointer) {
+	p = unsafe.Add(p, -back)
+	return cx{*(*simd.Float32s)(p), *(*simd.Float32s)(unsafe.Add(p, half))}, p
 }
