@@ -8,16 +8,7 @@ import (
 	"unsafe"
 )
 
-const (
-	sin60  = 0.8660254037844386
-	cos72  = 0.30901699437494745
-	sin72  = 0.9510565162951535
-	cos144 = -0.8090169943749475
-	sin144 = 0.5877852522924731
-)
-
-// Each radixN does one pass over the Vecs in the given bytes at base; see pass.
-// Only the forward butterfly is written out. An inverse one is the same with
+// These are the kernels of a pass. Only the forward butterfly is written out. An inverse one is the same with
 // outputs 1 to N-1 in reverse order.
 
 func radix2(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {

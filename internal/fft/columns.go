@@ -9,6 +9,15 @@ import (
 // leafVecs is the most Vecs that several passes can work on within a level-1 cache.
 const leafVecs = 256
 
+// Sines and cosines of angles in degrees, for the butterflies.
+const (
+	sin60  = 0.8660254037844386
+	cos72  = 0.30901699437494745
+	sin72  = 0.9510565162951535
+	cos144 = -0.8090169943749475
+	sin144 = 0.5877852522924731
+)
+
 // Smooth reports whether n is a length that the package can transform.
 func Smooth(n int64) bool {
 	for _, p := range [...]int64{2, 3, 5} {
@@ -30,8 +39,13 @@ type Columns struct {
 // level splits each span of Vecs into radix shorter ones.
 type level struct {
 	span, radix      int
-	kernel           func(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer)
 	forward, inverse pass
+}
+
+// butterflies holds the kernel for each radix. It does one pass over the spans in
+// some bytes, given the first span's twiddles.
+var butterflies = [...]func(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer){
+	2: radix2, 3: radix3, 4: radix4, 5: radix5, 8: radix8,
 }
 
 // pass tells a kernel how to do the butterflies of a level. Neither direction
@@ -40,8 +54,10 @@ type level struct {
 // So a forward twiddle depends on the butterfly's place in its span, and an inverse
 // one on which span it is.
 type pass struct {
-	in, back          int         // bytes between a butterfly's inputs
-	first, out        int         // bytes from output 0 to output 1, and between later ones
+	in int // bytes between a butterfly's inputs
+	// These are subtracted from an address to reach the next input, output 1, and
+	// each later output.
+	back, first, out  int
 	twiddles          []complex64 // radix-1 for each row or span
 	eachRow, eachSpan int         // bytes by which those advance
 	plain             bool        // they are all 1
@@ -53,8 +69,8 @@ func NewColumns(n int) *Columns {
 		panic(fmt.Sprintf("fft: length %d is not 2^a 3^b 5^c", n))
 	}
 	c := &Columns{leaf: 1, bins: []int32{0}, places: make([]int32, n)}
-	for span := n; span > 1; span /= c.levels[len(c.levels)-1].radix {
-		c.levels = append(c.levels, newLevel(span))
+	for span := n; span > 1; span /= radixFor(span) {
+		c.levels = append(c.levels, level{span: span, radix: radixFor(span)})
 		if span <= leafVecs {
 			c.leaf = max(c.leaf, span)
 		}
@@ -75,21 +91,17 @@ func NewColumns(n int) *Columns {
 	return c
 }
 
-func newLevel(span int) level {
-	l := level{span: span}
+// radixFor returns the radix that splits a span.
+func radixFor(span int) int {
 	switch {
 	case span%5 == 0:
-		l.radix, l.kernel = 5, radix5
+		return 5
 	case span%3 == 0:
-		l.radix, l.kernel = 3, radix3
-	case span == 2:
-		l.radix, l.kernel = 2, radix2
-	case span == 4 || span == 16:
-		l.radix, l.kernel = 4, radix4
-	default:
-		l.radix, l.kernel = 8, radix8
+		return 3
+	case span == 16:
+		return 4
 	}
-	return l
+	return min(span, 8)
 }
 
 func (l *level) plan(bins []int32) {
@@ -120,7 +132,7 @@ func appendPowers(dst []complex64, t Turn, count int) []complex64 {
 
 // run does a pass over the spans in p, which starts at a position in its panel.
 func (l *level) run(s *pass, p []Vec, pos int) {
-	l.kernel(address(p), len(p)*VecBytes, s, unsafe.Add(address(s.twiddles), pos/l.span*s.eachSpan))
+	butterflies[l.radix](address(p), len(p)*VecBytes, s, unsafe.Add(address(s.twiddles), pos/l.span*s.eachSpan))
 }
 
 // Len returns the length of a column.

@@ -13,7 +13,8 @@
 // The files named *_simd.go hold the kernels, written once for any vector width.
 // They take raw addresses, which their callers have checked. A toolchain without
 // the simd package builds their generated twins, *_twin.go, on package onelane.
-// Only the files named shuffle_*.go know a processor.
+// Only the *_amd64.go files know a processor: one moves numbers between lanes,
+// and the other is a generated twin of the butterflies.
 package fft
 
 //go:generate go run ./twin

@@ -236,6 +236,24 @@ func TestFilterAppliesChirps(t *testing.T) {
 	}
 }
 
+func TestFilterInPlaceMatchesItsHalves(t *testing.T) {
+	const n = inPlaceFrom / 8 * 9
+	r, chirp := NewRow(n), &Chirp{A: 2e4, B: 0.25, Length: n, Stride: 1, Gain: 1}
+	for _, c := range codings[:2] {
+		raw, _ := noise(c, n)
+		spec, got, want := guarded(t, r.Size()), make([]complex64, n), make([]complex64, n)
+		r.Forward(spec, raw, c, func(p Piece) { p.Chirp(p.Data, chirp) })
+		r.Inverse(want, spec, nil)
+		if c.Bits == 32 {
+			got = signal.As[complex64](raw)
+		}
+		r.Filter(got, raw, c, spec, func(p Piece) { p.Chirp(p.Data, chirp) })
+		if !slices.Equal(got, want) {
+			t.Errorf("%+v: Filter differs from Forward and Inverse", c)
+		}
+	}
+}
+
 func TestToneSums(t *testing.T) {
 	step := Ratio(-123456789, 1<<33)
 	tone := NewTone(step)

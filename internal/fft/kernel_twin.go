@@ -5,9 +5,25 @@
 package fft
 
 import (
+	"fmt"
 	simd "github.com/kestrel-ridge/chirpdb/internal/fft/onelane"
+	"runtime"
 	"unsafe"
 )
+
+// Kernels names the vector instructions in use.
+func Kernels() string {
+	switch bits := simd.VectorBitSize(); {
+	case simd.Emulated():
+		return "scalar"
+	case runtime.GOARCH == "arm64":
+		return "NEON"
+	case bits == 512:
+		return "AVX-512"
+	default:
+		return fmt.Sprintf("AVX (%d-bit)", bits)
+	}
+}
 
 // multiply sets dst[i] = x[i] * h[i].
 func multiply(dst, x, h []Vec) {
@@ -132,6 +148,22 @@ func filterTaps(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]floa
 			b.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+1)%Taps]), l))
 			c.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+2)%Taps]), l))
 			d.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+3)%Taps]), l))
+		}
+	}
+}
+
+// copyRows copies a grid's Vecs as they are, to its samples' memory or back.
+func copyRows(g grid, toSamples bool) {
+	for row := range g.rows {
+		for panel := range g.panels {
+			v, from := g.at(row, panel, 8)
+			to := unsafe.Pointer(v)
+			if toSamples {
+				to, from = from, to
+			}
+			for l := 0; l < half; l += vectorBytes(cx{}.re) {
+				load(unsafe.Add(from, l)).store(unsafe.Add(to, l))
+			}
 		}
 	}
 }

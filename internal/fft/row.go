@@ -26,8 +26,12 @@ type Row struct {
 	pieceRanks              []float64 // pieceOrder again
 }
 
-// outerVecs is the most Vecs that the outer step works on at a time.
-var outerVecs, maxHeight = 4096, 256
+const (
+	// maxHeight is the length that the outer step's transforms aim for at most.
+	maxHeight = leafVecs
+	// outerVecs is the most Vecs that the outer step works on at a time.
+	outerVecs = 4096
+)
 
 // NewRow plans transforms of length n, which must be Smooth.
 func NewRow(n int) *Row {
@@ -97,7 +101,7 @@ func (r *Row) Locate(bin int) (vec, lane int) {
 // Forward transforms src, in a plain coding, into spec. If visit is not nil, it is
 // given each piece of the spectrum as that is finished, and may change it.
 func (r *Row) Forward(spec []Vec, src []byte, c signal.Coding, visit func(Piece)) {
-	r.outerForward(spec, src, c)
+	r.outerForward(spec, src, c, r.crosser(spec, toSpectrum))
 	r.innerStep(spec, toSpectrum, visit)
 }
 
@@ -105,46 +109,57 @@ func (r *Row) Forward(spec []Vec, src []byte, c signal.Coding, visit func(Piece)
 // given each piece just before that is used, and may change it or fill it.
 func (r *Row) Inverse(dst []complex64, spec []Vec, visit func(Piece)) {
 	r.innerStep(spec, toSamples, visit)
-	r.outerInverse(dst, spec)
+	r.outerInverse(dst, spec, r.crosser(spec, toSamples))
 }
 
-// Filter is Forward and then Inverse, with one pass over memory fewer. dst may be
-// the same memory as src.
+// Filter is Forward and then Inverse, with fewer passes over memory. spec is only
+// working space. dst may be the very samples of src.
 func (r *Row) Filter(dst []complex64, src []byte, c signal.Coding, spec []Vec, visit func(Piece)) {
-	r.outerForward(spec, src, c)
+	if r.Len() >= inPlaceFrom && r.width%Lanes == 0 && r.height%Lanes == 0 {
+		r.filterInPlace(dst, src, c, spec, visit)
+		return
+	}
+	r.outerForward(spec, src, c, r.crosser(spec, toSpectrum))
 	r.innerStep(spec, toSpectrum|toSamples, visit)
-	r.outerInverse(dst, spec)
+	r.outerInverse(dst, spec, r.crosser(spec, toSamples))
 }
 
 func (r *Row) innerStep(spec []Vec, d direction, visit func(Piece)) {
 	for g := range r.groups {
-		at := g * r.width
-		r.inner.transform(spec[at:at+r.width], d, func(pos int) {
-			if visit != nil {
-				visit(Piece{
-					Data: spec[at+pos:][:r.inner.leaf], At: at + pos, row: r,
-					first: g*Lanes + r.height*r.inner.Bin(pos), width: min(Lanes, r.height-g*Lanes),
-				})
-			}
-		})
+		r.innerPanel(spec[g*r.width:][:r.width], g, d, visit)
 	}
 }
 
-func (r *Row) outerForward(spec []Vec, src []byte, c signal.Coding) {
+func (r *Row) innerPanel(panel []Vec, group int, d direction, visit func(Piece)) {
+	r.inner.transform(panel, d, func(pos int) {
+		if visit != nil {
+			visit(Piece{
+				Data: panel[pos:][:r.inner.leaf], At: group*r.width + pos, row: r,
+				first: group*Lanes + r.height*r.inner.Bin(pos), width: min(Lanes, r.height-group*Lanes),
+			})
+		}
+	})
+}
+
+// mover moves the panels of some columns between the outer step and wherever the
+// inner step has them.
+type mover func(work []Vec, from, columns int)
+
+func (r *Row) outerForward(spec []Vec, src []byte, c signal.Coding, keep mover) {
 	for from := 0; from < r.width; from += r.columns {
 		work, columns := r.work(spec, from)
 		Load(work, src[c.Bytes(int64(from)):], c, r.width, columns)
 		for panel := range slices.Chunk(work, r.height) {
 			r.outer.Forward(panel)
 		}
-		r.cross(spec, work, from, toSpectrum)
+		keep(work, from, columns)
 	}
 }
 
-func (r *Row) outerInverse(dst []complex64, spec []Vec) {
+func (r *Row) outerInverse(dst []complex64, spec []Vec, fetch mover) {
 	for from := 0; from < r.width; from += r.columns {
 		work, columns := r.work(spec, from)
-		r.cross(spec, work, from, toSamples)
+		fetch(work, from, columns)
 		for panel := range slices.Chunk(work, r.height) {
 			r.outer.Inverse(panel)
 		}
@@ -156,61 +171,4 @@ func (r *Row) outerInverse(dst []complex64, spec []Vec) {
 func (r *Row) work(spec []Vec, from int) (panels []Vec, columns int) {
 	columns = min(r.columns, r.width-from)
 	return spec[r.groups*r.width+2*Lanes : r.Size()][:ceilDiv(columns, Lanes)*r.height], columns
-}
-
-var inOrder = [Lanes]int32{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
-
-// cross transposes and twiddles between the spectrum and the panels that start at
-// a column. It goes through the spectrum in runs as long as it can, for the sake
-// of the processor's prefetching.
-func (r *Row) cross(spec, work []Vec, from int, d direction) {
-	var columns [batch]int32
-	var turns [batch]phases
-	var far [batch]Vec
-	panels, step := len(work)/r.height, Ratio(-1, int64(r.Len()))
-	for i := range panels {
-		columns[i] = int32(from + i*Lanes)
-	}
-	spare := (*[2 * Lanes]Vec)(spec[r.groups*r.width:])
-	for g := range r.groups {
-		// Row k of a square's twiddles is that of the first square, times w^(k*column).
-		ramps(turns[:panels], columns[:], step.Times(int64(g*Lanes)), step)
-		rotate(far[:panels], ones[:], turns[:], 1)
-		places := r.outer.places[g*Lanes : min(r.height, (g+1)*Lanes)]
-		for i, column := range columns[:panels] {
-			there := spec[g*r.width:][column:min(r.width, int(column)+Lanes)]
-			crossSquare(work[i*r.height:], places, there, spare, &r.nearTwiddles[g], &far[i], d)
-		}
-	}
-}
-
-// crossSquare does cross for the rows of a panel at some places. If those, or the
-// rows there in the spectrum, are too few, it pads them with zeros in spare.
-func crossSquare(panel []Vec, places []int32, there []Vec, spare *[2 * Lanes]Vec, near *[Lanes]Vec, far *Vec, d direction) {
-	if len(there) < Lanes {
-		padded := spare[Lanes:]
-		clear(padded[copy(padded, there):])
-		crossSquare(panel, places, padded, spare, near, far, d)
-		copy(there, padded)
-		return
-	}
-	if len(places) < Lanes {
-		clear(spare[len(places):Lanes])
-		for i, pos := range places {
-			spare[i] = panel[pos]
-		}
-		crossSquare(spare[:], inOrder[:], there, spare, near, far, d)
-		for i, pos := range places {
-			panel[pos] = spare[i]
-		}
-		return
-	}
-	columns, rows := square{&panel[0], (*[Lanes]int32)(places)}, square{&there[0], &inOrder}
-	if d == toSpectrum {
-		shuffles.transposeRows(rows, columns)
-		twiddleSquare(there, near, far, 1)
-	} else {
-		twiddleSquare(there, near, far, -1)
-		shuffles.transposeRows(columns, rows)
-	}
 }

@@ -12,6 +12,8 @@ func init() {
 	switch simd.VectorBitSize() {
 	case 512:
 		shuffles = shuffler{unpackInt8x8, unpackComplexInt8x16, unpackComplex64x16, packx16, transposex16}
+		butterflies[2], butterflies[3], butterflies[4] = radix2x16, radix3x16, radix4x16
+		butterflies[5], butterflies[8] = radix5x16, radix8x16
 	case 256:
 		shuffles = shuffler{unpackInt8x8, unpackComplexInt8x8, unpackComplex64x8, packx8, transposex8}
 	}

@@ -5,25 +5,9 @@
 package fft
 
 import (
-	"fmt"
 	simd "github.com/kestrel-ridge/chirpdb/internal/fft/onelane"
-	"runtime"
 	"unsafe"
 )
-
-// Kernels names the vector instructions in use.
-func Kernels() string {
-	switch bits := simd.VectorBitSize(); {
-	case simd.Emulated():
-		return "scalar"
-	case runtime.GOARCH == "arm64":
-		return "NEON"
-	case bits == 512:
-		return "AVX-512"
-	default:
-		return fmt.Sprintf("AVX (%d-bit)", bits)
-	}
-}
 
 // cx is a vector of complex numbers: some lanes of a Vec.
 type cx struct{ re, im simd.Float32s }
@@ -73,8 +57,8 @@ func (x cx) times(re, im simd.Float32s) cx {
 	return cx{x.re.Mul(re).Sub(x.im.Mul(im)), x.re.MulAdd(im, x.im.Mul(re))}
 }
 
-// put stores (re + i im) * w, or leaves out w if plain is set. It takes vectors
-// rather than a cx because the compiler then inlines three times as much.
+// put stores (re + i im) * w, or leaves out w if plain is set, and returns p. It takes
+// vectors rather than a cx because the compiler then inlines three times as much.
 func put(p unsafe.Pointer, re, im simd.Float32s, w *complex64, plain bool) unsafe.Pointer {
 	if !plain {
 		c, s := simd.BroadcastFloat32s(real(*w)), simd.BroadcastFloat32s(imag(*w))
@@ -84,6 +68,8 @@ func put(p unsafe.Pointer, re, im simd.Float32s, w *complex64, plain bool) unsaf
 	return p
 }
 
+// loadNext steps p back by some bytes, and loads from there. Kernels step by
+// subtracting, because the compiler spends three instructions on a sum of addresses.
 func loadNext(p unsafe.Pointer, back int) (cx, unsafe.Pointer) {
 	p = unsafe.Add(p, -back)
 	return cx{*(*simd.Float32s)(p), *(*simd.Float32s)(unsafe.Add(p, half))}, p
