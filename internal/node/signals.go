@@ -39,7 +39,11 @@ func (s *services) listSignals(c *call) (any, error) {
 func (s *services) signalInfo(c *call) (any, error)  { return s.store.Info(c.ctx, c.name("name")) }
 func (s *services) checkSignal(c *call) (any, error) { return s.store.Check(c.ctx, c.name("name")) }
 func (s *services) dropSignal(c *call) (any, error) {
-	return s.store.Drop(c.ctx, c.caller, c.name("name"))
+	through := c.number("through", 0)
+	if c.bad != nil {
+		return nil, c.bad
+	}
+	return s.store.Drop(c.ctx, c.caller, c.name("name"), through)
 }
 
 func (s *services) putBatch(c *call) (any, error) {

@@ -23,7 +23,7 @@ const (
 var depth = [classes]int{Interactive: 32, Job: 6, Background: 2}
 
 // patience is how many times the head of a class's line may be overtaken.
-const patience = 32
+const patience = 8
 
 // queue admits disk operations by class, and in order within a class.
 type queue struct {

@@ -205,9 +205,9 @@ func (s *Segment) Has(name Name, size int64) bool {
 }
 
 // Remove deletes a file. It is not synced: if a crash brings the file back, it
-// is collected again.
+// is collected again. It queues with jobs, so that it keeps up with them.
 func (s *Segment) Remove(ctx context.Context, name Name) error {
-	err := s.queue.do(ctx, Background, func() error { return s.disk.Remove(name.String()) })
+	err := s.queue.do(ctx, Job, func() error { return s.disk.Remove(name.String()) })
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -35,7 +35,7 @@ type auditor struct {
 func (s *Store) trouble(r *roster, node int) string {
 	switch n := r.nodes[node]; {
 	case s.lost(r, node):
-		return "lost"
+		return fmt.Sprint("lost since ", s.members.DownSince(node)) // it may return, and go again
 	case n.State == member.Draining:
 		return "draining"
 	case len(n.Failed) > 0:
@@ -96,9 +96,12 @@ func (a *auditor) auditNodes(ctx context.Context, nodes []int) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(len(a.roster().nodes), 32))
-	for v, err := range a.versionsOn(ctx, nodes) {
+	for v, err := range a.versions(ctx) {
 		if err != nil {
 			return errors.Join(group.Wait(), err)
+		}
+		if !slices.ContainsFunc(nodes, v.mayUse) {
+			continue
 		}
 		group.Go(func() error {
 			if a.delegate(ctx, v.Ref(), nodes) == nil {
@@ -116,9 +119,9 @@ func (s *Store) newEpoch(ctx context.Context) error {
 	return s.commit(ctx, nil, catalog.Put(epochKey, nil))
 }
 
-// versionsOn yields the versions that may have a copy on any of some nodes. It
-// reads page by page at the latest revision, since a walk may take hours.
-func (s *Store) versionsOn(ctx context.Context, nodes []int) iter.Seq2[*version, error] {
+// versions yields every version, dropped or not. It reads page by page at the
+// latest revision, since a walk may outlast the catalog's history.
+func (s *Store) versions(ctx context.Context) iter.Seq2[*version, error] {
 	return func(yield func(*version, error) bool) {
 		for page := (catalog.ListOptions{Limit: 4 * maxPage}); ; {
 			entries, _, err := s.catalog.List(ctx, versionPrefix, page)
@@ -127,8 +130,7 @@ func (s *Store) versionsOn(ctx context.Context, nodes []int) iter.Seq2[*version,
 				return
 			}
 			for _, e := range entries {
-				page.After = e.Key
-				if v, err := decodeVersion(e); (err != nil || slices.ContainsFunc(nodes, v.mayUse)) && !yield(v, err) {
+				if page.After = e.Key; !yield(decodeVersion(e)) {
 					return
 				}
 			}

@@ -100,7 +100,7 @@ func BenchmarkMillionVersions(b *testing.B) {
 		{"first page", func() error { return second(s.List(c.ctx, api.ListRequest{})) }},
 		{"health", func() error { return second(s.Health(c.ctx)) }},
 		{"idle janitor", func() error { return s.tidy(c.ctx) }},
-		{"walk of all", func() error { return second(s.Drained(c.ctx, 99)) }},
+		{"walk of all", func() error { return second(s.vacant(c.ctx, 99)) }},
 	} {
 		b.Run(query.name, func(b *testing.B) {
 			for b.Loop() {

@@ -3,10 +3,11 @@ package table
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
-	"sync"
-	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
@@ -98,8 +99,44 @@ func (s *Store) collect(ctx context.Context, owners []uint64) error {
 	return failure
 }
 
+// digests is the value of a use key: for each node, a 16-bit sum over its files.
+// It lets a node see that it holds nothing spare without fetching the manifest.
+// A false match only keeps a file until the version is dropped.
+type digests []byte
+
+func (d digests) of(node int) uint16 {
+	if len(d) < 2*node+2 {
+		return 0
+	}
+	return binary.LittleEndian.Uint16(d[2*node:])
+}
+
+func (d digests) add(c Copy) digests {
+	d = extend(d, 2*c.Node+2)
+	binary.LittleEndian.PutUint16(d[2*c.Node:], d.of(c.Node)+digest(c))
+	return d
+}
+
+func digest(c Copy) uint16 { return uint16(c.File.Serial+2*uint64(c.Segment)) | 1 }
+
+// accountedFor reports whether a node's files seem to be just those in use.
+func accountedFor(held []Copy, uses []catalog.Entry) bool {
+	var balance uint16
+	for _, c := range held {
+		balance += digest(c)
+	}
+	for _, use := range uses {
+		balance -= digests(use.Value).of(held[0].Node)
+	}
+	return balance == 0
+}
+
 // sweep deletes those of a dead owner's files that no version needs.
 func (s *Store) sweep(ctx context.Context, held []Copy) error {
+	uses, _, err := s.catalog.List(ctx, usesOf(held[0].File.Owner), catalog.ListOptions{})
+	if err != nil || len(uses) > 0 && accountedFor(held, uses) {
+		return err
+	}
 	needed, err := s.needed(ctx, held[0].File.Owner)
 	if err != nil {
 		return err
@@ -111,23 +148,14 @@ func (s *Store) sweep(ctx context.Context, held []Copy) error {
 	if restored, err := s.catalog.Get(ctx, catalog.RestoredKey); err != nil || restored.Rev != 0 {
 		return cmp.Or(err, errRaced)
 	}
-	var disks sync.WaitGroup
-	var failure atomic.Pointer[error]
-	for id, seg := range s.segments {
-		disks.Go(func() {
-			for _, c := range held {
-				if c.Segment != id {
-					continue
-				}
-				if err := seg.Remove(ctx, c.File); err != nil {
-					failure.Store(&err)
-					return
-				}
-			}
-		})
+	ctx, cancel := context.WithTimeout(ctx, hung) // one disk must not hold up the others for ever
+	defer cancel()
+	var removals errgroup.Group
+	removals.SetLimit(2 * len(s.segments))
+	for _, c := range held {
+		removals.Go(func() error { return s.segments[c.Segment].Remove(ctx, c.File) })
 	}
-	disks.Wait()
-	return *cmp.Or(failure.Load(), new(error))
+	return removals.Wait()
 }
 
 // needed returns the versions that use each of an owner's files on this node.

@@ -18,13 +18,15 @@ const dropBytes = 1 << 20
 
 // Drop removes a version, or every version of a name. They vanish at once, but
 // their files stay until the readers and jobs that have them open are done.
-func (s *Store) Drop(ctx context.Context, caller api.Caller, text string) (api.Dropped, error) {
+// If through is not 0, later versions are spared, so that a request which is
+// repeated or delayed can't drop what was made after it.
+func (s *Store) Drop(ctx context.Context, caller api.Caller, text string, through int64) (api.Dropped, error) {
 	ref, err := signal.ParseRef(text)
 	dropped := api.Dropped{Name: ref.Name}
 	for more := true; more && err == nil; {
 		err = untilSettled(ctx, func() (err error) {
 			var versions []int64
-			if versions, more, err = s.dropSome(ctx, caller, ref); err == nil {
+			if versions, more, err = s.dropSome(ctx, caller, ref, through); err == nil {
 				dropped.Versions = append(dropped.Versions, versions...)
 			}
 			return err
@@ -37,7 +39,7 @@ func (s *Store) Drop(ctx context.Context, caller api.Caller, text string) (api.D
 }
 
 // dropSome goes oldest first, so that a name never falls back to an old version.
-func (s *Store) dropSome(ctx context.Context, caller api.Caller, ref signal.Ref) (versions []int64, more bool, err error) {
+func (s *Store) dropSome(ctx context.Context, caller api.Caller, ref signal.Ref, through int64) (versions []int64, more bool, err error) {
 	h, sameHead, err := s.head(ctx, ref.Name)
 	if err != nil || h.Latest == 0 {
 		return nil, false, err
@@ -58,7 +60,7 @@ func (s *Store) dropSome(ctx context.Context, caller api.Caller, ref signal.Ref)
 		if err != nil {
 			return nil, false, err
 		}
-		if v.Dropped {
+		if v.Dropped || through != 0 && v.Version > through {
 			continue
 		}
 		if more = size > dropBytes || len(ops) > catalog.MaxOps/2; more {
@@ -137,7 +139,7 @@ func (s *Store) each(ctx context.Context, prefix, end string, do func(context.Co
 }
 
 func (s *Store) expire(ctx context.Context, e catalog.Entry) error {
-	_, _, err := s.dropSome(ctx, api.Caller{Admin: true}, refIn(e.Key))
+	_, _, err := s.dropSome(ctx, api.Caller{Admin: true}, refIn(e.Key), 0)
 	return err
 }
 

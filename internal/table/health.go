@@ -17,8 +17,12 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
 
-// maxAssessed bounds the versions that one health report looks at.
-const maxAssessed = 500
+// One health report reads at most maxWalked records, and surveys at most
+// maxAssessed versions.
+const (
+	maxWalked   = 20_000
+	maxAssessed = 500
+)
 
 // Health says which versions have rows with one copy within reach, or none. With
 // every node up and audited it reads no version at all.
@@ -50,19 +54,21 @@ func (s *Store) Health(ctx context.Context) (api.StorageHealth, error) {
 		refs = append(refs, refIn(e.Key))
 	}
 	if len(doubtful) > 0 {
-		for v, err := range s.versionsOn(ctx, doubtful) {
+		walked := 0
+		for v, err := range s.versions(ctx) {
 			if err != nil {
 				return health, err
 			}
-			if len(refs) > maxAssessed {
+			if walked++; walked > maxWalked || len(refs) > maxAssessed {
+				health.Partial = true
 				break
 			}
-			if !slices.Contains(refs, v.Ref()) {
+			if !v.Dropped && slices.ContainsFunc(doubtful, v.mayUse) && !slices.Contains(refs, v.Ref()) {
 				refs = append(refs, v.Ref())
 			}
 		}
 	}
-	health.Partial = len(refs) > maxAssessed
+	health.Partial = health.Partial || len(refs) > maxAssessed
 	risks := make([]api.AtRisk, min(len(refs), maxAssessed))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readWidth)
@@ -116,10 +122,21 @@ func (s *Store) riskOf(ctx context.Context, ref signal.Ref) (api.AtRisk, error) 
 // Drained reports whether no version has a copy on a node that is draining, so
 // that it can be removed without anything being left with one copy.
 func (s *Store) Drained(ctx context.Context, node int) (bool, error) {
+	// The first walk spares commits in flight a new epoch at every poll.
+	if vacant, err := s.vacant(ctx, node); !vacant {
+		return false, err
+	}
 	if err := s.newEpoch(ctx); err != nil {
 		return false, err
 	}
-	for v, err := range s.versionsOn(ctx, []int{node}) {
+	return s.vacant(ctx, node)
+}
+
+func (s *Store) vacant(ctx context.Context, node int) (bool, error) {
+	for v, err := range s.versions(ctx) {
+		if err == nil && !v.mayUse(node) {
+			continue
+		}
 		if err != nil || !v.Open {
 			return false, err
 		}

@@ -28,6 +28,8 @@ const (
 // ingest is the part of a version's record that only ingested versions have.
 type ingest struct {
 	Source string `json:"source"`
+	// Asked is the distribution at the start. The rows may have moved since.
+	Asked api.Distribution `json:"asked"`
 	// Scan counts the ingests before this one, which left Base samples in Blocks pieces.
 	Scan   int   `json:"scan,omitempty"`
 	Base   int64 `json:"base,omitempty"`
@@ -141,7 +143,7 @@ func (s *Store) begin(ctx context.Context, caller api.Caller, r api.IngestReques
 	if h, err = h.next(caller, r.Name); err != nil {
 		return nil, err
 	}
-	h.Open = true
+	h.Open, l.Ingest.Asked = true, l.Distribution
 	l.Name, l.Version, l.Owner, l.Open, l.Created = r.Name, h.Latest, h.Owner, true, time.Now().UTC()
 	tally(&l.Signal, l.listed)
 	ops := append(saveOps(l, nil), catalog.PutJSON(sameHead.Key, h), s.renew(l.Ingest.Writer))
@@ -161,6 +163,10 @@ func (v *version) resumableAs(r api.IngestRequest) error {
 	differs := difference(v.Meta, r.Meta)
 	if in := v.Ingest; differs == "" && (in.Total != r.Meta.Samples || in.Scan == 0 && v.Start != r.Meta.Start) {
 		differs = "length or start time"
+	}
+	if was := v.Ingest.Asked; cmp.Or(r.Key, was.Key) != was.Key || cmp.Or(r.Mirrors, was.Mirrors) != was.Mirrors ||
+		len(r.OnSegments) > 0 && !slices.Equal(r.OnSegments, was.OnSegments) {
+		differs = "distribution"
 	}
 	if differs != "" {
 		return errs.Exists.Errorf("%s has this source already, with another %s: drop it, or choose another name", v.Ref(), differs)

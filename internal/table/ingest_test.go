@@ -33,6 +33,7 @@ func TestAnyBoxReadsBackFromAnyLayout(t *testing.T) {
 		snap, err := c.stores[1].Attach(c.ctx, c.peek(name).Handle())
 		c.must(err)
 		c.must(matches(c.ctx, snap, src, snap.Range(0, snap.Samples)))
+		c.must(matches(c.ctx, snap, src, signal.Box{Streams: streams, To: min(snap.Samples, 110_000), Stride: 3, Run: 1}))
 		for range 6 {
 			box := signal.Box{Stream: random.IntN(streams), From: random.Int64N(snap.Samples)}
 			box.Streams, box.To = 1+random.IntN(streams-box.Stream), box.From+random.Int64N(snap.Samples-box.From+1)
@@ -64,6 +65,7 @@ func TestOpenIngestShowsItsPrefixAndResumes(t *testing.T) {
 	c.must(c.reads(r.Name, src))
 	c.refused(errs.Exists, small(2).put(c.ctx, s, in, 2))
 	c.refused(errs.Exists, second(s.BeginIngest(c.ctx, ann, small(2).request(r.Name, api.Distribution{}))))
+	c.refused(errs.Exists, second(s.BeginIngest(c.ctx, ann, src.request(r.Name, api.Distribution{Key: api.ByScan}))))
 	c.refused(errs.Exists, s.CanPublish(c.ctx, ann, r.Name))
 	c.refused(errs.Invalid, second(s.CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Samples: src.meta.Samples})))
 	one := api.Batch{Ref: in.Ref, Index: 1, Samples: in.BatchSamples}
@@ -107,7 +109,7 @@ func TestAppendFromAPipeSharesFiles(t *testing.T) {
 		t.Fatalf("two scans gave %+v", info)
 	}
 	c.must(c.reads("x@1", &first))
-	c.must(second(c.stores[0].Drop(c.ctx, ann, "x@1")))
+	c.must(second(c.stores[0].Drop(c.ctx, ann, "x@1", 0)))
 	c.chores()
 	c.must(c.reads("x", whole))
 	c.must(c.settled())
@@ -157,9 +159,9 @@ func TestListPagesByName(t *testing.T) {
 		c.commit(Register(job))
 		c.must(second(c.publish(job, c.result(job, name, src, 0))))
 	}
-	c.refused(errs.Denied, second(c.stores[0].Drop(c.ctx, bob, "b")))
+	c.refused(errs.Denied, second(c.stores[0].Drop(c.ctx, bob, "b", 0)))
 	for _, ref := range []string{"a@3", "b"} {
-		c.must(second(c.stores[0].Drop(c.ctx, ann, ref)))
+		c.must(second(c.stores[0].Drop(c.ctx, ann, ref, 0)))
 		c.refused(errs.NotFound, second(c.stores[0].Info(c.ctx, ref)))
 	}
 	for want, r := range map[string]api.ListRequest{
@@ -185,4 +187,6 @@ func TestListPagesByName(t *testing.T) {
 	if a, b := c.peek("a").Version, c.ingest("b", src, api.Distribution{}).Version; a != 2 || b != 2 {
 		t.Errorf("after the drops a is at version %d and a new b at %d, want 2 and 2", a, b)
 	}
+	c.refused(errs.NotFound, second(c.stores[0].Drop(c.ctx, ann, "b", 1))) // the first drop, arriving again
+	c.must(c.reads("b", src))
 }

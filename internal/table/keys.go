@@ -23,7 +23,7 @@ const (
 	dropPrefix    = "table/drop/"    // REF: dropped, and to be purged once unpinned
 	expiryPrefix  = "table/expiry/"  // TIME/REF: to be dropped then
 	livePrefix    = "table/live/"    // OWNER: a writer that may yet publish files
-	usePrefix     = "table/use/"     // OWNER/REF: this version has files of that owner
+	usePrefix     = "table/use/"     // OWNER/REF: this version has files of that owner, with these digests
 	sweepPrefix   = "table/sweep/"   // TIME/RANDOM: owners some of whose files are now unused
 	hurtPrefix    = "table/hurt/"    // REF: known to lack a copy
 	auditPrefix   = "table/audit/"   // NODE: its files must be compared with the catalog

@@ -68,9 +68,8 @@ func (s *Store) reconcile(ctx context.Context, restored catalog.Entry) error {
 func (s *Store) unknownManifests(ctx context.Context) ([]version, error) {
 	roster := s.roster()
 	files := map[segment.Name]Piece{}
-	var nodes []int
 	for node := range roster.nodes {
-		if nodes = append(nodes, node); roster.is(node, member.Removed) {
+		if roster.is(node, member.Removed) {
 			continue
 		}
 		var held []Piece
@@ -89,7 +88,7 @@ func (s *Store) unknownManifests(ctx context.Context) ([]version, error) {
 			}
 		}
 	}
-	for v, err := range s.versionsOn(ctx, nodes) {
+	for v, err := range s.versions(ctx) {
 		if err != nil {
 			return nil, err
 		}

@@ -16,8 +16,13 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
 
-// readWidth is how many pieces one Read has in flight.
-const readWidth = 16
+const (
+	// readWidth is how many pieces one Read has in flight.
+	readWidth = 16
+	// maxRuns is roughly the most runs in one request, whose bookkeeping would
+	// otherwise outweigh the samples of a finely strided box.
+	maxRuns = 1 << 15
+)
 
 // Snapshot is one version, for reading. It is safe for concurrent use.
 type Snapshot struct {
@@ -168,44 +173,63 @@ func unavailableRows(ref signal.Ref, p Piece, cause error) error {
 		p.Box.From, p.Box.To, p.Box.Stream, p.Box.Stream+p.Box.Streams-1, ref, cause)
 }
 
-// readPiece fills the part of dst that p holds. Plain samples go from the
-// socket straight to their places; others cross the wire as recorded.
+// readPiece fills the part of dst that p holds.
 func (snap *Snapshot) readPiece(ctx context.Context, p *Piece, box signal.Box, dst []byte) error {
-	coding := snap.Coding
-	size := coding.Plain().Bytes(1)
-	sel := selection{p.Box, p.Size, coding.Values() * int64(coding.Bits), box}
-	runs := sel.runs()
-	out := func(r run) []byte { return dst[r.to*size:][:r.samples*size] }
-	if coding.IsPlain() {
-		parts := make([][]byte, len(runs))
-		for i, r := range runs {
-			parts[i] = out(r)
-		}
-		if err := snap.store.fetch(ctx, snap.class, p.Copies, sel, parts); err != nil {
-			return err
-		}
-	} else {
-		var total int64
-		for _, r := range runs {
-			total += r.bytes.To - r.bytes.From
-		}
-		recorded := memory.Get(int(total))
-		defer recorded.Release()
-		if err := snap.store.fetch(ctx, snap.class, p.Copies, sel, [][]byte{recorded.Bytes}); err != nil {
-			return err
-		}
-		rest := recorded.Bytes
-		for _, r := range runs {
-			coding.Decode(signal.As[float32](out(r)), rest, r.skip/int64(coding.Bits))
-			rest = rest[r.bytes.To-r.bytes.From:]
+	first, end := box.SharedStreams(p.Box)
+	from, to := max(box.From, p.Box.From), min(box.To, p.Box.To)
+	window := to - from
+	for _, stride := range []int64{box.Stride, p.Box.Stride} {
+		if stride > 0 && stride < window {
+			window = min(window/stride+1, max(1, maxRuns/int64(end-first))) * stride
 		}
 	}
+	bits := snap.Coding.Values() * int64(snap.Coding.Bits)
+	for ; from < to; from += window {
+		if err := snap.readRuns(ctx, p.Copies, selection{p.Box, p.Size, bits, box, from, from + window}, dst); err != nil {
+			return err
+		}
+	}
+	size := snap.Coding.Plain().Bytes(1)
 	for _, g := range p.Gaps {
 		first, end := box.SharedStreams(gapBox(g))
 		for stream := first; stream < end; stream++ {
 			row := int64(stream-box.Stream) * box.Len()
 			clear(dst[(row+box.Index(g.From))*size : (row+box.Index(g.To))*size])
 		}
+	}
+	return nil
+}
+
+// readRuns sends plain samples from the socket straight to their places. Others
+// cross the wire as recorded, and are decoded here.
+func (snap *Snapshot) readRuns(ctx context.Context, held []Copy, sel selection, dst []byte) error {
+	coding := snap.Coding
+	size := coding.Plain().Bytes(1)
+	runs := sel.runs()
+	if len(runs) == 0 {
+		return nil
+	}
+	out := func(r run) []byte { return dst[r.to*size:][:r.samples*size] }
+	if coding.IsPlain() {
+		parts := make([][]byte, len(runs))
+		for i, r := range runs {
+			parts[i] = out(r)
+		}
+		return snap.store.fetch(ctx, snap.class, held, sel, parts)
+	}
+	var total int64
+	for _, r := range runs {
+		total += r.bytes.To - r.bytes.From
+	}
+	recorded := memory.Get(int(total))
+	defer recorded.Release()
+	if err := snap.store.fetch(ctx, snap.class, held, sel, [][]byte{recorded.Bytes}); err != nil {
+		return err
+	}
+	rest := recorded.Bytes
+	for _, r := range runs {
+		coding.Decode(signal.As[float32](out(r)), rest, r.skip/int64(coding.Bits))
+		rest = rest[r.bytes.To-r.bytes.From:]
 	}
 	return nil
 }

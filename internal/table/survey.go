@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,6 +40,19 @@ type inspection struct {
 	Depth depth `json:"depth"`
 	// Pieces each list only their copy on the node asked.
 	Pieces []Piece `json:"pieces"`
+}
+
+// timeout is far longer than a working node takes. It is for one that answers
+// pings while a disk hangs.
+func (in inspection) timeout() time.Duration {
+	timeout := 10*time.Second + time.Duration(len(in.Pieces))*10*time.Millisecond
+	if in.Depth == byReread {
+		for _, p := range in.Pieces {
+			timeout += time.Duration(p.Size) * time.Microsecond // a megabyte a second
+		}
+		timeout += hung
+	}
+	return timeout
 }
 
 // survey returns the condition of each copy of each piece. It asks the nodes
@@ -81,6 +95,8 @@ func (s *Store) survey(ctx context.Context, pieces []Piece, d depth, ask func(no
 	var calls sync.WaitGroup
 	for node, q := range questions {
 		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, q.timeout())
+			defer cancel()
 			var whole []bool
 			err := s.peers.Call(ctx, node, inspectPath, q.inspection, &whole)
 			for i, answer := range q.answers {

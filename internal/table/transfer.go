@@ -124,6 +124,9 @@ type selection struct {
 	Size  int64      `json:"size"`
 	Bits  int64      `json:"bits"` // in a sample
 	Want  signal.Box `json:"want"`
+	// From and To narrow the selection to a window of time.
+	From int64 `json:"from"`
+	To   int64 `json:"to"`
 }
 
 // run is samples that are consecutive both in a piece and in the wanted box.
@@ -137,7 +140,7 @@ type run struct {
 func (sel selection) runs() []run {
 	type shared struct{ from, to, n int64 }
 	var row []shared
-	for a, b := range sel.Piece.SharedRuns(sel.Want) {
+	for a, b := range sel.Piece.Clip(sel.From, sel.To).SharedRuns(sel.Want) {
 		next := shared{sel.Piece.Index(a), sel.Want.Index(a), b - a}
 		if i := len(row) - 1; i >= 0 && row[i].from+row[i].n == next.from && row[i].to+row[i].n == next.to {
 			row[i].n += next.n
@@ -160,7 +163,7 @@ func (sel selection) runs() []run {
 
 // byteRange selects plain bytes of a piece.
 func byteRange(p Piece, span segment.Span) selection {
-	return selection{blob(p.Size).Box, p.Size, 8, signal.Box{Streams: 1, From: span.From, To: span.To}}
+	return selection{blob(p.Size).Box, p.Size, 8, blob(p.Size).Box, span.From, span.To}
 }
 
 type getRequest struct {

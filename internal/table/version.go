@@ -262,31 +262,33 @@ func blob(size int64) Piece { return Piece{Box: signal.Box{Streams: 1, To: size}
 // saveOps returns the changes that make next a version's record, in place of
 // one that used the files of some former owners. It sets next's Owners and Nodes.
 func saveOps(next *layout, former []uint64) []catalog.Op {
-	owners := map[uint64]bool{}
-	if next.Open {
-		owners[next.Ingest.Writer] = true
-	}
+	uses := map[uint64]digests{}
 	next.Nodes = nil
 	for _, p := range next.files() {
 		for _, c := range p.Copies {
-			owners[c.File.Owner] = true
-			next.Nodes = append(next.Nodes, make([]byte, max(0, c.Node/8+1-len(next.Nodes)))...)
+			uses[c.File.Owner] = uses[c.File.Owner].add(c)
+			next.Nodes = extend(next.Nodes, c.Node/8+1)
 			next.Nodes[c.Node/8] |= 1 << (c.Node % 8)
 		}
 	}
-	next.Owners = slices.Sorted(maps.Keys(owners))
+	if next.Open {
+		uses[next.Ingest.Writer] = nil // its files are not all known yet
+	}
+	next.Owners = slices.Sorted(maps.Keys(uses))
 	ops := []catalog.Op{catalog.PutJSON(refKey(versionPrefix, next.Ref()), next.version)}
+	for owner, files := range uses {
+		ops = append(ops, catalog.Put(refKey(usesOf(owner), next.Ref()), files))
+	}
 	for _, owner := range former {
-		if !owners[owner] {
+		if _, used := uses[owner]; !used {
 			ops = append(ops, catalog.Delete(refKey(usesOf(owner), next.Ref())))
 		}
-		delete(owners, owner)
-	}
-	for owner := range owners {
-		ops = append(ops, catalog.Put(refKey(usesOf(owner), next.Ref()), nil))
 	}
 	if len(former) > 0 {
 		ops = append(ops, sweepNotice(former))
 	}
 	return ops
 }
+
+// extend pads b with zeros to at least n bytes.
+func extend(b []byte, n int) []byte { return append(b, make([]byte, max(0, n-len(b)))...) }
