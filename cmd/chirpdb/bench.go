@@ -33,6 +33,7 @@ type jobBench struct {
 	request                   client.JobRequest
 	log2, sweep, packed, nDMs int
 	warmups, repeats          int
+	whole                     bool
 }
 
 func newBenchCommand() *cobra.Command {
@@ -70,6 +71,7 @@ func newBenchCommand() *cobra.Command {
 	f.IntVar(&b.request.Average, "average", 0, "spectra in one filterbank sample")
 	f.Float64Var(&b.request.Period, "period", 0, "seconds to fold at")
 	f.IntVar(&b.nDMs, "dms", 1, "DMs in each job")
+	f.BoolVar(&b.whole, "verify", false, "compare every sample with the reference, not random patches")
 	f.IntVar(&b.warmups, "warmups", 1, "jobs before the timed ones")
 	f.IntVar(&b.repeats, "repeats", 3, "timed jobs")
 	return cmd
@@ -136,7 +138,7 @@ func (b *jobBench) run(ctx context.Context, c *client.Client) (err error) {
 		if err != nil {
 			return err
 		}
-		worst, err := input.Check(ctx, c, job)
+		worst, err := input.Check(ctx, c, job, b.whole)
 		if err != nil {
 			return err
 		}

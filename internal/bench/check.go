@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"math/rand/v2"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/reference"
@@ -10,8 +11,9 @@ import (
 
 // Check compares each result of a job on the observation with the float64
 // reference, drops it, and returns the largest error. The reference reads the
-// generator, not the cluster, so the ingest is checked as well.
-func (s *Stored) Check(ctx context.Context, c *client.Client, job client.Job) (worst float64, err error) {
+// generator, not the cluster, so the ingest is checked as well. Unless whole,
+// voltages are compared in random patches of time and frequency.
+func (s *Stored) Check(ctx context.Context, c *client.Client, job client.Job, whole bool) (worst float64, err error) {
 	recipe, err := transform.Resolve(job.Request.Args, s.pulsar.Meta(), nil)
 	if err != nil {
 		return 0, err
@@ -22,7 +24,12 @@ func (s *Stored) Check(ctx context.Context, c *client.Client, job client.Job) (w
 		if err != nil {
 			return 0, err
 		}
-		report, err := reference.Verify(ctx, recipe, i, s.pulsar.Read, nil, c.Reader(info.Signal))
+		var report reference.Report
+		if whole {
+			report, err = reference.Verify(ctx, recipe, i, s.pulsar.Read, nil, c.Reader(info.Signal))
+		} else {
+			report, err = reference.SpotCheck(ctx, recipe, i, s.pulsar.Read, nil, c.Reader(info.Signal), rand.Uint64())
+		}
 		if err == nil {
 			err = report.Err()
 		}

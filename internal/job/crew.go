@@ -133,7 +133,7 @@ func (r *run) shun(node int) {
 
 // avoided lists the nodes that should not be given copies of result rows.
 func (r *run) avoided() []int {
-	return slices.AppendSeq([]int(nil), maps.Keys(r.dropped))
+	return slices.AppendSeq(slices.Clone(r.choice.SlowDisks), maps.Keys(r.dropped))
 }
 
 // revise lets the planner choose the nodes again, when a stage first opens.

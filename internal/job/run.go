@@ -57,6 +57,7 @@ func (d *driver) runTasks(ctx context.Context, program flow.Program) ([][]*worke
 	near := map[flow.Task][]int{}
 	r.schedule = schedule.New(schedule.Graph{
 		Stages: r.stages, Needs: program.Needs, Deal: d.record.Plan.Placement == plan.Naive,
+		Advice: func(stage int) schedule.Advice { return r.choice.Stages[stage].Advice },
 		Near: func(task flow.Task) []int {
 			if _, known := near[task]; !known {
 				near[task] = r.near(task)

@@ -5,13 +5,13 @@ import (
 	"context"
 	"slices"
 
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/table"
 	"github.com/kestrel-ridge/chirpdb/internal/transform"
 	"github.com/kestrel-ridge/chirpdb/internal/transform/blocks"
+	"github.com/kestrel-ridge/chirpdb/internal/transform/transpose"
 )
 
 // Problem is a job's recipe with its inputs open, before it is cut into tasks.
@@ -58,7 +58,7 @@ func (p *Problem) Program(method string, shape flow.Shape) (flow.Program, error)
 	if method == plan.Blocks {
 		return blocks.New(p.Recipe, shape)
 	}
-	return nil, errs.Invalid.Errorf("unknown method %q", method)
+	return transpose.New(p.Recipe, shape)
 }
 
 // Near lists the nodes that store a third or more of a box, most first, and
