@@ -32,6 +32,9 @@ const (
 	patience = 8 * time.Second
 )
 
+// Window is gRPC's flow-control window at both ends. Left to size it, gRPC adds a ping to every small message.
+const Window = 4 << 20
+
 // route is the connection to one member. It is dialled on first use.
 type route struct {
 	Member
@@ -89,6 +92,7 @@ func (c *Catalog) dial(addr string) (*grpc.ClientConn, error) {
 		grpc.WithTransportCredentials(creds),
 		grpc.WithAuthority(c.authority(addr)),
 		grpc.WithNoProxy(),
+		grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(Window),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30)),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 3 * time.Second}),
 		grpc.WithConnectParams(grpc.ConnectParams{
@@ -123,10 +127,15 @@ func (r *routes) order() ([]route, context.Context) {
 func (r *routes) prefer(to route) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.heard = time.Now()
 	if i := slices.Index(r.all, to); i >= 0 && i != r.first {
 		r.moveLocked(i)
 	}
+}
+
+func (r *routes) hear() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.heard = time.Now()
 }
 
 // Heard returns when a member last answered. A node that has joined hears from one twice a second.
@@ -188,6 +197,7 @@ func call[T any](ctx context.Context, c *Catalog, try func(context.Context, *grp
 		select {
 		case a := <-answers:
 			if a.err == nil {
+				c.routes.hear()
 				c.routes.prefer(a.from)
 				return a.value, nil
 			}

@@ -81,6 +81,7 @@ func New(cfg Config) (*Catalog, error) {
 	}
 	c.tasks.Go(func() { c.keep(c.pins) })
 	c.tasks.Go(func() { c.keep(c.claims) })
+	c.tasks.Go(c.seekLeader)
 	return c, nil
 }
 

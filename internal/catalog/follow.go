@@ -33,11 +33,15 @@ func (c *Catalog) Follow(ctx context.Context, prefix string) (*Follower, error) 
 		defer cancel()
 		defer context.AfterFunc(c.life, cancel)()
 		for ctx.Err() == nil {
-			// A new listing, by a linearizable call, finds a member that works, and
-			// bridges whatever was missed or compacted meanwhile.
-			f.watch(ctx, c, prefix)
+			gap := f.watch(ctx, c, prefix)
 			for Pause(ctx, retryAfter) {
-				if f.load(ctx, c, prefix) == nil {
+				var err error
+				if gap {
+					err = f.load(ctx, c, prefix)
+				} else {
+					_, err = c.Get(ctx, IncarnationKey) // any call finds a member that works
+				}
+				if err == nil {
 					break
 				}
 			}
@@ -96,25 +100,30 @@ func (f *Follower) load(ctx context.Context, c *Catalog, prefix string) error {
 }
 
 // watch applies changes until the member fails, or calls have moved to another.
-func (f *Follower) watch(ctx context.Context, c *Catalog, prefix string) {
+// It reports whether the changes still to be applied have been compacted away.
+func (f *Follower) watch(ctx context.Context, c *Catalog, prefix string) (gap bool) {
 	order, current := c.routes.order()
 	ctx, cancel := context.WithCancel(needLeader(ctx))
 	defer cancel()
 	defer context.AfterFunc(current, cancel)()
 	stream, err := pb.NewWatchClient(order[0].conn).Watch(ctx)
 	if err != nil {
-		return
+		return false
 	}
 	from, to := span(prefix)
 	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{ // Recv fails too
-		CreateRequest: &pb.WatchCreateRequest{Key: from, RangeEnd: to, StartRevision: f.Rev() + 1}}})
+		CreateRequest: &pb.WatchCreateRequest{Key: from, RangeEnd: to, StartRevision: f.Rev() + 1, ProgressNotify: true}}})
 	for {
 		resp, err := stream.Recv()
-		if err != nil || resp.Canceled {
-			return
-		}
-		if len(resp.Events) > 0 {
+		switch {
+		case err != nil || resp.Canceled:
+			return err == nil
+		case len(resp.Events) > 0:
 			f.apply(resp.Events)
+		case !resp.Created: // nothing has changed up to here, so a later watch need not start so far back
+			f.mu.Lock()
+			f.rev = max(f.rev, resp.Header.Revision)
+			f.mu.Unlock()
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync/atomic"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -19,8 +18,6 @@ const (
 	// counts as down. A new catalog leader starts every node's time afresh.
 	claimSeconds = 3
 	pinSeconds   = 20
-	// A lease is renewed this often in its lifetime, so that most of it is slack.
-	renewals = 6
 )
 
 var errSessionLost = errs.Unavailable.Errorf("this node was out of touch with the catalog and lost its session: try again")
@@ -76,40 +73,6 @@ func (c *Catalog) lease(ctx context.Context, s *session) (*lease, error) {
 	l.life, l.end = context.WithCancel(c.life)
 	s.current.Store(l)
 	return l, nil
-}
-
-// keep renews a session's lease until the catalog is closed, and then gives it up.
-func (c *Catalog) keep(s *session) {
-	lifetime := time.Duration(s.seconds) * time.Second
-	for wait := lifetime / renewals; Pause(c.life, wait); {
-		wait = lifetime / renewals
-		if l := s.live(); l != nil && c.renew(l, lifetime/2) != nil {
-			wait = retryAfter
-		}
-	}
-	if l := s.current.Load(); l != nil {
-		ctx, cancel := context.WithTimeout(needLeader(context.Background()), hedgeAfter)
-		defer cancel()
-		order, _ := c.routes.order()
-		_, _ = pb.NewLeaseClient(order[0].conn).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: l.id}) // otherwise it runs out
-	}
-}
-
-func (c *Catalog) renew(l *lease, within time.Duration) error {
-	ctx, cancel := context.WithTimeout(c.life, within)
-	defer cancel()
-	resp, err := call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*pb.LeaseKeepAliveResponse, error) {
-		stream, err := pb.NewLeaseClient(conn).LeaseKeepAlive(ctx)
-		if err != nil {
-			return nil, err
-		}
-		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: l.id}) // Recv gives the cause of a failure
-		return stream.Recv()
-	})
-	if err == nil && resp.TTL <= 0 {
-		l.end()
-	}
-	return err
 }
 
 // Claim is a key that stays only while its node keeps in touch with the catalog:

@@ -13,8 +13,12 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 )
 
-// retryAfter is the pause after a call to the catalog has failed.
-const retryAfter = 100 * time.Millisecond
+const (
+	// retryAfter is the pause after a call to the catalog has failed.
+	retryAfter = 100 * time.Millisecond
+	// restPerNode spaces refreshes, whose cost grows with the cluster, so that a burst of changes shares a few.
+	restPerNode = 200 * time.Microsecond
+)
 
 // View is one node's copy of the registry, normally a few milliseconds old.
 // Reading it costs no call, and it stays as it was while the catalog is out of reach.
@@ -112,6 +116,7 @@ func (v *View) follow(ctx context.Context, changed <-chan struct{}) {
 		case <-changed:
 			changed = v.follower.Changed()
 			v.refresh()
+			catalog.Pause(ctx, time.Duration(len(v.Nodes()))*restPerNode)
 		}
 	}
 }

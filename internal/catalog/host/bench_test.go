@@ -147,12 +147,14 @@ func BenchmarkMillionKeys(b *testing.B) {
 	step("restore", func() { must(host.Restore(ctx, c.config(0), "", &backup)) })
 }
 
-// BenchmarkBusyNode counts how often a two-core node loses its claim in 20 s beside goroutines that never yield.
+// BenchmarkBusyNode counts how often a node loses its claim in 20 s beside goroutines that never yield.
+// Run it on two cores.
 func BenchmarkBusyNode(b *testing.B) {
-	for _, spinners := range []int{2, 8, 32, 128} {
-		b.Run(fmt.Sprint(spinners, "spinners"), func(b *testing.B) {
+	for _, load := range [][2]int{{4, 2}, {2, 2}, {2, 8}, {2, 32}, {2, 128}} {
+		threads, spinners := load[0], load[1]
+		b.Run(fmt.Sprint(threads, "threads-", spinners, "spinners"), func(b *testing.B) {
 			c := newCluster(b, 4)
-			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+			defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(threads))
 			var stop atomic.Bool
 			defer stop.Store(true)
 			for range spinners {
@@ -182,9 +184,12 @@ func BenchmarkBusyNode(b *testing.B) {
 func BenchmarkThousandNodes(b *testing.B) {
 	const nodes = 1000
 	c, ctx := newCluster(b, 4), b.Context()
-	for node := 4; node < nodes; node++ {
-		must(c.view.Add(ctx, member.Addrs{Addr: fmt.Sprint(node)}, 4))
+	must(c.Catalog().Commit(ctx, nil, catalog.DeletePrefix("member/node/")))
+	addrs := make([]member.Addrs, nodes)
+	for _, n := range c.nodes {
+		addrs[n.ID] = n.Addrs
 	}
+	check(member.Seed(ctx, c.Catalog(), member.Layout(addrs, 4)))
 	var joins sync.WaitGroup
 	took := timed(func() {
 		for node := 4; node < nodes; node++ {
@@ -210,7 +215,7 @@ func BenchmarkThousandNodes(b *testing.B) {
 	time.Sleep(20 * time.Second)
 	clientsAfter, membersAfter := cpu()
 	b.ReportMetric((clientsAfter-clients)/20/nodes*100, "%core/node")
-	b.ReportMetric((membersAfter-members)/20/3*100, "%core/member")
+	b.ReportMetric((membersAfter-members)/20*100, "%core-all-members")
 
 	victim, condemned := c.leader(), map[int]bool{}
 	c.kill(victim)

@@ -77,6 +77,9 @@ func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond) 
 				votes: slices.ContainsFunc(replicas, func(r catalog.Replica) bool { return r.Addr == n.CatalogAddr && !r.Learner }),
 			})
 		}
+		if slices.ContainsFunc(r.Seats, func(s Seat) bool { return s.Node >= len(nodes) }) {
+			return true, nil // this node's view is behind the roster
+		}
 		if next.Seats = step(r.Seats, nodes); slices.Equal(next.Seats, r.Seats) {
 			return slices.ContainsFunc(r.Seats, func(s Seat) bool { return s.Member && nodes[s.Node].live && !nodes[s.Node].votes }), nil
 		}

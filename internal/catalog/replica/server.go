@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
@@ -56,6 +57,7 @@ func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.Ser
 
 		InitialElectionTickAdvance:  true,
 		AutoCompactionRetention:     history,
+		WatchProgressNotifyInterval: history / 4,
 		SnapshotCount:               defaults.SnapshotCount,
 		SnapshotCatchUpEntries:      defaults.SnapshotCatchUpEntries,
 		MaxConcurrentStreams:        defaults.MaxConcurrentStreams,
@@ -73,7 +75,13 @@ func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.Ser
 // Clients returns the server for the catalog's clients.
 func Clients(s *etcdserver.EtcdServer, incarnation uint64) *grpc.Server {
 	intercept := func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-		if txn, ok := req.(*pb.TxnRequest); !ok || len(txn.Compare) == 0 { // only commits have conditions
+		// etcd would count every key in the range, whatever the limit, and hold up commits meanwhile.
+		if page, ok := req.(*pb.RangeRequest); ok && page.Limit > 0 && s.LinearizableReadNotify(ctx) == nil {
+			if resp, _, err := txn.Range(ctx, s.Logger(), s.KV(), page, false); err == nil {
+				return resp, nil
+			} // the usual way gives the error in its proper form
+		}
+		if commit, ok := req.(*pb.TxnRequest); !ok || len(commit.Compare) == 0 { // only commits have conditions
 			return handle(ctx, req)
 		}
 		if len(metadata.ValueFromIncomingContext(ctx, catalog.GrowsHeader)) > 0 && s.Backend().SizeInUse() > quota {
@@ -90,7 +98,9 @@ func Clients(s *etcdserver.EtcdServer, incarnation uint64) *grpc.Server {
 		mark.Incarnation = incarnation
 		return resp, grpc.SetTrailer(ctx, metadata.Pairs(catalog.MarkTrailer, mark.String()))
 	}
-	return v3rpc.Server(s, nil, intercept, grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))
+	return v3rpc.Server(s, nil, intercept,
+		grpc.StaticStreamWindowSize(catalog.Window), grpc.StaticConnWindowSize(catalog.Window),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))
 }
 
 // committed returns a mark that covers every entry applied so far, and that a majority has reached.
