@@ -11,7 +11,6 @@ import (
 	"net/http/pprof"
 	"net/url"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -222,7 +221,3 @@ func (c *call) number(name string, fallback int64) int64 {
 }
 
 func (c *call) flag(name string) bool { return param(c, name, false, strconv.ParseBool) }
-
-// name returns the name that a request is about. No name has a space, so one
-// there was a + that its sender did not escape.
-func (c *call) name(key string) string { return strings.ReplaceAll(c.query.Get(key), " ", "+") }

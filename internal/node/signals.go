@@ -27,7 +27,7 @@ const (
 
 func (s *services) listSignals(c *call) (any, error) {
 	r := api.ListRequest{
-		Name: c.name("name"), Prefix: c.name("prefix"), After: c.query.Get("after"),
+		Name: c.query.Get("name"), Prefix: c.query.Get("prefix"), After: c.query.Get("after"),
 		Versions: c.flag("versions"), Limit: int(c.number("limit", 0)),
 	}
 	if c.bad != nil {
@@ -36,14 +36,14 @@ func (s *services) listSignals(c *call) (any, error) {
 	return s.store.List(c.ctx, r)
 }
 
-func (s *services) signalInfo(c *call) (any, error)  { return s.store.Info(c.ctx, c.name("name")) }
-func (s *services) checkSignal(c *call) (any, error) { return s.store.Check(c.ctx, c.name("name")) }
+func (s *services) signalInfo(c *call) (any, error)  { return s.store.Info(c.ctx, c.query.Get("name")) }
+func (s *services) checkSignal(c *call) (any, error) { return s.store.Check(c.ctx, c.query.Get("name")) }
 func (s *services) dropSignal(c *call) (any, error) {
 	through := c.number("through", 0)
 	if c.bad != nil {
 		return nil, c.bad
 	}
-	return s.store.Drop(c.ctx, c.caller, c.name("name"), through)
+	return s.store.Drop(c.ctx, c.caller, c.query.Get("name"), through)
 }
 
 func (s *services) putBatch(c *call) (any, error) {
@@ -69,7 +69,7 @@ func (s *services) putBatch(c *call) (any, error) {
 }
 
 func (s *services) readSamples(c *call) (any, error) {
-	snapshot, err := s.store.Open(c.ctx, c.name("name"))
+	snapshot, err := s.store.Open(c.ctx, c.query.Get("name"))
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,128 @@
+package cluster_test
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/xdg-go/scram"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func TestInitPlacesNodesAndSegments(t *testing.T) {
+	c := must(cluster.Init(t.TempDir(), []string{"a", " a ", "b:9000", "::1", "[::1]", "a"}, 2, nil))
+	want := []cluster.Address{"a:7400", "a:7403", "b:9000", "[::1]:7400", "[::1]:7403", "a:7406"}
+	for i, n := range must(cluster.Open(c.Dir)).Nodes {
+		if n.Address != want[i] || !slices.Equal(n.Segments, []int{2 * i, 2*i + 1}) {
+			t.Errorf("node %d is %+v", i, n)
+		}
+	}
+	if _, err := cluster.Init(c.Dir, []string{"a", "b"}, 2, nil); !errors.Is(err, errs.Exists) {
+		t.Errorf("a second Init: %v", err)
+	}
+}
+
+func TestBadHostsMakeNothing(t *testing.T) {
+	for _, hosts := range [][]string{{"a"}, {"a", ""}, {"a:1", "a:3"}, {"a", "b:http"}, {"a", "b:65535"}, {"a", "b/c"}, {"a", ":9000"}} {
+		dir := filepath.Join(t.TempDir(), "c")
+		if _, err := cluster.Init(dir, hosts, 1, nil); !errors.Is(err, errs.Invalid) {
+			t.Errorf("%q: %v", hosts, err)
+		}
+		if _, err := os.Stat(dir); err == nil {
+			t.Errorf("%q left a directory", hosts)
+		}
+	}
+}
+
+func TestDirectoriesArePrivateAndStandAlone(t *testing.T) {
+	c := must(cluster.Init(t.TempDir(), []string{"a", "b"}, 1, nil))
+	err := filepath.WalkDir(c.Dir, func(path string, d fs.DirEntry, err error) error {
+		if err == nil && path != c.Dir && must(d.Info()).Mode().Perm()&0o077 != 0 {
+			t.Errorf("others can open %s", path)
+		}
+		return err
+	})
+	elsewhere := t.TempDir()
+	if err := errors.Join(err, os.CopyFS(elsewhere+"/node", os.DirFS(c.NodeDir(1))), os.CopyFS(elsewhere+"/user", os.DirFS(c.UserDir(cluster.Admin))), os.RemoveAll(c.Dir)); err != nil {
+		t.Fatal(err)
+	}
+	if n := must(cluster.OpenNode(elsewhere + "/node")); n.ID != 1 || !n.Identity.Self().IsNode {
+		t.Errorf("the node is %+v", n)
+	}
+	if u := must(cluster.OpenCredential(elsewhere + "/user")).Identity.Self(); u.IsNode || u.Name != cluster.Admin || u.Serial != c.FirstUser.Serial {
+		t.Errorf("the user is %+v", u)
+	}
+}
+
+func TestOnlyTheFirstRunIsFresh(t *testing.T) {
+	c := must(cluster.Init(t.TempDir(), []string{"a", "b"}, 1, nil))
+	accept := func(cluster.Node) error { return nil }
+	must(c.AddNode("c", 1, accept))
+	must(0, c.ReplaceNode(1, "d", accept))
+	var fresh []int
+	for _, node := range []int{0, 0, 1, 2} {
+		must(0, must(cluster.OpenNode(c.NodeDir(node))).IfFresh(func() error {
+			fresh = append(fresh, node)
+			return nil
+		}))
+	}
+	if !slices.Equal(fresh, []int{0}) {
+		t.Errorf("fresh runs: %v", fresh)
+	}
+	if got := must(cluster.OpenCredential(c.Dir)).Nodes; !slices.Equal(got, []string{"a:7400", "d:7400", "c:7400"}) {
+		t.Errorf("users were told %v", got)
+	}
+}
+
+func TestARefusedUserKeepsTheirCredential(t *testing.T) {
+	c := must(cluster.Init(t.TempDir(), []string{"a", "b"}, 1, nil))
+	for _, name := range []string{cluster.Admin, "../x", "a b", "", "Ann"} {
+		if c.AddUser(api.Caller{Name: name}, func(api.Account) error { return errs.Exists }) == nil {
+			t.Errorf("added %q", name)
+		}
+	}
+	if must(cluster.OpenCredential(c.Dir)).Identity.Self().Serial != c.FirstUser.Serial || len(must(os.ReadDir(filepath.Join(c.Dir, "users")))) != 1 {
+		t.Error("the users' directories changed")
+	}
+}
+
+func TestTheURLPassesTheStoredVerifier(t *testing.T) {
+	c := must(cluster.Init(filepath.Join(t.TempDir(), "a b&c+é"), []string{"a", "b"}, 1, nil))
+	config := must(pgconn.ParseConfig(must(cluster.OpenCredential(c.Dir)).URL(c.Nodes[1].Address)))
+	if config.Host != "b" || config.Port != cluster.DefaultPort+2 || config.TLSConfig.RootCAs == nil || config.TLSConfig.InsecureSkipVerify {
+		t.Errorf("the URL gives %+v", config)
+	}
+	v := c.FirstUser.Verifier
+	server := must(scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) {
+		return scram.StoredCredentials{KeyFactors: scram.KeyFactors{Salt: string(v.Salt), Iters: v.Iterations}, StoredKey: v.StoredKey, ServerKey: v.ServerKey}, nil
+	})).NewConversation()
+	client := must(scram.SHA256.NewClient(config.User, config.Password, "")).NewConversation()
+	for message := must(client.Step("")); !client.Done(); {
+		message = must(client.Step(must(server.Step(message))))
+	}
+	if !client.Valid() || !server.Valid() {
+		t.Error("the password was refused")
+	}
+}
+
+func TestALaterFormatIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	must(0, os.WriteFile(filepath.Join(dir, "cluster.json"), []byte(`{"format": 2, "nodes": "new"}`), 0o600))
+	if _, err := cluster.Open(dir); !errors.Is(err, errs.Invalid) {
+		t.Error(err)
+	}
+}
