@@ -16,8 +16,13 @@ import (
 
 func init() { root.AddCommand(nodeCommand()) }
 
-// leastMemory is the smallest budget in which a job's tasks fit.
-const leastMemory = 16 << 20
+const (
+	// leastMemory is the smallest budget in which a job's tasks fit.
+	leastMemory = 16 << 20
+	// spareThreads answer the network while every core computes. With none, Go
+	// polls it only every 10 ms, and each hop of each call waits that long.
+	spareThreads = 2
+)
 
 func nodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -34,7 +39,7 @@ func nodeCommand() *cobra.Command {
 	f.StringVar(&c.DataDir, "data-dir", "", "keep the catalog and segments under this `directory` (default: the node's)")
 	f.StringSliceVar(&c.SegmentDirs, "segment-dirs", nil, "deal the segments over these `directories`, one on each disk")
 	f.Var((*sizeFlag)(&c.Memory), "memory", "the budget for jobs (default: half the machine's, divided between its nodes)")
-	cores := f.Int("cores", 0, "cores to compute on (default: the machine's, divided between its nodes)")
+	f.IntVar(&c.Cores, "cores", 0, "cores to compute on (default: the machine's, divided between its nodes)")
 	repairFlag(f, &c.RepairAfter)
 	f.TextVar(&level, "log-level", level, "the least `level` to log: debug, info, warn or error")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -48,13 +53,14 @@ func nodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if c.Memory = cmp.Or(c.Memory, memoryShare); c.Memory < leastMemory || *cores < 0 {
+		c.Memory, c.Cores = cmp.Or(c.Memory, memoryShare), cmp.Or(c.Cores, coreShare)
+		if c.Memory < leastMemory || c.Cores < 1 {
 			return errs.Invalid.Errorf("a node needs a core and %s of memory: check --cores and --memory", sizeText(leastMemory))
 		}
 		if c.RepairAfter < time.Second {
 			return errs.Invalid.Errorf("--repair-after must be at least 1s")
 		}
-		runtime.GOMAXPROCS(cmp.Or(*cores, coreShare))
+		runtime.GOMAXPROCS(c.Cores + spareThreads)
 		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", c.ID))
 		return node.Run(cmd.Context(), c)
 	}

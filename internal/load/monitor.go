@@ -24,6 +24,8 @@ const (
 type Config struct {
 	Node int
 	Dirs []string // the segments' directories
+	// Cores is how many tasks the node computes at once, or 0 for GOMAXPROCS.
+	Cores int
 }
 
 // Transfer is a kind of work that moves bytes.
@@ -177,7 +179,7 @@ func (m *Monitor) refresh() {
 		r.DiskFree += free
 	}
 	r.PoolCores = cmp.Or(len(now.allowed), runtime.NumCPU())
-	r.Cores = min(runtime.GOMAXPROCS(0), r.PoolCores)
+	r.Cores = min(cmp.Or(m.config.Cores, runtime.GOMAXPROCS(0)), r.PoolCores)
 	r.Machine, r.Pool = m.machine, xxh3.HashString(fmt.Sprint(m.machine, now.allowed))
 	if !from.at.IsZero() {
 		m.learn(&from, &now)

@@ -16,7 +16,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -48,6 +47,8 @@ type Config struct {
 	SegmentDirs []string
 	// Memory is the budget for jobs, in bytes.
 	Memory int64
+	// Cores is how many tasks compute at once.
+	Cores int
 	// RepairAfter is how long a node may be down before its copies are rebuilt.
 	// All the work in the background keeps pace with it.
 	RepairAfter time.Duration
@@ -106,7 +107,7 @@ func Run(ctx context.Context, c Config) error {
 	if n.host, err = openHost(c); err != nil {
 		return err
 	}
-	slog.Info("starting", "listen", c.Listen, "kernels", fft.Kernels(), "cores", runtime.GOMAXPROCS(0), "memory", c.Memory)
+	slog.Info("starting", "listen", c.Listen, "kernels", fft.Kernels(), "cores", c.Cores, "memory", c.Memory)
 
 	early := http.NewServeMux()
 	n.host.Routes(early)
@@ -174,7 +175,7 @@ func (n *node) work(ctx context.Context) (err error) {
 		return err
 	}
 	disks := slices.Sorted(maps.Values(dirs))
-	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks})
+	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores})
 	picture := load.NewPicture(s.monitor, s.peers)
 	s.jobs = job.New(job.Config{
 		Catalog: catalog, Members: s.members, Peers: s.peers, Store: s.store, Monitor: s.monitor, Picture: picture,
@@ -221,7 +222,7 @@ func (n *node) serveJoined(w http.ResponseWriter, r *http.Request) {
 }
 
 func (c Config) status() api.NodeStatus {
-	return api.NodeStatus{Kernels: fft.Kernels(), Cores: runtime.GOMAXPROCS(0), Memory: c.Memory}
+	return api.NodeStatus{Kernels: fft.Kernels(), Cores: c.Cores, Memory: c.Memory}
 }
 
 func (s *services) status() api.NodeStatus {
