@@ -2,11 +2,14 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"net/url"
 	"strconv"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
 
 func named(path, name string) string { return path + "?name=" + url.QueryEscape(name) }
@@ -45,8 +48,26 @@ func (c *Client) List(ctx context.Context, r ListRequest) iter.Seq2[Signal, erro
 // Drop removes NAME@VERSION, or every version of NAME. The reply lists no
 // versions if the node that dropped them failed before it could answer.
 func (c *Client) Drop(ctx context.Context, name string) (Dropped, error) {
-	dropped := Dropped{Name: name}
-	err := c.destroy(ctx, named("/v1/signal", name), &dropped)
+	ref, err := signal.ParseRef(name)
+	if err != nil {
+		return Dropped{}, err
+	}
+	// The request names the last version it means. Repeated, or acted on late by
+	// a paused node, it then spares whatever has taken the name since.
+	through := ref.Version
+	if through == 0 {
+		for s, err := range c.List(ctx, ListRequest{Name: ref.Name, Versions: true}) {
+			if err != nil {
+				return Dropped{}, err
+			}
+			through = s.Version
+		}
+	}
+	if through == 0 {
+		return Dropped{}, errs.NotFound.Errorf("there is no signal %s to drop", name)
+	}
+	dropped := Dropped{Name: ref.Name}
+	err = c.destroy(ctx, named("/v1/signal", name)+fmt.Sprint("&through=", through), &dropped)
 	return dropped, err
 }
 

@@ -71,6 +71,7 @@ func TestAPI(t *testing.T) {
 		bob.expect(t, "GET /v1/samples?name=B1937%2B21.%C3%A9", "", 200, "aAbBcCdDeEfF")
 		bob.expect(t, "GET /v1/samples?name=B1937%2B21.%C3%A9@1&from=1&to=2", "", 200, "bBeE")
 		bob.expect(t, "DELETE /v1/signal?name=B1937%2B21.%C3%A9", "", 403, "belongs to ann")
+		ann.expect(t, "DELETE /v1/signal?name=B1937%2B21.%C3%A9&through=one", "", 400, "through cannot be")
 	})
 
 	t.Run("bad requests", func(t *testing.T) {
