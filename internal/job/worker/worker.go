@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -71,7 +70,7 @@ func (r Run) String() string { return fmt.Sprintf("%s/%d", r.Job, r.Number) }
 
 // New returns a worker, which should then be given Routes and be Run.
 func New(c Config) *Worker {
-	cores := runtime.GOMAXPROCS(0)
+	cores := c.Monitor.Report().Cores
 	w := &Worker{Config: c, tiles: tile.NewStore(c.SpillDirs, c.Monitor), cores: make(chan struct{}, cores)}
 	w.gate.slots, w.gate.memory = max(3, 2*cores), c.Memory/2
 	w.mu.runs = map[Run]*run{}
