@@ -77,6 +77,8 @@ func (s *services) placeNode(c *call, id int) error {
 		return errs.Invalid.Errorf("the next node is number %d, not %d: use the cluster's own directory", len(nodes), id)
 	case id < len(nodes) && len(nodes[id].Segments) != place.Segments:
 		return errs.Invalid.Errorf("node %d has %d segments, not %d", id, len(nodes[id].Segments), place.Segments)
+	case s.members.Live(id) && s.peers.Call(c.ctx, id, cluster.StatusPath, struct{}{}, nil) != nil:
+		return errs.Unavailable.Errorf("node %d does not answer, but the catalog still counts it as up: try again shortly", id)
 	case id < len(nodes):
 		_, err = s.members.Replace(c.ctx, id, addrsOf(address))
 	case place.Segments > cluster.MaxSegmentsPerNode:
