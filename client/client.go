@@ -9,6 +9,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -135,6 +136,9 @@ func (c *Client) retry(ctx context.Context, p patience, preferred int, attempt f
 	for n := 1; ; n++ {
 		node := c.choose(preferred, tried)
 		err := attempt(node)
+		if err != nil && ctx.Err() != nil && answer != nil {
+			return fmt.Errorf("%w; gave up: %w", answer, ctx.Err())
+		}
 		if !errors.Is(err, errs.Unavailable) && (!p.busy || !errors.Is(err, errs.Overloaded)) {
 			if preferred == anyNode {
 				c.home.Store(int64(node))
@@ -161,7 +165,7 @@ func (c *Client) retry(ctx context.Context, p patience, preferred int, attempt f
 		tried[node] = true
 		select {
 		case <-ctx.Done():
-			return errs.From(ctx.Err()).Kind.Errorf("%w, after: %s", ctx.Err(), err.Error())
+			return fmt.Errorf("%w; gave up: %w", err, ctx.Err())
 		case <-time.After(pause):
 		}
 	}

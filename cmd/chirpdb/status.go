@@ -32,8 +32,8 @@ func init() {
 	})
 }
 
-// healthLimit bounds the wait for a catalog that may have no majority.
-const healthLimit = 6 * time.Second
+// catalogLimit is just long enough for a node to say that it has no catalog.
+const catalogLimit = 3 * time.Second
 
 type clusterStatus struct {
 	Nodes []nodeStatus `json:"nodes"`
@@ -84,8 +84,11 @@ func askHealth(ctx context.Context, dir *cluster.Cluster) (client.Health, error)
 		return client.Health{}, err
 	}
 	defer c.Close()
-	ctx, cancel := context.WithTimeout(ctx, healthLimit)
+	brief, cancel := context.WithTimeout(ctx, catalogLimit)
 	defer cancel()
+	if _, err := c.Nodes(brief); err != nil {
+		return client.Health{}, err
+	}
 	return c.Health(ctx)
 }
 

@@ -44,7 +44,10 @@ func newCaller(t *testing.T, config *tls.Config, to cluster.Node) *caller {
 func (c *caller) expect(t *testing.T, line, body string, status int, text string) {
 	t.Helper()
 	method, path, _ := strings.Cut(line, " ")
-	reply := must(c.Do(must(http.NewRequest(method, "https://"+string(c.address)+path, strings.NewReader(body)))))
+	reply, err := c.Do(must(http.NewRequest(method, "https://"+string(c.address)+path, strings.NewReader(body))))
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer reply.Body.Close()
 	if got := string(must(io.ReadAll(reply.Body))); reply.StatusCode != status || !strings.Contains(got, text) {
 		t.Errorf("%s: got %d %.300q, want %d with %q", line, reply.StatusCode, got, status, text)

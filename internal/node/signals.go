@@ -36,8 +36,10 @@ func (s *services) listSignals(c *call) (any, error) {
 	return s.store.List(c.ctx, r)
 }
 
-func (s *services) signalInfo(c *call) (any, error)  { return s.store.Info(c.ctx, c.query.Get("name")) }
-func (s *services) checkSignal(c *call) (any, error) { return s.store.Check(c.ctx, c.query.Get("name")) }
+func (s *services) signalInfo(c *call) (any, error) { return s.store.Info(c.ctx, c.query.Get("name")) }
+func (s *services) checkSignal(c *call) (any, error) {
+	return s.store.Check(c.ctx, c.query.Get("name"))
+}
 func (s *services) dropSignal(c *call) (any, error) {
 	through := c.number("through", 0)
 	if c.bad != nil {
