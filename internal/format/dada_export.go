@@ -66,6 +66,7 @@ func dadaOutput(m signal.Meta, _ string) (output, error) {
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		fmt.Fprintf(&text, "%-12s %s\n", key, keys[key])
 	}
+	text.WriteString("# end of header\n")
 	const opening = "HEADER       DADA\nHDR_VERSION  1.0\nHDR_SIZE     %d\nDADA_VERSION 1.0\n"
 	header := make([]byte, ((len(opening)+text.Len()+16)/dadaHeaderSize+1)*dadaHeaderSize)
 	copy(header, fmt.Sprintf(opening, len(header))+text.String())

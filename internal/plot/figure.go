@@ -62,7 +62,7 @@ func (f *Figure) add(x0, y0, x1, y1 vg.Length, xLabel, yLabel string) *plot.Plot
 		if axis == &p.Y {
 			length = 1.6 * (y1 - y0)
 		}
-		axis.Tick.Marker = roundTicks{most: max(float64(length)/36, 3), labelled: label != ""}
+		axis.Tick.Marker = roundTicks{most: max(float64(length)/36, 4.5), labelled: label != ""}
 	}
 	f.panels = append(f.panels, panel{p, vg.Rectangle{Min: vg.Point{X: x0, Y: y0}, Max: vg.Point{X: x1, Y: y1}}})
 	return p

@@ -40,11 +40,13 @@ func Spectrum(ctx context.Context, s Signal) (*Figure, error) {
 // averageSpectrum averages the spectra of frames all along the signal.
 func (s Signal) averageSpectrum(ctx context.Context, f *Figure) ([]float64, span, string, error) {
 	varying := s.Kind == signal.Filterbank && s.NChan == 1
+	points, frames := spectrumPoints, 16.0
 	if varying {
-		s.Kind, s.FreqMHz, s.BWMHz = signal.Voltage, 0, 0
+		// A pulsar's harmonics are narrow, so resolution counts for more than averaging.
+		s.Kind, s.FreqMHz, s.BWMHz, points, frames = signal.Voltage, 0, 0, 4*spectrumPoints, 1
 	}
 	// Few long pieces would catch a pulsar's sweep at some frequencies only.
-	g := s.newGrid(1024, s.fineChannels(spectrumPoints, float64(s.To-s.From)/16), spectrumPoints)
+	g := s.newGrid(1024, s.fineChannels(points, float64(s.To-s.From)/frames), points)
 	rows, err := s.power(ctx, g)
 	if err != nil {
 		return nil, span{}, "", err
@@ -74,7 +76,7 @@ func (s Signal) storedSpectrum(ctx context.Context, f *Figure) ([]float64, span,
 		if err != nil {
 			return nil, span{}, "", err
 		}
-		f.Caption = fmt.Sprintf("Bins %d to %d, averaged by %d and over all channels%s", g.from, g.to(), g.width, g.coverage())
+		f.Caption = fmt.Sprintf("Bins %d to %d of all channels, %d to a point%s", g.from, g.to(), g.width, g.coverage())
 		step := s.Rate / float64(s.Samples)
 		return rows[0], span{(float64(g.from) - 0.5) * step, (float64(g.to()) - 0.5) * step}, "Frequency (Hz)", nil
 	}
@@ -87,7 +89,7 @@ func (s Signal) storedSpectrum(ctx context.Context, f *Figure) ([]float64, span,
 		if halves[i], err = s.power(ctx, g); err != nil {
 			return nil, span{}, "", err
 		}
-		f.Caption = fmt.Sprintf("%d bins, averaged by %d%s", s.Samples, g.width, g.coverage())
+		f.Caption = fmt.Sprintf("%d bins, %d to a point%s", s.Samples, g.width, g.coverage())
 	}
 	var power []float64
 	for channel := range s.NChan {

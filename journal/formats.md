@@ -1,0 +1,93 @@
+# Reading and writing astronomers' files
+
+All figures are from one shared 32-core AMD EPYC machine, with files and segments on tmpfs. Its load average is given,
+since it moved results by up to a factor of two. Most are single runs.
+
+## One way to rearrange samples
+
+Every layout met (plain DADA, CASPSR, MeerKAT heaps, UWB, a GUPPI channel, a VDIF thread, a NumPy array) is runs of
+samples from some streams in turn. So there is one `weave` (groups, members, run length, and a recoding of 64-bit words)
+and one `transpose`, which exports use too. Codes are brought to one bit order on the way, so that storage knows only a
+width and a table of levels.
+
+The first version moved one item at a time ("Read GUPPI RAW and VDIF; export SIGPROC and PRESTO files"). Its successor
+splits two streams 64 bits at a time, and turns large matrices through a 64 x 64 tile ("Rearrange and decode samples a word
+or a tile at a time"). `BenchmarkRead`, one goroutine, GB/s of file, load 2:
+
+| File | One at a time | Words and tiles |
+|---|---|---|
+| DADA 8-bit complex, 2 pol | 3.1 | 5.0 |
+| DADA 8-bit, 1,024 channels | 1.0 | 2.6 |
+| DADA 2-bit real | 0.17 | 1.7 |
+| MeerKAT heaps | 5.3 | 6.0 |
+| GUPPI 8-bit | 3.4 | 4.8 |
+| GUPPI 2-bit | 0.35 | 2.1 |
+| VDIF 2-bit, 1 channel a thread | 0.18 | 2.7 |
+| VDIF 2-bit, 16 channels | 0.19 | 0.86 |
+| VDIF 4-bit, 1,024 channels (CHIME) | 0.93 | 0.58 |
+
+The tile made CHIME frames slower, which was not expected. The first guess was cache misses on the output rows, but writing
+256 bytes of each row at a time instead of 64 gained nothing (0.44-0.52 against 0.50-0.57, load 40). Moving pairs of bytes
+and then splitting the pairs gave 0.74-0.87 under the same load, and was kept. The last two rows are still under 1 GB/s on
+one core. Files are read by many goroutines, so that shows only on a pipe.
+
+`Coding.Decode` went from 0.21, 0.40, 0.84 and 1.6 GB/s of input (1, 2, 4 and 8 bits with levels) to 0.89, 1.07, 1.0 and
+4.1, by a table of each byte's values.
+
+Whole commands on 2 GiB, 4 nodes, load 13 to 24; GB/s, and the client's peak memory in MiB:
+
+| File | ingest | from a pipe | export to DADA |
+|---|---|---|---|
+| DADA 8-bit | 2.9-3.0 (333) | 1.16 (108) | 1.4-1.8 (190) |
+| DADA 2-bit | 3.2 (326) | | |
+| MeerKAT | 2.4 (301) | | 1.9 (189) |
+| GUPPI, 128 MiB blocks | 3.1-3.4 (333) | 0.91 (351) | 1.8-1.9 (194) |
+| VDIF 2-bit | 2.0-2.4 (608) | 1.34 (193) | |
+| VDIF 2-bit, 16 channels | 2.35 (608) | | |
+| VDIF CHIME | 1.7 (594) | | |
+
+`cp` of the same file ran at 1.8-2.1, and `cat | cat` at 2.15. An export of 224 MiB took the same 189 MiB of memory. An
+ingest of that size took 120 MiB, having too few batches to fill its window.
+
+## Pipes
+
+A pipe is read by offset like a file, and keeps what has not been released, so no format has a second reader. At first it
+kept one growing slice: 0.69, 0.53 and 0.80 GB/s for DADA, GUPPI and VDIF, and 966 MiB for GUPPI. Pooled 1 MiB pages and a
+1 MiB kernel pipe, changed together and measured under a lighter load, gave the table above. A GUPPI block must arrive whole
+before any of it is used, and nothing reads ahead meanwhile; that is probably why it is slowest.
+
+## VDIF: index by the chunk
+
+Frames can be anywhere, so the position of a time cannot be computed. An entry for each frame would take tens of MB for each
+16 GiB. A search by position would turn any frame outside its window into a gap. Instead, opening scans the file and keeps the
+earliest and latest time in each MiB, and a batch reads the chunks that overlap it. That is exact, and costs a second pass: from a
+cold disk larger than memory it will halve the speed. The alternatives were not built.
+
+One real file has four of its eight threads stamped 166 days early. Placing frames by time alone would make it nearly all gap.
+Frames with the same number that lie close together vote on each thread's clock error.
+
+## GUPPI: which copy of the overlap
+
+The first reader kept each block's leading samples, and then the last overlap. On the Arecibo sample its power was 12,347,213,
+where baseband gives 12,300,887. That file was cut by hand and its overlaps are not true repeats; summing the candidates in NumPy
+showed that baseband takes shared samples from the earlier block. On a whole recording the two are the same, so we follow
+baseband. The price of keeping the last overlap is that files of one series cannot be appended one by one.
+
+## Checks against other tools
+
+- Every real recording among the samples gives baseband's shape, start, first values and power, or an error with the cause.
+- blimpy read filterbanks of the synthetic pulse in both sidebands. It put the peak at input sample 29,998 (true: 30,000, in
+  16-sample steps), and before dedispersion the high channels first in time.
+- baseband 2.0.0 could not open our DADA: it reads header lines until a comment "end of header". With that line added, it gave the
+  same samples and start time as for the original file.
+- DSPSR and PRESTO could not be had. Their files follow their documented needs, and have not been run through them. CASPSR,
+  UWB, and DADA and GUPPI under 8 bits have been tested only on files built from descriptions.
+- Of 34 re-savings of two DADA headers, 31 read the same. Two were emptied and one had a NUL in its text; those were refused.
+- Two minutes of fuzzing, about a million inputs, for each of DADA, GUPPI and VDIF, and 250,000 inputs for NumPy, found no fault.
+
+## Plots
+
+A panel fetches a bounded number of samples. With 128 long pieces, half of a generated pulsar gave a spectrum with steps of
+0.3 dB that were not there: the pieces caught the sweep at some frequencies more than others. Spectra now use 1,024 pieces, and
+captions give the share used. A colour scale ending at the 99.8th percentile hid a pulse one bin in 1,024 wide, so it now
+also reaches the lower quartile of the rows' peaks.
