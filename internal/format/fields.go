@@ -63,8 +63,8 @@ func (f *fields) integer(key string, fallback, low, high int64) int64 {
 	}
 	v, err := strconv.ParseInt(f.values[key], 10, 64)
 	if err != nil {
-		if real := f.number(key); real == math.Trunc(real) && math.Abs(real) <= 1<<53 {
-			v, err = int64(real), nil
+		if x := f.number(key); x == math.Trunc(x) && math.Abs(x) <= 1<<53 {
+			v, err = int64(x), nil
 		}
 	}
 	if err != nil || v < low || v > high {

@@ -46,14 +46,14 @@ func (c Coding) Plain() Coding {
 
 // Decode fills dst with the real values of src from value number first on.
 func (c Coding) Decode(dst []float32, src []byte, first int64) {
-	switch {
-	case c.Bits == 32:
+	switch c.Bits {
+	case 32:
 		copy(As[byte](dst), src[4*first:])
-	case c.Bits == 16:
+	case 16:
 		for i, v := range As[int16](src[2*first:])[:len(dst)] {
 			dst[i] = float32(v)
 		}
-	case c.Bits == 8:
+	case 8:
 		decodeBytes(dst, src[first:], c.levels())
 	default:
 		c.decodePacked(dst, src, first)
