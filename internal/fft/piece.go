@@ -94,3 +94,9 @@ func (p Piece) Chirp(from []Vec, c *Chirp) {
 		rotate(part, from[at:], turns[:], c.Gain)
 	}
 }
+
+// Tabulate writes c to this piece of another spectrum, for later calls of Times.
+func (p Piece) Tabulate(table []Vec, c *Chirp) {
+	p.Data = p.Of(table)
+	p.Chirp(ones[:], c)
+}

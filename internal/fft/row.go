@@ -3,6 +3,7 @@ package fft
 import (
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
@@ -86,10 +87,12 @@ func (r *Row) Size() int { return r.groups*r.width + r.columns/Lanes*r.height + 
 // RowSize returns NewRow(n).Size() without making tables.
 func RowSize(n int) int { return layout(n).Size() }
 
-// Seconds estimates one transform of length n, on a core with 512-bit vectors.
+// Seconds estimates one transform of a row of length n, on a core with 512-bit
+// vectors. From 2^17 to 2^21 the row falls out of one cache after another.
 func Seconds(n int) float64 {
-	bits := math.Log2(float64(n))
-	return float64(n) * (0.05*bits + 0.1*max(0, bits-16)) * 1e-9
+	levels := math.Log2(float64(n))
+	odd := levels - float64(bits.TrailingZeros(uint(n))) // radices 3 and 5 cost more
+	return float64(n) * (0.05*levels + 0.03*odd + 0.25*min(max(levels-17, 0), 4)) * 1e-9
 }
 
 // Locate returns where a bin is in a spectrum.

@@ -43,8 +43,8 @@ const batch = 32
 var laneNumbers = phases{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
 
 // ones is a panel to rotate when the phasors themselves are wanted.
-var ones = func() (p [batch]Vec) {
-	for i := range batch * Lanes {
+var ones = func() (p [leafVecs]Vec) {
+	for i := range leafVecs * Lanes {
 		p[i/Lanes].Re[i%Lanes] = 1
 	}
 	return p

@@ -13,15 +13,18 @@ import (
 const (
 	minFactor, maxFactor = fft.Lanes, 1 << 14
 	maxBlock             = 1 << 27
+	// maxTabulated is the most samples of chirps that are quicker read than computed.
+	maxTabulated = 1 << 20
 )
 
 // Arithmetic, in seconds on a core with 512-bit vectors.
 const (
-	checkSeconds    = 0.3e-9 // a sample, for the sums around one transform
-	chirpSeconds    = 0.5e-9 // a sample
-	keepSeconds     = 0.5e-9 // a stored sample, to copy and hash it
-	decimateSeconds = 0.5e-9 // a sample
-	seriesSeconds   = 15e-9  // a sample of the edge series, in each stage that handles it
+	checkSeconds    = 0.5e-9  // a sample, for the sums around one transform
+	chirpSeconds    = 0.7e-9  // a sample
+	tableSeconds    = 0.25e-9 // a sample, to multiply by a tabulated chirp
+	keepSeconds     = 0.5e-9  // a stored sample, to copy and hash it
+	decimateSeconds = 0.7e-9  // a sample
+	seriesSeconds   = 15e-9   // a sample of the edge series, in each stage that handles it
 )
 
 // Rough prices for what is not arithmetic. They only rank the cuts of one job;
@@ -120,6 +123,14 @@ func (c *cut) reach() int64 {
 // direct reports whether a task's voltages are stored straight from its block.
 func (c *cut) direct() bool { return c.blocks == 1 && c.streams() == 1 }
 
+// chirpUses returns how many times a task applies each chirp.
+func (c *cut) chirpUses() int64 { return c.blocks * int64(c.Input.NPol) }
+
+// tabulated reports whether a task keeps its chirps from one block to the next.
+func (c *cut) tabulated() bool {
+	return c.chirpUses() > 2 && c.block*int64(len(c.Results)) <= maxTabulated
+}
+
 // output returns the most bytes of voltages that a block task makes.
 func (c *cut) output() int64 {
 	if c.detected() {
@@ -158,6 +169,9 @@ func spectrumBytes(n int64) int64 { return int64(fft.RowSize(int(n))) * fft.VecB
 func (c *cut) blockMemory() int64 {
 	together := c.together()
 	memory := c.input() + c.block*(c.sampleBytes+8*int64(together)) + int64(c.spectra(together))*spectrumBytes(c.block)
+	if c.tabulated() {
+		memory += int64(len(c.Results)) * spectrumBytes(c.block)
+	}
 	if !c.direct() {
 		memory += c.output()
 	}
@@ -191,6 +205,9 @@ func filterSeconds(n int64, results int) float64 {
 // blockSeconds prices one block of one stream.
 func (c *cut) blockSeconds() float64 {
 	seconds := filterSeconds(c.block, len(c.Results))
+	if c.tabulated() {
+		seconds -= (chirpSeconds - chirpSeconds/float64(c.chirpUses()) - tableSeconds) * float64(c.block) * float64(len(c.Results))
+	}
 	if !c.whole() {
 		seconds += seriesSeconds * float64(c.block/c.factor) * float64(len(c.Results))
 	}

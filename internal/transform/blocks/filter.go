@@ -67,9 +67,16 @@ type blockTask struct {
 	sliverWork  []fft.Vec
 
 	bank     *bank
+	tables   []chirpTable        // for each result, if they are tabulated
 	filtered [2][]complex64      // a block, for each polarisation
 	voltages [][]complex64       // to store, for each result; nil if direct or detected
 	power    *detect.Accumulator // nil unless detected
+}
+
+// chirpTable holds the chirp that was last used.
+type chirpTable struct {
+	channel  int
+	spectrum []fft.Vec
 }
 
 func (p *program) runBlocks(ctx context.Context, task flow.Task, env flow.Env) (flow.Proof, error) {
@@ -80,6 +87,9 @@ func (p *program) runBlocks(ctx context.Context, task flow.Task, env flow.Env) (
 	t.bank = p.newBank(env, p.blockRow(), p.together())
 	for pol := range p.together() {
 		t.filtered[pol] = scratch(env, int(p.block))
+	}
+	for p.tabulated() && len(t.tables) < len(p.Results) {
+		t.tables = append(t.tables, chirpTable{-1, spectrum(env, p.blockRow())})
 	}
 	if p.detected() {
 		t.power = p.detector.Begin(task.Index, env)
@@ -214,21 +224,40 @@ func (t *blockTask) samples(stream int, start int64) []byte {
 	return t.padded
 }
 
-// response returns the filter for a block that starts at a time. It is good until
-// the next call.
-func (t *blockTask) response(stream, result int, start int64) (response, error) {
-	own := t.Results[result].Chirps[stream/t.Input.NPol]
+// chirp returns a channel's chirp for one block.
+func (t *blockTask) chirp(channel, result int) response {
+	own := t.Results[result].Chirps[channel]
 	chirp := unshifted(own, t.block)
 	if t.whole() {
 		chirp.Shift = own.Shift
-		return func(piece fft.Piece, from []fft.Vec) { piece.Chirp(from, chirp) }, nil
+	}
+	if t.tables == nil {
+		return func(piece fft.Piece, from []fft.Vec) { piece.Chirp(from, chirp) }
+	}
+	table := &t.tables[result]
+	stale := table.channel != channel
+	table.channel = channel
+	return func(piece fft.Piece, from []fft.Vec) {
+		if stale {
+			piece.Tabulate(table.spectrum, chirp)
+		}
+		piece.Times(from, piece.Of(table.spectrum))
+	}
+}
+
+// response returns the filter for a block that starts at a time. It is good until
+// the next call.
+func (t *blockTask) response(stream, result int, start int64) (response, error) {
+	chirp := t.chirp(stream/t.Input.NPol, result)
+	if t.whole() {
+		return chirp, nil
 	}
 	bins, tapers := t.sliverBins, t.blockTapers()
 	clear(t.blockSeries[copy(t.blockSeries, t.seriesRow(t.series, t.part, stream, result)[(start-t.part.from)/t.factor:]):])
 	err := t.blockSliverRow().Forward(t.sliverWork, signal.As[byte](t.blockSeries), signal.Complex64, func(piece fft.Piece) { piece.Store(bins) })
 	first := (int(t.block) - len(bins)) / 2
 	return func(piece fft.Piece, from []fft.Vec) {
-		piece.Chirp(from, chirp)
+		chirp(piece, from)
 		piece.Each(first, first+len(bins), func(bin int, v *fft.Vec, lane int) {
 			x, taper := bins[bin-first], tapers[bin-first]
 			v.Re[lane] = v.Re[lane]*taper.own + real(x)*taper.series
