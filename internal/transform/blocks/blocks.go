@@ -115,10 +115,11 @@ func (p *program) Needs(t flow.Task) []flow.Need {
 	case p.whole() || t.Stage == decimateStage:
 		return nil
 	case t.Stage == edgeStage:
-		return []flow.Need{{Stage: decimateStage, To: len(p.pieces), Tile: t.Index}}
+		return []flow.Need{{Stage: decimateStage, To: len(p.pieces), Tile: t.Index / len(p.Results)}}
 	}
-	each := p.groupsPerEdge * p.segments
-	return []flow.Need{{Stage: edgeStage, From: t.Index / each, To: t.Index/each + 1, Tile: t.Index % each}}
+	each := p.groupsPerBand * p.segments
+	first := t.Index / each * len(p.Results)
+	return []flow.Need{{Stage: edgeStage, From: first, To: first + len(p.Results), Tile: t.Index % each}}
 }
 
 func (p *program) Reads(t flow.Task) (reads []flow.Read) {

@@ -100,9 +100,9 @@ func (c *cut) fit(memory int64) bool {
 	}
 	c.segments = int(ceilDiv(c.span, c.segment))
 	// Every edge task fetches from every decimate task, so there are few.
-	c.groupsPerEdge = int(ceilDiv(groups, int64(max(1, c.Tasks/8))))
+	c.groupsPerBand = int(ceilDiv(groups, int64(max(1, c.Tasks/8/len(c.Results)))))
 	for c.edgeMemory() > c.TaskMemory {
-		if c.groupsPerEdge /= 2; c.groupsPerEdge == 0 {
+		if c.groupsPerBand /= 2; c.groupsPerBand == 0 {
 			return false
 		}
 	}
@@ -141,34 +141,34 @@ func (c *cut) output() int64 {
 
 // input returns the most bytes that a block task reads and fetches.
 func (c *cut) input() int64 {
-	return c.streams()*c.sampleBytes*min(c.reach(), c.Input.Samples) + c.seriesTile(c.streams(), c.reach())
+	return c.streams()*c.sampleBytes*min(c.reach(), c.Input.Samples) + int64(len(c.Results))*c.seriesTile(c.streams(), c.reach())
 }
 
 // seriesTile returns the size of the tile in which a block task gets its part
-// of the edge series.
+// of one result's edge series.
 func (c *cut) seriesTile(streams, times int64) int64 {
 	if c.whole() {
 		return 0
 	}
-	return proof.SealBytes + 8*streams*int64(len(c.Results))*(times/c.factor)
+	return proof.SealBytes + 8*streams*(times/c.factor)
 }
 
 // decimated returns the length of a stream's part of the sliver in a piece.
 func (c *cut) decimated(piece signal.Box) int64 { return spanning(piece, c.factor) + fft.Taps - 1 }
 
-// spectra returns how many a task holds at once, for some polarisations.
-func (c *cut) spectra(polarisations int) int {
+// spectra returns how many a block task holds at once.
+func (c *cut) spectra() int {
 	if len(c.Results) == 1 {
 		return 1
 	}
-	return polarisations + 1
+	return c.together() + 1
 }
 
 func spectrumBytes(n int64) int64 { return int64(fft.RowSize(int(n))) * fft.VecBytes }
 
 func (c *cut) blockMemory() int64 {
 	together := c.together()
-	memory := c.input() + c.block*(c.sampleBytes+8*int64(together)) + int64(c.spectra(together))*spectrumBytes(c.block)
+	memory := c.input() + c.block*(c.sampleBytes+8*int64(together)) + int64(c.spectra())*spectrumBytes(c.block)
 	if c.tabulated() {
 		memory += int64(len(c.Results)) * spectrumBytes(c.block)
 	}
@@ -184,7 +184,7 @@ func (c *cut) blockMemory() int64 {
 // sliverBytes returns the most that an edge task fetches.
 func (c *cut) sliverBytes() int64 {
 	pieces := int64(len(c.pieces))
-	return pieces*proof.SealBytes + 8*int64(c.groupsPerEdge)*c.streams()*(c.Input.Samples/c.factor+pieces*(fft.Taps+1))
+	return pieces*proof.SealBytes + 8*int64(c.groupsPerBand)*c.streams()*(c.Input.Samples/c.factor+pieces*(fft.Taps+1))
 }
 
 func (c *cut) edgeMemory() int64 {
@@ -192,8 +192,8 @@ func (c *cut) edgeMemory() int64 {
 	if series > maxBlock {
 		return math.MaxInt64
 	}
-	kept := int64(c.groupsPerEdge*c.segments) * c.seriesTile(c.streams(), c.reach())
-	return c.sliverBytes() + kept + 16*series + int64(c.spectra(1))*spectrumBytes(series)
+	kept := int64(c.groupsPerBand*c.segments) * c.seriesTile(c.streams(), c.reach())
+	return c.sliverBytes() + kept + 8*series + spectrumBytes(series)
 }
 
 // filterSeconds prices one forward transform, and a chirp and an inverse for each
@@ -214,10 +214,10 @@ func (c *cut) blockSeconds() float64 {
 	return seconds
 }
 
-// edgeSeconds prices the edge series of one stream.
+// edgeSeconds prices the edge series of one stream and result.
 func (c *cut) edgeSeconds() float64 {
 	series := c.Length / c.factor
-	return filterSeconds(series, len(c.Results)) + seriesSeconds*float64(series)*float64(len(c.Results))
+	return filterSeconds(series, 1) + seriesSeconds*float64(series)
 }
 
 // seconds estimates the job's time. A stage takes its work spread over the cores,
@@ -234,8 +234,8 @@ func (c *cut) seconds() float64 {
 		return seconds
 	}
 	// The edge series crosses one node's link twice, while other nodes wait.
-	edges, moved := c.edgeTasks(), float64(c.sliverBytes())*float64(1+len(c.Results))
-	seconds += stage(edges, float64(c.groupsPerEdge)*streams*c.edgeSeconds()+2*byteSeconds*moved+requestSeconds/4*pieces)
+	edges, moved := c.bands()*len(c.Results), 2*float64(c.sliverBytes())
+	seconds += stage(edges, float64(c.groupsPerBand)*streams*c.edgeSeconds()+2*byteSeconds*moved+requestSeconds/4*pieces)
 	samples := float64(c.Input.Streams()) * float64(c.Input.Samples) / pieces
 	return seconds + stage(len(c.pieces), samples*(c.decimateSeconds()+byteSeconds/4*float64(c.sampleBytes)))
 }
@@ -251,7 +251,7 @@ func (c *cut) stages() []flow.Stage {
 		for _, box := range c.inputBoxes(p) {
 			blocks.ReadBytes += int64(box.Streams) * c.Input.Coding.Bytes(box.Len())
 		}
-		blocks.FetchBytes += c.seriesTile(int64(p.streams), p.to-p.from)
+		blocks.FetchBytes += int64(len(c.Results)) * c.seriesTile(int64(p.streams), p.to-p.from)
 		useful := p.to - p.from - p.before - p.after - c.lead - c.trail()
 		if c.whole() {
 			useful = c.advance
@@ -271,15 +271,16 @@ func (c *cut) stages() []flow.Stage {
 	decimate := flow.Stage{Name: "decimate", Tasks: len(c.pieces), AtData: c.atData}
 	for _, piece := range c.pieces {
 		streams := int64(piece.Streams)
-		kept := int64(c.edgeTasks())*proof.SealBytes + 8*streams*c.decimated(piece)
+		kept := int64(c.bands())*proof.SealBytes + 8*streams*c.decimated(piece)
 		decimate.ReadBytes += streams * c.Input.Coding.Bytes(piece.Len())
 		decimate.KeepBytes += kept
 		decimate.Seconds += float64(streams*piece.Len()) * c.decimateSeconds()
 		decimate.Memory = max(decimate.Memory, kept+streams*piece.Len()*c.sampleBytes)
 	}
 	edge := flow.Stage{
-		Name: "edge", Tasks: c.edgeTasks(), FetchBytes: decimate.KeepBytes, KeepBytes: blocks.FetchBytes,
-		Seconds: float64(c.Input.Streams()) * c.edgeSeconds(), Memory: c.edgeMemory(),
+		Name: "edge", Tasks: c.bands() * len(c.Results), FetchBytes: decimate.KeepBytes * int64(len(c.Results)),
+		KeepBytes: blocks.FetchBytes,
+		Seconds:   float64(c.Input.Streams()*len(c.Results)) * c.edgeSeconds(), Memory: c.edgeMemory(),
 	}
 	return []flow.Stage{decimate, edge, blocks}
 }

@@ -113,7 +113,8 @@ func (j *job) group(channels int) *grouping {
 }
 
 // cut is one way to divide a job. A block task takes one segment of time in one
-// group of channels. An edge task takes all of time in some groups.
+// group of channels. An edge task takes all of time in one band of groups, for one
+// result; its index is band*len(Results) + result.
 type cut struct {
 	*job
 	*grouping
@@ -126,7 +127,7 @@ type cut struct {
 	blocks        int64 // in each stream of a task, at most
 	segment       int64 // of time
 	segments      int
-	groupsPerEdge int
+	groupsPerBand int
 }
 
 func (c *cut) whole() bool { return c.factor == 0 }
@@ -138,12 +139,12 @@ func (c *cut) align() int64 { return 2 * c.factor }
 // trail returns how many samples after its own an exact output needs.
 func (c *cut) trail() int64 { return c.tail + ringing*c.factor }
 
-func (c *cut) edgeTasks() int { return int(ceilDiv(int64(len(c.groups)), int64(c.groupsPerEdge))) }
+func (c *cut) bands() int { return int(ceilDiv(int64(len(c.groups)), int64(c.groupsPerBand))) }
 
-// edgeStreams returns the streams of an edge task, as a box with no samples.
-func (c *cut) edgeStreams(task int) signal.Box {
-	each := c.groupsPerEdge * c.groups[0].channels * c.Input.NPol
-	return signal.Box{Stream: task * each, Streams: min(each, c.Input.Streams()-task*each)}
+// bandStreams returns the streams of a band, as a box with no samples.
+func (c *cut) bandStreams(band int) signal.Box {
+	each := c.groupsPerBand * c.groups[0].channels * c.Input.NPol
+	return signal.Box{Stream: band * each, Streams: min(each, c.Input.Streams()-band*each)}
 }
 
 // part is the work of one block task. Its Boxes are what it makes of each result.

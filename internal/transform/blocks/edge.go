@@ -68,7 +68,7 @@ func (s *sliver) decimate(dst []complex64, src []byte, c signal.Coding, at int64
 	return proof.Failed("samples and their edge series disagree")
 }
 
-// runDecimate keeps one tile for each edge task, with a row for each of its streams.
+// runDecimate keeps one tile for each band, with a row for each of its streams.
 func (p *program) runDecimate(ctx context.Context, task int, env flow.Env) error {
 	piece := p.pieces[task]
 	rowBytes, n := int(piece.Len()*p.sampleBytes), int(p.decimated(piece))
@@ -76,13 +76,13 @@ func (p *program) runDecimate(ctx context.Context, task int, env flow.Env) error
 	if err := env.Read(ctx, flow.Read{Box: piece}, rows); err != nil {
 		return err
 	}
-	sizes := make([]int, p.edgeTasks())
-	for edge := range sizes {
-		from, to := piece.SharedStreams(p.edgeStreams(edge))
-		sizes[edge] = proof.SealBytes + 8*n*(to-from)
+	sizes := make([]int, p.bands())
+	for band := range sizes {
+		from, to := piece.SharedStreams(p.bandStreams(band))
+		sizes[band] = proof.SealBytes + 8*n*(to-from)
 	}
-	for edge, tile := range env.Keep(sizes) {
-		from, to := piece.SharedStreams(p.edgeStreams(edge))
+	for band, tile := range env.Keep(sizes) {
+		from, to := piece.SharedStreams(p.bandStreams(band))
 		series := signal.As[complex64](tile[proof.SealBytes:])
 		for stream := from; stream < to; stream++ {
 			row := rows[(stream-piece.Stream)*rowBytes:][:rowBytes]
@@ -90,7 +90,7 @@ func (p *program) runDecimate(ctx context.Context, task int, env flow.Env) error
 				return err
 			}
 		}
-		proof.Seal(tile, decimateStage, task, edge)
+		proof.Seal(tile, decimateStage, task, band)
 	}
 	return nil
 }
@@ -110,19 +110,19 @@ func newSeriesTables(n int, seed uint64) *seriesTables {
 	return t
 }
 
-// response returns H E for a series whose middle bin is the edge of the band.
-func (t *seriesTables) response(c transform.Chirp, length int64) response {
+// filter applies H E, in place, to a series whose middle bin is the edge of the band.
+func (t *seriesTables) filter(series []complex64, work []fft.Vec, c transform.Chirp, length int64) error {
 	n := t.row.Len()
 	chirp := unshifted(c, length)
 	chirp.First = (length - int64(n)) / 2
-	return func(piece fft.Piece, from []fft.Vec) {
-		piece.Chirp(from, chirp)
+	return t.row.Filter(series, signal.As[byte](series), signal.Complex64, work, func(piece fft.Piece) {
+		piece.Chirp(piece.Data, chirp)
 		piece.Each(0, n, func(bin int, v *fft.Vec, lane int) {
 			gain := t.gains[max(bin-n/2, n/2-bin)]
 			v.Re[lane] *= gain
 			v.Im[lane] *= gain
 		})
-	}
+	})
 }
 
 // unshifted returns a chirp without its Shift, scaled for a transform of a length.
@@ -130,53 +130,49 @@ func unshifted(c transform.Chirp, length int64) *fft.Chirp {
 	return &fft.Chirp{A: c.A, B: c.B, Phase: c.Phase, Delay: c.Delay, Length: length, Stride: 1, Gain: float32(1 / float64(length))}
 }
 
-// runEdge keeps one tile for each block task of its channels. That holds the
-// filtered series at the task's times, by stream and then by result.
+// runEdge keeps one tile for each block task of its band. That holds the
+// filtered series at the task's times, stream by stream.
 func (p *program) runEdge(ctx context.Context, t flow.Task, env flow.Env) error {
+	band, chirps := t.Index/len(p.Results), p.Results[t.Index%len(p.Results)].Chirps
 	slivers, err := env.Fetch(ctx, p.Needs(t)[0])
 	if err != nil {
 		return err
 	}
 	rows := make([][]complex64, len(slivers))
 	for task, tile := range slivers {
-		data, err := proof.Open(tile, decimateStage, task, t.Index)
+		data, err := proof.Open(tile, decimateStage, task, band)
 		if err != nil {
 			return err
 		}
 		rows[task] = signal.As[complex64](data)
 	}
-	first := t.Index * p.groupsPerEdge * p.segments
-	parts := make([]part, min(p.groupsPerEdge*p.segments, p.stages[p.blockStage].Tasks-first))
+	first := band * p.groupsPerBand * p.segments
+	parts := make([]part, min(p.groupsPerBand*p.segments, p.stages[p.blockStage].Tasks-first))
 	sizes := make([]int, len(parts))
 	for i := range parts {
 		parts[i] = p.part(first + i)
 		sizes[i] = int(p.seriesTile(int64(parts[i].streams), parts[i].to-parts[i].from))
 	}
-	tiles, tables, streams := env.Keep(sizes), p.seriesTables(), p.edgeStreams(t.Index)
-	joined, series := scratch(env, tables.row.Len()), scratch(env, tables.row.Len())
-	bank := p.newBank(env, tables.row, 1)
+	tiles, tables, streams := env.Keep(sizes), p.seriesTables(), p.bandStreams(band)
+	series, work := scratch(env, tables.row.Len()), spectrum(env, tables.row)
 	for stream := streams.Stream; stream < streams.Stream+streams.Streams; stream++ {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		p.join(joined, rows, stream)
+		p.join(series, rows, stream)
+		if err := tables.filter(series, work, chirps[stream/p.Input.NPol], p.Length); err != nil {
+			return err
+		}
 		group := (stream - streams.Stream) / int(p.streams())
-		for r := range p.Results {
-			h := tables.response(p.Results[r].Chirps[stream/p.Input.NPol], p.Length)
-			if err := bank.filter(series, 0, r == 0, func() []byte { return signal.As[byte](joined) }, signal.Complex64, h); err != nil {
-				return err
-			}
-			for i := group * p.segments; i < (group+1)*p.segments; i++ {
-				dst := p.seriesRow(tiles[i][proof.SealBytes:], parts[i], stream, r)
-				at := (parts[i].from - floorTo(parts[i].from, p.Length)) / p.factor
-				for ; len(dst) > 0; at = 0 {
-					dst = dst[copy(dst, series[at:]):]
-				}
+		for i := group * p.segments; i < (group+1)*p.segments; i++ {
+			dst := p.seriesRow(tiles[i][proof.SealBytes:], parts[i], stream)
+			for at := (parts[i].from - floorTo(parts[i].from, p.Length)) / p.factor; len(dst) > 0; at = 0 {
+				dst = dst[copy(dst, series[at:]):]
 			}
 		}
 	}
 	for i, tile := range tiles {
-		proof.Seal(tile, edgeStage, first+i)
+		proof.Seal(tile, edgeStage, t.Index, first+i)
 	}
 	return nil
 }
@@ -203,8 +199,8 @@ func (p *program) join(series []complex64, rows [][]complex64, stream int) {
 	}
 }
 
-// seriesRow finds one stream and result in a block task's part of the series.
-func (p *program) seriesRow(tile []byte, part part, stream, result int) []complex64 {
+// seriesRow finds one stream in a block task's part of the series.
+func (p *program) seriesRow(tile []byte, part part, stream int) []complex64 {
 	n := int((part.to - part.from) / p.factor)
-	return signal.As[complex64](tile)[((stream-part.stream)*len(p.Results)+result)*n:][:n]
+	return signal.As[complex64](tile)[(stream-part.stream)*n:][:n]
 }

@@ -22,35 +22,6 @@ func spectrum(env flow.Env, r *proof.Row) []fft.Vec {
 // response sets a piece to the same piece of a spectrum, filtered.
 type response func(piece fft.Piece, from []fft.Vec)
 
-// bank filters samples once for each result, with one forward transform.
-type bank struct {
-	row  *proof.Row
-	work []fft.Vec
-	kept [][]fft.Vec // a spectrum for each polarisation, if there are several results
-}
-
-func (p *program) newBank(env flow.Env, row *proof.Row, polarisations int) *bank {
-	b := &bank{row: row, work: spectrum(env, row)}
-	for range p.spectra(polarisations) - 1 {
-		b.kept = append(b.kept, spectrum(env, row))
-	}
-	return b
-}
-
-// filter sets dst to the samples filtered by h. Unless they are fresh, they are
-// those of the last call for this polarisation, and are not asked for again.
-func (b *bank) filter(dst []complex64, pol int, fresh bool, samples func() []byte, c signal.Coding, h response) error {
-	if b.kept == nil {
-		return b.row.Filter(dst, samples(), c, b.work, func(piece fft.Piece) { h(piece, piece.Data) })
-	}
-	if fresh {
-		if err := b.row.Forward(b.kept[pol], samples(), c, nil); err != nil {
-			return err
-		}
-	}
-	return b.row.Inverse(dst, b.work, func(piece fft.Piece) { h(piece, piece.Of(b.kept[pol])) })
-}
-
 // blockTask is one running task of the block stage.
 type blockTask struct {
 	*program
@@ -61,12 +32,13 @@ type blockTask struct {
 	rows   [][]byte     // for each box
 	padded []byte       // a block that is not all in one box
 
-	series      []byte      // this task's part of the edge series
+	series      [][]byte    // this task's part of each result's edge series
 	blockSeries []complex64 // one block's part of that
 	sliverBins  []complex64 // and its transform
 	sliverWork  []fft.Vec
 
-	bank     *bank
+	work     []fft.Vec
+	kept     [][]fft.Vec         // the block's spectrum for each polarisation, if there are several results
 	tables   []chirpTable        // for each result, if they are tabulated
 	filtered [2][]complex64      // a block, for each polarisation
 	voltages [][]complex64       // to store, for each result; nil if direct or detected
@@ -84,7 +56,10 @@ func (p *program) runBlocks(ctx context.Context, task flow.Task, env flow.Env) (
 	if err := t.gather(ctx, task); err != nil {
 		return nil, err
 	}
-	t.bank = p.newBank(env, p.blockRow(), p.together())
+	t.work = spectrum(env, p.blockRow())
+	for range p.spectra() - 1 {
+		t.kept = append(t.kept, spectrum(env, p.blockRow()))
+	}
 	for pol := range p.together() {
 		t.filtered[pol] = scratch(env, int(p.block))
 	}
@@ -136,11 +111,18 @@ func (t *blockTask) gather(ctx context.Context, task flow.Task) error {
 	}
 	t.blockSeries, t.sliverBins = scratch(t.env, int(t.block/t.factor)), scratch(t.env, int(t.block/t.factor))
 	t.sliverWork = spectrum(t.env, t.blockSliverRow())
-	tiles, err := t.env.Fetch(ctx, t.Needs(task)[0])
-	if err == nil {
-		t.series, err = proof.Open(tiles[0], edgeStage, task.Index)
+	need := t.Needs(task)[0]
+	tiles, err := t.env.Fetch(ctx, need)
+	if err != nil {
+		return err
 	}
-	return err
+	t.series = make([][]byte, len(tiles))
+	for r, tile := range tiles {
+		if t.series[r], err = proof.Open(tile, edgeStage, need.From+r, task.Index); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // times returns those at which the task needs a channel's filtered samples, from
@@ -174,12 +156,7 @@ func (t *blockTask) runBlock(ctx context.Context, stream int, at int64) error {
 		}
 		var y [2][]complex64
 		for pol := range t.together() {
-			h, err := t.response(stream+pol, r, start)
-			if err != nil {
-				return err
-			}
-			samples := func() []byte { return t.samples(stream+pol, start) }
-			if err := t.bank.filter(t.filtered[pol], pol, fresh, samples, t.Input.Coding.Plain(), h); err != nil {
+			if err := t.filter(stream, pol, r, start, fresh); err != nil {
 				return err
 			}
 			y[pol] = t.filtered[pol][made.From+origin-start:][:made.Len()]
@@ -197,6 +174,25 @@ func (t *blockTask) runBlock(ctx context.Context, stream int, at int64) error {
 		}
 	}
 	return nil
+}
+
+// filter makes one result's block of one polarisation. Results share the forward
+// transform, which is done when the block is fresh.
+func (t *blockTask) filter(stream, pol, result int, start int64, fresh bool) error {
+	row, coding := t.blockRow(), t.Input.Coding.Plain()
+	h, err := t.response(stream+pol, result, start)
+	if err != nil {
+		return err
+	}
+	if t.kept == nil {
+		return row.Filter(t.filtered[pol], t.samples(stream+pol, start), coding, t.work, func(piece fft.Piece) { h(piece, piece.Data) })
+	}
+	if fresh {
+		if err := row.Forward(t.kept[pol], t.samples(stream+pol, start), coding, nil); err != nil {
+			return err
+		}
+	}
+	return row.Inverse(t.filtered[pol], t.work, func(piece fft.Piece) { h(piece, piece.Of(t.kept[pol])) })
 }
 
 // samples returns a block of a stream from a time on. Where the task has not read
@@ -253,7 +249,7 @@ func (t *blockTask) response(stream, result int, start int64) (response, error) 
 		return chirp, nil
 	}
 	bins, tapers := t.sliverBins, t.blockTapers()
-	clear(t.blockSeries[copy(t.blockSeries, t.seriesRow(t.series, t.part, stream, result)[(start-t.part.from)/t.factor:]):])
+	clear(t.blockSeries[copy(t.blockSeries, t.seriesRow(t.series[result], t.part, stream)[(start-t.part.from)/t.factor:]):])
 	err := t.blockSliverRow().Forward(t.sliverWork, signal.As[byte](t.blockSeries), signal.Complex64, func(piece fft.Piece) { piece.Store(bins) })
 	first := (int(t.block) - len(bins)) / 2
 	return func(piece fft.Piece, from []fft.Vec) {
