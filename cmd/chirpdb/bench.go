@@ -119,11 +119,11 @@ func (b *jobBench) run(ctx context.Context, c *client.Client) (err error) {
 	if b.OnSegments, err = bench.Packed(ctx, c, b.packed); err != nil {
 		return err
 	}
-	input, err := b.Ingest(ctx, c, fmt.Sprint("bench-", rand.Uint32()), nil)
+	input, err := b.Ingest(ctx, c, nil)
 	if err != nil {
 		return err
 	}
-	defer func() { _, _ = c.Drop(context.WithoutCancel(ctx), input.Name) }() // the figures stand even so
+	defer func() { err = errors.Join(err, input.Drop(context.WithoutCancel(ctx), c)) }()
 	b.request.Op, b.request.Input = client.Dedisperse, input.Name
 	for i := range b.nDMs {
 		b.request.DMs = append(b.request.DMs, input.DM*(1+float64(i)/64))

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/reference"
 	"github.com/kestrel-ridge/chirpdb/internal/transform"
 )
@@ -19,7 +20,7 @@ func (s *Stored) Check(ctx context.Context, c *client.Client, job client.Job, wh
 		return 0, err
 	}
 	for i, result := range job.Results {
-		name := client.Ref{Name: result.Signal, Version: result.Version}.String()
+		name := versionOf(result)
 		info, err := c.Info(ctx, name)
 		if err != nil {
 			return 0, err
@@ -42,4 +43,8 @@ func (s *Stored) Check(ctx context.Context, c *client.Client, job client.Job, wh
 		worst = max(worst, report.RelL2)
 	}
 	return worst, nil
+}
+
+func versionOf(result api.JobResult) string {
+	return client.Ref{Name: result.Signal, Version: result.Version}.String()
 }

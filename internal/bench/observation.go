@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/client"
@@ -44,8 +45,8 @@ type Stored struct {
 	pulsar *generate.Pulsar
 }
 
-// Ingest makes the observation and stores it under a name.
-func (o Observation) Ingest(ctx context.Context, c *client.Client, name string, saved func(client.Batch)) (*Stored, error) {
+// Ingest makes the observation and stores it under a new name.
+func (o Observation) Ingest(ctx context.Context, c *client.Client, saved func(client.Batch)) (*Stored, error) {
 	pulsar, err := generate.New(generate.Config{
 		Samples: o.Samples, NChan: o.NChan, NPol: o.NPol, FreqMHz: centre, BWMHz: band, DM: o.DM(), Seed: o.Seed, Float: o.Float,
 	})
@@ -53,13 +54,19 @@ func (o Observation) Ingest(ctx context.Context, c *client.Client, name string, 
 		return nil, err
 	}
 	meta := pulsar.Meta()
-	info, err := c.Ingest(ctx, name, client.Source{
+	info, err := c.Ingest(ctx, fmt.Sprintf("bench-%012x", rand.Uint64N(1<<48)), client.Source{
 		Meta: meta, Fingerprint: fmt.Sprint("bench ", o.Seed),
 		Read: func(dst []byte, from, to int64) (int64, []client.Gap, error) {
 			return to - from, nil, pulsar.Read(ctx, meta.Range(from, to), dst[:int64(meta.Streams())*meta.Coding.Bytes(to-from)])
 		},
 	}, client.IngestOptions{Distribution: o.Distribution, Saved: saved})
 	return &Stored{info.Signal, o.DM(), pulsar}, err
+}
+
+// Drop removes the observation.
+func (s *Stored) Drop(ctx context.Context, c *client.Client) error {
+	_, err := c.Drop(ctx, s.Name)
+	return err
 }
 
 // Packed returns the first segments of n nodes that are evenly spaced, so that

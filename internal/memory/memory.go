@@ -21,8 +21,8 @@ const (
 	grain     = 16 << 10 // a whole number of pages on every supported system
 	arenaSize = 4 << 30  // address space, not memory
 	// idle is how long unused pages are kept: long enough to span the gap
-	// between one user's jobs.
-	idle = 30 * time.Second
+	// between jobs, since a virtual machine takes up to 2 s to fault in a GB.
+	idle = 2 * time.Minute
 )
 
 // Buffer is memory that must be released. Its contents start arbitrary.
