@@ -17,7 +17,7 @@ import (
 const (
 	readSamples = 1 << 18 // half a MiB of 8-bit samples
 	readEvery   = 50 * time.Millisecond
-	scanSamples = 1 << 22 // one batch
+	scanSamples = 1 << 22
 	scanEvery   = 125 * time.Millisecond
 )
 
@@ -86,7 +86,7 @@ func (s *Stored) read(ctx context.Context, c *client.Client, w *waits) error {
 	return errs.Corrupt.Errorf("%s reads wrongly from sample %d", s.Name, from)
 }
 
-// record times the ingest of one batch, from its start to its acknowledgement.
+// record times a short ingest, from its start to each batch's acknowledgement.
 func record(ctx context.Context, c *client.Client, w *waits) error {
 	o, began := Observation{Samples: scanSamples, Seed: rand.Uint64()}, time.Now()
 	s, err := o.Ingest(ctx, c, func(client.Batch) { w.add(time.Since(began).Seconds()) })
