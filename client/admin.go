@@ -36,9 +36,10 @@ func (c *Client) SQLURL(ctx context.Context) (url string, err error) {
 	return url, err
 }
 
-// Health says which nodes are up, and which versions lack copies.
+// Health says which nodes are up, and which versions lack copies. It does not
+// wait for a catalog that is unavailable.
 func (c *Client) Health(ctx context.Context) (Health, error) {
-	return call[Health](ctx, c, brief, get("/v1/cluster"))
+	return call[Health](ctx, c, prompt, get("/v1/cluster"))
 }
 
 // Users lists the users.

@@ -30,7 +30,12 @@ type patience struct {
 	busy bool
 }
 
+// leastAttempts are made however long each takes.
+const leastAttempts = 3
+
 var (
+	// prompt takes any node's first answer, good or bad.
+	prompt = patience{silent: 2 * time.Second}
 	// brief outlasts an election in the catalog, but is quick to say that no
 	// cluster is running.
 	brief = patience{answering: 10 * time.Second, silent: 2 * time.Second}
@@ -129,7 +134,6 @@ func (c *Client) choose(preferred int, tried map[int]bool) int {
 
 // retry makes attempts on one node after another until one gets an answer.
 func (c *Client) retry(ctx context.Context, p patience, preferred int, attempt func(node int) error) error {
-	const leastAttempts = 3 // each may take longer than all the patience
 	tried := map[int]bool{}
 	var since time.Time
 	var answer error // the last failure that a node reported itself
@@ -152,8 +156,8 @@ func (c *Client) retry(ctx context.Context, p patience, preferred int, attempt f
 			answer = err
 		}
 		switch waited := time.Since(since); {
-		case n < leastAttempts:
-		case answer != nil && waited > p.answering:
+		case n < leastAttempts && (answer == nil || p.answering > 0):
+		case answer != nil && waited >= p.answering:
 			return answer
 		case answer == nil && waited > p.silent && len(tried) >= min(len(c.nodes()), 2*leastAttempts):
 			return errs.Unavailable.Errorf("no node answers (%w): check the cluster with `chirpdb cluster status`", err)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,9 +30,6 @@ func init() {
 		},
 	})
 }
-
-// catalogLimit is just long enough for a node to say that it has no catalog.
-const catalogLimit = 3 * time.Second
 
 type clusterStatus struct {
 	Nodes []nodeStatus `json:"nodes"`
@@ -84,11 +80,6 @@ func askHealth(ctx context.Context, dir *cluster.Cluster) (client.Health, error)
 		return client.Health{}, err
 	}
 	defer c.Close()
-	brief, cancel := context.WithTimeout(ctx, catalogLimit)
-	defer cancel()
-	if _, err := c.Nodes(brief); err != nil {
-		return client.Health{}, err
-	}
 	return c.Health(ctx)
 }
 

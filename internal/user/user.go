@@ -105,7 +105,7 @@ func (r *Registry) lookUp(ctx context.Context, name, serial string) (seen sighti
 		r.known.Delete(name + "/" + serial)
 		return seen, errs.Denied.Errorf("this credential of user %s has been withdrawn: ask an administrator for a new one", name)
 	}
-	return seen, errs.Unavailable.Errorf("the catalog is unavailable, so credentials cannot be checked: a majority of its members must be up and within reach (%w)", err)
+	return seen, errs.Unavailable.Errorf("cannot check credentials: %w", err)
 }
 
 func (r *Registry) lastSeen(name, serial string) (sighting, bool) {
