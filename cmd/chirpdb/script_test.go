@@ -102,7 +102,7 @@ func crash(ts *testscript.TestScript, _ bool, args []string) {
 		if ts.Check(err); pid == 0 {
 			ts.Fatalf("node %d is not running", node)
 		}
-		ts.Check(syscall.Kill(pid, syscall.SIGKILL))
+		ts.Check(syscall.Kill(-pid, syscall.SIGKILL)) // with its catalog member
 		ts.Check(own.Stop(context.Background(), own.Nodes[node]))
 	}
 }

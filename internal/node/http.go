@@ -97,8 +97,10 @@ func (s *services) forUsers(pattern string, h handler) {
 		began, peer := time.Now(), trust.PeerOf(r.TLS)
 		err := s.answer(w, r, peer, h)
 		outcome, level := "ok", slog.LevelDebug
+		var failure []any
 		if err != nil {
 			errs.Write(w, err)
+			failure = []any{"error", err}
 			kind := errs.From(err).Kind
 			if outcome = string(kind); kind == errs.Internal || kind == errs.Corrupt || kind == errs.Denied {
 				level = slog.LevelWarn
@@ -108,7 +110,7 @@ func (s *services) forUsers(pattern string, h handler) {
 		}
 		took := time.Since(began).Seconds()
 		s.metrics.requests.WithLabelValues(pattern, outcome).Observe(took)
-		slog.Log(r.Context(), level, "request", "user", peer.Name, "method", r.Method, "url", r.RequestURI, "seconds", took, "error", err)
+		slog.Log(r.Context(), level, "request", append(failure, "user", peer.Name, "method", r.Method, "url", r.RequestURI, "seconds", took)...)
 	})
 }
 
