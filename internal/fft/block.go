@@ -1,6 +1,10 @@
 package fft
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
+)
 
 const (
 	// Block is the number of neighbouring columns that share a scale when they
@@ -18,19 +22,41 @@ const (
 	leastScale = 1 << 23
 )
 
-// Pack writes one row of some panels, which lie end to end with so many rows
-// each, as one packed block for every four panels. The numbers must be finite.
-// The packed form is the same on every machine.
-func Pack(dst []byte, panels []Vec, rows, row int) {
-	for at := 0; len(panels) > 0; at, panels = at+PackedBytes, panels[4*rows:] {
-		packBlock(address(dst[at:at+PackedBytes]), unsafe.Pointer(&panels[:4*rows][:rows][row]), rows*VecBytes)
-	}
+// Pack writes some panels, which lie end to end, as one packed block for every
+// four of them. Row order[i] of the panels goes to rows[i], from byte at on. The
+// numbers must be finite. The packed form is the same on every machine.
+func Pack(rows [][]byte, at int, panels []Vec, order []int32) {
+	pairBlocks(rows, at, panels, order, true)
 }
 
 // Unpack undoes Pack.
-func Unpack(panels []Vec, src []byte, rows, row int) {
-	for at := 0; len(panels) > 0; at, panels = at+PackedBytes, panels[4*rows:] {
-		unpackBlock(unsafe.Pointer(&panels[:4*rows][:rows][row]), address(src[at:at+PackedBytes]), rows*VecBytes)
+func Unpack(panels []Vec, order []int32, rows [][]byte, at int) {
+	pairBlocks(rows, at, panels, order, false)
+}
+
+// blockRun is the most blocks that a kernel takes.
+const blockRun = 16
+
+// blockPair holds the addresses of a packed block and of the first of its Vecs.
+type blockPair struct{ packed, vec unsafe.Pointer }
+
+func pairBlocks(rows [][]byte, at int, panels []Vec, order []int32, pack bool) {
+	var run [blockRun]blockPair
+	n, height, blocks := 0, len(order), len(panels)/(4*len(order))
+	for i, row := range order {
+		packed := rows[i][at : at+blocks*PackedBytes]
+		for b := range blocks {
+			run[n] = blockPair{unsafe.Pointer(&packed[b*PackedBytes]), unsafe.Pointer(&panels[4*b*height:][:height][row])}
+			if n++; n < blockRun && (i < height-1 || b < blocks-1) {
+				continue
+			}
+			if pack {
+				packBlocks(run[:n], height*VecBytes)
+			} else {
+				unpackBlocks(run[:n], height*VecBytes)
+			}
+			n = 0
+		}
 	}
 }
 
@@ -59,13 +85,23 @@ func (w *Weights) Sum(z, outer []complex64) (sum complex128, energy float64) {
 		}
 		part, squares := weighBlocks(address(run), outer[:len(run)/Block], w)
 		if squares < 1e-24 || squares > 1e36 { // squares may have left the range of float32
-			squares = 0
-			for _, x := range run {
-				squares += float64(real(x))*float64(real(x)) + float64(imag(x))*float64(imag(x))
-			}
+			squares = wideSquares(signal.As[float32](run))
 		}
 		sum, energy = sum+part, energy+squares
 		z, outer = z[min(len(run), len(z)):], outer[len(run)/Block:]
 	}
 	return sum, energy
+}
+
+// wideSquares returns the sum of the squares of an even number of values, in
+// float64. It is quick over zeros, which is what it is nearly always given.
+func wideSquares(values []float32) (sum float64) {
+	const magnitudes = 1<<63 - 1 - 1<<31
+	for i, pair := range signal.As[uint64](values) {
+		if pair&magnitudes != 0 {
+			a, b := float64(values[2*i]), float64(values[2*i+1])
+			sum += a*a + b*b
+		}
+	}
+	return sum
 }

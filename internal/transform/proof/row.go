@@ -20,6 +20,9 @@ type Row struct {
 	vec, lane int // of the bin
 	probe     *fft.Probe
 	tone      []*fft.Tone
+	// These are the tone again, for complex64 samples, which need no unpacking.
+	inBlock fft.Weights
+	byBlock []complex64
 }
 
 // NewRow plans checked transforms of length n. Goroutines may share the plan.
@@ -29,7 +32,14 @@ func NewRow(n int, seed uint64) *Row {
 	bin := random.IntN(n)
 	r.vec, r.lane = r.Locate(bin)
 	r.probe = r.NewProbe(fft.Ratio(int64(r.time), int64(n)))
-	r.tone = []*fft.Tone{fft.NewTone(fft.Ratio(-int64(bin), int64(n)))}
+	step := fft.Ratio(-int64(bin), int64(n))
+	r.tone = []*fft.Tone{fft.NewTone(step)}
+	for i := range fft.Block {
+		r.inBlock.Set(i, step.Times(int64(i)).Phasor())
+	}
+	for i := 0; i < n; i += fft.Block {
+		r.byBlock = append(r.byBlock, complex64(step.Times(int64(i)).Phasor()))
+	}
 	return r
 }
 
@@ -94,7 +104,12 @@ func (r *Row) samples(src []byte, c signal.Coding, gain float64) view {
 	var bin [1]complex128
 	n := float64(r.Len())
 	c.Decode(x[:c.Values()], src, int64(r.time)*c.Values())
-	energy := fft.Sums(bin[:], r.tone, src[:c.Bytes(int64(r.Len()))], c)
+	var energy float64
+	if src = src[:c.Bytes(int64(r.Len()))]; c.Complex && c.Bits == 32 {
+		bin[0], energy = r.inBlock.Sum(signal.As[complex64](src), r.byBlock)
+	} else {
+		energy = fft.Sums(bin[:], r.tone, src, c)
+	}
 	return view{complex(float64(x[0])*gain*n, float64(x[1])*gain*n), bin[0] * complex(gain, 0), energy * gain * gain * n}
 }
 

@@ -2,6 +2,7 @@ package transpose
 
 import (
 	"context"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -26,8 +27,8 @@ func (e *benchEnv) Scratch(n int) []byte {
 }
 
 func (e *benchEnv) Read(_ context.Context, _ flow.Read, dst []byte) error {
-	for len(dst) > 0 {
-		dst = dst[copy(dst, e.noise):]
+	for len(dst) > 0 { // from a new place each time, or most of the spectrum would be zero
+		dst = dst[copy(dst, e.noise[2*rand.IntN(1<<19):]):]
 	}
 	return nil
 }
@@ -64,7 +65,7 @@ func release(buffers *[]*memory.Buffer) {
 
 // benchmark reports each stage's least time on one core, in ns a sample.
 func benchmark(b *testing.B, p *program) {
-	e := &benchEnv{noise: record(signal.ComplexInt8, 1<<20+7, 1, 1, noise(1, 20)).Data}
+	e := &benchEnv{noise: record(signal.ComplexInt8, 1<<20, 1, 1, noise(1, 20)).Data}
 	least := make([]time.Duration, len(p.stages))
 	for b.Loop() {
 		e.tiles = nil

@@ -166,9 +166,7 @@ func (t *task) sendPanels(x *exchange) func(series int, fill func(panel []byte) 
 				plan.Forward(strip)
 				plan.Twiddle(strip, int64(column), w.size, false)
 			}
-			for pos, segment := range segments {
-				fft.Pack(segment[at/fft.Block*fft.PackedBytes:], work, rows, pos)
-			}
+			fft.Pack(segments, at/fft.Block*fft.PackedBytes, work, x.order())
 		})
 		if err := t.ctx.Err(); err != nil {
 			return err
@@ -178,11 +176,11 @@ func (t *task) sendPanels(x *exchange) func(series int, fill func(panel []byte) 
 	}
 }
 
-// segments returns a panel's rows of one series, in the order of a column's spectrum.
+// segments returns a panel's rows of one series.
 func (e end) segments(tiles [][]byte, series int) [][]byte {
 	segments := make([][]byte, e.x.bands.total)
 	for row := range segments {
-		segments[e.x.columns().Pos(row)] = e.x.segment(tiles[row/e.x.bands.width], e.part, series, row)
+		segments[row] = e.x.segment(tiles[row/e.x.bands.width], e.part, series, row)
 	}
 	return segments
 }
@@ -212,9 +210,7 @@ func (t *task) receivePanels(x *exchange, slots int) panelReceiver {
 		}
 		plan, panel, segments := x.columns(), nth(panels, slot, rows*e.count), e.segments(in.tiles, series)
 		batches(func(work []fft.Vec, at, columns int) {
-			for pos, segment := range segments {
-				fft.Unpack(work, segment[at/fft.Block*fft.PackedBytes:], rows, pos)
-			}
+			fft.Unpack(work, x.order(), segments, at/fft.Block*fft.PackedBytes)
 			used := ceilDiv(columns, fft.Lanes)
 			for i := range used {
 				plan.Twiddle(nth(work, i, rows), int64(e.first+at+i*fft.Lanes), x.weights().size, true)
@@ -265,7 +261,7 @@ func (t *task) receiveRows(x *exchange) func(series, row int) ([]byte, signal.Co
 			return nil, signal.Coding{}, err
 		}
 		chunks(in.tiles, series, row, func(work []fft.Vec, packed []byte, at, columns int) {
-			fft.Unpack(work, packed, 1, 0)
+			fft.Unpack(work, []int32{0}, [][]byte{packed}, 0)
 			fft.Store(z[at:], work[:ceilDiv(columns, fft.Lanes)], 0, columns)
 		})
 		sum, energy := x.weights().row(z, row, scratch)
@@ -296,7 +292,7 @@ func (t *task) sendRows(x *exchange) func(series, row int, fill func(z []complex
 			used := ceilDiv(columns, fft.Lanes)
 			fft.Load(work[:used], signal.As[byte](z[at:]), signal.Complex64, 0, columns)
 			clear(work[used:])
-			fft.Pack(packed, work, 1, 0)
+			fft.Pack([][]byte{packed}, 0, work, []int32{0})
 		})
 		return t.ctx.Err()
 	}

@@ -17,17 +17,24 @@ type matrix struct {
 	rowSize       int // of a spectrum of one row
 	row           func() *proof.Row
 	columns       func() *fft.Columns
+	order         func() []int32 // where each bin is in the spectrum of a column
 	weights       func() *weights
 }
 
 func (p *program) newMatrix(panels split) *matrix {
 	rows, columns, seed := p.bands.total, panels.total, p.seed
-	return &matrix{
-		panels, p.bands, fft.RowSize(columns),
-		sync.OnceValue(func() *proof.Row { return proof.NewRow(columns, seed) }),
-		sync.OnceValue(func() *fft.Columns { return fft.NewColumns(rows) }),
-		sync.OnceValue(func() *weights { return newWeights(rows, columns, seed) }),
-	}
+	m := &matrix{panels: panels, bands: p.bands, rowSize: fft.RowSize(columns)}
+	m.row = sync.OnceValue(func() *proof.Row { return proof.NewRow(columns, seed) })
+	m.columns = sync.OnceValue(func() *fft.Columns { return fft.NewColumns(rows) })
+	m.order = sync.OnceValue(func() []int32 {
+		order := make([]int32, rows)
+		for bin := range order {
+			order[bin] = int32(m.columns().Pos(bin))
+		}
+		return order
+	})
+	m.weights = sync.OnceValue(func() *weights { return newWeights(rows, columns, seed) })
+	return m
 }
 
 // weights makes one sum cover a stage of column transforms, their twiddles, and
