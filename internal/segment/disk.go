@@ -13,8 +13,8 @@ import (
 // Disk is one flat directory: the seam between a segment and the file system.
 // A new file survives a power cut only after both its own Sync and the Disk's.
 type Disk interface {
-	// Create makes a new file, and fails if the name is taken.
-	Create(name string) (File, error)
+	// Create makes a new file that will have size bytes. It fails if the name is taken.
+	Create(name string, size int64) (File, error)
 	Open(name string) (File, error)
 	Remove(name string) error
 	Size(name string) (int64, error)
@@ -23,7 +23,8 @@ type Disk interface {
 	Space() (free, total int64, err error)
 }
 
-// File is a file being either written, from start to end, or read.
+// File is a file being either written, from start to end, or read, by one
+// goroutine at a time.
 type File interface {
 	io.WriteCloser
 	io.ReaderAt
@@ -52,14 +53,20 @@ type dir string
 
 func (d dir) path(name string) string { return filepath.Join(string(d), name) }
 
-func (d dir) Create(name string) (File, error) {
+func (d dir) Create(name string, size int64) (File, error) {
 	f, err := os.OpenFile(d.path(name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	return file{f}, err
+	if err != nil {
+		return nil, err
+	}
+	return newFile(f, size), nil
 }
 
 func (d dir) Open(name string) (File, error) {
 	f, err := os.Open(d.path(name))
-	return file{f}, err
+	if err != nil {
+		return nil, err
+	}
+	return newFile(f, 0), nil
 }
 
 func (d dir) Remove(name string) error { return os.Remove(d.path(name)) }
@@ -95,5 +102,3 @@ func (d dir) Space() (free, total int64, err error) {
 	err = unix.Statfs(string(d), &s)
 	return int64(s.Bavail) * int64(s.Bsize), int64(s.Blocks) * int64(s.Bsize), err //nolint:unconvert // its type varies by system
 }
-
-type file struct{ *os.File }

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -10,11 +11,11 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"sync"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/memory"
 )
 
 // A file is its data, then a checksum for each page of the data, then a footer:
@@ -27,17 +28,9 @@ const (
 	magic      = "chirpdb\x01"
 	footerSize = 8 + len(magic)
 
-	// chunkSize is the unit of I/O: small enough to stay in a core's cache
-	// between the socket, the checksum and the disk.
-	chunkSize = 512 << 10
+	// chunkSize is the unit of I/O.
+	chunkSize = 1 << 20
 )
-
-type chunk struct {
-	data [chunkSize]byte
-	sums [chunkSize / pageSize * sumSize]byte
-}
-
-var chunks = sync.Pool{New: func() any { return new(chunk) }}
 
 // Name identifies a file. A name is never used for different bytes.
 type Name struct {
@@ -92,14 +85,16 @@ func (s *Segment) Write(ctx context.Context, c Class, name Name, size int64, r i
 	if err := s.roomFor(size); err != nil {
 		return err
 	}
-	f, err := s.disk.Create(name.String())
+	f, err := s.disk.Create(name.String(), storedSize(size))
 	if errors.Is(err, fs.ErrExist) {
 		return errs.Exists.Errorf("segment %d already has file %s", s.ID, name)
 	} else if err != nil {
 		return s.writeFailed(err)
 	}
+	named := make(chan error, 1) // the name becomes durable while the data is written
+	go func() { named <- s.syncNames() }()
 	err = s.fill(ctx, c, f, name, size, r)
-	if err = errors.Join(err, f.Close()); err != nil {
+	if err = cmp.Or(err, <-named, s.writeFailed(f.Close())); err != nil {
 		_ = s.disk.Remove(name.String()) // else it is collected after the next start
 		return err
 	}
@@ -107,33 +102,57 @@ func (s *Segment) Write(ctx context.Context, c Class, name Name, size int64, r i
 	return nil
 }
 
+// syncNames returns once the names made before the call are durable. Callers that
+// wait together share one sync of the directory.
+func (s *Segment) syncNames() error {
+	before := s.names.begun.Load()
+	s.names.Lock()
+	defer s.names.Unlock()
+	if s.names.done > before {
+		return nil
+	}
+	this := s.names.begun.Add(1)
+	if err := s.disk.Sync(); err != nil {
+		return s.writeFailed(err)
+	}
+	s.names.done = this
+	return nil
+}
+
+// fill writes and syncs a file. It receives each chunk while the disk takes the
+// one before.
 func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, size int64, r io.Reader) error {
-	buf := chunks.Get().(*chunk)
-	defer chunks.Put(buf)
+	buffer := memory.Get(int(min(size, 2*chunkSize)))
+	defer buffer.Release()
+	written := make(chan error, 1) // holds an outcome whenever no write is under way
+	written <- nil
 	tail := make([]byte, 0, storedSize(size)-size)
 	for at := int64(0); at < size; at += chunkSize {
-		data := buf.data[:min(chunkSize, size-at)]
-		if _, err := io.ReadFull(r, data); err != nil {
-			return errs.Unavailable.Errorf("receiving a file for segment %d: %w", s.ID, err)
+		data := buffer.Bytes[at%(2*chunkSize):][:min(chunkSize, size-at)]
+		_, err := io.ReadFull(r, data)
+		if err != nil {
+			err = errs.Unavailable.Errorf("receiving a file for segment %d: %w", s.ID, err)
 		}
 		tail = name.appendSums(tail, data, at)
-		err := s.queue.do(ctx, c, func() error {
-			_, err := f.Write(data)
-			return s.writeFailed(err)
-		})
-		if err != nil {
+		if err = cmp.Or(<-written, err); err != nil {
 			return err
 		}
+		go func() {
+			written <- s.queue.do(ctx, c, func() error {
+				_, err := f.Write(data)
+				return s.writeFailed(err)
+			})
+		}()
+	}
+	if err := <-written; err != nil {
+		return err
 	}
 	tail = append(binary.LittleEndian.AppendUint64(tail, uint64(size)), magic...)
 	return s.queue.do(ctx, c, func() error {
 		if _, err := f.Write(tail); err != nil {
 			return s.writeFailed(err)
 		}
-		if err := f.Sync(); err != nil {
-			return s.writeFailed(err)
-		}
-		return s.writeFailed(s.disk.Sync())
+		return s.writeFailed(f.Sync())
 	})
 }
 
@@ -163,9 +182,9 @@ func (s *Segment) Reread(ctx context.Context, c Class, name Name, size int64, w 
 }
 
 func (s *Segment) send(ctx context.Context, c Class, f File, name Name, size int64, spans []Span, w io.Writer) error {
-	buf := chunks.Get().(*chunk)
-	defer chunks.Put(buf)
-	var held Span // what buf holds
+	buffer := memory.Get(int(min(size, chunkSize)))
+	defer buffer.Release()
+	var held Span // what the buffer holds
 	for i, span := range spans {
 		if span.From < 0 || span.To > size {
 			return errs.Invalid.Errorf("bytes %d to %d are outside file %s, which has %d", span.From, span.To, name, size)
@@ -173,12 +192,12 @@ func (s *Segment) send(ctx context.Context, c Class, f File, name Name, size int
 		for at := span.From; at < span.To; at = held.To {
 			if at < held.From || at >= held.To {
 				held = window(at, spans[i:], size)
-				err := s.queue.do(ctx, c, func() error { return s.readFailed(name, buf.load(f, name, size, held)) })
+				err := s.queue.do(ctx, c, func() error { return s.readFailed(name, load(buffer.Bytes, f, name, size, held)) })
 				if err != nil {
 					return err
 				}
 			}
-			if _, err := w.Write(buf.data[at-held.From : min(span.To, held.To)-held.From]); err != nil {
+			if _, err := w.Write(buffer.Bytes[at-held.From : min(span.To, held.To)-held.From]); err != nil {
 				return err
 			}
 		}
@@ -202,16 +221,17 @@ func window(at int64, spans []Span, size int64) Span {
 
 var errChecksum = errors.New("a page does not match its checksum")
 
-func (c *chunk) load(f File, name Name, size int64, part Span) error {
-	data := c.data[:part.To-part.From]
-	stored := c.sums[:pages(part.To-part.From)*sumSize]
+// load reads and verifies some whole pages.
+func load(buffer []byte, f File, name Name, size int64, part Span) error {
+	data := buffer[:part.To-part.From]
+	stored := make([]byte, pages(part.To-part.From)*sumSize)
 	if _, err := f.ReadAt(data, part.From); err != nil {
 		return err
 	}
 	if _, err := f.ReadAt(stored, size+part.From/pageSize*sumSize); err != nil {
 		return err
 	}
-	var sums [len(c.sums)]byte
+	var sums [chunkSize / pageSize * sumSize]byte
 	if !bytes.Equal(stored, name.appendSums(sums[:0], data, part.From)) {
 		return errChecksum
 	}

@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
@@ -39,6 +40,12 @@ type Segment struct {
 	queue queue
 	// damaged is told of each file that a read found missing or rotten.
 	damaged func(Name)
+
+	names struct {
+		sync.Mutex              // held during a sync of the directory
+		begun      atomic.Int64 // syncs
+		done       int64        // the last that succeeded
+	}
 
 	mu      sync.Mutex
 	files   map[uint64]map[uint64]int64 // owner, serial: bytes of data
@@ -96,7 +103,7 @@ func (s *Segment) mount() error {
 
 // touch makes a small file durably. Only its name matters if the disk is full.
 func (s *Segment) touch(name string) error {
-	f, err := s.disk.Create(name)
+	f, err := s.disk.Create(name, int64(len(magic)))
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ func write(t testing.TB, s *segment.Segment, name segment.Name, data []byte) err
 
 func TestSpansReadBackAfterReopening(t *testing.T) {
 	dir, random := t.TempDir()+"/a/b", rand.New(rand.NewPCG(1, 1))
-	for _, size := range []int64{1, 16383, 16384, 16385, 512 << 10, 1<<20 + 77} {
+	for _, size := range []int64{1, 16383, 16384, 16385, 512 << 10, 1<<20 + 77, 3<<20 + 200_001} {
 		name, data := segment.Name{Owner: uint64(size), Serial: 1 << 63}, noise(size)
 		if err := write(t, open(segment.Dir(dir)), name, data); err != nil {
 			t.Fatal(err)

@@ -83,7 +83,7 @@ func (d *Disk) with(op, name string, act func(*file)) error {
 }
 
 // Create implements segment.Disk.
-func (d *Disk) Create(name string) (segment.File, error) {
+func (d *Disk) Create(name string, _ int64) (segment.File, error) {
 	f := &file{disk: d}
 	return f, d.do("create", func() error {
 		if d.files[name] != nil {

@@ -1,0 +1,81 @@
+package segment
+
+import (
+	"errors"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// block is an alignment that suits direct I/O on ordinary devices.
+	block = 4096
+	// leastDirect is the least transfer that bypasses the page cache. Checksums
+	// and short reads are better served by the cache and its read-ahead.
+	leastDirect = 128 << 10
+)
+
+// file moves bulk data by direct I/O. Filling fresh pages of the page cache costs
+// a virtual machine several times more than the device's own work does.
+type file struct {
+	*os.File
+	fd     int
+	end    int64 // bytes written
+	direct bool  // the descriptor's present mode
+	plain  bool  // direct I/O is refused here, or is pointless
+}
+
+// newFile wraps a file, and reserves its blocks if it is to be written.
+func newFile(f *os.File, size int64) File {
+	var fs unix.Statfs_t
+	fd := int(f.Fd())
+	inMemory := unix.Fstatfs(fd, &fs) == nil && fs.Type == unix.TMPFS_MAGIC
+	if size >= leastDirect && !inMemory {
+		_ = unix.Fallocate(fd, 0, 0, size) // the writes report any lack of room
+	}
+	return &file{File: f, fd: fd, plain: inMemory}
+}
+
+func (f *file) Write(p []byte) (int, error) {
+	n, err := f.transfer(f.File.WriteAt, p, f.end)
+	f.end += int64(n)
+	return n, err
+}
+
+func (f *file) ReadAt(p []byte, at int64) (int, error) { return f.transfer(f.File.ReadAt, p, at) }
+
+// transfer moves the whole blocks of p directly if it can, and the rest through the cache.
+func (f *file) transfer(op func([]byte, int64) (int, error), p []byte, at int64) (n int, err error) {
+	aligned := at%block == 0 && uintptr(unsafe.Pointer(unsafe.SliceData(p)))%block == 0
+	if len(p) >= leastDirect && aligned && !f.plain {
+		if err = f.setDirect(true); err == nil {
+			n, err = op(p[:len(p)-len(p)%block], at)
+		}
+		if f.plain = errors.Is(err, unix.EINVAL); !f.plain && (err != nil || n == len(p)) {
+			return n, err
+		}
+	}
+	if err := f.setDirect(false); err != nil {
+		return n, err
+	}
+	rest, err := op(p[n:], at+int64(n))
+	return n + rest, err
+}
+
+func (f *file) setDirect(direct bool) error {
+	if direct == f.direct {
+		return nil
+	}
+	flags := 0
+	if direct {
+		flags = unix.O_DIRECT
+	}
+	if _, err := unix.FcntlInt(uintptr(f.fd), unix.F_SETFL, flags); err != nil {
+		return err
+	}
+	f.direct = direct
+	return nil
+}
+
+func (f *file) Uncache() { _ = unix.Fadvise(f.fd, 0, 0, unix.FADV_DONTNEED) } // only advice

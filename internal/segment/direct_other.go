@@ -1,0 +1,11 @@
+//go:build !linux
+
+package segment
+
+import "os"
+
+type file struct{ *os.File }
+
+func newFile(f *os.File, _ int64) File { return file{f} }
+
+func (file) Uncache() {}
