@@ -25,9 +25,10 @@ import (
 type Source = func(ctx context.Context, box signal.Box, dst []byte) error
 
 // An export holds at most exportWorkers boxes of about exportBoxBytes.
+// Boxes are large because each touches every piece of a result stored in stripes.
 const (
-	exportWorkers  = 8
-	exportBoxBytes = 16 << 20
+	exportWorkers  = 4
+	exportBoxBytes = 64 << 20
 )
 
 // output is a file format applied to one signal: a header, then the same number

@@ -73,7 +73,7 @@ func TestExportedVoltagesReadBackTheSame(t *testing.T) {
 }
 
 func TestAnExportOfManyBoxesIsInOrder(t *testing.T) {
-	m := codes{samples: exportBoxBytes/4 + 99, channels: 1, pols: 2, dims: 1, bits: 32}.meta(signal.Voltage, 1)
+	m := codes{samples: exportBoxBytes/8 + 99, channels: 1, pols: 2, dims: 1, bits: 32}.meta(signal.Voltage, 1)
 	file, _ := os.ReadFile(export(t, "x.dada", m, 5, int(m.Samples), func(_ context.Context, box signal.Box, dst []byte) error {
 		for i, n := int64(0), box.Len(); i < n; i++ {
 			signal.As[int32](dst)[i], signal.As[int32](dst)[n+i] = int32(2*(box.From+i)), int32(2*(box.From+i)+1)

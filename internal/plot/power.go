@@ -18,7 +18,7 @@ const (
 	// fetchValues bounds the samples, over all streams, behind one panel.
 	fetchValues = 1 << 26
 	// readValues is about how many are fetched at a time.
-	readValues = 1 << 19
+	readValues = 1 << 22
 
 	imageRows, imageColumns = 256, 512
 )
