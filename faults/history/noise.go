@@ -1,0 +1,54 @@
+package history
+
+import (
+	"context"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+)
+
+// Noise is an endless recording in which each sample follows from its position.
+// A record can so say in a few bytes what was sent, and an append just goes on.
+type Noise struct {
+	Seed  uint64 `json:"seed"`
+	NChan int    `json:"nchan"`
+	NPol  int    `json:"npol"`
+}
+
+// Meta describes so many samples of it.
+func (n Noise) Meta(samples int64) client.Meta {
+	const bandwidthMHz = 16
+	return client.Meta{
+		Kind: client.Voltage, Coding: client.ComplexInt8, Samples: samples, NChan: n.NChan, NPol: n.NPol,
+		FreqMHz: 1400, BWMHz: bandwidthMHz, Rate: bandwidthMHz * 1e6 / float64(n.NChan),
+	}
+}
+
+// Read fills dst with a box of samples. It never fails.
+func (n Noise) Read(_ context.Context, box client.Box, dst []byte) error {
+	for stream := range box.Streams {
+		origin := mix(n.Seed + uint64(box.Stream+stream))
+		for from, to := range box.Runs() {
+			for i := from; i < to; i++ {
+				bits := mix(origin + uint64(i))
+				dst[0], dst[1], dst = byte(bits), byte(bits>>8), dst[2:]
+			}
+		}
+	}
+	return nil
+}
+
+func mix(x uint64) uint64 {
+	x = (x ^ x>>31) * 0x9e3779b97f4a7c15
+	x = (x ^ x>>29) * 0xbf58476d1ce4e5b9
+	return x ^ x>>32
+}
+
+// Digest is that of a faithful read of samples [from, to).
+func (n Noise) Digest(from, to int64) uint64 {
+	m := n.Meta(to)
+	data := make([]byte, int64(m.Streams())*m.Coding.Bytes(to-from))
+	_ = n.Read(context.Background(), m.Range(from, to), data)
+	return xxh3.Hash(data)
+}

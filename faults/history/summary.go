@@ -1,0 +1,44 @@
+package history
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+// Summary counts a record's Ops by kind, so that a pass shows what it rests on.
+// "Gave up" counts calls that ended with advice to try again.
+func Summary(ops []Op) string {
+	type tally struct {
+		good, absent, gaveUp int
+		longest              time.Duration
+	}
+	tallies, worst := map[string]tally{}, 0.0
+	for _, op := range ops {
+		name := strings.TrimSpace(fmt.Sprint(op.Kind, " ", op.State, " ", op.Method))
+		t := tallies[name]
+		switch {
+		case op.Error == nil:
+			t.good++
+			t.longest = max(t.longest, op.Return-op.Call)
+		case op.failed(errs.NotFound):
+			t.absent++
+		default:
+			t.gaveUp++
+		}
+		tallies[name] = t
+		if op.Against != nil {
+			worst = max(worst, op.Against.RelL2/op.Against.Tolerance)
+		}
+	}
+	text := fmt.Sprintf("%-24s %9s %9s %9s %9s\n", "", "answered", "not found", "gave up", "longest")
+	for _, name := range slices.Sorted(maps.Keys(tallies)) {
+		t := tallies[name]
+		text += fmt.Sprintf("%-24s %9d %9d %9d %7.1f s\n", name, t.good, t.absent, t.gaveUp, t.longest.Seconds())
+	}
+	return text + fmt.Sprintf("The worst result used %.0f%% of its tolerance.", 100*worst)
+}

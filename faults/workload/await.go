@@ -1,0 +1,157 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/faults/history"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+)
+
+const (
+	pollPeriod = 100 * time.Millisecond
+	// lossPeriod is how long rows must be out of reach, with every node up and
+	// every disk working, to count as lost.
+	lossPeriod = 5 * time.Second
+)
+
+// await asks until there is no complaint. If patience runs out first, it records
+// the last one as a broken promise.
+func (w *Workload) await(p history.Promise, complaint func() error) bool {
+	for deadline := time.Now().Add(w.Patience); ; {
+		err := complaint()
+		if err == nil || !catalog.Pause(w.life, pollPeriod) {
+			return err == nil
+		}
+		if time.Now().After(deadline) {
+			w.log.Miss(p, "%v, after %v", err, w.Patience)
+			return false
+		}
+	}
+}
+
+// AwaitProgress waits until a batch, a read and a job, all begun from now on, have succeeded.
+func (w *Workload) AwaitProgress(during string) bool {
+	since := w.log.Now()
+	return w.await(history.Finishes, func() error {
+		ops, _ := w.log.Ops()
+		waiting := []history.Kind{history.Batch, history.Read, history.Job}
+		for _, op := range slices.Backward(ops) {
+			if op.Return < since {
+				break
+			}
+			if op.Call >= since && op.Error == nil && (op.Kind != history.Job || len(op.Results) > 0) {
+				waiting = slices.DeleteFunc(waiting, func(k history.Kind) bool { return k == op.Kind })
+			}
+		}
+		if len(waiting) > 0 {
+			return fmt.Errorf("no new %v has succeeded during %q", waiting, during)
+		}
+		return nil
+	})
+}
+
+// AwaitRepair waits until every node is up and every row has two copies. Rows
+// that prove to be lost end the run.
+func (w *Workload) AwaitRepair() bool {
+	missingSince := map[client.Ref]time.Time{}
+	return w.await(history.Repaired, func() error {
+		health, err := w.admin.Health(w.life)
+		if err != nil {
+			return err
+		}
+		down := slices.DeleteFunc(health.Nodes, func(n client.Node) bool { return n.Up || n.State == "removed" })
+		if len(down) > 0 || len(health.FailedSegments) > 0 {
+			clear(missingSince)
+			return fmt.Errorf("nodes %v are down, and segments %v have failed", down, health.FailedSegments)
+		}
+		for _, risk := range health.AtRisk {
+			if risk.UnavailableRows == 0 {
+				delete(missingSince, risk.Ref)
+			} else if since, ok := missingSince[risk.Ref]; !ok {
+				missingSince[risk.Ref] = time.Now()
+			} else if time.Since(since) > lossPeriod {
+				if _, err := w.admin.Check(w.life, risk.String()); passing(err) && !strings.Contains(err.Error(), "out of reach") {
+					w.log.Miss(history.Saved, "%s is lost, though every node is up: %v", risk.Ref, err)
+					w.abort()
+					return err
+				}
+			}
+		}
+		if len(health.AtRisk) > 0 || len(health.Auditing) > 0 {
+			return fmt.Errorf("versions %+v lack copies, and nodes %v are being audited", health.AtRisk, health.Auditing)
+		}
+		return nil
+	})
+}
+
+// Aborted reports whether the run has been cut short.
+func (w *Workload) Aborted() bool { return w.life.Err() != nil }
+
+// Finish ends the workload once the faults are over. Everything acknowledged must
+// then read back and have two copies. It is dropped, and its files must go.
+func (w *Workload) Finish() {
+	defer w.Close()
+	w.stop()
+	w.AwaitRepair()
+	overdue := time.AfterFunc(2*w.Patience, func() {
+		w.log.Miss(history.Finishes, "%s in %v", history.Unsettled, 2*w.Patience)
+		w.abort()
+	})
+	w.running.Wait()
+	auditor := &actor{Workload: w, name: "auditor", c: w.admin}
+	versions := auditor.readEverything()
+	if !overdue.Stop() || w.Aborted() {
+		return
+	}
+	w.await(history.Repaired, func() error {
+		for _, ref := range versions {
+			if c, err := auditor.check(ref, auditor.once); err != nil || c.SingleRows > 0 {
+				return fmt.Errorf("%s has %d rows with one copy (error: %v)", ref, c.SingleRows, err) //nolint:errorlint // it may be nil
+			}
+		}
+		return nil
+	})
+	for _, ref := range versions {
+		auditor.drop(ref)
+	}
+	w.await(history.Collected, func() error {
+		files, err := w.countFiles()
+		if err == nil && files > w.files {
+			err = fmt.Errorf("the segments have %d files with everything dropped, and had %d at the start", files, w.files)
+		}
+		return err
+	})
+}
+
+// readEverything returns the versions that exist, having read each whole.
+func (a *actor) readEverything() (versions []client.Ref) {
+	_, families := a.stock.all()
+	for _, family := range families {
+		seen, _ := a.list(family, a.settle) // the record has the error
+		for _, s := range seen {
+			versions = append(versions, s.Ref)
+			_ = a.readBack(s.Ref, a.settle) // likewise
+		}
+	}
+	return versions
+}
+
+func (w *Workload) countFiles() (files int, err error) {
+	ctx, cancel := context.WithTimeout(w.life, w.Patience)
+	defer cancel()
+	nodes, err := w.cluster.Status(ctx)
+	for _, n := range nodes {
+		if !n.Up {
+			return 0, fmt.Errorf("node %d is not up", n.Node)
+		}
+		for _, segment := range n.Segments {
+			files += segment.Files
+		}
+	}
+	return files, err
+}

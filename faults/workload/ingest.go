@@ -1,0 +1,170 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/faults/history"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+const (
+	// A recorder goes round a few names, so that dropped ones come back. The
+	// first is left alone once it is made, and so meets every fault of the run.
+	namesPerRecorder = 5
+	maxVersions      = 3
+)
+
+// recorder ingests, appends to, moves and drops one user's recordings.
+type recorder struct {
+	user  string
+	names [namesPerRecorder]recording
+}
+
+type recording struct {
+	versions []item
+	open     *scan // an ingest that was broken off
+}
+
+func (r *recorder) step(a *actor) {
+	slot := 1 + a.IntN(namesPerRecorder-1)
+	if len(r.names[0].versions) == 0 {
+		slot = 0
+	}
+	it, name := &r.names[slot], fmt.Sprintf("%s.%d+raw", r.user, slot)
+	switch n := len(it.versions); {
+	case it.open != nil && a.oneIn(4):
+		a.drop(it.open.ref)
+		it.open = nil
+	case it.open != nil:
+		it.finish(a)
+	case n == 0 || n < maxVersions && a.oneIn(2):
+		it.start(a, name)
+	case a.oneIn(2):
+		a.move(pick(a, it.versions...).Ref)
+	case a.oneIn(2):
+		i := a.IntN(n)
+		a.drop(it.versions[i].Ref)
+		it.versions = slices.Delete(it.versions, i, i+1)
+	default:
+		a.drop(client.Ref{Name: name})
+		it.versions = nil
+	}
+}
+
+// start makes a new recording or appends to one, and may break off part of the way.
+func (it *recording) start(a *actor, name string) {
+	s := &scan{ref: client.Ref{Name: name}, fingerprint: fmt.Sprint(a.Uint64()), pipe: a.oneIn(4), began: a.log.Now()}
+	s.options.Distribution = a.distribution()
+	if n := len(it.versions); n > 0 {
+		s.noise, s.from, s.options.Append = it.versions[n-1].noise, it.versions[n-1].samples, true
+	} else {
+		s.noise = history.Noise{Seed: a.Uint64(), NChan: pick(a, 1, 1, 4), NPol: pick(a, 1, 2)}
+	}
+	s.to = s.from + (a.Samples/4+a.Int64N(a.Samples*3/4))/int64(s.noise.NChan*s.noise.NPol)
+	it.open = s
+	a.stock.addFamily(history.Family(name))
+	if !s.pipe && a.oneIn(3) {
+		_ = s.send(a, (s.to-s.from)*2/3, a.upTo(a.Think)) // the record has any error
+		if s.ref.Version != 0 {
+			a.inspect(client.Ref{Name: name})
+			return
+		}
+	}
+	it.finish(a)
+}
+
+// finish sends what is missing, sometimes from two places at once, so that
+// batches arrive twice. Meanwhile it reads the open prefix.
+func (it *recording) finish(a *actor) {
+	s, delay := it.open, a.upTo(a.Think)
+	var senders sync.WaitGroup
+	for range pick(a, 1, 1, 2) {
+		senders.Go(func() {
+			for passing(s.send(a, s.to, delay)) && catalog.Pause(a.life, retryAfter) {
+			}
+		})
+	}
+	catalog.Pause(a.life, delay)
+	a.inspect(client.Ref{Name: s.ref.Name})
+	senders.Wait()
+	if it.open = nil; s.closed {
+		made := item{s.ref, s.noise, s.to}
+		it.versions = append(it.versions, made)
+		a.stock.add(made)
+	}
+}
+
+// scan is one ingest, of samples [from, to) of some noise, over all its attempts.
+type scan struct {
+	noise       history.Noise
+	from, to    int64
+	fingerprint string
+	options     client.IngestOptions
+	pipe        bool // its length is not told in advance
+	began       time.Duration
+
+	mu     sync.Mutex
+	ref    client.Ref // has no number until a reply gives one
+	closed bool
+}
+
+var errBrokenOff = errs.Unavailable.Errorf("the recorder broke off on purpose")
+
+// send makes one attempt, which breaks off at the first batch past limit. Batches
+// are held back for up to delay, so that they arrive out of order.
+func (s *scan) send(a *actor, limit int64, delay time.Duration) error {
+	s.mu.Lock()
+	call, name := a.log.Now(), s.ref.Name
+	s.mu.Unlock()
+	source := client.Source{Meta: s.noise.Meta(s.to - s.from), Fingerprint: s.fingerprint}
+	if s.pipe {
+		source.Meta.Samples = 0
+	}
+	source.Read = func(dst []byte, from, to int64) (int64, []client.Gap, error) {
+		if to = max(from, min(to, s.to-s.from)); to > limit {
+			catalog.Pause(a.life, 2*delay)
+			return 0, nil, errBrokenOff
+		}
+		catalog.Pause(a.life, delay*time.Duration((uint64(from)+s.noise.Seed)%7)/6)
+		return to - from, nil, s.noise.Read(a.life, source.Meta.Range(s.from+from, s.from+to), dst)
+	}
+	options := s.options
+	options.Saved = func(b client.Batch) {
+		s.learn(a, b.Ref)
+		// A pipe has no way to skip what was saved, so it says nothing by resending.
+		a.log.Add(history.Op{Kind: history.Batch, Client: a.name, Call: call, Ref: b.Ref, From: s.from + b.From, To: s.from + b.To, Earlier: b.Earlier || s.pipe}, nil)
+	}
+	info, err := a.c.Ingest(a.life, name, source, options)
+	if errors.Is(err, errBrokenOff) || a.life.Err() != nil {
+		return err
+	}
+	op := history.Op{Kind: history.Close, Client: a.name, Call: s.began, Ref: client.Ref{Name: name}}
+	if err != nil {
+		a.log.Add(op, err)
+		return err
+	}
+	s.learn(a, info.Ref())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if op.Ref, op.Seen = info.Ref(), []history.Seen{history.SeenOf(info.Signal)}; !s.closed {
+		s.closed = true
+		a.log.Add(op, nil)
+	}
+	return nil
+}
+
+// learn records the version that the ingest has opened, when a reply first names it.
+func (s *scan) learn(a *actor, ref client.Ref) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ref != ref {
+		s.ref = ref
+		a.log.Add(history.Op{Kind: history.Begin, Client: a.name, Call: s.began, Ref: ref, Noise: s.noise, From: s.from, To: s.to}, nil)
+	}
+}

@@ -1,0 +1,216 @@
+// Package workload has several users work on a cluster at once, through the
+// public client alone, and records all that they send and get.
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/faults/history"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+)
+
+// Config describes a workload.
+type Config struct {
+	// Dir is the cluster's directory, with the keys that make users.
+	Dir  string
+	Seed uint64
+	// Users each have a recorder, two submitters of jobs and a reader.
+	Users int
+	// Samples is about the most in one ingest, over all its streams.
+	Samples int64
+	// Think is the longest rest between two steps of a client.
+	Think time.Duration
+	// Patience bounds each wait for something that is promised to happen.
+	Patience time.Duration
+}
+
+// Workload is a running workload.
+type Workload struct {
+	Config
+	log     *history.Log
+	cluster *cluster.Cluster
+	admin   *client.Client
+	prefix  string // of its names, so that a cluster can take many runs
+	files   int    // on the segments before it began
+
+	// Clients start no step after working ends, and abandon one only with life.
+	life, working context.Context
+	abort, stop   context.CancelFunc
+	running       sync.WaitGroup
+	actors        []*actor
+	stock         stock
+	references    sync.Map // what a Digest of a result has been found to be
+}
+
+// actor is one client, with its own connections and its own draws.
+type actor struct {
+	*Workload
+	*rand.Rand
+	name string
+	c    *client.Client
+}
+
+// maxWatchers bounds the clients that are each tied to one node.
+const maxWatchers = 8
+
+// Start adds the users, and sets them to work.
+func Start(ctx context.Context, config Config, log *history.Log) (_ *Workload, err error) {
+	w := &Workload{Config: config, log: log, prefix: fmt.Sprintf("f%06x", rand.Uint32()>>8)}
+	w.life, w.abort = context.WithCancel(ctx)
+	w.working, w.stop = context.WithCancel(w.life)
+	defer func() {
+		if err != nil {
+			w.Close()
+		}
+	}()
+	if w.cluster, err = cluster.Open(w.Dir); err != nil {
+		return nil, err
+	}
+	if w.admin, err = client.Open(w.Dir); err != nil {
+		return nil, err
+	}
+	if w.files, err = w.countFiles(); err != nil {
+		return nil, err
+	}
+	for i := range w.Users {
+		user := fmt.Sprint(w.prefix, "-", i)
+		if err := w.cluster.AddUser(api.Caller{Name: user}, func(a api.Account) error { return w.admin.AddUser(ctx, a) }); err != nil {
+			return nil, err
+		}
+		recorder, results := &recorder{user: user}, user+".out+"
+		w.stock.addFamily(results)
+		dir := w.cluster.UserDir(user)
+		err := errors.Join(
+			w.hire(dir, user+" recorder", recorder.step),
+			w.hire(dir, user+" submitter 0", (&submitter{family: results}).step),
+			w.hire(dir, user+" submitter 1", (&submitter{family: results}).step),
+			w.hire(dir, user+" reader", (*actor).browse))
+		if err != nil {
+			return nil, err
+		}
+	}
+	// A client that cannot move on hears what a cut-off or returning node believes.
+	nodes := w.cluster.Members()
+	for _, n := range nodes[:min(len(nodes), maxWatchers)] {
+		if err := w.hire(w.Dir, fmt.Sprint(watcher, n.ID), (*actor).glance, n.ID); err != nil {
+			return nil, err
+		}
+	}
+	return w, nil
+}
+
+const watcher = "watcher of node "
+
+func (w *Workload) hire(dir, name string, step func(*actor), only ...int) error {
+	c, err := client.Open(dir, only...)
+	if err != nil {
+		return err
+	}
+	a := &actor{w, rand.New(rand.NewPCG(w.Seed, uint64(len(w.actors)))), name, c}
+	w.actors = append(w.actors, a)
+	w.running.Go(func() {
+		for catalog.Pause(w.working, a.upTo(w.Think)) {
+			step(a)
+		}
+	})
+	return nil
+}
+
+// Close abandons whatever is under way.
+func (w *Workload) Close() {
+	w.abort()
+	w.running.Wait()
+	for _, a := range w.actors {
+		a.c.Close()
+	}
+	if w.admin != nil {
+		w.admin.Close()
+	}
+}
+
+func (a *actor) upTo(d time.Duration) time.Duration { return time.Duration(a.Int64N(int64(d) + 1)) }
+func (a *actor) oneIn(n int) bool                   { return a.IntN(n) == 0 }
+func pick[T any](a *actor, choices ...T) T          { return choices[a.IntN(len(choices))] }
+
+// once makes a call, which fills in its Op, and records it.
+func (a *actor) once(op history.Op, call func(*history.Op) error) error {
+	op.Call = a.log.Now()
+	return a.record(op, call)
+}
+
+func (a *actor) record(op history.Op, call func(*history.Op) error) error {
+	op.Client = a.name
+	err := call(&op)
+	if a.life.Err() != nil {
+		return a.life.Err()
+	}
+	a.log.Add(op, err)
+	return err
+}
+
+func passing(err error) bool {
+	return errors.Is(err, errs.Unavailable) || errors.Is(err, errs.Overloaded)
+}
+
+// settle repeats a call until its outcome is known.
+func (a *actor) settle(op history.Op, call func(*history.Op) error) error {
+	for op.Call = a.log.Now(); ; {
+		if err := a.record(op, call); !passing(err) || !catalog.Pause(a.life, retryAfter) {
+			return err
+		}
+	}
+}
+
+const retryAfter = 200 * time.Millisecond
+
+// drop removes something that exists, and that nobody else would remove.
+func (a *actor) drop(ref client.Ref) {
+	a.stock.remove(ref)
+	unsure := false
+	_ = a.settle(history.Op{Kind: history.Drop, Ref: ref}, func(*history.Op) error { // the record has the error
+		_, err := a.c.Drop(a.life, ref.String())
+		if unsure && errors.Is(err, errs.NotFound) {
+			return nil
+		}
+		unsure = true
+		return err
+	})
+}
+
+// distribution draws a placement, often a packed one.
+func (a *actor) distribution() client.Distribution {
+	d := client.Distribution{Key: pick(a, api.ByBlock, api.ByBlock, api.ByStream, api.ByScan), Mirrors: pick(a, api.Scattered, api.Paired)}
+	if a.oneIn(2) {
+		d.OnSegments = []int{pick(a, pick(a, a.cluster.Members()...).Segments...)}
+	}
+	return d
+}
+
+// move redistributes a version, while another goroutine keeps reading it.
+func (a *actor) move(ref client.Ref) {
+	request := client.RedistributeRequest{Signal: ref.String(), Distribution: a.distribution()}
+	moving, moved := context.WithCancel(a.life)
+	var mover sync.WaitGroup
+	mover.Go(func() {
+		defer moved()
+		_ = a.once(history.Op{Kind: history.Move, Ref: ref}, func(op *history.Op) error { // the record has the error
+			got, err := a.c.Redistribute(a.life, request)
+			op.Seen = []history.Seen{history.SeenOf(got.Signal)}
+			return err
+		})
+	})
+	for a.inspect(ref); catalog.Pause(moving, a.upTo(a.Think/4)); {
+		a.inspect(ref)
+	}
+	mover.Wait()
+	a.inspect(ref)
+}
