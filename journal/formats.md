@@ -49,6 +49,21 @@ Whole commands on 2 GiB, 4 nodes, load 13 to 24; GB/s, and the client's peak mem
 `cp` of the same file ran at 1.8-2.1, and `cat | cat` at 2.15. An export of 224 MiB took the same 189 MiB of memory. An
 ingest of that size took 120 MiB, having too few batches to fill its window.
 
+## Exporting a result that is stored in stripes
+
+Those exports were of ingested signals, in 8 boxes of 16 MiB at a time. A result of the transposes turned out far slower: its 512
+rows each run the whole length, so every request takes a sliver from each, and the client cut a box into 8 requests by time. Seconds
+to export 2 GiB, two to four runs each, load 60 to 85:
+
+| Boxes held | Stripes | Contiguous rows |
+|---|---|---|
+| 8 of 16 MiB | 9.4-16.1 | 1.4-4.9 |
+| 4 of 64 MiB (kept) | 2.6-3.6 | 1.7-1.9 |
+| 3 of 128 MiB | 2.1-2.7 | 1.7-2.1 |
+
+The largest boxes would hold 384 MiB and leave small exports on one or two cores. A trial client that cut each 64 MiB box along
+the stripes, not by time, took 1.9-2.0 s against 3.4-3.6, and wrote the same file.
+
 ## Pipes
 
 A pipe is read by offset like a file, and keeps what has not been released, so no format has a second reader. At first it
