@@ -15,7 +15,7 @@ import (
 const (
 	// lanes bounds one fetch's requests in flight, and with the node's few
 	// running tasks, its connections and the burst that reaches its link.
-	lanes = 4
+	lanes = 16
 	// A holder is slow once its request has taken leastSlow, and slowFactor times
 	// as long for each tile as the median of the fetch's finished requests.
 	leastSlow  = 400 * time.Millisecond
