@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,7 @@ import (
 
 const (
 	// hedgeAfter is how long a member may take before the next is asked as well.
-	// It doubles with each round of the members, so that a slow catalog is not swamped.
+	// It grows once a call has outlasted an election, so that a slow catalog is not swamped.
 	hedgeAfter = 250 * time.Millisecond
 	// retryAfter is the pause once every member has refused.
 	retryAfter = 40 * time.Millisecond
@@ -173,17 +174,16 @@ func call[T any](ctx context.Context, c *Catalog, try func(context.Context, *grp
 	timer := time.NewTimer(hedgeAfter)
 	defer timer.Stop()
 
-	next, unanswered := 0, 0
+	next, began := 0, time.Now()
 	launch := func() {
 		if next == len(order) {
 			order, _ = c.routes.order()
 			next = 0
 		}
 		to := order[next]
-		timer.Reset(hedgeAfter << min(unanswered/len(order), 3))
+		timer.Reset(max(hedgeAfter, time.Since(began)/2-hedgeAfter))
 		next++
-		unanswered++
-		troubles[to.Member] = "no answer"
+		troubles[to.Member] = cmp.Or(troubles[to.Member], "no answer")
 		go func() {
 			value, err := try(race, to.conn)
 			select {
@@ -204,7 +204,6 @@ func call[T any](ctx context.Context, c *Catalog, try func(context.Context, *grp
 			if err := refusal(a.err); err != nil {
 				return none, err
 			}
-			unanswered--
 			if race.Err() == nil {
 				troubles[a.from.Member] = trouble(a.err)
 			}

@@ -93,7 +93,7 @@ func DeletePrefix(prefix string) Op { return Op{key: prefix, verb: removePrefix}
 func (o Op) request() *pb.RequestOp {
 	if o.verb == put || o.verb == pin {
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{
-			RequestPut: &pb.PutRequest{Key: []byte(o.key), Value: o.value, Lease: o.lease}}}
+			RequestPut: &pb.PutRequest{Key: []byte(o.key), Value: Seal([]byte(o.key), o.value), Lease: o.lease}}}
 	}
 	del := &pb.DeleteRangeRequest{Key: []byte(o.key)}
 	if o.verb == removePrefix {

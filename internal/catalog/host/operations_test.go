@@ -5,9 +5,11 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -81,11 +83,21 @@ func TestRottenMemberIsRebuilt(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	c.write(10)
-	c.kill(0)
-	db := filepath.Join(c.catalogDir(0), "member-0", "member", "snap", "db")
-	check(os.WriteFile(db, bytes.Repeat([]byte("rot"), 1<<14), 0o600))
-	c.start(0)
-	c.awaitLog(0, "votes again")
+	path, key := filepath.Join(c.catalogDir(0), "member-0", "member", "snap", "db"), []byte("key/000003")
+	for i, rot := range []func(db []byte) []byte{
+		func(db []byte) []byte { return bytes.ReplaceAll(db, key, []byte("key/900003")) },
+		func([]byte) []byte { return bytes.Repeat([]byte("rot"), 1<<14) },
+	} {
+		c.await("the key to reach the database", func() bool { return bytes.Contains(must(os.ReadFile(path)), key) })
+		c.write(1)
+		c.await("a later write to reach it", func() bool {
+			return bytes.Contains(must(os.ReadFile(path)), fmt.Appendf(nil, "key/%06d", c.keys-1))
+		})
+		c.kill(0)
+		check(os.WriteFile(path, rot(must(os.ReadFile(path))), 0o600))
+		c.start(0)
+		c.await("a rebuild", func() bool { return strings.Count(c.log(0), "votes again") > i })
+	}
 	c.kill(1)
 	c.write(1)
 	c.verify()

@@ -21,8 +21,8 @@ const (
 func (h *Host) steward(ctx context.Context, fence catalog.Cond) {
 	view := h.view.Load()
 	h.tasks.Go(func() { h.callBack(ctx, view) })
-	for ctx.Err() == nil {
-		busy, err := h.tend(ctx, view, fence)
+	for joining := map[int]time.Time{}; ctx.Err() == nil; {
+		busy, err := h.tend(ctx, view, fence, joining)
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("tending the catalog's roster", "error", err)
 		}
@@ -51,7 +51,8 @@ func (h *Host) callBack(ctx context.Context, view *member.View) {
 }
 
 // tend makes at most one change, and reports whether more may follow at once.
-func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond) (busy bool, err error) {
+// It keeps in joining when each member that has no vote was first seen without one.
+func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond, joining map[int]time.Time) (busy bool, err error) {
 	// Read in this order, a replica that the roster lacks cannot be one that has just been invited.
 	replicas, err := h.catalog.Replicas(ctx)
 	if err != nil {
@@ -71,17 +72,23 @@ func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond) 
 		}
 		var nodes []standing
 		for _, n := range view.Nodes() {
-			live := view.Live(n.ID)
-			nodes = append(nodes, standing{
-				Node: n, live: live, lost: !live && time.Since(view.DownSince(n.ID)) > lostAfter,
-				votes: slices.ContainsFunc(replicas, func(r catalog.Replica) bool { return r.Addr == n.CatalogAddr && !r.Learner }),
-			})
+			s := standing{Node: n, live: view.Live(n.ID)}
+			s.votes = slices.ContainsFunc(replicas, func(r catalog.Replica) bool { return r.Addr == n.CatalogAddr && !r.Learner })
+			if s.votes || !r.memberAt(n.CatalogAddr) {
+				delete(joining, n.ID)
+			} else if joining[n.ID].IsZero() {
+				joining[n.ID] = time.Now()
+			}
+			// A node can be up and its member never get going, as with a full disk.
+			s.lost = overdue(view.DownSince(n.ID)) || overdue(joining[n.ID])
+			busy = busy || s.live && !s.lost && !joining[n.ID].IsZero()
+			nodes = append(nodes, s)
 		}
 		if slices.ContainsFunc(r.Seats, func(s Seat) bool { return s.Node >= len(nodes) }) {
 			return true, nil // this node's view is behind the roster
 		}
 		if next.Seats = step(r.Seats, nodes); slices.Equal(next.Seats, r.Seats) {
-			return slices.ContainsFunc(r.Seats, func(s Seat) bool { return s.Member && nodes[s.Node].live && !nodes[s.Node].votes }), nil
+			return busy, nil
 		}
 	}
 	next.Version++
@@ -97,6 +104,8 @@ func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond) 
 	_, err = h.catalog.Commit(ctx, nil)
 	return true, err
 }
+
+func overdue(since time.Time) bool { return !since.IsZero() && time.Since(since) > lostAfter }
 
 // standing is what step knows of a node.
 type standing struct {

@@ -46,7 +46,7 @@ func Build(ctx context.Context, spec Spec, entries iter.Seq2[catalog.Entry, erro
 				txn, size = &pb.TxnRequest{}, len(e.Key)+len(e.Value)
 			}
 			txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{
-				RequestPut: &pb.PutRequest{Key: []byte(e.Key), Value: e.Value}}})
+				RequestPut: &pb.PutRequest{Key: []byte(e.Key), Value: catalog.Seal([]byte(e.Key), e.Value)}}})
 		}
 		_, err := s.Txn(ctx, txn)
 		return err

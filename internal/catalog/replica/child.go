@@ -66,6 +66,9 @@ func serve(stdin *json.Decoder) (status int, err error) {
 		return exitInnocent, err
 	}
 	server, err := etcdserver.NewServer(cfg)
+	if err == nil {
+		err = scrub(server)
+	}
 	if err != nil {
 		return 1, err
 	}
@@ -88,6 +91,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	go func() { failed <- Clients(server, spec.Incarnation).Serve(clients) }()
 	go func() { failed <- http.Serve(peers, g.guard(etcdhttp.NewPeerHandler(cfg.Logger, server))) }()
 	go defragment(server)
+	go keepScrubbing(server)
 
 	for {
 		select {

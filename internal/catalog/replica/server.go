@@ -74,7 +74,8 @@ func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.Ser
 
 // Clients returns the server for the catalog's clients.
 func Clients(s *etcdserver.EtcdServer, incarnation uint64) *grpc.Server {
-	intercept := func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	intercept := func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (resp any, err error) {
+		defer func() { inspect(req, resp) }()
 		// etcd would count every key in the range, whatever the limit, and hold up commits meanwhile.
 		if page, ok := req.(*pb.RangeRequest); ok && page.Limit > 0 && s.LinearizableReadNotify(ctx) == nil {
 			if resp, _, err := txn.Range(ctx, s.Logger(), s.KV(), page, false); err == nil {
@@ -87,8 +88,7 @@ func Clients(s *etcdserver.EtcdServer, incarnation uint64) *grpc.Server {
 		if len(metadata.ValueFromIncomingContext(ctx, catalog.GrowsHeader)) > 0 && s.Backend().SizeInUse() > quota {
 			return nil, rpctypes.ErrGRPCNoSpace
 		}
-		resp, err := handle(ctx, req)
-		if err != nil {
+		if resp, err = handle(ctx, req); err != nil {
 			return nil, err
 		}
 		mark, err := committed(ctx, s)

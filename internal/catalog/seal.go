@@ -1,0 +1,29 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+)
+
+// etcd checksums its log but not its database, so each stored value ends with a checksum of itself and its key.
+const sealBytes = 4
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(key, value []byte) []byte {
+	return binary.LittleEndian.AppendUint32(nil, crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, value))
+}
+
+// Seal returns a value as it is stored.
+func Seal(key, value []byte) []byte { return slices.Concat(value, checksum(key, value)) }
+
+// Intact reports whether a stored value is as Seal made it.
+func Intact(key, stored []byte) bool {
+	value := unseal(stored)
+	return bytes.Equal(stored[len(value):], checksum(key, value))
+}
+
+// unseal leaves the checking to the members, which can do something about a failure.
+func unseal(stored []byte) []byte { return slices.Clip(stored[:max(len(stored)-sealBytes, 0)]) }
