@@ -77,24 +77,28 @@ func unpackBlocks(blocks []blockPair, stride int) {
 // weighBlocks is Weights.Sum in float32, for as many whole blocks as outer has.
 func weighBlocks(z unsafe.Pointer, outer []complex64, w *Weights) (sum complex128, energy float64) {
 	var total cx
-	var squares, moreSquares simd.Float32s
+	var squares simd.Float32s
 	toRe, toIm, step := unsafe.Pointer(&w.toRe), unsafe.Pointer(&w.toIm), vectorBytes(squares)
 	for n, factor := range outer {
+		// Each block is summed apart: equal terms round the same way, so in one long
+		// sum a tone's errors would add up.
 		var block cx
+		var blockSquares simd.Float32s
 		for i := 0; i < 8*Block; i += 2 * step {
 			x, y := *floatsAt(z, n*8*Block+i), *floatsAt(z, n*8*Block+i+step)
 			block = block.add(cx{
 				x.MulAdd(*floatsAt(toRe, i), y.Mul(*floatsAt(toRe, i+step))),
 				x.MulAdd(*floatsAt(toIm, i), y.Mul(*floatsAt(toIm, i+step))),
 			})
-			squares, moreSquares = x.MulAdd(x, squares), y.MulAdd(y, moreSquares)
+			blockSquares = blockSquares.Add(x.MulAdd(x, y.Mul(y)))
 		}
+		squares = squares.Add(blockSquares)
 		total = total.add(block.times(simd.BroadcastFloat32s(real(factor)), simd.BroadcastFloat32s(imag(factor))))
 	}
 	var re, im, square [Lanes]float32
 	total.re.Store(re[:])
 	total.im.Store(im[:])
-	squares.Add(moreSquares).Store(square[:])
+	squares.Store(square[:])
 	for l := range squares.Len() {
 		sum += complex(float64(re[l]), float64(im[l]))
 		energy += float64(square[l])

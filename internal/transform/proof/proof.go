@@ -22,7 +22,7 @@ import (
 
 const (
 	// Tolerance is how far two sums may differ, as a fraction of their scale.
-	// It is over 30 times what rounding gives.
+	// Rounding gives about 3e-7, and under 7e-6 if all its errors go one way.
 	Tolerance = 1e-5
 
 	// underflow is added to every tolerance. It is what can gather in a sum of

@@ -16,7 +16,7 @@ import (
 // errs.Corrupt if a check fails. What visit does to a piece is not checked.
 type Row struct {
 	*fft.Row
-	time      int
+	time, bin int
 	vec, lane int // of the bin
 	probe     *fft.Probe
 	tone      []*fft.Tone
@@ -28,11 +28,10 @@ type Row struct {
 // NewRow plans checked transforms of length n. Goroutines may share the plan.
 func NewRow(n int, seed uint64) *Row {
 	random := Rand(seed, n)
-	r := &Row{Row: fft.NewRow(n), time: random.IntN(n)}
-	bin := random.IntN(n)
-	r.vec, r.lane = r.Locate(bin)
+	r := &Row{Row: fft.NewRow(n), time: random.IntN(n), bin: random.IntN(n)}
+	r.vec, r.lane = r.Locate(r.bin)
 	r.probe = r.NewProbe(fft.Ratio(int64(r.time), int64(n)))
-	step := fft.Ratio(-int64(bin), int64(n))
+	step := fft.Ratio(-int64(r.bin), int64(n))
 	r.tone = []*fft.Tone{fft.NewTone(step)}
 	for i := range fft.Block {
 		r.inBlock.Set(i, step.Times(int64(i)).Phasor())
@@ -122,10 +121,11 @@ func (r *Row) compare(samples, spectrum view) error {
 	if Finite(samples.energy) != nil && Finite(spectrum.energy) != nil {
 		return Finite(samples.energy)
 	}
+	// Sums of squares get more room, because their rounding errors never cancel.
 	norm := math.Sqrt(samples.energy)
 	if !Agree(samples.sample, spectrum.sample, norm*math.Sqrt(float64(r.Len()))) ||
 		!Agree(samples.bin, spectrum.bin, norm) ||
-		!Agree(complex(norm, 0), complex(math.Sqrt(spectrum.energy), 0), norm) {
+		!Agree(complex(norm, 0), complex(math.Sqrt(spectrum.energy), 0), 4*norm) {
 		return Failed("a row and its spectrum disagree")
 	}
 	return nil

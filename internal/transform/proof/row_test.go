@@ -39,3 +39,24 @@ func TestRowSeesOneWildNumber(t *testing.T) {
 		}
 	}
 }
+
+// Every term of a sum is equal for a tone in the checked bin, or a pulse at the
+// checked time. Rounding errors are then as large as they can be.
+func TestRowRaisesNoAlarmForWhatItLooksAt(t *testing.T) {
+	const n = 1 << 14
+	for seed := range uint64(40) {
+		row, random := NewRow(n, seed), Rand(seed)
+		spec, x := make([]fft.Vec, row.Size()), make([]complex64, n)
+		size := Phase(seed, 0) * complex(math.Exp(10*random.NormFloat64()/4), 0)
+		for _, inTime := range []bool{true, false} {
+			clear(x)
+			x[row.time] = complex64(size)
+			for i := 0; i < n && !inTime; i++ {
+				x[i] = complex64(size * fft.Ratio(int64(i*row.bin), n).Phasor())
+			}
+			if err := row.Filter(x, signal.As[byte](x), signal.Complex64, spec, func(fft.Piece) {}); err != nil {
+				t.Errorf("seed %d, pulse %t: %v", seed, inTime, err)
+			}
+		}
+	}
+}

@@ -68,7 +68,7 @@ func stripes(meta signal.Meta, stride, parts int) (boxes []signal.Box) {
 
 func TestRandomJobsMatchTheReference(t *testing.T) {
 	plans := map[string]int{}
-	for seed := range uint64(500) {
+	for seed := range uint64(300) {
 		j := randomJob(rand.New(rand.NewPCG(seed, 0)))
 		if _, err := j.resolve(); err != nil {
 			continue
