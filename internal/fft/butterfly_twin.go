@@ -13,6 +13,8 @@ import (
 // These are the kernels of a pass. Only the forward butterfly is written out. An inverse one is the same with
 // outputs 1 to N-1 in reverse order.
 
+//go:norace
+//go:nocheckptr
 func radix2(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	in, back := s.in, s.back
 	for block := 0; block < bytes; block, twiddles = block+2*in, unsafe.Add(twiddles, s.eachSpan) {
@@ -27,6 +29,8 @@ func radix2(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	}
 }
 
+//go:norace
+//go:nocheckptr
 func radix3(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	minusHalf, sin := simd.BroadcastFloat32s(-0.5), simd.BroadcastFloat32s(sin60)
 	in, back, out := s.in, s.back, s.out
@@ -46,6 +50,8 @@ func radix3(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	}
 }
 
+//go:norace
+//go:nocheckptr
 func radix4(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	in, back, out := s.in, s.back, s.out
 	for block := 0; block < bytes; block, twiddles = block+4*in, unsafe.Add(twiddles, s.eachSpan) {
@@ -67,6 +73,8 @@ func radix4(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	}
 }
 
+//go:norace
+//go:nocheckptr
 func radix5(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	c1, c2 := simd.BroadcastFloat32s(cos72), simd.BroadcastFloat32s(cos144)
 	s1, s2, minusS1 := simd.BroadcastFloat32s(sin72), simd.BroadcastFloat32s(sin144), simd.BroadcastFloat32s(-sin72)
@@ -93,6 +101,8 @@ func radix5(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	}
 }
 
+//go:norace
+//go:nocheckptr
 func radix8(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	root, minusRoot := simd.BroadcastFloat32s(math.Sqrt2/2), simd.BroadcastFloat32s(-math.Sqrt2/2)
 	in, back, out := s.in, s.back, s.out

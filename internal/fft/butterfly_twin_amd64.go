@@ -79,6 +79,8 @@ func loadNextx16(p unsafe.Pointer, back int) (cxx16, unsafe.Pointer) {
 // These are the kernels of a pass. Only the forward butterfly is written out. An inverse one is the same with
 // outputs 1 to N-1 in reverse order.
 
+//go:norace
+//go:nocheckptr
 func radix2x16(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	in, back := s.in, s.back
 	for block := 0; block < bytes; block, twiddles = block+2*in, unsafe.Add(twiddles, s.eachSpan) {
@@ -93,6 +95,8 @@ func radix2x16(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer)
 	}
 }
 
+//go:norace
+//go:nocheckptr
 func radix3x16(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	minusHalf, sin := archsimd.BroadcastFloat32x16(-0.5), archsimd.BroadcastFloat32x16(sin60)
 	in, back, out := s.in, s.back, s.out
@@ -112,6 +116,8 @@ func radix3x16(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer)
 	}
 }
 
+//go:norace
+//go:nocheckptr
 func radix4x16(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	in, back, out := s.in, s.back, s.out
 	for block := 0; block < bytes; block, twiddles = block+4*in, unsafe.Add(twiddles, s.eachSpan) {
@@ -133,6 +139,8 @@ func radix4x16(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer)
 	}
 }
 
+//go:norace
+//go:nocheckptr
 func radix5x16(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	c1, c2 := archsimd.BroadcastFloat32x16(cos72), archsimd.BroadcastFloat32x16(cos144)
 	s1, s2, minusS1 := archsimd.BroadcastFloat32x16(sin72), archsimd.BroadcastFloat32x16(sin144), archsimd.BroadcastFloat32x16(-sin72)
@@ -159,6 +167,8 @@ func radix5x16(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer)
 	}
 }
 
+//go:norace
+//go:nocheckptr
 func radix8x16(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	root, minusRoot := archsimd.BroadcastFloat32x16(math.Sqrt2/2), archsimd.BroadcastFloat32x16(-math.Sqrt2/2)
 	in, back, out := s.in, s.back, s.out

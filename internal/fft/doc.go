@@ -11,8 +11,10 @@
 // stay in a scrambled order, which is the same on every machine.
 //
 // The files named *_simd.go hold the kernels, written once for any vector width.
-// They take raw addresses, which their callers have checked. A toolchain without
-// the simd package builds their generated twins, *_twin.go, on package onelane.
+// They take raw addresses, which their callers have checked. They work only on one
+// goroutine's buffers, so they leave out the race detector's costly checks. A
+// toolchain without the simd package builds their generated twins, *_twin.go, on
+// package onelane.
 // Only the *_amd64.go files know a processor: one moves numbers between lanes,
 // and the other is a generated twin of the butterflies.
 package fft

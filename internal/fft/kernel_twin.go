@@ -26,6 +26,9 @@ func Kernels() string {
 }
 
 // multiply sets dst[i] = x[i] * h[i].
+//
+//go:norace
+//go:nocheckptr
 func multiply(dst, x, h []Vec) {
 	d, a, b := address(dst), address(x[:len(dst)]), address(h[:len(dst)])
 	for i := 0; i < len(dst)*VecBytes; i = (cx{}).next(i) {
@@ -36,6 +39,9 @@ func multiply(dst, x, h []Vec) {
 
 // twiddleSquare multiplies each p[i] by near[i] * far, or by the conjugate of that
 // if sign is -1.
+//
+//go:norace
+//go:nocheckptr
 func twiddleSquare(p []Vec, near *[Lanes]Vec, far *Vec, sign float32) {
 	flip := simd.BroadcastFloat32s(sign)
 	for l := 0; l < half; l += vectorBytes(flip) {
@@ -49,6 +55,9 @@ func twiddleSquare(p []Vec, near *[Lanes]Vec, far *Vec, sign float32) {
 }
 
 // rotate sets dst[i] = src[i] * gain * exp(2 pi i turns[i] / 2^32).
+//
+//go:norace
+//go:nocheckptr
 func rotate(dst, src []Vec, turns []phases, gain float32) {
 	// Least-squares fits to sin and cos of x pi/2, for |x| <= 1, within 1e-8.
 	f := simd.BroadcastFloat32s
@@ -70,6 +79,9 @@ func rotate(dst, src []Vec, turns []phases, gain float32) {
 }
 
 // ramps sets lane l of dst[i] to rows[i] * (first + l*step).
+//
+//go:norace
+//go:nocheckptr
 func ramps(dst []phases, rows []int32, first, step Turn) {
 	for i, row := range rows[:len(dst)] {
 		from, by := simd.BroadcastUint32s(first.Times(int64(row)).short()), simd.BroadcastUint32s(step.Times(int64(row)).short())
@@ -81,6 +93,9 @@ func ramps(dst []phases, rows []int32, first, step Turn) {
 
 // chirpPhases sets dst[i] to the phases of the Vec whose rank by bin in its piece
 // is ranks[i].
+//
+//go:norace
+//go:nocheckptr
 func chirpPhases(dst []phases, ranks []float64, c *chirpRun) {
 	f := simd.BroadcastFloat64s
 	a, b, delay, one := f(c.a), f(c.b), f(c.delay), f(1)
@@ -106,6 +121,9 @@ func chirpPhases(dst []phases, ranks []float64, c *chirpRun) {
 }
 
 // dot sets sum to the sum of p[i] * w[i].
+//
+//go:norace
+//go:nocheckptr
 func dot(sum *Vec, p []Vec, w []complex64) {
 	w = w[:len(p)]
 	for l := 0; l < half; l += vectorBytes(cx{}.re) {
@@ -121,6 +139,9 @@ func dot(sum *Vec, p []Vec, w []complex64) {
 }
 
 // squares sets each number of sum to the sum of its squares in p.
+//
+//go:norace
+//go:nocheckptr
 func squares(sum *Vec, p []Vec) {
 	for l := 0; l < half; l += vectorBytes(cx{}.re) {
 		var total cx
@@ -134,6 +155,9 @@ func squares(sum *Vec, p []Vec) {
 
 // filterTaps adds the sum of p[i] * weights[i][tap] to ring[(first+tap)%Taps]. It
 // takes four taps at a time, which is as many as 16 registers hold.
+//
+//go:norace
+//go:nocheckptr
 func filterTaps(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) {
 	weights = weights[:len(p)]
 	for tap := 0; tap < Taps; tap += 4 {
@@ -153,6 +177,9 @@ func filterTaps(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]floa
 }
 
 // copyRows copies a grid's Vecs as they are, to its samples' memory or back.
+//
+//go:norace
+//go:nocheckptr
 func copyRows(g grid, toSamples bool) {
 	for row := range g.rows {
 		for panel := range g.panels {

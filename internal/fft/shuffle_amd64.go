@@ -28,6 +28,8 @@ var (
 	unzipOdd  = [Lanes]uint32{1, 3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 29, 31}
 )
 
+//go:norace
+//go:nocheckptr
 func unpackComplexInt8x16(g grid) {
 	for row := range g.rows {
 		for panel := range g.panels {
@@ -39,6 +41,8 @@ func unpackComplexInt8x16(g grid) {
 	}
 }
 
+//go:norace
+//go:nocheckptr
 func unpackComplex64x16(g grid) {
 	even, odd := archsimd.LoadUint32x16Array(&unzipEven), archsimd.LoadUint32x16Array(&unzipOdd)
 	for row := range g.rows {
@@ -52,6 +56,8 @@ func unpackComplex64x16(g grid) {
 	}
 }
 
+//go:norace
+//go:nocheckptr
 func packx16(g grid) {
 	low, high := archsimd.LoadUint32x16Array(&zipLow), archsimd.LoadUint32x16Array(&zipHigh)
 	for row := range g.rows {
@@ -65,6 +71,9 @@ func packx16(g grid) {
 }
 
 // transposex16 shuffles the 256 numbers like a pack of cards, four times.
+//
+//go:norace
+//go:nocheckptr
 func transposex16(dst, src square) {
 	low, high := archsimd.LoadUint32x16Array(&zipLow), archsimd.LoadUint32x16Array(&zipHigh)
 	twice := func(a, b, c, d archsimd.Float32x16) (_, _, _, _ archsimd.Float32x16) {
@@ -88,6 +97,8 @@ func transposex16(dst, src square) {
 // eights views a Vec, or Lanes complex samples, as 256-bit vectors.
 func eights[T any](p *T) *[4]archsimd.Float32x8 { return (*[4]archsimd.Float32x8)(unsafe.Pointer(p)) }
 
+//go:norace
+//go:nocheckptr
 func unpackInt8x8(g grid) {
 	var zero archsimd.Float32x8
 	for row := range g.rows {
@@ -100,6 +111,8 @@ func unpackInt8x8(g grid) {
 	}
 }
 
+//go:norace
+//go:nocheckptr
 func unpackComplexInt8x8(g grid) {
 	for row := range g.rows {
 		for panel := range g.panels {
@@ -123,6 +136,8 @@ func zipHalves(a, b archsimd.Float32x8) (_, _ archsimd.Float32x8) {
 	return a.ToBits().InterleaveLoGrouped(b.ToBits()).BitsToFloat32(), a.ToBits().InterleaveHiGrouped(b.ToBits()).BitsToFloat32()
 }
 
+//go:norace
+//go:nocheckptr
 func unpackComplex64x8(g grid) {
 	for row := range g.rows {
 		for panel := range g.panels {
@@ -136,6 +151,8 @@ func unpackComplex64x8(g grid) {
 	}
 }
 
+//go:norace
+//go:nocheckptr
 func packx8(g grid) {
 	for row := range g.rows {
 		for panel := range g.panels {
@@ -149,6 +166,9 @@ func packx8(g grid) {
 }
 
 // transposex8 works on the eight squares of 8 by 8 numbers.
+//
+//go:norace
+//go:nocheckptr
 func transposex8(dst, src square) {
 	fourByFour := func(a, b, c, d archsimd.Float32x8) (_, _, _, _ archsimd.Float32x8) {
 		a, c = zipHalves(a, c)
