@@ -191,9 +191,9 @@ func (s *Store) commit(ctx context.Context, conds []catalog.Cond, ops ...catalog
 
 // untilSettled repeats try while it loses races.
 func untilSettled(ctx context.Context, try func() error) error {
-	const tries = 100
-	for i := 0; ; i++ {
-		if err := try(); !errors.Is(err, errRaced) || i == tries {
+	const leastTries = 100 // and for at least a minute, since somebody is winning each race
+	for i, start := 0, time.Now(); ; i++ {
+		if err := try(); !errors.Is(err, errRaced) || i >= leastTries && time.Since(start) > time.Minute {
 			return err
 		}
 		if !catalog.Pause(ctx, rand.N(time.Millisecond<<min(i, 7))) {
