@@ -38,7 +38,7 @@ func newFile(f *os.File, size int64) File {
 }
 
 func (f *file) Write(p []byte) (int, error) {
-	n, err := f.transfer(f.File.WriteAt, p, f.end)
+	n, err := f.transfer(f.WriteAt, p, f.end)
 	f.end += int64(n)
 	return n, err
 }

@@ -96,6 +96,23 @@ func (a *auditor) auditNodes(ctx context.Context, nodes []int) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(len(a.roster().nodes), 32))
+	// The appends to one name go in order, so that each can borrow from the last.
+	var chain []signal.Ref
+	mendChain := func() {
+		refs := chain
+		chain = nil
+		group.Go(func() error {
+			for _, ref := range refs {
+				if a.delegate(ctx, ref, nodes) == nil {
+					continue
+				}
+				if err := a.commit(ctx, nil, catalog.Put(refKey(hurtPrefix, ref), nil)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
 	for v, err := range a.versions(ctx) {
 		if err != nil {
 			return errors.Join(group.Wait(), err)
@@ -103,13 +120,12 @@ func (a *auditor) auditNodes(ctx context.Context, nodes []int) error {
 		if !slices.ContainsFunc(nodes, v.mayUse) {
 			continue
 		}
-		group.Go(func() error {
-			if a.delegate(ctx, v.Ref(), nodes) == nil {
-				return nil
-			}
-			return a.commit(ctx, nil, catalog.Put(refKey(hurtPrefix, v.Ref()), nil))
-		})
+		if len(chain) > 0 && (v.Name != chain[0].Name || v.Ingest == nil) {
+			mendChain()
+		}
+		chain = append(chain, v.Ref())
 	}
+	mendChain()
 	return group.Wait()
 }
 

@@ -142,7 +142,11 @@ func (s *Store) saveBatch(ctx context.Context, caller api.Caller, b api.Batch, w
 	parts := s.roster().placer(state.Signal).place(whole, state.Ingest.Blocks+int(b.Index))
 	pieces := make([]Piece, len(parts))
 	group, each := errgroup.WithContext(ctx)
+	anywhere := state.Key == api.ByBlock && len(state.OnSegments) == 0 && state.Mirrors == api.Scattered
 	for i, part := range parts {
+		if want := part.Want[0]; anywhere && want != nil && s.writes.shunned(want.Segment) {
+			part.Want[0] = nil // nobody asked for that segment, so don't wait for it again
+		}
 		group.Go(func() (err error) {
 			span := whole.span(part.Piece)
 			pieces[i], err = s.write(each, segment.Interactive, newName(owner), part.Piece, data[span.From:span.To], part.target)

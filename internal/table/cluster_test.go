@@ -102,7 +102,7 @@ func (c *cluster) run(nodes ...int) *cluster {
 		ctx, cancel := context.WithCancel(c.ctx)
 		done := make(chan error)
 		go func() { done <- s.Run(ctx) }()
-		c.halts[node] = func() { cancel(); <-done }
+		c.halts[node] = func() { cancel(); c.must(<-done) }
 	}
 	return c
 }

@@ -180,7 +180,7 @@ func (s *Store) needed(ctx context.Context, owner uint64) (map[Copy][]signal.Ref
 			}
 		}
 	}
-	// An append may have taken over files from a version before we read that one.
+	// An append or a mend may have taken over files from a version before we read that one.
 	uses, _, err = s.catalog.List(ctx, usesOf(owner), catalog.ListOptions{KeysOnly: true})
 	if slices.ContainsFunc(uses, func(e catalog.Entry) bool { return e.Rev > rev }) {
 		err = errRaced

@@ -107,7 +107,7 @@ func (s *Store) markHurt(ctx context.Context, owner uint64, names map[segment.Na
 }
 
 // scrub reads every file, again and again, so that rot is found while the other
-// copy is good. A pass takes a day, or longer if there is much to read. Its
+// copy is good. It reads a file each tick, or faster to finish in a day. Its
 // order is random, so a node that often restarts still gets round to every file.
 // It also puts each owner in doubt, in case a sweep notice was missed.
 func (s *Store) scrub(ctx context.Context) {
@@ -125,7 +125,6 @@ func (s *Store) scrub(ctx context.Context) {
 			}
 		}
 		rand.Shuffle(len(holdings), func(i, j int) { holdings[i], holdings[j] = holdings[j], holdings[i] })
-		// A node with few files goes round more often, a file each tick.
 		share := min(scrubPaces*s.pace/time.Duration(files), s.pace)
 		for _, h := range holdings {
 			for name, size := range h.seg.Files(h.owner) {

@@ -2,14 +2,9 @@ package table
 
 import (
 	"context"
-	"errors"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
 
@@ -99,77 +94,4 @@ func (s *Store) previous(ctx context.Context, ref signal.Ref) (int64, error) {
 		}
 	}
 	return 0, nil
-}
-
-// tidy is the janitor's round. Idle, it is four short reads.
-func (s *Store) tidy(ctx context.Context) error {
-	now := time.Now()
-	return errors.Join(
-		s.each(ctx, expiryPrefix, timeKey(expiryPrefix, now), s.expire),
-		s.each(ctx, dropPrefix, "", s.purge),
-		s.each(ctx, livePrefix, "", s.releaseIdle),
-		s.each(ctx, sweepPrefix, timeKey(sweepPrefix, now.Add(-termPaces*s.pace)), func(ctx context.Context, e catalog.Entry) error {
-			return s.commit(ctx, nil, catalog.Delete(e.Key))
-		}))
-}
-
-// each calls do, several at a time, for the keys under a prefix that sort before
-// end, if that is given. A race that do loses is left for the next round.
-func (s *Store) each(ctx context.Context, prefix, end string, do func(context.Context, catalog.Entry) error) error {
-	var group errgroup.Group
-	group.SetLimit(8)
-	for page := (catalog.ListOptions{Limit: 16}); ; page.Limit = maxPage {
-		entries, _, err := s.catalog.List(ctx, prefix, page)
-		for _, e := range entries {
-			if end != "" && e.Key >= end {
-				return group.Wait()
-			}
-			page.After = e.Key
-			group.Go(func() error {
-				if err := do(ctx, e); !errors.Is(err, errRaced) {
-					return err
-				}
-				return nil
-			})
-		}
-		if err != nil || len(entries) < page.Limit {
-			return errors.Join(err, group.Wait())
-		}
-	}
-}
-
-func (s *Store) expire(ctx context.Context, e catalog.Entry) error {
-	_, _, err := s.dropSome(ctx, api.Caller{Admin: true}, refIn(e.Key), 0)
-	return err
-}
-
-// purge forgets a dropped version that nothing pins. No new pin can be taken.
-func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
-	ref := refIn(e.Key)
-	pins, _, err := s.catalog.List(ctx, pinsOf(ref), catalog.ListOptions{Limit: 1, KeysOnly: true})
-	if err != nil || len(pins) > 0 {
-		return err
-	}
-	l, err := s.record(ctx, ref)
-	if errors.Is(err, errs.NotFound) {
-		return errRaced
-	} else if err != nil {
-		return err
-	}
-	ops := []catalog.Op{catalog.Delete(e.Key), catalog.Delete(l.same.Key), catalog.DeletePrefix(batchesOf(ref)),
-		catalog.Delete(refKey(hurtPrefix, ref)), sweepNotice(l.Owners)}
-	for _, owner := range l.Owners {
-		ops = append(ops, catalog.Delete(refKey(usesOf(owner), ref)))
-	}
-	return s.commit(ctx, []catalog.Cond{l.same, catalog.Empty(pinsOf(ref))}, ops...)
-}
-
-// releaseIdle ends a writer whose term is over. A wrong clock can only cost a
-// batch a second try, since batches are fenced by the live key.
-func (s *Store) releaseIdle(ctx context.Context, e catalog.Entry) error {
-	var w writer
-	if err := e.Decode(&w); err != nil || w.Until.IsZero() || time.Now().Before(w.Until) {
-		return err
-	}
-	return s.commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key))
 }

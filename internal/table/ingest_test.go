@@ -109,6 +109,12 @@ func TestAppendFromAPipeSharesFiles(t *testing.T) {
 		t.Fatalf("two scans gave %+v", info)
 	}
 	c.must(c.reads("x@1", &first))
+	shared := c.peek("x").Pieces[0].Copies[0]
+	c.must(c.disks[shared.Segment].Remove(shared.File.String()))
+	c.must((&auditor{Store: c.stores[0]}).auditNodes(c.ctx, []int{shared.Node}))
+	if a, b := c.peek("x@1").Pieces[0].Copies, c.peek("x@2").Pieces[0].Copies; !slices.Equal(a, b) || a[0] == shared {
+		t.Errorf("the lost file %v was replaced by %v and by %v", shared, a, b)
+	}
 	c.must(second(c.stores[0].Drop(c.ctx, ann, "x@1", 0)))
 	c.chores()
 	c.must(c.reads("x", whole))

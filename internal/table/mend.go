@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
@@ -43,138 +42,107 @@ func (s *Store) mend(ctx context.Context, r mendRequest) (struct{}, error) {
 	}
 }
 
-func (s *Store) mendSome(ctx context.Context, r mendRequest) (progress bool, err error) {
-	l, err := s.load(ctx, segment.Background, r.Ref)
-	if err != nil {
-		return false, err
-	}
-	suspect := func(node int) bool { return r.Suspects == nil || slices.Contains(r.Suspects, node) }
-	files, pieces := l.files(), slices.Clone(l.all())
+// damage is what a survey found wrong with a version.
+type damage struct {
+	orders    []recopy
+	at        []int // the piece that each order is for
+	manifest  bool  // the manifest needs new copies
+	unsettled error // why the version may be short of copies even after the orders
+}
+
+func (s *Store) diagnose(ctx context.Context, l *layout, suspects []int) (d damage, err error) {
+	suspect := func(node int) bool { return suspects == nil || slices.Contains(suspects, node) }
+	files := l.files()
 	found, err := s.survey(ctx, files, byName, suspect)
 	if err != nil {
-		return false, err
+		return d, err
 	}
-	var orders []recopy
-	var at []int
-	var unsettled error
-	newManifest := false
 	place := s.roster().placer(l.Signal)
 	for i, p := range files {
 		for j, c := range p.Copies {
 			if found[i][j] == away && suspect(c.Node) {
-				unsettled = errs.Unavailable.Errorf("node %d, which has copies of %s, is out of reach", c.Node, r.Ref)
+				d.unsettled = errs.Unavailable.Errorf("node %d, which has copies of %s, is out of reach", c.Node, l.Ref())
 			}
 		}
 		o, needed := replacement(p, found[i], func(c condition) bool { return c == sound || c == away })
 		if !needed {
 			continue
 		}
-		if i == len(pieces) {
-			newManifest = true
+		if i == len(files)-1 && l.Manifest.Size > 0 {
+			d.manifest = true
 			continue
 		}
 		o.Class, o.Throttle, o.To.Within = segment.Background, true, l.OnSegments
 		if o.To.Kept[0] != nil {
 			o.To.Want[1] = place.mirror(p.Copies[0].Segment)
 		}
-		orders, at = append(orders, o), append(at, i)
+		d.orders, d.at = append(d.orders, o), append(d.at, i)
 	}
-	if len(orders) == 0 && !newManifest {
-		return false, unsettled
+	return d, nil
+}
+
+func (s *Store) mendSome(ctx context.Context, r mendRequest) (progress bool, err error) {
+	l, err := s.load(ctx, segment.Background, r.Ref)
+	if err != nil {
+		return false, err
 	}
+	d, err := s.diagnose(ctx, l, r.Suspects)
+	if err != nil || len(d.orders) == 0 && !d.manifest {
+		return false, cmp.Or(err, d.unsettled)
+	}
+	pieces := slices.Clone(l.all())
 	err = s.asWriter(ctx, func(w *mover) error {
-		var changed []int
-		for len(orders) > 0 && len(changed) == 0 { // pieces past help must not hold up the rest
-			n := min(len(orders), mendRound)
-			made, failures := w.recopy(ctx, orders[:n])
-			for k, i := range at[:n] {
-				if unsettled = cmp.Or(unsettled, failures[k]); failures[k] == nil {
+		changed := w.borrow(ctx, l, pieces, d.at)
+		// Pieces past help must not hold up the rest.
+		for from := 0; from < len(d.orders) && len(changed) == 0; from += mendRound {
+			made, failures := w.recopy(ctx, d.orders[from:min(from+mendRound, len(d.orders))])
+			for k, failure := range failures {
+				if d.unsettled = cmp.Or(d.unsettled, failure); failure == nil {
+					i := d.at[from+k]
 					pieces[i], changed = made[k], append(changed, i)
 				}
 			}
-			orders, at = orders[n:], at[n:]
 		}
-		if len(changed) == 0 && !newManifest {
-			return unsettled
+		if len(changed) == 0 && !d.manifest {
+			return d.unsettled
 		}
 		return w.commit(ctx, l, l.version, pieces, changed)
 	})
 	return err == nil, err
 }
 
-// mover is a writer that lasts for one change of placement, or until its node dies.
-type mover struct {
-	store      *Store
-	owner      uint64
-	registered int64 // the revision of its live key
-}
-
-func (s *Store) asWriter(ctx context.Context, work func(*mover) error) (err error) {
-	w := &mover{store: s, owner: rand.Uint64()}
-	live := liveKey(w.owner)
-	defer s.pins.end(catalog.Delete(live)) // even if the registration's outcome is unknown
-	if w.registered, err = s.catalog.Commit(ctx, nil, catalog.PutJSON(live, writer{}).InSession()); err != nil {
-		return err
+// borrow replaces damaged pieces of an appended version with the same pieces of
+// the version before, where those are sound. So versions that shared files go on
+// sharing them, and a lost file is copied once. It returns the pieces replaced.
+func (w *mover) borrow(ctx context.Context, l *layout, pieces []Piece, damaged []int) (changed []int) {
+	if l.Ingest == nil || l.Ingest.Scan == 0 {
+		return nil
 	}
-	return work(w)
-}
-
-func (w *mover) recopy(ctx context.Context, orders []recopy) ([]Piece, []error) {
-	for i := range orders {
-		orders[i].Owner = w.owner
+	before, err := w.store.previous(ctx, l.Ref())
+	if err != nil || before == 0 {
+		return nil
 	}
-	return w.store.recopyAll(ctx, orders)
-}
-
-// commit replaces old with the record next and the pieces given, which hold the
-// same rows. changed says which pieces have new copies. In an open ingest they
-// must match old.all() one for one.
-func (w *mover) commit(ctx context.Context, old *layout, next version, pieces []Piece, changed []int) error {
-	s := w.store
-	for {
-		entries, err := s.catalog.GetMany(ctx, liveKey(w.owner), old.same.Key, epochKey)
-		if err != nil {
-			return err
-		}
-		live, epoch := entries[0], entries[2]
-		if live.Rev != w.registered || entries[1].Same() != old.same {
-			return errRaced
-		}
-		fresh := make([]Piece, len(changed))
-		for k, i := range changed {
-			fresh[k] = pieces[i]
-		}
-		if epoch.Rev > w.registered {
-			if fresh, err = s.secure(ctx, segment.Background, w.owner, fresh, true); err != nil {
-				return err
-			}
-		}
-		isChanged := make([]bool, len(pieces))
-		for k, i := range changed {
-			pieces[i], isChanged[i] = fresh[k], true
-		}
-		l := &layout{version: next, listed: pieces}
-		var ops []catalog.Op
-		if old.Open {
-			from := len(old.listed)
-			l.listed = pieces[:from:from]
-			for _, b := range old.batches {
-				to := from + len(b.pieces)
-				l.batches = append(l.batches, batch{b.index, pieces[from:to]})
-				if slices.Contains(isChanged[from:to], true) {
-					ops = append(ops, catalog.PutJSON(batchKey(l.Ref(), b.index), pieces[from:to]))
-				}
-				from = to
-			}
-		}
-		if old.Manifest.Size > 0 {
-			if err := s.writeManifest(ctx, w.owner, &l.version, l.listed); err != nil {
-				return err
-			}
-		}
-		ops = append(append(ops, saveOps(l, old.Owners)...), catalog.Delete(live.Key))
-		if err := s.commit(ctx, []catalog.Cond{live.Same(), old.same, epoch.Same()}, ops...); !errors.Is(err, errRaced) {
-			return err
+	lender, err := w.store.load(ctx, segment.Background, signal.Ref{Name: l.Name, Version: before})
+	if err != nil {
+		return nil // copying will do
+	}
+	byBox := map[signal.Box]Piece{}
+	for _, p := range lender.listed {
+		byBox[p.Box] = p
+	}
+	var offers []Piece
+	var at []int
+	for _, i := range damaged {
+		if p, ok := byBox[pieces[i].Box]; ok && p.Sum == pieces[i].Sum {
+			offers, at = append(offers, p), append(at, i)
 		}
 	}
+	found, err := w.store.survey(ctx, offers, byName, everyNode)
+	for k, i := range at {
+		if err == nil && allSound(found[k]) {
+			pieces[i].Copies, changed = offers[k].Copies, append(changed, i)
+			w.relies = []catalog.Cond{lender.same}
+		}
+	}
+	return changed
 }

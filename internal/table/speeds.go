@@ -35,6 +35,8 @@ type speed struct {
 	cost      float64
 	busy      int
 	slowUntil time.Time
+	// shunnedUntil follows a stall or a failure, which is firmer evidence.
+	shunnedUntil time.Time
 }
 
 func newSpeeds(self int) *speeds {
@@ -78,7 +80,15 @@ func (s *speeds) begin(site Site, bytes int64) (end func(ok bool)) {
 func (s *speeds) shun(segment int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.of(segment).slowUntil = time.Now().Add(slowFor)
+	seg := s.of(segment)
+	seg.shunnedUntil = time.Now().Add(slowFor)
+	seg.slowUntil = seg.shunnedUntil
+}
+
+func (s *speeds) shunned(segment int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Now().Before(s.of(segment).shunnedUntil)
 }
 
 // state tells whether a segment is slow, and how many transfers it has in hand.

@@ -40,10 +40,10 @@ import (
 // Background intervals are multiples of Config.Pace.
 const (
 	defaultPace = 2 * time.Second
-	lostPaces   = 30  // a node that is down this long has its copies rebuilt
-	retryPaces  = 15  // between tries at a version that could not be mended
-	termPaces   = 300 // life of a sweep notice, and of an idle ingest's writer
-	scrubPaces  = 43200
+	lostPaces   = 30    // a node that is down this long has its copies rebuilt
+	retryPaces  = 15    // between tries at a version that could not be mended
+	termPaces   = 300   // life of a sweep notice, and of an idle ingest's writer
+	scrubPaces  = 43200 // for a pass over a node with many files
 )
 
 // bufferBudget bounds the memory of batches in hand, and again of pieces being copied.
