@@ -12,7 +12,7 @@ func (r *Row) filterInPlace(dst []complex64, src []byte, c signal.Coding, spec [
 	raw := signal.As[byte](dst[:r.Len()])
 	copier := func(toSamples bool) mover {
 		return func(work []Vec, from, columns int) {
-			copyRows(newGrid(work, raw[8*from:], 8, r.width, columns), toSamples)
+			newGrid(work, raw[8*from:], 8, r.width, columns).inBands(func(g grid) { copyRows(g, toSamples) })
 		}
 	}
 	r.outerForward(spec, src, c, copier(true))

@@ -181,8 +181,8 @@ func filterTaps(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]floa
 //go:norace
 //go:nocheckptr
 func copyRows(g grid, toSamples bool) {
-	for row := range g.rows {
-		for panel := range g.panels {
+	for panel := range g.panels {
+		for row := range g.rows {
 			v, from := g.at(row, panel, 8)
 			to := unsafe.Pointer(v)
 			if toSamples {

@@ -49,7 +49,7 @@ func Load(dst []Vec, src []byte, c signal.Coding, stride, width int) {
 	size := int(c.Bytes(1))
 	g := newGrid(dst, src, size, stride, width)
 	unpack := unpacker(c)
-	unpack(g)
+	g.inBands(unpack)
 	if rest := width % Lanes * size; rest > 0 {
 		var padded [VecBytes]byte
 		for i := range g.rows {
@@ -65,7 +65,7 @@ func Store(dst []complex64, src []Vec, stride, width int) {
 		return
 	}
 	g := newGrid(src, signal.As[byte](dst), 8, stride, width)
-	shuffles.pack(g)
+	g.inBands(shuffles.pack)
 	if rest := width % Lanes; rest > 0 {
 		var padded [Lanes]complex64
 		for i := range g.rows {
@@ -80,6 +80,7 @@ type grid struct {
 	vecs         *Vec
 	samples      unsafe.Pointer
 	rows, panels int
+	pitch        int // Vecs from one panel to the next
 	stride       int // bytes from one row of samples to the next
 }
 
@@ -89,12 +90,27 @@ func newGrid(vecs []Vec, samples []byte, size, stride, width int) grid {
 	if rows*panels != len(vecs) || stride < 0 || len(samples) < ((rows-1)*stride+width)*size {
 		panic(fmt.Sprintf("fft: %d Vecs do not match %d samples of stride %d and width %d", len(vecs), len(samples)/size, stride, width))
 	}
-	return grid{&vecs[0], address(samples), rows, width / Lanes, stride * size}
+	return grid{&vecs[0], address(samples), rows, width / Lanes, rows, stride * size}
+}
+
+// inBands gives a kernel four rows at a time. Kernels go panel by panel, so that
+// makes four sequential streams, which fetch faster than one or than many.
+func (g grid) inBands(kernel func(grid)) {
+	rows := 4
+	if g.panels <= 1 {
+		rows = g.rows
+	}
+	for top := 0; top < g.rows; top += rows {
+		band := g
+		band.vecs, band.samples = g.at(top, 0, 0)
+		band.rows = min(rows, g.rows-top)
+		kernel(band)
+	}
 }
 
 // at returns a row of a panel, and the address of its Lanes samples of this size.
 func (g *grid) at(row, panel, size int) (*Vec, unsafe.Pointer) {
-	return (*Vec)(unsafe.Add(unsafe.Pointer(g.vecs), (panel*g.rows+row)*VecBytes)), unsafe.Add(g.samples, row*g.stride+panel*Lanes*size)
+	return (*Vec)(unsafe.Add(unsafe.Pointer(g.vecs), (panel*g.pitch+row)*VecBytes)), unsafe.Add(g.samples, row*g.stride+panel*Lanes*size)
 }
 
 func unpacker(c signal.Coding) func(grid) {

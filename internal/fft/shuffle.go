@@ -30,8 +30,8 @@ func (s square) row(i, offset int) unsafe.Pointer {
 var shuffles = shuffler{unpackReal[int8], unpackComplex[int8], unpackComplex[float32], pack, transpose}
 
 func unpackReal[T int8 | float32](g grid) {
-	for row := range g.rows {
-		for panel := range g.panels {
+	for panel := range g.panels {
+		for row := range g.rows {
 			v, p := g.at(row, panel, int(unsafe.Sizeof(T(0))))
 			for l, x := range (*[Lanes]T)(p) {
 				v.Re[l], v.Im[l] = float32(x), 0
@@ -41,8 +41,8 @@ func unpackReal[T int8 | float32](g grid) {
 }
 
 func unpackComplex[T int8 | float32](g grid) {
-	for row := range g.rows {
-		for panel := range g.panels {
+	for panel := range g.panels {
+		for row := range g.rows {
 			v, p := g.at(row, panel, 2*int(unsafe.Sizeof(T(0))))
 			for l, x := range (*[Lanes][2]T)(p) {
 				v.Re[l], v.Im[l] = float32(x[0]), float32(x[1])
@@ -52,8 +52,8 @@ func unpackComplex[T int8 | float32](g grid) {
 }
 
 func pack(g grid) {
-	for row := range g.rows {
-		for panel := range g.panels {
+	for panel := range g.panels {
+		for row := range g.rows {
 			v, p := g.at(row, panel, 8)
 			for l := range Lanes {
 				(*[Lanes]complex64)(p)[l] = v.At(l)

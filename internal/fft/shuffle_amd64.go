@@ -31,8 +31,8 @@ var (
 //go:norace
 //go:nocheckptr
 func unpackComplexInt8x16(g grid) {
-	for row := range g.rows {
-		for panel := range g.panels {
+	for panel := range g.panels {
+		for row := range g.rows {
 			v, p := g.at(row, panel, 2)
 			pairs := (*archsimd.Int16x16)(p).ExtendToInt32()
 			pairs.ShiftAllLeft(24).ShiftAllRight(24).ConvertToFloat32().StoreArray(&v.Re)
@@ -45,8 +45,8 @@ func unpackComplexInt8x16(g grid) {
 //go:nocheckptr
 func unpackComplex64x16(g grid) {
 	even, odd := archsimd.LoadUint32x16Array(&unzipEven), archsimd.LoadUint32x16Array(&unzipOdd)
-	for row := range g.rows {
-		for panel := range g.panels {
+	for panel := range g.panels {
+		for row := range g.rows {
 			v, p := g.at(row, panel, 8)
 			x := (*[2]archsimd.Float32x16)(p)
 			low, high := x[0], x[1]
@@ -60,8 +60,8 @@ func unpackComplex64x16(g grid) {
 //go:nocheckptr
 func packx16(g grid) {
 	low, high := archsimd.LoadUint32x16Array(&zipLow), archsimd.LoadUint32x16Array(&zipHigh)
-	for row := range g.rows {
-		for panel := range g.panels {
+	for panel := range g.panels {
+		for row := range g.rows {
 			v, p := g.at(row, panel, 8)
 			re, im := archsimd.LoadFloat32x16Array(&v.Re), archsimd.LoadFloat32x16Array(&v.Im)
 			x := (*[2]archsimd.Float32x16)(p)
@@ -101,8 +101,8 @@ func eights[T any](p *T) *[4]archsimd.Float32x8 { return (*[4]archsimd.Float32x8
 //go:nocheckptr
 func unpackInt8x8(g grid) {
 	var zero archsimd.Float32x8
-	for row := range g.rows {
-		for panel := range g.panels {
+	for panel := range g.panels {
+		for row := range g.rows {
 			v, p := g.at(row, panel, 1)
 			words, y := (*archsimd.Int8x16)(p).ExtendToInt16(), eights(v)
 			y[0], y[1] = words.GetLo().ExtendToInt32().ConvertToFloat32(), words.GetHi().ExtendToInt32().ConvertToFloat32()
@@ -114,8 +114,8 @@ func unpackInt8x8(g grid) {
 //go:norace
 //go:nocheckptr
 func unpackComplexInt8x8(g grid) {
-	for row := range g.rows {
-		for panel := range g.panels {
+	for panel := range g.panels {
+		for row := range g.rows {
 			v, p := g.at(row, panel, 2)
 			x, y := (*[2]archsimd.Int16x8)(p), eights(v)
 			for h := range 2 {
@@ -139,8 +139,8 @@ func zipHalves(a, b archsimd.Float32x8) (_, _ archsimd.Float32x8) {
 //go:norace
 //go:nocheckptr
 func unpackComplex64x8(g grid) {
-	for row := range g.rows {
-		for panel := range g.panels {
+	for panel := range g.panels {
+		for row := range g.rows {
 			v, p := g.at(row, panel, 8)
 			x, y := eights((*Vec)(p)), eights(v)
 			for h := range 2 {
@@ -154,8 +154,8 @@ func unpackComplex64x8(g grid) {
 //go:norace
 //go:nocheckptr
 func packx8(g grid) {
-	for row := range g.rows {
-		for panel := range g.panels {
+	for panel := range g.panels {
+		for row := range g.rows {
 			v, p := g.at(row, panel, 8)
 			x, y := eights(v), eights((*Vec)(p))
 			for h := range 2 {
