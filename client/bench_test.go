@@ -48,3 +48,27 @@ func BenchmarkClient(b *testing.B) {
 		}
 	})
 }
+
+func BenchmarkStripedRead(b *testing.B) {
+	ctx, c := b.Context(), clustertest.Start(b, 4, 4).Client()
+	newNoise(128<<20, 1).ingest(b, c, "in")
+	request := dedisperse("in", 5, "out")
+	request.Method = "transpose"
+	_, err := c.Run(ctx, request, nil)
+	expect(b, err, nil)
+	info, err := c.Info(ctx, "out")
+	expect(b, err, nil)
+	for _, samples := range []int64{1 << 20, 1 << 24} {
+		for _, cut := range []int64{0, info.Stride} {
+			b.Run(fmt.Sprintf("samples=%d/stride=%d", samples, cut), func(b *testing.B) {
+				s, box := info.Signal, info.Range(0, samples)
+				s.Stride = cut
+				dst := make([]byte, s.BoxBytes(box))
+				b.SetBytes(int64(len(dst)))
+				for b.Loop() {
+					expect(b, c.Read(ctx, s, box, dst), nil)
+				}
+			})
+		}
+	}
+}

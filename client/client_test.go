@@ -76,6 +76,7 @@ func TestOnOneCluster(t *testing.T) {
 		"any box reads back":                 anyBoxReadsBack,
 		"an ingest resumes":                  anIngestResumes,
 		"a source of unknown length":         aSourceOfUnknownLength,
+		"a striped result reads back":        aStripedResultReadsBack,
 		"a key names one job":                aKeyNamesOneJob,
 		"a reader sees whole versions":       aReaderSeesWholeVersions,
 		"the synthetic pulses":               theSyntheticPulses,
@@ -164,6 +165,26 @@ func aSourceOfUnknownLength(t *testing.T, cluster *clustertest.Cluster) {
 			t.Fatalf("%+v, %v", info, err)
 		}
 		n.matches(t, c, info.Signal, info.Range(0, samples))
+	}
+}
+
+func aStripedResultReadsBack(t *testing.T, cluster *clustertest.Cluster) {
+	c := cluster.Client()
+	newNoise(1<<21, 12).ingest(t, c, "striped.in")
+	request := dedisperse("striped.in", 5, "striped")
+	request.Method = "transpose"
+	_, err := c.Run(t.Context(), request, nil)
+	expect(t, err, nil)
+	info, err := c.Info(t.Context(), "striped")
+	if err != nil || info.Stride == 0 {
+		t.Fatalf("the result is not in stripes: %+v, %v", info.Signal, err)
+	}
+	byTime := info.Signal
+	byTime.Stride = 0
+	for _, box := range []client.Box{info.Range(0, info.Samples), {Stream: 1, Streams: 1, From: 12345, To: 700001}} {
+		if !bytes.Equal(read(t, c, info.Signal, box), read(t, c, byTime, box)) {
+			t.Errorf("%+v differs when cut along the stripes", box)
+		}
 	}
 }
 

@@ -4,13 +4,17 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
 
 const (
@@ -30,22 +34,57 @@ func (c *Client) Read(ctx context.Context, s Signal, box Box, dst []byte) error 
 	if int64(len(dst)) < size {
 		return errs.Invalid.Errorf("the samples take %d bytes, and there is room for %d", size, len(dst))
 	}
-	nodes := c.nodes()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReads)
-	turn := rand.IntN(len(nodes))
-	for part := range s.Parts(box, max(leastPart, min(size/parallelReads, api.PartBytes))) {
+	nodes := c.nodes()
+	var turn atomic.Int64
+	turn.Store(rand.Int64N(int64(len(nodes))))
+	fetch := func(part Box, into []byte) error {
 		preferred := anyNode
-		if turn++; size > leastPart {
-			preferred = nodes[turn%len(nodes)]
+		if size > leastPart {
+			preferred = nodes[int(turn.Add(1))%len(nodes)]
 		}
-		into := dst[:s.BoxBytes(part)]
-		dst = dst[len(into):]
+		return c.retry(ctx, reading, preferred, func(node int) error { return c.readPart(ctx, node, s, part, into) })
+	}
+	limit := max(leastPart, min(size/parallelReads, api.PartBytes))
+	if s.Stride == 0 || box.Stride != 0 || size <= limit || box.Len() < s.Stride {
+		for part := range s.Parts(box, limit) {
+			into := dst[:s.BoxBytes(part)]
+			dst = dst[len(into):]
+			group.Go(func() error { return fetch(part, into) })
+		}
+		return group.Wait()
+	}
+	for part := range stripes(s, box, limit) {
 		group.Go(func() error {
-			return c.retry(ctx, reading, preferred, func(node int) error { return c.readPart(ctx, node, s, part, into) })
+			samples := memory.Get(int(s.BoxBytes(part)))
+			defer samples.Release()
+			if err := fetch(part, samples.Bytes); err != nil {
+				return err
+			}
+			signal.Copy(dst, box, samples.Bytes, part, s.Coding.Plain().Bytes(1))
+			return nil
 		})
 	}
 	return group.Wait()
+}
+
+// stripes cuts a contiguous box along the stripes in which s is stored, into
+// parts of about limit bytes. Cut by time, every part would take a sliver from
+// every row.
+func stripes(s Signal, box Box, limit int64) iter.Seq[Box] {
+	run := max(1, limit/(s.BoxBytes(box)/box.Len())/(box.Len()/s.Stride+1))
+	return func(yield func(Box) bool) {
+		for offset := int64(0); offset < s.Stride; offset += run {
+			stripe := box
+			stripe.Stride, stripe.Offset, stripe.Run = s.Stride, offset, min(run, s.Stride-offset)
+			for part := range s.Parts(stripe, api.PartBytes) {
+				if !yield(part) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Reader returns Read for one version.

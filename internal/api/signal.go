@@ -33,6 +33,8 @@ type Signal struct {
 	Rows     int64  `json:"rows"`
 	Bytes    int64  `json:"bytes"`    // of one copy
 	Checksum string `json:"checksum"` // 16 hexadecimal digits
+	// Stride is set if rows are stripes: runs of samples this far apart.
+	Stride int64 `json:"stride,omitempty"`
 	// Open marks an unfinished ingest. Samples, Rows, Bytes and Checksum are
 	// then those of its unbroken prefix.
 	Open    bool        `json:"open"`

@@ -110,6 +110,7 @@ func tally(sig *api.Signal, pieces []Piece) {
 	sig.Rows, sig.Bytes = 0, 0
 	for _, p := range pieces {
 		sig.Rows, sig.Bytes, sum = sig.Rows+int64(p.Box.Streams), sig.Bytes+p.Size, sum+p.Sum
+		sig.Stride = max(sig.Stride, p.Box.Stride)
 	}
 	sig.Checksum = fmt.Sprintf("%016x", sum)
 }
