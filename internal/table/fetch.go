@@ -44,7 +44,7 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 		request := getRequest{sel, from, class, totalLen(parts)}
 		end := s.reads.begin(from.Site, request.Left)
 		var err error
-		parts, err = s.get(attempt, request, parts)
+		parts, err = s.get(attempt, parts, request)
 		slow := attempt.Err() != nil
 		cancel()
 		end(err == nil)

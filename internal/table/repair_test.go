@@ -232,3 +232,15 @@ func TestReadersSeeNoChangeThroughMoves(t *testing.T) {
 	c.eventually(c.settled)
 	c.must(matches(c.ctx, early, src, early.Range(0, early.Samples)))
 }
+
+func TestSliversFallBackToTheirOtherCopies(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), tiny(1)
+	c.commit(Register("job"))
+	r := c.result("job", "x", src, 0, 0, 0, 1, 1, 2)
+	c.must(second(c.publish("job", r)))
+	for _, p := range r.Pieces[1:] {
+		c.rot(p.Copies[0], 5)
+	}
+	c.must(c.reads("x", src))
+}

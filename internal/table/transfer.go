@@ -185,16 +185,17 @@ func (r getRequest) spans() []segment.Span {
 	return spans[i:]
 }
 
-// get fills parts from one copy, and returns what it did not reach.
-func (s *Store) get(ctx context.Context, r getRequest, parts [][]byte) (left [][]byte, err error) {
-	if r.Copy.Node == s.self {
-		return lend(ctx, parts, func(l *loan) error { return s.getLocal(ctx, r, l) })
+// get fills parts from some copies on one node, and returns what it did not reach.
+func (s *Store) get(ctx context.Context, parts [][]byte, requests ...getRequest) (left [][]byte, err error) {
+	node := requests[0].Copy.Node
+	if node == s.self {
+		return lend(ctx, parts, func(l *loan) error { return s.getLocal(ctx, requests, l) })
 	}
-	request, err := json.Marshal(r)
+	request, err := json.Marshal(requests)
 	if err != nil {
 		return parts, err
 	}
-	reply, err := s.peers.Do(ctx, r.Copy.Node, http.MethodPost, getPath, request)
+	reply, err := s.peers.Do(ctx, node, http.MethodPost, getPath, request)
 	if err != nil {
 		return parts, err
 	}
@@ -208,29 +209,38 @@ func (s *Store) get(ctx context.Context, r getRequest, parts [][]byte) (left [][
 	return nil, nil
 }
 
-func (s *Store) getLocal(ctx context.Context, r getRequest, w io.Writer) error {
-	seg, err := s.local(r.Copy.Segment)
-	if err != nil {
-		return err
+func (s *Store) getLocal(ctx context.Context, requests []getRequest, w io.Writer) error {
+	for _, r := range requests {
+		seg, err := s.local(r.Copy.Segment)
+		if err != nil {
+			return err
+		}
+		if err := seg.Read(ctx, r.Class, r.Copy.File, r.Size, r.spans(), w); err != nil {
+			return err
+		}
 	}
-	return seg.Read(ctx, r.Class, r.Copy.File, r.Size, r.spans(), w)
+	return nil
 }
 
 var gatherers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 64<<10) }}
 
 func (s *Store) serveGet(w http.ResponseWriter, r *http.Request) {
-	var request getRequest
-	if err := json.NewDecoder(r.Body).Decode(&request); err != nil {
+	var requests []getRequest
+	if err := json.NewDecoder(r.Body).Decode(&requests); err != nil {
 		errs.Write(w, errs.Invalid.Errorf("malformed read: %w", err))
 		return
 	}
 	_, _ = io.Copy(io.Discard, r.Body) // only then does net/http notice a caller that leaves
-	w.Header().Set("Content-Length", strconv.FormatInt(request.Left, 10))
+	var size int64
+	for _, request := range requests {
+		size += request.Left
+	}
+	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
 	sent := &noting{w: w}
 	out := gatherers.Get().(*bufio.Writer) // joins short runs into one TLS record
 	defer gatherers.Put(out)
 	out.Reset(sent)
-	err := s.getLocal(r.Context(), request, out)
+	err := s.getLocal(r.Context(), requests, out)
 	if err == nil {
 		err = out.Flush()
 	}
