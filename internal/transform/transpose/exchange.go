@@ -40,7 +40,7 @@ func (p *program) newExchange(m *matrix, series int, c signal.Coding) *exchange 
 // packed returns the bytes of one row of a panel.
 func (x *exchange) packed(panel int) int {
 	_, width := x.panels.span(panel)
-	return ceilDiv(width, fft.Block) * wire.bytes
+	return ceilDiv(width, fft.Block) * fft.PackedBytes
 }
 
 // segment returns one row of one series, in the tile of its band.
@@ -79,7 +79,7 @@ func (t *task) bandEnd(x *exchange) end {
 		t.spend(x.series*rows*x.panels.total, packSeconds)
 	}
 	return end{t, x, first, rows, x.panels.parts(), func(panel int) int { return x.tileBytes(panel, t.part) },
-		x.series * rows * ceilDiv(x.panels.total, fft.Block) * wire.bytes}
+		x.series * rows * ceilDiv(x.panels.total, fft.Block) * fft.PackedBytes}
 }
 
 func (e end) outbox() [][]byte {
@@ -166,7 +166,7 @@ func (t *task) sendPanels(x *exchange) func(series int, fill func(panel []byte) 
 				plan.Forward(strip)
 				plan.Twiddle(strip, int64(column), w.size, false)
 			}
-			wire.pack(segments, at/fft.Block*wire.bytes, work, x.order())
+			fft.Pack(segments, at/fft.Block*fft.PackedBytes, work, x.order())
 		})
 		if err := t.ctx.Err(); err != nil {
 			return err
@@ -210,7 +210,7 @@ func (t *task) receivePanels(x *exchange, slots int) panelReceiver {
 		}
 		plan, panel, segments := x.columns(), nth(panels, slot, rows*e.count), e.segments(in.tiles, series)
 		batches(func(work []fft.Vec, at, columns int) {
-			wire.unpack(work, x.order(), segments, at/fft.Block*wire.bytes)
+			fft.Unpack(work, x.order(), segments, at/fft.Block*fft.PackedBytes)
 			used := ceilDiv(columns, fft.Lanes)
 			for i := range used {
 				plan.Twiddle(nth(work, i, rows), int64(e.first+at+i*fft.Lanes), x.weights().size, true)
@@ -240,7 +240,7 @@ func (e end) chunks() func(tiles [][]byte, series, row int, visit func(work []ff
 			segment := e.x.segment(tile, panel, series, row)
 			for at := 0; at < width; at += chunkColumns {
 				columns := min(chunkColumns, width-at)
-				visit(work[:ceilDiv(columns, fft.Block)*fft.Block/fft.Lanes], segment[at/fft.Block*wire.bytes:], first+at, columns)
+				visit(work[:ceilDiv(columns, fft.Block)*fft.Block/fft.Lanes], segment[at/fft.Block*fft.PackedBytes:], first+at, columns)
 			}
 		}
 	}
@@ -261,7 +261,7 @@ func (t *task) receiveRows(x *exchange) func(series, row int) ([]byte, signal.Co
 			return nil, signal.Coding{}, err
 		}
 		chunks(in.tiles, series, row, func(work []fft.Vec, packed []byte, at, columns int) {
-			wire.unpack(work, []int32{0}, [][]byte{packed}, 0)
+			fft.Unpack(work, []int32{0}, [][]byte{packed}, 0)
 			fft.Store(z[at:], work[:ceilDiv(columns, fft.Lanes)], 0, columns)
 		})
 		sum, energy := x.weights().row(z, row, scratch)
@@ -292,7 +292,7 @@ func (t *task) sendRows(x *exchange) func(series, row int, fill func(z []complex
 			used := ceilDiv(columns, fft.Lanes)
 			fft.Load(work[:used], signal.As[byte](z[at:]), signal.Complex64, 0, columns)
 			clear(work[used:])
-			wire.pack([][]byte{packed}, 0, work, []int32{0})
+			fft.Pack([][]byte{packed}, 0, work, []int32{0})
 		})
 		return t.ctx.Err()
 	}

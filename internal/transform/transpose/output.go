@@ -32,7 +32,7 @@ func (p *program) newOutput(columns split) *output {
 func (p *program) addInverse(x *exchange, polish func(t *task, panel []complex64)) {
 	out, frame := p.newOutput(p.panels), frameOf(p.recipe)
 	out.settledLater = polish == nil
-	if !p.whole && (p.panels.total%frame != 0 || p.panels.width%frame != 0 || contiguous) {
+	if !p.whole && (p.panels.total%frame != 0 || p.panels.width%frame != 0) {
 		samples := 0
 		for _, r := range p.recipe.Results {
 			samples = max(samples, int(r.Samples))
