@@ -23,8 +23,8 @@ const (
 )
 
 // Pack writes some panels, which lie end to end, as one packed block for every
-// four of them. Row order[i] of the panels goes to rows[i], from byte at on. The
-// numbers must be finite. The packed form is the same on every machine.
+// four of them. order lists all their rows, and rows[i] takes row order[i], from
+// byte at on. The numbers must be finite. The packed form is the same on every machine.
 func Pack(rows [][]byte, at int, panels []Vec, order []int32) {
 	pairBlocks(rows, at, panels, order, true)
 }
@@ -43,11 +43,11 @@ type blockPair struct{ packed, vec unsafe.Pointer }
 func pairBlocks(rows [][]byte, at int, panels []Vec, order []int32, pack bool) {
 	var run [blockRun]blockPair
 	n, height, blocks := 0, len(order), len(panels)/(4*len(order))
-	for i, row := range order {
+	for i, row := range order[:len(rows)] {
 		packed := rows[i][at : at+blocks*PackedBytes]
 		for b := range blocks {
 			run[n] = blockPair{unsafe.Pointer(&packed[b*PackedBytes]), unsafe.Pointer(&panels[4*b*height:][:height][row])}
-			if n++; n < blockRun && (i < height-1 || b < blocks-1) {
+			if n++; n < blockRun && (i < len(rows)-1 || b < blocks-1) {
 				continue
 			}
 			if pack {

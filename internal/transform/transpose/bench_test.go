@@ -114,9 +114,10 @@ func BenchmarkStages(b *testing.B) {
 		{"prime", dedisperse(transform.Wrap, 1), 1<<24 - 3, 1, 64},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			benchmark(b, plan(b, c.args, c.samples, c.nchan, flow.Shape{Tasks: c.tasks}))
+			benchmark(b, plan(b, c.args, signal.ComplexInt8, c.samples, c.nchan, flow.Shape{Tasks: c.tasks}))
 		})
 	}
+	b.Run("real", func(b *testing.B) { benchmark(b, plan(b, trim, signal.Int8, 1<<27, 1, flow.Shape{Tasks: 64})) })
 }
 
 func BenchmarkNew(b *testing.B) {

@@ -36,7 +36,7 @@ const (
 )
 
 func (p *program) planBluestein() {
-	r, m := p.recipe, p.newMatrix(p.panels)
+	r, m := p.recipe, p.newMatrix(p.panels, p.rows)
 	sign, parts := int64(forwardSign), 1 // series for each stream
 	if r.Args.Op == transform.IFFT {
 		sign = inverseSign
@@ -100,7 +100,7 @@ func sweep(run []complex64, n int, sign, length int64, gain float64) {
 // sendKernel sends conj(c[n]) for -L < n < L, wrapped round, and scaled for the
 // unscaled inverse. Where the two ends don't meet it is zero.
 func (t *task) sendKernel(send func(int, func([]byte) error) error, sign int64) error {
-	length, size := t.recipe.Length, int64(t.bands.total*t.panels.total)
+	length, size := t.recipe.Length, int64(t.rows*t.panels.total)
 	stripe := t.panels.stripe(t.part, size)
 	return send(0, func(bytes []byte) error {
 		panel := signal.As[complex64](bytes)

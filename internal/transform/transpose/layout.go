@@ -67,7 +67,9 @@ type layout struct {
 	width  int   // streams in a unit
 	groups split // of the units
 	whole  bool
-	// The matrix is bands.total by panels.total. It is one row if whole is set.
+	rows   int // 1 if whole is set
+	// The bands may cover only the first half of the rows. Those of a real signal's
+	// spectrum mirror each other, so the task that has row k also makes row R-k.
 	panels, bands split
 }
 
@@ -97,7 +99,7 @@ func matrixSize(r *transform.Recipe) int {
 // wholeLayout gives each of about so many tasks some whole units.
 func wholeLayout(r *transform.Recipe, tasks int) layout {
 	width, size := unitWidth(r), matrixSize(r)
-	return layout{width, newSplit(r.Input.Streams()/width, tasks, 1), true, split{size, size}, split{1, 1}}
+	return layout{width, newSplit(r.Input.Streams()/width, tasks, 1), true, 1, split{size, size}, split{1, 1}}
 }
 
 // splitLayout cuts each unit into about so many parts.
@@ -108,7 +110,17 @@ func splitLayout(r *transform.Recipe, parts int) layout {
 	if frame := frameOf(r); size/rows%frame == 0 && size/rows/frame >= parts {
 		grain = max(grain, frame) // so that frames can be detected where they are made
 	}
-	return layout{width, split{r.Input.Streams() / width, 1}, false, newSplit(size/rows, parts, grain), newSplit(rows, parts, 1)}
+	banded := rows
+	if isFolded(r) {
+		banded = rows/2 + 1
+	}
+	return layout{width, split{r.Input.Streams() / width, 1}, false, rows, newSplit(size/rows, parts, grain), newSplit(banded, parts, 1)}
+}
+
+// isFolded reports whether half the rows stand for all. A stored response rules
+// that out, because a band and its mirror image are not one stripe of it.
+func isFolded(r *transform.Recipe) bool {
+	return r.Halved() && r.Response == nil && fft.Smooth(r.Length)
 }
 
 // frameOf returns the number of consecutive samples that an output needs at once.
@@ -126,6 +138,9 @@ func chooseRows(r *transform.Recipe, size, parts int) int {
 	ideal := max(parts, min(max(size/cachedRow, leastRows), cachedRows), size/maxRow)
 	if r.Args.Op != transform.Dedisperse && fft.Smooth(r.Length) {
 		ideal = max(ideal, min(leastSpectrumRun*parts, int(math.Sqrt(float64(size)))))
+	}
+	if isFolded(r) {
+		ideal = max(ideal, 2*parts)
 	}
 	ideal = max(1, min(ideal, size/(fft.Block*parts)))
 

@@ -46,7 +46,6 @@ func (p *program) addInverse(x *exchange, polish func(t *task, panel []complex64
 	}
 }
 
-
 func (t *task) finishResults(x *exchange, out *output, polish func(*task, []complex64)) func() error {
 	receive, put := t.receivePanels(x, t.width), t.deliver(out)
 	panels := make([][]complex64, t.width)

@@ -1,8 +1,6 @@
 package transpose
 
 import (
-	"math/cmplx"
-
 	"github.com/kestrel-ridge/chirpdb/internal/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/transform"
@@ -18,14 +16,14 @@ const (
 
 // planSmooth lays out the steps for a length of the form 2^a 3^b 5^c.
 func (p *program) planSmooth() {
-	r, m := p.recipe, p.newMatrix(p.panels)
+	r, m := p.recipe, p.newMatrix(p.panels, p.rows)
 	var forward *exchange
 	if r.Args.Op == transform.IFFT {
 		p.gatherAs(theSignal, p.bands)
 	} else {
 		wide := m
 		if r.Halved() {
-			wide = p.newMatrix(p.panels.times(2))
+			wide = p.newMatrix(p.panels.times(2), p.bands.total)
 		}
 		p.gatherAs(theSignal, wide.panels)
 		forward = p.newExchange(wide, p.width, r.Input.Coding.Plain())
@@ -58,9 +56,8 @@ func (t *task) sendInput(x *exchange) func() error {
 
 // spendOnRows declares so many transforms of each row of the task's band.
 func (t *task) spendOnRows(m *matrix, transforms int, secondsMore float64) {
-	_, rows := m.bands.span(t.part)
 	n := m.panels.total
-	t.spend(transforms*rows*n, fft.Seconds(n)/float64(n)+checkSeconds+secondsMore)
+	t.spend(transforms*m.height(t.part)*n, fft.Seconds(n)/float64(n)+checkSeconds+secondsMore)
 }
 
 // finishSpectrum does the second half of a forward transform. A band's rows are
@@ -129,36 +126,59 @@ func (t *task) spectra(x *exchange, m *matrix) func(stream, row int) (spectrum, 
 		}
 	}
 
-	var spec []fft.Vec
-	var bins []complex64
-	n, halved, fused := m.panels.total, t.recipe.Halved(), len(t.recipe.Results) == 1
-	if halved || !fused {
-		spec = t.vecs(x.rowSize)
-	}
-	if halved {
-		bins = t.numbers(2 * n)
-		t.spend(t.width*t.bands.width*n, orderSeconds)
-	}
 	receive := t.receiveRows(x)
 	t.spendOnRows(x.matrix, t.width, 0)
-	return func(stream, row int) (spectrum, error) {
-		src, coding, err := receive(stream, row)
-		switch {
-		case err != nil:
-			return nil, err
-		case halved:
-			// Keep the first half of the bins, rotated by half of that.
-			err := x.row().Forward(spec, src, coding, func(piece fft.Piece) { piece.Store(bins) })
-			copy(bins[n:], bins[:n/2])
-			return fromBins(signal.As[byte](bins[n/2:]), signal.Complex64), err
-		case fused:
+	if t.recipe.Halved() {
+		centred := t.centredBins(x, receive)
+		return func(stream, row int) (spectrum, error) {
+			bins, err := centred(stream, row)
+			return fromBins(signal.As[byte](bins), signal.Complex64), err
+		}
+	}
+	if len(t.recipe.Results) == 1 {
+		return func(stream, row int) (spectrum, error) {
+			src, coding, err := receive(stream, row)
 			return func(dst []complex64, times func(fft.Piece, []fft.Vec)) error {
 				return m.row().Filter(dst, src, coding, work, func(piece fft.Piece) { times(piece, piece.Data) })
-			}, nil
+			}, err
+		}
+	}
+	shared := t.vecs(m.rowSize)
+	return func(stream, row int) (spectrum, error) {
+		src, coding, err := receive(stream, row)
+		if err == nil {
+			err = m.row().Forward(shared, src, coding, nil)
 		}
 		return func(dst []complex64, times func(fft.Piece, []fft.Vec)) error {
-			return m.row().Inverse(dst, work, func(piece fft.Piece) { times(piece, piece.Of(spec)) })
-		}, m.row().Forward(spec, src, coding, nil)
+			return m.row().Inverse(dst, work, func(piece fft.Piece) { times(piece, piece.Of(shared)) })
+		}, err
+	}
+}
+
+// centredBins returns a function that gives the bins that stand for one row of a
+// Halved input: the first half of the row's own, rotated by half of that. A row
+// past the bands must be asked for just after its mirror image.
+func (t *task) centredBins(x *exchange, receive rowReceiver) func(stream, row int) ([]complex64, error) {
+	n := x.panels.total / 2
+	spec, all, centred := t.vecs(x.rowSize), t.numbers(2*n), t.numbers(n)
+	t.spend(t.width*x.height(t.part)*2*n, orderSeconds)
+	return func(stream, row int) ([]complex64, error) {
+		kept := all[:n]
+		if row < x.bands.total {
+			src, coding, err := receive(stream, row)
+			if err == nil {
+				err = x.row().Forward(spec, src, coding, func(piece fft.Piece) { piece.Store(all) })
+			}
+			if err != nil {
+				return nil, err
+			}
+		} else {
+			for i, bin := range all[n:] {
+				kept[n-1-i] = complex(real(bin), -imag(bin))
+			}
+		}
+		copy(centred[copy(centred, kept[n/2:]):], kept)
+		return centred, nil
 	}
 }
 
@@ -211,55 +231,15 @@ func (t *task) filterRows(forward, back *exchange) func() error {
 	}
 	return func() error {
 		for i := range t.width * rows {
-			if err := filter(i/rows, first+i%rows); err != nil {
+			stream, row := i/rows, first+i%rows
+			err := filter(stream, row)
+			if from, to := back.mirrored(t.part); err == nil && from <= row && row < to {
+				err = filter(stream, t.rows-row)
+			}
+			if err != nil {
 				return err
 			}
 		}
 		return nil
 	}
-}
-
-// chirp returns a result's chirp for one of the current unit's streams. It also
-// rotates the result to start at sample 0, so that whatever is trimmed, frames
-// and stripes start together.
-func (t *task) chirp(result, stream int) (c transform.Chirp) {
-	r := &t.recipe.Results[result]
-	if r.Chirps != nil {
-		c = r.Chirps[t.stream(stream)/t.recipe.Input.NPol]
-	}
-	c.Shift += r.First
-	return c
-}
-
-// rowChirp multiplies one row's spectrum by a chirp and 1/Length. It checks the
-// product at one random bin against scalar float64 arithmetic.
-type rowChirp struct {
-	fft.Chirp
-	vec, lane int
-	want      complex128
-	right     bool
-}
-
-func (t *task) newRowChirp(plan *proof.Row, result, stream, row int) *rowChirp {
-	c, n := t.chirp(result, stream), t.recipe.Length
-	r := &rowChirp{Chirp: fft.Chirp{
-		A: c.A, B: c.B, Phase: c.Phase, Delay: c.Delay, Shift: c.Shift,
-		Length: n, First: int64(row), Stride: int64(t.bands.total), Gain: 1 / float32(n),
-	}}
-	bin := proof.Rand(t.seed, result, t.stream(stream), row).IntN(plan.Len())
-	r.vec, r.lane = plan.Locate(bin)
-	r.want = c.At(r.First+r.Stride*int64(bin), n) / complex(float64(n), 0)
-	return r
-}
-
-func (r *rowChirp) apply(piece fft.Piece, from []fft.Vec) {
-	i := r.vec - piece.At
-	if i < 0 || i >= len(from) {
-		piece.Chirp(from, &r.Chirp)
-		return
-	}
-	want := r.want * complex128(from[i].At(r.lane))
-	piece.Chirp(from, &r.Chirp)
-	// At a billion turns, two float64 phases can differ by half the usual tolerance.
-	r.right = proof.Agree(complex128(piece.Data[i].At(r.lane)), want, 10*cmplx.Abs(want))
 }

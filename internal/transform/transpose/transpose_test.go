@@ -93,6 +93,15 @@ func names(stages []flow.Stage) (all []string) {
 	return all
 }
 
+func TestRealSamplesSendHalfTheirRows(t *testing.T) {
+	for _, length := range []int64{2 * 2187, 2 * 3125, 6000, 1 << 14} { // odd and even numbers of rows
+		outcome, _ := newJob(dedisperse(transform.Wrap, 1, -2), 5, record(signal.Int8, 2*length, 1, 1, noise(1, 20))).verify(t)
+		if forward, back := outcome.Used[1].KeepBytes, outcome.Used[2].KeepBytes/2; 4*forward > 5*back {
+			t.Errorf("length %d: %d bytes went forward, and %d came back", length, forward, back)
+		}
+	}
+}
+
 func TestFineChannelsOfAPrimeLength(t *testing.T) {
 	args := dedisperse(transform.Wrap, 2, 1)
 	args.Output, args.Channels, args.Products = signal.Filterbank, 1024, 4
@@ -131,6 +140,7 @@ func TestStagesSayWhatTasksDo(t *testing.T) {
 	for _, j := range []job{
 		newJob(dedisperse(transform.Trim, 50, 20), 12, long),
 		newJob(dedisperse(transform.Trim, 1), 12, many),
+		newJob(dedisperse(transform.Trim, 1), 12, record(signal.Int8, 1<<19, 1, 1, noise(1, 20))),
 		newJob(transform.Args{Op: transform.Filter}, 12, prime, prime),
 	} {
 		outcome, _ := j.verify(t)
@@ -164,8 +174,8 @@ func TestTaskMemoryWinsOverTasks(t *testing.T) {
 }
 
 // plan builds a program for a signal that is never read.
-func plan(t testing.TB, args transform.Args, samples int64, nchan int, shape flow.Shape) *program {
-	in := record(signal.ComplexInt8, 0, nchan, 1, nil)
+func plan(t testing.TB, args transform.Args, c signal.Coding, samples int64, nchan int, shape flow.Shape) *program {
+	in := record(c, 0, nchan, 1, nil)
 	in.Meta.Samples = samples
 	shape.Stored = [][]signal.Box{in.Boxes(4 << 20 / int64(nchan))}
 	return job{args, []flowtest.Signal{in}, shape}.build(t)
@@ -186,7 +196,7 @@ func TestLargeJobsAreCutAsAsked(t *testing.T) {
 		{1 << 26, 8, 1200, 4, 256},
 		{1 << 18, 4096, 1200, 2, 1 << 18},
 	} {
-		p := plan(t, dedisperse(transform.Trim, 10), c.samples, c.nchan, flow.Shape{Tasks: c.tasks, TaskMemory: 256 << 20})
+		p := plan(t, dedisperse(transform.Trim, 10), signal.ComplexInt8, c.samples, c.nchan, flow.Shape{Tasks: c.tasks, TaskMemory: 256 << 20})
 		for _, stage := range p.Stages()[1:] {
 			if len(p.stages) != c.stages || 3*stage.Tasks < 2*c.tasks || 2*stage.Tasks > 3*c.tasks || p.panels.width < c.leastRun {
 				t.Errorf("%+v: %d stages, runs of %d, and %+v", c, len(p.stages), p.panels.width, stage)

@@ -3,39 +3,12 @@ package transpose
 import (
 	"math"
 	"math/cmplx"
-	"sync"
 
 	"gonum.org/v1/gonum/dsp/fourier"
 
 	"github.com/kestrel-ridge/chirpdb/internal/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/transform/proof"
 )
-
-// matrix is a shape of transform, with the tables that its tasks share.
-type matrix struct {
-	panels, bands split
-	rowSize       int // of a spectrum of one row
-	row           func() *proof.Row
-	columns       func() *fft.Columns
-	order         func() []int32 // where each bin is in the spectrum of a column
-	weights       func() *weights
-}
-
-func (p *program) newMatrix(panels split) *matrix {
-	rows, columns, seed := p.bands.total, panels.total, p.seed
-	m := &matrix{panels: panels, bands: p.bands, rowSize: fft.RowSize(columns)}
-	m.row = sync.OnceValue(func() *proof.Row { return proof.NewRow(columns, seed) })
-	m.columns = sync.OnceValue(func() *fft.Columns { return fft.NewColumns(rows) })
-	m.order = sync.OnceValue(func() []int32 {
-		order := make([]int32, rows)
-		for bin := range order {
-			order[bin] = int32(m.columns().Pos(bin))
-		}
-		return order
-	})
-	m.weights = sync.OnceValue(func() *weights { return newWeights(rows, columns, seed) })
-	return m
-}
 
 // weights makes one sum cover a stage of column transforms, their twiddles, and
 // the exchange beside them.
@@ -60,12 +33,13 @@ type weights struct {
 	size     int64
 }
 
-func newWeights(rows, columns int, seed uint64) *weights {
+// newWeights gives no weight to the rows past those that are carried.
+func newWeights(rows, carried, columns int, seed uint64) *weights {
 	random := proof.Rand(seed, rows, columns)
 	phase := func() complex128 { return cmplx.Rect(1, 2*math.Pi*random.Float64()) }
-	w := &weights{size: int64(rows) * int64(columns)}
-	for range rows {
-		w.a = append(w.a, phase())
+	w := &weights{a: make([]complex128, rows), size: int64(rows) * int64(columns)}
+	for k := range carried {
+		w.a[k] = phase()
 	}
 	// Another library, in float64, so that the check shares no code with its subject.
 	for _, bin := range fourier.NewCmplxFFT(rows).Coefficients(nil, w.a) {

@@ -1,0 +1,54 @@
+package transpose
+
+import (
+	"math/cmplx"
+
+	"github.com/kestrel-ridge/chirpdb/internal/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/transform"
+	"github.com/kestrel-ridge/chirpdb/internal/transform/proof"
+)
+
+// chirp returns a result's chirp for one of the current unit's streams. It also
+// rotates the result to start at sample 0, so that whatever is trimmed, frames
+// and stripes start together.
+func (t *task) chirp(result, stream int) (c transform.Chirp) {
+	r := &t.recipe.Results[result]
+	if r.Chirps != nil {
+		c = r.Chirps[t.stream(stream)/t.recipe.Input.NPol]
+	}
+	c.Shift += r.First
+	return c
+}
+
+// rowChirp multiplies one row's spectrum by a chirp and 1/Length. It checks the
+// product at one random bin against scalar float64 arithmetic.
+type rowChirp struct {
+	fft.Chirp
+	vec, lane int
+	want      complex128
+	right     bool
+}
+
+func (t *task) newRowChirp(plan *proof.Row, result, stream, row int) *rowChirp {
+	c, n := t.chirp(result, stream), t.recipe.Length
+	r := &rowChirp{Chirp: fft.Chirp{
+		A: c.A, B: c.B, Phase: c.Phase, Delay: c.Delay, Shift: c.Shift,
+		Length: n, First: int64(row), Stride: int64(t.rows), Gain: 1 / float32(n),
+	}}
+	bin := proof.Rand(t.seed, result, t.stream(stream), row).IntN(plan.Len())
+	r.vec, r.lane = plan.Locate(bin)
+	r.want = c.At(r.First+r.Stride*int64(bin), n) / complex(float64(n), 0)
+	return r
+}
+
+func (r *rowChirp) apply(piece fft.Piece, from []fft.Vec) {
+	i := r.vec - piece.At
+	if i < 0 || i >= len(from) {
+		piece.Chirp(from, &r.Chirp)
+		return
+	}
+	want := r.want * complex128(from[i].At(r.lane))
+	piece.Chirp(from, &r.Chirp)
+	// At a billion turns, two float64 phases can differ by half the usual tolerance.
+	r.right = proof.Agree(complex128(piece.Data[i].At(r.lane)), want, 10*cmplx.Abs(want))
+}
