@@ -63,6 +63,7 @@ type Op struct {
 	Job     string             `json:"job,omitempty"`
 	State   string             `json:"state,omitempty"`
 	Method  string             `json:"method,omitempty"`
+	Redone  int                `json:"redone,omitempty"` // tasks
 	Results []client.Ref       `json:"results,omitempty"`
 
 	Promise Promise `json:"promise,omitempty"`

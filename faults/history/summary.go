@@ -17,7 +17,7 @@ func Summary(ops []Op) string {
 		good, absent, gaveUp int
 		longest              time.Duration
 	}
-	tallies, worst := map[string]tally{}, 0.0
+	tallies, worst, redone := map[string]tally{}, 0.0, 0
 	for _, op := range ops {
 		name := strings.TrimSpace(fmt.Sprint(op.Kind, " ", op.State, " ", op.Method))
 		t := tallies[name]
@@ -31,6 +31,9 @@ func Summary(ops []Op) string {
 			t.gaveUp++
 		}
 		tallies[name] = t
+		if op.Redone > 0 {
+			redone++
+		}
 		if op.Against != nil {
 			worst = max(worst, op.Against.RelL2/op.Against.Tolerance)
 		}
@@ -40,5 +43,5 @@ func Summary(ops []Op) string {
 		t := tallies[name]
 		text += fmt.Sprintf("%-24s %9d %9d %9d %7.1f s\n", name, t.good, t.absent, t.gaveUp, t.longest.Seconds())
 	}
-	return text + fmt.Sprintf("The worst result used %.0f%% of its tolerance.", 100*worst)
+	return text + fmt.Sprintf("%d jobs redid tasks. The worst result used %.0f%% of its tolerance.", redone, 100*worst)
 }

@@ -19,9 +19,9 @@ const (
 	lossPeriod = 5 * time.Second
 )
 
-// await asks until there is no complaint. If patience runs out first, it records
+// Await asks until there is no complaint. If patience runs out first, it records
 // the last one as a broken promise.
-func (w *Workload) await(p history.Promise, complaint func() error) bool {
+func (w *Workload) Await(p history.Promise, complaint func() error) bool {
 	for deadline := time.Now().Add(w.Patience); ; {
 		err := complaint()
 		if err == nil || !catalog.Pause(w.life, pollPeriod) {
@@ -37,7 +37,7 @@ func (w *Workload) await(p history.Promise, complaint func() error) bool {
 // AwaitProgress waits until a batch, a read and a job, all begun from now on, have succeeded.
 func (w *Workload) AwaitProgress(during string) bool {
 	since := w.log.Now()
-	return w.await(history.Finishes, func() error {
+	return w.Await(history.Finishes, func() error {
 		ops, _ := w.log.Ops()
 		waiting := []history.Kind{history.Batch, history.Read, history.Job}
 		for _, op := range slices.Backward(ops) {
@@ -55,11 +55,17 @@ func (w *Workload) AwaitProgress(during string) bool {
 	})
 }
 
+// AwaitJob returns while a job is under way, so that a fault can strike it.
+func (w *Workload) AwaitJob() {
+	for deadline := time.Now().Add(w.Patience); w.jobsInHand.Load() == 0 && time.Now().Before(deadline) && catalog.Pause(w.life, time.Millisecond); {
+	}
+}
+
 // AwaitRepair waits until every node is up and every row has two copies. Rows
 // that prove to be lost end the run.
 func (w *Workload) AwaitRepair() bool {
 	missingSince := map[client.Ref]time.Time{}
-	return w.await(history.Repaired, func() error {
+	return w.Await(history.Repaired, func() error {
 		health, err := w.admin.Health(w.life)
 		if err != nil {
 			return err
@@ -108,7 +114,7 @@ func (w *Workload) Finish() {
 	if !overdue.Stop() || w.Aborted() {
 		return
 	}
-	w.await(history.Repaired, func() error {
+	w.Await(history.Repaired, func() error {
 		for _, ref := range versions {
 			if c, err := auditor.check(ref, auditor.once); err != nil || c.SingleRows > 0 {
 				return fmt.Errorf("%s has %d rows with one copy (error: %v)", ref, c.SingleRows, err) //nolint:errorlint // it may be nil
@@ -119,7 +125,7 @@ func (w *Workload) Finish() {
 	for _, ref := range versions {
 		auditor.drop(ref)
 	}
-	w.await(history.Collected, func() error {
+	w.Await(history.Collected, func() error {
 		files, err := w.countFiles()
 		if err == nil && files > w.files {
 			err = fmt.Errorf("the segments have %d files with everything dropped, and had %d at the start", files, w.files)

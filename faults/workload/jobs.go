@@ -101,15 +101,17 @@ func (a *actor) run(input client.Ref, request client.JobRequest) []client.Ref {
 		})
 	}
 	var results []client.Ref
+	a.jobsInHand.Add(1)
 	_ = a.settle(history.Op{Kind: history.Job, Key: request.Key}, func(op *history.Op) error { // the record has the error
 		job, err := a.c.Wait(a.life, id, nil)
 		if op.Call = began; job.State == "" {
 			return err
 		}
 		describe(op, job)
-		op.Method, results = job.Method, op.Results
+		op.Method, op.Redone, results = job.Method, job.TasksRedone, op.Results
 		return nil
 	})
+	a.jobsInHand.Add(-1)
 	if a.oneIn(4) {
 		submit() // a key is remembered after its job has ended
 	}

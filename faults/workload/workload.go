@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
@@ -48,6 +49,7 @@ type Workload struct {
 	running       sync.WaitGroup
 	actors        []*actor
 	stock         stock
+	jobsInHand    atomic.Int32
 	references    sync.Map // what a Digest of a result has been found to be
 }
 

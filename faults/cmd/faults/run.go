@@ -1,0 +1,44 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-ridge/chirpdb/faults/nemesis"
+	"github.com/kestrel-ridge/chirpdb/faults/rig"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "run",
+		Short: "Build a cluster from this source tree, and run the workload on it under seeded faults",
+		Args:  cobra.NoArgs,
+	}
+	var c nemesis.Config
+	f := cmd.Flags()
+	workloadFlags(f, &c.Config)
+	f.IntVar(&c.Nodes, "nodes", 6, "how many nodes: at least 4, or 6 for both-copies")
+	f.StringSliceVar(&c.Faults, "faults", nemesis.Faults(), "the faults to do")
+	f.IntVar(&c.Rounds, "rounds", 1, "how many times to do each")
+	f.DurationVar(&c.Hold, "hold", 4*time.Second, "the longest that a fault lasts, once work is seen to go on")
+	defect := f.String("defect", "", fmt.Sprintf("build with a flaw that must be caught: %s, %s or %s", rig.OneCopy, rig.NoSync, rig.EarlyPublish))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if c.Dir, err = os.MkdirTemp("", fmt.Sprintf("faults-%d-", c.Seed)); err != nil {
+			return err
+		}
+		fmt.Println("The record and the nodes' logs are in", c.Dir, "and stay if the run fails.")
+		if c.Program, err = rig.Build(cmd.Context(), c.Dir, rig.Defect(*defect)); err != nil {
+			return err
+		}
+		if err := judge(nemesis.Run(cmd.Context(), c)); err != nil {
+			return err
+		}
+		return os.RemoveAll(c.Dir)
+	}
+	root.AddCommand(cmd)
+}

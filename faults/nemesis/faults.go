@@ -1,0 +1,173 @@
+//go:build linux
+
+package nemesis
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+
+	"github.com/kestrel-ridge/chirpdb/faults/disk"
+	"github.com/kestrel-ridge/chirpdb/faults/history"
+	"github.com/kestrel-ridge/chirpdb/faults/rig"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+)
+
+// Each fault starts from a healthy cluster, and leaves every node running.
+var faults = map[string]func(*nemesis) error{
+	"kill":      func(n *nemesis) error { n.rig.Kill(n.victim); return n.reboot(nil) },
+	"power-cut": func(n *nemesis) error { return n.reboot(n.rig.CutPower(n.Rand, n.victim)) },
+	"bounce":    (*nemesis).bounce,
+	"blackout":  (*nemesis).blackout,
+	"pause":     func(n *nemesis) error { return n.pause(func(s syscall.Signal) { n.rig.Signal(s, n.victim) }) },
+	"pause-member": func(n *nemesis) error {
+		return n.pause(func(s syscall.Signal) { n.rig.SignalMember(s, n.roles.Leader) })
+	},
+	"kill-member": func(n *nemesis) error { n.rig.SignalMember(syscall.SIGKILL, n.roles.Leader); n.endure(); return nil },
+
+	"isolate": func(n *nemesis) error { return n.cut(rig.Between([]int{n.victim}, n.rig.All(n.victim))) },
+	"mute":    func(n *nemesis) error { return n.cut(func(f rig.Flow) bool { return f.From == n.victim }) },
+	"deafen":  func(n *nemesis) error { return n.cut(func(f rig.Flow) bool { return f.To == n.victim }) },
+	// The node can call others and hear their answers, but they cannot call it.
+	"firewall": func(n *nemesis) error { return n.cut(func(f rig.Flow) bool { return f.To == n.victim && f.Request }) },
+	"partial":  (*nemesis).partial,
+
+	"wipe":        func(n *nemesis) error { return n.reboot(n.rig.Wipe(n.victim)) },
+	"roll-back":   (*nemesis).rollBack,
+	"amnesia":     (*nemesis).amnesia,
+	"rot":         (*nemesis).rot,
+	"rot-catalog": (*nemesis).rotCatalog,
+	"fill":        func(n *nemesis) error { return n.afflict(pick(n, disk.Full, disk.Quota)) },
+	"fail-disk":   func(n *nemesis) error { return n.afflict(disk.Failed) },
+
+	// These two go past the promises. Only a clear error is due, and then recovery.
+	"both-copies": (*nemesis).bothCopies,
+	"no-majority": (*nemesis).noMajority,
+}
+
+// reboot starts the victim again, once work has gone on without it.
+func (n *nemesis) reboot(err error) error {
+	n.endure()
+	return errors.Join(err, n.rig.Boot(n.victim))
+}
+
+// bounce restarts a node before the others can notice that it has gone.
+func (n *nemesis) bounce() error {
+	return errors.Join(n.rig.CutPower(n.Rand, n.victim), n.rig.Boot(n.victim))
+}
+
+func (n *nemesis) blackout() error {
+	n.linger()
+	return errors.Join(n.rig.CutPower(n.Rand, n.rig.All()...), n.rig.Boot(n.rig.All()...))
+}
+
+func (n *nemesis) pause(send func(syscall.Signal)) error {
+	send(syscall.SIGSTOP)
+	n.endure()
+	send(syscall.SIGCONT)
+	return nil
+}
+
+func (n *nemesis) cut(flows func(rig.Flow) bool) error {
+	n.rig.Cut(flows)
+	n.endure()
+	n.rig.Cut(nil)
+	return nil
+}
+
+// partial cuts a node off from some of the others, but not from all.
+func (n *nemesis) partial() error {
+	others := n.rig.All(n.victim)
+	n.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	others = others[:1+n.IntN(len(others)-1)]
+	n.note += fmt.Sprint(", cut from ", others)
+	return n.cut(rig.Between([]int{n.victim}, others))
+}
+
+func (n *nemesis) rollBack() error {
+	rollBack, err := n.rig.Snapshot(n.victim)
+	if err != nil {
+		return err
+	}
+	n.endure()
+	return errors.Join(rollBack(), n.rig.Boot(n.victim))
+}
+
+// amnesia is the case in which plain Raft forgets. Commits reach just two of three
+// members. One of those then loses them, and meets the third with the other away.
+func (n *nemesis) amnesia() error {
+	followers := slices.DeleteFunc(slices.Clone(n.roles.Members), func(node int) bool { return node == n.roles.Leader })
+	forgetful, behind := followers[0], followers[1]
+	n.note += fmt.Sprintf(", %d forgets and %d is behind", forgetful, behind)
+	forget := func() error { return n.rig.Wipe(forgetful) }
+	if n.IntN(3) > 0 {
+		var err error
+		if forget, err = n.rig.Snapshot(forgetful); err != nil {
+			return err
+		}
+	}
+	n.rig.SignalMember(syscall.SIGSTOP, behind)
+	n.work.AwaitProgress(n.note)
+	err := errors.Join(n.rig.CutPower(n.Rand, n.rig.All()...), forget(), n.rig.Boot(n.rig.All(n.roles.Leader)...))
+	catalog.Pause(n.ctx, 2*repairAfter) // long enough for an election
+	return errors.Join(err, n.rig.Boot(n.roles.Leader))
+}
+
+// rot spoils some of one node's files. Reads or the scrubber must find them all.
+func (n *nemesis) rot() error {
+	const most = 20
+	files := n.rig.StoredFiles(n.victim)
+	n.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
+	files = files[:min(most, len(files))]
+	for _, path := range files {
+		if err := rig.FlipBit(n.Rand, path); err != nil {
+			return err
+		}
+	}
+	n.work.Await(history.Repaired, func() error {
+		files = slices.DeleteFunc(files, func(path string) bool { _, err := os.Stat(path); return err != nil })
+		if len(files) > 0 {
+			return fmt.Errorf("the rotten files %v are still there", files)
+		}
+		return nil
+	})
+	return nil
+}
+
+func (n *nemesis) rotCatalog() error {
+	n.victim = pick(n, n.roles.Members...)
+	n.rig.Kill(n.victim)
+	path := pick(n, n.rig.CatalogFiles(n.victim)...)
+	n.note += ", in " + path
+	err := errors.Join(rig.FlipBit(n.Rand, path), n.rig.Boot(n.victim))
+	n.endure()
+	return err
+}
+
+func (n *nemesis) afflict(a disk.Ailment) error {
+	d := pick(n, n.rig.Disks(n.victim)...)
+	n.note += fmt.Sprintf(", %s is %s", d, a)
+	err := d.Afflict(a)
+	n.endure()
+	return errors.Join(err, d.Cure(a))
+}
+
+// bothCopies stops two nodes that the catalog can do without.
+func (n *nemesis) bothCopies() error {
+	down := n.rig.All(n.roles.Members...)
+	down = down[max(0, len(down)-2):]
+	n.note += fmt.Sprint(", down are ", down)
+	n.rig.Kill(down...)
+	n.work.ExpectRowsUnavailable(down)
+	return n.rig.Boot(down...)
+}
+
+func (n *nemesis) noMajority() error {
+	down := n.roles.Members[:len(n.roles.Members)/2+1]
+	n.note += fmt.Sprint(", down are ", down)
+	n.rig.Kill(down...)
+	n.work.ExpectCatalogUnavailable()
+	return n.rig.Boot(down...)
+}

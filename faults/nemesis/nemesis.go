@@ -1,0 +1,129 @@
+//go:build linux
+
+// Package nemesis runs the workload on a rig, and does one fault after another to it.
+//
+// The seed fixes the order of the faults, their lengths and what each client
+// draws. It cannot fix how processes interleave, so a run keeps its record.
+package nemesis
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/faults/history"
+	"github.com/kestrel-ridge/chirpdb/faults/rig"
+	"github.com/kestrel-ridge/chirpdb/faults/workload"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+)
+
+// Config describes a run. Its Dir gets the cluster, the nodes' logs and RecordFile.
+type Config struct {
+	workload.Config
+	Program string
+	Nodes   int
+	// Faults are each done Rounds times, in shuffled order.
+	Faults []string
+	Rounds int
+	// Hold is the longest that a fault lasts, once work is seen to go on through it.
+	Hold time.Duration
+}
+
+// RecordFile has all that was sent and got, and the faults.
+const RecordFile = "record.jsonl"
+
+// repairAfter is short, so that about half the faults outlast it.
+const repairAfter = 2 * time.Second
+
+// Faults lists the faults by name.
+func Faults() []string { return slices.Sorted(maps.Keys(faults)) }
+
+type nemesis struct {
+	Config
+	*rand.Rand
+	ctx  context.Context
+	rig  *rig.Rig
+	work *workload.Workload
+	log  *history.Log
+
+	// For the fault in hand:
+	roles  rig.Roles
+	victim int
+	note   string
+}
+
+// Run returns the record of a run. An error is the harness's own.
+func Run(ctx context.Context, c Config) ([]history.Op, error) {
+	out, err := os.Create(filepath.Join(c.Dir, RecordFile))
+	if err != nil {
+		return nil, err
+	}
+	defer out.Close()
+	n := &nemesis{Config: c, Rand: rand.New(rand.NewPCG(c.Seed, ^uint64(0))), ctx: ctx, log: history.NewLog(out)}
+	var plan []string
+	for range c.Rounds {
+		for _, i := range n.Perm(len(c.Faults)) {
+			if plan = append(plan, c.Faults[i]); faults[c.Faults[i]] == nil {
+				return nil, fmt.Errorf("there is no fault %q: use some of %v", c.Faults[i], Faults())
+			}
+		}
+	}
+	n.rig, err = rig.Start(ctx, rig.Config{
+		Dir: c.Dir, Program: c.Program, Nodes: c.Nodes,
+		Args: []string{"--memory", "256MiB", "--cores", "2", "--repair-after", repairAfter.String()},
+		Died: func(node int, how error) { n.log.Miss(history.Finishes, "node %d ended by itself: %v", node, how) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer n.rig.Close()
+	n.log.Add(history.Op{Kind: history.Fault, State: "none", Note: "the clock started at " + time.Now().Add(-n.log.Now()).UTC().Format(time.RFC3339Nano)}, nil)
+	c.Dir = n.rig.Dir
+	if n.work, err = workload.Start(ctx, c.Config, n.log); err != nil {
+		return nil, err
+	}
+	defer n.work.Close()
+	for i, name := range plan {
+		// Only one disk's worth may be missing at a time, so each fault waits for repair.
+		if !n.work.AwaitRepair() || !n.work.AwaitProgress("a calm") {
+			break
+		}
+		n.Rand = rand.New(rand.NewPCG(^c.Seed, uint64(i)))
+		if err := n.inflict(name); err != nil {
+			return nil, fmt.Errorf("%s: %w", n.note, err)
+		}
+	}
+	if n.work.Finish(); ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return n.log.Ops()
+}
+
+func (n *nemesis) inflict(name string) (err error) {
+	if n.roles, err = n.rig.Roles(n.ctx); err != nil {
+		return err
+	}
+	n.victim = pick(n, n.roles.Leader, n.roles.Admitter, n.roles.Janitor, n.IntN(n.Nodes), n.IntN(n.Nodes))
+	n.note = fmt.Sprintf("%s, node %d, with %+v", name, n.victim, n.roles)
+	n.work.AwaitJob()
+	began := n.log.Now()
+	err = faults[name](n)
+	n.log.Add(history.Op{Kind: history.Fault, Call: began, State: name, Note: n.note}, nil)
+	return err
+}
+
+func pick[T any](n *nemesis, choices ...T) T { return choices[n.IntN(len(choices))] }
+
+// linger lets a fault last a while.
+func (n *nemesis) linger() { catalog.Pause(n.ctx, time.Duration(n.Int64N(int64(n.Hold)))) }
+
+// endure holds a fault that must not stop the work, until it is seen not to.
+func (n *nemesis) endure() {
+	n.work.AwaitProgress(n.note)
+	n.linger()
+}

@@ -1,0 +1,229 @@
+//go:build linux
+
+// Package rig runs a cluster of real processes on loopback, and can break their
+// processes, disks and links. It needs no privileges.
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+)
+
+// Config describes a rig.
+type Config struct {
+	Dir     string
+	Program string // from Build
+	Nodes   int
+	// Args are added to each node's command.
+	Args []string
+	// Direct leaves out the proxies, for timing. Links then cannot be cut.
+	Direct bool
+	// Died is told of a node that ended without being killed.
+	Died func(node int, how error)
+}
+
+const (
+	segmentsPerNode = 2
+	firstPort       = 17400
+	pollPeriod      = 10 * time.Millisecond
+)
+
+// Rig is a running cluster. Only one goroutine may break or mend it.
+type Rig struct {
+	*cluster.Cluster
+	*Network
+	config    Config
+	listen    []cluster.Address
+	processes []atomic.Pointer[process]
+}
+
+type process struct {
+	pid    int // also that of its group, which has its catalog member
+	doomed atomic.Bool
+	gone   chan struct{}
+}
+
+// Start makes a cluster, and returns when all its nodes serve.
+func Start(ctx context.Context, config Config) (_ *Rig, err error) {
+	r := &Rig{config: config, processes: make([]atomic.Pointer[process], config.Nodes)}
+	r.Network = newNetwork(r.nodeOf)
+	defer func() {
+		if err != nil {
+			r.Close()
+		}
+	}()
+	// Each rig has loopback addresses of its own, so that many can run at once.
+	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
+	var hosts []string
+	for node := range config.Nodes {
+		port := firstPort + node*cluster.PortsPerNode
+		front, back := cluster.Address(fmt.Sprint(subnet, "1:", port)), cluster.Address(fmt.Sprint(subnet, "2:", port))
+		if config.Direct {
+			back = front
+		} else if err := errors.Join(r.forward(node, string(front), string(back)), r.forward(node, front.Catalog(), back.Catalog())); err != nil {
+			return nil, err
+		}
+		hosts, r.listen = append(hosts, string(front)), append(r.listen, back)
+	}
+	if r.Cluster, err = cluster.Init(filepath.Join(config.Dir, "cluster"), hosts, segmentsPerNode, nil); err != nil {
+		return nil, err
+	}
+	if err := r.Boot(r.All()...); err != nil {
+		return nil, err
+	}
+	return r, r.AwaitServing(ctx)
+}
+
+// All returns the nodes' numbers, but for some.
+func (r *Rig) All(except ...int) (nodes []int) {
+	for node := range r.config.Nodes {
+		if !slices.Contains(except, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// AwaitServing returns when every node serves and sees all the others.
+func (r *Rig) AwaitServing(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	for {
+		nodes, err := r.Status(ctx)
+		if err != nil {
+			return fmt.Errorf("waiting for the nodes in %s to serve: %w", r.Dir, err)
+		}
+		if !slices.ContainsFunc(nodes, func(s cluster.Status) bool { return !s.Up || s.Sees < len(nodes) }) {
+			return nil
+		}
+		catalog.Pause(ctx, 5*pollPeriod)
+	}
+}
+
+// Boot starts nodes that are down, without waiting for them.
+func (r *Rig) Boot(nodes ...int) error {
+	for _, node := range nodes {
+		log, err := os.OpenFile(r.LogFile(node), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		if err != nil {
+			return err
+		}
+		cmd := exec.Command(r.config.Program, "node", "--dir", r.NodeDir(node), "--data-dir", r.dataDir(node), "--listen", string(r.listen[node]))
+		cmd.Args = append(cmd.Args, r.config.Args...)
+		cmd.Stdout, cmd.Stderr = log, log
+		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+		if err := errors.Join(cmd.Start(), log.Close()); err != nil {
+			return err
+		}
+		p := &process{pid: cmd.Process.Pid, gone: make(chan struct{})}
+		r.processes[node].Store(p)
+		go func() {
+			defer close(p.gone)
+			if err := cmd.Wait(); !p.doomed.Load() {
+				r.processes[node].Store(nil)
+				r.config.Died(node, err)
+			}
+		}()
+	}
+	return nil
+}
+
+// Signal signals some nodes that are running, and their catalog members.
+func (r *Rig) Signal(signal syscall.Signal, nodes ...int) {
+	for _, node := range nodes {
+		if p := r.processes[node].Load(); p != nil {
+			_ = syscall.Kill(-p.pid, signal) // it fails only if the node has just died, which is reported
+		}
+	}
+}
+
+// SignalMember signals a node's catalog member alone, if it has one.
+func (r *Rig) SignalMember(signal syscall.Signal, node int) {
+	if p := r.processes[node].Load(); p != nil {
+		for _, pid := range children(p.pid) {
+			_ = syscall.Kill(pid, signal) // it may have ended
+		}
+	}
+}
+
+// Kill ends some nodes at once, as a crash would, and waits until they have gone.
+func (r *Rig) Kill(nodes ...int) {
+	r.Signal(syscall.SIGSTOP, nodes...) // so that none outlives another
+	var dying sync.WaitGroup
+	for _, node := range nodes {
+		p := r.processes[node].Swap(nil)
+		if p == nil {
+			continue
+		}
+		p.doomed.Store(true)
+		members := children(p.pid)
+		_ = syscall.Kill(-p.pid, syscall.SIGKILL) // as in Signal
+		dying.Go(func() {
+			for <-p.gone; slices.ContainsFunc(members, running); {
+				time.Sleep(pollPeriod)
+			}
+		})
+	}
+	dying.Wait()
+}
+
+// Close kills the cluster, and leaves its files.
+func (r *Rig) Close() {
+	r.Kill(r.All()...)
+	r.Network.close()
+}
+
+func children(pid int) (pids []int) {
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid)) // the pattern is sound
+	for _, list := range lists {
+		text, _ := os.ReadFile(list) // the thread may have ended
+		var child int
+		if _, err := fmt.Sscan(string(text), &child); err == nil {
+			pids = append(pids, child)
+		}
+	}
+	return pids
+}
+
+// running reports whether a process still has a thread that could write.
+func running(pid int) bool {
+	p, err := procfs.NewProc(pid)
+	if err != nil {
+		return false
+	}
+	stat, err := p.Stat()
+	return err == nil && (stat.State != "Z" || stat.NumThreads > 1)
+}
+
+// nodeOf returns the node that has a socket open, or outsider.
+func (r *Rig) nodeOf(socket uint32) int {
+	link := fmt.Sprintf("socket:[%d]", socket)
+	for node := range r.processes {
+		p := r.processes[node].Load()
+		if p == nil {
+			continue
+		}
+		for _, pid := range append(children(p.pid), p.pid) {
+			if proc, err := procfs.NewProc(pid); err == nil {
+				if open, _ := proc.FileDescriptorTargets(); slices.Contains(open, link) { // it may have ended
+					return node
+				}
+			}
+		}
+	}
+	return outsider
+}
