@@ -12,11 +12,11 @@ import (
 type drawback int
 
 const (
-	inUse     drawback = 1 << iota // this node is writing to it already
-	remote                         // a first copy could save a trip by staying here
-	misplaced                      // against the distribution
+	inUse  drawback = 1 << iota // this node is writing to it already
+	remote                      // a first copy could save a trip by staying here
 	slow
-	stalled // its node has stalled on this very piece
+	misplaced // against the distribution
+	stalled   // its node has stalled on this very piece
 	unreachable
 	barred
 )
