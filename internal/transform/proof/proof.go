@@ -55,11 +55,6 @@ func Rand(seed uint64, labels ...int) *rand.Rand {
 	return rand.New(rand.NewPCG(mix(seed, labels), seed)) //nolint:gosec // The check is against accidents.
 }
 
-// Phase returns a number of modulus 1 that depends only on a seed and some labels.
-func Phase(seed uint64, labels ...int) complex128 {
-	return cmplx.Rect(1, 2*math.Pi*float64(mix(seed, labels)>>11)/(1<<53))
-}
-
 // mix hashes labels into a seed, with the finaliser of SplitMix64.
 func mix(seed uint64, labels []int) uint64 {
 	for _, label := range labels {

@@ -47,7 +47,7 @@ func TestRowRaisesNoAlarmForWhatItLooksAt(t *testing.T) {
 	for seed := range uint64(40) {
 		row, random := NewRow(n, seed), Rand(seed)
 		spec, x := make([]fft.Vec, row.Size()), make([]complex64, n)
-		size := Phase(seed, 0) * complex(math.Exp(10*random.NormFloat64()/4), 0)
+		size := fft.Turn(random.Uint64()).Phasor() * complex(math.Exp(10*random.NormFloat64()/4), 0)
 		for _, inTime := range []bool{true, false} {
 			clear(x)
 			x[row.time] = complex64(size)

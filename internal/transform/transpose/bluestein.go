@@ -37,7 +37,7 @@ const (
 
 func (p *program) planBluestein() {
 	r, m := p.recipe, p.newMatrix(p.panels, p.rows)
-	sign, parts := int64(forwardSign), 1 // series for each stream
+	sign, parts := int64(forwardSign), 1 // parts is the number of series for each stream
 	if r.Args.Op == transform.IFFT {
 		sign = inverseSign
 	} else if r.Halved() {
@@ -45,9 +45,8 @@ func (p *program) planBluestein() {
 	}
 	p.gatherAs(theSignal, p.panels.times(parts))
 	first := p.newExchange(m, 1+p.width*parts, signal.Complex64)
-	firstSign := sign
-	p.add("columns", p.panels, func(t *task) func() error { return t.sendSwept(first, firstSign, parts) })
-	results := p.addConvolution(first)
+	p.add("columns", p.panels, func(t *task) func() error { return t.sendSwept(first, sign, parts) })
+	results, lastSign := p.addConvolution(first), sign
 
 	if r.Args.Op != transform.FFT && r.Args.Op != transform.IFFT {
 		if r.Response != nil {
@@ -55,14 +54,14 @@ func (p *program) planBluestein() {
 		}
 		spectra, second := results, p.newExchange(m, 1+len(r.Results)*p.width, signal.Complex64)
 		p.add("respond", p.panels, func(t *task) func() error { return t.respond(spectra, second, parts) })
-		results, sign = p.addConvolution(second), inverseSign
+		results, lastSign = p.addConvolution(second), inverseSign
 	}
 	gain := 1.0
-	if sign == inverseSign {
+	if lastSign == inverseSign {
 		gain /= float64(r.Length)
 	}
 	p.addInverse(results, func(t *task, panel []complex64) {
-		t.eachRun(panel, func(run []complex64, n, _ int) { sweep(run, n, sign, r.Length, gain) })
+		t.eachRun(panel, func(run []complex64, n, _ int) { sweep(run, n, lastSign, r.Length, gain) })
 	})
 }
 

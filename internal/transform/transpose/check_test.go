@@ -43,10 +43,10 @@ func smallJobs() map[string]job {
 
 // damages each spoil the bytes of a tile or of stored rows.
 var damages = map[string]func(data []byte){
-	"zeroed":    func(data []byte) { clear(data) },
-	"flipped":   func(data []byte) { data[len(data)/8*4+3] ^= 0x80 },
-	"not a sum": func(data []byte) { copy(data[len(data)/8*4:], []byte{0xff, 0xff, 0xff, 0xff}) },
-	"rotated":   func(data []byte) { copy(data, slices.Concat(data[len(data)/16*8:], data[:len(data)/16*8])) },
+	"zeroed":  func(data []byte) { clear(data) },
+	"flipped": func(data []byte) { data[len(data)/8*4+3] ^= 0x80 },
+	"NaN":     func(data []byte) { copy(data[len(data)/8*4:], []byte{0xff, 0xff, 0xff, 0xff}) },
+	"rotated": func(data []byte) { copy(data, slices.Concat(data[len(data)/16*8:], data[:len(data)/16*8])) },
 }
 
 // eachTask calls try for every task of every small job. mustStop runs the job with

@@ -9,9 +9,17 @@ func (t *task) flipper(rows, columns, size int) func(matrix []byte) []byte {
 		return func(matrix []byte) []byte { return matrix }
 	}
 	dst := t.scratch(rows * columns * size)
-	flip := map[int]func(dst, src []byte, rows, columns int){1: flip[uint8], 2: flip[uint16], 4: flip[uint32], 8: flip[uint64]}[size]
 	return func(matrix []byte) []byte {
-		flip(dst, matrix, rows, columns)
+		switch size {
+		case 1:
+			flip[uint8](dst, matrix, rows, columns)
+		case 2:
+			flip[uint16](dst, matrix, rows, columns)
+		case 4:
+			flip[uint32](dst, matrix, rows, columns)
+		default:
+			flip[uint64](dst, matrix, rows, columns)
+		}
 		return dst
 	}
 }

@@ -67,21 +67,18 @@ func (g *gather) add(read flow.Read, c signal.Coding, most int64) {
 }
 
 func (g *gather) stage() flow.Stage {
-	tiles := int64(g.inputs[theSignal].cut.tiles())
-	return flow.Stage{
+	stage := flow.Stage{
 		Name: "gather", Tasks: len(g.reads), AtData: true,
-		ReadBytes: g.recorded,
-		KeepBytes: g.plain + int64(len(g.reads))*tiles*proof.SealBytes,
-		Seconds:   float64(g.plain) * copySeconds,
-		Memory:    2*g.largest + max(tiles, g.responseTiles())*proof.SealBytes,
+		ReadBytes: g.recorded, KeepBytes: g.plain, Seconds: float64(g.plain) * copySeconds,
 	}
-}
-
-func (g *gather) responseTiles() int64 {
-	if in := &g.inputs[theResponse]; in.tasks.To > 0 {
-		return int64(in.cut.tiles())
+	for _, in := range g.inputs {
+		if tasks := int64(in.tasks.To - in.tasks.From); tasks > 0 {
+			seals := int64(in.cut.tiles()) * proof.SealBytes
+			stage.KeepBytes += tasks * seals
+			stage.Memory = max(stage.Memory, 2*g.largest+seals)
+		}
 	}
-	return 0
+	return stage
 }
 
 // gatherAs has an input dealt out in these stripes.

@@ -107,7 +107,7 @@ func splitLayout(r *transform.Recipe, parts int) layout {
 	width, size := unitWidth(r), matrixSize(r)
 	rows := chooseRows(r, size, parts)
 	grain := fft.Block
-	if frame := frameOf(r); size/rows%frame == 0 && size/rows/frame >= parts {
+	if frame := frameOf(r); size/rows%frame == 0 && 2*size/rows/frame >= parts {
 		grain = max(grain, frame) // so that frames can be detected where they are made
 	}
 	banded := rows
@@ -131,16 +131,21 @@ func frameOf(r *transform.Recipe) int {
 	return 1
 }
 
+// mostParts returns how many parts can each have both a row and a block of columns.
+func mostParts(size int) int { return int(math.Sqrt(float64(size/fft.Block))) + 1 }
+
 // chooseRows returns the divisor of a smooth size that makes the best matrix.
 func chooseRows(r *transform.Recipe, size, parts int) int {
-	// Past this many, there are not both a row and a block of columns for each.
-	parts = min(parts, int(math.Sqrt(float64(size/fft.Block)))+1)
+	parts = min(parts, mostParts(size))
 	ideal := max(parts, min(max(size/cachedRow, leastRows), cachedRows), size/maxRow)
 	if r.Args.Op != transform.Dedisperse && fft.Smooth(r.Length) {
 		ideal = max(ideal, min(leastSpectrumRun*parts, int(math.Sqrt(float64(size)))))
 	}
 	if isFolded(r) {
 		ideal = max(ideal, 2*parts)
+	}
+	if framed := size / (frameOf(r) * parts); 2*framed >= parts {
+		ideal = min(ideal, max(framed, size/maxRow)) // stripes a frame wide save an exchange
 	}
 	ideal = max(1, min(ideal, size/(fft.Block*parts)))
 

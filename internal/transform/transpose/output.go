@@ -1,8 +1,6 @@
 package transpose
 
 import (
-	"context"
-
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/transform/proof"
@@ -28,10 +26,10 @@ func (p *program) newOutput(columns split) *output {
 }
 
 // addInverse appends the step that receives the results, and any that follows it.
-// If polish is not nil it makes each result from what was received.
+// If polish is not nil, it turns each panel that is received into the result.
 func (p *program) addInverse(x *exchange, polish func(t *task, panel []complex64)) {
 	out, frame := p.newOutput(p.panels), frameOf(p.recipe)
-	out.settledLater = polish == nil
+	out.settledLater = polish == nil && !p.whole
 	if !p.whole && (p.panels.total%frame != 0 || p.panels.width%frame != 0) {
 		samples := 0
 		for _, r := range p.recipe.Results {
@@ -87,24 +85,22 @@ func (t *task) deliver(out *output) sink {
 	if t.units > 1 {
 		return t.storeGroup(boxes)
 	}
-	store := proof.Store
-	if out.settledLater && !t.whole {
-		store = storeUnchecked
+	store := func(result int, box signal.Box, data []byte) error {
+		if out.settledLater {
+			return t.env.Store(t.ctx, result, box, data)
+		}
+		return proof.Store(t.ctx, t.env, result, box, data)
 	}
 	return func(result int, panels [][]complex64) error {
 		box := boxes[result]
 		for i := 0; i < len(panels) && box.Len() > 0; i++ {
 			box.Stream = t.stream(i)
-			if err := store(t.ctx, t.env, result, box, signal.As[byte](panels[i][:box.Len()])); err != nil {
+			if err := store(result, box, signal.As[byte](panels[i][:box.Len()])); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
-}
-
-func storeUnchecked(ctx context.Context, env flow.Env, result int, box signal.Box, data []byte) error {
-	return env.Store(ctx, result, box, data)
 }
 
 // storeGroup saves up the whole streams of a group, to make one file a result.

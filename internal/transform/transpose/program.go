@@ -20,6 +20,7 @@ package transpose
 
 import (
 	"context"
+	"iter"
 	"math"
 	"slices"
 
@@ -63,6 +64,7 @@ func New(recipe *transform.Recipe, shape flow.Shape) (flow.Program, error) {
 	if err != nil {
 		return nil, err
 	}
+	// fit cuts the job finer and finer until its tasks are small enough.
 	var p *program
 	fit := func(count int, lay func(*transform.Recipe, int) layout, most int) bool {
 		for {
@@ -82,7 +84,7 @@ func New(recipe *transform.Recipe, shape flow.Shape) (flow.Program, error) {
 	if (size < minSplit || size <= maxWhole && enough) && fit(tasks, wholeLayout, units) {
 		return p, nil
 	}
-	if fit(parts, splitLayout, int(math.Sqrt(float64(size/fft.Block)))+1) {
+	if fit(parts, splitLayout, mostParts(size)) {
 		return p, nil
 	}
 	return nil, errs.Invalid.Errorf("a task of this job needs %d MiB and may have %d MiB: give the nodes more memory, or ask for fewer DMs at once",
@@ -116,8 +118,8 @@ func (p *program) finish(shape flow.Shape) {
 	p.stages = []flow.Stage{p.gather.stage()}
 	for i, ph := range p.phases {
 		stage := flow.Stage{Name: ph.name, Tasks: p.groups.parts() * ph.parts}
-		for group, groups := range samples(p.groups.parts(), 1) {
-			for part, parts := range samples(ph.parts, 6) {
+		for group, groups := range representatives(p.groups.parts(), 1) {
+			for part, parts := range representatives(ph.parts, 6) {
 				t, _ := p.prepare(flow.Task{Stage: i + 1, Index: group*ph.parts + part}, nil)
 				stage.FetchBytes += t.bill.FetchBytes * int64(groups*parts)
 				stage.KeepBytes += t.bill.KeepBytes * int64(groups*parts)
@@ -133,9 +135,9 @@ func (p *program) finish(shape flow.Shape) {
 	}
 }
 
-// samples yields a few of n parts, each with the number that it stands for. They
+// representatives yields a few of n parts, each with the number that it stands for. They
 // include the first, which is the largest, and the last, which may be narrower.
-func samples(n, few int) func(yield func(part, count int) bool) {
+func representatives(n, few int) iter.Seq2[int, int] {
 	return func(yield func(part, count int) bool) {
 		each := max(1, ceilDiv(n-1, few))
 		for part := 0; part < n-1; part += each {

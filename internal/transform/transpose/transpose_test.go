@@ -204,3 +204,16 @@ func TestLargeJobsAreCutAsAsked(t *testing.T) {
 		}
 	}
 }
+
+func TestFramesAreJoinedOnlyIfStripesCannotHoldThem(t *testing.T) {
+	for channels, joined := range map[int]bool{1: false, 1024: false, 1 << 16: true} {
+		args := dedisperse(transform.Trim, 10)
+		args.Output, args.Channels = signal.Filterbank, channels
+		for _, c := range []struct{ log2, tasks int }{{26, 256}, {30, 1200}} {
+			p := plan(t, args, signal.ComplexInt8, 1<<c.log2, 1, flow.Shape{Tasks: c.tasks})
+			if stages := names(p.stages); slices.Contains(stages, "join") != joined {
+				t.Errorf("%d channels, %+v: %v", channels, c, stages)
+			}
+		}
+	}
+}
