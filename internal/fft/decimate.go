@@ -36,7 +36,7 @@ func NewDecimator(factor int, weight func(i, tap int) float64) *Decimator {
 func (d *Decimator) Decimate(dst []complex64, src []byte, c signal.Coding, skip int) {
 	size := int(c.Bytes(1))
 	end := skip + len(src)/size
-	panel := panels.Get().(*[sumRun]Vec)
+	panel := panels.Get().(*[leafVecs]Vec)
 	defer panels.Put(panel)
 	var ring [Taps]Vec // output q gathers in ring[q%Taps], lane by lane
 	for q := range dst[:ceilDiv(end, d.factor)+Taps-1] {

@@ -25,16 +25,22 @@ func (p Piece) Times(from, h []Vec) { multiply(p.Data, from, h) }
 
 // Load fills the piece from a whole spectrum in natural order, in a plain coding.
 func (p Piece) Load(src []byte, c signal.Coding) {
-	for i, n := range p.row.pieceOrder {
-		Load(p.Data[i:i+1], src[c.Bytes(int64(p.first+p.step()*int(n))):], c, 0, p.width)
+	ordered := panels.Get().(*[leafVecs]Vec)
+	defer panels.Put(ordered)
+	Load(ordered[:len(p.Data)], src[c.Bytes(int64(p.first)):], c, p.step(), p.width)
+	for i, rank := range p.row.pieceOrder {
+		p.Data[i] = ordered[rank]
 	}
 }
 
 // Store copies the piece to its places in a whole spectrum in natural order.
 func (p Piece) Store(dst []complex64) {
-	for i, n := range p.row.pieceOrder {
-		Store(dst[p.first+p.step()*int(n):], p.Data[i:i+1], 0, p.width)
+	ordered := panels.Get().(*[leafVecs]Vec)
+	defer panels.Put(ordered)
+	for i, rank := range p.row.pieceOrder {
+		ordered[rank] = p.Data[i]
 	}
+	Store(dst[p.first:], ordered[:len(p.Data)], p.step(), p.width)
 }
 
 // Each calls f with the place of each bin in [from, to) that the piece holds.

@@ -34,10 +34,7 @@ func Energy(p []Vec) (sum float64) {
 			energy += float64(part.Re[l]) + float64(part.Im[l])
 		}
 		if energy < 1e-24 || energy > 1e36 { // squares may have left the range of float32
-			energy = 0
-			for _, x := range unsafe.Slice(&run[0].Re[0], 2*Lanes*len(run)) {
-				energy += float64(x) * float64(x)
-			}
+			energy = wideSquares(unsafe.Slice(&run[0].Re[0], 2*Lanes*len(run)))
 		}
 		sum += energy
 	}
@@ -101,7 +98,7 @@ func (t *Tone) Sum(src []byte, c signal.Coding) complex128 {
 // their energy.
 func Sums(dst []complex128, tones []*Tone, src []byte, c signal.Coding) (energy float64) {
 	size := int(c.Bytes(1))
-	panel := panels.Get().(*[sumRun]Vec)
+	panel := panels.Get().(*[leafVecs]Vec)
 	defer panels.Put(panel)
 	for at, n := 0, len(src)/size; at < n; {
 		rows, width := min(sumRun, (n-at)/Lanes), Lanes
@@ -118,4 +115,5 @@ func Sums(dst []complex128, tones []*Tone, src []byte, c signal.Coding) (energy 
 	return energy
 }
 
-var panels = sync.Pool{New: func() any { return new([sumRun]Vec) }}
+// panels lends working space that fits the level-1 cache.
+var panels = sync.Pool{New: func() any { return new([leafVecs]Vec) }}

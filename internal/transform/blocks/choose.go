@@ -164,19 +164,25 @@ func (c *cut) spectra() int {
 	return c.together() + 1
 }
 
-func spectrumBytes(n int64) int64 { return int64(fft.RowSize(int(n))) * fft.VecBytes }
+// spectrumBytes remembers its answers, because the search asks again and again.
+func (j *job) spectrumBytes(n int64) int64 {
+	if j.spectrumSizes[n] == 0 {
+		j.spectrumSizes[n] = int64(fft.RowSize(int(n))) * fft.VecBytes
+	}
+	return j.spectrumSizes[n]
+}
 
 func (c *cut) blockMemory() int64 {
 	together := c.together()
-	memory := c.input() + c.block*(c.sampleBytes+8*int64(together)) + int64(c.spectra())*spectrumBytes(c.block)
+	memory := c.input() + c.block*(c.sampleBytes+8*int64(together)) + int64(c.spectra())*c.spectrumBytes(c.block)
 	if c.tabulated() {
-		memory += int64(len(c.Results)) * spectrumBytes(c.block)
+		memory += int64(len(c.Results)) * c.spectrumBytes(c.block)
 	}
 	if !c.direct() {
 		memory += c.output()
 	}
 	if !c.whole() {
-		memory += 16*c.block/c.factor + spectrumBytes(c.block/c.factor)
+		memory += 16*c.block/c.factor + c.spectrumBytes(c.block/c.factor)
 	}
 	return memory
 }
@@ -193,7 +199,7 @@ func (c *cut) edgeMemory() int64 {
 		return math.MaxInt64
 	}
 	kept := int64(c.groupsPerBand*c.segments) * c.seriesTile(c.streams(), c.reach())
-	return c.sliverBytes() + kept + 8*series + spectrumBytes(series)
+	return c.sliverBytes() + kept + 8*series + c.spectrumBytes(series)
 }
 
 // filterSeconds prices one forward transform, and a chirp and an inverse for each

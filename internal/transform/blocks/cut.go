@@ -23,11 +23,14 @@ type job struct {
 	frame       int64        // results are cut at multiples of this
 	pieces      []signal.Box // of the input, one for each decimate task
 	atData      bool         // the pieces lie within stored boxes
+
+	spectrumSizes map[int64]int64 // by length; used only until the program is built
 }
 
 func newJob(recipe *transform.Recipe, shape flow.Shape) *job {
 	j := &job{Recipe: recipe, Shape: shape, sampleBytes: recipe.Input.Coding.Plain().Bytes(1), frame: 1}
 	j.Tasks = max(j.Tasks, 1)
+	j.spectrumSizes = map[int64]int64{}
 	for _, result := range recipe.Results {
 		for _, chirp := range result.Chirps {
 			j.head, j.tail = max(j.head, chirp.Head), max(j.tail, chirp.Tail)
