@@ -50,8 +50,8 @@ would then pick smaller blocks for eight DMs. It picked the same ones.
 
 ## Accuracy
 
-1,500 random jobs (length, DMs of 0 and either sign, sideband, channels, edges, detected outputs, a tone of 30 standard
-deviations at or near the edge) were all within 4.4e-7 of the float64 whole-length reference. The tests keep 60 of them.
+1,500 random jobs (length, DMs of 0 and either sign, sideband, channels, edges, detected outputs, and in half of them a tone of
+30 standard deviations at or near the edge) were all within 4.4e-7 of the float64 whole-length reference. The tests keep 60 of them.
 At 2^24, with decimations of 4,096 and 16,384 and a tone of 10,000 standard deviations on the edge, in either taper or
 on an alias, the error was 2.0e-7 to 2.8e-7.
 

@@ -24,8 +24,8 @@ no fast FFT. The portable `simd` package has no shuffles, no fused multiply-subt
 
 ## What was tried
 
-The first version took 5.0 at 2^12 and 9.8 at 2^20, where the instruction count promised about 3. Nearly all of the
-gap was the compiler's, and was found by reading its output.
+The first version took 5.0 at 2^12 and 9.8 at 2^20 (without huge pages), where counting instructions promised about 2.
+Within the caches the gap was the compiler's, and was found by reading its output.
 
 | Step | Evidence |
 |---|---|
@@ -72,8 +72,8 @@ Three runs are shown, at load averages of 58, 83 and 67; the first was before ro
 | 2^23 | 5.9, 5.5, 5.2 | 16.4, 17.3, 17.1 | 12.1, 12.6, 11.7 | 2.8, 3.1, 3.3 | 2.1, 2.3, 2.2 |
 
 From 2^20 up that is about three times FFTW and twice MKL, with little margin: 3 of the 12 results miss the first
-mark and 2 miss the second. Below 2^14 FFTW is faster. There the chirp, which the peers get free, is about a third
-of our time.
+mark and 2 miss the second. Below 2^14 FFTW is faster. Working out the chirp, which the peers get free, was a quarter
+of our time at 2^16.
 
 ## Not measured
 
