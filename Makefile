@@ -1,22 +1,68 @@
 # The vector kernels need this toolchain, which go fetches by itself.
-GO := GOTOOLCHAIN=go1.27.3 GOEXPERIMENT=simd go
+VECTOR := GOTOOLCHAIN=go1.27.3 GOEXPERIMENT=simd
+GO := $(VECTOR) go
+export CGO_ENABLED := 0
+
 LINTER := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 LINT := .tools/golangci-lint
+RELEASE := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' cmd/chirpdb/version.go)
+PYTHON := $(or $(CHIRPDB_PYTHON),python3)
 
-.PHONY: build demo test lint
+# The packages whose goroutines share memory. The numerical ones are far too slow under the race detector.
+CONCURRENT := client $(addprefix internal/,catalog exchange job load member memory segment table tile user)
+
+# For builds that are thrown away. Libraries compile about twice as fast unoptimised; our own code is built as usual.
+QUICK := -gcflags='all=-N -l -dwarf=false' -gcflags='./...=-dwarf=false'
+
+.PHONY: build demo test lint lint-python race plain cross dist dist-python
 
 build:
-	CGO_ENABLED=0 $(GO) build -trimpath -o bin/chirpdb ./cmd/chirpdb
+	$(GO) build -o bin/chirpdb ./cmd/chirpdb
 
 demo: build
 	sh scripts/demo.sh
 
-test:
-	$(GO) test ./...
+# The tests that need Python run if $CHIRPDB_PYTHON names an interpreter with the packages in .ci/python.txt.
+test: build
+	$(GO) test -timeout 10m ./...
+ifdef CHIRPDB_PYTHON
+	$(PYTHON) -m pytest -q python
+endif
 
 lint: $(LINT)
 	$(GO) vet ./...
-	GOTOOLCHAIN=go1.27.3 GOEXPERIMENT=simd $(LINT) run
+	$(VECTOR) $(LINT) run --allow-parallel-runners
 
 $(LINT):
-	GOBIN=$(CURDIR)/.tools $(GO) install $(LINTER)
+	GOBIN=$(CURDIR)/.tools $(GO) install -gcflags='all=-dwarf=false' -ldflags=-s $(LINTER)
+
+lint-python:
+	$(PYTHON) -m ruff check
+	$(PYTHON) -m ruff format --diff python
+	$(PYTHON) -m mypy --config-file python/pyproject.toml python/src
+
+race:
+	CGO_ENABLED=1 $(GO) test -race -vet=off -timeout 10m $(RACEFLAGS) $(addprefix ./,$(CONCURRENT))
+
+# The oldest Go that we support, which has no vector kernels.
+plain:
+	go build $(QUICK) ./...
+	go vet $(QUICK) ./...
+	go test -timeout 5m -vet=off ./internal/fft/...
+
+cross:
+	GOARCH=arm64 $(GO) build $(QUICK) ./...
+
+# Archives need only Go and tar. The Python package needs an interpreter with build and setuptools.
+dist: dist-amd64 dist-arm64 dist-python
+	cd dist && sha256sum chirpdb-$(RELEASE)[.-]* >SHA256SUMS
+
+dist-%: NAME = chirpdb-$(RELEASE)-linux-$*
+dist-%:
+	rm -rf dist/$(NAME)
+	GOOS=linux GOARCH=$* $(GO) build -trimpath -ldflags=-s -o dist/$(NAME)/chirpdb ./cmd/chirpdb
+	cp -r LICENSE $(wildcard README.md CHANGELOG.md) docs dist/$(NAME)
+	tar -C dist --owner=0 --group=0 --remove-files -czf dist/$(NAME).tar.gz $(NAME)
+
+dist-python:
+	$(PYTHON) -m build --no-isolation --outdir dist python

@@ -1,0 +1,43 @@
+"""The Python client of ChirpDB.
+
+>>> db = chirpdb.connect()
+>>> clean = db.dedisperse("B1937+21", dm=71.02).result
+>>> clean[:1_000_000, 0, 0]
+"""
+
+from .client import Client, connect
+from .errors import (
+    Cancelled,
+    Conflict,
+    Corrupt,
+    Denied,
+    Error,
+    Exists,
+    Internal,
+    Invalid,
+    NotFound,
+    Overloaded,
+    Unavailable,
+)
+from .job import Job
+from .signal import Signal
+
+__version__ = "0.2.0"
+
+__all__ = [
+    "Cancelled",
+    "Client",
+    "Conflict",
+    "Corrupt",
+    "Denied",
+    "Error",
+    "Exists",
+    "Internal",
+    "Invalid",
+    "Job",
+    "NotFound",
+    "Overloaded",
+    "Signal",
+    "Unavailable",
+    "connect",
+]

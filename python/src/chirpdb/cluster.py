@@ -1,0 +1,170 @@
+"""Calls that any node may answer. Every call of the API is safe to repeat, so a failed one moves on unasked."""
+
+import itertools
+import json
+import random
+import time
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from pathlib import Path
+from threading import Event, local
+from typing import Any, NamedTuple, TypeVar
+from urllib.parse import urlencode
+
+import numpy as np
+
+from . import errors
+from .connection import Connections, Unreachable
+
+T = TypeVar("T")
+
+
+class Patience(NamedTuple):
+    """How many seconds a call goes on after its first failure."""
+
+    answering: float  # while some node answers
+    silent: float  # while none does
+    busy: bool  # whether to wait out Overloaded too, for work that has already begun
+
+
+BRIEF = Patience(10, 2, busy=False)  # outlasts an election, but is quick to say that no cluster is running
+READING = Patience(15, 5, busy=True)
+LASTING = Patience(120, 120, busy=True)  # outlasts a restart of the whole cluster
+
+# A node that gave no answer is tried last for this many seconds.
+SUSPICION = 10.0
+# No call gives up before it has tried this many nodes, or all there are.
+LEAST_NODES = 6
+
+# In a thread of `in_parallel`, `abandoned` is an Event that ends its retries.
+_thread = local()
+
+
+class Cluster:
+    """The nodes that one user's credentials list."""
+
+    def __init__(self, directory: Path, via: Sequence[int] | None) -> None:
+        self._arguments = directory, via
+        if (directory / "cluster.json").exists():
+            directory = directory / "users" / "admin"
+        try:
+            settings = json.loads((directory / "client.json").read_bytes())
+            self.user: str = settings["user"]
+            listed: list[str] = settings["nodes"]
+            self.connections = Connections(directory)
+        except (FileNotFoundError, NotADirectoryError) as cause:
+            raise errors.NotFound(
+                f"{directory} holds no credentials: name a directory made by "
+                "`chirpdb cluster start`, `cluster init` or `user add`"
+            ) from cause
+        except (OSError, ValueError, KeyError) as cause:
+            raise errors.Invalid(f"the credentials in {directory} cannot be read ({cause}): copy them again") from cause
+        self._addresses = {n: a for n, a in enumerate(listed) if a and (via is None or n in via)}
+        if not self._addresses or not set(via or ()) <= set(self._addresses):
+            raise errors.NotFound(f"the credentials in {directory} lack a node asked for: they list {listed}")
+        self._home = random.choice(self.nodes)
+        self._suspect_until: dict[int, float] = {}
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Cluster, self._arguments
+
+    @property
+    def nodes(self) -> list[int]:
+        return list(self._addresses)
+
+    def call(self, method: str, path: str, body: object = None, patience: Patience = BRIEF, **query: object) -> Any:
+        """Make a JSON call of any node. Query values of None are left out."""
+        return self.retry(patience, None, lambda address: self.send(address, method, with_query(path, query), body))
+
+    def send(self, address: str, method: str, path: str, body: object = None, *samples: memoryview) -> Any:
+        """Make one attempt. Samples, if any, follow the body on the next line."""
+        with self.connections.request(address, method, path, [] if body is None else [_line(body), *samples]) as reply:
+            return json.loads(reply.read())
+
+    def retry(self, patience: Patience, preferred: int | None, attempt: Callable[[str], T]) -> T:
+        """Make attempts on one node's address after another, until one gets an answer."""
+        abandoned: Event = getattr(_thread, "abandoned", None) or Event()
+        tried: set[int] = set()
+        answer: errors.Error | None = None  # the last failure that a node reported itself
+        since = 0.0
+        for attempts in itertools.count(1):
+            node = self._choose(self._home if preferred is None else preferred, tried)
+            try:
+                result = attempt(self._addresses[node])
+            except Unreachable as error:
+                self._suspect_until[node] = time.monotonic() + SUSPICION
+                silence = error
+            except (errors.Unavailable, errors.Overloaded) as error:
+                if isinstance(error, errors.Overloaded) and not patience.busy:
+                    raise
+                answer = error
+            else:
+                if preferred is None:
+                    self._home = node
+                return result
+            tried.add(node)
+            since = since or time.monotonic()
+            waited = time.monotonic() - since
+            if attempts > 2 and len(tried) >= min(len(self._addresses), LEAST_NODES):
+                if waited > (patience.answering if answer else patience.silent):
+                    break
+            if abandoned.wait(min(0.025 * (attempts - 1), 0.5)):
+                break
+        raise answer or errors.Unavailable(
+            f"no node answers ({silence}): check the cluster with `chirpdb cluster status`"
+        )
+
+    def _choose(self, preferred: int, tried: set[int]) -> int:
+        now = time.monotonic()
+        return min(
+            self._addresses,
+            key=lambda n: (
+                n in tried,
+                self._suspect_until.get(n, 0) > now,
+                n != preferred or n in tried,
+                random.random(),
+            ),
+        )
+
+
+def with_query(path: str, query: dict[str, Any]) -> str:
+    given = {key: value for key, value in query.items() if value is not None}
+    return f"{path}?{urlencode(given)}" if given else path
+
+
+def _line(body: object) -> bytes:
+    try:
+        return json.dumps(body, allow_nan=False, default=_from_numpy).encode() + b"\n"
+    except ValueError as cause:
+        raise errors.Invalid("the request has a NaN or an infinity: give finite numbers") from cause
+
+
+def _from_numpy(value: object) -> object:
+    if isinstance(value, np.generic | np.ndarray):
+        return value.tolist()
+    raise TypeError(f"{value!r} cannot be sent: give a number or a string")
+
+
+def in_parallel(
+    work: Callable[[T], object], items: Iterable[T], width: int, done: Callable[[T], object] | None = None
+) -> None:
+    """Work on up to `width` items at once, and tell `done` of each in the caller's thread.
+
+    The first failure, or an interrupt, ends the others at their next retry.
+    """
+    abandoned = Event()
+    running: dict[Future[object], T] = {}
+    items = iter(items)
+    with ThreadPoolExecutor(width, initializer=setattr, initargs=(_thread, "abandoned", abandoned)) as pool:
+        try:
+            while True:
+                running |= {pool.submit(work, item): item for item in itertools.islice(items, width - len(running))}
+                if not running:
+                    return
+                for future in wait(running, return_when=FIRST_COMPLETED).done:
+                    future.result()
+                    item = running.pop(future)
+                    if done:
+                        done(item)
+        finally:
+            abandoned.set()

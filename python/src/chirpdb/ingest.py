@@ -1,0 +1,161 @@
+"""Sends a numpy array in parallel batches, holding only those in flight."""
+
+import hashlib
+import json
+from collections.abc import Mapping, Sequence
+from datetime import UTC, datetime
+from typing import Any, Literal, TypedDict
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from . import errors
+from .cluster import LASTING, Cluster, in_parallel
+from .progress import Report
+
+# A batch spends most of its time waiting for two disks, so several are in flight, within a bound on their memory.
+PARALLEL, MEMORY = 12, 256 << 20
+# The array is hashed in chunks of this size, and transposed in tiles that fit a core's cache.
+CHUNK_BYTES, TILE_BYTES = 8 << 20, 512 << 10
+
+
+class IngestOptions(TypedDict, total=False):
+    """What an array does not say of itself. An append takes the band, rate and kind from the signal."""
+
+    freq_mhz: float
+    """The centre of the whole band. Dedispersion needs it, and `bw_mhz`."""
+    bw_mhz: float
+    """The whole band, negative for lower sideband."""
+    sample_rate_hz: float
+    """By default what the bandwidth implies, or else 1."""
+    start: str | datetime | np.datetime64
+    """The UTC time of sample 0. A datetime without a time zone is taken as UTC."""
+    kind: Literal["voltage", "spectrum", "filterbank"]
+    header: Mapping[str, str]
+    """Descriptive keys under their DADA names: SOURCE, TELESCOPE, RA, DEC."""
+    distributed_by: Literal["block", "stream", "scan"]
+    on_segments: Sequence[int]
+    mirrors: Literal["scattered", "paired"]
+
+
+class Source:
+    """An array seen as (time, channel, pol), with a last axis of 2 if it holds complex pairs."""
+
+    def __init__(self, data: ArrayLike) -> None:
+        if np.ma.is_masked(data):
+            raise errors.Invalid("the array has masked values: say what they are, as with data.filled(0)")
+        array = np.asarray(data)
+        kind, size = array.dtype.kind, array.dtype.itemsize
+        if kind not in "biufc":
+            raise errors.Invalid(f"an array of {array.dtype} is not samples: give numbers")
+        pairs = array.ndim == 4 and array.shape[3] == 2 and kind != "c"
+        if not (pairs or 1 <= array.ndim <= 3) or array.size == 0:
+            raise errors.Invalid(
+                f"an array of shape {array.shape} is not a signal: give some samples as (time), (time, channel), "
+                "(time, channel, pol) or (time, channel, pol, 2) for real and imaginary parts"
+            )
+        self._array = array[(...,) + (None,) * (3 - array.ndim)]
+        self._stored = np.dtype("<c8" if kind == "c" else f"<i{size}" if kind == "i" and size <= 2 else "<f4")
+        self.samples, self.nchan, self.npol = self._array.shape[:3]
+        self.coding = {"bits": min(32, 8 * self._stored.itemsize), "complex": pairs or kind == "c"}
+        self.step_bytes: int = self._array[0].size * self._stored.itemsize
+
+    def _convert(self, start: int, stop: int) -> NDArray[Any]:
+        try:
+            with np.errstate(over="raise"):
+                return np.ascontiguousarray(self._array[start:stop], self._stored)
+        except FloatingPointError as cause:
+            raise errors.Invalid("the array has values too large for float32: scale it down") from cause
+
+    def fingerprint(self, description: object) -> str:
+        """Hash every sample, so that only the very same array can resume an ingest."""
+        step = max(1, CHUNK_BYTES // self.step_bytes)
+        digests = dict.fromkeys(range(0, self.samples, step), b"")
+
+        def digest(start: int) -> None:
+            digests[start] = hashlib.sha256(self._convert(start, start + step).data).digest()
+
+        in_parallel(digest, list(digests), PARALLEL)
+        described = json.dumps(description, sort_keys=True, default=str).encode()
+        return hashlib.sha256(described + b"".join(digests.values())).hexdigest()
+
+    def rows(self, start: int, stop: int) -> memoryview:
+        """Return the samples of each stream in turn."""
+        streams = self.nchan * self.npol
+        if streams == 1:
+            return self._convert(start, stop).reshape(-1).view(np.uint8).data
+        sample = np.dtype(f"u{self.step_bytes // streams}")
+        rows = np.empty((streams, stop - start), sample)
+        tile = max(16, TILE_BYTES // self.step_bytes)
+        for at in range(start, stop, tile):
+            values = self._convert(at, min(at + tile, stop))
+            rows[:, at - start :][:, :tile] = values.reshape(len(values), -1).view(sample).T
+        return rows.data.cast("B")
+
+
+def ingest(
+    cluster: Cluster, name: str, source: Source, base: dict[str, Any] | None, options: IngestOptions, report: Report
+) -> dict[str, Any]:
+    """Store a source, after the version `base` if there is one, and return the description of the new version."""
+    request = _request(name, source, base, options)
+    # Naming the base lets a failed append resume, while a second append of equal samples is a new one.
+    request["source"] = source.fingerprint([request["meta"], base and base["version"]])
+    begun = cluster.call("POST", "/v1/ingest", request)
+    version = {"name": name, "version": begun["version"]}
+    if not begun["closed"]:
+        try:
+            _send_missing(cluster, source, version, begun, report)
+        except BaseException as error:
+            error.add_note(f"{name} is left open with the batches saved so far: ingest it again to resume, or drop it")
+            raise
+    info: dict[str, Any] = cluster.call("POST", "/v1/ingest/close", version | {"samples": source.samples}, LASTING)
+    return info
+
+
+def _request(name: str, source: Source, base: dict[str, Any] | None, options: IngestOptions) -> dict[str, Any]:
+    given: dict[str, Any] = {key: value for key, value in options.items() if value is not None}
+    if unknown := given.keys() - IngestOptions.__optional_keys__:
+        raise TypeError(f"ingest has no option {min(unknown)!r}: use {sorted(IngestOptions.__optional_keys__)}")
+    request = {key: given.pop(key) for key in ("distributed_by", "on_segments", "mirrors") if key in given}
+    if "on_segments" in request:
+        request["on_segments"] = list(request["on_segments"])
+    meta: dict[str, Any] = {"kind": "voltage"}
+    if base:
+        meta = {key: base[key] for key in ("kind", "freq_mhz", "bw_mhz", "sample_rate_hz")}
+    meta |= given | {"coding": source.coding, "samples": source.samples, "nchan": source.nchan, "npol": source.npol}
+    critical = abs(meta.get("bw_mhz", 0)) * 1e6 / source.nchan * (1 if source.coding["complex"] else 2)
+    meta.setdefault("sample_rate_hz", critical or 1)
+    if "start" in meta:
+        meta["start"] = _utc(meta["start"])
+    if "header" in meta:
+        meta["header"] = {key: str(value) for key, value in meta["header"].items()}
+    return request | {"name": name, "meta": meta, "append": base is not None}
+
+
+def _utc(start: str | datetime | np.datetime64) -> str:
+    if isinstance(start, datetime):
+        return (start.astimezone(UTC).replace(tzinfo=None) if start.tzinfo else start).isoformat()
+    if isinstance(start, np.datetime64):
+        return str(start + np.timedelta64(0, "s"))  # which spells out the seconds of a coarser unit
+    return start
+
+
+def _send_missing(
+    cluster: Cluster, source: Source, version: dict[str, Any], begun: dict[str, Any], report: Report
+) -> None:
+    size, route, saved = begun["batch_samples"], begun["route"], set(begun["saved"])
+    batches = -(-source.samples // size)
+
+    def send(index: int) -> None:
+        start, stop = index * size, min((index + 1) * size, source.samples)
+        batch, rows = version | {"index": index, "samples": stop - start}, source.rows(start, stop)
+        node = route[index % len(route)]
+        cluster.retry(LASTING, node, lambda address: cluster.send(address, "POST", "/v1/ingest/batch", batch, rows))
+
+    def done(index: int) -> None:
+        saved.add(index)
+        report(len(saved), batches)
+
+    report(len(saved), batches)
+    width = max(2, min(PARALLEL, MEMORY // (size * source.step_bytes)))
+    in_parallel(send, (index for index in range(batches) if index not in saved), width, done)

@@ -1,0 +1,130 @@
+"""Jobs: what to ask for, and following one to its end."""
+
+from collections.abc import Sequence
+from datetime import timedelta
+from typing import Any, Literal, Self, TypedDict
+from urllib.parse import quote
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import errors
+from .cluster import LASTING, Cluster
+from .progress import Progress, reporter
+from .signal import Signal
+
+# A node answers a wait as soon as the job ends, and otherwise after this many seconds: few enough to move a bar.
+WAIT_SECONDS = 0.25
+
+Op = Literal["dedisperse", "filter", "fft", "ifft"]
+DMs = float | Sequence[float] | NDArray[Any]
+
+
+class JobOptions(TypedDict, total=False):
+    """The options of the commands, under the same names."""
+
+    into: str
+    edges: Literal["trim", "pad", "wrap"]
+    reference: Literal["band", "channel"] | float
+    output: Literal["voltage", "filterbank", "profile"]
+    channels: int
+    average: int
+    products: int
+    bins: int
+    period: float
+    polyco: str
+    """The text of a polyco file."""
+    subint: float
+    placement: Literal["auto", "stay", "spread", "rebalance"]
+    method: Literal["auto", "transpose", "blocks"]
+    key: str
+    """Submitting the same key again gives the first job, and makes no second version."""
+    keep: float | timedelta
+    """How long the results live, in seconds if it is a number. By default, until they are dropped."""
+
+
+def reference_to(signal: str | Signal) -> str:
+    return signal.ref if isinstance(signal, Signal) else signal
+
+
+def job_request(
+    op: Op, signal: str | Signal, dm: DMs | None, response: str | Signal | None, options: JobOptions
+) -> dict[str, Any]:
+    request: dict[str, Any] = {key: value for key, value in options.items() if value is not None}
+    if unknown := request.keys() - JobOptions.__optional_keys__:
+        raise TypeError(f"{op} has no option {min(unknown)!r}: use {sorted(JobOptions.__optional_keys__)}")
+    request |= {"op": op, "input": reference_to(signal)}
+    if dm is not None:
+        request["dm"] = np.asarray(dm, np.float64).ravel()
+    if response is not None:
+        request["response"] = reference_to(response)
+    if "reference" in request:
+        request["reference"] = str(request["reference"])
+    if (keep := request.pop("keep", None)) is not None:
+        request["keep_seconds"] = keep.total_seconds() if isinstance(keep, timedelta) else keep
+    return request
+
+
+def job_path(job_id: str) -> str:
+    return "/v1/jobs/" + quote(job_id, safe="")
+
+
+class Job:
+    """A job as it was last seen. It runs in the cluster, and outlives this process."""
+
+    def __init__(self, cluster: Cluster, info: dict[str, Any]) -> None:
+        self._cluster = cluster
+        self.id: str = info["job"]
+        self.info = info
+        """What `chirpdb job ID --json` prints: seconds, method, nodes, first_sample and the rest."""
+
+    def __repr__(self) -> str:
+        return f"<Job {self.id}: {self.info['request']['op']} {self.info['request']['input']}, {self.state}>"
+
+    @property
+    def state(self) -> str:
+        """queued or running, and at last done, failed or cancelled."""
+        return str(self.info["state"])
+
+    @property
+    def ended(self) -> bool:
+        return self.state not in ("queued", "running")
+
+    def refresh(self) -> Self:
+        self.info = self._cluster.call("GET", job_path(self.id))
+        return self
+
+    def cancel(self) -> Self:
+        """Stop the job, unless it has ended."""
+        self.info = self._cluster.call("DELETE", job_path(self.id))
+        return self
+
+    def wait(self, progress: Progress = None) -> Self:
+        """Return once the job is done, or raise the reason why it failed."""
+        with reporter(self.info["request"]["op"], progress) as report:
+            try:
+                while not self.ended:
+                    report(self.info["tasks_done"], self.info["tasks"])
+                    self.info = self._cluster.call("GET", job_path(self.id), patience=LASTING, wait=WAIT_SECONDS)
+            except BaseException as error:
+                error.add_note(f"the job goes on: use job({self.id!r}).wait() or .cancel()")
+                raise
+            if self.state != "done":
+                failure = self.info.get("failure")
+                raise errors.from_reply(failure) if failure else errors.Cancelled(f"job {self.id} was {self.state}")
+            report(self.info["tasks"], self.info["tasks"])
+        return self
+
+    @property
+    def results(self) -> list[Signal]:
+        """The version made for each DM. It waits for the job."""
+        return [self._open(result) for result in self.wait(False).info["results"]]
+
+    @property
+    def result(self) -> Signal:
+        """The version made for the first DM, or the only one. It waits for the job."""
+        return self._open(self.wait(False).info)
+
+    def _open(self, result: dict[str, Any]) -> Signal:
+        ref = f"{result['signal']}@{result['version']}"
+        return Signal(self._cluster, self._cluster.call("GET", "/v1/signal", name=ref))

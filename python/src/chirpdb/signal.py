@@ -1,0 +1,107 @@
+"""One version of a stored signal, which slices like a numpy array."""
+
+import operator
+from types import EllipsisType
+from typing import Any, SupportsIndex
+
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from .cluster import Cluster
+from .read import Read
+
+Index = SupportsIndex | slice | EllipsisType | None
+
+AXES = ("time", "channel", "polarisation")
+
+
+class Signal:
+    """An array of (time, channel, pol) that stays in the cluster. Indexing fetches only what it selects.
+
+    It reads the version that it was opened at, whatever is added to the signal later.
+    """
+
+    def __init__(self, cluster: Cluster, info: dict[str, Any]) -> None:
+        self._cluster = cluster
+        self.info = info
+        """Everything that the node said of the version."""
+        self.name: str = info["name"]
+        self.version: int = info["version"]
+        self.kind: str = info["kind"]
+        self.shape: tuple[int, int, int] = (info["samples"], info["nchan"], info["npol"])
+        self.dtype: np.dtype[Any] = np.dtype(np.complex64 if info["coding"]["complex"] else np.float32)
+        self.freq_mhz: float = info["freq_mhz"]
+        self.bw_mhz: float = info["bw_mhz"]
+        """Negative for lower sideband."""
+        self.sample_rate_hz: float = info["sample_rate_hz"]
+        self.start: str = info["start"]
+        """The UTC time of sample 0 in ISO 8601, to the picosecond, which a datetime would round."""
+        self.header: dict[str, str] = info.get("header", {})
+        self.open: bool = info["open"]
+        """Whether this is an unfinished ingest, of which the unbroken prefix can be read."""
+
+    @property
+    def ref(self) -> str:
+        """NAME@VERSION."""
+        return f"{self.name}@{self.version}"
+
+    @property
+    def frequencies_mhz(self) -> NDArray[np.float64]:
+        """The centre of each channel."""
+        nchan = self.shape[1]
+        return self.freq_mhz + (np.arange(nchan, dtype=np.float64) + 0.5 - nchan / 2) * self.bw_mhz / nchan
+
+    def __repr__(self) -> str:
+        return f"<Signal {self.ref}: {self.kind} {self.shape} {self.dtype}{', open' if self.open else ''}>"
+
+    def __len__(self) -> int:
+        return self.shape[0]
+
+    def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
+        return np.asarray(self[...], dtype)
+
+    def __getitem__(self, key: Index | tuple[Index, ...]) -> Any:
+        (times, channels, pols), rest = _select(key if isinstance(key, tuple) else (key,), self.shape)
+        shape = len(channels), len(pols), len(times)
+        if 0 in shape:
+            rows = np.empty(shape, self.dtype)
+        else:
+            streams = np.add.outer(np.array(channels) * self.shape[2], pols).ravel()
+            rows = Read(self._cluster, self.info, streams, times).run().reshape(shape)
+        return rows.transpose(2, 0, 1)[rest]
+
+
+def _select(key: tuple[Index, ...], shape: tuple[int, ...]) -> tuple[list[range], tuple[Any, ...]]:
+    """Split an index into a rising range for each axis, and the index that then gives what numpy would."""
+    given = sum(index is not None and index is not ... for index in key)
+    if given > len(shape) or sum(index is ... for index in key) > 1:
+        raise IndexError("a signal takes at most three indices (time, channel, pol) and one ellipsis")
+    chosen: list[range] = []
+    rest: list[Any] = []
+    for index in key:
+        axis = len(chosen)
+        if index is None:
+            rest.append(None)
+        elif index is ...:
+            chosen += map(range, shape[axis : axis + len(shape) - given])
+            rest.append(...)
+        elif isinstance(index, slice):
+            places = range(shape[axis])[index]
+            direction = -1 if places.step < 0 else 1
+            chosen.append(places[::direction] if len(places) > 1 else range(places.start, places.start + len(places)))
+            rest.append(slice(None, None, direction))
+        else:
+            place = _place(index, AXES[axis], shape[axis])
+            chosen.append(range(place, place + 1))
+            rest.append(0)
+    return chosen + [range(size) for size in shape[len(chosen) :]], tuple(rest)
+
+
+def _place(index: SupportsIndex, axis: str, size: int) -> int:
+    # To numpy a boolean is a mask, not the number 0 or 1.
+    if isinstance(index, bool | np.bool_) or not isinstance(index, SupportsIndex) or np.ndim(index):  # type: ignore[arg-type]
+        raise IndexError("a signal takes integers, slices, ... and None: apply lists and masks to a slice of it")
+    place = operator.index(index)
+    if not -size <= place < size:
+        raise IndexError(f"index {place} is out of bounds for the {axis} axis, of size {size}")
+    return place % size

@@ -1,0 +1,72 @@
+import multiprocessing
+import os
+import pickle
+import signal
+
+import pytest
+from numpy.testing import assert_array_equal
+
+import chirpdb
+from chirpdb import connection
+
+
+def test_the_package_and_the_binary_are_one_release(cluster):
+    assert cluster.run("version")["version"] == chirpdb.__version__
+
+
+def test_credentials_come_from_the_environment(cluster, db, monkeypatch, tmp_path):
+    db.ingest("admins", [1])
+    cluster.run("user", "add", "jocelyn")
+    monkeypatch.setenv("CHIRPDB_CLUSTER", str(cluster.directory / "users" / "jocelyn"))
+    with chirpdb.connect() as other, pytest.raises(chirpdb.Denied):
+        other.drop("admins")
+    with pytest.raises(chirpdb.NotFound, match="no credentials"):
+        chirpdb.connect(tmp_path)
+    monkeypatch.delenv("CHIRPDB_CLUSTER")
+    with pytest.raises(chirpdb.Invalid, match="CHIRPDB_CLUSTER"):
+        chirpdb.connect()
+
+
+def test_forked_and_pickled_signals_read_their_own_samples(db, name):
+    stored = db.ingest(name, range(100))
+
+    def read(place):
+        assert all(stored[place, 0, 0] == place for _ in range(20))
+
+    children = [multiprocessing.get_context("fork").Process(target=read, args=[place]) for place in range(3)]
+    for child in children:
+        child.start()
+    for child in children:
+        child.join()
+    assert [child.exitcode for child in children] == [0, 0, 0]
+    assert pickle.loads(pickle.dumps(stored))[7, 0, 0] == 7
+
+
+def test_a_slow_answer_is_waited_for_while_the_node_lives(db, cluster, name, noise, monkeypatch):
+    stored = db.ingest(name, noise(1 << 21))
+    probes = []
+    monkeypatch.setattr(connection.Connections, "_lives", lambda *_: probes.append(1) or True)
+    with chirpdb.connect(cluster.directory, via=[0]) as hasty:
+        hasty.info(stored)
+        for (idle,) in hasty._cluster.connections._idle.values():
+            idle.sock.settimeout(0.001)
+        assert hasty.check(stored)["samples"] == 1 << 21
+    assert probes
+
+
+@pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL], ids=["paused", "killed"])
+def test_calls_move_on_from_a_failed_node(cluster, name, noise, fault):
+    data, pid = noise(1 << 20), cluster.pid(1)
+    with chirpdb.connect(cluster.directory) as db:
+        stored = db.ingest(name, data)
+        os.kill(pid, fault)
+        try:
+            assert_array_equal(stored[:, 0, 0], data)
+            assert_array_equal(db.ingest(name + ".during", data)[:, 0, 0], data)
+            if fault == signal.SIGKILL:
+                with pytest.raises(chirpdb.Unavailable, match="no node answers"):
+                    chirpdb.connect(cluster.directory, via=[1]).list()
+        finally:
+            if fault == signal.SIGSTOP:
+                os.kill(pid, signal.SIGCONT)
+            cluster.start()
