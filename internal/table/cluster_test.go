@@ -66,7 +66,13 @@ func newCluster(t testing.TB, nodes int) *cluster {
 			c.disks = append(c.disks, segmenttest.NewDisk())
 		}
 		c.boot(node)
-		c.nets[node].Mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { c.routes[node].Load().ServeHTTP(w, r) })
+		c.nets[node].Mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+			mux := c.routes[node].Load()
+			if mux == nil { // a stopped node keeps its port, which another process might take
+				panic(http.ErrAbortHandler)
+			}
+			mux.ServeHTTP(w, r)
+		})
 	}
 	t.Cleanup(func() {
 		for node := range nodes {
@@ -115,7 +121,7 @@ func (c *cluster) halt(node int) {
 }
 
 func (c *cluster) stop(node int) {
-	c.nets[node].Stop()
+	c.routes[node].Store(nil)
 	c.halt(node)
 	c.members.Stop(node)
 }
@@ -123,7 +129,6 @@ func (c *cluster) stop(node int) {
 func (c *cluster) start(node int) {
 	c.members.Start(node)
 	c.boot(node)
-	c.nets[node].Start()
 }
 
 func (c *cluster) must(err error) {
