@@ -53,7 +53,7 @@ plain:
 cross:
 	GOARCH=arm64 $(GO) build $(QUICK) ./...
 
-# Archives need only Go and tar. The Python package needs an interpreter with build and setuptools.
+# The archives need only Go and tar. The Python package needs an interpreter with pip and setuptools.
 dist: dist-amd64 dist-arm64 dist-python
 	cd dist && sha256sum chirpdb-$(RELEASE)[.-]* >SHA256SUMS
 
@@ -65,4 +65,5 @@ dist-%:
 	tar -C dist --owner=0 --group=0 --remove-files -czf dist/$(NAME).tar.gz $(NAME)
 
 dist-python:
-	$(PYTHON) -m build --no-isolation --outdir dist python
+	$(PYTHON) -m pip wheel -q --no-deps --no-build-isolation --wheel-dir dist ./python
+	rm -rf python/build
