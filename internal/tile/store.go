@@ -30,9 +30,12 @@ type Set struct {
 	ends []int
 
 	// The rest is guarded by the store's lock.
-	buffer   *memory.Buffer
-	file     *os.File
-	readers  int
+	buffer *memory.Buffer
+	file   *os.File
+	// Readers of the buffer and of the file are counted apart. A stage's tasks
+	// overlap and each reads every set, so a set is never without readers.
+	readers, fileReaders int
+
 	resident *list.Element // nil once it is being spilled, or removed
 	removed  bool
 }
@@ -200,7 +203,7 @@ func (s *Store) tidy(set *Set) {
 	if set.removed || set.file != nil {
 		set.buffer.Release()
 	}
-	if set.removed && set.file != nil {
+	if set.removed && set.file != nil && set.fileReaders == 0 {
 		go set.file.Close() // freeing a large file's blocks is slow
 	}
 }
@@ -232,7 +235,7 @@ func (s *Store) get(q query) (*Tiles, error) {
 	if err != nil {
 		return nil, err
 	}
-	tiles := &Tiles{Data: make([][]byte, len(sets)), release: []func(){func() { s.unpin(sets) }}}
+	tiles := &Tiles{Data: make([][]byte, len(sets)), release: []func(){func() { s.unpin(sets, files) }}}
 	for i, set := range sets {
 		from, to := set.bounds(q.Tile)
 		if files[i] == nil {
@@ -263,17 +266,25 @@ func (s *Store) pin(q query) ([]*Set, []*os.File, error) {
 		}
 	}
 	for i, set := range sets {
-		set.readers++
 		files[i] = set.file
+		*set.readersOf(files[i])++
 	}
 	return sets, files, nil
 }
 
-func (s *Store) unpin(sets []*Set) {
+// readersOf returns the count of those who read from a file, or from the buffer if it is nil.
+func (s *Set) readersOf(file *os.File) *int {
+	if file == nil {
+		return &s.readers
+	}
+	return &s.fileReaders
+}
+
+func (s *Store) unpin(sets []*Set, files []*os.File) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, set := range sets {
-		set.readers--
+	for i, set := range sets {
+		*set.readersOf(files[i])--
 		s.tidy(set)
 	}
 }

@@ -73,3 +73,32 @@ func TestTilesComeBackFromMemoryDiskAndOtherNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestASpillFreesMemoryThoughReadersOverlap(t *testing.T) {
+	store := NewStore([]string{t.TempDir()}, load.NewMonitor(load.Config{}))
+	store.Open("run")
+	defer store.Forget("run")
+	before := memory.InUse()
+	set, _ := NewSet([]int{100, 1 << 20})
+	store.Put("run", flow.Task{}, set)
+	read := func() *Tiles {
+		tiles, err := store.get(query{Run: "run", Tasks: []int{0}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return tiles
+	}
+	early := read()
+	if _, err := store.Shrink(0); err != nil {
+		t.Fatal(err)
+	}
+	late := read()
+	defer late.Release()
+	if memory.InUse()-before < 1<<20 {
+		t.Error("the buffer was freed under its reader")
+	}
+	early.Release()
+	if held := memory.InUse() - before; held >= 1<<20 {
+		t.Errorf("%d bytes are held for a reader of the file", held)
+	}
+}
