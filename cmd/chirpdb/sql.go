@@ -1,0 +1,105 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgconn/ctxwatch"
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/sql/pg"
+)
+
+func init() {
+	root.AddCommand(&cobra.Command{
+		Use:   `sql "STATEMENT"`,
+		Short: "Run SQL; with --json, print each result as an array of objects",
+		Args:  cobra.ExactArgs(1),
+		RunE:  connected(runSQL),
+	})
+}
+
+// cancelLimit is how long a node has to act on an interrupt.
+const cancelLimit = 10 * time.Second
+
+func runSQL(ctx context.Context, c *client.Client, args []string) error {
+	url, err := c.SQLURL(ctx)
+	if err != nil {
+		return err
+	}
+	config, err := pgconn.ParseConfig(url)
+	if err != nil {
+		return err
+	}
+	config.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) { fmt.Fprintln(os.Stderr, n.Message) }
+	config.BuildContextWatcherHandler = func(conn *pgconn.PgConn) ctxwatch.Handler {
+		return &pgconn.CancelRequestContextWatcherHandler{Conn: conn, DeadlineDelay: cancelLimit}
+	}
+	conn, err := pgconn.ConnectConfig(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	results := conn.Exec(ctx, args[0])
+	for results.NextResult() {
+		if err := printResult(results.ResultReader()); err != nil {
+			return err
+		}
+	}
+	return results.Close()
+}
+
+func printResult(reader *pgconn.ResultReader) error {
+	var names []string
+	for _, field := range reader.FieldDescriptions() {
+		names = append(names, field.Name)
+	}
+	result := reader.Read()
+	if result.Err != nil {
+		return result.Err
+	}
+	objects := []map[string]any{}
+	for _, row := range result.Rows {
+		object := map[string]any{}
+		for i, text := range row {
+			name := names[i]
+			if _, taken := object[name]; taken {
+				name += "_" + strconv.Itoa(i+1)
+			}
+			object[name] = jsonValue(pg.Type(result.FieldDescriptions[i].DataTypeOID), text)
+		}
+		objects = append(objects, object)
+	}
+	return report(objects, func(w io.Writer) {
+		if names == nil {
+			fmt.Fprintln(w, result.CommandTag)
+			return
+		}
+		fmt.Fprintln(w, strings.Join(names, "\t"))
+		for _, row := range result.Rows {
+			fmt.Fprintf(w, "%s\n", bytes.Join(row, []byte{'\t'}))
+		}
+	})
+}
+
+// jsonValue leaves as text what JSON has no type for, NaN and infinities included.
+func jsonValue(typ pg.Type, text []byte) any {
+	switch {
+	case text == nil:
+		return nil
+	case typ == pg.Bool:
+		return string(text) == "t"
+	case typ.IsNumber() && json.Valid(text):
+		return json.RawMessage(text)
+	}
+	return string(text)
+}

@@ -1,0 +1,267 @@
+// Package query answers PostgreSQL's SELECT with SQLite.
+//
+// SQLite plans, joins, groups and sorts, but never sees a user's text. Compile
+// parses and types a query by PostgreSQL's rules and writes another, in which
+// every name is made up, every constant is bound, and every operator or function
+// on which the two differ is a function of ours. What Compile does not know is an
+// error. So a query cannot mean something else to the engine, or reach its files.
+//
+// In the engine, a boolean is 0 or 1, and a numeric is text with a collation. A
+// NaN is the text 'NaN', which equals itself and sorts above every number, just
+// as a NaN does in PostgreSQL. No column has an affinity.
+package query
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/sql/pg"
+)
+
+// Rows yields rows until it ends or fails. A row is valid until the next.
+type Rows = iter.Seq2[[]any, error]
+
+// Table describes a view, or a function that returns rows.
+type Table struct {
+	Name    string
+	Columns []pg.Column
+	// Keys are the columns by which a view can find rows without a scan.
+	Keys []string
+	// Args are a function's arguments, of which the first Required must be given.
+	Args     []pg.Column
+	Required int
+}
+
+// Request asks for the rows of a table.
+type Request struct {
+	Table *Table
+	// Args has a value or nil for each of a function's arguments, or for each of
+	// a view's keys. Rows with other keys are not needed, but do no harm.
+	Args []any
+	// Prefix likewise starts the first key of every row that is needed.
+	Prefix string
+}
+
+// Schema is what a query may name.
+type Schema struct {
+	Tables []*Table
+	// Constants are text functions without arguments, such as version.
+	Constants map[string]string
+}
+
+// Query is a compiled SELECT. It may be run any number of times.
+type Query struct {
+	Params  []pg.Type
+	Columns []pg.Column
+	// Tables has an entry for each time that the query names one.
+	Tables []*Table
+
+	sql        string
+	slots      []slot
+	functions  []*overload
+	aggregates []*aggregate
+}
+
+// slot is what is bound to one of the engine's parameters.
+type slot struct {
+	constant any
+	param    int // counted from 1; 0 for a constant
+	now      bool
+}
+
+// Limits on a query's shape, which bound the time and memory of compiling it.
+const (
+	maxDepth   = 100
+	maxWritten = 16 << 20
+	maxColumns = 1000
+)
+
+// translator parses, types and rewrites in one pass.
+type translator struct {
+	*pg.Tokens
+	*Query
+	schema Schema
+	scope  *scope
+	ctes   []*cte
+
+	slotOf                map[any]int
+	names, depth, written int
+}
+
+// Compile compiles a whole statement. params are the types that the client has
+// declared; those that are missing or Unknown are inferred.
+func Compile(tokens *pg.Tokens, params []pg.Type, schema Schema) (_ *Query, err error) {
+	defer pg.Catch(&err)
+	t := &translator{Tokens: tokens, Query: &Query{Params: slices.Clone(params)}, schema: schema, slotOf: map[any]int{}}
+	result := t.settled(t.query(nil))
+	t.ExpectEnd()
+	t.sql = result.sql
+	for _, c := range result.columns {
+		t.Columns = append(t.Columns, pg.Column{Name: c.name, Type: c.typ})
+	}
+	for i, param := range t.Params {
+		if param == pg.Unknown {
+			t.Params[i] = pg.Text
+		}
+	}
+	return t.Query, nil
+}
+
+// nest counts one level of recursion until the function returned is called.
+func (t *translator) nest() func() {
+	if t.depth++; t.depth > maxDepth {
+		t.Fail(pg.TooComplex, "the query is nested more than %d deep", maxDepth)
+	}
+	return func() { t.depth-- }
+}
+
+// spend counts text towards maxWritten.
+func (t *translator) spend(sql string) string {
+	if t.written += len(sql); t.written > maxWritten {
+		t.Fail(pg.TooComplex, "the query is too complex: split it, or write long chains of OR as IN")
+	}
+	return sql
+}
+
+// fresh makes up a name for a table.
+func (t *translator) fresh() string {
+	t.names++
+	return fmt.Sprint("t", t.names)
+}
+
+// bind returns the engine's parameter for a slot. Equal slots share one, so
+// equal expressions have equal text.
+func (t *translator) bind(s slot) string {
+	key := fmt.Sprintf("%T %v", s.constant, s)
+	if t.slotOf[key] == 0 {
+		t.slots = append(t.slots, s)
+		t.slotOf[key] = len(t.slots)
+	}
+	return fmt.Sprint("?", t.slotOf[key])
+}
+
+// value is a compiled expression.
+type value struct {
+	sql  string // needs no parentheses
+	typ  pg.Type
+	name string // of the column that it would make
+	// A literal's value is known. Unknown is the type only of a literal string,
+	// NULL, or a parameter, whose number from 1 is in param.
+	literal  bool
+	constant any
+	param    int
+}
+
+// computed returns the result of an operation. SQLite would pass a collation up
+// from the operands, so the types that it holds as text name their own.
+func (t *translator) computed(typ pg.Type, format string, args ...any) value {
+	sql := "(" + t.spend(fmt.Sprintf(format, args...)) + ")"
+	switch typ {
+	case pg.Numeric:
+		sql = "(" + sql + " COLLATE decimal)"
+	case pg.Text:
+		sql = "(" + sql + " COLLATE BINARY)"
+	}
+	return value{sql: sql, typ: typ}
+}
+
+func (v value) String() string { return v.sql }
+
+func (v value) named(name string) value {
+	v.name = name
+	return v
+}
+
+func (t *translator) constant(typ pg.Type, constant any) value {
+	v := t.computed(typ, "%s", t.bind(slot{constant: constant}))
+	v.literal, v.constant = true, constant
+	return v
+}
+
+func (t *translator) parameter(index int) value {
+	v := t.computed(t.Params[index], "%s", t.bind(slot{param: index + 1}))
+	v.param = index + 1
+	return v
+}
+
+// cast converts a value, as if the user had asked.
+func (t *translator) cast(v value, to pg.Type) value {
+	from := v.typ
+	switch {
+	case from == to:
+		return v
+	case !from.Casts(to):
+		t.Fail(pg.CannotCast, "cannot cast type %s to %s", from, to)
+	case v.literal:
+		return t.constant(to, from.Cast(v.constant, to)).named(v.name)
+	case from == pg.Unknown:
+		if t.Params[v.param-1] == pg.Unknown {
+			t.Params[v.param-1] = to
+		}
+		return t.cast(t.parameter(v.param-1), to).named(v.name)
+	case from.IsInteger() && to.IsInteger() && from.Widens(to):
+		v.typ = to
+		return v
+	}
+	return t.apply(&overload{
+		name: "cast", args: []pg.Type{from}, result: to, do: func(args []any) any { return from.Cast(args[0], to) },
+	}, v).named(v.name)
+}
+
+// coerce converts a value, if that needs no cast.
+func (t *translator) coerce(v value, to pg.Type, role string) value {
+	if !v.typ.Widens(to) {
+		t.Fail(pg.TypeMismatch, "%s must be of type %s, not %s", role, to, v.typ)
+	}
+	return t.cast(v, to)
+}
+
+// known gives a value that has no type yet the type text.
+func (t *translator) known(v value) value { return t.cast(v, t.commonType(pg.TypeMismatch, v)) }
+
+// commonType returns the type to which all the values widen.
+func (t *translator) commonType(mismatch pg.Code, values ...value) pg.Type {
+	common := pg.Unknown
+	for _, v := range values {
+		if v.typ == pg.Unknown && v.param > 0 {
+			v.typ = t.Params[v.param-1]
+		}
+		if common.Widens(v.typ) {
+			common = v.typ
+		} else if !v.typ.Widens(common) {
+			t.Fail(mismatch, "types %s and %s cannot be matched: cast one of them", common, v.typ)
+		}
+	}
+	if common == pg.Unknown {
+		return pg.Text
+	}
+	return common
+}
+
+// unify converts values to their common type.
+func (t *translator) unify(mismatch pg.Code, values ...value) []value {
+	common, unified := t.commonType(mismatch, values...), make([]value, len(values))
+	for i, v := range values {
+		unified[i] = t.cast(v, common)
+	}
+	return unified
+}
+
+func commas(values []value) string {
+	texts := make([]string, len(values))
+	for i, v := range values {
+		texts[i] = v.sql
+	}
+	return strings.Join(texts, ", ")
+}
+
+// enlist returns the index of an item in a list, adding it if need be.
+func enlist[T any](list *[]T, item T, same func(T) bool) int {
+	if i := slices.IndexFunc(*list, same); i >= 0 {
+		return i
+	}
+	*list = append(*list, item)
+	return len(*list) - 1
+}

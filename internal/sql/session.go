@@ -1,0 +1,246 @@
+package sql
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/sql/pg"
+	"github.com/kestrel-ridge/chirpdb/internal/sql/query"
+)
+
+// Database is the name of the one database.
+const Database = "chirpdb"
+
+// serverVersion is that of the PostgreSQL whose answers ours are compared with.
+const serverVersion = "15.0"
+
+// The states of a session, as the protocol spells them.
+const (
+	idle    = 'I'
+	inBlock = 'T'
+	failed  = 'E'
+)
+
+// Client is a session's way to its connection.
+type Client interface {
+	// Notify sends a notice at once. A code other than pg.Success makes it a warning.
+	Notify(code pg.Code, message string)
+	// Deallocate forgets a prepared statement, or all of them for "".
+	Deallocate(name string) error
+}
+
+// Session is one user's connection. It is for one goroutine at a time.
+//
+// Drivers open transaction blocks unasked, so they are accepted, though each
+// statement sees the latest state and a job commits by itself. What would lose
+// data if it could not be rolled back, DROP SIGNAL, waits for the COMMIT.
+type Session struct {
+	*Service
+	caller api.Caller
+	client Client
+
+	timeout  time.Duration
+	settings map[string]string // those that have been set
+	block    block
+}
+
+// block is the state of a transaction block.
+type block struct {
+	state           byte
+	readOnly, wrote bool
+	drops           []func(context.Context) error
+}
+
+// Open starts a session.
+func (s *Service) Open(caller api.Caller, client Client) *Session {
+	return &Session{Service: s, caller: caller, client: client, settings: map[string]string{}, block: block{state: idle}}
+}
+
+// State returns the letter that says whether the session is in a transaction block.
+func (s *Session) State() byte { return s.block.state }
+
+// Fail notes that the client has been sent an error.
+func (s *Session) Fail() {
+	if s.block.state == inBlock {
+		s.block.state = failed
+	}
+}
+
+// Limit returns a context that ends when a statement has had its time.
+func (s *Session) Limit(ctx context.Context, statement *Statement) (context.Context, context.CancelFunc) {
+	limit := s.timeout
+	if statement.Tag == "SELECT" && (limit == 0 || limit > maxQueryTime) {
+		limit = maxQueryTime
+	}
+	if limit == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeoutCause(ctx, limit, pg.Cancelled.Errorf("canceling statement due to statement timeout (%s)", limit))
+}
+
+// Run yields a statement's rows. If ctx ends with a cause of code pg.Cancelled,
+// a job that the statement awaits is cancelled too.
+func (s *Session) Run(ctx context.Context, statement *Statement, params []any) query.Rows {
+	var refusal error
+	switch b := s.block; {
+	case statement.ends:
+	case b.state == failed:
+		refusal = pg.FailedTransaction.Errorf("current transaction is aborted, commands ignored until end of transaction block")
+	case b.readOnly && statement.writes:
+		refusal = pg.ReadOnly.Errorf("cannot execute %s in a read-only transaction", statement.Tag)
+	case b.drops != nil && statement.Tag != dropTag && statement.Tag != "DEALLOCATE":
+		refusal = pg.InTransaction.Errorf("DROP SIGNAL takes effect at COMMIT, and only other drops may come before that")
+	}
+	if refusal != nil {
+		return produce(func(emitter) error { return refusal })
+	}
+	return statement.run(ctx, params)
+}
+
+// command makes a statement that takes no parameters and returns no rows.
+func command(tag string, do func(ctx context.Context) error) *Statement {
+	return &Statement{Tag: tag, run: func(ctx context.Context, _ []any) query.Rows {
+		return produce(func(emitter) error { return do(ctx) })
+	}}
+}
+
+func (p *parser) begin() *Statement {
+	p.OneOf("transaction", "work")
+	readOnly := false
+	for p.Peek(0).Kind != pg.End {
+		switch {
+		case p.Accept("read", "only"):
+			readOnly = true
+		case p.Accept("read", "write"), p.Accept("isolation", "level", "read", "committed"), p.Accept(","):
+		default:
+			p.Fail(pg.Unsupported, "the only isolation level is READ COMMITTED: name a version, as in 'NAME@3', to read the same data twice")
+		}
+	}
+	return command("BEGIN", func(context.Context) error {
+		if p.block.state == idle {
+			p.block = block{state: inBlock, readOnly: readOnly}
+		}
+		return nil
+	})
+}
+
+func (p *parser) end(commit bool) (statement *Statement) {
+	p.OneOf("transaction", "work")
+	statement = command("ROLLBACK", func(ctx context.Context) error {
+		ended := p.block
+		p.block, statement.Tag = block{state: idle}, "ROLLBACK"
+		if !commit || ended.state == failed {
+			if ended.wrote {
+				p.client.Notify(pg.Warning, "jobs, cancellations and moves commit by themselves, and have not been undone")
+			}
+			return nil
+		}
+		statement.Tag = "COMMIT"
+		for _, drop := range ended.drops {
+			if err := drop(ctx); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	statement.ends = true
+	return statement
+}
+
+// Settings are those that a session starts with, and tells its client.
+var Settings = map[string]string{
+	"server_version": serverVersion, "server_encoding": "UTF8", "client_encoding": "UTF8", "DateStyle": "ISO, MDY",
+	"IntervalStyle": "postgres", "TimeZone": "UTC", "integer_datetimes": "on", "standard_conforming_strings": "on",
+}
+
+// changeable are the other settings, with their defaults.
+var changeable = map[string]string{"statement_timeout": "0", "application_name": "", "extra_float_digits": "1"}
+
+func defaultOf(name string) string {
+	for _, known := range []map[string]string{Settings, changeable, {"transaction_isolation": "read committed", "search_path": "public"}} {
+		for key, value := range known {
+			if strings.EqualFold(key, name) {
+				return value
+			}
+		}
+	}
+	pg.NoObject.Raise("unrecognized configuration parameter %.40q", name)
+	return ""
+}
+
+// Set changes a setting. Most have one value, and may only be set to that.
+func (s *Session) Set(name, value string) (err error) {
+	defer pg.Catch(&err)
+	fixed := defaultOf(name)
+	_, free := changeable[name]
+	plain := strings.NewReplacer("-", "", " ", "", ",MDY", "", ", MDY", "")
+	switch {
+	case name == "statement_timeout":
+		text := value
+		if strings.Trim(text, "0123456789.") == "" {
+			text += "ms"
+		}
+		micros := pg.Interval.Parse(text).(int64)
+		pg.Interval.CheckRange(micros >= 0 && micros < 365*pg.Day)
+		s.timeout = time.Duration(micros) * time.Microsecond
+	case name == "extra_float_digits" && pg.Int4.Parse(value).(int64) < 1,
+		!free && !strings.EqualFold(plain.Replace(value), plain.Replace(fixed)):
+		return pg.Unsupported.Errorf("%s is always %q", name, fixed)
+	case !free:
+		return nil
+	}
+	s.settings[name] = value
+	return nil
+}
+
+func (p *parser) settingName() string {
+	switch {
+	case p.Accept("time", "zone"):
+		return "timezone"
+	case p.Accept("transaction", "isolation", "level"):
+		return "transaction_isolation"
+	}
+	return strings.ToLower(p.Name())
+}
+
+func (p *parser) set() *Statement {
+	p.Accept("session")
+	name := p.settingName()
+	p.OneOf("=", "to")
+	var words []string
+	if p.Accept("default") {
+		words = append(words, defaultOf(name))
+	}
+	for p.Peek(0).Kind != pg.End {
+		words = append(words, p.Next().Text)
+	}
+	return command("SET", func(context.Context) error { return p.Set(name, strings.Join(words, "")) })
+}
+
+func (p *parser) reset(tag string) *Statement {
+	if p.Accept("all") {
+		return command(tag, func(context.Context) error {
+			p.settings, p.timeout = map[string]string{}, 0
+			if tag == "RESET" {
+				return nil
+			}
+			return p.client.Deallocate("")
+		})
+	}
+	name := p.settingName()
+	return command(tag, func(context.Context) error { return p.Set(name, defaultOf(name)) })
+}
+
+func (p *parser) show() *Statement {
+	name := p.settingName()
+	return p.action("SHOW", []pg.Column{{Name: name, Type: pg.Text}}, func(_ context.Context, _ []any, emit emitter) error {
+		value, ok := p.settings[name]
+		if !ok {
+			value = defaultOf(name)
+		}
+		emit(value)
+		return nil
+	})
+}
