@@ -77,10 +77,12 @@ func readCounters(devices map[uint64]int64) (counters, error) {
 // cores of them, against the threads of other programs. It also returns the
 // mean number of its own runnable threads.
 //
+// carrying is the processor time that the node's traffic took outside its process.
+//
 // Busy time cannot tell one rival on a processor from ten. The run queue can,
 // but is counted for the whole machine, so its excess is laid on the
 // processors that were full.
-func cpuShare(from, to *counters, cores int) (share, own float64) {
+func cpuShare(from, to *counters, cores int, carrying float64) (share, own float64) {
 	seconds := to.at.Sub(from.at).Seconds()
 	use := func(cpu int64) float64 { return min(1, (to.busy[cpu]-from.busy[cpu])/seconds) }
 	const full = 0.85
@@ -99,8 +101,17 @@ func cpuShare(from, to *counters, cores int) (share, own float64) {
 		return 1, 0
 	}
 	waiting := max(0, (from.runnable+to.runnable)/2-machine) * fullOfOurs / max(1, fullOnMachine)
-	foreign := max(0, 1-(to.ownCPU-from.ownCPU)/seconds/ours)
+	foreign := max(0, 1-(to.ownCPU-from.ownCPU+carrying)/seconds/ours)
 	return min(1, float64(len(to.allowed))/(float64(cores)+foreign*(ours+waiting))), (1 - foreign) * (ours + waiting)
+}
+
+// foreignCPU is the time that the node's processors spent outside its process.
+func foreignCPU(from, to *counters) float64 {
+	busy := 0.0
+	for _, cpu := range to.allowed {
+		busy += to.busy[int64(cpu)] - from.busy[int64(cpu)]
+	}
+	return max(0, busy-(to.ownCPU-from.ownCPU))
 }
 
 // diskShare is the same for the node's devices. One program can keep many

@@ -33,7 +33,7 @@ func TestCPUShare(t *testing.T) {
 		for cpu, busy := range c.busy {
 			to.busy[int64(cpu)] = busy
 		}
-		if got, _ := cpuShare(&from, &to, c.cores); !near(got, c.want) {
+		if got, _ := cpuShare(&from, &to, c.cores, 0); !near(got, c.want) {
 			t.Errorf("%s: %.2f, want %.2f", name, got, c.want)
 		}
 	}

@@ -60,6 +60,7 @@ type Monitor struct {
 	// learnt, when the process had used handleFrom core-seconds.
 	computed, handled, handleFrom float64
 	linkPeak                      float64
+	carrier                       carrier
 }
 
 // NewMonitor returns a monitor, which should then be Run.
@@ -144,7 +145,7 @@ func (m *Monitor) rates() Rates {
 	// as many of the others' second copies as first copies of its own.
 	return Rates{
 		Compute: m.compute.value(prior.Compute),
-		Handle:  min(4*prior.Handle, max(prior.Handle/4, m.handle.value(prior.Handle))),
+		Handle:  min(4*prior.Handle, max(prior.Handle/16, m.handle.value(prior.Handle))),
 		Wire:    max(cmp.Or(m.meters[Fetch].rate(), prior.Wire), m.meters[Send].rate(), m.linkPeak),
 		Read:    cmp.Or(m.meters[Read].rate(), prior.Read),
 		Write:   cmp.Or(2*m.meters[Store].rate(), prior.Write),
@@ -191,7 +192,8 @@ func (m *Monitor) learn(from, to *counters) {
 	// The peak halves in about two minutes, in case the link has got worse.
 	m.linkPeak = max(link, m.linkPeak*max(0, 1-to.at.Sub(from.at).Seconds()/180))
 	r := &m.report
-	r.CPU, r.Threads = cpuShare(from, to, r.Cores)
+	carrying := m.carrier.cost(to.at.Sub(from.at).Seconds(), to.received-from.received+to.sent-from.sent, foreignCPU(from, to))
+	r.CPU, r.Threads = cpuShare(from, to, r.Cores, carrying)
 	r.Disk, r.Network = diskShare(from, to), 1/(1+link/m.rates().Wire)
 	if m.handled > 0 || m.meters[Fetch].active+m.meters[Send].active+m.meters[Store].active > 0 {
 		r.Network = 1 // the traffic is that of jobs, which the planner counts as queue
@@ -201,7 +203,7 @@ func (m *Monitor) learn(from, to *counters) {
 	// The books are closed only over spans of steady work, which leaves out
 	// what an idle node spends.
 	if m.handled >= 64<<20 {
-		m.handle.add(m.handled, max(0, to.ownCPU-m.handleFrom-m.computed))
+		m.handle.add(m.handled, max(0, to.ownCPU-m.handleFrom+carrying-m.computed))
 	}
 	m.computed, m.handled, m.handleFrom = 0, 0, to.ownCPU
 }

@@ -72,7 +72,7 @@ func (r Run) String() string { return fmt.Sprintf("%s/%d", r.Job, r.Number) }
 func New(c Config) *Worker {
 	cores := c.Monitor.Report().Cores
 	w := &Worker{Config: c, tiles: tile.NewStore(c.SpillDirs, c.Monitor), cores: make(chan struct{}, cores)}
-	w.gate.slots, w.gate.memory = max(3, 2*cores), c.Memory/2
+	w.gate.slots, w.gate.memory = 2*cores+2, c.Memory/2
 	w.mu.runs = map[Run]*run{}
 	c.Monitor.SetUsage(func() load.Usage {
 		tasks, memory := w.gate.usage()
