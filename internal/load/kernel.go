@@ -47,7 +47,7 @@ func readCounters(devices map[uint64]int64) (counters, error) {
 	}
 	stat, errStat := fs.Stat()
 	for cpu, t := range stat.CPU {
-		c.busy[cpu] = t.User + t.Nice + t.System + t.Steal
+		c.busy[cpu] = t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal
 	}
 	c.runnable = max(0, float64(stat.ProcessesRunning)-1) // less the thread that asks
 	status, errStatus := self.NewStatus()
@@ -114,11 +114,15 @@ func foreignCPU(from, to *counters) float64 {
 	return max(0, busy-(to.ownCPU-from.ownCPU))
 }
 
+// quietDisk is the traffic of others, in bytes a second, that a file system
+// makes by itself in freeing a dropped signal.
+const quietDisk = 4e6
+
 // diskShare is the same for the node's devices. One program can keep many
 // requests waiting, so a deep queue counts as two rivals at most.
 func diskShare(from, to *counters) float64 {
 	bytes := to.diskBytes - from.diskBytes
-	if bytes <= 0 {
+	if bytes-(to.ownDisk-from.ownDisk) < quietDisk*to.at.Sub(from.at).Seconds() {
 		return 1
 	}
 	busy := to.diskBusy - from.diskBusy

@@ -92,7 +92,7 @@ func TestMonitorLearnsComputeRateApartFromLoad(t *testing.T) {
 	m := NewMonitor(Config{Node: 3, Dirs: []string{t.TempDir(), "/no/such/disk"}})
 	m.report.CPU = 1.0 / 3
 	for range 1000 {
-		m.Observe(0.05, 300*time.Millisecond)
+		m.Observe(0.05, 100*time.Millisecond)
 	}
 	m.SetUsage(func() Usage { return Usage{MemoryBudget: 7} })
 	r := m.Report()

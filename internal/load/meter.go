@@ -67,7 +67,11 @@ func (m *meter) rate() float64 {
 	if len(m.samples) == 0 {
 		return 0
 	}
-	return slices.Sorted(slices.Values(m.samples))[len(m.samples)*3/4]
+	return upperQuartile(m.samples)
+}
+
+func upperQuartile(samples []float64) float64 {
+	return slices.Sorted(slices.Values(samples))[len(samples)*3/4]
 }
 
 // ratio is a quotient of two sums that forgets: a new term of weight span

@@ -59,8 +59,11 @@ type Monitor struct {
 	// computed and handled are the core-seconds and bytes since handle last
 	// learnt, when the process had used handleFrom core-seconds.
 	computed, handled, handleFrom float64
-	linkPeak                      float64
-	carrier                       carrier
+	// sustained has the link's rate over recent spans that began and ended
+	// with a transfer in flight.
+	sustained []float64
+	wasMoving bool
+	carrier   carrier
 }
 
 // NewMonitor returns a monitor, which should then be Run.
@@ -107,13 +110,12 @@ func (m *Monitor) Report() Report {
 }
 
 // Observe learns from a finished task. model is its part of its stage's
-// Seconds, and took is the time for which it held a core, transfers left out.
+// Seconds, and took is the processor time of its arithmetic.
 func (m *Monitor) Observe(model float64, took time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	core := took.Seconds() * m.report.CPU
-	m.compute.add(model, core)
-	m.computed += core
+	m.compute.add(model, took.Seconds())
+	m.computed += took.Seconds()
 }
 
 // Begin marks the start of a transfer. Call end exactly once, with the bytes
@@ -128,10 +130,10 @@ func (m *Monitor) Begin(t Transfer) (end func(bytes int64)) {
 		defer m.mu.Unlock()
 		share, passes := 1.0, 1.0
 		if t == Read || t == Store {
-			share = m.report.Disk
+			share, passes = m.report.Disk, DiskPass
 		}
 		if t == Store {
-			passes = 4 // sent, received, and written twice
+			passes = 2 + 2*DiskPass // sent, received, and written twice
 		}
 		m.meters[t].end(began, time.Now(), bytes, share)
 		m.handled += passes * float64(bytes)
@@ -140,13 +142,20 @@ func (m *Monitor) Begin(t Transfer) (end func(bytes int64)) {
 
 func (m *Monitor) rates() Rates {
 	prior := Prior()
-	// A node that sent no faster than its peers asked has not shown its limit,
-	// so what it sent can only raise the estimate. A storing node writes about
-	// as many of the others' second copies as first copies of its own.
+	// What the link has kept up is better evidence than its bursts, which are half
+	// as fast again where traffic and arithmetic share the cores. A node that sent
+	// no faster than its peers asked has not shown its limit, so what it sent can
+	// only raise the estimate.
+	wire := max(cmp.Or(m.meters[Fetch].rate(), prior.Wire), m.meters[Send].rate())
+	if len(m.sustained) >= keptSamples/2 {
+		wire = upperQuartile(m.sustained)
+	}
+	// A storing node writes about as many of the others' second copies as first
+	// copies of its own.
 	return Rates{
 		Compute: m.compute.value(prior.Compute),
 		Handle:  min(4*prior.Handle, max(prior.Handle/16, m.handle.value(prior.Handle))),
-		Wire:    max(cmp.Or(m.meters[Fetch].rate(), prior.Wire), m.meters[Send].rate(), m.linkPeak),
+		Wire:    wire,
 		Read:    cmp.Or(m.meters[Read].rate(), prior.Read),
 		Write:   cmp.Or(2*m.meters[Store].rate(), prior.Write),
 	}
@@ -189,13 +198,17 @@ func (m *Monitor) refresh() {
 
 func (m *Monitor) learn(from, to *counters) {
 	link := linkRate(from, to)
-	// The peak halves in about two minutes, in case the link has got worse.
-	m.linkPeak = max(link, m.linkPeak*max(0, 1-to.at.Sub(from.at).Seconds()/180))
+	moving := m.meters[Fetch].active+m.meters[Send].active+m.meters[Store].active > 0
+	if moving && m.wasMoving && link > quietLink {
+		m.sustained = append(m.sustained, link)
+		m.sustained = m.sustained[max(0, len(m.sustained)-8*keptSamples):]
+	}
+	m.wasMoving = moving
 	r := &m.report
 	carrying := m.carrier.cost(to.at.Sub(from.at).Seconds(), to.received-from.received+to.sent-from.sent, foreignCPU(from, to))
 	r.CPU, r.Threads = cpuShare(from, to, r.Cores, carrying)
 	r.Disk, r.Network = diskShare(from, to), 1/(1+link/m.rates().Wire)
-	if m.handled > 0 || m.meters[Fetch].active+m.meters[Send].active+m.meters[Store].active > 0 {
+	if m.handled > 0 || moving {
 		r.Network = 1 // the traffic is that of jobs, which the planner counts as queue
 	}
 

@@ -46,7 +46,7 @@ type Usage struct {
 type Rates struct {
 	// Compute is the seconds of a stage's model that one core does in a second.
 	Compute float64 `json:"compute"`
-	// Handle is the bytes that one core passes through a socket or a file in a
+	// Handle is the bytes that one core passes through a socket in a
 	// second, with encryption and checksums. On one machine it is all that the
 	// wire costs.
 	Handle float64 `json:"handle"`
@@ -60,3 +60,7 @@ type Rates struct {
 func Prior() Rates {
 	return Rates{Compute: 1, Handle: 1.5e9, Wire: 160 << 20, Read: 1e9, Write: 250e6}
 }
+
+// DiskPass is the processor time of a byte through a file, over that of a byte
+// through a socket. Files are not encrypted, and bypass the page cache.
+const DiskPass = 0.3

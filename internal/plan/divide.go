@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/load"
 	"github.com/kestrel-ridge/chirpdb/internal/schedule"
 )
 
@@ -48,7 +49,7 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 	var covered, strangers, senders, move, work float64
 	for _, i := range nodes {
 		n := &p.nodes[i]
-		cpu := (st.Seconds*n.compute + (2*scattered+read+3*store)*n.handle) / p.cores[i]
+		cpu := (st.Seconds*n.compute + (2*scattered+load.DiskPass*read+(2+2*load.DiskPass)*store)*n.handle) / p.cores[i]
 		disk := read*n.read + 2*store*n.write
 		p.alone[i] = greater(greater(cpu, disk)*p.slowCore[i], (scattered+store)*n.wire*p.slowWire[i]) + 1e-9
 		if covered += home[i]; home[i] <= nothing {

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/load"
 )
 
 // Overheads that do not grow with bytes. They are what limits a job's width
@@ -172,8 +173,8 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 		p.diskUsed[i] += written + spill
 
 		chores := share*tasks*taskSeconds + (asked+answered)*requests*requestSeconds + (share+from[i])*tiles*tileSeconds
-		own := (share*st.Seconds*n.compute + (received+share*read+written)*n.handle + chores*n.chore) * p.slowCore[i]
-		core := own + (sent+sentRead+2*spill)*n.handle*p.slowCore[i]
+		own := (share*st.Seconds*n.compute + (received+load.DiskPass*(nearRead+written))*n.handle + chores*n.chore) * p.slowCore[i]
+		core := own + (sent+load.DiskPass*sentRead+2*spill)*n.handle*p.slowCore[i]
 		cpu := core / p.cores[i]
 		disk := ((nearRead+sentRead+spill)*n.read + (written+spill)*n.write + (share+n.mirror)*files*fileSeconds) * p.slowCore[i]
 		net := (greater(received, sent) + greater(asked, answered)*requests*requestBytes) * n.wire * p.slowWire[i]

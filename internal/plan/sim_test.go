@@ -131,7 +131,7 @@ func (s *sim) task(a *schedule.Attempt) *simTask {
 			} else if b > 2*a {
 				from = p.Nodes[0]
 			}
-			get = append(append(get, s.disk(from, bytes, s.nodes[from].Rates.Read), s.cpu(from, 0, bytes)), s.send(from, node, bytes)...)
+			get = append(append(get, s.disk(from, bytes, s.nodes[from].Rates.Read), s.cpu(from, 0, load.DiskPass*bytes)), s.send(from, node, bytes)...)
 		}
 	}
 	for _, need := range s.needs(a.Task) {
@@ -151,7 +151,7 @@ func (s *sim) task(a *schedule.Attempt) *simTask {
 		}
 		put = s.send(node, other, bytes)
 		for _, at := range []int{node, other} {
-			put = append(put, s.disk(at, bytes+fileSeconds*s.nodes[at].Rates.Write, s.nodes[at].Rates.Write), s.cpu(at, 0, bytes))
+			put = append(put, s.disk(at, bytes+fileSeconds*s.nodes[at].Rates.Write, s.nodes[at].Rates.Write), s.cpu(at, 0, load.DiskPass*bytes))
 		}
 	}
 	compute := s.cpu(node, taskSeconds+st.Seconds/float64(st.Tasks)/s.nodes[node].Rates.Compute, 0)

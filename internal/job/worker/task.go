@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
@@ -28,7 +31,7 @@ type task struct {
 	kept     *tile.Set
 	release  []func()
 	wire     atomic.Int64
-	onCore   time.Time // zero while it holds no core
+	onCore   bool
 	computed time.Duration
 }
 
@@ -53,17 +56,26 @@ func (t *task) execute(ctx context.Context) (err error) {
 	return err
 }
 
+// takeCore waits for a core. The task keeps to one thread meanwhile, whose clock
+// then shows its arithmetic apart from everything else that the node is doing.
 func (t *task) takeCore() {
 	t.worker.cores <- struct{}{}
-	t.onCore = time.Now()
+	runtime.LockOSThread()
+	t.onCore, t.computed = true, t.computed-threadTime()
 }
 
 func (t *task) leaveCore() {
-	if !t.onCore.IsZero() {
-		t.computed += time.Since(t.onCore)
-		t.onCore = time.Time{}
+	if t.onCore {
+		t.onCore, t.computed = false, t.computed+threadTime()
+		runtime.UnlockOSThread()
 		<-t.worker.cores
 	}
+}
+
+func threadTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // the clock always exists
+	return time.Duration(t.Nano())
 }
 
 // transfer lends the task's core to another while move waits for bytes.
