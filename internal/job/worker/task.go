@@ -105,11 +105,12 @@ func (t *task) Keep(sizes []int) (tiles [][]byte) {
 func (t *task) Read(ctx context.Context, r flow.Read, dst []byte) error {
 	return t.transfer(ctx, func() error {
 		input := t.run.problem.Inputs[r.Input]
-		kind, bytes := load.Fetch, int64(r.Box.Streams)*input.Coding.Bytes(r.Box.Len())
-		if slices.Contains(Near(input, r.Box), t.worker.Peers.Self()) {
-			kind = load.Read
+		bytes := int64(r.Box.Streams) * input.Coding.Bytes(r.Box.Len())
+		if !slices.Contains(Near(input, r.Box), t.worker.Peers.Self()) {
+			defer t.worker.Monitor.Begin(load.Fetch)(bytes)
+		} else if t.run.stages[t.order.Task.Stage].AtData { // other stages don't press the disk
+			defer t.worker.Monitor.Begin(load.Read)(bytes)
 		}
-		defer t.worker.Monitor.Begin(kind)(bytes)
 		return input.Read(ctx, r.Box, dst)
 	})
 }
