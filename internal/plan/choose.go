@@ -254,7 +254,7 @@ func (s *search) bestCut(method string, plan layoutPlan, fallback cut) candidate
 		}
 		plan.stages = c.stages
 		seconds := s.price(&plan, outlook{hogs: true, slowWire: true}).Seconds
-		if seconds > 0.99*least {
+		if seconds > least {
 			break
 		}
 		best, least = c, seconds
