@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
@@ -63,7 +65,15 @@ func release(buffers *[]*memory.Buffer) {
 	*buffers = nil
 }
 
-// benchmark reports each stage's least time on one core, in ns a sample.
+func cpuTime(b *testing.B) time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(now.Nano())
+}
+
+// benchmark reports each stage's least CPU time, in ns a sample.
 func benchmark(b *testing.B, p *program) {
 	e := &benchEnv{noise: record(signal.ComplexInt8, 1<<20, 1, 1, noise(1, 20)).Data}
 	least := make([]time.Duration, len(p.stages))
@@ -71,7 +81,7 @@ func benchmark(b *testing.B, p *program) {
 		e.tiles = nil
 		for s, stage := range p.stages {
 			e.tiles = append(e.tiles, make([][][]byte, stage.Tasks))
-			start := time.Now()
+			start := cpuTime(b)
 			for i := range stage.Tasks {
 				e.task = flow.Task{Stage: s, Index: i}
 				if _, err := p.Run(b.Context(), e.task, e); err != nil {
@@ -79,7 +89,7 @@ func benchmark(b *testing.B, p *program) {
 				}
 				release(&e.scratch)
 			}
-			if took := time.Since(start); least[s] == 0 || took < least[s] {
+			if took := cpuTime(b) - start; least[s] == 0 || took < least[s] {
 				least[s] = took
 			}
 		}
