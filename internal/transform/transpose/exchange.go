@@ -11,7 +11,7 @@ import (
 
 const (
 	// packSeconds is the time to pack or unpack a sample, with its seal and its sum.
-	packSeconds = 0.6e-9
+	packSeconds = 0.8e-9
 	// columnSeconds is the time for each sample and each doubling of a column.
 	columnSeconds = 0.09e-9
 )
