@@ -59,7 +59,8 @@ func (n *nemesis) bounce() error {
 }
 
 func (n *nemesis) blackout() error {
-	n.linger()
+	n.work.AwaitProgress("a calm")
+	n.work.AwaitJob()
 	return errors.Join(n.rig.CutPower(n.Rand, n.rig.All()...), n.rig.Boot(n.rig.All()...))
 }
 

@@ -90,7 +90,7 @@ func Run(ctx context.Context, c Config) ([]history.Op, error) {
 	defer n.work.Close()
 	for i, name := range plan {
 		// Only one disk's worth may be missing at a time, so each fault waits for repair.
-		if !n.work.AwaitRepair() || !n.work.AwaitProgress("a calm") {
+		if !n.work.AwaitRepair() || i == 0 && !n.work.AwaitProgress("the start") {
 			break
 		}
 		n.Rand = rand.New(rand.NewPCG(^c.Seed, uint64(i)))
@@ -109,7 +109,7 @@ func (n *nemesis) inflict(name string) (err error) {
 		return err
 	}
 	n.victim = pick(n, n.roles.Leader, n.roles.Admitter, n.roles.Janitor, n.IntN(n.Nodes), n.IntN(n.Nodes))
-	n.note = fmt.Sprintf("%s, node %d, with %+v", name, n.victim, n.roles)
+	n.note = fmt.Sprintf("%s, aimed at node %d, with %+v", name, n.victim, n.roles)
 	n.work.AwaitJob()
 	began := n.log.Now()
 	err = faults[name](n)
@@ -124,6 +124,8 @@ func (n *nemesis) linger() { catalog.Pause(n.ctx, time.Duration(n.Int64N(int64(n
 
 // endure holds a fault that must not stop the work, until it is seen not to.
 func (n *nemesis) endure() {
+	began := n.log.Now()
 	n.work.AwaitProgress(n.note)
+	n.note += fmt.Sprintf("; all went on within %.1f s", (n.log.Now() - began).Seconds())
 	n.linger()
 }

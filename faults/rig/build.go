@@ -37,7 +37,7 @@ const put = "err := s.put(ctx, class, a.Copy, data)"
 var defects = map[Defect][]edit{
 	Sound: nil,
 	OneCopy: {{"internal/table/write.go", put, `var err error
-		if a.role == 0 || class != segment.Interactive { err = s.put(ctx, class, a.Copy, data) }`}},
+		if a.role == 0 || class != segment.Interactive || to.Want[0] == nil { err = s.put(ctx, class, a.Copy, data) }`}},
 	NoSync: {{"internal/segment/file.go", "s.writeFailed(f.Sync())", "nil"}},
 	EarlyPublish: {{"internal/table/write.go", put, `var err error
 		if rows := slices.Clone(data); class == segment.Job && to.Want[0] == nil {

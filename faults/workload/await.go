@@ -34,10 +34,19 @@ func (w *Workload) Await(p history.Promise, complaint func() error) bool {
 	}
 }
 
-// AwaitProgress waits until a batch, a read and a job, all begun from now on, have succeeded.
+// AwaitProgress waits until a batch, a read and a job, all begun from now on,
+// have succeeded, and every client that is free to change nodes has finished its step.
 func (w *Workload) AwaitProgress(during string) bool {
-	since := w.log.Now()
+	since, steps := w.log.Now(), map[*actor]int64{}
+	for _, a := range w.actors {
+		steps[a] = a.steps.Load()
+	}
 	return w.Await(history.Finishes, func() error {
+		for a, before := range steps {
+			if !a.tied && a.steps.Load() == before {
+				return fmt.Errorf("%s is stuck during %q", a.name, during)
+			}
+		}
 		ops, _ := w.log.Ops()
 		waiting := []history.Kind{history.Batch, history.Read, history.Job}
 		for _, op := range slices.Backward(ops) {

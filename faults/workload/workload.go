@@ -57,8 +57,10 @@ type Workload struct {
 type actor struct {
 	*Workload
 	*rand.Rand
-	name string
-	c    *client.Client
+	name  string
+	c     *client.Client
+	tied  bool // to one node, so it may wait out a fault
+	steps atomic.Int64
 }
 
 // maxWatchers bounds the clients that are each tied to one node.
@@ -103,25 +105,24 @@ func Start(ctx context.Context, config Config, log *history.Log) (_ *Workload, e
 	// A client that cannot move on hears what a cut-off or returning node believes.
 	nodes := w.cluster.Members()
 	for _, n := range nodes[:min(len(nodes), maxWatchers)] {
-		if err := w.hire(w.Dir, fmt.Sprint(watcher, n.ID), (*actor).glance, n.ID); err != nil {
+		if err := w.hire(w.Dir, fmt.Sprint("watcher of node ", n.ID), (*actor).glance, n.ID); err != nil {
 			return nil, err
 		}
 	}
 	return w, nil
 }
 
-const watcher = "watcher of node "
-
 func (w *Workload) hire(dir, name string, step func(*actor), only ...int) error {
 	c, err := client.Open(dir, only...)
 	if err != nil {
 		return err
 	}
-	a := &actor{w, rand.New(rand.NewPCG(w.Seed, uint64(len(w.actors)))), name, c}
+	a := &actor{Workload: w, Rand: rand.New(rand.NewPCG(w.Seed, uint64(len(w.actors)))), name: name, c: c, tied: only != nil}
 	w.actors = append(w.actors, a)
 	w.running.Go(func() {
 		for catalog.Pause(w.working, a.upTo(w.Think)) {
 			step(a)
+			a.steps.Add(1)
 		}
 	})
 	return nil

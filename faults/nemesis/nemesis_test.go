@@ -1,0 +1,67 @@
+//go:build linux
+
+package nemesis_test
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/faults/history"
+	"github.com/kestrel-ridge/chirpdb/faults/nemesis"
+	"github.com/kestrel-ridge/chirpdb/faults/rig"
+	"github.com/kestrel-ridge/chirpdb/faults/workload"
+
+	// Without these, go test would keep a cached pass after the server changed.
+	_ "github.com/kestrel-ridge/chirpdb/faults/disk"
+	_ "github.com/kestrel-ridge/chirpdb/internal/node"
+)
+
+func run(t *testing.T, defect rig.Defect, c nemesis.Config) []history.Violation {
+	t.Helper()
+	dir, err := os.MkdirTemp("", "faults-test-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("the record and the nodes' logs are in", dir)
+		} else {
+			os.RemoveAll(dir)
+		}
+	})
+	c.Config = workload.Config{Dir: dir, Seed: 1, Users: 2, Samples: 1 << 19, Think: 200 * time.Millisecond, Patience: 90 * time.Second}
+	c.Hold = time.Second
+	if c.Program, err = rig.Build(t.Context(), dir, defect); err != nil {
+		t.Fatal(err)
+	}
+	ops, err := nemesis.Run(t.Context(), c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Log("\n" + history.Summary(ops))
+	return history.Violations(ops)
+}
+
+func TestPromisesHoldThroughEveryFault(t *testing.T) {
+	t.Parallel()
+	for _, v := range run(t, rig.Sound, nemesis.Config{Nodes: 6, Faults: nemesis.Faults(), Rounds: 1}) {
+		t.Error(v)
+	}
+}
+
+// A run ends at the first loss, so the later rounds seldom happen.
+func TestBrokenBuildsAreCaught(t *testing.T) {
+	t.Parallel()
+	for defect, fault := range map[rig.Defect]string{rig.OneCopy: "wipe", rig.NoSync: "blackout", rig.EarlyPublish: "blackout"} {
+		t.Run(string(defect), func(t *testing.T) {
+			found := run(t, defect, nemesis.Config{Nodes: 4, Faults: []string{fault}, Rounds: 12})
+			i := slices.IndexFunc(found, func(v history.Violation) bool { return v.Promise == history.Saved })
+			if i < 0 {
+				t.Fatalf("no loss was found, only %v", found)
+			}
+			t.Log(found[i])
+		})
+	}
+}
