@@ -118,7 +118,10 @@ func (t *trial) run(ctx context.Context, role, way string, percent int) (job cli
 	if _, err := t.input.Check(ctx, t.admin, job, false); err != nil {
 		return job, 0, err
 	}
-	return job, done, errors.Join(mend(), t.rig.AwaitServing(ctx))
+	if err = mend(); way != "" {
+		catalog.Pause(ctx, 2*time.Second) // for every node to see it back, and for its audit
+	}
+	return job, done, errors.Join(err, t.rig.AwaitServing(ctx))
 }
 
 func (t *trial) strike(node int, way string) (mend func() error) {

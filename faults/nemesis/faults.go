@@ -34,7 +34,7 @@ var faults = map[string]func(*nemesis) error{
 	"firewall": func(n *nemesis) error { return n.cut(func(f rig.Flow) bool { return f.To == n.victim && f.Request }) },
 	"partial":  (*nemesis).partial,
 
-	"wipe":        func(n *nemesis) error { return n.reboot(n.rig.Wipe(n.victim)) },
+	"wipe":        func(n *nemesis) error { n.fresh(); return n.reboot(n.rig.Wipe(n.victim)) },
 	"roll-back":   (*nemesis).rollBack,
 	"amnesia":     (*nemesis).amnesia,
 	"rot":         (*nemesis).rot,
@@ -59,8 +59,7 @@ func (n *nemesis) bounce() error {
 }
 
 func (n *nemesis) blackout() error {
-	n.work.AwaitProgress("a calm")
-	n.work.AwaitJob()
+	n.fresh()
 	return errors.Join(n.rig.CutPower(n.Rand, n.rig.All()...), n.rig.Boot(n.rig.All()...))
 }
 

@@ -119,6 +119,12 @@ func (n *nemesis) inflict(name string) (err error) {
 
 func pick[T any](n *nemesis, choices ...T) T { return choices[n.IntN(len(choices))] }
 
+// fresh waits until there are recent commits to lose, and a job to interrupt.
+func (n *nemesis) fresh() {
+	n.work.AwaitProgress("a calm")
+	n.work.AwaitJob()
+}
+
 // linger lets a fault last a while.
 func (n *nemesis) linger() { catalog.Pause(n.ctx, time.Duration(n.Int64N(int64(n.Hold)))) }
 

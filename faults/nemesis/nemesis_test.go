@@ -56,7 +56,7 @@ func TestBrokenBuildsAreCaught(t *testing.T) {
 	t.Parallel()
 	for defect, fault := range map[rig.Defect]string{rig.OneCopy: "wipe", rig.NoSync: "blackout", rig.EarlyPublish: "blackout"} {
 		t.Run(string(defect), func(t *testing.T) {
-			found := run(t, defect, nemesis.Config{Nodes: 4, Faults: []string{fault}, Rounds: 12})
+			found := run(t, defect, nemesis.Config{Nodes: 4, Faults: []string{fault}, Rounds: 30})
 			i := slices.IndexFunc(found, func(v history.Violation) bool { return v.Promise == history.Saved })
 			if i < 0 {
 				t.Fatalf("no loss was found, only %v", found)

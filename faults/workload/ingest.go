@@ -82,7 +82,7 @@ func (it *recording) start(a *actor, name string) {
 // finish sends what is missing, sometimes from two places at once, so that
 // batches arrive twice. Meanwhile it reads the open prefix.
 func (it *recording) finish(a *actor) {
-	s, delay := it.open, a.upTo(a.Think)
+	s, name, delay := it.open, it.open.ref.Name, a.upTo(a.Think)
 	var senders sync.WaitGroup
 	for range pick(a, 1, 1, 2) {
 		senders.Go(func() {
@@ -90,8 +90,10 @@ func (it *recording) finish(a *actor) {
 			}
 		})
 	}
-	catalog.Pause(a.life, delay)
-	a.inspect(client.Ref{Name: s.ref.Name})
+	if a.oneIn(2) { // not always, since a check also mends what it finds missing
+		catalog.Pause(a.life, delay)
+		a.inspect(client.Ref{Name: name})
+	}
 	senders.Wait()
 	if it.open = nil; s.closed {
 		made := item{s.ref, s.noise, s.to}
