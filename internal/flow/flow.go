@@ -112,4 +112,7 @@ type Shape struct {
 	// Stored lists the boxes in which each input is stored, in time order. A
 	// task that reads one whole box can run where that box is.
 	Stored [][]signal.Box `json:"-"`
+	// Layout counts those boxes once a plan is fixed, and 0 before. A move can
+	// split them, and nodes that saw different ones would cut different tasks.
+	Layout int `json:"layout,omitempty"`
 }

@@ -108,7 +108,7 @@ func (r *run) welcome(node int, reply worker.Joined, held map[int][]worker.Repor
 
 // lost acts on a failed call to a worker. An error stops the run.
 func (r *run) lost(node int, err error) error {
-	if errors.Is(err, errs.Conflict) || errors.Is(err, errs.Invalid) {
+	if errors.Is(err, errs.Conflict) || errors.Is(err, errs.Invalid) || errors.Is(err, errs.Corrupt) {
 		return err
 	}
 	r.trouble = err

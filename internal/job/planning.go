@@ -2,7 +2,6 @@ package job
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -10,11 +9,11 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/table"
 )
 
 const (
@@ -109,6 +108,9 @@ func admitted(records []*record, except string) []plan.Admitted {
 // if that is the plan.
 func (d *driver) replan(ctx context.Context) error {
 	r := *d.record
+	if err := d.reopen(ctx, &r); err != nil {
+		return err
+	}
 	others, err := d.allActive(ctx)
 	if err != nil {
 		return err
@@ -129,11 +131,28 @@ func (d *driver) replan(ctx context.Context) error {
 		}
 	}
 	r.Run++
-	r.setPlan(choice)
+	r.setPlan(choice, d.problem)
 	if err := d.save(ctx, &r); err != nil {
 		return err
 	}
 	*d.record = r
+	return nil
+}
+
+// reopen takes the inputs as they lie now, for a run that is about to be planned.
+func (d *driver) reopen(ctx context.Context, r *record) error {
+	handles := make([]table.Handle, len(r.Refs))
+	for i, ref := range r.Refs {
+		handles[i].Ref = ref
+	}
+	problem, err := worker.Attach(ctx, d.Store, r.Request.Args, handles)
+	if err != nil {
+		return err
+	}
+	for i, input := range problem.Inputs {
+		handles[i] = input.Handle()
+	}
+	d.problem, r.Inputs = problem, handles
 	return nil
 }
 
@@ -150,11 +169,7 @@ func (d *driver) rebalance(ctx context.Context, r *record, move plan.Choice, oth
 		slog.Info("abandoned a rebalance", "job", r.ID, "cause", moveErr)
 	}
 	r.WireBytes += moved
-	input, err := d.Store.Peek(ctx, r.Refs[0].String())
-	if err == nil {
-		r.Inputs = slices.Concat(append(r.Inputs[:0:0], input.Handle()), r.Inputs[1:])
-		d.problem.Inputs[0] = input
-	} else if !errors.Is(err, errs.NotFound) { // once dropped, it stays where it is
+	if err := d.reopen(ctx, r); err != nil {
 		return plan.Choice{}, err
 	}
 	ask := d.planRequest(ctx, r, d.problem)

@@ -115,7 +115,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if err != nil {
 		return nil, err
 	}
-	d.setPlan(choice)
+	d.setPlan(choice, problem)
 	d.explanation, d.capacity, d.PlanSeconds = explanation, admit.CapacityOf(ask.Nodes), time.Since(now).Seconds()
 	return d, nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
@@ -18,6 +19,8 @@ import (
 type Problem struct {
 	Recipe *transform.Recipe
 	Inputs []*table.Snapshot // the signal, then any stored response
+	// Layout is what a plan made for this problem must have in its Shape.
+	Layout int
 	stored [][]signal.Box
 }
 
@@ -36,6 +39,8 @@ func NewProblem(args transform.Args, inputs []*table.Snapshot) (*Problem, error)
 		for _, piece := range input.Pieces {
 			p.stored[i] = append(p.stored[i], piece.Box)
 		}
+		// Moves only ever split boxes, so their number identifies them.
+		p.Layout += len(input.Pieces)
 	}
 	return p, nil
 }
@@ -54,6 +59,9 @@ func Attach(ctx context.Context, store *table.Store, args transform.Args, handle
 
 // Program cuts the problem into tasks, or says why the method cannot.
 func (p *Problem) Program(method string, shape flow.Shape) (flow.Program, error) {
+	if shape.Layout != 0 && shape.Layout != p.Layout {
+		return nil, errs.Corrupt.Errorf("the input was split by stream while the job ran: submit it again")
+	}
 	shape.Stored = p.stored
 	if method == plan.Blocks {
 		return blocks.New(p.Recipe, shape)
