@@ -90,7 +90,7 @@ func Run(ctx context.Context, c Config) ([]history.Op, error) {
 	defer n.work.Close()
 	for i, name := range plan {
 		// Only one disk's worth may be missing at a time, so each fault waits for repair.
-		if !n.work.AwaitRepair() || i == 0 && !n.work.AwaitProgress("the start") {
+		if !n.awaitHealth() || i == 0 && !n.work.AwaitProgress("the start") {
 			break
 		}
 		n.Rand = rand.New(rand.NewPCG(^c.Seed, uint64(i)))
@@ -98,10 +98,20 @@ func Run(ctx context.Context, c Config) ([]history.Op, error) {
 			return nil, fmt.Errorf("%s: %w", n.note, err)
 		}
 	}
+	if !n.work.Aborted() {
+		_ = n.rig.AwaitServing(ctx) // Finish records a node that stays down
+	}
 	if n.work.Finish(); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	return n.log.Ops()
+}
+
+// awaitHealth first waits for the nodes themselves. One that has only just died
+// still counts as up, and one that has only just started has not asked for its audit.
+func (n *nemesis) awaitHealth() bool {
+	return n.work.Await(history.Finishes, func() error { return n.rig.AwaitServing(n.ctx) }) &&
+		catalog.Pause(n.ctx, repairAfter/10) && n.work.AwaitRepair()
 }
 
 func (n *nemesis) inflict(name string) (err error) {

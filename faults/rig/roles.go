@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -25,7 +26,8 @@ type Roles struct {
 	Leader, Admitter, Janitor int
 }
 
-// Roles waits until each role has a node. All nodes must be up.
+// Roles waits until each role has a node, and every member of the catalog votes.
+// All nodes must be up.
 func (r *Rig) Roles(ctx context.Context) (Roles, error) {
 	own, err := cluster.OpenNode(r.NodeDir(0))
 	if err != nil {
@@ -33,23 +35,24 @@ func (r *Rig) Roles(ctx context.Context) (Roles, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	for catalog.Pause(ctx, pollPeriod) {
-		roles := Roles{Leader: -1, Admitter: -1, Janitor: -1}
+	for {
+		roles, failure := Roles{Leader: -1, Admitter: -1, Janitor: -1}, error(nil)
 		for _, node := range r.All() {
-			err = errors.Join(err, r.askMember(ctx, own.Identity, node, &roles))
+			failure = errors.Join(failure, r.askMember(ctx, own.Identity, node, &roles))
 		}
-		if min(roles.Leader, roles.Admitter, roles.Janitor) >= 0 {
+		if failure == nil && len(roles.Members) >= 3 && min(roles.Leader, roles.Admitter, roles.Janitor) >= 0 {
 			return roles, nil
 		}
+		if !catalog.Pause(ctx, 5*pollPeriod) {
+			return roles, errors.Join(fmt.Errorf("the roles are still only %+v", roles), failure)
+		}
 	}
-	return Roles{}, errors.Join(errors.New("the cluster has no leader, admitter or janitor"), err)
 }
 
 func (r *Rig) askMember(ctx context.Context, id *trust.Identity, node int, roles *Roles) error {
 	if p := r.processes[node].Load(); p == nil || len(children(p.pid)) == 0 {
 		return nil
 	}
-	roles.Members = append(roles.Members, node)
 	conn, err := grpc.NewClient("passthrough:///"+r.listen[node].Catalog(), grpc.WithNoProxy(),
 		grpc.WithTransportCredentials(credentials.NewTLS(id.Client(trust.AnyNode))))
 	if err != nil {
@@ -57,8 +60,11 @@ func (r *Rig) askMember(ctx context.Context, id *trust.Identity, node int, roles
 	}
 	defer conn.Close()
 	status, err := pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{})
-	if err != nil || status.Leader != status.Header.MemberId {
+	if err != nil || status.IsLearner || status.Leader == 0 {
 		return err
+	}
+	if roles.Members = append(roles.Members, node); status.Leader != status.Header.MemberId {
+		return nil
 	}
 	roles.Leader = node
 	for name, holder := range map[string]*int{"admission": &roles.Admitter, "table": &roles.Janitor} {
