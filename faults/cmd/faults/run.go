@@ -27,6 +27,7 @@ func init() {
 	f.IntVar(&c.Rounds, "rounds", 1, "how many times to do each")
 	f.DurationVar(&c.Hold, "hold", 4*time.Second, "the longest that a fault lasts, once work is seen to go on")
 	defect := f.String("defect", "", fmt.Sprintf("build with a flaw that must be caught: %s, %s or %s", rig.OneCopy, rig.NoSync, rig.EarlyPublish))
+	keep := f.Bool("keep", false, "keep the record and the logs even if the run passes")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if c.Dir, err = os.MkdirTemp("", fmt.Sprintf("faults-%d-", c.Seed)); err != nil {
 			return err
@@ -35,7 +36,7 @@ func init() {
 		if c.Program, err = rig.Build(cmd.Context(), c.Dir, rig.Defect(*defect)); err != nil {
 			return err
 		}
-		if err := judge(nemesis.Run(cmd.Context(), c)); err != nil {
+		if err := judge(nemesis.Run(cmd.Context(), c)); err != nil || *keep {
 			return err
 		}
 		return os.RemoveAll(c.Dir)
