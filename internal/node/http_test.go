@@ -122,7 +122,7 @@ func TestAPI(t *testing.T) {
 		}
 		home := c.Nodes[0].Address
 		for who, config := range map[string]*tls.Config{"clear text": nil, "no certificate": anonymous, "another cluster's admin": foreign} {
-			for _, port := range []string{string(home), home.Catalog()} {
+			for _, port := range []string{string(home), home.Catalog(), home.SQL()} {
 				if answers(t, port, config) {
 					t.Errorf("%s answers %s", port, who)
 				}

@@ -42,7 +42,7 @@ func formatTimestamp(micros int64) string {
 }
 
 var (
-	intervalPart = regexp.MustCompile(`^([-+]?)(?:(\d+):([0-5]\d)(?::([0-5]\d(?:\.\d+)?))?|([\d.]+) *([a-z]+))(?: +|$)`)
+	intervalPart = regexp.MustCompile(`^([-+]?)(?:(\d+):([0-5]\d)(?::([0-5]\d(?:\.\d+)?))?|([\d.]+) *([a-z]+)) *`)
 	units        = map[string]int64{
 		"us": 1, "microsecond": 1, "ms": 1000, "millisecond": 1000, "s": Second, "sec": Second, "second": Second,
 		"m": Minute, "min": Minute, "minute": Minute, "h": Hour, "hour": Hour, "d": Day, "day": Day, "week": 7 * Day,

@@ -29,10 +29,12 @@ var aggregates = sync.OnceValue(func() (forms []*aggregate) {
 	form := func(name string, result pg.Type, native string, start func() accumulator, args ...pg.Type) {
 		forms = append(forms, &aggregate{overload{name: name, args: args, result: result}, native, start})
 	}
-	for _, typ := range []pg.Type{pg.Text, pg.Int2, pg.Int4, pg.Int8, pg.Numeric, pg.Float8, pg.Timestamp, pg.Interval} {
+	for _, typ := range []pg.Type{pg.Text, pg.Int2, pg.Int4, pg.Int8, pg.Float8, pg.Timestamp, pg.Interval} {
 		form("min", typ, "min", nil, typ)
 		form("max", typ, "max", nil, typ)
 	}
+	form("min", pg.Numeric, "", func() accumulator { return &extreme{side: -1} }, pg.Numeric)
+	form("max", pg.Numeric, "", func() accumulator { return &extreme{side: 1} }, pg.Numeric)
 	form("bool_and", pg.Bool, "min", nil, pg.Bool)
 	form("bool_or", pg.Bool, "max", nil, pg.Bool)
 	form("string_agg", pg.Text, "", func() accumulator { return &joined{} }, pg.Text, pg.Text)
@@ -52,6 +54,20 @@ var aggregates = sync.OnceValue(func() (forms []*aggregate) {
 	}
 	return forms
 })
+
+// extreme keeps the last of equal decimals, which may differ in scale.
+type extreme struct {
+	side int
+	best any
+}
+
+func (e *extreme) add(value any) {
+	if v, ok := value.(pg.Decimal); ok && (e.best == nil || v.Compare(e.best.(pg.Decimal)) != -e.side) {
+		e.best = v
+	}
+}
+
+func (e *extreme) result() any { return e.best }
 
 // exactSum adds integers or decimals. Integers stay in small while they fit.
 type exactSum struct {

@@ -80,6 +80,9 @@ func (t *translator) call(name string, args ...value) value {
 // function compiles NAME(...).
 func (t *translator) function() value {
 	name := t.Name()
+	if name == "trim" {
+		name = "btrim"
+	}
 	if name == "exists" {
 		r, ok := t.subquery()
 		if !ok {
@@ -139,7 +142,11 @@ func (t *translator) scalar(name string, args []value) value {
 		for i, arg := range args {
 			filled[i] = t.computed(arg.typ, "coalesce(%s, %s)", arg, commas(args))
 		}
-		return t.computed(args[0].typ, "%s(%s, %s)", map[string]string{"greatest": "max", "least": "min"}[name], filled[0], commas(filled))
+		if name == "greatest" {
+			return t.computed(args[0].typ, "max(%s, %s)", filled[0], commas(filled))
+		}
+		slices.Reverse(filled) // of 1.0 and 1.00 the first must win, and min takes the last
+		return t.computed(args[0].typ, "min(%s, %s)", filled[0], commas(filled))
 	case n > 0 && name == "concat":
 		for i, arg := range args {
 			if args[i] = t.cast(arg, pg.Text); arg.typ == pg.Bool {

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -263,7 +262,7 @@ func (t *translator) cases() value {
 	for i, test := range tests {
 		sql.WriteString(" WHEN " + test.sql + " THEN " + results[i].sql)
 	}
-	return t.computed(results[0].typ, "CASE%s ELSE %s END", &sql, results[len(tests)]).named(cmp.Or(otherwise.name, "case"))
+	return t.computed(results[0].typ, "CASE%s ELSE %s END", &sql, results[len(tests)]).byDefault(otherwise, "case")
 }
 
 var typeNames = map[string]pg.Type{
@@ -286,14 +285,10 @@ func (t *translator) castTo(v value) value {
 		}
 		t.Name()
 	}
-	if _, afterCast := typeNames[v.name]; v.name == "" || afterCast && v.literal {
-		v.name = to.Short()
-	}
-	v = t.cast(v, to)
+	result := t.cast(v, to)
 	if to == pg.Numeric && t.Accept("(") {
-		args := append([]value{v}, t.expressions()...)
+		result = t.call("numeric", append([]value{result}, t.expressions()...)...)
 		t.Expect(")")
-		return t.call("numeric", args...).named(v.name)
 	}
-	return v
+	return result.byDefault(v, to.Short())
 }

@@ -23,11 +23,7 @@ func (t *translator) newSource(name, sql string, columns []value) source {
 	own := t.fresh()
 	from := source{name: name, sql: sql + " AS " + own}
 	for i, c := range columns {
-		column := value{sql: fmt.Sprintf("%s.c%d", own, i), typ: c.typ}
-		if c.typ == pg.Numeric {
-			column = t.computed(c.typ, "%s", column)
-		}
-		from.columns = append(from.columns, column.named(c.name))
+		from.columns = append(from.columns, t.atom(c.typ, fmt.Sprintf("%s.c%d", own, i)).named(c.name))
 	}
 	return from
 }

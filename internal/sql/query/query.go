@@ -27,7 +27,8 @@ type Rows = iter.Seq2[[]any, error]
 type Table struct {
 	Name    string
 	Columns []pg.Column
-	// Keys are the columns by which a view can find rows without a scan.
+	// Keys are the columns by which a view can find rows without a scan. No two
+	// of its rows have the same in all.
 	Keys []string
 	// Args are a function's arguments, of which the first Required must be given.
 	Args     []pg.Column
@@ -144,9 +145,11 @@ func (t *translator) bind(s slot) string {
 
 // value is a compiled expression.
 type value struct {
-	sql  string // needs no parentheses
-	typ  pg.Type
-	name string // of the column that it would make
+	sql string // needs no parentheses
+	typ pg.Type
+	// name is that of the column that it would make. A weak one gives way to a cast's.
+	name string
+	weak bool
 	// A literal's value is known. Unknown is the type only of a literal string,
 	// NULL, or a parameter, whose number from 1 is in param.
 	literal  bool
@@ -167,21 +170,38 @@ func (t *translator) computed(typ pg.Type, format string, args ...any) value {
 	return value{sql: sql, typ: typ}
 }
 
+// atom returns a column or a parameter. Text needs no collation here, and with
+// one the engine would not look a view up by name = 'a' OR name = 'b'.
+func (t *translator) atom(typ pg.Type, sql string) value {
+	if typ == pg.Numeric {
+		return t.computed(typ, "%s", sql)
+	}
+	return value{sql: sql, typ: typ}
+}
+
 func (v value) String() string { return v.sql }
 
 func (v value) named(name string) value {
-	v.name = name
+	v.name, v.weak = name, false
+	return v
+}
+
+// byDefault gives a value the name of another, or else a weak one.
+func (v value) byDefault(other value, name string) value {
+	if v.name, v.weak = other.name, other.name == "" || other.weak; v.weak {
+		v.name = name
+	}
 	return v
 }
 
 func (t *translator) constant(typ pg.Type, constant any) value {
-	v := t.computed(typ, "%s", t.bind(slot{constant: constant}))
+	v := t.atom(typ, t.bind(slot{constant: constant}))
 	v.literal, v.constant = true, constant
 	return v
 }
 
 func (t *translator) parameter(index int) value {
-	v := t.computed(t.Params[index], "%s", t.bind(slot{param: index + 1}))
+	v := t.atom(t.Params[index], t.bind(slot{param: index + 1}))
 	v.param = index + 1
 	return v
 }

@@ -335,7 +335,7 @@ func (t *translator) groupKey(columns []value) value {
 // with a sign or in parentheses.
 func (t *translator) keyExpression() value {
 	v := t.expression()
-	if v.literal {
+	if v.literal && !v.weak { // a cast makes it an expression
 		t.Fail(pg.BadReference, "a constant here must be a plain position in the select list")
 	}
 	return v

@@ -16,6 +16,7 @@ import (
 type virtual struct {
 	*Table
 	run *run
+	ids map[string]int64
 }
 
 func (r *run) declare(table *Table) error {
@@ -28,7 +29,7 @@ func (r *run) declare(table *Table) error {
 	}
 	//nolint:staticcheck // its replacement needs Go 1.27
 	return sqlite3.CreateModule(r.conn, table.Name, nil, func(conn *sqlite3.Conn, _, _, _ string, _ ...string) (virtual, error) {
-		return virtual{table, r}, conn.DeclareVTab("CREATE TABLE x(" + strings.Join(columns, ", ") + ")")
+		return virtual{table, r, map[string]int64{}}, conn.DeclareVTab("CREATE TABLE x(" + strings.Join(columns, ", ") + ")")
 	})
 }
 
@@ -131,7 +132,22 @@ func (c *cursor) Column(result sqlite3.Context, i int) error {
 	return nil
 }
 
-func (c *cursor) RowID() (int64, error) { return c.number, nil }
+// RowID is how the engine knows a row again, in an OR or a RIGHT JOIN. So it must
+// not depend on the key by which the row was looked up.
+func (c *cursor) RowID() (int64, error) {
+	if c.Keys == nil {
+		return c.number, nil
+	}
+	key := ""
+	for i := range c.Keys {
+		column, _ := c.input(i)
+		key += fmt.Sprintf("%#v ", c.row[column])
+	}
+	if c.ids[key] == 0 {
+		c.ids[key] = int64(len(c.ids) + 1)
+	}
+	return c.ids[key], nil
+}
 
 func (c *cursor) Close() error {
 	c.stop()

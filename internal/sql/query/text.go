@@ -21,7 +21,7 @@ const (
 func textFunctions() (forms []*overload) {
 	const text, integer = pg.Text, pg.Int4
 	for name, trim := range map[string]func(s, cutset string) string{
-		"trim": strings.Trim, "btrim": strings.Trim, "ltrim": strings.TrimLeft, "rtrim": strings.TrimRight,
+		"btrim": strings.Trim, "ltrim": strings.TrimLeft, "rtrim": strings.TrimRight,
 	} {
 		forms = append(forms, binary(name, text, text, text, trim), unary(name, text, text, func(s string) string { return trim(s, " ") }))
 	}

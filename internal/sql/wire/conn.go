@@ -72,7 +72,7 @@ func (s *server) serve(node context.Context, socket net.Conn) {
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
-	if err != nil && !errors.Is(err, io.EOF) {
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, errGone) {
 		c.sendError("FATAL", err)
 	}
 	c.flush()
@@ -114,7 +114,11 @@ func (c *conn) converse(ctx context.Context) (err error) {
 	for ctx.Err() == nil {
 		message, err := c.backend.Receive()
 		if _, ok := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); ok {
-			return pg.LimitExceeded.Errorf("a statement or its parameters may have at most %d bytes", maxMessage)
+			c.sendError("FATAL", pg.LimitExceeded.Errorf("a statement or its parameters may have at most %d bytes", maxMessage))
+			c.flush()
+			_ = c.socket.SetReadDeadline(time.Now().Add(loginLimit))
+			_, _ = io.Copy(io.Discard, in) // a client reads nothing until it has sent it all
+			return nil
 		} else if err != nil {
 			return pg.ProtocolViolation.Errorf("%v", err)
 		}

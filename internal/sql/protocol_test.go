@@ -1,0 +1,101 @@
+package sql_test
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+const endless = `SELECT count(*) FROM generate_series(1, 9223372036854775807)`
+
+func (s site) values(t *testing.T) {
+	db := connect(t, s.admin)
+	at := time.Date(2013, 7, 2, 1, 39, 20, 250_000_000, time.UTC)
+	for _, mode := range []pgx.QueryExecMode{pgx.QueryExecModeCacheStatement, pgx.QueryExecModeExec, pgx.QueryExecModeSimpleProtocol} {
+		var (
+			n        int64
+			nan, sum float64
+			text     string
+			none     *string
+			truth    bool
+			later    time.Time
+			span     time.Duration
+		)
+		must(t, db.QueryRow(t.Context(),
+			`SELECT $1::int8 + 1, $2::float8, $3 + 0.25, $4::text, NULL, NOT $5, $6::timestamptz + $7::interval, $7::interval * 2`,
+			mode, 41, math.NaN(), -1.5, "", false, at, 25*time.Hour).Scan(&n, &nan, &sum, &text, &none, &truth, &later, &span))
+		got := fmt.Sprintln(n, nan, sum, text == "", none, truth, later.Sub(at), span)
+		if want := "42 NaN -1.25 true <nil> true 25h0m0s 50h0m0s\n"; got != want {
+			t.Errorf("%v: got %s", mode, got)
+		}
+	}
+	db.expect("22021", "SELECT $1::text", "\xff")
+	db.expect("54000", "SELECT $1::text", strings.Repeat("a", 1<<20))
+}
+
+func (s site) portals(t *testing.T) {
+	front := connect(t, s.admin).PgConn().Frontend()
+	for _, m := range []pgproto3.FrontendMessage{
+		&pgproto3.Parse{Query: "SELECT * FROM generate_series(1, 3)"}, &pgproto3.Bind{},
+		&pgproto3.Execute{MaxRows: 2}, &pgproto3.Execute{MaxRows: 2}, &pgproto3.Execute{},
+		&pgproto3.Bind{}, &pgproto3.Execute{MaxRows: 1}, &pgproto3.Bind{PreparedStatement: "none"}, &pgproto3.Execute{}, &pgproto3.Sync{},
+	} {
+		front.Send(m)
+	}
+	must(t, front.Flush())
+	got := ""
+	for !strings.Contains(got, "Ready") {
+		m, err := front.Receive()
+		must(t, err)
+		got += strings.TrimPrefix(fmt.Sprintf("%T ", m), "*pgproto3.")
+	}
+	contains(t, got, "ParseComplete BindComplete DataRow DataRow PortalSuspended DataRow CommandComplete CommandComplete "+
+		"BindComplete DataRow PortalSuspended ErrorResponse ReadyForQuery")
+}
+
+func (s site) cancel(t *testing.T) {
+	db := connect(t, s.admin)
+	ended := make(chan struct{})
+	go func() { defer close(ended); db.expect("57014", endless) }()
+	for running := true; running; { // a request that comes before the statement does nothing
+		must(t, db.PgConn().CancelRequest(t.Context()))
+		select {
+		case <-ended:
+			running = false
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	db.expect("1", "SELECT 1")
+
+	// The job is either cancelled and leaves nothing, or was too quick and is done.
+	db.onNotice = func() { must(t, db.PgConn().CancelRequest(t.Context())) }
+	_, err := db.try(`FFT "B1937+21" INTO interrupted`)
+	db.onNotice = nil
+	want := map[string]string{"57014": "cancelled 0", "<nil>": "done 1"}[codeOf(err)]
+	db.expect(want, `SELECT state, (SELECT count(*) FROM signals WHERE name = signal) FROM jobs WHERE signal = 'interrupted'`)
+
+	db.rows("SET statement_timeout = 20")
+	db.expect("57014", endless)
+}
+
+func (s site) logins(t *testing.T) {
+	for code, changes := range map[string][]func(*pgx.ConnConfig){
+		"28P01": {func(c *pgx.ConnConfig) { c.Password = "wrong" }, func(c *pgx.ConnConfig) { c.Password = "" }, func(c *pgx.ConnConfig) { c.User = "nobody" }},
+		"28000": {func(c *pgx.ConnConfig) { c.TLSConfig = nil }},
+		"3D000": {func(c *pgx.ConnConfig) { c.Database = "other" }},
+	} {
+		for _, change := range changes {
+			config, err := pgx.ParseConfig(url(t, s.admin))
+			must(t, err)
+			change(config)
+			if _, err := pgx.ConnectConfig(t.Context(), config); codeOf(err) != code {
+				t.Errorf("got %v, want %s", err, code)
+			}
+		}
+	}
+}

@@ -1,0 +1,61 @@
+"""What a notebook does through psycopg 3 and pandas. The argument is the URL."""
+
+import datetime
+import decimal
+import math
+import sys
+import threading
+import warnings
+
+import pandas
+import psycopg
+
+warnings.filterwarnings("ignore", "pandas only supports SQLAlchemy")
+
+with psycopg.connect(sys.argv[1], channel_binding="require") as db:
+    notices: list[str | None] = []
+    db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    job = db.execute("DEDISPERSE %s WITH (dm = %s) INTO %s", ["B1937+21", 71.02, "nb"])
+    assert job.fetchall()[0][1:4] == ("done", "nb", 1)
+    assert notices
+
+    frame = pandas.read_sql("SELECT * FROM power(%s, %s)", db, params=["nb", 0.001])
+    assert len(frame) > 1000
+    assert (frame.dtypes["power"], frame.dtypes["sample"]) == ("float64", "int64")
+    signals = pandas.read_sql("SELECT * FROM signals WHERE freq_mhz > 1000", db)
+    assert signals.dtypes["open"] == "bool"
+    assert signals["created"].dt.year.min() > 2000
+
+    values = (
+        *(1, 2**40, 10**30, -0.5, math.inf, "it's é", None, True),
+        decimal.Decimal("-0.0012300"),
+        datetime.datetime(1969, 7, 20, 20, 17, 40, 5, tzinfo=datetime.UTC),
+        datetime.timedelta(days=-2, seconds=3),
+    )
+    for binary in (False, True):
+        for mark in ("%s", "%t", "%b"):
+            query = "SELECT " + ", ".join([mark] * len(values))
+            rows = db.execute(query, values, binary=binary, prepare=True).fetchall()
+            assert rows == [values], rows
+
+    db.execute("DROP SIGNAL nb")
+    db.commit()
+    assert db.execute("SELECT 1 FROM signals WHERE name = 'nb'").fetchall() == []
+
+    ended = threading.Event()
+
+    def interrupt() -> None:
+        while not ended.wait(0.02):
+            db.cancel_safe()
+
+    thread = threading.Thread(target=interrupt)
+    thread.start()
+    try:
+        db.execute("SELECT count(*) FROM generate_series(1, %s)", [2**62])
+    except psycopg.errors.QueryCanceled:
+        print("cancelled")
+    finally:
+        ended.set()
+        thread.join()
+    db.rollback()
+    print(db.execute("SELECT 'usable again'").fetchall())
