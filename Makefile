@@ -53,7 +53,7 @@ plain:
 cross:
 	GOARCH=arm64 $(GO) build $(QUICK) ./...
 
-# The archives need only Go and tar. The Python package needs an interpreter with pip and setuptools.
+# The archives need only Go and tar. With $CHIRPDB_PYTHON, there is a wheel too.
 dist: dist-amd64 dist-arm64 dist-python
 	cd dist && sha256sum chirpdb-$(RELEASE)[.-]* >SHA256SUMS
 
@@ -65,5 +65,9 @@ dist-%:
 	tar -C dist --owner=0 --group=0 --remove-files -czf dist/$(NAME).tar.gz $(NAME)
 
 dist-python:
-	$(PYTHON) -m pip wheel -q --no-deps --no-build-isolation --wheel-dir dist ./python
-	rm -rf python/build
+	mkdir -p dist
+	tar --owner=0 --group=0 --dereference --exclude=__pycache__ --exclude='*.egg-info' \
+		-czf dist/chirpdb-$(RELEASE)-python.tar.gz python/pyproject.toml python/LICENSE python/src
+ifdef CHIRPDB_PYTHON
+	$(PYTHON) -m pip wheel -q --no-deps --no-build-isolation --wheel-dir dist dist/chirpdb-$(RELEASE)-python.tar.gz
+endif

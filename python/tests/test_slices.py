@@ -5,6 +5,7 @@ import pytest
 from numpy.testing import assert_array_equal
 
 from chirpdb import read
+from chirpdb.connection import Connections
 
 
 def random_index(rng, shape):
@@ -60,8 +61,8 @@ def test_a_striped_result_slices_like_any_other(db, name, noise, cluster, tmp_pa
 
 def test_a_slice_fetches_little_more_than_it_selects(db, name, noise, monkeypatch):
     signal = db.ingest(name, noise(100_000, 4, 2))
-    fetched, receive = [], read.Read._receive
-    monkeypatch.setattr(read.Read, "_receive", lambda *args: (fetched.append(len(args[-1])), receive(*args)))
+    fetched, fetch = [], Connections.fetch
+    monkeypatch.setattr(Connections, "fetch", lambda *args: (fetched.append(len(args[3])), fetch(*args)))
     for key in [np.s_[500:600], np.s_[:, 2, 1], np.s_[::1000], np.s_[:, ::-3, 0]]:
         fetched.clear()
         assert signal[key].nbytes == sum(fetched), key

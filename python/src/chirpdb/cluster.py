@@ -78,8 +78,7 @@ class Cluster:
 
     def send(self, address: str, method: str, path: str, body: object = None, *samples: memoryview) -> Any:
         """Make one attempt. Samples, if any, follow the body on the next line."""
-        with self.connections.request(address, method, path, [] if body is None else [_line(body), *samples]) as reply:
-            return json.loads(reply.read())
+        return self.connections.call(address, method, path, [] if body is None else [_line(body), *samples])
 
     def retry(self, patience: Patience, preferred: int | None, attempt: Callable[[str], T]) -> T:
         """Make attempts on one node's address after another, until one gets an answer."""

@@ -9,7 +9,8 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from pathlib import Path
-from typing import Any
+from threading import Semaphore
+from typing import Any, cast
 
 from . import errors
 
@@ -35,6 +36,20 @@ class _PatientSocket(ssl.SSLSocket):
             except TimeoutError:
                 if not self.lives():
                     raise
+
+    def fill(self, into: memoryview) -> None:
+        """Read straight from TLS. It gives only 16 KiB a call, so the layers of a file object would be dear."""
+        read, at, size = super().read, 0, len(into)
+        while at < size:
+            try:
+                count = read(size - at, into[at:])  # type: ignore[arg-type]
+            except TimeoutError:
+                if not self.lives():
+                    raise
+                continue
+            if not count:
+                raise http.client.IncompleteRead(b"", size - at)
+            at += count
 
     def send(self, *args: Any) -> int:
         while True:
@@ -76,11 +91,26 @@ class Connections:
             for connection in list(connections):
                 connection.close()
 
+    def call(self, address: str, method: str, path: str, body: Sequence[bytes | memoryview]) -> Any:
+        """Return a reply's JSON."""
+        with self._request(address, method, path, body) as (reply, _):
+            return json.loads(reply.read())
+
+    def fetch(self, address: str, path: str, into: memoryview, turn: Semaphore) -> None:
+        """Fill a buffer with a reply's body. Only the receiving waits for a turn, not the node's preparing."""
+        with self._request(address, "GET", path, ()) as (reply, stream):
+            if reply.length != len(into):
+                raise errors.Conflict(f"{path} gives {reply.length} bytes, not {len(into)}: open the signal again")
+            head = reply.read(len(reply.peek()))  # all that was buffered with the headers
+            into[: len(head)] = head
+            with turn:
+                stream.fill(into[len(head) :])
+
     @contextmanager
-    def request(
-        self, address: str, method: str, path: str, body: Sequence[bytes | memoryview] = ()
-    ) -> Iterator[http.client.HTTPResponse]:
-        """Yield a successful reply, which must be read to its end."""
+    def _request(
+        self, address: str, method: str, path: str, body: Sequence[bytes | memoryview]
+    ) -> Iterator[tuple[http.client.HTTPResponse, _PatientSocket]]:
+        """Yield a successful reply, which must be read to its end, and its socket."""
         idle = self._idle[os.getpid(), address]
         try:
             connection = idle.pop()
@@ -88,10 +118,11 @@ class Connections:
             connection = _Connection(address, self._tls, lambda: self._lives(address))
         try:
             connection.request(method, path, body, {"Content-Length": str(sum(map(len, body)))})
+            stream = cast(_PatientSocket, connection.sock)
             with connection.getresponse() as reply:
                 failure = None if reply.status == http.client.OK else _failure(address, reply)
                 if failure is None:
-                    yield reply
+                    yield reply, stream
         except BaseException as cause:
             connection.close()
             if not isinstance(cause, OSError | http.client.HTTPException):

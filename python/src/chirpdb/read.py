@@ -6,16 +6,17 @@ to their place.
 
 import random
 from collections.abc import Iterator
-from http.client import IncompleteRead
+from threading import Semaphore
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from . import errors
 from .cluster import READING, Cluster, in_parallel, with_query
 
-PARALLEL = 6
+# Nodes prepare several parts at once, but few are received at once: each TLS record takes the interpreter's lock
+# again, and more threads only fight over it.
+PARALLEL, RECEIVING = 6, 2
 # Below the first size another request costs more than it saves. The second bounds the memory of a part.
 LEAST_PART, MOST_PART = 2 << 20, 16 << 20
 # Unwanted bytes between two wanted samples, or streams, are fetched and thrown away if there are at most this many.
@@ -38,6 +39,7 @@ class Read:
         coding = info["coding"]
         self._cluster, self._ref = cluster, f"{info['name']}@{info['version']}"
         self._streams, self._times = streams, times
+        self._receiving = Semaphore(RECEIVING)
         self._stride: int = info.get("stride", 0)
         self._sent = np.dtype(np.int8 if coding["bits"] == 8 and not coding.get("levels") else "<f4")
         self._values = 2 if coding["complex"] else 1
@@ -97,8 +99,9 @@ class Read:
             at, skip = at + 1, thinning - skip
         direct = not part.stripe and thinning == 1 and span == len(streams) and self._sent != np.int8
         samples = out[:, at : at + count] if direct else np.empty((span, count * self._values), self._sent)
-        path = with_query("/v1/samples", query)
-        self._cluster.retry(READING, node, lambda address: self._receive(address, path, samples.data.cast("B")))
+        path, into = with_query("/v1/samples", query), samples.data.cast("B")
+        fetch = self._cluster.connections.fetch
+        self._cluster.retry(READING, node, lambda address: fetch(address, path, into, self._receiving))
         if direct:
             return
         if span > len(streams):
@@ -112,13 +115,6 @@ class Read:
         else:
             kept = samples[:, skip::thinning]
             out[:, at : at + kept.shape[1]] = kept
-
-    def _receive(self, address: str, path: str, into: memoryview) -> None:
-        with self._cluster.connections.request(address, "GET", path) as reply:
-            if reply.length != len(into):
-                raise errors.Conflict(f"{self._ref} has {reply.length} bytes where {len(into)} were due: open it again")
-            if reply.readinto(into) != len(into):
-                raise IncompleteRead(b"", len(into))
 
 
 def _place_stripe(row: NDArray[Any], samples: NDArray[Any], stride: int, stripe: range, thinning: int) -> None:
