@@ -42,14 +42,14 @@ class _PatientSocket(ssl.SSLSocket):
         read, at, size = super().read, 0, len(into)
         while at < size:
             try:
-                count = read(size - at, into[at:])  # type: ignore[arg-type]
+                count = read(size - at, into[at:])
             except TimeoutError:
                 if not self.lives():
                     raise
                 continue
             if not count:
                 raise http.client.IncompleteRead(b"", size - at)
-            at += count
+            at += count  # type: ignore[operator]
 
     def send(self, *args: Any) -> int:
         while True:
