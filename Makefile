@@ -11,7 +11,7 @@ PYTHON := $(or $(CHIRPDB_PYTHON),python3)
 # The packages whose goroutines share memory. The numerical ones are far too slow under the race detector.
 CONCURRENT := client $(addprefix internal/,catalog exchange job load member memory segment table tile user)
 
-# For builds that are thrown away. Libraries compile about twice as fast unoptimised; our own code is built as usual.
+# For builds that are thrown away. Libraries compile a third sooner unoptimised; our own code is built as usual.
 QUICK := -gcflags='all=-N -l -dwarf=false' -gcflags='./...=-dwarf=false'
 
 .PHONY: build demo test lint lint-python race plain cross dist dist-python
@@ -34,7 +34,7 @@ lint: $(LINT)
 	$(VECTOR) $(LINT) run --allow-parallel-runners
 
 $(LINT):
-	GOBIN=$(CURDIR)/.tools $(GO) install -gcflags='all=-dwarf=false' -ldflags=-s $(LINTER)
+	GOBIN=$(CURDIR)/.tools $(GO) install -ldflags=-s $(LINTER)
 
 lint-python:
 	$(PYTHON) -m ruff check
@@ -42,13 +42,13 @@ lint-python:
 	$(PYTHON) -m mypy --config-file python/pyproject.toml python/src
 
 race:
-	CGO_ENABLED=1 $(GO) test -race -vet=off -timeout 10m $(RACEFLAGS) $(addprefix ./,$(CONCURRENT))
+	CGO_ENABLED=1 $(GO) test -race -vet=off -timeout 10m $(addprefix ./,$(CONCURRENT))
 
 # The oldest Go that we support, which has no vector kernels.
 plain:
 	go build $(QUICK) ./...
 	go vet $(QUICK) ./...
-	go test -timeout 5m -vet=off ./internal/fft/...
+	go test $(QUICK) -timeout 10m -vet=off ./internal/fft/...
 
 cross:
 	GOARCH=arm64 $(GO) build $(QUICK) ./...

@@ -172,7 +172,7 @@ func aStripedResultReadsBack(t *testing.T, cluster *clustertest.Cluster) {
 	c := cluster.Client()
 	newNoise(1<<21, 12).ingest(t, c, "striped.in")
 	request := dedisperse("striped.in", 5, "striped")
-	request.Method = "transpose"
+	request.Method, request.Width = "transpose", 3 // with fewer tasks, each would take a whole stream
 	_, err := c.Run(t.Context(), request, nil)
 	expect(t, err, nil)
 	info, err := c.Info(t.Context(), "striped")

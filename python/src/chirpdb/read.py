@@ -16,7 +16,7 @@ from .cluster import READING, Cluster, in_parallel, with_query
 
 # Nodes prepare several parts at once, but few are received at once: each TLS record takes the interpreter's lock
 # again, and more threads only fight over it.
-PARALLEL, RECEIVING = 6, 2
+PARALLEL, RECEIVING = 10, 2
 # Below the first size another request costs more than it saves. The second bounds the memory of a part.
 LEAST_PART, MOST_PART = 2 << 20, 16 << 20
 # Unwanted bytes between two wanted samples, or streams, are fetched and thrown away if there are at most this many.
