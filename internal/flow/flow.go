@@ -34,6 +34,8 @@ type Stage struct {
 	// AtData asks that each task run on a node that holds what it Reads,
 	// because it only cuts stored rows into tiles.
 	AtData bool `json:"at_data,omitempty"`
+	// Twins says that tasks 2i and 2i+1 are the same, and each stores one copy.
+	Twins bool `json:"twins,omitempty"`
 
 	ReadBytes  int64 `json:"read_bytes"`  // stored samples read, at their recorded width
 	FetchBytes int64 `json:"fetch_bytes"` // tiles fetched
@@ -109,6 +111,8 @@ type Shape struct {
 	TaskMemory int64 `json:"task_memory"`
 	// Seed draws the self-check's bins, times and weights.
 	Seed uint64 `json:"seed"`
+	// Twice asks that the second copy of a result be computed, not sent.
+	Twice bool `json:"twice,omitempty"`
 	// Stored lists the boxes in which each input is stored, in time order. A
 	// task that reads one whole box can run where that box is.
 	Stored [][]signal.Box `json:"-"`

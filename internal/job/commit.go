@@ -34,6 +34,15 @@ func (d *driver) commit(ctx context.Context, program flow.Program, reports [][]*
 	}
 
 	job := d.books.status()
+	if stages := program.Stages(); stages[len(stages)-1].Twins {
+		for i := range results {
+			paired, copied, err := d.Store.Pair(ctx, r.ID, results[i].Pieces)
+			if err != nil {
+				return err
+			}
+			results[i].Pieces, job.WireBytes = paired, job.WireBytes+copied
+		}
+	}
 	job.State, job.Error, job.Results = api.Done, nil, slices.Clone(job.Results)
 	stopClock := func() {
 		job.Seconds, job.CommitSeconds = time.Since(r.Submitted).Seconds(), time.Since(began).Seconds()

@@ -109,6 +109,7 @@ func (s *Service) save(ctx context.Context, r *record, conds ...catalog.Cond) er
 // setPlan adopts a plan.
 func (r *record) setPlan(c plan.Choice, problem *worker.Problem) {
 	c.Shape.Layout = problem.Layout
+	c.Shape.Twice = r.twice()
 	r.Plan, r.Method, r.Placement, r.Nodes, r.PredictedSeconds = c, c.Method, c.Placement, len(c.Nodes), c.Seconds
 	r.Tasks, r.Stages = 0, nil
 	for _, stage := range c.Stages {

@@ -49,9 +49,9 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 	var covered, strangers, senders, move, work float64
 	for _, i := range nodes {
 		n := &p.nodes[i]
-		cpu := (st.Seconds*n.compute + (2*scattered+load.DiskPass*read+(2+2*load.DiskPass)*store)*n.handle) / p.cores[i]
+		cpu := (st.Seconds*n.compute + (2*scattered+load.DiskPass*read+2*(sentCopies(st)+load.DiskPass*store))*n.handle) / p.cores[i]
 		disk := read*n.read + 2*store*n.write
-		p.alone[i] = greater(greater(cpu, disk)*p.slowCore[i], (scattered+store)*n.wire*p.slowWire[i]) + 1e-9
+		p.alone[i] = greater(greater(cpu, disk)*p.slowCore[i], (scattered+sentCopies(st))*n.wire*p.slowWire[i]) + 1e-9
 		if covered += home[i]; home[i] <= nothing {
 			strangers++
 		}
@@ -75,7 +75,7 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 			p.alone[i] = greater(p.alone[i]+2*homeBytes*n.handle/p.cores[i], moving*greater(1, strangers/greater(1, senders)))
 		default: // its own second copies share its link with what it sends
 			asking := strangers / greater(1, senders) * moving / (moving + p.alone[i])
-			mirroring := store * n.wire * p.slowWire[i] * (1 + asking)
+			mirroring := sentCopies(st) * n.wire * p.slowWire[i] * (1 + asking)
 			p.alone[i] = greater(p.alone[i], greater(mirroring, moving*(1-covered)))
 		}
 		total += 1 / p.alone[i]
@@ -90,7 +90,7 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 // it may pay to compute on those alone. A holder that computes sends second
 // copies of its results over the link that all the others wait for.
 func apart(order []int, input *layout, stages []flow.Stage) []int {
-	readsAndStores := func(st flow.Stage) bool { return !st.AtData && st.ReadBytes > 0 && st.StoreBytes > 0 }
+	readsAndStores := func(st flow.Stage) bool { return !st.AtData && st.ReadBytes > 0 && sentCopies(&st) > 0 }
 	if 2*len(input.holders) > len(order) || !slices.ContainsFunc(stages, readsAndStores) {
 		return nil
 	}

@@ -137,6 +137,8 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 	tasks, workers := float64(max(1, st.Tasks)), float64(out.Nodes)
 	fetch, read, store := float64(st.FetchBytes), float64(st.ReadBytes), float64(st.StoreBytes)
 
+	mirrored := sentCopies(st)
+
 	from, tiles := p.share, 0.0
 	if e := source(plan.stages, s); e >= 0 {
 		from, tiles = p.keepers[e], tasks*float64(plan.stages[e].Tasks)
@@ -162,9 +164,9 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 		near := share * from[i]
 		nearRead, sentRead := ownRead(i), farRead*in.supply[i]
 		asked, answered := share-near, from[i]-near
-		received := share*read - nearRead + asked*fetch + n.mirror*store
-		sent := sentRead + answered*fetch + share*store
-		written := share*store + n.mirror*store
+		received := share*read - nearRead + asked*fetch + n.mirror*mirrored
+		sent := sentRead + answered*fetch + share*mirrored
+		written := share*(2*store-mirrored) + n.mirror*mirrored
 
 		kept := share * float64(st.KeepBytes)
 		room := n.memory - lesser(share*tasks, p.cores[i])*float64(st.Memory) - p.held[i]
@@ -214,6 +216,14 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 	}
 	c.WireBytes, c.SpillBytes = int64(wire), int64(spilled)
 	return out, work
+}
+
+// sentCopies returns the bytes of second copies that a stage sends.
+func sentCopies(st *flow.Stage) float64 {
+	if st.Twins {
+		return 0
+	}
+	return float64(st.StoreBytes)
 }
 
 // judged is a plan with its expected and worst plausible outcomes.

@@ -59,7 +59,7 @@ func (s *Schedule) Offer(now time.Duration) (started []*Attempt) {
 			}
 		}
 		for _, node := range free {
-			if index, ok := s.takeFrom(r, node); ok {
+			if index, ok := s.takeFrom(r, node, node); ok {
 				offer(s.start(flow.Task{Stage: stage, Index: index}, node, now))
 			} else if s.workers[node].takesTasks() {
 				unserved = append(unserved, node)
@@ -67,7 +67,7 @@ func (s *Schedule) Offer(now time.Duration) (started []*Attempt) {
 		}
 		victim, wait, known := Nobody, 0.0, false
 		for _, node := range unserved {
-			if index, ok := s.takeFrom(r, Nobody); ok {
+			if index, ok := s.takeFrom(r, Nobody, node); ok {
 				offer(s.start(flow.Task{Stage: stage, Index: index}, node, now))
 				continue
 			}
@@ -77,8 +77,10 @@ func (s *Schedule) Offer(now time.Duration) (started []*Attempt) {
 			}
 			// The thief's own tasks share its link too.
 			if victim != Nobody && float64(len(s.workers[node].running)+1)*float64(r.advice.Move) <= wait {
-				offer(s.steal(r, victim, node, now))
-				known = false
+				if a := s.steal(r, victim, node, now); a != nil {
+					offer(a)
+					known = false
+				}
 			}
 		}
 		free = served
@@ -91,15 +93,23 @@ func (s *Schedule) hasRoom(node int) bool {
 	return len(w.running) < w.slots && w.accuses == Nobody
 }
 
-// takeFrom returns the first idle task of a queue.
-func (s *Schedule) takeFrom(r *round, queue int) (index int, ok bool) {
-	for i, index := range r.queues[queue] {
-		if s.idle(flow.Task{Stage: r.stage, Index: index}) {
-			r.queues[queue] = r.queues[queue][i+1:]
+// takeFrom returns the first idle task of a queue that a node may run.
+func (s *Schedule) takeFrom(r *round, queue, node int) (index int, ok bool) {
+	tasks, passed := r.queues[queue], []int(nil)
+	for i, index := range tasks {
+		switch t := (flow.Task{Stage: r.stage, Index: index}); {
+		case !s.idle(t):
+		case !s.barred(t, node):
+			r.queues[queue] = tasks[i+1-len(passed):]
+			copy(r.queues[queue], passed)
 			return index, true
+		case queue == Nobody:
+			passed = append(passed, index)
+		default: // its own node never will
+			r.queues[Nobody] = append(r.queues[Nobody], index)
 		}
 	}
-	delete(r.queues, queue)
+	r.queues[queue] = passed
 	return 0, false
 }
 
@@ -152,6 +162,9 @@ func (s *Schedule) near(t flow.Task) []int {
 				break
 			}
 		}
+	}
+	if s.graph.Stages[t.Stage].Twins {
+		nodes = ownCopy(t, nodes)
 	}
 	return slices.DeleteFunc(nodes, func(node int) bool {
 		w := s.workers[node]

@@ -70,6 +70,11 @@ func (s *Schedule) offerSpares(r *round, now time.Duration) (started []*Attempt)
 		}
 		near := s.near(a.Task)
 		i := max(0, slices.IndexFunc(idle, func(node int) bool { return slices.Contains(near, node) }))
+		if s.barred(a.Task, idle[i]) {
+			if i = slices.IndexFunc(idle, func(node int) bool { return !s.barred(a.Task, node) }); i < 0 {
+				continue
+			}
+		}
 		started = append(started, s.start(a.Task, idle[i], now))
 		idle = slices.Delete(idle, i, i+1)
 	}

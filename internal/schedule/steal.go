@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
@@ -53,18 +54,23 @@ func (s *Schedule) victim(r *round, now time.Duration) (victim int, wait float64
 	return victim, wait
 }
 
-// steal starts the victim's last idle task on another node.
+// steal starts the victim's last idle task on another node. It returns nil if
+// the thief may run none of them.
 func (s *Schedule) steal(r *round, victim, thief int, now time.Duration) *Attempt {
 	b := r.backlogs[victim]
-	for {
-		t := flow.Task{Stage: r.stage, Index: b.tasks[len(b.tasks)-1]}
-		if b.tasks = b.tasks[:len(b.tasks)-1]; s.idle(t) {
+	for i := len(b.tasks) - 1; i >= 0; i-- {
+		t := flow.Task{Stage: r.stage, Index: b.tasks[i]}
+		if s.idle(t) && s.barred(t, thief) {
+			continue
+		}
+		if b.tasks = slices.Delete(b.tasks, i, i+1); s.idle(t) {
 			a := s.start(t, thief, now)
 			a.lender = s.workers[victim]
 			a.lender.lent++
 			return a
 		}
 	}
+	return nil
 }
 
 // gave keeps the open stage's books when a task starts.

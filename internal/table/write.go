@@ -28,6 +28,7 @@ const maxAttempts = 24
 // Hints steer the copies of a piece.
 type Hints struct {
 	Avoid []int // nodes to use only if there is no other
+	Alone bool  // write only the first copy, for Pair to find the second
 }
 
 // WritePiece stores a box of a result durably on two nodes: this one, if it is
@@ -38,7 +39,7 @@ func (s *Store) WritePiece(ctx context.Context, owner string, box signal.Box, da
 		return Piece{}, errs.Invalid.Errorf("%d bytes are not the rows of box %+v", len(data), box)
 	}
 	p := Piece{Box: box, Size: int64(len(data))}
-	return s.write(ctx, segment.Job, newName(ownerID(owner)), p, data, target{avoid: hints.Avoid})
+	return s.write(ctx, segment.Job, newName(ownerID(owner)), p, data, target{avoid: hints.Avoid, alone: hints.Alone})
 }
 
 // target says where the copies of a piece should go. Copy 0 is the primary.
@@ -50,6 +51,7 @@ type target struct {
 	// Within lists the segments that the primary should stay on, if any.
 	Within []int `json:"within,omitempty"`
 	avoid  []int
+	alone  bool
 }
 
 // attempt is the writing of one copy.
@@ -69,6 +71,10 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
+	wanted := copies
+	if to.alone {
+		wanted = 1
+	}
 	var attempts []*attempt
 	for role, kept := range to.Kept {
 		if kept != nil {
@@ -82,7 +88,7 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 	outcomes := make(chan outcome)
 	// start begins attempts until each role has a promising one, if it can.
 	start := func() {
-		for role := range copies {
+		for role := range wanted {
 			if slices.ContainsFunc(attempts, func(a *attempt) bool { return a.role == role && a.promising() }) {
 				continue
 			}
@@ -113,7 +119,7 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 	stall, deadline := time.NewTimer(patience), time.Now().Add(2*patience+hung)
 	defer stall.Stop()
 	for {
-		if p.Copies = finished(attempts); len(p.Copies) == copies {
+		if p.Copies = finished(attempts); len(p.Copies) >= wanted {
 			return p, nil
 		}
 		if time.Now().After(deadline) || !slices.ContainsFunc(attempts, (*attempt).pending) {
@@ -137,7 +143,7 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 			return Piece{}, ctx.Err()
 		}
 		reinstate(attempts)
-		if len(finished(attempts)) < copies {
+		if len(finished(attempts)) < wanted {
 			start()
 		}
 	}

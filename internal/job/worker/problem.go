@@ -64,7 +64,11 @@ func (p *Problem) Program(method string, shape flow.Shape) (flow.Program, error)
 	}
 	shape.Stored = p.stored
 	if method == plan.Blocks {
-		return blocks.New(p.Recipe, shape)
+		program, err := blocks.New(p.Recipe, shape)
+		if err == nil && shape.Twice && p.Recipe.Results[0].Detection == nil {
+			program = flow.Twice(program)
+		}
+		return program, err
 	}
 	return transpose.New(p.Recipe, shape)
 }

@@ -142,8 +142,12 @@ func (t *task) complain(ctx context.Context, holder int) {
 // Store implements flow.Env.
 func (t *task) Store(ctx context.Context, result int, box signal.Box, data []byte) error {
 	return t.transfer(ctx, func() error {
-		defer t.worker.Monitor.Begin(load.Store)(int64(len(data)))
-		piece, err := t.worker.Store.WritePiece(ctx, t.run.Job, box, data, table.Hints{Avoid: t.order.Avoid})
+		hints, mirrored := table.Hints{Avoid: t.order.Avoid, Alone: t.run.stages[t.order.Task.Stage].Twins}, int64(len(data))
+		if hints.Alone {
+			mirrored /= 2
+		}
+		defer t.worker.Monitor.Begin(load.Store)(mirrored)
+		piece, err := t.worker.Store.WritePiece(ctx, t.run.Job, box, data, hints)
 		t.report.Stored = append(t.report.Stored, Stored{result, piece})
 		return err
 	})

@@ -1,0 +1,29 @@
+package schedule
+
+import (
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+)
+
+// barred reports whether a node has done or is doing a task's twin, while some
+// other node could take the task. Twins that do share a node cost only time:
+// their rows are then copied at the commit.
+func (s *Schedule) barred(t flow.Task, node int) bool {
+	if !s.graph.Stages[t.Stage].Twins {
+		return false
+	}
+	twin := &s.tasks[t.Stage][t.Index^1]
+	taken := func(node int) bool {
+		return twin.holder == node || slices.ContainsFunc(twin.attempts, func(a *Attempt) bool { return a.Node == node })
+	}
+	return taken(node) && slices.ContainsFunc(s.order, func(other int) bool { return s.workers[other].takesTasks() && !taken(other) })
+}
+
+// ownCopy gives each twin one of the two nodes nearest to their rows.
+func ownCopy(t flow.Task, near []int) []int {
+	if twin := t.Index & 1; twin < len(near) {
+		return near[twin : twin+1]
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+
+	"github.com/kestrel-ridge/chirpdb/internal/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
+)
+
+// Pair joins pieces that were written Alone into pieces that can be published.
+// Two with the same box and sum, on different nodes, become each other's
+// copies. Otherwise the first is copied, and the second left to be collected.
+func (s *Store) Pair(ctx context.Context, owner string, lone []Piece) (paired []Piece, copied int64, err error) {
+	at := map[signal.Box]int{}
+	for _, p := range lone {
+		i, seen := at[p.Box]
+		if !seen {
+			at[p.Box], paired = len(paired), append(paired, p)
+		} else if first := &paired[i]; len(first.Copies) < copies && first.Sum == p.Sum && !onNode(first.Copies, p.Copies[0].Node) {
+			first.Copies = []Copy{first.Copies[0], p.Copies[0]}
+		}
+	}
+	var orders []recopy
+	for _, p := range paired {
+		if len(p.Copies) < copies {
+			orders = append(orders, recopy{From: p, Part: p, To: target{Kept: [copies]*Copy{&p.Copies[0]}}, Owner: ownerID(owner), Class: segment.Job})
+			copied += p.Size
+		}
+	}
+	if len(orders) > 0 {
+		slog.Info("some twins differ or share a node, so their rows are copied", "job", owner, "pieces", len(orders))
+	}
+	made, failures := s.recopyAll(ctx, orders)
+	for k, order := range orders {
+		paired[at[order.From.Box]] = made[k]
+	}
+	return paired, copied, cmp.Or(failures...)
+}
