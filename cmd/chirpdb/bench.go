@@ -65,6 +65,7 @@ func newBenchCommand() *cobra.Command {
 	f.StringVar(&b.Mirrors, "mirrors", "", "scattered or paired")
 	f.StringVar(&b.request.Method, "method", "", "force transpose or blocks")
 	f.StringVar(&b.request.Placement, "placement", "", "force stay, spread, rebalance, or naive: equal shares on the nodes with the rows")
+	f.StringVar(&b.request.SecondCopy, "second-copy", "", "force the result's second copy to be sent or computed")
 	f.IntVar(&b.request.Width, "width", 0, "force the `nodes` of a spread")
 	f.StringVar((*string)(&b.request.Output), "output", "", "voltage, filterbank or profile")
 	f.IntVar(&b.request.Channels, "channels", 0, "channels of a detected output")
@@ -142,8 +143,8 @@ func (b *jobBench) run(ctx context.Context, c *client.Client) (err error) {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(os.Stderr, "%.3f s (predicted %.3f, planning %.3f, commit %.3f): %s, %s on %d nodes, %d tasks, %d redone, %.1f wire bytes a sample, error %.1e;",
-			job.Seconds, job.PredictedSeconds, job.PlanSeconds, job.CommitSeconds, job.Method, job.Placement, job.Nodes,
+		fmt.Fprintf(os.Stderr, "%.3f s (predicted %.3f, planning %.3f, commit %.3f): %s, %s on %d nodes, copy %s, %d tasks, %d redone, %.1f wire bytes a sample, error %.1e;",
+			job.Seconds, job.PredictedSeconds, job.PlanSeconds, job.CommitSeconds, job.Method, job.Placement, job.Nodes, job.SecondCopy,
 			job.Tasks, job.TasksRedone, float64(job.WireBytes)/samples, worst)
 		for _, stage := range job.Stages {
 			fmt.Fprintf(os.Stderr, " %s %.2f", stage.Name, stage.Seconds)

@@ -28,6 +28,9 @@ type JobRequest struct {
 	Method    string `json:"method,omitempty"`    // auto, transpose or blocks
 	// Width forces the number of nodes of a spread. It is for benchmarks.
 	Width int `json:"width,omitempty"`
+	// SecondCopy forces the result's second copy to be sent or computed. It too
+	// is for benchmarks.
+	SecondCopy string `json:"second_copy,omitempty"`
 	// Key makes a submission safe to repeat: one user's key names one job.
 	Key string `json:"key,omitempty"`
 	// Keep is how many seconds the results live; 0 means until dropped.
@@ -64,6 +67,7 @@ type Job struct {
 
 	Method           string  `json:"method"`
 	Placement        string  `json:"placement"`
+	SecondCopy       string  `json:"second_copy"` // sent or computed
 	Nodes            int     `json:"nodes"`
 	Driver           int     `json:"driver"`
 	Seconds          float64 `json:"seconds"` // from submit to commit

@@ -12,20 +12,20 @@ type twice struct {
 	stages []Stage
 }
 
-// Twice returns a program that computes both copies of its results, and so
-// sends neither. It returns p itself unless only p's last stage stores rows.
-func Twice(p Program) Program {
-	stages := slices.Clone(p.Stages())
-	if slices.IndexFunc(stages, func(s Stage) bool { return s.StoreBytes > 0 }) != len(stages)-1 {
-		return p
-	}
+// Twice returns a program whose last stage computes both copies of the rows
+// that it stores, and so sends neither.
+func Twice(p Program) Program { return twice{p, TwiceStages(p.Stages())} }
+
+// TwiceStages returns the stages that Twice would give a program with these.
+func TwiceStages(stages []Stage) []Stage {
+	stages = slices.Clone(stages)
 	last := &stages[len(stages)-1]
 	last.Twins = true
 	last.Tasks *= 2
 	last.ReadBytes *= 2
 	last.FetchBytes *= 2
 	last.Seconds *= 2
-	return twice{p, stages}
+	return stages
 }
 
 func (t twice) original(task Task) Task {

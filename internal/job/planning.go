@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"time"
 
@@ -48,30 +47,18 @@ func (s *Service) usesOf(ctx context.Context, ref signal.Ref) (u uses, err error
 	return u, err
 }
 
-// twinsMethod is blocks with the second copy computed, not sent.
-const twinsMethod = "twins"
-
-// twice reports whether the job, or this node's environment, asks for twins.
-func (r *record) twice() bool {
-	return r.Request.Method == twinsMethod || os.Getenv("CHIRPDB_TWINS") != ""
-}
-
 // planRequest describes a job and the cluster's present load to the planner.
 func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Problem) plan.Request {
 	ask := plan.Request{
 		Method: r.Request.Method, Placement: r.Request.Placement, Width: r.Request.Width, Seed: rand.Uint64(),
-		Pieces: pieces(problem),
+		SecondCopy: r.Request.SecondCopy, Pieces: pieces(problem),
 		Stages: func(method string, shape flow.Shape) ([]flow.Stage, error) {
-			shape.Twice = r.twice()
 			program, err := problem.Program(method, shape)
 			if err != nil {
 				return nil, err
 			}
 			return program.Stages(), nil
 		},
-	}
-	if ask.Method == twinsMethod {
-		ask.Method = plan.Blocks
 	}
 	ask.Nodes = s.Picture.Take(ctx, s.up(), holders(ask.Pieces))
 	return ask

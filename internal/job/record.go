@@ -109,9 +109,8 @@ func (s *Service) save(ctx context.Context, r *record, conds ...catalog.Cond) er
 // setPlan adopts a plan.
 func (r *record) setPlan(c plan.Choice, problem *worker.Problem) {
 	c.Shape.Layout = problem.Layout
-	c.Shape.Twice = r.twice()
 	r.Plan, r.Method, r.Placement, r.Nodes, r.PredictedSeconds = c, c.Method, c.Placement, len(c.Nodes), c.Seconds
-	r.Tasks, r.Stages = 0, nil
+	r.SecondCopy, r.Tasks, r.Stages = plan.SecondCopy(c.Shape), 0, nil
 	for _, stage := range c.Stages {
 		r.Tasks += stage.Tasks
 		r.Stages = append(r.Stages, api.JobStage{Name: stage.Name, Tasks: stage.Tasks, PredictedSeconds: stage.Predicted.Seconds})

@@ -25,7 +25,8 @@ type Config struct {
 	Node int
 	Dirs []string // the segments' directories
 	// Cores is how many tasks the node computes at once, or 0 for GOMAXPROCS.
-	Cores int
+	Cores   int
+	Kernels string // see Report
 }
 
 // Transfer is a kind of work that moves bytes.
@@ -37,6 +38,7 @@ const (
 	Send                  // tiles to another node
 	Read                  // rows from this node's own disks
 	Store                 // result rows, counted once, to both their copies
+	Write                 // one copy of them, to this node's own disks; it may be part of a Store
 	transfers
 )
 
@@ -71,7 +73,7 @@ func NewMonitor(c Config) *Monitor {
 	m := &Monitor{
 		config: c, machine: machineID(), usage: func() Usage { return Usage{} },
 		compute: ratio{span: 10}, handle: ratio{span: 5},
-		report: Report{Node: c.Node, CPU: 1, Disk: 1, Network: 1},
+		report: Report{Node: c.Node, Kernels: c.Kernels, CPU: 1, Disk: 1, Network: 1},
 	}
 	m.refresh()
 	return m
@@ -129,11 +131,11 @@ func (m *Monitor) Begin(t Transfer) (end func(bytes int64)) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		share, passes := 1.0, 1.0
-		if t == Read || t == Store {
+		if t == Read || t == Store || t == Write {
 			share, passes = m.report.Disk, DiskPass
 		}
 		if t == Store {
-			passes = 2 + 2*DiskPass // sent, received, and written twice
+			passes = 2 + DiskPass // sent, received and written, beside its Write
 		}
 		m.meters[t].end(began, time.Now(), bytes, share)
 		m.handled += passes * float64(bytes)
@@ -151,13 +153,13 @@ func (m *Monitor) rates() Rates {
 		wire = upperQuartile(m.sustained)
 	}
 	// A storing node writes about as many of the others' second copies as first
-	// copies of its own.
+	// copies of its own. That rate includes the wire, which a Write does not.
 	return Rates{
 		Compute: m.compute.value(prior.Compute),
 		Handle:  min(4*prior.Handle, max(prior.Handle/16, m.handle.value(prior.Handle))),
 		Wire:    wire,
 		Read:    cmp.Or(m.meters[Read].rate(), prior.Read),
-		Write:   cmp.Or(2*m.meters[Store].rate(), prior.Write),
+		Write:   cmp.Or(max(2*m.meters[Store].rate(), m.meters[Write].rate()), prior.Write),
 	}
 }
 
@@ -201,7 +203,7 @@ func (m *Monitor) learn(from, to *counters) {
 	moving := m.meters[Fetch].active+m.meters[Send].active+m.meters[Store].active > 0
 	if moving && m.wasMoving && link > quietLink {
 		m.sustained = append(m.sustained, link)
-		m.sustained = m.sustained[max(0, len(m.sustained)-8*keptSamples):]
+		m.sustained = m.sustained[max(0, len(m.sustained)-3*keptSamples):]
 	}
 	m.wasMoving = moving
 	r := &m.report

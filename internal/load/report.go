@@ -14,6 +14,8 @@ type Report struct {
 
 	// Cores is the number of tasks that the node computes at once.
 	Cores int `json:"cores"`
+	// Kernels names the node's arithmetic. Different kernels round differently.
+	Kernels string `json:"kernels,omitempty"`
 	// Nodes with one Machine talk through memory. Nodes with one Pool also
 	// share PoolCores processors. Zero means that nothing is shared.
 	Machine   uint64 `json:"machine"`

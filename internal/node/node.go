@@ -175,7 +175,7 @@ func (n *node) work(ctx context.Context) (err error) {
 		return err
 	}
 	disks := slices.Sorted(maps.Values(dirs))
-	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores})
+	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels()})
 	picture := load.NewPicture(s.monitor, s.peers)
 	s.jobs = job.New(job.Config{
 		Catalog: catalog, Members: s.members, Peers: s.peers, Store: s.store, Monitor: s.monitor, Picture: picture,

@@ -35,8 +35,8 @@ type candidate struct {
 }
 
 type cutKey struct {
-	method string
-	tasks  int
+	way
+	tasks int
 }
 
 type cut struct {
@@ -102,6 +102,8 @@ func (r *Request) normalise() error {
 		return errs.Invalid.Errorf("there is no method %q; use auto, transpose or blocks", r.Method)
 	case !slices.Contains([]string{"", Stay, Spread, Rebalance, Naive}, r.Placement):
 		return errs.Invalid.Errorf("there is no placement %q; use auto, stay, spread or rebalance", r.Placement)
+	case !slices.Contains([]string{"", Auto, Sent, Computed}, r.SecondCopy):
+		return errs.Invalid.Errorf("a second copy cannot be %q; use auto, sent or computed", r.SecondCopy)
 	case len(r.Nodes) == 0:
 		return errs.Unavailable.Errorf("no node is up to run the job; start the cluster")
 	case r.Width < 0 || r.Width > len(r.Nodes):
@@ -114,16 +116,23 @@ func (r *Request) normalise() error {
 
 // cut asks for a method's stages. Tasks get more memory than usual only if the
 // method cannot work otherwise.
-func (s *search) cut(method string, tasks int) cut {
-	key := cutKey{method, tasks}
+func (s *search) cut(w way, tasks int) cut {
+	key := cutKey{w, tasks}
 	c, known := s.cuts[key]
 	if known {
+		return c
+	}
+	if w.twice {
+		if c = s.cut(way{method: w.method}, tasks); c.err == nil {
+			c.shape.Twice, c.stages = true, flow.TwiceStages(c.stages)
+		}
+		s.cuts[key] = c
 		return c
 	}
 	usual := min(usualTaskMemory, s.budget/4/s.mostCores)
 	for _, memory := range []float64{usual, max(usual, s.budget/2/s.mostCores), s.budget / 2} {
 		c.shape = flow.Shape{Tasks: tasks, TaskMemory: int64(memory), Seed: s.Seed}
-		if c.stages, c.err = s.Stages(method, c.shape); c.err == nil {
+		if c.stages, c.err = s.Stages(w.method, c.shape); c.err == nil {
 			break
 		}
 	}
@@ -142,19 +151,31 @@ func (s *search) tasksFor(nodes []int, perCore float64) int {
 }
 
 func (s *search) tryMethod(method string, input *layout) error {
-	first := s.cut(method, s.tasksFor(input.holders[:min(4, len(input.holders))], 4))
+	tasks := s.tasksFor(input.holders[:min(4, len(input.holders))], 4)
+	first := s.cut(way{method: method}, tasks)
 	if first.err != nil {
 		return first.err
 	}
+	for _, twice := range s.copyings(first.stages) {
+		w := way{method, twice}
+		s.tryWay(w, s.cut(w, tasks), input)
+	}
+	return nil
+}
+
+func (s *search) tryWay(w way, first cut, input *layout) {
 	order, healthy := s.rankFor(first.stages, input, s.Seed)
 	allowed := func(placement string) bool { return s.Placement == "" || s.Placement == placement }
 	try := func(placement string, nodes []int, in *layout, move judged) float64 {
-		c := s.bestCut(method, layoutPlan{nodes: nodes, input: in, dealt: placement == Naive}, first)
-		c.method, c.placement, c.move = method, placement, move
+		c := s.bestCut(w, layoutPlan{nodes: nodes, input: in, dealt: placement == Naive}, first)
+		c.method, c.placement, c.move = w.method, placement, move
 		if c.score = s.score(&c.judged); placement == Rebalance {
 			c.score = (c.score + move.worst/float64(1+max(0, s.Uses))) * (1 + rebalanceMargin)
 		} else if placement == Stay {
 			c.score *= 1 - stayBonus
+		}
+		if w.twice {
+			c.score *= 1 + twiceMargin
 		}
 		if placement == Spread && s.Width == 0 { // more nodes than tasks would only stand by
 			most := slices.MaxFunc(c.layoutPlan.stages, func(a, b flow.Stage) int { return a.Tasks - b.Tasks })
@@ -173,16 +194,16 @@ func (s *search) tryMethod(method string, input *layout) error {
 	// Of some kinds of plan, one width is enough to show.
 	bestOf := func(placement string, from []int, healthy int, in *layout, move judged) {
 		before := len(s.found)
-		narrow(s.widths(from, healthy), func(w int) float64 { return try(placement, from[:w], in, move) })
+		narrow(s.widths(from, healthy), func(width int) float64 { return try(placement, from[:width], in, move) })
 		s.found = append(s.found[:before], slices.MinFunc(s.found[before:], byScore))
 	}
 	if allowed(Spread) {
 		stay := len(s.found) - 1
-		narrow(s.widths(order, healthy), func(w int) float64 {
-			if allowed(Stay) && slices.Equal(order[:w], holders) {
+		narrow(s.widths(order, healthy), func(width int) float64 {
+			if allowed(Stay) && slices.Equal(order[:width], holders) {
 				return s.found[stay].score // the same plan
 			}
-			return try(Spread, order[:w], input, judged{})
+			return try(Spread, order[:width], input, judged{})
 		})
 		if others := apart(order, input, first.stages); len(others) >= max(1, s.Width) {
 			bestOf(Spread, others, len(others), input, judged{})
@@ -198,7 +219,6 @@ func (s *search) tryMethod(method string, input *layout) error {
 			s.found[len(s.found)-1].score = math.Inf(1) // one job never moves a user's rows
 		}
 	}
-	return nil
 }
 
 func byScore(a, b candidate) int { return cmp.Compare(a.score, b.score) }
@@ -244,10 +264,10 @@ func narrow(widths []int, score func(width int) float64) {
 
 // bestCut tries a plan with ever more tasks, for as long as that helps its worst
 // outcome, and judges the best.
-func (s *search) bestCut(method string, plan layoutPlan, fallback cut) candidate {
+func (s *search) bestCut(w way, plan layoutPlan, fallback cut) candidate {
 	best, least := fallback, math.Inf(1)
 	for perCore := 1.0; perCore <= 128; perCore *= 2 {
-		c := s.cut(method, s.tasksFor(plan.nodes, perCore))
+		c := s.cut(w, s.tasksFor(plan.nodes, perCore))
 		// Memory or the method, not the number asked for, may set the cut.
 		if c.err != nil || slices.Equal(plan.stages, c.stages) {
 			continue

@@ -83,6 +83,9 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 	for _, i := range nodes {
 		p.share[i] = 1 / p.alone[i] / total
 	}
+	if st.Twins {
+		keepTwinsApart(p.share, nodes)
+	}
 	return len(nodes), advice
 }
 

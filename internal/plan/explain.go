@@ -13,6 +13,7 @@ import (
 type Explanation struct {
 	Method           string  `json:"method"`
 	Placement        string  `json:"placement"`
+	SecondCopy       string  `json:"second_copy"`
 	Nodes            int     `json:"nodes"`
 	PredictedSeconds float64 `json:"predicted_seconds"`
 	Why              string  `json:"why"`
@@ -28,10 +29,11 @@ type Explanation struct {
 
 // Plan is one priced way to run the job. Its cost includes any move.
 type Plan struct {
-	Method    string `json:"method"`
-	Placement string `json:"placement"`
-	Nodes     int    `json:"nodes"`
-	Tasks     int    `json:"tasks"`
+	Method     string `json:"method"`
+	Placement  string `json:"placement"`
+	SecondCopy string `json:"second_copy"`
+	Nodes      int    `json:"nodes"`
+	Tasks      int    `json:"tasks"`
 	// Apart marks a spread that leaves the input's holders only to send it.
 	Apart bool `json:"apart,omitempty"`
 	Cost
@@ -48,14 +50,20 @@ type Refusal struct {
 
 func (s *search) explain(choice Choice, input *layout, refused []Refusal) Explanation {
 	e := Explanation{
-		Method: choice.Method, Placement: choice.Placement, Nodes: len(choice.Nodes),
+		Method: choice.Method, Placement: choice.Placement, SecondCopy: SecondCopy(choice.Shape), Nodes: len(choice.Nodes),
 		PredictedSeconds: choice.Seconds, Stages: choice.Stages, Refused: refused,
 		InputBytes: int64(input.bytes), Holders: len(input.holders), ClusterNodes: len(s.nodes),
 	}
+	// Of the other way to make the second copy, the best plan is enough to show.
+	other := func(c candidate) bool { return c.shape.Twice != choice.Shape.Twice }
+	bestOther := slices.IndexFunc(s.found, other)
 	for k := range s.found {
 		c := &s.found[k]
+		if other(*c) && k != bestOther {
+			continue
+		}
 		p := Plan{
-			Method: c.method, Placement: c.placement, Nodes: len(c.nodes), Cost: c.Cost,
+			Method: c.method, Placement: c.placement, SecondCopy: SecondCopy(c.shape), Nodes: len(c.nodes), Cost: c.Cost,
 			WorstSeconds: c.worst + c.move.worst, MoveSeconds: c.move.Seconds, Chosen: k == 0,
 		}
 		p.Apart = c.placement == Spread && !slices.ContainsFunc(c.nodes, func(i int) bool { return input.held[i] > 0 })
@@ -92,7 +100,11 @@ func why(plans []Plan, uses int) string {
 }
 
 func (p Plan) name() string {
-	return fmt.Sprintf("%s by %s on %s", p.placement(), p.Method, countNodes(p.Nodes))
+	name := fmt.Sprintf("%s by %s on %s", p.placement(), p.Method, countNodes(p.Nodes))
+	if p.SecondCopy == Computed {
+		name += " with the second copy computed"
+	}
+	return name
 }
 
 func (p Plan) placement() string {
@@ -133,20 +145,20 @@ func size(bytes int64) string { return humanize.IBytes(uint64(max(0, bytes))) }
 func (e Explanation) Text() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "Input: %s on %d of %s\n", size(e.InputBytes), e.Holders, countNodes(e.ClusterNodes))
-	fmt.Fprintf(&b, "Plan:  %s by %s on %s, %s\n", e.Placement, e.Method, countNodes(e.Nodes), seconds(e.PredictedSeconds))
+	fmt.Fprintf(&b, "Plan:  %s by %s on %s, %s, second copy %s\n", e.Placement, e.Method, countNodes(e.Nodes), seconds(e.PredictedSeconds), e.SecondCopy)
 	fmt.Fprintf(&b, "Why:   %s\n\n", e.Why)
 
 	const heading = "seconds\tcpu\tdisk\tnetwork\tqueue\twire\tspill\t"
 	costs := func(c Cost) string {
 		return fmt.Sprintf("%.3f\t%.3f\t%.3f\t%.3f\t%.3f\t%s\t%s\t", c.Seconds, c.CPU, c.Disk, c.Network, c.Queue, size(c.WireBytes), size(c.SpillBytes))
 	}
-	rows := []string{"\tplacement\tmethod\tnodes\tworst\t" + heading}
+	rows := []string{"\tplacement\tmethod\tcopy\tnodes\tworst\t" + heading}
 	for _, p := range e.Plans {
 		mark := ""
 		if p.Chosen {
 			mark = "*"
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%.3f\t%s", mark, p.placement(), p.Method, p.Nodes, p.WorstSeconds, costs(p.Cost)))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%.3f\t%s", mark, p.placement(), p.Method, p.SecondCopy, p.Nodes, p.WorstSeconds, costs(p.Cost)))
 	}
 	rows = append(rows, "", "stage\ttasks\tnodes\t"+heading)
 	for _, st := range e.Stages {
@@ -169,8 +181,8 @@ func (e Explanation) Motions() []string {
 		lines = append(lines, strings.Repeat("   ", len(lines)-1)+"  ->  "+fmt.Sprintf(format, args...))
 	}
 	for _, st := range slices.Backward(e.Stages) {
-		c, moved := st.Predicted, st.Predicted.WireBytes-st.StoreBytes
-		if st.StoreBytes > 0 {
+		c, moved := st.Predicted, st.Predicted.WireBytes-int64(sentCopies(&st.Stage))
+		if sentCopies(&st.Stage) > 0 {
 			step("Mirror Motion %d:%d  (bytes=%s)", st.Nodes, e.ClusterNodes, size(st.StoreBytes))
 		}
 		step("Stage %s  (tasks=%d nodes=%d time=%s cpu=%.3f disk=%.3f network=%.3f queue=%.3f)",

@@ -50,6 +50,7 @@ type Request struct {
 	// Spread unless the placement is Rebalance.
 	Method, Placement string
 	Width             int
+	SecondCopy        string // Sent or Computed, to force that
 
 	// Seed becomes Shape.Seed, and sends jobs that are planned from the same
 	// picture to different nodes.

@@ -136,8 +136,11 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 	out.Nodes, out.Advice = p.divide(plan, s)
 	tasks, workers := float64(max(1, st.Tasks)), float64(out.Nodes)
 	fetch, read, store := float64(st.FetchBytes), float64(st.ReadBytes), float64(st.StoreBytes)
-
 	mirrored := sentCopies(st)
+	computed := 2*store - mirrored // the copies that tasks write for themselves
+	if out.Nodes < 2 {
+		mirrored = store // twins on one node are copied all the same
+	}
 
 	from, tiles := p.share, 0.0
 	if e := source(plan.stages, s); e >= 0 {
@@ -166,7 +169,7 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 		asked, answered := share-near, from[i]-near
 		received := share*read - nearRead + asked*fetch + n.mirror*mirrored
 		sent := sentRead + answered*fetch + share*mirrored
-		written := share*(2*store-mirrored) + n.mirror*mirrored
+		written := share*computed + n.mirror*mirrored
 
 		kept := share * float64(st.KeepBytes)
 		room := n.memory - lesser(share*tasks, p.cores[i])*float64(st.Memory) - p.held[i]
@@ -216,14 +219,6 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 	}
 	c.WireBytes, c.SpillBytes = int64(wire), int64(spilled)
 	return out, work
-}
-
-// sentCopies returns the bytes of second copies that a stage sends.
-func sentCopies(st *flow.Stage) float64 {
-	if st.Twins {
-		return 0
-	}
-	return float64(st.StoreBytes)
 }
 
 // judged is a plan with its expected and worst plausible outcomes.

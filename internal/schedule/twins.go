@@ -7,17 +7,20 @@ import (
 )
 
 // barred reports whether a node has done or is doing a task's twin, while some
-// other node could take the task. Twins that do share a node cost only time:
-// their rows are then copied at the commit.
+// other node could take the task and is not already late with it.
+// Twins that do share a node cost only time: their rows are copied at the commit.
 func (s *Schedule) barred(t flow.Task, node int) bool {
 	if !s.graph.Stages[t.Stage].Twins {
 		return false
 	}
 	twin := &s.tasks[t.Stage][t.Index^1]
-	taken := func(node int) bool {
-		return twin.holder == node || slices.ContainsFunc(twin.attempts, func(a *Attempt) bool { return a.Node == node })
-	}
-	return taken(node) && slices.ContainsFunc(s.order, func(other int) bool { return s.workers[other].takesTasks() && !taken(other) })
+	return twin.isOn(node) && slices.ContainsFunc(s.order, func(other int) bool {
+		return s.workers[other].takesTasks() && !twin.isOn(other) && !s.task(t).isOn(other)
+	})
+}
+
+func (t *task) isOn(node int) bool {
+	return t.holder == node || slices.ContainsFunc(t.attempts, func(a *Attempt) bool { return a.Node == node })
 }
 
 // ownCopy gives each twin one of the two nodes nearest to their rows.

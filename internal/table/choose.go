@@ -85,7 +85,7 @@ func (c *choice) unsuited(site Site) (d drawback) {
 	if busy > 0 {
 		d |= inUse
 	}
-	if isSlow || slices.Contains(c.avoid, site.Node) {
+	if isSlow || slices.Contains(c.hints.Avoid, site.Node) {
 		d |= slow
 	}
 	if c.role > 0 {

@@ -153,7 +153,8 @@ func (r Result) check(owner uint64) error {
 	for i, p := range r.Pieces {
 		boxes[i] = p.Box
 		foreign := slices.ContainsFunc(p.Copies, func(c Copy) bool { return c.File.Owner != owner })
-		if foreign || len(p.Copies) != copies || p.Size != int64(p.Box.Streams)*r.Meta.Coding.Bytes(p.Box.Len()) {
+		if foreign || len(p.Copies) != copies || p.Copies[0].Node == p.Copies[1].Node ||
+			p.Size != int64(p.Box.Streams)*r.Meta.Coding.Bytes(p.Box.Len()) {
 			return errs.Corrupt.Errorf("box %+v of %s was not stored whole by this job", p.Box, r.Name)
 		}
 	}

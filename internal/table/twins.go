@@ -11,15 +11,21 @@ import (
 
 // Pair joins pieces that were written Alone into pieces that can be published.
 // Two with the same box and sum, on different nodes, become each other's
-// copies. Otherwise the first is copied, and the second left to be collected.
+// copies. Otherwise one is copied, and the other left to be collected.
+// It also returns the bytes that it copied.
 func (s *Store) Pair(ctx context.Context, owner string, lone []Piece) (paired []Piece, copied int64, err error) {
-	at := map[signal.Box]int{}
+	at, roster := map[signal.Box]int{}, s.roster()
 	for _, p := range lone {
 		i, seen := at[p.Box]
-		if !seen {
-			at[p.Box], paired = len(paired), append(paired, p)
-		} else if first := &paired[i]; len(first.Copies) < copies && first.Sum == p.Sum && !onNode(first.Copies, p.Copies[0].Node) {
-			first.Copies = []Copy{first.Copies[0], p.Copies[0]}
+		switch {
+		case !seen:
+			at[p.Box] = len(paired)
+			paired = append(paired, p)
+		case len(paired[i].Copies) == copies:
+		case paired[i].Sum == p.Sum && !onNode(paired[i].Copies, p.Copies[0].Node):
+			paired[i].Copies = []Copy{paired[i].Copies[0], p.Copies[0]}
+		case !s.reachable(roster, paired[i].Copies[0].Node):
+			paired[i] = p
 		}
 	}
 	var orders []recopy

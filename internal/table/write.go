@@ -29,17 +29,20 @@ const maxAttempts = 24
 type Hints struct {
 	Avoid []int // nodes to use only if there is no other
 	Alone bool  // write only the first copy, for Pair to find the second
+	// Local, if set, is called as a write to this node's disks begins, and what
+	// it returns is given the bytes that were written.
+	Local func() (end func(bytes int64))
 }
 
 // WritePiece stores a box of a result durably on two nodes: this one, if it is
-// fit, and another. The owner must be registered. Every call makes new files,
-// and those that are never published are collected.
+// fit, and unless hints say Alone another. The owner must be registered. Every
+// call makes new files, and those that are never published are collected.
 func (s *Store) WritePiece(ctx context.Context, owner string, box signal.Box, data []byte, hints Hints) (Piece, error) {
 	if box.Streams <= 0 || len(data) == 0 || len(data)%box.Streams != 0 {
 		return Piece{}, errs.Invalid.Errorf("%d bytes are not the rows of box %+v", len(data), box)
 	}
 	p := Piece{Box: box, Size: int64(len(data))}
-	return s.write(ctx, segment.Job, newName(ownerID(owner)), p, data, target{avoid: hints.Avoid, alone: hints.Alone})
+	return s.write(ctx, segment.Job, newName(ownerID(owner)), p, data, target{hints: hints})
 }
 
 // target says where the copies of a piece should go. Copy 0 is the primary.
@@ -50,8 +53,7 @@ type target struct {
 	Want [copies]*Site `json:"want"`
 	// Within lists the segments that the primary should stay on, if any.
 	Within []int `json:"within,omitempty"`
-	avoid  []int
-	alone  bool
+	hints  Hints
 }
 
 // attempt is the writing of one copy.
@@ -72,7 +74,7 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 	defer cancel()
 
 	wanted := copies
-	if to.alone {
+	if to.hints.Alone {
 		wanted = 1
 	}
 	var attempts []*attempt
@@ -100,7 +102,7 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 			attempts = append(attempts, a)
 			end := s.writes.begin(site, p.Size)
 			running.Go(func() {
-				err := s.put(ctx, class, a.Copy, data)
+				err := s.putTimed(ctx, class, a.Copy, data, to.hints)
 				end(err == nil)
 				select {
 				case outcomes <- outcome{a, err}:
@@ -147,6 +149,19 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 			start()
 		}
 	}
+}
+
+func (s *Store) putTimed(ctx context.Context, class segment.Class, to Copy, data []byte, hints Hints) error {
+	if to.Node != s.self || hints.Local == nil {
+		return s.put(ctx, class, to, data)
+	}
+	end := hints.Local()
+	if err := s.put(ctx, class, to, data); err != nil {
+		end(0)
+		return err
+	}
+	end(int64(len(data)))
+	return nil
 }
 
 func (a *attempt) pending() bool   { return !a.done && a.err == nil }

@@ -63,14 +63,15 @@ func (p *Problem) Program(method string, shape flow.Shape) (flow.Program, error)
 		return nil, errs.Corrupt.Errorf("the input was split by stream while the job ran: submit it again")
 	}
 	shape.Stored = p.stored
+	build := transpose.New
 	if method == plan.Blocks {
-		program, err := blocks.New(p.Recipe, shape)
-		if err == nil && shape.Twice && p.Recipe.Results[0].Detection == nil {
-			program = flow.Twice(program)
-		}
+		build = blocks.New
+	}
+	program, err := build(p.Recipe, shape)
+	if err != nil || !shape.Twice {
 		return program, err
 	}
-	return transpose.New(p.Recipe, shape)
+	return flow.Twice(program), nil
 }
 
 // Near lists the nodes that store a third or more of a box, most first, and

@@ -142,11 +142,13 @@ func (t *task) complain(ctx context.Context, holder int) {
 // Store implements flow.Env.
 func (t *task) Store(ctx context.Context, result int, box signal.Box, data []byte) error {
 	return t.transfer(ctx, func() error {
-		hints, mirrored := table.Hints{Avoid: t.order.Avoid, Alone: t.run.stages[t.order.Task.Stage].Twins}, int64(len(data))
-		if hints.Alone {
-			mirrored /= 2
+		hints := table.Hints{
+			Avoid: t.order.Avoid, Alone: t.run.stages[t.order.Task.Stage].Twins,
+			Local: func() func(int64) { return t.worker.Monitor.Begin(load.Write) },
 		}
-		defer t.worker.Monitor.Begin(load.Store)(mirrored)
+		if !hints.Alone {
+			defer t.worker.Monitor.Begin(load.Store)(int64(len(data)))
+		}
 		piece, err := t.worker.Store.WritePiece(ctx, t.run.Job, box, data, hints)
 		t.report.Stored = append(t.report.Stored, Stored{result, piece})
 		return err

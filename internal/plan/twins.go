@@ -1,0 +1,73 @@
+package plan
+
+import (
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+)
+
+// The ways in which a result gets its second copy.
+const (
+	Sent     = "sent"
+	Computed = "computed" // by a twin of each storing task, on another node
+)
+
+// twiceMargin is what computing the second copy must gain. It takes processors
+// from other jobs, and twins that end up on one node are copied after all.
+const twiceMargin = 0.05
+
+// way is a method, and whether it computes the second copy.
+type way struct {
+	method string
+	twice  bool
+}
+
+// SecondCopy returns Sent or Computed.
+func SecondCopy(shape flow.Shape) string {
+	if shape.Twice {
+		return Computed
+	}
+	return Sent
+}
+
+// copyings lists the values of Shape.Twice that are worth pricing.
+func (s *search) copyings(stages []flow.Stage) []bool {
+	if s.SecondCopy == Sent || s.SecondCopy == Computed {
+		return []bool{s.SecondCopy == Computed}
+	}
+	last := stages[len(stages)-1]
+	if s.Placement == Naive || last.StoreBytes <= last.ReadBytes+last.FetchBytes || !s.roundAlike() {
+		return []bool{false}
+	}
+	return []bool{false, true}
+}
+
+// roundAlike reports whether nine nodes in ten have the same kernels. Twins on
+// different ones make different bytes, and so have to be copied.
+func (s *search) roundAlike() bool {
+	counts, most := map[string]int{}, 0
+	for i := range s.Nodes {
+		counts[s.Nodes[i].Kernels]++
+		most = max(most, counts[s.Nodes[i].Kernels])
+	}
+	return 10*most >= 9*len(s.Nodes)
+}
+
+// sentCopies returns the bytes of second copies that a stage's tasks send.
+func sentCopies(st *flow.Stage) float64 {
+	if st.Twins {
+		return 0
+	}
+	return float64(st.StoreBytes)
+}
+
+// keepTwinsApart gives no node more than half of a stage, if it has company.
+func keepTwinsApart(share []float64, nodes []int) {
+	for _, i := range nodes {
+		if rest := 1 - share[i]; rest < 0.5 && rest > nothing {
+			for _, j := range nodes {
+				share[j] *= 0.5 / rest
+			}
+			share[i] = 0.5
+			return
+		}
+	}
+}
