@@ -14,9 +14,9 @@ const (
 	enlistSeconds  = 100e-6   // of the driver, for each node in each stage
 	handOutSeconds = 60e-6    // of the driver, for each task
 	taskSeconds    = 200e-6   // of a worker's core, for each task
-	requestSeconds = 60e-6    // of a core at each end, for each request for tiles
+	requestSeconds = 150e-6   // of a core at each end, for each request for tiles
 	requestBytes   = 16 << 10 // what a request costs the wire, as if it were bytes
-	tileSeconds    = 0.2e-6   // of a core at each end, for each tile
+	tileSeconds    = 0.5e-6   // of a core at each end, for each tile
 	fileSeconds    = 0.5e-3   // of a disk, for each copy of a task's rows
 	syncSeconds    = 3e-3     // until the last file of a stage is durable
 
