@@ -12,8 +12,9 @@ import (
 type drawback int
 
 const (
-	inUse  drawback = 1 << iota // this node is writing to it already
-	remote                      // a first copy could save a trip by staying here
+	inUse    drawback = 1 << iota // this node is writing to it already
+	sluggish                      // slow, but still quicker than the trip that a twin is there to save
+	remote                        // a first copy could save a trip by staying here
 	slow
 	misplaced // against the distribution
 	stalled   // its node has stalled on this very piece
@@ -86,7 +87,11 @@ func (c *choice) unsuited(site Site) (d drawback) {
 		d |= inUse
 	}
 	if isSlow || slices.Contains(c.hints.Avoid, site.Node) {
-		d |= slow
+		if c.hints.Alone && site.Node == c.self && !c.writes.shunned(site.Segment) {
+			d |= sluggish
+		} else {
+			d |= slow
+		}
 	}
 	if c.role > 0 {
 		if c.packed[site.Node] {

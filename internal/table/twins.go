@@ -15,8 +15,12 @@ import (
 // It also returns the bytes that it copied.
 func (s *Store) Pair(ctx context.Context, owner string, lone []Piece) (paired []Piece, copied int64, err error) {
 	at, roster := map[signal.Box]int{}, s.roster()
+	differing := 0
 	for _, p := range lone {
 		i, seen := at[p.Box]
+		if seen && paired[i].Sum != p.Sum {
+			differing++
+		}
 		switch {
 		case !seen:
 			at[p.Box] = len(paired)
@@ -36,7 +40,7 @@ func (s *Store) Pair(ctx context.Context, owner string, lone []Piece) (paired []
 		}
 	}
 	if len(orders) > 0 {
-		slog.Info("some twins differ or share a node, so their rows are copied", "job", owner, "pieces", len(orders))
+		slog.Info("some twins differ or share a node, so their rows are copied", "job", owner, "pieces", len(orders), "differing", differing)
 	}
 	made, failures := s.recopyAll(ctx, orders)
 	for k, order := range orders {

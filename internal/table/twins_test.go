@@ -19,7 +19,7 @@ func TestOnlyEqualTwinsOnTwoNodesAreCopies(t *testing.T) {
 			box := r.Pieces[0].Box
 			first, err := c.stores[0].WritePiece(c.ctx, "job", box, src.plain(box), Hints{Alone: true})
 			c.must(err)
-			other, err := c.stores[twin.node].WritePiece(c.ctx, "job", box, tiny(twin.seed).plain(box), Hints{Alone: true})
+			other, err := c.stores[twin.node].WritePiece(c.ctx, "job", box, tiny(twin.seed).plain(box), Hints{Alone: true, Avoid: []int{twin.node}})
 			c.must(err)
 			var copied int64
 			r.Pieces, copied, err = c.stores[2].Pair(c.ctx, "job", []Piece{first, other})
