@@ -1,9 +1,11 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,12 +13,17 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/member"
 )
 
 const (
 	// patience is how long a job waits, without progress, for something that is
 	// unavailable. It spans a restart of the nodes that hold both copies of a row.
 	patience = 45 * time.Second
+	// resignAfter is how long a driver waits for nodes that it alone may be unable
+	// to reach. The last of maxDrivers waits on, in case every node has that trouble.
+	resignAfter = 2 * time.Second
+	maxDrivers  = 8
 	// maxRuns bounds the fresh starts of a job whose checks keep failing.
 	maxRuns = 3
 	// fenceEvery is how often a driver looks whether the job is still its own.
@@ -36,6 +43,7 @@ type driver struct {
 	epoch      int
 	cancel     context.CancelFunc
 	done       chan struct{}
+	resigned   error // why another node should drive; set before done is closed
 	complaints chan worker.Complaint
 	books      books
 
@@ -51,9 +59,10 @@ type driver struct {
 // goes on if the admitter hangs up, and its successor's call joins it.
 func (s *Service) drive(ctx context.Context, a appointment) (any, error) {
 	a.Record.rev = a.Rev
+	d := s.driverFor(a.Record)
 	select {
-	case <-s.driverFor(a.Record).done:
-		return nil, s.life.Err()
+	case <-d.done:
+		return nil, cmp.Or(s.life.Err(), d.resigned)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -157,6 +166,9 @@ func (d *driver) finish(ctx context.Context) {
 		case kind == errs.Corrupt && r.Run > 0 && r.Run < maxRuns:
 			d.dismiss()
 			fresh, progress = true, 0
+		case kind == errs.Unavailable && time.Since(stalled) > resignAfter && d.epoch < maxDrivers && d.cutOff():
+			d.resigned = err
+			return
 		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && time.Since(stalled) < patience:
 			fresh = fresh && !d.resumed
 			catalog.Pause(ctx, retryPause+time.Since(stalled)/10)
@@ -168,6 +180,11 @@ func (d *driver) finish(ctx context.Context) {
 			catalog.Pause(ctx, retryPause)
 		}
 	}
+}
+
+// cutOff reports whether this node can't reach some node that the catalog can.
+func (d *driver) cutOff() bool {
+	return slices.ContainsFunc(d.Members.Nodes(), func(n member.Node) bool { return d.Members.Live(n.ID) && !d.reachable(n.ID) })
 }
 
 // reread waits for the catalog, and returns the record if the job is still ours.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/exchange"
@@ -17,6 +18,8 @@ type Node struct {
 	Mux      *http.ServeMux
 	Addr     string
 	Identity *trust.Identity
+	// Stranded fails the node's calls to the others, which can still call it.
+	Stranded atomic.Bool
 
 	t    testing.TB
 	stop func()
@@ -34,7 +37,12 @@ func New(t testing.TB, n int) []*Node {
 		id, err := trust.NewIdentity(pair, authority.Cert, nil)
 		must(t, err)
 		node := &Node{Mux: http.NewServeMux(), Identity: id, t: t}
-		node.Peers = exchange.NewPeers(i, id, func(to int) string { return nodes[to].Addr })
+		node.Peers = exchange.NewPeers(i, id, func(to int) string {
+			if to != i && node.Stranded.Load() {
+				return ""
+			}
+			return nodes[to].Addr
+		})
 		node.Addr = node.listen("127.0.0.1:0")
 		nodes[i] = node
 		t.Cleanup(func() {
