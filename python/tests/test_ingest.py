@@ -107,3 +107,10 @@ def test_other_names_are_refused(db, bad):
     for call in [lambda: db.ingest(bad, [1]), lambda: db[bad], lambda: db.drop(bad), lambda: db.fft(bad)]:
         with pytest.raises(chirpdb.Invalid):
             call()
+
+
+def test_a_refused_batch_gives_the_reason_and_not_a_broken_pipe(db, name, monkeypatch):
+    monkeypatch.setattr(chirpdb.ingest, "LASTING", chirpdb.cluster.BRIEF)
+    wide = np.broadcast_to(np.int8(1), (1 << 15, 2048))  # so that a batch is more than a socket holds
+    with pytest.raises(chirpdb.NotFound):
+        db.ingest(name, wide, progress=lambda done, total: db.drop(name))

@@ -7,7 +7,7 @@ import socket
 import ssl
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from threading import Semaphore
 from typing import Any, cast
@@ -117,8 +117,12 @@ class Connections:
         except IndexError:
             connection = _Connection(address, self._tls, lambda: self._lives(address))
         try:
-            connection.request(method, path, body, {"Content-Length": str(sum(map(len, body)))})
+            if connection.sock is None:
+                connection.connect()
             stream = cast(_PatientSocket, connection.sock)
+            # A node that refuses a batch hangs up without reading it all, but has said why.
+            with suppress(ConnectionError, ssl.SSLEOFError):
+                connection.request(method, path, body, {"Content-Length": str(sum(map(len, body)))})
             with connection.getresponse() as reply:
                 failure = None if reply.status == http.client.OK else _failure(address, reply)
                 if failure is None:
