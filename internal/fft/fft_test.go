@@ -243,7 +243,12 @@ func TestFilterInPlaceMatchesItsHalves(t *testing.T) {
 		raw, _ := noise(c, n)
 		spec, got, want := guarded(t, r.Size()), make([]complex64, n), make([]complex64, n)
 		r.Forward(spec, raw, c, func(p Piece) { p.Chirp(p.Data, chirp) })
+		r.Build(got, guarded(t, r.Size()), func(p Piece) { copy(p.Data, p.Of(spec)) })
 		r.Inverse(want, spec, nil)
+		if !slices.Equal(got, want) {
+			t.Errorf("%+v: Build differs from Inverse", c)
+		}
+		clear(got)
 		if c.Bits == 32 {
 			got = signal.As[complex64](raw)
 		}

@@ -2,27 +2,35 @@ package fft
 
 import "github.com/kestrel-ridge/chirpdb/internal/signal"
 
-// inPlaceFrom is the length from which filterInPlace's extra copies pay.
+// inPlaceFrom is the length from which working in place pays for its extra copies.
 const inPlaceFrom = 1 << 20
 
-// filterInPlace is Filter for rows that outgrow the caches. It keeps the matrix in
-// dst between the steps, and uses only one panel of spec, so that each step writes
-// to memory that it has just read. Both sides must be multiples of Lanes.
-func (r *Row) filterInPlace(dst []complex64, src []byte, c signal.Coding, spec []Vec, visit func(Piece)) {
-	raw := signal.As[byte](dst[:r.Len()])
-	copier := func(toSamples bool) mover {
-		return func(work []Vec, from, columns int) {
-			newGrid(work, raw[8*from:], 8, r.width, columns).inBands(func(g grid) { copyRows(g, toSamples) })
-		}
+// inPlace reports whether a row outgrows the caches, and has sides that are
+// multiples of Lanes. It then keeps its matrix in dst between the steps, and uses
+// only one panel of spec, so that each step writes to memory that it has just read.
+func (r *Row) inPlace() bool {
+	return r.Len() >= inPlaceFrom && r.width%Lanes == 0 && r.height%Lanes == 0
+}
+
+// copier moves columns to or from the matrix in dst.
+func (r *Row) copier(dst []complex64, toMatrix bool) mover {
+	return func(work []Vec, from, columns int) {
+		newGrid(work, signal.As[byte](dst[from:r.Len()]), 8, r.width, columns).inBands(func(g grid) { copyRows(g, toMatrix) })
 	}
-	r.outerForward(spec, src, c, copier(true))
-	panel := spec[:r.width]
+}
+
+// finishInPlace does the inner step and the inverse outer one. The matrix in dst
+// is read only if d includes toSpectrum.
+func (r *Row) finishInPlace(dst []complex64, spec []Vec, d direction, visit func(Piece)) {
+	panel, matrix := spec[:r.width], Vecs(signal.As[byte](dst[:r.Len()]))
 	for g := range r.groups {
-		r.crossGroup(panel, Vecs(raw), g, toSpectrum)
-		r.innerPanel(panel, g, toSpectrum|toSamples, visit)
-		r.crossGroup(panel, Vecs(raw), g, toSamples)
+		if d&toSpectrum != 0 {
+			r.crossGroup(panel, matrix, g, toSpectrum)
+		}
+		r.innerPanel(panel, g, d, visit)
+		r.crossGroup(panel, matrix, g, toSamples)
 	}
-	r.outerInverse(dst, spec, copier(false))
+	r.outerInverse(dst, spec, r.copier(dst, false))
 }
 
 // crossGroup transposes and twiddles between one panel of the spectrum and its rows of the matrix.

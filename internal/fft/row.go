@@ -115,11 +115,22 @@ func (r *Row) Inverse(dst []complex64, spec []Vec, visit func(Piece)) {
 	r.outerInverse(dst, spec, r.crosser(spec, toSamples))
 }
 
+// Build is Inverse of a spectrum that fill makes, piece by piece, with fewer passes
+// over memory. spec is only working space.
+func (r *Row) Build(dst []complex64, spec []Vec, fill func(Piece)) {
+	if r.inPlace() {
+		r.finishInPlace(dst, spec, toSamples, fill)
+		return
+	}
+	r.Inverse(dst, spec, fill)
+}
+
 // Filter is Forward and then Inverse, with fewer passes over memory. spec is only
 // working space. dst may be the very samples of src.
 func (r *Row) Filter(dst []complex64, src []byte, c signal.Coding, spec []Vec, visit func(Piece)) {
-	if r.Len() >= inPlaceFrom && r.width%Lanes == 0 && r.height%Lanes == 0 {
-		r.filterInPlace(dst, src, c, spec, visit)
+	if r.inPlace() {
+		r.outerForward(spec, src, c, r.copier(dst, true))
+		r.finishInPlace(dst, spec, toSpectrum|toSamples, visit)
 		return
 	}
 	r.outerForward(spec, src, c, r.crosser(spec, toSpectrum))

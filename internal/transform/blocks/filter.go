@@ -192,7 +192,7 @@ func (t *blockTask) filter(stream, pol, result int, start int64, fresh bool) err
 			return err
 		}
 	}
-	return row.Inverse(t.filtered[pol], t.work, func(piece fft.Piece) { h(piece, piece.Of(t.kept[pol])) })
+	return row.Build(t.filtered[pol], t.work, func(piece fft.Piece) { h(piece, piece.Of(t.kept[pol])) })
 }
 
 // samples returns a block of a stream from a time on. Where the task has not read

@@ -57,8 +57,17 @@ func (r *Row) Forward(spec []fft.Vec, src []byte, c signal.Coding, visit func(ff
 
 // Inverse is fft.Row.Inverse.
 func (r *Row) Inverse(dst []complex64, spec []fft.Vec, visit func(fft.Piece)) error {
+	return r.back(r.Row.Inverse, dst, spec, visit)
+}
+
+// Build is fft.Row.Build.
+func (r *Row) Build(dst []complex64, spec []fft.Vec, fill func(fft.Piece)) error {
+	return r.back(r.Row.Build, dst, spec, fill)
+}
+
+func (r *Row) back(inverse func([]complex64, []fft.Vec, func(fft.Piece)), dst []complex64, spec []fft.Vec, visit func(fft.Piece)) error {
 	var after view
-	r.Row.Inverse(dst, spec, func(piece fft.Piece) {
+	inverse(dst, spec, func(piece fft.Piece) {
 		if visit != nil {
 			visit(piece)
 		}

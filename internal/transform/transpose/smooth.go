@@ -150,7 +150,7 @@ func (t *task) spectra(x *exchange, m *matrix) func(stream, row int) (spectrum, 
 			err = m.row().Forward(shared, src, coding, nil)
 		}
 		return func(dst []complex64, times func(fft.Piece, []fft.Vec)) error {
-			return m.row().Inverse(dst, work, func(piece fft.Piece) { times(piece, piece.Of(shared)) })
+			return m.row().Build(dst, work, func(piece fft.Piece) { times(piece, piece.Of(shared)) })
 		}, err
 	}
 }
