@@ -36,7 +36,7 @@ func nodeArg(dir *cluster.Cluster, text string) (cluster.Node, error) {
 // placer enters a node's address in the catalog.
 func placer(ctx context.Context, c *client.Client) func(cluster.Node) error {
 	return func(n cluster.Node) error {
-		_, err := c.PlaceNode(ctx, n.ID, client.PlaceNode{Address: string(n.Address), Segments: len(n.Segments)})
+		_, err := c.PlaceNode(ctx, n.ID, client.PlaceNode{Address: string(n.Address), Segments: len(n.Segments), Generation: n.Generation})
 		return err
 	}
 }

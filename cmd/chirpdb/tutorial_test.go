@@ -18,7 +18,7 @@ func TestTheTutorialEndsInASharpProfile(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c, dir := clustertest.Start(t, 2, 1), t.TempDir()
+	c, dir := clustertest.Start(t, 3, 1), t.TempDir()
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(page, -1) {
 		cmd := exec.Command("sh", "-exc", `chirpdb() { "$BINARY" "$@"; }; `+string(block[1]))
 		cmd.Dir, cmd.Env = dir, append(os.Environ(), "BINARY="+clustertest.Binary(t), "CHIRPDB_CLUSTER="+c.Dir)

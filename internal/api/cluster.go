@@ -1,5 +1,8 @@
 package api
 
+// MinNodes is the least with which a majority of the catalog outlives any one node.
+const MinNodes = 3
+
 // Node is what the cluster knows of one of its nodes.
 type Node struct {
 	ID       int    `json:"node"`
@@ -32,6 +35,8 @@ type NodeStatus struct {
 type PlaceNode struct {
 	Address  string `json:"address"`
 	Segments int    `json:"segments"` // of a new node
+	// Generation is that of the node's new certificate. Earlier ones are withdrawn.
+	Generation int `json:"generation"`
 }
 
 // Health is the state of a whole cluster.

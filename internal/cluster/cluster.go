@@ -16,9 +16,9 @@ import (
 
 const clusterFile = "cluster.json"
 
-// Limits on a cluster's shape. Every row needs two nodes.
+// Limits on a cluster's shape.
 const (
-	MinNodes           = 2
+	MinNodes           = api.MinNodes
 	MaxNodes           = 4096
 	MaxSegmentsPerNode = 256
 )
@@ -59,7 +59,7 @@ func Init(dir string, hosts []string, segmentsPerNode int, local *Local) (*Clust
 		return nil, err
 	}
 	if len(hosts) < MinNodes {
-		return nil, errs.Invalid.Errorf("a cluster needs at least %d nodes, since every row is kept on two", MinNodes)
+		return nil, errs.Invalid.Errorf("a cluster needs at least %d nodes, so that its catalog outlives any one", MinNodes)
 	}
 	c := &Cluster{header: header{format}, ID: rand.Text(), Local: local, Dir: dir}
 	for _, host := range hosts {
@@ -179,7 +179,7 @@ func (c *Cluster) AddNode(host string, segments int, register func(Node) error) 
 }
 
 // ReplaceNode makes a directory from which a node can start afresh, at another
-// host if one is given.
+// host if one is given. The old directory's certificate is withdrawn.
 func (c *Cluster) ReplaceNode(node int, host string, register func(Node) error) error {
 	n, err := c.Member(node)
 	if err != nil {
@@ -190,6 +190,7 @@ func (c *Cluster) ReplaceNode(node int, host string, register func(Node) error) 
 			return err
 		}
 	}
+	n.Generation++
 	return c.settle(*n, register)
 }
 

@@ -31,13 +31,13 @@ func TestInitPlacesNodesAndSegments(t *testing.T) {
 			t.Errorf("node %d is %+v", i, n)
 		}
 	}
-	if _, err := cluster.Init(c.Dir, []string{"a", "b"}, 2, nil); !errors.Is(err, errs.Exists) {
+	if _, err := cluster.Init(c.Dir, []string{"a", "b", "z"}, 2, nil); !errors.Is(err, errs.Exists) {
 		t.Errorf("a second Init: %v", err)
 	}
 }
 
 func TestBadHostsMakeNothing(t *testing.T) {
-	for _, hosts := range [][]string{{"a"}, {"a", ""}, {"a:1", "a:3"}, {"a", "b:http"}, {"a", "b:65535"}, {"a", "b/c"}, {"a", ":9000"}} {
+	for _, hosts := range [][]string{{"a"}, {"a", "b"}, {"z", "a", ""}, {"z", "a:1", "a:3"}, {"z", "a", "b:http"}, {"z", "a", "b:65535"}, {"z", "a", "b/c"}, {"z", "a", ":9000"}} {
 		dir := filepath.Join(t.TempDir(), "c")
 		if _, err := cluster.Init(dir, hosts, 1, nil); !errors.Is(err, errs.Invalid) {
 			t.Errorf("%q: %v", hosts, err)
@@ -49,7 +49,7 @@ func TestBadHostsMakeNothing(t *testing.T) {
 }
 
 func TestDirectoriesArePrivateAndStandAlone(t *testing.T) {
-	c := must(cluster.Init(t.TempDir(), []string{"a", "b"}, 1, nil))
+	c := must(cluster.Init(t.TempDir(), []string{"a", "b", "z"}, 1, nil))
 	err := filepath.WalkDir(c.Dir, func(path string, d fs.DirEntry, err error) error {
 		if err == nil && path != c.Dir && must(d.Info()).Mode().Perm()&0o077 != 0 {
 			t.Errorf("others can open %s", path)
@@ -69,12 +69,12 @@ func TestDirectoriesArePrivateAndStandAlone(t *testing.T) {
 }
 
 func TestOnlyTheFirstRunIsFresh(t *testing.T) {
-	c := must(cluster.Init(t.TempDir(), []string{"a", "b"}, 1, nil))
+	c := must(cluster.Init(t.TempDir(), []string{"a", "b", "z"}, 1, nil))
 	accept := func(cluster.Node) error { return nil }
 	must(c.AddNode("c", 1, accept))
 	must(0, c.ReplaceNode(1, "d", accept))
 	var fresh []int
-	for _, node := range []int{0, 0, 1, 2} {
+	for _, node := range []int{0, 0, 1, 3} {
 		must(0, must(cluster.OpenNode(c.NodeDir(node))).IfFresh(func() error {
 			fresh = append(fresh, node)
 			return nil
@@ -83,13 +83,13 @@ func TestOnlyTheFirstRunIsFresh(t *testing.T) {
 	if !slices.Equal(fresh, []int{0}) {
 		t.Errorf("fresh runs: %v", fresh)
 	}
-	if got := must(cluster.OpenCredential(c.Dir)).Nodes; !slices.Equal(got, []string{"a:7400", "d:7400", "c:7400"}) {
+	if got := must(cluster.OpenCredential(c.Dir)).Nodes; !slices.Equal(got, []string{"a:7400", "d:7400", "z:7400", "c:7400"}) {
 		t.Errorf("users were told %v", got)
 	}
 }
 
 func TestARefusedUserKeepsTheirCredential(t *testing.T) {
-	c := must(cluster.Init(t.TempDir(), []string{"a", "b"}, 1, nil))
+	c := must(cluster.Init(t.TempDir(), []string{"a", "b", "z"}, 1, nil))
 	for _, name := range []string{cluster.Admin, "../x", "a b", "", "Ann"} {
 		if c.AddUser(api.Caller{Name: name}, func(api.Account) error { return errs.Exists }) == nil {
 			t.Errorf("added %q", name)
@@ -101,7 +101,7 @@ func TestARefusedUserKeepsTheirCredential(t *testing.T) {
 }
 
 func TestTheURLPassesTheStoredVerifier(t *testing.T) {
-	c := must(cluster.Init(filepath.Join(t.TempDir(), "a b&c+é"), []string{"a", "b"}, 1, nil))
+	c := must(cluster.Init(filepath.Join(t.TempDir(), "a b&c+é"), []string{"a", "b", "z"}, 1, nil))
 	config := must(pgconn.ParseConfig(must(cluster.OpenCredential(c.Dir)).URL(c.Nodes[1].Address)))
 	if config.Host != "b" || config.Port != cluster.DefaultPort+2 || config.TLSConfig.RootCAs == nil || config.TLSConfig.InsecureSkipVerify {
 		t.Errorf("the URL gives %+v", config)

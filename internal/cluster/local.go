@@ -44,7 +44,7 @@ type Local struct {
 // from firstPort, or are free ones if that is 0.
 func InitLocal(dir string, nodes, segmentsPerNode, firstPort int, local Local) (*Cluster, error) {
 	if nodes < MinNodes || nodes > MaxNodes {
-		return nil, errs.Invalid.Errorf("a cluster has %d to %d nodes, since every row is kept on two; not %d", MinNodes, MaxNodes, nodes)
+		return nil, errs.Invalid.Errorf("a cluster has %d to %d nodes, so that its catalog outlives any one; not %d", MinNodes, MaxNodes, nodes)
 	}
 	var hosts []string
 	if firstPort == 0 {

@@ -49,7 +49,7 @@ func (c *Cluster) writeNode(node int, fresh bool) error {
 		return err
 	}
 	host, _ := c.Nodes[node].Address.split()
-	own, err := nodes.IssueNode(node, host)
+	own, err := nodes.IssueNode(node, c.Nodes[node].Generation, host)
 	if err != nil {
 		return err
 	}

@@ -80,6 +80,8 @@ type Node struct {
 	Address  Address `json:"address"`
 	Segments []int   `json:"segments"`
 	Removed  bool    `json:"removed,omitempty"`
+	// Generation is how often it has been replaced. Certificates of earlier ones are refused.
+	Generation int `json:"generation,omitempty"`
 }
 
 // header starts every settings file.

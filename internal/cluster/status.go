@@ -50,7 +50,7 @@ func (c *Cluster) newProbe() (*exchange.Peers, error) {
 	if err != nil {
 		return nil, err
 	}
-	own, err := nodes.IssueNode(nobody)
+	own, err := nodes.IssueNode(nobody, 0)
 	if err != nil {
 		return nil, err
 	}

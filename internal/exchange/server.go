@@ -25,15 +25,18 @@ const (
 type connKey struct{}
 
 // Serve answers nodes and users on a TCP listener until ctx ends. It keeps
-// users out of Prefix, and sets each request's TLS field for trust.PeerOf.
+// users out of Prefix and withdrawn nodes out of everything, and sets each request's TLS field for trust.PeerOf.
 // A handler that sends much should set Content-Length and write large slices.
 func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http.Handler) error {
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			state := r.Context().Value(connKey{}).(*conn).ConnectionState()
 			r.TLS = &state
-			switch {
-			case strings.HasPrefix(r.URL.Path, Prefix) && !trust.PeerOf(r.TLS).IsNode:
+			peer := trust.PeerOf(r.TLS)
+			switch withdrawn := id.Admit(peer); {
+			case withdrawn != nil:
+				errs.Write(w, withdrawn)
+			case strings.HasPrefix(r.URL.Path, Prefix) && !peer.IsNode:
 				errs.Write(w, errs.Denied.Errorf("only nodes may call %s", Prefix))
 			case r.URL.Path != pingPath:
 				handler.ServeHTTP(w, r)

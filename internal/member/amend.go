@@ -10,7 +10,7 @@ import (
 )
 
 // Amend brings the registry in a backup up to date from node self's settings, which may
-// be older or newer than it. What can only be newer is taken: nodes added or removed since,
+// be older or newer than it. What can only be newer is taken: nodes added, replaced or removed since,
 // and the address of self.
 func Amend(backup iter.Seq2[catalog.Entry, error], settings []Node, self int) iter.Seq2[catalog.Entry, error] {
 	return func(yield func(catalog.Entry, error) bool) {
@@ -32,6 +32,7 @@ func Amend(backup iter.Seq2[catalog.Entry, error], settings []Node, self int) it
 			} else if n.State == Removed {
 				nodes[n.ID].State = Removed
 			}
+			nodes[n.ID].Generation = max(nodes[n.ID].Generation, n.Generation)
 		}
 		if nodes[self].State == Removed {
 			yield(catalog.Entry{}, errs.Invalid.Errorf("node %d had been removed when the backup was taken: restore on another node", self))

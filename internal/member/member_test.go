@@ -51,14 +51,20 @@ func TestRegistry(t *testing.T) {
 		t.Fatalf("added %+v, %v", added, err)
 	}
 	c.Start(2)
-	_, err = v.Replace(ctx, 1, member.Addrs{Addr: "spare:1"})
+	_, err = v.Replace(ctx, 1, member.Addrs{Addr: "spare:1"}, 1)
 	want(t, err, errs.Conflict)
 	c.Stop(1)
-	_, err = v.Replace(ctx, 1, member.Addrs{Addr: "spare:1"})
+	_, err = v.Replace(ctx, 1, member.Addrs{Addr: "spare:1"}, 1)
 	if err != nil || v.Addr(1) != "spare:1" {
 		t.Fatalf("replaced at %q, %v", v.Addr(1), err)
 	}
 
+	_, err = v.Replace(ctx, 1, member.Addrs{Addr: "spare:1"}, 0)
+	want(t, err, errs.Conflict)
+
+	want(t, v.Remove(ctx, 1), errs.Invalid)
+	_, err = v.Add(ctx, member.Addrs{Addr: "fourth:1"}, 1)
+	want(t, err, nil)
 	want(t, v.Remove(ctx, 1), nil)
 	want(t, v.Activate(ctx, 1), errs.Conflict)
 	_, err = member.Join(ctx, c.Catalogs[0], 1)

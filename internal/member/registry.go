@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 )
@@ -49,6 +50,8 @@ type Node struct {
 	Addrs
 	Segments []int `json:"segments"`
 	State    State `json:"state"`
+	// Generation is that of its oldest certificate that is still good.
+	Generation int `json:"generation,omitempty"`
 	// Failed is those of its segments whose disks cannot be used.
 	Failed []int `json:"failed,omitempty"`
 	// Disks has the identity that each segment's disk last reported.
@@ -122,8 +125,8 @@ func (v *View) setState(ctx context.Context, id int, state State) error {
 				others++
 			}
 		}
-		if state != Active && others < 2 {
-			return n, errs.Invalid.Errorf("without node %d there would be too few nodes for two copies of each row: add a node first", id)
+		if state != Active && others < api.MinNodes {
+			return n, errs.Invalid.Errorf("without node %d there would be fewer than %d nodes, which the catalog needs to outlive any one: add a node first", id, api.MinNodes)
 		}
 		n.State = state
 		return n, nil
@@ -132,13 +135,16 @@ func (v *View) setState(ctx context.Context, id int, state State) error {
 }
 
 // Replace hands the numbers of a node that is down to a new machine.
-func (v *View) Replace(ctx context.Context, id int, addrs Addrs) (Node, error) {
+func (v *View) Replace(ctx context.Context, id int, addrs Addrs, generation int) (Node, error) {
 	return v.edit(ctx, func(nodes []Node) (Node, error) {
 		n, err := present(nodes, id)
 		if err == nil && v.Live(id) {
 			err = errs.Conflict.Errorf("node %d is running: stop it before replacing it, or drain it", id)
 		}
-		n.Addrs, n.State = addrs, Active
+		if err == nil && generation < n.Generation {
+			err = errs.Conflict.Errorf("node %d has been replaced since this cluster directory was written: use the newest copy", id)
+		}
+		n.Addrs, n.State, n.Generation = addrs, Active, generation
 		return n, err
 	})
 }

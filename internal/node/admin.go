@@ -80,7 +80,9 @@ func (s *services) placeNode(c *call, id int) error {
 	case s.members.Live(id) && s.peers.Call(c.ctx, id, cluster.StatusPath, struct{}{}, nil) != nil:
 		return errs.Unavailable.Errorf("node %d does not answer, but the catalog still counts it as up: try again shortly", id)
 	case id < len(nodes):
-		_, err = s.members.Replace(c.ctx, id, addrsOf(address))
+		if _, err = s.members.Replace(c.ctx, id, addrsOf(address), place.Generation); err == nil {
+			err = s.host.AwaitWithdrawals(c.ctx)
+		}
 	case place.Segments > cluster.MaxSegmentsPerNode:
 		return errs.Invalid.Errorf("a node has at most %d segments", cluster.MaxSegmentsPerNode)
 	default:
@@ -92,7 +94,7 @@ func (s *services) placeNode(c *call, id int) error {
 // removeNode drains a node, and retires it if nothing needs it any more.
 func (s *services) removeNode(c *call, id int) error {
 	if s.members.Node(id).State == member.Removed {
-		return nil
+		return s.host.AwaitWithdrawals(c.ctx)
 	}
 	if err := s.members.Drain(c.ctx, id); err != nil {
 		return err
@@ -105,5 +107,8 @@ func (s *services) removeNode(c *call, id int) error {
 	if s.host.Roster().Holds(id) {
 		return errs.Conflict.Errorf("node %d still has duties in the catalog, which are being moved", id)
 	}
-	return s.members.Remove(c.ctx, id)
+	if err := s.members.Remove(c.ctx, id); err != nil {
+		return err
+	}
+	return s.host.AwaitWithdrawals(c.ctx)
 }

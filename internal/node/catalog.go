@@ -13,14 +13,14 @@ import (
 )
 
 func (c Config) hostConfig() host.Config {
-	config := host.Config{Node: c.ID, Dir: c.CatalogDir(c.DataDir), Listen: c.Listen.Catalog()}
+	config := host.Config{Node: c.ID, Dir: c.CatalogDir(c.DataDir), Listen: c.Listen.Catalog(), Identity: c.Identity}
 	config.CertFile, config.KeyFile, config.CAFile = c.TLSFiles()
 	for _, n := range c.Nodes {
 		state := member.Active
 		if n.Removed {
 			state = member.Removed
 		}
-		config.Nodes = append(config.Nodes, member.Node{ID: n.ID, Addrs: addrsOf(n.Address), Segments: n.Segments, State: state})
+		config.Nodes = append(config.Nodes, member.Node{ID: n.ID, Addrs: addrsOf(n.Address), Segments: n.Segments, State: state, Generation: n.Generation})
 	}
 	return config
 }

@@ -55,7 +55,7 @@ func (c *caller) expect(t *testing.T, line, body string, status int, text string
 }
 
 func TestAPI(t *testing.T) {
-	c := clustertest.Start(t, 2, 1)
+	c := clustertest.Start(t, 3, 1)
 	c.User("ann")
 	c.User("bob")
 	admin, ann := newCaller(t, tlsOf(c.Dir), c.Nodes[0]), newCaller(t, tlsOf(c.UserDir("ann")), c.Nodes[0])
@@ -116,7 +116,7 @@ func TestAPI(t *testing.T) {
 	t.Run("no port answers a stranger", func(t *testing.T) {
 		anonymous, foreign := tlsOf(c.Dir), tlsOf(c.Dir)
 		anonymous.Certificates = nil
-		other := must(cluster.Init(t.TempDir(), []string{"a", "b"}, 1, nil))
+		other := must(cluster.Init(t.TempDir(), []string{"a", "b", "c"}, 1, nil))
 		foreign.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &tlsOf(other.Dir).Certificates[0], nil
 		}

@@ -124,6 +124,7 @@ func Run(ctx context.Context, c Config) error {
 		defer n.host.Close()
 		return n.work(working)
 	})
+	group.Go(func() error { return n.host.AwaitRefusal(working) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
@@ -134,8 +135,12 @@ func Run(ctx context.Context, c Config) error {
 func openHost(c Config) (*host.Host, error) {
 	config := c.hostConfig()
 	err := c.IfFresh(func() error {
-		if _, err := os.Stat(config.Dir); !errors.Is(err, os.ErrNotExist) {
-			return err // the settings were copied again, over a node that has run
+		// The settings may have been copied again, over a node that has run. If its catalog
+		// is only out of sight, a new one would take every stored file for rubbish.
+		for _, dir := range append(slices.Collect(maps.Values(c.segmentDirs())), config.Dir) {
+			if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
 		}
 		return host.Init(config.Dir)
 	})

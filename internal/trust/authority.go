@@ -16,6 +16,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
+	"strconv"
 	"time"
 )
 
@@ -44,11 +45,11 @@ func NewAuthority(name string) (Authority, error) {
 	return Authority(pair), err
 }
 
-// IssueNode makes a node's pair. The hosts are for tools that check the name
-// they dialled, such as psql.
-func (a Authority) IssueNode(node int, hosts ...string) (Pair, error) {
+// IssueNode makes a node's pair. Its generation is how often the node has been replaced.
+// The hosts are for tools that check the name they dialled, such as psql.
+func (a Authority) IssueNode(node, generation int, hosts ...string) (Pair, error) {
 	cert := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: NodeName(node)},
+		Subject:     pkix.Name{CommonName: NodeName(node), SerialNumber: strconv.Itoa(generation)},
 		DNSNames:    []string{NodeName(node), AnyNode},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},

@@ -5,6 +5,9 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
+	"sync"
 )
 
 // Identity is one party's own pair, and the authorities that it believes.
@@ -12,6 +15,11 @@ type Identity struct {
 	own     tls.Certificate
 	nodes   *x509.CertPool
 	callers *x509.CertPool
+
+	mu struct {
+		sync.RWMutex
+		withdrawn Withdrawn
+	}
 }
 
 // NewIdentity takes the authorities' certificates in PEM. A client has no need
@@ -47,6 +55,7 @@ func (id *Identity) Server() *tls.Config {
 func (id *Identity) Client(name string) *tls.Config {
 	c := id.config()
 	c.RootCAs, c.ServerName = id.nodes, name
+	c.VerifyConnection = func(state tls.ConnectionState) error { return id.Admit(PeerOf(&state)) }
 	return c
 }
 
@@ -59,6 +68,8 @@ type Peer struct {
 	IsNode bool
 	Name   string // a user's name, or a NodeName
 	Serial string // tells one of a user's credentials from another
+
+	node, generation int
 }
 
 // PeerOf returns who is on a connection accepted with the Server settings.
@@ -66,5 +77,10 @@ func PeerOf(state *tls.ConnectionState) Peer { return peerOf(state.VerifiedChain
 
 // Only a node's certificate has names to serve under, whatever a user is called.
 func peerOf(cert *x509.Certificate) Peer {
-	return Peer{IsNode: cert.VerifyHostname(AnyNode) == nil, Name: cert.Subject.CommonName, Serial: cert.SerialNumber.Text(16)}
+	p := Peer{IsNode: cert.VerifyHostname(AnyNode) == nil, Name: cert.Subject.CommonName, Serial: cert.SerialNumber.Text(16)}
+	if p.IsNode { // and so both numbers were written by IssueNode
+		p.node, _ = strconv.Atoi(strings.TrimSuffix(p.Name, "."+AnyNode))
+		p.generation, _ = strconv.Atoi(cert.Subject.SerialNumber)
+	}
+	return p
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog/host"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
@@ -114,4 +115,51 @@ func TestRestartWithOneMemberMissing(t *testing.T) {
 	c.start(0, 1) // node 1 is behind, and must vote for node 0
 	c.verify()
 	c.write(1)
+}
+
+// With three nodes, the two that are up may both have old witness files too.
+func TestThreeNodesWaitRatherThanForget(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.write(5)
+	forget := c.copyDisk(0)
+	c.kill(1)
+	c.write(50)
+	c.kill(0)
+	c.Close()
+	c.closePort()
+	forget()
+	c.start(0, 1)
+	c.awaitLog(0, "until 3 of the witnesses")
+	c.awaitLog(1, "until 3 of the witnesses")
+
+	c.start(2)
+	members := []catalog.Member{{Node: 0, Addr: c.nodes[0].CatalogAddr}}
+	client := must(catalog.New(catalog.Config{Node: 3, Members: members, TLS: c.identity(0, 0).Client(trust.AnyNode)}))
+	defer client.Close()
+	c.await("every key", func() bool {
+		entries, _, err := client.List(t.Context(), "key/", catalog.ListOptions{})
+		if err == nil && len(entries) != c.keys {
+			t.Fatalf("the catalog has %d of %d acknowledged keys", len(entries), c.keys)
+		}
+		return err == nil
+	})
+}
+
+func TestACommitThatItsNodeLeftUnwitnessedIsWitnessed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	var mark catalog.Mark
+	dying := must(catalog.New(catalog.Config{
+		Node: 3, Members: []catalog.Member{{Addr: c.nodes[0].CatalogAddr}}, TLS: c.identity(0, 0).Client(trust.AnyNode),
+		Witness: func(_ context.Context, m catalog.Mark) error { mark = m; return nil },
+	}))
+	defer dying.Close()
+	must(dying.Commit(t.Context(), nil, catalog.Put("orphan", nil)))
+	peers := exchange.NewPeers(3, c.identity(0, 0), func(node int) string { return c.nodes[node].Addr })
+	defer peers.Close()
+	c.await("a witness to know of it", func() bool {
+		var reply struct{ Witnessed catalog.Mark }
+		return peers.Call(t.Context(), 1, exchange.Prefix+"catalog/greet", struct{}{}, &reply) == nil && !reply.Witnessed.Before(mark)
+	})
 }

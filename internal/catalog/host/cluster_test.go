@@ -60,9 +60,10 @@ func identity(cfg host.Config) *trust.Identity {
 }
 
 func open(ctx context.Context, cfg host.Config) *host.Host {
+	cfg.Identity = identity(cfg)
 	h, mux := must(host.Open(cfg)), http.NewServeMux()
 	h.Routes(mux)
-	go exchange.Serve(ctx, must(net.Listen("tcp", cfg.Nodes[cfg.Node].Addr)), identity(cfg), mux) //nolint:errcheck // ends with ctx
+	go exchange.Serve(ctx, must(net.Listen("tcp", cfg.Nodes[cfg.Node].Addr)), cfg.Identity, mux) //nolint:errcheck // ends with ctx
 	return h
 }
 
@@ -75,8 +76,9 @@ type cluster struct {
 	processes map[int]*exec.Cmd
 
 	*host.Host
-	view *member.View
-	keys int // how many have been acknowledged
+	closePort func()
+	view      *member.View
+	keys      int // how many have been acknowledged
 }
 
 // Ports stay below those that outgoing connections take, since nodes stop and start.
@@ -119,7 +121,8 @@ func newCluster(t testing.TB, nodes int) *cluster {
 	for node := range nodes - 1 {
 		c.start(node)
 	}
-	c.Host = open(t.Context(), c.config(nodes-1))
+	serving, closePort := context.WithCancel(t.Context())
+	c.Host, c.closePort = open(serving, c.config(nodes-1)), closePort
 	t.Cleanup(c.Close)
 	c.view = must(c.Join(t.Context()))
 	c.awaitWhole()
@@ -142,7 +145,7 @@ func (c *cluster) config(node int) host.Config {
 		Node: node, Dir: c.catalogDir(node), Listen: c.nodes[node].CatalogAddr, Nodes: c.nodes,
 		CertFile: c.path("cert", node), KeyFile: c.path("key", node), CAFile: c.path("ca", node),
 	}
-	pair := must(c.authority.IssueNode(node))
+	pair := must(c.authority.IssueNode(node, c.nodes[node].Generation))
 	for path, text := range map[string][]byte{cfg.CertFile: pair.Cert, cfg.KeyFile: pair.Key, cfg.CAFile: c.authority.Cert} {
 		check(os.WriteFile(path, text, 0o600))
 	}
@@ -253,4 +256,8 @@ func (c *cluster) verify() {
 func (c *cluster) awaitLog(node int, text string) {
 	c.t.Helper()
 	c.await(fmt.Sprintf("node %d to log %q", node, text), func() bool { return strings.Contains(c.log(node), text) })
+}
+
+func (c *cluster) identity(node, generation int) *trust.Identity {
+	return must(trust.NewIdentity(must(c.authority.IssueNode(node, generation)), c.authority.Cert, nil))
 }

@@ -14,6 +14,7 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -48,6 +49,8 @@ type Config struct {
 	Nodes []member.Node
 	// The node's pair, and the nodes' authority.
 	CertFile, KeyFile, CAFile string
+	// Identity is made of those files. The host tells it which certificates have been withdrawn.
+	Identity *trust.Identity
 }
 
 func (c Config) credentials() replica.Credentials {
@@ -64,7 +67,10 @@ func Init(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, founderFile), nil, 0o600)
+	if err := os.WriteFile(filepath.Join(dir, founderFile), nil, 0o600); err != nil {
+		return err
+	}
+	return errors.Join(syncDir(dir), syncDir(filepath.Dir(dir)))
 }
 
 // Host does a node's duties to the catalog until it is closed.
@@ -75,6 +81,7 @@ type Host struct {
 	ledger  *ledger
 	view    atomic.Pointer[member.View]
 	joined  uint64
+	refused chan error
 
 	adopting sync.Mutex
 	roster   atomic.Pointer[Roster]
@@ -89,19 +96,18 @@ func Open(cfg Config) (*Host, error) {
 	if cfg.Node < 0 || cfg.Node >= len(cfg.Nodes) || cfg.Nodes[cfg.Node].State == member.Removed {
 		return nil, errs.Invalid.Errorf("node %d is not among the %d in its settings", cfg.Node, len(cfg.Nodes))
 	}
-	id, err := cfg.credentials().Identity()
+	err := os.MkdirAll(cfg.Dir, 0o700)
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
-		return nil, err
-	}
-	h := &Host{cfg: cfg, ledger: openLedger(cfg.Dir)}
+	h := &Host{cfg: cfg, ledger: openLedger(cfg.Dir), refused: make(chan error, 1)}
 	r := readRoster(cfg.Dir)
 	if r.Version == 0 {
 		r = founders(cfg.Nodes)
 	}
 	h.roster.Store(&r)
+	id := cfg.Identity
+	id.Withdraw(r.Withdrawn.With(withdrawn(cfg.Nodes)))
 	h.catalog, err = catalog.New(catalog.Config{Node: cfg.Node, Members: r.members(), TLS: id.Client(trust.AnyNode), Witness: h.witness})
 	if err != nil {
 		return nil, err

@@ -12,10 +12,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog/host"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
@@ -67,7 +69,7 @@ func TestMembersAreDrainedAndReplaced(t *testing.T) {
 	c.write(1)
 
 	c.await("node 1 to be down", func() bool { return !c.view.Live(1) })
-	c.nodes[1] = must(c.view.Replace(ctx, 1, freeAddrs()))
+	c.nodes[1] = must(c.view.Replace(ctx, 1, freeAddrs(), 1))
 	c.wipe(1)
 	c.start(1)
 	c.await("the new address", func() bool {
@@ -162,5 +164,48 @@ func TestUsersAreKeptOutOfTheCatalogPort(t *testing.T) {
 			}
 			conn.Close()
 		}
+	}
+}
+
+func TestWithdrawnCertificatesOpenNothing(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, 3), t.Context()
+	added := must(c.view.Add(ctx, freeAddrs(), 1)) // never started, and so given no seat
+	// reach tries both of node 0's ports, over connections that it keeps.
+	reach := func(generation int) func() (node, member error) {
+		id := c.identity(added.ID, generation)
+		peers := exchange.NewPeers(added.ID, id, func(int) string { return c.nodes[0].Addr })
+		t.Cleanup(peers.Close)
+		client := must(catalog.New(catalog.Config{Members: []catalog.Member{{Addr: c.nodes[0].CatalogAddr}}, TLS: id.Client(trust.AnyNode)}))
+		t.Cleanup(client.Close)
+		return func() (node, member error) {
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			_, member = client.Get(ctx, "key")
+			return peers.Call(t.Context(), 0, exchange.Prefix+"catalog/log", 0, nil), member
+		}
+	}
+	opens := func(try func() (error, error)) func() bool {
+		return func() bool { return errors.Join(try()) == nil }
+	}
+	shut := func(try func() (error, error)) func() bool {
+		return func() bool {
+			node, member := try()
+			return errors.Is(node, errs.Denied) && errors.Is(member, errs.Unavailable)
+		}
+	}
+	first, second := reach(0), reach(1)
+	c.await("the first certificate to work", opens(first))
+	must(c.view.Replace(ctx, added.ID, added.Addrs, 1))
+	c.await("the replaced certificate to be refused", shut(first))
+	c.await("the second certificate to work", opens(second))
+	check(c.view.Remove(ctx, added.ID))
+	c.await("the removed certificate to be refused", shut(second))
+
+	c.kill(0)
+	c.start(0)
+	c.await("a good certificate to work", opens(reach(trust.Forever)))
+	if !shut(reach(1))() {
+		t.Error("a restart let the removed node in")
 	}
 }

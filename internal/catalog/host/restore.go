@@ -31,6 +31,7 @@ func Restore(ctx context.Context, cfg Config, cluster string, backup io.Reader) 
 		Format: format, Version: 1,
 		Incarnation: max(uint64(time.Now().UnixMicro()), uint64(info.Revision)+1, readRoster(cfg.Dir).Incarnation+1),
 		Seats:       []Seat{{Node: cfg.Node, Addrs: cfg.Nodes[cfg.Node].Addrs, Member: true}},
+		Withdrawn:   readRoster(cfg.Dir).Withdrawn,
 	}
 	roster, err := json.Marshal(r)
 	if err != nil {

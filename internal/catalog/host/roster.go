@@ -16,7 +16,9 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
+	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
 const (
@@ -42,6 +44,8 @@ type Roster struct {
 	// Version is 0 for the guess that a node makes from its settings, and 1 for the founders.
 	Version int    `json:"version"`
 	Seats   []Seat `json:"seats"`
+	// Withdrawn is here so that every node knows it before the catalog runs, and when it does not.
+	Withdrawn trust.Withdrawn `json:"withdrawn,omitempty"`
 }
 
 // Holds reports whether a node has a duty to the catalog.
@@ -139,6 +143,7 @@ func (h *Host) adopt(r Roster) {
 		slog.Error("ignoring a roster", "error", err)
 		return
 	}
+	h.cfg.Identity.Withdraw(r.Withdrawn)
 	h.roster.Store(&r)
 	if err := writeRoster(h.cfg.Dir, r); err != nil {
 		slog.Error("saving the catalog's roster", "error", err)
@@ -202,6 +207,11 @@ type greeting struct {
 func (h *Host) greet(ctx context.Context, node int) (reply greeting, err error) {
 	if err = h.peers.Call(ctx, node, greetPath, greeting{Roster: h.Roster()}, &reply); err == nil {
 		h.adopt(reply.Roster)
+	} else if errors.Is(err, errs.Denied) {
+		select {
+		case h.refused <- err:
+		default: // one is enough
+		}
 	}
 	return reply, err
 }

@@ -21,6 +21,7 @@ const (
 func (h *Host) steward(ctx context.Context, fence catalog.Cond) {
 	view := h.view.Load()
 	h.tasks.Go(func() { h.callBack(ctx, view) })
+	h.tasks.Go(func() { h.witnessOrphans(ctx) })
 	for joining := map[int]time.Time{}; ctx.Err() == nil; {
 		busy, err := h.tend(ctx, view, fence, joining)
 		if err != nil && ctx.Err() == nil {
@@ -63,7 +64,8 @@ func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond, 
 		return false, err
 	}
 	r := h.Roster()
-	next, changed := r, record.Rev == 0
+	next, changed := r, record.Rev == 0 || r.lacks(view.Nodes())
+	next.Withdrawn = r.Withdrawn.With(withdrawn(view.Nodes()))
 	if !changed {
 		for _, old := range replicas {
 			if !r.memberAt(old.Addr) {

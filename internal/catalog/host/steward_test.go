@@ -64,18 +64,19 @@ func TestLostMemberKeepsItsSeatUntilThereIsASpare(t *testing.T) {
 	}
 }
 
-// Whichever majority witnessed a commit and whichever one of them was wiped, a conclusive poll hears of it.
+// Whichever majority witnessed a commit and whichever one of them was wiped or rolled back, a conclusive poll hears of it.
 func TestConclusivePollsIncludeEveryCommit(t *testing.T) {
 	old, commit := catalog.Mark{Term: 1, Index: 1}, catalog.Mark{Term: 1, Index: 2}
-	for _, seats := range []int{3, 4, 5, 6} {
-		for forgot := range seats {
+	for _, seats := range []int{2, 3, 4, 5, 6, 7} {
+		for fault := range 2 * seats {
+			forgot, kept := fault/2, []catalog.Mark{{}, old}[fault%2]
 			for answered := range 1 << seats {
 				var marks []catalog.Mark
 				for seat := range seats {
 					switch {
 					case answered>>seat&1 == 0:
 					case seat == forgot:
-						marks = append(marks, catalog.Mark{})
+						marks = append(marks, kept)
 					case seat < majority(seats):
 						marks = append(marks, commit)
 					default:

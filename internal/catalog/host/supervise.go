@@ -51,7 +51,7 @@ func (c Config) spec(r Roster) replica.Spec {
 	addr := c.Nodes[c.Node].CatalogAddr
 	return replica.Spec{
 		Credentials: c.credentials(), Dir: memberDir(c.Dir, r.Incarnation), Incarnation: r.Incarnation,
-		Listen: c.Listen, Addr: addr, Peers: []string{addr},
+		Listen: c.Listen, Addr: addr, Peers: []string{addr}, Withdrawn: r.Withdrawn,
 	}
 }
 
@@ -78,7 +78,7 @@ func (h *Host) runOnce(ctx context.Context) error {
 	if spec.Floor, err = h.awaitFloor(ctx, r); err != nil || r.Incarnation != h.Roster().Incarnation {
 		return err
 	}
-	spec.Behind = log.End.Before(spec.Floor)
+	spec.Withdrawn, spec.Behind = h.Roster().Withdrawn, log.End.Before(spec.Floor)
 	if spec.Behind {
 		slog.Info("the catalog member on this node is catching up", "has", log.End, "acknowledged", spec.Floor)
 	}
@@ -166,6 +166,7 @@ func (h *Host) run(ctx context.Context, spec replica.Spec) error {
 		}
 	})
 	for running.Err() == nil && h.Roster().Incarnation == spec.Incarnation {
+		process.Withdraw(h.Roster().Withdrawn)
 		select {
 		case <-process.Done():
 			end(errors.New("its process ended"))
@@ -215,7 +216,6 @@ func (h *Host) settle(ctx context.Context, spec replica.Spec) error {
 // introduce tells a confined member of each peer whose log reaches the floor.
 func (h *Host) introduce(ctx context.Context, process *replica.Process, floor catalog.Mark) {
 	var asking sync.WaitGroup
-	var telling sync.Mutex
 	for _, node := range h.Roster().nodes() {
 		if node == h.cfg.Node {
 			continue
@@ -224,8 +224,6 @@ func (h *Host) introduce(ctx context.Context, process *replica.Process, floor ca
 			for rest := retryAfter; ctx.Err() == nil; rest = min(2*rest, time.Second) {
 				var log replica.Log
 				if h.peers.Call(ctx, node, logPath, floor.Incarnation, &log) == nil && !log.End.Before(floor) {
-					telling.Lock()
-					defer telling.Unlock()
 					process.Trust(log.ID)
 					return
 				}

@@ -21,6 +21,10 @@ const (
 
 func majority(of int) int { return of/2 + 1 }
 
+// jury is how many witnesses share two with every majority, so that one may have an old disk.
+// Of three, that is all: two alone cannot tell a restart from a rollback beside a laggard.
+func jury(of int) int { return min(of, of-majority(of)+2) }
+
 // receipt tells a committer whether its roster is out of date.
 type receipt struct {
 	Incarnation uint64 `json:"incarnation"`
@@ -81,8 +85,8 @@ func (h *Host) floor(ctx context.Context, r Roster) (floor catalog.Mark, err err
 		return reply.Witnessed, err
 	}, func(marks []catalog.Mark) bool { return conclusive(marks, len(r.Seats)) })
 	if err != nil {
-		return floor, errs.Unavailable.Errorf("this member may lack commits until %d of the witnesses, nodes %v, say otherwise (%w)",
-			majority(len(r.Seats)), r.nodes(), err)
+		return floor, errs.Unavailable.Errorf("this member may lack commits until %d of the witnesses, nodes %v, say otherwise (%w): start them, even with empty disks",
+			jury(len(r.Seats)), r.nodes(), err)
 	}
 	for _, mark := range marks {
 		if floor.Before(mark) {
@@ -101,8 +105,7 @@ func conclusive(marks []catalog.Mark, seats int) bool {
 			remember++
 		}
 	}
-	need := majority(seats)
-	return len(marks) == seats || len(marks) >= need && (remember == 0 || remember > seats-need)
+	return len(marks) == seats || len(marks) >= jury(seats) && (remember == 0 || remember > seats-majority(seats))
 }
 
 // poll asks all the nodes at once, and returns as soon as the answers are enough.
@@ -140,4 +143,14 @@ func poll[T any](ctx context.Context, h *Host, nodes []int, ask func(context.Con
 		}
 	}
 	return nil, errors.New(strings.Join(slices.Sorted(maps.Values(missing)), "; "))
+}
+
+// witnessOrphans covers the commits of nodes that died before they told the witnesses.
+// Nobody was told that those were saved, but others have read them, and acted on them.
+func (h *Host) witnessOrphans(ctx context.Context) {
+	for witnessed := int64(0); catalog.Pause(ctx, stewardTick); {
+		if _, rev, err := h.catalog.List(ctx, rosterKey, catalog.ListOptions{KeysOnly: true}); err == nil && rev != witnessed {
+			witnessed, _ = h.catalog.Commit(ctx, nil) // 0 if it failed, and so tried again
+		}
+	}
 }

@@ -86,7 +86,9 @@ func serve(stdin *json.Decoder) (status int, err error) {
 		go g.openAt(spec.Floor)
 	}
 	server.Start()
-	clients, peers := split(port, id.Server())
+	door := newDoor(id)
+	door.withdraw(spec.Withdrawn)
+	clients, peers := door.split(port)
 	failed := make(chan error)
 	go func() { failed <- Clients(server, spec.Incarnation).Serve(clients) }()
 	go func() { failed <- http.Serve(peers, g.guard(etcdhttp.NewPeerHandler(cfg.Logger, server))) }()
@@ -101,7 +103,10 @@ func serve(stdin *json.Decoder) (status int, err error) {
 				server.Backend().ForceCommit()
 				os.Exit(0)
 			}
-			g.trust(types.ID(o.Trust))
+			if o.Trust != 0 {
+				g.trust(types.ID(o.Trust))
+			}
+			door.withdraw(o.Withdraw)
 		case err := <-failed:
 			return exitInnocent, err
 		case <-server.StopNotify():

@@ -4,22 +4,72 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
 const handshakeTimeout = 10 * time.Second
 
+// A door knows who is on each connection, since those of gRPC and Raft last for ever.
+type door struct {
+	id *trust.Identity
+
+	mu     sync.Mutex
+	inside map[net.Conn]trust.Peer
+}
+
+func newDoor(id *trust.Identity) *door { return &door{id: id, inside: map[net.Conn]trust.Peer{}} }
+
+func (d *door) admit(conn *tls.Conn) error {
+	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	state := conn.ConnectionState()
+	peer := trust.PeerOf(&state)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.inside[conn.NetConn()] = peer
+	return d.id.Admit(peer)
+}
+
+func (d *door) withdraw(w trust.Withdrawn) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.id.Withdraw(w)
+	for conn, peer := range d.inside {
+		if d.id.Admit(peer) != nil {
+			_ = conn.(guest).Conn.Close() // its server then closes the rest
+		}
+	}
+}
+
+// guest is a socket that the door forgets when it is closed.
+type guest struct {
+	net.Conn
+	door *door
+}
+
+func (g guest) Close() error {
+	g.door.mu.Lock()
+	defer g.door.mu.Unlock()
+	delete(g.door.inside, g)
+	return g.Conn.Close()
+}
+
 // split shares one TLS port between gRPC, which asks for HTTP/2, and Raft, which does not.
 // Both last as long as the process.
-func split(port net.Listener, config *tls.Config) (clients, peers net.Listener) {
+func (d *door) split(port net.Listener) (clients, peers net.Listener) {
+	config := d.id.Server()
 	config.NextProtos = []string{"h2", "http/1.1"}
 	h2, h1 := branch{port, make(chan net.Conn)}, branch{port, make(chan net.Conn)}
 	route := func(conn *tls.Conn) {
-		ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
-		defer cancel()
-		switch err := conn.HandshakeContext(ctx); {
+		switch err := d.admit(conn); {
 		case err != nil:
 			_ = conn.Close() // the caller has been sent an alert
 		case conn.ConnectionState().NegotiatedProtocol == "h2":
@@ -31,7 +81,7 @@ func split(port net.Listener, config *tls.Config) (clients, peers net.Listener) 
 	go func() {
 		for {
 			if conn, err := port.Accept(); err == nil {
-				go route(tls.Server(conn, config))
+				go route(tls.Server(guest{conn, d}, config))
 			} else {
 				time.Sleep(tick) // out of file descriptors, for now
 			}

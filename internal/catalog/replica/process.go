@@ -3,8 +3,10 @@ package replica
 import (
 	"encoding/json"
 	"errors"
+	"maps"
 	"os"
 	"os/exec"
+	"sync"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
@@ -39,12 +41,15 @@ type Spec struct {
 	// Behind confines the member, until its log reaches Floor, to the peers given to Trust.
 	Behind bool
 	Floor  catalog.Mark
+	// Withdrawn is the certificates to refuse.
+	Withdrawn trust.Withdrawn
 }
 
 // order is a later line on the process's standard input.
 type order struct {
-	Trust uint64
-	Stop  bool
+	Trust    uint64
+	Withdraw trust.Withdrawn
+	Stop     bool
 }
 
 // stopGrace is how long a member may take to hand over its leadership.
@@ -53,9 +58,12 @@ const stopGrace = time.Second
 // Process is a member, run as a child of the node. etcd answers a full disk, a rotten
 // file or a peer that knows better by ending its process, and the node's segments must outlive that.
 type Process struct {
-	cmd    *exec.Cmd
-	orders *json.Encoder
-	done   chan struct{}
+	cmd       *exec.Cmd
+	done      chan struct{}
+	withdrawn trust.Withdrawn // as last sent
+
+	sending sync.Mutex
+	orders  *json.Encoder
 }
 
 // Start runs a member from this program's own binary.
@@ -83,7 +91,19 @@ func Start(spec Spec) (*Process, error) {
 	return p, nil
 }
 
-func (p *Process) send(v any) { _ = p.orders.Encode(v) } // it fails only if the process has ended
+func (p *Process) send(v any) {
+	p.sending.Lock()
+	defer p.sending.Unlock()
+	_ = p.orders.Encode(v) // it fails only if the process has ended
+}
+
+// Withdraw has the member refuse these certificates, and hang up on them. Only one goroutine may call it.
+func (p *Process) Withdraw(w trust.Withdrawn) {
+	if !maps.Equal(p.withdrawn, w) {
+		p.withdrawn = w
+		p.send(order{Withdraw: w})
+	}
+}
 
 // Trust lets a confined member talk to a replica whose log reaches the floor.
 func (p *Process) Trust(id uint64) { p.send(order{Trust: id}) }

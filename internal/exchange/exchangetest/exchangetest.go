@@ -32,7 +32,7 @@ func New(t testing.TB, n int) []*Node {
 	must(t, err)
 	nodes := make([]*Node, n)
 	for i := range nodes {
-		pair, err := authority.IssueNode(i, "127.0.0.1")
+		pair, err := authority.IssueNode(i, 0, "127.0.0.1")
 		must(t, err)
 		id, err := trust.NewIdentity(pair, authority.Cert, nil)
 		must(t, err)
