@@ -80,7 +80,7 @@ func writing(s *Statement) *Statement {
 }
 
 // term is the text of a value, given the parameters. A parameter is only ever
-// one value: its text is not parsed as SQL.
+// a value, or a list of them: its text is not parsed as SQL.
 type term func(params []any) string
 
 // term takes a name, a string, a number or a parameter. A parameter whose type
@@ -92,10 +92,18 @@ func (p *parser) term(natural pg.Type) term {
 			p.params[i] = natural
 		}
 		return func(params []any) string {
-			if params[i] == nil {
-				pg.NullNotAllowed.Raise("parameter $%d cannot be NULL", i+1)
+			typ, values := p.params[i], params[i:i+1]
+			if list, ok := params[i].([]any); ok {
+				typ, values = typ.Element(), list
 			}
-			return p.params[i].Format(params[i])
+			texts := make([]string, len(values))
+			for j, value := range values {
+				if value == nil {
+					pg.NullNotAllowed.Raise("parameter $%d cannot be NULL", i+1)
+				}
+				texts[j] = typ.Format(value)
+			}
+			return strings.Join(texts, ",")
 		}
 	}
 	sign := p.OneOf("-", "+")

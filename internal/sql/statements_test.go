@@ -53,6 +53,8 @@ func (s site) views(t *testing.T) {
 	db.expect("true", `SELECT count(DISTINCT segment_id) > 1 AND bool_and(node_id <> mirror_node_id) FROM signal_rows('B1937+21')`)
 	db.expect("4 8 true", `SELECT count(DISTINCT node_id), count(*), bool_and(s.up AND n.up) FROM segments s JOIN nodes n USING (node_id)`)
 	db.expect("0", `SELECT count(*) FROM queue`)
+	db.expect("h] [x", `SELECT name FROM signals WHERE name = ANY($1) AND version <> ALL($2) ORDER BY 1`, []string{"x", "h", "x", "?"}, []int{2})
+	db.expect("<nil> false <nil>", `SELECT 1 = ANY($1), 1 = ANY($2), 1 = ANY($3)`, nil, []int{}, []*int{nil})
 	db.expect("admin done", `SELECT j.owner, j.state FROM versions v JOIN jobs j USING (job) WHERE name = 'clean' AND v.version = 1`)
 	db.expect("", `SELECT name FROM versions WHERE name IN ('clean', 'no such', '') AND version IN (0, 7)`)
 	for _, table := range db.rows(`SELECT DISTINCT table_name FROM columns WHERE table_name NOT LIKE '%(%'`) {

@@ -198,7 +198,7 @@ func queueView() *view {
 	})
 }
 
-// columnsView stands in for the catalogs that psql's \d would read.
+// columnsView stands in for pg_catalog, which psql's \d would read.
 func columnsView() *view {
 	type entry struct {
 		table *query.Table

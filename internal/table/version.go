@@ -193,11 +193,16 @@ func (s *Store) load(ctx context.Context, class segment.Class, ref signal.Ref) (
 }
 
 // resolve loads the version that a user means by NAME or NAME@VERSION.
-func (s *Store) resolve(ctx context.Context, text string) (l *layout, err error) {
+func (s *Store) resolve(ctx context.Context, text string) (*layout, error) {
 	asked, err := signal.ParseRef(text)
 	if err != nil {
 		return nil, err
 	}
+	return s.find(ctx, asked, func(ref signal.Ref) (*layout, error) { return s.load(ctx, segment.Interactive, ref) })
+}
+
+// find reads a version that has not been dropped: the latest, if it has no number.
+func (s *Store) find(ctx context.Context, asked signal.Ref, read func(signal.Ref) (*layout, error)) (l *layout, err error) {
 	err = untilSettled(ctx, func() error {
 		ref := asked
 		if ref.Version == 0 {
@@ -206,7 +211,7 @@ func (s *Store) resolve(ctx context.Context, text string) (l *layout, err error)
 				return cmp.Or(err, notFound(asked))
 			}
 		}
-		l, err = s.load(ctx, segment.Interactive, ref)
+		l, err = read(ref)
 		switch {
 		case !errors.Is(err, errs.NotFound) && (err != nil || !l.Dropped):
 			return err

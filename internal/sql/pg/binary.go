@@ -25,8 +25,8 @@ func TypeOf(oid uint32) Type {
 	case pgtype.TimestampOID, pgtype.DateOID:
 		return Timestamp
 	}
-	if _, ok := facts[Type(oid)]; !ok {
-		Unsupported.Raise("parameters of type number %d are not supported: pass a number, text, a boolean, a time or an interval", oid)
+	if _, ok := facts[Type(oid)]; !ok && Type(oid).Element() == Unknown {
+		Unsupported.Raise("parameters of type number %d are not supported: pass a number, text, a boolean, a time, an interval or a list", oid)
 	}
 	return Type(oid)
 }
@@ -45,12 +45,15 @@ func (c Codec) Append(dst []byte, t Type, value any) ([]byte, error) {
 }
 
 // Decode reads a parameter of a declared type, as a value of TypeOf(oid).
-func (c Codec) Decode(oid uint32, src []byte, binary bool) any {
+func (c Codec) Decode(oid uint32, src []byte, format int16) any {
 	t := TypeOf(oid)
 	if src == nil {
 		return nil
 	}
-	if !binary || t == Text {
+	if t.Element() != Unknown {
+		return c.decodeArray(t, src, format)
+	}
+	if format == pgtype.TextFormatCode || t == Text {
 		CheckText(string(src))
 		if oid == pgtype.Float4OID {
 			return float64(float32(t.Parse(string(src)).(float64)))
@@ -59,30 +62,30 @@ func (c Codec) Decode(oid uint32, src []byte, binary bool) any {
 	}
 	switch t {
 	case Bool:
-		return scan[bool](c, oid, src)
+		return scan[bool](c, oid, src, format)
 	case Float8:
-		return scan[float64](c, oid, src)
+		return scan[float64](c, oid, src, format)
 	case Timestamp:
-		return FitTimestamp(scan[time.Time](c, oid, src).UnixMicro())
+		return FitTimestamp(scan[time.Time](c, oid, src, format).UnixMicro())
 	case Interval:
-		span := scan[pgtype.Interval](c, oid, src)
+		span := scan[pgtype.Interval](c, oid, src, format)
 		if span.Months != 0 {
 			Unsupported.Raise("an interval cannot have months: give days")
 		}
 		return Numeric.Cast(DecimalOf(int64(span.Days)).Mul(DecimalOf(Day)).Add(DecimalOf(span.Microseconds)), Int8)
 	case Numeric:
-		n := scan[pgtype.Numeric](c, oid, src)
+		n := scan[pgtype.Numeric](c, oid, src, format)
 		if n.Int == nil {
 			Unsupported.Raise("a numeric must be finite: pass NaN and Infinity as double precision")
 		}
 		return newDecimal(n.Int, -int(n.Exp))
 	}
-	return scan[int64](c, oid, src)
+	return scan[int64](c, oid, src, format)
 }
 
-func scan[T any](c Codec, oid uint32, src []byte) (value T) {
-	if err := c.types.Scan(oid, pgtype.BinaryFormatCode, src, &value); err != nil {
-		BadBinary.Raise("a binary parameter is not of type %s: %v", TypeOf(oid), err)
+func scan[T any](c Codec, oid uint32, src []byte, format int16) (value T) {
+	if err := c.types.Scan(oid, format, src, &value); err != nil {
+		BadBinary.Raise("a parameter is not of its type, number %d: %v", oid, err)
 	}
 	return value
 }

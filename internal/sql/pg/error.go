@@ -92,7 +92,7 @@ func (c Code) Errorf(format string, args ...any) error {
 // Raise unwinds to the nearest Catch.
 func (c Code) Raise(format string, args ...any) { panic(c.Errorf(format, args...)) }
 
-// Catch, when deferred, stores in err what was raised.
+// Catch stores in err what was raised. It must be deferred.
 func Catch(err *error) {
 	switch raised := recover().(type) {
 	case nil:

@@ -63,7 +63,7 @@ func (t Type) Widens(to Type) bool {
 
 // Fit returns an integer, which must be in the type's range.
 func (t Type) Fit(n int64) int64 {
-	t.CheckRange(!(t == Int2 && n != int64(int16(n)) || t == Int4 && n != int64(int32(n))))
+	t.CheckRange((t != Int2 || n == int64(int16(n))) && (t != Int4 || n == int64(int32(n))))
 	return n
 }
 
@@ -128,9 +128,10 @@ func (t Type) Format(value any) string {
 	case Decimal:
 		return v.String()
 	case int64:
-		if t == Timestamp {
+		switch t {
+		case Timestamp:
 			return formatTimestamp(v)
-		} else if t == Interval {
+		case Interval:
 			return formatInterval(v)
 		}
 		return strconv.FormatInt(v, 10)

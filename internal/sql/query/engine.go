@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"strings"
 	"time"
 
@@ -18,6 +19,10 @@ import (
 // MaxMemory is what the engine may take for one run, to sort, group and join.
 const MaxMemory = 256 << 20
 
+var wrappedAddress = regexp.MustCompile(`out of range \[:?42949\d{5}`)
+
+var errTooComplex = pg.TooComplex.Errorf("the query is too complex: split it, or write long lists as = ANY($1)")
+
 // run is one execution of a query, in an engine of its own. So a node that runs
 // no query holds no engine, and one that fails leaves nothing behind.
 type run struct {
@@ -25,6 +30,7 @@ type run struct {
 	ctx    context.Context
 	conn   *sqlite3.Conn
 	stmt   *sqlite3.Stmt
+	params []any
 	source func(Request) Rows
 	// failure is the first error of a function or a table. The engine passes on
 	// only its text.
@@ -37,9 +43,9 @@ type run struct {
 // gives the rows of its tables.
 func (q *Query) Run(ctx context.Context, params []any, source func(Request) Rows) Rows {
 	return func(yield func([]any, error) bool) {
-		r := &run{Query: q, ctx: ctx, source: source, cursors: map[*cursor]bool{}, memo: memo{rows: map[string][][]any{}}}
+		r := &run{Query: q, ctx: ctx, params: params, source: source, cursors: map[*cursor]bool{}, memo: memo{rows: map[string][][]any{}}}
 		defer r.close()
-		err := r.guard(func() error { return r.prepare(params) })
+		err := r.guard(func() error { return r.prepare() })
 		for row, more := make([]any, len(q.Columns)), true; err == nil; {
 			err = r.guard(func() error {
 				if more = r.stmt.Step(); more {
@@ -57,14 +63,18 @@ func (q *Query) Run(ctx context.Context, params []any, source func(Request) Rows
 	}
 }
 
-// guard makes a call into the engine, which panics when its memory runs out.
+// guard makes a call into the engine, which panics when its memory runs out, and
+// when its stack grows down past address 0 and so wraps round to nearly 2^32.
 func (r *run) guard(call func() error) (err error) {
 	defer func() {
-		if raised := recover(); raised != nil {
-			if !strings.Contains(fmt.Sprint(raised), "out of memory") {
-				panic(raised)
-			}
+		switch raised := recover(); {
+		case raised == nil:
+		case strings.Contains(fmt.Sprint(raised), "out of memory"):
 			err = pg.OutOfMemory.Errorf("the query needs over %d MiB to sort, group or join: narrow it, or add a LIMIT", MaxMemory>>20)
+		case wrappedAddress.MatchString(fmt.Sprint(raised)):
+			err = errTooComplex
+		default:
+			panic(raised)
 		}
 	}()
 	switch err = call(); {
@@ -74,6 +84,8 @@ func (r *run) guard(call func() error) (err error) {
 		return r.failure
 	case errors.Is(err, sqlite3.TOOBIG):
 		return pg.LimitExceeded.Errorf("a value or a row has at most %d bytes", maxText)
+	case strings.Contains(err.Error(), "too large"), strings.Contains(err.Error(), "too many"):
+		return errTooComplex
 	case strings.Contains(err.Error(), "integer overflow"):
 		return pg.OutOfRange.Errorf("a sum is out of range")
 	}
@@ -84,12 +96,11 @@ func (r *run) close() {
 	for c := range r.cursors {
 		_ = c.Close() // it cannot fail
 	}
-	if r.conn != nil {
-		_ = r.guard(func() error { return errors.Join(r.stmt.Close(), r.conn.Close()) }) // the rows have been answered for
-	}
+	_ = r.guard(r.stmt.Close) // the outcome has been reported already
+	_ = r.guard(r.conn.Close)
 }
 
-func (r *run) prepare(params []any) (err error) {
+func (r *run) prepare() (err error) {
 	if r.conn, err = sqlite3.OpenContext(sqlite3.WithMaxMemory(r.ctx, MaxMemory), ":memory:"); err != nil {
 		return err
 	}
@@ -125,7 +136,7 @@ func (r *run) prepare(params []any) (err error) {
 		if s.now {
 			s.constant = time.Now().UnixMicro()
 		} else if s.param > 0 {
-			s.constant = params[s.param-1]
+			s.constant = r.params[s.param-1]
 		}
 		switch v := held(s.constant).(type) {
 		case int64:

@@ -86,8 +86,13 @@ func (t *translator) infix(left value, operator string, binds int) value {
 	case bindsIs:
 		return t.is(left, operator)
 	case bindsComparison:
-		if t.Sees("any") || t.Sees("all") || t.Sees("some") {
-			t.Fail(pg.Unsupported, "ANY and ALL are not supported: use IN or EXISTS")
+		switch {
+		case operator == "=" && t.Accept("any"):
+			return t.anyOf(left)
+		case (operator == "<>" || operator == "!=") && t.Accept("all"):
+			return t.computed(pg.Bool, "NOT %s", t.anyOf(left))
+		case t.Sees("any") || t.Sees("all") || t.Sees("some"):
+			t.Fail(pg.Unsupported, "only = ANY and <> ALL are supported")
 		}
 		return t.compare(left, operator, t.above(binds))
 	case bindsIn:

@@ -201,6 +201,9 @@ func (t *translator) constant(typ pg.Type, constant any) value {
 }
 
 func (t *translator) parameter(index int) value {
+	if t.Params[index].Element() != pg.Unknown {
+		t.Fail(pg.Unsupported, "an array can only be used in = ANY($%d)", index+1)
+	}
 	v := t.atom(t.Params[index], t.bind(slot{param: index + 1}))
 	v.param = index + 1
 	return v

@@ -116,7 +116,10 @@ func TestAnswersAreThoseOfPostgreSQL(t *testing.T) {
 
 func TestWhatWouldDifferOrCostTooMuchIsRefused(t *testing.T) {
 	for query, want := range map[string]pg.Code{
-		"select 1 having true":                 pg.Unsupported,
+		"select 1 having true":                   pg.Unsupported,
+		"select 1" + strings.Repeat("+1.0", 450): pg.TooComplex,
+		strings.Repeat("select x"+strings.Repeat("+1", 10)+" x from (", 90) + "select x from generate_series(1, 2) x" + strings.Repeat(") a", 90): pg.TooComplex,
+
 		"select 0.1::real":                     pg.Unsupported,
 		"select 'NaN'::numeric":                pg.BadText,
 		"select interval '1 month'":            pg.BadDatetime,

@@ -169,6 +169,9 @@ func (r *run) rows(request Request) Rows {
 	if request.Table == Series {
 		return series(request.Args)
 	}
+	if request.Table == elements {
+		return elementsOf(r.params[request.Args[0].(int64)])
+	}
 	if len(r.Tables) == 1 {
 		return r.source(request)
 	}

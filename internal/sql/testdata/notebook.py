@@ -38,6 +38,11 @@ with psycopg.connect(sys.argv[1], channel_binding="require") as db:
             rows = db.execute(query, values, binary=binary, prepare=True).fetchall()
             assert rows == [values], rows
 
+    query = "SELECT count(*) FROM signals WHERE name = ANY(%s) AND npol = ANY(%s)"
+    assert db.execute(query, [["nb", "B1937+21"], [2, 4]]).fetchall() == [(2,)]
+    job = db.execute("DEDISPERSE %s WITH (dm = %s)", ["B1937+21", [3.0, 4.5]])
+    assert len(job.fetchall()) == 2
+
     db.execute("DROP SIGNAL nb")
     db.commit()
     assert db.execute("SELECT 1 FROM signals WHERE name = 'nb'").fetchall() == []

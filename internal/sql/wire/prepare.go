@@ -148,7 +148,7 @@ func (c *conn) bind(m *pgproto3.Bind) {
 	in := formats(m.ParameterFormatCodes)
 	in.check(len(p.oids))
 	for i, raw := range m.Parameters {
-		bound.params = append(bound.params, c.codec.Decode(p.oids[i], raw, in.of(i) == pgproto3.BinaryFormat))
+		bound.params = append(bound.params, c.codec.Decode(p.oids[i], raw, in.of(i)))
 	}
 	c.portals[m.DestinationPortal] = bound
 	c.send(&pgproto3.BindComplete{}, 0)
