@@ -21,6 +21,11 @@ func (c *Catalog) keep(s *session) {
 		if l == nil {
 			continue
 		}
+		// A node that can send but not hear would otherwise keep its claims, and do nothing with them.
+		if time.Since(c.Heard()) > claimSeconds*time.Second/2 && !c.hears(lifetime/2) {
+			wait = retryAfter
+			continue
+		}
 		alive, err := line.renew(c, l)
 		if err != nil {
 			alive, err = c.renewAnywhere(l, lifetime/2)
@@ -37,6 +42,16 @@ func (c *Catalog) keep(s *session) {
 		order, _ := c.routes.order()
 		_, _ = pb.NewLeaseClient(order[0].conn).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: l.id}) // otherwise it runs out
 	}
+}
+
+// hears reports whether any member answers a call that renews nothing.
+func (c *Catalog) hears(within time.Duration) bool {
+	ctx, cancel := context.WithTimeout(c.life, within)
+	defer cancel()
+	_, err := call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (any, error) {
+		return pb.NewMaintenanceClient(conn).Status(ctx, &pb.StatusRequest{})
+	})
+	return err == nil
 }
 
 // line is a stream kept open to the first member. With a thousand nodes, a new

@@ -85,13 +85,14 @@ func serve(stdin *json.Decoder) (status int, err error) {
 		g.confine()
 		go g.openAt(spec.Floor)
 	}
+	callers := watchCallers(server, id.Self())
 	server.Start()
 	door := newDoor(id)
 	door.withdraw(spec.Withdrawn)
 	clients, peers := door.split(port)
 	failed := make(chan error)
-	go func() { failed <- Clients(server, spec.Incarnation).Serve(clients) }()
-	go func() { failed <- http.Serve(peers, g.guard(etcdhttp.NewPeerHandler(cfg.Logger, server))) }()
+	go func() { failed <- Clients(server, spec.Incarnation).Serve(callers.on(clients)) }()
+	go func() { failed <- http.Serve(callers.on(peers), g.guard(etcdhttp.NewPeerHandler(cfg.Logger, server))) }()
 	go defragment(server)
 	go keepScrubbing(server)
 

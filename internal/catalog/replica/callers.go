@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"github.com/kestrel-ridge/chirpdb/internal/trust"
+)
+
+// lonelyTicks is three of the renewals that every node sends the leader, itself
+// or through a follower, and half of the time in which its claims run out.
+const lonelyTicks = int(1500 * time.Millisecond / tick)
+
+// callers notices a leader that can call out but cannot be called. Raft is content
+// with the connections that it dialled itself, so it would go on leading while no
+// node could renew a lease, and all would count as down.
+type callers struct {
+	self  string
+	heard atomic.Bool
+}
+
+// watchCallers has the member hand over whenever it leads and no other node reaches it.
+func watchCallers(s *etcdserver.EtcdServer, self trust.Peer) *callers {
+	c := &callers{self: self.Name}
+	go func() {
+		silent := 0
+		for range time.Tick(tick) { // ticks, not a clock, so that a pause of its own doesn't count
+			if silent++; c.heard.Swap(false) || s.Leader() != s.MemberID() || len(s.Cluster().Members()) == 1 {
+				silent = 0
+			} else if silent == lonelyTicks {
+				slog.Warn("no other node reaches the catalog's leader, so it hands over", "error", s.TryTransferLeadershipOnShutdown())
+				silent = 0
+			}
+		}
+	}()
+	return c
+}
+
+// on returns a listener whose connections from other nodes are noticed.
+func (c *callers) on(l net.Listener) net.Listener { return noticing{l, c} }
+
+type noticing struct {
+	net.Listener
+	*callers
+}
+
+func (l noticing) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	if client, ok := conn.(*tls.Conn); ok { // Raft's connections are never a node's own
+		if state := client.ConnectionState(); trust.PeerOf(&state).Name == l.self {
+			return conn, nil
+		}
+	}
+	return noticed{conn, &l.heard}, nil
+}
+
+type noticed struct {
+	net.Conn
+	heard *atomic.Bool
+}
+
+func (c noticed) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.heard.Store(true)
+	}
+	return n, err
+}
