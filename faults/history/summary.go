@@ -38,10 +38,10 @@ func Summary(ops []Op) string {
 			worst = max(worst, op.Against.RelL2/op.Against.Tolerance)
 		}
 	}
-	text := fmt.Sprintf("%-24s %9s %9s %9s %9s\n", "", "answered", "not found", "gave up", "longest")
+	text := fmt.Sprintf("%-34s %9s %9s %9s %9s\n", "", "answered", "not found", "gave up", "longest")
 	for _, name := range slices.Sorted(maps.Keys(tallies)) {
 		t := tallies[name]
-		text += fmt.Sprintf("%-24s %9d %9d %9d %7.1f s\n", name, t.good, t.absent, t.gaveUp, t.longest.Seconds())
+		text += fmt.Sprintf("%-34s %9d %9d %9d %7.1f s\n", name, t.good, t.absent, t.gaveUp, t.longest.Seconds())
 	}
 	return text + fmt.Sprintf("%d jobs redid tasks. The worst result used %.0f%% of its tolerance.", redone, 100*worst)
 }

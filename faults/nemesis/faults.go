@@ -27,12 +27,12 @@ var faults = map[string]func(*nemesis) error{
 	},
 	"kill-member": func(n *nemesis) error { n.rig.SignalMember(syscall.SIGKILL, n.roles.Leader); n.endure(); return nil },
 
-	"isolate": func(n *nemesis) error { return n.cut(rig.Between([]int{n.victim}, n.rig.All(n.victim))) },
-	"mute":    func(n *nemesis) error { return n.cut(func(f rig.Flow) bool { return f.From == n.victim }) },
-	"deafen":  func(n *nemesis) error { return n.cut(func(f rig.Flow) bool { return f.To == n.victim }) },
-	// The node can call others and hear their answers, but they cannot call it.
-	"firewall": func(n *nemesis) error { return n.cut(func(f rig.Flow) bool { return f.To == n.victim && f.Request }) },
-	"partial":  (*nemesis).partial,
+	"isolate":         func(n *nemesis) error { return n.cut(rig.Between([]int{n.victim}, n.rig.All(n.victim))) },
+	"mute":            func(n *nemesis) error { return n.cut(func(f rig.Flow) bool { return f.From == n.victim }) },
+	"deafen":          func(n *nemesis) error { return n.cut(func(f rig.Flow) bool { return f.To == n.victim }) },
+	"firewall":        (*nemesis).firewall,
+	"firewall-leader": func(n *nemesis) error { n.aim(n.roles.Leader); return n.firewall() },
+	"partial":         (*nemesis).partial,
 
 	"wipe":        func(n *nemesis) error { n.fresh(); return n.reboot(n.rig.Wipe(n.victim)) },
 	"roll-back":   (*nemesis).rollBack,
@@ -75,6 +75,11 @@ func (n *nemesis) cut(flows func(rig.Flow) bool) error {
 	n.endure()
 	n.rig.Cut(nil)
 	return nil
+}
+
+// firewall lets a node call others and hear their answers, but not be called.
+func (n *nemesis) firewall() error {
+	return n.cut(func(f rig.Flow) bool { return f.To == n.victim && f.Request })
 }
 
 // partial cuts a node off from some of the others, but not from all.
@@ -137,7 +142,7 @@ func (n *nemesis) rot() error {
 }
 
 func (n *nemesis) rotCatalog() error {
-	n.victim = pick(n, n.roles.Members...)
+	n.aim(pick(n, n.roles.Members...))
 	n.rig.Kill(n.victim)
 	path := pick(n, n.rig.CatalogFiles(n.victim)...)
 	n.note += ", in " + path

@@ -129,6 +129,9 @@ func (n *nemesis) inflict(name string) (err error) {
 
 func pick[T any](n *nemesis, choices ...T) T { return choices[n.IntN(len(choices))] }
 
+// aim changes the victim of a fault that needs one with a certain role.
+func (n *nemesis) aim(node int) { n.victim, n.note = node, fmt.Sprint(n.note, ", then at node ", node) }
+
 // fresh waits until there are recent commits to lose, and a job to interrupt.
 func (n *nemesis) fresh() {
 	n.work.AwaitProgress("a calm")

@@ -32,7 +32,7 @@ const (
 	EarlyPublish Defect = "early-publish" // a result is published before its rows are written
 )
 
-const put = "err := s.put(ctx, class, a.Copy, data)"
+const put = "err := s.putTimed(ctx, class, a.Copy, data, to.hints)"
 
 var defects = map[Defect][]edit{
 	Sound: nil,

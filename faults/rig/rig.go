@@ -184,7 +184,7 @@ func (r *Rig) Kill(nodes ...int) {
 // Close kills the cluster, and leaves its files.
 func (r *Rig) Close() {
 	r.Kill(r.All()...)
-	r.Network.close()
+	r.close()
 }
 
 func children(pid int) (pids []int) {

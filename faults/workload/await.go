@@ -66,7 +66,8 @@ func (w *Workload) AwaitProgress(during string) bool {
 
 // AwaitJob returns while a job is under way, so that a fault can strike it.
 func (w *Workload) AwaitJob() {
-	for deadline := time.Now().Add(w.Patience); w.jobsInHand.Load() == 0 && time.Now().Before(deadline) && catalog.Pause(w.life, time.Millisecond); {
+	for deadline := time.Now().Add(w.Patience); w.jobsInHand.Load() == 0 && time.Now().Before(deadline) && !w.Aborted(); {
+		time.Sleep(time.Millisecond)
 	}
 }
 

@@ -86,7 +86,8 @@ func (it *recording) finish(a *actor) {
 	var senders sync.WaitGroup
 	for range pick(a, 1, 1, 2) {
 		senders.Go(func() {
-			for passing(s.send(a, s.to, delay)) && catalog.Pause(a.life, retryAfter) {
+			for passing(s.send(a, s.to, delay)) && !a.Aborted() {
+				time.Sleep(retryAfter)
 			}
 		})
 	}

@@ -60,6 +60,10 @@ func (a *actor) request(input item) client.JobRequest {
 		r.Method = "auto" // blocks are refused for most lengths
 	}
 	switch r.Output = pick(a, client.Voltage, client.Voltage, client.Filterbank, client.Profile); r.Output {
+	case client.Voltage:
+		if r.Placement == "spread" {
+			r.SecondCopy = pick(a, "sent", "computed", "computed")
+		}
 	case client.Filterbank:
 		r.Channels, r.Average = 16, 8
 	case client.Profile:
@@ -108,7 +112,7 @@ func (a *actor) run(input client.Ref, request client.JobRequest) []client.Ref {
 			return err
 		}
 		describe(op, job)
-		op.Method, op.Redone, results = job.Method, job.TasksRedone, op.Results
+		op.Method, op.Redone, results = job.Method+", "+job.SecondCopy, job.TasksRedone, op.Results
 		return nil
 	})
 	a.jobsInHand.Add(-1)
