@@ -143,6 +143,11 @@ func TestRestoredCatalogIsReconciledBeforeAnyFileGoes(t *testing.T) {
 	if c.chores(); len(c.onDisk()) != before {
 		t.Fatalf("%d of %d files are left before reconciliation", len(c.onDisk()), before)
 	}
+	// Either would become new@1, in place of the one that is yet to be found.
+	c.refused(errs.Unavailable, second(c.stores[0].BeginIngest(c.ctx, ann, old.request("new", api.Distribution{}))))
+	c.commit(Register("three"))
+	c.refused(errs.Unavailable, second(c.publish("three", c.result("three", "new", tiny(4), 0))))
+	c.commit(Release("three"))
 	c.run().eventually(func() error {
 		if health, err := c.stores[0].Health(c.ctx); err != nil || health.Reconciling {
 			return fmt.Errorf("%+v, %w", health, err)
@@ -153,4 +158,20 @@ func TestRestoredCatalogIsReconciledBeforeAnyFileGoes(t *testing.T) {
 	if closed, latest := c.peek("closed"), c.peek("new"); closed.Open || latest.Version != 2 {
 		t.Errorf("recovered %+v and %+v", closed.Signal, latest.Signal)
 	}
+}
+
+func TestALostNodeCanBeRemovedAfterARestore(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 4), small(1)
+	c.ingest("raw", src, api.Distribution{})
+	c.commit(catalog.Put(catalog.RestoredKey, nil))
+	c.stop(3)
+	c.must(c.members.Views[0].Drain(c.ctx, 3))
+	c.run(0, 1, 2).eventually(func() error {
+		if drained, err := c.stores[0].Drained(c.ctx, 3); err != nil || !drained {
+			return errors.Join(errors.New("node 3 is not drained"), err)
+		}
+		return nil
+	})
+	c.must(c.reads("raw", src))
 }

@@ -107,6 +107,9 @@ func (s *Store) BeginIngest(ctx context.Context, caller api.Caller, r api.Ingest
 }
 
 func (s *Store) begin(ctx context.Context, caller api.Caller, r api.IngestRequest) (*layout, error) {
+	if restored, err := s.catalog.Get(ctx, catalog.RestoredKey); err != nil || restored.Rev != 0 {
+		return nil, cmp.Or(err, errReconciling)
+	}
 	h, sameHead, err := s.head(ctx, r.Name)
 	if err != nil {
 		return nil, err

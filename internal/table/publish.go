@@ -1,7 +1,6 @@
 package table
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,10 +79,11 @@ func mustOwn(caller api.Caller, owner, name string) error {
 // Publish makes a version of each result, releases their owner and applies the
 // caller's own changes, all in one transaction, and returns the versions'
 // numbers. It returns errs.Conflict if conds fail or the owner has been
-// released. After errs.Unavailable the outcome is unknown: call it again.
+// released, even by an earlier Publish: success means that this call's changes
+// were made. After errs.Unavailable the outcome is unknown.
 func (s *Store) Publish(ctx context.Context, owner string, results []Result, conds []catalog.Cond, ops func(versions []int64) []catalog.Op) ([]int64, error) {
 	id := ownerID(owner)
-	keys := []string{liveKey(id), epochKey}
+	keys := []string{liveKey(id), epochKey, catalog.RestoredKey}
 	results = slices.Clone(results)
 	for _, r := range results {
 		if err := r.check(id); err != nil {
@@ -102,10 +102,12 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		if err != nil {
 			return err
 		}
-		live, epoch, heads := entries[0], entries[1], entries[2:]
+		live, epoch, restored, heads := entries[0], entries[1], entries[2], entries[3:]
 		if live.Rev == 0 {
-			versions, err = s.published(ctx, id, results)
-			return err
+			return errs.Conflict.Errorf("the job has ended, so its results can't be committed")
+		}
+		if restored.Rev != 0 {
+			return errReconciling
 		}
 		var ours []catalog.Cond
 		for _, e := range entries {
@@ -191,18 +193,4 @@ func (s *Store) prepare(ctx context.Context, owner uint64, r *Result, headEntry 
 		return 0, nil, err
 	}
 	return h.Latest, append(changes, saveOps(l, nil)...), nil
-}
-
-// published finds the versions of an earlier call whose outcome was unknown.
-func (s *Store) published(ctx context.Context, owner uint64, results []Result) ([]int64, error) {
-	uses, _, err := s.catalog.List(ctx, usesOf(owner), catalog.ListOptions{KeysOnly: true})
-	versions := make([]int64, len(results))
-	for i, r := range results {
-		at := slices.IndexFunc(uses, func(e catalog.Entry) bool { return refIn(e.Key).Name == r.Name })
-		if at < 0 {
-			return nil, cmp.Or(err, errs.Conflict.Errorf("the job has ended, so it can't commit %s", r.Name))
-		}
-		versions[i] = refIn(uses[at].Key).Version
-	}
-	return versions, err
 }

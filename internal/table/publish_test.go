@@ -17,7 +17,7 @@ import (
 
 func tiny(seed uint64) *source { return newSource(seed, signal.Complex64, 2, 3000) }
 
-func TestPublishIsAllOrNothingAndRepeatable(t *testing.T) {
+func TestPublishIsAllOrNothingAndOnce(t *testing.T) {
 	t.Parallel()
 	c, s := newCluster(t, 3), tiny(1)
 	c.commit(Register("job"))
@@ -31,15 +31,14 @@ func TestPublishIsAllOrNothingAndRepeatable(t *testing.T) {
 	c.refused(errs.Conflict, second(c.stores[0].Publish(c.ctx, "job", []Result{a, b}, []catalog.Cond{catalog.Exists("fence")}, nil)))
 	c.refused(errs.NotFound, second(c.stores[0].Info(c.ctx, "a")))
 	c.chores() // must spare the files of a live job
-	for range 2 {
-		versions, err := c.stores[1].Publish(c.ctx, "job", []Result{a, b}, nil, func(v []int64) []catalog.Op {
-			return []catalog.Op{catalog.PutJSON("outcome", v)}
-		})
-		c.must(err)
-		if e, _ := c.members.Catalogs[0].Get(c.ctx, "outcome"); !slices.Equal(versions, []int64{1, 1}) || string(e.Value) != "[1,1]" {
-			t.Fatalf("published %v, and recorded %s", versions, e.Value)
-		}
+	versions, err := c.stores[1].Publish(c.ctx, "job", []Result{a, b}, nil, func(v []int64) []catalog.Op {
+		return []catalog.Op{catalog.PutJSON("outcome", v)}
+	})
+	c.must(err)
+	if e, _ := c.members.Catalogs[0].Get(c.ctx, "outcome"); !slices.Equal(versions, []int64{1, 1}) || string(e.Value) != "[1,1]" {
+		t.Fatalf("published %v, and recorded %s", versions, e.Value)
 	}
+	c.refused(errs.Conflict, second(c.publish("job", a, b)))
 	c.commit(Register("late"), Register("bob's"))
 	late, bobs := c.result("late", "a", s, 0), c.result("bob's", "a", s, 0)
 	bobs.Caller = bob

@@ -15,6 +15,10 @@ import (
 
 const manifestsPath = "/node/table/manifests"
 
+// errReconciling holds back new versions. One could take the name and number of
+// a version that is yet to be recovered, whose files would then be collected.
+var errReconciling = errs.Unavailable.Errorf("the restored catalog is still being compared with the segments: start or remove every node that is down")
+
 // manifestsHere lists this node's manifests, each with its one copy.
 func (s *Store) manifestsHere(context.Context, struct{}) (files []Piece, _ error) {
 	for id, seg := range s.segments {
@@ -69,7 +73,8 @@ func (s *Store) unknownManifests(ctx context.Context) ([]version, error) {
 	roster := s.roster()
 	files := map[segment.Name]Piece{}
 	for node := range roster.nodes {
-		if roster.is(node, member.Removed) {
+		// A removal starts as a drain, which can't finish until this has.
+		if roster.is(node, member.Removed) || roster.is(node, member.Draining) && s.lost(roster, node) {
 			continue
 		}
 		var held []Piece
