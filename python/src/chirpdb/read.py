@@ -4,6 +4,7 @@ Nodes send samples stream by stream. The result is laid out in the same way, so 
 to their place.
 """
 
+import mmap
 import random
 from collections.abc import Iterator
 from threading import Semaphore
@@ -100,6 +101,8 @@ class Read:
         direct = not part.stripe and thinning == 1 and span == len(streams) and self._sent != np.int8
         samples = out[:, at : at + count] if direct else np.empty((span, count * self._values), self._sent)
         path, into = with_query("/v1/samples", query), samples.data.cast("B")
+        # Take the page faults now, in parallel, and not during a turn at receiving.
+        np.asarray(into)[:: mmap.PAGESIZE] = 0
         fetch = self._cluster.connections.fetch
         self._cluster.retry(READING, node, lambda address: fetch(address, path, into, self._receiving))
         if direct:
