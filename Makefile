@@ -23,11 +23,13 @@ demo: build
 	sh scripts/demo.sh
 
 # The tests that need Python run if $CHIRPDB_PYTHON names an interpreter with the packages in .ci/python.txt.
+# The fault harness runs alone, because it holds the cluster to time limits.
 test: build
-	$(GO) test -timeout 10m ./...
+	$(GO) test -timeout 10m $$($(GO) list ./... | grep -v /faults/nemesis)
 ifdef CHIRPDB_PYTHON
 	$(PYTHON) -m pytest -q python
 endif
+	$(GO) test -timeout 10m ./faults/nemesis
 
 lint: $(LINT)
 	$(GO) vet ./...
