@@ -50,6 +50,10 @@ type Rig struct {
 	config    Config
 	listen    []cluster.Address
 	processes []atomic.Pointer[process]
+	sockets   struct {
+		sync.Mutex
+		owners map[string]int
+	}
 }
 
 type process struct {
@@ -209,21 +213,34 @@ func running(pid int) bool {
 	return err == nil && (stat.State != "Z" || stat.NumThreads > 1)
 }
 
-// nodeOf returns the node that has a socket open, or outsider.
+// nodeOf returns the node that has a socket open, or outsider. A cut asks about
+// every connection at once, so one look at the processes serves for all.
 func (r *Rig) nodeOf(socket uint32) int {
+	r.sockets.Lock()
+	defer r.sockets.Unlock()
 	link := fmt.Sprintf("socket:[%d]", socket)
-	for node := range r.processes {
-		p := r.processes[node].Load()
-		if p == nil {
-			continue
-		}
-		for _, pid := range append(children(p.pid), p.pid) {
-			if proc, err := procfs.NewProc(pid); err == nil {
-				if open, _ := proc.FileDescriptorTargets(); slices.Contains(open, link) { // it may have ended
-					return node
-				}
+	if _, known := r.sockets.owners[link]; !known && socket != 0 {
+		r.sockets.owners = map[string]int{}
+		r.noteSockets(outsider, os.Getpid())
+		for node := range r.processes {
+			if p := r.processes[node].Load(); p != nil {
+				r.noteSockets(node, append(children(p.pid), p.pid)...)
 			}
 		}
 	}
+	if node, known := r.sockets.owners[link]; known {
+		return node
+	}
 	return outsider
+}
+
+func (r *Rig) noteSockets(owner int, pids ...int) {
+	for _, pid := range pids {
+		if proc, err := procfs.NewProc(pid); err == nil {
+			links, _ := proc.FileDescriptorTargets() // it may have ended
+			for _, link := range links {
+				r.sockets.owners[link] = owner
+			}
+		}
+	}
 }
