@@ -79,3 +79,7 @@ them 1.1 s. That is why reductions belong on the segments.
 psycopg sends BEGIN unasked, so refusing jobs in a block, as PostgreSQL refuses CREATE DATABASE, would break every default
 connection. A job only adds a version, so it commits by itself. A drop that survived ROLLBACK would lose data, so it waits for
 COMMIT, and statements that would see it undone in the meantime are refused.
+
+The first version deferred a drop only after BEGIN, and then dropped every version. So `DROP SIGNAL a; DROP SIGNAL typo`, sent as
+one query, lost `a` where PostgreSQL would keep it, and a COMMIT could take a version made after the statement. Every drop now waits
+for the end of its transaction, and names the last version that it means.

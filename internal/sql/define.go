@@ -47,18 +47,17 @@ func (p *parser) drop() *Statement {
 			}
 			return err
 		}
-		drop := func(ctx context.Context) error {
-			_, err := p.Store.Drop(ctx, p.caller, ref, 0)
+		through, err := p.Store.CanDrop(ctx, p.caller, ref)
+		if err != nil {
 			return excuse(err)
 		}
-		if p.block.state == idle {
-			return drop(ctx)
-		}
-		if err := p.Store.CanDrop(ctx, p.caller, ref); err != nil {
+		p.block.drops = append(p.block.drops, func(ctx context.Context) error {
+			_, err := p.Store.Drop(ctx, p.caller, ref, through)
 			return excuse(err)
+		})
+		if p.block.state == inBlock {
+			p.client.Notify(pg.Success, ref+" will be dropped at COMMIT")
 		}
-		p.block.drops = append(p.block.drops, drop)
-		p.client.Notify(pg.Success, ref+" will be dropped at COMMIT")
 		return nil
 	}))
 }

@@ -87,6 +87,8 @@ func (s site) logins(t *testing.T) {
 	for code, changes := range map[string][]func(*pgx.ConnConfig){
 		"28P01": {func(c *pgx.ConnConfig) { c.Password = "wrong" }, func(c *pgx.ConnConfig) { c.Password = "" }, func(c *pgx.ConnConfig) { c.User = "nobody" }},
 		"28000": {func(c *pgx.ConnConfig) { c.TLSConfig = nil }},
+		"42704": {func(c *pgx.ConnConfig) { c.RuntimeParams["default_transaction_read_only"] = "on" }},
+		"22007": {func(c *pgx.ConnConfig) { c.RuntimeParams["options"] = "-c statement_timeout=soon" }},
 		"3D000": {func(c *pgx.ConnConfig) { c.Database = "other" }},
 	} {
 		for _, change := range changes {

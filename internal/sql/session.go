@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -46,7 +47,7 @@ type Session struct {
 	block    block
 }
 
-// block is the state of a transaction block.
+// block is the state of a transaction: a block, or statements sent together.
 type block struct {
 	state           byte
 	readOnly, wrote bool
@@ -66,6 +67,27 @@ func (s *Session) Fail() {
 	if s.block.state == inBlock {
 		s.block.state = failed
 	}
+	s.block.drops = nil
+}
+
+// Sync commits the statements that the client has sent together, unless they
+// are in a transaction block.
+func (s *Session) Sync(ctx context.Context) error {
+	if s.block.state != idle {
+		return nil
+	}
+	return s.commit(ctx)
+}
+
+func (s *Session) commit(ctx context.Context) error {
+	drops := s.block.drops
+	s.block = block{state: idle}
+	for _, drop := range drops {
+		if err := drop(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Limit returns a context that ends when a statement has had its time.
@@ -90,8 +112,8 @@ func (s *Session) Run(ctx context.Context, statement *Statement, params []any) q
 		refusal = pg.FailedTransaction.Errorf("current transaction is aborted, commands ignored until end of transaction block")
 	case b.readOnly && statement.writes:
 		refusal = pg.ReadOnly.Errorf("cannot execute %s in a read-only transaction", statement.Tag)
-	case b.drops != nil && statement.Tag != dropTag && statement.Tag != "DEALLOCATE":
-		refusal = pg.InTransaction.Errorf("DROP SIGNAL takes effect at COMMIT, and only other drops may come before that")
+	case b.drops != nil && !slices.Contains([]string{dropTag, "BEGIN", "DEALLOCATE"}, statement.Tag):
+		refusal = pg.InTransaction.Errorf("only other drops may follow DROP SIGNAL in a transaction, so nothing is dropped: put COMMIT after it")
 	}
 	if refusal != nil {
 		return produce(func(emitter) error { return refusal })
@@ -120,7 +142,7 @@ func (p *parser) begin() *Statement {
 	}
 	return command("BEGIN", func(context.Context) error {
 		if p.block.state == idle {
-			p.block = block{state: inBlock, readOnly: readOnly}
+			p.block.state, p.block.readOnly = inBlock, readOnly
 		}
 		return nil
 	})
@@ -129,20 +151,14 @@ func (p *parser) begin() *Statement {
 func (p *parser) end(commit bool) (statement *Statement) {
 	p.OneOf("transaction", "work")
 	statement = command("ROLLBACK", func(ctx context.Context) error {
-		ended := p.block
+		if commit && p.block.state != failed {
+			statement.Tag = "COMMIT"
+			return p.commit(ctx)
+		}
+		if p.block.wrote {
+			p.client.Notify(pg.Warning, "jobs, cancellations and moves commit by themselves, and have not been undone")
+		}
 		p.block, statement.Tag = block{state: idle}, "ROLLBACK"
-		if !commit || ended.state == failed {
-			if ended.wrote {
-				p.client.Notify(pg.Warning, "jobs, cancellations and moves commit by themselves, and have not been undone")
-			}
-			return nil
-		}
-		statement.Tag = "COMMIT"
-		for _, drop := range ended.drops {
-			if err := drop(ctx); err != nil {
-				return err
-			}
-		}
 		return nil
 	})
 	statement.ends = true

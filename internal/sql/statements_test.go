@@ -119,10 +119,22 @@ func (s site) transactions(t *testing.T) {
 	for _, step := range [][2]string{
 		{"BEGIN", ""}, {"DROP SIGNAL doomed", ""}, {"ROLLBACK", ""}, {exists, "1"},
 		{"BEGIN", ""}, {"DROP SIGNAL doomed", ""}, {exists, "25001"}, {"COMMIT", ""}, {exists, "1"},
-		{"BEGIN", ""}, {"DROP SIGNAL doomed", ""}, {"COMMIT", ""}, {exists, "0"},
 	} {
 		db.expect(step[1], step[0])
 	}
+	for rest, code := range map[string]string{"DROP SIGNAL typo": "42704", "ROLLBACK": "<nil>", "BEGIN; ROLLBACK": "<nil>", "SELECT 1": "25001"} {
+		if _, err := db.Exec(t.Context(), "DROP SIGNAL doomed; "+rest); codeOf(err) != code {
+			t.Errorf("%s: got %v, want %s", rest, err, code)
+		}
+		db.expect("1", exists)
+	}
+
+	// A version that is made before the COMMIT is not the one that was meant.
+	db.rows("BEGIN")
+	db.rows("DROP SIGNAL doomed")
+	connect(t, s.admin).rows("FFT x INTO doomed")
+	db.rows("COMMIT")
+	db.expect("2", `SELECT version FROM versions WHERE name = 'doomed'`)
 }
 
 func (s site) owners(t *testing.T) {

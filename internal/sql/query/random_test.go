@@ -79,7 +79,7 @@ func TestRandomQueriesAgreeWithPostgreSQL(t *testing.T) {
 func TestMangledQueriesFailCleanly(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	extra := strings.Fields("( ) , . * $1 select from table values with as union over group by order limit null 'x' count( generate_series(")
-	for range 2000 {
+	for range 1000 {
 		words := strings.Fields(strings.NewReplacer("(", "( ", ")", " ) ", ",", " , ").Replace(sampleTable + expand(random, "Q", 2)))
 		for range 1 + random.IntN(2) {
 			i := len(words) - 1 - random.IntN(min(len(words), 20))

@@ -98,7 +98,7 @@ func (c *conn) converse(ctx context.Context) (err error) {
 	defer c.closePortals()
 	c.codec = pg.NewCodec()
 	c.backend.Send(key)
-	c.ready()
+	c.ready(ctx)
 
 	// Reading goes on during a statement, which thus ends if its client does.
 	_ = c.socket.SetReadDeadline(time.Time{})
@@ -145,7 +145,7 @@ func (c *conn) watchAccount(ctx context.Context) {
 func (c *conn) handle(ctx context.Context, message pgproto3.FrontendMessage) {
 	if _, ok := message.(*pgproto3.Sync); ok {
 		c.skipping = false
-		c.ready()
+		c.ready(ctx)
 		return
 	}
 	if c.skipping {
@@ -159,7 +159,7 @@ func (c *conn) handle(ctx context.Context, message pgproto3.FrontendMessage) {
 		c.flush()
 	}
 	if simple && ctx.Err() == nil {
-		c.ready()
+		c.ready(ctx)
 	}
 }
 
@@ -207,7 +207,10 @@ func (c *conn) flush() {
 	}
 }
 
-func (c *conn) ready() {
+func (c *conn) ready(ctx context.Context) {
+	if err := c.session.Sync(ctx); err != nil {
+		c.sendError("ERROR", err)
+	}
 	if c.session.State() == 'I' {
 		c.closePortals()
 	}

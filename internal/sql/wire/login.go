@@ -7,6 +7,8 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -81,15 +83,36 @@ func (c *conn) login(ctx context.Context) error {
 		return pg.NoDatabase.Errorf("database %.40q does not exist: the only one is %s", database, sql.Database)
 	}
 	c.session = c.server.service.Open(c.account.Caller, c)
-	options := strings.NewReplacer("-c ", "", "-c", "", "--", "").Replace(startup.Parameters["options"])
-	for _, option := range append(strings.Fields(options), "application_name="+startup.Parameters["application_name"]) {
-		setting, value, _ := strings.Cut(option, "=")
-		if err := c.session.Set(strings.ToLower(setting), value); err != nil {
-			return err
-		}
+	if err := c.configure(startup.Parameters); err != nil {
+		return err
 	}
 	for name, value := range sql.Settings {
 		c.backend.Send(&pgproto3.ParameterStatus{Name: name, Value: value})
+	}
+	return nil
+}
+
+// configure applies the settings of a startup message. One that cannot be honoured
+// is an error, unless the client is about to be told its true value.
+func (c *conn) configure(parameters map[string]string) error {
+	settings := map[string]string{}
+	for _, option := range strings.Fields(parameters["options"]) {
+		name, value, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(option, "-c"), "--"), "=")
+		settings[strings.ToLower(name)] = value
+	}
+	for name, value := range parameters {
+		settings[strings.ToLower(name)] = value
+	}
+	for _, name := range slices.AppendSeq([]string{"", "user", "database", "options"}, maps.Keys(sql.Settings)) {
+		delete(settings, strings.ToLower(name))
+	}
+	for name, value := range settings {
+		if strings.HasPrefix(name, "_pq_.") {
+			continue
+		}
+		if err := c.session.Set(name, value); err != nil {
+			return err
+		}
 	}
 	return nil
 }
