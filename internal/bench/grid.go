@@ -1,0 +1,249 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+
+	"gonum.org/v1/gonum/stat"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
+)
+
+// The values on a grid's axes. A paired or scattered signal has its first
+// copies on three segments, and mirrors of that kind.
+var (
+	GridCodings = []string{"8bit", "float32"}
+	GridLayouts = []string{"even", "paired", "scattered"}
+	GridJobs    = []string{plan.Blocks, plan.Transpose, "fold"}
+	GridPlans   = []string{plan.Stay, plan.Spread, plan.Naive, plan.Rebalance}
+)
+
+// hopeless is how much slower than the planner's choice a forced plan's first
+// job must be for it not to be repeated.
+const hopeless = 1.5
+
+// Case is one point of a grid.
+type Case struct {
+	Log2   int    `json:"log2"`
+	Coding string `json:"coding"`
+	Layout string `json:"layout"`
+	Job    string `json:"job"`
+}
+
+// Grid sets the planner's choices against forced plans.
+//
+// A plan's score is the mean time of Repeats jobs on one signal, so a rebalance
+// pays for its move once. The planner gets a fresh signal, and no more warning
+// of the repeats than real use would give.
+type Grid struct {
+	Client  *client.Client
+	Plans   []string // to force
+	Widths  []int    // of forced spreads; none means all, half and a quarter of the nodes
+	Repeats int
+	Log     io.Writer // gets a line for each job
+
+	seed    uint64
+	samples map[Case]*Sample // with no Layout, which a result does not depend on
+}
+
+// Trial is how one plan did.
+type Trial struct {
+	Plan    string       `json:"plan"`
+	Seconds float64      `json:"seconds"`
+	Jobs    []client.Job `json:"jobs"`
+}
+
+// Outcome is how a case went.
+type Outcome struct {
+	Case
+	Chosen Trial   `json:"chosen"`
+	Forced []Trial `json:"forced"` // best first
+}
+
+// OverBest is the time of the planner's choice over that of the best forced plan.
+func (o Outcome) OverBest() float64 {
+	if len(o.Forced) == 0 {
+		return 1
+	}
+	return o.Chosen.Seconds / o.Forced[0].Seconds
+}
+
+// Predicted is the median of predicted over actual time.
+func (t Trial) Predicted() float64 {
+	var ratios []float64
+	for _, job := range t.Jobs {
+		ratios = append(ratios, job.PredictedSeconds/job.Seconds)
+	}
+	return Quantile(ratios, 0.5)
+}
+
+func (o Outcome) String() string {
+	line := fmt.Sprintf("2^%d %-7s %-9s %-9s %-12s %6.3f s  /best %.2f  predicted %.2f |",
+		o.Log2, o.Coding, o.Layout, o.Job, o.Chosen.Plan, o.Chosen.Seconds, o.OverBest(), o.Chosen.Predicted())
+	for _, t := range o.Forced {
+		line += fmt.Sprintf(" %s %.2f", t.Plan, t.Seconds/o.Chosen.Seconds)
+	}
+	return line
+}
+
+// Run measures one case.
+func (g *Grid) Run(ctx context.Context, at Case) (out Outcome, err error) {
+	if g.samples == nil {
+		g.seed, g.samples = rand.Uint64(), map[Case]*Sample{}
+	}
+	o := Observation{Samples: 1 << at.Log2, Sweep: 1 << min(20, at.Log2-4), Float: at.Coding == "float32", Seed: g.seed}
+	sample, err := g.sample(ctx, at, o)
+	if err != nil {
+		return out, err
+	}
+	if at.Layout != "even" {
+		o.Mirrors = at.Layout
+		if o.OnSegments, err = Packed(ctx, g.Client, 3); err != nil {
+			return out, err
+		}
+	}
+	input, err := o.Ingest(ctx, g.Client, nil)
+	if err != nil {
+		return out, err
+	}
+	defer func() { err = errors.Join(err, input.Drop(context.WithoutCancel(ctx), g.Client)) }()
+
+	out.Case = at
+	if out.Chosen, err = g.try(ctx, at.request(input), sample, 0); err != nil {
+		return out, err
+	}
+	if slices.ContainsFunc(out.Chosen.Jobs, rebalanced) {
+		if _, err := g.Client.Redistribute(ctx, client.RedistributeRequest{Signal: input.Name, Distribution: o.Distribution}); err != nil {
+			return out, err
+		}
+	}
+	forced, err := g.forced(ctx, at.request(input), at.Layout != "even")
+	if err != nil {
+		return out, err
+	}
+	for _, request := range forced {
+		trial, err := g.try(ctx, request, sample, hopeless*out.Chosen.Seconds)
+		if err != nil {
+			return out, err
+		}
+		out.Forced = append(out.Forced, trial)
+	}
+	slices.SortFunc(out.Forced, func(a, b Trial) int { return cmp.Compare(a.Seconds, b.Seconds) })
+	return out, nil
+}
+
+func rebalanced(job client.Job) bool { return job.Placement == plan.Rebalance }
+
+func (at Case) request(input *Stored) client.JobRequest {
+	r := client.JobRequest{Args: client.Args{Op: client.Dedisperse, DMs: []float64{input.DM}}, Input: input.Name, Method: at.Job}
+	if at.Job == "fold" {
+		r.Method, r.Output, r.Channels, r.Period = "", signal.Profile, 16, 1e-3
+	}
+	return r
+}
+
+// forced lists the plans to force. A rebalance changes the signal, so it is last.
+func (g *Grid) forced(ctx context.Context, r client.JobRequest, packed bool) (all []client.JobRequest, err error) {
+	widths := g.Widths
+	if len(widths) == 0 {
+		nodes, err := g.Client.Nodes(ctx)
+		if err != nil {
+			return nil, err
+		}
+		up := len(slices.DeleteFunc(nodes, func(n client.Node) bool { return !n.Up }))
+		widths = slices.Compact([]int{up, max(1, up/2), max(1, up/4)})
+	}
+	for _, r.Placement = range GridPlans {
+		switch {
+		case !slices.Contains(g.Plans, r.Placement), r.Placement == plan.Rebalance && !packed:
+		case r.Placement == plan.Spread:
+			for _, width := range widths {
+				all = append(all, r)
+				all[len(all)-1].Width = width
+			}
+		default:
+			all = append(all, r)
+		}
+	}
+	return all, nil
+}
+
+// try repeats a request, unless its first job takes longer than a limit that is set.
+func (g *Grid) try(ctx context.Context, r client.JobRequest, sample *Sample, limit float64) (t Trial, err error) {
+	var seconds []float64
+	for range g.Repeats {
+		job, err := g.Client.Run(ctx, r, nil)
+		if err == nil {
+			err = sample.Check(ctx, g.Client, job)
+		}
+		if err != nil {
+			return t, err
+		}
+		name := fmt.Sprint(job.Placement, job.Nodes)
+		fmt.Fprintf(g.Log, "  %-9s %-11s %s, copy %s, %d tasks, %d redone: %.3f s (predicted %.3f);",
+			cmp.Or(r.Placement, plan.Auto), name, job.Method, job.SecondCopy, job.Tasks, job.TasksRedone, job.Seconds, job.PredictedSeconds)
+		for _, stage := range job.Stages {
+			fmt.Fprintf(g.Log, " %s %.3f (%.3f)", stage.Name, stage.Seconds, stage.PredictedSeconds)
+		}
+		fmt.Fprintln(g.Log)
+		if t.Plan == "" || rebalanced(job) {
+			t.Plan = name
+		}
+		t.Jobs, seconds = append(t.Jobs, job), append(seconds, job.Seconds)
+		if rebalanced(job) {
+			r.Placement, limit = "", 0
+		}
+		if limit > 0 && seconds[0] > limit {
+			break
+		}
+	}
+	t.Seconds = stat.Mean(seconds, nil)
+	return t, nil
+}
+
+// sample returns what a case's results must match. Making it also warms the cluster.
+func (g *Grid) sample(ctx context.Context, at Case, o Observation) (sample *Sample, err error) {
+	at.Layout = ""
+	if sample = g.samples[at]; sample != nil {
+		return sample, nil
+	}
+	input, err := o.Ingest(ctx, g.Client, nil)
+	if err != nil {
+		return nil, err
+	}
+	if r := at.request(input); r.Output == signal.Profile {
+		sample, err = g.profileSample(ctx, r)
+	} else {
+		sample, err = input.Sample(ctx, g.Client, r)
+	}
+	g.samples[at] = sample
+	return sample, errors.Join(err, input.Drop(context.WithoutCancel(ctx), g.Client))
+}
+
+// profileSample keeps a whole profile, made by transposes. The reference would
+// take longer than the grid, so here one method is checked by the other.
+func (g *Grid) profileSample(ctx context.Context, r client.JobRequest) (*Sample, error) {
+	r.Method = plan.Transpose
+	job, err := g.Client.Run(ctx, r, nil)
+	if err != nil {
+		return nil, err
+	}
+	info, err := g.Client.Info(ctx, versionOf(job.JobResult))
+	if err != nil {
+		return nil, err
+	}
+	box := info.Range(0, info.Samples)
+	data := make([]byte, info.BoxBytes(box))
+	if err := g.Client.Read(ctx, info.Signal, box, data); err != nil {
+		return nil, err
+	}
+	_, err = g.Client.Drop(ctx, versionOf(job.JobResult))
+	return &Sample{slices.Repeat([]client.Box{box}, windows), slices.Repeat([][]byte{data}, windows)}, err
+}
