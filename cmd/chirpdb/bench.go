@@ -34,6 +34,7 @@ type jobBench struct {
 	log2, sweep, packed, nDMs int
 	warmups, repeats          int
 	whole                     bool
+	wire, write               float64
 }
 
 func newBenchCommand() *cobra.Command {
@@ -73,6 +74,9 @@ func newBenchCommand() *cobra.Command {
 	f.Float64Var(&b.request.Period, "period", 0, "seconds to fold at")
 	f.IntVar(&b.nDMs, "dms", 1, "DMs in each job")
 	f.BoolVar(&b.whole, "verify", false, "compare every sample with the reference, not random patches")
+	f.Float64Var(&b.wire, "wire", 0, "one node's `MB/s` on the network, as bench/probe finds it, to print time over the floor")
+	f.Float64Var(&b.write, "write", 0, "one node's `MB/s` of synced writes, likewise")
+	cmd.MarkFlagsRequiredTogether("wire", "write")
 	f.IntVar(&b.warmups, "warmups", 1, "jobs before the timed ones")
 	f.IntVar(&b.repeats, "repeats", 3, "timed jobs")
 	return cmd
@@ -110,6 +114,9 @@ func (b *jobBench) run(ctx context.Context, c *client.Client) (err error) {
 	if b.repeats < 1 || b.warmups < 0 || b.nDMs < 1 || min(b.log2, b.sweep) < 0 || max(b.log2, b.sweep) > 40 {
 		return errs.Invalid.Errorf("--repeats and --dms must be at least 1, and --log2 and --sweep between 0 and 40")
 	}
+	if (b.wire != 0 || b.write != 0) && !(b.wire > 0 && b.write > 0) {
+		return errs.Invalid.Errorf("--wire and --write must be positive")
+	}
 	if b.Samples == 0 {
 		b.Samples = 1 << b.log2
 	}
@@ -134,10 +141,16 @@ func (b *jobBench) run(ctx context.Context, c *client.Client) (err error) {
 
 	var jobs []client.Job
 	var seconds []float64
+	var floor float64
 	for i := -b.warmups; i < b.repeats; i++ {
 		job, err := c.Run(ctx, b.request, nil)
 		if err != nil {
 			return err
+		}
+		if b.wire > 0 {
+			if floor, err = bench.Floor(ctx, c, job, b.wire, b.write); err != nil {
+				return err
+			}
 		}
 		worst, err := input.Check(ctx, c, job, b.whole)
 		if err != nil {
@@ -155,7 +168,10 @@ func (b *jobBench) run(ctx context.Context, c *client.Client) (err error) {
 		}
 	}
 	median := bench.Quantile(seconds, 0.5)
-	return report(map[string]any{"seed": b.Seed, "jobs": jobs, "seconds": median}, func(w io.Writer) {
+	return report(map[string]any{"seed": b.Seed, "jobs": jobs, "seconds": median, "floor_seconds": floor}, func(w io.Writer) {
+		if floor > 0 {
+			fmt.Fprintf(w, "%.2f times the floor of %.3f s, which is for a second copy that is sent\n", median/floor, floor)
+		}
 		fmt.Fprintf(w, "range %.3f to %.3f s, median %.3f s\n", bench.Quantile(seconds, 0), bench.Quantile(seconds, 1), median)
 	})
 }

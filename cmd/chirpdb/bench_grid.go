@@ -42,6 +42,9 @@ func init() {
 	f.StringSliceVar(&b.Plans, "plans", bench.GridPlans, "the plans to force")
 	f.IntSliceVar(&b.Widths, "widths", nil, "of forced spreads (default: all, half and a quarter of the nodes)")
 	f.IntVar(&b.Repeats, "repeats", 3, "jobs for each plan")
+	f.StringVar(&b.Hogs.Early, "hog", "", "a shell `command` that loads this machine from before each job is planned")
+	f.StringVar(&b.Hogs.Late, "late-hog", "", "a `command` that takes its place once the job is planned")
+	f.DurationVar(&b.Hogs.Delay, "late-by", 0, "or this long after")
 	f.BoolVar(&b.each, "each", false, "also print each job, with its stages' times and predictions")
 	benchCommand.AddCommand(cmd)
 }

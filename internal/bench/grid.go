@@ -47,6 +47,7 @@ type Grid struct {
 	Plans   []string // to force
 	Widths  []int    // of forced spreads; none means all, half and a quarter of the nodes
 	Repeats int
+	Hogs    Hogs
 	Log     io.Writer // gets a line for each job
 
 	seed    uint64
@@ -119,6 +120,11 @@ func (g *Grid) Run(ctx context.Context, at Case) (out Outcome, err error) {
 	if out.Chosen, err = g.try(ctx, at.request(input), sample, 0); err != nil {
 		return out, err
 	}
+	explained, err := g.Client.Explain(ctx, at.request(input))
+	if err != nil {
+		return out, err
+	}
+	fmt.Fprintln(g.Log, "  learnt:", explained.Rates)
 	if slices.ContainsFunc(out.Chosen.Jobs, rebalanced) {
 		if _, err := g.Client.Redistribute(ctx, client.RedistributeRequest{Signal: input.Name, Distribution: o.Distribution}); err != nil {
 			return out, err
@@ -179,7 +185,7 @@ func (g *Grid) forced(ctx context.Context, r client.JobRequest, packed bool) (al
 func (g *Grid) try(ctx context.Context, r client.JobRequest, sample *Sample, limit float64) (t Trial, err error) {
 	var seconds []float64
 	for range g.Repeats {
-		job, err := g.Client.Run(ctx, r, nil)
+		job, err := g.Hogs.run(ctx, g.Client, r)
 		if err == nil {
 			err = sample.Check(ctx, g.Client, job)
 		}

@@ -5,6 +5,8 @@
 // gathers the reports of many nodes for the planner.
 package load
 
+import "fmt"
+
 // Report is one node's state. Rates describe the node when nothing else runs
 // on it, and the shares say how much of that can be had now.
 type Report struct {
@@ -55,6 +57,11 @@ type Rates struct {
 	Wire   float64 `json:"wire"`  // bytes a second, each way
 	Read   float64 `json:"read"`  // bytes a second
 	Write  float64 `json:"write"` // synced bytes a second
+}
+
+func (r Rates) String() string {
+	return fmt.Sprintf("core speed %.2f; MB/s: %.0f handled by a core, %.0f wire, %.0f read, %.0f written",
+		r.Compute, r.Handle/1e6, r.Wire/1e6, r.Read/1e6, r.Write/1e6)
 }
 
 // Prior returns the rates assumed of a node that has finished no work: those

@@ -50,6 +50,7 @@ type cluster struct {
 	busy  float64   // the fraction of nodes that have other jobs
 
 	slowDisks []int // ids
+	typical   load.Rates
 }
 
 // withoutSiblings returns the reports with the load that the nodes of a pool put
@@ -74,10 +75,11 @@ func withoutSiblings(reports []load.Report) []load.Report {
 func newCluster(r Request) *cluster {
 	r.Nodes = withoutSiblings(r.Nodes)
 	c := &cluster{nodes: make([]node, len(r.Nodes)), index: make(map[int]int, len(r.Nodes))}
-	rate := func(of func(*load.Rates) float64) func(*load.Report) float64 {
+	rate := func(of func(*load.Rates) *float64) func(*load.Report) float64 {
 		prior := load.Prior()
-		own := func(p *load.Report) float64 { return cmp.Or(of(&p.Rates), of(&prior)) }
+		own := func(p *load.Report) float64 { return cmp.Or(*of(&p.Rates), *of(&prior)) }
 		typical := median(r.Nodes, own)
+		*of(&c.typical) = typical
 		return func(p *load.Report) float64 {
 			if v := own(p); v > typical*rateNoise || v < typical/rateNoise {
 				return v
@@ -91,11 +93,11 @@ func newCluster(r Request) *cluster {
 			return min(1, max(leastShare, trust*of(p)+(1-trust)*typical))
 		}
 	}
-	compute := rate(func(r *load.Rates) float64 { return r.Compute })
-	handle := rate(func(r *load.Rates) float64 { return r.Handle })
-	wire := rate(func(r *load.Rates) float64 { return r.Wire })
-	read := rate(func(r *load.Rates) float64 { return r.Read })
-	write := rate(func(r *load.Rates) float64 { return r.Write })
+	compute := rate(func(r *load.Rates) *float64 { return &r.Compute })
+	handle := rate(func(r *load.Rates) *float64 { return &r.Handle })
+	wire := rate(func(r *load.Rates) *float64 { return &r.Wire })
+	read := rate(func(r *load.Rates) *float64 { return &r.Read })
+	write := rate(func(r *load.Rates) *float64 { return &r.Write })
 	cpuShare := share(func(p *load.Report) float64 { return p.CPU })
 	diskShare := share(func(p *load.Report) float64 { return p.Disk })
 	wireShare := share(func(p *load.Report) float64 { return p.Network })

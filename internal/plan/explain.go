@@ -7,6 +7,8 @@ import (
 	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/kestrel-ridge/chirpdb/internal/load"
 )
 
 // Explanation shows the plans that were priced, and why one won.
@@ -25,6 +27,8 @@ type Explanation struct {
 	InputBytes   int64 `json:"input_bytes"`
 	Holders      int   `json:"holders"` // nodes with either copy of the input
 	ClusterNodes int   `json:"cluster_nodes"`
+	// Rates are the medians of those that the nodes have learnt.
+	Rates load.Rates `json:"rates"`
 }
 
 // Plan is one priced way to run the job. Its cost includes any move.
@@ -52,7 +56,7 @@ func (s *search) explain(choice Choice, input *layout, refused []Refusal) Explan
 	e := Explanation{
 		Method: choice.Method, Placement: choice.Placement, SecondCopy: SecondCopy(choice.Shape), Nodes: len(choice.Nodes),
 		PredictedSeconds: choice.Seconds, Stages: choice.Stages, Refused: refused,
-		InputBytes: int64(input.bytes), Holders: len(input.holders), ClusterNodes: len(s.nodes),
+		InputBytes: int64(input.bytes), Holders: len(input.holders), ClusterNodes: len(s.nodes), Rates: s.typical,
 	}
 	// Of the other way to make the second copy, the best plan is enough to show.
 	other := func(c candidate) bool { return c.shape.Twice != choice.Shape.Twice }
@@ -145,6 +149,7 @@ func size(bytes int64) string { return humanize.IBytes(uint64(max(0, bytes))) }
 func (e Explanation) Text() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "Input: %s on %d of %s\n", size(e.InputBytes), e.Holders, countNodes(e.ClusterNodes))
+	fmt.Fprintf(&b, "Nodes: %v\n", e.Rates)
 	fmt.Fprintf(&b, "Plan:  %s by %s on %s, %s, second copy %s\n", e.Placement, e.Method, countNodes(e.Nodes), seconds(e.PredictedSeconds), e.SecondCopy)
 	fmt.Fprintf(&b, "Why:   %s\n\n", e.Why)
 
