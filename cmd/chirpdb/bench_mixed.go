@@ -30,13 +30,9 @@ func init() {
 			if users < 1 || mixed.Workers < 1 || !(mixed.Load > 0) || len(mixed.Log2s) == 0 || slices.Min(mixed.Log2s) < 20 || slices.Max(mixed.Log2s) > 40 {
 				return errs.Invalid.Errorf("--users, --workers and --load must be positive, and each --log2 between 20 and 40")
 			}
-			for i := range users {
-				c, err := benchUser(ctx, admin, fmt.Sprint("bench-", i))
-				if err != nil {
-					return err
-				}
-				defer c.Close()
-				mixed.Users = append(mixed.Users, c)
+			var err error
+			if mixed.Users, err = benchUsers(ctx, admin, users); err != nil {
+				return err
 			}
 			result, err := mixed.Run(ctx)
 			if err != nil {
@@ -56,17 +52,27 @@ func init() {
 	benchCommand.AddCommand(cmd)
 }
 
-// benchUser returns a user's client, adding the user if need be.
-func benchUser(ctx context.Context, admin *client.Client, name string) (*client.Client, error) {
+// benchUsers returns the clients of n users, adding the users if need be. They
+// are closed when ctx ends.
+func benchUsers(ctx context.Context, admin *client.Client, n int) (clients []*client.Client, err error) {
 	dir, err := cluster.Open(global.cluster)
 	if err != nil {
 		return nil, err
 	}
-	err = dir.AddUser(api.Caller{Name: name}, func(a api.Account) error { return admin.AddUser(ctx, a) })
-	if err != nil && !errors.Is(err, errs.Exists) {
-		return nil, err
+	for i := range n {
+		name := fmt.Sprint("bench-", i)
+		err := dir.AddUser(api.Caller{Name: name}, func(a api.Account) error { return admin.AddUser(ctx, a) })
+		if err != nil && !errors.Is(err, errs.Exists) {
+			return nil, err
+		}
+		c, err := client.Open(dir.UserDir(name))
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(ctx, func() { c.Close() })
+		clients = append(clients, c)
 	}
-	return client.Open(dir.UserDir(name))
+	return clients, nil
 }
 
 func printMixed(w io.Writer, r bench.MixedResult) {
