@@ -8,8 +8,9 @@ LINT := .tools/golangci-lint
 RELEASE := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' cmd/chirpdb/version.go)
 PYTHON := $(or $(CHIRPDB_PYTHON),python3)
 
-# The packages whose goroutines share memory. The numerical ones are far too slow under the race detector.
-CONCURRENT := client $(addprefix internal/,catalog exchange job load member memory segment table tile user)
+# The packages whose goroutines share memory. The numerical ones are far too slow under the race detector, and
+# those whose tests run the binary would build it a second time, with cgo and no detector.
+CONCURRENT := $(addprefix internal/,catalog exchange job load member memory segment table tile user)
 
 # For builds that are thrown away. Libraries compile a third sooner unoptimised; our own code is built as usual.
 QUICK := -gcflags='all=-N -l -dwarf=false' -gcflags='./...=-dwarf=false'
