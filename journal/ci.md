@@ -19,7 +19,9 @@ CPU-seconds with an empty build cache, on 16 cores of a shared machine at a load
 | arm64 | 123 |
 
 That is 1,600 in all, or 13 minutes if two cores never idle, so there is little room. No whole run on two quiet cores had
-been timed when this was written.
+been timed when this was written. On two cores that others shared, a fresh clone with empty caches took 13 s to install,
+134 s to build and 478 s to pass `make test` (362 s of it the fault harness, then still beside the other tests), at about
+one core's worth of time. It was stopped there.
 
 What failed:
 
