@@ -97,11 +97,18 @@ func (b Box) Overlap(o Box) int64 {
 	if b.Stride != 0 {
 		b, o = o, b // walk the runs of a contiguous box, if there is one
 	}
-	var n int64
-	for from, to := range b.Clip(o.From, o.To).Runs() {
-		n += o.Index(to) - o.Index(from)
+	shared := func(part Box) (n int64) {
+		for from, to := range part.Runs() {
+			n += o.Index(to) - o.Index(from)
+		}
+		return n * int64(end-first)
 	}
-	return n * int64(end-first)
+	if b = b.Clip(o.From, o.To); b.Stride == 0 || b.Stride != o.Stride {
+		return shared(b)
+	}
+	// Stripes of one stride share the same in every period.
+	periods := (b.To - b.From) / b.Stride
+	return periods*shared(b.Clip(b.From, b.From+b.Stride)) + shared(b.Clip(b.From+periods*b.Stride, b.To))
 }
 
 // Copy copies the samples that both boxes select from src to dst. A sample is
