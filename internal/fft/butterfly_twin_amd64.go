@@ -76,6 +76,72 @@ func loadNextx16(p unsafe.Pointer, back int) (cxx16, unsafe.Pointer) {
 	return cxx16{*(*archsimd.Float32x16)(p), *(*archsimd.Float32x16)(unsafe.Add(p, half))}, p
 }
 
+// cxx8 is a vector of complex numbers: some lanes of a Vec.
+type cxx8 struct{ re, im archsimd.Float32x8 }
+
+// vectorBytesx8 returns the size of v. Taking a vector makes it a constant in the
+// compiler's copy of each kernel for each width.
+func vectorBytesx8(v archsimd.Float32x8) int { return v.Len() * 4 }
+
+// next returns the offset in a panel of the cxx8 after the one at i.
+func (x cxx8) next(i int) int {
+	i += vectorBytesx8(x.re)
+	return i + i&half
+}
+
+func loadx8(p unsafe.Pointer) cxx8 {
+	return cxx8{*(*archsimd.Float32x8)(p), *(*archsimd.Float32x8)(unsafe.Add(p, half))}
+}
+
+func (x cxx8) store(p unsafe.Pointer) {
+	*(*archsimd.Float32x8)(p), *(*archsimd.Float32x8)(unsafe.Add(p, half)) = x.re, x.im
+}
+
+func (x cxx8) add(y cxx8) cxx8 { return cxx8{x.re.Add(y.re), x.im.Add(y.im)} }
+
+func (x cxx8) addTo(p unsafe.Pointer) { x.add(loadx8(p)).store(p) }
+
+// both returns x + y and x - y.
+func (x cxx8) both(y cxx8) (sum, difference cxx8) {
+	return cxx8{x.re.Add(y.re), x.im.Add(y.im)}, cxx8{x.re.Sub(y.re), x.im.Sub(y.im)}
+}
+
+// bothTurned returns x - iy and x + iy.
+func (x cxx8) bothTurned(y cxx8) (minus, plus cxx8) {
+	return cxx8{x.re.Add(y.im), x.im.Sub(y.re)}, cxx8{x.re.Sub(y.im), x.im.Add(y.re)}
+}
+
+// scale returns x*k.
+func (x cxx8) scale(k archsimd.Float32x8) cxx8 { return cxx8{x.re.Mul(k), x.im.Mul(k)} }
+
+// scaleAdd returns x*k + y.
+func (x cxx8) scaleAdd(k archsimd.Float32x8, y cxx8) cxx8 {
+	return cxx8{x.re.MulAdd(k, y.re), x.im.MulAdd(k, y.im)}
+}
+
+// times returns x * (re + i im).
+func (x cxx8) times(re, im archsimd.Float32x8) cxx8 {
+	return cxx8{x.re.Mul(re).Sub(x.im.Mul(im)), x.re.MulAdd(im, x.im.Mul(re))}
+}
+
+// putx8 stores (re + i im) * w, or leaves out w if plain is set, and returns p. It takes
+// vectors rather than a cxx8 because the compiler then inlines three times as much.
+func putx8(p unsafe.Pointer, re, im archsimd.Float32x8, w *complex64, plain bool) unsafe.Pointer {
+	if !plain {
+		c, s := archsimd.BroadcastFloat32x8(real(*w)), archsimd.BroadcastFloat32x8(imag(*w))
+		re, im = re.Mul(c).Sub(im.Mul(s)), re.MulAdd(s, im.Mul(c))
+	}
+	*(*archsimd.Float32x8)(p), *(*archsimd.Float32x8)(unsafe.Add(p, half)) = re, im
+	return p
+}
+
+// loadNextx8 steps p back by some bytes, and loads from there. Kernels step by
+// subtracting, because the compiler spends three instructions on a sum of addresses.
+func loadNextx8(p unsafe.Pointer, back int) (cxx8, unsafe.Pointer) {
+	p = unsafe.Add(p, -back)
+	return cxx8{*(*archsimd.Float32x8)(p), *(*archsimd.Float32x8)(unsafe.Add(p, half))}, p
+}
+
 // These are the kernels of a pass. Only the forward butterfly is written out. An inverse one is the same with
 // outputs 1 to N-1 in reverse order.
 
@@ -204,6 +270,138 @@ func radix8x16(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer)
 			p = putx16(unsafe.Add(p, -out), y5.re, y5.im, &w[4], s.plain)
 			p = putx16(unsafe.Add(p, -out), y6.re, y6.im, &w[5], s.plain)
 			putx16(unsafe.Add(p, -out), y7.re, y7.im, &w[6], s.plain)
+		}
+	}
+}
+
+// These are the kernels of a pass. Only the forward butterfly is written out. An inverse one is the same with
+// outputs 1 to N-1 in reverse order.
+
+//go:norace
+//go:nocheckptr
+func radix2x8(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
+	in, back := s.in, s.back
+	for block := 0; block < bytes; block, twiddles = block+2*in, unsafe.Add(twiddles, s.eachSpan) {
+		for i := 0; i < in; i = (cxx8{}).next(i) {
+			p, w := unsafe.Add(base, block+i), (*[1]complex64)(unsafe.Add(twiddles, i>>vecShift*s.eachRow))
+			x0, q := loadx8(p), p
+			x1, _ := loadNextx8(q, back)
+			y0, y1 := x0.both(x1)
+			y0.store(p)
+			putx8(unsafe.Add(p, -s.first), y1.re, y1.im, &w[0], s.plain)
+		}
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func radix3x8(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
+	minusHalf, sin := archsimd.BroadcastFloat32x8(-0.5), archsimd.BroadcastFloat32x8(sin60)
+	in, back, out := s.in, s.back, s.out
+	for block := 0; block < bytes; block, twiddles = block+3*in, unsafe.Add(twiddles, s.eachSpan) {
+		for i := 0; i < in; i = (cxx8{}).next(i) {
+			p, w := unsafe.Add(base, block+i), (*[2]complex64)(unsafe.Add(twiddles, i>>vecShift*s.eachRow))
+			x0, q := loadx8(p), p
+			x1, q := loadNextx8(q, back)
+			x2, _ := loadNextx8(q, back)
+			sum, difference := x1.both(x2)
+			y0 := x0.add(sum)
+			y1, y2 := sum.scaleAdd(minusHalf, x0).bothTurned(difference.scale(sin))
+			y0.store(p)
+			p = putx8(unsafe.Add(p, -s.first), y1.re, y1.im, &w[0], s.plain)
+			putx8(unsafe.Add(p, -out), y2.re, y2.im, &w[1], s.plain)
+		}
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func radix4x8(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
+	in, back, out := s.in, s.back, s.out
+	for block := 0; block < bytes; block, twiddles = block+4*in, unsafe.Add(twiddles, s.eachSpan) {
+		for i := 0; i < in; i = (cxx8{}).next(i) {
+			p, w := unsafe.Add(base, block+i), (*[3]complex64)(unsafe.Add(twiddles, i>>vecShift*s.eachRow))
+			x0, q := loadx8(p), p
+			x1, q := loadNextx8(q, back)
+			x2, q := loadNextx8(q, back)
+			x3, _ := loadNextx8(q, back)
+			a0, a1 := x0.both(x2)
+			b0, b1 := x1.both(x3)
+			y0, y2 := a0.both(b0)
+			y1, y3 := a1.bothTurned(b1)
+			y0.store(p)
+			p = putx8(unsafe.Add(p, -s.first), y1.re, y1.im, &w[0], s.plain)
+			p = putx8(unsafe.Add(p, -out), y2.re, y2.im, &w[1], s.plain)
+			putx8(unsafe.Add(p, -out), y3.re, y3.im, &w[2], s.plain)
+		}
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func radix5x8(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
+	c1, c2 := archsimd.BroadcastFloat32x8(cos72), archsimd.BroadcastFloat32x8(cos144)
+	s1, s2, minusS1 := archsimd.BroadcastFloat32x8(sin72), archsimd.BroadcastFloat32x8(sin144), archsimd.BroadcastFloat32x8(-sin72)
+	in, back, out := s.in, s.back, s.out
+	for block := 0; block < bytes; block, twiddles = block+5*in, unsafe.Add(twiddles, s.eachSpan) {
+		for i := 0; i < in; i = (cxx8{}).next(i) {
+			p, w := unsafe.Add(base, block+i), (*[4]complex64)(unsafe.Add(twiddles, i>>vecShift*s.eachRow))
+			x0, q := loadx8(p), p
+			x1, q := loadNextx8(q, back)
+			x2, q := loadNextx8(q, back)
+			x3, q := loadNextx8(q, back)
+			x4, _ := loadNextx8(q, back)
+			a1, b1 := x1.both(x4)
+			a2, b2 := x2.both(x3)
+			y0 := x0.add(a1.add(a2))
+			y1, y4 := a1.scaleAdd(c1, a2.scaleAdd(c2, x0)).bothTurned(b1.scaleAdd(s1, b2.scale(s2)))
+			y2, y3 := a1.scaleAdd(c2, a2.scaleAdd(c1, x0)).bothTurned(b1.scaleAdd(s2, b2.scale(minusS1)))
+			y0.store(p)
+			p = putx8(unsafe.Add(p, -s.first), y1.re, y1.im, &w[0], s.plain)
+			p = putx8(unsafe.Add(p, -out), y2.re, y2.im, &w[1], s.plain)
+			p = putx8(unsafe.Add(p, -out), y3.re, y3.im, &w[2], s.plain)
+			putx8(unsafe.Add(p, -out), y4.re, y4.im, &w[3], s.plain)
+		}
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func radix8x8(base unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
+	root, minusRoot := archsimd.BroadcastFloat32x8(math.Sqrt2/2), archsimd.BroadcastFloat32x8(-math.Sqrt2/2)
+	in, back, out := s.in, s.back, s.out
+	for block := 0; block < bytes; block, twiddles = block+8*in, unsafe.Add(twiddles, s.eachSpan) {
+		for i := 0; i < in; i = (cxx8{}).next(i) {
+			p, w := unsafe.Add(base, block+i), (*[7]complex64)(unsafe.Add(twiddles, i>>vecShift*s.eachRow))
+			x0, q := loadx8(p), p
+			x1, q := loadNextx8(q, back)
+			x2, q := loadNextx8(q, back)
+			x3, q := loadNextx8(q, back)
+			x4, q := loadNextx8(q, back)
+			x5, q := loadNextx8(q, back)
+			x6, q := loadNextx8(q, back)
+			x7, _ := loadNextx8(q, back)
+			a0, b0 := x0.both(x4)
+			a1, b1 := x1.both(x5)
+			a2, b2 := x2.both(x6)
+			a3, b3 := x3.both(x7)
+			c0, c1 := a0.both(a2)
+			d0, d1 := a1.both(a3)
+			y0, y4 := c0.both(d0)
+			y2, y6 := c1.bothTurned(d1)
+			e0, e1 := b0.bothTurned(b2)
+			sum, difference := b1.both(b3)
+			f0, f1 := difference.bothTurned(sum)
+			y1, y5 := f0.scaleAdd(root, e0), f0.scaleAdd(minusRoot, e0)
+			y3, y7 := f1.scaleAdd(minusRoot, e1), f1.scaleAdd(root, e1)
+			y0.store(p)
+			p = putx8(unsafe.Add(p, -s.first), y1.re, y1.im, &w[0], s.plain)
+			p = putx8(unsafe.Add(p, -out), y2.re, y2.im, &w[1], s.plain)
+			p = putx8(unsafe.Add(p, -out), y3.re, y3.im, &w[2], s.plain)
+			p = putx8(unsafe.Add(p, -out), y4.re, y4.im, &w[3], s.plain)
+			p = putx8(unsafe.Add(p, -out), y5.re, y5.im, &w[4], s.plain)
+			p = putx8(unsafe.Add(p, -out), y6.re, y6.im, &w[5], s.plain)
+			putx8(unsafe.Add(p, -out), y7.re, y7.im, &w[6], s.plain)
 		}
 	}
 }

@@ -16,6 +16,8 @@ func init() {
 		butterflies[5], butterflies[8] = radix5x16, radix8x16
 	case 256:
 		shuffles = shuffler{unpackInt8x8, unpackComplexInt8x8, unpackComplex64x8, packx8, transposex8}
+		butterflies[2], butterflies[3], butterflies[4] = radix2x8, radix3x8, radix4x8
+		butterflies[5], butterflies[8] = radix5x8, radix8x8
 	}
 }
 

@@ -1,7 +1,7 @@
 // Command twin writes, for each *_simd.go file in the current directory, a copy
 // that builds without the simd package.
 //
-// It also writes a copy of the butterflies on the AVX-512 types of archsimd. Each
+// It also writes the butterflies on the AVX-512 and AVX2 types of archsimd. Each
 // method of a portable vector is an inlined wrapper that leaves a no-op behind,
 // and those are over a quarter of a butterfly's instructions.
 package main
@@ -57,10 +57,7 @@ import (
 )
 `
 
-var (
-	wideTypes = strings.NewReplacer("simd.Float32s", "archsimd.Float32x16", "simd.BroadcastFloat32s", "archsimd.BroadcastFloat32x16")
-	wideNames = regexp.MustCompile(`\b(cx|vectorBytes|load|loadNext|put|radix\d)\b`)
-)
+var wideNames = regexp.MustCompile(`\b(cx|vectorBytes|load|loadNext|put|radix\d)\b`)
 
 func wideTwin(dir string) ([]byte, error) {
 	text := wideHeader
@@ -70,7 +67,10 @@ func wideTwin(dir string) ([]byte, error) {
 			return nil, err
 		}
 		_, afterImports, _ := strings.Cut(string(source), "\n)\n")
-		text += wideNames.ReplaceAllString(wideTypes.Replace(afterImports), "${1}x16")
+		for _, lanes := range []string{"x16", "x8"} {
+			types := strings.NewReplacer("simd.Float32s", "archsimd.Float32"+lanes, "simd.BroadcastFloat32s", "archsimd.BroadcastFloat32"+lanes)
+			text += wideNames.ReplaceAllString(types.Replace(afterImports), "${1}"+lanes)
+		}
 	}
 	return format.Source([]byte(text))
 }
