@@ -20,10 +20,11 @@ const (
 // a virtual machine several times more than the device's own work does.
 type file struct {
 	*os.File
-	fd     int
-	end    int64 // bytes written
-	direct bool  // the descriptor's present mode
-	plain  bool  // direct I/O is refused here, or is pointless
+	fd       int
+	end      int64 // bytes written
+	direct   bool  // the descriptor's present mode
+	plain    bool  // direct I/O is refused here, or is pointless
+	inMemory bool
 }
 
 // newFile wraps a file, and reserves its blocks if it is to be written.
@@ -34,7 +35,7 @@ func newFile(f *os.File, size int64) File {
 	if size >= leastDirect && !inMemory {
 		_ = unix.Fallocate(fd, 0, 0, size) // the writes report any lack of room
 	}
-	return &file{File: f, fd: fd, plain: inMemory}
+	return &file{File: f, fd: fd, plain: inMemory, inMemory: inMemory}
 }
 
 func (f *file) Write(p []byte) (int, error) {
@@ -77,5 +78,7 @@ func (f *file) setDirect(direct bool) error {
 	f.direct = direct
 	return nil
 }
+
+func (f *file) InMemory() bool { return f.inMemory }
 
 func (f *file) Uncache() { _ = unix.Fadvise(f.fd, 0, 0, unix.FADV_DONTNEED) } // only advice

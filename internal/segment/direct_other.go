@@ -8,4 +8,6 @@ type file struct{ *os.File }
 
 func newFile(f *os.File, _ int64) File { return file{f} }
 
+func (file) InMemory() bool { return false }
+
 func (file) Uncache() {}

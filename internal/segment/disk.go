@@ -29,6 +29,8 @@ type File interface {
 	io.WriteCloser
 	io.ReaderAt
 	Sync() error
+	// InMemory reports whether there is no device, so that I/O is only copying.
+	InMemory() bool
 	// Uncache makes later reads come from the device.
 	Uncache()
 }

@@ -32,6 +32,15 @@ const (
 	chunkSize = 1 << 20
 )
 
+// chunkOf returns a file's unit of I/O. A device wants large requests. Where the
+// processor does the copying, it is quicker from chunks that stay in its cache.
+func chunkOf(f File) int64 {
+	if f.InMemory() {
+		return chunkSize / 4
+	}
+	return chunkSize
+}
+
 // Name identifies a file. A name is never used for different bytes.
 type Name struct {
 	Owner  uint64 // whoever wrote it
@@ -122,13 +131,14 @@ func (s *Segment) syncNames() error {
 // fill writes and syncs a file. It receives each chunk while the disk takes the
 // one before.
 func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, size int64, r io.Reader) error {
-	buffer := memory.Get(int(min(size, 2*chunkSize)))
+	chunk := chunkOf(f)
+	buffer := memory.Get(int(min(size, 2*chunk)))
 	defer buffer.Release()
 	written := make(chan error, 1) // holds an outcome whenever no write is under way
 	written <- nil
 	tail := make([]byte, 0, storedSize(size)-size)
-	for at := int64(0); at < size; at += chunkSize {
-		data := buffer.Bytes[at%(2*chunkSize):][:min(chunkSize, size-at)]
+	for at := int64(0); at < size; at += chunk {
+		data := buffer.Bytes[at%(2*chunk):][:min(chunk, size-at)]
 		_, err := io.ReadFull(r, data)
 		if err != nil {
 			err = errs.Unavailable.Errorf("receiving a file for segment %d: %w", s.ID, err)
@@ -182,7 +192,7 @@ func (s *Segment) Reread(ctx context.Context, c Class, name Name, size int64, w 
 }
 
 func (s *Segment) send(ctx context.Context, c Class, f File, name Name, size int64, spans []Span, w io.Writer) error {
-	buffer := memory.Get(int(min(size, chunkSize)))
+	buffer := memory.Get(int(min(size, chunkOf(f))))
 	defer buffer.Release()
 	var held Span // what the buffer holds
 	for i, span := range spans {
@@ -191,7 +201,7 @@ func (s *Segment) send(ctx context.Context, c Class, f File, name Name, size int
 		}
 		for at := span.From; at < span.To; at = held.To {
 			if at < held.From || at >= held.To {
-				held = window(at, spans[i:], size)
+				held = window(at, spans[i:], min(at-at%pageSize+chunkOf(f), size))
 				err := s.queue.do(ctx, c, func() error { return s.readFailed(name, load(buffer.Bytes, f, name, size, held)) })
 				if err != nil {
 					return err
@@ -206,10 +216,10 @@ func (s *Segment) send(ctx context.Context, c Class, f File, name Name, size int
 }
 
 // window returns the pages to read in one go, from the one that holds at for as
-// long as the spans need every page.
-func window(at int64, spans []Span, size int64) Span {
+// long as the spans need every page, but not past limit.
+func window(at int64, spans []Span, limit int64) Span {
 	from := at - at%pageSize
-	limit, to := min(from+chunkSize, size), from+pageSize
+	to := from + pageSize
 	for _, span := range spans {
 		if to >= limit || span.From >= to+pageSize {
 			break

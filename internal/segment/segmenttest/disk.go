@@ -139,5 +139,6 @@ func (f *file) Sync() error {
 	return f.disk.do("sync", func() error { f.synced = len(f.data); return nil })
 }
 
-func (f *file) Uncache()     {}
-func (f *file) Close() error { return nil }
+func (f *file) InMemory() bool { return false }
+func (f *file) Uncache()       {}
+func (f *file) Close() error   { return nil }
