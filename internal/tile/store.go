@@ -125,6 +125,16 @@ func (s *Store) Forget(run string) {
 	delete(s.mu.runs, run)
 }
 
+// lose removes a set whose file can't be read, so that the next to ask is told why.
+func (s *Store) lose(run string, task flow.Task, set *Set) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.mu.runs[run][task] == set {
+		s.remove(set)
+		delete(s.mu.runs[run], task)
+	}
+}
+
 // Resident returns the bytes of tiles in memory.
 func (s *Store) Resident() int64 {
 	s.mu.Lock()

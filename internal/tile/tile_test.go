@@ -102,3 +102,23 @@ func TestASpillFreesMemoryThoughReadersOverlap(t *testing.T) {
 		t.Errorf("%d bytes are held for a reader of the file", held)
 	}
 }
+
+func TestAnUnreadableSpillIsReportedLost(t *testing.T) {
+	nodes := exchangetest.New(t, 2)
+	store := NewStore([]string{t.TempDir()}, load.NewMonitor(load.Config{}))
+	store.Routes(nodes[1].Mux)
+	store.Open("run")
+	set, _ := NewSet([]int{1 << 20})
+	store.Put("run", flow.Task{}, set)
+	if _, err := store.Shrink(0); err != nil {
+		t.Fatal(err)
+	}
+	if err := set.file.Truncate(500_000); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []error{errs.Unavailable, errs.NotFound} {
+		if _, err := store.request(t.Context(), nodes[0].Peers, 1, query{Run: "run", Tasks: []int{0}}); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/exchange"
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/load"
 	"github.com/kestrel-ridge/chirpdb/internal/memory"
 )
@@ -37,27 +38,37 @@ func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
 		errs.Write(w, err)
 		return
 	}
-	tiles, err := s.get(q)
+	sets, files, err := s.pin(q)
 	if err != nil {
 		errs.Write(w, err)
 		return
 	}
-	defer tiles.Release()
+	defer s.unpin(sets, files)
 	total := 0
-	for _, tile := range tiles.Data {
-		total += framed(len(tile))
+	for _, set := range sets {
+		from, to := set.bounds(q.Tile)
+		total += framed(to - from)
 	}
 	defer s.monitor.Begin(load.Send)(int64(total))
 	w.Header().Set("Content-Length", strconv.Itoa(total))
 	out := writers.Get().(*bufio.Writer)
 	defer writers.Put(out)
-	out.Reset(w)
+	out.Reset(struct{ io.Writer }{w}) // so that spilled tiles go through this buffer, and need no other
 	// The first error sticks, and means that the caller has gone.
 	var padding [word]byte
-	for _, tile := range tiles.Data {
-		_, _ = out.Write(binary.LittleEndian.AppendUint64(out.AvailableBuffer(), uint64(len(tile))))
-		_, _ = out.Write(tile)
-		_, _ = out.Write(padding[:framed(len(tile))-word-len(tile)])
+	for i, set := range sets {
+		from, to := set.bounds(q.Tile)
+		size := to - from
+		_, _ = out.Write(binary.LittleEndian.AppendUint64(out.AvailableBuffer(), uint64(size)))
+		if files[i] == nil {
+			_, _ = out.Write(set.buffer.Bytes[from:to])
+		} else if _, err := io.CopyN(out, io.NewSectionReader(files[i], int64(from), int64(size)), int64(size)); err != nil {
+			if out.Flush() == nil { // the caller is there, so it was the file
+				s.lose(q.Run, flow.Task{Stage: q.Stage, Index: q.Tasks[i]}, set)
+			}
+			return
+		}
+		_, _ = out.Write(padding[:framed(size)-word-size])
 	}
 	_ = out.Flush()
 }
