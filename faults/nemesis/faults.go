@@ -35,6 +35,7 @@ var faults = map[string]func(*nemesis) error{
 	"partial":         (*nemesis).partial,
 
 	"wipe":        func(n *nemesis) error { n.fresh(); return n.reboot(n.rig.Wipe(n.victim)) },
+	"swap-disk":   func(n *nemesis) error { n.fresh(); return errors.Join(n.rig.Wipe(n.victim), n.rig.Boot(n.victim)) },
 	"roll-back":   (*nemesis).rollBack,
 	"amnesia":     (*nemesis).amnesia,
 	"rot":         (*nemesis).rot,

@@ -54,7 +54,7 @@ func TestPromisesHoldThroughEveryFault(t *testing.T) {
 // A run ends at the first loss, so the later rounds seldom happen.
 func TestBrokenBuildsAreCaught(t *testing.T) {
 	t.Parallel()
-	for defect, fault := range map[rig.Defect]string{rig.OneCopy: "wipe", rig.NoSync: "blackout", rig.EarlyPublish: "blackout"} {
+	for defect, fault := range map[rig.Defect]string{rig.OneCopy: "swap-disk", rig.NoSync: "blackout", rig.EarlyPublish: "blackout"} {
 		t.Run(string(defect), func(t *testing.T) {
 			found := run(t, defect, nemesis.Config{Nodes: 4, Faults: []string{fault}, Rounds: 30})
 			i := slices.IndexFunc(found, func(v history.Violation) bool { return v.Promise == history.Saved })
