@@ -65,7 +65,8 @@ The worst result used 36% of its tolerance. Only 125 jobs redid tasks, since mos
 
 The tests (a seeded run of every fault, beside the three broken builds) took 344 s pinned to two cores that other work also
 used, with 375 s of processor time. The one-copy build took 171 s of that, waiting for a job on lost rows to fail. It now
-gets a disk that is swapped at once.
+gets a disk that is swapped at once. Unpinned, the seeded run then took 125 s and the three builds 82 s. They have not been
+timed on two cores since.
 
 On 16 separate machines, `faults watch` ran for 230 s with 8 users, through power loss of one machine and of all, full,
 one-way and partial cuts, a pause, and a destroyed catalog member: 4,500 batches, 778 jobs, 4,655 reads and 642 moves.
