@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -157,11 +158,13 @@ func (d *driver) finish(ctx context.Context) {
 		if done := d.books.status().TasksDone; done > progress || stalled.IsZero() {
 			progress, stalled = done, time.Now()
 		}
+		asked := time.Now()
 		r, ok := d.reread(ctx)
 		if !ok {
 			return
 		}
-		d.record = r
+		// A job outlasts any outage of the catalog, so that wait is not counted.
+		d.record, stalled = r, stalled.Add(time.Since(asked))
 		switch kind := errs.From(err).Kind; {
 		case kind == errs.Corrupt && r.Run > 0 && r.Run < maxRuns:
 			d.dismiss()
@@ -197,7 +200,15 @@ func (d *driver) reread(ctx context.Context) (*record, bool) {
 	}
 }
 
+// try turns a panic into the job's failure. Otherwise the job would be handed
+// to one node after another, and stop each of them.
 func (d *driver) try(ctx context.Context, fresh bool) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("a driver panicked", "job", d.id, "cause", cause, "stack", string(debug.Stack()))
+			err = errs.Internal.Errorf("the job's driver panicked on node %d: %v", d.Peers.Self(), cause)
+		}
+	}()
 	if d.problem == nil {
 		if d.problem, err = worker.Attach(ctx, d.Store, d.record.Request.Args, d.record.Inputs); err != nil {
 			return err

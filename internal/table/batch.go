@@ -116,7 +116,9 @@ func (s *Store) PutBatch(ctx context.Context, caller api.Caller, b api.Batch, bo
 		return err
 	}
 	return withBuffer(ctx, s.batchRoom, whole.Size, func(data []byte) error {
-		if n, err := io.ReadFull(body, data); err != nil {
+		if n, err := io.ReadFull(body, data); errors.Is(err, errs.Unavailable) {
+			return err // the connection failed, and so the batch is worth sending again
+		} else if err != nil {
 			return errs.Invalid.Errorf("batch %d ended after %d of its %d bytes: send it again", b.Index, n, len(data))
 		}
 		if n, _ := io.ReadFull(body, make([]byte, 1)); n > 0 {

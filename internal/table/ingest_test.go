@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/iotest"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
@@ -72,6 +73,7 @@ func TestOpenIngestShowsItsPrefixAndResumes(t *testing.T) {
 	c.refused(errs.Denied, s.PutBatch(c.ctx, bob, one, nil))
 	c.refused(errs.Invalid, s.PutBatch(c.ctx, ann, one, bytes.NewReader(src.raw[:99])))
 	c.refused(errs.Invalid, s.PutBatch(c.ctx, ann, one, bytes.NewReader(src.raw)))
+	c.refused(errs.Unavailable, s.PutBatch(c.ctx, ann, one, iotest.ErrReader(errs.Unavailable.Errorf("timed out"))))
 
 	// Once an idle ingest's writer is released, the resent batches' files go.
 	c.commit(catalog.DeletePrefix(livePrefix))

@@ -1,8 +1,14 @@
 package job
 
 import (
+	"encoding/json"
+	"net/http"
 	"reflect"
+	"strings"
 	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
 
 // An appointment can arrive after its job has ended: from a new admitter whose
@@ -25,4 +31,16 @@ func TestALateDriverLeavesAFinishedJobAlone(t *testing.T) {
 		t.Errorf("the job ended as %+v, and is now %+v", ended, job)
 	}
 	c.verify(0, job)
+}
+
+func TestADriverThatPanicsFailsOnlyItsJob(t *testing.T) {
+	c := newCluster(t, 3, smallMemory)
+	c.on("/run", func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		_ = json.NewEncoder(w).Encode(worker.Outcome{Report: worker.Report{Stored: []worker.Stored{{Result: 99}}}})
+	})
+	if job := c.wait(0, c.submit(c.request()).ID); job.State != api.Failed || !strings.Contains(job.Error.Message, "panicked") {
+		t.Fatalf("the job is %s: %v", job.State, job.Error)
+	}
+	c.intercept.Store(nil)
+	c.verify(0, c.wait(0, c.submit(c.request()).ID))
 }
