@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -120,6 +121,10 @@ func removeCommand() *cobra.Command {
 
 func removeNode(ctx context.Context, dir *cluster.Cluster, c *client.Client, args []string) error {
 	n, err := nodeArg(dir, args[0])
+	// A restored catalog may list a node that the directory knows was removed.
+	if i := slices.IndexFunc(dir.Nodes, func(n cluster.Node) bool { return strconv.Itoa(n.ID) == args[0] }); i >= 0 {
+		n, err = dir.Nodes[i], nil
+	}
 	if err != nil {
 		return err
 	}

@@ -131,3 +131,13 @@ func TestDroppedFilesStayWhileNeeded(t *testing.T) {
 		return err
 	})
 }
+
+func TestAResultThatCouldNotBeReadBackIsRefused(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.commit(Register("job"))
+	r := c.result("job", "late", tiny(1), 0)
+	r.Meta.Start.Unix = 1 << 40
+	c.refused(errs.Invalid, second(c.publish("job", r)))
+	c.must(second(c.stores[0].List(c.ctx, api.ListRequest{})))
+}

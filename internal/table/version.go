@@ -123,6 +123,13 @@ func decodeVersion(e catalog.Entry) (*version, error) {
 	return &v, v.checkFormat()
 }
 
+// readsBack refuses a record that could be written but not read, such as one that starts
+// after the year 9999. It could never be dropped, and would stop every listing and repair.
+func (v *version) readsBack() error {
+	text, err := json.Marshal(v)
+	return cmp.Or(err, json.Unmarshal(text, new(version)))
+}
+
 func (v *version) checkFormat() error {
 	if v.Format != format {
 		return errs.Invalid.Errorf("%s is stored in format %d, and this program reads format %d: upgrade it", v.Ref(), v.Format, format)
@@ -253,7 +260,7 @@ func (s *Store) writeManifest(ctx context.Context, owner uint64, v *version, pie
 	v.Placement++
 	tally(&v.Signal, pieces)
 	text, err := json.Marshal(manifest{Version: *v, Pieces: pieces})
-	if err != nil {
+	if err := cmp.Or(err, v.readsBack()); err != nil {
 		return errs.Invalid.Errorf("describing %s: %w", v.Ref(), err)
 	}
 	name := newName(owner)
