@@ -95,12 +95,13 @@ func restoreCommand() *cobra.Command {
 		Short: "Put a backup in place of a stopped cluster's catalog",
 		Long: `Put a backup in place of a stopped cluster's catalog. Versions made since the backup are
 recovered from the segments; changes to users and jobs are forgotten.
-For a local cluster, name the cluster's directory. Otherwise run this on any one node's machine,
+For a local cluster, name the cluster's directory. Otherwise run this on the machine of the newest node,
 with the --dir and --data-dir that the node runs with, and start that node before the others.`,
 		Args: cobra.ExactArgs(1),
 	}
 	dirFlag(cmd.Flags())
 	dataDir := cmd.Flags().String("data-dir", "", "the node's data `directory`, if it has one")
+	users := cmd.Flags().StringSlice("users", nil, "the `names` whose credentials are still good, or '*' for all; needed if the backup has several")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		nodes, err := nodesToRestore(*dataDir)
 		if err != nil {
@@ -111,7 +112,7 @@ with the --dir and --data-dir that the node runs with, and start that node befor
 			return err
 		}
 		defer backup.Close()
-		info, err := node.RestoreCatalog(cmd.Context(), backup, nodes...)
+		info, err := node.RestoreCatalog(cmd.Context(), backup, *users, nodes...)
 		if err != nil {
 			return err
 		}

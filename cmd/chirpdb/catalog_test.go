@@ -30,7 +30,9 @@ func TestCatalogBackupOutlivesEveryMember(t *testing.T) {
 	run(true, "generate", "-o", "a.dada", "--samples", "65536", "--dm", "0.1")
 	run(true, "ingest", "kept", "a.dada")
 	before := run(true, "check", "kept", "--json")
+	eve := c.User("eve")
 	run(true, "catalog", "backup", "backup.gz")
+	run(true, "user", "remove", "eve")
 	run(true, "ingest", "later", "a.dada")
 	if err := c.User("ada").BackUpCatalog(t.Context(), func(io.Reader) error { return nil }); !errors.Is(err, errs.Denied) {
 		t.Errorf("a backup by an ordinary user: %v", err)
@@ -48,8 +50,16 @@ func TestCatalogBackupOutlivesEveryMember(t *testing.T) {
 	if out := run(false, "catalog", "restore", "a.dada"); !strings.Contains(out, "not a catalog backup") {
 		t.Errorf("a restore from a recording: %s", out)
 	}
-	run(true, "catalog", "restore", "backup.gz")
+	for _, users := range [][]string{nil, {"--users", "eve"}, {"--users", "admin,adam"}} {
+		if out := run(false, append([]string{"catalog", "restore", "backup.gz"}, users...)...); !strings.Contains(out, "users are admin,eve") {
+			t.Errorf("a restore with %q: %s", users, out)
+		}
+	}
+	run(true, "catalog", "restore", "backup.gz", "--users", "admin")
 	c.Restart()
+	if _, err := eve.Info(t.Context(), "kept"); !errors.Is(err, errs.Denied) {
+		t.Errorf("a user removed since the backup: %v", err)
+	}
 	if after := run(true, "check", "kept", "--json"); after != before {
 		t.Errorf("the signal was %s, and is %s", before, after)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
+	"github.com/kestrel-ridge/chirpdb/internal/user"
 )
 
 func (c Config) hostConfig() host.Config {
@@ -45,7 +46,8 @@ func (s *services) leaveIfRestored(ctx context.Context) error {
 }
 
 // RestoreCatalog restores a backup on the first of some stopped nodes, and tells the rest.
-func RestoreCatalog(ctx context.Context, backup io.Reader, nodes ...Config) (catalog.BackupInfo, error) {
+// users says whose accounts come back.
+func RestoreCatalog(ctx context.Context, backup io.Reader, users []string, nodes ...Config) (catalog.BackupInfo, error) {
 	for _, c := range nodes {
 		lock, err := cluster.Lock(c.Dir)
 		if err != nil {
@@ -53,8 +55,12 @@ func RestoreCatalog(ctx context.Context, backup io.Reader, nodes ...Config) (cat
 		}
 		defer lock.Close()
 	}
+	info, entries, err := catalog.ReadBackup(backup)
+	if err != nil {
+		return info, err
+	}
 	first := nodes[0].hostConfig()
-	info, err := host.Restore(ctx, first, nodes[0].Cluster, backup)
+	err = host.Restore(ctx, first, nodes[0].Cluster, info, user.Sift(entries, users))
 	for _, other := range nodes[1:] {
 		if err == nil {
 			err = host.Announce(first, other.hostConfig())

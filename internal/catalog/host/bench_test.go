@@ -144,7 +144,7 @@ func BenchmarkMillionKeys(b *testing.B) {
 	step("wiped member votes again", func() { c.kill(0); c.wipe(0); c.start(0); c.awaitWhole() })
 	c.kill(0, 1, 2)
 	c.wipe(0)
-	step("restore", func() { must(host.Restore(ctx, c.config(0), "", &backup)) })
+	step("restore", func() { check(c.restore("", &backup)) })
 }
 
 // BenchmarkBusyNode counts how often a node loses its claim in 20 s beside goroutines that never yield.

@@ -261,3 +261,11 @@ func (c *cluster) awaitLog(node int, text string) {
 func (c *cluster) identity(node, generation int) *trust.Identity {
 	return must(trust.NewIdentity(must(c.authority.IssueNode(node, generation)), c.authority.Cert, nil))
 }
+
+func (c *cluster) restore(cluster string, backup io.Reader) error {
+	info, entries, err := catalog.ReadBackup(backup)
+	if err != nil {
+		return err
+	}
+	return host.Restore(c.t.Context(), c.config(0), cluster, info, entries)
+}

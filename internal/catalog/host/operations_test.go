@@ -130,13 +130,13 @@ func TestRestore(t *testing.T) {
 		"cut short":       {"ours", sound[:len(sound)-20], errs.Corrupt},
 		"flipped bit":     {"ours", flipped, errs.Corrupt},
 	} {
-		_, err := host.Restore(ctx, c.config(0), bad.cluster, bytes.NewReader(bad.file))
+		err := c.restore(bad.cluster, bytes.NewReader(bad.file))
 		if left, _ := os.ReadDir(c.catalogDir(0)); !errors.Is(err, bad.kind) || len(left) > 0 {
 			t.Errorf("%s: got %v, and left %v", name, err, left)
 		}
 	}
 
-	must(host.Restore(ctx, c.config(0), "ours", &backup))
+	check(c.restore("ours", &backup))
 	c.start(0, 1, 2)
 	c.await("the new incarnation to spread", func() bool { return c.Roster().Incarnation > 0 && len(c.Roster().Seats) == 4 })
 	c.awaitWhole()

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"iter"
 	"os"
 	"time"
 
@@ -18,13 +18,9 @@ import (
 // Restore makes a stopped node the only seat of a new incarnation of the catalog, holding a
 // backup of this cluster. Once the node runs, the others learn of it, leave the catalog that
 // they knew, and take seats again. Nothing changes unless the whole backup is sound.
-func Restore(ctx context.Context, cfg Config, cluster string, backup io.Reader) (catalog.BackupInfo, error) {
-	info, entries, err := catalog.ReadBackup(backup)
-	if err != nil {
-		return info, err
-	}
+func Restore(ctx context.Context, cfg Config, cluster string, info catalog.BackupInfo, entries iter.Seq2[catalog.Entry, error]) error {
 	if info.Cluster != cluster {
-		return info, errs.Invalid.Errorf("the backup is of cluster %s, and this node belongs to cluster %s", info.Cluster, cluster)
+		return errs.Invalid.Errorf("the backup is of cluster %s, and this node belongs to cluster %s", info.Cluster, cluster)
 	}
 	// An incarnation must exceed all earlier ones, even those that this disk has forgotten: hence the clock.
 	r := Roster{
@@ -35,7 +31,7 @@ func Restore(ctx context.Context, cfg Config, cluster string, backup io.Reader) 
 	}
 	roster, err := json.Marshal(r)
 	if err != nil {
-		return info, err
+		return err
 	}
 	spec := cfg.spec(r)
 	err = replica.Build(ctx, spec, func(yield func(catalog.Entry, error) bool) {
@@ -48,9 +44,9 @@ func Restore(ctx context.Context, cfg Config, cluster string, backup io.Reader) 
 		member.Amend(entries, cfg.Nodes, cfg.Node)(yield)
 	})
 	if err != nil {
-		return info, errors.Join(err, os.RemoveAll(spec.Dir))
+		return errors.Join(err, os.RemoveAll(spec.Dir))
 	}
-	return info, writeRoster(cfg.Dir, r)
+	return writeRoster(cfg.Dir, r)
 }
 
 // Announce tells a stopped node of a restore made on another, so that it never serves the catalog that it knew.
