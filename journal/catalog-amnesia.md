@@ -28,8 +28,11 @@ Only the last was built. The others were dropped on the reasoning given.
 A confined member exchanges Raft messages only with peers whose logs, read from their files, reach the witnessed
 position. It can't win their votes, and any of them is safe to vote for. It needn't know whether it forgot or only lagged.
 
-Witnesses are four or six nodes, the members among them, so that two majorities share two nodes and one may forget. With
-three nodes there is no such margin: an empty disk is still caught, but a rolled-back one beside a laggard is not.
+Witnesses are four or six nodes, the members among them, so that two majorities share two nodes and one may forget. Three
+have no such margin, and at first a rolled-back disk beside a laggard lost commits there. Now a starting member needs enough
+answers to share two with every majority, whatever the number of witnesses. Of three that is all, so a three-node cluster
+that suffers a second failure waits for all its nodes. No rule can do better: the two that are up see the same in both
+histories. Refusing three nodes outright was the alternative, and would have served nobody better. Two are refused.
 
 ## What it costs
 
@@ -79,7 +82,6 @@ wiped member 5.2 to 8.4 s, and a restore 12 to 19 s. Serial commits at that size
 ## Not covered
 
 - A read can see a commit that has not yet been witnessed, or acknowledged. A rollback and a second failure within those
-  milliseconds could undo it.
+  milliseconds could undo it. If the committer dies just then, the steward witnesses it within a second.
 - Witnesses don't remember votes. A member rolled back during one election could vote twice in it.
-- While a witness is being added or dropped their number is odd, and the margin for a rollback is gone.
 - Rot in bbolt's own structure that silently drops a whole record passes the checksums.

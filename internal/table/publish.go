@@ -186,7 +186,11 @@ func (s *Store) prepare(ctx context.Context, owner uint64, r *Result, headEntry 
 	}
 	changes := []catalog.Op{catalog.PutJSON(headEntry.Key, h)}
 	if r.Keep > 0 {
-		l.Expires = l.Created.Add(r.Keep)
+		_, now, err := s.clocks(ctx)
+		if err != nil {
+			return 0, nil, err
+		}
+		l.Expires = now.UTC().Add(r.Keep)
 		changes = append(changes, catalog.Put(expiryKey(&l.version), nil))
 	}
 	if err := s.writeManifest(ctx, owner, &l.version, l.listed); err != nil {

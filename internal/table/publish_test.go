@@ -141,3 +141,21 @@ func TestAResultThatCouldNotBeReadBackIsRefused(t *testing.T) {
 	c.refused(errs.Invalid, second(c.publish("job", r)))
 	c.must(second(c.stores[0].List(c.ctx, api.ListRequest{})))
 }
+
+func TestOneWrongClockDropsNothingEarly(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
+		c, src := newCluster(t, 3), tiny(1)
+		c.stores[0].clock = func() time.Time { return time.Now().Add(skew) }
+		for node, name := range []string{"by0", "by1"} {
+			c.commit(Register(name))
+			r := c.result(name, name, src, 0)
+			r.Keep = time.Hour
+			c.must(second(c.stores[node].Publish(c.ctx, name, []Result{r}, nil, nil)))
+		}
+		for _, s := range c.stores {
+			c.must(s.tidy(c.ctx))
+		}
+		c.must(errors.Join(c.reads("by0", src), c.reads("by1", src)))
+	}
+}

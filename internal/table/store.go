@@ -67,6 +67,7 @@ type Config struct {
 type Store struct {
 	self     int
 	pace     time.Duration
+	clock    func() time.Time
 	catalog  *catalog.Catalog
 	members  *member.View
 	peers    *exchange.Peers
@@ -95,7 +96,7 @@ type Store struct {
 // New opens the node's segments. One whose disk doesn't work starts as failed.
 func New(c Config) (*Store, error) {
 	s := &Store{
-		self: c.Node, pace: cmp.Or(c.Pace, defaultPace), catalog: c.Catalog, members: c.Members, peers: c.Peers,
+		self: c.Node, pace: cmp.Or(c.Pace, defaultPace), clock: time.Now, catalog: c.Catalog, members: c.Members, peers: c.Peers,
 		segments: map[int]*segment.Segment{}, reads: newSpeeds(c.Node), writes: newSpeeds(c.Node),
 		batchRoom: semaphore.NewWeighted(bufferBudget), copyRoom: semaphore.NewWeighted(bufferBudget),
 		repairRate: rate.NewLimiter(repairBytesPerSecond, repairBytesPerSecond),
@@ -121,6 +122,7 @@ func (s *Store) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+recopyPath, exchange.JSON(s.recopyHere))
 	mux.Handle("POST "+mendPath, exchange.JSON(s.mend))
 	mux.Handle("POST "+manifestsPath, exchange.JSON(s.manifestsHere))
+	mux.Handle("POST "+clockPath, exchange.JSON(s.clockHere))
 }
 
 // Run does the node's background work until ctx ends.

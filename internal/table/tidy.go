@@ -14,7 +14,7 @@ import (
 
 // tidy is the janitor's round. Idle, it is four short reads.
 func (s *Store) tidy(ctx context.Context) error {
-	now := time.Now()
+	now := s.clock()
 	return errors.Join(
 		s.each(ctx, expiryPrefix, timeKey(expiryPrefix, now), s.expire),
 		s.each(ctx, dropPrefix, "", s.purge),
@@ -50,7 +50,11 @@ func (s *Store) each(ctx context.Context, prefix, end string, do func(context.Co
 }
 
 func (s *Store) expire(ctx context.Context, e catalog.Entry) error {
-	_, _, err := s.dropSome(ctx, api.Caller{Admin: true}, refIn(e.Key), 0)
+	now, _, err := s.clocks(ctx)
+	if err != nil || e.Key >= timeKey(expiryPrefix, now) {
+		return err
+	}
+	_, _, err = s.dropSome(ctx, api.Caller{Admin: true}, refIn(e.Key), 0)
 	return err
 }
 
