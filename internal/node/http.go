@@ -131,9 +131,9 @@ func (s *services) answer(w http.ResponseWriter, r *http.Request, peer trust.Pee
 	defer stop()
 	reply, err := h(c)
 	if err != nil && c.ctx.Err() != nil {
-		return context.Cause(c.ctx)
+		err = context.Cause(c.ctx)
 	}
-	if errors.Is(err, context.Canceled) { // not by this caller, so the node is stopping
+	if errors.Is(err, context.Canceled) { // if the caller is still there, the node is stopping
 		return errs.Unavailable.Errorf("node %d broke off the request: send it to another", s.ID)
 	}
 	if err != nil || reply == nil {
