@@ -54,5 +54,4 @@ refused, and `+` must be escaped.
 
 ## Not done
 
-A node's certificate can't be withdrawn, and the authorities can't be rotated. A removed node refuses to run, but
-whoever has its directory can still reach the catalog.
+The authorities can't be rotated. Nodes' certificates could not be withdrawn at first: see [assumptions.md](assumptions.md).

@@ -159,3 +159,15 @@ func TestOneWrongClockDropsNothingEarly(t *testing.T) {
 		c.must(errors.Join(c.reads("by0", src), c.reads("by1", src)))
 	}
 }
+
+func TestALonePieceThatIsLostCallsForANewRun(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), tiny(1)
+	c.commit(Register("job"))
+	box := src.meta.Range(0, src.meta.Samples)
+	p, err := c.stores[1].WritePiece(c.ctx, "job", box, src.plain(box), Hints{Alone: true})
+	c.must(err)
+	c.must(c.disks[p.Copies[0].Segment].Remove(p.Copies[0].File.String()))
+	_, _, err = c.stores[0].Pair(c.ctx, "job", []Piece{p})
+	c.refused(errs.Corrupt, err)
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
@@ -44,7 +45,14 @@ func (s *Store) Pair(ctx context.Context, owner string, lone []Piece) (paired []
 	}
 	made, failures := s.recopyAll(ctx, orders)
 	for k, order := range orders {
-		paired[at[order.From.Box]] = made[k]
+		if paired[at[order.From.Box]] = made[k]; failures[k] == nil {
+			continue
+		}
+		// A node that is away takes its reports with it, and its tasks are run again. One that
+		// has only lost the file would offer the same piece to every later try.
+		if found, err := s.survey(ctx, []Piece{order.From}, byName, everyNode); err == nil && found[0][0] == gone {
+			return nil, 0, errs.Corrupt.Errorf("the only copy of some rows was lost before they were committed: %w", failures[k])
+		}
 	}
 	return paired, copied, cmp.Or(failures...)
 }

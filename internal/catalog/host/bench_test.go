@@ -15,7 +15,6 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog/host"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
