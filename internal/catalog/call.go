@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -139,7 +140,7 @@ func (r *routes) hear() {
 	r.heard = time.Now()
 }
 
-// Heard returns when a member last answered. A node that has joined hears from one twice a second.
+// Heard returns when a member last answered. A node that has joined hears from one twice a second, less often by Slack.
 func (c *Catalog) Heard() time.Time {
 	c.routes.mu.Lock()
 	defer c.routes.mu.Unlock()
@@ -171,7 +172,7 @@ func call[T any](ctx context.Context, c *Catalog, try func(context.Context, *grp
 	answers := make(chan answer)
 	order, _ := c.routes.order()
 	troubles := map[Member]string{}
-	timer := time.NewTimer(hedgeAfter)
+	timer := time.NewTimer(c.hedge)
 	defer timer.Stop()
 
 	next, began := 0, time.Now()
@@ -181,7 +182,7 @@ func call[T any](ctx context.Context, c *Catalog, try func(context.Context, *grp
 			next = 0
 		}
 		to := order[next]
-		timer.Reset(max(hedgeAfter, time.Since(began)/2-hedgeAfter))
+		timer.Reset(max(c.hedge, time.Since(began)/2-c.hedge))
 		next++
 		troubles[to.Member] = cmp.Or(troubles[to.Member], "no answer")
 		go func() {
@@ -213,7 +214,11 @@ func call[T any](ctx context.Context, c *Catalog, try func(context.Context, *grp
 				timer.Reset(retryAfter)
 			}
 		case <-timer.C:
-			launch()
+			if c.repeats.Allow() {
+				launch()
+			} else {
+				timer.Reset(rand.N(c.hedge / 4))
+			}
 		case <-c.life.Done():
 			return none, errs.Unavailable.Errorf("node %d is shutting down", c.cfg.Node)
 		case <-race.Done():

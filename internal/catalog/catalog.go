@@ -12,6 +12,9 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 )
@@ -51,6 +54,8 @@ type Config struct {
 	// Node is the calling node. No two clients at a time may share a number.
 	Node    int
 	Members []Member
+	// Nodes is about how many nodes the cluster has.
+	Nodes int
 	// TLS is nil only in tests.
 	TLS *tls.Config
 	// Witness, if set, is told how far the log has come before a commit returns.
@@ -64,6 +69,10 @@ type Catalog struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
+	// hedge is hedgeAfter with the cluster's Slack.
+	hedge   time.Duration
+	repeats *rate.Limiter
+
 	routes routes
 	slots  slots
 	// pins outlasts a hiccup that costs the node its claims.
@@ -72,7 +81,11 @@ type Catalog struct {
 
 // New returns a client without waiting for the members to answer.
 func New(cfg Config) (*Catalog, error) {
-	c := &Catalog{cfg: cfg, pins: newSession(pinSeconds), claims: newSession(claimSeconds)}
+	slack := Slack(cfg.Nodes)
+	c := &Catalog{
+		cfg: cfg, hedge: hedgeAfter * time.Duration(slack), repeats: newRepeats(cfg.Nodes),
+		pins: newSession(pinSeconds), claims: newSession(claimSeconds * int64(slack)),
+	}
 	c.life, c.stop = context.WithCancel(context.Background())
 	c.slots.init(cfg.Node)
 	if err := c.SetMembers(cfg.Members); err != nil {

@@ -29,7 +29,7 @@ func (c *Catalog) seekLeader() {
 }
 
 func (c *Catalog) leads(to route) bool {
-	ctx, cancel := context.WithTimeout(c.life, hedgeAfter)
+	ctx, cancel := context.WithTimeout(c.life, c.hedge)
 	defer cancel()
 	status, err := pb.NewMaintenanceClient(to.conn).Status(ctx, &pb.StatusRequest{})
 	return err == nil && status.Leader == status.Header.MemberId

@@ -22,7 +22,7 @@ func (c *Catalog) keep(s *session) {
 			continue
 		}
 		// A node that can send but not hear would otherwise keep its claims, and do nothing with them.
-		if time.Since(c.Heard()) > claimSeconds*time.Second/2 && !c.hears(lifetime/2) {
+		if time.Since(c.Heard()) > time.Duration(c.claims.seconds)*time.Second/2 && !c.hears(lifetime/2) {
 			wait = retryAfter
 			continue
 		}
@@ -71,7 +71,7 @@ func (ln *line) renew(c *Catalog, l *lease) (alive bool, err error) {
 	if ln.stream == nil {
 		ctx, ln.hangUp = context.WithCancel(ctx)
 	}
-	defer time.AfterFunc(hedgeAfter, ln.hangUp).Stop()
+	defer time.AfterFunc(c.hedge, ln.hangUp).Stop()
 	if ln.stream == nil {
 		ln.to = order[0]
 		ln.stream, err = pb.NewLeaseClient(ln.to.conn).LeaseKeepAlive(ctx)

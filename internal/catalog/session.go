@@ -15,7 +15,7 @@ import (
 
 const (
 	// claimSeconds is how long a silent node keeps its claims, and so how soon it
-	// counts as down. A new catalog leader starts every node's time afresh.
+	// counts as down, before Slack. A new catalog leader starts every node's time afresh.
 	claimSeconds = 3
 	pinSeconds   = 20
 )

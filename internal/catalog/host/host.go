@@ -21,6 +21,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog/replica"
@@ -36,6 +37,11 @@ const (
 	logPath     = exchange.Prefix + "catalog/log"
 
 	founderFile = "founder"
+
+	// Past the first joinAtOnce, nodes that start together join joinEvery apart.
+	// Each join reads the whole registry, and is news to every other node.
+	joinAtOnce = 100
+	joinEvery  = 20 * time.Millisecond
 )
 
 // Config is a node's settings.
@@ -108,7 +114,9 @@ func Open(cfg Config) (*Host, error) {
 	h.roster.Store(&r)
 	id := cfg.Identity
 	id.Withdraw(r.Withdrawn.With(withdrawn(cfg.Nodes)))
-	h.catalog, err = catalog.New(catalog.Config{Node: cfg.Node, Members: r.members(), TLS: id.Client(trust.AnyNode), Witness: h.witness})
+	h.catalog, err = catalog.New(catalog.Config{
+		Node: cfg.Node, Nodes: len(cfg.Nodes), Members: r.members(), TLS: id.Client(trust.AnyNode), Witness: h.witness,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -150,6 +158,9 @@ func (h *Host) Catalog() *catalog.Catalog { return h.catalog }
 // Join waits for the catalog, registers the nodes if the cluster is new, and keeps
 // this node alive in the view until ctx ends.
 func (h *Host) Join(ctx context.Context) (*member.View, error) {
+	if !catalog.Pause(ctx, h.joinDelay()) {
+		return nil, ctx.Err()
+	}
 	var roster *catalog.Follower
 	err := member.Persist(ctx, "waiting for the catalog", func() (err error) {
 		if err := member.Seed(ctx, h.catalog, h.cfg.Nodes); err != nil {
@@ -173,6 +184,10 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	h.view.Store(view)
 	h.tasks.Go(func() { view.Lead(h.life, "catalog", h.steward) })
 	return view, nil
+}
+
+func (h *Host) joinDelay() time.Duration {
+	return time.Duration(max(0, h.cfg.Node-joinAtOnce)) * joinEvery
 }
 
 // Joined returns the incarnation that Join found.

@@ -183,8 +183,9 @@ func (h *Host) followRoster(ctx context.Context, f *catalog.Follower) {
 
 // askAround finds a catalog that moved while this node was away.
 func (h *Host) askAround(ctx context.Context) {
-	for catalog.Pause(ctx, lonelyAfter) {
-		if time.Since(h.catalog.Heard()) > lonelyAfter {
+	lonely := lonelyAfter * time.Duration(catalog.Slack(len(h.cfg.Nodes)))
+	for wait := h.joinDelay() + lonely; catalog.Pause(ctx, wait); wait = lonely {
+		if time.Since(h.catalog.Heard()) > lonely {
 			h.greetAll(ctx, h.Roster().nodes())
 		}
 	}

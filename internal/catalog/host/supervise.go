@@ -51,7 +51,7 @@ func (c Config) spec(r Roster) replica.Spec {
 	addr := c.Nodes[c.Node].CatalogAddr
 	return replica.Spec{
 		Credentials: c.credentials(), Dir: memberDir(c.Dir, r.Incarnation), Incarnation: r.Incarnation,
-		Listen: c.Listen, Addr: addr, Peers: []string{addr}, Withdrawn: r.Withdrawn,
+		Listen: c.Listen, Addr: addr, Peers: []string{addr}, Withdrawn: r.Withdrawn, Nodes: len(c.Nodes),
 	}
 }
 

@@ -129,6 +129,7 @@ func (spec Spec) settings() (config.ServerConfig, error) {
 	log := zap.New(zapcore.NewCore(zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig()), os.Stderr, zap.ErrorLevel))
 	cfg := Settings(spec.Dir, spec.Addr, peers, log.Named("catalog"))
 	cfg.NewCluster, cfg.InitialClusterToken = spec.Found, fmt.Sprint("chirpdb-", spec.Incarnation)
+	cfg.ElectionTicks *= catalog.Slack(spec.Nodes)
 	cfg.BootstrapDefragThresholdMegabytes = wasted >> 20
 	cfg.PeerTLSInfo = transport.TLSInfo{
 		CertFile: spec.CertFile, KeyFile: spec.KeyFile, TrustedCAFile: spec.CAFile, ServerName: trust.AnyNode,

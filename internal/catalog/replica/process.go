@@ -36,6 +36,8 @@ type Spec struct {
 	// Addr is where the others reach it. Peers, which includes Addr, matters only while Dir has no log.
 	Addr  string
 	Peers []string
+	// Nodes is about how many nodes the cluster has.
+	Nodes int
 	// Found starts a new catalog of Peers, instead of joining them.
 	Found bool
 	// Behind confines the member, until its log reaches Floor, to the peers given to Trust.

@@ -98,7 +98,7 @@ func Clients(s *etcdserver.EtcdServer, incarnation uint64) *grpc.Server {
 		mark.Incarnation = incarnation
 		return resp, grpc.SetTrailer(ctx, metadata.Pairs(catalog.MarkTrailer, mark.String()))
 	}
-	return v3rpc.Server(s, nil, intercept,
+	return v3rpc.Server(s, nil, intercept, grpc.ChainStreamInterceptor(batchWatches()),
 		grpc.StaticStreamWindowSize(catalog.Window), grpc.StaticConnWindowSize(catalog.Window),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))
 }
