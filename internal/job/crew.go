@@ -157,6 +157,7 @@ func (r *run) revise() {
 	request := r.record.Request
 	choice, err := plan.Revise(plan.Request{
 		Nodes: r.Picture.Cached(up), Pieces: r.pieces, Placement: request.Placement, Width: request.Width, Seed: r.choice.Shape.Seed,
+		Driver: r.Peers.Self(),
 	}, r.choice, kept)
 	if err != nil {
 		r.trouble, choice = err, r.choice

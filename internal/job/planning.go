@@ -51,7 +51,7 @@ func (s *Service) usesOf(ctx context.Context, ref signal.Ref) (u uses, err error
 func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Problem) plan.Request {
 	ask := plan.Request{
 		Method: r.Request.Method, Placement: r.Request.Placement, Width: r.Request.Width, Seed: rand.Uint64(),
-		SecondCopy: r.Request.SecondCopy, Pieces: pieces(problem),
+		SecondCopy: r.Request.SecondCopy, Pieces: pieces(problem), Driver: s.Peers.Self(),
 		Stages: func(method string, shape flow.Shape) ([]flow.Stage, error) {
 			program, err := problem.Program(method, shape)
 			if err != nil {

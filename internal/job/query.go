@@ -33,7 +33,7 @@ func (s *Service) Get(ctx context.Context, id string) (job api.Job, err error) {
 // Wait returns a job when it ends, or with its progress after maxWait.
 func (s *Service) Wait(ctx context.Context, id string, maxWait time.Duration) (api.Job, error) {
 	deadline := time.Now().Add(maxWait)
-	for pause := 2 * time.Millisecond; ; pause = min(pause*3/2, retryPause) {
+	for {
 		job, err := s.Get(ctx, id)
 		if err != nil || job.State.Ended() {
 			return job, err
@@ -45,6 +45,8 @@ func (s *Service) Wait(ctx context.Context, id string, maxWait time.Duration) (a
 		if job.State.Ended() {
 			return job, nil
 		}
+		// The longer a job has waited, the less often the catalog is asked about it.
+		pause := min(max(2*time.Millisecond, time.Since(job.Submitted)/8), retryPause)
 		if !time.Now().Before(deadline) || !catalog.Pause(ctx, pause) {
 			job.Seconds = time.Since(job.Submitted).Seconds()
 			return job, ctx.Err()

@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -17,7 +16,7 @@ const (
 	// are kept for next time.
 	deadline = 20 * time.Millisecond
 	// mostAsked bounds the cost of a picture on a large cluster. Up to half are
-	// holders of the input, and the rest are drawn at random.
+	// holders of the input, and the rest are the nearest on the ring of nodes.
 	mostAsked = 80
 	// unknownAge is the Age of the stand-in for a node that has never answered.
 	unknownAge = 3600
@@ -93,20 +92,24 @@ func (p *Picture) Take(ctx context.Context, up, holders []int) []Report {
 func (p *Picture) pick(up, holders []int) (asked []int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	self := p.peers.Self()
+	ring := 1 + slices.Max(append([]int{self}, up...))
 	claim := func(nodes []int, limit int) {
-		for _, k := range rand.Perm(len(nodes)) {
-			e := p.entry(nodes[k])
-			if len(asked) < limit && nodes[k] != p.peers.Self() && !e.asking && time.Since(e.at) > window {
-				e.asking, asked = true, append(asked, nodes[k])
+		for _, node := range nodes[:min(limit, len(nodes))] {
+			if e := p.entry(node); len(asked) < mostAsked && node != self && !e.asking && time.Since(e.at) > window {
+				e.asking, asked = true, append(asked, node)
 			}
 		}
 	}
-	isUp := make(map[int]bool, len(up))
-	for _, node := range up {
-		isUp[node] = true
+	nearest := slices.SortedFunc(slices.Values(up), func(a, b int) int {
+		return exchange.Apart(a, self, ring) - exchange.Apart(b, self, ring)
+	})
+	holds := make(map[int]bool, len(holders))
+	for _, node := range holders {
+		holds[node] = true
 	}
-	claim(slices.DeleteFunc(slices.Clone(holders), func(node int) bool { return !isUp[node] }), mostAsked/2)
-	claim(up, mostAsked)
+	claim(slices.DeleteFunc(slices.Clone(nearest), func(node int) bool { return !holds[node] }), mostAsked/2)
+	claim(nearest, mostAsked)
 	return asked
 }
 

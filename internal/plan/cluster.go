@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/load"
 )
 
@@ -48,6 +49,8 @@ type cluster struct {
 	index map[int]int
 	pools []float64 // processors in each set that several nodes share
 	busy  float64   // the fraction of nodes that have other jobs
+
+	driver int
 
 	slowDisks []int // ids
 	typical   load.Rates
@@ -107,6 +110,7 @@ func newCluster(r Request) *cluster {
 		c.index[r.Nodes[i].Node] = i
 		machines[r.Nodes[i].Machine] = true
 	}
+	c.driver = c.index[r.Driver]
 	oneMachine := len(machines) == 1 && !machines[0]
 	for _, job := range r.Admitted {
 		for _, id := range job.Nodes {
@@ -208,7 +212,12 @@ func (c *cluster) rank(seconds, moved, stored float64, in *layout, seed uint64) 
 		alone[i] = (seconds*n.compute+2*moved*n.handle)/n.cores + moved*n.wire + stored*n.write
 		alone[i] *= n.crowd(max(alone[i]/float64(len(c.nodes)), stageSeconds))
 		// Chance settles near ties, so that a shared picture makes no herd.
-		key[i] = alone[i] * (1 + 0.1*random.Float64() + 0.1*n.doubt) * (1 - 0.5*min(1, in.held[i]))
+		// Past the driver's neighbours distance does, so that connections are used again.
+		tie := 0.1 * random.Float64()
+		if apart := exchange.Apart(i, c.driver, len(c.nodes)); apart > exchange.Reach {
+			tie = 0.1 + 0.04*math.Log2(float64(apart)/exchange.Reach)
+		}
+		key[i] = alone[i] * (1 + tie + 0.1*n.doubt) * (1 - 0.5*min(1, in.held[i]))
 		order[i] = i
 	}
 	slices.SortFunc(order, func(a, b int) int { return cmp.Or(cmp.Compare(key[a], key[b]), a-b) })

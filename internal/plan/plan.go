@@ -52,6 +52,8 @@ type Request struct {
 	Width             int
 	SecondCopy        string // Sent or Computed, to force that
 
+	// Driver is the node that plans. Of equal nodes, its neighbours are chosen.
+	Driver int
 	// Seed becomes Shape.Seed, and sends jobs that are planned from the same
 	// picture to different nodes.
 	Seed uint64

@@ -93,11 +93,11 @@ func TestConcurrentJobsLandApart(t *testing.T) {
 		}
 		return n
 	}
-	r.Seed = 2
+	r.Seed, r.Driver = 2, 500
 	if n := shared(); n > len(first.Nodes)/2 {
 		t.Errorf("planned from one picture, two jobs share %d of %d nodes", n, len(first.Nodes))
 	}
-	r.Seed, r.Admitted = 1, []Admitted{{first.Nodes, first.Seconds}}
+	r.Seed, r.Driver, r.Admitted = 1, 0, []Admitted{{first.Nodes, first.Seconds}}
 	if n := shared(); n > 0 {
 		t.Errorf("a job shares %d nodes with one that it knew of", n)
 	}

@@ -13,6 +13,7 @@ type drawback int
 
 const (
 	inUse    drawback = 1 << iota // this node is writing to it already
+	stranger                      // outside the neighbourhood that takes this node's second copies
 	sluggish                      // slow, but still quicker than the trip that a twin is there to save
 	remote                        // a first copy could save a trip by staying here
 	slow
@@ -94,6 +95,10 @@ func (c *choice) unsuited(site Site) (d drawback) {
 		}
 	}
 	if c.role > 0 {
+		// It is across the ring, since a job's workers tend to be neighbours.
+		if n := len(c.roster.nodes); exchange.Apart(site.Node, c.self+n/2, n) > exchange.Reach {
+			d |= stranger
+		}
 		if c.packed[site.Node] {
 			d |= misplaced
 		}

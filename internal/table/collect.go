@@ -18,7 +18,7 @@ import (
 // How many owners a tick takes up: of those in recent doubt, and of those found
 // on the disks at the start.
 const (
-	doubtsPerTick  = 4096
+	doubtsPerTick  = 4000
 	backlogPerTick = 128
 )
 
@@ -76,18 +76,19 @@ func (s *Store) collect(ctx context.Context, owners []uint64) error {
 			}
 		}
 		if len(held) > 0 {
-			files, keys = append(files, held), append(keys, liveKey(owner))
+			files, keys = append(files, held), append(keys, liveKey(owner), usesOf(owner))
 		}
 	}
 	if len(files) == 0 {
 		return nil
 	}
-	entries, unread := s.catalog.GetMany(ctx, keys...)
+	// One call a tick: each job leaves files on many nodes, and all of them ask the one leader.
+	found, unread := s.catalog.ListMany(ctx, keys...)
 	failure := unread
 	for i, held := range files {
-		settled := unread == nil && entries[0].Rev == 0 && entries[i+1].Rev == 0
+		settled := unread == nil && len(found[0]) == 0 && len(found[2*i+1]) == 0
 		if settled {
-			err := s.sweep(ctx, held)
+			err := s.sweep(ctx, held, found[2*i+2])
 			if settled = err == nil; !errors.Is(err, errRaced) {
 				failure = cmp.Or(failure, err)
 			}
@@ -131,22 +132,23 @@ func accountedFor(held []Copy, uses []catalog.Entry) bool {
 	return balance == 0
 }
 
-// sweep deletes those of a dead owner's files that no version needs.
-func (s *Store) sweep(ctx context.Context, held []Copy) error {
-	uses, _, err := s.catalog.List(ctx, usesOf(held[0].File.Owner), catalog.ListOptions{})
-	if err != nil || len(uses) > 0 && accountedFor(held, uses) {
-		return err
-	}
-	needed, err := s.needed(ctx, held[0].File.Owner)
-	if err != nil {
-		return err
-	}
-	held = slices.DeleteFunc(held, func(c Copy) bool { return needed[c] != nil })
-	if len(held) == 0 {
-		return nil
-	}
-	if restored, err := s.catalog.Get(ctx, catalog.RestoredKey); err != nil || restored.Rev != 0 {
-		return cmp.Or(err, errRaced)
+// sweep deletes those of a dead owner's files that no version needs. Its uses
+// were read at a revision at which it was dead, and no restore was under way.
+func (s *Store) sweep(ctx context.Context, held []Copy, uses []catalog.Entry) error {
+	if len(uses) > 0 {
+		if accountedFor(held, uses) {
+			return nil
+		}
+		needed, err := s.needed(ctx, held[0].File.Owner)
+		if err != nil {
+			return err
+		}
+		if held = slices.DeleteFunc(held, func(c Copy) bool { return needed[c] != nil }); len(held) == 0 {
+			return nil
+		}
+		if restored, err := s.catalog.Get(ctx, catalog.RestoredKey); err != nil || restored.Rev != 0 {
+			return cmp.Or(err, errRaced)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, hung) // one disk must not hold up the others for ever
 	defer cancel()

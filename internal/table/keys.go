@@ -24,7 +24,8 @@ const (
 	expiryPrefix  = "table/expiry/"  // TIME/REF: to be dropped then
 	livePrefix    = "table/live/"    // OWNER: a writer that may yet publish files
 	usePrefix     = "table/use/"     // OWNER/REF: this version has files of that owner, with these digests
-	sweepPrefix   = "table/sweep/"   // TIME/RANDOM: owners some of whose files are now unused
+	unusedPrefix  = "table/unused/"  // TIME/RANDOM: owners some of whose files are now unused
+	sweepPrefix   = "table/sweep/"   // TIME/RANDOM: those of one tick together, which every node follows
 	hurtPrefix    = "table/hurt/"    // REF: known to lack a copy
 	auditPrefix   = "table/audit/"   // NODE: its files must be compared with the catalog
 	fullPrefix    = "table/full/"    // SEGMENT: its disk is full
@@ -64,8 +65,10 @@ func timeKey(prefix string, t time.Time) string {
 func expiryKey(v *version) string { return refKey(timeKey(expiryPrefix, v.Expires), v.Ref()) }
 
 // sweepNotice has every node look again at its files of some owners.
-func sweepNotice(owners []uint64) catalog.Op {
-	return catalog.PutJSON(timeKey(sweepPrefix, time.Now())+strconv.FormatUint(rand.Uint64(), 16), owners)
+func sweepNotice(owners []uint64) catalog.Op { return notice(unusedPrefix, owners) }
+
+func notice(prefix string, owners []uint64) catalog.Op {
+	return catalog.PutJSON(timeKey(prefix, time.Now())+strconv.FormatUint(rand.Uint64(), 16), owners)
 }
 
 func ownerID(owner string) uint64 { return xxh3.HashString(owner) }

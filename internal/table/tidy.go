@@ -12,12 +12,13 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 )
 
-// tidy is the janitor's round. Idle, it is four short reads.
+// tidy is the janitor's round. Idle, it is five short reads.
 func (s *Store) tidy(ctx context.Context) error {
 	now := s.clock()
 	return errors.Join(
 		s.each(ctx, expiryPrefix, timeKey(expiryPrefix, now), s.expire),
 		s.each(ctx, dropPrefix, "", s.purge),
+		s.announce(ctx),
 		s.each(ctx, livePrefix, "", s.releaseIdle),
 		s.each(ctx, sweepPrefix, timeKey(sweepPrefix, now.Add(-termPaces*s.pace)), func(ctx context.Context, e catalog.Entry) error {
 			return s.commit(ctx, nil, catalog.Delete(e.Key))
@@ -77,6 +78,25 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 		ops = append(ops, catalog.Delete(refKey(usesOf(owner), ref)))
 	}
 	return s.commit(ctx, []catalog.Cond{l.same, catalog.Empty(pinsOf(ref))}, ops...)
+}
+
+// announce gathers the notices since the last round into one. A notice that every
+// node follows costs the catalog a message to each, which no single drop is worth.
+func (s *Store) announce(ctx context.Context) error {
+	entries, _, err := s.catalog.List(ctx, unusedPrefix, catalog.ListOptions{Limit: catalog.MaxOps - 1})
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	var ops []catalog.Op
+	var all []uint64
+	for _, e := range entries {
+		var owners []uint64
+		_ = e.Decode(&owners) // the scrubber finds what an unreadable notice named
+		if ops, all = append(ops, catalog.Delete(e.Key)), append(all, owners...); len(all) > doubtsPerTick {
+			break
+		}
+	}
+	return s.commit(ctx, nil, append(ops, notice(sweepPrefix, all))...)
 }
 
 // releaseIdle ends a writer whose term is over. A wrong clock can only cost a
