@@ -17,6 +17,7 @@ type round struct {
 	queues map[int][]int
 	// These are rebuilt with queues. Backlogs hold the tasks that may be stolen.
 	advice   Advice
+	slots    int              // of the nodes that take tasks; never 0
 	backlogs map[int]*backlog // by node
 	claims   map[int]claim    // by idle task
 
@@ -46,7 +47,7 @@ func (s *Schedule) Offer(now time.Duration) (started []*Attempt) {
 	r.turn++
 	var free []int
 	for i := range s.order {
-		if node := s.order[(i+r.turn)%len(s.order)]; s.hasRoom(node) {
+		if node := s.order[(i+r.turn)%len(s.order)]; s.hasRoom(node) && !s.lags(r, node, now) {
 			free = append(free, node)
 		}
 	}
@@ -54,7 +55,7 @@ func (s *Schedule) Offer(now time.Duration) (started []*Attempt) {
 	for len(free) > 0 {
 		var served, unserved []int
 		offer := func(a *Attempt) {
-			if started = append(started, a); s.hasRoom(a.Node) {
+			if started = append(started, a); s.hasRoom(a.Node) && !s.lags(r, a.Node, now) {
 				served = append(served, a.Node)
 			}
 		}
@@ -120,6 +121,10 @@ func (s *Schedule) fillQueues(r *round) {
 	}
 	atData := s.graph.Stages[r.stage].AtData
 	chosen := slices.DeleteFunc(slices.Clone(s.order), func(node int) bool { return !s.workers[node].takesTasks() })
+	r.slots = 1
+	for _, node := range chosen {
+		r.slots += s.workers[node].slots
+	}
 	second := map[int][]int{}
 	for index := range s.tasks[r.stage] {
 		t := flow.Task{Stage: r.stage, Index: index}
