@@ -20,6 +20,7 @@ type counters struct {
 	allowed  []uint64          // the processors that this process may use
 	runnable float64           // threads on the whole machine, at this instant
 	ownCPU   float64
+	stolen   float64 // from the whole machine, by its host
 
 	diskBusy, diskWait float64 // means over the node's devices; wait counts each request
 	diskBytes, ownDisk float64
@@ -49,6 +50,7 @@ func readCounters(devices map[uint64]int64) (counters, error) {
 	for cpu, t := range stat.CPU {
 		c.busy[cpu] = t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal
 	}
+	c.stolen = stat.CPUTotal.Steal
 	c.runnable = max(0, float64(stat.ProcessesRunning)-1) // less the thread that asks
 	status, errStatus := self.NewStatus()
 	own, errOwn := self.Stat()
@@ -102,7 +104,9 @@ func cpuShare(from, to *counters, cores int, carrying float64) (share, own float
 	}
 	waiting := max(0, (from.runnable+to.runnable)/2-machine) * fullOfOurs / max(1, fullOnMachine)
 	foreign := max(0, 1-(to.ownCPU-from.ownCPU+carrying)/seconds/ours)
-	return min(1, float64(len(to.allowed))/(float64(cores)+foreign*(ours+waiting))), (1 - foreign) * (ours + waiting)
+	// A program that has just ended is still in the busy time, but not in the queue.
+	rivals := min(foreign*(ours+waiting), to.runnable+(to.stolen-from.stolen)/seconds)
+	return min(1, float64(len(to.allowed))/(float64(cores)+rivals)), (1 - foreign) * (ours + waiting)
 }
 
 // foreignCPU is the time that the node's processors spent outside its process.

@@ -26,6 +26,7 @@ func TestCPUShare(t *testing.T) {
 		"one rival a core":           {[4]float64{1, 1}, 0, 2, 2, 0.5},
 		"triple load":                {[4]float64{1, 1}, 0, 4, 2, 1.0 / 3},
 		"triple load while it works": {[4]float64{1, 1}, 2.0 / 3, 6, 2, 1.0 / 3},
+		"a rival that has ended":     {[4]float64{1, 1}, 0, 0, 2, 1},
 		"a rival on a spare core":    {[4]float64{1, 0}, 0, 1, 1, 1},
 	} {
 		from := counters{runnable: c.runnable}

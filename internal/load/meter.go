@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// A sample is taken after this much busy time, and only if enough bytes
-	// were in flight to show a rate rather than a latency.
+	// A sample is taken after this much busy time or this many bytes, and only if
+	// enough were in flight to show a rate rather than a latency.
+	plentyBytes = 32 << 20
 	sampleTime  = 100 * time.Millisecond
 	sampleBytes = 2 << 20
 	keptSamples = 12
@@ -49,7 +50,7 @@ func (m *meter) end(began, now time.Time, bytes int64, share float64) {
 	m.active--
 	m.bytes, m.count = m.bytes+bytes, m.count+1
 	m.ended += now.Sub(began)
-	if m.busy < sampleTime || m.ended <= 0 {
+	if m.busy < sampleTime && m.bytes < plentyBytes || m.busy <= 0 || m.ended <= 0 {
 		return
 	}
 	// Transfers straddle samples, so bytes over busy time would jump about.

@@ -67,7 +67,7 @@ func (r Rates) String() string {
 // Prior returns the rates assumed of a node that has finished no work: those
 // of a small rented machine.
 func Prior() Rates {
-	return Rates{Compute: 1, Handle: 1.5e9, Wire: 160 << 20, Read: 1e9, Write: 250e6}
+	return Rates{Compute: 1, Handle: 1.5e9, Wire: 160 << 20, Read: 2e9, Write: 1e9}
 }
 
 // DiskPass is the processor time of a byte through a file, over that of a byte

@@ -18,6 +18,9 @@ const (
 	// Staying is preferred by this much. A move loads links that others need,
 	// and a narrow gain rests on the least certain of the rates.
 	stayBonus = 0.02
+	// Leaving out a few of the input's holders must gain this much. Their load
+	// may be gone in a moment, and if not they just pull fewer tasks.
+	shunMargin = 0.08
 	// A rebalance must gain this much, because the uses that it counts on may
 	// never come.
 	rebalanceMargin = 0.1
@@ -287,6 +290,9 @@ func (s *search) bestCut(w way, plan layoutPlan, fallback cut) candidate {
 // jobs. On an idle cluster only time counts; on a full one, so does work.
 func (p *pricer) score(j *judged) float64 {
 	score := j.worst * (1 + widthPrice*math.Log2(float64(len(j.nodes))))
+	if holders := len(j.input.holders); len(j.nodes) < holders && 4*len(j.nodes) >= 3*holders {
+		score *= 1 + shunMargin
+	}
 	score += p.busy * p.busy * 8 * j.work / float64(len(p.nodes))
 	if j.overflow {
 		score *= 100

@@ -50,7 +50,8 @@ type cluster struct {
 	pools []float64 // processors in each set that several nodes share
 	busy  float64   // the fraction of nodes that have other jobs
 
-	driver int
+	driver     int
+	oneMachine bool
 
 	slowDisks []int // ids
 	typical   load.Rates
@@ -105,13 +106,17 @@ func newCluster(r Request) *cluster {
 	diskShare := share(func(p *load.Report) float64 { return p.Disk })
 	wireShare := share(func(p *load.Report) float64 { return p.Network })
 
-	machines := map[uint64]bool{}
+	machines := map[uint64]int{}
 	for i := range r.Nodes {
 		c.index[r.Nodes[i].Node] = i
-		machines[r.Nodes[i].Machine] = true
+		machines[r.Nodes[i].Machine]++
 	}
 	c.driver = c.index[r.Driver]
-	oneMachine := len(machines) == 1 && !machines[0]
+	// Nodes that have yet to report are taken to be where the others are.
+	delete(machines, 0)
+	for _, nodes := range machines {
+		c.oneMachine = len(machines) == 1 && nodes > 1
+	}
 	for _, job := range r.Admitted {
 		for _, id := range job.Nodes {
 			if i, up := c.index[id]; up {
@@ -131,7 +136,7 @@ func newCluster(r Request) *cluster {
 		if len(n.others) == 0 && p.Tasks > 0 && p.Age < 1 {
 			n.others = []float64{1} // a job that the caller has not heard of
 		}
-		if !oneMachine {
+		if !c.oneMachine {
 			n.wire = 1 / wire(p)
 			if len(n.others) == 0 { // or else the traffic is theirs, and counted as queue
 				n.wire /= wireShare(p, trust)
@@ -147,9 +152,10 @@ func newCluster(r Request) *cluster {
 }
 
 // findSlowDisks keeps second copies from the nodes that would take them far
-// more slowly than most. Those are always under half of the cluster.
+// more slowly than most, or spend half of their processors on them. Those
+// are always under half of the cluster.
 func (c *cluster) findSlowDisks() {
-	cost := func(n *node) float64 { return max(n.write, n.wire/2) }
+	cost := func(n *node) float64 { return max(n.write, n.wire/2, 2*(1+load.DiskPass)*n.handle/n.cores) }
 	limit := 1.8 * median(c.nodes, cost)
 	for i := range c.nodes {
 		if n := &c.nodes[i]; cost(n) > limit {

@@ -12,7 +12,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/load"
 )
 
 var (
@@ -50,7 +49,7 @@ func TestPackedJobNearsFloorAndBeatsNaive(t *testing.T) {
 	chosen := choose(t, r)
 	r.Placement = Naive
 	naive := choose(t, r)
-	floor := Floor(Bound{Transpose, 1 << 30, 2 << 30, 8 << 30, 75, 6, load.Prior().Wire, load.Prior().Write})
+	floor := Floor(Bound{Transpose, 1 << 30, 2 << 30, 8 << 30, 75, 6, modest.Wire, modest.Write})
 	if chosen.Seconds < 0.9*floor || chosen.Seconds > 1.5*floor || naive.Seconds < 5*chosen.Seconds || !slices.Equal(naive.Nodes, []int{0, 1, 2}) {
 		t.Errorf("floor %.2f s, chosen %.2f s, naive %.2f s on %v", floor, chosen.Seconds, naive.Seconds, naive.Nodes)
 	}

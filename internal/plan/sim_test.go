@@ -2,7 +2,6 @@ package plan
 
 import (
 	"flag"
-	"math"
 	"slices"
 	"time"
 
@@ -13,8 +12,8 @@ import (
 
 // This file runs a choice task by task, as a check on the planner's closed
 // forms. Every node has four resources, each shared equally by the demands on
-// it. The real scheduler gives out two tasks a core. It shares the planner's overhead constants,
-// so it tests the model's structure and not those.
+// it. The real scheduler gives out as many tasks as a worker takes. It shares the
+// planner's overhead constants, so it tests the model's structure and not those.
 
 const (
 	onCPU = iota
@@ -62,7 +61,7 @@ func simulate(c Choice, pieces []Piece, nodes []load.Report, revise func(Choice,
 	}
 	s.schedule = schedule.New(graph)
 	for _, n := range nodes {
-		s.schedule.Join(n.Node, 2*n.Cores, false, nil)
+		s.schedule.Join(n.Node, 2*n.Cores+2, false, nil)
 	}
 	var kept []map[int]int64
 	for k, st := range c.Stages {
@@ -93,6 +92,9 @@ func (s *sim) send(from, to int, bytes float64) []demand {
 		return nil
 	}
 	wire := func(node int) float64 {
+		if s.nodes[node].Machine != 0 {
+			return 0 // loopback
+		}
 		return (bytes + requestBytes) / s.nodes[node].Rates.Wire / s.nodes[node].Network
 	}
 	return []demand{
@@ -102,10 +104,21 @@ func (s *sim) send(from, to int, bytes float64) []demand {
 }
 
 func (s *sim) near(t flow.Task) []int {
-	if st := s.choice.Stages[t.Stage]; st.ReadBytes > 0 {
-		return s.pieces[t.Index*len(s.pieces)/st.Tasks].Nodes[:]
+	if s.choice.Stages[t.Stage].ReadBytes > 0 {
+		first, _ := s.reads(t)
+		return s.pieces[first].Nodes[:]
 	}
 	return nil
+}
+
+// reads returns the range of pieces that a task reads.
+func (s *sim) reads(t flow.Task) (first, end int) {
+	index, tasks := t.Index, s.choice.Stages[t.Stage].Tasks
+	if s.choice.Stages[t.Stage].Twins {
+		index, tasks = index/2, tasks/2
+	}
+	first = index * len(s.pieces) / tasks
+	return first, max(first+1, (index+1)*len(s.pieces)/tasks)
 }
 
 func (s *sim) needs(t flow.Task) []flow.Need {
@@ -116,12 +129,12 @@ func (s *sim) needs(t flow.Task) []flow.Need {
 }
 
 func (s *sim) task(a *schedule.Attempt) *simTask {
-	st, index, node := s.choice.Stages[a.Stage], a.Index, a.Node
+	st, node := s.choice.Stages[a.Stage], a.Node
 	part := func(total int64) float64 { return float64(total) / float64(st.Tasks) }
 	var get, put []demand
 	if st.ReadBytes > 0 {
-		first := index * len(s.pieces) / st.Tasks
-		pieces := s.pieces[first:max(first+1, (index+1)*len(s.pieces)/st.Tasks)]
+		first, end := s.reads(a.Task)
+		pieces := s.pieces[first:end]
 		for k, p := range pieces {
 			from, bytes := p.Nodes[(first+k)/3%2], part(st.ReadBytes)/float64(len(pieces))
 			if slices.Contains(p.Nodes[:], node) {
@@ -144,13 +157,17 @@ func (s *sim) task(a *schedule.Attempt) *simTask {
 		}
 	}
 	if bytes := part(st.StoreBytes); bytes > 0 {
-		other := node
+		holders, other := []int{node}, node
 		for other == node || slices.Contains(s.choice.SlowDisks, other) {
 			s.turns[node]++
 			other = (node + s.turns[node]) % len(s.nodes)
 		}
-		put = s.send(node, other, bytes)
-		for _, at := range []int{node, other} {
+		if st.Twins {
+			bytes *= 2
+		} else {
+			put, holders = s.send(node, other, bytes), append(holders, other)
+		}
+		for _, at := range holders {
 			put = append(put, s.disk(at, bytes+fileSeconds*s.nodes[at].Rates.Write, s.nodes[at].Rates.Write), s.cpu(at, 0, load.DiskPass*bytes))
 		}
 	}
@@ -158,7 +175,9 @@ func (s *sim) task(a *schedule.Attempt) *simTask {
 	return &simTask{attempt: a, steps: [][]demand{get, {compute}, put}}
 }
 
-func (s *sim) backlog(node int) int { return len(s.queues[node*resources+onOut]) }
+func (s *sim) backlog(node int) int {
+	return len(s.queues[node*resources+onOut]) + len(s.queues[node*resources+onDisk])
+}
 
 // advance starts a task's next step, and reports whether it had one.
 func (s *sim) advance(t *simTask) bool {
@@ -184,7 +203,7 @@ func (s *sim) stage(k int) {
 		for _, a := range s.schedule.Offer(clock()) {
 			s.advance(s.task(a))
 		}
-		step := math.Inf(1)
+		step := 0.025 // as often as a driver looks
 		for r, queue := range s.queues {
 			for _, d := range queue {
 				step = min(step, d.seconds/speed(r))

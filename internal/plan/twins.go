@@ -33,8 +33,10 @@ func (s *search) copyings(stages []flow.Stage) []bool {
 	if s.SecondCopy == Sent || s.SecondCopy == Computed {
 		return []bool{s.SecondCopy == Computed}
 	}
+	// On one machine there is no wire to spare. Twins would also hide that, since
+	// the price of a socket is not learnt from jobs that use none.
 	last := stages[len(stages)-1]
-	if s.Placement == Naive || last.StoreBytes <= last.ReadBytes+last.FetchBytes || !s.roundAlike() {
+	if s.Placement == Naive || s.oneMachine || last.StoreBytes <= last.ReadBytes+last.FetchBytes || !s.roundAlike() {
 		return []bool{false}
 	}
 	return []bool{false, true}

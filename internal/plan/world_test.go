@@ -9,13 +9,20 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/load"
 )
 
+// modest machines wait for their disks and links. Those of rented ones were
+// measured, and they are short of processors.
+var (
+	modest = load.Rates{Compute: 1, Handle: 1.5e9, Wire: 160 << 20, Read: 1e9, Write: 250e6}
+	rented = load.Rates{Compute: 0.44, Handle: 4.4e8, Wire: 1.8e8, Read: 2e9, Write: 2e9}
+)
+
 // machines returns the reports of n quiet two-core machines.
 func machines(n int) []load.Report {
 	reports := make([]load.Report, n)
 	for i := range reports {
 		reports[i] = load.Report{
 			Node: i, Cores: 2, CPU: 1, Disk: 1, Network: 1,
-			Usage: load.Usage{MemoryBudget: 5 << 30}, DiskFree: 1 << 40, Rates: load.Prior(),
+			Usage: load.Usage{MemoryBudget: 5 << 30}, DiskFree: 1 << 40, Rates: modest,
 		}
 	}
 	return reports
