@@ -80,10 +80,11 @@ func printMixed(w io.Writer, r bench.MixedResult) {
 	for i, load := range []string{"quiet", "loaded"} {
 		fmt.Fprintf(w, "read, %s\t%s\t\t\ningest, %s\t%s\t\t\n", load, r.Reads[i], load, r.Ingests[i])
 	}
+	fmt.Fprintf(w, "refusal\t%s\t\t\n", r.Refused)
 	worst := 0.0
 	for _, size := range r.Sizes {
 		worst = max(worst, size.Loaded.P95/size.Alone)
 		fmt.Fprintf(w, "job of 2^%d\t%s\t%.3f\t%.2f\n", size.Log2, size.Loaded, size.Alone, size.Loaded.P95/size.Alone)
 	}
-	fmt.Fprintf(w, "capacity %.2f jobs/s, done %.2f jobs/s, %d refused, worst p95 %.2f times alone\n", r.Capacity, r.Throughput, r.Refused, worst)
+	fmt.Fprintf(w, "capacity %.2f jobs/s, done %.2f jobs/s, %d refused, worst p95 %.2f times alone\n", r.Capacity, r.Throughput, r.Refused.Count, worst)
 }

@@ -46,7 +46,7 @@ type subject struct {
 type MixedResult struct {
 	Capacity   float64 `json:"capacity_jobs_per_second"`
 	Throughput float64 `json:"jobs_per_second"`
-	Refused    int64   `json:"refused"`
+	Refused    Latency `json:"refused"`
 	Sizes      []Size  `json:"sizes"`
 	// Each is quiet, then loaded.
 	Reads   [2]Latency `json:"reads"`
@@ -80,7 +80,8 @@ func (m *Mixed) Run(ctx context.Context) (result MixedResult, err error) {
 	fmt.Fprintf(m.Log, "%s: capacity is %.2f jobs a second; the mix begins\n", time.Now().Format(time.TimeOnly), result.Capacity)
 
 	began, loaded := time.Now(), make([]waits, len(m.Log2s))
-	var refused, done atomic.Int64
+	var refused waits
+	var done atomic.Int64
 	group, all := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		result.Reads[1], result.Ingests[1], err = m.traffic(all, began.Add(m.Duration))
@@ -88,10 +89,10 @@ func (m *Mixed) Run(ctx context.Context) (result MixedResult, err error) {
 	})
 	group.Go(func() error {
 		return arrivals(all, began.Add(m.Duration), time.Duration(float64(time.Second)/(m.Load*result.Capacity)), func() error {
-			s := m.pick()
+			s, asked := m.pick(), time.Now()
 			seconds, err := m.job(all, s)
 			if errors.Is(err, client.ErrOverloaded) {
-				refused.Add(1)
+				refused.add(time.Since(asked).Seconds())
 				return nil
 			}
 			loaded[s.size].add(seconds)
@@ -100,7 +101,7 @@ func (m *Mixed) Run(ctx context.Context) (result MixedResult, err error) {
 		})
 	})
 	err = group.Wait()
-	result.Refused, result.Throughput = refused.Load(), float64(done.Load())/time.Since(began).Seconds()
+	result.Refused, result.Throughput = refused.summary(), float64(done.Load())/time.Since(began).Seconds()
 	for i := range result.Sizes {
 		result.Sizes[i].Loaded = loaded[i].summary()
 	}
