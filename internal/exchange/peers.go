@@ -27,6 +27,11 @@ const idleTimeout = 5 * time.Minute
 
 // Peers makes calls to the other nodes, and to this one.
 type Peers struct {
+	// FirstContact is how many times the usual silence is borne from a peer that
+	// has never been heard from: a large network may take seconds to set up a
+	// path. Change it only before the first call.
+	FirstContact int
+
 	self    int
 	id      *trust.Identity
 	addr    func(node int) string
@@ -39,7 +44,7 @@ type Peers struct {
 // NewPeers returns node self's way to the others. addr gives a node's present
 // host:port, or "" if there is no such node.
 func NewPeers(self int, id *trust.Identity, addr func(node int) string) *Peers {
-	p := &Peers{self: self, id: id, addr: addr}
+	p := &Peers{FirstContact: 1, self: self, id: id, addr: addr}
 	p.closing, p.close = context.WithCancel(context.Background())
 	return p
 }

@@ -32,6 +32,8 @@ type peer struct {
 	heard     atomic.Bool
 	suspect   atomic.Bool
 	pings     atomic.Int32 // in flight
+	// credit is the ticks of silence that don't count. It belongs to watch.
+	credit int
 
 	mu struct {
 		sync.Mutex
@@ -46,7 +48,7 @@ type call struct {
 }
 
 func newPeer(from *Peers, node int) *peer {
-	to := &peer{from: from, node: node}
+	to := &peer{from: from, node: node, credit: (from.FirstContact - 1) * silentTicks}
 	to.mu.calls = map[*call]struct{}{}
 	config := from.id.Client(trust.NodeName(node))
 	to.transport = &http.Transport{
@@ -96,8 +98,10 @@ func (to *peer) watch() {
 	for silent := 0; to.from.closing.Err() == nil; {
 		time.Sleep(tick)
 		if to.heard.Swap(false) {
-			silent = 0
+			silent, to.credit = 0, 0
 			to.suspect.Store(false)
+		} else if to.credit > 0 && !to.suspect.Load() {
+			to.credit--
 		} else {
 			silent++
 		}

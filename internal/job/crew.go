@@ -21,6 +21,10 @@ const (
 	// dueFactor sets how far a small job may overtake a large one on a node: a
 	// job is due this many times its predicted length after it starts.
 	dueFactor = 2
+	// mostCanvassed is the largest cluster on which a new driver asks every node
+	// what it holds. On a larger one the handshakes would silence the driver, and
+	// then its successor, so work that was done outside the plan is done again.
+	mostCanvassed = 128
 )
 
 // crew is which nodes work on a run.
@@ -46,8 +50,10 @@ func (r *run) muster() error {
 		needed = slices.Concat(needed, holders(r.pieces))
 	}
 	held := map[int][]worker.Report{}
-	for _, node := range r.up() {
-		if need := slices.Contains(needed, node); need || r.resumed {
+	up := r.up()
+	for _, node := range up {
+		_, enlisted := r.enlist.Load(node)
+		if need := slices.Contains(needed, node); need || r.resumed && (enlisted || len(up) <= mostCanvassed) {
 			r.join(node, !need, held)
 		}
 	}

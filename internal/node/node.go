@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog/host"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
@@ -158,14 +159,15 @@ func addrsOf(a cluster.Address) member.Addrs {
 func (n *node) work(ctx context.Context) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	s := &services{Config: n.Config, host: n.host, routes: http.NewServeMux(), readRoom: semaphore.NewWeighted(readMemory)}
-	catalog := n.host.Catalog()
+	cat := n.host.Catalog()
 	if s.members, err = n.host.Join(ctx); err != nil {
 		return err
 	}
 	s.peers = exchange.NewPeers(n.ID, n.Identity, s.members.Addr)
+	s.peers.FirstContact = catalog.Slack(len(n.Nodes))
 	defer s.peers.Close()
 	err = member.Persist(ctx, "reading the users", func() (err error) {
-		s.users, err = user.New(ctx, catalog, n.FirstUser)
+		s.users, err = user.New(ctx, cat, n.FirstUser)
 		return err
 	})
 	if err != nil {
@@ -174,7 +176,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	dirs := n.segmentDirs()
 	const ticksToRepair = 30
 	s.store, err = table.New(table.Config{
-		Node: n.ID, Dirs: dirs, Catalog: catalog, Members: s.members, Peers: s.peers, Pace: n.RepairAfter / ticksToRepair,
+		Node: n.ID, Dirs: dirs, Catalog: cat, Members: s.members, Peers: s.peers, Pace: n.RepairAfter / ticksToRepair,
 	})
 	if err != nil {
 		return err
@@ -183,7 +185,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels()})
 	picture := load.NewPicture(s.monitor, s.peers)
 	s.jobs = job.New(job.Config{
-		Catalog: catalog, Members: s.members, Peers: s.peers, Store: s.store, Monitor: s.monitor, Picture: picture,
+		Catalog: cat, Members: s.members, Peers: s.peers, Store: s.store, Monitor: s.monitor, Picture: picture,
 		Memory: n.Memory, SpillDirs: disks,
 	})
 	s.metrics = newMetrics(s)

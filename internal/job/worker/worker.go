@@ -64,6 +64,7 @@ type run struct {
 	// Guarded by the worker's lock.
 	epoch, driver int
 	done          map[flow.Task]Report
+	heard         time.Time // from its driver
 }
 
 func (r Run) String() string { return fmt.Sprintf("%s/%d", r.Job, r.Number) }
@@ -96,7 +97,12 @@ func (w *Worker) Routes(mux *http.ServeMux) {
 func (w *Worker) Run(ctx context.Context) {
 	for catalog.Pause(ctx, sweepEvery) {
 		w.mu.Lock()
-		ids := slices.Collect(maps.Keys(w.mu.runs))
+		var ids []Run
+		for id, r := range w.mu.runs {
+			if time.Since(r.heard) > sweepEvery { // or every worker of every job would ask the catalog
+				ids = append(ids, id)
+			}
+		}
 		w.mu.Unlock()
 		for _, id := range ids {
 			if current, err := w.Current(ctx, id); err == nil && !current {
@@ -141,7 +147,7 @@ func (w *Worker) open(ctx context.Context, j Join) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &run{Run: j.Run, problem: problem, program: program, stages: program.Stages(), due: j.Due, done: map[flow.Task]Report{}}
+	r := &run{Run: j.Run, problem: problem, program: program, stages: program.Stages(), due: j.Due, heard: time.Now(), done: map[flow.Task]Report{}}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.mu.runs[j.Run] == nil {
@@ -162,6 +168,7 @@ func (w *Worker) find(id Run, epoch int) (*run, error) {
 	if epoch < r.epoch {
 		return nil, errs.Conflict.Errorf("job %s has a new driver", id.Job)
 	}
+	r.heard = time.Now()
 	return r, nil
 }
 
