@@ -34,6 +34,15 @@ func (s *Service) Get(ctx context.Context, id string) (job api.Job, err error) {
 func (s *Service) Wait(ctx context.Context, id string, maxWait time.Duration) (api.Job, error) {
 	deadline := time.Now().Add(maxWait)
 	for {
+		// Most clients wait at their job's driver, which need not ask the catalog.
+		if live, err := s.progress(ctx, inquiry{ID: id, Wait: time.Until(deadline)}); err == nil && maxWait > 0 {
+			if live.Job.State.Ended() {
+				return live.Job, nil
+			} else if s.driverOf(id) != nil {
+				live.Job.Seconds = time.Since(live.Job.Submitted).Seconds()
+				return live.Job, ctx.Err()
+			}
+		}
 		job, err := s.Get(ctx, id)
 		if err != nil || job.State.Ended() {
 			return job, err

@@ -131,7 +131,10 @@ func (s *Store) Run(ctx context.Context) error {
 	tasks.Go(func() { s.every(ctx, "releasing pins", s.releasePins) })
 	tasks.Go(func() { s.every(ctx, "watching disks", (&diskWatch{Store: s, audit: true}).step) })
 	tasks.Go(func() { s.every(ctx, "reporting damage", s.reportDamage) })
-	tasks.Go(func() { s.every(ctx, "collecting files", (&collector{Store: s}).step) })
+	tasks.Go(func() {
+		// Every busy node asks the catalog at each step, so on a large cluster they are rarer.
+		s.repeat(ctx, s.pace*time.Duration(catalog.Slack(len(s.members.Nodes()))), "collecting files", (&collector{Store: s}).step)
+	})
 	tasks.Go(func() { s.scrub(ctx) })
 	s.members.Lead(ctx, "table", func(ctx context.Context, _ catalog.Cond) {
 		var duties sync.WaitGroup
@@ -145,7 +148,11 @@ func (s *Store) Run(ctx context.Context) error {
 
 // every runs step at each tick. An error that repeats is logged once.
 func (s *Store) every(ctx context.Context, what string, step func(context.Context) error) {
-	for failing := false; ctx.Err() == nil; catalog.Pause(ctx, s.pace) {
+	s.repeat(ctx, s.pace, what, step)
+}
+
+func (s *Store) repeat(ctx context.Context, gap time.Duration, what string, step func(context.Context) error) {
+	for failing := false; ctx.Err() == nil; catalog.Pause(ctx, gap) {
 		err := step(ctx)
 		if err != nil && !failing && ctx.Err() == nil {
 			slog.Warn("background work failed and will be retried", "node", s.self, "work", what, "error", err)
