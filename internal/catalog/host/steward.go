@@ -12,8 +12,9 @@ import (
 
 const (
 	// lostAfter is how long a seat's node may be down before another takes its place. It outlasts a reboot.
-	lostAfter   = 10 * time.Minute
-	stewardTick = time.Second
+	lostAfter     = 10 * time.Minute
+	stewardTick   = time.Second
+	callBackAfter = 20 * time.Second
 )
 
 // steward runs on one node at a time. It moves seats off nodes that are leaving or
@@ -38,9 +39,11 @@ func (h *Host) steward(ctx context.Context, fence catalog.Cond) {
 // callBack gives the roster to nodes that are down, in case they only cannot find the catalog.
 func (h *Host) callBack(ctx context.Context, view *member.View) {
 	for {
+		// The nodes of a large cluster take a while to join, and calling each would be most of this node's work.
+		grace := time.Duration(catalog.Slack(len(view.Nodes()))-1) * callBackAfter
 		var absent []int
 		for _, n := range view.Nodes() {
-			if n.State != member.Removed && !view.Live(n.ID) {
+			if n.State != member.Removed && !view.Live(n.ID) && time.Since(view.DownSince(n.ID)) >= grace {
 				absent = append(absent, n.ID)
 			}
 		}
