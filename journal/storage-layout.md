@@ -30,7 +30,8 @@ was a poor one: it grew the file with each write and did nothing while the devic
 With the last variant, 2^30 samples on those 16 machines went from 6.1-7.7 s to 4.6-4.8 s by blocks. By transposes they
 went from 11.5 s to 8.8 s, and the last stage from 7.1-7.4 s to 5.3-5.5 s, though that build also changed how many
 holders a task asks at once. Chunks of 2 and 4 MiB gained at most 16% for one writer here and were slower for eight on
-tmpfs, so 1 MiB stays. Transfers under 128 KiB, and the checksums, still go through the cache, which avoids padding the
+tmpfs, so 1 MiB stays (on tmpfs it is now 256 KiB: see one-machine-speed.md).
+Transfers under 128 KiB, and the checksums, still go through the cache, which avoids padding the
 format. The price is that a popular input is read from the device by every job.
 
 A file needs two syncs, its own and its directory's. The directory's now starts as soon as the name exists and is shared
