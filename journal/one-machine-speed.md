@@ -31,7 +31,9 @@ on different cores, which may have cost it something.
 | v0.1.0, `blocks`, 2^28, alternating with the first rows | 1.40 1.44, 1.19 1.23, 1.24 1.23 | | | |
 | v0.1.0, `transpose`, likewise | 2.00 2.14, 1.65 1.71, 1.78 1.66 | | | |
 
-The bad plan: at that commit the planner computed the second copy, which on one machine is slower than v0.1.0. It no longer does.
+The bad plan: at that commit the planner computed the second copy, which on one machine is slower than v0.1.0. It no longer does,
+but these rows have not been timed again. On two other quiet machines, with the copy sent, blocks at 2^28 took 1.11 to 1.43 s
+against the peer's 1.78 to 1.89 s on the first (about 1.45 times), and the smaller chunks then saved a tenth on the second.
 
 Eight DMs to filterbanks (`chirpdb dedisperse s --dm ... --output filterbank --channels 1024 --average 64`, 2^28, DMs 2.08
 to 2.31) took 3.23, 3.76 and 3.46 s, and one DM 0.81, 0.89 and 0.87 s. That is 0.50 of eight jobs: on the target of a half, with no
