@@ -1,9 +1,7 @@
 package transpose
 
 import (
-	"math"
 	"math/bits"
-	"math/cmplx"
 
 	"github.com/kestrel-ridge/chirpdb/internal/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
@@ -29,10 +27,10 @@ const (
 	inverseSign = 1
 )
 
-// Times for each sample of scalar work.
+// Times for each sample, outside the transforms.
 const (
-	sweepSeconds    = 2.5e-9
-	responseSeconds = 30e-9
+	sweepSeconds    = 1.5e-9
+	responseSeconds = 4e-9
 )
 
 func (p *program) planBluestein() {
@@ -78,21 +76,14 @@ func (t *task) eachRun(panel []complex64, visit func(run []complex64, n, at int)
 
 // sweep multiplies run[i] by gain * c[n+i].
 func sweep(run []complex64, n int, sign, length int64, gain float64) {
-	// The recurrence loses digits with the square of its length, so it starts afresh.
-	const stretch = 1024
-	turn := func(a, b int) complex128 { // exp(sign pi i a b / length), reduced exactly
+	const stretch = 1 << 14           // then the phases start afresh, before their errors show
+	turn := func(a, b int) fft.Turn { // sign a b / (2 length), reduced exactly
 		hi, lo := bits.Mul64(uint64(a), uint64(b))
-		return fft.Ratio(sign*int64(bits.Rem64(hi, lo, uint64(2*length))), 2*length).Phasor()
+		return fft.Ratio(sign*int64(bits.Rem64(hi, lo, uint64(2*length))), 2*length)
 	}
-	curve := turn(2, 1)
 	for at := 0; at < len(run); at += stretch {
 		k := (n + at + int(2*length)) % int(2*length) // c has this period, and n may be negative
-		c, slope := turn(k, k)*complex(gain, 0), turn(2*k+1, 1)
-		part := run[at:min(at+stretch, len(run))]
-		for i, x := range part {
-			part[i] = complex64(complex128(x) * c)
-			c, slope = c*slope, slope*curve
-		}
+		fft.Sweep(run[at:min(at+stretch, len(run))], turn(k, k), turn(2*k+1, 1), turn(2, 1), float32(gain))
 	}
 }
 
@@ -210,11 +201,11 @@ func (t *task) respond(in, out *exchange, parts int) func() error {
 			spectrum, err := spectra(stream)
 			for result := 0; result < len(t.recipe.Results) && err == nil; result++ {
 				err = send(1+result*t.width+stream, func(panel []byte) error {
-					chirp := t.chirp(result, stream)
+					c := t.chirp(result, stream)
 					t.eachRun(signal.As[complex64](panel), func(run []complex64, k, at int) {
 						copy(run, spectrum[at:])
-						for i := 0; i < len(run) && chirp != (transform.Chirp{}); i++ {
-							run[i] = complex64(complex128(run[i]) * chirp.At(int64(k+i), t.recipe.Length))
+						if c != (transform.Chirp{}) {
+							t.overBins(c, k, 1, 1).Apply(run)
 						}
 					})
 					return nil
@@ -231,7 +222,7 @@ func (t *task) respond(in, out *exchange, parts int) func() error {
 // sweptSpectra returns a function that gives a stream's panel of X[k] / c[k],
 // times the stored response if there is one.
 func (t *task) sweptSpectra(x *exchange, parts int) func(stream int) ([]complex64, error) {
-	receive, length := t.receivePanels(x, parts), int(t.recipe.Length)
+	receive := t.receivePanels(x, parts)
 	var response source
 	var stripe []byte
 	var h []complex64
@@ -254,10 +245,13 @@ func (t *task) sweptSpectra(x *exchange, parts int) func(stream int) ([]complex6
 			decode(h, stripe, response.coding, 0, 1)
 		}
 		t.eachRun(panels[0], func(run []complex64, k, at int) {
-			for i := 0; i < len(run) && parts == 2; i++ {
-				// Odd samples are half a sample late.
-				delay := cmplx.Rect(1, -math.Pi*float64((k+i+length/2)%length)/float64(length))
-				run[i] += complex64(delay * complex128(panels[1][at+i]))
+			if parts == 2 {
+				// Odd samples are half a sample late, and the bin of frequency 0 is length/2.
+				odd := panels[1][at:][:len(run)]
+				t.overBins(transform.Chirp{Delay: -0.5, Phase: -0.25}, k, 1, 1).Apply(odd)
+				for i, x := range odd {
+					run[i] += x
+				}
 			}
 			for i := 0; i < len(run) && h != nil; i++ {
 				run[i] *= h[at+i]

@@ -20,6 +20,14 @@ func (t *task) chirp(result, stream int) (c transform.Chirp) {
 	return c
 }
 
+// overBins returns gain times a chirp, for every stride'th bin from the first'th on.
+func (t *task) overBins(c transform.Chirp, first, stride int, gain float32) fft.Chirp {
+	return fft.Chirp{
+		A: c.A, B: c.B, Phase: c.Phase, Delay: c.Delay, Shift: c.Shift,
+		Length: t.recipe.Length, First: int64(first), Stride: int64(stride), Gain: gain,
+	}
+}
+
 // rowChirp multiplies one row's spectrum by a chirp and 1/Length. It checks the
 // product at one random bin against scalar float64 arithmetic.
 type rowChirp struct {
@@ -31,10 +39,7 @@ type rowChirp struct {
 
 func (t *task) newRowChirp(plan *proof.Row, result, stream, row int) *rowChirp {
 	c, n := t.chirp(result, stream), t.recipe.Length
-	r := &rowChirp{Chirp: fft.Chirp{
-		A: c.A, B: c.B, Phase: c.Phase, Delay: c.Delay, Shift: c.Shift,
-		Length: n, First: int64(row), Stride: int64(t.rows), Gain: 1 / float32(n),
-	}}
+	r := &rowChirp{Chirp: t.overBins(c, row, t.rows, 1/float32(n))}
 	bin := proof.Rand(t.seed, result, t.stream(stream), row).IntN(plan.Len())
 	r.vec, r.lane = plan.Locate(bin)
 	r.want = c.At(r.First+r.Stride*int64(bin), n) / complex(float64(n), 0)
