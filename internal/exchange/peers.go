@@ -114,8 +114,15 @@ type Reply struct {
 // handlers must be idempotent.
 func (p *Peers) Do(ctx context.Context, node int, method, path string, body ...[]byte) (*Reply, error) {
 	to := p.peer(node)
-	ctx, done := to.watched(ctx)
-	response, err := to.send(ctx, method, path, body)
+	whole := ctx
+	ctx, c, done := to.watched(whole)
+	response, err := to.send(ctx, c.id, method, path, body)
+	if c.settled.Swap(true) { // it was found to be astray
+		if done(); err == nil {
+			response.Body.Close()
+		}
+		return p.Do(whole, node, method, path, body...)
+	}
 	if err != nil {
 		defer done()
 		return nil, to.failed(ctx, err)
@@ -129,7 +136,7 @@ func (p *Peers) Do(ctx context.Context, node int, method, path string, body ...[
 	return &Reply{response.Header, response.ContentLength, ctx, response.Body, to, done}, nil
 }
 
-func (to *peer) send(ctx context.Context, method, path string, body [][]byte) (*http.Response, error) {
+func (to *peer) send(ctx context.Context, id, method, path string, body [][]byte) (*http.Response, error) {
 	addr := to.from.addr(to.node)
 	if addr == "" {
 		return nil, errors.New("it has no address")
@@ -145,6 +152,7 @@ func (to *peer) send(ctx context.Context, method, path string, body [][]byte) (*
 		request.GetBody = func() (io.ReadCloser, error) { return joined(body), nil }
 		request.Body = joined(body)
 	}
+	request.Header[callHeader] = []string{id}
 	request.Header["Idempotency-Key"] = nil // has net/http resend on a stale connection
 	return to.transport.RoundTrip(request)
 }

@@ -28,6 +28,7 @@ type connKey struct{}
 // users out of Prefix and withdrawn nodes out of everything, and sets each request's TLS field for trust.PeerOf.
 // A handler that sends much should set Content-Length and write large slices.
 func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http.Handler) error {
+	var calls inHand
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			state := r.Context().Value(connKey{}).(*conn).ConnectionState()
@@ -36,9 +37,12 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http
 			switch withdrawn := id.Admit(peer); {
 			case withdrawn != nil:
 				errs.Write(w, withdrawn)
+			case r.URL.Path == astrayPath:
+				calls.serveAstray(w, r)
 			case strings.HasPrefix(r.URL.Path, Prefix) && !peer.IsNode:
 				errs.Write(w, errs.Denied.Errorf("only nodes may call %s", Prefix))
 			case r.URL.Path != pingPath:
+				defer calls.track(r)()
 				handler.ServeHTTP(w, r)
 			}
 		}),

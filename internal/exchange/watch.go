@@ -3,8 +3,10 @@ package exchange
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,8 +45,12 @@ type peer struct {
 }
 
 type call struct {
+	id     string
 	cancel context.CancelCauseFunc
 	ticks  int
+	// settled is set by whichever comes first: the reply, or the finding that it never will.
+	settled  atomic.Bool
+	disowned atomic.Int32
 }
 
 func newPeer(from *Peers, node int) *peer {
@@ -63,14 +69,14 @@ func newPeer(from *Peers, node int) *peer {
 }
 
 // watched returns a context that ends if the peer falls silent.
-func (to *peer) watched(ctx context.Context) (context.Context, func()) {
+func (to *peer) watched(ctx context.Context) (context.Context, *call, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	c := &call{cancel: cancel}
+	c := &call{id: strconv.FormatUint(rand.Uint64(), 36), cancel: cancel}
 	to.mu.Lock()
 	defer to.mu.Unlock()
 	to.mu.calls[c] = struct{}{}
 	to.startWatching()
-	return ctx, func() {
+	return ctx, c, func() {
 		cancel(nil)
 		to.mu.Lock()
 		defer to.mu.Unlock()
@@ -95,7 +101,7 @@ func (to *peer) startWatching() {
 }
 
 func (to *peer) watch() {
-	for silent := 0; to.from.closing.Err() == nil; {
+	for silent, ticks := 0, 1; to.from.closing.Err() == nil; ticks++ {
 		time.Sleep(tick)
 		if to.heard.Swap(false) {
 			silent, to.credit = 0, 0
@@ -107,6 +113,11 @@ func (to *peer) watch() {
 		}
 		if !to.judge(silent) {
 			return
+		}
+		if ticks%askTicks == 0 && silent < askTicks && to.credit == 0 {
+			if calls := to.overdue(); len(calls) > 0 {
+				go to.findAstray(calls)
+			}
 		}
 		// A second ping covers for one sent down a dead connection. A peer long
 		// gone is tried once a second.
@@ -138,7 +149,7 @@ func (to *peer) ping() {
 	defer to.pings.Add(-1)
 	ctx, cancel := context.WithTimeout(to.from.closing, silentTicks*tick)
 	defer cancel()
-	if response, err := to.send(ctx, http.MethodGet, pingPath, nil); err == nil {
+	if response, err := to.send(ctx, "", http.MethodGet, pingPath, nil); err == nil {
 		response.Body.Close()
 	}
 }

@@ -60,6 +60,7 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 			return program.Stages(), nil
 		},
 	}
+	ask.Fixed = table.MayRebalance(r.Caller, problem.Inputs[0].Signal, false) != nil
 	ask.Nodes = s.Picture.Take(ctx, s.up(), holders(ask.Pieces))
 	return ask
 }
@@ -164,7 +165,7 @@ func (d *driver) rebalance(ctx context.Context, r *record, move plan.Choice, oth
 	if r.Request.Placement != plan.Rebalance {
 		defer time.AfterFunc(time.Second+time.Duration(3*move.MoveSeconds*float64(time.Second)), cancel).Stop()
 	}
-	moved, moveErr := d.Store.Rebalance(moving, r.Refs[0])
+	moved, moveErr := d.Store.Rebalance(moving, r.Caller, r.Refs[0])
 	if moveErr != nil {
 		slog.Info("abandoned a rebalance", "job", r.ID, "cause", moveErr)
 	}

@@ -93,6 +93,11 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if err != nil {
 		return nil, err
 	}
+	if request.Placement == plan.Rebalance {
+		if err := table.MayRebalance(caller, problem.Inputs[0].Signal, true); err != nil {
+			return nil, err
+		}
+	}
 	for _, input := range problem.Inputs {
 		d.Refs = append(d.Refs, signal.Ref{Name: input.Name, Version: input.Version})
 		d.Inputs = append(d.Inputs, input.Handle())

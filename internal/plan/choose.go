@@ -214,7 +214,7 @@ func (s *search) tryWay(w way, first cut, input *layout) {
 	}
 	even := evenLayout(order, len(s.Pieces), input.bytes)
 	skewed := slices.Max(input.supply)*float64(len(even.holders)) > 1.9 && len(even.holders) > len(input.holders)
-	if s.Placement == Rebalance || allowed(Rebalance) && skewed {
+	if s.Placement == Rebalance || allowed(Rebalance) && skewed && !s.Fixed {
 		move := flow.Stage{Tasks: len(s.Pieces), ReadBytes: int64(input.bytes), StoreBytes: int64(input.bytes)}
 		cost := s.judge(layoutPlan{stages: []flow.Stage{move}, nodes: even.holders, input: input, dealt: true})
 		bestOf(Rebalance, order, healthy, even, cost)

@@ -45,6 +45,8 @@ type Request struct {
 	// Uses counts recent jobs on the input. As many again are expected, and
 	// share the price of a rebalance.
 	Uses int
+	// Fixed says that the job's user may not move the input for good.
+	Fixed bool
 
 	// Method, Placement and Width force a choice when set. A width implies
 	// Spread unless the placement is Rebalance.

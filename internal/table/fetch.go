@@ -17,6 +17,8 @@ import (
 const (
 	// leastReadPatience is the least that a read waits for one copy.
 	leastReadPatience = 200 * time.Millisecond
+	// leastLastPatience is the same for the last copy, which is then asked again.
+	leastLastPatience = 2 * time.Second
 	// hung is how long a transfer with no alternative is waited for, beyond its
 	// usual patience.
 	hung = time.Minute
@@ -27,20 +29,20 @@ var errNoCopy = errors.New("no copy can be read")
 
 // fetch fills parts with a selection of a piece, from whichever copy serves.
 // When one is slow or breaks off, the other goes on from the same byte, so
-// changing copies costs no extra traffic and no extra memory.
+// changing copies costs no extra traffic and no extra memory. A slow last copy
+// is asked again too, since the fault may lie in one connection.
 func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel selection, parts [][]byte) error {
 	turns := s.byPromise(held)
 	patience := s.reads.patience(totalLen(parts), leastReadPatience)
+	deadline := time.Now().Add(patience + hung)
 	var failures []string
 	for len(turns) > 0 {
 		from := turns[0]
 		turns = turns[1:]
-		last := len(turns) == 0 || patience > hung
-		wait := patience
-		if last {
-			wait += hung
+		if len(turns) == 0 {
+			patience = max(patience, leastLastPatience)
 		}
-		attempt, cancel := context.WithTimeout(ctx, wait)
+		attempt, cancel := context.WithTimeout(ctx, patience)
 		request := getRequest{sel, from, class, totalLen(parts)}
 		end := s.reads.begin(from.Site, request.Left)
 		var err error
@@ -53,7 +55,7 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 			return nil
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case slow && !last:
+		case slow && time.Now().Before(deadline):
 			s.reads.shun(from.Segment)
 			turns, patience = append(turns, from), 2*patience
 		case totalLen(parts) < request.Left: // the other copy may get past a bad page

@@ -22,7 +22,7 @@ func (s *Store) Redistribute(ctx context.Context, caller api.Caller, r api.Redis
 	if err := mustOwn(caller, l.Owner, l.Name); err != nil {
 		return api.Redistributed{}, err
 	}
-	moved, err := s.move(ctx, segment.Background, l.Ref(), r.Distribution)
+	moved, err := s.move(ctx, segment.Background, l.Ref(), r.Distribution, func(api.Signal) error { return nil })
 	if err != nil {
 		return api.Redistributed{}, err
 	}
@@ -30,16 +30,29 @@ func (s *Store) Redistribute(ctx context.Context, caller api.Caller, r api.Redis
 	return api.Redistributed{SignalInfo: info, MovedBytes: moved}, err
 }
 
-// Rebalance spreads a numbered version evenly on behalf of a job, and returns
-// the bytes written. Cancelling ctx abandons the move.
-func (s *Store) Rebalance(ctx context.Context, ref signal.Ref) (moved int64, err error) {
-	return s.move(ctx, segment.Job, ref, api.Distribution{})
+// MayRebalance says why a job of the caller's may not move a version for good.
+// Nobody else may force a move, or undo a placement that the owner chose.
+func MayRebalance(caller api.Caller, sig api.Signal, forced bool) error {
+	byHand := len(sig.OnSegments) > 0 || cmp.Or(sig.Key, api.ByBlock) != api.ByBlock
+	if (forced || byHand) && !caller.Owns(sig.Owner) {
+		return errs.Denied.Errorf("%s belongs to %s, and only they or an admin may move it for good: use placement auto or spread", sig.Name, sig.Owner)
+	}
+	return nil
 }
 
-func (s *Store) move(ctx context.Context, class segment.Class, ref signal.Ref, to api.Distribution) (moved int64, err error) {
+// Rebalance spreads a numbered version evenly on behalf of a job, and returns
+// the bytes written. Cancelling ctx abandons the move.
+func (s *Store) Rebalance(ctx context.Context, caller api.Caller, ref signal.Ref) (moved int64, err error) {
+	return s.move(ctx, segment.Job, ref, api.Distribution{}, func(sig api.Signal) error { return MayRebalance(caller, sig, false) })
+}
+
+func (s *Store) move(ctx context.Context, class segment.Class, ref signal.Ref, to api.Distribution, allowed func(api.Signal) error) (moved int64, err error) {
 	err = untilSettled(ctx, func() error {
 		l, err := s.load(ctx, class, ref)
 		if err != nil {
+			return err
+		}
+		if err := allowed(l.Signal); err != nil {
 			return err
 		}
 		if l.Open {
