@@ -73,8 +73,9 @@ type Catalog struct {
 	hedge   time.Duration
 	repeats *rate.Limiter
 
-	routes routes
-	slots  slots
+	routes  routes
+	slots   slots
+	vouched vouched
 	// pins outlasts a hiccup that costs the node its claims.
 	pins, claims *session
 }

@@ -152,8 +152,8 @@ func (c *Catalog) commit(ctx context.Context, conds []Cond, ops []Op) (int64, er
 	// A conflict is witnessed too: it may be with the caller's own earlier attempt,
 	// which the caller will then take as saved. Keys that die with the node need no witness.
 	lasting := slices.ContainsFunc(ops, func(op Op) bool { return op.lease == 0 })
-	if c.cfg.Witness != nil && (lasting || len(ops) == 0) {
-		if err := c.cfg.Witness(ctx, got.mark); err != nil {
+	if lasting || len(ops) == 0 {
+		if err := c.witness(ctx, Reading{got.rev, got.mark}); err != nil {
 			return 0, err
 		}
 	}

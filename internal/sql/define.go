@@ -40,21 +40,14 @@ func (p *parser) drop() *Statement {
 	name := p.signalName()
 	return writing(p.action(dropTag, nil, func(ctx context.Context, params []any, _ emitter) error {
 		ref := name(params)
-		excuse := func(err error) error {
-			if ifExists && errors.Is(err, errs.NotFound) {
-				p.client.Notify(pg.Success, fmt.Sprintf("signal %s does not exist, skipping", ref))
-				return nil
-			}
+		doomed, err := p.Store.CanDrop(ctx, p.caller, ref)
+		if ifExists && errors.Is(err, errs.NotFound) {
+			p.client.Notify(pg.Success, fmt.Sprintf("signal %s does not exist, skipping", ref))
+			return nil
+		} else if err != nil {
 			return err
 		}
-		through, err := p.Store.CanDrop(ctx, p.caller, ref)
-		if err != nil {
-			return excuse(err)
-		}
-		p.block.drops = append(p.block.drops, func(ctx context.Context) error {
-			_, err := p.Store.Drop(ctx, p.caller, ref, through)
-			return excuse(err)
-		})
+		p.block.drops = append(p.block.drops, doomed)
 		if p.block.state == inBlock {
 			p.client.Notify(pg.Success, ref+" will be dropped at COMMIT")
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/sql/query"
+	"github.com/kestrel-ridge/chirpdb/internal/table"
 )
 
 // Database is the name of the one database.
@@ -51,7 +52,7 @@ type Session struct {
 type block struct {
 	state           byte
 	readOnly, wrote bool
-	drops           []func(context.Context) error
+	drops           []table.Doomed
 }
 
 // Open starts a session.
@@ -82,12 +83,7 @@ func (s *Session) Sync(ctx context.Context) error {
 func (s *Session) commit(ctx context.Context) error {
 	drops := s.block.drops
 	s.block = block{state: idle}
-	for _, drop := range drops {
-		if err := drop(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.Store.DropTogether(ctx, s.caller, drops)
 }
 
 // Limit returns a context that ends when a statement has had its time.

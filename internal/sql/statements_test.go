@@ -135,6 +135,14 @@ func (s site) transactions(t *testing.T) {
 	connect(t, s.admin).rows("FFT x INTO doomed")
 	db.rows("COMMIT")
 	db.expect("2", `SELECT version FROM versions WHERE name = 'doomed'`)
+
+	// Of several drops of one name, the latest falls back to the newest that is spared.
+	for range 3 {
+		db.rows("FFT x INTO doomed")
+	}
+	_, err = db.Exec(t.Context(), "DROP SIGNAL 'doomed@5'; DROP SIGNAL 'doomed@4'; DROP SIGNAL 'doomed@2'; DROP SIGNAL 'doomed@5'")
+	must(t, err)
+	db.expect("3", `SELECT version FROM signals WHERE name = 'doomed'`)
 }
 
 func (s site) owners(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +22,8 @@ const (
 	doubtsPerTick  = 4000
 	backlogPerTick = 128
 )
+
+var errNoWitness = errors.New("no file can be deleted")
 
 // collector deletes this node's files that nothing needs.
 //
@@ -83,12 +86,15 @@ func (s *Store) collect(ctx context.Context, owners []uint64) error {
 		return nil
 	}
 	// One call a tick: each job leaves files on many nodes, and all of them ask the one leader.
-	found, unread := s.catalog.ListMany(ctx, keys...)
+	found, reading, unread := s.catalog.ListMany(ctx, keys...)
 	failure := unread
 	for i, held := range files {
 		settled := unread == nil && len(found[0]) == 0 && len(found[2*i+1]) == 0
 		if settled {
-			err := s.sweep(ctx, held, found[2*i+2])
+			err := s.sweep(ctx, held, found[2*i+2], reading)
+			if errors.Is(err, errNoWitness) {
+				unread = err // the rest would wait as long
+			}
 			if settled = err == nil; !errors.Is(err, errRaced) {
 				failure = cmp.Or(failure, err)
 			}
@@ -134,7 +140,7 @@ func accountedFor(held []Copy, uses []catalog.Entry) bool {
 
 // sweep deletes those of a dead owner's files that no version needs. Its uses
 // were read at a revision at which it was dead, and no restore was under way.
-func (s *Store) sweep(ctx context.Context, held []Copy, uses []catalog.Entry) error {
+func (s *Store) sweep(ctx context.Context, held []Copy, uses []catalog.Entry, reading catalog.Reading) error {
 	if len(uses) > 0 {
 		if accountedFor(held, uses) {
 			return nil
@@ -146,9 +152,13 @@ func (s *Store) sweep(ctx context.Context, held []Copy, uses []catalog.Entry) er
 		if held = slices.DeleteFunc(held, func(c Copy) bool { return needed[c] != nil }); len(held) == 0 {
 			return nil
 		}
-		if restored, err := s.catalog.Get(ctx, catalog.RestoredKey); err != nil || restored.Rev != 0 {
+		var restored [][]catalog.Entry
+		if restored, reading, err = s.catalog.ListMany(ctx, catalog.RestoredKey); err != nil || len(restored[0]) > 0 {
 			return cmp.Or(err, errRaced)
 		}
+	}
+	if err := s.catalog.Vouch(ctx, reading); err != nil {
+		return fmt.Errorf("%w: %w", errNoWitness, err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, hung) // one disk must not hold up the others for ever
 	defer cancel()

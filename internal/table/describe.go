@@ -20,16 +20,16 @@ func (s *Store) Describe(ctx context.Context, asked signal.Ref) (api.Signal, err
 	return one[0], err
 }
 
-// CanDrop returns the last version that Drop would now remove, or its error.
-func (s *Store) CanDrop(ctx context.Context, caller api.Caller, text string) (through int64, err error) {
+// CanDrop returns what Drop would now remove, or its error.
+func (s *Store) CanDrop(ctx context.Context, caller api.Caller, text string) (Doomed, error) {
 	ref, err := signal.ParseRef(text)
 	if err != nil {
-		return 0, err
+		return Doomed{}, err
 	}
 	last, err := s.Describe(ctx, ref)
 	if err != nil {
-		return 0, err
+		return Doomed{}, err
 	}
 	h, _, err := s.head(ctx, ref.Name)
-	return last.Version, cmp.Or(err, mustOwn(caller, h.Owner, ref.Name))
+	return Doomed{ref, last.Version}, cmp.Or(err, mustOwn(caller, h.Owner, ref.Name))
 }

@@ -42,7 +42,7 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 		if len(turns) == 0 {
 			patience = max(patience, leastLastPatience)
 		}
-		attempt, cancel := context.WithTimeout(ctx, patience)
+		attempt, cancel := context.WithTimeout(ctx, min(patience, max(time.Until(deadline), leastLastPatience)))
 		request := getRequest{sel, from, class, totalLen(parts)}
 		end := s.reads.begin(from.Site, request.Left)
 		var err error

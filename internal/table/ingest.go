@@ -135,6 +135,9 @@ func (s *Store) begin(ctx context.Context, caller api.Caller, r api.IngestReques
 		if _, err := h.next(caller, r.Name); err != nil {
 			return nil, err
 		}
+		if most := maxOwners(len(s.roster().nodes)); len(base.Owners) >= most {
+			return nil, errs.Invalid.Errorf("%s has had as many appends as one signal may, which is about %d: go on under a new name", r.Name, most)
+		}
 		if err := l.follow(base, r); err != nil {
 			return nil, err
 		}

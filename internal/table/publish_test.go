@@ -112,7 +112,7 @@ func TestDroppedFilesStayWhileNeeded(t *testing.T) {
 	c.must(second(c.members.Catalogs[2].Commit(c.ctx, conds, hold)))
 	c.stop(2) // a hold outlives the node that took it
 	c.start(2)
-	c.must(second(c.stores[0].Rebalance(c.ctx, ref)))
+	c.must(second(c.stores[0].Rebalance(c.ctx, ann, ref)))
 	c.must(second(c.stores[0].Drop(c.ctx, ann, "x", 0)))
 	c.chores()
 	worker, err := c.stores[2].Attach(c.ctx, handle)

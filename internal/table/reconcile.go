@@ -113,12 +113,28 @@ func (s *Store) unknownManifests(ctx context.Context) ([]version, error) {
 			slog.Warn("ignoring an unreadable manifest", "file", name, "error", err)
 			continue
 		}
+		if err := roster.knows(m); err != nil {
+			return nil, err
+		}
 		if v := m.Version; !v.Open && !v.Dropped {
 			v.Manifest, v.Manifest.Sum = file, m.sum
 			found = append(found, v)
 		}
 	}
 	return found, nil
+}
+
+// knows refuses a manifest with rows on a node that the restored catalog has never
+// heard of. Its version would be taken for lost, and the rest of its files collected.
+func (r *roster) knows(m *manifest) error {
+	for _, p := range m.Pieces {
+		for _, c := range p.Copies {
+			if c.Node >= len(r.nodes) {
+				return errs.Unavailable.Errorf("%s has rows on node %d, which the restored catalog lacks: stop the cluster, and restore again on the node that was added last", m.Version.Ref(), c.Node)
+			}
+		}
+	}
+	return nil
 }
 
 // adopt makes v its version's record, if it is newer and all its rows exist.

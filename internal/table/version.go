@@ -272,6 +272,13 @@ func (s *Store) writeManifest(ctx context.Context, owner uint64, v *version, pie
 // blob describes a file that holds no samples.
 func blob(size int64) Piece { return Piece{Box: signal.Box{Streams: 1, To: size}, Size: size} }
 
+// maxOwners is the most Owners to which appends may bring a version. A repair, move or purge
+// rewrites all their use keys in one transaction, half of which is left for what repairs add.
+func maxOwners(nodes int) int {
+	const longestKey = 256
+	return min(catalog.MaxOps/2, catalog.MaxBytes/2/(longestKey+2*nodes))
+}
+
 // saveOps returns the changes that make next a version's record, in place of
 // one that used the files of some former owners. It sets next's Owners and Nodes.
 func saveOps(next *layout, former []uint64) []catalog.Op {

@@ -182,6 +182,7 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 		return nil, err
 	}
 	h.view.Store(view)
+	h.tasks.Go(func() { h.noteAdded(h.life, view) })
 	h.tasks.Go(func() { view.Lead(h.life, "catalog", h.steward) })
 	return view, nil
 }

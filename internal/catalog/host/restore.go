@@ -22,6 +22,10 @@ func Restore(ctx context.Context, cfg Config, cluster string, info catalog.Backu
 	if info.Cluster != cluster {
 		return errs.Invalid.Errorf("the backup is of cluster %s, and this node belongs to cluster %s", info.Cluster, cluster)
 	}
+	nodes, err := cfg.known()
+	if err != nil {
+		return errs.Corrupt.Errorf("this node's list of added nodes is unreadable, so restore on another: %w", err)
+	}
 	// An incarnation must exceed all earlier ones, even those that this disk has forgotten: hence the clock.
 	r := Roster{
 		Format: format, Version: 1,
@@ -41,7 +45,7 @@ func Restore(ctx context.Context, cfg Config, cluster string, info catalog.Backu
 				return
 			}
 		}
-		member.Amend(entries, cfg.Nodes, cfg.Node)(yield)
+		member.Amend(entries, nodes, cfg.Node)(yield)
 	})
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(spec.Dir))

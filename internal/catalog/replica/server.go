@@ -82,7 +82,7 @@ func Clients(s *etcdserver.EtcdServer, incarnation uint64) *grpc.Server {
 				return resp, nil
 			} // the usual way gives the error in its proper form
 		}
-		if commit, ok := req.(*pb.TxnRequest); !ok || len(commit.Compare) == 0 { // only commits have conditions
+		if commit, ok := req.(*pb.TxnRequest); !ok || len(commit.Compare) == 0 { // only those that want a mark have conditions
 			return handle(ctx, req)
 		}
 		if len(metadata.ValueFromIncomingContext(ctx, catalog.GrowsHeader)) > 0 && s.Backend().SizeInUse() > quota {

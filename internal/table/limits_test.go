@@ -1,0 +1,101 @@
+package table
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
+)
+
+func TestASlowLastCopyIsAskedAgain(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), small(1)
+	c.ingest("raw", src, api.Distribution{})
+	p := c.peek("raw").Pieces[0]
+	holder := p.Copies[0].Node
+	var asked atomic.Int32
+	c.nets[holder].Mux.HandleFunc(getPath, func(w http.ResponseWriter, r *http.Request) {
+		if asked.Add(1) == 1 {
+			<-c.ctx.Done()
+			return
+		}
+		c.stores[holder].serveGet(w, r)
+	})
+	ctx, cancel := context.WithTimeout(c.ctx, hung/2)
+	defer cancel()
+	rows := make([]byte, p.Size)
+	p.Copies = p.Copies[:1]
+	c.must(c.stores[(holder+1)%3].fetchRows(ctx, segment.Interactive, p, p, rows))
+	if p.sumOf(rows) != p.Sum {
+		t.Error("the rows are wrong")
+	}
+}
+
+func TestDropsTogetherAreAllOrNone(t *testing.T) {
+	c, src := newCluster(t, 3), small(1)
+	var doomed []Doomed
+	for _, name := range []string{"a", "b", "c", "d"} {
+		c.ingest(name, src, api.Distribution{})
+		doomed = append(doomed, Doomed{Ref: signal.Ref{Name: name}})
+	}
+	s := c.stores[0]
+	c.must(second(s.Drop(c.ctx, ann, "d", 0)))
+	c.must(second(s.BeginIngest(c.ctx, bob, src.request("d", api.Distribution{}))))
+	c.refused(errs.Denied, s.DropTogether(c.ctx, ann, doomed))
+	for _, d := range doomed[:3] {
+		c.must(c.reads(d.Name, src))
+	}
+	c.must(s.DropTogether(c.ctx, ann, doomed[:3]))
+	marks, _, err := s.catalog.List(c.ctx, dropPrefix, catalog.ListOptions{})
+	c.must(err)
+	if len(marks) != 4 || marks[0].Rev != marks[1].Rev || marks[0].Rev != marks[2].Rev {
+		t.Errorf("the drops were not one commit: %v", marks)
+	}
+}
+
+func TestAppendsStopWhileARepairStillFitsInOneTransaction(t *testing.T) {
+	c, src := newCluster(t, 3), small(1)
+	c.ingest("raw", src, api.Distribution{})
+	s := c.stores[0]
+	for _, nodes := range []int{1000, 3} {
+		l, err := s.resolve(c.ctx, "raw")
+		c.must(err)
+		// As many owners as appends can make, and half as many again from repairs.
+		l.Name, l.listed = strings.Repeat("n", signal.MaxName), nil
+		for owner := range uint64(maxOwners(nodes) * 3 / 2) {
+			l.listed = append(l.listed, Piece{Copies: []Copy{{Site{Node: nodes - 1}, segment.Name{Owner: owner}}}})
+		}
+		c.commit(saveOps(l, nil)...)
+		l.Name, l.Owners = "raw", l.Owners[:maxOwners(nodes)]
+		c.commit(catalog.PutJSON(l.same.Key, l.version))
+	}
+	request := small(2).request("raw", api.Distribution{})
+	request.Append = true
+	_, err := s.BeginIngest(c.ctx, ann, request)
+	if c.refused(errs.Invalid, err); !strings.Contains(err.Error(), "new name") {
+		t.Errorf("the append was refused with %v", err)
+	}
+}
+
+func TestARestoreThatLacksANodeWithRowsDoesNotFinish(t *testing.T) {
+	c := newCluster(t, 3)
+	c.ingest("raw", small(1), api.Distribution{})
+	s := c.stores[0]
+	l, err := s.resolve(c.ctx, "raw")
+	c.must(err)
+	later, piece := l.version, l.listed[0]
+	later.Name, later.Created, piece.Copies = "later", time.Now(), []Copy{{Site: Site{6, 3}}, {Site: Site{8, 4}}}
+	c.must(s.writeManifest(c.ctx, 1, &later, []Piece{piece}))
+	err = s.reconcile(c.ctx, catalog.Entry{Key: catalog.RestoredKey})
+	if c.refused(errs.Unavailable, err); !strings.Contains(err.Error(), "node 3") {
+		t.Errorf("it stopped with %v", err)
+	}
+}
