@@ -71,6 +71,10 @@ all of it the list of nodes. A node that has worked keeps its buffers for some m
 **The last two rows miss their targets, as far as this machine can tell.** Idle nodes take half of the 12 cores at
 1,000, which explains some of the first. The second is with two users, 12 s of warm-up and idle time taken off. A profile
 of all 300 nodes had 13% in TLS handshakes and 20% in `memmove`. The guess is first use of connections and of memory:
-two users touch a hundred nodes a few times each, where on 16 nodes all is warm. But always preferring the driver's
-very nearest neighbours changed nothing (0.40 jobs a second against 0.42 to 0.44) and was dropped, so the guess is
-unconfirmed. `chirpdb bench stream` on a full cluster of separate machines would settle it.
+two users touch a hundred nodes a few times each, where on 16 nodes all is warm. Always preferring the driver's
+very nearest neighbours changed nothing (0.40 jobs a second against 0.42 to 0.44) and was dropped. Timelines under that
+variant showed why: a job of width 8 used 17 to 24 nodes, because the nodes were chosen anew at its stages, and the next
+job used others. Eight jobs added 16 GB of resident memory, and half of the processor time was the system's. What makes
+the planner leave its nodes is not known. On shared cores a node that has just worked may look loaded beside idle ones,
+which would not happen on a full cluster or on separate machines.
+`chirpdb bench stream` on a full cluster of separate machines would settle it.
