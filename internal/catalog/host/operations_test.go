@@ -149,6 +149,26 @@ func TestRestore(t *testing.T) {
 	c.write(1)
 }
 
+func TestARestoreKnowsNodesNewerThanTheBackupAndTheSettings(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, 4), t.Context()
+	var backup bytes.Buffer
+	check(c.Catalog().Backup(ctx, "ours", &backup))
+	added := must(c.view.Add(ctx, freeAddrs(), 1))
+	c.await("a note of the new node", func() bool {
+		_, err := os.Stat(c.catalogDir(0) + "/added.json")
+		return err == nil
+	})
+	c.kill(0, 1, 2)
+	check(c.restore("ours", &backup))
+	c.start(0, 1, 2)
+	c.await("the new incarnation to spread", func() bool { return c.Roster().Incarnation > 0 && len(c.Roster().Seats) == 4 })
+	nodes, _, err := c.Catalog().List(ctx, "member/node/", catalog.ListOptions{})
+	if check(err); len(nodes) != 5 || !bytes.Contains(nodes[4].Value, []byte(added.Addr)) {
+		t.Errorf("the restored catalog has %d nodes, and lacks %+v", len(nodes), added)
+	}
+}
+
 func TestUsersAreKeptOutOfTheCatalogPort(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)

@@ -1,6 +1,7 @@
 package blocks
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -99,10 +100,20 @@ func (p *program) runDecimate(ctx context.Context, task int, env flow.Env) error
 type seriesTables struct {
 	row   *proof.Row
 	gains []float32 // by distance in bins from the edge: the taper, over the window's gain
+	// Each witness is a random bin, as a step from one sample to the next. Its tones
+	// are for a joined series, and for a piece, whose signs don't yet alternate.
+	bins  [witnesses]int64
+	steps [witnesses]fft.Turn
+	tones [witnesses]struct{ joined, piece *fft.Tone }
 }
 
 func newSeriesTables(n int, seed uint64) *seriesTables {
-	t := &seriesTables{proof.NewRow(n, seed), make([]float32, n/2+1)}
+	t := &seriesTables{row: proof.NewRow(n, seed), gains: make([]float32, n/2+1)}
+	for w := range witnesses {
+		t.bins[w] = proof.Rand(seed, edgeStage, w).Int64N(int64(n))
+		t.steps[w] = fft.Ratio(t.bins[w], int64(n)) + fft.Ratio(1, 2)
+		t.tones[w].joined, t.tones[w].piece = fft.NewTone(fft.Ratio(t.bins[w], int64(n))), fft.NewTone(t.steps[w])
+	}
 	for i := range n/4 + 1 {
 		f := float64(i) / float64(n)
 		t.gains[i] = float32(edgeTaper(f) / windowGain(f))
@@ -115,14 +126,17 @@ func (t *seriesTables) filter(series []complex64, work []fft.Vec, c transform.Ch
 	n := t.row.Len()
 	chirp := unshifted(c, length)
 	chirp.First = (length - int64(n)) / 2
-	return t.row.Filter(series, signal.As[byte](series), signal.Complex64, work, func(piece fft.Piece) {
-		piece.Chirp(piece.Data, chirp)
+	c.Shift = 0
+	product := t.row.NewProduct(int(t.bins[0]), c.At(chirp.First+t.bins[0], length)/complex(float64(length), 0))
+	err := t.row.Filter(series, signal.As[byte](series), signal.Complex64, work, func(piece fft.Piece) {
+		product.Do(piece, piece.Data, func() { piece.Chirp(piece.Data, chirp) })
 		piece.Each(0, n, func(bin int, v *fft.Vec, lane int) {
 			gain := t.gains[max(bin-n/2, n/2-bin)]
 			v.Re[lane] *= gain
 			v.Im[lane] *= gain
 		})
 	})
+	return cmp.Or(err, product.Err())
 }
 
 // unshifted returns a chirp without its Shift, scaled for a transform of a length.
@@ -159,7 +173,11 @@ func (p *program) runEdge(ctx context.Context, t flow.Task, env flow.Env) error 
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		p.join(series, rows, stream)
+		terms := p.terms(rows, stream)
+		join(series, terms)
+		if err := tables.checkJoin(series, terms); err != nil {
+			return err
+		}
 		if err := tables.filter(series, work, chirps[stream/p.Input.NPol], p.Length); err != nil {
 			return err
 		}
@@ -177,16 +195,29 @@ func (p *program) runEdge(ctx context.Context, t flow.Task, env flow.Env) error 
 	return nil
 }
 
-// join adds up the next row of each piece that has the stream, and takes those
-// rows off. Alternating signs move zero frequency to the middle bin.
-func (p *program) join(series []complex64, rows [][]complex64, stream int) {
-	clear(series)
+// term is one piece's share of a stream's series, from a sample on, which may be negative.
+type term struct {
+	at      int64
+	samples []complex64
+}
+
+// terms takes the next row off each piece that has the stream.
+func (p *program) terms(rows [][]complex64, stream int) (terms []term) {
 	for task, piece := range p.pieces {
-		if stream < piece.Stream || stream >= piece.Stream+piece.Streams {
-			continue
+		if piece.Stream <= stream && stream < piece.Stream+piece.Streams {
+			n := p.decimated(piece)
+			terms, rows[task] = append(terms, term{piece.From/p.factor - early, rows[task][:n]}), rows[task][n:]
 		}
-		n, at := p.decimated(piece), int(piece.From/p.factor-early+int64(len(series)))%len(series)
-		for _, x := range rows[task][:n] {
+	}
+	return terms
+}
+
+// join adds up a series. Alternating signs move zero frequency to the middle bin.
+func join(series []complex64, terms []term) {
+	clear(series)
+	for _, t := range terms {
+		at := (int(t.at) + len(series)) % len(series)
+		for _, x := range t.samples {
 			if at%2 == 1 {
 				x = -x
 			}
@@ -195,8 +226,28 @@ func (p *program) join(series []complex64, rows [][]complex64, stream int) {
 				at = 0
 			}
 		}
-		rows[task] = rows[task][n:]
 	}
+}
+
+// checkJoin compares a series with its terms at a random bin. As in decimate, any witness will do.
+func (t *seriesTables) checkJoin(series []complex64, terms []term) error {
+	sum := func(tone *fft.Tone, samples []complex64) (complex128, float64) {
+		var sums [1]complex128
+		energy := fft.Sums(sums[:], []*fft.Tone{tone}, signal.As[byte](samples), signal.Complex64)
+		return sums[0], energy
+	}
+	for w, tones := range t.tones {
+		var want complex128
+		var energy float64
+		for _, term := range terms {
+			part, e := sum(tones.piece, term.samples)
+			want, energy = want+part*t.steps[w].Times(term.at).Phasor(), energy+e
+		}
+		if got, _ := sum(tones.joined, series); proof.Agree(got, want, math.Sqrt(energy)) {
+			return nil
+		}
+	}
+	return proof.Failed("an edge series and its pieces disagree")
 }
 
 // seriesRow finds one stream in a block task's part of the series.

@@ -1,6 +1,7 @@
 package blocks
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -180,19 +181,22 @@ func (t *blockTask) runBlock(ctx context.Context, stream int, at int64) error {
 // transform, which is done when the block is fresh.
 func (t *blockTask) filter(stream, pol, result int, start int64, fresh bool) error {
 	row, coding := t.blockRow(), t.Input.Coding.Plain()
-	h, err := t.response(stream+pol, result, start)
+	chirp, product := t.chirp((stream+pol)/t.Input.NPol, result, start)
+	h, err := t.response(chirp, stream+pol, result, start)
 	if err != nil {
 		return err
 	}
 	if t.kept == nil {
-		return row.Filter(t.filtered[pol], t.samples(stream+pol, start), coding, t.work, func(piece fft.Piece) { h(piece, piece.Data) })
+		err := row.Filter(t.filtered[pol], t.samples(stream+pol, start), coding, t.work, func(piece fft.Piece) { h(piece, piece.Data) })
+		return cmp.Or(err, product.Err())
 	}
 	if fresh {
 		if err := row.Forward(t.kept[pol], t.samples(stream+pol, start), coding, nil); err != nil {
 			return err
 		}
 	}
-	return row.Build(t.filtered[pol], t.work, func(piece fft.Piece) { h(piece, piece.Of(t.kept[pol])) })
+	err = row.Build(t.filtered[pol], t.work, func(piece fft.Piece) { h(piece, piece.Of(t.kept[pol])) })
+	return cmp.Or(err, product.Err())
 }
 
 // samples returns a block of a stream from a time on. Where the task has not read
@@ -220,15 +224,20 @@ func (t *blockTask) samples(stream int, start int64) []byte {
 	return t.padded
 }
 
-// chirp returns a channel's chirp for one block.
-func (t *blockTask) chirp(channel, result int) response {
+// chirp returns a channel's chirp for the block that starts at a time, and the check of its product.
+func (t *blockTask) chirp(channel, result int, start int64) (response, *proof.Product) {
 	own := t.Results[result].Chirps[channel]
-	chirp := unshifted(own, t.block)
-	if t.whole() {
-		chirp.Shift = own.Shift
+	if !t.whole() {
+		own.Shift = 0
 	}
+	chirp := unshifted(own, t.block)
+	chirp.Shift = own.Shift
+	bin := proof.Rand(t.Seed, channel, result, int(start)).Int64N(t.block)
+	product := t.blockRow().NewProduct(int(bin), own.At(bin, t.block)/complex(float64(t.block), 0))
 	if t.tables == nil {
-		return func(piece fft.Piece, from []fft.Vec) { piece.Chirp(from, chirp) }
+		return func(piece fft.Piece, from []fft.Vec) {
+			product.Do(piece, from, func() { piece.Chirp(from, chirp) })
+		}, product
 	}
 	table := &t.tables[result]
 	stale := table.channel != channel
@@ -237,14 +246,13 @@ func (t *blockTask) chirp(channel, result int) response {
 		if stale {
 			piece.Tabulate(table.spectrum, chirp)
 		}
-		piece.Times(from, piece.Of(table.spectrum))
-	}
+		product.Do(piece, from, func() { piece.Times(from, piece.Of(table.spectrum)) })
+	}, product
 }
 
 // response returns the filter for a block that starts at a time. It is good until
 // the next call.
-func (t *blockTask) response(stream, result int, start int64) (response, error) {
-	chirp := t.chirp(stream/t.Input.NPol, result)
+func (t *blockTask) response(chirp response, stream, result int, start int64) (response, error) {
 	if t.whole() {
 		return chirp, nil
 	}

@@ -1,8 +1,6 @@
 package transpose
 
 import (
-	"math/cmplx"
-
 	"github.com/kestrel-ridge/chirpdb/internal/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/transform"
 	"github.com/kestrel-ridge/chirpdb/internal/transform/proof"
@@ -28,32 +26,20 @@ func (t *task) overBins(c transform.Chirp, first, stride int, gain float32) fft.
 	}
 }
 
-// rowChirp multiplies one row's spectrum by a chirp and 1/Length. It checks the
-// product at one random bin against scalar float64 arithmetic.
+// rowChirp multiplies one row's spectrum by a chirp and 1/Length, and checks the product.
 type rowChirp struct {
 	fft.Chirp
-	vec, lane int
-	want      complex128
-	right     bool
+	*proof.Product
 }
 
 func (t *task) newRowChirp(plan *proof.Row, result, stream, row int) *rowChirp {
 	c, n := t.chirp(result, stream), t.recipe.Length
 	r := &rowChirp{Chirp: t.overBins(c, row, t.rows, 1/float32(n))}
 	bin := proof.Rand(t.seed, result, t.stream(stream), row).IntN(plan.Len())
-	r.vec, r.lane = plan.Locate(bin)
-	r.want = c.At(r.First+r.Stride*int64(bin), n) / complex(float64(n), 0)
+	r.Product = plan.NewProduct(bin, c.At(r.First+r.Stride*int64(bin), n)/complex(float64(n), 0))
 	return r
 }
 
 func (r *rowChirp) apply(piece fft.Piece, from []fft.Vec) {
-	i := r.vec - piece.At
-	if i < 0 || i >= len(from) {
-		piece.Chirp(from, &r.Chirp)
-		return
-	}
-	want := r.want * complex128(from[i].At(r.lane))
-	piece.Chirp(from, &r.Chirp)
-	// At a billion turns, two float64 phases can differ by half the usual tolerance.
-	r.right = proof.Agree(complex128(piece.Data[i].At(r.lane)), want, 10*cmplx.Abs(want))
+	r.Do(piece, from, func() { piece.Chirp(from, &r.Chirp) })
 }

@@ -4,7 +4,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/transform"
-	"github.com/kestrel-ridge/chirpdb/internal/transform/proof"
 )
 
 // Times for each sample of a row, besides its transforms.
@@ -223,8 +222,8 @@ func (t *task) filterRows(forward, back *exchange) func() error {
 					chirp.apply(piece, from)
 				})
 			})
-			if err == nil && !chirp.right {
-				err = proof.Failed("a row was multiplied by the wrong response")
+			if err == nil {
+				err = chirp.Err()
 			}
 		}
 		return err
