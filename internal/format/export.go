@@ -1,10 +1,7 @@
 package format
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"math/big"
 	"os"
@@ -12,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
@@ -72,33 +68,33 @@ func Export(ctx context.Context, path string, m signal.Meta, from, to int64, rea
 	if err != nil {
 		return err
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666))
+	file, err := newPending(path)
 	if err != nil {
-		return fmt.Errorf("cannot write %s: %w", path, fileError(cmp.Or(errors.Unwrap(err), err)))
+		return err
 	}
-	defer file.Cleanup() //nolint:errcheck // at worst a hidden file with no header stays
-	if err := out.writeSamples(ctx, file.File, m, from, read); err != nil {
+	defer file.discard()
+	if err := out.writeSamples(ctx, file, m, from, read); err != nil {
 		return err
 	}
 	// The header goes last, so that not even the temporary file of a killed
 	// export can be taken for a result.
-	if _, err := file.WriteAt(out.header, 0); err != nil {
+	if err := file.writeAt(out.header, 0); err != nil {
 		return err
 	}
 	if out.sidecar == nil {
-		return file.CloseAtomicallyReplace()
+		return file.finish()
 	}
 	// The old sidecar must never be seen beside the new samples.
 	if err := os.Remove(out.sidecarPath); err != nil && !os.IsNotExist(err) {
 		return fileError(err)
 	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
+	if err := file.finish(); err != nil {
 		return err
 	}
-	return renameio.WriteFile(out.sidecarPath, out.sidecar, 0o666)
+	return WriteFile(out.sidecarPath, out.sidecar)
 }
 
-func (out output) writeSamples(ctx context.Context, file *os.File, m signal.Meta, from int64, read Source) error {
+func (out output) writeSamples(ctx context.Context, file *pending, m signal.Meta, from int64, read Source) error {
 	size := m.Coding.Bytes(1)
 	length := max(exportBoxBytes/(size*int64(m.Streams())), 64)
 	piece := max(4*pieceBytes/max(out.stepBytes, size*int64(m.Streams())), 64)
@@ -117,7 +113,7 @@ func (out output) writeSamples(ctx context.Context, file *os.File, m signal.Meta
 				steps := min(piece, n-i)
 				data := encoded.Bytes[:steps*out.stepBytes]
 				out.encode(data, rows.Bytes[i*size:], steps, n*size)
-				if _, err := file.WriteAt(data, int64(len(out.header))+(at+i)*out.stepBytes); err != nil {
+				if err := file.writeAt(data, int64(len(out.header))+(at+i)*out.stepBytes); err != nil {
 					return err
 				}
 			}

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/font"
 	"gonum.org/v1/plot/text"
@@ -21,6 +20,7 @@ import (
 	"gonum.org/v1/plot/vg/vgsvg"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/format"
 )
 
 // A figure's size and margins, in points. It is as wide as a journal's page.
@@ -102,7 +102,7 @@ func (f *Figure) Save(path string) error {
 	if _, err := page.WriteTo(&file); err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, file.Bytes(), 0o666)
+	return format.WriteFile(path, file.Bytes())
 }
 
 // draw grows a canvas until its data area is the panel's, so that panels line

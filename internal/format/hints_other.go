@@ -5,3 +5,5 @@ package format
 import "os"
 
 func widenPipe(*os.File) {}
+
+func startWriteback(*os.File, int64, int64) {}
