@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -87,7 +88,9 @@ func writeFile(ctx context.Context, path string, m signal.Meta, from, to int64, 
 		defer func() { bar.Set(done.Add(box.Len()), to-from) }()
 		return read(ctx, box, dst)
 	})
-	if bar.Close(); err != nil {
+	if bar.Close(); errors.Is(err, context.Canceled) {
+		return fmt.Errorf("%s was not written: %w", path, err)
+	} else if err != nil {
 		return err
 	}
 	file, err := os.Stat(path)

@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
 
@@ -29,6 +32,9 @@ An interrupted ingest resumes when the same command is run again.`,
 			if err := signal.CheckName(args[0]); err != nil {
 				return err
 			}
+			if forgotName(args) && !options.Append {
+				return errs.Invalid.Errorf("%s is a file, but the first argument is the signal's name, so its samples would be left out: put a NAME before the files", args[0])
+			}
 			recording, err := client.OpenRecording(args[1:], overrides)
 			if err != nil {
 				return err
@@ -41,6 +47,15 @@ An interrupted ingest resumes when the same command is run again.`,
 	distributionFlags(cmd.Flags(), &options.Distribution)
 	cmd.Flags().BoolVar(&options.Append, "append", false, "make a new version, with these samples after the latest one's")
 	return cmd
+}
+
+// forgotName reports whether the arguments look like those of `ingest *.dada`.
+func forgotName(args []string) bool {
+	first, err := os.Stat(args[0])
+	if err != nil || !first.Mode().IsRegular() || filepath.Ext(args[0]) != filepath.Ext(args[1]) {
+		return false
+	}
+	return !slices.ContainsFunc(args[1:], func(path string) bool { return filepath.Base(path) == args[0] })
 }
 
 func ingest(ctx context.Context, c *client.Client, name string, recording *client.Recording, options client.IngestOptions) error {

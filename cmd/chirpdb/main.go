@@ -9,12 +9,11 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
-
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
 )
 
 var root = &cobra.Command{
@@ -37,15 +36,18 @@ func main() {
 		"a cluster's or a user's `directory` (default $CHIRPDB_CLUSTER)")
 	root.PersistentFlags().BoolVar(&global.json, "json", false, "print JSON")
 	root.PersistentFlags().IntSliceVar(&global.via, "via", nil, "talk only to these `nodes`")
-	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
-		return errs.Invalid.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
-	})
+	root.SetFlagErrorFunc(flagError)
+	showUsage(root)
 
 	// The first signal asks the command to stop; a second one kills it.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "chirpdb:", err)
+		message := err.Error()
+		if ctx.Err() != nil {
+			message = strings.ReplaceAll(message, context.Canceled.Error(), "interrupted")
+		}
+		fmt.Fprintln(os.Stderr, "chirpdb:", message)
 		os.Exit(1)
 	}
 }

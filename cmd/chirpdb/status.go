@@ -56,7 +56,7 @@ func statusOf(ctx context.Context, dir *cluster.Cluster) (clusterStatus, error) 
 		}
 	}
 	if len(up) == 0 {
-		s.Problem = "no node is serving"
+		s.Problem = "no node is serving; `chirpdb cluster start` starts a local cluster"
 		return s, nil
 	}
 	global.via = up
