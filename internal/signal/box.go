@@ -94,8 +94,8 @@ func (b Box) Overlap(o Box) int64 {
 	if first == end {
 		return 0
 	}
-	if b.Stride != 0 {
-		b, o = o, b // walk the runs of a contiguous box, if there is one
+	if b.Stride != 0 && (o.Stride == 0 || o.Stride > b.Stride) {
+		b, o = o, b // walk the box that has fewer runs
 	}
 	shared := func(part Box) (n int64) {
 		for from, to := range part.Runs() {

@@ -4,6 +4,7 @@ Nodes send samples stream by stream. The result is laid out in the same way, so 
 to their place.
 """
 
+import math
 import mmap
 import random
 from collections.abc import Iterator
@@ -122,16 +123,14 @@ class Read:
 
 def _place_stripe(row: NDArray[Any], samples: NDArray[Any], stride: int, stripe: range, thinning: int) -> None:
     """Put the runs of one stripe in a row that holds every `thinning`-th sample."""
-    if thinning == 1:
-        periods = len(row) // stride
-        whole, tail = np.split(samples, [periods * len(stripe)])
-        row[: periods * stride].reshape(periods, stride)[:, stripe.start : stripe.stop] = whole.reshape(periods, -1)
-        row[periods * stride + stripe.start :][: len(tail)] = tail
-        return
-    # Each run starts at `starts` in time, and gives the `counts` places of the row from `firsts` on.
-    starts = np.arange(-(-len(samples) // len(stripe))) * stride + stripe.start
-    firsts = -(-starts // thinning)
-    counts = np.minimum(-(-(starts + len(stripe)) // thinning), len(row)) - firsts
-    runs = np.repeat(np.arange(len(starts)), counts)
-    places = np.arange(len(runs)) + (firsts - (np.cumsum(counts) - counts))[runs]
-    row[places] = samples[places * thinning - starts[runs] + runs * len(stripe)]
+    periods = len(samples) // len(stripe)
+    whole, tail = np.split(samples, [periods * len(stripe)])
+    runs = whole.reshape(periods, len(stripe))
+    # Runs that are `cycle` apart keep the same columns, so each such set is one strided copy.
+    cycle = thinning // math.gcd(stride, thinning)
+    strides = (cycle * stride // thinning * row.itemsize, row.itemsize)
+    for first, alike in [*((i, runs[i::cycle]) for i in range(min(cycle, periods))), (periods, tail[None])]:
+        start = first * stride + stripe.start
+        kept = alike[:, -start % thinning :: thinning]
+        if kept.size:
+            np.ndarray(kept.shape, row.dtype, row, -(-start // thinning) * row.itemsize, strides)[...] = kept
