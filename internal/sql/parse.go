@@ -44,6 +44,14 @@ func (p *parser) statement() *Statement {
 		return p.end(true)
 	case p.Accept("rollback"), p.Accept("abort"):
 		return p.end(false)
+	case p.Sees("savepoint"), p.Sees("release"):
+		// Drivers send these unasked. There is no ROLLBACK TO, so they need not be kept.
+		tag := strings.ToUpper(p.Next().Text)
+		p.Accept("savepoint")
+		p.Name()
+		return command(tag, func(context.Context) error { return nil })
+	case p.Accept("rollback", "to"):
+		p.Fail(pg.Unsupported, "ROLLBACK TO is not supported: roll back the whole transaction")
 	case p.Accept("set"):
 		return p.set()
 	case p.Accept("reset"):
@@ -60,7 +68,7 @@ func (p *parser) statement() *Statement {
 		return command("DEALLOCATE", func(context.Context) error { return p.client.Deallocate(name) })
 	}
 	const known = "SELECT, DEDISPERSE, FILTER, FFT, IFFT, EXPLAIN, ALTER SIGNAL, DROP SIGNAL, CANCEL JOB or WAIT FOR JOB"
-	if slices.ContainsFunc(strings.Fields("insert update delete create copy savepoint declare prepare grant truncate vacuum"), p.Peek(0).Is) {
+	if slices.ContainsFunc(strings.Fields("insert update delete create copy declare prepare grant truncate vacuum"), p.Peek(0).Is) {
 		p.Fail(pg.Unsupported, "%s is not supported: the statements are %s", strings.ToUpper(p.Peek(0).Text), known)
 	}
 	p.Unexpected(known)

@@ -39,6 +39,11 @@ func (s site) psql(t *testing.T) {
 		SELECT nothing FROM nodes;
 		\conninfo`, "psql", "-XAt", url(t, s.admin)+"&channel_binding=require"),
 		"NOTICE:  job", "|done|typed|1|", "B1937+21|524288|f", "ERROR:  22012", "LINE 1: SELECT nothing", "TLSv1.3")
+	contains(t, output(t, `
+		\d
+		\d signals
+		\df pow*`, "psql", "-XAt", "-v", "ON_ERROR_STOP=1", url(t, s.admin)),
+		"public|versions|view|", "freq_mhz|double precision|", "|signal text, seconds double precision, start bigint DEFAULT NULL")
 }
 
 func (s site) psycopg(t *testing.T) {

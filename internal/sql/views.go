@@ -198,7 +198,7 @@ func queueView() *view {
 	})
 }
 
-// columnsView stands in for pg_catalog, which psql's \d would read.
+// columnsView describes all views and functions in one place.
 func columnsView() *view {
 	type entry struct {
 		table *query.Table

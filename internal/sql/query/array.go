@@ -7,8 +7,10 @@ var elements = &Table{Name: "elements", Columns: make([]pg.Column, 1), Args: []p
 
 // anyOf compiles the rest of = ANY($1), which is how drivers pass a list.
 func (t *translator) anyOf(left value) value {
-	if t.Expect("("); t.Peek(0).Kind != pg.Parameter {
-		t.Fail(pg.Unsupported, "ANY and ALL take only a parameter: use IN")
+	if t.Expect("("); t.Accept("array", "[") {
+		return t.among(left, "]", ")")
+	} else if t.Peek(0).Kind != pg.Parameter {
+		t.Fail(pg.Unsupported, "ANY and ALL take only a parameter or ARRAY[...]: use IN")
 	}
 	i := t.Parameter(&t.Params)
 	t.Expect(")")

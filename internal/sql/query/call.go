@@ -157,7 +157,7 @@ func (t *translator) scalar(name string, args []value) value {
 	case n == 1 && name == "pg_typeof":
 		return t.computed(pg.Text, "%s", t.constant(pg.Text, args[0].typ.String()))
 	}
-	return t.call(name, args...)
+	return t.apply(resolve(t, name, slices.Concat(functions(), catalogFunctions(t.described)), args), args...)
 }
 
 // aggregation compiles an aggregate from after its parenthesis.

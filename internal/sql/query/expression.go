@@ -32,6 +32,7 @@ var binding = map[string]int{
 	"||": bindsOther, "&": bindsOther, "|": bindsOther, "<<": bindsOther, ">>": bindsOther,
 	"~": bindsOther, "~*": bindsOther, "!~": bindsOther, "!~*": bindsOther,
 	"+": bindsSum, "-": bindsSum, "*": bindsProduct, "/": bindsProduct, "%": bindsProduct, "^": bindsPower, "::": bindsCast,
+	"operator": bindsOther, "collate": bindsCast,
 }
 
 func (t *translator) expression() value { return t.above(0) }
@@ -101,7 +102,19 @@ func (t *translator) infix(left value, operator string, binds int) value {
 		}
 		return t.member(left, operator)
 	case bindsCast:
-		return t.castTo(left)
+		if operator != "collate" {
+			return t.castTo(left)
+		}
+		if t.Accept("pg_catalog", "."); !t.Accept("default") {
+			t.Fail(pg.Unsupported, "the only collation is the default, C.UTF-8")
+		}
+		return t.coerce(left, pg.Text, "the argument of COLLATE")
+	}
+	if operator == "operator" { // as in OPERATOR(pg_catalog.~)
+		t.Expect("(")
+		t.Accept("pg_catalog", ".")
+		operator = t.Next().Text
+		t.Expect(")")
 	}
 	right := t.above(binds)
 	if operator == "||" && (left.typ.Widens(pg.Text) || right.typ.Widens(pg.Text)) {
@@ -162,8 +175,15 @@ func (t *translator) member(left value, operator string) value {
 		return t.computed(pg.Bool, "%s IN (%s)", t.cast(left, common), t.converted(r, func(int) pg.Type { return common }).sql)
 	}
 	t.Expect("(")
+	return t.among(left, ")")
+}
+
+// among compiles a test for membership of a list, and takes the symbols that close it.
+func (t *translator) among(left value, closing ...string) value {
 	all := t.unify(pg.NoFunction, append([]value{left}, t.expressions()...)...)
-	t.Expect(")")
+	for _, symbol := range closing {
+		t.Expect(symbol)
+	}
 	return t.computed(pg.Bool, "%s IN (%s)", all[0], commas(all[1:]))
 }
 
@@ -232,7 +252,9 @@ func (t *translator) primary() value {
 	case t.OneOf("current_user", "session_user", "user", "current_schema", "current_timestamp") != "":
 		t.Accept("(", ")")
 		return t.scalar(token.Text, nil).named(token.Text)
-	case t.Accept("pg_catalog", "."), t.Peek(1).Is("(") && (isName(token) || token.Is("left") || token.Is("right")):
+	case t.Accept("pg_catalog", ".") && !t.Peek(1).Is("("):
+		return t.column()
+	case t.Peek(1).Is("(") && (isName(token) || token.Is("left") || token.Is("right")):
 		return t.function()
 	case !isName(token):
 		t.Unexpected("an expression")
@@ -279,7 +301,9 @@ var typeNames = map[string]pg.Type{
 // castTo takes the name of a type, and converts a value to it.
 func (t *translator) castTo(v value) value {
 	var to pg.Type
-	switch {
+	switch t.Accept("pg_catalog", "."); {
+	case t.Accept("regtype"):
+		return t.scalar("regtype", []value{v})
 	case t.Accept("double", "precision"):
 		to = pg.Float8
 	case t.Accept("timestamp", "with", "time", "zone"):

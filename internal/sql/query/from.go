@@ -134,10 +134,8 @@ func (t *translator) addSource() (from source) {
 
 // namedSource compiles a view, a function, or a name from WITH.
 func (t *translator) namedSource() source {
-	if t.Sees("pg_catalog", ".") || t.Sees("information_schema", ".") {
-		t.Fail(pg.NoTable, "ChirpDB has no PostgreSQL catalogs: SELECT * FROM columns lists its views and functions")
-	}
-	qualified := t.Accept("public", ".")
+	inCatalog := t.Accept("pg_catalog", ".") || t.Accept("information_schema", ".")
+	qualified := inCatalog || t.Accept("public", ".")
 	start, name := t.At, t.Name()
 	called := t.Sees("(")
 	for _, c := range slices.Backward(t.ctes) {
@@ -149,6 +147,12 @@ func (t *translator) namedSource() source {
 		}
 	}
 	tables := append([]*Table{Series}, t.schema.Tables...)
+	if c := findCatalogTable(name); c != nil && !called {
+		tables = []*Table{&c.Table}
+	} else if inCatalog {
+		t.At = start
+		t.Fail(pg.NoTable, `ChirpDB has only enough of PostgreSQL's catalogs for \d, \dv and \df: SELECT * FROM columns lists its views and functions`)
+	}
 	i := slices.IndexFunc(tables, func(table *Table) bool { return table.Name == name && (table.Args != nil) == called })
 	if i < 0 {
 		t.At = start

@@ -60,6 +60,7 @@ type Query struct {
 	Tables []*Table
 
 	sql        string
+	described  []*Table // by pg_catalog
 	slots      []slot
 	functions  []*overload
 	aggregates []*aggregate
@@ -95,7 +96,7 @@ type translator struct {
 // declared; those that are missing or Unknown are inferred.
 func Compile(tokens *pg.Tokens, params []pg.Type, schema Schema) (_ *Query, err error) {
 	defer pg.Catch(&err)
-	t := &translator{Tokens: tokens, Query: &Query{Params: slices.Clone(params)}, schema: schema, slotOf: map[any]int{}}
+	t := &translator{Tokens: tokens, Query: &Query{Params: slices.Clone(params), described: schema.Tables}, schema: schema, slotOf: map[any]int{}}
 	result := t.settled(t.query(nil))
 	t.ExpectEnd()
 	t.sql = result.sql

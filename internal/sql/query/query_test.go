@@ -120,6 +120,8 @@ func TestWhatWouldDifferOrCostTooMuchIsRefused(t *testing.T) {
 		"select 1" + strings.Repeat("+1.0", 450): pg.TooComplex,
 		strings.Repeat("select x"+strings.Repeat("+1", 10)+" x from (", 90) + "select x from generate_series(1, 2) x" + strings.Repeat(") a", 90): pg.TooComplex,
 
+		`select 'a' collate "en_US"`:           pg.Unsupported,
+		"select * from pg_catalog.pg_roles":    pg.NoTable,
 		"select 0.1::real":                     pg.Unsupported,
 		"select 'NaN'::numeric":                pg.BadText,
 		"select interval '1 month'":            pg.BadDatetime,

@@ -172,6 +172,9 @@ func (r *run) rows(request Request) Rows {
 	if request.Table == elements {
 		return elementsOf(r.params[request.Args[0].(int64)])
 	}
+	if c := findCatalogTable(request.Table.Name); c != nil {
+		return c.read(r.described)
+	}
 	if len(r.Tables) == 1 {
 		return r.source(request)
 	}

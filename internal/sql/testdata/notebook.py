@@ -9,6 +9,7 @@ import warnings
 
 import pandas
 import psycopg
+from psycopg.types import TypeInfo
 
 warnings.filterwarnings("ignore", "pandas only supports SQLAlchemy")
 
@@ -42,6 +43,14 @@ with psycopg.connect(sys.argv[1], channel_binding="require") as db:
     assert db.execute(query, [["nb", "B1937+21"], [2, 4]]).fetchall() == [(2,)]
     job = db.execute("DEDISPERSE %s WITH (dm = %s)", ["B1937+21", [3.0, 4.5]])
     assert len(job.fetchall()) == 2
+
+    # SQLAlchemy connects with the first, and pandas sends the second through it.
+    assert TypeInfo.fetch(db, "hstore") is None
+    query = """SELECT pg_catalog.pg_class.relname FROM pg_catalog.pg_class
+        WHERE relname IN (%s::VARCHAR) AND relkind = ANY (ARRAY[%s::VARCHAR, 'v'])
+        AND pg_catalog.pg_table_is_visible(pg_catalog.pg_class.oid)"""
+    assert db.execute(query, ["jobs", "r"]).fetchall() == [("jobs",)]
+    assert TypeInfo.fetch(db, "bigint").array_oid == 1016
 
     db.execute("DROP SIGNAL nb")
     db.commit()
