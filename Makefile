@@ -10,12 +10,20 @@ PYTHON := $(or $(CHIRPDB_PYTHON),python3)
 
 # The packages whose goroutines share memory. The numerical ones are far too slow under the race detector, and
 # those whose tests run the binary would build it a second time, with cgo and no detector.
-CONCURRENT := $(addprefix internal/,catalog exchange job load member memory segment table tile user)
+CONCURRENT := $(addprefix ./internal/,catalog exchange job load member memory segment table tile user)
 
-# For builds that are thrown away. Libraries compile a third sooner unoptimised; our own code is built as usual.
-QUICK := -gcflags='all=-N -l -dwarf=false' -gcflags='./...=-dwarf=false'
+# The only packages whose files depend on the toolchain or the processor.
+KERNELS := ./internal/fft/...
 
-.PHONY: build demo test lint lint-python race plain cross dist dist-python
+# For builds that are thrown away. Unoptimised code compiles a quarter sooner.
+QUICK := -gcflags='all=-N -l -dwarf=false'
+# The kernels are tested as they are released.
+QUICK_LIBRARIES := $(QUICK) -gcflags='./...=-dwarf=false'
+
+# Compiles packages and their tests, but neither links nor runs them.
+COMPILE := list -export -test -f '{{/* silent */}}'
+
+.PHONY: build demo test lint lint-python race race-compile portable stored dist dist-python
 
 build:
 	$(GO) build -o bin/chirpdb ./cmd/chirpdb
@@ -26,11 +34,11 @@ demo: build
 # The tests that need Python run if $CHIRPDB_PYTHON names an interpreter with the packages in .ci/python.txt.
 # The fault harness runs alone, because it holds the cluster to time limits.
 test: build
-	$(GO) test -timeout 10m $$($(GO) list ./... | grep -v /faults/nemesis)
+	$(GO) test -vet=off -timeout 10m $$($(GO) list ./... | grep -v /faults/nemesis)
 ifdef CHIRPDB_PYTHON
 	$(PYTHON) -m pytest -q python
 endif
-	$(GO) test -timeout 10m ./faults/nemesis
+	$(GO) test -vet=off -timeout 10m ./faults/nemesis
 
 lint: $(LINT)
 	$(GO) vet ./...
@@ -45,16 +53,22 @@ lint-python:
 	$(PYTHON) -m mypy --config-file python/pyproject.toml python/src
 
 race:
-	CGO_ENABLED=1 $(GO) test -race -vet=off -timeout 10m $(addprefix ./,$(CONCURRENT))
+	CGO_ENABLED=1 $(GO) test -race -vet=off -timeout 10m $(CONCURRENT)
 
-# The oldest Go that we support, which has no vector kernels.
-plain:
-	go build $(QUICK) ./...
-	go vet $(QUICK) ./...
-	go test $(QUICK) -timeout 10m -vet=off ./internal/fft/...
+race-compile:
+	CGO_ENABLED=1 $(GO) $(COMPILE) -race $(CONCURRENT)
 
-cross:
-	GOARCH=arm64 $(GO) build $(QUICK) ./...
+# Everything is compiled once, both with the oldest Go that we support and for arm64. The kernels, which alone
+# differ, get the two other combinations as well.
+portable:
+	GOARCH=arm64 go $(COMPILE) $(QUICK) ./...
+	go vet $(QUICK_LIBRARIES) $(KERNELS)
+	go test $(QUICK_LIBRARIES) -vet=off -timeout 10m $(KERNELS)
+	GOARCH=arm64 $(GO) build $(QUICK) $(KERNELS)
+
+# Adds this release to the stored clusters that every later one must open.
+stored:
+	$(GO) test -count=1 -timeout 10m ./cmd/chirpdb -run TestStoredClusters -store
 
 # The archives need only Go and tar. With $CHIRPDB_PYTHON, there is a wheel too.
 dist: dist-amd64 dist-arm64 dist-python
