@@ -153,14 +153,14 @@ func fits(j *Job, running []*Job, c Capacity, blocked *Job) bool {
 		}
 	}
 	switch {
-	case float64(nodes) >= overlap*float64(c.Nodes), disk+j.Disk > c.Disk:
+	case float64(nodes) >= overlap*float64(c.Nodes), disk+j.Disk > c.Disk, small+large+min(j.Memory, most) > c.Memory:
 		return false
 	case blocked != nil && disk+j.Disk+blocked.Disk > c.Disk:
 		return false
 	case blocked != nil && small+large+j.Memory+min(blocked.Memory, most) > c.Memory:
 		return small+j.Memory <= spare
 	default:
-		return small+large+min(j.Memory, most) <= c.Memory
+		return true
 	}
 }
 
