@@ -3,6 +3,8 @@ package job
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"strings"
@@ -131,6 +133,10 @@ func (c *testCluster) wait(via int, id string) api.Job {
 	return job
 }
 
+// verified has the outcomes known to be right. Most tests end in the same one,
+// and the reference is slow under the race detector.
+var verified sync.Map
+
 // verify requires that a job made the only version of "out", and rightly.
 func (c *testCluster) verify(via int, job api.Job) {
 	c.t.Helper()
@@ -144,9 +150,17 @@ func (c *testCluster) verify(via int, job api.Job) {
 	if out.Version != 1 || job.Version != 1 {
 		c.t.Errorf("the job made version %d, and the latest is %d", job.Version, out.Version)
 	}
+	all := out.Range(0, out.Samples)
+	values := make([]byte, out.BoxBytes(all))
+	c.must(out.Read(ctx, all, values))
+	outcome := fmt.Sprint(job.Request.Args, c.input.Meta, sha256.Sum256(c.input.Data), sha256.Sum256(values))
+	if _, ok := verified.Load(outcome); ok {
+		return
+	}
 	recipe, err := transform.Resolve(job.Request.Args, c.input.Meta, nil)
 	c.must(err)
 	report, err := reference.Verify(ctx, recipe, 0, c.input.Read, nil, out.Read)
 	c.must(err)
 	c.must(report.Err())
+	verified.Store(outcome, true)
 }
