@@ -15,18 +15,16 @@ CONCURRENT := $(addprefix ./internal/,catalog exchange job load member memory se
 # The only packages whose files depend on the toolchain or the processor.
 KERNELS := ./internal/fft/...
 
-# For builds that are thrown away. Unoptimised code compiles a quarter sooner.
-QUICK := -gcflags='all=-N -l -dwarf=false'
-# The kernels are tested as they are released.
-QUICK_LIBRARIES := $(QUICK) -gcflags='./...=-dwarf=false'
+# For a build that is thrown away. Libraries compile a quarter sooner unoptimised; our own code is built as usual.
+QUICK := -gcflags='all=-N -l -dwarf=false' -gcflags='./...=-dwarf=false'
 
-# Compiles packages and their tests, but neither links nor runs them.
-COMPILE := list -export -test -f '{{/* silent */}}'
-
-.PHONY: build demo test lint lint-python race race-compile portable stored dist dist-python
+.PHONY: build install demo test lint lint-python race race-compile portable stored dist dist-python
 
 build:
 	$(GO) build -o bin/chirpdb ./cmd/chirpdb
+
+install:
+	$(GO) install ./cmd/chirpdb
 
 demo: build
 	sh scripts/demo.sh
@@ -55,16 +53,18 @@ lint-python:
 race:
 	CGO_ENABLED=1 $(GO) test -race -vet=off -timeout 10m $(CONCURRENT)
 
+# Compiles those tests, but neither links nor runs them.
 race-compile:
-	CGO_ENABLED=1 $(GO) $(COMPILE) -race $(CONCURRENT)
+	CGO_ENABLED=1 $(GO) list -export -test -f '{{/* silent */}}' -race $(CONCURRENT)
 
-# Everything is compiled once, both with the oldest Go that we support and for arm64. The kernels, which alone
-# differ, get the two other combinations as well.
+# Everything is type-checked with the oldest Go that we support, and for arm64. The scalar kernels, which are all
+# that the old Go runs differently, are built and tested with it.
 portable:
-	GOARCH=arm64 go $(COMPILE) $(QUICK) ./...
-	go vet $(QUICK_LIBRARIES) $(KERNELS)
-	go test $(QUICK_LIBRARIES) -vet=off -timeout 10m $(KERNELS)
-	GOARCH=arm64 $(GO) build $(QUICK) $(KERNELS)
+	$(GO) build -o .tools/typecheck ./scripts/typecheck
+	.tools/typecheck amd64 arm64
+	$(VECTOR) .tools/typecheck arm64
+	go vet $(QUICK) $(KERNELS)
+	go test $(QUICK) -vet=off -timeout 10m $(KERNELS)
 
 # Adds this release to the stored clusters that every later one must open.
 stored:

@@ -78,12 +78,18 @@ type Cluster struct {
 	t testing.TB
 }
 
-// Start runs a new cluster until the test ends. If the test fails, the end of
-// each node's log is shown.
+// Start runs a new cluster, as Run does.
 func Start(t testing.TB, nodes, segmentsPerNode int) *Cluster {
 	t.Helper()
 	dir, err := cluster.InitLocal(filepath.Join(t.TempDir(), "cluster"), nodes, segmentsPerNode, 0, cluster.Local{Memory: Memory, RepairAfter: RepairAfter})
 	must(t, err)
+	return Run(t, dir)
+}
+
+// Run runs a local cluster until the test ends. If the test fails, the end of
+// each node's log is shown.
+func Run(t testing.TB, dir *cluster.Cluster) *Cluster {
+	t.Helper()
 	c := &Cluster{dir, t}
 
 	// The nodes are stopped when this pipe closes, so also if the test's process dies.
