@@ -53,6 +53,7 @@ type Rig struct {
 	sockets   struct {
 		sync.Mutex
 		owners map[string]int
+		asOf   time.Time // when the look that found them began
 	}
 }
 
@@ -213,15 +214,16 @@ func running(pid int) bool {
 	return err == nil && (stat.State != "Z" || stat.NumThreads > 1)
 }
 
-// nodeOf returns the node that has a socket open, or outsider. A cut asks about
-// every connection at once, so one look at the processes serves for all.
+// nodeOf returns the node that has a socket open, or outsider. One look at the
+// processes serves all who were waiting for it. With a look each, links that are
+// not cut would stall too, and their nodes would dial ever more connections.
 func (r *Rig) nodeOf(socket uint32) int {
+	asked := time.Now()
 	r.sockets.Lock()
 	defer r.sockets.Unlock()
 	link := fmt.Sprintf("socket:[%d]", socket)
-	if _, known := r.sockets.owners[link]; !known && socket != 0 {
-		r.sockets.owners = map[string]int{}
-		r.noteSockets(outsider, os.Getpid())
+	if _, known := r.sockets.owners[link]; !known && socket != 0 && !r.sockets.asOf.After(asked) {
+		r.sockets.owners, r.sockets.asOf = map[string]int{}, time.Now()
 		for node := range r.processes {
 			if p := r.processes[node].Load(); p != nil {
 				r.noteSockets(node, append(children(p.pid), p.pid)...)
