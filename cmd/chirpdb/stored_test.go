@@ -1,0 +1,281 @@
+package main
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/clustertest"
+)
+
+var store = flag.Bool("store", false, "add a cluster made by this release to "+storedDir)
+
+const (
+	storedDir = "testdata/stored"
+	// A catalog holds its members' addresses, so stored clusters can't move.
+	// No other test draws ports from here, and nor do outgoing connections.
+	storedPort = 32740
+	storedUser = "ada"
+	// These lie in a stored cluster's directory.
+	contentsFile, backupFile = "contents.json", "backup.gz"
+)
+
+// contents is what a cluster's users can see of it.
+type contents struct {
+	Versions []storedVersion
+	Users    []client.User
+	Jobs     []client.Job
+}
+
+type storedVersion struct {
+	Signal     client.Signal
+	GapSamples int64
+	Values     string // their SHA-256
+}
+
+// TestStoredClustersOpenWhole upgrades a cluster of each release to this one.
+func TestStoredClustersOpenWhole(t *testing.T) {
+	t.Parallel()
+	takeTurnAtPorts(t)
+	if *store && !t.Run("store", storeCluster) {
+		return
+	}
+	archives, _ := filepath.Glob(filepath.Join(storedDir, "*.tar.gz"))
+	if len(archives) == 0 {
+		t.Fatal("there is no stored cluster")
+	}
+	for _, archive := range archives {
+		t.Run(filepath.Base(archive), func(t *testing.T) { openStored(t, archive) })
+	}
+}
+
+// takeTurnAtPorts keeps apart runs of the test on one machine.
+func takeTurnAtPorts(t *testing.T) {
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		turn, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(storedPort-1))
+		if err == nil {
+			t.Cleanup(func() { turn.Close() })
+			return
+		} else if time.Since(began) > 5*time.Minute {
+			t.Fatal(err)
+		}
+	}
+}
+
+func openStored(t *testing.T, archive string) {
+	dir := t.TempDir()
+	execute(t, "tar", "-C", dir, "-xzf", archive)
+	text, err := os.ReadFile(filepath.Join(dir, contentsFile))
+	succeed(t, err)
+	var want contents
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	succeed(t, decoder.Decode(&want))
+	opened, err := cluster.Open(dir)
+	succeed(t, err)
+
+	c := clustertest.Run(t, opened)
+	user, err := client.Open(c.UserDir(storedUser))
+	succeed(t, err)
+	defer user.Close()
+	want.expect(t, readContents(t, c.Client()))
+
+	url, err := user.SQLURL(t.Context())
+	succeed(t, err)
+	session, err := pgx.Connect(t.Context(), url)
+	succeed(t, err)
+	succeed(t, session.Close(t.Context()))
+
+	// The old catalog's backup serves as well as its files did.
+	succeed(t, c.Stop(t.Context(), c.Nodes...))
+	execute(t, clustertest.Binary(t), "catalog", "restore", filepath.Join(dir, backupFile), "--dir", dir, "--users", "*")
+	c.Restart()
+	want.expect(t, readContents(t, c.Client()))
+
+	// Work goes on from where the old release left it.
+	earlier := 0
+	resumed, err := user.Ingest(t.Context(), "unfinished", unfinished(), client.IngestOptions{Saved: func(b client.Batch) {
+		if b.Earlier {
+			earlier++
+		}
+	}})
+	succeed(t, err)
+	if earlier == 0 || !bytes.Equal(values(t, user, resumed.Signal), pattern(resumed.Meta)) {
+		t.Errorf("the open ingest resumed wrongly, keeping %d batches", earlier)
+	}
+	job, err := user.Run(t.Context(), client.JobRequest{Args: client.Args{Op: client.FFT}, Input: "striped", Into: "striped"}, nil)
+	succeed(t, err)
+	if job.Version != 2 {
+		t.Errorf("a new result is version %d", job.Version)
+	}
+	readContents(t, c.Client())
+}
+
+// expect allows for jobs being forgotten after 30 days.
+func (want contents) expect(t *testing.T, got contents) {
+	t.Helper()
+	old := func(j client.Job) bool { return time.Since(j.Submitted) > 29*24*time.Hour }
+	want.Jobs, got.Jobs = slices.DeleteFunc(slices.Clone(want.Jobs), old), slices.DeleteFunc(got.Jobs, old)
+	if a, b := got.text(t), want.text(t); !bytes.Equal(a, b) {
+		t.Fatalf("the cluster holds\n%s\nand was stored with\n%s", a, b)
+	}
+}
+
+func (want contents) text(t *testing.T) []byte {
+	text, err := json.Marshal(want)
+	succeed(t, err)
+	return text
+}
+
+// readContents also checks both copies of every row, and works every result out again.
+func readContents(t *testing.T, c *client.Client) (all contents) {
+	t.Helper()
+	for s, err := range c.List(t.Context(), client.ListRequest{Versions: true}) {
+		succeed(t, err)
+		info, err := c.Info(t.Context(), s.Ref().String())
+		succeed(t, err)
+		check, err := c.Check(t.Context(), s.Ref().String())
+		succeed(t, err)
+		if check.Checksum != info.Checksum || check.Rows != info.Rows || check.SingleRows != 0 {
+			t.Errorf("%s has %d rows with checksum %s, but the disks have %+v", s.Ref(), info.Rows, info.Checksum, check)
+		}
+		if info.Made != nil {
+			report, err := c.Verify(t.Context(), info.Signal)
+			succeed(t, err)
+			succeed(t, report.Err())
+		}
+		digest := fmt.Sprintf("%x", sha256.Sum256(values(t, c, info.Signal)))
+		all.Versions = append(all.Versions, storedVersion{info.Signal, info.GapSamples, digest})
+	}
+	var err error
+	all.Users, err = c.Users(t.Context())
+	succeed(t, err)
+	all.Jobs, err = c.Jobs(t.Context(), client.JobFilter{})
+	succeed(t, err)
+	return all
+}
+
+func values(t *testing.T, c *client.Client, s client.Signal) []byte {
+	t.Helper()
+	box := s.Range(0, s.Samples)
+	data := make([]byte, s.BoxBytes(box))
+	succeed(t, c.Read(t.Context(), s, box, data))
+	return data
+}
+
+func storeCluster(t *testing.T) {
+	archive := filepath.Join(storedDir, release+".tar.gz")
+	if _, err := os.Stat(archive); err == nil {
+		t.Fatalf("%s exists: set a new release's number first", archive)
+	}
+	made, err := cluster.InitLocal(t.TempDir(), 3, 2, storedPort, cluster.Local{Memory: clustertest.Memory, RepairAfter: clustertest.RepairAfter})
+	succeed(t, err)
+	c := clustertest.Run(t, made)
+	fill(t, c.User(storedUser))
+	succeed(t, os.WriteFile(filepath.Join(c.Dir, contentsFile), readContents(t, c.Client()).text(t), 0o600))
+	execute(t, clustertest.Binary(t), "catalog", "backup", filepath.Join(c.Dir, backupFile), "--cluster", c.Dir)
+	succeed(t, c.Stop(t.Context(), c.Nodes...))
+	// The catalog's files are mostly zeros, set aside for it to grow into.
+	sparse := t.TempDir()
+	execute(t, "cp", "-r", "--sparse=always", c.Dir+"/.", sparse)
+	execute(t, "tar", "-C", sparse, "--sparse", "--owner=0", "--group=0", "--numeric-owner", "--exclude=node.log", "-czf", archive, ".")
+}
+
+// fill makes one of each thing that is stored.
+func fill(t *testing.T, c *client.Client) {
+	first := voltages(4096)
+	gapped := client.FromBytes(first, pattern(first))
+	read := gapped.Read
+	gapped.Read = func(dst []byte, from, to int64) (int64, []client.Gap, error) {
+		n, _, err := read(dst, from, to)
+		clear(dst[2*1000 : 2*1500])
+		return n, []client.Gap{{Streams: 1, From: 1000, To: 1500}}, err
+	}
+	_, err := c.Ingest(t.Context(), "raw", gapped, client.IngestOptions{})
+	succeed(t, err)
+	second := voltages(1000)
+	second.Start.Picos = 256e6 // where the first ends
+	_, err = c.Ingest(t.Context(), "raw", client.FromBytes(second, pattern(second)), client.IngestOptions{Append: true})
+	succeed(t, err)
+
+	dedisperse := client.Args{Op: client.Dedisperse, DMs: []float64{0.1}}
+	detect := dedisperse
+	detect.Output, detect.Channels, detect.Average = client.Filterbank, 16, 4
+	for _, r := range []client.JobRequest{
+		{Args: dedisperse, Input: "raw@1", Into: "striped", Method: "transpose", Width: 3},
+		{Args: detect, Input: "raw@2", Into: "filterbank"},
+	} {
+		_, err := c.Run(t.Context(), r, nil)
+		succeed(t, err)
+	}
+	if info, err := c.Info(t.Context(), "striped"); err != nil || info.Stride == 0 {
+		t.Fatalf("the result is not in stripes: %+v, %v", info.Signal, err)
+	}
+
+	// The source breaks once its first batch is saved.
+	broken, saved, failure := unfinished(), make(chan struct{}), errors.New("the source broke")
+	whole := broken.Read
+	broken.Read = func(dst []byte, from, to int64) (int64, []client.Gap, error) {
+		if from == 0 {
+			return whole(dst, from, to)
+		}
+		<-saved
+		return 0, nil, failure
+	}
+	if _, err := c.Ingest(t.Context(), "unfinished", broken, client.IngestOptions{Saved: func(client.Batch) { close(saved) }}); !errors.Is(err, failure) {
+		t.Fatalf("the ingest was not broken off: %v", err)
+	}
+}
+
+func voltages(samples int64) client.Meta {
+	return client.Meta{
+		Kind: client.Voltage, Coding: client.ComplexInt8, Samples: samples, NChan: 1, NPol: 2, FreqMHz: 1400, BWMHz: 16, Rate: 16e6,
+		Start: client.Time{Unix: 1_700_000_000}, Header: map[string]string{"SOURCE": "B1937+21"},
+	}
+}
+
+// unfinished must stay as it is, since stored clusters hold its beginning.
+func unfinished() client.Source {
+	meta := voltages(100_000)
+	source := client.FromBytes(meta, pattern(meta))
+	source.Fingerprint = "unfinished"
+	return source
+}
+
+// pattern returns samples that repeat, so that they compress well.
+func pattern(m client.Meta) []byte {
+	data := make([]byte, int64(m.Streams())*m.Coding.Bytes(m.Samples))
+	for i := range data {
+		data[i] = byte((i % 1021) * (i % 1021) % 251)
+	}
+	return data
+}
+
+func execute(t *testing.T, program string, args ...string) {
+	t.Helper()
+	if out, err := exec.Command(program, args...).CombinedOutput(); err != nil {
+		t.Fatalf("%s %q: %v\n%s", program, args, err, out)
+	}
+}
+
+func succeed(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
