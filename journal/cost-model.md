@@ -3,7 +3,7 @@
 **Problem.** Choose a method, a placement, a width and a task count from a picture of the cluster that is always
 somewhat wrong, in under 10 ms at 1,000 nodes.
 
-Nearly every figure here is from simulation. The model has not been calibrated on separate machines, and its overhead
+Nearly every figure here is from simulation; calibration.md and planner-grid.md have later, real ones. The overhead
 constants (`internal/plan/price.go`) are guesses. Timings are from a shared 32-core machine.
 
 ## The model
