@@ -67,8 +67,8 @@ Paired and scattered signals are packed on three segments. Forced plans are give
   three jobs left to gain. Moving at once was as quick as spreading.
 - One took 8 nodes for an even signal where 16 were quicker. The cause was not found.
 
-The last row's name is wrong: six nodes hold that signal. Probably the planner rebalanced, and a later change of nodes
-renamed the plan. If so the benchmark did not see the move, and that row's forced times are in doubt.
+Six nodes hold the last row's signal. A job that falls back to its holders between stages is renamed "stay" but keeps its
+planned count of nodes, which is the likely meaning of "stay 16". A row is named by its first job, or by a rebalance.
 
 ## Hogs
 
