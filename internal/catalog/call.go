@@ -234,7 +234,7 @@ func call[T any](ctx context.Context, c *Catalog, try func(context.Context, *grp
 func refusal(err error) error {
 	switch cause := rpctypes.Error(err); {
 	case errors.Is(cause, rpctypes.ErrNoSpace):
-		return errs.Overloaded.Errorf("the catalog is full: drop signals or versions that are no longer needed")
+		return errs.Overloaded.Errorf("the catalog is full: drop signals or versions that are no longer needed, and room returns within ten minutes")
 	case errors.Is(cause, rpctypes.ErrCompacted):
 		return errs.Conflict.Errorf("the catalog no longer holds the revision being read: start again")
 	case errors.Is(cause, rpctypes.ErrLeaseNotFound):

@@ -131,13 +131,10 @@ func (c *Catalog) commit(ctx context.Context, conds []Cond, ops []Op) (int64, er
 	for _, cond := range conds {
 		inner.Compare = append(inner.Compare, cond.compare())
 	}
-	var adds, frees bool
 	for _, op := range ops {
 		inner.Success = append(inner.Success, op.request())
-		adds = adds || op.verb == put && op.lease == 0
-		frees = frees || op.verb == remove || op.verb == removePrefix
 	}
-	if adds && !frees {
+	if slices.ContainsFunc(ops, func(op Op) bool { return op.ifRoom }) {
 		ctx = metadata.AppendToOutgoingContext(ctx, GrowsHeader, "1")
 	}
 

@@ -24,7 +24,7 @@ func (m Mark) Before(o Mark) bool {
 const (
 	// MarkTrailer carries the commit's Mark back from the member.
 	MarkTrailer = "chirpdb-mark"
-	// GrowsHeader is set on commits that only add, which a full catalog refuses.
+	// GrowsHeader is set on commits with an Op.IfRoom, which a full catalog refuses.
 	GrowsHeader = "chirpdb-grows"
 )
 

@@ -57,6 +57,8 @@ type Op struct {
 	verb  verb
 	lease int64
 	err   error
+	// ifRoom has a full catalog refuse the commit.
+	ifRoom bool
 }
 
 type verb int
@@ -81,6 +83,13 @@ func PutJSON(key string, v any) Op {
 // when the node stops, or 20 seconds after it was last in touch with the catalog.
 func (o Op) InSession() Op {
 	o.verb = pin
+	return o
+}
+
+// IfRoom marks a put that begins new work for a user. A full catalog refuses only commits
+// with one, so that work already accepted, repairs and drops go on.
+func (o Op) IfRoom() Op {
+	o.ifRoom = true
 	return o
 }
 

@@ -172,7 +172,7 @@ func (s *Service) enqueue(ctx context.Context, d *draft) error {
 	}
 	conds := []catalog.Cond{d.unchanged()}
 	ops := []catalog.Op{
-		catalog.PutJSON(activePrefix+d.ID, d.record),
+		catalog.PutJSON(activePrefix+d.ID, d.record).IfRoom(),
 		catalog.PutJSON(usesKey(d.Refs[0]), uses{d.uses.recent(d.Submitted) + 1, d.Submitted}),
 		table.Register(d.ID),
 	}

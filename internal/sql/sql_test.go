@@ -38,7 +38,7 @@ func TestSQL(t *testing.T) {
 		{"jobs", s.jobs}, {"views", s.views}, {"errors", s.errors}, {"names", s.names}, {"transactions", s.transactions},
 		{"values", s.values}, {"portals", s.portals}, {"cancel", s.cancel}, {"logins", s.logins}, {"owners", s.owners},
 		{"scans", s.scans}, {"one version", s.oneVersion}, {"psql", s.psql}, {"psycopg", s.psycopg}, {"command", s.command},
-		{"mirrors", s.mirrors},
+		{"limits", s.limits}, {"mirrors", s.mirrors},
 	} {
 		t.Run(part.name, part.run)
 	}

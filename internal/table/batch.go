@@ -160,7 +160,7 @@ func (s *Store) saveBatch(ctx context.Context, caller api.Caller, b api.Batch, w
 	}
 	key := batchKey(b.Ref, b.Index)
 	conds := []catalog.Cond{catalog.Exists(liveKey(owner)), {Key: key}, state.epoch}
-	if err := s.commit(ctx, conds, catalog.PutJSON(key, pieces), s.renew(owner)); !errors.Is(err, errRaced) {
+	if err := s.commit(ctx, conds, catalog.PutJSON(key, pieces).IfRoom(), s.renew(owner)); !errors.Is(err, errRaced) {
 		return err
 	}
 	s.ingests.Remove(b.Ref)

@@ -152,7 +152,7 @@ func (s *Store) begin(ctx context.Context, caller api.Caller, r api.IngestReques
 	h.Open, l.Ingest.Asked = true, l.Distribution
 	l.Name, l.Version, l.Owner, l.Open, l.Created = r.Name, h.Latest, h.Owner, true, time.Now().UTC()
 	tally(&l.Signal, l.listed)
-	ops := append(saveOps(l, nil), catalog.PutJSON(sameHead.Key, h), s.renew(l.Ingest.Writer))
+	ops := append(saveOps(l, nil), catalog.PutJSON(sameHead.Key, h).IfRoom(), s.renew(l.Ingest.Writer))
 	if len(l.listed) > 0 { // an audit under way has not seen this version share its base's files
 		ops = append(ops, catalog.Put(refKey(hurtPrefix, l.Ref()), nil))
 	}

@@ -18,7 +18,10 @@ import (
 func New(t testing.TB) *catalog.Catalog { return Client(t, 0, Start(t)) }
 
 // Start starts an empty catalog that lasts until the test ends.
-func Start(t testing.TB) catalog.Member {
+func Start(t testing.TB) catalog.Member { return StartSmall(t, 1<<40) }
+
+// StartSmall starts one that is full past quota bytes.
+func StartSmall(t testing.TB, quota int64) catalog.Member {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -33,7 +36,7 @@ func Start(t testing.TB) catalog.Member {
 	}
 	server.Start()
 	<-server.ReadyNotify()
-	clients := replica.Clients(server, 0)
+	clients := replica.Clients(server, 0, quota)
 	go clients.Serve(listener) //nolint:errcheck // it ends with the test
 	t.Cleanup(func() {
 		clients.Stop()

@@ -91,7 +91,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	door.withdraw(spec.Withdrawn)
 	clients, peers := door.split(port)
 	failed := make(chan error)
-	go func() { failed <- Clients(server, spec.Incarnation).Serve(callers.on(clients)) }()
+	go func() { failed <- Clients(server, spec.Incarnation, quota).Serve(callers.on(clients)) }()
 	go func() { failed <- http.Serve(callers.on(peers), g.guard(etcdhttp.NewPeerHandler(cfg.Logger, server))) }()
 	go defragment(server)
 	go keepScrubbing(server)

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// quota is the most bytes in use at which commits that only add are accepted.
+	// quota is the most bytes in use at which commits that begin new work are accepted.
 	// etcd's own quota is off, because once reached it also refuses the commits that drop things.
 	quota = 8 << 30
 	// history is how long old revisions stay readable.
@@ -72,8 +72,8 @@ func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.Ser
 	}
 }
 
-// Clients returns the server for the catalog's clients.
-func Clients(s *etcdserver.EtcdServer, incarnation uint64) *grpc.Server {
+// Clients returns the server for the catalog's clients, which is full past quota bytes.
+func Clients(s *etcdserver.EtcdServer, incarnation uint64, quota int64) *grpc.Server {
 	intercept := func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (resp any, err error) {
 		defer func() { inspect(req, resp) }()
 		// etcd would count every key in the range, whatever the limit, and hold up commits meanwhile.
