@@ -3,6 +3,8 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -61,9 +63,10 @@ func report(v any, text func(w io.Writer)) error {
 		out.SetEscapeHTML(false)
 		return out.Encode(v)
 	}
-	w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	out := bufio.NewWriter(os.Stdout)
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	text(w)
-	return w.Flush()
+	return cmp.Or(w.Flush(), out.Flush())
 }
 
 // group returns a command that only holds others.

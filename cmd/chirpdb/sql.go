@@ -69,6 +69,9 @@ func printResult(reader *pgconn.ResultReader) error {
 	}
 	objects := []map[string]any{}
 	for _, row := range result.Rows {
+		if !global.json {
+			break
+		}
 		object := map[string]any{}
 		for i, text := range row {
 			name := names[i]

@@ -36,12 +36,17 @@ func around(values ...[]float64) span {
 
 // addCurve draws values that evenly fill a range of x.
 func addCurve(p *plot.Plot, values []float64, x span) {
-	line := &plotter.Line{XYs: make(plotter.XYs, len(values)), LineStyle: plotter.DefaultLineStyle}
+	points := make(plotter.XYs, len(values))
 	for i, v := range values {
-		line.XYs[i] = plotter.XY{X: x.at((float64(i) + 0.5) / float64(len(values))), Y: v}
+		points[i] = plotter.XY{X: x.at((float64(i) + 0.5) / float64(len(values))), Y: v}
 	}
-	line.Width = 0.6
-	p.Add(line)
+	// Filling one path takes time with the square of its crossings of a row of pixels.
+	const piece = 32
+	for at := 0; at < len(points); at += piece {
+		line := &plotter.Line{XYs: points[at:min(at+piece+1, len(points))], LineStyle: plotter.DefaultLineStyle}
+		line.Width = 0.6
+		p.Add(line)
+	}
 	x.set(&p.X)
 	around(values).set(&p.Y)
 }
