@@ -114,3 +114,10 @@ def test_a_refused_batch_gives_the_reason_and_not_a_broken_pipe(db, name, monkey
     wide = np.broadcast_to(np.int8(1), (1 << 15, 2048))  # so that a batch is more than a socket holds
     with pytest.raises(chirpdb.NotFound):
         db.ingest(name, wide, progress=lambda done, total: db.drop(name))
+
+
+@pytest.mark.parametrize("data", [[1, np.nan], [1, complex(0, np.inf)], np.zeros((10, 1, 3))])
+def test_what_a_file_may_not_hold_is_refused_in_an_array(db, name, data):
+    with pytest.raises(chirpdb.Invalid, match=r"NaN|polarisations"):
+        db.ingest(name, data)
+    assert name not in db

@@ -60,7 +60,7 @@ def test_a_cancelled_job_makes_nothing(db, name, noise):
 
 
 def test_errors_have_their_kind(db, name):
-    signal = db.ingest(name, [1, float("nan")])
+    signal = db.ingest(name, [1, 3e38])
     with pytest.raises(chirpdb.Invalid):
         db.fft(signal)
     with pytest.raises(chirpdb.Invalid, match="finite"):
@@ -107,3 +107,16 @@ def test_readers_on_every_node_see_whole_versions_in_order(db, cluster, name, no
         finally:
             finished.set()
         assert [reader.result() for reader in readers] == [5, 5, 5]
+
+
+def test_options_may_be_written_as_for_the_command(db, name, noise, tmp_path):
+    signal = db.ingest(name, noise(4096), freq_mhz=1400, bw_mhz=1)
+    request = db.dedisperse(signal, 1, output="filterbank", channels=16.0, keep="1.5d", width=1).info["request"]
+    assert (request["channels"], request["keep_seconds"], request["width"]) == (16, 129600, 1)
+    (tmp_path / "polyco").write_text("PSR\nB1937+21\n")
+    with pytest.raises(chirpdb.Invalid, match="polyco line 1"):
+        db.dedisperse(signal, 1, output="profile", polyco=tmp_path / "polyco")
+    with pytest.raises(chirpdb.Invalid, match="whole number"):
+        db.dedisperse(signal, 1, output="filterbank", channels=16.5)
+    with pytest.raises(TypeError, match="ingest first"):
+        db.filter(signal, np.ones(4096))

@@ -68,12 +68,15 @@ class Source:
             raise errors.Invalid("the array has values too large for float32: scale it down") from cause
 
     def fingerprint(self, description: object) -> str:
-        """Hash every sample, so that only the very same array can resume an ingest."""
+        """Check and hash every sample, so that only the very same array can resume an ingest."""
         step = max(1, CHUNK_BYTES // self.step_bytes)
         digests = dict.fromkeys(range(0, self.samples, step), b"")
 
         def digest(start: int) -> None:
-            digests[start] = hashlib.sha256(self._convert(start, start + step).data).digest()
+            values = self._convert(start, start + step)
+            if self._stored.kind != "i" and not np.isfinite(values.view("<f4")).all():
+                raise errors.Invalid("the array has a NaN or an infinity: replace them, as with np.nan_to_num(data)")
+            digests[start] = hashlib.sha256(values.data).digest()
 
         in_parallel(digest, list(digests), PARALLEL)
         described = json.dumps(description, sort_keys=True, default=str).encode()
@@ -123,6 +126,8 @@ def _request(name: str, source: Source, base: dict[str, Any] | None, options: In
     if base:
         meta = {key: base[key] for key in ("kind", "freq_mhz", "bw_mhz", "sample_rate_hz")}
     meta |= given | {"coding": source.coding, "samples": source.samples, "nchan": source.nchan, "npol": source.npol}
+    if source.npol > 2 and not (source.npol == 4 and meta["kind"] == "filterbank"):
+        raise errors.Invalid(f"the array's third axis has {source.npol} polarisations: give it as (time, channel, pol)")
     critical = abs(meta.get("bw_mhz", 0)) * 1e6 / source.nchan * (1 if source.coding["complex"] else 2)
     meta.setdefault("sample_rate_hz", critical or 1)
     if "start" in meta:

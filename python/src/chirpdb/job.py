@@ -1,7 +1,10 @@
 """Jobs: what to ask for, and following one to its end."""
 
+import os
+import re
 from collections.abc import Sequence
 from datetime import timedelta
+from pathlib import Path
 from typing import Any, Literal, Self, TypedDict
 from urllib.parse import quote
 
@@ -32,19 +35,30 @@ class JobOptions(TypedDict, total=False):
     products: int
     bins: int
     period: float
-    polyco: str
-    """The text of a polyco file."""
+    polyco: str | os.PathLike[str]
+    """A polyco file, or its text."""
     subint: float
     placement: Literal["auto", "stay", "spread", "rebalance"]
     method: Literal["auto", "transpose", "blocks"]
+    width: int
     key: str
     """Submitting the same key again gives the first job, and makes no second version."""
-    keep: float | timedelta
-    """How long the results live, in seconds if it is a number. By default, until they are dropped."""
+    keep: float | str | timedelta
+    """How long the results live: seconds, or as in "7d". By default, until they are dropped."""
 
 
 def reference_to(signal: str | Signal) -> str:
+    if not isinstance(signal, str | Signal):
+        raise TypeError(f"give a Signal or its name, not {type(signal).__name__}: store an array with ingest first")
     return signal.ref if isinstance(signal, Signal) else signal
+
+
+def _seconds(keep: float | str | timedelta) -> float:
+    if not isinstance(keep, str):
+        return keep.total_seconds() if isinstance(keep, timedelta) else keep
+    if not re.fullmatch(r"\d+(\.\d+)?[smhd]", keep):
+        raise errors.Invalid(f"keep is {keep!r}: write a duration such as 90s, 30m, 12h or 7d")
+    return float(keep[:-1]) * {"s": 1, "m": 60, "h": 3600, "d": 86400}[keep[-1]]
 
 
 def job_request(
@@ -61,7 +75,13 @@ def job_request(
     if "reference" in request:
         request["reference"] = str(request["reference"])
     if (keep := request.pop("keep", None)) is not None:
-        request["keep_seconds"] = keep.total_seconds() if isinstance(keep, timedelta) else keep
+        request["keep_seconds"] = _seconds(keep)
+    if "polyco" in request and "\n" not in str(request["polyco"]):
+        request["polyco"] = Path(request["polyco"]).read_text()
+    for count in request.keys() & {"channels", "average", "products", "bins", "width"}:
+        if request[count] != int(request[count]):
+            raise errors.Invalid(f"{count} is {request[count]!r}: give a whole number")
+        request[count] = int(request[count])
     return request
 
 
