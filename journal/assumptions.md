@@ -36,6 +36,41 @@ record was the only finding.
 
 A wrong guess: that a pipe's fingerprint, from its first bytes, could make a longer stream pass as already saved. Pipes have none.
 
+## Fixed afterwards
+
+| Flaw | Now |
+|---|---|
+| A call on a dead connection to a live peer waited for ever | it is sent again ([dead-connections.md](dead-connections.md)) |
+| Files were deleted, and jobs reported, on the strength of commits not yet witnessed | those two readers tell the witnesses first |
+| A restore on an old node didn't know of nodes added since the backup | every node notes them on its disk. If a manifest still names an unknown node, reconciliation stops and deletes nothing |
+| Near 8,000 appends, a repair would pass the limit on one transaction | an append is refused at half of that limit. The limit in bytes comes sooner on a wide cluster: at 929 appends on 1,000 nodes |
+| Several drops in one SQL transaction committed one after another | one commit; too many for one are refused, and none is made |
+| A job by anyone could rebalance a signal that its owner had placed by hand | below |
+| A full catalog refused every commit without a delete, such as a job's start, a change of roster and the marks that repair works from. This was read, not seen | it refuses only new ingests, batches and jobs |
+
+A repair could have rewritten only the use keys that it changes. But a move or a purge would still touch them all, and
+n appends that are all kept make n^2/2 such keys, so a limit was needed anyway.
+
+**Who may rebalance.** Never moving a signal placed by hand would rule out the planner's best case, since `--on-segments` is
+how most packed signals arise. Letting anyone's job move it contradicts "only the owner may move it". So the owner's or an
+administrator's job may, and it counts everybody's uses. Others' jobs spread such a signal for themselves alone. The cost is
+that a popular packed signal stays packed until its owner runs a job or `redistribute`. A signal with the default
+distribution is packed only by accident, as when the cluster has grown, and the planner may move it for anyone.
+
+## Tried on a cluster
+
+Four local nodes on a shared machine, once each.
+
+| Case | What happened |
+|---|---|
+| A running job's input is dropped, and its name ingested again | the job finished. It could not be verified, its input being gone |
+| The input of six jobs expires while three are queued | all finished; the first and the last had the same checksum |
+| The whole cluster restarts with 2 jobs running and 22 queued | all 24 finished, each as version 1; the one verified was right |
+| The catalog's quota, in a build with 12 MiB and 10 s of history | new work was refused clearly; reads, drops and a restart worked. Room came back 21 s after the drops, once history was discarded, and the message now says to expect a wait |
+| Defragmenting, in that build | two members' files went from 21 to 8 MB. The third's stayed, as a leader's should. On a full disk it logs an error |
+| Every catalog disk fills (300 MB of tmpfs each) | two members ended, and the error named them. No data was deleted without a majority. A second after room was made it served again, with every acknowledged ingest listed |
+| SQL's limits on memory, a value, a statement, nesting, time, sessions and one user's SELECTs | each gave its error, or waited its turn |
+
 ## Withdrawing a node's certificate
 
 A list of serial numbers would not do: a local cluster issues a new certificate to a wiped node without asking the
@@ -72,8 +107,7 @@ this project's tests.
   address they call can pose as a node: to Raft, until its replica is removed.
 - A wiped node knows only the withdrawals in its settings until it first hears a roster.
 - A backup with one account is restored unasked, even if that administrator has since been removed.
-- A member rolled back during one election could vote twice in it.
-- On separate machines, a restore on an old node doesn't know of nodes added since the backup. The manual says to use the newest.
-- Near 8,000 appends to one signal, its repair would pass the limit on one transaction.
-- Several drops in one SQL transaction commit one after another.
-- A job by anyone may rebalance a signal that its owner had placed by hand.
+- A member rolled back during one election could vote twice in it, and most reads can still see a commit that is not yet
+  witnessed ([catalog-amnesia.md](catalog-amnesia.md)).
+- A restore on a node with an empty disk knows only the nodes in its settings and the backup. A version that lies wholly on
+  newer nodes, manifest and all, is then not noticed.

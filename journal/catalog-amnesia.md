@@ -83,5 +83,11 @@ wiped member 5.2 to 8.4 s, and a restore 12 to 19 s. Serial commits at that size
 
 - A read can see a commit that has not yet been witnessed, or acknowledged. A rollback and a second failure within those
   milliseconds could undo it. If the committer dies just then, the steward witnesses it within a second.
-- Witnesses don't remember votes. A member rolled back during one election could vote twice in it.
+  The two readers whose acts can't be taken back tell the witnesses themselves first: the collector, and whoever reports
+  a job by its ID. Doing so for every read would add a round to six nodes, and make reads fail when only witnesses are down.
+- A node that is paused between a commit or a read and its call to the witnesses is not told if a rollback undid it meanwhile.
+  That too needs a rollback and a second failure, before the steward's next second.
+- Witnesses don't remember votes. A member rolled back during one election could vote twice in it. Once anything in that term
+  is witnessed, the member is confined and cannot. Closing the rest means holding each vote until it is witnessed, or
+  skipping terms at each start, which forces an election. Neither was built.
 - Rot in bbolt's own structure that silently drops a whole record passes the checksums.

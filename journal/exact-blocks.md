@@ -62,8 +62,12 @@ The first pass compares one random frequency of its input and of its output. A s
 frequency, and a tolerance loose enough for that would miss a wholly wrong sample of the series. So the tolerance stays
 tight, and up to four frequencies are tried: damage shows at all of them, and rounding at almost none.
 
-The product with the chirp is not checked within a job, and neither is the adding of the series' pieces. A fault in the
-processor there would pass.
+Each block's product with its chirp is compared at one random bin with scalar float64, and must scale the energy by the
+chirp's modulus. The two sums of squares were 2.5% of a profile of `BenchmarkJob`; whole timings on the shared machine were
+too noisy to tell. A joined series is compared with its pieces at a random bin, again with up to four tries.
+
+Not checked are the tapers, which are scalar products over the edge's few bins, and an error in the product that
+keeps the energy and misses the bin.
 
 ## Cost
 

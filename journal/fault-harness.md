@@ -92,8 +92,8 @@ No run lost acknowledged data, or gave a wrong or stale answer. Four faults cost
 
 Seen, and left:
 
-- One `check`, begun 1.5 s before an `isolate` healed, took 60.2 s and then answered rightly. Its cause was not found. Both
-  the wait for a hung transfer and the retries of a lost race last a minute.
+- One `check`, begun 1.5 s before an `isolate` healed, took 60.2 s and then answered rightly. Two flaws that allow it have since been
+  fixed, but what set it off is unknown ([dead-connections.md](dead-connections.md)).
 - Under a partial or one-way cut of the catalog's leader, the slowest client still took up to 24 s to finish its step.
 - `check` calls a copy "lost or damaged" when its node has only been down for longer than `--repair-after`.
 - A node counts as up for 3 s after it dies, so `cluster status` can look clean just after a loss.
