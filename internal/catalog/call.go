@@ -162,6 +162,11 @@ func needLeader(ctx context.Context) context.Context {
 // call returns the first answer that any member gives to try, which must be
 // safe to run several times at once. Slow attempts stay in the race.
 func call[T any](ctx context.Context, c *Catalog, try func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
+	return callHedged(ctx, c, c.hedge, try)
+}
+
+// callHedged is call, with the time that one member has before another is asked.
+func callHedged[T any](ctx context.Context, c *Catalog, hedge time.Duration, try func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
 	type answer struct {
 		from  route
 		value T
@@ -172,7 +177,7 @@ func call[T any](ctx context.Context, c *Catalog, try func(context.Context, *grp
 	answers := make(chan answer)
 	order, _ := c.routes.order()
 	troubles := map[Member]string{}
-	timer := time.NewTimer(c.hedge)
+	timer := time.NewTimer(hedge)
 	defer timer.Stop()
 
 	next, began := 0, time.Now()
@@ -182,7 +187,7 @@ func call[T any](ctx context.Context, c *Catalog, try func(context.Context, *grp
 			next = 0
 		}
 		to := order[next]
-		timer.Reset(max(c.hedge, time.Since(began)/2-c.hedge))
+		timer.Reset(max(hedge, time.Since(began)/2-hedge))
 		next++
 		troubles[to.Member] = cmp.Or(troubles[to.Member], "no answer")
 		go func() {

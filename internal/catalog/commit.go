@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/semaphore"
@@ -173,7 +174,9 @@ func (c *Catalog) send(ctx context.Context, s slot, inner *pb.TxnRequest) (recei
 		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: inner}}, get(s.key)},
 		Failure: []*pb.RequestOp{get(s.key)},
 	}
-	return call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (receipt, error) {
+	// Every copy goes through the log, so early copies of a large commit would only hold it up.
+	hedge := c.hedge + patience/2*time.Duration(len(inner.Success))/MaxOps
+	return callHedged(ctx, c, hedge, func(ctx context.Context, conn *grpc.ClientConn) (receipt, error) {
 		var trailer metadata.MD
 		resp, err := pb.NewKVClient(conn).Txn(ctx, txn, grpc.Trailer(&trailer))
 		if err != nil {
