@@ -34,7 +34,7 @@ type testCluster struct {
 	nodes   []*Service
 	stops   []context.CancelFunc
 	input   flowtest.Signal
-	// intercept, if set, stands between the wire and a node's job handlers.
+	// intercept, if set, stands between the wire and a node's job and storage handlers.
 	intercept atomic.Pointer[interceptor]
 }
 
@@ -55,9 +55,9 @@ func newCluster(t *testing.T, nodes int, memory int64) *testCluster {
 			Catalog: c.members.Catalogs[id], Members: c.members.Views[id], Peers: link.Peers, Store: store, Monitor: monitor, Picture: picture,
 			Memory: memory, SpillDirs: []string{t.TempDir()},
 		})
-		store.Routes(link.Mux)
 		picture.Routes(link.Mux)
 		jobs := http.NewServeMux()
+		store.Routes(jobs)
 		s.Routes(jobs)
 		link.Mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 			if intercept := c.intercept.Load(); intercept != nil {

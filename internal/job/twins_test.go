@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/plan"
 )
 
@@ -12,7 +13,12 @@ func TestTwinsCommitOnTwoNodes(t *testing.T) {
 	c := newCluster(t, 2, smallMemory)
 	request := c.request()
 	request.Method, request.SecondCopy, request.DMs = plan.Blocks, plan.Computed, []float64{1}
+	// A node whose own disk was slow for a moment would read the input from the other.
+	c.on("/table/get", func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		errs.Write(w, errs.NotFound.Errorf("read your own copy"))
+	})
 	job := c.wait(0, c.submit(request).ID)
+	c.intercept.Store(nil)
 	c.verify(0, job)
 	// Both nodes have all the input, so the stage has only the edge series to move.
 	if last := job.Stages[len(job.Stages)-1]; job.SecondCopy != plan.Computed || last.WireBytes > job.Samples {
