@@ -51,7 +51,7 @@ which happened once within twenty minutes.
 | never syncs a file | `blackout` | a recording is lost, after 19 to 60 s |
 | publishes a result 3 s before its rows are written | `blackout` | a result is lost, after 21 to 30 s |
 
-`faults/history` also has 18 spoilt records, each of which must break its promise.
+`faults/history` also has 19 spoilt records, each of which must break its promise.
 
 ## Counts
 
@@ -89,6 +89,10 @@ No run lost acknowledged data, or gave a wrong or stale answer. Four faults cost
    catalog, and Raft was content with the connections that it had dialled itself. No other node could renew a lease, so all
    counted as down. A leader that nobody reaches for 1.5 s now hands over: work went on within 2.9 to 5.1 s in four tries.
    `firewall-leader` aims at this in every run.
+
+When forcing a rebalance of another user's signal became an error, seed 12 reported 75 violations, all of them that
+refusal. The workload was left as it was, and the checker now requires the refusal. So those submissions no longer run,
+and forced rebalances under faults are the owners' alone.
 
 Seen, and left:
 

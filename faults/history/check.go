@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
@@ -199,10 +200,22 @@ func (c *checker) jobs() {
 	}
 }
 
+// trespasses reports whether op forces a rebalance of another user's signal. Names start with their owner's and a dot.
+func (op Op) trespasses() bool {
+	if op.Kind != Submit || op.Request == nil || op.Request.Placement != "rebalance" {
+		return false
+	}
+	user, _, _ := strings.Cut(op.Request.Into, ".")
+	return !strings.HasPrefix(op.Ref.Name, user+".")
+}
+
 // errors allows only what says to try again, and what the model of versions judges.
 func (c *checker) errors() {
 	for _, op := range c.ops {
 		switch {
+		case op.trespasses() && op.Error == nil:
+			c.broke(Clear, "a forced rebalance of another user's signal was not refused", op)
+		case op.trespasses() && op.failed(errs.Denied):
 		case op.Error == nil, op.failed(errs.Unavailable), op.failed(errs.Overloaded):
 		case op.failed(errs.NotFound) && slices.Contains(lookups, op.Kind):
 		default:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 )
 
@@ -68,6 +69,9 @@ func TestEachWrongReplyBreaksItsPromise(t *testing.T) {
 		{"a closed ingest opens again", "move", Latest, func(op *Op) { op.Seen[0].Open = true }},
 		{"a read is one sample out", "read", Faithful, func(op *Op) { op.Digest = noise.Digest(4, 12) }},
 		{"a read fails its checksum", "read", Clear, func(op *Op) { op.Error = errs.From(errs.Corrupt.Errorf("rot")) }},
+		{"another user's signal is rebalanced", "resubmit", Clear, func(op *Op) {
+			op.Request = &api.JobRequest{Into: "other.out", Placement: "rebalance"}
+		}},
 		{"a key makes a second job", "resubmit", Once, func(op *Op) { op.Job = "2" }},
 		{"a job fails", "job", Finishes, func(op *Op) { op.State, op.Results = "failed", nil }},
 		{"a cancelled job leaves a result", "job", Latest, func(op *Op) { op.State, op.Results = "cancelled", nil }},
