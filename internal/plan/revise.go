@@ -7,8 +7,9 @@ import (
 )
 
 // reviseMargin is what a change of nodes must gain. Pulling already absorbs
-// small differences, and the picture is noisy while the job itself runs.
-const reviseMargin = 0.03
+// small differences, and the picture is noisy while the job itself runs,
+// and new nodes start with cold connections and memory.
+const reviseMargin = 0.1
 
 // Revise picks the nodes for the stages that remain, from a fresh request whose
 // Admitted leaves this job out. kept has an entry for each finished stage,

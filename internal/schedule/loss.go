@@ -78,7 +78,8 @@ func (s *Schedule) Stuck() bool {
 //
 // That costs about one more task for each node, so it pays only while much of
 // the stage is left, and it takes half the workers to show that the holder,
-// not a link or a reader, is slow. At most a fifth of the nodes go this way.
+// not a link or a reader, is slow. It must also have four times the others' mean
+// of complaints. At most a fifth of the nodes go this way.
 func (s *Schedule) Complain(node, holder int) bool {
 	r := s.round
 	if s.graph.Deal || r == nil || !s.Has(node) || !s.Has(holder) {
@@ -95,6 +96,16 @@ func (s *Schedule) Complain(node, holder int) bool {
 		}
 	}
 	if len(r.complaints[holder]) < max(2, working/2) || s.wanted[r.stage] < working || 5*s.evicted >= len(s.workers) {
+		return false
+	}
+	// On a congested network every holder is complained of sooner or later.
+	others := 0
+	for other, by := range r.complaints {
+		if other != holder && s.Has(other) {
+			others += len(by)
+		}
+	}
+	if len(r.complaints[holder])*(len(s.workers)-1) < 4*others {
 		return false
 	}
 	s.evicted++
