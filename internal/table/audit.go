@@ -160,7 +160,7 @@ func (s *Store) versions(ctx context.Context) iter.Seq2[*version, error] {
 // delegate has the next node in turn mend a version.
 func (a *auditor) delegate(ctx context.Context, ref signal.Ref, suspects []int) error {
 	workers := append(a.workers(a.roster()), a.self)
-	return a.peers.Call(ctx, workers[int(a.turn.Add(1))%len(workers)], mendPath, mendRequest{ref, suspects}, nil)
+	return a.peers.Call(ctx, workers[int(a.turn.Add(1))%len(workers)], mendPath, mendRequest{ref, suspects, a.roster().unfit()}, nil)
 }
 
 // retry mends a hurt version, unless that has just been tried.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/member"
 	"github.com/kestrel-ridge/chirpdb/internal/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
@@ -23,11 +24,28 @@ type mendRequest struct {
 	Ref signal.Ref `json:"ref"`
 	// Suspects are the nodes to ask about their copies. Nil means all.
 	Suspects []int `json:"suspects"`
+	// Unfit is what unfit gave the janitor, which audits each trouble only once.
+	// A node that has yet to hear of one would find nothing wrong.
+	Unfit []int `json:"unfit,omitempty"`
+}
+
+// unfit lists the nodes that are draining or have a failed segment.
+func (r *roster) unfit() (nodes []int) {
+	for node, n := range r.nodes {
+		if n.State == member.Draining || len(n.Failed) > 0 {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 // mend gives every piece of a version two sound copies, or says why it can't.
 // A copy is struck off only when its replacement is durable.
 func (s *Store) mend(ctx context.Context, r mendRequest) (struct{}, error) {
+	known := s.roster().unfit()
+	if slices.ContainsFunc(r.Unfit, func(node int) bool { return !slices.Contains(known, node) }) {
+		return struct{}{}, errs.Unavailable.Errorf("node %d has not yet heard that nodes %v are draining or have failed segments", s.self, r.Unfit)
+	}
 	for {
 		var progress bool
 		err := untilSettled(ctx, func() (err error) {

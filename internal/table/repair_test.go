@@ -193,6 +193,13 @@ func TestDrain(t *testing.T) {
 	c.must(errors.Join(second(c.safe(1)), intact()))
 }
 
+func TestANodeThatHasNotHeardOfADrainVouchesForNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	stored := c.ingest("x", small(1), api.Distribution{})
+	c.refused(errs.Unavailable, second(c.stores[0].mend(c.ctx, mendRequest{Ref: stored.Ref(), Unfit: []int{1}})))
+}
+
 func TestReadersSeeNoChangeThroughMoves(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 4).run(), small(1)
