@@ -52,7 +52,8 @@ def test_any_basic_index_gives_what_numpy_does(db, name, parts, dtype, pairs):
 
 
 def test_a_striped_result_slices_like_any_other(db, name, noise, cluster, tmp_path, monkeypatch):
-    result = db.fft(db.ingest(name, noise(3 << 19)), method="transpose", placement="spread").result
+    # Left to choose, the planner may give the whole stream to one task.
+    result = db.fft(db.ingest(name, noise(3 << 19)), method="transpose", placement="spread", width=3).result
     assert result.info["stride"] > 0
     cluster.run("export", result.ref, "-o", tmp_path / "whole.npy")
     monkeypatch.setattr(read, "LEAST_PART", 100_000)
