@@ -14,7 +14,27 @@ repeat (1.35 s), and ours 1.36 to 1.53 s. Ours took 1.08 to 1.13 s at a calmer t
 
 ## Results
 
-One quiet AVX2 machine, commit 8656b1b, `bench/one-machine.sh CASE...` with `LOG2` and `UNDER` set as the row says. Every
+One quiet AVX2 machine, commit 042140c and v0.1.0 in turn, three runs each of `bench/one-machine.sh`. Every timed job is
+listed, in seconds, and commas part the runs. The peer's two sizes were planned at the same time on different cores, with
+FFTW's limit of 40 s a plan, which may have cost it something.
+
+| Case | ChirpDB | v0.1.0 | FFTW-MPI, stored | Ratio of medians | Target |
+|---|---|---|---|---|---|
+| `blocks`, 2^28 | 1.36 1.22 1.24, 1.07 1.04 1.14, 1.22 1.24 1.37 | 1.33 1.27 1.30, 1.21 1.13 1.07, 1.31 1.30 1.32 | 2.65 2.34 2.46, 2.50 2.52 2.72, 2.17 2.62 2.26 | 2.04 | 2: met with no margin |
+| `transpose`, 2^28 | 1.88 1.78 1.82, 1.38 1.41 1.45, 1.66 1.69 1.71 | 1.71 1.58 1.58, 1.65 1.56 1.68, 1.62 1.70 1.90 | the same | 1.48 | 1: met |
+| `blocks`, 2^30 | 4.75 4.95 4.76 | | 8.46 9.35 8.56 | 1.80 | 2: missed |
+| `transpose`, 2^30 | 6.52 6.95 7.10 | | the same | 1.23 | 1: met |
+| `hog auto peer`, 2^28 | 1.70 1.66 1.70 | | 7.02 6.23 5.19 | 3.67 | 4: missed |
+
+Run by run, the first ratio is 1.99, 2.35 and 1.82. Neither method differs from v0.1.0 by more than the noise: the machine
+drifted more between runs than the commits differ. So the loss below is gone, and no gain is shown.
+
+The planner predicted these jobs 1.4 to 2.1 times too long. It was closer for the untimed first job of each run (0.86 to
+1.24 times), so what it learns from a job makes it worse here. The cause was not looked for.
+
+## Earlier, with a bad plan
+
+Another quiet AVX2 machine, commit 8656b1b, `bench/one-machine.sh CASE...` with `LOG2` and `UNDER` set as the row says. Every
 timed job is listed, in seconds; each run began with one untimed job. The peer's two sizes were planned at the same time,
 on different cores, which may have cost it something.
 
@@ -31,8 +51,8 @@ on different cores, which may have cost it something.
 | v0.1.0, `blocks`, 2^28, alternating with the first rows | 1.40 1.44, 1.19 1.23, 1.24 1.23 | | | |
 | v0.1.0, `transpose`, likewise | 2.00 2.14, 1.65 1.71, 1.78 1.66 | | | |
 
-The bad plan: at that commit the planner computed the second copy, which on one machine is slower than v0.1.0. It no longer does,
-but these rows have not been timed again. On two other quiet machines, with the copy sent, blocks at 2^28 took 1.11 to 1.43 s
+The bad plan: at that commit the planner computed the second copy, which on one machine is slower than v0.1.0.
+Of these rows, `channels` and the real disk have not been timed again. On two other quiet machines, with the copy sent, blocks at 2^28 took 1.11 to 1.43 s
 against the peer's 1.78 to 1.89 s on the first (about 1.45 times), and the smaller chunks then saved a tenth on the second.
 
 Eight DMs to filterbanks (`chirpdb dedisperse s --dm ... --output filterbank --channels 1024 --average 64`, 2^28, DMs 2.08
