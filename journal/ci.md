@@ -1,27 +1,35 @@
 # Fitting CI in 15 minutes on two cores
 
-A cold run is mostly compiling. etcd, SQLite and gonum are built four times: with vector kernels, with the race detector,
-with plain Go 1.26, and for arm64. The tests mostly wait, for leases and timeouts.
+A cold run is bound by the processor, and about half of it is compiling. We first thought that the tests mostly wait. On
+two cores they don't: the fault harness's clients never rest, and take what there is. So the linter and the race build
+run at the lowest priority beside the tests, and fill only what gaps there are.
 
-So the throwaway builds and the linter run at the lowest priority beside the tests, and the fault harness runs after the
-other tests. `make build` and the tests use the same flags, and share one set of compiled packages. Leaving libraries
-unoptimised took the arm64 build from 125 to 79 CPU-seconds (before SQL was added).
+All figures are from a shared machine at a load of 50 to 200, with empty build caches. The same build took 121 s on one
+pair of its cores and 93 s on another.
 
-CPU-seconds with an empty build cache, on 16 cores of a shared machine at a load of about 200, which inflates them:
+| Change | CPU-s before | After |
+|---|---|---|
+| Go 1.26 and arm64: two builds of everything, with libraries unoptimised | 289 | |
+| one build for both, and two small ones for the kernels (tried, and dropped) | | 274 |
+| a type check that reads only libraries' declarations, and a real build of the scalar kernels | | 67 |
+| `GOGC=400` for the linter | 78 | 61 |
+| `GOGC=400` for the build | 240 | 213 |
 
-| Step | CPU-s |
-|---|---|
-| build | 163 |
-| Go tests, with the fault harness | 533 |
-| race detector, with `client` (since left out) | 398 |
-| building the linter, vet and lint | 216 |
-| plain Go | 166 |
-| arm64 | 123 |
+The kernels' "small" builds were not small: `errs` imports `net/http`, so each has 200 packages. The type check does not
+see a failure of the compiler or linker alone. `make dist` builds arm64 for real, and `go test ./...` does so with Go 1.26.
+Tests also run with `-vet=off`, since `make lint` vets everything.
 
-That is 1,600 in all, or 13 minutes if two cores never idle, so there is little room. No whole run on two quiet cores had
-been timed when this was written. On two cores that others shared, a fresh clone with empty caches took 13 s to install,
-134 s to build and 478 s to pass `make test` (362 s of it the fault harness, then still beside the other tests), at about
-one core's worth of time. It was stopped there.
+A whole run on the slower pair of cores took 940 s, which is over the budget:
+
+| Step | Seconds | CPU-s |
+|---|---|---|
+| installing Python's packages; ruff and mypy | 12 | 13 |
+| build | 121 | 213 |
+| Go tests, Python's, and the fault harness | 243, 46, 417 | 676 |
+| race tests | 97 | 135 |
+| beside the tests: race build, linter and vet, portability | | 179, 273, 67 |
+
+On the faster pair, the steps before the fault harness took 293 s against 424.
 
 What failed:
 
@@ -31,3 +39,25 @@ What failed:
   hides the second failure behind a warning, and then has no `Waterfall`. `.ci/python.txt` holds both back.
 - A test of striped reads passed on 32 cores and failed on two, where the job had too few tasks to split a stream. It now
   forces the width.
+- Leaving the arithmetic out of the race detector's instrumentation. It reported a race between a plan and an HTTP
+  response that had earlier had the same address.
+- Running the race tests with Go 1.26, to share that build. The scalar kernels took the job tests from 81 to 126 CPU-s.
+
+## Flaky tests, and their causes
+
+Most came from running six packages' tests at once on two cores, five times over.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| A property of admission failed in one run | A small job could overcommit memory. The tests had no seed | Check the total. Run each property on 15 to 2,000 times the cases, and then seed them |
+| The fault harness ran out of files | During a cut, each new connection made the proxies list every open file, under one lock. Uncut links stalled, and nodes dialled more | One look serves all who wait |
+| `cluster remove` waited for ever | From reading the code, as the logs were lost: a node that had not yet heard of the drain was asked to mend, and found nothing wrong | It refuses, and the janitor tries again |
+| A commit of 6,000 changes timed out | Probably its own copies, sent every 250 ms | Large commits wait longer. That test is out of the race run, where it took 5 s |
+| Twins moved 2.2 bytes a sample | Probably a slow local read, which sends reads to the other copy | The test refuses such reads |
+| Python's striped result had no stripes | The planner's choice of tasks follows the load | The test forces the width |
+
+## The stored cluster
+
+It keeps the catalog's own files, since an upgrade starts from those, and a backup too. etcd sets aside 128 MB on each
+member, so the archive is sparse: 228 KB against 616. The members' addresses are in those files, so its ports are fixed,
+and runs of the test take turns. Jobs are forgotten after 30 days, and from then on the test can't compare them.
