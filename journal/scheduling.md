@@ -38,3 +38,5 @@ the longest backlog first.
 
 A holder's pace is its measured one, or the age of its oldest attempt if that is worse. So a stuck holder loses its tasks
 however dear they are to move.
+
+Evicting a slow holder, and what congestion did to it, is in [separate-machines](separate-machines.md).
