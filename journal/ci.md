@@ -45,7 +45,7 @@ What failed:
 
 ## Flaky tests, and their causes
 
-Most came from running six packages' tests at once on two cores, five times over.
+Most came from running six packages' tests at once on two or three cores, nine times over.
 
 | Seen | Cause | Fix |
 |---|---|---|
@@ -54,6 +54,7 @@ Most came from running six packages' tests at once on two cores, five times over
 | `cluster remove` waited for ever | From reading the code, as the logs were lost: a node that had not yet heard of the drain was asked to mend, and found nothing wrong | It refuses, and the janitor tries again |
 | A commit of 6,000 changes timed out | Probably its own copies, sent every 250 ms | Large commits wait longer. That test is out of the race run, where it took 5 s |
 | Twins moved 2.2 bytes a sample | Probably a slow local read, which sends reads to the other copy | The test refuses such reads |
+| A node's port was in use | Two tests drew the same free ports before either listened | Test clusters lock a block of ports. Those made by `cluster start` can still clash, in a far shorter window |
 | Python's striped result had no stripes | The planner's choice of tasks follows the load | The test forces the width |
 
 ## The stored cluster

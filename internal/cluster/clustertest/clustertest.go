@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -81,9 +83,43 @@ type Cluster struct {
 // Start runs a new cluster, as Run does.
 func Start(t testing.TB, nodes, segmentsPerNode int) *Cluster {
 	t.Helper()
-	dir, err := cluster.InitLocal(filepath.Join(t.TempDir(), "cluster"), nodes, segmentsPerNode, 0, cluster.Local{Memory: Memory, RepairAfter: RepairAfter})
+	dir, err := cluster.InitLocal(filepath.Join(t.TempDir(), "cluster"), nodes, segmentsPerNode, reservePorts(t, nodes*cluster.PortsPerNode), cluster.Local{Memory: Memory, RepairAfter: RepairAfter})
 	must(t, err)
 	return Run(t, dir)
+}
+
+// reservePorts returns the first of n free ports that no other test will take,
+// even while nothing listens on them. The port before them is held as a lock.
+func reservePorts(t testing.TB, n int) int {
+	t.Helper()
+	// These lie between the ports that `cluster start` draws and those of outgoing connections.
+	const first, block, blocks = 18000, 100, 140
+	if n >= block {
+		t.Fatalf("a test's cluster has fewer than %d ports", block)
+	}
+	for _, i := range rand.Perm(blocks) {
+		var held []net.Listener
+		for port := first + i*block; len(held) <= n; port++ {
+			l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+			if err != nil {
+				break
+			}
+			held = append(held, l)
+		}
+		free := len(held) > n
+		for j, l := range held {
+			if free && j == 0 {
+				t.Cleanup(func() { l.Close() })
+			} else {
+				l.Close()
+			}
+		}
+		if free {
+			return first + i*block + 1
+		}
+	}
+	t.Fatal("there are no free ports")
+	return 0
 }
 
 // Run runs a local cluster until the test ends. If the test fails, the end of
