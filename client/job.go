@@ -17,6 +17,10 @@ import (
 // touch with the job.
 const waitSeconds = 0.25
 
+// queuedSeconds replaces it for a job in the queue, which has no progress to
+// show and may be one of a thousand.
+const queuedSeconds = 2.0
+
 func jobPath(id string) string { return "/v1/jobs/" + url.PathEscape(id) }
 
 // finite refuses the numbers that JSON cannot carry to a node.
@@ -46,8 +50,8 @@ func (c *Client) Submit(ctx context.Context, r JobRequest) (Job, error) {
 // Wait returns a job once it has ended, with its error if it failed or was
 // cancelled. progress, unless nil, is shown the job from time to time.
 func (c *Client) Wait(ctx context.Context, id string, progress func(Job)) (Job, error) {
-	for {
-		job, err := call[Job](ctx, c, lasting, get(fmt.Sprintf("%s?wait=%g", jobPath(id), waitSeconds)))
+	for seconds := waitSeconds; ; {
+		job, err := call[Job](ctx, c, lasting, get(fmt.Sprintf("%s?wait=%g", jobPath(id), seconds)))
 		switch {
 		case err != nil:
 			return Job{ID: id}, err
@@ -59,6 +63,9 @@ func (c *Client) Wait(ctx context.Context, id string, progress func(Job)) (Job, 
 			return job, nil
 		case progress != nil:
 			progress(job)
+		}
+		if seconds = waitSeconds; job.State == api.Queued {
+			seconds = queuedSeconds
 		}
 	}
 }

@@ -72,32 +72,37 @@ func CapacityOf(reports []load.Report) Capacity {
 	return c
 }
 
-// Check says whether a new job may join the others in the queue. A refusal is
-// errs.Overloaded, and has a time to retry after if waiting can help.
-func Check(jobs []Job, job Job, c Capacity) error {
+// CheckDisk refuses, as errs.Overloaded, a job that no wait would make room for.
+func CheckDisk(job Job, c Capacity) error {
 	if job.Disk > c.Disk {
 		return errs.Overloaded.Errorf("the job needs %s of disk for two copies of its result and its spill, and the cluster has %s free; drop signals or add nodes",
 			humanize.IBytes(uint64(job.Disk)), humanize.IBytes(uint64(max(0, c.Disk))))
 	}
+	return nil
+}
+
+// CheckQueue says whether a user may add a job to the others. It needs no plan,
+// so that a refusal is cheap. That is errs.Overloaded, with a time to retry after.
+func CheckQueue(jobs []Job, user string, nodes int) error {
 	var all, own int
 	var work, ownWork float64
 	users := map[string]bool{}
 	for i := range jobs {
 		if j := &jobs[i]; j.queued() {
 			all, work, users[j.User] = all+1, work+j.Work, true
-			if j.User == job.User {
+			if j.User == user {
 				own, ownWork = own+1, ownWork+j.Work
 			}
 		}
 	}
 	// Come back when about a tenth of what is in the way has run.
 	drain := func(work float64) time.Duration {
-		return time.Duration(min(600, max(1, math.Ceil(work/10/float64(max(1, c.Nodes)))))) * time.Second
+		return time.Duration(min(600, max(1, math.Ceil(work/10/float64(max(1, nodes)))))) * time.Second
 	}
 	switch {
 	case own >= MaxQueuedPerUser:
 		after := drain(min(work, ownWork*float64(len(users))))
-		return errs.Retry(after, "%s already has %d jobs queued, which is the limit; cancel some, or retry in %v", job.User, own, after)
+		return errs.Retry(after, "%s already has %d jobs queued, which is the limit; cancel some, or retry in %v", user, own, after)
 	case all >= MaxQueued:
 		after := drain(work)
 		return errs.Retry(after, "the queue is full with %d jobs; retry in %v", all, after)

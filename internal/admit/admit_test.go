@@ -75,16 +75,16 @@ func TestBigJobIsNotStarvedByAStreamOfSmallerOnes(t *testing.T) {
 func TestCheck(t *testing.T) {
 	vast := waiting("vast", "a", 1, 1)
 	vast.Disk = 1001
-	if err := Check(nil, vast, four); !errors.Is(err, errs.Overloaded) || errs.From(err).RetryAfter != 0 {
+	if err := CheckDisk(vast, four); !errors.Is(err, errs.Overloaded) || errs.From(err).RetryAfter != 0 {
 		t.Errorf("a job that can never fit: %v", err)
 	}
 	var jobs []Job
 	for user := range MaxQueued/MaxQueuedPerUser + 1 {
 		j, before := waiting("", fmt.Sprint(user), 10, 1), len(jobs)
-		for Check(jobs, j, four) == nil {
+		for CheckQueue(jobs, j.User, four.Nodes) == nil {
 			jobs = append(jobs, j)
 		}
-		err := Check(jobs, j, four)
+		err := CheckQueue(jobs, j.User, four.Nodes)
 		if want := min(MaxQueuedPerUser, MaxQueued-before); len(jobs)-before != want || errs.From(err).RetryAfter < 1 {
 			t.Errorf("user %d queued %d, want %d, then: %v", user, len(jobs)-before, want, err)
 		}

@@ -108,7 +108,7 @@ func simulate(next policy, load, flood, seconds float64) outcome {
 			j.Nodes = 75
 		}
 		s := &state{size, j.Work * math.Pow(4.0/3, 2*random.Float64()-1), user >= 3}
-		if states[j.ID] = s; Check(jobs, j, cluster) != nil {
+		if states[j.ID] = s; CheckDisk(j, cluster) != nil || CheckQueue(jobs, j.User, cluster.Nodes) != nil {
 			out.refused++
 			record(s, math.Inf(1))
 			return

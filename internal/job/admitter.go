@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/admit"
@@ -28,6 +30,11 @@ type admitter struct {
 	records map[string]*record
 	known   map[string]time.Time // when each was started
 	ended   []admit.Job
+
+	// These two are read by other goroutines.
+	view atomic.Pointer[queueView]
+	// waiting has a channel for each queued job's ID, closed when it is no longer queued.
+	waiting sync.Map
 }
 
 func (s *Service) admit(ctx context.Context, fence catalog.Cond) {
@@ -50,17 +57,41 @@ func (s *Service) admit(ctx context.Context, fence catalog.Cond) {
 		}
 	})
 	a := &admitter{Service: s, fence: fence, records: map[string]*record{}, known: map[string]time.Time{}}
+	defer a.retire()
 	for ctx.Err() == nil {
 		changed := queue.Changed()
 		for _, r := range a.due(queue.Entries()) {
 			tasks.Go(func() { a.supervise(ctx, r) })
 		}
+		a.publish()
 		select {
 		case <-changed:
 		case <-time.After(time.Second):
 		case <-ctx.Done():
 		}
 	}
+}
+
+// publish shows the queue to those who ask, and wakes those who wait for a job that has left it.
+func (a *admitter) publish() {
+	a.view.Store(&queueView{slices.Collect(maps.Values(a.records)), len(a.up())})
+	a.wake()
+	a.admitter.Store(a)
+}
+
+func (a *admitter) wake() {
+	for id, left := range a.waiting.Range {
+		if r := a.records[id.(string)]; r == nil || r.State != api.Queued {
+			a.waiting.Delete(id)
+			close(left.(chan struct{}))
+		}
+	}
+}
+
+func (a *admitter) retire() {
+	a.admitter.Store(nil)
+	a.records = nil
+	a.wake()
 }
 
 // due returns the jobs that need a supervisor: those to start now, and running
@@ -77,6 +108,9 @@ func (a *admitter) due(entries []catalog.Entry) (due []record) {
 			if r, err = decodeRecord(entry); err != nil {
 				slog.Error("a job's record is unreadable", "job", id, "cause", err)
 				continue
+			}
+			if r.State == api.Queued {
+				a.waiting.LoadOrStore(id, make(chan struct{}))
 			}
 		}
 		a.records[id] = r

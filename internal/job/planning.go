@@ -112,7 +112,7 @@ func (d *driver) replan(ctx context.Context) error {
 	if err := d.reopen(ctx, &r); err != nil {
 		return err
 	}
-	others, err := d.allActive(ctx)
+	others, err := d.outlookFor(ctx, asker{r.ID, r.User})
 	if err != nil {
 		return err
 	}
@@ -121,7 +121,7 @@ func (d *driver) replan(ctx context.Context) error {
 		return err
 	}
 	ask := d.planRequest(ctx, &r, d.problem)
-	ask.Admitted, ask.Uses = admitted(others, r.ID), max(0, used.recent(time.Now())-1)
+	ask.Admitted, ask.Uses = others.Admitted, max(0, used.recent(time.Now())-1)
 	choice, _, err := plan.Choose(ask)
 	if err != nil {
 		return err

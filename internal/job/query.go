@@ -56,6 +56,10 @@ func (s *Service) Wait(ctx context.Context, id string, maxWait time.Duration) (a
 		}
 		// The longer a job has waited, the less often the catalog is asked about it.
 		pause := min(max(2*time.Millisecond, time.Since(job.Submitted)/8), retryPause)
+		var started bool
+		if job.State == api.Queued && maxWait > 0 && s.askAdmitter(ctx, startPath, inquiry{ID: id, Wait: time.Until(deadline)}, &started) == nil && started {
+			pause = 0
+		}
 		if !time.Now().Before(deadline) || !catalog.Pause(ctx, pause) {
 			job.Seconds = time.Since(job.Submitted).Seconds()
 			return job, ctx.Err()

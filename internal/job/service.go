@@ -18,6 +18,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
@@ -32,6 +33,11 @@ const (
 	drivePath    = exchange.Prefix + "job/drive"
 	progressPath = exchange.Prefix + "job/progress"
 	stopPath     = exchange.Prefix + "job/stop"
+	outlookPath  = exchange.Prefix + "job/outlook"
+	startPath    = exchange.Prefix + "job/await-start"
+
+	// admission is the name that the admitter holds.
+	admission = "admission"
 )
 
 // Config is what the service is made of.
@@ -56,6 +62,8 @@ type Service struct {
 	// life outlasts the requests that start drivers.
 	life context.Context
 	end  context.CancelFunc
+	// admitter is set while this node has that role.
+	admitter atomic.Pointer[admitter]
 
 	mu struct {
 		sync.Mutex
@@ -79,6 +87,8 @@ func (s *Service) Routes(mux *http.ServeMux) {
 	s.worker.Routes(mux)
 	mux.Handle("POST "+drivePath, exchange.JSON(s.drive))
 	mux.Handle("POST "+progressPath, exchange.JSON(s.progress))
+	mux.Handle("POST "+outlookPath, exchange.JSON(s.serveOutlook))
+	mux.Handle("POST "+startPath, exchange.JSON(s.awaitStart))
 	mux.Handle("POST "+stopPath, exchange.JSON(s.stop))
 	mux.Handle("POST "+worker.ComplainPath, exchange.JSON(s.complain))
 }
@@ -87,7 +97,7 @@ func (s *Service) Routes(mux *http.ServeMux) {
 func (s *Service) Run(ctx context.Context) error {
 	defer s.end()
 	go s.worker.Run(ctx)
-	s.Members.Lead(ctx, "admission", s.admit)
+	s.Members.Lead(ctx, admission, s.admit)
 	return nil
 }
 

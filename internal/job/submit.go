@@ -29,7 +29,7 @@ const (
 
 // Explain plans a job without running it.
 func (s *Service) Explain(ctx context.Context, caller api.Caller, request api.JobRequest) (plan.Explanation, error) {
-	d, err := s.draft(ctx, caller, request)
+	d, err := s.draft(ctx, caller, request, false)
 	if err != nil {
 		return plan.Explanation{}, err
 	}
@@ -43,7 +43,7 @@ func (s *Service) Submit(ctx context.Context, caller api.Caller, request api.Job
 			return job, err
 		}
 		var d *draft
-		if d, err = s.draft(ctx, caller, request); err != nil {
+		if d, err = s.draft(ctx, caller, request, true); err != nil {
 			return api.Job{}, err
 		}
 		// A conflict is the same key from elsewhere, or a drop of the input.
@@ -79,16 +79,23 @@ func (s *Service) resubmitted(ctx context.Context, caller api.Caller, request ap
 type draft struct {
 	*record
 	explanation plan.Explanation
-	others      []*record
 	capacity    admit.Capacity
 	uses        uses
 }
 
-func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobRequest) (*draft, error) {
+// draft refuses a job that is meant for a full queue before any work is spent on it.
+func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobRequest, toQueue bool) (*draft, error) {
 	now := time.Now().UTC()
 	d := &draft{record: &record{Caller: caller, Job: api.Job{
 		ID: newID(now), User: caller.Name, State: api.Queued, Request: request, Submitted: now, Driver: s.Peers.Self(),
 	}}}
+	others, err := s.outlookFor(ctx, asker{d.ID, d.User})
+	if err != nil {
+		return nil, err
+	}
+	if toQueue && others.Full != nil {
+		return nil, others.Full
+	}
 	problem, err := s.openProblem(ctx, request)
 	if err != nil {
 		return nil, err
@@ -109,13 +116,12 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	for _, result := range d.Results {
 		reads.Go(func() error { return s.Store.CanPublish(ctx, caller, result.Signal) })
 	}
-	reads.Go(func() (err error) { d.others, err = s.allActive(ctx); return err })
 	reads.Go(func() (err error) { d.uses, err = s.usesOf(ctx, d.Refs[0]); return err })
 	ask := s.planRequest(ctx, d.record, problem)
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
-	ask.Admitted, ask.Uses = admitted(d.others, d.ID), d.uses.recent(now)
+	ask.Admitted, ask.Uses = others.Admitted, d.uses.recent(now)
 	choice, explanation, err := plan.Choose(ask)
 	if err != nil {
 		return nil, err
@@ -167,7 +173,7 @@ func (r *record) nameResults(recipe *transform.Recipe) error {
 
 // enqueue puts a job in the catalog, with its hold on its inputs.
 func (s *Service) enqueue(ctx context.Context, d *draft) error {
-	if err := admit.Check(demands(d.others), d.demand(), d.capacity); err != nil {
+	if err := admit.CheckDisk(d.demand(), d.capacity); err != nil {
 		return err
 	}
 	conds := []catalog.Cond{d.unchanged()}

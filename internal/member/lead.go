@@ -35,6 +35,13 @@ func (v *View) Lead(ctx context.Context, name string, work func(ctx context.Cont
 	}
 }
 
+// Leader returns the node that was last seen to have a name.
+func (v *View) Leader(name string) (node int, ok bool) {
+	held := v.follower.Get(leadPrefix + name)
+	ok = held.Rev != 0 && held.Decode(&node) == nil
+	return node, ok
+}
+
 // vacant reports whether a name is free, or in this node's name without its
 // knowing: left by an earlier process, or by a bid whose outcome was unknown.
 func (v *View) vacant(held catalog.Entry) bool {
