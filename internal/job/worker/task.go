@@ -61,14 +61,12 @@ func (t *task) execute(ctx context.Context) (err error) {
 func (t *task) takeCore() {
 	t.worker.cores <- struct{}{}
 	runtime.LockOSThread()
-	setSlice(20 * time.Millisecond)
 	t.onCore, t.computed = true, t.computed-threadTime()
 }
 
 func (t *task) leaveCore() {
 	if t.onCore {
 		t.onCore, t.computed = false, t.computed+threadTime()
-		setSlice(0)
 		runtime.UnlockOSThread()
 		<-t.worker.cores
 	}

@@ -202,7 +202,7 @@ func (w *Worker) do(ctx context.Context, r *run, order Order) (Report, error) {
 		return Report{}, err
 	}
 	t := &task{worker: w, run: r, order: order, report: Report{Task: order.Task, Spilled: spilled}}
-	if err := lowly(func() error { return t.execute(ctx) }); err != nil {
+	if err := t.execute(ctx); err != nil {
 		return Report{}, err
 	}
 	w.Monitor.Observe(stage.Seconds/float64(stage.Tasks), t.computed)
