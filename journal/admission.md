@@ -53,7 +53,59 @@ Ageing from submission also let an old burst outrank everyone else. So against o
 owner's last start of a job of like size or larger. Together, the two changes took the other users' slowdown in a flood
 from 127 to 8.8.
 
+## The cost of a long queue
+
+At triple load a real cluster did 64% of its capacity, and took 0.36 s to refuse a job. Each submission, and each start
+after a wait, read and decoded every queued job. A job was planned before the queue's length was checked. Each waiting
+client asked the catalog about eight times a second.
+
+The admitter already has the queue decoded, so nodes now ask it, and use the catalog only between admitters. A refusal
+comes before planning. A wait for a queued job is held at the admitter, and the client renews it every 2 s, not 0.25 s.
+The other option was a copy of the queue on every node. It was not built, because each change would go to all of them.
+
+The figures below are from `bench mixed` on 6 nodes pinned to two cores each, with the clients on the same cores and
+storage in tmpfs. Other work shared the machine and at times those cores. Each row is one run, in the order given, and
+arrivals last 9 to 14 s. Times are in seconds.
+
+| `--load 3` | Jobs | Capacity | Done | Share | Refusals, p50 and p99 | Reads, p99 | Ingest, p99 |
+|---|---|---|---|---|---|---|---|
+| before | 2^22, 2^24 | 10.1 | 8.7 | 86% | none | 0.215 | 0.463 |
+| after | 2^22, 2^24 | 13.4 | 11.2 | 83% | none | 0.179 | 0.341 |
+| before | 2^20, 2^22 | 36.9 | 24.7 | 67% | 0.581, 1.037 | 0.504 | 0.963 |
+| after | 2^20, 2^22 | 39.1 | 31.2 | 80% | 0.011, 0.067 | 0.071 | 0.232 |
+| after | 2^20, 2^22 | 44.5 | 35.2 | 79% | 0.008, 0.036 | 0.055 | 0.140 |
+| before | 2^20, 2^22 | 37.8 | 20.2 | 54% | 2.208, 3.284 | 1.477 | 3.320 |
+
+The guess that the queue was the whole loss was wrong. With the larger jobs the queue never filled, reading it took 1 to
+4% of a node's profile, and the change gained nothing that shows through the noise. The last fifth is not
+explained. Capacity is measured without the reads and ingest that run beside the mix, which may be part of it.
+
+## Priority for reads and ingest
+
+At half load, the p99 of short reads and of ingest was 4.5 to 5.8 times quiet. The guess was that they wait behind
+arithmetic. Two cures were built (commit "Try lower priority and longer slices for computing tasks"). One runs each task
+on its own thread at nice 10, which ends with the task because it can't be raised again. The other gives a computing
+thread a 20 ms slice, which keeps its share and should let other threads go first. Three runs of each, interleaved:
+
+| `--load 0.5` | Reads, p99 in ms | Over quiet | Ingest, p99 in ms | Over quiet |
+|---|---|---|---|---|
+| unchanged (kept) | 67, 90, 51 | 3.2, 5.3, 1.5 | 193, 221, 199 | 4.0, 6.5, 4.0 |
+| nice 10 | 54, 60, 53 | 1.9, 3.8, 2.5 | 116, 127, 152 | 2.1, 3.3, 2.6 |
+| long slices | 67, 69, 94 | 1.6, 2.8, 3.0 | 148, 163, 185 | 2.1, 4.2, 3.9 |
+
+The quiet p99 is the worst of about 60 reads, and ran from 16 to 41 ms, so the ratios are weak evidence.
+
+Nice 10 took a third off ingest, but it is unsafe as a default. A spinning thread beside one hog in its own scheduling
+group got 49% of a core at nice 0, and 11% at nice 10. On a kernel that doesn't group by session or service, one hog
+would thus slow tasks nine times, while the planner expected two. Long slices are safe, but gained nothing on reads and
+a fifth on ingest, too little in this noise for code that only recent Linux heeds. Values between 0 and 10 were not tried.
+
+The guess was at best partly right. Under overload, tasks' own threads were only 17 to 25% of a node's profile. Much
+of the rest was writes and TLS on threads that reads and ingest share, which neither cure touches.
+
 ## Weak points
 
+- Reads and ingest still miss the target of 3 times quiet.
+- The queue's limits are checked against a copy that may be a moment old, so a burst can pass them by a few jobs.
 - When all users overload the cluster, the queue fills with large jobs and small ones are refused with the rest.
 - Reservations are totals over the cluster. One node can still fill up, and then spills.
