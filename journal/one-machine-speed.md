@@ -62,9 +62,43 @@ margin. These results had only the self-check; the same job at 2^26 matched the 
 With Linux's automatic grouping of sessions on, as it was on the busy machine, `hog` would give each MPI rank two thirds
 of its core. That probably explains an earlier run in which the peer slowed only from 1.8 to 2.4 s. It was off for the table.
 
-The row step on that machine (`bench/rowstep/run.sh`, cut short after 2^19, while FFTW planned on other cores) is far
-worse than with AVX-512. Nanoseconds a sample for ours, FFTW and MKL: 8.9, 4.9, 3.8 at 2^12; 9.0, 7.0, 5.7 at 2^16; 9.2, 8.4,
-8.0 at 2^18; 10.4, 15.9, 8.2 at 2^19.
+## The row step with AVX2
+
+`bench/rowstep/run.sh` twice on a quiet AVX2 machine, commit 08d7cc3, in nanoseconds a sample. FFTW's plans were measured
+beforehand, all sizes at once and partly beside the jobs of the next section, which may have cost it something.
+
+| Length | Ours | FFTW | MKL |
+|---|---|---|---|
+| 2^12 | 8.6, 8.6 | 3.1, 2.6 | 3.8, 3.8 |
+| 2^13 | 8.1, 8.2 | 4.0, 3.9 | 4.8, 4.2 |
+| 2^14 | 12.0, 8.5 | 6.6, 4.5 | 6.6, 4.5 |
+| 2^15 | 11.5, 8.5 | 7.0, 5.8 | 6.3, 5.3 |
+| 2^16 | 12.4, 8.8 | 8.5, 7.0 | 9.0, 5.9 |
+| 2^17 | 11.7, 9.1 | 8.7, 8.0 | 8.4, 6.8 |
+| 2^18 | 16.0, 9.2 | 11.9, 9.2 | 9.0, 7.9 |
+| 2^19 | 10.0, 9.6 | 17.3, 16.8 | 8.3, 8.5 |
+| 2^20 | 11.9, 10.9 | 23.0, 20.0 | 11.5, 9.1 |
+| 2^21 | 11.6, 11.3 | 22.7, 22.2 | 11.9, 11.6 |
+| 2^22 | 11.7, 11.6 | 24.1, 26.8 | 12.3, 12.8 |
+| 2^23 | 11.8, 12.2 | 23.8, 23.9 | 13.5, 14.5 |
+
+From 2^20 up that is 1.8 to 2.3 times FFTW and 0.8 to 1.2 times MKL, so the marks of three and two are **missed** with
+AVX2. They have been met only with AVX-512, on the busy machine. Ours already takes over 8 when the row fits the cache,
+so the cost is probably in the instructions and not in memory. It was not profiled there.
+
+## Past 2^32 samples
+
+No job that long had been run. On that machine, `chirpdb bench --samples 4500000000 --warmups 0 --repeats 1 --method M`
+ran on 4 nodes pinned within 20 cores, with budgets of 20 GiB. Input and result take 90 GB and the disk had 84, so node
+0's directory was a link into tmpfs. Both passed at the first try, checked in patches, with no task redone.
+
+| Method | Seconds (predicted) | Stages | Error | Peak MiB a node |
+|---|---|---|---|---|
+| `transpose` | 74.0 (43.4) | gather 1.9, columns 3.9, rows 11.1, inverse 57.2 | 3.7e-7 | 18,000-19,070 |
+| `blocks` | 57.8 (38.0) | decimate 2.1, edge 0.1, blocks 55.6 | 2.6e-7 | 2,910-3,090 |
+
+In both, the stage that stores the result takes 56 or 57 s, which is about 54 GB at 1 GB/s: most likely the one disk's
+speed. The budget was chosen to hold the tiles, so spilling at this size is untried. So is comparing every sample.
 
 ## Where the time goes
 
