@@ -200,13 +200,24 @@ func (c *checker) jobs() {
 	}
 }
 
-// trespasses reports whether op forces a rebalance of another user's signal. Names start with their owner's and a dot.
+const (
+	// Rebalance is the placement that only a signal's owner or an administrator may force.
+	Rebalance = "rebalance"
+	// AdminSuffix ends the name of a user who is an administrator.
+	AdminSuffix = "-admin"
+)
+
+func (op Op) forcesRebalance() bool {
+	return op.Kind == Submit && op.Request != nil && op.Request.Placement == Rebalance
+}
+
+// trespasses reports whether op forces a rebalance that its user has no right to. Names start with their owner's and a dot.
 func (op Op) trespasses() bool {
-	if op.Kind != Submit || op.Request == nil || op.Request.Placement != "rebalance" {
+	if !op.forcesRebalance() {
 		return false
 	}
 	user, _, _ := strings.Cut(op.Request.Into, ".")
-	return !strings.HasPrefix(op.Ref.Name, user+".")
+	return !strings.HasPrefix(op.Ref.Name, user+".") && !strings.HasSuffix(user, AdminSuffix)
 }
 
 // errors allows only what says to try again, and what the model of versions judges.

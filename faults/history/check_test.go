@@ -72,6 +72,12 @@ func TestEachWrongReplyBreaksItsPromise(t *testing.T) {
 		{"another user's signal is rebalanced", "resubmit", Clear, func(op *Op) {
 			op.Request = &api.JobRequest{Into: "other.out", Placement: "rebalance"}
 		}},
+		{"an administrator is refused a rebalance", "resubmit", Clear, func(op *Op) {
+			op.Request, op.Error = &api.JobRequest{Into: "other" + AdminSuffix + ".out", Placement: Rebalance}, errs.From(errs.Denied.Errorf("not yours"))
+		}},
+		{"an owner is refused a rebalance", "resubmit", Clear, func(op *Op) {
+			op.Ref.Name, op.Request, op.Error = "ann.raw", &api.JobRequest{Into: "ann.out", Placement: Rebalance}, errs.From(errs.Denied.Errorf("not yours"))
+		}},
 		{"a key makes a second job", "resubmit", Once, func(op *Op) { op.Job = "2" }},
 		{"a job fails", "job", Finishes, func(op *Op) { op.State, op.Results = "failed", nil }},
 		{"a cancelled job leaves a result", "job", Latest, func(op *Op) { op.State, op.Results = "cancelled", nil }},

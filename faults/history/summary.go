@@ -43,5 +43,24 @@ func Summary(ops []Op) string {
 		t := tallies[name]
 		text += fmt.Sprintf("%-34s %9d %9d %9d %7.1f s\n", name, t.good, t.absent, t.gaveUp, t.longest.Seconds())
 	}
+	done, refused := rebalances(ops)
+	text += fmt.Sprintf("%d forced rebalances were done, and %d refused.\n", done, refused)
 	return text + fmt.Sprintf("%d jobs redid tasks. The worst result used %.0f%% of its tolerance.", redone, 100*worst)
+}
+
+// rebalances counts the jobs that forced a rebalance and made their results, and those that were denied.
+func rebalances(ops []Op) (done, refused int) {
+	denied := map[string]bool{} // for the key of each forced rebalance
+	for _, op := range ops {
+		switch _, forced := denied[op.Key]; {
+		case op.forcesRebalance():
+			if op.failed(errs.Denied) && !denied[op.Key] {
+				refused++
+			}
+			denied[op.Key] = denied[op.Key] || op.failed(errs.Denied)
+		case forced && op.Kind == Job && len(op.Results) > 0:
+			done++
+		}
+	}
+	return done, refused
 }

@@ -17,9 +17,10 @@ const keptResults = 4
 // submitter runs jobs on anyone's recordings. A user's submitters share their
 // targets, and so race for version numbers.
 type submitter struct {
-	family string
-	count  int
-	kept   []client.Ref
+	family     string
+	rebalances bool // in every job
+	count      int
+	kept       []client.Ref
 }
 
 func (s *submitter) step(a *actor) {
@@ -31,6 +32,9 @@ func (s *submitter) step(a *actor) {
 	input := pick(a, items...)
 	s.count++
 	request := a.request(input)
+	if s.rebalances {
+		request.Placement, request.SecondCopy = history.Rebalance, ""
+	}
 	request.Into, request.Key = s.family+"result", fmt.Sprint(a.name, " job ", s.count)
 	a.stock.orders.Store(request.Key, order{request.Args, input})
 	for _, ref := range a.run(input.Ref, request) {
@@ -49,7 +53,7 @@ func (s *submitter) step(a *actor) {
 }
 
 func (a *actor) request(input item) client.JobRequest {
-	r := client.JobRequest{Input: input.String(), Placement: pick(a, "auto", "stay", "spread", "spread", "rebalance")}
+	r := client.JobRequest{Input: input.String(), Placement: pick(a, "auto", "stay", "spread", "spread", history.Rebalance)}
 	if a.oneIn(6) {
 		r.Op = pick(a, client.FFT, client.IFFT)
 		return r

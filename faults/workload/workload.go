@@ -26,6 +26,8 @@ type Config struct {
 	Seed uint64
 	// Users each have a recorder, two submitters of jobs and a reader.
 	Users int
+	// Rebalancer adds an administrator, who forces a rebalance of anyone's recording in every job.
+	Rebalancer bool
 	// Samples is about the most in one ingest, over all its streams.
 	Samples int64
 	// Think is the longest rest between two steps of a client.
@@ -87,13 +89,12 @@ func Start(ctx context.Context, config Config, log *history.Log) (_ *Workload, e
 	}
 	for i := range w.Users {
 		user := fmt.Sprint(w.prefix, "-", i)
-		if err := w.cluster.AddUser(api.Caller{Name: user}, func(a api.Account) error { return w.admin.AddUser(ctx, a) }); err != nil {
+		dir, results, err := w.addUser(api.Caller{Name: user})
+		if err != nil {
 			return nil, err
 		}
-		recorder, results := &recorder{user: user}, user+".out+"
-		w.stock.addFamily(results)
-		dir := w.cluster.UserDir(user)
-		err := errors.Join(
+		recorder := &recorder{user: user}
+		err = errors.Join(
 			w.hire(dir, user+" recorder", recorder.step),
 			w.hire(dir, user+" submitter 0", (&submitter{family: results}).step),
 			w.hire(dir, user+" submitter 1", (&submitter{family: results}).step),
@@ -109,7 +110,27 @@ func Start(ctx context.Context, config Config, log *history.Log) (_ *Workload, e
 			return nil, err
 		}
 	}
+	if !w.Rebalancer {
+		return w, nil
+	}
+	// Hired last, since a client's draws depend on its place in the order.
+	user := w.prefix + history.AdminSuffix
+	dir, results, err := w.addUser(api.Caller{Name: user, Admin: true})
+	if err != nil {
+		return nil, err
+	}
+	if err := w.hire(dir, user+" rebalancer", (&submitter{family: results, rebalances: true}).step); err != nil {
+		return nil, err
+	}
 	return w, nil
+}
+
+// addUser returns the directory of a new user's credential, and the family for their results.
+func (w *Workload) addUser(user api.Caller) (dir, results string, err error) {
+	results = user.Name + ".out+"
+	w.stock.addFamily(results)
+	err = w.cluster.AddUser(user, func(a api.Account) error { return w.admin.AddUser(w.life, a) })
+	return w.cluster.UserDir(user.Name), results, err
 }
 
 func (w *Workload) hire(dir, name string, step func(*actor), only ...int) error {

@@ -16,6 +16,7 @@ import (
 func workloadFlags(f *pflag.FlagSet, c *workload.Config) {
 	f.Uint64Var(&c.Seed, "seed", 1, "decides what each client does")
 	f.IntVar(&c.Users, "users", 3, "users, each with a recorder, two submitters of jobs and a reader")
+	f.BoolVar(&c.Rebalancer, "rebalancer", false, "add an administrator, who forces a rebalance of anyone's recording in every job")
 	f.Int64Var(&c.Samples, "samples", 1<<20, "the most samples in one ingest: at least 524288")
 	f.DurationVar(&c.Think, "think", 100*time.Millisecond, "the longest rest between a client's steps")
 	f.DurationVar(&c.Patience, "patience", 90*time.Second, "the longest wait for progress, repair or collection")
