@@ -39,9 +39,20 @@ two things.
 
 Packed on 3 of 300 segments with paired mirrors, blocks took 3.5 and 6.3 s, and the naive plan 15.3 s.
 
+## The same on a quiet machine
+
+With the machine to itself and the eviction rule mended, the picture changed: at 2^28, transposes took 1.1 to 1.35 times
+the floor when even, and 1.09 and 1.18 times when packed (the table is in `docs/performance.md`). So most of the sixfold
+loss above was the busy machine, and the guess that wide exchanges collapse was wrong at this size. Two jobs in six still
+evicted a holder, redoing 18 and 9 of 1,088 tasks.
+
+One loss is real. Packed blocks with a forced spread over 32 nodes was predicted at 2.8 s and took 7.9 and 8.9 s, moving 2.9
+bytes a sample out of six slow links. The next job moved 0.6 and took 2.2 s, presumably because the holders kept most tasks.
+With computed copies and slow links, idle nodes seem to steal tasks that are dearer to move than to wait for. It is not fixed.
+
 ## To do first on 75 quiet machines
 
-1. Wide transposes. Requests shrink with the width, and a cold cluster shakes hands some 20,000 times. If that shows, fetch
+1. That stealing, and wide transposes at full link speed. Requests shrink with the width, and a cold cluster shakes hands some 20,000 times. If that shows, fetch
    for several tasks in one request, and bound a node's bytes in flight rather than each task's requests.
 2. The floor, even and packed, at 2^30 and 2^33; `bench mixed`; `bench ingest` from many clients.
 3. `bench stream` at 16, 75, 300 and 1,000 nodes ([scale](scale.md)).
