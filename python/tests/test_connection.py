@@ -2,6 +2,7 @@ import multiprocessing
 import os
 import pickle
 import signal
+import socket
 
 import pytest
 from numpy.testing import assert_array_equal
@@ -52,6 +53,19 @@ def test_a_slow_answer_is_waited_for_while_the_node_lives(db, cluster, name, noi
             idle.sock.settimeout(0.001)
         assert hasty.check(stored)["samples"] == 1 << 21
     assert probes
+
+
+def test_a_broken_connection_does_not_fail_those_to_other_nodes(cluster):
+    with chirpdb.connect(cluster.directory) as db:
+        nodes = db._cluster
+        broken, sound = nodes._addresses[0], nodes._addresses[1]
+        for address in broken, sound:
+            nodes.send(address, "GET", "/v1/health")
+        (idle,) = nodes.connections._idle[os.getpid(), broken]
+        socket.socket.shutdown(idle.sock, socket.SHUT_WR)  # under TLS, so that its next write fails
+        with pytest.raises(connection.Unreachable):
+            nodes.send(broken, "GET", "/v1/health")
+        assert "signals" in nodes.send(sound, "GET", "/v1/signals")
 
 
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL], ids=["paused", "killed"])

@@ -132,10 +132,18 @@ class Connections:
             if not isinstance(cause, OSError | http.client.HTTPException):
                 raise
             idle.clear()  # whatever broke this one has broken them too
+            self._forget_failure()
             raise Unreachable(f"{address}: {cause or type(cause).__name__}") from cause
         idle.append(connection)
         if failure is not None:
             raise failure
+
+    def _forget_failure(self) -> None:
+        """Empty this thread's queue of OpenSSL errors, as making any TLS object does.
+
+        Python leaves a failed write there, and would report it again from every sound connection.
+        """
+        self._tls.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), server_hostname=SERVER_NAME)
 
     def _lives(self, address: str) -> bool:
         with closing(_Connection(address, self._tls, lambda: False)) as probe:
