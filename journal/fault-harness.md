@@ -51,7 +51,7 @@ which happened once within twenty minutes.
 | never syncs a file | `blackout` | a recording is lost, after 19 to 60 s |
 | publishes a result 3 s before its rows are written | `blackout` | a result is lost, after 21 to 30 s |
 
-`faults/history` also has 19 spoilt records, each of which must break its promise.
+`faults/history` also has 21 spoilt records, each of which must break its promise.
 
 ## Counts
 
@@ -92,7 +92,7 @@ No run lost acknowledged data, or gave a wrong or stale answer. Four faults cost
 
 When forcing a rebalance of another user's signal became an error, seed 12 reported 75 violations, all of them that
 refusal. The workload was left as it was, and the checker now requires the refusal. So those submissions no longer run,
-and forced rebalances under faults are the owners' alone.
+and forced rebalances under faults are the owners' alone, unless `--rebalancer` is given ([final-check.md](final-check.md)).
 
 Seen, and left:
 
