@@ -62,3 +62,8 @@ Most came from running six packages' tests at once on two or three cores, nine t
 It keeps the catalog's own files, since an upgrade starts from those, and a backup too. etcd sets aside 128 MB on each
 member, so the archive is sparse: 228 KB against 616. The members' addresses are in those files, so its ports are fixed,
 and runs of the test take turns. Jobs are forgotten after 30 days, and from then on the test can't compare them.
+
+## Where it stands
+
+Two later runs on two cores of the shared machine, with an empty build cache and the modules already downloaded, passed in
+680 s and 837 s. On 32 cores with a warm cache it takes 223 s. The slower run leaves only a minute of the budget.
