@@ -30,7 +30,7 @@ func (s Signal) CheckBox(b signal.Box) error {
 
 // BoxBytes returns the size of a box as it is read.
 func (s Signal) BoxBytes(b signal.Box) int64 {
-	return int64(b.Streams) * s.Coding.Plain().Bytes(b.Len())
+	return s.Coding.Plain().BoxBytes(b)
 }
 
 // Parts cuts a box into boxes of at most limit bytes, or of one sample. Laid

@@ -127,7 +127,7 @@ func (p *Pulsar) Pulse(k int64) int64 { return int64(math.Round((float64(k) + pu
 func (p *Pulsar) Read(ctx context.Context, box signal.Box, dst []byte) error {
 	m := p.meta
 	if box.From < 0 || box.To > m.Samples || box.Stream < 0 || box.Stream+box.Streams > m.Streams() ||
-		int64(len(dst)) != int64(box.Streams)*m.Coding.Bytes(box.Len()) {
+		int64(len(dst)) != m.Coding.BoxBytes(box) {
 		return errs.Invalid.Errorf("%+v is not %d bytes of a recording of %d streams of %d samples", box, len(dst), m.Streams(), m.Samples)
 	}
 	var work workspace

@@ -27,7 +27,7 @@ func mustNew(t testing.TB, c Config) *Pulsar {
 
 func read(t *testing.T, p *Pulsar, box signal.Box) []byte {
 	t.Helper()
-	dst := make([]byte, int64(box.Streams)*p.Meta().Coding.Bytes(box.Len()))
+	dst := make([]byte, p.Meta().Coding.BoxBytes(box))
 	if err := p.Read(t.Context(), box, dst); err != nil {
 		t.Fatal(err)
 	}

@@ -70,7 +70,7 @@ func pieces(problem *worker.Problem) []plan.Piece {
 	for _, input := range problem.Inputs {
 		for _, piece := range input.Pieces {
 			all = append(all, plan.Piece{
-				Bytes: int64(piece.Box.Streams) * input.Coding.Bytes(piece.Box.Len()),
+				Bytes: input.Coding.BoxBytes(piece.Box),
 				Nodes: [2]int{piece.Copies[0].Node, piece.Copies[len(piece.Copies)-1].Node},
 			})
 		}

@@ -33,6 +33,9 @@ func (c Coding) Values() int64 {
 // Bytes returns the size of a row of n samples.
 func (c Coding) Bytes(n int64) int64 { return (n*c.Values()*int64(c.Bits) + 7) / 8 }
 
+// BoxBytes returns the size of all the rows of a box.
+func (c Coding) BoxBytes(b Box) int64 { return int64(b.Streams) * c.Bytes(b.Len()) }
+
 // IsPlain reports whether samples are face-value int8, or float32.
 func (c Coding) IsPlain() bool { return c.Bits == 32 || c.Bits == 8 && c.Levels == nil }
 

@@ -156,7 +156,7 @@ func (r Result) check(owner uint64) error {
 		boxes[i] = p.Box
 		foreign := slices.ContainsFunc(p.Copies, func(c Copy) bool { return c.File.Owner != owner })
 		if foreign || len(p.Copies) != copies || p.Copies[0].Node == p.Copies[1].Node ||
-			p.Size != int64(p.Box.Streams)*r.Meta.Coding.Bytes(p.Box.Len()) {
+			p.Size != r.Meta.Coding.BoxBytes(p.Box) {
 			return errs.Corrupt.Errorf("box %+v of %s was not stored whole by this job", p.Box, r.Name)
 		}
 	}

@@ -42,7 +42,7 @@ func (s Signal) fits(box signal.Box, data []byte) error {
 	if box.From < 0 || box.To > s.Meta.Samples || box.Stream < 0 || box.Stream+box.Streams > s.Meta.Streams() {
 		return fmt.Errorf("box %+v is outside the signal", box)
 	}
-	if want := int64(box.Streams) * s.Meta.Coding.Plain().Bytes(box.Len()); int64(len(data)) != want {
+	if want := s.Meta.Coding.Plain().BoxBytes(box); int64(len(data)) != want {
 		return fmt.Errorf("box %+v is %d bytes, not %d", box, want, len(data))
 	}
 	return nil

@@ -105,7 +105,7 @@ func (t *task) Keep(sizes []int) (tiles [][]byte) {
 func (t *task) Read(ctx context.Context, r flow.Read, dst []byte) error {
 	return t.transfer(ctx, func() error {
 		input := t.run.problem.Inputs[r.Input]
-		bytes := int64(r.Box.Streams) * input.Coding.Bytes(r.Box.Len())
+		bytes := input.Coding.BoxBytes(r.Box)
 		if !slices.Contains(Near(input, r.Box), t.worker.Peers.Self()) {
 			defer t.worker.Monitor.Begin(load.Fetch)(bytes)
 		} else if t.run.stages[t.order.Task.Stage].AtData { // other stages don't press the disk

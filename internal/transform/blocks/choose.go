@@ -255,7 +255,7 @@ func (c *cut) stages() []flow.Stage {
 	for task := range blocks.Tasks {
 		p := c.part(task)
 		for _, box := range c.inputBoxes(p) {
-			blocks.ReadBytes += int64(box.Streams) * c.Input.Coding.Bytes(box.Len())
+			blocks.ReadBytes += c.Input.Coding.BoxBytes(box)
 		}
 		blocks.FetchBytes += int64(len(c.Results)) * c.seriesTile(int64(p.streams), p.to-p.from)
 		useful := p.to - p.from - p.before - p.after - c.lead - c.trail()
