@@ -15,7 +15,7 @@ import (
 )
 
 // settle is long enough for the nodes' reports to show a change of load.
-const settle = 600 * time.Millisecond
+const settle = 3300 * time.Millisecond
 
 // Hogs loads this machine around each job, with shell commands that run until
 // they are killed. With both set, the load moves just after planning.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
@@ -33,6 +32,7 @@ type crew struct {
 	pieces []plan.Piece
 	// revised is the last stage for which the nodes were chosen.
 	revised int
+	revision
 	joining map[int]bool
 	joined  map[int]time.Duration // when each last did
 	dropped map[int]bool
@@ -140,40 +140,4 @@ func (r *run) shun(node int) {
 // avoided lists the nodes that should not be given copies of result rows.
 func (r *run) avoided() []int {
 	return slices.AppendSeq(slices.Clone(r.choice.SlowDisks), maps.Keys(r.dropped))
-}
-
-// revise lets the planner choose the nodes again, when a stage first opens.
-// Losses that reopen a stage don't count: the others just pull more tasks.
-func (r *run) revise() {
-	stage := r.schedule.Stage()
-	if stage <= r.revised {
-		return
-	}
-	r.revised = stage
-	kept := make([]map[int]int64, stage)
-	for i := range kept {
-		kept[i] = map[int]int64{}
-		for index := range r.stages[i].Tasks {
-			if node := r.schedule.Holder(flow.Task{Stage: i, Index: index}); node >= 0 {
-				kept[i][node] += r.stages[i].KeepBytes / int64(r.stages[i].Tasks)
-			}
-		}
-	}
-	up := slices.DeleteFunc(r.up(), func(node int) bool { return r.shunned[node] })
-	request := r.record.Request
-	choice, err := plan.Revise(plan.Request{
-		Nodes: r.Picture.Cached(up), Pieces: r.pieces, Placement: request.Placement, Width: request.Width, Seed: r.choice.Shape.Seed,
-		Driver: r.Peers.Self(),
-	}, r.choice, kept)
-	if err != nil {
-		r.trouble, choice = err, r.choice
-	}
-	r.choice = choice
-	r.books.update(func(job *api.Job) { job.Placement = choice.Placement })
-	r.schedule.Choose(choice.Nodes)
-	for _, node := range choice.Nodes {
-		if !r.schedule.Has(node) && !r.joining[node] {
-			r.join(node, false, nil)
-		}
-	}
 }

@@ -48,10 +48,10 @@ func (s *Service) usesOf(ctx context.Context, ref signal.Ref) (u uses, err error
 }
 
 // planRequest describes a job and the cluster's present load to the planner.
-func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Problem) plan.Request {
+func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Problem, others []plan.Admitted) plan.Request {
 	ask := plan.Request{
 		Method: r.Request.Method, Placement: r.Request.Placement, Width: r.Request.Width, Seed: rand.Uint64(),
-		SecondCopy: r.Request.SecondCopy, Pieces: pieces(problem), Driver: s.Peers.Self(),
+		SecondCopy: r.Request.SecondCopy, Pieces: pieces(problem), Admitted: others,
 		Stages: func(method string, shape flow.Shape) ([]flow.Stage, error) {
 			program, err := problem.Program(method, shape)
 			if err != nil {
@@ -61,7 +61,8 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 		},
 	}
 	ask.Fixed = table.MayRebalance(r.Caller, problem.Inputs[0].Signal, false) != nil
-	ask.Nodes = s.Picture.Take(ctx, s.up(), holders(ask.Pieces))
+	up := s.up()
+	ask.Nodes = s.Picture.Take(ctx, up, ask.Likely(up))
 	return ask
 }
 
@@ -94,7 +95,7 @@ func admitted(records []*record, except string) []plan.Admitted {
 	for _, r := range records {
 		left := r.Plan.Seconds
 		if r.State == api.Running {
-			left = max(left-time.Since(r.Started).Seconds(), left/10)
+			left = stillToRun(left, r.Started)
 		} else if time.Since(r.Submitted) > freshPlan {
 			continue
 		}
@@ -103,6 +104,11 @@ func admitted(records []*record, except string) []plan.Admitted {
 		}
 	}
 	return others
+}
+
+// stillToRun is what remains of a prediction. A job that overruns is not yet over.
+func stillToRun(seconds float64, since time.Time) float64 {
+	return max(seconds-time.Since(since).Seconds(), seconds/10)
 }
 
 // replan starts the job's next run, from a fresh picture, first moving the input
@@ -120,8 +126,8 @@ func (d *driver) replan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ask := d.planRequest(ctx, &r, d.problem)
-	ask.Admitted, ask.Uses = others.Admitted, max(0, used.recent(time.Now())-1)
+	ask := d.planRequest(ctx, &r, d.problem, others.Admitted)
+	ask.Uses = max(0, used.recent(time.Now())-1)
 	choice, _, err := plan.Choose(ask)
 	if err != nil {
 		return err
@@ -173,8 +179,8 @@ func (d *driver) rebalance(ctx context.Context, r *record, move plan.Choice, oth
 	if err := d.reopen(ctx, r); err != nil {
 		return plan.Choice{}, err
 	}
-	ask := d.planRequest(ctx, r, d.problem)
-	ask.Admitted, ask.Method, ask.Placement = others, move.Method, plan.Auto
+	ask := d.planRequest(ctx, r, d.problem, others)
+	ask.Method, ask.Placement = move.Method, plan.Auto
 	choice, _, err := plan.Choose(ask)
 	if moveErr == nil {
 		choice.Placement, choice.MoveSeconds = plan.Rebalance, move.MoveSeconds

@@ -117,11 +117,11 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 		reads.Go(func() error { return s.Store.CanPublish(ctx, caller, result.Signal) })
 	}
 	reads.Go(func() (err error) { d.uses, err = s.usesOf(ctx, d.Refs[0]); return err })
-	ask := s.planRequest(ctx, d.record, problem)
+	ask := s.planRequest(ctx, d.record, problem, others.Admitted)
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
-	ask.Admitted, ask.Uses = others.Admitted, d.uses.recent(now)
+	ask.Uses = d.uses.recent(now)
 	choice, explanation, err := plan.Choose(ask)
 	if err != nil {
 		return nil, err

@@ -40,6 +40,22 @@ func TestCPUShare(t *testing.T) {
 	}
 }
 
+func TestOnlyLastingLoadIsBelieved(t *testing.T) {
+	var l lasting
+	for second, c := range []struct {
+		seen    float64
+		working bool
+		want    float64
+	}{
+		{1, false, 1}, {0.25, false, 1}, {0.25, false, 1}, {0.25, false, 0.25}, // once it has lasted
+		{1, false, 1}, {0.5, true, 0.5}, {0.25, false, 0.5}, {1, false, 1}, // or a task has met it
+	} {
+		if got := l.share(time.Unix(int64(second), 0), c.seen, c.working); got != c.want {
+			t.Errorf("at %d s: %v, want %v", second, got, c.want)
+		}
+	}
+}
+
 func TestDiskShareLeavesOutOwnWrites(t *testing.T) {
 	var from counters
 	to := counters{at: from.at.Add(time.Second), diskBusy: 1, diskWait: 30, diskBytes: 1e8}
@@ -93,11 +109,11 @@ func TestMonitorLearnsComputeRateApartFromLoad(t *testing.T) {
 	m := NewMonitor(Config{Node: 3, Dirs: []string{t.TempDir(), "/no/such/disk"}})
 	m.report.CPU = 1.0 / 3
 	for range 1000 {
-		m.Observe(0.05, 100*time.Millisecond)
+		m.Observe("rows", 0.05, 100*time.Millisecond)
 	}
 	m.SetUsage(func() Usage { return Usage{MemoryBudget: 7} })
 	r := m.Report()
-	if !near(r.Rates.Compute, 0.5) || r.Rates.Write != Prior().Write || r.Node != 3 || r.Cores < 1 || r.DiskFree <= 0 || r.MemoryBudget != 7 {
+	if !near(r.Rates.Compute, 0.5) || !near(r.Stages["rows"], 0.5) || r.Rates.Write != 0 || r.Node != 3 || r.Cores < 1 || r.DiskFree <= 0 || r.MemoryBudget != 7 {
 		t.Errorf("%+v", r)
 	}
 }
@@ -111,7 +127,7 @@ func TestPictureDoesNotWaitForASilentNode(t *testing.T) {
 	nodes[2].Mux.HandleFunc(reportPath, func(http.ResponseWriter, *http.Request) { <-release })
 	p := NewPicture(NewMonitor(Config{}), nodes[0].Peers)
 	for ; ; time.Sleep(time.Millisecond) {
-		got := p.Take(t.Context(), []int{0, 1, 2}, []int{2, 9})
+		got := p.Take(t.Context(), []int{0, 1, 2}, []int{2})
 		if got[2].Node != 2 || got[2].Age != unknownAge || got[2].Cores < 1 {
 			t.Fatalf("the silent node: %+v", got[2])
 		}
@@ -127,11 +143,11 @@ func TestPictureSamplesALargeCluster(t *testing.T) {
 	for i := range up {
 		up[i] = i
 	}
-	asked := p.pick(up, []int{700, 800})
-	if len(asked) != mostAsked || asked[0]+asked[1] != 1500 {
+	asked := p.pick(append([]int{700, 800}, up[1:]...))
+	if len(asked) != MostAsked || asked[0]+asked[1] != 1500 {
 		t.Errorf("asked %v", asked)
 	}
-	if again := p.pick(asked, nil); len(again) > 0 {
+	if again := p.pick(asked); len(again) > 0 {
 		t.Errorf("asked %v twice at once", again)
 	}
 }

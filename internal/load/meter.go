@@ -84,8 +84,10 @@ func (r *ratio) add(over, under float64) {
 	r.over, r.under = r.over*keep+over, r.under*keep+under
 }
 
-// value counts the prior as a fiftieth of a span of evidence.
-func (r *ratio) value(prior float64) float64 {
-	weight := r.span / 50
-	return (r.over + prior*weight) / (r.under + weight)
+// value returns 0 until there is a five-hundredth of a span of evidence.
+func (r *ratio) value() float64 {
+	if r.under < r.span/500 {
+		return 0
+	}
+	return r.over / r.under
 }

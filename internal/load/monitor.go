@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -18,6 +19,8 @@ const (
 	tick = time.Second
 	// window is the shortest such span. The kernel counts in 10 ms steps.
 	window = 200 * time.Millisecond
+	// workSpan is the age at which work has lost 63% of its weight in Report.Worked.
+	workSpan = 5 * time.Minute
 )
 
 // Config describes the node to watch.
@@ -56,8 +59,9 @@ type Monitor struct {
 	made    time.Time
 	usage   func() Usage
 	meters  [transfers]meter
-	compute ratio // model seconds over core-seconds
-	handle  ratio // bytes over core-seconds
+	compute ratio             // model seconds over core-seconds
+	stages  map[string]*ratio // the same, by the name of the stage
+	handle  ratio             // bytes over core-seconds
 	// computed and handled are the core-seconds and bytes since handle last
 	// learnt, when the process had used handleFrom core-seconds.
 	computed, handled, handleFrom float64
@@ -66,13 +70,16 @@ type Monitor struct {
 	sustained []float64
 	wasMoving bool
 	carrier   carrier
+
+	wasWorking         bool
+	cpu, disk, network lasting
 }
 
 // NewMonitor returns a monitor, which should then be Run.
 func NewMonitor(c Config) *Monitor {
 	m := &Monitor{
 		config: c, machine: machineID(), usage: func() Usage { return Usage{} },
-		compute: ratio{span: 10}, handle: ratio{span: 5},
+		compute: ratio{span: 10}, handle: ratio{span: 5}, stages: map[string]*ratio{},
 		report: Report{Node: c.Node, Kernels: c.Kernels, CPU: 1, Disk: 1, Network: 1},
 	}
 	m.refresh()
@@ -106,6 +113,10 @@ func (m *Monitor) Report() Report {
 	m.mu.Lock()
 	r, usage := m.report, m.usage
 	r.Age, r.Rates = time.Since(m.made).Seconds(), m.rates()
+	r.Stages = make(map[string]float64, len(m.stages))
+	for name, stage := range m.stages {
+		r.Stages[name] = stage.value()
+	}
 	m.mu.Unlock()
 	r.Usage = usage()
 	return r
@@ -113,11 +124,16 @@ func (m *Monitor) Report() Report {
 
 // Observe learns from a finished task. model is its part of its stage's
 // Seconds, and took is the processor time of its arithmetic.
-func (m *Monitor) Observe(model float64, took time.Duration) {
+func (m *Monitor) Observe(stage string, model float64, took time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.compute.add(model, took.Seconds())
+	if m.stages[stage] == nil {
+		m.stages[stage] = &ratio{span: 2}
+	}
+	m.stages[stage].add(model, took.Seconds())
 	m.computed += took.Seconds()
+	m.report.Worked += took.Seconds()
 }
 
 // Begin marks the start of a transfer. Call end exactly once, with the bytes
@@ -143,23 +159,25 @@ func (m *Monitor) Begin(t Transfer) (end func(bytes int64)) {
 }
 
 func (m *Monitor) rates() Rates {
-	prior := Prior()
 	// What the link has kept up is better evidence than its bursts, which are half
 	// as fast again where traffic and arithmetic share the cores. A node that sent
 	// no faster than its peers asked has not shown its limit, so what it sent can
 	// only raise the estimate.
-	wire := max(cmp.Or(m.meters[Fetch].rate(), prior.Wire), m.meters[Send].rate())
+	wire := m.meters[Fetch].rate()
+	if sent := m.meters[Send].rate(); sent > cmp.Or(wire, Prior().Wire) {
+		wire = sent
+	}
 	if len(m.sustained) >= keptSamples/2 {
 		wire = upperQuartile(m.sustained)
 	}
 	// A storing node writes about as many of the others' second copies as first
 	// copies of its own. That rate includes the wire, which a Write does not.
 	return Rates{
-		Compute: m.compute.value(prior.Compute),
-		Handle:  min(4*prior.Handle, max(prior.Handle/16, m.handle.value(prior.Handle))),
+		Compute: m.compute.value(),
+		Handle:  m.handle.value(),
 		Wire:    wire,
-		Read:    cmp.Or(m.meters[Read].rate(), prior.Read),
-		Write:   cmp.Or(max(2*m.meters[Store].rate(), m.meters[Write].rate()), prior.Write),
+		Read:    m.meters[Read].rate(),
+		Write:   max(2*m.meters[Store].rate(), m.meters[Write].rate()),
 	}
 }
 
@@ -184,6 +202,11 @@ func (m *Monitor) refresh() {
 	m.last = now
 
 	m.mu.Lock()
+	usage := m.usage
+	m.mu.Unlock()
+	working := usage().Tasks > 0
+
+	m.mu.Lock()
 	defer m.mu.Unlock()
 	r := &m.report
 	m.made, r.DiskFree = now.at, 0
@@ -194,11 +217,13 @@ func (m *Monitor) refresh() {
 	r.Cores = min(cmp.Or(m.config.Cores, runtime.GOMAXPROCS(0)), r.PoolCores)
 	r.Machine, r.Pool = m.machine, xxh3.HashString(fmt.Sprint(m.machine, now.allowed))
 	if !from.at.IsZero() {
-		m.learn(&from, &now)
+		m.learn(&from, &now, working && m.wasWorking)
 	}
+	m.wasWorking = working
 }
 
-func (m *Monitor) learn(from, to *counters) {
+// learn takes in a span. working says that the node had tasks at both its ends.
+func (m *Monitor) learn(from, to *counters, working bool) {
 	link := linkRate(from, to)
 	moving := m.meters[Fetch].active+m.meters[Send].active+m.meters[Store].active > 0
 	if moving && m.wasMoving && link > quietLink {
@@ -209,16 +234,20 @@ func (m *Monitor) learn(from, to *counters) {
 	r := &m.report
 	carrying := m.carrier.cost(to.at.Sub(from.at).Seconds(), to.received-from.received+to.sent-from.sent, foreignCPU(from, to))
 	r.CPU, r.Threads = cpuShare(from, to, r.Cores, carrying)
-	r.Disk, r.Network = diskShare(from, to), 1/(1+link/m.rates().Wire)
+	r.Disk, r.Network = diskShare(from, to), 1/(1+link/cmp.Or(m.rates().Wire, Prior().Wire))
 	if m.handled > 0 || moving {
 		r.Network = 1 // the traffic is that of jobs, which the planner counts as queue
 	}
+	r.CPU, r.Disk = m.cpu.share(to.at, r.CPU, working), m.disk.share(to.at, r.Disk, working)
+	r.Network = m.network.share(to.at, r.Network, working)
+	r.Worked *= math.Exp(-to.at.Sub(from.at).Seconds() / workSpan.Seconds())
 
 	// Processor time that tasks did not spend computing went on moving bytes.
 	// The books are closed only over spans of steady work, which leaves out
 	// what an idle node spends.
 	if m.handled >= 64<<20 {
-		m.handle.add(m.handled, max(0, to.ownCPU-m.handleFrom+carrying-m.computed))
+		usual := m.handled / Prior().Handle
+		m.handle.add(m.handled, min(16*usual, max(usual/4, to.ownCPU-m.handleFrom+carrying-m.computed)))
 	}
 	m.computed, m.handled, m.handleFrom = 0, 0, to.ownCPU
 }

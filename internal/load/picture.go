@@ -15,9 +15,8 @@ const (
 	// deadline is how long planning waits for reports. Those that come later
 	// are kept for next time.
 	deadline = 20 * time.Millisecond
-	// mostAsked bounds the cost of a picture on a large cluster. Up to half are
-	// holders of the input, and the rest are the nearest on the ring of nodes.
-	mostAsked = 80
+	// MostAsked bounds the cost of a picture on a large cluster.
+	MostAsked = 80
 	// unknownAge is the Age of the stand-in for a node that has never answered.
 	unknownAge = 3600
 )
@@ -65,10 +64,10 @@ func (p *Picture) entry(node int) *entry {
 	return p.nodes[node]
 }
 
-// Take asks some of the nodes for fresh reports, holders first, waits briefly,
-// and returns Cached(up).
-func (p *Picture) Take(ctx context.Context, up, holders []int) []Report {
-	asked := p.pick(up, holders)
+// Take asks MostAsked nodes for fresh reports, beginning with those in first,
+// waits briefly, and returns Cached(up).
+func (p *Picture) Take(ctx context.Context, up, first []int) []Report {
+	asked := p.pick(slices.Concat(first, up))
 	answers := make(chan struct{}, len(asked))
 	for _, node := range asked {
 		go func() {
@@ -89,27 +88,18 @@ func (p *Picture) Take(ctx context.Context, up, holders []int) []Report {
 
 // pick claims the nodes to ask: those whose report is older than the span that
 // a new one would average over, and that nobody is asking already.
-func (p *Picture) pick(up, holders []int) (asked []int) {
+func (p *Picture) pick(nodes []int) (asked []int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	self := p.peers.Self()
-	ring := 1 + slices.Max(append([]int{self}, up...))
-	claim := func(nodes []int, limit int) {
-		for _, node := range nodes[:min(limit, len(nodes))] {
-			if e := p.entry(node); len(asked) < mostAsked && node != self && !e.asking && time.Since(e.at) > window {
-				e.asking, asked = true, append(asked, node)
-			}
+	seen := map[int]bool{}
+	for _, node := range nodes {
+		if seen[node] = true; len(seen) > MostAsked {
+			break
+		}
+		if e := p.entry(node); node != p.peers.Self() && !e.asking && time.Since(e.at) > window {
+			e.asking, asked = true, append(asked, node)
 		}
 	}
-	nearest := slices.SortedFunc(slices.Values(up), func(a, b int) int {
-		return exchange.Apart(a, self, ring) - exchange.Apart(b, self, ring)
-	})
-	holds := make(map[int]bool, len(holders))
-	for _, node := range holders {
-		holds[node] = true
-	}
-	claim(slices.DeleteFunc(slices.Clone(nearest), func(node int) bool { return !holds[node] }), mostAsked/2)
-	claim(nearest, mostAsked)
 	return asked
 }
 
@@ -134,6 +124,7 @@ func (p *Picture) Cached(up []int) []Report {
 	defer p.mu.Unlock()
 	unknown := own
 	unknown.Age, unknown.CPU, unknown.Disk, unknown.Network = unknownAge, 1, 1, 1
+	unknown.Rates, unknown.Stages, unknown.Worked = Rates{}, nil, 0
 	unknown.MemoryUsed, unknown.Tasks, unknown.Machine, unknown.Pool = 0, 0, 0, 0
 	reports := make([]Report, len(up))
 	for k, node := range up {

@@ -35,7 +35,14 @@ type Report struct {
 
 	Usage
 	DiskFree int64 `json:"disk_free"`
-	Rates    Rates `json:"rates"`
+	// Rates has 0 for each that the node has yet to learn.
+	Rates Rates `json:"rates"`
+	// Stages has Rates.Compute for the stages of each name, since processors
+	// differ in what they are good at.
+	Stages map[string]float64 `json:"stages,omitempty"`
+	// Worked is the core-seconds of arithmetic in the last few minutes: the
+	// evidence for this node's rates.
+	Worked float64 `json:"worked"`
 }
 
 // Usage is what only the node's worker knows.
@@ -64,8 +71,8 @@ func (r Rates) String() string {
 		r.Compute, r.Handle/1e6, r.Wire/1e6, r.Read/1e6, r.Write/1e6)
 }
 
-// Prior returns the rates assumed of a node that has finished no work: those
-// of a small rented machine.
+// Prior returns the rates assumed of a cluster that has finished no work: those
+// of small rented machines.
 func Prior() Rates {
 	return Rates{Compute: 1, Handle: 1.5e9, Wire: 160 << 20, Read: 2e9, Write: 1e9}
 }

@@ -167,7 +167,7 @@ func (s *search) tryMethod(method string, input *layout) error {
 }
 
 func (s *search) tryWay(w way, first cut, input *layout) {
-	order, healthy := s.rankFor(first.stages, input, s.Seed)
+	order, healthy := s.rank(first.stages, input)
 	allowed := func(placement string) bool { return s.Placement == "" || s.Placement == placement }
 	try := func(placement string, nodes []int, in *layout, move judged) float64 {
 		c := s.bestCut(w, layoutPlan{nodes: nodes, input: in, dealt: placement == Naive}, first)
@@ -231,16 +231,6 @@ func (s *search) widths(nodes []int, healthy int) []int {
 		return []int{s.Width}
 	}
 	return widths(len(nodes), healthy)
-}
-
-func (p *pricer) rankFor(stages []flow.Stage, input *layout, seed uint64) (order []int, healthy int) {
-	var seconds, moved, stored float64
-	for _, st := range stages {
-		seconds += st.Seconds
-		moved += float64(st.ReadBytes + st.FetchBytes + st.StoreBytes)
-		stored += float64(2 * st.StoreBytes)
-	}
-	return p.rank(seconds, moved, stored, input, seed)
 }
 
 // widths lists the widths worth pricing. The powers of two are there on any

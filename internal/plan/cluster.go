@@ -1,12 +1,9 @@
 package plan
 
 import (
-	"cmp"
 	"math"
-	"math/rand/v2"
 	"slices"
 
-	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/load"
 )
 
@@ -16,9 +13,6 @@ const (
 	trustSeconds = 10
 	// leastDoubt is the doubt in a fresh report: load can start at any moment.
 	leastDoubt = 0.15
-	// A learnt rate within this factor of the median is taken for noise.
-	// Believing it would send every job to the same nodes.
-	rateNoise = 1.5
 	// leastShare keeps one bad reading from making a node look dead.
 	leastShare = 0.02
 )
@@ -50,11 +44,12 @@ type cluster struct {
 	pools []float64 // processors in each set that several nodes share
 	busy  float64   // the fraction of nodes that have other jobs
 
-	driver     int
+	places     []int // by node; see places
 	oneMachine bool
 
 	slowDisks []int // ids
 	typical   load.Rates
+	effort    map[string]float64 // see typicalRates
 }
 
 // withoutSiblings returns the reports with the load that the nodes of a pool put
@@ -79,29 +74,13 @@ func withoutSiblings(reports []load.Report) []load.Report {
 func newCluster(r Request) *cluster {
 	r.Nodes = withoutSiblings(r.Nodes)
 	c := &cluster{nodes: make([]node, len(r.Nodes)), index: make(map[int]int, len(r.Nodes))}
-	rate := func(of func(*load.Rates) *float64) func(*load.Report) float64 {
-		prior := load.Prior()
-		own := func(p *load.Report) float64 { return cmp.Or(*of(&p.Rates), *of(&prior)) }
-		typical := median(r.Nodes, own)
-		*of(&c.typical) = typical
-		return func(p *load.Report) float64 {
-			if v := own(p); v > typical*rateNoise || v < typical/rateNoise {
-				return v
-			}
-			return typical
-		}
-	}
 	share := func(of func(*load.Report) float64) func(*load.Report, float64) float64 {
 		typical := median(r.Nodes, of)
 		return func(p *load.Report, trust float64) float64 {
 			return min(1, max(leastShare, trust*of(p)+(1-trust)*typical))
 		}
 	}
-	compute := rate(func(r *load.Rates) *float64 { return &r.Compute })
-	handle := rate(func(r *load.Rates) *float64 { return &r.Handle })
-	wire := rate(func(r *load.Rates) *float64 { return &r.Wire })
-	read := rate(func(r *load.Rates) *float64 { return &r.Read })
-	write := rate(func(r *load.Rates) *float64 { return &r.Write })
+	c.typical, c.effort = typicalRates(r.Nodes)
 	cpuShare := share(func(p *load.Report) float64 { return p.CPU })
 	diskShare := share(func(p *load.Report) float64 { return p.Disk })
 	wireShare := share(func(p *load.Report) float64 { return p.Network })
@@ -111,7 +90,6 @@ func newCluster(r Request) *cluster {
 		c.index[r.Nodes[i].Node] = i
 		machines[r.Nodes[i].Machine]++
 	}
-	c.driver = c.index[r.Driver]
 	// Nodes that have yet to report are taken to be where the others are.
 	delete(machines, 0)
 	for _, nodes := range machines {
@@ -129,15 +107,13 @@ func newCluster(r Request) *cluster {
 		trust := math.Exp(-p.Age / trustSeconds)
 		cpu, disk := cpuShare(p, trust), diskShare(p, trust)
 		n.id, n.cores, n.doubt = p.Node, float64(max(1, p.Cores)), 1-trust*(1-leastDoubt)
-		n.compute, n.handle, n.chore = 1/(compute(p)*cpu), 1/(handle(p)*cpu), 1/cpu
-		n.read, n.write = 1/(read(p)*disk), 1/(write(p)*disk)
+		rates := believedRates(p, c.typical)
+		n.compute, n.handle, n.chore = 1/(rates.Compute*cpu), 1/(rates.Handle*cpu), 1/cpu
+		n.read, n.write = 1/(rates.Read*disk), 1/(rates.Write*disk)
 		n.budget, n.disk = float64(p.MemoryBudget), float64(p.DiskFree)
 		n.memory = max(0, n.budget-trust*float64(p.MemoryUsed))
-		if len(n.others) == 0 && p.Tasks > 0 && p.Age < 1 {
-			n.others = []float64{1} // a job that the caller has not heard of
-		}
 		if !c.oneMachine {
-			n.wire = 1 / wire(p)
+			n.wire = 1 / rates.Wire
 			if len(n.others) == 0 { // or else the traffic is theirs, and counted as queue
 				n.wire /= wireShare(p, trust)
 			}
@@ -146,6 +122,11 @@ func newCluster(r Request) *cluster {
 			c.busy += 1 / float64(len(r.Nodes))
 		}
 	}
+	ids := make([]int, len(c.nodes))
+	for i := range ids {
+		ids[i] = c.nodes[i].id
+	}
+	c.places = places(ids, r.Admitted, r.Seed)
 	c.findPools(r.Nodes)
 	c.findSlowDisks()
 	return c
@@ -204,34 +185,6 @@ func (n *node) crowd(seconds float64) float64 {
 		factor += min(1, left/seconds)
 	}
 	return factor
-}
-
-// rank orders the nodes from the most useful to the least, for work with the
-// given model seconds and bytes. It also counts those that are not much slower
-// than the median.
-func (c *cluster) rank(seconds, moved, stored float64, in *layout, seed uint64) (order []int, healthy int) {
-	random := rand.New(rand.NewPCG(seed, 0))
-	order = make([]int, len(c.nodes))
-	alone, key := make([]float64, len(c.nodes)), make([]float64, len(c.nodes))
-	for i := range c.nodes {
-		n := &c.nodes[i]
-		alone[i] = (seconds*n.compute+2*moved*n.handle)/n.cores + moved*n.wire + stored*n.write
-		alone[i] *= n.crowd(max(alone[i]/float64(len(c.nodes)), stageSeconds))
-		// Chance settles near ties, so that a shared picture makes no herd.
-		// Past the driver's neighbours distance does, so that connections are used again.
-		tie := 0.1 * random.Float64()
-		if apart := exchange.Apart(i, c.driver, len(c.nodes)); apart > exchange.Reach {
-			tie = 0.1 + 0.04*math.Log2(float64(apart)/exchange.Reach)
-		}
-		key[i] = alone[i] * (1 + tie + 0.1*n.doubt) * (1 - 0.5*min(1, in.held[i]))
-		order[i] = i
-	}
-	slices.SortFunc(order, func(a, b int) int { return cmp.Or(cmp.Compare(key[a], key[b]), a-b) })
-	limit := 1.4 * alone[order[(len(order)-1)/2]]
-	for healthy < len(order) && alone[order[healthy]] <= limit {
-		healthy++
-	}
-	return order, healthy
 }
 
 func (c *cluster) ids(nodes []int) []int {

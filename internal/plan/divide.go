@@ -43,13 +43,13 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 	// Each task has its data of homeBytes on some node, which sends it if another
 	// takes the task. The scattered bytes move wherever the task runs.
 	fetch, read, store := float64(st.FetchBytes), float64(st.ReadBytes), float64(st.StoreBytes)
-	whole := plan.input.whole(st)
+	whole, arithmetic := plan.input.whole(st), p.arithmetic(st)
 	home, homeBytes, scattered := plan.input.supply, read*whole, fetch+read*(1-whole)
 	nodes := plan.nodes[:max(1, min(len(plan.nodes), st.Tasks))]
 	var covered, strangers, senders, move, work float64
 	for _, i := range nodes {
 		n := &p.nodes[i]
-		cpu := (st.Seconds*n.compute + (2*scattered+load.DiskPass*read+2*(sentCopies(st)+load.DiskPass*store))*n.handle) / p.cores[i]
+		cpu := (arithmetic*n.compute + (2*scattered+load.DiskPass*read+2*(sentCopies(st)+load.DiskPass*store))*n.handle) / p.cores[i]
 		disk := read*n.read + 2*store*n.write
 		p.alone[i] = greater(greater(cpu, disk)*p.slowCore[i], (scattered+sentCopies(st))*n.wire*p.slowWire[i]) + 1e-9
 		if covered += home[i]; home[i] <= nothing {

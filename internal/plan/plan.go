@@ -54,10 +54,8 @@ type Request struct {
 	Width             int
 	SecondCopy        string // Sent or Computed, to force that
 
-	// Driver is the node that plans. Of equal nodes, its neighbours are chosen.
-	Driver int
 	// Seed becomes Shape.Seed, and sends jobs that are planned from the same
-	// picture to different nodes.
+	// picture of a busy cluster to different nodes.
 	Seed uint64
 	// Stages cuts the job up, or says why the method cannot do it. It must add
 	// Shape.Stored itself. Revise does not call it.

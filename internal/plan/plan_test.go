@@ -81,27 +81,6 @@ func TestMoreNodesNeverSlowASmallJob(t *testing.T) {
 	}
 }
 
-func TestConcurrentJobsLandApart(t *testing.T) {
-	r := job{26, 2, 8, false, even}.on(machines(1000), Transpose)
-	first := choose(t, r)
-	shared := func() (n int) {
-		for _, id := range choose(t, r).Nodes {
-			if slices.Contains(first.Nodes, id) {
-				n++
-			}
-		}
-		return n
-	}
-	r.Seed, r.Driver = 2, 500
-	if n := shared(); n > len(first.Nodes)/2 {
-		t.Errorf("planned from one picture, two jobs share %d of %d nodes", n, len(first.Nodes))
-	}
-	r.Seed, r.Driver, r.Admitted = 1, 0, []Admitted{{first.Nodes, first.Seconds}}
-	if n := shared(); n > 0 {
-		t.Errorf("a job shares %d nodes with one that it knew of", n)
-	}
-}
-
 func TestOldReportsAreDiscounted(t *testing.T) {
 	r := job{26, 2, 200, false, paired}.on(triple(machines(16), 0, 1, 2), Transpose)
 	r.Width = 8

@@ -136,7 +136,7 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 	out.Nodes, out.Advice = p.divide(plan, s)
 	tasks, workers := float64(max(1, st.Tasks)), float64(out.Nodes)
 	fetch, read, store := float64(st.FetchBytes), float64(st.ReadBytes), float64(st.StoreBytes)
-	mirrored := sentCopies(st)
+	mirrored, arithmetic := sentCopies(st), p.arithmetic(st)
 	computed := 2*store - mirrored // the copies that tasks write for themselves
 	if out.Nodes < 2 {
 		mirrored = store // twins on one node are copied all the same
@@ -178,7 +178,7 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 		p.diskUsed[i] += written + spill
 
 		chores := share*tasks*taskSeconds + (asked+answered)*requests*requestSeconds + (share+from[i])*tiles*tileSeconds
-		own := (share*st.Seconds*n.compute + (received+load.DiskPass*(nearRead+written))*n.handle + chores*n.chore) * p.slowCore[i]
+		own := (share*arithmetic*n.compute + (received+load.DiskPass*(nearRead+written))*n.handle + chores*n.chore) * p.slowCore[i]
 		core := own + (sent+load.DiskPass*sentRead+2*spill)*n.handle*p.slowCore[i]
 		cpu := core / p.cores[i]
 		disk := ((nearRead+sentRead+spill)*n.read + (written+spill)*n.write + (share+n.mirror)*files*fileSeconds) * p.slowCore[i]

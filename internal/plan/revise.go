@@ -6,10 +6,13 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 )
 
-// reviseMargin is what a change of nodes must gain. Pulling already absorbs
-// small differences, and the picture is noisy while the job itself runs,
-// and new nodes start with cold connections and memory.
-const reviseMargin = 0.1
+const (
+	// reviseMargin is what a change of nodes must gain. Pulling already absorbs
+	// small differences, and the picture is noisy while the job itself runs.
+	reviseMargin = 0.1
+	// newcomerSeconds is what nodes that join in mid-job lose to cold connections and memory.
+	newcomerSeconds = 0.05
+)
 
 // Revise picks the nodes for the stages that remain, from a fresh request whose
 // Admitted leaves this job out. kept has an entry for each finished stage,
@@ -23,13 +26,6 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 	r.Width = min(r.Width, len(r.Nodes))
 	if err := r.normalise(); err != nil || len(kept) >= len(c.Stages) {
 		return c, err
-	}
-	// The tasks that nodes report may be this job's own.
-	r.Nodes = slices.Clone(r.Nodes)
-	for i := range r.Nodes {
-		if _, own := slices.BinarySearch(c.Nodes, r.Nodes[i].Node); own {
-			r.Nodes[i].Tasks = 0
-		}
 	}
 	p := newPricer(newCluster(r))
 	input, err := newLayout(p.cluster, r.Pieces, c.Placement == Naive)
@@ -50,11 +46,12 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 		plan.kept = append(plan.kept, bytes)
 	}
 
-	order, healthy := p.rankFor(plan.stages[len(kept):], input, c.Shape.Seed)
+	order, healthy := p.rank(plan.stages[len(kept):], input)
 	pick := func(wanted func(i int) bool) []int {
 		return slices.DeleteFunc(slices.Clone(order), func(i int) bool { return !wanted(i) })
 	}
-	current := pick(func(i int) bool { _, in := slices.BinarySearch(c.Nodes, p.nodes[i].id); return in })
+	isNew := func(i int) bool { _, in := slices.BinarySearch(c.Nodes, p.nodes[i].id); return !in }
+	current := pick(func(i int) bool { return !isNew(i) })
 	holders := pick(func(i int) bool { return input.held[i] > 0 })
 
 	var best []int
@@ -67,6 +64,9 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 		plan.nodes = nodes
 		j := p.judge(plan)
 		score := p.score(&j) * (1 + handicap)
+		if slices.ContainsFunc(nodes, isNew) {
+			score = p.score(&j)*(1+reviseMargin) + newcomerSeconds
+		}
 		if best == nil || score < bestScore {
 			best, bestScore, bestStages = nodes, score, j.priced.stages
 		}

@@ -22,7 +22,7 @@ func machines(n int) []load.Report {
 	for i := range reports {
 		reports[i] = load.Report{
 			Node: i, Cores: 2, CPU: 1, Disk: 1, Network: 1,
-			Usage: load.Usage{MemoryBudget: 5 << 30}, DiskFree: 1 << 40, Rates: modest,
+			Usage: load.Usage{MemoryBudget: 5 << 30}, DiskFree: 1 << 40, Rates: modest, Worked: 1000,
 		}
 	}
 	return reports

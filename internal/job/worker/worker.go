@@ -205,7 +205,7 @@ func (w *Worker) do(ctx context.Context, r *run, order Order) (Report, error) {
 	if err := t.execute(ctx); err != nil {
 		return Report{}, err
 	}
-	w.Monitor.Observe(stage.Seconds/float64(stage.Tasks), t.computed)
+	w.Monitor.Observe(stage.Name, stage.Seconds/float64(stage.Tasks), t.computed)
 	if t.kept != nil {
 		w.tiles.Put(r.String(), order.Task, t.kept)
 	}
