@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
 )
 
 // A peer that answers says nothing of one connection to it, which may be backing
@@ -71,7 +71,7 @@ func (to *peer) findAstray(calls map[string]*call) {
 	}
 	defer response.Body.Close()
 	var disowned []string
-	if errs.Read(response) != nil || json.NewDecoder(response.Body).Decode(&disowned) != nil {
+	if httperr.Read(response) != nil || json.NewDecoder(response.Body).Decode(&disowned) != nil {
 		return
 	}
 	for _, id := range disowned {

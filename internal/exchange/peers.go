@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
@@ -109,7 +110,7 @@ type Reply struct {
 }
 
 // Do sends the concatenated body to a path, which may have a query. An error is
-// the one that the handler gave to errs.Write, the context's, or an
+// the one that the handler gave to httperr.Write, the context's, or an
 // errs.Unavailable that wraps ErrUnreachable. A request may arrive twice, so
 // handlers must be idempotent.
 func (p *Peers) Do(ctx context.Context, node int, method, path string, body ...[]byte) (*Reply, error) {
@@ -128,7 +129,7 @@ func (p *Peers) Do(ctx context.Context, node int, method, path string, body ...[
 		return nil, to.failed(ctx, err)
 	}
 	p.count(ctx, node, response.Request.ContentLength)
-	if err := errs.Read(response); err != nil {
+	if err := httperr.Read(response); err != nil {
 		response.Body.Close()
 		done()
 		return nil, err

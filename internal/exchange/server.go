@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
@@ -36,11 +37,11 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http
 			peer := trust.PeerOf(r.TLS)
 			switch withdrawn := id.Admit(peer); {
 			case withdrawn != nil:
-				errs.Write(w, withdrawn)
+				httperr.Write(w, withdrawn)
 			case r.URL.Path == astrayPath:
 				calls.serveAstray(w, r)
 			case strings.HasPrefix(r.URL.Path, Prefix) && !peer.IsNode:
-				errs.Write(w, errs.Denied.Errorf("only nodes may call %s", Prefix))
+				httperr.Write(w, errs.Denied.Errorf("only nodes may call %s", Prefix))
 			case r.URL.Path != pingPath:
 				defer calls.track(r)()
 				handler.ServeHTTP(w, r)
@@ -64,7 +65,7 @@ func JSON[In, Out any](handle func(context.Context, In) (Out, error)) http.Handl
 	return func(w http.ResponseWriter, r *http.Request) {
 		var in In
 		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxMessage)).Decode(&in); err != nil {
-			errs.Write(w, errs.Invalid.Errorf("reading the request: %w", err))
+			httperr.Write(w, errs.Invalid.Errorf("reading the request: %w", err))
 			return
 		}
 		out, err := handle(r.Context(), in)
@@ -73,7 +74,7 @@ func JSON[In, Out any](handle func(context.Context, In) (Out, error)) http.Handl
 			reply, err = json.Marshal(out)
 		}
 		if err != nil {
-			errs.Write(w, err)
+			httperr.Write(w, err)
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
 
@@ -25,7 +26,7 @@ func TestAFullQueue(t *testing.T) {
 			_, _ = io.Copy(io.Discard, r.Body)
 			<-r.Context().Done()
 		case r.URL.Path == outlookPath && silent.Load():
-			errs.Write(w, desk.notAdmitting())
+			httperr.Write(w, desk.notAdmitting())
 		default:
 			next.ServeHTTP(w, r)
 		}

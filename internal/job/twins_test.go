@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/plan"
 )
 
@@ -15,7 +16,7 @@ func TestTwinsCommitOnTwoNodes(t *testing.T) {
 	request.Method, request.SecondCopy, request.DMs = plan.Blocks, plan.Computed, []float64{1}
 	// A node whose own disk was slow for a moment would read the input from the other.
 	c.on("/table/get", func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		errs.Write(w, errs.NotFound.Errorf("read your own copy"))
+		httperr.Write(w, errs.NotFound.Errorf("read your own copy"))
 	})
 	job := c.wait(0, c.submit(request).ID)
 	c.intercept.Store(nil)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
@@ -65,7 +66,7 @@ func (s *services) publicRoutes() {
 	s.forAdmins("GET /debug/pprof/profile", plain(pprof.Profile))
 	s.forAdmins("GET /debug/pprof/trace", plain(pprof.Trace))
 	s.routes.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		errs.Write(w, errs.NotFound.Errorf("the API has no %.10s %.100q", r.Method, r.URL.Path))
+		httperr.Write(w, errs.NotFound.Errorf("the API has no %.10s %.100q", r.Method, r.URL.Path))
 	})
 }
 
@@ -99,7 +100,7 @@ func (s *services) forUsers(pattern string, h handler) {
 		outcome, level := "ok", slog.LevelDebug
 		var failure []any
 		if err != nil {
-			errs.Write(w, err)
+			httperr.Write(w, err)
 			failure = []any{"error", err}
 			kind := errs.From(err).Kind
 			if outcome = string(kind); kind == errs.Internal || kind == errs.Corrupt || kind == errs.Denied {

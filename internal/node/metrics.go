@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
@@ -73,7 +74,7 @@ func (s *services) collect(out chan<- prometheus.Metric) {
 func (s *services) serveMetrics(w http.ResponseWriter, r *http.Request) {
 	peer := trust.PeerOf(r.TLS)
 	if _, err := s.users.Check(r.Context(), peer.Name, peer.Serial); err != nil && (errors.Is(err, errs.Denied) || !s.users.WasValid(peer.Name, peer.Serial)) {
-		errs.Write(w, err)
+		httperr.Write(w, err)
 		return
 	}
 	s.metrics.handler.ServeHTTP(w, r)

@@ -28,6 +28,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/catalog/host"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/job"
@@ -225,7 +226,7 @@ func (n *node) serveJoined(w http.ResponseWriter, r *http.Request) {
 		s.routes.ServeHTTP(w, r)
 		return
 	}
-	errs.Write(w, errs.Unavailable.Errorf("node %d is stopping, or is waiting for the catalog, a majority of whose members must be up", n.ID))
+	httperr.Write(w, errs.Unavailable.Errorf("node %d is stopping, or is waiting for the catalog, a majority of whose members must be up", n.ID))
 }
 
 func (c Config) status() api.NodeStatus {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
@@ -91,7 +92,7 @@ func (s *Scanner) serve(w http.ResponseWriter, r *http.Request) {
 		answer, err = s.work(r.Context(), snap, t)
 	}
 	if err != nil {
-		errs.Write(w, err)
+		httperr.Write(w, err)
 		return
 	}
 	w.Header().Set("Content-Length", strconv.Itoa(8*len(answer)))

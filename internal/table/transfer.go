@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
@@ -108,12 +109,12 @@ func (s *Store) servePut(w http.ResponseWriter, r *http.Request) {
 	var name string
 	_, err := fmt.Sscanf(r.URL.RawQuery, "segment=%d&file=%33s&class=%d", &to.Segment, &name, &class)
 	if err != nil || to.File.UnmarshalText([]byte(name)) != nil || r.ContentLength <= 0 {
-		errs.Write(w, errs.Invalid.Errorf("malformed write %q", r.URL.RawQuery))
+		httperr.Write(w, errs.Invalid.Errorf("malformed write %q", r.URL.RawQuery))
 		return
 	}
 	if err := s.putLocal(r.Context(), class, to, r.ContentLength, r.Body); err != nil {
 		_, _ = io.Copy(io.Discard, r.Body) // so that the sender hears why, not a reset
-		errs.Write(w, err)
+		httperr.Write(w, err)
 	}
 }
 
@@ -227,7 +228,7 @@ var gatherers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 64<<
 func (s *Store) serveGet(w http.ResponseWriter, r *http.Request) {
 	var requests []getRequest
 	if err := json.NewDecoder(r.Body).Decode(&requests); err != nil {
-		errs.Write(w, errs.Invalid.Errorf("malformed read: %w", err))
+		httperr.Write(w, errs.Invalid.Errorf("malformed read: %w", err))
 		return
 	}
 	_, _ = io.Copy(io.Discard, r.Body) // only then does net/http notice a caller that leaves
@@ -245,7 +246,7 @@ func (s *Store) serveGet(w http.ResponseWriter, r *http.Request) {
 		err = out.Flush()
 	}
 	if err != nil && !sent.any { // later, the short body tells the caller
-		errs.Write(w, err)
+		httperr.Write(w, err)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/load"
@@ -35,12 +36,12 @@ func (s *Store) Routes(mux *http.ServeMux) { mux.HandleFunc("POST "+path, s.serv
 func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
 	var q query
 	if err := json.NewDecoder(r.Body).Decode(&q); err != nil {
-		errs.Write(w, err)
+		httperr.Write(w, err)
 		return
 	}
 	sets, files, err := s.pin(q)
 	if err != nil {
-		errs.Write(w, err)
+		httperr.Write(w, err)
 		return
 	}
 	defer s.unpin(sets, files)

@@ -1,4 +1,6 @@
-package errs
+// Package httperr carries an error and its kind in an HTTP response. It is apart
+// from errs so that the numerical packages are built without net/http.
+package httperr
 
 import (
 	"encoding/json"
@@ -6,22 +8,24 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
 )
 
-var statuses = map[Kind]int{
-	Invalid:     http.StatusBadRequest,
-	NotFound:    http.StatusNotFound,
-	Exists:      http.StatusConflict,
-	Denied:      http.StatusForbidden,
-	Conflict:    http.StatusConflict,
-	Unavailable: http.StatusServiceUnavailable,
-	Overloaded:  http.StatusTooManyRequests,
-	Cancelled:   http.StatusGone,
+var statuses = map[errs.Kind]int{
+	errs.Invalid:     http.StatusBadRequest,
+	errs.NotFound:    http.StatusNotFound,
+	errs.Exists:      http.StatusConflict,
+	errs.Denied:      http.StatusForbidden,
+	errs.Conflict:    http.StatusConflict,
+	errs.Unavailable: http.StatusServiceUnavailable,
+	errs.Overloaded:  http.StatusTooManyRequests,
+	errs.Cancelled:   http.StatusGone,
 }
 
 // Write answers an HTTP request with err.
 func Write(w http.ResponseWriter, err error) {
-	e := From(err)
+	e := errs.From(err)
 	status, ok := statuses[e.Kind]
 	if !ok {
 		status = http.StatusInternalServerError
@@ -40,9 +44,9 @@ func Read(r *http.Response) error {
 	if r.StatusCode < http.StatusMultipleChoices {
 		return nil
 	}
-	var e Error
+	var e errs.Error
 	if json.NewDecoder(io.LimitReader(r.Body, 1<<20)).Decode(&e) != nil || e.Kind == "" {
-		return Unavailable.Errorf("%s answered %s", r.Request.URL.Host, r.Status)
+		return errs.Unavailable.Errorf("%s answered %s", r.Request.URL.Host, r.Status)
 	}
 	return &e
 }
