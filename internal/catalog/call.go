@@ -266,7 +266,7 @@ func unavailable(troubles map[Member]string) error {
 		parts = append(parts, fmt.Sprintf("node %d at %s: %s", m.Node, m.Addr, why))
 	}
 	slices.Sort(parts)
-	return errs.Unavailable.Errorf("the catalog is unavailable (%s): it needs a majority of its members, so start or reconnect them",
+	return errs.Unavailable.Errorf("the catalog is unavailable (%s): it needs a majority of its members and witnesses, so start or reconnect them",
 		strings.Join(parts, "; "))
 }
 

@@ -4,7 +4,8 @@
 //
 // Every call is repeated on further members until one answers, so a dead, paused
 // or cut-off member costs a fraction of a second. A commit takes effect at most
-// once, however often it is repeated.
+// once, however often it is repeated. No member shows a commit, to its writer or to a
+// reader, until the witnesses know of it.
 package catalog
 
 import (
@@ -58,8 +59,6 @@ type Config struct {
 	Nodes int
 	// TLS is nil only in tests.
 	TLS *tls.Config
-	// Witness, if set, is told how far the log has come before a commit returns.
-	Witness func(context.Context, Mark) error
 }
 
 // Catalog is one node's client. It is safe for concurrent use.
@@ -73,9 +72,8 @@ type Catalog struct {
 	hedge   time.Duration
 	repeats *rate.Limiter
 
-	routes  routes
-	slots   slots
-	vouched vouched
+	routes routes
+	slots  slots
 	// pins outlasts a hiccup that costs the node its claims.
 	pins, claims *session
 }

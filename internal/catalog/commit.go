@@ -139,6 +139,12 @@ func (c *Catalog) commit(ctx context.Context, conds []Cond, ops []Op) (int64, er
 		ctx = metadata.AppendToOutgoingContext(ctx, GrowsHeader, "1")
 	}
 
+	// Keys that die with the node need no witness. A conflict does: it may be with
+	// the caller's own earlier attempt, which the caller will then take as saved.
+	if len(ops) > 0 && !slices.ContainsFunc(ops, func(op Op) bool { return op.verb != pin }) {
+		ctx = metadata.AppendToOutgoingContext(ctx, FleetingHeader, "1")
+	}
+
 	var got receipt
 	// Another token in the slot is that of an abandoned commit, or of an earlier process.
 	for got.token != applied && got.token != refused {
@@ -147,25 +153,16 @@ func (c *Catalog) commit(ctx context.Context, conds []Cond, ops []Op) (int64, er
 		}
 		slot.rev = got.rev
 	}
-	// A conflict is witnessed too: it may be with the caller's own earlier attempt,
-	// which the caller will then take as saved. Keys that die with the node need no witness.
-	lasting := slices.ContainsFunc(ops, func(op Op) bool { return op.lease == 0 })
-	if lasting || len(ops) == 0 {
-		if err := c.witness(ctx, Reading{got.rev, got.mark}); err != nil {
-			return 0, err
-		}
-	}
 	if got.token == refused {
 		return 0, errs.Conflict.Errorf("the catalog changed since it was read")
 	}
 	return got.rev, nil
 }
 
-// receipt is what a slot held after an attempt, and how far the log had come.
+// receipt is what a slot held after an attempt.
 type receipt struct {
 	token string
 	rev   int64
-	mark  Mark
 }
 
 func (c *Catalog) send(ctx context.Context, s slot, inner *pb.TxnRequest) (receipt, error) {
@@ -177,14 +174,12 @@ func (c *Catalog) send(ctx context.Context, s slot, inner *pb.TxnRequest) (recei
 	// Every copy goes through the log, so early copies of a large commit would only hold it up.
 	hedge := c.hedge + patience/2*time.Duration(len(inner.Success))/MaxOps
 	return callHedged(ctx, c, hedge, func(ctx context.Context, conn *grpc.ClientConn) (receipt, error) {
-		var trailer metadata.MD
-		resp, err := pb.NewKVClient(conn).Txn(ctx, txn, grpc.Trailer(&trailer))
+		resp, err := pb.NewKVClient(conn).Txn(ctx, txn)
 		if err != nil {
 			return receipt{}, err
 		}
 		held := found(s.key, resp.Responses[len(resp.Responses)-1])
-		mark, err := markIn(trailer)
-		return receipt{string(held.Value), held.Rev, mark}, err
+		return receipt{string(held.Value), held.Rev}, nil
 	})
 }
 

@@ -8,15 +8,15 @@ import (
 
 // ListMany returns the entries under each of up to MaxOps prefixes, in one call
 // and at one revision.
-func (c *Catalog) ListMany(ctx context.Context, prefixes ...string) ([][]Entry, Reading, error) {
+func (c *Catalog) ListMany(ctx context.Context, prefixes ...string) ([][]Entry, error) {
 	var ranges []*pb.RequestOp
 	for _, prefix := range prefixes {
 		from, to := span(prefix)
 		ranges = append(ranges, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: from, RangeEnd: to}}})
 	}
-	answers, reading, err := c.read(ctx, ranges)
+	answers, err := c.read(ctx, ranges)
 	if err != nil {
-		return nil, reading, err
+		return nil, err
 	}
 	lists := make([][]Entry, len(prefixes))
 	for i, r := range answers {
@@ -24,5 +24,5 @@ func (c *Catalog) ListMany(ctx context.Context, prefixes ...string) ([][]Entry, 
 			lists[i] = append(lists[i], entry(kv))
 		}
 	}
-	return lists, reading, nil
+	return lists, nil
 }

@@ -2,8 +2,12 @@ package catalog
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"strings"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 )
 
@@ -20,21 +24,25 @@ func (m Mark) Before(o Mark) bool {
 	return cmp.Or(cmp.Compare(m.Incarnation, o.Incarnation), cmp.Compare(m.Term, o.Term), cmp.Compare(m.Index, o.Index)) < 0
 }
 
-// Names in the gRPC metadata of a commit.
+// Names in the gRPC metadata of a call.
 const (
-	// MarkTrailer carries the commit's Mark back from the member.
-	MarkTrailer = "chirpdb-mark"
+	// MarkKey asks for the member's Mark in a header, and gives it in the trailer.
+	MarkKey = "chirpdb-mark"
 	// GrowsHeader is set on commits with an Op.IfRoom, which a full catalog refuses.
 	GrowsHeader = "chirpdb-grows"
+	// FleetingHeader is set on commits of nothing but pins, which are answered before they are witnessed.
+	FleetingHeader = "chirpdb-fleeting"
 )
 
 func (m Mark) String() string { return fmt.Sprintf("%d/%d/%d", m.Incarnation, m.Term, m.Index) }
 
-func markIn(trailer metadata.MD) (m Mark, err error) {
-	values := trailer.Get(MarkTrailer)
-	if len(values) != 1 {
-		return m, fmt.Errorf("the answer has %d log positions", len(values))
-	}
-	_, err = fmt.Sscanf(values[0], "%d/%d/%d", &m.Incarnation, &m.Term, &m.Index)
-	return m, err
+// Mark returns a position at or past every commit made so far.
+func (c *Catalog) Mark(ctx context.Context) (Mark, error) {
+	return call(metadata.AppendToOutgoingContext(ctx, MarkKey, "1"), c, func(ctx context.Context, conn *grpc.ClientConn) (m Mark, err error) {
+		var trailer metadata.MD
+		if _, err = pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: []byte(IncarnationKey)}, grpc.Trailer(&trailer)); err == nil {
+			_, err = fmt.Sscanf(strings.Join(trailer.Get(MarkKey), ""), "%d/%d/%d", &m.Incarnation, &m.Term, &m.Index)
+		}
+		return m, err
+	})
 }

@@ -19,7 +19,7 @@ func TestAFullCatalogRefusesOnlyNewWork(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	if got, err := c.GetVouched(ctx, "new"); err != nil || got[0].Rev != 0 {
+	if got, err := c.GetMany(ctx, "new"); err != nil || got[0].Rev != 0 {
 		t.Errorf("the refused key reads as %v, %v", got, err)
 	}
 }

@@ -38,21 +38,27 @@ func (c *Catalog) Get(ctx context.Context, key string) (Entry, error) {
 
 // GetMany returns the entries of up to MaxOps keys, in order and at one revision.
 func (c *Catalog) GetMany(ctx context.Context, keys ...string) ([]Entry, error) {
-	var txn pb.TxnRequest
+	var gets []*pb.RequestOp
 	for _, key := range keys {
-		txn.Success = append(txn.Success, get(key))
+		gets = append(gets, get(key))
 	}
-	resp, err := call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*pb.TxnResponse, error) {
-		return pb.NewKVClient(conn).Txn(ctx, &txn)
-	})
+	answers, err := c.read(ctx, gets)
 	if err != nil {
 		return nil, err
 	}
 	entries := make([]Entry, len(keys))
-	for i, r := range resp.Responses {
+	for i, r := range answers {
 		entries[i] = found(keys[i], r)
 	}
 	return entries, nil
+}
+
+// read answers some ranges at one moment.
+func (c *Catalog) read(ctx context.Context, ranges []*pb.RequestOp) ([]*pb.ResponseOp, error) {
+	resp, err := call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*pb.TxnResponse, error) {
+		return pb.NewKVClient(conn).Txn(ctx, &pb.TxnRequest{Success: ranges})
+	})
+	return resp.GetResponses(), err
 }
 
 // List returns the entries under prefix in key order, and the revision they were read at.

@@ -17,7 +17,7 @@ const maxListed = 10_000
 
 // Get returns a job as the catalog has it, without live progress.
 func (s *Service) Get(ctx context.Context, id string) (job api.Job, err error) {
-	entries, err := s.Catalog.GetVouched(ctx, endedPrefix+id, activePrefix+id)
+	entries, err := s.Catalog.GetMany(ctx, endedPrefix+id, activePrefix+id)
 	if err != nil {
 		return job, err
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -22,8 +21,6 @@ const (
 	doubtsPerTick  = 4000
 	backlogPerTick = 128
 )
-
-var errNoWitness = errors.New("no file can be deleted")
 
 // collector deletes this node's files that nothing needs.
 //
@@ -86,15 +83,12 @@ func (s *Store) collect(ctx context.Context, owners []uint64) error {
 		return nil
 	}
 	// One call a tick: each job leaves files on many nodes, and all of them ask the one leader.
-	found, reading, unread := s.catalog.ListMany(ctx, keys...)
+	found, unread := s.catalog.ListMany(ctx, keys...)
 	failure := unread
 	for i, held := range files {
 		settled := unread == nil && len(found[0]) == 0 && len(found[2*i+1]) == 0
 		if settled {
-			err := s.sweep(ctx, held, found[2*i+2], reading)
-			if errors.Is(err, errNoWitness) {
-				unread = err // the rest would wait as long
-			}
+			err := s.sweep(ctx, held, found[2*i+2])
 			if settled = err == nil; !errors.Is(err, errRaced) {
 				failure = cmp.Or(failure, err)
 			}
@@ -140,7 +134,7 @@ func accountedFor(held []Copy, uses []catalog.Entry) bool {
 
 // sweep deletes those of a dead owner's files that no version needs. Its uses
 // were read at a revision at which it was dead, and no restore was under way.
-func (s *Store) sweep(ctx context.Context, held []Copy, uses []catalog.Entry, reading catalog.Reading) error {
+func (s *Store) sweep(ctx context.Context, held []Copy, uses []catalog.Entry) error {
 	if len(uses) > 0 {
 		if accountedFor(held, uses) {
 			return nil
@@ -152,13 +146,9 @@ func (s *Store) sweep(ctx context.Context, held []Copy, uses []catalog.Entry, re
 		if held = slices.DeleteFunc(held, func(c Copy) bool { return needed[c] != nil }); len(held) == 0 {
 			return nil
 		}
-		var restored [][]catalog.Entry
-		if restored, reading, err = s.catalog.ListMany(ctx, catalog.RestoredKey); err != nil || len(restored[0]) > 0 {
+		if restored, err := s.catalog.Get(ctx, catalog.RestoredKey); err != nil || restored.Rev != 0 {
 			return cmp.Or(err, errRaced)
 		}
-	}
-	if err := s.catalog.Vouch(ctx, reading); err != nil {
-		return fmt.Errorf("%w: %w", errNoWitness, err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, hung) // one disk must not hold up the others for ever
 	defer cancel()

@@ -36,7 +36,7 @@ func StartSmall(t testing.TB, quota int64) catalog.Member {
 	}
 	server.Start()
 	<-server.ReadyNotify()
-	clients := replica.Clients(server, 0, quota)
+	clients := replica.Clients(replica.NewNotary(server, 0, func(catalog.Mark) error { return nil }), quota)
 	go clients.Serve(listener) //nolint:errcheck // it ends with the test
 	t.Cleanup(func() {
 		clients.Stop()

@@ -15,7 +15,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog/host"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
@@ -143,23 +142,5 @@ func TestThreeNodesWaitRatherThanForget(t *testing.T) {
 			t.Fatalf("the catalog has %d of %d acknowledged keys", len(entries), c.keys)
 		}
 		return err == nil
-	})
-}
-
-func TestACommitThatItsNodeLeftUnwitnessedIsWitnessed(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3)
-	var mark catalog.Mark
-	dying := must(catalog.New(catalog.Config{
-		Node: 3, Members: []catalog.Member{{Addr: c.nodes[0].CatalogAddr}}, TLS: c.identity(0, 0).Client(trust.AnyNode),
-		Witness: func(_ context.Context, m catalog.Mark) error { mark = m; return nil },
-	}))
-	defer dying.Close()
-	must(dying.Commit(t.Context(), nil, catalog.Put("orphan", nil)))
-	peers := exchange.NewPeers(3, c.identity(0, 0), func(node int) string { return c.nodes[node].Addr })
-	defer peers.Close()
-	c.await("a witness to know of it", func() bool {
-		var reply struct{ Witnessed catalog.Mark }
-		return peers.Call(t.Context(), 1, exchange.Prefix+"catalog/greet", struct{}{}, &reply) == nil && !reply.Witnessed.Before(mark)
 	})
 }

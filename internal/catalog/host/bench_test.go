@@ -32,8 +32,8 @@ func reportSpread(b *testing.B, name string, times []time.Duration) {
 	}
 }
 
-// unwitnessed returns a client like the node's own, but for the witnesses.
-func (c *cluster) unwitnessed(node int) *catalog.Catalog {
+// client returns one like the node's own, under another number.
+func (c *cluster) client(node int) *catalog.Catalog {
 	cfg := catalog.Config{Node: node, TLS: identity(c.config(c.view.Self())).Client(trust.AnyNode)}
 	for _, s := range c.Roster().Seats {
 		if s.Member {
@@ -45,20 +45,19 @@ func (c *cluster) unwitnessed(node int) *catalog.Catalog {
 	return client
 }
 
-// BenchmarkCommit alternates commits with and without witnesses, and reads.
+// BenchmarkCommit alternates commits, pins, which wait for no witness, and reads.
 func BenchmarkCommit(b *testing.B) {
 	for _, nodes := range []int{4, 16} {
 		b.Run(fmt.Sprint(nodes, "nodes"), func(b *testing.B) {
 			c, op := newCluster(b, nodes), catalog.Put("k", make([]byte, 1024))
-			plain := c.unwitnessed(100 + c.view.Self())
 			var with, without, reads []time.Duration
 			for b.Loop() {
 				with = append(with, timed(func() { must(c.Catalog().Commit(b.Context(), nil, op)) }))
-				without = append(without, timed(func() { must(plain.Commit(b.Context(), nil, op)) }))
+				without = append(without, timed(func() { must(c.Catalog().Commit(b.Context(), nil, op.InSession())) }))
 				reads = append(reads, timed(func() { must(c.Catalog().Get(b.Context(), "k")) }))
 			}
 			reportSpread(b, "commit", with)
-			reportSpread(b, "unwitnessed", without)
+			reportSpread(b, "pin", without)
 			reportSpread(b, "get", reads)
 
 			var writers sync.WaitGroup
@@ -88,7 +87,7 @@ func BenchmarkFailover(b *testing.B) {
 					c.await("all nodes", func() bool { return c.view.Live(0) && c.view.Live(1) && c.view.Live(2) })
 					time.Sleep(time.Second + rand.N(time.Second))
 					victim := (c.leader() + offset) % 3
-					client := c.unwitnessed(victim + 300) // it starts with the victim
+					client := c.client(victim + 300) // it starts with the victim
 					must(client.Get(b.Context(), "k"))
 					c.signal(victim, signal)
 					began := time.Now()
@@ -192,7 +191,7 @@ func BenchmarkThousandNodes(b *testing.B) {
 	var joins sync.WaitGroup
 	took := timed(func() {
 		for node := 4; node < nodes; node++ {
-			client := c.unwitnessed(node)
+			client := c.client(node)
 			joins.Go(func() { must(member.Join(ctx, client, node)) })
 		}
 		joins.Wait()

@@ -2,14 +2,15 @@
 // have a seat as witnesses, and one, three or five of those run a member.
 //
 // Raft is safe only if voters never forget, and a disk that was wiped or put back
-// from a copy breaks that. Three rules restore it:
+// from a copy breaks that. Four rules restore it:
 //
-//  1. A commit is acknowledged only once a majority of the witnesses have synced its
-//     position in the log.
+//  1. A commit is acknowledged, or shown to a reader, only once a majority of the
+//     witnesses have synced its position in the log.
 //  2. A member whose log ends before the furthest position witnessed talks only to
 //     members whose logs do not, until it has caught up.
 //  3. A member with no log, or one that fails on its log, is removed from Raft and
 //     comes back as a learner. Only the mark left by Init lets it found a catalog.
+//  4. A member that starts does so in a new era of terms, which voids any vote that it has forgotten.
 package host
 
 import (
@@ -81,13 +82,14 @@ func Init(dir string) error {
 
 // Host does a node's duties to the catalog until it is closed.
 type Host struct {
-	cfg     Config
-	catalog *catalog.Catalog
-	peers   *exchange.Peers // its own, since it must work before there is a view
-	ledger  *ledger
-	view    atomic.Pointer[member.View]
-	joined  uint64
-	refused chan error
+	cfg          Config
+	catalog      *catalog.Catalog
+	peers        *exchange.Peers // its own, since it must work before there is a view
+	ledger, eras *ledger
+	eraNoted     chan struct{}
+	view         atomic.Pointer[member.View]
+	joined       uint64
+	refused      chan error
 
 	adopting sync.Mutex
 	roster   atomic.Pointer[Roster]
@@ -106,7 +108,10 @@ func Open(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{cfg: cfg, ledger: openLedger(cfg.Dir), refused: make(chan error, 1)}
+	h := &Host{
+		cfg: cfg, ledger: openLedger(filepath.Join(cfg.Dir, marksFile)), eras: openLedger(filepath.Join(cfg.Dir, erasFile)),
+		eraNoted: make(chan struct{}, 1), refused: make(chan error, 1),
+	}
 	r := readRoster(cfg.Dir)
 	if r.Version == 0 {
 		r = founders(cfg.Nodes)
@@ -115,7 +120,7 @@ func Open(cfg Config) (*Host, error) {
 	id := cfg.Identity
 	id.Withdraw(r.Withdrawn.With(withdrawn(cfg.Nodes)))
 	h.catalog, err = catalog.New(catalog.Config{
-		Node: cfg.Node, Nodes: len(cfg.Nodes), Members: r.members(), TLS: id.Client(trust.AnyNode), Witness: h.witness,
+		Node: cfg.Node, Nodes: len(cfg.Nodes), Members: r.members(), TLS: id.Client(trust.AnyNode),
 	})
 	if err != nil {
 		return nil, err
@@ -201,4 +206,5 @@ func (h *Host) Close() {
 	h.tasks.Wait()
 	h.peers.Close()
 	h.ledger.close()
+	h.eras.close()
 }

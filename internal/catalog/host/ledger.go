@@ -15,7 +15,11 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 )
 
-const ledgerFile = "witness"
+// The files of a node's two ledgers.
+const (
+	marksFile = "witness"
+	erasFile  = "era"
+)
 
 // record is the whole file. It is overwritten in place, within one sector, so it cannot be torn.
 type record struct {
@@ -33,7 +37,7 @@ func (r record) encode() []byte {
 
 // A ledger is a witness's memory: the furthest mark that it has been told.
 type ledger struct {
-	dir string
+	path string
 
 	mu   sync.Mutex
 	told catalog.Mark
@@ -44,14 +48,14 @@ type ledger struct {
 }
 
 // openLedger takes a missing or damaged file as blank, which readers allow for.
-func openLedger(dir string) *ledger {
-	l := &ledger{dir: dir}
-	b, err := os.ReadFile(filepath.Join(dir, ledgerFile))
+func openLedger(path string) *ledger {
+	l := &ledger{path: path}
+	b, err := os.ReadFile(path)
 	var r record
 	if _, short := binary.Decode(b, binary.LittleEndian, &r); short == nil && string(r.encode()) == string(b) {
 		l.told = r.Mark
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("this node's witness file is unreadable, and starts blank", "dir", dir, "error", err)
+		slog.Warn("this node's witness file is unreadable, and starts blank", "path", path, "error", err)
 	}
 	return l
 }
@@ -76,11 +80,11 @@ func (l *ledger) save(mark catalog.Mark) error {
 		return nil
 	}
 	if l.file == nil {
-		file, err := os.OpenFile(filepath.Join(l.dir, ledgerFile), os.O_WRONLY|os.O_CREATE, 0o600)
+		file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE, 0o600)
 		if err != nil {
 			return err
 		}
-		if err := syncDir(l.dir); err != nil {
+		if err := syncDir(filepath.Dir(l.path)); err != nil {
 			return errors.Join(err, file.Close())
 		}
 		l.file = file

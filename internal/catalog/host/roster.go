@@ -201,12 +201,14 @@ func (r Roster) nodes() (nodes []int) {
 // greeting is what two nodes tell each other, so that both end with the newer roster.
 type greeting struct {
 	Roster Roster `json:"roster"`
+	// Era is synced before the reply is sent.
+	Era catalog.Mark `json:"era"`
 	// Witnessed is in the reply only.
 	Witnessed catalog.Mark `json:"witnessed"`
 }
 
 func (h *Host) greet(ctx context.Context, node int) (reply greeting, err error) {
-	if err = h.peers.Call(ctx, node, greetPath, greeting{Roster: h.Roster()}, &reply); err == nil {
+	if err = h.peers.Call(ctx, node, greetPath, greeting{Roster: h.Roster(), Era: h.era()}, &reply); err == nil {
 		h.adopt(reply.Roster)
 	} else if errors.Is(err, errs.Denied) {
 		select {
@@ -227,5 +229,6 @@ func (h *Host) greetAll(ctx context.Context, nodes []int) {
 
 func (h *Host) serveGreeting(_ context.Context, in greeting) (greeting, error) {
 	h.adopt(in.Roster)
-	return greeting{Roster: h.Roster(), Witnessed: h.ledger.last()}, nil
+	err := h.noteEra(in.Era) // before the ledger is read: see serveWitness
+	return greeting{Roster: h.Roster(), Era: h.era(), Witnessed: h.ledger.last()}, err
 }

@@ -22,7 +22,6 @@ const (
 func (h *Host) steward(ctx context.Context, fence catalog.Cond) {
 	view := h.view.Load()
 	h.tasks.Go(func() { h.callBack(ctx, view) })
-	h.tasks.Go(func() { h.witnessOrphans(ctx) })
 	for joining := map[int]time.Time{}; ctx.Err() == nil; {
 		busy, err := h.tend(ctx, view, fence, joining)
 		if err != nil && ctx.Err() == nil {
@@ -97,8 +96,8 @@ func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond, 
 		}
 	}
 	next.Version++
-	// Seats change one at a time, and the empty commits have the old and the new witnesses catch up.
-	if _, err := h.catalog.Commit(ctx, nil); err != nil {
+	// Seats change one at a time, and the old and the new witnesses each catch up.
+	if err := h.catchUp(ctx); err != nil {
 		return false, err
 	}
 	if _, err := h.catalog.Commit(ctx, []catalog.Cond{fence, record.Same()}, catalog.PutJSON(rosterKey, next)); err != nil {
@@ -106,8 +105,16 @@ func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond, 
 	}
 	h.adopt(next)
 	slog.Info("the catalog has a new roster", "members", next.members(), "witnesses", next.nodes())
-	_, err = h.catalog.Commit(ctx, nil)
-	return true, err
+	return true, h.catchUp(ctx)
+}
+
+// catchUp tells the witnesses on this node's roster of every commit. A member's roster may be older.
+func (h *Host) catchUp(ctx context.Context) error {
+	mark, err := h.catalog.Mark(ctx)
+	if err != nil {
+		return err
+	}
+	return h.witness(ctx, mark)
 }
 
 func overdue(since time.Time) bool { return !since.IsZero() && time.Since(since) > lostAfter }

@@ -75,9 +75,11 @@ func (h *Host) runOnce(ctx context.Context) error {
 		return fmt.Errorf("%w: %w", errUnfit, err)
 	}
 
-	if spec.Floor, err = h.awaitFloor(ctx, r); err != nil || r.Incarnation != h.Roster().Incarnation {
+	era, floor, err := h.beginEra(ctx, log.End)
+	if err != nil || r.Incarnation != h.Roster().Incarnation {
 		return err
 	}
+	spec.Era, spec.Floor = era.Term, floor
 	spec.Withdrawn, spec.Behind = h.Roster().Withdrawn, log.End.Before(spec.Floor)
 	if spec.Behind {
 		slog.Info("the catalog member on this node is catching up", "has", log.End, "acknowledged", spec.Floor)
@@ -90,19 +92,20 @@ func (h *Host) isFounder(r Roster) bool {
 	return err == nil && r.Incarnation == 0 && r.Version <= 1
 }
 
-// awaitFloor asks the newest witnesses known until enough answer.
-func (h *Host) awaitFloor(ctx context.Context, r Roster) (catalog.Mark, error) {
-	for warned := time.Now(); ; r = h.Roster() {
-		floor, err := h.floor(ctx, r)
+// awaitJury asks the newest witnesses known until enough answer.
+func (h *Host) awaitJury(ctx context.Context) (greeting, error) {
+	for warned := time.Now(); ; {
+		r := h.Roster()
+		known, err := h.askJury(ctx, r)
 		if err == nil && !r.before(h.Roster()) {
-			return floor, nil
+			return known, nil
 		}
 		if err != nil && time.Since(warned) > longestRest {
 			slog.Warn("waiting to start the catalog member on this node", "error", err)
 			warned = time.Now()
 		}
 		if !catalog.Pause(ctx, retryAfter) {
-			return floor, ctx.Err()
+			return known, ctx.Err()
 		}
 	}
 }
@@ -149,12 +152,13 @@ func (h *Host) forgetFounding() error { return os.RemoveAll(filepath.Join(h.cfg.
 
 // run returns when the member's process has ended.
 func (h *Host) run(ctx context.Context, spec replica.Spec) error {
-	process, err := replica.Start(spec)
+	process, err := replica.Start(spec, func(mark catalog.Mark) error { return h.witness(ctx, mark) })
 	if err != nil {
 		return err
 	}
 	running, end := context.WithCancelCause(ctx)
 	var tasks sync.WaitGroup
+	tasks.Go(func() { h.followEras(running, process, catalog.Mark{Incarnation: spec.Incarnation, Term: spec.Era}) })
 	tasks.Go(func() {
 		settling, settled := context.WithCancel(running)
 		defer settled()

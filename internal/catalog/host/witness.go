@@ -19,40 +19,44 @@ const (
 	retryAfter      = 50 * time.Millisecond
 )
 
+var errLate = errors.New("a member has started since this term")
+
 func majority(of int) int { return of/2 + 1 }
 
 // jury is how many witnesses share two with every majority, so that one may have an old disk.
 // Of three, that is all: two alone cannot tell a restart from a rollback beside a laggard.
 func jury(of int) int { return min(of, of-majority(of)+2) }
 
-// receipt tells a committer whether its roster is out of date.
+// receipt tells a member whether its roster or its era is out of date.
 type receipt struct {
-	Incarnation uint64 `json:"incarnation"`
-	Version     int    `json:"version"`
+	Incarnation uint64       `json:"incarnation"`
+	Version     int          `json:"version"`
+	Era         catalog.Mark `json:"era"`
 }
 
+// serveWitness reads the era after saving the mark, and serveGreeting does the reverse.
+// So either a member that is starting learns of the mark, or its sender learns that it is late.
 func (h *Host) serveWitness(_ context.Context, mark catalog.Mark) (receipt, error) {
+	err := h.ledger.save(mark)
 	r := h.Roster()
-	return receipt{r.Incarnation, r.Version}, h.ledger.save(mark)
+	return receipt{r.Incarnation, r.Version, h.era()}, err
 }
 
-// witness returns once a majority of the seats have synced mark.
-func (h *Host) witness(ctx context.Context, mark catalog.Mark) error {
-	ctx, cancel := context.WithTimeout(ctx, witnessPatience)
-	defer cancel()
-	for first := true; ; first = false {
+// witness returns nil once a majority of the seats have synced mark, and know of no later era.
+func (h *Host) witness(ctx context.Context, mark catalog.Mark) (err error) {
+	for _, skipSuspects := range []bool{true, false} {
 		r := h.Roster()
 		if mark.Incarnation < r.Incarnation {
-			return errs.Unavailable.Errorf("the catalog was restored from a backup during this commit: try again")
+			return errs.Unavailable.Errorf("the catalog has been restored from a backup")
 		}
 		if len(r.Seats) == 1 && r.Version > 0 {
 			return nil // a lone member has nobody to remember for it
 		}
-		err := h.tell(ctx, r, mark, first)
-		if err == nil || !catalog.Pause(ctx, retryAfter) {
-			return err
+		if err = h.tell(ctx, r, mark, skipSuspects); err == nil {
+			break
 		}
 	}
+	return err
 }
 
 func (h *Host) tell(ctx context.Context, r Roster, mark catalog.Mark, skipSuspects bool) error {
@@ -67,33 +71,37 @@ func (h *Host) tell(ctx context.Context, r Roster, mark catalog.Mark, skipSuspec
 		if r.before(Roster{Incarnation: got.Incarnation, Version: got.Version}) {
 			_, err = h.greet(ctx, node)
 		}
+		if mark.Before(got.Era) {
+			return got, errors.Join(errLate, h.noteEra(got.Era))
+		}
 		return got, err
 	}, func(got []receipt) bool { return len(got) >= need })
 	if now := h.Roster(); r.Incarnation != now.Incarnation || !slices.Equal(r.Seats, now.Seats) {
-		return errs.Unavailable.Errorf("the catalog's witnesses changed during this commit: try again")
+		return errs.Unavailable.Errorf("the catalog's witnesses have just changed")
 	}
 	if err != nil {
-		return errs.Unavailable.Errorf("a commit needs %d of the catalog's witnesses, which are nodes %v (%w): start or reconnect them", need, r.nodes(), err)
+		return errs.Unavailable.Errorf("it needs %d of the witnesses, which are nodes %v (%w)", need, r.nodes(), err)
 	}
 	return nil
 }
 
-// floor returns a mark at or past every acknowledged commit.
-func (h *Host) floor(ctx context.Context, r Roster) (floor catalog.Mark, err error) {
-	marks, err := poll(ctx, h, r.nodes(), func(ctx context.Context, node int) (catalog.Mark, error) {
-		reply, err := h.greet(ctx, node)
-		return reply.Witnessed, err
-	}, func(marks []catalog.Mark) bool { return conclusive(marks, len(r.Seats)) })
+// askJury greets the witnesses, and returns an era and a mark at or past all that a majority has been told.
+func (h *Host) askJury(ctx context.Context, r Roster) (known greeting, err error) {
+	replies, err := poll(ctx, h, r.nodes(), h.greet, func(got []greeting) bool {
+		var marks []catalog.Mark
+		for _, reply := range got {
+			marks = append(marks, reply.Witnessed)
+		}
+		return conclusive(marks, len(r.Seats))
+	})
 	if err != nil {
-		return floor, errs.Unavailable.Errorf("this member may lack commits until %d of the witnesses, nodes %v, say otherwise (%w): start them, even with empty disks",
+		return known, errs.Unavailable.Errorf("this member may lack commits until %d of the witnesses, nodes %v, say otherwise (%w): start them, even with empty disks",
 			jury(len(r.Seats)), r.nodes(), err)
 	}
-	for _, mark := range marks {
-		if floor.Before(mark) {
-			floor = mark
-		}
+	for _, reply := range replies {
+		known.Era, known.Witnessed = later(known.Era, reply.Era), later(known.Witnessed, reply.Witnessed)
 	}
-	return floor, nil
+	return known, nil
 }
 
 // conclusive reports whether these answers include one from a witness of every commit.
@@ -143,14 +151,4 @@ func poll[T any](ctx context.Context, h *Host, nodes []int, ask func(context.Con
 		}
 	}
 	return nil, errors.New(strings.Join(slices.Sorted(maps.Values(missing)), "; "))
-}
-
-// witnessOrphans covers the commits of nodes that died before they told the witnesses.
-// Nobody was told that those were saved, but others have read them, and acted on them.
-func (h *Host) witnessOrphans(ctx context.Context) {
-	for witnessed := int64(0); catalog.Pause(ctx, stewardTick); {
-		if _, rev, err := h.catalog.List(ctx, rosterKey, catalog.ListOptions{KeysOnly: true}); err == nil && rev != witnessed {
-			witnessed, _ = h.catalog.Commit(ctx, nil) // 0 if it failed, and so tried again
-		}
-	}
 }

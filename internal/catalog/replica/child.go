@@ -51,9 +51,17 @@ func serve(stdin *json.Decoder) (status int, err error) {
 		return exitInnocent, err
 	}
 	orders := make(chan order, 64)
+	verdicts := make(chan error, 1)
 	go func() {
 		for o := (order{}); stdin.Decode(&o) == nil; o = (order{}) {
-			orders <- o
+			switch {
+			case o.Witnessed:
+				verdicts <- nil
+			case o.Unwitnessed != "":
+				verdicts <- errors.New(o.Unwitnessed)
+			default:
+				orders <- o
+			}
 		}
 		os.Exit(0) // the node has died, and its member goes with it
 	}()
@@ -65,7 +73,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	if err != nil {
 		return exitInnocent, err
 	}
-	server, err := etcdserver.NewServer(cfg)
+	server, err := openIn(cfg, spec.Era)
 	if err == nil {
 		err = scrub(server)
 	}
@@ -85,20 +93,28 @@ func serve(stdin *json.Decoder) (status int, err error) {
 		g.confine()
 		go g.openAt(spec.Floor)
 	}
-	callers := watchCallers(server, id.Self())
 	server.Start()
+	notary := NewNotary(server, spec.Incarnation, func(mark catalog.Mark) error {
+		if err := json.NewEncoder(os.Stdout).Encode(mark); err != nil {
+			return err
+		}
+		return <-verdicts
+	})
+	callers := watchCallers(notary, id.Self())
 	door := newDoor(id)
 	door.withdraw(spec.Withdrawn)
 	clients, peers := door.split(port)
 	failed := make(chan error)
-	go func() { failed <- Clients(server, spec.Incarnation, quota).Serve(callers.on(clients)) }()
+	go func() { failed <- Clients(notary, quota).Serve(callers.on(clients)) }()
 	go func() { failed <- http.Serve(callers.on(peers), g.guard(etcdhttp.NewPeerHandler(cfg.Logger, server))) }()
 	go defragment(server)
 	go keepScrubbing(server)
 
-	for {
+	for era, ticks := spec.Era, time.Tick(tick); ; leap(server, era) {
 		select {
+		case <-ticks:
 		case o := <-orders:
+			era = max(era, o.Era)
 			if o.Stop {
 				_ = server.TryTransferLeadershipOnShutdown() // failing that, there is an election
 				server.Backend().ForceCommit()
@@ -142,7 +158,7 @@ func (spec Spec) settings() (config.ServerConfig, error) {
 func defragment(s *etcdserver.EtcdServer) {
 	for range time.Tick(time.Minute) {
 		used := s.Backend().SizeInUse()
-		if s.Leader() != s.MemberID() && s.Backend().Size()-used > max(used, wasted) {
+		if !leads(s) && s.Backend().Size()-used > max(used, wasted) {
 			if err := s.Defragment(); err != nil {
 				slog.Error("defragmenting the catalog", "error", err)
 			}

@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
@@ -26,14 +27,10 @@ func ReadLog(dir string, incarnation uint64) (Log, error) {
 	if !wal.Exist(dir) {
 		return Log{}, fs.ErrNotExist
 	}
-	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
+	last, err := lastSnapshot(dir)
 	if err != nil {
 		return Log{}, err
 	}
-	if len(snapshots) == 0 {
-		return Log{}, errs.Corrupt.Errorf("the log in %s has no beginning", dir)
-	}
-	last := snapshots[len(snapshots)-1]
 	w, err := wal.OpenForRead(zap.NewNop(), dir, last)
 	if err != nil {
 		return Log{}, err
@@ -52,4 +49,16 @@ func ReadLog(dir string, incarnation uint64) (Log, error) {
 		end.Term, end.Index = entries[n-1].GetTerm(), entries[n-1].GetIndex()
 	}
 	return Log{ID: owner.GetNodeID(), End: end}, nil
+}
+
+// lastSnapshot returns the point from which a log is read.
+func lastSnapshot(dir string) (*walpb.Snapshot, error) {
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
+	if err != nil {
+		return nil, err
+	}
+	if len(snapshots) == 0 {
+		return nil, errs.Corrupt.Errorf("the log in %s has no beginning", dir)
+	}
+	return snapshots[len(snapshots)-1], nil
 }

@@ -43,6 +43,8 @@ type Spec struct {
 	// Behind confines the member, until its log reaches Floor, to the peers given to Trust.
 	Behind bool
 	Floor  catalog.Mark
+	// Era is the least term in which it may take part.
+	Era uint64
 	// Withdrawn is the certificates to refuse.
 	Withdrawn trust.Withdrawn
 }
@@ -51,7 +53,11 @@ type Spec struct {
 type order struct {
 	Trust    uint64
 	Withdraw trust.Withdrawn
+	Era      uint64
 	Stop     bool
+	// One of these answers each mark that the process writes on its standard output.
+	Witnessed   bool
+	Unwitnessed string
 }
 
 // stopGrace is how long a member may take to hand over its leadership.
@@ -68,8 +74,8 @@ type Process struct {
 	orders  *json.Encoder
 }
 
-// Start runs a member from this program's own binary.
-func Start(spec Spec) (*Process, error) {
+// Start runs a member from this program's own binary. It shows nothing past a mark until witness has returned nil for it.
+func Start(spec Spec, witness func(catalog.Mark) error) (*Process, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -78,6 +84,10 @@ func Start(spec Spec) (*Process, error) {
 	cmd.Args[0], cmd.Stderr = processName, os.Stderr
 	cmd.Env = append(os.Environ(), "NO_PROXY=*") // Raft's HTTP client would heed a proxy meant for the internet
 	stdin, err := cmd.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	stdout, err := cmd.StdoutPipe()
 	if err != nil {
 		return nil, err
 	}
@@ -90,6 +100,15 @@ func Start(spec Spec) (*Process, error) {
 		close(p.done)
 	}()
 	p.send(spec)
+	go func() {
+		for marks, mark := json.NewDecoder(stdout), (catalog.Mark{}); marks.Decode(&mark) == nil; {
+			if err := witness(mark); err != nil {
+				p.send(order{Unwitnessed: err.Error()})
+			} else {
+				p.send(order{Witnessed: true})
+			}
+		}
+	}()
 	return p, nil
 }
 
@@ -109,6 +128,9 @@ func (p *Process) Withdraw(w trust.Withdrawn) {
 
 // Trust lets a confined member talk to a replica whose log reaches the floor.
 func (p *Process) Trust(id uint64) { p.send(order{Trust: id}) }
+
+// Enter has the member, whenever it leads, do so in a term past era.
+func (p *Process) Enter(era uint64) { p.send(order{Era: era}) }
 
 // Done is closed when the process has ended.
 func (p *Process) Done() <-chan struct{} { return p.done }

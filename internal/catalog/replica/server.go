@@ -72,44 +72,47 @@ func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.Ser
 	}
 }
 
-// Clients returns the server for the catalog's clients, which is full past quota bytes.
-func Clients(s *etcdserver.EtcdServer, incarnation uint64, quota int64) *grpc.Server {
-	intercept := func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (resp any, err error) {
-		defer func() { inspect(req, resp) }()
-		// etcd would count every key in the range, whatever the limit, and hold up commits meanwhile.
-		if page, ok := req.(*pb.RangeRequest); ok && page.Limit > 0 && s.LinearizableReadNotify(ctx) == nil {
-			if resp, _, err := txn.Range(ctx, s.Logger(), s.KV(), page, false); err == nil {
-				return resp, nil
-			} // the usual way gives the error in its proper form
-		}
-		if commit, ok := req.(*pb.TxnRequest); !ok || len(commit.Compare) == 0 { // only those that want a mark have conditions
-			return handle(ctx, req)
-		}
-		if len(metadata.ValueFromIncomingContext(ctx, catalog.GrowsHeader)) > 0 && s.Backend().SizeInUse() > quota {
+// Clients returns the server for the clients of a notary's member, which is full past quota bytes.
+func Clients(n *Notary, quota int64) *grpc.Server {
+	s := n.server
+	intercept := func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		if marked(ctx, catalog.GrowsHeader) && s.Backend().SizeInUse() > quota {
 			return nil, rpctypes.ErrGRPCNoSpace
 		}
-		if resp, err = handle(ctx, req); err != nil {
-			return nil, err
-		}
-		mark, err := committed(ctx, s)
+		resp, err := answer(ctx, s, req, handle)
 		if err != nil {
 			return nil, err
 		}
-		mark.Incarnation = incarnation
-		return resp, grpc.SetTrailer(ctx, metadata.Pairs(catalog.MarkTrailer, mark.String()))
+		inspect(req, resp)
+		switch resp := resp.(type) {
+		case *pb.RangeResponse:
+			if err = n.release(ctx, req, resp.Header, nil); err == nil && marked(ctx, catalog.MarkKey) {
+				err = grpc.SetTrailer(ctx, metadata.Pairs(catalog.MarkKey, n.last.Load().mark.String()))
+			}
+		case *pb.TxnResponse:
+			if marked(ctx, catalog.FleetingHeader) {
+				n.hurry()
+			} else {
+				err = n.release(ctx, req, resp.Header, resp.Responses)
+			}
+		}
+		return resp, err
 	}
-	return v3rpc.Server(s, nil, intercept, grpc.ChainStreamInterceptor(batchWatches()),
+	return v3rpc.Server(s, nil, intercept, grpc.ChainStreamInterceptor(batchWatches(), n.holdWatches),
 		grpc.StaticStreamWindowSize(catalog.Window), grpc.StaticConnWindowSize(catalog.Window),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))
 }
 
-// committed returns a mark that covers every entry applied so far, and that a majority has reached.
-func committed(ctx context.Context, s *etcdserver.EtcdServer) (catalog.Mark, error) {
-	index := s.CommittedIndex()
-	select {
-	case <-s.ApplyWaitCommit(): // Term is that of the last entry applied
-		return catalog.Mark{Term: s.Term(), Index: index}, nil
-	case <-ctx.Done():
-		return catalog.Mark{}, ctx.Err()
+func marked(ctx context.Context, header string) bool {
+	return len(metadata.ValueFromIncomingContext(ctx, header)) > 0
+}
+
+func answer(ctx context.Context, s *etcdserver.EtcdServer, req any, handle grpc.UnaryHandler) (any, error) {
+	// etcd would count every key in the range, whatever the limit, and hold up commits meanwhile.
+	if page, ok := req.(*pb.RangeRequest); ok && page.Limit > 0 && s.LinearizableReadNotify(ctx) == nil {
+		if resp, _, err := txn.Range(ctx, s.Logger(), s.KV(), page, false); err == nil {
+			return resp, nil
+		} // the usual way gives the error in its proper form
 	}
+	return handle(ctx, req)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,7 +21,7 @@ const restPerWatcher = 500 * time.Microsecond
 func batchWatches() grpc.StreamServerInterceptor {
 	var crowds sync.Map // a prefix to the number of its watches
 	return func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-		if info.FullMethod != "/etcdserverpb.Watch/Watch" {
+		if info.FullMethod != pb.Watch_Watch_FullMethodName {
 			return handle(server, stream)
 		}
 		w := &watch{ServerStream: stream, crowds: &crowds}
@@ -101,4 +102,34 @@ func (w *watch) end() {
 	if w.ended = true; w.crowd != nil {
 		w.crowd.Add(-1)
 	}
+}
+
+// holdWatches is an interceptor under which a watch tells only of what has been witnessed.
+// If that takes longer than an election it ends, and its client finds another member.
+func (n *Notary) holdWatches(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	if info.FullMethod != pb.Watch_Watch_FullMethodName {
+		return handle(server, stream)
+	}
+	ctx, end := context.WithCancel(stream.Context())
+	defer end()
+	return handle(server, heldWatch{stream, n, ctx, end})
+}
+
+type heldWatch struct {
+	grpc.ServerStream
+	notary *Notary
+	life   context.Context
+	end    context.CancelFunc
+}
+
+func (w heldWatch) Context() context.Context { return w.life }
+
+func (w heldWatch) SendMsg(m any) error {
+	ctx, cancel := context.WithTimeout(w.life, w.notary.server.Cfg.ElectionTimeout())
+	defer cancel()
+	if err := w.notary.await(ctx, m.(*pb.WatchResponse).Header.GetRevision(), 0); err != nil {
+		w.end() // etcd only stops sending
+		return err
+	}
+	return w.ServerStream.SendMsg(m)
 }
