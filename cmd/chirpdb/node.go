@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/lowly"
 	"github.com/kestrel-ridge/chirpdb/internal/node"
 )
 
@@ -60,7 +61,8 @@ func nodeCommand() *cobra.Command {
 		if c.RepairAfter < time.Second {
 			return errs.Invalid.Errorf("--repair-after must be at least 1s")
 		}
-		runtime.GOMAXPROCS(c.Cores + spareThreads)
+		runtime.GOMAXPROCS(c.Cores + lowly.Number("SPARE", spareThreads))
+		lowly.Start()
 		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", c.ID))
 		return node.Run(cmd.Context(), c)
 	}

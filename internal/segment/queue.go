@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"sync"
+
+	"github.com/kestrel-ridge/chirpdb/internal/lowly"
 )
 
 // Class says whose turn comes first at a disk.
@@ -46,6 +48,9 @@ func (q *queue) do(ctx context.Context, c Class, op func() error) error {
 	defer q.leave(c, turn)
 	select {
 	case <-turn:
+		if c != Interactive {
+			defer lowly.Enter("disk")()
+		}
 		return op()
 	case <-ctx.Done():
 		return ctx.Err()

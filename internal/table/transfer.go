@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/lowly"
 	"github.com/kestrel-ridge/chirpdb/internal/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
@@ -96,6 +97,9 @@ func (s *Store) putLocal(ctx context.Context, class segment.Class, to Copy, size
 	seg, err := s.local(to.Segment)
 	if err != nil {
 		return err
+	}
+	if class != segment.Interactive {
+		defer lowly.Enter("put")()
 	}
 	if err = seg.Write(ctx, class, to.File, size, r); err == nil {
 		s.doubted.add(to.File.Owner)
