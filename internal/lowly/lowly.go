@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -47,5 +49,39 @@ func Enter(kind string) (leave func()) {
 		attr := usual
 		_ = unix.SchedSetAttr(0, &attr, 0)
 		runtime.UnlockOSThread()
+	}
+}
+
+var (
+	mu     sync.Mutex
+	inHand int
+	clear  = make(chan struct{})
+	most   = time.Duration(Number("YIELD", 0)) * time.Millisecond
+)
+
+func Urgent() func() {
+	mu.Lock()
+	defer mu.Unlock()
+	if inHand++; inHand == 1 {
+		clear = make(chan struct{})
+	}
+	return func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if inHand--; inHand == 0 {
+			close(clear)
+		}
+	}
+}
+
+func Yield(kind string) {
+	mu.Lock()
+	n, c := inHand, clear
+	mu.Unlock()
+	if n > 0 && most > 0 && strings.Contains(os.Getenv("AT"), kind) {
+		select {
+		case <-c:
+		case <-time.After(most):
+		}
 	}
 }

@@ -40,6 +40,9 @@ func (q *queue) do(ctx context.Context, c Class, op func() error) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	if c != Interactive {
+		lowly.Yield("disk")
+	}
 	turn := make(chan struct{})
 	q.mu.Lock()
 	q.waiting[c] = append(q.waiting[c], turn)

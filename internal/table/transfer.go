@@ -100,6 +100,8 @@ func (s *Store) putLocal(ctx context.Context, class segment.Class, to Copy, size
 	}
 	if class != segment.Interactive {
 		defer lowly.Enter("put")()
+	} else {
+		defer lowly.Urgent()()
 	}
 	if err = seg.Write(ctx, class, to.File, size, r); err == nil {
 		s.doubted.add(to.File.Owner)
@@ -219,6 +221,9 @@ func (s *Store) getLocal(ctx context.Context, requests []getRequest, w io.Writer
 		seg, err := s.local(r.Copy.Segment)
 		if err != nil {
 			return err
+		}
+		if r.Class == segment.Interactive {
+			defer lowly.Urgent()()
 		}
 		if err := seg.Read(ctx, r.Class, r.Copy.File, r.Size, r.spans(), w); err != nil {
 			return err

@@ -62,6 +62,7 @@ func (t *task) execute(ctx context.Context) (err error) {
 // then shows its arithmetic apart from everything else that the node is doing.
 func (t *task) takeCore() {
 	t.worker.cores <- struct{}{}
+	lowly.Yield("compute")
 	runtime.LockOSThread()
 	t.raise = lowly.Enter("compute")
 	t.onCore, t.computed = true, t.computed-threadTime()
