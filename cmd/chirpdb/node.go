@@ -11,7 +11,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/lowly"
 	"github.com/kestrel-ridge/chirpdb/internal/node"
 )
 
@@ -61,8 +60,7 @@ func nodeCommand() *cobra.Command {
 		if c.RepairAfter < time.Second {
 			return errs.Invalid.Errorf("--repair-after must be at least 1s")
 		}
-		runtime.GOMAXPROCS(c.Cores + lowly.Number("SPARE", spareThreads))
-		lowly.Start()
+		runtime.GOMAXPROCS(c.Cores + spareThreads)
 		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", c.ID))
 		return node.Run(cmd.Context(), c)
 	}

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/kestrel-ridge/chirpdb/internal/lowly"
 )
 
 // crypto/tls makes a system call for each 16 KiB record, which costs more than
@@ -150,9 +148,6 @@ func (c *conn) Write(p []byte) (n int, err error) {
 func (c *conn) ReadFrom(r io.Reader) (int64, error) {
 	buffer := batches.Get().(*[batchSize]byte)
 	defer batches.Put(buffer)
-	if l, ok := r.(*io.LimitedReader); ok && l.N > 512<<10 {
-		defer lowly.Enter("send")()
-	}
 	const whole = batchSize - 16<<10 // with record headers, still one batch
 	return io.CopyBuffer(struct{ io.Writer }{c}, struct{ io.Reader }{r}, buffer[:whole])
 }

@@ -11,13 +11,11 @@ import (
 	"net/http/pprof"
 	"net/url"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
-	"github.com/kestrel-ridge/chirpdb/internal/lowly"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
@@ -98,9 +96,6 @@ func (s *services) forAdmins(pattern string, h handler) {
 func (s *services) forUsers(pattern string, h handler) {
 	s.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		began, peer := time.Now(), trust.PeerOf(r.TLS)
-		if strings.Contains(pattern, "samples") || strings.Contains(pattern, "ingest") {
-			defer lowly.Urgent()()
-		}
 		err := s.answer(w, r, peer, h)
 		outcome, level := "ok", slog.LevelDebug
 		var failure []any

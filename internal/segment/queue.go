@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-
-	"github.com/kestrel-ridge/chirpdb/internal/lowly"
 )
 
 // Class says whose turn comes first at a disk.
@@ -40,9 +38,6 @@ func (q *queue) do(ctx context.Context, c Class, op func() error) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if c != Interactive {
-		lowly.Yield("disk")
-	}
 	turn := make(chan struct{})
 	q.mu.Lock()
 	q.waiting[c] = append(q.waiting[c], turn)
@@ -51,9 +46,6 @@ func (q *queue) do(ctx context.Context, c Class, op func() error) error {
 	defer q.leave(c, turn)
 	select {
 	case <-turn:
-		if c != Interactive {
-			defer lowly.Enter("disk")()
-		}
 		return op()
 	case <-ctx.Done():
 		return ctx.Err()

@@ -12,7 +12,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
-	"github.com/kestrel-ridge/chirpdb/internal/lowly"
 	"github.com/kestrel-ridge/chirpdb/internal/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
@@ -97,11 +96,6 @@ func (s *Store) putLocal(ctx context.Context, class segment.Class, to Copy, size
 	seg, err := s.local(to.Segment)
 	if err != nil {
 		return err
-	}
-	if class != segment.Interactive {
-		defer lowly.Enter("put")()
-	} else {
-		defer lowly.Urgent()()
 	}
 	if err = seg.Write(ctx, class, to.File, size, r); err == nil {
 		s.doubted.add(to.File.Owner)
@@ -221,9 +215,6 @@ func (s *Store) getLocal(ctx context.Context, requests []getRequest, w io.Writer
 		seg, err := s.local(r.Copy.Segment)
 		if err != nil {
 			return err
-		}
-		if r.Class == segment.Interactive {
-			defer lowly.Urgent()()
 		}
 		if err := seg.Read(ctx, r.Class, r.Copy.File, r.Size, r.spans(), w); err != nil {
 			return err

@@ -15,7 +15,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/load"
-	"github.com/kestrel-ridge/chirpdb/internal/lowly"
 	"github.com/kestrel-ridge/chirpdb/internal/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/table"
@@ -33,7 +32,6 @@ type task struct {
 	release  []func()
 	wire     atomic.Int64
 	onCore   bool
-	raise    func()
 	computed time.Duration
 }
 
@@ -62,16 +60,13 @@ func (t *task) execute(ctx context.Context) (err error) {
 // then shows its arithmetic apart from everything else that the node is doing.
 func (t *task) takeCore() {
 	t.worker.cores <- struct{}{}
-	lowly.Yield("compute")
 	runtime.LockOSThread()
-	t.raise = lowly.Enter("compute")
 	t.onCore, t.computed = true, t.computed-threadTime()
 }
 
 func (t *task) leaveCore() {
 	if t.onCore {
 		t.onCore, t.computed = false, t.computed+threadTime()
-		t.raise()
 		runtime.UnlockOSThread()
 		<-t.worker.cores
 	}
