@@ -1,14 +1,18 @@
 package sql_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"math"
+	"math/big"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 const endless = `SELECT count(*) FROM generate_series(1, 9223372036854775807)`
@@ -34,28 +38,60 @@ func (s site) values(t *testing.T) {
 			t.Errorf("%v: got %s", mode, got)
 		}
 	}
+	db.expect("true true true true 0.00", `SELECT 1.5 = ANY($1), '' = ANY($2), now() <> ALL($3), true = ANY($4), $5::numeric::text`,
+		[]float64{1.5}, []*string{nil, new("")}, []time.Time{at}, []bool{true}, pgtype.Numeric{Int: new(big.Int), Exp: -2, Valid: true})
 	db.expect("22021", "SELECT $1::text", "\xff")
+	db.expect("22021", "SELECT 'a' = ANY($1)", []string{"\xff"})
 	db.expect("54000", "SELECT $1::text", strings.Repeat("a", 1<<20))
 }
 
-func (s site) portals(t *testing.T) {
-	front := connect(t, s.admin).PgConn().Frontend()
-	for _, m := range []pgproto3.FrontendMessage{
-		&pgproto3.Parse{Query: "SELECT * FROM generate_series(1, 3)"}, &pgproto3.Bind{},
-		&pgproto3.Execute{MaxRows: 2}, &pgproto3.Execute{MaxRows: 2}, &pgproto3.Execute{},
-		&pgproto3.Bind{}, &pgproto3.Execute{MaxRows: 1}, &pgproto3.Bind{PreparedStatement: "none"}, &pgproto3.Execute{}, &pgproto3.Sync{},
-	} {
+// exchange sends messages and a Sync, and names the replies.
+func exchange(t *testing.T, front *pgproto3.Frontend, messages ...pgproto3.FrontendMessage) (got string) {
+	for _, m := range append(messages, &pgproto3.Sync{}) {
 		front.Send(m)
 	}
 	must(t, front.Flush())
-	got := ""
 	for !strings.Contains(got, "Ready") {
 		m, err := front.Receive()
 		must(t, err)
 		got += strings.TrimPrefix(fmt.Sprintf("%T ", m), "*pgproto3.")
 	}
-	contains(t, got, "ParseComplete BindComplete DataRow DataRow PortalSuspended DataRow CommandComplete CommandComplete "+
-		"BindComplete DataRow PortalSuspended ErrorResponse ReadyForQuery")
+	return got
+}
+
+func (s site) portals(t *testing.T) {
+	db := connect(t, s.admin)
+	front, three := db.PgConn().Frontend(), &pgproto3.Parse{Query: "SELECT * FROM generate_series(1, 3)"}
+	contains(t, exchange(t, front, three, &pgproto3.Bind{},
+		&pgproto3.Execute{MaxRows: 2}, &pgproto3.Execute{MaxRows: 2}, &pgproto3.Execute{},
+		&pgproto3.Bind{}, &pgproto3.Execute{MaxRows: 1}, &pgproto3.Bind{PreparedStatement: "none"}, &pgproto3.Execute{}),
+		"ParseComplete BindComplete DataRow DataRow PortalSuspended DataRow CommandComplete CommandComplete "+
+			"BindComplete DataRow PortalSuspended ErrorResponse ReadyForQuery")
+
+	// In a block a portal outlives Sync, but not an error.
+	db.rows("BEGIN")
+	next := &pgproto3.Execute{Portal: "p", MaxRows: 1}
+	exchange(t, front, three, &pgproto3.Bind{DestinationPortal: "p"}, next)
+	contains(t, exchange(t, front, next, &pgproto3.Bind{PreparedStatement: "none"}), "DataRow PortalSuspended ErrorResponse")
+	contains(t, exchange(t, front, next), "ErrorResponse")
+}
+
+// startup asks as libpq 18 can. pgx itself would take an answer that libpq refuses.
+func (s site) startup(t *testing.T) {
+	config, err := pgx.ParseConfig(url(t, s.admin) + "&max_protocol_version=3.2")
+	must(t, err)
+	config.RuntimeParams = map[string]string{"options": `-c application_name=a\ b --statement-timeout=1min`, "TimeZone": "Europe/Berlin"}
+	var heard bytes.Buffer
+	config.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
+		return pgproto3.NewFrontend(io.TeeReader(r, &heard), w)
+	}
+	conn, err := pgx.ConnectConfig(t.Context(), config)
+	must(t, err)
+	defer conn.Close(t.Context())
+	contains(t, heard.String(), "v\x00\x00\x00\x0c\x00\x03\x00\x00", "TimeZone\x00UTC", "in_hot_standby\x00off")
+	db := session{Conn: conn, t: t}
+	db.expect("a b", "SHOW application_name")
+	db.expect("1min", "SHOW statement_timeout")
 }
 
 func (s site) cancel(t *testing.T) {
@@ -87,7 +123,11 @@ func (s site) logins(t *testing.T) {
 	for code, changes := range map[string][]func(*pgx.ConnConfig){
 		"28P01": {func(c *pgx.ConnConfig) { c.Password = "wrong" }, func(c *pgx.ConnConfig) { c.Password = "" }, func(c *pgx.ConnConfig) { c.User = "nobody" }},
 		"28000": {func(c *pgx.ConnConfig) { c.TLSConfig = nil }},
-		"42704": {func(c *pgx.ConnConfig) { c.RuntimeParams["default_transaction_read_only"] = "on" }},
+		"42704": {func(c *pgx.ConnConfig) { c.RuntimeParams["work_mem"] = "1GB" }},
+		"0A000": {
+			func(c *pgx.ConnConfig) { c.RuntimeParams["default_transaction_read_only"] = "on" },
+			func(c *pgx.ConnConfig) { c.RuntimeParams["options"] = "-c timezone=Europe/Berlin" },
+		},
 		"22007": {func(c *pgx.ConnConfig) { c.RuntimeParams["options"] = "-c statement_timeout=soon" }},
 		"3D000": {func(c *pgx.ConnConfig) { c.Database = "other" }},
 	} {

@@ -25,6 +25,9 @@ const (
 	failed  = 'E'
 )
 
+// ErrAborted refuses work in a transaction block that has had an error.
+var ErrAborted = pg.FailedTransaction.Errorf("current transaction is aborted, commands ignored until end of transaction block")
+
 // Client is a session's way to its connection.
 type Client interface {
 	// Notify sends a notice at once. A code other than pg.Success makes it a warning.
@@ -105,7 +108,7 @@ func (s *Session) Run(ctx context.Context, statement *Statement, params []any) q
 	switch b := s.block; {
 	case statement.ends:
 	case b.state == failed:
-		refusal = pg.FailedTransaction.Errorf("current transaction is aborted, commands ignored until end of transaction block")
+		refusal = ErrAborted
 	case b.readOnly && statement.writes:
 		refusal = pg.ReadOnly.Errorf("cannot execute %s in a read-only transaction", statement.Tag)
 	case b.drops != nil && !slices.Contains([]string{dropTag, "BEGIN", "DEALLOCATE"}, statement.Tag):
@@ -165,6 +168,7 @@ func (p *parser) end(commit bool) (statement *Statement) {
 var Settings = map[string]string{
 	"server_version": serverVersion, "server_encoding": "UTF8", "client_encoding": "UTF8", "DateStyle": "ISO, MDY",
 	"IntervalStyle": "postgres", "TimeZone": "UTC", "integer_datetimes": "on", "standard_conforming_strings": "on",
+	"default_transaction_read_only": "off", "in_hot_standby": "off", // by which libpq chooses among several hosts
 }
 
 // changeable are the other settings, with their defaults.

@@ -5,6 +5,7 @@ import "github.com/jackc/pgx/v5/pgtype"
 // arrays are types that only a parameter can have. Their values are []any.
 var arrays = map[Type]Type{
 	Text: pgtype.TextArrayOID, Int2: pgtype.Int2ArrayOID, Int4: pgtype.Int4ArrayOID, Int8: pgtype.Int8ArrayOID, Float8: pgtype.Float8ArrayOID,
+	Bool: pgtype.BoolArrayOID, Numeric: pgtype.NumericArrayOID, Timestamp: pgtype.TimestamptzArrayOID, Interval: pgtype.IntervalArrayOID,
 }
 
 // Array returns the type of arrays of t, or Unknown.
@@ -20,22 +21,13 @@ func (t Type) Element() Type {
 	return Unknown
 }
 
+// decodeArray takes an array apart as if it were of text, which in either format
+// leaves each element's bytes as a parameter of its own would have them.
 func (c Codec) decodeArray(t Type, src []byte, format int16) any {
-	switch t.Element() {
-	case Text:
-		return elementsOf(scan[[]*string](c, uint32(t), src, format))
-	case Float8:
-		return elementsOf(scan[[]*float64](c, uint32(t), src, format))
-	}
-	return elementsOf(scan[[]*int64](c, uint32(t), src, format))
-}
-
-func elementsOf[T any](pointers []*T) []any {
-	elements := make([]any, len(pointers))
-	for i, p := range pointers {
-		if p != nil {
-			elements[i] = *p
-		}
+	parts := scan[[][]byte](c, pgtype.TextArrayOID, src, format)
+	elements := make([]any, len(parts))
+	for i, part := range parts {
+		elements[i] = c.Decode(uint32(t.Element()), part, format)
 	}
 	return elements
 }

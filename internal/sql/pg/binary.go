@@ -1,6 +1,7 @@
 package pg
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -77,6 +78,9 @@ func (c Codec) Decode(oid uint32, src []byte, format int16) any {
 		n := scan[pgtype.Numeric](c, oid, src, format)
 		if n.Int == nil {
 			Unsupported.Raise("a numeric must be finite: pass NaN and Infinity as double precision")
+		}
+		if n.Int.Sign() == 0 { // whose scale, the fourth field, pgtype drops
+			n.Exp = -int32(binary.BigEndian.Uint16(src[6:]))
 		}
 		return newDecimal(n.Int, -int(n.Exp))
 	}

@@ -18,7 +18,7 @@ func (t *translator) anyOf(left value) value {
 		t.Params[i] = t.known(left).typ.Array()
 	}
 	if t.Params[i].Element() == pg.Unknown {
-		t.Fail(pg.Unsupported, "$%d must be an array of text, integers or double precision", i+1)
+		t.Fail(pg.Unsupported, "$%d must be an array", i+1)
 	}
 	t.Tables = append(t.Tables, elements)
 	both := t.unify(pg.NoFunction, left, t.atom(t.Params[i].Element(), "c0"))

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -71,7 +71,8 @@ func (c *conn) login(ctx context.Context) error {
 		}
 	}
 	if startup.ProtocolVersion != pgproto3.ProtocolVersion30 || unknown != nil {
-		c.backend.Send(&pgproto3.NegotiateProtocolVersion{UnrecognizedOptions: unknown})
+		// Despite its name, the field has the major version too: libpq refuses a bare 0.
+		c.backend.Send(&pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: pgproto3.ProtocolVersion30, UnrecognizedOptions: unknown})
 	}
 	name := startup.Parameters["user"]
 	if err := c.authenticate(ctx, name); err != nil {
@@ -92,24 +93,26 @@ func (c *conn) login(ctx context.Context) error {
 	return nil
 }
 
-// configure applies the settings of a startup message. One that cannot be honoured
-// is an error, unless the client is about to be told its true value.
+// option matches one word of a startup message's options, in which a backslash escapes.
+var option, escape = regexp.MustCompile(`(?s)(\\.|[^\s\\])+`), regexp.MustCompile(`(?s)\\(.)`)
+
+// configure applies the settings of a startup message. One that cannot be honoured is
+// an error, except those that drivers send unasked and then read back from the server.
 func (c *conn) configure(parameters map[string]string) error {
 	settings := map[string]string{}
-	for _, option := range strings.Fields(parameters["options"]) {
-		name, value, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(option, "-c"), "--"), "=")
-		settings[strings.ToLower(name)] = value
+	for _, word := range option.FindAllString(parameters["options"], -1) {
+		name, value, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(word, "-c"), "--"), "=")
+		if name != "" {
+			settings[strings.ToLower(strings.ReplaceAll(name, "-", "_"))] = escape.ReplaceAllString(value, "$1")
+		}
 	}
+	passed := []string{"user", "database", "options", "client_encoding", "datestyle", "intervalstyle", "timezone"}
 	for name, value := range parameters {
-		settings[strings.ToLower(name)] = value
-	}
-	for _, name := range slices.AppendSeq([]string{"", "user", "database", "options"}, maps.Keys(sql.Settings)) {
-		delete(settings, strings.ToLower(name))
+		if name = strings.ToLower(name); !slices.Contains(passed, name) && !strings.HasPrefix(name, "_pq_.") {
+			settings[name] = value
+		}
 	}
 	for name, value := range settings {
-		if strings.HasPrefix(name, "_pq_.") {
-			continue
-		}
 		if err := c.session.Set(name, value); err != nil {
 			return err
 		}

@@ -82,6 +82,8 @@ func (c *conn) execute(ctx context.Context, p *portal, limit int64) error {
 	}
 	if p.execution == nil {
 		p.execution = c.start(ctx, p)
+	} else if c.session.State() == 'E' {
+		return sql.ErrAborted
 	}
 	e := p.execution
 	c.running.Store(e)
