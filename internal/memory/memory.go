@@ -10,6 +10,7 @@ package memory
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -18,12 +19,15 @@ import (
 )
 
 const (
-	grain     = 16 << 10 // a whole number of pages on every supported system
-	arenaSize = 4 << 30  // address space, not memory
+	arenaSize = 4 << 30 // address space, not memory
 	// idle is how long unused pages are kept: long enough to span the gap
 	// between jobs, since a virtual machine takes up to 2 s to fault in a GB.
 	idle = 2 * time.Minute
 )
+
+// grain is a whole number of pages, which on arm64 may have 64 KiB. The kernel
+// rounds a trimmed range up to one, and would zero a neighbour that shared it.
+var grain = max(16<<10, os.Getpagesize())
 
 // Buffer is memory that must be released. Its contents start arbitrary.
 type Buffer struct {
