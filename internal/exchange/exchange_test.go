@@ -5,10 +5,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -37,6 +41,21 @@ func TestBodiesOfAnySizeArriveWholeAndAreCounted(t *testing.T) {
 		if err != nil || !bytes.Equal(got, data[:size]) || meter.Load() != int64(2*size) {
 			t.Errorf("%d bytes: got %d, metered %d, error %v", size, len(got), meter.Load(), err)
 		}
+	}
+}
+
+type lines chan string
+
+func (l lines) Write(p []byte) (int, error) { l <- string(p); return len(p), nil }
+
+func TestAHandlersPanicIsLogged(t *testing.T) {
+	logged, usual := make(lines, 100), slog.Default()
+	slog.SetDefault(slog.New(slog.NewTextHandler(logged, &slog.HandlerOptions{Level: slog.LevelError})))
+	defer func() { slog.SetDefault(usual); log.SetOutput(os.Stderr) }()
+	nodes := exchangetest.New(t, 2)
+	nodes[1].Mux.HandleFunc("POST /node/bug", func(http.ResponseWriter, *http.Request) { panic("a bug") })
+	if err := nodes[0].Call(t.Context(), 1, "/node/bug", 0, nil); err == nil || len(logged) == 0 || !strings.Contains(<-logged, "a bug") {
+		t.Errorf("the call gave %v, and the panic was not logged", err)
 	}
 }
 

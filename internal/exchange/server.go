@@ -50,8 +50,8 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ReadHeaderTimeout: 30 * time.Second,
-		IdleTimeout:       2 * idleTimeout, // so that the caller closes first
-		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		IdleTimeout:       2 * idleTimeout,                                              // so that the caller closes first
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelError), // handlers' panics, and failures to accept
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener{l, id.Server()}); !errors.Is(err, http.ErrServerClosed) {
