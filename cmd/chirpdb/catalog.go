@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -13,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/durable"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/node"
 )
@@ -68,7 +70,10 @@ func backUpCatalog(ctx context.Context, c *client.Client, args []string) error {
 		if info, records, err = checkBackup(io.NewSectionReader(file, 0, 1<<62)); err != nil {
 			return errs.Unavailable.Errorf("the node broke off the backup: try again")
 		}
-		return file.CloseAtomicallyReplace()
+		if err := file.CloseAtomicallyReplace(); err != nil {
+			return err
+		}
+		return durable.SyncDir(filepath.Dir(args[0]))
 	})
 	if err != nil {
 		return err

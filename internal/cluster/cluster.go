@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/durable"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
@@ -67,7 +68,7 @@ func Init(dir string, hosts []string, segmentsPerNode int, local *Local) (*Clust
 			return nil, err
 		}
 	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
+	if err := durable.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
 	// Making this directory claims the place, even against a concurrent Init.

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/durable"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
@@ -114,12 +115,7 @@ func (d *NodeDir) IfFresh(found func() error) error {
 	if err := os.Remove(path); err != nil {
 		return err
 	}
-	dir, err := os.Open(d.Dir)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
+	return durable.SyncDir(d.Dir)
 }
 
 // Under returns the node's own place on a disk, or its directory if disk is

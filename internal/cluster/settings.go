@@ -17,8 +17,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/kestrel-ridge/chirpdb/internal/durable"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 )
 
@@ -113,16 +112,16 @@ func writeSettings(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, append(text, '\n'), 0o600)
+	return durable.WriteFile(path, append(text, '\n'))
 }
 
 // writeFiles puts files in a directory that only its owner may enter.
 func writeFiles(dir string, files map[string]*[]byte) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	for name, content := range files {
-		if err := renameio.WriteFile(filepath.Join(dir, name), *content, 0o600); err != nil {
+		if err := durable.WriteFile(filepath.Join(dir, name), *content); err != nil {
 			return err
 		}
 	}

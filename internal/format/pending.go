@@ -11,6 +11,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/kestrel-ridge/chirpdb/internal/durable"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 )
 
@@ -53,7 +54,12 @@ func (p *pending) writeAt(data []byte, at int64) error {
 	return p.explain(err)
 }
 
-func (p *pending) finish() error { return p.explain(p.file.CloseAtomicallyReplace()) }
+// finish syncs the name too, since the user may next drop the signal.
+func (p *pending) finish() error {
+	err := p.file.CloseAtomicallyReplace()
+	_ = durable.SyncDir(filepath.Dir(p.path)) // a drop box or a network share may refuse, and the file is whole
+	return p.explain(err)
+}
 
 // discard removes an unfinished file. At worst a hidden file stays.
 func (p *pending) discard() { _ = p.file.Cleanup() }

@@ -2,6 +2,7 @@ package reference
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -90,6 +91,9 @@ func (s *series) allocate() (err error) {
 	}
 	if err = os.Remove(s.file.Name()); err == nil {
 		err = unix.Fallocate(int(s.file.Fd()), 0, 0, s.n*valueBytes)
+	}
+	if errors.Is(err, errors.ErrUnsupported) { // as on NFS 3, where a write will report any lack of room
+		err = s.file.Truncate(s.n * valueBytes)
 	}
 	if err != nil {
 		s.close()

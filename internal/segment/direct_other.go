@@ -2,7 +2,11 @@
 
 package segment
 
-import "os"
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
 
 type file struct{ *os.File }
 
@@ -11,3 +15,5 @@ func newFile(f *os.File, _ int64) File { return file{f} }
 func (file) InMemory() bool { return false }
 
 func (file) Uncache() {}
+
+func blockUnit(s *unix.Statfs_t) int64 { return int64(s.Bsize) }

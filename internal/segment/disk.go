@@ -1,13 +1,13 @@
 package segment
 
 import (
-	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-ridge/chirpdb/internal/durable"
 )
 
 // Disk is one flat directory: the seam between a segment and the file system.
@@ -20,6 +20,7 @@ type Disk interface {
 	Size(name string) (int64, error)
 	List() ([]string, error)
 	Sync() error
+	// Space gives a total of 0 if the file system does not say.
 	Space() (free, total int64, err error)
 }
 
@@ -38,17 +39,8 @@ type File interface {
 // Dir returns the Disk for a directory, which it makes if need be. If that
 // fails, so does every use of the Disk, and its segment starts as failed.
 func Dir(path string) Disk {
-	_ = makeDir(path)
+	_ = durable.MkdirAll(path, 0o700)
 	return dir(path)
-}
-
-// makeDir is os.MkdirAll with each new entry synced.
-func makeDir(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(path)
-	return errors.Join(makeDir(parent), os.Mkdir(path, 0o700), dir(parent).Sync())
 }
 
 type dir string
@@ -90,17 +82,10 @@ func (d dir) List() ([]string, error) {
 	return f.Readdirnames(0)
 }
 
-func (d dir) Sync() error {
-	f, err := os.Open(string(d))
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return f.Sync()
-}
+func (d dir) Sync() error { return durable.SyncDir(string(d)) }
 
 func (d dir) Space() (free, total int64, err error) {
 	var s unix.Statfs_t
 	err = unix.Statfs(string(d), &s)
-	return int64(s.Bavail) * int64(s.Bsize), int64(s.Blocks) * int64(s.Bsize), err //nolint:unconvert // its type varies by system
+	return int64(s.Bavail) * blockUnit(&s), int64(s.Blocks) * blockUnit(&s), err
 }

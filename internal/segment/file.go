@@ -94,6 +94,7 @@ func (s *Segment) Write(ctx context.Context, c Class, name Name, size int64, r i
 	if err := s.roomFor(size); err != nil {
 		return err
 	}
+	failures := s.names.failures.Load()
 	f, err := s.disk.Create(name.String(), storedSize(size))
 	if errors.Is(err, fs.ErrExist) {
 		return errs.Exists.Errorf("segment %d already has file %s", s.ID, name)
@@ -101,7 +102,7 @@ func (s *Segment) Write(ctx context.Context, c Class, name Name, size int64, r i
 		return s.writeFailed(err)
 	}
 	named := make(chan error, 1) // the name becomes durable while the data is written
-	go func() { named <- s.syncNames() }()
+	go func() { named <- s.syncNames(failures) }()
 	err = s.fill(ctx, c, f, name, size, r)
 	if err = cmp.Or(err, <-named, s.writeFailed(f.Close())); err != nil {
 		_ = s.disk.Remove(name.String()) // else it is collected after the next start
@@ -112,16 +113,22 @@ func (s *Segment) Write(ctx context.Context, c Class, name Name, size int64, r i
 }
 
 // syncNames returns once the names made before the call are durable. Callers that
-// wait together share one sync of the directory.
-func (s *Segment) syncNames() error {
+// wait together share one sync of the directory. failures is how many syncs had
+// failed before the caller made its name: a later one may have dropped that name,
+// and the kernel reports it only once, so syncing again would prove nothing.
+func (s *Segment) syncNames(failures int64) error {
 	before := s.names.begun.Load()
 	s.names.Lock()
 	defer s.names.Unlock()
+	if s.names.failures.Load() != failures {
+		return errs.Unavailable.Errorf("writing to segment %d: its directory could not be synced", s.ID)
+	}
 	if s.names.done > before {
 		return nil
 	}
 	this := s.names.begun.Add(1)
 	if err := s.disk.Sync(); err != nil {
+		s.names.failures.Add(1)
 		return s.writeFailed(err)
 	}
 	s.names.done = this

@@ -45,6 +45,7 @@ type Segment struct {
 		sync.Mutex              // held during a sync of the directory
 		begun      atomic.Int64 // syncs
 		done       int64        // the last that succeeded
+		failures   atomic.Int64
 	}
 
 	mu      sync.Mutex
@@ -148,8 +149,8 @@ func (s *Segment) roomFor(size int64) error {
 		return errs.Unavailable.Errorf("the disk of segment %d has failed: %w", s.ID, s.failure)
 	}
 	reserve := min(total/reserveShare, maxReserve)
-	s.free, s.full = free, free <= reserve
-	if s.full || free-size < reserve/2 {
+	s.free, s.full = free, total > 0 && free <= reserve // with no total, only a write can tell
+	if s.full || total > 0 && free-size < reserve/2 {
 		return s.errFull()
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -104,6 +105,48 @@ func TestFailedDiskRefusesWritesUntilItWorks(t *testing.T) {
 	}
 	if other := segment.Open(8, disk, nil); other.Status().Failure == nil || len(other.Owners()) > 0 {
 		t.Errorf("segment 8 took over the disk of segment 7: %+v", other.Status())
+	}
+}
+
+func TestFailedSyncOfNamesFailsEveryWriteThatItCovered(t *testing.T) {
+	disk := segmenttest.NewDisk()
+	s := open(disk)
+	var writing sync.WaitGroup
+	var syncs atomic.Int32
+	writing.Add(2)
+	disk.Intercept(func(op string) error {
+		if op == "sync" {
+			writing.Done()
+		} else if op == "syncdir" && syncs.Add(1) == 1 { // as in Linux, the next one succeeds
+			writing.Wait()
+			return syscall.EIO
+		}
+		return nil
+	})
+	outcomes := make(chan error)
+	for serial := range uint64(2) {
+		go func() { outcomes <- write(t, s, segment.Name{Serial: serial}, noise(10)) }()
+	}
+	if a, b := <-outcomes, <-outcomes; !errors.Is(a, errs.Unavailable) || !errors.Is(b, errs.Unavailable) {
+		t.Errorf("the writes gave %v and %v", a, b)
+	}
+}
+
+// unmeasured is a disk like ramfs, for which statfs gives zeros.
+type unmeasured struct{ segment.Disk }
+
+func (unmeasured) Space() (free, total int64, err error) { return 0, 0, nil }
+
+func TestDiskOfUnknownSizeIsFullOnlyWhenAWriteSaysSo(t *testing.T) {
+	disk := segmenttest.NewDisk()
+	s := open(unmeasured{disk})
+	if err := write(t, s, segment.Name{Serial: 1}, noise(10)); err != nil || s.Status().Full {
+		t.Fatalf("%v, %+v", err, s.Status())
+	}
+	disk.Intercept(func(op string) error { return map[string]error{"write": syscall.ENOSPC}[op] })
+	err := write(t, s, segment.Name{Serial: 2}, noise(10))
+	if status := s.Status(); !errors.Is(err, errs.Overloaded) || !status.Full || status.Failure != nil || status.Files != 1 {
+		t.Errorf("%v, %+v", err, status)
 	}
 }
 

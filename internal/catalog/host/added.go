@@ -10,9 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/durable"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
 )
 
@@ -37,7 +36,7 @@ func (h *Host) noteAdded(ctx context.Context, view *member.View) {
 		}
 		text, err := json.Marshal(added{format, nodes})
 		if err == nil {
-			err = errors.Join(renameio.WriteFile(filepath.Join(h.cfg.Dir, addedFile), text, 0o600), syncDir(h.cfg.Dir))
+			err = durable.WriteFile(filepath.Join(h.cfg.Dir, addedFile), text)
 		}
 		if err != nil {
 			slog.Warn("noting the nodes that have been added", "error", err)

@@ -15,10 +15,8 @@ package host
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -26,6 +24,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/durable"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
@@ -71,13 +70,10 @@ func memberDir(dir string, incarnation uint64) string {
 
 // Init marks a directory as that of a new cluster's node. Call it once, when the cluster is made.
 func Init(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(dir, founderFile), nil, 0o600); err != nil {
-		return err
-	}
-	return errors.Join(syncDir(dir), syncDir(filepath.Dir(dir)))
+	return durable.WriteFile(filepath.Join(dir, founderFile), nil)
 }
 
 // Host does a node's duties to the catalog until it is closed.
@@ -104,7 +100,7 @@ func Open(cfg Config) (*Host, error) {
 	if cfg.Node < 0 || cfg.Node >= len(cfg.Nodes) || cfg.Nodes[cfg.Node].State == member.Removed {
 		return nil, errs.Invalid.Errorf("node %d is not among the %d in its settings", cfg.Node, len(cfg.Nodes))
 	}
-	err := os.MkdirAll(cfg.Dir, 0o700)
+	err := durable.MkdirAll(cfg.Dir, 0o700)
 	if err != nil {
 		return nil, err
 	}

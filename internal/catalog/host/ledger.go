@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/durable"
 )
 
 // The files of a node's two ledgers.
@@ -84,7 +85,7 @@ func (l *ledger) save(mark catalog.Mark) error {
 		if err != nil {
 			return err
 		}
-		if err := syncDir(filepath.Dir(l.path)); err != nil {
+		if err := durable.SyncDir(filepath.Dir(l.path)); err != nil {
 			return errors.Join(err, file.Close())
 		}
 		l.file = file

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/durable"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
 )
@@ -55,7 +56,7 @@ func Restore(ctx context.Context, cfg Config, cluster string, info catalog.Backu
 
 // Announce tells a stopped node of a restore made on another, so that it never serves the catalog that it knew.
 func Announce(restored, to Config) error {
-	if err := os.MkdirAll(to.Dir, 0o700); err != nil {
+	if err := durable.MkdirAll(to.Dir, 0o700); err != nil {
 		return err
 	}
 	return writeRoster(to.Dir, readRoster(restored.Dir))

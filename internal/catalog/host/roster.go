@@ -13,9 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/durable"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
@@ -115,19 +114,7 @@ func writeRoster(dir string, r Roster) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(dir, rosterFile), text, 0o600); err != nil {
-		return err
-	}
-	return syncDir(dir)
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
+	return durable.WriteFile(filepath.Join(dir, rosterFile), text)
 }
 
 // Roster returns the newest roster that this node knows.
