@@ -131,8 +131,7 @@ func (d *dadaReader) ceil(bytes int64) int64 {
 func (d *dadaReader) reach(to int64) (int64, error) {
 	last := d.files[len(d.files)-1]
 	if d.Pipe {
-		units := (to + d.weave.run - 1) / d.weave.run
-		if _, err := last.reach(last.headerSize + (units*d.weave.run*d.stepBits+7)/8); err != nil {
+		if _, err := last.reach(last.headerSize + (roundUp(to, d.weave.run)*d.stepBits+7)/8); err != nil {
 			return 0, err
 		}
 	}

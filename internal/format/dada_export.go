@@ -12,8 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
 
-// dadaOutput writes voltages as 8-bit or float DADA, with every key that DSPSR
-// and the baseband package ask for.
+// dadaOutput writes voltages as 8-bit or float DADA.
 func dadaOutput(m signal.Meta, _ string) (output, error) {
 	if m.Kind != signal.Voltage {
 		return output{}, errs.Invalid.Errorf("DADA holds voltages, and this signal is a %s; export it to .npy, or a filterbank to .fil or .dat", m.Kind)
@@ -21,6 +20,21 @@ func dadaOutput(m signal.Meta, _ string) (output, error) {
 	if m.FreqMHz == 0 || m.BWMHz == 0 {
 		return output{}, errs.Invalid.Errorf("DADA needs a frequency and a bandwidth, and this signal has none; export it to .npy")
 	}
+	var text strings.Builder
+	keys := dadaKeys(m)
+	for _, key := range slices.Sorted(maps.Keys(keys)) {
+		fmt.Fprintf(&text, "%-12s %s\n", key, keys[key])
+	}
+	text.WriteString("# end of header\n")
+	const opening = "HEADER       DADA\nHDR_VERSION  1.0\nHDR_SIZE     %d\nDADA_VERSION 1.0\n"
+	header := make([]byte, ((len(opening)+text.Len()+16)/dadaHeaderSize+1)*dadaHeaderSize)
+	copy(header, fmt.Sprintf(opening, len(header))+text.String())
+	return interleaved(m, header, m.Coding), nil
+}
+
+// dadaKeys returns every key that DSPSR and the baseband package ask for, and
+// the signal's descriptive ones.
+func dadaKeys(m signal.Meta) map[string]string {
 	keys := map[string]string{
 		"OBS_ID": "unset", "TELESCOPE": "unknown", "RECEIVER": "unknown", "SOURCE": "unknown", "MODE": "PSR",
 		"RA": "00:00:00.0", "DEC": "00:00:00.0",
@@ -61,14 +75,5 @@ func dadaOutput(m signal.Meta, _ string) (output, error) {
 		set(keyReference, d.ReferenceMHz)
 		set(keyConstant, d.Constant)
 	}
-
-	var text strings.Builder
-	for _, key := range slices.Sorted(maps.Keys(keys)) {
-		fmt.Fprintf(&text, "%-12s %s\n", key, keys[key])
-	}
-	text.WriteString("# end of header\n")
-	const opening = "HEADER       DADA\nHDR_VERSION  1.0\nHDR_SIZE     %d\nDADA_VERSION 1.0\n"
-	header := make([]byte, ((len(opening)+text.Len()+16)/dadaHeaderSize+1)*dadaHeaderSize)
-	copy(header, fmt.Sprintf(opening, len(header))+text.String())
-	return interleaved(m, header, m.Coding), nil
+	return keys
 }

@@ -3,7 +3,6 @@ package format
 import (
 	"context"
 	"maps"
-	"math/big"
 	"os"
 	"path/filepath"
 	"slices"
@@ -145,18 +144,19 @@ func interleaved(m signal.Meta, header []byte, coding signal.Coding) output {
 	return out
 }
 
-// oneLine keeps a user's text from starting a new line or a comment in a header.
-func oneLine(text string) string {
-	return strings.Map(func(r rune) rune {
-		if r < ' ' || r == '#' {
-			return ' '
-		}
-		return r
-	}, text)
+func requireFilterbank(m signal.Meta, extension string) error {
+	if m.Kind != signal.Filterbank {
+		return errs.Invalid.Errorf("%s holds detected power against time, and this signal is a %s; export the result of dedisperse --output filterbank, or export to .npy", extension, m.Kind)
+	}
+	return nil
 }
 
-// mjdText returns t as a modified Julian date with some decimal places.
-func mjdText(t signal.Time, places int) string {
-	picos := new(big.Int).Mul(big.NewInt(t.Unix-signal.FromMJD(0, 0).Unix), big.NewInt(1e12))
-	return new(big.Rat).SetFrac(picos.Add(picos, big.NewInt(t.Picos)), big.NewInt(86400e12)).FloatString(places)
+// addIntensity adds a channel's total power to sum. Its rows start stride bytes
+// apart in src, and hold either that power, or PP and QQ before any cross terms.
+func addIntensity(sum []float32, m signal.Meta, channel int, src []byte, stride int64) {
+	for product := range min(m.NPol, 2) {
+		for i, v := range signal.As[float32](src[int64(channel*m.NPol+product)*stride:])[:len(sum)] {
+			sum[i] += v
+		}
+	}
 }

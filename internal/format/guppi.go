@@ -26,7 +26,7 @@ type placedBlock struct {
 type guppiReader struct {
 	*Recording
 	header     *fields // of the first block
-	recode     func(uint64) uint64
+	recode     recoding
 	blockBytes int64
 	length     int64 // samples in a block
 	advance    int64 // samples from one block to the next: length less the overlap

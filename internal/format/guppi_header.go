@@ -68,8 +68,6 @@ func readGUPPIHeader(in *input, offset int64, o Overrides) (*fields, int64, erro
 	return nil, 0, nil
 }
 
-func roundUp(n, unit int64) int64 { return (n + unit - 1) / unit * unit }
-
 // cardValue drops quotes, padding and a comment. Numbers may be quoted too.
 func cardValue(text string) string {
 	text, quoted := strings.CutPrefix(strings.TrimSpace(text), "'")

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -63,7 +64,7 @@ type npyReader struct {
 
 func isNPY(in *input) (bool, error) {
 	head, err := in.head(12)
-	return hasPrefix(head, npyMagic) && len(head) == 12, err
+	return bytes.HasPrefix(head, []byte(npyMagic)) && len(head) == 12, err
 }
 
 func openNPY(r *Recording) (sampleReader, error) {

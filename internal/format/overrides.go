@@ -2,7 +2,9 @@ package format
 
 import (
 	"cmp"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -53,11 +55,8 @@ func (o *Overrides) Flags(f *pflag.FlagSet) {
 // ignoring one would read the file otherwise than the user believes.
 func (o Overrides) allow(format string, names ...string) error {
 	set := map[string]bool{"--layout": o.Layout != "", "--npol": o.NPol != 0, "--threads": o.Threads != nil, "--kind": o.Kind != ""}
-	for _, name := range names {
-		delete(set, name)
-	}
-	for name, isSet := range set {
-		if isSet {
+	for _, name := range slices.Sorted(maps.Keys(set)) {
+		if set[name] && !slices.Contains(names, name) {
 			return errs.Invalid.Errorf("%s does not apply to %s files; leave it out", name, format)
 		}
 	}

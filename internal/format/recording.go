@@ -47,22 +47,6 @@ type sampleReader interface {
 	fill(b *batch) error
 }
 
-// A codec recognises a format from a file's first bytes. Its open function sets
-// the recording's Meta, but for Samples.
-type codec struct {
-	name    string
-	matches func(*input) (bool, error)
-	open    func(*Recording) (sampleReader, error)
-}
-
-// codecs is ordered from the surest signature to the weakest.
-var codecs = []codec{
-	{"NumPy", isNPY, openNPY},
-	{"GUPPI RAW", isGUPPI, openGUPPI},
-	{"PSRDADA", isDADA, openDADA},
-	{"VDIF", isVDIF, openVDIF},
-}
-
 // Open reads the headers of one observation's files, given in any order. The
 // format is told from the content. The path "-" means standard input.
 func Open(paths []string, overrides Overrides) (*Recording, error) {
@@ -110,39 +94,6 @@ func (r *Recording) open(paths []string) error {
 		return first.errorf("no whole samples follow the header; check that the file was copied completely")
 	}
 	return r.fingerprint()
-}
-
-// foreign lists the signatures of files that are often mistaken for voltages.
-var foreign = map[string]string{
-	"\x0c\x00\x00\x00HEADER_START": "a SIGPROC file of detected power, not voltages; ingest the baseband recording instead",
-	"SIMPLE  =":                    "a FITS file, not a baseband recording; ingest the raw voltages instead",
-	"\x1f\x8b\x08":                 "compressed with gzip; pipe it in with zcat FILE | chirpdb ingest NAME -",
-	"PK\x03\x04":                   "a zip or .npz archive; unpack it first",
-}
-
-func identify(in *input) (codec, error) {
-	head, err := in.head(16)
-	if err != nil {
-		return codec{}, err
-	}
-	if len(head) == 0 {
-		return codec{}, in.errorf("the file is empty")
-	}
-	for magic, what := range foreign {
-		if hasPrefix(head, magic) {
-			return codec{}, in.errorf("this is %s", what)
-		}
-	}
-	for _, c := range codecs {
-		if found, err := c.matches(in); found || err != nil {
-			return c, err
-		}
-	}
-	return codec{}, in.errorf("not a recognised format; give a PSRDADA, GUPPI RAW, VDIF or NumPy .npy file")
-}
-
-func hasPrefix(b []byte, prefix string) bool {
-	return len(b) >= len(prefix) && string(b[:len(prefix)]) == prefix
 }
 
 // fingerprint includes modification times, since a file rewritten in its middle
