@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,57 +22,6 @@ func init() {
 	dirFlag(clusterCommand.PersistentFlags())
 	clusterCommand.AddCommand(initCommand(), startCommand(), stopCommand(), urlCommand())
 	root.AddCommand(clusterCommand)
-}
-
-func dirFlag(f *pflag.FlagSet) {
-	f.StringVar(&global.dir, "dir", "", "the cluster's `directory` (default: that of --cluster)")
-}
-
-func clusterDir() (string, error) {
-	dir := cmp.Or(global.dir, global.cluster)
-	if dir == "" {
-		return "", errs.Invalid.Errorf("no cluster was named: give --dir DIRECTORY, or set CHIRPDB_CLUSTER")
-	}
-	return dir, nil
-}
-
-func openCluster() (*cluster.Cluster, error) {
-	dir, err := clusterDir()
-	if err != nil {
-		return nil, err
-	}
-	return cluster.Open(dir)
-}
-
-// connectTo opens a client of the cluster in dir: as the user that --cluster
-// names if that is one of this cluster's, and otherwise as its first administrator.
-func connectTo(dir *cluster.Cluster) (*client.Client, error) {
-	if credential, err := cluster.OpenCredential(global.cluster); err == nil && credential.Cluster == dir.ID {
-		return connect()
-	}
-	return client.Open(dir.Dir, global.via...)
-}
-
-// administering makes the RunE of a command that changes both a cluster's
-// directory and its catalog. Only one runs at a time.
-func administering(run func(context.Context, *cluster.Cluster, *client.Client, []string) error) func(*cobra.Command, []string) error {
-	return func(cmd *cobra.Command, args []string) error {
-		dir, err := openCluster()
-		if err != nil {
-			return err
-		}
-		unlock, err := dir.Lock(cmd.Context())
-		if err != nil {
-			return err
-		}
-		defer unlock.Close()
-		c, err := connectTo(dir)
-		if err != nil {
-			return err
-		}
-		defer c.Close()
-		return run(cmd.Context(), dir, c, args)
-	}
 }
 
 func initCommand() *cobra.Command {
@@ -152,7 +100,7 @@ func startCommand() *cobra.Command {
 			return err
 		}
 		defer unlock.Close()
-		if err := reconcile(f, dir, local); err != nil {
+		if err := applyStartFlags(f, dir, local); err != nil {
 			return err
 		}
 		if err := startNodes(cmd.Context(), dir); err != nil {
@@ -169,9 +117,9 @@ func startCommand() *cobra.Command {
 	return cmd
 }
 
-// reconcile refuses flags that contradict an existing cluster's shape, and keeps
+// applyStartFlags refuses flags that contradict an existing cluster's shape, and keeps
 // those that say how its nodes are run.
-func reconcile(f *pflag.FlagSet, dir *cluster.Cluster, local cluster.Local) error {
+func applyStartFlags(f *pflag.FlagSet, dir *cluster.Cluster, local cluster.Local) error {
 	for name, has := range map[string]int{
 		"nodes": len(dir.Members()), "segments-per-node": len(dir.Nodes[0].Segments), "port": dir.Nodes[0].Address.Port(),
 	} {

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 )
 
@@ -26,5 +29,56 @@ func connected(run func(ctx context.Context, c *client.Client, args []string) er
 		}
 		defer c.Close()
 		return run(cmd.Context(), c, args)
+	}
+}
+
+func dirFlag(f *pflag.FlagSet) {
+	f.StringVar(&global.dir, "dir", "", "the cluster's `directory` (default: that of --cluster)")
+}
+
+func clusterDir() (string, error) {
+	dir := cmp.Or(global.dir, global.cluster)
+	if dir == "" {
+		return "", errs.Invalid.Errorf("no cluster was named: give --dir DIRECTORY, or set CHIRPDB_CLUSTER")
+	}
+	return dir, nil
+}
+
+func openCluster() (*cluster.Cluster, error) {
+	dir, err := clusterDir()
+	if err != nil {
+		return nil, err
+	}
+	return cluster.Open(dir)
+}
+
+// connectTo opens a client of the cluster in dir: as the user that --cluster
+// names if that is one of this cluster's, and otherwise as its first administrator.
+func connectTo(dir *cluster.Cluster, via []int) (*client.Client, error) {
+	if credential, err := cluster.OpenCredential(global.cluster); err == nil && credential.Cluster == dir.ID {
+		return client.Open(global.cluster, via...)
+	}
+	return client.Open(dir.Dir, via...)
+}
+
+// administering makes the RunE of a command that changes both a cluster's
+// directory and its catalog. Only one runs at a time.
+func administering(run func(context.Context, *cluster.Cluster, *client.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		dir, err := openCluster()
+		if err != nil {
+			return err
+		}
+		unlock, err := dir.Lock(cmd.Context())
+		if err != nil {
+			return err
+		}
+		defer unlock.Close()
+		c, err := connectTo(dir, global.via)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return run(cmd.Context(), dir, c, args)
 	}
 }

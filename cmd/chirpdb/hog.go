@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
@@ -76,6 +75,6 @@ func hog(ctx context.Context, threads int, dirs []string, length time.Duration) 
 	}
 	seconds := time.Since(began).Seconds()
 	return report(map[string]any{"seconds": seconds, "threads": threads, "written_bytes": written.Load()}, func(w io.Writer) {
-		fmt.Fprintf(w, "ran %d busy threads and wrote %s in %.1f s\n", threads, humanize.IBytes(uint64(written.Load())), seconds)
+		fmt.Fprintf(w, "ran %d busy threads and wrote %s in %.1f s\n", threads, sizeText(written.Load()), seconds)
 	})
 }

@@ -6,13 +6,10 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/api"
 )
 
 func init() {
@@ -40,7 +37,7 @@ func describe(w io.Writer, s client.SignalInfo) {
 		fmt.Fprintf(w, "expires\t%s\n", timeText(s.Expires))
 	}
 	fmt.Fprintf(w, "kind\t%s, %s\n", s.Kind, codingText(s.Coding))
-	fmt.Fprintf(w, "shape\t%s\n", shape(s.Meta))
+	fmt.Fprintf(w, "shape\t%s\n", shapeText(s.Meta))
 	fmt.Fprintf(w, "band\t%g MHz at %g MHz\n", s.BWMHz, s.FreqMHz)
 	fmt.Fprintf(w, "start\t%s\n", s.Start)
 	fmt.Fprintf(w, "rate\t%g Hz, for %g s\n", s.Rate, float64(s.Samples)/s.Rate)
@@ -52,20 +49,14 @@ func describe(w io.Writer, s client.SignalInfo) {
 	if s.Made != nil {
 		fmt.Fprintf(w, "made by\tjob %s: %s of %s\n", s.Made.Job, s.Made.Request.Op, s.Made.Input)
 	}
-	fmt.Fprintf(w, "gaps\t%s\n", gaps(s))
+	fmt.Fprintf(w, "gaps\t%s\n", gapsText(s))
 	fmt.Fprintf(w, "rows\t%d, %s, checksum %s\n", s.Rows, sizeText(s.Bytes), s.Checksum)
-	fmt.Fprintf(w, "first copies\t%s\n", spread(s.Segments))
-	fmt.Fprintf(w, "second copies\t%s\n", spread(s.MirrorSegments))
+	fmt.Fprintf(w, "first copies\t%s\n", spreadText(s.Segments))
+	fmt.Fprintf(w, "second copies\t%s\n", spreadText(s.MirrorSegments))
 	for _, key := range slices.Sorted(maps.Keys(s.Header)) {
 		// A recording's header may hold anything, a terminal's control codes too.
 		fmt.Fprintf(w, "header\t%q\n", key+"="+s.Header[key])
 	}
-}
-
-func timeText(t time.Time) string { return t.UTC().Format(time.RFC3339) }
-
-func shape(m client.Meta) string {
-	return fmt.Sprintf("%d samples x %d chan x %d pol", m.Samples, m.NChan, m.NPol)
 }
 
 func codingText(c client.Coding) string {
@@ -73,27 +64,4 @@ func codingText(c client.Coding) string {
 		return fmt.Sprintf("%d-bit complex", c.Bits)
 	}
 	return fmt.Sprintf("%d-bit real", c.Bits)
-}
-
-func gaps(s client.SignalInfo) string {
-	if s.GapSamples == 0 {
-		return "none"
-	}
-	percent := 100 * float64(s.GapSamples) / float64(s.Samples) / float64(s.Streams())
-	return fmt.Sprintf("%d samples over all streams (%.3g%%) were lost by the recorder, and read as zero", s.GapSamples, percent)
-}
-
-func spread(segments []api.SegmentRows) string {
-	const fewSegments = 8
-	nodes := map[int]bool{}
-	var numbers []string
-	for _, s := range segments {
-		nodes[s.Node] = true
-		numbers = append(numbers, fmt.Sprint(s.Segment))
-	}
-	text := fmt.Sprintf("on %d segments of %d nodes", len(segments), len(nodes))
-	if len(segments) > 0 && len(segments) <= fewSegments {
-		text += ": " + strings.Join(numbers, ", ")
-	}
-	return text
 }

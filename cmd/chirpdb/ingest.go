@@ -82,14 +82,14 @@ func ingest(ctx context.Context, c *client.Client, name string, recording *clien
 		Sent    int64   `json:"samples_sent"`
 		Seconds float64 `json:"seconds"`
 	}{info, sent, took}, func(w io.Writer) {
-		fmt.Fprintf(w, "%s: %s, %s, in %.2f s\n", info.Ref(), shape(info.Meta), sizeText(info.Bytes), took)
+		fmt.Fprintf(w, "%s: %s, %s, in %.2f s\n", info.Ref(), shapeText(info.Meta), sizeText(info.Bytes), took)
 		if sent == 0 {
 			fmt.Fprintln(w, "All of it had been saved before.")
 		} else if sent < saved {
 			fmt.Fprintf(w, "Resumed: %d samples had been saved before.\n", saved-sent)
 		}
 		if info.GapSamples > 0 {
-			fmt.Fprintf(w, "Gaps: %s\n", gaps(info))
+			fmt.Fprintf(w, "Gaps: %s\n", gapsText(info))
 		}
 	})
 }

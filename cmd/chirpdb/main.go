@@ -3,17 +3,12 @@
 package main
 
 import (
-	"bufio"
-	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
 	"os"
 	"os/signal"
 	"strings"
 	"syscall"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 )
@@ -52,31 +47,4 @@ func main() {
 		fmt.Fprintln(os.Stderr, "chirpdb:", message)
 		os.Exit(1)
 	}
-}
-
-// report prints v if --json was given. Otherwise it calls text, whose
-// tab-separated columns are aligned.
-func report(v any, text func(w io.Writer)) error {
-	if global.json {
-		out := json.NewEncoder(os.Stdout)
-		out.SetIndent("", "  ")
-		out.SetEscapeHTML(false)
-		return out.Encode(v)
-	}
-	out := bufio.NewWriter(os.Stdout)
-	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	text(w)
-	return cmp.Or(w.Flush(), out.Flush())
-}
-
-// group returns a command that only holds others.
-func group(name, short string, commands ...*cobra.Command) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   name,
-		Short: short,
-		Args:  cobra.NoArgs, // without this and RunE, a mistyped subcommand would succeed
-		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
-	cmd.AddCommand(commands...)
-	return cmd
 }

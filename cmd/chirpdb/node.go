@@ -34,7 +34,7 @@ func nodeCommand() *cobra.Command {
 	level := slog.LevelInfo
 	f := cmd.Flags()
 	dir := f.String("dir", "", "the node's `directory`: a copy of nodes/N from the cluster's")
-	_ = cmd.MarkFlagRequired("dir") // fails only for a flag that doesn't exist
+	require(cmd, "dir")
 	listen := f.String("listen", "", "the `address` to listen on, as [HOST]:PORT (default: the node's own)")
 	f.StringVar(&c.DataDir, "data-dir", "", "keep the catalog and segments under this `directory` (default: the node's)")
 	f.StringSliceVar(&c.SegmentDirs, "segment-dirs", nil, "deal the segments over these `directories`, one on each disk")

@@ -25,7 +25,7 @@ func redistributeCommand() *cobra.Command {
 				return err
 			}
 			return report(done, func(w io.Writer) {
-				fmt.Fprintf(w, "%s: moved %s; first copies are %s\n", done.Ref(), sizeText(done.MovedBytes), spread(done.Segments))
+				fmt.Fprintf(w, "%s: moved %s; first copies are %s\n", done.Ref(), sizeText(done.MovedBytes), spreadText(done.Segments))
 			})
 		}),
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -59,39 +60,46 @@ func runSQL(ctx context.Context, c *client.Client, args []string) error {
 }
 
 func printResult(reader *pgconn.ResultReader) error {
-	var names []string
-	for _, field := range reader.FieldDescriptions() {
-		names = append(names, field.Name)
-	}
+	// Read leaves out the columns of a result that has no rows.
+	columns := slices.Clone(reader.FieldDescriptions())
 	result := reader.Read()
 	if result.Err != nil {
 		return result.Err
 	}
-	objects := []map[string]any{}
-	for _, row := range result.Rows {
-		if !global.json {
-			break
-		}
-		object := map[string]any{}
-		for i, text := range row {
-			name := names[i]
-			if _, taken := object[name]; taken {
-				name += "_" + strconv.Itoa(i+1)
-			}
-			object[name] = jsonValue(pg.Type(result.FieldDescriptions[i].DataTypeOID), text)
-		}
-		objects = append(objects, object)
+	if global.json {
+		return report(jsonRows(columns, result.Rows), nil)
 	}
-	return report(objects, func(w io.Writer) {
-		if names == nil {
+	return report(nil, func(w io.Writer) {
+		if len(columns) == 0 {
 			fmt.Fprintln(w, result.CommandTag)
 			return
+		}
+		var names []string
+		for _, column := range columns {
+			names = append(names, column.Name)
 		}
 		fmt.Fprintln(w, strings.Join(names, "\t"))
 		for _, row := range result.Rows {
 			fmt.Fprintf(w, "%s\n", bytes.Join(row, []byte{'\t'}))
 		}
 	})
+}
+
+// jsonRows makes an object of each row. A repeated name gains its column's number.
+func jsonRows(columns []pgconn.FieldDescription, rows [][][]byte) []map[string]any {
+	objects := []map[string]any{}
+	for _, row := range rows {
+		object := map[string]any{}
+		for i, text := range row {
+			name := columns[i].Name
+			if _, taken := object[name]; taken {
+				name += "_" + strconv.Itoa(i+1)
+			}
+			object[name] = jsonValue(pg.Type(columns[i].DataTypeOID), text)
+		}
+		objects = append(objects, object)
+	}
+	return objects
 }
 
 // jsonValue leaves as text what JSON has no type for, NaN and infinities included.

@@ -59,8 +59,7 @@ func statusOf(ctx context.Context, dir *cluster.Cluster) (clusterStatus, error) 
 		s.Problem = "no node is serving; `chirpdb cluster start` starts a local cluster"
 		return s, nil
 	}
-	global.via = up
-	health, err := askHealth(ctx, dir)
+	health, err := askHealth(ctx, dir, up)
 	if err != nil {
 		s.Problem = err.Error()
 		return s, nil
@@ -74,8 +73,8 @@ func statusOf(ctx context.Context, dir *cluster.Cluster) (clusterStatus, error) 
 	return s, nil
 }
 
-func askHealth(ctx context.Context, dir *cluster.Cluster) (client.Health, error) {
-	c, err := connectTo(dir)
+func askHealth(ctx context.Context, dir *cluster.Cluster, via []int) (client.Health, error) {
+	c, err := connectTo(dir, via)
 	if err != nil {
 		return client.Health{}, err
 	}

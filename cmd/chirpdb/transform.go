@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/format/polyco"
 	"github.com/kestrel-ridge/chirpdb/internal/transform"
 )
 
@@ -21,9 +22,6 @@ func init() {
 		transformCommand(transform.IFFT, "ifft NAME", "Transform each stream back, with the 1/N"),
 	)
 }
-
-// maxPolyco is far more than a day's polycos, and is well within a request.
-const maxPolyco = 512 << 10
 
 // submission is a job as the command line gives it.
 type submission struct {
@@ -40,7 +38,7 @@ func transformCommand(op transform.Op, use, short string) *cobra.Command {
 	f.SortFlags = false
 	if op == transform.Filter {
 		f.StringVar(&s.Response, "response", "", "the `signal` that holds the response, in natural order")
-		_ = cmd.MarkFlagRequired("response") // fails only for a flag that doesn't exist
+		require(cmd, "response")
 	}
 	if op == transform.Dedisperse || op == transform.Filter {
 		f.Float64SliceVar(&s.DMs, "dm", nil, "dispersion `measures` in pc/cm^3; each makes a signal")
@@ -99,9 +97,9 @@ func readPolyco(path string) (string, error) {
 		return "", err
 	}
 	defer f.Close()
-	text, err := io.ReadAll(io.LimitReader(f, maxPolyco+1))
-	if err == nil && (len(text) == 0 || len(text) > maxPolyco) {
-		err = errs.Invalid.Errorf("%s is empty or over %s: give the polycos for just this observation", path, sizeText(maxPolyco))
+	text, err := io.ReadAll(io.LimitReader(f, polyco.MaxBytes+1))
+	if err == nil && (len(text) == 0 || len(text) > polyco.MaxBytes) {
+		err = errs.Invalid.Errorf("%s is empty or over %s: give the polycos for just this observation", path, sizeText(polyco.MaxBytes))
 	}
 	return string(text), err
 }

@@ -1,5 +1,7 @@
 package api
 
+import "github.com/kestrel-ridge/chirpdb/internal/signal"
+
 // MinNodes is the least with which a majority of the catalog outlives any one node.
 const MinNodes = 3
 
@@ -43,4 +45,38 @@ type PlaceNode struct {
 type Health struct {
 	NodeList
 	StorageHealth
+}
+
+// StorageHealth says what has fewer than two copies within reach.
+type StorageHealth struct {
+	AtRisk []AtRisk `json:"at_risk"`
+	// Partial says that there were too many versions to look at them all.
+	Partial bool `json:"partial,omitempty"`
+	// Auditing lists nodes whose files are being compared with the catalog.
+	Auditing       []int `json:"auditing,omitempty"`
+	FailedSegments []int `json:"failed_segments,omitempty"`
+	FullSegments   []int `json:"full_segments,omitempty"`
+	// Reconciling is set from a restore of the catalog until it has been
+	// compared with the segments. No file is deleted meanwhile.
+	Reconciling bool `json:"reconciling,omitempty"`
+}
+
+// AtRisk counts a version's rows that lack copies.
+type AtRisk struct {
+	signal.Ref
+	SingleRows      int64 `json:"rows_with_one_copy"`
+	UnavailableRows int64 `json:"rows_unavailable"`
+	Nodes           []int `json:"nodes"` // where the missing copies should be
+}
+
+// SegmentStatus is the state of one segment's disk.
+type SegmentStatus struct {
+	Segment   int    `json:"segment"`
+	Node      int    `json:"node"`
+	Files     int    `json:"files"`
+	Bytes     int64  `json:"bytes"`
+	FreeBytes int64  `json:"free_bytes"`
+	Queue     int    `json:"queue"` // reads and writes under way or waiting
+	Full      bool   `json:"full,omitempty"`
+	Failure   string `json:"failure,omitempty"`
 }

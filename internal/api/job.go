@@ -9,15 +9,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/transform"
 )
 
-// Caller is an authenticated user.
-type Caller struct {
-	Name  string `json:"name"`
-	Admin bool   `json:"admin"`
-}
-
-// Owns reports whether the caller may drop, replace or cancel what owner made.
-func (c Caller) Owns(owner string) bool { return c.Admin || c.Name == owner }
-
 // JobRequest asks for a transform of a stored signal.
 type JobRequest struct {
 	transform.Args
@@ -112,4 +103,16 @@ type Span struct {
 	End   float64 `json:"end"`
 	// Wasted marks an attempt that failed, or that another attempt beat.
 	Wasted bool `json:"wasted,omitempty"`
+}
+
+// JobFilter narrows a list of jobs.
+type JobFilter struct {
+	User   string // empty for everyone's
+	Active bool   // only those queued or running
+	Limit  int    // 0 for the default
+}
+
+// JobList is some jobs, the newest first.
+type JobList struct {
+	Jobs []Job `json:"jobs"`
 }

@@ -86,47 +86,6 @@ type SignalList struct {
 	Next    string   `json:"next,omitempty"`
 }
 
-// IngestRequest begins an ingest, or resumes the one with the same Source.
-type IngestRequest struct {
-	Name string `json:"name"`
-	// Meta describes the new samples. Its Samples is 0 if not yet known.
-	Meta signal.Meta `json:"meta"`
-	// Source is a fingerprint of the input, of at most 128 bytes. It makes the
-	// request safe to repeat. For a pipe, draw one at random.
-	Source string `json:"source"`
-	Append bool   `json:"append,omitempty"`
-	Distribution
-}
-
-// Ingest tells a client what to send. Batch i is samples [i*BatchSamples,
-// (i+1)*BatchSamples) of the source's every stream; only the last is shorter.
-type Ingest struct {
-	signal.Ref
-	BatchSamples int64 `json:"batch_samples"`
-	// Saved lists the batches already acknowledged, in order.
-	Saved []int64 `json:"saved"`
-	// Closed says that this source has been ingested whole: nothing is left to do.
-	Closed bool `json:"closed"`
-	// Route[i % len(Route)] is the best node for batch i. Any node accepts it.
-	Route []int `json:"route"`
-}
-
-// Batch goes before a batch's samples, which are one row for each stream in the
-// recorded coding: Streams * Coding.Bytes(Samples) bytes. It is safe to resend.
-type Batch struct {
-	signal.Ref
-	Index   int64 `json:"index"`
-	Samples int64 `json:"samples"` // in each stream
-	// Gaps count from the start of the source, and lie within the batch.
-	Gaps []signal.Gap `json:"gaps,omitempty"`
-}
-
-// CloseIngest makes the version. It is safe to repeat.
-type CloseIngest struct {
-	signal.Ref
-	Samples int64 `json:"samples"` // sent, in each stream
-}
-
 // Check is the outcome of reading both copies of every row from disk.
 type Check struct {
 	signal.Ref
@@ -156,38 +115,4 @@ type RedistributeRequest struct {
 type Redistributed struct {
 	SignalInfo
 	MovedBytes int64 `json:"moved_bytes"`
-}
-
-// StorageHealth says what has fewer than two copies within reach.
-type StorageHealth struct {
-	AtRisk []AtRisk `json:"at_risk"`
-	// Partial says that there were too many versions to look at them all.
-	Partial bool `json:"partial,omitempty"`
-	// Auditing lists nodes whose files are being compared with the catalog.
-	Auditing       []int `json:"auditing,omitempty"`
-	FailedSegments []int `json:"failed_segments,omitempty"`
-	FullSegments   []int `json:"full_segments,omitempty"`
-	// Reconciling is set from a restore of the catalog until it has been
-	// compared with the segments. No file is deleted meanwhile.
-	Reconciling bool `json:"reconciling,omitempty"`
-}
-
-// AtRisk counts a version's rows that lack copies.
-type AtRisk struct {
-	signal.Ref
-	SingleRows      int64 `json:"rows_with_one_copy"`
-	UnavailableRows int64 `json:"rows_unavailable"`
-	Nodes           []int `json:"nodes"` // where the missing copies should be
-}
-
-// SegmentStatus is the state of one segment's disk.
-type SegmentStatus struct {
-	Segment   int    `json:"segment"`
-	Node      int    `json:"node"`
-	Files     int    `json:"files"`
-	Bytes     int64  `json:"bytes"`
-	FreeBytes int64  `json:"free_bytes"`
-	Queue     int    `json:"queue"` // reads and writes under way or waiting
-	Full      bool   `json:"full,omitempty"`
-	Failure   string `json:"failure,omitempty"`
 }

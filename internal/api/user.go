@@ -46,3 +46,12 @@ func CheckUserName(name string) error {
 	}
 	return nil
 }
+
+// Caller is an authenticated user.
+type Caller struct {
+	Name  string `json:"name"`
+	Admin bool   `json:"admin"`
+}
+
+// Owns reports whether the caller may drop, replace or cancel what owner made.
+func (c Caller) Owns(owner string) bool { return c.Admin || c.Name == owner }

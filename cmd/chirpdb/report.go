@@ -1,0 +1,64 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+)
+
+// report prints v if --json was given. Otherwise it calls text, whose
+// tab-separated columns are aligned.
+func report(v any, text func(w io.Writer)) error {
+	if global.json {
+		out := json.NewEncoder(os.Stdout)
+		out.SetIndent("", "  ")
+		out.SetEscapeHTML(false)
+		return out.Encode(v)
+	}
+	out := bufio.NewWriter(os.Stdout)
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	text(w)
+	return cmp.Or(w.Flush(), out.Flush())
+}
+
+func sizeText(n int64) string { return humanize.IBytes(uint64(n)) }
+
+func timeText(t time.Time) string { return t.UTC().Format(time.RFC3339) }
+
+func shapeText(m client.Meta) string {
+	return fmt.Sprintf("%d samples x %d chan x %d pol", m.Samples, m.NChan, m.NPol)
+}
+
+func gapsText(s client.SignalInfo) string {
+	if s.GapSamples == 0 {
+		return "none"
+	}
+	percent := 100 * float64(s.GapSamples) / float64(s.Samples) / float64(s.Streams())
+	return fmt.Sprintf("%d samples over all streams (%.3g%%) were lost by the recorder, and read as zero", s.GapSamples, percent)
+}
+
+func spreadText(segments []api.SegmentRows) string {
+	const fewSegments = 8
+	nodes := map[int]bool{}
+	var numbers []string
+	for _, s := range segments {
+		nodes[s.Node] = true
+		numbers = append(numbers, fmt.Sprint(s.Segment))
+	}
+	text := fmt.Sprintf("on %d segments of %d nodes", len(segments), len(nodes))
+	if len(segments) > 0 && len(segments) <= fewSegments {
+		text += ": " + strings.Join(numbers, ", ")
+	}
+	return text
+}
