@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"log/slog"
 	"maps"
 	"slices"
@@ -53,7 +52,7 @@ func (a *auditor) step(ctx context.Context) error {
 	if len(a.workers(a.roster())) < copies {
 		return nil // there is nowhere to put a copy
 	}
-	return errors.Join(a.audit(ctx), a.each(ctx, hurtPrefix, "", a.retry))
+	return errors.Join(a.audit(ctx), a.eachKey(ctx, hurtPrefix, "", a.retry))
 }
 
 // audit mends every version with a copy on a node that asked, or is in new trouble.
@@ -133,28 +132,6 @@ func (a *auditor) auditNodes(ctx context.Context, nodes []int) error {
 // what a walk of the versions misses has been checked by its own writer.
 func (s *Store) newEpoch(ctx context.Context) error {
 	return s.commit(ctx, nil, catalog.Put(epochKey, nil))
-}
-
-// versions yields every version, dropped or not. It reads page by page at the
-// latest revision, since a walk may outlast the catalog's history.
-func (s *Store) versions(ctx context.Context) iter.Seq2[*version, error] {
-	return func(yield func(*version, error) bool) {
-		for page := (catalog.ListOptions{Limit: 4 * maxPage}); ; {
-			entries, _, err := s.catalog.List(ctx, versionPrefix, page)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for _, e := range entries {
-				if page.After = e.Key; !yield(decodeVersion(e)) {
-					return
-				}
-			}
-			if len(entries) < page.Limit {
-				return
-			}
-		}
-	}
 }
 
 // delegate has the next node in turn mend a version.

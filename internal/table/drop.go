@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -147,17 +148,16 @@ func (t *dropping) add(ctx context.Context, s *Store, caller api.Caller, doomed 
 	return nil
 }
 
-// previous returns the newest version before ref that has not been dropped, or 0.
-func (s *Store) previous(ctx context.Context, ref signal.Ref) (int64, error) {
-	for e, err := range s.catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{After: refKey(versionPrefix, ref), Descending: true}) {
-		if err != nil {
-			return 0, err
-		}
-		if v, err := decodeVersion(e); err != nil {
-			return 0, err
-		} else if !v.Dropped {
-			return v.Version, nil
-		}
+// CanDrop returns what Drop would now remove, or its error.
+func (s *Store) CanDrop(ctx context.Context, caller api.Caller, text string) (Doomed, error) {
+	ref, err := signal.ParseRef(text)
+	if err != nil {
+		return Doomed{}, err
 	}
-	return 0, nil
+	last, err := s.Describe(ctx, ref)
+	if err != nil {
+		return Doomed{}, err
+	}
+	h, _, err := s.head(ctx, ref.Name)
+	return Doomed{ref, last.Version}, cmp.Or(err, mustOwn(caller, h.Owner, ref.Name))
 }

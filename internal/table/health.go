@@ -53,22 +53,11 @@ func (s *Store) Health(ctx context.Context) (api.StorageHealth, error) {
 	for _, e := range hurt {
 		refs = append(refs, refIn(e.Key))
 	}
-	if len(doubtful) > 0 {
-		walked := 0
-		for v, err := range s.versions(ctx) {
-			if err != nil {
-				return health, err
-			}
-			if walked++; walked > maxWalked || len(refs) > maxAssessed {
-				health.Partial = true
-				break
-			}
-			if !v.Dropped && slices.ContainsFunc(doubtful, v.mayUse) && !slices.Contains(refs, v.Ref()) {
-				refs = append(refs, v.Ref())
-			}
-		}
+	refs, partial, err := s.addVersionsOn(ctx, refs, doubtful)
+	if err != nil {
+		return health, err
 	}
-	health.Partial = health.Partial || len(refs) > maxAssessed
+	health.Partial = partial || len(refs) > maxAssessed
 	risks := make([]api.AtRisk, min(len(refs), maxAssessed))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readWidth)
@@ -78,9 +67,30 @@ func (s *Store) Health(ctx context.Context) (api.StorageHealth, error) {
 			return err
 		})
 	}
-	err := group.Wait()
+	err = group.Wait()
 	health.AtRisk = append(health.AtRisk, slices.DeleteFunc(risks, func(r api.AtRisk) bool { return len(r.Nodes) == 0 })...)
 	return health, err
+}
+
+// addVersionsOn adds to refs the versions that may have a copy on some nodes.
+// Partial says that it stopped at one of a report's limits.
+func (s *Store) addVersionsOn(ctx context.Context, refs []signal.Ref, nodes []int) (_ []signal.Ref, partial bool, _ error) {
+	if len(nodes) == 0 {
+		return refs, false, nil
+	}
+	walked := 0
+	for v, err := range s.versions(ctx) {
+		if err != nil {
+			return nil, false, err
+		}
+		if walked++; walked > maxWalked || len(refs) > maxAssessed {
+			return refs, true, nil
+		}
+		if !v.Dropped && slices.ContainsFunc(nodes, v.mayUse) && !slices.Contains(refs, v.Ref()) {
+			refs = append(refs, v.Ref())
+		}
+	}
+	return refs, false, nil
 }
 
 // riskOf surveys a version. Its rows are only as safe as its manifest.
@@ -117,36 +127,4 @@ func (s *Store) riskOf(ctx context.Context, ref signal.Ref) (api.AtRisk, error) 
 		risk.SingleRows, risk.Nodes = l.Rows, ofManifest.Nodes
 	}
 	return risk, nil
-}
-
-// Drained reports whether no version has a copy on a node that is draining, so
-// that it can be removed without anything being left with one copy.
-func (s *Store) Drained(ctx context.Context, node int) (bool, error) {
-	// The first walk spares commits in flight a new epoch at every poll.
-	if vacant, err := s.vacant(ctx, node); !vacant {
-		return false, err
-	}
-	if err := s.newEpoch(ctx); err != nil {
-		return false, err
-	}
-	return s.vacant(ctx, node)
-}
-
-func (s *Store) vacant(ctx context.Context, node int) (bool, error) {
-	for v, err := range s.versions(ctx) {
-		if err == nil && !v.mayUse(node) {
-			continue
-		}
-		if err != nil || !v.Open {
-			return false, err
-		}
-		l, err := s.load(ctx, segment.Background, v.Ref())
-		if errors.Is(err, errs.NotFound) {
-			continue
-		}
-		if err != nil || slices.ContainsFunc(l.files(), func(p Piece) bool { return onNode(p.Copies, node) }) {
-			return false, err
-		}
-	}
-	return true, nil
 }

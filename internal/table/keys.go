@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
@@ -70,28 +68,3 @@ func sweepNotice(owners []uint64) catalog.Op { return notice(unusedPrefix, owner
 func notice(prefix string, owners []uint64) catalog.Op {
 	return catalog.PutJSON(timeKey(prefix, time.Now())+strconv.FormatUint(rand.Uint64(), 16), owners)
 }
-
-func ownerID(owner string) uint64 { return xxh3.HashString(owner) }
-
-// writer is the value of a live key.
-type writer struct {
-	// Until is when the janitor may release the writer. Zero means never.
-	Until time.Time `json:"until,omitzero"`
-}
-
-// Register makes owner a writer, whose files are kept until it is released. It
-// must be committed before the first file is written, and never a second time.
-func Register(owner string) catalog.Op { return catalog.PutJSON(liveKey(ownerID(owner)), writer{}) }
-
-// Release ends a writer. It can no longer publish, and its unpublished files go.
-func Release(owner string) catalog.Op { return catalog.Delete(liveKey(ownerID(owner))) }
-
-// Hold keeps a version readable, even if it is dropped, until Unhold. The
-// conditions fail if it has been dropped already. ref must have its number.
-func Hold(holder string, ref signal.Ref) ([]catalog.Cond, catalog.Op) {
-	conds := []catalog.Cond{catalog.Exists(refKey(versionPrefix, ref)), {Key: refKey(dropPrefix, ref)}}
-	return conds, catalog.Put(pinsOf(ref)+holder, nil)
-}
-
-// Unhold ends a Hold.
-func Unhold(holder string, ref signal.Ref) catalog.Op { return catalog.Delete(pinsOf(ref) + holder) }

@@ -119,3 +119,15 @@ func (s *Store) countOpen(ctx context.Context, signals []api.Signal) error {
 	}
 	return nil
 }
+
+// Describe returns one version as List would. Its cost does not depend on how
+// many versions the name has, and it needs no segment to be up.
+func (s *Store) Describe(ctx context.Context, asked signal.Ref) (api.Signal, error) {
+	l, err := s.find(ctx, asked, func(ref signal.Ref) (*layout, error) { return s.record(ctx, ref) })
+	if err != nil {
+		return api.Signal{}, err
+	}
+	one := []api.Signal{l.Signal}
+	err = s.countOpen(ctx, one)
+	return one[0], err
+}

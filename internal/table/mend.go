@@ -109,7 +109,7 @@ func (s *Store) mendSome(ctx context.Context, r mendRequest) (progress bool, err
 		return false, cmp.Or(err, d.unsettled)
 	}
 	pieces := slices.Clone(l.all())
-	err = s.asWriter(ctx, func(w *mover) error {
+	err = s.asMover(ctx, func(w *mover) error {
 		changed := w.borrow(ctx, l, pieces, d.at)
 		// Pieces past help must not hold up the rest.
 		for from := 0; from < len(d.orders) && len(changed) == 0; from += mendRound {

@@ -19,7 +19,8 @@ type mover struct {
 	relies []catalog.Cond
 }
 
-func (s *Store) asWriter(ctx context.Context, work func(*mover) error) (err error) {
+// asMover registers a mover for as long as work runs.
+func (s *Store) asMover(ctx context.Context, work func(*mover) error) (err error) {
 	w := &mover{store: s, owner: rand.Uint64()}
 	live := liveKey(w.owner)
 	defer s.pins.end(catalog.Delete(live)) // even if the registration's outcome is unknown
@@ -64,24 +65,10 @@ func (w *mover) commit(ctx context.Context, old *layout, next version, pieces []
 				return err
 			}
 		}
-		isChanged := make([]bool, len(pieces))
 		for k, i := range changed {
-			pieces[i], isChanged[i] = fresh[k], true
+			pieces[i] = fresh[k]
 		}
-		l := &layout{version: next, listed: pieces}
-		var ops []catalog.Op
-		if old.Open {
-			from := len(old.listed)
-			l.listed = pieces[:from:from]
-			for _, b := range old.batches {
-				to := from + len(b.pieces)
-				l.batches = append(l.batches, batch{b.index, pieces[from:to]})
-				if slices.Contains(isChanged[from:to], true) {
-					ops = append(ops, catalog.PutJSON(batchKey(l.Ref(), b.index), pieces[from:to]))
-				}
-				from = to
-			}
-		}
+		l, ops := old.rearranged(next, pieces, changed)
 		if old.Manifest.Size > 0 {
 			if err := s.writeManifest(ctx, w.owner, &l.version, l.listed); err != nil {
 				return err
@@ -92,4 +79,27 @@ func (w *mover) commit(ctx context.Context, old *layout, next version, pieces []
 			return err
 		}
 	}
+}
+
+// rearranged returns l with another record and other pieces. An open ingest's
+// are dealt back to its batches, and ops rewrite those with a changed piece.
+func (l *layout) rearranged(record version, pieces []Piece, changed []int) (next *layout, ops []catalog.Op) {
+	if !l.Open {
+		return &layout{version: record, listed: pieces}, nil
+	}
+	isChanged := make([]bool, len(pieces))
+	for _, i := range changed {
+		isChanged[i] = true
+	}
+	from := len(l.listed)
+	next = &layout{version: record, listed: pieces[:from:from]}
+	for _, b := range l.batches {
+		to := from + len(b.pieces)
+		next.batches = append(next.batches, batch{b.index, pieces[from:to]})
+		if slices.Contains(isChanged[from:to], true) {
+			ops = append(ops, catalog.PutJSON(batchKey(next.Ref(), b.index), pieces[from:to]))
+		}
+		from = to
+	}
+	return next, ops
 }

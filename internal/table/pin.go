@@ -83,3 +83,13 @@ func (s *Store) releasePins(ctx context.Context) error {
 	s.pins.ended = s.pins.ended[len(due):]
 	return nil
 }
+
+// Hold keeps a version readable, even if it is dropped, until Unhold. The
+// conditions fail if it has been dropped already. ref must have its number.
+func Hold(holder string, ref signal.Ref) ([]catalog.Cond, catalog.Op) {
+	conds := []catalog.Cond{catalog.Exists(refKey(versionPrefix, ref)), {Key: refKey(dropPrefix, ref)}}
+	return conds, catalog.Put(pinsOf(ref)+holder, nil)
+}
+
+// Unhold ends a Hold.
+func Unhold(holder string, ref signal.Ref) catalog.Op { return catalog.Delete(pinsOf(ref) + holder) }

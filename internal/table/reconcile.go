@@ -68,9 +68,8 @@ func (s *Store) reconcile(ctx context.Context, restored catalog.Entry) error {
 	return s.commit(ctx, []catalog.Cond{restored.Same()}, ops...)
 }
 
-// unknownManifests returns the records in the manifests that no version points to.
-func (s *Store) unknownManifests(ctx context.Context) ([]version, error) {
-	roster := s.roster()
+// manifestsEverywhere asks every node for its manifests, and pairs their copies.
+func (s *Store) manifestsEverywhere(ctx context.Context, roster *roster) (map[segment.Name]Piece, error) {
 	files := map[segment.Name]Piece{}
 	for node := range roster.nodes {
 		// A removal starts as a drain, which can't finish until this has.
@@ -92,6 +91,16 @@ func (s *Store) unknownManifests(ctx context.Context) ([]version, error) {
 				files[name] = other
 			}
 		}
+	}
+	return files, nil
+}
+
+// unknownManifests returns the records in the manifests that no version points to.
+func (s *Store) unknownManifests(ctx context.Context) ([]version, error) {
+	roster := s.roster()
+	files, err := s.manifestsEverywhere(ctx, roster)
+	if err != nil {
+		return nil, err
 	}
 	for v, err := range s.versions(ctx) {
 		if err != nil {

@@ -63,7 +63,7 @@ func (s *Store) move(ctx context.Context, class segment.Class, ref signal.Ref, t
 		if next.Distribution, err = s.roster().settle(next.Distribution); err != nil {
 			return err
 		}
-		return s.asWriter(ctx, func(w *mover) error {
+		return s.asMover(ctx, func(w *mover) error {
 			moved, err = w.move(ctx, class, l, next)
 			if err != nil && ctx.Err() == nil { // another move may have taken the files away
 				if e, unread := s.catalog.Get(ctx, l.same.Key); unread == nil && e.Same() != l.same {

@@ -8,13 +8,21 @@
 //
 // Any node can do anything. Work that needs doing once for the whole cluster
 // falls to an elected janitor, whose transactions are safe without the election.
+//
+// The files, by what they do:
+//
+//	what is stored  keys, version, manifest, piece; load and transact read and write the records
+//	writing         ingest, batch (a recording); write, twins, publish (a result); place, choose (where)
+//	reading         snapshot, pin, read, fetch, list, check; transfer moves one copy's bytes
+//	moving          redistribute and mend, by way of survey, recopy and mover
+//	the janitor     audit (find what to mend), reconcile (after a restore), tidy (after a drop)
+//	every node      disks, scrub, collect (delete what nothing needs); background starts them all
 package table
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -29,7 +37,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
 	"github.com/kestrel-ridge/chirpdb/internal/memory"
@@ -125,42 +132,6 @@ func (s *Store) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+clockPath, exchange.JSON(s.clockHere))
 }
 
-// Run does the node's background work until ctx ends.
-func (s *Store) Run(ctx context.Context) error {
-	var tasks sync.WaitGroup
-	tasks.Go(func() { s.every(ctx, "releasing pins", s.releasePins) })
-	tasks.Go(func() { s.every(ctx, "watching disks", (&diskWatch{Store: s, audit: true}).step) })
-	tasks.Go(func() { s.every(ctx, "reporting damage", s.reportDamage) })
-	tasks.Go(func() {
-		// Every busy node asks the catalog at each step, so on a large cluster they are rarer.
-		s.repeat(ctx, s.pace*time.Duration(catalog.Slack(len(s.members.Nodes()))), "collecting files", (&collector{Store: s}).step)
-	})
-	tasks.Go(func() { s.scrub(ctx) })
-	s.members.Lead(ctx, "table", func(ctx context.Context, _ catalog.Cond) {
-		var duties sync.WaitGroup
-		duties.Go(func() { s.every(ctx, "tidying the catalog", s.tidy) })
-		s.every(ctx, "repairing", (&auditor{Store: s}).step)
-		duties.Wait()
-	})
-	tasks.Wait()
-	return nil
-}
-
-// every runs step at each tick. An error that repeats is logged once.
-func (s *Store) every(ctx context.Context, what string, step func(context.Context) error) {
-	s.repeat(ctx, s.pace, what, step)
-}
-
-func (s *Store) repeat(ctx context.Context, gap time.Duration, what string, step func(context.Context) error) {
-	for failing := false; ctx.Err() == nil; catalog.Pause(ctx, gap) {
-		err := step(ctx)
-		if err != nil && !failing && ctx.Err() == nil {
-			slog.Warn("background work failed and will be retried", "node", s.self, "work", what, "error", err)
-		}
-		failing = err != nil
-	}
-}
-
 // Segments returns the state of this node's disks, in order.
 func (s *Store) Segments() []api.SegmentStatus {
 	var all []api.SegmentStatus
@@ -184,58 +155,4 @@ func withBuffer(ctx context.Context, room *semaphore.Weighted, size int64, use f
 	buffer := memory.Get(int(size))
 	defer buffer.Release()
 	return use(buffer.Bytes)
-}
-
-// errRaced says that a transaction lost a race, and is worth planning again.
-var errRaced = errs.Conflict.Errorf("the signal kept changing: try again")
-
-// commit is a catalog transaction whose failed conditions are errRaced.
-func (s *Store) commit(ctx context.Context, conds []catalog.Cond, ops ...catalog.Op) error {
-	_, err := s.catalog.Commit(ctx, conds, ops...)
-	if errors.Is(err, errs.Conflict) {
-		return errRaced
-	}
-	return err
-}
-
-// untilSettled repeats try while it loses races.
-func untilSettled(ctx context.Context, try func() error) error {
-	const leastTries = 100 // and for at least a minute, since somebody is winning each race
-	for i, start := 0, time.Now(); ; i++ {
-		if err := try(); !errors.Is(err, errRaced) || i >= leastTries && time.Since(start) > time.Minute {
-			return err
-		}
-		if !catalog.Pause(ctx, rand.N(time.Millisecond<<min(i, 7))) {
-			return ctx.Err()
-		}
-	}
-}
-
-// inbox is a set that one goroutine empties from time to time.
-type inbox[T comparable] struct {
-	mu    sync.Mutex
-	items map[T]struct{}
-}
-
-func (b *inbox[T]) add(item T) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.items == nil {
-		b.items = map[T]struct{}{}
-	}
-	b.items[item] = struct{}{}
-}
-
-// take removes and returns up to n items.
-func (b *inbox[T]) take(n int) (items []T) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for item := range b.items {
-		if len(items) == n {
-			break
-		}
-		items = append(items, item)
-		delete(b.items, item)
-	}
-	return items
 }

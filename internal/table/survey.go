@@ -28,6 +28,10 @@ const (
 
 func (c condition) readable() bool { return c <= leaving }
 
+func (c condition) String() string {
+	return [...]string{"sound", "leaving", "out of reach", "lost or damaged"}[c]
+}
+
 // depth is how hard a survey looks.
 type depth int
 
@@ -68,20 +72,7 @@ func (s *Store) survey(ctx context.Context, pieces []Piece, d depth, ask func(no
 	for i, p := range pieces {
 		found[i] = make([]condition, len(p.Copies))
 		for j, c := range p.Copies {
-			switch {
-			case s.lost(roster, c.Node):
-				found[i][j] = gone
-				continue
-			case roster.failed[c.Segment] && d == byName:
-				found[i][j] = gone
-				continue
-			case !roster.isLive(c.Node) && s.peers.Suspect(c.Node):
-				found[i][j] = away
-				continue
-			case roster.is(c.Node, member.Draining):
-				found[i][j] = leaving
-			}
-			if !ask(c.Node) {
+			if found[i][j] = s.presume(roster, c, d); !found[i][j].readable() || !ask(c.Node) {
 				continue
 			}
 			if questions[c.Node] == nil {
@@ -110,6 +101,19 @@ func (s *Store) survey(ctx context.Context, pieces []Piece, d depth, ask func(no
 	}
 	calls.Wait()
 	return found, ctx.Err()
+}
+
+// presume returns the best condition that a copy can be in, by the roster alone.
+func (s *Store) presume(r *roster, c Copy, d depth) condition {
+	switch {
+	case s.lost(r, c.Node), r.failed[c.Segment] && d == byName:
+		return gone
+	case !r.isLive(c.Node) && s.peers.Suspect(c.Node):
+		return away
+	case r.is(c.Node, member.Draining):
+		return leaving
+	}
+	return sound
 }
 
 func everyNode(int) bool { return true }
@@ -149,10 +153,6 @@ func (s *Store) inspectHere(ctx context.Context, in inspection) ([]bool, error) 
 		}
 	}
 	return whole, group.Wait()
-}
-
-func (c condition) String() string {
-	return [...]string{"sound", "leaving", "out of reach", "lost or damaged"}[c]
 }
 
 // assess counts the rows that a survey found short of copies.

@@ -16,38 +16,32 @@ import (
 func (s *Store) tidy(ctx context.Context) error {
 	now := s.clock()
 	return errors.Join(
-		s.each(ctx, expiryPrefix, timeKey(expiryPrefix, now), s.expire),
-		s.each(ctx, dropPrefix, "", s.purge),
+		s.eachKey(ctx, expiryPrefix, timeKey(expiryPrefix, now), s.expire),
+		s.eachKey(ctx, dropPrefix, "", s.purge),
 		s.announce(ctx),
-		s.each(ctx, livePrefix, "", s.releaseIdle),
-		s.each(ctx, sweepPrefix, timeKey(sweepPrefix, now.Add(-termPaces*s.pace)), func(ctx context.Context, e catalog.Entry) error {
+		s.eachKey(ctx, livePrefix, "", s.releaseIdle),
+		s.eachKey(ctx, sweepPrefix, timeKey(sweepPrefix, now.Add(-termPaces*s.pace)), func(ctx context.Context, e catalog.Entry) error {
 			return s.commit(ctx, nil, catalog.Delete(e.Key))
 		}))
 }
 
-// each calls do, several at a time, for the keys under a prefix that sort before
+// eachKey calls do, several at a time, for the keys under a prefix that sort before
 // end, if that is given. A race that do loses is left for the next round.
-func (s *Store) each(ctx context.Context, prefix, end string, do func(context.Context, catalog.Entry) error) error {
+func (s *Store) eachKey(ctx context.Context, prefix, end string, do func(context.Context, catalog.Entry) error) error {
 	var group errgroup.Group
 	group.SetLimit(8)
-	for page := (catalog.ListOptions{Limit: 16}); ; page.Limit = maxPage {
-		entries, _, err := s.catalog.List(ctx, prefix, page)
-		for _, e := range entries {
-			if end != "" && e.Key >= end {
-				return group.Wait()
-			}
-			page.After = e.Key
-			group.Go(func() error {
-				if err := do(ctx, e); !errors.Is(err, errRaced) {
-					return err
-				}
-				return nil
-			})
-		}
-		if err != nil || len(entries) < page.Limit {
+	for e, err := range s.walk(ctx, prefix, 16, maxPage) { // in most rounds the first key is not yet due
+		if err != nil || end != "" && e.Key >= end {
 			return errors.Join(err, group.Wait())
 		}
+		group.Go(func() error {
+			if err := do(ctx, e); !errors.Is(err, errRaced) {
+				return err
+			}
+			return nil
+		})
 	}
+	return group.Wait()
 }
 
 func (s *Store) expire(ctx context.Context, e catalog.Entry) error {
