@@ -137,7 +137,7 @@ func (r *run) shun(node int) {
 	r.drop(node, errors.New("the others were all waiting for its tiles"))
 }
 
-// avoided lists the nodes that should not be given copies of result rows.
+// avoided lists the nodes that should not be asked for rows, or given copies of them.
 func (r *run) avoided() []int {
-	return slices.AppendSeq(slices.Clone(r.choice.SlowDisks), maps.Keys(r.dropped))
+	return slices.AppendSeq(slices.Concat(r.choice.SlowDisks, r.schedule.Slow()), maps.Keys(r.dropped))
 }

@@ -40,13 +40,13 @@ type appointment struct {
 // driver takes one job to its end, under one epoch.
 type driver struct {
 	*Service
-	id         string
-	epoch      int
-	cancel     context.CancelFunc
-	done       chan struct{}
-	resigned   error // why another node should drive; set before done is closed
-	complaints chan worker.Complaint
-	books      books
+	id       string
+	epoch    int
+	cancel   context.CancelFunc
+	done     chan struct{}
+	resigned error           // why another node should drive; set before done is closed
+	advice   chan func(*run) // from workers
+	books    books
 
 	// The rest belongs to the driver's goroutine.
 	record  *record
@@ -82,7 +82,7 @@ func (s *Service) driverFor(r *record) *driver {
 	ctx, cancel := context.WithCancel(s.life)
 	d := &driver{
 		Service: s, id: r.ID, epoch: r.Epoch, record: r, resumed: r.Epoch > 1 || time.Since(r.Started) > fenceEvery,
-		cancel: cancel, done: make(chan struct{}), complaints: make(chan worker.Complaint, 256),
+		cancel: cancel, done: make(chan struct{}), advice: make(chan func(*run), 1024),
 	}
 	d.books.open(r.Job)
 	s.mu.drivers[r.ID] = d
@@ -110,16 +110,6 @@ func (s *Service) driverOf(id string) *driver {
 func (s *Service) stop(_ context.Context, id string) (any, error) {
 	if d := s.driverOf(id); d != nil {
 		d.cancel()
-	}
-	return nil, nil
-}
-
-func (s *Service) complain(_ context.Context, c worker.Complaint) (any, error) {
-	if d := s.driverOf(c.Job); d != nil {
-		select {
-		case d.complaints <- c:
-		default:
-		}
 	}
 	return nil, nil
 }

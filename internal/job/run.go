@@ -18,7 +18,7 @@ import (
 const (
 	// lookEvery is how often the schedule is asked for spare attempts when
 	// nothing else happens.
-	lookEvery = 25 * time.Millisecond
+	lookEvery = 10 * time.Millisecond
 	// maxFailures is how many nodes may fail at one task before the run stops.
 	maxFailures = 3
 )
@@ -57,7 +57,8 @@ func (d *driver) runTasks(ctx context.Context, program flow.Program) ([][]*worke
 	near := map[flow.Task][]int{}
 	r.schedule = schedule.New(schedule.Graph{
 		Stages: r.stages, Needs: program.Needs, Deal: d.record.Plan.Placement == plan.Naive,
-		Advice: func(stage int) schedule.Advice { return r.choice.Stages[stage].Advice },
+		Sources: len(holders(pieces(d.problem))),
+		Advice:  func(stage int) schedule.Advice { return r.choice.Stages[stage].Advice },
 		Near: func(task flow.Task) []int {
 			if _, known := near[task]; !known {
 				near[task] = r.near(task)
@@ -90,10 +91,8 @@ func (r *run) await(timer <-chan time.Time) error {
 	select {
 	case event := <-r.events:
 		return event()
-	case c := <-r.complaints:
-		if r.schedule.Complain(c.Node, c.Holder) {
-			r.shun(c.Holder)
-		}
+	case heed := <-r.advice:
+		heed(r)
 	case <-timer:
 	case <-r.ctx.Done():
 	}
@@ -123,7 +122,7 @@ func (r *run) near(task flow.Task) []int {
 }
 
 func (r *run) launch(a *schedule.Attempt) {
-	order := worker.Order{Run: r.record.run(), Epoch: r.epoch, Task: a.Task, Spare: a.Spare, Avoid: r.avoided()}
+	order := worker.Order{Run: r.record.run(), Epoch: r.epoch, Task: a.Task, Spare: a.Spare, Away: a.Away, Avoid: r.avoided()}
 	for _, need := range r.program.Needs(a.Task) {
 		holders := make([]int, need.To-need.From)
 		for i := range holders {

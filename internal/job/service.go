@@ -91,6 +91,7 @@ func (s *Service) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+startPath, exchange.JSON(s.awaitStart))
 	mux.Handle("POST "+stopPath, exchange.JSON(s.stop))
 	mux.Handle("POST "+worker.ComplainPath, exchange.JSON(s.complain))
+	mux.Handle("POST "+worker.ArrivedPath, exchange.JSON(s.arrived))
 }
 
 // Run does the background work until ctx ends.

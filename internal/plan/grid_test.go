@@ -71,9 +71,9 @@ func (g gridCase) run(t *testing.T) (c Choice, took, bestForced float64) {
 	return c, took, bestForced
 }
 
-// knownLoss is a case in which the planner stays, and loses 15% to a spread
-// whose idle nodes run second attempts. The model does not credit those.
-const knownLoss = "2^26 | paired float32 folded | blocks | holders hogged"
+// knownLoss is a case in which the planner leaves out hogged holders, and loses 13%
+// to a spread in which the scheduler gives them only what they can do.
+const knownLoss = "2^26 | paired 8-bit | blocks | holders hogged"
 
 func TestChoicesHoldUpInSimulation(t *testing.T) {
 	cases := grid(16, 26)

@@ -139,6 +139,8 @@ func (s *sim) task(a *schedule.Attempt) *simTask {
 			from, bytes := p.Nodes[(first+k)/3%2], part(st.ReadBytes)/float64(len(pieces))
 			if slices.Contains(p.Nodes[:], node) {
 				from = node
+			} else if i := slices.IndexFunc(p.Nodes[:], func(n int) bool { return slices.Contains(s.schedule.Slow(), n) }); i >= 0 {
+				from = p.Nodes[1-i]
 			} else if a, b := s.backlog(p.Nodes[0]), s.backlog(p.Nodes[1]); a > 2*b {
 				from = p.Nodes[1]
 			} else if b > 2*a {
@@ -224,6 +226,7 @@ func (s *sim) stage(k int) {
 			s.queues[r] = left
 		}
 		for _, t := range ready {
+			s.schedule.Arrived(t.attempt.Task, t.attempt.Node, clock()-t.attempt.Start, clock())
 			if s.advance(t) {
 				continue
 			}

@@ -9,12 +9,12 @@ func (s *Schedule) Drop(node int) (stopped []*Attempt) {
 	if w == nil {
 		return nil
 	}
-	for a := range w.running {
+	stopped = slices.Clone(w.running)
+	for _, a := range stopped {
 		s.end(a)
-		stopped = append(stopped, a)
 	}
 	delete(s.workers, node)
-	s.order = slices.DeleteFunc(s.order, func(n int) bool { return n == node })
+	s.order = slices.DeleteFunc(s.order, func(other *worker) bool { return other == w })
 	for _, other := range s.workers {
 		if other.accuses == node {
 			other.accuses = Nobody
@@ -61,16 +61,14 @@ func (s *Schedule) StandDown(node int) {
 	if w := s.workers[node]; w != nil {
 		w.accuses = node
 	}
-	if s.round != nil {
-		s.round.queues = nil
-	}
+	s.requeue()
 }
 
 func (w *worker) takesTasks() bool { return w.chosen && w.accuses == Nobody }
 
 // Stuck reports whether no worker will take a task.
 func (s *Schedule) Stuck() bool {
-	return !slices.ContainsFunc(s.order, func(node int) bool { return s.workers[node].takesTasks() })
+	return !slices.ContainsFunc(s.order, (*worker).takesTasks)
 }
 
 // Complain records that a worker is waiting on one holder far longer than on

@@ -8,127 +8,172 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 )
 
-// round is the open stage: who should get which task, and how fast each goes.
+const (
+	// sweepShare spreads the cost of looking at every node over many events: it is
+	// done once in as many as there are attempts running, over this.
+	sweepShare = 32
+	// idleFactor is how many times later than the others a node must be with a
+	// task, before its cores are better left idle.
+	idleFactor = 1.3
+)
+
+// round is the open stage.
 type round struct {
 	stage int
-	// queues holds the idle tasks near each node, and under Nobody those near
-	// none. A task may be in two, so entries are checked as they are taken. It is
-	// nil when it must be rebuilt.
-	queues map[int][]int
-	// These are rebuilt with queues. Backlogs hold the tasks that may be stolen.
-	advice   Advice
-	slots    int              // of the nodes that take tasks; never 0
-	backlogs map[int]*backlog // by node
-	claims   map[int]claim    // by idle task
+	// queued is false when the workers' queues and backlogs must be made again.
+	queued bool
+	advice Advice
 
-	took       []time.Duration // sorted
-	pace       map[int]time.Duration
-	declined   map[int]bool // refused a spare attempt
+	work, moves mean
+	// rate is the tasks a second of all the nodes that take them, at the last sweep.
+	rate       float64
+	slow       []int
+	unswept    int // events since then
 	complaints map[int]map[int]bool
 	turn       int
 }
 
-// Offer starts tasks on the workers that have room, one each in turn.
+// Offer starts tasks on the workers that have room. Call it after every few
+// events, and every so often when there are none.
 func (s *Schedule) Offer(now time.Duration) (started []*Attempt) {
+	s.now = now
 	stage := s.Stage()
 	if stage == len(s.tasks) {
 		return nil
 	}
 	if s.round == nil || s.round.stage != stage {
-		s.round = &round{
-			stage: stage, pace: map[int]time.Duration{},
-			declined: map[int]bool{}, complaints: map[int]map[int]bool{},
+		s.retime(s.round)
+		s.round = &round{stage: stage, complaints: map[int]map[int]bool{}}
+		for _, w := range s.order {
+			w.declined = false
 		}
 	}
-	r := s.round
-	if r.queues == nil {
-		s.fillQueues(r)
+	r, changed := s.round, s.changed
+	s.changed = nil
+	if r.unswept += len(changed); r.queued && len(changed) > 0 && r.unswept*sweepShare < s.running {
+		return s.serve(changed, nil, s.wants)
 	}
-	r.turn++
-	var free []int
+	if !r.queued {
+		s.fillQueues()
+	}
+	r.turn, r.unswept = r.turn+1, 0
+	s.survey()
+	started = s.serve(s.quickestFirst(), s.victims(), s.wants)
+	if s.running == 0 { // each node has left the tasks to the others
+		started = s.serve(s.quickestFirst(), nil, (*worker).hasRoom)
+	}
+	return append(started, s.offerSpares()...)
+}
+
+// quickestFirst returns the workers with room, by how soon they would end another task.
+func (s *Schedule) quickestFirst() (free []*worker) {
 	for i := range s.order {
-		if node := s.order[(i+r.turn)%len(s.order)]; s.hasRoom(node) && !s.lags(r, node, now) {
-			free = append(free, node)
+		if w := s.order[(i+s.round.turn)%len(s.order)]; w.hasRoom() {
+			free, w.rank = append(free, w), s.next(w)
 		}
 	}
-	// In each turn, every node takes what is near it before any takes another's.
+	slices.SortStableFunc(free, func(a, b *worker) int { return cmp.Compare(a.rank, b.rank) })
+	return free
+}
+
+// serve gives the willing of some workers one task each in turn. In each turn,
+// every node takes what is near it before any takes another's.
+func (s *Schedule) serve(free []*worker, all victims, willing func(*worker) bool) (started []*Attempt) {
 	for len(free) > 0 {
-		var served, unserved []int
-		offer := func(a *Attempt) {
-			if started = append(started, a); s.hasRoom(a.Node) && !s.lags(r, a.Node, now) {
-				served = append(served, a.Node)
-			}
-		}
-		for _, node := range free {
-			if index, ok := s.takeFrom(r, node, node); ok {
-				offer(s.start(flow.Task{Stage: stage, Index: index}, node, now))
-			} else if s.workers[node].takesTasks() {
-				unserved = append(unserved, node)
-			}
-		}
-		victim, wait, known := Nobody, 0.0, false
-		for _, node := range unserved {
-			if index, ok := s.takeFrom(r, Nobody, node); ok {
-				offer(s.start(flow.Task{Stage: stage, Index: index}, node, now))
+		var served, unserved []*worker
+		for _, w := range free {
+			if s.workers[w.node] != w || !willing(w) {
 				continue
 			}
-			if !known {
-				victim, wait = s.victim(r, now)
-				known = true
+			if t, ok := s.takeFrom(w, w); ok {
+				started, served = append(started, s.start(t, w, nil)), append(served, w)
+			} else if w.takesTasks() {
+				unserved = append(unserved, w)
 			}
-			// The thief's own tasks share its link too.
-			if victim != Nobody && float64(len(s.workers[node].running)+1)*float64(r.advice.Move) <= wait {
-				if a := s.steal(r, victim, node, now); a != nil {
-					offer(a)
-					known = false
-				}
+		}
+		for i := 0; i < len(all) && len(served) > 0; i++ {
+			all[i].gain = s.gain(all[i].worker)
+		}
+		for _, w := range unserved {
+			if !willing(w) {
+				continue
+			}
+			a := s.takeHomeless(w)
+			if a == nil {
+				a = s.steal(all, w)
+			}
+			if a != nil {
+				started, served = append(started, a), append(served, w)
 			}
 		}
 		free = served
 	}
-	return append(started, s.offerSpares(r, now)...)
+	return started
 }
 
-func (s *Schedule) hasRoom(node int) bool {
-	w := s.workers[node]
-	return len(w.running) < w.slots && w.accuses == Nobody
+// wants reports whether a node has room for a task, and would end it no later
+// than the others would end the stage. A slow node so takes fewer tasks at once
+// as the end nears, and at last none.
+func (s *Schedule) wants(w *worker) bool {
+	if !w.hasRoom() || s.graph.Deal {
+		return w.hasRoom()
+	}
+	r := s.round
+	// Its own tasks can leave only as fast as its link takes them.
+	end := max(float64(s.wanted[r.stage])/r.rate, float64(w.work.width)*r.usual()) + w.own*s.move(w)
+	if len(w.running) < w.work.width {
+		return s.graph.Stages[r.stage].AtData || s.next(w) <= idleFactor*(end+r.usual())
+	}
+	return s.next(w) <= end+r.usual()
 }
 
-// takeFrom returns the first idle task of a queue that a node may run.
-func (s *Schedule) takeFrom(r *round, queue, node int) (index int, ok bool) {
-	tasks, passed := r.queues[queue], []int(nil)
-	for i, index := range tasks {
-		switch t := (flow.Task{Stage: r.stage, Index: index}); {
-		case !s.idle(t):
-		case !s.barred(t, node):
-			r.queues[queue] = tasks[i+1-len(passed):]
-			copy(r.queues[queue], passed)
-			return index, true
-		case queue == Nobody:
-			passed = append(passed, index)
-		default: // its own node never will
-			r.queues[Nobody] = append(r.queues[Nobody], index)
+// takeHomeless starts a task that is near no node.
+func (s *Schedule) takeHomeless(w *worker) *Attempt {
+	var lender *worker
+	if s.graph.Sources > 0 && s.graph.Stages[s.round.stage].ReadBytes > 0 {
+		if lender = &s.anywhere; !s.mayLend(lender) {
+			return nil
 		}
 	}
-	r.queues[queue] = passed
-	return 0, false
+	if t, ok := s.takeFrom(&s.anywhere, w); ok {
+		return s.start(t, w, lender)
+	}
+	return nil
 }
 
-func (s *Schedule) fillQueues(r *round) {
-	r.queues, r.backlogs, r.claims = map[int][]int{}, map[int]*backlog{}, map[int]claim{}
-	if s.graph.Advice != nil {
+// takeFrom returns the first idle task of one worker's queue that another may run.
+func (s *Schedule) takeFrom(owner, w *worker) (t flow.Task, ok bool) {
+	tasks, passed := owner.queue, []int(nil)
+	for i, index := range tasks {
+		switch t = (flow.Task{Stage: s.round.stage, Index: index}); {
+		case !s.idle(t):
+		case !s.barred(t, w.node):
+			owner.queue = tasks[i+1-len(passed):]
+			copy(owner.queue, passed)
+			return t, true
+		case owner == &s.anywhere:
+			passed = append(passed, index)
+		default: // its own node never will
+			s.anywhere.queue = append(s.anywhere.queue, index)
+		}
+	}
+	owner.queue = passed
+	return t, false
+}
+
+func (s *Schedule) fillQueues() {
+	r := s.round
+	if r.queued = true; s.graph.Advice != nil {
 		r.advice = s.graph.Advice(r.stage)
 	}
-	atData := s.graph.Stages[r.stage].AtData
-	chosen := slices.DeleteFunc(slices.Clone(s.order), func(node int) bool { return !s.workers[node].takesTasks() })
-	r.slots = 1
-	for _, node := range chosen {
-		r.slots += s.workers[node].slots
+	for _, w := range append(s.order, &s.anywhere) {
+		w.queue, w.backlog, w.own = nil, nil, 0
 	}
-	second := map[int][]int{}
+	chosen := slices.DeleteFunc(slices.Clone(s.order), func(w *worker) bool { return !w.takesTasks() })
+	second := map[*worker][]int{}
 	for index := range s.tasks[r.stage] {
 		t := flow.Task{Stage: r.stage, Index: index}
-		if !s.idle(t) {
+		if s.task(t).claims = nil; !s.idle(t) {
 			continue
 		}
 		near := s.near(t)
@@ -136,43 +181,43 @@ func (s *Schedule) fillQueues(r *round) {
 		case s.graph.Deal && len(near) > 0:
 			near = near[:1]
 		case s.graph.Deal && len(chosen) > 0:
-			near = []int{chosen[index%len(chosen)]}
+			near = []*worker{chosen[index%len(chosen)]}
 		case len(near) == 0:
-			near = []int{Nobody}
-		case !atData:
-			c := claim{cmp.Or(r.backlogs[near[0]], &backlog{}), 1 / float64(len(near))}
-			c.tasks, c.own = append(c.tasks, index), c.own+c.weight
-			r.backlogs[near[0]], r.claims[index] = c.backlog, c
+			near = []*worker{&s.anywhere}
+		case !s.graph.Stages[r.stage].AtData:
+			s.claim(t, near)
 		}
-		r.queues[near[0]] = append(r.queues[near[0]], index)
-		for _, node := range near[1:] {
-			second[node] = append(second[node], index)
+		near[0].queue = append(near[0].queue, index)
+		for _, w := range near[1:] {
+			second[w] = append(second[w], index)
 		}
 	}
 	// A node helps another from the far end of that one's queue.
-	for node, indexes := range second {
+	for w, indexes := range second {
 		slices.Reverse(indexes)
-		r.queues[node] = append(r.queues[node], indexes...)
+		w.queue = append(w.queue, indexes...)
 	}
 }
 
 // near returns the workers that could run a task without moving its data.
-func (s *Schedule) near(t flow.Task) []int {
-	nodes := slices.Clone(s.graph.Near(t))
-	if len(nodes) == 0 && s.graph.Stages[t.Stage].ReadBytes == 0 {
+func (s *Schedule) near(t flow.Task) (near []*worker) {
+	nodes, stage := s.graph.Near(t), &s.graph.Stages[t.Stage]
+	if len(nodes) == 0 && stage.ReadBytes == 0 {
 		// A task that needs few others goes where the middle one's tiles are.
 		for _, need := range s.graph.Needs(t) {
 			if n := need.To - need.From; n > 0 && n <= 3 {
-				nodes = append(nodes, s.tasks[need.Stage][need.From+n/2].holder)
+				nodes = []int{s.tasks[need.Stage][need.From+n/2].holder}
 				break
 			}
 		}
 	}
-	if s.graph.Stages[t.Stage].Twins {
+	if stage.Twins {
 		nodes = ownCopy(t, nodes)
 	}
-	return slices.DeleteFunc(nodes, func(node int) bool {
-		w := s.workers[node]
-		return w == nil || w.accuses != Nobody || !w.chosen && !s.graph.Stages[t.Stage].AtData
-	})
+	for _, node := range nodes {
+		if w := s.workers[node]; w != nil && w.accuses == Nobody && (w.chosen || stage.AtData) {
+			near = append(near, w)
+		}
+	}
+	return near
 }

@@ -12,7 +12,6 @@
 package schedule
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -31,6 +30,8 @@ type Graph struct {
 	// Deal fixes each node's share in advance and never runs a task twice. It is
 	// the naive plan that benchmarks compare with.
 	Deal bool
+	// Sources is how many nodes store the input, or 0 if that is not known.
+	Sources int
 	// Advice may be nil.
 	Advice func(stage int) Advice
 }
@@ -42,8 +43,14 @@ type Attempt struct {
 	Start time.Duration
 	// Spare marks a second attempt, which a busy node should refuse.
 	Spare bool
+	// Away marks one whose rows come from other nodes. Report their arrival.
+	Away bool
 
-	lender *worker // from whose backlog the task was stolen, or nil
+	worker *worker
+	lender *worker // whose link its rows are crossing, or nil
+	// It began to wait for that link, or else for its node, in a company of so many.
+	began   time.Duration
+	company int
 }
 
 type task struct {
@@ -51,18 +58,40 @@ type task struct {
 	wanted   bool
 	holder   int
 	attempts []*Attempt
+	claims   []*worker // whose backlogs it is in, while idle
 }
 
 type worker struct {
-	slots int
+	node, slots int
 	// chosen is false for a node that only serves its tiles and runs AtData tasks.
 	chosen  bool
-	running map[*Attempt]struct{}
-	lent    int // running attempts that were stolen from it
+	running []*Attempt // the oldest first
 	// accuses is the holder that this node could not reach, itself if it has
 	// stood down for its own reasons, or Nobody.
 	accuses int
+	// slowness is its time for a task over the usual one, in the stages before.
+	slowness float64
+
+	// The rest is about the open stage.
+	work, link meter
+	// queue holds the idle tasks near it, and backlog those that may be stolen. A task
+	// may be in several, so entries are checked as they are taken.
+	queue, backlog []int
+	own            float64 // the backlog's idle tasks, one near two nodes as a half
+	slow           bool
+	declined       bool    // a spare attempt
+	rank           float64 // scratch for sorting
 }
+
+func newWorker(node, slots int, chosen bool) worker {
+	// A node has two slots for each core, and two more.
+	return worker{
+		node: node, slots: slots, chosen: chosen, accuses: Nobody, slowness: 1,
+		work: meter{width: max(1, slots/2-1), memory: max(slots, window)}, link: meter{width: 1, memory: window},
+	}
+}
+
+func (w *worker) hasRoom() bool { return len(w.running) < w.slots && w.accuses == Nobody }
 
 // Schedule is the state of one job. It is not safe for concurrent use.
 type Schedule struct {
@@ -70,14 +99,19 @@ type Schedule struct {
 	tasks   [][]task
 	wanted  []int // for each stage
 	workers map[int]*worker
-	order   []int // the workers' numbers, sorted
-	round   *round
-	evicted int
+	order   []*worker // by number
+	// anywhere stands in as the holder of the tasks that are near no node.
+	anywhere worker
+	running  int           // attempts
+	changed  []*worker     // by the events since the last offer
+	now      time.Duration // of the latest event
+	round    *round
+	evicted  int
 }
 
 // New returns a schedule with nothing done and no workers.
 func New(graph Graph) *Schedule {
-	s := &Schedule{graph: graph, workers: map[int]*worker{}, wanted: make([]int, len(graph.Stages))}
+	s := &Schedule{graph: graph, workers: map[int]*worker{}, wanted: make([]int, len(graph.Stages)), anywhere: newWorker(Nobody, 0, false)}
 	for _, stage := range graph.Stages {
 		s.tasks = append(s.tasks, slices.Repeat([]task{{holder: Nobody}}, stage.Tasks))
 	}
@@ -90,8 +124,9 @@ func (s *Schedule) task(t flow.Task) *task { return &s.tasks[t.Stage][t.Index] }
 // Join adds a worker that runs up to slots tasks at once, and has already
 // finished the held ones.
 func (s *Schedule) Join(node, slots int, chosen bool, held []flow.Task) {
-	s.workers[node] = &worker{slots: slots, chosen: chosen, running: map[*Attempt]struct{}{}, accuses: Nobody}
-	s.order = slices.Sorted(maps.Keys(s.workers))
+	w := newWorker(node, slots, chosen)
+	i, _ := slices.BinarySearchFunc(s.order, node, func(w *worker, node int) int { return w.node - node })
+	s.workers[node], s.order = &w, slices.Insert(s.order, i, &w)
 	for _, t := range held {
 		if task := s.task(t); task.holder == Nobody {
 			task.finished, task.holder = true, node
@@ -99,8 +134,13 @@ func (s *Schedule) Join(node, slots int, chosen bool, held []flow.Task) {
 	}
 	if len(held) > 0 {
 		s.review()
-	} else if s.round != nil {
-		s.round.queues = nil // so that it gets the tasks that are near it
+	}
+	s.requeue() // so that it gets the tasks that are near it
+}
+
+func (s *Schedule) requeue() {
+	if s.round != nil {
+		s.round.queued = false
 	}
 }
 
@@ -111,9 +151,7 @@ func (s *Schedule) Choose(nodes []int) {
 		_, w.chosen = slices.BinarySearch(nodes, node)
 		w.accuses = Nobody
 	}
-	if s.round != nil {
-		s.round.queues = nil
-	}
+	s.requeue()
 }
 
 // Has reports whether a node is a worker.
@@ -136,6 +174,7 @@ func (s *Schedule) Holder(t flow.Task) int { return s.task(t).holder }
 // Finish records a successful attempt. It reports whether the attempt counts,
 // and returns the task's other attempts, which should be stopped.
 func (s *Schedule) Finish(a *Attempt, now time.Duration) (counts bool, beaten []*Attempt) {
+	s.arrived(a, now-a.Start, now) // in case that word was lost
 	if !s.end(a) {
 		return false, nil
 	}
@@ -145,7 +184,7 @@ func (s *Schedule) Finish(a *Attempt, now time.Duration) (counts bool, beaten []
 		s.end(other)
 	}
 	if s.round != nil && s.round.stage == a.Stage {
-		s.round.observe(a.Node, now-a.Start)
+		s.round.work.add(a.worker.work.mark(1, now))
 	}
 	t.finished, t.holder = true, a.Node
 	if t.wanted {
@@ -161,10 +200,10 @@ func (s *Schedule) Fail(a *Attempt) {
 		return
 	}
 	if a.Spare {
-		s.round.declined[a.Node] = true
+		a.worker.declined = true
 	}
 	if s.idle(a.Task) {
-		s.round.queues = nil
+		s.requeue()
 	}
 }
 
@@ -174,13 +213,27 @@ func (s *Schedule) idle(t flow.Task) bool {
 	return task.wanted && len(task.attempts) == 0
 }
 
-func (s *Schedule) start(t flow.Task, node int, now time.Duration) *Attempt {
+// start begins an attempt. Its rows come from the lender, if there is one.
+func (s *Schedule) start(t flow.Task, w, lender *worker) *Attempt {
 	task := s.task(t)
-	a := &Attempt{Task: t, Node: node, Start: now, Spare: len(task.attempts) > 0}
+	a := &Attempt{Task: t, Node: w.node, Start: s.now, Spare: len(task.attempts) > 0, worker: w}
 	task.attempts = append(task.attempts, a)
-	s.workers[node].running[a] = struct{}{}
-	s.round.gave(a)
+	task.unclaim()
+	w.running = append(w.running, a)
+	s.running++
+	if lender == nil || s.graph.Stages[t.Stage].ReadBytes == 0 || slices.Contains(s.graph.Near(t), w.node) {
+		s.begin(a)
+		return a
+	}
+	lender.link.add(1, s.now)
+	a.Away, a.lender, a.began, a.company = true, lender, s.now, lender.link.busy
 	return a
+}
+
+// begin counts an attempt that has its rows as its node's work.
+func (s *Schedule) begin(a *Attempt) {
+	a.worker.work.add(1, s.now)
+	a.began, a.company = s.now, a.worker.work.busy
 }
 
 // end takes an attempt off the books, and reports whether it was on them.
@@ -191,9 +244,14 @@ func (s *Schedule) end(a *Attempt) bool {
 		return false
 	}
 	t.attempts = slices.Delete(t.attempts, i, i+1)
-	delete(s.workers[a.Node].running, a)
-	if a.lender != nil {
-		a.lender.lent--
+	w := a.worker
+	w.running = slices.DeleteFunc(w.running, func(b *Attempt) bool { return a == b })
+	s.running, s.changed = s.running-1, append(s.changed, w)
+	if a.lender == nil {
+		w.work.add(-1, s.now)
+	} else {
+		a.lender.link.add(-1, s.now)
+		a.lender = nil
 	}
 	return true
 }
@@ -221,7 +279,5 @@ func (s *Schedule) review() {
 			}
 		}
 	}
-	if s.round != nil {
-		s.round.queues = nil
-	}
+	s.requeue()
 }

@@ -3,110 +3,99 @@ package schedule
 import (
 	"cmp"
 	"slices"
-	"time"
 )
 
 const (
-	// No task this young is run twice: the gain would be lost in the noise.
-	leastAge = 50 * time.Millisecond
+	// A task is run again if that should take less than its remaining time over
+	// spareFactor, and save leastGain seconds. Less would be lost in the noise.
+	spareFactor = 1.3
+	leastGain   = 0.015
 	// maxAttempts bounds the attempts at one task that run together.
 	maxAttempts = 3
-	// lagFactor is how many usual tasks long a node's tasks may always be.
-	lagFactor = 1.25
 )
 
-// observe records how long a node took over a task.
-func (r *round) observe(node int, took time.Duration) {
-	i, _ := slices.BinarySearch(r.took, took)
-	r.took = slices.Insert(r.took, i, took)
-	if pace, ok := r.pace[node]; ok {
-		took = (pace + took) / 2
-	}
-	r.pace[node] = took
+// late is a running task, and how soon the first of its attempts should end.
+type late struct {
+	*Attempt
+	remaining float64
 }
 
-// lateness returns how much longer than a usual task an attempt still looks
-// like taking. A node that has been slow is expected to stay so, and an attempt
-// that is overdue is expected to need twice its overrun again.
-func (r *round) lateness(a *Attempt, now time.Duration) time.Duration {
-	usual, age := r.usual(), now-a.Start
-	if age < leastAge && r.pace[a.Node] < 2*leastAge {
-		return 0
-	}
-	return max(r.pace[a.Node]-age, 2*(age-usual)) - usual
-}
-
-// usual returns the median time of the stage's tasks. Some must have finished.
-func (r *round) usual() time.Duration { return r.took[len(r.took)/2] }
-
-// lags reports whether a busy node would end another task well after the others
-// had ended the stage. It then works on with fewer tasks at once, each of which
-// is that much quicker.
-func (s *Schedule) lags(r *round, node int, now time.Duration) bool {
-	w := s.workers[node]
-	if s.graph.Deal || len(r.took) == 0 || len(w.running) == 0 {
-		return false
-	}
-	pace := r.pace[node]
-	for a := range w.running {
-		pace = max(pace, now-a.Start)
-	}
-	pace = pace * time.Duration(len(w.running)+1) / time.Duration(w.slots)
-	waves := max(lagFactor, float64(s.wanted[r.stage])/float64(r.slots))
-	return pace > leastAge && float64(pace) > waves*float64(r.usual())
-}
-
-// offerSpares runs late tasks again on nodes with nothing else to do. A task that
-// is late by more than a usual one takes any free slot of a node that keeps pace.
-func (s *Schedule) offerSpares(r *round, now time.Duration) (started []*Attempt) {
-	if s.graph.Deal || len(r.took) == 0 {
+// offerSpares runs the tasks that should end last again, on nodes that have room
+// left and should end them well before.
+func (s *Schedule) offerSpares() (started []*Attempt) {
+	if s.graph.Deal || s.round.work.n == 0 {
 		return nil
 	}
-	// A node that has not been timed in this stage is taken to be usual.
-	pace := func(node int) time.Duration { return cmp.Or(r.pace[node], r.usual()) }
-	var free []int
-	for _, node := range s.order {
-		if s.hasRoom(node) && s.workers[node].takesTasks() && !r.declined[node] {
-			free = append(free, node)
-		}
-	}
+	free := slices.DeleteFunc(s.quickestFirst(), func(w *worker) bool { return !w.takesSpares() })
 	if len(free) == 0 {
 		return nil
 	}
-	var late []*Attempt
-	for _, w := range s.workers {
-		for a := range w.running {
-			attempts := s.task(a.Task).attempts
-			if a.Stage == r.stage && a == attempts[len(attempts)-1] && len(attempts) < maxAttempts && r.lateness(a, now) > 0 {
-				late = append(late, a)
-				if r.lateness(a, now) > r.usual() {
-					free = slices.DeleteFunc(free, func(node int) bool { return node == a.Node })
-				}
-			}
+	for _, l := range s.later(worthwhile(free[0].rank)) {
+		w, lender := s.rescuer(l, free)
+		if w == nil {
+			continue
 		}
-	}
-	if len(late) == 0 {
-		return nil
-	}
-	// The quickest of the least busy nodes get the latest tasks.
-	busy := func(node int) int { return len(s.workers[node].running) }
-	slices.SortStableFunc(free, func(a, b int) int { return cmp.Or(busy(a)-busy(b), cmp.Compare(pace(a), pace(b))) })
-	slices.SortFunc(late, func(a, b *Attempt) int {
-		return cmp.Or(cmp.Compare(r.lateness(b, now), r.lateness(a, now)), a.Index-b.Index)
-	})
-	for _, a := range late {
-		urgent, near := r.lateness(a, now) > r.usual(), s.near(a.Task)
-		fit := func(node int) bool {
-			return (busy(node) == 0 || urgent) && !s.task(a.Task).isOn(node) && !s.barred(a.Task, node)
-		}
-		i := slices.IndexFunc(free, func(node int) bool { return slices.Contains(near, node) && fit(node) })
-		if i < 0 {
-			i = slices.IndexFunc(free, fit)
-		}
-		if i >= 0 {
-			started = append(started, s.start(a.Task, free[i], now))
+		started = append(started, s.start(l.Task, w, lender))
+		if i := slices.Index(free, w); i >= 0 {
 			free = slices.Delete(free, i, i+1)
+		}
+		if w.rank = s.next(w); w.takesSpares() {
+			i, _ := slices.BinarySearchFunc(free, w.rank, func(w *worker, rank float64) int { return cmp.Compare(w.rank, rank) })
+			free = slices.Insert(free, i, w)
 		}
 	}
 	return started
+}
+
+// worthwhile returns the remaining time above which a spare of some length pays.
+func worthwhile(spare float64) float64 { return max(spareFactor*spare, spare+leastGain) }
+
+func (w *worker) takesSpares() bool { return w.hasRoom() && w.takesTasks() && !w.declined }
+
+// later returns the open stage's tasks that should take longer than some time, the latest first.
+func (s *Schedule) later(than float64) (all []late) {
+	for _, w := range s.order {
+		for i, a := range w.running {
+			attempts := s.task(a.Task).attempts
+			if a.Stage != s.round.stage || a != attempts[0] || len(attempts) == maxAttempts {
+				continue
+			}
+			remaining := s.remaining(w, i)
+			for _, other := range attempts[1:] {
+				remaining = min(remaining, s.remaining(other.worker, slices.Index(other.worker.running, other)))
+			}
+			if remaining > than {
+				all = append(all, late{a, remaining})
+			}
+		}
+	}
+	slices.SortStableFunc(all, func(a, b late) int { return cmp.Compare(b.remaining, a.remaining) })
+	return all
+}
+
+// rescuer returns the node that would end a late task soonest, if that pays, and
+// any node that would have to send it the rows.
+func (s *Schedule) rescuer(l late, free []*worker) (best, lender *worker) {
+	fit := func(w *worker) bool { return !s.task(l.Task).isOn(w.node) && !s.barred(l.Task, w.node) }
+	near, soonest := s.near(l.Task), l.remaining
+	for _, w := range near {
+		if w.hasRoom() && !w.declined && s.next(w) < soonest && fit(w) {
+			best, soonest = w, s.next(w)
+		}
+	}
+	if i := slices.IndexFunc(free, fit); i >= 0 {
+		var from *worker
+		trip := 0.0
+		if len(near) > 0 {
+			from = s.lender(l.Task, near[0])
+			trip = s.loan(from)
+		}
+		if (from == nil || s.mayLend(from)) && trip+free[i].rank < soonest {
+			best, lender, soonest = free[i], from, trip+free[i].rank
+		}
+	}
+	if l.remaining < worthwhile(soonest) {
+		return nil, nil
+	}
+	return best, lender
 }

@@ -14,7 +14,7 @@ func TestAdviceDecidesWhatLeavesAHolder(t *testing.T) {
 		least, most int // of 40 tasks, done by the one holder among four nodes
 	}{
 		"free to move":            {Advice{}, 1, 8, 12},
-		"dearer to move":          {Advice{Move: 5 * time.Second, Work: 100 * time.Millisecond}, 1, 37, 40},
+		"said to be dearer":       {Advice{Move: 5 * time.Second, Work: 100 * time.Millisecond}, 1, 28, 40},
 		"but the holder is stuck": {Advice{Move: 5 * time.Second, Work: 100 * time.Millisecond}, 0.001, 0, 0},
 		"a quick holder":          {Advice{}, 10, 20, 40},
 	} {

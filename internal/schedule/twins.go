@@ -14,8 +14,8 @@ func (s *Schedule) barred(t flow.Task, node int) bool {
 		return false
 	}
 	twin := &s.tasks[t.Stage][t.Index^1]
-	return twin.isOn(node) && slices.ContainsFunc(s.order, func(other int) bool {
-		return s.workers[other].takesTasks() && !twin.isOn(other) && !s.task(t).isOn(other)
+	return twin.isOn(node) && slices.ContainsFunc(s.order, func(other *worker) bool {
+		return other.takesTasks() && !twin.isOn(other.node) && !s.task(t).isOn(other.node)
 	})
 }
 

@@ -32,7 +32,7 @@ var errNoCopy = errors.New("no copy can be read")
 // changing copies costs no extra traffic and no extra memory. A slow last copy
 // is asked again too, since the fault may lie in one connection.
 func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel selection, parts [][]byte) error {
-	turns := s.byPromise(held)
+	turns := s.byPromise(ctx, held)
 	patience := s.reads.patience(totalLen(parts), leastReadPatience)
 	deadline := time.Now().Add(patience + hung)
 	var failures []string
@@ -72,16 +72,24 @@ func (s *Store) fetchRows(ctx context.Context, class segment.Class, p, part Piec
 	return s.fetch(ctx, class, p.Copies, byteRange(p, p.span(part)), [][]byte{dst})
 }
 
+type avoidKey struct{}
+
+// Avoiding returns a context whose reads ask some nodes only after the others.
+func Avoiding(ctx context.Context, nodes []int) context.Context {
+	return context.WithValue(ctx, avoidKey{}, nodes)
+}
+
 // byPromise orders copies: reachable, then not slow, then local, then least
 // asked. Ties fall at random, so that mirrors share the reading.
-func (s *Store) byPromise(held []Copy) []Copy {
+func (s *Store) byPromise(ctx context.Context, held []Copy) []Copy {
+	avoid, _ := ctx.Value(avoidKey{}).([]int)
 	roster := s.roster()
 	rank := func(c Copy) int {
 		slow, busy := s.reads.state(c.Segment)
 		switch {
 		case !s.reachable(roster, c.Node):
 			return 2 << 20
-		case slow:
+		case slow, c.Node != s.self && slices.Contains(avoid, c.Node):
 			return 1 << 20
 		case c.Node == s.self:
 			return -1

@@ -75,7 +75,7 @@ func (snap *Snapshot) readFrom(ctx context.Context, pieces []Piece, box signal.B
 			group.Go(func() error { return snap.readPiece(ctx, p, box, dst) })
 			continue
 		}
-		from := snap.store.byPromise(p.Copies)[0]
+		from := snap.store.byPromise(ctx, p.Copies)[0]
 		if slivers[from.Node] = append(slivers[from.Node], sliver{p, from}); len(slivers[from.Node]) == sliversTogether {
 			send(from.Node)
 		}

@@ -11,12 +11,13 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/transform"
 )
 
-// The calls that a driver makes to workers, and the one they make to it.
+// The calls that a driver makes to workers, and those they make to it.
 const (
 	JoinPath     = exchange.Prefix + "job/join"     // Join to Joined
 	RunPath      = exchange.Prefix + "job/run"      // Order to Outcome
 	ForgetPath   = exchange.Prefix + "job/forget"   // Run
 	ComplainPath = exchange.Prefix + "job/complain" // Complaint
+	ArrivedPath  = exchange.Prefix + "job/arrived"  // Arrival
 )
 
 // Run names one way of cutting a job into tasks. A job that fails its
@@ -59,7 +60,9 @@ type Order struct {
 	Holders [][]int `json:"holders,omitempty"`
 	// Spare tasks are refused unless they can start at once.
 	Spare bool `json:"spare,omitempty"`
-	// Avoid lists nodes that should not get copies of the task's rows.
+	// Away asks for an Arrival, because the task's rows are on other nodes.
+	Away bool `json:"away,omitempty"`
+	// Avoid lists nodes that the task should neither read from nor store on, given a choice.
 	Avoid []int `json:"avoid,omitempty"`
 }
 
@@ -86,6 +89,14 @@ type Report struct {
 type Stored struct {
 	Result int         `json:"result"`
 	Piece  table.Piece `json:"piece"`
+}
+
+// Arrival says that a task has read its rows, and how long that took.
+type Arrival struct {
+	Job  string        `json:"job"`
+	Node int           `json:"node"`
+	Task flow.Task     `json:"task"`
+	Took time.Duration `json:"took"`
 }
 
 // Complaint says that a node's tasks are being held up by one holder.

@@ -33,6 +33,8 @@ type task struct {
 	wire     atomic.Int64
 	onCore   bool
 	computed time.Duration
+	reads    int           // that have ended
+	reading  time.Duration // in them
 }
 
 // execute runs the task. A panic in a program fails one job, not the node.
@@ -111,7 +113,15 @@ func (t *task) Read(ctx context.Context, r flow.Read, dst []byte) error {
 		} else if t.run.stages[t.order.Task.Stage].AtData { // other stages don't press the disk
 			defer t.worker.Monitor.Begin(load.Read)(bytes)
 		}
-		return input.Read(ctx, r.Box, dst)
+		began := time.Now()
+		if err := input.Read(table.Avoiding(ctx, t.order.Avoid), r.Box, dst); err != nil {
+			return err
+		}
+		t.reads, t.reading = t.reads+1, t.reading+time.Since(began)
+		if t.order.Away && t.reads == len(t.run.program.Reads(t.order.Task)) {
+			go t.advise(ctx, ArrivedPath, Arrival{t.run.Job, t.worker.Peers.Self(), t.order.Task, t.reading})
+		}
+		return nil
 	})
 }
 
@@ -121,7 +131,7 @@ func (t *task) Fetch(ctx context.Context, need flow.Need) (data [][]byte, err er
 	err = t.transfer(ctx, func() error {
 		tiles, err := t.worker.tiles.Fetch(ctx, t.worker.Peers, tile.Fetch{
 			Run: t.run.String(), Need: need, Holders: t.order.Holders[i],
-			Slow: func(holder int) { go t.complain(ctx, holder) },
+			Slow: func(holder int) { go t.advise(ctx, ComplainPath, Complaint{t.run.Job, t.worker.Peers.Self(), holder}) },
 		})
 		if err == nil {
 			data, t.release = tiles.Data, append(t.release, tiles.Release)
@@ -131,12 +141,13 @@ func (t *task) Fetch(ctx context.Context, need flow.Need) (data [][]byte, err er
 	return data, err
 }
 
-func (t *task) complain(ctx context.Context, holder int) {
+// advise tells the driver something that it can do without.
+func (t *task) advise(ctx context.Context, path string, message any) {
 	w := t.worker
 	w.mu.Lock()
 	driver := t.run.driver
 	w.mu.Unlock()
-	_ = w.Peers.Call(ctx, driver, ComplainPath, Complaint{t.run.Job, w.Peers.Self(), holder}, nil) // only advice
+	_ = w.Peers.Call(ctx, driver, path, message, nil)
 }
 
 // Store implements flow.Env.
