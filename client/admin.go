@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -26,14 +27,27 @@ func (c *Client) Nodes(ctx context.Context) ([]Node, error) {
 	return list.Nodes, nil
 }
 
-// SQLURL returns a PostgreSQL connection string, with the user's password, for
-// a node that has just answered.
-func (c *Client) SQLURL(ctx context.Context) (url string, err error) {
-	err = c.retry(ctx, brief, anyNode, func(node int) error {
-		url = c.credential.URL(cluster.Address(c.address(node)))
+// sqlHosts is how many nodes a connection string names.
+const sqlHosts = 5
+
+// SQLURL returns a PostgreSQL connection string, with the user's password. It names
+// a node that has just answered, and then some others to turn to.
+func (c *Client) SQLURL(ctx context.Context) (string, error) {
+	var first int
+	err := c.retry(ctx, brief, anyNode, func(node int) error {
+		first = node
 		return c.send(ctx, node, get("/v1/health"), &struct{}{})
 	})
-	return url, err
+	if err != nil {
+		return "", err
+	}
+	hosts, others := []cluster.Address{cluster.Address(c.address(first))}, c.nodes()
+	for _, i := range rand.Perm(len(others)) {
+		if others[i] != first && len(hosts) < sqlHosts {
+			hosts = append(hosts, cluster.Address(c.address(others[i])))
+		}
+	}
+	return c.credential.URL(hosts...), nil
 }
 
 // Health says which nodes are up, and which versions lack copies. It does not

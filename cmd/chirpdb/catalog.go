@@ -100,13 +100,13 @@ func restoreCommand() *cobra.Command {
 		Short: "Put a backup in place of a stopped cluster's catalog",
 		Long: `Put a backup in place of a stopped cluster's catalog. Versions made since the backup are
 recovered from the segments; changes to users and jobs are forgotten.
-For a local cluster, name the cluster's directory. Otherwise run this on the machine of the newest node,
+For a local cluster, name the cluster's directory. Otherwise run this on the machine of any node,
 with the --dir and --data-dir that the node runs with, and start that node before the others.`,
 		Args: cobra.ExactArgs(1),
 	}
 	dirFlag(cmd.Flags())
 	dataDir := cmd.Flags().String("data-dir", "", "the node's data `directory`, if it has one")
-	users := cmd.Flags().StringSlice("users", nil, "the `names` whose credentials are still good, or '*' for all; needed if the backup has several")
+	users := cmd.Flags().StringSlice("users", nil, "the `names` whose credentials are still good, or '*' for all; without it, they are only listed")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		nodes, err := nodesToRestore(*dataDir)
 		if err != nil {

@@ -171,7 +171,7 @@ func stopCommand() *cobra.Command {
 func urlCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "url",
-		Short: "Print a PostgreSQL connection string, with your password, for a node that is up",
+		Short: "Print a PostgreSQL connection string, with your password, that names several nodes",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if global.cluster, err = clusterDir(); err != nil {

@@ -102,7 +102,10 @@ func TestARefusedUserKeepsTheirCredential(t *testing.T) {
 
 func TestTheURLPassesTheStoredVerifier(t *testing.T) {
 	c := must(cluster.Init(filepath.Join(t.TempDir(), "a b&c+é"), []string{"a", "b", "z"}, 1, nil))
-	config := must(pgconn.ParseConfig(must(cluster.OpenCredential(c.Dir)).URL(c.Nodes[1].Address)))
+	config := must(pgconn.ParseConfig(must(cluster.OpenCredential(c.Dir)).URL(c.Nodes[1].Address, "[::1]:9000")))
+	if len(config.Fallbacks) != 1 || config.Fallbacks[0].Host != "::1" || config.Fallbacks[0].Port != 9002 || config.ConnectTimeout == 0 {
+		t.Errorf("the URL falls back on %+v, after %v", config.Fallbacks, config.ConnectTimeout)
+	}
 	if config.Host != "b" || config.Port != cluster.DefaultPort+2 || config.TLSConfig.RootCAs == nil || config.TLSConfig.InsecureSkipVerify {
 		t.Errorf("the URL gives %+v", config)
 	}
@@ -124,5 +127,17 @@ func TestALaterFormatIsRefused(t *testing.T) {
 	must(0, os.WriteFile(filepath.Join(dir, "cluster.json"), []byte(`{"format": 2, "nodes": "new"}`), 0o600))
 	if _, err := cluster.Open(dir); !errors.Is(err, errs.Invalid) {
 		t.Error(err)
+	}
+}
+
+func TestUsersRefuseAReplacedNodesOldCertificate(t *testing.T) {
+	c := must(cluster.Init(t.TempDir(), []string{"a", "b", "z"}, 1, nil))
+	old := must(cluster.OpenNode(c.NodeDir(1))).Identity.Self()
+	if err := c.ReplaceNode(1, "", func(cluster.Node) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	user := must(cluster.OpenCredential(c.Dir)).Identity
+	if user.Admit(old) == nil || user.Admit(must(cluster.OpenNode(c.NodeDir(1))).Identity.Self()) != nil {
+		t.Error("a user must refuse the old certificate, and only that")
 	}
 }

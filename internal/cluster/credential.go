@@ -3,9 +3,11 @@ package cluster
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -42,6 +44,8 @@ type Credential struct {
 	Nodes       []string `json:"nodes"`
 	SQL         []string `json:"sql"`
 	SQLPassword string   `json:"sql_password"`
+	// Withdrawn is the nodes' certificates to refuse.
+	Withdrawn trust.Withdrawn `json:"withdrawn,omitempty"`
 
 	Dir      string          `json:"-"`
 	Identity *trust.Identity `json:"-"`
@@ -68,24 +72,36 @@ func OpenCredential(dir string) (*Credential, error) {
 	if err := readFiles(dir, userFiles(&own, &nodesCert)); err != nil {
 		return nil, err
 	}
-	c.Identity, err = trust.NewIdentity(own, nodesCert, nil)
-	return c, err
+	if c.Identity, err = trust.NewIdentity(own, nodesCert, nil); err != nil {
+		return nil, err
+	}
+	c.Identity.Withdraw(c.Withdrawn)
+	return c, nil
 }
 
-// URL returns a PostgreSQL connection string for a node, password included.
-func (c *Credential) URL(node Address) string {
-	// libpq decodes %20 as a space, but not +.
-	rootCert := strings.ReplaceAll(url.QueryEscape(filepath.Join(c.Dir, nodesCertFile)), "+", "%20")
-	u := url.URL{
-		Scheme: "postgresql", User: url.UserPassword(c.User, c.SQLPassword), Host: node.SQL(), Path: "/chirpdb",
-		RawQuery: "sslmode=verify-full&sslrootcert=" + rootCert,
+// URL returns a PostgreSQL connection string, password included, that has a client try some nodes in turn.
+// They are in the query, the one form that libpq, pgx and SQLAlchemy all read.
+func (c *Credential) URL(nodes ...Address) string {
+	var hosts, ports []string
+	for _, node := range nodes {
+		host, port := Address(node.SQL()).split()
+		hosts, ports = append(hosts, host), append(ports, strconv.Itoa(port))
 	}
+	// libpq decodes %20 as a space, but not +.
+	escape := strings.NewReplacer("+", "%20", "%2C", ",").Replace
+	query := fmt.Sprintf("host=%s&port=%s&sslmode=verify-full&sslrootcert=%s", escape(url.QueryEscape(strings.Join(hosts, ","))),
+		strings.Join(ports, ","), escape(url.QueryEscape(filepath.Join(c.Dir, nodesCertFile))))
+	if len(nodes) > 1 {
+		query += "&connect_timeout=5" // for each node: one that is paused or cut off would never refuse
+	}
+	u := url.URL{Scheme: "postgresql", User: url.UserPassword(c.User, c.SQLPassword), Path: "/chirpdb", RawQuery: query}
 	return u.String()
 }
 
 func (c *Credential) setNodes(nodes []Node) {
-	c.Nodes, c.SQL = make([]string, len(nodes)), make([]string, len(nodes))
+	c.Nodes, c.SQL, c.Withdrawn = make([]string, len(nodes)), make([]string, len(nodes)), trust.Withdrawn{}
 	for i, n := range nodes {
+		c.Withdrawn.Note(i, n.Generation, n.Removed)
 		if !n.Removed {
 			c.Nodes[i], c.SQL[i] = string(n.Address), n.Address.SQL()
 		}
@@ -140,7 +156,7 @@ func newVerifier(user, password string) (api.Verifier, error) {
 	return api.Verifier{Salt: []byte(salt), Iterations: scramIterations, StoredKey: keys.StoredKey, ServerKey: keys.ServerKey}, err
 }
 
-// tellUsers writes the present addresses into every user's directory.
+// tellUsers writes the present addresses and withdrawals into every user's directory.
 func (c *Cluster) tellUsers() error {
 	users, err := os.ReadDir(filepath.Join(c.Dir, "users"))
 	if err != nil {

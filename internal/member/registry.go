@@ -159,18 +159,27 @@ func present(nodes []Node, id int) (Node, error) {
 	return nodes[id], nil
 }
 
+func readNodes(ctx context.Context, c *catalog.Catalog) ([]Node, int64, error) {
+	entries, rev, err := c.List(ctx, nodePrefix, catalog.ListOptions{})
+	nodes := make([]Node, len(entries))
+	for i, e := range entries {
+		err = errors.Join(err, e.Decode(&nodes[i]))
+	}
+	return nodes, rev, err
+}
+
+// Count asks the catalog how many nodes there have been, which the view may not yet show.
+func (v *View) Count(ctx context.Context) (int, error) {
+	nodes, _, err := readNodes(ctx, v.catalog)
+	return len(nodes), err
+}
+
 // edit writes the record that change derives from the whole registry, and waits until the view shows it.
 func (v *View) edit(ctx context.Context, change func([]Node) (Node, error)) (Node, error) {
 	for {
-		entries, rev, err := v.catalog.List(ctx, nodePrefix, catalog.ListOptions{})
+		nodes, rev, err := readNodes(ctx, v.catalog)
 		if err != nil {
 			return Node{}, err
-		}
-		nodes := make([]Node, len(entries))
-		for i, e := range entries {
-			if err := e.Decode(&nodes[i]); err != nil {
-				return Node{}, err
-			}
 		}
 		n, err := change(nodes)
 		if err != nil {

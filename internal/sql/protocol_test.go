@@ -122,7 +122,7 @@ func (s site) cancel(t *testing.T) {
 func (s site) logins(t *testing.T) {
 	for code, changes := range map[string][]func(*pgx.ConnConfig){
 		"28P01": {func(c *pgx.ConnConfig) { c.Password = "wrong" }, func(c *pgx.ConnConfig) { c.Password = "" }, func(c *pgx.ConnConfig) { c.User = "nobody" }},
-		"28000": {func(c *pgx.ConnConfig) { c.TLSConfig = nil }},
+		"28000": {func(c *pgx.ConnConfig) { c.TLSConfig, c.Fallbacks = nil, nil }},
 		"42704": {func(c *pgx.ConnConfig) { c.RuntimeParams["work_mem"] = "1GB" }},
 		"0A000": {
 			func(c *pgx.ConnConfig) { c.RuntimeParams["default_transaction_read_only"] = "on" },

@@ -102,6 +102,10 @@ func (s *Store) unknownManifests(ctx context.Context) ([]version, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A node registers those that it knows of before it answers.
+	if count, err := s.members.Count(ctx); err != nil || count > len(roster.nodes) {
+		return nil, cmp.Or(err, errReconciling)
+	}
 	for v, err := range s.versions(ctx) {
 		if err != nil {
 			return nil, err
@@ -139,7 +143,7 @@ func (r *roster) knows(m *manifest) error {
 	for _, p := range m.Pieces {
 		for _, c := range p.Copies {
 			if c.Node >= len(r.nodes) {
-				return errs.Unavailable.Errorf("%s has rows on node %d, which the restored catalog lacks: stop the cluster, and restore again on the node that was added last", m.Version.Ref(), c.Node)
+				return errs.Unavailable.Errorf("%s has rows on node %d, which the restored catalog lacks: start that node", m.Version.Ref(), c.Node)
 			}
 		}
 	}

@@ -14,6 +14,16 @@ type Withdrawn map[int]int
 // Forever is the entry of a node that has been removed.
 const Forever = math.MaxInt32
 
+// Note adds what is withdrawn by a node's being at some generation, or removed.
+func (w Withdrawn) Note(node, generation int, removed bool) {
+	if removed {
+		generation = Forever
+	}
+	if generation > w[node] {
+		w[node] = generation
+	}
+}
+
 // With returns all that either list withdraws.
 func (w Withdrawn) With(more Withdrawn) Withdrawn {
 	both := Withdrawn{}

@@ -15,7 +15,7 @@ import (
 const Everyone = "*"
 
 // Sift leaves out of a backup the accounts that are not named. A backup cannot know whose
-// credential has been withdrawn since, so somebody must say, unless it has only one account.
+// credential has been withdrawn since, so somebody must say.
 func Sift(backup iter.Seq2[catalog.Entry, error], keep []string) iter.Seq2[catalog.Entry, error] {
 	return func(yield func(catalog.Entry, error) bool) {
 		var names []string
@@ -25,7 +25,7 @@ func Sift(backup iter.Seq2[catalog.Entry, error], keep []string) iter.Seq2[catal
 				var a api.Account
 				err = json.Unmarshal(e.Value, &a)
 				names = append(names, a.Name)
-				if err == nil && len(keep) > 0 && !slices.Contains(keep, a.Name) && !slices.Contains(keep, Everyone) {
+				if err == nil && !slices.Contains(keep, a.Name) && !slices.Contains(keep, Everyone) {
 					continue
 				}
 				admin = admin || a.Admin
@@ -35,7 +35,7 @@ func Sift(backup iter.Seq2[catalog.Entry, error], keep []string) iter.Seq2[catal
 			}
 		}
 		unknown := slices.ContainsFunc(keep, func(name string) bool { return name != Everyone && !slices.Contains(names, name) })
-		if !admin || unknown || len(keep) == 0 && len(names) > 1 {
+		if !admin || unknown {
 			yield(catalog.Entry{}, errs.Invalid.Errorf("the backup's users are %s: name with --users those whose credentials have not been "+
 				"withdrawn since, an administrator among them, or give --users '%s' for all", strings.Join(names, ","), Everyone))
 		}

@@ -1,6 +1,8 @@
+import json
 import multiprocessing
 import os
 import pickle
+import shutil
 import signal
 import socket
 
@@ -26,6 +28,17 @@ def test_credentials_come_from_the_environment(cluster, db, monkeypatch, tmp_pat
     monkeypatch.delenv("CHIRPDB_CLUSTER")
     with pytest.raises(chirpdb.Invalid, match="CHIRPDB_CLUSTER"):
         chirpdb.connect()
+
+
+def test_a_withdrawn_certificate_is_refused(cluster, tmp_path):
+    copy = shutil.copytree(cluster.directory / "users" / "admin", tmp_path / "admin")
+    settings = json.loads((copy / "client.json").read_text())
+    (copy / "client.json").write_text(json.dumps(settings | {"withdrawn": {"1": 1}}))
+    with chirpdb.connect(copy) as db:
+        nodes = db._cluster
+        assert "signals" in nodes.send(nodes._addresses[0], "GET", "/v1/signals")
+        with pytest.raises(connection.Unreachable, match="withdrawn"):
+            nodes.send(nodes._addresses[1], "GET", "/v1/signals")
 
 
 def test_forked_and_pickled_signals_read_their_own_samples(db, name):

@@ -16,6 +16,7 @@ package host
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"path/filepath"
 	"sync"
@@ -162,9 +163,17 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	if !catalog.Pause(ctx, h.joinDelay()) {
 		return nil, ctx.Err()
 	}
+	known, err := h.cfg.known()
+	if err != nil {
+		slog.Warn("ignoring an unreadable list of added nodes", "error", err)
+		known = h.cfg.Nodes
+	}
 	var roster *catalog.Follower
-	err := member.Persist(ctx, "waiting for the catalog", func() (err error) {
+	err = member.Persist(ctx, "waiting for the catalog", func() (err error) {
 		if err := member.Seed(ctx, h.catalog, h.cfg.Nodes); err != nil {
+			return err
+		}
+		if err := member.Recall(ctx, h.catalog, known); err != nil {
 			return err
 		}
 		roster, err = h.catalog.Follow(ctx, rosterKey)

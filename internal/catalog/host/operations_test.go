@@ -156,10 +156,11 @@ func TestARestoreKnowsNodesNewerThanTheBackupAndTheSettings(t *testing.T) {
 	check(c.Catalog().Backup(ctx, "ours", &backup))
 	added := must(c.view.Add(ctx, freeAddrs(), 1))
 	c.await("a note of the new node", func() bool {
-		_, err := os.Stat(c.catalogDir(0) + "/added.json")
+		_, err := os.Stat(c.catalogDir(1) + "/added.json")
 		return err == nil
 	})
 	c.kill(0, 1, 2)
+	c.wipe(0) // so that only the others know
 	check(c.restore("ours", &backup))
 	c.start(0, 1, 2)
 	c.await("the new incarnation to spread", func() bool { return c.Roster().Incarnation > 0 && len(c.Roster().Seats) == 4 })
@@ -228,4 +229,22 @@ func TestWithdrawnCertificatesOpenNothing(t *testing.T) {
 	if !shut(reach(1))() {
 		t.Error("a restart let the removed node in")
 	}
+}
+
+// Raft's own calls check no withdrawal, so they must have no reason to go to the old machine.
+func TestAReplacedMemberLeavesRaftWithItsCertificate(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, 4), t.Context()
+	c.kill(1)
+	c.await("the node to be replaced", func() bool {
+		_, err := c.view.Replace(ctx, 1, c.nodes[1].Addrs, 1)
+		return err == nil
+	})
+	check(c.AwaitWithdrawals(ctx))
+	if replicas := must(c.Catalog().Replicas(ctx)); len(replicas) != 2 {
+		t.Fatalf("Raft still calls %+v", replicas)
+	}
+	c.nodes[1].Generation = 1
+	c.start(1) // on its old disk
+	c.awaitWhole()
 }

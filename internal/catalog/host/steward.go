@@ -68,6 +68,9 @@ func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond, 
 	r := h.Roster()
 	next, changed := r, record.Rev == 0 || r.lacks(view.Nodes())
 	next.Withdrawn = r.Withdrawn.With(withdrawn(view.Nodes()))
+	if id, ok := r.ousted(view, replicas); ok {
+		return true, h.catalog.RemoveReplica(ctx, id)
+	}
 	if !changed {
 		for _, old := range replicas {
 			if !r.memberAt(old.Addr) {

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
@@ -13,11 +14,7 @@ import (
 func withdrawn(nodes []member.Node) trust.Withdrawn {
 	w := trust.Withdrawn{}
 	for _, n := range nodes {
-		if n.State == member.Removed {
-			w[n.ID] = trust.Forever
-		} else if n.Generation > 0 {
-			w[n.ID] = n.Generation
-		}
+		w.Note(n.ID, n.Generation, n.State == member.Removed)
 	}
 	return w
 }
@@ -25,6 +22,20 @@ func withdrawn(nodes []member.Node) trust.Withdrawn {
 // lacks reports whether the roster has yet to withdraw a certificate of these nodes.
 func (r Roster) lacks(nodes []member.Node) bool {
 	return !maps.Equal(r.Withdrawn, r.Withdrawn.With(withdrawn(nodes)))
+}
+
+// ousted returns the replica of a node that has been replaced since the roster was written. Raft's own
+// calls check no withdrawal, so the old machine could answer as that replica for as long as there is one.
+func (r Roster) ousted(view *member.View, replicas []catalog.Replica) (id uint64, ok bool) {
+	for _, s := range r.Seats {
+		if view.Node(s.Node).Generation <= r.Withdrawn[s.Node] || view.Live(s.Node) {
+			continue
+		}
+		if i := slices.IndexFunc(replicas, func(p catalog.Replica) bool { return p.Addr == s.CatalogAddr }); i >= 0 {
+			return replicas[i].ID, true
+		}
+	}
+	return 0, false
 }
 
 // AwaitWithdrawals returns once the roster withdraws the certificates of every node that

@@ -51,7 +51,7 @@ class Cluster:
             settings = json.loads((directory / "client.json").read_bytes())
             self.user: str = settings["user"]
             listed: list[str] = settings["nodes"]
-            self.connections = Connections(directory)
+            self.connections = Connections(directory, settings.get("withdrawn", {}))
         except (FileNotFoundError, NotADirectoryError) as cause:
             raise errors.NotFound(
                 f"{directory} holds no credentials: name a directory made by "

@@ -19,6 +19,9 @@ QUIET = 2.0
 # Every node's certificate has this name, whatever address it is reached by.
 SERVER_NAME = "node.chirpdb"
 
+# For a node's number, the first generation of its certificates that is still good.
+Withdrawn = dict[str, int]
+
 
 class Unreachable(errors.Unavailable):
     """The node gave no answer at all."""
@@ -61,21 +64,26 @@ class _PatientSocket(ssl.SSLSocket):
 
 
 class _Connection(http.client.HTTPConnection):
-    def __init__(self, address: str, tls: ssl.SSLContext, lives: Callable[[], bool]) -> None:
+    def __init__(self, address: str, tls: ssl.SSLContext, withdrawn: Withdrawn, lives: Callable[[], bool]) -> None:
         super().__init__(address, timeout=QUIET)
-        self._tls, self._lives = tls, lives
+        self._tls, self._withdrawn, self._lives = tls, withdrawn, lives
 
     def connect(self) -> None:
         super().connect()
         plain: socket.socket = self.sock
         self.sock = self._tls.wrap_socket(plain, server_hostname=SERVER_NAME)
         self.sock.lives = self._lives  # type: ignore[attr-defined]
+        subject = dict(field for (field,) in cast(Any, self.sock.getpeercert())["subject"])
+        node = subject["commonName"].removesuffix("." + SERVER_NAME)
+        if int(subject.get("serialNumber", 0)) < self._withdrawn.get(node, 0):
+            raise ssl.SSLCertVerificationError(f"it has a certificate of node {node} that has been withdrawn")
 
 
 class Connections:
     """One user's connections. It is safe to share between threads, and across a fork."""
 
-    def __init__(self, credentials: Path) -> None:
+    def __init__(self, credentials: Path, withdrawn: Withdrawn) -> None:
+        self._withdrawn = withdrawn
         self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._tls.minimum_version = ssl.TLSVersion.TLSv1_3
         self._tls.sslsocket_class = _PatientSocket
@@ -115,7 +123,7 @@ class Connections:
         try:
             connection = idle.pop()
         except IndexError:
-            connection = _Connection(address, self._tls, lambda: self._lives(address))
+            connection = _Connection(address, self._tls, self._withdrawn, lambda: self._lives(address))
         try:
             if connection.sock is None:
                 connection.connect()
@@ -146,7 +154,7 @@ class Connections:
         self._tls.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), server_hostname=SERVER_NAME)
 
     def _lives(self, address: str) -> bool:
-        with closing(_Connection(address, self._tls, lambda: False)) as probe:
+        with closing(_Connection(address, self._tls, self._withdrawn, lambda: False)) as probe:
             try:
                 probe.request("GET", "/v1/health")
                 return probe.getresponse().status != http.client.SERVICE_UNAVAILABLE
