@@ -31,6 +31,9 @@ const (
 	// is smaller, is free: the catalog and the logs may share it.
 	reserveShare = 50
 	maxReserve   = 1 << 30
+	// unmeasured is taken to be free on a file system that gives no size, so that
+	// jobs are planned for it, and only a write can find it full.
+	unmeasured = 1 << 44
 )
 
 // Segment is the files of one disk. Its methods are safe for concurrent use.
@@ -140,6 +143,9 @@ func (s *Segment) Probe() (returned bool) {
 // roomFor returns an error unless the segment can take a file.
 func (s *Segment) roomFor(size int64) error {
 	free, total, err := s.disk.Space()
+	if err == nil && total == 0 {
+		free = unmeasured
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {
@@ -149,8 +155,8 @@ func (s *Segment) roomFor(size int64) error {
 		return errs.Unavailable.Errorf("the disk of segment %d has failed: %w", s.ID, s.failure)
 	}
 	reserve := min(total/reserveShare, maxReserve)
-	s.free, s.full = free, total > 0 && free <= reserve // with no total, only a write can tell
-	if s.full || total > 0 && free-size < reserve/2 {
+	s.free, s.full = free, free <= reserve
+	if s.full || free-size < reserve/2 {
 		return s.errFull()
 	}
 	return nil

@@ -140,7 +140,7 @@ func (unmeasured) Space() (free, total int64, err error) { return 0, 0, nil }
 func TestDiskOfUnknownSizeIsFullOnlyWhenAWriteSaysSo(t *testing.T) {
 	disk := segmenttest.NewDisk()
 	s := open(unmeasured{disk})
-	if err := write(t, s, segment.Name{Serial: 1}, noise(10)); err != nil || s.Status().Full {
+	if err := write(t, s, segment.Name{Serial: 1}, noise(10)); err != nil || s.Status().Full || s.Status().Free == 0 {
 		t.Fatalf("%v, %+v", err, s.Status())
 	}
 	disk.Intercept(func(op string) error { return map[string]error{"write": syscall.ENOSPC}[op] })
