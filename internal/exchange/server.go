@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -24,6 +25,19 @@ const (
 )
 
 type connKey struct{}
+
+// serverLog takes what net/http reports, which is the only word of a handler's
+// panic. A broken handshake is routine: every cancelled call may leave one.
+type serverLog struct{}
+
+func (serverLog) Write(line []byte) (int, error) {
+	if text := strings.TrimSpace(string(line)); strings.HasPrefix(text, "http: TLS handshake error") {
+		slog.Debug(text)
+	} else {
+		slog.Error(text)
+	}
+	return len(line), nil
+}
 
 // Serve answers nodes and users on a TCP listener until ctx ends. It keeps
 // users out of Prefix and withdrawn nodes out of everything, and sets each request's TLS field for trust.PeerOf.
@@ -50,8 +64,8 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ReadHeaderTimeout: 30 * time.Second,
-		IdleTimeout:       2 * idleTimeout,                                              // so that the caller closes first
-		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelError), // handlers' panics, and failures to accept
+		IdleTimeout:       2 * idleTimeout, // so that the caller closes first
+		ErrorLog:          log.New(serverLog{}, "", 0),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener{l, id.Server()}); !errors.Is(err, http.ErrServerClosed) {

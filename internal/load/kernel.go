@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/procfs/blockdevice"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-ridge/chirpdb/internal/segment"
 )
 
 // counters is one reading of the kernel's running totals. Times are seconds.
@@ -30,11 +32,11 @@ type counters struct {
 // device returns the device of a directory and its free bytes.
 func device(dir string) (id uint64, free int64, err error) {
 	var file unix.Stat_t
-	var fs unix.Statfs_t
-	if err := errors.Join(unix.Stat(dir, &file), unix.Statfs(dir, &fs)); err != nil {
+	free, _, err = segment.Space(dir)
+	if err := errors.Join(err, unix.Stat(dir, &file)); err != nil {
 		return 0, 0, fmt.Errorf("%s: %w", dir, err)
 	}
-	return uint64(file.Dev), int64(fs.Bavail) * int64(fs.Bsize), nil //nolint:unconvert // the types differ by platform
+	return uint64(file.Dev), free, nil //nolint:unconvert // the types differ by platform
 }
 
 // readCounters returns what it could read, with an error for the rest.

@@ -20,7 +20,6 @@ type Disk interface {
 	Size(name string) (int64, error)
 	List() ([]string, error)
 	Sync() error
-	// Space gives a total of 0 if the file system does not say.
 	Space() (free, total int64, err error)
 }
 
@@ -84,8 +83,15 @@ func (d dir) List() ([]string, error) {
 
 func (d dir) Sync() error { return durable.SyncDir(string(d)) }
 
-func (d dir) Space() (free, total int64, err error) {
+func (d dir) Space() (free, total int64, err error) { return Space(string(d)) }
+
+// Space returns the free and total bytes of a directory's file system. One that
+// gives no size, as ramfs does, counts as large: only a write can find it full.
+func Space(path string) (free, total int64, err error) {
+	const large = 1 << 44
 	var s unix.Statfs_t
-	err = unix.Statfs(string(d), &s)
+	if err = unix.Statfs(path, &s); err == nil && s.Blocks == 0 {
+		return large, large, nil
+	}
 	return int64(s.Bavail) * blockUnit(&s), int64(s.Blocks) * blockUnit(&s), err
 }

@@ -31,9 +31,6 @@ const (
 	// is smaller, is free: the catalog and the logs may share it.
 	reserveShare = 50
 	maxReserve   = 1 << 30
-	// unmeasured is taken to be free on a file system that gives no size, so that
-	// jobs are planned for it, and only a write can find it full.
-	unmeasured = 1 << 44
 )
 
 // Segment is the files of one disk. Its methods are safe for concurrent use.
@@ -143,9 +140,6 @@ func (s *Segment) Probe() (returned bool) {
 // roomFor returns an error unless the segment can take a file.
 func (s *Segment) roomFor(size int64) error {
 	free, total, err := s.disk.Space()
-	if err == nil && total == 0 {
-		free = unmeasured
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {

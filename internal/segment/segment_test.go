@@ -132,20 +132,18 @@ func TestFailedSyncOfNamesFailsEveryWriteThatItCovered(t *testing.T) {
 	}
 }
 
-// unmeasured is a disk like ramfs, for which statfs gives zeros.
-type unmeasured struct{ segment.Disk }
-
-func (unmeasured) Space() (free, total int64, err error) { return 0, 0, nil }
-
-func TestDiskOfUnknownSizeIsFullOnlyWhenAWriteSaysSo(t *testing.T) {
-	disk := segmenttest.NewDisk()
-	s := open(unmeasured{disk})
-	if err := write(t, s, segment.Name{Serial: 1}, noise(10)); err != nil || s.Status().Full || s.Status().Free == 0 {
-		t.Fatalf("%v, %+v", err, s.Status())
+func TestFileSystemOfUnknownSizeHasRoom(t *testing.T) {
+	if free, _, err := segment.Space("/proc"); err == nil && free < 1<<40 { // statfs gives zeros for it
+		t.Errorf("%d bytes are free", free)
 	}
+}
+
+func TestDiskThatFillsIsFullAndNotFailed(t *testing.T) {
+	disk := segmenttest.NewDisk()
+	s := open(disk)
 	disk.Intercept(func(op string) error { return map[string]error{"write": syscall.ENOSPC}[op] })
 	err := write(t, s, segment.Name{Serial: 2}, noise(10))
-	if status := s.Status(); !errors.Is(err, errs.Overloaded) || !status.Full || status.Failure != nil || status.Files != 1 {
+	if status := s.Status(); !errors.Is(err, errs.Overloaded) || !status.Full || status.Failure != nil || status.Files != 0 {
 		t.Errorf("%v, %+v", err, status)
 	}
 }
