@@ -83,11 +83,13 @@ func (w *Weights) Sum(z, outer []complex64) (sum complex128, energy float64) {
 			copy(padded[:], z)
 			run = padded[:]
 		}
-		part, squares := weighBlocks(address(run), outer[:len(run)/Block], w)
-		if squares < 1e-24 || squares > 1e36 { // squares may have left the range of float32
-			squares = wideSquares(signal.As[float32](run))
+		var part Vec
+		var powers [Lanes]float32
+		weighBlocks(&part, &powers, address(run), outer[:len(run)/Block], w)
+		for l := range Lanes {
+			sum += complex128(part.At(l))
 		}
-		sum, energy = sum+part, energy+squares
+		energy += totalPower(&powers, signal.As[float32](run))
 		z, outer = z[min(len(run), len(z)):], outer[len(run)/Block:]
 	}
 	return sum, energy

@@ -9,20 +9,15 @@ import (
 	"unsafe"
 )
 
-func floatsAt(p unsafe.Pointer, offset int) *simd.Float32s {
-	return (*simd.Float32s)(unsafe.Add(p, offset))
-}
-
-func wordsAt(p unsafe.Pointer, offset int) *simd.Uint32s {
-	return (*simd.Uint32s)(unsafe.Add(p, offset))
-}
-
-// packBlocks packs blocks whose four Vecs are stride bytes apart. The first three
+// packBlocksKernel packs blocks whose four Vecs are stride bytes apart. The first three
 // keep their places, in the high 24 bits of each word, and the fourth is spread
 // over their low bytes. So no number changes its lane.
 //
 // Finding a scale is a long chain of steps, so each step is done for all the blocks.
-func packBlocks(blocks []blockPair, stride int) {
+//
+//go:norace
+//go:nocheckptr
+func packBlocksKernel(blocks []blockPair, stride int) {
 	magnitude, least := simd.BroadcastUint32s(1<<31-1), simd.BroadcastUint32s(leastScale)
 	step := vectorBytes(cx{}.re)
 	var lanes [blockRun][Lanes]uint32
@@ -59,8 +54,11 @@ func packBlocks(blocks []blockPair, stride int) {
 	}
 }
 
-// unpackBlocks undoes packBlocks.
-func unpackBlocks(blocks []blockPair, stride int) {
+// unpackBlocksKernel undoes packBlocks.
+//
+//go:norace
+//go:nocheckptr
+func unpackBlocksKernel(blocks []blockPair, stride int) {
 	unit, high, low := simd.BroadcastFloat32s(1.0/fullScale), simd.BroadcastUint32s(0xffffff00), simd.BroadcastUint32s(0xff)
 	for _, block := range blocks {
 		dst, src := block.vec, block.packed
@@ -76,34 +74,32 @@ func unpackBlocks(blocks []blockPair, stride int) {
 	}
 }
 
-// weighBlocks is Weights.Sum in float32, for as many whole blocks as outer has.
-func weighBlocks(z unsafe.Pointer, outer []complex64, w *Weights) (sum complex128, energy float64) {
+// weighBlocksKernel is Weights.Sum in float32, for as many whole blocks as outer has. It
+// leaves parts of the sum and of the energy in as many lanes as a vector has.
+//
+//go:norace
+//go:nocheckptr
+func weighBlocksKernel(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights) {
 	var total cx
-	var squares simd.Float32s
-	toRe, toIm, step := unsafe.Pointer(&w.toRe), unsafe.Pointer(&w.toIm), vectorBytes(squares)
-	for n, factor := range outer {
+	var energy simd.Float32s
+	const toIm = 8 * Block // from a weight in w.toRe
+	step := vectorBytes(energy)
+	for _, factor := range outer {
 		// Each block is summed apart: equal terms round the same way, so in one long
 		// sum a tone's errors would add up.
 		var block cx
 		var blockSquares simd.Float32s
-		for i := 0; i < 8*Block; i += 2 * step {
-			x, y := *floatsAt(z, n*8*Block+i), *floatsAt(z, n*8*Block+i+step)
+		for at := unsafe.Pointer(&w.toRe); at != unsafe.Pointer(&w.toIm); at, z = unsafe.Add(at, 2*step), unsafe.Add(z, 2*step) {
+			x, y := *floatsAt(z, 0), *floatsAt(z, step)
 			block = block.add(cx{
-				x.MulAdd(*floatsAt(toRe, i), y.Mul(*floatsAt(toRe, i+step))),
-				x.MulAdd(*floatsAt(toIm, i), y.Mul(*floatsAt(toIm, i+step))),
+				x.MulAdd(*floatsAt(at, 0), y.Mul(*floatsAt(at, step))),
+				x.MulAdd(*floatsAt(at, toIm), y.Mul(*floatsAt(at, toIm+step))),
 			})
 			blockSquares = blockSquares.Add(x.MulAdd(x, y.Mul(y)))
 		}
-		squares = squares.Add(blockSquares)
+		energy = energy.Add(blockSquares)
 		total = total.add(block.times(simd.BroadcastFloat32s(real(factor)), simd.BroadcastFloat32s(imag(factor))))
 	}
-	var re, im, square [Lanes]float32
-	total.re.Store(re[:])
-	total.im.Store(im[:])
-	squares.Store(square[:])
-	for l := range squares.Len() {
-		sum += complex(float64(re[l]), float64(im[l]))
-		energy += float64(square[l])
-	}
-	return sum, energy
+	total.store(unsafe.Pointer(sum))
+	*floatsAt(unsafe.Pointer(powers), 0) = energy
 }

@@ -172,7 +172,8 @@ func TestRowMatchesGonum(t *testing.T) {
 					t.Fatalf("length %d: Each misplaces bin %d", n, bin)
 				}
 			})
-			sum, energy = sum+p.Sum(probe), energy+Energy(p.Data)
+			part, power := p.Sum(probe)
+			sum, energy = sum+part, energy+power
 		})
 		if visited != n-n/4-n/3 {
 			t.Fatalf("length %d: Each visited %d bins", n, visited)
@@ -269,7 +270,7 @@ func TestToneSums(t *testing.T) {
 			for i, v := range x {
 				want += v * cmplx.Rect(1, -2*math.Pi*float64(123456789*int64(i)%(1<<33))/(1<<33))
 			}
-			if got := tone.Sum(raw, c); !(cmplx.Abs(got-want) <= 1e-6*cmplxs.Norm(x, 2)) {
+			if got, _ := tone.Sum(raw, c); !(cmplx.Abs(got-want) <= 1e-6*cmplxs.Norm(x, 2)) {
 				t.Errorf("%+v, %d samples: sum %v, want %v", c, n, got, want)
 			}
 		}

@@ -23,11 +23,11 @@ func Kernels() string {
 	}
 }
 
-// multiply sets dst[i] = x[i] * h[i].
+// multiplyKernel sets dst[i] = x[i] * h[i].
 //
 //go:norace
 //go:nocheckptr
-func multiply(dst, x, h []Vec) {
+func multiplyKernel(dst, x, h []Vec) {
 	d, a, b := address(dst), address(x[:len(dst)]), address(h[:len(dst)])
 	for i := 0; i < len(dst)*VecBytes; i = (cx{}).next(i) {
 		w := load(unsafe.Add(b, i))
@@ -35,28 +35,30 @@ func multiply(dst, x, h []Vec) {
 	}
 }
 
-// twiddleSquare multiplies each p[i] by near[i] * far, or by the conjugate of that
+// twiddleSquareKernel multiplies each p[i] by near[i] * far, or by the conjugate of that
 // if sign is -1.
 //
 //go:norace
 //go:nocheckptr
-func twiddleSquare(p []Vec, near *[Lanes]Vec, far *Vec, sign float32) {
+func twiddleSquareKernel(p []Vec, near *[Lanes]Vec, far *Vec, sign float32) {
 	flip := simd.BroadcastFloat32s(sign)
 	for l := 0; l < half; l += vectorBytes(flip) {
 		f := load(unsafe.Add(unsafe.Pointer(far), l))
 		a, b, c, d := f.re, f.im.Mul(flip), f.re.Mul(flip), f.im.Mul(simd.BroadcastFloat32s(-1))
-		for i := range near[:len(p)] {
-			w, x := load(unsafe.Add(unsafe.Pointer(&near[i]), l)), unsafe.Add(unsafe.Pointer(&p[i]), l)
-			load(x).times(w.re.MulAdd(a, w.im.Mul(d)), w.re.MulAdd(b, w.im.Mul(c))).store(x)
+		from, to := unsafe.Add(unsafe.Pointer(near), l), unsafe.Add(address(p), l)
+		for n := len(near[:len(p)]); n > 0; n-- {
+			w := load(from)
+			load(to).times(w.re.MulAdd(a, w.im.Mul(d)), w.re.MulAdd(b, w.im.Mul(c))).store(to)
+			from, to = unsafe.Add(from, VecBytes), unsafe.Add(to, VecBytes)
 		}
 	}
 }
 
-// rotate sets dst[i] = src[i] * gain * exp(2 pi i turns[i] / 2^32).
+// rotateKernel sets dst[i] = src[i] * gain * exp(2 pi i turns[i] / 2^32).
 //
 //go:norace
 //go:nocheckptr
-func rotate(dst, src []Vec, turns []phases, gain float32) {
+func rotateKernel(dst, src []Vec, turns []phases, gain float32) {
 	// Least-squares fits to sin and cos of x pi/2, for |x| <= 1, within 1e-8.
 	f := simd.BroadcastFloat32s
 	s1, s3, s5, s7, s9 := f(1.5707963), f(-0.645963), f(0.07968748), f(-0.0046710796), f(0.00015036031)
@@ -76,11 +78,11 @@ func rotate(dst, src []Vec, turns []phases, gain float32) {
 	}
 }
 
-// ramps sets lane l of dst[i] to rows[i] * (first + l*step).
+// rampsKernel sets lane l of dst[i] to rows[i] * (first + l*step).
 //
 //go:norace
 //go:nocheckptr
-func ramps(dst []phases, rows []int32, first, step Turn) {
+func rampsKernel(dst []phases, rows []int32, first, step Turn) {
 	for i, row := range rows[:len(dst)] {
 		from, by := simd.BroadcastUint32s(first.Times(int64(row)).short()), simd.BroadcastUint32s(step.Times(int64(row)).short())
 		for l := 0; l < Lanes; l += from.Len() {
@@ -89,82 +91,89 @@ func ramps(dst []phases, rows []int32, first, step Turn) {
 	}
 }
 
-// chirpPhases sets dst[i] to the phases of the Vec whose rank by bin in its piece
+// chirpPhasesKernel sets dst[i] to the phases of the Vec whose rank by bin in its piece
 // is ranks[i].
 //
 //go:norace
 //go:nocheckptr
-func chirpPhases(dst []phases, ranks []float64, c *chirpRun) {
+func chirpPhasesKernel(dst []phases, ranks []float64, c *chirpRun) {
 	f := simd.BroadcastFloat64s
 	a, b, delay, one := f(c.a), f(c.b), f(c.delay), f(1)
 	length, nyquist, rankBins, rankShift := f(c.length), f(c.nyquist), f(c.rankBins), f(c.rankShift)
 	whole := f(3 << 51) // adding it rounds to an integer
-	phase := func(rank, bins, start simd.Float64s) simd.Uint64s {
-		k := rank.MulAdd(rankBins, bins)
-		k = k.IfElse(k.Less(nyquist), k.Sub(length))
-		slope := a.Div(b.MulAdd(k, one)).MulAdd(k, delay)
-		fraction := slope.MulAdd(k, whole.Sub(slope.MulAdd(k, whole)))
-		return fraction.Add(rank.MulAdd(rankShift, start)).ToBits()
-	}
-	low := simd.BroadcastUint64s(1<<32 - 1)
-	for l := 0; l < Lanes/2; l += one.Len() {
-		evenBins, evenStart := simd.LoadFloat64s(c.bins[0][l:]), simd.LoadFloat64s(c.start[0][l:])
-		oddBins, oddStart := simd.LoadFloat64s(c.bins[1][l:]), simd.LoadFloat64s(c.start[1][l:])
-		for i := range ranks[:len(dst)] {
-			rank := f(ranks[i])
-			even, odd := phase(rank, evenBins, evenStart), phase(rank, oddBins, oddStart)
-			*(*simd.Uint64s)(unsafe.Add(unsafe.Pointer(&dst[i]), 8*l)) = even.And(low).Or(odd.ShiftAllLeft(32))
+	for parity := range 2 {
+		for l := 0; l < Lanes/2; l += one.Len() {
+			bins, start := simd.LoadFloat64s(c.bins[parity][l:]), simd.LoadFloat64s(c.start[parity][l:])
+			to := unsafe.Add(address(dst), 8*l)
+			for _, r := range ranks[:len(dst)] {
+				rank := f(r)
+				k := rank.MulAdd(rankBins, bins)
+				k = k.IfElse(k.Less(nyquist), k.Sub(length))
+				slope := a.Div(b.MulAdd(k, one)).MulAdd(k, delay)
+				fraction := slope.MulAdd(k, whole.Sub(slope.MulAdd(k, whole)))
+				// Each pair of phases is shifted in from the top, the even one first.
+				phase, pairs := fraction.Add(rank.MulAdd(rankShift, start)).ToBits(), (*simd.Uint64s)(to)
+				*pairs = pairs.ShiftAllRight(32).Or(phase.ShiftAllLeft(32))
+				to = unsafe.Add(to, 4*Lanes)
+			}
 		}
 	}
 }
 
-// dot sets sum to the sum of p[i] * w[i].
+// dotKernel sets sum to the sum of p[i] * w[i], and powers to that of |p[i]|^2.
 //
 //go:norace
 //go:nocheckptr
-func dot(sum *Vec, p []Vec, w []complex64) {
-	w = w[:len(p)]
+func dotKernel(sum *Vec, powers *[Lanes]float32, p []Vec, w []complex64) {
 	for l := 0; l < half; l += vectorBytes(cx{}.re) {
 		var byRe, byIm cx
-		for i := range p {
-			x := load(unsafe.Add(unsafe.Pointer(&p[i]), l))
-			byRe = x.scaleAdd(simd.BroadcastFloat32s(real(w[i])), byRe)
-			byIm = x.scaleAdd(simd.BroadcastFloat32s(imag(w[i])), byIm)
+		var power simd.Float32s
+		row, weight := unsafe.Add(address(p), l), address(w)
+		for n := len(w[:len(p)]); n > 0; n-- {
+			x, k := load(row), (*complex64)(weight)
+			byRe = byRe.add(x.scale(simd.BroadcastFloat32s(real(*k))))
+			byIm = byIm.add(x.scale(simd.BroadcastFloat32s(imag(*k))))
+			power = power.Add(x.power())
+			row, weight = unsafe.Add(row, VecBytes), unsafe.Add(weight, 8)
 		}
 		_, total := byRe.bothTurned(byIm)
 		total.store(unsafe.Add(unsafe.Pointer(sum), l))
+		*floatsAt(unsafe.Pointer(powers), l) = power
 	}
 }
 
-// squares sets each number of sum to the sum of its squares in p.
+// squaresKernel sets powers to the sum of |p[i]|^2.
 //
 //go:norace
 //go:nocheckptr
-func squares(sum *Vec, p []Vec) {
+func squaresKernel(powers *[Lanes]float32, p []Vec) {
 	for l := 0; l < half; l += vectorBytes(cx{}.re) {
-		var total cx
-		for i := range p {
-			x := load(unsafe.Add(unsafe.Pointer(&p[i]), l))
-			total = cx{x.re.MulAdd(x.re, total.re), x.im.MulAdd(x.im, total.im)}
+		var power simd.Float32s
+		row := unsafe.Add(address(p), l)
+		for n := len(p); n > 0; n-- {
+			power = power.Add(load(row).power())
+			row = unsafe.Add(row, VecBytes)
 		}
-		total.store(unsafe.Add(unsafe.Pointer(sum), l))
+		*floatsAt(unsafe.Pointer(powers), l) = power
 	}
 }
 
-// filterTaps adds the sum of p[i] * weights[i][tap] to ring[(first+tap)%Taps]. It
+// filterTapsKernel adds the sum of p[i] * weights[i][tap] to ring[(first+tap)%Taps]. It
 // takes four taps at a time, which is as many as 16 registers hold.
 //
 //go:norace
 //go:nocheckptr
-func filterTaps(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) {
+func filterTapsKernel(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) {
 	weights = weights[:len(p)]
 	for tap := 0; tap < Taps; tap += 4 {
 		for l := 0; l < half; l += vectorBytes(cx{}.re) {
 			var a, b, c, d cx
-			for i := range p {
-				x, w := load(unsafe.Add(unsafe.Pointer(&p[i]), l)), unsafe.Add(unsafe.Pointer(&weights[i]), tap*half+l)
-				a, b = x.scaleAdd(*(*simd.Float32s)(w), a), x.scaleAdd(*(*simd.Float32s)(unsafe.Add(w, half)), b)
-				c, d = x.scaleAdd(*(*simd.Float32s)(unsafe.Add(w, 2*half)), c), x.scaleAdd(*(*simd.Float32s)(unsafe.Add(w, 3*half)), d)
+			row, w := unsafe.Add(address(p), l), unsafe.Add(address(weights), tap*half+l)
+			for n := len(p); n > 0; n-- {
+				x := load(row)
+				a, b = a.add(x.scale(*floatsAt(w, 0))), b.add(x.scale(*floatsAt(w, half)))
+				c, d = c.add(x.scale(*floatsAt(w, 2*half))), d.add(x.scale(*floatsAt(w, 3*half)))
+				row, w = unsafe.Add(row, VecBytes), unsafe.Add(w, Taps*half)
 			}
 			a.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap)%Taps]), l))
 			b.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+1)%Taps]), l))
@@ -174,11 +183,11 @@ func filterTaps(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]floa
 	}
 }
 
-// copyRows copies a grid's Vecs as they are, to its samples' memory or back.
+// copyRowsKernel copies a grid's Vecs as they are, to its samples' memory or back.
 //
 //go:norace
 //go:nocheckptr
-func copyRows(g grid, toSamples bool) {
+func copyRowsKernel(g grid, toSamples bool) {
 	for panel := range g.panels {
 		for row := range g.rows {
 			v, from := g.at(row, panel, 8)

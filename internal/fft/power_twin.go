@@ -11,11 +11,14 @@ import (
 
 func (x cx) power() simd.Float32s { return x.re.MulAdd(x.re, x.im.Mul(x.im)) }
 
-// products equals, in each lane of each row,
+// productsKernel equals, in each lane of each row,
 //
 //	p, q = complex(|p|^2, |q|^2), conj(p)*q   // with cross terms
 //	p = complex(|p|^2 + |q|^2, |q|^2)         // without
-func products(p, q []Vec, cross bool) {
+//
+//go:norace
+//go:nocheckptr
+func productsKernel(p, q []Vec, cross bool) {
 	var x cx
 	for i := 0; i < len(p)*VecBytes; i = x.next(i) {
 		atP, atQ := unsafe.Add(address(p), i), unsafe.Add(address(q), i)
@@ -31,8 +34,11 @@ func products(p, q []Vec, cross bool) {
 	}
 }
 
-// addRows equals: for each row of p, sum += row, from zero.
-func addRows(sum *Vec, p []Vec) {
+// addRowsKernel equals: for each row of p, sum += row, from zero.
+//
+//go:norace
+//go:nocheckptr
+func addRowsKernel(sum *Vec, p []Vec) {
 	for l := 0; l < half; l += vectorBytes(cx{}.re) {
 		var total cx
 		for i := range p {

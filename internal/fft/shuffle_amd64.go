@@ -8,16 +8,14 @@ import (
 	"unsafe"
 )
 
+var vectorBits = simd.VectorBitSize()
+
 func init() {
-	switch simd.VectorBitSize() {
+	switch vectorBits {
 	case 512:
 		shuffles = shuffler{unpackInt8x8, unpackComplexInt8x16, unpackComplex64x16, packx16, transposex16}
-		butterflies[2], butterflies[3], butterflies[4] = radix2x16, radix3x16, radix4x16
-		butterflies[5], butterflies[8] = radix5x16, radix8x16
 	case 256:
 		shuffles = shuffler{unpackInt8x8, unpackComplexInt8x8, unpackComplex64x8, packx8, transposex8}
-		butterflies[2], butterflies[3], butterflies[4] = radix2x8, radix3x8, radix4x8
-		butterflies[5], butterflies[8] = radix5x8, radix8x8
 	}
 }
 
@@ -167,7 +165,9 @@ func packx8(g grid) {
 	}
 }
 
-// transposex8 works on the eight squares of 8 by 8 numbers.
+// transposex8 works on the eight squares of 8 by 8 numbers. The rows of one side may
+// be a power of two apart, and then a cache holds only eight of them. So it finishes
+// with each half of that side before it turns to the other.
 //
 //go:norace
 //go:nocheckptr
@@ -179,16 +179,24 @@ func transposex8(dst, src square) {
 		c, d = zipHalves(c, d)
 		return a, b, c, d
 	}
-	for from := range 4 {
-		for rows := range 2 {
-			x := func(i int) archsimd.Float32x8 { return *(*archsimd.Float32x8)(src.row(8*rows+i, 32*from)) }
-			y := func(i int) *archsimd.Float32x8 { return (*archsimd.Float32x8)(dst.row(from&1*8+i, 32*(from&2|rows))) }
-			a0, a1, a2, a3 := fourByFour(x(0), x(1), x(2), x(3))
-			b0, b1, b2, b3 := fourByFour(x(4), x(5), x(6), x(7))
-			*y(0), *y(4) = swapHalves(a0, b0)
-			*y(1), *y(5) = swapHalves(a1, b1)
-			*y(2), *y(6) = swapHalves(a2, b2)
-			*y(3), *y(7) = swapHalves(a3, b3)
+	var srcRows, dstRows [2][Lanes / 2]unsafe.Pointer
+	for i := range Lanes / 2 {
+		srcRows[0][i], srcRows[1][i] = src.row(i, 0), src.row(Lanes/2+i, 0)
+		dstRows[0][i], dstRows[1][i] = dst.row(i, 0), dst.row(Lanes/2+i, 0)
+	}
+	for n := range 8 {
+		s, d, part := n>>2&1, n&1, n&2*half/2
+		if src.rows == &inOrder {
+			s, d = d, s
 		}
+		from, to, read, write := &srcRows[s], &dstRows[d], part+32*d, part+32*s
+		x := func(i int) archsimd.Float32x8 { return *(*archsimd.Float32x8)(unsafe.Add(from[i], read)) }
+		y := func(i int) *archsimd.Float32x8 { return (*archsimd.Float32x8)(unsafe.Add(to[i], write)) }
+		a0, a1, a2, a3 := fourByFour(x(0), x(1), x(2), x(3))
+		b0, b1, b2, b3 := fourByFour(x(4), x(5), x(6), x(7))
+		*y(0), *y(4) = swapHalves(a0, b0)
+		*y(1), *y(5) = swapHalves(a1, b1)
+		*y(2), *y(6) = swapHalves(a2, b2)
+		*y(3), *y(7) = swapHalves(a3, b3)
 	}
 }

@@ -12,31 +12,41 @@ import (
 // a sum's error near 2e-7 of the root of the sum of its squared terms.
 const sumRun = 128
 
-// Dot returns the sum of each column of p, with row i weighted by w[i].
-func Dot(p []Vec, w []complex64) (sums [Lanes]complex128) {
+// Dot returns the sum of each column of p, with row i weighted by w[i], and the
+// Energy of p.
+func Dot(p []Vec, w []complex64) (sums [Lanes]complex128, energy float64) {
 	var part Vec
+	var powers [Lanes]float32
 	for at := 0; at < len(p); at += sumRun {
-		dot(&part, p[at:min(at+sumRun, len(p))], w[at:])
+		run := p[at:min(at+sumRun, len(p))]
+		dot(&part, &powers, run, w[at:])
 		for l := range sums {
 			sums[l] += complex128(part.At(l))
 		}
+		energy += totalPower(&powers, numbers(run))
 	}
-	return sums
+	return sums, energy
 }
 
 // Energy returns the sum of the squared magnitudes in p.
 func Energy(p []Vec) (sum float64) {
-	var part Vec
+	var powers [Lanes]float32
 	for run := range slices.Chunk(p, sumRun) {
-		squares(&part, run)
-		var energy float64
-		for l := range Lanes {
-			energy += float64(part.Re[l]) + float64(part.Im[l])
-		}
-		if energy < 1e-24 || energy > 1e36 { // squares may have left the range of float32
-			energy = wideSquares(unsafe.Slice(&run[0].Re[0], 2*Lanes*len(run)))
-		}
-		sum += energy
+		squares(&powers, run)
+		sum += totalPower(&powers, numbers(run))
+	}
+	return sum
+}
+
+func numbers(p []Vec) []float32 { return unsafe.Slice(&p[0].Re[0], 2*Lanes*len(p)) }
+
+// totalPower returns the sum of the squares of some values, given a kernel's parts of it.
+func totalPower(powers *[Lanes]float32, values []float32) (sum float64) {
+	for _, power := range powers {
+		sum += float64(power)
+	}
+	if sum < 1e-24 || sum > 1e36 { // squares may have left the range of float32
+		return wideSquares(values)
 	}
 	return sum
 }
@@ -60,11 +70,12 @@ func newWave(step Turn, rows int, rowStart func(row int) int) wave {
 }
 
 // sum weighs a panel whose first number has index first.
-func (w *wave) sum(p []Vec, first int) (sum complex128) {
-	for l, column := range Dot(p, w.rows) {
-		sum += column * w.lanes[l]
+func (w *wave) sum(p []Vec, first int) (sum complex128, energy float64) {
+	columns, energy := Dot(p, w.rows)
+	for l := range columns {
+		sum += columns[l] * w.lanes[l]
 	}
-	return sum * w.step.Times(int64(first)).Phasor()
+	return sum * w.step.Times(int64(first)).Phasor(), energy
 }
 
 // Probe weighs bin k of a Row's spectrum by exp(2 pi i step k).
@@ -76,8 +87,8 @@ func (r *Row) NewProbe(step Turn) *Probe {
 	return &Probe{newWave(step, len(r.pieceOrder), func(i int) int { return apart * int(r.pieceOrder[i]) })}
 }
 
-// Sum returns the piece's part of the weighted sum of its spectrum.
-func (p Piece) Sum(probe *Probe) complex128 { return probe.sum(p.Data, p.first) }
+// Sum returns the piece's part of the weighted sum of its spectrum, and its energy.
+func (p Piece) Sum(probe *Probe) (sum complex128, energy float64) { return probe.sum(p.Data, p.first) }
 
 // Tone weighs sample n by exp(2 pi i step n).
 type Tone struct{ wave }
@@ -87,16 +98,8 @@ func NewTone(step Turn) *Tone {
 	return &Tone{newWave(step, sumRun, func(i int) int { return i * Lanes })}
 }
 
-// Sum returns the weighted sum of contiguous samples in a plain coding.
-func (t *Tone) Sum(src []byte, c signal.Coding) complex128 {
-	var sum [1]complex128
-	Sums(sum[:], []*Tone{t}, src, c)
-	return sum[0]
-}
-
-// Sums adds each tone's Sum to dst in one pass over the samples, and returns
-// their energy.
-func Sums(dst []complex128, tones []*Tone, src []byte, c signal.Coding) (energy float64) {
+// Sum returns the weighted sum of contiguous samples in a plain coding, and their energy.
+func (t *Tone) Sum(src []byte, c signal.Coding) (sum complex128, energy float64) {
 	size := int(c.Bytes(1))
 	panel := panels.Get().(*[leafVecs]Vec)
 	defer panels.Put(panel)
@@ -106,13 +109,11 @@ func Sums(dst []complex128, tones []*Tone, src []byte, c signal.Coding) (energy 
 			rows, width = 1, n-at
 		}
 		Load(panel[:rows], src[at*size:], c, Lanes, width)
-		for i, t := range tones {
-			dst[i] += t.sum(panel[:rows], at)
-		}
-		energy += Energy(panel[:rows])
+		part, power := t.sum(panel[:rows], at)
+		sum, energy = sum+part, energy+power
 		at += rows * width
 	}
-	return energy
+	return sum, energy
 }
 
 // panels lends working space that fits the level-1 cache.

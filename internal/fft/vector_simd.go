@@ -55,14 +55,17 @@ func (x cx) times(re, im simd.Float32s) cx {
 	return cx{x.re.Mul(re).Sub(x.im.Mul(im)), x.re.MulAdd(im, x.im.Mul(re))}
 }
 
-// put stores (re + i im) * w, or leaves out w if plain is set, and returns p. It takes
-// vectors rather than a cx because the compiler then inlines three times as much.
-func put(p unsafe.Pointer, re, im simd.Float32s, w *complex64, plain bool) unsafe.Pointer {
-	if !plain {
-		c, s := simd.BroadcastFloat32s(real(*w)), simd.BroadcastFloat32s(imag(*w))
-		re, im = re.Mul(c).Sub(im.Mul(s)), re.MulAdd(s, im.Mul(c))
-	}
-	*(*simd.Float32s)(p), *(*simd.Float32s)(unsafe.Add(p, half)) = re, im
+// put stores x, and returns p.
+func (x cx) put(p unsafe.Pointer) unsafe.Pointer {
+	*(*simd.Float32s)(p), *(*simd.Float32s)(unsafe.Add(p, half)) = x.re, x.im
+	return p
+}
+
+// putTimes stores (re + i im) * w, and returns p. It takes vectors rather than a cx
+// because the compiler then inlines three times as much.
+func putTimes(p unsafe.Pointer, re, im simd.Float32s, w *complex64) unsafe.Pointer {
+	c, s := simd.BroadcastFloat32s(real(*w)), simd.BroadcastFloat32s(imag(*w))
+	*(*simd.Float32s)(p), *(*simd.Float32s)(unsafe.Add(p, half)) = re.Mul(c).Sub(im.Mul(s)), re.MulAdd(s, im.Mul(c))
 	return p
 }
 
@@ -71,4 +74,12 @@ func put(p unsafe.Pointer, re, im simd.Float32s, w *complex64, plain bool) unsaf
 func loadNext(p unsafe.Pointer, back int) (cx, unsafe.Pointer) {
 	p = unsafe.Add(p, -back)
 	return cx{*(*simd.Float32s)(p), *(*simd.Float32s)(unsafe.Add(p, half))}, p
+}
+
+func floatsAt(p unsafe.Pointer, offset int) *simd.Float32s {
+	return (*simd.Float32s)(unsafe.Add(p, offset))
+}
+
+func wordsAt(p unsafe.Pointer, offset int) *simd.Uint32s {
+	return (*simd.Uint32s)(unsafe.Add(p, offset))
 }

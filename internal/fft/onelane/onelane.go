@@ -56,8 +56,7 @@ func (x Uint32s) BitsToFloat32() Float32s { return Float32s(math.Float32frombits
 
 func (x Int32s) ConvertToFloat32() Float32s { return Float32s(x) }
 
-func BroadcastUint64s(x uint64) Uint64s         { return Uint64s(x) }
-func (x Float64s) ToBits() Uint64s              { return Uint64s(math.Float64bits(float64(x))) }
-func (x Uint64s) And(y Uint64s) Uint64s         { return x & y }
-func (x Uint64s) Or(y Uint64s) Uint64s          { return x | y }
-func (x Uint64s) ShiftAllLeft(n uint64) Uint64s { return x << n }
+func (x Float64s) ToBits() Uint64s               { return Uint64s(math.Float64bits(float64(x))) }
+func (x Uint64s) ShiftAllRight(n uint64) Uint64s { return x >> n }
+func (x Uint64s) Or(y Uint64s) Uint64s           { return x | y }
+func (x Uint64s) ShiftAllLeft(n uint64) Uint64s  { return x << n }

@@ -1,9 +1,10 @@
 // Command twin writes, for each *_simd.go file in the current directory, a copy
 // that builds without the simd package.
 //
-// It also writes the butterflies on the AVX-512 and AVX2 types of archsimd. Each
-// method of a portable vector is an inlined wrapper that leaves a no-op behind,
-// and those are over a quarter of a butterfly's instructions.
+// It also writes them all on the AVX-512 and AVX2 types of archsimd, and for each
+// function named fKernel, a function f that calls the right copy. Each method of a
+// portable vector is an inlined wrapper that leaves a no-op behind, and those are
+// a quarter to a third of a kernel's instructions.
 package main
 
 import (
@@ -11,7 +12,6 @@ import (
 	"log"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 )
 
@@ -31,10 +31,13 @@ func twins(dir string) (map[string][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	out := map[string][]byte{}
+	out, all := map[string][]byte{}, kernels{}
 	for _, path := range paths {
 		source, err := os.ReadFile(path)
 		if err != nil {
+			return nil, err
+		}
+		if err := all.add(string(source)); err != nil {
 			return nil, err
 		}
 		twin := strings.TrimSuffix(path, "simd.go") + "twin.go"
@@ -42,37 +45,9 @@ func twins(dir string) (map[string][]byte, error) {
 			return nil, err
 		}
 	}
-	out[filepath.Join(dir, "butterfly_twin_amd64.go")], err = wideTwin(dir)
-	return out, err
-}
-
-const wideHeader = generated + `//go:build go1.27 && goexperiment.simd
-
-package fft
-
-import (
-	"math"
-	"simd/archsimd"
-	"unsafe"
-)
-`
-
-var wideNames = regexp.MustCompile(`\b(cx|vectorBytes|load|loadNext|put|radix\d)\b`)
-
-func wideTwin(dir string) ([]byte, error) {
-	text := wideHeader
-	for _, name := range []string{"vector_simd.go", "butterfly_simd.go"} {
-		source, err := os.ReadFile(filepath.Join(dir, name))
-		if err != nil {
-			return nil, err
-		}
-		_, afterImports, _ := strings.Cut(string(source), "\n)\n")
-		for _, lanes := range []string{"x16", "x8"} {
-			types := strings.NewReplacer("simd.Float32s", "archsimd.Float32"+lanes, "simd.BroadcastFloat32s", "archsimd.BroadcastFloat32"+lanes)
-			text += wideNames.ReplaceAllString(types.Replace(afterImports), "${1}"+lanes)
-		}
-	}
-	return format.Source([]byte(text))
+	out[filepath.Join(dir, "wide_twin_amd64.go")] = []byte(wideHeader + all.wide + all.onArch(16) + all.onArch(8))
+	out[filepath.Join(dir, "entry_twin.go")] = []byte(plainHeader + all.plain)
+	return out, nil
 }
 
 func main() {

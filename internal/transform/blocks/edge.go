@@ -51,8 +51,7 @@ func (s *sliver) decimate(dst []complex64, src []byte, c signal.Coding, at int64
 	skip := at % s.factor
 	s.filter.Decimate(dst, src, c, int(skip))
 	for w, step := range s.steps {
-		var samples [1]complex128
-		energy := fft.Sums(samples[:], s.tones[w:w+1], src, c)
+		samples, energy := s.tones[w].Sum(src, c)
 		if err := proof.Finite(energy); err != nil {
 			return err
 		}
@@ -62,7 +61,7 @@ func (s *sliver) decimate(dst []complex64, src []byte, c signal.Coding, at int64
 			series += complex128(x) * weight
 			weight *= turn
 		}
-		if proof.Agree(samples[0], series, math.Sqrt(energy)) {
+		if proof.Agree(samples, series, math.Sqrt(energy)) {
 			return nil
 		}
 	}
@@ -231,19 +230,14 @@ func join(series []complex64, terms []term) {
 
 // checkJoin compares a series with its terms at a random bin. As in decimate, any witness will do.
 func (t *seriesTables) checkJoin(series []complex64, terms []term) error {
-	sum := func(tone *fft.Tone, samples []complex64) (complex128, float64) {
-		var sums [1]complex128
-		energy := fft.Sums(sums[:], []*fft.Tone{tone}, signal.As[byte](samples), signal.Complex64)
-		return sums[0], energy
-	}
 	for w, tones := range t.tones {
 		var want complex128
 		var energy float64
 		for _, term := range terms {
-			part, e := sum(tones.piece, term.samples)
+			part, e := tones.piece.Sum(signal.As[byte](term.samples), signal.Complex64)
 			want, energy = want+part*t.steps[w].Times(term.at).Phasor(), energy+e
 		}
-		if got, _ := sum(tones.joined, series); proof.Agree(got, want, math.Sqrt(energy)) {
+		if got, _ := tones.joined.Sum(signal.As[byte](series), signal.Complex64); proof.Agree(got, want, math.Sqrt(energy)) {
 			return nil
 		}
 	}

@@ -19,7 +19,7 @@ type Row struct {
 	time, bin int
 	vec, lane int // of the bin
 	probe     *fft.Probe
-	tone      []*fft.Tone
+	tone      *fft.Tone
 	// These are the tone again, for complex64 samples, which need no unpacking.
 	inBlock fft.Weights
 	byBlock []complex64
@@ -32,7 +32,7 @@ func NewRow(n int, seed uint64) *Row {
 	r.vec, r.lane = r.Locate(r.bin)
 	r.probe = r.NewProbe(fft.Ratio(int64(r.time), int64(n)))
 	step := fft.Ratio(-int64(r.bin), int64(n))
-	r.tone = []*fft.Tone{fft.NewTone(step)}
+	r.tone = fft.NewTone(step)
 	for i := range fft.Block {
 		r.inBlock.Set(i, step.Times(int64(i)).Phasor())
 	}
@@ -99,8 +99,8 @@ type view struct {
 }
 
 func (r *Row) add(v *view, piece fft.Piece) {
-	v.sample += piece.Sum(r.probe)
-	v.energy += fft.Energy(piece.Data)
+	sum, energy := piece.Sum(r.probe)
+	v.sample, v.energy = v.sample+sum, v.energy+energy
 	if i := r.vec - piece.At; 0 <= i && i < len(piece.Data) {
 		v.bin = complex128(piece.Data[i].At(r.lane))
 	}
@@ -109,16 +109,16 @@ func (r *Row) add(v *view, piece fft.Piece) {
 // samples views the row that is gain times src.
 func (r *Row) samples(src []byte, c signal.Coding, gain float64) view {
 	var x [2]float32
-	var bin [1]complex128
+	var bin complex128
 	n := float64(r.Len())
 	c.Decode(x[:c.Values()], src, int64(r.time)*c.Values())
 	var energy float64
 	if src = src[:c.Bytes(int64(r.Len()))]; c.Complex && c.Bits == 32 {
-		bin[0], energy = r.inBlock.Sum(signal.As[complex64](src), r.byBlock)
+		bin, energy = r.inBlock.Sum(signal.As[complex64](src), r.byBlock)
 	} else {
-		energy = fft.Sums(bin[:], r.tone, src, c)
+		bin, energy = r.tone.Sum(src, c)
 	}
-	return view{complex(float64(x[0])*gain*n, float64(x[1])*gain*n), bin[0] * complex(gain, 0), energy * gain * gain * n}
+	return view{complex(float64(x[0])*gain*n, float64(x[1])*gain*n), bin * complex(gain, 0), energy * gain * gain * n}
 }
 
 // output views the result of an inverse transform, which is not scaled.

@@ -57,10 +57,11 @@ func newWeights(rows, carried, columns int, seed uint64) *weights {
 
 // strip returns the left side, and its energy, for Lanes columns of x.
 func (w *weights) strip(x []fft.Vec, column int) (sum complex128, energy float64) {
-	for lane, dot := range fft.Dot(x, w.bigA) {
+	dots, energy := fft.Dot(x, w.bigA)
+	for lane, dot := range dots {
 		sum += dot * w.inner[column%fft.Block+lane]
 	}
-	return sum * complex128(w.outer[column/fft.Block]), fft.Energy(x) * float64(len(x))
+	return sum * complex128(w.outer[column/fft.Block]), energy * float64(len(x))
 }
 
 // panel returns the left side, and its energy, for a panel of R times x that
