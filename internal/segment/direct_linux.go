@@ -32,7 +32,9 @@ func newFile(f *os.File, size int64) File {
 	var fs unix.Statfs_t
 	fd := int(f.Fd())
 	inMemory := unix.Fstatfs(fd, &fs) == nil && fs.Type == unix.TMPFS_MAGIC
-	if size >= leastDirect && !inMemory {
+	if inMemory {
+		reserveHugePages(fd, size)
+	} else if size >= leastDirect {
 		_ = unix.Fallocate(fd, 0, 0, size) // the writes report any lack of room
 	}
 	return &file{File: f, fd: fd, plain: inMemory, inMemory: inMemory}

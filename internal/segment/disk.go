@@ -47,7 +47,7 @@ type dir string
 func (d dir) path(name string) string { return filepath.Join(string(d), name) }
 
 func (d dir) Create(name string, size int64) (File, error) {
-	f, err := os.OpenFile(d.path(name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	f, err := os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
 	}
