@@ -22,6 +22,8 @@ type counters struct {
 	allowed  []uint64          // the processors that this process may use
 	runnable float64           // threads on the whole machine, at this instant
 	ownCPU   float64
+	resident float64 // bytes of this process
+	passed   float64 // bytes that it read and wrote, in files and sockets
 	stolen   float64 // from the whole machine, by its host
 
 	diskBusy, diskWait float64 // means over the node's devices; wait counts each request
@@ -58,6 +60,7 @@ func readCounters(devices map[uint64]int64) (counters, error) {
 	own, errOwn := self.Stat()
 	io, errIO := self.IO()
 	c.allowed, c.ownCPU, c.ownDisk = status.CpusAllowedList, own.CPUTime(), float64(io.ReadBytes+io.WriteBytes)
+	c.resident, c.passed = float64(own.ResidentMemory()), float64(io.RChar+io.WChar)
 
 	disks, errDisks := block.ProcDiskstats()
 	for _, d := range disks {

@@ -111,10 +111,23 @@ func TestMonitorLearnsComputeRateApartFromLoad(t *testing.T) {
 	for range 1000 {
 		m.Observe("rows", 0.05, 100*time.Millisecond)
 	}
+	m.last.at = m.last.at.Add(-tick)
 	m.SetUsage(func() Usage { return Usage{MemoryBudget: 7} })
 	r := m.Report()
 	if !near(r.Rates.Compute, 0.5) || !near(r.Stages["rows"], 0.5) || r.Rates.Write != 0 || r.Node != 3 || r.Cores < 1 || r.DiskFree <= 0 || r.MemoryBudget != 7 {
 		t.Errorf("%+v", r)
+	}
+}
+
+func TestSpeedsAreNotLearntFromColdMemoryOrOthersReads(t *testing.T) {
+	s := newSpeeds()
+	s.task("rows", 1, 3)
+	s.closeSpan(&counters{}, &counters{ownCPU: 3, resident: 1 << 30}, 0)
+	s.task("rows", 1, 1)
+	s.transfer(Fetch, 1e9)
+	s.closeSpan(&counters{}, &counters{ownCPU: 2 + 1 + DiskPass, passed: 3e9}, 0) // a client read 1e9 meanwhile
+	if compute, handle := s.stages["rows"].value(), s.handle.value(); compute < 0.9 || !near(handle, 1e9) {
+		t.Errorf("core speed %.2f, and %.0f bytes a second", compute, handle)
 	}
 }
 

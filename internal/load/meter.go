@@ -74,20 +74,3 @@ func (m *meter) rate() float64 {
 func upperQuartile(samples []float64) float64 {
 	return slices.Sorted(slices.Values(samples))[len(samples)*3/4]
 }
-
-// ratio is a quotient of two sums that forgets: a new term of weight span
-// halves all that came before.
-type ratio struct{ over, under, span float64 }
-
-func (r *ratio) add(over, under float64) {
-	keep := r.span / (r.span + under)
-	r.over, r.under = r.over*keep+over, r.under*keep+under
-}
-
-// value returns 0 until there is a five-hundredth of a span of evidence.
-func (r *ratio) value() float64 {
-	if r.under < r.span/500 {
-		return 0
-	}
-	return r.over / r.under
-}

@@ -54,17 +54,12 @@ type Monitor struct {
 	reading sync.Mutex // held while the kernel is read, which tasks must not wait for
 	last    counters
 
-	mu      sync.Mutex
-	report  Report
-	made    time.Time
-	usage   func() Usage
-	meters  [transfers]meter
-	compute ratio             // model seconds over core-seconds
-	stages  map[string]*ratio // the same, by the name of the stage
-	handle  ratio             // bytes over core-seconds
-	// computed and handled are the core-seconds and bytes since handle last
-	// learnt, when the process had used handleFrom core-seconds.
-	computed, handled, handleFrom float64
+	mu     sync.Mutex
+	report Report
+	made   time.Time
+	usage  func() Usage
+	meters [transfers]meter
+	speeds speeds
 	// sustained has the link's rate over recent spans that began and ended
 	// with a transfer in flight.
 	sustained []float64
@@ -79,7 +74,7 @@ type Monitor struct {
 func NewMonitor(c Config) *Monitor {
 	m := &Monitor{
 		config: c, machine: machineID(), usage: func() Usage { return Usage{} },
-		compute: ratio{span: 10}, handle: ratio{span: 5}, stages: map[string]*ratio{},
+		speeds: newSpeeds(),
 		report: Report{Node: c.Node, Kernels: c.Kernels, CPU: 1, Disk: 1, Network: 1},
 	}
 	m.refresh()
@@ -113,8 +108,8 @@ func (m *Monitor) Report() Report {
 	m.mu.Lock()
 	r, usage := m.report, m.usage
 	r.Age, r.Rates = time.Since(m.made).Seconds(), m.rates()
-	r.Stages = make(map[string]float64, len(m.stages))
-	for name, stage := range m.stages {
+	r.Stages = make(map[string]float64, len(m.speeds.stages))
+	for name, stage := range m.speeds.stages {
 		r.Stages[name] = stage.value()
 	}
 	m.mu.Unlock()
@@ -127,12 +122,7 @@ func (m *Monitor) Report() Report {
 func (m *Monitor) Observe(stage string, model float64, took time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.compute.add(model, took.Seconds())
-	if m.stages[stage] == nil {
-		m.stages[stage] = &ratio{span: 2}
-	}
-	m.stages[stage].add(model, took.Seconds())
-	m.computed += took.Seconds()
+	m.speeds.task(stage, model, took.Seconds())
 	m.report.Worked += took.Seconds()
 }
 
@@ -146,15 +136,12 @@ func (m *Monitor) Begin(t Transfer) (end func(bytes int64)) {
 	return func(bytes int64) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		share, passes := 1.0, 1.0
+		share := 1.0
 		if t == Read || t == Store || t == Write {
-			share, passes = m.report.Disk, DiskPass
-		}
-		if t == Store {
-			passes = 2 + DiskPass // sent, received and written, beside its Write
+			share = m.report.Disk
 		}
 		m.meters[t].end(began, time.Now(), bytes, share)
-		m.handled += passes * float64(bytes)
+		m.speeds.transfer(t, float64(bytes))
 	}
 }
 
@@ -173,8 +160,8 @@ func (m *Monitor) rates() Rates {
 	// A storing node writes about as many of the others' second copies as first
 	// copies of its own. That rate includes the wire, which a Write does not.
 	return Rates{
-		Compute: m.compute.value(),
-		Handle:  m.handle.value(),
+		Compute: m.speeds.compute.value(),
+		Handle:  m.speeds.handle.value(),
 		Wire:    wire,
 		Read:    m.meters[Read].rate(),
 		Write:   max(2*m.meters[Store].rate(), m.meters[Write].rate()),
@@ -233,21 +220,16 @@ func (m *Monitor) learn(from, to *counters, working bool) {
 	m.wasMoving = moving
 	r := &m.report
 	carrying := m.carrier.cost(to.at.Sub(from.at).Seconds(), to.received-from.received+to.sent-from.sent, foreignCPU(from, to))
-	r.CPU, r.Threads = cpuShare(from, to, r.Cores, carrying)
+	cpu, threads := cpuShare(from, to, r.Cores, carrying)
+	believed := m.cpu.share(to.at, cpu, working)
+	if believed == cpu || believed != r.CPU { // the two must be of one span
+		r.CPU, r.Threads = believed, threads
+	}
 	r.Disk, r.Network = diskShare(from, to), 1/(1+link/cmp.Or(m.rates().Wire, Prior().Wire))
-	if m.handled > 0 || moving {
+	if m.speeds.handled > 0 || moving {
 		r.Network = 1 // the traffic is that of jobs, which the planner counts as queue
 	}
-	r.CPU, r.Disk = m.cpu.share(to.at, r.CPU, working), m.disk.share(to.at, r.Disk, working)
-	r.Network = m.network.share(to.at, r.Network, working)
+	r.Disk, r.Network = m.disk.share(to.at, r.Disk, working), m.network.share(to.at, r.Network, working)
 	r.Worked *= math.Exp(-to.at.Sub(from.at).Seconds() / workSpan.Seconds())
-
-	// Processor time that tasks did not spend computing went on moving bytes.
-	// The books are closed only over spans of steady work, which leaves out
-	// what an idle node spends.
-	if m.handled >= 64<<20 {
-		usual := m.handled / Prior().Handle
-		m.handle.add(m.handled, min(16*usual, max(usual/4, to.ownCPU-m.handleFrom+carrying-m.computed)))
-	}
-	m.computed, m.handled, m.handleFrom = 0, 0, to.ownCPU
+	m.speeds.closeSpan(from, to, carrying)
 }
