@@ -61,11 +61,19 @@ func withoutSiblings(reports []load.Report) []load.Report {
 		threads[reports[i].Pool] += reports[i].Threads
 	}
 	reports = slices.Clone(reports)
+	best := map[uint64]float64{}
 	for i := range reports {
 		p := &reports[i]
 		if siblings := threads[p.Pool] - p.Threads; p.Pool != 0 && siblings > 0 && p.CPU > 0 {
 			all := float64(max(1, p.PoolCores))
 			p.CPU = all / max(all, all/p.CPU-siblings)
+		}
+		best[p.Pool] = max(best[p.Pool], p.CPU)
+	}
+	// Reports cover different spans, so some siblings' load is left in most of them.
+	for i := range reports {
+		if p := &reports[i]; p.Pool != 0 {
+			p.CPU = best[p.Pool]
 		}
 	}
 	return reports
