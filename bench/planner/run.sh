@@ -1,23 +1,37 @@
 #!/bin/bash
-# Measures the planner on 16 pinned nodes of this machine, which needs 32 cores
-# and 40 GB of /dev/shm. Further arguments go to the benchmark.
+# Measures the planner on pinned nodes of this machine. The default 16 need 32
+# cores and 40 GB of /dev/shm. Further arguments go to the benchmark.
 #
 #   bench/planner/run.sh grid|hogs|mixed [FLAGS]
+#
+# Node N gets CORES (2) cores, from FIRST (0) + N * CORES. With MBIT, each is behind
+# a link of that rate, which needs root. NODES, MEMORY and LOADS may also be set.
 set -euo pipefail
-chirpdb=${CHIRPDB:-bin/chirpdb}
+chirpdb=${CHIRPDB:-bin/chirpdb} nodes=${NODES:-16} cores=${CORES:-2} first=${FIRST:-0}
+export MEMORY=${MEMORY:-2GiB}
+if [[ -n ${MBIT:-} && -z ${IN_HUB:-} ]]; then
+	exec "$(dirname "$0")/../namespaces.sh" "$nodes" "$MBIT" "$0" "$@"
+fi
 part=${1:?give grid, hogs or mixed}
 shift
-CHIRPDB_CLUSTER=$(mktemp -d /dev/shm/chirpdb-planner-XXXXXX)
-export CHIRPDB_CLUSTER
-trap '"$chirpdb" cluster stop >/dev/null; rm -rf "$CHIRPDB_CLUSTER"' EXIT
-"$chirpdb" cluster start --nodes 16 --pin --memory "${MEMORY:-2GiB}" >/dev/null
+coresOf() { seq $((first + $1 * cores)) $((first + ($1 + 1) * cores - 1)); }
+if [[ -n ${MBIT:-} ]]; then
+	for ((n = 0; n < nodes; n++)); do
+		taskset -apc "$(coresOf $n | paste -sd,)" "$(<"$CHIRPDB_CLUSTER/$n.pid")" >/dev/null
+	done
+else
+	CHIRPDB_CLUSTER=$(mktemp -d /dev/shm/chirpdb-planner-XXXXXX)
+	export CHIRPDB_CLUSTER
+	trap '"$chirpdb" cluster stop >/dev/null; rm -rf "$CHIRPDB_CLUSTER"' EXIT
+	taskset -c "$first-$((first + nodes * cores - 1))" "$chirpdb" cluster start --nodes "$nodes" --pin --memory "$MEMORY" >/dev/null
+fi
 
-# hog prints a command that puts the given nodes at triple load. The kernel may
-# share a core between sessions rather than threads, so each rival has its own.
+# hog prints a command that gives each core of some nodes RIVALS (2) rivals. The kernel
+# may share a core between sessions rather than threads, so each rival has its own.
 hog() {
 	for node; do
-		for core in $((2 * node)) $((2 * node + 1)); do
-			for _ in 1 2; do
+		for core in $(coresOf "$node"); do
+			for _ in $(seq "${RIVALS:-2}"); do
 				printf 'setsid setpriv --pdeathsig KILL taskset -c %d %s hog --cpu 1 & ' "$core" "$chirpdb"
 			done
 		done
@@ -31,18 +45,22 @@ grid() {
 	"$chirpdb" bench grid "$@" 2>&1 >/dev/null
 }
 
+# A packed signal's first copies are on these nodes, and paired mirrors on the next ones.
+packed="0 $((nodes / 3)) $((2 * nodes / 3))"
+others=$(seq 0 $((nodes - 1)) | grep -vxF "$(for n in $packed; do seq "$n" $((n + 1)); done)" || true)
+
+# shellcheck disable=SC2086 # the lists are split on purpose
 case $part in
 grid) "$chirpdb" bench grid "$@" ;;
 hogs)
-	# Signals are packed on nodes 0, 5 and 10.
 	for load in ${LOADS:-quiet one two late moved}; do
 		case $load in
-		quiet) grid quiet --hog 'sleep 3600' "$@" ;;
+		quiet) grid quiet "$@" ;;
 		one) grid "one node" --hog "$(hog 5)" "$@" ;;
 		two) grid "two nodes" --hog "$(hog 0 5)" "$@" ;;
 		late) grid "two nodes, from mid-job" --late-hog "$(hog 0 5)" --late-by 400ms "$@" ;;
-		moved) grid "moved after planning, onto the holders" --hog "$(hog 3 8 13)" --late-hog "$(hog 0 5 10)" "$@" ;;
-		others) grid "after planning, on all but the holders" --late-hog "$(hog 2 3 4 7 8 9 12 13 14 15)" "$@" ;;
+		moved) grid "moved after planning, onto the holders" --hog "$(hog $(tail -3 <<<"$others"))" --late-hog "$(hog $packed)" "$@" ;;
+		others) grid "after planning, on all but the holders" --late-hog "$(hog $others)" "$@" ;;
 		esac
 	done
 	;;

@@ -9,8 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"gonum.org/v1/gonum/stat"
-
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
@@ -25,8 +23,8 @@ var (
 	GridPlans   = []string{plan.Stay, plan.Spread, plan.Naive, plan.Rebalance}
 )
 
-// hopeless is how much slower than the planner's choice a forced plan's first
-// job must be for it not to be repeated.
+// hopeless is how much slower than the planner's choice a forced plan must
+// be for it not to be repeated.
 const hopeless = 1.5
 
 // Case is one point of a grid.
@@ -110,39 +108,31 @@ func (g *Grid) Run(ctx context.Context, at Case) (out Outcome, err error) {
 			return out, err
 		}
 	}
-	input, err := o.Ingest(ctx, g.Client, nil)
-	if err != nil {
-		return out, err
-	}
-	defer func() { err = errors.Join(err, input.Drop(context.WithoutCancel(ctx), g.Client)) }()
-
-	out.Case = at
-	if out.Chosen, err = g.try(ctx, at.request(input), sample, 0); err != nil {
-		return out, err
-	}
-	explained, err := g.Client.Explain(ctx, at.request(input))
-	if err != nil {
-		return out, err
-	}
-	fmt.Fprintln(g.Log, "  learnt:", explained.Rates)
-	if slices.ContainsFunc(out.Chosen.Jobs, rebalanced) {
-		if _, err := g.Client.Redistribute(ctx, client.RedistributeRequest{Signal: input.Name, Distribution: o.Distribution}); err != nil {
+	// The planner's choice and a forced rebalance each have a signal to themselves.
+	inputs := make([]*Stored, 3)
+	for i := range inputs {
+		if inputs[i], err = o.Ingest(ctx, g.Client, nil); err != nil {
 			return out, err
 		}
+		defer func() { err = errors.Join(err, inputs[i].Drop(context.WithoutCancel(ctx), g.Client)) }()
 	}
-	forced, err := g.forced(ctx, at.request(input), at.Layout != "even")
+	forced, err := g.forced(ctx, at.request(inputs[1]), at.Layout != "even")
 	if err != nil {
 		return out, err
 	}
-	for _, request := range forced {
-		trial, err := g.try(ctx, request, sample, hopeless*out.Chosen.Seconds)
-		if err != nil {
-			return out, err
-		}
-		out.Forced = append(out.Forced, trial)
+	requests := append([]client.JobRequest{at.request(inputs[0])}, forced...)
+	if last := &requests[len(requests)-1]; last.Placement == plan.Rebalance {
+		last.Input = inputs[2].Name
 	}
+	trials, err := g.compete(ctx, requests, sample)
+	if err != nil {
+		return out, err
+	}
+	out = Outcome{at, trials[0], trials[1:]}
 	slices.SortFunc(out.Forced, func(a, b Trial) int { return cmp.Compare(a.Seconds, b.Seconds) })
-	return out, nil
+	explained, err := g.Client.Explain(ctx, requests[0])
+	fmt.Fprintln(g.Log, "  learnt:", explained.Rates)
+	return out, err
 }
 
 func rebalanced(job client.Job) bool { return job.Placement == plan.Rebalance }
@@ -155,7 +145,7 @@ func (at Case) request(input *Stored) client.JobRequest {
 	return r
 }
 
-// forced lists the plans to force. A rebalance changes the signal, so it is last.
+// forced lists the plans to force. A rebalance is last.
 func (g *Grid) forced(ctx context.Context, r client.JobRequest, packed bool) (all []client.JobRequest, err error) {
 	widths := g.Widths
 	if len(widths) == 0 {
@@ -181,37 +171,49 @@ func (g *Grid) forced(ctx context.Context, r client.JobRequest, packed bool) (al
 	return all, nil
 }
 
-// try repeats a request, unless its first job takes longer than a limit that is set.
-func (g *Grid) try(ctx context.Context, r client.JobRequest, sample *Sample, limit float64) (t Trial, err error) {
-	var seconds []float64
-	for range g.Repeats {
-		job, err := g.Hogs.run(ctx, g.Client, r)
-		if err == nil {
-			err = sample.Check(ctx, g.Client, job)
-		}
-		if err != nil {
-			return t, err
-		}
-		name := fmt.Sprint(job.Placement, job.Nodes)
-		fmt.Fprintf(g.Log, "  %-9s %-11s %s, copy %s, %d tasks, %d redone: %.3f s (predicted %.3f);",
-			cmp.Or(r.Placement, plan.Auto), name, job.Method, job.SecondCopy, job.Tasks, job.TasksRedone, job.Seconds, job.PredictedSeconds)
-		for _, stage := range job.Stages {
-			fmt.Fprintf(g.Log, " %s %.3f (%.3f)", stage.Name, stage.Seconds, stage.PredictedSeconds)
-		}
-		fmt.Fprintln(g.Log)
-		if t.Plan == "" || rebalanced(job) {
-			t.Plan = name
-		}
-		t.Jobs, seconds = append(t.Jobs, job), append(seconds, job.Seconds)
-		if rebalanced(job) {
-			r.Placement, limit = "", 0
-		}
-		if limit > 0 && seconds[0] > limit {
-			break
+// compete runs the requests in turn, Repeats times over, so that a slow spell of
+// the machine falls on them all. The first is the planner's choice.
+func (g *Grid) compete(ctx context.Context, requests []client.JobRequest, sample *Sample) ([]Trial, error) {
+	trials := make([]Trial, len(requests))
+	for round := range g.Repeats {
+		for k := range requests {
+			i := (k + round) % len(requests)
+			t, r := &trials[i], &requests[i]
+			if round > 0 && r.Placement != "" && t.Seconds > hopeless*trials[0].Seconds {
+				continue
+			}
+			job, err := g.try(ctx, *r, sample)
+			if err != nil {
+				return nil, err
+			}
+			if t.Plan == "" || rebalanced(job) {
+				t.Plan = planName(job)
+			}
+			if rebalanced(job) {
+				r.Placement = ""
+			}
+			t.Jobs = append(t.Jobs, job)
+			t.Seconds += (job.Seconds - t.Seconds) / float64(len(t.Jobs))
 		}
 	}
-	t.Seconds = stat.Mean(seconds, nil)
-	return t, nil
+	return trials, nil
+}
+
+func planName(job client.Job) string { return fmt.Sprint(job.Placement, job.Nodes) }
+
+// try runs, checks and logs one job.
+func (g *Grid) try(ctx context.Context, r client.JobRequest, sample *Sample) (client.Job, error) {
+	job, err := g.Hogs.run(ctx, g.Client, r)
+	if err != nil {
+		return job, err
+	}
+	fmt.Fprintf(g.Log, "  %-9s %-11s %s, copy %s, %d tasks, %d redone, %.0f MB moved: %.3f s (predicted %.3f);", cmp.Or(r.Placement, plan.Auto),
+		planName(job), job.Method, job.SecondCopy, job.Tasks, job.TasksRedone, float64(job.WireBytes)/1e6, job.Seconds, job.PredictedSeconds)
+	for _, stage := range job.Stages {
+		fmt.Fprintf(g.Log, " %s %.3f (%.3f) on %d", stage.Name, stage.Seconds, stage.PredictedSeconds, stage.Nodes)
+	}
+	fmt.Fprintln(g.Log)
+	return job, sample.Check(ctx, g.Client, job)
 }
 
 // sample returns what a case's results must match. Making it also warms the cluster.
