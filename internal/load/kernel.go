@@ -70,14 +70,22 @@ func readCounters(devices map[uint64]int64) (counters, error) {
 			c.diskBytes += float64(d.ReadSectors+d.WriteSectors) * 512
 		}
 	}
-	// A bond or a bridge repeats its members' bytes, so take the busiest link.
-	links, errLinks := fs.NetDev()
+	return c, errors.Join(errStat, errStatus, errOwn, errIO, errDisks, c.readLink())
+}
+
+// readLink takes the busiest link, since a bond or a bridge repeats its members' bytes.
+func (c *counters) readLink() error {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return err
+	}
+	links, err := fs.NetDev()
 	for name, link := range links {
 		if name != "lo" {
 			c.received, c.sent = max(c.received, float64(link.RxBytes)), max(c.sent, float64(link.TxBytes))
 		}
 	}
-	return c, errors.Join(errStat, errStatus, errOwn, errIO, errDisks, errLinks)
+	return err
 }
 
 // cpuShare is the part of its processors that the node would get if it used

@@ -19,6 +19,8 @@ const (
 	tick = time.Second
 	// window is the shortest such span. The kernel counts in 10 ms steps.
 	window = 200 * time.Millisecond
+	// glance is how long confirm watches the link.
+	glance = 3 * time.Millisecond
 	// workSpan is the age at which work has lost 63% of its weight in Report.Worked.
 	workSpan = 5 * time.Minute
 )
@@ -115,6 +117,26 @@ func (m *Monitor) Report() Report {
 	m.mu.Unlock()
 	r.Usage = usage()
 	return r
+}
+
+// confirm looks whether a busy link still is. A job often follows its own
+// ingest, and unlike the other counters a link's are exact over a moment.
+func (m *Monitor) confirm() {
+	if m.Report().Network > 0.9 {
+		return
+	}
+	from := counters{at: time.Now()}
+	err := from.readLink()
+	time.Sleep(glance)
+	if to := (counters{at: time.Now()}); err == nil && to.readLink() == nil {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.report.Network = m.network.share(to.at, m.linkShare(linkRate(&from, &to)), false)
+	}
+}
+
+func (m *Monitor) linkShare(traffic float64) float64 {
+	return 1 / (1 + traffic/cmp.Or(m.rates().Wire, Prior().Wire))
 }
 
 // Observe learns from a finished task. model is its part of its stage's
@@ -225,7 +247,7 @@ func (m *Monitor) learn(from, to *counters, working bool) {
 	if believed == cpu || believed != r.CPU { // the two must be of one span
 		r.CPU, r.Threads = believed, threads
 	}
-	r.Disk, r.Network = diskShare(from, to), 1/(1+link/cmp.Or(m.rates().Wire, Prior().Wire))
+	r.Disk, r.Network = diskShare(from, to), m.linkShare(link)
 	if m.speeds.handled > 0 || moving {
 		r.Network = 1 // the traffic is that of jobs, which the planner counts as queue
 	}

@@ -45,6 +45,7 @@ func NewPicture(own *Monitor, peers *exchange.Peers) *Picture {
 // Routes lets other nodes ask for this node's report.
 func (p *Picture) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+reportPath, exchange.JSON(func(context.Context, struct{}) (Report, error) {
+		p.own.confirm()
 		return p.own.Report(), nil
 	}))
 }
@@ -77,6 +78,7 @@ func (p *Picture) Take(ctx context.Context, up, first []int) []Report {
 	}
 	wait, cancel := context.WithTimeout(ctx, deadline)
 	defer cancel()
+	p.own.confirm()
 	for range asked {
 		select {
 		case <-answers:
