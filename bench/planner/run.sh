@@ -5,7 +5,7 @@
 #   bench/planner/run.sh grid|hogs|mixed [FLAGS]
 #
 # Node N gets CORES (2) cores, from FIRST (0) + N * CORES. With MBIT, each is behind
-# a link of that rate, which needs root. NODES, MEMORY and LOADS may also be set.
+# a link of that rate, which needs root. NODES, PACKED, MEMORY and LOADS may also be set.
 set -euo pipefail
 chirpdb=${CHIRPDB:-bin/chirpdb} nodes=${NODES:-16} cores=${CORES:-2} first=${FIRST:-0}
 export MEMORY=${MEMORY:-2GiB}
@@ -42,16 +42,24 @@ hog() {
 grid() {
 	echo "$1"
 	shift
-	"$chirpdb" bench grid "$@" 2>&1 >/dev/null
+	"$chirpdb" bench grid --packed "${PACKED:-3}" "$@" 2>&1 >/dev/null
 }
 
-# A packed signal's first copies are on these nodes, and paired mirrors on the next ones.
-packed="0 $((nodes / 3)) $((2 * nodes / 3))"
-others=$(seq 0 $((nodes - 1)) | grep -vxF "$(for n in $packed; do seq "$n" $((n + 1)); done)" || true)
+# A packed signal's first copies are on these nodes, and paired mirrors half the cluster away.
+packed=$(for ((k = 0; k < ${PACKED:=3}; k++)); do echo $((k * nodes / PACKED)); done)
+others=$(seq 0 $((nodes - 1)) | grep -vxF "$(for n in $packed; do echo "$n" && echo $(((n + nodes / 2) % nodes)); done)" || true)
+
+# cap prints a command that sets the rate into the nodes that hold no rows.
+cap() {
+	for node in $others; do
+		printf 'tc qdisc change dev n%d root tbf rate %dmbit burst 256kb latency 50ms; ' "$node" "$1"
+	done
+	echo sleep 3600
+}
 
 # shellcheck disable=SC2086 # the lists are split on purpose
 case $part in
-grid) "$chirpdb" bench grid "$@" ;;
+grid) "$chirpdb" bench grid --packed "${PACKED:-3}" "$@" ;;
 hogs)
 	for load in ${LOADS:-quiet one two late moved}; do
 		case $load in
@@ -61,6 +69,7 @@ hogs)
 		late) grid "two nodes, from mid-job" --late-hog "$(hog 0 5)" --late-by 400ms "$@" ;;
 		moved) grid "moved after planning, onto the holders" --hog "$(hog $(tail -3 <<<"$others"))" --late-hog "$(hog $packed)" "$@" ;;
 		others) grid "after planning, on all but the holders" --late-hog "$(hog $others)" "$@" ;;
+		links) grid "after planning, the links of all but the holders fall to a tenth" --hog "$(cap "$MBIT")" --late-hog "$(cap $((MBIT / 10)))" "$@" ;;
 		esac
 	done
 	;;

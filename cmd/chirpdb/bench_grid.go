@@ -37,7 +37,8 @@ func init() {
 	f := cmd.Flags()
 	f.IntSliceVar(&b.log2s, "log2", []int{26}, "the signals' sizes, as powers of two")
 	f.StringSliceVar(&b.codings, "codings", bench.GridCodings, "how samples are stored")
-	f.StringSliceVar(&b.layouts, "layouts", bench.GridLayouts, "even, or packed on three segments with such mirrors")
+	f.StringSliceVar(&b.layouts, "layouts", bench.GridLayouts, "even, or packed with such mirrors")
+	f.IntVar(&b.Packed, "packed", 3, "a packed signal is on one segment of each of `N` nodes")
 	f.StringSliceVar(&b.jobs, "jobs", bench.GridJobs, "voltages by a method, or a folded profile")
 	f.StringSliceVar(&b.Plans, "plans", bench.GridPlans, "the plans to force")
 	f.IntSliceVar(&b.Widths, "widths", nil, "of forced spreads (default: all, half and a quarter of the nodes)")
@@ -50,8 +51,8 @@ func init() {
 }
 
 func (b *gridBench) cases() (all []bench.Case, err error) {
-	if b.Repeats < 1 || len(b.log2s) == 0 || slices.Min(b.log2s) < 20 || slices.Max(b.log2s) > 40 {
-		return nil, errs.Invalid.Errorf("--repeats must be positive, and each --log2 between 20 and 40")
+	if min(b.Repeats, b.Packed) < 1 || len(b.log2s) == 0 || slices.Min(b.log2s) < 20 || slices.Max(b.log2s) > 40 {
+		return nil, errs.Invalid.Errorf("--repeats and --packed must be positive, and each --log2 between 20 and 40")
 	}
 	for _, axis := range [][2][]string{{b.codings, bench.GridCodings}, {b.layouts, bench.GridLayouts}, {b.jobs, bench.GridJobs}, {b.Plans, bench.GridPlans}} {
 		for _, value := range axis[0] {

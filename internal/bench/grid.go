@@ -15,7 +15,7 @@ import (
 )
 
 // The values on a grid's axes. A paired or scattered signal has its first
-// copies on three segments, and mirrors of that kind.
+// copies on a few segments, and mirrors of that kind.
 var (
 	GridCodings = []string{"8bit", "float32"}
 	GridLayouts = []string{"even", "paired", "scattered"}
@@ -44,6 +44,7 @@ type Grid struct {
 	Client  *client.Client
 	Plans   []string // to force
 	Widths  []int    // of forced spreads; none means all, half and a quarter of the nodes
+	Packed  int      // the segments of a packed signal
 	Repeats int
 	Hogs    Hogs
 	Log     io.Writer // gets a line for each job
@@ -104,7 +105,7 @@ func (g *Grid) Run(ctx context.Context, at Case) (out Outcome, err error) {
 	}
 	if at.Layout != "even" {
 		o.Mirrors = at.Layout
-		if o.OnSegments, err = Packed(ctx, g.Client, 3); err != nil {
+		if o.OnSegments, err = Packed(ctx, g.Client, g.Packed); err != nil {
 			return out, err
 		}
 	}

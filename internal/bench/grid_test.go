@@ -12,7 +12,7 @@ import (
 
 func TestGridForcesEachPlanAndCatchesAWrongResult(t *testing.T) {
 	c := clustertest.Start(t, 4, 1).Client()
-	g := Grid{Client: c, Plans: GridPlans, Widths: []int{2}, Repeats: 1, Log: io.Discard}
+	g := Grid{Client: c, Plans: GridPlans, Widths: []int{2}, Packed: 3, Repeats: 1, Log: io.Discard}
 	at := Case{Log2: 20, Coding: "8bit", Layout: "paired", Job: "fold"}
 	out, err := g.Run(t.Context(), at)
 	if err != nil {

@@ -293,7 +293,7 @@ func (p *pricer) score(j *judged) float64 {
 func (s *search) choice(c *candidate) Choice {
 	out := Choice{
 		Method: c.method, Placement: c.placement, Shape: c.shape, Nodes: s.ids(c.nodes), Stages: c.priced.stages, SlowDisks: s.slowDisks,
-		Seconds: c.move.Seconds + c.Seconds, MoveSeconds: c.move.Seconds, Work: c.work, Disk: c.SpillBytes,
+		Seconds: jobSeconds + c.move.Seconds + c.Seconds, MoveSeconds: c.move.Seconds, Work: c.work, Disk: c.SpillBytes,
 	}
 	var working int64
 	for _, st := range out.Stages {

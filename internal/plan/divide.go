@@ -49,9 +49,9 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 	var covered, strangers, senders, move, work float64
 	for _, i := range nodes {
 		n := &p.nodes[i]
-		cpu := (arithmetic*n.compute + (2*scattered+load.DiskPass*read+2*(sentCopies(st)+load.DiskPass*store))*n.handle) / p.cores[i]
+		p.busyCore[i] = (arithmetic*n.compute + (2*scattered+load.DiskPass*read+2*(sentCopies(st)+load.DiskPass*store))*n.handle) / p.cores[i] * p.slowCore[i]
 		disk := read*n.read + 2*store*n.write
-		p.alone[i] = greater(greater(cpu, disk)*p.slowCore[i], (scattered+sentCopies(st))*n.wire*p.slowWire[i]) + 1e-9
+		p.alone[i] = greater(greater(p.busyCore[i], disk*p.slowCore[i]), (scattered+sentCopies(st))*n.wire*p.slowWire[i]) + 1e-9
 		if covered += home[i]; home[i] <= nothing {
 			strangers++
 		}
@@ -80,6 +80,9 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 		}
 		total += 1 / p.alone[i]
 	}
+	if homeBytes > 0 && !plan.dealt {
+		total = p.slowSenders(plan, nodes, homeBytes, total)
+	}
 	for _, i := range nodes {
 		p.share[i] = 1 / p.alone[i] / total
 	}
@@ -87,6 +90,22 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 		keepTwinsApart(p.share, nodes)
 	}
 	return len(nodes), advice
+}
+
+// slowSenders leaves holders only the processor time that they don't spend on
+// sending rows to others. It takes and returns the nodes' speed, in stages a second.
+func (p *pricer) slowSenders(plan *layoutPlan, nodes []int, bytes, speed float64) (slowed float64) {
+	const leastKept = 0.2 // tasks compete with sending, and are not starved by it
+	asked := 0.0
+	for _, i := range nodes {
+		asked += greater(0, 1/p.alone[i]-plan.input.held[i]*speed) * bytes
+	}
+	for _, i := range nodes {
+		sending := asked * plan.input.supply[i] * (1 + load.DiskPass) * p.nodes[i].handle * p.slowCore[i] / p.cores[i]
+		p.alone[i] = greater(p.alone[i], p.busyCore[i]/greater(leastKept, 1-sending))
+		slowed += 1 / p.alone[i]
+	}
+	return slowed
 }
 
 // apart returns the nodes of order that hold none of the input, or nil unless

@@ -68,10 +68,11 @@ func (s *search) explain(choice Choice, input *layout, refused []Refusal) Explan
 		}
 		p := Plan{
 			Method: c.method, Placement: c.placement, SecondCopy: SecondCopy(c.shape), Nodes: len(c.nodes), Cost: c.Cost,
-			WorstSeconds: c.worst + c.move.worst, MoveSeconds: c.move.Seconds, Chosen: k == 0,
+			WorstSeconds: jobSeconds + c.worst + c.move.worst, MoveSeconds: c.move.Seconds, Chosen: k == 0,
 		}
 		p.Apart = c.placement == Spread && !slices.ContainsFunc(c.nodes, func(i int) bool { return input.held[i] > 0 })
 		p.add(c.move.Cost)
+		p.Seconds += jobSeconds
 		for _, st := range c.priced.stages {
 			p.Tasks += st.Tasks
 		}

@@ -111,7 +111,7 @@ type Choice struct {
 	// SlowDisks lists the nodes that should get no second copies of the result.
 	SlowDisks []int `json:"slow_disks,omitempty"`
 
-	Seconds     float64 `json:"seconds"` // of the move and all stages
+	Seconds     float64 `json:"seconds"` // from submission to commit, with any move
 	MoveSeconds float64 `json:"move_seconds,omitempty"`
 
 	// Work, in node-seconds, and the Memory and Disk to reserve are totals over

@@ -10,6 +10,7 @@ import (
 // Overheads that do not grow with bytes. They are what limits a job's width
 // and its number of tasks.
 const (
+	jobSeconds     = 20e-3    // to plan, queue and commit
 	stageSeconds   = 2e-3     // a barrier, and the first round trips after it
 	enlistSeconds  = 100e-6   // of the driver, for each node in each stage
 	handOutSeconds = 60e-6    // of the driver, for each task
@@ -55,20 +56,20 @@ type priced struct {
 // pricer holds working memory, by node, that is reused from plan to plan.
 type pricer struct {
 	*cluster
-	active                []int // the plan's nodes, and all that hold its data
-	seen                  []bool
-	slowCore, slowWire    []float64
-	cores, alone          []float64
-	share, held, diskUsed []float64
-	keepers               [][]float64 // by stage: the fraction of its tiles on each node
-	poolLoad              []float64
+	active                 []int // the plan's nodes, and all that hold its data
+	seen                   []bool
+	slowCore, slowWire     []float64
+	cores, alone, busyCore []float64
+	share, held, diskUsed  []float64
+	keepers                [][]float64 // by stage: the fraction of its tiles on each node
+	poolLoad               []float64
 }
 
 func newPricer(c *cluster) *pricer {
 	floats := func() []float64 { return make([]float64, len(c.nodes)) }
 	return &pricer{
 		cluster: c, seen: make([]bool, len(c.nodes)), poolLoad: make([]float64, len(c.pools)),
-		slowCore: floats(), slowWire: floats(), cores: floats(), alone: floats(), share: floats(), held: floats(), diskUsed: floats(),
+		slowCore: floats(), slowWire: floats(), cores: floats(), alone: floats(), busyCore: floats(), share: floats(), held: floats(), diskUsed: floats(),
 	}
 }
 

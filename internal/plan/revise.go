@@ -66,6 +66,8 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 		score := p.score(&j) * (1 + handicap)
 		if slices.ContainsFunc(nodes, isNew) {
 			score = p.score(&j)*(1+reviseMargin) + newcomerSeconds
+		} else if len(nodes) < len(current) {
+			score += newcomerSeconds / 5 // a short stage is not worth a change
 		}
 		if best == nil || score < bestScore {
 			best, bestScore, bestStages = nodes, score, j.priced.stages

@@ -75,7 +75,7 @@ func simulate(c Choice, pieces []Piece, nodes []load.Report, revise func(Choice,
 			kept[k][s.schedule.Holder(flow.Task{Stage: k, Index: index})] += st.KeepBytes / int64(st.Tasks)
 		}
 	}
-	return s.now
+	return s.now + jobSeconds
 }
 
 func (s *sim) cpu(node int, seconds, bytes float64) demand {
