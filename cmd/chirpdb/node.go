@@ -19,9 +19,10 @@ func init() { root.AddCommand(nodeCommand()) }
 const (
 	// leastMemory is the smallest budget in which a job's tasks fit.
 	leastMemory = 16 << 20
-	// spareThreads answer the network while every core computes. With none, Go
-	// polls it only every 10 ms, and each hop of each call waits that long.
-	spareThreads = 2
+	// spareThreads answer the network while every core has a task or two, and jobs'
+	// transfers have more. With none free, Go polls it only every 10 ms, and each
+	// hop of each call waits that long.
+	spareThreads = 4
 )
 
 func nodeCommand() *cobra.Command {
@@ -60,7 +61,7 @@ func nodeCommand() *cobra.Command {
 		if c.RepairAfter < time.Second {
 			return errs.Invalid.Errorf("--repair-after must be at least 1s")
 		}
-		runtime.GOMAXPROCS(c.Cores + spareThreads)
+		runtime.GOMAXPROCS(2*c.Cores + spareThreads)
 		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", c.ID))
 		return node.Run(cmd.Context(), c)
 	}

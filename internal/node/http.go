@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
+	"github.com/kestrel-ridge/chirpdb/internal/urgent"
 )
 
 const (
@@ -32,11 +33,11 @@ func (s *services) publicRoutes() {
 	s.forUsers("GET /v1/signals", s.listSignals)
 	s.forUsers("GET /v1/signal", s.signalInfo)
 	s.forUsers("DELETE /v1/signal", s.dropSignal)
-	s.forUsers("GET /v1/samples", s.readSamples)
+	s.forUsers("GET /v1/samples", urgently(s.readSamples))
 	s.forUsers("POST /v1/check", s.checkSignal)
 	s.forUsers("POST /v1/redistribute", withBody(s.store.Redistribute))
-	s.forUsers("POST /v1/ingest", withBody(s.store.BeginIngest))
-	s.forUsers("POST /v1/ingest/batch", s.putBatch)
+	s.forUsers("POST /v1/ingest", urgently(withBody(s.store.BeginIngest)))
+	s.forUsers("POST /v1/ingest/batch", urgently(s.putBatch))
 	s.forUsers("POST /v1/ingest/close", withBody(s.store.CloseIngest))
 
 	s.forUsers("POST /v1/jobs", withBody(s.jobs.Submit))
@@ -157,6 +158,14 @@ func withBody[In, Out any](handle func(context.Context, api.Caller, In) (Out, er
 			return nil, err
 		}
 		return handle(c.ctx, c.caller, in)
+	}
+}
+
+// urgently has jobs give way to a handler.
+func urgently(h handler) handler {
+	return func(c *call) (any, error) {
+		defer urgent.Begin()()
+		return h(c)
 	}
 }
 

@@ -2,7 +2,6 @@ package scan
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -117,7 +116,7 @@ func (s *Scanner) run(ctx context.Context, snap *table.Snapshot, tasks []task, c
 		})
 	}
 	fill := func(node int) {
-		for d.busy[node] < min(runtime.GOMAXPROCS(0)+1, maxInFlight) {
+		for d.busy[node] < min(width(), maxInFlight) {
 			i := d.next(node, tasks)
 			if i < 0 {
 				return

@@ -43,8 +43,11 @@ type Scanner struct {
 
 // New returns a scanner. live says which nodes are worth asking.
 func New(store *table.Store, peers *exchange.Peers, live func(node int) bool) *Scanner {
-	return &Scanner{store, peers, live, semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0) + 1))}
+	return &Scanner{store, peers, live, semaphore.NewWeighted(int64(width()))}
 }
+
+// width is a few more than the node's cores, for each of which it has two threads.
+func width() int { return runtime.GOMAXPROCS(0)/2 + 1 }
 
 // Routes lets other nodes send tasks.
 func (s *Scanner) Routes(mux *http.ServeMux) { mux.HandleFunc("POST "+taskPath, s.serve) }

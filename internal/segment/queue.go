@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"sync"
+
+	"github.com/kestrel-ridge/chirpdb/internal/urgent"
 )
 
 // Class says whose turn comes first at a disk.
@@ -37,6 +39,9 @@ type queue struct {
 func (q *queue) do(ctx context.Context, c Class, op func() error) error {
 	if err := ctx.Err(); err != nil {
 		return err
+	}
+	if c != Interactive {
+		urgent.Yield() // which soon stills the transfer that feeds op, too
 	}
 	turn := make(chan struct{})
 	q.mu.Lock()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/urgent"
 )
 
 // This file moves the bytes of one copy, on this node or another.
@@ -96,6 +98,9 @@ func (s *Store) putLocal(ctx context.Context, class segment.Class, to Copy, size
 	seg, err := s.local(to.Segment)
 	if err != nil {
 		return err
+	}
+	if class == segment.Interactive {
+		defer urgent.Begin()()
 	}
 	if err = seg.Write(ctx, class, to.File, size, r); err == nil {
 		s.doubted.add(to.File.Owner)
@@ -211,6 +216,9 @@ func (s *Store) get(ctx context.Context, parts [][]byte, requests ...getRequest)
 }
 
 func (s *Store) getLocal(ctx context.Context, requests []getRequest, w io.Writer) error {
+	if slices.ContainsFunc(requests, func(r getRequest) bool { return r.Class == segment.Interactive }) {
+		defer urgent.Begin()()
+	}
 	for _, r := range requests {
 		seg, err := s.local(r.Copy.Segment)
 		if err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/load"
 	"github.com/kestrel-ridge/chirpdb/internal/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/urgent"
 )
 
 // A query is answered with each tile in turn: its size in 8 bytes, its data,
@@ -29,6 +30,15 @@ func framed(size int) int { return word + (size+word-1)&^(word-1) }
 
 // writers join small tiles into writes that the exchange sends in one batch.
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 240<<10) }}
+
+// yielding lets reads and ingest have the link first. It has no ReadFrom, so
+// spilled tiles go through a writer's buffer, and need no other.
+type yielding struct{ io.Writer }
+
+func (y yielding) Write(p []byte) (int, error) {
+	urgent.Yield()
+	return y.Writer.Write(p)
+}
 
 // Routes serves the store's tiles to other nodes.
 func (s *Store) Routes(mux *http.ServeMux) { mux.HandleFunc("POST "+path, s.serve) }
@@ -54,7 +64,7 @@ func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Length", strconv.Itoa(total))
 	out := writers.Get().(*bufio.Writer)
 	defer writers.Put(out)
-	out.Reset(struct{ io.Writer }{w}) // so that spilled tiles go through this buffer, and need no other
+	out.Reset(yielding{w})
 	// The first error sticks, and means that the caller has gone.
 	var padding [word]byte
 	for i, set := range sets {
