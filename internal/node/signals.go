@@ -71,11 +71,10 @@ func (s *services) putBatch(c *call) (any, error) {
 }
 
 func (s *services) readSamples(c *call) (any, error) {
-	snapshot, err := s.store.Open(c.ctx, c.query.Get("name"))
+	snapshot, err := s.store.Peek(c.ctx, c.query.Get("name"))
 	if err != nil {
 		return nil, err
 	}
-	defer snapshot.Close()
 	box := signal.Box{
 		Stream: int(c.number("stream", 0)), From: c.number("from", 0), To: c.number("to", snapshot.Samples),
 		Stride: c.number("stride", 0), Offset: c.number("offset", 0), Run: c.number("run", 0),
@@ -83,6 +82,13 @@ func (s *services) readSamples(c *call) (any, error) {
 	box.Streams = int(c.number("streams", int64(snapshot.Streams()-box.Stream)))
 	if err := cmp.Or(c.bad, snapshot.CheckBox(box)); err != nil {
 		return nil, err
+	}
+	// A short read takes no pin, which costs two commits: if a drop overtakes it, it can still say so.
+	if snapshot.BoxBytes(box) > api.PartBytes {
+		if snapshot, err = s.store.Open(c.ctx, snapshot.Ref().String()); err != nil {
+			return nil, err
+		}
+		defer snapshot.Close()
 	}
 	c.w.Header().Set("Content-Type", "application/octet-stream")
 	c.w.Header().Set("Content-Length", strconv.FormatInt(snapshot.BoxBytes(box), 10))
