@@ -11,6 +11,9 @@ import (
 
 // gate admits the tasks of all jobs to one node, earliest due first, while
 // there are slots and memory for them. A task that is alone always gets in.
+//
+// A task can't be interrupted, so one that is due sooner starts beside those
+// inside, up to twice the slots in all. They are then not replaced as they leave.
 type gate struct {
 	slots  int
 	memory int64
@@ -18,7 +21,7 @@ type gate struct {
 	mu struct {
 		sync.Mutex
 		waiting []*ticket // by due time, then arrival
-		running int
+		running []*ticket
 		memory  int64
 	}
 }
@@ -33,7 +36,7 @@ type ticket struct {
 func (g *gate) enter(ctx context.Context, due time.Time, memory int64, spare bool) (leave func(), err error) {
 	t := &ticket{due, memory, make(chan struct{})}
 	g.mu.Lock()
-	if spare && (len(g.mu.waiting) > 0 || !g.fits(t)) {
+	if spare && (len(g.mu.waiting) > 0 || len(g.mu.running) >= g.slots || !g.fits(t)) {
 		g.mu.Unlock()
 		return nil, errs.Overloaded.Errorf("too busy for a spare attempt")
 	}
@@ -60,21 +63,28 @@ func (g *gate) leave(t *ticket) {
 	if i := slices.Index(g.mu.waiting, t); i >= 0 {
 		g.mu.waiting = slices.Delete(g.mu.waiting, i, i+1)
 	} else {
-		g.mu.running--
+		g.mu.running = slices.DeleteFunc(g.mu.running, func(other *ticket) bool { return other == t })
 		g.mu.memory -= t.memory
 	}
 	g.admit()
 }
 
 func (g *gate) fits(t *ticket) bool {
-	return g.mu.running == 0 || g.mu.running < g.slots && g.mu.memory+t.memory <= g.memory
+	ahead := 0
+	for _, other := range g.mu.running {
+		if !other.due.After(t.due) {
+			ahead++
+		}
+	}
+	inside := len(g.mu.running)
+	return inside == 0 || ahead < g.slots && inside < 2*g.slots && g.mu.memory+t.memory <= g.memory
 }
 
 func (g *gate) admit() {
 	for len(g.mu.waiting) > 0 && g.fits(g.mu.waiting[0]) {
 		t := g.mu.waiting[0]
 		g.mu.waiting = g.mu.waiting[1:]
-		g.mu.running++
+		g.mu.running = append(g.mu.running, t)
 		g.mu.memory += t.memory
 		close(t.in)
 	}
@@ -84,5 +94,5 @@ func (g *gate) admit() {
 func (g *gate) usage() (tasks int, memory int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.mu.running + len(g.mu.waiting), g.mu.memory
+	return len(g.mu.running) + len(g.mu.waiting), g.mu.memory
 }

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -31,7 +32,7 @@ type task struct {
 	kept     *tile.Set
 	release  []func()
 	wire     atomic.Int64
-	onCore   bool
+	offCore  func() // nil unless the task has a core
 	computed time.Duration
 	reads    int           // that have ended
 	reading  time.Duration // in them
@@ -52,7 +53,9 @@ func (t *task) execute(ctx context.Context) (err error) {
 			t.kept.Discard()
 		}
 	}()
-	t.takeCore()
+	if err := t.takeCore(ctx); err != nil {
+		return err
+	}
 	t.report.Proof, err = t.run.program.Run(exchange.Metered(ctx, &t.wire), t.order.Task, t)
 	t.report.Wire = t.wire.Load()
 	return err
@@ -60,17 +63,20 @@ func (t *task) execute(ctx context.Context) (err error) {
 
 // takeCore waits for a core. The task keeps to one thread meanwhile, whose clock
 // then shows its arithmetic apart from everything else that the node is doing.
-func (t *task) takeCore() {
-	t.worker.cores <- struct{}{}
-	runtime.LockOSThread()
-	t.onCore, t.computed = true, t.computed-threadTime()
+func (t *task) takeCore(ctx context.Context) (err error) {
+	if t.offCore, err = t.worker.cores.enter(ctx, t.run.due, 0, false); err == nil {
+		runtime.LockOSThread()
+		t.computed -= threadTime()
+	}
+	return err
 }
 
 func (t *task) leaveCore() {
-	if t.onCore {
-		t.onCore, t.computed = false, t.computed+threadTime()
+	if t.offCore != nil {
+		t.computed += threadTime()
 		runtime.UnlockOSThread()
-		<-t.worker.cores
+		t.offCore()
+		t.offCore = nil
 	}
 }
 
@@ -86,8 +92,7 @@ func (t *task) transfer(ctx context.Context, move func() error) error {
 	if err := move(); err != nil {
 		return err
 	}
-	t.takeCore()
-	return ctx.Err()
+	return cmp.Or(t.takeCore(ctx), ctx.Err())
 }
 
 // Scratch implements flow.Env.

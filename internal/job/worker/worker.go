@@ -44,9 +44,9 @@ type Worker struct {
 	Config
 	tiles *tile.Store
 	gate  gate
-	// cores has a token for each task that is computing. There are more tasks
-	// than cores, so that some fetch while others compute.
-	cores chan struct{}
+	// cores has the tasks that are computing. There are more tasks than cores, so
+	// that some fetch while others compute.
+	cores gate
 
 	mu struct {
 		sync.Mutex
@@ -72,8 +72,8 @@ func (r Run) String() string { return fmt.Sprintf("%s/%d", r.Job, r.Number) }
 // New returns a worker, which should then be given Routes and be Run.
 func New(c Config) *Worker {
 	cores := c.Monitor.Report().Cores
-	w := &Worker{Config: c, tiles: tile.NewStore(c.SpillDirs, c.Monitor), cores: make(chan struct{}, cores)}
-	w.gate.slots, w.gate.memory = 2*cores+2, c.Memory/2
+	w := &Worker{Config: c, tiles: tile.NewStore(c.SpillDirs, c.Monitor)}
+	w.cores.slots, w.gate.slots, w.gate.memory = cores, 2*cores+2, c.Memory/2
 	w.mu.runs = map[Run]*run{}
 	c.Monitor.SetUsage(func() load.Usage {
 		tasks, memory := w.gate.usage()
