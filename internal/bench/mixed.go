@@ -174,11 +174,16 @@ func (m *Mixed) job(ctx context.Context, s *subject) (float64, error) {
 }
 
 // capacity keeps the cluster full for a while, and returns the jobs of the mix's
-// mean size that it finished in a second.
+// mean size that it finished in a second. The traffic runs too, since on a small
+// cluster it takes a good part of what there is.
 func (m *Mixed) capacity(ctx context.Context, span time.Duration) (float64, error) {
 	began := time.Now()
 	var samples atomic.Int64
 	group, all := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		_, _, err := m.traffic(all, began.Add(span))
+		return err
+	})
 	for range m.Workers {
 		group.Go(func() (err error) {
 			for err == nil && time.Since(began) < span {
