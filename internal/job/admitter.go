@@ -30,9 +30,12 @@ type admitter struct {
 	records map[string]*record
 	known   map[string]time.Time // when each was started
 	ended   []admit.Job
+	// promised has the jobs that were told to start, and are not yet in the catalog.
+	promised map[string]admit.Job
 
-	// These two are read by other goroutines.
-	view atomic.Pointer[queueView]
+	// The rest is used by other goroutines.
+	offers chan offer
+	view   atomic.Pointer[queueView]
 	// waiting has a channel for each queued job's ID, closed when it is no longer queued.
 	waiting sync.Map
 }
@@ -56,7 +59,10 @@ func (s *Service) admit(ctx context.Context, fence catalog.Cond) {
 			}
 		}
 	})
-	a := &admitter{Service: s, fence: fence, records: map[string]*record{}, known: map[string]time.Time{}}
+	a := &admitter{
+		Service: s, fence: fence, records: map[string]*record{}, known: map[string]time.Time{},
+		promised: map[string]admit.Job{}, offers: make(chan offer),
+	}
 	defer a.retire()
 	for ctx.Err() == nil {
 		changed := queue.Changed()
@@ -65,6 +71,8 @@ func (s *Service) admit(ctx context.Context, fence catalog.Cond) {
 		}
 		a.publish()
 		select {
+		case o := <-a.offers:
+			o.started <- a.promise(o.record)
 		case <-changed:
 		case <-time.After(time.Second):
 		case <-ctx.Done():
@@ -99,7 +107,6 @@ func (a *admitter) retire() {
 func (a *admitter) due(entries []catalog.Entry) (due []record) {
 	now, previous := time.Now(), a.records
 	a.records = make(map[string]*record, len(entries))
-	var jobs []admit.Job
 	for _, entry := range entries {
 		id := entry.Key[len(activePrefix):]
 		r := previous[id]
@@ -117,9 +124,6 @@ func (a *admitter) due(entries []catalog.Entry) (due []record) {
 		if _, ok := a.known[id]; !ok && r.State == api.Running {
 			a.known[id], due = r.Started, append(due, *r)
 		}
-		job := r.demand()
-		job.Started = a.known[id] // the catalog may not show it yet
-		jobs = append(jobs, job)
 	}
 	for id, started := range a.known {
 		if a.records[id] == nil {
@@ -130,13 +134,27 @@ func (a *admitter) due(entries []catalog.Entry) (due []record) {
 		}
 	}
 	a.ended = slices.DeleteFunc(a.ended, func(job admit.Job) bool { return now.Sub(job.Ended) > admit.History })
-	if len(a.known) == len(jobs) {
+	maps.DeleteFunc(a.promised, func(id string, job admit.Job) bool {
+		return a.records[id] != nil || now.Sub(job.Started) > promiseLasts
+	})
+	if len(a.known) == len(a.records) {
 		return due
 	}
-	for _, id := range admit.Next(append(jobs, a.ended...), admit.CapacityOf(a.Picture.Cached(a.up())), now) {
+	for _, id := range a.next(now) {
 		a.known[id], due = now, append(due, *a.records[id])
 	}
 	return due
+}
+
+// next returns the IDs of the jobs to start, of those queued and some more.
+func (a *admitter) next(now time.Time, more ...admit.Job) []string {
+	jobs := slices.AppendSeq(slices.Concat(more, a.ended), maps.Values(a.promised))
+	for id, r := range a.records {
+		job := r.demand()
+		job.Started = a.known[id] // the catalog may not show it yet
+		jobs = append(jobs, job)
+	}
+	return admit.Next(jobs, admit.CapacityOf(a.Picture.Cached(a.up())), now)
 }
 
 // supervise starts a job, then keeps a call open to its driver until the job
@@ -147,8 +165,11 @@ func (a *admitter) supervise(ctx context.Context, first record) {
 		err := a.appoint(ctx, r, lost)
 		if err == nil {
 			lost = -1
-			if err = a.Peers.Call(ctx, r.Driver, drivePath, appointment{r, r.rev}, nil); err != nil {
+			var committed bool
+			if err = a.Peers.Call(ctx, r.Driver, drivePath, appointment{r, r.rev}, &committed); err != nil {
 				lost = r.Driver
+			} else if committed {
+				return
 			}
 		}
 		if err != nil && lost < 0 && !errors.Is(err, errs.Conflict) || r.Epoch > 2 {
@@ -167,6 +188,11 @@ func (a *admitter) appoint(ctx context.Context, r *record, lost int) error {
 	if r.State == api.Running && r.Driver != lost {
 		return nil
 	}
+	a.nameDriver(r, lost)
+	return a.save(ctx, r, a.fence)
+}
+
+func (a *admitter) nameDriver(r *record, lost int) {
 	if r.State == api.Queued {
 		r.State, r.Started = api.Running, time.Now().UTC()
 		r.QueuedSeconds = max(0, r.Started.Sub(r.Submitted).Seconds()-r.PlanSeconds)
@@ -187,5 +213,4 @@ func (a *admitter) appoint(ctx context.Context, r *record, lost int) error {
 		}
 	}
 	r.Epoch++
-	return a.save(ctx, r, a.fence)
 }

@@ -29,6 +29,9 @@ const (
 	maxRuns = 3
 	// fenceEvery is how often a driver looks whether the job is still its own.
 	fenceEvery = 2 * time.Second
+	// linger is how long a driver that has committed stays to answer. A short job
+	// can end before its client's question or its admitter's call has come.
+	linger = 2 * time.Second
 )
 
 // appointment makes a node the driver of a job.
@@ -56,18 +59,21 @@ type driver struct {
 	enlist  sync.Map // the nodes that were asked to work
 }
 
-// drive answers the admitter when this node is done with the job. The driver
-// goes on if the admitter hangs up, and its successor's call joins it.
-func (s *Service) drive(ctx context.Context, a appointment) (any, error) {
+// drive answers the admitter when this node is done with the job, and says whether
+// it committed. The driver goes on if the admitter hangs up, and its successor's
+// call joins it.
+func (s *Service) drive(ctx context.Context, a appointment) (committed bool, err error) {
 	a.Record.rev = a.Rev
 	d := s.driverFor(a.Record)
 	select {
 	case <-d.done:
-		return nil, cmp.Or(s.life.Err(), d.resigned)
+		return d.committed(), cmp.Or(s.life.Err(), d.resigned)
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return false, ctx.Err()
 	}
 }
+
+func (d *driver) committed() bool { return d.books.status().State == api.Done }
 
 func (s *Service) driverFor(r *record) *driver {
 	s.mu.Lock()
@@ -90,14 +96,22 @@ func (s *Service) driverFor(r *record) *driver {
 	go func() {
 		d.finish(ctx)
 		cancel()
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.mu.drivers[r.ID] == d {
-			delete(s.mu.drivers, r.ID)
+		if d.committed() {
+			time.AfterFunc(linger, d.leave)
+		} else {
+			d.leave()
 		}
 		close(d.done)
 	}()
 	return d
+}
+
+func (d *driver) leave() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.mu.drivers[d.id] == d {
+		delete(d.mu.drivers, d.id)
+	}
 }
 
 func (s *Service) driverOf(id string) *driver {

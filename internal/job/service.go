@@ -2,7 +2,8 @@
 //
 // A job's life, and who may change its catalog record at each step:
 //
-//  1. Any node checks and prices the request, and queues it (submit.go).
+//  1. Any node checks and prices the request, and queues it (submit.go). If
+//     the admitter has room, this step and the next share a commit (offer.go).
 //  2. The one elected admitter starts it and names its driver. It names another,
 //     under the next epoch, if that one falls silent (admitter.go).
 //  3. The driver plans it, and hands its tasks to workers (driver.go, run.go).
@@ -34,6 +35,7 @@ const (
 	progressPath = exchange.Prefix + "job/progress"
 	stopPath     = exchange.Prefix + "job/stop"
 	outlookPath  = exchange.Prefix + "job/outlook"
+	offerPath    = exchange.Prefix + "job/offer"
 	startPath    = exchange.Prefix + "job/await-start"
 
 	// admission is the name that the admitter holds.
@@ -88,6 +90,7 @@ func (s *Service) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+drivePath, exchange.JSON(s.drive))
 	mux.Handle("POST "+progressPath, exchange.JSON(s.progress))
 	mux.Handle("POST "+outlookPath, exchange.JSON(s.serveOutlook))
+	mux.Handle("POST "+offerPath, exchange.JSON(s.serveOffer))
 	mux.Handle("POST "+startPath, exchange.JSON(s.awaitStart))
 	mux.Handle("POST "+stopPath, exchange.JSON(s.stop))
 	mux.Handle("POST "+worker.ComplainPath, exchange.JSON(s.complain))

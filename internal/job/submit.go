@@ -39,24 +39,32 @@ func (s *Service) Explain(ctx context.Context, caller api.Caller, request api.Jo
 // Submit queues a job. If the caller has used its key before, it returns that job.
 func (s *Service) Submit(ctx context.Context, caller api.Caller, request api.JobRequest) (job api.Job, err error) {
 	for range maxRaces {
-		if job, err = s.resubmitted(ctx, caller, request); !errors.Is(err, errs.NotFound) {
-			return job, err
-		}
 		var d *draft
-		if d, err = s.draft(ctx, caller, request, true); err != nil {
-			return api.Job{}, err
+		if d, err = s.draft(ctx, caller, request, true); err == nil {
+			if err = s.enqueue(ctx, d); err == nil {
+				return d.Job, nil
+			}
 		}
-		// A conflict is the same key from elsewhere, or a drop of the input.
-		if err = s.enqueue(ctx, d); !errors.Is(err, errs.Conflict) {
-			return d.Job, err
+		// Nearly every key is new, so it is looked up only after a failure.
+		if earlier, err := s.resubmitted(ctx, caller, request, err); !errors.Is(err, errs.NotFound) {
+			return earlier, err
+		}
+		if !errors.Is(err, errs.Conflict) { // which is a drop of the input
+			break
 		}
 	}
 	return api.Job{}, err
 }
 
-func (s *Service) resubmitted(ctx context.Context, caller api.Caller, request api.JobRequest) (api.Job, error) {
-	if request.Key == "" {
+// resubmitted returns the job that has the key of a request that met a failure.
+func (s *Service) resubmitted(ctx context.Context, caller api.Caller, request api.JobRequest, failure error) (api.Job, error) {
+	if request.Key == "" || len(request.Key) > maxKey {
 		return api.Job{}, errs.NotFound
+	}
+	if errors.Is(failure, errs.Unavailable) { // the catalog may have been waited for once already
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, retryPause)
+		defer cancel()
 	}
 	entry, err := s.Catalog.Get(ctx, submitKey(caller.Name, request.Key))
 	if err != nil {
@@ -176,6 +184,7 @@ func (s *Service) enqueue(ctx context.Context, d *draft) error {
 	if err := admit.CheckDisk(d.demand(), d.capacity); err != nil {
 		return err
 	}
+	s.offer(ctx, d.record)
 	conds := []catalog.Cond{d.unchanged()}
 	ops := []catalog.Op{
 		catalog.PutJSON(activePrefix+d.ID, d.record).IfRoom(),
@@ -190,6 +199,11 @@ func (s *Service) enqueue(ctx context.Context, d *draft) error {
 		key := submitKey(d.User, d.Request.Key)
 		conds, ops = append(conds, catalog.Cond{Key: key}), append(ops, catalog.Put(key, []byte(d.ID)))
 	}
-	_, err := s.Catalog.Commit(ctx, conds, ops...)
+	rev, err := s.Catalog.Commit(ctx, conds, ops...)
+	if err == nil && d.State == api.Running && d.Driver == s.Peers.Self() {
+		own := *d.record
+		own.rev = rev
+		s.driverFor(&own) // the admitter's call will join it
+	}
 	return err
 }
