@@ -120,16 +120,21 @@ func (d digests) add(c Copy) digests {
 
 func digest(c Copy) uint16 { return uint16(c.File.Serial+2*uint64(c.Segment)) | 1 }
 
-// accountedFor reports whether a node's files seem to be just those in use.
+// accountedFor reports whether a node's files seem to be just those in use: by all
+// the versions together, or by one of them, as when appends share them.
 func accountedFor(held []Copy, uses []catalog.Entry) bool {
-	var balance uint16
+	var have, together uint16
 	for _, c := range held {
-		balance += digest(c)
+		have += digest(c)
 	}
 	for _, use := range uses {
-		balance -= digests(use.Value).of(held[0].Node)
+		used := digests(use.Value).of(held[0].Node)
+		if used == have {
+			return true
+		}
+		together += used
 	}
-	return balance == 0
+	return together == have
 }
 
 // sweep deletes those of a dead owner's files that no version needs. Its uses

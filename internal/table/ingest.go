@@ -285,6 +285,22 @@ func (s *Store) close(ctx context.Context, open *layout, live, epoch catalog.Con
 	if err := s.writeManifest(ctx, l.Ingest.Writer, &l.version, l.listed); err != nil {
 		return nil, err
 	}
-	ops := append(saveOps(l, open.Owners), catalog.PutJSON(sameHead.Key, h), catalog.DeletePrefix(batchesOf(l.Ref())), catalog.Delete(live.Key))
+	ops := append(saveOps(l, open.unsettled()), catalog.PutJSON(sameHead.Key, h), catalog.DeletePrefix(batchesOf(l.Ref())), catalog.Delete(live.Key))
 	return l, s.commit(ctx, []catalog.Cond{open.same, sameHead, live, epoch}, ops...)
+}
+
+// unsettled returns the owners that may have a file to spare when an ingest closes.
+// Those of earlier appends have none, and naming them would have every node look
+// again at the whole chain.
+func (l *layout) unsettled() []uint64 {
+	settled := map[uint64]bool{}
+	for _, p := range l.listed {
+		for _, c := range p.Copies {
+			settled[c.File.Owner] = true
+		}
+	}
+	for _, c := range l.Manifest.Copies { // a new one takes its place
+		delete(settled, c.File.Owner)
+	}
+	return slices.DeleteFunc(slices.Clone(l.Owners), func(owner uint64) bool { return settled[owner] })
 }

@@ -36,3 +36,33 @@ func TestAppendPastTheLimitIsRefusedAndChangesNothing(t *testing.T) {
 	c.chores()
 	c.must(c.settled())
 }
+
+func TestAnAppendGivesTheCollectorLittleToDo(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	for i := range uint64(6) {
+		c.commit(catalog.DeletePrefix(unusedPrefix))
+		src := newSource(i, signal.Int8, 1, 100)
+		r := src.request("x", api.Distribution{})
+		r.Append = true
+		c.send(src, r)
+	}
+	notices, _, err := c.stores[0].catalog.List(c.ctx, unusedPrefix, catalog.ListOptions{})
+	c.must(err)
+	var doubted []uint64
+	if c.must(notices[0].Decode(&doubted)); len(notices) != 1 || len(doubted) != 2 {
+		t.Errorf("%d notices, the first of %d owners", len(notices), len(doubted))
+	}
+	// No manifest need be read to see that the first ingest's files are all shared.
+	first := c.peek("x@1").Pieces[0].Copies[0]
+	var held []Copy
+	for file := range c.onDisk() {
+		if file.Node == first.Node && file.File.Owner == first.File.Owner {
+			held = append(held, file)
+		}
+	}
+	uses, _, err := c.stores[0].catalog.List(c.ctx, usesOf(first.File.Owner), catalog.ListOptions{})
+	if c.must(err); len(uses) != 6 || !accountedFor(held, uses) || accountedFor(append(held, first), uses) {
+		t.Errorf("files %v against uses %v", held, uses)
+	}
+}
