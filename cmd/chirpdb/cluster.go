@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 )
@@ -166,26 +165,4 @@ func stopCommand() *cobra.Command {
 			return report(map[string]bool{"stopped": true}, func(w io.Writer) { fmt.Fprintln(w, "stopped") })
 		},
 	}
-}
-
-func urlCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "url",
-		Short: "Print a PostgreSQL connection string, with your password, that names several nodes",
-		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if global.cluster, err = clusterDir(); err != nil {
-				return err
-			}
-			return connected(printURL)(cmd, args)
-		},
-	}
-}
-
-func printURL(ctx context.Context, c *client.Client, _ []string) error {
-	url, err := c.SQLURL(ctx)
-	if err != nil {
-		return err
-	}
-	return report(map[string]string{"url": url}, func(w io.Writer) { fmt.Fprintln(w, url) })
 }

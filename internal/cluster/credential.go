@@ -14,6 +14,7 @@ import (
 	"github.com/xdg-go/scram"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/durable"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
@@ -25,6 +26,7 @@ const Admin = "admin"
 const (
 	clientFile    = "client.json"
 	nodesCertFile = "ca.pem"
+	passFile      = "pgpass" // made when it is asked for
 )
 
 func userFiles(own *trust.Pair, nodesCert *[]byte) map[string]*[]byte {
@@ -87,15 +89,30 @@ func (c *Credential) URL(nodes ...Address) string {
 		host, port := Address(node.SQL()).split()
 		hosts, ports = append(hosts, host), append(ports, strconv.Itoa(port))
 	}
-	// libpq decodes %20 as a space, but not +.
-	escape := strings.NewReplacer("+", "%20", "%2C", ",").Replace
-	query := fmt.Sprintf("host=%s&port=%s&sslmode=verify-full&sslrootcert=%s", escape(url.QueryEscape(strings.Join(hosts, ","))),
-		strings.Join(ports, ","), escape(url.QueryEscape(filepath.Join(c.Dir, nodesCertFile))))
+	query := fmt.Sprintf("host=%s&port=%s&sslmode=verify-full&sslrootcert=%s",
+		escape(strings.Join(hosts, ",")), strings.Join(ports, ","), escape(filepath.Join(c.Dir, nodesCertFile)))
 	if len(nodes) > 1 {
 		query += "&connect_timeout=5" // for each node: one that is paused or cut off would never refuse
 	}
 	u := url.URL{Scheme: "postgresql", User: url.UserPassword(c.User, c.SQLPassword), Path: "/chirpdb", RawQuery: query}
 	return u.String()
+}
+
+// HidePassword moves the password out of a string from URL, into a private file that
+// the string then names. Anyone on a machine can read the arguments of its processes.
+func (c *Credential) HidePassword(text string) (string, error) {
+	u, err := url.Parse(text)
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(c.Dir, passFile)
+	u.User, u.RawQuery = url.User(c.User), u.RawQuery+"&passfile="+escape(path)
+	return u.String(), durable.WriteFile(path, []byte("*:*:*:*:"+c.SQLPassword+"\n"))
+}
+
+// escape quotes a value in a connection string. libpq decodes %20 as a space, but not +.
+func escape(value string) string {
+	return strings.NewReplacer("+", "%20", "%2C", ",").Replace(url.QueryEscape(value))
 }
 
 func (c *Credential) setNodes(nodes []Node) {

@@ -31,6 +31,7 @@ func output(t *testing.T, input string, command ...string) string {
 
 func (s site) psql(t *testing.T) {
 	need(t, "psql", "--version")
+	printed := strings.TrimSpace(output(t, "", clustertest.Binary(t), "--cluster", s.Dir, "cluster", "url")) // which has no password
 	contains(t, output(t, `
 		DEDISPERSE "B1937+21" WITH (dm = 71.02) INTO typed;
 		SELECT name, samples, open FROM signals WHERE name = 'B1937+21';
@@ -42,7 +43,7 @@ func (s site) psql(t *testing.T) {
 	contains(t, output(t, `
 		\d
 		\d signals
-		\df pow*`, "psql", "-XAt", "-v", "ON_ERROR_STOP=1", url(t, s.admin)),
+		\df pow*`, "psql", "-XAt", "-v", "ON_ERROR_STOP=1", printed),
 		"public|versions|view|", "freq_mhz|double precision|", "|signal text, seconds double precision, start bigint DEFAULT NULL")
 }
 
