@@ -55,12 +55,8 @@ func (c *Client) Wait(ctx context.Context, id string, progress func(Job)) (Job, 
 		switch {
 		case err != nil:
 			return Job{ID: id}, err
-		case job.State.Ended() && job.Error != nil:
-			return job, job.Error
-		case job.State.Ended() && job.State != api.Done:
-			return job, errs.Cancelled.Errorf("job %s was %s", id, job.State)
 		case job.State.Ended():
-			return job, nil
+			return job, job.Err()
 		case progress != nil:
 			progress(job)
 		}

@@ -75,6 +75,17 @@ type Job struct {
 	Stages []JobStage `json:"stages,omitempty"`
 }
 
+// Err returns why a job ended without a result, or nil if it is unfinished or done.
+func (j Job) Err() error {
+	switch {
+	case !j.State.Ended() || j.State == Done:
+		return nil
+	case j.Error != nil:
+		return j.Error
+	}
+	return errs.Cancelled.Errorf("job %s was %s", j.ID, j.State)
+}
+
 // JobResult is one signal that a job makes. Version is 0 until the commit.
 type JobResult struct {
 	Signal      string `json:"signal"`

@@ -126,10 +126,8 @@ func (s *Session) await(ctx context.Context, id string) (api.Job, error) {
 			continue
 		case err != nil || job.State == api.Done:
 			return job, err
-		case job.State.Ended() && job.Error != nil:
-			return job, fmt.Errorf("job %s: %w", id, job.Error)
 		case job.State.Ended():
-			return job, errs.Cancelled.Errorf("job %s was %s", id, job.State)
+			return job, fmt.Errorf("job %s: %w", id, job.Err())
 		}
 		news := fmt.Sprintf("job %s is %s: %d of %d tasks done", id, job.State, job.TasksDone, job.Tasks)
 		if job.Error != nil {
