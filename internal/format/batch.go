@@ -18,11 +18,9 @@ func newBatch(dst []byte, m *signal.Meta, from, to int64) *batch {
 	return &batch{meta: m, from: from, to: to, data: dst[:int64(m.Streams())*rowBytes], rowBytes: rowBytes}
 }
 
-func sampleBits(c signal.Coding) int64 { return int64(c.Bits) * c.Values() }
-
 // at returns the data from a sample of a stream onwards.
 func (b *batch) at(stream int, sample int64) []byte {
-	return b.data[int64(stream)*b.rowBytes+(sample-b.from)*sampleBits(b.meta.Coding)/8:]
+	return b.data[int64(stream)*b.rowBytes+(sample-b.from)*b.meta.Coding.SampleBits()/8:]
 }
 
 // lose records a gap in every stream and clears the bytes wholly within it.
@@ -31,7 +29,7 @@ func (b *batch) lose(from, to int64) {
 		return
 	}
 	b.gaps = append(b.gaps, signal.Gap{Streams: b.meta.Streams(), From: from, To: to})
-	first, end := b.meta.Coding.Bytes(from-b.from), (to-b.from)*sampleBits(b.meta.Coding)/8
+	first, end := b.meta.Coding.Bytes(from-b.from), (to-b.from)*b.meta.Coding.SampleBits()/8
 	if to == b.to {
 		end = b.rowBytes
 	}

@@ -77,7 +77,7 @@ func BenchmarkRead(b *testing.B) {
 				if err != nil {
 					b.Fatal(err)
 				}
-				length := int64(len(dst)) * 8 / sampleBits(r.Meta.Coding) / int64(r.Meta.Streams())
+				length := int64(len(dst)) * 8 / r.Meta.Coding.SampleBits() / int64(r.Meta.Streams())
 				for from := int64(0); from < r.Meta.Samples; from += length {
 					if _, _, err := r.Read(dst, from, from+length); err != nil {
 						b.Fatal(err)

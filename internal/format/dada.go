@@ -61,7 +61,7 @@ func (d *dadaReader) describe(first dadaFile) error {
 	if err := d.requireBand(); err != nil {
 		return err
 	}
-	d.stepBits = sampleBits(d.Meta.Coding) * int64(d.Meta.Streams())
+	d.stepBits = d.Meta.Coding.SampleBits() * int64(d.Meta.Streams())
 	if unit := d.stepBits * d.weave.run; 8*first.offset%unit != 0 {
 		return first.errorf("OBS_OFFSET %d falls within a %g-byte group of samples; add the file before this one, or give --header OBS_OFFSET=BYTES",
 			first.offset, float64(unit)/8)

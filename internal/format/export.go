@@ -128,7 +128,7 @@ func (out output) writeSamples(ctx context.Context, file *pending, m signal.Meta
 // interleaved returns the output whose samples are in time, channel,
 // polarisation order, in m's own coding or as floats.
 func interleaved(m signal.Meta, header []byte, coding signal.Coding) output {
-	streams, bits := int64(m.Streams()), sampleBits(m.Coding)
+	streams, bits := int64(m.Streams()), m.Coding.SampleBits()
 	weave := func(dst, src []byte, n, stride int64) {
 		transpose(grid{data: dst, row: streams * bits, column: bits}, grid{data: src, row: 8 * stride, column: bits}, streams, n, bits)
 	}
@@ -152,9 +152,9 @@ func requireFilterbank(m signal.Meta, extension string) error {
 }
 
 // addIntensity adds a channel's total power to sum. Its rows start stride bytes
-// apart in src, and hold either that power, or PP and QQ before any cross terms.
+// apart in src.
 func addIntensity(sum []float32, m signal.Meta, channel int, src []byte, stride int64) {
-	for product := range min(m.NPol, 2) {
+	for product := range m.PowerPols() {
 		for i, v := range signal.As[float32](src[int64(channel*m.NPol+product)*stride:])[:len(sum)] {
 			sum[i] += v
 		}

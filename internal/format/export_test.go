@@ -117,6 +117,17 @@ func TestFilterbanksHaveTheHighestChannelFirst(t *testing.T) {
 	}
 }
 
+func TestTheTotalPowerOfStokesParametersIsTheFirst(t *testing.T) {
+	c := randomCodes(1, 50, 1, 4, 1, 32)
+	m := c.meta(signal.Filterbank, 40)
+	m.Header["STATE"] = "Stokes"
+	want := make([]byte, 4*50)
+	_ = c.source(t.Context(), signal.Box{Streams: 1, To: 50}, want)
+	if got, _ := os.ReadFile(export(t, "x.dat", m, 0, 50, c.source)); !bytes.Equal(got, want) {
+		t.Errorf("the series is %v, want I alone, %v", signal.As[float32](got), signal.As[float32](want))
+	}
+}
+
 func TestPRESTOSeriesIsEvenAndTimedAtTheHighestChannel(t *testing.T) {
 	c := randomCodes(1, 51, 2, 1, 1, 32)
 	m := c.meta(signal.Filterbank, 400)

@@ -157,7 +157,7 @@ func (g *guppiReader) describe(first guppiBlock) error {
 		g.notef("CHAN_BW is %g MHz, but OBSBW/OBSNCHAN is %g; OBSBW was used, and --bw overrides it", width, g.Meta.ChannelBW())
 	}
 
-	bits := sampleBits(g.Meta.Coding)
+	bits := g.Meta.Coding.SampleBits()
 	stepBits := bits * int64(g.Meta.Streams())
 	g.length = 8 * g.blockBytes / stepBits
 	g.advance = g.length - f.integer("OVERLAP", 0, 0, max(g.length-1, 0))

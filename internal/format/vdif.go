@@ -93,7 +93,7 @@ func (v *vdifReader) probe(in *input) error {
 		return in.errorf("the VDIF frames at the start are all marked invalid; skip them with tail -c +BYTES FILE | chirpdb ingest NAME -")
 	}
 	coding, known := v.model.coding()
-	payloadBits, stepBits := 8*(frameBytes-v.model.size()), sampleBits(coding)*v.model.channels()
+	payloadBits, stepBits := 8*(frameBytes-v.model.size()), coding.SampleBits()*v.model.channels()
 	switch {
 	case !known || payloadBits <= 0 || payloadBits%stepBits != 0:
 		return in.errorf("the VDIF header claims %d channels of %d-bit samples in a %d-byte frame, which cannot be read; the recording is probably corrupted",

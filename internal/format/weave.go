@@ -33,7 +33,7 @@ func byPolarisation(m signal.Meta) weave {
 // fill gives b those of its samples that lie in [origin, end), from bytes whose
 // offset 0 holds sample origin.
 func (w weave) fill(b *batch, origin, end int64, read func(dst []byte, offset int64) error) error {
-	bits := sampleBits(b.meta.Coding)
+	bits := b.meta.Coding.SampleBits()
 	stepBits := bits * int64(w.groups*w.members)
 	from, to := max(origin, b.from), min(end, b.to)
 	if from >= to {
@@ -61,7 +61,7 @@ func (w weave) fill(b *batch, origin, end int64, read func(dst []byte, offset in
 // split deals samples [from, to), woven in src, to their rows. The first and
 // last runs may reach outside the batch.
 func (w weave) split(b *batch, src []byte, from, to int64) {
-	bits := sampleBits(b.meta.Coding)
+	bits := b.meta.Coding.SampleBits()
 	runBits := bits * w.run
 	unitBits := runBits * int64(w.groups*w.members)
 	deal := func(sample, units, itemBits int64) {

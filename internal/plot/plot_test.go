@@ -70,6 +70,17 @@ func TestAToneIsDrawnAtItsSkyFrequency(t *testing.T) {
 	}
 }
 
+func TestOnlyTheTransformOfPowerIsDrawnOneSided(t *testing.T) {
+	for key, want := range map[string]bool{signal.DetectedKey: true, "STATE": false} {
+		m := voltages(64, 1, 16)
+		m.Kind, m.Header = signal.Spectrum, map[string]string{key: "1"}
+		f, err := Spectrum(t.Context(), formula(m, func(int, int64) complex128 { return 1 }))
+		if err != nil || strings.HasPrefix(f.Caption, "Bins 1 to 32 ") != want {
+			t.Errorf("with %s in the header: %+v, %v", key, f, err)
+		}
+	}
+}
+
 func TestTheBrightestPulseIsFoundToTheSample(t *testing.T) {
 	before, after := voltages(300000, 1, 16), voltages(290000, 1, 16)
 	after.Start, after.Dedispersed = after.Start.AddSamples(4000, 16e6), &signal.Dedispersion{DM: 10, ReferenceMHz: 1400, Constant: 4149}

@@ -164,14 +164,14 @@ func (s Signal) addColumns(ctx context.Context, rows [][]float64, g grid, first,
 	frame, sums := make([]complex128, s.frame(g.fine)), make([]float64, g.fine)
 	fft := fourier.NewCmplxFFT(len(frame))
 	for stream := range s.Streams() {
-		if stream%s.NPol >= 2 {
-			continue // cross terms are no part of total power
+		if stream%s.NPol >= min(s.PowerPols(), 2) {
+			continue // cross terms, and their transforms, are no part of total power
 		}
 		for c := range count {
 			coding.Decode(values, data, (int64(stream)*n+int64(c)*g.taken)*coding.Values())
 			clear(sums)
 			switch {
-			case s.Kind == signal.Filterbank || s.Kind == signal.Profile:
+			case s.Kind.Detected():
 				for _, v := range values {
 					sums[0] += float64(v)
 				}

@@ -66,7 +66,7 @@ func (s Signal) averageSpectrum(ctx context.Context, f *Figure) ([]float64, span
 // storedSpectrum averages the bins of a transform, which are in natural order.
 func (s Signal) storedSpectrum(ctx context.Context, f *Figure) ([]float64, span, string, error) {
 	half := (s.Samples + 1) / 2
-	whole, detected := s.To-s.From == s.Samples, s.Header["STATE"] != ""
+	whole, detected := s.To-s.From == s.Samples, s.FromDetected()
 	if detected && whole && half > 1 {
 		s.From, s.To = 1, half // the rest is the mean, and a mirror image
 	}

@@ -91,7 +91,7 @@ func (m *moments) include(value float64) {
 // measure summarises one stream of a box. The scatter is taken about the first
 // sample, so that a large mean does not cancel it away.
 func measure[T plain](row []T, box signal.Box, meta signal.Meta) (m moments) {
-	per, isPower := int(meta.Coding.Values()), detected(meta)
+	per, isPower := int(meta.Coding.Values()), meta.Kind.Detected()
 	hasIm := per == 2
 	re0, im0 := float64(row[0]), 0.0
 	if hasIm {

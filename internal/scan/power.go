@@ -32,7 +32,7 @@ func (s *Scanner) Bins(ctx context.Context, snap *table.Snapshot, from, to, widt
 			err := s.run(ctx, snap, tasks, func(t task, answer []float64) {
 				bins := t.bins()
 				for i := range t.Box.Streams {
-					if stream := t.Box.Stream + i; stream%snap.NPol < totalled(snap.Meta) {
+					if stream := t.Box.Stream + i; stream%snap.NPol < snap.PowerPols() {
 						for j, bin := range bins {
 							sums[bin*channels+int64(stream/snap.NPol)] += answer[i*len(bins)+j]
 						}
@@ -54,18 +54,6 @@ func (s *Scanner) Bins(ctx context.Context, snap *table.Snapshot, from, to, widt
 			}
 		}
 	}
-}
-
-// totalled returns how many of a channel's streams add up to its total power.
-// Of four products, the last two are cross terms.
-func totalled(m signal.Meta) int {
-	switch {
-	case !detected(m):
-		return m.NPol
-	case m.Header["STATE"] == "Stokes":
-		return 1
-	}
-	return min(m.NPol, 2)
 }
 
 // window returns the tasks of as many bins as fit in windowValues, and their end.
@@ -97,7 +85,7 @@ func (t task) bins() (bins []int64) {
 // addPower adds one stream of a part of a task to the sums of the task's bins.
 func addPower[T plain](sums []float64, bins []int64, t task, part signal.Box, row []T, m signal.Meta) {
 	i, _ := slices.BinarySearch(bins, (part.Sample(0)-t.Origin)/t.Width)
-	per, isPower := m.Coding.Values(), detected(m)
+	per, isPower := m.Coding.Values(), m.Kind.Detected()
 	for at := int64(0); at < int64(len(row)); i++ {
 		end := per * part.Index(t.Origin+(bins[i]+1)*t.Width)
 		if isPower {

@@ -166,12 +166,9 @@ func reduce[T plain](ctx context.Context, snap *table.Snapshot, t task) ([]float
 	return answer, nil
 }
 
-// detected reports whether a signal's samples are powers already.
-func detected(m signal.Meta) bool { return m.Kind == signal.Filterbank || m.Kind == signal.Profile }
-
 // Power returns the power of one sample.
 func Power(m signal.Meta, re, im float64) float64 {
-	if detected(m) {
+	if m.Kind.Detected() {
 		return re
 	}
 	return re*re + im*im

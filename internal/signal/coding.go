@@ -30,8 +30,11 @@ func (c Coding) Values() int64 {
 	return 1
 }
 
+// SampleBits returns the size of one sample.
+func (c Coding) SampleBits() int64 { return c.Values() * int64(c.Bits) }
+
 // Bytes returns the size of a row of n samples.
-func (c Coding) Bytes(n int64) int64 { return (n*c.Values()*int64(c.Bits) + 7) / 8 }
+func (c Coding) Bytes(n int64) int64 { return (n*c.SampleBits() + 7) / 8 }
 
 // BoxBytes returns the size of all the rows of a box.
 func (c Coding) BoxBytes(b Box) int64 { return int64(b.Streams) * c.Bytes(b.Len()) }

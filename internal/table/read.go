@@ -107,7 +107,7 @@ func (snap *Snapshot) readPiece(ctx context.Context, p *Piece, box signal.Box, d
 			window = min(window/stride+1, max(1, maxRuns/int64(end-first))) * stride
 		}
 	}
-	bits := snap.Coding.Values() * int64(snap.Coding.Bits)
+	bits := snap.Coding.SampleBits()
 	for ; from < to; from += window {
 		err := snap.readRuns(ctx, p.Copies, selection{p.Box, p.Size, bits, box, from, from + window}, dst)
 		if errors.Is(err, errNoCopy) {

@@ -86,7 +86,7 @@ func (a Args) settleOutput() (Args, error) {
 		plain = signal.Spectrum
 	}
 	a.Output = cmp.Or(a.Output, plain)
-	detected := a.Output == signal.Filterbank || a.Output == signal.Profile
+	detected := a.Output.Detected()
 	switch {
 	case a.Output != plain && (a.Op == FFT || a.Op == IFFT):
 		return a, errs.Invalid.Errorf("%s can only make a %s: leave out --output", a.Op, plain)

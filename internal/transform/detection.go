@@ -43,7 +43,7 @@ type Detection struct {
 
 // detect turns the results into detected ones, if that was asked for.
 func (r *Recipe) detect() error {
-	if !isDetected(r.Args.Output) {
+	if !r.Args.Output.Detected() {
 		return nil
 	}
 	a := &r.Args

@@ -8,10 +8,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
 
-// detectedKey marks, in its header, a complex signal that was made from
-// detected power, so that it is never mistaken for voltages.
-const detectedKey = "FROM_DETECTED"
-
 // Resolve checks a request against its input, and fixes its answer. The
 // response is nil unless the job is a filter. Every error is errs.Invalid.
 //
@@ -47,8 +43,6 @@ func (r *Recipe) rate() float64 {
 	return r.Input.Rate
 }
 
-func isDetected(kind signal.Kind) bool { return kind == signal.Filterbank || kind == signal.Profile }
-
 func positive(v float64) bool { return v > 0 && !math.IsInf(v, 1) }
 
 func (r *Recipe) checkInput() error {
@@ -58,9 +52,9 @@ func (r *Recipe) checkInput() error {
 		return errs.Invalid.Errorf("the signal has no samples: ingest some first")
 	case in.Samples > MaxLength:
 		return errs.Invalid.Errorf("the signal has %d samples in a stream and the longest transform is %d: ingest it in parts", in.Samples, int64(MaxLength))
-	case len(r.Args.DMs) == 0 && !isDetected(r.Args.Output):
+	case len(r.Args.DMs) == 0 && !r.Args.Output.Detected():
 		return nil // plain arithmetic needs no physics
-	case isDetected(in.Kind) || in.Header[detectedKey] != "":
+	case in.FromDetected():
 		return errs.Invalid.Errorf("the signal holds detected power, which has lost the phase that this job needs: use the recorded voltages")
 	case in.Kind != signal.Voltage:
 		return errs.Invalid.Errorf("the signal is a %s, and this job needs voltages against time: run ifft on it first", in.Kind)
@@ -112,8 +106,8 @@ func withKey(header map[string]string, key, value string) map[string]string {
 func (r *Recipe) makeResults() error {
 	meta := r.Input
 	meta.Coding, meta.Samples, meta.Rate, meta.Bins = signal.Complex64, r.samples(), r.rate(), 0
-	if isDetected(meta.Kind) {
-		meta.Header = withKey(meta.Header, detectedKey, "1")
+	if meta.Kind.Detected() {
+		meta.Header = withKey(meta.Header, signal.DetectedKey, "1")
 	}
 	if r.Args.Op != Filter || meta.Kind != signal.Spectrum {
 		meta.Kind = r.Args.Output

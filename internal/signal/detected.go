@@ -1,0 +1,24 @@
+package signal
+
+// DetectedKey marks, in its header, a complex signal that was made from detected
+// power, so that it is never mistaken for voltages.
+const DetectedKey = "FROM_DETECTED"
+
+// Detected reports whether samples of this kind are powers.
+func (k Kind) Detected() bool { return k == Filterbank || k == Profile }
+
+// FromDetected reports whether the signal is detected power, or a transform of it.
+func (m Meta) FromDetected() bool { return m.Kind.Detected() || m.Header[DetectedKey] != "" }
+
+// PowerPols returns how many of a channel's streams, from its first, add up to
+// its total power. Of four products the last two are cross terms, and of Stokes
+// parameters the first is the total already.
+func (m Meta) PowerPols() int {
+	switch {
+	case !m.Kind.Detected():
+		return m.NPol
+	case m.Header["STATE"] == "Stokes":
+		return 1
+	}
+	return min(m.NPol, 2)
+}
