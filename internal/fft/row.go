@@ -18,9 +18,10 @@ import (
 // samples cross the memory bus about once in each step.
 type Row struct {
 	outer, inner  *Columns
-	height, width int          // of the matrix
-	groups        int          // panels in a spectrum
-	columns       int          // taken at a time by the outer step
+	height, width int // of the matrix
+	groups        int // panels in a spectrum
+	columns       int // taken at a time by the outer step
+	apart         bool
 	nearTwiddles  [][Lanes]Vec // for the first square of each panel of the spectrum
 	// The rank by bin of each Vec of a piece, and the Vec of each rank.
 	pieceOrder, piecePlaces []int32
@@ -35,8 +36,10 @@ const (
 )
 
 // NewRow plans transforms of length n, which must be Smooth.
-func NewRow(n int) *Row {
-	r := layout(n)
+func NewRow(n int) *Row { return layout(n).withTables() }
+
+func (r *Row) withTables() *Row {
+	n := r.Len()
 	r.outer, r.inner = NewColumns(r.height), NewColumns(r.width)
 	r.nearTwiddles = make([][Lanes]Vec, r.groups)
 	for k := range r.height {
