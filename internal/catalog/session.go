@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
@@ -59,17 +58,15 @@ func (c *Catalog) lease(ctx context.Context, s *session) (*lease, error) {
 	if l := s.live(); l != nil {
 		return l, nil
 	}
-	l := &lease{id: rand.Int64() | 1}
-	_, err := call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (any, error) {
-		_, err := pb.NewLeaseClient(conn).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: l.id, TTL: s.seconds})
-		if errors.Is(rpctypes.Error(err), rpctypes.ErrLeaseExist) {
-			err = nil // another copy of this request got there first
-		}
-		return nil, err
+	// Each copy of the request gets its own number, and the spare ones run out. Were they to share
+	// one, a late copy could bring back a lease without its keys, and its loss would go unnoticed.
+	granted, err := call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*pb.LeaseGrantResponse, error) {
+		return pb.NewLeaseClient(conn).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: rand.Int64() | 1, TTL: s.seconds})
 	})
 	if err != nil {
 		return nil, err
 	}
+	l := &lease{id: granted.ID}
 	l.life, l.end = context.WithCancel(c.life)
 	s.current.Store(l)
 	return l, nil

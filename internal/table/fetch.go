@@ -17,7 +17,7 @@ import (
 const (
 	// leastReadPatience is the least that a read waits for one copy.
 	leastReadPatience = 200 * time.Millisecond
-	// leastLastPatience is the same for the last copy, which is then asked again.
+	// leastLastPatience is the same for the last copy within reach, which is then asked again.
 	leastLastPatience = 2 * time.Second
 	// hung is how long a transfer with no alternative is waited for, beyond its
 	// usual patience.
@@ -39,7 +39,7 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 	for len(turns) > 0 {
 		from := turns[0]
 		turns = turns[1:]
-		if len(turns) == 0 {
+		if !slices.ContainsFunc(turns, func(c Copy) bool { return s.reachable(s.roster(), c.Node) }) {
 			patience = max(patience, leastLastPatience)
 		}
 		attempt, cancel := context.WithTimeout(ctx, min(patience, max(time.Until(deadline), leastLastPatience)))

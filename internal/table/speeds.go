@@ -65,7 +65,8 @@ func (s *speeds) begin(site Site, bytes int64) (end func(ok bool)) {
 		if !ok && cost < s.typical { // a transfer cut short gives only a lower bound
 			return
 		}
-		if site.Node != s.self {
+		// One that was given up on took as long as patience allowed, and must not add to it.
+		if ok && site.Node != s.self {
 			s.timed++
 			s.typical += (cost - s.typical) / float64(min(s.timed, 16))
 		}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -30,6 +31,8 @@ const (
 	// lookupLimit is well under the catalog's own patience, so that a node which
 	// has been cut off soon sends its clients elsewhere.
 	lookupLimit = 2500 * time.Millisecond
+	// secondChance is how long a request waits for a lookup once one has failed.
+	secondChance = 100 * time.Millisecond
 )
 
 // Registry is one node's way to the accounts.
@@ -37,6 +40,8 @@ type Registry struct {
 	catalog *catalog.Catalog
 	lookups singleflight.Group
 	known   sync.Map // name to sighting
+	// outage is the error of the last lookup, if the catalog did not answer it.
+	outage atomic.Pointer[error]
 }
 
 type sighting struct {
@@ -82,12 +87,23 @@ func (r *Registry) Check(ctx context.Context, name, serial string) (api.Caller, 
 	arrived := time.Now()
 	for {
 		// One lookup serves all the requests that come with a credential meanwhile.
-		shared, err, _ := r.lookups.Do(name+"/"+serial, func() (any, error) { return r.lookUp(context.WithoutCancel(ctx), name, serial) })
-		if err != nil {
-			return api.Caller{}, err
+		lookup := r.lookups.DoChan(name+"/"+serial, func() (any, error) { return r.lookUp(context.WithoutCancel(ctx), name, serial) })
+		// Clients come back for each batch and each part of a read, and must not wait out the limit every time.
+		var impatient <-chan time.Time
+		outage := r.outage.Load()
+		if outage != nil {
+			impatient = time.After(secondChance)
 		}
-		if seen := shared.(sighting); arrived.Sub(seen.asked) < trustFor {
-			return seen.account.Caller, nil
+		select {
+		case <-impatient:
+			return api.Caller{}, *outage
+		case shared := <-lookup:
+			if shared.Err != nil {
+				return api.Caller{}, shared.Err
+			}
+			if seen := shared.Val.(sighting); arrived.Sub(seen.asked) < trustFor {
+				return seen.account.Caller, nil
+			}
 		}
 	}
 }
@@ -97,15 +113,18 @@ func (r *Registry) lookUp(ctx context.Context, name, serial string) (seen sighti
 	defer cancel()
 	seen.asked = time.Now()
 	seen.account, err = r.Account(ctx, name)
-	switch {
-	case err == nil && seen.account.Serial == serial:
-		r.known.Store(name+"/"+serial, seen)
-		return seen, nil
-	case err == nil || errors.Is(err, errs.NotFound):
+	if err != nil && !errors.Is(err, errs.NotFound) {
+		outage := errs.Unavailable.Errorf("cannot check credentials: %w", err)
+		r.outage.Store(&outage)
+		return seen, outage
+	}
+	r.outage.Store(nil)
+	if err != nil || seen.account.Serial != serial {
 		r.known.Delete(name + "/" + serial)
 		return seen, errs.Denied.Errorf("this credential of user %s has been withdrawn: ask an administrator for a new one", name)
 	}
-	return seen, errs.Unavailable.Errorf("cannot check credentials: %w", err)
+	r.known.Store(name+"/"+serial, seen)
+	return seen, nil
 }
 
 func (r *Registry) lastSeen(name, serial string) (sighting, bool) {

@@ -190,6 +190,7 @@ func (h *Host) run(ctx context.Context, spec replica.Spec) error {
 // settle sees that a member that has just started is one of Raft's voters, promoting it
 // if it is a learner. It returns once the member has caught up.
 func (h *Host) settle(ctx context.Context, spec replica.Spec) error {
+	var goal catalog.Mark
 	for rest := retryAfter; catalog.Pause(ctx, rest); rest = min(2*rest, time.Second) {
 		log, err := replica.ReadLog(spec.Dir, spec.Incarnation)
 		if err != nil || log.End.Index == 0 {
@@ -206,7 +207,11 @@ func (h *Host) settle(ctx context.Context, spec replica.Spec) error {
 		case i < 0:
 			return fmt.Errorf("%w: it has been removed from Raft", errUnfit)
 		case replicas[i].Learner:
-			if h.catalog.Promote(ctx, log.ID) == nil {
+			// etcd would promote it with nine tenths of the log.
+			if goal.Index == 0 {
+				goal, _ = h.catalog.Mark(ctx) // asked for again if it failed
+			}
+			if goal.Index > 0 && !log.End.Before(goal) && h.catalog.Promote(ctx, log.ID) == nil {
 				slog.Info("the catalog member on this node has caught up, and votes again")
 				return nil
 			}

@@ -18,7 +18,6 @@ import (
 // any of them is safe to vote for. Once it has reached the floor, the gate opens.
 type gate struct {
 	server *etcdserver.EtcdServer
-	cut    []types.ID
 
 	mu      sync.Mutex
 	trusted map[string]bool // nil once open
@@ -27,9 +26,17 @@ type gate struct {
 // confine must be called before the server starts.
 func (g *gate) confine() {
 	g.trusted = map[string]bool{}
+	g.cutStrangers()
+}
+
+// cutStrangers must be repeated, because etcd dials each member that it learns of from the log.
+func (g *gate) cutStrangers() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	for _, m := range g.server.Cluster().Members() {
-		g.cut = append(g.cut, m.ID)
-		g.server.CutPeer(m.ID)
+		if !g.trusted[m.ID.String()] {
+			g.server.CutPeer(m.ID)
+		}
 	}
 }
 
@@ -46,16 +53,17 @@ func (g *gate) trust(id types.ID) {
 func (g *gate) openAt(floor catalog.Mark) {
 	for (catalog.Mark{Incarnation: floor.Incarnation, Term: g.server.Term(), Index: g.server.AppliedIndex()}).Before(floor) {
 		time.Sleep(tick)
+		g.cutStrangers()
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.trusted = nil
-	for _, id := range g.cut {
-		g.server.MendPeer(id)
+	for _, m := range g.server.Cluster().Members() {
+		g.server.MendPeer(m.ID)
 	}
 }
 
-// guard also keeps out peers that joined after this member's disk was written, which confine cannot know.
+// guard also keeps out peers that joined after this member's disk was written, and that it has yet to learn of.
 func (g *gate) guard(peers http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		from := r.Header.Get("X-Server-From") // on Raft's messages only
