@@ -8,16 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 )
 
+// A holder is slow once its errand has taken leastSlow, and slowFactor times
+// as long for each tile as the median of the fetch's finished errands.
 const (
-	// lanes bounds one fetch's requests in flight, and with the node's few
-	// running tasks, its connections and the burst that reaches its link.
-	lanes = 16
-	// A holder is slow once its request has taken leastSlow, and slowFactor times
-	// as long for each tile as the median of the fetch's finished requests.
 	leastSlow  = 400 * time.Millisecond
 	slowFactor = 4
 )
@@ -36,82 +32,97 @@ func (e *HolderError) Unwrap() error { return e.Err }
 
 // Fetch is one task's request for the tiles of a Need.
 type Fetch struct {
-	Run  string
 	Need flow.Need
 	// Holders has the node of each task of the Need.
 	Holders []int
+	// Bytes is roughly the size of all the tiles.
+	Bytes int64
 	// Slow is told, once, of each holder that is far slower than the rest.
 	Slow func(holder int)
 }
 
-type answer struct {
-	holder int
-	tiles  *Tiles
-	err    error
-}
-
-// Fetch makes one request to each holder, in an order of its own, so that
-// fetches that start together don't all turn to the same node.
-func (s *Store) Fetch(ctx context.Context, peers *exchange.Peers, f Fetch) (*Tiles, error) {
+// Fetch gathers a task's tiles from their holders.
+func (c *Courier) Fetch(ctx context.Context, f Fetch) (_ *Tiles, err error) {
 	tasks := map[int][]int{}
 	for i, holder := range f.Holders {
 		tasks[holder] = append(tasks[holder], f.Need.From+i)
 	}
-	waiting := slices.Collect(maps.Keys(tasks))
-	rand.Shuffle(len(waiting), func(i, j int) { waiting[i], waiting[j] = waiting[j], waiting[i] })
-
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	answers := make(chan answer)
-	ask := func(holder int) {
-		a, q := answer{holder: holder}, query{f.Run, f.Need.Stage, f.Need.Tile, tasks[holder]}
-		if holder == peers.Self() {
-			a.tiles, a.err = s.get(q)
-		} else {
-			a.tiles, a.err = s.request(ctx, peers, holder, q)
+	self, all := c.peers.Self(), &Tiles{Data: make([][]byte, len(f.Holders))}
+	take := func(holder int, tiles *Tiles) {
+		all.release, all.Wire = append(all.release, tiles.Release), all.Wire+tiles.Wire
+		for i, task := range tasks[holder] {
+			all.Data[task-f.Need.From] = tiles.Data[i]
 		}
-		answers <- a
 	}
+	r := &request{tile: f.Need.Tile, answers: make(chan answer, len(tasks))}
+	awaited := c.send(r, f, tasks)
+	defer func() {
+		if err != nil {
+			c.abandon(r, awaited)
+			all.Release()
+		}
+	}()
+	if own := tasks[self]; own != nil {
+		tiles, err := c.store.get(query{c.run, f.Need.Stage, []int{f.Need.Tile}, own})
+		if err != nil {
+			return nil, &HolderError{self, err}
+		}
+		take(self, tiles)
+	}
+
 	ticker := time.NewTicker(leastSlow / 4)
 	defer ticker.Stop()
-
-	all := &Tiles{Data: make([][]byte, len(f.Holders))}
-	asked, named := map[int]time.Time{}, map[int]bool{}
 	var paces []time.Duration
-	var failure error
-	for len(asked) > 0 || len(waiting) > 0 {
-		for ; len(asked) < lanes && len(waiting) > 0; waiting = waiting[1:] {
-			asked[waiting[0]] = time.Now()
-			go ask(waiting[0])
-		}
+	for len(awaited) > 0 {
 		select {
-		case a := <-answers:
-			took := time.Since(asked[a.holder])
-			delete(asked, a.holder)
-			if a.err == nil {
-				paces = append(paces, took/time.Duration(len(tasks[a.holder])))
-				all.release = append(all.release, a.tiles.Release)
-				for i, task := range tasks[a.holder] {
-					all.Data[task-f.Need.From] = a.tiles.Data[i]
-				}
-			} else if failure == nil {
-				failure, waiting = &HolderError{a.holder, a.err}, nil
-				cancel()
+		case a := <-r.answers:
+			delete(awaited, a.errand)
+			if a.err != nil {
+				return nil, &HolderError{a.holder, a.err}
 			}
+			paces = append(paces, a.pace())
+			take(a.holder, a.tiles)
 		case <-ticker.C:
-			slices.Sort(paces)
-			for holder, at := range asked {
-				if len(paces) >= 3 && !named[holder] &&
-					time.Since(at) > max(leastSlow, slowFactor*paces[len(paces)/2]*time.Duration(len(tasks[holder]))) {
-					named[holder] = true
-					f.Slow(holder)
-				}
+			for _, holder := range c.laggards(awaited, paces) {
+				f.Slow(holder)
 			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
-	}
-	if failure != nil {
-		all.Release()
-		return nil, failure
 	}
 	return all, nil
+}
+
+// send queues an errand to each other holder, in an order of its own, so that
+// nodes that start together don't all turn to the same one.
+func (c *Courier) send(r *request, f Fetch, tasks map[int][]int) map[*errand]bool {
+	holders := slices.Collect(maps.Keys(tasks))
+	rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
+	errands := map[*errand]bool{}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, holder := range holders {
+		if holder != c.peers.Self() {
+			bytes := f.Bytes * int64(len(tasks[holder])) / int64(len(f.Holders))
+			errands[c.enqueue(r, holder, f.Need.Stage, tasks[holder], bytes)] = false
+		}
+	}
+	c.dispatch()
+	return errands
+}
+
+// laggards returns the holders that are now slow, and marks their errands as named.
+func (c *Courier) laggards(named map[*errand]bool, paces []time.Duration) (holders []int) {
+	if len(paces) < 3 {
+		return nil
+	}
+	slices.Sort(paces)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for e := range named {
+		if !named[e] && !e.began.IsZero() && time.Since(e.began) > leastSlow && e.pace() > slowFactor*paces[len(paces)/2] {
+			named[e], holders = true, append(holders, e.holder)
+		}
+	}
+	return holders
 }

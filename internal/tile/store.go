@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
@@ -220,7 +221,9 @@ func (s *Store) tidy(set *Set) {
 
 // Tiles is one tile from each of some tasks. They last until Release.
 type Tiles struct {
-	Data    [][]byte
+	Data [][]byte
+	// Wire is how many bytes came from other nodes.
+	Wire    int64
 	release []func()
 }
 
@@ -231,15 +234,15 @@ func (t *Tiles) Release() {
 	}
 }
 
-// query names one tile of each of some tasks of a stage.
+// query names the same tiles of each of some tasks of a stage.
 type query struct {
 	Run   string `json:"run"`
 	Stage int    `json:"stage"`
-	Tile  int    `json:"tile"`
+	Tiles []int  `json:"tiles"`
 	Tasks []int  `json:"tasks"`
 }
 
-// get returns local tiles without copying those in memory.
+// get returns the local tiles of a query for one tile number, without copying those in memory.
 func (s *Store) get(q query) (*Tiles, error) {
 	sets, files, err := s.pin(q)
 	if err != nil {
@@ -247,7 +250,7 @@ func (s *Store) get(q query) (*Tiles, error) {
 	}
 	tiles := &Tiles{Data: make([][]byte, len(sets)), release: []func(){func() { s.unpin(sets, files) }}}
 	for i, set := range sets {
-		from, to := set.bounds(q.Tile)
+		from, to := set.bounds(q.Tiles[0])
 		if files[i] == nil {
 			tiles.Data[i] = set.buffer.Bytes[from:to:to]
 			continue
@@ -271,8 +274,8 @@ func (s *Store) pin(q query) ([]*Set, []*os.File, error) {
 		if sets[i] == nil {
 			return nil, nil, errs.NotFound.Errorf("the tiles of task %d of stage %d are not here", index, q.Stage)
 		}
-		if q.Tile >= len(sets[i].ends) {
-			return nil, nil, fmt.Errorf("task %d of stage %d has no tile %d", index, q.Stage, q.Tile)
+		if last := slices.Max(q.Tiles); last >= len(sets[i].ends) {
+			return nil, nil, fmt.Errorf("task %d of stage %d has no tile %d", index, q.Stage, last)
 		}
 	}
 	for i, set := range sets {

@@ -2,9 +2,11 @@ package tile
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -44,24 +46,39 @@ func TestTilesComeBackFromMemoryDiskAndOtherNodes(t *testing.T) {
 			t.Fatalf("spilled %d for a budget of %d, left %d: %v", spilled, budget, store.Resident(), err)
 		}
 	}
-	fetch := func(tile int) (*Tiles, error) {
-		return stores[0].Fetch(t.Context(), nodes[0].Peers, Fetch{"run", flow.Need{From: 2, To: tasks, Tile: tile}, holders[2:], func(int) {}})
+	courier := NewCourier(stores[0], nodes[0].Peers, "run", 1)
+	fetch := func(ctx context.Context, tile int) (*Tiles, error) {
+		return courier.Fetch(ctx, Fetch{Need: flow.Need{From: 2, To: tasks, Tile: tile}, Holders: holders[2:], Slow: func(int) {}})
 	}
-	for tile := range each {
-		got, err := fetch(tile)
-		if err != nil {
-			t.Fatal(err)
+	// Many at once share requests, and one that gives up must not harm the others.
+	var fetches sync.WaitGroup
+	for n := range 12 * each {
+		ctx, tile := t.Context(), n%each
+		if n%3 == 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, time.Duration(r.IntN(20_000))*time.Microsecond)
+			defer cancel()
 		}
-		for i, data := range got.Data {
-			if !bytes.Equal(data, want[2+i][tile]) {
-				t.Errorf("tile %d of task %d differs", tile, 2+i)
+		fetches.Go(func() {
+			got, err := fetch(ctx, tile)
+			if err != nil {
+				if ctx.Err() == nil {
+					t.Error(err)
+				}
+				return
 			}
-		}
-		got.Release()
+			defer got.Release()
+			for i, data := range got.Data {
+				if !bytes.Equal(data, want[2+i][tile]) {
+					t.Errorf("tile %d of task %d differs", tile, 2+i)
+				}
+			}
+		})
 	}
+	fetches.Wait()
 
 	stores[2].Forget("run")
-	_, err := fetch(3)
+	_, err := fetch(t.Context(), 3)
 	if blame, ok := errors.AsType[*HolderError](err); !ok || blame.Holder != 2 || !errors.Is(err, errs.NotFound) {
 		t.Errorf("after node 2 forgot its tiles: %v", err)
 	}
@@ -82,7 +99,7 @@ func TestASpillFreesMemoryThoughReadersOverlap(t *testing.T) {
 	set, _ := NewSet([]int{100, 1 << 20})
 	store.Put("run", flow.Task{}, set)
 	read := func() *Tiles {
-		tiles, err := store.get(query{Run: "run", Tasks: []int{0}})
+		tiles, err := store.get(query{Run: "run", Tiles: []int{0}, Tasks: []int{0}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -117,7 +134,7 @@ func TestAnUnreadableSpillIsReportedLost(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, want := range []error{errs.Unavailable, errs.NotFound} {
-		if _, err := store.request(t.Context(), nodes[0].Peers, 1, query{Run: "run", Tasks: []int{0}}); !errors.Is(err, want) {
+		if _, err := store.request(t.Context(), nodes[0].Peers, 1, query{Run: "run", Tiles: []int{0}, Tasks: []int{0}}); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)
 		}
 	}

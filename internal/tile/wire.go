@@ -19,8 +19,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/urgent"
 )
 
-// A query is answered with each tile in turn: its size in 8 bytes, its data,
-// and padding to a multiple of 8.
+// A query is answered with a part for each of its tile numbers. A part is its size
+// in 8 bytes, then each task's tile: its size, its data, and padding to a multiple of 8.
 const (
 	path = exchange.Prefix + "tiles"
 	word = 8
@@ -55,10 +55,13 @@ func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer s.unpin(sets, files)
-	total := 0
-	for _, set := range sets {
-		from, to := set.bounds(q.Tile)
-		total += framed(to - from)
+	parts, total := make([]int, len(q.Tiles)), 0
+	for i, tile := range q.Tiles {
+		for _, set := range sets {
+			from, to := set.bounds(tile)
+			parts[i] += framed(to - from)
+		}
+		total += word + parts[i]
 	}
 	defer s.monitor.Begin(load.Send)(int64(total))
 	w.Header().Set("Content-Length", strconv.Itoa(total))
@@ -66,26 +69,32 @@ func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
 	defer writers.Put(out)
 	out.Reset(yielding{w})
 	// The first error sticks, and means that the caller has gone.
-	var padding [word]byte
-	for i, set := range sets {
-		from, to := set.bounds(q.Tile)
-		size := to - from
+	writeSize := func(size int) {
 		_, _ = out.Write(binary.LittleEndian.AppendUint64(out.AvailableBuffer(), uint64(size)))
-		if files[i] == nil {
-			_, _ = out.Write(set.buffer.Bytes[from:to])
-		} else if _, err := io.CopyN(out, io.NewSectionReader(files[i], int64(from), int64(size)), int64(size)); err != nil {
-			if out.Flush() == nil { // the caller is there, so it was the file
-				s.lose(q.Run, flow.Task{Stage: q.Stage, Index: q.Tasks[i]}, set)
+	}
+	var padding [word]byte
+	for part, tile := range q.Tiles {
+		writeSize(parts[part])
+		for i, set := range sets {
+			from, to := set.bounds(tile)
+			size := to - from
+			writeSize(size)
+			if files[i] == nil {
+				_, _ = out.Write(set.buffer.Bytes[from:to])
+			} else if _, err := io.CopyN(out, io.NewSectionReader(files[i], int64(from), int64(size)), int64(size)); err != nil {
+				if out.Flush() == nil { // the caller is there, so it was the file
+					s.lose(q.Run, flow.Task{Stage: q.Stage, Index: q.Tasks[i]}, set)
+				}
+				return
 			}
-			return
+			_, _ = out.Write(padding[:framed(size)-word-size])
 		}
-		_, _ = out.Write(padding[:framed(size)-word-size])
 	}
 	_ = out.Flush()
 }
 
-// request asks another node for tiles.
-func (s *Store) request(ctx context.Context, peers *exchange.Peers, node int, q query) (*Tiles, error) {
+// request asks another node for tiles, and returns them by tile number.
+func (s *Store) request(ctx context.Context, peers *exchange.Peers, node int, q query) ([]*Tiles, error) {
 	body, err := json.Marshal(q)
 	if err != nil {
 		return nil, err
@@ -97,17 +106,40 @@ func (s *Store) request(ctx context.Context, peers *exchange.Peers, node int, q 
 		return nil, err
 	}
 	defer reply.Close()
-	buffer := memory.Get(int(reply.Size))
+	parts := make([]*Tiles, len(q.Tiles))
+	for i := range parts {
+		if parts[i], err = readPart(reply, len(q.Tasks)); err != nil {
+			for _, part := range parts[:i] {
+				part.Release()
+			}
+			return nil, err
+		}
+	}
+	received = reply.Size
+	return parts, nil
+}
+
+// readPart reads into a buffer of the part's own, since its task may outlast the others.
+func readPart(reply *exchange.Reply, tasks int) (*Tiles, error) {
+	short := func() error { return errs.Corrupt.Errorf("fewer tiles were sent than were asked for") }
+	var head [word]byte
+	if _, err := io.ReadFull(reply, head[:]); err != nil {
+		return nil, err
+	}
+	size := binary.LittleEndian.Uint64(head[:])
+	if size > uint64(max(0, reply.Size)) || size%word != 0 {
+		return nil, short()
+	}
+	buffer := memory.Get(int(size))
 	if _, err := io.ReadFull(reply, buffer.Bytes); err != nil {
 		buffer.Release()
 		return nil, err
 	}
-	received = reply.Size
-	tiles, rest := &Tiles{release: []func(){buffer.Release}}, buffer.Bytes
-	for range q.Tasks {
+	tiles, rest := &Tiles{Wire: int64(word + size), release: []func(){buffer.Release}}, buffer.Bytes
+	for range tasks {
 		if len(rest) < word || binary.LittleEndian.Uint64(rest) > uint64(len(rest)-word) {
 			buffer.Release()
-			return nil, errs.Corrupt.Errorf("node %d sent fewer tiles than it was asked for", node)
+			return nil, short()
 		}
 		size := int(binary.LittleEndian.Uint64(rest))
 		tiles.Data, rest = append(tiles.Data, rest[word:word+size:word+size]), rest[framed(size):]

@@ -134,12 +134,14 @@ func (t *task) Read(ctx context.Context, r flow.Read, dst []byte) error {
 func (t *task) Fetch(ctx context.Context, need flow.Need) (data [][]byte, err error) {
 	i := slices.Index(t.run.program.Needs(t.order.Task), need)
 	err = t.transfer(ctx, func() error {
-		tiles, err := t.worker.tiles.Fetch(ctx, t.worker.Peers, tile.Fetch{
-			Run: t.run.String(), Need: need, Holders: t.order.Holders[i],
+		stage := t.run.stages[t.order.Task.Stage]
+		tiles, err := t.run.courier.Fetch(ctx, tile.Fetch{
+			Need: need, Holders: t.order.Holders[i], Bytes: stage.FetchBytes / int64(stage.Tasks),
 			Slow: func(holder int) { go t.advise(ctx, ComplainPath, Complaint{t.run.Job, t.worker.Peers.Self(), holder}) },
 		})
 		if err == nil {
 			data, t.release = tiles.Data, append(t.release, tiles.Release)
+			t.wire.Add(tiles.Wire)
 		}
 		return err
 	})

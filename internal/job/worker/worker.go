@@ -60,6 +60,7 @@ type run struct {
 	program flow.Program
 	stages  []flow.Stage
 	due     time.Time
+	courier *tile.Courier
 
 	// Guarded by the worker's lock.
 	epoch, driver int
@@ -148,6 +149,7 @@ func (w *Worker) open(ctx context.Context, j Join) (*run, error) {
 		return nil, err
 	}
 	r := &run{Run: j.Run, problem: problem, program: program, stages: program.Stages(), due: j.Due, heard: time.Now(), done: map[flow.Task]Report{}}
+	r.courier = tile.NewCourier(w.tiles, w.Peers, r.String(), w.gate.slots)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.mu.runs[j.Run] == nil {
