@@ -51,9 +51,6 @@ type series struct {
 	file   *os.File
 }
 
-// source fills dst with consecutive elements. It must be safe for concurrent use.
-type source func(ctx context.Context, from int64, dst []complex128) error
-
 // load makes a series from a source. The caller closes it.
 func (w *workspace) load(ctx context.Context, n int64, src source) (*series, error) {
 	s := &series{w: w, n: n, rows: 1, cols: n}
@@ -208,49 +205,4 @@ func parallel(ctx context.Context, n, limit int, do func(context.Context, int) e
 		return err
 	}
 	return ctx.Err()
-}
-
-// times returns a source of the products of two others.
-func (w *workspace) times(a, b source) source {
-	return func(ctx context.Context, from int64, dst []complex128) error {
-		factors, release := w.buffer(int64(len(dst)))
-		defer release()
-		if err := a(ctx, from, dst); err != nil {
-			return err
-		}
-		if err := b(ctx, from, factors); err != nil {
-			return err
-		}
-		for i, f := range factors {
-			dst[i] *= f
-		}
-		return nil
-	}
-}
-
-// padded returns a source that is zero from element n on.
-func padded(src source, n int64) source {
-	return func(ctx context.Context, from int64, dst []complex128) error {
-		have := max(0, min(n-from, int64(len(dst))))
-		clear(dst[have:])
-		if have == 0 {
-			return nil
-		}
-		return src(ctx, from, dst[:have])
-	}
-}
-
-// periodic returns a source that starts at some element of another, which
-// repeats after n.
-func periodic(src source, n, start int64) source {
-	return func(ctx context.Context, from int64, dst []complex128) error {
-		for at := modulo(start+from, n); len(dst) > 0; at = 0 {
-			part := dst[:min(int64(len(dst)), n-at)]
-			if err := src(ctx, at, part); err != nil {
-				return err
-			}
-			dst = dst[len(part):]
-		}
-		return nil
-	}
 }

@@ -104,8 +104,6 @@ func (p patch) gaussian(delay int64) source {
 	}
 }
 
-func modulo(a, n int64) int64 { return (a%n + n) % n }
-
 func (j *job) checkPatch(ctx context.Context, p patch, stored Reader) error {
 	// Centring real input flips the sign of odd samples, so start on an even one.
 	start := (j.result.First + p.from + p.lag) &^ 1
