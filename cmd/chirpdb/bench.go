@@ -51,7 +51,7 @@ func newBenchCommand() *cobra.Command {
 	where.IntVar(&benchCluster.nodes, "nodes", 4, "nodes of the local cluster")
 	where.IntVar(&benchCluster.segments, "segments-per-node", 4, "segments on each of its nodes")
 	where.StringVar(&benchCluster.under, "under", os.TempDir(), "the `directory` in which it is made")
-	where.Int64Var(&benchCluster.local.Memory, "memory", 0, "each of its nodes' budget for jobs, in `bytes`")
+	where.Var((*sizeFlag)(&benchCluster.local.Memory), "memory", "each of its nodes' budget for jobs")
 	where.BoolVar(&benchCluster.local.Pin, "pin", false, "pin each of its nodes to its own cores")
 
 	f := cmd.Flags()
@@ -90,10 +90,6 @@ func benchmarking(run func(context.Context, *client.Client) error) func(*cobra.C
 		if global.cluster != "" {
 			return onCluster(cmd, args)
 		}
-		program, err := os.Executable()
-		if err != nil {
-			return err
-		}
 		if global.cluster, err = os.MkdirTemp(benchCluster.under, "chirpdb-bench-"); err != nil {
 			return err
 		}
@@ -103,7 +99,7 @@ func benchmarking(run func(context.Context, *client.Client) error) func(*cobra.C
 			return err
 		}
 		defer func() { err = errors.Join(err, local.Stop(context.WithoutCancel(cmd.Context()), local.Members()...)) }()
-		if err := local.Start(cmd.Context(), program); err != nil {
+		if err := startNodes(cmd.Context(), local); err != nil {
 			return err
 		}
 		return onCluster(cmd, args)

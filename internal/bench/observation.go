@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/generate"
+	"github.com/kestrel-ridge/chirpdb/internal/transform"
 )
 
 // The band of every benchmark, in MHz.
@@ -34,7 +35,7 @@ type Observation struct {
 
 // DM returns the dispersion measure that gives the sweep.
 func (o Observation) DM() float64 {
-	perDM := band * 1e6 / 2.41e-4 * (math.Pow(centre-band/2, -2) - math.Pow(centre+band/2, -2))
+	perDM := band * 1e6 * transform.DispersionConstant * (math.Pow(centre-band/2, -2) - math.Pow(centre+band/2, -2))
 	return math.Round(float64(o.Sweep)/perDM*1e4) / 1e4
 }
 
