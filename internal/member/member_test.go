@@ -71,8 +71,7 @@ func TestRegistry(t *testing.T) {
 	want(t, err, errs.Conflict)
 
 	want(t, v.SetFailed(ctx, 1, true), nil)
-	want(t, v.ReportDisk(ctx, 0, "disk"), nil)
-	if n := v.Node(0); !slices.Equal(n.Failed, []int{1}) || n.Disks[0] != "disk" {
+	if n := v.Node(0); !slices.Equal(n.Failed, []int{1}) {
 		t.Errorf("node 0 is %+v", n)
 	}
 }

@@ -54,8 +54,6 @@ type Node struct {
 	Generation int `json:"generation,omitempty"`
 	// Failed is those of its segments whose disks cannot be used.
 	Failed []int `json:"failed,omitempty"`
-	// Disks has the identity that each segment's disk last reported.
-	Disks map[int]string `json:"disks,omitempty"`
 }
 
 // Layout numbers the nodes and segments of a new cluster.
@@ -202,31 +200,11 @@ func (v *View) edit(ctx context.Context, change func([]Node) (Node, error)) (Nod
 
 // SetFailed records whether the disk of one of this node's segments is unusable.
 func (v *View) SetFailed(ctx context.Context, segment int, failed bool) error {
-	return v.editSelf(ctx, func(n *Node) {
+	err := catalog.Update(ctx, v.catalog, nodeKey(v.self), func(n *Node, _ bool) error {
 		n.Failed = slices.DeleteFunc(n.Failed, func(s int) bool { return s == segment })
 		if failed {
 			n.Failed = append(n.Failed, segment)
 		}
-	})
-}
-
-// ReportDisk records the identity of the disk under one of this node's segments,
-// so that others can tell when it has been wiped or swapped.
-func (v *View) ReportDisk(ctx context.Context, segment int, identity string) error {
-	if v.Node(v.self).Disks[segment] == identity {
-		return nil
-	}
-	return v.editSelf(ctx, func(n *Node) {
-		if n.Disks == nil {
-			n.Disks = map[int]string{}
-		}
-		n.Disks[segment] = identity
-	})
-}
-
-func (v *View) editSelf(ctx context.Context, change func(*Node)) error {
-	err := catalog.Update(ctx, v.catalog, nodeKey(v.self), func(n *Node, _ bool) error {
-		change(n)
 		return nil
 	})
 	if err != nil {

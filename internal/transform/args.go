@@ -118,9 +118,9 @@ func (a Args) referenceMHz(input signal.Meta) (float64, error) {
 	return mhz, nil
 }
 
-// DefaultTarget names result i of a job on the signal input (NAME or
+// defaultTarget names result i of a job on the signal input (NAME or
 // NAME@VERSION), as in B1937+21.dm71.02.voltage.USER. The args are a Recipe's.
-func DefaultTarget(input string, args Args, i int, user string) string {
+func defaultTarget(input string, args Args, i int, user string) string {
 	name, _, _ := strings.Cut(input, "@")
 	if len(args.DMs) > 0 {
 		name += dmSuffix(args.DMs[i])
@@ -136,7 +136,7 @@ func DefaultTarget(input string, args Args, i int, user string) string {
 func Target(into, input string, args Args, i int, user string) string {
 	switch {
 	case into == "":
-		return DefaultTarget(input, args, i, user)
+		return defaultTarget(input, args, i, user)
 	case len(args.DMs) > 1:
 		return into + dmSuffix(args.DMs[i])
 	}

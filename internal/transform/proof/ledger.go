@@ -21,8 +21,8 @@ type entry struct {
 	Energy  float64
 }
 
-// Credit adds a sum to an account. Its energy is the square of its scale, as
-// Agree defines that.
+// Credit adds a sum to an account; a debit is the credit of its negative. Its
+// energy is the square of its scale, as Agree defines that.
 func (l *Ledger) Credit(account uint64, value complex128, energy float64) {
 	i := slices.IndexFunc(l.entries, func(e entry) bool { return e.Account == account })
 	if i < 0 {
@@ -30,11 +30,6 @@ func (l *Ledger) Credit(account uint64, value complex128, energy float64) {
 	}
 	l.entries[i].Value += value
 	l.entries[i].Energy += energy
-}
-
-// Debit takes a sum from an account.
-func (l *Ledger) Debit(account uint64, value complex128, energy float64) {
-	l.Credit(account, -value, energy)
 }
 
 // Proof returns the entries in the form that Balance reads.

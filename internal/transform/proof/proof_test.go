@@ -28,7 +28,7 @@ func TestBalance(t *testing.T) {
 		first.Credit(1, 1, 5)
 		first.Credit(1, 2, 4)
 		second.Credit(1, 4i, 16)
-		taker.Debit(c.account, c.value, c.energy)
+		taker.Credit(c.account, -c.value, c.energy)
 		err := Balance([][]flow.Proof{{first.Proof(), second.Proof()}, {nil, taker.Proof()}})
 		if c.ok != (err == nil) || !c.ok && !errors.Is(err, errs.Corrupt) {
 			t.Errorf("%s: %v", name, err)
