@@ -3,15 +3,21 @@ package job
 import (
 	"context"
 
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
 
-// advise passes a worker's word to the run of a job. Nothing rests on it, so it is
+// advise passes a worker's word on a task to the run of a job. Nothing rests on it, so it is
 // dropped if the run is behind, and may reach a later run than it was meant for.
-func (s *Service) advise(job string, heed func(*run)) (any, error) {
+func (s *Service) advise(job string, t flow.Task, heed func(*run)) (any, error) {
+	checked := func(r *run) {
+		if t.Stage < len(r.stages) && t.Index < r.stages[t.Stage].Tasks {
+			heed(r)
+		}
+	}
 	if d := s.driverOf(job); d != nil {
 		select {
-		case d.advice <- heed:
+		case d.advice <- checked:
 		default:
 		}
 	}
@@ -19,17 +25,13 @@ func (s *Service) advise(job string, heed func(*run)) (any, error) {
 }
 
 func (s *Service) complain(_ context.Context, c worker.Complaint) (any, error) {
-	return s.advise(c.Job, func(r *run) {
-		if r.schedule.Complain(c.Node, c.Holder) {
-			r.shun(c.Holder)
-		}
+	return s.advise(c.Job, c.Task, func(r *run) {
+		r.schedule.Complain(c.Task, c.Node, c.Holder, r.clock())
 	})
 }
 
 func (s *Service) arrived(_ context.Context, a worker.Arrival) (any, error) {
-	return s.advise(a.Job, func(r *run) {
-		if a.Task.Stage < len(r.stages) && a.Task.Index < r.stages[a.Task.Stage].Tasks {
-			r.schedule.Arrived(a.Task, a.Node, a.Took, r.clock())
-		}
+	return s.advise(a.Job, a.Task, func(r *run) {
+		r.schedule.Arrived(a.Task, a.Node, a.Took, r.clock())
 	})
 }

@@ -94,6 +94,9 @@ func (r *run) await(timer <-chan time.Time) error {
 	case heed := <-r.advice:
 		heed(r)
 	case <-timer:
+		if holder := r.schedule.Laggard(r.clock()); holder != schedule.Nobody {
+			r.shun(holder)
+		}
 	case <-r.ctx.Done():
 	}
 	return r.ctx.Err()

@@ -1,15 +1,26 @@
 package schedule
 
-import "slices"
+import (
+	"slices"
 
-// Drop removes a worker and declares all its tiles lost at once. It returns
-// the worker's attempts, which should be stopped.
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+)
+
+// Drop removes a worker and declares all its tiles lost at once. It returns the
+// attempts that should be stopped: its own, and those that were sent to it for
+// tiles. Each of those might otherwise wait out its silence afresh.
 func (s *Schedule) Drop(node int) (stopped []*Attempt) {
 	w := s.workers[node]
 	if w == nil {
 		return nil
 	}
-	stopped = slices.Clone(w.running)
+	for _, other := range s.order {
+		for _, a := range other.running {
+			if other == w || s.needsTilesOf(a.Task, node) {
+				stopped = append(stopped, a)
+			}
+		}
+	}
 	for _, a := range stopped {
 		s.end(a)
 	}
@@ -29,6 +40,12 @@ func (s *Schedule) Drop(node int) (stopped []*Attempt) {
 	}
 	s.review()
 	return stopped
+}
+
+func (s *Schedule) needsTilesOf(t flow.Task, node int) bool {
+	return slices.ContainsFunc(s.graph.Needs(t), func(need flow.Need) bool {
+		return slices.ContainsFunc(s.tasks[need.Stage][need.From:need.To], func(t task) bool { return t.holder == node })
+	})
 }
 
 // Accuse records that one worker could not reach another's tiles, and reports
@@ -69,43 +86,4 @@ func (w *worker) takesTasks() bool { return w.chosen && w.accuses == Nobody }
 // Stuck reports whether no worker will take a task.
 func (s *Schedule) Stuck() bool {
 	return !slices.ContainsFunc(s.order, (*worker).takesTasks)
-}
-
-// Complain records that a worker is waiting on one holder far longer than on
-// the rest, and reports whether to drop the holder and remake its tiles.
-//
-// That costs about one more task for each node, so it pays only while much of
-// the stage is left, and it takes half the workers to show that the holder,
-// not a link or a reader, is slow. It must also have four times the others' mean
-// of complaints. At most a fifth of the nodes go this way.
-func (s *Schedule) Complain(node, holder int) bool {
-	r := s.round
-	if s.graph.Deal || r == nil || !s.Has(node) || !s.Has(holder) {
-		return false
-	}
-	if r.complaints[holder] == nil {
-		r.complaints[holder] = map[int]bool{}
-	}
-	r.complaints[holder][node] = true
-	working := 0
-	for _, w := range s.workers {
-		if w.takesTasks() {
-			working++
-		}
-	}
-	if len(r.complaints[holder]) < max(2, working/2) || s.wanted[r.stage] < working || 5*s.evicted >= len(s.workers) {
-		return false
-	}
-	// On a congested network every holder is complained of sooner or later.
-	others := 0
-	for other, by := range r.complaints {
-		if other != holder && s.Has(other) {
-			others += len(by)
-		}
-	}
-	if len(r.complaints[holder])*(len(s.workers)-1) < 4*others {
-		return false
-	}
-	s.evicted++
-	return true
 }

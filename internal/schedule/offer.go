@@ -26,11 +26,11 @@ type round struct {
 
 	work, moves mean
 	// rate is the tasks a second of all the nodes that take them, at the last sweep.
-	rate       float64
-	slow       []int
-	unswept    int // events since then
-	complaints map[int]map[int]bool
-	turn       int
+	rate    float64
+	slow    []int
+	unswept int     // events since then
+	median  float64 // of the seconds between results, over the nodes at work
+	turn    int
 }
 
 // Offer starts tasks on the workers that have room. Call it after every few
@@ -43,7 +43,7 @@ func (s *Schedule) Offer(now time.Duration) (started []*Attempt) {
 	}
 	if s.round == nil || s.round.stage != stage {
 		s.retime(s.round)
-		s.round = &round{stage: stage, complaints: map[int]map[int]bool{}}
+		s.round = &round{stage: stage}
 		for _, w := range s.order {
 			w.declined = false
 		}

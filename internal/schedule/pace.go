@@ -1,6 +1,9 @@
 package schedule
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// slowFactor times the usual time for a task makes a node slow.
@@ -72,7 +75,8 @@ func (m *mean) or(advice time.Duration) float64 {
 }
 
 // usual returns the seconds between results on a usual node that is fully used.
-func (r *round) usual() float64 { return r.work.or(r.advice.Work) }
+// The first results are the quickest, so the nodes that have none yet count too.
+func (r *round) usual() float64 { return max(r.work.or(r.advice.Work), r.median) }
 
 // each returns the same for one node.
 func (s *Schedule) each(w *worker) float64 { return w.work.each(w.slowness*s.round.usual(), s.now) }
@@ -103,7 +107,16 @@ func (s *Schedule) remaining(w *worker, i int) float64 {
 // survey works out the rate of all nodes together, and which are slow.
 func (s *Schedule) survey() {
 	r := s.round
-	r.rate, r.slow = 0, nil
+	r.rate, r.slow, r.median = 0, nil, 0
+	var paces []float64
+	for _, w := range s.order {
+		if w.work.busy > 0 || len(w.work.marks) > 0 {
+			paces = append(paces, s.each(w))
+		}
+	}
+	if slices.Sort(paces); len(paces) > 0 {
+		r.median = paces[(len(paces)-1)/2]
+	}
 	// The few holders of a packed signal are slowed by sending, and none can be spared.
 	packed := s.graph.Sources > 0 && 2*s.graph.Sources < len(s.order)
 	for _, w := range s.order {
@@ -124,6 +137,9 @@ func (s *Schedule) Slow() []int { return s.round.slow }
 
 // retime starts the meters for a new stage. The last one may be nil.
 func (s *Schedule) retime(last *round) {
+	if last != nil {
+		s.usuals[last.stage] = last.usual()
+	}
 	for _, w := range append(s.order, &s.anywhere) {
 		if last != nil && last.work.n > 0 {
 			w.slowness = min(max(s.each(w)/last.usual(), leastSlowness), mostSlowness)

@@ -49,8 +49,9 @@ type Attempt struct {
 	worker *worker
 	lender *worker // whose link its rows are crossing, or nil
 	// It began to wait for that link, or else for its node, in a company of so many.
-	began   time.Duration
-	company int
+	began      time.Duration
+	company    int
+	complaints []complaint
 }
 
 type task struct {
@@ -59,6 +60,14 @@ type task struct {
 	holder   int
 	attempts []*Attempt
 	claims   []*worker // whose backlogs it is in, while idle
+}
+
+// on returns the task's attempt on a node, or nil.
+func (t *task) on(node int) *Attempt {
+	if i := slices.IndexFunc(t.attempts, func(a *Attempt) bool { return a.Node == node }); i >= 0 {
+		return t.attempts[i]
+	}
+	return nil
 }
 
 type worker struct {
@@ -101,17 +110,23 @@ type Schedule struct {
 	workers map[int]*worker
 	order   []*worker // by number
 	// anywhere stands in as the holder of the tasks that are near no node.
-	anywhere worker
-	running  int           // attempts
-	changed  []*worker     // by the events since the last offer
-	now      time.Duration // of the latest event
-	round    *round
-	evicted  int
+	anywhere  worker
+	running   int           // attempts
+	changed   []*worker     // by the events since the last offer
+	now       time.Duration // of the latest event
+	round     *round
+	usuals    []float64 // of the stages that have been open
+	won, lost float64   // spare attempts
+	evicted   int
 }
 
 // New returns a schedule with nothing done and no workers.
 func New(graph Graph) *Schedule {
-	s := &Schedule{graph: graph, workers: map[int]*worker{}, wanted: make([]int, len(graph.Stages)), anywhere: newWorker(Nobody, 0, false)}
+	s := &Schedule{
+		graph: graph, workers: map[int]*worker{},
+		wanted: make([]int, len(graph.Stages)), usuals: make([]float64, len(graph.Stages)),
+		anywhere: newWorker(Nobody, 0, false),
+	}
 	for _, stage := range graph.Stages {
 		s.tasks = append(s.tasks, slices.Repeat([]task{{holder: Nobody}}, stage.Tasks))
 	}
@@ -180,7 +195,13 @@ func (s *Schedule) Finish(a *Attempt, now time.Duration) (counts bool, beaten []
 	}
 	t := s.task(a.Task)
 	beaten = slices.Clone(t.attempts)
+	if a.Spare && len(beaten) > 0 {
+		s.won++
+	}
 	for _, other := range beaten {
+		if other.Spare {
+			s.lost++
+		}
 		s.end(other)
 	}
 	if s.round != nil && s.round.stage == a.Stage {

@@ -10,6 +10,8 @@ const (
 	// spareFactor, and save leastGain seconds. Less would be lost in the noise.
 	spareFactor = 1.3
 	leastGain   = 0.015
+	// trust is how many spares are counted as won and as lost before any is.
+	trust = 8
 	// maxAttempts bounds the attempts at one task that run together.
 	maxAttempts = 3
 )
@@ -30,7 +32,7 @@ func (s *Schedule) offerSpares() (started []*Attempt) {
 	if len(free) == 0 {
 		return nil
 	}
-	for _, l := range s.later(worthwhile(free[0].rank)) {
+	for _, l := range s.later(s.worthwhile(free[0].rank)) {
 		w, lender := s.rescuer(l, free)
 		if w == nil {
 			continue
@@ -48,7 +50,11 @@ func (s *Schedule) offerSpares() (started []*Attempt) {
 }
 
 // worthwhile returns the remaining time above which a spare of some length pays.
-func worthwhile(spare float64) float64 { return max(spareFactor*spare, spare+leastGain) }
+// If spares have been losing, what holds up the tasks is shared by all nodes, and
+// more attempts only add to it.
+func (s *Schedule) worthwhile(spare float64) float64 {
+	return max(spareFactor*spare, spare+leastGain) * max(1, (s.lost+trust)/(s.won+trust))
+}
 
 func (w *worker) takesSpares() bool { return w.hasRoom() && w.takesTasks() && !w.declined }
 
@@ -83,7 +89,9 @@ func (s *Schedule) rescuer(l late, free []*worker) (best, lender *worker) {
 			best, soonest = w, s.next(w)
 		}
 	}
-	if i := slices.IndexFunc(free, fit); i >= 0 {
+	// A task that only cuts up rows leaves them if its holder is slow or stuck.
+	stays := s.graph.Stages[l.Stage].AtData && !l.worker.slow && l.remaining < float64(2*l.worker.slots)*s.round.usual()
+	if i := slices.IndexFunc(free, fit); i >= 0 && !stays {
 		var from *worker
 		trip := 0.0
 		if len(near) > 0 {
@@ -94,7 +102,7 @@ func (s *Schedule) rescuer(l late, free []*worker) (best, lender *worker) {
 			best, lender, soonest = free[i], from, trip+free[i].rank
 		}
 	}
-	if l.remaining < worthwhile(soonest) {
+	if l.remaining < s.worthwhile(soonest) {
 		return nil, nil
 	}
 	return best, lender

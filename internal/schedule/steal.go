@@ -24,10 +24,8 @@ type Advice struct {
 // Arrived records that a node has the rows of a task that is Away, and took so long
 // to read them. The rest of the attempt's time was spent waiting on that node.
 func (s *Schedule) Arrived(t flow.Task, node int, took, now time.Duration) {
-	for _, a := range s.task(t).attempts {
-		if a.Node == node {
-			s.arrived(a, took, now)
-		}
+	if a := s.task(t).on(node); a != nil {
+		s.arrived(a, took, now)
 	}
 }
 

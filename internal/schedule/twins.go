@@ -20,7 +20,7 @@ func (s *Schedule) barred(t flow.Task, node int) bool {
 }
 
 func (t *task) isOn(node int) bool {
-	return t.holder == node || slices.ContainsFunc(t.attempts, func(a *Attempt) bool { return a.Node == node })
+	return t.holder == node || t.on(node) != nil
 }
 
 // ownCopy gives each twin one of the two nodes nearest to their rows.

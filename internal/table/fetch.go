@@ -79,7 +79,7 @@ func Avoiding(ctx context.Context, nodes []int) context.Context {
 	return context.WithValue(ctx, avoidKey{}, nodes)
 }
 
-// byPromise orders copies: reachable, then not slow, then local, then least
+// byPromise orders copies: reachable, then local, then not slow, then least
 // asked. Ties fall at random, so that mirrors share the reading.
 func (s *Store) byPromise(ctx context.Context, held []Copy) []Copy {
 	avoid, _ := ctx.Value(avoidKey{}).([]int)
@@ -89,10 +89,10 @@ func (s *Store) byPromise(ctx context.Context, held []Copy) []Copy {
 		switch {
 		case !s.reachable(roster, c.Node):
 			return 2 << 20
-		case slow, c.Node != s.self && slices.Contains(avoid, c.Node):
-			return 1 << 20
-		case c.Node == s.self:
+		case c.Node == s.self && !s.reads.shunned(c.Segment): // a busy node's own reads look slow
 			return -1
+		case slow, slices.Contains(avoid, c.Node):
+			return 1 << 20
 		}
 		return busy
 	}

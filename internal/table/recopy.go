@@ -101,9 +101,25 @@ func replacement(p Piece, found []condition, keep func(condition) bool) (o recop
 // so if one has begun since the pieces were written, every copy is in doubt.
 func (s *Store) secure(ctx context.Context, class segment.Class, owner uint64, pieces []Piece, audited bool) ([]Piece, error) {
 	roster := s.roster()
-	found, err := s.survey(ctx, pieces, byName, func(node int) bool { return audited || !s.reachable(roster, node) })
+	// A node that seems out of reach would take seconds not to answer. It is asked
+	// only if some rows have no better copy.
+	silent, needed := map[int]bool{}, map[int]bool{}
+	for _, p := range pieces {
+		doubtful := slices.DeleteFunc(slices.Clone(p.Copies), func(c Copy) bool { return s.reachable(roster, c.Node) })
+		for _, c := range doubtful {
+			silent[c.Node], needed[c.Node] = true, needed[c.Node] || len(doubtful) == len(p.Copies)
+		}
+	}
+	found, err := s.survey(ctx, pieces, byName, func(node int) bool { return needed[node] || audited && !silent[node] })
 	if err != nil {
 		return nil, err
+	}
+	for i, p := range pieces {
+		for j, c := range p.Copies {
+			if silent[c.Node] && !needed[c.Node] {
+				found[i][j] = max(found[i][j], away)
+			}
+		}
 	}
 	var orders []recopy
 	var at []int

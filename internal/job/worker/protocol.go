@@ -99,9 +99,10 @@ type Arrival struct {
 	Took time.Duration `json:"took"`
 }
 
-// Complaint says that a node's tasks are being held up by one holder.
+// Complaint says that a task is being held up by one holder.
 type Complaint struct {
-	Job    string `json:"job"`
-	Node   int    `json:"node"`
-	Holder int    `json:"holder"`
+	Job    string    `json:"job"`
+	Node   int       `json:"node"`
+	Task   flow.Task `json:"task"`
+	Holder int       `json:"holder"`
 }

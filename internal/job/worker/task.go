@@ -137,7 +137,9 @@ func (t *task) Fetch(ctx context.Context, need flow.Need) (data [][]byte, err er
 		stage := t.run.stages[t.order.Task.Stage]
 		tiles, err := t.run.courier.Fetch(ctx, tile.Fetch{
 			Need: need, Holders: t.order.Holders[i], Bytes: stage.FetchBytes / int64(stage.Tasks),
-			Slow: func(holder int) { go t.advise(ctx, ComplainPath, Complaint{t.run.Job, t.worker.Peers.Self(), holder}) },
+			Slow: func(holder int) {
+				go t.advise(ctx, ComplainPath, Complaint{t.run.Job, t.worker.Peers.Self(), t.order.Task, holder})
+			},
 		})
 		if err == nil {
 			data, t.release = tiles.Data, append(t.release, tiles.Release)
