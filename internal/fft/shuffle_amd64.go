@@ -8,6 +8,10 @@ import (
 	"unsafe"
 )
 
+// Every kernel ends by clearing the upper bits of the vector registers, which the
+// compiler doesn't do. Ordinary Go code uses the older SSE instructions, and while those
+// bits are in use, each change between the two kinds stalls the processor.
+
 var vectorBits = simd.VectorBitSize()
 
 func init() {
@@ -39,6 +43,7 @@ func unpackComplexInt8x16(g grid) {
 			pairs.ShiftAllRight(8).ConvertToFloat32().StoreArray(&v.Im)
 		}
 	}
+	archsimd.ClearAVXUpperBits()
 }
 
 //go:norace
@@ -54,6 +59,7 @@ func unpackComplex64x16(g grid) {
 			low.ConcatPermute(high, odd).StoreArray(&v.Im)
 		}
 	}
+	archsimd.ClearAVXUpperBits()
 }
 
 //go:norace
@@ -68,6 +74,7 @@ func packx16(g grid) {
 			x[0], x[1] = re.ConcatPermute(im, low), re.ConcatPermute(im, high)
 		}
 	}
+	archsimd.ClearAVXUpperBits()
 }
 
 // transposex16 shuffles the 256 numbers like a pack of cards, four times.
@@ -92,6 +99,7 @@ func transposex16(dst, src square) {
 		*y(8), *y(9), *y(10), *y(11) = twice(a2, b2, c2, d2)
 		*y(12), *y(13), *y(14), *y(15) = twice(a3, b3, c3, d3)
 	}
+	archsimd.ClearAVXUpperBits()
 }
 
 // eights views a Vec, or Lanes complex samples, as 256-bit vectors.
@@ -109,6 +117,7 @@ func unpackInt8x8(g grid) {
 			y[2], y[3] = zero, zero
 		}
 	}
+	archsimd.ClearAVXUpperBits()
 }
 
 //go:norace
@@ -124,6 +133,7 @@ func unpackComplexInt8x8(g grid) {
 			}
 		}
 	}
+	archsimd.ClearAVXUpperBits()
 }
 
 // swapHalves exchanges a's high 128 bits with b's low ones.
@@ -149,6 +159,7 @@ func unpackComplex64x8(g grid) {
 			}
 		}
 	}
+	archsimd.ClearAVXUpperBits()
 }
 
 //go:norace
@@ -163,6 +174,7 @@ func packx8(g grid) {
 			}
 		}
 	}
+	archsimd.ClearAVXUpperBits()
 }
 
 // transposex8 works on the eight squares of 8 by 8 numbers. The rows of one side may
@@ -199,4 +211,5 @@ func transposex8(dst, src square) {
 		*y(2), *y(6) = swapHalves(a2, b2)
 		*y(3), *y(7) = swapHalves(a3, b3)
 	}
+	archsimd.ClearAVXUpperBits()
 }

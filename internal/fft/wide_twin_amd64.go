@@ -14,8 +14,10 @@ func packBlocks(blocks []blockPair, stride int) {
 	switch vectorBits {
 	case 512:
 		packBlocksKernelx16(blocks, stride)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		packBlocksKernelx8(blocks, stride)
+		archsimd.ClearAVXUpperBits()
 	default:
 		packBlocksKernel(blocks, stride)
 	}
@@ -25,8 +27,10 @@ func unpackBlocks(blocks []blockPair, stride int) {
 	switch vectorBits {
 	case 512:
 		unpackBlocksKernelx16(blocks, stride)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		unpackBlocksKernelx8(blocks, stride)
+		archsimd.ClearAVXUpperBits()
 	default:
 		unpackBlocksKernel(blocks, stride)
 	}
@@ -36,8 +40,10 @@ func weighBlocks(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []com
 	switch vectorBits {
 	case 512:
 		weighBlocksKernelx16(sum, powers, z, outer, w)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		weighBlocksKernelx8(sum, powers, z, outer, w)
+		archsimd.ClearAVXUpperBits()
 	default:
 		weighBlocksKernel(sum, powers, z, outer, w)
 	}
@@ -47,8 +53,10 @@ func radix2(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	switch vectorBits {
 	case 512:
 		radix2Kernelx16(p, bytes, s, twiddles)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		radix2Kernelx8(p, bytes, s, twiddles)
+		archsimd.ClearAVXUpperBits()
 	default:
 		radix2Kernel(p, bytes, s, twiddles)
 	}
@@ -58,8 +66,10 @@ func radix3(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	switch vectorBits {
 	case 512:
 		radix3Kernelx16(p, bytes, s, twiddles)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		radix3Kernelx8(p, bytes, s, twiddles)
+		archsimd.ClearAVXUpperBits()
 	default:
 		radix3Kernel(p, bytes, s, twiddles)
 	}
@@ -69,8 +79,10 @@ func radix4(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	switch vectorBits {
 	case 512:
 		radix4Kernelx16(p, bytes, s, twiddles)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		radix4Kernelx8(p, bytes, s, twiddles)
+		archsimd.ClearAVXUpperBits()
 	default:
 		radix4Kernel(p, bytes, s, twiddles)
 	}
@@ -80,8 +92,10 @@ func radix5(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	switch vectorBits {
 	case 512:
 		radix5Kernelx16(p, bytes, s, twiddles)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		radix5Kernelx8(p, bytes, s, twiddles)
+		archsimd.ClearAVXUpperBits()
 	default:
 		radix5Kernel(p, bytes, s, twiddles)
 	}
@@ -91,8 +105,10 @@ func radix8(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	switch vectorBits {
 	case 512:
 		radix8Kernelx16(p, bytes, s, twiddles)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		radix8Kernelx8(p, bytes, s, twiddles)
+		archsimd.ClearAVXUpperBits()
 	default:
 		radix8Kernel(p, bytes, s, twiddles)
 	}
@@ -102,8 +118,10 @@ func multiply(dst, x, h []Vec) {
 	switch vectorBits {
 	case 512:
 		multiplyKernelx16(dst, x, h)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		multiplyKernelx8(dst, x, h)
+		archsimd.ClearAVXUpperBits()
 	default:
 		multiplyKernel(dst, x, h)
 	}
@@ -113,8 +131,10 @@ func twiddleSquare(p []Vec, near *[Lanes]Vec, far *Vec, sign float32) {
 	switch vectorBits {
 	case 512:
 		twiddleSquareKernelx16(p, near, far, sign)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		twiddleSquareKernelx8(p, near, far, sign)
+		archsimd.ClearAVXUpperBits()
 	default:
 		twiddleSquareKernel(p, near, far, sign)
 	}
@@ -124,8 +144,10 @@ func rotate(dst, src []Vec, turns []phases, gain float32) {
 	switch vectorBits {
 	case 512:
 		rotateKernelx16(dst, src, turns, gain)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		rotateKernelx8(dst, src, turns, gain)
+		archsimd.ClearAVXUpperBits()
 	default:
 		rotateKernel(dst, src, turns, gain)
 	}
@@ -135,8 +157,10 @@ func ramps(dst []phases, rows []int32, first, step Turn) {
 	switch vectorBits {
 	case 512:
 		rampsKernelx16(dst, rows, first, step)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		rampsKernelx8(dst, rows, first, step)
+		archsimd.ClearAVXUpperBits()
 	default:
 		rampsKernel(dst, rows, first, step)
 	}
@@ -146,8 +170,10 @@ func chirpPhases(dst []phases, ranks []float64, c *chirpRun) {
 	switch vectorBits {
 	case 512:
 		chirpPhasesKernelx16(dst, ranks, c)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		chirpPhasesKernelx8(dst, ranks, c)
+		archsimd.ClearAVXUpperBits()
 	default:
 		chirpPhasesKernel(dst, ranks, c)
 	}
@@ -157,8 +183,10 @@ func dot(sum *Vec, powers *[Lanes]float32, p []Vec, w []complex64) {
 	switch vectorBits {
 	case 512:
 		dotKernelx16(sum, powers, p, w)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		dotKernelx8(sum, powers, p, w)
+		archsimd.ClearAVXUpperBits()
 	default:
 		dotKernel(sum, powers, p, w)
 	}
@@ -168,8 +196,10 @@ func squares(powers *[Lanes]float32, p []Vec) {
 	switch vectorBits {
 	case 512:
 		squaresKernelx16(powers, p)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		squaresKernelx8(powers, p)
+		archsimd.ClearAVXUpperBits()
 	default:
 		squaresKernel(powers, p)
 	}
@@ -179,8 +209,10 @@ func filterTaps(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]floa
 	switch vectorBits {
 	case 512:
 		filterTapsKernelx16(ring, first, p, weights)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		filterTapsKernelx8(ring, first, p, weights)
+		archsimd.ClearAVXUpperBits()
 	default:
 		filterTapsKernel(ring, first, p, weights)
 	}
@@ -190,8 +222,10 @@ func copyRows(g grid, toSamples bool) {
 	switch vectorBits {
 	case 512:
 		copyRowsKernelx16(g, toSamples)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		copyRowsKernelx8(g, toSamples)
+		archsimd.ClearAVXUpperBits()
 	default:
 		copyRowsKernel(g, toSamples)
 	}
@@ -201,8 +235,10 @@ func products(p, q []Vec, cross bool) {
 	switch vectorBits {
 	case 512:
 		productsKernelx16(p, q, cross)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		productsKernelx8(p, q, cross)
+		archsimd.ClearAVXUpperBits()
 	default:
 		productsKernel(p, q, cross)
 	}
@@ -212,8 +248,10 @@ func addRows(sum *Vec, p []Vec) {
 	switch vectorBits {
 	case 512:
 		addRowsKernelx16(sum, p)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		addRowsKernelx8(sum, p)
+		archsimd.ClearAVXUpperBits()
 	default:
 		addRowsKernel(sum, p)
 	}

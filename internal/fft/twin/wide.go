@@ -28,13 +28,16 @@ package fft
 import "unsafe"
 `
 	// wideEntry takes a function's signature, its kernel's name and the arguments.
+	// See shuffle_amd64.go for why it clears the registers.
 	wideEntry = `
 %[1]s {
 	switch vectorBits {
 	case 512:
 		%[2]sx16(%[3]s)
+		archsimd.ClearAVXUpperBits()
 	case 256:
 		%[2]sx8(%[3]s)
+		archsimd.ClearAVXUpperBits()
 	default:
 		%[2]s(%[3]s)
 	}
