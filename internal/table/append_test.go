@@ -10,25 +10,38 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
 
-// Thousands of real appends take minutes, so the record is given their owners.
-func TestAppendPastTheLimitIsRefusedAndChangesNothing(t *testing.T) {
+// Thousands of real appends take minutes, so the catalog is given their traces.
+func TestAppendPastALimitIsRefusedAndChangesNothing(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 3), small(1)
+	const latest = 1024
+	c.commit(catalog.PutJSON(headPrefix+"x", head{Last: latest - 1}))
 	c.ingest("x", src, api.Distribution{})
-	l, err := c.stores[0].record(c.ctx, signal.Ref{Name: "x", Version: 1})
+	l, err := c.stores[0].record(c.ctx, signal.Ref{Name: "x", Version: latest})
 	c.must(err)
-	for len(l.Owners) < maxOwners(3) {
-		l.Owners = append(l.Owners, uint64(len(l.Owners)))
-	}
-	c.commit(catalog.PutJSON(refKey(versionPrefix, l.Ref()), l.version))
-
 	more := small(2).request("x", api.Distribution{})
 	more.Append = true
-	_, err = c.stores[0].BeginIngest(c.ctx, ann, more)
-	if c.refused(errs.Invalid, err); !strings.Contains(err.Error(), "a new name") {
-		t.Errorf("no remedy in %q", err)
+	refusedWith := func(remedy string, owners int, ops ...catalog.Op) {
+		for len(l.Owners) < owners {
+			l.Owners = append(l.Owners, uint64(len(l.Owners)))
+		}
+		c.commit(append(ops, catalog.PutJSON(refKey(versionPrefix, l.Ref()), l.version))...)
+		_, err = c.stores[0].BeginIngest(c.ctx, ann, more)
+		if c.refused(errs.Invalid, err); !strings.Contains(err.Error(), remedy) {
+			t.Errorf("no %q in %q", remedy, err)
+		}
 	}
-	if info := c.ingest("x", src, api.Distribution{}); info.Version != 1 || info.Open {
+	var older, gone []catalog.Op
+	for version := int64(1); version < latest; version++ {
+		key := refKey(versionPrefix, signal.Ref{Name: "x", Version: version})
+		older, gone = append(older, catalog.Put(key, nil)), append(gone, catalog.Delete(key))
+	}
+	refusedWith("drop older", maxShares/latest, older...)
+	c.commit(gone...)
+	c.must(c.stores[0].roomToAppend(c.ctx, l))
+	refusedWith("as many appends", maxOwners(3))
+
+	if info := c.ingest("x", src, api.Distribution{}); info.Version != latest || info.Open {
 		t.Errorf("repeating the last ingest gave %+v", info)
 	}
 	c.must(c.reads("x", src))

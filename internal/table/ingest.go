@@ -135,8 +135,8 @@ func (s *Store) begin(ctx context.Context, caller api.Caller, r api.IngestReques
 		if _, err := h.next(caller, r.Name); err != nil {
 			return nil, err
 		}
-		if most := maxOwners(len(s.roster().nodes)); len(base.Owners) >= most {
-			return nil, errs.Invalid.Errorf("%s has had as many appends as one signal may, which is about %d: go on under a new name", r.Name, most)
+		if err := s.roomToAppend(ctx, base); err != nil {
+			return nil, err
 		}
 		if err := l.follow(base, r); err != nil {
 			return nil, err
@@ -287,20 +287,4 @@ func (s *Store) close(ctx context.Context, open *layout, live, epoch catalog.Con
 	}
 	ops := append(saveOps(l, open.unsettled()), catalog.PutJSON(sameHead.Key, h), catalog.DeletePrefix(batchesOf(l.Ref())), catalog.Delete(live.Key))
 	return l, s.commit(ctx, []catalog.Cond{open.same, sameHead, live, epoch}, ops...)
-}
-
-// unsettled returns the owners that may have a file to spare when an ingest closes.
-// Those of earlier appends have none, and naming them would have every node look
-// again at the whole chain.
-func (l *layout) unsettled() []uint64 {
-	settled := map[uint64]bool{}
-	for _, p := range l.listed {
-		for _, c := range p.Copies {
-			settled[c.File.Owner] = true
-		}
-	}
-	for _, c := range l.Manifest.Copies { // a new one takes its place
-		delete(settled, c.File.Owner)
-	}
-	return slices.DeleteFunc(slices.Clone(l.Owners), func(owner uint64) bool { return settled[owner] })
 }
