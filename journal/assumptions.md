@@ -94,12 +94,75 @@ this project's tests.
 | etcd | a comparison over an empty range sees revision 0; a read-only transaction is linearizable | documented |
 | net/http | a failed `RoundTrip` waits for its write loop, so a body may be freed after it. After an early reply it may not have, but buffers are never unmapped and that copy is never counted | source |
 | net/http | deadlines set by a handler are cleared once the body is read, and between requests | source |
-| net/http | a request with `GetBody` and an `Idempotency-Key` may be sent twice. A second write of a file meets `O_EXCL` | documented |
-| crypto/tls | a handshake is checked once, and so withdrawal is checked apart from it | documented |
-| files | a new file needs its directory synced; `O_DIRECT` and `fallocate` do not replace `fsync`; a failed `fsync` is never retried | documented; the code does each |
-| files | after `fallocate` a torn file has its full length. Nothing refers to one, and a restore finds it by its checksums | documented |
-| SQLite | it stores NaN as NULL, and users' values reach it only as bound parameters | documented; the engine holds NaN as text |
-| PostgreSQL | bytes sent ahead of TLS are dropped; after an error, messages are skipped until `Sync` | documented; the code does both |
+| net/http | a request with `GetBody` and an `Idempotency-Key` may be sent twice. A second write of a file meets `O_EXCL`, which no caller takes for success | source: `isReplayable` |
+| net/http | a body shorter than its `Content-Length` is an error | source: `transfer.go` |
+| net/http | the path that is tested for `/node/` is the one that is served | tried as a user, in five spellings: refused or redirected |
+| crypto/tls | `VerifyConnection` runs at handshakes only, resumed ones too, and so withdrawal is checked apart from it | source: its comment |
+| x509 | dates are compared with the checker's clock. Ours run from a year ago for a century | source; tried with an expired user's: "expired certificate", after 2 s |
+| files | a new name needs its directory synced | fsync(2); `cluster init` was traced |
+| files | a rename replaces in one step | rename(2) |
+| files | Go repeats a short write until it ends or fails | write(2); source: `Pwrite` |
+| files | `O_DIRECT` can be switched by `fcntl`. Where it is not offered or is misaligned, it gives `EINVAL` or goes through the cache | open(2), fcntl(2); a cluster ran on ramfs, which refuses it |
+| files | direct I/O from private memory must not meet a `fork`, and a node starts its member at any time | open(2); source: Go clones with `CLONE_VM`, so no page is copied |
+| files | `fallocate` may be refused, and a segment then relies on its writes' `ENOSPC` | fallocate(2); ramfs |
+| files | after `fallocate` a torn file has its full length. Nothing refers to one, and a restore finds it by its checksums | not looked up |
+| files | `FADV_DONTNEED` spares dirty pages, so `check` reaches the device only because files are synced | posix_fadvise(2) |
+| files | closing any descriptor of a file drops the process's lock on it | fcntl(2) |
+| SQLite | NaN becomes NULL, so it is held as text, which sorts above all numbers | source: `sqlite3VdbeMemSetDouble`; its page on datatypes |
+| SQLite | an explicit `COLLATE` wins, the left one first | its page on datatypes |
+| SQLite | `Omit` is honoured for a table function's arguments | its page on virtual tables: for the first 16 |
+| SQLite | a statement stops when its context ends, and its memory is capped | source of go-sqlite3 0.38: every 1,000 steps; tried: a 300 ms limit took 349 ms with the login |
+| PostgreSQL | bytes sent ahead of TLS are dropped; after an error, messages are skipped until `Sync`; a wrong cancel key is ignored; portals end with their transaction | the manual of 15, "Message Flow" |
+| PostgreSQL | channel binding is `tls-server-end-point`, and a client that says it saw no offer of it is refused | the manual; source of scram 1.4; tried with libpq 18 |
+
+"Not looked up" and "documented" mean from memory. Man pages are those of Linux 6.03, and SQLite's pages those of 3.40, which is older
+than the engine.
+
+### What looking them up found
+
+| Assumed | Really | Now |
+|---|---|---|
+| The reply to a request for protocol 3.2 holds a minor version, as the manual and pgproto3 say | PostgreSQL's source sends the whole version. libpq 18 with `max_protocol_version=latest` could not connect; pgx takes either | the whole version |
+| Startup options are split at spaces, and any that the server reports may be passed over | a backslash escapes, and dashes work. `-c timezone=Europe/Berlin` was silently ignored, and `target_session_attrs` failed | parsed, or refused |
+| A portal can be fetched until its transaction ends | not once that has failed | refused |
+| pgtype keeps a binary numeric's scale | not that of zero | read from the bytes |
+| 16 KiB is a whole number of pages | arm64 may have 64 KiB, and madvise(2) rounds a length up, so a trim could zero part of a live buffer | the page size. Not run on such a machine |
+| renameio makes a file durable, with the mode given | it syncs no directory, and keeps an old file's mode. A power cut could undo `cluster init`, `cluster replace`, a backup or an export | `internal/durable`. No test cuts the power |
+| A failed `fsync` is never retried | writers that waited behind a failed sync of the directory made their own, and fsync(2) reports an error only to descriptors that were open | they all fail |
+| `statfs` counts in `f_bsize`, and always gives a size | the unit is `f_frsize`, and fields may be 0. On ramfs a job was refused for "0 B free" | both. No file system with two units was at hand |
+| `fallocate` works in `TMPDIR` | `verify` would have failed, and blamed the disk's size | it goes on; tried on ramfs |
+| A handler's panic would be seen | net/http recovers it and tells `ErrorLog`, which was at debug level | an error. Broken handshakes come the same way, and stay at debug |
+
+374 queries and parameters at the edges (overflow, NaN, negative zero, collation, each type in text and binary) went to us and to
+PostgreSQL 15. 264 matched at first, and 348 with lists of all our types and the scale of zero. Of the other 26, 16 are refusals, 4 differ in the
+SQLSTATE, and 6 are known: the digits of a `real`, which zero `min` keeps, and an operand that is skipped.
+
+## Defaults
+
+Each option in `--help` of the main commands, and each caveat in the manual, was read for a way to a wrong result, a loss or an entry.
+
+| Default | Harm | Now |
+|---|---|---|
+| `psql "$(chirpdb cluster url)"` | the password was in the process's arguments, for anyone on a shared machine | the string names a `passfile`. Tried with psql 15 and 18, psycopg and SQLAlchemy |
+| The README kept its cluster in `/tmp` | a restart may empty it | `$HOME` |
+| `--append` keeps every version | below | a second limit |
+
+**Appends.** The limit of about 4,000 could not be reached. Closing an append named every earlier owner to the collector, and files
+that several versions share never balanced its sums, so each node loaded n^2/2 manifests. On three local nodes of a shared machine,
+through the command:
+
+| Appends | 0-200 | 400-600 | 600-800 | 1,600-1,800 |
+|---|---|---|---|---|
+| ms each, before | 156 | 283 | 1,307 | |
+| after, with less load beside it | 81 | 99 | 80 | 279 |
+
+The n^2/2 use keys remain. At 1,942 appends each member held 2.1 GB, recent history included, so 4,096 might take 9 GB. An append is now
+refused once versions times appends pass 2^21, with the advice to drop older versions. Dropping them unasked would take versions that
+users have named. One key for a whole chain would be the real cure, and was not built. Both refusals are tested on made-up records, not
+by that many appends. A run that dropped the old version after each append slowed to 0.9 s by 800, and the cause was not looked for.
+
+Left as they are: two VDIF threads are taken for polarisations, and GUPPI's coding under 8 bits is guessed, since the files don't say
+and options overrule both. A host that is listed twice can hold both copies of a row.
 
 ## Still open
 

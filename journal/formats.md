@@ -95,7 +95,13 @@ baseband. The price of keeping the last overlap is that files of one series cann
   16-sample steps), and before dedispersion the high channels first in time.
 - baseband 2.0.0 could not open our DADA: it reads header lines until a comment "end of header". With that line added, it gave the
   same samples and start time as for the original file.
-- DSPSR and PRESTO could not be had. Their files follow their documented needs, and have not been run through them. CASPSR,
+- PSRCHIVE 2025.08.21 reads none of our exports, which are not folded archives, so profiles went to it through `.npy` and its Python
+  module. The pulsar was generated: 1.56 ms, DM 71.02, 16 channels over 64 MHz, a sweep of 8.3 turns, 2,048 bins, both sidebands.
+  Folded with `--reference channel` and aligned by PSRCHIVE, it matched `--reference band` to 7e-6 turn, and to 0.08 bin in each channel.
+- With a polyco that tempo2 2025.02.1 wrote for 1400 MHz, the band's centre, our pulse was at phase 0.46753 and PSRCHIVE predicted 0.46757.
+  With one for 1300 MHz we got 0.46704 and PSRCHIVE 0.46671. Our 0.8 µs is about the Doppler factor, 2.75e-5, times the 24 ms between the
+  two frequencies. The manual now says to make the polyco at the reference frequency.
+- DSPSR and PRESTO could not be had, from conda-forge either, so DSPSR has not been timed beside us. Their files follow their documented needs, and have not been run through them. CASPSR,
   UWB, and DADA and GUPPI under 8 bits have been tested only on files built from descriptions.
 - Of 34 re-savings of two DADA headers, 31 read the same. Two were emptied and one had a NUL in its text; those were refused.
 - Two minutes of fuzzing, about a million inputs, for each of DADA, GUPPI and VDIF, and 250,000 inputs for NumPy, found no fault.
