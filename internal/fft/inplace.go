@@ -9,7 +9,7 @@ const inPlaceFrom = 1 << 20
 // multiples of Lanes. It then keeps its matrix in dst between the steps, and uses
 // only one panel of spec, so that each step writes to memory that it has just read.
 func (r *Row) inPlace() bool {
-	return !r.apart && r.Len() >= inPlaceFrom && r.width%Lanes == 0 && r.height%Lanes == 0
+	return r.Len() >= inPlaceFrom && r.width%Lanes == 0 && r.height%Lanes == 0
 }
 
 // copier moves columns to or from the matrix in dst.

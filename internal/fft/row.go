@@ -18,10 +18,9 @@ import (
 // samples cross the memory bus about once in each step.
 type Row struct {
 	outer, inner  *Columns
-	height, width int // of the matrix
-	groups        int // panels in a spectrum
-	columns       int // taken at a time by the outer step
-	apart         bool
+	height, width int          // of the matrix
+	groups        int          // panels in a spectrum
+	columns       int          // taken at a time by the outer step
 	nearTwiddles  [][Lanes]Vec // for the first square of each panel of the spectrum
 	// The rank by bin of each Vec of a piece, and the Vec of each rank.
 	pieceOrder, piecePlaces []int32
@@ -29,17 +28,17 @@ type Row struct {
 }
 
 const (
-	// maxHeight is the length that the outer step's transforms aim for at most.
-	maxHeight = leafVecs
-	// outerVecs is the most Vecs that the outer step works on at a time.
-	outerVecs = 4096
+	// The outer step's transforms aim for the first length, and grow towards the
+	// second once the inner step's would pass the third.
+	usualHeight, maxHeight, usualWidth = leafVecs, 4 * leafVecs, 8192
+	// The outer step works on up to outerVecs at a time, but on at least leastPanels:
+	// memory is slow to give shorter runs.
+	outerVecs, leastPanels = 4096, 8
 )
 
 // NewRow plans transforms of length n, which must be Smooth.
-func NewRow(n int) *Row { return layout(n).withTables() }
-
-func (r *Row) withTables() *Row {
-	n := r.Len()
+func NewRow(n int) *Row {
+	r := layout(n)
 	r.outer, r.inner = NewColumns(r.height), NewColumns(r.width)
 	r.nearTwiddles = make([][Lanes]Vec, r.groups)
 	for k := range r.height {
@@ -61,11 +60,11 @@ func layout(n int) *Row {
 	if !Smooth(int64(n)) {
 		panic(fmt.Sprintf("fft: length %d is not 2^a 3^b 5^c", n))
 	}
-	ideal := min(math.Sqrt(float64(n)), float64(maxHeight))
+	ideal := min(math.Sqrt(float64(n)), float64(min(max(usualHeight, n/usualWidth), maxHeight)))
 	r, best := &Row{}, math.Inf(1)
 	for fives := 1; n%fives == 0; fives *= 5 {
 		for threes := fives; n%threes == 0; threes *= 3 {
-			for height := threes; n%height == 0 && height <= 4*maxHeight; height *= 2 {
+			for height := threes; n%height == 0 && height <= maxHeight; height *= 2 {
 				cost := 0.05 * max(float64(height)/ideal, ideal/float64(height))
 				for _, side := range [...]int{height, n / height} {
 					cost += float64(ceilDiv(side, Lanes)*Lanes) / float64(side)
@@ -77,7 +76,7 @@ func layout(n int) *Row {
 		}
 	}
 	r.width, r.groups = n/r.height, ceilDiv(r.height, Lanes)
-	r.columns = Lanes * min(max(1, outerVecs/r.height), ceilDiv(r.width, Lanes), batch)
+	r.columns = Lanes * min(max(leastPanels, outerVecs/r.height), ceilDiv(r.width, Lanes), batch)
 	return r
 }
 
