@@ -24,7 +24,7 @@ type round struct {
 	queued bool
 	advice Advice
 
-	work, moves mean
+	work, moves, took mean
 	// rate is the tasks a second of all the nodes that take them, at the last sweep.
 	rate    float64
 	slow    []int
@@ -45,7 +45,7 @@ func (s *Schedule) Offer(now time.Duration) (started []*Attempt) {
 		s.retime(s.round)
 		s.round = &round{stage: stage}
 		for _, w := range s.order {
-			w.declined = false
+			w.declined, w.took = false, 0
 		}
 	}
 	r, changed := s.round, s.changed

@@ -9,7 +9,7 @@ const (
 	// slowFactor times the usual time for a task makes a node slow.
 	slowFactor = 2
 	// A node's slowness in one stage is expected again in the next, within these bounds.
-	leastSlowness, mostSlowness = 0.7, 8
+	leastSlowness, mostSlowness = 1, 8
 )
 
 // meter times something that serves several attempts at once: a node, or its link.

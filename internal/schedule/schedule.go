@@ -88,8 +88,9 @@ type worker struct {
 	queue, backlog []int
 	own            float64 // the backlog's idle tasks, one near two nodes as a half
 	slow           bool
-	declined       bool    // a spare attempt
-	rank           float64 // scratch for sorting
+	took           time.Duration // its last attempt
+	declined       bool          // a spare attempt
+	rank           float64       // scratch for sorting
 }
 
 func newWorker(node, slots int, chosen bool) worker {
@@ -206,6 +207,8 @@ func (s *Schedule) Finish(a *Attempt, now time.Duration) (counts bool, beaten []
 	}
 	if s.round != nil && s.round.stage == a.Stage {
 		s.round.work.add(a.worker.work.mark(1, now))
+		a.worker.took = now - a.Start
+		s.round.took.add(a.worker.took.Seconds())
 	}
 	t.finished, t.holder = true, a.Node
 	if t.wanted {

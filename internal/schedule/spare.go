@@ -10,8 +10,10 @@ const (
 	// spareFactor, and save leastGain seconds. Less would be lost in the noise.
 	spareFactor = 1.3
 	leastGain   = 0.015
+	// outlierFactor times the mean length of an attempt is beyond the usual scatter.
+	outlierFactor = 1.5
 	// trust is how many spares are counted as won and as lost before any is.
-	trust = 8
+	trust = 16
 	// maxAttempts bounds the attempts at one task that run together.
 	maxAttempts = 3
 )
@@ -58,12 +60,21 @@ func (s *Schedule) worthwhile(spare float64) float64 {
 
 func (w *worker) takesSpares() bool { return w.hasRoom() && w.takesTasks() && !w.declined }
 
+// standsOut reports whether there is evidence against an attempt's node. A pace is
+// not enough: tasks that share a link end in a burst, and after the first of them
+// their node looks several times slower than it is.
+func (s *Schedule) standsOut(a *Attempt) bool {
+	w := a.worker
+	oldest := max(w.took, s.now-w.running[0].Start)
+	return w.slowness > slowFactor || oldest.Seconds() > outlierFactor*s.round.took.or(0)
+}
+
 // later returns the open stage's tasks that should take longer than some time, the latest first.
 func (s *Schedule) later(than float64) (all []late) {
 	for _, w := range s.order {
 		for i, a := range w.running {
 			attempts := s.task(a.Task).attempts
-			if a.Stage != s.round.stage || a != attempts[0] || len(attempts) == maxAttempts {
+			if a.Stage != s.round.stage || a != attempts[0] || len(attempts) == maxAttempts || !s.standsOut(a) {
 				continue
 			}
 			remaining := s.remaining(w, i)
@@ -102,7 +113,8 @@ func (s *Schedule) rescuer(l late, free []*worker) (best, lender *worker) {
 			best, lender, soonest = free[i], from, trip+free[i].rank
 		}
 	}
-	if l.remaining < s.worthwhile(soonest) {
+	// A node that has been quick was likely lucky.
+	if best == nil || l.remaining < s.worthwhile(max(soonest, float64(best.work.width)*s.round.usual())) {
 		return nil, nil
 	}
 	return best, lender
