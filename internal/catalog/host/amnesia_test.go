@@ -18,6 +18,14 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
+// dial returns a connection to a node's member.
+func (c *cluster) dial(node int) *grpc.ClientConn {
+	tls := credentials.NewTLS(c.identity(c.view.Self(), 0).Client(trust.AnyNode))
+	conn := must(grpc.NewClient("passthrough:///"+c.nodes[node].CatalogAddr, grpc.WithTransportCredentials(tls), grpc.WithNoProxy()))
+	c.t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
 // leader returns the node whose member leads, among those running.
 func (c *cluster) leader() (leader int) {
 	tls := credentials.NewTLS(identity(c.config(c.view.Self())).Client(trust.AnyNode))

@@ -14,6 +14,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
@@ -225,4 +227,37 @@ func BenchmarkThousandNodes(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(len(condemned)), "condemned-with-leader")
+}
+
+// BenchmarkReturn times the first commit that needs a member which has missed two changes of leader and ten busy seconds.
+func BenchmarkReturn(b *testing.B) {
+	c, op := newCluster(b, 4), catalog.Put("k", make([]byte, 1024))
+	var commits []time.Duration
+	for b.Loop() {
+		leader := c.leader()
+		away, other := (leader+1)%3, (leader+2)%3
+		c.signal(away, syscall.SIGSTOP)
+		for _, move := range [][2]int{{leader, other}, {other, leader}} {
+			must(pb.NewMaintenanceClient(c.dial(move[0])).MoveLeader(b.Context(), &pb.MoveLeaderRequest{TargetID: c.raftLog(move[1]).ID}))
+			must(c.Catalog().Commit(b.Context(), nil, op))
+		}
+		for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(20 * time.Millisecond) {
+			must(c.Catalog().Commit(b.Context(), nil, op))
+			for range 4 {
+				must(c.Catalog().Get(b.Context(), "k"))
+			}
+		}
+		c.signal(away, syscall.SIGCONT)
+		c.signal(other, syscall.SIGSTOP)
+		commits = append(commits, timed(func() {
+			c.await("a commit", func() bool {
+				_, err := c.Catalog().Commit(b.Context(), nil, op)
+				return err == nil
+			})
+		}))
+		b.Log(commits)
+		c.signal(other, syscall.SIGCONT)
+		c.awaitWhole()
+	}
+	reportSpread(b, "commit", commits)
 }

@@ -8,14 +8,11 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog/replica"
@@ -72,9 +69,7 @@ func TestAMemberThatForgetsItsVoteNeverReturnsToThatTerm(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	tls := c.identity(2, 0).Client(trust.AnyNode)
-	conn := must(grpc.NewClient("passthrough:///"+c.nodes[0].CatalogAddr, grpc.WithTransportCredentials(credentials.NewTLS(tls)), grpc.WithNoProxy()))
-	defer conn.Close()
-	clusterID := must(pb.NewMaintenanceClient(conn).Status(t.Context(), &pb.StatusRequest{})).Header.ClusterId
+	clusterID := must(pb.NewMaintenanceClient(c.dial(0)).Status(t.Context(), &pb.StatusRequest{})).Header.ClusterId
 	c.kill(1, 2)
 	putBack, voter := c.copyDisk(0), c.raftLog(0)
 	term := voter.End.Term + 100
@@ -84,7 +79,8 @@ func TestAMemberThatForgetsItsVoteNeverReturnsToThatTerm(t *testing.T) {
 	})))))
 	ask.Header.Set("X-Etcd-Cluster-ID", types.ID(clusterID).String())
 	ask.Header.Set("X-Server-Version", version.Version)
-	reply := must((&http.Transport{TLSClientConfig: tls, DisableKeepAlives: true}).RoundTrip(ask))
+	reply, err := (&http.Transport{TLSClientConfig: tls, DisableKeepAlives: true}).RoundTrip(ask)
+	check(err)
 	if check(reply.Body.Close()); reply.StatusCode != http.StatusNoContent {
 		t.Fatalf("the request for a vote got %s", reply.Status)
 	}
