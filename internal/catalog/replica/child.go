@@ -50,21 +50,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	if err := stdin.Decode(&spec); err != nil {
 		return exitInnocent, err
 	}
-	orders := make(chan order, 64)
-	verdicts := make(chan error, 1)
-	go func() {
-		for o := (order{}); stdin.Decode(&o) == nil; o = (order{}) {
-			switch {
-			case o.Witnessed:
-				verdicts <- nil
-			case o.Unwitnessed != "":
-				verdicts <- errors.New(o.Unwitnessed)
-			default:
-				orders <- o
-			}
-		}
-		os.Exit(0) // the node has died, and its member goes with it
-	}()
+	orders, witness := listen(stdin)
 	id, err := spec.Identity()
 	if err != nil {
 		return exitInnocent, err
@@ -94,12 +80,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 		go g.openAt(spec.Floor)
 	}
 	server.Start()
-	notary := NewNotary(server, spec.Incarnation, func(mark catalog.Mark) error {
-		if err := json.NewEncoder(os.Stdout).Encode(mark); err != nil {
-			return err
-		}
-		return <-verdicts
-	})
+	notary := NewNotary(server, spec.Incarnation, witness)
 	callers := watchCallers(notary, id.Self())
 	door := newDoor(id)
 	door.withdraw(spec.Withdrawn)
@@ -107,6 +88,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	failed := make(chan error)
 	go func() { failed <- Clients(notary, quota).Serve(callers.on(clients)) }()
 	go func() { failed <- http.Serve(callers.on(peers), g.guard(etcdhttp.NewPeerHandler(cfg.Logger, server))) }()
+	go g.skipBacklogs()
 	go defragment(server)
 	go keepScrubbing(server)
 
@@ -129,6 +111,30 @@ func serve(stdin *json.Decoder) (status int, err error) {
 		case <-server.StopNotify():
 			return exitInnocent, errors.New("it is no longer one of the catalog's replicas")
 		}
+	}
+}
+
+// listen returns the node's orders, and a way to have it witness one mark at a time.
+func listen(stdin *json.Decoder) (<-chan order, func(catalog.Mark) error) {
+	orders, verdicts := make(chan order, 64), make(chan error, 1)
+	go func() {
+		for o := (order{}); stdin.Decode(&o) == nil; o = (order{}) {
+			switch {
+			case o.Witnessed:
+				verdicts <- nil
+			case o.Unwitnessed != "":
+				verdicts <- errors.New(o.Unwitnessed)
+			default:
+				orders <- o
+			}
+		}
+		os.Exit(0) // the node has died, and its member goes with it
+	}()
+	return orders, func(mark catalog.Mark) error {
+		if err := json.NewEncoder(os.Stdout).Encode(mark); err != nil {
+			return err
+		}
+		return <-verdicts
 	}
 }
 

@@ -21,45 +21,62 @@ type gate struct {
 
 	mu      sync.Mutex
 	trusted map[string]bool // nil once open
+	hushed  bool            // every peer is cut, for a moment
 }
 
-// confine must be called before the server starts.
-func (g *gate) confine() {
-	g.trusted = map[string]bool{}
-	g.cutStrangers()
-}
-
-// cutStrangers must be repeated, because etcd dials each member that it learns of from the log.
-func (g *gate) cutStrangers() {
+// set changes the gate, and cuts or mends each peer to match.
+func (g *gate) set(change func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	change()
 	for _, m := range g.server.Cluster().Members() {
-		if !g.trusted[m.ID.String()] {
+		if g.hushed || g.trusted != nil && !g.trusted[m.ID.String()] {
 			g.server.CutPeer(m.ID)
+		} else {
+			g.server.MendPeer(m.ID)
 		}
 	}
 }
 
+// confine must be called before the server starts.
+func (g *gate) confine() { g.set(func() { g.trusted = map[string]bool{} }) }
+
 func (g *gate) trust(id types.ID) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.trusted != nil {
-		g.trusted[id.String()] = true
-		g.server.MendPeer(id)
-	}
+	g.set(func() {
+		if g.trusted != nil {
+			g.trusted[id.String()] = true
+		}
+	})
 }
 
 // openAt waits until the member has applied the floor.
 func (g *gate) openAt(floor catalog.Mark) {
 	for (catalog.Mark{Incarnation: floor.Incarnation, Term: g.server.Term(), Index: g.server.AppliedIndex()}).Before(floor) {
 		time.Sleep(tick)
-		g.cutStrangers()
+		g.set(func() {}) // etcd dials each member that it learns of from the log
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.trusted = nil
-	for _, m := range g.server.Cluster().Members() {
-		g.server.MendPeer(m.ID)
+	g.set(func() { g.trusted = nil })
+}
+
+// skipBacklogs drops what was held up while the member was paused or cut off. That is thousands of
+// heartbeats, one for each read. A leader that has yet to find where this log ends would answer
+// every reply with another megabyte of entries, and new ones would queue behind them.
+func (g *gate) skipBacklogs() {
+	election := g.server.Cfg.ElectionTimeout()
+	for inTouch := time.Now(); ; {
+		select {
+		case <-time.After(tick):
+		case <-g.server.LeaderChanged():
+		}
+		if g.server.Leader() == 0 {
+			continue
+		}
+		if time.Since(inTouch) > 6*election {
+			g.set(func() { g.hushed = true })
+			time.Sleep(election / 2)
+			g.set(func() { g.hushed = false })
+		}
+		inTouch = time.Now()
 	}
 }
 
