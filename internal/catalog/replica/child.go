@@ -87,7 +87,9 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	clients, peers := door.split(port)
 	failed := make(chan error)
 	go func() { failed <- Clients(notary, quota).Serve(callers.on(clients)) }()
-	go func() { failed <- http.Serve(callers.on(peers), g.guard(etcdhttp.NewPeerHandler(cfg.Logger, server))) }()
+	// etcd's calls have no timeout, so a connection that it kept from before a cut would hold one up long after.
+	raft := &http.Server{Handler: g.guard(etcdhttp.NewPeerHandler(cfg.Logger, server)), IdleTimeout: time.Second, ReadHeaderTimeout: handshakeTimeout}
+	go func() { failed <- raft.Serve(callers.on(peers)) }()
 	go g.skipBacklogs()
 	go defragment(server)
 	go keepScrubbing(server)

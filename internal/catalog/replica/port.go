@@ -81,6 +81,7 @@ func (d *door) split(port net.Listener) (clients, peers net.Listener) {
 	go func() {
 		for {
 			if conn, err := port.Accept(); err == nil {
+				giveUpOnLoss(conn)
 				go route(tls.Server(guest{conn, d}, config))
 			} else {
 				time.Sleep(tick) // out of file descriptors, for now
