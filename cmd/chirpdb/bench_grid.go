@@ -39,7 +39,7 @@ func init() {
 	f.StringSliceVar(&b.codings, "codings", bench.GridCodings, "how samples are stored")
 	f.StringSliceVar(&b.layouts, "layouts", bench.GridLayouts, "even, or packed with such mirrors")
 	f.IntVar(&b.Packed, "packed", 3, "a packed signal is on one segment of each of `N` nodes")
-	f.StringSliceVar(&b.jobs, "jobs", bench.GridJobs, "voltages by a method, or a folded profile")
+	f.StringSliceVar(&b.jobs, "jobs", bench.GridJobs, "voltages by a method, or folded profiles at one DM or at four")
 	f.StringSliceVar(&b.Plans, "plans", bench.GridPlans, "the plans to force")
 	f.IntSliceVar(&b.Widths, "widths", nil, "of forced spreads (default: all, half and a quarter of the nodes)")
 	f.IntVar(&b.Repeats, "repeats", 3, "jobs for each plan")

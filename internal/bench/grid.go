@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"gonum.org/v1/gonum/floats"
+
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
@@ -19,9 +21,12 @@ import (
 var (
 	GridCodings = []string{"8bit", "float32"}
 	GridLayouts = []string{"even", "paired", "scattered"}
-	GridJobs    = []string{plan.Blocks, plan.Transpose, "fold"}
+	GridJobs    = []string{plan.Blocks, plan.Transpose, "fold", "search"}
 	GridPlans   = []string{plan.Stay, plan.Spread, plan.Naive, plan.Rebalance}
 )
+
+// searchDMs is how many DMs a search folds: much arithmetic for each byte read.
+const searchDMs = 4
 
 // hopeless is how much slower than the planner's choice a forced plan must
 // be for it not to be repeated.
@@ -140,7 +145,10 @@ func rebalanced(job client.Job) bool { return job.Placement == plan.Rebalance }
 
 func (at Case) request(input *Stored) client.JobRequest {
 	r := client.JobRequest{Args: client.Args{Op: client.Dedisperse, DMs: []float64{input.DM}}, Input: input.Name, Method: at.Job}
-	if at.Job == "fold" {
+	if at.Job == "search" {
+		r.DMs = floats.Span(make([]float64, searchDMs), input.DM, 1.1*input.DM)
+	}
+	if at.Job == "fold" || at.Job == "search" {
 		r.Method, r.Output, r.Channels, r.Period = "", signal.Profile, 16, 1e-3
 	}
 	return r
@@ -253,6 +261,5 @@ func (g *Grid) profileSample(ctx context.Context, r client.JobRequest) (*Sample,
 	if err := g.Client.Read(ctx, info.Signal, box, data); err != nil {
 		return nil, err
 	}
-	_, err = g.Client.Drop(ctx, versionOf(job.JobResult))
-	return &Sample{slices.Repeat([]client.Box{box}, windows), slices.Repeat([][]byte{data}, windows)}, err
+	return &Sample{slices.Repeat([]client.Box{box}, windows), slices.Repeat([][]byte{data}, windows)}, dropResults(ctx, g.Client, job)
 }

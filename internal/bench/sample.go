@@ -48,7 +48,7 @@ func (s *Stored) Sample(ctx context.Context, c *client.Client, request client.Jo
 	return sample, err
 }
 
-// Check compares a window of a job's result with the sample, and drops the result.
+// Check compares a window of a job's first result with the sample, and drops them all.
 func (s *Sample) Check(ctx context.Context, c *client.Client, job client.Job) error {
 	info, err := c.Info(ctx, versionOf(job.JobResult))
 	if err != nil {
@@ -67,6 +67,14 @@ func (s *Sample) Check(ctx context.Context, c *client.Client, job client.Job) er
 	if off := math.Sqrt(wrong / norm); !(off <= reference.Tolerance) {
 		return errs.Corrupt.Errorf("job %s differs by %.1e from an earlier one, in %+v", job.ID, off, s.boxes[i])
 	}
-	_, err = c.Drop(ctx, versionOf(job.JobResult))
-	return err
+	return dropResults(ctx, c, job)
+}
+
+func dropResults(ctx context.Context, c *client.Client, job client.Job) error {
+	for _, result := range job.Results {
+		if _, err := c.Drop(ctx, versionOf(result)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -80,3 +80,7 @@ func Prior() Rates {
 // DiskPass is the processor time of a byte through a file, over that of a byte
 // through a socket. Files are not encrypted, and bypass the page cache.
 const DiskPass = 0.3
+
+// RequestPass is the processor time of one end of a request between nodes, in
+// bytes through a socket. Both are dear where traffic goes through tunnels.
+const RequestPass = 192 << 10

@@ -39,6 +39,7 @@ func (s *speeds) transfer(t Transfer, bytes float64) {
 	case Store: // sent, received and written, beside its Write
 		sockets, files = 2, 1
 	default:
+		s.handled += RequestPass
 	}
 	s.passed += (sockets + files) * bytes
 	s.handled += (sockets + DiskPass*files) * bytes

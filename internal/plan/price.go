@@ -15,7 +15,6 @@ const (
 	enlistSeconds  = 100e-6   // of the driver, for each node in each stage
 	handOutSeconds = 60e-6    // of the driver, for each task
 	taskSeconds    = 200e-6   // of a worker's core, for each task
-	requestSeconds = 150e-6   // of a core at each end, for each request for tiles
 	requestBytes   = 16 << 10 // what a request costs the wire, as if it were bytes
 	tileSeconds    = 0.5e-6   // of a core at each end, for each tile
 	fileSeconds    = 0.5e-3   // of a disk, for each copy of a task's rows
@@ -178,8 +177,8 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 		p.held[i] += kept - spill
 		p.diskUsed[i] += written + spill
 
-		chores := share*tasks*taskSeconds + (asked+answered)*requests*requestSeconds + (share+from[i])*tiles*tileSeconds
-		own := (share*arithmetic*n.compute + (received+load.DiskPass*(nearRead+written))*n.handle + chores*n.chore) * p.slowCore[i]
+		chores := share*tasks*taskSeconds + (share+from[i])*tiles*tileSeconds
+		own := (share*arithmetic*n.compute + (received+load.DiskPass*(nearRead+written)+(asked+answered)*requests*load.RequestPass)*n.handle + chores*n.chore) * p.slowCore[i]
 		core := own + (sent+load.DiskPass*sentRead+2*spill)*n.handle*p.slowCore[i]
 		cpu := core / p.cores[i]
 		disk := ((nearRead+sentRead+spill)*n.read + (written+spill)*n.write + (share+n.mirror)*files*fileSeconds) * p.slowCore[i]

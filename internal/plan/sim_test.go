@@ -99,7 +99,7 @@ func (s *sim) send(from, to int, bytes float64) []demand {
 	}
 	return []demand{
 		{resource: from*resources + onOut, seconds: wire(from)}, {resource: to*resources + onIn, seconds: wire(to)},
-		s.cpu(from, requestSeconds, bytes), s.cpu(to, requestSeconds, bytes),
+		s.cpu(from, 0, bytes+load.RequestPass), s.cpu(to, 0, bytes+load.RequestPass),
 	}
 }
 
