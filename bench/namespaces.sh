@@ -42,7 +42,7 @@ done
 
 "$chirpdb" cluster init --hosts "$(IFS=, && echo "${hosts[*]}")" >/dev/null
 for ((n = 0; n < nodes; n++)); do
-	ip netns exec n$n "$chirpdb" node --dir "$CHIRPDB_CLUSTER/nodes/$n" --cores 2 --memory "${MEMORY:-512MiB}" 2>"$CHIRPDB_CLUSTER/$n.log" &
+	setsid ip netns exec n$n "$chirpdb" node --dir "$CHIRPDB_CLUSTER/nodes/$n" --cores 2 --memory "${MEMORY:-512MiB}" 2>"$CHIRPDB_CLUSTER/$n.log" &
 	echo $! >"$CHIRPDB_CLUSTER/$n.pid"
 done
 for _ in {1..60}; do

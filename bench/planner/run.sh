@@ -14,10 +14,10 @@ if [[ -n ${MBIT:-} && -z ${IN_HUB:-} ]]; then
 fi
 part=${1:?give grid, hogs or mixed}
 shift
-coresOf() { seq $((first + $1 * cores)) $((first + ($1 + 1) * cores - 1)); }
+coresOf() { seq -s, $((first + $1 * cores)) $((first + ($1 + 1) * cores - 1)); }
 if [[ -n ${MBIT:-} ]]; then
 	for ((n = 0; n < nodes; n++)); do
-		taskset -apc "$(coresOf $n | paste -sd,)" "$(<"$CHIRPDB_CLUSTER/$n.pid")" >/dev/null
+		taskset -apc "$(coresOf $n)" "$(<"$CHIRPDB_CLUSTER/$n.pid")" >/dev/null
 	done
 else
 	CHIRPDB_CLUSTER=$(mktemp -d /dev/shm/chirpdb-planner-XXXXXX)
@@ -26,14 +26,12 @@ else
 	taskset -c "$first-$((first + nodes * cores - 1))" "$chirpdb" cluster start --nodes "$nodes" --pin --memory "$MEMORY" >/dev/null
 fi
 
-# hog prints a command that gives each core of some nodes RIVALS (2) rivals. The kernel
-# may share a core between sessions rather than threads, so each rival has its own.
+# hog prints a command that gives some nodes RIVALS (2) rivals each. The kernel may
+# share cores between sessions rather than threads, so a rival has one, as a node does.
 hog() {
 	for node; do
-		for core in $(coresOf "$node"); do
-			for _ in $(seq "${RIVALS:-2}"); do
-				printf 'setsid setpriv --pdeathsig KILL taskset -c %d %s hog --cpu 1 & ' "$core" "$chirpdb"
-			done
+		for _ in $(seq "${RIVALS:-2}"); do
+			printf 'setsid setpriv --pdeathsig KILL taskset -c %s %s hog --cpu %d & ' "$(coresOf "$node")" "$chirpdb" "$cores"
 		done
 	done
 	echo wait
