@@ -1,6 +1,7 @@
 package job
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
@@ -9,13 +10,21 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/plan"
 )
 
-// othersEvery is how often a run asks which other jobs there are.
-const othersEvery = 2 * time.Second
+const (
+	// othersEvery is how often a run asks which other jobs there are.
+	othersEvery = 2 * time.Second
+	// firstSurvey is when a run first asks its nodes for their load, which takes
+	// them about that long to measure. Later surveys are rarer, down to othersEvery.
+	firstSurvey = 250 * time.Millisecond
+)
 
 // revision is what a run knows when it chooses its nodes again.
 type revision struct {
 	others       []plan.Admitted
 	heard, asked time.Time // of others
+	// team has the nodes with which the open stage began, and the input's holders.
+	team            []int
+	began, surveyed time.Time
 }
 
 // askOfOthers keeps the run from taking nodes that other jobs have. Nothing
@@ -37,16 +46,73 @@ func (r *run) askOfOthers() {
 	}()
 }
 
-// revise lets the planner choose the nodes again, when a stage first opens.
-// Losses that reopen a stage don't count: the others just pull more tasks.
-func (r *run) revise() {
-	r.askOfOthers()
-	stage := r.schedule.Stage()
-	if stage <= r.revised {
+// survey asks the team for its load, and then looks at the plan again. A node
+// that has no task, or is too busy to end one, would otherwise report nothing.
+func (r *run) survey() {
+	if time.Since(r.surveyed) < min(othersEvery, max(firstSurvey, time.Since(r.began)/8)) {
 		return
 	}
-	r.revised = stage
-	kept := make([]map[int]int64, stage)
+	r.surveyed = time.Now()
+	team := r.liveTeam()
+	go func() {
+		r.Picture.Take(r.ctx, team, nil)
+		r.post(func() error {
+			r.reviseInStage()
+			return nil
+		})
+	}()
+}
+
+func (r *run) liveTeam() []int {
+	return slices.DeleteFunc(slices.Clone(r.team), func(node int) bool { return r.dropped[node] || !r.reachable(node) })
+}
+
+// revise lets the planner choose from all nodes when a stage first opens.
+// Losses that reopen a stage don't count: the others just pull more tasks.
+func (r *run) revise() {
+	if stage := r.schedule.Stage(); stage > r.revised {
+		r.revised, r.team = stage, nil
+		choice, err := r.reconsider(slices.DeleteFunc(r.up(), func(node int) bool { return r.shunned[node] }))
+		if err != nil {
+			r.trouble, choice = err, r.choice
+		}
+		r.follow(choice)
+	}
+	if r.team == nil {
+		r.team = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.choice.Nodes, holders(r.pieces)))))
+	}
+	if r.began.IsZero() {
+		r.began, r.surveyed = time.Now(), time.Now()
+	}
+	r.askOfOthers()
+	r.survey()
+}
+
+// reviseInStage lets some of the team go, with the tasks that they have, or has them back.
+func (r *run) reviseInStage() {
+	if r.schedule.Stage() != r.revised {
+		return
+	}
+	team := r.liveTeam()
+	choice, err := r.reconsider(team)
+	changed := func(node int) bool {
+		return slices.Contains(choice.Nodes, node) != slices.Contains(r.choice.Nodes, node)
+	}
+	if err == nil && slices.ContainsFunc(team, changed) {
+		choice.SlowDisks = r.choice.SlowDisks // which lists nodes outside the team too
+		r.follow(choice)
+		for a := range r.attempts {
+			if !r.stages[a.Stage].AtData && !slices.Contains(choice.Nodes, a.Node) {
+				r.schedule.Fail(a)
+				r.retire(a, nil)
+			}
+		}
+	}
+}
+
+// reconsider asks the planner which of some nodes should run what remains.
+func (r *run) reconsider(nodes []int) (plan.Choice, error) {
+	kept := make([]map[int]int64, r.revised)
 	for i := range kept {
 		kept[i] = map[int]int64{}
 		for index := range r.stages[i].Tasks {
@@ -59,14 +125,17 @@ func (r *run) revise() {
 	for i := range others {
 		others[i].Seconds = stillToRun(others[i].Seconds, r.heard)
 	}
-	up := slices.DeleteFunc(r.up(), func(node int) bool { return r.shunned[node] })
 	request := r.record.Request
-	choice, err := plan.Revise(plan.Request{
-		Nodes: r.Picture.Cached(up), Admitted: others, Pieces: r.pieces,
+	return plan.Revise(plan.Request{
+		Nodes: r.Picture.Cached(nodes), Admitted: others, Pieces: r.pieces,
 		Placement: request.Placement, Width: request.Width, Seed: r.choice.Shape.Seed,
 	}, r.choice, kept)
-	if err != nil {
-		r.trouble, choice = err, r.choice
+}
+
+func (r *run) follow(choice plan.Choice) {
+	if !slices.Equal(choice.Nodes, r.choice.Nodes) {
+		slog.Info("a job changed its nodes", "job", r.id, "stage", r.stages[r.revised].Name, "placement", choice.Placement,
+			"from", len(r.choice.Nodes), "to", len(choice.Nodes), "seconds", r.clock().Seconds())
 	}
 	r.choice = choice
 	r.books.update(func(job *api.Job) { job.Placement, job.Nodes = choice.Placement, len(choice.Nodes) })

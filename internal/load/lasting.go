@@ -22,7 +22,7 @@ type reading struct {
 }
 
 // share takes a span's share of some resource, and returns the one to report.
-// Load that has gone is believed at once, and so is load that tasks have met.
+// Load that has gone is believed at once, and so is load that a job has met.
 func (l *lasting) share(at time.Time, share float64, working bool) float64 {
 	l.recent = append(slices.DeleteFunc(l.recent, func(r reading) bool { return at.Sub(r.at) > lastingSpan }), reading{at, share})
 	throughout := share

@@ -68,7 +68,6 @@ type Monitor struct {
 	wasMoving bool
 	carrier   carrier
 
-	wasWorking         bool
 	cpu, disk, network lasting
 }
 
@@ -213,7 +212,7 @@ func (m *Monitor) refresh() {
 	m.mu.Lock()
 	usage := m.usage
 	m.mu.Unlock()
-	working := usage().Tasks > 0
+	working := usage().Enlisted > 0.75*now.at.Sub(from.at).Seconds()
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -226,12 +225,11 @@ func (m *Monitor) refresh() {
 	r.Cores = min(cmp.Or(m.config.Cores, runtime.GOMAXPROCS(0)), r.PoolCores)
 	r.Machine, r.Pool = m.machine, xxh3.HashString(fmt.Sprint(m.machine, now.allowed))
 	if !from.at.IsZero() {
-		m.learn(&from, &now, working && m.wasWorking)
+		m.learn(&from, &now, working)
 	}
-	m.wasWorking = working
 }
 
-// learn takes in a span. working says that the node had tasks at both its ends.
+// learn takes in a span. working says that the node was in a job for most of it.
 func (m *Monitor) learn(from, to *counters, working bool) {
 	link := linkRate(from, to)
 	moving := m.meters[Fetch].active+m.meters[Send].active+m.meters[Store].active > 0

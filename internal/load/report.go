@@ -51,6 +51,8 @@ type Usage struct {
 	MemoryUsed   int64 `json:"memory_used"`
 	// Tasks counts the tasks that are running or waiting to.
 	Tasks int `json:"tasks"`
+	// Enlisted is the seconds since the node joined the oldest job that it is in.
+	Enlisted float64 `json:"-"`
 }
 
 // Rates are the speeds of a whole node, however many tasks share them.

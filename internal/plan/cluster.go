@@ -186,11 +186,12 @@ func median[T any](items []T, of func(*T) float64) float64 {
 }
 
 // crowd is how many times slower the node is for a job of this length, because
-// it shares the node with others for as long as they last.
-func (n *node) crowd(seconds float64) float64 {
+// it shares the node with others for as long as they last. A job's tasks overtake
+// those of much longer ones, each of which then counts only for overtaken.
+func (n *node) crowd(seconds, overtaken float64) float64 {
 	factor := 1.0
 	for _, left := range n.others {
-		factor += min(1, left/seconds)
+		factor += min(1, left/seconds, max(overtaken, 2*seconds/left))
 	}
 	return factor
 }

@@ -80,8 +80,8 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 		}
 		total += 1 / p.alone[i]
 	}
-	if homeBytes > 0 && !plan.dealt {
-		total = p.slowSenders(plan, nodes, homeBytes, total)
+	if !plan.dealt {
+		total = p.slowServers(plan, s, nodes, homeBytes, total)
 	}
 	for _, i := range nodes {
 		p.share[i] = 1 / p.alone[i] / total
@@ -92,17 +92,24 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 	return len(nodes), advice
 }
 
-// slowSenders leaves holders only the processor time that they don't spend on
-// sending rows to others. It takes and returns the nodes' speed, in stages a second.
-func (p *pricer) slowSenders(plan *layoutPlan, nodes []int, bytes, speed float64) (slowed float64) {
-	const leastKept = 0.2 // tasks compete with sending, and are not starved by it
-	asked := 0.0
+// slowServers leaves each node only the processor time that it doesn't spend on
+// others' tasks, beyond what they spend on its own: sending rows and tiles, and taking
+// second copies. It takes and returns the nodes' speed, in stages a second.
+func (p *pricer) slowServers(plan *layoutPlan, s int, nodes []int, homeBytes, speed float64) (slowed float64) {
+	const leastKept = 0.1 // tasks compete with serving, and are not starved by it
+	st, e := &plan.stages[s], source(plan.stages, s)
+	far := 0.0
 	for _, i := range nodes {
-		asked += greater(0, 1/p.alone[i]-plan.input.held[i]*speed) * bytes
+		far += greater(0, 1/p.alone[i]/speed-plan.input.held[i]) * homeBytes
 	}
 	for _, i := range nodes {
-		sending := asked * plan.input.supply[i] * (1 + load.DiskPass) * p.nodes[i].handle * p.slowCore[i] / p.cores[i]
-		p.alone[i] = greater(p.alone[i], p.busyCore[i]/greater(leastKept, 1-sending))
+		n, share := &p.nodes[i], 1/p.alone[i]/speed
+		bytes := (far*plan.input.supply[i] + (n.mirror-share)*sentCopies(st)) * (1 + load.DiskPass)
+		if e >= 0 {
+			bytes += (p.keepers[e][i] - share) * float64(st.FetchBytes)
+		}
+		serving := bytes * speed * n.handle * p.slowCore[i] / p.cores[i]
+		p.alone[i] = greater(p.alone[i], p.busyCore[i]/greater(leastKept, 1-serving))
 		slowed += 1 / p.alone[i]
 	}
 	return slowed

@@ -1,10 +1,7 @@
 package plan
 
 import (
-	"math"
-
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
-	"github.com/kestrel-ridge/chirpdb/internal/load"
 )
 
 // Overheads that do not grow with bytes. They are what limits a job's width
@@ -19,6 +16,10 @@ const (
 	tileSeconds    = 0.5e-6   // of a core at each end, for each tile
 	fileSeconds    = 0.5e-3   // of a disk, for each copy of a task's rows
 	syncSeconds    = 3e-3     // until the last file of a stage is durable
+
+	// overtaken is what a much longer job still takes of a node, in transfers
+	// and in tasks that have begun.
+	overtaken = 0.3
 
 	// secondAttempt bounds the wait for a slow node's last task, in typical
 	// tasks: by then another node has done it again.
@@ -100,7 +101,7 @@ func (p *pricer) prepare(plan *layoutPlan, o outlook) {
 		p.seen[i], p.active = true, append(p.active, i)
 		p.held[i], p.diskUsed[i], p.slowCore[i] = 0, 0, 1
 		if o.lasts > 0 {
-			p.slowCore[i] = p.nodes[i].crowd(o.lasts)
+			p.slowCore[i] = p.nodes[i].crowd(o.lasts, overtaken)
 		}
 		if p.slowWire[i] = p.slowCore[i]; o.slowWire {
 			p.slowWire[i] *= 1.25
@@ -126,99 +127,6 @@ func (p *pricer) prepare(plan *layoutPlan, o outlook) {
 			p.keepers[s][i] = bytes / greater(total, 1)
 		}
 	}
-}
-
-// stage prices one stage as its slowest node's scarcest resource, plus what
-// cannot be overlapped with that.
-func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
-	st, in := &plan.stages[s], plan.input
-	out = Stage{Stage: *st}
-	out.Nodes, out.Advice = p.divide(plan, s)
-	tasks, workers := float64(max(1, st.Tasks)), float64(out.Nodes)
-	fetch, read, store := float64(st.FetchBytes), float64(st.ReadBytes), float64(st.StoreBytes)
-	mirrored, arithmetic := sentCopies(st), p.arithmetic(st)
-	computed := 2*store - mirrored // the copies that tasks write for themselves
-	if out.Nodes < 2 {
-		mirrored = store // twins on one node are copied all the same
-	}
-
-	from, tiles := p.share, 0.0
-	if e := source(plan.stages, s); e >= 0 {
-		from, tiles = p.keepers[e], tasks*float64(plan.stages[e].Tasks)
-	}
-	whole, files := in.whole(st), min(tasks, store)
-	ownRead := func(i int) float64 {
-		return read * (whole*lesser(p.share[i], in.held[i]) + (1-whole)*p.share[i]*in.held[i])
-	}
-	farRead := read
-	for _, i := range p.active {
-		farRead -= ownRead(i)
-		if fetch > read && from[i] > nothing || fetch <= read && in.supply[i] > nothing {
-			out.Sources++
-		}
-	}
-	requests := lesser(tiles, tasks*float64(out.Sources))
-
-	clear(p.poolLoad)
-	var worst, wire, spilled, slowestTask, meanTask float64
-	c := &out.Predicted
-	for _, i := range p.active {
-		n, share := &p.nodes[i], p.share[i]
-		near := share * from[i]
-		nearRead, sentRead := ownRead(i), farRead*in.supply[i]
-		asked, answered := share-near, from[i]-near
-		received := share*read - nearRead + asked*fetch + n.mirror*mirrored
-		sent := sentRead + answered*fetch + share*mirrored
-		written := share*computed + n.mirror*mirrored
-
-		kept := share * float64(st.KeepBytes)
-		room := n.memory - lesser(share*tasks, p.cores[i])*float64(st.Memory) - p.held[i]
-		spill := kept - greater(0, lesser(kept, room))
-		p.held[i] += kept - spill
-		p.diskUsed[i] += written + spill
-
-		chores := share*tasks*taskSeconds + (share+from[i])*tiles*tileSeconds
-		own := (share*arithmetic*n.compute + (received+load.DiskPass*(nearRead+written)+(asked+answered)*requests*load.RequestPass)*n.handle + chores*n.chore) * p.slowCore[i]
-		core := own + (sent+load.DiskPass*sentRead+2*spill)*n.handle*p.slowCore[i]
-		cpu := core / p.cores[i]
-		disk := ((nearRead+sentRead+spill)*n.read + (written+spill)*n.write + (share+n.mirror)*files*fileSeconds) * p.slowCore[i]
-		net := (greater(received, sent) + greater(asked, answered)*requests*requestBytes) * n.wire * p.slowWire[i]
-		if n.pool >= 0 {
-			p.poolLoad[n.pool] += core
-		}
-
-		// A task's steps follow one another, so the lesser resources hide behind
-		// the scarcest only as far as there are other tasks to overlap with.
-		most := greater(cpu, greater(disk, net))
-		served := greater(share, greater(answered, sentRead/(read+1)))
-		worst = greater(worst, most+(cpu+disk+net-most)/greater(1, served*tasks/p.cores[i]))
-		if share > nothing {
-			task := greater(own, greater(disk, net)) / greater(1, share*tasks)
-			slowestTask, meanTask = greater(slowestTask, task), meanTask+task/workers
-		}
-		c.CPU, c.Disk, c.Network = greater(c.CPU, cpu), greater(c.Disk, disk), greater(c.Network, net)
-		wire, spilled, work = wire+sent, spilled+spill, work+most/p.slowCore[i]
-	}
-	for pool, core := range p.poolLoad {
-		c.CPU = max(c.CPU, core/p.pools[pool])
-	}
-	for _, i := range p.active {
-		p.keepers[s][i] = p.share[i]
-	}
-
-	// Whole tasks do not divide evenly: the stage ends about half a task after
-	// the fluid finish, and lasts at least one.
-	if !plan.dealt {
-		slowestTask = min(slowestTask, secondAttempt*meanTask)
-	}
-	busy := max(worst, c.CPU)
-	busy = max(busy+slowestTask/2*(1-1/tasks), slowestTask)
-	c.Seconds = stageSeconds + workers*enlistSeconds + math.Hypot(busy, tasks*handOutSeconds)
-	if store > 0 {
-		c.Seconds += syncSeconds
-	}
-	c.WireBytes, c.SpillBytes = int64(wire), int64(spilled)
-	return out, work
 }
 
 // judged is a plan with its expected and worst plausible outcomes.

@@ -83,7 +83,7 @@ func (c *cluster) rank(stages []flow.Stage, in *layout) (order []int, healthy in
 	for i := range c.nodes {
 		n := &c.nodes[i]
 		order[i], alone[i] = i, quiet(n)
-		alone[i] *= n.crowd(max(alone[i]/float64(len(c.nodes)), stageSeconds))
+		alone[i] *= n.crowd(max(alone[i]/float64(len(c.nodes)), stageSeconds), 1)
 		grade[i] = math.Round(math.Log(alone[i]*(1-0.5*min(1, in.held[i]))/usual) / math.Log(gradeStep))
 		if n.disk < room/2 { // results stay where they are made, so the favourites fill first
 			grade[i] += 0.5

@@ -32,6 +32,25 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 	if err != nil {
 		return c, err
 	}
+	v := revision{pricer: p, before: c.Nodes, plan: p.remainder(c, input, kept)}
+	v.tryAll(r)
+
+	nodes := p.ids(v.best.nodes)
+	if r.Placement == "" && c.Placement != Rebalance && !slices.Equal(nodes, c.Nodes) {
+		if c.Placement = Stay; slices.ContainsFunc(v.best.nodes, func(i int) bool { return input.held[i] == 0 }) {
+			c.Placement = Spread
+		}
+	}
+	c.Stages = slices.Clone(c.Stages)
+	for k, st := range v.best.priced.stages {
+		c.Stages[len(kept)+k].Advice = st.Advice
+	}
+	c.Nodes, c.SlowDisks = nodes, p.slowDisks
+	return c, nil
+}
+
+// remainder is the plan for a choice's unfinished stages, without its nodes.
+func (p *pricer) remainder(c Choice, input *layout, kept []map[int]int64) layoutPlan {
 	plan := layoutPlan{input: input, stages: make([]flow.Stage, len(c.Stages))}
 	for s := range c.Stages {
 		plan.stages[s] = c.Stages[s].Stage
@@ -45,63 +64,66 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 		}
 		plan.kept = append(plan.kept, bytes)
 	}
+	return plan
+}
 
-	order, healthy := p.rank(plan.stages[len(kept):], input)
+// revision is the state of one call of Revise.
+type revision struct {
+	*pricer
+	before    []int // ids
+	plan      layoutPlan
+	best      judged
+	bestScore float64
+}
+
+func (v *revision) isNew(i int) bool {
+	_, in := slices.BinarySearch(v.before, v.nodes[i].id)
+	return !in
+}
+
+// tryAll tries the sets of nodes that the request allows.
+func (v *revision) tryAll(r Request) {
+	done, input := len(v.plan.kept), v.plan.input
+	order, healthy := v.rank(v.plan.stages[done:], input)
 	pick := func(wanted func(i int) bool) []int {
 		return slices.DeleteFunc(slices.Clone(order), func(i int) bool { return !wanted(i) })
 	}
-	isNew := func(i int) bool { _, in := slices.BinarySearch(c.Nodes, p.nodes[i].id); return !in }
-	current := pick(func(i int) bool { return !isNew(i) })
 	holders := pick(func(i int) bool { return input.held[i] > 0 })
+	if r.Placement == Stay || r.Placement == Naive {
+		v.try(holders, 0)
+		return
+	}
+	v.try(pick(func(i int) bool { return !v.isNew(i) }), 0)
+	if r.Width > 0 {
+		v.try(order[:r.Width], reviseMargin)
+		return
+	}
+	if r.Placement == "" {
+		v.try(holders, reviseMargin/2)
+	}
+	v.try(apart(order, input, v.plan.stages[done:]), reviseMargin)
+	if e := source(v.plan.stages, done); e >= 0 {
+		v.try(pick(func(i int) bool { return v.plan.kept[e][i] > 0 }), reviseMargin)
+	}
+	narrow(widths(len(order), healthy), func(w int) float64 { return v.try(order[:w], reviseMargin) })
+}
 
-	var best []int
-	var bestScore float64
-	var bestStages []Stage
-	try := func(nodes []int, handicap float64) float64 {
-		if len(nodes) == 0 {
-			return 0
-		}
-		plan.nodes = nodes
-		j := p.judge(plan)
-		score := p.score(&j) * (1 + handicap)
-		if slices.ContainsFunc(nodes, isNew) {
-			score = p.score(&j)*(1+reviseMargin) + newcomerSeconds
-		} else if len(nodes) < len(current) {
-			score += newcomerSeconds / 5 // a short stage is not worth a change
-		}
-		if best == nil || score < bestScore {
-			best, bestScore, bestStages = nodes, score, j.priced.stages
-		}
-		return score
+// try scores a set of nodes, which must beat the others by a margin.
+func (v *revision) try(nodes []int, margin float64) float64 {
+	if len(nodes) == 0 {
+		return 0
 	}
-	switch {
-	case r.Placement == Stay || r.Placement == Naive:
-		try(holders, 0)
-	case r.Width > 0:
-		try(current, 0)
-		try(order[:r.Width], reviseMargin)
-	default:
-		try(current, 0)
-		if r.Placement == "" {
-			try(holders, -stayBonus)
-		}
-		try(apart(order, input, plan.stages[len(kept):]), reviseMargin)
-		if e := source(plan.stages, len(kept)); e >= 0 {
-			try(pick(func(i int) bool { return plan.kept[e][i] > 0 }), reviseMargin)
-		}
-		narrow(widths(len(order), healthy), func(w int) float64 { return try(order[:w], reviseMargin) })
+	fixed := 0.0
+	if slices.ContainsFunc(nodes, v.isNew) {
+		margin, fixed = reviseMargin, newcomerSeconds
+	} else if v.best.nodes != nil {
+		fixed = newcomerSeconds / 5 // a short stage is not worth a change
 	}
-
-	nodes := p.ids(best)
-	if r.Placement == "" && c.Placement != Rebalance && !slices.Equal(nodes, c.Nodes) {
-		if c.Placement = Stay; slices.ContainsFunc(best, func(i int) bool { return input.held[i] == 0 }) {
-			c.Placement = Spread
-		}
+	v.plan.nodes = nodes
+	j := v.judge(v.plan)
+	score := v.score(&j)*(1+margin) + fixed
+	if v.best.nodes == nil || score < v.bestScore {
+		v.best, v.bestScore = j, score
 	}
-	c.Stages = slices.Clone(c.Stages)
-	for k, st := range bestStages {
-		c.Stages[len(kept)+k].Advice = st.Advice
-	}
-	c.Nodes, c.SlowDisks = nodes, p.slowDisks
-	return c, nil
+	return score
 }

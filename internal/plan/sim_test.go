@@ -87,7 +87,7 @@ func (s *sim) disk(node int, bytes, rate float64) demand {
 	return demand{resource: node*resources + onDisk, seconds: bytes / rate / s.nodes[node].Disk}
 }
 
-func (s *sim) send(from, to int, bytes float64) []demand {
+func (s *sim) send(from, to int, bytes, requests float64) []demand {
 	if from == to || bytes == 0 {
 		return nil
 	}
@@ -95,11 +95,11 @@ func (s *sim) send(from, to int, bytes float64) []demand {
 		if s.nodes[node].Machine != 0 {
 			return 0 // loopback
 		}
-		return (bytes + requestBytes) / s.nodes[node].Rates.Wire / s.nodes[node].Network
+		return (bytes + requests*requestBytes) / s.nodes[node].Rates.Wire / s.nodes[node].Network
 	}
 	return []demand{
 		{resource: from*resources + onOut, seconds: wire(from)}, {resource: to*resources + onIn, seconds: wire(to)},
-		s.cpu(from, 0, bytes+load.RequestPass), s.cpu(to, 0, bytes+load.RequestPass),
+		s.cpu(from, 0, bytes+requests*load.RequestPass), s.cpu(to, 0, bytes+requests*load.RequestPass),
 	}
 }
 
@@ -146,7 +146,7 @@ func (s *sim) task(a *schedule.Attempt) *simTask {
 			} else if b > 2*a {
 				from = p.Nodes[0]
 			}
-			get = append(append(get, s.disk(from, bytes, s.nodes[from].Rates.Read), s.cpu(from, 0, load.DiskPass*bytes)), s.send(from, node, bytes)...)
+			get = append(append(get, s.disk(from, bytes, s.nodes[from].Rates.Read), s.cpu(from, 0, load.DiskPass*bytes)), s.send(from, node, bytes, 1)...)
 		}
 	}
 	for _, need := range s.needs(a.Task) {
@@ -155,7 +155,7 @@ func (s *sim) task(a *schedule.Attempt) *simTask {
 			bytes[s.schedule.Holder(flow.Task{Stage: need.Stage, Index: maker})] += part(st.FetchBytes) / float64(need.To-need.From)
 		}
 		for from := range bytes {
-			get = append(get, s.send(from, node, bytes[from])...)
+			get = append(get, s.send(from, node, bytes[from], 1/merged(float64(st.Tasks/len(s.choice.Nodes)), bytes[from]))...)
 		}
 	}
 	if bytes := part(st.StoreBytes); bytes > 0 {
@@ -167,7 +167,7 @@ func (s *sim) task(a *schedule.Attempt) *simTask {
 		if st.Twins {
 			bytes *= 2
 		} else {
-			put, holders = s.send(node, other, bytes), append(holders, other)
+			put, holders = s.send(node, other, bytes, 1), append(holders, other)
 		}
 		for _, at := range holders {
 			put = append(put, s.disk(at, bytes+fileSeconds*s.nodes[at].Rates.Write, s.nodes[at].Rates.Write), s.cpu(at, 0, load.DiskPass*bytes))

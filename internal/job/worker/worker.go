@@ -60,6 +60,7 @@ type run struct {
 	program flow.Program
 	stages  []flow.Stage
 	due     time.Time
+	opened  time.Time
 	courier *tile.Courier
 
 	// Guarded by the worker's lock.
@@ -78,9 +79,18 @@ func New(c Config) *Worker {
 	w.mu.runs = map[Run]*run{}
 	c.Monitor.SetUsage(func() load.Usage {
 		tasks, memory := w.gate.usage()
-		return load.Usage{MemoryBudget: c.Memory, MemoryUsed: memory + w.tiles.Resident(), Tasks: tasks}
+		return load.Usage{MemoryBudget: c.Memory, MemoryUsed: memory + w.tiles.Resident(), Tasks: tasks, Enlisted: w.enlisted()}
 	})
 	return w
+}
+
+func (w *Worker) enlisted() (seconds float64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, r := range w.mu.runs {
+		seconds = max(seconds, time.Since(r.opened).Seconds())
+	}
+	return seconds
 }
 
 // Routes adds the calls that drivers and other workers make.
@@ -149,7 +159,7 @@ func (w *Worker) open(ctx context.Context, j Join) (*run, error) {
 		return nil, err
 	}
 	r := &run{Run: j.Run, problem: problem, program: program, stages: program.Stages(), due: j.Due, heard: time.Now(), done: map[flow.Task]Report{}}
-	r.courier = tile.NewCourier(w.tiles, w.Peers, r.String(), w.gate.slots)
+	r.opened, r.courier = r.heard, tile.NewCourier(w.tiles, w.Peers, r.String(), w.gate.slots)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.mu.runs[j.Run] == nil {
