@@ -72,7 +72,7 @@ func (r *run) liveTeam() []int {
 func (r *run) revise() {
 	if stage := r.schedule.Stage(); stage > r.revised {
 		r.revised, r.team = stage, nil
-		choice, err := r.reconsider(slices.DeleteFunc(r.up(), func(node int) bool { return r.shunned[node] }))
+		choice, err := r.reconsider(slices.DeleteFunc(r.up(), func(node int) bool { return r.shunned[node] }), false)
 		if err != nil {
 			r.trouble, choice = err, r.choice
 		}
@@ -94,7 +94,7 @@ func (r *run) reviseInStage() {
 		return
 	}
 	team := r.liveTeam()
-	choice, err := r.reconsider(team)
+	choice, err := r.reconsider(team, true)
 	changed := func(node int) bool {
 		return slices.Contains(choice.Nodes, node) != slices.Contains(r.choice.Nodes, node)
 	}
@@ -111,7 +111,7 @@ func (r *run) reviseInStage() {
 }
 
 // reconsider asks the planner which of some nodes should run what remains.
-func (r *run) reconsider(nodes []int) (plan.Choice, error) {
+func (r *run) reconsider(nodes []int, inStage bool) (plan.Choice, error) {
 	kept := make([]map[int]int64, r.revised)
 	for i := range kept {
 		kept[i] = map[int]int64{}
@@ -127,7 +127,7 @@ func (r *run) reconsider(nodes []int) (plan.Choice, error) {
 	}
 	request := r.record.Request
 	return plan.Revise(plan.Request{
-		Nodes: r.Picture.Cached(nodes), Admitted: others, Pieces: r.pieces,
+		Nodes: r.Picture.Cached(nodes), Admitted: others, Pieces: r.pieces, InStage: inStage,
 		Placement: request.Placement, Width: request.Width, Seed: r.choice.Shape.Seed,
 	}, r.choice, kept)
 }

@@ -24,9 +24,9 @@ const (
 	// A rebalance must gain this much, because the uses that it counts on may
 	// never come.
 	rebalanceMargin = 0.1
-	// Doubling the tasks must gain this much. What small tasks cost the driver, the
-	// disks and later readers is only partly priced.
-	finerMargin = 0.02
+	// Doubling the tasks of a transpose must gain this much. The gain is in overlapping
+	// the wire with arithmetic, and is not had where traffic takes the same cores.
+	finerMargin = 0.05
 	// Larger tasks gain nothing, and make recovery and second attempts coarse.
 	usualTaskMemory = 256 << 20
 )
@@ -270,7 +270,7 @@ func (s *search) bestCut(w way, plan layoutPlan, fallback cut) candidate {
 		}
 		plan.stages = c.stages
 		seconds := s.price(&plan, outlook{hogs: true, slowWire: true}).Seconds
-		if seconds > least*(1-finerMargin) {
+		if seconds > least || w.method == Transpose && seconds > least*(1-finerMargin) {
 			break
 		}
 		best, least = c, seconds

@@ -50,8 +50,8 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 	for _, i := range nodes {
 		n := &p.nodes[i]
 		p.busyCore[i] = (arithmetic*n.compute + (2*scattered+load.DiskPass*read+2*(sentCopies(st)+load.DiskPass*store))*n.handle) / p.cores[i] * p.slowCore[i]
-		disk := read*n.read + 2*store*n.write
-		p.alone[i] = greater(greater(p.busyCore[i], disk*p.slowCore[i]), (scattered+sentCopies(st))*n.wire*p.slowWire[i]) + 1e-9
+		p.busyDisk[i] = (read*n.read + 2*store*n.write) * p.slowCore[i]
+		p.alone[i] = greater(greater(p.busyCore[i], p.busyDisk[i]), (scattered+sentCopies(st))*n.wire*p.slowWire[i]) + 1e-9
 		if covered += home[i]; home[i] <= nothing {
 			strangers++
 		}
@@ -92,7 +92,7 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 	return len(nodes), advice
 }
 
-// slowServers leaves each node only the processor time that it doesn't spend on
+// slowServers leaves each node only the processor and disk time that it doesn't spend on
 // others' tasks, beyond what they spend on its own: sending rows and tiles, and taking
 // second copies. It takes and returns the nodes' speed, in stages a second.
 func (p *pricer) slowServers(plan *layoutPlan, s int, nodes []int, homeBytes, speed float64) (slowed float64) {
@@ -109,7 +109,8 @@ func (p *pricer) slowServers(plan *layoutPlan, s int, nodes []int, homeBytes, sp
 			bytes += (p.keepers[e][i] - share) * float64(st.FetchBytes)
 		}
 		serving := bytes * speed * n.handle * p.slowCore[i] / p.cores[i]
-		p.alone[i] = greater(p.alone[i], p.busyCore[i]/greater(leastKept, 1-serving))
+		reading := far * plan.input.supply[i] * speed * n.read * p.slowCore[i]
+		p.alone[i] = greater(p.alone[i], greater(p.busyCore[i]/greater(leastKept, 1-serving), p.busyDisk[i]/greater(leastKept, 1-reading)))
 		slowed += 1 / p.alone[i]
 	}
 	return slowed

@@ -54,6 +54,9 @@ type Request struct {
 	Width             int
 	SecondCopy        string // Sent or Computed, to force that
 
+	// InStage tells Revise that tasks are running, and are lost with their nodes.
+	InStage bool
+
 	// Seed becomes Shape.Seed, and sends jobs that are planned from the same
 	// picture of a busy cluster to different nodes.
 	Seed uint64

@@ -13,7 +13,7 @@ const (
 	handOutSeconds = 60e-6    // of the driver, for each task
 	taskSeconds    = 200e-6   // of a worker's core, for each task
 	requestBytes   = 16 << 10 // what a request costs the wire, as if it were bytes
-	tileSeconds    = 0.5e-6   // of a core at each end, for each tile
+	tilePass       = 2 << 10  // what a tile costs a core at each end, as if it were bytes through a socket
 	fileSeconds    = 0.5e-3   // of a disk, for each copy of a task's rows
 	syncSeconds    = 3e-3     // until the last file of a stage is durable
 
@@ -56,20 +56,22 @@ type priced struct {
 // pricer holds working memory, by node, that is reused from plan to plan.
 type pricer struct {
 	*cluster
-	active                 []int // the plan's nodes, and all that hold its data
-	seen                   []bool
-	slowCore, slowWire     []float64
-	cores, alone, busyCore []float64
-	share, held, diskUsed  []float64
-	keepers                [][]float64 // by stage: the fraction of its tiles on each node
-	poolLoad               []float64
+	active                []int // the plan's nodes, and all that hold its data
+	seen                  []bool
+	slowCore, slowWire    []float64
+	cores, alone          []float64
+	busyCore, busyDisk    []float64
+	share, held, diskUsed []float64
+	keepers               [][]float64 // by stage: the fraction of its tiles on each node
+	poolLoad              []float64
 }
 
 func newPricer(c *cluster) *pricer {
 	floats := func() []float64 { return make([]float64, len(c.nodes)) }
 	return &pricer{
 		cluster: c, seen: make([]bool, len(c.nodes)), poolLoad: make([]float64, len(c.pools)),
-		slowCore: floats(), slowWire: floats(), cores: floats(), alone: floats(), busyCore: floats(), share: floats(), held: floats(), diskUsed: floats(),
+		slowCore: floats(), slowWire: floats(), cores: floats(), alone: floats(),
+		busyCore: floats(), busyDisk: floats(), share: floats(), held: floats(), diskUsed: floats(),
 	}
 }
 

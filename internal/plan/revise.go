@@ -98,8 +98,10 @@ func (v *revision) tryAll(r Request) {
 		v.try(order[:r.Width], reviseMargin)
 		return
 	}
-	if r.Placement == "" {
-		v.try(holders, reviseMargin/2)
+	if r.Placement == "" && r.InStage {
+		v.try(holders, reviseMargin)
+	} else if r.Placement == "" {
+		v.try(holders, -stayBonus)
 	}
 	v.try(apart(order, input, v.plan.stages[done:]), reviseMargin)
 	if e := source(v.plan.stages, done); e >= 0 {

@@ -86,9 +86,8 @@ func (p *pricer) burden(t *traffic, i int) (b burden) {
 	p.held[i] += kept - b.spill
 	p.diskUsed[i] += written + b.spill
 
-	chores := share*t.tasks*taskSeconds + (share+t.from[i])*t.tiles*tileSeconds
-	handled := received + load.DiskPass*(nearRead+written) + (asked+answered)*t.requests*load.RequestPass
-	b.own = (share*t.arithmetic*n.compute + handled*n.handle + chores*n.chore) * p.slowCore[i]
+	handled := received + load.DiskPass*(nearRead+written) + (asked+answered)*t.requests*load.RequestPass + (share+t.from[i])*t.tiles*tilePass
+	b.own = (share*t.arithmetic*n.compute + handled*n.handle + share*t.tasks*taskSeconds*n.chore) * p.slowCore[i]
 	b.core = b.own + (b.sent+load.DiskPass*(sentRead+2*b.spill))*n.handle*p.slowCore[i]
 	b.disk = ((nearRead+sentRead+b.spill)*n.read + (written+b.spill)*n.write + (share+n.mirror)*t.files*fileSeconds) * p.slowCore[i]
 	b.net = (greater(received, b.sent) + greater(asked, answered)*t.requests*requestBytes) * n.wire * p.slowWire[i]
