@@ -7,6 +7,9 @@ linters:
       locale: UK
       mode: restricted
   exclusions:
+    generated: disable
     presets: [std-error-handling]
 formatters:
   enable: [gofmt]
+  exclusions:
+    paths: [_twin]

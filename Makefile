@@ -15,8 +15,9 @@ CONCURRENT := $(addprefix ./internal/,catalog exchange job load member memory se
 # The only packages whose files depend on the toolchain or the processor.
 KERNELS := ./internal/fft/...
 
-# For a build that is thrown away. Libraries compile a quarter sooner unoptimised; our own code is built as usual.
-QUICK := -gcflags='all=-N -l -dwarf=false' -gcflags='./...=-dwarf=false'
+# For a build that is used once. Libraries compile a quarter sooner unoptimised; a later -gcflags exempts some packages.
+UNOPTIMISED := -gcflags='all=-N -l -dwarf=false'
+QUICK := $(UNOPTIMISED) -gcflags='./...=-dwarf=false'
 
 .PHONY: build install demo test lint lint-python race race-compile portable stored dist dist-python
 
@@ -38,12 +39,12 @@ ifdef CHIRPDB_PYTHON
 endif
 	$(GO) test -vet=off -timeout 10m ./faults/nemesis
 
+# The linter includes go vet.
 lint: $(LINT)
-	$(GO) vet ./...
 	$(VECTOR) $(LINT) run --allow-parallel-runners
 
 $(LINT):
-	GOBIN=$(CURDIR)/.tools $(GO) install -ldflags=-s $(LINTER)
+	GOBIN=$(CURDIR)/.tools $(GO) install $(UNOPTIMISED) -gcflags=std=-dwarf=false -ldflags=-s $(LINTER)
 
 lint-python:
 	$(PYTHON) -m ruff check
