@@ -30,9 +30,9 @@ func Begin() (end func()) {
 // Yield waits while such requests are in hand, for a few milliseconds at most.
 // However many there are, it lets work through for half of the time.
 func Yield() {
-	if wait, clear := process.left(time.Now()); wait > 0 {
+	if wait, idle := process.left(time.Now()); wait > 0 {
 		select {
-		case <-clear:
+		case <-idle:
 		case <-time.After(wait):
 		}
 	}
@@ -43,7 +43,7 @@ func Yield() {
 type hold struct {
 	mu      sync.Mutex
 	inHand  int
-	clear   chan struct{} // closed when inHand falls to 0
+	idle    chan struct{} // closed when inHand falls to 0
 	until   time.Time
 	credit  time.Duration
 	settled time.Time // when credit was last brought up to date
@@ -60,7 +60,7 @@ func (h *hold) begin(now time.Time) {
 	defer h.mu.Unlock()
 	h.settle(now)
 	if h.inHand++; h.inHand == 1 {
-		h.clear = make(chan struct{})
+		h.idle = make(chan struct{})
 	}
 	h.until = now.Add(min(h.credit, longest))
 }
@@ -71,12 +71,12 @@ func (h *hold) end(now time.Time) {
 	if h.inHand--; h.inHand == 0 {
 		h.settle(now)
 		h.until = now
-		close(h.clear)
+		close(h.idle)
 	}
 }
 
 func (h *hold) left(now time.Time) (time.Duration, <-chan struct{}) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.until.Sub(now), h.clear
+	return h.until.Sub(now), h.idle
 }

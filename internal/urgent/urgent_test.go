@@ -10,7 +10,7 @@ func TestOneRequestHoldsOthersUntilItEndsOrIsOld(t *testing.T) {
 	var h hold
 	now := time.Unix(1e9, 0)
 	h.begin(now)
-	wait, clear := h.left(now)
+	wait, idle := h.left(now)
 	if wait != longest {
 		t.Fatalf("a new request holds others for %v", wait)
 	}
@@ -19,7 +19,7 @@ func TestOneRequestHoldsOthersUntilItEndsOrIsOld(t *testing.T) {
 	}
 	h.end(now)
 	select {
-	case <-clear:
+	case <-idle:
 	default:
 		t.Fatal("those who wait were not woken")
 	}

@@ -15,7 +15,8 @@ func TestEvenALoneAccountIsRestoredOnlyIfNamed(t *testing.T) {
 	}
 	for want, keep := range map[error][]string{errs.Invalid: nil, nil: {"admin"}} {
 		var err error
-		for _, err = range user.Sift(backup, keep) {
+		for _, refusal := range user.Sift(backup, keep) {
+			err = refusal
 		}
 		if !errors.Is(err, want) {
 			t.Errorf("keeping %q gives %v", keep, err)
