@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -111,35 +112,23 @@ func (s *Service) Timeline(ctx context.Context, id string) ([]api.Span, error) {
 
 // List returns every unfinished job and the latest ended ones, newest first.
 func (s *Service) List(ctx context.Context, filter api.JobFilter) ([]api.Job, error) {
-	entries, rev, err := s.Catalog.List(ctx, activePrefix, catalog.ListOptions{})
-	if err != nil {
-		return nil, err
-	}
 	var jobs []api.Job
-	add := func(entry catalog.Entry) error {
-		var job api.Job
-		err := entry.Decode(&job)
-		if filter.User == "" || job.User == filter.User {
-			jobs = append(jobs, job)
-		}
-		return err
+	ended, read := min(cmp.Or(filter.Limit, 100), maxListed), math.MaxInt
+	if filter.Active {
+		read = 0
+	} else if filter.User == "" {
+		read = ended
 	}
-	for _, entry := range entries {
-		if err := add(entry); err != nil {
+	for job, err := range s.latest(ctx, read) {
+		if err != nil {
 			return nil, err
 		}
-	}
-	want := len(jobs) + min(cmp.Or(filter.Limit, 100), maxListed)
-	page := catalog.ListOptions{Descending: true, Rev: rev, Limit: min(want, 1000)}
-	for more := !filter.Active; more && len(jobs) < want; more = len(entries) == page.Limit {
-		if entries, _, err = s.Catalog.List(ctx, endedPrefix, page); err != nil {
-			return nil, err
+		if filter.User != "" && job.User != filter.User {
+			continue
 		}
-		for _, entry := range entries {
-			if page.After = entry.Key; len(jobs) < want {
-				if err := add(entry); err != nil {
-					return nil, err
-				}
+		if jobs = append(jobs, job); job.State.Ended() {
+			if ended--; ended <= 0 {
+				break
 			}
 		}
 	}
