@@ -27,7 +27,9 @@ type ingestState struct {
 	epoch catalog.Cond
 }
 
-func (s *Store) ingestState(ctx context.Context, caller api.Caller, ref signal.Ref) (*ingestState, error) {
+// ingestState checks that the writer is still live, unless hopeful. On a large
+// cluster most batches are their node's first, and only an idle ingest loses its writer.
+func (s *Store) ingestState(ctx context.Context, caller api.Caller, ref signal.Ref, hopeful bool) (*ingestState, error) {
 	state, ok := s.ingests.Get(ref)
 	if ok {
 		return state, mustOwn(caller, state.Owner, ref.Name)
@@ -57,12 +59,14 @@ func (s *Store) ingestState(ctx context.Context, caller api.Caller, ref signal.R
 	if !v.Open {
 		return state, nil
 	}
-	live, err := s.catalog.Get(ctx, liveKey(v.Ingest.Writer))
-	if err != nil {
-		return nil, err
-	}
-	if live.Rev == 0 {
-		return nil, cmp.Or(s.replaceWriter(ctx, v, entries[0].Same()), errRaced)
+	if !hopeful {
+		live, err := s.catalog.Get(ctx, liveKey(v.Ingest.Writer))
+		if err != nil {
+			return nil, err
+		}
+		if live.Rev == 0 {
+			return nil, cmp.Or(s.replaceWriter(ctx, v, entries[0].Same()), errRaced)
+		}
 	}
 	s.ingests.Add(ref, state)
 	return state, nil
@@ -104,14 +108,11 @@ func (v *version) describe(b api.Batch) (Piece, error) {
 // returns nil, the batch is synced on two nodes and recorded in the catalog.
 // Sending a batch again does nothing, unless it differs, which is refused.
 func (s *Store) PutBatch(ctx context.Context, caller api.Caller, b api.Batch, body io.Reader) error {
-	var whole Piece
-	err := untilSettled(ctx, func() error {
-		state, err := s.ingestState(ctx, caller, b.Ref)
-		if err == nil {
-			whole, err = state.describe(b)
-		}
+	state, err := s.ingestState(ctx, caller, b.Ref, true)
+	if err != nil {
 		return err
-	})
+	}
+	whole, err := state.describe(b)
 	if err != nil {
 		return err
 	}
@@ -129,7 +130,7 @@ func (s *Store) PutBatch(ctx context.Context, caller api.Caller, b api.Batch, bo
 }
 
 func (s *Store) saveBatch(ctx context.Context, caller api.Caller, b api.Batch, whole Piece, data []byte) error {
-	state, err := s.ingestState(ctx, caller, b.Ref)
+	state, err := s.ingestState(ctx, caller, b.Ref, false)
 	if err != nil {
 		return err
 	}

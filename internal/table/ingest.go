@@ -107,13 +107,15 @@ func (s *Store) BeginIngest(ctx context.Context, caller api.Caller, r api.Ingest
 }
 
 func (s *Store) begin(ctx context.Context, caller api.Caller, r api.IngestRequest) (*layout, error) {
-	if restored, err := s.catalog.Get(ctx, catalog.RestoredKey); err != nil || restored.Rev != 0 {
+	entries, err := s.catalog.GetMany(ctx, catalog.RestoredKey, headPrefix+r.Name)
+	if err != nil || entries[0].Rev != 0 {
 		return nil, cmp.Or(err, errReconciling)
 	}
-	h, sameHead, err := s.head(ctx, r.Name)
-	if err != nil {
+	var h head
+	if err := entries[1].Decode(&h); err != nil {
 		return nil, err
 	}
+	sameHead := entries[1].Same()
 	conds := []catalog.Cond{sameHead}
 	l := &layout{version: version{Format: format}}
 	l.Meta, l.Distribution = r.Meta, r.Distribution
@@ -225,7 +227,7 @@ func (l *layout) follow(base *layout, r api.IngestRequest) error {
 // CloseIngest turns an open ingest whose batches are all saved into a version.
 func (s *Store) CloseIngest(ctx context.Context, caller api.Caller, r api.CloseIngest) (info api.SignalInfo, err error) {
 	err = untilSettled(ctx, func() error {
-		state, err := s.ingestState(ctx, caller, r.Ref)
+		state, err := s.ingestState(ctx, caller, r.Ref, false)
 		if err != nil {
 			return err
 		}
