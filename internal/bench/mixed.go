@@ -71,8 +71,11 @@ func (m *Mixed) Run(ctx context.Context) (result MixedResult, err error) {
 	if result.Sizes, err = m.prepare(ctx); err != nil {
 		return result, err
 	}
-	if result.Reads[0], result.Ingests[0], err = m.traffic(ctx, time.Now().Add(m.Duration/4)); err != nil {
-		return result, err
+	// The first round opens connections, and outlasts the removal of the results so far.
+	for _, span := range []time.Duration{m.Duration / 10, m.Duration / 4} {
+		if result.Reads[0], result.Ingests[0], err = m.traffic(ctx, time.Now().Add(span)); err != nil {
+			return result, err
+		}
 	}
 	if result.Capacity, err = m.capacity(ctx, m.Duration/3); err != nil {
 		return result, err
@@ -203,6 +206,10 @@ func (m *Mixed) capacity(ctx context.Context, span time.Duration) (float64, erro
 }
 
 func (m *Mixed) traffic(ctx context.Context, until time.Time) (reads, ingests Latency, err error) {
+	scan, err := recording(ctx)
+	if err != nil {
+		return reads, ingests, err
+	}
 	var read, saved waits
 	group, all := errgroup.WithContext(ctx)
 	user := func() *client.Client { return m.Users[rand.IntN(min(4, len(m.Users)))] }
@@ -210,7 +217,7 @@ func (m *Mixed) traffic(ctx context.Context, until time.Time) (reads, ingests La
 		return arrivals(all, until, readEvery, func() error { return m.pick().read(all, user(), &read) })
 	})
 	group.Go(func() error {
-		return arrivals(all, until, scanEvery, func() error { return record(all, user(), &saved) })
+		return arrivals(all, until, scanEvery, func() error { return record(all, user(), scan, &saved) })
 	})
 	err = group.Wait()
 	return read.summary(), saved.summary(), err

@@ -55,7 +55,7 @@ func (o Observation) Ingest(ctx context.Context, c *client.Client, saved func(cl
 		return nil, err
 	}
 	meta := pulsar.Meta()
-	info, err := c.Ingest(ctx, fmt.Sprintf("bench-%012x", rand.Uint64N(1<<48)), client.Source{
+	info, err := c.Ingest(ctx, newName(), client.Source{
 		Meta: meta, Fingerprint: fmt.Sprint("bench ", o.Seed),
 		Read: func(dst []byte, from, to int64) (int64, []client.Gap, error) {
 			return to - from, nil, pulsar.Read(ctx, meta.Range(from, to), dst[:int64(meta.Streams())*meta.Coding.Bytes(to-from)])
@@ -63,6 +63,8 @@ func (o Observation) Ingest(ctx context.Context, c *client.Client, saved func(cl
 	}, client.IngestOptions{Distribution: o.Distribution, Saved: saved})
 	return &Stored{info.Signal, o.DM(), pulsar}, err
 }
+
+func newName() string { return fmt.Sprintf("bench-%012x", rand.Uint64N(1<<48)) }
 
 // Drop removes the observation.
 func (s *Stored) Drop(ctx context.Context, c *client.Client) error {

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/generate"
 )
 
 // Traffic is the background of a busy cluster: short reads, and a recorder.
@@ -86,12 +87,25 @@ func (s *Stored) read(ctx context.Context, c *client.Client, w *waits) error {
 	return errs.Corrupt.Errorf("%s reads wrongly from sample %d", s.Name, from)
 }
 
-// record times a short ingest, from its start to each batch's acknowledgement.
-func record(ctx context.Context, c *client.Client, w *waits) error {
-	o, began := Observation{Samples: scanSamples, Seed: rand.Uint64()}, time.Now()
-	s, err := o.Ingest(ctx, c, func(client.Batch) { w.add(time.Since(began).Seconds()) })
+// recording makes the recorder's samples beforehand, so that its times are the
+// cluster's and not the generator's.
+func recording(ctx context.Context) (client.Source, error) {
+	pulsar, err := generate.New(generate.Config{Samples: scanSamples, FreqMHz: centre, BWMHz: band, Seed: rand.Uint64()})
 	if err != nil {
-		return err
+		return client.Source{}, err
 	}
-	return s.Drop(ctx, c)
+	meta := pulsar.Meta()
+	data := make([]byte, meta.Coding.Bytes(scanSamples))
+	err = pulsar.Read(ctx, meta.Range(0, scanSamples), data)
+	return client.FromBytes(meta, data), err
+}
+
+// record times a short ingest, from its start to each batch's acknowledgement.
+func record(ctx context.Context, c *client.Client, scan client.Source, w *waits) error {
+	name, began := newName(), time.Now()
+	_, err := c.Ingest(ctx, name, scan, client.IngestOptions{Saved: func(client.Batch) { w.add(time.Since(began).Seconds()) }})
+	if err == nil {
+		_, err = c.Drop(ctx, name)
+	}
+	return err
 }
