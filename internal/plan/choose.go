@@ -286,7 +286,12 @@ func (p *pricer) score(j *judged) float64 {
 	if holders := len(j.input.holders); len(j.nodes) < holders && 4*len(j.nodes) >= 3*holders {
 		score *= 1 + shunMargin
 	}
-	score += p.busy * p.busy * 8 * j.work / float64(len(p.nodes))
+	// Every job on a full cluster waits for this one's node-seconds, even for those
+	// in which its nodes stand idle at barriers, since admission counts nodes. About
+	// as many jobs are queued as are running.
+	idle := max(0, (j.Seconds-j.Queue)*float64(len(j.nodes))-j.work)
+	waiting := 2 * p.jobs
+	score += p.busy * p.busy * (max(8, waiting)*j.work + waiting*idle) / float64(len(p.nodes))
 	if j.overflow {
 		score *= 100
 	}

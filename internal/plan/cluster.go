@@ -43,6 +43,7 @@ type cluster struct {
 	index map[int]int
 	pools []float64 // processors in each set that several nodes share
 	busy  float64   // the fraction of nodes that have other jobs
+	jobs  float64   // how many those are
 
 	places     []int // by node; see places
 	oneMachine bool
@@ -81,7 +82,7 @@ func withoutSiblings(reports []load.Report) []load.Report {
 
 func newCluster(r Request) *cluster {
 	r.Nodes = withoutSiblings(r.Nodes)
-	c := &cluster{nodes: make([]node, len(r.Nodes)), index: make(map[int]int, len(r.Nodes))}
+	c := &cluster{nodes: make([]node, len(r.Nodes)), index: make(map[int]int, len(r.Nodes)), jobs: float64(len(r.Admitted))}
 	share := func(of func(*load.Report) float64) func(*load.Report, float64) float64 {
 		typical := median(r.Nodes, of)
 		return func(p *load.Report, trust float64) float64 {

@@ -234,6 +234,17 @@ func BenchmarkChoose(b *testing.B) {
 	} {
 		r := j.on(machines(1000), "")
 		r.Admitted = []Admitted{{[]int{1, 2, 3}, 1}}
+		for i := range r.Nodes {
+			r.Nodes[i].Stages = map[string]float64{"gather": 1, "columns": 1, "rows": 1, "back": 1, "decimate": 1, "edge": 1, "blocks": 1}
+		}
+		b.Run(name+"/revise", func(b *testing.B) {
+			c := choose(b, r)
+			for b.Loop() {
+				if _, err := Revise(r, c, nil); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				choose(b, r)
