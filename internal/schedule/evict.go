@@ -20,50 +20,57 @@ func (s *Schedule) Complain(t flow.Task, node, holder int, now time.Duration) {
 	}
 }
 
+// charge is what the running attempts have against one holder.
+type charge struct {
+	attempts, nodes, last int
+	fetched               time.Duration // by those attempts before they complained
+}
+
 // Laggard returns a holder that should be dropped and its tiles remade, or Nobody.
+// Call it often.
 //
 // Complaints alone show only which holder is the bottleneck, and on busy links one
-// always is, since the queue gathers at it however little slower it may be. So two
-// thirds of all attempts must at once have spent half their time waiting for it,
-// which leaves the other links idle. The waits still to come must outweigh the
-// remaking, and a fifth of the nodes at most go this way.
+// always is, since the queue gathers at it however little slower it may be. So half
+// of all attempts must be waiting for it at once, and that must last as long as the
+// rest of a fetch takes, which shows that the other links are idle. The waits to come
+// must outweigh the remaking, and a fifth of the nodes at most go this way.
 func (s *Schedule) Laggard(now time.Duration) int {
 	if s.graph.Deal || s.round == nil || 5*s.evicted >= len(s.workers) {
 		return Nobody
 	}
-	type charge struct {
-		attempts, nodes, last int
-		waited                time.Duration
-	}
-	charges, all := map[int]charge{}, 0
-	for _, w := range s.order {
-		for _, a := range w.running {
-			for _, c := range a.complaints {
-				if now-c.at < c.at-a.Start {
-					continue
-				}
-				charge := charges[c.holder]
-				if charge.nodes == 0 || charge.last != w.node {
-					charge.nodes, charge.last = charge.nodes+1, w.node
-				}
-				charge.attempts, charge.waited, all = charge.attempts+1, charge.waited+now-c.at, all+1
-				charges[c.holder] = charge
-			}
-		}
-	}
+	charges, all := s.charges()
 	for _, w := range s.order {
 		c := charges[w.node]
-		// One node's word may be about its own link, and on a stalled network all are accused alike.
-		if c.nodes < 2 || 3*c.attempts < 2*(s.running-len(w.running)) || c.attempts*(len(s.order)-1) < 4*(all-c.attempts) {
+		// A few nodes' word may be about their own links, and on a stalled network all are accused alike.
+		if c.nodes < max(2, len(s.order)/3) || 2*c.attempts < s.running-len(w.running) || c.attempts*(len(s.order)-1) < 4*(all-c.attempts) {
+			w.blameless = now
 			continue
 		}
-		waves := max(1, float64(s.wanted[s.round.stage])/float64(s.running))
-		if waves*c.waited.Seconds()/float64(c.attempts) > s.remaking(w) {
+		waited, waves := now-w.blameless, max(1, float64(s.wanted[s.round.stage])/float64(s.running))
+		if waited > c.fetched/time.Duration(c.attempts) && waves*waited.Seconds() > s.remaking(w) {
 			s.evicted++
 			return w.node
 		}
 	}
 	return Nobody
+}
+
+// charges returns the charge against each holder, and the number of complaints.
+func (s *Schedule) charges() (byHolder map[int]charge, all int) {
+	byHolder = map[int]charge{}
+	for _, w := range s.order {
+		for _, a := range w.running {
+			for _, complaint := range a.complaints {
+				c := byHolder[complaint.holder]
+				if c.nodes == 0 || c.last != w.node {
+					c.nodes, c.last = c.nodes+1, w.node
+				}
+				c.attempts, c.fetched, all = c.attempts+1, c.fetched+complaint.at-a.Start, all+1
+				byHolder[complaint.holder] = c
+			}
+		}
+	}
+	return byHolder, all
 }
 
 // remaking returns how long the others would take to make a node's tiles again.

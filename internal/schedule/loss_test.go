@@ -26,6 +26,7 @@ func TestOnlyAHolderThatIdlesTheRestIsEvicted(t *testing.T) {
 			}
 		}
 		attempts := s.Offer(0)
+		s.Laggard(time.Second)
 		for _, a := range attempts {
 			for holder := range nodes {
 				if a.Node != holder && c.waits(a, holder) {
