@@ -15,8 +15,6 @@ const (
 	// idleFactor is how many times later than the others a node must be with a
 	// task, before its cores are better left idle.
 	idleFactor = 1.3
-	// shareFactor times an even share of a stage's tiles is enough for one node.
-	shareFactor = 1.15
 )
 
 // round is the open stage.
@@ -30,7 +28,6 @@ type round struct {
 	// rate is the tasks a second of all the nodes that take them, at the last sweep.
 	rate    float64
 	slow    []int
-	slots   int     // of those nodes
 	unswept int     // events since then
 	median  float64 // of the seconds between results, over the nodes at work
 	turn    int
@@ -48,7 +45,7 @@ func (s *Schedule) Offer(now time.Duration) (started []*Attempt) {
 		s.retime(s.round)
 		s.round = &round{stage: stage}
 		for _, w := range s.order {
-			w.declined, w.took, w.finished = false, 0, 0
+			w.declined, w.took = false, 0
 		}
 	}
 	r, changed := s.round, s.changed
@@ -127,16 +124,7 @@ func (s *Schedule) wants(w *worker) bool {
 	if len(w.running) < w.work.width {
 		return s.graph.Stages[r.stage].AtData || s.next(w) <= idleFactor*(end+r.usual())
 	}
-	return s.next(w) <= end+r.usual() && !s.hoards(w)
-}
-
-// hoards reports whether a node has had well over its share of a stage whose tiles
-// others will fetch. A node that holds most is the one that all wait for, so its own
-// tasks end first, and unchecked it would hold yet more of the next stage.
-func (s *Schedule) hoards(w *worker) bool {
-	r := s.round
-	stage := &s.graph.Stages[r.stage]
-	return stage.KeepBytes > 0 && stage.FetchBytes > 0 && float64((w.finished+len(w.running))*r.slots) >= shareFactor*float64(stage.Tasks*w.slots)
+	return s.next(w) <= end+r.usual()
 }
 
 // takeHomeless starts a task that is near no node.

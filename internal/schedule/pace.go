@@ -107,7 +107,7 @@ func (s *Schedule) remaining(w *worker, i int) float64 {
 // survey works out the rate of all nodes together, and which are slow.
 func (s *Schedule) survey() {
 	r := s.round
-	r.rate, r.slots, r.slow, r.median = 0, 0, nil, 0
+	r.rate, r.slow, r.median = 0, nil, 0
 	var paces []float64
 	for _, w := range s.order {
 		if w.work.busy > 0 || len(w.work.marks) > 0 {
@@ -122,7 +122,7 @@ func (s *Schedule) survey() {
 	for _, w := range s.order {
 		each := s.each(w)
 		if w.takesTasks() {
-			r.rate, r.slots = r.rate+1/each, r.slots+w.slots
+			r.rate += 1 / each
 		}
 		w.slow = !packed && !s.graph.Deal && (r.work.n > 0 || w.slowness > slowFactor) && each > slowFactor*r.usual() && 5*len(r.slow) < len(s.order)
 		if w.slow {

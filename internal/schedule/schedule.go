@@ -91,9 +91,8 @@ type worker struct {
 	own            float64 // the backlog's idle tasks, one near two nodes as a half
 	slow           bool
 	took           time.Duration // its last attempt
-	finished       int
-	declined       bool    // a spare attempt
-	rank           float64 // scratch for sorting
+	declined       bool          // a spare attempt
+	rank           float64       // scratch for sorting
 }
 
 func newWorker(node, slots int, chosen bool) worker {
@@ -210,7 +209,7 @@ func (s *Schedule) Finish(a *Attempt, now time.Duration) (counts bool, beaten []
 	}
 	if s.round != nil && s.round.stage == a.Stage {
 		s.round.work.add(a.worker.work.mark(1, now))
-		a.worker.took, a.worker.finished = now-a.Start, a.worker.finished+1
+		a.worker.took = now - a.Start
 		s.round.took.add(a.worker.took.Seconds())
 	}
 	t.finished, t.holder = true, a.Node
