@@ -19,6 +19,8 @@ const (
 	// lookEvery is how often the schedule is asked for spare attempts when
 	// nothing else happens.
 	lookEvery = 10 * time.Millisecond
+	// backlog is how many events can be handled in one go.
+	backlog = 256
 	// maxFailures is how many nodes may fail at one task before the run stops.
 	maxFailures = 3
 )
@@ -47,7 +49,7 @@ func (d *driver) runTasks(ctx context.Context, program flow.Program) ([][]*worke
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := &run{
-		driver: d, ctx: ctx, program: program, stages: program.Stages(), events: make(chan func() error),
+		driver: d, ctx: ctx, program: program, stages: program.Stages(), events: make(chan func() error, backlog),
 		attempts: map[*schedule.Attempt]context.CancelFunc{}, failures: map[flow.Task]int{},
 		trouble: errors.New("none is up"),
 	}
@@ -81,6 +83,12 @@ func (d *driver) runTasks(ctx context.Context, program flow.Program) ([][]*worke
 		}
 		if err := r.await(look.C); err != nil {
 			return nil, err
+		}
+		// A driver that is behind catches up before it looks at the schedule again.
+		for n := len(r.events) + len(r.advice); n > 0; n-- {
+			if err := r.await(look.C); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return r.reports, nil
@@ -121,7 +129,7 @@ func (r *run) near(task flow.Task) []int {
 	largest := slices.MaxFunc(reads, func(a, b flow.Read) int {
 		return int(a.Box.Len()*int64(a.Box.Streams) - b.Box.Len()*int64(b.Box.Streams))
 	})
-	return worker.Near(r.problem.Inputs[largest.Input], largest.Box)
+	return r.problem.Near(largest)
 }
 
 func (r *run) launch(a *schedule.Attempt) {

@@ -22,6 +22,8 @@ type Problem struct {
 	// Layout is what a plan made for this problem must have in its Shape.
 	Layout int
 	stored [][]signal.Box
+	// reach has, for each piece of each input, the latest end of any piece up to it.
+	reach [][]int64
 }
 
 // NewProblem checks a job's arguments against its inputs.
@@ -34,10 +36,12 @@ func NewProblem(args transform.Args, inputs []*table.Snapshot) (*Problem, error)
 	if err != nil {
 		return nil, err
 	}
-	p := &Problem{Recipe: recipe, Inputs: inputs, stored: make([][]signal.Box, len(inputs))}
+	p := &Problem{Recipe: recipe, Inputs: inputs, stored: make([][]signal.Box, len(inputs)), reach: make([][]int64, len(inputs))}
 	for i, input := range inputs {
+		var reach int64
 		for _, piece := range input.Pieces {
-			p.stored[i] = append(p.stored[i], piece.Box)
+			reach = max(reach, piece.Box.To)
+			p.stored[i], p.reach[i] = append(p.stored[i], piece.Box), append(p.reach[i], reach)
 		}
 		// Moves only ever split boxes, so their number identifies them.
 		p.Layout += len(input.Pieces)
@@ -74,14 +78,16 @@ func (p *Problem) Program(method string, shape flow.Shape) (flow.Program, error)
 	return flow.Twice(program), nil
 }
 
-// Near lists the nodes that store a third or more of a box, most first, and
+// Near lists the nodes that store a third or more of what is read, most first, and
 // first copies before second ones.
-func Near(input *table.Snapshot, box signal.Box) []int {
+func (p *Problem) Near(read flow.Read) []int {
+	pieces, box := p.Inputs[read.Input].Pieces, read.Box
 	var nodes []int
 	samples := map[int]int64{}
-	for i := range input.Pieces {
-		piece := &input.Pieces[i]
-		if piece.Box.To <= box.From || piece.Box.From >= box.To {
+	first, _ := slices.BinarySearch(p.reach[read.Input], box.From+1)
+	for i := first; i < len(pieces) && pieces[i].Box.From < box.To; i++ {
+		piece := &pieces[i]
+		if piece.Box.To <= box.From {
 			continue
 		}
 		shared := box.Len() * int64(box.Streams)

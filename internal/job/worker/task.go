@@ -113,7 +113,7 @@ func (t *task) Read(ctx context.Context, r flow.Read, dst []byte) error {
 	return t.transfer(ctx, func() error {
 		input := t.run.problem.Inputs[r.Input]
 		bytes := input.Coding.BoxBytes(r.Box)
-		if !slices.Contains(Near(input, r.Box), t.worker.Peers.Self()) {
+		if !slices.Contains(t.run.problem.Near(r), t.worker.Peers.Self()) {
 			defer t.worker.Monitor.Begin(load.Fetch)(bytes)
 		} else if t.run.stages[t.order.Task.Stage].AtData { // other stages don't press the disk
 			defer t.worker.Monitor.Begin(load.Read)(bytes)
