@@ -8,8 +8,9 @@
 //     witnesses have synced its position in the log.
 //  2. A member whose log ends before the furthest position witnessed talks only to
 //     members whose logs do not, until it has caught up.
-//  3. A member with no log, or one that fails on its log, is removed from Raft and
-//     comes back as a learner. Only the mark left by Init lets it found a catalog.
+//  3. A member with no log, one that fails on its log, or one that has applied entries that
+//     were undone, is removed from Raft and comes back as a learner.
+//     Only the mark left by Init lets it found a catalog.
 //  4. A member that starts does so in a new era of terms, which voids any vote that it has forgotten.
 package host
 
@@ -36,6 +37,7 @@ const (
 	witnessPath = exchange.Prefix + "catalog/witness"
 	greetPath   = exchange.Prefix + "catalog/greet"
 	logPath     = exchange.Prefix + "catalog/log"
+	fatePath    = exchange.Prefix + "catalog/fate"
 
 	founderFile = "founder"
 
@@ -152,6 +154,7 @@ func (h *Host) Routes(mux *http.ServeMux) {
 	mux.Handle(witnessPath, exchange.JSON(h.serveWitness))
 	mux.Handle(greetPath, exchange.JSON(h.serveGreeting))
 	mux.Handle(logPath, exchange.JSON(h.serveLog))
+	mux.Handle(fatePath, exchange.JSON(h.serveFate))
 }
 
 // Catalog returns the node's client.

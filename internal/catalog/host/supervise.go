@@ -152,18 +152,20 @@ func (h *Host) forgetFounding() error { return os.RemoveAll(filepath.Join(h.cfg.
 
 // run returns when the member's process has ended.
 func (h *Host) run(ctx context.Context, spec replica.Spec) error {
-	process, err := replica.Start(spec, func(mark catalog.Mark) error { return h.witness(ctx, mark) })
+	running, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	audit := &audit{Host: h, dir: spec.Dir, running: running, condemn: end, started: make(chan struct{})}
+	process, err := replica.Start(spec, audit)
 	if err != nil {
 		return err
 	}
-	running, end := context.WithCancelCause(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { h.followEras(running, process, catalog.Mark{Incarnation: spec.Incarnation, Term: spec.Era}) })
 	tasks.Go(func() {
 		settling, settled := context.WithCancel(running)
 		defer settled()
 		if spec.Behind {
-			tasks.Go(func() { h.introduce(settling, process, spec.Floor) })
+			tasks.Go(func() { h.introduce(settling, process, spec.Floor, audit) })
 		}
 		if err := h.settle(settling, spec); err != nil {
 			end(err)
@@ -223,7 +225,7 @@ func (h *Host) settle(ctx context.Context, spec replica.Spec) error {
 }
 
 // introduce tells a confined member of each peer whose log reaches the floor.
-func (h *Host) introduce(ctx context.Context, process *replica.Process, floor catalog.Mark) {
+func (h *Host) introduce(ctx context.Context, process *replica.Process, floor catalog.Mark, audit *audit) {
 	var asking sync.WaitGroup
 	for _, node := range h.Roster().nodes() {
 		if node == h.cfg.Node {
@@ -232,7 +234,7 @@ func (h *Host) introduce(ctx context.Context, process *replica.Process, floor ca
 		asking.Go(func() {
 			for rest := retryAfter; ctx.Err() == nil; rest = min(2*rest, time.Second) {
 				var log replica.Log
-				if h.peers.Call(ctx, node, logPath, floor.Incarnation, &log) == nil && !log.End.Before(floor) {
+				if h.peers.Call(ctx, node, logPath, floor.Incarnation, &log) == nil && !log.End.Before(floor) && audit.allows(ctx, node) {
 					process.Trust(log.ID)
 					return
 				}

@@ -3,8 +3,10 @@ package host_test
 import (
 	"bytes"
 	"context"
+	"flag"
 	"net/http"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -19,6 +21,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
+
+var resume = flag.Bool("resume", false, "have the member with undone entries return from a pause, not a crash, which takes longer")
 
 func (c *cluster) raftLog(node int) replica.Log {
 	return must(replica.ReadLog(filepath.Join(c.catalogDir(node), "member-0"), 0))
@@ -101,4 +105,37 @@ func TestAMemberThatForgetsItsVoteNeverReturnsToThatTerm(t *testing.T) {
 	if check(peers.Call(t.Context(), 3, exchange.Prefix+"catalog/witness", late, &receipt)); !late.Before(receipt.Era) {
 		t.Errorf("a witness took %v as current, in era %v", late, receipt.Era)
 	}
+}
+
+// Nodes 0 and 2 commit what too few witnesses hear of. Node 0 forgets it, and goes on with node 1.
+// Raft has no rule for node 2, which has applied entries that are no longer in the log.
+func TestAMemberWhoseEntriesWereUndoneIsRebuilt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.write(1)
+	c.awaitWhole()
+	putBack := c.copyDisk(0)
+	c.kill(1, 3)
+	for had := c.raftLog(2).End; c.raftLog(2).End.Index < had.Index+10; {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		_, _ = c.Catalog().Commit(ctx, nil, catalog.Put("key/undone", nil)) // nobody is told that it was made
+		cancel()
+	}
+	c.signal(2, syscall.SIGSTOP)
+	c.kill(0)
+	putBack()
+	c.start(0, 1, 3)
+	c.verify()
+	c.write(1)
+	if *resume {
+		c.signal(2, syscall.SIGCONT)
+	} else {
+		c.kill(2)
+		c.start(2)
+	}
+	c.awaitLog(2, "starting afresh")
+	c.awaitWhole()
+	c.kill(0)
+	c.write(1)
+	c.verify()
 }

@@ -59,7 +59,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	if err != nil {
 		return exitInnocent, err
 	}
-	server, err := openIn(cfg, spec.Era)
+	server, applied, err := openIn(cfg, spec.Era)
 	if err == nil {
 		err = scrub(server)
 	}
@@ -71,6 +71,8 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	if err != nil {
 		return exitInnocent, err
 	}
+	applied.Incarnation = spec.Incarnation
+	say(report{Mark: applied, Applied: true})
 	g := &gate{server: server}
 	if spec.Behind {
 		if len(server.Cluster().Members()) == 1 {
@@ -94,9 +96,13 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	go defragment(server)
 	go keepScrubbing(server)
 
+	var stall stalls
 	for era, ticks := spec.Era, time.Tick(tick); ; leap(server, era) {
 		select {
 		case <-ticks:
+			if stall.tick(server, spec.Incarnation, era) {
+				say(report{Mark: stall.at, Applied: true})
+			}
 		case o := <-orders:
 			era = max(era, o.Era)
 			if o.Stop {
@@ -133,12 +139,13 @@ func listen(stdin *json.Decoder) (<-chan order, func(catalog.Mark) error) {
 		os.Exit(0) // the node has died, and its member goes with it
 	}()
 	return orders, func(mark catalog.Mark) error {
-		if err := json.NewEncoder(os.Stdout).Encode(mark); err != nil {
-			return err
-		}
+		say(report{Mark: mark})
 		return <-verdicts
 	}
 }
+
+// say writes a whole line at once. If that fails the node has died, and the process is about to end.
+func say(r report) { _ = json.NewEncoder(os.Stdout).Encode(r) }
 
 func (spec Spec) settings() (config.ServerConfig, error) {
 	peers := types.URLsMap{}

@@ -55,9 +55,23 @@ type order struct {
 	Withdraw trust.Withdrawn
 	Era      uint64
 	Stop     bool
-	// One of these answers each mark that the process writes on its standard output.
+	// One of these answers each report that asks for a witness.
 	Witnessed   bool
 	Unwitnessed string
+}
+
+// report is a line on the process's standard output: a mark to be witnessed, unless it is only Applied.
+type report struct {
+	Mark    catalog.Mark
+	Applied bool
+}
+
+// Keeper is what a member needs of its node. It gets one call at a time.
+type Keeper interface {
+	// Applied is told how far the member has come: first at its start, and then if it stalls in an earlier era.
+	Applied(catalog.Mark)
+	// Witness returns nil once the member may show everything up to a mark.
+	Witness(catalog.Mark) error
 }
 
 // stopGrace is how long a member may take to hand over its leadership.
@@ -74,8 +88,8 @@ type Process struct {
 	orders  *json.Encoder
 }
 
-// Start runs a member from this program's own binary. It shows nothing past a mark until witness has returned nil for it.
-func Start(spec Spec, witness func(catalog.Mark) error) (*Process, error) {
+// Start runs a member from this program's own binary.
+func Start(spec Spec, keeper Keeper) (*Process, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -101,8 +115,10 @@ func Start(spec Spec, witness func(catalog.Mark) error) (*Process, error) {
 	}()
 	p.send(spec)
 	go func() {
-		for marks, mark := json.NewDecoder(stdout), (catalog.Mark{}); marks.Decode(&mark) == nil; {
-			if err := witness(mark); err != nil {
+		for reports, r := json.NewDecoder(stdout), (report{}); reports.Decode(&r) == nil; {
+			if r.Applied {
+				keeper.Applied(r.Mark)
+			} else if err := keeper.Witness(r.Mark); err != nil {
 				p.send(order{Unwitnessed: err.Error()})
 			} else {
 				p.send(order{Witnessed: true})

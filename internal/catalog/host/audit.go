@@ -1,0 +1,90 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/catalog/replica"
+)
+
+var errUndone = fmt.Errorf("%w: it has applied entries that were never witnessed, and that the others have gone on without", errUnfit)
+
+// An audit finds out whether what a member has applied is still in the log. Entries that no
+// witness heard of can be undone by another member's old disk. Raft has no rule for that: this
+// member would keep their effects, and acknowledge entries that it lacks, at which its leader panics.
+type audit struct {
+	*Host
+	dir string
+	// running ends with the member, and condemn ends it.
+	running context.Context
+	condemn context.CancelCauseFunc
+
+	// atStart is what the member had applied when it started. It is set once started is closed.
+	atStart catalog.Mark
+	started chan struct{}
+	passed  bool // its own log has gone on from atStart
+}
+
+// Applied has the members' logs consulted until one of them can tell.
+func (a *audit) Applied(m catalog.Mark) {
+	select {
+	case <-a.started:
+	default:
+		a.atStart = m
+		close(a.started)
+	}
+	go func() {
+		decided := func(got []replica.Fate) bool { return slices.Max(got) > replica.Unknown }
+		for rest := retryAfter; catalog.Pause(a.running, rest); rest = min(2*rest, time.Second) {
+			if _, err := poll(a.running, a.Host, a.Roster().nodes(), func(ctx context.Context, node int) (replica.Fate, error) {
+				return a.ask(ctx, node, m)
+			}, decided); err == nil {
+				return
+			}
+		}
+	}()
+}
+
+// ask consults one node's log, and ends the member if that has gone on without m.
+func (a *audit) ask(ctx context.Context, node int, m catalog.Mark) (fate replica.Fate, err error) {
+	if err = a.peers.Call(ctx, node, fatePath, m, &fate); fate == replica.Undone {
+		a.condemn(errUndone)
+	}
+	return fate, err
+}
+
+// allows reports whether the member may be let talk to a node.
+func (a *audit) allows(ctx context.Context, node int) bool {
+	select {
+	case <-a.started:
+	case <-ctx.Done():
+		return false
+	}
+	fate, err := a.ask(ctx, node, a.atStart)
+	return err == nil && fate != replica.Undone
+}
+
+// Witness lets the member answer nothing until its own log shows that it started from sound data.
+// Its database may have been ahead of what the log knew to be committed, and then Raft notices nothing.
+func (a *audit) Witness(m catalog.Mark) error {
+	if !a.passed {
+		switch replica.FateOf(a.dir, a.atStart) {
+		case replica.Unknown:
+			return errors.New("it is catching up")
+		case replica.Undone:
+			a.condemn(errUndone)
+			return errUndone
+		case replica.Kept:
+			a.passed = true
+		}
+	}
+	return a.witness(a.running, m)
+}
+
+func (h *Host) serveFate(_ context.Context, m catalog.Mark) (replica.Fate, error) {
+	return replica.FateOf(memberDir(h.cfg.Dir, m.Incarnation), m), nil
+}
