@@ -82,12 +82,12 @@ func weighBlocksKernel(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer
 	var energy simd.Float32s
 	const toIm = 8 * Block // from a weight in w.toRe
 	step := vectorBytes(energy)
-	for _, factor := range outer {
+	for n, factor := range outer {
 		// Each block is summed apart: equal terms round the same way, so in one long
 		// sum a tone's errors would add up.
 		var block cx
 		var blockSquares simd.Float32s
-		for at := unsafe.Pointer(&w.toRe); at != unsafe.Pointer(&w.toIm); at, z = unsafe.Add(at, 2*step), unsafe.Add(z, 2*step) {
+		for at, z := unsafe.Pointer(&w.toRe), unsafe.Add(z, n*8*Block); at != unsafe.Pointer(&w.toIm); at, z = unsafe.Add(at, 2*step), unsafe.Add(z, 2*step) {
 			x, y := *floatsAt(z, 0), *floatsAt(z, step)
 			block = block.add(cx{
 				x.MulAdd(*floatsAt(at, 0), y.Mul(*floatsAt(at, step))),

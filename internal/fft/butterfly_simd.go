@@ -9,13 +9,13 @@ import (
 )
 
 // These are the kernels of a pass. Only the forward butterfly is written out. An inverse one is the same with
-// outputs 1 to N-1 in reverse order.
+// outputs 1 to N-1 in reverse order. The three loops are over spans, a span's butterflies, and the vectors of a row.
 
 //go:norace
 //go:nocheckptr
 func radix2Kernel(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	in, back := s.in, s.back
-	for end := unsafe.Add(p, bytes); p != end; p, twiddles = unsafe.Add(p, 1*in), unsafe.Add(twiddles, s.eachSpan) {
+	for ; bytes > 0; bytes, p, twiddles = bytes-2*in, unsafe.Add(p, in), unsafe.Add(twiddles, s.eachSpan) {
 		for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) {
 			for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytes(cx{}.re)) {
 				x0, q := load(p), p
@@ -37,7 +37,7 @@ func radix2Kernel(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer)
 func radix3Kernel(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	minusHalf, sin := simd.BroadcastFloat32s(-0.5), simd.BroadcastFloat32s(sin60)
 	in, back := s.in, s.back
-	for end := unsafe.Add(p, bytes); p != end; p, twiddles = unsafe.Add(p, 2*in), unsafe.Add(twiddles, s.eachSpan) {
+	for ; bytes > 0; bytes, p, twiddles = bytes-3*in, unsafe.Add(p, 2*in), unsafe.Add(twiddles, s.eachSpan) {
 		for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) {
 			for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytes(cx{}.re)) {
 				x0, q := load(p), p
@@ -63,7 +63,7 @@ func radix3Kernel(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer)
 //go:nocheckptr
 func radix4Kernel(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	in, back := s.in, s.back
-	for end := unsafe.Add(p, bytes); p != end; p, twiddles = unsafe.Add(p, 3*in), unsafe.Add(twiddles, s.eachSpan) {
+	for ; bytes > 0; bytes, p, twiddles = bytes-4*in, unsafe.Add(p, 3*in), unsafe.Add(twiddles, s.eachSpan) {
 		for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) {
 			for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytes(cx{}.re)) {
 				x0, q := load(p), p
@@ -95,7 +95,7 @@ func radix5Kernel(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer)
 	c1, c2 := simd.BroadcastFloat32s(cos72), simd.BroadcastFloat32s(cos144)
 	s1, s2, minusS1 := simd.BroadcastFloat32s(sin72), simd.BroadcastFloat32s(sin144), simd.BroadcastFloat32s(-sin72)
 	in, back := s.in, s.back
-	for end := unsafe.Add(p, bytes); p != end; p, twiddles = unsafe.Add(p, 4*in), unsafe.Add(twiddles, s.eachSpan) {
+	for ; bytes > 0; bytes, p, twiddles = bytes-5*in, unsafe.Add(p, 4*in), unsafe.Add(twiddles, s.eachSpan) {
 		for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) {
 			for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytes(cx{}.re)) {
 				x0, q := load(p), p
@@ -130,7 +130,7 @@ func radix5Kernel(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer)
 func radix8Kernel(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
 	root, minusRoot := simd.BroadcastFloat32s(math.Sqrt2/2), simd.BroadcastFloat32s(-math.Sqrt2/2)
 	in, back := s.in, s.back
-	for end := unsafe.Add(p, bytes); p != end; p, twiddles = unsafe.Add(p, 7*in), unsafe.Add(twiddles, s.eachSpan) {
+	for ; bytes > 0; bytes, p, twiddles = bytes-8*in, unsafe.Add(p, 7*in), unsafe.Add(twiddles, s.eachSpan) {
 		for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) {
 			for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytes(cx{}.re)) {
 				x0, q := load(p), p

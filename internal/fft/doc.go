@@ -12,11 +12,14 @@
 //
 // The files named *_simd.go hold the kernels, written once for any vector width.
 // They take raw addresses, which their callers have checked. They work only on one
-// goroutine's buffers, so they leave out the race detector's costly checks. A
-// toolchain without the simd package builds their generated twins, *_twin.go, on
-// package onelane.
-// Only the *_amd64.go files know a processor: one moves numbers between lanes,
-// and the other is a generated twin of the butterflies.
+// goroutine's buffers, so they leave out the race detector's costly checks. A pointer
+// may step past the end of its buffer only as its loop ends, where the collector can't
+// see it.
+//
+// The files with twin in their names are generated from those: for package onelane,
+// where the toolchain has no simd package, and for the types of AVX-512 and AVX2. The
+// function f calls the right copy of fKernel. The only other file that knows a
+// processor is shuffle_amd64.go, which moves numbers between lanes.
 package fft
 
 //go:generate go run ./twin
