@@ -39,7 +39,7 @@ func TestWeightsSum(t *testing.T) {
 	for _, n := range []int{0, 1, Block - 1, Block, 3*Block + 5, 2*sumRun*Block + 70} {
 		for _, size := range []float64{1e-25, 1, 1e25} {
 			var w Weights
-			inner, outer, z := make([]complex128, Block), make([]complex64, ceilDiv(n, Block)), make([]complex64, n)
+			inner, outer, z := make([]complex128, Block), make([]complex64, CeilDiv(n, Block)), make([]complex64, n)
 			for i := range inner {
 				inner[i] = phase()
 				w.Set(i, inner[i])

@@ -103,7 +103,7 @@ func TestLoadAndStoreKeepValuesAndStayInsideTheWidth(t *testing.T) {
 	for _, c := range codings {
 		for width := 1; width <= 50; width++ {
 			raw, x := noise(c, (rows-1)*stride+width)
-			p := guarded(t, rows*ceilDiv(width, Lanes))
+			p := guarded(t, rows*CeilDiv(width, Lanes))
 			Load(p, raw, c, stride, width)
 			got, padded := make([]complex64, rows*stride), make([]complex64, len(p)*Lanes)
 			Store(got, p, stride, width)
@@ -284,7 +284,7 @@ func TestDecimatorMatchesAPlainLoop(t *testing.T) {
 		for _, skip := range []int{0, 5, factor - 1} {
 			for _, n := range []int{1, 30, 10_000} {
 				raw, x := noise(codings[i], n)
-				want := make([]complex128, ceilDiv(skip+n, factor)+Taps-1)
+				want := make([]complex128, CeilDiv(skip+n, factor)+Taps-1)
 				for j := range n * Taps {
 					at, tap := skip+j/Taps, j%Taps
 					want[at/factor+tap] += x[j/Taps] * complex(weight(at%factor, tap), 0)

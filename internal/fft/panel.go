@@ -36,7 +36,8 @@ func Vecs(b []byte) []Vec {
 
 func address[T any](s []T) unsafe.Pointer { return unsafe.Pointer(unsafe.SliceData(s)) }
 
-func ceilDiv(a, b int) int { return (a + b - 1) / b }
+// CeilDiv returns a/b rounded up, for a >= 0 and b > 0.
+func CeilDiv[T int | int64](a, b T) T { return (a + b - 1) / b }
 
 // Load unpacks the first width columns of a matrix whose rows start stride
 // samples apart. The coding must be plain; real samples get imaginary parts of
@@ -85,7 +86,7 @@ type grid struct {
 }
 
 func newGrid(vecs []Vec, samples []byte, size, stride, width int) grid {
-	panels := ceilDiv(width, Lanes)
+	panels := CeilDiv(width, Lanes)
 	rows := len(vecs) / panels
 	if rows*panels != len(vecs) || stride < 0 || len(samples) < ((rows-1)*stride+width)*size {
 		panic(fmt.Sprintf("fft: %d Vecs do not match %d samples of stride %d and width %d", len(vecs), len(samples)/size, stride, width))

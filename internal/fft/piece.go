@@ -46,7 +46,7 @@ func (p Piece) Store(dst []complex64) {
 // Each calls f with the place of each bin in [from, to) that the piece holds.
 func (p Piece) Each(from, to int, f func(bin int, v *Vec, lane int)) {
 	step := p.step()
-	for n := max(0, ceilDiv(from-p.first-p.width+1, step)); n < len(p.Data) && p.first+n*step < to; n++ {
+	for n := max(0, CeilDiv(from-p.first-p.width+1, step)); n < len(p.Data) && p.first+n*step < to; n++ {
 		first, v := p.first+n*step, &p.Data[p.row.piecePlaces[n]]
 		for bin := max(from, first); bin < min(to, first+p.width); bin++ {
 			f(bin, v, bin-first)

@@ -67,7 +67,7 @@ func layout(n int) *Row {
 			for height := threes; n%height == 0 && height <= maxHeight; height *= 2 {
 				cost := 0.05 * max(float64(height)/ideal, ideal/float64(height))
 				for _, side := range [...]int{height, n / height} {
-					cost += float64(ceilDiv(side, Lanes)*Lanes) / float64(side)
+					cost += float64(CeilDiv(side, Lanes)*Lanes) / float64(side)
 				}
 				if cost < best {
 					r.height, best = height, cost
@@ -75,8 +75,8 @@ func layout(n int) *Row {
 			}
 		}
 	}
-	r.width, r.groups = n/r.height, ceilDiv(r.height, Lanes)
-	r.columns = Lanes * min(max(leastPanels, outerVecs/r.height), ceilDiv(r.width, Lanes), batch)
+	r.width, r.groups = n/r.height, CeilDiv(r.height, Lanes)
+	r.columns = Lanes * min(max(leastPanels, outerVecs/r.height), CeilDiv(r.width, Lanes), batch)
 	return r
 }
 
@@ -186,5 +186,5 @@ func (r *Row) outerInverse(dst []complex64, spec []Vec, fetch mover) {
 // work returns the panels for the columns taken with this one, and how many those are.
 func (r *Row) work(spec []Vec, from int) (panels []Vec, columns int) {
 	columns = min(r.columns, r.width-from)
-	return spec[r.groups*r.width+2*Lanes : r.Size()][:ceilDiv(columns, Lanes)*r.height], columns
+	return spec[r.groups*r.width+2*Lanes : r.Size()][:CeilDiv(columns, Lanes)*r.height], columns
 }

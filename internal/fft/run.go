@@ -9,7 +9,7 @@ func inPanels(run []complex64, change func(panel []Vec, at int)) {
 	defer panels.Put(room)
 	for at := 0; at < len(run); at += leafVecs * Lanes {
 		part := run[at:min(at+leafVecs*Lanes, len(run))]
-		panel := room[:ceilDiv(len(part), Lanes)]
+		panel := room[:CeilDiv(len(part), Lanes)]
 		Load(panel, signal.As[byte](part), signal.Complex64, 0, len(part))
 		change(panel, at)
 		Store(part, panel, 0, len(part))

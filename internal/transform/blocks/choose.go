@@ -72,7 +72,7 @@ func (j *job) bestCut(memory int64) (*cut, error) {
 
 func (j *job) newCut(groups *grouping, block, factor int64) cut {
 	c := cut{job: j, grouping: groups, block: block, factor: factor}
-	c.lead = ceilDiv(j.head+ringing*factor, c.align()) * c.align()
+	c.lead = fft.CeilDiv(j.head+ringing*factor, c.align()) * c.align()
 	c.advance = floorTo(block-c.lead-c.trail()-j.frame+1, c.align())
 	return c
 }
@@ -89,8 +89,8 @@ func (c *cut) fit(memory int64) bool {
 	// Rounding to frames and to the alignment, and drift, stretch a channel's
 	// share of a segment.
 	slack, groups := c.align()+c.frame+c.drift, int64(len(c.groups))
-	all := ceilDiv(c.span+slack, c.advance)
-	for c.blocks = min(all, max(all*groups/int64(c.Tasks), ceilDiv(2*slack, c.advance))); ; c.blocks = c.blocks * 2 / 3 {
+	all := fft.CeilDiv(c.span+slack, c.advance)
+	for c.blocks = min(all, max(all*groups/int64(c.Tasks), fft.CeilDiv(2*slack, c.advance))); ; c.blocks = c.blocks * 2 / 3 {
 		if c.segment = c.blocks*c.advance - slack; c.segment < min(slack, c.span) {
 			return false
 		}
@@ -98,9 +98,9 @@ func (c *cut) fit(memory int64) bool {
 			break
 		}
 	}
-	c.segments = int(ceilDiv(c.span, c.segment))
+	c.segments = int(fft.CeilDiv(c.span, c.segment))
 	// Every edge task fetches from every decimate task, so there are few.
-	c.groupsPerBand = int(ceilDiv(groups, int64(max(1, c.Tasks/8/len(c.Results)))))
+	c.groupsPerBand = int(fft.CeilDiv(groups, int64(max(1, c.Tasks/8/len(c.Results)))))
 	for c.edgeMemory() > c.TaskMemory {
 		if c.groupsPerBand /= 2; c.groupsPerBand == 0 {
 			return false
@@ -262,7 +262,7 @@ func (c *cut) stages() []flow.Stage {
 		if c.whole() {
 			useful = c.advance
 		}
-		blocks.Seconds += float64(p.streams) * float64(min(c.blocks, ceilDiv(max(useful, 0), c.advance))) * c.blockSeconds()
+		blocks.Seconds += float64(p.streams) * float64(min(c.blocks, fft.CeilDiv(max(useful, 0), c.advance))) * c.blockSeconds()
 	}
 	if !c.detected() {
 		for _, result := range c.Results {

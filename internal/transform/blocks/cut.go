@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/transform"
@@ -91,7 +92,7 @@ func (j *job) lag(g *group, result, channel int) int64 {
 }
 
 func (j *job) group(channels int) *grouping {
-	count := int(ceilDiv(int64(j.Input.NChan), int64(channels)))
+	count := int(fft.CeilDiv(int64(j.Input.NChan), int64(channels)))
 	all, origins := &grouping{groups: make([]group, count)}, make([]int64, count*len(j.Results))
 	for i := range all.groups {
 		g := &all.groups[i]
@@ -142,7 +143,7 @@ func (c *cut) align() int64 { return 2 * c.factor }
 // trail returns how many samples after its own an exact output needs.
 func (c *cut) trail() int64 { return c.tail + ringing*c.factor }
 
-func (c *cut) bands() int { return int(ceilDiv(int64(len(c.groups)), int64(c.groupsPerBand))) }
+func (c *cut) bands() int { return int(fft.CeilDiv(int64(len(c.groups)), int64(c.groupsPerBand))) }
 
 // bandStreams returns the streams of a band, as a box with no samples.
 func (c *cut) bandStreams(band int) signal.Box {
@@ -205,10 +206,8 @@ func (c *cut) inputBoxes(p part) []signal.Box {
 	return slices.DeleteFunc([]signal.Box{all.Clip(from, to), all.Clip(0, to-c.Length)}, func(b signal.Box) bool { return b.Len() == 0 })
 }
 
-func ceilDiv(a, b int64) int64 { return (a + b - 1) / b }
-
 // floorTo returns the greatest multiple of unit that is at most a.
 func floorTo(a, unit int64) int64 { return a - (a%unit+unit)%unit }
 
 // spanning returns how many pieces of length unit, each starting at a multiple of it, meet a box.
-func spanning(box signal.Box, unit int64) int64 { return ceilDiv(box.To, unit) - box.From/unit }
+func spanning(box signal.Box, unit int64) int64 { return fft.CeilDiv(box.To, unit) - box.From/unit }

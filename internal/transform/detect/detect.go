@@ -14,6 +14,7 @@ import (
 	"math/bits"
 	"sync"
 
+	"github.com/kestrel-ridge/chirpdb/internal/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/transform"
@@ -123,23 +124,21 @@ func reduceMemory(stored, fetched int64) int64 { return 2 * (5*stored + fetched)
 func (d *Detector) cut(shape flow.Shape, stored, fetched int64) {
 	want := min(max(stored, fetched/4)/leastReduceBytes, int64(shape.Tasks))
 	if shape.TaskMemory > 0 {
-		want = max(want, ceilDiv(reduceMemory(stored, fetched), shape.TaskMemory))
+		want = max(want, fft.CeilDiv(reduceMemory(stored, fetched), shape.TaskMemory))
 	}
-	each := max(1, ceilDiv(want, int64(len(d.recipe.Results))))
+	each := max(1, fft.CeilDiv(want, int64(len(d.recipe.Results))))
 	d.groupCuts = int(min(each, d.groups()))
-	cuts := ceilDiv(each, int64(d.groupCuts))
+	cuts := fft.CeilDiv(each, int64(d.groupCuts))
 	for _, r := range d.recipe.Results {
 		cuts = min(cuts, r.Meta.Samples)
 	}
 	d.sampleCuts = int(cuts)
 }
 
-func ceilDiv(a, b int64) int64 { return (a + b - 1) / b }
-
 func (d *Detector) groups() int64 { return int64(d.recipe.Input.NChan / d.Group) }
 
 func (d *Detector) groupsOf(p Part) span {
-	return span{int64(p.Channel / d.Group), ceilDiv(int64(p.Channel+p.Channels), int64(d.Group))}
+	return span{int64(p.Channel / d.Group), fft.CeilDiv(int64(p.Channel+p.Channels), int64(d.Group))}
 }
 
 func (d *Detector) reducers() int { return len(d.recipe.Results) * d.groupCuts * d.sampleCuts }

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/transform"
 )
@@ -17,7 +18,7 @@ func (s span) len() int64 { return max(0, s.to-s.from) }
 func (s span) clip(o span) span { return span{max(s.from, o.from), min(s.to, o.to)} }
 
 // cover returns the units that a span that isn't empty touches.
-func (s span) cover(unit int64) span { return span{s.from / unit, ceilDiv(s.to, unit)} }
+func (s span) cover(unit int64) span { return span{s.from / unit, fft.CeilDiv(s.to, unit)} }
 
 // framesOf returns the frames from the first of a box to its last.
 func (d *Detector) framesOf(box signal.Box) span {
@@ -56,7 +57,7 @@ func (d *Detector) mostSamples(result int, box signal.Box) int64 {
 		return all
 	}
 	length := int64(d.Frame) * int64(d.Average)
-	each := ceilDiv(box.Run, length)
+	each := fft.CeilDiv(box.Run, length)
 	if box.Offset%length != 0 || box.Stride%length != 0 {
 		each++
 	}

@@ -21,7 +21,7 @@ func (e end) chunks() func(tiles [][]byte, series, row int, visit func(work []ff
 			segment := nth(tile, index, e.x.packed(panel))
 			for at := 0; at < width; at += chunkColumns {
 				columns := min(chunkColumns, width-at)
-				visit(work[:ceilDiv(columns, fft.Block)*fft.Block/fft.Lanes], segment[at/fft.Block*fft.PackedBytes:], first+at, columns)
+				visit(work[:fft.CeilDiv(columns, fft.Block)*fft.Block/fft.Lanes], segment[at/fft.Block*fft.PackedBytes:], first+at, columns)
 			}
 		}
 	}
@@ -38,14 +38,14 @@ func (t *task) receiveRows(x *exchange) rowReceiver {
 	}
 	e := t.bandEnd(x)
 	in, z, chunks := e.inbox(), t.rowBuffer(x.panels.total), e.chunks()
-	scratch := t.numbers(ceilDiv(x.panels.total, fft.Block))
+	scratch := t.numbers(fft.CeilDiv(x.panels.total, fft.Block))
 	return func(series, row int) ([]byte, signal.Coding, error) {
 		if err := e.ready(in); err != nil {
 			return nil, signal.Coding{}, err
 		}
 		chunks(in.tiles, series, row, func(work []fft.Vec, packed []byte, at, columns int) {
 			fft.Unpack(work, []int32{0}, [][]byte{packed}, 0)
-			fft.Store(z[at:], work[:ceilDiv(columns, fft.Lanes)], 0, columns)
+			fft.Store(z[at:], work[:fft.CeilDiv(columns, fft.Lanes)], 0, columns)
 		})
 		sum, energy := x.weights().row(z, row, scratch)
 		e.enter(-1, series, sum, energy)
@@ -64,7 +64,7 @@ func (t *task) sendRows(x *exchange) func(series, row int, fill func(z []complex
 	}
 	e := t.bandEnd(x)
 	tiles, z, chunks := e.outbox(), t.rowBuffer(x.panels.total), e.chunks()
-	scratch := t.numbers(ceilDiv(x.panels.total, fft.Block))
+	scratch := t.numbers(fft.CeilDiv(x.panels.total, fft.Block))
 	return func(series, row int, fill func([]complex64) error) error {
 		if err := fill(z); err != nil {
 			return err
@@ -72,7 +72,7 @@ func (t *task) sendRows(x *exchange) func(series, row int, fill func(z []complex
 		sum, energy := x.weights().row(z, row, scratch)
 		e.enter(1, series, sum, energy)
 		chunks(tiles, series, row, func(work []fft.Vec, packed []byte, at, columns int) {
-			used := ceilDiv(columns, fft.Lanes)
+			used := fft.CeilDiv(columns, fft.Lanes)
 			fft.Load(work[:used], signal.As[byte](z[at:]), signal.Complex64, 0, columns)
 			clear(work[used:])
 			fft.Pack([][]byte{packed}, 0, work, []int32{0})

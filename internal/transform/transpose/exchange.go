@@ -62,7 +62,7 @@ func (t *task) bandEnd(x *exchange) end {
 		t.spend(x.series*rows*x.panels.total, packSeconds)
 	}
 	return end{t, x, 0, x.panels.total, x.panels.parts(), func(panel int) int { return x.tileBytes(panel, t.part) },
-		x.series * rows * ceilDiv(x.panels.total, fft.Block) * fft.PackedBytes}
+		x.series * rows * fft.CeilDiv(x.panels.total, fft.Block) * fft.PackedBytes}
 }
 
 func (e end) outbox() [][]byte {

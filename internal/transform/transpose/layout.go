@@ -28,11 +28,11 @@ type split struct{ total, width int }
 
 // newSplit aims for so many parts, whose width is a multiple of grain.
 func newSplit(total, parts, grain int) split {
-	grains := max(1, (2*ceilDiv(total, grain)+parts)/(2*parts))
+	grains := max(1, (2*fft.CeilDiv(total, grain)+parts)/(2*parts))
 	return split{total, min(total, grains*grain)}
 }
 
-func (s split) parts() int { return ceilDiv(s.total, s.width) }
+func (s split) parts() int { return fft.CeilDiv(s.total, s.width) }
 
 // span returns the start and the width of a part.
 func (s split) span(part int) (from, width int) {
@@ -55,8 +55,6 @@ func (s split) stripe(part int, samples int64) signal.Box {
 	box.Stride, box.Offset, box.Run = int64(s.total), int64(from), int64(width)
 	return box
 }
-
-func ceilDiv(a, b int) int { return (a + b - 1) / b }
 
 // layout says how a job's streams are shared between tasks.
 //
@@ -89,7 +87,7 @@ func matrixSize(r *transform.Recipe) int {
 	}
 	// Bluestein's convolution needs 2n-1, and is fastest with mostly twos.
 	twos := max(0, bits.Len(uint(2*n-1))-6)
-	factor := ceilDiv(2*n-1, 1<<twos)
+	factor := fft.CeilDiv(2*n-1, 1<<twos)
 	for !fft.Smooth(int64(factor)) {
 		factor++
 	}

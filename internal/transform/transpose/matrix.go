@@ -64,5 +64,5 @@ func (m *matrix) place(row int) (band, index int) {
 // packed returns the bytes of one row of a panel, in a tile.
 func (m *matrix) packed(panel int) int {
 	_, width := m.panels.span(panel)
-	return ceilDiv(width, fft.Block) * fft.PackedBytes
+	return fft.CeilDiv(width, fft.Block) * fft.PackedBytes
 }

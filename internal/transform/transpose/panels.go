@@ -13,12 +13,12 @@ const batchSamples = 1 << 15
 // time, with working space for them that stays in cache.
 func (e end) batches() func(visit func(work []fft.Vec, at, columns int)) {
 	rows := e.x.rows
-	most := fft.Block * min(max(1, batchSamples/(rows*fft.Block)), ceilDiv(e.count, fft.Block))
+	most := fft.Block * min(max(1, batchSamples/(rows*fft.Block)), fft.CeilDiv(e.count, fft.Block))
 	work := e.vecs(most / fft.Lanes * rows)
 	return func(visit func([]fft.Vec, int, int)) {
 		for at := 0; at < e.count && e.ctx.Err() == nil; at += most {
 			columns := min(most, e.count-at)
-			visit(work[:ceilDiv(columns, fft.Block)*fft.Block/fft.Lanes*rows], at, columns)
+			visit(work[:fft.CeilDiv(columns, fft.Block)*fft.Block/fft.Lanes*rows], at, columns)
 		}
 	}
 }
@@ -39,7 +39,7 @@ func (t *task) sendPanels(x *exchange) func(series int, fill func(panel []byte) 
 		plan, w, total := x.columns(), x.weights(), 0.0
 		segments := e.segments(tiles, series)
 		batches(func(work []fft.Vec, at, columns int) {
-			used := ceilDiv(columns, fft.Lanes)
+			used := fft.CeilDiv(columns, fft.Lanes)
 			fft.Load(work[:used*rows], panel[at*size:], x.coding, e.count, columns)
 			clear(work[used*rows:])
 			for i := range used {
@@ -96,7 +96,7 @@ func (t *task) receivePanels(x *exchange, slots int) panelReceiver {
 		plan, panel, segments := x.columns(), nth(panels, slot, rows*e.count), e.segments(in.tiles, series)
 		batches(func(work []fft.Vec, at, columns int) {
 			fft.Unpack(work, x.order(), segments, at/fft.Block*fft.PackedBytes)
-			used := ceilDiv(columns, fft.Lanes)
+			used := fft.CeilDiv(columns, fft.Lanes)
 			for i := range used {
 				plan.Twiddle(nth(work, i, rows), int64(e.first+at+i*fft.Lanes), x.weights().size, true)
 				plan.Inverse(nth(work, i, rows))

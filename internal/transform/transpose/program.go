@@ -79,7 +79,7 @@ func New(recipe *transform.Recipe, shape flow.Shape) (flow.Program, error) {
 	}
 
 	// Whole streams cross the wire once, not three times. That is worth some idle cores.
-	size, parts := matrixSize(recipe), ceilDiv(tasks, units)
+	size, parts := matrixSize(recipe), fft.CeilDiv(tasks, units)
 	enough := tasks < 2*units || units >= 16 && tasks <= 4*units
 	if (size < minSplit || size <= maxWhole && enough) && fit(tasks, wholeLayout, units) {
 		return p, nil
@@ -139,7 +139,7 @@ func (p *program) finish(shape flow.Shape) {
 // include the first, which is the largest, and the last, which may be narrower.
 func representatives(n, few int) iter.Seq2[int, int] {
 	return func(yield func(part, count int) bool) {
-		each := max(1, ceilDiv(n-1, few))
+		each := max(1, fft.CeilDiv(n-1, few))
 		for part := 0; part < n-1; part += each {
 			if !yield(part, min(each, n-1-part)) {
 				return

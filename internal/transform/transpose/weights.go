@@ -45,7 +45,7 @@ func newWeights(rows, carried, columns int, seed uint64) *weights {
 	for _, bin := range fourier.NewCmplxFFT(rows).Coefficients(nil, w.a) {
 		w.bigA = append(w.bigA, complex64(bin))
 	}
-	for range ceilDiv(columns, fft.Block) {
+	for range fft.CeilDiv(columns, fft.Block) {
 		w.outer = append(w.outer, complex64(phase()))
 	}
 	for i := range w.inner {
