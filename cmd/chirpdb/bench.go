@@ -152,13 +152,7 @@ func (b *jobBench) run(ctx context.Context, c *client.Client) (err error) {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(os.Stderr, "%.3f s (predicted %.3f, planning %.3f, commit %.3f): %s, %s on %d nodes, copy %s, %d tasks, %d redone, %.1f wire bytes a sample, error %.1e;",
-			job.Seconds, job.PredictedSeconds, job.PlanSeconds, job.CommitSeconds, job.Method, job.Placement, job.Nodes, job.SecondCopy,
-			job.Tasks, job.TasksRedone, float64(job.WireBytes)/samples, worst)
-		for _, stage := range job.Stages {
-			fmt.Fprintf(os.Stderr, " %s %.2f", stage.Name, stage.Seconds)
-		}
-		fmt.Fprintln(os.Stderr)
+		logJob(job, samples, worst)
 		if i >= 0 {
 			jobs, seconds = append(jobs, job), append(seconds, job.Seconds)
 		}
@@ -170,4 +164,15 @@ func (b *jobBench) run(ctx context.Context, c *client.Client) (err error) {
 		}
 		fmt.Fprintf(w, "range %.3f to %.3f s, median %.3f s\n", bench.Quantile(seconds, 0), bench.Quantile(seconds, 1), median)
 	})
+}
+
+// logJob prints one line about a job on some samples, whose error was worst.
+func logJob(job client.Job, samples, worst float64) {
+	fmt.Fprintf(os.Stderr, "%.3f s (predicted %.3f, planning %.3f, commit %.3f): %s, %s on %d nodes, copy %s, %d tasks, %d redone, %.1f wire bytes a sample, error %.1e;",
+		job.Seconds, job.PredictedSeconds, job.PlanSeconds, job.CommitSeconds, job.Method, job.Placement, job.Nodes, job.SecondCopy,
+		job.Tasks, job.TasksRedone, float64(job.WireBytes)/samples, worst)
+	for _, stage := range job.Stages {
+		fmt.Fprintf(os.Stderr, " %s %.2f", stage.Name, stage.Seconds)
+	}
+	fmt.Fprintln(os.Stderr)
 }

@@ -20,15 +20,7 @@ import (
 func (d *driver) commit(ctx context.Context, program flow.Program, reports [][]*worker.Report) error {
 	began, r := time.Now(), d.record
 	results := d.results()
-	proofs := make([][]flow.Proof, len(reports))
-	for stage := range reports {
-		for _, report := range reports[stage] {
-			proofs[stage] = append(proofs[stage], report.Proof)
-			for _, stored := range report.Stored {
-				results[stored.Result].Pieces = append(results[stored.Result].Pieces, stored.Piece)
-			}
-		}
-	}
+	proofs := gather(reports, results)
 	if err := program.Check(proofs); err != nil {
 		return err
 	}
@@ -71,6 +63,20 @@ func (d *driver) commit(ctx context.Context, program flow.Program, reports [][]*
 		slog.Warn("a job's timeline was not kept", "job", r.ID, "cause", err)
 	}
 	return nil
+}
+
+// gather gives each result the pieces that the tasks stored, and returns their proofs.
+func gather(reports [][]*worker.Report, results []table.Result) [][]flow.Proof {
+	proofs := make([][]flow.Proof, len(reports))
+	for stage := range reports {
+		for _, report := range reports[stage] {
+			proofs[stage] = append(proofs[stage], report.Proof)
+			for _, stored := range report.Stored {
+				results[stored.Result].Pieces = append(results[stored.Result].Pieces, stored.Piece)
+			}
+		}
+	}
+	return proofs
 }
 
 // results describes the job's results, still without their pieces.
