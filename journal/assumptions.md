@@ -11,14 +11,14 @@ outcome, a wrong clock or a restart. The arithmetic, the planner, the file forma
 | Two nodes kept the only catalog on one | a note in the manual | three is the least, for a drain too |
 | Three nodes lost commits to a rollback beside a laggard | a note in the manual | a starting member waits for all three ([catalog-amnesia.md](catalog-amnesia.md)) |
 | A removed or replaced node's certificate opened everything | a note in the manual | withdrawn, below |
-| A restore revived users removed since the backup | a note in the manual | it stops until told whose accounts come back |
+| A restore revived users removed since the backup | a note in the manual | it stops until told whose accounts come back, even if there is one |
 | A late driver rewrote a finished job, which then named version 0 | read; the test failed before the fix | `Publish` succeeds only for the call that commits |
 | A result starting after the year 9999 could be written but not read. It could not be dropped, and stopped listing and every walk of the versions, repair's too | read, then seen on a cluster | a record must read back before it is published |
 | After a restore, a new version could take the number of one not yet recovered, whose files then went | read; the test failed before the fix | no version is made until reconciliation ends |
 | After a restore, removing a lost node waited for reconciliation, which waited for that node | read; the test hung before the fix | a lost node that is draining is passed over |
 | Nodes with fresh settings and their catalog out of sight founded a new one, which would collect every file | read | a node with segments never founds |
 | One wrong clock expired `--keep` results early | read | two clocks must agree, at both ends |
-| A commit whose node died before telling the witnesses stayed unwitnessed in an idle cluster | read | the steward witnesses whatever is new, each second |
+| A commit whose node died before telling the witnesses stayed unwitnessed in an idle cluster | read | the leading member witnesses whatever is new |
 | A panic in a driver would stop each node that was given the job | read | it fails the job |
 | A catalog outage over 45 s failed running jobs as it ended | read | not counted. No test; by hand, a job outlived a pause of all members for 70 s |
 | A computed copy with no twin, lost from a live node, failed its job after 45 s | read | a new run |
@@ -41,8 +41,8 @@ A wrong guess: that a pipe's fingerprint, from its first bytes, could make a lon
 | Flaw | Now |
 |---|---|
 | A call on a dead connection to a live peer waited for ever | it is sent again ([dead-connections.md](dead-connections.md)) |
-| Files were deleted, and jobs reported, on the strength of commits not yet witnessed | those two readers tell the witnesses first |
-| A restore on an old node didn't know of nodes added since the backup | every node notes them on its disk. If a manifest still names an unknown node, reconciliation stops and deletes nothing |
+| Files were deleted, and jobs reported, on the strength of commits not yet witnessed | no reader sees one ([catalog-amnesia.md](catalog-amnesia.md)) |
+| A restore on an old node didn't know of nodes added since the backup | every node notes them on its disk, and registers them when it joins a restored catalog. If a manifest still names an unknown node, reconciliation stops and deletes nothing |
 | Near 8,000 appends, a repair would pass the limit on one transaction | an append is refused at half of that limit. The limit in bytes comes sooner on a wide cluster: at 929 appends on 1,000 nodes |
 | Several drops in one SQL transaction committed one after another | one commit; too many for one are refused, and none is made |
 | A job by anyone could rebalance a signal that its owner had placed by hand | below |
@@ -86,12 +86,20 @@ this project's tests.
 
 | Of | Assumed | Basis |
 |---|---|---|
-| etcd | `Term()` is that of the last entry applied, not Raft's present term | source |
-| etcd | `CutPeer` drops a peer's messages both ways on streams; all other Raft requests carry `X-Server-From` | source |
+| etcd | `Term()` and `AppliedIndex()` are those of the last entry applied, not Raft's present term | source; not after a snapshot, below |
+| etcd | `CutPeer` drops a peer's messages both ways on streams; all other Raft requests carry `X-Server-From` | source. It lets snapshots out, which only a leader sends |
 | etcd | our interceptor runs after the checks for a learner and for a leader | source |
-| etcd | the log is synced unless `UnsafeNoFsync` is set | source |
+| etcd | the log is synced unless `UnsafeNoFsync` is set | source. Its note of what is committed is not |
 | etcd | `StrictReconfigCheck` is off in a bare `ServerConfig`. That is wanted: a wiped member must be removable at once | source |
-| etcd | a comparison over an empty range sees revision 0; a read-only transaction is linearizable | documented |
+| etcd | a comparison over an empty range sees revision 0, and one over a range must hold for every key | source: `applyCompare` |
+| etcd | a read-only transaction, and a list of members that asks to be, are linearizable | source: `Txn`, `MemberList` |
+| etcd | a nested transaction's conditions and leases are checked before any change, and it shares the limit on operations with its parent | source: `txn.Txn`, `checkTxnRequest` |
+| etcd | a watch never splits a revision, and reports progress only when it has sent everything | source: `eventBatch.add`, `progressIfSync` |
+| etcd | a stream that needs a leader ends some election times after it is lost | source: `monitorLeader` |
+| etcd | a new leader starts every lease afresh; the least lease, 1.5 election times, is under ours | source: `Promote`, `MinLeaseTTL` |
+| etcd | a renewal gives 0 only for a lease that has gone. A deposed leader may still renew one, so only fences are relied on | source: `LeaseRenew` |
+| etcd | a repeated change of members gives one of the errors that we take as done. An ID is a hash of the address and the second | source: `toGRPCErrorMap`, `computeMemberID` |
+| etcd | history is cut every five minutes, by the leader alone | source: `Periodic` |
 | net/http | a failed `RoundTrip` waits for its write loop, so a body may be freed after it. After an early reply it may not have, but buffers are never unmapped and that copy is never counted | source |
 | net/http | deadlines set by a handler are cleared once the body is read, and between requests | source |
 | net/http | a request with `GetBody` and an `Idempotency-Key` may be sent twice. A second write of a file meets `O_EXCL`, which no caller takes for success | source: `isReplayable` |
@@ -122,6 +130,14 @@ than the engine.
 
 | Assumed | Really | Now |
 |---|---|---|
+| etcd: a snapshot sets `Term()` | it leaves the old one, so a read just after could have witnessed too low a mark | such a member answers nothing until it has applied an entry. No test |
+| etcd: a lease request can be repeated under one number | a late copy makes the lease again once it has run out, without its keys, and the node never learnt that it counted as down | each copy has its own number |
+| etcd: a learner is promoted once it has caught up | at nine tenths of the leader's index | the node waits for its log to reach a mark. No test |
+| etcd: cutting the known peers confines a member | it dials any that it then learns of from the log | they are cut too, within a tick. No test |
+| etcd: Raft's streams have a read timeout of 5 s | it is set in `Transport.Dial`, which net/http passes over for `DialContext` | the kernel ends them ([dead-connections.md](dead-connections.md)) |
+| etcd: a member that returns is sent what it lacks once | once for each heartbeat that it answers, until its log's end is found | it drops the backlog (the same page) |
+| etcd: a failed send ends a watch | only if gRPC failed it | the stream's context is ended too |
+| Raft: a member whose committed entries were undone fails | it acknowledges entries that it lacks, and its leader panics | it is rebuilt ([catalog-amnesia.md](catalog-amnesia.md)) |
 | The reply to a request for protocol 3.2 holds a minor version, as the manual and pgproto3 say | PostgreSQL's source sends the whole version. libpq 18 with `max_protocol_version=latest` could not connect; pgx takes either | the whole version |
 | Startup options are split at spaces, and any that the server reports may be passed over | a backslash escapes, and dashes work. `-c timezone=Europe/Berlin` was silently ignored, and `target_session_attrs` failed | parsed, or refused |
 | A portal can be fetched until its transaction ends | not once that has failed | refused |
@@ -166,11 +182,9 @@ and options overrule both. A host that is listed twice can hold both copies of a
 
 ## Still open
 
-- Users' programs, and Raft's own outgoing connections, don't know what is withdrawn. An old machine that still holds an
-  address they call can pose as a node: to Raft, until its replica is removed.
+- SQL clients don't know what is withdrawn, nor do Go and Python clients whose directory was copied before. Clients could learn it
+  from replies, but then an old machine could tell them that every other node was withdrawn.
+- etcd has no hook to check the certificate of a peer that it calls. A replaced node's replica now leaves Raft before the withdrawal,
+  so the old machine is not called, unless it takes an address that a present member has.
 - A wiped node knows only the withdrawals in its settings until it first hears a roster.
-- A backup with one account is restored unasked, even if that administrator has since been removed.
-- A member rolled back during one election could vote twice in it, and most reads can still see a commit that is not yet
-  witnessed ([catalog-amnesia.md](catalog-amnesia.md)).
-- A restore on a node with an empty disk knows only the nodes in its settings and the backup. A version that lies wholly on
-  newer nodes, manifest and all, is then not noticed.
+- After a restore, a node newer than the backup is missed if it stays down, and so does, or was wiped, every node that had heard of it.

@@ -43,8 +43,8 @@ histories. Refusing three nodes outright was the alternative, and would have ser
 | 4 nodes, 3 members | 3.1, 4.2 | 8.9, 14.6 | 2.2, 2.5 | 1.3, 1.5 |
 | 16 nodes, 5 members | 4.4, 4.2 | 11.2, 13.9 | 3.1, 2.7 | 1.8, 1.3 |
 
-So witnesses add 1 to 1.7 ms. One node with 64 writers made 1,600 to 4,000 commits a second. Pins and claims die with their
-node, and skip the witnesses.
+So witnesses add 1 to 1.7 ms. One node with 64 writers made 1,600 to 4,000 commits a second. Pins die with their
+node, and don't wait for the witnesses. These figures are from when each node told them itself.
 
 ## The member is a child process
 
@@ -79,15 +79,61 @@ The wrong guess was that a limit makes a listing cheap. etcd counts the whole ra
 pages without the count. Over three runs, loading took 20 to 32 s, a restart of all members 5.8 to 7.3 s, rebuilding a
 wiped member 5.2 to 8.4 s, and a restore 12 to 19 s. Serial commits at that size averaged 2.8, 3.2 and 7.8 ms.
 
+## Showing only what is witnessed
+
+At first the committing node told the witnesses, so a read could see a commit before they knew. Two readers told them first, and the rest took the risk.
+
+| Option | Why not |
+|---|---|
+| Every reader tells the witnesses | A round to six nodes for each read that follows anyone's commit, from each of 1,000 nodes. |
+| Read at the last witnessed revision | Another member may have had a later one witnessed, so reads would be stale. |
+| **The member holds each answer and each watch's event until it is witnessed** | Chosen, and the only one built. |
+
+One round serves all that waits, and only members call the witnesses. The leader starts it unasked. A read of keys waits only if they differ
+from the last witnessed revision. A listing waits for any round under way, because its caller builds on its revision, and an undone number is
+used again. Pins are still answered at once.
+
+Six nodes, six alternating runs of each, at a load of about 50. The reads ran beside 200 commits a second to another key. The
+table has the range of the runs' medians, in ms. Noise is most of it, but in every run a listing now cost 0.1 to 0.35 ms more than a get, and before it did not.
+
+| | commit | get | list |
+|---|---|---|---|
+| before | 2.4 to 3.4 | 0.6 to 1.4 | 0.6 to 1.3 |
+| after | 2.6 to 4.7 | 0.8 to 1.4 | 0.9 to 1.7 |
+
+`BenchmarkThousandNodes` did not end within 100 s on that machine, before or after, so the effect at that size was not measured.
+
+## Eras
+
+A forgotten vote can lose acknowledged commits, even if it is not cast again. A votes for B in term 6, is rolled back to term 5, and helps C commit
+there. B then overwrites that. A commit that is witnessed late, after the rolled-back member has asked for the floor, is lost likewise.
+
+| Option | Why not |
+|---|---|
+| Witness each vote | etcd has no hook between saving a vote and sending it. |
+| Ask the other members for their terms | The candidate may be the one that is missing. |
+| **Each start moves to a new era of 2^32 terms, and witnesses refuse marks of earlier ones** | Chosen. |
+
+A starting member asks a jury for the latest era, and has a jury sync the next, which also gives it the floor. It then writes that term in its log.
+
+1. A term is used only once a majority of the witnesses has its era. So the new era is past every vote and acknowledgement that the member gave before.
+2. A majority that accepts a mark shares a witness with the jury that has not forgotten. That witness got the mark first, and so it is in the floor, or the era first, and so refused it.
+3. So whatever is shown either is in the floor, or was committed in a term in which nobody has forgotten anything.
+
+The cost is an election at each start. The leader stands again as soon as it hears of the era, so that takes a round of votes, not a timeout.
+In the test, a member that had been asked to vote in term 102 went on to commit in term 3 before this.
+
+## A member with undone entries
+
+I expected a member that had applied an undone commit to fail, and be rebuilt. A test showed the opposite. It answers any append below its commit index as
+accepted, and the sound leader panicked, 16 times in a minute, for as long as it ran. That had been so from the start. If only its database was ahead, it would
+skip the new entries in silence (read, not seen).
+
+Now a member reports what it has applied, at its start and if it stalls in an old era. Any log with a later term shows whether that entry was kept. One that
+starts behind is let talk to no peer, and none answers a client, before that is known. One that returns from a pause is found within a second, and its leader may
+fail first: the test then took 9 to 17 s rather than 7 to 10, and lost nothing.
+
 ## Not covered
 
-- A read can see a commit that has not yet been witnessed, or acknowledged. A rollback and a second failure within those
-  milliseconds could undo it. If the committer dies just then, the steward witnesses it within a second.
-  The two readers whose acts can't be taken back tell the witnesses themselves first: the collector, and whoever reports
-  a job by its ID. Doing so for every read would add a round to six nodes, and make reads fail when only witnesses are down.
-- A node that is paused between a commit or a read and its call to the witnesses is not told if a rollback undid it meanwhile.
-  That too needs a rollback and a second failure, before the steward's next second.
-- Witnesses don't remember votes. A member rolled back during one election could vote twice in it. Once anything in that term
-  is witnessed, the member is confined and cannot. Closing the rest means holding each vote until it is witnessed, or
-  skipping terms at each start, which forces an election. Neither was built.
+- A pin can be undone. Its read may then fail, but not be wrong.
 - Rot in bbolt's own structure that silently drops a whole record passes the checksums.

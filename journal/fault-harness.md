@@ -99,6 +99,7 @@ Seen, and left:
 - One `check`, begun 1.5 s before an `isolate` healed, took 60.2 s and then answered rightly. Two flaws that allow it have since been
   fixed, but what set it off is unknown ([dead-connections.md](dead-connections.md)).
 - Under a partial or one-way cut of the catalog's leader, the slowest client still took up to 24 s to finish its step.
+  Six causes were found later (the same page).
 - `check` calls a copy "lost or damaged" when its node has only been down for longer than `--repair-after`.
 - A node counts as up for 3 s after it dies, so `cluster status` can look clean just after a loss.
 - `cluster status` doesn't say that a catalog member is still catching up.

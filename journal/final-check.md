@@ -95,7 +95,7 @@ In traces of the same run, five calls met chains of false failures before the fi
 
 ## Seen, and left
 
-- A SQL session is tied to its node, and `cluster url` names only one. The session waits for as long as that node is
+- A SQL session is tied to its node, and `cluster url` named only one (it now names five). The session waits for as long as that node is
   paused, and ends if it dies. A client given several hosts reconnects to another.
 - On four nodes with one wiped, all clients had moved on only after 19.6 s (seed 102). The cause was not looked for.
 
