@@ -77,8 +77,37 @@ arrivals last 9 to 14 s. Times are in seconds.
 | before | 2^20, 2^22 | 37.8 | 20.2 | 54% | 2.208, 3.284 | 1.477 | 3.320 |
 
 The guess that the queue was the whole loss was wrong. With the larger jobs the queue never filled, reading it took 1 to
-4% of a node's profile, and the change gained nothing that shows through the noise. The last fifth is not
-explained. Capacity is measured without the reads and ingest that run beside the mix, which may be part of it.
+4% of a node's profile, and the change gained nothing that shows through the noise. The last fifth was probably
+the benchmark's own: capacity was measured without the reads and ingest that run beside the mix, and on three nodes
+those take 30% of the cores. With them running in both phases, three nodes at `--load 3` did 20.0 jobs of 2^20 and 2^22
+a second against a capacity of 20.3, and refused 439. With 2^22 and 2^24 they did 8.7 against 6.3, which shows how much
+the shared machine's speed moved. The recorder ran at an eighth of its rate. No node passed 800 MiB of its 1,024, but in
+two of some ten runs at half load the fullest reached 1,220 and 1,250, and in one before these changes 1,190. Why is not
+known.
+
+## Skipping the queue
+
+A job that need not wait used to be written as queued, seen by the admitter, and written again as running, while its
+client polled the catalog. Now the admitter is asked first, and keeps room for a second. Deciding at the submitting node
+from its copy of the queue would save that call, but every job of a burst would see the same empty cluster.
+
+Calls to the catalog for each job, counted over some 300 jobs of 2^20 on 12 nodes (`bench stream`):
+
+| | Reads before | After | Commits before | After |
+|---|---|---|---|---|
+| Submit | 5 | 4 | 1 | 1 |
+| Start, supervise and wait | 2.4 | 0 | 1 | 0 |
+| Publish, then keep the timeline | 1 | 1 | 2 | 2 |
+| The benchmark's check of the result | 3.6 | 2.3 | 1 | 0 |
+| Its drop, the purge and collection | 9.0 | 7.5 | 1.7 | 1.8 |
+| All, with background work | 22.1 | 15.7 | 7.0 | 5.0 |
+
+On 20 nodes that shared six full cores, the median time queued fell from 19 ms to 2. Throughput there is set by the
+workers, and did not move (29.9 and 28.6 jobs a second); planning and commit rose from 42 and 32 ms to 58 and 40, in
+one run each. The leader's ceiling was not measured again, and nothing was run at 1,000 nodes.
+
+The timeline's commit stays apart, because it also records a time that includes the publishing transaction. A node that
+holds a wasted attempt's files makes four more reads to collect them, so wide jobs with many spares cost the most.
 
 ## Priority for reads and ingest
 
@@ -105,7 +134,7 @@ of the rest was writes and TLS on threads that reads and ingest share, which nei
 
 ## Weak points
 
-- Reads and ingest still miss the target of 3 times quiet.
+- Reads and ingest still miss the target of 3 times quiet: see [priority](priority.md) for what was done next.
 - The queue's limits are checked against a copy that may be a moment old, so a burst can pass them by a few jobs.
 - When all users overload the cluster, the queue fills with large jobs and small ones are refused with the rest.
 - Reservations are totals over the cluster. One node can still fill up, and then spills.

@@ -46,7 +46,7 @@ Read from the code, and not measured one by one:
 
 Before the last two rows and the rarer ticks, 17 tiny jobs a second on 300 nodes took 52% of the leader's core, with a
 flat profile led by system calls. **So one core carries some tens of jobs a second at most.** A thousand nodes full of
-2^26 jobs would ask for more. Each submission still lists all active jobs.
+2^26 jobs would ask for more. Each submission then still listed all active jobs; [admission](admission.md) has the later cuts.
 
 ## Connections
 
