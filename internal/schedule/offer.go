@@ -28,6 +28,7 @@ type round struct {
 	// rate is the tasks a second of all the nodes that take them, at the last sweep.
 	rate    float64
 	slow    []int
+	slots   int     // of those nodes
 	unswept int     // events since then
 	median  float64 // of the seconds between results, over the nodes at work
 	turn    int
@@ -45,7 +46,7 @@ func (s *Schedule) Offer(now time.Duration) (started []*Attempt) {
 		s.retime(s.round)
 		s.round = &round{stage: stage}
 		for _, w := range s.order {
-			w.declined, w.took = false, 0
+			w.declined, w.took, w.finished = false, 0, 0
 		}
 	}
 	r, changed := s.round, s.changed
@@ -121,8 +122,12 @@ func (s *Schedule) wants(w *worker) bool {
 	r := s.round
 	// Its own tasks can leave only as fast as its link takes them.
 	end := max(float64(s.wanted[r.stage])/r.rate, float64(w.work.width)*r.usual()) + w.own*s.move(w)
+	atData := s.graph.Stages[r.stage].AtData
+	if atData { // only the nodes with the other copies can help
+		end += float64(len(w.queue)) / 2 * r.usual()
+	}
 	if len(w.running) < w.work.width {
-		return s.graph.Stages[r.stage].AtData || s.next(w) <= idleFactor*(end+r.usual())
+		return atData || s.next(w) <= idleFactor*(end+r.usual())
 	}
 	return s.next(w) <= end+r.usual()
 }

@@ -107,7 +107,7 @@ func (s *Schedule) remaining(w *worker, i int) float64 {
 // survey works out the rate of all nodes together, and which are slow.
 func (s *Schedule) survey() {
 	r := s.round
-	r.rate, r.slow, r.median = 0, nil, 0
+	r.rate, r.slots, r.slow, r.median = 0, 0, nil, 0
 	var paces []float64
 	for _, w := range s.order {
 		if w.work.busy > 0 || len(w.work.marks) > 0 {
@@ -117,19 +117,21 @@ func (s *Schedule) survey() {
 	if slices.Sort(paces); len(paces) > 0 {
 		r.median = paces[(len(paces)-1)/2]
 	}
-	// The few holders of a packed signal are slowed by sending, and none can be spared.
-	packed := s.graph.Sources > 0 && 2*s.graph.Sources < len(s.order)
 	for _, w := range s.order {
 		each := s.each(w)
 		if w.takesTasks() {
-			r.rate += 1 / each
+			r.rate, r.slots = r.rate+1/each, r.slots+w.slots
 		}
-		w.slow = !packed && !s.graph.Deal && (r.work.n > 0 || w.slowness > slowFactor) && each > slowFactor*r.usual() && 5*len(r.slow) < len(s.order)
+		// The few holders of a packed signal are slowed by sending, and none can be spared.
+		w.slow = !s.packed() && !s.graph.Deal && (r.work.n > 0 || w.slowness > slowFactor) && each > slowFactor*r.usual() && 5*len(r.slow) < len(s.order)
 		if w.slow {
 			r.slow = append(r.slow, w.node)
 		}
 	}
 }
+
+// packed reports whether most workers store none of the input.
+func (s *Schedule) packed() bool { return s.graph.Sources > 0 && 2*s.graph.Sources < len(s.order) }
 
 // Slow lists the nodes that tasks should neither read from nor send rows to, if
 // they have a choice. They are a fifth of all at most.

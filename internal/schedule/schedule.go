@@ -91,8 +91,9 @@ type worker struct {
 	own            float64 // the backlog's idle tasks, one near two nodes as a half
 	slow           bool
 	took           time.Duration // its last attempt
-	declined       bool          // a spare attempt
-	rank           float64       // scratch for sorting
+	finished       int
+	declined       bool    // a spare attempt
+	rank           float64 // scratch for sorting
 }
 
 func newWorker(node, slots int, chosen bool) worker {
@@ -209,7 +210,7 @@ func (s *Schedule) Finish(a *Attempt, now time.Duration) (counts bool, beaten []
 	}
 	if s.round != nil && s.round.stage == a.Stage {
 		s.round.work.add(a.worker.work.mark(1, now))
-		a.worker.took = now - a.Start
+		a.worker.took, a.worker.finished = now-a.Start, a.worker.finished+1
 		s.round.took.add(a.worker.took.Seconds())
 	}
 	t.finished, t.holder = true, a.Node

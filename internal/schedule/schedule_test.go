@@ -12,8 +12,9 @@ import (
 // transposes is a gather and three stages, each needing all of the one before.
 func transposes(nodes, perNode int) Graph {
 	n := nodes * perNode
+	exchange := flow.Stage{Tasks: n, FetchBytes: 1, KeepBytes: 1}
 	return Graph{
-		Stages: []flow.Stage{{Tasks: n, AtData: true}, {Tasks: n}, {Tasks: n}, {Tasks: n}},
+		Stages: []flow.Stage{{Tasks: n, AtData: true}, exchange, exchange, {Tasks: n, FetchBytes: 1}},
 		Needs: func(t flow.Task) []flow.Need {
 			if t.Stage == 0 {
 				return nil

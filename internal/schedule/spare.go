@@ -12,6 +12,10 @@ const (
 	leastGain   = 0.015
 	// outlierFactor times the mean length of an attempt is beyond the usual scatter.
 	outlierFactor = 1.5
+	// stuckFactor times that length is still to go for a task that is stuck.
+	stuckFactor = 4
+	// shareFactor times an even share of a stage's tiles is enough for one node.
+	shareFactor = 1.3
 	// trust is how many spares are counted as won and as lost before any is.
 	trust = 16
 	// maxAttempts bounds the attempts at one task that run together.
@@ -30,7 +34,7 @@ func (s *Schedule) offerSpares() (started []*Attempt) {
 	if s.graph.Deal || s.round.work.n == 0 {
 		return nil
 	}
-	free := slices.DeleteFunc(s.quickestFirst(), func(w *worker) bool { return !w.takesSpares() })
+	free := slices.DeleteFunc(s.quickestFirst(), func(w *worker) bool { return !s.takesSpares(w) })
 	if len(free) == 0 {
 		return nil
 	}
@@ -43,7 +47,7 @@ func (s *Schedule) offerSpares() (started []*Attempt) {
 		if i := slices.Index(free, w); i >= 0 {
 			free = slices.Delete(free, i, i+1)
 		}
-		if w.rank = s.next(w); w.takesSpares() {
+		if w.rank = s.next(w); s.takesSpares(w) {
 			i, _ := slices.BinarySearchFunc(free, w.rank, func(w *worker, rank float64) int { return cmp.Compare(w.rank, rank) })
 			free = slices.Insert(free, i, w)
 		}
@@ -58,7 +62,20 @@ func (s *Schedule) worthwhile(spare float64) float64 {
 	return max(spareFactor*spare, spare+leastGain) * max(1, (s.lost+trust)/(s.won+trust))
 }
 
-func (w *worker) takesSpares() bool { return w.hasRoom() && w.takesTasks() && !w.declined }
+func (s *Schedule) takesSpares(w *worker) bool { return w.takesTasks() && !w.declined && s.wants(w) }
+
+// harms reports whether a spare on a node would cost others the time that it saved.
+// It would if all are drawing on a packed signal's few links, or if the node would
+// come to hold so many tiles that the next stage waited for its link.
+func (s *Schedule) harms(w *worker) bool {
+	r := s.round
+	stage := &s.graph.Stages[r.stage]
+	if stage.FetchBytes <= stage.ReadBytes {
+		return false
+	}
+	return s.packed() && r.stage > 0 && s.graph.Stages[r.stage-1].AtData ||
+		stage.KeepBytes > 0 && float64((w.finished+len(w.running))*r.slots) >= shareFactor*float64(stage.Tasks*w.slots)
+}
 
 // standsOut reports whether there is evidence against an attempt's node. A pace is
 // not enough: tasks that share a link end in a burst, and after the first of them
@@ -93,10 +110,13 @@ func (s *Schedule) later(than float64) (all []late) {
 // rescuer returns the node that would end a late task soonest, if that pays, and
 // any node that would have to send it the rows.
 func (s *Schedule) rescuer(l late, free []*worker) (best, lender *worker) {
-	fit := func(w *worker) bool { return !s.task(l.Task).isOn(w.node) && !s.barred(l.Task, w.node) }
+	stuck := l.remaining > stuckFactor*s.round.took.or(0)
+	fit := func(w *worker) bool {
+		return (stuck || !s.harms(w)) && !s.task(l.Task).isOn(w.node) && !s.barred(l.Task, w.node)
+	}
 	near, soonest := s.near(l.Task), l.remaining
 	for _, w := range near {
-		if w.hasRoom() && !w.declined && s.next(w) < soonest && fit(w) {
+		if !w.declined && s.wants(w) && s.next(w) < soonest && fit(w) {
 			best, soonest = w, s.next(w)
 		}
 	}

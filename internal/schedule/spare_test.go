@@ -42,3 +42,20 @@ func TestASlowNodeIsPassedOverAndItsTasksRunAgain(t *testing.T) {
 		t.Errorf("%d spares, and %d tasks on the quick node", spares, len(running[0]))
 	}
 }
+
+// Nodes that can't help are no reason for the holders to slacken.
+func TestAPackedSignalsHoldersKeepTheirSlotsFull(t *testing.T) {
+	s := simulate(t, Graph{
+		Stages: []flow.Stage{{Tasks: 60, AtData: true}}, Sources: 2,
+		Needs: func(flow.Task) []flow.Need { return nil }, Near: func(flow.Task) []int { return []int{0, 1} },
+	}, 40)
+	for wave := range 8 {
+		attempts := s.Offer(time.Duration(wave) * time.Second)
+		if len(attempts) != 6 {
+			t.Fatalf("wave %d has %d tasks", wave, len(attempts))
+		}
+		for _, a := range attempts {
+			s.Finish(a, a.Start+time.Second)
+		}
+	}
+}
