@@ -51,4 +51,5 @@ cores, a cluster's first 2^28 job with transposes took 2.1 s, and the next two 1
 At 2^30 on 16 nodes of one quiet machine, a paused node cost 2.2 to 4.1 s in seven cases of nine. With a worker or the
 catalog's leader paused at 90% it cost 6.7 s, over the 5 s aimed for, though only 5% of the tasks were redone. The cause
 was not traced. A late loss remakes three stages one after another, and the commit then copies the rows that the lost node
-held; but a driver paused at 90% does all that too, and cost 3.0 s. So a second wait on the silent node is the suspect.
+held; but a driver paused at 90% does all that too, and cost 3.0 s. So a second wait on the silent node was the suspect, and
+[there were two](slow-holders.md).

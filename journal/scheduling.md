@@ -39,4 +39,5 @@ the longest backlog first.
 A holder's pace is its measured one, or the age of its oldest attempt if that is worse. So a stuck holder loses its tasks
 however dear they are to move.
 
-Evicting a slow holder, and what congestion did to it, is in [separate-machines](separate-machines.md).
+That rule failed on slow links, and [measured times](measured-scheduling.md) replaced it. Evicting a slow holder is in
+[slow-holders](slow-holders.md).

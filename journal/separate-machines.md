@@ -48,7 +48,8 @@ evicted a holder, redoing 18 and 9 of 1,088 tasks.
 
 One loss is real. Packed blocks with a forced spread over 32 nodes was predicted at 2.8 s and took 7.9 and 8.9 s, moving 2.9
 bytes a sample out of six slow links. The next job moved 0.6 and took 2.2 s, presumably because the holders kept most tasks.
-With computed copies and slow links, idle nodes seem to steal tasks that are dearer to move than to wait for. It is not fixed.
+With computed copies and slow links, idle nodes seem to steal tasks that are dearer to move than to wait for. See
+[measured-scheduling](measured-scheduling.md).
 
 ## To do first on 75 quiet machines
 
