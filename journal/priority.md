@@ -60,8 +60,9 @@ Jobs lost 4% on average, which is inside the noise, and the cores were idle 2.5 
 nothing. The pause before each core took a fifth off the reads' tail and perhaps 5% off jobs, and was left out.
 
 Letting requests hold jobs for four fifths of the time, not half, was tried in `bench mixed --log2 24`. Reads' p99 was
-92 and 73 against 105 in the run between them, ingest's 358 and 237 against 264, and capacity 3.0 and 2.5 against 3.1.
-It was dropped.
+92 and 73 against 105 and 36, ingest's 358 and 237 against 264 and 110, and capacity 3.0 and 2.5 against 3.1 and 3.3.
+It was dropped. In those two runs of the kept build, with one size of job, reads were at 2.7 and 1.4 times quiet, ingest
+at 2.3 and 1.7, and jobs at 3.9 and 3.2 times alone. Chance made the second run's load only 0.39 of capacity.
 
 ## Small jobs on a busy node
 
