@@ -65,7 +65,7 @@ func (to *peer) findAstray(calls map[string]*call) {
 	for id := range calls {
 		query.Add("id", id)
 	}
-	response, err := to.send(ctx, "", http.MethodGet, astrayPath+"?"+query.Encode(), nil)
+	response, err := to.send(ctx, to.transport, "", http.MethodGet, astrayPath+"?"+query.Encode(), nil)
 	if err != nil {
 		return
 	}
@@ -74,10 +74,16 @@ func (to *peer) findAstray(calls map[string]*call) {
 	if httperr.Read(response) != nil || json.NewDecoder(response.Body).Decode(&disowned) != nil {
 		return
 	}
+	var lost []*call
 	for _, id := range disowned {
 		if c := calls[id]; c != nil && c.disowned.Add(1) >= 2 && !c.settled.Swap(true) {
-			to.transport.CloseIdleConnections() // they may have shared its fate
-			c.cancel(errAstray)
+			lost = append(lost, c)
 		}
+	}
+	if len(lost) > 0 {
+		to.hangUp() // the others may have shared their fate
+	}
+	for _, c := range lost {
+		c.cancel(errAstray)
 	}
 }

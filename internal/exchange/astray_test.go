@@ -4,9 +4,12 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/exchange/exchangetest"
@@ -89,5 +92,36 @@ func TestASlowCallIsNotSentAgain(t *testing.T) {
 	var got int
 	if err := nodes[0].Call(t.Context(), 1, "/node/slow", 0, &got); err != nil || got != 1 {
 		t.Errorf("it arrived %d times; error %v", got, err)
+	}
+}
+
+func TestCallsAtOnceShareAConnectionAndEndApart(t *testing.T) {
+	t.Parallel()
+	const calls = 300
+	nodes := exchangetest.New(t, 2)
+	from, ended, release := make(chan string, calls), make(chan struct{}), make(chan struct{})
+	nodes[1].Mux.HandleFunc("POST /node/wait", func(_ http.ResponseWriter, r *http.Request) {
+		from <- r.RemoteAddr
+		select {
+		case <-release:
+		case <-r.Context().Done():
+			close(ended)
+		}
+	})
+	first, hangUp := context.WithCancel(t.Context())
+	var group errgroup.Group
+	go func() { _ = nodes[0].Call(first, 1, "/node/wait", 0, nil) }()
+	for range calls - 1 {
+		group.Go(func() error { return nodes[0].Call(t.Context(), 1, "/node/wait", 0, nil) })
+	}
+	connections := map[string]bool{}
+	for range calls {
+		connections[<-from] = true
+	}
+	hangUp()
+	<-ended
+	close(release)
+	if err := group.Wait(); err != nil || len(connections) != 1 {
+		t.Errorf("%d connections, error %v", len(connections), err)
 	}
 }

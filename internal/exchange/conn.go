@@ -19,6 +19,9 @@ const batchSize = 256 << 10
 
 var batches = sync.Pool{New: func() any { return new([batchSize]byte) }}
 
+// connectTimeout bounds the making of a connection.
+const connectTimeout = 20 * time.Second
+
 // keepAlive finds connections whose other end has restarted or gone.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 10}
 
@@ -125,11 +128,29 @@ func (s *socket) corked(write func() error) error {
 	return err
 }
 
-// conn is the layer over TLS. net/http writes to it from one goroutine at a time.
+// conn is the layer over TLS, which it hides: net/http would take it for a
+// promise of HTTP/1.1. That package writes to it from one goroutine at a time.
 type conn struct {
-	*tls.Conn
+	net.Conn
+	tls    *tls.Conn
 	socket *socket
+	shaken sync.Once
 }
+
+func newConn(t *tls.Conn, s *socket) *conn { return &conn{Conn: t, tls: t, socket: s} }
+
+// Read bounds a server's wait for a stranger's handshake. TLS repeats its error.
+func (c *conn) Read(p []byte) (int, error) {
+	c.shaken.Do(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+		defer cancel()
+		_ = c.tls.HandshakeContext(ctx)
+	})
+	return c.Conn.Read(p)
+}
+
+// CloseWrite lets net/http deliver an early reply to a caller who is still sending.
+func (c *conn) CloseWrite() error { return c.tls.CloseWrite() }
 
 // Write must not be the first use of a connection: a corked handshake would
 // wait for ever. Dial shakes hands itself, and a server reads first.
@@ -154,7 +175,7 @@ func (c *conn) ReadFrom(r io.Reader) (int64, error) {
 
 func dial(ctx context.Context, addr string, config *tls.Config, heard *atomic.Bool) (net.Conn, error) {
 	// net/http lets a dial outlive the call that started it.
-	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	tcp, err := (&net.Dialer{KeepAliveConfig: keepAlive}).DialContext(ctx, "tcp", addr)
 	if err != nil {
@@ -164,8 +185,8 @@ func dial(ctx context.Context, addr string, config *tls.Config, heard *atomic.Bo
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{tls.Client(s, config), s}
-	if err := c.HandshakeContext(ctx); err != nil {
+	c := newConn(tls.Client(s, config), s)
+	if err := c.tls.HandshakeContext(ctx); err != nil {
 		tcp.Close()
 		return nil, err
 	}
@@ -187,5 +208,5 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &conn{tls.Server(s, l.config), s}, nil
+	return newConn(tls.Server(s, l.config), s), nil
 }

@@ -1,4 +1,4 @@
-// Package exchange carries calls and bytes between nodes, over HTTP/1.1 with
+// Package exchange carries calls and bytes between nodes, over HTTP with
 // mutual TLS.
 //
 // Calls have no deadline, since a busy node may take long and still be the
@@ -56,11 +56,11 @@ func (p *Peers) Self() int { return p.self }
 // WireBytes returns the bodies of all this node's calls to others, both ways.
 func (p *Peers) WireBytes() int64 { return p.wire.Load() }
 
-// Close stops watching peers and closes idle connections.
+// Close stops watching peers and closes connections.
 func (p *Peers) Close() {
 	p.close()
 	for _, to := range p.peers.Range {
-		to.(*peer).transport.CloseIdleConnections()
+		to.(*peer).hangUp()
 	}
 }
 
@@ -85,7 +85,7 @@ func (p *Peers) Call(ctx context.Context, node int, path string, in, out any) er
 	if err != nil {
 		return err
 	}
-	reply, err := p.Do(ctx, node, http.MethodPost, path, request)
+	reply, err := p.do(ctx, p.peer(node).line, node, http.MethodPost, path, request)
 	if err != nil {
 		return err
 	}
@@ -114,15 +114,19 @@ type Reply struct {
 // errs.Unavailable that wraps ErrUnreachable. A request may arrive twice, so
 // handlers must be idempotent.
 func (p *Peers) Do(ctx context.Context, node int, method, path string, body ...[]byte) (*Reply, error) {
+	return p.do(ctx, p.peer(node).transport, node, method, path, body...)
+}
+
+func (p *Peers) do(ctx context.Context, via http.RoundTripper, node int, method, path string, body ...[]byte) (*Reply, error) {
 	to := p.peer(node)
 	whole := ctx
 	ctx, c, done := to.watched(whole)
-	response, err := to.send(ctx, c.id, method, path, body)
+	response, err := to.send(ctx, via, c.id, method, path, body)
 	if c.settled.Swap(true) { // it was found to be astray
 		if done(); err == nil {
 			response.Body.Close()
 		}
-		return p.Do(whole, node, method, path, body...)
+		return p.do(whole, via, node, method, path, body...)
 	}
 	if err != nil {
 		defer done()
@@ -137,7 +141,7 @@ func (p *Peers) Do(ctx context.Context, node int, method, path string, body ...[
 	return &Reply{response.Header, response.ContentLength, ctx, response.Body, to, done}, nil
 }
 
-func (to *peer) send(ctx context.Context, id, method, path string, body [][]byte) (*http.Response, error) {
+func (to *peer) send(ctx context.Context, via http.RoundTripper, id, method, path string, body [][]byte) (*http.Response, error) {
 	addr := to.from.addr(to.node)
 	if addr == "" {
 		return nil, errors.New("it has no address")
@@ -155,7 +159,7 @@ func (to *peer) send(ctx context.Context, id, method, path string, body [][]byte
 	}
 	request.Header[callHeader] = []string{id}
 	request.Header["Idempotency-Key"] = nil // has net/http resend on a stale connection
-	return to.transport.RoundTrip(request)
+	return via.RoundTrip(request)
 }
 
 func joined(parts [][]byte) io.ReadCloser {

@@ -27,14 +27,14 @@ const (
 type connKey struct{}
 
 // serverLog takes what net/http reports, which is the only word of a handler's
-// panic. A broken handshake is routine: every cancelled call may leave one.
+// panic. The rest is of broken connections, which are routine.
 type serverLog struct{}
 
 func (serverLog) Write(line []byte) (int, error) {
-	if text := strings.TrimSpace(string(line)); strings.HasPrefix(text, "http: TLS handshake error") {
-		slog.Debug(text)
-	} else {
+	if text := strings.TrimSpace(string(line)); strings.Contains(text, "panic serving") {
 		slog.Error(text)
+	} else {
+		slog.Debug(text)
 	}
 	return len(line), nil
 }
@@ -44,9 +44,13 @@ func (serverLog) Write(line []byte) (int, error) {
 // A handler that sends much should set Content-Length and write large slices.
 func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http.Handler) error {
 	var calls inHand
+	protocols := multiplexed()
+	protocols.SetHTTP1(true)
 	server := &http.Server{
+		Protocols: protocols,
+		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: maxCalls},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			state := r.Context().Value(connKey{}).(*conn).ConnectionState()
+			state := r.Context().Value(connKey{}).(*conn).tls.ConnectionState()
 			r.TLS = &state
 			peer := trust.PeerOf(r.TLS)
 			switch withdrawn := id.Admit(peer); {

@@ -30,7 +30,8 @@ var errSilent = errors.New("nothing heard from it for 2 s")
 type peer struct {
 	from      *Peers
 	node      int
-	transport *http.Transport
+	transport *http.Transport // for Do
+	line      *line           // for Call
 	heard     atomic.Bool
 	suspect   atomic.Bool
 	pings     atomic.Int32 // in flight
@@ -57,15 +58,23 @@ func newPeer(from *Peers, node int) *peer {
 	to := &peer{from: from, node: node, credit: (from.FirstContact - 1) * silentTicks}
 	to.mu.calls = map[*call]struct{}{}
 	config := from.id.Client(trust.NodeName(node))
+	connect := func(ctx context.Context, _, addr string) (net.Conn, error) {
+		return dial(ctx, addr, config, &to.heard)
+	}
+	to.line = newLine(connect)
 	to.transport = &http.Transport{
-		DialTLSContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
-			return dial(ctx, addr, config, &to.heard)
-		},
+		DialTLSContext:      connect,
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     idleTimeout,
 		DisableCompression:  true,
 	}
 	return to
+}
+
+// hangUp closes the connections that later calls would use.
+func (to *peer) hangUp() {
+	to.transport.CloseIdleConnections()
+	to.line.hangUp()
 }
 
 // watched returns a context that ends if the peer falls silent.
@@ -104,6 +113,9 @@ func (to *peer) watch() {
 	for silent, ticks := 0, 1; to.from.closing.Err() == nil; ticks++ {
 		time.Sleep(tick)
 		if to.heard.Swap(false) {
+			if silent >= silentTicks {
+				to.line.redial()
+			}
 			silent, to.credit = 0, 0
 			to.suspect.Store(false)
 		} else if to.credit > 0 && !to.suspect.Load() {
@@ -139,7 +151,7 @@ func (to *peer) judge(silent int) bool {
 	}
 	if silent == silentTicks {
 		to.suspect.Store(true)
-		to.transport.CloseIdleConnections()
+		to.hangUp()
 	}
 	to.mu.watching = len(to.mu.calls) > 0 || to.suspect.Load()
 	return to.mu.watching
@@ -149,7 +161,7 @@ func (to *peer) ping() {
 	defer to.pings.Add(-1)
 	ctx, cancel := context.WithTimeout(to.from.closing, silentTicks*tick)
 	defer cancel()
-	if response, err := to.send(ctx, "", http.MethodGet, pingPath, nil); err == nil {
+	if response, err := to.send(ctx, to.transport, "", http.MethodGet, pingPath, nil); err == nil {
 		response.Body.Close()
 	}
 }
