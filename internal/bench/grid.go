@@ -130,6 +130,11 @@ func (g *Grid) Run(ctx context.Context, at Case) (out Outcome, err error) {
 	if last := &requests[len(requests)-1]; last.Placement == plan.Rebalance {
 		last.Input = inputs[2].Name
 	}
+	if len(forced) > 0 && forced[0].Placement != plan.Rebalance {
+		if _, err := g.try(ctx, forced[0], sample); err != nil { // untimed: the first job after an ingest is slow
+			return out, err
+		}
+	}
 	trials, err := g.compete(ctx, requests, sample)
 	if err != nil {
 		return out, err

@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 )
 
-// settle is long enough for the nodes' reports to show load that has begun.
+// settle is long enough for the nodes' reports to show a change of load.
 const settle = 3300 * time.Millisecond
 
 // Hogs loads this machine around each job, with shell commands that run until
@@ -36,9 +36,7 @@ func (h Hogs) run(ctx context.Context, c *client.Client, r client.JobRequest) (j
 		return job, err
 	}
 	defer func() { err = errors.Join(err, stop()) }()
-	if h.Early != "" {
-		catalog.Pause(ctx, settle)
-	}
+	catalog.Pause(ctx, settle)
 	if job, err = c.Submit(ctx, r); err != nil {
 		return job, err
 	}

@@ -88,25 +88,15 @@ func (r *run) revise() {
 	r.survey()
 }
 
-// reviseInStage lets some of the team go, with the tasks that they have, or has them back.
+// reviseInStage abandons a move that has clearly stopped paying. Running tasks
+// go on: their rows have already crossed the holders' links.
 func (r *run) reviseInStage() {
-	if r.schedule.Stage() != r.revised {
+	if r.schedule.Stage() != r.revised || r.choice.Placement != plan.Spread {
 		return
 	}
-	team := r.liveTeam()
-	choice, err := r.reconsider(team, true)
-	changed := func(node int) bool {
-		return slices.Contains(choice.Nodes, node) != slices.Contains(r.choice.Nodes, node)
-	}
-	if err == nil && slices.ContainsFunc(team, changed) {
+	if choice, err := r.reconsider(r.liveTeam(), true); err == nil && choice.Placement == plan.Stay {
 		choice.SlowDisks = r.choice.SlowDisks // which lists nodes outside the team too
 		r.follow(choice)
-		for a := range r.attempts {
-			if !r.stages[a.Stage].AtData && !slices.Contains(choice.Nodes, a.Node) {
-				r.schedule.Fail(a)
-				r.retire(a, nil)
-			}
-		}
 	}
 }
 

@@ -23,7 +23,7 @@ const (
 	shunMargin = 0.08
 	// A rebalance must gain this much, because the uses that it counts on may
 	// never come.
-	rebalanceMargin = 0.1
+	rebalanceMargin = 0.04
 	// Doubling the tasks of a transpose must gain this much. The gain is in overlapping
 	// the wire with arithmetic, and is not had where traffic takes the same cores.
 	finerMargin = 0.05

@@ -54,7 +54,8 @@ type Request struct {
 	Width             int
 	SecondCopy        string // Sent or Computed, to force that
 
-	// InStage tells Revise that tasks are running, and are lost with their nodes.
+	// InStage tells Revise that the stage has begun. It then only falls back to the
+	// holders, and only from nodes that are hogged.
 	InStage bool
 
 	// Seed becomes Shape.Seed, and sends jobs that are planned from the same

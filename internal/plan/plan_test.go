@@ -156,6 +156,20 @@ func TestRevise(t *testing.T) {
 	}
 }
 
+func TestInMidStageOnlyAClearLossEndsAMove(t *testing.T) {
+	r := job{28, 8, 150, true, paired}.on(machines(16), Blocks)
+	c := choose(t, r)
+	r.InStage = true
+	for share, want := range map[float64]int{1: len(c.Nodes), 0.3: len(c.Nodes), 0.02: 6} {
+		for i := 6; i < len(r.Nodes); i++ {
+			r.Nodes[i].CPU = share
+		}
+		if got, err := Revise(r, c, []map[int]int64{{0: 1 << 20}, {1: 1 << 20}}); err != nil || len(got.Nodes) != want {
+			t.Errorf("with a share of %v for the others: %v, %v", share, got.Nodes, err)
+		}
+	}
+}
+
 func TestBadRequests(t *testing.T) {
 	for want, spoil := range map[string]func(*Request){
 		"no method":        func(r *Request) { r.Method = "magic" },

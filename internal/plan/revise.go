@@ -10,6 +10,9 @@ const (
 	// reviseMargin is what a change of nodes must gain. Pulling already absorbs
 	// small differences, and the picture is noisy while the job itself runs.
 	reviseMargin = 0.1
+	// hoggedShare is the share of their processors below which a job's helpers are
+	// taken to be hogged. In mid-stage nothing else is told from the job's own load.
+	hoggedShare = 0.45
 	// newcomerSeconds is what nodes that join in mid-job lose to cold connections and memory.
 	newcomerSeconds = 0.05
 )
@@ -94,13 +97,19 @@ func (v *revision) tryAll(r Request) {
 		return
 	}
 	v.try(pick(func(i int) bool { return !v.isNew(i) }), 0)
+	if r.InStage {
+		helpers := pick(func(i int) bool { return !v.isNew(i) && input.held[i] == 0 })
+		share := func(i *int) float64 { return 1 / v.nodes[*i].chore }
+		if r.Placement == "" && len(helpers) > 0 && median(helpers, share) < hoggedShare {
+			v.try(holders, -stayBonus)
+		}
+		return
+	}
 	if r.Width > 0 {
 		v.try(order[:r.Width], reviseMargin)
 		return
 	}
-	if r.Placement == "" && r.InStage {
-		v.try(holders, reviseMargin)
-	} else if r.Placement == "" {
+	if r.Placement == "" {
 		v.try(holders, -stayBonus)
 	}
 	v.try(apart(order, input, v.plan.stages[done:]), reviseMargin)

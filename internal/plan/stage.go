@@ -116,7 +116,7 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 		most := greater(cpu, greater(b.disk, b.net))
 		worst = greater(worst, most+(cpu+b.disk+b.net-most)/greater(1, b.served*t.tasks/p.cores[i]))
 		if p.share[i] > nothing {
-			task := greater(b.own, greater(b.disk, b.net)) / greater(1, p.share[i]*t.tasks)
+			task := (b.own + b.disk + b.net) / greater(1, p.share[i]*t.tasks)
 			slowestTask, meanTask = greater(slowestTask, task), meanTask+task/workers
 		}
 		c.CPU, c.Disk, c.Network = greater(c.CPU, cpu), greater(c.Disk, b.disk), greater(c.Network, b.net)
