@@ -101,7 +101,16 @@ table has the range of the runs' medians, in ms. Noise is most of it, but in eve
 | before | 2.4 to 3.4 | 0.6 to 1.4 | 0.6 to 1.3 |
 | after | 2.6 to 4.7 | 0.8 to 1.4 | 0.9 to 1.7 |
 
-`BenchmarkThousandNodes` did not end within 100 s on that machine, before or after, so the effect at that size was not measured.
+`BenchmarkThousandNodes`, at a load of 30 to 85 and without the longer timeouts of a large cluster, caught a mistake. At first a watch
+waited for each change, and gave up after one election time. The cluster then never settled. It now waits for each batch, and six times as long.
+
+| | runs | all join, s | wrongly down | members at rest, % of a core | down with the leader |
+|---|---|---|---|---|---|
+| before | 2 | 22, 29 | 1, 223 | 61, 61 | 0, 0 |
+| holding each change | 2 | 32, 49 | 1,812, 2,052 | 195, 189 | 134, 94 |
+| holding each batch | 1 | 39 | 168 | 62 | 0 |
+
+So joining may be slower, claims now being witnessed. That was not settled on a quiet machine.
 
 ## Eras
 

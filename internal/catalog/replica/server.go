@@ -98,7 +98,7 @@ func Clients(n *Notary, quota int64) *grpc.Server {
 		}
 		return resp, err
 	}
-	return v3rpc.Server(s, nil, intercept, grpc.ChainStreamInterceptor(batchWatches(), n.holdWatches),
+	return v3rpc.Server(s, nil, intercept, grpc.ChainStreamInterceptor(n.holdWatches, batchWatches()),
 		grpc.StaticStreamWindowSize(catalog.Window), grpc.StaticConnWindowSize(catalog.Window),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))
 }

@@ -105,7 +105,8 @@ func (w *watch) end() {
 }
 
 // holdWatches is an interceptor under which a watch tells only of what has been witnessed.
-// If that takes longer than an election it ends, and its client finds another member.
+// If that takes several election times it ends, and its client finds another member.
+// It goes outside batchWatches, so that a crowd waits once for each batch and not for each change.
 func (n *Notary) holdWatches(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 	if info.FullMethod != pb.Watch_Watch_FullMethodName {
 		return handle(server, stream)
@@ -125,7 +126,7 @@ type heldWatch struct {
 func (w heldWatch) Context() context.Context { return w.life }
 
 func (w heldWatch) SendMsg(m any) error {
-	ctx, cancel := context.WithTimeout(w.life, w.notary.server.Cfg.ElectionTimeout())
+	ctx, cancel := context.WithTimeout(w.life, 6*w.notary.server.Cfg.ElectionTimeout())
 	defer cancel()
 	if err := w.notary.await(ctx, m.(*pb.WatchResponse).Header.GetRevision(), 0); err != nil {
 		w.end() // etcd only stops sending
