@@ -63,7 +63,41 @@ It keeps the catalog's own files, since an upgrade starts from those, and a back
 member, so the archive is sparse: 228 KB against 616. The members' addresses are in those files, so its ports are fixed,
 and runs of the test take turns. Jobs are forgotten after 30 days, and from then on the test can't compare them.
 
+## A second look
+
+Runs took 680 s and 837 s, and then 865 s, so we looked for two minutes without touching a test. Both cores are busy
+nearly throughout, so only less work helps. These are the steps that only build, before and after, run at the same time
+on two pairs of cores of the shared machine, with empty caches. The later tree was a little larger.
+
+| Step | CPU-s before | After | Change |
+|---|---|---|---|
+| build | 167 | 154 | the compiler and linker run on one thread, and collect no garbage |
+| building the tests | 64 | 60 | the same, through `-toolexec`, so that the tests themselves run as before |
+| race build | 126 | 114 | the same |
+| lint | 199 | 162 | the linter is built unoptimised, and `go vet` no longer runs apart: the linter has the same analysers |
+| portability | 49 | 37 | `errs` no longer imports `net/http` |
+
+That is 78 CPU-s, or about 40 s. The work at low priority also starts with the build now, to fill its last stretch,
+where one package is left.
+
+| Whole run | Seconds | The fault harness | The rest |
+|---|---|---|---|
+| before, with the linter's cache not emptied | 865 | 351 | 514 |
+| after (it failed on complaints of the linter) | 826 | 395 | 431 |
+| after, with more tests | 724 | 316 | 408 |
+
+Other programs used the same cores at times, and the same build took 167 CPU-s once and 216 another time. So the gain is
+between 40 and 105 s, and short of two minutes. The harness alone varies by as much.
+
+Tried or weighed, and dropped:
+
+- conda-forge's build of the linter, which would save 110 CPU-s. It is made with Go 1.26, and can't read 1.27's library.
+- Optimising only the linter's busy packages. It ran no quicker for that.
+- Speeding up the harness from outside. In its first 90 s, nodes took 52% of the processor, its own builds 27%, and the
+  checker 21%, with no function of the checker above 3%.
+- Running the concurrent packages only under the race detector. It would save about 25 s, but they would never run at
+  full speed.
+
 ## Where it stands
 
-Two later runs on two cores of the shared machine, with an empty build cache and the modules already downloaded, passed in
-680 s and 837 s. On 32 cores with a warm cache it takes 223 s. The slower run leaves only a minute of the budget.
+The last cold run on two cores, with the modules already downloaded, passed in 724 s.
