@@ -68,5 +68,9 @@ Choosing takes 13 to 32 ms at 1,000 nodes, and revising 4 to 6 (`BenchmarkChoose
 On 58 two-core machines a transpose of 2^30 took 4.05 to 4.6 s in 256 tasks, 3.9 to 4.9 in 512 and 4.9 to 5.1 in 1,024, and the
 model liked 1,024. Requests and tiles are now priced as bytes through a socket (192 and 2 KiB), so they are dear where
 sockets are. That was not enough: the model credits small tasks with overlapping wire and arithmetic, which on those machines
-use the same cores. A finer cut of a transpose must now gain 5%. A margin of 2% for both methods made simulated blocks on 16
-nodes 15% slower at 2^30, and was dropped. So was counting waves by slots rather than cores, which chose finer cuts still.
+use the same cores. A finer cut of a transpose must now gain 5%. A margin for both methods was dropped, since simulated blocks
+were about 3% slower with it. So was counting waves by slots rather than cores, which chose finer cuts still.
+
+On 74 machines, at 2^26 with 8 to 74 nodes forced, transposes were then predicted within 10%. Blocks were predicted at 0.57 to 0.95
+of their time, and at 0.5 for a packed signal that stayed and computed its second copy. Summing a task's read, arithmetic and write
+for the stage's tail is meant to close part of that, and has not been measured there.

@@ -107,3 +107,74 @@ for 18 s. The clients share the nodes' cores. No result was wrong.
 Reads and ingest miss the target of 3 times. At triple load memory holds, but throughput falls to 64% and refusals are
 slow. The suspect, which was not profiled, is that each submission reads every queued job's record and is planned
 before the queue's length is checked.
+
+## The second grid
+
+Three of the first grid's five losses were noise, or could not be told from it: plans timed one after another differed by 20%.
+They now take turns, job by job. load-picture.md has the changes to the planner. The machine is of the same kind as before, each
+time is the mean of four jobs at 2^26, and forced plans are again given over the choice.
+
+| Signal | Job | Choice | s | Over best | Predicted / actual | Stay | Spread 16 | Spread 8 | Rebalance |
+|---|---|---|---|---|---|---|---|---|---|
+| even 8-bit | blocks | stay 16 | 0.343 | **1.19** | 1.01 | 1.00 | 0.84 | 1.10 | |
+| even 8-bit | transpose | stay 16 | 0.419 | 1.07 | 0.77 | 0.93 | 0.96 | 1.13 | |
+| even 8-bit | fold | stay 16 | 0.223 | 1.07 | 0.93 | 0.93 | 0.94 | 1.10 | |
+| paired 8-bit | blocks | spread 10 | 0.318 | 0.91 | 1.19 | 1.39 | 1.10 | 1.63 | 1.12 |
+| paired 8-bit | transpose | spread 16 | 0.485 | 1.09 | **0.70** | 1.14 | 0.92 | 0.97 | 0.92 |
+| paired 8-bit | fold | spread 16 | 0.268 | 1.08 | 0.87 | 1.19 | 0.95 | 1.14 | 0.92 |
+| scattered 8-bit | blocks | stay 16 | 0.299 | 1.04 | 1.10 | 0.97 | 0.96 | 1.28 | 0.97 |
+| scattered 8-bit | transpose | stay 16 | 0.389 | 1.08 | 0.85 | 1.04 | 0.93 | 1.09 | 0.99 |
+| scattered 8-bit | fold | stay 16 | 0.218 | 1.02 | 0.89 | 1.05 | 0.98 | 1.13 | 1.02 |
+| even float32 | blocks | stay 16 | 0.415 | 1.10 | 1.02 | 0.91 | 0.92 | 1.04 | |
+| even float32 | transpose | stay 16 | 0.451 | 1.00 | 0.85 | 1.05 | 1.00 | 1.21 | |
+| even float32 | fold | stay 16 | 0.288 | 1.00 | 1.06 | 1.04 | 1.00 | 1.13 | |
+| paired float32 | blocks | spread 10 | 0.443 | 1.01 | 1.13 | 1.10 | 1.04 | 1.02 | 0.99 |
+| paired float32 | transpose | spread 16 | 0.507 | 1.02 | 0.85 | 1.11 | 0.98 | 1.06 | 0.99 |
+| paired float32 | fold | rebalance 16 | 0.381 | **1.13** | 1.04 | 1.00 | 0.90 | 0.98 | 0.89 |
+| scattered float32 | blocks | stay 16 | 0.385 | 0.98 | 1.17 | 1.02 | 1.02 | 1.16 | 1.09 |
+| scattered float32 | transpose | stay 16 | 0.454 | 0.95 | 0.95 | 1.10 | 1.05 | 1.19 | 1.18 |
+| scattered float32 | fold | stay 16 | 0.299 | 1.09 | 0.99 | 1.00 | 0.92 | 1.12 | 1.05 |
+
+16 of 18 are within 10%, and 17 predicted within 25%. The first loss is to the same 16 nodes under another name. The second
+rebalanced for the last of its four jobs. On 8 one-core nodes of a busy machine only 9 of 18 were within 10% at 2^25, mostly
+losing to the same plan forced.
+
+Rebalancing wins behind links of 2 Gbit/s (`MBIT=2000`), over six jobs on a paired signal. A search folds four DMs.
+
+| Signal | Job | Choice | s | Over best | Predicted / actual | Stay | Spread 16 | Rebalance |
+|---|---|---|---|---|---|---|---|---|
+| 8-bit | transpose | spread 15 | 0.694 | 1.09 | 1.08 | 1.58 | 1.01 | 0.92 |
+| 8-bit | search | rebalance, at job 4 | 0.652 | **1.12** | 0.98 | 1.12 | 1.00 | 0.90 |
+| float32 | transpose | rebalance, at job 3 | 0.914 | **1.11** | 1.17 | 1.53 | 1.14 | 0.90 |
+| float32 | search | rebalance, at job 3 | 0.964 | **1.18** | 0.98 | 1.23 | 1.07 | 0.85 |
+
+The forced plan knows that six jobs will come, and the planner must wait for evidence. Its margin has since gone from 10% to 4%,
+so that it moves sooner. That was not run on this machine. On the busy one two such cases still lost, by 1.12 and 1.21.
+
+## Abandoning a move
+
+The first attempt at this case hogged the wrong nodes: paired mirrors are half the cluster away, and not on the next node.
+The next starved the hogged nodes until their leases lapsed, because all the nodes were in one session and each hog in its own.
+
+With both put right, the case showed a real fault. Nodes that had run no task sent no report, so hogs on them were unseen when the
+main stage opened, and nothing looked again until it was over. A spread now asks its nodes for their load as it runs.
+
+A search of 2^26 float32 samples on two holders, among 8 one-core nodes of a busy machine, with links of 4 Gbit/s. The planner
+spreads it, and then hogs start on the other six. Times are over those of staying, which takes 1.5 to 2.6 s.
+
+| In mid-stage | Triple load | Load of 9 or 11 |
+|---|---|---|
+| no second look | 1.46 | 3.6, 1.3 |
+| any change of nodes, cancelling the tasks of those let go | 1.06 | 1.07, 1.17 |
+| only back to the holders, from hogged nodes, cancelling nothing (kept) | 0.99, 1.22, 1.14 | **1.79, 1.60, 2.80** |
+
+The kept version fell back in all six jobs, after 0.2 to 1.1 s. The second row is better here, and was far worse on 74 quiet
+machines: it changed nodes three times in one stage and threw away some 150 tasks, because the picture then shows the job's own
+load (the commit "In mid-stage, only abandon a move to hogged nodes" removes it). The likely cause of the last row's losses is a
+driver on a hogged node, which keeps its own tasks and so answers slowly. Cancelling only on a fall back has not been tried.
+
+On 16 nodes of the quiet machine, with the second row's version, the choice took 1.01 and 1.09 times as long as staying at loads of
+3 and 9, where a forced spread took 1.24 and 2.62 times the choice. But two of each three jobs seem to have been planned to stay, from the last job's hogs.
+
+Two more cases are lost. A rebalance that meets hogs is given three times its price before it is dropped, so those jobs took 5.1
+and 5.7 s against 1.9. And when links fell to a tenth after planning, the job went on, and took 1.64 times as long as staying.

@@ -74,7 +74,7 @@ of all 300 nodes had 13% in TLS handshakes and 20% in `memmove`. The guess is fi
 two users touch a hundred nodes a few times each, where on 16 nodes all is warm. Always preferring the driver's
 very nearest neighbours changed nothing (0.40 jobs a second against 0.42 to 0.44) and was dropped. Timelines under that
 variant showed why: a job of width 8 used 17 to 24 nodes, because the nodes were chosen anew at its stages, and the next
-job used others. Eight jobs added 16 GB of resident memory, and half of the processor time was the system's. What makes
-the planner leave its nodes is not known. On shared cores a node that has just worked may look loaded beside idle ones,
+job used others. Eight jobs added 16 GB of resident memory, and half of the processor time was the system's. load-picture.md
+has the causes, which were found later. On shared cores a node that has just worked may look loaded beside idle ones,
 which would not happen on a full cluster or on separate machines.
 `chirpdb bench stream` on a full cluster of separate machines would settle it.

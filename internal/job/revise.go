@@ -46,10 +46,10 @@ func (r *run) askOfOthers() {
 	}()
 }
 
-// survey asks the team for its load, and then looks at the plan again. A node
+// survey asks a spread's team for its load, and then looks at the plan again. A node
 // that has no task, or is too busy to end one, would otherwise report nothing.
 func (r *run) survey() {
-	if time.Since(r.surveyed) < min(othersEvery, max(firstSurvey, time.Since(r.began)/8)) {
+	if r.choice.Placement != plan.Spread || time.Since(r.surveyed) < min(othersEvery, max(firstSurvey, time.Since(r.began)/8)) {
 		return
 	}
 	r.surveyed = time.Now()
