@@ -168,7 +168,8 @@ spreads it, and then hogs start on the other six. Times are over those of stayin
 | any change of nodes, cancelling the tasks of those let go | 1.06 | 1.07, 1.17 |
 | only back to the holders, from hogged nodes, cancelling nothing (kept) | 0.99, 1.22, 1.14 | **1.79, 1.60, 2.80** |
 
-The kept version fell back in all six jobs, after 0.2 to 1.1 s. The second row is better here, and was far worse on 74 quiet
+The kept version fell back in all six jobs, after 0.2 to 1.1 s, but at the heavy load that was no quicker than a forced spread.
+The second row is better here, and was far worse on 74 quiet
 machines: it changed nodes three times in one stage and threw away some 150 tasks, because the picture then shows the job's own
 load (the commit "In mid-stage, only abandon a move to hogged nodes" removes it). The likely cause of the last row's losses is a
 driver on a hogged node, which keeps its own tasks and so answers slowly. Cancelling only on a fall back has not been tried.
