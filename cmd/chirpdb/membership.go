@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 func init() {
@@ -130,7 +130,7 @@ func removeNode(ctx context.Context, dir *cluster.Cluster, c *client.Client, arg
 	}
 	var said string
 	removed, err := c.RemoveNode(ctx, n.ID)
-	for errors.Is(err, errs.Conflict) && catalog.Pause(ctx, time.Second/2) {
+	for errors.Is(err, errs.Conflict) && sleep.For(ctx, time.Second/2) {
 		if said != err.Error() {
 			said = err.Error()
 			fmt.Fprintln(os.Stderr, "waiting:", said)

@@ -16,7 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/rig"
 	"github.com/kestrel-ridge/chirpdb/internal/bench"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // Config lists the cases. Every combination of Roles, Ways and Percents is run.
@@ -101,7 +101,7 @@ func (t *trial) run(ctx context.Context, role, way string, percent int) (job cli
 	if job, err = via.Submit(ctx, t.request); err != nil {
 		return job, 0, err
 	}
-	for way != "" && !job.State.Ended() && (job.Tasks == 0 || job.TasksDone*100 < job.Tasks*percent) && catalog.Pause(ctx, pollPeriod) {
+	for way != "" && !job.State.Ended() && (job.Tasks == 0 || job.TasksDone*100 < job.Tasks*percent) && sleep.For(ctx, pollPeriod) {
 		if job, err = via.Job(ctx, job.ID); err != nil {
 			return job, 0, err
 		}
@@ -119,7 +119,7 @@ func (t *trial) run(ctx context.Context, role, way string, percent int) (job cli
 		return job, 0, err
 	}
 	if err = mend(); way != "" {
-		catalog.Pause(ctx, 2*time.Second) // for every node to see it back, and for its audit
+		sleep.For(ctx, 2*time.Second) // for every node to see it back, and for its audit
 	}
 	return job, done, errors.Join(err, t.rig.AwaitServing(ctx))
 }

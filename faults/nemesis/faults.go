@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/faults/disk"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/faults/rig"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // Each fault starts from a healthy cluster, and leaves every node running.
@@ -117,7 +117,7 @@ func (n *nemesis) amnesia() error {
 	n.rig.SignalMember(syscall.SIGSTOP, behind)
 	n.work.AwaitProgress(n.note)
 	err := errors.Join(n.rig.CutPower(n.Rand, n.rig.All()...), forget(), n.rig.Boot(n.rig.All(n.roles.Leader)...))
-	catalog.Pause(n.ctx, 2*repairAfter) // long enough for an election
+	sleep.For(n.ctx, 2*repairAfter) // long enough for an election
 	return errors.Join(err, n.rig.Boot(n.roles.Leader))
 }
 

@@ -19,7 +19,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/faults/rig"
 	"github.com/kestrel-ridge/chirpdb/faults/workload"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // Config describes a run. Its Dir gets the cluster, the nodes' logs and RecordFile.
@@ -111,7 +111,7 @@ func Run(ctx context.Context, c Config) ([]history.Op, error) {
 // still counts as up, and one that has only just started has not asked for its audit.
 func (n *nemesis) awaitHealth() bool {
 	return n.work.Await(history.Finishes, func() error { return n.rig.AwaitServing(n.ctx) }) &&
-		catalog.Pause(n.ctx, repairAfter/10) && n.work.AwaitRepair()
+		sleep.For(n.ctx, repairAfter/10) && n.work.AwaitRepair()
 }
 
 func (n *nemesis) inflict(name string) (err error) {
@@ -139,7 +139,7 @@ func (n *nemesis) fresh() {
 }
 
 // linger lets a fault last a while.
-func (n *nemesis) linger() { catalog.Pause(n.ctx, time.Duration(n.Int64N(int64(n.Hold)))) }
+func (n *nemesis) linger() { sleep.For(n.ctx, time.Duration(n.Int64N(int64(n.Hold)))) }
 
 // endure holds a fault that must not stop the work, until it is seen not to.
 func (n *nemesis) endure() {

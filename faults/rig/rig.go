@@ -20,8 +20,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // Config describes a rig.
@@ -116,7 +116,7 @@ func (r *Rig) AwaitServing(ctx context.Context) error {
 		if !slices.ContainsFunc(nodes, func(s cluster.Status) bool { return !s.Up || s.Sees < len(nodes) }) {
 			return nil
 		}
-		catalog.Pause(ctx, 5*pollPeriod)
+		sleep.For(ctx, 5*pollPeriod)
 	}
 }
 

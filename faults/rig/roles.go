@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
@@ -43,7 +44,7 @@ func (r *Rig) Roles(ctx context.Context) (Roles, error) {
 		if failure == nil && len(roles.Members) >= 3 && min(roles.Leader, roles.Admitter, roles.Janitor) >= 0 {
 			return roles, nil
 		}
-		if !catalog.Pause(ctx, 5*pollPeriod) {
+		if !sleep.For(ctx, 5*pollPeriod) {
 			return roles, errors.Join(fmt.Errorf("the roles are still only %+v", roles), failure)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 func (w *Workload) Await(p history.Promise, complaint func() error) bool {
 	for deadline := time.Now().Add(w.Patience); ; {
 		err := complaint()
-		if err == nil || !catalog.Pause(w.life, pollPeriod) {
+		if err == nil || !sleep.For(w.life, pollPeriod) {
 			return err == nil
 		}
 		if time.Now().After(deadline) {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 const (
@@ -92,7 +92,7 @@ func (it *recording) finish(a *actor) {
 		})
 	}
 	if a.oneIn(2) { // not always, since a check also mends what it finds missing
-		catalog.Pause(a.life, delay)
+		sleep.For(a.life, delay)
 		a.inspect(client.Ref{Name: name})
 	}
 	senders.Wait()
@@ -131,10 +131,10 @@ func (s *scan) send(a *actor, limit int64, delay time.Duration) error {
 	}
 	source.Read = func(dst []byte, from, to int64) (int64, []client.Gap, error) {
 		if to = max(from, min(to, s.to-s.from)); to > limit {
-			catalog.Pause(a.life, 2*delay)
+			sleep.For(a.life, 2*delay)
 			return 0, nil, errBrokenOff
 		}
-		catalog.Pause(a.life, delay*time.Duration((uint64(from)+s.noise.Seed)%7)/6)
+		sleep.For(a.life, delay*time.Duration((uint64(from)+s.noise.Seed)%7)/6)
 		return to - from, nil, s.noise.Read(a.life, source.Meta.Range(s.from+from, s.from+to), dst)
 	}
 	options := s.options

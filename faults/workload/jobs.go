@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // keptResults is how many versions a submitter keeps. It never drops its first.
@@ -101,7 +101,7 @@ func (a *actor) run(input client.Ref, request client.JobRequest) []client.Ref {
 		return nil
 	}
 	if a.oneIn(6) {
-		catalog.Pause(a.life, a.upTo(a.Think/2))
+		sleep.For(a.life, a.upTo(a.Think/2))
 		_ = a.settle(history.Op{Kind: history.Cancel, Key: request.Key}, func(op *history.Op) error { // the record has the error
 			job, err := a.c.Cancel(a.life, id)
 			describe(op, job)

@@ -14,9 +14,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // Config describes a workload.
@@ -141,7 +141,7 @@ func (w *Workload) hire(dir, name string, step func(*actor), only ...int) error 
 	a := &actor{Workload: w, Rand: rand.New(rand.NewPCG(w.Seed, uint64(len(w.actors)))), name: name, c: c, tied: only != nil}
 	w.actors = append(w.actors, a)
 	w.running.Go(func() {
-		for catalog.Pause(w.working, a.upTo(w.Think)) {
+		for sleep.For(w.working, a.upTo(w.Think)) {
 			step(a)
 			a.steps.Add(1)
 		}
@@ -188,7 +188,7 @@ func passing(err error) bool {
 // settle repeats a call until its outcome is known.
 func (a *actor) settle(op history.Op, call func(*history.Op) error) error {
 	for op.Call = a.log.Now(); ; {
-		if err := a.record(op, call); !passing(err) || !catalog.Pause(a.life, retryAfter) {
+		if err := a.record(op, call); !passing(err) || !sleep.For(a.life, retryAfter) {
 			return err
 		}
 	}
@@ -232,7 +232,7 @@ func (a *actor) move(ref client.Ref) {
 			return err
 		})
 	})
-	for a.inspect(ref); catalog.Pause(moving, a.upTo(a.Think/4)); {
+	for a.inspect(ref); sleep.For(moving, a.upTo(a.Think/4)); {
 		a.inspect(ref)
 	}
 	mover.Wait()

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // settle is long enough for the nodes' reports to show a change of load.
@@ -36,12 +36,12 @@ func (h Hogs) run(ctx context.Context, c *client.Client, r client.JobRequest) (j
 		return job, err
 	}
 	defer func() { err = errors.Join(err, stop()) }()
-	catalog.Pause(ctx, settle)
+	sleep.For(ctx, settle)
 	if job, err = c.Submit(ctx, r); err != nil {
 		return job, err
 	}
 	if h.Late != "" {
-		catalog.Pause(ctx, h.Delay)
+		sleep.For(ctx, h.Delay)
 		late, err := startHog(h.Late)
 		if err != nil {
 			return job, err

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // ingestsAtOnce is enough to fill a client's link.
@@ -139,7 +139,7 @@ func (s *Stream) request(user int) client.JobRequest {
 // user runs one user's jobs. Their checks go on beside the next job.
 func (s *Stream) user(ctx context.Context, checks *errgroup.Group, i int, from, to time.Time) error {
 	c := s.Users[i]
-	for pause := rand.N(s.Warmup/2 + 1); catalog.Pause(ctx, pause) && time.Now().Before(to); {
+	for pause := rand.N(s.Warmup/2 + 1); sleep.For(ctx, pause) && time.Now().Before(to); {
 		began := time.Now()
 		job, err := c.Run(ctx, s.request(i), nil)
 		if ctx.Err() != nil {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/generate"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // Traffic is the background of a busy cluster: short reads, and a recorder.
@@ -59,7 +59,7 @@ func arrivals(ctx context.Context, until time.Time, gap time.Duration, do func()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	var calls sync.WaitGroup
-	for next := time.Now(); next.Before(until) && catalog.Pause(ctx, time.Until(next)); {
+	for next := time.Now(); next.Before(until) && sleep.For(ctx, time.Until(next)); {
 		calls.Go(func() {
 			if err := do(); err != nil {
 				fail(err)

@@ -269,12 +269,3 @@ func unavailable(troubles map[Member]string) error {
 	return errs.Unavailable.Errorf("the catalog is unavailable (%s): it needs a majority of its members and witnesses, so start or reconnect them",
 		strings.Join(parts, "; "))
 }
-
-// Pause waits for d, and reports whether ctx is still live.
-func Pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}

@@ -9,6 +9,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // Follower is a local copy of the keys under a prefix. It always shows a state
@@ -34,7 +36,7 @@ func (c *Catalog) Follow(ctx context.Context, prefix string) (*Follower, error) 
 		defer context.AfterFunc(c.life, cancel)()
 		for ctx.Err() == nil {
 			gap := f.watch(ctx, c, prefix)
-			for Pause(ctx, retryAfter) {
+			for sleep.For(ctx, retryAfter) {
 				var err error
 				if gap {
 					err = f.load(ctx, c, prefix)

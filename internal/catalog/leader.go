@@ -6,6 +6,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // seekEvery is the mean time between checks that calls go to the leader.
@@ -14,7 +16,7 @@ const seekEvery = 10 * time.Second
 // seekLeader moves calls to the leader whenever this node can reach it. Any other
 // member only passes commits, reads and renewals on to it, which doubles their cost.
 func (c *Catalog) seekLeader() {
-	for wait := time.Second; Pause(c.life, wait); wait = seekEvery/2 + rand.N(seekEvery) {
+	for wait := time.Second; sleep.For(c.life, wait); wait = seekEvery/2 + rand.N(seekEvery) {
 		order, _ := c.routes.order()
 		if len(order) == 1 {
 			continue

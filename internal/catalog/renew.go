@@ -6,6 +6,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // A lease is renewed this often in its lifetime, so that most of it is slack.
@@ -15,7 +17,7 @@ const renewals = 6
 func (c *Catalog) keep(s *session) {
 	lifetime := time.Duration(s.seconds) * time.Second
 	var line line
-	for wait := lifetime / renewals; Pause(c.life, wait); {
+	for wait := lifetime / renewals; sleep.For(c.life, wait); {
 		wait = lifetime / renewals
 		l := s.live()
 		if l == nil {

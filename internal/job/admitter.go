@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // retryPause spaces the tries at something that was unavailable.
@@ -47,13 +48,13 @@ func (s *Service) admit(ctx context.Context, fence catalog.Cond) {
 	defer cancel()
 	queue, err := s.Catalog.Follow(ctx, activePrefix)
 	for ; err != nil; queue, err = s.Catalog.Follow(ctx, activePrefix) {
-		if !catalog.Pause(ctx, retryPause) {
+		if !sleep.For(ctx, retryPause) {
 			return
 		}
 	}
 	tasks.Go(func() { s.pruneHistory(ctx) })
 	tasks.Go(func() { // keeps the picture of capacity current while jobs wait
-		for ok := true; ok; ok = catalog.Pause(ctx, 2*time.Second) {
+		for ok := true; ok; ok = sleep.For(ctx, 2*time.Second) {
 			if len(queue.Entries()) > 0 {
 				s.Picture.Take(ctx, s.up(), nil)
 			}
@@ -173,10 +174,10 @@ func (a *admitter) supervise(ctx context.Context, first record) {
 			}
 		}
 		if err != nil && lost < 0 && !errors.Is(err, errs.Conflict) || r.Epoch > 2 {
-			catalog.Pause(ctx, retryPause)
+			sleep.For(ctx, retryPause)
 		}
 		for r, err = a.active(ctx, first.ID); err != nil; r, err = a.active(ctx, first.ID) {
-			if errors.Is(err, errs.NotFound) || !catalog.Pause(ctx, retryPause) {
+			if errors.Is(err, errs.NotFound) || !sleep.For(ctx, retryPause) {
 				return
 			}
 		}

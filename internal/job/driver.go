@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 const (
@@ -130,7 +130,7 @@ func (s *Service) stop(_ context.Context, id string) (any, error) {
 
 // watchFence saves the work of a driver that could no longer commit.
 func (d *driver) watchFence(ctx context.Context) {
-	for catalog.Pause(ctx, fenceEvery) {
+	for sleep.For(ctx, fenceEvery) {
 		if _, err := d.own(ctx); errors.Is(err, errs.Conflict) && !d.books.status().State.Ended() {
 			d.cancel()
 		}
@@ -178,13 +178,13 @@ func (d *driver) finish(ctx context.Context) {
 			return
 		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && time.Since(stalled) < patience:
 			fresh = fresh && !d.resumed
-			catalog.Pause(ctx, retryPause+time.Since(stalled)/10)
+			sleep.For(ctx, retryPause+time.Since(stalled)/10)
 		default:
 			if d.abort(ctx, r, d.books.status(), api.Failed, err) == nil {
 				d.dismiss()
 				return
 			}
-			catalog.Pause(ctx, retryPause)
+			sleep.For(ctx, retryPause)
 		}
 	}
 }
@@ -198,7 +198,7 @@ func (d *driver) cutOff() bool {
 func (d *driver) reread(ctx context.Context) (*record, bool) {
 	for {
 		r, err := d.own(ctx)
-		if err == nil || errors.Is(err, errs.Conflict) || !catalog.Pause(ctx, retryPause) {
+		if err == nil || errors.Is(err, errs.Conflict) || !sleep.For(ctx, retryPause) {
 			return r, err == nil
 		}
 	}

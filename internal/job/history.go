@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 const (
@@ -50,7 +51,7 @@ func (s *Service) keptTimeline(ctx context.Context, id string) (spans []api.Span
 
 // pruneHistory keeps the catalog's record of past jobs bounded.
 func (s *Service) pruneHistory(ctx context.Context) {
-	for catalog.Pause(ctx, pruneEvery) {
+	for sleep.For(ctx, pruneEvery) {
 		if err := s.prune(ctx, time.Now()); err != nil && ctx.Err() == nil {
 			slog.Warn("pruning the jobs' history", "cause", err)
 		}

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // maxListed bounds the ended jobs in one listing.
@@ -61,7 +61,7 @@ func (s *Service) Wait(ctx context.Context, id string, maxWait time.Duration) (a
 		if job.State == api.Queued && maxWait > 0 && s.askAdmitter(ctx, startPath, inquiry{ID: id, Wait: time.Until(deadline)}, &started) == nil && started {
 			pause = 0
 		}
-		if !time.Now().Before(deadline) || !catalog.Pause(ctx, pause) {
+		if !time.Now().Before(deadline) || !sleep.For(ctx, pause) {
 			job.Seconds = time.Since(job.Submitted).Seconds()
 			return job, ctx.Err()
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // stagger spaces the live nodes' bids for a vacancy, so that a thousand do not all bid at once.
@@ -25,12 +26,12 @@ func (v *View) Lead(ctx context.Context, name string, work func(ctx context.Cont
 			}
 			continue
 		}
-		catalog.Pause(ctx, time.Duration(v.rank())*stagger)
+		sleep.For(ctx, time.Duration(v.rank())*stagger)
 		if held := v.follower.Get(key); v.vacant(held) {
 			if claim, err := v.catalog.Claim(ctx, []catalog.Cond{held.Same()}, key, v.self); err == nil {
 				v.serve(ctx, claim, work)
 			}
-			catalog.Pause(ctx, retryAfter)
+			sleep.For(ctx, retryAfter)
 		}
 	}
 }

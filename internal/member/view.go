@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 const (
@@ -77,7 +78,7 @@ func Join(ctx context.Context, c *catalog.Catalog, self int) (*View, error) {
 func Persist(ctx context.Context, doing string, try func() error) error {
 	for {
 		err := try()
-		if !errors.Is(err, errs.Unavailable) || !catalog.Pause(ctx, retryAfter) {
+		if !errors.Is(err, errs.Unavailable) || !sleep.For(ctx, retryAfter) {
 			return err
 		}
 		slog.Warn(doing, "error", err)
@@ -93,7 +94,7 @@ func (v *View) stayAlive(ctx context.Context, claim *catalog.Claim) {
 			return
 		case <-claim.Lost():
 		}
-		if !catalog.Pause(ctx, retryAfter) {
+		if !sleep.For(ctx, retryAfter) {
 			return
 		}
 		held, err := v.catalog.Get(ctx, liveKey(v.self))
@@ -116,7 +117,7 @@ func (v *View) follow(ctx context.Context, changed <-chan struct{}) {
 		case <-changed:
 			changed = v.follower.Changed()
 			v.refresh()
-			catalog.Pause(ctx, time.Duration(len(v.Nodes()))*restPerNode)
+			sleep.For(ctx, time.Duration(len(v.Nodes()))*restPerNode)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/user"
 )
 
@@ -37,7 +38,7 @@ func (s *services) backUpCatalog(c *call) (any, error) {
 // leaveIfRestored ends a node that ran through a restore. What it remembers of
 // versions and jobs may be of a history that no longer happened.
 func (s *services) leaveIfRestored(ctx context.Context) error {
-	for joined := s.host.Joined(); catalog.Pause(ctx, time.Second/4); {
+	for joined := s.host.Joined(); sleep.For(ctx, time.Second/4); {
 		if s.host.Roster().Incarnation != joined {
 			return errs.Conflict.Errorf("the catalog was restored from a backup while node %d was running: start the node again", s.ID)
 		}

@@ -10,8 +10,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/transform"
 )
@@ -122,7 +122,7 @@ func (s *Session) await(ctx context.Context, id string) (api.Job, error) {
 	for told := ""; ; {
 		job, err := s.Jobs.Wait(ctx, id, noticeEvery)
 		switch {
-		case errors.Is(err, errs.Unavailable) && catalog.Pause(ctx, noticeEvery): // the job outlives a change of leader
+		case errors.Is(err, errs.Unavailable) && sleep.For(ctx, noticeEvery): // the job outlives a change of leader
 			continue
 		case err != nil || job.State == api.Done:
 			return job, err

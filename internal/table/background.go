@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // Run does the node's background work until ctx ends.
@@ -36,7 +37,7 @@ func (s *Store) every(ctx context.Context, what string, step func(context.Contex
 }
 
 func (s *Store) repeat(ctx context.Context, gap time.Duration, what string, step func(context.Context) error) {
-	for failing := false; ctx.Err() == nil; catalog.Pause(ctx, gap) {
+	for failing := false; ctx.Err() == nil; sleep.For(ctx, gap) {
 		err := step(ctx)
 		if err != nil && !failing && ctx.Err() == nil {
 			slog.Warn("background work failed and will be retried", "node", s.self, "work", what, "error", err)

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // scrubBytesPerSecond is the most that the scrubber reads from a node's disks.
@@ -24,7 +25,7 @@ func (s *Store) scrub(ctx context.Context) {
 		seg   *segment.Segment
 		owner uint64
 	}
-	for catalog.Pause(ctx, lostPaces*s.pace) {
+	for sleep.For(ctx, lostPaces*s.pace) {
 		var holdings []holding
 		files := 1
 		for _, seg := range s.segments {
@@ -37,7 +38,7 @@ func (s *Store) scrub(ctx context.Context) {
 		share := min(scrubPaces*s.pace/time.Duration(files), s.pace)
 		for _, h := range holdings {
 			for name, size := range h.seg.Files(h.owner) {
-				if !catalog.Pause(ctx, max(share, time.Duration(float64(size)/scrubBytesPerSecond*float64(time.Second)))) {
+				if !sleep.For(ctx, max(share, time.Duration(float64(size)/scrubBytesPerSecond*float64(time.Second)))) {
 					return
 				}
 				_ = h.seg.Reread(ctx, segment.Background, name, size, io.Discard) // the segment reports damage

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // errRaced says that a transaction lost a race, and is worth planning again.
@@ -31,7 +32,7 @@ func untilSettled(ctx context.Context, try func() error) error {
 		if err := try(); !errors.Is(err, errRaced) || i >= leastTries && time.Since(start) > time.Minute {
 			return err
 		}
-		if !catalog.Pause(ctx, rand.N(time.Millisecond<<min(i, 7))) {
+		if !sleep.For(ctx, rand.N(time.Millisecond<<min(i, 7))) {
 			return ctx.Err()
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 const (
@@ -147,7 +148,7 @@ func (r *Registry) WasValid(name, serial string) bool {
 func (r *Registry) Guard(ctx context.Context, name, serial string) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		for catalog.Pause(ctx, trustFor/2) {
+		for sleep.For(ctx, trustFor/2) {
 			if _, err := r.Check(ctx, name, serial); err != nil {
 				cancel(err)
 			}
@@ -200,14 +201,14 @@ func (r *Registry) Remove(ctx context.Context, name string) error {
 		switch {
 		case !slices.ContainsFunc(users, func(u api.User) bool { return u.Name == name }):
 			// An earlier attempt may have removed it a moment ago.
-			catalog.Pause(ctx, trustFor)
+			sleep.For(ctx, trustFor)
 			return noUser(name)
 		case other < 0:
 			return errs.Invalid.Errorf("%s is the only administrator: add another with `chirpdb user add NAME --admin` first", name)
 		}
 		conds := []catalog.Cond{catalog.Unchanged(prefix, rev), catalog.Exists(prefix + users[other].Name)}
 		if _, err := r.catalog.Commit(ctx, conds, catalog.Delete(prefix+name)); err == nil {
-			catalog.Pause(ctx, trustFor)
+			sleep.For(ctx, trustFor)
 			return ctx.Err()
 		} else if !errors.Is(err, errs.Conflict) {
 			return err

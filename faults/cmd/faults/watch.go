@@ -10,7 +10,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/faults/workload"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 func workloadFlags(f *pflag.FlagSet, c *workload.Config) {
@@ -50,7 +50,7 @@ so --patience must be longer than that. The users that it adds are left in the c
 		if err != nil {
 			return err
 		}
-		catalog.Pause(cmd.Context(), *length)
+		sleep.For(cmd.Context(), *length)
 		if w.Finish(); cmd.Context().Err() != nil {
 			return cmd.Context().Err()
 		}

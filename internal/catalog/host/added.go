@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/durable"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // addedFile lists the nodes that are newer than this node's settings. They may be
@@ -29,7 +29,7 @@ func (h *Host) noteAdded(ctx context.Context, view *member.View) {
 	same := func(a, b member.Node) bool {
 		return a.Addrs == b.Addrs && a.State == b.State && a.Generation == b.Generation
 	}
-	for noted := []member.Node(nil); catalog.Pause(ctx, stewardTick); {
+	for noted := []member.Node(nil); sleep.For(ctx, stewardTick); {
 		nodes := view.Nodes()
 		if nodes = nodes[min(len(nodes), len(h.cfg.Nodes)):]; slices.EqualFunc(nodes, noted, same) {
 			continue
@@ -40,7 +40,7 @@ func (h *Host) noteAdded(ctx context.Context, view *member.View) {
 		}
 		if err != nil {
 			slog.Warn("noting the nodes that have been added", "error", err)
-			catalog.Pause(ctx, lostAfter)
+			sleep.For(ctx, lostAfter)
 			continue
 		}
 		noted = nodes

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 var errUndone = fmt.Errorf("%w: it has applied entries that were never witnessed, and that the others have gone on without", errUnfit)
@@ -39,7 +40,7 @@ func (a *audit) Applied(m catalog.Mark) {
 	}
 	go func() {
 		decided := func(got []replica.Fate) bool { return slices.Max(got) > replica.Unknown }
-		for rest := retryAfter; catalog.Pause(a.running, rest); rest = min(2*rest, time.Second) {
+		for rest := retryAfter; sleep.For(a.running, rest); rest = min(2*rest, time.Second) {
 			if _, err := poll(a.running, a.Host, a.Roster().nodes(), func(ctx context.Context, node int) (replica.Fate, error) {
 				return a.ask(ctx, node, m)
 			}, decided); err == nil {

@@ -30,6 +30,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
@@ -163,7 +164,7 @@ func (h *Host) Catalog() *catalog.Catalog { return h.catalog }
 // Join waits for the catalog, registers the nodes if the cluster is new, and keeps
 // this node alive in the view until ctx ends.
 func (h *Host) Join(ctx context.Context) (*member.View, error) {
-	if !catalog.Pause(ctx, h.joinDelay()) {
+	if !sleep.For(ctx, h.joinDelay()) {
 		return nil, ctx.Err()
 	}
 	known, err := h.cfg.known()

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/durable"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
@@ -171,7 +172,7 @@ func (h *Host) followRoster(ctx context.Context, f *catalog.Follower) {
 // askAround finds a catalog that moved while this node was away.
 func (h *Host) askAround(ctx context.Context) {
 	lonely := lonelyAfter * time.Duration(catalog.Slack(len(h.cfg.Nodes)))
-	for wait := h.joinDelay() + lonely; catalog.Pause(ctx, wait); wait = lonely {
+	for wait := h.joinDelay() + lonely; sleep.For(ctx, wait); wait = lonely {
 		if time.Since(h.catalog.Heard()) > lonely {
 			h.greetAll(ctx, h.Roster().nodes())
 		}

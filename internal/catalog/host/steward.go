@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 const (
@@ -28,9 +29,9 @@ func (h *Host) steward(ctx context.Context, fence catalog.Cond) {
 			slog.Warn("tending the catalog's roster", "error", err)
 		}
 		if busy && err == nil {
-			catalog.Pause(ctx, retryAfter)
+			sleep.For(ctx, retryAfter)
 		} else {
-			catalog.Pause(ctx, stewardTick)
+			sleep.For(ctx, stewardTick)
 		}
 	}
 }
@@ -47,7 +48,7 @@ func (h *Host) callBack(ctx context.Context, view *member.View) {
 			}
 		}
 		h.greetAll(ctx, absent)
-		if !catalog.Pause(ctx, stewardTick) {
+		if !sleep.For(ctx, stewardTick) {
 			return
 		}
 	}

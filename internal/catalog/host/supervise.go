@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 const (
@@ -41,7 +42,7 @@ func (h *Host) supervise(ctx context.Context) {
 		}
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("the catalog member on this node is not running", "error", err)
-			catalog.Pause(ctx, rest)
+			sleep.For(ctx, rest)
 			rest = min(2*rest, longestRest)
 		}
 	}
@@ -62,7 +63,7 @@ func (h *Host) runOnce(ctx context.Context) error {
 	log, err := replica.ReadLog(spec.Dir, r.Incarnation)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && !r.memberAt(spec.Addr):
-		catalog.Pause(ctx, rosterTick)
+		sleep.For(ctx, rosterTick)
 		return nil
 	case errors.Is(err, fs.ErrNotExist) && h.isFounder(r):
 		spec.Found, spec.Peers = true, nil
@@ -104,7 +105,7 @@ func (h *Host) awaitJury(ctx context.Context) (greeting, error) {
 			slog.Warn("waiting to start the catalog member on this node", "error", err)
 			warned = time.Now()
 		}
-		if !catalog.Pause(ctx, retryAfter) {
+		if !sleep.For(ctx, retryAfter) {
 			return known, ctx.Err()
 		}
 	}
@@ -193,7 +194,7 @@ func (h *Host) run(ctx context.Context, spec replica.Spec) error {
 // if it is a learner. It returns once the member has caught up.
 func (h *Host) settle(ctx context.Context, spec replica.Spec) error {
 	var goal catalog.Mark
-	for rest := retryAfter; catalog.Pause(ctx, rest); rest = min(2*rest, time.Second) {
+	for rest := retryAfter; sleep.For(ctx, rest); rest = min(2*rest, time.Second) {
 		log, err := replica.ReadLog(spec.Dir, spec.Incarnation)
 		if err != nil || log.End.Index == 0 {
 			continue
@@ -238,7 +239,7 @@ func (h *Host) introduce(ctx context.Context, process *replica.Process, floor ca
 					process.Trust(log.ID)
 					return
 				}
-				catalog.Pause(ctx, rest)
+				sleep.For(ctx, rest)
 			}
 		})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
@@ -42,7 +43,7 @@ func (r Roster) ousted(view *member.View, replicas []catalog.Replica) (id uint64
 // this one knows to be removed or replaced. The other nodes have it within milliseconds.
 func (h *Host) AwaitWithdrawals(ctx context.Context) error {
 	for nodes := h.view.Load().Nodes(); h.Roster().lacks(nodes); {
-		if !catalog.Pause(ctx, retryAfter) {
+		if !sleep.For(ctx, retryAfter) {
 			return ctx.Err()
 		}
 	}

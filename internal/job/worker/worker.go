@@ -15,11 +15,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/load"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/table"
 	"github.com/kestrel-ridge/chirpdb/internal/tile"
 )
@@ -106,7 +106,7 @@ func (w *Worker) Routes(mux *http.ServeMux) {
 
 // Run frees the tiles of jobs that ended without word, until ctx ends.
 func (w *Worker) Run(ctx context.Context) {
-	for catalog.Pause(ctx, sweepEvery) {
+	for sleep.For(ctx, sweepEvery) {
 		w.mu.Lock()
 		var ids []Run
 		for id, r := range w.mu.runs {

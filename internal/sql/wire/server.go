@@ -15,7 +15,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/sql"
 	"github.com/kestrel-ridge/chirpdb/internal/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
@@ -55,7 +55,7 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, users *user.
 			open.Go(func() { s.serve(ctx, socket) })
 		} else if !errors.Is(err, net.ErrClosed) {
 			slog.Warn("accepting a SQL connection", "error", err)
-			catalog.Pause(ctx, time.Second)
+			sleep.For(ctx, time.Second)
 		}
 	}
 }
