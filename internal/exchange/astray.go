@@ -27,21 +27,38 @@ const (
 
 var errAstray = errors.New("the call went astray")
 
-// inHand holds the IDs of the calls that a server is handling.
-type inHand struct{ ids sync.Map }
+// inHand counts a server's running handlers by their calls' IDs. A call that a
+// line has sent again keeps its ID, and may arrive before its first handler ends.
+type inHand struct {
+	mu       sync.Mutex
+	handlers map[string]int
+}
+
+func newInHand() *inHand { return &inHand{handlers: map[string]int{}} }
 
 func (h *inHand) track(r *http.Request) (done func()) {
 	id := r.Header.Get(callHeader)
-	h.ids.Store(id, nil)
-	return func() { h.ids.Delete(id) }
+	h.add(id, 1)
+	return func() { h.add(id, -1) }
+}
+
+func (h *inHand) add(id string, n int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.handlers[id] += n; h.handlers[id] == 0 {
+		delete(h.handlers, id)
+	}
+}
+
+func (h *inHand) has(id string) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.handlers[id] > 0
 }
 
 // serveAstray answers with those of the calls asked about that are not in hand.
 func (h *inHand) serveAstray(w http.ResponseWriter, r *http.Request) {
-	_ = json.NewEncoder(w).Encode(slices.DeleteFunc(r.URL.Query()["id"], func(id string) bool { // the caller has gone if this fails
-		_, ok := h.ids.Load(id)
-		return ok
-	}))
+	_ = json.NewEncoder(w).Encode(slices.DeleteFunc(r.URL.Query()["id"], h.has)) // the caller has gone if this fails
 }
 
 // overdue returns, by ID, the calls that have long awaited their replies.

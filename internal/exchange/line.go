@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 )
 
 // maxCalls bounds the calls that are open on one line. It is never reached.
@@ -33,6 +34,7 @@ type line struct {
 type dialled struct {
 	addr   string
 	cancel context.CancelFunc // of the dial alone
+	hungUp atomic.Bool        // by this node, which says nothing against the peer
 	ready  chan struct{}      // guards the rest
 	conn   *http.ClientConn
 	err    error
@@ -42,11 +44,12 @@ func newLine(dial func(ctx context.Context, network, addr string) (net.Conn, err
 	return &line{transport: &http.Transport{DialContext: dial, Protocols: multiplexed(), DisableCompression: true}}
 }
 
-// RoundTrip sends a request. If its connection turns out to have broken, or is
-// hung up, it is sent once more on another.
+// RoundTrip sends a request. If its connection turns out to have broken, it is
+// sent once more on another. It is sent again after every hang-up: a call may be
+// open for as long as a job runs.
 func (l *line) RoundTrip(r *http.Request) (response *http.Response, err error) {
 	ctx := r.Context()
-	for range 2 {
+	for failures := 0; failures < 2; {
 		d := l.connection(r.URL.Host)
 		select {
 		case <-d.ready:
@@ -60,7 +63,10 @@ func (l *line) RoundTrip(r *http.Request) (response *http.Response, err error) {
 				return response, err
 			}
 		}
-		if d.err != nil || d.conn.Available() == 0 { // or only this call failed
+		if !d.hungUp.Load() {
+			failures++
+		}
+		if d.broken() { // or only this call failed
 			l.drop(d)
 		}
 	}
@@ -97,17 +103,34 @@ func (l *line) drop(d *dialled) {
 func (l *line) hangUp() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.current.close()
-	l.current = nil
+	if d := l.current; d != nil {
+		d.hungUp.Store(true)
+		d.close()
+		l.current = nil
+	}
 }
 
 // redial gives up a dial that is under way. Begun in a cut, it may be backing off.
 func (l *line) redial() {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.current != nil {
-		l.current.cancel()
+	d := l.current
+	l.mu.Unlock()
+	if d == nil {
+		return
 	}
+	select {
+	case <-d.ready:
+	default:
+		d.hungUp.Store(true)
+		l.drop(d)
+	}
+}
+
+// broken reports whether a dial that has ended can take no more calls. Both
+// questions are needed: net/http counts a connection that closed before its first
+// call as available, and one that the peer is winding down has no error yet.
+func (d *dialled) broken() bool {
+	return d.err != nil || d.conn.Err() != nil || d.conn.Available() == 0
 }
 
 func (d *dialled) close() {

@@ -43,7 +43,7 @@ func (serverLog) Write(line []byte) (int, error) {
 // users out of Prefix and withdrawn nodes out of everything, and sets each request's TLS field for trust.PeerOf.
 // A handler that sends much should set Content-Length and write large slices.
 func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http.Handler) error {
-	var calls inHand
+	calls := newInHand()
 	protocols := multiplexed()
 	protocols.SetHTTP1(true)
 	server := &http.Server{
