@@ -28,7 +28,7 @@ func initCommand() *cobra.Command {
 		Use:   "init --dir D --hosts HOST[:PORT],...",
 		Short: "Make the credentials and settings of a cluster of separate machines",
 		Long: fmt.Sprintf(`Make the credentials and settings of a cluster of separate machines.
-Each node takes %d ports, from %d on unless its entry has a port. A host may be named more than once.`, cluster.PortsPerNode, cluster.DefaultPort),
+Each node takes %d ports, from %d on unless its entry has a port. Name each machine once.`, cluster.PortsPerNode, cluster.DefaultPort),
 		Args: cobra.ArbitraryArgs, // hosts may also be set apart by spaces
 	}
 	hosts := cmd.Flags().StringSlice("hosts", nil, "where each node is reached")

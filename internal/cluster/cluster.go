@@ -118,13 +118,13 @@ func (c *Cluster) appendNode(host string, segments int) error {
 	return nil
 }
 
-// place gives a node its address. A bare host gets the first ports from
+// place gives a node its address. A bare loopback host gets the first ports from
 // DefaultPort on that no other node has there.
 func (c *Cluster) place(node int, host string) (Address, error) {
 	host = strings.TrimSpace(host)
 	if _, _, err := net.SplitHostPort(host); err != nil {
 		address := join(strings.Trim(host, "[]"), DefaultPort)
-		for c.clash(node, address) != nil {
+		for address.loopback() && c.clash(node, address) != nil {
 			address = Address(address.plus(PortsPerNode))
 		}
 		host = string(address)
@@ -139,10 +139,19 @@ func (c *Cluster) place(node int, host string) (Address, error) {
 	return address, c.clash(node, address)
 }
 
+// clash keeps nodes on separate machines, because copies and catalog members are
+// placed by node. Only on loopback, where there is no other machine, may they share one.
 func (c *Cluster) clash(node int, address Address) error {
-	host, port := address.split()
+	machine := address.machine()
 	for _, other := range c.Members() {
-		if h, p := other.Address.split(); other.ID != node && h == host && max(p-port, port-p) < PortsPerNode {
+		if other.ID == node || other.Address.machine() != machine {
+			continue
+		}
+		if !address.loopback() {
+			return errs.Invalid.Errorf("%s is already the host of node %d, and losing a machine with two nodes could lose both copies of a row: "+
+				"name each machine once, and give it a segment for each disk", machine, other.ID)
+		}
+		if apart := other.Address.Port() - address.Port(); max(apart, -apart) < PortsPerNode {
 			return errs.Invalid.Errorf("%s is too close to node %d at %s: each node takes %d ports", address, other.ID, other.Address, PortsPerNode)
 		}
 	}

@@ -24,8 +24,8 @@ func must[T any](v T, err error) T {
 }
 
 func TestInitPlacesNodesAndSegments(t *testing.T) {
-	c := must(cluster.Init(t.TempDir(), []string{"a", " a ", "b:9000", "::1", "[::1]", "a"}, 2, nil))
-	want := []cluster.Address{"a:7400", "a:7403", "b:9000", "[::1]:7400", "[::1]:7403", "a:7406"}
+	c := must(cluster.Init(t.TempDir(), []string{"localhost", " localhost ", "b:9000", "::1", "[::1]", "a"}, 2, nil))
+	want := []cluster.Address{"localhost:7400", "localhost:7403", "b:9000", "[::1]:7400", "[::1]:7403", "a:7400"}
 	for i, n := range must(cluster.Open(c.Dir)).Nodes {
 		if n.Address != want[i] || !slices.Equal(n.Segments, []int{2 * i, 2*i + 1}) {
 			t.Errorf("node %d is %+v", i, n)
@@ -37,7 +37,7 @@ func TestInitPlacesNodesAndSegments(t *testing.T) {
 }
 
 func TestBadHostsMakeNothing(t *testing.T) {
-	for _, hosts := range [][]string{{"a"}, {"a", "b"}, {"z", "a", ""}, {"z", "a:1", "a:3"}, {"z", "a", "b:http"}, {"z", "a", "b:65535"}, {"z", "a", "b/c"}, {"z", "a", ":9000"}} {
+	for _, hosts := range [][]string{{"a"}, {"a", "b"}, {"z", "a", ""}, {"z", "[::1]:1", "[::1]:3"}, {"z", "a", "b:http"}, {"z", "a", "b:65535"}, {"z", "a", "b/c"}, {"z", "a", ":9000"}} {
 		dir := filepath.Join(t.TempDir(), "c")
 		if _, err := cluster.Init(dir, hosts, 1, nil); !errors.Is(err, errs.Invalid) {
 			t.Errorf("%q: %v", hosts, err)
@@ -46,6 +46,24 @@ func TestBadHostsMakeNothing(t *testing.T) {
 			t.Errorf("%q left a directory", hosts)
 		}
 	}
+}
+
+func TestAMachineHasOneNode(t *testing.T) {
+	hosts, accept := []string{"a", "2001:db8::1", "192.0.2.1"}, func(cluster.Node) error { return nil }
+	c := must(cluster.Init(t.TempDir(), append(hosts, "z"), 1, nil))
+	for _, again := range []string{"a", "a:9000", "A.", "[2001:DB8:0::1]:9000", "::ffff:192.0.2.1"} {
+		_, initErr := cluster.Init(t.TempDir(), append(hosts, again), 1, nil)
+		_, addErr := c.AddNode(again, 1, accept)
+		for _, err := range []error{initErr, addErr, c.ReplaceNode(3, again, accept)} {
+			if !errors.Is(err, errs.Invalid) {
+				t.Errorf("%s a second time: %v", again, err)
+			}
+		}
+	}
+	// A node may return to its own machine, and a removed node's is free.
+	must(0, c.ReplaceNode(3, "z:9000", accept))
+	c.Nodes[0].Removed = true
+	must(c.AddNode("a", 1, accept))
 }
 
 func TestDirectoriesArePrivateAndStandAlone(t *testing.T) {

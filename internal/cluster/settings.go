@@ -59,6 +59,20 @@ func (a Address) split() (host string, port int) {
 	return host, port
 }
 
+// machine returns the host in one spelling. Names are not looked up.
+func (a Address) machine() string {
+	host, _ := a.split()
+	if ip := net.ParseIP(host); ip != nil {
+		return ip.String()
+	}
+	return strings.TrimSuffix(strings.ToLower(host), ".")
+}
+
+func (a Address) loopback() bool {
+	machine := a.machine()
+	return machine == "localhost" || net.ParseIP(machine).IsLoopback()
+}
+
 func join(host string, port int) Address {
 	return Address(net.JoinHostPort(host, strconv.Itoa(port)))
 }
