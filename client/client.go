@@ -26,8 +26,8 @@ import (
 type patience struct {
 	// answering applies while some node answers, and silent while none does.
 	answering, silent time.Duration
-	// busy says to wait out Overloaded too, for work that has already begun.
-	busy bool
+	// busy is how long Overloaded is waited out, for work that has already begun.
+	busy time.Duration
 }
 
 // leastAttempts are made however long each takes.
@@ -40,9 +40,10 @@ var (
 	// cluster is running.
 	brief = patience{answering: 10 * time.Second, silent: 2 * time.Second}
 	// reading is brief, except that a busy node is not a reason to stop.
-	reading = patience{answering: 15 * time.Second, silent: 5 * time.Second, busy: true}
-	// lasting outlasts a restart of the whole cluster.
-	lasting = patience{answering: 2 * time.Minute, silent: 2 * time.Minute, busy: true}
+	reading = patience{answering: 15 * time.Second, silent: 5 * time.Second, busy: 15 * time.Second}
+	// lasting outlasts a restart of the whole cluster. Full disks need a person,
+	// so it waits only until every node has learnt which of them still have room.
+	lasting = patience{answering: 2 * time.Minute, silent: 2 * time.Minute, busy: 3 * time.Second}
 )
 
 // Client is one user's way to a cluster. It is safe for concurrent use.
@@ -135,7 +136,7 @@ func (c *Client) choose(preferred int, tried map[int]bool) int {
 // retry makes attempts on one node after another until one gets an answer.
 func (c *Client) retry(ctx context.Context, p patience, preferred int, attempt func(node int) error) error {
 	tried := map[int]bool{}
-	var since time.Time
+	var since, busySince time.Time
 	var answer error // the last failure that a node reported itself
 	for n := 1; ; n++ {
 		node := c.choose(preferred, tried)
@@ -143,7 +144,11 @@ func (c *Client) retry(ctx context.Context, p patience, preferred int, attempt f
 		if err != nil && ctx.Err() != nil && answer != nil {
 			return fmt.Errorf("%w; gave up: %w", answer, ctx.Err())
 		}
-		if !errors.Is(err, errs.Unavailable) && (!p.busy || !errors.Is(err, errs.Overloaded)) {
+		busy := errors.Is(err, errs.Overloaded)
+		if busy && busySince.IsZero() {
+			busySince = time.Now()
+		}
+		if !errors.Is(err, errs.Unavailable) && (!busy || time.Since(busySince) >= p.busy) {
 			if preferred == anyNode {
 				c.home.Store(int64(node))
 			}

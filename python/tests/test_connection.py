@@ -11,6 +11,7 @@ from numpy.testing import assert_array_equal
 
 import chirpdb
 from chirpdb import connection
+from chirpdb.cluster import LASTING
 
 
 def test_the_package_and_the_binary_are_one_release(cluster):
@@ -79,6 +80,16 @@ def test_a_broken_connection_does_not_fail_those_to_other_nodes(cluster):
         with pytest.raises(connection.Unreachable):
             nodes.send(broken, "GET", "/v1/health")
         assert "signals" in nodes.send(sound, "GET", "/v1/signals")
+
+
+def test_full_disks_end_a_call_that_would_outlast_a_restart(db):
+    answers = [chirpdb.Unavailable, chirpdb.Overloaded, chirpdb.Unavailable, chirpdb.Overloaded, AssertionError]
+
+    def attempt(address):
+        raise answers.pop(0)("no")
+
+    with pytest.raises(chirpdb.Overloaded):
+        db._cluster.retry(LASTING._replace(busy=0.05), None, attempt)
 
 
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL], ids=["paused", "killed"])

@@ -24,12 +24,12 @@ class Patience(NamedTuple):
 
     answering: float  # while some node answers
     silent: float  # while none does
-    busy: bool  # whether to wait out Overloaded too, for work that has already begun
+    busy: float  # while the answer is Overloaded, for work that has already begun
 
 
-BRIEF = Patience(10, 2, busy=False)  # outlasts an election, but is quick to say that no cluster is running
-READING = Patience(15, 5, busy=True)
-LASTING = Patience(120, 120, busy=True)  # outlasts a restart of the whole cluster
+BRIEF = Patience(10, 2, busy=0)  # outlasts an election, but is quick to say that no cluster is running
+READING = Patience(15, 5, busy=15)
+LASTING = Patience(120, 120, busy=3)  # outlasts a restart of the whole cluster, but is quick to say that disks are full
 
 # A node that gave no answer is tried last for this many seconds.
 SUSPICION = 10.0
@@ -85,7 +85,7 @@ class Cluster:
         abandoned: Event = getattr(_thread, "abandoned", None) or Event()
         tried: set[int] = set()
         answer: errors.Error | None = None  # the last failure that a node reported itself
-        since = 0.0
+        since = busy_since = 0.0
         for attempts in itertools.count(1):
             node = self._choose(self._home if preferred is None else preferred, tried)
             try:
@@ -94,8 +94,10 @@ class Cluster:
                 self._suspect_until[node] = time.monotonic() + SUSPICION
                 silence = error
             except (errors.Unavailable, errors.Overloaded) as error:
-                if isinstance(error, errors.Overloaded) and not patience.busy:
-                    raise
+                if isinstance(error, errors.Overloaded):
+                    busy_since = busy_since or time.monotonic()
+                    if time.monotonic() - busy_since >= patience.busy:
+                        raise
                 answer = error
             else:
                 if preferred is None:
