@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/node"
 )
 
@@ -62,6 +63,7 @@ func nodeCommand() *cobra.Command {
 			return errs.Invalid.Errorf("--repair-after must be at least 1s")
 		}
 		runtime.GOMAXPROCS(2*c.Cores + spareThreads)
+		memory.SetBudget(c.Memory)
 		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", c.ID))
 		return node.Run(cmd.Context(), c)
 	}

@@ -4,7 +4,8 @@
 // be zeroed each time and count twice towards the next collection, and fresh
 // pages cost more to fault in than to transform. Here a freed range is at once
 // reused, lowest address first, whatever its size was, and pages go back to the
-// system only when a while has passed without need of them.
+// system only when a while has passed without need of them, or when the holes
+// between buffers would take the process past its budget.
 package memory
 
 import (
@@ -14,19 +15,21 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
 	arenaSize = 4 << 30 // address space, not memory
+	// chunk is a huge page: touching any of it makes all of it resident.
+	chunk = 2 << 20
 	// idle is how long unused pages are kept: long enough to span the gap
 	// between jobs, since a virtual machine takes up to 2 s to fault in a GB.
 	idle = 2 * time.Minute
 )
 
-// grain is a whole number of pages, which on arm64 may have 64 KiB. The kernel
-// rounds a trimmed range up to one, and would zero a neighbour that shared it.
+// grain is a whole number of pages, which on arm64 may have 64 KiB.
 var grain = max(16<<10, os.Getpagesize())
 
 // Buffer is memory that must be released. Its contents start arbitrary.
@@ -42,16 +45,35 @@ type span struct{ from, to int }
 type arena struct {
 	bytes []byte
 	free  []span // in order, never adjacent
-	// No byte from reached on was handed out since the last trim, and none from
-	// dirty on is resident.
-	reached, dirty int
+	heat  []heat // by chunk
 }
+
+// heat says when any of a chunk was last handed out.
+type heat uint8
+
+const (
+	cold heat = iota // not since it was given back, so it is not resident
+	warm             // before the last trim
+	hot              // since then
+)
 
 var pool struct {
 	sync.Mutex
 	arenas   []*arena
 	inUse    int64
+	peak     int64 // of inUse, since the last trim
+	resident int64 // the bytes of chunks that are not cold
+	budget   int64
 	trimming bool
+}
+
+// SetBudget has free pages given back at once when more than n bytes would be
+// resident. It refuses no buffer: if more than n were lately in use together,
+// that much is kept. With 0, as at first, there is no budget.
+func SetBudget(n int64) {
+	pool.Lock()
+	defer pool.Unlock()
+	pool.budget = n
 }
 
 // Get returns a buffer of n bytes.
@@ -60,12 +82,16 @@ func Get(n int) *Buffer {
 	pool.Lock()
 	defer pool.Unlock()
 	pool.inUse += int64(size)
+	pool.peak = max(pool.peak, pool.inUse)
 	for i := 0; ; i++ {
 		if i == len(pool.arenas) {
-			pool.arenas = append(pool.arenas, newArena(max(size, arenaSize)))
+			pool.arenas = append(pool.arenas, newArena(max((size+chunk-1)/chunk*chunk, arenaSize)))
 		}
 		a := pool.arenas[i]
 		if s, ok := a.take(size); ok {
+			if a.touch(s) && pool.budget > 0 {
+				shed(max(pool.budget, pool.peak), hot)
+			}
 			return &Buffer{Bytes: a.bytes[s.from : s.from+n : s.from+n], arena: a, span: s}
 		}
 	}
@@ -95,12 +121,13 @@ func InUse() int64 {
 }
 
 func newArena(size int) *arena {
-	bytes, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE|unix.MAP_NORESERVE)
+	bytes, err := unix.Mmap(-1, 0, size+chunk, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE|unix.MAP_NORESERVE)
 	if err != nil {
 		panic(fmt.Sprintf("memory: mapping %d bytes: %v", size, err)) // as make would
 	}
 	preferHugePages(bytes)
-	return &arena{bytes: bytes, free: []span{{0, size}}}
+	skip := -uintptr(unsafe.Pointer(&bytes[0])) % chunk // so that chunks are the kernel's huge pages
+	return &arena{bytes: bytes[skip:][:size], free: []span{{0, size}}, heat: make([]heat, size/chunk)}
 }
 
 func (a *arena) take(size int) (span, bool) {
@@ -112,8 +139,19 @@ func (a *arena) take(size int) (span, bool) {
 	if a.free[i].from = s.to; s.to == a.free[i].to {
 		a.free = slices.Delete(a.free, i, i+1)
 	}
-	a.reached, a.dirty = max(a.reached, s.to), max(a.dirty, s.to)
 	return s, true
+}
+
+// touch marks a range as handed out, and reports whether any of it was cold.
+func (a *arena) touch(s span) (grew bool) {
+	for c := s.from / chunk; c*chunk < s.to; c++ {
+		if a.heat[c] == cold {
+			pool.resident += chunk
+			grew = true
+		}
+		a.heat[c] = hot
+	}
+	return grew
 }
 
 func (a *arena) put(s span) {
@@ -130,22 +168,37 @@ func (a *arena) put(s span) {
 	a.free = slices.Replace(a.free, i, j, s)
 }
 
-// trim returns to the system the free pages that nothing reached lately.
-func trim() {
-	pool.Lock()
-	defer pool.Unlock()
-	pool.trimming = false
-	for _, a := range pool.arenas {
-		for _, s := range a.free {
-			if from, to := max(s.from, a.reached), min(s.to, a.dirty); from < to {
-				_ = unix.Madvise(a.bytes[from:to], unix.MADV_DONTNEED) // only advice
-				if s.to >= a.dirty {
-					a.dirty = from
+// shed gives back wholly free chunks no hotter than upTo, until at most keep bytes
+// are resident. The highest go first, being the last to be reused.
+func shed(keep int64, upTo heat) {
+	for _, a := range slices.Backward(pool.arenas) {
+		for _, s := range slices.Backward(a.free) {
+			if pool.resident <= keep {
+				return
+			}
+			for c := s.to/chunk - 1; c*chunk >= s.from && pool.resident > keep; c-- {
+				if a.heat[c] != cold && a.heat[c] <= upTo {
+					_ = unix.Madvise(a.bytes[c*chunk:][:chunk], unix.MADV_DONTNEED) // only advice
+					a.heat[c] = cold
+					pool.resident -= chunk
 				}
 			}
 		}
-		pool.trimming = pool.trimming || a.reached > 0
-		a.reached = 0
+	}
+}
+
+// trim returns to the system the free chunks that nothing needed lately.
+func trim() {
+	pool.Lock()
+	defer pool.Unlock()
+	shed(0, warm)
+	pool.peak, pool.trimming = pool.inUse, false
+	for _, a := range pool.arenas {
+		for c, h := range a.heat {
+			if h == hot {
+				a.heat[c], pool.trimming = warm, true
+			}
+		}
 	}
 	if pool.trimming {
 		time.AfterFunc(idle, trim)
