@@ -80,6 +80,8 @@ type Store struct {
 		resident list.List // of *Set, oldest first
 		bytes    int64
 		spills   int
+		// crowded is set if the last Shrink found more than half of its budget used.
+		crowded bool
 	}
 }
 
@@ -148,6 +150,7 @@ func (s *Store) Resident() int64 {
 func (s *Store) Shrink(budget int64) (spilled int64, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.mu.crowded = s.mu.bytes > budget/2
 	for s.mu.bytes > max(0, budget) {
 		set := s.mu.resident.Front().Value.(*Set)
 		s.unlist(set)
@@ -242,22 +245,34 @@ type query struct {
 	Tasks []int  `json:"tasks"`
 }
 
-// get returns the local tiles of a query for one tile number, without copying those in memory.
+// get returns the local tiles of a query for one tile number. It lends those in
+// memory, unless the store is crowded: a loan lasts as long as the task, and
+// spilling a set that is on loan frees nothing.
 func (s *Store) get(q query) (*Tiles, error) {
 	sets, files, err := s.pin(q)
 	if err != nil {
 		return nil, err
 	}
-	tiles := &Tiles{Data: make([][]byte, len(sets)), release: []func(){func() { s.unpin(sets, files) }}}
+	s.mu.Lock()
+	lend := !s.mu.crowded
+	s.mu.Unlock()
+	tiles := &Tiles{Data: make([][]byte, len(sets))}
+	if lend {
+		tiles.release = append(tiles.release, func() { s.unpin(sets, files) })
+	} else {
+		defer s.unpin(sets, files)
+	}
 	for i, set := range sets {
 		from, to := set.bounds(q.Tiles[0])
-		if files[i] == nil {
+		if files[i] == nil && lend {
 			tiles.Data[i] = set.buffer.Bytes[from:to:to]
 			continue
 		}
 		buffer := memory.Get(to - from)
 		tiles.Data[i], tiles.release = buffer.Bytes, append(tiles.release, buffer.Release)
-		if _, err := files[i].ReadAt(buffer.Bytes, int64(from)); err != nil {
+		if files[i] == nil {
+			copy(buffer.Bytes, set.buffer.Bytes[from:to])
+		} else if _, err := files[i].ReadAt(buffer.Bytes, int64(from)); err != nil {
 			tiles.Release()
 			return nil, errs.NotFound.Errorf("a spilled tile is lost: %w", err)
 		}

@@ -120,6 +120,28 @@ func TestASpillFreesMemoryThoughReadersOverlap(t *testing.T) {
 	}
 }
 
+func TestACrowdedStoreLendsNothing(t *testing.T) {
+	store := NewStore([]string{t.TempDir()}, load.NewMonitor(load.Config{}))
+	store.Open("run")
+	defer store.Forget("run")
+	before := memory.InUse()
+	set, tiles := NewSet([]int{1 << 20, 4})
+	copy(tiles[1], "tile")
+	store.Put("run", flow.Task{}, set)
+	if spilled, err := store.Shrink(3 << 19); spilled != 0 || err != nil {
+		t.Fatalf("spilled %d: %v", spilled, err)
+	}
+	got, err := store.get(query{Run: "run", Tiles: []int{1}, Tasks: []int{0}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer got.Release()
+	_, err = store.Shrink(0)
+	if held := memory.InUse() - before; err != nil || held >= 1<<20 || string(got.Data[0]) != "tile" {
+		t.Errorf("%d bytes are held for a reader of %q: %v", held, got.Data[0], err)
+	}
+}
+
 func TestAnUnreadableSpillIsReportedLost(t *testing.T) {
 	nodes := exchangetest.New(t, 2)
 	store := NewStore([]string{t.TempDir()}, load.NewMonitor(load.Config{}))
