@@ -136,7 +136,7 @@ func (t *translator) fresh() string {
 // bind returns the engine's parameter for a slot. Equal slots share one, so
 // equal expressions have equal text.
 func (t *translator) bind(s slot) string {
-	key := fmt.Sprintf("%T %v", s.constant, s)
+	key := fmt.Sprintf("%d %t %T %[3]v", s.param, s.now, s.constant) // as a field, a decimal would print as its address
 	if t.slotOf[key] == 0 {
 		t.slots = append(t.slots, s)
 		t.slotOf[key] = len(t.slots)

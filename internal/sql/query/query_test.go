@@ -225,3 +225,16 @@ func TestRowsFoundByDifferentKeysStayDifferent(t *testing.T) {
 		}
 	}
 }
+
+func TestExpressionsWithEqualDecimalsAreTheSame(t *testing.T) {
+	const from = " from generate_series(1, 3) n "
+	for query, want := range map[string]string{
+		"select floor(n * 0.5) x, count(*)" + from + "group by floor(n * 0.5) order by 1": `x:numeric count:int8 | "0" "1"| "1" "2"`,
+		"select distinct floor(n * 0.5) x" + from + "order by floor(n * 0.5)":             `x:numeric | "0"| "1"`,
+		"select 1.5 x, 1.50 y, '1.5' z":                                                   `x:numeric y:numeric z:text | "1.5" "1.50" "1.5"`,
+	} {
+		if got := ours(t.Context(), query); got != want {
+			t.Errorf("%s\n got %s\nwant %s", query, got, want)
+		}
+	}
+}
