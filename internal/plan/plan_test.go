@@ -170,6 +170,15 @@ func TestInMidStageOnlyAClearLossEndsAMove(t *testing.T) {
 	}
 }
 
+func TestInMidStageAJobWhoseNodesAreAllOutOfReachKeepsThem(t *testing.T) {
+	r := job{28, 8, 150, true, paired}.on(machines(16), Blocks)
+	c := choose(t, r)
+	c.Nodes, r.Nodes, r.InStage = []int{15}, r.Nodes[:6], true
+	if got, err := Revise(r, c, nil); err != nil || got.Placement != Spread || !slices.Equal(got.Nodes, c.Nodes) {
+		t.Errorf("got %s on %v, %v", got.Placement, got.Nodes, err)
+	}
+}
+
 func TestBadRequests(t *testing.T) {
 	for want, spoil := range map[string]func(*Request){
 		"no method":        func(r *Request) { r.Method = "magic" },

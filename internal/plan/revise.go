@@ -36,7 +36,9 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 		return c, err
 	}
 	v := revision{pricer: p, before: c.Nodes, plan: p.remainder(c, input, kept)}
-	v.tryAll(r)
+	if v.tryAll(r); v.best.nodes == nil { // in mid-stage, with none of its nodes in reach
+		return c, nil
+	}
 
 	nodes := p.ids(v.best.nodes)
 	if r.Placement == "" && c.Placement != Rebalance && !slices.Equal(nodes, c.Nodes) {
