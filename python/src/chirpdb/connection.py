@@ -141,7 +141,7 @@ class Connections:
                 raise
             idle.clear()  # whatever broke this one has broken them too
             self._forget_failure()
-            raise Unreachable(f"{address}: {cause or type(cause).__name__}") from cause
+            raise Unreachable(f"{address}: {str(cause) or type(cause).__name__}") from cause
         idle.append(connection)
         if failure is not None:
             raise failure
