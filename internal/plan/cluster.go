@@ -94,16 +94,11 @@ func newCluster(r Request) *cluster {
 	diskShare := share(func(p *load.Report) float64 { return p.Disk })
 	wireShare := share(func(p *load.Report) float64 { return p.Network })
 
-	machines := map[uint64]int{}
+	ids := make([]int, len(r.Nodes))
 	for i := range r.Nodes {
-		c.index[r.Nodes[i].Node] = i
-		machines[r.Nodes[i].Machine]++
+		ids[i], c.index[r.Nodes[i].Node] = r.Nodes[i].Node, i
 	}
-	// Nodes that have yet to report are taken to be where the others are.
-	delete(machines, 0)
-	for _, nodes := range machines {
-		c.oneMachine = len(machines) == 1 && nodes > 1
-	}
+	c.places, c.oneMachine = places(ids, r.Admitted, r.Seed), onOneMachine(r.Nodes)
 	for _, job := range r.Admitted {
 		for _, id := range job.Nodes {
 			if i, up := c.index[id]; up {
@@ -131,14 +126,23 @@ func newCluster(r Request) *cluster {
 			c.busy += 1 / float64(len(r.Nodes))
 		}
 	}
-	ids := make([]int, len(c.nodes))
-	for i := range ids {
-		ids[i] = c.nodes[i].id
-	}
-	c.places = places(ids, r.Admitted, r.Seed)
 	c.findPools(r.Nodes)
 	c.findSlowDisks()
 	return c
+}
+
+// onOneMachine reports whether several nodes share one machine, and there is no other.
+func onOneMachine(reports []load.Report) (one bool) {
+	machines := map[uint64]int{}
+	for i := range reports {
+		machines[reports[i].Machine]++
+	}
+	// Nodes that have yet to report are taken to be where the others are.
+	delete(machines, 0)
+	for _, nodes := range machines {
+		one = len(machines) == 1 && nodes > 1
+	}
+	return one
 }
 
 // findSlowDisks keeps second copies from the nodes that would take them far

@@ -3,10 +3,6 @@ package plan
 import (
 	"fmt"
 	"slices"
-	"strings"
-	"text/tabwriter"
-
-	"github.com/dustin/go-humanize"
 
 	"github.com/kestrel-ridge/chirpdb/internal/load"
 )
@@ -142,76 +138,4 @@ func seconds(s float64) string {
 		return fmt.Sprintf("%.1f s", s)
 	}
 	return fmt.Sprintf("%.3f s", s)
-}
-
-func size(bytes int64) string { return humanize.IBytes(uint64(max(0, bytes))) }
-
-// Text renders the explanation for a terminal.
-func (e Explanation) Text() string {
-	var b strings.Builder
-	fmt.Fprintf(&b, "Input: %s on %d of %s\n", size(e.InputBytes), e.Holders, countNodes(e.ClusterNodes))
-	fmt.Fprintf(&b, "Nodes: %v\n", e.Rates)
-	fmt.Fprintf(&b, "Plan:  %s by %s on %s, %s, second copy %s\n", e.Placement, e.Method, countNodes(e.Nodes), seconds(e.PredictedSeconds), e.SecondCopy)
-	fmt.Fprintf(&b, "Why:   %s\n\n", e.Why)
-
-	const heading = "seconds\tcpu\tdisk\tnetwork\tqueue\twire\tspill\t"
-	costs := func(c Cost) string {
-		return fmt.Sprintf("%.3f\t%.3f\t%.3f\t%.3f\t%.3f\t%s\t%s\t", c.Seconds, c.CPU, c.Disk, c.Network, c.Queue, size(c.WireBytes), size(c.SpillBytes))
-	}
-	rows := []string{"\tplacement\tmethod\tcopy\tnodes\tworst\t" + heading}
-	for _, p := range e.Plans {
-		mark := ""
-		if p.Chosen {
-			mark = "*"
-		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%.3f\t%s", mark, p.placement(), p.Method, p.SecondCopy, p.Nodes, p.WorstSeconds, costs(p.Cost)))
-	}
-	rows = append(rows, "", "stage\ttasks\tnodes\t"+heading)
-	for _, st := range e.Stages {
-		rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%s", st.Name, st.Tasks, st.Nodes, costs(st.Predicted)))
-	}
-	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', tabwriter.AlignRight)
-	_, _ = fmt.Fprintln(table, strings.Join(rows, "\n")) // a strings.Builder cannot fail
-	_ = table.Flush()
-	for _, r := range e.Refused {
-		fmt.Fprintf(&b, "\nNot by %s: %s\n", r.Method, r.Reason)
-	}
-	return b.String()
-}
-
-// Motions renders the explanation as the rows of an SQL EXPLAIN: a tree with
-// the last stage at the top, and a motion wherever data changes nodes.
-func (e Explanation) Motions() []string {
-	lines := []string{fmt.Sprintf("Commit  (method=%s placement=%s nodes=%d time=%s)", e.Method, e.Placement, e.Nodes, seconds(e.PredictedSeconds))}
-	step := func(format string, args ...any) {
-		lines = append(lines, strings.Repeat("   ", len(lines)-1)+"  ->  "+fmt.Sprintf(format, args...))
-	}
-	for _, st := range slices.Backward(e.Stages) {
-		c, moved := st.Predicted, st.Predicted.WireBytes-int64(sentCopies(&st.Stage))
-		if sentCopies(&st.Stage) > 0 {
-			step("Mirror Motion %d:%d  (bytes=%s)", st.Nodes, e.ClusterNodes, size(st.StoreBytes))
-		}
-		step("Stage %s  (tasks=%d nodes=%d time=%s cpu=%.3f disk=%.3f network=%.3f queue=%.3f)",
-			st.Name, st.Tasks, st.Nodes, seconds(c.Seconds), c.CPU, c.Disk, c.Network, c.Queue)
-		if moved > 1<<10 && st.Nodes == 1 {
-			step("Gather Motion %d:1  (bytes=%s)", st.Sources, size(moved))
-		} else if moved > 1<<10 {
-			step("Redistribute Motion %d:%d  (bytes=%s)", st.Sources, st.Nodes, size(moved))
-		}
-	}
-	if e.Placement == Rebalance && len(e.Plans) > 0 {
-		step("Redistribute Motion %d:%d  (lasting, bytes=%s time=%s)", e.Holders, e.ClusterNodes, size(e.InputBytes), seconds(e.Plans[0].MoveSeconds))
-	}
-	step("Signal Scan  (nodes=%d bytes=%s)", e.Holders, size(e.InputBytes))
-	lines = append(lines, "Why: "+e.Why)
-	for _, p := range e.Plans {
-		if !p.Chosen {
-			lines = append(lines, fmt.Sprintf("Rejected: %s  (time=%s worst=%s cpu=%.3f disk=%.3f network=%.3f queue=%.3f)",
-				p.name(), seconds(p.Seconds), seconds(p.WorstSeconds), p.CPU, p.Disk, p.Network, p.Queue))
-		}
-	}
-	for _, r := range e.Refused {
-		lines = append(lines, fmt.Sprintf("Refused: %s: %s", r.Method, r.Reason))
-	}
-	return lines
 }
