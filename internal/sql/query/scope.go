@@ -42,8 +42,7 @@ func (s *scope) note(v value, from int) {
 
 // checkGrouping refuses a column that has no one value in a group. SQLite would
 // take it from any row.
-func (t *translator) checkGrouping() {
-	s := t.scope
+func (s *scope) checkGrouping() {
 	if !s.aggregated && s.groups == nil {
 		return
 	}

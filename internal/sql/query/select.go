@@ -60,7 +60,7 @@ func (t *translator) query(self *cte) relation {
 		if t.Accept("order", "by") {
 			r.sql += " ORDER BY " + t.ordering(func() string { return t.sortKey(r) })
 		}
-		t.checkGrouping()
+		r.scope.checkGrouping()
 		t.scope = outer
 	}
 	return relation{sql: t.spend(with + r.sql + t.limit()), columns: r.columns}
@@ -123,10 +123,7 @@ func (t *translator) combine(left relation, side func() relation) relation {
 	sides := []relation{left, right}
 	for i, r := range sides {
 		if r.scope != nil {
-			outer := t.scope
-			t.scope = r.scope
-			t.checkGrouping()
-			t.scope = outer
+			r.scope.checkGrouping()
 		}
 		sides[i] = t.converted(r, func(c int) pg.Type { return t.commonType(pg.TypeMismatch, left.columns[c], right.columns[c]) })
 	}
