@@ -80,6 +80,7 @@ func (p *Peers) peer(node int) *peer {
 }
 
 // Call posts in as JSON, and decodes the reply into out unless that is nil.
+// Its errors are those of Do, and it too may arrive twice.
 func (p *Peers) Call(ctx context.Context, node int, path string, in, out any) error {
 	request, err := json.Marshal(in)
 	if err != nil {

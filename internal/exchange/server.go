@@ -40,7 +40,8 @@ func (serverLog) Write(line []byte) (int, error) {
 }
 
 // Serve answers nodes and users on a TCP listener until ctx ends. It keeps
-// users out of Prefix and withdrawn nodes out of everything, and sets each request's TLS field for trust.PeerOf.
+// users out of Prefix and withdrawn nodes out of everything, and sets each
+// request's TLS field for trust.PeerOf.
 // A handler that sends much should set Content-Length and write large slices.
 func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http.Handler) error {
 	calls := newInHand()
@@ -68,7 +69,7 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ReadHeaderTimeout: 30 * time.Second,
-		IdleTimeout:       2 * idleTimeout, // so that the caller closes first
+		IdleTimeout:       2 * idleTimeout, // so that the caller closes first, but for a line, which it then dials again
 		ErrorLog:          log.New(serverLog{}, "", 0),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()

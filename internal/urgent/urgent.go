@@ -27,7 +27,7 @@ func Begin() (end func()) {
 	return func() { process.end(time.Now()) }
 }
 
-// Yield waits while such requests are in hand, for a few milliseconds at most.
+// Yield waits while such requests are in hand, for 30 ms at most.
 // However many there are, it lets work through for half of the time.
 func Yield() {
 	if wait, idle := process.left(time.Now()); wait > 0 {
