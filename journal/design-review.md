@@ -49,12 +49,57 @@ disagreement below was the same idea in different words, which only reading foun
 
 | What | Why |
 |---|---|
-| `catalog.Pause`, a sleep with a context, is called from 60 places that mostly have nothing to do with the catalog | The harness calls it too, and moving it touches most packages at once. |
 | The retry loops of `client`, `catalog`, `member`, `table` and the driver | They look alike, but differ in what they retry, where, and for how long. A common loop would be all options. |
 | Twenty or so fan-outs | Each is already one `errgroup`. |
 | `table.write` (83 lines), `replica.serve`, `callHedged`, `Scanner.run`, `Publish` (64 to 76) | Mostly event loops over shared local state. The harness also patches a line of the first by its text. |
 | "Live and not suspect" is spelt out in `table`, `job`, `scan` and `node` | It joins two packages that don't know each other, and `table` reads liveness from its own snapshot. |
 | `reference` repeats arithmetic of the methods | That is its purpose. |
 | A few commands set `global.cluster` to reach `connected` | Harmless in a process that runs one command. |
+
+## A second review
+
+It took what the first had left to tools, and the newest code, which only its authors had read.
+
+| How | What |
+|---|---|
+| For races, leaks, hangs and wrong blame | `exchange`, `tile`, `urgent`, and `job`'s offers and revisions with the admitter, driver and run around them |
+| Whole, but for tests and files for other systems | `plan`, `load`, `admit`, `schedule`, `segment`, `catalog/host`, `catalog/replica`, `trust`, `sql/query`, `sql/pg`, the Python client |
+
+It was one quick reading. The argument for the witnesses and eras was followed, not checked by any model.
+
+### Faults found
+
+Each but the last has a test that failed first.
+
+| Fault | Cause | Now |
+|---|---|---|
+| Every call to a live peer failed, for good, if a caller had given up during the dial and the peer had then restarted | `net/http` counts a connection that closed before its first request as available, so the line kept it. Pings use other connections, so the peer never fell silent and nothing hung up. | the line also asks for the connection's error |
+| A long call failed, and its sound peer became a suspect, at this node's second hang-up | hang-ups used up the call's two tries | only failures count |
+| A call that a line had sent again could be disowned while it ran, which led to that second hang-up | both handlers had one ID, and the first to end removed it | handlers are counted |
+| `GROUP BY floor(n * 0.5)` was refused when the select list had the same expression, and so was `DISTINCT` with such an `ORDER BY` | constants are matched by their printed form, and `fmt` prints a private field's pointer as an address | the constant is printed by itself |
+| A spread whose nodes were all out of reach at a survey was revised to no nodes at all | no set was priced, and the empty best was taken | it keeps its nodes, and the run's own calls decide |
+| In Python, a network error without text was not named | an exception is always true, so `cause or ...` never fell back | its text is tested |
+
+The first was found by reading `net/http`'s source, and then tried with real TLS: a peer was restarted 600 times beside
+calls that gave up within 3 ms, and 200 patient calls were made between restarts. Before the fix the line stuck in the
+first two rounds, so all 200 failed. After it none did. The machine was shared.
+
+Two suspicions were wrong. The server's limit on reading a header is lifted for HTTP/2 by both toolchains, and a new
+line queues calls past the first hundred rather than refusing them. Nothing was found in the courier, the offers or `urgent`.
+
+### Changes
+
+- **Moved:** `catalog.Pause`, which had 60 callers with nothing to do with the catalog, is `sleep.For`.
+- **Split:** `cut` and `render` in `plan`; `shares` in `load`; `queues` in `schedule`; `read` in `segment`; `seating` and
+  `greet` in `catalog/host`; `tokens` in `sql/pg`; `value` and `window` in `sql/query`.
+
+### Left
+
+| What | Why |
+|---|---|
+| A line that is hung up between a reply's header and its body fails that call, and blames the peer | The window is short for a small reply. Waiting for the body inside the retry would let a large reply on a slow link be taken for astray, again and again. |
+| One astray call hangs up the whole line, so that peer's running tasks start again | It costs only time, and the calls on a line usually do share a fate. |
+| `divide`, `tryWay`, `tend` and `step` (55 to 70 lines) | Each is one formula or one ordered list of rules. |
+| The planner repeats the courier's 1 MiB | `plan` may not import `tile`, and an error there only shifts a price. |
 
 The work on the time that CI takes is in [ci.md](ci.md).
