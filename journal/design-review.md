@@ -69,7 +69,7 @@ It was one quick reading. The argument for the witnesses and eras was followed, 
 
 ### Faults found
 
-Each but the last has a test that failed first.
+Each but the last two has a test that failed first.
 
 | Fault | Cause | Now |
 |---|---|---|
@@ -78,7 +78,8 @@ Each but the last has a test that failed first.
 | A call that a line had sent again could be disowned while it ran, which led to that second hang-up | both handlers had one ID, and the first to end removed it | handlers are counted |
 | `GROUP BY floor(n * 0.5)` was refused when the select list had the same expression, and so was `DISTINCT` with such an `ORDER BY` | constants are matched by their printed form, and `fmt` prints a private field's pointer as an address | the constant is printed by itself |
 | A spread whose nodes were all out of reach at a survey was revised to no nodes at all | no set was priced, and the empty best was taken | it keeps its nodes, and the run's own calls decide |
-| In Python, a network error without text was not named | an exception is always true, so `cause or ...` never fell back | its text is tested |
+| In Python, a network error without text was not named | an exception is always true, so `cause or ...` never fell back | the fallback looks at its text |
+| A submission refused because both copies of some rows were down was told that the catalog was unavailable (found by a fault run) | the key's lookup after such a failure gets 200 ms, and its own timeout replaced the cause | the first error stands |
 
 The first was found by reading `net/http`'s source, and then tried with real TLS: a peer was restarted 600 times beside
 calls that gave up within 3 ms, and 200 patient calls were made between restarts. Before the fix the line stuck in the

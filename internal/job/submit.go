@@ -61,13 +61,16 @@ func (s *Service) resubmitted(ctx context.Context, caller api.Caller, request ap
 	if request.Key == "" || len(request.Key) > maxKey {
 		return api.Job{}, errs.NotFound
 	}
-	if errors.Is(failure, errs.Unavailable) { // the catalog may have been waited for once already
+	unavailable := errors.Is(failure, errs.Unavailable)
+	if unavailable { // the catalog may have been waited for once already
 		var cancel func()
 		ctx, cancel = context.WithTimeout(ctx, retryPause)
 		defer cancel()
 	}
 	entry, err := s.Catalog.Get(ctx, submitKey(caller.Name, request.Key))
-	if err != nil {
+	if err != nil && unavailable {
+		return api.Job{}, failure // so short a wait says nothing against the catalog
+	} else if err != nil {
 		return api.Job{}, err
 	}
 	if entry.Rev == 0 {
