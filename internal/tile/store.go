@@ -13,6 +13,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
@@ -22,6 +23,10 @@ import (
 
 // align is the boundary on which each tile starts.
 const align = 64
+
+// sendGrace is how long Shrink waits for spilled sets to be freed. Those that are
+// being sent soon are; past this, going over the budget beats waiting for a stalled peer.
+const sendGrace = 100 * time.Millisecond
 
 func aligned(n int) int { return (n + align - 1) &^ (align - 1) }
 
@@ -151,6 +156,7 @@ func (s *Store) Shrink(budget int64) (spilled int64, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.mu.crowded = s.mu.bytes > budget/2
+	var written []*Set
 	for s.mu.bytes > max(0, budget) {
 		set := s.mu.resident.Front().Value.(*Set)
 		s.unlist(set)
@@ -170,7 +176,13 @@ func (s *Store) Shrink(budget int64) (spilled int64, err error) {
 		if err != nil {
 			return spilled, errs.Overloaded.Errorf("no memory for a job's tiles, and no disk takes them: %w", err)
 		}
-		spilled += int64(len(data))
+		spilled, written = spilled+int64(len(data)), append(written, set)
+	}
+	held := func(set *Set) bool { return set.readers > 0 }
+	for began := time.Now(); slices.ContainsFunc(written, held) && time.Since(began) < sendGrace; {
+		s.mu.Unlock()
+		time.Sleep(time.Millisecond)
+		s.mu.Lock()
 	}
 	return spilled, nil
 }
