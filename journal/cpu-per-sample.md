@@ -114,6 +114,34 @@ A block of 2^22 computes 1.33 samples for each that it keeps, and one of 2^23 on
 
 The choice (2^22 at 2^28, and mostly 2^23 at 2^30) is within the noise of the best, and was left alone. No forward transform is done twice but for the halo.
 
+## Results
+
+One quiet machine, v0.1.0 and commit 7211073 in turn, with `bench/one-machine.sh`. Every timed job is listed, in seconds, and commas part the runs.
+That commit also has other changes, to the scheduler and the transport, so the gain is not all from this file. Errors were as before: 2.6e-7 to 2.7e-7
+by blocks, and 3.4e-7 to 3.9e-7 by transposes.
+
+| Case | ChirpDB | v0.1.0 | FFTW-MPI, stored | Ratio of medians | Target |
+|---|---|---|---|---|---|
+| `blocks`, 2^28 | 1.21 1.25 1.14, 1.17 1.09 1.23, 1.28 1.14 1.23 | 1.25 1.19 1.18, 1.33 1.40 1.38, 1.42 1.45 1.57 | 2.36 2.11 2.47, 2.61 2.51 2.21, 2.57 2.48 2.63 | 2.05 | 2: still no margin |
+| `transpose`, 2^28 | 1.64 1.56 1.56, 1.73 1.68 1.59, 1.56 1.46 1.72 | 1.86 1.82 1.91, 1.99 1.88 1.82, 1.89 1.83 1.84 | the same | 1.56 | 1: met |
+| `blocks`, 2^30 | 3.72, 4.29, 3.74 | 4.59, 5.20, 4.95 | 10.31, 9.50, 9.56 | 2.55 | 2: met |
+| `transpose`, 2^30 | 5.85, 5.47, 6.07 | | the same | 1.63 | 1: met |
+| `hog auto peer`, 2^28 | 1.42 1.21, 1.25 1.37 | | 7.14 5.84, 6.13 5.55 | 4.6 | 4: met |
+| `blocks`, 2^28, real disk | 2.10 2.82 2.29 | | 2.99 3.30 3.15 | 1.4 | |
+| `transpose`, 2^28, real disk | 2.32 2.16 2.56 | | the same | 1.4 | |
+| `blocks`, 2^30, real disk | 8.5 (the untimed job: 20.3) | | 18.9 | 2.2 | |
+| `transpose`, 2^30, real disk | 11.5 (20.4) | | the same | 1.6 | |
+
+Run by run, the first ratio is 1.95, 2.15 and 2.10, and its median lies inside v0.1.0's range. A job of 2^28 takes 0.27 s more than a quarter of one of
+2^30. Its longer halo and its last round of tasks are the likely causes; they were not measured apart.
+
+The peer's two sizes were planned at the same time on different cores, which may have cost it something: at 2^30 it took 8.56 s on an earlier machine, and
+against that the ratio would be 2.3. The first try at this table was lost, when planning the sizes one after the other had not ended in about ten minutes. The real disk
+at 2^28 may have overlapped the end of the planning, and the peer's disk run at 2^30 came nine minutes after ours.
+
+The row step with AVX2 was timed beside its peers only once, during that lost try, so with other cores busy. From 2^20 up it was 1.4 to 3.1 times FFTW and 1.2 to 1.6
+times MKL, and the marks of three and two are still **missed**. With AVX-512, in three runs on the busy machine, it was 3.1 to 5.3 times FFTW and 1.9 to 2.7 times MKL. An earlier run there, beside tests, gave as little as 2.3 and 1.6.
+
 ## What is left
 
 Time saved in the kernel came back in part as user time, and a row that takes 9.4 on one core takes 21 on sixteen. Counting passes gives about 200 bytes of

@@ -1,5 +1,7 @@
 # The FFT kernels
 
+The 256-bit kernels and the shape of long rows were tuned later: see [cpu-per-sample.md](cpu-per-sample.md).
+
 All figures are from one AMD EPYC (Zen 5, AVX-512) virtual machine that was shared and mostly overloaded (load
 average 15 to 80 on 32 cores). The same binary varied by 30% from minute to minute. Choices were made on the
 best of many runs, or on variants run alternately in one process. Times are nanoseconds a sample.

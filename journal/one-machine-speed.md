@@ -1,5 +1,7 @@
 # The main job on one machine, beside FFTW-MPI
 
+Later work, and its results, are in [cpu-per-sample.md](cpu-per-sample.md).
+
 Two kinds of machine were used. The **busy** one is a 32-core Zen 5 virtual machine at a load average of 50 to 300, good
 for profiles and for checking answers, and not for times. The **quiet** ones are fresh 32-core EPYC virtual machines that
 ran nothing else. They were slower than the busy one at its best and differed from each other (one had only AVX2), so
