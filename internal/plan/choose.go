@@ -129,7 +129,7 @@ func (s *search) tryWay(w way, first cut, input *layout) {
 		c := s.bestCut(w, layoutPlan{nodes: nodes, input: in, dealt: placement == Naive}, first)
 		c.method, c.placement, c.move = w.method, placement, move
 		if c.score = s.score(&c.judged); placement == Rebalance {
-			c.score = (c.score + move.worst/float64(1+max(0, s.Uses))) * (1 + rebalanceMargin)
+			c.score = (c.score + move.stake()/float64(1+max(0, s.Uses))) * (1 + rebalanceMargin)
 		} else if placement == Stay {
 			c.score *= 1 - stayBonus
 		}
@@ -214,7 +214,7 @@ func narrow(widths []int, score func(width int) float64) {
 // score is the worst plausible time, raised for what the plan takes from other
 // jobs. On an idle cluster only time counts; on a full one, so does work.
 func (p *pricer) score(j *judged) float64 {
-	score := j.worst * (1 + widthPrice*math.Log2(float64(len(j.nodes))))
+	score := j.stake() * (1 + widthPrice*math.Log2(float64(len(j.nodes))))
 	if holders := len(j.input.holders); len(j.nodes) < holders && 4*len(j.nodes) >= 3*holders {
 		score *= 1 + shunMargin
 	}

@@ -43,6 +43,7 @@ type outlook struct {
 	lasts    float64 // if set, share nodes with other jobs as a job this long would
 	hogs     bool    // a tenth of the plan's nodes get up to triple load
 	slowWire bool    // the wire is a fifth slower than was learnt
+	oneWay   bool    // a link that hardly receives sends twice as fast, as where bytes cost processor time
 }
 
 // priced is the outcome of a layoutPlan under one outlook.
@@ -64,6 +65,7 @@ type pricer struct {
 	share, held, diskUsed []float64
 	keepers               [][]float64 // by stage: the fraction of its tiles on each node
 	poolLoad              []float64
+	oneWay                bool
 }
 
 func newPricer(c *cluster) *pricer {
@@ -95,6 +97,7 @@ func (p *pricer) prepare(plan *layoutPlan, o outlook) {
 		p.keepers = append(p.keepers, make([]float64, len(p.nodes)))
 	}
 	clear(p.seen)
+	p.oneWay = o.oneWay
 	p.active = p.active[:0]
 	enlist := func(i int) {
 		if p.seen[i] {
@@ -136,7 +139,13 @@ type judged struct {
 	layoutPlan
 	priced
 	worst float64
+	// luck is the time saved if the few holders of the input send faster than was
+	// learnt. A plan with just enough nodes to keep up with them has none.
+	luck float64
 }
+
+// stake is the time by which plans are compared.
+func (j *judged) stake() float64 { return j.worst - j.luck/2 }
 
 // judge prices a plan as the picture stands, and then as it may well be.
 func (p *pricer) judge(plan layoutPlan) judged {
@@ -152,6 +161,9 @@ func (p *pricer) judge(plan layoutPlan) judged {
 			c.Queue = max(0, c.Seconds-alone.stages[s].Predicted.Seconds)
 			j.Queue += c.Queue
 		}
+	}
+	if 2*len(plan.input.holders) <= len(p.nodes) {
+		j.luck = max(0, j.Seconds-p.price(&plan, outlook{lasts: o.lasts, oneWay: true}).Seconds)
 	}
 	o.hogs, o.slowWire = true, true
 	j.worst = max(j.Seconds, p.price(&plan, o).Seconds)

@@ -62,3 +62,13 @@ func TestAnEvenSignalKeepsItsHolders(t *testing.T) {
 		t.Errorf("%d of 100 jobs left a holder out", narrowed)
 	}
 }
+
+// On real machines the holders sent twice as fast as the learnt rate, and then 8
+// nodes took 10.1 s and 32 took 6.5.
+func TestAPackedSignalGetsMoreNodesThanJustKeepUp(t *testing.T) {
+	r := job{30, 8, 8, false, paired}.on(rentedMachines(75), Blocks)
+	r.Placement = Spread
+	if c := choose(t, r); len(c.Nodes) < 16 {
+		t.Errorf("%d nodes", len(c.Nodes))
+	}
+}

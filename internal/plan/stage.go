@@ -91,6 +91,9 @@ func (p *pricer) burden(t *traffic, i int) (b burden) {
 	b.core = b.own + (b.sent+load.DiskPass*(sentRead+2*b.spill))*n.handle*p.slowCore[i]
 	b.disk = ((nearRead+sentRead+b.spill)*n.read + (written+b.spill)*n.write + (share+n.mirror)*t.files*fileSeconds) * p.slowCore[i]
 	b.net = (greater(received, b.sent) + greater(asked, answered)*t.requests*requestBytes) * n.wire * p.slowWire[i]
+	if p.oneWay && 8*received < b.sent {
+		b.net /= 2
+	}
 	return b
 }
 
