@@ -71,6 +71,9 @@ func (p *Peers) Suspect(node int) bool {
 	return ok && to.(*peer).suspect.Load()
 }
 
+// Doubt makes a node a suspect on another's word, until it is heard from.
+func (p *Peers) Doubt(node int) { p.peer(node).condemn() }
+
 func (p *Peers) peer(node int) *peer {
 	to, ok := p.peers.Load(node)
 	if !ok {

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/exchange"
 	"github.com/kestrel-ridge/chirpdb/internal/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
@@ -161,14 +162,17 @@ func (a *admitter) next(now time.Time, more ...admit.Job) []string {
 // supervise starts a job, then keeps a call open to its driver until the job
 // ends. The call's failure is how a lost driver is noticed.
 func (a *admitter) supervise(ctx context.Context, first record) {
-	r, lost := &first, -1
+	r, lost, silent := &first, -1, -1
 	for {
 		err := a.appoint(ctx, r, lost)
 		if err == nil {
-			lost = -1
+			order := appointment{r, r.rev, silent}
+			lost, silent = -1, -1
 			var committed bool
-			if err = a.Peers.Call(ctx, r.Driver, drivePath, appointment{r, r.rev}, &committed); err != nil {
-				lost = r.Driver
+			if err = a.Peers.Call(ctx, r.Driver, drivePath, order, &committed); err != nil {
+				if lost = r.Driver; errors.Is(err, exchange.ErrUnreachable) {
+					silent = lost
+				}
 			} else if committed {
 				return
 			}

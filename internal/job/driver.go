@@ -38,6 +38,8 @@ const (
 type appointment struct {
 	Record *record `json:"record"`
 	Rev    int64   `json:"rev"`
+	// Silent is the driver before, if the admitter could not reach it; or -1.
+	Silent int `json:"silent"`
 }
 
 // driver takes one job to its end, under one epoch.
@@ -64,6 +66,9 @@ type driver struct {
 // call joins it.
 func (s *Service) drive(ctx context.Context, a appointment) (committed bool, err error) {
 	a.Record.rev = a.Rev
+	if a.Silent >= 0 && a.Silent != s.Peers.Self() {
+		s.Peers.Doubt(a.Silent) // or the wait for its silence would be paid twice
+	}
 	d := s.driverFor(a.Record)
 	select {
 	case <-d.done:
