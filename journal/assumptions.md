@@ -178,7 +178,9 @@ users have named. One key for a whole chain would be the real cure, and was not 
 by that many appends. A run that dropped the old version after each append slowed to 0.9 s by 800, and the cause was not looked for.
 
 Left as they are: two VDIF threads are taken for polarisations, and GUPPI's coding under 8 bits is guessed, since the files don't say
-and options overrule both. A host that is listed twice can hold both copies of a row.
+and options overrule both. A host that was listed twice could hold both copies of a row, so that is now refused, except on
+loopback. Placing round it would have needed machines in the writer, the repairer and the catalog's steward. Two names for
+one machine still pass.
 
 ## Still open
 

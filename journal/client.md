@@ -31,3 +31,11 @@ been measured on separate machines, where there are more rows and each sliver is
 
 For comparison, an ingested signal read at 4.2 GB/s in one box of 256 MiB and 1.3 GB/s in boxes of 16 MiB, and 4 KiB took
 4.2 ms. Ingesting 256 MiB from memory ran at 2.3 GB/s.
+
+## Full disks
+
+A batch waited out `overloaded` for as long as a restart, so on 75 machines with every disk full an ingest was silent for
+120 s. For a batch that answer means full disks or a full catalog, and both need a person, so it now has a limit of its own,
+3 s. With four nodes on 400 MiB file systems: two full, the ingest took 0.26 s; all full, it failed in 3.1 s (Python 3.7 s);
+with room again it went through, and the export matched. The price: if the only nodes with room are restarting, the ingest
+fails and must be resumed, where it used to wait.
