@@ -81,3 +81,22 @@ func first(n int) (ids []int) {
 	}
 	return ids
 }
+
+func TestOnACrowdedClusterAJobKeepsItsNodes(t *testing.T) {
+	r := job{28, 2, 8, false, even}.on(rentedMachines(128), Transpose)
+	r.Width = 16
+	c := choose(t, r)
+	for range manyJobs {
+		r.Admitted = append(r.Admitted, Admitted{Nodes: []int{8, 9}, Seconds: 10})
+	}
+	for _, id := range c.Nodes {
+		r.Nodes[id].CPU = 0.3
+	}
+	if got, err := Revise(r, c, nil); err != nil || !slices.Equal(got.Nodes, c.Nodes) {
+		t.Errorf("%v became %v: %v", c.Nodes, got.Nodes, err)
+	}
+	r.Admitted = nil
+	if got, err := Revise(r, c, nil); err != nil || slices.Equal(got.Nodes, c.Nodes) {
+		t.Errorf("alone, it stayed on hogged nodes: %v", err)
+	}
+}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
@@ -15,6 +16,8 @@ const (
 	hoggedShare = 0.45
 	// newcomerSeconds is what nodes that join in mid-job lose to cold connections and memory.
 	newcomerSeconds = 0.05
+	// manyJobs is how many others make a cluster, or a node, crowded.
+	manyJobs = 3
 )
 
 // Revise picks the nodes for the stages that remain, from a fresh request whose
@@ -36,6 +39,7 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 		return c, err
 	}
 	v := revision{pricer: p, before: c.Nodes, plan: p.remainder(c, input, kept)}
+	v.settled = p.settled(c.Nodes, r.Admitted)
 	if v.tryAll(r); v.best.nodes == nil { // in mid-stage, with none of its nodes in reach
 		return c, nil
 	}
@@ -52,6 +56,26 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 	}
 	c.Nodes, c.SlowDisks = nodes, p.slowDisks
 	return c, nil
+}
+
+// settled reports whether a job must take no new nodes. On a crowded cluster all
+// would run to those that look idle, and none would be where the rest think it is.
+// So only a job that has lost a node, or whose own nodes are crowded, may move.
+func (p *pricer) settled(nodes []int, others []Admitted) bool {
+	for _, id := range nodes {
+		if _, up := p.index[id]; !up {
+			return false
+		}
+	}
+	shared := 0
+	for _, job := range others {
+		for _, id := range job.Nodes {
+			if _, mine := slices.BinarySearch(nodes, id); mine {
+				shared++
+			}
+		}
+	}
+	return len(others) >= manyJobs && shared < manyJobs*len(nodes)
 }
 
 // remainder is the plan for a choice's unfinished stages, without its nodes.
@@ -76,6 +100,7 @@ func (p *pricer) remainder(c Choice, input *layout, kept []map[int]int64) layout
 type revision struct {
 	*pricer
 	before    []int // ids
+	settled   bool  // it may take no new nodes
 	plan      layoutPlan
 	best      judged
 	bestScore float64
@@ -125,6 +150,9 @@ func (v *revision) tryAll(r Request) {
 func (v *revision) try(nodes []int, margin float64) float64 {
 	if len(nodes) == 0 {
 		return 0
+	}
+	if v.settled && slices.ContainsFunc(nodes, v.isNew) {
+		return math.Inf(1)
 	}
 	fixed := 0.0
 	if slices.ContainsFunc(nodes, v.isNew) {
