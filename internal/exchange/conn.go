@@ -135,6 +135,8 @@ type conn struct {
 	tls    *tls.Conn
 	socket *socket
 	shaken sync.Once
+	// dialled says that the other end is a node's server.
+	dialled bool
 }
 
 func newConn(t *tls.Conn, s *socket) *conn { return &conn{Conn: t, tls: t, socket: s} }
@@ -147,6 +149,15 @@ func (c *conn) Read(p []byte) (int, error) {
 		_ = c.tls.HandshakeContext(ctx)
 	})
 	return c.Conn.Read(p)
+}
+
+// Close hangs up on a node without the goodbye of TLS, which waits 5 s if the node
+// has stopped reading. Every request has a length, so none can be cut short unseen.
+func (c *conn) Close() error {
+	if c.dialled {
+		return c.socket.Close()
+	}
+	return c.Conn.Close()
 }
 
 // CloseWrite lets net/http deliver an early reply to a caller who is still sending.
@@ -186,6 +197,7 @@ func dial(ctx context.Context, addr string, config *tls.Config, heard *atomic.Bo
 		return nil, err
 	}
 	c := newConn(tls.Client(s, config), s)
+	c.dialled = true
 	if err := c.tls.HandshakeContext(ctx); err != nil {
 		tcp.Close()
 		return nil, err
