@@ -46,14 +46,55 @@ the floor when even, and 1.09 and 1.18 times when packed (the table is in `docs/
 loss above was the busy machine, and the guess that wide exchanges collapse was wrong at this size. Two jobs in six still
 evicted a holder, redoing 18 and 9 of 1,088 tasks.
 
-One loss is real. Packed blocks with a forced spread over 32 nodes was predicted at 2.8 s and took 7.9 and 8.9 s, moving 2.9
+One loss was real. Packed blocks with a forced spread over 32 nodes was predicted at 2.8 s and took 7.9 and 8.9 s, moving 2.9
 bytes a sample out of six slow links. The next job moved 0.6 and took 2.2 s, presumably because the holders kept most tasks.
 With computed copies and slow links, idle nodes seem to steal tasks that are dearer to move than to wait for. See
 [measured-scheduling](measured-scheduling.md).
 
-## To do first on 75 quiet machines
+## Fifty-eight to seventy-five real machines
 
-1. That stealing, and wide transposes at full link speed. Requests shrink with the width, and a cold cluster shakes hands some 20,000 times. If that shows, fetch
-   for several tasks in one request, and bound a node's bytes in flight rather than each task's requests.
-2. The floor, even and packed, at 2^30 and 2^33; `bench mixed`; `bench ingest` from many clients.
-3. `bench stream` at 16, 75, 300 and 1,000 nodes ([scale](scale.md)).
+Two cores each; the probe's median was 184, 165 and 170 MB/s at 58, 74 and 75. The first transposes at 2^30 on 58 took 4.3 to
+6.2 s against a floor of 2.6. The first guess was waiting: stalls of a second in the timelines looked like TCP's timeouts, and the
+node's own profile showed under a quarter of the machine. Sampling `/proc/stat` on all machines five times a second said
+otherwise: 27% user, 46% system, 20% stolen, 4% idle. The kernel counted 14 timeouts in 4 million segments. So the rest was the tunnel's
+work, and the thing to cut was packets.
+
+| Step | How it was found | Transposes (s) | Blocks (s) |
+|---|---|---|---|
+| 58 machines | | 4.3 to 6.2 | 1.1 to 1.4 |
+| Several tasks' tiles in one request ([couriers](couriers-and-lines.md)) | Fitting three stages' times gave 1 ms of a core for each request | 3.9 to 5.1 | |
+| Fewer second attempts ([slow-holders](slow-holders.md)), on 74 | Timelines had two wasted attempts a node in every stage | 3.1 to 5.8 | 1.0 to 1.95 |
+| One connection for a peer's small calls ([lines](couriers-and-lines.md)), and the planner's later changes, on 75 | The slow jobs were those whose driver had not driven lately | 2.9 to 3.1 | 0.93 to 1.2 |
+
+Transposes at 2^30 stay at 1.39 times the floor. The probe uses both cores for the tunnel alone, and a job must also encrypt and transform.
+Its three barriers cost about 0.15 s each, which is why 2^33 reaches 1.04.
+
+**Packed signals.** A holder that only sends went at 290 to 330 MB/s, twice the all-to-all rate that the planner learns. So the planner
+thought that 8 nodes, and once 4, could keep up with six holders of float32 rows. Forced widths of 8, 16, 32 and 64 took 10.1, 7.2, 6.5 and
+7.1 s, and the choice 9.9 to 16.4. Halving the price of one-way traffic would be wrong on real duplex links. Instead a plan gets half the
+credit for what it would save if holders did send that fast. It then chose 16, and took 8.5 to 9.8 s, on other holders than the forced runs, one of them a catalog member.
+That is at the floor, but only 3.3 times faster than naive, where 5 was wanted; the best forced width gave 4.7.
+
+**Scattered mirrors stay the default.** The same packed signal took 1.46 s with them, and 3.46 s with paired ones.
+
+**Hogs on a tenth** cost transposes 1.30, against a target of 1.15. The planner kept all 75 nodes. The likely cause is that every task
+waits for the hogged nodes' tiles, which are not late enough to be remade. It was not traced.
+
+**Overload.** `bench mixed --log2 26,28 --load 3 --for 30s` finished 5.2 jobs a second, all checked, with none refused and three sampled nodes at 0.8 to
+1.1 GB of a budget of 4.2. It had measured capacity as 2.0, in 10 s with 8 jobs at once, so that was too low and the load less than threefold.
+For the usual sizes 8 and 37 jobs at once gave the same capacity (3.0 to 3.3, and 3.15 with hogs).
+
+**The grid on 74 and 75 machines.** Times are the mean of three jobs, and forced plans are given over the choice. The 2^26 rows predate the single connection and the planner's last changes.
+
+| Case | Choice | Seconds | Predicted over actual | Forced plans |
+|---|---|---|---|---|
+| 2^26 even blocks | stay | 0.35 | 0.60 | spread 74: 0.86, 32: 0.91, 16: 1.26, 8: 1.62 |
+| 2^26 even transposes | spread 64 | 0.67 | 0.88 | spread 32: 0.86, 74: 0.91, 16: 1.28, 8: 2.04 |
+| 2^26 paired blocks | rebalance | 0.63 | 0.74 | spread 16: 1.07, 32: 1.08, 74: 1.27; stay 1.65 |
+| 2^26 paired transposes | rebalance | 0.81 | 1.00 | spread 32: 0.86, 74: 0.91, 16: 1.10; stay 2.17 |
+| 2^28 even blocks | stay | 0.52 | 0.73 | spread 75: 0.95, 32: 1.51, 16: 2.09 |
+| 2^28 even fold | stay | 0.38 | 0.79 | spread 75: 1.02, 32: 1.10, 16: 1.55 |
+| 2^28 paired blocks | stay, then rebalance | 1.08 | 0.98 | **rebalance 0.71**; spread 32: 1.21, 75: 1.43; stay 1.66 |
+| 2^28 paired fold | stay | 0.81 | 0.79 | **rebalance 0.68**; spread 32 and 16: 0.90 |
+
+The grid with hogs that move after planning was run only on one machine ([planner-grid](planner-grid.md)).

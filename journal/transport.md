@@ -9,6 +9,7 @@ in seconds without giving up on one that is only busy.
 ## HTTP/1.1 over mutual TLS, with records batched
 
 Earlier trials had HTTP/1.1 within 15% of raw TCP and gRPC at three times its cost, so that choice was not reopened.
+Small calls later moved to HTTP/2 ([couriers-and-lines](couriers-and-lines.md)).
 They also showed TLS costing about 1.1 CPU-s/GB more than clear text, which is more than AES-GCM explains: crypto/tls
 makes one system call for each 16 KiB record. `exchange/conn.go` puts a socket under TLS that gathers records into
 256 KiB, in both directions.
