@@ -42,7 +42,7 @@ Packed on 3 of 300 segments with paired mirrors, blocks took 3.5 and 6.3 s, and 
 ## The same on a quiet machine
 
 With the machine to itself and the eviction rule mended, the picture changed: at 2^28, transposes took 1.1 to 1.35 times
-the floor when even, and 1.09 and 1.18 times when packed (the table is in `docs/performance.md`). So most of the sixfold
+the floor when even, and 1.09 and 1.18 times when packed (4.9 to 7.6 s against 4.4, and 9.1 and 9.9 s against 8.4). So most of the sixfold
 loss above was the busy machine, and the guess that wide exchanges collapse was wrong at this size. Two jobs in six still
 evicted a holder, redoing 18 and 9 of 1,088 tasks.
 
@@ -67,7 +67,9 @@ work, and the thing to cut was packets.
 | One connection for a peer's small calls ([lines](couriers-and-lines.md)), and the planner's later changes, on 75 | The slow jobs were those whose driver had not driven lately | 2.9 to 3.1 | 0.93 to 1.2 |
 
 Transposes at 2^30 stay at 1.39 times the floor. The probe uses both cores for the tunnel alone, and a job must also encrypt and transform.
-Its three barriers cost about 0.15 s each, which is why 2^33 reaches 1.04.
+Each barrier idles the machines for about 0.15 s, which hardly counts at 2^33: that reaches 1.04.
+
+Before 2^33 was run there, the largest job had been 4.5e9 samples on one machine: 58 s by blocks, and 74 s by transposes.
 
 **Packed signals.** A holder that only sends went at 290 to 330 MB/s, twice the all-to-all rate that the planner learns. So the planner
 thought that 8 nodes, and once 4, could keep up with six holders of float32 rows. Forced widths of 8, 16, 32 and 64 took 10.1, 7.2, 6.5 and
