@@ -1,108 +1,165 @@
-# The last check of 0.2.0 under faults
+# The last check under faults
 
-Done without having written any of the system or its harness. Everything ran on one shared machine, on 16 of its cores, at
-a load average of 35 to 80, with the scalar kernels. No separate machines could be had.
+Done twice, each time without having written any of the system or its harness. This page is mostly the second check, made
+after the catalog's witnessing, the scheduler, admission, short reads and the connections between nodes were rewritten.
+It used the vector kernels (AVX-512), which the first did not.
 
-The code checked is `3d4931c`. Its Go code is that of `f5cd70e`: between them lie only documents and the Python fix below.
+**No run lost acknowledged data, or gave a wrong or stale answer, and no job failed.** Three flaws were found and fixed: two
+cost time, and one gave a misleading error. The final code is `94eee57`.
+
+Runs on one machine had 6 or 12 cores of a shared one, at a load average of 0 to 83, so their times are upper bounds.
 
 ## The promises, and what checks each
 
-They come from the design, the README, and the pages on promises, the catalog, operations, planning, SQL and Python.
+They come from the design, the README, and the pages on promises, architecture, the catalog, storage, operations, planning, SQL and Python.
 
 | Promise | In the harness | By hand |
 |---|---|---|
-| An acknowledged batch survives the crash, restart or loss of any one node, and a power cut of all | `saved`, `faithful` | Python's ingests, read back at the end |
+| An acknowledged batch survives the crash, restart or loss of any one node, and a power cut of all | `saved`, `faithful`, also with real power cuts | Python's ingests, read back at the end |
 | A move loses and duplicates nothing, for every reader at every moment | `steady` | `ALTER SIGNAL` under SQL and Python readers |
-| A result appears whole or not at all, is as durable, and is within 2e-6 | `latest`, `saved`, `right` | `filter`, against numpy |
-| Reads see the latest commit | `latest` | SQL sees Python's ingest at once, and Python sees SQL's drop |
+| A result appears whole or not at all, is as durable, and is within 2e-6 | `latest`, `saved`, `right` | `filter`, and dedispersion of 2^25 samples on nodes of 96 MiB, against numpy |
+| Reads see the latest commit, and nothing seen is undone | `latest`, with a client tied to each of up to 8 nodes | SQL sees Python's ingest at once, and Python sees SQL's drop |
 | A job finishes or fails clearly. A key makes one job | `finishes`, `clear`, `once` | |
 | Under overload jobs are queued or refused, never wrong | no | a full queue, with each node lost in turn |
-| A crash costs the lost node's share | only timed, by `faults loss`, which was not run again | |
+| A crash costs the lost node's share | timed by `faults loss` | |
 | A kill, pause, cut or restart costs only time | all of these, under 23 kinds of fault | kills and pauses |
-| A node with an old or empty disk catches up before it votes or answers | by its effects: `wipe`, `swap-disk`, `roll-back` and `amnesia`, with a client tied to each node | a member's directory deleted |
-| Copies are rebuilt, and garbage goes | `repaired`, `collected` | two copies of everything at the end |
-| Nodes can be added, drained and removed in use | no | each with another node killed or paused |
-| SQL's scans use the mirror, and Python's calls move on | no | `samples`, `stats`, `power`, `signal_rows`, slices |
+| A node with an old or empty disk catches up before it votes or answers | by its effects: `wipe`, `swap-disk`, `roll-back`, `amnesia` | the members' logs, on separate machines |
+| Copies are rebuilt, and garbage goes | `repaired`, `collected` | repair after each step |
+| A long read holds its files. A short one is right, or fails | reads race with drops and moves | stalled reads of 16 and 32 MiB |
+| Nodes can be added, drained, replaced and removed in use | no | `add`, `drain` and `remove` with another node killed or paused; `replace` and `remove` of a killed member |
+| Four nodes restart with one missing | no | once |
+| SQL's scans use the mirror, and Python's calls move on | no | `samples`, `stats`, `signal_rows`, slices |
+| A removed user is refused by every node | no | removed while a node was paused, and tried there first |
+| A backup interrupts nothing, and a restore recovers later versions | no | a backup with a member killed, more ingests, a restore |
+| `--keep` expires, and not early | no | under the same faults |
 
-## The checker's change for refused rebalances
+## On one machine
 
-`9f72702` did not loosen the checker. It excuses `denied` only for a forced rebalance of another user's signal, and it
-requires that refusal. A refused job that ran anyway would leave a version that no reply explains.
+Every run had `--rebalancer` and a new seed, and every run that was started is listed. Each did all 23 faults once unless
+it says otherwise. Sixteen nodes have five catalog members.
 
-But the test as a whole got weaker. One job in five forces a rebalance, and with three users two in three of those no
-longer ran: seed 203 did 33 and was refused 76. With six users it was 24 and 183. No forced rebalance by anyone but the
-owner met a fault any more.
+| Commit | Seed | Nodes | Options | Faults | Batches | Jobs done | Reads | Moves |
+|---|---|---|---|---|---|---|---|---|
+| 8c7797c | 301 | 6 | | 23 | 1,704 | 435 | 2,429 | 236 |
+| 8c7797c | 302 | 4 | | 23 | 1,819 | 459 | 2,649 | 259 |
+| 7131b16 | 303 | 16 | | 23 | 1,478 | 442 | 2,440 | 263 |
+| 7131b16 | 304 | 4 | five rounds of forgetful disks and restarts | 30 | 2,131 | 575 | 3,170 | 326 |
+| 7211073 | 305 | 7 | `--samples 8388608 --users 2` | 23 | 7,239 | 239 | 1,367 | 140 |
+| 7211073 | 306 | 5 | four rounds of cuts | 24 | 1,972 | 544 | 3,000 | 272 |
+| 7211073 | 307 | 3 | not `firewall`, nor two nodes down | 20 | 2,044 | 476 | 2,841 | 287 |
+| 7211073 | 308 | 8 | `--users 6 --think 20ms --hold 1s` | 23 | 3,630 | 950 | 5,431 | 595 |
+| 447549d | 309 | 6 | | 23 | 2,195 | 533 | 3,299 | 330 |
+| 447549d | 310 | 4 | | 23 | 2,278 | 554 | 3,391 | 315 |
+| 365c320 | 311 | 16 | three rounds of seven faults | 21 | 1,576 | 395 | 2,244 | 229 |
+| 365c320 | 312 | 5 | `--samples 4194304`, five rounds of four faults | 20 | 4,520 | 261 | 1,669 | 172 |
+| 64cd5c2 | 313 | 7 | | 23 | 1,902 | 469 | 2,641 | 255 |
+| 64cd5c2 | 314 | 4 | | 23 | 2,187 | 508 | 3,176 | 297 |
+| 64cd5c2 | 315 | 16 | | 23 | 1,706 | 437 | 2,335 | 242 |
+| 64cd5c2 | 316 | 5 | as 308 | 23 | 4,249 | 910 | 5,586 | 566 |
+| 64cd5c2 | 317 | 3 | as 307 | 20 | 2,277 | 477 | 3,283 | 335 |
+| **94eee57** | 318 | 6 | | 23 | 2,027 | 451 | 2,717 | 310 |
+| **94eee57** | 319 | 4 | | 23 | 1,691 | 492 | 2,795 | 280 |
+| All | | | | 434 | 48,625 | 9,607 | 56,463 | 5,709 |
 
-`faults run --rebalancer` now adds an administrator who forces one, on anyone's recording, in every job. That client is hired
-last, so the others' draws are as before, and without the option a seed's workload is unchanged. A run then does about 90.
-The summary counts them, and two new spoilt records show that refusing an owner or an administrator is a violation.
+The worst result used 37% of its tolerance. There were 1,650 forced rebalances. Only 162 jobs redid tasks.
 
-It is not in CI. A separate test with three faults cost 64 CPU-s for only 6 rebalances, and CI has no such room. Adding the
-client to the existing test would have changed that test's workload. So CI, with its two users, still runs about half
-of the forced rebalances that it once did.
+With the default workload every client had moved on within 10.1 s of a fault. With more users or samples it took up to 39 s.
+In the four such waits that I traced, the time went on reading results, which includes the client's own float64 reference on the same six cores.
 
-## Runs
+The checker can still fail: it caught all three broken builds on `365c320` (seeds 601 to 603). The one-copy build showed only as
+one failed job in five swapped disks, so that is a narrow catch.
 
-Each did every kind of fault once (`both-copies` needs six nodes), with a seed not used before. **All kept every promise, and no
-job failed.** The first three are from before the last changes to the queue.
+## On separate machines
 
-| Commit | Seed | Nodes | Options | Faults | Batches | Jobs done | Reads | Moves | Forced rebalances done, refused |
-|---|---|---|---|---|---|---|---|---|---|
-| ed08c6d | 101 | 6 |  | 23 | 1,951 | 398 | 2,253 | 252 |  |
-| ed08c6d | 102 | 4 |  | 22 | 1,654 | 343 | 2,296 | 257 |  |
-| ed08c6d | 103 | 5 | `--rebalancer` | 22 | 2,142 | 465 | 2,932 | 305 | 92, 63 |
-| f5cd70e | 104 | 7 | `--rebalancer` | 23 | 2,287 | 506 | 2,915 | 355 | 106, 85 |
-| f5cd70e | 201 | 8 | `--rebalancer` | 23 | 1,939 | 449 | 2,635 | 288 | 89, 90 |
-| f5cd70e | 202 | 4 | `--users 6 --think 20ms` | 22 | 5,484 | 898 | 6,968 | 738 | 24, 183 |
-| 3d4931c | 203 | 6 |  | 23 | 2,006 | 366 | 2,417 | 254 | 33, 76 |
-| 3d4931c | 204 | 5 | `--rebalancer` | 22 | 2,089 | 465 | 2,660 | 278 | 88, 84 |
-| 3d4931c | 205 | 7 | `--rebalancer --hold 1s` | 23 | 2,025 | 424 | 2,294 | 248 | 79, 78 |
+Twelve two-core virtual machines with `--repair-after 6s`, and `faults watch --users 8 --rebalancer` on a thirteenth.
+Their power cuts drop all unsynced writes, the catalog's too.
 
-The worst result used 37% of its tolerance. The slowest answer took 24.9 s. Only 8 to 30 jobs in a run redid tasks.
-Seed 105 was stopped in its first minute, unjudged, to make room for tracing the finding below.
+| Commit | Seed | Seconds | Faults | Batches | Jobs done | Reads | Moves |
+|---|---|---|---|---|---|---|---|
+| d9a1750 | 701 | 320 | 13 | 8,109 | 1,545 | 9,159 | 1,165 |
+| **94eee57** | 702 | 310 | 14 | 8,035 | 1,644 | 9,379 | 1,159 |
 
-The checker can still fail: on `3d4931c`, with `--rebalancer`, it reported a loss from each of the three broken builds, within
-22 to 29 s (seed 206).
+The faults were power cuts of each member and of all machines; the leader killed, paused, emptied and rolled back; two-way,
+one-way and partial cuts of members, the leader among them, for 8 to 25 s; packet loss of 15% on one member and 3% on all;
+a member's disk held to 30 operations a second; and a plain node paused, or lost with its disk.
+
+Each run ended with the case in which plain Raft forgets: one member cut off, a power cut of all, a second member rolled back, and the
+third started 9 s late. In seed 702 the first two logged indexes 34,617 and 34,432, against 35,830 acknowledged. They were a majority,
+but had no leader, and no node served until the third was up.
+
+Both runs kept every promise. Outside power cuts of all machines, batches, reads and jobs never stopped for more than 3 s.
+A plain power cut of all, with a restart 2 s later, stopped them for 4.6 s.
 
 ## By hand
 
-**SQL, Python, `filter` and changes of nodes.** Nine threads worked for about 90 s on five nodes, and compared every answer
-with numpy's. In turn: a kill, a pause of a catalog member, a member's directory deleted, `add` with a node paused, `drain` of a
-member with another node killed, its `remove` with a node paused, `remove` of a killed member, and one more kill.
-It ran four times: once on `ed08c6d`, twice before the fix, and once after. There was no wrong or stale answer, and no
-loss. The last run had 840 Python reads, 133 ingests, 276 filters (at worst 3.1e-7), 3,165 SQL scans and 125 moves. Its only
-errors were five SQL sessions that ended with their node.
+**SQL, Python, changes of nodes, users and restore.** Nine threads worked for about 80 s on five nodes, and compared every
+answer with numpy's. It ran on `7131b16`, `64cd5c2` and the final code. The last run had 1,873 slices, 340 ingests, 265 filters,
+25 large jobs (at worst 5.0e-7), 1,190 rounds of SQL scans, 155 moves and 17 expiries. All 150 signals that were kept read back after the
+restore. The only errors were SQL sessions that ended with their node.
 
-**Overload.** Twelve threads kept one user's queue full, while each of five nodes in turn was killed or paused, and so the
-admitter too. Of the submissions, 1,247 were refused, in a median of 0.01 s. The 642 that were accepted made exactly 642
-versions, all within 3.1e-7. This ran on the final Go code, before the fix to Python.
+**Overload**, on `7131b16` and `64cd5c2`. Twelve threads kept one user's queue full, while each of five nodes was killed or paused.
+In the second run 6,464 submissions were refused. The 1,523 that were accepted made exactly 1,523 versions, all within 5.1e-7.
 
-These two scripts were not kept, so CI does not repeat them.
+**Stalled reads**, on the same two. Twelve reads stopped after 4 KiB while their signals were moved, dropped, or dropped and made again. Eight
+seconds later all ended with the right bytes. The short ones lost their files and ended whole too, so this did not reach a short read's failure.
 
-## Finding: one dead node failed Python's connections to all the others
+These scripts were not kept, so CI does not repeat them.
 
-In the second run by hand, two Python reads ended in "no node answers (Broken pipe)" while the cluster was serving. That breaks
-`finishes`. I first guessed at idle connections that the server had closed, and then at the election. Both were wrong. A trace of
-every attempt showed one thread get "Broken pipe" from all five nodes within 0.2 s of one node's death.
+## Losing a node in mid-job
 
-A failed write leaves its error in OpenSSL's queue for the thread (Python 3.11.17, OpenSSL 3.6.5). Each later read that has
-to wait, on any connection, reports it again. Only a new connection empties the queue, and other threads kept refilling the pools
-with old ones. A small TLS server showed the same without ChirpDB.
+`faults loss` on the final code, with 16 nodes on 12 cores and one run a case. The target is 1.3 times the quiet time or 5 s more.
 
-The client now empties the queue after a failure. The new test fails without that. My first version of it passed
-either way, since shutting the socket in both directions gives an end of file, which also empties the queue.
-In traces of the same run, five calls met chains of false failures before the fix, and none after it.
+| Lost | 2^27, killed, s | 2^27, paused, s | 2^30, paused at 10, 50 and 90%, s |
+|---|---|---|---|
+| nothing | 0.8-1.6 | 0.9-1.2 | 7.2-8.7 |
+| worker | 0.9-1.5 | 2.0-3.2 | 10.4, 11.0, 11.0 |
+| driver | 1.1-1.4 | 3.2-3.4 | 11.5, 11.3, **12.3** |
+| admitter | 1.0-1.5 | 2.0-2.6 | not run |
+| catalog leader | 1.0-1.6 | 1.7-3.2 | 10.8, 11.5, 11.0 |
 
-## Seen, and left
+All 24 cases at 2^27 met it, and 8 of 9 at 2^30. The driver paused at 90% missed by 0.1 s, against a quiet 7.2 s, and was not run again.
+At most 22 tasks were redone at 2^27, and 28 of 429 at 2^30.
 
-- A SQL session is tied to its node, and `cluster url` named only one (it now names five). The session waits for as long as that node is
-  paused, and ends if it dies. A client given several hosts reconnects to another.
-- On four nodes with one wiped, all clients had moved on only after 19.6 s (seed 102). The cause was not looked for.
+## Findings
+
+1. **Closing a connection to a silent node could take 5 s.** On `64cd5c2`, `faults loss` missed one case: 9.3 s against 1.2, for a worker paused at 90%.
+   It came back in 1 of 30 more such cases, as 5.7 s with nothing in the logs. I first guessed at several 2 s silences in a row. A build that timed every
+   close then showed one of 5.0009 s in a third miss. A write's last flush runs outside TLS, so TLS saw no write under way, and waited to
+   send its closing alert behind it. The write of the rows waited for that, though it had its two copies. Fixed in `94eee57`. With my trial
+   of closing the socket alone, 0 of 28 cases missed. That is too few to show much by itself.
+2. **A paused driver's 2 s of silence was paid twice.** A 1 s job took 4.7 to 5.2 s, still within the target. The successor asked the old
+   driver what it held, and waited for it. After `1564b07` it takes 2.7 to 3.5 s.
+3. **A sound catalog was called unavailable** (seed 308, with two other nodes down). By my reading, a failed submission's key was looked up
+   with 200 ms to spare, and that timeout replaced the true error. The checker allows any `unavailable` here, so I saw it only by reading the record.
+   Fixed in `3b4dd11`, with no test.
+
+A fourth was found by review, after seeds 301 to 308 had passed with it: a connection that closed before its first call was never replaced.
+
+Seen, and left:
+
+- In the case in which Raft forgets, work resumed only 7 to 9 s after the third member started, both times. The cause was not found.
+- On saturated processors, small jobs often went from several nodes to one between stages. That was before `d9a1750`, and was not looked at again.
+- A member that finds its files rotten ends with a Go panic in its node's log. It is then rebuilt, as promised, but it reads like a crash.
+
+## What remains of the first check
+
+It was on `3d4931c` and just before, with the scalar kernels, on one machine. Nine runs (seeds 101 to 104 and 201 to 205) kept every promise.
+
+**Refused rebalances.** When `9f72702` made the checker require the refusal of a forced rebalance of another user's signal, two in three
+of the workload's forced rebalances stopped running. `faults run --rebalancer` adds an administrator who forces one in every job. That client is hired
+last, so a seed's other draws are unchanged. It is not in CI: a separate test cost 64 CPU-s for only 6 rebalances, and adding the
+client to the existing test would have changed its workload.
+
+**One dead node failed Python's connections to all the others.** Two reads ended in "no node answers (Broken pipe)" while the cluster
+was serving. The first guesses, idle connections and the election, were both wrong. A failed write leaves its error in OpenSSL's queue for the
+thread (Python 3.11.17, OpenSSL 3.6.5), and each later read that has to wait reports it again, on any connection. The client now empties
+the queue. The first version of its test passed either way, since shutting the socket in both directions also empties it.
 
 ## Not covered
 
-- Separate machines, real power cuts, and unsynced writes in the catalog's own files.
-- The vector kernels under faults, more than 8 nodes, five catalog members, and jobs above 2^21 samples. Nothing aimed at spilling.
-- Backup and restore, `cluster replace`, `--keep`, removing a user, and a full catalog.
-- SQL, Python and changes of nodes under cut links or bad disks. They met only kills, pauses and one empty disk.
-- A returning member's votes were not watched. Only what clients then got was judged.
+- More than 16 nodes under faults, and five catalog members on separate machines.
+- Jobs above 2^23 samples under cuts or bad disks. Larger ones met only kills, pauses and an empty disk.
+- SQL, Python, overload, restore and changes of nodes under cut links or bad disks, or on separate machines.
+- A full catalog, wrong clocks, withdrawn nodes' certificates, and the AVX2 kernels or a mix of kernels.
+- Raft's votes were not watched. Only the members' logs and what clients got were judged.
+- The last two commits had only the runs marked above: two seeds, one run by hand, `faults loss` and the separate machines.
