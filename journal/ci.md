@@ -101,3 +101,5 @@ Tried or weighed, and dropped:
 ## Where it stands
 
 The last cold run on two cores, with the modules already downloaded, passed in 724 s.
+
+With small calls on HTTP/2 and the catalog's new tests, a whole run took 730 s on two cores from an empty build cache, and 237 s on 20 cores from a warm one.

@@ -84,6 +84,7 @@ waits for the hogged nodes' tiles, which are not late enough to be remade. It wa
 
 **Overload.** `bench mixed --log2 26,28 --load 3 --for 30s` finished 5.2 jobs a second, all checked, with none refused and three sampled nodes at 0.8 to
 1.1 GB of a budget of 4.2. It had measured capacity as 2.0, in 10 s with 8 jobs at once, so that was too low and the load less than threefold.
+On 16 machines a true overload, with a queue of over a minute, also finished more than the measured capacity (4.7 against 3.7).
 For the usual sizes 8 and 37 jobs at once gave the same capacity (3.0 to 3.3, and 3.15 with hogs).
 
 **The grid on 74 and 75 machines.** Times are the mean of three jobs, and forced plans are given over the choice. The 2^26 rows predate the single connection and the planner's last changes.
@@ -99,4 +100,7 @@ For the usual sizes 8 and 37 jobs at once gave the same capacity (3.0 to 3.3, an
 | 2^28 paired blocks | stay, then rebalance | 1.08 | 0.98 | **rebalance 0.71**; spread 32: 1.21, 75: 1.43; stay 1.66 |
 | 2^28 paired fold | stay | 0.81 | 0.79 | **rebalance 0.68**; spread 32 and 16: 0.90 |
 
-The grid with hogs that move after planning was run only on one machine ([planner-grid](planner-grid.md)).
+**Hogs just after planning**, on 16 machines: eight DMs of 2^27 float32 samples on two nodes and their mirrors, with hogs on the other twelve from 0.3 s.
+The choice took 3.55, 3.24 and 3.46 s, a forced stay 3.24, 3.23 and 3.17, and a forced spread 3.52, 3.53 and 3.00. But the case was badly chosen: a spread
+did not pay even when quiet (3.58 s against 3.26), and the jobs ended on the holders. A move that pays and then stops paying has been shown only on one machine
+([planner-grid](planner-grid.md)).
