@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/exchange"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
 // patience is how long a call goes on after its first failure.
@@ -172,10 +173,8 @@ func (c *Client) retry(ctx context.Context, p patience, preferred int, attempt f
 			pause = min(time.Duration(n)*25*time.Millisecond, 500*time.Millisecond)
 		}
 		tried[node] = true
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, pause) {
 			return fmt.Errorf("%w; gave up: %w", err, ctx.Err())
-		case <-time.After(pause):
 		}
 	}
 }

@@ -138,7 +138,7 @@ func (d *dialled) close() {
 		return
 	}
 	d.cancel()
-	go func() { // closing TLS may wait for a dead peer
+	go func() { // the dial may not have ended yet
 		if <-d.ready; d.conn != nil {
 			d.conn.Close()
 		}
