@@ -29,7 +29,7 @@ const History = 5 * time.Minute
 const (
 	// overlap is how many times over running jobs may occupy the nodes. More
 	// than once fills the gaps at barriers; much more only slows them all.
-	overlap = 1.5
+	overlap = 2
 	// A job is small beside another that has this many times its work.
 	smallRatio = 3
 	// headroom is the part of memory that is kept for jobs that fit in it.

@@ -23,8 +23,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
-// idleTimeout is how long an unused connection is kept.
-const idleTimeout = 5 * time.Minute
+// IdleTimeout is how long an unused connection is kept.
+const IdleTimeout = 5 * time.Minute
 
 // Peers makes calls to the other nodes, and to this one.
 type Peers struct {

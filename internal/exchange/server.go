@@ -69,7 +69,7 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ReadHeaderTimeout: 30 * time.Second,
-		IdleTimeout:       2 * idleTimeout, // so that the caller closes first, but for a line, which it then dials again
+		IdleTimeout:       2 * IdleTimeout, // so that the caller closes first, but for a line, which it then dials again
 		ErrorLog:          log.New(serverLog{}, "", 0),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()

@@ -65,7 +65,7 @@ func newPeer(from *Peers, node int) *peer {
 	to.transport = &http.Transport{
 		DialTLSContext:      connect,
 		MaxIdleConnsPerHost: 64,
-		IdleConnTimeout:     idleTimeout,
+		IdleConnTimeout:     IdleTimeout,
 		DisableCompression:  true,
 	}
 	return to

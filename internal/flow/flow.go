@@ -34,6 +34,8 @@ type Stage struct {
 	// AtData asks that each task run on a node that holds what it Reads,
 	// because it only cuts stored rows into tiles.
 	AtData bool `json:"at_data,omitempty"`
+	// Relay marks such a stage that runs on the job's own nodes instead, wherever the rows are.
+	Relay bool `json:"relay,omitempty"`
 	// Twins says that tasks 2i and 2i+1 are the same, and each stores one copy.
 	Twins bool `json:"twins,omitempty"`
 
@@ -113,6 +115,9 @@ type Shape struct {
 	Seed uint64 `json:"seed"`
 	// Twice asks that the second copy of a result be computed, not sent.
 	Twice bool `json:"twice,omitempty"`
+	// Relay asks that a transpose's rows be cut up by the job's own nodes. They then
+	// cross the wire once more, but in large reads that the driver can pace.
+	Relay bool `json:"relay,omitempty"`
 	// Stored lists the boxes in which each input is stored, in time order. A
 	// task that reads one whole box can run where that box is.
 	Stored [][]signal.Box `json:"-"`

@@ -210,7 +210,8 @@ func (a *admitter) nameDriver(r *record, lost int) {
 	// The node that took the submission drives, since it has the manifest and the
 	// waiting client. But not this one: losing both roles at once would add an
 	// election to the takeover.
-	unfit := func(node int) bool { return node == lost || node == a.Peers.Self() || !a.reachable(node) }
+	barred := slices.Concat([]int{lost, a.Peers.Self()}, a.spared())
+	unfit := func(node int) bool { return slices.Contains(barred, node) || !a.reachable(node) }
 	if unfit(r.Driver) {
 		r.Driver = a.Peers.Self()
 		if others := slices.DeleteFunc(a.up(), unfit); len(others) > 0 {

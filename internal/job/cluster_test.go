@@ -53,7 +53,7 @@ func newCluster(t *testing.T, nodes int, memory int64) *testCluster {
 		picture := load.NewPicture(monitor, link.Peers)
 		s := New(Config{
 			Catalog: c.members.Catalogs[id], Members: c.members.Views[id], Peers: link.Peers, Store: store, Monitor: monitor, Picture: picture,
-			Memory: memory, SpillDirs: []string{t.TempDir()},
+			Seats: func() []int { return nil }, Memory: memory, SpillDirs: []string{t.TempDir()},
 		})
 		picture.Routes(link.Mux)
 		jobs := http.NewServeMux()

@@ -62,6 +62,7 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 	}
 	ask.Fixed = table.MayRebalance(r.Caller, problem.Inputs[0].Signal, false) != nil
 	up := s.up()
+	ask.Spared = s.spared()
 	ask.Nodes = s.Picture.Take(ctx, up, ask.Likely(up))
 	return ask
 }

@@ -49,7 +49,7 @@ func (r *run) askOfOthers() {
 // survey asks a spread's team for its load, and then looks at the plan again. A node
 // that has no task, or is too busy to end one, would otherwise report nothing.
 func (r *run) survey() {
-	if r.choice.Placement != plan.Spread || time.Since(r.surveyed) < min(othersEvery, max(firstSurvey, time.Since(r.began)/8)) {
+	if !r.mayFallBack() || time.Since(r.surveyed) < min(othersEvery, max(firstSurvey, time.Since(r.began)/8)) {
 		return
 	}
 	r.surveyed = time.Now()
@@ -62,6 +62,10 @@ func (r *run) survey() {
 		})
 	}()
 }
+
+// mayFallBack reports whether the input's holders could take over in mid-stage.
+// Those of a relay are too many to watch, or too few to matter.
+func (r *run) mayFallBack() bool { return r.choice.Placement == plan.Spread && !r.choice.Shape.Relay }
 
 func (r *run) liveTeam() []int {
 	return slices.DeleteFunc(slices.Clone(r.team), func(node int) bool { return r.dropped[node] || !r.reachable(node) })
@@ -91,7 +95,7 @@ func (r *run) revise() {
 // reviseInStage abandons a move that has clearly stopped paying. Running tasks
 // go on: their rows have already crossed the holders' links.
 func (r *run) reviseInStage() {
-	if r.schedule.Stage() != r.revised || r.choice.Placement != plan.Spread {
+	if r.schedule.Stage() != r.revised || !r.mayFallBack() {
 		return
 	}
 	if choice, err := r.reconsider(r.liveTeam(), true); err == nil && choice.Placement == plan.Stay {
@@ -117,7 +121,7 @@ func (r *run) reconsider(nodes []int, inStage bool) (plan.Choice, error) {
 	}
 	request := r.record.Request
 	return plan.Revise(plan.Request{
-		Nodes: r.Picture.Cached(nodes), Admitted: others, Pieces: r.pieces, InStage: inStage,
+		Nodes: r.Picture.Cached(nodes), Admitted: others, Pieces: r.pieces, InStage: inStage, Spared: r.spared(),
 		Placement: request.Placement, Width: request.Width, Seed: r.choice.Shape.Seed,
 	}, r.choice, kept)
 }

@@ -123,7 +123,7 @@ func (r *run) clock() time.Duration { return time.Since(r.record.Submitted) }
 // near lists the nodes that store the largest thing that a task reads.
 func (r *run) near(task flow.Task) []int {
 	reads := r.program.Reads(task)
-	if len(reads) == 0 {
+	if len(reads) == 0 || r.stages[task.Stage].Relay {
 		return nil
 	}
 	largest := slices.MaxFunc(reads, func(a, b flow.Read) int {

@@ -27,6 +27,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/load"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
+	"github.com/kestrel-ridge/chirpdb/internal/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/table"
 )
 
@@ -50,6 +51,8 @@ type Config struct {
 	Store   *table.Store
 	Monitor *load.Monitor
 	Picture *load.Picture
+	// Seats lists the nodes that have a duty to the catalog.
+	Seats func() []int
 	// Memory is this node's budget for running tasks and kept tiles. Tiles past
 	// it go to unnamed files in SpillDirs.
 	Memory    int64
@@ -123,6 +126,9 @@ func (s *Service) up() []int {
 	}
 	return nodes
 }
+
+// spared lists the nodes that should neither drive jobs nor work on them.
+func (s *Service) spared() []int { return plan.Spared(s.Seats(), len(s.up())) }
 
 func (s *Service) reachable(node int) bool {
 	return node == s.Peers.Self() || s.Members.Live(node) && !s.Peers.Suspect(node)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -156,12 +157,20 @@ func TestPictureSamplesALargeCluster(t *testing.T) {
 	for i := range up {
 		up[i] = i
 	}
-	asked := p.pick(append([]int{700, 800}, up[1:]...))
+	asked := p.pick(append([]int{700, 800}, up[1:]...), len(up))
 	if len(asked) != MostAsked || asked[0]+asked[1] != 1500 {
 		t.Errorf("asked %v", asked)
 	}
-	if again := p.pick(asked); len(again) > 0 {
+	if again := p.pick(asked, len(up)); len(again) > 0 {
 		t.Errorf("asked %v twice at once", again)
+	}
+}
+
+func TestPictureMeetsFewStrangersAtOnce(t *testing.T) {
+	p := NewPicture(nil, exchangetest.New(t, 1)[0].Peers)
+	p.entry(4).at, p.entry(5).at = time.Now().Add(-time.Hour), time.Now().Add(-time.Minute)
+	if asked := p.pick([]int{1, 2, 3, 4, 5}, 2); !slices.Equal(asked, []int{1, 2, 5}) {
+		t.Errorf("asked %v", asked)
 	}
 }
 

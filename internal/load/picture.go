@@ -17,6 +17,9 @@ const (
 	deadline = 20 * time.Millisecond
 	// MostAsked bounds the cost of a picture on a large cluster.
 	MostAsked = 80
+	// mostMet is how many of them, for each of this node's cores, may need a new
+	// connection. More handshakes than that would not end by the deadline.
+	mostMet = 16
 	// unknownAge is the Age of the stand-in for a node that has never answered.
 	unknownAge = 3600
 )
@@ -68,7 +71,7 @@ func (p *Picture) entry(node int) *entry {
 // Take asks MostAsked nodes for fresh reports, beginning with those in first,
 // waits briefly, and returns Cached(up).
 func (p *Picture) Take(ctx context.Context, up, first []int) []Report {
-	asked := p.pick(slices.Concat(first, up))
+	asked := p.pick(slices.Concat(first, up), mostMet*p.own.Report().Cores)
 	answers := make(chan struct{}, len(asked))
 	for _, node := range asked {
 		go func() {
@@ -89,8 +92,9 @@ func (p *Picture) Take(ctx context.Context, up, first []int) []Report {
 }
 
 // pick claims the nodes to ask: those whose report is older than the span that
-// a new one would average over, and that nobody is asking already.
-func (p *Picture) pick(nodes []int) (asked []int) {
+// a new one would average over, and that nobody is asking already. Only so many
+// may be strangers.
+func (p *Picture) pick(nodes []int, strangers int) (asked []int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	seen := map[int]bool{}
@@ -98,9 +102,16 @@ func (p *Picture) pick(nodes []int) (asked []int) {
 		if seen[node] = true; len(seen) > MostAsked {
 			break
 		}
-		if e := p.entry(node); node != p.peers.Self() && !e.asking && time.Since(e.at) > window {
-			e.asking, asked = true, append(asked, node)
+		e := p.entry(node)
+		if node == p.peers.Self() || e.asking || time.Since(e.at) <= window {
+			continue
 		}
+		if time.Since(e.at) > exchange.IdleTimeout {
+			if strangers--; strangers < 0 {
+				continue
+			}
+		}
+		e.asking, asked = true, append(asked, node)
 	}
 	return asked
 }

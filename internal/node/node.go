@@ -187,7 +187,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	picture := load.NewPicture(s.monitor, s.peers)
 	s.jobs = job.New(job.Config{
 		Catalog: cat, Members: s.members, Peers: s.peers, Store: s.store, Monitor: s.monitor, Picture: picture,
-		Memory: n.Memory, SpillDirs: disks,
+		Seats: func() []int { return n.host.Roster().Nodes() }, Memory: n.Memory, SpillDirs: disks,
 	})
 	s.metrics = newMetrics(s)
 

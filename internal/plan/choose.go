@@ -116,7 +116,7 @@ func (s *search) tryMethod(method string, input *layout) error {
 		return first.err
 	}
 	for _, twice := range s.copyings(first.stages) {
-		w := way{method, twice}
+		w := way{method: method, twice: twice}
 		s.tryWay(w, s.cut(w, tasks), input)
 	}
 	return nil
@@ -126,6 +126,8 @@ func (s *search) tryWay(w way, first cut, input *layout) {
 	order, healthy := s.rank(first.stages, input)
 	allowed := func(placement string) bool { return s.Placement == "" || s.Placement == placement }
 	try := func(placement string, nodes []int, in *layout, move judged) float64 {
+		w := w
+		w.relay = w.method == Transpose && placement == Spread && s.relays(nodes, in)
 		c := s.bestCut(w, layoutPlan{nodes: nodes, input: in, dealt: placement == Naive}, first)
 		c.method, c.placement, c.move = w.method, placement, move
 		if c.score = s.score(&c.judged); placement == Rebalance {
@@ -168,7 +170,7 @@ func (s *search) tryWay(w way, first cut, input *layout) {
 			bestOf(Spread, others, len(others), input, judged{})
 		}
 	}
-	even := evenLayout(order, len(s.Pieces), input.bytes)
+	even := s.evenLayout(order, len(s.Pieces), input.bytes)
 	skewed := slices.Max(input.supply)*float64(len(even.holders)) > 1.9 && len(even.holders) > len(input.holders)
 	if s.Placement == Rebalance || allowed(Rebalance) && skewed && !s.Fixed {
 		move := flow.Stage{Tasks: len(s.Pieces), ReadBytes: int64(input.bytes), StoreBytes: int64(input.bytes)}

@@ -30,6 +30,7 @@ type node struct {
 	read    float64
 	write   float64
 	doubt   float64 // from leastDoubt to 1
+	spared  bool    // see Spared
 	mirror  float64 // its fraction of a result's second copies
 
 	budget, memory, disk float64   // bytes: all memory, free memory, free disk
@@ -127,6 +128,7 @@ func newCluster(r Request) *cluster {
 		}
 	}
 	c.findPools(r.Nodes)
+	c.spare(r)
 	c.findSlowDisks()
 	return c
 }
@@ -147,17 +149,17 @@ func onOneMachine(reports []load.Report) (one bool) {
 
 // findSlowDisks keeps second copies from the nodes that would take them far
 // more slowly than most, or spend half of their processors on them. Those
-// are always under half of the cluster.
+// are always under half of the cluster. Nor do spared nodes get any.
 func (c *cluster) findSlowDisks() {
 	cost := func(n *node) float64 { return max(n.write, n.wire/2, 2*(1+load.DiskPass)*n.handle/n.cores) }
 	limit := 1.8 * median(c.nodes, cost)
 	for i := range c.nodes {
-		if n := &c.nodes[i]; cost(n) > limit {
+		if n := &c.nodes[i]; cost(n) > limit || n.spared {
 			c.slowDisks = append(c.slowDisks, n.id)
 		}
 	}
 	for i := range c.nodes {
-		if n := &c.nodes[i]; cost(n) <= limit {
+		if n := &c.nodes[i]; cost(n) <= limit && !n.spared {
 			n.mirror = 1 / float64(len(c.nodes)-len(c.slowDisks))
 		}
 	}

@@ -28,7 +28,7 @@ func (s *search) cut(w way, tasks int) cut {
 		return c
 	}
 	if w.twice {
-		if c = s.cut(way{method: w.method}, tasks); c.err == nil {
+		if c = s.cut(way{method: w.method, relay: w.relay}, tasks); c.err == nil {
 			c.shape.Twice, c.stages = true, flow.TwiceStages(c.stages)
 		}
 		s.cuts[key] = c
@@ -36,7 +36,7 @@ func (s *search) cut(w way, tasks int) cut {
 	}
 	usual := min(usualTaskMemory, s.budget/4/s.mostCores)
 	for _, memory := range []float64{usual, max(usual, s.budget/2/s.mostCores), s.budget / 2} {
-		c.shape = flow.Shape{Tasks: tasks, TaskMemory: int64(memory), Seed: s.Seed}
+		c.shape = flow.Shape{Tasks: tasks, TaskMemory: int64(memory), Seed: s.Seed, Relay: w.relay}
 		if c.stages, c.err = s.Stages(w.method, c.shape); c.err == nil {
 			break
 		}

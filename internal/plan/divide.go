@@ -52,7 +52,7 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 		p.busyCore[i] = (arithmetic*n.compute + (2*scattered+load.DiskPass*read+2*(sentCopies(st)+load.DiskPass*store))*n.handle) / p.cores[i] * p.slowCore[i]
 		p.busyDisk[i] = (read*n.read + 2*store*n.write) * p.slowCore[i]
 		p.alone[i] = greater(greater(p.busyCore[i], p.busyDisk[i]), (scattered+sentCopies(st))*n.wire*p.slowWire[i]) + 1e-9
-		if covered += home[i]; home[i] <= nothing {
+		if covered += home[i]; home[i] <= nothing || st.Relay {
 			strangers++
 		}
 		move, work = move+homeBytes*n.wire, work+p.alone[i]
@@ -71,7 +71,7 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 		switch {
 		case plan.dealt:
 			p.alone[i] = 1
-		case home[i] <= nothing: // it gets its part of what the holders can send
+		case home[i] <= nothing || st.Relay: // it gets its part of what the holders can send
 			p.alone[i] = greater(p.alone[i]+2*homeBytes*n.handle/p.cores[i], moving*greater(1, strangers/greater(1, senders)))
 		default: // its own second copies share its link with what it sends
 			asking := strangers / greater(1, senders) * moving / (moving + p.alone[i])

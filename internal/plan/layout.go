@@ -89,8 +89,8 @@ func (l *layout) whole(st *flow.Stage) float64 {
 }
 
 // evenLayout is the input after a rebalance, on as many nodes as it has pieces.
-func evenLayout(order []int, pieces int, bytes float64) *layout {
-	l := &layout{bytes: bytes, pieces: pieces, held: make([]float64, len(order)), supply: make([]float64, len(order))}
+func (c *cluster) evenLayout(order []int, pieces int, bytes float64) *layout {
+	l := &layout{bytes: bytes, pieces: pieces, held: make([]float64, len(c.nodes)), supply: make([]float64, len(c.nodes))}
 	l.holders, l.local = order[:min(len(order), pieces)], l.supply
 	for _, i := range l.holders {
 		l.supply[i] = 1 / float64(len(l.holders))

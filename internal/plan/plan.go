@@ -42,6 +42,8 @@ type Request struct {
 	Nodes    []load.Report // one for every node that is up
 	Admitted []Admitted
 	Pieces   []Piece
+	// Spared lists the nodes to keep off. See the function of that name.
+	Spared []int
 	// Uses counts recent jobs on the input. As many again are expected, and
 	// share the price of a rebalance.
 	Uses int

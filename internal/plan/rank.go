@@ -62,8 +62,8 @@ func (r *Request) Likely(up []int) []int {
 	return slices.SortedFunc(slices.Values(up), func(a, b int) int { return cmp.Compare(key[a], key[b]) })
 }
 
-// rank orders the nodes from the most useful for these stages to the least. It
-// also counts those that are not much slower than the median.
+// rank orders the nodes, but for spared ones, from the most useful for these stages
+// to the least. It also counts those that are not much slower than the median.
 func (c *cluster) rank(stages []flow.Stage, in *layout) (order []int, healthy int) {
 	var seconds, moved, stored float64
 	var readsAnywhere bool
@@ -72,7 +72,7 @@ func (c *cluster) rank(stages []flow.Stage, in *layout) (order []int, healthy in
 		seconds += c.arithmetic(st)
 		moved += float64(st.ReadBytes + st.FetchBytes + st.StoreBytes)
 		stored += float64(2 * st.StoreBytes)
-		readsAnywhere = readsAnywhere || !st.AtData && st.ReadBytes > 0
+		readsAnywhere = readsAnywhere || !st.AtData && !st.Relay && st.ReadBytes > 0
 	}
 	quiet := func(n *node) float64 {
 		return (seconds*n.compute+2*moved*n.handle)/n.cores + moved*n.wire + stored*n.write + nothing
@@ -92,6 +92,7 @@ func (c *cluster) rank(stages []flow.Stage, in *layout) (order []int, healthy in
 			grade[i] -= 0.25
 		}
 	}
+	order = slices.DeleteFunc(order, func(i int) bool { return c.spares(i, in) })
 	slices.SortFunc(order, func(a, b int) int { return cmp.Or(cmp.Compare(grade[a], grade[b]), c.places[a]-c.places[b]) })
 	limit := gradeStep * alone[order[(len(order)-1)/2]]
 	for healthy < len(order) && alone[order[healthy]] <= limit {

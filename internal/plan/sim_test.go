@@ -104,7 +104,7 @@ func (s *sim) send(from, to int, bytes, requests float64) []demand {
 }
 
 func (s *sim) near(t flow.Task) []int {
-	if s.choice.Stages[t.Stage].ReadBytes > 0 {
+	if st := s.choice.Stages[t.Stage]; st.ReadBytes > 0 && !st.Relay {
 		first, _ := s.reads(t)
 		return s.pieces[first].Nodes[:]
 	}

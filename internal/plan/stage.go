@@ -25,6 +25,9 @@ type traffic struct {
 
 // ownRead is the rows that a node reads from its own disks, for its share of the tasks.
 func (t *traffic) ownRead(i int, share float64) float64 {
+	if t.Relay { // tasks are handed out with no regard to their rows
+		return t.read * share * t.input.held[i]
+	}
 	return t.read * (t.whole*lesser(share, t.input.held[i]) + (1-t.whole)*share*t.input.held[i])
 }
 

@@ -14,10 +14,10 @@ const (
 // from other jobs, and twins that end up on one node are copied after all.
 const twiceMargin = 0.05
 
-// way is a method, and whether it computes the second copy.
+// way is a method, whether it computes the second copy, and whether it relays its input.
 type way struct {
-	method string
-	twice  bool
+	method       string
+	twice, relay bool
 }
 
 // SecondCopy returns Sent or Computed.

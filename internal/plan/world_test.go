@@ -69,7 +69,7 @@ func (j job) stages(method string, shape flow.Shape) ([]flow.Stage, error) {
 		}, nil
 	}
 	return []flow.Stage{
-		{Name: "gather", Tasks: j.pieces(), AtData: true, ReadBytes: j.width * n, KeepBytes: j.width * n, Memory: 16 << 20},
+		{Name: "gather", Tasks: j.pieces(), AtData: !shape.Relay, Relay: shape.Relay, ReadBytes: j.width * n, KeepBytes: j.width * n, Memory: 16 << 20},
 		{Name: "columns", Tasks: tasks, FetchBytes: j.width * n, KeepBytes: 8 * n, Seconds: seconds / 4, Memory: memory},
 		{Name: "rows", Tasks: tasks, FetchBytes: 8 * n, KeepBytes: 8 * n, Seconds: seconds / 2, Memory: memory},
 		{Name: "back", Tasks: tasks, FetchBytes: 8 * n, StoreBytes: result, Seconds: seconds / 4, Memory: memory},

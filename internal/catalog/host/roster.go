@@ -44,7 +44,15 @@ type Roster struct {
 
 // Holds reports whether a node has a duty to the catalog.
 func (r Roster) Holds(node int) bool {
-	return slices.ContainsFunc(r.Seats, func(s Seat) bool { return s.Node == node })
+	return slices.Contains(r.Nodes(), node)
+}
+
+// Nodes lists those that have.
+func (r Roster) Nodes() (nodes []int) {
+	for _, s := range r.Seats {
+		nodes = append(nodes, s.Node)
+	}
+	return nodes
 }
 
 func (r Roster) members() (members []catalog.Member) {

@@ -66,9 +66,9 @@ func (g *gather) add(read flow.Read, c signal.Coding, most int64) {
 	}
 }
 
-func (g *gather) stage() flow.Stage {
+func (g *gather) stage(relay bool) flow.Stage {
 	stage := flow.Stage{
-		Name: "gather", Tasks: len(g.reads), AtData: true,
+		Name: "gather", Tasks: len(g.reads), AtData: !relay, Relay: relay,
 		ReadBytes: g.recorded, KeepBytes: g.plain, Seconds: float64(g.plain) * copySeconds,
 	}
 	for _, in := range g.inputs {

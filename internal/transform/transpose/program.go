@@ -115,7 +115,7 @@ func (p *program) add(name string, parts split, s step) {
 
 // finish describes the stages, by rehearsing some of their tasks.
 func (p *program) finish(shape flow.Shape) {
-	p.stages = []flow.Stage{p.gather.stage()}
+	p.stages = []flow.Stage{p.gather.stage(shape.Relay)}
 	for i, ph := range p.phases {
 		stage := flow.Stage{Name: ph.name, Tasks: p.groups.parts() * ph.parts}
 		for group, groups := range representatives(p.groups.parts(), 1) {
