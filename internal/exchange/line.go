@@ -99,30 +99,29 @@ func (l *line) drop(d *dialled) {
 	}
 }
 
-// hangUp closes the connection, which may be dead. Its calls are sent again.
-func (l *line) hangUp() {
+// hangUp closes the connection, which may be dead.
+func (l *line) hangUp() { l.abandon(func(*dialled) bool { return true }) }
+
+// redial gives up a dial that is under way. Begun in a cut, it may be backing off.
+func (l *line) redial() { l.abandon((*dialled).dialling) }
+
+// abandon closes the connection if it is of some kind. Its calls are sent again.
+func (l *line) abandon(kind func(*dialled) bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if d := l.current; d != nil {
+	if d := l.current; d != nil && kind(d) {
 		d.hungUp.Store(true)
 		d.close()
 		l.current = nil
 	}
 }
 
-// redial gives up a dial that is under way. Begun in a cut, it may be backing off.
-func (l *line) redial() {
-	l.mu.Lock()
-	d := l.current
-	l.mu.Unlock()
-	if d == nil {
-		return
-	}
+func (d *dialled) dialling() bool {
 	select {
 	case <-d.ready:
+		return false
 	default:
-		d.hungUp.Store(true)
-		l.drop(d)
+		return true
 	}
 }
 

@@ -29,7 +29,6 @@ const (
 // crew is which nodes work on a run.
 type crew struct {
 	choice plan.Choice
-	pieces []plan.Piece
 	// revised is the last stage for which the nodes were chosen.
 	revised int
 	revision
@@ -42,7 +41,7 @@ type crew struct {
 // muster gathers the first workers, and what they hold from an earlier driver.
 func (r *run) muster() error {
 	r.crew = crew{
-		choice: r.record.Plan, pieces: pieces(r.problem),
+		choice:  r.record.Plan,
 		joining: map[int]bool{}, joined: map[int]time.Duration{}, dropped: map[int]bool{}, shunned: map[int]bool{},
 	}
 	needed := r.choice.Nodes

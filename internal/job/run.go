@@ -34,6 +34,7 @@ type run struct {
 	stages   []flow.Stage
 	schedule *schedule.Schedule
 	events   chan func() error
+	pieces   []plan.Piece
 
 	reports  [][]*worker.Report // the latest of each task
 	attempts map[*schedule.Attempt]context.CancelFunc
@@ -51,7 +52,7 @@ func (d *driver) runTasks(ctx context.Context, program flow.Program) ([][]*worke
 	r := &run{
 		driver: d, ctx: ctx, program: program, stages: program.Stages(), events: make(chan func() error, backlog),
 		attempts: map[*schedule.Attempt]context.CancelFunc{}, failures: map[flow.Task]int{},
-		trouble: errors.New("none is up"),
+		trouble: errors.New("none is up"), pieces: pieces(d.problem),
 	}
 	for _, stage := range r.stages {
 		r.reports = append(r.reports, make([]*worker.Report, stage.Tasks))
@@ -59,7 +60,7 @@ func (d *driver) runTasks(ctx context.Context, program flow.Program) ([][]*worke
 	near := map[flow.Task][]int{}
 	r.schedule = schedule.New(schedule.Graph{
 		Stages: r.stages, Needs: program.Needs, Deal: d.record.Plan.Placement == plan.Naive,
-		Sources: len(holders(pieces(d.problem))),
+		Sources: len(holders(r.pieces)),
 		Advice:  func(stage int) schedule.Advice { return r.choice.Stages[stage].Advice },
 		Near: func(task flow.Task) []int {
 			if _, known := near[task]; !known {
