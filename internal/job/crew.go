@@ -17,9 +17,6 @@ const (
 	// musterGrace is how long a new run waits for its last nodes to join. The
 	// first to join would otherwise take the tasks whose data is on the others.
 	musterGrace = 300 * time.Millisecond
-	// dueFactor sets how far a small job may overtake a large one on a node: a
-	// job is due this many times its length on idle nodes after it starts.
-	dueFactor = 8
 	// mostCanvassed is the largest cluster on which a new driver asks every node
 	// what it holds. On a larger one the handshakes would silence the driver, and
 	// then its successor, so work that was done outside the plan is done again.
@@ -76,7 +73,6 @@ func (r *run) join(node int, ifKnown bool, held map[int][]worker.Report) {
 	request := worker.Join{
 		Run: record.run(), Epoch: r.epoch, Driver: r.Peers.Self(), IfKnown: ifKnown,
 		Args: record.Request.Args, Inputs: record.Inputs, Method: record.Plan.Method, Shape: record.Plan.Shape,
-		Due: record.Started.Add(time.Duration(dueFactor * record.Plan.Work / float64(len(record.Plan.Nodes)) * float64(time.Second))),
 	}
 	r.joining[node] = true
 	r.enlist.Store(node, true)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 	lookEvery = 10 * time.Millisecond
 	// backlog is how many events can be handled in one go.
 	backlog = 256
+	// dueFactor sets how far a small job may overtake a large one on a node: a
+	// job is due this many times its length on idle nodes after it starts.
+	dueFactor = 8
 	// maxFailures is how many nodes may fail at one task before the run stops.
 	maxFailures = 3
 )
@@ -133,8 +137,23 @@ func (r *run) near(task flow.Task) []int {
 	return r.problem.Near(largest)
 }
 
+// due places a stage's tasks among those of other jobs. Tasks that must run where
+// their rows are count only their own stage's length: they are short, and would
+// otherwise wait for the jobs of every holder.
+func (r *run) due(stage int) time.Time {
+	p := &r.record.Plan
+	seconds := p.Work / float64(len(p.Nodes))
+	if r.stages[stage].AtData && os.Getenv("PRI") != "0" {
+		cost := p.Stages[stage].Predicted
+		seconds = min(seconds, cost.Seconds-cost.Queue)
+	}
+	return r.record.Started.Add(time.Duration(dueFactor * seconds * float64(time.Second)))
+}
+
 func (r *run) launch(a *schedule.Attempt) {
-	order := worker.Order{Run: r.record.run(), Epoch: r.epoch, Task: a.Task, Spare: a.Spare, Away: a.Away, Avoid: r.avoided()}
+	order := worker.Order{
+		Run: r.record.run(), Epoch: r.epoch, Task: a.Task, Due: r.due(a.Stage), Spare: a.Spare, Away: a.Away, Avoid: r.avoided(),
+	}
 	for _, need := range r.program.Needs(a.Task) {
 		holders := make([]int, need.To-need.From)
 		for i := range holders {

@@ -40,8 +40,6 @@ type Join struct {
 	Inputs []table.Handle `json:"inputs"`
 	Method string         `json:"method"`
 	Shape  flow.Shape     `json:"shape"`
-	// Due orders the tasks of different jobs on one node, earliest first.
-	Due time.Time `json:"due"`
 }
 
 // Joined says how many tasks to give a node at once, and which it has done.
@@ -56,6 +54,8 @@ type Order struct {
 	Run   Run       `json:"run"`
 	Epoch int       `json:"epoch"`
 	Task  flow.Task `json:"task"`
+	// Due orders the tasks of different jobs on one node, earliest first.
+	Due time.Time `json:"due"`
 	// Holders has, for each of the task's Needs, the node of each task in it.
 	Holders [][]int `json:"holders,omitempty"`
 	// Spare tasks are refused unless they can start at once.

@@ -64,7 +64,7 @@ func (t *task) execute(ctx context.Context) (err error) {
 // takeCore waits for a core. The task keeps to one thread meanwhile, whose clock
 // then shows its arithmetic apart from everything else that the node is doing.
 func (t *task) takeCore(ctx context.Context) (err error) {
-	if t.offCore, err = t.worker.cores.enter(ctx, t.run.due, 0, false); err == nil {
+	if t.offCore, err = t.worker.cores.enter(ctx, t.order.Due, 0, false); err == nil {
 		runtime.LockOSThread()
 		t.computed -= threadTime()
 	}

@@ -59,7 +59,6 @@ type run struct {
 	problem *Problem
 	program flow.Program
 	stages  []flow.Stage
-	due     time.Time
 	opened  time.Time
 	courier *tile.Courier
 
@@ -158,7 +157,7 @@ func (w *Worker) open(ctx context.Context, j Join) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &run{Run: j.Run, problem: problem, program: program, stages: program.Stages(), due: j.Due, heard: time.Now(), done: map[flow.Task]Report{}}
+	r := &run{Run: j.Run, problem: problem, program: program, stages: program.Stages(), heard: time.Now(), done: map[flow.Task]Report{}}
 	r.opened, r.courier = r.heard, tile.NewCourier(w.tiles, w.Peers, r.String(), w.gate.slots)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -202,7 +201,7 @@ func (w *Worker) runTask(ctx context.Context, order Order) (Outcome, error) {
 
 func (w *Worker) do(ctx context.Context, r *run, order Order) (Report, error) {
 	stage := r.stages[order.Task.Stage]
-	leave, err := w.gate.enter(ctx, r.due, stage.Memory, order.Spare)
+	leave, err := w.gate.enter(ctx, order.Due, stage.Memory, order.Spare)
 	if err != nil {
 		return Report{}, err
 	}
