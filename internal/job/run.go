@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"slices"
 	"time"
 
@@ -143,7 +142,7 @@ func (r *run) near(task flow.Task) []int {
 func (r *run) due(stage int) time.Time {
 	p := &r.record.Plan
 	seconds := p.Work / float64(len(p.Nodes))
-	if r.stages[stage].AtData && os.Getenv("PRI") != "0" {
+	if r.stages[stage].AtData {
 		cost := p.Stages[stage].Predicted
 		seconds = min(seconds, cost.Seconds-cost.Queue)
 	}

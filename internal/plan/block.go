@@ -2,36 +2,30 @@ package plan
 
 import (
 	"cmp"
-	"os"
 	"slices"
 )
 
-// team returns the nodes for a transpose of some width, from an order by rank.
+// team returns the nodes for a spread of some width, from an order by rank.
 //
-// Its every stage waits for all its nodes, so on a crowded cluster it is held up
-// by each job with which it shares any. The least busy nodes lie here and there,
-// and taking those would tie every job to several others. So it takes the least
-// busy aligned block, which it shares whole or not at all. The best of the rest
-// stand in for nodes that the block lacks, or that are hogged.
-func (c *cluster) team(order []int, width int) []int {
-	if c.jobs < manyJobs || 2*width > len(order) || os.Getenv("TEAM") == "0" {
-		return order[:width]
+// Each stage of a transpose waits for all its nodes, and so for every job with which
+// it shares any. On a crowded cluster the least busy nodes lie here and there, and
+// taking those would tie each job to several others. So it takes the least busy aligned
+// block, which it shares whole or not at all. The best of the rest fill a few gaps.
+func (c *cluster) team(method string, order []int, width int) []int {
+	best := order[:width]
+	if method != Transpose || c.jobs < manyJobs || 2*width > len(order) {
+		return best
 	}
-	limit := gradeStep * gradeStep * median(c.nodes, func(n *node) float64 { return n.chore })
-	last := slices.MaxFunc(c.nodes, func(a, b node) int { return a.id - b.id }).id
-	blocks := make([]block, last/width+1)
-	for _, i := range order {
-		if n := &c.nodes[i]; n.chore <= limit {
-			blocks[(last-n.id)/width].add(i, c)
-		}
-	}
-	blocks = slices.DeleteFunc(blocks, func(b block) bool { return 2*len(b.nodes) <= width || os.Getenv("TEAM") == "2" && len(b.nodes) < width })
+	blocks := slices.DeleteFunc(c.blocks(order, width), func(block []int) bool { return 4*len(block) < 3*width })
 	if len(blocks) == 0 {
-		return order[:width]
+		return best
 	}
-	nodes := slices.MinFunc(blocks, func(a, b block) int {
-		return cmp.Or(cmp.Compare(a.crowd(), b.crowd()), a.place-b.place)
-	}).nodes
+	nodes := slices.MinFunc(blocks, func(a, b []int) int {
+		return cmp.Or(c.jobsOn(a)-c.jobsOn(b), c.places[a[0]]-c.places[b[0]])
+	})
+	if c.jobsOn(nodes) > c.jobsOn(best)+1 { // most blocks are broken
+		return best
+	}
 	for _, i := range order {
 		if len(nodes) < width && !slices.Contains(nodes, i) {
 			nodes = append(nodes, i)
@@ -40,15 +34,26 @@ func (c *cluster) team(order []int, width int) []int {
 	return nodes
 }
 
-// block is the fit nodes of one aligned run of numbers.
-type block struct {
-	nodes       []int
-	jobs, place int // summed over them, and of any one
+// blocks deals nodes into runs of numbers, counted from the last. It leaves out those
+// that are hogged, slow to store, or short of disk.
+func (c *cluster) blocks(order []int, width int) [][]int {
+	chore, room := median(c.nodes, func(n *node) float64 { return n.chore }), median(c.nodes, func(n *node) float64 { return n.disk })
+	last := slices.Max(c.ids(order))
+	blocks := make([][]int, last/width+1)
+	for _, i := range order {
+		if n := &c.nodes[i]; n.chore < 2*chore && n.mirror > 0 && n.disk >= room/2 {
+			k := (last - n.id) / width
+			blocks[k] = append(blocks[k], i)
+		}
+	}
+	return blocks
 }
 
-func (b *block) add(i int, c *cluster) {
-	b.nodes, b.jobs, b.place = append(b.nodes, i), b.jobs+len(c.nodes[i].others), c.places[i]
+// jobsOn returns the other jobs on each of some nodes, as a rounded mean.
+func (c *cluster) jobsOn(nodes []int) int {
+	jobs := len(nodes) / 2
+	for _, i := range nodes {
+		jobs += len(c.nodes[i].others)
+	}
+	return jobs / len(nodes)
 }
-
-// crowd is how many jobs most of the block has.
-func (b *block) crowd() int { return (2*b.jobs + len(b.nodes)) / (2 * len(b.nodes)) }

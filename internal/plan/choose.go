@@ -164,10 +164,7 @@ func (s *search) tryWay(w way, first cut, input *layout) {
 			if allowed(Stay) && slices.Equal(order[:width], holders) {
 				return s.found[stay].score // the same plan
 			}
-			if w.method == Transpose {
-				return try(Spread, s.team(order, width), input, judged{})
-			}
-			return try(Spread, order[:width], input, judged{})
+			return try(Spread, s.team(w.method, order, width), input, judged{})
 		})
 		if others := apart(order, input, first.stages); len(others) >= max(1, s.Width) {
 			bestOf(Spread, others, len(others), input, judged{})

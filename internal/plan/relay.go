@@ -1,9 +1,6 @@
 package plan
 
-import (
-	"os"
-	"slices"
-)
+import "slices"
 
 // A transpose's first exchange joins every holder of the input to every node of
 // the job. Where those pairs are too many, the nodes read whole pieces instead, and
@@ -21,9 +18,6 @@ const (
 
 // relays reports whether a transpose on some nodes should relay its input.
 func (c *cluster) relays(nodes []int, in *layout) bool {
-	if v := os.Getenv("RELAY"); v != "" {
-		return v == "1"
-	}
 	if len(c.nodes) <= mostFamiliar {
 		return false
 	}

@@ -38,7 +38,7 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 	if err != nil {
 		return c, err
 	}
-	v := revision{pricer: p, before: c.Nodes, plan: p.remainder(c, input, kept)}
+	v := revision{pricer: p, method: c.Method, before: c.Nodes, plan: p.remainder(c, input, kept)}
 	v.settled = p.settled(c.Nodes, r.Admitted)
 	if v.tryAll(r); v.best.nodes == nil { // in mid-stage, with none of its nodes in reach
 		return c, nil
@@ -99,6 +99,7 @@ func (p *pricer) remainder(c Choice, input *layout, kept []map[int]int64) layout
 // revision is the state of one call of Revise.
 type revision struct {
 	*pricer
+	method    string
 	before    []int // ids
 	settled   bool  // it may take no new nodes
 	plan      layoutPlan
@@ -133,7 +134,7 @@ func (v *revision) tryAll(r Request) {
 		return
 	}
 	if r.Width > 0 {
-		v.try(order[:r.Width], reviseMargin)
+		v.try(v.team(v.method, order, r.Width), reviseMargin)
 		return
 	}
 	if r.Placement == "" {
@@ -143,7 +144,7 @@ func (v *revision) tryAll(r Request) {
 	if e := source(v.plan.stages, done); e >= 0 {
 		v.try(pick(func(i int) bool { return v.plan.kept[e][i] > 0 }), reviseMargin)
 	}
-	narrow(widths(len(order), healthy), func(w int) float64 { return v.try(order[:w], reviseMargin) })
+	narrow(widths(len(order), healthy), func(w int) float64 { return v.try(v.team(v.method, order, w), reviseMargin) })
 }
 
 // try scores a set of nodes, which must beat the others by a margin.
