@@ -71,7 +71,7 @@ func (s *Schedule) harms(w *worker) bool {
 	r := s.round
 	stage := &s.graph.Stages[r.stage]
 	if stage.FetchBytes <= stage.ReadBytes {
-		return false
+		return stage.Relay // whose time is all the holders'
 	}
 	return s.packed() && r.stage > 0 && s.graph.Stages[r.stage-1].AtData ||
 		stage.KeepBytes > 0 && float64((w.finished+len(w.running))*r.slots) >= shareFactor*float64(stage.Tasks*w.slots)
