@@ -52,6 +52,7 @@ func init() {
 	f.IntVar(&stream.Signals, "signals", 1, "input signals, which the users share")
 	f.IntVar(&log2, "log2", 26, "each has 2^`N` samples")
 	f.StringVar(&stream.Request.Method, "method", "", "force transpose or blocks")
+	f.StringVar(&stream.Request.SecondCopy, "second-copy", "", "force the results' second copies to be sent or computed")
 	f.IntVar(&stream.Request.Width, "width", 0, "force a spread over this many `nodes`")
 	f.DurationVar(&stream.Warmup, "warmup", 10*time.Second, "how long jobs run before they are counted")
 	f.DurationVar(&stream.Duration, "for", 30*time.Second, "how long they are counted")

@@ -23,6 +23,8 @@ type queueView struct {
 // outlook is what one job needs to know of the others.
 type outlook struct {
 	Admitted []plan.Admitted `json:"admitted"`
+	// Queued has the memory of each that is waiting to be.
+	Queued []int64 `json:"queued,omitempty"`
 	// Full says why its user may not queue another.
 	Full *errs.Error `json:"full,omitempty"`
 }
@@ -33,7 +35,8 @@ type asker struct {
 }
 
 func (v *queueView) outlook(job asker) outlook {
-	o := outlook{Admitted: admitted(v.records, job.ID)}
+	var o outlook
+	o.Admitted, o.Queued = admitted(v.records, job.ID)
 	if err := admit.CheckQueue(demands(v.records), job.User, v.nodes); err != nil {
 		o.Full = errs.From(err)
 	}

@@ -48,10 +48,10 @@ func (s *Service) usesOf(ctx context.Context, ref signal.Ref) (u uses, err error
 }
 
 // planRequest describes a job and the cluster's present load to the planner.
-func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Problem, others []plan.Admitted) plan.Request {
+func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Problem, others outlook) plan.Request {
 	ask := plan.Request{
 		Method: r.Request.Method, Placement: r.Request.Placement, Width: r.Request.Width, Seed: rand.Uint64(),
-		SecondCopy: r.Request.SecondCopy, Pieces: pieces(problem), Admitted: others,
+		SecondCopy: r.Request.SecondCopy, Pieces: pieces(problem), Admitted: others.Admitted, Queued: others.Queued,
 		Stages: func(method string, shape flow.Shape) ([]flow.Stage, error) {
 			program, err := problem.Program(method, shape)
 			if err != nil {
@@ -90,21 +90,20 @@ func holders(pieces []plan.Piece) []int {
 }
 
 // admitted lists the other jobs that are running, or only just submitted and so
-// likely to start before any load report shows them.
-func admitted(records []*record, except string) []plan.Admitted {
-	var others []plan.Admitted
+// likely to start before any load report shows them. Of the rest it lists the memory.
+func admitted(records []*record, except string) (others []plan.Admitted, queued []int64) {
 	for _, r := range records {
-		left := r.Plan.Seconds
-		if r.State == api.Running {
-			left = stillToRun(left, r.Started)
-		} else if time.Since(r.Submitted) > freshPlan {
-			continue
-		}
-		if r.ID != except {
-			others = append(others, plan.Admitted{Nodes: r.Plan.Nodes, Seconds: left})
+		switch {
+		case r.ID == except:
+		case r.State == api.Running:
+			others = append(others, plan.Admitted{Nodes: r.Plan.Nodes, Seconds: stillToRun(r.Plan.Seconds, r.Started), Memory: r.Plan.Memory})
+		case time.Since(r.Submitted) <= freshPlan:
+			others = append(others, plan.Admitted{Nodes: r.Plan.Nodes, Seconds: r.Plan.Seconds, Memory: r.Plan.Memory})
+		default:
+			queued = append(queued, r.Plan.Memory)
 		}
 	}
-	return others
+	return others, queued
 }
 
 // stillToRun is what remains of a prediction. A job that overruns is not yet over.
@@ -127,14 +126,14 @@ func (d *driver) replan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ask := d.planRequest(ctx, &r, d.problem, others.Admitted)
+	ask := d.planRequest(ctx, &r, d.problem, others)
 	ask.Uses = max(0, used.recent(time.Now())-1)
 	choice, _, err := plan.Choose(ask)
 	if err != nil {
 		return err
 	}
 	if choice.Placement == plan.Rebalance {
-		if choice, err = d.rebalance(ctx, &r, choice, ask.Admitted); err != nil {
+		if choice, err = d.rebalance(ctx, &r, choice, others); err != nil {
 			return err
 		}
 	}
@@ -166,7 +165,7 @@ func (d *driver) reopen(ctx context.Context, r *record) error {
 
 // rebalance spreads the input for good, and plans the job on what results. A
 // move that the planner chose is abandoned at three times its price.
-func (d *driver) rebalance(ctx context.Context, r *record, move plan.Choice, others []plan.Admitted) (plan.Choice, error) {
+func (d *driver) rebalance(ctx context.Context, r *record, move plan.Choice, others outlook) (plan.Choice, error) {
 	moving, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if r.Request.Placement != plan.Rebalance {

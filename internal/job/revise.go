@@ -20,7 +20,7 @@ const (
 
 // revision is what a run knows when it chooses its nodes again.
 type revision struct {
-	others       []plan.Admitted
+	others       outlook
 	heard, asked time.Time // of others
 	// team has the nodes with which the open stage began, and the input's holders.
 	team            []int
@@ -39,7 +39,7 @@ func (r *run) askOfOthers() {
 		var o outlook
 		if r.askAdmitter(r.ctx, outlookPath, job, &o) == nil {
 			r.post(func() error {
-				r.others, r.heard = o.Admitted, time.Now()
+				r.others, r.heard = o, time.Now()
 				return nil
 			})
 		}
@@ -115,13 +115,13 @@ func (r *run) reconsider(nodes []int, inStage bool) (plan.Choice, error) {
 			}
 		}
 	}
-	others := slices.Clone(r.others)
+	others := slices.Clone(r.others.Admitted)
 	for i := range others {
 		others[i].Seconds = stillToRun(others[i].Seconds, r.heard)
 	}
 	request := r.record.Request
 	return plan.Revise(plan.Request{
-		Nodes: r.Picture.Cached(nodes), Admitted: others, Pieces: r.pieces, InStage: inStage, Spared: r.spared(),
+		Nodes: r.Picture.Cached(nodes), Admitted: others, Queued: r.others.Queued, Pieces: r.pieces, InStage: inStage, Spared: r.spared(),
 		Placement: request.Placement, Width: request.Width, Seed: r.choice.Shape.Seed,
 	}, r.choice, kept)
 }

@@ -128,7 +128,9 @@ func (s *Service) up() []int {
 }
 
 // spared lists the nodes that should neither drive jobs nor work on them.
-func (s *Service) spared() []int { return plan.Spared(s.Seats(), len(s.up())) }
+func (s *Service) spared() []int {
+	return plan.Spared(s.Seats(), len(s.up()), s.Monitor.Report().Cores)
+}
 
 func (s *Service) reachable(node int) bool {
 	return node == s.Peers.Self() || s.Members.Live(node) && !s.Peers.Suspect(node)

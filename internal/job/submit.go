@@ -128,7 +128,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 		reads.Go(func() error { return s.Store.CanPublish(ctx, caller, result.Signal) })
 	}
 	reads.Go(func() (err error) { d.uses, err = s.usesOf(ctx, d.Refs[0]); return err })
-	ask := s.planRequest(ctx, d.record, problem, others.Admitted)
+	ask := s.planRequest(ctx, d.record, problem, others)
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}

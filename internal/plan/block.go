@@ -13,7 +13,7 @@ import (
 // block, which it shares whole or not at all. The best of the rest fill a few gaps.
 func (c *cluster) team(method string, order []int, width int) []int {
 	best := order[:width]
-	if method != Transpose || c.jobs < manyJobs || 2*width > len(order) {
+	if method != Transpose || !c.crowded() || 2*width > len(order) {
 		return best
 	}
 	blocks := slices.DeleteFunc(c.blocks(order, width), func(block []int) bool { return 4*len(block) < 3*width })

@@ -10,7 +10,7 @@ func TestBlocksStayWholeOnAFullClusterOfAnySize(t *testing.T) {
 	for _, nodes := range []int{75, 300, 1000} {
 		random := rand.New(rand.NewPCG(7, 8))
 		r := job{26, 2, 8, false, even}.on(rentedMachines(nodes), Transpose)
-		r.Width, r.Spared = 16, Spared(first(6), nodes)
+		r.Width, r.Spared = 16, Spared(first(6), nodes, 2)
 		for range nodes / 4 {
 			for i := range r.Nodes {
 				r.Nodes[i].CPU = 1 - 0.3*random.Float64()
@@ -29,7 +29,7 @@ func TestBlocksStayWholeOnAFullClusterOfAnySize(t *testing.T) {
 			if (nodes-c.Nodes[0])%16 != 0 || c.Nodes[15] != c.Nodes[0]+15 || sharing > 2 {
 				t.Fatalf("of %d nodes, a job got %v, with %d others", nodes, c.Nodes, sharing)
 			}
-			if r.Admitted = append(r.Admitted, Admitted{c.Nodes, c.Seconds}); len(r.Admitted) == nodes/8 {
+			if r.Admitted = append(r.Admitted, Admitted{c.Nodes, c.Seconds, c.Memory}); len(r.Admitted) == nodes/8 {
 				gone := random.IntN(len(r.Admitted))
 				r.Admitted = slices.Delete(r.Admitted, gone, gone+1)
 			}
@@ -43,7 +43,7 @@ func TestHoggedNodesAreLeftOutOfBlocks(t *testing.T) {
 		"a third of all but one's": func(id int) bool { return id%3 == 0 && id >= 16 },
 	} {
 		r := job{26, 2, 8, false, even}.on(rentedMachines(128), Transpose)
-		r.Width, r.Admitted = 16, slices.Repeat([]Admitted{{first(16), 10}}, manyJobs)
+		r.Width, r.Admitted = 16, slices.Repeat([]Admitted{{Nodes: first(16), Seconds: 10}}, manyJobs)
 		for id := range r.Nodes {
 			if hogged(id) {
 				r.Nodes[id].CPU = 0.3

@@ -135,9 +135,7 @@ func (s *search) tryWay(w way, first cut, input *layout) {
 		} else if placement == Stay {
 			c.score *= 1 - stayBonus
 		}
-		if w.twice {
-			c.score *= 1 + twiceMargin
-		}
+		c.score *= s.copyMargin(w) * s.misfit(w.method, &c.layoutPlan)
 		if placement == Spread && s.Width == 0 { // more nodes than tasks would only stand by
 			most := slices.MaxFunc(c.layoutPlan.stages, func(a, b flow.Stage) int { return a.Tasks - b.Tasks })
 			c.nodes = nodes[:max(1, min(len(nodes), most.Tasks))]
@@ -221,10 +219,10 @@ func (p *pricer) score(j *judged) float64 {
 		score *= 1 + shunMargin
 	}
 	// Every job on a full cluster waits for this one's node-seconds, even for those
-	// in which its nodes stand idle at barriers, since admission counts nodes. About
-	// as many jobs are queued as are running.
+	// in which its nodes stand idle at barriers, since admission counts nodes. As
+	// many again may come before it ends.
 	idle := max(0, (j.Seconds-j.Queue)*float64(len(j.nodes))-j.work)
-	waiting := 2 * p.jobs
+	waiting := 2 * float64(len(p.sizes))
 	score += p.busy * p.busy * (max(8, waiting)*j.work + waiting*idle) / float64(len(p.nodes))
 	if j.overflow {
 		score *= 100

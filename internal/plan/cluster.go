@@ -44,7 +44,7 @@ type cluster struct {
 	index map[int]int
 	pools []float64 // processors in each set that several nodes share
 	busy  float64   // the fraction of nodes that have other jobs
-	jobs  float64   // how many those are
+	sizes []int64   // the memory of each other job that runs or waits
 
 	places     []int // by node; see places
 	oneMachine bool
@@ -83,7 +83,7 @@ func withoutSiblings(reports []load.Report) []load.Report {
 
 func newCluster(r Request) *cluster {
 	r.Nodes = withoutSiblings(r.Nodes)
-	c := &cluster{nodes: make([]node, len(r.Nodes)), index: make(map[int]int, len(r.Nodes)), jobs: float64(len(r.Admitted))}
+	c := &cluster{nodes: make([]node, len(r.Nodes)), index: make(map[int]int, len(r.Nodes)), sizes: slices.Clone(r.Queued)}
 	share := func(of func(*load.Report) float64) func(*load.Report, float64) float64 {
 		typical := median(r.Nodes, of)
 		return func(p *load.Report, trust float64) float64 {
@@ -101,6 +101,7 @@ func newCluster(r Request) *cluster {
 	}
 	c.places, c.oneMachine = places(ids, r.Admitted, r.Seed), onOneMachine(r.Nodes)
 	for _, job := range r.Admitted {
+		c.sizes = append(c.sizes, job.Memory)
 		for _, id := range job.Nodes {
 			if i, up := c.index[id]; up {
 				c.nodes[i].others = append(c.nodes[i].others, max(job.Seconds, stageSeconds))
@@ -126,6 +127,9 @@ func newCluster(r Request) *cluster {
 		if len(n.others) > 0 {
 			c.busy += 1 / float64(len(r.Nodes))
 		}
+	}
+	if len(r.Queued) > 0 { // whatever is free will be taken
+		c.busy = 1
 	}
 	c.findPools(r.Nodes)
 	c.spare(r)
@@ -202,6 +206,9 @@ func (n *node) crowd(seconds, overtaken float64) float64 {
 	}
 	return factor
 }
+
+// crowded reports whether jobs must mind each other more than their own speed.
+func (c *cluster) crowded() bool { return len(c.sizes) >= manyJobs }
 
 func (c *cluster) ids(nodes []int) []int {
 	ids := make([]int, len(nodes))

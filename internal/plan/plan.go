@@ -35,12 +35,14 @@ type Piece struct {
 type Admitted struct {
 	Nodes   []int
 	Seconds float64 // that it is predicted still to take
+	Memory  int64   // of its Choice, which unlike its work hardly depends on its width
 }
 
 // Request is all that the planner knows.
 type Request struct {
 	Nodes    []load.Report // one for every node that is up
 	Admitted []Admitted
+	Queued   []int64 // the Memory of each other job that waits for its turn
 	Pieces   []Piece
 	// Spared lists the nodes to keep off. See the function of that name.
 	Spared []int

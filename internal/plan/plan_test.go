@@ -256,7 +256,7 @@ func BenchmarkChoose(b *testing.B) {
 		"2^26": {26, 2, 8, false, even}, "2^30": evenJob, "2^30packed": packedJob, "2^32": {32, 2, 8, false, even},
 	} {
 		r := j.on(machines(1000), "")
-		r.Admitted = []Admitted{{[]int{1, 2, 3}, 1}}
+		r.Admitted = []Admitted{{Nodes: []int{1, 2, 3}, Seconds: 1}}
 		for i := range r.Nodes {
 			r.Nodes[i].Stages = map[string]float64{"gather": 1, "columns": 1, "rows": 1, "back": 1, "decimate": 1, "edge": 1, "blocks": 1}
 		}

@@ -50,7 +50,7 @@ func TestAStreamOfJobsGetsWholeBlocks(t *testing.T) {
 		if !slices.Contains(r.Likely(first(128))[:load.MostAsked], c.Nodes[7]) {
 			t.Fatalf("%v were not asked for their load", c.Nodes)
 		}
-		if r.Admitted = append(r.Admitted, Admitted{c.Nodes, c.Seconds}); len(r.Admitted) == 16 {
+		if r.Admitted = append(r.Admitted, Admitted{c.Nodes, c.Seconds, c.Memory}); len(r.Admitted) == 16 {
 			gone := random.IntN(16)
 			r.Admitted = slices.Delete(r.Admitted, gone, gone+1)
 		}
@@ -61,7 +61,7 @@ func TestJobsPlannedAtOneMomentPart(t *testing.T) {
 	r := job{26, 2, 8, false, even}.on(machines(300), Transpose)
 	r.Width = 8
 	c := choose(t, r)
-	r.Admitted = slices.Repeat([]Admitted{{c.Nodes, c.Seconds}}, 9)
+	r.Admitted = slices.Repeat([]Admitted{{c.Nodes, c.Seconds, c.Memory}}, 9)
 	blocks := map[int]bool{}
 	for r.Seed = 0; r.Seed < 10*997; r.Seed += 997 {
 		revised, err := Revise(r, c, []map[int]int64{{0: 1 << 27}})

@@ -14,7 +14,7 @@ func TestInputIsRelayedPastManyBusyHolders(t *testing.T) {
 	} {
 		r := job{c.log2, 2, 8, false, even}.on(rentedMachines(c.nodes), Transpose)
 		if r.Width = 8; c.busy {
-			r.Admitted = []Admitted{{first(c.nodes), 10}}
+			r.Admitted = []Admitted{{Nodes: first(c.nodes), Seconds: 10}}
 		}
 		if got := choose(t, r); got.Shape.Relay != c.want || got.Stages[0].AtData == c.want {
 			t.Errorf("%s: %+v begins with %+v", name, got.Shape, got.Stages[0])

@@ -75,7 +75,7 @@ func (p *pricer) settled(nodes []int, others []Admitted) bool {
 			}
 		}
 	}
-	return len(others) >= manyJobs && shared < manyJobs*len(nodes)
+	return p.crowded() && shared < manyJobs*len(nodes)
 }
 
 // remainder is the plan for a choice's unfinished stages, without its nodes.
@@ -163,7 +163,7 @@ func (v *revision) try(nodes []int, margin float64) float64 {
 	}
 	v.plan.nodes = nodes
 	j := v.judge(v.plan)
-	score := v.score(&j)*(1+margin) + fixed
+	score := v.score(&j)*v.misfit(v.method, &v.plan)*(1+margin) + fixed
 	if v.best.nodes == nil || score < v.bestScore {
 		v.best, v.bestScore = j, score
 	}

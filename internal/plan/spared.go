@@ -1,17 +1,20 @@
 package plan
 
-// On a large cluster every job and lease waits for the few nodes that keep the
-// catalog, and their cores are a small part of all. So they are left to that.
+// Every job and lease waits for the few nodes that keep the catalog, and their duty
+// grows with the cluster. Where it is large for their cores, they are left to that.
 const (
-	// nodesPerSeat is the size of cluster, for each of them, from which they are.
-	nodesPerSeat = 20
+	// nodesPerCore is the size of cluster, for each core of a node, from which they are.
+	nodesPerCore = 60
+	// mostCores bounds those cores, since jobs also fill a node's link and disks.
+	mostCores = 4
 	// muchHeld is the share of the input with which one works on a job all the same.
 	muchHeld = 0.1
 )
 
-// Spared returns which of the catalog's nodes jobs should keep off, with so many up: all or none.
-func Spared(seats []int, up int) []int {
-	if up < nodesPerSeat*len(seats) {
+// Spared returns which of the catalog's nodes jobs should keep off, with so many
+// nodes of so many cores: all or none.
+func Spared(seats []int, nodes, cores int) []int {
+	if nodes < nodesPerCore*min(cores, mostCores) {
 		return nil
 	}
 	return seats

@@ -7,11 +7,11 @@ import (
 
 func TestJobsKeepOffTheCatalogOfALargeCluster(t *testing.T) {
 	seats := first(6)
-	if got := Spared(seats, 75); got != nil {
+	if got := Spared(seats, 75, 2); got != nil {
 		t.Errorf("75 nodes spare %v", got)
 	}
 	r := job{33, 2, 8, false, even}.on(rentedMachines(200), "")
-	r.Spared = Spared(seats, 200)
+	r.Spared = Spared(seats, 200, 2)
 	c := choose(t, r)
 	revised, err := Revise(r, c, nil)
 	if err != nil || len(c.Nodes) < 128 || c.Nodes[0] < 6 || revised.Nodes[0] < 6 || !slices.Equal(c.SlowDisks, seats) {

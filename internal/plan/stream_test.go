@@ -20,7 +20,7 @@ func stream(t *testing.T, nodes, users int) (width, held float64) {
 	for k := range 3 * users {
 		r.Seed = random.Uint64()
 		c := choose(t, r)
-		if r.Admitted = append(r.Admitted, Admitted{c.Nodes, c.Seconds * random.Float64()}); len(r.Admitted) == users {
+		if r.Admitted = append(r.Admitted, Admitted{c.Nodes, c.Seconds * random.Float64(), c.Memory}); len(r.Admitted) == users {
 			r.Admitted = slices.Delete(r.Admitted, 0, 1)
 		}
 		if k >= 2*users {

@@ -10,9 +10,25 @@ const (
 	Computed = "computed" // by a twin of each storing task, on another node
 )
 
-// twiceMargin is what computing the second copy must gain. It takes processors
-// from other jobs, and twins that end up on one node are copied after all.
-const twiceMargin = 0.05
+const (
+	// twiceMargin is what computing the second copy must gain. Twins that end up on
+	// one node are copied after all.
+	twiceMargin = 0.05
+	// sentMargin is what sending it must gain on a crowded cluster. The copies then go
+	// to other jobs' nodes, and each job waits for the rest.
+	sentMargin = 0.1
+)
+
+// copyMargin returns the factor on the score of a way to make the second copy.
+func (c *cluster) copyMargin(w way) float64 {
+	switch {
+	case !w.twice:
+		return 1
+	case c.crowded():
+		return 1 / (1 + sentMargin)
+	}
+	return 1 + twiceMargin
+}
 
 // way is a method, whether it computes the second copy, and whether it relays its input.
 type way struct {
