@@ -76,7 +76,7 @@ func (to *peer) overdue() map[string]*call {
 
 // findAstray ends with errAstray those of some calls that the peer has now twice disowned.
 func (to *peer) findAstray(calls map[string]*call) {
-	ctx, cancel := context.WithTimeout(to.from.closing, silentTicks*tick)
+	ctx, cancel := context.WithTimeout(to.from.closing, to.from.silence())
 	defer cancel()
 	query := url.Values{}
 	for id := range calls {

@@ -22,8 +22,9 @@ var batches = sync.Pool{New: func() any { return new([batchSize]byte) }}
 // connectTimeout bounds the making of a connection.
 const connectTimeout = 20 * time.Second
 
-// keepAlive finds connections whose other end has restarted or gone.
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 10}
+// keepAlive finds connections whose other end has restarted or gone. It is rare,
+// since a node may have hundreds that are idle.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 20 * time.Second, Interval: 2 * time.Second, Count: 10}
 
 // socket is the layer under TLS.
 type socket struct {

@@ -12,6 +12,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"sync"
@@ -28,11 +29,7 @@ const IdleTimeout = 5 * time.Minute
 
 // Peers makes calls to the other nodes, and to this one.
 type Peers struct {
-	// FirstContact is how many times the usual silence is borne from a peer that
-	// has never been heard from: a large network may take seconds to set up a
-	// path. Change it only before the first call.
-	FirstContact int
-
+	tick    time.Duration
 	self    int
 	id      *trust.Identity
 	addr    func(node int) string
@@ -45,10 +42,17 @@ type Peers struct {
 // NewPeers returns node self's way to the others. addr gives a node's present
 // host:port, or "" if there is no such node.
 func NewPeers(self int, id *trust.Identity, addr func(node int) string) *Peers {
-	p := &Peers{FirstContact: 1, self: self, id: id, addr: addr}
+	p := &Peers{tick: leastTick, self: self, id: id, addr: addr}
 	p.closing, p.close = context.WithCancel(context.Background())
 	return p
 }
+
+// Among sets the pace of watching for a cluster of some size. Call it before any call.
+//
+// A node that works with hundreds of others would spend its core on pings, and when
+// it fell behind they would all ping it, over new connections. So on a large
+// cluster peers are pinged less often, and may be silent for up to 8 s.
+func (p *Peers) Among(nodes int) { p.tick = leastTick * time.Duration(min(4, 1+nodes/120)) }
 
 // Self returns this node's number.
 func (p *Peers) Self() int { return p.self }
@@ -199,7 +203,7 @@ var ErrUnreachable = errors.New("is out of reach")
 // failed explains an error of the transport.
 func (to *peer) failed(ctx context.Context, err error) error {
 	if cause := context.Cause(ctx); errors.Is(cause, errSilent) {
-		err = cause
+		err = fmt.Errorf("%w for %v", cause, to.from.silence())
 	} else if cause != nil {
 		return ctx.Err()
 	}

@@ -18,13 +18,15 @@ import (
 // itself paused or starved does not blame its peers. Any byte from the peer
 // breaks it, and a peer that has nothing to say is pinged.
 const (
-	tick        = 250 * time.Millisecond
+	leastTick   = 250 * time.Millisecond
 	silentTicks = 8
 	// graceTicks is the chance that a new call gets with a peer already silent.
 	graceTicks = 3
 )
 
-var errSilent = errors.New("nothing heard from it for 2 s")
+var errSilent = errors.New("nothing heard from it")
+
+func (p *Peers) silence() time.Duration { return silentTicks * p.tick }
 
 // peer is one other node, as this one sees it.
 type peer struct {
@@ -35,8 +37,6 @@ type peer struct {
 	heard     atomic.Bool
 	suspect   atomic.Bool
 	pings     atomic.Int32 // in flight
-	// credit is the ticks of silence that don't count. It belongs to watch.
-	credit int
 
 	mu struct {
 		sync.Mutex
@@ -55,7 +55,7 @@ type call struct {
 }
 
 func newPeer(from *Peers, node int) *peer {
-	to := &peer{from: from, node: node, credit: (from.FirstContact - 1) * silentTicks}
+	to := &peer{from: from, node: node}
 	to.mu.calls = map[*call]struct{}{}
 	config := from.id.Client(trust.NodeName(node))
 	connect := func(ctx context.Context, _, addr string) (net.Conn, error) {
@@ -111,28 +111,26 @@ func (to *peer) startWatching() {
 
 func (to *peer) watch() {
 	for silent, ticks := 0, 1; to.from.closing.Err() == nil; ticks++ {
-		time.Sleep(tick)
+		time.Sleep(to.from.tick)
 		if to.heard.Swap(false) {
 			if silent >= silentTicks {
 				to.line.redial()
 			}
-			silent, to.credit = 0, 0
+			silent = 0
 			to.suspect.Store(false)
-		} else if to.credit > 0 && !to.suspect.Load() {
-			to.credit--
 		} else {
 			silent++
 		}
 		if !to.judge(silent) {
 			return
 		}
-		if ticks%askTicks == 0 && silent < askTicks && to.credit == 0 {
+		if ticks%askTicks == 0 && silent < askTicks {
 			if calls := to.overdue(); len(calls) > 0 {
 				go to.findAstray(calls)
 			}
 		}
 		// A second ping covers for one sent down a dead connection. A peer long
-		// gone is tried once a second.
+		// gone is tried at every fourth tick.
 		if silent > 0 && to.pings.Load() < 2 && (silent < 8*silentTicks || silent%4 == 0) {
 			to.pings.Add(1)
 			go to.ping()
@@ -159,7 +157,7 @@ func (to *peer) judge(silent int) bool {
 
 func (to *peer) ping() {
 	defer to.pings.Add(-1)
-	ctx, cancel := context.WithTimeout(to.from.closing, silentTicks*tick)
+	ctx, cancel := context.WithTimeout(to.from.closing, to.from.silence())
 	defer cancel()
 	if response, err := to.send(ctx, to.transport, "", http.MethodGet, pingPath, nil); err == nil {
 		response.Body.Close()

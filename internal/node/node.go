@@ -24,7 +24,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog/host"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
@@ -165,7 +164,7 @@ func (n *node) work(ctx context.Context) (err error) {
 		return err
 	}
 	s.peers = exchange.NewPeers(n.ID, n.Identity, s.members.Addr)
-	s.peers.FirstContact = catalog.Slack(len(n.Nodes))
+	s.peers.Among(len(n.Nodes))
 	defer s.peers.Close()
 	err = member.Persist(ctx, "reading the users", func() (err error) {
 		s.users, err = user.New(ctx, cat, n.FirstUser)
