@@ -90,16 +90,20 @@ func (c *Catalog) dial(addr string) (*grpc.ClientConn, error) {
 	if c.cfg.TLS != nil {
 		creds = credentials.NewTLS(c.cfg.TLS)
 	}
+	// A member that is behind with handshakes must not be sent more, nor those that it
+	// has begun be given up. Both the callers and its queue grow with the cluster.
+	slack := time.Duration(Slack(c.cfg.Nodes))
+	square := slack * slack
 	return grpc.NewClient("passthrough:///"+addr,
 		grpc.WithTransportCredentials(creds),
 		grpc.WithAuthority(c.authority(addr)),
 		grpc.WithNoProxy(),
 		grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(Window),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30)),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 3 * time.Second}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 3 * time.Second * slack}),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.4, Jitter: 0.2, MaxDelay: time.Second},
-			MinConnectTimeout: 3 * time.Second,
+			Backoff:           backoff.Config{BaseDelay: 25 * time.Millisecond * square * square, Multiplier: 1.4, Jitter: 0.2, MaxDelay: time.Second * square},
+			MinConnectTimeout: 3 * time.Second * square,
 		}))
 }
 

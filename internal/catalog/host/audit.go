@@ -41,7 +41,7 @@ func (a *audit) Applied(m catalog.Mark) {
 	go func() {
 		decided := func(got []replica.Fate) bool { return slices.Max(got) > replica.Unknown }
 		for rest := retryAfter; sleep.For(a.running, rest); rest = min(2*rest, time.Second) {
-			if _, err := poll(a.running, a.Host, a.Roster().nodes(), func(ctx context.Context, node int) (replica.Fate, error) {
+			if _, err := poll(a.running, a.Host, a.Roster().Nodes(), func(ctx context.Context, node int) (replica.Fate, error) {
 				return a.ask(ctx, node, m)
 			}, decided); err == nil {
 				return

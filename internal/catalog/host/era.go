@@ -59,7 +59,7 @@ func (h *Host) beginEra(ctx context.Context, end catalog.Mark) (era, floor catal
 func (h *Host) followEras(ctx context.Context, process *replica.Process, entered catalog.Mark) {
 	for ctx.Err() == nil {
 		if era, r := h.era(), h.Roster(); entered.Before(era) && era.Incarnation == entered.Incarnation {
-			_, err := poll(ctx, h, r.nodes(), h.greet, func(got []greeting) bool { return len(got) >= majority(len(r.Seats)) })
+			_, err := poll(ctx, h, r.Nodes(), h.greet, func(got []greeting) bool { return len(got) >= majority(len(r.Seats)) })
 			if err == nil {
 				entered = era
 				process.Enter(era.Term)

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -14,12 +15,18 @@ import (
 // lonelyAfter is how long a node hears nothing from the catalog before it asks around for a newer roster.
 const lonelyAfter = time.Second
 
-// askAround finds a catalog that moved while this node was away.
+// askAround finds a catalog that moved while this node was away. On a large cluster it
+// asks seldom, and one seat at a time, since a silent catalog is likelier to be swamped.
 func (h *Host) askAround(ctx context.Context) {
-	lonely := lonelyAfter * time.Duration(catalog.Slack(len(h.cfg.Nodes)))
+	slack := catalog.Slack(len(h.cfg.Nodes))
+	lonely := lonelyAfter * time.Duration(slack*slack)
 	for wait := h.joinDelay() + lonely; sleep.For(ctx, wait); wait = lonely {
 		if time.Since(h.catalog.Heard()) > lonely {
-			h.greetAll(ctx, h.Roster().nodes())
+			seats := h.Roster().Nodes()
+			if slack > 1 {
+				seats = []int{seats[rand.IntN(len(seats))]}
+			}
+			h.greetAll(ctx, seats)
 		}
 	}
 }

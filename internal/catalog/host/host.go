@@ -45,7 +45,7 @@ const (
 	// Past the first joinAtOnce, nodes that start together join joinEvery apart.
 	// Each join reads the whole registry, and is news to every other node.
 	joinAtOnce = 100
-	joinEvery  = 20 * time.Millisecond
+	joinEvery  = 40 * time.Millisecond
 )
 
 // Config is a node's settings.
@@ -126,6 +126,7 @@ func Open(cfg Config) (*Host, error) {
 		return nil, err
 	}
 	h.peers = exchange.NewPeers(cfg.Node, id, h.addr)
+	h.peers.Among(len(cfg.Nodes))
 	h.life, h.stop = context.WithCancel(context.Background())
 	h.tasks.Go(func() { h.supervise(h.life) })
 	h.tasks.Go(func() { h.askAround(h.life) })

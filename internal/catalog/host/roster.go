@@ -170,10 +170,3 @@ func (h *Host) followRoster(ctx context.Context, f *catalog.Follower) {
 		}
 	}
 }
-
-func (r Roster) nodes() (nodes []int) {
-	for _, s := range r.Seats {
-		nodes = append(nodes, s.Node)
-	}
-	return nodes
-}

@@ -108,7 +108,7 @@ func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond, 
 		return false, err
 	}
 	h.adopt(next)
-	slog.Info("the catalog has a new roster", "members", next.members(), "witnesses", next.nodes())
+	slog.Info("the catalog has a new roster", "members", next.members(), "witnesses", next.Nodes())
 	return true, h.catchUp(ctx)
 }
 

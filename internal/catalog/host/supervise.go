@@ -228,7 +228,7 @@ func (h *Host) settle(ctx context.Context, spec replica.Spec) error {
 // introduce tells a confined member of each peer whose log reaches the floor.
 func (h *Host) introduce(ctx context.Context, process *replica.Process, floor catalog.Mark, audit *audit) {
 	var asking sync.WaitGroup
-	for _, node := range h.Roster().nodes() {
+	for _, node := range h.Roster().Nodes() {
 		if node == h.cfg.Node {
 			continue
 		}

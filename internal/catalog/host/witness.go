@@ -60,8 +60,8 @@ func (h *Host) witness(ctx context.Context, mark catalog.Mark) (err error) {
 }
 
 func (h *Host) tell(ctx context.Context, r Roster, mark catalog.Mark, skipSuspects bool) error {
-	need, nodes := majority(len(r.Seats)), r.nodes()
-	if sound := slices.DeleteFunc(r.nodes(), h.peers.Suspect); skipSuspects && len(sound) >= need {
+	need, nodes := majority(len(r.Seats)), r.Nodes()
+	if sound := slices.DeleteFunc(r.Nodes(), h.peers.Suspect); skipSuspects && len(sound) >= need {
 		nodes = sound
 	}
 	_, err := poll(ctx, h, nodes, func(ctx context.Context, node int) (got receipt, err error) {
@@ -80,14 +80,14 @@ func (h *Host) tell(ctx context.Context, r Roster, mark catalog.Mark, skipSuspec
 		return errs.Unavailable.Errorf("the catalog's witnesses have just changed")
 	}
 	if err != nil {
-		return errs.Unavailable.Errorf("it needs %d of the witnesses, which are nodes %v (%w)", need, r.nodes(), err)
+		return errs.Unavailable.Errorf("it needs %d of the witnesses, which are nodes %v (%w)", need, r.Nodes(), err)
 	}
 	return nil
 }
 
 // askJury greets the witnesses, and returns an era and a mark at or past all that a majority has been told.
 func (h *Host) askJury(ctx context.Context, r Roster) (known greeting, err error) {
-	replies, err := poll(ctx, h, r.nodes(), h.greet, func(got []greeting) bool {
+	replies, err := poll(ctx, h, r.Nodes(), h.greet, func(got []greeting) bool {
 		var marks []catalog.Mark
 		for _, reply := range got {
 			marks = append(marks, reply.Witnessed)
@@ -96,7 +96,7 @@ func (h *Host) askJury(ctx context.Context, r Roster) (known greeting, err error
 	})
 	if err != nil {
 		return known, errs.Unavailable.Errorf("this member may lack commits until %d of the witnesses, nodes %v, say otherwise (%w): start them, even with empty disks",
-			jury(len(r.Seats)), r.nodes(), err)
+			jury(len(r.Seats)), r.Nodes(), err)
 	}
 	for _, reply := range replies {
 		known.Era, known.Witnessed = later(known.Era, reply.Era), later(known.Witnessed, reply.Witnessed)
