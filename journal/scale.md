@@ -2,7 +2,7 @@
 
 The first figures come from node processes on **one shared machine**: one thread each, 12 cores between them all, other
 work on the same cores, data on tmpfs. They show what is central or quadratic. They say nothing of real links. The last
-section is from up to 237 separate machines. From the second 1,000-node start on, the six catalog nodes had a
+section is from up to 237 separate machines; [crowded-clusters](crowded-clusters.md) and [thousand-machines](thousand-machines.md) go on from there. From the second 1,000-node start on, the six catalog nodes had a
 core each and a high priority, as they would on machines of their own.
 
 ## The catalog collapsed at start
@@ -81,7 +81,7 @@ which would not happen on a full cluster or on separate machines.
 
 ## On separate machines
 
-Of 300 one-core machines asked for, 231 could be had, so 300 and 1,000 were not run. Each row is one stream of 35 s, of 2^28 transposes
+Of 300 one-core machines asked for, 231 could be had at first. Each row is one stream of 35 s, of 2^28 transposes
 on 16 nodes each, with a user for every 8 machines. No job failed. The target was 80% of the first row.
 
 | Machines | Jobs an hour for each core | Median job (s) | Commit, p50 and p95 (s) | Idle |
@@ -93,15 +93,14 @@ on 16 nodes each, with a user for every 8 machines. No job failed. The target wa
 | The same, and jobs keep their nodes | 22.7 | 18.8 | 0.12, 0.40 | about 32% |
 
 - **The catalog's machines were the busiest**, 3 to 20% idle, and everything waited for them. They hold rows and run tasks like any other.
-  A spare core cured it. Keeping jobs off them would do so by default, and is not built.
+  A spare core cured it. Jobs now keep off them.
 - **Jobs ran after each other.** They changed nodes 157 times in some 85 jobs, each to those that looked idle. With no moves allowed beside three other jobs there were 8.
   The rule that was kept also lets a job leave nodes that three others share, so that jobs planned at one moment still part. That form was not measured.
-- **What is left is the input.** Its rows lie on some 60 nodes, all busy with other jobs, and the job's first two stages wait for the slowest. They took 5.1 s,
-  where 0.7 was predicted for an idle cluster. On 16 machines a job's holders are its own workers. Three signals also make uneven holders (2.7 times the mean).
-  Next would be to let workers read the rows themselves, with no gather stage, or to put other jobs' gathers first on a node.
+- **What was left was the input.** Its rows lie on some 60 nodes, all busy with other jobs, and the job's first two stages waited for the slowest. They took 5.1 s,
+  where 0.7 was predicted for an idle cluster. On 16 machines a job's holders are its own workers.
 
 The simulated stream passes the target, so it lacks at least the first and the last of these.
 
 **Many nodes can swamp a small holder.** A signal packed on three one-core nodes, with 128 workers, hogs and a crash, took 28 and 38 s against a predicted 10, redoing
 136 and 194 tasks; a third job was cut off by the run's time limit. A node that nobody had touched then showed as silent. Each receiver bounds its own requests, but nothing bounds a
-holder's replies, so its pings probably queue behind them. Two-core holders with 75 workers did not show it. A bound on the holder's side must not let one paused receiver keep a place, and is not built.
+holder's replies, so its pings probably queue behind them. Two-core holders with 75 workers did not show it.
