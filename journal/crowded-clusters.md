@@ -65,6 +65,19 @@ to measure this before, and had laid all of the fall on the system. At 75, whole
 
 On 16 machines two users are too few for the rule, and the planner's own choice there, of 8 nodes for some jobs, was a fifth worse than 16. That is not fixed.
 
+## On a small cluster
+
+Four nodes on one quiet machine, with the code before and after in turn. The worse runs are given too.
+
+| Case | Before | After |
+|---|---|---|
+| 2^28, blocks, seconds | 1.55, 1.07, 1.08 | 1.17, 1.25, 1.22 |
+| The same, six more rounds | 1.02 to 1.29, median 1.23 | 1.00 to 1.32, median 1.19 |
+| 2^28, transposes | 1.92, 1.53, 1.51 | 1.66, 1.71, 1.59 |
+| `bench mixed --log2 22,24,26 --for 15s`: worst p95 over a job alone | 4.5, 4.2, 3.1 | 3.8, 6.1, 4.9 |
+
+None of these differences stands clear of the scatter, though the last row leans the wrong way. The sixty users on 75 two-core machines were not measured again.
+
 ## Packed signals on wide jobs
 
 I had guessed that a holder's replies needed a bound. A limit on writers would do nothing, since a whole reply fits in a socket's buffer. Relay
@@ -89,7 +102,7 @@ in the other two. Whether eviction is the cause or the cure was not tested.
 
 ## Planning under 100 ms
 
-Planning and commit take 106 to 232 ms on 300 and 1,000 one-core machines, against 41 to 69 on 16. Cold connections were the first suspect, and a picture now opens 16 a core at most.
+Planning and commit take 106 to 232 ms on 300 and 1,000 one-core machines, against 42 to 68 on 16. Cold connections were the first suspect, and a picture now opens 16 a core at most.
 The figures did not move, since the timed jobs were warm already. What grows is 80 requests through the tunnel, and pricing: 14 ms at 1,000 nodes on a quicker core than these.
 Asking half as many nodes might save 25 ms, but a hog that is missed costs seconds, so that was not done.
 

@@ -6,7 +6,7 @@ One run of about a quarter of an hour, on 999 one-core virtual machines and one 
 |---|---|---|
 | 1 | One core each | No node served after 80 s. One member had 12,000 connections open, and a plain node 143 sockets. |
 | 2 | The same, with gentler dialling | 420 served after 25 s, and 640 after 95 s. The members had no idle time, and lost their leader. |
-| 3 | All six nodes on the eight-core machine | All 1,000 served within 40 s, and no lease lapsed afterwards. |
+| 3 | All six nodes on the eight-core machine | All 1,000 served in about 45 s, and no lease lapsed afterwards. |
 
 ## The storm of handshakes
 
@@ -41,8 +41,8 @@ The figures are in the manual. A lone 2^26 job took as long as on 75 machines. T
 The kill was meant for the middle of a job, and fell between two: the second result was read and checked with that node dead. The stream then ran without it,
 finishing 325 counted jobs with none failed, each compared in a window with a result that had passed the reference.
 
-The stream left a third of the processors idle, against a fifth at 300. Of six jobs submitted within half a second, three took the same block, while others
-had none to share. Planning took 0.7 s at the median on busy machines, and six jobs start each second, so each plan misses about four others. Jobs then changed their nodes 144 times in a minute.
+The stream left a third of the processors idle, against a fifth at 300. Of six jobs submitted within half a second, three took the same block, and 17 to 25 s; two
+others took 9 s. Planning took 0.7 s at the median on busy machines, and six jobs start each second, so each plan misses about four others. Jobs then changed their nodes 144 times in a minute.
 The admitter sees every start in order, and could name the block as it admits a job. That is the next thing to try.
 
 Not run at this size: 2^33, a lost catalog member, a pause or a cut, and ingest beside the stream.
