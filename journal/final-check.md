@@ -1,17 +1,16 @@
 # The last check under faults
 
-Done twice, each time without having written any of the system or its harness. This page is mostly the second check, made
-after the catalog's witnessing, the scheduler, admission, short reads and the connections between nodes were rewritten.
-It used the vector kernels (AVX-512), which the first did not.
+Done three times, each time without having written any of the system or its harness. **The final code is `a47b5df`**, which the third
+check ran on. The second, which ended on `94eee57`, followed the rewriting of the catalog's witnessing, the scheduler, admission, short reads and
+the connections between nodes. Both used the vector kernels (AVX-512), which the first did not.
 
-**No run lost acknowledged data, or gave a wrong or stale answer, and no job failed.** Three flaws were found and fixed: two
-cost time, and one gave a misleading error. The final code is `94eee57`.
-
-Runs on one machine had 6 or 12 cores of a shared one, at a load average of 0 to 83, so their times are upper bounds.
+**No run lost acknowledged data, or gave a wrong or stale answer, and no job failed.** The second check found three flaws, since fixed: two
+cost time, and one gave a misleading error. The third found none in the system, and one in the harness, which left a run without a verdict.
 
 ## The promises, and what checks each
 
 They come from the design, the README, and the pages on promises, architecture, the catalog, storage, operations, planning, SQL and Python.
+The third check compared the list with the README and the page on promises again, and added the last two rows. Of the checks by hand, it made only those two.
 
 | Promise | In the harness | By hand |
 |---|---|---|
@@ -32,8 +31,90 @@ They come from the design, the README, and the pages on promises, architecture, 
 | A removed user is refused by every node | no | removed while a node was paused, and tried there first |
 | A backup interrupts nothing, and a restore recovers later versions | no | a backup with a member killed, more ingests, a restore |
 | `--keep` expires, and not early | no | under the same faults |
+| A transpose that relays its input is as right, and outlives a node in the same way | not known to be reached | a stream of them on 48, 64 and 128 nodes |
+| A silent worker is left after 2 s, and 2 more for each 120 nodes | timed by `faults loss`, on 16 | pauses on 128 nodes |
 
-## On one machine
+## The third check
+
+Since the second, the planner has gained rules for large and crowded clusters: relays, whole blocks of nodes, and spared catalog nodes. Tasks'
+priorities, admission's overlap, the pace of watching peers, TCP's keep-alive and the catalog's redials have changed too.
+Every run that was started is listed.
+
+### The harness on one machine
+
+Each run had `--rebalancer`, and was to do all 23 faults once. They had 4 to 20 cores, most of them beside other runs, at a load average
+of up to 350. So their times are upper bounds.
+
+| Seed | Nodes | Options | Faults | Batches | Jobs done | Reads | Moves |
+|---|---|---|---|---|---|---|---|
+| 401 | 4 | | 23 | 1,792 | 451 | 2,455 | 238 |
+| 402 | 7 | | 23 | 1,519 | 423 | 2,170 | 233 |
+| 403 | 40 | `--users 8`: the harness crashed, so there is no verdict | | | | | |
+| 405 | 5 | `--samples 4194304 --users 2` | 23 | 3,042 | 225 | 1,413 | 129 |
+| 407 | 16 | | 23 | 1,896 | 450 | 2,696 | 273 |
+| 408 | 6 | `--users 6 --think 20ms --hold 1s` | 23 | 3,487 | 899 | 5,071 | 551 |
+| 409 | 34 | | 23 | 2,204 | 539 | 2,941 | 302 |
+| All | | | 138 | 13,940 | 2,987 | 16,746 | 1,726 |
+
+The six that ended kept every promise. The worst result used 36% of its tolerance. There were 512 forced rebalances, and 42 jobs redid tasks.
+Every client had moved on within 15 s of a fault with the default workload, and within 23 s otherwise.
+
+**The harness runs out of files on a large cluster.** Its proxies hold both ends of every connection, in one process. Seed 403 passed the
+limit of 20,000 after three faults, and panicked in `rig.farSocket`. It was not run again, and the flaw is not fixed. Seed 409, with
+fewer nodes and users, had 16,500 open near its end. Above that size, use `faults watch`.
+
+`faults loss` met its target in all 24 cases, at 2^27 on 16 nodes and 12 cores. A quiet job took 0.9 to 1.5 s, one that had a node killed
+1.1 to 2.2 s, and one that had a node paused 2.0 to 4.6 s. At most 22 tasks were redone.
+
+### The harness on separate machines
+
+`faults watch --rebalancer` ran on a machine of its own. The nodes had `--repair-after 6s`, and the catalog had five members.
+The 64 were 16 two-core and 48 one-core virtual machines, all with `--cores 1`, so that jobs kept off the catalog's nodes.
+
+| Seed | Machines | Users | Seconds | Faults | Batches | Jobs done | Reads | Moves |
+|---|---|---|---|---|---|---|---|---|
+| 703 | 16 of two cores | 8 | 260 | 13 | 5,097 | 981 | 5,203 | 649 |
+| 705 | 64 | 10 | 125 | 6 | 2,649 | 524 | 2,782 | 328 |
+
+Both kept every promise. Seed 703 had power cuts of one member, of two together, and of all machines; a member paused, emptied and rolled
+back; two-way, one-way and partial cuts of members for 10 to 25 s; a plain node paused, and one restarted behind a cut; and 3% packet loss on all.
+Seed 705 had two pauses, an emptied disk, a one-way cut and a member's power cut. Faults were aimed at nodes by number, not at the leader.
+
+Seed 705 also had the case in which plain Raft forgets, for five members: two cut off, a power cut of all, a third rolled back, and the
+other two started 10 s late. The first three logged indexes 5,588, 5,589 and 5,046, against 6,093 acknowledged. They were a majority, but
+had no leader, and no node served until the others were up. All 64 served within 3.6 s of that.
+Seed 703 had the same with only one member cut off. Two members were behind, and caught up from the third before they served.
+
+Outside those cases and power cuts of all machines, batches, reads and jobs never stopped for more than 2.2 s.
+
+### Relays under faults
+
+The harness's record doesn't say whether a job relayed, so a separate program ran one job again and again for each user: 2^24 samples by transpose, on 8 nodes.
+The first result was checked against the float64 reference (3.7e-7), and every later one was read whole and compared with it.
+A job counts as relayed if its first stage ran on at most 8 nodes. In the rest it ran on 31 or more.
+
+| Seed | Nodes | Users | Seconds | Faults | Jobs done | Relayed | Median, s | Longest, s |
+|---|---|---|---|---|---|---|---|---|
+| 404 | 48, on 16 cores of one machine | 12 | 180 | 18 | 799 | 696 | 2.3 | 8.2 |
+| 406 | 128, on 20 cores of one machine | 16 | 170 | 13 | 744 | 356 | 3.1 | 16.7 |
+| 704 | the 64 machines | 14 | 170 | 10 | 545 | 385 | 2.4 | 12.8 |
+
+No job or read failed, every result equalled the first exactly, and each input ended whole, with two copies. 27 relayed jobs redid tasks.
+
+On one machine each fault waited for a job to be under way, and then killed, or paused for 8 or 10 s, its driver, one of its workers or a node at random.
+25 of those 31 jobs were relayed. Those of the 31 with a paused driver or worker took 2.9 to 4.9 s on 48 nodes. On 128, where peers are watched at
+half the pace, they took 3.6 to 9.1 s. The six longest jobs there were all among the first, which met the first pause. They were not traced.
+
+The separate machines had power cuts of one and of all, pauses, an emptied disk, two-way, one-way and partial cuts, and 15% packet loss on one node.
+The longest jobs met the power cut of all. No catalog node drove a job.
+
+That program was not kept, so CI does not repeat it.
+
+## The second check
+
+Runs on one machine had 6 or 12 cores of a shared one, at a load average of 0 to 83, so their times are upper bounds.
+
+### On one machine
 
 Every run had `--rebalancer` and a new seed, and every run that was started is listed. Each did all 23 faults once unless
 it says otherwise. Sixteen nodes have five catalog members.
@@ -57,8 +138,8 @@ it says otherwise. Sixteen nodes have five catalog members.
 | 64cd5c2 | 315 | 16 | | 23 | 1,706 | 437 | 2,335 | 242 |
 | 64cd5c2 | 316 | 5 | as 308 | 23 | 4,249 | 910 | 5,586 | 566 |
 | 64cd5c2 | 317 | 3 | as 307 | 20 | 2,277 | 477 | 3,283 | 335 |
-| **94eee57** | 318 | 6 | | 23 | 2,027 | 451 | 2,717 | 310 |
-| **94eee57** | 319 | 4 | | 23 | 1,691 | 492 | 2,795 | 280 |
+| 94eee57 | 318 | 6 | | 23 | 2,027 | 451 | 2,717 | 310 |
+| 94eee57 | 319 | 4 | | 23 | 1,691 | 492 | 2,795 | 280 |
 | All | | | | 434 | 48,625 | 9,607 | 56,463 | 5,709 |
 
 The worst result used 37% of its tolerance. There were 1,650 forced rebalances. Only 162 jobs redid tasks.
@@ -69,7 +150,7 @@ In the four such waits that I traced, the time went on reading results, which in
 The checker can still fail: it caught all three broken builds on `365c320` (seeds 601 to 603). The one-copy build showed only as
 one failed job in five swapped disks, so that is a narrow catch.
 
-## On separate machines
+### On separate machines
 
 Twelve two-core virtual machines with `--repair-after 6s`, and `faults watch --users 8 --rebalancer` on a thirteenth.
 Their power cuts drop all unsynced writes, the catalog's too.
@@ -77,7 +158,7 @@ Their power cuts drop all unsynced writes, the catalog's too.
 | Commit | Seed | Seconds | Faults | Batches | Jobs done | Reads | Moves |
 |---|---|---|---|---|---|---|---|
 | d9a1750 | 701 | 320 | 13 | 8,109 | 1,545 | 9,159 | 1,165 |
-| **94eee57** | 702 | 310 | 14 | 8,035 | 1,644 | 9,379 | 1,159 |
+| 94eee57 | 702 | 310 | 14 | 8,035 | 1,644 | 9,379 | 1,159 |
 
 The faults were power cuts of each member and of all machines; the leader killed, paused, emptied and rolled back; two-way,
 one-way and partial cuts of members, the leader among them, for 8 to 25 s; packet loss of 15% on one member and 3% on all;
@@ -90,10 +171,10 @@ but had no leader, and no node served until the third was up.
 Both runs kept every promise. Outside power cuts of all machines, batches, reads and jobs never stopped for more than 3 s.
 A plain power cut of all, with a restart 2 s later, stopped them for 4.6 s.
 
-## By hand
+### By hand
 
 **SQL, Python, changes of nodes, users and restore.** Nine threads worked for about 80 s on five nodes, and compared every
-answer with numpy's. It ran on `7131b16`, `64cd5c2` and the final code. The last run had 1,873 slices, 340 ingests, 265 filters,
+answer with numpy's. It ran on `7131b16`, `64cd5c2` and `94eee57`. The last run had 1,873 slices, 340 ingests, 265 filters,
 25 large jobs (at worst 5.0e-7), 1,190 rounds of SQL scans, 155 moves and 17 expiries. All 150 signals that were kept read back after the
 restore. The only errors were SQL sessions that ended with their node.
 
@@ -105,9 +186,9 @@ seconds later all ended with the right bytes. The short ones lost their files an
 
 These scripts were not kept, so CI does not repeat them.
 
-## Losing a node in mid-job
+### Losing a node in mid-job
 
-`faults loss` on the final code, with 16 nodes on 12 cores and one run a case. The target is 1.3 times the quiet time or 5 s more.
+`faults loss` on `94eee57`, with 16 nodes on 12 cores and one run a case. The target is 1.3 times the quiet time or 5 s more.
 
 | Lost | 2^27, killed, s | 2^27, paused, s | 2^30, paused at 10, 50 and 90%, s |
 |---|---|---|---|
@@ -120,7 +201,7 @@ These scripts were not kept, so CI does not repeat them.
 All 24 cases at 2^27 met it, and 8 of 9 at 2^30. The driver paused at 90% missed by 0.1 s, against a quiet 7.2 s, and was not run again.
 At most 22 tasks were redone at 2^27, and 28 of 429 at 2^30.
 
-## Findings
+### Findings
 
 1. **Closing a connection to a silent node could take 5 s.** On `64cd5c2`, `faults loss` missed one case: 9.3 s against 1.2, for a worker paused at 90%.
    It came back in 1 of 30 more such cases, as 5.7 s with nothing in the logs. I first guessed at several 2 s silences in a row. A build that timed every
@@ -157,9 +238,10 @@ the queue. The first version of its test passed either way, since shutting the s
 
 ## Not covered
 
-- More than 16 nodes under faults, and five catalog members on separate machines.
-- Jobs above 2^23 samples under cuts or bad disks. Larger ones met only kills, pauses and an empty disk.
+- More than 128 nodes under faults, or more than 34 under all 23 kinds. So the catalog's longer timeouts and gentler redials, from 300 nodes, met none.
+- Relays that are chosen because the holders are few, or very many. Only those for busy holders were reached, and never with a full, failed or rotten disk.
+- Jobs above 2^24 samples under cuts, or above 2^23 with bad disks. Larger ones met only kills, pauses and an empty disk.
 - SQL, Python, overload, restore and changes of nodes under cut links or bad disks, or on separate machines.
 - A full catalog, wrong clocks, withdrawn nodes' certificates, and the AVX2 kernels or a mix of kernels.
 - Raft's votes were not watched. Only the members' logs and what clients got were judged.
-- The last two commits had only the runs marked above: two seeds, one run by hand, `faults loss` and the separate machines.
+- The second check's runs by hand, its broken builds and its losses at 2^30 were not repeated on the final code.
