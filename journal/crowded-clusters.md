@@ -75,8 +75,10 @@ Four nodes on one quiet machine, with the code before and after in turn. The wor
 | The same, six more rounds | 1.02 to 1.29, median 1.23 | 1.00 to 1.32, median 1.19 |
 | 2^28, transposes | 1.92, 1.53, 1.51 | 1.66, 1.71, 1.59 |
 | `bench mixed --log2 22,24,26 --for 15s`: worst p95 over a job alone | 4.5, 4.2, 3.1 | 3.8, 6.1, 4.9 |
+| The same for 40 s | 3.4, 5.3, 5.3, 5.0 | 7.1, 5.1, 7.1, 4.5 |
 
-None of these differences stands clear of the scatter, though the last row leans the wrong way. The sixty users on 75 two-core machines were not measured again.
+**The mix may have got worse**: the median of its seven runs went from 4.5 to 5.1, and the three worst are all of the new code. The ranges overlap, and the cause
+was not looked for. The suspects are admission two deep, and a large job's first stage now passing small jobs. The sixty users on 75 two-core machines were not measured again.
 
 ## Packed signals on wide jobs
 
@@ -97,7 +99,7 @@ six links; those now run only for stuck tasks. It wins where a one-core holder i
 falling behind adds handshakes. No profile was taken. A transpose now keeps to 64 nodes a core unless it is very large, and large clusters watch more slowly.
 They went in together. No node was wrongly taken for dead afterwards. Packed relay remains for jobs such as 2^33, on which it has not been run.
 
-Left: in five of the seven later packed jobs a node was evicted as slow, and its tiles remade. At 1,000 both were holders. Those jobs' column stage took 5.6 to 15 s, against 3.5 and 6.1 s
+Left: in five of the seven later packed jobs a node was evicted as slow, and its tiles remade. All were holders. Those jobs' column stage took 5.6 to 15 s, against 3.5 and 6.1 s
 in the other two. Whether eviction is the cause or the cure was not tested.
 
 ## Planning under 100 ms
