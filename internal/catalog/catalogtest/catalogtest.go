@@ -18,10 +18,21 @@ import (
 func New(t testing.TB) *catalog.Catalog { return Client(t, 0, Start(t)) }
 
 // Start starts an empty catalog that lasts until the test ends.
-func Start(t testing.TB) catalog.Member { return StartSmall(t, 1<<40) }
+func Start(t testing.TB) catalog.Member { return StartSmall(t, roomy) }
 
 // StartSmall starts one that is full past quota bytes.
 func StartSmall(t testing.TB, quota int64) catalog.Member {
+	return start(t, quota, func(catalog.Mark) error { return nil })
+}
+
+// StartWitnessed starts one whose commits are safe only once witness has returned nil.
+func StartWitnessed(t testing.TB, witness func(catalog.Mark) error) catalog.Member {
+	return start(t, roomy, witness)
+}
+
+const roomy = 1 << 40
+
+func start(t testing.TB, quota int64, witness func(catalog.Mark) error) catalog.Member {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -36,7 +47,7 @@ func StartSmall(t testing.TB, quota int64) catalog.Member {
 	}
 	server.Start()
 	<-server.ReadyNotify()
-	clients := replica.Clients(replica.NewNotary(server, 0, func(catalog.Mark) error { return nil }), quota)
+	clients := replica.Clients(replica.NewNotary(server, 0, witness), quota)
 	go clients.Serve(listener) //nolint:errcheck // it ends with the test
 	t.Cleanup(func() {
 		clients.Stop()

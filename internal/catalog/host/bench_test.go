@@ -18,6 +18,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/trust"
 )
 
@@ -76,6 +77,29 @@ func BenchmarkCommit(b *testing.B) {
 			b.ReportMetric(6400/took.Seconds(), "commits/s-64-writers")
 		})
 	}
+}
+
+// BenchmarkReadsBesideCommits times reads of keys that the commits, some 200 a second, don't touch.
+func BenchmarkReadsBesideCommits(b *testing.B) {
+	c := newCluster(b, 6)
+	c.write(1)
+	time.Sleep(2 * time.Second) // for the client to find the leader
+	go func() {
+		for sleep.For(b.Context(), rand.N(8*time.Millisecond)) {
+			_, _ = c.Catalog().Commit(b.Context(), nil, catalog.Put("other", nil)) // the last is cut short
+		}
+	}()
+	var present, absent, lists []time.Duration
+	for b.Loop() {
+		time.Sleep(rand.N(2 * time.Millisecond))
+		present = append(present, timed(func() { must(c.Catalog().Get(b.Context(), "key/000000")) }))
+		absent = append(absent, timed(func() { must(c.Catalog().Get(b.Context(), "key/none")) }))
+		time.Sleep(rand.N(2 * time.Millisecond))
+		lists = append(lists, timed(func() { must(c.Catalog().ListMany(b.Context(), "key/")) }))
+	}
+	reportSpread(b, "present", present)
+	reportSpread(b, "absent", absent)
+	reportSpread(b, "list", lists)
 }
 
 // BenchmarkFailover times the first commit after a member fails, and its node being seen as down.

@@ -156,7 +156,7 @@ func (n *Notary) release(ctx context.Context, req any, header *pb.ResponseHeader
 			return n.await(ctx, req.Revision, 0)
 		}
 	case *pb.TxnRequest:
-		if rev := n.last.Load().rev; len(req.Compare) == 0 && rev < header.Revision && n.sameAt(ctx, rev, req.Success, gets) {
+		if rev := n.last.Load().rev; len(req.Compare) == 0 && rev < header.Revision && n.sameAt(ctx, rev, header.Revision, req.Success, gets) {
 			return nil
 		}
 	}
@@ -164,7 +164,7 @@ func (n *Notary) release(ctx context.Context, req any, header *pb.ResponseHeader
 }
 
 // sameAt reports whether some ranges had the same answers at an earlier revision.
-func (n *Notary) sameAt(ctx context.Context, rev int64, asked []*pb.RequestOp, answers []*pb.ResponseOp) bool {
+func (n *Notary) sameAt(ctx context.Context, rev, now int64, asked []*pb.RequestOp, answers []*pb.ResponseOp) bool {
 	for i, answer := range answers {
 		span, found := asked[i].GetRequestRange(), answer.GetResponseRange().GetKvs()
 		if span == nil || rev == 0 {
@@ -183,9 +183,11 @@ func (n *Notary) sameAt(ctx context.Context, rev int64, asked []*pb.RequestOp, a
 		if len(end) == 1 && end[0] == 0 {
 			end = []byte{} // the store's spelling of "no end"
 		}
-		then, err := n.server.KV().Range(ctx, span.Key, end, mvcc.RangeOptions{Rev: rev, CountOnly: true})
-		if err != nil || then.Count != len(found) {
-			return false
+		for at := rev; at < now; at++ {
+			then, err := n.server.KV().Range(ctx, span.Key, end, mvcc.RangeOptions{Rev: at, CountOnly: true})
+			if err != nil || then.Count != len(found) {
+				return false
+			}
 		}
 	}
 	return true
