@@ -8,7 +8,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -156,38 +155,20 @@ func (n *Notary) release(ctx context.Context, req any, header *pb.ResponseHeader
 			return n.await(ctx, req.Revision, 0)
 		}
 	case *pb.TxnRequest:
-		if rev := n.last.Load().rev; len(req.Compare) == 0 && rev < header.Revision && n.sameAt(ctx, rev, header.Revision, req.Success, gets) {
+		if len(req.Compare) == 0 && writtenBy(n.last.Load().rev, req.Success, gets) {
 			return nil
 		}
 	}
 	return n.await(ctx, header.Revision, 0)
 }
 
-// sameAt reports whether some ranges had the same answers at an earlier revision.
-func (n *Notary) sameAt(ctx context.Context, rev, now int64, asked []*pb.RequestOp, answers []*pb.ResponseOp) bool {
+// writtenBy reports whether each answer is a single key that has stood since a revision. A key that is missing
+// proves nothing: it may have been made since, acknowledged by another member, and then deleted unwitnessed.
+func writtenBy(rev int64, asked []*pb.RequestOp, answers []*pb.ResponseOp) bool {
 	for i, answer := range answers {
-		span, found := asked[i].GetRequestRange(), answer.GetResponseRange().GetKvs()
-		if span == nil || rev == 0 {
+		found := answer.GetResponseRange().GetKvs()
+		if len(found) == 0 || len(asked[i].GetRequestRange().RangeEnd) > 0 || found[0].ModRevision > rev {
 			return false
-		}
-		for _, kv := range found {
-			if kv.ModRevision > rev {
-				return false
-			}
-		}
-		if len(found) > 0 && len(span.RangeEnd) == 0 {
-			continue
-		}
-		// All that is there now was there then, so equal counts mean that nothing has been deleted.
-		end := span.RangeEnd
-		if len(end) == 1 && end[0] == 0 {
-			end = []byte{} // the store's spelling of "no end"
-		}
-		for at := rev; at < now; at++ {
-			then, err := n.server.KV().Range(ctx, span.Key, end, mvcc.RangeOptions{Rev: at, CountOnly: true})
-			if err != nil || then.Count != len(found) {
-				return false
-			}
 		}
 	}
 	return true
