@@ -30,6 +30,11 @@ func StartWitnessed(t testing.TB, witness func(catalog.Mark) error) catalog.Memb
 	return start(t, roomy, witness)
 }
 
+// StartSmallWitnessed is StartSmall and StartWitnessed together.
+func StartSmallWitnessed(t testing.TB, quota int64, witness func(catalog.Mark) error) catalog.Member {
+	return start(t, quota, witness)
+}
+
 const roomy = 1 << 40
 
 func start(t testing.TB, quota int64, witness func(catalog.Mark) error) catalog.Member {
