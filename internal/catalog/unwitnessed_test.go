@@ -68,3 +68,22 @@ func TestNoReadShowsAKeyThatChangedSinceItWasWitnessed(t *testing.T) {
 		}
 	}
 }
+
+func TestNoListingShowsAnUnwitnessedChangeAfterAWitnessedKey(t *testing.T) {
+	t.Parallel()
+	var cutOff atomic.Bool
+	c := catalogtest.Client(t, 0, catalogtest.StartWitnessed(t, func(catalog.Mark) error {
+		if cutOff.Load() {
+			return errors.New("too few witnesses")
+		}
+		return nil
+	}))
+	must(c.Commit(t.Context(), nil, catalog.Put("uses/a", nil), catalog.Put("uses/b", nil)))
+	cutOff.Store(true)
+	must(c.Commit(metadata.AppendToOutgoingContext(t.Context(), catalog.FleetingHeader, "1"), nil, catalog.Delete("uses/b")))
+	briefly, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	if lists, err := c.ListMany(briefly, "uses/"); err == nil {
+		t.Errorf("ListMany showed %v", lists)
+	}
+}
