@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -68,8 +69,8 @@ func (s *slots) give(top *slot) {
 }
 
 // Commit makes all the changes if all the conditions hold, and returns the
-// revision of the keys it wrote. On errs.Conflict a condition failed and nothing
-// changed. On errs.Unavailable, or if ctx ends, the outcome is unknown.
+// revision of the keys it wrote. On errs.Conflict a condition failed, and on errs.Overloaded
+// there was no room: nothing changed. On errs.Unavailable, or if ctx ends, the outcome is unknown.
 func (c *Catalog) Commit(ctx context.Context, conds []Cond, ops ...Op) (int64, error) {
 	if err := validate(conds, ops); err != nil {
 		return 0, err
@@ -135,28 +136,43 @@ func (c *Catalog) commit(ctx context.Context, conds []Cond, ops []Op) (int64, er
 	for _, op := range ops {
 		inner.Success = append(inner.Success, op.request())
 	}
+	marked := ctx
 	if slices.ContainsFunc(ops, func(op Op) bool { return op.ifRoom }) {
-		ctx = metadata.AppendToOutgoingContext(ctx, GrowsHeader, "1")
+		marked = metadata.AppendToOutgoingContext(marked, GrowsHeader, "1")
 	}
 
 	// Keys that die with the node need no witness. A conflict does: it may be with
 	// the caller's own earlier attempt, which the caller will then take as saved.
 	if len(ops) > 0 && !slices.ContainsFunc(ops, func(op Op) bool { return op.verb != pin }) {
-		ctx = metadata.AppendToOutgoingContext(ctx, FleetingHeader, "1")
+		marked = metadata.AppendToOutgoingContext(marked, FleetingHeader, "1")
 	}
 
-	var got receipt
-	// Another token in the slot is that of an abandoned commit, or of an earlier process.
-	for got.token != applied && got.token != refused {
-		if got, err = c.send(ctx, *slot, inner); err != nil {
-			return 0, err
-		}
-		slot.rev = got.rev
+	got, err := c.settle(marked, slot, token, inner)
+	why := errs.Conflict.Errorf("the catalog changed since it was read")
+	if errors.Is(err, errs.Overloaded) {
+		// Another copy may have found room, or yet may. Writing a refusal in the slot shows which, or voids it.
+		why = err
+		got, err = c.settle(ctx, slot, token, &pb.TxnRequest{Success: inner.Failure})
 	}
-	if got.token == refused {
-		return 0, errs.Conflict.Errorf("the catalog changed since it was read")
+	switch {
+	case err != nil:
+		return 0, err
+	case got.token == refused:
+		return 0, why
 	}
 	return got.rev, nil
+}
+
+// settle sends a commit until the slot has its outcome.
+func (c *Catalog) settle(ctx context.Context, s *slot, token string, inner *pb.TxnRequest) (got receipt, err error) {
+	// Another token in the slot is that of an abandoned commit, or of an earlier process.
+	for !strings.HasSuffix(got.token, token) {
+		if got, err = c.send(ctx, *s, inner); err != nil {
+			return got, err
+		}
+		s.rev = got.rev
+	}
+	return got, nil
 }
 
 // receipt is what a slot held after an attempt.

@@ -90,7 +90,7 @@ func Clients(n *Notary, quota int64) *grpc.Server {
 				err = grpc.SetTrailer(ctx, metadata.Pairs(catalog.MarkKey, n.last.Load().mark.String()))
 			}
 		case *pb.TxnResponse:
-			if marked(ctx, catalog.FleetingHeader) {
+			if marked(ctx, catalog.FleetingHeader) && applied(resp) {
 				n.hurry()
 			} else {
 				err = n.release(ctx, req, resp.Header, resp.Responses)
@@ -105,6 +105,11 @@ func Clients(n *Notary, quota int64) *grpc.Server {
 
 func marked(ctx context.Context, header string) bool {
 	return len(metadata.ValueFromIncomingContext(ctx, header)) > 0
+}
+
+// applied reports whether this copy of a commit made its changes.
+func applied(resp *pb.TxnResponse) bool {
+	return len(resp.Responses) > 0 && resp.Responses[0].GetResponseTxn().GetSucceeded()
 }
 
 func answer(ctx context.Context, s *etcdserver.EtcdServer, req any, handle grpc.UnaryHandler) (any, error) {

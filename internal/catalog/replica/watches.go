@@ -126,6 +126,10 @@ type heldWatch struct {
 func (w heldWatch) Context() context.Context { return w.life }
 
 func (w heldWatch) SendMsg(m any) error {
+	// The stream outlives a failure for a moment, and a later message would hide the gap.
+	if err := w.life.Err(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(w.life, 6*w.notary.server.Cfg.ElectionTimeout())
 	defer cancel()
 	if err := w.notary.await(ctx, m.(*pb.WatchResponse).Header.GetRevision(), 0); err != nil {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -9,6 +11,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"google.golang.org/grpc"
 )
 
@@ -47,6 +51,36 @@ func TestACrowdHearsOfChangesInBatches(t *testing.T) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		if want := [][]int64{{1}, {2, 3}, {4}, nil}; !slices.EqualFunc(stream.sent, want, slices.Equal) {
+			t.Errorf("sent %v, want %v", stream.sent, want)
+		}
+	})
+}
+
+// The batcher's timer has nobody to give an error to, and the stream takes a moment to close.
+func TestNothingFollowsABatchThatWasNotWitnessed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &Notary{server: &etcdserver.EtcdServer{Cfg: config.ServerConfig{TickMs: 50, ElectionTicks: 10}}}
+		over := make(chan struct{})
+		close(over)
+		life, end := context.WithCancel(t.Context())
+		defer end()
+		stream := &revisions{}
+		w := &watch{ServerStream: heldWatch{stream, n, life, end}, crowd: new(atomic.Int64)}
+		w.crowd.Store(1)
+		change := func(rev int64) {
+			_ = w.SendMsg(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: rev}, Events: []*mvccpb.Event{{Kv: &mvccpb.KeyValue{ModRevision: rev}}}})
+		}
+		n.last.Store(&round{rev: 1, err: errors.New("too few witnesses"), superseded: over})
+		change(1)
+		change(2)
+		<-life.Done()
+		n.last.Store(&round{rev: 3})
+		change(3)
+		_ = w.SendMsg(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: 3}}) // progress
+		time.Sleep(time.Minute)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if want := [][]int64{{1}}; !slices.EqualFunc(stream.sent, want, slices.Equal) {
 			t.Errorf("sent %v, want %v", stream.sent, want)
 		}
 	})
