@@ -3,7 +3,6 @@ package table
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -98,43 +97,6 @@ func (s *Store) collect(ctx context.Context, owners []uint64) error {
 		}
 	}
 	return failure
-}
-
-// digests is the value of a use key: for each node, a 16-bit sum over its files.
-// It lets a node see that it holds nothing spare without fetching the manifest.
-// A false match only keeps a file until the version is dropped.
-type digests []byte
-
-func (d digests) of(node int) uint16 {
-	if len(d) < 2*node+2 {
-		return 0
-	}
-	return binary.LittleEndian.Uint16(d[2*node:])
-}
-
-func (d digests) add(c Copy) digests {
-	d = extend(d, 2*c.Node+2)
-	binary.LittleEndian.PutUint16(d[2*c.Node:], d.of(c.Node)+digest(c))
-	return d
-}
-
-func digest(c Copy) uint16 { return uint16(c.File.Serial+2*uint64(c.Segment)) | 1 }
-
-// accountedFor reports whether a node's files seem to be just those in use: by all
-// the versions together, or by one of them, as when appends share them.
-func accountedFor(held []Copy, uses []catalog.Entry) bool {
-	var have, together uint16
-	for _, c := range held {
-		have += digest(c)
-	}
-	for _, use := range uses {
-		used := digests(use.Value).of(held[0].Node)
-		if used == have {
-			return true
-		}
-		together += used
-	}
-	return together == have
 }
 
 // sweep deletes those of a dead owner's files that no version needs. Its uses

@@ -21,7 +21,7 @@ const (
 	dropPrefix    = "table/drop/"    // REF: dropped, and to be purged once unpinned
 	expiryPrefix  = "table/expiry/"  // TIME/REF: to be dropped then
 	livePrefix    = "table/live/"    // OWNER: a writer that may yet publish files
-	usePrefix     = "table/use/"     // OWNER/REF: this version has files of that owner, with these digests
+	usePrefix     = "table/use/"     // OWNER/REF: this version has files of that owner, so many on each node
 	unusedPrefix  = "table/unused/"  // TIME/RANDOM: owners some of whose files are now unused
 	sweepPrefix   = "table/sweep/"   // TIME/RANDOM: those of one tick together, which every node follows
 	hurtPrefix    = "table/hurt/"    // REF: known to lack a copy

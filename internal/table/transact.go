@@ -48,11 +48,11 @@ func maxOwners(nodes int) int {
 // saveOps returns the changes that make next a version's record, in place of
 // one that used the files of some former owners. It sets next's Owners and Nodes.
 func saveOps(next *layout, former []uint64) []catalog.Op {
-	uses := map[uint64]digests{}
+	uses := map[uint64]tallies{}
 	next.Nodes = nil
 	for _, p := range next.files() {
 		for _, c := range p.Copies {
-			uses[c.File.Owner] = uses[c.File.Owner].add(c)
+			uses[c.File.Owner] = uses[c.File.Owner].add(c.Node, next.Ingest != nil)
 			next.Nodes = extend(next.Nodes, c.Node/8+1)
 			next.Nodes[c.Node/8] |= 1 << (c.Node % 8)
 		}
