@@ -89,9 +89,9 @@ At first the committing node told the witnesses, so a read could see a commit be
 | Read at the last witnessed revision | Another member may have had a later one witnessed, so reads would be stale. |
 | **The member holds each answer and each watch's event until it is witnessed** | Chosen, and the only one built. |
 
-One round serves all that waits, and only members call the witnesses. The leader starts it unasked. A read of keys waits only if they differ
-from the last witnessed revision. A listing waits for any round under way, because its caller builds on its revision, and an undone number is
-used again. Pins are still answered at once.
+One round serves all that waits, and only members call the witnesses. The leader starts it unasked. A read of keys that have stood since the last witnessed
+revision doesn't wait ([why no others](unwitnessed-reads.md)). A listing waits for any round under way, because its caller builds on its revision, and an undone number is
+used again. Pins that succeed are still answered at once.
 
 Six nodes, six alternating runs of each, at a load of about 50. The reads ran beside 200 commits a second to another key. The
 table has the range of the runs' medians, in ms. Noise is most of it, but in every run a listing now cost 0.1 to 0.35 ms more than a get, and before it did not.

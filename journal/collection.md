@@ -40,8 +40,22 @@ A node looks at an owner when it has written a file for it, when a sweep notice 
 a second), and when the scrubber passes. With none of these it makes no catalog call.
 
 After each job, every node that wrote for it would have fetched the result's manifest, all from the same two nodes, only
-to find nothing to delete. So a use key carries 16 bits for each node: a sum over the files that it should have. A node
-whose files add up skips the manifest. A false match can only keep a spare file. This was reasoned, not measured.
+to find nothing to delete. So a use key carries 16 bits for each node: the number of files that it should have. A node
+with just that many skips the manifest. The saving was reasoned, not measured.
+
+At first those bits were a sum over the files' names, and I thought a false match harmless, as it only keeps a spare file. But it keeps it
+until the version is dropped, and the digests of two spare files cancel once in 2^15. In 4,540 runs of single tests, `TestLostNodeIsRebuilt`
+once ended with 42 files where 40 were needed. It did not recur in 6,372 more, so that this was the cause is likely, not shown.
+`TestSpareFilesGoWhateverTheirNames` makes such a pair on purpose, and failed.
+
+| Option | Why not |
+|---|---|
+| A 32-bit sum | Doubles the largest part of the catalog at 1,000 nodes, and is still a matter of chance. |
+| Half a count and half a sum | Too few bits for either. |
+| Have the scrubber check exactly | A manifest fetched by every node, for every version, on every pass. |
+| **A count, and one bit for files that appends share** | Chosen, and the only one built. Spare files can't cancel. |
+
+A lost file can hide one spare file, until its repair changes the count.
 
 An open ingest can stay open for ever, and its failed batches' files with it. So its writer is released after ten idle
 minutes, and the next batch registers a new one.

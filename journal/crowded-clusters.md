@@ -77,8 +77,18 @@ Four nodes on one quiet machine, with the code before and after in turn. The wor
 | `bench mixed --log2 22,24,26 --for 15s`: worst p95 over a job alone | 4.5, 4.2, 3.1 | 3.8, 6.1, 4.9 |
 | The same for 40 s | 3.4, 5.3, 5.3, 5.0 | 7.1, 5.1, 7.1, 4.5 |
 
-**The mix may have got worse**: the median of its seven runs went from 4.5 to 5.1, and the three worst are all of the new code. The ranges overlap, and the cause
-was not looked for. The suspects are admission two deep, and a large job's first stage now passing small jobs. The sixty users on 75 two-core machines were not measured again.
+The mix seemed to have got worse: the median of its seven runs went from 4.5 to 5.1, and the three worst were all of the new code. I suspected admission
+two deep, and a large job's first stage now passing small jobs. So I built each the other way, and ran all four in turn, nine times, with `--for 20s`.
+
+| Build | Worst p95 over a job alone: median (range) | p95 at 2^22, ms |
+|---|---|---|
+| Before (`878d32e`) | 4.71 (3.25-7.43) | 267 |
+| After (`a943bdd`) | 4.49 (3.59-9.34) | 254 |
+| After, admitting 1.5 deep | 4.78 (3.82-7.03) | 285 |
+| After, with no priority for first stages | 4.38 (3.43-5.19) | 256 |
+
+**No loss is shown, and nothing was changed.** Seven runs were too few for a figure that varies twofold. The two worst runs, 8.3 and 9.3, were again
+of the new code, the second while the host was stealing much of the time, so a longer tail is not ruled out. The sixty users on 75 two-core machines were not measured again.
 
 ## Packed signals on wide jobs
 
