@@ -45,7 +45,7 @@ func (s *Store) record(ctx context.Context, ref signal.Ref) (*layout, error) {
 		return l, nil
 	}
 	for e, err := range s.catalog.All(ctx, batchesOf(ref), catalog.ListOptions{Rev: rev}) {
-		b := batch{index: int64(numberIn(e.Key))}
+		b := batch{index: int64(numberIn(e.Key)), size: len(e.Value)}
 		if err := cmp.Or(err, e.Decode(&b.pieces)); err != nil {
 			return nil, err
 		}

@@ -18,6 +18,8 @@ const (
 	// mendRound is the most pieces mended in one transaction: it bounds both the
 	// transaction and the work that a crash throws away.
 	mendRound = 1024
+	// mendBytes bounds the records of an open ingest's batches that a round rewrites.
+	mendBytes = catalog.MaxBytes / 4
 )
 
 type mendRequest struct {
@@ -112,8 +114,9 @@ func (s *Store) mendSome(ctx context.Context, r mendRequest) (progress bool, err
 	err = s.asMover(ctx, func(w *mover) error {
 		changed := w.borrow(ctx, l, pieces, d.at)
 		// Pieces past help must not hold up the rest.
-		for from := 0; from < len(d.orders) && len(changed) == 0; from += mendRound {
-			made, failures := w.recopy(ctx, d.orders[from:min(from+mendRound, len(d.orders))])
+		for from, n := 0, 0; from < len(d.orders) && len(changed) == 0; from += n {
+			n = l.round(d.at[from:])
+			made, failures := w.recopy(ctx, d.orders[from:from+n])
 			for k, failure := range failures {
 				if d.unsettled = cmp.Or(d.unsettled, failure); failure == nil {
 					i := d.at[from+k]
@@ -127,6 +130,23 @@ func (s *Store) mendSome(ctx context.Context, r mendRequest) (progress bool, err
 		return w.commit(ctx, l, l.version, pieces, changed)
 	})
 	return err == nil, err
+}
+
+// round returns how many of the damaged pieces, which are in order, to mend in one
+// transaction. One piece costs its batch's whole record, with all its streams and gaps.
+func (l *layout) round(damaged []int) int {
+	damaged = damaged[:min(len(damaged), mendRound)]
+	from, size := len(l.listed), 0
+	for _, b := range l.batches {
+		before, _ := slices.BinarySearch(damaged, from)
+		if from += len(b.pieces); before == len(damaged) || damaged[before] >= from {
+			continue
+		}
+		if size += b.size; size > mendBytes && before > 0 {
+			return before
+		}
+	}
+	return len(damaged)
 }
 
 // borrow replaces damaged pieces of an appended version with the same pieces of

@@ -95,7 +95,7 @@ func (l *layout) rearranged(record version, pieces []Piece, changed []int) (next
 	next = &layout{version: record, listed: pieces[:from:from]}
 	for _, b := range l.batches {
 		to := from + len(b.pieces)
-		next.batches = append(next.batches, batch{b.index, pieces[from:to]})
+		next.batches = append(next.batches, batch{index: b.index, pieces: pieces[from:to]})
 		if slices.Contains(isChanged[from:to], true) {
 			ops = append(ops, catalog.PutJSON(batchKey(next.Ref(), b.index), pieces[from:to]))
 		}

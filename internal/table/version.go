@@ -55,6 +55,7 @@ type layout struct {
 type batch struct {
 	index  int64
 	pieces []Piece
+	size   int // of its record, as it was read
 }
 
 // all returns the manifest's pieces and then those of every batch.
