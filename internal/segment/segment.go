@@ -223,17 +223,20 @@ func (s *Segment) Remove(ctx context.Context, name Name) error {
 	return nil
 }
 
+// index keeps the greatest size given, since mount may meet a file that is still being written.
 func (s *Segment) index(name Name, size int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.files[name.Owner] == nil {
 		s.files[name.Owner] = map[uint64]int64{}
 	}
-	if _, known := s.files[name.Owner][name.Serial]; !known {
-		s.files[name.Owner][name.Serial] = size
+	was, known := s.files[name.Owner][name.Serial]
+	if !known {
 		s.count++
-		s.bytes += size
 	}
+	size = max(size, was)
+	s.files[name.Owner][name.Serial] = size
+	s.bytes += size - was
 }
 
 func (s *Segment) forget(name Name) {

@@ -108,6 +108,35 @@ func TestFailedDiskRefusesWritesUntilItWorks(t *testing.T) {
 	}
 }
 
+// interrupted reads data, and calls meanwhile before the last byte.
+func interrupted(data []byte, meanwhile func()) io.Reader {
+	last := len(data) - 1
+	return io.MultiReader(bytes.NewReader(data[:last]), pause(meanwhile), bytes.NewReader(data[last:]))
+}
+
+type pause func()
+
+func (p pause) Read([]byte) (int, error) {
+	p()
+	return 0, io.EOF
+}
+
+func TestFileWrittenWhileItsDiskReturnsIsListedAtItsFullSize(t *testing.T) {
+	const size = 1000
+	disk, name := segmenttest.NewDisk(), segment.Name{Owner: 1}
+	s := open(disk)
+	err := s.Write(t.Context(), segment.Job, name, size, interrupted(noise(size), func() {
+		disk.Intercept(func(op string) error { return map[string]error{"stat": syscall.EIO}[op] })
+		s.Probe()
+		if disk.Intercept(nil); !s.Probe() {
+			t.Error("the disk did not fail and return")
+		}
+	}))
+	if status := s.Status(); err != nil || s.Files(name.Owner)[name] != size || status.Files != 1 || status.Bytes != size {
+		t.Errorf("%v, with files %v and %+v", err, s.Files(name.Owner), status)
+	}
+}
+
 func TestFailedSyncOfNamesFailsEveryWriteThatItCovered(t *testing.T) {
 	disk := segmenttest.NewDisk()
 	s := open(disk)
