@@ -113,7 +113,7 @@ this project's tests.
 | files | `O_DIRECT` can be switched by `fcntl`. Where it is not offered or is misaligned, it gives `EINVAL` or goes through the cache | open(2), fcntl(2); a cluster ran on ramfs, which refuses it |
 | files | direct I/O from private memory must not meet a `fork`, and a node starts its member at any time | open(2); source: Go clones with `CLONE_VM`, so no page is copied |
 | files | `fallocate` may be refused, and a segment then relies on its writes' `ENOSPC` | fallocate(2); ramfs |
-| files | after `fallocate` a torn file has its full length. Nothing refers to one, and a restore finds it by its checksums | not looked up |
+| files | `fallocate` sets a file's length, so a segment reserves one byte less, and an unfinished file on an old disk is short. A power cut may still tear one of full length: nothing refers to that, and a restore finds it by its checksums | fallocate(2); tried on ext4 |
 | files | `FADV_DONTNEED` spares dirty pages, so `check` reaches the device only because files are synced | posix_fadvise(2) |
 | files | closing any descriptor of a file drops the process's lock on it | fcntl(2) |
 | SQLite | NaN becomes NULL, so it is held as text, which sorts above all numbers | source: `sqlite3VdbeMemSetDouble`; its page on datatypes |

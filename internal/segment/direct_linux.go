@@ -27,15 +27,16 @@ type file struct {
 	inMemory bool
 }
 
-// newFile wraps a file, and reserves its blocks if it is to be written.
+// newFile wraps a file, and reserves its blocks if it is to be written. Reserving sets
+// the length, by which Has tells a whole file, so the last byte is left to the last write.
 func newFile(f *os.File, size int64) File {
 	var fs unix.Statfs_t
 	fd := int(f.Fd())
 	inMemory := unix.Fstatfs(fd, &fs) == nil && fs.Type == unix.TMPFS_MAGIC
 	if inMemory {
-		reserveHugePages(fd, size)
+		reserveHugePages(fd, size-1)
 	} else if size >= leastDirect {
-		_ = unix.Fallocate(fd, 0, 0, size) // the writes report any lack of room
+		_ = unix.Fallocate(fd, 0, 0, size-1) // the writes report any lack of room
 	}
 	return &file{File: f, fd: fd, plain: inMemory, inMemory: inMemory}
 }

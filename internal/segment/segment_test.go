@@ -137,6 +137,21 @@ func TestFileWrittenWhileItsDiskReturnsIsListedAtItsFullSize(t *testing.T) {
 	}
 }
 
+// A disk may be rolled back to such a moment, after the file has been acknowledged.
+func TestFileIsNotWholeUntilItIsWritten(t *testing.T) {
+	for _, size := range []int64{100, 1 << 20, 8 << 20} {
+		s, name := open(segment.Dir(t.TempDir())), segment.Name{Owner: 1}
+		err := s.Write(t.Context(), segment.Job, name, size, interrupted(noise(size), func() {
+			if s.Has(name, size) {
+				t.Errorf("a file of %d bytes counts before it is written", size)
+			}
+		}))
+		if err != nil || !s.Has(name, size) {
+			t.Errorf("a file of %d bytes does not count once written: %v", size, err)
+		}
+	}
+}
+
 func TestFailedSyncOfNamesFailsEveryWriteThatItCovered(t *testing.T) {
 	disk := segmenttest.NewDisk()
 	s := open(disk)
