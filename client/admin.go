@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
 )
 
 // Nodes lists the cluster's nodes. The client starts to use any that it didn't
@@ -71,6 +73,14 @@ func (c *Client) AddUser(ctx context.Context, a Account) error {
 
 // RemoveUser returns once no node accepts the user's credential.
 func (c *Client) RemoveUser(ctx context.Context, name string) error {
+	users, err := c.Users(ctx)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(users, func(u User) bool { return u.Name == name })
+	if i < 0 {
+		return errs.NotFound.Errorf("there is no user %.40q: `chirpdb user list` names them all", name)
+	}
 	return c.destroy(ctx, named("/v1/users", name), &struct{}{})
 }
 

@@ -217,8 +217,8 @@ func (c *Client) send(ctx context.Context, node int, r request, out any, samples
 	return json.Unmarshal(text, out)
 }
 
-// destroy makes a request that deletes something. If it has gone after an
-// attempt whose outcome is unknown, that attempt did it.
+// destroy makes a request that deletes something which the caller has seen. If
+// it has gone after an attempt whose outcome is unknown, that attempt did it.
 func (c *Client) destroy(ctx context.Context, path string, out any) error {
 	unsure := false
 	return c.retry(ctx, brief, anyNode, func(node int) error {

@@ -82,6 +82,7 @@ func TestOnOneCluster(t *testing.T) {
 		"the synthetic pulses":               theSyntheticPulses,
 		"a real recording":                   aRealRecording,
 		"a dropped version is never another": aDroppedVersionIsNeverAnother,
+		"what never was is not removed":      whatNeverWasIsNotRemoved,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, cluster) })
 	}

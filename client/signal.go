@@ -54,16 +54,20 @@ func (c *Client) Drop(ctx context.Context, name string) (Dropped, error) {
 	}
 	// The request names the last version it means. Repeated, or acted on late by
 	// a paused node, it then spares whatever has taken the name since.
-	through := ref.Version
-	if through == 0 {
-		for s, err := range c.List(ctx, ListRequest{Name: ref.Name, Versions: true}) {
-			if err != nil {
-				return Dropped{}, err
-			}
-			through = s.Version
+	var through int64
+	versions := ListRequest{Name: ref.Name, Versions: true}
+	if ref.Version > 0 {
+		versions.After, versions.Limit = Ref{Name: ref.Name, Version: ref.Version - 1}.String(), 1
+	}
+	for s, err := range c.List(ctx, versions) {
+		if err != nil {
+			return Dropped{}, err
+		}
+		if through = s.Version; ref.Version > 0 {
+			break
 		}
 	}
-	if through == 0 {
+	if through == 0 || ref.Version > 0 && through != ref.Version {
 		return Dropped{}, errs.NotFound.Errorf("there is no signal %s to drop", name)
 	}
 	dropped := Dropped{Name: ref.Name}

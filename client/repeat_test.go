@@ -1,0 +1,79 @@
+package client_test
+
+import (
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/clustertest"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/exchange"
+	"github.com/kestrel-ridge/chirpdb/internal/trust"
+)
+
+// losingADelete returns an administrator's client whose first DELETE ends in doubt.
+// lost is given a function that delivers that request all the same.
+func losingADelete(t *testing.T, c *clustertest.Cluster, lost func(deliver func())) *client.Client {
+	credential, err := cluster.OpenCredential(c.Dir)
+	expect(t, err, nil)
+	node, err := cluster.OpenNode(c.NodeDir(0))
+	expect(t, err, nil)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	expect(t, err, nil)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: credential.Nodes[0]})
+	transport := &http.Transport{TLSClientConfig: credential.Identity.Client(trust.AnyNode)}
+	proxy.Transport = transport
+	t.Cleanup(transport.CloseIdleConnections)
+	var met atomic.Bool
+	routes := http.NewServeMux()
+	routes.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodDelete || met.Swap(true) {
+			proxy.ServeHTTP(w, r)
+			return
+		}
+		lost(func() { proxy.ServeHTTP(httptest.NewRecorder(), r) })
+		httperr.Write(w, errs.Unavailable.Errorf("the reply was lost"))
+	})
+	go exchange.Serve(t.Context(), listener, node.Identity, routes) //nolint:errcheck // the client's calls would fail
+
+	dir := t.TempDir()
+	expect(t, os.CopyFS(dir, os.DirFS(credential.Dir)), nil)
+	credential.Nodes = []string{listener.Addr().String()}
+	settings, err := json.Marshal(credential)
+	expect(t, err, nil)
+	expect(t, os.WriteFile(filepath.Join(dir, "client.json"), settings, 0o600), nil)
+	opened, err := client.Open(dir)
+	expect(t, err, nil)
+	t.Cleanup(func() { opened.Close() })
+	return opened
+}
+
+func whatNeverWasIsNotRemoved(t *testing.T, cluster *clustertest.Cluster) {
+	undelivered := func(func()) {}
+	if err := losingADelete(t, cluster, undelivered).RemoveUser(t.Context(), "misspelt"); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("removing nobody: %v", err)
+	}
+	newNoise(100, 13).ingest(t, cluster.Client(), "numbered")
+	_, err := cluster.Client().Ingest(t.Context(), "numbered", newNoise(100, 14).source(), client.IngestOptions{Append: true})
+	expect(t, err, nil)
+	_, err = losingADelete(t, cluster, func(deliver func()) { deliver() }).Drop(t.Context(), "numbered@1")
+	expect(t, err, nil)
+	for _, name := range []string{"numbered@1", "numbered@3", "misspelt@2"} {
+		if _, err := losingADelete(t, cluster, undelivered).Drop(t.Context(), name); !errors.Is(err, client.ErrNotFound) {
+			t.Errorf("dropping %s: %v", name, err)
+		}
+	}
+	_, err = cluster.Client().Drop(t.Context(), "numbered@2")
+	expect(t, err, nil)
+}
