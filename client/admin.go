@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"slices"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
@@ -81,7 +83,9 @@ func (c *Client) RemoveUser(ctx context.Context, name string) error {
 	if i < 0 {
 		return errs.NotFound.Errorf("there is no user %.40q: `chirpdb user list` names them all", name)
 	}
-	return c.destroy(ctx, named("/v1/users", name), &struct{}{})
+	// The request names the account it means, so a repeat spares one that has taken the name since.
+	created := url.QueryEscape(users[i].Created.Format(time.RFC3339Nano))
+	return c.destroy(ctx, named("/v1/users", name)+"&created="+created, &struct{}{})
 }
 
 func nodePath(node int) string { return fmt.Sprintf("/v1/nodes/%d", node) }

@@ -83,6 +83,7 @@ func TestOnOneCluster(t *testing.T) {
 		"a real recording":                   aRealRecording,
 		"a dropped version is never another": aDroppedVersionIsNeverAnother,
 		"what never was is not removed":      whatNeverWasIsNotRemoved,
+		"a repeated removal spares another":  aRepeatedRemovalSparesAnother,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, cluster) })
 	}

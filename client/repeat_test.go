@@ -77,3 +77,21 @@ func whatNeverWasIsNotRemoved(t *testing.T, cluster *clustertest.Cluster) {
 	_, err = cluster.Client().Drop(t.Context(), "numbered@2")
 	expect(t, err, nil)
 }
+
+func aRepeatedRemovalSparesAnother(t *testing.T, cluster *clustertest.Cluster) {
+	cluster.User("ann")
+	removed, added := make(chan struct{}), make(chan struct{})
+	c := losingADelete(t, cluster, func(deliver func()) {
+		deliver()
+		close(removed)
+		<-added
+	})
+	outcome := make(chan error, 1)
+	go func() { outcome <- c.RemoveUser(t.Context(), "ann") }()
+	<-removed
+	renewed := cluster.User("ann")
+	close(added)
+	expect(t, <-outcome, nil)
+	_, err := renewed.Users(t.Context())
+	expect(t, err, nil)
+}

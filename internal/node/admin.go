@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"strconv"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster"
@@ -27,7 +28,11 @@ func (s *services) addUser(ctx context.Context, by api.Caller, a api.Account) (a
 // removeUser goes on when its caller's access ends, since administrators may
 // remove themselves.
 func (s *services) removeUser(c *call) (any, error) {
-	return struct{}{}, s.users.Remove(c.r.Context(), c.query.Get("name"))
+	created := param(c, "created", time.Time{}, func(text string) (time.Time, error) { return time.Parse(time.RFC3339, text) })
+	if c.bad != nil {
+		return nil, c.bad
+	}
+	return struct{}{}, s.users.Remove(c.r.Context(), c.query.Get("name"), created)
 }
 
 // nodeHealth is reached only if this node has just heard from the catalog.

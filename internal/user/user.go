@@ -190,8 +190,10 @@ func (r *Registry) Add(ctx context.Context, a api.Account) error {
 }
 
 // Remove deletes an account, and returns once no node accepts new requests
-// under it. The user's signals stay, under the same owner's name.
-func (r *Registry) Remove(ctx context.Context, name string) error {
+// under it. The user's signals stay, under the same owner's name. Unless created
+// is zero, an account that was made at another time is spared.
+func (r *Registry) Remove(ctx context.Context, name string, created time.Time) error {
+	meant := func(u api.User) bool { return u.Name == name && (created.IsZero() || u.Created.Equal(created)) }
 	for {
 		users, rev, err := r.list(ctx)
 		if err != nil {
@@ -199,7 +201,7 @@ func (r *Registry) Remove(ctx context.Context, name string) error {
 		}
 		other := slices.IndexFunc(users, func(u api.User) bool { return u.Admin && u.Name != name })
 		switch {
-		case !slices.ContainsFunc(users, func(u api.User) bool { return u.Name == name }):
+		case !slices.ContainsFunc(users, meant):
 			// An earlier attempt may have removed it a moment ago.
 			sleep.For(ctx, trustFor)
 			return noUser(name)

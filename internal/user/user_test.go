@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog/catalogtest"
@@ -47,7 +48,7 @@ func TestRemovalEndsAccessEverywhereForGood(t *testing.T) {
 	working, stop := nodes[1].Guard(ctx, "ann", "2")
 	defer stop()
 
-	expect(t, nodes[0].Remove(ctx, "ann"), nil)
+	expect(t, nodes[0].Remove(ctx, "ann", time.Time{}), nil)
 	_, err := nodes[1].Check(ctx, "ann", "2")
 	expect(t, err, errs.Denied)
 	<-working.Done()
@@ -66,12 +67,12 @@ func TestRemovalEndsAccessEverywhereForGood(t *testing.T) {
 func TestOneAdministratorAlwaysRemains(t *testing.T) {
 	nodes, restart := twoNodes(t)
 	ctx := t.Context()
-	expect(t, nodes[0].Remove(ctx, "root"), errs.Invalid)
+	expect(t, nodes[0].Remove(ctx, "root", time.Time{}), errs.Invalid)
 	expect(t, nodes[0].Add(ctx, account("boss", "2", true)), nil)
 
 	outcomes := make(chan error)
-	go func() { outcomes <- nodes[0].Remove(ctx, "root") }()
-	go func() { outcomes <- nodes[1].Remove(ctx, "boss") }()
+	go func() { outcomes <- nodes[0].Remove(ctx, "root", time.Time{}) }()
+	go func() { outcomes <- nodes[1].Remove(ctx, "boss", time.Time{}) }()
 	a, b := <-outcomes, <-outcomes
 	if (a == nil) == (b == nil) {
 		t.Fatalf("exactly one removal should succeed: %v, %v", a, b)
@@ -86,7 +87,7 @@ func TestOneAdministratorAlwaysRemains(t *testing.T) {
 func TestARestartDoesNotReviveTheFirstUser(t *testing.T) {
 	nodes, restart := twoNodes(t)
 	expect(t, nodes[0].Add(t.Context(), account("boss", "2", true)), nil)
-	expect(t, nodes[0].Remove(t.Context(), "root"), nil)
+	expect(t, nodes[0].Remove(t.Context(), "root", time.Time{}), nil)
 	_, err := restart().Check(t.Context(), "root", "1")
 	expect(t, err, errs.Denied)
 }
