@@ -43,7 +43,8 @@ func OpenRecording(paths []string, o Overrides) (*Recording, error) { return for
 // FromRecording returns the samples of a recording.
 func FromRecording(r *Recording) Source { return Source{r.Meta, r.Fingerprint, r.Read} }
 
-// FromBytes returns samples that lie in memory, stream by stream.
+// FromBytes returns samples that lie in memory, stream by stream. Equal samples
+// are the same source unless their start times differ.
 func FromBytes(meta Meta, data []byte) Source {
 	row := meta.Coding.Bytes(meta.Samples)
 	read := func(dst []byte, from, to int64) (int64, []Gap, error) {
@@ -57,7 +58,11 @@ func FromBytes(meta Meta, data []byte) Source {
 		}
 		return n, nil, nil
 	}
-	return Source{meta, fmt.Sprintf("%x", xxh3.Hash128(data).Bytes()), read}
+	fingerprint := fmt.Sprintf("%x", xxh3.Hash128(data).Bytes())
+	if meta.Start != (Time{}) {
+		fingerprint += " " + meta.Start.String()
+	}
+	return Source{meta, fingerprint, read}
 }
 
 // IngestOptions may be left zero.

@@ -95,3 +95,19 @@ func aRepeatedRemovalSparesAnother(t *testing.T, cluster *clustertest.Cluster) {
 	_, err := renewed.Users(t.Context())
 	expect(t, err, nil)
 }
+
+func equalSamplesMayFollowOn(t *testing.T, cluster *clustertest.Cluster) {
+	c, n := cluster.Client(), newNoise(1600, 15)
+	n.Start = client.Time{Unix: 1_700_000_000}
+	n.ingest(t, c, "dropouts")
+	clear(n.data)
+	for version := int64(2); version <= 3; version++ {
+		n.Start = n.Start.AddSamples(n.Samples, n.Rate)
+		for range 2 { // the second is a repeat
+			info, err := c.Ingest(t.Context(), "dropouts", n.source(), client.IngestOptions{Append: true})
+			if err != nil || info.Version != version || info.Samples != version*n.Samples {
+				t.Fatalf("append %d gave %s with %d samples: %v", version-1, info.Ref(), info.Samples, err)
+			}
+		}
+	}
+}
