@@ -100,6 +100,9 @@ func (s *Session) runJob(ctx context.Context, request submission) (api.Job, erro
 	defer stop()
 	job, err := s.Jobs.Submit(lasting, s.caller, request.JobRequest)
 	if err != nil {
+		if ctx.Err() != nil && errs.From(err).Kind == errs.Unavailable {
+			err = pg.InDoubt.Errorf("the job may have been submitted, and is not cancelled (%v): look for it in the view jobs", err)
+		}
 		return job, err
 	}
 	if s.block.wrote = true; request.detach {
@@ -110,7 +113,9 @@ func (s *Session) runJob(ctx context.Context, request submission) (api.Job, erro
 	if cause := context.Cause(ctx); err != nil && cause != nil && pg.ErrorOf(cause).Code == pg.Cancelled {
 		lasting, stop := context.WithTimeout(context.WithoutCancel(ctx), tidyLimit)
 		defer stop()
-		if ended, err = s.Jobs.Cancel(lasting, s.caller, job.ID); err == nil && ended.State != api.Done {
+		if ended, err = s.Jobs.Cancel(lasting, s.caller, job.ID); err != nil {
+			err = pg.InDoubt.Errorf("job %s may be going on, since cancelling it failed (%v): try CANCEL JOB '%[1]s'", job.ID, err)
+		} else if ended.State != api.Done {
 			err = cause
 		}
 	}

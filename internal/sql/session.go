@@ -85,7 +85,11 @@ func (s *Session) Sync(ctx context.Context) error {
 func (s *Session) commit(ctx context.Context) error {
 	drops := s.block.drops
 	s.block = block{state: idle}
-	return s.Store.DropTogether(ctx, s.caller, drops)
+	err := s.Store.DropTogether(ctx, s.caller, drops)
+	if err != nil && ctx.Err() != nil {
+		return pg.InDoubt.Errorf("the commit was broken off (%v), so its drops may or may not have been made: look in the view versions", context.Cause(ctx))
+	}
+	return err
 }
 
 // Limit returns a context that ends when a statement has had its time.

@@ -44,6 +44,7 @@ const (
 	BadPassword        Code = "28P01"
 	NoPortal           Code = "34000"
 	NoDatabase         Code = "3D000"
+	InDoubt            Code = "40003"
 	Syntax             Code = "42601"
 	AmbiguousColumn    Code = "42702"
 	NoColumn           Code = "42703"

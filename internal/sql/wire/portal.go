@@ -89,7 +89,7 @@ func (c *conn) execute(ctx context.Context, p *portal, limit int64) error {
 	c.running.Store(e)
 	defer c.running.Store(nil)
 	rows, err := c.fetch(p, limit)
-	if err != nil && e.ctx.Err() != nil {
+	if err != nil && e.ctx.Err() != nil && pg.ErrorOf(err).Code != pg.InDoubt {
 		err = context.Cause(e.ctx)
 	}
 	if err == nil && !e.ended {
