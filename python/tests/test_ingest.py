@@ -72,6 +72,29 @@ def test_each_append_adds_its_samples_once(db, name, noise):
     assert [s.version for s in db.list(name, versions=True)] == [2, 3]
 
 
+@pytest.mark.parametrize("failure", [chirpdb.Unavailable, KeyboardInterrupt])
+def test_an_append_that_closed_unheard_is_not_added_again(db, name, monkeypatch, failure):
+    call = db._cluster.call
+
+    def deaf(method, path, *args, **query):
+        reply = call(method, path, *args, **query)
+        if path == "/v1/ingest/close":
+            raise failure("the reply was lost")
+        return reply
+
+    def append_unheard(data):
+        with monkeypatch.context() as patch, pytest.raises(failure):
+            patch.setattr(db._cluster, "call", deaf)
+            db.ingest(name, data, append=True)
+
+    for data in [1, 2], [3, 4], [3, 4]:
+        append_unheard(data)
+        append_unheard(data)
+        db.ingest(name, data, append=True)
+    append_unheard([5])
+    assert_array_equal(db.ingest(name, [6], append=True)[:, 0, 0], [1, 2, 3, 4, 3, 4, 5, 6])
+
+
 @pytest.mark.parametrize(
     ("data", "options"),
     [

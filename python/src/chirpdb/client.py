@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike
 
 from . import errors
 from .cluster import BRIEF, Cluster, with_query
-from .ingest import IngestOptions, Source, ingest
+from .ingest import IngestOptions, Source, ingest, request_for
 from .job import DMs, Job, JobOptions, Op, job_path, job_request, reference_to
 from .progress import Progress, reporter
 from .signal import Signal
@@ -37,6 +37,8 @@ class Client:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self.user = cluster.user
+        # By name, the base and the request of an append that has not returned, and yet may have made its version.
+        self._in_doubt: dict[str, tuple[dict[str, Any] | None, dict[str, Any]]] = {}
 
     def close(self) -> None:
         self._cluster.connections.close()
@@ -113,12 +115,28 @@ class Client:
         real and imaginary parts. After a failure, the same call sends only what is missing. With `append`, the
         samples follow those of the latest version, in a new one.
         """
-        source, base = Source(data), None
-        if append:
-            whole = [info for info in self._pages(name=name, versions=True) if not info["open"]]
-            base = whole[-1] if whole else None
+        source = Source(data)
         with reporter(f"ingest {name}", progress) as report:
-            return Signal(self._cluster, ingest(self._cluster, name, source, base, options, report))
+            request = self._appending(name, source, options) if append else request_for(name, source, None, options)
+            try:
+                signal = Signal(self._cluster, ingest(self._cluster, request, source, report))
+            except (errors.Invalid, errors.Exists):
+                self._in_doubt.pop(name, None)  # the same request would only be refused again
+                raise
+        self._in_doubt.pop(name, None)
+        return signal
+
+    def _appending(self, name: str, source: Source, options: IngestOptions) -> dict[str, Any]:
+        """Return the request for an append: the last one again, if this repeats a call that did not return."""
+        whole = [info for info in self._pages(name=name, versions=True) if not info["open"]]
+        base = whole[-1] if whole else None
+        if base and name in self._in_doubt:
+            earlier, request = self._in_doubt[name]
+            if earlier != base and request_for(name, source, earlier, options) == request:
+                return request
+        request = request_for(name, source, base, options)
+        self._in_doubt[name] = base, request
+        return request
 
     def submit(
         self,

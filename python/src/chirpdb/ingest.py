@@ -96,13 +96,16 @@ class Source:
         return rows.data.cast("B")
 
 
-def ingest(
-    cluster: Cluster, name: str, source: Source, base: dict[str, Any] | None, options: IngestOptions, report: Report
-) -> dict[str, Any]:
-    """Store a source, after the version `base` if there is one, and return the description of the new version."""
+def request_for(name: str, source: Source, base: dict[str, Any] | None, options: IngestOptions) -> dict[str, Any]:
+    """Return the request that stores a source, after the version `base` if there is one."""
     request = _request(name, source, base, options)
     # Naming the base lets a failed append resume, while a second append of equal samples is a new one.
-    request["source"] = source.fingerprint([request["meta"], base and base["version"]])
+    return request | {"source": source.fingerprint([request["meta"], base and base["version"]])}
+
+
+def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Report) -> dict[str, Any]:
+    """Store a source, and return the description of the new version."""
+    name = request["name"]
     begun = cluster.call("POST", "/v1/ingest", request)
     version = {"name": name, "version": begun["version"]}
     if not begun["closed"]:
