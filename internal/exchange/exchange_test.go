@@ -91,6 +91,40 @@ func TestASilentPeerIsSuspectUntilItAnswers(t *testing.T) {
 	}
 }
 
+// slowToClose holds up a server that is stopping, before it closes its connections.
+type slowToClose struct{ net.Listener }
+
+func (l slowToClose) Close() error {
+	time.Sleep(100 * time.Millisecond)
+	return l.Listener.Close()
+}
+
+// A caller takes errs.Cancelled as final, and would not turn to another node.
+func TestACallThatAStoppingNodeBreaksOffIsUnavailable(t *testing.T) {
+	nodes := exchangetest.New(t, 2)
+	nodes[1].Stop()
+	l, err := net.Listen("tcp", nodes[1].Addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	running, stop := context.WithCancel(t.Context())
+	defer stop()
+	served := make(chan error)
+	go func() {
+		served <- exchange.Serve(running, slowToClose{l}, nodes[1].Identity, exchange.JSON(func(ctx context.Context, _ int) (int, error) {
+			stop()
+			<-ctx.Done()
+			return 0, ctx.Err()
+		}))
+	}()
+	if err := nodes[0].Call(t.Context(), 1, "/node/long", 0, nil); !errors.Is(err, exchange.ErrUnreachable) {
+		t.Errorf("got %v, of kind %s", err, errs.From(err).Kind)
+	}
+	if err := <-served; err != nil {
+		t.Error(err)
+	}
+}
+
 func TestANodeCannotAnswerForAnother(t *testing.T) {
 	nodes := exchangetest.New(t, 3)
 	misled := exchange.NewPeers(0, nodes[0].Identity, func(int) string { return nodes[2].Addr })

@@ -47,6 +47,9 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http
 	calls := newInHand()
 	protocols := multiplexed()
 	protocols.SetHTTP1(true)
+	// Handlers are stopped only once they can't answer. Otherwise a caller could be
+	// told that its call was cancelled, where it should find this node out of reach.
+	handling, stopHandlers := context.WithCancel(context.WithoutCancel(ctx))
 	server := &http.Server{
 		Protocols: protocols,
 		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: maxCalls},
@@ -66,13 +69,16 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http
 				handler.ServeHTTP(w, r)
 			}
 		}),
-		BaseContext:       func(net.Listener) context.Context { return ctx },
+		BaseContext:       func(net.Listener) context.Context { return handling },
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ReadHeaderTimeout: 30 * time.Second,
 		IdleTimeout:       2 * IdleTimeout, // so that the caller closes first, but for a line, which it then dials again
 		ErrorLog:          log.New(serverLog{}, "", 0),
 	}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
+	defer context.AfterFunc(ctx, func() {
+		server.Close()
+		stopHandlers()
+	})()
 	if err := server.Serve(listener{l, id.Server()}); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
