@@ -172,6 +172,10 @@ func (d *driver) finish(ctx context.Context) {
 		if !ok {
 			return
 		}
+		if r.Run != d.record.Run { // it was saved without this driver's knowing
+			d.problem = nil
+			d.books.open(r.Job)
+		}
 		// A job outlasts any outage of the catalog, so that wait is not counted.
 		d.record, stalled = r, stalled.Add(time.Since(asked))
 		switch kind := errs.From(err).Kind; {

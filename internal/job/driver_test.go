@@ -5,10 +5,12 @@ import (
 	"net/http"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/plan"
 )
 
 // An appointment can arrive after its job has ended: from a new admitter whose
@@ -43,4 +45,36 @@ func TestADriverThatPanicsFailsOnlyItsJob(t *testing.T) {
 	}
 	c.intercept.Store(nil)
 	c.verify(0, c.wait(0, c.submit(c.request()).ID))
+}
+
+// A driver's record is a run behind if the outcome of saving a plan was unknown, or
+// if its appointment was sent again after its node restarted.
+func TestADriverTakesUpAPlanThatItDidNotKnowWasSaved(t *testing.T) {
+	c := newCluster(t, 3, smallMemory)
+	ctx, s, request := t.Context(), c.nodes[0], c.request()
+	request.DMs = []float64{1}
+	next, err := s.draft(ctx, alice, request, false)
+	c.must(err)
+	joining, saved := make(chan struct{}), make(chan struct{})
+	arrive := sync.OnceFunc(func() { close(joining) })
+	c.on(worker.JoinPath, func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		arrive()
+		<-saved
+		next.ServeHTTP(w, r)
+	})
+	request.Method = plan.Blocks
+	job := c.submit(request)
+	<-joining
+	r, err := s.active(ctx, job.ID)
+	c.must(err)
+	r.Run++
+	r.setPlan(next.Plan, &worker.Problem{Layout: next.Plan.Shape.Layout})
+	c.must(s.save(ctx, r))
+	close(saved)
+
+	job = c.wait(0, job.ID)
+	c.verify(0, job)
+	if job.Method != plan.Transpose || job.TasksDone != next.Tasks {
+		t.Errorf("%d tasks of %s were done, where the plan had %d of %s", job.TasksDone, job.Method, next.Tasks, next.Method)
+	}
 }
