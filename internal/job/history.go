@@ -59,6 +59,7 @@ func (s *Service) pruneHistory(ctx context.Context) {
 }
 
 func (s *Service) prune(ctx context.Context, now time.Time) error {
+	var conds []catalog.Cond
 	var ops []catalog.Op
 	timelines, _, err := s.Catalog.List(ctx, timelinePrefix, catalog.ListOptions{KeysOnly: true, Limit: keptTimelines + pruneBatch})
 	for _, entry := range timelines[:max(0, len(timelines)-keptTimelines)] {
@@ -70,6 +71,7 @@ func (s *Service) prune(ctx context.Context, now time.Time) error {
 		if entry.Key >= endedPrefix+idTime(now.AddDate(0, 0, -historyDays)) || entry.Decode(&job) != nil {
 			break
 		}
+		conds = append(conds, entry.Same()) // once another has pruned it, its key may be a new job's
 		ops = append(ops, catalog.Delete(entry.Key), catalog.Delete(submitKey(job.User, job.Request.Key)))
 	}
 	counts, _, usesErr := s.Catalog.List(ctx, usesPrefix, catalog.ListOptions{Limit: 4 * pruneBatch})
@@ -82,6 +84,6 @@ func (s *Service) prune(ctx context.Context, now time.Time) error {
 	if err := errors.Join(err, endedErr, usesErr); err != nil || len(ops) == 0 {
 		return err
 	}
-	_, err = s.Catalog.Commit(ctx, nil, ops...)
+	_, err = s.Catalog.Commit(ctx, conds, ops...)
 	return err
 }
