@@ -7,6 +7,7 @@ package segment
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -22,11 +23,12 @@ import (
 )
 
 const (
-	// markerPrefix and the segment's number name a small file. Its absence shows
-	// that the directory has been emptied or unmounted under a running node, and
-	// another's presence that disks have been mixed up.
+	// markerPrefix and the segment's number name a small file. Another's
+	// presence shows that disks have been mixed up.
 	markerPrefix = "segment-"
-	probeFile    = "probe"
+	// probePrefix starts the name of one that each mount makes anew. Its absence shows that
+	// the directory has been emptied, unmounted or mounted over under a running node.
+	probePrefix = "probe"
 	// A disk is full when less than 1/reserveShare of it, or maxReserve if that
 	// is smaller, is free: the catalog and the logs may share it.
 	reserveShare = 50
@@ -40,6 +42,7 @@ type Segment struct {
 	queue queue
 	// damaged is told of each file that a read found missing or rotten.
 	damaged func(Name)
+	probe   string // the file that Probe looks for
 
 	names struct {
 		sync.Mutex              // held during a sync of the directory
@@ -74,7 +77,7 @@ func (s *Segment) mount() error {
 	if err != nil {
 		return err
 	}
-	marker := s.marker()
+	marker := markerPrefix + strconv.Itoa(s.ID)
 	for _, text := range names {
 		if other, ok := strings.CutPrefix(text, markerPrefix); ok && text != marker {
 			// Its files would look unneeded here, so they must not be indexed.
@@ -82,6 +85,9 @@ func (s *Segment) mount() error {
 		}
 	}
 	for _, text := range names {
+		if strings.HasPrefix(text, probePrefix) {
+			_ = s.disk.Remove(text) // the next mount tries again
+		}
 		var name Name
 		if name.UnmarshalText([]byte(text)) != nil {
 			continue
@@ -95,11 +101,11 @@ func (s *Segment) mount() error {
 			return err
 		}
 	}
-	_ = s.disk.Remove(probeFile) // if this matters, Create fails
-	if err := s.touch(probeFile); err != nil && !noSpace(err) {
-		return err
+	s.probe = probePrefix + "-" + rand.Text()
+	if err = s.touch(s.probe); noSpace(err) {
+		s.probe, err = marker, nil
 	}
-	return nil
+	return err
 }
 
 // touch makes a small file durably. Only its name matters if the disk is full.
@@ -115,8 +121,6 @@ func (s *Segment) touch(name string) error {
 	return err
 }
 
-func (s *Segment) marker() string { return markerPrefix + strconv.Itoa(s.ID) }
-
 // Probe notices a disk that has vanished, filled, emptied or come back. On a
 // healthy disk it does no I/O. It reports whether a failed disk has returned,
 // perhaps without its files. Calls must not overlap.
@@ -126,7 +130,7 @@ func (s *Segment) Probe() (returned bool) {
 	if failed {
 		err = s.mount()
 	} else {
-		_, err = s.disk.Size(s.marker())
+		_, err = s.disk.Size(s.probe)
 	}
 	s.mu.Lock()
 	if failed || err != nil {

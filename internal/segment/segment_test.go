@@ -203,6 +203,21 @@ func TestDirectoryThatVanishesFails(t *testing.T) {
 	}
 }
 
+// So it is when a disk is mounted again, over the directory that stood in for it.
+func TestEarlierDirectoryPutBackIsNoticed(t *testing.T) {
+	dir := t.TempDir() + "/segment"
+	s := open(segment.Dir(dir))
+	if err := errors.Join(os.Rename(dir, dir+".away"), os.Mkdir(dir, 0o700)); err != nil || s.Probe() || !s.Probe() {
+		t.Fatalf("an empty directory in its place: %v, %+v", err, s.Status())
+	}
+	if err := errors.Join(os.RemoveAll(dir), os.Rename(dir+".away", dir)); err != nil || s.Probe() || !s.Probe() {
+		t.Fatalf("the first one again: %v, %+v", err, s.Status())
+	}
+	if names, err := os.ReadDir(dir); err != nil || len(names) != 2 || s.Probe() || s.Status().Failure != nil {
+		t.Errorf("it holds %v: %v, %+v", names, err, s.Status())
+	}
+}
+
 // BenchmarkWrite stores 8 MiB files under TMPDIR, from one writer a core.
 func BenchmarkWrite(b *testing.B) {
 	s, data := open(segment.Dir(b.TempDir())), noise(8<<20)
