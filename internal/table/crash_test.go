@@ -175,3 +175,33 @@ func TestALostNodeCanBeRemovedAfterARestore(t *testing.T) {
 	})
 	c.must(c.reads("raw", src))
 }
+
+func TestARestoreBringsBackNoVersionDroppedBeforeTheBackup(t *testing.T) {
+	t.Parallel()
+	c, kept, dropped, later := newCluster(t, 3), tiny(1), tiny(2), tiny(3)
+	publish := func(job, name string, src *source) {
+		c.commit(Register(job))
+		c.must(second(c.publish(job, c.result(job, name, src, 0))))
+	}
+	publish("one", "x", kept)
+	publish("two", "x", dropped)
+	publish("three", "y", dropped)
+	c.must(errors.Join(second(c.stores[0].Drop(c.ctx, ann, "x@2", 0)), second(c.stores[0].Drop(c.ctx, ann, "y", 0))))
+	c.must(c.stores[0].tidy(c.ctx)) // the records go, and the files are yet to
+	backup := c.backup()
+	publish("four", "y", later)
+	publish("five", "y", later)
+
+	c.setCatalog(backup, catalog.Put(catalog.RestoredKey, nil))
+	for node := range c.stores {
+		c.boot(node)
+	}
+	// The first try does all but end the restore, as its entry is stale.
+	c.refused(errs.Conflict, c.stores[0].reconcile(c.ctx, catalog.Entry{Key: catalog.RestoredKey}))
+	c.must((&auditor{Store: c.stores[1]}).step(c.ctx))
+	c.refused(errs.NotFound, c.reads("x@2", dropped))
+	c.refused(errs.NotFound, c.reads("y@1", dropped))
+	c.must(errors.Join(c.reads("x", kept), c.reads("y@2", later), c.reads("y@3", later)))
+	c.chores()
+	c.must(c.settled())
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
 	"github.com/kestrel-ridge/chirpdb/internal/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
 
 const manifestsPath = "/node/table/manifests"
@@ -43,21 +44,26 @@ func (s *Store) reconcile(ctx context.Context, restored catalog.Entry) error {
 	if err != nil {
 		return err
 	}
-	// Newest first: a job that lost a race for a number left a manifest under it,
-	// and then published under a higher one.
+	// Lowest number first, so that all below a name's last is settled even if this is broken off.
 	slices.SortFunc(found, func(a, b version) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(b.Version, a.Version), cmp.Compare(b.Placement, a.Placement))
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Version, b.Version), cmp.Compare(b.Placement, a.Placement))
 	})
+	// A job that lost a race for a number left a manifest under it, and then published under a higher one.
 	type result struct{ job, name string }
 	numbered := map[result]int64{}
 	for _, v := range found {
 		if v.Made != nil {
-			r := result{v.Made.Job, v.Name}
-			if numbered[r] = max(numbered[r], v.Version); numbered[r] != v.Version {
-				continue
-			}
+			numbered[result{v.Made.Job, v.Name}] = v.Version
 		}
-		if err := untilSettled(ctx, func() error { return s.adopt(ctx, v) }); err != nil {
+	}
+	for i, v := range found {
+		if v.Made == nil || numbered[result{v.Made.Job, v.Name}] == v.Version {
+			err = untilSettled(ctx, func() error { return s.adopt(ctx, v) })
+		}
+		if err == nil && (i+1 == len(found) || found[i+1].Name != v.Name) {
+			err = untilSettled(ctx, func() error { return s.spendNumbers(ctx, v.Ref()) })
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -158,6 +164,9 @@ func (s *Store) adopt(ctx context.Context, v version) error {
 	}
 	old, err := s.record(ctx, v.Ref())
 	if errors.Is(err, errs.NotFound) {
+		if v.Version <= h.Last { // it was dropped
+			return nil
+		}
 		old = &layout{same: catalog.Cond{Key: refKey(versionPrefix, v.Ref())}}
 	} else if err != nil {
 		return err
@@ -177,10 +186,10 @@ func (s *Store) adopt(ctx context.Context, v version) error {
 			return errs.Unavailable.Errorf("nodes with rows of %s are out of reach", v.Ref())
 		}
 	}
-	h.Last = max(h.Last, v.Version)
 	if assess(v.Ref(), m.Pieces, found).UnavailableRows > 0 { // dropped or moved, and partly collected
-		return s.commit(ctx, []catalog.Cond{sameHead}, catalog.PutJSON(sameHead.Key, h))
+		return nil
 	}
+	h.Last = max(h.Last, v.Version)
 	ops := append(saveOps(&layout{version: v, listed: m.Pieces}, old.Owners), catalog.DeletePrefix(batchesOf(v.Ref())))
 	if v.Version >= h.Latest {
 		h.Latest, h.Owner, h.Open = v.Version, v.Owner, false
@@ -193,4 +202,14 @@ func (s *Store) adopt(ctx context.Context, v version) error {
 	}
 	slog.Info("recovered a version from the segments", "signal", v.Ref())
 	return s.commit(ctx, []catalog.Cond{sameHead, old.same}, append(ops, catalog.PutJSON(sameHead.Key, h))...)
+}
+
+// spendNumbers keeps a name's numbers up to last from being given again, though their versions were not recovered.
+func (s *Store) spendNumbers(ctx context.Context, last signal.Ref) error {
+	h, sameHead, err := s.head(ctx, last.Name)
+	if err != nil || h.Last >= last.Version {
+		return err
+	}
+	h.Last = last.Version
+	return s.commit(ctx, []catalog.Cond{sameHead}, catalog.PutJSON(sameHead.Key, h))
 }
