@@ -17,8 +17,11 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 )
 
-// maxGaps bounds the gaps of a batch, whose record goes in the catalog.
-const maxGaps = 1 << 14
+// A batch's record goes in the catalog, and repeats a gap for each piece that it touches.
+const (
+	maxGaps      = 1 << 14
+	maxSplitGaps = 2 * maxGaps
+)
 
 // ingestState is what a node remembers of an ingest between batches. It may be
 // stale: a batch's transaction then fails, and the state is read again.
@@ -143,6 +146,13 @@ func (s *Store) saveBatch(ctx context.Context, caller api.Caller, b api.Batch, w
 	}
 	owner := state.Ingest.Writer
 	parts := s.roster().placer(state.Signal).place(whole, state.Ingest.Blocks+int(b.Index))
+	gaps := 0
+	for _, part := range parts {
+		gaps += len(part.Gaps)
+	}
+	if gaps > maxSplitGaps {
+		return errs.Invalid.Errorf("split by stream, batch %d has %d gaps, and at most %d can be kept: drop %s, ingest it by block, and then redistribute it", b.Index, gaps, maxSplitGaps, b.Ref)
+	}
 	pieces := make([]Piece, len(parts))
 	group, each := errgroup.WithContext(ctx)
 	anywhere := state.Key == api.ByBlock && len(state.OnSegments) == 0 && state.Mirrors == api.Scattered

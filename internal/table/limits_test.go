@@ -75,3 +75,20 @@ func TestARestoreThatLacksANodeWithRowsDoesNotFinish(t *testing.T) {
 		t.Errorf("it stopped with %v", err)
 	}
 }
+
+func TestGapsThatEveryPieceRepeatsAreRefusedBeforeAnyIsWritten(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 4), newSource(1, signal.Int8, 8, 2*maxGaps)
+	for at := int64(0); at < src.meta.Samples; at += 2 {
+		src.gaps = append(src.gaps, signal.Gap{Streams: 8, From: at, To: at + 1})
+	}
+	in, err := c.stores[0].BeginIngest(c.ctx, ann, src.request("split", api.Distribution{Key: api.ByStream}))
+	c.must(err)
+	err = src.put(c.ctx, c.stores[0], in, 0)
+	if c.refused(errs.Invalid, err); !strings.Contains(err.Error(), "redistribute") || len(c.onDisk()) > 0 {
+		t.Errorf("%v, with %d files written", err, len(c.onDisk()))
+	}
+	c.ingest("whole", src, api.Distribution{})
+	c.must(second(c.stores[0].Redistribute(c.ctx, ann, api.RedistributeRequest{Signal: "whole", Distribution: api.Distribution{Key: api.ByStream}})))
+	c.must(c.reads("whole", src))
+}
