@@ -88,11 +88,15 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 	if source.Fingerprint == "" {
 		source.Fingerprint = rand.Text()
 	}
-	begun, err := call[api.Ingest](ctx, c, brief, post("/v1/ingest", api.IngestRequest{
-		Name: name, Meta: source.Meta, Source: source.Fingerprint, Append: o.Append, Distribution: o.Distribution,
-	}))
-	if err != nil {
-		return SignalInfo{}, err
+	var begun api.Ingest
+	for begun.Version == 0 {
+		var err error
+		begun, err = call[api.Ingest](ctx, c, brief, post("/v1/ingest", api.IngestRequest{
+			Name: name, Meta: source.Meta, Source: source.Fingerprint, Append: o.Append, Last: new(begun.Last), Distribution: o.Distribution,
+		}))
+		if err != nil {
+			return SignalInfo{}, err
+		}
 	}
 	if begun.Closed {
 		return c.Info(ctx, begun.String())

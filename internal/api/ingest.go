@@ -13,6 +13,9 @@ type IngestRequest struct {
 	// request safe to repeat. For a pipe, draw one at random.
 	Source string `json:"source"`
 	Append bool   `json:"append,omitempty"`
+	// Last, if given, lets a version be opened only while this is the highest number that the
+	// name has ever had. So a request that is acted on late opens nothing. Start with 0.
+	Last *int64 `json:"last,omitempty"`
 	Distribution
 }
 
@@ -20,6 +23,8 @@ type IngestRequest struct {
 // (i+1)*BatchSamples) of the source's every stream; only the last is shorter.
 type Ingest struct {
 	signal.Ref
+	// Last is given in place of all else, and Version is 0, if the request's was wrong: ask again with it.
+	Last         int64 `json:"last,omitempty"`
 	BatchSamples int64 `json:"batch_samples"`
 	// Saved lists the batches already acknowledged, in order.
 	Saved []int64 `json:"saved"`

@@ -95,7 +95,9 @@ func (s *Store) BeginIngest(ctx context.Context, caller api.Caller, r api.Ingest
 		l, err = s.begin(ctx, caller, r)
 		return err
 	})
-	if err != nil {
+	if last, ok := errors.AsType[otherLast](err); ok {
+		return api.Ingest{Ref: signal.Ref{Name: r.Name}, Last: int64(last)}, nil
+	} else if err != nil {
 		return api.Ingest{}, err
 	}
 	reply := api.Ingest{Ref: l.Ref(), BatchSamples: l.Ingest.BatchSamples, Saved: []int64{}, Closed: !l.Open}
@@ -105,6 +107,11 @@ func (s *Store) BeginIngest(ctx context.Context, caller api.Caller, r api.Ingest
 	}
 	return reply, nil
 }
+
+// otherLast is a name's highest number, when the request expected another.
+type otherLast int64
+
+func (otherLast) Error() string { return "the name has had other versions" }
 
 func (s *Store) begin(ctx context.Context, caller api.Caller, r api.IngestRequest) (*layout, error) {
 	entries, err := s.catalog.GetMany(ctx, catalog.RestoredKey, headPrefix+r.Name)
@@ -145,6 +152,9 @@ func (s *Store) begin(ctx context.Context, caller api.Caller, r api.IngestReques
 		}
 		conds = append(conds, base.same)
 	}
+	if r.Last != nil && *r.Last != h.Last {
+		return nil, otherLast(h.Last)
+	}
 	if l.Distribution, err = s.roster().settle(l.Distribution); err != nil {
 		return nil, err
 	}
@@ -164,129 +174,4 @@ func (s *Store) begin(ctx context.Context, caller api.Caller, r api.IngestReques
 // renew registers an ingest's writer for another term.
 func (s *Store) renew(owner uint64) catalog.Op {
 	return catalog.PutJSON(liveKey(owner), writer{time.Now().Add(termPaces * s.pace)})
-}
-
-// resumableAs refuses the same source when it is now described differently.
-func (v *version) resumableAs(r api.IngestRequest) error {
-	differs := difference(v.Meta, r.Meta)
-	if in := v.Ingest; differs == "" && (in.Total != r.Meta.Samples || in.Scan == 0 && v.Start != r.Meta.Start) {
-		differs = "length or start time"
-	}
-	if was := v.Ingest.Asked; cmp.Or(r.Key, was.Key) != was.Key || cmp.Or(r.Mirrors, was.Mirrors) != was.Mirrors ||
-		len(r.OnSegments) > 0 && !slices.Equal(r.OnSegments, was.OnSegments) {
-		differs = "distribution"
-	}
-	if differs != "" {
-		return errs.Exists.Errorf("%s has this source already, with another %s: drop it, or choose another name", v.Ref(), differs)
-	}
-	return nil
-}
-
-// difference names a way in which two signals are not of one kind.
-func difference(a, b signal.Meta) string {
-	switch {
-	case a.Kind != b.Kind || a.Bins != b.Bins:
-		return "kind"
-	case a.Coding.Bits != b.Coding.Bits || a.Coding.Complex != b.Coding.Complex || !slices.Equal(a.Coding.Levels, b.Coding.Levels):
-		return "sample coding"
-	case a.NChan != b.NChan || a.NPol != b.NPol:
-		return "number of channels or polarisations"
-	case a.FreqMHz != b.FreqMHz || a.BWMHz != b.BWMHz:
-		return "frequency or bandwidth"
-	case a.Rate != b.Rate:
-		return "sample rate"
-	case *cmp.Or(a.Dedispersed, new(signal.Dedispersion)) != *cmp.Or(b.Dedispersed, new(signal.Dedispersion)):
-		return "dedispersion"
-	}
-	return ""
-}
-
-// follow makes l the continuation of base. The two share base's files.
-func (l *layout) follow(base *layout, r api.IngestRequest) error {
-	if base.Ingest == nil {
-		return errs.Invalid.Errorf("%s is the result of a job, and can't be appended to: choose another name", base.Ref())
-	}
-	if differs := difference(base.Meta, r.Meta); differs != "" {
-		return errs.Invalid.Errorf("the new samples have another %s than %s: ingest them under another name", differs, base.Ref())
-	}
-	// A signal has one time axis, so samples that don't follow on would get wrong times.
-	end := base.Start.AddSamples(base.Samples, base.Rate)
-	if late := r.Meta.Start.Sub(end); r.Meta.Start != (signal.Time{}) && math.Abs(late) > max(0.5/base.Rate, 1e-12) {
-		return errs.Invalid.Errorf("%s ends at %s but the new samples start at %s, %g s later: ingest them under another name, or give --start %[2]s if they do follow on",
-			base.Ref(), end, r.Meta.Start, late)
-	}
-	l.Meta, l.Manifest, l.listed = base.Meta, base.Manifest, base.listed
-	l.Key, l.Mirrors = cmp.Or(l.Key, base.Key), cmp.Or(l.Mirrors, base.Mirrors)
-	if len(l.OnSegments) == 0 {
-		l.OnSegments = base.OnSegments
-	}
-	l.Ingest.Scan, l.Ingest.Base, l.Ingest.Blocks = base.Ingest.Scan+1, base.Samples, len(base.listed)
-	return nil
-}
-
-// CloseIngest turns an open ingest whose batches are all saved into a version.
-func (s *Store) CloseIngest(ctx context.Context, caller api.Caller, r api.CloseIngest) (info api.SignalInfo, err error) {
-	err = untilSettled(ctx, func() error {
-		state, err := s.ingestState(ctx, caller, r.Ref, false)
-		if err != nil {
-			return err
-		}
-		// Each batch rewrites the live key, so none can slip in after this read.
-		entries, err := s.catalog.GetMany(ctx, liveKey(state.Ingest.Writer), epochKey)
-		if err != nil {
-			return err
-		}
-		live, epoch := entries[0], entries[1]
-		l, err := s.load(ctx, segment.Interactive, r.Ref)
-		if err != nil {
-			return err
-		}
-		if l.Open && (live.Rev == 0 || l.Dropped || l.Ingest.Writer != state.Ingest.Writer) {
-			s.ingests.Remove(r.Ref)
-			return errRaced
-		}
-		if err := l.complete(r.Samples); err != nil {
-			return err
-		}
-		if l.Open {
-			if l, err = s.close(ctx, l, live.Same(), epoch.Same()); err != nil {
-				return err
-			}
-		}
-		info = l.info()
-		return nil
-	})
-	return info, err
-}
-
-// complete returns an error unless the ingest holds just so many samples.
-func (l *layout) complete(samples int64) error {
-	sig, pieces := l.visible()
-	saved := sig.Samples - l.Ingest.Base
-	switch {
-	case samples <= 0:
-		return errs.Invalid.Errorf("no samples were sent for %s: send some, or drop it", l.Ref())
-	case l.Ingest.Total > 0 && samples != l.Ingest.Total:
-		return errs.Invalid.Errorf("%s was begun with %d samples, and can't be closed with %d", l.Ref(), l.Ingest.Total, samples)
-	case saved < samples:
-		return errs.Invalid.Errorf("only the first %d of %d samples of %s are saved: run the same ingest again to send the rest", saved, samples, l.Ref())
-	case saved > samples || len(pieces) != len(l.all()):
-		return errs.Invalid.Errorf("%s holds batches beyond its first %d samples, so it can't be closed there", l.Ref(), samples)
-	}
-	return nil
-}
-
-func (s *Store) close(ctx context.Context, open *layout, live, epoch catalog.Cond) (*layout, error) {
-	h, sameHead, err := s.head(ctx, open.Name)
-	if err != nil {
-		return nil, err
-	}
-	l := &layout{version: open.version}
-	l.Signal, l.listed = open.visible()
-	l.Open, h.Open = false, false
-	if err := s.writeManifest(ctx, l.Ingest.Writer, &l.version, l.listed); err != nil {
-		return nil, err
-	}
-	ops := append(saveOps(l, open.unsettled()), catalog.PutJSON(sameHead.Key, h), catalog.DeletePrefix(batchesOf(l.Ref())), catalog.Delete(live.Key))
-	return l, s.commit(ctx, []catalog.Cond{open.same, sameHead, live, epoch}, ops...)
 }

@@ -12,7 +12,7 @@
 // The files, by what they do:
 //
 //	what is stored  keys, version, manifest, piece; load and transact read and write the records
-//	writing         ingest, batch (a recording); write, twins, publish (a result); place, choose (where)
+//	writing         ingest, continues, append, batch, close (a recording); write, twins, publish (a result); place, choose (where)
 //	reading         snapshot, pin, read, fetch, list, check; transfer moves one copy's bytes
 //	moving          redistribute and mend, by way of survey, recopy and mover
 //	the janitor     audit (find what to mend), reconcile (after a restore), tidy (after a drop)

@@ -106,7 +106,9 @@ def request_for(name: str, source: Source, base: dict[str, Any] | None, options:
 def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Report) -> dict[str, Any]:
     """Store a source, and return the description of the new version."""
     name = request["name"]
-    begun = cluster.call("POST", "/v1/ingest", request)
+    begun: dict[str, Any] = {}
+    while not begun.get("version"):
+        begun = cluster.call("POST", "/v1/ingest", request | {"last": begun.get("last", 0)})
     version = {"name": name, "version": begun["version"]}
     if not begun["closed"]:
         try:
