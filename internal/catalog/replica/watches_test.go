@@ -85,3 +85,50 @@ func TestNothingFollowsABatchThatWasNotWitnessed(t *testing.T) {
 		}
 	})
 }
+
+// asking is the stream of a client that has asked for a watch.
+type asking struct {
+	revisions
+	ctx context.Context
+}
+
+func (a *asking) Context() context.Context { return a.ctx }
+
+func (*asking) RecvMsg(m any) error {
+	m.(*pb.WatchRequest).RequestUnion = &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{}}
+	return nil
+}
+
+// etcd closes a stream only when its context ends, and may send either kind of message until it has.
+func TestAWatchEndsWithABatchThatWasNotWitnessed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &Notary{server: &etcdserver.EtcdServer{Cfg: config.ServerConfig{TickMs: 50, ElectionTicks: 10}}}
+		over := make(chan struct{})
+		close(over)
+		serve := func(_ any, stream grpc.ServerStream) error {
+			send := func(rev int64, events ...*mvccpb.Event) {
+				_ = stream.SendMsg(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: rev}, Events: events})
+			}
+			change := func(rev int64) { send(rev, &mvccpb.Event{Kv: &mvccpb.KeyValue{ModRevision: rev}}) }
+			_ = stream.RecvMsg(&pb.WatchRequest{})
+			n.last.Store(&round{rev: 2, err: errors.New("too few witnesses"), superseded: over})
+			change(1)
+			change(2) // which is witnessed, but shares a batch with one that is not
+			change(3)
+			time.Sleep(time.Second)
+			if stream.Context().Err() == nil {
+				t.Error("the watch goes on")
+			}
+			n.last.Store(&round{rev: 4})
+			send(3) // progress, with no batch waiting before it
+			change(4)
+			time.Sleep(time.Second)
+			return nil
+		}
+		client, info := &asking{ctx: t.Context()}, &grpc.StreamServerInfo{FullMethod: pb.Watch_Watch_FullMethodName}
+		_ = n.holdWatches(nil, client, info, func(_ any, held grpc.ServerStream) error { return batchWatches()(nil, held, info, serve) })
+		if want := [][]int64{{1}}; !slices.EqualFunc(client.sent, want, slices.Equal) {
+			t.Errorf("sent %v, want %v", client.sent, want)
+		}
+	})
+}
