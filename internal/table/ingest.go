@@ -114,7 +114,7 @@ type otherLast int64
 func (otherLast) Error() string { return "the name has had other versions" }
 
 func (s *Store) begin(ctx context.Context, caller api.Caller, r api.IngestRequest) (*layout, error) {
-	entries, err := s.catalog.GetMany(ctx, catalog.RestoredKey, headPrefix+r.Name)
+	entries, err := s.catalog.GetMany(ctx, catalog.RestoredKey, headPrefix+r.Name, historyKey)
 	if err != nil || entries[0].Rev != 0 {
 		return nil, cmp.Or(err, errReconciling)
 	}
@@ -124,7 +124,7 @@ func (s *Store) begin(ctx context.Context, caller api.Caller, r api.IngestReques
 	}
 	sameHead := entries[1].Same()
 	conds := []catalog.Cond{sameHead}
-	l := &layout{version: version{Format: format}}
+	l := &layout{version: version{Format: format, History: historyIn(entries[2])}}
 	l.Meta, l.Distribution = r.Meta, r.Distribution
 	l.Samples = 0
 	l.Ingest = &ingest{Source: r.Source, Total: r.Meta.Samples, BatchSamples: batchSamples(r.Meta), Writer: rand.Uint64()}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strconv"
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
@@ -19,6 +20,12 @@ const manifestsPath = "/node/table/manifests"
 // errReconciling holds back new versions. One could take the name and number of
 // a version that is yet to be recovered, whose files would then be collected.
 var errReconciling = errs.Unavailable.Errorf("the restored catalog is still being compared with the segments: start or remove every node that is down")
+
+// historyIn returns the value of historyKey, which rises with each restore.
+func historyIn(e catalog.Entry) uint64 {
+	n, _ := strconv.ParseUint(string(e.Value), 10, 64) // it is absent until the first
+	return n
+}
 
 // manifestsHere lists this node's manifests, each with its one copy.
 func (s *Store) manifestsHere(context.Context, struct{}) (files []Piece, _ error) {
@@ -67,7 +74,7 @@ func (s *Store) reconcile(ctx context.Context, restored catalog.Entry) error {
 			return err
 		}
 	}
-	ops := []catalog.Op{catalog.Delete(restored.Key)}
+	ops := []catalog.Op{catalog.Delete(restored.Key), catalog.Put(historyKey, restored.Value)}
 	for node := range s.roster().nodes {
 		ops = append(ops, askAudit(node))
 	}
@@ -164,8 +171,11 @@ func (s *Store) adopt(ctx context.Context, v version) error {
 	}
 	old, err := s.record(ctx, v.Ref())
 	if errors.Is(err, errs.NotFound) {
-		if v.Version <= h.Last { // it was dropped
-			return nil
+		if v.Version <= h.Last {
+			// It was dropped, unless a restore that this catalog never saw gave its number out again.
+			if known, err := s.catalog.Get(ctx, historyKey); err != nil || v.History <= historyIn(known) {
+				return err
+			}
 		}
 		old = &layout{same: catalog.Cond{Key: refKey(versionPrefix, v.Ref())}}
 	} else if err != nil {
