@@ -56,15 +56,19 @@ func (s *Store) reconcile(ctx context.Context, restored catalog.Entry) error {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Version, b.Version), cmp.Compare(b.Placement, a.Placement))
 	})
 	// A job that lost a race for a number left a manifest under it, and then published under a higher one.
-	type result struct{ job, name string }
+	// One that an earlier restore ran again has a result in each history.
+	type result struct {
+		job, name string
+		history   uint64
+	}
 	numbered := map[result]int64{}
 	for _, v := range found {
 		if v.Made != nil {
-			numbered[result{v.Made.Job, v.Name}] = v.Version
+			numbered[result{v.Made.Job, v.Name, v.History}] = v.Version
 		}
 	}
 	for i, v := range found {
-		if v.Made == nil || numbered[result{v.Made.Job, v.Name}] == v.Version {
+		if v.Made == nil || numbered[result{v.Made.Job, v.Name, v.History}] == v.Version {
 			err = untilSettled(ctx, func() error { return s.adopt(ctx, v) })
 		}
 		if err == nil && (i+1 == len(found) || found[i+1].Name != v.Name) {

@@ -21,6 +21,19 @@ func (c *cluster) recoverFrom(backup []catalog.Entry, incarnation int) {
 	c.chores()
 }
 
+// A job that the backup has as running is run again, and publishes under the next number.
+func TestASecondRestoreKeepsBothResultsOfAJobThatRanTwice(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), tiny(1)
+	c.commit(Register("job"))
+	backup := c.backup()
+	for restores := range 2 {
+		c.must(second(c.publish("job", c.result("job", "x", src, 0))))
+		c.recoverFrom(backup, restores+1)
+	}
+	c.must(errors.Join(c.reads("x@1", src), c.reads("x@2", src)))
+}
+
 // The backup has given the numbers out, to versions that the catalog restored before it never knew.
 func TestARestoreKeepsVersionsMadeAfterAnOlderBackupWasRestored(t *testing.T) {
 	t.Parallel()
