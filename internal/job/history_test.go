@@ -2,6 +2,7 @@ package job
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/catalog/catalogtest"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
 )
 
 // delaying returns a way to a member that calls wait before it passes on a request with some text.
@@ -68,7 +70,9 @@ func TestALatePruningKeepsAKeyThatIsInUseAgain(t *testing.T) {
 	_, err = s.Catalog.Commit(ctx, []catalog.Cond{{Key: key}}, catalog.Put(key, []byte(id)))
 	must(err)
 	close(resumed)
-	<-pruned
+	if err := <-pruned; !errors.Is(err, errs.Conflict) {
+		t.Errorf("the late pruning ended with %v", err)
+	}
 	if entry, err := s.Catalog.Get(ctx, key); err != nil || string(entry.Value) != id {
 		t.Errorf("the key of job %s now belongs to %q: %v", id, entry.Value, err)
 	}
