@@ -16,6 +16,7 @@ import (
 type vdifReader struct {
 	*Recording
 	model      vdifHeader // the first valid frame
+	band       vdifHeader // of the first chosen thread, since threads may differ in sideband and width
 	clockError [maxVDIFThreads]int64
 	slots      [maxVDIFThreads]int // each thread's place in the signal, plus 1
 	threads    int
@@ -125,7 +126,12 @@ func (v *vdifReader) arrangeThreads() error {
 		}
 		v.slots[thread] = i + 1
 	}
-	v.threads = len(chosen)
+	v.threads, v.band = len(chosen), v.tally.headers[chosen[0]]
+	for _, thread := range chosen {
+		if h := v.tally.headers[thread]; o.BWMHz == 0 && h.sideband()*h.channelMHz() != v.band.sideband()*v.band.channelMHz() {
+			return in.errorf("threads %d and %d differ in sideband or width; ingest them as separate signals with --threads, or give --bw if the headers are wrong", chosen[0], thread)
+		}
+	}
 	pols := 1
 	if v.threads == 2 {
 		pols = 2
@@ -149,8 +155,8 @@ func (v *vdifReader) arrangeThreads() error {
 func (v *vdifReader) describe() error {
 	in, m := v.inputs[0], &v.Meta
 	m.Kind, m.Header = signal.Voltage, v.overrides.header()
-	m.BWMHz = v.model.sideband() * v.model.channelMHz() * float64(m.NChan)
-	m.Rate = v.model.channelMHz() * 1e6 * 2 / float64(m.Coding.Values())
+	m.BWMHz = v.band.sideband() * v.band.channelMHz() * float64(m.NChan)
+	m.Rate = v.band.channelMHz() * 1e6 * 2 / float64(m.Coding.Values())
 	if m.Rate == 0 && v.overrides.Rate == 0 && v.chunks[len(v.chunks)-1].reached.second() > v.origin.second() {
 		m.Rate = float64((v.tally.topNumber + 1) * v.length)
 		v.notef("the sample rate, %.10g Hz, was counted from the frames in a second; --sample-rate overrides it", m.Rate)

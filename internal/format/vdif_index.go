@@ -32,6 +32,7 @@ type vdifChunk struct {
 // vdifTally is what a scan found in a chunk besides its times.
 type vdifTally struct {
 	threads    [maxVDIFThreads]bool
+	headers    [maxVDIFThreads]vdifHeader // each thread's earliest
 	frames     int64
 	topNumber  int64
 	junkFrames int64
@@ -40,7 +41,12 @@ type vdifTally struct {
 type vdifFrame struct {
 	thread  int
 	stamp   stamp
+	header  []byte
 	payload []byte
+}
+
+func (v *vdifReader) stampOf(h vdifHeader) stamp {
+	return makeStamp(h.second()-v.clockError[h.thread()], h.number())
 }
 
 // frames returns the usable frames of a chunk, and how many others there were
@@ -49,7 +55,7 @@ func (v *vdifReader) frames(data []byte) (frames []vdifFrame, junk int64) {
 	frames = make([]vdifFrame, 0, int64(len(data))/v.model.frameBytes())
 	for frame := range slices.Chunk(data, int(v.model.frameBytes())) {
 		if h := parseVDIF(frame[:16]); h.sameShape(v.model) {
-			frames = append(frames, vdifFrame{h.thread(), makeStamp(h.second()-v.clockError[h.thread()], h.number()), frame[h.size():]})
+			frames = append(frames, vdifFrame{h.thread(), v.stampOf(h), frame[:h.size()], frame[h.size():]})
 		} else if !h.invalid() || h.frameBytes() != v.model.frameBytes() {
 			junk++
 		}
@@ -98,6 +104,9 @@ func (v *vdifReader) scan(c *vdifChunk) error {
 		c.first, c.last = math.MaxInt64, math.MinInt64
 		for _, frame := range frames {
 			c.first, c.last = min(c.first, frame.stamp), max(c.last, frame.stamp)
+			if h := &v.tally.headers[frame.thread]; !v.tally.threads[frame.thread] || frame.stamp < v.stampOf(*h) {
+				*h = parseVDIF(frame.header)
+			}
 			v.tally.threads[frame.thread] = true
 			v.tally.topNumber = max(v.tally.topNumber, frame.stamp.number())
 		}

@@ -142,3 +142,21 @@ func TestVDIFRefusalsNameTheCause(t *testing.T) {
 	file[11] = 31
 	wantRefusal(t, save(t, file), c.vdifBand(32), "2147483648 channels")
 }
+
+func TestVDIFSidebandIsThatOfTheChosenThreads(t *testing.T) {
+	frames := randomCodes(1, 64, 1, 2, 1, 2).vdifFrames(32, 0, 1)
+	for i, frame := range frames {
+		// EDV 3, 16 kHz wide. Thread 4 is lower sideband, and thread 5 upper.
+		copy(frame[16:], []byte{16, 0, 0, 3, 0xed, 0xfe, 0xab, 0xac, 0, 0, 0, 0, 0, 0, byte(i % 2), 0})
+	}
+	file := slices.Concat(frames...)
+	for thread, want := range map[int]float64{4: -0.016, 5: 0.016} {
+		for _, paths := range [][]string{pipe(t, file), save(t, file)} {
+			if got := readAll(t, paths, Overrides{FreqMHz: 600, Threads: []int{thread}}, 64); got.BWMHz != want {
+				t.Errorf("thread %d is %g MHz wide, want %g", thread, got.BWMHz, want)
+			}
+		}
+	}
+	wantRefusal(t, save(t, file), Overrides{FreqMHz: 600}, "differ in sideband")
+	readAll(t, save(t, file), Overrides{FreqMHz: 600, BWMHz: 0.016}, 64)
+}
