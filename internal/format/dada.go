@@ -23,6 +23,7 @@ type dadaReader struct {
 	files    []dadaFile // by offset, which counts from the first file
 	weave    weave
 	stepBits int64 // one sample of every stream
+	single   int   // how many of the files are known to have one header only
 }
 
 func openDADA(r *Recording) (sampleReader, error) {
@@ -135,11 +136,36 @@ func (d *dadaReader) reach(to int64) (int64, error) {
 			return 0, err
 		}
 	}
+	if err := d.checkSingle(); err != nil {
+		return 0, err
+	}
 	whole := d.floor(last.end())
 	if spare := last.end() - (whole*d.stepBits+7)/8; whole < to && spare > 0 {
 		d.notef("%s ends within a group of samples; its last %d bytes are left out", last.name, spare)
 	}
 	return min(to, whole), nil
+}
+
+// checkSingle refuses files that were run together, as by cat, since their later
+// headers would pass for samples. It looks where FILE_SIZE says that a file ends:
+// in a file at once, and on a pipe when that place has arrived.
+func (d *dadaReader) checkSingle() error {
+	for ; d.single < len(d.files); d.single++ {
+		file := d.files[d.single]
+		// FILE_SIZE is often wrong, and a fault in it is no fault in the header.
+		end := file.headerSize + (&fields{values: file.header.values}).integer("FILE_SIZE", 0, 0, 1<<56)
+		if d.Pipe && file.size <= end {
+			return nil
+		}
+		next, err := file.peek(end, dadaHeaderSize)
+		if err != nil {
+			return err
+		}
+		if opensDADA(next) {
+			return file.errorf("there is another header at byte %d, so files were run together; name them separately, or pipe in one at a time with --append", end)
+		}
+	}
+	return nil
 }
 
 func (d *dadaReader) fill(b *batch) error {

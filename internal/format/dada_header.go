@@ -37,8 +37,12 @@ var dadaKey = regexp.MustCompile(`(?im)(^|\r|\x{feff})[ \t]*(HDR_SIZE|HDR_VERSIO
 
 func isDADA(in *input) (bool, error) {
 	head, err := in.head(16 * dadaHeaderSize)
+	return opensDADA(head), err
+}
+
+func opensDADA(head []byte) bool {
 	text, _, _ := bytes.Cut(head, []byte{0})
-	return dadaKey.Match(text), err
+	return dadaKey.Match(text)
 }
 
 // parseDADA reads "KEY value" lines. As in PSRDADA's own library, the first of

@@ -105,6 +105,15 @@ func TestAMissingDADAFileIsAGapAndAShortEndIsNoted(t *testing.T) {
 	}
 }
 
+func TestDADAFilesRunTogetherAreRefused(t *testing.T) {
+	c := randomCodes(1, 100, 1, 2, 2, 8)
+	k, data := c.dadaKeys().with(keys{"FILE_SIZE": 256}), pack(c.values, 8, false)
+	joined := slices.Concat(dadaBytes(k, data[:256]), dadaBytes(k.with(keys{"OBS_OFFSET": 256}), data[256:]))
+	wantRefusal(t, pipe(t, joined), Overrides{}, "another header at byte 4352")
+	wantRefusal(t, save(t, joined), Overrides{}, "another header at byte 4352")
+	wantStreams(t, readAll(t, pipe(t, dadaBytes(k, data)), Overrides{}, 8), c.streams(c.faceValue)) // FILE_SIZE is merely wrong
+}
+
 func TestDADAStartAndRate(t *testing.T) {
 	c := randomCodes(1, 8, 1, 2, 2, 8)
 	for _, test := range []struct {
