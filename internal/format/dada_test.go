@@ -218,3 +218,24 @@ func TestFingerprintFollowsTheFilesNotTheirOrder(t *testing.T) {
 		t.Errorf("a rewritten file kept its fingerprint (%v)", err)
 	}
 }
+
+func TestFilesThatBeginAlikeHaveDifferentFingerprints(t *testing.T) {
+	// Unpacked from one archive, they have one modification time too.
+	quiet, pulse := make([]byte, 1<<18), make([]byte, 1<<18)
+	pulse[1<<17] = 1
+	seen := map[string]bool{}
+	for _, path := range save(t, npyBytes("|i1", "262144,", false, quiet), npyBytes("|i1", "262144,", false, pulse)) {
+		if err := os.Chtimes(path, time.Time{}, time.Unix(1, 0)); err != nil {
+			t.Fatal(err)
+		}
+		r, err := Open([]string{path}, Overrides{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		seen[r.Fingerprint] = true
+		r.Close()
+	}
+	if len(seen) != 2 {
+		t.Error("the second file would be taken for a repeat of the first")
+	}
+}

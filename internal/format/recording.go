@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -25,8 +26,8 @@ type Recording struct {
 	Meta signal.Meta
 	// Pipe says that the length is unknown, and that reads must come in order.
 	Pipe bool
-	// Fingerprint is the same for the same unchanged files, opened in any order
-	// with the same overrides. It is empty for a pipe.
+	// Fingerprint is the same for the same unchanged and unmoved files, opened in
+	// any order with the same overrides. It is empty for a pipe.
 	Fingerprint string
 
 	inputs    []*input
@@ -97,7 +98,8 @@ func (r *Recording) open(paths []string) error {
 }
 
 // fingerprint includes modification times, since a file rewritten in its middle
-// must not complete an ingest that its old content began.
+// must not complete an ingest that its old content began. It includes paths, since
+// files that are made or unpacked together may share a time, a size and a beginning.
 func (r *Recording) fingerprint() error {
 	var files []string
 	for _, in := range r.inputs {
@@ -105,7 +107,11 @@ func (r *Recording) fingerprint() error {
 		if err != nil {
 			return err
 		}
-		files = append(files, fmt.Sprint(in.size, in.modified, xxh3.Hash(head)))
+		path, err := filepath.Abs(in.name)
+		if err != nil {
+			return err
+		}
+		files = append(files, fmt.Sprint(in.size, in.modified, xxh3.Hash(head), xxh3.HashString(path)))
 	}
 	slices.Sort(files)
 	text, err := json.Marshal([]any{r.Meta, r.overrides, files})
