@@ -94,7 +94,11 @@ func (d *dadaReader) join() error {
 			continue
 		}
 		before := d.files[i-1]
-		if key, ok := file.header.differs(before.header, "UTC_START", "PICOSECONDS", "SOURCE", "FREQ", "BW", "TSAMP",
+		epoch := "UTC_START"
+		if !file.header.has(epoch) && !before.header.has(epoch) {
+			epoch = "MJD_START"
+		}
+		if key, ok := file.header.differs(before.header, epoch, "PICOSECONDS", "SOURCE", "FREQ", "BW", "TSAMP",
 			"NBIT", "NDIM", "NPOL", "NCHAN", "STATE", "INSTRUMENT", "ORDER", "ENCODING", "ENDIAN", "DSB", keyDM, keyReference); ok {
 			return file.errorf("%s is %q, but %q in %s; ingest different observations as separate signals",
 				key, file.header.values[key], before.header.values[key], before.name)

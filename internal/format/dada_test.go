@@ -199,6 +199,13 @@ func TestDADARefusalsNameTheCause(t *testing.T) {
 	wantRefusal(t, save(t, dadaBytes(k.with(keys{"NBIT": 32}), bytes.Repeat([]byte{0xff}, 64))), Overrides{}, "NaN")
 }
 
+func TestDADAFilesDatedOnlyByMJDMustAgreeOnIt(t *testing.T) {
+	k, data := randomCodes(1, 1, 1, 1, 2, 8).dadaKeys().with(keys{"UTC_START": nil, "MJD_START": 58850.5}), make([]byte, 8)
+	first, next := dadaBytes(k, data), k.with(keys{"OBS_OFFSET": 8})
+	readAll(t, save(t, first, dadaBytes(next, data)), Overrides{}, 8)
+	wantRefusal(t, save(t, first, dadaBytes(next.with(keys{"MJD_START": 58851.5}), data)), Overrides{}, "different observations")
+}
+
 func TestFingerprintFollowsTheFilesNotTheirOrder(t *testing.T) {
 	k := randomCodes(1, 1, 1, 1, 2, 8).dadaKeys()
 	paths := save(t, dadaBytes(k, make([]byte, 8)), dadaBytes(k.with(keys{"OBS_OFFSET": 8}), make([]byte, 8)))
