@@ -3,6 +3,7 @@ package format
 import (
 	"cmp"
 	"math"
+	"path/filepath"
 	"slices"
 )
 
@@ -77,19 +78,25 @@ func openGUPPI(r *Recording) (sampleReader, error) {
 
 // sortFiles orders the files by their first PKTIDX, or else by name.
 func (g *guppiReader) sortFiles() error {
-	packets := map[*input]int64{}
+	packets, numbered := map[*input]int64{}, false
 	for _, in := range g.inputs {
 		header, _, err := readGUPPIHeader(in, 0, g.overrides)
 		if err != nil {
 			return err
 		}
 		if header != nil {
-			packets[in] = header.integer("PKTIDX", 0, 0, math.MaxInt64)
+			packets[in], numbered = header.integer("PKTIDX", 0, 0, math.MaxInt64), numbered || header.has("PKTIDX")
 		}
 	}
 	g.files = slices.SortedFunc(slices.Values(g.inputs), func(a, b *input) int {
-		return cmp.Or(cmp.Compare(packets[a], packets[b]), cmp.Compare(a.name, b.name))
+		return cmp.Or(cmp.Compare(packets[a], packets[b]), cmp.Compare(filepath.Base(a.name), filepath.Base(b.name)), cmp.Compare(a.name, b.name))
 	})
+	for i := 1; i < len(g.files) && !numbered; i++ {
+		if in, before := g.files[i], g.files[i-1]; filepath.Base(in.name) == filepath.Base(before.name) {
+			return in.errorf("without PKTIDX, only names can order the files, and %s has the same; name each file once", before.name)
+		}
+		g.notef("without PKTIDX, the files were joined in the order of their names, and lost blocks or files cannot be noticed")
+	}
 	return nil
 }
 

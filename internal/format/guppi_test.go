@@ -92,3 +92,15 @@ func TestGUPPIRefusalsNameTheCause(t *testing.T) {
 	wantRefusal(t, save(t, slices.Concat(first, first, first, first)), Overrides{}, "--header PKTIDX=")
 	wantRefusal(t, save(t, slices.Concat(first, make([]byte, 1<<18), first)), Overrides{}, "damaged")
 }
+
+func TestGUPPIFilesWithoutPKTIDXFollowTheirNamesNotTheirDirectories(t *testing.T) {
+	c := randomCodes(1, 128, 2, 2, 2, 8)
+	block := func(time int) []byte { return c.guppiBlock(time, 64, 0, false, keys{"PKTIDX": nil}) }
+	// part1 lies in the directory that sorts first.
+	later, earlier := save(t, nil, block(64))[1], save(t, block(0))[0]
+	got := readAll(t, []string{earlier, later}, Overrides{}, 64)
+	if wantStreams(t, got, c.streams(c.faceValue)); len(got.notes) != 1 {
+		t.Errorf("the notes are %q, want one about the order", got.notes)
+	}
+	wantRefusal(t, []string{earlier, later, earlier}, Overrides{}, "each file once")
+}
