@@ -56,6 +56,7 @@ type npyReader struct {
 	*input
 	npyType
 	meta       *signal.Meta
+	notef      func(format string, args ...any)
 	headerSize int64
 	length     int64
 	fortran    bool
@@ -72,7 +73,7 @@ func openNPY(r *Recording) (sampleReader, error) {
 	if err := o.allow("NumPy", "--kind"); err != nil {
 		return nil, err
 	}
-	n := &npyReader{input: r.inputs[0], meta: m}
+	n := &npyReader{input: r.inputs[0], meta: m, notef: r.notef}
 	if len(r.inputs) > 1 {
 		return nil, n.errorf(".npy files do not say how they follow each other; ingest one, then add the others with --append")
 	}
@@ -137,10 +138,18 @@ func (n *npyReader) stepBytes() int64 {
 }
 
 func (n *npyReader) reach(to int64) (int64, error) {
+	past := to > n.length
 	to = min(to, n.length)
 	end, err := n.input.reach(n.headerSize + min(to, 1<<62/n.stepBytes())*n.stepBytes())
 	if got := (end - n.headerSize) / n.stepBytes(); err == nil && got < to {
 		err = n.errorf("the array should have %d samples but ends after %d; check that it was copied completely", n.length, got)
+	}
+	if err != nil || !past {
+		return to, err
+	}
+	more, err := n.peek(end, 1)
+	if len(more) > 0 {
+		n.notef("%s goes on after its array, and the rest is left out; if that is more arrays, save each to a file of its own", n.name)
 	}
 	return to, err
 }

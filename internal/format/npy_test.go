@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -47,4 +48,15 @@ func TestNPYRefusalsNameTheCause(t *testing.T) {
 		wantRefusal(t, save(t, file), Overrides{}, cause)
 	}
 	wantRefusal(t, save(t, npyBytes("<c8", "8,", false, data)), Overrides{FreqMHz: 1400}, "--bw")
+}
+
+func TestWhatFollowsAnArrayIsNoted(t *testing.T) {
+	one := npyBytes("<c8", "8,", false, make([]byte, 64))
+	for notes, file := range [][]byte{one, slices.Concat(one, one)} {
+		for _, paths := range [][]string{pipe(t, file), save(t, file)} {
+			if got := readAll(t, paths, Overrides{}, 8); len(got.streams[0]) != 8 || len(got.notes) != notes {
+				t.Errorf("%d arrays gave %d samples and the notes %q", notes+1, len(got.streams[0]), got.notes)
+			}
+		}
+	}
 }
