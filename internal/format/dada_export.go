@@ -59,7 +59,8 @@ func dadaKeys(m signal.Meta) map[string]string {
 	set("NCHAN", m.NChan)
 	set("FREQ", m.FreqMHz)
 	set("BW", m.BWMHz)
-	set("TSAMP", 1e6/m.Rate)
+	// Trailing zeros stay, since ingest takes a short TSAMP for a rounded one.
+	set("TSAMP", fmt.Sprintf("%#.17g", 1e6/m.Rate))
 	set("RESOLUTION", m.Coding.Bytes(int64(m.Streams())))
 	set("FILE_SIZE", m.Coding.Bytes(m.Samples*int64(m.Streams())))
 	set("FILE_NUMBER", 0)

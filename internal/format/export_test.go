@@ -72,6 +72,15 @@ func TestExportedVoltagesReadBackTheSame(t *testing.T) {
 	})
 }
 
+func TestARoundSampleRateSurvivesDADA(t *testing.T) {
+	c := randomCodes(1, 8, 1, 1, 2, 8)
+	m := c.meta(signal.Voltage, 99.5)
+	m.Rate = 100e6 // slightly oversampled
+	if got := readAll(t, []string{export(t, "x.dada", m, 0, 8, c.source)}, Overrides{}, 8); got.Rate != m.Rate {
+		t.Errorf("the rate came back as %v Hz, want %v", got.Rate, m.Rate)
+	}
+}
+
 func TestAnExportOfManyBoxesIsInOrder(t *testing.T) {
 	m := codes{samples: exportBoxBytes/8 + 99, channels: 1, pols: 2, dims: 1, bits: 32}.meta(signal.Voltage, 1)
 	file, _ := os.ReadFile(export(t, "x.dada", m, 5, int(m.Samples), func(_ context.Context, box signal.Box, dst []byte) error {
