@@ -94,6 +94,23 @@ func TestTheBrightestPulseIsFoundToTheSample(t *testing.T) {
 	}
 }
 
+func TestAProfileIsDrawnFromTheRangeAskedFor(t *testing.T) {
+	m := voltages(32, 1, 16)
+	m.Kind, m.Coding, m.Bins, m.Rate = signal.Profile, signal.Float32, 8, 8
+	s := formula(m, func(_ int, i int64) complex128 { return complex(float64(i/8), 0) })
+	s.From, s.To = 16, 32
+	if _, byTime, err := s.fold(t.Context()); err != nil || len(byTime) != 2 || byTime[0][0] != 2 || byTime[1][0] != 3 {
+		t.Errorf("got %v, %v; want the last two sub-integrations", byTime, err)
+	}
+	if f, err := Profile(t.Context(), s); err != nil || f.Caption != "8 bins, 2 s from 1970-01-01T00:00:02Z" {
+		t.Errorf("got %+v, %v", f, err)
+	}
+	s.From++
+	if _, err := Profile(t.Context(), s); !errors.Is(err, errs.Invalid) {
+		t.Errorf("part of a sub-integration gave %v", err)
+	}
+}
+
 func TestAHugeSignalIsNotFetchedWhole(t *testing.T) {
 	m := voltages(1<<40, 4096, 400)
 	m.Coding = signal.Int8

@@ -15,10 +15,10 @@ import (
 // many sub-integrations, evenly spread, as may be fetched.
 func (s Signal) fold(ctx context.Context) (byBand, byTime [][]float64, err error) {
 	bins := int64(s.Bins)
-	subints := s.Samples / bins
+	first, subints := s.From, (s.To-s.From)/bins
 	used := max(min(subints, s.allowance()/bins, imageRows), 1)
 	for i := range used {
-		s.From = i * subints / used * bins
+		s.From = first + i*subints/used*bins
 		s.To = s.From + bins
 		rows, err := s.power(ctx, s.newGrid(4096, 1, imageRows))
 		if err != nil {
@@ -43,12 +43,15 @@ func Profile(ctx context.Context, s Signal) (*Figure, error) {
 	if s.Kind != signal.Profile {
 		return nil, errs.Invalid.Errorf("%s is not folded; make a profile with chirpdb dedisperse --output profile --period SECONDS", s.Name)
 	}
+	if bins := int64(s.Bins); s.From%bins != 0 || s.To%bins != 0 && s.To != s.Samples {
+		return nil, errs.Invalid.Errorf("a profile is drawn from whole sub-integrations; make --start and --samples multiples of its %d bins", bins)
+	}
 	byBand, byTime, err := s.fold(ctx)
 	if err != nil {
 		return nil, err
 	}
-	seconds, subints := float64(s.Samples)/s.Rate, s.Samples/int64(s.Bins)
-	f := &Figure{Title: s.title(), Caption: fmt.Sprintf("%d bins, %s from %v", s.Bins, duration(seconds), s.Start)}
+	seconds, subints := float64(s.To-s.From)/s.Rate, (s.To-s.From)/int64(s.Bins)
+	f := &Figure{Title: s.title(), Caption: fmt.Sprintf("%d bins, %s from %v", s.Bins, duration(seconds), s.Start.AddSamples(s.From, s.Rate))}
 	if int64(len(byTime)) < subints {
 		f.Caption += fmt.Sprintf("; from %d of %d sub-integrations, evenly spread", len(byTime), subints)
 	}
