@@ -15,6 +15,8 @@ const (
 	vdifChunkBytes = 1 << 20
 	// vdifPipeSlack is how many chunks late a frame may come on a pipe.
 	vdifPipeSlack = 8
+	// vdifFarSeconds is how far apart in time frames that lie together may be.
+	vdifFarSeconds = 10
 )
 
 // vdifChunk is a run of frames and the times that they cover. Indexing chunks
@@ -65,7 +67,7 @@ func (v *vdifReader) frames(data []byte) (frames []vdifFrame, junk int64) {
 	}
 	// A frame far in time from both its neighbours has a damaged stamp. Taking it
 	// at its word would stretch the signal by a gap of that length.
-	far := func(a, b stamp) bool { return max(a.second()-b.second(), b.second()-a.second()) > 10 }
+	far := func(a, b stamp) bool { return max(a.second()-b.second(), b.second()-a.second()) > vdifFarSeconds }
 	kept, before := frames[:0], frames[2].stamp
 	for i, frame := range frames {
 		after := before
@@ -201,8 +203,7 @@ func (v *vdifReader) finishScan() {
 
 // findClockErrors handles recorders that stamp some threads with the wrong
 // second. Frames with one number that lie together in a file were taken at one
-// time, so if most such pairs are minutes apart, the first frame's thread is
-// believed.
+// time, so if most such pairs are far apart, the first frame's thread is believed.
 func (v *vdifReader) findClockErrors(headers []vdifHeader) {
 	type vote struct {
 		thread int
@@ -224,7 +225,7 @@ func (v *vdifReader) findClockErrors(headers []vdifHeader) {
 	}
 	var wrong []int
 	for vote, count := range votes {
-		if 2*count > seen[vote.thread] && max(vote.error, -vote.error) > 60 {
+		if 2*count > seen[vote.thread] && max(vote.error, -vote.error) > vdifFarSeconds {
 			v.clockError[vote.thread] = vote.error
 			wrong = append(wrong, vote.thread)
 		}

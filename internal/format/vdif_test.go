@@ -160,3 +160,12 @@ func TestVDIFSidebandIsThatOfTheChosenThreads(t *testing.T) {
 	wantRefusal(t, save(t, file), Overrides{FreqMHz: 600}, "differ in sideband")
 	readAll(t, save(t, file), Overrides{FreqMHz: 600, BWMHz: 0.016}, 64)
 }
+
+func TestAVDIFThreadOnGPSTimeIsKept(t *testing.T) {
+	c := randomCodes(1, 20*32, 1, 2, 1, 2)
+	frames := c.vdifFrames(32, 0, 1)
+	for i := 1; i < len(frames); i += 2 {
+		frames[i][0] += 18
+	}
+	wantStreams(t, readAll(t, save(t, slices.Concat(frames...)), c.vdifBand(32), 64), c.streams(c.vdifValue))
+}
