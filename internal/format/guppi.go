@@ -178,6 +178,9 @@ func (g *guppiReader) describe(first guppiBlock) error {
 			f.failf("PKTIDX %d is too far into an observation; give --start TIME", g.origin)
 			before = 0
 		}
+		if !f.has("PKTIDX") {
+			g.notef("without PKTIDX, the first block was taken to begin the observation; if it is a later one, give --start TIME")
+		}
 		g.Meta.Start = guppiEpoch(f).AddSamples(int64(math.Round(before)), g.Meta.Rate)
 	}
 	if f.err != nil {

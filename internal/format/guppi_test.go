@@ -98,9 +98,18 @@ func TestGUPPIFilesWithoutPKTIDXFollowTheirNamesNotTheirDirectories(t *testing.T
 	block := func(time int) []byte { return c.guppiBlock(time, 64, 0, false, keys{"PKTIDX": nil}) }
 	// part1 lies in the directory that sorts first.
 	later, earlier := save(t, nil, block(64))[1], save(t, block(0))[0]
-	got := readAll(t, []string{earlier, later}, Overrides{}, 64)
+	got := readAll(t, []string{earlier, later}, Overrides{Start: "2020-01-02T00:01:00Z"}, 64)
 	if wantStreams(t, got, c.streams(c.faceValue)); len(got.notes) != 1 {
 		t.Errorf("the notes are %q, want one about the order", got.notes)
 	}
 	wantRefusal(t, []string{earlier, later, earlier}, Overrides{}, "each file once")
+}
+
+func TestAGUPPIStartWithoutPKTIDXIsNoted(t *testing.T) {
+	paths := save(t, randomCodes(1, 64, 2, 2, 2, 8).guppiBlock(0, 64, 0, false, nil))
+	for start, notes := range map[string]int{"": 1, "2020-01-02T00:01:00Z": 0} {
+		if got := readAll(t, paths, Overrides{Header: map[string]string{"PKTIDX": ""}, Start: start}, 64); len(got.notes) != notes {
+			t.Errorf("with --start %q it starts at %v, with the notes %q", start, got.Start, got.notes)
+		}
+	}
 }
