@@ -81,6 +81,17 @@ func TestOnlyTheTransformOfPowerIsDrawnOneSided(t *testing.T) {
 	}
 }
 
+func TestTheSpectrumOfStokesParametersIsThatOfTheFirst(t *testing.T) {
+	m := voltages(64, 1, 16)
+	m.Kind, m.Coding, m.NPol, m.Header = signal.Filterbank, signal.Float32, 4, map[string]string{"STATE": "Stokes"}
+	s := formula(m, func(stream int, i int64) complex128 {
+		return complex([]float64{2, float64(i % 4 / 2), 0, 0}[stream], 0)
+	})
+	if power, _, _, err := s.averageSpectrum(t.Context(), &Figure{}); err != nil || slices.Max(power) > 1e-9 {
+		t.Errorf("a steady total power has the spectrum %v (%v)", power, err)
+	}
+}
+
 func TestTheBrightestPulseIsFoundToTheSample(t *testing.T) {
 	before, after := voltages(300000, 1, 16), voltages(290000, 1, 16)
 	after.Start, after.Dedispersed = after.Start.AddSamples(4000, 16e6), &signal.Dedispersion{DM: 10, ReferenceMHz: 1400, Constant: 4149}

@@ -163,8 +163,10 @@ func (s Signal) addColumns(ctx context.Context, rows [][]float64, g grid, first,
 	values, dims := make([]float32, g.taken*coding.Values()), int(coding.Values())
 	frame, sums := make([]complex128, s.frame(g.fine)), make([]float64, g.fine)
 	fft := fourier.NewCmplxFFT(len(frame))
+	// Products add up in the same way once they have been transformed.
+	products := signal.Meta{Kind: signal.Filterbank, NPol: s.NPol, Header: s.Header}.PowerPols()
 	for stream := range s.Streams() {
-		if stream%s.NPol >= min(s.PowerPols(), 2) {
+		if stream%s.NPol >= products {
 			continue // cross terms, and their transforms, are no part of total power
 		}
 		for c := range count {
