@@ -86,7 +86,8 @@ func (t *translator) function() value {
 		if !ok {
 			t.Unexpected("a subquery")
 		}
-		return t.computed(pg.Bool, "EXISTS (%s)", r.sql).named(name)
+		// SQLite would drop a DISTINCT at the top, though an OFFSET depends on it.
+		return t.computed(pg.Bool, "EXISTS (%s)", enclosed(r).sql).named(name)
 	}
 	t.Expect("(")
 	if slices.ContainsFunc(aggregates(), func(a *aggregate) bool { return a.name == name }) || name == "count" {
