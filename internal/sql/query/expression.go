@@ -169,13 +169,39 @@ func (t *translator) member(left value, operator string) value {
 	case "":
 		t.Unexpected("IN, BETWEEN or LIKE")
 	}
+	extra := max(0, t.enclosures()-1) // IN ((SELECT ...)) is not a list of one value
+	t.At += extra
 	if r, ok := t.subquery(); ok {
+		t.At += extra
 		r = t.oneColumn(r)
 		common := t.commonType(pg.NoFunction, left, r.columns[0])
 		return t.computed(pg.Bool, "%s IN (%s)", t.cast(left, common), t.converted(r, func(int) pg.Type { return common }).sql)
 	}
+	t.At -= extra
 	t.Expect("(")
 	return t.among(left, ")")
+}
+
+// enclosures counts the pairs of parentheses that come next, if they all hold the
+// same thing. Otherwise it returns 0.
+func (t *translator) enclosures() (pairs int) {
+	for pairs < maxDepth && t.Peek(pairs).Is("(") {
+		pairs++
+	}
+	ahead := pairs
+	for depth := 0; pairs > 0 && t.Peek(ahead).Kind != pg.End && (depth > 0 || !t.Peek(ahead).Is(")")); ahead++ {
+		if t.Peek(ahead).Is("(") {
+			depth++
+		} else if t.Peek(ahead).Is(")") {
+			depth--
+		}
+	}
+	for i := range pairs {
+		if !t.Peek(ahead + i).Is(")") {
+			return 0
+		}
+	}
+	return pairs
 }
 
 // among compiles a test for membership of a list, and takes the symbols that close it.
