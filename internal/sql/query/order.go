@@ -11,10 +11,11 @@ import (
 )
 
 // outputColumn takes a column's position or name, if that is a whole key of
-// GROUP BY or ORDER BY, and returns its index or -1.
+// GROUP BY or ORDER BY but for parentheses, and returns its index or -1.
 func (t *translator) outputColumn(columns []value) int {
-	token, after := t.Peek(0), t.Peek(1)
-	if after.Kind != pg.End && !slices.ContainsFunc(append([]string{",", "asc", "desc", "nulls"}, afterSelectList...), after.Is) {
+	pairs := t.enclosures()
+	token, after := t.Peek(pairs), t.Peek(2*pairs+1)
+	if pairs > 0 && !t.Peek(pairs+1).Is(")") || after.Kind != pg.End && !slices.ContainsFunc(append([]string{",", "asc", "desc", "nulls"}, afterSelectList...), after.Is) {
 		return -1
 	}
 	index := -1
@@ -28,14 +29,14 @@ func (t *translator) outputColumn(columns []value) int {
 		index = t.find(columns, token.Text)
 	}
 	if index >= 0 {
-		t.At++
+		t.At += 2*pairs + 1
 	}
 	return index
 }
 
 // groupKey prefers a name's meaning in FROM to that in the select list.
 func (t *translator) groupKey(columns []value) value {
-	if t.Peek(0).Kind == pg.Number || t.find(t.scope.columns, t.Peek(0).Text) < 0 {
+	if token := t.Peek(t.enclosures()); token.Kind == pg.Number || t.find(t.scope.columns, token.Text) < 0 {
 		if i := t.outputColumn(columns); i >= 0 {
 			return columns[i]
 		}
@@ -44,7 +45,7 @@ func (t *translator) groupKey(columns []value) value {
 }
 
 // keyExpression refuses a constant, which PostgreSQL takes for a position even
-// with a sign or in parentheses.
+// with a sign.
 func (t *translator) keyExpression() value {
 	v := t.expression()
 	if v.literal && !v.weak { // a cast makes it an expression
