@@ -35,7 +35,7 @@ func (t *translator) from() string {
 	s := t.scope
 	var items []string
 	t.List(func() {
-		before := len(s.columns)
+		first, before := len(s.sources), len(s.columns)
 		sql := t.addSource().sql
 		for kind := t.joinKind(); kind != ""; kind = t.joinKind() {
 			if before > 0 && (kind == "right" || kind == "full") { // SQLite would take in the tables before the comma
@@ -49,7 +49,7 @@ func (t *translator) from() string {
 				sql += fmt.Sprintf(" %s JOIN %s ON %s", kind, right, t.using(kind, before, middle))
 			default:
 				t.Expect("on")
-				sql += fmt.Sprintf(" %s JOIN %s ON %s", kind, right, t.condition("JOIN/ON"))
+				sql += fmt.Sprintf(" %s JOIN %s ON %s", kind, right, t.on(first, before))
 			}
 		}
 		items = append(items, sql)
@@ -67,6 +67,15 @@ func (t *translator) joinKind() string {
 		t.Expect("join")
 	}
 	return kind
+}
+
+// on compiles a join's condition, which cannot see the tables before a comma. The
+// join starts at an index of the scope's sources, and at one of its columns.
+func (t *translator) on(first, before int) value {
+	s := t.scope
+	defer func(sources []source, columns []value) { s.sources, s.columns = sources, columns }(s.sources, s.columns)
+	s.sources, s.columns = s.sources[first:], s.columns[before:]
+	return t.condition("JOIN/ON")
 }
 
 // using merges the columns that USING names, and returns the join's condition.
