@@ -153,6 +153,8 @@ func (t *translator) scalar(name string, args []value) value {
 			}
 		}
 		return t.computed(pg.Text, "concat(%s)", commas(args))
+	case n > 1 && name == "substring" && args[1].typ == pg.Unknown && args[n-1].typ == pg.Unknown:
+		t.Fail(pg.Unsupported, "substring with a pattern is not supported: give a position as an integer, or use substr")
 	case n == 1 && name == "pg_typeof":
 		return t.computed(pg.Text, "%s", t.constant(pg.Text, args[0].typ.String()))
 	}
