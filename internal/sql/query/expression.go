@@ -271,7 +271,7 @@ func (t *translator) primary() value {
 		return v
 	case token.Kind == pg.Word && t.Peek(1).Kind == pg.String: // as in interval '1 hour'
 		v := t.castTo(t.constant(pg.Unknown, t.Peek(1).Text))
-		if t.At++; slices.ContainsFunc([]string{"year", "month", "day", "hour", "minute", "second"}, t.Peek(0).Is) {
+		if t.At++; t.seesUnit() {
 			t.Fail(pg.Unsupported, "put the unit inside the quotes")
 		}
 		return v
@@ -324,6 +324,10 @@ var typeNames = map[string]pg.Type{
 	"text": pg.Text, "varchar": pg.Text, "timestamptz": pg.Timestamp, "interval": pg.Interval,
 }
 
+func (t *translator) seesUnit() bool {
+	return slices.ContainsFunc([]string{"year", "month", "day", "hour", "minute", "second"}, t.Peek(0).Is)
+}
+
 // castTo takes the name of a type, and converts a value to it.
 func (t *translator) castTo(v value) value {
 	var to pg.Type
@@ -339,6 +343,9 @@ func (t *translator) castTo(v value) value {
 			t.Fail(pg.Unsupported, "the types are boolean, smallint, integer, bigint, numeric, double precision, text, timestamptz and interval")
 		}
 		t.Name()
+	}
+	if to == pg.Interval && t.seesUnit() {
+		t.Fail(pg.Unsupported, "a cast to interval takes no unit: put it inside the quotes, or AS before a name")
 	}
 	result := t.cast(v, to)
 	if to == pg.Numeric && t.Accept("(") {

@@ -127,6 +127,7 @@ func TestWhatWouldDifferOrCostTooMuchIsRefused(t *testing.T) {
 		"select interval '1 month'":            pg.BadDatetime,
 		`select 'a b' ~ '\bb'`:                 pg.Unsupported,
 		"select substring('a12' from '2')":     pg.Unsupported,
+		"select '1d 2h'::interval day":         pg.Unsupported,
 		"select 1 intersect all select 1":      pg.Unsupported,
 		"select lag(1, -1) over ()":            pg.Unsupported,
 		"select repeat('a', 2000000000)":       pg.LimitExceeded,
