@@ -204,6 +204,7 @@ func (t *translator) values() relation {
 		for i, v := range t.unify(pg.TypeMismatch, column...) {
 			rows[i][c] = v
 		}
+		rows[0][c].sql = "+" + rows[0][c].sql // SQLite would keep the name of a bare column
 		name := fmt.Sprint("column", c+1)
 		columns[c] = t.computed(rows[0][c].typ, "%s", name).named(name)
 	}
