@@ -1,6 +1,11 @@
 package pg
 
-import "github.com/jackc/pgx/v5/pgtype"
+import (
+	"bytes"
+	"regexp"
+
+	"github.com/jackc/pgx/v5/pgtype"
+)
 
 // arrays are types that only a parameter can have. Their values are []any.
 var arrays = map[Type]Type{
@@ -24,10 +29,28 @@ func (t Type) Element() Type {
 // decodeArray takes an array apart as if it were of text, which in either format
 // leaves each element's bytes as a parameter of its own would have them.
 func (c Codec) decodeArray(t Type, src []byte, format int16) any {
+	if format == pgtype.TextFormatCode {
+		src = elementPattern.ReplaceAllFunc(src, tidyElement)
+	}
 	parts := scan[[][]byte](c, pgtype.TextArrayOID, src, format)
 	elements := make([]any, len(parts))
 	for i, part := range parts {
 		elements[i] = c.Decode(uint32(t.Element()), part, format)
 	}
 	return elements
+}
+
+var elementPattern = regexp.MustCompile(`(?s)"(?:[^"\\]|\\.)*"|[^{},"]+`)
+
+// tidyElement writes an element as PostgreSQL would, which is all that pgtype reads
+// correctly: it would keep spaces and escapes, and take null for a word.
+func tidyElement(element []byte) []byte {
+	element = bytes.Trim(element, spaces)
+	switch {
+	case bytes.EqualFold(element, []byte("NULL")):
+		return []byte("NULL")
+	case bytes.ContainsRune(element, '\\') && element[0] != '"':
+		Unsupported.Raise("an array's element with a backslash must be in double quotes")
+	}
+	return element
 }
