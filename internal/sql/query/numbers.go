@@ -134,7 +134,22 @@ func power(a, b float64) float64 {
 	if a == 0 && b < 0 || a < 0 && b != math.Floor(b) && !math.IsNaN(b) {
 		pg.BadPower.Raise("%v to the power %v is not a real number", a, b)
 	}
+	if subnormal(a) {
+		return nonzero(math.Pow(a*lift, b)*math.Pow(1.0/lift, b), a, b)
+	}
 	return nonzero(math.Pow(a, b), a, b)
+}
+
+// lift makes a subnormal number normal. On amd64, math.Log is wrong for the former.
+const lift = 1 << 52
+
+func subnormal(x float64) bool { return x > 0 && x < 0x1p-1022 }
+
+func ln(x float64) float64 {
+	if subnormal(x) {
+		return math.Log(x*lift) - math.Log(lift)
+	}
+	return math.Log(x)
 }
 
 // within refuses arguments outside a function's domain. NaN is inside.
@@ -150,7 +165,7 @@ func within(code pg.Code, name string, f func(float64) float64) func(float64) fl
 
 // log10 is exact for powers of ten, so that floor(log(1000)) is 3.
 func log10(x float64) float64 {
-	y := math.Log10(x)
+	y := ln(x) * (1 / math.Ln10)
 	if whole := math.Round(y); math.Abs(whole) < 308 && math.Pow10(int(whole)) == x {
 		return whole
 	}
@@ -179,7 +194,7 @@ func floatFunctions() (forms []*overload) {
 		"round": math.RoundToEven, "trunc": math.Trunc, "floor": math.Floor, "ceil": math.Ceil, "ceiling": math.Ceil,
 		"sqrt": within(pg.BadPower, "square root", math.Sqrt), "cbrt": math.Cbrt,
 		"exp": func(x float64) float64 { return nonzero(math.Exp(x), x, 1) },
-		"ln":  within(pg.BadLogarithm, "logarithm", math.Log),
+		"ln":  within(pg.BadLogarithm, "logarithm", ln),
 		"log": within(pg.BadLogarithm, "logarithm", log10), "log10": within(pg.BadLogarithm, "logarithm", log10),
 		"sin": within(pg.OutOfRange, "sine", math.Sin), "cos": within(pg.OutOfRange, "cosine", math.Cos),
 		"tan": within(pg.OutOfRange, "tangent", math.Tan), "atan": math.Atan,
