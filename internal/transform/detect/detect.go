@@ -100,7 +100,9 @@ func New(recipe *transform.Recipe, shape flow.Shape, stage, tasks int, part func
 		stored += 4 * r.Meta.Samples * int64(r.Meta.Streams())
 	}
 	values := cells * int64(d.width)
-	d.cut(shape, stored, 4*values)
+	// However small its region, a task of the last stage holds the seals and a cell.
+	fixed := int64(tasks)*proof.SealBytes + 12*int64(d.width)
+	d.cut(shape, stored, 4*values, fixed)
 	seals := int64(d.reducers()) * proof.SealBytes
 	d.cost = flow.Stage{
 		KeepBytes: 4 * values,
@@ -110,7 +112,7 @@ func New(recipe *transform.Recipe, shape flow.Shape, stage, tasks int, part func
 	d.reduce.Name, d.reduce.Tasks = "reduce", d.reducers()
 	d.reduce.FetchBytes, d.reduce.StoreBytes = 4*values, stored
 	d.reduce.Seconds = float64(values+stored/4) * secondsPerValue
-	d.reduce.Memory = reduceMemory(stored, 4*values)/int64(d.reducers()) + int64(tasks)*proof.SealBytes + 12*int64(d.width)
+	d.reduce.Memory = reduceMemory(stored, 4*values)/int64(d.reducers()) + fixed
 	return d
 }
 
@@ -120,11 +122,12 @@ func New(recipe *transform.Recipe, shape flow.Shape, stage, tasks int, part func
 func reduceMemory(stored, fetched int64) int64 { return 2 * (5*stored + fetched) }
 
 // cut chooses the regions. It cuts between channels before it cuts time, so
-// that stored rows are long.
-func (d *Detector) cut(shape flow.Shape, stored, fetched int64) {
+// that stored rows are long. Each task holds fixed bytes beside its region.
+func (d *Detector) cut(shape flow.Shape, stored, fetched, fixed int64) {
 	want := min(max(stored, fetched/4)/leastReduceBytes, int64(shape.Tasks))
 	if shape.TaskMemory > 0 {
-		want = max(want, fft.CeilDiv(reduceMemory(stored, fetched), shape.TaskMemory))
+		room := shape.TaskMemory - min(fixed, shape.TaskMemory/2)
+		want = max(want, fft.CeilDiv(reduceMemory(stored, fetched), room))
 	}
 	each := max(1, fft.CeilDiv(want, int64(len(d.recipe.Results))))
 	d.groupCuts = int(min(each, d.groups()))

@@ -217,3 +217,17 @@ func TestFramesAreJoinedOnlyIfStripesCannotHoldThem(t *testing.T) {
 		}
 	}
 }
+
+// The larger a filterbank, the more exactly its regions fill the tasks that store it.
+func TestLargeFilterbanksFitTaskMemory(t *testing.T) {
+	for _, c := range []struct{ log2, channels int }{{30, 1 << 16}, {33, 4096}, {33, 1 << 16}} {
+		args := dedisperse(transform.Trim, 10)
+		args.Output, args.Channels, args.Average = signal.Filterbank, c.channels, 1
+		for _, memory := range []int64{64 << 20, 256 << 20} {
+			p := plan(t, args, signal.ComplexInt8, 1<<c.log2, 1, flow.Shape{Tasks: 256, TaskMemory: memory})
+			if p.memory() > memory {
+				t.Errorf("%+v: a task holds %d bytes, and may hold %d", c, p.memory(), memory)
+			}
+		}
+	}
+}
