@@ -11,7 +11,7 @@ package found three more ([unwitnessed-reads](unwitnessed-reads.md)). So the res
 |---|---|---|
 | More seeds of the fault harness | three checks | no wrong answer and no loss |
 | Each test many times, alone | 4,540 runs | one flaw, in [collection](collection.md) |
-| **Each package read by one who had not written it**, who had to show each flaw by a failing test | eight readings | 44 flaws, the catalog's three among them |
+| **Each package read by one who had not written it**, who had to show each flaw by a failing test | eight readings | 42 flaws, the catalog's three among them |
 
 The harness repeats what its clients do, and they do what the author thought of. It never restores, sends SQL, reads a file or uses Python.
 

@@ -117,7 +117,8 @@ func serve(stdin *json.Decoder) (status int, err error) {
 		case err := <-failed:
 			return exitInnocent, err
 		case <-server.StopNotify():
-			return exitInnocent, errors.New("it is no longer one of the catalog's replicas")
+			// Started again on this data, it would only stop again, and cost the others an election each time.
+			return 1, errors.New("it is no longer one of the catalog's replicas")
 		}
 	}
 }
