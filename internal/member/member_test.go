@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
@@ -99,4 +100,19 @@ func TestLeaderIsSucceededAndFenced(t *testing.T) {
 	want(t, err, errs.Conflict)
 	_, err = c.Catalogs[second.node].Commit(t.Context(), []catalog.Cond{second.fence}, catalog.Put("k", nil))
 	want(t, err, nil)
+}
+
+func TestARunningNodeIsNotReplacedOnTheWordOfAStaleView(t *testing.T) {
+	t.Parallel()
+	c := membertest.New(t, 3, 1)
+	c.Stop(2)
+	following, freeze := context.WithCancel(t.Context())
+	stale, err := member.Join(following, c.Catalogs[0], 0)
+	freeze()
+	want(t, err, nil)
+	c.Start(2)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	_, err = stale.Replace(ctx, 2, member.Addrs{Addr: "spare:1"}, 1)
+	want(t, err, errs.Conflict)
 }

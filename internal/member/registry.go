@@ -135,8 +135,12 @@ func (v *View) setState(ctx context.Context, id int, state State) error {
 // Replace hands the numbers of a node that is down to a new machine.
 func (v *View) Replace(ctx context.Context, id int, addrs Addrs, generation int) (Node, error) {
 	return v.edit(ctx, func(nodes []Node) (Node, error) {
+		live, err := v.catalog.Get(ctx, liveKey(id)) // the view may not show a node that has just started
+		if err != nil {
+			return Node{}, err
+		}
 		n, err := present(nodes, id)
-		if err == nil && v.Live(id) {
+		if err == nil && live.Rev != 0 {
 			err = errs.Conflict.Errorf("node %d is running: stop it before replacing it, or drain it", id)
 		}
 		if err == nil && generation < n.Generation {
