@@ -46,11 +46,23 @@ newer one, and the new version looks dropped. So a version now records which res
 
 **Fingerprints.** Hashing a whole file would read 16 GiB twice. Its path was added instead, so files that are moved in mid-ingest don't resume.
 
+## Two that only repetition found
+
+CI then failed in `TestAReplacedMemberLeavesRaftWithItsCertificate`, which had passed 20 times alone on another machine. On this one it failed 41 times in 400,
+for two reasons. With both fixed, and the test unchanged, it passed 1,600 times.
+
+- **39 runs.** A removed member, started on its old disk, heard of its removal from a peer and ended. Its node looked for that only after 50 ms, and only while the
+  process ran. So it was started again for ever, each time with a new era and an election. That end now has it rebuilt, which is always safe.
+- **2 runs.** `replace` asked its own view whether the node was running, and the view had not yet shown the node's start. The steward saw it as live, and so left it in Raft. It now asks the catalog.
+
+A race against a fixed delay shows on some machines and not on others, so 20 clean runs on one said little.
+
 ## Left
 
 By reasoning, unless it says seen.
 
 - A late request to add a user can undo that user's removal, which leaves no record.
+- A replaced member that wakes within a second of its replacement stays in Raft, though the nodes refuse it.
 - A writer that has not heard of a drain may put a copy on that node after its audit. The drain then waits for the next audit.
 - A driver retries without a pause if a manifest passes its checksum but cannot be parsed.
 - Python's append, repeated from another process and with no `start`, is a new append.
