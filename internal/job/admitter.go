@@ -169,7 +169,7 @@ func (a *admitter) supervise(ctx context.Context, first record) {
 			order := appointment{r, r.rev, silent}
 			lost, silent = -1, -1
 			var committed bool
-			if err = a.callDriver(ctx, order, &committed); err != nil {
+			if err = a.callWhileUp(ctx, r.Driver, drivePath, order, &committed); err != nil {
 				if lost = r.Driver; errors.Is(err, exchange.ErrUnreachable) {
 					silent = lost
 				}
@@ -186,22 +186,6 @@ func (a *admitter) supervise(ctx context.Context, first record) {
 			}
 		}
 	}
-}
-
-// callDriver gives up on a driver that still answers but stays out of touch with
-// the catalog. That one can neither commit the job nor fail it.
-func (a *admitter) callDriver(ctx context.Context, order appointment, committed *bool) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	node := order.Record.Driver
-	go func() {
-		for node != a.Peers.Self() && sleep.For(ctx, retryPause) {
-			if since := a.Members.DownSince(node); !since.IsZero() && time.Since(since) > resignAfter {
-				cancel()
-			}
-		}
-	}()
-	return a.Peers.Call(ctx, node, drivePath, order, committed)
 }
 
 // appoint starts a queued job, or replaces a lost driver.

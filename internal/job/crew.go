@@ -78,7 +78,7 @@ func (r *run) join(node int, ifKnown bool, held map[int][]worker.Report) {
 	r.enlist.Store(node, true)
 	go func() {
 		var reply worker.Joined
-		err := r.Peers.Call(r.ctx, node, worker.JoinPath, request, &reply)
+		err := r.callWhileUp(r.ctx, node, worker.JoinPath, request, &reply)
 		r.post(func() error {
 			delete(r.joining, node)
 			if err != nil {

@@ -20,6 +20,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
@@ -28,6 +29,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/load"
 	"github.com/kestrel-ridge/chirpdb/internal/member"
 	"github.com/kestrel-ridge/chirpdb/internal/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/table"
 )
 
@@ -134,4 +136,23 @@ func (s *Service) spared() []int {
 
 func (s *Service) reachable(node int) bool {
 	return node == s.Peers.Self() || s.Members.Live(node) && !s.Peers.Suspect(node)
+}
+
+// callWhileUp gives up on a node that still answers but stays out of touch with
+// the catalog. That one can neither open a job's inputs nor commit it.
+func (s *Service) callWhileUp(ctx context.Context, node int, path string, in, out any) error {
+	calling, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for node != s.Peers.Self() && sleep.For(calling, retryPause) {
+			if since := s.Members.DownSince(node); !since.IsZero() && time.Since(since) > resignAfter {
+				cancel()
+			}
+		}
+	}()
+	err := s.Peers.Call(calling, node, path, in, out)
+	if err != nil && calling.Err() != nil && ctx.Err() == nil {
+		return errs.Unavailable.Errorf("node %d is out of touch with the catalog", node)
+	}
+	return err
 }

@@ -1,12 +1,18 @@
 package job
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
 
@@ -27,13 +33,44 @@ func TestADriverThatCannotReachTheCatalogIsReplaced(t *testing.T) {
 	job, release := c.holdLastStage()
 	c.members.Stop(job.Driver)
 	release()
-	survivor := (job.Driver + 1) % 4
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	c.awaitAndVerify((job.Driver+1)%4, job)
+}
+
+// A new driver waits for every node to say what it holds, and one that has lost the catalog may not.
+func TestAWorkerThatCannotReachTheCatalogIsNotWaitedFor(t *testing.T) {
+	c := newCluster(t, 5, smallMemory)
+	job, release := c.holdLastStage()
+	var first sync.Once
+	stopped := make(chan int, 1)
+	c.on("/join", func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		body, _ := io.ReadAll(r.Body)
+		var join worker.Join
+		_ = json.Unmarshal(body, &join)
+		stuck := false
+		if join.Driver != job.Driver && join.Driver != node {
+			first.Do(func() { stuck = true })
+		}
+		if stuck {
+			stopped <- node
+			<-r.Context().Done()
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		next.ServeHTTP(w, r)
+	})
+	c.members.Stop(job.Driver)
+	victim := <-stopped
+	c.members.Stop(victim)
+	release()
+	c.awaitAndVerify(slices.IndexFunc([]int{0, 1, 2}, func(n int) bool { return n != job.Driver && n != victim }), job)
+}
+
+func (c *testCluster) awaitAndVerify(via int, job api.Job) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 30*time.Second)
 	defer cancel()
 	for !job.State.Ended() && sleep.For(ctx, 10*time.Millisecond) {
 		var err error
-		job, err = c.nodes[survivor].Get(t.Context(), job.ID)
+		job, err = c.nodes[via].Get(c.t.Context(), job.ID)
 		c.must(err)
 	}
-	c.verify(survivor, job)
+	c.verify(via, job)
 }
