@@ -22,9 +22,11 @@ var batches = sync.Pool{New: func() any { return new([batchSize]byte) }}
 // connectTimeout bounds the making of a connection.
 const connectTimeout = 20 * time.Second
 
-// keepAlive finds connections whose other end has restarted or gone. It is rare,
-// since a node may have hundreds that are idle.
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 20 * time.Second, Interval: 2 * time.Second, Count: 10}
+// keepAlive finds connections whose other end has restarted or gone. Nothing else ends a reply that
+// a quick reboot cut short. It slows with the tick, since on a large cluster hundreds are idle.
+func keepAlive(tick time.Duration) net.KeepAliveConfig {
+	return net.KeepAliveConfig{Enable: true, Idle: 20 * tick, Interval: 2 * time.Second, Count: 10}
+}
 
 // socket is the layer under TLS.
 type socket struct {
@@ -185,11 +187,11 @@ func (c *conn) ReadFrom(r io.Reader) (int64, error) {
 	return io.CopyBuffer(struct{ io.Writer }{c}, struct{ io.Reader }{r}, buffer[:whole])
 }
 
-func dial(ctx context.Context, addr string, config *tls.Config, heard *atomic.Bool) (net.Conn, error) {
+func dial(ctx context.Context, addr string, config *tls.Config, tick time.Duration, heard *atomic.Bool) (net.Conn, error) {
 	// net/http lets a dial outlive the call that started it.
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	tcp, err := (&net.Dialer{KeepAliveConfig: keepAlive}).DialContext(ctx, "tcp", addr)
+	tcp, err := (&net.Dialer{KeepAliveConfig: keepAlive(tick)}).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
@@ -216,7 +218,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	_ = tcp.(*net.TCPConn).SetKeepAliveConfig(keepAlive) // fails only if already closed, which the first read reports
+	_ = tcp.(*net.TCPConn).SetKeepAliveConfig(keepAlive(mostTick)) // fails only if already closed, which the first read reports
 	s, err := newSocket(tcp, new(atomic.Bool))
 	if err != nil {
 		return nil, err

@@ -52,7 +52,7 @@ func NewPeers(self int, id *trust.Identity, addr func(node int) string) *Peers {
 // A node that works with hundreds of others would spend its core on pings, and when
 // it fell behind they would all ping it, over new connections. So on a large
 // cluster peers are pinged less often, and may be silent for up to 8 s.
-func (p *Peers) Among(nodes int) { p.tick = leastTick * time.Duration(min(4, 1+nodes/120)) }
+func (p *Peers) Among(nodes int) { p.tick = min(mostTick, leastTick*time.Duration(1+nodes/120)) }
 
 // Self returns this node's number.
 func (p *Peers) Self() int { return p.self }

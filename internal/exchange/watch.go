@@ -19,6 +19,7 @@ import (
 // breaks it, and a peer that has nothing to say is pinged.
 const (
 	leastTick   = 250 * time.Millisecond
+	mostTick    = time.Second
 	silentTicks = 8
 	// graceTicks is the chance that a new call gets with a peer already silent.
 	graceTicks = 3
@@ -59,7 +60,7 @@ func newPeer(from *Peers, node int) *peer {
 	to.mu.calls = map[*call]struct{}{}
 	config := from.id.Client(trust.NodeName(node))
 	connect := func(ctx context.Context, _, addr string) (net.Conn, error) {
-		return dial(ctx, addr, config, &to.heard)
+		return dial(ctx, addr, config, from.tick, &to.heard)
 	}
 	to.line = newLine(connect)
 	to.transport = &http.Transport{
