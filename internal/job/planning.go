@@ -64,6 +64,9 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 	up := s.up()
 	ask.Spared = s.spared()
 	ask.Nodes = s.Picture.Take(ctx, up, ask.Likely(up))
+	if ask.Width <= len(s.Members.Nodes()) { // a node that is down costs time, and not the job
+		ask.Width = min(ask.Width, len(ask.Nodes))
+	}
 	return ask
 }
 

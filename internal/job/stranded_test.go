@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/sleep"
 )
@@ -73,4 +75,15 @@ func (c *testCluster) awaitAndVerify(via int, job api.Job) {
 		c.must(err)
 	}
 	c.verify(via, job)
+}
+
+func TestAWidthThatTheClusterHasIsNotRefusedWhileANodeIsDown(t *testing.T) {
+	c := newCluster(t, 4, smallMemory)
+	c.kill(3)
+	request := c.request()
+	c.verify(0, c.wait(0, c.submit(request).ID))
+	request.Width++
+	if _, err := c.nodes[0].Submit(t.Context(), alice, request); !errors.Is(err, errs.Invalid) {
+		t.Errorf("a width of %d: %v", request.Width, err)
+	}
 }
