@@ -189,6 +189,9 @@ func (v *View) Nodes() []Node { return v.state.Load().nodes }
 // Node returns one node, or the zero Node if there is none of that number.
 func (v *View) Node(id int) Node { return at(v.Nodes(), id) }
 
+// Rev changes whenever a node's record does.
+func (v *View) Rev(id int) int64 { return at(v.state.Load().revs, id) }
+
 // Live reports whether a node is in touch with the catalog.
 func (v *View) Live(id int) bool { return v.Boot(id) != "" }
 

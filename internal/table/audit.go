@@ -36,7 +36,7 @@ func (s *Store) trouble(r *roster, node int) string {
 	case s.lost(r, node):
 		return fmt.Sprint("lost since ", s.members.DownSince(node)) // it may return, and go again
 	case n.State == member.Draining:
-		return "draining"
+		return fmt.Sprint("draining since ", s.members.Rev(node)) // it may be called off, and begun again
 	case len(n.Failed) > 0:
 		return fmt.Sprint("failed segments ", n.Failed)
 	}

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -26,4 +27,16 @@ func TestAnOpenIngestIsMendedHoweverLargeItsBatchRecords(t *testing.T) {
 	c.must(second(c.stores[0].mend(c.ctx, mendRequest{Ref: in.Ref})))
 	c.must(second(c.safe()))
 	c.must(c.reads("x", src))
+}
+
+// The mends of the first drain's audit do nothing while it is called off.
+func TestADrainThatIsCalledOffAndBegunAgainIsAuditedAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.ingest("x", small(1), api.Distribution{})
+	s, view := c.stores[0], c.members.Views[0]
+	c.must(view.Drain(c.ctx, 1))
+	a := &auditor{Store: s, audited: map[int]string{1: s.trouble(s.roster(), 1)}}
+	c.must(errors.Join(view.Activate(c.ctx, 1), view.Drain(c.ctx, 1)))
+	c.eventually(func() error { return errors.Join(a.step(c.ctx), second(c.safe(1))) })
 }
