@@ -30,7 +30,7 @@ func (p *parser) alter() *Statement {
 			p.block.wrote = true
 			p.client.Notify(pg.Success, fmt.Sprintf("%s: moved %s", done.Ref(), humanize.IBytes(uint64(done.MovedBytes))))
 		}
-		return err
+		return doubted(ctx, err, "the signal may or may not have moved: it is whole either way")
 	}))
 }
 

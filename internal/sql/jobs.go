@@ -166,7 +166,7 @@ func (p *parser) cancel() *Statement {
 			p.block.wrote = true
 			emit(resultColumns[:2].row(result{Job: job})...)
 		}
-		return err
+		return doubted(ctx, err, "the job may or may not be cancelled: look in the view jobs")
 	}))
 }
 

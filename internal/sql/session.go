@@ -85,9 +85,13 @@ func (s *Session) Sync(ctx context.Context) error {
 func (s *Session) commit(ctx context.Context) error {
 	drops := s.block.drops
 	s.block = block{state: idle}
-	err := s.Store.DropTogether(ctx, s.caller, drops)
+	return doubted(ctx, s.Store.DropTogether(ctx, s.caller, drops), "its drops may or may not have been made: look in the view versions")
+}
+
+// doubted keeps a change that was broken off from being called cancelled, which would mean that it was not made.
+func doubted(ctx context.Context, err error, doubt string) error {
 	if err != nil && ctx.Err() != nil {
-		return pg.InDoubt.Errorf("the commit was broken off (%v), so its drops may or may not have been made: look in the view versions", context.Cause(ctx))
+		return pg.InDoubt.Errorf("the statement was broken off (%v), so %s", context.Cause(ctx), doubt)
 	}
 	return err
 }
