@@ -11,6 +11,8 @@ type CatalogSeat struct {
 	Node    int    `json:"node"`
 	Address string `json:"addr"`
 	Member  bool   `json:"member"`
+	// Votes is false for a member that is still joining.
+	Votes bool `json:"votes"`
 }
 
 // CatalogStatus says where the catalog is kept.

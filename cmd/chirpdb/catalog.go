@@ -46,8 +46,10 @@ func catalogStatus(ctx context.Context, c *client.Client, _ []string) error {
 		fmt.Fprintln(w, "NODE\tADDRESS\tDUTY\tUP")
 		for _, s := range status.Seats {
 			duty := "witness"
-			if s.Member {
+			if s.Member && s.Votes {
 				duty = "member, witness"
+			} else if s.Member {
+				duty = "member (joining), witness"
 			}
 			fmt.Fprintf(w, "%d\t%s\t%s\t%t\n", s.Node, s.Address, duty, s.Node < len(nodes) && nodes[s.Node].Up)
 		}

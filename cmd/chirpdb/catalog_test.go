@@ -31,6 +31,9 @@ func TestCatalogBackupOutlivesEveryMember(t *testing.T) {
 	run(true, "ingest", "kept", "a.dada")
 	before := run(true, "check", "kept", "--json")
 	eve := c.User("eve")
+	if out := run(true, "catalog", "status"); strings.Count(out, "member, witness") != 3 {
+		t.Errorf("three members should vote:\n%s", out)
+	}
 	run(true, "catalog", "backup", "backup.gz")
 	run(true, "user", "remove", "eve")
 	run(true, "ingest", "later", "a.dada")

@@ -27,7 +27,19 @@ func (c Config) hostConfig() host.Config {
 	return config
 }
 
-func (s *services) catalogSeats(*call) (any, error) { return s.host.Roster(), nil }
+func (s *services) catalogSeats(c *call) (any, error) {
+	type seat struct {
+		host.Seat
+		Votes bool `json:"votes"`
+	}
+	replicas, err := s.host.Catalog().Replicas(c.ctx)
+	roster := s.host.Roster()
+	var seats []seat
+	for _, held := range roster.Seats {
+		seats = append(seats, seat{held, held.VotesAmong(replicas)})
+	}
+	return map[string]any{"incarnation": roster.Incarnation, "seats": seats}, err
+}
 
 // backUpCatalog streams a backup. One that fails part-way lacks its end, which the client checks for.
 func (s *services) backUpCatalog(c *call) (any, error) {

@@ -31,6 +31,11 @@ type Seat struct {
 	Member bool `json:"member"`
 }
 
+// VotesAmong reports whether Raft counts the seat's vote.
+func (s Seat) VotesAmong(replicas []catalog.Replica) bool {
+	return slices.ContainsFunc(replicas, func(r catalog.Replica) bool { return r.Addr == s.CatalogAddr && !r.Learner })
+}
+
 // Roster lists the seats. The catalog holds it, and every node keeps a copy by which to find the catalog.
 type Roster struct {
 	Format      int    `json:"format"`

@@ -81,7 +81,7 @@ func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond, 
 		var nodes []standing
 		for _, n := range view.Nodes() {
 			s := standing{Node: n, live: view.Live(n.ID)}
-			s.votes = slices.ContainsFunc(replicas, func(r catalog.Replica) bool { return r.Addr == n.CatalogAddr && !r.Learner })
+			s.votes = Seat{Addrs: n.Addrs}.VotesAmong(replicas)
 			if s.votes || !r.memberAt(n.CatalogAddr) {
 				delete(joining, n.ID)
 			} else if joining[n.ID].IsZero() {
