@@ -205,3 +205,26 @@ func TestARestoreBringsBackNoVersionDroppedBeforeTheBackup(t *testing.T) {
 	c.chores()
 	c.must(c.settled())
 }
+
+func TestARestoreTakesTheLastOfAResultsTriesAtOneNumber(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.commit(Register("job"))
+	tries := 0
+	c.must(second(c.stores[0].Publish(c.ctx, "job", []Result{c.result("job", "x", tiny(1), 0)}, nil, func([]int64) []catalog.Op {
+		if tries++; tries < 12 {
+			c.commit(catalog.PutJSON(headPrefix+"x", head{}))
+		}
+		return nil
+	})))
+	committed := c.peek("x").Created
+
+	c.setCatalog(nil, catalog.Put(catalog.RestoredKey, nil))
+	for node := range c.stores {
+		c.boot(node)
+	}
+	c.must((&auditor{Store: c.stores[0]}).step(c.ctx))
+	if recovered := c.peek("x").Created; !recovered.Equal(committed) {
+		t.Errorf("the version of %v came back as that of %v", committed, recovered)
+	}
+}

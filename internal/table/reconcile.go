@@ -52,8 +52,9 @@ func (s *Store) reconcile(ctx context.Context, restored catalog.Entry) error {
 		return err
 	}
 	// Lowest number first, so that all below a name's last is settled even if this is broken off.
+	// Of several tries to publish under one number, only the last can have succeeded.
 	slices.SortFunc(found, func(a, b version) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Version, b.Version), cmp.Compare(b.Placement, a.Placement))
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Version, b.Version), cmp.Compare(b.Placement, a.Placement), b.Created.Compare(a.Created))
 	})
 	// A job that lost a race for a number left a manifest under it, and then published under a higher one.
 	// One that an earlier restore ran again has a result in each history.
