@@ -121,4 +121,4 @@ Asking half as many nodes might save 25 ms, but a hog that is missed costs secon
 ## A wrong guess about idle machines
 
 After work, idle machines showed 7% of system time. I blamed TCP keep-alives on hundreds of connections, and made them four times rarer. It fell to 6%, and stayed there
-after a restart with no connections. It is the tunnel's own. The rarer keep-alive stayed.
+after a restart with no connections. It is the tunnel's own. The rarer keep-alive then [stalled reads](final-check.md#the-fourth-check), and is now kept only for large clusters.

@@ -1,16 +1,17 @@
 # The last check under faults
 
-Done three times, each time without having written any of the system or its harness. **The final code is `a47b5df`**, which the third
-check ran on. The second, which ended on `94eee57`, followed the rewriting of the catalog's witnessing, the scheduler, admission, short reads and
-the connections between nodes. Both used the vector kernels (AVX-512), which the first did not.
+Done four times, each time without having written any of the system or its harness. **The final code is `2f4d1cc`**, on which the fourth
+check ended. The third ran on `a47b5df`. The second, which ended on `94eee57`, followed the rewriting of the catalog's witnessing, the scheduler, admission, short reads and
+the connections between nodes. All but the first used the vector kernels (AVX-512).
 
-**No run lost acknowledged data, or gave a wrong or stale answer, and no job failed.** The second check found three flaws, since fixed: two
-cost time, and one gave a misleading error. The third found none in the system, and one in the harness, which left a run without a verdict.
+**No run of the harness lost acknowledged data, or gave a wrong or stale answer, and no job failed.** That proved less than I thought: after the third check,
+[reading the code](close-reading.md) found 42 flaws that no run had met. The fourth check followed their fixes, and found nine more.
 
 ## The promises, and what checks each
 
 They come from the design, the README, and the pages on promises, architecture, the catalog, storage, operations, planning, SQL and Python.
-The third check compared the list with the README and the page on promises again, and added the last two rows. Of the checks by hand, it made only those two.
+The third check compared the list with the README and the page on promises again, and added the rows on relays and silent workers. Of the checks by hand, it made only those two.
+The fourth added the three rows between them, and made most of the others again.
 
 | Promise | In the harness | By hand |
 |---|---|---|
@@ -32,7 +33,50 @@ The third check compared the list with the README and the page on promises again
 | A backup interrupts nothing, and a restore recovers later versions | no | a backup with a member killed, more ingests, a restore |
 | `--keep` expires, and not early | no | under the same faults |
 | A transpose that relays its input is as right, and outlives a node in the same way | not known to be reached | a stream of them on 48, 64 and 128 nodes |
+| An open ingest's prefix is readable, and a batch sent twice reads back once | `saved`, `faithful` | Python's appends, repeated after errors |
+| A job's results appear together, no number is used again, and a cancelled job leaves nothing | `latest`, `once` | SQL's 57014 means that nothing happened |
+| A withdrawn node's certificate is refused | no | 8 probes |
 | A silent worker is left after 2 s, and 2 more for each 120 nodes | timed by `faults loss`, on 16 | pauses on 128 nodes |
+
+## The fourth check
+
+It had three rounds, each after the fixes for the one before. Every run had `--rebalancer`, and every run that was started is counted.
+Those on one machine had about 6 cores, at a load average of up to 112. The separate machines were nine of two cores, with the client on a tenth.
+
+| Commit | Seeds | Where | Faults | Batches | Jobs done | Reads | Moves | Verdict |
+|---|---|---|---|---|---|---|---|---|
+| f20f608 | 501-507 | 3 to 16 nodes | 155 | 17,212 | 3,573 | 20,511 | 2,013 | kept |
+| f20f608 | 601 | `--defect no-fsync` | 10 | 679 | 176 | 966 | 115 | caught, as it must be |
+| f20f608 | 801, 802 | separate | 26 | 6,054 | 1,123 | 6,035 | 782 | kept |
+| f20f608 | 803 | separate | 14 | 1,373 | 193 | 1,046 | 173 | **failed** `clear` six times |
+| 46e6d02 | 511-516 | 3 to 16 nodes | 130 | 13,397 | 2,842 | 16,482 | 1,671 | kept |
+| 46e6d02 | 811, 812 | separate | 22 | 3,954 | 746 | 3,936 | 524 | kept |
+| 2f4d1cc | 521-523 | 4, 7 and 16 nodes | 69 | 4,017 | 1,203 | 6,311 | 630 | kept |
+
+Seed 803 had a drain, which the harness does not allow for: its clients asked for segments of that node, and were rightly refused. The worst result used 37% of its tolerance.
+`faults loss` at 2^27 missed in none of 48 cases, though 8 struck too late to count. The slowest recovery was 36.5 s, from a full disk on saturated processors, and was not traced.
+
+**By hand**, on five nodes under kills and pauses, each of the first two rounds ran Python, SQL and the command line against numpy, overload, changes of nodes, late requests
+and restores. The first had 3,777 appends, of which 1,015 were repeated after an error, 2,103 jobs accepted and 8,744 refused under overload, and 15 restores.
+The third ran the mix and 12 restores. No sample was wrong. One version was lost, to two restores that gave its number twice, as the page on storage says.
+These scripts were not kept.
+
+| Finding | Outcome |
+|---|---|
+| A read stalled for 20 s when a machine was back from a power cut within a second | It waited for a keep-alive that I had made rarer [on a wrong guess](crowded-clusters.md#a-wrong-guess-about-idle-machines). Now 5.1 to 5.3 s. |
+| A job waited 15 s, probably for a joining worker that had lost only the catalog | Fixed, with a test. The stall itself did not recur, on the old build or the new. |
+| `ALTER SIGNAL` and `CANCEL JOB` said "cancelled" after taking effect, in 189 of 556 | Now 40003. None of 544 said so. |
+| A drain that was called off and begun again never finished | Fixed. |
+| A job with a width was refused as invalid while a node was down | It runs on the rest. |
+| Nothing showed that a new member had no vote yet | `catalog status` does, but for a moment after a quick restart on an empty disk. |
+| The formula for head and tail lacked its slack | Corrected in the manual. |
+| A restore took an uncommitted try of a result, with the same samples and another time | It takes the last try, by the publishing nodes' clocks. |
+| An interrupt hung one Python ingest in some 1,600, in a lock of `concurrent.futures` | Left. |
+
+Not explained: 45 s after the load, a plain node used 1.5 to 2.7% of a core, where an idle one had used 1%.
+
+**Speed.** At 2^28 on four nodes, `5bfb585` and `f20f608` ran in turn. Transposes on tmpfs took 1.54 s before (1.40 to 1.59) and 1.60 after (1.51 to 1.81), in five rounds.
+In eight more, with the order reversed, they took 1.49 before (1.36 to 1.65) and 1.40 after (1.34 to 1.72). Whichever ran second was slower, so no change is shown.
 
 ## The third check
 
@@ -244,4 +288,4 @@ the queue. The first version of its test passed either way, since shutting the s
 - SQL, Python, overload, restore and changes of nodes under cut links or bad disks, or on separate machines.
 - A full catalog, wrong clocks, withdrawn nodes' certificates, and the AVX2 kernels or a mix of kernels.
 - Raft's votes were not watched. Only the members' logs and what clients got were judged.
-- The second check's runs by hand, its broken builds and its losses at 2^30 were not repeated on the final code.
+- Losses at 2^30, stalled reads, relays and clusters of over 16 nodes were not repeated in the fourth check. Its last fix, to restores, met no separate machines.
