@@ -81,9 +81,9 @@ type cluster struct {
 	keys      int // how many have been acknowledged
 }
 
-// Ports stay below those that outgoing connections take, since nodes stop and start.
+// Ports stay above those that outgoing connections and other packages' tests take, since nodes stop and start.
 var (
-	firstPort = 10000 + 256*rand.Int32N(36)
+	firstPort = 61000 + 256*rand.Int32N(8)
 	ports     atomic.Int32
 )
 
