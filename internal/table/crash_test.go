@@ -219,11 +219,7 @@ func TestARestoreTakesTheLastOfAResultsTriesAtOneNumber(t *testing.T) {
 	})))
 	committed := c.peek("x").Created
 
-	c.setCatalog(nil, catalog.Put(catalog.RestoredKey, nil))
-	for node := range c.stores {
-		c.boot(node)
-	}
-	c.must((&auditor{Store: c.stores[0]}).step(c.ctx))
+	c.recoverFrom(nil, 1)
 	if recovered := c.peek("x").Created; !recovered.Equal(committed) {
 		t.Errorf("the version of %v came back as that of %v", committed, recovered)
 	}
