@@ -103,3 +103,7 @@ Tried or weighed, and dropped:
 The last cold run on two cores, with the modules already downloaded, passed in 724 s.
 
 With small calls on HTTP/2 and the catalog's new tests, a whole run took 730 s on two cores from an empty build cache, and 237 s on 20 cores from a warm one.
+
+With the tests from the [close reading](close-reading.md), it took 821 s on two cores from an empty build cache, and about 260 s on 32. Slightly older code took 401 s
+on another pair of cores, where the build alone took 51 s against 114, so the machine decides most of it. One run failed because the catalog host's tests drew ports from
+a range that other packages reserve. They now use ports from 61000.
