@@ -216,9 +216,17 @@ func fill(t *testing.T, c *client.Client) {
 	dedisperse := client.Args{Op: client.Dedisperse, DMs: []float64{0.1}}
 	detect := dedisperse
 	detect.Output, detect.Channels, detect.Average = client.Filterbank, 16, 4
+	lower := voltages(8192)
+	lower.BWMHz = -lower.BWMHz
+	_, err = c.Ingest(t.Context(), "lower", client.FromBytes(lower, pattern(lower)), client.IngestOptions{})
+	succeed(t, err)
+	fold := dedisperse
+	fold.Output, fold.Channels, fold.Products = client.Profile, 4, 4
+	fold.Bins, fold.Period, fold.Subint = 16, 1e-4, 2.2e-4
 	for _, r := range []client.JobRequest{
 		{Args: dedisperse, Input: "raw@1", Into: "striped", Method: "transpose", Width: 3},
 		{Args: detect, Input: "raw@2", Into: "filterbank"},
+		{Args: fold, Input: "lower", Into: "profile"},
 	} {
 		_, err := c.Run(t.Context(), r, nil)
 		succeed(t, err)
