@@ -4,7 +4,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/format"
-	"github.com/kestrel-ridge/chirpdb/internal/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/reference"
 	"github.com/kestrel-ridge/chirpdb/internal/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/transform"
@@ -34,7 +33,7 @@ type (
 	SignalInfo          = api.SignalInfo
 
 	Args        = transform.Args
-	Explanation = plan.Explanation
+	Explanation = api.Explanation
 	Job         = api.Job
 	JobFilter   = api.JobFilter
 	JobRequest  = api.JobRequest

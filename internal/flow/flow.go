@@ -50,6 +50,14 @@ type Stage struct {
 	Memory int64 `json:"memory"`
 }
 
+// SentCopies returns the bytes of second copies that the stage's tasks send.
+func (s *Stage) SentCopies() int64 {
+	if s.Twins {
+		return 0
+	}
+	return s.StoreBytes
+}
+
 // Need names tile number Tile of each of the tasks [From, To) of a stage.
 type Need struct {
 	Stage    int

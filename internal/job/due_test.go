@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/plan"
 )
@@ -11,7 +12,7 @@ import (
 func TestTasksAtTheDataPassAnOlderJob(t *testing.T) {
 	startedAt := func(at time.Time) *run {
 		r := &record{Plan: plan.Choice{
-			Nodes: []int{0, 1}, Work: 10, Stages: []plan.Stage{{Predicted: plan.Cost{Seconds: 3.1, Queue: 3}}, {}},
+			Nodes: []int{0, 1}, Work: 10, Stages: []plan.Stage{{PlanStage: api.PlanStage{Predicted: plan.Cost{Seconds: 3.1, Queue: 3}}}, {}},
 		}}
 		r.Started = at
 		return &run{driver: &driver{record: r}, stages: []flow.Stage{{AtData: true}, {}}}

@@ -22,7 +22,7 @@ func TestOnlyTheOwnersJobsUndoAPlacementMadeByHand(t *testing.T) {
 	for caller, want := range map[api.Caller]bool{alice: true, bob: false, {Name: "root", Admin: true}: true} {
 		explained, err := s.Explain(ctx, caller, request)
 		c.must(err)
-		if got := slices.ContainsFunc(explained.Plans, func(p plan.Plan) bool { return p.Placement == plan.Rebalance }); got != want {
+		if got := slices.ContainsFunc(explained.Plans, func(p api.Plan) bool { return p.Placement == plan.Rebalance }); got != want {
 			t.Errorf("a rebalance was priced for %s: %v", caller.Name, got)
 		}
 	}

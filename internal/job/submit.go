@@ -28,10 +28,10 @@ const (
 )
 
 // Explain plans a job without running it.
-func (s *Service) Explain(ctx context.Context, caller api.Caller, request api.JobRequest) (plan.Explanation, error) {
+func (s *Service) Explain(ctx context.Context, caller api.Caller, request api.JobRequest) (api.Explanation, error) {
 	d, err := s.draft(ctx, caller, request, false)
 	if err != nil {
-		return plan.Explanation{}, err
+		return api.Explanation{}, err
 	}
 	return d.explanation, nil
 }
@@ -89,7 +89,7 @@ func (s *Service) resubmitted(ctx context.Context, caller api.Caller, request ap
 // draft is a job that has been checked and priced.
 type draft struct {
 	*record
-	explanation plan.Explanation
+	explanation api.Explanation
 	capacity    admit.Capacity
 	uses        uses
 }

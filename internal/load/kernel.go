@@ -12,7 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
-	"github.com/kestrel-ridge/chirpdb/internal/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/durable"
 )
 
 // counters is one reading of the kernel's running totals. Times are seconds.
@@ -34,7 +34,7 @@ type counters struct {
 // device returns the device of a directory and its free bytes.
 func device(dir string) (id uint64, free int64, err error) {
 	var file unix.Stat_t
-	free, _, err = segment.Space(dir)
+	free, _, err = durable.Space(dir)
 	if err := errors.Join(err, unix.Stat(dir, &file)); err != nil {
 		return 0, 0, fmt.Errorf("%s: %w", dir, err)
 	}

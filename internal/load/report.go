@@ -5,7 +5,7 @@
 // gathers the reports of many nodes for the planner.
 package load
 
-import "fmt"
+import "github.com/kestrel-ridge/chirpdb/internal/api"
 
 // Report is one node's state. Rates describe the node when nothing else runs
 // on it, and the shares say how much of that can be had now.
@@ -55,23 +55,8 @@ type Usage struct {
 	Enlisted float64 `json:"-"`
 }
 
-// Rates are the speeds of a whole node, however many tasks share them.
-type Rates struct {
-	// Compute is the seconds of a stage's model that one core does in a second.
-	Compute float64 `json:"compute"`
-	// Handle is the bytes that one core passes through a socket in a
-	// second, with encryption and checksums. On one machine it is all that the
-	// wire costs.
-	Handle float64 `json:"handle"`
-	Wire   float64 `json:"wire"`  // bytes a second, each way
-	Read   float64 `json:"read"`  // bytes a second
-	Write  float64 `json:"write"` // synced bytes a second
-}
-
-func (r Rates) String() string {
-	return fmt.Sprintf("core speed %.2f; MB/s: %.0f handled by a core, %.0f wire, %.0f read, %.0f written",
-		r.Compute, r.Handle/1e6, r.Wire/1e6, r.Read/1e6, r.Write/1e6)
-}
+// Rates are the speeds of a whole node.
+type Rates = api.Rates
 
 // Prior returns the rates assumed of a cluster that has finished no work: those
 // of small rented machines.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 )
@@ -50,9 +51,9 @@ type search struct {
 }
 
 // Choose prices the plans that the request allows, and returns the best.
-func Choose(r Request) (Choice, Explanation, error) {
+func Choose(r Request) (Choice, api.Explanation, error) {
 	if err := r.normalise(); err != nil {
-		return Choice{}, Explanation{}, err
+		return Choice{}, api.Explanation{}, err
 	}
 	s := &search{pricer: newPricer(newCluster(r)), Request: r, cuts: map[cutKey]cut{}, budget: math.Inf(1)}
 	for i := range s.nodes {
@@ -60,21 +61,21 @@ func Choose(r Request) (Choice, Explanation, error) {
 	}
 	input, err := newLayout(s.cluster, r.Pieces, r.Placement == Naive)
 	if err != nil {
-		return Choice{}, Explanation{}, err
+		return Choice{}, api.Explanation{}, err
 	}
-	var refused []Refusal
+	var refused []api.Refusal
 	var reasons []string
 	for _, method := range []string{Blocks, Transpose} {
 		if r.Method != "" && r.Method != method {
 			continue
 		}
 		if err := s.tryMethod(method, input); err != nil {
-			refused = append(refused, Refusal{Method: method, Reason: err.Error()})
+			refused = append(refused, api.Refusal{Method: method, Reason: err.Error()})
 			reasons = append(reasons, fmt.Sprintf("the %s method cannot do this job: %v", method, err))
 		}
 	}
 	if len(s.found) == 0 {
-		return Choice{}, Explanation{Refused: refused}, errs.Invalid.Errorf("%s", strings.Join(reasons, "; "))
+		return Choice{}, api.Explanation{Refused: refused}, errs.Invalid.Errorf("%s", strings.Join(reasons, "; "))
 	}
 	slices.SortStableFunc(s.found, byScore)
 	choice := s.choice(&s.found[0])

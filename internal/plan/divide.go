@@ -49,9 +49,9 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 	var covered, strangers, senders, move, work float64
 	for _, i := range nodes {
 		n := &p.nodes[i]
-		p.busyCore[i] = (arithmetic*n.compute + (2*scattered+load.DiskPass*read+2*(sentCopies(st)+load.DiskPass*store))*n.handle) / p.cores[i] * p.slowCore[i]
+		p.busyCore[i] = (arithmetic*n.compute + (2*scattered+load.DiskPass*read+2*(float64(st.SentCopies())+load.DiskPass*store))*n.handle) / p.cores[i] * p.slowCore[i]
 		p.busyDisk[i] = (read*n.read + 2*store*n.write) * p.slowCore[i]
-		p.alone[i] = greater(greater(p.busyCore[i], p.busyDisk[i]), (scattered+sentCopies(st))*n.wire*p.slowWire[i]) + 1e-9
+		p.alone[i] = greater(greater(p.busyCore[i], p.busyDisk[i]), (scattered+float64(st.SentCopies()))*n.wire*p.slowWire[i]) + 1e-9
 		if covered += home[i]; home[i] <= nothing || st.Relay {
 			strangers++
 		}
@@ -75,7 +75,7 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 			p.alone[i] = greater(p.alone[i]+2*homeBytes*n.handle/p.cores[i], moving*greater(1, strangers/greater(1, senders)))
 		default: // its own second copies share its link with what it sends
 			asking := strangers / greater(1, senders) * moving / (moving + p.alone[i])
-			mirroring := sentCopies(st) * n.wire * p.slowWire[i] * (1 + asking)
+			mirroring := float64(st.SentCopies()) * n.wire * p.slowWire[i] * (1 + asking)
 			p.alone[i] = greater(p.alone[i], greater(mirroring, moving*(1-covered)))
 		}
 		total += 1 / p.alone[i]
@@ -104,7 +104,7 @@ func (p *pricer) slowServers(plan *layoutPlan, s int, nodes []int, homeBytes, sp
 	}
 	for _, i := range nodes {
 		n, share := &p.nodes[i], 1/p.alone[i]/speed
-		bytes := (far*plan.input.supply[i] + (n.mirror-share)*sentCopies(st)) * (1 + load.DiskPass)
+		bytes := (far*plan.input.supply[i] + (n.mirror-share)*float64(st.SentCopies())) * (1 + load.DiskPass)
 		if e >= 0 {
 			bytes += (p.keepers[e][i] - share) * float64(st.FetchBytes)
 		}
@@ -120,7 +120,7 @@ func (p *pricer) slowServers(plan *layoutPlan, s int, nodes []int, homeBytes, sp
 // it may pay to compute on those alone. A holder that computes sends second
 // copies of its results over the link that all the others wait for.
 func apart(order []int, input *layout, stages []flow.Stage) []int {
-	readsAndStores := func(st flow.Stage) bool { return !st.AtData && st.ReadBytes > 0 && sentCopies(&st) > 0 }
+	readsAndStores := func(st flow.Stage) bool { return !st.AtData && st.ReadBytes > 0 && st.SentCopies() > 0 }
 	if 2*len(input.holders) > len(order) || !slices.ContainsFunc(stages, readsAndStores) {
 		return nil
 	}

@@ -5,6 +5,7 @@
 package plan
 
 import (
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/load"
 	"github.com/kestrel-ridge/chirpdb/internal/schedule"
@@ -17,9 +18,9 @@ const (
 	Transpose = "transpose"
 	Blocks    = "blocks"
 
-	Stay      = "stay"      // compute on the nodes that hold either copy of the rows
-	Spread    = "spread"    // move rows to chosen nodes for this job alone
-	Rebalance = "rebalance" // move the rows for good, then compute
+	Stay      = api.Stay      // compute on the nodes that hold either copy of the rows
+	Spread    = api.Spread    // move rows to chosen nodes for this job alone
+	Rebalance = api.Rebalance // move the rows for good, then compute
 	// Naive deals equal shares to the holders of first copies. It is a
 	// yardstick for benchmarks, and is never chosen unless forced.
 	Naive = "naive"
@@ -70,36 +71,12 @@ type Request struct {
 	Stages func(method string, shape flow.Shape) ([]flow.Stage, error)
 }
 
-// Cost is a prediction in seconds. CPU, Disk and Network are each the time of
-// the node that needs that resource longest. They overlap, so Seconds is less
-// than their sum. Queue is the part of Seconds that is due to other jobs.
-type Cost struct {
-	Seconds float64 `json:"seconds"`
-	CPU     float64 `json:"cpu"`
-	Disk    float64 `json:"disk"`
-	Network float64 `json:"network"`
-	Queue   float64 `json:"queue"`
-
-	WireBytes  int64 `json:"wire_bytes"`
-	SpillBytes int64 `json:"spill_bytes"`
-}
-
-func (c *Cost) add(o Cost) {
-	c.Seconds += o.Seconds
-	c.CPU += o.CPU
-	c.Disk += o.Disk
-	c.Network += o.Network
-	c.Queue += o.Queue
-	c.WireBytes += o.WireBytes
-	c.SpillBytes += o.SpillBytes
-}
+// Cost is a prediction in seconds.
+type Cost = api.Cost
 
 // Stage is a stage of the program with what is expected of it.
 type Stage struct {
-	flow.Stage
-	Nodes     int  `json:"nodes"`   // that run its tasks
-	Sources   int  `json:"sources"` // nodes that it reads or fetches from
-	Predicted Cost `json:"predicted"`
+	api.PlanStage
 	// Advice is for the scheduler. Revise keeps it up to date.
 	Advice schedule.Advice `json:"advice"`
 }

@@ -83,7 +83,7 @@ func (p *pricer) price(plan *layoutPlan, o outlook) priced {
 	for s := len(plan.kept); s < len(plan.stages); s++ {
 		stage, work := p.stage(plan, s)
 		out.stages = append(out.stages, stage)
-		out.add(stage.Predicted)
+		out.Add(stage.Predicted)
 		out.work += work
 	}
 	for _, i := range plan.nodes {

@@ -3,6 +3,7 @@ package plan
 import (
 	"math"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/load"
 )
@@ -37,7 +38,7 @@ func (p *pricer) traffic(plan *layoutPlan, s, workers int) traffic {
 	t := traffic{
 		Stage: st, input: in, tasks: float64(max(1, st.Tasks)), arithmetic: p.arithmetic(st),
 		fetch: float64(st.FetchBytes), read: float64(st.ReadBytes), whole: in.whole(st),
-		mirrored: sentCopies(st), computed: 2*store - sentCopies(st), from: p.share,
+		mirrored: float64(st.SentCopies()), computed: 2*store - float64(st.SentCopies()), from: p.share,
 	}
 	if workers < 2 {
 		t.mirrored = store // twins on one node are copied all the same
@@ -103,7 +104,7 @@ func (p *pricer) burden(t *traffic, i int) (b burden) {
 // stage prices one stage as its slowest node's scarcest resource, plus what
 // cannot be overlapped with that.
 func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
-	out = Stage{Stage: plan.stages[s]}
+	out = Stage{PlanStage: api.PlanStage{Stage: plan.stages[s]}}
 	out.Nodes, out.Advice = p.divide(plan, s)
 	t, workers := p.traffic(plan, s, out.Nodes), float64(out.Nodes)
 	out.Sources = t.sources

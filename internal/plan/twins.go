@@ -1,13 +1,14 @@
 package plan
 
 import (
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/flow"
 )
 
 // The ways in which a result gets its second copy.
 const (
-	Sent     = "sent"
-	Computed = "computed" // by a twin of each storing task, on another node
+	Sent     = api.Sent
+	Computed = api.Computed // by a twin of each storing task, on another node
 )
 
 const (
@@ -67,14 +68,6 @@ func (s *search) roundAlike() bool {
 		most = max(most, counts[s.Nodes[i].Kernels])
 	}
 	return 10*most >= 9*len(s.Nodes)
-}
-
-// sentCopies returns the bytes of second copies that a stage's tasks send.
-func sentCopies(st *flow.Stage) float64 {
-	if st.Twins {
-		return 0
-	}
-	return float64(st.StoreBytes)
 }
 
 // keepTwinsApart gives no node more than half of a stage, if it has company.

@@ -85,7 +85,3 @@ func (f *file) setDirect(direct bool) error {
 func (f *file) InMemory() bool { return f.inMemory }
 
 func (f *file) Uncache() { _ = unix.Fadvise(f.fd, 0, 0, unix.FADV_DONTNEED) } // only advice
-
-// blockUnit is the size of the blocks that statfs counts. Bsize is only the best
-// size for a transfer, which on a shared or FUSE mount can be far larger.
-func blockUnit(s *unix.Statfs_t) int64 { return s.Frsize }

@@ -2,11 +2,7 @@
 
 package segment
 
-import (
-	"os"
-
-	"golang.org/x/sys/unix"
-)
+import "os"
 
 type file struct{ *os.File }
 
@@ -15,5 +11,3 @@ func newFile(f *os.File, _ int64) File { return file{f} }
 func (file) InMemory() bool { return false }
 
 func (file) Uncache() {}
-
-func blockUnit(s *unix.Statfs_t) int64 { return int64(s.Bsize) }

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/durable"
 	"github.com/kestrel-ridge/chirpdb/internal/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/segment/segmenttest"
@@ -177,7 +178,7 @@ func TestFailedSyncOfNamesFailsEveryWriteThatItCovered(t *testing.T) {
 }
 
 func TestFileSystemOfUnknownSizeHasRoom(t *testing.T) {
-	if free, _, err := segment.Space("/proc"); err == nil && free < 1<<40 { // statfs gives zeros for it
+	if free, _, err := durable.Space("/proc"); err == nil && free < 1<<40 { // statfs gives zeros for it
 		t.Errorf("%d bytes are free", free)
 	}
 }

@@ -1,4 +1,4 @@
-package plan
+package api
 
 import (
 	"fmt"
@@ -52,8 +52,8 @@ func (e Explanation) Motions() []string {
 		lines = append(lines, strings.Repeat("   ", len(lines)-1)+"  ->  "+fmt.Sprintf(format, args...))
 	}
 	for _, st := range slices.Backward(e.Stages) {
-		c, moved := st.Predicted, st.Predicted.WireBytes-int64(sentCopies(&st.Stage))
-		if sentCopies(&st.Stage) > 0 {
+		c, moved := st.Predicted, st.Predicted.WireBytes-st.SentCopies()
+		if st.SentCopies() > 0 {
 			step("Mirror Motion %d:%d  (bytes=%s)", st.Nodes, e.ClusterNodes, size(st.StoreBytes))
 		}
 		step("Stage %s  (tasks=%d nodes=%d time=%s cpu=%.3f disk=%.3f network=%.3f queue=%.3f)",
@@ -79,4 +79,66 @@ func (e Explanation) Motions() []string {
 		lines = append(lines, fmt.Sprintf("Refused: %s: %s", r.Method, r.Reason))
 	}
 	return lines
+}
+
+// Why sets the winner against the best plan that differs by more than width.
+func Why(plans []Plan, uses int) string {
+	won := plans[0]
+	if len(plans) == 1 {
+		return "It is the only plan that the request allows."
+	}
+	rival := plans[max(1, slices.IndexFunc(plans, func(p Plan) bool { return p.Placement != won.Placement }))]
+	switch {
+	case won.Placement == Rebalance && rival.Placement != Rebalance:
+		return fmt.Sprintf("The signal had %d recent jobs. Moving it once takes %s, and then each job takes %s instead of %s with %s.",
+			uses, seconds(won.MoveSeconds), seconds(won.Seconds-won.MoveSeconds), seconds(rival.Seconds), rival.name())
+	case rival.Placement == Rebalance && won.Placement != Rebalance && uses <= 0:
+		return fmt.Sprintf("At worst it takes %s. A rebalance is only for a signal that has had other recent jobs.", seconds(won.WorstSeconds))
+	case rival.WorstSeconds > 1.005*won.WorstSeconds:
+		return fmt.Sprintf("At worst it takes %s, against %s for %s, which mostly waits for %s.",
+			seconds(won.WorstSeconds), seconds(rival.WorstSeconds), rival.name(), rival.limit())
+	default:
+		return fmt.Sprintf("At worst it takes %s. With %s it would be %s, which is not enough of a gain to move more rows or to take more from other jobs.",
+			seconds(won.WorstSeconds), rival.name(), seconds(rival.WorstSeconds))
+	}
+}
+
+func (p Plan) name() string {
+	name := fmt.Sprintf("%s by %s on %s", p.placement(), p.Method, countNodes(p.Nodes))
+	if p.SecondCopy == Computed {
+		name += " with the second copy computed"
+	}
+	return name
+}
+
+func (p Plan) placement() string {
+	if p.Apart {
+		return p.Placement + " apart"
+	}
+	return p.Placement
+}
+
+func (c Cost) limit() string {
+	switch max(c.CPU, c.Disk, c.Network) {
+	case c.Network:
+		return "the network"
+	case c.Disk:
+		return "disks"
+	default:
+		return "processors"
+	}
+}
+
+func countNodes(n int) string {
+	if n == 1 {
+		return "1 node"
+	}
+	return fmt.Sprintf("%d nodes", n)
+}
+
+func seconds(s float64) string {
+	if s >= 10 {
+		return fmt.Sprintf("%.1f s", s)
+	}
+	return fmt.Sprintf("%.3f s", s)
 }

@@ -1,0 +1,109 @@
+package api
+
+import (
+	"fmt"
+
+	"github.com/kestrel-ridge/chirpdb/internal/flow"
+)
+
+// The placements that a plan can have, and the ways to make a second copy.
+const (
+	Stay      = "stay"
+	Spread    = "spread"
+	Rebalance = "rebalance"
+
+	Sent     = "sent"
+	Computed = "computed"
+)
+
+// Explanation shows the plans that were priced, and why one won.
+type Explanation struct {
+	Method           string  `json:"method"`
+	Placement        string  `json:"placement"`
+	SecondCopy       string  `json:"second_copy"`
+	Nodes            int     `json:"nodes"`
+	PredictedSeconds float64 `json:"predicted_seconds"`
+	Why              string  `json:"why"`
+
+	Stages  []PlanStage `json:"stages"` // of the chosen plan
+	Plans   []Plan      `json:"plans"`  // best first
+	Refused []Refusal   `json:"refused,omitempty"`
+
+	InputBytes   int64 `json:"input_bytes"`
+	Holders      int   `json:"holders"` // nodes with either copy of the input
+	ClusterNodes int   `json:"cluster_nodes"`
+	// Rates are the medians of those that the nodes have learnt.
+	Rates Rates `json:"rates"`
+}
+
+// Plan is one priced way to run the job. Its cost includes any move.
+type Plan struct {
+	Method     string `json:"method"`
+	Placement  string `json:"placement"`
+	SecondCopy string `json:"second_copy"`
+	Nodes      int    `json:"nodes"`
+	Tasks      int    `json:"tasks"`
+	// Apart marks a spread that leaves the input's holders only to send it.
+	Apart bool `json:"apart,omitempty"`
+	Cost
+	WorstSeconds float64 `json:"worst_seconds"`
+	MoveSeconds  float64 `json:"move_seconds,omitempty"`
+	Chosen       bool    `json:"chosen"`
+}
+
+// Refusal says why a method cannot do the job.
+type Refusal struct {
+	Method string `json:"method"`
+	Reason string `json:"reason"`
+}
+
+// Cost is a prediction in seconds. CPU, Disk and Network are each the time of
+// the node that needs that resource longest. They overlap, so Seconds is less
+// than their sum. Queue is the part of Seconds that is due to other jobs.
+type Cost struct {
+	Seconds float64 `json:"seconds"`
+	CPU     float64 `json:"cpu"`
+	Disk    float64 `json:"disk"`
+	Network float64 `json:"network"`
+	Queue   float64 `json:"queue"`
+
+	WireBytes  int64 `json:"wire_bytes"`
+	SpillBytes int64 `json:"spill_bytes"`
+}
+
+// Add adds o to c.
+func (c *Cost) Add(o Cost) {
+	c.Seconds += o.Seconds
+	c.CPU += o.CPU
+	c.Disk += o.Disk
+	c.Network += o.Network
+	c.Queue += o.Queue
+	c.WireBytes += o.WireBytes
+	c.SpillBytes += o.SpillBytes
+}
+
+// PlanStage is a stage of a job's program, with what is expected of it.
+type PlanStage struct {
+	flow.Stage
+	Nodes     int  `json:"nodes"`   // that run its tasks
+	Sources   int  `json:"sources"` // nodes that it reads or fetches from
+	Predicted Cost `json:"predicted"`
+}
+
+// Rates are the speeds of a whole node, however many tasks share them.
+type Rates struct {
+	// Compute is the seconds of a stage's model that one core does in a second.
+	Compute float64 `json:"compute"`
+	// Handle is the bytes that one core passes through a socket in a
+	// second, with encryption and checksums. On one machine it is all that the
+	// wire costs.
+	Handle float64 `json:"handle"`
+	Wire   float64 `json:"wire"`  // bytes a second, each way
+	Read   float64 `json:"read"`  // bytes a second
+	Write  float64 `json:"write"` // synced bytes a second
+}
+
+func (r Rates) String() string {
+	return fmt.Sprintf("core speed %.2f; MB/s: %.0f handled by a core, %.0f wire, %.0f read, %.0f written",
+		r.Compute, r.Handle/1e6, r.Wire/1e6, r.Read/1e6, r.Write/1e6)
+}
