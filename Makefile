@@ -10,10 +10,11 @@ PYTHON := $(or $(CHIRPDB_PYTHON),python3)
 
 # The packages whose goroutines share memory. The numerical ones are far too slow under the race detector, and
 # those whose tests run the binary would build it a second time, with cgo and no detector.
-CONCURRENT := $(addprefix ./internal/,catalog exchange job load member memory segment table tile user)
+CONCURRENT := $(addprefix ./internal/,base/memory job/service job/tile storage/segment storage/table) \
+	$(addprefix ./internal/cluster/,catalog load member rpc user)
 
 # The only packages whose files depend on the toolchain or the processor.
-KERNELS := ./internal/fft/...
+KERNELS := ./internal/dsp/fft/...
 
 # For a build that is used once. Libraries compile a quarter sooner unoptimised; a later -gcflags exempts some packages.
 UNOPTIMISED := -gcflags='all=-N -l -dwarf=false'

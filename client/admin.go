@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 // Nodes lists the cluster's nodes. The client starts to use any that it didn't
@@ -45,10 +45,10 @@ func (c *Client) SQLURL(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	hosts, others := []cluster.Address{cluster.Address(c.address(first))}, c.nodes()
+	hosts, others := []config.Address{config.Address(c.address(first))}, c.nodes()
 	for _, i := range rand.Perm(len(others)) {
 		if others[i] != first && len(hosts) < sqlHosts {
-			hosts = append(hosts, cluster.Address(c.address(others[i])))
+			hosts = append(hosts, config.Address(c.address(others[i])))
 		}
 	}
 	return c.credential.URL(hosts...), nil

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/clustertest"
+	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
 
 // The cluster is under TMPDIR: set that to compare disks.

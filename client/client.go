@@ -17,10 +17,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/exchange"
-	"github.com/kestrel-ridge/chirpdb/internal/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
 // patience is how long a call goes on after its first failure.
@@ -49,9 +49,9 @@ var (
 
 // Client is one user's way to a cluster. It is safe for concurrent use.
 type Client struct {
-	credential *cluster.Credential
+	credential *config.Credential
 	only       []int
-	peers      *exchange.Peers
+	peers      *rpc.Peers
 	addresses  atomic.Pointer[[]string] // by node; "" for one that was removed
 	home       atomic.Int64             // the node to try first
 }
@@ -60,7 +60,7 @@ type Client struct {
 // cluster's directory. It makes no call. If some nodes are named, the client
 // talks only to those.
 func Open(dir string, only ...int) (*Client, error) {
-	credential, err := cluster.OpenCredential(dir)
+	credential, err := config.OpenCredential(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +76,7 @@ func Open(dir string, only ...int) (*Client, error) {
 		return nil, errs.Invalid.Errorf("the credentials in %s list no nodes", credential.Dir)
 	}
 	c.home.Store(int64(nodes[rand.IntN(len(nodes))]))
-	c.peers = exchange.NewPeers(-1, credential.Identity, c.address)
+	c.peers = rpc.NewPeers(-1, credential.Identity, c.address)
 	return c, nil
 }
 
@@ -158,7 +158,7 @@ func (c *Client) retry(ctx context.Context, p patience, preferred int, attempt f
 		if n == 1 {
 			since = time.Now()
 		}
-		if !errors.Is(err, exchange.ErrUnreachable) {
+		if !errors.Is(err, rpc.ErrUnreachable) {
 			answer = err
 		}
 		switch waited := time.Since(since); {

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/clustertest"
-	"github.com/kestrel-ridge/chirpdb/internal/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
 
 func expect(t testing.TB, err, want error) {

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/format"
-	"github.com/kestrel-ridge/chirpdb/internal/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/astro/format"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 )
 
 // A batch spends most of its time waiting for two disks, so many are in flight,

@@ -9,7 +9,7 @@ import (
 	"strconv"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
 // A node answers a wait as soon as the job ends, and otherwise after this many

@@ -14,20 +14,20 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/clustertest"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/errs/httperr"
-	"github.com/kestrel-ridge/chirpdb/internal/exchange"
-	"github.com/kestrel-ridge/chirpdb/internal/trust"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
+	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
 
 // losingADelete returns an administrator's client whose first DELETE ends in doubt.
 // lost is given a function that delivers that request all the same.
 func losingADelete(t *testing.T, c *clustertest.Cluster, lost func(deliver func())) *client.Client {
-	credential, err := cluster.OpenCredential(c.Dir)
+	credential, err := config.OpenCredential(c.Dir)
 	expect(t, err, nil)
-	node, err := cluster.OpenNode(c.NodeDir(0))
+	node, err := config.OpenNode(c.NodeDir(0))
 	expect(t, err, nil)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	expect(t, err, nil)
@@ -45,7 +45,7 @@ func losingADelete(t *testing.T, c *clustertest.Cluster, lost func(deliver func(
 		lost(func() { proxy.ServeHTTP(httptest.NewRecorder(), r) })
 		httperr.Write(w, errs.Unavailable.Errorf("the reply was lost"))
 	})
-	go exchange.Serve(t.Context(), listener, node.Identity, routes) //nolint:errcheck // the client's calls would fail
+	go rpc.Serve(t.Context(), listener, node.Identity, routes) //nolint:errcheck // the client's calls would fail
 
 	dir := t.TempDir()
 	expect(t, os.CopyFS(dir, os.DirFS(credential.Dir)), nil)

@@ -6,12 +6,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 func TestAnIngestOutlastsARestartButNotFullDisks(t *testing.T) {
-	dir, err := cluster.Init(t.TempDir(), []string{"127.0.0.1", "127.0.0.1", "127.0.0.1"}, 1, nil)
+	dir, err := config.Init(t.TempDir(), []string{"127.0.0.1", "127.0.0.1", "127.0.0.1"}, 1, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

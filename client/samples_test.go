@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/clustertest"
-	"github.com/kestrel-ridge/chirpdb/internal/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
 
 // sample returns the path of a sample file, or skips the test if there is none.

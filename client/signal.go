@@ -8,8 +8,8 @@ import (
 	"strconv"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
 func named(path, name string) string { return path + "?name=" + url.QueryEscape(name) }

@@ -2,11 +2,11 @@ package client
 
 import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/format"
-	"github.com/kestrel-ridge/chirpdb/internal/reference"
-	"github.com/kestrel-ridge/chirpdb/internal/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/transform"
+	"github.com/kestrel-ridge/chirpdb/internal/astro/format"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/reference"
 )
 
 // The types of requests and replies, under names that other modules can import.
@@ -32,7 +32,7 @@ type (
 	Signal              = api.Signal
 	SignalInfo          = api.SignalInfo
 
-	Args        = transform.Args
+	Args        = recipe.Args
 	Explanation = api.Explanation
 	Job         = api.Job
 	JobFilter   = api.JobFilter
@@ -51,10 +51,10 @@ type (
 
 // The operations of a job, and the kinds of signal.
 const (
-	Dedisperse = transform.Dedisperse
-	Filter     = transform.Filter
-	FFT        = transform.FFT
-	IFFT       = transform.IFFT
+	Dedisperse = recipe.Dedisperse
+	Filter     = recipe.Filter
+	FFT        = recipe.FFT
+	IFFT       = recipe.IFFT
 
 	Voltage    = signal.Voltage
 	Spectrum   = signal.Spectrum

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/reference"
-	"github.com/kestrel-ridge/chirpdb/internal/transform"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/reference"
 )
 
 // Verify works out again, on this machine and in float64, the result of the job
@@ -36,7 +36,7 @@ func (c *Client) Verify(ctx context.Context, s Signal) (Report, error) {
 		}
 		responseMeta, readResponse = &response.Meta, c.Reader(response)
 	}
-	recipe, err := transform.Resolve(s.Made.Request.Args, input.Meta, responseMeta)
+	recipe, err := recipe.Resolve(s.Made.Request.Args, input.Meta, responseMeta)
 	if err != nil {
 		return Report{}, err
 	}

@@ -8,7 +8,7 @@ Admission is a pure function of the job list, so nothing is rebuilt on a change.
 
 ## Policies
 
-All figures are simulated (`go test ./internal/admit -run Compare -v -compare`). There are 75 nodes. Jobs of 2^26, 2^28,
+All figures are simulated (`go test ./internal/job/admit -run Compare -v -compare`). There are 75 nodes. Jobs of 2^26, 2^28,
 2^30 and 2^33 samples make 50, 30, 17 and 3% of arrivals, and take 0.4, 1, 3.3 and 23 s alone. Running jobs share the
 nodes equally and lose nothing by it, which flatters policies that run many at once. "Flood" is the fraction of jobs
 that three users send in bursts of 20. The runs last 40,000 s at half load and 3,600 s at triple load.

@@ -143,7 +143,7 @@ than the engine.
 | A portal can be fetched until its transaction ends | not once that has failed | refused |
 | pgtype keeps a binary numeric's scale | not that of zero | read from the bytes |
 | 16 KiB is a whole number of pages | arm64 may have 64 KiB, and madvise(2) rounds a length up, so a trim could zero part of a live buffer | the page size. Not run on such a machine |
-| renameio makes a file durable, with the mode given | it syncs no directory, and keeps an old file's mode. A power cut could undo `cluster init`, `cluster replace`, a backup or an export | `internal/durable`. No test cuts the power |
+| renameio makes a file durable, with the mode given | it syncs no directory, and keeps an old file's mode. A power cut could undo `cluster init`, `cluster replace`, a backup or an export | `internal/base/disk`. No test cuts the power |
 | A failed `fsync` is never retried | writers that waited behind a failed sync of the directory made their own, and fsync(2) reports an error only to descriptors that were open | they all fail |
 | `statfs` counts in `f_bsize`, and always gives a size | the unit is `f_frsize`, and fields may be 0. On ramfs a job was refused for "0 B free" | both. No file system with two units was at hand |
 | `fallocate` works in `TMPDIR` | `verify` would have failed, and blamed the disk's size | it goes on; tried on ramfs |

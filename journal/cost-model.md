@@ -4,7 +4,7 @@
 somewhat wrong, in under 10 ms at 1,000 nodes.
 
 Nearly every figure here is from simulation; calibration.md and planner-grid.md have later, real ones. The overhead
-constants (`internal/plan/price.go`) are guesses. Timings are from a shared 32-core machine.
+constants (`internal/job/plan/price.go`) are guesses. Timings are from a shared 32-core machine.
 
 ## The model
 
@@ -25,7 +25,7 @@ seconds for the 75-node grid.
 
 ## What the simulation showed
 
-`go test ./internal/plan -run Simulation -v -grid 16` runs each choice task by task through the real scheduler, on
+`go test ./internal/job/plan -run Simulation -v -grid 16` runs each choice task by task through the real scheduler, on
 two-core nodes with 160 MiB/s links and 250 MB/s disks. Its programs are stand-ins with the real methods' stages. It
 shares the model's overhead constants, so it checks structure only.
 

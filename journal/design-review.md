@@ -29,7 +29,7 @@ disagreement below was the same idea in different words, which only reading foun
 | The command line read polycos of up to 512 KiB, which the node refused above 256 | two limits | one |
 | `bench --memory` took only plain bytes, unlike `cluster start` | a second flag | the same type |
 | With two misplaced options, an ingest's error named either | the order of a map | sorted |
-| The table of packages lacked `scan`, `internal/bench` and two new ones, and `transform` broke its rule of imports | nothing checked it | a test reads the table |
+| The table of packages lacked `scan`, `bench` and two new ones, and `transform` broke its rule of imports | nothing checked it | a test reads the table |
 
 ## Changes
 

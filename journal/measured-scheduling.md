@@ -1,7 +1,7 @@
 # Scheduling by measured times
 
 Times on "the rig" are from nodes in network namespaces on six cores of a busy, shared machine, with 2^27 samples.
-"Simulated" ones are from `go test ./internal/schedule -v`: 2^30 samples on machines of two cores, a link and a disk.
+"Simulated" ones are from `go test ./internal/job/schedule -v`: 2^30 samples on machines of two cores, a link and a disk.
 
 ## Idle nodes stole whole stages
 

@@ -44,7 +44,7 @@ reads and ingest are in hand". "All" is arithmetic, disk operations, and the sen
 Kernel priority works once it covers everything. It was still rejected. Only a privileged process can raise a thread
 again, Go moves goroutines between threads, and a hog in the node's own scheduling group would starve its jobs.
 
-**Chosen: jobs pause their own transfers** (`internal/urgent`). It needs no privilege, and should clear the link and the
+**Chosen: jobs pause their own transfers** (`internal/base/priority`). It needs no privilege, and should clear the link and the
 disk as well as the cores. One request holds jobs for 30 ms at most, and all together for half of the time, so a stalled
 client or an endless ingest can't stop them. Three interleaved runs of each, with 6 spare threads and the catalog calls
 of reads cut to one:

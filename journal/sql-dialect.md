@@ -32,7 +32,7 @@ session. A node's anonymous memory was 7.8 to 9.7 MB before its first query and 
 
 ## Compared with PostgreSQL 15.18
 
-`go test ./internal/sql/query -postgres URL` records a real server's answers to the queries in `testdata/answers.txt`, which
+`go test ./internal/server/sql/query -postgres URL` records a real server's answers to the queries in `testdata/answers.txt`, which
 the ordinary test replays, and compares 30,000 seeded random queries: column names, types and text.
 
 | | First run | After the fixes |

@@ -56,7 +56,7 @@ by 2.8e-7 to 4.1e-7. Nothing past 2^28 was run for this page; larger jobs were o
 
 ## CPU time
 
-`go test -bench Stages ./internal/transform/transpose`, with the vector toolchain: one core, ns for each input sample, the
+`go test -bench Stages ./internal/dsp/method/transpose`, with the vector toolchain: one core, ns for each input sample, the
 least of four runs, at load averages of 65 to 132. Seals and checks are included; reading, sending and storing are not.
 
 | Job | gather | columns | rows | inverse | All |

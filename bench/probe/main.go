@@ -21,7 +21,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kestrel-ridge/chirpdb/internal/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/fft"
-	"github.com/kestrel-ridge/chirpdb/internal/memory"
-	"github.com/kestrel-ridge/chirpdb/internal/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-ridge/chirpdb/bench"
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/bench"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 func init() { root.AddCommand(benchCommand) }
@@ -25,7 +25,7 @@ var benchCommand = newBenchCommand()
 var benchCluster struct {
 	nodes, segments int
 	under           string
-	local           cluster.Local
+	local           config.Local
 }
 
 type jobBench struct {
@@ -94,7 +94,7 @@ func benchmarking(run func(context.Context, *client.Client) error) func(*cobra.C
 			return err
 		}
 		defer os.RemoveAll(global.cluster)
-		local, err := cluster.InitLocal(global.cluster, benchCluster.nodes, benchCluster.segments, 0, benchCluster.local)
+		local, err := config.InitLocal(global.cluster, benchCluster.nodes, benchCluster.segments, 0, benchCluster.local)
 		if err != nil {
 			return err
 		}

@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-ridge/chirpdb/bench"
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/bench"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 func init() {
@@ -55,7 +55,7 @@ func init() {
 // benchUsers returns the clients of n users, adding the users if need be. They
 // are closed when ctx ends.
 func benchUsers(ctx context.Context, admin *client.Client, n int) (clients []*client.Client, err error) {
-	dir, err := cluster.Open(global.cluster)
+	dir, err := config.Open(global.cluster)
 	if err != nil {
 		return nil, err
 	}

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-ridge/chirpdb/bench"
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/bench"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 func init() {
@@ -61,7 +61,7 @@ func init() {
 
 // coresUp adds up the cores of the nodes that answer.
 func coresUp(ctx context.Context) (cores int, err error) {
-	dir, err := cluster.Open(global.cluster)
+	dir, err := config.Open(global.cluster)
 	if err != nil {
 		return 0, err
 	}

@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
-	"github.com/kestrel-ridge/chirpdb/internal/durable"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/node"
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/server/node"
 )
 
 func init() {
@@ -75,7 +75,7 @@ func backUpCatalog(ctx context.Context, c *client.Client, args []string) error {
 		if err := file.CloseAtomicallyReplace(); err != nil {
 			return err
 		}
-		return durable.SyncDir(filepath.Dir(args[0]))
+		return disk.SyncDir(filepath.Dir(args[0]))
 	})
 	if err != nil {
 		return err
@@ -136,9 +136,9 @@ func nodesToRestore(dataDir string) ([]node.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	whole, err := cluster.Open(path)
+	whole, err := config.Open(path)
 	if errors.Is(err, errs.NotFound) {
-		dir, err := cluster.OpenNode(path)
+		dir, err := config.OpenNode(path)
 		return []node.Config{{NodeDir: dir, DataDir: dataDir}}, err
 	} else if err != nil {
 		return nil, err
@@ -148,7 +148,7 @@ func nodesToRestore(dataDir string) ([]node.Config, error) {
 	}
 	var nodes []node.Config
 	for _, n := range whole.Members() {
-		dir, err := cluster.OpenNode(whole.NodeDir(n.ID))
+		dir, err := config.OpenNode(whole.NodeDir(n.ID))
 		if err != nil {
 			return nil, err
 		}

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/clustertest"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
 
 func TestCatalogBackupOutlivesEveryMember(t *testing.T) {

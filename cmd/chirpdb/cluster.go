@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 // clusterCommand holds the commands that work on a cluster's directory.
@@ -28,7 +28,7 @@ func initCommand() *cobra.Command {
 		Use:   "init --dir D --hosts HOST[:PORT],...",
 		Short: "Make the credentials and settings of a cluster of separate machines",
 		Long: fmt.Sprintf(`Make the credentials and settings of a cluster of separate machines.
-Each node takes %d ports, from %d on unless its entry has a port. Name each machine once.`, cluster.PortsPerNode, cluster.DefaultPort),
+Each node takes %d ports, from %d on unless its entry has a port. Name each machine once.`, config.PortsPerNode, config.DefaultPort),
 		Args: cobra.ArbitraryArgs, // hosts may also be set apart by spaces
 	}
 	hosts := cmd.Flags().StringSlice("hosts", nil, "where each node is reached")
@@ -38,7 +38,7 @@ Each node takes %d ports, from %d on unless its entry has a port. Name each mach
 		if err != nil {
 			return err
 		}
-		dir, err := cluster.Init(path, append(*hosts, more...), *segments, nil)
+		dir, err := config.Init(path, append(*hosts, more...), *segments, nil)
 		if err != nil {
 			return err
 		}
@@ -48,9 +48,9 @@ Each node takes %d ports, from %d on unless its entry has a port. Name each mach
 }
 
 // reportPlaces says where to run some nodes.
-func reportPlaces(dir *cluster.Cluster, nodes ...cluster.Node) error {
+func reportPlaces(dir *config.Cluster, nodes ...config.Node) error {
 	type place struct {
-		cluster.Node
+		config.Node
 		Dir string `json:"dir"`
 	}
 	var places []place
@@ -78,7 +78,7 @@ func startCommand() *cobra.Command {
 	nodes := f.Int("nodes", 4, "nodes in a new cluster")
 	segments := f.Int("segments-per-node", 4, "segments on each node of a new cluster")
 	port := f.Int("port", 0, "the first port of a new cluster (default: any that are free)")
-	var local cluster.Local
+	var local config.Local
 	f.Var((*sizeFlag)(&local.Memory), "memory", "each node's budget for jobs (default: an equal share of half the machine's)")
 	f.BoolVar(&local.Pin, "pin", false, "keep each node on its own cores")
 	repairFlag(f, &local.RepairAfter)
@@ -87,9 +87,9 @@ func startCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		dir, err := cluster.Open(path)
+		dir, err := config.Open(path)
 		if errors.Is(err, errs.NotFound) {
-			dir, err = cluster.InitLocal(path, *nodes, *segments, *port, local)
+			dir, err = config.InitLocal(path, *nodes, *segments, *port, local)
 		}
 		if err != nil {
 			return err
@@ -118,7 +118,7 @@ func startCommand() *cobra.Command {
 
 // applyStartFlags refuses flags that contradict an existing cluster's shape, and keeps
 // those that say how its nodes are run.
-func applyStartFlags(f *pflag.FlagSet, dir *cluster.Cluster, local cluster.Local) error {
+func applyStartFlags(f *pflag.FlagSet, dir *config.Cluster, local config.Local) error {
 	for name, has := range map[string]int{
 		"nodes": len(dir.Members()), "segments-per-node": len(dir.Nodes[0].Segments), "port": dir.Nodes[0].Address.Port(),
 	} {
@@ -141,7 +141,7 @@ func applyStartFlags(f *pflag.FlagSet, dir *cluster.Cluster, local cluster.Local
 	return dir.Save()
 }
 
-func startNodes(ctx context.Context, dir *cluster.Cluster, nodes ...cluster.Node) error {
+func startNodes(ctx context.Context, dir *config.Cluster, nodes ...config.Node) error {
 	program, err := os.Executable()
 	if err != nil {
 		return err

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 // connect opens the client that --cluster and --via describe.
@@ -44,18 +44,18 @@ func clusterDir() (string, error) {
 	return dir, nil
 }
 
-func openCluster() (*cluster.Cluster, error) {
+func openCluster() (*config.Cluster, error) {
 	dir, err := clusterDir()
 	if err != nil {
 		return nil, err
 	}
-	return cluster.Open(dir)
+	return config.Open(dir)
 }
 
 // connectTo opens a client of the cluster in dir: as the user that --cluster
 // names if that is one of this cluster's, and otherwise as its first administrator.
-func connectTo(dir *cluster.Cluster, via []int) (*client.Client, error) {
-	if credential, err := cluster.OpenCredential(global.cluster); err == nil && credential.Cluster == dir.ID {
+func connectTo(dir *config.Cluster, via []int) (*client.Client, error) {
+	if credential, err := config.OpenCredential(global.cluster); err == nil && credential.Cluster == dir.ID {
 		return client.Open(global.cluster, via...)
 	}
 	return client.Open(dir.Dir, via...)
@@ -63,7 +63,7 @@ func connectTo(dir *cluster.Cluster, via []int) (*client.Client, error) {
 
 // administering makes the RunE of a command that changes both a cluster's
 // directory and its catalog. Only one runs at a time.
-func administering(run func(context.Context, *cluster.Cluster, *client.Client, []string) error) func(*cobra.Command, []string) error {
+func administering(run func(context.Context, *config.Cluster, *client.Client, []string) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		dir, err := openCluster()
 		if err != nil {

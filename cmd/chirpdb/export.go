@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/format"
-	"github.com/kestrel-ridge/chirpdb/internal/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/astro/format"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
 func init() {

@@ -13,7 +13,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
 // sizeFlag is a number of bytes, such as 512MiB.

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-ridge/chirpdb/internal/generate"
+	"github.com/kestrel-ridge/chirpdb/internal/astro/generate"
 )
 
 func init() {

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/load"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 )
 
 const (

@@ -13,37 +13,37 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 func init() {
 	clusterCommand.AddCommand(addCommand(), drainCommand(), removeCommand(), replaceCommand())
 }
 
-func nodeArg(dir *cluster.Cluster, text string) (cluster.Node, error) {
+func nodeArg(dir *config.Cluster, text string) (config.Node, error) {
 	id, err := strconv.Atoi(text)
 	if err != nil {
-		return cluster.Node{}, errs.Invalid.Errorf("%q is not a node's number: `chirpdb cluster status` lists them", text)
+		return config.Node{}, errs.Invalid.Errorf("%q is not a node's number: `chirpdb cluster status` lists them", text)
 	}
 	n, err := dir.Member(id)
 	if err != nil {
-		return cluster.Node{}, err
+		return config.Node{}, err
 	}
 	return *n, nil
 }
 
 // placer enters a node's address in the catalog.
-func placer(ctx context.Context, c *client.Client) func(cluster.Node) error {
-	return func(n cluster.Node) error {
+func placer(ctx context.Context, c *client.Client) func(config.Node) error {
+	return func(n config.Node) error {
 		_, err := c.PlaceNode(ctx, n.ID, client.PlaceNode{Address: string(n.Address), Segments: len(n.Segments), Generation: n.Generation})
 		return err
 	}
 }
 
 // launch starts a node if the cluster is local, and says where it belongs.
-func launch(ctx context.Context, dir *cluster.Cluster, node int) error {
+func launch(ctx context.Context, dir *config.Cluster, node int) error {
 	if dir.Local != nil {
 		if err := startNodes(ctx, dir, dir.Nodes[node]); err != nil {
 			return err
@@ -56,7 +56,7 @@ func addCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "add --dir D [--host HOST[:PORT]]", Short: "Add a node to a running cluster", Args: cobra.NoArgs}
 	host := cmd.Flags().String("host", "", "where the node is reached; a local cluster needs none")
 	segments := cmd.Flags().Int("segments", 0, "segments on the node (default: as many as the last one has)")
-	cmd.RunE = administering(func(ctx context.Context, dir *cluster.Cluster, c *client.Client, _ []string) error {
+	cmd.RunE = administering(func(ctx context.Context, dir *config.Cluster, c *client.Client, _ []string) error {
 		if !cmd.Flags().Changed("segments") {
 			*segments = len(dir.Nodes[len(dir.Nodes)-1].Segments)
 		}
@@ -76,7 +76,7 @@ func replaceCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	host := cmd.Flags().String("host", "", "where the new machine is reached (default: where the old one was)")
-	cmd.RunE = administering(func(ctx context.Context, dir *cluster.Cluster, c *client.Client, args []string) error {
+	cmd.RunE = administering(func(ctx context.Context, dir *config.Cluster, c *client.Client, args []string) error {
 		n, err := nodeArg(dir, args[0])
 		if err != nil {
 			return err
@@ -92,7 +92,7 @@ func replaceCommand() *cobra.Command {
 func drainCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "drain NODE", Short: "Start moving a node's rows and duties to the others", Args: cobra.ExactArgs(1)}
 	undo := cmd.Flags().Bool("cancel", false, "put the node back in use")
-	cmd.RunE = administering(func(ctx context.Context, dir *cluster.Cluster, c *client.Client, args []string) error {
+	cmd.RunE = administering(func(ctx context.Context, dir *config.Cluster, c *client.Client, args []string) error {
 		n, err := nodeArg(dir, args[0])
 		if err != nil {
 			return err
@@ -119,10 +119,10 @@ func removeCommand() *cobra.Command {
 	}
 }
 
-func removeNode(ctx context.Context, dir *cluster.Cluster, c *client.Client, args []string) error {
+func removeNode(ctx context.Context, dir *config.Cluster, c *client.Client, args []string) error {
 	n, err := nodeArg(dir, args[0])
 	// A restored catalog may list a node that the directory knows was removed.
-	if i := slices.IndexFunc(dir.Nodes, func(n cluster.Node) bool { return strconv.Itoa(n.ID) == args[0] }); i >= 0 {
+	if i := slices.IndexFunc(dir.Nodes, func(n config.Node) bool { return strconv.Itoa(n.ID) == args[0] }); i >= 0 {
 		n, err = dir.Nodes[i], nil
 	}
 	if err != nil {

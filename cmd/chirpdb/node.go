@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/memory"
-	"github.com/kestrel-ridge/chirpdb/internal/node"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/server/node"
 )
 
 func init() { root.AddCommand(nodeCommand()) }
@@ -45,10 +45,10 @@ func nodeCommand() *cobra.Command {
 	repairFlag(f, &c.RepairAfter)
 	f.TextVar(&level, "log-level", level, "the least `level` to log: debug, info, warn or error")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if c.NodeDir, err = cluster.OpenNode(*dir); err != nil {
+		if c.NodeDir, err = config.OpenNode(*dir); err != nil {
 			return err
 		}
-		if c.Listen, err = cluster.ParseAddress(cmp.Or(*listen, string(c.Self().Address))); err != nil {
+		if c.Listen, err = config.ParseAddress(cmp.Or(*listen, string(c.Self().Address))); err != nil {
 			return err
 		}
 		memoryShare, coreShare, err := c.Share()

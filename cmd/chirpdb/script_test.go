@@ -15,8 +15,8 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/clustertest"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
 
 // TestScripts runs the real binary as a user would. Scripts share the cluster in
@@ -30,7 +30,7 @@ func TestScripts(t *testing.T) {
 			env.Setenv("PATH", filepath.Dir(clustertest.Binary(t))+string(os.PathListSeparator)+env.Getenv("PATH"))
 			env.Setenv("CHIRPDB_CLUSTER", shared.Dir)
 			env.Defer(func() {
-				if own, err := cluster.Open(filepath.Join(env.WorkDir, "c")); err == nil && own.Local != nil {
+				if own, err := config.Open(filepath.Join(env.WorkDir, "c")); err == nil && own.Local != nil {
 					_ = own.Stop(context.Background(), own.Nodes...)
 				}
 			})
@@ -93,7 +93,7 @@ func eventually(ts *testscript.TestScript, _ bool, args []string) {
 
 // crash NODE... kills nodes of the cluster in $WORK/c.
 func crash(ts *testscript.TestScript, _ bool, args []string) {
-	own, err := cluster.Open(ts.MkAbs("c"))
+	own, err := config.Open(ts.MkAbs("c"))
 	ts.Check(err)
 	for _, arg := range args {
 		node, err := strconv.Atoi(arg)
@@ -109,7 +109,7 @@ func crash(ts *testscript.TestScript, _ bool, args []string) {
 
 // ports VARIABLE... sets each variable to a free address for a node.
 func ports(ts *testscript.TestScript, _ bool, args []string) {
-	spare, err := cluster.InitLocal(ts.MkAbs("ports"), len(args), 1, 0, cluster.Local{})
+	spare, err := config.InitLocal(ts.MkAbs("ports"), len(args), 1, 0, config.Local{})
 	ts.Check(err)
 	for i, variable := range args {
 		ts.Setenv(variable, string(spare.Nodes[i].Address))

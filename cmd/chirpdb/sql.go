@@ -17,7 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/sql/pg"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 )
 
 func init() {

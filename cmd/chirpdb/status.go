@@ -9,7 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 func init() {
@@ -39,11 +39,11 @@ type clusterStatus struct {
 }
 
 type nodeStatus struct {
-	cluster.Status
+	config.Status
 	State string `json:"state,omitempty"` // in the catalog
 }
 
-func statusOf(ctx context.Context, dir *cluster.Cluster) (clusterStatus, error) {
+func statusOf(ctx context.Context, dir *config.Cluster) (clusterStatus, error) {
 	var s clusterStatus
 	statuses, err := dir.Status(ctx)
 	if err != nil {
@@ -73,7 +73,7 @@ func statusOf(ctx context.Context, dir *cluster.Cluster) (clusterStatus, error) 
 	return s, nil
 }
 
-func askHealth(ctx context.Context, dir *cluster.Cluster, via []int) (client.Health, error) {
+func askHealth(ctx context.Context, dir *config.Cluster, via []int) (client.Health, error) {
 	c, err := connectTo(dir, via)
 	if err != nil {
 		return client.Health{}, err

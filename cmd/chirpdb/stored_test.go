@@ -19,8 +19,8 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/clustertest"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
 
 var store = flag.Bool("store", false, "add a cluster made by this release to "+storedDir)
@@ -86,7 +86,7 @@ func openStored(t *testing.T, archive string) {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	succeed(t, decoder.Decode(&want))
-	opened, err := cluster.Open(dir)
+	opened, err := config.Open(dir)
 	succeed(t, err)
 
 	c := clustertest.Run(t, opened)
@@ -183,7 +183,7 @@ func storeCluster(t *testing.T) {
 	if _, err := os.Stat(archive); err == nil {
 		t.Fatalf("%s exists: set a new release's number first", archive)
 	}
-	made, err := cluster.InitLocal(t.TempDir(), 3, 2, storedPort, cluster.Local{Memory: clustertest.Memory, RepairAfter: clustertest.RepairAfter})
+	made, err := config.InitLocal(t.TempDir(), 3, 2, storedPort, config.Local{Memory: clustertest.Memory, RepairAfter: clustertest.RepairAfter})
 	succeed(t, err)
 	c := clustertest.Run(t, made)
 	fill(t, c.User(storedUser))

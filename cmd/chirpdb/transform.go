@@ -9,17 +9,17 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/format/polyco"
-	"github.com/kestrel-ridge/chirpdb/internal/transform"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 func init() {
 	root.AddCommand(
-		transformCommand(transform.Dedisperse, "dedisperse NAME --dm X[,X...]", "Remove dispersion coherently"),
-		transformCommand(transform.Filter, "filter NAME --response SIGNAL", "Multiply a signal's spectrum by a stored frequency response"),
-		transformCommand(transform.FFT, "fft NAME", "Transform each stream: unscaled, in natural order"),
-		transformCommand(transform.IFFT, "ifft NAME", "Transform each stream back, with the 1/N"),
+		transformCommand(recipe.Dedisperse, "dedisperse NAME --dm X[,X...]", "Remove dispersion coherently"),
+		transformCommand(recipe.Filter, "filter NAME --response SIGNAL", "Multiply a signal's spectrum by a stored frequency response"),
+		transformCommand(recipe.FFT, "fft NAME", "Transform each stream: unscaled, in natural order"),
+		transformCommand(recipe.IFFT, "ifft NAME", "Transform each stream back, with the 1/N"),
 	)
 }
 
@@ -30,17 +30,17 @@ type submission struct {
 	explain, detach bool
 }
 
-func transformCommand(op transform.Op, use, short string) *cobra.Command {
+func transformCommand(op recipe.Op, use, short string) *cobra.Command {
 	var s submission
 	s.Op = op
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1), RunE: connected(s.run)}
 	f := cmd.Flags()
 	f.SortFlags = false
-	if op == transform.Filter {
+	if op == recipe.Filter {
 		f.StringVar(&s.Response, "response", "", "the `signal` that holds the response, in natural order")
 		require(cmd, "response")
 	}
-	if op == transform.Dedisperse || op == transform.Filter {
+	if op == recipe.Dedisperse || op == recipe.Filter {
 		f.Float64SliceVar(&s.DMs, "dm", nil, "dispersion `measures` in pc/cm^3; each makes a signal")
 		f.StringVar(&s.Edges, "edges", "", "`how` to treat the ends: trim, pad or wrap (default trim, and wrap for filter)")
 		f.StringVar(&s.Reference, "reference", "", "the `frequency` that is not delayed: band (the default), channel, or MHz")

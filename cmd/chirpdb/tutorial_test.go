@@ -8,8 +8,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/clustertest"
-	"github.com/kestrel-ridge/chirpdb/internal/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
 
 func TestTheTutorialEndsInASharpProfile(t *testing.T) {

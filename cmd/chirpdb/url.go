@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 func urlCommand() *cobra.Command {
@@ -39,7 +39,7 @@ func urlCommand() *cobra.Command {
 }
 
 func hidePassword(url string) (string, error) {
-	credential, err := cluster.OpenCredential(global.cluster)
+	credential, err := config.OpenCredential(global.cluster)
 	if err != nil {
 		return "", err
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 func init() {
@@ -19,7 +19,7 @@ func init() {
 		Args:  cobra.ExactArgs(1),
 	}
 	admin := add.Flags().Bool("admin", false, "let the user manage users and nodes, and drop or cancel anything")
-	add.RunE = administering(func(ctx context.Context, dir *cluster.Cluster, c *client.Client, args []string) error {
+	add.RunE = administering(func(ctx context.Context, dir *config.Cluster, c *client.Client, args []string) error {
 		who := api.Caller{Name: args[0], Admin: *admin}
 		if err := dir.AddUser(who, func(a api.Account) error { return c.AddUser(ctx, a) }); err != nil {
 			return err

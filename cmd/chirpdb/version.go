@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-ridge/chirpdb/internal/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 )
 
 // release is also the Python package's __version__, and names the archives of `make dist`.

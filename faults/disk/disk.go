@@ -12,7 +12,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/kestrel-ridge/chirpdb/internal/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 // Ailment is something wrong with a disk.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
 // Promise names one of those in docs/promises.md.

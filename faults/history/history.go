@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
 // Kind says what an Op is.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
 // Summary counts a record's Ops by kind, so that a pass shows what it rests on.

@@ -13,10 +13,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/bench"
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/rig"
-	"github.com/kestrel-ridge/chirpdb/internal/bench"
-	"github.com/kestrel-ridge/chirpdb/internal/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
 // Config lists the cases. Every combination of Roles, Ways and Percents is run.

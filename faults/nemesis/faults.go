@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/faults/disk"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/faults/rig"
-	"github.com/kestrel-ridge/chirpdb/internal/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
 // Each fault starts from a healthy cluster, and leaves every node running.

@@ -19,7 +19,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/faults/rig"
 	"github.com/kestrel-ridge/chirpdb/faults/workload"
-	"github.com/kestrel-ridge/chirpdb/internal/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
 // Config describes a run. Its Dir gets the cluster, the nodes' logs and RecordFile.

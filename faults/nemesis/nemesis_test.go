@@ -15,7 +15,7 @@ import (
 
 	// Without these, go test would keep a cached pass after the server changed.
 	_ "github.com/kestrel-ridge/chirpdb/faults/disk"
-	_ "github.com/kestrel-ridge/chirpdb/internal/node"
+	_ "github.com/kestrel-ridge/chirpdb/internal/server/node"
 )
 
 func run(t *testing.T, defect rig.Defect, c nemesis.Config) []history.Violation {

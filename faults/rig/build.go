@@ -17,8 +17,8 @@ type edit struct{ file, old, new string }
 
 // seam has segments keep the notes that let their power be cut.
 var seam = []edit{
-	{"internal/table/store.go", "import (", "import (\n\"github.com/kestrel-ridge/chirpdb/faults/disk\""},
-	{"internal/table/store.go", "c.Disk = segment.Dir", "c.Disk = disk.Open"},
+	{"internal/storage/table/store.go", "import (", "import (\n\"github.com/kestrel-ridge/chirpdb/faults/disk\""},
+	{"internal/storage/table/store.go", "c.Disk = segment.Dir", "c.Disk = disk.Open"},
 }
 
 // Defect is a flaw put into a build, to show that the checker can fail.
@@ -36,10 +36,10 @@ const put = "err := s.putTimed(ctx, class, a.Copy, data, to.hints)"
 
 var defects = map[Defect][]edit{
 	Sound: nil,
-	OneCopy: {{"internal/table/write.go", put, `var err error
+	OneCopy: {{"internal/storage/table/write.go", put, `var err error
 		if a.role == 0 || class != segment.Interactive || to.Want[0] == nil { err = s.put(ctx, class, a.Copy, data) }`}},
-	NoSync: {{"internal/segment/file.go", "s.writeFailed(f.Sync())", "nil"}},
-	EarlyPublish: {{"internal/table/write.go", put, `var err error
+	NoSync: {{"internal/storage/segment/file.go", "s.writeFailed(f.Sync())", "nil"}},
+	EarlyPublish: {{"internal/storage/table/write.go", put, `var err error
 		if rows := slices.Clone(data); class == segment.Job && to.Want[0] == nil {
 			time.AfterFunc(3*time.Second, func() { _ = s.put(context.Background(), class, a.Copy, rows) })
 		} else { err = s.put(ctx, class, a.Copy, data) }`}},

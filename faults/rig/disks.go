@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/faults/disk"
-	"github.com/kestrel-ridge/chirpdb/internal/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 // dataDir has all that a node stores: its segments, and its part of the catalog.

@@ -20,8 +20,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
-	"github.com/kestrel-ridge/chirpdb/internal/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 // Config describes a rig.
@@ -45,10 +45,10 @@ const (
 
 // Rig is a running cluster. Only one goroutine may break or mend it.
 type Rig struct {
-	*cluster.Cluster
+	*config.Cluster
 	*Network
 	config    Config
-	listen    []cluster.Address
+	listen    []config.Address
 	processes []atomic.Pointer[process]
 	sockets   struct {
 		sync.Mutex
@@ -64,8 +64,8 @@ type process struct {
 }
 
 // Start makes a cluster, and returns when all its nodes serve.
-func Start(ctx context.Context, config Config) (_ *Rig, err error) {
-	r := &Rig{config: config, processes: make([]atomic.Pointer[process], config.Nodes)}
+func Start(ctx context.Context, cfg Config) (_ *Rig, err error) {
+	r := &Rig{config: cfg, processes: make([]atomic.Pointer[process], cfg.Nodes)}
 	r.Network = newNetwork(r.nodeOf)
 	defer func() {
 		if err != nil {
@@ -75,17 +75,17 @@ func Start(ctx context.Context, config Config) (_ *Rig, err error) {
 	// Each rig has loopback addresses of its own, so that many can run at once.
 	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
 	var hosts []string
-	for node := range config.Nodes {
-		port := firstPort + node*cluster.PortsPerNode
-		front, back := cluster.Address(fmt.Sprint(subnet, "1:", port)), cluster.Address(fmt.Sprint(subnet, "2:", port))
-		if config.Direct {
+	for node := range cfg.Nodes {
+		port := firstPort + node*config.PortsPerNode
+		front, back := config.Address(fmt.Sprint(subnet, "1:", port)), config.Address(fmt.Sprint(subnet, "2:", port))
+		if cfg.Direct {
 			back = front
 		} else if err := errors.Join(r.forward(node, string(front), string(back)), r.forward(node, front.Catalog(), back.Catalog())); err != nil {
 			return nil, err
 		}
 		hosts, r.listen = append(hosts, string(front)), append(r.listen, back)
 	}
-	if r.Cluster, err = cluster.Init(filepath.Join(config.Dir, "cluster"), hosts, segmentsPerNode, nil); err != nil {
+	if r.Cluster, err = config.Init(filepath.Join(cfg.Dir, "cluster"), hosts, segmentsPerNode, nil); err != nil {
 		return nil, err
 	}
 	if err := r.Boot(r.All()...); err != nil {
@@ -113,7 +113,7 @@ func (r *Rig) AwaitServing(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("waiting for the nodes in %s to serve: %w", r.Dir, err)
 		}
-		if !slices.ContainsFunc(nodes, func(s cluster.Status) bool { return !s.Up || s.Sees < len(nodes) }) {
+		if !slices.ContainsFunc(nodes, func(s config.Status) bool { return !s.Up || s.Sees < len(nodes) }) {
 			return nil
 		}
 		sleep.For(ctx, 5*pollPeriod)

@@ -14,10 +14,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
-	"github.com/kestrel-ridge/chirpdb/internal/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
-	"github.com/kestrel-ridge/chirpdb/internal/sleep"
-	"github.com/kestrel-ridge/chirpdb/internal/trust"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 // Roles says which nodes matter most just now. They serve to aim faults, so they
@@ -30,7 +30,7 @@ type Roles struct {
 // Roles waits until each role has a node, and every member of the catalog votes.
 // All nodes must be up.
 func (r *Rig) Roles(ctx context.Context) (Roles, error) {
-	own, err := cluster.OpenNode(r.NodeDir(0))
+	own, err := config.OpenNode(r.NodeDir(0))
 	if err != nil {
 		return Roles{}, err
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
 // keptResults is how many versions a submitter keeps. It never drops its first.

@@ -8,10 +8,10 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/reference"
-	"github.com/kestrel-ridge/chirpdb/internal/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/transform"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/reference"
 )
 
 // The calls here return errors only to say whether to go on: the record has them.
@@ -130,7 +130,7 @@ func (w *Workload) compare(s client.Signal, data []byte, digest uint64) (*client
 		return nil, errs.Corrupt.Errorf("%s was made by a job that nobody submitted", s.Ref())
 	}
 	o := found.(order)
-	recipe, err := transform.Resolve(o.args, o.input.noise.Meta(o.input.samples), nil)
+	recipe, err := recipe.Resolve(o.args, o.input.noise.Meta(o.input.samples), nil)
 	if err != nil {
 		return nil, err
 	}

@@ -14,9 +14,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster"
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 // Config describes a workload.
@@ -40,7 +40,7 @@ type Config struct {
 type Workload struct {
 	Config
 	log     *history.Log
-	cluster *cluster.Cluster
+	cluster *config.Cluster
 	admin   *client.Client
 	prefix  string // of its names, so that a cluster can take many runs
 	files   int    // on the segments before it began
@@ -69,8 +69,8 @@ type actor struct {
 const maxWatchers = 8
 
 // Start adds the users, and sets them to work.
-func Start(ctx context.Context, config Config, log *history.Log) (_ *Workload, err error) {
-	w := &Workload{Config: config, log: log, prefix: fmt.Sprintf("f%06x", rand.Uint32()>>8)}
+func Start(ctx context.Context, cfg Config, log *history.Log) (_ *Workload, err error) {
+	w := &Workload{Config: cfg, log: log, prefix: fmt.Sprintf("f%06x", rand.Uint32()>>8)}
 	w.life, w.abort = context.WithCancel(ctx)
 	w.working, w.stop = context.WithCancel(w.life)
 	defer func() {
@@ -78,7 +78,7 @@ func Start(ctx context.Context, config Config, log *history.Log) (_ *Workload, e
 			w.Close()
 		}
 	}()
-	if w.cluster, err = cluster.Open(w.Dir); err != nil {
+	if w.cluster, err = config.Open(w.Dir); err != nil {
 		return nil, err
 	}
 	if w.admin, err = client.Open(w.Dir); err != nil {

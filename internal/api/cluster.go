@@ -1,6 +1,6 @@
 package api
 
-import "github.com/kestrel-ridge/chirpdb/internal/signal"
+import "github.com/kestrel-ridge/chirpdb/internal/base/signal"
 
 // MinNodes is the least with which a majority of the catalog outlives any one node.
 const MinNodes = 3

@@ -1,7 +1,7 @@
 package api
 
 import (
-	"github.com/kestrel-ridge/chirpdb/internal/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
 // IngestRequest begins an ingest, or resumes the one with the same Source.

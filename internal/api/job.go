@@ -5,13 +5,13 @@ package api
 import (
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/transform"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 // JobRequest asks for a transform of a stored signal.
 type JobRequest struct {
-	transform.Args
+	recipe.Args
 	Input     string `json:"input"`              // NAME or NAME@VERSION
 	Response  string `json:"response,omitempty"` // likewise, for a filter
 	Into      string `json:"into,omitempty"`

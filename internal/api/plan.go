@@ -3,7 +3,7 @@ package api
 import (
 	"fmt"
 
-	"github.com/kestrel-ridge/chirpdb/internal/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
 // The placements that a plan can have, and the ways to make a second copy.

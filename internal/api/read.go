@@ -4,8 +4,8 @@ import (
 	"iter"
 	"sort"
 
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
 // PartBytes is the size of the parts in which large reads are made. It bounds

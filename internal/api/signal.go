@@ -3,7 +3,7 @@ package api
 import (
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
 // The distribution keys, and the ways to place second copies.

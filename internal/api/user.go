@@ -4,7 +4,7 @@ import (
 	"regexp"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
 // User is someone who may use the cluster.

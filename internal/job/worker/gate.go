@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
 // gate admits the tasks of all jobs to one node, earliest due first, while

@@ -5,19 +5,19 @@ import (
 	"context"
 	"slices"
 
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/flow"
-	"github.com/kestrel-ridge/chirpdb/internal/plan"
-	"github.com/kestrel-ridge/chirpdb/internal/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/table"
-	"github.com/kestrel-ridge/chirpdb/internal/transform"
-	"github.com/kestrel-ridge/chirpdb/internal/transform/blocks"
-	"github.com/kestrel-ridge/chirpdb/internal/transform/transpose"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/blocks"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/transpose"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
 )
 
 // Problem is a job's recipe with its inputs open, before it is cut into tasks.
 type Problem struct {
-	Recipe *transform.Recipe
+	Recipe *recipe.Recipe
 	Inputs []*table.Snapshot // the signal, then any stored response
 	// Layout is what a plan made for this problem must have in its Shape.
 	Layout int
@@ -27,12 +27,12 @@ type Problem struct {
 }
 
 // NewProblem checks a job's arguments against its inputs.
-func NewProblem(args transform.Args, inputs []*table.Snapshot) (*Problem, error) {
+func NewProblem(args recipe.Args, inputs []*table.Snapshot) (*Problem, error) {
 	var response *signal.Meta
 	if len(inputs) > 1 {
 		response = &inputs[1].Meta
 	}
-	recipe, err := transform.Resolve(args, inputs[0].Meta, response)
+	recipe, err := recipe.Resolve(args, inputs[0].Meta, response)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +50,7 @@ func NewProblem(args transform.Args, inputs []*table.Snapshot) (*Problem, error)
 }
 
 // Attach opens the problem of a job that holds its inputs.
-func Attach(ctx context.Context, store *table.Store, args transform.Args, handles []table.Handle) (*Problem, error) {
+func Attach(ctx context.Context, store *table.Store, args recipe.Args, handles []table.Handle) (*Problem, error) {
 	inputs := make([]*table.Snapshot, len(handles))
 	for i, handle := range handles {
 		var err error

@@ -3,21 +3,21 @@ package worker
 import (
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/exchange"
-	"github.com/kestrel-ridge/chirpdb/internal/flow"
-	"github.com/kestrel-ridge/chirpdb/internal/load"
-	"github.com/kestrel-ridge/chirpdb/internal/table"
-	"github.com/kestrel-ridge/chirpdb/internal/transform"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
 )
 
 // The calls that a driver makes to workers, and those they make to it.
 const (
-	JoinPath     = exchange.Prefix + "job/join"     // Join to Joined
-	RunPath      = exchange.Prefix + "job/run"      // Order to Outcome
-	ForgetPath   = exchange.Prefix + "job/forget"   // Run
-	ComplainPath = exchange.Prefix + "job/complain" // Complaint
-	ArrivedPath  = exchange.Prefix + "job/arrived"  // Arrival
+	JoinPath     = rpc.Prefix + "job/join"     // Join to Joined
+	RunPath      = rpc.Prefix + "job/run"      // Order to Outcome
+	ForgetPath   = rpc.Prefix + "job/forget"   // Run
+	ComplainPath = rpc.Prefix + "job/complain" // Complaint
+	ArrivedPath  = rpc.Prefix + "job/arrived"  // Arrival
 )
 
 // Run names one way of cutting a job into tasks. A job that fails its
@@ -36,7 +36,7 @@ type Join struct {
 	// IfKnown makes a node that has not worked on the run answer with no slots.
 	IfKnown bool `json:"if_known,omitempty"`
 
-	Args   transform.Args `json:"args"`
+	Args   recipe.Args    `json:"args"`
 	Inputs []table.Handle `json:"inputs"`
 	Method string         `json:"method"`
 	Shape  flow.Shape     `json:"shape"`

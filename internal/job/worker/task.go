@@ -13,13 +13,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kestrel-ridge/chirpdb/internal/exchange"
-	"github.com/kestrel-ridge/chirpdb/internal/flow"
-	"github.com/kestrel-ridge/chirpdb/internal/load"
-	"github.com/kestrel-ridge/chirpdb/internal/memory"
-	"github.com/kestrel-ridge/chirpdb/internal/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/table"
-	"github.com/kestrel-ridge/chirpdb/internal/tile"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/tile"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
 )
 
 // task is the flow.Env of one attempt.
@@ -56,7 +56,7 @@ func (t *task) execute(ctx context.Context) (err error) {
 	if err := t.takeCore(ctx); err != nil {
 		return err
 	}
-	t.report.Proof, err = t.run.program.Run(exchange.Metered(ctx, &t.wire), t.order.Task, t)
+	t.report.Proof, err = t.run.program.Run(rpc.Metered(ctx, &t.wire), t.order.Task, t)
 	t.report.Wire = t.wire.Load()
 	return err
 }

@@ -15,13 +15,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/exchange"
-	"github.com/kestrel-ridge/chirpdb/internal/flow"
-	"github.com/kestrel-ridge/chirpdb/internal/load"
-	"github.com/kestrel-ridge/chirpdb/internal/sleep"
-	"github.com/kestrel-ridge/chirpdb/internal/table"
-	"github.com/kestrel-ridge/chirpdb/internal/tile"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/tile"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
 )
 
 // sweepEvery is how often a worker looks for runs that it was never told to forget.
@@ -29,7 +29,7 @@ const sweepEvery = 5 * time.Second
 
 // Config is what a worker is made of.
 type Config struct {
-	Peers   *exchange.Peers
+	Peers   *rpc.Peers
 	Store   *table.Store
 	Monitor *load.Monitor
 	// Memory is the budget for running tasks and kept tiles together.
@@ -95,9 +95,9 @@ func (w *Worker) enlisted() (seconds float64) {
 // Routes adds the calls that drivers and other workers make.
 func (w *Worker) Routes(mux *http.ServeMux) {
 	w.tiles.Routes(mux)
-	mux.Handle("POST "+JoinPath, exchange.JSON(w.join))
-	mux.Handle("POST "+RunPath, exchange.JSON(w.runTask))
-	mux.Handle("POST "+ForgetPath, exchange.JSON(func(_ context.Context, id Run) (any, error) {
+	mux.Handle("POST "+JoinPath, rpc.JSON(w.join))
+	mux.Handle("POST "+RunPath, rpc.JSON(w.runTask))
+	mux.Handle("POST "+ForgetPath, rpc.JSON(func(_ context.Context, id Run) (any, error) {
 		w.forget(id)
 		return nil, nil
 	}))

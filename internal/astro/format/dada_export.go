@@ -1,0 +1,80 @@
+package format
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+// dadaOutput writes voltages as 8-bit or float DADA.
+func dadaOutput(m signal.Meta, _ string) (output, error) {
+	if m.Kind != signal.Voltage {
+		return output{}, errs.Invalid.Errorf("DADA holds voltages, and this signal is a %s; export it to .npy, or a filterbank to .fil or .dat", m.Kind)
+	}
+	if m.FreqMHz == 0 || m.BWMHz == 0 {
+		return output{}, errs.Invalid.Errorf("DADA needs a frequency and a bandwidth, and this signal has none; export it to .npy")
+	}
+	var text strings.Builder
+	keys := dadaKeys(m)
+	for _, key := range slices.Sorted(maps.Keys(keys)) {
+		fmt.Fprintf(&text, "%-12s %s\n", key, keys[key])
+	}
+	text.WriteString("# end of header\n")
+	const opening = "HEADER       DADA\nHDR_VERSION  1.0\nHDR_SIZE     %d\nDADA_VERSION 1.0\n"
+	header := make([]byte, ((len(opening)+text.Len()+16)/dadaHeaderSize+1)*dadaHeaderSize)
+	copy(header, fmt.Sprintf(opening, len(header))+text.String())
+	return interleaved(m, header, m.Coding), nil
+}
+
+// dadaKeys returns every key that DSPSR and the baseband package ask for, and
+// the signal's descriptive ones.
+func dadaKeys(m signal.Meta) map[string]string {
+	keys := map[string]string{
+		"OBS_ID": "unset", "TELESCOPE": "unknown", "RECEIVER": "unknown", "SOURCE": "unknown", "MODE": "PSR",
+		"RA": "00:00:00.0", "DEC": "00:00:00.0",
+	}
+	for key, value := range m.Header {
+		if key = strings.ToUpper(strings.Join(strings.Fields(oneLine(key)), "_")); key != "" && !dadaStructure[key] {
+			keys[key] = oneLine(value)
+		}
+	}
+	set := func(key string, value any) {
+		if v, ok := value.(float64); ok {
+			value = strconv.FormatFloat(v, 'f', -1, 64)
+		}
+		keys[key] = fmt.Sprint(value)
+	}
+	// INSTRUMENT selects a reader's unpacker, so the recorder's name cannot stay.
+	set("INSTRUMENT", map[int]string{8: "chirpdb", 32: "dspsr"}[m.Coding.Bits])
+	set("STATE", map[bool]string{false: "Nyquist", true: "Analytic"}[m.Coding.Complex])
+	set("NBIT", m.Coding.Bits)
+	set("NDIM", m.Coding.Values())
+	set("NPOL", m.NPol)
+	set("NCHAN", m.NChan)
+	set("FREQ", m.FreqMHz)
+	set("BW", m.BWMHz)
+	// Trailing zeros stay, since ingest takes a short TSAMP for a rounded one.
+	set("TSAMP", fmt.Sprintf("%#.17g", 1e6/m.Rate))
+	set("RESOLUTION", m.Coding.Bytes(int64(m.Streams())))
+	set("FILE_SIZE", m.Coding.Bytes(m.Samples*int64(m.Streams())))
+	set("FILE_NUMBER", 0)
+	set("OBS_OFFSET", 0)
+	set("OBS_OVERLAP", 0)
+	// Each reader takes the fraction of a second from one of the last two.
+	set("UTC_START", time.Unix(m.Start.Unix, 0).UTC().Format("2006-01-02-15:04:05"))
+	set("PICOSECONDS", m.Start.Picos)
+	set("MJD_START", mjdText(m.Start, 20))
+	if d := m.Dedispersed; d != nil {
+		delete(keys, "DM")
+		set(keyDM, d.DM)
+		set(keyReference, d.ReferenceMHz)
+		set(keyConstant, d.Constant)
+	}
+	return keys
+}

@@ -1,0 +1,182 @@
+package format
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"math/big"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+const (
+	dadaHeaderSize    = 4096
+	maxDADAHeaderSize = 1 << 20
+)
+
+// Keys under which an exported file remembers its dedispersion. DM itself would
+// make DSPSR dedisperse a second time.
+const (
+	keyDM        = "DEDISPERSED_DM"
+	keyReference = "DEDISPERSED_REFERENCE"
+	keyConstant  = "DEDISPERSED_CONSTANT"
+)
+
+// dadaStructure holds the keys that describe a file, not an observation. They
+// are not kept with a signal, and an export writes its own.
+var dadaStructure = setOf(`HEADER HDR_VERSION HDR_SIZE DADA_VERSION FILE_NAME FILE_NUMBER FILE_SIZE
+	OBS_OFFSET OBS_OVERLAP UTC_START MJD_START PICOSECONDS FREQ BW TSAMP NBIT NDIM NPOL NCHAN NDAT STATE DSB
+	RESOLUTION BYTES_PER_SECOND ENCODING ENDIAN ORDER ` + keyDM + " " + keyReference + " " + keyConstant)
+
+// dadaKey finds a key that every usable header has. The format has no magic.
+var dadaKey = regexp.MustCompile(`(?im)(^|\r|\x{feff})[ \t]*(HDR_SIZE|HDR_VERSION|HEADER|NBIT|UTC_START)[ \t]+\S`)
+
+func isDADA(in *input) (bool, error) {
+	head, err := in.head(16 * dadaHeaderSize)
+	return opensDADA(head), err
+}
+
+func opensDADA(head []byte) bool {
+	text, _, _ := bytes.Cut(head, []byte{0})
+	return dadaKey.Match(text)
+}
+
+// parseDADA reads "KEY value" lines. As in PSRDADA's own library, the first of
+// repeated keys counts; conflict names one whose repeats disagree.
+func parseDADA(header []byte, overrides map[string]string) (f *fields, conflict string) {
+	text, _, _ := strings.Cut(strings.TrimPrefix(string(header), "\ufeff"), "\x00")
+	f = &fields{values: map[string]string{}}
+	for line := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == '\n' || r == '\r' }) {
+		line, _, _ = strings.Cut(line, "#")
+		words := strings.Fields(line)
+		if len(words) < 2 {
+			continue
+		}
+		key, value := strings.ToUpper(words[0]), strings.Join(words[1:], " ")
+		if earlier, seen := f.values[key]; !seen {
+			f.values[key] = value
+		} else if earlier != value && dadaStructure[key] && overrides[key] == "" {
+			conflict = key
+		}
+	}
+	maps.Copy(f.values, overrides)
+	return f, conflict
+}
+
+// readDADAHeader returns a file's header and its size.
+func readDADAHeader(in *input, o Overrides) (*fields, int64, error) {
+	head, err := in.head(dadaHeaderSize)
+	if err != nil {
+		return nil, 0, err
+	}
+	// A longer header's first part ends in mid-line, perhaps in mid-number.
+	f, _ := parseDADA(head, o.header())
+	if !bytes.Contains(head, []byte{0}) {
+		if head, err = in.head(maxDADAHeaderSize); err != nil {
+			return nil, 0, err
+		}
+		f, _ = parseDADA(head, o.header())
+	}
+	size := f.integer("HDR_SIZE", dadaHeaderSize, 64, maxDADAHeaderSize)
+	if f.err != nil {
+		return nil, 0, in.errorf("%w", f.err)
+	}
+	if head, err = in.head(size); err != nil {
+		return nil, 0, err
+	}
+	if int64(len(head)) < size {
+		return nil, 0, in.errorf("the file ends within its %d-byte header; check that it was copied completely", size)
+	}
+	f, conflict := parseDADA(head[:size], o.header())
+	if conflict != "" {
+		return nil, 0, in.errorf("the header gives %s twice, with different values; choose with --header %[1]s=VALUE", conflict)
+	}
+	return f, size, nil
+}
+
+// dadaMeta reads all but the start time.
+func dadaMeta(f *fields, o Overrides) signal.Meta {
+	dimensions, pols := f.integer("NDIM", 1, 1, 4), f.integer("NPOL", required, 1, 4)
+	state := strings.ToLower(f.values["STATE"])
+	switch {
+	case dimensions > 2 || pols > 2 || f.has("STATE") && state != "analytic" && state != "nyquist":
+		f.failf("this is detected power (NPOL %d, NDIM %d, STATE %q), not voltages, so it cannot be coherently dedispersed; ingest the baseband recording instead",
+			pols, dimensions, f.values["STATE"])
+	case state == "analytic" && !f.has("NDIM"):
+		dimensions = 2
+	case state == "analytic" && dimensions == 1 || state == "nyquist" && dimensions == 2:
+		f.failf("STATE %s contradicts NDIM %d; correct one with --header KEY=VALUE", f.values["STATE"], dimensions)
+	}
+	bits := f.integer("NBIT", required, -32, 32)
+	if !slices.Contains([]int64{2, 4, 8, 16, 32, -32}, bits) {
+		f.failf("NBIT is %d, but only 2, 4, 8, 16 and 32 bits can be read", bits)
+	}
+	if dimensions == 2 && f.integer("DSB", 1, 0, 1) == 0 {
+		f.failf("DSB 0 says that these complex samples are not centred on their band; if they are, give --header DSB=1")
+	}
+	m := signal.Meta{
+		Kind:    signal.Voltage,
+		Coding:  signal.Coding{Bits: int(max(bits, -bits)), Complex: dimensions == 2},
+		NChan:   int(f.integer("NCHAN", 1, 1, maxChannels)),
+		NPol:    int(pols),
+		FreqMHz: f.numberUnless(o.FreqMHz, "FREQ"),
+		BWMHz:   f.numberUnless(o.BWMHz, "BW"),
+		Header:  f.descriptive(dadaStructure),
+	}
+	if bits == 2 {
+		m.Coding.Levels = twoBitLevels
+	}
+	if o.Rate == 0 {
+		m.Rate = f.rate("TSAMP", 1e6, criticalRate(m)*oversampling(f))
+	}
+	if f.has(keyDM) {
+		m.Dedispersed = &signal.Dedispersion{DM: f.number(keyDM), ReferenceMHz: f.number(keyReference), Constant: f.number(keyConstant)}
+	}
+	return m
+}
+
+// oversampling reads OS_FACTOR, a fraction such as 32/27.
+func oversampling(f *fields) float64 {
+	above, below, _ := strings.Cut(f.values["OS_FACTOR"], "/")
+	a, _ := strconv.Atoi(above)
+	b, _ := strconv.Atoi(below)
+	if a <= 0 || b <= 0 {
+		return 1
+	}
+	return float64(a) / float64(b)
+}
+
+// dadaEpoch returns when the observation began, and whether MJD_START disagrees.
+func dadaEpoch(f *fields) (start signal.Time, disputed bool) {
+	if !f.has("UTC_START") {
+		if !f.has("MJD_START") {
+			f.failf("the header has no UTC_START; give --start TIME")
+			return start, false
+		}
+		return f.mjd("MJD_START"), false
+	}
+	text := []byte(f.values["UTC_START"])
+	if date := len("2006-01-02"); len(text) > date && (text[date] == '-' || text[date] == ' ') {
+		text[date] = 'T'
+	}
+	if start.UnmarshalText(text) != nil {
+		f.failf("UTC_START is %q, not a time like 2013-07-02-01:37:40; give --start TIME", f.values["UTC_START"])
+	}
+	start = start.AddPicos(big.NewInt(f.integer("PICOSECONDS", 0, -1e15, 1e15)))
+
+	// MJD_START is only a second opinion, and often no better than a float64.
+	second := &fields{values: f.values}
+	mjd := second.mjd("MJD_START")
+	later := mjd.Sub(start)
+	switch {
+	case second.err != nil || math.Abs(later) <= max(86400*precision(f.values["MJD_START"]), 2e-6):
+		return start, false
+	case start.Picos == 0 && later > 0 && later < 0.999999:
+		return mjd, false // it alone has the fraction of a second
+	}
+	return start, math.Abs(later) >= 0.999999
+}

@@ -1,0 +1,128 @@
+package format
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+)
+
+// input lets a file and a pipe be read alike, by offset. A pipe keeps what has
+// arrived until it is released, and is not safe for concurrent use.
+type input struct {
+	name     string
+	file     *os.File
+	size     int64 // of a pipe: the bytes that have arrived
+	modified int64
+
+	pipe     bool
+	ended    bool
+	pages    []*memory.Buffer // a pipe's bytes, after those of the pages released
+	released int64
+}
+
+const pageBytes = 1 << 20
+
+func pipeInput(name string, file *os.File) *input {
+	widenPipe(file)
+	return &input{name: name, file: file, pipe: true}
+}
+
+func openInput(path string) (*input, error) {
+	if path == "-" {
+		return pipeInput("standard input", os.Stdin), nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fileError(err)
+	}
+	info, err := file.Stat()
+	if err == nil && info.IsDir() {
+		err = errs.Invalid.Errorf("%s is a directory; name the files in it", path)
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	if !info.Mode().IsRegular() {
+		return pipeInput(path, file), nil
+	}
+	return &input{name: path, file: file, size: info.Size(), modified: info.ModTime().UnixNano()}, nil
+}
+
+// fileError gives a kind to an error from the local file system.
+func fileError(err error) error {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return errs.NotFound.Errorf("%w", err)
+	case errors.Is(err, fs.ErrPermission):
+		return errs.Denied.Errorf("%w", err)
+	}
+	return err
+}
+
+func (in *input) errorf(format string, args ...any) error {
+	return errs.Invalid.Errorf("%s: %w", in.name, fmt.Errorf(format, args...))
+}
+
+// reach returns the lesser of end and the input's length. A pipe's memory grows
+// only as bytes arrive, whatever a header has promised.
+func (in *input) reach(end int64) (int64, error) {
+	for in.pipe && !in.ended && in.size < end {
+		if in.size == (in.released+int64(len(in.pages)))*pageBytes {
+			in.pages = append(in.pages, memory.Get(pageBytes))
+		}
+		n, err := in.file.Read(in.pages[len(in.pages)-1].Bytes[in.size%pageBytes:])
+		in.size += int64(n)
+		if in.ended = errors.Is(err, io.EOF); err != nil && !in.ended {
+			return 0, err
+		}
+	}
+	return min(end, in.size), nil
+}
+
+// release lets a pipe forget the bytes before offset.
+func (in *input) release(offset int64) {
+	for ; len(in.pages) > 0 && (in.released+1)*pageBytes <= offset; in.released++ {
+		in.pages[0].Release()
+		in.pages = in.pages[1:]
+	}
+}
+
+func (in *input) close() error {
+	in.release(math.MaxInt64)
+	return in.file.Close()
+}
+
+// read fills dst with bytes that are within reach.
+func (in *input) read(dst []byte, offset int64) error {
+	if in.pipe {
+		for len(dst) > 0 {
+			n := copy(dst, in.pages[offset/pageBytes-in.released].Bytes[offset%pageBytes:])
+			dst, offset = dst[n:], offset+int64(n)
+		}
+		return nil
+	}
+	_, err := in.file.ReadAt(dst, offset)
+	if errors.Is(err, io.EOF) {
+		return in.errorf("the file shrank while it was being read; try again when nothing is writing it")
+	}
+	return err
+}
+
+// peek returns n bytes at offset, or as many as there are.
+func (in *input) peek(offset, n int64) ([]byte, error) {
+	end, err := in.reach(offset + n)
+	if err != nil || end <= offset {
+		return nil, err
+	}
+	data := make([]byte, end-offset)
+	return data, in.read(data, offset)
+}
+
+func (in *input) head(n int64) ([]byte, error) { return in.peek(0, n) }

@@ -1,0 +1,206 @@
+package format
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+const npyMagic = "\x93NUMPY"
+
+var (
+	npyDescr = regexp.MustCompile(`['"]descr['"]\s*:\s*['"]([<>|=]?)([^'"]*)['"]`)
+	npyOrder = regexp.MustCompile(`['"]fortran_order['"]\s*:\s*(True|False)`)
+	npyShape = regexp.MustCompile(`['"]shape['"]\s*:\s*\(([^)]*)\)`)
+)
+
+// npyType says how to store a NumPy type. Types with no coding of their own
+// become float32.
+type npyType struct {
+	coding signal.Coding
+	size   int64 // bytes in one real value of the file
+	narrow func(dst []float32, src []byte)
+}
+
+var npyTypes = map[string]npyType{
+	"i1":  {signal.Int8, 1, nil},
+	"i2":  {signal.Coding{Bits: 16}, 2, nil},
+	"f4":  {signal.Float32, 4, nil},
+	"c8":  {signal.Complex64, 4, nil},
+	"f8":  {signal.Float32, 8, toFloat32[float64]},
+	"c16": {signal.Complex64, 8, toFloat32[float64]},
+	"b1":  {signal.Float32, 1, toFloat32[uint8]},
+	"u1":  {signal.Float32, 1, toFloat32[uint8]},
+	"u2":  {signal.Float32, 2, toFloat32[uint16]},
+	"i4":  {signal.Float32, 4, toFloat32[int32]},
+	"i8":  {signal.Float32, 8, toFloat32[int64]},
+}
+
+func toFloat32[T uint8 | uint16 | int32 | int64 | float64](dst []float32, src []byte) {
+	for i, v := range signal.As[T](src) {
+		dst[i] = float32(v)
+	}
+}
+
+// npyReader reads an array of shape (time[, channel[, polarisation]]).
+type npyReader struct {
+	*input
+	npyType
+	meta       *signal.Meta
+	notef      func(format string, args ...any)
+	headerSize int64
+	length     int64
+	fortran    bool
+	bigEndian  bool
+}
+
+func isNPY(in *input) (bool, error) {
+	head, err := in.head(12)
+	return bytes.HasPrefix(head, []byte(npyMagic)) && len(head) == 12, err
+}
+
+func openNPY(r *Recording) (sampleReader, error) {
+	o, m := r.overrides, &r.Meta
+	if err := o.allow("NumPy", "--kind"); err != nil {
+		return nil, err
+	}
+	n := &npyReader{input: r.inputs[0], meta: m, notef: r.notef}
+	if len(r.inputs) > 1 {
+		return nil, n.errorf(".npy files do not say how they follow each other; ingest one, then add the others with --append")
+	}
+	if err := n.parse(); err != nil {
+		return nil, err
+	}
+	m.Kind, m.Coding, m.Header = cmp.Or(signal.Kind(o.Kind), signal.Voltage), n.coding, o.header()
+	if m.Kind != signal.Voltage && m.Kind != signal.Spectrum {
+		return nil, errs.Invalid.Errorf("--kind is %q, but must be voltage or spectrum", o.Kind)
+	}
+	if err := o.apply(m); err != nil {
+		return nil, err
+	}
+	m.Rate = cmp.Or(m.Rate, criticalRate(*m), 1)
+	if m.FreqMHz != 0 {
+		return n, r.requireBand()
+	}
+	return n, nil
+}
+
+func (n *npyReader) parse() error {
+	head, err := n.head(12)
+	if err != nil {
+		return err
+	}
+	n.headerSize = 10 + int64(binary.LittleEndian.Uint16(head[8:]))
+	if head[6] > 1 {
+		n.headerSize = 12 + int64(binary.LittleEndian.Uint32(head[8:]))
+	}
+	if head, err = n.head(min(n.headerSize, 1<<17)); err != nil {
+		return err
+	}
+	descr, order, shape := npyDescr.FindSubmatch(head), npyOrder.FindSubmatch(head), npyShape.FindSubmatch(head)
+	if descr == nil || order == nil || shape == nil || int64(len(head)) != n.headerSize {
+		return n.errorf("the .npy header is damaged or describes records; save a plain array with numpy.save")
+	}
+	var known bool
+	if n.npyType, known = npyTypes[string(descr[2])]; !known {
+		return n.errorf("NumPy type %q cannot be read; convert the array with astype('complex64') or astype('float32')", descr[2])
+	}
+	n.bigEndian, n.fortran = string(descr[1]) == ">", string(order[1]) == "True"
+
+	axes := strings.FieldsFunc(string(shape[1]), func(r rune) bool { return r == ',' || r == ' ' })
+	sizes, limits := []int64{0, 1, 1}, []int64{maxSamples, maxChannels, 2}
+	for i, axis := range axes {
+		size, err := strconv.ParseInt(axis, 10, 64)
+		if err != nil || i >= len(sizes) || size < 1 || size > limits[i] {
+			return n.errorf("the array's shape is (%s), but must be (time, channel, polarisation) or its first axes, with 1 to %d channels and 1 or 2 polarisations; transpose or reshape it",
+				shape[1], maxChannels)
+		}
+		sizes[i] = size
+	}
+	n.length, n.meta.NChan, n.meta.NPol = sizes[0], int(sizes[1]), int(sizes[2])
+	if n.fortran = n.fortran && n.meta.Streams() > 1; n.fortran && n.pipe {
+		return n.errorf("an array in Fortran order cannot come through a pipe; use numpy.ascontiguousarray")
+	}
+	return nil
+}
+
+func (n *npyReader) stepBytes() int64 {
+	return n.npyType.size * n.coding.Values() * int64(n.meta.Streams())
+}
+
+func (n *npyReader) reach(to int64) (int64, error) {
+	past := to > n.length
+	to = min(to, n.length)
+	end, err := n.input.reach(n.headerSize + min(to, 1<<62/n.stepBytes())*n.stepBytes())
+	if got := (end - n.headerSize) / n.stepBytes(); err == nil && got < to {
+		err = n.errorf("the array should have %d samples but ends after %d; check that it was copied completely", n.length, got)
+	}
+	if err != nil || !past {
+		return to, err
+	}
+	more, err := n.peek(end, 1)
+	if len(more) > 0 {
+		n.notef("%s goes on after its array, and the rest is left out; if that is more arrays, save each to a file of its own", n.name)
+	}
+	return to, err
+}
+
+func (n *npyReader) fill(b *batch) error {
+	if !n.fortran {
+		n.release(n.headerSize + b.from*n.stepBytes())
+		return byChannel(*n.meta).fill(b, 0, b.to, n.readCoded)
+	}
+	for stream := range n.meta.Streams() {
+		column := int64(stream%n.meta.NPol*n.meta.NChan + stream/n.meta.NPol)
+		err := weave{first: stream, step: 1, groups: 1, members: 1, run: 1}.fill(b, 0, b.to, func(dst []byte, offset int64) error {
+			return n.readCoded(dst, offset+column*n.coding.Bytes(n.length))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readCoded reads the array's bytes as if it had been saved in its coding.
+func (n *npyReader) readCoded(dst []byte, offset int64) error {
+	size, coded, raw := n.npyType.size, int64(n.coding.Bits/8), dst
+	if n.narrow != nil {
+		scratch := memory.Get(len(dst) / int(coded) * int(size))
+		defer scratch.Release()
+		raw = scratch.Bytes
+	}
+	if err := n.read(raw, n.headerSize+offset/coded*size); err != nil {
+		return err
+	}
+	if n.bigEndian {
+		for value := range slices.Chunk(raw, int(size)) {
+			slices.Reverse(value)
+		}
+	}
+	if n.narrow != nil {
+		n.narrow(signal.As[float32](dst), raw)
+	}
+	return nil
+}
+
+// npyOutput writes decoded samples with shape (time, channel, polarisation).
+func npyOutput(m signal.Meta, _ string) (output, error) {
+	descr := "<f4"
+	if m.Coding.Complex {
+		descr = "<c8"
+	}
+	text := fmt.Sprintf("{'descr': '%s', 'fortran_order': False, 'shape': (%d, %d, %d), }", descr, m.Samples, m.NChan, m.NPol)
+	text += strings.Repeat(" ", 63-(10+len(text))%64) + "\n"
+	header := binary.LittleEndian.AppendUint16([]byte(npyMagic+"\x01\x00"), uint16(len(text)))
+	return interleaved(m, append(header, text...), signal.Coding{Bits: 32, Complex: m.Coding.Complex}), nil
+}

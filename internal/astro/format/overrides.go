@@ -1,0 +1,127 @@
+package format
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+// Limits on what a header may claim. They keep sizes far from overflow.
+const (
+	maxChannels = 1 << 16
+	maxSamples  = 1 << 42
+	// maxLostBytes is how far lost data may exceed recorded data. More than that
+	// is a wrong time stamp, or two observations, and would fill disks with zeros.
+	maxLostBytes = 64 << 20
+	// maxLostRatio is how many lost bytes each recorded byte may add to that.
+	maxLostRatio = 10
+)
+
+// Overrides supply what a recording lacks, or replace what it says. Zero values
+// leave it alone.
+type Overrides struct {
+	FreqMHz float64
+	BWMHz   float64
+	Rate    float64
+	Start   string // ISO 8601
+	Layout  string
+	NPol    int
+	Threads []int
+	Kind    string
+	Header  map[string]string
+}
+
+// Flags binds the overrides to the options that this package's errors name.
+func (o *Overrides) Flags(f *pflag.FlagSet) {
+	f.Float64Var(&o.FreqMHz, "freq", 0, "centre of the whole band in `MHz`")
+	f.Float64Var(&o.BWMHz, "bw", 0, "width of the whole band in `MHz`, negative for lower sideband")
+	f.Float64Var(&o.Rate, "sample-rate", 0, "samples a second in one channel, in `Hz`")
+	f.StringVar(&o.Start, "start", "", "UTC `time` of the first sample, as in 2013-07-02T01:39:20.25Z")
+	f.StringVar(&o.Layout, "layout", "", "sample order: for DADA "+dadaLayoutNames()+"; for GUPPI under 8 bits breakthrough or dspsr")
+	f.IntVar(&o.NPol, "npol", 0, "VDIF: 2 if neighbouring threads are two polarisations, 1 if every thread is a sub-band")
+	f.IntSliceVar(&o.Threads, "threads", nil, "VDIF: the thread `ids` to take, in order of sub-band and polarisation")
+	f.StringVar(&o.Kind, "kind", "", ".npy: voltage or spectrum")
+	f.StringToStringVar(&o.Header, "header", nil, "set header keys, as in SOURCE=B1937+21,TELESCOPE=GBT")
+}
+
+// allow refuses the format-specific options that are set but not named, since
+// ignoring one would read the file otherwise than the user believes.
+func (o Overrides) allow(format string, names ...string) error {
+	set := map[string]bool{"--layout": o.Layout != "", "--npol": o.NPol != 0, "--threads": o.Threads != nil, "--kind": o.Kind != ""}
+	for _, name := range slices.Sorted(maps.Keys(set)) {
+		if set[name] && !slices.Contains(names, name) {
+			return errs.Invalid.Errorf("%s does not apply to %s files; leave it out", name, format)
+		}
+	}
+	return nil
+}
+
+// header returns the overriding header keys, in upper case.
+func (o Overrides) header() map[string]string {
+	keys := map[string]string{}
+	for key, value := range o.Header {
+		keys[strings.ToUpper(key)] = value
+	}
+	return keys
+}
+
+// apply replaces m's band, rate and start with those given, and checks them. A
+// value that is still zero is unknown.
+func (o Overrides) apply(m *signal.Meta) error {
+	m.FreqMHz, m.BWMHz, m.Rate = cmp.Or(o.FreqMHz, m.FreqMHz), cmp.Or(o.BWMHz, m.BWMHz), cmp.Or(o.Rate, m.Rate)
+	within := func(v, low, high float64) bool { return v == 0 || low <= v && v <= high }
+	switch {
+	case !within(m.FreqMHz, 1e-6, 1e9):
+		return errs.Invalid.Errorf("a centre frequency of %g MHz is impossible; give --freq MHZ", m.FreqMHz)
+	case !within(math.Abs(m.BWMHz), 1e-9, 1e7):
+		return errs.Invalid.Errorf("a bandwidth of %g MHz is impossible; give --bw MHZ", m.BWMHz)
+	case !within(m.Rate, 1e-3, 1e14):
+		return errs.Invalid.Errorf("a sample rate of %g Hz is impossible; give --sample-rate HZ", m.Rate)
+	}
+	if o.Start != "" {
+		if err := m.Start.UnmarshalText([]byte(o.Start)); err != nil {
+			return errs.Invalid.Errorf("--start: %w", err)
+		}
+	}
+	return nil
+}
+
+// criticalRate returns the rate at which m's channels are sampled with nothing
+// lost and nothing to spare.
+func criticalRate(m signal.Meta) float64 {
+	return math.Abs(m.BWMHz) * 1e6 / float64(m.NChan) * 2 / float64(m.Coding.Values())
+}
+
+// requireBand names, all at once, the options that a telescope recording needs
+// and still lacks.
+func (r *Recording) requireBand() error {
+	m := r.Meta
+	var lacks, options []string
+	need := func(value float64, what, option string) {
+		if value == 0 {
+			lacks, options = append(lacks, what), append(options, option)
+		}
+	}
+	need(m.FreqMHz, "centre frequency", "--freq MHZ")
+	need(m.BWMHz, "bandwidth", "--bw MHZ (of the whole band, negative for lower sideband)")
+	need(m.Rate, "sample rate", "--sample-rate HZ (of one channel)")
+	if lacks != nil {
+		return r.inputs[0].errorf("the file does not give its %s; give %s", strings.Join(lacks, " or "), strings.Join(options, " and "))
+	}
+	if critical := criticalRate(m); math.Abs(m.Rate/critical-1) > 1e-6 {
+		r.notef("the sample rate is %.10g Hz, but channels %.10g MHz wide imply %.10g Hz; if one is wrong, ingest again with --bw or --sample-rate",
+			m.Rate, math.Abs(m.ChannelBW()), critical)
+	}
+	return nil
+}
+
+// tooMuchLost reports whether gaps of some bytes are implausible beside the
+// bytes recorded.
+func tooMuchLost(lost, recorded float64) bool { return lost > maxLostBytes+maxLostRatio*recorded }

@@ -1,0 +1,78 @@
+package format
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+// pending is a file that gets its name only once it is whole. Its errors give
+// that name, not the hidden one.
+type pending struct {
+	file *renameio.PendingFile
+	path string
+	// File systems take one write to a file at a time, and those that wait in the
+	// kernel spin on cores that reading needs.
+	writing sync.Mutex
+}
+
+func newPending(path string) (*pending, error) {
+	if old, err := os.Stat(path); err == nil && !old.Mode().IsRegular() {
+		return nil, errs.Invalid.Errorf("cannot write %s, which is a directory, a pipe or a device; name a file", path)
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666))
+	p := &pending{file: file, path: path}
+	return p, p.explain(err)
+}
+
+func (p *pending) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	remedy := "choose a directory that exists and that you may write to"
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
+		remedy = "free some space, choose another disk, or write fewer --samples"
+	}
+	return fmt.Errorf("cannot write %s: %w; %s", p.path, fileError(cmp.Or(errors.Unwrap(err), err)), remedy)
+}
+
+// writeAt may be called concurrently.
+func (p *pending) writeAt(data []byte, at int64) error {
+	p.writing.Lock()
+	_, err := p.file.WriteAt(data, at)
+	p.writing.Unlock()
+	startWriteback(p.file.File, at, int64(len(data)))
+	return p.explain(err)
+}
+
+// finish syncs the name too, since the user may next drop the signal.
+func (p *pending) finish() error {
+	err := p.file.CloseAtomicallyReplace()
+	_ = disk.SyncDir(filepath.Dir(p.path)) // a drop box or a network share may refuse, and the file is whole
+	return p.explain(err)
+}
+
+// discard removes an unfinished file. At worst a hidden file stays.
+func (p *pending) discard() { _ = p.file.Cleanup() }
+
+// WriteFile writes a small file, which appears whole or not at all.
+func WriteFile(path string, data []byte) error {
+	file, err := newPending(path)
+	if err != nil {
+		return err
+	}
+	defer file.discard()
+	if err := file.writeAt(data, 0); err != nil {
+		return err
+	}
+	return file.finish()
+}

@@ -1,0 +1,80 @@
+package format
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"path/filepath"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+// prestoOutput writes total power over the band as a PRESTO .dat, with its .inf.
+// The length is made even, which PRESTO's FFT needs.
+func prestoOutput(m signal.Meta, path string) (output, error) {
+	if err := requireFilterbank(m, ".dat"); err != nil {
+		return output{}, err
+	}
+	if m.NChan > 1 && m.Dedispersed != nil && m.Dedispersed.DM != 0 && m.Dedispersed.ReferenceMHz == 0 {
+		return output{}, errs.Invalid.Errorf("the channels were left out of step by --reference channel, so they cannot be added; dedisperse with --reference band, or export to .fil")
+	}
+	if m.Samples -= m.Samples % 2; m.Samples == 0 {
+		return output{}, errs.Invalid.Errorf("a .dat file needs at least 2 samples; ask for more with --samples")
+	}
+	base := strings.TrimSuffix(path, filepath.Ext(path))
+	return output{samples: m.Samples, stepBytes: 4, sidecar: prestoInfo(m, filepath.Base(base)), sidecarPath: base + ".inf",
+		encode: func(dst, src []byte, _, stride int64) {
+			clear(dst)
+			for channel := range m.NChan {
+				addIntensity(signal.As[float32](dst), m, channel, src, stride)
+			}
+		}}, nil
+}
+
+// prestoInfo returns an .inf file. PRESTO's C reader goes by line and column, and
+// its Python reader by label, so both are fixed.
+func prestoInfo(m signal.Meta, name string) []byte {
+	var text []byte
+	line := func(label string, value any) {
+		if s, ok := value.(string); ok {
+			s = oneLine(cmp.Or(s, "unset"))
+			value = strings.ToValidUTF8(s[:min(len(s), 99)], "")
+		}
+		text = fmt.Appendf(text, " %-39s=  %v\n", label, value)
+	}
+	angle := func(key string) string {
+		a := parseSexagesimal(m.Header[key])
+		return fmt.Sprintf("%s%02d:%02d:%07.4f", map[float64]string{-1: "-"}[a.sign], a.whole, a.minutes, a.seconds)
+	}
+	// PRESTO takes the epoch as the arrival at the highest channel's centre.
+	start, dm := m.Start, 0.0
+	low, high := min(m.ChannelFreq(0), m.ChannelFreq(m.NChan-1)), max(m.ChannelFreq(0), m.ChannelFreq(m.NChan-1))
+	if d := m.Dedispersed; d != nil {
+		reference := cmp.Or(d.ReferenceMHz, high)
+		dm = d.DM
+		start = start.AddSamples(int64(math.Round(1e12*d.Constant*dm*(1/(high*high)-1/(reference*reference)))), 1e12)
+	}
+	line("Data file name without suffix", name)
+	line("Telescope used", telescopeOf(m).name)
+	line("Instrument used", m.Header["INSTRUMENT"])
+	line("Object being observed", m.Header["SOURCE"])
+	line("J2000 Right Ascension (hh:mm:ss.ssss)", angle("RA"))
+	line("J2000 Declination     (dd:mm:ss.ssss)", angle("DEC"))
+	line("Data observed by", m.Header["OBSERVER"])
+	line("Epoch of observation (MJD)", mjdText(start, 15))
+	line("Barycentered?           (1 yes, 0 no)", 0)
+	line("Number of bins in the time series", m.Samples)
+	line("Width of each time series bin (sec)", 1/m.Rate)
+	line("Any breaks in the data? (1 yes, 0 no)", 0)
+	line("Type of observation (EM band)", "Radio")
+	line("Beam diameter (arcsec)", 0)
+	line("Dispersion measure (cm-3 pc)", dm)
+	line("Central freq of low channel (MHz)", low)
+	line("Total bandwidth (MHz)", math.Abs(m.BWMHz))
+	line("Number of channels", m.NChan)
+	line("Channel bandwidth (MHz)", math.Abs(m.ChannelBW()))
+	line("Data analyzed by", "ChirpDB")
+	return append(text, " Any additional notes:\n    Coherently dedispersed. The epoch is that of the highest channel.\n\n"...)
+}

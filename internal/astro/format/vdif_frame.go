@@ -1,0 +1,151 @@
+package format
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+const (
+	vdifHeaderSize = 32
+	maxVDIFFrame   = 1 << 20
+	maxVDIFThreads = 1024
+)
+
+// vdifHeader is a frame's header. A legacy one has only its first four words.
+type vdifHeader [8]uint32
+
+func parseVDIF(frame []byte) (h vdifHeader) {
+	for i := range min(len(h), len(frame)/4) {
+		h[i] = binary.LittleEndian.Uint32(frame[4*i:])
+	}
+	return h
+}
+
+func (h vdifHeader) invalid() bool     { return h[0]>>31 != 0 }
+func (h vdifHeader) legacy() bool      { return h[0]>>30&1 != 0 }
+func (h vdifHeader) number() int64     { return int64(h[1] & 0xffffff) }
+func (h vdifHeader) frameBytes() int64 { return int64(h[2]&0xffffff) * 8 }
+func (h vdifHeader) channels() int64   { return 1 << (h[2] >> 24 & 31) }
+func (h vdifHeader) thread() int       { return int(h[3] >> 16 & 0x3ff) }
+
+func (h vdifHeader) size() int64 {
+	if h.legacy() {
+		return vdifHeaderSize / 2
+	}
+	return vdifHeaderSize
+}
+
+// extension returns the extended data version.
+func (h vdifHeader) extension() uint32 {
+	if h.legacy() {
+		return 0
+	}
+	return h[4] >> 24
+}
+
+// sameShape reports whether h is valid and holds samples as o does.
+func (h vdifHeader) sameShape(o vdifHeader) bool {
+	return h[0]>>30 == o[0]>>30 && h[2] == o[2] && h[3]>>26 == o[3]>>26
+}
+
+// coding gives offset-binary codes the values that the baseband package does.
+// 16-bit codes must first be turned to two's complement.
+func (h vdifHeader) coding() (c signal.Coding, known bool) {
+	c = signal.Coding{Bits: int(h[3]>>26&31) + 1, Complex: h[3]>>31 != 0}
+	linear := func(zero, scale float32) {
+		for code := range 1 << c.Bits {
+			c.Levels = append(c.Levels, (float32(code)-zero)/scale)
+		}
+	}
+	switch c.Bits {
+	case 1:
+		linear(0.5, 0.5)
+	case 2:
+		c.Levels = twoBitLevels
+	case 4:
+		linear(8, 2.95)
+	case 8:
+		linear(127.5, 35.5)
+	}
+	return c, c.Levels != nil || c.Bits == 16
+}
+
+// channelMHz returns the width of a channel, or 0 if the header has none.
+func (h vdifHeader) channelMHz() float64 {
+	if version := h.extension(); version != 1 && version != 3 || h[5] != 0xacabfeed {
+		return 0
+	}
+	if h[4]>>23&1 == 0 {
+		return float64(h[4]&0x7fffff) / 1000
+	}
+	return float64(h[4] & 0x7fffff)
+}
+
+// sideband returns 1 for upper, -1 for lower, or 0 if the header does not say.
+func (h vdifHeader) sideband() float64 {
+	if h.extension() != 3 {
+		return 0
+	}
+	return float64(h[7]>>16&1)*2 - 1
+}
+
+// leapSeconds holds the midnights since 2000 that a leap second came before.
+var leapSeconds = []int64{monthStart(2006, 1), monthStart(2009, 1), monthStart(2012, 7), monthStart(2015, 7), monthStart(2017, 1)}
+
+func monthStart(year, month int) int64 {
+	return time.Date(year, time.Month(month), 1, 0, 0, 0, 0, time.UTC).Unix()
+}
+
+// vdifEpochs holds the start of each half year since 2000, in elapsed seconds:
+// Unix time plus the leap seconds since 2000.
+var vdifEpochs = func() (epochs [64]int64) {
+	for e := range epochs {
+		unix := monthStart(2000+e/2, 1+e%2*6)
+		epochs[e] = unix
+		for _, leap := range leapSeconds {
+			if unix >= leap {
+				epochs[e]++
+			}
+		}
+	}
+	return epochs
+}()
+
+// second returns the frame's second as elapsed time.
+func (h vdifHeader) second() int64 { return vdifEpochs[h[1]>>24&63] + int64(h[0]&0x3fffffff) }
+
+func elapsedToUTC(second int64) signal.Time {
+	for _, leap := range leapSeconds {
+		if second > leap {
+			second--
+		}
+	}
+	return signal.Time{Unix: second}
+}
+
+// stamp orders frames in time without knowing how many make a second.
+type stamp int64
+
+func makeStamp(second, number int64) stamp { return stamp(second<<24 | number) }
+func (s stamp) second() int64              { return int64(s) >> 24 }
+func (s stamp) number() int64              { return int64(s) & 0xffffff }
+
+// isVDIF looks for two frames of one length, or a file of exactly one frame.
+// The format has no magic.
+func isVDIF(in *input) (bool, error) {
+	head, err := in.head(vdifHeaderSize)
+	first := parseVDIF(head)
+	length := first.frameBytes()
+	if err != nil || length <= first.size() || length > maxVDIFFrame {
+		return false, err
+	}
+	// A recorder may put a fill pattern in place of lost frames.
+	for frame := int64(1); frame <= 8; frame++ {
+		if head, err = in.peek(frame*length, vdifHeaderSize); err != nil || parseVDIF(head).frameBytes() == length {
+			return err == nil, err
+		}
+	}
+	return in.size >= length && in.size < 2*length && first[1]>>30 == 0 && first[2]>>29 <= 1, nil
+}

@@ -1,0 +1,216 @@
+package plot
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/bits"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+	"gonum.org/v1/gonum/dsp/fourier"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+const (
+	// fetchValues bounds the samples, over all streams, behind one panel.
+	fetchValues = 1 << 26
+	// readValues is about how many are fetched at a time.
+	readValues = 1 << 22
+
+	imageRows, imageColumns = 256, 512
+)
+
+// Signal is a stored signal, and the samples [From, To) of it to draw.
+type Signal struct {
+	signal.Meta
+	Name     string
+	From, To int64
+	// Read fills dst with a box in the plain coding. It is called concurrently.
+	Read func(ctx context.Context, box signal.Box, dst []byte) error
+}
+
+// allowance returns how many samples of each stream one panel may fetch.
+func (s Signal) allowance() int64 { return max(fetchValues/int64(s.Streams()), 1) }
+
+func (s Signal) title() string {
+	title := s.Name
+	if source := s.Header["SOURCE"]; source != "" {
+		title = source + " (" + title + ")"
+	}
+	if s.Dedispersed != nil {
+		title += fmt.Sprintf(", DM %g pc/cm³", s.Dedispersed.DM)
+	}
+	return title
+}
+
+// grid divides samples into columns of equal width. Of each, the middle taken
+// samples are used.
+type grid struct {
+	from, width, taken int64
+	columns            int
+	// fine is how many channels a transform makes of each recorded one.
+	fine int
+	// rows is how many bands the channels are averaged into.
+	rows int
+}
+
+// frame returns how many samples a transform into fine channels takes.
+func (s Signal) frame(fine int) int64 {
+	if fine > 1 && !s.Coding.Complex {
+		return 2 * int64(fine)
+	}
+	return int64(fine)
+}
+
+// newGrid covers s's range, but for a remainder, with at most some columns, and
+// keeps within the allowance.
+func (s Signal) newGrid(columns, fine, rows int) grid {
+	frame := s.frame(fine)
+	frames, affordable := (s.To-s.From)/frame, max(s.allowance()/frame, 1)
+	most := min(int64(columns), affordable)
+	width := (frames + most - 1) / most
+	count := frames / width
+	return grid{from: s.From, width: width * frame, taken: min(width, affordable/count) * frame, columns: int(count), fine: fine, rows: min(rows, s.NChan*fine)}
+}
+
+func (g grid) to() int64 { return g.from + int64(g.columns)*g.width }
+
+// coverage admits to any samples skipped.
+func (g grid) coverage() string {
+	if g.taken == g.width {
+		return ""
+	}
+	return fmt.Sprintf("; from %.2g%% of the samples, evenly spread", 100*float64(g.taken)/float64(g.width))
+}
+
+// fineChannels returns the power of two by which to split voltages' channels, to
+// get up to some rows from frames of at most some samples.
+func (s Signal) fineChannels(rows int, longest float64) int {
+	if s.Kind != signal.Voltage {
+		return 1
+	}
+	most := min(float64(rows/s.NChan), longest*float64(s.Coding.Values())/2)
+	return 1 << (bits.Len(uint(max(most, 1))) - 1)
+}
+
+// band returns the range and label of a frequency axis for g's rows.
+func (s Signal) band(g grid) (span, string) {
+	low, high, label := s.FreqMHz-math.Abs(s.BWMHz)/2, s.FreqMHz+math.Abs(s.BWMHz)/2, "Frequency (MHz)"
+	switch {
+	case s.FreqMHz != 0:
+	case s.NChan > 1:
+		return span{0, float64(s.NChan)}, "Channel"
+	case s.Coding.Complex:
+		low, high, label = -s.Rate/2, s.Rate/2, "Frequency (Hz)"
+	default:
+		low, high, label = 0, s.Rate/2, "Frequency (Hz)"
+	}
+	if g.fine == 1 {
+		return span{low, high}, label
+	}
+	// A transform's first bin is centred on the edge of its channel.
+	shift := math.Copysign((high-low)/float64(2*s.NChan*g.fine), s.BWMHz)
+	return span{low - shift, high - shift}, label
+}
+
+// power returns mean total power on a grid, with the lowest frequency first.
+func (s Signal) power(ctx context.Context, g grid) ([][]float64, error) {
+	rows := make([][]float64, g.rows)
+	for r := range rows {
+		rows[r] = make([]float64, g.columns)
+	}
+	together := 1 // columns in one read
+	if g.taken == g.width {
+		together = int(max(readValues/(g.width*int64(s.Streams())), 1))
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(8)
+	for first := 0; first < g.columns; first += together {
+		group.Go(func() error { return s.addColumns(ctx, rows, g, first, min(together, g.columns-first)) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	channels := s.NChan * g.fine
+	members := make([]float64, g.rows)
+	for channel := range channels {
+		members[channel*g.rows/channels]++
+	}
+	for r, row := range rows {
+		for c := range row {
+			if row[c] /= members[r] * float64(g.taken/s.frame(g.fine)); math.IsNaN(row[c] - row[c]) {
+				return nil, errs.Invalid.Errorf("%s has values too large to draw; scale it down", s.Name)
+			}
+		}
+	}
+	if s.BWMHz < 0 {
+		slices.Reverse(rows)
+	}
+	return rows, nil
+}
+
+// addColumns fetches some neighbouring columns and sums their power into rows.
+func (s Signal) addColumns(ctx context.Context, rows [][]float64, g grid, first, count int) error {
+	from, n := g.from+int64(first)*g.width+(g.width-g.taken)/2, int64(count)*g.taken
+	coding := s.Coding.Plain()
+	data := make([]byte, coding.Bytes(n)*int64(s.Streams()))
+	if err := s.Read(ctx, s.Range(from, from+n), data); err != nil {
+		return err
+	}
+	values, dims := make([]float32, g.taken*coding.Values()), int(coding.Values())
+	frame, sums := make([]complex128, s.frame(g.fine)), make([]float64, g.fine)
+	fft := fourier.NewCmplxFFT(len(frame))
+	// Products add up in the same way once they have been transformed.
+	products := signal.Meta{Kind: signal.Filterbank, NPol: s.NPol, Header: s.Header}.PowerPols()
+	for stream := range s.Streams() {
+		if stream%s.NPol >= products {
+			continue // cross terms, and their transforms, are no part of total power
+		}
+		for c := range count {
+			coding.Decode(values, data, (int64(stream)*n+int64(c)*g.taken)*coding.Values())
+			clear(sums)
+			switch {
+			case s.Kind.Detected():
+				for _, v := range values {
+					sums[0] += float64(v)
+				}
+			case g.fine == 1:
+				for _, v := range values {
+					sums[0] += float64(v) * float64(v)
+				}
+			default:
+				for samples := range slices.Chunk(values, dims*len(frame)) {
+					addSpectrum(sums, samples, frame, fft)
+				}
+			}
+			for k, sum := range sums {
+				rows[(stream/s.NPol*g.fine+k)*g.rows/(s.NChan*g.fine)][first+c] += sum
+			}
+		}
+	}
+	return nil
+}
+
+// addSpectrum adds the power of one frame's bins, from the band's edge on. Real
+// samples make half as many bins as complex ones.
+func addSpectrum(sums []float64, values []float32, frame []complex128, fft *fourier.CmplxFFT) {
+	edge := 0
+	if len(frame) == len(sums) {
+		edge = len(frame) / 2
+		for i, v := range signal.As[complex64](values) {
+			frame[i] = complex128(v)
+		}
+	} else {
+		for i, v := range values {
+			frame[i] = complex(float64(v), 0)
+		}
+	}
+	fft.Coefficients(frame, frame)
+	for k := range sums {
+		bin := frame[(edge+k)&(len(frame)-1)]
+		sums[k] += (real(bin)*real(bin) + imag(bin)*imag(bin)) / float64(len(frame))
+	}
+}

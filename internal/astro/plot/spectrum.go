@@ -1,0 +1,108 @@
+package plot
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+const spectrumPoints = 2048
+
+// Spectrum draws power against frequency. Of voltages and filterbanks that is the
+// band's shape. Of detected power in one channel, and of its transform, it shows
+// how that power varies, so that a pulsar stands at its spin frequency.
+func Spectrum(ctx context.Context, s Signal) (*Figure, error) {
+	measure := s.averageSpectrum
+	switch s.Kind {
+	case signal.Profile:
+		return nil, errs.Invalid.Errorf("%s is a profile, which has no spectrum; leave out --kind", s.Name)
+	case signal.Spectrum:
+		measure = s.storedSpectrum
+	}
+	f := &Figure{Title: s.title()}
+	power, x, label, err := measure(ctx, f)
+	if err != nil {
+		return nil, err
+	}
+	floor := max(slices.Max(power)*1e-15, math.SmallestNonzeroFloat32)
+	level := max(quantile(power, 0.5), floor)
+	for i, v := range power {
+		power[i] = 10 * math.Log10(max(v, floor)/level)
+	}
+	addCurve(f.add(left, bottom, figureWidth-24, 270, label, "Power relative to the median (dB)"), power, x)
+	return f, nil
+}
+
+// averageSpectrum averages the spectra of frames all along the signal.
+func (s Signal) averageSpectrum(ctx context.Context, f *Figure) ([]float64, span, string, error) {
+	varying := s.Kind == signal.Filterbank && s.NChan == 1
+	points, frames := spectrumPoints, 16.0
+	if varying {
+		// A pulsar's harmonics are narrow, so resolution counts for more than averaging.
+		s.Kind, s.FreqMHz, s.BWMHz, points, frames = signal.Voltage, 0, 0, 4*spectrumPoints, 1
+	}
+	// Few long pieces would catch a pulsar's sweep at some frequencies only.
+	g := s.newGrid(1024, s.fineChannels(points, float64(s.To-s.From)/frames), points)
+	rows, err := s.power(ctx, g)
+	if err != nil {
+		return nil, span{}, "", err
+	}
+	power := make([]float64, len(rows))
+	for r, row := range rows {
+		power[r] = mean(row)
+	}
+	x, label := s.band(g)
+	if varying && len(power) > 1 {
+		power, x.low = power[1:], x.at(1/float64(len(power))) // the mean would dwarf the rest
+	}
+	f.Caption = fmt.Sprintf("Mean over %s from %v%s", duration(float64(g.to()-g.from)/s.Rate), s.Start.AddSamples(g.from, s.Rate), g.coverage())
+	return power, x, label, nil
+}
+
+// storedSpectrum averages the bins of a transform, which are in natural order.
+func (s Signal) storedSpectrum(ctx context.Context, f *Figure) ([]float64, span, string, error) {
+	half := (s.Samples + 1) / 2
+	whole, detected := s.To-s.From == s.Samples, s.FromDetected()
+	if detected && whole && half > 1 {
+		s.From, s.To = 1, half // the rest is the mean, and a mirror image
+	}
+	if detected || !whole || s.NChan > spectrumPoints/2 || s.Samples < 2 {
+		g := s.newGrid(spectrumPoints, 1, 1)
+		rows, err := s.power(ctx, g)
+		if err != nil {
+			return nil, span{}, "", err
+		}
+		f.Caption = fmt.Sprintf("Bins %d to %d of all channels, %d to a point%s", g.from, g.to(), g.width, g.coverage())
+		step := s.Rate / float64(s.Samples)
+		return rows[0], span{(float64(g.from) - 0.5) * step, (float64(g.to()) - 0.5) * step}, "Frequency (Hz)", nil
+	}
+	// Each channel's negative frequencies come before its positive ones.
+	var halves [2][][]float64
+	for i, from := range []int64{half, 0} {
+		s.From, s.To = from, from+s.Samples/2
+		g := s.newGrid(spectrumPoints/2/s.NChan, 1, s.NChan)
+		var err error
+		if halves[i], err = s.power(ctx, g); err != nil {
+			return nil, span{}, "", err
+		}
+		f.Caption = fmt.Sprintf("%d bins, %d to a point%s", s.Samples, g.width, g.coverage())
+	}
+	var power []float64
+	for channel := range s.NChan {
+		bins := slices.Concat(halves[0][channel], halves[1][channel])
+		if s.BWMHz < 0 {
+			slices.Reverse(bins)
+		}
+		power = append(power, bins...)
+	}
+	x, label := s.band(grid{fine: int(s.Samples)})
+	if isReal := s.FreqMHz != 0 && math.Abs(s.Rate/s.ChannelBW()) > 1.9e6; isReal {
+		// The transform of real samples covers the band twice over.
+		x, label = span{-s.Rate / 2e6, s.Rate / 2e6}, "Frequency from the band's edge (MHz)"
+	}
+	return power, x, label, nil
+}

@@ -1,0 +1,99 @@
+package catalog
+
+import (
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"iter"
+	"strings"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+const (
+	// OwnPrefix starts the keys that describe the catalog itself. Backups leave them out.
+	OwnPrefix = "catalog/"
+	// RestoredKey exists from a restore until storage has reconciled the catalog
+	// with what the segments hold, and deleted it. No file may be collected meanwhile.
+	RestoredKey = OwnPrefix + "restored"
+	// IncarnationKey holds the incarnation. It is absent until the first restore.
+	IncarnationKey = OwnPrefix + "incarnation"
+)
+
+// Incarnation names the catalog's history: it changes at each restore from a backup.
+func (c *Catalog) Incarnation(ctx context.Context) (string, error) {
+	e, err := c.Get(ctx, IncarnationKey)
+	return string(e.Value), err
+}
+
+const backupFormat = 1
+
+// BackupInfo is the first line of a backup. A backup is gzipped JSON lines:
+// this, one for each key, and an empty object that shows it to be whole.
+type BackupInfo struct {
+	Format   int       `json:"chirpdb_catalog_backup"`
+	Cluster  string    `json:"cluster"`
+	Revision int64     `json:"revision"`
+	Taken    time.Time `json:"taken"`
+}
+
+type backupLine struct {
+	Key   []byte `json:"key,omitempty"`
+	Value []byte `json:"value,omitempty"`
+}
+
+// Backup writes the catalog as of one revision, without pins and claims. It writes
+// nothing if the catalog is unavailable.
+func (c *Catalog) Backup(ctx context.Context, cluster string, w io.Writer) error {
+	_, rev, err := c.List(ctx, IncarnationKey, ListOptions{})
+	if err != nil {
+		return err
+	}
+	packed, _ := gzip.NewWriterLevel(w, gzip.BestSpeed) // fails only for a bad level
+	out := json.NewEncoder(packed)
+	if err := out.Encode(BackupInfo{backupFormat, cluster, rev, time.Now().UTC()}); err != nil {
+		return err
+	}
+	for e, err := range c.All(ctx, "", ListOptions{Rev: rev}) {
+		if err == nil && !e.fleeting && !strings.HasPrefix(e.Key, OwnPrefix) {
+			err = out.Encode(backupLine{[]byte(e.Key), e.Value})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errors.Join(out.Encode(backupLine{}), packed.Close())
+}
+
+// ReadBackup returns a backup's first line, and its keys, which can be read once.
+// Only an iteration that ends without an error shows the backup to be sound.
+func ReadBackup(r io.Reader) (BackupInfo, iter.Seq2[Entry, error], error) {
+	var info BackupInfo
+	unpacked, err := gzip.NewReader(r)
+	in := json.NewDecoder(unpacked)
+	if err != nil || in.Decode(&info) != nil || info.Format == 0 {
+		return info, nil, errs.Invalid.Errorf("this is not a catalog backup: name a file written by `chirpdb catalog backup`")
+	}
+	if info.Format != backupFormat {
+		return info, nil, errs.Invalid.Errorf("the backup has format %d, and this program reads format %d: use the release that wrote it", info.Format, backupFormat)
+	}
+	return info, func(yield func(Entry, error) bool) {
+		var line backupLine
+		err := in.Decode(&line)
+		for ; err == nil && line.Key != nil; err = in.Decode(&line) {
+			if !yield(Entry{Key: string(line.Key), Value: line.Value}, nil) {
+				return
+			}
+			line = backupLine{}
+		}
+		if err == nil {
+			_, err = io.Copy(io.Discard, unpacked) // gzip checks its sum at the end
+		}
+		if err != nil {
+			yield(Entry{}, errs.Corrupt.Errorf("the backup is damaged or cut short (%w): use another", err))
+		}
+	}, nil
+}

@@ -1,0 +1,275 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+const (
+	// hedgeAfter is how long a member may take before the next is asked as well.
+	// It grows once a call has outlasted an election, so that a slow catalog is not swamped.
+	hedgeAfter = 250 * time.Millisecond
+	// retryAfter is the pause once every member has refused.
+	retryAfter = 40 * time.Millisecond
+	// patience covers several elections.
+	patience = 8 * time.Second
+)
+
+// Window is gRPC's flow-control window at both ends. Left to size it, gRPC adds a ping to every small message.
+const Window = 4 << 20
+
+// route is the connection to one member. It is dialled on first use.
+type route struct {
+	Member
+	conn *grpc.ClientConn
+}
+
+// routes remembers which member answered last.
+type routes struct {
+	mu    sync.Mutex
+	all   []route
+	first int
+	heard time.Time
+	// current ends when another member becomes the first, which moves the watches.
+	current context.Context
+	moved   context.CancelFunc
+}
+
+// SetMembers replaces the members that calls go to.
+func (c *Catalog) SetMembers(members []Member) error {
+	if len(members) == 0 {
+		return errs.Invalid.Errorf("no catalog members are configured")
+	}
+	r := &c.routes
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if slices.EqualFunc(r.all, members, func(a route, m Member) bool { return a.Member == m }) {
+		return nil
+	}
+	var all []route
+	for _, m := range members {
+		conn, err := c.dial(m.Addr)
+		if err != nil {
+			return errs.Invalid.Errorf("catalog member at %q: %w", m.Addr, err)
+		}
+		all = append(all, route{m, conn})
+	}
+	for _, old := range r.all {
+		_ = old.conn.Close() // calls on it are repeated on the new routes
+	}
+	r.all = all
+	own := slices.IndexFunc(members, func(m Member) bool { return m.Node == c.cfg.Node })
+	if own < 0 {
+		own = c.cfg.Node % len(all)
+	}
+	r.moveLocked(own)
+	return nil
+}
+
+func (c *Catalog) dial(addr string) (*grpc.ClientConn, error) {
+	creds := insecure.NewCredentials()
+	if c.cfg.TLS != nil {
+		creds = credentials.NewTLS(c.cfg.TLS)
+	}
+	// A member that is behind with handshakes must not be sent more, nor those that it
+	// has begun be given up. Both the callers and its queue grow with the cluster.
+	slack := time.Duration(Slack(c.cfg.Nodes))
+	square := slack * slack
+	return grpc.NewClient("passthrough:///"+addr,
+		grpc.WithTransportCredentials(creds),
+		grpc.WithAuthority(c.authority(addr)),
+		grpc.WithNoProxy(),
+		grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(Window),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30)),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 3 * time.Second * slack}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 25 * time.Millisecond * square * square, Multiplier: 1.4, Jitter: 0.2, MaxDelay: time.Second * square},
+			MinConnectTimeout: 3 * time.Second * square,
+		}))
+}
+
+// authority is the name that gRPC checks a member's certificate against.
+func (c *Catalog) authority(addr string) string {
+	if c.cfg.TLS != nil && c.cfg.TLS.ServerName != "" {
+		return c.cfg.TLS.ServerName
+	}
+	return addr
+}
+
+func (r *routes) moveLocked(first int) {
+	if r.moved != nil {
+		r.moved()
+	}
+	r.first = first
+	r.current, r.moved = context.WithCancel(context.Background())
+}
+
+// order returns the routes, best first, and a context that ends when that changes.
+func (r *routes) order() ([]route, context.Context) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Concat(r.all[r.first:], r.all[:r.first]), r.current
+}
+
+func (r *routes) prefer(to route) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if i := slices.Index(r.all, to); i >= 0 && i != r.first {
+		r.moveLocked(i)
+	}
+}
+
+func (r *routes) hear() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.heard = time.Now()
+}
+
+// Heard returns when a member last answered. A node that has joined hears from one twice a second, less often by Slack.
+func (c *Catalog) Heard() time.Time {
+	c.routes.mu.Lock()
+	defer c.routes.mu.Unlock()
+	return c.routes.heard
+}
+
+func (r *routes) close() {
+	all, _ := r.order()
+	for _, to := range all {
+		_ = to.conn.Close() // nothing is left to flush
+	}
+}
+
+// needLeader makes a member without a leader refuse at once, rather than wait for one.
+func needLeader(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
+}
+
+// call returns the first answer that any member gives to try, which must be
+// safe to run several times at once. Slow attempts stay in the race.
+func call[T any](ctx context.Context, c *Catalog, try func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
+	return callHedged(ctx, c, c.hedge, try)
+}
+
+// callHedged is call, with the time that one member has before another is asked.
+func callHedged[T any](ctx context.Context, c *Catalog, hedge time.Duration, try func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
+	type answer struct {
+		from  route
+		value T
+		err   error
+	}
+	race, cancel := context.WithTimeout(needLeader(ctx), patience)
+	defer cancel()
+	answers := make(chan answer)
+	order, _ := c.routes.order()
+	troubles := map[Member]string{}
+	timer := time.NewTimer(hedge)
+	defer timer.Stop()
+
+	next, began := 0, time.Now()
+	launch := func() {
+		if next == len(order) {
+			order, _ = c.routes.order()
+			next = 0
+		}
+		to := order[next]
+		timer.Reset(max(hedge, time.Since(began)/2-hedge))
+		next++
+		troubles[to.Member] = cmp.Or(troubles[to.Member], "no answer")
+		go func() {
+			value, err := try(race, to.conn)
+			select {
+			case answers <- answer{to, value, err}:
+			case <-race.Done():
+			}
+		}()
+	}
+	var none T
+	for launch(); ; {
+		select {
+		case a := <-answers:
+			if a.err == nil {
+				c.routes.hear()
+				c.routes.prefer(a.from)
+				return a.value, nil
+			}
+			if err := refusal(a.err); err != nil {
+				return none, err
+			}
+			if race.Err() == nil {
+				troubles[a.from.Member] = trouble(a.err)
+			}
+			if next < len(order) {
+				timer.Reset(0)
+			} else {
+				timer.Reset(retryAfter)
+			}
+		case <-timer.C:
+			if c.repeats.Allow() {
+				launch()
+			} else {
+				timer.Reset(rand.N(c.hedge / 4))
+			}
+		case <-c.life.Done():
+			return none, errs.Unavailable.Errorf("node %d is shutting down", c.cfg.Node)
+		case <-race.Done():
+			if errors.Is(ctx.Err(), context.Canceled) {
+				return none, ctx.Err()
+			}
+			return none, unavailable(troubles)
+		}
+	}
+}
+
+// refusal returns the error for an answer that another member would give too, or else nil.
+func refusal(err error) error {
+	switch cause := rpctypes.Error(err); {
+	case errors.Is(cause, rpctypes.ErrNoSpace):
+		return errs.Overloaded.Errorf("the catalog is full: drop signals or versions that are no longer needed, and room returns within ten minutes")
+	case errors.Is(cause, rpctypes.ErrCompacted):
+		return errs.Conflict.Errorf("the catalog no longer holds the revision being read: start again")
+	case errors.Is(cause, rpctypes.ErrLeaseNotFound):
+		return errSessionLost
+	case status.Code(err) == codes.InvalidArgument:
+		return errs.Invalid.Errorf("the catalog refused the request: %w", cause)
+	}
+	return nil
+}
+
+func trouble(err error) string {
+	if known, ok := errors.AsType[rpctypes.EtcdError](rpctypes.Error(err)); ok {
+		return strings.TrimPrefix(known.Error(), "etcdserver: ")
+	}
+	if status.Code(err) == codes.Unavailable {
+		return "unreachable"
+	}
+	return status.Convert(err).Message()
+}
+
+func unavailable(troubles map[Member]string) error {
+	var parts []string
+	for m, why := range troubles {
+		parts = append(parts, fmt.Sprintf("node %d at %s: %s", m.Node, m.Addr, why))
+	}
+	slices.Sort(parts)
+	return errs.Unavailable.Errorf("the catalog is unavailable (%s): it needs a majority of its members and witnesses, so start or reconnect them",
+		strings.Join(parts, "; "))
+}

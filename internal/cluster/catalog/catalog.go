@@ -1,0 +1,105 @@
+// Package catalog is the cluster's linearizable key-value store, kept by etcd
+// on one, three or five nodes. Other packages own their key prefixes and their
+// JSON records; keys under OwnPrefix belong to this package.
+//
+// Every call is repeated on further members until one answers, so a dead, paused
+// or cut-off member costs a fraction of a second. A commit takes effect at most
+// once, however often it is repeated. No member shows a commit, to its writer or to a
+// reader, until the witnesses know of it.
+package catalog
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+// Entry is a key and its value.
+type Entry struct {
+	Key   string
+	Value []byte
+	// Rev is the revision of the commit that last wrote the key, or 0 if it is absent.
+	Rev int64
+
+	fleeting bool // a pin or a claim
+}
+
+// Decode parses the value as JSON. An absent key leaves v as it is.
+func (e Entry) Decode(v any) error {
+	if e.Rev == 0 {
+		return nil
+	}
+	if err := json.Unmarshal(e.Value, v); err != nil {
+		return errs.Corrupt.Errorf("catalog record %q is unreadable: %w", e.Key, err)
+	}
+	return nil
+}
+
+// Same is the condition that the key is still as it was read.
+func (e Entry) Same() Cond { return Cond{Key: e.Key, Rev: e.Rev} }
+
+// Member is a node that keeps a copy of the catalog.
+type Member struct {
+	Node int    `json:"node"`
+	Addr string `json:"addr"`
+}
+
+// Config says how to reach the catalog.
+type Config struct {
+	// Node is the calling node. No two clients at a time may share a number.
+	Node    int
+	Members []Member
+	// Nodes is about how many nodes the cluster has.
+	Nodes int
+	// TLS is nil only in tests.
+	TLS *tls.Config
+}
+
+// Catalog is one node's client. It is safe for concurrent use.
+type Catalog struct {
+	cfg   Config
+	life  context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+
+	// hedge is hedgeAfter with the cluster's Slack.
+	hedge   time.Duration
+	repeats *rate.Limiter
+
+	routes routes
+	slots  slots
+	// pins outlasts a hiccup that costs the node its claims.
+	pins, claims *session
+}
+
+// New returns a client without waiting for the members to answer.
+func New(cfg Config) (*Catalog, error) {
+	slack := Slack(cfg.Nodes)
+	c := &Catalog{
+		cfg: cfg, hedge: hedgeAfter * time.Duration(slack), repeats: newRepeats(cfg.Nodes),
+		pins: newSession(pinSeconds), claims: newSession(claimSeconds * int64(slack)),
+	}
+	c.life, c.stop = context.WithCancel(context.Background())
+	c.slots.init(cfg.Node)
+	if err := c.SetMembers(cfg.Members); err != nil {
+		c.stop()
+		return nil, err
+	}
+	c.tasks.Go(func() { c.keep(c.pins) })
+	c.tasks.Go(func() { c.keep(c.claims) })
+	c.tasks.Go(c.seekLeader)
+	return c, nil
+}
+
+// Close gives up this node's claims and pins, and ends its calls.
+func (c *Catalog) Close() {
+	c.stop()
+	c.tasks.Wait()
+	c.routes.close()
+}

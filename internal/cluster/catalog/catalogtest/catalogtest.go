@@ -1,0 +1,73 @@
+// Package catalogtest gives tests a real catalog of one member, inside the test's process.
+package catalogtest
+
+import (
+	"net"
+	"net/url"
+	"testing"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.uber.org/zap"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/etcd"
+)
+
+// New starts an empty catalog that lasts until the test ends, and returns node 0's client.
+func New(t testing.TB) *catalog.Catalog { return Client(t, 0, Start(t)) }
+
+// Start starts an empty catalog that lasts until the test ends.
+func Start(t testing.TB) catalog.Member { return StartSmall(t, roomy) }
+
+// StartSmall starts one that is full past quota bytes.
+func StartSmall(t testing.TB, quota int64) catalog.Member {
+	return start(t, quota, func(catalog.Mark) error { return nil })
+}
+
+// StartWitnessed starts one whose commits are safe only once witness has returned nil.
+func StartWitnessed(t testing.TB, witness func(catalog.Mark) error) catalog.Member {
+	return start(t, roomy, witness)
+}
+
+// StartSmallWitnessed is StartSmall and StartWitnessed together.
+func StartSmallWitnessed(t testing.TB, quota int64, witness func(catalog.Mark) error) catalog.Member {
+	return start(t, quota, witness)
+}
+
+const roomy = 1 << 40
+
+func start(t testing.TB, quota int64, witness func(catalog.Mark) error) catalog.Member {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	addr := listener.Addr().String()
+	cfg := etcd.Settings(t.TempDir(), "test", types.URLsMap{"test": {url.URL{Scheme: "http", Host: addr}}}, zap.NewNop())
+	cfg.NewCluster, cfg.UnsafeNoFsync, cfg.TickMs = true, true, 10
+	server, err := etcdserver.NewServer(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	server.Start()
+	<-server.ReadyNotify()
+	clients := etcd.Clients(etcd.NewNotary(server, 0, witness), quota)
+	go clients.Serve(listener) //nolint:errcheck // it ends with the test
+	t.Cleanup(func() {
+		clients.Stop()
+		server.HardStop()
+	})
+	return catalog.Member{Addr: addr}
+}
+
+// Client returns a node's own client, with its own session, which is closed when the test ends.
+func Client(t testing.TB, node int, members ...catalog.Member) *catalog.Catalog {
+	t.Helper()
+	c, err := catalog.New(catalog.Config{Node: node, Members: members})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}

@@ -1,0 +1,221 @@
+package catalog
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+// Limits on one commit.
+const (
+	MaxOps   = 8192 // conditions, and also changes
+	MaxBytes = 4 << 20
+)
+
+// maxSlots bounds one node's commits in flight.
+const maxSlots = 64
+
+// A slot is a key that makes a commit safe to repeat. The commit is conditional
+// on the slot's revision, and writes its own token and outcome there. So of all
+// its copies only one takes effect, the others read the outcome, and a copy that
+// was given up on is void once the slot has been used again.
+type slot struct {
+	key string
+	rev int64
+}
+
+// slots is a stack, so that a node uses only as many keys as it has had commits at once.
+type slots struct {
+	room *semaphore.Weighted
+	mu   sync.Mutex
+	free []*slot
+}
+
+func (s *slots) init(node int) {
+	s.room = semaphore.NewWeighted(maxSlots)
+	for i := range maxSlots {
+		s.free = append(s.free, &slot{key: fmt.Sprintf("%scommit/%d/%d", OwnPrefix, node, i)})
+	}
+}
+
+func (s *slots) take(ctx context.Context) (*slot, error) {
+	if err := s.room.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	top := s.free[len(s.free)-1]
+	s.free = s.free[:len(s.free)-1]
+	return top, nil
+}
+
+func (s *slots) give(top *slot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.free = append(s.free, top)
+	s.room.Release(1)
+}
+
+// Commit makes all the changes if all the conditions hold, and returns the
+// revision of the keys it wrote. On errs.Conflict a condition failed, and on errs.Overloaded
+// there was no room: nothing changed. On errs.Unavailable, or if ctx ends, the outcome is unknown.
+func (c *Catalog) Commit(ctx context.Context, conds []Cond, ops ...Op) (int64, error) {
+	if err := validate(conds, ops); err != nil {
+		return 0, err
+	}
+	ops = slices.Clone(ops)
+	var lease *lease
+	for i := range ops {
+		if ops[i].verb != pin {
+			continue
+		}
+		if lease == nil {
+			var err error
+			if lease, err = c.lease(ctx, c.pins); err != nil {
+				return 0, err
+			}
+		}
+		ops[i].lease = lease.id
+	}
+	rev, err := c.commit(ctx, conds, ops)
+	if lease != nil && errors.Is(err, errSessionLost) {
+		lease.end()
+	}
+	return rev, err
+}
+
+func validate(conds []Cond, ops []Op) error {
+	size := 0
+	for _, cond := range conds {
+		size += len(cond.Key)
+	}
+	for _, op := range ops {
+		if op.err != nil {
+			return fmt.Errorf("encoding catalog record %q: %w", op.key, op.err)
+		}
+		if op.key == "" {
+			return errs.Invalid.Errorf("a catalog key may not be empty")
+		}
+		size += len(op.key) + len(op.value)
+	}
+	if len(conds) > MaxOps || len(ops) > MaxOps || size > MaxBytes {
+		return errs.Invalid.Errorf("a catalog commit of %d conditions, %d changes and %d bytes is over the limit of %d, %d and %d: split it",
+			len(conds), len(ops), size, MaxOps, MaxOps, MaxBytes)
+	}
+	return nil
+}
+
+func (c *Catalog) commit(ctx context.Context, conds []Cond, ops []Op) (int64, error) {
+	slot, err := c.slots.take(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer c.slots.give(slot)
+
+	token := rand.Text()
+	applied, refused := "+"+token, "-"+token
+	inner := &pb.TxnRequest{
+		Success: []*pb.RequestOp{Put(slot.key, []byte(applied)).request()},
+		Failure: []*pb.RequestOp{Put(slot.key, []byte(refused)).request()},
+	}
+	for _, cond := range conds {
+		inner.Compare = append(inner.Compare, cond.compare())
+	}
+	for _, op := range ops {
+		inner.Success = append(inner.Success, op.request())
+	}
+	marked := ctx
+	if slices.ContainsFunc(ops, func(op Op) bool { return op.ifRoom }) {
+		marked = metadata.AppendToOutgoingContext(marked, GrowsHeader, "1")
+	}
+
+	// Keys that die with the node need no witness. A conflict does: it may be with
+	// the caller's own earlier attempt, which the caller will then take as saved.
+	if len(ops) > 0 && !slices.ContainsFunc(ops, func(op Op) bool { return op.verb != pin }) {
+		marked = metadata.AppendToOutgoingContext(marked, FleetingHeader, "1")
+	}
+
+	got, err := c.settle(marked, slot, token, inner)
+	why := errs.Conflict.Errorf("the catalog changed since it was read")
+	if errors.Is(err, errs.Overloaded) {
+		// Another copy may have found room, or yet may. Writing a refusal in the slot shows which, or voids it.
+		why = err
+		got, err = c.settle(ctx, slot, token, &pb.TxnRequest{Success: inner.Failure})
+	}
+	switch {
+	case err != nil:
+		return 0, err
+	case got.token == refused:
+		return 0, why
+	}
+	return got.rev, nil
+}
+
+// settle sends a commit until the slot has its outcome.
+func (c *Catalog) settle(ctx context.Context, s *slot, token string, inner *pb.TxnRequest) (got receipt, err error) {
+	// Another token in the slot is that of an abandoned commit, or of an earlier process.
+	for !strings.HasSuffix(got.token, token) {
+		if got, err = c.send(ctx, *s, inner); err != nil {
+			return got, err
+		}
+		s.rev = got.rev
+	}
+	return got, nil
+}
+
+// receipt is what a slot held after an attempt.
+type receipt struct {
+	token string
+	rev   int64
+}
+
+func (c *Catalog) send(ctx context.Context, s slot, inner *pb.TxnRequest) (receipt, error) {
+	txn := &pb.TxnRequest{
+		Compare: []*pb.Compare{Cond{Key: s.key, Rev: s.rev}.compare()},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: inner}}, get(s.key)},
+		Failure: []*pb.RequestOp{get(s.key)},
+	}
+	// Every copy goes through the log, so early copies of a large commit would only hold it up.
+	hedge := c.hedge + patience/2*time.Duration(len(inner.Success))/MaxOps
+	return callHedged(ctx, c, hedge, func(ctx context.Context, conn *grpc.ClientConn) (receipt, error) {
+		resp, err := pb.NewKVClient(conn).Txn(ctx, txn)
+		if err != nil {
+			return receipt{}, err
+		}
+		held := found(s.key, resp.Responses[len(resp.Responses)-1])
+		return receipt{string(held.Value), held.Rev}, nil
+	})
+}
+
+// Update reads a JSON record (the zero T if it is absent), lets change alter it,
+// and writes it back, starting again if somebody else wrote it meanwhile.
+func Update[T any](ctx context.Context, c *Catalog, key string, change func(record *T, exists bool) error) error {
+	for {
+		old, err := c.Get(ctx, key)
+		if err != nil {
+			return err
+		}
+		var record T
+		if err := old.Decode(&record); err != nil {
+			return err
+		}
+		if err := change(&record, old.Rev != 0); err != nil {
+			return err
+		}
+		if _, err = c.Commit(ctx, []Cond{old.Same()}, PutJSON(key, record)); !errors.Is(err, errs.Conflict) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
+)
+
+// The files of a node's directory, besides nodesCertFile.
+const (
+	nodeFile     = "node.json"
+	nodeCertFile = "node.pem"
+	nodeKeyFile  = "node.key"
+	// freshFile is there from Init until the node first runs. Without it, a node
+	// with no data knows that it has lost some, and never founds a catalog.
+	freshFile = "fresh"
+)
+
+// NodeDir is a node's directory. Its list of nodes is only a way in: once the
+// node reaches the catalog, it believes that.
+type NodeDir struct {
+	header
+	Cluster   string      `json:"cluster"`
+	ID        int         `json:"node"`
+	Nodes     []Node      `json:"nodes"` // by number
+	FirstUser api.Account `json:"first_user"`
+
+	Dir      string          `json:"-"`
+	Identity *trust.Identity `json:"-"`
+}
+
+func nodeFiles(own *trust.Pair, nodesCert, usersCert *[]byte) map[string]*[]byte {
+	return map[string]*[]byte{nodeCertFile: &own.Cert, nodeKeyFile: &own.Key, nodesCertFile: nodesCert, "users.pem": usersCert}
+}
+
+// NodeDir returns a node's directory.
+func (c *Cluster) NodeDir(node int) string { return filepath.Join(c.Dir, "nodes", strconv.Itoa(node)) }
+
+func (c *Cluster) writeNode(node int, fresh bool) error {
+	nodes, users, err := c.authorities()
+	if err != nil {
+		return err
+	}
+	host, _ := c.Nodes[node].Address.split()
+	own, err := nodes.IssueNode(node, c.Nodes[node].Generation, host)
+	if err != nil {
+		return err
+	}
+	files := nodeFiles(&own, &nodes.Cert, &users.Cert)
+	if fresh {
+		files[freshFile] = new([]byte)
+	} else if err := os.RemoveAll(filepath.Join(c.NodeDir(node), freshFile)); err != nil {
+		return err
+	}
+	if err := writeFiles(c.NodeDir(node), files); err != nil {
+		return err
+	}
+	return writeSettings(filepath.Join(c.NodeDir(node), nodeFile), NodeDir{
+		header: header{format}, Cluster: c.ID, ID: node, Nodes: c.Nodes, FirstUser: c.FirstUser,
+	})
+}
+
+// OpenNode reads a node's directory.
+func OpenNode(dir string) (*NodeDir, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	d := &NodeDir{Dir: dir}
+	var own trust.Pair
+	var nodesCert, usersCert []byte
+	if err = readSettings(filepath.Join(dir, nodeFile), d); err == nil {
+		err = readFiles(dir, nodeFiles(&own, &nodesCert, &usersCert))
+	}
+	if errors.Is(err, errs.NotFound) || errors.Is(err, os.ErrNotExist) {
+		return nil, errs.NotFound.Errorf("%w: name a copy of nodes/N from the cluster's directory, or make a new one with `chirpdb cluster replace`", err)
+	} else if err != nil {
+		return nil, err
+	}
+	if d.Identity, err = trust.NewIdentity(own, nodesCert, usersCert); err != nil {
+		return nil, err
+	}
+	if d.ID < 0 || d.ID >= len(d.Nodes) || d.Identity.Self().Name != trust.NodeName(d.ID) {
+		return nil, errs.Invalid.Errorf("the settings and the certificate in %s are not of one node: copy the directory again", dir)
+	}
+	return d, nil
+}
+
+// Self returns the node's own entry.
+func (d *NodeDir) Self() Node { return d.Nodes[d.ID] }
+
+// TLSFiles returns the paths of the node's certificate and key, and of the
+// nodes' authority.
+func (d *NodeDir) TLSFiles() (cert, key, authority string) {
+	return filepath.Join(d.Dir, nodeCertFile), filepath.Join(d.Dir, nodeKeyFile), filepath.Join(d.Dir, nodesCertFile)
+}
+
+// IfFresh calls found if the node has never run, and records that it now has.
+func (d *NodeDir) IfFresh(found func() error) error {
+	path := filepath.Join(d.Dir, freshFile)
+	if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err := found(); err != nil {
+		return err
+	}
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return disk.SyncDir(d.Dir)
+}
+
+// Under returns the node's own place on a disk, or its directory if disk is
+// empty. The name keeps apart nodes, and clusters, that are given the same disk:
+// each would take the other's files for rubbish.
+func (d *NodeDir) Under(disk string) string {
+	if disk == "" {
+		return d.Dir
+	}
+	return filepath.Join(disk, fmt.Sprintf("chirpdb-%.8s-node-%d", d.Cluster, d.ID))
+}
+
+// CatalogDir returns where the node keeps its part of the catalog, given its
+// data directory.
+func (d *NodeDir) CatalogDir(dataDir string) string {
+	return filepath.Join(d.Under(dataDir), "catalog")
+}
+
+// Share divides this machine between the nodes that have its host name. Half
+// of the memory is left for the system's file cache and for other programs.
+func (d *NodeDir) Share() (memory int64, cores int, err error) {
+	own, _ := d.Self().Address.split()
+	sharing := 0
+	for _, n := range d.Nodes {
+		if host, _ := n.Address.split(); host == own && !n.Removed {
+			sharing++
+		}
+	}
+	memory, err = machineMemory()
+	return memory / 2 / int64(sharing), (runtime.GOMAXPROCS(0) + sharing - 1) / sharing, err
+}

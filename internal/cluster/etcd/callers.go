@@ -1,0 +1,84 @@
+package etcd
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
+)
+
+// lonelyTicks is three of the renewals that every node sends the leader, itself
+// or through a follower, and half of the time in which its claims run out.
+const lonelyTicks = int(1500 * time.Millisecond / tick)
+
+// callers notices a leader that can call out but cannot be called. Raft is content
+// with the connections that it dialled itself, so it would go on leading while no
+// node could renew a lease, and all would count as down.
+type callers struct {
+	self  string
+	heard atomic.Bool
+}
+
+// watchCallers has the member hand over whenever it leads, and no other node reaches it or it can't reach the witnesses.
+func watchCallers(n *Notary, self trust.Peer) *callers {
+	c, s := &callers{self: self.Name}, n.server
+	handOver := func(why string) {
+		slog.Warn("the catalog's leader hands over", "because", why, "error", s.TryTransferLeadershipOnShutdown())
+	}
+	go func() {
+		silent, unheard := 0, 0
+		for range time.Tick(tick) { // ticks, not a clock, so that a pause of its own doesn't count
+			follows := !leads(s) || len(s.Cluster().Members()) == 1
+			if silent++; c.heard.Swap(false) || follows {
+				silent = 0
+			} else if silent == lonelyTicks {
+				handOver("no other node reaches it")
+				silent = 0
+			}
+			if unheard++; n.succeeded.Swap(false) || !n.owes() || follows {
+				unheard = 0
+			} else if unheard == 3*s.Cfg.ElectionTicks {
+				handOver("too few witnesses answer it")
+				unheard = 0
+			}
+		}
+	}()
+	return c
+}
+
+// on returns a listener whose connections from other nodes are noticed.
+func (c *callers) on(l net.Listener) net.Listener { return noticing{l, c} }
+
+type noticing struct {
+	net.Listener
+	*callers
+}
+
+func (l noticing) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	if client, ok := conn.(*tls.Conn); ok { // Raft's connections are never a node's own
+		if state := client.ConnectionState(); trust.PeerOf(&state).Name == l.self {
+			return conn, nil
+		}
+	}
+	return noticed{conn, &l.heard}, nil
+}
+
+type noticed struct {
+	net.Conn
+	heard *atomic.Bool
+}
+
+func (c noticed) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.heard.Store(true)
+	}
+	return n, err
+}

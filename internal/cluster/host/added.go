@@ -1,0 +1,67 @@
+package host
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+)
+
+// addedFile lists the nodes that are newer than this node's settings. They may be
+// newer than a backup too, and a catalog restored without them would not find their rows.
+const addedFile = "added.json"
+
+type added struct {
+	Format int           `json:"format"`
+	Nodes  []member.Node `json:"nodes"`
+}
+
+// noteAdded keeps addedFile up to date.
+func (h *Host) noteAdded(ctx context.Context, view *member.View) {
+	same := func(a, b member.Node) bool {
+		return a.Addrs == b.Addrs && a.State == b.State && a.Generation == b.Generation
+	}
+	for noted := []member.Node(nil); sleep.For(ctx, stewardTick); {
+		nodes := view.Nodes()
+		if nodes = nodes[min(len(nodes), len(h.cfg.Nodes)):]; slices.EqualFunc(nodes, noted, same) {
+			continue
+		}
+		text, err := json.Marshal(added{format, nodes})
+		if err == nil {
+			err = disk.WriteFile(filepath.Join(h.cfg.Dir, addedFile), text)
+		}
+		if err != nil {
+			slog.Warn("noting the nodes that have been added", "error", err)
+			sleep.For(ctx, lostAfter)
+			continue
+		}
+		noted = nodes
+	}
+}
+
+// known returns every node that this one has heard of.
+func (c Config) known() ([]member.Node, error) {
+	text, err := os.ReadFile(filepath.Join(c.Dir, addedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return c.Nodes, nil
+	}
+	var a added
+	if err == nil {
+		err = json.Unmarshal(text, &a)
+	}
+	nodes := slices.Clip(c.Nodes)
+	for _, n := range a.Nodes {
+		if n.ID == len(nodes) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes, err
+}

@@ -1,0 +1,98 @@
+package load
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs/blockdevice"
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+)
+
+// counters is one reading of the kernel's running totals. Times are seconds.
+type counters struct {
+	at       time.Time
+	busy     map[int64]float64 // by processor, stolen time included
+	allowed  []uint64          // the processors that this process may use
+	runnable float64           // threads on the whole machine, at this instant
+	ownCPU   float64
+	resident float64 // bytes of this process
+	passed   float64 // bytes that it read and wrote, in files and sockets
+	stolen   float64 // from the whole machine, by its host
+
+	diskBusy, diskWait float64 // means over the node's devices; wait counts each request
+	diskBytes, ownDisk float64
+	received, sent     float64 // apart from loopback
+}
+
+// device returns the device of a directory and its free bytes.
+func device(dir string) (id uint64, free int64, err error) {
+	var file unix.Stat_t
+	free, _, err = disk.Space(dir)
+	if err := errors.Join(err, unix.Stat(dir, &file)); err != nil {
+		return 0, 0, fmt.Errorf("%s: %w", dir, err)
+	}
+	return uint64(file.Dev), free, nil //nolint:unconvert // the types differ by platform
+}
+
+// readCounters returns what it could read, with an error for the rest.
+func readCounters(devices map[uint64]int64) (counters, error) {
+	c := counters{at: time.Now(), busy: map[int64]float64{}}
+	fs, errFS := procfs.NewDefaultFS()
+	block, errBlock := blockdevice.NewDefaultFS()
+	self, errSelf := procfs.Self()
+	if err := errors.Join(errFS, errBlock, errSelf); err != nil {
+		return c, err
+	}
+	stat, errStat := fs.Stat()
+	for cpu, t := range stat.CPU {
+		c.busy[cpu] = t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal
+	}
+	c.stolen = stat.CPUTotal.Steal
+	c.runnable = max(0, float64(stat.ProcessesRunning)-1) // less the thread that asks
+	status, errStatus := self.NewStatus()
+	own, errOwn := self.Stat()
+	io, errIO := self.IO()
+	c.allowed, c.ownCPU, c.ownDisk = status.CpusAllowedList, own.CPUTime(), float64(io.ReadBytes+io.WriteBytes)
+	c.resident, c.passed = float64(own.ResidentMemory()), float64(io.RChar+io.WChar)
+
+	disks, errDisks := block.ProcDiskstats()
+	for _, d := range disks {
+		if _, ours := devices[unix.Mkdev(d.MajorNumber, d.MinorNumber)]; ours {
+			c.diskBusy += float64(d.IOsTotalTicks) / 1000 / float64(len(devices))
+			c.diskWait += float64(d.WeightedIOTicks) / 1000 / float64(len(devices))
+			c.diskBytes += float64(d.ReadSectors+d.WriteSectors) * 512
+		}
+	}
+	return c, errors.Join(errStat, errStatus, errOwn, errIO, errDisks, c.readLink())
+}
+
+// readLink takes the busiest link, since a bond or a bridge repeats its members' bytes.
+func (c *counters) readLink() error {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return err
+	}
+	links, err := fs.NetDev()
+	for name, link := range links {
+		if name != "lo" {
+			c.received, c.sent = max(c.received, float64(link.RxBytes)), max(c.sent, float64(link.TxBytes))
+		}
+	}
+	return err
+}
+
+// machineID is the same for processes that share a kernel and a network.
+// Machines cloned from one image can have the same name, but not the same
+// addresses.
+func machineID() uint64 {
+	name, _ := os.Hostname()         // either is enough
+	addrs, _ := net.InterfaceAddrs() // without the other
+	return xxh3.HashString(fmt.Sprint(name, addrs))
+}

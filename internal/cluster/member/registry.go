@@ -1,0 +1,222 @@
+// Package member knows the cluster's nodes: which there are, which segments they
+// host, which are alive, and which one leads each cluster-wide chore.
+//
+// A node is alive while it holds a claim in the catalog. That is the cluster's
+// agreed view, and takes seconds to change; whether one node can reach another
+// right now is for the exchange to say.
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+)
+
+const (
+	prefix     = "member/"
+	nodePrefix = prefix + "node/"
+	livePrefix = prefix + "live/"
+	leadPrefix = prefix + "lead/"
+)
+
+func nodeKey(id int) string { return fmt.Sprintf("%s%06d", nodePrefix, id) }
+func liveKey(id int) string { return fmt.Sprintf("%s%06d", livePrefix, id) }
+
+// State is a node's standing, whether or not it is running.
+type State string
+
+// The states. Removed is final, and the numbers of a removed node are never used again.
+const (
+	Active   State = "active"
+	Draining State = "draining" // serves what it has, and takes nothing new
+	Removed  State = "removed"
+)
+
+// Addrs is where others reach a node, each as host:port.
+type Addrs struct {
+	Addr        string `json:"addr"`
+	CatalogAddr string `json:"catalog_addr"` // in use while the node is a catalog member
+	SQLAddr     string `json:"sql_addr"`
+}
+
+// Node is a node's record. Those from a View are shared: do not change them.
+type Node struct {
+	ID int `json:"node"`
+	Addrs
+	Segments []int `json:"segments"`
+	State    State `json:"state"`
+	// Generation is that of its oldest certificate that is still good.
+	Generation int `json:"generation,omitempty"`
+	// Failed is those of its segments whose disks cannot be used.
+	Failed []int `json:"failed,omitempty"`
+}
+
+// Layout numbers the nodes and segments of a new cluster.
+func Layout(addrs []Addrs, segmentsPerNode int) []Node {
+	nodes := make([]Node, len(addrs))
+	for id := range nodes {
+		nodes[id] = newNode(id, addrs[id], id*segmentsPerNode, segmentsPerNode)
+	}
+	return nodes
+}
+
+func newNode(id int, addrs Addrs, firstSegment, segments int) Node {
+	n := Node{ID: id, Addrs: addrs, State: Active}
+	for i := range segments {
+		n.Segments = append(n.Segments, firstSegment+i)
+	}
+	return n
+}
+
+// Seed registers a new cluster's nodes. It does nothing if any node is registered.
+func Seed(ctx context.Context, c *catalog.Catalog, nodes []Node) error {
+	if first, err := c.Get(ctx, nodeKey(0)); err != nil || first.Rev != 0 {
+		return err
+	}
+	var ops []catalog.Op
+	for _, n := range nodes {
+		ops = append(ops, catalog.PutJSON(nodeKey(n.ID), n))
+	}
+	if _, err := c.Commit(ctx, []catalog.Cond{catalog.Empty(nodePrefix)}, ops...); !errors.Is(err, errs.Conflict) {
+		return err
+	}
+	return nil
+}
+
+// Add registers a further node, with the next numbers.
+func (v *View) Add(ctx context.Context, addrs Addrs, segments int) (Node, error) {
+	if segments < 1 {
+		return Node{}, errs.Invalid.Errorf("a node needs at least one segment")
+	}
+	return v.edit(ctx, func(nodes []Node) (Node, error) {
+		last := nodes[len(nodes)-1]
+		return newNode(last.ID+1, addrs, slices.Max(last.Segments)+1, segments), nil
+	})
+}
+
+// Drain asks that a node's rows and duties move to the others.
+func (v *View) Drain(ctx context.Context, id int) error { return v.setState(ctx, id, Draining) }
+
+// Activate calls off a drain.
+func (v *View) Activate(ctx context.Context, id int) error { return v.setState(ctx, id, Active) }
+
+// Remove retires a node for good. The caller sees to it that no row is only there.
+func (v *View) Remove(ctx context.Context, id int) error { return v.setState(ctx, id, Removed) }
+
+func (v *View) setState(ctx context.Context, id int, state State) error {
+	_, err := v.edit(ctx, func(nodes []Node) (Node, error) {
+		if id >= 0 && id < len(nodes) && nodes[id].State == state {
+			return nodes[id], nil
+		}
+		n, err := present(nodes, id)
+		if err != nil {
+			return n, err
+		}
+		others := 0
+		for _, other := range nodes {
+			if other.ID != id && other.State == Active {
+				others++
+			}
+		}
+		if state != Active && others < api.MinNodes {
+			return n, errs.Invalid.Errorf("without node %d there would be fewer than %d nodes, which the catalog needs to outlive any one: add a node first", id, api.MinNodes)
+		}
+		n.State = state
+		return n, nil
+	})
+	return err
+}
+
+// Replace hands the numbers of a node that is down to a new machine.
+func (v *View) Replace(ctx context.Context, id int, addrs Addrs, generation int) (Node, error) {
+	return v.edit(ctx, func(nodes []Node) (Node, error) {
+		live, err := v.catalog.Get(ctx, liveKey(id)) // the view may not show a node that has just started
+		if err != nil {
+			return Node{}, err
+		}
+		n, err := present(nodes, id)
+		if err == nil && live.Rev != 0 {
+			err = errs.Conflict.Errorf("node %d is running: stop it before replacing it, or drain it", id)
+		}
+		if err == nil && generation < n.Generation {
+			err = errs.Conflict.Errorf("node %d has been replaced since this cluster directory was written: use the newest copy", id)
+		}
+		n.Addrs, n.State, n.Generation = addrs, Active, generation
+		return n, err
+	})
+}
+
+func present(nodes []Node, id int) (Node, error) {
+	if id < 0 || id >= len(nodes) {
+		return Node{}, errs.NotFound.Errorf("there is no node %d: the nodes are numbered 0 to %d", id, len(nodes)-1)
+	}
+	if nodes[id].State == Removed {
+		return Node{}, errs.Conflict.Errorf("node %d has been removed from the cluster: add it as a new node", id)
+	}
+	return nodes[id], nil
+}
+
+func readNodes(ctx context.Context, c *catalog.Catalog) ([]Node, int64, error) {
+	entries, rev, err := c.List(ctx, nodePrefix, catalog.ListOptions{})
+	nodes := make([]Node, len(entries))
+	for i, e := range entries {
+		err = errors.Join(err, e.Decode(&nodes[i]))
+	}
+	return nodes, rev, err
+}
+
+// Count asks the catalog how many nodes there have been, which the view may not yet show.
+func (v *View) Count(ctx context.Context) (int, error) {
+	nodes, _, err := readNodes(ctx, v.catalog)
+	return len(nodes), err
+}
+
+// edit writes the record that change derives from the whole registry, and waits until the view shows it.
+func (v *View) edit(ctx context.Context, change func([]Node) (Node, error)) (Node, error) {
+	for {
+		nodes, rev, err := readNodes(ctx, v.catalog)
+		if err != nil {
+			return Node{}, err
+		}
+		n, err := change(nodes)
+		if err != nil {
+			return Node{}, err
+		}
+		for _, other := range nodes {
+			if other.ID != n.ID && other.State != Removed && other.Addr == n.Addr {
+				return Node{}, errs.Exists.Errorf("node %d already has the address %s", other.ID, n.Addr)
+			}
+		}
+		rev, err = v.catalog.Commit(ctx, []catalog.Cond{catalog.Unchanged(nodePrefix, rev)}, catalog.PutJSON(nodeKey(n.ID), n))
+		if err == nil {
+			return n, v.reach(ctx, rev)
+		}
+		if !errors.Is(err, errs.Conflict) {
+			return Node{}, err
+		}
+	}
+}
+
+// SetFailed records whether the disk of one of this node's segments is unusable.
+func (v *View) SetFailed(ctx context.Context, segment int, failed bool) error {
+	err := catalog.Update(ctx, v.catalog, nodeKey(v.self), func(n *Node, _ bool) error {
+		n.Failed = slices.DeleteFunc(n.Failed, func(s int) bool { return s == segment })
+		if failed {
+			n.Failed = append(n.Failed, segment)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	written, err := v.catalog.Get(ctx, nodeKey(v.self))
+	if err != nil {
+		return err
+	}
+	return v.reach(ctx, written.Rev)
+}

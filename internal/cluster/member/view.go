@@ -1,0 +1,222 @@
+package member
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+)
+
+const (
+	// retryAfter is the pause after a call to the catalog has failed.
+	retryAfter = 100 * time.Millisecond
+	// restPerNode spaces refreshes, whose cost grows with the cluster, so that a burst of changes shares a few.
+	restPerNode = 200 * time.Microsecond
+)
+
+// View is one node's copy of the registry, normally a few milliseconds old.
+// Reading it costs no call, and it stays as it was while the catalog is out of reach.
+type View struct {
+	catalog  *catalog.Catalog
+	follower *catalog.Follower
+	self     int
+	boot     string
+	state    atomic.Pointer[state]
+}
+
+// state is immutable. Its slices are indexed by node, except hosts.
+type state struct {
+	rev       int64
+	nodes     []Node
+	revs      []int64
+	boots     []string // "" for a node that is down
+	downSince []time.Time
+	hosts     []int // by segment
+	changed   chan struct{}
+}
+
+// Join announces that node self is alive, and keeps doing so until ctx ends or the
+// catalog is closed. It waits for the catalog, and fails for a node that was removed.
+func Join(ctx context.Context, c *catalog.Catalog, self int) (*View, error) {
+	v := &View{catalog: c, self: self, boot: rand.Text()}
+	v.state.Store(&state{changed: make(chan struct{})})
+	err := Persist(ctx, "waiting for the catalog", func() (err error) {
+		v.follower, err = c.Follow(ctx, prefix)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	changed := v.follower.Changed()
+	v.refresh()
+	if _, err := present(v.Nodes(), self); err != nil {
+		return nil, err
+	}
+	go v.follow(ctx, changed)
+
+	// An earlier process's claim may linger. It is simply taken over.
+	var claim *catalog.Claim
+	err = Persist(ctx, "waiting to join the cluster", func() (err error) {
+		claim, err = c.Claim(ctx, nil, liveKey(self), v.boot)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	go v.stayAlive(ctx, claim)
+	return v, v.reach(ctx, claim.Fence.Rev)
+}
+
+// Persist repeats try for as long as it finds something unavailable, and logs why.
+func Persist(ctx context.Context, doing string, try func() error) error {
+	for {
+		err := try()
+		if !errors.Is(err, errs.Unavailable) || !sleep.For(ctx, retryAfter) {
+			return err
+		}
+		slog.Warn(doing, "error", err)
+	}
+}
+
+// stayAlive renews the node's claim after a pause or a cut, unless the node has
+// been removed or another process has taken its number.
+func (v *View) stayAlive(ctx context.Context, claim *catalog.Claim) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-claim.Lost():
+		}
+		if !sleep.For(ctx, retryAfter) {
+			return
+		}
+		held, err := v.catalog.Get(ctx, liveKey(v.self))
+		holder := v.boot
+		if err != nil || held.Decode(&holder) != nil || holder != v.boot || v.Node(v.self).State == Removed {
+			continue
+		}
+		if again, err := v.catalog.Claim(ctx, []catalog.Cond{held.Same()}, held.Key, v.boot); err == nil {
+			slog.Warn("this node was counted as down, and is back", "node", v.self)
+			claim = again
+		}
+	}
+}
+
+func (v *View) follow(ctx context.Context, changed <-chan struct{}) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+			changed = v.follower.Changed()
+			v.refresh()
+			sleep.For(ctx, time.Duration(len(v.Nodes()))*restPerNode)
+		}
+	}
+}
+
+// refresh parses only what changed, since each of a thousand nodes does it for each of the others' starts.
+func (v *View) refresh() {
+	old := v.state.Load()
+	s := &state{rev: v.follower.Rev(), changed: make(chan struct{})}
+	live := map[string]string{}
+	for _, e := range v.follower.Entries() {
+		if id, ok := strings.CutPrefix(e.Key, livePrefix); ok {
+			live[id] = strings.Trim(string(e.Value), `"`)
+		}
+		number, ok := strings.CutPrefix(e.Key, nodePrefix)
+		if !ok {
+			continue
+		}
+		id := len(s.nodes)
+		n := Node{ID: id}
+		if id < len(old.nodes) && old.revs[id] == e.Rev {
+			n = old.nodes[id]
+		} else if err := e.Decode(&n); err != nil {
+			slog.Error("ignoring a node's record", "error", err)
+		}
+		boot, since := live[number], time.Time{} // live keys sort before node keys
+		if n.State == Removed {
+			boot = ""
+		}
+		if boot == "" {
+			if since = at(old.downSince, id); since.IsZero() {
+				since = time.Now()
+			}
+		}
+		s.nodes, s.revs = append(s.nodes, n), append(s.revs, e.Rev)
+		s.boots, s.downSince = append(s.boots, boot), append(s.downSince, since)
+		for range n.Segments {
+			s.hosts = append(s.hosts, id)
+		}
+	}
+	v.state.Store(s)
+	close(old.changed)
+}
+
+// reach waits until the view shows a revision at which a member key was written.
+func (v *View) reach(ctx context.Context, rev int64) error {
+	for s := v.state.Load(); s.rev < rev; s = v.state.Load() {
+		select {
+		case <-s.changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func at[T any](list []T, i int) (v T) {
+	if i >= 0 && i < len(list) {
+		v = list[i]
+	}
+	return v
+}
+
+// Self returns this node's number.
+func (v *View) Self() int { return v.self }
+
+// Nodes returns every node, the removed ones too, indexed by number.
+func (v *View) Nodes() []Node { return v.state.Load().nodes }
+
+// Node returns one node, or the zero Node if there is none of that number.
+func (v *View) Node(id int) Node { return at(v.Nodes(), id) }
+
+// Rev changes whenever a node's record does.
+func (v *View) Rev(id int) int64 { return at(v.state.Load().revs, id) }
+
+// Live reports whether a node is in touch with the catalog.
+func (v *View) Live(id int) bool { return v.Boot(id) != "" }
+
+// Boot identifies a live node's process: it differs after a restart, and is the
+// same after a pause or a cut. It is "" for a node that is down.
+func (v *View) Boot(id int) string { return at(v.state.Load().boots, id) }
+
+// DownSince returns when this process first saw a node down, or the zero time if it is live.
+func (v *View) DownSince(id int) time.Time { return at(v.state.Load().downSince, id) }
+
+// Addr returns a node's host:port, or "" if it is unknown or removed.
+func (v *View) Addr(id int) string {
+	if n := v.Node(id); n.State != Removed {
+		return n.Addr
+	}
+	return ""
+}
+
+// NodeOf returns the node that hosts a segment, or -1 if there is no such segment.
+func (v *View) NodeOf(segment int) int {
+	if hosts := v.state.Load().hosts; segment >= 0 && segment < len(hosts) {
+		return hosts[segment]
+	}
+	return -1
+}
+
+// Changed returns a channel that is closed at the next change. Take it before reading.
+func (v *View) Changed() <-chan struct{} { return v.state.Load().changed }

@@ -1,0 +1,230 @@
+// Package rpc carries calls and bytes between nodes, over HTTP with
+// mutual TLS.
+//
+// Calls have no deadline, since a busy node may take long and still be the
+// best one to wait for. Instead each peer is watched while calls to it are
+// open, and they fail when it falls silent. That is this node's own view, so it
+// is right for one-way and partial cuts too.
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
+)
+
+// IdleTimeout is how long an unused connection is kept.
+const IdleTimeout = 5 * time.Minute
+
+// Peers makes calls to the other nodes, and to this one.
+type Peers struct {
+	tick    time.Duration
+	self    int
+	id      *trust.Identity
+	addr    func(node int) string
+	peers   sync.Map // node number to *peer
+	wire    atomic.Int64
+	closing context.Context
+	close   context.CancelFunc
+}
+
+// NewPeers returns node self's way to the others. addr gives a node's present
+// host:port, or "" if there is no such node.
+func NewPeers(self int, id *trust.Identity, addr func(node int) string) *Peers {
+	p := &Peers{tick: leastTick, self: self, id: id, addr: addr}
+	p.closing, p.close = context.WithCancel(context.Background())
+	return p
+}
+
+// Among sets the pace of watching for a cluster of some size. Call it before any call.
+//
+// A node that works with hundreds of others would spend its core on pings, and when
+// it fell behind they would all ping it, over new connections. So on a large
+// cluster peers are pinged less often, and may be silent for up to 8 s.
+func (p *Peers) Among(nodes int) { p.tick = min(mostTick, leastTick*time.Duration(1+nodes/120)) }
+
+// Self returns this node's number.
+func (p *Peers) Self() int { return p.self }
+
+// WireBytes returns the bodies of all this node's calls to others, both ways.
+func (p *Peers) WireBytes() int64 { return p.wire.Load() }
+
+// Close stops watching peers and closes connections.
+func (p *Peers) Close() {
+	p.close()
+	for _, to := range p.peers.Range {
+		to.(*peer).hangUp()
+	}
+}
+
+// Suspect reports whether a node was out of reach when last tried. A suspect
+// is tried in the background until it answers. Calls to it are still made.
+func (p *Peers) Suspect(node int) bool {
+	to, ok := p.peers.Load(node)
+	return ok && to.(*peer).suspect.Load()
+}
+
+// Doubt makes a node a suspect on another's word, until it is heard from.
+func (p *Peers) Doubt(node int) { p.peer(node).condemn() }
+
+func (p *Peers) peer(node int) *peer {
+	to, ok := p.peers.Load(node)
+	if !ok {
+		to, _ = p.peers.LoadOrStore(node, newPeer(p, node))
+	}
+	return to.(*peer)
+}
+
+// Call posts in as JSON, and decodes the reply into out unless that is nil.
+// Its errors are those of Do, and it too may arrive twice.
+func (p *Peers) Call(ctx context.Context, node int, path string, in, out any) error {
+	request, err := json.Marshal(in)
+	if err != nil {
+		return err
+	}
+	reply, err := p.do(ctx, p.peer(node).line, node, http.MethodPost, path, request)
+	if err != nil {
+		return err
+	}
+	defer reply.Close()
+	text, err := io.ReadAll(reply)
+	if err != nil || out == nil {
+		return err
+	}
+	return json.Unmarshal(text, out)
+}
+
+// Reply is a successful answer. It must be closed, and its connection is
+// reused only if it was read whole.
+type Reply struct {
+	Header http.Header
+	Size   int64 // -1 if unknown
+
+	ctx  context.Context
+	body io.ReadCloser
+	to   *peer
+	done func()
+}
+
+// Do sends the concatenated body to a path, which may have a query. An error is
+// the one that the handler gave to httperr.Write, the context's, or an
+// errs.Unavailable that wraps ErrUnreachable. A request may arrive twice, so
+// handlers must be idempotent.
+func (p *Peers) Do(ctx context.Context, node int, method, path string, body ...[]byte) (*Reply, error) {
+	return p.do(ctx, p.peer(node).transport, node, method, path, body...)
+}
+
+func (p *Peers) do(ctx context.Context, via http.RoundTripper, node int, method, path string, body ...[]byte) (*Reply, error) {
+	to := p.peer(node)
+	whole := ctx
+	ctx, c, done := to.watched(whole)
+	response, err := to.send(ctx, via, c.id, method, path, body)
+	if c.settled.Swap(true) { // it was found to be astray
+		if done(); err == nil {
+			response.Body.Close()
+		}
+		return p.do(whole, via, node, method, path, body...)
+	}
+	if err != nil {
+		defer done()
+		return nil, to.failed(ctx, err)
+	}
+	p.count(ctx, node, response.Request.ContentLength)
+	if err := httperr.Read(response); err != nil {
+		response.Body.Close()
+		done()
+		return nil, err
+	}
+	return &Reply{response.Header, response.ContentLength, ctx, response.Body, to, done}, nil
+}
+
+func (to *peer) send(ctx context.Context, via http.RoundTripper, id, method, path string, body [][]byte) (*http.Response, error) {
+	addr := to.from.addr(to.node)
+	if addr == "" {
+		return nil, errors.New("it has no address")
+	}
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+addr+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, part := range body {
+		request.ContentLength += int64(len(part))
+	}
+	if request.ContentLength > 0 {
+		request.GetBody = func() (io.ReadCloser, error) { return joined(body), nil }
+		request.Body = joined(body)
+	}
+	request.Header[callHeader] = []string{id}
+	request.Header["Idempotency-Key"] = nil // has net/http resend on a stale connection
+	return via.RoundTrip(request)
+}
+
+func joined(parts [][]byte) io.ReadCloser {
+	if len(parts) == 1 { // net/http sends this kind together with the header
+		return io.NopCloser(bytes.NewReader(parts[0]))
+	}
+	readers := make([]io.Reader, len(parts))
+	for i, part := range parts {
+		readers[i] = bytes.NewReader(part)
+	}
+	return io.NopCloser(io.MultiReader(readers...))
+}
+
+func (r *Reply) Read(p []byte) (int, error) {
+	n, err := r.body.Read(p)
+	r.to.from.count(r.ctx, r.to.node, int64(n))
+	if err != nil && err != io.EOF { //nolint:errorlint // io.Reader returns it bare
+		err = r.to.failed(r.ctx, err)
+	}
+	return n, err
+}
+
+// Close ends the call.
+func (r *Reply) Close() error {
+	defer r.done()
+	return r.body.Close()
+}
+
+// ErrUnreachable is in the chain of an error when the peer itself could not be
+// reached, as opposed to one that it reported.
+var ErrUnreachable = errors.New("is out of reach")
+
+// failed explains an error of the transport.
+func (to *peer) failed(ctx context.Context, err error) error {
+	if cause := context.Cause(ctx); errors.Is(cause, errSilent) {
+		err = fmt.Errorf("%w for %v", cause, to.from.silence())
+	} else if cause != nil {
+		return ctx.Err()
+	}
+	to.condemn()
+	return errs.Unavailable.Errorf("node %d %w: %s", to.node, ErrUnreachable, err.Error())
+}
+
+type meterKey struct{}
+
+// Metered returns a context whose calls to other nodes add their bodies' bytes,
+// both ways, to meter.
+func Metered(ctx context.Context, meter *atomic.Int64) context.Context {
+	return context.WithValue(ctx, meterKey{}, meter)
+}
+
+func (p *Peers) count(ctx context.Context, node int, n int64) {
+	if node == p.self {
+		return
+	}
+	p.wire.Add(n)
+	if meter, ok := ctx.Value(meterKey{}).(*atomic.Int64); ok {
+		meter.Add(n)
+	}
+}

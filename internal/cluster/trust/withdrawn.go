@@ -1,0 +1,58 @@
+package trust
+
+import (
+	"maps"
+	"math"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+// Withdrawn gives, for each node that has been replaced or removed, the first generation
+// of its certificates that is still good. It only grows, so any two copies can be merged.
+type Withdrawn map[int]int
+
+// Forever is the entry of a node that has been removed.
+const Forever = math.MaxInt32
+
+// Note adds what is withdrawn by a node's being at some generation, or removed.
+func (w Withdrawn) Note(node, generation int, removed bool) {
+	if removed {
+		generation = Forever
+	}
+	if generation > w[node] {
+		w[node] = generation
+	}
+}
+
+// With returns all that either list withdraws.
+func (w Withdrawn) With(more Withdrawn) Withdrawn {
+	both := Withdrawn{}
+	maps.Copy(both, w)
+	for node, generation := range more {
+		if generation > both[node] {
+			both[node] = generation
+		}
+	}
+	return both
+}
+
+// Withdraw adds to the certificates that this identity refuses.
+func (id *Identity) Withdraw(more Withdrawn) {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	id.mu.withdrawn = id.mu.withdrawn.With(more)
+}
+
+// Admit returns errs.Denied for a node whose certificate has been withdrawn. The Client settings
+// apply it by themselves. A server must apply it to each request, since connections are kept.
+func (id *Identity) Admit(p Peer) error {
+	id.mu.RLock()
+	defer id.mu.RUnlock()
+	switch good := id.mu.withdrawn[p.node]; {
+	case !p.IsNode || p.generation >= good:
+		return nil
+	case good == Forever:
+		return errs.Denied.Errorf("node %d has been removed from the cluster: its directories may be deleted", p.node)
+	}
+	return errs.Denied.Errorf("node %d has been replaced, and this credential for it is withdrawn: copy its directory from the cluster's again", p.node)
+}

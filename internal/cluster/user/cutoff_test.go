@@ -1,0 +1,35 @@
+package user_test
+
+import (
+	"errors"
+	"net"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog/catalogtest"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
+)
+
+func TestANodeThatHasLostTheCatalogDoesNotKeepEachCallerWaiting(t *testing.T) {
+	t.Parallel()
+	ctx, member := t.Context(), catalogtest.Start(t)
+	c := catalogtest.Client(t, 0, member)
+	r, err := user.New(ctx, c, account("root", "1", true))
+	expect(t, err, nil)
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	expect(t, err, nil)
+	defer silent.Close()
+	expect(t, c.SetMembers([]catalog.Member{{Addr: silent.Addr().String()}}), nil)
+	_, first := r.Check(ctx, "root", "1")
+	expect(t, first, errs.Unavailable)
+	if _, err := r.Check(ctx, "root", "1"); err != first { //nolint:errorlint // the very same, so no lookup was waited out
+		t.Errorf("the next caller got %v", err)
+	}
+
+	expect(t, c.SetMembers([]catalog.Member{member}), nil)
+	for err = first; errors.Is(err, errs.Unavailable); {
+		_, err = r.Check(ctx, "root", "1")
+	}
+	expect(t, err, nil)
+}

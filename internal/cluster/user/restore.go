@@ -1,0 +1,43 @@
+package user
+
+import (
+	"encoding/json"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+)
+
+// Everyone stands for all the users in a backup. It is not a possible name.
+const Everyone = "*"
+
+// Sift leaves out of a backup the accounts that are not named. A backup cannot know whose
+// credential has been withdrawn since, so somebody must say.
+func Sift(backup iter.Seq2[catalog.Entry, error], keep []string) iter.Seq2[catalog.Entry, error] {
+	return func(yield func(catalog.Entry, error) bool) {
+		var names []string
+		admin := false
+		for e, err := range backup {
+			if err == nil && strings.HasPrefix(e.Key, prefix) {
+				var a api.Account
+				err = json.Unmarshal(e.Value, &a)
+				names = append(names, a.Name)
+				if err == nil && !slices.Contains(keep, a.Name) && !slices.Contains(keep, Everyone) {
+					continue
+				}
+				admin = admin || a.Admin
+			}
+			if !yield(e, err) || err != nil {
+				return
+			}
+		}
+		unknown := slices.ContainsFunc(keep, func(name string) bool { return name != Everyone && !slices.Contains(names, name) })
+		if !admin || unknown {
+			yield(catalog.Entry{}, errs.Invalid.Errorf("the backup's users are %s: name with --users those whose credentials have not been "+
+				"withdrawn since, an administrator among them, or give --users '%s' for all", strings.Join(names, ","), Everyone))
+		}
+	}
+}

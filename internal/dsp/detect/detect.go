@@ -1,0 +1,181 @@
+// Package detect turns a job's voltages into filterbanks and folded profiles,
+// so that they are never stored or sent.
+//
+// A task that has made voltages adds their power to an Accumulator, and keeps
+// its partial sums as tiles. A last stage adds the tiles, in the order of the
+// tasks that kept them, and stores the means.
+//
+// The unit of all this is a cell: one output sample of one group of input
+// channels. It holds every product of every channel made from that group and,
+// in a profile, how many frames have been added.
+package detect
+
+import (
+	"math/bits"
+	"sync"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+const (
+	// leastReduceBytes is the least that is worth a task, and a file, of its own.
+	leastReduceBytes = 4 << 20
+	// Times on one core, from this package's benchmarks.
+	secondsPerSample = 0.4e-9
+	secondsPerPass   = 0.14e-9 // for each sample and each doubling of a frame
+	secondsPerValue  = 2e-9    // for each value of a tile, on each side
+)
+
+// Part is what one task hands to its Accumulator: the same samples of some
+// consecutive input channels. Over all tasks, parts cover each result once.
+type Part struct {
+	Channel, Channels int
+	// Boxes has one entry for each result, of which the streams are ignored.
+	// Sample 0 is y[First], and every run is a whole number of frames.
+	Boxes []signal.Box
+}
+
+// Detector is the part of a flow.Program that makes detected results.
+type Detector struct {
+	recipe *recipe.Recipe
+	seed   uint64
+	stage  int // of the tasks that make voltages
+	part   func(task int) Part
+
+	// ProofBytes is the length of an Accumulator's proof.
+	ProofBytes int
+
+	recipe.Detection     // of the first result; only Fold differs in the others
+	streams, width   int // output streams, and all values, in a cell
+
+	// Each result is cut into groupCuts x sampleCuts regions, one for each
+	// task of the last stage.
+	groupCuts, sampleCuts int
+	bounds                [][]region // by result and task: where its cells lie
+	cost, reduce          flow.Stage
+
+	frames func() *framePlan
+}
+
+// region is a rectangle of cells.
+type region struct {
+	groups, samples span
+}
+
+func (r region) clip(o region) region {
+	return region{r.groups.clip(o.groups), r.samples.clip(o.samples)}
+}
+
+func (r region) cells() int64 { return r.groups.len() * r.samples.len() }
+
+// New plans the detection of a recipe whose results all have a Detection. The
+// voltages come from the tasks of one stage, and part says which from each.
+func New(recipe *recipe.Recipe, shape flow.Shape, stage, tasks int, part func(task int) Part) *Detector {
+	d := &Detector{recipe: recipe, seed: shape.Seed, stage: stage, part: part, ProofBytes: tallyBytes, Detection: *recipe.Results[0].Detection}
+	d.streams = d.Frame * d.Products
+	d.width = d.streams
+	if d.Fold != nil {
+		d.width++
+	}
+	d.frames = sync.OnceValue(func() *framePlan { return newFramePlan(d.Frame, d.Products) })
+
+	d.bounds = make([][]region, len(recipe.Results))
+	var cells, mostCells int64
+	for task := range tasks {
+		p, n := part(task), int64(0)
+		for i, box := range p.Boxes {
+			bound := region{d.groupsOf(p), d.bound(i, box)}
+			d.bounds[i] = append(d.bounds[i], bound)
+			n += bound.groups.len() * d.mostSamples(i, box)
+		}
+		cells, mostCells = cells+n, max(mostCells, n)
+	}
+	var samples, stored int64
+	for _, r := range recipe.Results {
+		samples += r.Samples * int64(recipe.Input.Streams())
+		stored += 4 * r.Meta.Samples * int64(r.Meta.Streams())
+	}
+	values := cells * int64(d.width)
+	// However small its region, a task of the last stage holds the seals and a cell.
+	fixed := int64(tasks)*proof.SealBytes + 12*int64(d.width)
+	d.cut(shape, stored, 4*values, fixed)
+	seals := int64(d.reducers()) * proof.SealBytes
+	d.cost = flow.Stage{
+		KeepBytes: 4 * values,
+		Seconds:   float64(samples)*(secondsPerSample+secondsPerPass*float64(bits.Len(uint(d.Frame-1)))) + float64(values)*secondsPerValue,
+		Memory:    (8+4)*mostCells*int64(d.width) + seals + int64(frameScratchBytes(d.Frame)),
+	}
+	d.reduce.Name, d.reduce.Tasks = "reduce", d.reducers()
+	d.reduce.FetchBytes, d.reduce.StoreBytes = 4*values, stored
+	d.reduce.Seconds = float64(values+stored/4) * secondsPerValue
+	d.reduce.Memory = reduceMemory(stored, 4*values)/int64(d.reducers()) + fixed
+	return d
+}
+
+// reduceMemory returns what the tasks of the last stage hold between them:
+// float64 sums with their counts, the result and the tiles, doubled because
+// regions are uneven.
+func reduceMemory(stored, fetched int64) int64 { return 2 * (5*stored + fetched) }
+
+// cut chooses the regions. It cuts between channels before it cuts time, so
+// that stored rows are long. Each task holds fixed bytes beside its region.
+func (d *Detector) cut(shape flow.Shape, stored, fetched, fixed int64) {
+	want := min(max(stored, fetched/4)/leastReduceBytes, int64(shape.Tasks))
+	if shape.TaskMemory > 0 {
+		room := shape.TaskMemory - min(fixed, shape.TaskMemory/2)
+		want = max(want, fft.CeilDiv(reduceMemory(stored, fetched), room))
+	}
+	each := max(1, fft.CeilDiv(want, int64(len(d.recipe.Results))))
+	d.groupCuts = int(min(each, d.groups()))
+	cuts := fft.CeilDiv(each, int64(d.groupCuts))
+	for _, r := range d.recipe.Results {
+		cuts = min(cuts, r.Meta.Samples)
+	}
+	d.sampleCuts = int(cuts)
+}
+
+func (d *Detector) groups() int64 { return int64(d.recipe.Input.NChan / d.Group) }
+
+func (d *Detector) groupsOf(p Part) span {
+	return span{int64(p.Channel / d.Group), fft.CeilDiv(int64(p.Channel+p.Channels), int64(d.Group))}
+}
+
+func (d *Detector) reducers() int { return len(d.recipe.Results) * d.groupCuts * d.sampleCuts }
+
+// region returns the cells that a task of the last stage stores.
+func (d *Detector) region(reducer int) (result int, cells region) {
+	share := func(n int64, i, parts int) span {
+		return span{n * int64(i) / int64(parts), n * int64(i+1) / int64(parts)}
+	}
+	result = reducer / (d.groupCuts * d.sampleCuts)
+	return result, region{
+		share(d.groups(), reducer/d.sampleCuts%d.groupCuts, d.groupCuts),
+		share(d.recipe.Results[result].Meta.Samples, reducer%d.sampleCuts, d.sampleCuts),
+	}
+}
+
+// Cost returns what detection adds to the stage that makes the voltages.
+func (d *Detector) Cost() flow.Stage { return d.cost }
+
+// Stage describes the last stage, whose tasks Needs and Run take by index.
+func (d *Detector) Stage() flow.Stage { return d.reduce }
+
+// Needs lists the tiles that a task of the last stage fetches. Its index is
+// also its tile's number.
+func (d *Detector) Needs(reducer int) []flow.Need {
+	result, cells := d.region(reducer)
+	need := flow.Need{Stage: d.stage, From: len(d.bounds[result]), Tile: reducer}
+	for task, bound := range d.bounds[result] {
+		if bound.clip(cells).cells() > 0 {
+			need.From, need.To = min(need.From, task), task+1
+		}
+	}
+	if need.To == 0 {
+		return nil
+	}
+	return []flow.Need{need}
+}

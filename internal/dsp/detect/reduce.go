@@ -1,0 +1,127 @@
+package detect
+
+import (
+	"context"
+	"iter"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
+)
+
+// layout lists the cells in one tile. After its seal, the tile has their
+// values as float32, divided by the frame length, group by group.
+type layout struct {
+	result int
+	groups span
+	spans  []span
+}
+
+func (d *Detector) layout(task int, p Part, reducer int) layout {
+	result, cells := d.region(reducer)
+	if cells = cells.clip(d.bounds[result][task]); cells.cells() == 0 {
+		return layout{}
+	}
+	return layout{result, cells.groups, d.touched(result, p.Boxes[result], cells.samples)}
+}
+
+// runs yields the group and samples of each run of cells, in the tile's order.
+func (l layout) runs() iter.Seq2[int64, span] {
+	return func(yield func(int64, span) bool) {
+		for group := l.groups.from; group < l.groups.to; group++ {
+			for _, s := range l.spans {
+				if !yield(group, s) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (l layout) bytes(width int) int {
+	var samples int64
+	for _, s := range l.spans {
+		samples += s.len()
+	}
+	if samples == 0 {
+		return 0
+	}
+	return proof.SealBytes + 4*width*int(samples*l.groups.len())
+}
+
+// Run does one task of the last stage.
+func (d *Detector) Run(ctx context.Context, reducer int, env flow.Env) (flow.Proof, error) {
+	result, cells := d.region(reducer)
+	row := cells.samples.len() * int64(d.width)
+	sums := zeros(env, cells.groups.len()*row)
+	for _, need := range d.Needs(reducer) {
+		tiles, err := env.Fetch(ctx, need)
+		if err != nil {
+			return nil, err
+		}
+		for i, tile := range tiles {
+			if err := d.addTile(sums, tile, need.From+i, reducer); err != nil {
+				return nil, err
+			}
+		}
+	}
+	var t tally
+	samples := int(cells.samples.len())
+	out := signal.As[float32](env.Scratch(4 * int(cells.cells()) * d.streams))
+	for i := range cells.groups.len() {
+		group := sums[i*row:][:row]
+		weigh(d, &t, result, cells.groups.from+i, cells.samples.from, group)
+		d.means(out[int(i)*d.streams*samples:], group, samples)
+	}
+	box := signal.Box{
+		Stream: int(cells.groups.from) * d.streams, Streams: int(cells.groups.len()) * d.streams,
+		From: cells.samples.from, To: cells.samples.to,
+	}
+	return t.encode(), proof.Store(ctx, env, result, box, signal.As[byte](out))
+}
+
+// addTile adds what a task kept to the sums of a reducer's region.
+func (d *Detector) addTile(sums []float64, tile []byte, task, reducer int) error {
+	l := d.layout(task, d.part(task), reducer)
+	if want := l.bytes(d.width); len(tile) != want {
+		return proof.Failed("the power sums of task %d are %d bytes, not %d", task, len(tile), want)
+	}
+	if len(tile) == 0 {
+		return nil
+	}
+	data, err := proof.Open(tile, int(d.seed), d.stage, task, reducer)
+	if err != nil {
+		return err
+	}
+	_, cells := d.region(reducer)
+	values, width := signal.As[float32](data), int64(d.width)
+	for group, s := range l.runs() {
+		at := (group-cells.groups.from)*cells.samples.len() + s.from - cells.samples.from
+		addTo(sums[at*width:], values[:s.len()*width])
+		values = values[s.len()*width:]
+	}
+	return nil
+}
+
+// means turns one group's cells into its output streams.
+func (d *Detector) means(out []float32, cells []float64, samples int) {
+	// Some cells at a time, so that whole cache lines of out are written.
+	const batch = 32
+	var scales [batch]float64
+	for from := 0; from < samples; from += batch {
+		scales := scales[:min(batch, samples-from)]
+		for i := range scales {
+			frames := float64(d.Average) * float64(d.Group)
+			if d.Fold != nil {
+				frames = max(1, cells[(from+i)*d.width+d.streams]*float64(d.Frame))
+			}
+			scales[i] = 1 / frames
+		}
+		for stream, place := range d.frames().places {
+			dst, src := out[stream*samples+from:][:len(scales)], cells[from*d.width+place:]
+			for i, scale := range scales {
+				dst[i] = float32(src[i*d.width] * scale)
+			}
+		}
+	}
+}

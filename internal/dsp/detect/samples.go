@@ -1,0 +1,158 @@
+package detect
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// span is the range [from, to).
+type span struct{ from, to int64 }
+
+func (s span) len() int64 { return max(0, s.to-s.from) }
+
+func (s span) clip(o span) span { return span{max(s.from, o.from), min(s.to, o.to)} }
+
+// cover returns the units that a span that isn't empty touches.
+func (s span) cover(unit int64) span { return span{s.from / unit, fft.CeilDiv(s.to, unit)} }
+
+// framesOf returns the frames from the first of a box to its last.
+func (d *Detector) framesOf(box signal.Box) span {
+	return span{box.From, box.To}.cover(int64(d.Frame))
+}
+
+func (d *Detector) fold(result int) *recipe.Fold { return d.recipe.Results[result].Detection.Fold }
+
+// bound returns a span of output samples that holds all that a box touches.
+func (d *Detector) bound(result int, box signal.Box) span {
+	if box.Len() == 0 {
+		return span{}
+	}
+	f := d.fold(result)
+	if f == nil {
+		return d.framesOf(box).cover(int64(d.Average))
+	}
+	subints := d.framesOf(box).cover(f.Subint)
+	return span{subints.from * int64(f.Bins), subints.to * int64(f.Bins)}
+}
+
+// mostSamples bounds, in constant time, how many output samples a box touches.
+func (d *Detector) mostSamples(result int, box signal.Box) int64 {
+	all := d.bound(result, box).len()
+	if all == 0 {
+		return 0
+	}
+	if f := d.fold(result); f != nil {
+		const drift = 1.01 // of a polyco's period
+		frames := d.framesOf(box)
+		_, step, _ := f.Piece(frames.from)
+		turns := drift * float64(frames.len()) * float64(step) / (1 << 64)
+		return min(all, int64(turns*float64(f.Bins))+2*all/int64(f.Bins))
+	}
+	if box.Stride == 0 {
+		return all
+	}
+	length := int64(d.Frame) * int64(d.Average)
+	each := fft.CeilDiv(box.Run, length)
+	if box.Offset%length != 0 || box.Stride%length != 0 {
+		each++
+	}
+	return min(all, ((box.To-box.From)/box.Stride+2)*each)
+}
+
+// touched lists, in order and apart, the output samples within a window that
+// a task keeps for a box. Both ends of a tile work it out for themselves.
+func (d *Detector) touched(result int, box signal.Box, window span) []span {
+	var out []span
+	add := func(s span) {
+		switch s = s.clip(window); {
+		case s.len() == 0:
+		case len(out) > 0 && s.from <= out[len(out)-1].to:
+			out[len(out)-1].to = max(out[len(out)-1].to, s.to)
+		default:
+			out = append(out, s)
+		}
+	}
+	if window = window.clip(d.bound(result, box)); window.len() == 0 {
+		return nil
+	}
+	f := d.fold(result)
+	if f == nil {
+		length := int64(d.Frame) * int64(d.Average)
+		for from, to := range box.Clip(window.from*length, window.to*length).Runs() {
+			add(span{from, to}.cover(length))
+		}
+		return out
+	}
+	bins := int64(f.Bins)
+	subints := window.cover(bins)
+	for s := subints.from; s < subints.to; s++ {
+		for _, b := range binsOf(f, d.framesOf(box).clip(span{s * f.Subint, (s + 1) * f.Subint})) {
+			add(span{s*bins + b.from, s*bins + b.to})
+		}
+	}
+	return out
+}
+
+// binsOf returns spans, by first bin, that hold the bins of some frames. A task
+// on a wide band sees a small part of one turn, and keeps only that.
+func binsOf(f *recipe.Fold, frames span) []span {
+	var out []span
+	var swept uint64
+	for frame := frames.from; frame < frames.to; {
+		phase, step, end := f.Piece(frame)
+		end = min(end, frames.to)
+		turns, sweep := bits.Mul64(step, uint64(end-frame))
+		var carry uint64
+		if swept, carry = bits.Add64(swept, sweep, 0); turns+carry > 0 {
+			return []span{{0, int64(f.Bins)}}
+		}
+		last := phase + sweep - step
+		from, to := int64(f.Bin(phase)), int64(f.Bin(last))+1
+		if last < phase {
+			out, from = append(out, span{from, int64(f.Bins)}), 0
+		}
+		out, frame = append(out, span{from, to}), end
+	}
+	slices.SortFunc(out, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	return out
+}
+
+// cursor walks consecutive frames, and says to which output sample each goes.
+type cursor struct {
+	frame   int64
+	average int64 // of a filterbank
+	fold    *recipe.Fold
+
+	// Until frame end, a profile's frames stay in the sub-integration that
+	// starts at sample first, and their phase grows by step.
+	phase, step uint64
+	first, end  int64
+}
+
+// next takes from 1 to most frames that go to one sample.
+func (c *cursor) next(most int64) (sample, frames int64) {
+	f := c.fold
+	if f == nil {
+		sample = c.frame / c.average
+		frames = min(most, (sample+1)*c.average-c.frame)
+		c.frame += frames
+		return sample, frames
+	}
+	if c.frame >= c.end {
+		subint := c.frame / f.Subint
+		c.phase, c.step, c.end = f.Piece(c.frame)
+		c.first, c.end = subint*int64(f.Bins), min(c.end, (subint+1)*f.Subint)
+	}
+	bin, within := bits.Mul64(c.phase, uint64(f.Bins))
+	frames = 1
+	if whole, step := bits.Mul64(c.step, uint64(f.Bins)); whole == 0 && step <= ^within {
+		frames = int64(min(^within/max(step, 1), uint64(min(most, c.end-c.frame)-1))) + 1
+	}
+	c.frame, c.phase = c.frame+frames, c.phase+uint64(frames)*c.step
+	return c.first + int64(bin), frames
+}

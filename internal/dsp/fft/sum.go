@@ -1,0 +1,120 @@
+package fft
+
+import (
+	"slices"
+	"sync"
+	"unsafe"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+// sumRun is the most terms added in float32 before going on in float64. It keeps
+// a sum's error near 2e-7 of the root of the sum of its squared terms.
+const sumRun = 128
+
+// Dot returns the sum of each column of p, with row i weighted by w[i], and the
+// Energy of p.
+func Dot(p []Vec, w []complex64) (sums [Lanes]complex128, energy float64) {
+	var part Vec
+	var powers [Lanes]float32
+	for at := 0; at < len(p); at += sumRun {
+		run := p[at:min(at+sumRun, len(p))]
+		dot(&part, &powers, run, w[at:])
+		for l := range sums {
+			sums[l] += complex128(part.At(l))
+		}
+		energy += totalPower(&powers, numbers(run))
+	}
+	return sums, energy
+}
+
+// Energy returns the sum of the squared magnitudes in p.
+func Energy(p []Vec) (sum float64) {
+	var powers [Lanes]float32
+	for run := range slices.Chunk(p, sumRun) {
+		squares(&powers, run)
+		sum += totalPower(&powers, numbers(run))
+	}
+	return sum
+}
+
+func numbers(p []Vec) []float32 { return unsafe.Slice(&p[0].Re[0], 2*Lanes*len(p)) }
+
+// totalPower returns the sum of the squares of some values, given a kernel's parts of it.
+func totalPower(powers *[Lanes]float32, values []float32) (sum float64) {
+	for _, power := range powers {
+		sum += float64(power)
+	}
+	if sum < 1e-24 || sum > 1e36 { // squares may have left the range of float32
+		return wideSquares(values)
+	}
+	return sum
+}
+
+// wave holds exp(2 pi i step n) as a factor for each row and one for each lane.
+type wave struct {
+	step  Turn
+	rows  []complex64
+	lanes [Lanes]complex128
+}
+
+func newWave(step Turn, rows int, rowStart func(row int) int) wave {
+	w := wave{step: step, rows: make([]complex64, rows)}
+	for i := range w.rows {
+		w.rows[i] = complex64(step.Times(int64(rowStart(i))).Phasor())
+	}
+	for l := range w.lanes {
+		w.lanes[l] = step.Times(int64(l)).Phasor()
+	}
+	return w
+}
+
+// sum weighs a panel whose first number has index first.
+func (w *wave) sum(p []Vec, first int) (sum complex128, energy float64) {
+	columns, energy := Dot(p, w.rows)
+	for l := range columns {
+		sum += columns[l] * w.lanes[l]
+	}
+	return sum * w.step.Times(int64(first)).Phasor(), energy
+}
+
+// Probe weighs bin k of a Row's spectrum by exp(2 pi i step k).
+type Probe struct{ wave }
+
+// NewProbe returns a Probe for this row's pieces.
+func (r *Row) NewProbe(step Turn) *Probe {
+	apart := r.Len() / len(r.pieceOrder)
+	return &Probe{newWave(step, len(r.pieceOrder), func(i int) int { return apart * int(r.pieceOrder[i]) })}
+}
+
+// Sum returns the piece's part of the weighted sum of its spectrum, and its energy.
+func (p Piece) Sum(probe *Probe) (sum complex128, energy float64) { return probe.sum(p.Data, p.first) }
+
+// Tone weighs sample n by exp(2 pi i step n).
+type Tone struct{ wave }
+
+// NewTone returns a Tone.
+func NewTone(step Turn) *Tone {
+	return &Tone{newWave(step, sumRun, func(i int) int { return i * Lanes })}
+}
+
+// Sum returns the weighted sum of contiguous samples in a plain coding, and their energy.
+func (t *Tone) Sum(src []byte, c signal.Coding) (sum complex128, energy float64) {
+	size := int(c.Bytes(1))
+	panel := panels.Get().(*[leafVecs]Vec)
+	defer panels.Put(panel)
+	for at, n := 0, len(src)/size; at < n; {
+		rows, width := min(sumRun, (n-at)/Lanes), Lanes
+		if rows == 0 {
+			rows, width = 1, n-at
+		}
+		Load(panel[:rows], src[at*size:], c, Lanes, width)
+		part, power := t.sum(panel[:rows], at)
+		sum, energy = sum+part, energy+power
+		at += rows * width
+	}
+	return sum, energy
+}
+
+// panels lends working space that fits the level-1 cache.
+var panels = sync.Pool{New: func() any { return new([leafVecs]Vec) }}

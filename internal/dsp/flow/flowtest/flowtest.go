@@ -1,0 +1,205 @@
+// Package flowtest runs a flow.Program in memory, holding it to the contract.
+package flowtest
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+)
+
+// Signal is a whole signal in its plain coding, stream by stream.
+type Signal struct {
+	Meta signal.Meta
+	Data []byte
+}
+
+// Read fills dst with the samples of a box.
+func (s Signal) Read(_ context.Context, box signal.Box, dst []byte) error {
+	if err := s.fits(box, dst); err != nil {
+		return err
+	}
+	signal.Copy(dst, box, s.Data, s.Meta.Range(0, s.Meta.Samples), s.Meta.Coding.Plain().Bytes(1))
+	return nil
+}
+
+// Boxes cuts the signal into stored boxes of n samples, as an ingest would.
+func (s Signal) Boxes(n int64) []signal.Box {
+	var boxes []signal.Box
+	for from := int64(0); from < s.Meta.Samples; from += n {
+		boxes = append(boxes, s.Meta.Range(from, min(from+n, s.Meta.Samples)))
+	}
+	return boxes
+}
+
+func (s Signal) fits(box signal.Box, data []byte) error {
+	if box.From < 0 || box.To > s.Meta.Samples || box.Stream < 0 || box.Stream+box.Streams > s.Meta.Streams() {
+		return fmt.Errorf("box %+v is outside the signal", box)
+	}
+	if want := s.Meta.Coding.Plain().BoxBytes(box); int64(len(data)) != want {
+		return fmt.Errorf("box %+v is %d bytes, not %d", box, want, len(data))
+	}
+	return nil
+}
+
+// Tamper changes data in flight. Any field may be nil.
+type Tamper struct {
+	// Kept sees a task's tiles after it has run, and may change or reorder them.
+	Kept func(task flow.Task, tiles [][]byte)
+	// Fetched sees private copies of the tiles that a task is about to get.
+	Fetched func(task flow.Task, need flow.Need, tiles [][]byte)
+	// Stored sees rows as Store gets them, in the task's own memory.
+	Stored func(task flow.Task, box signal.Box, data []byte)
+}
+
+// Outcome is what a program made.
+type Outcome struct {
+	Results []Signal
+	Boxes   [][]signal.Box // as stored, for each result
+	Proofs  [][]flow.Proof
+	// Used holds the measured amounts of each stage, to set beside Stages().
+	Used []flow.Stage
+}
+
+type run struct {
+	program flow.Program
+	inputs  []Signal
+	tamper  Tamper
+	tiles   [][][][]byte // by stage, task and tile
+
+	mu sync.Mutex // guards Boxes and Used
+	Outcome
+}
+
+// Run runs every task, then the program's Check. The outcome is there even if
+// only the check failed.
+func Run(program flow.Program, inputs []Signal, results []signal.Meta, tamper Tamper) (*Outcome, error) {
+	r := &run{program: program, inputs: inputs, tamper: tamper}
+	r.Boxes = make([][]signal.Box, len(results))
+	for _, meta := range results {
+		r.Results = append(r.Results, Signal{meta, make([]byte, int64(meta.Streams())*meta.Coding.Bytes(meta.Samples))})
+	}
+	for s, stage := range program.Stages() {
+		r.tiles = append(r.tiles, make([][][]byte, stage.Tasks))
+		r.Proofs = append(r.Proofs, make([]flow.Proof, stage.Tasks))
+		r.Used = append(r.Used, flow.Stage{Name: stage.Name, Tasks: stage.Tasks})
+		var tasks errgroup.Group
+		tasks.SetLimit(runtime.GOMAXPROCS(0))
+		for i := range stage.Tasks {
+			tasks.Go(func() error { return r.task(flow.Task{Stage: s, Index: i}) })
+		}
+		if err := tasks.Wait(); err != nil {
+			return nil, err
+		}
+	}
+	for i, result := range r.Results {
+		if err := signal.Tiles(r.Boxes[i], result.Meta.Range(0, result.Meta.Samples)); err != nil {
+			return nil, fmt.Errorf("result %d: %w", i, err)
+		}
+	}
+	return &r.Outcome, program.Check(r.Proofs)
+}
+
+func (r *run) task(task flow.Task) error {
+	e := &env{run: r, task: task}
+	proof, err := r.program.Run(context.Background(), task, e)
+	if err != nil {
+		return fmt.Errorf("task %+v: %w", task, err)
+	}
+	if r.tamper.Kept != nil {
+		r.tamper.Kept(task, e.kept)
+	}
+	r.tiles[task.Stage][task.Index], r.Proofs[task.Stage][task.Index] = e.kept, proof
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	used := &r.Used[task.Stage]
+	used.ReadBytes += e.used.ReadBytes
+	used.FetchBytes += e.used.FetchBytes
+	used.KeepBytes += e.used.KeepBytes
+	used.StoreBytes += e.used.StoreBytes
+	used.Memory = max(used.Memory, e.used.Memory+e.used.FetchBytes+e.used.KeepBytes)
+	return nil
+}
+
+type env struct {
+	*run
+	task flow.Task
+	kept [][]byte
+	used flow.Stage
+}
+
+// dirty returns memory full of NaNs, as a program must expect of reused memory.
+func dirty(n int) []byte {
+	b := make([]byte, max(n, 64))
+	b[0] = 0xff
+	for done := 1; done < len(b); done *= 2 {
+		copy(b[done:], b[:done])
+	}
+	return b[:n:n]
+}
+
+func (e *env) Scratch(n int) []byte {
+	e.used.Memory += int64(n)
+	return dirty(n)
+}
+
+func (e *env) Read(ctx context.Context, r flow.Read, dst []byte) error {
+	e.used.ReadBytes += int64(r.Box.Streams) * e.inputs[r.Input].Meta.Coding.Bytes(r.Box.Len())
+	return e.inputs[r.Input].Read(ctx, r.Box, dst)
+}
+
+func (e *env) Fetch(_ context.Context, need flow.Need) ([][]byte, error) {
+	if need.Stage >= e.task.Stage || !slices.Contains(e.program.Needs(e.task), need) {
+		return nil, fmt.Errorf("fetch of %+v is not declared, or not from an earlier stage", need)
+	}
+	var tiles [][]byte
+	for _, kept := range e.tiles[need.Stage][need.From:need.To] {
+		if need.Tile >= len(kept) {
+			return nil, fmt.Errorf("fetch of %+v, but a task kept only %d tiles", need, len(kept))
+		}
+		tile := kept[need.Tile]
+		if e.tamper.Fetched != nil {
+			tile = slices.Clone(tile)
+		}
+		tiles = append(tiles, tile)
+		e.used.FetchBytes += int64(len(tile))
+	}
+	if e.tamper.Fetched != nil {
+		e.tamper.Fetched(e.task, need, tiles)
+	}
+	return tiles, nil
+}
+
+func (e *env) Keep(sizes []int) [][]byte {
+	if e.kept != nil {
+		panic("flowtest: a task called Keep twice")
+	}
+	e.kept = make([][]byte, len(sizes))
+	for i, size := range sizes {
+		e.kept[i] = dirty(size)
+		e.used.KeepBytes += int64(size)
+	}
+	return slices.Clone(e.kept)
+}
+
+func (e *env) Store(_ context.Context, result int, box signal.Box, data []byte) error {
+	out := e.Results[result]
+	if err := out.fits(box, data); err != nil {
+		return err
+	}
+	if e.tamper.Stored != nil {
+		e.tamper.Stored(e.task, box, data)
+	}
+	signal.Copy(out.Data, out.Meta.Range(0, out.Meta.Samples), data, box, out.Meta.Coding.Bytes(1))
+	e.used.StoreBytes += int64(len(data))
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.Boxes[result] = append(e.Boxes[result], box)
+	return nil
+}

@@ -1,0 +1,153 @@
+// Package polyco reads TEMPO polyco files, which predict a pulsar's phase at
+// one observatory with a polynomial for each hour or so.
+package polyco
+
+import (
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+// Limits on a file. Its text travels with the job that uses it.
+const (
+	MaxBytes        = 256 << 10
+	maxCoefficients = 32
+)
+
+// Block predicts the phase within Span/2 of Mid.
+type Block struct {
+	Mid  signal.Time
+	Span float64 // seconds
+	// FreqMHz is the sky frequency whose arrival times the phase describes.
+	FreqMHz float64
+	F0      float64 // turns a second
+	// The reference phase can pass 1e11 turns, so its parts are kept apart.
+	whole    int64
+	fraction float64
+	// coefficients multiply powers of the minutes since Mid.
+	coefficients []float64
+}
+
+// Phase returns the phase some seconds after Mid, as whole turns and a
+// fraction in [0, 1). Products are rounded before they are added, so that the
+// answer is the same with and without fused multiply-add.
+func (b *Block) Phase(seconds float64) (whole int64, fraction float64) {
+	var sum float64
+	for i := len(b.coefficients) - 1; i >= 0; i-- {
+		sum = float64(sum*(seconds/60)) + b.coefficients[i]
+	}
+	sum += b.fraction + float64(seconds*b.F0)
+	turns := math.Floor(sum)
+	return b.whole + int64(turns), math.Mod(sum-turns, 1)
+}
+
+// Parse reads the text of a polyco file. It returns at least one block.
+func Parse(text string) ([]Block, error) {
+	if len(text) > MaxBytes {
+		return nil, errs.Invalid.Errorf("the polyco has %d bytes and the limit is %d: keep only the blocks that cover the observation", len(text), MaxBytes)
+	}
+	p := parser{lines: strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n")}
+	var blocks []Block
+	for title := p.next(); title != nil && p.err == nil; title = p.next() {
+		blocks = append(blocks, p.block(title))
+	}
+	if p.err == nil && len(blocks) == 0 {
+		p.fail("the file is empty")
+	}
+	if p.err != nil {
+		return nil, p.err
+	}
+	return blocks, nil
+}
+
+// parser remembers its first error, and returns zeros after it.
+type parser struct {
+	lines []string
+	read  int
+	err   error
+}
+
+func (p *parser) fail(cause string) {
+	if p.err == nil {
+		p.err = errs.Invalid.Errorf("polyco line %d: %s; give a TEMPO polyco, as written by tempo2 -tempo1 -polyco", p.read, cause)
+	}
+}
+
+// next returns the fields of the next line that has any, or nil at the end.
+func (p *parser) next() []string {
+	for p.read < len(p.lines) {
+		p.read++
+		if fields := strings.Fields(p.lines[p.read-1]); len(fields) > 0 {
+			return fields
+		}
+	}
+	return nil
+}
+
+func (p *parser) block(title []string) (b Block) {
+	if len(title) < 4 {
+		p.fail("expected a name, date, time and MJD")
+		return b
+	}
+	day, part := p.split(title[3])
+	if day < 0 || day > 1e6 {
+		p.fail("the MJD is out of range")
+	}
+	b.Mid = signal.FromMJD(day, part*86400)
+
+	fields := p.next()
+	if len(fields) < 6 {
+		p.fail("expected a phase, spin frequency, site, span, coefficient count and sky frequency")
+		return b
+	}
+	b.whole, b.fraction = p.split(fields[0])
+	b.F0, b.Span, b.FreqMHz = p.number(fields[1]), 60*p.number(fields[3]), p.number(fields[5])
+	count, err := strconv.Atoi(fields[4])
+	if err != nil || count < 1 || count > maxCoefficients {
+		p.fail("the coefficient count must be from 1 to " + strconv.Itoa(maxCoefficients))
+	}
+	if b.F0 <= 0 || b.Span <= 0 || b.FreqMHz <= 0 {
+		p.fail("the spin frequency, span and sky frequency must be positive")
+	}
+	for p.err == nil && len(b.coefficients) < count {
+		fields = p.next()
+		if fields == nil || len(b.coefficients)+len(fields) > count {
+			p.fail("expected " + strconv.Itoa(count) + " coefficients")
+		}
+		for _, field := range fields {
+			b.coefficients = append(b.coefficients, p.number(field))
+		}
+	}
+	return b
+}
+
+var fortranExponent = strings.NewReplacer("D", "e", "d", "e")
+
+func (p *parser) number(field string) float64 {
+	v, err := strconv.ParseFloat(fortranExponent.Replace(field), 64)
+	if err != nil || !(math.Abs(v) < 1e15) {
+		p.fail(strconv.Quote(field[:min(len(field), 40)]) + " is not a number below 1e15")
+		return 0
+	}
+	return v
+}
+
+// split reads a plain decimal that has more digits than a float64 holds.
+func (p *parser) split(field string) (whole int64, fraction float64) {
+	p.number(field)
+	if strings.Trim(field, "+-.0123456789") != "" {
+		p.fail("the MJD and the reference phase must be plain decimals")
+	}
+	if p.err != nil {
+		return 0, 0
+	}
+	before, after, _ := strings.Cut(field, ".")
+	whole, fraction = int64(p.number(before+".0")), p.number("0."+after)
+	if field[0] == '-' {
+		fraction = -fraction
+	}
+	return whole, fraction
+}

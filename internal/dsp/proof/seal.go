@@ -1,0 +1,42 @@
+package proof
+
+import (
+	"context"
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+)
+
+// SealBytes is the size of the seal at the start of a sealed tile.
+const SealBytes = 8
+
+// Seal writes, at the start of a tile, a hash of the rest of it and of the
+// labels that say where it belongs.
+func Seal(tile []byte, labels ...int) {
+	binary.LittleEndian.PutUint64(tile, mix(xxh3.Hash(tile[SealBytes:]), labels))
+}
+
+// Open returns what follows the seal, if the tile was sealed with these labels
+// and has not changed since.
+func Open(tile []byte, labels ...int) ([]byte, error) {
+	if len(tile) < SealBytes || binary.LittleEndian.Uint64(tile) != mix(xxh3.Hash(tile[SealBytes:]), labels) {
+		return nil, Failed("a tile was damaged or misplaced")
+	}
+	return tile[SealBytes:], nil
+}
+
+// Store is env.Store for rows that no later sum will cover. It fails if they
+// change in memory while they wait for the disks.
+func Store(ctx context.Context, env flow.Env, result int, box signal.Box, data []byte) error {
+	before := xxh3.Hash(data)
+	if err := env.Store(ctx, result, box, data); err != nil {
+		return err
+	}
+	if xxh3.Hash(data) != before {
+		return Failed("rows changed while they were being stored")
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package recipe
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+// The values of Args.Edges.
+const (
+	Trim = "trim" // drop the samples that the ends pollute
+	Pad  = "pad"  // take the input as zero outside
+	Wrap = "wrap" // take the input as periodic
+)
+
+// The values of Args.Reference, other than a frequency.
+const (
+	Band    = "band"    // the centre of the whole band
+	Channel = "channel" // each channel's own centre
+)
+
+// Limits on a request.
+const (
+	MaxDMs    = 64      // in one job
+	MaxDM     = 1e5     // in size, pc/cm^3
+	MaxLength = 1 << 36 // of a transform
+
+	minReferenceMHz, maxReferenceMHz = 1e-3, 1e12
+)
+
+// settle checks what can be checked without the input, and fills in defaults.
+func (a Args) settle() (Args, error) {
+	switch a.Op {
+	case Dedisperse:
+		if len(a.DMs) == 0 {
+			return a, errs.Invalid.Errorf("dedisperse needs a dispersion measure: give --dm")
+		}
+		a.Edges = cmp.Or(a.Edges, Trim)
+	case Filter:
+		a.Edges = cmp.Or(a.Edges, Wrap)
+	case FFT, IFFT:
+		if a.Edges = cmp.Or(a.Edges, Wrap); len(a.DMs) > 0 || a.Edges != Wrap {
+			return a, errs.Invalid.Errorf("%s transforms the whole signal as it is: leave out --dm and --edges", a.Op)
+		}
+	default:
+		return a, errs.Invalid.Errorf("unknown operation %q: use dedisperse, filter, fft or ifft", a.Op)
+	}
+	if a.Edges != Trim && a.Edges != Pad && a.Edges != Wrap {
+		return a, errs.Invalid.Errorf("unknown edges %q: use trim, pad or wrap", a.Edges)
+	}
+	if err := checkDMs(a.DMs); err != nil {
+		return a, err
+	}
+	if len(a.DMs) > 0 {
+		a.Reference = cmp.Or(a.Reference, Band)
+	} else if a.Reference != "" {
+		return a, errs.Invalid.Errorf("a reference frequency means nothing without a DM: give --dm, or leave out --reference")
+	}
+	return a.settleOutput()
+}
+
+func checkDMs(dms []float64) error {
+	if len(dms) > MaxDMs {
+		return errs.Invalid.Errorf("%d DMs are more than the %d that one job takes: split them over several jobs", len(dms), MaxDMs)
+	}
+	for i, dm := range dms {
+		if !(math.Abs(dm) <= MaxDM) {
+			return errs.Invalid.Errorf("the DM is %g: give a finite number of pc/cm^3 from %g to %g", dm, -MaxDM, MaxDM)
+		}
+		if slices.Contains(dms[:i], dm) {
+			return errs.Invalid.Errorf("DM %g is listed twice: list each once", dm)
+		}
+	}
+	return nil
+}
+
+// settleOutput refuses options that the chosen output would silently ignore.
+func (a Args) settleOutput() (Args, error) {
+	plain := signal.Voltage
+	if a.Op == FFT {
+		plain = signal.Spectrum
+	}
+	a.Output = cmp.Or(a.Output, plain)
+	detected := a.Output.Detected()
+	switch {
+	case a.Output != plain && (a.Op == FFT || a.Op == IFFT):
+		return a, errs.Invalid.Errorf("%s can only make a %s: leave out --output", a.Op, plain)
+	case a.Output != plain && !detected:
+		return a, errs.Invalid.Errorf("unknown output %q: use voltage, filterbank or profile", a.Output)
+	case !detected && (a.Channels != 0 || a.Products != 0):
+		return a, errs.Invalid.Errorf("--channels and --products describe detected power: add --output filterbank or --output profile")
+	case a.Output != signal.Filterbank && a.Average != 0:
+		return a, errs.Invalid.Errorf("--average describes a filterbank: use --output filterbank, or leave it out")
+	case a.Output != signal.Profile && (a.Bins != 0 || a.Period != 0 || a.Polyco != "" || a.Subint != 0):
+		return a, errs.Invalid.Errorf("--bins, --period, --polyco and --subint describe a folded profile: use --output profile, or leave them out")
+	}
+	return a, nil
+}
+
+// referenceMHz returns the frequency to which a signal is to be aligned, or 0
+// for each channel's own centre.
+func (a Args) referenceMHz(input signal.Meta) (float64, error) {
+	switch a.Reference {
+	case Band:
+		return input.FreqMHz, nil
+	case Channel:
+		return 0, nil
+	}
+	mhz, err := strconv.ParseFloat(a.Reference, 64)
+	if err != nil || !(mhz >= minReferenceMHz && mhz <= maxReferenceMHz) {
+		return 0, errs.Invalid.Errorf("the reference is %q: use band, channel, or a frequency from %g to %g MHz", a.Reference, minReferenceMHz, maxReferenceMHz)
+	}
+	return mhz, nil
+}
+
+// defaultTarget names result i of a job on the signal input (NAME or
+// NAME@VERSION), as in B1937+21.dm71.02.voltage.USER. The args are a Recipe's.
+func defaultTarget(input string, args Args, i int, user string) string {
+	name, _, _ := strings.Cut(input, "@")
+	if len(args.DMs) > 0 {
+		name += dmSuffix(args.DMs[i])
+	}
+	if args.Op == Filter {
+		name += ".filtered"
+	}
+	return name + "." + string(args.Output) + "." + user
+}
+
+// Target names result i of a job whose user may have chosen the name into.
+// With several DMs, that name gains each DM.
+func Target(into, input string, args Args, i int, user string) string {
+	switch {
+	case into == "":
+		return defaultTarget(input, args, i, user)
+	case len(args.DMs) > 1:
+		return into + dmSuffix(args.DMs[i])
+	}
+	return into
+}
+
+func dmSuffix(dm float64) string { return ".dm" + strconv.FormatFloat(dm, 'g', -1, 64) }

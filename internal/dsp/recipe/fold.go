@@ -1,0 +1,165 @@
+package recipe
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
+)
+
+// Limits on a profile.
+const (
+	MaxBins          = 1 << 16
+	MaxProfileValues = 1 << 28 // bins x sub-integrations x channels x products
+
+	defaultBins = 1024
+	// pieceSeconds is how long a polyco's phase is taken as linear in time.
+	// The tightest binaries then stray by under 1e-9 turn.
+	pieceSeconds = 0.01
+	// nudge, 2^-30 turn, puts a frame that lies on the edge between two bins
+	// in the later one, as decimal arithmetic would, whatever the rounding.
+	nudge = 1 << 34
+)
+
+// Fold says in which phase bin each frame falls. A frame's phase is that of
+// its middle. Phases are fixed-point, 2^64 to a turn, so that every machine
+// and every cut into tasks bins a frame alike.
+type Fold struct {
+	Bins   int
+	Subint int64 // frames in a sub-integration; the last may have fewer
+
+	phase, step uint64 // for a constant period: of frame 0, and between frames
+
+	blocks  []foldBlock // of a polyco, in time order
+	seconds float64     // between frames
+}
+
+// foldBlock is a polyco block, and the frames to which it is the nearest.
+type foldBlock struct {
+	polyco.Block
+	offset float64 // seconds from Mid to frame 0, at the block's frequency
+	end    int64   // the first frame of the next block
+}
+
+// Bin returns the bin of a phase.
+func (f *Fold) Bin(phase uint64) int {
+	bin, _ := bits.Mul64(phase, uint64(f.Bins))
+	return int(bin)
+}
+
+// Piece returns the phase of a frame, and how much each frame before end adds.
+func (f *Fold) Piece(frame int64) (phase, step uint64, end int64) {
+	if f.blocks == nil {
+		return f.phase + uint64(frame)*f.step, f.step, math.MaxInt64
+	}
+	i, _ := slices.BinarySearchFunc(f.blocks, frame+1, func(b foldBlock, next int64) int { return cmp.Compare(b.end, next) })
+	b := &f.blocks[i]
+	frames := int64(max(1, pieceSeconds/f.seconds))
+	first := frame - frame%frames
+	whole0, fraction0 := b.Phase(b.offset + float64(float64(first)*f.seconds))
+	whole1, fraction1 := b.Phase(b.offset + float64(float64(first+frames)*f.seconds))
+	step = fixed(exact((float64(whole1-whole0) + fraction1 - fraction0) / float64(frames)))
+	return fixed(exact(fraction0)) + nudge + uint64(frame-first)*step, step, min(first+frames, b.end)
+}
+
+// fixed returns the fraction of some turns in fixed point.
+func fixed(turns wide) uint64 {
+	upper, lower := turns.sub(exact(math.Floor(turns.hi))).mul(exact(1 << 32)).split()
+	return uint64(int64(upper))<<32 + uint64(int64(math.Round(lower*(1<<32))))
+}
+
+// fold finishes profiles, whose Meta so far counts frames.
+func (r *Recipe) fold() error {
+	a := &r.Args
+	if (a.Period != 0) == (a.Polyco != "") {
+		return errs.Invalid.Errorf("a profile needs the pulsar's phase: give either --period or --polyco")
+	}
+	period, rate := a.Period, r.Results[0].Meta.Rate
+	var blocks []polyco.Block
+	if a.Polyco != "" {
+		var err error
+		if blocks, err = polyco.Parse(a.Polyco); err != nil {
+			return err
+		}
+		slices.SortStableFunc(blocks, func(a, b polyco.Block) int { return cmp.Compare(a.Mid.Sub(b.Mid), 0) })
+		period = 1 / blocks[0].F0
+	}
+	frames := period * rate // in a turn
+	if !positive(period) || frames < 2 {
+		return errs.Invalid.Errorf("the period is %g s: it must be finite and at least two spectra, %g s; check it, or ask for fewer --channels", period, 2/rate)
+	}
+	a.Bins = cmp.Or(a.Bins, powerOfTwoWithin(min(frames, defaultBins)))
+	if most := int(min(math.Round(frames), MaxBins)); a.Bins < 1 || a.Bins > most {
+		return errs.Invalid.Errorf("--bins is %d: ask for 1 to %d (a bin can't be shorter than a spectrum, %g s, and the limit is %d)", a.Bins, most, 1/rate, MaxBins)
+	}
+	if a.Subint != 0 && (!positive(a.Subint) || a.Subint*rate < 1) {
+		return errs.Invalid.Errorf("--subint is %g s: give at least one spectrum, %g s, or 0 for a single sub-integration", a.Subint, 1/rate)
+	}
+	for i := range r.Results {
+		if err := r.foldResult(&r.Results[i], blocks); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Recipe) foldResult(result *Result, blocks []polyco.Block) error {
+	m, frame := &result.Meta, float64(result.Detection.Frame)
+	f := &Fold{Bins: r.Args.Bins, Subint: m.Samples, seconds: 1 / m.Rate}
+	if r.Args.Subint != 0 {
+		f.Subint = int64(min(math.Round(r.Args.Subint*m.Rate), float64(m.Samples)))
+	}
+	middle := (frame - 1) / 2 // of frame 0, in samples
+	if blocks == nil {
+		// Phase 0 is the input's first sample, so profiles at all DMs line up.
+		turn := exact(r.rate()).mul(exact(r.Args.Period))
+		f.phase = fixed(exact(float64(result.First)+middle).div(turn)) + nudge
+		f.step = fixed(exact(frame).div(turn))
+	} else if err := f.follow(blocks, *m, middle/r.rate(), r.Input.FreqMHz); err != nil {
+		return err
+	}
+	subints := (m.Samples + f.Subint - 1) / f.Subint
+	if values := float64(subints) * float64(f.Bins) * float64(m.Streams()); values > MaxProfileValues {
+		return errs.Invalid.Errorf("%d sub-integrations of %d bins in %d channels make %.3g values, and the limit is %d: use a longer --subint, or fewer --bins or --channels", subints, f.Bins, m.NChan, values, MaxProfileValues)
+	}
+	result.Detection.Fold = f
+	m.Bins, m.Samples, m.Rate = f.Bins, subints*int64(f.Bins), m.Rate*float64(f.Bins)/float64(f.Subint)
+	return nil
+}
+
+// follow gives each frame of m to the nearest block, which must cover it.
+// Frame 0 is some seconds after m.Start.
+func (f *Fold) follow(blocks []polyco.Block, m signal.Meta, seconds, centreMHz float64) error {
+	// Neighbouring blocks meet only to the digits of their MJDs.
+	const slackSeconds = 1
+	var done int64
+	for i, b := range blocks {
+		offset := m.Start.Sub(b.Mid) + seconds
+		if d := m.Dedispersed; d != nil {
+			// The result shows arrivals at its reference frequency, and the
+			// polyco predicts them at its own.
+			reference := cmp.Or(d.ReferenceMHz, centreMHz)
+			offset += float64(d.Constant * d.DM * (1/(b.FreqMHz*b.FreqMHz) - 1/(reference*reference)))
+		}
+		end := m.Samples
+		if i+1 < len(blocks) {
+			halfway := blocks[i+1].Mid.Sub(b.Mid) / 2
+			end = int64(max(0, min(math.Ceil((halfway-offset)/f.seconds), float64(end))))
+		}
+		if end <= done {
+			continue
+		}
+		for _, frame := range []int64{done, end - 1} {
+			if !(math.Abs(offset+float64(float64(frame)*f.seconds)) <= b.Span/2+slackSeconds) {
+				return errs.Invalid.Errorf("the polyco doesn't cover %s: its nearest block spans %g minutes around %s; make one for the time of this observation",
+					m.Start.AddSamples(frame, m.Rate), b.Span/60, b.Mid)
+			}
+		}
+		f.blocks, done = append(f.blocks, foldBlock{b, offset, end}), end
+	}
+	return nil
+}

@@ -1,0 +1,216 @@
+package recipe
+
+import (
+	"maps"
+	"math"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+// Resolve checks a request against its input, and fixes its answer. The
+// response is nil unless the job is a filter. Every error is errs.Invalid.
+//
+// Resolve gives the same recipe on every machine, and the same again when
+// given the recipe's own Args.
+func Resolve(args Args, input signal.Meta, response *signal.Meta) (*Recipe, error) {
+	args, err := args.settle()
+	if err != nil {
+		return nil, err
+	}
+	r := &Recipe{Args: args, Input: input, Response: response}
+	for _, step := range []func() error{r.checkInput, r.makeResults, r.fitEdges, r.checkResponse, r.detect} {
+		if err := step(); err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+// samples returns the input's length in the complex samples that a recipe counts.
+func (r *Recipe) samples() int64 {
+	if r.Halved() {
+		return (r.Input.Samples + 1) / 2
+	}
+	return r.Input.Samples
+}
+
+// rate returns how many of those samples there are in a second.
+func (r *Recipe) rate() float64 {
+	if r.Halved() {
+		return r.Input.Rate / 2
+	}
+	return r.Input.Rate
+}
+
+func positive(v float64) bool { return v > 0 && !math.IsInf(v, 1) }
+
+func (r *Recipe) checkInput() error {
+	in := r.Input
+	switch {
+	case in.Samples < 1 || in.NChan < 1 || in.NPol < 1:
+		return errs.Invalid.Errorf("the signal has no samples: ingest some first")
+	case in.Samples > MaxLength:
+		return errs.Invalid.Errorf("the signal has %d samples in a stream and the longest transform is %d: ingest it in parts", in.Samples, int64(MaxLength))
+	case len(r.Args.DMs) == 0 && !r.Args.Output.Detected():
+		return nil // plain arithmetic needs no physics
+	case in.FromDetected():
+		return errs.Invalid.Errorf("the signal holds detected power, which has lost the phase that this job needs: use the recorded voltages")
+	case in.Kind != signal.Voltage:
+		return errs.Invalid.Errorf("the signal is a %s, and this job needs voltages against time: run ifft on it first", in.Kind)
+	case len(r.Args.DMs) > 0:
+		if err := r.checkBand(); err != nil {
+			return err
+		}
+	}
+	if !positive(in.Rate) {
+		return errs.Invalid.Errorf("the signal has no sample rate: ingest it again with --sample-rate")
+	}
+	return nil
+}
+
+func (r *Recipe) checkBand() error {
+	in := r.Input
+	width, span := math.Abs(in.ChannelBW()), r.rate()/1e6
+	// Complex channels may be oversampled, but twice the rate is the mark of
+	// real samples stored as complex ones.
+	most := 1.9
+	if r.Halved() {
+		most = 1.01
+	}
+	lowest := in.FreqMHz - (math.Abs(in.BWMHz)-width+max(width, span))/2
+	switch {
+	case !positive(in.FreqMHz):
+		return errs.Invalid.Errorf("the signal has no centre frequency, which dedispersion needs: ingest it again with --freq")
+	case !positive(width):
+		return errs.Invalid.Errorf("the signal has no bandwidth, which dedispersion needs: ingest it again with --bw")
+	case !(span >= 0.99*width && span <= most*width):
+		return errs.Invalid.Errorf("a sample rate of %g Hz covers %g MHz, but a channel is %g MHz wide: ingest the signal again with the right --bw or --sample-rate", in.Rate, span, width)
+	case lowest <= 0:
+		return errs.Invalid.Errorf("a band of %g MHz centred on %g MHz reaches 0 MHz, where the delay is infinite: ingest the signal again with the right --freq and --bw", math.Abs(in.BWMHz), in.FreqMHz)
+	case in.Dedispersed != nil && in.Dedispersed.Constant != DispersionConstant:
+		return errs.Invalid.Errorf("the signal is already dedispersed with the constant %g, not %g, so that can't be undone: use the original recording", in.Dedispersed.Constant, DispersionConstant)
+	}
+	return nil
+}
+
+// withKey returns a copy of a header with one key set.
+func withKey(header map[string]string, key, value string) map[string]string {
+	out := make(map[string]string, len(header)+1)
+	maps.Copy(out, header)
+	out[key] = value
+	return out
+}
+
+// makeResults describes each result as if it were voltages of the input's length.
+func (r *Recipe) makeResults() error {
+	meta := r.Input
+	meta.Coding, meta.Samples, meta.Rate, meta.Bins = signal.Complex64, r.samples(), r.rate(), 0
+	if meta.Kind.Detected() {
+		meta.Header = withKey(meta.Header, signal.DetectedKey, "1")
+	}
+	if r.Args.Op != Filter || meta.Kind != signal.Spectrum {
+		meta.Kind = r.Args.Output
+	}
+	if len(r.Args.DMs) == 0 {
+		r.Results = []Result{{Meta: meta, Samples: meta.Samples}}
+		return nil
+	}
+	reference, err := r.Args.referenceMHz(r.Input)
+	if err != nil {
+		return err
+	}
+	for _, dm := range r.Args.DMs {
+		meta.Dedispersed = &signal.Dedispersion{DM: dm, ReferenceMHz: reference, Constant: DispersionConstant}
+		responses, err := chirps(r.Input, r.rate(), *meta.Dedispersed)
+		if err != nil {
+			return err
+		}
+		r.Results = append(r.Results, Result{Meta: meta, Samples: meta.Samples, Chirps: responses})
+	}
+	return nil
+}
+
+// fitEdges chooses the transform's length, and trims the results.
+func (r *Recipe) fitEdges() error {
+	n := r.samples()
+	if r.Args.Edges == Wrap {
+		if r.Halved() && r.Input.Samples%4 != 0 {
+			return errs.Invalid.Errorf("real samples wrap only if their number is a multiple of 4, and the signal has %d: use --edges pad or trim", r.Input.Samples)
+		}
+		r.Length = n
+		return nil
+	}
+	// Padding is work that the input's size doesn't show, so it is bounded.
+	mostPadding := min(max(16*n, 1<<24), MaxLength-n)
+	need := n
+	for i := range r.Results {
+		result := &r.Results[i]
+		head, tail := polluted(result.Chirps)
+		switch sweep := head + tail; {
+		case r.Args.Edges == Pad && sweep <= mostPadding:
+			need = max(need, n+sweep)
+		case r.Args.Edges == Pad:
+			return r.sweepError(i, sweep, "use a longer recording or a smaller DM; padding is limited to 16 times the signal")
+		case sweep >= n:
+			return r.sweepError(i, sweep, "no sample would be clean; use a longer recording or a smaller DM, or keep polluted samples with --edges pad")
+		case sweep > 0:
+			result.First, result.Samples = head, n-sweep
+			result.Meta.Samples = result.Samples
+			result.Meta.Start = r.Input.Start.AddSamples(head, r.rate())
+		}
+	}
+	r.Length = transformLength(need, r.Halved())
+	return nil
+}
+
+func (r *Recipe) sweepError(result int, sweep int64, remedy string) error {
+	if r.Halved() {
+		sweep *= 2 // the user counts real samples
+	}
+	if r.Args.Reference != Band && r.Args.Reference != Channel {
+		remedy += "; the sweep runs to the reference frequency, so one inside the band is shortest"
+	}
+	in := r.Input
+	return errs.Invalid.Errorf("at DM %g the sweep of %d samples (%.4g s) is longer than the signal's %d samples (%.4g s): %s",
+		r.Args.DMs[result], sweep, float64(sweep)/in.Rate, in.Samples, float64(in.Samples)/in.Rate, remedy)
+}
+
+// transformLength returns the smallest 2^a 3^b 5^c that is at least n and,
+// above 2^20, a multiple of 2^14.
+func transformLength(n int64, even bool) int64 {
+	unit := int64(1)
+	if n > 1<<20 {
+		unit = 1 << 14
+	} else if even {
+		unit = 2
+	}
+	best := int64(math.MaxInt64)
+	for fives := unit; fives < 5*max(n, unit); fives *= 5 {
+		for threes := fives; threes < 3*max(n, fives); threes *= 3 {
+			length := threes
+			for length < n {
+				length *= 2
+			}
+			best = min(best, length)
+		}
+	}
+	return best
+}
+
+func (r *Recipe) checkResponse() error {
+	h, in := r.Response, r.Input
+	switch {
+	case r.Args.Op != Filter && h != nil:
+		return errs.Invalid.Errorf("%s takes no stored response: use filter", r.Args.Op)
+	case r.Args.Op != Filter:
+		return nil
+	case h == nil:
+		return errs.Invalid.Errorf("filter needs a frequency response: ingest one and name it with --response")
+	case h.Samples != r.Length:
+		return errs.Invalid.Errorf("the response has %d bins and the transform has %d: give one value for each bin, in the order of numpy.fft.fft", h.Samples, r.Length)
+	case h.NChan != 1 && h.NChan != in.NChan, h.NPol != 1 && h.NPol != in.NPol:
+		return errs.Invalid.Errorf("the response has %d channels and %d polarisations, and the signal %d and %d: each count must be the signal's, or 1 to share the response", h.NChan, h.NPol, in.NChan, in.NPol)
+	}
+	return nil
+}

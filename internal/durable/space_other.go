@@ -1,7 +1,0 @@
-//go:build !linux
-
-package durable
-
-import "golang.org/x/sys/unix"
-
-func blockUnit(s *unix.Statfs_t) int64 { return int64(s.Bsize) }

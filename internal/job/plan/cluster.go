@@ -1,0 +1,220 @@
+package plan
+
+import (
+	"math"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+)
+
+const (
+	// trustSeconds is the age at which a report has lost 63% of its weight to
+	// the cluster's typical load.
+	trustSeconds = 10
+	// leastDoubt is the doubt in a fresh report: load can start at any moment.
+	leastDoubt = 0.15
+	// leastShare keeps one bad reading from making a node look dead.
+	leastShare = 0.02
+)
+
+// node is a report made ready for pricing. Costs are seconds a unit, under the
+// load that is believed.
+type node struct {
+	id      int
+	cores   float64
+	pool    int     // index into cluster.pools, or -1
+	compute float64 // core-seconds for one second of a stage's model
+	handle  float64 // core-seconds a byte
+	chore   float64 // core-seconds for one second of overhead
+	wire    float64
+	read    float64
+	write   float64
+	doubt   float64 // from leastDoubt to 1
+	spared  bool    // see Spared
+	mirror  float64 // its fraction of a result's second copies
+
+	budget, memory, disk float64   // bytes: all memory, free memory, free disk
+	others               []float64 // seconds left of each other job here
+}
+
+// cluster is the nodes that are up. Everywhere in this package a node is an
+// index into nodes; only requests and choices hold ids.
+type cluster struct {
+	nodes []node
+	index map[int]int
+	pools []float64 // processors in each set that several nodes share
+	busy  float64   // the fraction of nodes that have other jobs
+	sizes []int64   // the memory of each other job that runs or waits
+
+	places     []int // by node; see places
+	oneMachine bool
+
+	slowDisks []int // ids
+	typical   load.Rates
+	effort    map[string]float64 // see typicalRates
+}
+
+// withoutSiblings returns the reports with the load that the nodes of a pool put
+// on each other taken out. It is the load of jobs, which counts as queue, and is
+// gone the moment that they end.
+func withoutSiblings(reports []load.Report) []load.Report {
+	threads := map[uint64]float64{}
+	for i := range reports {
+		threads[reports[i].Pool] += reports[i].Threads
+	}
+	reports = slices.Clone(reports)
+	best := map[uint64]float64{}
+	for i := range reports {
+		p := &reports[i]
+		if siblings := threads[p.Pool] - p.Threads; p.Pool != 0 && siblings > 0 && p.CPU > 0 {
+			all := float64(max(1, p.PoolCores))
+			p.CPU = all / max(all, all/p.CPU-siblings)
+		}
+		best[p.Pool] = max(best[p.Pool], p.CPU)
+	}
+	// Reports cover different spans, so some siblings' load is left in most of them.
+	for i := range reports {
+		if p := &reports[i]; p.Pool != 0 {
+			p.CPU = best[p.Pool]
+		}
+	}
+	return reports
+}
+
+func newCluster(r Request) *cluster {
+	r.Nodes = withoutSiblings(r.Nodes)
+	c := &cluster{nodes: make([]node, len(r.Nodes)), index: make(map[int]int, len(r.Nodes)), sizes: slices.Clone(r.Queued)}
+	share := func(of func(*load.Report) float64) func(*load.Report, float64) float64 {
+		typical := median(r.Nodes, of)
+		return func(p *load.Report, trust float64) float64 {
+			return min(1, max(leastShare, trust*of(p)+(1-trust)*typical))
+		}
+	}
+	c.typical, c.effort = typicalRates(r.Nodes)
+	cpuShare := share(func(p *load.Report) float64 { return p.CPU })
+	diskShare := share(func(p *load.Report) float64 { return p.Disk })
+	wireShare := share(func(p *load.Report) float64 { return p.Network })
+
+	ids := make([]int, len(r.Nodes))
+	for i := range r.Nodes {
+		ids[i], c.index[r.Nodes[i].Node] = r.Nodes[i].Node, i
+	}
+	c.places, c.oneMachine = places(ids, r.Admitted, r.Seed), onOneMachine(r.Nodes)
+	for _, job := range r.Admitted {
+		c.sizes = append(c.sizes, job.Memory)
+		for _, id := range job.Nodes {
+			if i, up := c.index[id]; up {
+				c.nodes[i].others = append(c.nodes[i].others, max(job.Seconds, stageSeconds))
+			}
+		}
+	}
+	for i := range r.Nodes {
+		p, n := &r.Nodes[i], &c.nodes[i]
+		trust := math.Exp(-p.Age / trustSeconds)
+		cpu, disk := cpuShare(p, trust), diskShare(p, trust)
+		n.id, n.cores, n.doubt = p.Node, float64(max(1, p.Cores)), 1-trust*(1-leastDoubt)
+		rates := believedRates(p, c.typical)
+		n.compute, n.handle, n.chore = 1/(rates.Compute*cpu), 1/(rates.Handle*cpu), 1/cpu
+		n.read, n.write = 1/(rates.Read*disk), 1/(rates.Write*disk)
+		n.budget, n.disk = float64(p.MemoryBudget), float64(p.DiskFree)
+		n.memory = max(0, n.budget-trust*float64(p.MemoryUsed))
+		if !c.oneMachine {
+			n.wire = 1 / rates.Wire
+			if len(n.others) == 0 { // or else the traffic is theirs, and counted as queue
+				n.wire /= wireShare(p, trust)
+			}
+		}
+		if len(n.others) > 0 {
+			c.busy += 1 / float64(len(r.Nodes))
+		}
+	}
+	if len(r.Queued) > 0 { // whatever is free will be taken
+		c.busy = 1
+	}
+	c.findPools(r.Nodes)
+	c.spare(r)
+	c.findSlowDisks()
+	return c
+}
+
+// onOneMachine reports whether several nodes share one machine, and there is no other.
+func onOneMachine(reports []load.Report) (one bool) {
+	machines := map[uint64]int{}
+	for i := range reports {
+		machines[reports[i].Machine]++
+	}
+	// Nodes that have yet to report are taken to be where the others are.
+	delete(machines, 0)
+	for _, nodes := range machines {
+		one = len(machines) == 1 && nodes > 1
+	}
+	return one
+}
+
+// findSlowDisks keeps second copies from the nodes that would take them far
+// more slowly than most, or spend half of their processors on them. Those
+// are always under half of the cluster. Nor do spared nodes get any.
+func (c *cluster) findSlowDisks() {
+	cost := func(n *node) float64 { return max(n.write, n.wire/2, 2*(1+load.DiskPass)*n.handle/n.cores) }
+	limit := 1.8 * median(c.nodes, cost)
+	for i := range c.nodes {
+		if n := &c.nodes[i]; cost(n) > limit || n.spared {
+			c.slowDisks = append(c.slowDisks, n.id)
+		}
+	}
+	for i := range c.nodes {
+		if n := &c.nodes[i]; cost(n) <= limit && !n.spared {
+			n.mirror = 1 / float64(len(c.nodes)-len(c.slowDisks))
+		}
+	}
+}
+
+func (c *cluster) findPools(reports []load.Report) {
+	first := map[uint64]int{}
+	for i := range reports {
+		p := &reports[i]
+		c.nodes[i].pool = -1
+		j, seen := first[p.Pool]
+		if !seen || p.Pool == 0 {
+			first[p.Pool] = i
+			continue
+		}
+		if c.nodes[j].pool < 0 {
+			c.nodes[j].pool = len(c.pools)
+			c.pools = append(c.pools, float64(max(1, p.PoolCores)))
+		}
+		c.nodes[i].pool = c.nodes[j].pool
+	}
+}
+
+func median[T any](items []T, of func(*T) float64) float64 {
+	values := make([]float64, len(items))
+	for i := range items {
+		values[i] = of(&items[i])
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+// crowd is how many times slower the node is for a job of this length, because
+// it shares the node with others for as long as they last. A job's tasks overtake
+// those of much longer ones, each of which then counts only for overtaken.
+func (n *node) crowd(seconds, overtaken float64) float64 {
+	factor := 1.0
+	for _, left := range n.others {
+		factor += min(1, left/seconds, max(overtaken, 2*seconds/left))
+	}
+	return factor
+}
+
+// crowded reports whether jobs must mind each other more than their own speed.
+func (c *cluster) crowded() bool { return len(c.sizes) >= manyJobs }
+
+func (c *cluster) ids(nodes []int) []int {
+	ids := make([]int, len(nodes))
+	for k, i := range nodes {
+		ids[k] = c.nodes[i].id
+	}
+	slices.Sort(ids)
+	return ids
+}

@@ -1,0 +1,77 @@
+package plan
+
+import (
+	"math"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+)
+
+type cutKey struct {
+	way
+	tasks int
+}
+
+// cut is a method's stages for some number of tasks, or why it has none.
+type cut struct {
+	shape  flow.Shape
+	stages []flow.Stage
+	err    error
+}
+
+// cut asks for a method's stages. Tasks get more memory than usual only if the
+// method cannot work otherwise.
+func (s *search) cut(w way, tasks int) cut {
+	key := cutKey{w, tasks}
+	c, known := s.cuts[key]
+	if known {
+		return c
+	}
+	if w.twice {
+		if c = s.cut(way{method: w.method, relay: w.relay}, tasks); c.err == nil {
+			c.shape.Twice, c.stages = true, flow.TwiceStages(c.stages)
+		}
+		s.cuts[key] = c
+		return c
+	}
+	usual := min(usualTaskMemory, s.budget/4/s.mostCores)
+	for _, memory := range []float64{usual, max(usual, s.budget/2/s.mostCores), s.budget / 2} {
+		c.shape = flow.Shape{Tasks: tasks, TaskMemory: int64(memory), Seed: s.Seed, Relay: w.relay}
+		if c.stages, c.err = s.Stages(w.method, c.shape); c.err == nil {
+			break
+		}
+	}
+	s.cuts[key] = c
+	return c
+}
+
+// tasksFor returns the power of two nearest to perCore tasks for each core.
+// Rounding lets different widths share a cut.
+func (s *search) tasksFor(nodes []int, perCore float64) int {
+	cores := 0.0
+	for _, i := range nodes {
+		cores += s.nodes[i].cores
+	}
+	return 1 << int(math.Round(math.Log2(cores*perCore)))
+}
+
+// bestCut tries a plan with ever more tasks, for as long as that helps its worst
+// outcome, and judges the best.
+func (s *search) bestCut(w way, plan layoutPlan, fallback cut) candidate {
+	best, least := fallback, math.Inf(1)
+	for perCore := 1.0; perCore <= 128; perCore *= 2 {
+		c := s.cut(w, s.tasksFor(plan.nodes, perCore))
+		// Memory or the method, not the number asked for, may set the cut.
+		if c.err != nil || slices.Equal(plan.stages, c.stages) {
+			continue
+		}
+		plan.stages = c.stages
+		seconds := s.price(&plan, outlook{hogs: true, slowWire: true}).Seconds
+		if seconds > least || w.method == Transpose && seconds > least*(1-finerMargin) {
+			break
+		}
+		best, least = c, seconds
+	}
+	plan.stages = best.stages
+	return candidate{judged: s.judge(plan), shape: best.shape}
+}

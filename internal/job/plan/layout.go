@@ -1,0 +1,100 @@
+package plan
+
+import (
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+)
+
+// layout says where a job's input is. Slices are fractions of it, by node.
+type layout struct {
+	bytes  float64
+	pieces int
+	// held counts either copy, and so sums to 2 when all nodes are up. supply
+	// is what each node provides when reads by others are balanced between the
+	// copies, and local the same when each node reads for itself.
+	held, supply, local []float64
+	holders             []int // the nodes with held > 0
+}
+
+// newLayout balances the pieces over their copies, or reads only first copies.
+func newLayout(c *cluster, pieces []Piece, firstOnly bool) (*layout, error) {
+	l := &layout{pieces: len(pieces), held: make([]float64, len(c.nodes))}
+	copies := make([][2]int, len(pieces))
+	for k, p := range pieces {
+		a, upA := c.index[p.Nodes[0]]
+		b, upB := c.index[p.Nodes[1]]
+		switch {
+		case !upA && !upB:
+			return nil, errs.Unavailable.Errorf("both copies of some rows are on nodes that are down (%d and %d); start either of them", p.Nodes[0], p.Nodes[1])
+		case !upA:
+			a = b
+		case !upB || firstOnly:
+			b = a
+		}
+		copies[k] = [2]int{a, b}
+		l.bytes += float64(p.Bytes)
+	}
+	if l.bytes <= 0 {
+		return nil, errs.Invalid.Errorf("the signal has no stored samples; ingest some first")
+	}
+	parts := make([]float64, len(pieces))
+	for k, pair := range copies {
+		parts[k] = float64(pieces[k].Bytes) / l.bytes
+		if l.held[pair[0]] += parts[k]; pair[1] != pair[0] {
+			l.held[pair[1]] += parts[k]
+		}
+	}
+	for i, held := range l.held {
+		if held > 0 {
+			l.holders = append(l.holders, i)
+		}
+	}
+	reading, sending := make([]float64, len(c.nodes)), make([]float64, len(c.nodes))
+	for i := range c.nodes {
+		n := &c.nodes[i]
+		reading[i] = max(n.read, 2*n.handle/n.cores)
+		sending[i] = max(reading[i], n.wire)
+	}
+	l.local, l.supply = balance(copies, parts, reading), balance(copies, parts, sending)
+	return l, nil
+}
+
+// balance gives each part to the copy that would finish it sooner, at the
+// nodes' costs, and returns their totals. Later passes let early parts move
+// away from nodes that turned out to be popular.
+func balance(copies [][2]int, parts, cost []float64) []float64 {
+	total := make([]float64, len(cost))
+	for pass := range 3 {
+		for k, part := range parts {
+			pair := &copies[k]
+			if pass > 0 {
+				total[pair[0]] -= part
+			}
+			if (total[pair[1]]+part)*cost[pair[1]] < (total[pair[0]]+part)*cost[pair[0]] {
+				pair[0], pair[1] = pair[1], pair[0]
+			}
+			total[pair[0]] += part
+		}
+	}
+	return total
+}
+
+// whole is the part of a task's rows that can be sure to be on its node.
+// Neighbouring pieces are on different nodes, so a long task finds only one.
+func (l *layout) whole(st *flow.Stage) float64 {
+	if st.AtData {
+		return 1
+	}
+	return min(1, float64(st.Tasks)/float64(l.pieces))
+}
+
+// evenLayout is the input after a rebalance, on as many nodes as it has pieces.
+func (c *cluster) evenLayout(order []int, pieces int, bytes float64) *layout {
+	l := &layout{bytes: bytes, pieces: pieces, held: make([]float64, len(c.nodes)), supply: make([]float64, len(c.nodes))}
+	l.holders, l.local = order[:min(len(order), pieces)], l.supply
+	for _, i := range l.holders {
+		l.supply[i] = 1 / float64(len(l.holders))
+		l.held[i] = min(1, 2*l.supply[i])
+	}
+	return l
+}

@@ -1,0 +1,107 @@
+// Package plan is the cost model. It prices the ways to run a job in seconds,
+// and takes the one whose worst plausible outcome is best.
+//
+// It does no I/O and reads no clock: the same request gives the same plan.
+package plan
+
+import (
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
+)
+
+// The methods and placements. Auto, or nothing, leaves the choice to Choose.
+const (
+	Auto = "auto"
+
+	Transpose = "transpose"
+	Blocks    = "blocks"
+
+	Stay      = api.Stay      // compute on the nodes that hold either copy of the rows
+	Spread    = api.Spread    // move rows to chosen nodes for this job alone
+	Rebalance = api.Rebalance // move the rows for good, then compute
+	// Naive deals equal shares to the holders of first copies. It is a
+	// yardstick for benchmarks, and is never chosen unless forced.
+	Naive = "naive"
+)
+
+// Piece is a stored part of a job's input.
+type Piece struct {
+	Bytes int64
+	Nodes [2]int // of the first and second copy; a node with no report is down
+}
+
+// Admitted is another job that is running or about to.
+type Admitted struct {
+	Nodes   []int
+	Seconds float64 // that it is predicted still to take
+	Memory  int64   // of its Choice, which unlike its work hardly depends on its width
+}
+
+// Request is all that the planner knows.
+type Request struct {
+	Nodes    []load.Report // one for every node that is up
+	Admitted []Admitted
+	Queued   []int64 // the Memory of each other job that waits for its turn
+	Pieces   []Piece
+	// Spared lists the nodes to keep off. See the function of that name.
+	Spared []int
+	// Uses counts recent jobs on the input. As many again are expected, and
+	// share the price of a rebalance.
+	Uses int
+	// Fixed says that the job's user may not move the input for good.
+	Fixed bool
+
+	// Method, Placement and Width force a choice when set. A width implies
+	// Spread unless the placement is Rebalance.
+	Method, Placement string
+	Width             int
+	SecondCopy        string // Sent or Computed, to force that
+
+	// InStage tells Revise that the stage has begun. It then only falls back to the
+	// holders, and only from nodes that are hogged.
+	InStage bool
+
+	// Seed becomes Shape.Seed, and sends jobs that are planned from the same
+	// picture of a busy cluster to different nodes.
+	Seed uint64
+	// Stages cuts the job up, or says why the method cannot do it. It must add
+	// Shape.Stored itself. Revise does not call it.
+	Stages func(method string, shape flow.Shape) ([]flow.Stage, error)
+}
+
+// Cost is a prediction in seconds.
+type Cost = api.Cost
+
+// Stage is a stage of the program with what is expected of it.
+type Stage struct {
+	api.PlanStage
+	// Advice is for the scheduler. Revise keeps it up to date.
+	Advice schedule.Advice `json:"advice"`
+}
+
+// Choice is a plan to carry out.
+//
+// For Rebalance the caller first spreads the input evenly, for good, and then
+// calls Choose again with the new pieces and this Method. If the move fails or
+// runs far past MoveSeconds, it can do the same with the old pieces and no Uses.
+type Choice struct {
+	Method    string     `json:"method"`
+	Placement string     `json:"placement"`
+	Shape     flow.Shape `json:"shape"`
+	// Nodes, in ascending order, run every stage that is not AtData.
+	Nodes  []int   `json:"nodes"`
+	Stages []Stage `json:"stages"` // as the program numbers them
+	// SlowDisks lists the nodes that should get no second copies of the result.
+	SlowDisks []int `json:"slow_disks,omitempty"`
+
+	Seconds     float64 `json:"seconds"` // from submission to commit, with any move
+	MoveSeconds float64 `json:"move_seconds,omitempty"`
+
+	// Work, in node-seconds, and the Memory and Disk to reserve are totals over
+	// the cluster.
+	Work   float64 `json:"work"`
+	Memory int64   `json:"memory"`
+	Disk   int64   `json:"disk"`
+}

@@ -1,0 +1,277 @@
+package plan
+
+import (
+	"encoding/json"
+	"errors"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+var (
+	evenJob   = job{30, 2, 8, false, even}
+	packedJob = job{30, 2, 8, false, paired}
+	foldedJob = job{30, 8, 4, true, paired}
+)
+
+func TestEachPlacementWins(t *testing.T) {
+	popular := job{30, 8, 8, false, paired}.on(machines(75), Transpose)
+	popular.Uses = 5
+	once := popular
+	once.Uses = 0
+	evenAndPopular := evenJob.on(machines(16), Transpose)
+	evenAndPopular.Uses = 100
+	for name, c := range map[string]struct {
+		request Request
+		want    string
+	}{
+		"even":                       {evenJob.on(machines(16), Transpose), Stay},
+		"even and popular":           {evenAndPopular, Stay},
+		"packed":                     {packedJob.on(machines(75), Transpose), Spread},
+		"packed, wide and folded":    {foldedJob.on(machines(75), Blocks), Stay},
+		"packed, wide and popular":   {popular, Rebalance},
+		"packed, wide and used once": {once, Spread},
+	} {
+		if got, e, _ := Choose(c.request); got.Placement != c.want {
+			t.Errorf("%s: want %s, got\n%s", name, c.want, e.Text())
+		}
+	}
+}
+
+func TestPackedJobNearsFloorAndBeatsNaive(t *testing.T) {
+	r := packedJob.on(machines(75), Transpose)
+	chosen := choose(t, r)
+	r.Placement = Naive
+	naive := choose(t, r)
+	floor := Floor(Bound{Transpose, 1 << 30, 2 << 30, 8 << 30, 75, 6, modest.Wire, modest.Write})
+	if chosen.Seconds < 0.9*floor || chosen.Seconds > 1.5*floor || naive.Seconds < 5*chosen.Seconds || !slices.Equal(naive.Nodes, []int{0, 1, 2}) {
+		t.Errorf("floor %.2f s, chosen %.2f s, naive %.2f s on %v", floor, chosen.Seconds, naive.Seconds, naive.Nodes)
+	}
+}
+
+func TestFloorCountsTheBytesOfEachMethod(t *testing.T) {
+	for method, want := range map[string]float64{Transpose: 26, Blocks: 11} {
+		if got := Floor(Bound{method, 10, 20, 80, 10, 10, 1, 1e9}); math.Abs(got-want) > 1e-9 {
+			t.Errorf("%s: %v wire bytes a sample, want %v", method, got, want)
+		}
+	}
+	if got := Floor(Bound{Transpose, 10, 20, 80, 10, 1, 1, 0.5}); got != 20+8+32 {
+		t.Errorf("one holder and slow disks: floor %v", got)
+	}
+}
+
+func TestMoreNodesNeverSlowASmallJob(t *testing.T) {
+	for _, method := range []string{Transpose, Blocks} {
+		for _, place := range []mirror{even, paired, scattered} {
+			best := math.Inf(1)
+			for _, n := range []int{6, 16, 40, 75, 128, 300, 1000} {
+				c := choose(t, job{26, 2, 8, false, place}.on(machines(n), method))
+				t.Logf("%s on %d: %d nodes, %d tasks, %.3f s", method, n, len(c.Nodes), c.Shape.Tasks, c.Seconds)
+				if best = min(best, c.Seconds); c.Seconds > 1.1*best {
+					t.Errorf("%s on %d nodes: %.3f s, against %.3f s on fewer", method, n, c.Seconds, best)
+				}
+			}
+		}
+	}
+}
+
+func TestOldReportsAreDiscounted(t *testing.T) {
+	r := job{26, 2, 200, false, paired}.on(triple(machines(16), 0, 1, 2), Transpose)
+	r.Width = 8
+	if c := choose(t, r); slices.Contains(c.Nodes, 0) {
+		t.Errorf("a freshly hogged node is among %v", c.Nodes)
+	}
+	for i := range 3 {
+		r.Nodes[i].Age = 300
+	}
+	if c := choose(t, r); !slices.Contains(c.Nodes, 0) {
+		t.Errorf("a holder is shunned for a five-minute-old report: %v", c.Nodes)
+	}
+}
+
+func TestNodesOnOneMachineShareItsCores(t *testing.T) {
+	seconds := func(pool func(i int) uint64, poolCores int) float64 {
+		nodes := machines(4)
+		for i := range nodes {
+			nodes[i].Machine, nodes[i].Pool, nodes[i].PoolCores, nodes[i].Cores = 1, pool(i), poolCores, 4
+			nodes[i].Rates.Write = 1e10
+			if nodes[i].Threads = 4; pool(0) == pool(1) {
+				nodes[i].CPU = 0.25 // from each other's last job
+			}
+		}
+		c := choose(t, job{28, 2, 20, false, even}.on(nodes, Transpose))
+		if network := c.Stages[2].Predicted.Network; network != 0 {
+			t.Errorf("loopback costs %v s of wire", network)
+		}
+		return c.Seconds
+	}
+	pinned, shared := seconds(func(i int) uint64 { return uint64(i + 1) }, 4), seconds(func(int) uint64 { return 1 }, 4)
+	if shared < 2*pinned || shared > 4*pinned {
+		t.Errorf("%.2f s on 4 cores, %.2f s on 16", shared, pinned)
+	}
+}
+
+func TestSpillIsPricedAndReserved(t *testing.T) {
+	c := choose(t, job{33, 2, 8, false, even}.on(machines(8), ""))
+	if spill := c.Stages[2].Predicted.SpillBytes; c.Method != Transpose || spill < 32<<30 || c.Disk < 128<<30+spill || c.Memory < 144<<30 {
+		t.Errorf("%s spills %d and reserves %d of disk and %d of memory", c.Method, spill, c.Disk, c.Memory)
+	}
+}
+
+func TestRevise(t *testing.T) {
+	r := job{28, 8, 150, true, paired}.on(machines(32), Blocks)
+	c := choose(t, r)
+	if c.Placement != Spread {
+		t.Fatalf("chose %s", c.Placement)
+	}
+	revise := func(kept []map[int]int64) Choice {
+		got, err := Revise(r, c, kept)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return got
+	}
+	if got := revise(nil); !slices.Equal(got.Nodes, c.Nodes) {
+		t.Errorf("with nothing new, %v became %v", c.Nodes, got.Nodes)
+	}
+	for i := range r.Nodes {
+		r.Nodes[i].Rates.Wire /= 10
+	}
+	if got := revise(nil); got.Placement != Stay || len(got.Nodes) != 6 {
+		t.Errorf("on a slow wire the move goes on: %s on %v", got.Placement, got.Nodes)
+	}
+	got := revise([]map[int]int64{{0: 1 << 20}, {1: 1 << 20}})
+	if advice := got.Stages[2].Advice; got.Placement != Stay || advice.Move < 9*c.Stages[2].Advice.Move {
+		t.Errorf("before the last stage, on a slow wire: %s on %v, %+v", got.Placement, got.Nodes, advice)
+	}
+	r.Nodes = machines(32)[1:]
+	if got := revise(nil); slices.Contains(got.Nodes, 0) {
+		t.Errorf("a node that is down is kept: %v", got.Nodes)
+	}
+}
+
+func TestInMidStageOnlyAClearLossEndsAMove(t *testing.T) {
+	r := job{28, 8, 150, true, paired}.on(machines(16), Blocks)
+	c := choose(t, r)
+	r.InStage = true
+	for share, want := range map[float64]int{1: len(c.Nodes), 0.3: len(c.Nodes), 0.02: 6} {
+		for i := 6; i < len(r.Nodes); i++ {
+			r.Nodes[i].CPU = share
+		}
+		if got, err := Revise(r, c, []map[int]int64{{0: 1 << 20}, {1: 1 << 20}}); err != nil || len(got.Nodes) != want {
+			t.Errorf("with a share of %v for the others: %v, %v", share, got.Nodes, err)
+		}
+	}
+}
+
+func TestInMidStageAJobWhoseNodesAreAllOutOfReachKeepsThem(t *testing.T) {
+	r := job{28, 8, 150, true, paired}.on(machines(16), Blocks)
+	c := choose(t, r)
+	c.Nodes, r.Nodes, r.InStage = []int{15}, r.Nodes[:6], true
+	if got, err := Revise(r, c, nil); err != nil || got.Placement != Spread || !slices.Equal(got.Nodes, c.Nodes) {
+		t.Errorf("got %s on %v, %v", got.Placement, got.Nodes, err)
+	}
+}
+
+func TestBadRequests(t *testing.T) {
+	for want, spoil := range map[string]func(*Request){
+		"no method":        func(r *Request) { r.Method = "magic" },
+		"no placement":     func(r *Request) { r.Placement = "there" },
+		"width of 9":       func(r *Request) { r.Width = 9 },
+		"leave the width":  func(r *Request) { r.Width, r.Placement = 2, Stay },
+		"no stored":        func(r *Request) { r.Pieces = nil },
+		"sweep is too":     func(r *Request) { r.Method, r.Stages = Blocks, job{log2: 33}.stages },
+		"down (0 and 3)":   func(r *Request) { r.Nodes = r.Nodes[4:] },
+		"no node is up to": func(r *Request) { r.Nodes = nil },
+	} {
+		r := packedJob.on(machines(8), "")
+		spoil(&r)
+		_, _, err := Choose(r)
+		if !errors.Is(err, errs.Invalid) && !errors.Is(err, errs.Unavailable) || !strings.Contains(err.Error(), want) {
+			t.Errorf("want %q, got %v", want, err)
+		}
+	}
+}
+
+func TestExplanation(t *testing.T) {
+	_, e, err := Choose(job{33, 2, 8, false, paired}.on(machines(75), Auto))
+	if err != nil {
+		t.Fatal(err)
+	}
+	text, motions := e.Text(), strings.Join(e.Motions(), "\n")
+	t.Log("\n" + text + motions)
+	for _, want := range []string{"stay", "spread", "rebalance", "network", "queue", "the sweep is too long", e.Why} {
+		if !strings.Contains(text, want) || !strings.Contains(motions, want) {
+			t.Errorf("%q is missing", want)
+		}
+	}
+	if !strings.Contains(motions, "Redistribute Motion 6:75") || !strings.Contains(motions, "Redistribute Motion 75:75") {
+		t.Error("a motion is missing")
+	}
+}
+
+// Whatever the picture says, a plan is finite, repeatable and on nodes that are up.
+func TestAnyPictureGivesAUsablePlan(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodes := machines(rapid.IntRange(6, 24).Draw(t, "nodes"))
+		share := rapid.Float64Range(0, 1)
+		for i := range nodes {
+			n := &nodes[i]
+			n.CPU, n.Disk, n.Network = share.Draw(t, "cpu"), share.Draw(t, "disk"), share.Draw(t, "network")
+			n.Age, n.Cores = rapid.Float64Range(0, 4000).Draw(t, "age"), rapid.IntRange(0, 64).Draw(t, "cores")
+			n.MemoryUsed, n.DiskFree = rapid.Int64Range(0, 9<<30).Draw(t, "used"), rapid.Int64Range(0, 1<<36).Draw(t, "free")
+			n.Pool, n.Tasks = rapid.Uint64Range(0, 3).Draw(t, "pool"), rapid.IntRange(0, 3).Draw(t, "tasks")
+		}
+		j := job{rapid.IntRange(16, 30).Draw(t, "size"), 2, 8, rapid.Bool().Draw(t, "detected"), rapid.SampledFrom([]mirror{even, paired, scattered}).Draw(t, "place")}
+		r := j.on(nodes, "")
+		r.Nodes = nodes[1:]
+		r.Placement = rapid.SampledFrom([]string{Auto, Stay, Spread, Rebalance, Naive}).Draw(t, "placement")
+		c, e, err := Choose(r)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := json.Marshal([]any{c, e}); err != nil || c.Seconds <= 0 || c.Nodes[0] == 0 {
+			t.Fatalf("%v: %+v", err, c)
+		}
+		if r.Placement != Auto && c.Placement != r.Placement {
+			t.Fatalf("forced %s, got %s", r.Placement, c.Placement)
+		}
+		if again, _, _ := Choose(r); !reflect.DeepEqual(c, again) {
+			t.Fatal("the same request gave two plans")
+		}
+		if c, err = Revise(r, c, []map[int]int64{{0: 5, 1: 5}}); err != nil || len(c.Nodes) == 0 || c.Nodes[0] == 0 {
+			t.Fatalf("revised to %v: %v", c.Nodes, err)
+		}
+	})
+}
+
+func BenchmarkChoose(b *testing.B) {
+	for name, j := range map[string]job{
+		"2^26": {26, 2, 8, false, even}, "2^30": evenJob, "2^30packed": packedJob, "2^32": {32, 2, 8, false, even},
+	} {
+		r := j.on(machines(1000), "")
+		r.Admitted = []Admitted{{Nodes: []int{1, 2, 3}, Seconds: 1}}
+		for i := range r.Nodes {
+			r.Nodes[i].Stages = map[string]float64{"gather": 1, "columns": 1, "rows": 1, "back": 1, "decimate": 1, "edge": 1, "blocks": 1}
+		}
+		b.Run(name+"/revise", func(b *testing.B) {
+			c := choose(b, r)
+			for b.Loop() {
+				if _, err := Revise(r, c, nil); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				choose(b, r)
+			}
+		})
+	}
+}

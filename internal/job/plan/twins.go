@@ -1,0 +1,84 @@
+package plan
+
+import (
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+)
+
+// The ways in which a result gets its second copy.
+const (
+	Sent     = api.Sent
+	Computed = api.Computed // by a twin of each storing task, on another node
+)
+
+const (
+	// twiceMargin is what computing the second copy must gain. Twins that end up on
+	// one node are copied after all.
+	twiceMargin = 0.05
+	// sentMargin is what sending it must gain on a crowded cluster. The copies then go
+	// to other jobs' nodes, and each job waits for the rest.
+	sentMargin = 0.1
+)
+
+// copyMargin returns the factor on the score of a way to make the second copy.
+func (c *cluster) copyMargin(w way) float64 {
+	switch {
+	case !w.twice:
+		return 1
+	case c.crowded():
+		return 1 / (1 + sentMargin)
+	}
+	return 1 + twiceMargin
+}
+
+// way is a method, whether it computes the second copy, and whether it relays its input.
+type way struct {
+	method       string
+	twice, relay bool
+}
+
+// SecondCopy returns Sent or Computed.
+func SecondCopy(shape flow.Shape) string {
+	if shape.Twice {
+		return Computed
+	}
+	return Sent
+}
+
+// copyings lists the values of Shape.Twice that are worth pricing.
+func (s *search) copyings(stages []flow.Stage) []bool {
+	if s.SecondCopy == Sent || s.SecondCopy == Computed {
+		return []bool{s.SecondCopy == Computed}
+	}
+	// On one machine there is no wire to spare. Twins would also hide that, since
+	// the price of a socket is not learnt from jobs that use none.
+	last := stages[len(stages)-1]
+	if s.Placement == Naive || s.oneMachine || last.StoreBytes <= last.ReadBytes+last.FetchBytes || !s.roundAlike() {
+		return []bool{false}
+	}
+	return []bool{false, true}
+}
+
+// roundAlike reports whether nine nodes in ten have the same kernels. Twins on
+// different ones make different bytes, and so have to be copied.
+func (s *search) roundAlike() bool {
+	counts, most := map[string]int{}, 0
+	for i := range s.Nodes {
+		counts[s.Nodes[i].Kernels]++
+		most = max(most, counts[s.Nodes[i].Kernels])
+	}
+	return 10*most >= 9*len(s.Nodes)
+}
+
+// keepTwinsApart gives no node more than half of a stage, if it has company.
+func keepTwinsApart(share []float64, nodes []int) {
+	for _, i := range nodes {
+		if rest := 1 - share[i]; rest < 0.5 && rest > nothing {
+			for _, j := range nodes {
+				share[j] *= 0.5 / rest
+			}
+			share[i] = 0.5
+			return
+		}
+	}
+}

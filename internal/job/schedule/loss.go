@@ -1,0 +1,89 @@
+package schedule
+
+import (
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+)
+
+// Drop removes a worker and declares all its tiles lost at once. It returns the
+// attempts that should be stopped: its own, and those that were sent to it for
+// tiles. Each of those might otherwise wait out its silence afresh.
+func (s *Schedule) Drop(node int) (stopped []*Attempt) {
+	w := s.workers[node]
+	if w == nil {
+		return nil
+	}
+	for _, other := range s.order {
+		for _, a := range other.running {
+			if other == w || s.needsTilesOf(a.Task, node) {
+				stopped = append(stopped, a)
+			}
+		}
+	}
+	for _, a := range stopped {
+		s.end(a)
+	}
+	delete(s.workers, node)
+	s.order = slices.DeleteFunc(s.order, func(other *worker) bool { return other == w })
+	for _, other := range s.workers {
+		if other.accuses == node {
+			other.accuses = Nobody
+		}
+	}
+	for _, tasks := range s.tasks {
+		for i := range tasks {
+			if tasks[i].holder == node {
+				tasks[i].holder = Nobody
+			}
+		}
+	}
+	s.review()
+	return stopped
+}
+
+func (s *Schedule) needsTilesOf(t flow.Task, node int) bool {
+	return slices.ContainsFunc(s.graph.Needs(t), func(need flow.Need) bool {
+		return slices.ContainsFunc(s.tasks[need.Stage][need.From:need.To], func(t task) bool { return t.holder == node })
+	})
+}
+
+// Accuse records that one worker could not reach another's tiles, and reports
+// whether the holder should be dropped.
+//
+// One word against another doesn't say which of the two is at fault, or whether
+// it is only the link between them. So the accuser stands down but keeps
+// serving its tiles, which loses nothing. The holder is dropped once a second
+// node says the same, or nobody is left to try.
+func (s *Schedule) Accuse(accuser, holder int) bool {
+	if !s.Has(accuser) || !s.Has(holder) {
+		return false
+	}
+	s.StandDown(accuser)
+	s.workers[accuser].accuses = holder
+	accusers, others := 0, 0
+	for node, w := range s.workers {
+		if w.accuses == holder && node != holder {
+			accusers++
+		} else if w.takesTasks() && node != holder {
+			others++
+		}
+	}
+	return accusers >= 2 || others == 0
+}
+
+// StandDown gives a worker no more tasks until the next Choose. It still serves
+// its tiles.
+func (s *Schedule) StandDown(node int) {
+	if w := s.workers[node]; w != nil {
+		w.accuses = node
+	}
+	s.requeue()
+}
+
+func (w *worker) takesTasks() bool { return w.chosen && w.accuses == Nobody }
+
+// Stuck reports whether no worker will take a task.
+func (s *Schedule) Stuck() bool {
+	return !slices.ContainsFunc(s.order, (*worker).takesTasks)
+}

@@ -1,0 +1,194 @@
+package schedule
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+)
+
+// transposes is a gather and three stages, each needing all of the one before.
+func transposes(nodes, perNode int) Graph {
+	n := nodes * perNode
+	exchange := flow.Stage{Tasks: n, FetchBytes: 1, KeepBytes: 1}
+	return Graph{
+		Stages: []flow.Stage{{Tasks: n, AtData: true}, exchange, exchange, {Tasks: n, FetchBytes: 1}},
+		Needs: func(t flow.Task) []flow.Need {
+			if t.Stage == 0 {
+				return nil
+			}
+			return []flow.Need{{Stage: t.Stage - 1, To: n, Tile: t.Index}}
+		},
+		Near: func(t flow.Task) []int {
+			if t.Stage > 0 {
+				return nil
+			}
+			return []int{t.Index % nodes, (t.Index + 1 + t.Index/nodes%(nodes-1)) % nodes}
+		},
+	}
+}
+
+// simulation runs a schedule in steps of 10 ms. A node shares its speed among
+// its attempts, and a task is 100 ms of work.
+type simulation struct {
+	*Schedule
+	t     *testing.T
+	speed []float64
+	left  map[*Attempt]float64
+	live  []*Attempt
+	now   time.Duration
+	runs  int // attempts that counted
+}
+
+const step = 10 * time.Millisecond
+
+func simulate(t *testing.T, graph Graph, nodes int) *simulation {
+	s := &simulation{Schedule: New(graph), t: t, speed: slices.Repeat([]float64{1}, nodes), left: map[*Attempt]float64{}}
+	for node := range nodes {
+		s.Join(node, 3, true, nil)
+	}
+	return s
+}
+
+func (s *simulation) stop(attempts []*Attempt) {
+	for _, a := range attempts {
+		delete(s.left, a)
+	}
+}
+
+func (s *simulation) run(each func()) time.Duration {
+	for ; !s.Done(); s.now += step {
+		if s.now > time.Hour {
+			s.t.Fatal("the job never ends")
+		}
+		each()
+		for i, a := range s.Offer(s.now) {
+			s.left[a], s.live = 10, append(s.live, a)
+			for _, need := range s.graph.Needs(a.Task) {
+				if i == 0 && slices.ContainsFunc(s.tasks[need.Stage], func(t task) bool { return !s.Has(t.holder) }) {
+					s.t.Fatalf("%+v was offered, but some of its tiles are nowhere", a)
+				}
+			}
+		}
+		s.live = slices.DeleteFunc(s.live, func(a *Attempt) bool { _, ok := s.left[a]; return !ok })
+		sharing := make([]float64, len(s.speed))
+		for _, a := range s.live {
+			sharing[a.Node]++
+		}
+		for _, a := range s.live {
+			if _, ok := s.left[a]; !ok {
+				continue
+			}
+			if s.left[a] -= s.speed[a.Node] / sharing[a.Node]; s.left[a] <= 1e-9 {
+				_, beaten := s.Finish(a, s.now+step)
+				s.stop(append(beaten, a))
+				s.runs++
+			}
+		}
+	}
+	return s.now
+}
+
+func TestSlowNodesDoNotSetTheTime(t *testing.T) {
+	for _, nodes := range []int{20, 80, 1000} {
+		times := map[bool]time.Duration{}
+		for _, deal := range []bool{false, true} {
+			graph := transposes(nodes, 16)
+			graph.Deal = deal
+			s := simulate(t, graph, nodes)
+			for node := 0; node < nodes; node += 10 {
+				s.speed[node] = 1.0 / 3
+			}
+			times[deal] = s.run(func() {})
+		}
+		quiet := 4 * 16 * 100 * time.Millisecond
+		t.Logf("%d nodes: quiet %v, pulled %v, dealt %v", nodes, quiet, times[false], times[true])
+		if times[false] > quiet*125/100 || times[true] < quiet*29/10 {
+			t.Errorf("%d nodes: quiet %v, pulled %v, dealt %v", nodes, quiet, times[false], times[true])
+		}
+	}
+}
+
+func TestALossCostsTheLostNodesShare(t *testing.T) {
+	const nodes, tasks = 16, 4 * 16 * 16
+	for _, percent := range []int{10, 50, 90} {
+		s := simulate(t, transposes(nodes, 16), nodes)
+		s.run(func() {
+			if s.runs >= tasks*percent/100 {
+				s.stop(s.Drop(5))
+			}
+		})
+		if redone := s.runs - tasks; redone <= 0 || redone > tasks/nodes {
+			t.Errorf("a loss at %d%% redid %d tasks; the node's share is %d", percent, redone, tasks/nodes)
+		}
+	}
+}
+
+func TestAJobEndsWhateverComesAndGoes(t *testing.T) {
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		nodes := 2 + r.IntN(8)
+		graph := transposes(nodes, 1+r.IntN(4))
+		if seed%2 == 1 { // the first stage may be stolen, from two nodes, under any advice
+			advice := Advice{Move: time.Duration(r.IntN(300)) * time.Millisecond}
+			graph.Stages[0].AtData, graph.Advice = false, func(int) Advice { return advice }
+			graph.Near = func(t flow.Task) []int { return []int{t.Index % 2, 1 - t.Index%2}[:max(0, 2-t.Stage)] }
+		}
+		s := simulate(t, graph, nodes)
+		s.run(func() {
+			node, other := r.IntN(nodes), r.IntN(nodes)
+			switch event := r.IntN(200); {
+			case s.Stuck() || event < 4:
+				s.stop(s.Drop(node))
+				s.Join(node, 1+r.IntN(3), true, nil)
+			case s.now > 20*time.Second:
+			case event < 6:
+				s.stop(s.Drop(node))
+			case event < 8 && node != other && s.Accuse(node, other):
+				s.stop(s.Drop(other))
+			case event < 20 && len(s.live) > 0:
+				a := s.live[r.IntN(len(s.live))]
+				s.Fail(a)
+				s.stop([]*Attempt{a})
+			}
+		})
+		for stage, tasks := range s.tasks {
+			if slices.ContainsFunc(tasks, func(t task) bool { return !t.finished }) {
+				t.Fatalf("seed %d: done, with stage %d unfinished", seed, stage)
+			}
+		}
+	}
+}
+
+func TestASuccessorKeepsFinishedWork(t *testing.T) {
+	s := New(transposes(2, 1))
+	s.Join(0, 1, true, []flow.Task{{Stage: 0, Index: 0}, {Stage: 1, Index: 0}, {Stage: 1, Index: 1}, {Stage: 2, Index: 1}})
+	// The other gather task is lost with its proof, so it alone is redone first.
+	var ran []flow.Task
+	for !s.Done() {
+		for _, a := range s.Offer(0) {
+			s.Finish(a, 0)
+			ran = append(ran, a.Task)
+		}
+	}
+	if want := []flow.Task{{Stage: 0, Index: 1}, {Stage: 2, Index: 0}, {Stage: 3, Index: 0}, {Stage: 3, Index: 1}}; !slices.Equal(ran, want) {
+		t.Errorf("ran %v, want %v", ran, want)
+	}
+}
+
+func TestACutBetweenTwoNodesLosesNoTiles(t *testing.T) {
+	s := simulate(t, transposes(5, 4), 5)
+	if s.Accuse(1, 2) || s.Accuse(2, 1) {
+		t.Fatal("one accuser was enough")
+	}
+	for _, a := range s.Offer(0) {
+		if a.Node == 1 || a.Node == 2 {
+			t.Fatalf("an accuser was given %+v", a)
+		}
+	}
+	if !s.Accuse(3, 2) {
+		t.Fatal("two accusers were not enough")
+	}
+}

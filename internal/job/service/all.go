@@ -1,0 +1,46 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"math"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+)
+
+// All yields every job that the catalog has at one moment: the unfinished, and
+// then the ended from the newest.
+func (s *Service) All(ctx context.Context) iter.Seq2[api.Job, error] {
+	return s.latest(ctx, math.MaxInt)
+}
+
+// latest is All, with at most so many ended jobs.
+func (s *Service) latest(ctx context.Context, ended int) iter.Seq2[api.Job, error] {
+	return func(yield func(api.Job, error) bool) {
+		pass := func(entry catalog.Entry, err error) bool {
+			var job api.Job
+			err = cmp.Or(err, entry.Decode(&job))
+			return yield(job, err) && err == nil
+		}
+		active, rev, err := s.Catalog.List(ctx, activePrefix, catalog.ListOptions{})
+		if err != nil {
+			yield(api.Job{}, err)
+			return
+		}
+		for _, entry := range active {
+			if !pass(entry, nil) {
+				return
+			}
+		}
+		if ended <= 0 {
+			return
+		}
+		for entry, err := range s.Catalog.All(ctx, endedPrefix, catalog.ListOptions{Descending: true, Rev: rev, Limit: ended}) {
+			if !pass(entry, err) {
+				return
+			}
+		}
+	}
+}

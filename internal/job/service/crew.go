@@ -1,0 +1,138 @@
+package service
+
+import (
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+)
+
+const (
+	// musterGrace is how long a new run waits for its last nodes to join. The
+	// first to join would otherwise take the tasks whose data is on the others.
+	musterGrace = 300 * time.Millisecond
+	// mostCanvassed is the largest cluster on which a new driver asks every node
+	// what it holds. On a larger one the handshakes would silence the driver, and
+	// then its successor, so work that was done outside the plan is done again.
+	mostCanvassed = 128
+)
+
+// crew is which nodes work on a run.
+type crew struct {
+	choice plan.Choice
+	// revised is the last stage for which the nodes were chosen.
+	revised int
+	revision
+	joining map[int]bool
+	joined  map[int]time.Duration // when each last did
+	dropped map[int]bool
+	shunned map[int]bool // too slow to have back
+}
+
+// muster gathers the first workers, and what they hold from an earlier driver.
+func (r *run) muster() error {
+	r.crew = crew{
+		choice:  r.record.Plan,
+		joining: map[int]bool{}, joined: map[int]time.Duration{}, dropped: map[int]bool{}, shunned: map[int]bool{},
+	}
+	needed := r.choice.Nodes
+	if slices.ContainsFunc(r.stages, func(stage flow.Stage) bool { return stage.AtData }) {
+		needed = slices.Concat(needed, holders(r.pieces))
+	}
+	held := map[int][]worker.Report{}
+	up := r.up()
+	for _, node := range up {
+		_, enlisted := r.enlist.Load(node)
+		if need := slices.Contains(needed, node); need || r.resumed && (enlisted || len(up) <= mostCanvassed) {
+			r.join(node, !need, held)
+		}
+	}
+	grace := time.Now().Add(musterGrace)
+	for len(r.joining) > 0 && (r.resumed || time.Now().Before(grace)) {
+		if err := r.await(time.After(max(lookEvery, time.Until(grace)))); err != nil {
+			return err
+		}
+	}
+	if r.resumed {
+		r.books.adopt(held)
+		r.revised = -1
+	}
+	r.resumed = true
+	return nil
+}
+
+// join asks a node to work. With held, it takes over the node's finished tasks.
+func (r *run) join(node int, ifKnown bool, held map[int][]worker.Report) {
+	record := r.record
+	request := worker.Join{
+		Run: record.run(), Epoch: r.epoch, Driver: r.Peers.Self(), IfKnown: ifKnown,
+		Args: record.Request.Args, Inputs: record.Inputs, Method: record.Plan.Method, Shape: record.Plan.Shape,
+	}
+	r.joining[node] = true
+	r.enlist.Store(node, true)
+	go func() {
+		var reply worker.Joined
+		err := r.callWhileUp(r.ctx, node, worker.JoinPath, request, &reply)
+		r.post(func() error {
+			delete(r.joining, node)
+			if err != nil {
+				return r.lost(node, err)
+			}
+			if reply.Slots > 0 {
+				r.welcome(node, reply, held)
+			}
+			return nil
+		})
+	}()
+}
+
+func (r *run) welcome(node int, reply worker.Joined, held map[int][]worker.Report) {
+	var tasks []flow.Task
+	if held != nil {
+		held[node] = reply.Held
+		for _, report := range reply.Held {
+			if tasks = append(tasks, report.Task); r.reports[report.Task.Stage][report.Task.Index] == nil {
+				r.reports[report.Task.Stage][report.Task.Index] = &report
+			}
+		}
+	}
+	r.joined[node] = r.clock()
+	delete(r.dropped, node)
+	r.schedule.Join(node, reply.Slots, slices.Contains(r.choice.Nodes, node), tasks)
+}
+
+// lost acts on a failed call to a worker. An error stops the run.
+func (r *run) lost(node int, err error) error {
+	if errors.Is(err, errs.Conflict) || errors.Is(err, errs.Invalid) || errors.Is(err, errs.Corrupt) {
+		return err
+	}
+	r.trouble = err
+	r.drop(node, err)
+	return nil
+}
+
+func (r *run) drop(node int, cause error) {
+	if r.schedule.Has(node) {
+		slog.Warn("a job lost a worker", "job", r.id, "node", node, "cause", cause)
+	}
+	r.dropped[node] = true
+	for _, a := range r.schedule.Drop(node) {
+		r.retire(a, nil)
+	}
+}
+
+func (r *run) shun(node int) {
+	r.shunned[node] = true
+	r.drop(node, errors.New("the others were all waiting for its tiles"))
+}
+
+// avoided lists the nodes that should not be asked for rows, or given copies of them.
+func (r *run) avoided() []int {
+	return slices.AppendSeq(slices.Concat(r.choice.SlowDisks, r.schedule.Slow()), maps.Keys(r.dropped))
+}

@@ -1,0 +1,254 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+)
+
+const (
+	// patience is how long a job waits, without progress, for something that is
+	// unavailable. It spans a restart of the nodes that hold both copies of a row.
+	patience = 45 * time.Second
+	// resignAfter is how long a driver waits for nodes that it alone may be unable
+	// to reach. The last of maxDrivers waits on, in case every node has that trouble.
+	resignAfter = 2 * time.Second
+	maxDrivers  = 8
+	// maxRuns bounds the fresh starts of a job whose checks keep failing.
+	maxRuns = 3
+	// fenceEvery is how often a driver looks whether the job is still its own.
+	fenceEvery = 2 * time.Second
+	// linger is how long a driver that has committed stays to answer. A short job
+	// can end before its client's question or its admitter's call has come.
+	linger = 2 * time.Second
+)
+
+// appointment makes a node the driver of a job.
+type appointment struct {
+	Record *record `json:"record"`
+	Rev    int64   `json:"rev"`
+	// Silent is the driver before, if the admitter could not reach it; or -1.
+	Silent int `json:"silent"`
+}
+
+// driver takes one job to its end, under one epoch.
+type driver struct {
+	*Service
+	id       string
+	epoch    int
+	cancel   context.CancelFunc
+	done     chan struct{}
+	resigned error           // why another node should drive; set before done is closed
+	advice   chan func(*run) // from workers
+	books    books
+
+	// The rest belongs to the driver's goroutine.
+	record  *record
+	problem *worker.Problem
+	// resumed is set once workers may hold something of the present run.
+	resumed bool
+	enlist  sync.Map // the nodes that were asked to work
+}
+
+// drive answers the admitter when this node is done with the job, and says whether
+// it committed. The driver goes on if the admitter hangs up, and its successor's
+// call joins it.
+func (s *Service) drive(ctx context.Context, a appointment) (committed bool, err error) {
+	a.Record.rev = a.Rev
+	if a.Silent >= 0 && a.Silent != s.Peers.Self() {
+		s.Peers.Doubt(a.Silent) // or the wait for its silence would be paid twice
+	}
+	d := s.driverFor(a.Record)
+	select {
+	case <-d.done:
+		return d.committed(), cmp.Or(s.life.Err(), d.resigned)
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
+func (d *driver) committed() bool { return d.books.status().State == api.Done }
+
+func (s *Service) driverFor(r *record) *driver {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.mu.drivers[r.ID]
+	if old != nil && old.epoch >= r.Epoch {
+		return old
+	}
+	if old != nil {
+		old.cancel()
+	}
+	ctx, cancel := context.WithCancel(s.life)
+	d := &driver{
+		Service: s, id: r.ID, epoch: r.Epoch, record: r, resumed: r.Epoch > 1 || time.Since(r.Started) > fenceEvery,
+		cancel: cancel, done: make(chan struct{}), advice: make(chan func(*run), 1024),
+	}
+	d.books.open(r.Job)
+	s.mu.drivers[r.ID] = d
+	go d.watchFence(ctx)
+	go func() {
+		d.finish(ctx)
+		cancel()
+		if d.committed() {
+			time.AfterFunc(linger, d.leave)
+		} else {
+			d.leave()
+		}
+		close(d.done)
+	}()
+	return d
+}
+
+func (d *driver) leave() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.mu.drivers[d.id] == d {
+		delete(d.mu.drivers, d.id)
+	}
+}
+
+func (s *Service) driverOf(id string) *driver {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mu.drivers[id]
+}
+
+// stop tells a driver at once what watchFence would soon find.
+func (s *Service) stop(_ context.Context, id string) (any, error) {
+	if d := s.driverOf(id); d != nil {
+		d.cancel()
+	}
+	return nil, nil
+}
+
+// watchFence saves the work of a driver that could no longer commit.
+func (d *driver) watchFence(ctx context.Context) {
+	for sleep.For(ctx, fenceEvery) {
+		if _, err := d.own(ctx); errors.Is(err, errs.Conflict) && !d.books.status().State.Ended() {
+			d.cancel()
+		}
+	}
+}
+
+// own returns the job's record, or errs.Conflict if the job has ended or has
+// another driver.
+func (d *driver) own(ctx context.Context) (*record, error) {
+	r, err := d.active(ctx, d.id)
+	if errors.Is(err, errs.NotFound) || err == nil && r.Epoch != d.epoch {
+		return nil, errs.Conflict.Errorf("job %s has ended, or has another driver", d.id)
+	}
+	return r, err
+}
+
+// finish tries the job until it commits, fails, or is no longer this node's.
+// Every try after the first is a takeover from itself: it reads the record, and
+// asks the workers what they hold.
+func (d *driver) finish(ctx context.Context) {
+	fresh, progress, stalled := d.record.Run == 0, 0, time.Time{}
+	for {
+		err := d.try(ctx, fresh)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		slog.Warn("a job was held up", "job", d.id, "cause", err)
+		d.books.heldUp(err)
+		if done := d.books.status().TasksDone; done > progress || stalled.IsZero() {
+			progress, stalled = done, time.Now()
+		}
+		asked := time.Now()
+		r, ok := d.reread(ctx)
+		if !ok {
+			return
+		}
+		if r.Run != d.record.Run { // it was saved without this driver's knowing
+			d.problem = nil
+			d.books.open(r.Job)
+		}
+		// A job outlasts any outage of the catalog, so that wait is not counted.
+		d.record, stalled = r, stalled.Add(time.Since(asked))
+		switch kind := errs.From(err).Kind; {
+		case kind == errs.Corrupt && r.Run > 0 && r.Run < maxRuns:
+			d.dismiss()
+			fresh, progress = true, 0
+		case kind == errs.Unavailable && time.Since(stalled) > resignAfter && d.epoch < maxDrivers && d.cutOff():
+			d.resigned = err
+			return
+		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && time.Since(stalled) < patience:
+			fresh = fresh && !d.resumed
+			sleep.For(ctx, retryPause+time.Since(stalled)/10)
+		default:
+			if d.abort(ctx, r, d.books.status(), api.Failed, err) == nil {
+				d.dismiss()
+				return
+			}
+			sleep.For(ctx, retryPause)
+		}
+	}
+}
+
+// cutOff reports whether this node can't reach some node that the catalog can.
+func (d *driver) cutOff() bool {
+	return slices.ContainsFunc(d.Members.Nodes(), func(n member.Node) bool { return d.Members.Live(n.ID) && !d.reachable(n.ID) })
+}
+
+// reread waits for the catalog, and returns the record if the job is still ours.
+func (d *driver) reread(ctx context.Context) (*record, bool) {
+	for {
+		r, err := d.own(ctx)
+		if err == nil || errors.Is(err, errs.Conflict) || !sleep.For(ctx, retryPause) {
+			return r, err == nil
+		}
+	}
+}
+
+// try turns a panic into the job's failure. Otherwise the job would be handed
+// to one node after another, and stop each of them.
+func (d *driver) try(ctx context.Context, fresh bool) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("a driver panicked", "job", d.id, "cause", cause, "stack", string(debug.Stack()))
+			err = errs.Internal.Errorf("the job's driver panicked on node %d: %v", d.Peers.Self(), cause)
+		}
+	}()
+	if d.problem == nil {
+		if d.problem, err = worker.Attach(ctx, d.Store, d.record.Request.Args, d.record.Inputs); err != nil {
+			return err
+		}
+	}
+	if fresh || d.record.Run == 0 {
+		d.resumed = false
+		if err := d.replan(ctx); err != nil {
+			return err
+		}
+		d.books.open(d.record.Job)
+	}
+	program, err := d.problem.Program(d.record.Plan.Method, d.record.Plan.Shape)
+	if err != nil {
+		return err
+	}
+	reports, err := d.runTasks(ctx, program)
+	if err != nil {
+		return err
+	}
+	return d.commit(ctx, program, reports)
+}
+
+// dismiss lets the workers free the present run's tiles.
+func (d *driver) dismiss() {
+	run := d.record.run()
+	for node := range d.enlist.Range {
+		go func() { _ = d.Peers.Call(d.life, node.(int), worker.ForgetPath, run, nil) }() // or their sweep will
+	}
+}

@@ -1,0 +1,80 @@
+package service
+
+import (
+	"encoding/json"
+	"net/http"
+	"reflect"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+)
+
+// An appointment can arrive after its job has ended: from a new admitter whose
+// view is a moment old, or out of the socket of a node that was paused.
+func TestALateDriverLeavesAFinishedJobAlone(t *testing.T) {
+	c := newCluster(t, 3, smallMemory)
+	job, release := c.holdLastStage()
+	record, err := c.nodes[0].active(t.Context(), job.ID)
+	c.must(err)
+	first := c.nodes[job.Driver].driverOf(job.ID)
+	release()
+	<-first.done
+	ended := c.wait(0, job.ID)
+
+	// It has no watcher of its fence, as if it were quicker than that.
+	late := &driver{Service: c.nodes[job.Driver], id: job.ID, epoch: record.Epoch, record: record}
+	late.books.open(record.Job)
+	late.finish(t.Context())
+	if job = c.wait(0, job.ID); !reflect.DeepEqual(job, ended) || late.books.status().State.Ended() {
+		t.Errorf("the job ended as %+v, and is now %+v", ended, job)
+	}
+	c.verify(0, job)
+}
+
+func TestADriverThatPanicsFailsOnlyItsJob(t *testing.T) {
+	c := newCluster(t, 3, smallMemory)
+	c.on("/run", func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		_ = json.NewEncoder(w).Encode(worker.Outcome{Report: worker.Report{Stored: []worker.Stored{{Result: 99}}}})
+	})
+	if job := c.wait(0, c.submit(c.request()).ID); job.State != api.Failed || !strings.Contains(job.Error.Message, "panicked") {
+		t.Fatalf("the job is %s: %v", job.State, job.Error)
+	}
+	c.intercept.Store(nil)
+	c.verify(0, c.wait(0, c.submit(c.request()).ID))
+}
+
+// A driver's record is a run behind if the outcome of saving a plan was unknown, or
+// if its appointment was sent again after its node restarted.
+func TestADriverTakesUpAPlanThatItDidNotKnowWasSaved(t *testing.T) {
+	c := newCluster(t, 3, smallMemory)
+	ctx, s, request := t.Context(), c.nodes[0], c.request()
+	request.DMs = []float64{1}
+	next, err := s.draft(ctx, alice, request, false)
+	c.must(err)
+	joining, saved := make(chan struct{}), make(chan struct{})
+	arrive := sync.OnceFunc(func() { close(joining) })
+	c.on(worker.JoinPath, func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		arrive()
+		<-saved
+		next.ServeHTTP(w, r)
+	})
+	request.Method = plan.Blocks
+	job := c.submit(request)
+	<-joining
+	r, err := s.active(ctx, job.ID)
+	c.must(err)
+	r.Run++
+	r.setPlan(next.Plan, &worker.Problem{Layout: next.Plan.Shape.Layout})
+	c.must(s.save(ctx, r))
+	close(saved)
+
+	job = c.wait(0, job.ID)
+	c.verify(0, job)
+	if job.Method != plan.Transpose || job.TasksDone != next.Tasks {
+		t.Errorf("%d tasks of %s were done, where the plan had %d of %s", job.TasksDone, job.Method, next.Tasks, next.Method)
+	}
+}

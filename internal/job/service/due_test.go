@@ -1,0 +1,25 @@
+package service
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+)
+
+func TestTasksAtTheDataPassAnOlderJob(t *testing.T) {
+	startedAt := func(at time.Time) *run {
+		r := &record{Plan: plan.Choice{
+			Nodes: []int{0, 1}, Work: 10, Stages: []plan.Stage{{PlanStage: api.PlanStage{Predicted: plan.Cost{Seconds: 3.1, Queue: 3}}}, {}},
+		}}
+		r.Started = at
+		return &run{driver: &driver{record: r}, stages: []flow.Stage{{AtData: true}, {}}}
+	}
+	now := time.Now()
+	older, newer := startedAt(now), startedAt(now.Add(4*time.Second))
+	if !newer.due(0).Before(older.due(1)) || !older.due(1).Before(newer.due(1)) {
+		t.Errorf("the newer job is due at %v and %v, and the older at %v", newer.due(0), newer.due(1), older.due(1))
+	}
+}

@@ -1,0 +1,79 @@
+package service
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog/catalogtest"
+)
+
+// delaying returns a way to a member that calls wait before it passes on a request with some text.
+func delaying(t *testing.T, to catalog.Member, text string, wait func()) catalog.Member {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	carry := func(near net.Conn) {
+		defer near.Close()
+		far, err := net.Dial("tcp", to.Addr)
+		if err != nil {
+			return
+		}
+		defer far.Close()
+		go func() { _, _ = io.Copy(near, far) }() // either end may go
+		buf := make([]byte, 1<<16)
+		for n, err := near.Read(buf); err == nil; n, err = near.Read(buf) {
+			if bytes.Contains(buf[:n], []byte(text)) {
+				wait()
+			}
+			_, _ = far.Write(buf[:n]) // the caller notices a failure
+		}
+	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			go carry(near)
+		}
+	}()
+	return catalog.Member{Addr: listener.Addr().String()}
+}
+
+// An admitter can pause between reading the history and pruning it, while its successor does both.
+func TestALatePruningKeepsAKeyThatIsInUseAgain(t *testing.T) {
+	ctx, member, now := t.Context(), catalogtest.Start(t), time.Now()
+	must := (&testCluster{t: t}).must
+	paused, resumed := make(chan struct{}), make(chan struct{})
+	pause := sync.OnceFunc(func() {
+		close(paused)
+		<-resumed
+	})
+	late := &Service{Config: Config{Catalog: catalogtest.Client(t, 0, delaying(t, member, keyPrefix, pause))}}
+	s := &Service{Config: Config{Catalog: catalogtest.Client(t, 1, member)}}
+	old := api.Job{ID: newID(now.AddDate(0, 0, -historyDays-1)), User: alice.Name, Request: api.JobRequest{Key: "monthly"}}
+	key := submitKey(old.User, old.Request.Key)
+	_, err := s.Catalog.Commit(ctx, nil, catalog.PutJSON(endedPrefix+old.ID, old), catalog.Put(key, []byte(old.ID)))
+	must(err)
+
+	pruned := make(chan error)
+	go func() { pruned <- late.prune(ctx, now) }()
+	<-paused
+	must(s.prune(ctx, now))
+	id := newID(now)
+	_, err = s.Catalog.Commit(ctx, []catalog.Cond{{Key: key}}, catalog.Put(key, []byte(id)))
+	must(err)
+	close(resumed)
+	if err := <-pruned; !errors.Is(err, errs.Conflict) {
+		t.Errorf("the late pruning ended with %v", err)
+	}
+	if entry, err := s.Catalog.Get(ctx, key); err != nil || string(entry.Value) != id {
+		t.Errorf("the key of job %s now belongs to %q: %v", id, entry.Value, err)
+	}
+}

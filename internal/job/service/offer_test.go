@@ -1,0 +1,40 @@
+package service
+
+import (
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+)
+
+func TestOfABurstOnlyTheJobsThatFitSkipTheQueue(t *testing.T) {
+	c := newCluster(t, 2, smallMemory) // one job takes it all
+	c.on(worker.JoinPath, func(_ int, _ http.ResponseWriter, r *http.Request, _ http.Handler) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		<-r.Context().Done()
+	})
+	for c.nodes[0].admitter.Load() == nil && c.nodes[1].admitter.Load() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	var burst sync.WaitGroup
+	var running atomic.Int64
+	began := time.Now()
+	for i := range 8 {
+		burst.Go(func() {
+			if job, err := c.nodes[i%2].Submit(t.Context(), alice, c.request()); err != nil {
+				t.Error(err)
+			} else if job.State == api.Running {
+				running.Add(1)
+			}
+		})
+	}
+	burst.Wait()
+	if most := 1 + int64(time.Since(began)/promiseLasts); running.Load() > most {
+		t.Errorf("%d jobs started at once, with room for one", running.Load())
+	}
+}

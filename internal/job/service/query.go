@@ -1,0 +1,160 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+)
+
+// maxListed bounds the ended jobs in one listing.
+const maxListed = 10_000
+
+// Get returns a job as the catalog has it, without live progress.
+func (s *Service) Get(ctx context.Context, id string) (job api.Job, err error) {
+	entries, err := s.Catalog.GetMany(ctx, endedPrefix+id, activePrefix+id)
+	if err != nil {
+		return job, err
+	}
+	for _, entry := range entries {
+		if entry.Rev != 0 {
+			err = entry.Decode(&job)
+			return job, err
+		}
+	}
+	return job, errs.NotFound.Errorf("there is no job %q: `chirpdb jobs` lists those of the last %d days", id, historyDays)
+}
+
+// Wait returns a job when it ends, or with its progress after maxWait.
+func (s *Service) Wait(ctx context.Context, id string, maxWait time.Duration) (api.Job, error) {
+	deadline := time.Now().Add(maxWait)
+	for {
+		// Most clients wait at their job's driver, which need not ask the catalog.
+		if live, err := s.progress(ctx, inquiry{ID: id, Wait: time.Until(deadline)}); err == nil && maxWait > 0 {
+			if live.Job.State.Ended() {
+				return live.Job, nil
+			} else if s.driverOf(id) != nil {
+				live.Job.Seconds = time.Since(live.Job.Submitted).Seconds()
+				return live.Job, ctx.Err()
+			}
+		}
+		job, err := s.Get(ctx, id)
+		if err != nil || job.State.Ended() {
+			return job, err
+		}
+		var live progress
+		if job.State == api.Running && s.Peers.Call(ctx, job.Driver, progressPath, inquiry{ID: id, Wait: time.Until(deadline)}, &live) == nil {
+			job = live.Job
+		}
+		if job.State.Ended() {
+			return job, nil
+		}
+		// The longer a job has waited, the less often the catalog is asked about it.
+		pause := min(max(2*time.Millisecond, time.Since(job.Submitted)/8), retryPause)
+		var started bool
+		if job.State == api.Queued && maxWait > 0 && s.askAdmitter(ctx, startPath, inquiry{ID: id, Wait: time.Until(deadline)}, &started) == nil && started {
+			pause = 0
+		}
+		if !time.Now().Before(deadline) || !sleep.For(ctx, pause) {
+			job.Seconds = time.Since(job.Submitted).Seconds()
+			return job, ctx.Err()
+		}
+	}
+}
+
+// inquiry asks a driver how its job is going.
+type inquiry struct {
+	ID    string        `json:"id"`
+	Wait  time.Duration `json:"wait"`
+	Spans bool          `json:"spans"`
+}
+
+type progress struct {
+	Job   api.Job    `json:"job"`
+	Spans []api.Span `json:"spans,omitempty"`
+}
+
+func (s *Service) progress(ctx context.Context, q inquiry) (p progress, err error) {
+	d := s.driverOf(q.ID)
+	if d == nil {
+		return p, errs.NotFound.Errorf("node %d is not driving job %s", s.Peers.Self(), q.ID)
+	}
+	select {
+	case <-d.done:
+	case <-time.After(q.Wait):
+	case <-ctx.Done():
+	}
+	if p.Job = d.books.status(); q.Spans {
+		p.Spans = d.books.timeline()
+	}
+	return p, nil
+}
+
+// Timeline returns the attempts of a running job, or of a recent finished one.
+func (s *Service) Timeline(ctx context.Context, id string) ([]api.Span, error) {
+	job, err := s.Get(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	var live progress
+	if job.State != api.Queued && s.reachable(job.Driver) &&
+		s.Peers.Call(ctx, job.Driver, progressPath, inquiry{ID: id, Spans: true}, &live) == nil {
+		return live.Spans, nil
+	}
+	return s.keptTimeline(ctx, id)
+}
+
+// List returns every unfinished job and the latest ended ones, newest first.
+func (s *Service) List(ctx context.Context, filter api.JobFilter) ([]api.Job, error) {
+	var jobs []api.Job
+	ended, read := min(cmp.Or(filter.Limit, 100), maxListed), math.MaxInt
+	if filter.Active {
+		read = 0
+	} else if filter.User == "" {
+		read = ended
+	}
+	for job, err := range s.latest(ctx, read) {
+		if err != nil {
+			return nil, err
+		}
+		if filter.User != "" && job.User != filter.User {
+			continue
+		}
+		if jobs = append(jobs, job); job.State.Ended() {
+			if ended--; ended <= 0 {
+				break
+			}
+		}
+	}
+	slices.SortFunc(jobs, func(a, b api.Job) int { return cmp.Compare(b.ID, a.ID) })
+	return jobs, nil
+}
+
+// Cancel ends a queued or running job without a result. It returns the job as it
+// ended, which is Done if the commit came first.
+func (s *Service) Cancel(ctx context.Context, caller api.Caller, id string) (api.Job, error) {
+	for {
+		job, err := s.Get(ctx, id)
+		if err == nil && !caller.Owns(job.User) {
+			return api.Job{}, errs.Denied.Errorf("job %s belongs to %s: only they or an admin can cancel it", id, job.User)
+		}
+		if err != nil || job.State.Ended() {
+			return job, err
+		}
+		r, err := s.active(ctx, id)
+		if err == nil {
+			err = s.abort(ctx, r, r.Job, api.Cancelled, errs.Cancelled.Errorf("cancelled by %s", caller.Name))
+		}
+		if err == nil {
+			go func() { _ = s.Peers.Call(s.life, r.Driver, stopPath, id, nil) }() // or it finds out by itself
+		} else if !errors.Is(err, errs.NotFound) && !errors.Is(err, errs.Conflict) {
+			return api.Job{}, err
+		}
+	}
+}

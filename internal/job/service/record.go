@@ -1,0 +1,157 @@
+package service
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+)
+
+// The catalog's keys. A job is under exactly one of the first two.
+const (
+	activePrefix   = "job/active/"   // ID: record
+	endedPrefix    = "job/ended/"    // ID: api.Job
+	timelinePrefix = "job/timeline/" // ID: compressed spans
+	keyPrefix      = "job/key/"      // user/key: ID
+	usesPrefix     = "job/uses/"     // NAME@VERSION: uses
+)
+
+func submitKey(user, key string) string { return keyPrefix + url.PathEscape(user) + "/" + key }
+
+// idTime is the part of an ID that sorts by submission.
+func idTime(at time.Time) string {
+	return fmt.Sprintf("%09s", strconv.FormatInt(at.UnixMilli(), 36))
+}
+
+func newID(at time.Time) string { return idTime(at) + strings.ToLower(rand.Text()[:6]) }
+
+// record is a queued or running job. Every change to it is conditional on its
+// revision, and so is its commit: that is what fences out a replaced driver.
+type record struct {
+	api.Job
+	Caller api.Caller     `json:"caller"`
+	Refs   []signal.Ref   `json:"refs"` // the signal, then any stored response
+	Inputs []table.Handle `json:"inputs"`
+
+	Started time.Time `json:"started,omitzero"`
+	// Epoch counts the job's drivers.
+	Epoch int `json:"epoch"`
+	// Run numbers the plan. Runs are numbered from 1, and 0 means that Plan is
+	// only the estimate for admission.
+	Run  int         `json:"run"`
+	Plan plan.Choice `json:"plan"`
+
+	rev int64
+}
+
+func decodeRecord(entry catalog.Entry) (*record, error) {
+	r := &record{rev: entry.Rev}
+	return r, entry.Decode(r)
+}
+
+// active returns an unfinished job's record, or errs.NotFound.
+func (s *Service) active(ctx context.Context, id string) (*record, error) {
+	entry, err := s.Catalog.Get(ctx, activePrefix+id)
+	if err != nil {
+		return nil, err
+	}
+	if entry.Rev == 0 {
+		return nil, errs.NotFound.Errorf("job %q is not queued or running", id)
+	}
+	return decodeRecord(entry)
+}
+
+func decodeRecords(entries []catalog.Entry) ([]*record, error) {
+	records := make([]*record, len(entries))
+	for i, entry := range entries {
+		var err error
+		if records[i], err = decodeRecord(entry); err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
+}
+
+// allActive returns every unfinished job, oldest first.
+func (s *Service) allActive(ctx context.Context) ([]*record, error) {
+	entries, _, err := s.Catalog.List(ctx, activePrefix, catalog.ListOptions{})
+	if err != nil {
+		return nil, err
+	}
+	return decodeRecords(entries)
+}
+
+func (r *record) unchanged() catalog.Cond { return catalog.Cond{Key: activePrefix + r.ID, Rev: r.rev} }
+
+func (r *record) run() worker.Run { return worker.Run{Job: r.ID, Number: r.Run} }
+
+// save writes the record if nobody else has.
+func (s *Service) save(ctx context.Context, r *record, conds ...catalog.Cond) error {
+	rev, err := s.Catalog.Commit(ctx, append(conds, r.unchanged()), catalog.PutJSON(activePrefix+r.ID, r))
+	if err == nil {
+		r.rev = rev
+	}
+	return err
+}
+
+// setPlan adopts a plan.
+func (r *record) setPlan(c plan.Choice, problem *worker.Problem) {
+	c.Shape.Layout = problem.Layout
+	r.Plan, r.Method, r.Placement, r.Nodes, r.PredictedSeconds = c, c.Method, c.Placement, len(c.Nodes), c.Seconds
+	r.SecondCopy, r.Tasks, r.Stages = plan.SecondCopy(c.Shape), 0, nil
+	for _, stage := range c.Stages {
+		r.Tasks += stage.Tasks
+		r.Stages = append(r.Stages, api.JobStage{Name: stage.Name, Tasks: stage.Tasks, PredictedSeconds: stage.Predicted.Seconds})
+	}
+}
+
+// ending returns the changes that put a job into history as it now is.
+func (r *record) ending(job api.Job) []catalog.Op {
+	ops := []catalog.Op{catalog.Delete(activePrefix + r.ID), catalog.PutJSON(endedPrefix+r.ID, job)}
+	for _, ref := range r.held() {
+		ops = append(ops, table.Unhold(r.ID, ref))
+	}
+	return ops
+}
+
+// held returns the versions that the job keeps from being collected.
+func (r *record) held() []signal.Ref {
+	if r.Refs[0] == r.Refs[len(r.Refs)-1] {
+		return r.Refs[:1]
+	}
+	return r.Refs
+}
+
+// abort ends a job without a result.
+func (s *Service) abort(ctx context.Context, r *record, job api.Job, state api.JobState, cause error) error {
+	job.State, job.Error, job.Seconds = state, errs.From(cause), time.Since(r.Submitted).Seconds()
+	_, err := s.Catalog.Commit(ctx, []catalog.Cond{r.unchanged()}, append(r.ending(job), table.Release(r.ID))...)
+	return err
+}
+
+func (r *record) demand() admit.Job {
+	return admit.Job{
+		ID: r.ID, User: r.User, Work: r.Plan.Work, Nodes: len(r.Plan.Nodes), Memory: r.Plan.Memory, Disk: r.Plan.Disk,
+		Submitted: r.Submitted, Started: r.Started,
+	}
+}
+
+func demands(records []*record) []admit.Job {
+	jobs := make([]admit.Job, len(records))
+	for i, r := range records {
+		jobs[i] = r.demand()
+	}
+	return jobs
+}

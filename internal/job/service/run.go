@@ -1,0 +1,227 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+)
+
+const (
+	// lookEvery is how often the schedule is asked for spare attempts when
+	// nothing else happens.
+	lookEvery = 10 * time.Millisecond
+	// backlog is how many events can be handled in one go.
+	backlog = 256
+	// dueFactor sets how far a small job may overtake a large one on a node: a
+	// job is due this many times its length on idle nodes after it starts.
+	dueFactor = 8
+	// maxFailures is how many nodes may fail at one task before the run stops.
+	maxFailures = 3
+)
+
+// run connects a schedule to real workers. One goroutine owns it: calls are
+// made from others, which send back what to do with the answer as an event.
+type run struct {
+	*driver
+	ctx      context.Context
+	program  flow.Program
+	stages   []flow.Stage
+	schedule *schedule.Schedule
+	events   chan func() error
+	pieces   []plan.Piece
+
+	reports  [][]*worker.Report // the latest of each task
+	attempts map[*schedule.Attempt]context.CancelFunc
+	failures map[flow.Task]int
+	// trouble is the last thing that went wrong, to explain a dead end.
+	trouble error
+	crew
+}
+
+// runTasks runs whatever tasks the workers have not already done, and returns
+// the reports of all.
+func (d *driver) runTasks(ctx context.Context, program flow.Program) ([][]*worker.Report, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := &run{
+		driver: d, ctx: ctx, program: program, stages: program.Stages(), events: make(chan func() error, backlog),
+		attempts: map[*schedule.Attempt]context.CancelFunc{}, failures: map[flow.Task]int{},
+		trouble: errors.New("none is up"), pieces: pieces(d.problem),
+	}
+	for _, stage := range r.stages {
+		r.reports = append(r.reports, make([]*worker.Report, stage.Tasks))
+	}
+	near := map[flow.Task][]int{}
+	r.schedule = schedule.New(schedule.Graph{
+		Stages: r.stages, Needs: program.Needs, Deal: d.record.Plan.Placement == plan.Naive,
+		Sources: len(holders(r.pieces)),
+		Advice:  func(stage int) schedule.Advice { return r.choice.Stages[stage].Advice },
+		Near: func(task flow.Task) []int {
+			if _, known := near[task]; !known {
+				near[task] = r.near(task)
+			}
+			return near[task]
+		},
+	})
+	if err := r.muster(); err != nil {
+		return nil, err
+	}
+	look := time.NewTicker(lookEvery)
+	defer look.Stop()
+	for !r.schedule.Done() {
+		r.revise()
+		for _, attempt := range r.schedule.Offer(r.clock()) {
+			r.launch(attempt)
+		}
+		if len(r.attempts) == 0 && len(r.joining) == 0 && r.schedule.Stuck() {
+			return nil, errs.Unavailable.Errorf("no node can run the job's tasks: %w", r.trouble)
+		}
+		if err := r.await(look.C); err != nil {
+			return nil, err
+		}
+		// A driver that is behind catches up before it looks at the schedule again.
+		for n := len(r.events) + len(r.advice); n > 0; n-- {
+			if err := r.await(look.C); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return r.reports, nil
+}
+
+// await handles one event, or returns when the timer fires.
+func (r *run) await(timer <-chan time.Time) error {
+	select {
+	case event := <-r.events:
+		return event()
+	case heed := <-r.advice:
+		heed(r)
+	case <-timer:
+		if holder := r.schedule.Laggard(r.clock()); holder != schedule.Nobody {
+			r.shun(holder)
+		}
+	case <-r.ctx.Done():
+	}
+	return r.ctx.Err()
+}
+
+// post hands an event to the run's goroutine.
+func (r *run) post(event func() error) {
+	select {
+	case r.events <- event:
+	case <-r.ctx.Done():
+	}
+}
+
+func (r *run) clock() time.Duration { return time.Since(r.record.Submitted) }
+
+// near lists the nodes that store the largest thing that a task reads.
+func (r *run) near(task flow.Task) []int {
+	reads := r.program.Reads(task)
+	if len(reads) == 0 || r.stages[task.Stage].Relay {
+		return nil
+	}
+	largest := slices.MaxFunc(reads, func(a, b flow.Read) int {
+		return int(a.Box.Len()*int64(a.Box.Streams) - b.Box.Len()*int64(b.Box.Streams))
+	})
+	return r.problem.Near(largest)
+}
+
+// due places a stage's tasks among those of other jobs. Tasks that must run where
+// their rows are count only their own stage's length: they are short, and would
+// otherwise wait for the jobs of every holder.
+func (r *run) due(stage int) time.Time {
+	p := &r.record.Plan
+	seconds := p.Work / float64(len(p.Nodes))
+	if r.stages[stage].AtData {
+		cost := p.Stages[stage].Predicted
+		seconds = min(seconds, cost.Seconds-cost.Queue)
+	}
+	return r.record.Started.Add(time.Duration(dueFactor * seconds * float64(time.Second)))
+}
+
+func (r *run) launch(a *schedule.Attempt) {
+	order := worker.Order{
+		Run: r.record.run(), Epoch: r.epoch, Task: a.Task, Due: r.due(a.Stage), Spare: a.Spare, Away: a.Away, Avoid: r.avoided(),
+	}
+	for _, need := range r.program.Needs(a.Task) {
+		holders := make([]int, need.To-need.From)
+		for i := range holders {
+			holders[i] = r.schedule.Holder(flow.Task{Stage: need.Stage, Index: need.From + i})
+		}
+		order.Holders = append(order.Holders, holders)
+	}
+	ctx, cancel := context.WithCancel(r.ctx)
+	r.attempts[a] = cancel
+	go func() {
+		var outcome worker.Outcome
+		err := r.Peers.Call(ctx, a.Node, worker.RunPath, order, &outcome)
+		r.post(func() error { return r.ended(a, outcome, err) })
+	}()
+}
+
+// retire stops an attempt if it still runs, and enters it in the books.
+func (r *run) retire(a *schedule.Attempt, report *worker.Report) {
+	r.attempts[a]()
+	delete(r.attempts, a)
+	r.books.attempt(api.Span{Node: a.Node, Stage: a.Stage, Task: a.Index, Start: a.Start.Seconds(), End: r.clock().Seconds()}, report)
+}
+
+// ended acts on the answer to an order. An error stops the run.
+func (r *run) ended(a *schedule.Attempt, outcome worker.Outcome, err error) error {
+	if r.attempts[a] == nil {
+		return nil // it was stopped
+	}
+	if err != nil {
+		return r.lost(a.Node, err)
+	}
+	r.Picture.Put(outcome.Load)
+	if outcome.Error != nil {
+		r.schedule.Fail(a)
+		r.retire(a, nil)
+		return r.failed(a, outcome)
+	}
+	_, beaten := r.schedule.Finish(a, r.clock())
+	r.reports[a.Stage][a.Index] = &outcome.Report
+	r.retire(a, &outcome.Report)
+	for _, other := range beaten {
+		r.retire(other, nil)
+	}
+	return nil
+}
+
+// failed works out who is to blame for a task's error.
+func (r *run) failed(a *schedule.Attempt, outcome worker.Outcome) error {
+	cause := outcome.Error
+	switch {
+	case a.Spare && cause.Kind == errs.Overloaded:
+	case outcome.Holder != nil:
+		holder := *outcome.Holder
+		if r.joined[holder] > a.Start {
+			break // it has been dropped, and has come back since
+		}
+		r.trouble = cause
+		if cause.Kind != errs.Unavailable || !r.reachable(holder) || r.schedule.Accuse(a.Node, holder) {
+			r.drop(holder, cause)
+		}
+	case cause.Kind == errs.Invalid || cause.Kind == errs.Corrupt:
+		return cause
+	default:
+		slog.Warn("a task failed", "job", r.id, "node", a.Node, "task", a.Task, "cause", cause)
+		r.trouble = cause
+		r.schedule.StandDown(a.Node)
+		if r.failures[a.Task]++; r.failures[a.Task] >= maxFailures {
+			return cause
+		}
+	}
+	return nil
+}

@@ -1,0 +1,158 @@
+// Package service takes a transform from submission to its commit.
+//
+// A job's life, and who may change its catalog record at each step:
+//
+//  1. Any node checks and prices the request, and queues it (submit.go). If
+//     the admitter has room, this step and the next share a commit (offer.go).
+//  2. The one elected admitter starts it and names its driver. It names another,
+//     under the next epoch, if that one falls silent (admitter.go).
+//  3. The driver plans it, and hands its tasks to workers (driver.go, run.go).
+//  4. The driver checks the tasks' proofs, and publishes all results in one
+//     transaction that also ends the job (commit.go).
+//
+// Each change is conditional on the record's revision. So a job ends once, and
+// a driver that was replaced, or whose job was cancelled, commits nothing.
+package service
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+)
+
+const (
+	drivePath    = rpc.Prefix + "job/drive"
+	progressPath = rpc.Prefix + "job/progress"
+	stopPath     = rpc.Prefix + "job/stop"
+	outlookPath  = rpc.Prefix + "job/outlook"
+	offerPath    = rpc.Prefix + "job/offer"
+	startPath    = rpc.Prefix + "job/await-start"
+
+	// admission is the name that the admitter holds.
+	admission = "admission"
+)
+
+// Config is what the service is made of.
+type Config struct {
+	Catalog *catalog.Catalog
+	Members *member.View
+	Peers   *rpc.Peers
+	Store   *table.Store
+	Monitor *load.Monitor
+	Picture *load.Picture
+	// Seats lists the nodes that have a duty to the catalog.
+	Seats func() []int
+	// Memory is this node's budget for running tasks and kept tiles. Tiles past
+	// it go to unnamed files in SpillDirs.
+	Memory    int64
+	SpillDirs []string
+}
+
+// Service is one node's part in jobs: front desk, driver, worker, and candidate
+// for admitter.
+type Service struct {
+	Config
+	worker *worker.Worker
+	// life outlasts the requests that start drivers.
+	life context.Context
+	end  context.CancelFunc
+	// admitter is set while this node has that role.
+	admitter atomic.Pointer[admitter]
+
+	mu struct {
+		sync.Mutex
+		drivers map[string]*driver
+	}
+}
+
+// New returns a service, which should then be given Routes and be Run.
+func New(c Config) *Service {
+	s := &Service{Config: c}
+	s.life, s.end = context.WithCancel(context.Background())
+	s.mu.drivers = map[string]*driver{}
+	s.worker = worker.New(worker.Config{
+		Peers: c.Peers, Store: c.Store, Monitor: c.Monitor, Memory: c.Memory, SpillDirs: c.SpillDirs, Current: s.current,
+	})
+	return s
+}
+
+// Routes adds the calls that nodes make to each other.
+func (s *Service) Routes(mux *http.ServeMux) {
+	s.worker.Routes(mux)
+	mux.Handle("POST "+drivePath, rpc.JSON(s.drive))
+	mux.Handle("POST "+progressPath, rpc.JSON(s.progress))
+	mux.Handle("POST "+outlookPath, rpc.JSON(s.serveOutlook))
+	mux.Handle("POST "+offerPath, rpc.JSON(s.serveOffer))
+	mux.Handle("POST "+startPath, rpc.JSON(s.awaitStart))
+	mux.Handle("POST "+stopPath, rpc.JSON(s.stop))
+	mux.Handle("POST "+worker.ComplainPath, rpc.JSON(s.complain))
+	mux.Handle("POST "+worker.ArrivedPath, rpc.JSON(s.arrived))
+}
+
+// Run does the background work until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	defer s.end()
+	go s.worker.Run(ctx)
+	s.Members.Lead(ctx, admission, s.admit)
+	return nil
+}
+
+func (s *Service) current(ctx context.Context, run worker.Run) (bool, error) {
+	r, err := s.active(ctx, run.Job)
+	if errors.Is(err, errs.NotFound) {
+		return false, nil
+	}
+	return err == nil && r.Run <= run.Number, err
+}
+
+// up lists, in order, the nodes that are fit to be given work.
+func (s *Service) up() []int {
+	var nodes []int
+	for _, node := range s.Members.Nodes() {
+		if node.State != member.Removed && s.reachable(node.ID) {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
+}
+
+// spared lists the nodes that should neither drive jobs nor work on them.
+func (s *Service) spared() []int {
+	return plan.Spared(s.Seats(), len(s.up()), s.Monitor.Report().Cores)
+}
+
+func (s *Service) reachable(node int) bool {
+	return node == s.Peers.Self() || s.Members.Live(node) && !s.Peers.Suspect(node)
+}
+
+// callWhileUp gives up on a node that still answers but stays out of touch with
+// the catalog. That one can neither open a job's inputs nor commit it.
+func (s *Service) callWhileUp(ctx context.Context, node int, path string, in, out any) error {
+	calling, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for node != s.Peers.Self() && sleep.For(calling, retryPause) {
+			if since := s.Members.DownSince(node); !since.IsZero() && time.Since(since) > resignAfter {
+				cancel()
+			}
+		}
+	}()
+	err := s.Peers.Call(calling, node, path, in, out)
+	if err != nil && calling.Err() != nil && ctx.Err() == nil {
+		return errs.Unavailable.Errorf("node %d is out of touch with the catalog", node)
+	}
+	return err
+}

@@ -1,0 +1,212 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+)
+
+const (
+	maxKey  = 256
+	maxKeep = 100 * 365 * 24 * time.Hour
+	// maxRaces bounds the tries of a change that keeps meeting other changes.
+	maxRaces = 5
+)
+
+// Explain plans a job without running it.
+func (s *Service) Explain(ctx context.Context, caller api.Caller, request api.JobRequest) (api.Explanation, error) {
+	d, err := s.draft(ctx, caller, request, false)
+	if err != nil {
+		return api.Explanation{}, err
+	}
+	return d.explanation, nil
+}
+
+// Submit queues a job. If the caller has used its key before, it returns that job.
+func (s *Service) Submit(ctx context.Context, caller api.Caller, request api.JobRequest) (job api.Job, err error) {
+	for range maxRaces {
+		var d *draft
+		if d, err = s.draft(ctx, caller, request, true); err == nil {
+			if err = s.enqueue(ctx, d); err == nil {
+				return d.Job, nil
+			}
+		}
+		// Nearly every key is new, so it is looked up only after a failure.
+		if earlier, err := s.resubmitted(ctx, caller, request, err); !errors.Is(err, errs.NotFound) {
+			return earlier, err
+		}
+		if !errors.Is(err, errs.Conflict) { // which is a drop of the input
+			break
+		}
+	}
+	return api.Job{}, err
+}
+
+// resubmitted returns the job that has the key of a request that met a failure.
+func (s *Service) resubmitted(ctx context.Context, caller api.Caller, request api.JobRequest, failure error) (api.Job, error) {
+	if request.Key == "" || len(request.Key) > maxKey {
+		return api.Job{}, errs.NotFound
+	}
+	unavailable := errors.Is(failure, errs.Unavailable)
+	if unavailable { // the catalog may have been waited for once already
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, retryPause)
+		defer cancel()
+	}
+	entry, err := s.Catalog.Get(ctx, submitKey(caller.Name, request.Key))
+	if err != nil && unavailable {
+		return api.Job{}, failure // so short a wait says nothing against the catalog
+	} else if err != nil {
+		return api.Job{}, err
+	}
+	if entry.Rev == 0 {
+		return api.Job{}, errs.NotFound
+	}
+	job, err := s.Get(ctx, string(entry.Value))
+	if len(request.DMs) == 0 {
+		request.DMs = nil // as it comes back from the catalog
+	}
+	if err == nil && !reflect.DeepEqual(job.Request, request) {
+		return api.Job{}, errs.Exists.Errorf("key %q belongs to job %s, which asked for something else: use a new key", request.Key, job.ID)
+	}
+	return job, err
+}
+
+// draft is a job that has been checked and priced.
+type draft struct {
+	*record
+	explanation api.Explanation
+	capacity    admit.Capacity
+	uses        uses
+}
+
+// draft refuses a job that is meant for a full queue before any work is spent on it.
+func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobRequest, toQueue bool) (*draft, error) {
+	now := time.Now().UTC()
+	d := &draft{record: &record{Caller: caller, Job: api.Job{
+		ID: newID(now), User: caller.Name, State: api.Queued, Request: request, Submitted: now, Driver: s.Peers.Self(),
+	}}}
+	others, err := s.outlookFor(ctx, asker{d.ID, d.User})
+	if err != nil {
+		return nil, err
+	}
+	if toQueue && others.Full != nil {
+		return nil, others.Full
+	}
+	problem, err := s.openProblem(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if request.Placement == plan.Rebalance {
+		if err := table.MayRebalance(caller, problem.Inputs[0].Signal, true); err != nil {
+			return nil, err
+		}
+	}
+	for _, input := range problem.Inputs {
+		d.Refs = append(d.Refs, signal.Ref{Name: input.Name, Version: input.Version})
+		d.Inputs = append(d.Inputs, input.Handle())
+	}
+	if err := d.nameResults(problem.Recipe); err != nil {
+		return nil, err
+	}
+	var reads errgroup.Group
+	for _, result := range d.Results {
+		reads.Go(func() error { return s.Store.CanPublish(ctx, caller, result.Signal) })
+	}
+	reads.Go(func() (err error) { d.uses, err = s.usesOf(ctx, d.Refs[0]); return err })
+	ask := s.planRequest(ctx, d.record, problem, others)
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	ask.Uses = d.uses.recent(now)
+	choice, explanation, err := plan.Choose(ask)
+	if err != nil {
+		return nil, err
+	}
+	d.setPlan(choice, problem)
+	d.explanation, d.capacity, d.PlanSeconds = explanation, admit.CapacityOf(ask.Nodes), time.Since(now).Seconds()
+	return d, nil
+}
+
+func (s *Service) openProblem(ctx context.Context, request api.JobRequest) (*worker.Problem, error) {
+	if len(request.Key) > maxKey {
+		return nil, errs.Invalid.Errorf("a key may have at most %d bytes", maxKey)
+	}
+	if !(request.Keep >= 0 && request.Keep <= maxKeep.Seconds()) {
+		return nil, errs.Invalid.Errorf("--keep must be between 0 (until dropped) and 100 years")
+	}
+	names := []string{request.Input}
+	if request.Response != "" {
+		names = append(names, request.Response)
+	}
+	var inputs []*table.Snapshot
+	for _, name := range names {
+		input, err := s.Store.Peek(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		if input.Open {
+			return nil, errs.Invalid.Errorf("%s is still being ingested: finish the ingest, or name an earlier version", name)
+		}
+		inputs = append(inputs, input)
+	}
+	return worker.NewProblem(request.Args, inputs)
+}
+
+func (r *record) nameResults(rec *recipe.Recipe) error {
+	for i, result := range rec.Results {
+		name := recipe.Target(r.Request.Into, r.Refs[0].Name, rec.Args, i, r.User)
+		if err := signal.CheckName(name); err != nil {
+			return errs.Invalid.Errorf("the result needs another name, given with --into: %w", err)
+		}
+		if slices.ContainsFunc(r.Results, func(other api.JobResult) bool { return other.Signal == name }) {
+			return errs.Invalid.Errorf("two results would both be called %s: give each DM once", name)
+		}
+		r.Results = append(r.Results, api.JobResult{Signal: name, Samples: result.Meta.Samples, FirstSample: result.First})
+	}
+	r.JobResult, r.TransformLength = r.Results[0], rec.Length
+	return nil
+}
+
+// enqueue puts a job in the catalog, with its hold on its inputs.
+func (s *Service) enqueue(ctx context.Context, d *draft) error {
+	if err := admit.CheckDisk(d.demand(), d.capacity); err != nil {
+		return err
+	}
+	s.offer(ctx, d.record)
+	conds := []catalog.Cond{d.unchanged()}
+	ops := []catalog.Op{
+		catalog.PutJSON(activePrefix+d.ID, d.record).IfRoom(),
+		catalog.PutJSON(usesKey(d.Refs[0]), uses{d.uses.recent(d.Submitted) + 1, d.Submitted}),
+		table.Register(d.ID),
+	}
+	for _, ref := range d.held() {
+		exists, hold := table.Hold(d.ID, ref)
+		conds, ops = append(conds, exists...), append(ops, hold)
+	}
+	if d.Request.Key != "" {
+		key := submitKey(d.User, d.Request.Key)
+		conds, ops = append(conds, catalog.Cond{Key: key}), append(ops, catalog.Put(key, []byte(d.ID)))
+	}
+	rev, err := s.Catalog.Commit(ctx, conds, ops...)
+	if err == nil && d.State == api.Running && d.Driver == s.Peers.Self() {
+		own := *d.record
+		own.rev = rev
+		s.driverFor(&own) // the admitter's call will join it
+	}
+	return err
+}

@@ -1,0 +1,65 @@
+package service
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+)
+
+func TestTwinsCommitOnTwoNodes(t *testing.T) {
+	c := newCluster(t, 2, smallMemory)
+	request := c.request()
+	request.Method, request.SecondCopy, request.DMs = plan.Blocks, plan.Computed, []float64{1}
+	// A node whose own disk was slow for a moment would read the input from the other.
+	c.on("/table/get", func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		httperr.Write(w, errs.NotFound.Errorf("read your own copy"))
+	})
+	job := c.wait(0, c.submit(request).ID)
+	c.intercept.Store(nil)
+	c.verify(0, job)
+	// Both nodes have all the input, so the stage has only the edge series to move.
+	if last := job.Stages[len(job.Stages)-1]; job.SecondCopy != plan.Computed || last.WireBytes > job.Samples {
+		t.Errorf("the second copy was %s, in a stage of %+v", job.SecondCopy, last)
+	}
+}
+
+func TestTwinsOnOneNodeAreCopied(t *testing.T) {
+	c := newCluster(t, 3, smallMemory)
+	request := c.request()
+	request.SecondCopy, request.Width = plan.Computed, 1
+	c.verify(0, c.wait(0, c.submit(request).ID))
+}
+
+func TestTwinsSurviveTheLossOfANode(t *testing.T) {
+	for _, method := range []string{plan.Blocks, plan.Transpose} {
+		t.Run(method, func(t *testing.T) { loseATwin(t, method) })
+	}
+}
+
+func loseATwin(t *testing.T, method string) {
+	c := newCluster(t, 4, smallMemory)
+	request := c.request()
+	request.Method, request.SecondCopy, request.DMs = method, plan.Computed, []float64{1}
+	// The node that is given the last task but one dies, with the twins it has done.
+	victim := make(chan int, 1)
+	var orders, fatal atomic.Int64
+	submitted := make(chan struct{})
+	c.on("/run", func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if <-submitted; orders.Add(1) == fatal.Load() {
+			victim <- node
+			panic(http.ErrAbortHandler)
+		}
+		next.ServeHTTP(w, r)
+	})
+	job := c.submit(request)
+	fatal.Store(int64(job.Tasks - 1))
+	close(submitted)
+	lost := <-victim
+	c.kill(lost)
+	survivor := (lost + 1) % 4
+	c.verify(survivor, c.wait(survivor, job.ID))
+}

@@ -1,0 +1,163 @@
+package tile
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+)
+
+func TestTilesComeBackFromMemoryDiskAndOtherNodes(t *testing.T) {
+	const tasks, each = 20, 5
+	r := rand.New(rand.NewPCG(1, 1))
+	nodes := rpctest.New(t, 3)
+	var stores []*Store
+	for _, node := range nodes {
+		store := NewStore([]string{t.TempDir(), filepath.Join(t.TempDir(), "broken")}, load.NewMonitor(load.Config{}))
+		store.Routes(node.Mux)
+		store.Open("run")
+		stores = append(stores, store)
+	}
+	var want [tasks][each][]byte
+	holders := make([]int, tasks)
+	for task := range tasks {
+		sizes := []int{0, r.IntN(9), r.IntN(1000), r.IntN(400_000), 64}
+		set, tiles := NewSet(sizes)
+		for i, tile := range tiles {
+			_, _ = rand.NewChaCha8([32]byte{byte(task), byte(i)}).Read(tile)
+			want[task][i] = bytes.Clone(tile)
+		}
+		holders[task] = task % len(nodes)
+		stores[holders[task]].Put("run", flow.Task{Index: task}, set)
+	}
+	for _, store := range stores {
+		budget := store.Resident() / 2
+		if spilled, err := store.Shrink(budget); err != nil || spilled < budget || store.Resident() > budget {
+			t.Fatalf("spilled %d for a budget of %d, left %d: %v", spilled, budget, store.Resident(), err)
+		}
+	}
+	courier := NewCourier(stores[0], nodes[0].Peers, "run", 1)
+	fetch := func(ctx context.Context, tile int) (*Tiles, error) {
+		return courier.Fetch(ctx, Fetch{Need: flow.Need{From: 2, To: tasks, Tile: tile}, Holders: holders[2:], Slow: func(int) {}})
+	}
+	// Many at once share requests, and one that gives up must not harm the others.
+	var fetches sync.WaitGroup
+	for n := range 12 * each {
+		ctx, tile := t.Context(), n%each
+		if n%3 == 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, time.Duration(r.IntN(20_000))*time.Microsecond)
+			defer cancel()
+		}
+		fetches.Go(func() {
+			got, err := fetch(ctx, tile)
+			if err != nil {
+				if ctx.Err() == nil {
+					t.Error(err)
+				}
+				return
+			}
+			defer got.Release()
+			for i, data := range got.Data {
+				if !bytes.Equal(data, want[2+i][tile]) {
+					t.Errorf("tile %d of task %d differs", tile, 2+i)
+				}
+			}
+		})
+	}
+	fetches.Wait()
+
+	stores[2].Forget("run")
+	_, err := fetch(t.Context(), 3)
+	if blame, ok := errors.AsType[*HolderError](err); !ok || blame.Holder != 2 || !errors.Is(err, errs.NotFound) {
+		t.Errorf("after node 2 forgot its tiles: %v", err)
+	}
+	stores[0].Forget("run")
+	stores[1].Forget("run")
+	for start := time.Now(); memory.InUse() != 0; time.Sleep(time.Millisecond) { // a handler may still be returning
+		if time.Since(start) > time.Minute {
+			t.Fatalf("%d bytes leaked", memory.InUse())
+		}
+	}
+}
+
+func TestASpillFreesMemoryThoughReadersOverlap(t *testing.T) {
+	store := NewStore([]string{t.TempDir()}, load.NewMonitor(load.Config{}))
+	store.Open("run")
+	defer store.Forget("run")
+	before := memory.InUse()
+	set, _ := NewSet([]int{100, 1 << 20})
+	store.Put("run", flow.Task{}, set)
+	read := func() *Tiles {
+		tiles, err := store.get(query{Run: "run", Tiles: []int{0}, Tasks: []int{0}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return tiles
+	}
+	early := read()
+	if _, err := store.Shrink(0); err != nil {
+		t.Fatal(err)
+	}
+	late := read()
+	defer late.Release()
+	if memory.InUse()-before < 1<<20 {
+		t.Error("the buffer was freed under its reader")
+	}
+	early.Release()
+	if held := memory.InUse() - before; held >= 1<<20 {
+		t.Errorf("%d bytes are held for a reader of the file", held)
+	}
+}
+
+func TestACrowdedStoreLendsNothing(t *testing.T) {
+	store := NewStore([]string{t.TempDir()}, load.NewMonitor(load.Config{}))
+	store.Open("run")
+	defer store.Forget("run")
+	before := memory.InUse()
+	set, tiles := NewSet([]int{1 << 20, 4})
+	copy(tiles[1], "tile")
+	store.Put("run", flow.Task{}, set)
+	if spilled, err := store.Shrink(3 << 19); spilled != 0 || err != nil {
+		t.Fatalf("spilled %d: %v", spilled, err)
+	}
+	got, err := store.get(query{Run: "run", Tiles: []int{1}, Tasks: []int{0}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer got.Release()
+	_, err = store.Shrink(0)
+	if held := memory.InUse() - before; err != nil || held >= 1<<20 || string(got.Data[0]) != "tile" {
+		t.Errorf("%d bytes are held for a reader of %q: %v", held, got.Data[0], err)
+	}
+}
+
+func TestAnUnreadableSpillIsReportedLost(t *testing.T) {
+	nodes := rpctest.New(t, 2)
+	store := NewStore([]string{t.TempDir()}, load.NewMonitor(load.Config{}))
+	store.Routes(nodes[1].Mux)
+	store.Open("run")
+	set, _ := NewSet([]int{1 << 20})
+	store.Put("run", flow.Task{}, set)
+	if _, err := store.Shrink(0); err != nil {
+		t.Fatal(err)
+	}
+	if err := set.file.Truncate(500_000); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []error{errs.Unavailable, errs.NotFound} {
+		if _, err := store.request(t.Context(), nodes[0].Peers, 1, query{Run: "run", Tiles: []int{0}, Tasks: []int{0}}); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}

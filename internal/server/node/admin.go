@@ -1,0 +1,119 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"strconv"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+)
+
+func (s *services) listUsers(c *call) (any, error) {
+	users, err := s.users.List(c.ctx)
+	return api.UserList{Users: users}, err
+}
+
+func (s *services) addUser(ctx context.Context, by api.Caller, a api.Account) (api.User, error) {
+	if err := s.users.Add(ctx, a); err != nil {
+		return api.User{}, err
+	}
+	slog.Info("user added", "name", a.Name, "admin", a.Admin, "by", by.Name)
+	return a.User, nil
+}
+
+// removeUser goes on when its caller's access ends, since administrators may
+// remove themselves.
+func (s *services) removeUser(c *call) (any, error) {
+	created := param(c, "created", time.Time{}, func(text string) (time.Time, error) { return time.Parse(time.RFC3339, text) })
+	if c.bad != nil {
+		return nil, c.bad
+	}
+	return struct{}{}, s.users.Remove(c.r.Context(), c.query.Get("name"), created)
+}
+
+// nodeHealth is reached only if this node has just heard from the catalog.
+func (s *services) nodeHealth(*call) (any, error) { return s.status(), nil }
+
+func (s *services) clusterHealth(c *call) (any, error) {
+	storage, err := s.store.Health(c.ctx)
+	return api.Health{NodeList: s.nodeList(), StorageHealth: storage}, err
+}
+
+func (s *services) describe(n member.Node) api.Node {
+	return api.Node{ID: n.ID, Address: n.Addr, SQL: n.SQLAddr, Segments: n.Segments, State: string(n.State), Up: s.members.Live(n.ID)}
+}
+
+func (s *services) nodeList() (list api.NodeList) {
+	for _, n := range s.members.Nodes() {
+		list.Nodes = append(list.Nodes, s.describe(n))
+	}
+	return list
+}
+
+// onNode makes the handler of a change to a node, which replies with that node.
+func (s *services) onNode(change func(c *call, id int) error) handler {
+	return func(c *call) (any, error) {
+		id, err := strconv.Atoi(c.r.PathValue("id"))
+		if err != nil || id < 0 {
+			return nil, errs.Invalid.Errorf("%.40q is not a node's number", c.r.PathValue("id"))
+		}
+		if err := change(c, id); err != nil {
+			return nil, err
+		}
+		return s.describe(s.members.Node(id)), nil
+	}
+}
+
+func (s *services) placeNode(c *call, id int) error {
+	var place api.PlaceNode
+	if err := c.decode(&place); err != nil {
+		return err
+	}
+	address, err := config.ParseAddress(place.Address)
+	if err != nil {
+		return err
+	}
+	switch nodes := s.members.Nodes(); {
+	case id > len(nodes):
+		return errs.Invalid.Errorf("the next node is number %d, not %d: use the cluster's own directory", len(nodes), id)
+	case id < len(nodes) && len(nodes[id].Segments) != place.Segments:
+		return errs.Invalid.Errorf("node %d has %d segments, not %d", id, len(nodes[id].Segments), place.Segments)
+	case s.members.Live(id) && s.peers.Call(c.ctx, id, config.StatusPath, struct{}{}, nil) != nil:
+		return errs.Unavailable.Errorf("node %d does not answer, but the catalog still counts it as up: try again shortly", id)
+	case id < len(nodes):
+		if _, err = s.members.Replace(c.ctx, id, addrsOf(address), place.Generation); err == nil {
+			err = s.host.AwaitWithdrawals(c.ctx)
+		}
+	case place.Segments > config.MaxSegmentsPerNode:
+		return errs.Invalid.Errorf("a node has at most %d segments", config.MaxSegmentsPerNode)
+	default:
+		_, err = s.members.Add(c.ctx, addrsOf(address), place.Segments)
+	}
+	return err
+}
+
+// removeNode drains a node, and retires it if nothing needs it any more.
+func (s *services) removeNode(c *call, id int) error {
+	if s.members.Node(id).State == member.Removed {
+		return s.host.AwaitWithdrawals(c.ctx)
+	}
+	if err := s.members.Drain(c.ctx, id); err != nil {
+		return err
+	}
+	if drained, err := s.store.Drained(c.ctx, id); err != nil {
+		return err
+	} else if !drained {
+		return errs.Conflict.Errorf("node %d is draining, and some of its rows do not yet have two copies elsewhere", id)
+	}
+	if s.host.Roster().Holds(id) {
+		return errs.Conflict.Errorf("node %d still has duties in the catalog, which are being moved", id)
+	}
+	if err := s.members.Remove(c.ctx, id); err != nil {
+		return err
+	}
+	return s.host.AwaitWithdrawals(c.ctx)
+}

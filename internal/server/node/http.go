@@ -1,0 +1,235 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
+)
+
+const (
+	// maxRequest bounds a JSON request. The largest carry a polyco file.
+	maxRequest = 1 << 20
+	// stallLimit is how long a client may take over one request's body, or one
+	// part of a read, while the node holds memory for it.
+	stallLimit = 2 * time.Minute
+)
+
+// publicRoutes is the whole of the HTTP API.
+func (s *services) publicRoutes() {
+	s.forUsers("GET /v1/signals", s.listSignals)
+	s.forUsers("GET /v1/signal", s.signalInfo)
+	s.forUsers("DELETE /v1/signal", s.dropSignal)
+	s.forUsers("GET /v1/samples", urgently(s.readSamples))
+	s.forUsers("POST /v1/check", s.checkSignal)
+	s.forUsers("POST /v1/redistribute", withBody(s.store.Redistribute))
+	s.forUsers("POST /v1/ingest", urgently(withBody(s.store.BeginIngest)))
+	s.forUsers("POST /v1/ingest/batch", urgently(s.putBatch))
+	s.forUsers("POST /v1/ingest/close", withBody(s.store.CloseIngest))
+
+	s.forUsers("POST /v1/jobs", withBody(s.jobs.Submit))
+	s.forUsers("POST /v1/explain", withBody(s.jobs.Explain))
+	s.forUsers("GET /v1/jobs", s.listJobs)
+	s.forUsers("GET /v1/jobs/{id}", s.getJob)
+	s.forUsers("DELETE /v1/jobs/{id}", s.cancelJob)
+	s.forUsers("GET /v1/jobs/{id}/timeline", s.jobTimeline)
+
+	s.forUsers("GET /v1/users", s.listUsers)
+	s.forAdmins("POST /v1/users", withBody(s.addUser))
+	s.forAdmins("DELETE /v1/users", s.removeUser)
+
+	s.forUsers("GET /v1/health", s.nodeHealth)
+	s.forUsers("GET /v1/cluster", s.clusterHealth)
+	s.forUsers("GET /v1/nodes", func(*call) (any, error) { return s.nodeList(), nil })
+	s.forAdmins("PUT /v1/nodes/{id}", s.onNode(s.placeNode))
+	s.forAdmins("DELETE /v1/nodes/{id}", s.onNode(s.removeNode))
+	s.forAdmins("POST /v1/nodes/{id}/drain", s.onNode(func(c *call, id int) error { return s.members.Drain(c.ctx, id) }))
+	s.forAdmins("DELETE /v1/nodes/{id}/drain", s.onNode(func(c *call, id int) error { return s.members.Activate(c.ctx, id) }))
+
+	s.forUsers("GET /v1/catalog", s.catalogSeats)
+	s.forAdmins("GET /v1/catalog/backup", s.backUpCatalog)
+
+	s.routes.HandleFunc("GET /metrics", s.serveMetrics)
+	s.forAdmins("GET /debug/pprof/", plain(pprof.Index))
+	s.forAdmins("GET /debug/pprof/profile", plain(pprof.Profile))
+	s.forAdmins("GET /debug/pprof/trace", plain(pprof.Trace))
+	s.routes.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		httperr.Write(w, errs.NotFound.Errorf("the API has no %.10s %.100q", r.Method, r.URL.Path))
+	})
+}
+
+// call is a request from a known user.
+type call struct {
+	ctx    context.Context
+	caller api.Caller
+	w      http.ResponseWriter
+	r      *http.Request
+	query  url.Values
+	// bad is the first error in the query's numbers and switches.
+	bad error
+}
+
+// handler returns a reply to be sent as JSON, or nil if it has sent its own.
+type handler func(*call) (any, error)
+
+func (s *services) forAdmins(pattern string, h handler) {
+	s.forUsers(pattern, func(c *call) (any, error) {
+		if !c.caller.Admin {
+			return nil, errs.Denied.Errorf("only an administrator may do this, and %s is not one", c.caller.Name)
+		}
+		return h(c)
+	})
+}
+
+func (s *services) forUsers(pattern string, h handler) {
+	s.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		began, peer := time.Now(), trust.PeerOf(r.TLS)
+		err := s.answer(w, r, peer, h)
+		outcome, level := "ok", slog.LevelDebug
+		var failure []any
+		if err != nil {
+			httperr.Write(w, err)
+			failure = []any{"error", err}
+			kind := errs.From(err).Kind
+			if outcome = string(kind); kind == errs.Internal || kind == errs.Corrupt || kind == errs.Denied {
+				level = slog.LevelWarn
+			}
+		} else if r.Method == http.MethodDelete || r.Method == http.MethodPut {
+			level = slog.LevelInfo
+		}
+		took := time.Since(began).Seconds()
+		s.metrics.requests.WithLabelValues(pattern, outcome).Observe(took)
+		slog.Log(r.Context(), level, "request", append(failure, "user", peer.Name, "method", r.Method, "url", r.RequestURI, "seconds", took)...)
+	})
+}
+
+// answer runs a handler for as long as its user's credential is good.
+func (s *services) answer(w http.ResponseWriter, r *http.Request, peer trust.Peer, h handler) (err error) {
+	c := &call{w: w, r: r}
+	if peer.IsNode {
+		return errs.Denied.Errorf("this is a node's credential: use a user's")
+	}
+	if c.caller, err = s.users.Check(r.Context(), peer.Name, peer.Serial); err != nil {
+		return err
+	}
+	if c.query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+		return errs.Invalid.Errorf("reading the query: %w", err)
+	}
+	var stop func()
+	c.ctx, stop = s.users.Guard(r.Context(), peer.Name, peer.Serial)
+	defer stop()
+	reply, err := h(c)
+	if err != nil && c.ctx.Err() != nil {
+		err = context.Cause(c.ctx)
+	}
+	if errors.Is(err, context.Canceled) { // if the caller is still there, the node is stopping
+		return errs.Unavailable.Errorf("node %d broke off the request: send it to another", s.ID)
+	}
+	if err != nil || reply == nil {
+		return err
+	}
+	text, err := json.Marshal(reply)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_, _ = w.Write(append(text, '\n')) // the caller has gone if this fails
+	return nil
+}
+
+// withBody makes the handler of a request whose body is JSON.
+func withBody[In, Out any](handle func(context.Context, api.Caller, In) (Out, error)) handler {
+	return func(c *call) (any, error) {
+		var in In
+		if err := c.decode(&in); err != nil {
+			return nil, err
+		}
+		return handle(c.ctx, c.caller, in)
+	}
+}
+
+// urgently has jobs give way to a handler.
+func urgently(h handler) handler {
+	return func(c *call) (any, error) {
+		defer priority.Begin()()
+		return h(c)
+	}
+}
+
+func plain(h http.HandlerFunc) handler {
+	return func(c *call) (any, error) {
+		h(c.w, c.r.WithContext(c.ctx))
+		return nil, nil
+	}
+}
+
+// body returns the request's body. A failure to read it is the network's, and
+// so is worth another attempt.
+func (c *call) body() io.Reader {
+	_ = http.NewResponseController(c.w).SetReadDeadline(time.Now().Add(stallLimit)) // fails only on a closed connection
+	return readerFunc(func(p []byte) (int, error) {
+		n, err := c.r.Body.Read(p)
+		if err != nil && err != io.EOF { //nolint:errorlint // io.Reader returns it bare
+			err = errs.Unavailable.Errorf("receiving the request: %s", err.Error())
+		}
+		return n, err
+	})
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+func (c *call) decode(v any) error {
+	text, err := io.ReadAll(io.LimitReader(c.body(), maxRequest+1))
+	if err != nil {
+		return err
+	}
+	if len(text) > maxRequest {
+		return errs.Invalid.Errorf("the request is longer than the limit of %d bytes", maxRequest)
+	}
+	return decodeStrictly(text, v)
+}
+
+// decodeStrictly refuses unknown fields: a misspelt argument must not quietly
+// take its default.
+func decodeStrictly(text []byte, v any) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(v); err != nil {
+		return errs.Invalid.Errorf("the request is not the JSON that this call takes: %w", err)
+	}
+	return nil
+}
+
+// param parses a parameter of the query. An empty or absent one is fallback.
+func param[T any](c *call, name string, fallback T, parse func(string) (T, error)) T {
+	text := c.query.Get(name)
+	if text == "" {
+		return fallback
+	}
+	v, err := parse(text)
+	if err != nil && c.bad == nil {
+		c.bad = errs.Invalid.Errorf("%s cannot be %.40q", name, text)
+	}
+	return v
+}
+
+func (c *call) number(name string, fallback int64) int64 {
+	return param(c, name, fallback, func(text string) (int64, error) { return strconv.ParseInt(text, 10, 64) })
+}
+
+func (c *call) flag(name string) bool { return param(c, name, false, strconv.ParseBool) }

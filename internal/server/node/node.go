@@ -1,0 +1,251 @@
+// Package node makes one process of a cluster out of the other packages, and
+// gives it its HTTP API.
+//
+// A node starts in two steps. It first answers only the calls on which the
+// catalog depends. Once it has joined, and so has an up-to-date view of the
+// cluster, it serves everything.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/job/service"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+)
+
+// Config says how to run a node on this machine.
+type Config struct {
+	*config.NodeDir
+	// Listen may differ from the address at which others reach the node.
+	Listen config.Address
+	// DataDir is where the catalog goes, and the segments unless there are
+	// SegmentDirs, over which they are dealt. Empty means the node's directory.
+	DataDir     string
+	SegmentDirs []string
+	// Memory is the budget for jobs, in bytes.
+	Memory int64
+	// Cores is how many tasks compute at once.
+	Cores int
+	// RepairAfter is how long a node may be down before its copies are rebuilt.
+	// All the work in the background keeps pace with it.
+	RepairAfter time.Duration
+}
+
+// segmentDirs returns the directory of each segment.
+func (c Config) segmentDirs() map[int]string {
+	dirs := map[int]string{}
+	for i, segment := range c.Self().Segments {
+		disk := c.DataDir
+		if len(c.SegmentDirs) > 0 {
+			disk = c.SegmentDirs[i%len(c.SegmentDirs)]
+		}
+		dirs[segment] = filepath.Join(c.Under(disk), fmt.Sprint("segment-", segment))
+	}
+	return dirs
+}
+
+// services is a node that has joined its cluster.
+type services struct {
+	Config
+	host     *host.Host
+	members  *member.View
+	peers    *rpc.Peers
+	users    *user.Registry
+	store    *table.Store
+	monitor  *load.Monitor
+	jobs     *service.Service
+	metrics  *metrics
+	routes   *http.ServeMux
+	readRoom *semaphore.Weighted
+}
+
+// node is what exists from the start of the process.
+type node struct {
+	Config
+	host   *host.Host
+	joined atomic.Pointer[services]
+}
+
+// Run runs a node until ctx ends, or it cannot go on.
+func Run(ctx context.Context, c Config) error {
+	for _, dir := range slices.Compact([]string{c.Dir, c.Under(c.DataDir)}) {
+		lock, err := config.Lock(dir)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+	}
+	listener, err := net.Listen("tcp", string(c.Listen))
+	if err != nil {
+		return errs.Unavailable.Errorf("%w: free the port, or give the node another with `chirpdb cluster replace`", err)
+	}
+	defer listener.Close()
+	n := &node{Config: c}
+	if n.host, err = openHost(c); err != nil {
+		return err
+	}
+	slog.Info("starting", "listen", c.Listen, "kernels", fft.Kernels(), "cores", c.Cores, "memory", c.Memory)
+
+	early := http.NewServeMux()
+	n.host.Routes(early)
+	early.Handle("POST "+config.StatusPath, rpc.JSON(n.serveStatus))
+	early.HandleFunc("/", n.serveJoined)
+
+	// The port outlives the rest, since leaving the catalog is a commit, and this
+	// node may be one of its witnesses.
+	open, closePort := context.WithCancel(context.WithoutCancel(ctx))
+	group, working := errgroup.WithContext(ctx)
+	group.Go(func() error { return rpc.Serve(open, listener, c.Identity, early) })
+	group.Go(func() error {
+		defer closePort()
+		defer n.host.Close()
+		return n.work(working)
+	})
+	group.Go(func() error { return n.host.AwaitRefusal(working) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	slog.Info("stopped")
+	return nil
+}
+
+func openHost(c Config) (*host.Host, error) {
+	config := c.hostConfig()
+	err := c.IfFresh(func() error {
+		// The settings may have been copied again, over a node that has run. If its catalog
+		// is only out of sight, a new one would take every stored file for rubbish.
+		for _, dir := range append(slices.Collect(maps.Values(c.segmentDirs())), config.Dir) {
+			if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
+		}
+		return host.Init(config.Dir)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return host.Open(config)
+}
+
+func addrsOf(a config.Address) member.Addrs {
+	return member.Addrs{Addr: string(a), CatalogAddr: a.Catalog(), SQLAddr: a.SQL()}
+}
+
+// work joins the cluster, and runs the node's services until ctx ends.
+func (n *node) work(ctx context.Context) (err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	s := &services{Config: n.Config, host: n.host, routes: http.NewServeMux(), readRoom: semaphore.NewWeighted(readMemory)}
+	cat := n.host.Catalog()
+	if s.members, err = n.host.Join(ctx); err != nil {
+		return err
+	}
+	s.peers = rpc.NewPeers(n.ID, n.Identity, s.members.Addr)
+	s.peers.Among(len(n.Nodes))
+	defer s.peers.Close()
+	err = member.Persist(ctx, "reading the users", func() (err error) {
+		s.users, err = user.New(ctx, cat, n.FirstUser)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	dirs := n.segmentDirs()
+	const ticksToRepair = 30
+	s.store, err = table.New(table.Config{
+		Node: n.ID, Dirs: dirs, Catalog: cat, Members: s.members, Peers: s.peers, Pace: n.RepairAfter / ticksToRepair,
+	})
+	if err != nil {
+		return err
+	}
+	disks := slices.Sorted(maps.Values(dirs))
+	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels()})
+	picture := load.NewPicture(s.monitor, s.peers)
+	s.jobs = service.New(service.Config{
+		Catalog: cat, Members: s.members, Peers: s.peers, Store: s.store, Monitor: s.monitor, Picture: picture,
+		Seats: func() []int { return n.host.Roster().Nodes() }, Memory: n.Memory, SpillDirs: disks,
+	})
+	s.metrics = newMetrics(s)
+
+	s.store.Routes(s.routes)
+	picture.Routes(s.routes)
+	s.jobs.Routes(s.routes)
+	s.publicRoutes()
+
+	// Each of these runs until ctx ends, and ends the node if it fails.
+	for _, run := range []func(context.Context) error{s.store.Run, s.monitor.Run, s.jobs.Run, s.openSQL(), s.leaveIfRemoved, s.leaveIfRestored} {
+		group.Go(func() error { return run(ctx) })
+	}
+	n.joined.Store(s)
+	slog.Info("serving", "address", n.Self().Address, "segments", n.Self().Segments)
+	<-ctx.Done()
+	n.joined.Store(nil)
+	return group.Wait()
+}
+
+func (s *services) leaveIfRemoved(ctx context.Context) error {
+	for ctx.Err() == nil {
+		changed := s.members.Changed()
+		if s.members.Node(s.ID).State == member.Removed {
+			return errs.Conflict.Errorf("node %d has been removed from the cluster: its directories may be deleted", s.ID)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (n *node) serveJoined(w http.ResponseWriter, r *http.Request) {
+	if s := n.joined.Load(); s != nil {
+		s.routes.ServeHTTP(w, r)
+		return
+	}
+	httperr.Write(w, errs.Unavailable.Errorf("node %d is stopping, or is waiting for the catalog, a majority of whose members must be up", n.ID))
+}
+
+func (c Config) status() api.NodeStatus {
+	return api.NodeStatus{Kernels: fft.Kernels(), Cores: c.Cores, Memory: c.Memory}
+}
+
+func (s *services) status() api.NodeStatus {
+	status := s.Config.status()
+	status.Serving, status.Segments = true, s.store.Segments()
+	for _, other := range s.members.Nodes() {
+		if s.members.Live(other.ID) && !s.peers.Suspect(other.ID) {
+			status.Sees++
+		}
+	}
+	return status
+}
+
+func (n *node) serveStatus(context.Context, struct{}) (api.NodeStatus, error) {
+	if s := n.joined.Load(); s != nil {
+		return s.status(), nil
+	}
+	return n.status(), nil
+}

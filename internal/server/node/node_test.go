@@ -1,0 +1,35 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+)
+
+// A new catalog would know none of the files on the segments, and have them deleted.
+func TestANodeWithSegmentsNeverFoundsACatalog(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	made, err := config.InitLocal(t.TempDir(), 3, 1, 0, config.Local{})
+	must(err)
+	for node, hasSegments := range []bool{true, false} {
+		dir, err := config.OpenNode(made.NodeDir(node))
+		must(err)
+		c := Config{NodeDir: dir, Listen: dir.Self().Address, SegmentDirs: []string{t.TempDir()}}
+		if hasSegments {
+			must(os.MkdirAll(c.segmentDirs()[node], 0o700))
+		}
+		h, err := openHost(c)
+		must(err)
+		h.Close()
+		if _, err := os.Stat(filepath.Join(c.CatalogDir(""), "founder")); (err == nil) == hasSegments {
+			t.Errorf("with segments %t, looking for the founder's mark gave %v", hasSegments, err)
+		}
+	}
+}

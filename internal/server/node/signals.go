@@ -1,0 +1,125 @@
+package node
+
+import (
+	"bufio"
+	"cmp"
+	"io"
+	"log/slog"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+)
+
+const (
+	// readMemory bounds the samples on their way to clients. It is apart from
+	// the budget for jobs, which therefore never hold up a read.
+	readMemory = 16 * api.PartBytes
+	// maxBatchLine bounds a batch's description, which is long only if it has gaps.
+	maxBatchLine = 16 << 20
+)
+
+func (s *services) listSignals(c *call) (any, error) {
+	r := api.ListRequest{
+		Name: c.query.Get("name"), Prefix: c.query.Get("prefix"), After: c.query.Get("after"),
+		Versions: c.flag("versions"), Limit: int(c.number("limit", 0)),
+	}
+	if c.bad != nil {
+		return nil, c.bad
+	}
+	return s.store.List(c.ctx, r)
+}
+
+func (s *services) signalInfo(c *call) (any, error) { return s.store.Info(c.ctx, c.query.Get("name")) }
+func (s *services) checkSignal(c *call) (any, error) {
+	return s.store.Check(c.ctx, c.query.Get("name"))
+}
+func (s *services) dropSignal(c *call) (any, error) {
+	through := c.number("through", 0)
+	if c.bad != nil {
+		return nil, c.bad
+	}
+	return s.store.Drop(c.ctx, c.caller, c.query.Get("name"), through)
+}
+
+func (s *services) putBatch(c *call) (any, error) {
+	limited := &io.LimitedReader{R: c.body(), N: maxBatchLine}
+	body := bufio.NewReader(limited)
+	line, err := body.ReadBytes('\n')
+	if err == io.EOF { //nolint:errorlint // io.Reader returns it bare
+		err = errs.Invalid.Errorf("a batch starts with one line of JSON, of at most %d bytes", maxBatchLine)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var batch api.Batch
+	if err := decodeStrictly(line, &batch); err != nil {
+		return nil, err
+	}
+	limited.N = math.MaxInt64 // the store reads no more than the batch should have
+	if err := s.store.PutBatch(c.ctx, c.caller, batch, body); err != nil {
+		return nil, err
+	}
+	s.metrics.ingested.Add(float64(max(0, c.r.ContentLength-int64(len(line)))))
+	return struct{}{}, nil
+}
+
+func (s *services) readSamples(c *call) (any, error) {
+	snapshot, err := s.store.Peek(c.ctx, c.query.Get("name"))
+	if err != nil {
+		return nil, err
+	}
+	box := signal.Box{
+		Stream: int(c.number("stream", 0)), From: c.number("from", 0), To: c.number("to", snapshot.Samples),
+		Stride: c.number("stride", 0), Offset: c.number("offset", 0), Run: c.number("run", 0),
+	}
+	box.Streams = int(c.number("streams", int64(snapshot.Streams()-box.Stream)))
+	if err := cmp.Or(c.bad, snapshot.CheckBox(box)); err != nil {
+		return nil, err
+	}
+	// A short read takes no pin, which costs two commits: if a drop overtakes it, it can still say so.
+	if snapshot.BoxBytes(box) > api.PartBytes {
+		if snapshot, err = s.store.Open(c.ctx, snapshot.Ref().String()); err != nil {
+			return nil, err
+		}
+		defer snapshot.Close()
+	}
+	c.w.Header().Set("Content-Type", "application/octet-stream")
+	c.w.Header().Set("Content-Length", strconv.FormatInt(snapshot.BoxBytes(box), 10))
+	c.w.Header().Set("Chirpdb-Version", strconv.FormatInt(snapshot.Version, 10))
+	started := false
+	for part := range snapshot.Parts(box, api.PartBytes) {
+		if err := s.sendPart(c, snapshot, part, &started); err != nil && started {
+			// It is too late for an error, but a short body tells the client.
+			slog.Debug("read broken off", "signal", snapshot.Ref(), "error", err)
+			panic(http.ErrAbortHandler)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+func (s *services) sendPart(c *call, snapshot *table.Snapshot, part signal.Box, started *bool) error {
+	size := snapshot.BoxBytes(part)
+	if err := s.readRoom.Acquire(c.ctx, size); err != nil {
+		return err
+	}
+	defer s.readRoom.Release(size)
+	buffer := memory.Get(int(size))
+	defer buffer.Release()
+	if err := snapshot.Read(c.ctx, part, buffer.Bytes); err != nil {
+		return err
+	}
+	*started = true
+	_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(stallLimit)) // fails only on a closed connection
+	n, err := c.w.Write(buffer.Bytes)
+	s.metrics.read.Add(float64(n))
+	return err
+}

@@ -1,0 +1,35 @@
+package node
+
+import (
+	"context"
+	"net"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/server/pgwire"
+	"github.com/kestrel-ridge/chirpdb/internal/server/scan"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql"
+)
+
+// openSQL takes the SQL port, and returns the function that serves it.
+func (s *services) openSQL() (run func(context.Context) error) {
+	scanner := scan.New(s.store, s.peers, s.members.Live)
+	scanner.Routes(s.routes)
+	service := sql.New(sql.Config{
+		Store: s.store, Jobs: s.jobs, Scanner: scanner,
+		Nodes: func() []api.Node { return s.nodeList().Nodes },
+		Status: func(ctx context.Context, node int) (status api.NodeStatus, err error) {
+			err = s.peers.Call(ctx, node, config.StatusPath, struct{}{}, &status)
+			return status, err
+		},
+	})
+	listener, err := net.Listen("tcp", s.Listen.SQL())
+	return func(ctx context.Context) error {
+		if err != nil {
+			return errs.Unavailable.Errorf("%w: free the SQL port, or give the node others with `chirpdb cluster replace`", err)
+		}
+		pgwire.Serve(ctx, listener, s.Identity, s.users, service)
+		return nil
+	}
+}

@@ -1,0 +1,176 @@
+package pgwire
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/xdg-go/scram"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+)
+
+// maxLoginMessage bounds what is read from someone who is not yet known.
+const maxLoginMessage = 10_000
+
+// greet starts TLS, and returns the startup message. A cancel request may come
+// in clear text, as older clients send it, and ends the connection with io.EOF.
+func (c *conn) greet(ctx context.Context) (*pgproto3.StartupMessage, error) {
+	for {
+		message, err := c.backend.ReceiveStartupMessage()
+		if err != nil {
+			return nil, err
+		}
+		_, secure := c.socket.(*tls.Conn)
+		switch m := message.(type) {
+		case *pgproto3.CancelRequest:
+			c.server.cancel(m)
+			return nil, io.EOF
+		case *pgproto3.StartupMessage:
+			if !secure {
+				return nil, pg.BadAuthorization.Errorf("TLS is required: connect with the string that `chirpdb cluster url` prints")
+			}
+			return m, nil
+		case *pgproto3.SSLRequest:
+			if secure {
+				return nil, pg.ProtocolViolation.Errorf("TLS has been started already")
+			}
+			if _, err = c.socket.Write([]byte{'S'}); err == nil {
+				socket := tls.Server(c.socket, c.server.tls)
+				c.attach(socket, socket, maxLoginMessage) // drops whatever was sent ahead in clear text
+				err = socket.HandshakeContext(ctx)
+			}
+		default:
+			_, err = c.socket.Write([]byte{'N'})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// login authenticates the client, and opens its session.
+func (c *conn) login(ctx context.Context) error {
+	startup, err := c.greet(ctx)
+	if err != nil {
+		return err
+	}
+	var unknown []string
+	for name := range startup.Parameters {
+		if strings.HasPrefix(name, "_pq_.") {
+			unknown = append(unknown, name)
+		}
+	}
+	if startup.ProtocolVersion != pgproto3.ProtocolVersion30 || unknown != nil {
+		// Despite its name, the field has the major version too: libpq refuses a bare 0.
+		c.backend.Send(&pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: pgproto3.ProtocolVersion30, UnrecognizedOptions: unknown})
+	}
+	name := startup.Parameters["user"]
+	if err := c.authenticate(ctx, name); err != nil {
+		return err
+	}
+	c.backend.Send(&pgproto3.AuthenticationOk{})
+	// Clients that are given no database send their user's name.
+	if database := startup.Parameters["database"]; database != "" && database != name && database != sql.Database {
+		return pg.NoDatabase.Errorf("database %.40q does not exist: the only one is %s", database, sql.Database)
+	}
+	c.session = c.server.service.Open(c.account.Caller, c)
+	if err := c.configure(startup.Parameters); err != nil {
+		return err
+	}
+	for name, value := range sql.Settings {
+		c.backend.Send(&pgproto3.ParameterStatus{Name: name, Value: value})
+	}
+	return nil
+}
+
+// option matches one word of a startup message's options, in which a backslash escapes.
+var option, escape = regexp.MustCompile(`(?s)(\\.|[^\s\\])+`), regexp.MustCompile(`(?s)\\(.)`)
+
+// configure applies the settings of a startup message. One that cannot be honoured is
+// an error, except those that drivers send unasked and then read back from the server.
+func (c *conn) configure(parameters map[string]string) error {
+	settings := map[string]string{}
+	for _, word := range option.FindAllString(parameters["options"], -1) {
+		name, value, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(word, "-c"), "--"), "=")
+		if name != "" {
+			settings[strings.ToLower(strings.ReplaceAll(name, "-", "_"))] = escape.ReplaceAllString(value, "$1")
+		}
+	}
+	passed := []string{"user", "database", "options", "client_encoding", "datestyle", "intervalstyle", "timezone"}
+	for name, value := range parameters {
+		if name = strings.ToLower(name); !slices.Contains(passed, name) && !strings.HasPrefix(name, "_pq_.") {
+			settings[name] = value
+		}
+	}
+	for name, value := range settings {
+		if err := c.session.Set(name, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// authenticate runs SCRAM. A user who does not exist fails as a wrong password does.
+func (c *conn) authenticate(ctx context.Context, name string) (err error) {
+	c.account, err = c.server.users.Account(ctx, name)
+	verifier, exists := c.account.Verifier, err == nil
+	if errors.Is(err, errs.NotFound) {
+		salt := sha256.Sum256([]byte(c.server.decoy + name))
+		verifier.Salt, verifier.Iterations, verifier.StoredKey, verifier.ServerKey = salt[:26], 4096, salt[:], salt[:]
+	} else if err != nil {
+		return err
+	}
+	server, err := scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) {
+		factors := scram.KeyFactors{Salt: string(verifier.Salt), Iters: verifier.Iterations}
+		return scram.StoredCredentials{KeyFactors: factors, StoredKey: verifier.StoredKey, ServerKey: verifier.ServerKey}, nil
+	})
+	if err != nil {
+		return err
+	}
+	certificate := sha256.Sum256(c.server.tls.Certificates[0].Certificate[0]) // the hash that signed it
+	talk := server.NewConversationWithChannelBinding(scram.ChannelBinding{Type: scram.ChannelBindingTLSServerEndpoint, Data: certificate[:]})
+
+	refusal := pg.BadPassword.Errorf("password authentication failed for user %.40q", name)
+	first, err := challenge[*pgproto3.SASLInitialResponse](c, pgproto3.AuthTypeSASL,
+		&pgproto3.AuthenticationSASL{AuthMechanisms: []string{"SCRAM-SHA-256-PLUS", "SCRAM-SHA-256"}})
+	if err != nil {
+		return err
+	}
+	reply, err := talk.Step(string(first.Data))
+	if err != nil {
+		return refusal
+	}
+	last, err := challenge[*pgproto3.SASLResponse](c, pgproto3.AuthTypeSASLContinue, &pgproto3.AuthenticationSASLContinue{Data: []byte(reply)})
+	if err != nil {
+		return err
+	}
+	if reply, err = talk.Step(string(last.Data)); err != nil || !talk.Valid() || !exists {
+		slog.Warn("SQL login refused", "user", name[:min(len(name), 40)], "from", c.socket.RemoteAddr())
+		return refusal
+	}
+	c.backend.Send(&pgproto3.AuthenticationSASLFinal{Data: []byte(reply)})
+	return nil
+}
+
+func challenge[Reply any](c *conn, kind uint32, question pgproto3.BackendMessage) (reply Reply, err error) {
+	c.backend.Send(question)
+	if err := errors.Join(c.backend.Flush(), c.backend.SetAuthType(kind)); err != nil {
+		return reply, err
+	}
+	message, err := c.backend.Receive()
+	reply, ok := message.(Reply)
+	if err == nil && !ok {
+		err = pg.ProtocolViolation.Errorf("expected a SCRAM message")
+	}
+	return reply, err
+}

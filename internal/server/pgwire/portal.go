@@ -1,0 +1,141 @@
+package pgwire
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+)
+
+// portal is a statement with its parameters, whose rows can be fetched in parts.
+type portal struct {
+	statement *sql.Statement
+	params    []any
+	formats   formats
+	execution *execution // nil until the first fetch
+}
+
+// execution is a statement under way. It gives up its engine and its versions as
+// soon as its context ends, even if the client never fetches again.
+type execution struct {
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	began  time.Time
+
+	mu    sync.Mutex // held during a fetch
+	next  func() ([]any, error, bool)
+	ended bool
+}
+
+func (c *conn) portal(name string) *portal {
+	if c.portals[name] == nil {
+		pg.NoPortal.Raise("portal %.40q does not exist", name)
+	}
+	return c.portals[name]
+}
+
+func (c *conn) closePortal(name string) {
+	if p := c.portals[name]; p != nil && p.execution != nil {
+		p.execution.cancel(nil)
+	}
+	delete(c.portals, name)
+}
+
+func (c *conn) closePortals() {
+	for name := range c.portals {
+		c.closePortal(name)
+	}
+}
+
+func (c *conn) start(ctx context.Context, p *portal) *execution {
+	ctx, unguard := c.server.users.Guard(ctx, c.account.Name, c.account.Serial)
+	ctx, unlimit := c.session.Limit(ctx, p.statement)
+	e := &execution{began: time.Now()}
+	e.ctx, e.cancel = context.WithCancelCause(ctx)
+	var stop func()
+	e.next, stop = iter.Pull2(c.session.Run(e.ctx, p.statement, p.params))
+	context.AfterFunc(e.ctx, func() {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		stop()
+		unlimit()
+		unguard()
+	})
+	return e
+}
+
+// execute sends a portal's next rows: at most limit, unless that is 0.
+func (c *conn) execute(ctx context.Context, p *portal, limit int64) error {
+	if p.statement == nil {
+		c.send(&pgproto3.EmptyQueryResponse{}, 0)
+		return nil
+	}
+	if _, err := c.server.users.Check(ctx, c.account.Name, c.account.Serial); err != nil {
+		return err
+	}
+	if p.execution == nil {
+		p.execution = c.start(ctx, p)
+	} else if c.session.State() == 'E' {
+		return sql.ErrAborted
+	}
+	e := p.execution
+	c.running.Store(e)
+	defer c.running.Store(nil)
+	rows, err := c.fetch(p, limit)
+	if err != nil && e.ctx.Err() != nil && pg.ErrorOf(err).Code != pg.InDoubt {
+		err = context.Cause(e.ctx)
+	}
+	if err == nil && !e.ended {
+		c.send(&pgproto3.PortalSuspended{}, 0)
+		return nil
+	}
+	e.cancel(err)
+	slog.Debug("statement", "user", c.account.Name, "command", p.statement.Tag, "seconds", time.Since(e.began).Seconds(), "error", err)
+	if tag := p.statement.Tag; err == nil && tag == "SELECT" {
+		c.send(&pgproto3.CommandComplete{CommandTag: fmt.Append(nil, tag, " ", rows)}, 0)
+	} else if err == nil {
+		c.send(&pgproto3.CommandComplete{CommandTag: []byte(tag)}, 0)
+	}
+	return err
+}
+
+func (c *conn) fetch(p *portal, limit int64) (rows int64, err error) {
+	e := p.execution
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !e.ended && e.ctx.Err() != nil { // its rows have been stopped, and have not ended
+		return 0, e.ctx.Err()
+	}
+	message, buffer := pgproto3.DataRow{Values: make([][]byte, len(p.statement.Columns))}, []byte{}
+	for ; !e.ended && (limit == 0 || rows < limit); rows++ {
+		row, err, ok := e.next()
+		if e.ended = !ok; e.ended || err != nil {
+			return rows, err
+		}
+		buffer = buffer[:0]
+		for i, value := range row {
+			at, typ := len(buffer), p.statement.Columns[i].Type
+			switch {
+			case value == nil:
+				message.Values[i] = nil
+				continue
+			case p.formats.of(i) == pgproto3.TextFormat:
+				buffer = append(buffer, typ.Format(value)...)
+			default:
+				if buffer, err = c.codec.Append(buffer, typ, value); err != nil {
+					return rows, err
+				}
+			}
+			message.Values[i] = buffer[at:]
+		}
+		c.send(&message, len(buffer))
+	}
+	return rows, nil
+}

@@ -1,0 +1,86 @@
+package sql
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
+)
+
+func (r *reader) currentNodes() []api.Node {
+	return slices.DeleteFunc(r.Nodes(), func(n api.Node) bool { return n.State == "removed" })
+}
+
+// machine is a node with what it says of itself, which is nothing unless it is Up.
+type machine struct {
+	api.Node
+	status api.NodeStatus
+}
+
+func (r *reader) machines() []machine {
+	nodes := r.currentNodes()
+	machines := make([]machine, len(nodes))
+	var asking sync.WaitGroup
+	for i, node := range nodes {
+		if machines[i].Node = node; node.Up {
+			asking.Go(func() {
+				status, err := r.Status(r.ctx, node.ID)
+				machines[i].status, machines[i].Up = status, err == nil && status.Serving
+			})
+		}
+	}
+	asking.Wait()
+	return machines
+}
+
+func nodesView() *view {
+	type m = machine
+	return newView(query.Table{Name: "nodes"}, columns[m]{
+		integer("node_id", func(m m) int { return m.ID }),
+		text("address", func(m m) string { return m.Address }),
+		text("sql_address", func(m m) string { return m.SQL }),
+		text("state", func(m m) string { return m.State }),
+		boolean("up", func(m m) bool { return m.Up }),
+		integer("segments", func(m m) int { return len(m.Segments) }),
+	}.and(columns[m]{
+		integer("cores", func(m m) int { return m.status.Cores }),
+		integer("memory_bytes", func(m m) int64 { return m.status.Memory }),
+		text("kernels", func(m m) string { return m.status.Kernels }),
+	}.unless(func(m m) bool { return !m.Up })...), func(r *reader, _ query.Request, each func(m) bool) error {
+		for _, machine := range r.machines() {
+			each(machine)
+		}
+		return nil
+	})
+}
+
+func segmentsView() *view {
+	type s struct {
+		api.SegmentStatus
+		answered bool
+	}
+	return newView(query.Table{Name: "segments"}, columns[s]{
+		integer("segment_id", func(s s) int { return s.Segment }),
+		integer("node_id", func(s s) int { return s.Node }),
+		boolean("up", func(s s) bool { return s.answered && s.Failure == "" }),
+	}.and(columns[s]{
+		integer("files", func(s s) int { return s.Files }),
+		integer("bytes", func(s s) int64 { return s.Bytes }),
+		integer("free_bytes", func(s s) int64 { return s.FreeBytes }),
+		integer("queue", func(s s) int { return s.Queue }),
+		boolean("is_full", func(s s) bool { return s.Full }),
+		text("failure", func(s s) string { return s.Failure }),
+	}.unless(func(s s) bool { return !s.answered })...), func(r *reader, _ query.Request, each func(s) bool) error {
+		for _, m := range r.machines() {
+			for _, id := range m.Segments {
+				if i := slices.IndexFunc(m.status.Segments, func(own api.SegmentStatus) bool { return own.Segment == id }); i >= 0 {
+					each(s{m.status.Segments[i], true})
+				} else {
+					each(s{SegmentStatus: api.SegmentStatus{Segment: id, Node: m.ID}})
+				}
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,56 @@
+package sql
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+)
+
+const dropTag = "DROP SIGNAL"
+
+func (p *parser) alter() *Statement {
+	p.Expect("signal")
+	name := p.signalName()
+	p.Expect("set", "distributed", "by", "(")
+	key := p.term(pg.Text)
+	p.Expect(")")
+	fields := func(d *api.Distribution) options { return options{"on_segments": &d.OnSegments, "mirrors": &d.Mirrors} }
+	set := p.with(fields(new(api.Distribution)))
+	return writing(p.action("ALTER SIGNAL", nil, func(ctx context.Context, params []any, _ emitter) error {
+		request := api.RedistributeRequest{Signal: name(params), Distribution: api.Distribution{Key: key(params)}}
+		set(params, fields(&request.Distribution))
+		done, err := p.Store.Redistribute(ctx, p.caller, request)
+		if err == nil {
+			p.block.wrote = true
+			p.client.Notify(pg.Success, fmt.Sprintf("%s: moved %s", done.Ref(), humanize.IBytes(uint64(done.MovedBytes))))
+		}
+		return doubted(ctx, err, "the signal may or may not have moved: it is whole either way")
+	}))
+}
+
+func (p *parser) drop() *Statement {
+	p.Expect("signal")
+	ifExists := p.Accept("if", "exists")
+	name := p.signalName()
+	return writing(p.action(dropTag, nil, func(ctx context.Context, params []any, _ emitter) error {
+		ref := name(params)
+		doomed, err := p.Store.CanDrop(ctx, p.caller, ref)
+		if ifExists && errors.Is(err, errs.NotFound) {
+			p.client.Notify(pg.Success, fmt.Sprintf("signal %s does not exist, skipping", ref))
+			return nil
+		} else if err != nil {
+			return err
+		}
+		p.block.drops = append(p.block.drops, doomed)
+		if p.block.state == inBlock {
+			p.client.Notify(pg.Success, ref+" will be dropped at COMMIT")
+		}
+		return nil
+	}))
+}

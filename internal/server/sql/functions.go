@@ -1,0 +1,197 @@
+package sql
+
+import (
+	"math"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/server/scan"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+)
+
+var signalArg = pg.Column{Name: "signal", Type: pg.Text}
+
+// extent is the samples [from, to) of a version.
+type extent struct {
+	*table.Snapshot
+	from, to int64
+}
+
+// rangeFunction makes NAME(signal, args..., [start], [count]). A range may reach
+// past the end of the signal. read is not called for an empty one.
+func rangeFunction[T any](name string, args []pg.Column, cs columns[T], read func(r *reader, e extent, args []any, each func(T) bool) error) *view {
+	t := query.Table{Name: name, Args: append([]pg.Column{signalArg}, args...), Required: 1 + len(args)}
+	t.Args = append(t.Args, pg.Column{Name: "start", Type: pg.Int8}, pg.Column{Name: "count", Type: pg.Int8})
+	return newView(t, cs, func(r *reader, request query.Request, each func(T) bool) error {
+		snap, err := r.snapshot(request.Args[0].(string))
+		if err != nil {
+			return err
+		}
+		start, _ := request.Args[t.Required].(int64)
+		count, counted := request.Args[t.Required+1].(int64)
+		if start < 0 || count < 0 {
+			return errs.Invalid.Errorf("the start and the count of %s must not be negative", t.Signature())
+		}
+		if left := snap.Samples - start; !counted || count > left {
+			count = left
+		}
+		if count <= 0 {
+			return nil
+		}
+		return read(r, extent{snap, start, start + count}, request.Args[1:], each)
+	})
+}
+
+// streamColumns say which stream of which signal a row is about.
+func streamColumns[T any](stream func(T) (*table.Snapshot, int)) columns[T] {
+	return columns[T]{
+		integer("channel", func(item T) int { snap, s := stream(item); return s / snap.NPol }),
+		integer("pol", func(item T) int { snap, s := stream(item); return s % snap.NPol }),
+	}
+}
+
+func rowsFunction() *view {
+	type row struct {
+		snap   *table.Snapshot
+		piece  *table.Piece
+		stream int
+	}
+	return newView(query.Table{Name: "signal_rows", Args: []pg.Column{signalArg}, Required: 1}, columns[row]{
+		integer("segment_id", func(r row) int { return r.piece.Copies[0].Segment }),
+		integer("node_id", func(r row) int { return r.piece.Copies[0].Node }),
+		integer("mirror_segment_id", func(r row) int { return r.piece.Copies[1].Segment }),
+		integer("mirror_node_id", func(r row) int { return r.piece.Copies[1].Node }),
+		integer("version", func(r row) int64 { return r.snap.Version }),
+	}.and(streamColumns(func(r row) (*table.Snapshot, int) { return r.snap, r.stream })...).and(
+		integer("first_sample", func(r row) int64 { return r.piece.Box.Sample(0) }),
+		integer("samples", func(r row) int64 { return r.piece.Box.Len() }),
+		integer("run", func(r row) int64 { return r.piece.Box.Run }).unless(func(r row) bool { return r.piece.Box.Stride == 0 }),
+		integer("stride", func(r row) int64 { return r.piece.Box.Stride }).unless(func(r row) bool { return r.piece.Box.Stride == 0 }),
+		integer("bytes", func(r row) int64 { return r.piece.Size / int64(r.piece.Box.Streams) }),
+	), func(r *reader, request query.Request, each func(row) bool) error {
+		snap, err := r.snapshot(request.Args[0].(string))
+		if err != nil {
+			return err
+		}
+		for i, piece := range snap.Pieces {
+			for s := range piece.Box.Streams {
+				if !each(row{snap, &snap.Pieces[i], piece.Box.Stream + s}) {
+					return nil
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// samplesAtOnce is how many samples, over all streams, are fetched together.
+const samplesAtOnce = 1 << 16
+
+func samplesFunction() *view {
+	type sample struct {
+		snap   *table.Snapshot
+		index  int64
+		stream int
+		re, im float64
+	}
+	return rangeFunction("samples", nil, columns[sample]{
+		integer("sample", func(s sample) int64 { return s.index }),
+		float("time", func(s sample) float64 { return float64(s.index) / s.snap.Rate }),
+	}.and(streamColumns(func(s sample) (*table.Snapshot, int) { return s.snap, s.stream })...).and(
+		float("re", func(s sample) float64 { return s.re }),
+		float("im", func(s sample) float64 { return s.im }),
+		float("power", func(s sample) float64 { return scan.Power(s.snap.Meta, s.re, s.im) }),
+	), func(r *reader, e extent, _ []any, each func(sample) bool) error {
+		step, per := max(8, samplesAtOnce/int64(e.Streams())), e.Coding.Values()
+		for from := e.from; from < e.to; from += step {
+			box := e.Range(from, min(from+step, e.to))
+			data, values := make([]byte, e.BoxBytes(box)), make([]float32, box.Len()*int64(box.Streams)*per)
+			if err := e.Read(r.ctx, box, data); err != nil {
+				return err
+			}
+			e.Coding.Plain().Decode(values, data, 0)
+			for i := range box.Len() {
+				for stream := range box.Streams {
+					at := (int64(stream)*box.Len() + i) * per
+					s := sample{e.Snapshot, from + i, stream, float64(values[at]), 0}
+					if e.Coding.Complex {
+						s.im = float64(values[at+1])
+					}
+					if !each(s) {
+						return nil
+					}
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func statsFunction() *view {
+	type stats struct {
+		snap   *table.Snapshot
+		stream int
+		scan.Stats
+	}
+	return rangeFunction("stats", nil, streamColumns(func(s stats) (*table.Snapshot, int) { return s.snap, s.stream }).and(
+		float("freq_mhz", func(s stats) float64 { return s.snap.ChannelFreq(s.stream / s.snap.NPol) }),
+		integer("samples", func(s stats) int64 { return s.Samples }),
+		float("mean_re", func(s stats) float64 { return s.MeanRe }),
+		float("mean_im", func(s stats) float64 { return s.MeanIm }),
+		float("stddev", func(s stats) float64 { return s.Stddev }),
+		float("min", func(s stats) float64 { return s.Min }),
+		float("max", func(s stats) float64 { return s.Max }),
+		float("power", func(s stats) float64 { return s.MeanPower }),
+		float("peak_power", func(s stats) float64 { return s.PeakPower }),
+		integer("peak_sample", func(s stats) int64 { return s.PeakSample }),
+	), func(r *reader, e extent, _ []any, each func(stats) bool) error {
+		all, err := r.Scanner.Stats(r.ctx, e.Snapshot, e.from, e.to)
+		if err != nil {
+			return err
+		}
+		for stream, s := range all {
+			each(stats{e.Snapshot, stream, s})
+		}
+		return nil
+	})
+}
+
+func powerFunction() *view {
+	type cell struct {
+		snap         *table.Snapshot
+		bin, channel int
+		scan.Bin
+	}
+	return rangeFunction("power", []pg.Column{{Name: "seconds", Type: pg.Float8}}, columns[cell]{
+		integer("bin", func(c cell) int { return c.bin }),
+		float("time", func(c cell) float64 { return float64(c.From) / c.snap.Rate }),
+		integer("sample", func(c cell) int64 { return c.From }),
+		integer("samples", func(c cell) int64 { return c.To - c.From }),
+		integer("channel", func(c cell) int { return c.channel }),
+		float("freq_mhz", func(c cell) float64 { return c.snap.ChannelFreq(c.channel) }),
+		float("power", func(c cell) float64 { return c.Power[c.channel] }),
+	}, func(r *reader, e extent, args []any, each func(cell) bool) error {
+		seconds := args[0].(float64)
+		width := math.Round(seconds * e.Rate)
+		if e.Kind == signal.Spectrum {
+			return errs.Invalid.Errorf("%s is a spectrum, which has no times: use samples() or stats()", e.Ref())
+		} else if !(width >= 1) {
+			return errs.Invalid.Errorf("a bin of %g s holds no sample of %s: give at least %g", seconds, e.Ref(), 1/e.Rate)
+		}
+		c := cell{snap: e.Snapshot}
+		for bin, err := range r.Scanner.Bins(r.ctx, e.Snapshot, e.from, e.to, int64(min(width, float64(e.to-e.from)))) {
+			if err != nil {
+				return err
+			}
+			for c.Bin, c.channel = bin, 0; c.channel < e.NChan; c.channel++ {
+				if !each(c) {
+					return nil
+				}
+			}
+			c.bin++
+		}
+		return nil
+	})
+}

@@ -1,0 +1,221 @@
+package sql
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
+)
+
+// parser reads the statements that are not queries.
+type parser struct {
+	*pg.Tokens
+	*Session
+	params []pg.Type
+}
+
+// Fail raises an error at the next token.
+func (p *parser) Fail(code pg.Code, format string, args ...any) { p.Tokens.Fail(code, format, args...) }
+
+var ops = []string{string(recipe.Dedisperse), string(recipe.Filter), string(recipe.FFT), string(recipe.IFFT)}
+
+func (p *parser) statement() *Statement {
+	if op := p.OneOf(ops...); op != "" {
+		return p.job(op)
+	}
+	switch {
+	case p.Accept("explain"):
+		return p.explain()
+	case p.Accept("alter"):
+		return p.alter()
+	case p.Accept("drop"):
+		return p.drop()
+	case p.Accept("cancel"):
+		return p.cancel()
+	case p.Accept("wait"):
+		return p.wait()
+	case p.Accept("begin"), p.Accept("start", "transaction"):
+		return p.begin()
+	case p.Accept("commit"), p.Accept("end"):
+		return p.end(true)
+	case p.Accept("rollback"), p.Accept("abort"):
+		return p.end(false)
+	case p.Sees("savepoint"), p.Sees("release"):
+		// Drivers send these unasked. There is no ROLLBACK TO, so they need not be kept.
+		tag := strings.ToUpper(p.Next().Text)
+		p.Accept("savepoint")
+		p.Name()
+		return command(tag, func(context.Context) error { return nil })
+	case p.Accept("rollback", "to"):
+		p.Fail(pg.Unsupported, "ROLLBACK TO is not supported: roll back the whole transaction")
+	case p.Accept("set"):
+		return p.set()
+	case p.Accept("reset"):
+		return p.reset("RESET")
+	case p.Accept("discard"):
+		return p.reset("DISCARD ALL")
+	case p.Accept("show"):
+		return p.show()
+	case p.Accept("deallocate"):
+		name := ""
+		if p.Accept("prepare"); !p.Accept("all") {
+			name = p.Name()
+		}
+		return command("DEALLOCATE", func(context.Context) error { return p.client.Deallocate(name) })
+	}
+	const known = "SELECT, DEDISPERSE, FILTER, FFT, IFFT, EXPLAIN, ALTER SIGNAL, DROP SIGNAL, CANCEL JOB or WAIT FOR JOB"
+	if slices.ContainsFunc(strings.Fields("insert update delete create copy declare prepare grant truncate vacuum"), p.Peek(0).Is) {
+		p.Fail(pg.Unsupported, "%s is not supported: the statements are %s", strings.ToUpper(p.Peek(0).Text), known)
+	}
+	p.Unexpected(known)
+	return nil
+}
+
+// action makes a statement of a function.
+func (p *parser) action(tag string, columns []pg.Column, do func(ctx context.Context, params []any, emit emitter) error) *Statement {
+	return &Statement{Tag: tag, Columns: columns, run: func(ctx context.Context, params []any) query.Rows {
+		return produce(func(emit emitter) error { return do(ctx, params, emit) })
+	}}
+}
+
+func writing(s *Statement) *Statement {
+	s.writes = true
+	return s
+}
+
+// term is the text of a value, given the parameters. A parameter is only ever
+// a value, or a list of them: its text is not parsed as SQL.
+type term func(params []any) string
+
+// term takes a name, a string, a number or a parameter. A parameter whose type
+// the client has not declared gets the one that is natural here.
+func (p *parser) term(natural pg.Type) term {
+	if p.Peek(0).Kind == pg.Parameter {
+		i := p.Parameter(&p.params)
+		if p.params[i] == pg.Unknown {
+			p.params[i] = natural
+		}
+		return func(params []any) string {
+			typ, values := p.params[i], params[i:i+1]
+			if list, ok := params[i].([]any); ok {
+				typ, values = typ.Element(), list
+			}
+			texts := make([]string, len(values))
+			for j, value := range values {
+				if value == nil {
+					pg.NullNotAllowed.Raise("parameter $%d cannot be NULL", i+1)
+				}
+				texts[j] = typ.Format(value)
+			}
+			return strings.Join(texts, ",")
+		}
+	}
+	sign := p.OneOf("-", "+")
+	if kind := p.Peek(0).Kind; kind == pg.End || kind == pg.Symbol || sign != "" && kind != pg.Number {
+		p.Unexpected("a name or a value")
+	}
+	text := sign + p.Next().Text
+	return func([]any) string { return text }
+}
+
+// signalName takes NAME or NAME@VERSION.
+func (p *parser) signalName() term {
+	name := p.term(pg.Text)
+	if p.Sees("+") || p.Sees("-") || p.Sees(".") || p.Peek(0).Kind == pg.Number {
+		p.Fail(pg.Syntax, `a name with capitals, + - or . goes in double quotes, as in "B1937+21"`)
+	}
+	if !p.Accept("@") {
+		return name
+	}
+	version := p.term(pg.Int8)
+	return func(params []any) string { return name(params) + "@" + version(params) }
+}
+
+// options maps the names of a WITH clause to the fields that they set.
+type options map[string]any
+
+// with takes an optional WITH (name = value, ...), and returns the function that
+// sets the fields of a request's options. model shows which there are.
+func (p *parser) with(model options) func(params []any, fields options) {
+	given := map[string][]term{}
+	if p.Accept("with") {
+		p.Expect("(")
+		p.List(func() {
+			name := p.Peek(0).Text
+			if model[name] == nil || given[name] != nil {
+				p.Fail(pg.Syntax, "expected one of these options, each at most once: %s", strings.Join(slices.Sorted(maps.Keys(model)), ", "))
+			}
+			p.Name()
+			given[name] = p.optionValues(model[name])
+		})
+		p.Expect(")")
+	}
+	return func(params []any, fields options) {
+		for name, terms := range given {
+			for _, value := range terms {
+				assign(fields[name], value(params))
+			}
+		}
+	}
+}
+
+func (p *parser) optionValues(field any) (terms []term) {
+	natural, many := pg.Text, false
+	switch field.(type) {
+	case *bool:
+		if natural = pg.Bool; !p.Sees("=") {
+			return []term{func([]any) string { return "true" }}
+		}
+	case *int:
+		natural = pg.Int8
+	case *float64:
+		natural = pg.Float8
+	case *[]int:
+		natural, many = pg.Int8, true
+	case *[]float64:
+		natural, many = pg.Float8, true
+	}
+	if p.Expect("="); !many || !p.Accept("(") {
+		return []term{p.term(natural)}
+	}
+	p.List(func() { terms = append(terms, p.term(natural)) })
+	p.Expect(")")
+	return terms
+}
+
+// lifetime is a number of seconds that is written as an interval.
+type lifetime float64
+
+// assign sets a field from text. The text of a list may have commas.
+func assign(field any, text string) {
+	switch field := field.(type) {
+	case *string:
+		*field = text
+	case *bool:
+		*field = pg.Bool.Parse(text).(bool)
+	case *int:
+		*field = int(pg.Int4.Parse(text).(int64))
+	case *float64: // by way of numeric, which is finite
+		*field = pg.Numeric.Cast(pg.Numeric.Parse(text), pg.Float8).(float64)
+	case *lifetime:
+		if *field = lifetime(pg.Interval.Parse(text).(int64)) / pg.Second; *field <= 0 {
+			pg.BadParameter.Raise("keep must be positive, such as '12h' or '7d'")
+		}
+	case *[]int:
+		assignEach(field, text)
+	case *[]float64:
+		assignEach(field, text)
+	}
+}
+
+func assignEach[T any](list *[]T, text string) {
+	for item := range strings.SplitSeq(text, ",") {
+		var value T
+		assign(&value, item)
+		*list = append(*list, value)
+	}
+}

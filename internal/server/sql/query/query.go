@@ -1,0 +1,153 @@
+// Package query answers PostgreSQL's SELECT with SQLite.
+//
+// SQLite plans, joins, groups and sorts, but never sees a user's text. Compile
+// parses and types a query by PostgreSQL's rules and writes another, in which
+// every name is made up, every constant is bound, and every operator or function
+// on which the two differ is a function of ours. What Compile does not know is an
+// error. So a query cannot mean something else to the engine, or reach its files.
+//
+// In the engine, a boolean is 0 or 1, and a numeric is text with a collation. A
+// NaN is the text 'NaN', which equals itself and sorts above every number, just
+// as a NaN does in PostgreSQL. No column has an affinity.
+package query
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+)
+
+// Rows yields rows until it ends or fails. A row is valid until the next.
+type Rows = iter.Seq2[[]any, error]
+
+// Table describes a view, or a function that returns rows.
+type Table struct {
+	Name    string
+	Columns []pg.Column
+	// Keys are the columns by which a view can find rows without a scan. No two
+	// of its rows have the same in all.
+	Keys []string
+	// Args are a function's arguments, of which the first Required must be given.
+	Args     []pg.Column
+	Required int
+}
+
+// Request asks for the rows of a table.
+type Request struct {
+	Table *Table
+	// Args has a value or nil for each of a function's arguments, or for each of
+	// a view's keys. Rows with other keys are not needed, but do no harm.
+	Args []any
+	// Prefix likewise starts the first key of every row that is needed.
+	Prefix string
+}
+
+// Schema is what a query may name.
+type Schema struct {
+	Tables []*Table
+	// Constants are text functions without arguments, such as version.
+	Constants map[string]string
+}
+
+// Query is a compiled SELECT. It may be run any number of times.
+type Query struct {
+	Params  []pg.Type
+	Columns []pg.Column
+	// Tables has an entry for each time that the query names one.
+	Tables []*Table
+
+	sql        string
+	described  []*Table // by pg_catalog
+	slots      []slot
+	functions  []*overload
+	aggregates []*aggregate
+}
+
+// slot is what is bound to one of the engine's parameters.
+type slot struct {
+	constant any
+	param    int // counted from 1; 0 for a constant
+	now      bool
+}
+
+// Limits on a query's shape, which bound the time and memory of compiling it.
+const (
+	maxDepth   = 100
+	maxWritten = 16 << 20
+	maxColumns = 1000
+)
+
+// translator parses, types and rewrites in one pass.
+type translator struct {
+	*pg.Tokens
+	*Query
+	schema Schema
+	scope  *scope
+	ctes   []*cte
+
+	slotOf                map[any]int
+	names, depth, written int
+}
+
+// Compile compiles a whole statement. params are the types that the client has
+// declared; those that are missing or Unknown are inferred.
+func Compile(tokens *pg.Tokens, params []pg.Type, schema Schema) (_ *Query, err error) {
+	defer pg.Catch(&err)
+	t := &translator{Tokens: tokens, Query: &Query{Params: slices.Clone(params), described: schema.Tables}, schema: schema, slotOf: map[any]int{}}
+	result := t.settled(t.query(nil))
+	t.ExpectEnd()
+	t.sql = result.sql
+	for _, c := range result.columns {
+		t.Columns = append(t.Columns, pg.Column{Name: c.name, Type: c.typ})
+	}
+	for i, param := range t.Params {
+		if param == pg.Unknown {
+			t.Params[i] = pg.Text
+		}
+	}
+	return t.Query, nil
+}
+
+// nest counts one level of recursion until the function returned is called.
+func (t *translator) nest() func() {
+	if t.depth++; t.depth > maxDepth {
+		t.Fail(pg.TooComplex, "the query is nested more than %d deep", maxDepth)
+	}
+	return func() { t.depth-- }
+}
+
+// spend counts text towards maxWritten.
+func (t *translator) spend(sql string) string {
+	if t.written += len(sql); t.written > maxWritten {
+		t.Fail(pg.TooComplex, "the query is too complex: split it, or write long chains of OR as IN")
+	}
+	return sql
+}
+
+// fresh makes up a name for a table.
+func (t *translator) fresh() string {
+	t.names++
+	return fmt.Sprint("t", t.names)
+}
+
+// bind returns the engine's parameter for a slot. Equal slots share one, so
+// equal expressions have equal text.
+func (t *translator) bind(s slot) string {
+	key := fmt.Sprintf("%d %t %T %[3]v", s.param, s.now, s.constant) // as a field, a decimal would print as its address
+	if t.slotOf[key] == 0 {
+		t.slots = append(t.slots, s)
+		t.slotOf[key] = len(t.slots)
+	}
+	return fmt.Sprint("?", t.slotOf[key])
+}
+
+// enlist returns the index of an item in a list, adding it if need be.
+func enlist[T any](list *[]T, item T, same func(T) bool) int {
+	if i := slices.IndexFunc(*list, same); i >= 0 {
+		return i
+	}
+	*list = append(*list, item)
+	return len(*list) - 1
+}

@@ -1,0 +1,205 @@
+package query
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+)
+
+// virtual is a Table in the engine. A function's arguments are hidden columns.
+type virtual struct {
+	*Table
+	run *run
+	ids map[string]int64
+}
+
+func (r *run) declare(table *Table) error {
+	var columns []string
+	for i := range table.Columns {
+		columns = append(columns, fmt.Sprint("c", i))
+	}
+	for i := range table.Args {
+		columns = append(columns, fmt.Sprintf("a%d HIDDEN", i))
+	}
+	//nolint:staticcheck // its replacement needs Go 1.27
+	return sqlite3.CreateModule(r.conn, table.Name, nil, func(conn *sqlite3.Conn, _, _, _ string, _ ...string) (virtual, error) {
+		return virtual{table, r, map[string]int64{}}, conn.DeclareVTab("CREATE TABLE x(" + strings.Join(columns, ", ") + ")")
+	})
+}
+
+// input returns the column and the type of one of a Request's Args.
+func (v virtual) input(i int) (column int, typ pg.Type) {
+	if v.Args != nil {
+		return len(v.Columns) + i, v.Args[i].Type
+	}
+	column = slices.IndexFunc(v.Columns, func(c pg.Column) bool { return c.Name == v.Keys[i] })
+	return column, v.Columns[column].Type
+}
+
+// byPrefix in a plan marks the pattern of a LIKE on the first key.
+const byPrefix = '%'
+
+// BestIndex makes a plan with a character for each value that Filter will get:
+// the digit of one of a Request's Args, or byPrefix.
+func (v virtual) BestIndex(info *sqlite3.IndexInfo) error {
+	use := func(column int, op sqlite3.IndexConstraintOp, mark string) bool {
+		i := slices.Index(info.Constraint, sqlite3.IndexConstraint{Column: column, Op: op, Usable: true})
+		if i >= 0 {
+			info.IdxStr += mark
+			info.ConstraintUsage[i] = sqlite3.IndexConstraintUsage{ArgvIndex: len(info.IdxStr), Omit: v.Args != nil}
+		}
+		return i >= 0
+	}
+	info.EstimatedRows = 1000
+	if v.Keys != nil {
+		info.EstimatedRows = 1_000_000
+	}
+	for i := range len(v.Args) + len(v.Keys) {
+		column, typ := v.input(i)
+		switch {
+		case use(column, sqlite3.INDEX_CONSTRAINT_EQ, strconv.Itoa(i)):
+			if v.Keys != nil {
+				info.EstimatedRows /= 1000
+			}
+			continue
+		case v.Args != nil:
+			return sqlite3.CONSTRAINT // not in this order of joining
+		case i == 0 && typ == pg.Text && use(column, sqlite3.INDEX_CONSTRAINT_LIKE, string(byPrefix)):
+			info.EstimatedRows /= 10
+		}
+		break // a key is of use only after those before it
+	}
+	info.EstimatedCost = float64(info.EstimatedRows)
+	return nil
+}
+
+func (v virtual) Open() (sqlite3.VTabCursor, error) {
+	c := &cursor{virtual: v, stop: func() {}}
+	v.run.cursors[c] = true
+	return c, nil
+}
+
+type cursor struct {
+	virtual
+	next   func() ([]any, error, bool)
+	stop   func()
+	row    []any // nil at the end
+	number int64
+	args   []any
+}
+
+func (c *cursor) Filter(_ int, plan string, values ...sqlite3.Value) error {
+	c.stop()
+	c.row, c.number = nil, 0
+	request := Request{Table: c.Table, Args: make([]any, len(c.Args)+len(c.Keys))}
+	for i, value := range values {
+		if plan[i] == byPrefix {
+			pattern := value.Text()
+			request.Prefix = pattern[:strings.IndexAny(pattern+"%", `%_\`)]
+			continue
+		}
+		arg := int(plan[i] - '0')
+		_, typ := c.input(arg)
+		if request.Args[arg] = load(value, typ); request.Args[arg] == nil && (c.Keys != nil || arg < c.Required) {
+			return nil
+		}
+	}
+	c.args = request.Args
+	c.next, c.stop = iter.Pull2(c.run.rows(request))
+	return c.Next()
+}
+
+func (c *cursor) Next() (err error) {
+	c.row, err, _ = c.next()
+	c.number++
+	return c.run.fail(err)
+}
+
+func (c *cursor) EOF() bool { return c.row == nil }
+
+func (c *cursor) Column(result sqlite3.Context, i int) error {
+	if i < len(c.Columns) {
+		store(result, c.row[i])
+	} else {
+		store(result, c.args[i-len(c.Columns)])
+	}
+	return nil
+}
+
+// RowID is how the engine knows a row again, in an OR or a RIGHT JOIN. So it must
+// not depend on the key by which the row was looked up.
+func (c *cursor) RowID() (int64, error) {
+	if c.Keys == nil {
+		return c.number, nil
+	}
+	key := ""
+	for i := range c.Keys {
+		column, _ := c.input(i)
+		key += fmt.Sprintf("%#v ", c.row[column])
+	}
+	if c.ids[key] == 0 {
+		c.ids[key] = int64(len(c.ids) + 1)
+	}
+	return c.ids[key], nil
+}
+
+func (c *cursor) Close() error {
+	c.stop()
+	delete(c.run.cursors, c)
+	return nil
+}
+
+// maxMemo is the most values that a run remembers.
+const maxMemo = 1 << 20
+
+// memo has the answers to earlier requests. A join or a subquery asks again for
+// each outer row, and should neither wait again nor be told something else.
+type memo struct {
+	rows   map[string][][]any
+	values int
+}
+
+func (r *run) rows(request Request) Rows {
+	if request.Table == Series {
+		return series(request.Args)
+	}
+	if request.Table == elements {
+		return elementsOf(r.params[request.Args[0].(int64)])
+	}
+	if c := findCatalogTable(request.Table.Name); c != nil {
+		return c.read(r.described)
+	}
+	if len(r.Tables) == 1 {
+		return r.source(request)
+	}
+	return func(yield func([]any, error) bool) {
+		key := fmt.Sprintf("%s %#v %q", request.Table.Name, request.Args, request.Prefix)
+		rows, known := r.memo.rows[key]
+		for _, row := range rows {
+			if !yield(row, nil) {
+				return
+			}
+		}
+		if known {
+			return
+		}
+		size := len(key)
+		for row, err := range r.source(request) {
+			if size += len(row); r.memo.values+size <= maxMemo {
+				rows = append(rows, slices.Clone(row))
+			}
+			if !yield(row, err) || err != nil {
+				return
+			}
+		}
+		if r.memo.values+size <= maxMemo {
+			r.memo.rows[key], r.memo.values = rows, r.memo.values+size
+		}
+	}
+}

@@ -1,0 +1,129 @@
+// Package sql gives statements their meaning. Jobs and definitions are calls of
+// the services that the HTTP API calls too, and SELECT reads the views and the
+// table functions defined here. Package wire carries them to and from clients.
+package sql
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/job/service"
+	"github.com/kestrel-ridge/chirpdb/internal/server/scan"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+)
+
+const (
+	// maxQueryTime bounds a SELECT, whatever statement_timeout says.
+	maxQueryTime = 10 * time.Minute
+	// maxQueries run at once on a node, and half of them may be one user's.
+	// Others wait.
+	maxQueries = 8
+)
+
+// Config is what statements act on.
+type Config struct {
+	Store   *table.Store
+	Jobs    *service.Service
+	Scanner *scan.Scanner
+	Nodes   func() []api.Node
+	// Status asks a node about itself.
+	Status func(ctx context.Context, node int) (api.NodeStatus, error)
+}
+
+// Service is SQL on one node.
+type Service struct {
+	Config
+	turns  *semaphore.Weighted
+	byUser sync.Map // name to *semaphore.Weighted
+}
+
+// New returns the service.
+func New(c Config) *Service { return &Service{Config: c, turns: semaphore.NewWeighted(maxQueries)} }
+
+// Statement is a parsed statement of one session.
+type Statement struct {
+	Params  []pg.Type
+	Columns []pg.Column // nil if it returns no rows
+	// Tag names the command to the client, once it has run.
+	Tag string
+
+	run func(ctx context.Context, params []any) query.Rows
+	// ends marks COMMIT and ROLLBACK, and writes whatever changes the cluster.
+	ends, writes bool
+}
+
+// Prepare parses a statement. params are the types that the client declares.
+func (s *Session) Prepare(tokens *pg.Tokens, params []pg.Type) (_ *Statement, err error) {
+	if query.Starts(tokens) {
+		return s.prepareSelect(tokens, params)
+	}
+	defer pg.Catch(&err)
+	p := &parser{Tokens: tokens, Session: s, params: params}
+	statement := p.statement()
+	p.ExpectEnd()
+	for _, typ := range p.params {
+		if typ == pg.Unknown {
+			typ = pg.Text
+		}
+		statement.Params = append(statement.Params, typ)
+	}
+	return statement, nil
+}
+
+func (s *Session) prepareSelect(tokens *pg.Tokens, params []pg.Type) (*Statement, error) {
+	q, err := query.Compile(tokens, params, query.Schema{Tables: tables(), Constants: map[string]string{
+		"version":      "PostgreSQL " + serverVersion + " (ChirpDB)",
+		"current_user": s.caller.Name, "session_user": s.caller.Name, "user": s.caller.Name,
+		"current_schema": "public", "current_database": Database,
+	}})
+	if err != nil {
+		return nil, err
+	}
+	run := func(ctx context.Context, params []any) query.Rows {
+		return produce(func(emit emitter) error {
+			own, _ := s.byUser.LoadOrStore(s.caller.Name, semaphore.NewWeighted(maxQueries/2))
+			for _, turns := range []*semaphore.Weighted{own.(*semaphore.Weighted), s.turns} {
+				if err := turns.Acquire(ctx, 1); err != nil {
+					return err
+				}
+				defer turns.Release(1)
+			}
+			r := newReader(ctx, s.Service, len(q.Tables) > 1)
+			defer r.close()
+			for row, err := range q.Run(ctx, params, r.rows) {
+				if err != nil || !emit(row...) {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return &Statement{Params: q.Params, Columns: q.Columns, Tag: "SELECT", run: run}, nil
+}
+
+// emitter takes a row, and reports whether more are wanted.
+type emitter func(row ...any) bool
+
+// produce makes rows of what a function emits, and of the error that it returns
+// or raises.
+func produce(f func(emit emitter) error) query.Rows {
+	return func(yield func([]any, error) bool) {
+		wanted := true
+		err := func() (err error) {
+			defer pg.Catch(&err)
+			return f(func(row ...any) bool {
+				wanted = wanted && yield(row, nil)
+				return wanted
+			})
+		}()
+		if err != nil && wanted {
+			yield(nil, err)
+		}
+	}
+}

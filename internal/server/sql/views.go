@@ -1,0 +1,219 @@
+package sql
+
+import (
+	"encoding/json"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
+)
+
+func signalColumns() columns[api.Signal] {
+	type s = api.Signal
+	return columns[s]{
+		text("name", func(s s) string { return s.Name }),
+		integer("version", func(s s) int64 { return s.Version }),
+		text("owner", func(s s) string { return s.Owner }),
+		text("kind", func(s s) string { return string(s.Kind) }),
+		integer("samples", func(s s) int64 { return s.Samples }),
+		integer("nchan", func(s s) int { return s.NChan }),
+		integer("npol", func(s s) int { return s.NPol }),
+		integer("bits", func(s s) int { return s.Coding.Bits }),
+		boolean("complex", func(s s) bool { return s.Coding.Complex }),
+		float("freq_mhz", func(s s) float64 { return s.FreqMHz }),
+		float("bw_mhz", func(s s) float64 { return s.BWMHz }),
+		float("sample_rate_hz", func(s s) float64 { return s.Rate }),
+		timestamp("start", func(s s) time.Time { return time.Unix(s.Start.Unix, s.Start.Picos/1000) }),
+		text("start_exact", func(s s) string { return s.Start.String() }),
+		float("seconds", func(s s) float64 { return float64(s.Samples) / s.Rate }),
+		float("dm", func(s s) float64 { return s.Dedispersed.DM }).unless(func(s s) bool { return s.Dedispersed == nil }),
+		text("source", func(s s) string { return s.Header["SOURCE"] }),
+		text("telescope", func(s s) string { return s.Header["TELESCOPE"] }),
+		integer("rows", func(s s) int64 { return s.Rows }),
+		integer("bytes", func(s s) int64 { return s.Bytes }),
+		text("checksum", func(s s) string { return s.Checksum }),
+		text("distributed_by", func(s s) string { return s.Key }),
+		text("mirrors", func(s s) string { return s.Mirrors }),
+		boolean("open", func(s s) bool { return s.Open }),
+		timestamp("created", func(s s) time.Time { return s.Created }),
+		timestamp("expires", func(s s) time.Time { return s.Expires }),
+	}
+}
+
+func signalsView() *view {
+	return newView(query.Table{Name: "signals", Keys: []string{"name"}}, signalColumns(), (*reader).signals)
+}
+
+func requestText(r api.JobRequest) string {
+	text, _ := json.Marshal(r) // it was read from JSON
+	return string(text)
+}
+
+func versionsView() *view {
+	type s = api.Signal
+	made := columns[s]{
+		text("job", func(s s) string { return s.Made.Job }),
+		text("input", func(s s) string { return s.Made.Input.Name }),
+		integer("input_version", func(s s) int64 { return s.Made.Input.Version }),
+		text("response", func(s s) string { return s.Made.Response.String() }),
+		text("request", func(s s) string { return requestText(s.Made.Request) }),
+	}.unless(func(s s) bool { return s.Made == nil })
+	op := text("op", func(s s) string {
+		if s.Made == nil {
+			return "ingest"
+		}
+		return string(s.Made.Request.Op)
+	})
+	return newView(query.Table{Name: "versions", Keys: []string{"name", "version"}}, signalColumns().and(op).and(made...), (*reader).versions)
+}
+
+// skew says how evenly a signal's first copies are spread.
+type skew struct {
+	signal.Ref
+	segments, nodes int
+	// Over every segment that is in use, of which there are all.
+	all                   int
+	bytes, most, variance float64
+}
+
+func skewView() *view {
+	empty := func(s skew) bool { return s.bytes == 0 }
+	mean := func(s skew) float64 { return s.bytes / float64(s.all) }
+	return newView(query.Table{Name: "skew", Keys: []string{"name"}}, columns[skew]{
+		text("name", func(s skew) string { return s.Name }),
+		integer("version", func(s skew) int64 { return s.Version }),
+		integer("segments", func(s skew) int { return s.segments }),
+		integer("nodes", func(s skew) int { return s.nodes }),
+		integer("bytes", func(s skew) int64 { return int64(s.bytes) }),
+		integer("max_segment_bytes", func(s skew) int64 { return int64(s.most) }),
+		float("skew", func(s skew) float64 { return s.most / mean(s) }).unless(empty),
+		float("coefficient", func(s skew) float64 { return 100 * math.Sqrt(s.variance) / mean(s) }).unless(empty),
+	}, func(r *reader, request query.Request, each func(skew) bool) error {
+		all := 0
+		for _, node := range r.currentNodes() {
+			all += len(node.Segments)
+		}
+		var failure error
+		err := r.signals(request, func(sig api.Signal) bool {
+			info, err := r.Store.Info(r.ctx, sig.Ref().String())
+			if errors.Is(err, errs.NotFound) {
+				return true
+			}
+			failure = err
+			return err == nil && each(skewOf(info, all))
+		})
+		return errors.Join(err, failure)
+	})
+}
+
+func skewOf(info api.SignalInfo, all int) skew {
+	s := skew{Ref: info.Ref(), segments: len(info.Segments), all: max(all, len(info.Segments)), bytes: float64(info.Bytes)}
+	mean, nodes := s.bytes/float64(s.all), map[int]bool{}
+	squares := float64(s.all-s.segments) * mean * mean
+	for _, held := range info.Segments {
+		bytes := float64(held.Bytes)
+		nodes[held.Node], s.most, squares = true, max(s.most, bytes), squares+(bytes-mean)*(bytes-mean)
+	}
+	s.nodes, s.variance = len(nodes), squares/float64(s.all)
+	return s
+}
+
+// runColumns say how a job was run.
+var runColumns = columns[api.Job]{
+	integer("transform_length", func(j api.Job) int64 { return j.TransformLength }),
+	text("method", func(j api.Job) string { return j.Method }),
+	text("placement", func(j api.Job) string { return j.Placement }),
+	integer("nodes", func(j api.Job) int { return j.Nodes }),
+	float("seconds", func(j api.Job) float64 { return j.Seconds }),
+	float("predicted_seconds", func(j api.Job) float64 { return j.PredictedSeconds }),
+	integer("wire_bytes", func(j api.Job) int64 { return j.WireBytes }),
+	integer("tasks", func(j api.Job) int { return j.Tasks }),
+	integer("tasks_redone", func(j api.Job) int { return j.TasksRedone }),
+}
+
+func jobColumns() columns[api.Job] {
+	type j = api.Job
+	return columns[j]{
+		text("job", func(j j) string { return j.ID }),
+		text("owner", func(j j) string { return j.User }),
+		text("state", func(j j) string { return string(j.State) }),
+		text("op", func(j j) string { return string(j.Request.Op) }),
+		text("input", func(j j) string { return j.Request.Input }),
+		text("signal", func(j j) string { return j.Signal }),
+		integer("version", func(j j) int64 { return j.Version }).unless(func(j j) bool { return j.Version == 0 }),
+		timestamp("submitted", func(j j) time.Time { return j.Submitted }),
+		float("queued_seconds", func(j j) float64 { return j.QueuedSeconds }),
+		integer("tasks_done", func(j j) int { return j.TasksDone }),
+	}.and(runColumns...).and(
+		text("error", func(j j) string { return j.Error.Message }).unless(func(j j) bool { return j.Error == nil }),
+		text("request", func(j j) string { return requestText(j.Request) }),
+	)
+}
+
+// withProgress passes on a job with what its driver knows, if it has not ended.
+func (r *reader) withProgress(job api.Job, each func(api.Job) bool) bool {
+	if !job.State.Ended() {
+		if live, err := r.Jobs.Wait(r.ctx, job.ID, 0); err == nil && live.State == job.State {
+			job = live
+		}
+	}
+	return each(job)
+}
+
+func jobsView() *view {
+	return newView(query.Table{Name: "jobs", Keys: []string{"job"}}, jobColumns(), func(r *reader, request query.Request, each func(api.Job) bool) error {
+		if id, keyed := request.Args[0].(string); keyed {
+			job, err := r.Jobs.Get(r.ctx, id)
+			if err == nil {
+				r.withProgress(job, each)
+			} else if !errors.Is(err, errs.NotFound) {
+				return err
+			}
+			return nil
+		}
+		for job, err := range r.Jobs.All(r.ctx) {
+			if err != nil || !r.withProgress(job, each) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func queueView() *view {
+	return newView(query.Table{Name: "queue"}, jobColumns(), func(r *reader, _ query.Request, each func(api.Job) bool) error {
+		jobs, err := r.Jobs.List(r.ctx, api.JobFilter{Active: true})
+		for _, job := range slices.Backward(jobs) {
+			if !r.withProgress(job, each) {
+				break
+			}
+		}
+		return err
+	})
+}
+
+// columnsView describes all views and functions in one place.
+func columnsView() *view {
+	type entry struct {
+		table *query.Table
+		pg.Column
+	}
+	return newView(query.Table{Name: "columns"}, columns[entry]{
+		text("table_name", func(e entry) string { return e.table.Signature() }),
+		text("column_name", func(e entry) string { return e.Name }),
+		text("data_type", func(e entry) string { return e.Type.String() }),
+	}, func(_ *reader, _ query.Request, each func(entry) bool) error {
+		for _, table := range schema.tables {
+			for _, c := range table.Columns {
+				each(entry{table, c})
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,84 @@
+package segment
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+)
+
+// Disk is one flat directory: the seam between a segment and the file system.
+// A new file survives a power cut only after both its own Sync and the Disk's.
+type Disk interface {
+	// Create makes a new file that will have size bytes. It fails if the name is taken.
+	Create(name string, size int64) (File, error)
+	Open(name string) (File, error)
+	Remove(name string) error
+	Size(name string) (int64, error)
+	List() ([]string, error)
+	Sync() error
+	Space() (free, total int64, err error)
+}
+
+// File is a file being either written, from start to end, or read, by one
+// goroutine at a time.
+type File interface {
+	io.WriteCloser
+	io.ReaderAt
+	Sync() error
+	// InMemory reports whether there is no device, so that I/O is only copying.
+	InMemory() bool
+	// Uncache makes later reads come from the device.
+	Uncache()
+}
+
+// Dir returns the Disk for a directory, which it makes if need be. If that
+// fails, so does every use of the Disk, and its segment starts as failed.
+func Dir(path string) Disk {
+	_ = disk.MkdirAll(path, 0o700)
+	return dir(path)
+}
+
+type dir string
+
+func (d dir) path(name string) string { return filepath.Join(string(d), name) }
+
+func (d dir) Create(name string, size int64) (File, error) {
+	f, err := os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return newFile(f, size), nil
+}
+
+func (d dir) Open(name string) (File, error) {
+	f, err := os.Open(d.path(name))
+	if err != nil {
+		return nil, err
+	}
+	return newFile(f, 0), nil
+}
+
+func (d dir) Remove(name string) error { return os.Remove(d.path(name)) }
+
+func (d dir) Size(name string) (int64, error) {
+	info, err := os.Stat(d.path(name))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (d dir) List() ([]string, error) {
+	f, err := os.Open(string(d))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return f.Readdirnames(0)
+}
+
+func (d dir) Sync() error { return disk.SyncDir(string(d)) }
+
+func (d dir) Space() (free, total int64, err error) { return disk.Space(string(d)) }

@@ -1,0 +1,95 @@
+package segment
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
+)
+
+// Class says whose turn comes first at a disk.
+type Class int
+
+// The classes, most urgent first.
+const (
+	Interactive Class = iota // ingest and users' reads
+	Job
+	Background // repair, redistribution and scrubbing
+	classes
+)
+
+// depth is how many operations may be at the disk, of any class, when one of a
+// class starts. What is already in the kernel can't be overtaken, so the lower
+// classes are kept shallow.
+var depth = [classes]int{Interactive: 32, Job: 6, Background: 2}
+
+// patience is how many times the head of a class's line may be overtaken.
+const patience = 8
+
+// queue admits disk operations by class, and in order within a class.
+type queue struct {
+	mu        sync.Mutex
+	running   int
+	waiting   [classes][]chan struct{}
+	overtaken [classes]int
+}
+
+// do runs op in its turn.
+func (q *queue) do(ctx context.Context, c Class, op func() error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if c != Interactive {
+		priority.Yield() // which soon stills the transfer that feeds op, too
+	}
+	turn := make(chan struct{})
+	q.mu.Lock()
+	q.waiting[c] = append(q.waiting[c], turn)
+	q.admit()
+	q.mu.Unlock()
+	defer q.leave(c, turn)
+	select {
+	case <-turn:
+		return op()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (q *queue) leave(c Class, turn chan struct{}) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if i := slices.Index(q.waiting[c], turn); i >= 0 {
+		q.waiting[c] = slices.Delete(q.waiting[c], i, i+1)
+		return
+	}
+	q.running--
+	q.admit()
+}
+
+func (q *queue) admit() {
+	for c := range classes {
+		for len(q.waiting[c]) > 0 && (q.running < depth[c] || q.overtaken[c] >= patience) {
+			close(q.waiting[c][0])
+			q.waiting[c] = q.waiting[c][1:]
+			q.running++
+			q.overtaken[c] = 0
+			for lower := c + 1; lower < classes; lower++ {
+				if len(q.waiting[lower]) > 0 {
+					q.overtaken[lower]++
+				}
+			}
+		}
+	}
+}
+
+func (q *queue) length() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	n := q.running
+	for _, line := range q.waiting {
+		n += len(line)
+	}
+	return n
+}

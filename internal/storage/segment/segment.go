@@ -1,0 +1,294 @@
+// Package segment keeps immutable, checksummed files on one disk. It knows
+// nothing of signals or of other nodes.
+//
+// A segment whose disk refuses a write is failed until Probe finds it working
+// again. It takes no writes meanwhile, but still tries every read.
+package segment
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+const (
+	// markerPrefix and the segment's number name a small file. Another's
+	// presence shows that disks have been mixed up.
+	markerPrefix = "segment-"
+	// probePrefix starts the name of one that each mount makes anew. Its absence shows that
+	// the directory has been emptied, unmounted or mounted over under a running node.
+	probePrefix = "probe"
+	// A disk is full when less than 1/reserveShare of it, or maxReserve if that
+	// is smaller, is free: the catalog and the logs may share it.
+	reserveShare = 50
+	maxReserve   = 1 << 30
+)
+
+// Segment is the files of one disk. Its methods are safe for concurrent use.
+type Segment struct {
+	ID    int
+	disk  Disk
+	queue queue
+	// damaged is told of each file that a read found missing or rotten.
+	damaged func(Name)
+	probe   string // the file that Probe looks for
+
+	names struct {
+		sync.Mutex              // held during a sync of the directory
+		begun      atomic.Int64 // syncs
+		done       int64        // the last that succeeded
+		failures   atomic.Int64
+	}
+
+	mu      sync.Mutex
+	files   map[uint64]map[uint64]int64 // owner, serial: bytes of data
+	count   int
+	bytes   int64
+	rotten  map[Name]bool
+	free    int64
+	full    bool
+	failure error
+}
+
+// Open lists a disk's files. A disk that can't be used gives a failed segment,
+// so that the node's other segments work on. damaged must not block.
+func Open(id int, disk Disk, damaged func(Name)) *Segment {
+	s := &Segment{ID: id, disk: disk, damaged: damaged, files: map[uint64]map[uint64]int64{}, rotten: map[Name]bool{}}
+	s.failure = s.mount()
+	s.Probe()
+	return s
+}
+
+// mount proves that the disk takes writes, and indexes what it holds. A file
+// torn by a crash is indexed too: nothing refers to it, so it gets collected.
+func (s *Segment) mount() error {
+	names, err := s.disk.List()
+	if err != nil {
+		return err
+	}
+	marker := markerPrefix + strconv.Itoa(s.ID)
+	for _, text := range names {
+		if other, ok := strings.CutPrefix(text, markerPrefix); ok && text != marker {
+			// Its files would look unneeded here, so they must not be indexed.
+			return fmt.Errorf("its directory holds segment %s: put each disk back in its own place", other)
+		}
+	}
+	for _, text := range names {
+		if strings.HasPrefix(text, probePrefix) {
+			_ = s.disk.Remove(text) // the next mount tries again
+		}
+		var name Name
+		if name.UnmarshalText([]byte(text)) != nil {
+			continue
+		}
+		if stored, err := s.disk.Size(text); err == nil {
+			s.index(name, dataSize(stored))
+		}
+	}
+	if !slices.Contains(names, marker) {
+		if err := s.touch(marker); err != nil {
+			return err
+		}
+	}
+	s.probe = probePrefix + "-" + rand.Text()
+	if err = s.touch(s.probe); noSpace(err) {
+		s.probe, err = marker, nil
+	}
+	return err
+}
+
+// touch makes a small file durably. Only its name matters if the disk is full.
+func (s *Segment) touch(name string) error {
+	f, err := s.disk.Create(name, int64(len(magic)))
+	if err != nil {
+		return err
+	}
+	_, err = f.Write([]byte(magic))
+	if err = errors.Join(err, f.Sync(), f.Close(), s.disk.Sync()); noSpace(err) {
+		return nil
+	}
+	return err
+}
+
+// Probe notices a disk that has vanished, filled, emptied or come back. On a
+// healthy disk it does no I/O. It reports whether a failed disk has returned,
+// perhaps without its files. Calls must not overlap.
+func (s *Segment) Probe() (returned bool) {
+	failed := s.Status().Failure != nil
+	var err error
+	if failed {
+		err = s.mount()
+	} else {
+		_, err = s.disk.Size(s.probe)
+	}
+	s.mu.Lock()
+	if failed || err != nil {
+		s.failure = err
+	}
+	s.mu.Unlock()
+	_ = s.roomFor(0) // updates free and full
+	return failed && err == nil
+}
+
+// roomFor returns an error unless the segment can take a file.
+func (s *Segment) roomFor(size int64) error {
+	free, total, err := s.disk.Space()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		s.failure = err
+	}
+	if s.failure != nil {
+		return errs.Unavailable.Errorf("the disk of segment %d has failed: %w", s.ID, s.failure)
+	}
+	reserve := min(total/reserveShare, maxReserve)
+	s.free, s.full = free, free <= reserve
+	if s.full || free-size < reserve/2 {
+		return s.errFull()
+	}
+	return nil
+}
+
+func (s *Segment) errFull() error {
+	return errs.Overloaded.Errorf("the disk of segment %d is full", s.ID)
+}
+
+func noSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// shortage reports whether an error is about the process and not the disk.
+func shortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// writeFailed records what an error of the disk, if any, says about it.
+func (s *Segment) writeFailed(err error) error {
+	if err == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if noSpace(err) {
+		s.full = true
+		return s.errFull()
+	}
+	if !shortage(err) {
+		s.failure = err
+	}
+	return errs.Unavailable.Errorf("writing to segment %d: %w", s.ID, err)
+}
+
+// readFailed records what an error of the disk, if any, says about a file.
+func (s *Segment) readFailed(name Name, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case shortage(err):
+		return errs.Unavailable.Errorf("reading from segment %d: %w", s.ID, err)
+	case errors.Is(err, fs.ErrNotExist):
+		s.forget(name)
+		s.damaged(name)
+		return errs.NotFound.Errorf("segment %d lacks file %s", s.ID, name)
+	}
+	s.mu.Lock()
+	s.rotten[name] = true
+	s.mu.Unlock()
+	s.damaged(name)
+	return errs.Corrupt.Errorf("file %s on segment %d is damaged: %w", name, s.ID, err)
+}
+
+// Has reports whether a file is present, whole and not known to be rotten, on a
+// disk that has not failed. It reads no data.
+func (s *Segment) Has(name Name, size int64) bool {
+	stored, err := s.disk.Size(name.String())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return err == nil && stored == storedSize(size) && !s.rotten[name] && s.failure == nil
+}
+
+// Remove deletes a file. It is not synced: if a crash brings the file back, it
+// is collected again. It queues with jobs, so that it keeps up with them.
+func (s *Segment) Remove(ctx context.Context, name Name) error {
+	err := s.queue.do(ctx, Job, func() error { return s.disk.Remove(name.String()) })
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.forget(name)
+	return nil
+}
+
+// index keeps the greatest size given, since mount may meet a file that is still being written.
+func (s *Segment) index(name Name, size int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.files[name.Owner] == nil {
+		s.files[name.Owner] = map[uint64]int64{}
+	}
+	was, known := s.files[name.Owner][name.Serial]
+	if !known {
+		s.count++
+	}
+	size = max(size, was)
+	s.files[name.Owner][name.Serial] = size
+	s.bytes += size - was
+}
+
+func (s *Segment) forget(name Name) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.rotten, name)
+	owned := s.files[name.Owner]
+	if size, known := owned[name.Serial]; known {
+		delete(owned, name.Serial)
+		s.count--
+		s.bytes -= size
+	}
+	if len(owned) == 0 {
+		delete(s.files, name.Owner)
+	}
+}
+
+// Owners lists those who have files here.
+func (s *Segment) Owners() []uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.files))
+}
+
+// Files returns the names and sizes of an owner's finished files.
+func (s *Segment) Files(owner uint64) map[Name]int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	files := make(map[Name]int64, len(s.files[owner]))
+	for serial, size := range s.files[owner] {
+		files[Name{owner, serial}] = size
+	}
+	return files
+}
+
+// Status is the state of a segment's disk.
+type Status struct {
+	Files   int
+	Bytes   int64
+	Free    int64
+	Queue   int // operations under way or waiting
+	Full    bool
+	Failure error
+}
+
+// Status returns what is known without asking the disk.
+func (s *Segment) Status() Status {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Status{s.count, s.bytes, s.free, s.queue.length(), s.full, s.failure}
+}

@@ -1,0 +1,144 @@
+// Package segmenttest provides a disk in memory that can crash, fail and rot.
+package segmenttest
+
+import (
+	"bytes"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// Disk is a segment.Disk in memory that knows what has been synced.
+type Disk struct {
+	mu      sync.Mutex
+	files   map[string]*file
+	durable map[string]*file // the directory as last synced
+	hook    func(op string) error
+}
+
+type file struct {
+	disk   *Disk
+	data   []byte
+	synced int
+}
+
+// NewDisk returns an empty disk.
+func NewDisk() *Disk { return &Disk{files: map[string]*file{}} }
+
+// Intercept calls hook before each operation: "create", "write", "sync",
+// "syncdir", "remove", "open", "read" or "stat". The hook may block, and its
+// error becomes the operation's. Nil removes it.
+func (d *Disk) Intercept(hook func(op string) error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.hook = hook
+}
+
+// Crashed returns the disk as a power cut would leave it now, with nothing
+// that was not synced. The original goes on.
+func (d *Disk) Crashed() *Disk {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	clone := NewDisk()
+	for name, f := range d.durable {
+		clone.files[name] = &file{clone, bytes.Clone(f.data[:f.synced]), f.synced}
+	}
+	clone.durable = maps.Clone(clone.files)
+	return clone
+}
+
+// Edit lets change alter a file's bytes in place, as rot would.
+func (d *Disk) Edit(name string, change func([]byte)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	change(d.files[name].data)
+}
+
+func (d *Disk) do(op string, act func() error) error {
+	d.mu.Lock()
+	hook := d.hook
+	d.mu.Unlock()
+	if hook != nil {
+		if err := hook(op); err != nil {
+			return err
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return act()
+}
+
+// with runs act on an existing file.
+func (d *Disk) with(op, name string, act func(*file)) error {
+	return d.do(op, func() error {
+		if d.files[name] == nil {
+			return fs.ErrNotExist
+		}
+		act(d.files[name])
+		return nil
+	})
+}
+
+// Create implements segment.Disk.
+func (d *Disk) Create(name string, _ int64) (segment.File, error) {
+	f := &file{disk: d}
+	return f, d.do("create", func() error {
+		if d.files[name] != nil {
+			return fs.ErrExist
+		}
+		d.files[name] = f
+		return nil
+	})
+}
+
+// Open implements segment.Disk.
+func (d *Disk) Open(name string) (opened segment.File, err error) {
+	err = d.with("open", name, func(f *file) { opened = f })
+	return opened, err
+}
+
+// Remove implements segment.Disk.
+func (d *Disk) Remove(name string) error {
+	return d.with("remove", name, func(*file) { delete(d.files, name) })
+}
+
+// Size implements segment.Disk.
+func (d *Disk) Size(name string) (size int64, err error) {
+	err = d.with("stat", name, func(f *file) { size = int64(len(f.data)) })
+	return size, err
+}
+
+// List implements segment.Disk.
+func (d *Disk) List() ([]string, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Sorted(maps.Keys(d.files)), nil
+}
+
+// Sync implements segment.Disk.
+func (d *Disk) Sync() error {
+	return d.do("syncdir", func() error { d.durable = maps.Clone(d.files); return nil })
+}
+
+// Space implements segment.Disk. To fill the disk, fail its writes with ENOSPC.
+func (d *Disk) Space() (free, total int64, err error) { return 1 << 40, 1 << 40, nil }
+
+func (f *file) Write(p []byte) (int, error) {
+	return len(p), f.disk.do("write", func() error { f.data = append(f.data, p...); return nil })
+}
+
+func (f *file) ReadAt(p []byte, at int64) (n int, err error) {
+	err = f.disk.do("read", func() (err error) { n, err = bytes.NewReader(f.data).ReadAt(p, at); return err })
+	return n, err
+}
+
+func (f *file) Sync() error {
+	return f.disk.do("sync", func() error { f.synced = len(f.data); return nil })
+}
+
+func (f *file) InMemory() bool { return false }
+func (f *file) Uncache()       {}
+func (f *file) Close() error   { return nil }

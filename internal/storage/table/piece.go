@@ -1,0 +1,117 @@
+package table
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// copies is how many different nodes hold each piece.
+const copies = 2
+
+// Site is a segment and the node that hosts it.
+type Site struct {
+	Segment int `json:"segment"`
+	Node    int `json:"node"`
+}
+
+// Copy is one file of a piece.
+type Copy struct {
+	Site
+	File segment.Name `json:"file"`
+}
+
+// Piece is a stored box of samples: one row for each of its streams.
+type Piece struct {
+	Box  signal.Box `json:"box"`
+	Size int64      `json:"size"` // bytes
+	// Sum adds up the rows' checksums, so it doesn't depend on how rows are
+	// grouped into pieces, and a version's checksum is the sum of its pieces'.
+	Sum  uint64       `json:"sum"`
+	Gaps []signal.Gap `json:"gaps,omitempty"`
+	// Scan counts the ingests into this signal before the one that made it.
+	Scan   int    `json:"scan,omitempty"`
+	Copies []Copy `json:"copies"` // the first is the primary
+}
+
+func (p Piece) rowSize() int64 { return p.Size / int64(p.Box.Streams) }
+
+// part describes the rows of streams [from, to), without their sum or copies.
+func (p Piece) part(from, to int) Piece {
+	part := Piece{Box: p.Box, Size: p.rowSize() * int64(to-from), Scan: p.Scan}
+	part.Box.Stream, part.Box.Streams = from, to-from
+	for _, g := range p.Gaps {
+		if first, end := part.Box.SharedStreams(gapBox(g)); first < end {
+			part.Gaps = append(part.Gaps, signal.Gap{Stream: first, Streams: end - first, From: g.From, To: g.To})
+		}
+	}
+	return part
+}
+
+// span returns where the rows of a part lie in p.
+func (p Piece) span(part Piece) segment.Span {
+	from := int64(part.Box.Stream-p.Box.Stream) * p.rowSize()
+	return segment.Span{From: from, To: from + part.Size}
+}
+
+func gapBox(g signal.Gap) signal.Box {
+	return signal.Box{Stream: g.Stream, Streams: g.Streams, From: g.From, To: g.To}
+}
+
+func onNode(held []Copy, node int) bool {
+	return slices.ContainsFunc(held, func(c Copy) bool { return c.Node == node })
+}
+
+// rowSummer computes a piece's Sum from its bytes, written in order.
+type rowSummer struct {
+	piece  Piece
+	hash   xxh3.Hasher
+	stream int   // counted from the piece's first
+	at     int64 // within the row
+	sum    uint64
+}
+
+func (r *rowSummer) Write(data []byte) (int, error) {
+	for rest, size := data, r.piece.rowSize(); len(rest) > 0; {
+		if r.at == 0 {
+			r.hash.Reset()
+		}
+		n := min(int64(len(rest)), size-r.at)
+		_, _ = r.hash.Write(rest[:n]) // it never fails
+		if rest, r.at = rest[n:], r.at+n; r.at == size {
+			r.endRow()
+		}
+	}
+	return len(data), nil
+}
+
+// endRow binds the row's bytes to its place in the signal.
+func (r *rowSummer) endRow() {
+	b := r.piece.Box
+	id := binary.LittleEndian.AppendUint64(make([]byte, 0, 56), r.hash.Sum64())
+	for _, n := range [...]int64{int64(b.Stream + r.stream), b.From, b.To, b.Stride, b.Offset, b.Run} {
+		id = binary.LittleEndian.AppendUint64(id, uint64(n))
+	}
+	r.sum += xxh3.Hash(id)
+	r.stream, r.at = r.stream+1, 0
+}
+
+// sumOf returns the Sum that p would have if it held data.
+func (p Piece) sumOf(data []byte) uint64 {
+	r := rowSummer{piece: p}
+	_, _ = r.Write(data) // it never fails
+	return r.sum
+}
+
+// manifestBit is set in the serial numbers of manifests, so that they can be
+// found without the catalog.
+const manifestBit = 1 << 63
+
+func newName(owner uint64) segment.Name {
+	return segment.Name{Owner: owner, Serial: rand.Uint64() &^ manifestBit}
+}
