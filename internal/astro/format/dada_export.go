@@ -67,9 +67,11 @@ func dadaKeys(m signal.Meta) map[string]string {
 	set("OBS_OFFSET", 0)
 	set("OBS_OVERLAP", 0)
 	// Each reader takes the fraction of a second from one of the last two.
-	set("UTC_START", time.Unix(m.Start.Unix, 0).UTC().Format("2006-01-02-15:04:05"))
+	// The baseband package, which reads MJD_START, gives a day its true length.
+	day, _ := m.Start.MJD()
+	set("UTC_START", strings.Replace(m.Start.String()[:len(time.DateTime)], "T", "-", 1))
 	set("PICOSECONDS", m.Start.Picos)
-	set("MJD_START", mjdText(m.Start, 20))
+	set("MJD_START", mjdText(m.Start, signal.DaySeconds(day), 20))
 	if d := m.Dedispersed; d != nil {
 		delete(keys, "DM")
 		set(keyDM, d.DM)

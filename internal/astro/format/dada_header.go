@@ -157,7 +157,7 @@ func dadaEpoch(f *fields) (start signal.Time, disputed bool) {
 			f.failf("the header has no UTC_START; give --start TIME")
 			return start, false
 		}
-		return f.mjd("MJD_START"), false
+		return f.mjd("MJD_START", false), false
 	}
 	text := []byte(f.values["UTC_START"])
 	if date := len("2006-01-02"); len(text) > date && (text[date] == '-' || text[date] == ' ') {
@@ -170,10 +170,10 @@ func dadaEpoch(f *fields) (start signal.Time, disputed bool) {
 
 	// MJD_START is only a second opinion, and often no better than a float64.
 	second := &fields{values: f.values}
-	mjd := second.mjd("MJD_START")
+	mjd, stretched := second.mjd("MJD_START", false), second.mjd("MJD_START", true)
 	later := mjd.Sub(start)
 	switch {
-	case second.err != nil || math.Abs(later) <= max(86400*precision(f.values["MJD_START"]), 2e-6):
+	case second.err != nil || min(math.Abs(later), math.Abs(stretched.Sub(start))) <= max(86400*precision(f.values["MJD_START"]), 2e-6):
 		return start, false
 	case start.Picos == 0 && later > 0 && later < 0.999999:
 		return mjd, false // it alone has the fraction of a second

@@ -84,7 +84,7 @@ func Export(ctx context.Context, path string, m signal.Meta, from, to int64, rea
 		return file.finish()
 	}
 	// The old sidecar must never be seen beside the new samples.
-	if err := os.Remove(out.sidecarPath); err != nil && !os.IsNotExist(err) {
+	if err := os.Remove(followLinks(out.sidecarPath)); err != nil && !os.IsNotExist(err) {
 		return fileError(err)
 	}
 	if err := file.finish(); err != nil {

@@ -98,8 +98,9 @@ func (f *fields) rate(key string, perSecond, exact float64) float64 {
 	return perSecond / interval
 }
 
-// mjd reads a modified Julian date without losing digits.
-func (f *fields) mjd(key string) signal.Time {
+// mjd reads a modified Julian date without losing digits. Its fraction is of
+// 86400 s, as in pulsar timing, or if stretched of the day's true length.
+func (f *fields) mjd(key string, stretched bool) signal.Time {
 	days, ok := new(big.Rat), false
 	if v := f.number(key); v > 0 && v < 1e6 {
 		_, ok = days.SetString(f.values[key])
@@ -108,9 +109,13 @@ func (f *fields) mjd(key string) signal.Time {
 		f.failf("%s is %q, which is not a modified Julian date; give --start TIME", key, f.values[key])
 		return signal.Time{}
 	}
-	picos := days.Mul(days, big.NewRat(86400e12, 1))
-	picos.Add(picos, big.NewRat(1, 2))
-	return signal.FromMJD(0, 0).AddPicos(new(big.Int).Div(picos.Num(), picos.Denom()))
+	day, length := new(big.Int).Div(days.Num(), days.Denom()).Int64(), int64(86400)
+	if stretched {
+		length = signal.DaySeconds(day)
+	}
+	picos := days.Sub(days, big.NewRat(day, 1))
+	picos.Mul(picos, big.NewRat(length*1e12, 1)).Add(picos, big.NewRat(1, 2))
+	return signal.FromMJD(day, 0).AddPicos(new(big.Int).Div(picos.Num(), picos.Denom()))
 }
 
 // differs returns the first of some keys whose values differ between headers,

@@ -18,8 +18,9 @@ import (
 // pending is a file that gets its name only once it is whole. Its errors give
 // that name, not the hidden one.
 type pending struct {
-	file *renameio.PendingFile
-	path string
+	file   *renameio.PendingFile
+	path   string
+	target string // path, with symbolic links followed
 	// File systems take one write to a file at a time, and those that wait in the
 	// kernel spin on cores that reading needs.
 	writing sync.Mutex
@@ -29,9 +30,31 @@ func newPending(path string) (*pending, error) {
 	if old, err := os.Stat(path); err == nil && !old.Mode().IsRegular() {
 		return nil, errs.Invalid.Errorf("cannot write %s, which is a directory, a pipe or a device; name a file", path)
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666))
-	p := &pending{file: file, path: path}
+	p := &pending{path: path, target: followLinks(path)}
+	var err error
+	p.file, err = renameio.NewPendingFile(p.target, renameio.WithTempDir(filepath.Dir(p.target)), renameio.WithPermissions(0o666))
 	return p, p.explain(err)
+}
+
+// followLinks returns the file that writing to path would write, which need not
+// exist yet. Renaming onto a symbolic link would replace the link instead.
+func followLinks(path string) string {
+	const maxLinks = 40 // as in Linux
+	for range maxLinks {
+		dir, name := filepath.Split(path)
+		if resolved, err := filepath.EvalSymlinks(cmp.Or(dir, ".")); err == nil {
+			path = filepath.Join(resolved, name)
+		}
+		next, err := os.Readlink(path)
+		if err != nil {
+			break
+		}
+		if !filepath.IsAbs(next) {
+			next = filepath.Dir(path) + string(filepath.Separator) + next
+		}
+		path = next
+	}
+	return path
 }
 
 func (p *pending) explain(err error) error {
@@ -57,7 +80,7 @@ func (p *pending) writeAt(data []byte, at int64) error {
 // finish syncs the name too, since the user may next drop the signal.
 func (p *pending) finish() error {
 	err := p.file.CloseAtomicallyReplace()
-	_ = disk.SyncDir(filepath.Dir(p.path)) // a drop box or a network share may refuse, and the file is whole
+	_ = disk.SyncDir(filepath.Dir(p.target)) // a drop box or a network share may refuse, and the file is whole
 	return p.explain(err)
 }
 

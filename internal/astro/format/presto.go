@@ -24,7 +24,11 @@ func prestoOutput(m signal.Meta, path string) (output, error) {
 		return output{}, errs.Invalid.Errorf("a .dat file needs at least 2 samples; ask for more with --samples")
 	}
 	base := strings.TrimSuffix(path, filepath.Ext(path))
-	return output{samples: m.Samples, stepBytes: 4, sidecar: prestoInfo(m, filepath.Base(base)), sidecarPath: base + ".inf",
+	info, err := prestoInfo(m, filepath.Base(base))
+	if err != nil {
+		return output{}, err
+	}
+	return output{samples: m.Samples, stepBytes: 4, sidecar: info, sidecarPath: base + ".inf",
 		encode: func(dst, src []byte, _, stride int64) {
 			clear(dst)
 			for channel := range m.NChan {
@@ -35,12 +39,11 @@ func prestoOutput(m signal.Meta, path string) (output, error) {
 
 // prestoInfo returns an .inf file. PRESTO's C reader goes by line and column, and
 // its Python reader by label, so both are fixed.
-func prestoInfo(m signal.Meta, name string) []byte {
+func prestoInfo(m signal.Meta, name string) ([]byte, error) {
 	var text []byte
 	line := func(label string, value any) {
 		if s, ok := value.(string); ok {
-			s = oneLine(cmp.Or(s, "unset"))
-			value = strings.ToValidUTF8(s[:min(len(s), 99)], "")
+			value = clip(oneLine(cmp.Or(s, "unset")), 99)
 		}
 		text = fmt.Appendf(text, " %-39s=  %v\n", label, value)
 	}
@@ -57,13 +60,13 @@ func prestoInfo(m signal.Meta, name string) []byte {
 		start = start.AddSamples(int64(math.Round(1e12*d.Constant*dm*(1/(high*high)-1/(reference*reference)))), 1e12)
 	}
 	line("Data file name without suffix", name)
-	line("Telescope used", telescopeOf(m).name)
+	line("Telescope used", clip(telescopeOf(m).name, 39))
 	line("Instrument used", m.Header["INSTRUMENT"])
 	line("Object being observed", m.Header["SOURCE"])
 	line("J2000 Right Ascension (hh:mm:ss.ssss)", angle("RA"))
 	line("J2000 Declination     (dd:mm:ss.ssss)", angle("DEC"))
 	line("Data observed by", m.Header["OBSERVER"])
-	line("Epoch of observation (MJD)", mjdText(start, 15))
+	line("Epoch of observation (MJD)", mjdText(start, 86400, 15))
 	line("Barycentered?           (1 yes, 0 no)", 0)
 	line("Number of bins in the time series", m.Samples)
 	line("Width of each time series bin (sec)", 1/m.Rate)
@@ -76,5 +79,10 @@ func prestoInfo(m signal.Meta, name string) []byte {
 	line("Number of channels", m.NChan)
 	line("Channel bandwidth (MHz)", math.Abs(m.ChannelBW()))
 	line("Data analyzed by", "ChirpDB")
-	return append(text, " Any additional notes:\n    Coherently dedispersed. The epoch is that of the highest channel.\n\n"...)
+	return append(text, " Any additional notes:\n    Coherently dedispersed. The epoch is that of the highest channel.\n\n"...), requireMJD(start, m.Rate)
+}
+
+// clip cuts a text to the bytes that PRESTO has room for.
+func clip(text string, bytes int) string {
+	return strings.ToValidUTF8(text[:min(len(text), bytes)], "")
 }

@@ -17,6 +17,9 @@ func filterbankOutput(m signal.Meta, _ string) (output, error) {
 	if err := requireFilterbank(m, ".fil"); err != nil {
 		return output{}, err
 	}
+	if err := requireMJD(m.Start, m.Rate); err != nil {
+		return output{}, err
+	}
 	var header []byte
 	put := func(items ...any) {
 		for _, item := range items {

@@ -172,7 +172,7 @@ func (v *vdifReader) describe() error {
 		return in.errorf("at %.10g samples a second, a second is not a whole number of %d-sample frames; give the right --sample-rate", m.Rate, v.length)
 	}
 	if v.overrides.Start == "" {
-		m.Start = elapsedToUTC(v.origin.second()).AddSamples(v.origin.number()*v.length, m.Rate)
+		m.Start = signal.FromElapsed(v.origin.second()).AddSamples(v.origin.number()*v.length, m.Rate)
 	}
 	return nil
 }

@@ -91,39 +91,16 @@ func (h vdifHeader) sideband() float64 {
 	return float64(h[7]>>16&1)*2 - 1
 }
 
-// leapSeconds holds the midnights since 2000 that a leap second came before.
-var leapSeconds = []int64{monthStart(2006, 1), monthStart(2009, 1), monthStart(2012, 7), monthStart(2015, 7), monthStart(2017, 1)}
-
-func monthStart(year, month int) int64 {
-	return time.Date(year, time.Month(month), 1, 0, 0, 0, 0, time.UTC).Unix()
-}
-
-// vdifEpochs holds the start of each half year since 2000, in elapsed seconds:
-// Unix time plus the leap seconds since 2000.
+// vdifEpochs holds the start of each half year since 2000, in elapsed seconds.
 var vdifEpochs = func() (epochs [64]int64) {
 	for e := range epochs {
-		unix := monthStart(2000+e/2, 1+e%2*6)
-		epochs[e] = unix
-		for _, leap := range leapSeconds {
-			if unix >= leap {
-				epochs[e]++
-			}
-		}
+		epochs[e] = signal.Time{Unix: time.Date(2000+e/2, time.Month(1+e%2*6), 1, 0, 0, 0, 0, time.UTC).Unix()}.Elapsed()
 	}
 	return epochs
 }()
 
 // second returns the frame's second as elapsed time.
 func (h vdifHeader) second() int64 { return vdifEpochs[h[1]>>24&63] + int64(h[0]&0x3fffffff) }
-
-func elapsedToUTC(second int64) signal.Time {
-	for _, leap := range leapSeconds {
-		if second > leap {
-			second--
-		}
-	}
-	return signal.Time{Unix: second}
-}
 
 // stamp orders frames in time without knowing how many make a second.
 type stamp int64

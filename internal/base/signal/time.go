@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,17 +18,21 @@ const (
 )
 
 // Time is a UTC instant to the picosecond, since a sample of a wide band lasts
-// about a nanosecond. Leap seconds are not counted. Its text is ISO 8601.
+// about a nanosecond. Its arithmetic counts leap seconds, so a difference is the
+// time that passed. Its text is ISO 8601.
 type Time struct {
 	Unix  int64
 	Picos int64 // 0 <= Picos < 1e12
+	Leap  bool  // the second is 23:59:60, and Unix is that of 23:59:59
 }
 
 // AddPicos returns t moved by some picoseconds.
 func (t Time) AddPicos(picos *big.Int) Time {
 	sum := new(big.Int).Add(picos, big.NewInt(t.Picos))
 	seconds, rest := sum.DivMod(sum, big.NewInt(picosPerSecond), new(big.Int))
-	return Time{t.Unix + seconds.Int64(), rest.Int64()}
+	t = FromElapsed(t.Elapsed() + seconds.Int64())
+	t.Picos = rest.Int64()
+	return t
 }
 
 // AddSamples returns t moved by n samples at a finite, positive rate in Hz.
@@ -40,10 +45,11 @@ func (t Time) AddSamples(n int64, rate float64) Time {
 
 // Sub returns t - u in seconds.
 func (t Time) Sub(u Time) float64 {
-	return float64(t.Unix-u.Unix) + float64(t.Picos-u.Picos)/picosPerSecond
+	return float64(t.Elapsed()-u.Elapsed()) + float64(t.Picos-u.Picos)/picosPerSecond
 }
 
-// MJD returns the modified Julian day, and the seconds since it began.
+// MJD returns the modified Julian day, and the seconds since it began, which
+// reach 86400 only in a leap second.
 func (t Time) MJD() (day int64, seconds float64) {
 	day = int64(math.Floor(float64(t.Unix) / secondsPerDay))
 	return day + unixEpochMJD, t.Sub(Time{Unix: day * secondsPerDay})
@@ -52,13 +58,26 @@ func (t Time) MJD() (day int64, seconds float64) {
 // FromMJD returns the instant some seconds after the start of a day.
 func FromMJD(day int64, seconds float64) Time {
 	whole, fraction := math.Modf(seconds)
-	t := Time{Unix: (day-unixEpochMJD)*secondsPerDay + int64(whole)}
+	t := FromElapsed(Time{Unix: (day - unixEpochMJD) * secondsPerDay}.Elapsed() + int64(whole))
 	return t.AddPicos(big.NewInt(int64(math.Round(fraction * picosPerSecond))))
 }
 
+// UTC returns t to the nanosecond. A time.Time has no leap seconds, so one is
+// given as the last instant before it.
+func (t Time) UTC() time.Time {
+	if t.Leap {
+		t.Picos = picosPerSecond - 1
+	}
+	return time.Unix(t.Unix, t.Picos/1000).UTC()
+}
+
 func (t Time) String() string {
+	whole := t.UTC().Format(wholeSeconds)
+	if t.Leap {
+		whole = strings.TrimSuffix(whole, "59") + "60"
+	}
 	fraction := strings.TrimRight(fmt.Sprintf(".%012d", t.Picos), "0")
-	return time.Unix(t.Unix, 0).UTC().Format(wholeSeconds) + strings.TrimSuffix(fraction, ".") + "Z"
+	return whole + strings.TrimSuffix(fraction, ".") + "Z"
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -68,11 +87,18 @@ func (t Time) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
 // left out, and digits past picoseconds are dropped.
 func (t *Time) UnmarshalText(text []byte) error {
 	whole, fraction, _ := strings.Cut(strings.TrimSuffix(string(text), "Z"), ".")
+	minute, leap := strings.CutSuffix(whole, ":60")
+	if leap {
+		whole = minute + ":59"
+	}
 	at, err := time.Parse(wholeSeconds, whole)
 	if err != nil || strings.Trim(fraction, "0123456789") != "" {
 		return fmt.Errorf("%q is not a UTC time like 2013-07-02T01:39:20.25Z", text)
 	}
-	t.Unix = at.Unix()
+	if leap && !slices.Contains(leapMidnights, at.Unix()+1) {
+		return fmt.Errorf("%q has a second of 60, but there was no leap second then", text)
+	}
+	t.Unix, t.Leap = at.Unix(), leap
 	t.Picos, err = strconv.ParseInt((fraction + "000000000000")[:12], 10, 64)
 	return err
 }

@@ -29,7 +29,7 @@ func signalColumns() columns[api.Signal] {
 		float("freq_mhz", func(s s) float64 { return s.FreqMHz }),
 		float("bw_mhz", func(s s) float64 { return s.BWMHz }),
 		float("sample_rate_hz", func(s s) float64 { return s.Rate }),
-		timestamp("start", func(s s) time.Time { return time.Unix(s.Start.Unix, s.Start.Picos/1000) }),
+		timestamp("start", func(s s) time.Time { return s.Start.UTC() }),
 		text("start_exact", func(s s) string { return s.Start.String() }),
 		float("seconds", func(s s) float64 { return float64(s.Samples) / s.Rate }),
 		float("dm", func(s s) float64 { return s.Dedispersed.DM }).unless(func(s s) bool { return s.Dedispersed == nil }),
