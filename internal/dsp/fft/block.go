@@ -1,6 +1,7 @@
 package fft
 
 import (
+	"fmt"
 	"unsafe"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -43,8 +44,11 @@ type blockPair struct{ packed, vec unsafe.Pointer }
 func pairBlocks(rows [][]byte, at int, panels []Vec, order []int32, pack bool) {
 	var run [blockRun]blockPair
 	n, height, blocks := 0, len(order), len(panels)/(4*len(order))
-	for i, row := range order[:len(rows)] {
-		packed := rows[i][at : at+blocks*PackedBytes]
+	if 4*blocks*height != len(panels) {
+		panic(fmt.Sprintf("fft: %d Vecs are not whole blocks of %d rows", len(panels), height))
+	}
+	for i, row := range front(order, len(rows)) {
+		packed := front(rows[i][at:], blocks*PackedBytes)
 		for b := range blocks {
 			run[n] = blockPair{unsafe.Pointer(&packed[b*PackedBytes]), unsafe.Pointer(&panels[4*b*height:][:height][row])}
 			if n++; n < blockRun && (i < len(rows)-1 || b < blocks-1) {
@@ -85,7 +89,7 @@ func (w *Weights) Sum(z, outer []complex64) (sum complex128, energy float64) {
 		}
 		var part Vec
 		var powers [Lanes]float32
-		weighBlocks(&part, &powers, address(run), outer[:len(run)/Block], w)
+		weighBlocks(&part, &powers, address(run), front(outer, len(run)/Block), w)
 		for l := range Lanes {
 			sum += complex128(part.At(l))
 		}

@@ -39,7 +39,7 @@ func (d *Decimator) Decimate(dst []complex64, src []byte, c signal.Coding, skip 
 	panel := panels.Get().(*[leafVecs]Vec)
 	defer panels.Put(panel)
 	var ring [Taps]Vec // output q gathers in ring[q%Taps], lane by lane
-	for q := range dst[:CeilDiv(end, d.factor)+Taps-1] {
+	for q := range front(dst, CeilDiv(end, d.factor)+Taps-1) {
 		for at, stop := max(skip, q*d.factor), min(end, (q+1)*d.factor); at < stop; {
 			lane := at % Lanes
 			rows, n := min(sumRun/2, (stop-at)/Lanes), 0

@@ -17,9 +17,9 @@
 // see it.
 //
 // The files with twin in their names are generated from those: for package onelane,
-// where the toolchain has no simd package, and for the types of AVX-512 and AVX2. The
-// function f calls the right copy of fKernel. The only other file that knows a
-// processor is shuffle_amd64.go, which moves numbers between lanes.
+// which is scalar, and for the types of AVX-512 and AVX2. Only arm64 builds the originals.
+// The function f calls the copy of fKernel that width_*.go chose. The only other file that
+// knows a processor is shuffle_amd64.go, which moves numbers between lanes.
 package fft
 
 //go:generate go run ./twin

@@ -6,8 +6,6 @@ import (
 	"math/big"
 	"math/cmplx"
 	"math/rand/v2"
-	"os"
-	"os/exec"
 	"slices"
 	"testing"
 
@@ -303,19 +301,6 @@ func TestEnergyOutsideTheRangeOfFloat32(t *testing.T) {
 		p[3].Re[1], p[199].Im[15] = x, x
 		if got, want := Energy(p), 2*float64(x)*float64(x); math.Abs(got-want) > 1e-6*want {
 			t.Errorf("energy %g, want %g", got, want)
-		}
-	}
-}
-
-// TestNarrowerVectors runs the other tests again at each width below this
-// processor's, which is fixed when a process starts.
-func TestNarrowerVectors(t *testing.T) {
-	widths := map[string][]string{"AVX-512": {"256", "128"}, "AVX (256-bit)": {"128"}}[Kernels()]
-	for _, width := range widths {
-		child := exec.Command(os.Args[0], "-test.skip", t.Name())
-		child.Env = append(os.Environ(), "GODEBUG=simd="+width)
-		if out, err := child.CombinedOutput(); err != nil {
-			t.Errorf("at %s bits: %v\n%s", width, err, out)
 		}
 	}
 }

@@ -1,27 +1,11 @@
-//go:build go1.27 && goexperiment.simd && (amd64 || arm64)
+//go:build go1.27 && goexperiment.simd && arm64
 
 package fft
 
 import (
-	"fmt"
-	"runtime"
 	"simd"
 	"unsafe"
 )
-
-// Kernels names the vector instructions in use.
-func Kernels() string {
-	switch bits := simd.VectorBitSize(); {
-	case simd.Emulated():
-		return "scalar"
-	case runtime.GOARCH == "arm64":
-		return "NEON"
-	case bits == 512:
-		return "AVX-512"
-	default:
-		return fmt.Sprintf("AVX (%d-bit)", bits)
-	}
-}
 
 // multiplyKernel sets dst[i] = x[i] * h[i].
 //

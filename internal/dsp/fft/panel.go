@@ -36,6 +36,9 @@ func Vecs(b []byte) []Vec {
 
 func address[T any](s []T) unsafe.Pointer { return unsafe.Pointer(unsafe.SliceData(s)) }
 
+// front returns s[:n]. Unlike that expression, it panics if s is shorter, whatever its capacity.
+func front[T any](s []T, n int) []T { return s[:n:len(s)] }
+
 // CeilDiv returns a/b rounded up, for a >= 0 and b > 0.
 func CeilDiv[T int | int64](a, b T) T { return (a + b - 1) / b }
 

@@ -1,6 +1,8 @@
 package fft
 
 import (
+	"math"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
@@ -18,10 +20,10 @@ type Piece struct {
 func (p Piece) step() int { return p.row.Len() / len(p.Data) }
 
 // Of returns the same piece of another spectrum.
-func (p Piece) Of(spec []Vec) []Vec { return spec[p.At:][:len(p.Data)] }
+func (p Piece) Of(spec []Vec) []Vec { return front(spec[p.At:], len(p.Data)) }
 
 // Times sets the piece to from * h. from may be the piece's own Data.
-func (p Piece) Times(from, h []Vec) { multiply(p.Data, from, h) }
+func (p Piece) Times(from, h []Vec) { multiply(p.Data, front(from, len(p.Data)), front(h, len(p.Data))) }
 
 // Load fills the piece from a whole spectrum in natural order, in a plain coding.
 func (p Piece) Load(src []byte, c signal.Coding) {
@@ -89,9 +91,10 @@ func (p Piece) Chirp(from []Vec, c *Chirp) {
 		a: c.A / (n * n), b: c.B / n, delay: c.Delay / n, length: n, nyquist: n / 2,
 		rankBins: float64(rankBins), rankShift: shift.Times(rankBins).turns(),
 	}
+	phase, from := c.Phase-math.Round(c.Phase), front(from, len(p.Data))
 	for l := range Lanes {
 		k := c.First + c.Stride*int64(p.first+min(l, p.width-1))
-		run.bins[l%2][l/2], run.start[l%2][l/2] = float64(k), c.Phase+shift.Times(k).turns()+fixedPoint
+		run.bins[l%2][l/2], run.start[l%2][l/2] = float64(k), phase+shift.Times(k).turns()+fixedPoint
 	}
 	var turns [batch]phases
 	for at := 0; at < len(p.Data); at += batch {

@@ -27,7 +27,7 @@ func LoadFrames(dst []Vec, src []complex64, squares *[FrameScratch]Vec) {
 // Detect replaces the voltages of two polarisations with their power. With cross
 // terms, p becomes complex(|p|^2, |q|^2) and q becomes conj(p)*q. Without, the
 // real parts of p become |p|^2 + |q|^2, and q is unchanged.
-func Detect(p, q []Vec, cross bool) { products(p, q[:len(p)], cross) }
+func Detect(p, q []Vec, cross bool) { products(p, front(q, len(p)), cross) }
 
 // SumLanes adds up runs of lanes. Run i ends before lane ends[i], where the next
 // begins. Lane j of sums[i] gets its total in row j of the square, and the rest of

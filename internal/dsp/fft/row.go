@@ -106,6 +106,7 @@ func (r *Row) Locate(bin int) (vec, lane int) {
 // Forward transforms src, in a plain coding, into spec. If visit is not nil, it is
 // given each piece of the spectrum as that is finished, and may change it.
 func (r *Row) Forward(spec []Vec, src []byte, c signal.Coding, visit func(Piece)) {
+	spec = front(spec, r.Size())
 	r.outerForward(spec, src, c, r.crosser(spec, toSpectrum))
 	r.innerStep(spec, toSpectrum, visit)
 }
@@ -113,6 +114,7 @@ func (r *Row) Forward(spec []Vec, src []byte, c signal.Coding, visit func(Piece)
 // Inverse transforms spec into dst, and destroys spec. If visit is not nil, it is
 // given each piece just before that is used, and may change it or fill it.
 func (r *Row) Inverse(dst []complex64, spec []Vec, visit func(Piece)) {
+	dst, spec = front(dst, r.Len()), front(spec, r.Size())
 	r.innerStep(spec, toSamples, visit)
 	r.outerInverse(dst, spec, r.crosser(spec, toSamples))
 }
@@ -120,6 +122,7 @@ func (r *Row) Inverse(dst []complex64, spec []Vec, visit func(Piece)) {
 // Build is Inverse of a spectrum that fill makes, piece by piece, with fewer passes
 // over memory. spec is only working space.
 func (r *Row) Build(dst []complex64, spec []Vec, fill func(Piece)) {
+	dst, spec = front(dst, r.Len()), front(spec, r.Size())
 	if r.inPlace() {
 		r.finishInPlace(dst, spec, toSamples, fill)
 		return
@@ -130,6 +133,7 @@ func (r *Row) Build(dst []complex64, spec []Vec, fill func(Piece)) {
 // Filter is Forward and then Inverse, with fewer passes over memory. spec is only
 // working space. dst may be the very samples of src.
 func (r *Row) Filter(dst []complex64, src []byte, c signal.Coding, spec []Vec, visit func(Piece)) {
+	dst, spec = front(dst, r.Len()), front(spec, r.Size())
 	if r.inPlace() {
 		r.outerForward(spec, src, c, r.copier(dst, true))
 		r.finishInPlace(dst, spec, toSpectrum|toSamples, visit)

@@ -3,7 +3,6 @@
 package fft
 
 import (
-	"simd"
 	"simd/archsimd"
 	"unsafe"
 )
@@ -11,8 +10,6 @@ import (
 // Every kernel ends by clearing the upper bits of the vector registers, which the
 // compiler doesn't do. Ordinary Go code uses the older SSE instructions, and while those
 // bits are in use, each change between the two kinds stalls the processor.
-
-var vectorBits = simd.VectorBitSize()
 
 func init() {
 	switch vectorBits {

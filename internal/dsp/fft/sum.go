@@ -17,6 +17,7 @@ const sumRun = 128
 func Dot(p []Vec, w []complex64) (sums [Lanes]complex128, energy float64) {
 	var part Vec
 	var powers [Lanes]float32
+	w = front(w, len(p))
 	for at := 0; at < len(p); at += sumRun {
 		run := p[at:min(at+sumRun, len(p))]
 		dot(&part, &powers, run, w[at:])

@@ -1,5 +1,5 @@
-// Package onelane stands in for the standard simd package where that is
-// missing. Its vectors have one lane, and only the methods that package fft uses,
+// Package onelane stands in for the standard simd package where that is missing, or
+// the processor lacks the instructions. Its vectors have one lane, and only the methods that package fft uses,
 // with the meanings that they have there.
 //
 //nolint:revive // The simd package documents every name.
@@ -14,9 +14,6 @@ type (
 	Uint64s  uint64
 	Int32s   int32
 )
-
-func VectorBitSize() int { return 32 }
-func Emulated() bool     { return true }
 
 func (x Float32s) Len() int                      { return 1 }
 func BroadcastFloat32s(x float32) Float32s       { return Float32s(x) }

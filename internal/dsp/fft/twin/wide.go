@@ -66,9 +66,6 @@ func (k *kernels) add(source string) error {
 				k.names, k.text = append(k.names, spec.Name.Name), k.text+"\n"+text(d)+"\n"
 			}
 		case *ast.FuncDecl:
-			if d.Name.IsExported() {
-				continue
-			}
 			if k.text += "\n//go:norace\n//go:nocheckptr\n" + oneLine(text(d)) + "\n"; d.Recv == nil {
 				k.names = append(k.names, d.Name.Name)
 			}

@@ -1,0 +1,5 @@
+//go:build go1.27 && goexperiment.simd
+
+package fft
+
+const vectorBits = 128
