@@ -5,7 +5,7 @@ export CGO_ENABLED := 0
 
 LINTER := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 LINT := .tools/golangci-lint
-RELEASE := $(shell sed -n 's/^const release = "\(.*\)"/\1/p' cmd/chirpdb/version.go)
+RELEASE := $(shell sed -n 's/^const Release = "\(.*\)"/\1/p' internal/api/provenance.go)
 PYTHON := $(or $(CHIRPDB_PYTHON),python3)
 
 # The packages whose goroutines share memory. The numerical ones are far too slow under the race detector, and

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
@@ -10,35 +11,38 @@ import (
 )
 
 // Verify works out again, on this machine and in float64, the result of the job
-// that made s, and compares every sample. A wrong result is not an error here:
+// that made s, by the definition that made it, and compares every sample. A wrong result is not an error here:
 // see Report.Err.
 func (c *Client) Verify(ctx context.Context, s Signal) (Report, error) {
 	if s.Made == nil {
 		return Report{}, errs.Invalid.Errorf("%s was ingested, not computed, so it has no reference: `chirpdb check` tests its checksums", s.Ref())
 	}
-	source := func(ref Ref) (Signal, error) {
+	source := func(ref Ref, checksum string) (Signal, error) {
 		info, err := c.Info(ctx, ref.String())
 		if errors.Is(err, errs.NotFound) {
 			err = errs.NotFound.Errorf("%s cannot be verified, since it was made from %s, which has been dropped", s.Ref(), ref)
 		}
+		if err == nil && checksum != "" && info.Checksum != checksum {
+			err = errs.Conflict.Errorf("%s cannot be verified, since it was made from %s with checksum %s, which now has %s", s.Ref(), ref, checksum, info.Checksum)
+		}
 		return info.Signal, err
 	}
-	input, err := source(s.Made.Input)
+	input, err := source(s.Made.Input, s.Made.InputChecksum)
 	if err != nil {
 		return Report{}, err
 	}
 	var responseMeta *Meta
 	var readResponse reference.Reader
 	if s.Made.Response.Name != "" {
-		response, err := source(s.Made.Response)
+		response, err := source(s.Made.Response, s.Made.ResponseChecksum)
 		if err != nil {
 			return Report{}, err
 		}
 		responseMeta, readResponse = &response.Meta, c.Reader(response)
 	}
-	recipe, err := recipe.Resolve(s.Made.Request.Args, input.Meta, responseMeta)
+	recipe, err := recipe.Resolve(s.Made.Args(), input.Meta, responseMeta)
 	if err != nil {
-		return Report{}, err
+		return Report{}, fmt.Errorf("%s cannot be verified: %w", s.Ref(), err)
 	}
 	if want := recipe.Results[s.Made.Result].Meta; want.Samples != s.Samples || want.Streams() != s.Streams() {
 		return Report{}, errs.Corrupt.Errorf("%s has %d streams of %d samples, and the reference has %d of %d",

@@ -47,7 +47,7 @@ func describe(w io.Writer, s client.SignalInfo) {
 		fmt.Fprintf(w, "dedispersed\tat DM %g, to each channel's centre\n", d.DM)
 	}
 	if s.Made != nil {
-		fmt.Fprintf(w, "made by\tjob %s: %s of %s\n", s.Made.Job, s.Made.Request.Op, s.Made.Input)
+		fmt.Fprintf(w, "made by\t%s\n", madeText(s.Made))
 	}
 	fmt.Fprintf(w, "gaps\t%s\n", gapsText(s))
 	fmt.Fprintf(w, "rows\t%d, %s, checksum %s\n", s.Rows, sizeText(s.Bytes), s.Checksum)

@@ -62,3 +62,15 @@ func spreadText(segments []api.SegmentRows) string {
 	}
 	return text
 }
+
+func madeText(p *api.Provenance) string {
+	args := p.Args()
+	text := fmt.Sprintf("job %s: %s of %s", p.Job, args.Op, p.Input)
+	if p.Response.Name != "" {
+		text += fmt.Sprintf(" with the response %s", p.Response)
+	}
+	if args.Edges != "" && len(args.DMs) > 0 {
+		text += ", edges " + args.Edges
+	}
+	return fmt.Sprintf("%s (definition %d, release %s)", text, args.Definition, cmp.Or(p.Release, "0.2.0"))
+}

@@ -19,6 +19,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
 )
@@ -179,7 +180,7 @@ func values(t *testing.T, c *client.Client, s client.Signal) []byte {
 }
 
 func storeCluster(t *testing.T) {
-	archive := filepath.Join(storedDir, release+".tar.gz")
+	archive := filepath.Join(storedDir, api.Release+".tar.gz")
 	if _, err := os.Stat(archive); err == nil {
 		t.Fatalf("%s exists: set a new release's number first", archive)
 	}

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -134,10 +135,16 @@ func (w *Workload) compare(s client.Signal, data []byte, digest uint64) (*client
 	if err != nil {
 		return nil, err
 	}
-	if want := recipe.Results[s.Made.Result].Meta; want.Samples != s.Samples || want.Streams() != s.Streams() {
+	result := 0
+	if dms := s.Made.Request.DMs; len(dms) > 0 {
+		if result = slices.Index(o.args.DMs, dms[s.Made.Result]); result < 0 {
+			return nil, errs.Corrupt.Errorf("%s is at a DM that its job was not given", s.Ref())
+		}
+	}
+	if want := recipe.Results[result].Meta; want.Samples != s.Samples || want.Streams() != s.Streams() {
 		return nil, errs.Corrupt.Errorf("%s has %d streams of %d samples, and should have %d of %d", s.Ref(), s.Streams(), s.Samples, want.Streams(), want.Samples)
 	}
-	report, err := reference.Verify(w.life, recipe, s.Made.Result, o.input.noise.Read, nil, func(_ context.Context, box client.Box, dst []byte) error {
+	report, err := reference.Verify(w.life, recipe, result, o.input.noise.Read, nil, func(_ context.Context, box client.Box, dst []byte) error {
 		signal.Copy(dst, box, data, s.Range(0, s.Samples), s.Coding.Bytes(1))
 		return nil
 	})

@@ -46,15 +46,6 @@ type Signal struct {
 // Ref returns the name and number of the version.
 func (s Signal) Ref() signal.Ref { return signal.Ref{Name: s.Name, Version: s.Version} }
 
-// Provenance says how a job made a version.
-type Provenance struct {
-	Job      string     `json:"job"`
-	Request  JobRequest `json:"request"`
-	Input    signal.Ref `json:"input"`
-	Response signal.Ref `json:"response,omitzero"`
-	Result   int        `json:"result"` // which of the job's results
-}
-
 // SignalInfo is a version with its placement.
 type SignalInfo struct {
 	Signal

@@ -4,6 +4,10 @@ package signal
 // power, so that it is never mistaken for voltages.
 const DetectedKey = "FROM_DETECTED"
 
+// SkySignKey is "1" in the header of four products whose last has the sign that it
+// has on the sky, whatever the sideband. The name and meaning are PSRFITS's.
+const SkySignKey = "BE_DCC"
+
 // Detected reports whether samples of this kind are powers.
 func (k Kind) Detected() bool { return k == Filterbank || k == Profile }
 

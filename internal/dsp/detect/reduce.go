@@ -119,8 +119,12 @@ func (d *Detector) means(out []float32, cells []float64, samples int) {
 		}
 		for stream, place := range d.frames().places {
 			dst, src := out[stream*samples+from:][:len(scales)], cells[from*d.width+place:]
+			sign := 1.0
+			if d.Conjugate && stream%4 == 3 {
+				sign = -1
+			}
 			for i, scale := range scales {
-				dst[i] = float32(src[i*d.width] * scale)
+				dst[i] = float32(sign * src[i*d.width] * scale)
 			}
 		}
 	}

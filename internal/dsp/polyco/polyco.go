@@ -19,6 +19,7 @@ const (
 
 // Block predicts the phase within Span/2 of Mid.
 type Block struct {
+	Text string // the block's own lines, which are a polyco by themselves
 	Mid  signal.Time
 	Span float64 // seconds
 	// FreqMHz is the sky frequency whose arrival times the phase describes.
@@ -88,6 +89,7 @@ func (p *parser) next() []string {
 }
 
 func (p *parser) block(title []string) (b Block) {
+	first := p.read - 1
 	if len(title) < 4 {
 		p.fail("expected a name, date, time and MJD")
 		return b
@@ -121,6 +123,7 @@ func (p *parser) block(title []string) (b Block) {
 			b.coefficients = append(b.coefficients, p.number(field))
 		}
 	}
+	b.Text = strings.Join(p.lines[first:p.read], "\n") + "\n"
 	return b
 }
 

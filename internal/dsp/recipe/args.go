@@ -34,7 +34,10 @@ const (
 )
 
 // settle checks what can be checked without the input, and fills in defaults.
-func (a Args) settle() (Args, error) {
+func (a Args) settle() (_ Args, err error) {
+	if a.Definition, err = a.settleDefinition(); err != nil {
+		return a, err
+	}
 	switch a.Op {
 	case Dedisperse:
 		if len(a.DMs) == 0 {
@@ -42,6 +45,9 @@ func (a Args) settle() (Args, error) {
 		}
 		a.Edges = cmp.Or(a.Edges, Trim)
 	case Filter:
+		if len(a.DMs) > 0 && a.Definition > FirstDefinition {
+			a.Edges = cmp.Or(a.Edges, Trim)
+		}
 		a.Edges = cmp.Or(a.Edges, Wrap)
 	case FFT, IFFT:
 		if a.Edges = cmp.Or(a.Edges, Wrap); len(a.DMs) > 0 || a.Edges != Wrap {

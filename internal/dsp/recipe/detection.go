@@ -37,8 +37,11 @@ type Detection struct {
 	Frame    int // a power of two; it or Group is 1
 	Group    int
 	Products int
-	Average  int   // of a filterbank
-	Fold     *Fold // of a profile
+	// Conjugate negates the fourth product. A lower sideband's voltages are the
+	// conjugates of the sky's, and the stored sign is the sky's.
+	Conjugate bool
+	Average   int   // of a filterbank
+	Fold      *Fold // of a profile
 }
 
 // detect turns the results into detected ones, if that was asked for.
@@ -52,6 +55,8 @@ func (r *Recipe) detect() error {
 		return err
 	}
 	d := Detection{Frame: max(1, a.Channels/r.Input.NChan), Group: max(1, r.Input.NChan/a.Channels), Products: a.Products}
+	skySign := a.Products == 4 && a.Definition > FirstDefinition
+	d.Conjugate = skySign && r.Input.BWMHz < 0
 	frame, fewest := int64(d.Frame), int64(math.MaxInt64)
 	for i := range r.Results {
 		result := &r.Results[i]
@@ -66,6 +71,9 @@ func (r *Recipe) detect() error {
 		m.Coding, m.NChan, m.NPol = signal.Float32, a.Channels, a.Products
 		m.Samples, m.Rate = result.Samples/frame, m.Rate/float64(frame)
 		m.Header = withKey(m.Header, "STATE", states[a.Products])
+		if skySign {
+			m.Header[signal.SkySignKey] = "1"
+		}
 		if frame > 1 {
 			// Bin Frame/2 is centred on its input channel, not beside the centre.
 			m.FreqMHz -= m.BWMHz / float64(2*m.NChan)

@@ -30,6 +30,9 @@ type Args struct {
 	Period   float64     `json:"period,omitempty"`   // seconds
 	Polyco   string      `json:"polyco,omitempty"`   // the text of a polyco file
 	Subint   float64     `json:"subint,omitempty"`   // seconds in a sub-integration; 0 for one in all
+
+	Length     int64 `json:"transform_length,omitempty"` // 0 for the shortest that serves
+	Definition int   `json:"definition,omitempty"`
 }
 
 // Recipe fixes a job's answer. For each stream of Input, padded with zeros to

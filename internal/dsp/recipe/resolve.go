@@ -1,6 +1,7 @@
 package recipe
 
 import (
+	"cmp"
 	"maps"
 	"math"
 
@@ -138,8 +139,7 @@ func (r *Recipe) fitEdges() error {
 		if r.Halved() && r.Input.Samples%4 != 0 {
 			return errs.Invalid.Errorf("real samples wrap only if their number is a multiple of 4, and the signal has %d: use --edges pad or trim", r.Input.Samples)
 		}
-		r.Length = n
-		return nil
+		return r.setLength(n, n, n)
 	}
 	// Padding is work that the input's size doesn't show, so it is bounded.
 	mostPadding := min(max(16*n, 1<<24), MaxLength-n)
@@ -152,6 +152,8 @@ func (r *Recipe) fitEdges() error {
 			need = max(need, n+sweep)
 		case r.Args.Edges == Pad:
 			return r.sweepError(i, sweep, "use a longer recording or a smaller DM; padding is limited to 16 times the signal")
+		case sweep >= n && r.Args.Op == Filter:
+			return r.sweepError(i, sweep, "no sample would be clean; use a longer recording or a smaller DM, or take the signal as periodic with --edges wrap")
 		case sweep >= n:
 			return r.sweepError(i, sweep, "no sample would be clean; use a longer recording or a smaller DM, or keep polluted samples with --edges pad")
 		case sweep > 0:
@@ -160,7 +162,21 @@ func (r *Recipe) fitEdges() error {
 			result.Meta.Start = r.Input.Start.AddSamples(head, r.rate())
 		}
 	}
-	r.Length = transformLength(need, r.Halved())
+	usual := transformLength(need, r.Halved())
+	if h := r.Response; h != nil && r.Args.Edges == Trim && h.Samples != usual && r.evenIfHalved(n) {
+		usual = n // a response is most often made at the input's length
+	}
+	return r.setLength(usual, need, transformLength(n+mostPadding, r.Halved()))
+}
+
+func (r *Recipe) evenIfHalved(length int64) bool { return !r.Halved() || length%2 == 0 }
+
+// setLength takes the transform length that was asked for, or else the usual one.
+func (r *Recipe) setLength(usual, least, most int64) error {
+	r.Length = cmp.Or(r.Args.Length, usual)
+	if r.Length < least || r.Length > most || !r.evenIfHalved(r.Length) {
+		return errs.Invalid.Errorf("--transform-length is %d, and with --edges %s it must be from %d to %d, and even for real samples: leave it out to get %d", r.Length, r.Args.Edges, least, most, usual)
+	}
 	return nil
 }
 

@@ -59,6 +59,11 @@ func (j *job) detectChannel(ctx context.Context, channel int, total *detected) e
 			}
 			j.short(values, frame, forward)
 		}
+		if j.result.Detection.Conjugate {
+			for i := range p {
+				p[i], q[i] = cmplx.Conj(p[i]), cmplx.Conj(q[i])
+			}
+		}
 		samples := make([]int64, int64(len(p))/frame)
 		for i := range samples {
 			samples[i] = j.sampleOf(from/frame + int64(i))

@@ -180,7 +180,7 @@ func TestToneLandsInItsChannel(t *testing.T) {
 		want := make([]complex128, 64)
 		for c := range 16 {
 			if r.Results[0].Meta.ChannelFreq(c) == in.Meta.ChannelFreq(1)+u*in.Meta.ChannelBW() {
-				copy(want[4*c:], []complex128{8, 32, 0, 16})
+				copy(want[4*c:], []complex128{8, 32, 0, complex(bw, 0)}) // 16, with the sideband's sign
 			}
 		}
 		if e := relative(got, want); !(e < 1e-6) {

@@ -84,12 +84,8 @@ func (d *driver) results() []table.Result {
 	r := d.record
 	results := make([]table.Result, len(r.Results))
 	for i, result := range r.Results {
-		made := api.Provenance{Job: r.ID, Request: r.Request, Input: r.Refs[0], Result: i}
-		if len(r.Refs) > 1 {
-			made.Response = r.Refs[1]
-		}
 		results[i] = table.Result{
-			Name: result.Signal, Caller: r.Caller, Meta: d.problem.Recipe.Results[i].Meta, Made: made,
+			Name: result.Signal, Caller: r.Caller, Meta: d.problem.Recipe.Results[i].Meta, Made: r.provenance(d.problem, i),
 			Keep: time.Duration(r.Request.Keep * float64(time.Second)),
 		}
 	}

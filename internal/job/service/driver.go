@@ -223,7 +223,7 @@ func (d *driver) try(ctx context.Context, fresh bool) (err error) {
 		}
 	}()
 	if d.problem == nil {
-		if d.problem, err = worker.Attach(ctx, d.Store, d.record.Request.Args, d.record.Inputs); err != nil {
+		if d.problem, err = worker.Attach(ctx, d.Store, d.record.args(), d.record.Inputs); err != nil {
 			return err
 		}
 	}

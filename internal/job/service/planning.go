@@ -155,7 +155,7 @@ func (d *driver) reopen(ctx context.Context, r *record) error {
 	for i, ref := range r.Refs {
 		handles[i].Ref = ref
 	}
-	problem, err := worker.Attach(ctx, d.Store, r.Request.Args, handles)
+	problem, err := worker.Attach(ctx, d.Store, r.args(), handles)
 	if err != nil {
 		return err
 	}

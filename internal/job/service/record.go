@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
@@ -44,6 +46,8 @@ type record struct {
 	Caller api.Caller     `json:"caller"`
 	Refs   []signal.Ref   `json:"refs"` // the signal, then any stored response
 	Inputs []table.Handle `json:"inputs"`
+	// Definition is fixed at submission, so that an upgrade doesn't change the job.
+	Definition int `json:"definition"`
 
 	Started time.Time `json:"started,omitzero"`
 	// Epoch counts the job's drivers.
@@ -94,6 +98,13 @@ func (s *Service) allActive(ctx context.Context) ([]*record, error) {
 }
 
 func (r *record) unchanged() catalog.Cond { return catalog.Cond{Key: activePrefix + r.ID, Rev: r.rev} }
+
+// args returns the job's arguments, with its definition.
+func (r *record) args() recipe.Args {
+	args := r.Request.Args
+	args.Definition = cmp.Or(r.Definition, recipe.FirstDefinition)
+	return args
+}
 
 func (r *record) run() worker.Run { return worker.Run{Job: r.ID, Number: r.Run} }
 

@@ -38,6 +38,8 @@ class JobOptions(TypedDict, total=False):
     polyco: str | os.PathLike[str]
     """A polyco file, or its text."""
     subint: float
+    transform_length: int
+    definition: int
     placement: Literal["auto", "stay", "spread", "rebalance"]
     method: Literal["auto", "transpose", "blocks"]
     width: int

@@ -1,0 +1,36 @@
+package api
+
+import (
+	"cmp"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// Release is also the Python package's __version__, and names the archives of `make dist`.
+const Release = "0.2.0"
+
+// Provenance says how a job made a version.
+type Provenance struct {
+	Job string `json:"job"`
+	// Request makes this version again, once its Key is cleared: it names the
+	// inputs' versions, and states every default. Release 0.2.0 kept the request
+	// as it was sent, and none of the checksums, the release or the method.
+	Request JobRequest `json:"request"`
+	Result  int        `json:"result"` // which of Request's results
+
+	Input            signal.Ref `json:"input"`
+	InputChecksum    string     `json:"input_checksum,omitempty"`
+	Response         signal.Ref `json:"response,omitzero"`
+	ResponseChecksum string     `json:"response_checksum,omitempty"`
+
+	Release string `json:"release,omitempty"`
+	Method  string `json:"method,omitempty"` // the one that ran
+}
+
+// Args returns the request's arguments, with the definition that made the version.
+func (p *Provenance) Args() recipe.Args {
+	args := p.Request.Args
+	args.Definition = cmp.Or(args.Definition, recipe.FirstDefinition)
+	return args
+}

@@ -1,0 +1,45 @@
+package recipe
+
+import (
+	"cmp"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+// A definition is a numbered set of rules that turn a request into a result. A
+// release that changes what any request gives must add a number here. Resolve
+// then keeps the older rule behind a test of Args.Definition, or refuses the
+// requests that it no longer can answer. docs/numerics.md lists the differences.
+const (
+	// FirstDefinition is that of release 0.2.0, whose records state none.
+	FirstDefinition = 1
+	// Definition is the one that a request gets unless it names another.
+	Definition = 2
+)
+
+func (a Args) settleDefinition() (int, error) {
+	if a.Definition < 0 || a.Definition > Definition {
+		return 0, errs.Invalid.Errorf("this release knows definitions %d to %d of a result, and not %d: use a release that does", FirstDefinition, Definition, a.Definition)
+	}
+	return cmp.Or(a.Definition, Definition), nil
+}
+
+// ArgsOf returns the arguments that make result i by itself, with every default
+// filled in. They hold nothing that only the other results need, so their size
+// doesn't depend on how many DMs, or how long a polyco, the job was given.
+func (r *Recipe) ArgsOf(i int) Args {
+	a := r.Args
+	a.Length = r.Length
+	if len(a.DMs) > 0 {
+		a.DMs = []float64{a.DMs[i]}
+	}
+	if a.Polyco != "" {
+		var used strings.Builder
+		for _, b := range r.Results[i].Detection.Fold.blocks {
+			used.WriteString(b.Text)
+		}
+		a.Polyco = used.String()
+	}
+	return a
+}

@@ -1,0 +1,89 @@
+package service
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+func (c *testCluster) run(request api.JobRequest) api.Job {
+	c.t.Helper()
+	job, err := c.nodes[0].Submit(c.t.Context(), alice, request)
+	c.must(err)
+	job = c.wait(0, job.ID)
+	c.must(job.Err())
+	return job
+}
+
+func (c *testCluster) describe(name string) api.Signal {
+	c.t.Helper()
+	snap, err := c.nodes[0].Store.Peek(c.t.Context(), name)
+	c.must(err)
+	return snap.Signal
+}
+
+func (c *testCluster) values(name string) []float32 {
+	c.t.Helper()
+	snap, err := c.nodes[0].Store.Peek(c.t.Context(), name)
+	c.must(err)
+	all := snap.Range(0, snap.Samples)
+	data := make([]byte, snap.BoxBytes(all))
+	c.must(snap.Read(c.t.Context(), all, data))
+	return signal.As[float32](data)
+}
+
+// remake sends a result's recorded request again, and requires the same values.
+func (c *testCluster) remake(name string) {
+	c.t.Helper()
+	request := c.describe(name).Made.Request
+	request.Into = "again"
+	c.run(request)
+	want, got := c.values(name), c.values("again")
+	if len(got) != len(want) {
+		c.t.Fatalf("%s has %d values, and made again %d", name, len(want), len(got))
+	}
+	var wrong, norm float64
+	for i, v := range want {
+		wrong, norm = wrong+float64((got[i]-v)*(got[i]-v)), norm+float64(v*v)
+	}
+	if !(wrong <= 1e-11*norm) {
+		c.t.Errorf("%s made again differs by %g of its energy", name, wrong/norm)
+	}
+}
+
+func TestARecordMakesItsResultAgain(t *testing.T) {
+	c := newCluster(t, 2, 1<<30)
+	dedisperse := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{1, 500}, Edges: recipe.Pad}
+	c.run(api.JobRequest{Args: dedisperse, Input: "raw", Into: "padded"})
+	c.remake("padded.dm1") // at the length that the other DM needed
+
+	c.run(api.JobRequest{Args: recipe.Args{Op: recipe.FFT}, Input: "raw", Into: "bandpass"})
+	filter := recipe.Args{Op: recipe.Filter, DMs: []float64{1}, Output: signal.Filterbank}
+	c.run(api.JobRequest{Args: filter, Input: "raw", Response: "bandpass", Into: "paper"})
+	c.run(api.JobRequest{Args: recipe.Args{Op: recipe.FFT}, Input: "padded.dm500", Into: "bandpass"})
+	c.remake("paper")
+	made := c.describe("paper").Made
+	if r := made.Request; r.Input != "raw@1" || r.Response != "bandpass@1" || r.Edges != recipe.Trim || r.Average != 1024 || r.Definition != recipe.Definition ||
+		made.InputChecksum != c.describe("raw").Checksum || made.ResponseChecksum != c.describe("bandpass@1").Checksum || made.Release != api.Release {
+		t.Errorf("the record is %+v", made)
+	}
+
+	var polyco strings.Builder
+	for hour := 0; polyco.Len() < 89_000; hour++ {
+		fmt.Fprintf(&polyco, "0000+00 1-JAN-70 0 %.11f 10 0 0\n0.5 100 7 60 12 1400\n%s", 40587+float64(hour)/24, strings.Repeat(strings.Repeat("  0.00000000000000000e+00", 3)+"\n", 4))
+	}
+	fold := recipe.Args{Op: recipe.Dedisperse, Output: signal.Profile, Polyco: polyco.String(), Bins: 16}
+	for dm := range recipe.MaxDMs {
+		fold.DMs = append(fold.DMs, float64(dm))
+	}
+	c.run(api.JobRequest{Args: fold, Input: "raw", Into: "folded"})
+	c.remake("folded.dm63")
+	if text, err := json.Marshal(c.describe("folded.dm63").Made); err != nil || len(text) > 1024 {
+		t.Errorf("one result's record has %d bytes: %v", len(text), err)
+	}
+}
