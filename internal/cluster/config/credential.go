@@ -83,13 +83,14 @@ func OpenCredential(dir string) (*Credential, error) {
 
 // URL returns a PostgreSQL connection string, password included, that has a client try some nodes in turn.
 // They are in the query, the one form that libpq, pgx and SQLAlchemy all read.
+// These clients know nothing of withdrawn certificates. Channel binding keeps them from giving such a node the password.
 func (c *Credential) URL(nodes ...Address) string {
 	var hosts, ports []string
 	for _, node := range nodes {
 		host, port := Address(node.SQL()).split()
 		hosts, ports = append(hosts, host), append(ports, strconv.Itoa(port))
 	}
-	query := fmt.Sprintf("host=%s&port=%s&sslmode=verify-full&sslrootcert=%s",
+	query := fmt.Sprintf("host=%s&port=%s&sslmode=verify-full&channel_binding=require&sslrootcert=%s",
 		escape(strings.Join(hosts, ",")), strings.Join(ports, ","), escape(filepath.Join(c.Dir, nodesCertFile)))
 	if len(nodes) > 1 {
 		query += "&connect_timeout=5" // for each node: one that is paused or cut off would never refuse

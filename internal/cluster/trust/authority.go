@@ -27,10 +27,6 @@ const AnyNode = "node.chirpdb"
 // NodeName is the name that only one node's certificate has.
 func NodeName(node int) string { return fmt.Sprintf("%d.%s", node, AnyNode) }
 
-// Access ends by removing a user, not by expiry, which would stop a cluster
-// on a date that nobody remembers.
-const lifetimeYears = 100
-
 // Pair is a certificate and its private key, both in PEM.
 type Pair struct{ Cert, Key []byte }
 
@@ -85,8 +81,9 @@ func issue(cert *x509.Certificate, by *Authority) (Pair, error) {
 			return Pair{}, fmt.Errorf("reading the authority: %w", err)
 		}
 	}
-	// Starting in the past allows for machines whose clocks are behind.
-	cert.NotBefore, cert.NotAfter = time.Now().AddDate(-1, 0, 0), time.Now().AddDate(lifetimeYears, 0, 0)
+	// Access ends by withdrawal, not by expiry, which would stop a cluster on a date that nobody remembers,
+	// or whenever a clock is far out. The last date is RFC 5280's for a certificate that does not expire.
+	cert.NotBefore, cert.NotAfter = time.Unix(0, 0), time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
 	cert.BasicConstraintsValid = true
 	certDER, err := x509.CreateCertificate(rand.Reader, cert, signer.Leaf, key.Public(), signer.PrivateKey)
 	if err != nil {

@@ -106,7 +106,8 @@ func (c *conn) configure(parameters map[string]string) error {
 			settings[strings.ToLower(strings.ReplaceAll(name, "-", "_"))] = escape.ReplaceAllString(value, "$1")
 		}
 	}
-	passed := []string{"user", "database", "options", "client_encoding", "datestyle", "intervalstyle", "timezone"}
+	passed := []string{"user", "database", "options", "client_encoding", "datestyle", "intervalstyle", "timezone",
+		"connect_timeout", "channel_binding"} // options of our URL, which drivers that lack them pass on
 	for name, value := range parameters {
 		if name = strings.ToLower(name); !slices.Contains(passed, name) && !strings.HasPrefix(name, "_pq_.") {
 			settings[name] = value
