@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"log/slog"
+	"net"
 	"os"
 	"runtime"
 	"time"
@@ -39,7 +40,7 @@ func nodeCommand() *cobra.Command {
 	require(cmd, "dir")
 	listen := f.String("listen", "", "the `address` to listen on, as [HOST]:PORT (default: the node's own)")
 	f.StringVar(&c.DataDir, "data-dir", "", "keep the catalog and segments under this `directory` (default: the node's)")
-	f.StringSliceVar(&c.SegmentDirs, "segment-dirs", nil, "deal the segments over these `directories`, one on each disk")
+	f.StringSliceVar(&c.SegmentDirs, "segment-dirs", nil, "keep the segments in these `directories`, one on each disk, in any order")
 	f.Var((*sizeFlag)(&c.Memory), "memory", "the budget for jobs (default: half the machine's, divided between its nodes)")
 	f.IntVar(&c.Cores, "cores", 0, "cores to compute on (default: the machine's, divided between its nodes)")
 	repairFlag(f, &c.RepairAfter)
@@ -48,7 +49,7 @@ func nodeCommand() *cobra.Command {
 		if c.NodeDir, err = config.OpenNode(*dir); err != nil {
 			return err
 		}
-		if c.Listen, err = config.ParseAddress(cmp.Or(*listen, string(c.Self().Address))); err != nil {
+		if c.Listen, err = config.ParseAddress(cmp.Or(*listen, string(c.ListenAddress(net.LookupHost)))); err != nil {
 			return err
 		}
 		memoryShare, coreShare, err := c.Share()

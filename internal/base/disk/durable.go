@@ -9,8 +9,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 )
 
 // SyncDir makes lasting the names that have been added to a directory or removed from it.
@@ -20,24 +22,37 @@ func SyncDir(path string) error {
 		return err
 	}
 	defer dir.Close()
-	return dir.Sync()
+	// Some network and FUSE file systems can't sync a directory, and need not.
+	if err := dir.Sync(); !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return nil
 }
 
-// MkdirAll is os.MkdirAll with each new entry synced.
+// MkdirAll is os.MkdirAll with each entry synced. That includes the last one that
+// exists already, since whoever made it may not have synced it yet, or may have crashed.
 func MkdirAll(path string, perm fs.FileMode) error {
-	path = filepath.Clean(path)
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
 	parent := filepath.Dir(path)
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
-		return os.MkdirAll(path, perm) // which refuses anything but a directory
+	_, err = os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err := MkdirAll(parent, perm); err != nil {
+			return err
+		}
+	} else if unix.Access(parent, unix.R_OK|unix.W_OK) != nil {
+		return os.MkdirAll(path, perm) // this user did not make it
 	}
-	if err := MkdirAll(parent, perm); err != nil {
+	if err := os.MkdirAll(path, perm); err != nil { // which refuses anything but a directory
 		return err
 	}
-	if err := os.MkdirAll(path, perm); err != nil { // another caller may have just made it
-		return err
-	}
-	return SyncDir(parent)
+	return syncDir(parent)
 }
+
+// syncDir is replaced in a test.
+var syncDir = SyncDir
 
 // WriteFile replaces a file in one step. Only its owner may read the new one,
 // whoever could read the old.

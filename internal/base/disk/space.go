@@ -1,6 +1,13 @@
 package disk
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// HangLimit is how long a file system may take over a stat before it counts as hung.
+const HangLimit = 5 * time.Second
 
 // Space returns the free and total bytes of a directory's file system. One that
 // gives no size, as ramfs does, counts as large: only a write can find it full.

@@ -1,28 +1,12 @@
 package config
 
 import (
-	"os"
 	"os/exec"
 	"runtime"
 	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
-
-// machineMemory returns the bytes of memory in this machine, or container.
-func machineMemory() (int64, error) {
-	var info unix.Sysinfo_t
-	if err := unix.Sysinfo(&info); err != nil {
-		return 0, err
-	}
-	total := int64(info.Totalram) * int64(info.Unit)
-	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max") // absent, or "max", without a limit
-	if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
-		return min(total, limit), nil
-	}
-	return total, nil
-}
 
 // startPinned starts a process on part number i of n equal parts of our cores.
 func startPinned(cmd *exec.Cmd, i, n int) error {

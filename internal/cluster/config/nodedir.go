@@ -6,11 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
@@ -125,7 +127,23 @@ func (d *NodeDir) Under(disk string) string {
 	if disk == "" {
 		return d.Dir
 	}
-	return filepath.Join(disk, fmt.Sprintf("chirpdb-%.8s-node-%d", d.Cluster, d.ID))
+	return filepath.Join(disk, d.nodePrefix()+strconv.Itoa(d.ID))
+}
+
+func (d *NodeDir) nodePrefix() string { return fmt.Sprintf("chirpdb-%.8s-node-", d.Cluster) }
+
+// ListenAddress returns where the node listens unless it is told. Debian maps a machine's
+// own name to 127.0.1.1, and others to 127.0.0.1, where no other machine could reach it.
+// Such a node listens on every interface.
+func (d *NodeDir) ListenAddress(lookUp func(host string) ([]string, error)) Address {
+	own := d.Self().Address
+	if host, port := own.split(); !own.loopback() {
+		ips, _ := lookUp(host) // listening reports the error
+		if slices.ContainsFunc(ips, func(ip string) bool { return ip == "127.0.1.1" || ip == loopback || ip == "::1" }) {
+			return join("", port)
+		}
+	}
+	return own
 }
 
 // CatalogDir returns where the node keeps its part of the catalog, given its
@@ -136,7 +154,7 @@ func (d *NodeDir) CatalogDir(dataDir string) string {
 
 // Share divides this machine between the nodes that have its host name. Half
 // of the memory is left for the system's file cache and for other programs.
-func (d *NodeDir) Share() (memory int64, cores int, err error) {
+func (d *NodeDir) Share() (budget int64, cores int, err error) {
 	own, _ := d.Self().Address.split()
 	sharing := 0
 	for _, n := range d.Nodes {
@@ -144,6 +162,6 @@ func (d *NodeDir) Share() (memory int64, cores int, err error) {
 			sharing++
 		}
 	}
-	memory, err = machineMemory()
-	return memory / 2 / int64(sharing), (runtime.GOMAXPROCS(0) + sharing - 1) / sharing, err
+	total, err := memory.Machine()
+	return total / 2 / int64(sharing), (runtime.GOMAXPROCS(0) + sharing - 1) / sharing, err
 }

@@ -11,8 +11,6 @@ import (
 	"github.com/prometheus/procfs/blockdevice"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
-
-	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 )
 
 // counters is one reading of the kernel's running totals. Times are seconds.
@@ -31,18 +29,8 @@ type counters struct {
 	received, sent     float64 // apart from loopback
 }
 
-// device returns the device of a directory and its free bytes.
-func device(dir string) (id uint64, free int64, err error) {
-	var file unix.Stat_t
-	free, _, err = disk.Space(dir)
-	if err := errors.Join(err, unix.Stat(dir, &file)); err != nil {
-		return 0, 0, fmt.Errorf("%s: %w", dir, err)
-	}
-	return uint64(file.Dev), free, nil //nolint:unconvert // the types differ by platform
-}
-
 // readCounters returns what it could read, with an error for the rest.
-func readCounters(devices map[uint64]int64) (counters, error) {
+func readCounters(devices map[uint64]bool) (counters, error) {
 	c := counters{at: time.Now(), busy: map[int64]float64{}}
 	fs, errFS := procfs.NewDefaultFS()
 	block, errBlock := blockdevice.NewDefaultFS()
@@ -64,7 +52,7 @@ func readCounters(devices map[uint64]int64) (counters, error) {
 
 	disks, errDisks := block.ProcDiskstats()
 	for _, d := range disks {
-		if _, ours := devices[unix.Mkdev(d.MajorNumber, d.MinorNumber)]; ours {
+		if devices[unix.Mkdev(d.MajorNumber, d.MinorNumber)] {
 			c.diskBusy += float64(d.IOsTotalTicks) / 1000 / float64(len(devices))
 			c.diskWait += float64(d.WeightedIOTicks) / 1000 / float64(len(devices))
 			c.diskBytes += float64(d.ReadSectors+d.WriteSectors) * 512

@@ -52,6 +52,7 @@ type Monitor struct {
 	config  Config
 	machine uint64
 	warn    sync.Once
+	disks   *disks
 
 	reading sync.Mutex // held while the kernel is read, which tasks must not wait for
 	last    counters
@@ -75,7 +76,7 @@ type Monitor struct {
 func NewMonitor(c Config) *Monitor {
 	m := &Monitor{
 		config: c, machine: machineID(), usage: func() Usage { return Usage{} },
-		speeds: newSpeeds(),
+		speeds: newSpeeds(), disks: newDisks(c.Dirs),
 		report: Report{Node: c.Node, Kernels: c.Kernels, CPU: 1, Disk: 1, Network: 1},
 	}
 	m.refresh()
@@ -197,12 +198,8 @@ func (m *Monitor) refresh() {
 	if time.Since(from.at) < window {
 		return
 	}
-	devices := map[uint64]int64{}
-	for _, dir := range m.config.Dirs {
-		if id, free, err := device(dir); err == nil { // a lost disk has no room
-			devices[id] = free
-		}
-	}
+	m.disks.refresh(diskPatience)
+	devices, free := m.disks.total()
 	now, err := readCounters(devices)
 	if err != nil {
 		m.warn.Do(func() { slog.Warn("some of this machine's load is hidden from the planner", "error", err) })
@@ -217,10 +214,7 @@ func (m *Monitor) refresh() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r := &m.report
-	m.made, r.DiskFree = now.at, 0
-	for _, free := range devices {
-		r.DiskFree += free
-	}
+	m.made, r.DiskFree = now.at, free
 	r.PoolCores = cmp.Or(len(now.allowed), runtime.NumCPU())
 	r.Cores = min(cmp.Or(m.config.Cores, runtime.GOMAXPROCS(0)), r.PoolCores)
 	r.Machine, r.Pool = m.machine, xxh3.HashString(fmt.Sprint(m.machine, now.allowed))

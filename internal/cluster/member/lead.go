@@ -64,15 +64,7 @@ func (v *View) serve(ctx context.Context, claim *catalog.Claim, work func(contex
 	defer end()
 	go func() {
 		defer end()
-		for changed := v.Changed(); v.Node(v.self).State != Removed; changed = v.Changed() {
-			select {
-			case <-changed:
-			case <-claim.Lost():
-				return
-			case <-term.Done():
-				return
-			}
-		}
+		v.awaitLoss(term, claim)
 	}()
 	work(term, claim.Fence)
 

@@ -94,9 +94,37 @@ func (v *View) Add(ctx context.Context, addrs Addrs, segments int) (Node, error)
 		return Node{}, errs.Invalid.Errorf("a node needs at least one segment")
 	}
 	return v.edit(ctx, func(nodes []Node) (Node, error) {
-		last := nodes[len(nodes)-1]
-		return newNode(last.ID+1, addrs, slices.Max(last.Segments)+1, segments), nil
+		return newNode(len(nodes), addrs, nextSegment(nodes), segments), nil
 	})
+}
+
+func nextSegment(nodes []Node) (next int) {
+	for _, n := range nodes {
+		next = max(next, slices.Max(n.Segments)+1)
+	}
+	return next
+}
+
+// Grow sees to it that this node has the segments that are on its disks, which a restored
+// catalog may not know, and spare more besides. It returns them all. It is safe to repeat.
+func (v *View) Grow(ctx context.Context, held []int, spare int) ([]int, error) {
+	if own := v.Node(v.self).Segments; spare == 0 && slices.Equal(own, held) {
+		return own, nil
+	}
+	n, err := v.edit(ctx, func(nodes []Node) (Node, error) {
+		for _, other := range nodes {
+			if i := slices.IndexFunc(held, func(s int) bool { return slices.Contains(other.Segments, s) }); i >= 0 && other.ID != v.self {
+				return Node{}, errs.Conflict.Errorf("node %d has a directory of segment %d, which belongs to node %d: move it off this node's disks, and out of disks.json", v.self, held[i], other.ID)
+			}
+		}
+		n := &nodes[v.self]
+		n.Segments = slices.Compact(slices.Sorted(slices.Values(slices.Concat(n.Segments, held))))
+		for len(n.Segments) < len(held)+spare {
+			n.Segments = append(n.Segments, nextSegment(nodes))
+		}
+		return *n, nil
+	})
+	return n.Segments, err
 }
 
 // Drain asks that a node's rows and duties move to the others.

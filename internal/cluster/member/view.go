@@ -38,7 +38,7 @@ type state struct {
 	revs      []int64
 	boots     []string // "" for a node that is down
 	downSince []time.Time
-	hosts     []int // by segment
+	hosts     []int // by segment, or -1
 	changed   chan struct{}
 }
 
@@ -85,15 +85,11 @@ func Persist(ctx context.Context, doing string, try func() error) error {
 	}
 }
 
-// stayAlive renews the node's claim after a pause or a cut, unless the node has
-// been removed or another process has taken its number.
+// stayAlive renews the node's claim after a pause or a cut, unless the node has been
+// removed. If a copy of the node has taken the claim, it waits until that copy has gone.
 func (v *View) stayAlive(ctx context.Context, claim *catalog.Claim) {
 	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-claim.Lost():
-		}
+		v.awaitLoss(ctx, claim)
 		if !sleep.For(ctx, retryAfter) {
 			return
 		}
@@ -105,6 +101,23 @@ func (v *View) stayAlive(ctx context.Context, claim *catalog.Claim) {
 		if again, err := v.catalog.Claim(ctx, []catalog.Cond{held.Same()}, held.Key, v.boot); err == nil {
 			slog.Warn("this node was counted as down, and is back", "node", v.self)
 			claim = again
+		}
+	}
+}
+
+// awaitLoss returns once ctx ends, this node is removed, or a claim has run out or been taken by another process.
+func (v *View) awaitLoss(ctx context.Context, claim *catalog.Claim) {
+	for {
+		changed, fence := v.Changed(), claim.Fence
+		if v.Node(v.self).State == Removed || v.follower.Rev() >= fence.Rev && v.follower.Get(fence.Key).Rev != fence.Rev {
+			return
+		}
+		select {
+		case <-changed:
+		case <-claim.Lost():
+			return
+		case <-ctx.Done():
+			return
 		}
 	}
 }
@@ -153,8 +166,11 @@ func (v *View) refresh() {
 		}
 		s.nodes, s.revs = append(s.nodes, n), append(s.revs, e.Rev)
 		s.boots, s.downSince = append(s.boots, boot), append(s.downSince, since)
-		for range n.Segments {
-			s.hosts = append(s.hosts, id)
+		for _, segment := range n.Segments {
+			for len(s.hosts) <= segment {
+				s.hosts = append(s.hosts, -1)
+			}
+			s.hosts[segment] = id
 		}
 	}
 	v.state.Store(s)

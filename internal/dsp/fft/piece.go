@@ -23,7 +23,9 @@ func (p Piece) step() int { return p.row.Len() / len(p.Data) }
 func (p Piece) Of(spec []Vec) []Vec { return front(spec[p.At:], len(p.Data)) }
 
 // Times sets the piece to from * h. from may be the piece's own Data.
-func (p Piece) Times(from, h []Vec) { multiply(p.Data, front(from, len(p.Data)), front(h, len(p.Data))) }
+func (p Piece) Times(from, h []Vec) {
+	multiply(p.Data, front(from, len(p.Data)), front(h, len(p.Data)))
+}
 
 // Load fills the piece from a whole spectrum in natural order, in a plain coding.
 func (p Piece) Load(src []byte, c signal.Coding) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -70,12 +71,16 @@ func newJob(r *recipe.Recipe, result int, input, response Reader) (*job, error) 
 	if err != nil {
 		return nil, err
 	}
-	memory, err := proc.Meminfo()
+	info, err := proc.Meminfo()
+	if err != nil {
+		return nil, err
+	}
+	limit, err := memory.Machine()
 	if err != nil {
 		return nil, err
 	}
 	j := &job{recipe: r, index: result, result: r.Results[result], input: input, response: response}
-	j.free.Store(min(int64(*memory.MemAvailableBytes), debug.SetMemoryLimit(-1)) / 2)
+	j.free.Store(min(int64(*info.MemAvailableBytes), limit, debug.SetMemoryLimit(-1)) / 2)
 	return j, nil
 }
 

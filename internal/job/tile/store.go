@@ -190,9 +190,14 @@ func (s *Store) Shrink(budget int64) (spilled int64, err error) {
 // spill writes to the first directory that works. The file has no name, so a
 // crash leaves nothing behind.
 func (s *Store) spill(first int, data []byte) (*os.File, error) {
-	var failures error
+	failures := errs.Unavailable.Errorf("no disk can take spilled tiles")
 	for i := range s.dirs {
-		file, err := os.CreateTemp(s.dirs[(first+i)%len(s.dirs)], "spill")
+		dir := s.dirs[(first+i)%len(s.dirs)]
+		if s.monitor.Stalled(dir) {
+			failures = errors.Join(failures, errs.Unavailable.Errorf("%s does not answer", dir))
+			continue
+		}
+		file, err := os.CreateTemp(dir, "spill")
 		if err == nil {
 			if err = os.Remove(file.Name()); err == nil {
 				_, err = file.Write(data)

@@ -9,14 +9,10 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"maps"
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -43,7 +39,7 @@ type Config struct {
 	// Listen may differ from the address at which others reach the node.
 	Listen config.Address
 	// DataDir is where the catalog goes, and the segments unless there are
-	// SegmentDirs, over which they are dealt. Empty means the node's directory.
+	// SegmentDirs, one on each disk. Empty means the node's directory.
 	DataDir     string
 	SegmentDirs []string
 	// Memory is the budget for jobs, in bytes.
@@ -53,19 +49,8 @@ type Config struct {
 	// RepairAfter is how long a node may be down before its copies are rebuilt.
 	// All the work in the background keeps pace with it.
 	RepairAfter time.Duration
-}
 
-// segmentDirs returns the directory of each segment.
-func (c Config) segmentDirs() map[int]string {
-	dirs := map[int]string{}
-	for i, segment := range c.Self().Segments {
-		disk := c.DataDir
-		if len(c.SegmentDirs) > 0 {
-			disk = c.SegmentDirs[i%len(c.SegmentDirs)]
-		}
-		dirs[segment] = filepath.Join(c.Under(disk), fmt.Sprint("segment-", segment))
-	}
-	return dirs
+	disks *config.Disks // set by Run
 }
 
 // services is a node that has joined its cluster.
@@ -92,8 +77,21 @@ type node struct {
 
 // Run runs a node until ctx ends, or it cannot go on.
 func Run(ctx context.Context, c Config) error {
-	for _, dir := range slices.Compact([]string{c.Dir, c.Under(c.DataDir)}) {
-		lock, err := config.Lock(dir)
+	lock, err := config.Lock(c.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	toSelf := rpc.NewPeers(c.ID, c.Identity, func(int) string { return string(c.Self().Address) })
+	defer toSelf.Close()
+	if err := c.refuseClone(ctx, toSelf); err != nil {
+		return err
+	}
+	if c.disks, err = c.findDisks(); err != nil {
+		return err
+	}
+	if c.DataDir != "" {
+		lock, err := config.Lock(c.Under(c.DataDir))
 		if err != nil {
 			return err
 		}
@@ -113,6 +111,7 @@ func Run(ctx context.Context, c Config) error {
 	early := http.NewServeMux()
 	n.host.Routes(early)
 	early.Handle("POST "+config.StatusPath, rpc.JSON(n.serveStatus))
+	early.Handle("POST "+processPath, rpc.JSON(serveProcess))
 	early.HandleFunc("/", n.serveJoined)
 
 	// The port outlives the rest, since leaving the catalog is a commit, and this
@@ -126,6 +125,7 @@ func Run(ctx context.Context, c Config) error {
 		return n.work(working)
 	})
 	group.Go(func() error { return n.host.AwaitRefusal(working) })
+	group.Go(func() error { return c.leaveIfClone(working, toSelf) })
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
@@ -138,13 +138,14 @@ func openHost(c Config) (*host.Host, error) {
 	err := c.IfFresh(func() error {
 		// The settings may have been copied again, over a node that has run. If its catalog
 		// is only out of sight, a new one would take every stored file for rubbish.
-		for _, dir := range append(slices.Collect(maps.Values(c.segmentDirs())), config.Dir) {
-			if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
-				return err
-			}
+		if _, err := os.Stat(config.Dir); c.disks.Used() || !errors.Is(err, os.ErrNotExist) {
+			return nil
 		}
 		return host.Init(config.Dir)
 	})
+	if err == nil {
+		err = c.disks.Place(c.Self().Segments)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -173,15 +174,18 @@ func (n *node) work(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	dirs := n.segmentDirs()
+	if err := s.registerDisks(ctx); err != nil {
+		return err
+	}
 	const ticksToRepair = 30
 	s.store, err = table.New(table.Config{
-		Node: n.ID, Dirs: dirs, Catalog: cat, Members: s.members, Peers: s.peers, Pace: n.RepairAfter / ticksToRepair,
+		Node: n.ID, Dirs: n.disks.Dirs, Duplicates: n.disks.Duplicates,
+		Catalog: cat, Members: s.members, Peers: s.peers, Pace: n.RepairAfter / ticksToRepair,
 	})
 	if err != nil {
 		return err
 	}
-	disks := slices.Sorted(maps.Values(dirs))
+	disks := n.disks.Paths()
 	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels()})
 	picture := load.NewPicture(s.monitor, s.peers)
 	s.jobs = service.New(service.Config{
@@ -200,7 +204,7 @@ func (n *node) work(ctx context.Context) (err error) {
 		group.Go(func() error { return run(ctx) })
 	}
 	n.joined.Store(s)
-	slog.Info("serving", "address", n.Self().Address, "segments", n.Self().Segments)
+	slog.Info("serving", "address", n.Self().Address, "segments", n.disks.Dirs)
 	<-ctx.Done()
 	n.joined.Store(nil)
 	return group.Wait()

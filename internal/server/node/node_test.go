@@ -23,8 +23,10 @@ func TestANodeWithSegmentsNeverFoundsACatalog(t *testing.T) {
 		must(err)
 		c := Config{NodeDir: dir, Listen: dir.Self().Address, SegmentDirs: []string{t.TempDir()}}
 		if hasSegments {
-			must(os.MkdirAll(c.segmentDirs()[node], 0o700))
+			must(os.MkdirAll(filepath.Join(c.Under(c.SegmentDirs[0]), "segment-0"), 0o700))
 		}
+		c.disks, err = c.findDisks()
+		must(err)
 		h, err := openHost(c)
 		must(err)
 		h.Close()

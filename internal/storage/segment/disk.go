@@ -33,12 +33,8 @@ type File interface {
 	Uncache()
 }
 
-// Dir returns the Disk for a directory, which it makes if need be. If that
-// fails, so does every use of the Disk, and its segment starts as failed.
-func Dir(path string) Disk {
-	_ = disk.MkdirAll(path, 0o700)
-	return dir(path)
-}
+// Dir returns the Disk for a directory. It does not make it: an absent one may be on a disk that is not mounted.
+func Dir(path string) Disk { return dir(path) }
 
 type dir string
 

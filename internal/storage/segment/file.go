@@ -90,6 +90,9 @@ func dataSize(stored int64) int64 {
 // Write stores size bytes from r as a new file, durably. A failed write leaves
 // nothing behind, and an existing file is never touched.
 func (s *Segment) Write(ctx context.Context, c Class, name Name, size int64, r io.Reader) error {
+	if err := context.Cause(s.whileAwake()); err != nil {
+		return err
+	}
 	if err := s.roomFor(size); err != nil {
 		return err
 	}

@@ -16,9 +16,9 @@ type Span struct{ From, To int64 }
 // Read sends spans of a file with size bytes of data to w. No byte is sent
 // before its page has been verified. The spans must start in rising order.
 func (s *Segment) Read(ctx context.Context, c Class, name Name, size int64, spans []Span, w io.Writer) error {
-	f, err := s.disk.Open(name.String())
+	f, err := s.open(name)
 	if err != nil {
-		return s.readFailed(name, err)
+		return err
 	}
 	defer f.Close()
 	return s.send(ctx, c, f, name, size, spans, w)
@@ -26,13 +26,26 @@ func (s *Segment) Read(ctx context.Context, c Class, name Name, size int64, span
 
 // Reread sends a whole file to w from the device, not from the kernel's cache.
 func (s *Segment) Reread(ctx context.Context, c Class, name Name, size int64, w io.Writer) error {
-	f, err := s.disk.Open(name.String())
+	f, err := s.open(name)
 	if err != nil {
-		return s.readFailed(name, err)
+		return err
 	}
 	defer f.Close()
 	f.Uncache()
 	return s.send(ctx, c, f, name, size, []Span{{0, size}}, w)
+}
+
+// Scrub verifies a whole file in the background, and gives up if the disk hangs.
+func (s *Segment) Scrub(ctx context.Context, name Name, size int64) error {
+	return s.unlessHung(func() error { return s.Reread(ctx, Background, name, size, io.Discard) })
+}
+
+func (s *Segment) open(name Name) (File, error) {
+	if err := context.Cause(s.whileAwake()); err != nil {
+		return nil, err
+	}
+	f, err := s.disk.Open(name.String())
+	return f, s.readFailed(name, err)
 }
 
 func (s *Segment) send(ctx context.Context, c Class, f File, name Name, size int64, spans []Span, w io.Writer) error {

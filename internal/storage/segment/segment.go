@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"slices"
@@ -18,6 +19,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
@@ -43,6 +45,9 @@ type Segment struct {
 	// damaged is told of each file that a read found missing or rotten.
 	damaged func(Name)
 	probe   string // the file that Probe looks for
+	// probing has the outcome of the probe under way, if there is one.
+	probing  chan bool
+	probeDue time.Time
 
 	names struct {
 		sync.Mutex              // held during a sync of the directory
@@ -59,12 +64,15 @@ type Segment struct {
 	free    int64
 	full    bool
 	failure error
+	awake   context.Context // see whileAwake
+	hang    context.CancelCauseFunc
 }
 
 // Open lists a disk's files. A disk that can't be used gives a failed segment,
 // so that the node's other segments work on. damaged must not block.
 func Open(id int, disk Disk, damaged func(Name)) *Segment {
 	s := &Segment{ID: id, disk: disk, damaged: damaged, files: map[uint64]map[uint64]int64{}, rotten: map[Name]bool{}}
+	s.awake, s.hang = context.WithCancelCause(context.Background())
 	s.failure = s.mount()
 	s.Probe()
 	return s
@@ -121,10 +129,8 @@ func (s *Segment) touch(name string) error {
 	return err
 }
 
-// Probe notices a disk that has vanished, filled, emptied or come back. On a
-// healthy disk it does no I/O. It reports whether a failed disk has returned,
-// perhaps without its files. Calls must not overlap.
-func (s *Segment) Probe() (returned bool) {
+// examine is Probe without its time limit.
+func (s *Segment) examine() (returned bool) {
 	failed := s.Status().Failure != nil
 	var err error
 	if failed {
@@ -210,16 +216,24 @@ func (s *Segment) readFailed(name Name, err error) error {
 // Has reports whether a file is present, whole and not known to be rotten, on a
 // disk that has not failed. It reads no data.
 func (s *Segment) Has(name Name, size int64) bool {
-	stored, err := s.disk.Size(name.String())
+	err := s.unlessHung(func() error {
+		stored, err := s.disk.Size(name.String())
+		if err == nil && stored != storedSize(size) {
+			return io.ErrUnexpectedEOF
+		}
+		return err
+	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return err == nil && stored == storedSize(size) && !s.rotten[name] && s.failure == nil
+	return err == nil && !s.rotten[name] && s.failure == nil
 }
 
 // Remove deletes a file. It is not synced: if a crash brings the file back, it
 // is collected again. It queues with jobs, so that it keeps up with them.
 func (s *Segment) Remove(ctx context.Context, name Name) error {
-	err := s.queue.do(ctx, Job, func() error { return s.disk.Remove(name.String()) })
+	err := s.unlessHung(func() error {
+		return s.queue.do(ctx, Job, func() error { return s.disk.Remove(name.String()) })
+	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

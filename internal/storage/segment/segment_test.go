@@ -30,7 +30,7 @@ func write(t testing.TB, s *segment.Segment, name segment.Name, data []byte) err
 }
 
 func TestSpansReadBackAfterReopening(t *testing.T) {
-	dir, random := t.TempDir()+"/a/b", rand.New(rand.NewPCG(1, 1))
+	dir, random := t.TempDir(), rand.New(rand.NewPCG(1, 1))
 	for _, size := range []int64{1, 16383, 16384, 16385, 512 << 10, 1<<20 + 77, 3<<20 + 200_001} {
 		name, data := segment.Name{Owner: uint64(size), Serial: 1 << 63}, noise(size)
 		if err := write(t, open(segment.Dir(dir)), name, data); err != nil {
@@ -194,7 +194,7 @@ func TestDiskThatFillsIsFullAndNotFailed(t *testing.T) {
 }
 
 func TestDirectoryThatVanishesFails(t *testing.T) {
-	dir := t.TempDir() + "/segment"
+	dir := t.TempDir()
 	s := open(segment.Dir(dir))
 	if err := os.RemoveAll(dir); err != nil || s.Probe() || s.Status().Failure == nil {
 		t.Fatalf("%v, %+v", err, s.Status())
@@ -206,7 +206,7 @@ func TestDirectoryThatVanishesFails(t *testing.T) {
 
 // So it is when a disk is mounted again, over the directory that stood in for it.
 func TestEarlierDirectoryPutBackIsNoticed(t *testing.T) {
-	dir := t.TempDir() + "/segment"
+	dir := t.TempDir()
 	s := open(segment.Dir(dir))
 	if err := errors.Join(os.Rename(dir, dir+".away"), os.Mkdir(dir, 0o700)); err != nil || s.Probe() || !s.Probe() {
 		t.Fatalf("an empty directory in its place: %v, %+v", err, s.Status())

@@ -2,6 +2,7 @@ package table
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -18,7 +19,11 @@ import (
 // newDiskCluster keeps its segments in real files under TMPDIR.
 func newDiskCluster(b *testing.B, nodes int) *cluster {
 	c, dir := newCluster(b, nodes), b.TempDir()
-	c.open = func(id int) segment.Disk { return segment.Dir(fmt.Sprint(dir, "/", id)) }
+	c.open = func(id int) segment.Disk {
+		path := fmt.Sprint(dir, "/", id)
+		c.must(os.MkdirAll(path, 0o700))
+		return segment.Dir(path)
+	}
 	for node := range nodes {
 		c.boot(node)
 	}

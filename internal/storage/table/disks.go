@@ -4,9 +4,38 @@ import (
 	"context"
 	"log/slog"
 	"strconv"
+	"sync"
+	"sync/atomic"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
+
+func (s *Store) openSegments(c Config) {
+	pools := map[string][]int{}
+	for id, dir := range c.Dirs {
+		var disks []segment.Disk
+		if dir != "" {
+			disks = append(disks, c.Disk(dir))
+		}
+		for _, duplicate := range c.Duplicates[id] {
+			disks = append(disks, c.Disk(duplicate))
+		}
+		s.segments[id] = segment.Open(id, segment.Union(disks...), s.damaged.add)
+		pool, err := disk.Pool(dir)
+		if err != nil {
+			pool = strconv.Itoa(id)
+		}
+		pools[pool] = append(pools[pool], id)
+	}
+	s.sharing = map[int]int64{}
+	for _, ids := range pools {
+		for _, id := range ids {
+			s.sharing[id] = int64(len(ids))
+		}
+	}
+}
 
 // diskWatch tells the cluster what becomes of this node's disks.
 type diskWatch struct {
@@ -17,9 +46,13 @@ type diskWatch struct {
 }
 
 func (w *diskWatch) step(ctx context.Context) error {
+	var probes sync.WaitGroup
+	var returned atomic.Bool
 	for _, seg := range w.segments {
-		w.audit = seg.Probe() || w.audit
+		probes.Go(func() { returned.CompareAndSwap(false, seg.Probe()) })
 	}
+	probes.Wait()
+	w.audit = w.audit || returned.Load()
 	if w.full.Load() == nil {
 		following, err := w.catalog.Follow(ctx, fullPrefix)
 		if err != nil {

@@ -2,7 +2,6 @@ package table
 
 import (
 	"context"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -41,7 +40,7 @@ func (s *Store) scrub(ctx context.Context) {
 				if !sleep.For(ctx, max(share, time.Duration(float64(size)/scrubBytesPerSecond*float64(time.Second)))) {
 					return
 				}
-				_ = h.seg.Reread(ctx, segment.Background, name, size, io.Discard) // the segment reports damage
+				_ = h.seg.Scrub(ctx, name, size) // the segment reports damage
 			}
 			s.doubted.add(h.owner)
 		}

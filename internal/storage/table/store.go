@@ -58,11 +58,13 @@ const bufferBudget = 256 << 20
 
 // Config is what a node gives its Store.
 type Config struct {
-	Node    int
-	Dirs    map[int]string // by segment
-	Catalog *catalog.Catalog
-	Members *member.View
-	Peers   *rpc.Peers
+	Node int
+	// Dirs and Duplicates are those of config.Disks.
+	Dirs       map[int]string
+	Duplicates map[int][]string
+	Catalog    *catalog.Catalog
+	Members    *member.View
+	Peers      *rpc.Peers
 	// Pace is the tick of background work, 2 s if zero. A node that is down for
 	// 30 ticks has its copies rebuilt.
 	Pace time.Duration
@@ -79,6 +81,7 @@ type Store struct {
 	members  *member.View
 	peers    *rpc.Peers
 	segments map[int]*segment.Segment
+	sharing  map[int]int64 // by segment: how many of them draw on its free space
 
 	full       atomic.Pointer[catalog.Follower] // nil until Run has reached the catalog
 	lastRoster atomic.Pointer[roster]
@@ -112,9 +115,7 @@ func New(c Config) (*Store, error) {
 	if c.Disk == nil {
 		c.Disk = segment.Dir
 	}
-	for id, dir := range c.Dirs {
-		s.segments[id] = segment.Open(id, c.Disk(dir), s.damaged.add)
-	}
+	s.openSegments(c)
 	var err1, err2 error
 	s.manifests, err1 = lru.New[segment.Name, *manifest](64)
 	s.ingests, err2 = lru.New[signal.Ref, *ingestState](256)
@@ -137,7 +138,7 @@ func (s *Store) Segments() []api.SegmentStatus {
 	var all []api.SegmentStatus
 	for _, id := range slices.Sorted(maps.Keys(s.segments)) {
 		st := s.segments[id].Status()
-		status := api.SegmentStatus{Segment: id, Node: s.self, Files: st.Files, Bytes: st.Bytes, FreeBytes: st.Free, Queue: st.Queue, Full: st.Full}
+		status := api.SegmentStatus{Segment: id, Node: s.self, Files: st.Files, Bytes: st.Bytes, FreeBytes: st.Free / s.sharing[id], Queue: st.Queue, Full: st.Full}
 		if st.Failure != nil {
 			status.Failure = st.Failure.Error()
 		}

@@ -1,0 +1,67 @@
+package segment
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+)
+
+// Union returns the Disk of a segment that is in several directories, as when a
+// disk that was replaced comes back beside its successor. A name is never used for
+// different bytes, so their files cannot disagree. New files go to the first.
+// With no directory, every call fails.
+func Union(disks ...Disk) Disk {
+	switch len(disks) {
+	case 0:
+		return absent{}
+	case 1:
+		return disks[0]
+	}
+	return union{disks[0], Union(disks[1:]...)}
+}
+
+type union struct {
+	Disk
+	older Disk
+}
+
+// holder returns the directory with the longest file of a name, since another may be torn.
+func (u union) holder(name string) Disk {
+	newer, errNewer := u.Disk.Size(name)
+	if older, err := u.older.Size(name); err == nil && (errNewer != nil || older > newer) {
+		return u.older
+	}
+	return u.Disk
+}
+
+func (u union) Create(name string, size int64) (File, error) {
+	return u.holder(name).Create(name, size)
+}
+func (u union) Open(name string) (File, error)  { return u.holder(name).Open(name) }
+func (u union) Size(name string) (int64, error) { return u.holder(name).Size(name) }
+
+func (u union) Remove(name string) error {
+	older, newer := u.older.Remove(name), u.Disk.Remove(name)
+	if errors.Is(newer, fs.ErrNotExist) {
+		return older
+	}
+	return newer
+}
+
+func (u union) List() ([]string, error) {
+	names, err := u.Disk.List()
+	older, _ := u.older.List() // if that disk has died, its files are missing, and are rebuilt
+	return slices.Concat(names, older), err
+}
+
+var errAbsent = errors.New("it is on none of the node's disks")
+
+type absent struct{}
+
+func (absent) Create(string, int64) (File, error)    { return nil, errAbsent }
+func (absent) Open(string) (File, error)             { return nil, errAbsent }
+func (absent) Remove(string) error                   { return errAbsent }
+func (absent) Size(string) (int64, error)            { return 0, errAbsent }
+func (absent) List() ([]string, error)               { return nil, errAbsent }
+func (absent) Sync() error                           { return errAbsent }
+func (absent) Space() (free, total int64, err error) { return 0, 0, errAbsent }
