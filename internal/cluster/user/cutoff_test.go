@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -21,15 +22,19 @@ func TestANodeThatHasLostTheCatalogDoesNotKeepEachCallerWaiting(t *testing.T) {
 	expect(t, err, nil)
 	defer silent.Close()
 	expect(t, c.SetMembers([]catalog.Member{{Addr: silent.Addr().String()}}), nil)
+	running, stop := r.Guard(ctx, "root", "1")
+	defer stop()
 	_, first := r.Check(ctx, "root", "1")
 	expect(t, first, errs.Unavailable)
 	if _, err := r.Check(ctx, "root", "1"); err != first { //nolint:errorlint // the very same, so no lookup was waited out
 		t.Errorf("the next caller got %v", err)
 	}
+	time.Sleep(time.Second) // a long election, which work that has begun outlasts
 
 	expect(t, c.SetMembers([]catalog.Member{member}), nil)
 	for err = first; errors.Is(err, errs.Unavailable); {
 		_, err = r.Check(ctx, "root", "1")
 	}
 	expect(t, err, nil)
+	expect(t, running.Err(), nil)
 }

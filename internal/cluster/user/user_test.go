@@ -3,6 +3,7 @@ package user_test
 import (
 	"context"
 	"errors"
+	"regexp"
 	"testing"
 	"time"
 
@@ -90,4 +91,27 @@ func TestARestartDoesNotReviveTheFirstUser(t *testing.T) {
 	expect(t, nodes[0].Remove(t.Context(), "root", time.Time{}), nil)
 	_, err := restart().Check(t.Context(), "root", "1")
 	expect(t, err, errs.Denied)
+}
+
+func TestALateAddDoesNotUndoARemoval(t *testing.T) {
+	nodes, _ := twoNodes(t)
+	ctx, ann := t.Context(), account("ann", "2", false)
+	expect(t, nodes[0].Add(ctx, ann), nil)
+	expect(t, nodes[0].Remove(ctx, "ann", time.Time{}), nil)
+	expect(t, nodes[1].Add(ctx, ann), errs.Conflict)
+	_, err := nodes[1].Check(ctx, "ann", "2")
+	expect(t, err, errs.Denied)
+}
+
+func TestDecoySaltsLookRealAndAreTheSameEverywhere(t *testing.T) {
+	nodes, restart := twoNodes(t)
+	salt := string(nodes[0].Decoy("nobody").Salt)
+	if !regexp.MustCompile(`^[A-Z2-7]{26}$`).MatchString(salt) || salt == string(nodes[0].Decoy("noone").Salt) {
+		t.Errorf("the salt is %q", salt)
+	}
+	for _, other := range []*user.Registry{nodes[1], restart()} {
+		if theirs := string(other.Decoy("nobody").Salt); theirs != salt {
+			t.Errorf("one node gives %q, and another %q", salt, theirs)
+		}
+	}
 }
