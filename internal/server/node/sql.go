@@ -24,12 +24,14 @@ func (s *services) openSQL() (run func(context.Context) error) {
 			return status, err
 		},
 	})
+	server := pgwire.New(pgwire.Config{Identity: s.Identity, Users: s.users, Service: service, Peers: s.peers, Live: s.members.Live})
+	server.Routes(s.routes)
 	listener, err := net.Listen("tcp", s.Listen.SQL())
 	return func(ctx context.Context) error {
 		if err != nil {
 			return errs.Unavailable.Errorf("%w: free the SQL port, or give the node others with `chirpdb cluster replace`", err)
 		}
-		pgwire.Serve(ctx, listener, s.Identity, s.users, service)
+		server.Serve(ctx, listener)
 		return nil
 	}
 }

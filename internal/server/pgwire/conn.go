@@ -34,7 +34,7 @@ var errGone = errs.Unavailable.Errorf("the client has gone")
 
 // conn is one client's connection. Only running is used by other goroutines.
 type conn struct {
-	server  *server
+	server  *Server
 	socket  net.Conn
 	backend *pgproto3.Backend
 	unsent  int
@@ -59,7 +59,7 @@ func (c *conn) attach(socket net.Conn, in io.Reader, limit int) {
 	c.backend.SetMaxBodyLen(limit)
 }
 
-func (s *server) serve(node context.Context, socket net.Conn) {
+func (s *Server) serve(node context.Context, socket net.Conn) {
 	ctx, end := context.WithCancelCause(context.WithoutCancel(node))
 	defer end(nil)
 	defer context.AfterFunc(node, func() { end(pg.Shutdown.Errorf("this node is stopping: connect to another")) })()
@@ -102,12 +102,7 @@ func (c *conn) converse(ctx context.Context) (err error) {
 
 	// Reading goes on during a statement, which thus ends if its client does.
 	_ = c.socket.SetReadDeadline(time.Time{})
-	in, out := io.Pipe()
-	context.AfterFunc(ctx, func() { _ = in.Close() })
-	go func(socket net.Conn) {
-		_, _ = io.CopyBuffer(out, socket, make([]byte, 8<<10))
-		c.end(errGone)
-	}(c.socket)
+	in := readAhead(ctx, c.socket, func() { c.end(errGone) })
 	c.attach(c.socket, in, maxMessage)
 	go c.watchAccount(ctx)
 
@@ -134,7 +129,7 @@ func (c *conn) converse(ctx context.Context) (err error) {
 // outlasts an outage of the catalog.
 func (c *conn) watchAccount(ctx context.Context) {
 	for ctx.Err() == nil {
-		guarded, stop := c.server.users.Guard(ctx, c.account.Name, c.account.Serial)
+		guarded, stop := c.server.Users.Guard(ctx, c.account.Name, c.account.Serial)
 		<-guarded.Done()
 		if stop(); errors.Is(context.Cause(guarded), errs.Denied) {
 			c.end(pg.BadAuthorization.Errorf("%v", context.Cause(guarded)))

@@ -33,7 +33,7 @@ func (c *conn) greet(ctx context.Context) (*pgproto3.StartupMessage, error) {
 		_, secure := c.socket.(*tls.Conn)
 		switch m := message.(type) {
 		case *pgproto3.CancelRequest:
-			c.server.cancel(m)
+			c.server.cancel(ctx, m)
 			return nil, io.EOF
 		case *pgproto3.StartupMessage:
 			if !secure {
@@ -83,7 +83,7 @@ func (c *conn) login(ctx context.Context) error {
 	if database := startup.Parameters["database"]; database != "" && database != name && database != sql.Database {
 		return pg.NoDatabase.Errorf("database %.40q does not exist: the only one is %s", database, sql.Database)
 	}
-	c.session = c.server.service.Open(c.account.Caller, c)
+	c.session = c.server.Service.Open(c.account.Caller, c)
 	if err := c.configure(startup.Parameters); err != nil {
 		return err
 	}
@@ -114,20 +114,22 @@ func (c *conn) configure(parameters map[string]string) error {
 		}
 	}
 	for name, value := range settings {
-		if err := c.session.Set(name, value); err != nil {
+		if err := c.session.Configure(name, value); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// The SCRAM mechanisms, with and without channel binding.
+const bound, unbound = "SCRAM-SHA-256-PLUS", "SCRAM-SHA-256"
+
 // authenticate runs SCRAM. A user who does not exist fails as a wrong password does.
 func (c *conn) authenticate(ctx context.Context, name string) (err error) {
-	c.account, err = c.server.users.Account(ctx, name)
+	c.account, err = c.server.Users.Account(ctx, name)
 	verifier, exists := c.account.Verifier, err == nil
 	if errors.Is(err, errs.NotFound) {
-		salt := sha256.Sum256([]byte(c.server.decoy + name))
-		verifier.Salt, verifier.Iterations, verifier.StoredKey, verifier.ServerKey = salt[:26], 4096, salt[:], salt[:]
+		verifier = c.server.Users.Decoy(name)
 	} else if err != nil {
 		return err
 	}
@@ -143,9 +145,13 @@ func (c *conn) authenticate(ctx context.Context, name string) (err error) {
 
 	refusal := pg.BadPassword.Errorf("password authentication failed for user %.40q", name)
 	first, err := challenge[*pgproto3.SASLInitialResponse](c, pgproto3.AuthTypeSASL,
-		&pgproto3.AuthenticationSASL{AuthMechanisms: []string{"SCRAM-SHA-256-PLUS", "SCRAM-SHA-256"}})
+		&pgproto3.AuthenticationSASL{AuthMechanisms: []string{bound, unbound}})
 	if err != nil {
 		return err
+	}
+	// The header is "p=" if the client binds the channel, "n" if it cannot, and "y" if it was told that we cannot.
+	if header, ok := map[string]string{bound: "p=", unbound: "n,"}[first.AuthMechanism]; !ok || !strings.HasPrefix(string(first.Data), header) {
+		return pg.ProtocolViolation.Errorf("the SCRAM mechanism and its channel binding do not match what the server offered")
 	}
 	reply, err := talk.Step(string(first.Data))
 	if err != nil {

@@ -28,6 +28,8 @@ type execution struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	began  time.Time
+	// release gives up what the statement holds. It waits for a fetch to return.
+	release func()
 
 	mu    sync.Mutex // held during a fetch
 	next  func() ([]any, error, bool)
@@ -44,6 +46,7 @@ func (c *conn) portal(name string) *portal {
 func (c *conn) closePortal(name string) {
 	if p := c.portals[name]; p != nil && p.execution != nil {
 		p.execution.cancel(nil)
+		p.execution.release() // now, so that the next statement does not find it open
 	}
 	delete(c.portals, name)
 }
@@ -54,20 +57,30 @@ func (c *conn) closePortals() {
 	}
 }
 
+// CloseIdle implements sql.Client.
+func (c *conn) CloseIdle() {
+	for name, p := range c.portals {
+		if p.execution != c.running.Load() {
+			c.closePortal(name)
+		}
+	}
+}
+
 func (c *conn) start(ctx context.Context, p *portal) *execution {
-	ctx, unguard := c.server.users.Guard(ctx, c.account.Name, c.account.Serial)
+	ctx, unguard := c.server.Users.Guard(ctx, c.account.Name, c.account.Serial)
 	ctx, unlimit := c.session.Limit(ctx, p.statement)
 	e := &execution{began: time.Now()}
 	e.ctx, e.cancel = context.WithCancelCause(ctx)
 	var stop func()
 	e.next, stop = iter.Pull2(c.session.Run(e.ctx, p.statement, p.params))
-	context.AfterFunc(e.ctx, func() {
+	e.release = sync.OnceFunc(func() {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		stop()
 		unlimit()
 		unguard()
 	})
+	context.AfterFunc(e.ctx, e.release)
 	return e
 }
 
@@ -77,7 +90,7 @@ func (c *conn) execute(ctx context.Context, p *portal, limit int64) error {
 		c.send(&pgproto3.EmptyQueryResponse{}, 0)
 		return nil
 	}
-	if _, err := c.server.users.Check(ctx, c.account.Name, c.account.Serial); err != nil {
+	if _, err := c.server.Users.Await(ctx, c.account.Name, c.account.Serial); err != nil {
 		return err
 	}
 	if p.execution == nil {

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"crypto/subtle"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -16,6 +15,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql"
@@ -25,27 +25,36 @@ import (
 // maxSessions is how many sessions one user may have on a node.
 const maxSessions = 100
 
-// errCancelled is the cause with which a cancel request ends a statement.
-var errCancelled = pg.Cancelled.Errorf("canceling statement due to user request")
+// Config is what the SQL port is made of.
+type Config struct {
+	Identity *trust.Identity
+	Users    *user.Registry
+	Service  *sql.Service
+	Peers    *rpc.Peers
+	// Live reports whether a node exists and is up.
+	Live func(node int) bool
+}
 
-// server is one node's SQL port.
-type server struct {
-	service *sql.Service
-	users   *user.Registry
-	tls     *tls.Config
-	// decoy makes the salts of users who do not exist.
-	decoy string
+// Server is one node's SQL port.
+type Server struct {
+	Config
+	tls *tls.Config
 
 	mu       sync.Mutex
-	lastID   uint32
+	opened   uint16 // counts sessions, and wraps round
 	sessions map[uint32]*conn
 	byUser   map[string]int
 }
 
-// Serve answers clients until ctx ends, and returns when their sessions have.
-func Serve(ctx context.Context, l net.Listener, id *trust.Identity, users *user.Registry, service *sql.Service) {
-	s := &server{service: service, users: users, tls: id.Server(), decoy: rand.Text(), sessions: map[uint32]*conn{}, byUser: map[string]int{}}
+// New returns a server that has no port yet.
+func New(c Config) *Server {
+	s := &Server{Config: c, tls: c.Identity.Server(), sessions: map[uint32]*conn{}, byUser: map[string]int{}}
 	s.tls.ClientAuth, s.tls.NextProtos = tls.NoClientCert, []string{"postgresql"}
+	return s
+}
+
+// Serve answers clients until ctx ends, and returns when their sessions have.
+func (s *Server) Serve(ctx context.Context, l net.Listener) {
 	var open sync.WaitGroup
 	defer open.Wait()
 	context.AfterFunc(ctx, func() { _ = l.Close() })
@@ -61,33 +70,29 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, users *user.
 }
 
 // register gives a session the number and the key by which it can be cancelled.
-func (s *server) register(c *conn) (*pgproto3.BackendKeyData, error) {
+func (s *Server) register(c *conn) (*pgproto3.BackendKeyData, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.byUser[c.account.Name] >= maxSessions {
 		return nil, pg.TooManySessions.Errorf("%s has %d sessions on this node already: close some", c.account.Name, maxSessions)
 	}
-	s.lastID++
-	c.id, c.key = s.lastID, make([]byte, 4)
+	if len(s.sessions) == sessionNumbers {
+		return nil, pg.TooManySessions.Errorf("this node has %d sessions already: connect to another", sessionNumbers)
+	}
+	for taken := true; taken; _, taken = s.sessions[c.id] {
+		s.opened++
+		c.id = uint32(s.Peers.Self())*sessionNumbers + uint32(s.opened)
+	}
+	c.key = make([]byte, 4)
 	_, _ = rand.Read(c.key) // it never fails
 	s.sessions[c.id] = c
 	s.byUser[c.account.Name]++
 	return &pgproto3.BackendKeyData{ProcessID: c.id, SecretKey: bytes.Clone(c.key)}, nil
 }
 
-func (s *server) unregister(c *conn) {
+func (s *Server) unregister(c *conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.sessions, c.id)
 	s.byUser[c.account.Name]--
-}
-
-func (s *server) cancel(request *pgproto3.CancelRequest) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if c := s.sessions[request.ProcessID]; c != nil && subtle.ConstantTimeCompare(c.key, request.SecretKey) == 1 {
-		if running := c.running.Load(); running != nil {
-			running.cancel(errCancelled)
-		}
-	}
 }

@@ -58,6 +58,13 @@ func (p *parser) statement() *Statement {
 		return p.reset("RESET")
 	case p.Accept("discard"):
 		return p.reset("DISCARD ALL")
+	case p.Accept("close", "all"): // asyncpg's pool sends these two when it takes a connection back
+		return command("CLOSE CURSOR ALL", func(context.Context) error {
+			p.client.CloseIdle()
+			return nil
+		})
+	case p.Accept("unlisten", "*"): // there is no LISTEN
+		return command("UNLISTEN", func(context.Context) error { return nil })
 	case p.Accept("show"):
 		return p.show()
 	case p.Accept("deallocate"):

@@ -3,6 +3,7 @@ package sql
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -33,6 +34,8 @@ type Client interface {
 	Notify(code pg.Code, message string)
 	// Deallocate forgets a prepared statement, or all of them for "".
 	Deallocate(name string) error
+	// CloseIdle closes every portal but the one that is running.
+	CloseIdle()
 }
 
 // Session is one user's connection. It is for one goroutine at a time.
@@ -47,7 +50,10 @@ type Session struct {
 
 	timeout  time.Duration
 	settings map[string]string // those that have been set
+	initial  map[string]string // those given on connecting, to which RESET returns
 	block    block
+	// open counts the SELECTs that have begun and not ended. A result's time limit ends it on another goroutine.
+	open atomic.Int32
 }
 
 // block is the state of a transaction: a block, or statements sent together.
@@ -59,7 +65,7 @@ type block struct {
 
 // Open starts a session.
 func (s *Service) Open(caller api.Caller, client Client) *Session {
-	return &Session{Service: s, caller: caller, client: client, settings: map[string]string{}, block: block{state: idle}}
+	return &Session{Service: s, caller: caller, client: client, settings: map[string]string{}, initial: map[string]string{}, block: block{state: idle}}
 }
 
 // State returns the letter that says whether the session is in a transaction block.

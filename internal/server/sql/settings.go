@@ -55,6 +55,21 @@ func (s *Session) Set(name, value string) (err error) {
 	return nil
 }
 
+// Configure applies a setting that was given on connecting.
+func (s *Session) Configure(name, value string) error {
+	s.initial[name] = value
+	return s.Set(name, value)
+}
+
+// restore gives a setting the value with which the session began.
+func (s *Session) restore(name string) error {
+	value, given := s.initial[name]
+	if !given {
+		value = defaultOf(name)
+	}
+	return s.Set(name, value)
+}
+
 func (p *parser) settingName() string {
 	switch {
 	case p.Accept("time", "zone"):
@@ -69,10 +84,10 @@ func (p *parser) set() *Statement {
 	p.Accept("session")
 	name := p.settingName()
 	p.OneOf("=", "to")
-	var words []string
 	if p.Accept("default") {
-		words = append(words, defaultOf(name))
+		return command("SET", func(context.Context) error { return p.restore(name) })
 	}
+	var words []string
 	for p.Peek(0).Kind != pg.End {
 		words = append(words, p.Next().Text)
 	}
@@ -82,7 +97,11 @@ func (p *parser) set() *Statement {
 func (p *parser) reset(tag string) *Statement {
 	if p.Accept("all") {
 		return command(tag, func(context.Context) error {
-			p.settings, p.timeout = map[string]string{}, 0
+			for name := range changeable {
+				if err := p.restore(name); err != nil {
+					return err
+				}
+			}
 			if tag == "RESET" {
 				return nil
 			}
@@ -90,7 +109,7 @@ func (p *parser) reset(tag string) *Statement {
 		})
 	}
 	name := p.settingName()
-	return command(tag, func(context.Context) error { return p.Set(name, defaultOf(name)) })
+	return command(tag, func(context.Context) error { return p.restore(name) })
 }
 
 func (p *parser) show() *Statement {

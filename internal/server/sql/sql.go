@@ -1,14 +1,11 @@
 // Package sql gives statements their meaning. Jobs and definitions are calls of
 // the services that the HTTP API calls too, and SELECT reads the views and the
-// table functions defined here. Package wire carries them to and from clients.
+// table functions defined here. Package pgwire carries them to and from clients.
 package sql
 
 import (
 	"context"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/job/service"
@@ -18,13 +15,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
 )
 
-const (
-	// maxQueryTime bounds a SELECT, whatever statement_timeout says.
-	maxQueryTime = 10 * time.Minute
-	// maxQueries run at once on a node, and half of them may be one user's.
-	// Others wait.
-	maxQueries = 8
-)
+// maxQueryTime bounds a SELECT, whatever statement_timeout says.
+const maxQueryTime = 10 * time.Minute
 
 // Config is what statements act on.
 type Config struct {
@@ -39,12 +31,13 @@ type Config struct {
 // Service is SQL on one node.
 type Service struct {
 	Config
-	turns  *semaphore.Weighted
-	byUser sync.Map // name to *semaphore.Weighted
+	queries, further *quota
 }
 
 // New returns the service.
-func New(c Config) *Service { return &Service{Config: c, turns: semaphore.NewWeighted(maxQueries)} }
+func New(c Config) *Service {
+	return &Service{Config: c, queries: newQuota(maxQueries), further: newQuota(maxFurther)}
+}
 
 // Statement is a parsed statement of one session.
 type Statement struct {
@@ -81,19 +74,18 @@ func (s *Session) prepareSelect(tokens *pg.Tokens, params []pg.Type) (*Statement
 		"version":      "PostgreSQL " + serverVersion + " (ChirpDB)",
 		"current_user": s.caller.Name, "session_user": s.caller.Name, "user": s.caller.Name,
 		"current_schema": "public", "current_database": Database,
+		"pg_advisory_unlock_all": "", // asyncpg's pool calls it; there are no locks to give up
 	}})
 	if err != nil {
 		return nil, err
 	}
 	run := func(ctx context.Context, params []any) query.Rows {
 		return produce(func(emit emitter) error {
-			own, _ := s.byUser.LoadOrStore(s.caller.Name, semaphore.NewWeighted(maxQueries/2))
-			for _, turns := range []*semaphore.Weighted{own.(*semaphore.Weighted), s.turns} {
-				if err := turns.Acquire(ctx, 1); err != nil {
-					return err
-				}
-				defer turns.Release(1)
+			done, err := s.takeTurn(ctx)
+			if err != nil {
+				return err
 			}
+			defer done()
 			r := newReader(ctx, s.Service, len(q.Tables) > 1)
 			defer r.close()
 			for row, err := range q.Run(ctx, params, r.rows) {

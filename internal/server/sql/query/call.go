@@ -156,7 +156,8 @@ func (t *translator) scalar(name string, args []value) value {
 	case n > 1 && name == "substring" && args[1].typ == pg.Unknown && args[n-1].typ == pg.Unknown:
 		t.Fail(pg.Unsupported, "substring with a pattern is not supported: give a position as an integer, or use substr")
 	case n == 1 && name == "pg_typeof":
-		return t.computed(pg.Text, "%s", t.constant(pg.Text, args[0].typ.String()))
+		// The argument stays in the query: it may be the aggregate that makes one row of many.
+		return t.computed(pg.Text, "CASE WHEN %s IS NULL THEN %[2]s ELSE %[2]s END", args[0], t.constant(pg.Text, args[0].typ.String()))
 	}
 	return t.apply(resolve(t, name, slices.Concat(functions(), catalogFunctions(t.described)), args), args...)
 }

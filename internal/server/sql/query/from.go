@@ -152,6 +152,7 @@ func (t *translator) namedSource() source {
 			if c.columns == nil {
 				t.Fail(pg.Unsupported, "recursive query %q must start with a term that does not use it", name)
 			}
+			c.uses++
 			return t.newSource(name, c.sql, c.columns)
 		}
 	}

@@ -17,6 +17,8 @@ type relation struct {
 	// scope is set for a lone SELECT, which ORDER BY can still see into.
 	scope    *scope
 	distinct bool
+	// limited is set if the query, perhaps in parentheses, ends in LIMIT or OFFSET.
+	limited bool
 }
 
 // cte is a query named by WITH. Its columns are nil until they are known.
@@ -24,6 +26,7 @@ type cte struct {
 	name, sql string
 	aliases   []string
 	columns   []value
+	uses      int
 }
 
 // Starts reports whether a query comes next, perhaps in parentheses.
@@ -46,24 +49,44 @@ func (t *translator) query(self *cte) relation {
 		self.columns = t.renamed(r.columns, self.aliases)
 	}
 	for t.Sees("union") || t.Sees("except") {
-		r = t.combine(r, t.intersection)
+		r = t.combine(r, func() relation { return t.laterTerm(self) })
 	}
 	if self != nil && !slices.EqualFunc(self.columns, r.columns, func(a, b value) bool { return a.typ == b.typ }) {
 		t.Fail(pg.TypeMismatch, "the first term of recursive query %q must have the types of the whole: cast it", self.name)
 	}
 	if r.scope == nil && slices.ContainsFunc([]string{"order", "limit", "offset", "fetch"}, t.Peek(0).Is) {
+		if r.limited { // PostgreSQL would merge the clauses, and sort or skip before it limits
+			t.Fail(pg.Unsupported, "put this clause inside the parentheses with LIMIT or OFFSET, or write SELECT * FROM (...) AS name before it")
+		}
 		r = t.selectAll(t.derived(t.settled(r)))
 	}
 	if r.scope != nil {
 		outer := t.scope
 		t.scope = r.scope
-		if t.Accept("order", "by") {
+		if aggregated := r.scope.aggregated || len(r.scope.groups) > 0; t.Accept("order", "by") {
 			r.sql += " ORDER BY " + t.ordering(func() string { return t.sortKey(r) })
+			if r.scope.aggregated && !aggregated { // SQLite may drop the ORDER BY, and so not aggregate
+				t.Fail(pg.Unsupported, "an aggregate in ORDER BY needs GROUP BY, or an aggregate in the select list")
+			}
 		}
 		r.scope.checkGrouping()
 		t.scope = outer
 	}
-	return relation{sql: t.spend(with + r.sql + t.limit()), columns: r.columns}
+	limit := t.limit()
+	return relation{sql: t.spend(with + r.sql + limit), columns: r.columns, limited: r.limited || limit != ""}
+}
+
+// laterTerm compiles what follows UNION or EXCEPT. self is the recursive WITH that it is part of, if any.
+func (t *translator) laterTerm(self *cte) relation {
+	if self == nil {
+		return t.intersection()
+	}
+	uses, all := self.uses, t.Peek(-1).Is("all")
+	r := t.intersection()
+	if all && r.distinct && self.uses > uses { // SQLite takes one row at a time, and PostgreSQL a whole generation
+		t.Fail(pg.Unsupported, "DISTINCT is not supported in a recursive term after UNION ALL: use UNION")
+	}
+	return r
 }
 
 func (t *translator) with() string {
@@ -104,7 +127,7 @@ func (t *translator) intersection() relation {
 }
 
 func enclosed(r relation) relation {
-	return relation{sql: "SELECT * FROM (" + r.sql + ")", columns: r.columns}
+	return relation{sql: "SELECT * FROM (" + r.sql + ")", columns: r.columns, limited: r.limited}
 }
 
 // combine compiles a set operator and its right side.

@@ -178,11 +178,11 @@ func likeEscape(pattern, escape string) string {
 
 // foreignSyntax is what Go and PostgreSQL read differently, or as different
 // sets of characters.
-var foreignSyntax = regexp.MustCompile(`\\[0-9A-CE-Za-ce-z]|\(\?[^:]|\[[:.=]`)
+var foreignSyntax = regexp.MustCompile(`\\[0-9A-CE-Za-ce-z]|\(\?[^:]|\[[:.=]|\{([0-9]+,)?0[0-9]`)
 
 func checkRegexp(pattern string) string {
 	if found := foreignSyntax.FindString(pattern); found != "" {
-		pg.Unsupported.Raise("%s is not supported in a regular expression: list the characters in brackets", found)
+		pg.Unsupported.Raise("%s is not supported in a regular expression: list the characters in brackets, and write counts without leading zeros", found)
 	}
 	return pattern
 }
