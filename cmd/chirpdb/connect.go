@@ -61,19 +61,16 @@ func connectTo(dir *config.Cluster, via []int) (*client.Client, error) {
 	return client.Open(dir.Dir, via...)
 }
 
-// administering makes the RunE of a command that changes both a cluster's
-// directory and its catalog. Only one runs at a time.
-func administering(run func(context.Context, *config.Cluster, *client.Client, []string) error) func(*cobra.Command, []string) error {
+// administration is a command that changes both a cluster's directory and its catalog.
+type administration func(context.Context, *config.Cluster, *client.Client, []string) error
+
+// withCluster makes the RunE of an administration that takes the directory's lock itself.
+func withCluster(run administration) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		dir, err := openCluster()
 		if err != nil {
 			return err
 		}
-		unlock, err := dir.Lock(cmd.Context())
-		if err != nil {
-			return err
-		}
-		defer unlock.Close()
 		c, err := connectTo(dir, global.via)
 		if err != nil {
 			return err
@@ -81,4 +78,28 @@ func administering(run func(context.Context, *config.Cluster, *client.Client, []
 		defer c.Close()
 		return run(cmd.Context(), dir, c, args)
 	}
+}
+
+// administering makes the RunE of an administration that runs alone.
+func administering(run administration) func(*cobra.Command, []string) error {
+	return withCluster(func(ctx context.Context, dir *config.Cluster, c *client.Client, args []string) error {
+		return exclusively(ctx, dir, c, func() error { return run(ctx, dir, c, args) })
+	})
+}
+
+// exclusively holds a cluster's directory, brings it up to date from the catalog, and calls change.
+func exclusively(ctx context.Context, dir *config.Cluster, c *client.Client, change func() error) error {
+	unlock, err := dir.Lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock.Close()
+	nodes, err := c.Nodes(ctx)
+	if err == nil && dir.Adopt(nodes) {
+		err = dir.Save()
+	}
+	if err != nil {
+		return err
+	}
+	return change()
 }

@@ -37,7 +37,10 @@ func nodeArg(dir *config.Cluster, text string) (config.Node, error) {
 // placer enters a node's address in the catalog.
 func placer(ctx context.Context, c *client.Client) func(config.Node) error {
 	return func(n config.Node) error {
-		_, err := c.PlaceNode(ctx, n.ID, client.PlaceNode{Address: string(n.Address), Segments: len(n.Segments), Generation: n.Generation})
+		placed, err := c.PlaceNode(ctx, n.ID, client.PlaceNode{Address: string(n.Address), Segments: len(n.Segments), Generation: n.Generation})
+		if err == nil && !slices.Equal(placed.Segments, n.Segments) {
+			return errs.Conflict.Errorf("the cluster's segments changed meanwhile: run the command again")
+		}
 		return err
 	}
 }
@@ -64,7 +67,10 @@ func addCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return launch(ctx, dir, added.ID)
+		if err := launch(ctx, dir, added.ID); err != nil {
+			return err
+		}
+		return dir.FinishAdding()
 	})
 	return cmd
 }
@@ -115,31 +121,34 @@ func removeCommand() *cobra.Command {
 		Use:   "remove NODE",
 		Short: "Drain a node, wait until every row has two copies elsewhere, and retire it for good",
 		Args:  cobra.ExactArgs(1),
-		RunE:  administering(removeNode),
+		RunE:  withCluster(removeNode),
 	}
 }
 
+// removeNode does not hold the directory while it waits, since another command may be what it waits for.
 func removeNode(ctx context.Context, dir *config.Cluster, c *client.Client, args []string) error {
-	n, err := nodeArg(dir, args[0])
-	// A restored catalog may list a node that the directory knows was removed.
-	if i := slices.IndexFunc(dir.Nodes, func(n config.Node) bool { return strconv.Itoa(n.ID) == args[0] }); i >= 0 {
-		n, err = dir.Nodes[i], nil
-	}
-	if err != nil {
-		return err
-	}
-	var said string
-	removed, err := c.RemoveNode(ctx, n.ID)
-	for errors.Is(err, errs.Conflict) && sleep.For(ctx, time.Second/2) {
-		if said != err.Error() {
-			said = err.Error()
-			fmt.Fprintln(os.Stderr, "waiting:", said)
+	var n config.Node
+	err := exclusively(ctx, dir, c, func() (err error) {
+		// A restored catalog may list a node that the directory knows was removed.
+		if i := slices.IndexFunc(dir.Nodes, func(n config.Node) bool { return strconv.Itoa(n.ID) == args[0] }); i >= 0 {
+			n = dir.Nodes[i]
+			return nil
 		}
-		removed, err = c.RemoveNode(ctx, n.ID)
-	}
+		n, err = nodeArg(dir, args[0])
+		return err
+	})
 	if err != nil {
 		return err
 	}
+	removed, err := awaitRemoval(ctx, c, n.ID)
+	if err != nil {
+		return err
+	}
+	unlock, err := dir.Lock(ctx) // the client may have talked only to the node that has gone
+	if err != nil {
+		return err
+	}
+	defer unlock.Close()
 	if dir.Local != nil {
 		if err := dir.Stop(ctx, n); err != nil {
 			return err
@@ -150,4 +159,20 @@ func removeNode(ctx context.Context, dir *config.Cluster, c *client.Client, args
 		return err
 	}
 	return reportState(removed)
+}
+
+func awaitRemoval(ctx context.Context, c *client.Client, node int) (client.Node, error) {
+	var said string
+	removed, err := c.RemoveNode(ctx, node)
+	for errors.Is(err, errs.Conflict) && sleep.For(ctx, time.Second/2) {
+		if said != err.Error() {
+			said = err.Error()
+			fmt.Fprintln(os.Stderr, "waiting:", said)
+		}
+		if nodes, err := c.Nodes(ctx); err == nil && node < len(nodes) && nodes[node].State == "active" {
+			return removed, errs.Conflict.Errorf("node %d has been put back in use, and so was not removed", node)
+		}
+		removed, err = c.RemoveNode(ctx, node)
+	}
+	return removed, err
 }

@@ -64,10 +64,16 @@ func statusOf(ctx context.Context, dir *config.Cluster) (clusterStatus, error) {
 		s.Problem = err.Error()
 		return s, nil
 	}
+	if dir.Adopt(health.Nodes) {
+		return statusOf(ctx, dir)
+	}
 	s.Storage = &health.StorageHealth
 	for i, n := range s.Nodes {
 		if n.Node < len(health.Nodes) {
 			s.Nodes[i].State = health.Nodes[n.Node].State
+			if n.Up && !health.Nodes[n.Node].Up {
+				s.Nodes[i].Up, s.Nodes[i].Problem = false, "it answers, but the catalog counts it as down. "
+			}
 		}
 	}
 	return s, nil

@@ -24,14 +24,11 @@ func init() {
 		if err := dir.AddUser(who, func(a api.Account) error { return c.AddUser(ctx, a) }); err != nil {
 			return err
 		}
-		home := dir.UserDir(who.Name)
-		return report(map[string]any{"name": who.Name, "admin": who.Admin, "dir": home}, func(w io.Writer) {
-			fmt.Fprintf(w, "Added %s. Give them a private copy of %s, to name with --cluster or CHIRPDB_CLUSTER.\n", who.Name, home)
-		})
+		return reportUser("Added", dir, who)
 	})
 	dirFlag(add.Flags())
 
-	root.AddCommand(group("user", "Add, remove and list users", add, &cobra.Command{
+	root.AddCommand(group("user", "Add, renew, remove and list users", add, renewCommand(), &cobra.Command{
 		Use:   "remove NAME",
 		Short: "End a user's access on every node; their signals stay",
 		Args:  cobra.ExactArgs(1),
@@ -58,4 +55,37 @@ func init() {
 			})
 		}),
 	}))
+}
+
+func reportUser(done string, dir *config.Cluster, who api.Caller) error {
+	home := dir.UserDir(who.Name)
+	return report(map[string]any{"name": who.Name, "admin": who.Admin, "dir": home}, func(w io.Writer) {
+		fmt.Fprintf(w, "%s %s. Give them a private copy of %s, to name with --cluster or CHIRPDB_CLUSTER.\n", done, who.Name, home)
+	})
+}
+
+func renewCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "renew NAME --dir D",
+		Short: "Make a user's directory again, and withdraw the old one; this needs only the cluster's keys",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			dir, err := openCluster()
+			if err != nil {
+				return err
+			}
+			unlock, err := dir.Lock(cmd.Context())
+			if err != nil {
+				return err
+			}
+			defer unlock.Close()
+			renewed, err := dir.RenewUser(cmd.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			return reportUser("Renewed", dir, renewed.Caller)
+		},
+	}
+	dirFlag(cmd.Flags())
+	return cmd
 }

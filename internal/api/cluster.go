@@ -13,6 +13,8 @@ type Node struct {
 	Segments []int  `json:"segments"`
 	State    string `json:"state"` // active, draining or removed
 	Up       bool   `json:"up"`
+	// Generation is how often the node has been replaced.
+	Generation int `json:"generation,omitempty"`
 }
 
 // NodeList is every node that has ever joined, in order.

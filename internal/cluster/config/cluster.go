@@ -33,6 +33,8 @@ type Cluster struct {
 	FirstUser api.Account `json:"first_user"`
 	// Local is set if Start runs the nodes on this machine.
 	Local *Local `json:"local,omitempty"`
+	// Adding is the node that `cluster add` began to add, until it has finished.
+	Adding *Node `json:"adding,omitempty"`
 
 	Dir string `json:"-"`
 }
@@ -108,8 +110,8 @@ func (c *Cluster) appendNode(host string, segments int) error {
 		return err
 	}
 	first := 0
-	if n.ID > 0 {
-		first = slices.Max(c.Nodes[n.ID-1].Segments) + 1
+	for _, other := range c.Nodes {
+		first = max(first, slices.Max(other.Segments)+1)
 	}
 	for i := range segments {
 		n.Segments = append(n.Segments, first+i)
@@ -172,8 +174,12 @@ func (c *Cluster) Member(node int) (*Node, error) {
 }
 
 // AddNode has register enter one more node in the catalog, and makes its
-// directory. A local cluster needs no host.
+// directory. A local cluster needs no host. Call Adopt first, and FinishAdding
+// at the end: until then, adding the same host again takes up the same node.
 func (c *Cluster) AddNode(host string, segments int, register func(Node) error) (Node, error) {
+	if n, ok := c.unfinished(host); ok {
+		return n, c.settle(n, register)
+	}
 	if c.Local != nil && host == "" {
 		hosts, err := c.freeLoopback(1)
 		if err != nil {
@@ -185,7 +191,32 @@ func (c *Cluster) AddNode(host string, segments int, register func(Node) error) 
 		return Node{}, err
 	}
 	added := c.Nodes[len(c.Nodes)-1]
+	intent := *c // the node is not listed until the catalog has it
+	intent.Nodes, intent.Adding = c.Nodes[:added.ID], &added
+	if err := writeSettings(filepath.Join(c.Dir, clusterFile), intent); err != nil {
+		return Node{}, err
+	}
+	c.Adding = &added
 	return added, c.settle(added, register)
+}
+
+// unfinished returns the node that an interrupted AddNode of host entered in the catalog.
+func (c *Cluster) unfinished(host string) (Node, bool) {
+	if c.Adding == nil {
+		return Node{}, false
+	}
+	n, err := c.Member(c.Adding.ID)
+	if err != nil || n.Address != c.Adding.Address || n.Generation > 0 {
+		return Node{}, false
+	}
+	address, _ := c.place(n.ID, host) // a bad host matches nothing
+	return *n, address == n.Address || host == "" && c.Local != nil
+}
+
+// FinishAdding records that the node from AddNode has been started, or handed over.
+func (c *Cluster) FinishAdding() error {
+	c.Adding = nil
+	return writeSettings(filepath.Join(c.Dir, clusterFile), c)
 }
 
 // ReplaceNode makes a directory from which a node can start afresh, at another

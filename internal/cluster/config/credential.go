@@ -1,7 +1,6 @@
 package config
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/url"
@@ -9,11 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"time"
 
-	"github.com/xdg-go/scram"
-
-	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
@@ -32,10 +27,6 @@ const (
 func userFiles(own *trust.Pair, nodesCert *[]byte) map[string]*[]byte {
 	return map[string]*[]byte{"user.pem": &own.Cert, "user.key": &own.Key, nodesCertFile: nodesCert}
 }
-
-// scramIterations is the least that RFC 7677 allows. More would only slow each
-// login: a password is 128 random bits, which no guessing reaches.
-const scramIterations = 4096
 
 // Credential is a user's directory.
 type Credential struct {
@@ -65,7 +56,7 @@ func OpenCredential(dir string) (*Credential, error) {
 	}
 	c := &Credential{Dir: dir}
 	if err := readSettings(filepath.Join(dir, clientFile), c); errors.Is(err, errs.NotFound) {
-		return nil, errs.NotFound.Errorf("%s holds no credentials: name a directory made by `chirpdb cluster start`, `cluster init` or `user add`", dir)
+		return nil, errs.NotFound.Errorf("%s holds no credentials: name a directory made by `chirpdb cluster start`, `cluster init` or `user add`, or make a lost one again with `chirpdb user renew NAME`", dir)
 	} else if err != nil {
 		return nil, err
 	}
@@ -124,74 +115,4 @@ func (c *Credential) setNodes(nodes []Node) {
 			c.Nodes[i], c.SQL[i] = string(n.Address), n.Address.SQL()
 		}
 	}
-}
-
-// UserDir returns a user's directory.
-func (c *Cluster) UserDir(name string) string { return filepath.Join(c.Dir, "users", name) }
-
-// AddUser makes a credential, and has register enter its account in the
-// catalog. Only then is the user's directory replaced, so a refusal leaves an
-// existing user's credential alone.
-func (c *Cluster) AddUser(who api.Caller, register func(api.Account) error) error {
-	if err := api.CheckUserName(who.Name); err != nil {
-		return err
-	}
-	nodes, users, err := c.authorities()
-	if err != nil {
-		return err
-	}
-	own, err := users.IssueUser(who.Name)
-	if err != nil {
-		return err
-	}
-	id, err := trust.NewIdentity(own, nodes.Cert, nil)
-	if err != nil {
-		return err
-	}
-	credential := Credential{header: header{format}, Cluster: c.ID, User: who.Name, SQLPassword: rand.Text()}
-	credential.setNodes(c.Nodes)
-	account := api.Account{User: api.User{Caller: who, Created: time.Now().UTC()}, Serial: id.Self().Serial}
-	if account.Verifier, err = newVerifier(who.Name, credential.SQLPassword); err != nil {
-		return err
-	}
-	if err := register(account); err != nil {
-		return err
-	}
-	dir := c.UserDir(who.Name)
-	if err := writeFiles(dir, userFiles(&own, &nodes.Cert)); err != nil {
-		return err
-	}
-	return writeSettings(filepath.Join(dir, clientFile), credential)
-}
-
-func newVerifier(user, password string) (api.Verifier, error) {
-	client, err := scram.SHA256.NewClient(user, password, "")
-	if err != nil {
-		return api.Verifier{}, err
-	}
-	salt := rand.Text()
-	keys, err := client.GetStoredCredentialsWithError(scram.KeyFactors{Salt: salt, Iters: scramIterations})
-	return api.Verifier{Salt: []byte(salt), Iterations: scramIterations, StoredKey: keys.StoredKey, ServerKey: keys.ServerKey}, err
-}
-
-// tellUsers writes the present addresses and withdrawals into every user's directory.
-func (c *Cluster) tellUsers() error {
-	users, err := os.ReadDir(filepath.Join(c.Dir, "users"))
-	if err != nil {
-		return err
-	}
-	for _, user := range users {
-		path := filepath.Join(c.UserDir(user.Name()), clientFile)
-		var credential Credential
-		if err := readSettings(path, &credential); errors.Is(err, errs.NotFound) || !user.IsDir() {
-			continue
-		} else if err != nil {
-			return err
-		}
-		credential.setNodes(c.Nodes)
-		if err := writeSettings(path, credential); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -202,7 +202,9 @@ func (ds *Disks) presumeMounts(surveys []*survey) {
 		found += len(s.segments)
 	}
 	for _, s := range surveys {
-		below := func(o *survey) bool { return len(o.segments) > 0 && o.mount != s.mount && disk.Within(o.mount, s.mount) }
+		below := func(o *survey) bool {
+			return len(o.segments) > 0 && o.mount != s.mount && disk.Within(o.mount, s.mount)
+		}
 		if found < len(ds.node.Self().Segments) && s.own == nil && s.path != s.mount && slices.ContainsFunc(surveys, below) {
 			ds.record.Mounts[s.path] = s.path
 		}

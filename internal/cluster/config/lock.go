@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -46,13 +47,17 @@ func Lock(dir string) (io.Closer, error) {
 // it, and reads the settings again.
 func (c *Cluster) Lock(ctx context.Context) (io.Closer, error) {
 	lock, err := Lock(c.Dir)
-	for errors.Is(err, errs.Conflict) && ctx.Err() == nil {
+	for tries := 1; errors.Is(err, errs.Conflict) && ctx.Err() == nil; tries++ {
+		if tries == int(2*time.Second/pollPeriod) {
+			slog.Warn("waiting for another command", "why", err)
+		}
 		time.Sleep(pollPeriod)
 		lock, err = Lock(c.Dir)
 	}
 	if err != nil {
 		return nil, err
 	}
+	*c = Cluster{Dir: c.Dir}
 	if err := readSettings(filepath.Join(c.Dir, clusterFile), c); err != nil {
 		lock.Close()
 		return nil, err

@@ -5,6 +5,7 @@
 //	authority/     the keys that sign credentials; only administrators need them
 //	nodes/N/       all that node N needs, to be copied to its machine
 //	users/NAME/    all that a user needs, to be handed to them
+//	drafts/        credentials that an interrupted command was making
 package config
 
 import (

@@ -116,3 +116,43 @@ func TestARunningNodeIsNotReplacedOnTheWordOfAStaleView(t *testing.T) {
 	_, err = stale.Replace(ctx, 2, member.Addrs{Addr: "spare:1"}, 1)
 	want(t, err, errs.Conflict)
 }
+
+func TestANodeIsLiveAgainOnceItsCopyHasGone(t *testing.T) {
+	t.Parallel()
+	c := membertest.New(t, 3, 1)
+	original, watcher := c.Views[2].Boot(2), c.Views[0]
+	_, err := c.Catalogs[1].Commit(t.Context(), nil, catalog.PutJSON("member/live/000002", "a copy"))
+	want(t, err, nil)
+	await := func(boot string) {
+		t.Helper()
+		for changed := watcher.Changed(); watcher.Boot(2) != boot; changed = watcher.Changed() {
+			select {
+			case <-changed:
+			case <-time.After(20 * time.Second):
+				t.Fatalf("node 2 is %q, want %q", watcher.Boot(2), boot)
+			}
+		}
+	}
+	await("a copy")
+	_, err = c.Catalogs[1].Commit(t.Context(), nil, catalog.Delete("member/live/000002"))
+	want(t, err, nil)
+	await(original)
+}
+
+func TestASpareDiskGetsOneNewSegment(t *testing.T) {
+	t.Parallel()
+	v := membertest.New(t, 3, 1).Views[0]
+	for range 2 {
+		if segments, err := v.Grow(t.Context(), []int{0}, 1); err != nil || !slices.Equal(segments, []int{0, 3}) {
+			t.Fatalf("got %v, %v", segments, err)
+		}
+	}
+	_, err := v.Grow(t.Context(), []int{0, 1, 3}, 0)
+	want(t, err, errs.Conflict)
+	_, err = v.AddAs(t.Context(), 2, member.Addrs{Addr: "fourth:1"}, 1)
+	want(t, err, errs.Conflict)
+	n, err := v.AddAs(t.Context(), 3, member.Addrs{Addr: "fourth:1"}, 1)
+	if err != nil || n.Segments[0] != 4 || v.NodeOf(3) != 0 || v.NodeOf(4) != 3 {
+		t.Errorf("added %+v, %v; segment 3 is on node %d", n, err, v.NodeOf(3))
+	}
+}

@@ -90,11 +90,23 @@ func Seed(ctx context.Context, c *catalog.Catalog, nodes []Node) error {
 
 // Add registers a further node, with the next numbers.
 func (v *View) Add(ctx context.Context, addrs Addrs, segments int) (Node, error) {
+	id, err := v.Count(ctx)
+	if err != nil {
+		return Node{}, err
+	}
+	return v.AddAs(ctx, id, addrs, segments)
+}
+
+// AddAs is Add for a caller who has already given the node its number.
+func (v *View) AddAs(ctx context.Context, id int, addrs Addrs, segments int) (Node, error) {
 	if segments < 1 {
 		return Node{}, errs.Invalid.Errorf("a node needs at least one segment")
 	}
 	return v.edit(ctx, func(nodes []Node) (Node, error) {
-		return newNode(len(nodes), addrs, nextSegment(nodes), segments), nil
+		if id != len(nodes) {
+			return Node{}, errs.Conflict.Errorf("another node %d has been added meanwhile: run the command again", id)
+		}
+		return newNode(id, addrs, nextSegment(nodes), segments), nil
 	})
 }
 

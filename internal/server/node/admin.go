@@ -25,6 +25,15 @@ func (s *services) addUser(ctx context.Context, by api.Caller, a api.Account) (a
 	return a.User, nil
 }
 
+// renewUser is called by whoever has the cluster's keys, under a node's certificate.
+func (s *services) renewUser(ctx context.Context, a api.Account) (api.User, error) {
+	renewed, err := s.users.Renew(ctx, a)
+	if err == nil {
+		slog.Info("user's credential renewed", "name", a.Name)
+	}
+	return renewed, err
+}
+
 // removeUser goes on when its caller's access ends, since administrators may
 // remove themselves.
 func (s *services) removeUser(c *call) (any, error) {
@@ -44,7 +53,7 @@ func (s *services) clusterHealth(c *call) (any, error) {
 }
 
 func (s *services) describe(n member.Node) api.Node {
-	return api.Node{ID: n.ID, Address: n.Addr, SQL: n.SQLAddr, Segments: n.Segments, State: string(n.State), Up: s.members.Live(n.ID)}
+	return api.Node{ID: n.ID, Address: n.Addr, SQL: n.SQLAddr, Segments: n.Segments, State: string(n.State), Up: s.members.Live(n.ID), Generation: n.Generation}
 }
 
 func (s *services) nodeList() (list api.NodeList) {
@@ -80,6 +89,14 @@ func (s *services) placeNode(c *call, id int) error {
 	switch nodes := s.members.Nodes(); {
 	case id > len(nodes):
 		return errs.Invalid.Errorf("the next node is number %d, not %d: use the cluster's own directory", len(nodes), id)
+	case id < len(nodes) && place.Generation == nodes[id].Generation:
+		// Only a repeat is let through. Otherwise two machines would have one node's certificate.
+		if nodes[id].Addr != string(address) || nodes[id].State == member.Removed {
+			return errs.Conflict.Errorf("node %d is already at %s: run the command again, or to move the node, give a higher generation", id, nodes[id].Addr)
+		}
+		if place.Generation > 0 {
+			err = s.host.AwaitWithdrawals(c.ctx)
+		}
 	case id < len(nodes) && len(nodes[id].Segments) != place.Segments:
 		return errs.Invalid.Errorf("node %d has %d segments, not %d", id, len(nodes[id].Segments), place.Segments)
 	case s.members.Live(id) && s.peers.Call(c.ctx, id, config.StatusPath, struct{}{}, nil) != nil:
@@ -91,7 +108,7 @@ func (s *services) placeNode(c *call, id int) error {
 	case place.Segments > config.MaxSegmentsPerNode:
 		return errs.Invalid.Errorf("a node has at most %d segments", config.MaxSegmentsPerNode)
 	default:
-		_, err = s.members.Add(c.ctx, addrsOf(address), place.Segments)
+		_, err = s.members.AddAs(c.ctx, id, addrsOf(address), place.Segments)
 	}
 	return err
 }

@@ -197,6 +197,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	s.store.Routes(s.routes)
 	picture.Routes(s.routes)
 	s.jobs.Routes(s.routes)
+	s.routes.Handle("POST "+config.RenewPath, rpc.JSON(s.renewUser))
 	s.publicRoutes()
 
 	// Each of these runs until ctx ends, and ends the node if it fails.
