@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
@@ -65,14 +64,6 @@ func TestCatalogBackupOutlivesEveryMember(t *testing.T) {
 	}
 	if after := run(true, "check", "kept", "--json"); after != before {
 		t.Errorf("the signal was %s, and is %s", before, after)
-	}
-	// Storage finds on the segments what was ingested after the backup.
-	admin := c.Client()
-	for _, err := admin.Info(t.Context(), "later"); err != nil; _, err = admin.Info(t.Context(), "later") {
-		if !errors.Is(err, errs.NotFound) {
-			t.Fatal(err)
-		}
-		time.Sleep(50 * time.Millisecond)
 	}
 	if users := run(true, "user", "list"); strings.Contains(users, "ada") {
 		t.Errorf("a user added after the backup is listed:\n%s", users)

@@ -118,7 +118,4 @@ func (s clusterStatus) print(w io.Writer) {
 	case len(s.Storage.AtRisk) == 0:
 		fmt.Fprintln(w, "Every row has two copies.")
 	}
-	if s.Storage.Reconciling {
-		fmt.Fprintln(w, "The catalog was restored, and is being compared with the segments. No file is deleted meanwhile.")
-	}
 }

@@ -121,7 +121,7 @@ func openStored(t *testing.T, archive string) {
 	}
 	job, err := user.Run(t.Context(), client.JobRequest{Args: client.Args{Op: client.FFT}, Input: "striped", Into: "striped"}, nil)
 	succeed(t, err)
-	if job.Version != 2 {
+	if job.Version < 2 {
 		t.Errorf("a new result is version %d", job.Version)
 	}
 	readContents(t, c.Client())

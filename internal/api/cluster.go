@@ -58,9 +58,6 @@ type StorageHealth struct {
 	Auditing       []int `json:"auditing,omitempty"`
 	FailedSegments []int `json:"failed_segments,omitempty"`
 	FullSegments   []int `json:"full_segments,omitempty"`
-	// Reconciling is set from a restore of the catalog until it has been
-	// compared with the segments. No file is deleted meanwhile.
-	Reconciling bool `json:"reconciling,omitempty"`
 }
 
 // AtRisk counts a version's rows that lack copies.

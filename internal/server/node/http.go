@@ -61,6 +61,8 @@ func (s *services) publicRoutes() {
 
 	s.forUsers("GET /v1/catalog", s.catalogSeats)
 	s.forAdmins("GET /v1/catalog/backup", s.backUpCatalog)
+	s.forAdmins("GET /v1/catalog/found", s.listFound)
+	s.forAdmins("POST /v1/catalog/found", withBody(s.store.BringBack))
 
 	s.routes.HandleFunc("GET /metrics", s.serveMetrics)
 	s.forAdmins("GET /debug/pprof/", plain(pprof.Index))

@@ -192,6 +192,9 @@ func (n *node) work(ctx context.Context) (err error) {
 		Catalog: cat, Members: s.members, Peers: s.peers, Store: s.store, Monitor: s.monitor, Picture: picture,
 		Seats: func() []int { return n.host.Roster().Nodes() }, Memory: n.Memory, SpillDirs: disks,
 	})
+	if err := member.Persist(ctx, "settling a restore", func() error { return s.settleRestore(ctx) }); err != nil {
+		return err
+	}
 	s.metrics = newMetrics(s)
 
 	s.store.Routes(s.routes)

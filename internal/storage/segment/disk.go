@@ -1,7 +1,9 @@
 package segment
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -15,6 +17,8 @@ type Disk interface {
 	Create(name string, size int64) (File, error)
 	Open(name string) (File, error)
 	Remove(name string) error
+	// Move renames a file, into or out of lost+found. Open, Size and List see the files there too.
+	Move(from, to string) error
 	Size(name string) (int64, error)
 	List() ([]string, error)
 	Sync() error
@@ -50,6 +54,9 @@ func (d dir) Create(name string, size int64) (File, error) {
 
 func (d dir) Open(name string) (File, error) {
 	f, err := os.Open(d.path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		f, err = os.Open(d.path(lostDir + name))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -58,8 +65,18 @@ func (d dir) Open(name string) (File, error) {
 
 func (d dir) Remove(name string) error { return os.Remove(d.path(name)) }
 
+func (d dir) Move(from, to string) error {
+	if err := os.Mkdir(d.path(lostDir), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return os.Rename(d.path(from), d.path(to))
+}
+
 func (d dir) Size(name string) (int64, error) {
 	info, err := os.Stat(d.path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		info, err = os.Stat(d.path(lostDir + name))
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -72,7 +89,12 @@ func (d dir) List() ([]string, error) {
 		return nil, err
 	}
 	defer f.Close()
-	return f.Readdirnames(0)
+	names, err := f.Readdirnames(0)
+	lost, _ := os.ReadDir(d.path(lostDir)) // there is seldom one
+	for _, entry := range lost {
+		names = append(names, lostDir+entry.Name())
+	}
+	return names, err
 }
 
 func (d dir) Sync() error { return disk.SyncDir(string(d)) }

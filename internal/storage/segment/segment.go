@@ -66,6 +66,7 @@ type Segment struct {
 	failure error
 	awake   context.Context // see whileAwake
 	hang    context.CancelCauseFunc
+	sorting *sorting // nil until Unsorted has looked at this mount
 }
 
 // Open lists a disk's files. A disk that can't be used gives a failed segment,
@@ -140,7 +141,7 @@ func (s *Segment) examine() (returned bool) {
 	}
 	s.mu.Lock()
 	if failed || err != nil {
-		s.failure = err
+		s.failure, s.sorting = err, nil
 	}
 	s.mu.Unlock()
 	_ = s.roomFor(0) // updates free and full

@@ -44,11 +44,6 @@ func (s *Store) trouble(r *roster, node int) string {
 }
 
 func (a *auditor) step(ctx context.Context) error {
-	if restored, err := a.catalog.Get(ctx, catalog.RestoredKey); err != nil {
-		return err
-	} else if restored.Rev != 0 {
-		return a.reconcile(ctx, restored)
-	}
 	if len(a.workers(a.roster())) < copies {
 		return nil // there is nowhere to put a copy
 	}

@@ -20,6 +20,7 @@ func (s *Store) Run(ctx context.Context) error {
 		// Every busy node asks the catalog at each step, so on a large cluster they are rarer.
 		s.repeat(ctx, s.pace*time.Duration(catalog.Slack(len(s.members.Nodes()))), "collecting files", (&collector{Store: s}).step)
 	})
+	tasks.Go(func() { s.every(ctx, "sorting files after a restore", (&sorter{Store: s}).step) })
 	tasks.Go(func() { s.scrub(ctx) })
 	s.members.Lead(ctx, "table", func(ctx context.Context, _ catalog.Cond) {
 		var duties sync.WaitGroup

@@ -84,10 +84,14 @@ func (s *Store) collect(ctx context.Context, owners []uint64) error {
 	// One call a tick: each job leaves files on many nodes, and all of them ask the one leader.
 	found, unread := s.catalog.ListMany(ctx, keys...)
 	failure := unread
+	var restore int64
+	if unread == nil && len(found[0]) > 0 {
+		restore = catalog.LastRestore(found[0][0])
+	}
 	for i, held := range files {
-		settled := unread == nil && len(found[0]) == 0 && len(found[2*i+1]) == 0
+		settled := unread == nil && len(found[2*i+1]) == 0
 		if settled {
-			err := s.sweep(ctx, held, found[2*i+2])
+			err := s.sweep(ctx, held, found[2*i+2], restore)
 			if settled = err == nil; !errors.Is(err, errRaced) {
 				failure = cmp.Or(failure, err)
 			}
@@ -100,8 +104,8 @@ func (s *Store) collect(ctx context.Context, owners []uint64) error {
 }
 
 // sweep deletes those of a dead owner's files that no version needs. Its uses
-// were read at a revision at which it was dead, and no restore was under way.
-func (s *Store) sweep(ctx context.Context, held []Copy, uses []catalog.Entry) error {
+// were read at a revision at which it was dead.
+func (s *Store) sweep(ctx context.Context, held []Copy, uses []catalog.Entry, restore int64) error {
 	if len(uses) > 0 {
 		if accountedFor(held, uses) {
 			return nil
@@ -113,7 +117,7 @@ func (s *Store) sweep(ctx context.Context, held []Copy, uses []catalog.Entry) er
 		if held = slices.DeleteFunc(held, func(c Copy) bool { return needed[c] != nil }); len(held) == 0 {
 			return nil
 		}
-		if restored, err := s.catalog.Get(ctx, catalog.RestoredKey); err != nil || restored.Rev != 0 {
+		if restored, err := s.catalog.Get(ctx, catalog.RestoredKey); err != nil || catalog.LastRestore(restored) != restore {
 			return cmp.Or(err, errRaced)
 		}
 	}
@@ -122,7 +126,7 @@ func (s *Store) sweep(ctx context.Context, held []Copy, uses []catalog.Entry) er
 	var removals errgroup.Group
 	removals.SetLimit(2 * len(s.segments))
 	for _, c := range held {
-		removals.Go(func() error { return s.segments[c.Segment].Remove(ctx, c.File) })
+		removals.Go(func() error { return s.segments[c.Segment].Discard(ctx, c.File, restore) })
 	}
 	return removals.Wait()
 }

@@ -31,13 +31,11 @@ func (s *Store) Health(ctx context.Context) (api.StorageHealth, error) {
 	health := api.StorageHealth{
 		AtRisk: []api.AtRisk{}, FailedSegments: slices.Sorted(maps.Keys(roster.failed)), FullSegments: slices.Sorted(maps.Keys(roster.full)),
 	}
-	restored, err1 := s.catalog.Get(ctx, catalog.RestoredKey)
-	asked, _, err2 := s.catalog.List(ctx, auditPrefix, catalog.ListOptions{KeysOnly: true})
-	hurt, _, err3 := s.catalog.List(ctx, hurtPrefix, catalog.ListOptions{KeysOnly: true, Limit: maxAssessed + 1})
-	if err := cmp.Or(err1, err2, err3); err != nil {
+	asked, _, err1 := s.catalog.List(ctx, auditPrefix, catalog.ListOptions{KeysOnly: true})
+	hurt, _, err2 := s.catalog.List(ctx, hurtPrefix, catalog.ListOptions{KeysOnly: true, Limit: maxAssessed + 1})
+	if err := cmp.Or(err1, err2); err != nil {
 		return health, err
 	}
-	health.Reconciling = restored.Rev != 0
 	for _, e := range asked {
 		health.Auditing = append(health.Auditing, numberIn(e.Key))
 	}

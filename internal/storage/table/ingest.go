@@ -1,7 +1,6 @@
 package table
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -114,9 +113,9 @@ type otherLast int64
 func (otherLast) Error() string { return "the name has had other versions" }
 
 func (s *Store) begin(ctx context.Context, caller api.Caller, r api.IngestRequest) (*layout, error) {
-	entries, err := s.catalog.GetMany(ctx, catalog.RestoredKey, headPrefix+r.Name, historyKey)
-	if err != nil || entries[0].Rev != 0 {
-		return nil, cmp.Or(err, errReconciling)
+	entries, err := s.catalog.GetMany(ctx, catalog.RestoredKey, headPrefix+r.Name)
+	if err != nil {
+		return nil, err
 	}
 	var h head
 	if err := entries[1].Decode(&h); err != nil {
@@ -124,7 +123,7 @@ func (s *Store) begin(ctx context.Context, caller api.Caller, r api.IngestReques
 	}
 	sameHead := entries[1].Same()
 	conds := []catalog.Cond{sameHead}
-	l := &layout{version: version{Format: format, History: historyIn(entries[2])}}
+	l := &layout{version: version{Format: format}}
 	l.Meta, l.Distribution = r.Meta, r.Distribution
 	l.Samples = 0
 	l.Ingest = &ingest{Source: r.Source, Total: r.Meta.Samples, BatchSamples: batchSamples(r.Meta), Writer: rand.Uint64()}
@@ -158,7 +157,7 @@ func (s *Store) begin(ctx context.Context, caller api.Caller, r api.IngestReques
 	if l.Distribution, err = s.roster().settle(l.Distribution); err != nil {
 		return nil, err
 	}
-	if h, err = h.next(caller, r.Name); err != nil {
+	if h, err = h.after(entries[0]).next(caller, r.Name); err != nil {
 		return nil, err
 	}
 	h.Open, l.Ingest.Asked = true, l.Distribution

@@ -28,7 +28,6 @@ const (
 	auditPrefix   = "table/audit/"   // NODE: its files must be compared with the catalog
 	fullPrefix    = "table/full/"    // SEGMENT: its disk is full
 	epochKey      = "table/epoch"    // rewritten before each audit
-	historyKey    = "table/history"  // the incarnation last reconciled, which unlike the catalog's own is in backups
 )
 
 func refKey(prefix string, r signal.Ref) string {

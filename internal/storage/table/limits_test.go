@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -58,21 +57,6 @@ func TestDropsTogetherAreAllOrNone(t *testing.T) {
 	c.must(err)
 	if len(marks) != 4 || marks[0].Rev != marks[1].Rev || marks[0].Rev != marks[2].Rev {
 		t.Errorf("the drops were not one commit: %v", marks)
-	}
-}
-
-func TestARestoreThatLacksANodeWithRowsDoesNotFinish(t *testing.T) {
-	c := newCluster(t, 3)
-	c.ingest("raw", small(1), api.Distribution{})
-	s := c.stores[0]
-	l, err := s.resolve(c.ctx, "raw")
-	c.must(err)
-	later, piece := l.version, l.listed[0]
-	later.Name, later.Created, piece.Copies = "later", time.Now(), []Copy{{Site: Site{6, 3}}, {Site: Site{8, 4}}}
-	c.must(s.writeManifest(c.ctx, 1, &later, []Piece{piece}))
-	err = s.reconcile(c.ctx, catalog.Entry{Key: catalog.RestoredKey})
-	if c.refused(errs.Unavailable, err); !strings.Contains(err.Error(), "node 3") {
-		t.Errorf("it stopped with %v", err)
 	}
 }
 

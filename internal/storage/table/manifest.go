@@ -12,12 +12,10 @@ import (
 )
 
 // manifest lists a version's pieces in order of time and then stream. It
-// repeats the record, so that a restored catalog can be brought up to date.
+// repeats the record, so that a version which the catalog has lost can be brought back.
 type manifest struct {
 	Version version `json:"version"`
 	Pieces  []Piece `json:"pieces"`
-
-	sum uint64 // of the file that it was read from
 }
 
 func (s *Store) readManifest(ctx context.Context, class segment.Class, file Piece) (*manifest, error) {
@@ -28,7 +26,7 @@ func (s *Store) readManifest(ctx context.Context, class segment.Class, file Piec
 	if err := s.fetchRows(ctx, class, file, file, text); err != nil {
 		return nil, err
 	}
-	m := &manifest{sum: file.sumOf(text)}
+	m := &manifest{}
 	if err := json.Unmarshal(text, m); err != nil {
 		return nil, errs.Corrupt.Errorf("manifest %s is unreadable: %w", file.Copies[0].File, err)
 	}

@@ -83,7 +83,7 @@ func mustOwn(caller api.Caller, owner, name string) error {
 // were made. After errs.Unavailable the outcome is unknown.
 func (s *Store) Publish(ctx context.Context, owner string, results []Result, conds []catalog.Cond, ops func(versions []int64) []catalog.Op) ([]int64, error) {
 	id := ownerID(owner)
-	keys := []string{liveKey(id), epochKey, catalog.RestoredKey, historyKey}
+	keys := []string{liveKey(id), epochKey, catalog.RestoredKey}
 	results = slices.Clone(results)
 	for _, r := range results {
 		if err := r.check(id); err != nil {
@@ -102,12 +102,9 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		if err != nil {
 			return err
 		}
-		live, epoch, restored, history, heads := entries[0], entries[1], entries[2], historyIn(entries[3]), entries[4:]
+		live, epoch, restored, heads := entries[0], entries[1], entries[2], entries[3:]
 		if live.Rev == 0 {
 			return errs.Conflict.Errorf("the job has ended, so its results can't be committed")
-		}
-		if restored.Rev != 0 {
-			return errReconciling
 		}
 		var ours []catalog.Cond
 		for _, e := range entries {
@@ -123,7 +120,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		group.SetLimit(readWidth)
 		for i := range results {
 			group.Go(func() (err error) {
-				versions[i], changes[i], err = s.prepare(each, id, &results[i], heads[i], history, audited)
+				versions[i], changes[i], err = s.prepare(each, id, &results[i], heads[i], restored, audited)
 				if lost, ok := errors.AsType[*LostError](err); ok {
 					lost.Result = i
 				}
@@ -167,19 +164,19 @@ func (r Result) check(owner uint64) error {
 }
 
 // prepare writes a result's manifest, and returns the changes that publish it.
-func (s *Store) prepare(ctx context.Context, owner uint64, r *Result, headEntry catalog.Entry, history uint64, audited bool) (int64, []catalog.Op, error) {
+func (s *Store) prepare(ctx context.Context, owner uint64, r *Result, headEntry, restored catalog.Entry, audited bool) (int64, []catalog.Op, error) {
 	var h head
 	if err := headEntry.Decode(&h); err != nil {
 		return 0, nil, err
 	}
-	h, err := h.next(r.Caller, r.Name)
+	h, err := h.after(restored).next(r.Caller, r.Name)
 	if err != nil {
 		return 0, nil, err
 	}
 	if r.Pieces, err = s.secure(ctx, segment.Job, owner, r.Pieces, audited); err != nil {
 		return 0, nil, err
 	}
-	l := &layout{version: version{History: history}, listed: r.Pieces}
+	l := &layout{listed: r.Pieces}
 	l.Signal = api.Signal{
 		Name: r.Name, Version: h.Latest, Owner: h.Owner, Meta: r.Meta, Created: time.Now().UTC(), Made: &r.Made,
 		Distribution: api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered},

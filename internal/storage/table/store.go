@@ -15,8 +15,9 @@
 //	writing         ingest, continues, append, batch, close (a recording); write, twins, publish (a result); place, choose (where)
 //	reading         snapshot, pin, read, fetch, list, check; transfer moves one copy's bytes
 //	moving          redistribute and mend, by way of survey, recopy and mover
-//	the janitor     audit (find what to mend), reconcile (after a restore), tidy (after a drop)
+//	the janitor     audit (find what to mend), tidy (after a drop)
 //	every node      disks, scrub, collect (delete what nothing needs); background starts them all
+//	after a loss    restore (sort files into lost+found), found (list them, and bring them back)
 package table
 
 import (
@@ -129,7 +130,7 @@ func (s *Store) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+inspectPath, rpc.JSON(s.inspectHere))
 	mux.Handle("POST "+recopyPath, rpc.JSON(s.recopyHere))
 	mux.Handle("POST "+mendPath, rpc.JSON(s.mend))
-	mux.Handle("POST "+manifestsPath, rpc.JSON(s.manifestsHere))
+	mux.Handle("POST "+lostPath, rpc.JSON(s.lostHere))
 	mux.Handle("POST "+clockPath, rpc.JSON(s.clockHere))
 }
 

@@ -30,8 +30,6 @@ type version struct {
 	Manifest Piece `json:"manifest,omitzero"` // none in an open ingest that is no append
 	// Placement counts the manifests that the version has had.
 	Placement int `json:"placement"`
-	// History is what historyKey held when the version was given its number.
-	History uint64 `json:"history,omitempty"`
 	// Owners are those whose files the version uses. Each has a use key.
 	Owners []uint64 `json:"owners,omitempty"`
 	// Nodes has a bit for each node with a copy, of the manifest or of a piece in it.

@@ -105,6 +105,11 @@ func (d *Disk) Remove(name string) error {
 	return d.with("remove", name, func(*file) { delete(d.files, name) })
 }
 
+// Move implements segment.Disk, except that the file no longer opens by its old name.
+func (d *Disk) Move(from, to string) error {
+	return d.with("remove", from, func(f *file) { d.files[to] = f; delete(d.files, from) })
+}
+
 // Size implements segment.Disk.
 func (d *Disk) Size(name string) (size int64, err error) {
 	err = d.with("stat", name, func(f *file) { size = int64(len(f.data)) })

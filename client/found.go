@@ -1,0 +1,24 @@
+package client
+
+import (
+	"context"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+)
+
+type (
+	// Found is what a restore that accepted loss has left in lost+found.
+	Found = api.Found
+	// FoundVersion is one version there.
+	FoundVersion = api.FoundVersion
+)
+
+// Found lists the versions in lost+found. It needs an administrator.
+func (c *Client) Found(ctx context.Context) (Found, error) {
+	return call[Found](ctx, c, brief, get("/v1/catalog/found"))
+}
+
+// BringBack copies a whole version in lost+found to a name that is free. It needs an administrator.
+func (c *Client) BringBack(ctx context.Context, id, into string) (Signal, error) {
+	return call[Signal](ctx, c, brief, post("/v1/catalog/found", api.BringBackRequest{ID: id, Into: into}))
+}

@@ -1,0 +1,319 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// site is a cluster as its administrator sees it.
+type site struct {
+	*clustertest.Cluster
+	t     *testing.T
+	admin *client.Client
+	dir   string // for backups
+}
+
+func newSite(t *testing.T, nodes int) *site {
+	c := clustertest.Start(t, nodes, 1)
+	return &site{c, t, c.Client(), t.TempDir()}
+}
+
+func (s *site) run(succeeds bool, args ...string) string {
+	s.t.Helper()
+	cmd := exec.Command(clustertest.Binary(s.t), append(args, "--cluster", s.Dir)...)
+	cmd.Dir = s.dir
+	out, err := cmd.CombinedOutput()
+	if (err == nil) != succeeds {
+		s.t.Fatalf("chirpdb %s: %v\n%s", strings.Join(args, " "), err, out)
+	}
+	return string(out)
+}
+
+func (s *site) eventually(complaint func() error) {
+	s.t.Helper()
+	for began := time.Now(); complaint() != nil; time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > 90*time.Second {
+			succeed(s.t, complaint())
+		}
+	}
+}
+
+// recording returns samples that differ for each seed.
+func recording(seed byte, samples int64) (client.Source, []byte) {
+	meta := voltages(samples)
+	data := pattern(meta)
+	for i := range data {
+		data[i] += seed
+	}
+	return client.FromBytes(meta, data), data
+}
+
+func (s *site) ingest(name string, seed byte, o client.IngestOptions) client.Signal {
+	s.t.Helper()
+	source, _ := recording(seed, 50_000)
+	info, err := s.admin.Ingest(s.t.Context(), name, source, o)
+	succeed(s.t, err)
+	return info.Signal
+}
+
+func (s *site) read(name string) []byte {
+	s.t.Helper()
+	info, err := s.admin.Info(s.t.Context(), name)
+	succeed(s.t, err)
+	return values(s.t, s.admin, info.Signal)
+}
+
+// files returns the names of the stored files that are, or are not, in lost+found.
+func (s *site) files(lost bool) (names []string) {
+	_ = filepath.WalkDir(s.Dir, func(path string, e fs.DirEntry, err error) error { // files go as it walks
+		if err == nil && new(segment.Name).UnmarshalText([]byte(e.Name())) == nil && strings.Contains(path, "lost+found") == lost {
+			names = append(names, strings.Replace(path, "lost+found/", "", 1))
+		}
+		return nil
+	})
+	return names
+}
+
+// found waits until every node has sorted its files.
+func (s *site) found() (found client.Found) {
+	s.t.Helper()
+	s.eventually(func() (err error) {
+		if found, err = s.admin.Found(s.t.Context()); err == nil && len(found.Unsearched) > 0 {
+			err = fmt.Errorf("nodes %v are unsearched", found.Unsearched)
+		}
+		return err
+	})
+	return found
+}
+
+// loseEveryLog crashes the cluster, and deletes every copy of its catalog.
+func (s *site) loseEveryLog() {
+	for node := range s.Nodes {
+		s.Kill(node)
+		succeed(s.t, os.RemoveAll(filepath.Join(s.NodeDir(node), "catalog")))
+	}
+}
+
+func (s *site) acceptLoss(backup string) {
+	s.t.Helper()
+	s.run(true, "catalog", "restore", backup, "--users", "*")
+	s.Restart()
+	s.admin = s.Client()
+}
+
+func TestAcceptedLossDeletesNothing(t *testing.T) {
+	t.Parallel()
+	s, ctx, plain := newSite(t, 3), t.Context(), client.IngestOptions{}
+	s.ingest("grown", 1, plain)
+	s.ingest("dropped", 2, plain)
+	s.ingest("moved", 3, client.IngestOptions{Distribution: client.Distribution{OnSegments: []int{0}}})
+	piped, pipedData := recording(4, 1<<20)
+	broken := piped
+	broken.Read = func([]byte, int64, int64) (int64, []client.Gap, error) { return 0, nil, errs.Invalid }
+	if _, err := s.admin.Ingest(ctx, "piped", broken, plain); err == nil {
+		t.Fatal("the ingest should be left open")
+	}
+	s.run(true, "catalog", "backup", "backup.gz")
+
+	s.ingest("grown", 5, client.IngestOptions{Append: true})
+	s.ingest("later", 6, plain)
+	_, err := s.admin.Ingest(ctx, "piped", piped, plain)
+	succeed(t, err)
+	s.run(true, "redistribute", "moved")
+	s.run(true, "drop", "dropped")
+	request := client.JobRequest{Args: client.Args{Op: client.FFT}, Input: "grown@1", Into: "result"}
+	_, err = s.admin.Run(ctx, request, nil)
+	succeed(t, err)
+	lost := map[string][]byte{"piped@1": pipedData}
+	for _, name := range []string{"grown@2", "later@1", "moved@1", "result@1"} {
+		lost[name] = s.read(name)
+	}
+	kept := s.read("grown@1")
+	s.loseEveryLog()
+	before := s.files(false)
+	s.acceptLoss("backup.gz")
+
+	if _, err := s.admin.Info(ctx, "later"); !errors.Is(err, errs.NotFound) {
+		t.Errorf("a commit was inferred from files: %v", err)
+	}
+	if _, err := s.User("eve").Found(ctx); !errors.Is(err, errs.Denied) {
+		t.Errorf("an ordinary user looked in lost+found: %v", err)
+	}
+	job, err := s.admin.Run(ctx, request, nil)
+	succeed(t, err)
+	if again := s.ingest("later", 7, plain); min(again.Version, job.Version) < 1e9 {
+		t.Errorf("the numbers %d and %d did not jump to the clock", again.Version, job.Version)
+	}
+
+	var found client.Found
+	s.eventually(func() (err error) {
+		found, err = s.admin.Found(ctx)
+		for was := range lost {
+			if !slices.ContainsFunc(found.Versions, func(v client.FoundVersion) bool { return v.Signal.Ref().String() == was }) {
+				err = errors.Join(err, fmt.Errorf("%s is not found", was))
+			}
+		}
+		return err
+	})
+	listing := s.run(true, "catalog", "found")
+	for _, v := range found.Versions {
+		was := v.Signal.Ref().String()
+		if lost[was] == nil {
+			continue
+		}
+		if !strings.Contains(listing, v.ID) {
+			t.Errorf("%s is not in\n%s", v.ID, listing)
+		}
+		if out := s.run(false, "catalog", "found", v.ID, "--into", "grown"); !strings.Contains(out, "exists") {
+			t.Errorf("bringing %s back on top of a signal: %s", was, out)
+		}
+		into := "back." + v.Signal.Name
+		if first, again := s.run(true, "catalog", "found", v.ID, "--into", into), s.run(true, "catalog", "found", v.ID, "--into", into); first != again {
+			t.Errorf("a repeat gave %s after %s", again, first)
+		}
+	}
+	s.run(false, "catalog", "found", "../catalog", "--into", "x")
+	s.run(false, "catalog", "found", "--into", "x")
+	if !bytes.Equal(s.read("grown"), kept) {
+		t.Error("the backup's version has changed")
+	}
+	s.ingest("back.grown", 8, client.IngestOptions{Append: true})
+	after := append(s.files(false), s.files(true)...)
+	if i := slices.IndexFunc(before, func(name string) bool { return !slices.Contains(after, name) }); i >= 0 {
+		t.Errorf("%s was deleted", before[i])
+	}
+
+	// A version whose files went after the backup is listed again, and can be dropped again.
+	s.run(true, "drop", "dropped")
+	s.run(true, "drop", "moved")
+
+	// What has been brought back no longer needs lost+found.
+	for _, name := range s.files(true) {
+		succeed(t, os.RemoveAll(filepath.Join(filepath.Dir(name), "lost+found")))
+	}
+	for was, want := range lost {
+		name, _, _ := strings.Cut(was, "@")
+		if got := s.read("back." + name); name != "grown" && !bytes.Equal(got, want) || len(got) < len(want) {
+			t.Errorf("%s came back changed", was)
+		}
+		s.run(true, "check", "back."+name)
+	}
+}
+
+// The newer backup lists files that the restore of the older one set aside.
+func TestASecondRestoreLosesNeitherHistory(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.run(true, "catalog", "backup", "older.gz")
+	first := s.ingest("x", 1, client.IngestOptions{})
+	firstData, firstFiles := s.read("x"), s.files(false)
+	s.run(true, "catalog", "backup", "newer.gz")
+	s.loseEveryLog()
+	s.acceptLoss("older.gz")
+	s.found()
+	if lost := s.files(true); !slices.Equal(lost, firstFiles) {
+		t.Fatalf("lost+found has %v, and not %v", lost, firstFiles)
+	}
+	second := s.ingest("x", 2, client.IngestOptions{})
+	secondData := s.read("x")
+
+	s.loseEveryLog()
+	s.acceptLoss("newer.gz")
+	found := s.found().Versions
+	if kept := s.files(false); !slices.Equal(kept, firstFiles) || !bytes.Equal(s.read("x"), firstData) {
+		t.Errorf("the segments have %v, and not %v", kept, firstFiles)
+	}
+	if len(found) != 1 || found[0].Signal.Ref() != second.Ref() {
+		t.Fatalf("found %+v, and not %s", found, second.Ref())
+	}
+	s.run(true, "catalog", "found", found[0].ID, "--into", "y")
+	if !bytes.Equal(s.read("y"), secondData) {
+		t.Error("the second x came back changed")
+	}
+	third := s.ingest("x", 3, client.IngestOptions{Append: true})
+	if first.Version >= second.Version || second.Version >= third.Version {
+		t.Errorf("x was given the numbers %d, %d and %d", first.Version, second.Version, third.Version)
+	}
+
+	// Later rubbish is deleted as usual, and lost+found is left alone.
+	lost := s.files(true)
+	job, err := s.admin.Run(t.Context(), client.JobRequest{Args: client.Args{Op: client.FFT}, Input: "x", Into: "z"}, nil)
+	succeed(t, err)
+	with := len(s.files(false))
+	s.run(true, "drop", job.Signal)
+	s.eventually(func() error {
+		if len(s.files(false)) >= with {
+			return errors.New("a dropped result's files are still there")
+		}
+		return nil
+	})
+	if now := s.files(true); !slices.Equal(now, lost) {
+		t.Errorf("lost+found went from %v to %v", lost, now)
+	}
+}
+
+// unfinishedJobs backs up the catalog while some jobs are queued or running, cancels the
+// last, and waits for the rest. It returns how they ended, and how many were unfinished.
+func (s *site) unfinishedJobs(backup string) (ended []client.Job, unfinished int) {
+	ctx := s.t.Context()
+	source, _ := recording(1, 1<<20)
+	_, err := s.admin.Ingest(ctx, "raw", source, client.IngestOptions{})
+	succeed(s.t, err)
+	for unfinished == 0 {
+		for range 8 {
+			name := fmt.Sprint("out", len(ended))
+			job, err := s.admin.Submit(ctx, client.JobRequest{Args: client.Args{Op: client.FFT}, Input: "raw", Into: name, Key: name})
+			succeed(s.t, err)
+			ended = append(ended, job)
+		}
+		s.run(true, "catalog", "backup", backup)
+		active, err := s.admin.Jobs(ctx, client.JobFilter{Active: true})
+		succeed(s.t, err)
+		unfinished = len(active)
+	}
+	_, _ = s.admin.Cancel(ctx, ended[len(ended)-1].ID) // it may have finished
+	for i, job := range ended {
+		_, _ = s.admin.Wait(ctx, job.ID, nil) // a cancelled job is an error
+		ended[i], err = s.admin.Job(ctx, job.ID)
+		succeed(s.t, err)
+	}
+	return ended, unfinished
+}
+
+func TestNoJobRunsAgainAfterAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	jobs, unfinished := s.unfinishedJobs("backup.gz")
+	s.loseEveryLog()
+	s.acceptLoss("backup.gz")
+	for _, was := range jobs {
+		now, err := s.admin.Submit(t.Context(), was.Request)
+		succeed(t, err)
+		switch {
+		case now.ID != was.ID:
+			t.Errorf("key %s made a second job", was.Request.Key)
+		case now.State == api.Failed && strings.Contains(now.Error.Error(), "catalog found"):
+			unfinished--
+		case now.State != api.Done || now.Version != was.Version:
+			t.Errorf("job %s was %s, and is %s", was.ID, was.State, now.State)
+		}
+	}
+	if unfinished > 0 {
+		t.Errorf("%d jobs that the backup had as unfinished have not failed", unfinished)
+	}
+}
