@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -12,6 +13,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -56,6 +59,7 @@ func (s *site) eventually(complaint func() error) {
 // recording returns samples that differ for each seed.
 func recording(seed byte, samples int64) (client.Source, []byte) {
 	meta := voltages(samples)
+	meta.Start = client.Time{} // so that any may follow any other
 	data := pattern(meta)
 	for i := range data {
 		data[i] += seed
@@ -275,13 +279,21 @@ func (s *site) unfinishedJobs(backup string) (ended []client.Job, unfinished int
 	_, err := s.admin.Ingest(ctx, "raw", source, client.IngestOptions{})
 	succeed(s.t, err)
 	for unfinished == 0 {
-		for range 8 {
-			name := fmt.Sprint("out", len(ended))
-			job, err := s.admin.Submit(ctx, client.JobRequest{Args: client.Args{Op: client.FFT}, Input: "raw", Into: name, Key: name})
-			succeed(s.t, err)
-			ended = append(ended, job)
+		var submits errgroup.Group
+		jobs := make([]client.Job, 12)
+		for i := range jobs {
+			name := fmt.Sprint("out", len(ended)+i)
+			submits.Go(func() (err error) {
+				jobs[i], err = s.admin.Submit(ctx, client.JobRequest{Args: client.Args{Op: client.FFT}, Input: "raw", Into: name, Key: name})
+				return err
+			})
 		}
-		s.run(true, "catalog", "backup", backup)
+		succeed(s.t, submits.Wait())
+		ended = append(ended, jobs...)
+		succeed(s.t, s.admin.BackUpCatalog(ctx, func(r io.Reader) error {
+			data, err := io.ReadAll(r)
+			return errors.Join(err, os.WriteFile(filepath.Join(s.dir, backup), data, 0o600))
+		}))
 		active, err := s.admin.Jobs(ctx, client.JobFilter{Active: true})
 		succeed(s.t, err)
 		unfinished = len(active)

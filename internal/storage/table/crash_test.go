@@ -33,6 +33,7 @@ func (c *cluster) restore(cr crash) {
 
 func (c *cluster) setCatalog(entries []catalog.Entry) {
 	c.commit(catalog.DeletePrefix("table/"))
+	var ops []catalog.Op
 	for _, e := range entries {
 		ops = append(ops, catalog.Put(e.Key, e.Value))
 	}
