@@ -40,8 +40,13 @@ func (u union) Create(name string, size int64) (File, error) {
 func (u union) Open(name string) (File, error)  { return u.holder(name).Open(name) }
 func (u union) Size(name string) (int64, error) { return u.holder(name).Size(name) }
 
-func (u union) Remove(name string) error {
-	older, newer := u.older.Remove(name), u.Disk.Remove(name)
+func (u union) Remove(name string) error { return inEither(u.older.Remove(name), u.Disk.Remove(name)) }
+func (u union) Move(from, to string) error {
+	return inEither(u.older.Move(from, to), u.Disk.Move(from, to))
+}
+
+// inEither is the outcome of a change to a file that need be in only one of the directories.
+func inEither(older, newer error) error {
 	if errors.Is(newer, fs.ErrNotExist) {
 		return older
 	}
@@ -61,6 +66,7 @@ type absent struct{}
 func (absent) Create(string, int64) (File, error)    { return nil, errAbsent }
 func (absent) Open(string) (File, error)             { return nil, errAbsent }
 func (absent) Remove(string) error                   { return errAbsent }
+func (absent) Move(string, string) error             { return errAbsent }
 func (absent) Size(string) (int64, error)            { return 0, errAbsent }
 func (absent) List() ([]string, error)               { return nil, errAbsent }
 func (absent) Sync() error                           { return errAbsent }
