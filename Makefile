@@ -20,7 +20,7 @@ KERNELS := ./internal/dsp/fft/...
 UNOPTIMISED := -gcflags='all=-N -l -dwarf=false'
 QUICK := $(UNOPTIMISED) -gcflags='./...=-dwarf=false'
 
-.PHONY: build install demo test lint lint-python race race-compile portable stored dist dist-python
+.PHONY: build install demo test lint lint-python model model-long race race-compile portable stored dist dist-python
 
 build:
 	$(GO) build -o bin/chirpdb ./cmd/chirpdb
@@ -51,6 +51,14 @@ lint-python:
 	$(PYTHON) -m ruff check
 	$(PYTHON) -m ruff format --diff python
 	$(PYTHON) -m mypy --config-file python/pyproject.toml python/src
+
+# Searches of the catalog's model. They need spin and gcc.
+MODEL := internal/cluster/recovery/model
+model:
+	grep '^[a-z]' $(MODEL)/quick.txt | QUICK=1 xargs -L1 -P2 $(MODEL)/search.sh
+
+model-long:
+	grep '^[a-z]' $(MODEL)/long.txt | COMPACT=1 xargs -L1 -P2 $(MODEL)/search.sh
 
 race:
 	CGO_ENABLED=1 $(GO) test -race -vet=off -timeout 10m $(CONCURRENT)
