@@ -25,10 +25,17 @@ func jobPath(id string) string { return "/v1/jobs/" + url.PathEscape(id) }
 
 // finite refuses the numbers that JSON cannot carry to a node.
 func finite(r JobRequest) error {
-	for what, values := range map[string][]float64{"DM": r.DMs, "period": {r.Period}, "sub-integration": {r.Subint}} {
+	for _, o := range r.Options() {
+		var values []float64
+		switch field := o.Field.(type) {
+		case *float64:
+			values = []float64{*field}
+		case *[]float64:
+			values = *field
+		}
 		for _, v := range values {
 			if math.IsNaN(v) || math.IsInf(v, 0) {
-				return errs.Invalid.Errorf("the %s is %v: give a finite number", what, v)
+				return errs.Invalid.Errorf("--%s is %v: give a finite number", o.Name, v)
 			}
 		}
 	}

@@ -64,7 +64,7 @@ func jobsCommand() *cobra.Command {
 	}
 	cmd.Flags().StringVar(&filter.User, "user", "", "only this user's")
 	cmd.Flags().BoolVar(&filter.Active, "active", false, "only those queued or running")
-	cmd.Flags().IntVar(&filter.Limit, "limit", 100, "the most to list")
+	cmd.Flags().IntVar(&filter.Limit, "limit", 0, "the most to list (default: every unfinished job, and 100 ended ones)")
 	return cmd
 }
 

@@ -4,10 +4,8 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -26,6 +24,8 @@ var global struct {
 	json    bool
 	via     []int
 	dir     string // of the commands that need a whole cluster's directory
+
+	reported bool // whether report has printed JSON
 }
 
 func main() {
@@ -39,12 +39,8 @@ func main() {
 	// The first signal asks the command to stop; a second one kills it.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
-	if err := root.ExecuteContext(ctx); err != nil {
-		message := err.Error()
-		if ctx.Err() != nil {
-			message = strings.ReplaceAll(message, context.Canceled.Error(), "interrupted")
-		}
-		fmt.Fprintln(os.Stderr, "chirpdb:", message)
+	if cmd, err := root.ExecuteContextC(ctx); err != nil {
+		reportFailure(classify(err, cmd == root, ctx.Err() != nil))
 		os.Exit(1)
 	}
 }

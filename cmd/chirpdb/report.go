@@ -21,6 +21,7 @@ import (
 // tab-separated columns are aligned.
 func report(v any, text func(w io.Writer)) error {
 	if global.json {
+		global.reported = true
 		out := json.NewEncoder(os.Stdout)
 		out.SetIndent("", "  ")
 		out.SetEscapeHTML(false)

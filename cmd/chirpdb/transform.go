@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
@@ -26,7 +29,6 @@ func init() {
 // submission is a job as the command line gives it.
 type submission struct {
 	client.JobRequest
-	polycoFile      string
 	explain, detach bool
 }
 
@@ -36,39 +38,51 @@ func transformCommand(op recipe.Op, use, short string) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1), RunE: connected(s.run)}
 	f := cmd.Flags()
 	f.SortFlags = false
+	for _, o := range s.Options() {
+		if o.Takes(op) {
+			addOption(f, o)
+		}
+	}
 	if op == recipe.Filter {
-		f.StringVar(&s.Response, "response", "", "the `signal` that holds the response, in natural order")
 		require(cmd, "response")
 	}
-	if op == recipe.Dedisperse || op == recipe.Filter {
-		f.Float64SliceVar(&s.DMs, "dm", nil, "dispersion `measures` in pc/cm^3; each makes a signal")
-		f.StringVar(&s.Edges, "edges", "", "`how` to treat the ends: trim, pad or wrap (default trim, and wrap for filter)")
-		f.StringVar(&s.Reference, "reference", "", "the `frequency` that is not delayed: band (the default), channel, or MHz")
-		f.StringVar((*string)(&s.Output), "output", "", "`what` to store: voltage (the default), filterbank or profile")
-		f.IntVar(&s.Channels, "channels", 0, "channels of a filterbank or profile, over the whole band")
-		f.IntVar(&s.Average, "average", 0, "spectra averaged into each sample of a filterbank")
-		f.IntVar(&s.Products, "products", 0, "1 for total power (the default), or 4 for all polarisation products")
-		f.IntVar(&s.Bins, "bins", 0, "phase bins of a profile")
-		f.Float64Var(&s.Period, "period", 0, "fold at this period in `seconds`")
-		f.StringVar(&s.polycoFile, "polyco", "", "fold by this polyco `file`")
-		f.Float64Var(&s.Subint, "subint", 0, "`seconds` in each sub-integration (default: one in all)")
-	}
-	f.StringVar(&s.Into, "into", "", "the `signal` to add the result to (default: named after the input, the job and you)")
-	f.Var((*secondsFlag)(&s.Keep), "keep", "drop the result after this long, such as 12h or 7d (default: never)")
-	f.StringVar(&s.Placement, "placement", "auto", "`where` to compute: auto, stay, spread or rebalance")
-	f.StringVar(&s.Method, "method", "auto", "`how` to compute: auto, transpose or blocks")
-	f.IntVar(&s.Width, "width", 0, "spread over exactly this many `nodes`")
-	f.StringVar(&s.Key, "key", "", "submitting the same `key` twice makes one job")
 	f.BoolVar(&s.explain, "explain", false, "show the plans and their prices, and run nothing")
 	f.BoolVar(&s.detach, "detach", false, "print the job's ID, and don't wait")
 	return cmd
 }
 
+// addOption makes an option's flag. That of a file holds its path until the job is sent.
+func addOption(f *pflag.FlagSet, o api.Option) {
+	name, help := strings.ReplaceAll(o.Name, "_", "-"), strings.NewReplacer("[", "`", "]", "`").Replace(o.Help)
+	switch field := o.Field.(type) {
+	case *string:
+		f.StringVar(field, name, "", help)
+	case *bool:
+		f.BoolVar(field, name, false, help)
+	case *int:
+		f.IntVar(field, name, 0, help)
+	case *int64:
+		f.Int64Var(field, name, 0, help)
+	case *[]float64:
+		f.Float64SliceVar(field, name, nil, help)
+	case *float64:
+		if o.As == api.AsDuration {
+			f.Var((*secondsFlag)(field), name, help)
+		} else {
+			f.Float64Var(field, name, 0, help)
+		}
+	default:
+		panic(fmt.Sprintf("option %s has the type %T, which has no flag", name, field))
+	}
+}
+
 func (s *submission) run(ctx context.Context, c *client.Client, args []string) (err error) {
 	s.Input = args[0]
-	if s.polycoFile != "" {
-		if s.Polyco, err = readPolyco(s.polycoFile); err != nil {
-			return err
+	for _, o := range s.Options() {
+		if text, _ := o.Field.(*string); o.As == api.AsFile && *text != "" {
+			if *text, err = readOptionFile(*text); err != nil {
+				return err
+			}
 		}
 	}
 	if s.explain {
@@ -91,7 +105,7 @@ func (s *submission) run(ctx context.Context, c *client.Client, args []string) (
 	return report(job, func(w io.Writer) { summarise(w, job) })
 }
 
-func readPolyco(path string) (string, error) {
+func readOptionFile(path string) (string, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return "", err
@@ -99,7 +113,7 @@ func readPolyco(path string) (string, error) {
 	defer f.Close()
 	text, err := io.ReadAll(io.LimitReader(f, polyco.MaxBytes+1))
 	if err == nil && (len(text) == 0 || len(text) > polyco.MaxBytes) {
-		err = errs.Invalid.Errorf("%s is empty or over %s: give the polycos for just this observation", path, sizeText(polyco.MaxBytes))
+		err = errs.Invalid.Errorf("%s is empty or over %s: give a file for just this observation", path, sizeText(polyco.MaxBytes))
 	}
 	return string(text), err
 }

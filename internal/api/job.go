@@ -9,23 +9,21 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// JobRequest asks for a transform of a stored signal.
+// JobRequest asks for a transform of a stored signal. A field with help is an Option.
 type JobRequest struct {
 	recipe.Args
-	Input     string `json:"input"`              // NAME or NAME@VERSION
-	Response  string `json:"response,omitempty"` // likewise, for a filter
-	Into      string `json:"into,omitempty"`
-	Placement string `json:"placement,omitempty"` // auto, stay, spread or rebalance
-	Method    string `json:"method,omitempty"`    // auto, transpose or blocks
-	// Width forces the number of nodes of a spread. It is for benchmarks.
-	Width int `json:"width,omitempty"`
-	// SecondCopy forces the result's second copy to be sent or computed. It too
-	// is for benchmarks.
-	SecondCopy string `json:"second_copy,omitempty"`
+	Input    string `json:"input"` // NAME or NAME@VERSION
+	Response string `json:"response,omitempty" for:"filter" help:"the [signal] that holds the response, in natural order"`
+
+	Into      string  `json:"into,omitempty" help:"the [signal] to add the result to (default: named after the input, the job and you)"`
+	Keep      float64 `json:"keep_seconds,omitempty" option:"keep" as:"duration" help:"drop the result after this long, such as 12h or 7d (default: never)"`
+	Placement string  `json:"placement,omitempty" help:"[where] to compute: auto (the default), stay, spread or rebalance"`
+	Method    string  `json:"method,omitempty" help:"[how] to compute: auto (the default), transpose or blocks"`
+	Width     int     `json:"width,omitempty" help:"spread over exactly this many [nodes]"`
 	// Key makes a submission safe to repeat: one user's key names one job.
-	Key string `json:"key,omitempty"`
-	// Keep is how many seconds the results live; 0 means until dropped.
-	Keep float64 `json:"keep_seconds,omitempty"`
+	Key string `json:"key,omitempty" help:"submitting the same [key] twice makes one job"`
+	// SecondCopy forces the result's second copy to be sent or computed. It is for benchmarks.
+	SecondCopy string `json:"second_copy,omitempty"`
 }
 
 // JobState is where a job is in its life.
@@ -120,7 +118,7 @@ type Span struct {
 type JobFilter struct {
 	User   string // empty for everyone's
 	Active bool   // only those queued or running
-	Limit  int    // 0 for the default
+	Limit  int    // 0 for every unfinished job and 100 ended ones
 }
 
 // JobList is some jobs, the newest first.

@@ -70,6 +70,22 @@ func (a Args) settle() (_ Args, err error) {
 	return a.settleOutput()
 }
 
+// Canonical returns the arguments in one spelling, with the defaults that don't
+// depend on the input filled in. Invalid ones stay invalid.
+func (a Args) Canonical() Args {
+	a, _ = a.settle()
+	if len(a.DMs) == 0 {
+		a.DMs = nil
+	}
+	if mhz, err := strconv.ParseFloat(a.Reference, 64); err == nil {
+		a.Reference = strconv.FormatFloat(mhz, 'g', -1, 64)
+	}
+	if a.Output.Detected() {
+		a.Products = cmp.Or(a.Products, 1)
+	}
+	return a
+}
+
 func checkDMs(dms []float64) error {
 	if len(dms) > MaxDMs {
 		return errs.Invalid.Errorf("%d DMs are more than the %d that one job takes: split them over several jobs", len(dms), MaxDMs)
@@ -104,6 +120,8 @@ func (a Args) settleOutput() (Args, error) {
 		return a, errs.Invalid.Errorf("--average describes a filterbank: use --output filterbank, or leave it out")
 	case a.Output != signal.Profile && (a.Bins != 0 || a.Period != 0 || a.Polyco != "" || a.Subint != 0):
 		return a, errs.Invalid.Errorf("--bins, --period, --polyco and --subint describe a folded profile: use --output profile, or leave them out")
+	case a.Polyco == "" && (a.Pulsar != "" || a.Site != ""):
+		return a, errs.Invalid.Errorf("--pulsar and --site choose among a polyco's blocks: give --polyco, or leave them out")
 	}
 	return a, nil
 }

@@ -20,7 +20,7 @@ const (
 
 func (a Args) settleDefinition() (int, error) {
 	if a.Definition < 0 || a.Definition > Definition {
-		return 0, errs.Invalid.Errorf("this release knows definitions %d to %d of a result, and not %d: use a release that does", FirstDefinition, Definition, a.Definition)
+		return a.Definition, errs.Invalid.Errorf("this release knows definitions %d to %d of a result, and not %d: use a release that does", FirstDefinition, Definition, a.Definition)
 	}
 	return cmp.Or(a.Definition, Definition), nil
 }

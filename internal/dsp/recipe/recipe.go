@@ -15,24 +15,28 @@ const (
 	IFFT       Op = "ifft"
 )
 
-// Args is what a user asks for. Empty fields take their defaults.
+// Args is what a user asks for. Empty fields take their defaults. A field with
+// help is an option of the command and of SQL: see api.Option.
 type Args struct {
 	Op        Op        `json:"op"`
-	DMs       []float64 `json:"dm,omitempty"`
-	Edges     string    `json:"edges,omitempty"`     // trim, pad or wrap
-	Reference string    `json:"reference,omitempty"` // band, channel, or a frequency in MHz
+	DMs       []float64 `json:"dm,omitempty" for:"dedisperse filter" help:"dispersion [measures] in pc/cm^3; each makes a signal"`
+	Edges     string    `json:"edges,omitempty" for:"dedisperse filter" help:"[how] to treat the ends: trim, pad or wrap (default trim, and wrap without a DM)"`
+	Reference string    `json:"reference,omitempty" for:"dedisperse filter" help:"the [frequency] that is not delayed: band (the default), channel, or MHz"`
 
-	Output   signal.Kind `json:"output,omitempty"`   // voltage, filterbank or profile
-	Channels int         `json:"channels,omitempty"` // of a detected output, over the whole band
-	Average  int         `json:"average,omitempty"`  // spectra averaged into one filterbank sample
-	Products int         `json:"products,omitempty"` // 1 for total power; 4 for PP, QQ, Re and Im of conj(P) Q
-	Bins     int         `json:"bins,omitempty"`     // phase bins of a profile
-	Period   float64     `json:"period,omitempty"`   // seconds
-	Polyco   string      `json:"polyco,omitempty"`   // the text of a polyco file
-	Subint   float64     `json:"subint,omitempty"`   // seconds in a sub-integration; 0 for one in all
+	Output   signal.Kind `json:"output,omitempty" for:"dedisperse filter" help:"[what] to store: voltage (the default), filterbank or profile"`
+	Channels int         `json:"channels,omitempty" for:"dedisperse filter" help:"channels of a filterbank or profile, over the whole band"`
+	Average  int         `json:"average,omitempty" for:"dedisperse filter" help:"spectra averaged into each sample of a filterbank"`
+	Products int         `json:"products,omitempty" for:"dedisperse filter" help:"1 for total power (the default), or 4 for all polarisation products"`
 
-	Length     int64 `json:"transform_length,omitempty"` // 0 for the shortest that serves
-	Definition int   `json:"definition,omitempty"`
+	Bins   int     `json:"bins,omitempty" for:"dedisperse filter" help:"phase bins of a profile"`
+	Period float64 `json:"period,omitempty" for:"dedisperse filter" help:"fold at this period in [seconds]"`
+	Polyco string  `json:"polyco,omitempty" for:"dedisperse filter" as:"file" help:"fold by this polyco [file]"`
+	Pulsar string  `json:"pulsar,omitempty" for:"dedisperse filter" help:"use the polyco's blocks for the pulsar of this [name] (default: the signal's SOURCE)"`
+	Site   string  `json:"site,omitempty" for:"dedisperse filter" help:"use the polyco's blocks for the site of this [code] (default: the signal's TELESCOPE)"`
+	Subint float64 `json:"subint,omitempty" for:"dedisperse filter" help:"[seconds] in each sub-integration (default: one in all)"`
+
+	Length     int64 `json:"transform_length,omitempty" for:"dedisperse filter" help:"transform this many [samples] (default: the fewest that serve)"`
+	Definition int   `json:"definition,omitempty" help:"make the result as this [number] of the definition did (default: the latest)"`
 }
 
 // Recipe fixes a job's answer. For each stream of Input, padded with zeros to

@@ -110,7 +110,7 @@ func (s *Service) Timeline(ctx context.Context, id string) ([]api.Span, error) {
 	return s.keptTimeline(ctx, id)
 }
 
-// List returns every unfinished job and the latest ended ones, newest first.
+// List returns the unfinished jobs and the latest ended ones, newest first.
 func (s *Service) List(ctx context.Context, filter api.JobFilter) ([]api.Job, error) {
 	var jobs []api.Job
 	ended, read := min(cmp.Or(filter.Limit, 100), maxListed), math.MaxInt
@@ -133,6 +133,9 @@ func (s *Service) List(ctx context.Context, filter api.JobFilter) ([]api.Job, er
 		}
 	}
 	slices.SortFunc(jobs, func(a, b api.Job) int { return cmp.Compare(b.ID, a.ID) })
+	if filter.Limit > 0 {
+		jobs = jobs[:min(len(jobs), filter.Limit)]
+	}
 	return jobs, nil
 }
 

@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"errors"
-	"reflect"
 	"slices"
 	"time"
 
@@ -77,10 +76,7 @@ func (s *Service) resubmitted(ctx context.Context, caller api.Caller, request ap
 		return api.Job{}, errs.NotFound
 	}
 	job, err := s.Get(ctx, string(entry.Value))
-	if len(request.DMs) == 0 {
-		request.DMs = nil // as it comes back from the catalog
-	}
-	if err == nil && !reflect.DeepEqual(job.Request, request) {
+	if err == nil && !job.Request.Same(request) {
 		return api.Job{}, errs.Exists.Errorf("key %q belongs to job %s, which asked for something else: use a new key", request.Key, job.ID)
 	}
 	return job, err

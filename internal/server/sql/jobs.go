@@ -32,13 +32,14 @@ type submission struct {
 
 // options has the names of the command's flags.
 func (s *submission) options() options {
-	return options{
-		"dm": &s.DMs, "edges": &s.Edges, "reference": &s.Reference, "response": &s.Response,
-		"output": (*string)(&s.Output), "channels": &s.Channels, "average": &s.Average, "products": &s.Products,
-		"bins": &s.Bins, "period": &s.Period, "polyco": &s.Polyco, "subint": &s.Subint,
-		"placement": &s.Placement, "method": &s.Method, "width": &s.Width,
-		"key": &s.Key, "keep": (*lifetime)(&s.Keep), "detach": &s.detach,
+	all := options{"detach": &s.detach}
+	for _, o := range s.Options() {
+		if all[o.Name] = o.Field; o.As == api.AsDuration {
+			all[o.Name] = (*lifetime)(o.Field.(*float64))
+		}
 	}
+	delete(all, "into") // which is a clause of its own
+	return all
 }
 
 // submission takes NAME [WITH (...)] [INTO NAME], or the last two the other way round.

@@ -177,7 +177,7 @@ func (p *parser) optionValues(field any) (terms []term) {
 		if natural = pg.Bool; !p.Sees("=") {
 			return []term{func([]any) string { return "true" }}
 		}
-	case *int:
+	case *int, *int64:
 		natural = pg.Int8
 	case *float64:
 		natural = pg.Float8
@@ -206,6 +206,8 @@ func assign(field any, text string) {
 		*field = pg.Bool.Parse(text).(bool)
 	case *int:
 		*field = int(pg.Int4.Parse(text).(int64))
+	case *int64:
+		*field = pg.Int8.Parse(text).(int64)
 	case *float64: // by way of numeric, which is finite
 		*field = pg.Numeric.Cast(pg.Numeric.Parse(text), pg.Float8).(float64)
 	case *lifetime:

@@ -37,6 +37,8 @@ class JobOptions(TypedDict, total=False):
     period: float
     polyco: str | os.PathLike[str]
     """A polyco file, or its text."""
+    pulsar: str
+    site: str
     subint: float
     transform_length: int
     definition: int
@@ -79,8 +81,8 @@ def job_request(
     if (keep := request.pop("keep", None)) is not None:
         request["keep_seconds"] = _seconds(keep)
     if "polyco" in request and "\n" not in str(request["polyco"]):
-        request["polyco"] = Path(request["polyco"]).read_text()
-    for count in request.keys() & {"channels", "average", "products", "bins", "width"}:
+        request["polyco"] = Path(request["polyco"]).read_bytes().decode()  # with its own line ends, as the command sends it
+    for count in (name for name in request if JobOptions.__annotations__.get(name) is int):
         if request[count] != int(request[count]):
             raise errors.Invalid(f"{count} is {request[count]!r}: give a whole number")
         request[count] = int(request[count])

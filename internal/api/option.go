@@ -1,0 +1,69 @@
+package api
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// Option is one of a job's options. Each is declared once, as a field of
+// JobRequest or recipe.Args with these tags:
+//
+//	help    what it does, with a [word] in brackets to stand for its value
+//	option  its name, if that is not its JSON name
+//	for     the operations that take it, if not all do
+//	as      "file" or "duration", if users give one in place of the field's value
+//
+// The command's flags and SQL's WITH list are made from them, and a test holds
+// Python's JobOptions to them.
+type Option struct {
+	Name string // with underscores, which the command writes as hyphens
+	Help string
+	As   string
+	// Field points into the request: a *string, *int, *int64, *float64, *[]float64 or *bool.
+	Field any
+
+	ops []string
+}
+
+// The values of Option.As.
+const (
+	AsFile     = "file"     // the field holds its text
+	AsDuration = "duration" // the field holds its seconds
+)
+
+// Takes reports whether the option means anything to an operation.
+func (o Option) Takes(op recipe.Op) bool {
+	return len(o.ops) == 0 || slices.Contains(o.ops, string(op))
+}
+
+// Options lists the request's options, in the order of its fields.
+func (r *JobRequest) Options() (options []Option) {
+	request := reflect.ValueOf(r).Elem()
+	for _, f := range reflect.VisibleFields(request.Type()) {
+		help := f.Tag.Get("help")
+		if help == "" {
+			continue
+		}
+		field := request.FieldByIndex(f.Index).Addr()
+		if f.Type.Kind() == reflect.String {
+			field = field.Convert(reflect.TypeFor[*string]())
+		}
+		name, _, _ := strings.Cut(cmp.Or(f.Tag.Get("option"), f.Tag.Get("json")), ",")
+		options = append(options, Option{name, help, f.Tag.Get("as"), field.Interface(), strings.Fields(f.Tag.Get("for"))})
+	}
+	return options
+}
+
+// Same reports whether two requests ask for the same job, however each spells
+// its defaults.
+func (r JobRequest) Same(other JobRequest) bool {
+	canonical := func(r JobRequest) JobRequest {
+		r.Args, r.Placement, r.Method = r.Canonical(), cmp.Or(r.Placement, "auto"), cmp.Or(r.Method, "auto")
+		return r
+	}
+	return reflect.DeepEqual(canonical(r), canonical(other))
+}
