@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/url"
 	"strconv"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -35,7 +36,7 @@ func finite(r JobRequest) error {
 		}
 		for _, v := range values {
 			if math.IsNaN(v) || math.IsInf(v, 0) {
-				return errs.Invalid.Errorf("--%s is %v: give a finite number", o.Name, v)
+				return errs.Invalid.Errorf("the %s is %v: give a finite number", strings.ReplaceAll(o.Name, "dm", "DM"), v)
 			}
 		}
 	}

@@ -39,6 +39,9 @@ func describe(w io.Writer, s client.SignalInfo) {
 	fmt.Fprintf(w, "kind\t%s, %s\n", s.Kind, codingText(s.Coding))
 	fmt.Fprintf(w, "shape\t%s\n", shapeText(s.Meta))
 	fmt.Fprintf(w, "band\t%g MHz at %g MHz\n", s.BWMHz, s.FreqMHz)
+	if s.Mirrored() {
+		fmt.Fprintf(w, "mirrored\tmade from real samples: frequency 0 is a channel's edge, and negative frequencies are its mirror image\n")
+	}
 	fmt.Fprintf(w, "start\t%s\n", s.Start)
 	fmt.Fprintf(w, "rate\t%g Hz, for %g s\n", s.Rate, float64(s.Samples)/s.Rate)
 	if d := s.Dedispersed; d != nil && d.ReferenceMHz != 0 {

@@ -20,6 +20,12 @@ func dadaOutput(m signal.Meta, _ string) (output, error) {
 	if m.FreqMHz == 0 || m.BWMHz == 0 {
 		return output{}, errs.Invalid.Errorf("DADA needs a frequency and a bandwidth, and this signal has none; export it to .npy")
 	}
+	if m.Mirrored() {
+		if m.NChan > 1 {
+			return output{}, errs.Invalid.Errorf("each channel of this signal holds its mirror image too, as real samples do once they are filtered without a DM, and DADA can't say so; filter with --dm, or export to .npy")
+		}
+		m.FreqMHz, m.BWMHz = m.FreqMHz-m.BWMHz/2, 2*m.BWMHz // complex samples are centred on frequency 0
+	}
 	var text strings.Builder
 	keys := dadaKeys(m)
 	for _, key := range slices.Sorted(maps.Keys(keys)) {

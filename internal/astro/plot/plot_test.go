@@ -43,7 +43,7 @@ func voltages(samples int64, channels int, bw float64) signal.Meta {
 
 func TestAToneIsDrawnAtItsSkyFrequency(t *testing.T) {
 	for _, bw := range []float64{16, -16} {
-		for _, form := range []string{"complex", "real", "transformed"} {
+		for _, form := range []string{"complex", "real", "mirrored", "transformed"} {
 			// The tone is a quarter of a channel above the centre of channel 0, as sampled.
 			m := voltages(4096, 2, bw)
 			want := m.ChannelFreq(0) + m.ChannelBW()/4
@@ -53,6 +53,9 @@ func TestAToneIsDrawnAtItsSkyFrequency(t *testing.T) {
 			case "real":
 				m.Coding, m.Rate = signal.Float32, 2*m.Rate
 				tone = func(i int64) complex128 { return cmplx.Rect(1, 0.75*math.Pi*float64(i)) }
+			case "mirrored":
+				m.Rate *= 2
+				tone = func(i int64) complex128 { return complex(math.Cos(0.75*math.Pi*float64(i)), 0) }
 			case "transformed":
 				m.Kind, measure = signal.Spectrum, Signal.storedSpectrum
 				tone = func(i int64) complex128 { return map[int64]complex128{1024: 1}[i] }

@@ -59,7 +59,7 @@ type grid struct {
 
 // frame returns how many samples a transform into fine channels takes.
 func (s Signal) frame(fine int) int64 {
-	if fine > 1 && !s.Coding.Complex {
+	if fine > 1 && (!s.Coding.Complex || s.Mirrored()) {
 		return 2 * int64(fine)
 	}
 	return int64(fine)
@@ -92,7 +92,7 @@ func (s Signal) fineChannels(rows int, longest float64) int {
 	if s.Kind != signal.Voltage {
 		return 1
 	}
-	most := min(float64(rows/s.NChan), longest*float64(s.Coding.Values())/2)
+	most := min(float64(rows/s.NChan), longest*2/float64(s.frame(2)))
 	return 1 << (bits.Len(uint(max(most, 1))) - 1)
 }
 
@@ -195,11 +195,13 @@ func (s Signal) addColumns(ctx context.Context, rows [][]float64, g grid, first,
 }
 
 // addSpectrum adds the power of one frame's bins, from the band's edge on. Real
-// samples make half as many bins as complex ones.
+// and mirrored samples make half as many bins as complex ones.
 func addSpectrum(sums []float64, values []float32, frame []complex128, fft *fourier.CmplxFFT) {
 	edge := 0
 	if len(frame) == len(sums) {
 		edge = len(frame) / 2
+	}
+	if len(values) > len(frame) {
 		for i, v := range signal.As[complex64](values) {
 			frame[i] = complex128(v)
 		}

@@ -100,7 +100,7 @@ func (s Signal) storedSpectrum(ctx context.Context, f *Figure) ([]float64, span,
 		power = append(power, bins...)
 	}
 	x, label := s.band(grid{fine: int(s.Samples)})
-	if isReal := s.FreqMHz != 0 && math.Abs(s.Rate/s.ChannelBW()) > 1.9e6; isReal {
+	if s.FreqMHz != 0 && s.Mirrored() {
 		// The transform of real samples covers the band twice over.
 		x, label = span{-s.Rate / 2e6, s.Rate / 2e6}, "Frequency from the band's edge (MHz)"
 	}

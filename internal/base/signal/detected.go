@@ -1,7 +1,8 @@
 package signal
 
 // DetectedKey marks, in its header, a complex signal that was made from detected
-// power, so that it is never mistaken for voltages.
+// power, so that it is never mistaken for voltages. Its value is the Kind that an
+// inverse transform would give back, or "1" if there is none.
 const DetectedKey = "FROM_DETECTED"
 
 // SkySignKey is "1" in the header of four products whose last has the sign that it

@@ -4,6 +4,8 @@ package polyco
 
 import (
 	"math"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,14 +17,19 @@ import (
 const (
 	MaxBytes        = 256 << 10
 	maxCoefficients = 32
+	maxDoppler      = 1e-3
 )
 
 // Block predicts the phase within Span/2 of Mid.
 type Block struct {
-	Text string // the block's own lines, which are a polyco by themselves
-	Mid  signal.Time
-	Span float64 // seconds
+	Text         string // the block's own lines, which are a polyco by themselves
+	Pulsar, Site string // as the file writes them
+	// Doppler is the speed at which the site recedes from the pulsar, over that of light.
+	Doppler float64
+	Mid     signal.Time
+	Span    float64 // seconds
 	// FreqMHz is the sky frequency whose arrival times the phase describes.
+	// It may be infinite.
 	FreqMHz float64
 	F0      float64 // turns a second
 	// The reference phase can pass 1e11 turns, so its parts are kept apart.
@@ -100,20 +107,32 @@ func (p *parser) block(title []string) (b Block) {
 	}
 	b.Mid = signal.FromMJD(day, part*86400)
 
+	if b.Pulsar = title[0]; len(title) > 5 {
+		b.Doppler = 1e-4 * p.number(title[5])
+	}
+	if math.Abs(b.Doppler) > maxDoppler {
+		p.fail("the Doppler shift is more than any telescope's")
+	}
+
 	fields := p.next()
 	if len(fields) < 6 {
 		p.fail("expected a phase, spin frequency, site, span, coefficient count and sky frequency")
 		return b
 	}
+	b.Site = fields[2]
 	b.whole, b.fraction = p.split(fields[0])
 	b.F0, b.Span, b.FreqMHz = p.number(fields[1]), 60*p.number(fields[3]), p.number(fields[5])
 	count, err := strconv.Atoi(fields[4])
 	if err != nil || count < 1 || count > maxCoefficients {
 		p.fail("the coefficient count must be from 1 to " + strconv.Itoa(maxCoefficients))
 	}
-	if b.F0 <= 0 || b.Span <= 0 || b.FreqMHz <= 0 {
-		p.fail("the spin frequency, span and sky frequency must be positive")
+	if b.F0 <= 0 || b.Span <= 0 || b.FreqMHz < 0 {
+		p.fail("the spin frequency and span must be positive, and the sky frequency not negative")
 	}
+	if b.FreqMHz == 0 {
+		b.FreqMHz = math.Inf(1)
+	}
+	var written []string
 	for p.err == nil && len(b.coefficients) < count {
 		fields = p.next()
 		if fields == nil || len(b.coefficients)+len(fields) > count {
@@ -122,9 +141,23 @@ func (p *parser) block(title []string) (b Block) {
 		for _, field := range fields {
 			b.coefficients = append(b.coefficients, p.number(field))
 		}
+		written = append(written, fields...)
+	}
+	if p.err == nil && cutShort(written) {
+		p.fail("the last coefficient is cut short")
 	}
 	b.Text = strings.Join(p.lines[first:p.read], "\n") + "\n"
 	return b
+}
+
+// printed matches a coefficient as TEMPO and its kin write them: long, and with an exponent.
+var printed = regexp.MustCompile(`^[+-]?\d?\.\d{12,}[DdEe][+-]\d{2,}$`)
+
+// cutShort reports whether the last coefficient has lost the end that all the
+// others have. What is left of it is still a number, but a far larger one.
+func cutShort(coefficients []string) bool {
+	whole := slices.IndexFunc(coefficients, func(text string) bool { return !printed.MatchString(text) })
+	return whole > 0 && whole == len(coefficients)-1
 }
 
 var fortranExponent = strings.NewReplacer("D", "e", "d", "e")

@@ -60,7 +60,7 @@ func TestBadFiles(t *testing.T) {
 	texts := []string{"", " \n", "PSRJ J0835-4510\nF0 11.19\n", example[:len(example)-26], example + "1.0\n", strings.Repeat(example, 2000)}
 	for _, change := range [][2]string{
 		{"60000.5", "6e4"}, {"60000.5", "-1.5"}, {"100.000000000000", "NaN"}, {"100.000000000000", "0"},
-		{"    4  ", " 99999999999 "}, {"    4  ", " 2 "}, {"1400.000", "0"}, {"D+00 ", "X+00 "},
+		{"    4  ", " 99999999999 "}, {"    4  ", " 2 "}, {"1400.000", "-1"}, {" 0.100 ", " 100 "}, {"D+00 ", "X+00 "},
 	} {
 		texts = append(texts, strings.Replace(example, change[0], change[1], 1))
 	}

@@ -8,6 +8,8 @@
 //   - A Row guards the transforms within one task, and fails at once.
 //   - Seal and Store guard bytes that are only copied, exactly.
 //
+// WithAmplitudes adds the check that the input is within float32's range.
+//
 // No check compares bits that two tasks computed: two attempts at one task may
 // run on processors that round differently, and both may be used.
 package proof

@@ -81,10 +81,9 @@ func (r *Recipe) fold() error {
 	var blocks []polyco.Block
 	if a.Polyco != "" {
 		var err error
-		if blocks, err = polyco.Parse(a.Polyco); err != nil {
+		if blocks, err = r.polycoBlocks(); err != nil {
 			return err
 		}
-		slices.SortStableFunc(blocks, func(a, b polyco.Block) int { return cmp.Compare(a.Mid.Sub(b.Mid), 0) })
 		period = 1 / blocks[0].F0
 	}
 	frames := period * rate // in a turn

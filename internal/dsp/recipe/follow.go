@@ -3,11 +3,32 @@ package recipe
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 )
+
+// polycoBlocks returns the blocks for the input's pulsar and site, in time order.
+func (r *Recipe) polycoBlocks() ([]polyco.Block, error) {
+	a, header := r.Args, r.Input.Header
+	blocks, err := polyco.Parse(a.Polyco)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(blocks, func(a, b polyco.Block) int { return cmp.Compare(a.Mid.Sub(b.Mid), 0) })
+	if a.Definition == FirstDefinition {
+		for i := range blocks {
+			blocks[i].Doppler = 0
+		}
+		return blocks, nil
+	}
+	if blocks, err = polyco.ForPulsar(blocks, cmp.Or(a.Pulsar, header["SOURCE"]), a.Pulsar == ""); err != nil {
+		return nil, err
+	}
+	return polyco.ForSite(blocks, cmp.Or(a.Site, header["TELESCOPE"]), a.Site == "")
+}
 
 // follow gives each frame of m to the nearest block, which must cover it.
 // Frame 0 is some seconds after m.Start.
@@ -19,9 +40,11 @@ func (f *Fold) follow(blocks []polyco.Block, m signal.Meta, seconds, centreMHz f
 		offset := m.Start.Sub(b.Mid) + seconds
 		if d := m.Dedispersed; d != nil {
 			// The result shows arrivals at its reference frequency, and the
-			// polyco predicts them at its own.
+			// polyco predicts them at its own. In the barycentre's frame both
+			// frequencies are 1 + Doppler times as high, and the delay between them
+			// is as many times as long once it is back at the site.
 			reference := cmp.Or(d.ReferenceMHz, centreMHz)
-			offset += float64(d.Constant * d.DM * (1/(b.FreqMHz*b.FreqMHz) - 1/(reference*reference)))
+			offset += d.Constant * d.DM * (1/(b.FreqMHz*b.FreqMHz) - 1/(reference*reference)) / (1 + b.Doppler)
 		}
 		end := m.Samples
 		if i+1 < len(blocks) {

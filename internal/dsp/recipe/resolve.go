@@ -85,6 +85,8 @@ func (r *Recipe) checkBand() error {
 		return errs.Invalid.Errorf("the signal has no centre frequency, which dedispersion needs: ingest it again with --freq")
 	case !positive(width):
 		return errs.Invalid.Errorf("the signal has no bandwidth, which dedispersion needs: ingest it again with --bw")
+	case in.Mirrored():
+		return errs.Invalid.Errorf("the signal is complex at twice the rate that its band needs, as are real samples that were filtered without a DM: give the DM to that filter, or ingest the signal again with the right --bw or --sample-rate")
 	case !(span >= 0.99*width && span <= most*width):
 		return errs.Invalid.Errorf("a sample rate of %g Hz covers %g MHz, but a channel is %g MHz wide: ingest the signal again with the right --bw or --sample-rate", in.Rate, span, width)
 	case lowest <= 0:
@@ -105,14 +107,7 @@ func withKey(header map[string]string, key, value string) map[string]string {
 
 // makeResults describes each result as if it were voltages of the input's length.
 func (r *Recipe) makeResults() error {
-	meta := r.Input
-	meta.Coding, meta.Samples, meta.Rate, meta.Bins = signal.Complex64, r.samples(), r.rate(), 0
-	if meta.Kind.Detected() {
-		meta.Header = withKey(meta.Header, signal.DetectedKey, "1")
-	}
-	if r.Args.Op != Filter || meta.Kind != signal.Spectrum {
-		meta.Kind = r.Args.Output
-	}
+	meta := r.transformed()
 	if len(r.Args.DMs) == 0 {
 		r.Results = []Result{{Meta: meta, Samples: meta.Samples}}
 		return nil
@@ -212,21 +207,4 @@ func transformLength(n int64, even bool) int64 {
 		}
 	}
 	return best
-}
-
-func (r *Recipe) checkResponse() error {
-	h, in := r.Response, r.Input
-	switch {
-	case r.Args.Op != Filter && h != nil:
-		return errs.Invalid.Errorf("%s takes no stored response: use filter", r.Args.Op)
-	case r.Args.Op != Filter:
-		return nil
-	case h == nil:
-		return errs.Invalid.Errorf("filter needs a frequency response: ingest one and name it with --response")
-	case h.Samples != r.Length:
-		return errs.Invalid.Errorf("the response has %d bins and the transform has %d: give one value for each bin, in the order of numpy.fft.fft", h.Samples, r.Length)
-	case h.NChan != 1 && h.NChan != in.NChan, h.NPol != 1 && h.NPol != in.NPol:
-		return errs.Invalid.Errorf("the response has %d channels and %d polarisations, and the signal %d and %d: each count must be the signal's, or 1 to share the response", h.NChan, h.NPol, in.NChan, in.NPol)
-	}
-	return nil
 }

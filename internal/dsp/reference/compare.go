@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 // The largest relative L2 errors that results may have. Squaring a voltage
@@ -18,9 +19,9 @@ const (
 
 // Report says how far a result is from the reference.
 type Report struct {
-	// RelL2 is the norm of the difference over the norm of the reference. If a
-	// stored response removes most of the signal, it is over the input's norm
-	// times the response's largest size instead.
+	// RelL2 is the norm of the difference over the norm of the reference. If the
+	// result keeps under half of its input's energy, it is over a norm in
+	// proportion to the input instead.
 	RelL2     float64 `json:"rel_l2"`
 	Tolerance float64 `json:"tolerance"`
 	Values    int64   `json:"values"` // compared, over all streams
@@ -38,10 +39,54 @@ func (j *job) verify(ctx context.Context, stored Reader) (Report, error) {
 	if err := j.run(ctx, j.compareWith(stored)); err != nil {
 		return Report{}, err
 	}
-	if most := j.inputEnergy * j.responsePeak; j.result.Detection == nil && j.norm < most/2 {
-		j.norm = most
-	}
+	j.norm = j.scale()
 	return j.report()
+}
+
+// scale returns the square of the norm against which the error is measured.
+// Rounding is in proportion to what is transformed, however little of it is kept.
+func (j *job) scale() float64 {
+	r, m := j.recipe, j.result.Meta
+	whole := j.inputEnergy // the most energy that y can have
+	switch r.Args.Op {
+	case recipe.Filter:
+		whole *= j.responsePeak
+	case recipe.FFT:
+		whole *= float64(r.Length)
+	case recipe.IFFT:
+		whole /= float64(r.Length)
+	case recipe.Dedisperse:
+	}
+	if j.result.Detection == nil {
+		if j.norm < whole/2 {
+			return whole
+		}
+		return j.norm
+	}
+	// A value is the mean of |y + e|^2 over some samples. If the error e has the
+	// energy Tolerance^2 whole, the values' errors have a norm of at most
+	// 2 Tolerance a (sqrt(peak) + Tolerance a / 2), where a^2 is whole / samples.
+	samples := float64(j.result.Samples) * float64(r.Input.NChan) / (float64(m.Samples) * float64(m.NChan))
+	if a := math.Sqrt(whole / samples); j.powerSum < a*a/2 {
+		return math.Pow(a*(math.Sqrt(j.powerPeak)+Tolerance*a/2), 2)
+	}
+	return j.norm
+}
+
+// addPowers notes the size of a box of detected values.
+func (j *job) addPowers(box signal.Box, want []complex128) {
+	var sum, peak float64
+	for s := range box.Streams {
+		if (box.Stream+s)%j.result.Meta.NPol >= 2 {
+			continue
+		}
+		for _, v := range want[int64(s)*box.Len():][:box.Len()] {
+			sum, peak = sum+real(v), max(peak, real(v))
+		}
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.powerSum, j.powerPeak = j.powerSum+sum, max(j.powerPeak, peak)
 }
 
 // compareWith returns a sink that compares its values with the stored ones.
@@ -53,6 +98,9 @@ func (j *job) compareWith(stored Reader) sink {
 			return err
 		}
 		j.compare(got, want)
+		if j.result.Detection != nil {
+			j.addPowers(box, want)
+		}
 		return nil
 	}
 }

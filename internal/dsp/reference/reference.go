@@ -61,6 +61,8 @@ type job struct {
 	responsePeak float64 // the largest |H|^2
 	wrong, norm  float64 // the energies of the difference, and of the reference
 	compared     int64
+	// Of detected power, leaving out cross terms: the reference's sum, and its largest value.
+	powerSum, powerPeak float64
 }
 
 // sink takes a box of a result, in the box's layout.
@@ -111,6 +113,11 @@ func (j *job) runStream(ctx context.Context, stream int, out sink) error {
 	return j.chunks(ctx, j.result.Samples, 1, func(ctx context.Context, from int64, values []complex128) error {
 		if err := y.read(ctx, j.result.First+from, values); err != nil {
 			return err
+		}
+		if !j.result.Meta.Coding.Complex {
+			for i, v := range values {
+				values[i] = complex(real(v), 0)
+			}
 		}
 		return out(ctx, streamBox(stream, from, values), values)
 	})

@@ -215,6 +215,7 @@ func TestVerifyInMemoryAndOnDisk(t *testing.T) {
 
 func TestNarrowResponseIsJudgedAgainstTheInput(t *testing.T) {
 	in, h := noise(signal.ComplexInt8, 0, 1, 1, 1, 1000), noise(signal.Float32, 0, 1, 1, 1, 1000)
+	h.Meta.Kind = signal.Spectrum
 	clear(h.Data)
 	signal.As[float32](h.Data)[7] = 3
 	r := must(recipe.Resolve(recipe.Args{Op: recipe.Filter}, in.Meta, &h.Meta))

@@ -165,7 +165,11 @@ func (s *Service) openProblem(ctx context.Context, request api.JobRequest) (*wor
 
 func (r *record) nameResults(rec *recipe.Recipe) error {
 	for i, result := range rec.Results {
-		name := recipe.Target(r.Request.Into, r.Refs[0].Name, rec.Args, i, r.User)
+		args := rec.Args
+		if result.Meta.Kind.Detected() {
+			args.Output = result.Meta.Kind // as when a filterbank's spectrum is transformed back
+		}
+		name := recipe.Target(r.Request.Into, r.Refs[0].Name, args, i, r.User)
 		if err := signal.CheckName(name); err != nil {
 			return errs.Invalid.Errorf("the result needs another name, given with --into: %w", err)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/blocks"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/transpose"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
@@ -72,10 +73,13 @@ func (p *Problem) Program(method string, shape flow.Shape) (flow.Program, error)
 		build = blocks.New
 	}
 	program, err := build(p.Recipe, shape)
-	if err != nil || !shape.Twice {
-		return program, err
+	if err != nil {
+		return nil, err
 	}
-	return flow.Twice(program), nil
+	if program = proof.WithAmplitudes(program, p.Recipe); shape.Twice {
+		program = flow.Twice(program)
+	}
+	return program, nil
 }
 
 // Near lists the nodes that store a third or more of what is read, most first, and

@@ -96,13 +96,16 @@ func samplesFunction() *view {
 		stream int
 		re, im float64
 	}
+	isBin := func(s sample) bool { return s.snap.Kind == signal.Spectrum }
 	return rangeFunction("samples", nil, columns[sample]{
 		integer("sample", func(s sample) int64 { return s.index }),
-		float("time", func(s sample) float64 { return float64(s.index) / s.snap.Rate }),
+		float("time", func(s sample) float64 { return float64(s.index) / s.snap.Rate }).unless(isBin),
 	}.and(streamColumns(func(s sample) (*table.Snapshot, int) { return s.snap, s.stream })...).and(
 		float("re", func(s sample) float64 { return s.re }),
 		float("im", func(s sample) float64 { return s.im }),
 		float("power", func(s sample) float64 { return scan.Power(s.snap.Meta, s.re, s.im) }),
+		float("freq_mhz", func(s sample) float64 { return s.snap.SkyMHz(s.stream/s.snap.NPol, s.index) }).unless(func(s sample) bool { return s.snap.FreqMHz == 0 }),
+		float("freq_hz", func(s sample) float64 { return s.snap.BinHz(s.index) }).unless(func(s sample) bool { return !isBin(s) }),
 	), func(r *reader, e extent, _ []any, each func(sample) bool) error {
 		step, per := max(8, samplesAtOnce/int64(e.Streams())), e.Coding.Values()
 		for from := e.from; from < e.to; from += step {

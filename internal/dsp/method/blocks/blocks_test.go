@@ -266,6 +266,7 @@ func TestRefusalsGiveTheReason(t *testing.T) {
 	long, realValued, response := band(1<<30, 1, 1, signal.ComplexInt8), band(1<<20, 1, 1, signal.Int8), band(1<<30, 1, 1, signal.Complex64)
 	realValued.Rate *= 2
 	wrap := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{1}, Edges: recipe.Wrap}
+	response.Kind = signal.Spectrum
 	for reason, tc := range map[string]struct {
 		args     recipe.Args
 		input    signal.Meta

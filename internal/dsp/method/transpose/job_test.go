@@ -80,7 +80,8 @@ func newJob(args recipe.Args, tasks int, inputs ...flowtest.Signal) job {
 func (j job) resolve() (*recipe.Recipe, error) {
 	var response *signal.Meta
 	if len(j.inputs) > 1 {
-		response = &j.inputs[1].Meta
+		response = new(j.inputs[1].Meta)
+		response.FreqMHz, response.BWMHz = 0, 0 // a plain array
 	}
 	return recipe.Resolve(j.args, j.inputs[0].Meta, response)
 }

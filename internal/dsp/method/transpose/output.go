@@ -80,13 +80,19 @@ func (t *task) deliver(out *output) sink {
 	boxes := make([]signal.Box, len(t.recipe.Results))
 	for i, r := range t.recipe.Results {
 		boxes[i] = out.columns.stripe(t.part, r.Samples)
-		t.bill.StoreBytes += 8 * boxes[i].Len() * int64(t.units*t.width)
+		t.bill.StoreBytes += r.Meta.Coding.Bytes(boxes[i].Len()) * int64(t.units*t.width)
 	}
 	if t.units > 1 {
 		return t.storeGroup(boxes)
 	}
+	var parts []complex64 // room for real parts, if only they are stored
+	if t.storesReal() {
+		parts = t.numbers(int(boxes[0].Len()+1) / 2)
+	}
 	store := func(result int, box signal.Box, data []byte) error {
-		if out.settledLater {
+		if t.storesReal() {
+			data = realParts(parts, signal.As[complex64](data))
+		} else if out.settledLater {
 			return t.env.Store(t.ctx, result, box, data)
 		}
 		return proof.Store(t.ctx, t.env, result, box, data)
@@ -103,6 +109,18 @@ func (t *task) deliver(out *output) sink {
 	}
 }
 
+// storesReal reports whether only real parts are kept, of the job's one result.
+func (t *task) storesReal() bool { return !t.recipe.Results[0].Meta.Coding.Complex }
+
+// realParts packs the real parts of src into room, which may be src itself.
+func realParts(room, src []complex64) []byte {
+	parts := signal.As[float32](room)[:len(src)]
+	for i, v := range src {
+		parts[i] = real(v)
+	}
+	return signal.As[byte](parts)
+}
+
 // storeGroup saves up the whole streams of a group, to make one file a result.
 func (t *task) storeGroup(boxes []signal.Box) sink {
 	rows := make([][]complex64, len(boxes))
@@ -113,7 +131,11 @@ func (t *task) storeGroup(boxes []signal.Box) sink {
 	}
 	t.last = func() (flow.Proof, error) {
 		for i, box := range boxes {
-			if err := proof.Store(t.ctx, t.env, i, box, signal.As[byte](rows[i])); err != nil {
+			data := signal.As[byte](rows[i])
+			if t.storesReal() {
+				data = realParts(rows[i], rows[i])
+			}
+			if err := proof.Store(t.ctx, t.env, i, box, data); err != nil {
 				return nil, err
 			}
 		}
