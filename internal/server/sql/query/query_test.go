@@ -120,17 +120,23 @@ func TestWhatWouldDifferOrCostTooMuchIsRefused(t *testing.T) {
 		"select 1" + strings.Repeat("+1.0", 450): pg.TooComplex,
 		strings.Repeat("select x"+strings.Repeat("+1", 10)+" x from (", 90) + "select x from generate_series(1, 2) x" + strings.Repeat(") a", 90): pg.TooComplex,
 
-		`select 'a' collate "en_US"`:           pg.Unsupported,
-		"select * from pg_catalog.pg_roles":    pg.NoTable,
-		"select 0.1::real":                     pg.Unsupported,
-		"select 'NaN'::numeric":                pg.BadText,
-		"select interval '1 month'":            pg.BadDatetime,
-		`select 'a b' ~ '\bb'`:                 pg.Unsupported,
-		"select substring('a12' from '2')":     pg.Unsupported,
-		"select '1d 2h'::interval day":         pg.Unsupported,
-		"select 1 intersect all select 1":      pg.Unsupported,
-		"select lag(1, -1) over ()":            pg.Unsupported,
-		"select repeat('a', 2000000000)":       pg.LimitExceeded,
+		`select 'a' collate "en_US"`:                            pg.Unsupported,
+		"select * from pg_catalog.pg_roles":                     pg.NoTable,
+		"select 0.1::real":                                      pg.Unsupported,
+		"select 'NaN'::numeric":                                 pg.BadText,
+		"select interval '1 month'":                             pg.BadDatetime,
+		`select 'a b' ~ '\bb'`:                                  pg.Unsupported,
+		"select substring('a12' from '2')":                      pg.Unsupported,
+		"select '1d 2h'::interval day":                          pg.Unsupported,
+		"select 1 intersect all select 1":                       pg.Unsupported,
+		"select lag(1, -1) over ()":                             pg.Unsupported,
+		"select repeat('a', 2000000000)":                        pg.LimitExceeded,
+		"select 'aa' ~ 'a{02}'":                                 pg.Unsupported,
+		"select 'aa' ~ 'a{1,02}'":                               pg.Unsupported,
+		"(select 1 limit 2) order by 1":                         pg.Unsupported,
+		"((select 1 limit 2)) offset 1":                         pg.Unsupported,
+		"select exists(select 1 where false order by count(*))": pg.Unsupported,
+		"with recursive r(x) as (values (1), (1) union all select distinct x + 1 from r where x < 3) table r": pg.Unsupported,
 		"select 1e999 * 1e999":                 pg.OutOfRange,
 		"select " + strings.Repeat("(", 1e5):   pg.TooComplex,
 		"select 1" + strings.Repeat("+1", 1e5): pg.TooComplex,
@@ -141,6 +147,21 @@ func TestWhatWouldDifferOrCostTooMuchIsRefused(t *testing.T) {
 	} {
 		if got := ours(t.Context(), query); got != "error "+string(want) {
 			t.Errorf("%.80s: got %.80s, want error %s", query, got, want)
+		}
+	}
+}
+
+func TestWhatTheEngineWouldLoseIsKept(t *testing.T) {
+	const each = " on n = typname where o > 0) x from generate_series(1, 3) o"
+	for query, want := range map[string]string{
+		"select (select count(n) from (values ('text'), ('bool')) v(n) right join pg_type" + each: `x:int8 | "2"| "2"| "2"`,
+		"select (select min(n) from (values ('text'), ('none')) v(n) full join pg_type" + each:    `x:text | "none"| "none"| "none"`,
+		"select count(*) x from (values (0)" + strings.Repeat(", (1)", 20_000) + ") v":            `x:int8 | "20001"`,
+		"select pg_typeof(count(*)) x from generate_series(1, 3)":                                 `x:text | "bigint"`,
+		"select pg_typeof(count(*)) x where false":                                                `x:text | "bigint"`,
+	} {
+		if got := ours(t.Context(), query); got != want {
+			t.Errorf("%.120s: got %s, want %s", query, got, want)
 		}
 	}
 }

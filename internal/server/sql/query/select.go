@@ -234,7 +234,9 @@ func (t *translator) values() relation {
 	for i, row := range rows {
 		texts[i] = "(" + commas(row) + ")"
 	}
-	return relation{sql: fmt.Sprintf("SELECT %s FROM (VALUES %s)", outputs(columns), strings.Join(texts, ", ")), columns: columns}
+	// Without a WITH, SQLite makes the list a coroutine, which reads as NULL once a RIGHT JOIN has been through it.
+	const form = "SELECT %s FROM (WITH list AS (VALUES %s) SELECT * FROM list)"
+	return relation{sql: fmt.Sprintf(form, outputs(columns), strings.Join(texts, ", ")), columns: columns}
 }
 
 // selection compiles a SELECT up to its ORDER BY. It reads FROM first, since
