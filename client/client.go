@@ -51,14 +51,14 @@ var (
 type Client struct {
 	credential *config.Credential
 	only       []int
-	peers      *rpc.Peers
+	peers      *vettedPeers
 	addresses  atomic.Pointer[[]string] // by node; "" for one that was removed
 	home       atomic.Int64             // the node to try first
 }
 
 // Open reads the credentials in a user's directory, or the administrator's in a
 // cluster's directory. It makes no call. If some nodes are named, the client
-// talks only to those.
+// talks only to those, except to ask which nodes have been withdrawn.
 func Open(dir string, only ...int) (*Client, error) {
 	credential, err := config.OpenCredential(dir)
 	if err != nil {
@@ -76,7 +76,7 @@ func Open(dir string, only ...int) (*Client, error) {
 		return nil, errs.Invalid.Errorf("the credentials in %s list no nodes", credential.Dir)
 	}
 	c.home.Store(int64(nodes[rand.IntN(len(nodes))]))
-	c.peers = rpc.NewPeers(-1, credential.Identity, c.address)
+	c.peers = newVettedPeers(credential, func() []string { return *c.addresses.Load() })
 	return c, nil
 }
 

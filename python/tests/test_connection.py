@@ -42,6 +42,25 @@ def test_a_withdrawn_certificate_is_refused(cluster, tmp_path):
             nodes.send(nodes._addresses[1], "GET", "/v1/signals")
 
 
+def test_an_older_directory_learns_of_withdrawals_from_the_cluster(cluster, tmp_path, monkeypatch):
+    copy = shutil.copytree(cluster.directory / "users" / "admin", tmp_path / "admin")
+    stale = json.loads((copy / "client.json").read_text())["nodes"][1]
+    call = connection.Connections.call
+
+    def as_if_replaced(self, address, method, path, body):
+        answer = call(self, address, method, path, body)
+        if path != "/v1/withdrawn":
+            return answer
+        return {"0": 1, "2": 1} if address == stale else {"1": 1}
+
+    for answering in as_if_replaced, call:  # the second time, only the directory knows
+        monkeypatch.setattr(connection.Connections, "call", answering)
+        with chirpdb.connect(copy) as db:
+            db.list()
+            with pytest.raises(connection.Unreachable, match="withdrawn"):
+                db._cluster.send(stale, "GET", "/v1/signals")
+
+
 def test_forked_and_pickled_signals_read_their_own_samples(db, name):
     stored = db.ingest(name, range(100))
 

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 // crypto/tls makes a system call for each 16 KiB record, which costs more than
@@ -140,6 +142,8 @@ type conn struct {
 	shaken sync.Once
 	// dialled says that the other end is a node's server.
 	dialled bool
+	// admit, if set, fails once the other end's certificate has been withdrawn.
+	admit func() error
 }
 
 func newConn(t *tls.Conn, s *socket) *conn { return &conn{Conn: t, tls: t, socket: s} }
@@ -169,6 +173,11 @@ func (c *conn) CloseWrite() error { return c.tls.CloseWrite() }
 // Write must not be the first use of a connection: a corked handshake would
 // wait for ever. Dial shakes hands itself, and a server reads first.
 func (c *conn) Write(p []byte) (n int, err error) {
+	if c.admit != nil {
+		if err := c.admit(); err != nil {
+			return 0, err
+		}
+	}
 	if len(p) <= 16<<10 {
 		return c.Conn.Write(p)
 	}
@@ -187,7 +196,7 @@ func (c *conn) ReadFrom(r io.Reader) (int64, error) {
 	return io.CopyBuffer(struct{ io.Writer }{c}, struct{ io.Reader }{r}, buffer[:whole])
 }
 
-func dial(ctx context.Context, addr string, config *tls.Config, tick time.Duration, heard *atomic.Bool) (net.Conn, error) {
+func dial(ctx context.Context, addr string, id *trust.Identity, node int, tick time.Duration, heard *atomic.Bool) (net.Conn, error) {
 	// net/http lets a dial outlive the call that started it.
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
@@ -199,12 +208,14 @@ func dial(ctx context.Context, addr string, config *tls.Config, tick time.Durati
 	if err != nil {
 		return nil, err
 	}
-	c := newConn(tls.Client(s, config), s)
+	c := newConn(tls.Client(s, id.Client(trust.NodeName(node))), s)
 	c.dialled = true
 	if err := c.tls.HandshakeContext(ctx); err != nil {
 		tcp.Close()
 		return nil, err
 	}
+	peer := trust.PeerOf(new(c.tls.ConnectionState()))
+	c.admit = func() error { return id.Admit(peer) }
 	return c, nil
 }
 

@@ -20,6 +20,8 @@ const (
 	// Prefix starts every path that only nodes may call.
 	Prefix   = "/node/"
 	pingPath = Prefix + "ping"
+	// WithdrawnPath gives anyone with a certificate the trust.Withdrawn that a node knows, even without the catalog.
+	WithdrawnPath = "/v1/withdrawn"
 	// maxMessage bounds a JSON request.
 	maxMessage = 256 << 20
 )
@@ -60,6 +62,9 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http
 			switch withdrawn := id.Admit(peer); {
 			case withdrawn != nil:
 				httperr.Write(w, withdrawn)
+			case r.URL.Path == WithdrawnPath:
+				w.Header().Set("Content-Type", "application/json")
+				_ = json.NewEncoder(w).Encode(id.Withdrawn()) // the caller has gone if this fails
 			case r.URL.Path == astrayPath:
 				calls.serveAstray(w, r)
 			case strings.HasPrefix(r.URL.Path, Prefix) && !peer.IsNode:

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 // Silence is counted in ticks, not read off a clock, so that a node which was
@@ -58,9 +56,8 @@ type call struct {
 func newPeer(from *Peers, node int) *peer {
 	to := &peer{from: from, node: node}
 	to.mu.calls = map[*call]struct{}{}
-	config := from.id.Client(trust.NodeName(node))
 	connect := func(ctx context.Context, _, addr string) (net.Conn, error) {
-		return dial(ctx, addr, config, from.tick, &to.heard)
+		return dial(ctx, addr, from.id, node, from.tick, &to.heard)
 	}
 	to.line = newLine(connect)
 	to.transport = &http.Transport{

@@ -43,6 +43,13 @@ func (id *Identity) Withdraw(more Withdrawn) {
 	id.mu.withdrawn = id.mu.withdrawn.With(more)
 }
 
+// Withdrawn returns the certificates that this identity refuses.
+func (id *Identity) Withdrawn() Withdrawn {
+	id.mu.RLock()
+	defer id.mu.RUnlock()
+	return id.mu.withdrawn.With(nil)
+}
+
 // Admit returns errs.Denied for a node whose certificate has been withdrawn. The Client settings
 // apply it by themselves. A server must apply it to each request, since connections are kept.
 func (id *Identity) Admit(p Peer) error {

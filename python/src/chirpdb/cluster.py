@@ -15,6 +15,7 @@ import numpy as np
 
 from . import errors
 from .connection import Connections, Unreachable
+from .withdrawals import Withdrawals
 
 T = TypeVar("T")
 
@@ -51,7 +52,8 @@ class Cluster:
             settings = json.loads((directory / "client.json").read_bytes())
             self.user: str = settings["user"]
             listed: list[str] = settings["nodes"]
-            self.connections = Connections(directory, settings.get("withdrawn", {}))
+            self._withdrawals = Withdrawals(directory, settings)
+            self.connections = Connections(directory, self._withdrawals.known)
         except (FileNotFoundError, NotADirectoryError) as cause:
             raise errors.NotFound(
                 f"{directory} holds no credentials: name a directory made by "
@@ -89,6 +91,7 @@ class Cluster:
         for attempts in itertools.count(1):
             node = self._choose(self._home if preferred is None else preferred, tried)
             try:
+                self._withdrawals.learn(self.connections, self._addresses[node])
                 result = attempt(self._addresses[node])
             except Unreachable as error:
                 self._suspect_until[node] = time.monotonic() + SUSPICION

@@ -74,8 +74,13 @@ class _Connection(http.client.HTTPConnection):
         self.sock = self._tls.wrap_socket(plain, server_hostname=SERVER_NAME)
         self.sock.lives = self._lives  # type: ignore[attr-defined]
         subject = dict(field for (field,) in cast(Any, self.sock.getpeercert())["subject"])
-        node = subject["commonName"].removesuffix("." + SERVER_NAME)
-        if int(subject.get("serialNumber", 0)) < self._withdrawn.get(node, 0):
+        self._certified = subject["commonName"].removesuffix("." + SERVER_NAME), int(subject.get("serialNumber", 0))
+        self.admit()
+
+    def admit(self) -> None:
+        """Refuse a withdrawn certificate. The list can grow while a connection is kept."""
+        node, generation = self._certified
+        if generation < self._withdrawn.get(node, 0):
             raise ssl.SSLCertVerificationError(f"it has a certificate of node {node} that has been withdrawn")
 
 
@@ -127,6 +132,7 @@ class Connections:
         try:
             if connection.sock is None:
                 connection.connect()
+            connection.admit()
             stream = cast(_PatientSocket, connection.sock)
             # A node that refuses a batch hangs up without reading it all, but has said why.
             with suppress(ConnectionError, ssl.SSLEOFError):

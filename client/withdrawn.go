@@ -1,0 +1,154 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
+)
+
+const (
+	// relearnAfter is how long a client relies on what it has learnt.
+	relearnAfter = time.Minute
+	// firstAsked nodes are asked at once, and one more for each that fails or disagrees, up to mostAsked.
+	firstAsked, mostAsked = 3, 8
+	// secondOpinion is how long the others have once one node has answered.
+	secondOpinion = 2 * time.Second
+)
+
+// vettedPeers calls nodes only after learning from the cluster which certificates have been withdrawn.
+// The user's directory may be older than a withdrawal, and a withdrawn node would not tell.
+type vettedPeers struct {
+	*rpc.Peers
+	credential *config.Credential
+	addresses  func() []string // by node
+	learning   singleflight.Group
+	learnt     atomic.Pointer[time.Time]
+}
+
+func newVettedPeers(credential *config.Credential, addresses func() []string) *vettedPeers {
+	p := &vettedPeers{credential: credential, addresses: addresses}
+	p.Peers = rpc.NewPeers(-1, credential.Identity, func(node int) string {
+		if all := addresses(); node < len(all) {
+			return all[node]
+		}
+		return ""
+	})
+	var kept trust.Withdrawn
+	if text, err := os.ReadFile(p.file()); err == nil && json.Unmarshal(text, &kept) == nil { // or else it is learnt again
+		credential.Identity.Withdraw(kept)
+	}
+	return p
+}
+
+// file keeps what has been learnt, for a day when only a withdrawn node answers.
+func (p *vettedPeers) file() string {
+	return filepath.Join(p.credential.Dir, "withdrawn-"+p.credential.Cluster+".json")
+}
+
+// Do is that of rpc.Peers.
+func (p *vettedPeers) Do(ctx context.Context, node int, method, path string, body ...[]byte) (*rpc.Reply, error) {
+	if at := p.learnt.Load(); at == nil || time.Since(*at) > relearnAfter {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case shared := <-p.learning.DoChan("", func() (any, error) { return nil, p.learn(context.WithoutCancel(ctx), node) }):
+			if shared.Err != nil {
+				return nil, shared.Err
+			}
+		}
+	}
+	return p.Peers.Do(ctx, node, method, path, body...)
+}
+
+// learn asks one node and some others. It fails only if none of them can be reached.
+func (p *vettedPeers) learn(ctx context.Context, first int) error {
+	nodes, addresses := []int{first}, p.addresses()
+	for _, node := range rand.Perm(len(addresses)) {
+		if node != first && addresses[node] != "" && len(nodes) < mostAsked {
+			nodes = append(nodes, node)
+		}
+	}
+	withdrawn, agreed, err := p.poll(ctx, nodes)
+	if err != nil {
+		return err
+	}
+	id := p.credential.Identity
+	if known := id.Withdrawn(); agreed && !maps.Equal(known, known.With(withdrawn)) {
+		text, _ := json.Marshal(withdrawn) // a map of numbers
+		_ = disk.WriteFile(p.file(), text) // the directory may be read-only
+	}
+	id.Withdraw(withdrawn)
+	p.learnt.Store(new(time.Now()))
+	return nil
+}
+
+// poll returns the first list on which two nodes agree, so that one can neither hide its own
+// withdrawal nor have the others refused. Failing that, it returns all that any of them withdraws.
+func (p *vettedPeers) poll(ctx context.Context, nodes []int) (all trust.Withdrawn, agreed bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		list trust.Withdrawn
+		err  error
+	}
+	answers, asked := make(chan answer, len(nodes)), 0
+	var lists []trust.Withdrawn
+	reached := false
+	for heard := range nodes {
+		for ; asked < min(heard+firstAsked, len(nodes)); asked++ {
+			go func(node int) {
+				list, err := p.ask(ctx, node)
+				answers <- answer{list, err}
+			}(nodes[asked])
+		}
+		a := <-answers
+		if errors.Is(a.err, rpc.ErrUnreachable) {
+			err = a.err
+			continue
+		}
+		if !reached {
+			reached = true
+			defer time.AfterFunc(secondOpinion, cancel).Stop()
+		}
+		if a.err != nil {
+			continue
+		}
+		if slices.ContainsFunc(lists, func(other trust.Withdrawn) bool { return maps.Equal(other, a.list) }) {
+			return a.list, true, nil
+		}
+		lists, all = append(lists, a.list), all.With(a.list)
+	}
+	if reached {
+		err = nil
+	}
+	return all, false, err
+}
+
+func (p *vettedPeers) ask(ctx context.Context, node int) (list trust.Withdrawn, err error) {
+	reply, err := p.Peers.Do(ctx, node, http.MethodGet, rpc.WithdrawnPath)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Close()
+	text, err := io.ReadAll(reply)
+	if err == nil {
+		err = json.Unmarshal(text, &list)
+	}
+	return list, err
+}

@@ -1,0 +1,99 @@
+"""Learning which nodes have been withdrawn. The user's directory may be older, and such a node would not tell."""
+
+import json
+import math
+import os
+import random
+import time
+from contextlib import suppress
+from pathlib import Path
+from queue import Empty, SimpleQueue
+from tempfile import NamedTemporaryFile
+from threading import Thread
+from typing import Any
+
+from .connection import Connections, Unreachable, Withdrawn
+
+# What has been learnt is relied on for this many seconds.
+RELEARN_AFTER = 60.0
+# So many nodes are asked at once, and one more for each that fails or disagrees, up to the most.
+FIRST_ASKED, MOST_ASKED = 3, 8
+# Once one node has answered, the others have this many seconds.
+SECOND_OPINION = 2.0
+
+
+class Withdrawals:
+    """The certificates that one user refuses."""
+
+    def __init__(self, directory: Path, settings: dict[str, Any]) -> None:
+        self.known: Withdrawn = dict(settings.get("withdrawn", {}))
+        self._addresses: list[str] = [address for address in settings["nodes"] if address]
+        self._learnt = -math.inf
+        # This keeps what has been learnt, for a day when only a withdrawn node answers.
+        self._file = directory / f"withdrawn-{settings['cluster']}.json"
+        with suppress(OSError, ValueError):  # or else it is learnt again
+            self._add(_checked(json.loads(self._file.read_bytes())))
+
+    def learn(self, connections: Connections, first: str) -> None:
+        """Ask one node and some others, if that is due. It fails only if none of them can be reached."""
+        if time.monotonic() - self._learnt < RELEARN_AFTER:
+            return
+        others = [address for address in self._addresses if address != first]
+        lists, agreed = _poll(connections, [first, *random.sample(others, min(len(others), MOST_ASKED - 1))])
+        for listed in lists:
+            if self._add(listed) and agreed:
+                with suppress(OSError):  # the directory may be read-only
+                    with NamedTemporaryFile("w", dir=self._file.parent, delete=False) as file:
+                        json.dump(listed, file)
+                    os.replace(file.name, self._file)
+        self._learnt = time.monotonic()
+
+    def _add(self, more: Withdrawn) -> bool:
+        new = {node: generation for node, generation in more.items() if generation > self.known.get(node, 0)}
+        self.known.update(new)
+        return bool(new)
+
+
+def _checked(listed: object) -> Withdrawn:
+    if not isinstance(listed, dict) or not all(isinstance(generation, int) for generation in listed.values()):
+        raise ValueError("not a list of withdrawals")
+    return listed
+
+
+def _poll(connections: Connections, addresses: list[str]) -> tuple[list[Withdrawn], bool]:
+    """Return the first list on which two nodes agree, or else every list; and whether two agreed.
+
+    So one node can neither hide its own withdrawal nor have the others refused.
+    """
+    answers: SimpleQueue[Withdrawn | Exception] = SimpleQueue()
+
+    def ask(address: str) -> None:
+        try:
+            answers.put(_checked(connections.call(address, "GET", "/v1/withdrawn", ())))
+        except Exception as error:
+            answers.put(error)
+
+    waiting = [Thread(target=ask, args=[address], daemon=True) for address in addresses]
+    for thread in waiting[: FIRST_ASKED - 1]:
+        thread.start()
+    del waiting[: FIRST_ASKED - 1]
+    lists: list[Withdrawn] = []
+    deadline = None
+    for _ in addresses:
+        if waiting:
+            waiting.pop(0).start()
+        try:
+            answer = answers.get(timeout=None if deadline is None else max(0, deadline - time.monotonic()))
+        except Empty:
+            break
+        if isinstance(answer, Unreachable):
+            silence = answer
+            continue
+        deadline = deadline or time.monotonic() + SECOND_OPINION
+        if isinstance(answer, dict):
+            if answer in lists:
+                return [answer], True
+            lists.append(answer)
+    if deadline is None:
+        raise silence
+    return lists, False
