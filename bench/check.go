@@ -35,7 +35,7 @@ func (s *Stored) Check(ctx context.Context, c *client.Client, job client.Job, wh
 			err = report.Err()
 		}
 		if err == nil {
-			_, err = c.Drop(ctx, name)
+			_, err = c.Purge(ctx, name)
 		}
 		if err != nil {
 			return 0, err

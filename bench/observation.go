@@ -68,7 +68,7 @@ func newName() string { return fmt.Sprintf("bench-%012x", rand.Uint64N(1<<48)) }
 
 // Drop removes the observation.
 func (s *Stored) Drop(ctx context.Context, c *client.Client) error {
-	_, err := c.Drop(ctx, s.Name)
+	_, err := c.Purge(ctx, s.Name)
 	return err
 }
 

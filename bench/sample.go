@@ -72,7 +72,7 @@ func (s *Sample) Check(ctx context.Context, c *client.Client, job client.Job) er
 
 func dropResults(ctx context.Context, c *client.Client, job client.Job) error {
 	for _, result := range job.Results {
-		if _, err := c.Drop(ctx, versionOf(result)); err != nil {
+		if _, err := c.Purge(ctx, versionOf(result)); err != nil {
 			return err
 		}
 	}

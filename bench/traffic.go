@@ -105,7 +105,7 @@ func record(ctx context.Context, c *client.Client, scan client.Source, w *waits)
 	name, began := newName(), time.Now()
 	_, err := c.Ingest(ctx, name, scan, client.IngestOptions{Saved: func(client.Batch) { w.add(time.Since(began).Seconds()) }})
 	if err == nil {
-		_, err = c.Drop(ctx, name)
+		_, err = c.Purge(ctx, name)
 	}
 	return err
 }

@@ -26,7 +26,7 @@ func BenchmarkClient(b *testing.B) {
 		for b.Loop() {
 			_, err := c.Ingest(ctx, "new", source, client.IngestOptions{})
 			expect(b, err, nil)
-			_, err = c.Drop(ctx, "new")
+			_, err = c.Purge(ctx, "new")
 			expect(b, err, nil)
 		}
 	})

@@ -205,7 +205,10 @@ func aKeyNamesOneJob(t *testing.T, cluster *clustertest.Cluster) {
 func aReaderSeesWholeVersions(t *testing.T, cluster *clustertest.Cluster) {
 	c := cluster.Client()
 	newNoise(1<<20, 6).ingest(t, c, "polled.in")
-	old := newNoise(100, 7).ingest(t, c, "polled")
+	newNoise(1<<12, 7).ingest(t, c, "polled.old")
+	expect(t, second(c.Run(t.Context(), dedisperse("polled.old", 0.1, "polled"), nil)), nil)
+	old, err := c.Info(t.Context(), "polled")
+	expect(t, err, nil)
 	job, err := c.Submit(t.Context(), dedisperse("polled.in", 5, "polled"))
 	expect(t, err, nil)
 	via := []*client.Client{cluster.Client(0), cluster.Client(1), cluster.Client(2)}

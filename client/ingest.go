@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -68,7 +69,8 @@ func FromBytes(meta Meta, data []byte) Source {
 // IngestOptions may be left zero.
 type IngestOptions struct {
 	Distribution
-	// Append makes a new version with these samples after the latest one's.
+	// Append makes a new version with these samples after the latest one's, and a
+	// gap between them if they start later than it ends. The signal must exist.
 	Append bool
 	// Saved is told of each batch once it is durable, in any order but one at a time.
 	Saved func(Batch)
@@ -80,10 +82,13 @@ type Batch struct {
 	From, To int64
 	// Earlier says that a former attempt at the ingest had saved it.
 	Earlier bool
+	// Again says that it had been saved before, and was sent again to replace lost rows.
+	Again bool
 }
 
 // Ingest stores a source as a signal. If it fails, the batches saved so far
-// stay as an open version, and calling it again sends only the others.
+// stay as an open version, and calling it again sends only the others. What
+// was saved is compared with the source, and any of it that the cluster has lost is stored again.
 func (c *Client) Ingest(ctx context.Context, name string, source Source, o IngestOptions) (SignalInfo, error) {
 	if source.Fingerprint == "" {
 		source.Fingerprint = rand.Text()
@@ -98,18 +103,21 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 			return SignalInfo{}, err
 		}
 	}
-	if begun.Closed {
-		return c.Info(ctx, begun.String())
-	}
 	if c.only == nil && slices.ContainsFunc(begun.Route, func(node int) bool { return c.address(node) == "" }) {
 		if _, err := c.Nodes(ctx); err != nil {
 			return SignalInfo{}, err
 		}
 	}
 	in := &ingest{Client: c, Ingest: begun, source: source, saved: o.Saved}
+	if err := in.compareStored(ctx); err != nil {
+		return SignalInfo{}, err
+	}
+	if begun.Closed {
+		return c.Info(ctx, begun.String())
+	}
 	samples, err := in.sendAll(ctx)
 	if err != nil {
-		return SignalInfo{}, fmt.Errorf("%s is left open with the batches saved so far (ingest it again to resume, or drop it): %w", begun.Ref, err)
+		return SignalInfo{}, fmt.Errorf("%s is left open with the batches saved so far (ingest it again to resume, close it, or drop it): %w", begun.Ref, err)
 	}
 	return call[SignalInfo](ctx, c, lasting, post("/v1/ingest/close", api.CloseIngest{Ref: begun.Ref, Samples: samples}))
 }
@@ -126,6 +134,7 @@ type ingest struct {
 // batch is samples that have been read, and not yet acknowledged.
 type batch struct {
 	api.Batch
+	from   int64 // in the source
 	buffer *memory.Buffer
 }
 
@@ -133,10 +142,53 @@ func (in *ingest) bytes(samples int64) int64 {
 	return int64(in.source.Meta.Streams()) * in.source.Meta.Coding.Bytes(samples)
 }
 
-// sendAll returns the length of the source.
-func (in *ingest) sendAll(ctx context.Context) (int64, error) {
+func (in *ingest) group(ctx context.Context) (*errgroup.Group, context.Context) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(int(max(2, min(parallelBatches, ingestMemory/in.bytes(in.BatchSamples)))))
+	return group, ctx
+}
+
+// compareStored reads what was saved before, and sends whatever is asked for or differs. The cluster refuses the latter.
+func (in *ingest) compareStored(outer context.Context) error {
+	if in.source.Meta.Samples == 0 && !in.Closed {
+		return nil // it is read in order, and sendInOrder sends every batch
+	}
+	group, ctx := in.group(outer)
+	if in.source.Meta.Samples == 0 {
+		group.SetLimit(1)
+	}
+	for _, stored := range in.Stored {
+		if ctx.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			b, err := in.read(stored.From, stored.To-stored.From)
+			if err != nil {
+				return err
+			}
+			if b.Again = (&api.Again{Base: in.Base, From: stored.From}); stored.Resend || in.checksum(b) != stored.Checksum {
+				return in.put(ctx, b)
+			}
+			b.buffer.Release()
+			in.tell(b, true)
+			return nil
+		})
+	}
+	return cmp.Or(group.Wait(), outer.Err())
+}
+
+func (in *ingest) checksum(b batch) string {
+	box, size := in.source.Meta.Range(in.Base+b.from, in.Base+b.from+b.Samples), in.source.Meta.Coding.Bytes(b.Samples)
+	var sum uint64
+	for row := range box.Streams {
+		sum += box.RowChecksum(row, xxh3.Hash(b.buffer.Bytes[int64(row)*size:][:size]))
+	}
+	return fmt.Sprintf("%016x", sum)
+}
+
+// sendAll returns the length of the source.
+func (in *ingest) sendAll(ctx context.Context) (int64, error) {
+	group, ctx := in.group(ctx)
 	length := in.source.Meta.Samples
 	var err error
 	if length == 0 {
@@ -155,11 +207,10 @@ func (in *ingest) sendMissing(ctx context.Context, group *errgroup.Group) error 
 	for index := int64(0); index*in.BatchSamples < length && ctx.Err() == nil; index++ {
 		samples := min(in.BatchSamples, length-index*in.BatchSamples)
 		if _, earlier := slices.BinarySearch(in.Saved, index); earlier {
-			in.tell(index, samples, true)
 			continue
 		}
 		group.Go(func() error {
-			b, err := in.read(index, samples)
+			b, err := in.read(index*in.BatchSamples, samples)
 			if err != nil {
 				return err
 			}
@@ -175,7 +226,7 @@ func (in *ingest) sendMissing(ctx context.Context, group *errgroup.Group) error 
 
 func (in *ingest) sendInOrder(ctx context.Context, group *errgroup.Group) (length int64, err error) {
 	for index := int64(0); length == index*in.BatchSamples && ctx.Err() == nil; index++ {
-		b, err := in.read(index, in.BatchSamples)
+		b, err := in.read(length, in.BatchSamples)
 		if err != nil {
 			return 0, err
 		}
@@ -189,9 +240,8 @@ func (in *ingest) sendInOrder(ctx context.Context, group *errgroup.Group) (lengt
 	return length, ctx.Err()
 }
 
-func (in *ingest) read(index, samples int64) (batch, error) {
-	b := batch{api.Batch{Ref: in.Ref, Index: index}, memory.Get(int(in.bytes(samples)))}
-	from := index * in.BatchSamples
+func (in *ingest) read(from, samples int64) (batch, error) {
+	b := batch{api.Batch{Ref: in.Ref, Index: from / in.BatchSamples}, from, memory.Get(int(in.bytes(samples)))}
 	var err error
 	if b.Samples, b.Gaps, err = in.source.Read(b.buffer.Bytes, from, from+samples); err != nil {
 		b.buffer.Release()
@@ -202,20 +252,23 @@ func (in *ingest) read(index, samples int64) (batch, error) {
 // put sends a batch until it is acknowledged, and releases it.
 func (in *ingest) put(ctx context.Context, b batch) error {
 	defer b.buffer.Release()
-	err := in.retry(ctx, lasting, in.Route[b.Index%int64(len(in.Route))], func(node int) error {
+	best := in.Route[b.Index%int64(len(in.Route))]
+	if b.Again != nil {
+		best = in.Route[0] // each rewrites the version, and one node can take them in turn
+	}
+	err := in.retry(ctx, lasting, best, func(node int) error {
 		return in.send(ctx, node, post("/v1/ingest/batch", b.Batch), &struct{}{}, b.buffer.Bytes[:in.bytes(b.Samples)])
 	})
 	if err == nil {
-		in.tell(b.Index, b.Samples, false)
+		in.tell(b, false)
 	}
 	return err
 }
 
-func (in *ingest) tell(index, samples int64, earlier bool) {
+func (in *ingest) tell(b batch, earlier bool) {
 	if in.saved != nil {
 		in.mu.Lock()
 		defer in.mu.Unlock()
-		from := index * in.BatchSamples
-		in.saved(Batch{in.Ref, from, from + samples, earlier})
+		in.saved(Batch{in.Ref, b.from, b.from + b.Samples, earlier, b.Again != nil && !earlier})
 	}
 }

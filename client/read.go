@@ -34,6 +34,14 @@ func (c *Client) Read(ctx context.Context, s Signal, box Box, dst []byte) error 
 	if int64(len(dst)) < size {
 		return errs.Invalid.Errorf("the samples take %d bytes, and there is room for %d", size, len(dst))
 	}
+	if size > api.PartBytes {
+		held, release, err := c.Hold(ctx, s.Ref())
+		if err != nil {
+			return err
+		}
+		defer release()
+		ctx = held
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReads)
 	nodes := c.nodes()
@@ -69,6 +77,26 @@ func (c *Client) Read(ctx context.Context, s Signal, box Box, dst []byte) error 
 	return group.Wait()
 }
 
+// heldKey marks a context in which a version is held.
+type heldKey Ref
+
+// Hold keeps a version readable until release is called, even if it is dropped. That
+// applies to reads made with the context that it returns. One Read needs no Hold.
+func (c *Client) Hold(ctx context.Context, ref Ref) (held context.Context, release func(), err error) {
+	release = func() {}
+	if ctx.Value(heldKey(ref)) != nil {
+		return ctx, release, nil
+	}
+	err = c.retry(ctx, reading, anyNode, func(node int) error {
+		reply, err := c.peers.Do(ctx, node, http.MethodGet, named("/v1/hold", ref.String()))
+		if err == nil {
+			release = func() { reply.Close() }
+		}
+		return err
+	})
+	return context.WithValue(ctx, heldKey(ref), true), release, err
+}
+
 // stripes cuts a contiguous box along the stripes in which s is stored, into
 // parts of about limit bytes. Cut by time, every part would take a sliver from
 // every row.
@@ -95,6 +123,9 @@ func (c *Client) Reader(s Signal) func(ctx context.Context, box Box, dst []byte)
 func (c *Client) readPart(ctx context.Context, node int, s Signal, b Box, dst []byte) error {
 	path := named("/v1/samples", s.Ref().String()) + fmt.Sprintf("&stream=%d&streams=%d&from=%d&to=%d&stride=%d&offset=%d&run=%d",
 		b.Stream, b.Streams, b.From, b.To, b.Stride, b.Offset, b.Run)
+	if ctx.Value(heldKey(s.Ref())) != nil {
+		path += "&held=true"
+	}
 	reply, err := c.peers.Do(ctx, node, http.MethodGet, path)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"net/url"
@@ -26,7 +27,7 @@ func (c *Client) List(ctx context.Context, r ListRequest) iter.Seq2[Signal, erro
 		for after := r.After; ; {
 			query := url.Values{
 				"name": {r.Name}, "prefix": {r.Prefix}, "after": {after},
-				"versions": {strconv.FormatBool(r.Versions)}, "limit": {strconv.Itoa(r.Limit)},
+				"trash": {strconv.FormatBool(r.Trash)}, "versions": {strconv.FormatBool(r.Versions)}, "limit": {strconv.Itoa(r.Limit)},
 			}
 			page, err := call[api.SignalList](ctx, c, brief, get("/v1/signals?"+query.Encode()))
 			if err != nil {
@@ -45,34 +46,86 @@ func (c *Client) List(ctx context.Context, r ListRequest) iter.Seq2[Signal, erro
 	}
 }
 
-// Drop removes NAME@VERSION, or every version of NAME. The reply lists no
-// versions if the node that dropped them failed before it could answer.
+// Drop removes NAME@VERSION, or every version of NAME. Recordings go to the trash. The
+// reply lists no versions if the node that dropped them failed before it could answer.
 func (c *Client) Drop(ctx context.Context, name string) (Dropped, error) {
+	return c.drop(ctx, name, false)
+}
+
+// Purge is Drop without the trash. It also takes the versions that are there already.
+func (c *Client) Purge(ctx context.Context, name string) (Dropped, error) {
+	return c.drop(ctx, name, true)
+}
+
+func (c *Client) drop(ctx context.Context, name string, purge bool) (Dropped, error) {
 	ref, err := signal.ParseRef(name)
 	if err != nil {
 		return Dropped{}, err
 	}
 	// The request names the last version it means. Repeated, or acted on late by
 	// a paused node, it then spares whatever has taken the name since.
-	var through int64
-	versions := ListRequest{Name: ref.Name, Versions: true}
+	through, err := c.newest(ctx, ref, false)
+	if err == nil && purge {
+		var trashed int64
+		trashed, err = c.newest(ctx, ref, true)
+		through = max(through, trashed)
+	}
+	if err != nil {
+		return Dropped{}, err
+	}
+	if through == 0 {
+		return Dropped{}, errs.NotFound.Errorf("there is no signal %s to drop", name)
+	}
+	dropped := Dropped{Name: ref.Name}
+	err = c.destroy(ctx, named("/v1/signal", name)+fmt.Sprintf("&through=%d&purge=%t", through, purge), &dropped)
+	return dropped, err
+}
+
+// newest returns the highest version that ref covers, outside the trash or in it, or 0.
+func (c *Client) newest(ctx context.Context, ref Ref, trash bool) (version int64, _ error) {
+	versions := ListRequest{Name: ref.Name, Versions: true, Trash: trash}
 	if ref.Version > 0 {
 		versions.After, versions.Limit = Ref{Name: ref.Name, Version: ref.Version - 1}.String(), 1
 	}
 	for s, err := range c.List(ctx, versions) {
-		if err != nil {
-			return Dropped{}, err
+		if err != nil || ref.Version > 0 && s.Version != ref.Version {
+			return 0, err
 		}
-		if through = s.Version; ref.Version > 0 {
+		if version = s.Version; ref.Version > 0 {
 			break
 		}
 	}
-	if through == 0 || ref.Version > 0 && through != ref.Version {
-		return Dropped{}, errs.NotFound.Errorf("there is no signal %s to drop", name)
+	return version, nil
+}
+
+// Undrop brings NAME@VERSION, or every version of NAME, back from the trash. The reply
+// lists no versions if the node that did so failed before it could answer.
+func (c *Client) Undrop(ctx context.Context, name string) (back Dropped, err error) {
+	attempts := 0
+	err = c.retry(ctx, brief, anyNode, func(node int) error {
+		attempts++
+		return c.send(ctx, node, post(named("/v1/undrop", name), nil), &back)
+	})
+	if attempts > 1 && errors.Is(err, errs.NotFound) {
+		info, err := c.Info(ctx, name)
+		return Dropped{Name: info.Name}, err
 	}
-	dropped := Dropped{Name: ref.Name}
-	err = c.destroy(ctx, named("/v1/signal", name)+fmt.Sprint("&through=", through), &dropped)
-	return dropped, err
+	return back, err
+}
+
+// CloseIngest ends an open ingest at its unbroken prefix, so that jobs can use it.
+func (c *Client) CloseIngest(ctx context.Context, name string) (Closed, error) {
+	info, err := c.Info(ctx, name)
+	if err != nil || !info.Open {
+		return Closed{SignalInfo: info}, err
+	}
+	return call[Closed](ctx, c, lasting, post("/v1/ingest/close", api.CloseIngest{Ref: info.Ref(), Prefix: true}))
+}
+
+// AcceptLoss makes a new version of a recording, in which whatever is lost
+// in both copies is a gap. If nothing is, it returns the latest version.
+func (c *Client) AcceptLoss(ctx context.Context, name string) (SignalInfo, error) {
+	return call[SignalInfo](ctx, c, brief, post(named("/v1/accept-loss", name), nil))
 }
 
 // Check reads every row of a version from disk.

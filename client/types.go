@@ -24,6 +24,7 @@ type (
 	Recording = format.Recording
 
 	Check               = api.Check
+	Closed              = api.Closed
 	Distribution        = api.Distribution
 	Dropped             = api.Dropped
 	ListRequest         = api.ListRequest

@@ -42,6 +42,11 @@ The file appears whole or not at all.`,
 			if info.Open {
 				fmt.Fprintf(os.Stderr, "%s is still being ingested; it has %d samples so far\n", info.Ref(), info.Samples)
 			}
+			ctx, release, err := c.Hold(ctx, info.Ref())
+			if err != nil {
+				return err
+			}
+			defer release()
 			return writeFile(ctx, path, info.Meta, from, to, c.Reader(info.Signal))
 		}),
 	}

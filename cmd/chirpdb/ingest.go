@@ -26,7 +26,8 @@ func ingestCommand() *cobra.Command {
 		Short: "Store a recording as a signal",
 		Long: `Store the files of one observation, given in any order, as a signal.
 They may be PSRDADA, GUPPI RAW, VDIF or NumPy; - reads standard input.
-An interrupted ingest resumes when the same command is run again.`,
+An interrupted ingest resumes when the same command is run again. That also
+restores any of its rows that the cluster has lost.`,
 		Args: cobra.MinimumNArgs(2),
 		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
 			if err := signal.CheckName(args[0]); err != nil {
@@ -45,7 +46,7 @@ An interrupted ingest resumes when the same command is run again.`,
 	}
 	overrides.Flags(cmd.Flags())
 	distributionFlags(cmd.Flags(), &options.Distribution)
-	cmd.Flags().BoolVar(&options.Append, "append", false, "make a new version, with these samples after the latest one's")
+	cmd.Flags().BoolVar(&options.Append, "append", false, "make a new version, with these samples after the latest one's, and a gap if they start later")
 	return cmd
 }
 
@@ -62,10 +63,12 @@ func ingest(ctx context.Context, c *client.Client, name string, recording *clien
 	began := time.Now()
 	bar := newProgress("ingest " + name)
 	var saved, sent int64
+	var healed bool
 	options.Saved = func(b client.Batch) {
 		if saved += b.To - b.From; !b.Earlier {
 			sent += b.To - b.From
 		}
+		healed = healed || b.Again
 		bar.Set(saved, recording.Meta.Samples)
 	}
 	info, err := c.Ingest(ctx, name, client.FromRecording(recording), options)
@@ -83,9 +86,12 @@ func ingest(ctx context.Context, c *client.Client, name string, recording *clien
 		Seconds float64 `json:"seconds"`
 	}{info, sent, took}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s: %s, %s, in %.2f s\n", info.Ref(), shapeText(info.Meta), sizeText(info.Bytes), took)
-		if sent == 0 {
+		switch {
+		case healed:
+			fmt.Fprintln(w, "Rows that had been lost are stored again.")
+		case sent == 0:
 			fmt.Fprintln(w, "All of it had been saved before.")
-		} else if sent < saved {
+		case sent < saved:
 			fmt.Fprintf(w, "Resumed: %d samples had been saved before.\n", saved-sent)
 		}
 		if info.GapSamples > 0 {

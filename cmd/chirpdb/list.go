@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,17 +32,26 @@ func listCommand() *cobra.Command {
 				list.Signals = append(list.Signals, s)
 			}
 			return report(list, func(w io.Writer) {
-				fmt.Fprintln(w, "NAME\tVERSION\tKIND\tSAMPLES\tCHAN\tPOL\tSIZE\tOWNER")
+				header := "NAME\tVERSION\tKIND\tSAMPLES\tCHAN\tPOL\tSIZE\tOWNER"
+				if request.Trash {
+					header += "\tKEPT UNTIL"
+				}
+				fmt.Fprintln(w, header)
 				for _, s := range list.Signals {
 					version := fmt.Sprint(s.Version)
 					if s.Open {
 						version += " (open)"
 					}
-					fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s\n", s.Name, version, s.Kind, s.Samples, s.NChan, s.NPol, sizeText(s.Bytes), s.Owner)
+					fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%d\t%d\t%s\t%s", s.Name, version, s.Kind, s.Samples, s.NChan, s.NPol, sizeText(s.Bytes), s.Owner)
+					if request.Trash {
+						fmt.Fprint(w, "\t", s.Expires.Format(time.RFC3339))
+					}
+					fmt.Fprintln(w)
 				}
 			})
 		}),
 	}
 	cmd.Flags().BoolVar(&request.Versions, "versions", false, "list every version, not only the latest")
+	cmd.Flags().BoolVar(&request.Trash, "trash", false, "list the dropped recordings that undrop can bring back")
 	return cmd
 }

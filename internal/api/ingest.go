@@ -28,10 +28,31 @@ type Ingest struct {
 	BatchSamples int64 `json:"batch_samples"`
 	// Saved lists the batches already acknowledged, in order.
 	Saved []int64 `json:"saved"`
-	// Closed says that this source has been ingested whole: nothing is left to do.
+	// Closed says that this source has been ingested whole: no new batch is due.
 	Closed bool `json:"closed"`
 	// Route[i % len(Route)] is the best node for batch i. Any node accepts it.
 	Route []int `json:"route"`
+	// Base is the sample of the signal at which the source starts.
+	Base int64 `json:"base,omitempty"`
+	// Stored is what the signal holds of this source already.
+	Stored []Stretch `json:"stored,omitempty"`
+}
+
+// Stretch is samples [From, To) of a source, in every stream.
+type Stretch struct {
+	From int64 `json:"from"`
+	To   int64 `json:"to"`
+	// Checksum is the sum of the stored rows' checksums. A fingerprint that doesn't cover
+	// every sample proves nothing, so a client with such a source compares this too.
+	Checksum string `json:"checksum"`
+	// Resend asks for the stretch again, because it is lost or in doubt.
+	Resend bool `json:"resend,omitempty"`
+}
+
+// Again says where a stretch that is sent again belongs.
+type Again struct {
+	Base int64 `json:"base"` // of the Ingest
+	From int64 `json:"from"` // of the Stretch
 }
 
 // Batch goes before a batch's samples, which are one row for each stream in the
@@ -42,10 +63,22 @@ type Batch struct {
 	Samples int64 `json:"samples"` // in each stream
 	// Gaps count from the start of the source, and lie within the batch.
 	Gaps []signal.Gap `json:"gaps,omitempty"`
+	// Again, in place of Index, marks a stored stretch. It is refused if it
+	// differs from what was stored, and otherwise replaces any rows that are lost.
+	Again *Again `json:"again,omitempty"`
 }
 
 // CloseIngest makes the version. It is safe to repeat.
 type CloseIngest struct {
 	signal.Ref
 	Samples int64 `json:"samples"` // sent, in each stream
+	// Prefix, in place of Samples, ends the ingest where its first batch is missing.
+	Prefix bool `json:"prefix,omitempty"`
+}
+
+// Closed is a version whose ingest has ended.
+type Closed struct {
+	SignalInfo
+	// Discarded counts the samples of each stream that were saved beyond the prefix.
+	Discarded int64 `json:"discarded_samples,omitempty"`
 }

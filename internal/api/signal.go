@@ -67,6 +67,7 @@ type ListRequest struct {
 	Name     string `json:"name,omitempty"` // exactly this signal
 	Prefix   string `json:"prefix,omitempty"`
 	Versions bool   `json:"versions,omitempty"` // every version, not only the latest
+	Trash    bool   `json:"trash,omitempty"`    // every version in the trash, and no others
 	After    string `json:"after,omitempty"`    // Next of the page before
 	Limit    int    `json:"limit,omitempty"`    // 1,000 at most, and by default
 }
@@ -89,10 +90,12 @@ type Check struct {
 	SingleRows int64 `json:"rows_with_one_copy"`
 }
 
-// Dropped lists the versions that a drop removed.
+// Dropped lists the versions that a drop removed, or an undrop brought back.
 type Dropped struct {
 	Name     string  `json:"name"`
 	Versions []int64 `json:"versions"`
+	// TrashUntil is set if some of them went to the trash.
+	TrashUntil time.Time `json:"trash_until,omitzero"`
 }
 
 // RedistributeRequest moves a version's rows. Without Mirrors, the kind of

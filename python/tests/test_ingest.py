@@ -61,11 +61,12 @@ def test_only_the_same_array_resumes(db, name, noise):
 
 def test_each_append_adds_its_samples_once(db, name, noise):
     data = noise(1 << 19)
-    first = db.ingest(name, data, append=True, freq_mhz=1400, bw_mhz=16, start="2020-01-01T00:00:00")
+    first = db.ingest(name, data, freq_mhz=1400, bw_mhz=16, start="2020-01-01T00:00:00")
     with pytest.raises(KeyboardInterrupt):
-        db.ingest(name, data, append=True, progress=interrupt)
-    db.ingest(name, data, append=True)
-    assert_array_equal(db.ingest(name, data, append=True)[:, 0, 0], np.tile(data, 3))
+        db.ingest(name, -data, append=True, progress=interrupt)
+    db.ingest(name, -data, append=True)
+    third = db.ingest(name, -data, append=True, start="2020-01-01T00:00:00.065536")
+    assert_array_equal(third[:, 0, 0], np.concatenate([data, -data, -data]))
     assert_array_equal(first[:, 0, 0], data)
     assert [s.version for s in db.list(name, versions=True)] == [1, 2, 3]
     db.drop(first)
@@ -73,7 +74,7 @@ def test_each_append_adds_its_samples_once(db, name, noise):
 
 
 @pytest.mark.parametrize("failure", [chirpdb.Unavailable, KeyboardInterrupt])
-def test_an_append_that_closed_unheard_is_not_added_again(db, name, monkeypatch, failure):
+def test_an_append_that_closed_unheard_is_not_added_again(db, cluster, name, monkeypatch, failure):
     call = db._cluster.call
 
     def deaf(method, path, *args, **query):
@@ -87,12 +88,13 @@ def test_an_append_that_closed_unheard_is_not_added_again(db, name, monkeypatch,
             patch.setattr(db._cluster, "call", deaf)
             db.ingest(name, data, append=True)
 
-    for data in [1, 2], [3, 4], [3, 4]:
+    db.ingest(name, [1, 2])
+    for data in [3, 4], [7], [3, 4]:
         append_unheard(data)
-        append_unheard(data)
-        db.ingest(name, data, append=True)
+        with chirpdb.connect(cluster.directory) as rerun, pytest.warns(UserWarning, match="already ends"):
+            rerun.ingest(name, data, append=True)
     append_unheard([5])
-    assert_array_equal(db.ingest(name, [6], append=True)[:, 0, 0], [1, 2, 3, 4, 3, 4, 5, 6])
+    assert_array_equal(db.ingest(name, [6], append=True)[:, 0, 0], [1, 2, 3, 4, 7, 3, 4, 5, 6])
 
 
 @pytest.mark.parametrize(
@@ -103,6 +105,10 @@ def test_an_append_that_closed_unheard_is_not_added_again(db, name, monkeypatch,
         (["a"], {}),
         (np.zeros((2, 2, 2, 3)), {}),
         ([1, 1e300], {}),
+        ([2**24 + 1], {}),
+        (np.array([2**63 - 1]), {}),
+        (np.array([2**32 - 1], ">u4"), {}),
+        ([1], {"header": {"DEDISPERSED_DM": "much"}}),
         (np.ma.masked_equal([1, 2], 2), {}),
         ([1], {"freq_mhz": float("nan")}),
         ([1], {"start": "yesterday"}),

@@ -80,15 +80,15 @@ func openNPY(r *Recording) (sampleReader, error) {
 	if err := n.parse(); err != nil {
 		return nil, err
 	}
-	m.Kind, m.Coding, m.Header = cmp.Or(signal.Kind(o.Kind), signal.Voltage), n.coding, o.header()
-	if m.Kind != signal.Voltage && m.Kind != signal.Spectrum {
+	m.Kind, m.Coding, m.Header = cmp.Or(signal.Kind(o.Kind), m.Kind, signal.Voltage), n.coding, o.header()
+	if o.Kind != "" && m.Kind != signal.Voltage && m.Kind != signal.Spectrum {
 		return nil, errs.Invalid.Errorf("--kind is %q, but must be voltage or spectrum", o.Kind)
 	}
 	if err := o.apply(m); err != nil {
 		return nil, err
 	}
 	m.Rate = cmp.Or(m.Rate, criticalRate(*m), 1)
-	if m.FreqMHz != 0 {
+	if m.FreqMHz != 0 && m.Kind != signal.Filterbank && m.Kind != signal.Profile {
 		return n, r.requireBand()
 	}
 	return n, nil
@@ -110,6 +110,9 @@ func (n *npyReader) parse() error {
 	if descr == nil || order == nil || shape == nil || int64(len(head)) != n.headerSize {
 		return n.errorf("the .npy header is damaged or describes records; save a plain array with numpy.save")
 	}
+	if err := readDescription(head, n.meta); err != nil {
+		return n.errorf("the description in the .npy header is damaged (%v); export the signal again", err)
+	}
 	var known bool
 	if n.npyType, known = npyTypes[string(descr[2])]; !known {
 		return n.errorf("NumPy type %q cannot be read; convert the array with astype('complex64') or astype('float32')", descr[2])
@@ -118,6 +121,9 @@ func (n *npyReader) parse() error {
 
 	axes := strings.FieldsFunc(string(shape[1]), func(r rune) bool { return r == ',' || r == ' ' })
 	sizes, limits := []int64{0, 1, 1}, []int64{maxSamples, maxChannels, 2}
+	if n.meta.Kind == signal.Filterbank || n.meta.Kind == signal.Profile {
+		limits[2] = 4 // products
+	}
 	for i, axis := range axes {
 		size, err := strconv.ParseInt(axis, 10, 64)
 		if err != nil || i >= len(sizes) || size < 1 || size > limits[i] {
@@ -200,6 +206,11 @@ func npyOutput(m signal.Meta, _ string) (output, error) {
 		descr = "<c8"
 	}
 	text := fmt.Sprintf("{'descr': '%s', 'fortran_order': False, 'shape': (%d, %d, %d), }", descr, m.Samples, m.NChan, m.NPol)
+	comment, err := describeNPY(m)
+	if err != nil {
+		return output{}, err
+	}
+	text += comment
 	text += strings.Repeat(" ", 63-(10+len(text))%64) + "\n"
 	header := binary.LittleEndian.AppendUint16([]byte(npyMagic+"\x01\x00"), uint16(len(text)))
 	return interleaved(m, append(header, text...), signal.Coding{Bits: 32, Complex: m.Coding.Complex}), nil

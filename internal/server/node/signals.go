@@ -28,7 +28,7 @@ const (
 func (s *services) listSignals(c *call) (any, error) {
 	r := api.ListRequest{
 		Name: c.query.Get("name"), Prefix: c.query.Get("prefix"), After: c.query.Get("after"),
-		Versions: c.flag("versions"), Limit: int(c.number("limit", 0)),
+		Versions: c.flag("versions"), Trash: c.flag("trash"), Limit: int(c.number("limit", 0)),
 	}
 	if c.bad != nil {
 		return nil, c.bad
@@ -41,11 +41,37 @@ func (s *services) checkSignal(c *call) (any, error) {
 	return s.store.Check(c.ctx, c.query.Get("name"))
 }
 func (s *services) dropSignal(c *call) (any, error) {
-	through := c.number("through", 0)
+	through, drop := c.number("through", 0), s.store.Drop
+	if c.flag("purge") {
+		drop = s.store.Purge
+	}
 	if c.bad != nil {
 		return nil, c.bad
 	}
-	return s.store.Drop(c.ctx, c.caller, c.query.Get("name"), through)
+	return drop(c.ctx, c.caller, c.query.Get("name"), through)
+}
+
+func (s *services) undropSignal(c *call) (any, error) {
+	return s.store.Undrop(c.ctx, c.caller, c.query.Get("name"))
+}
+
+func (s *services) acceptLoss(c *call) (any, error) {
+	return s.store.AcceptLoss(c.ctx, c.caller, c.query.Get("name"))
+}
+
+// holdSignal keeps a version readable until the caller hangs up. The reply's one byte never comes.
+func (s *services) holdSignal(c *call) (any, error) {
+	snapshot, err := s.store.Open(c.ctx, c.query.Get("name"))
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	c.w.Header().Set("Content-Length", "1")
+	c.w.Header().Set("Chirpdb-Version", strconv.FormatInt(snapshot.Version, 10))
+	if http.NewResponseController(c.w).Flush() == nil {
+		<-c.ctx.Done()
+	}
+	return nil, nil
 }
 
 func (s *services) putBatch(c *call) (any, error) {
@@ -71,7 +97,11 @@ func (s *services) putBatch(c *call) (any, error) {
 }
 
 func (s *services) readSamples(c *call) (any, error) {
-	snapshot, err := s.store.Peek(c.ctx, c.query.Get("name"))
+	peek, held := s.store.Peek, c.flag("held")
+	if held {
+		peek = s.store.PeekHeld
+	}
+	snapshot, err := peek(c.ctx, c.query.Get("name"))
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +114,7 @@ func (s *services) readSamples(c *call) (any, error) {
 		return nil, err
 	}
 	// A short read takes no pin, which costs two commits: if a drop overtakes it, it can still say so.
-	if snapshot.BoxBytes(box) > api.PartBytes {
+	if !held && snapshot.BoxBytes(box) > api.PartBytes {
 		if snapshot, err = s.store.Open(c.ctx, snapshot.Ref().String()); err != nil {
 			return nil, err
 		}

@@ -17,6 +17,11 @@ const dropTag = "DROP SIGNAL"
 func (p *parser) alter() *Statement {
 	p.Expect("signal")
 	name := p.signalName()
+	if p.Accept("close") {
+		return p.change("ALTER SIGNAL", name, p.closeIngest)
+	} else if p.Accept("accept", "loss") {
+		return p.change("ALTER SIGNAL", name, p.acceptLoss)
+	}
 	p.Expect("set", "distributed", "by", "(")
 	key := p.term(pg.Text)
 	p.Expect(")")
@@ -38,9 +43,10 @@ func (p *parser) drop() *Statement {
 	p.Expect("signal")
 	ifExists := p.Accept("if", "exists")
 	name := p.signalName()
+	purge := p.Accept("purge")
 	return writing(p.action(dropTag, nil, func(ctx context.Context, params []any, _ emitter) error {
 		ref := name(params)
-		doomed, err := p.Store.CanDrop(ctx, p.caller, ref)
+		doomed, err := p.Store.CanDrop(ctx, p.caller, ref, purge)
 		if ifExists && errors.Is(err, errs.NotFound) {
 			p.client.Notify(pg.Success, fmt.Sprintf("signal %s does not exist, skipping", ref))
 			return nil

@@ -34,6 +34,8 @@ func (p *parser) statement() *Statement {
 		return p.alter()
 	case p.Accept("drop"):
 		return p.drop()
+	case p.Accept("undrop"):
+		return p.undrop()
 	case p.Accept("cancel"):
 		return p.cancel()
 	case p.Accept("wait"):

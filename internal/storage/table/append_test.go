@@ -45,7 +45,7 @@ func TestAppendPastALimitIsRefusedAndChangesNothing(t *testing.T) {
 		t.Errorf("repeating the last ingest gave %+v", info)
 	}
 	c.must(c.reads("x", src))
-	c.must(second(c.stores[0].Drop(c.ctx, ann, "x", 0)))
+	c.must(second(c.stores[0].Purge(c.ctx, ann, "x", 0)))
 	c.chores()
 	c.must(c.settled())
 }
@@ -57,7 +57,7 @@ func TestAnAppendGivesTheCollectorLittleToDo(t *testing.T) {
 		c.commit(catalog.DeletePrefix(unusedPrefix))
 		src := newSource(i, signal.Int8, 1, 100)
 		r := src.request("x", api.Distribution{})
-		r.Append = true
+		r.Append = i > 0
 		c.send(src, r)
 	}
 	notices, _, err := c.stores[0].catalog.List(c.ctx, unusedPrefix, catalog.ListOptions{})

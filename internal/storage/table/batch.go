@@ -86,6 +86,12 @@ func (s *Store) replaceWriter(ctx context.Context, v *version, same catalog.Cond
 // describe checks a batch, and returns it as one piece in the signal's numbering.
 func (v *version) describe(b api.Batch) (Piece, error) {
 	in := v.Ingest
+	if b.Again != nil {
+		if b.Again.Base < 0 || b.Again.From < 0 || max(b.Again.Base, b.Again.From) > maxSamples || b.Samples < 1 || b.Samples > batchSamples(signal.Meta{NChan: v.NChan, NPol: v.NPol, Coding: v.Coding}) {
+			return Piece{}, errs.Invalid.Errorf("%d samples from %+v are not a stretch of %s", b.Samples, *b.Again, v.Ref())
+		}
+		return v.pieceOf(b, b.Again.Base, b.Again.From)
+	}
 	if b.Index < 0 || b.Index > maxSamples/in.BatchSamples || b.Samples < 1 || b.Samples > in.BatchSamples {
 		return Piece{}, errs.Invalid.Errorf("batch %d of %d samples doesn't suit %s, whose batches count from 0 and have %d", b.Index, b.Samples, v.Ref(), in.BatchSamples)
 	}
@@ -93,15 +99,20 @@ func (v *version) describe(b api.Batch) (Piece, error) {
 	if due := min(in.BatchSamples, in.Total-from); in.Total > 0 && b.Samples != due {
 		return Piece{}, errs.Invalid.Errorf("batch %d of %s should have %d samples, not %d", b.Index, v.Ref(), max(0, due), b.Samples)
 	}
+	return v.pieceOf(b, in.Base, from)
+}
+
+// pieceOf places a batch that starts at sample from of a source, which starts at sample base of the signal.
+func (v *version) pieceOf(b api.Batch, base, from int64) (Piece, error) {
 	if len(b.Gaps) > maxGaps {
 		return Piece{}, errs.Invalid.Errorf("batch %d has %d gaps, and at most %d can be kept", b.Index, len(b.Gaps), maxGaps)
 	}
-	p := Piece{Box: v.Range(in.Base+from, in.Base+from+b.Samples), Size: int64(v.Streams()) * v.Coding.Bytes(b.Samples), Scan: in.Scan}
+	p := Piece{Box: v.Range(base+from, base+from+b.Samples), Size: int64(v.Streams()) * v.Coding.Bytes(b.Samples), Scan: v.Ingest.Scan}
 	for _, g := range b.Gaps {
 		if g.Stream < 0 || g.Streams < 1 || g.Streams > v.Streams()-g.Stream || g.From < from || g.To <= g.From || g.To > from+b.Samples {
 			return Piece{}, errs.Invalid.Errorf("gap %+v is not within batch %d", g, b.Index)
 		}
-		g.From, g.To = g.From+in.Base, g.To+in.Base
+		g.From, g.To = g.From+base, g.To+base
 		p.Gaps = append(p.Gaps, g)
 	}
 	return p, nil
@@ -128,8 +139,21 @@ func (s *Store) PutBatch(ctx context.Context, caller api.Caller, b api.Batch, bo
 		if n, _ := io.ReadFull(body, make([]byte, 1)); n > 0 {
 			return errs.Invalid.Errorf("batch %d has more than the %d bytes of its %d samples", b.Index, len(data), b.Samples)
 		}
-		return untilSettled(ctx, func() error { return s.saveBatch(ctx, caller, b, whole, data) })
+		if b.Again != nil {
+			return s.makeRoom(ctx, s.heal(ctx, b, whole, data), whole.Size)
+		}
+		err := untilSettled(ctx, func() error { return s.saveBatch(ctx, caller, b, whole, data) })
+		return s.makeRoom(ctx, err, whole.Size*state.batchesFrom(b.Index))
 	})
+}
+
+// batchesFrom returns how many batches are due from one on. Of a pipe's, it is a guess.
+func (v *version) batchesFrom(index int64) int64 {
+	const ofPipe = 128
+	if v.Ingest.Total == 0 {
+		return ofPipe
+	}
+	return (v.Ingest.Total-1)/v.Ingest.BatchSamples + 1 - index
 }
 
 func (s *Store) saveBatch(ctx context.Context, caller api.Caller, b api.Batch, whole Piece, data []byte) error {
@@ -141,6 +165,9 @@ func (s *Store) saveBatch(ctx context.Context, caller api.Caller, b api.Batch, w
 		l, err := s.load(ctx, segment.Interactive, b.Ref)
 		if err != nil {
 			return err
+		}
+		if whole.Box.From >= l.Samples {
+			return l.cutShort()
 		}
 		return sameBatch(b, whole, data, l.listed)
 	}
@@ -197,7 +224,7 @@ func sameBatch(b api.Batch, whole Piece, data []byte, saved []Piece) error {
 		}
 	}
 	if !same || sum != whole.sumOf(data) {
-		return errs.Exists.Errorf("batch %d differs from what %s holds there: the source has changed, so drop that version and ingest it again", b.Index, b.Ref)
+		return errs.Exists.Errorf("samples %d to %d of %s differ from the source's, so it is not the one that was stored: ingest it under another name, or drop that version first", whole.Box.From, whole.Box.To, b.Ref)
 	}
 	return nil
 }

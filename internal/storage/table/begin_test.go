@@ -16,7 +16,7 @@ func TestALateRequestOpensNoIngest(t *testing.T) {
 	for last := range int64(3) {
 		src := small(uint64(last))
 		r := src.request("x", api.Distribution{})
-		r.Append, r.Last, r.Meta.Start = true, &last, signal.Time{}
+		r.Append, r.Last, r.Meta.Start = last > 0, &last, signal.Time{}
 		c.send(src, r)
 		sent = append(sent, r)
 	}
@@ -27,7 +27,8 @@ func TestALateRequestOpensNoIngest(t *testing.T) {
 			}
 		}
 	}
-	deliver(sent[:2])
+	deliver(sent[1:2])
+	c.refused(errs.Exists, second(c.stores[1].BeginIngest(c.ctx, ann, sent[0])))
 	if latest := c.peek("x"); latest.Open || latest.Version != 3 {
 		t.Errorf("the latest version is %+v", latest.Signal)
 	}

@@ -24,13 +24,13 @@ func TestChurn(t *testing.T) {
 		part := *whole
 		part.raw, part.meta.Samples = whole.raw[i*scan:][:scan], scan
 		r, s := part.request("x", api.Distribution{}), c.stores[i%4]
-		r.Append = true
+		r.Append = i > 0
 		in, err := s.BeginIngest(c.ctx, ann, r)
 		if err != nil {
 			return err
 		}
 		if i > 0 {
-			err = second(s.Drop(c.ctx, ann, "x", in.Version-1))
+			err = second(s.Purge(c.ctx, ann, "x", in.Version-1))
 		}
 		return errors.Join(err, part.put(c.ctx, c.stores[(i+1)%4], in, 0), second(s.CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Samples: scan})))
 	}

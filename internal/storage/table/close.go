@@ -9,8 +9,16 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
-// CloseIngest turns an open ingest whose batches are all saved into a version.
-func (s *Store) CloseIngest(ctx context.Context, caller api.Caller, r api.CloseIngest) (info api.SignalInfo, err error) {
+// CloseIngest turns an open ingest whose batches are all saved into a version,
+// or with r.Prefix one whose first batches are.
+func (s *Store) CloseIngest(ctx context.Context, caller api.Caller, r api.CloseIngest) (info api.Closed, err error) {
+	if r.Version == 0 {
+		latest, err := s.Describe(ctx, r.Ref)
+		if err != nil {
+			return info, err
+		}
+		r.Ref = latest.Ref()
+	}
 	err = untilSettled(ctx, func() error {
 		state, err := s.ingestState(ctx, caller, r.Ref, false)
 		if err != nil {
@@ -30,7 +38,7 @@ func (s *Store) CloseIngest(ctx context.Context, caller api.Caller, r api.CloseI
 			s.ingests.Remove(r.Ref)
 			return errRaced
 		}
-		if err := l.complete(r.Samples); err != nil {
+		if info.Discarded, err = l.canClose(r); err != nil {
 			return err
 		}
 		if l.Open {
@@ -38,10 +46,27 @@ func (s *Store) CloseIngest(ctx context.Context, caller api.Caller, r api.CloseI
 				return err
 			}
 		}
-		info = l.info()
+		info.SignalInfo = l.info()
 		return nil
 	})
-	return info, err
+	return info, s.makeRoom(ctx, err, 1)
+}
+
+// canClose returns how many saved samples of each stream closing would discard.
+func (l *layout) canClose(r api.CloseIngest) (discarded int64, err error) {
+	if !r.Prefix {
+		return 0, l.complete(r.Samples)
+	}
+	sig, _ := l.visible()
+	if sig.Samples == l.Ingest.Base {
+		return 0, errs.Invalid.Errorf("the first batch of %s was never saved, so there is nothing to keep: run the same ingest again, or drop it", l.Ref())
+	}
+	for _, b := range l.batches {
+		if box := b.pieces[0].Box; box.From >= sig.Samples {
+			discarded += box.Len()
+		}
+	}
+	return discarded, nil
 }
 
 // complete returns an error unless the ingest holds just so many samples.
@@ -53,6 +78,8 @@ func (l *layout) complete(samples int64) error {
 		return errs.Invalid.Errorf("no samples were sent for %s: send some, or drop it", l.Ref())
 	case l.Ingest.Total > 0 && samples != l.Ingest.Total:
 		return errs.Invalid.Errorf("%s was begun with %d samples, and can't be closed with %d", l.Ref(), l.Ingest.Total, samples)
+	case saved < samples && !l.Open:
+		return l.cutShort()
 	case saved < samples:
 		return errs.Invalid.Errorf("only the first %d of %d samples of %s are saved: run the same ingest again to send the rest", saved, samples, l.Ref())
 	case saved > samples || len(pieces) != len(l.all()):
@@ -74,4 +101,9 @@ func (s *Store) close(ctx context.Context, open *layout, live, epoch catalog.Con
 	}
 	ops := append(saveOps(l, open.unsettled()), catalog.PutJSON(sameHead.Key, h), catalog.DeletePrefix(batchesOf(l.Ref())), catalog.Delete(live.Key))
 	return l, s.commit(ctx, []catalog.Cond{open.same, sameHead, live, epoch}, ops...)
+}
+
+// cutShort is the error for samples that come after an ingest was closed at its prefix.
+func (v *version) cutShort() error {
+	return errs.Exists.Errorf("%s was closed after %d samples of this source, and takes no more: ingest it under another name, or drop that version first", v.Ref(), v.Samples-v.Ingest.Base)
 }

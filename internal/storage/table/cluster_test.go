@@ -235,7 +235,7 @@ func (c *cluster) send(src *source, r api.IngestRequest) api.SignalInfo {
 	}
 	info, err := c.stores[0].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Samples: src.meta.Samples})
 	c.must(err)
-	return info
+	return info.SignalInfo
 }
 
 func (c *cluster) ingest(name string, src *source, d api.Distribution) api.SignalInfo {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -20,6 +21,8 @@ const dropBytes = 1 << 20
 type Doomed struct {
 	signal.Ref
 	Through int64
+	// Purge passes over the trash, and also takes the versions that are there already.
+	Purge bool
 }
 
 func (d Doomed) covers(version int64) bool {
@@ -28,14 +31,26 @@ func (d Doomed) covers(version int64) bool {
 
 // Drop removes a version, or every version of a name, as Doomed describes. They vanish
 // at once, but their files stay until the readers and jobs that have them open are done.
+// Recordings go to the trash.
 func (s *Store) Drop(ctx context.Context, caller api.Caller, text string, through int64) (api.Dropped, error) {
+	return s.drop(ctx, caller, text, Doomed{Through: through})
+}
+
+// Purge is Drop without the trash.
+func (s *Store) Purge(ctx context.Context, caller api.Caller, text string, through int64) (api.Dropped, error) {
+	return s.drop(ctx, caller, text, Doomed{Through: through, Purge: true})
+}
+
+func (s *Store) drop(ctx context.Context, caller api.Caller, text string, d Doomed) (api.Dropped, error) {
 	ref, err := signal.ParseRef(text)
+	d.Ref = ref
 	dropped := api.Dropped{Name: ref.Name}
 	for more := true; more && err == nil; {
 		err = untilSettled(ctx, func() (err error) {
-			var versions []int64
-			if versions, more, err = s.dropSome(ctx, caller, ref, through); err == nil {
-				dropped.Versions = append(dropped.Versions, versions...)
+			var some api.Dropped
+			if some, more, err = s.dropSome(ctx, caller, d); err == nil {
+				dropped.Versions = append(dropped.Versions, some.Versions...)
+				dropped.TrashUntil = cmp.Or(dropped.TrashUntil, some.TrashUntil)
 			}
 			return err
 		})
@@ -73,12 +88,12 @@ func (s *Store) DropTogether(ctx context.Context, caller api.Caller, all []Doome
 	return nil
 }
 
-func (s *Store) dropSome(ctx context.Context, caller api.Caller, ref signal.Ref, through int64) (versions []int64, more bool, err error) {
+func (s *Store) dropSome(ctx context.Context, caller api.Caller, d Doomed) (_ api.Dropped, more bool, err error) {
 	var t dropping
-	if err := t.add(ctx, s, caller, []Doomed{{ref, through}}); err != nil {
-		return nil, false, err
+	if err := t.add(ctx, s, caller, []Doomed{d}); err != nil {
+		return api.Dropped{}, false, err
 	}
-	return t.versions, t.full, t.commit(ctx, s)
+	return api.Dropped{Versions: t.versions, TrashUntil: t.until}, t.full, t.commit(ctx, s)
 }
 
 // dropping is one transaction of drops.
@@ -87,7 +102,8 @@ type dropping struct {
 	ops      []catalog.Op
 	size     int
 	versions []int64
-	full     bool // some versions did not fit
+	until    time.Time // when its recordings leave the trash; zero if it puts none there
+	full     bool      // some versions did not fit
 }
 
 func (t *dropping) commit(ctx context.Context, s *Store) error {
@@ -101,12 +117,11 @@ func (t *dropping) commit(ctx context.Context, s *Store) error {
 func (t *dropping) add(ctx context.Context, s *Store, caller api.Caller, doomed []Doomed) error {
 	name := doomed[0].Name
 	h, sameHead, err := s.head(ctx, name)
-	if err != nil || h.Latest == 0 {
+	if err != nil {
 		return err
 	}
-	if err := mustOwn(caller, h.Owner, name); err != nil {
-		return err
-	}
+	before := len(t.versions)
+	var denied error // for a version in the trash, which may be a former owner's
 	prefix, lone := versionsOf(name), len(doomed) == 1 && doomed[0].Version != 0
 	if lone {
 		prefix = refKey(versionPrefix, doomed[0].Ref)
@@ -120,19 +135,28 @@ func (t *dropping) add(ctx context.Context, s *Store, caller api.Caller, doomed 
 		if err != nil {
 			return err
 		}
-		if v.Dropped {
+		purged := slices.ContainsFunc(doomed, func(d Doomed) bool { return d.Purge && d.covers(v.Version) })
+		switch {
+		case v.Dropped && (!v.InTrash || !purged):
 			continue
-		}
-		if !slices.ContainsFunc(doomed, func(d Doomed) bool { return d.covers(v.Version) }) {
+		case v.InTrash && !caller.Owns(v.Owner):
+			denied = mustOwn(caller, v.Owner, v.Ref().String())
+			continue
+		case !slices.ContainsFunc(doomed, func(d Doomed) bool { return d.covers(v.Version) }):
 			spared = v.Version
 			continue
+		case !v.InTrash && !caller.Owns(h.Owner):
+			return mustOwn(caller, h.Owner, name)
 		}
 		if t.full = t.size > dropBytes || len(t.ops) > catalog.MaxOps/2; t.full {
 			break
 		}
-		v.Dropped = true
 		t.versions, t.conds, t.size = append(t.versions, v.Version), append(t.conds, e.Same()), t.size+len(e.Value)
-		t.ops = append(t.ops, catalog.PutJSON(e.Key, v), catalog.Put(refKey(dropPrefix, v.Ref()), nil), catalog.Delete(expiryKey(v)))
+		if purged || v.Ingest == nil {
+			t.ops = append(t.ops, v.condemn()...)
+		} else if err := t.trash(ctx, s, v); err != nil {
+			return err
+		}
 		if v.Open {
 			t.ops = append(t.ops, catalog.Delete(liveKey(v.Ingest.Writer)))
 		}
@@ -144,20 +168,50 @@ func (t *dropping) add(ctx context.Context, s *Store, caller api.Caller, doomed 
 			}
 		}
 	}
+	if len(t.versions) == before {
+		return denied
+	}
 	t.conds, t.ops = append(t.conds, sameHead), append(t.ops, catalog.PutJSON(sameHead.Key, h))
 	return nil
 }
 
-// CanDrop returns what Drop would now remove, or its error.
-func (s *Store) CanDrop(ctx context.Context, caller api.Caller, text string) (Doomed, error) {
+// condemn returns the changes that drop a version for good.
+func (v *version) condemn() []catalog.Op {
+	timer := expiryKey(v)
+	if v.InTrash {
+		timer = trashKey(v)
+	}
+	v.Dropped, v.InTrash = true, false
+	return []catalog.Op{catalog.PutJSON(refKey(versionPrefix, v.Ref()), v), catalog.Put(refKey(dropPrefix, v.Ref()), nil), catalog.Delete(timer)}
+}
+
+func (t *dropping) trash(ctx context.Context, s *Store, v *version) error {
+	if t.until.IsZero() {
+		_, now, err := s.clocks(ctx)
+		if err != nil {
+			return err
+		}
+		t.until = now.UTC().Add(trashTime)
+	}
+	v.Dropped, v.InTrash, v.Expires = true, true, t.until
+	t.ops = append(t.ops, catalog.PutJSON(refKey(versionPrefix, v.Ref()), v), catalog.Put(trashKey(v), nil))
+	return nil
+}
+
+// CanDrop returns what Drop or Purge would now remove, or its error.
+func (s *Store) CanDrop(ctx context.Context, caller api.Caller, text string, purge bool) (Doomed, error) {
 	ref, err := signal.ParseRef(text)
 	if err != nil {
 		return Doomed{}, err
 	}
-	last, err := s.Describe(ctx, ref)
+	h, _, err := s.head(ctx, ref.Name)
 	if err != nil {
 		return Doomed{}, err
 	}
-	h, _, err := s.head(ctx, ref.Name)
-	return Doomed{ref, last.Version}, cmp.Or(err, mustOwn(caller, h.Owner, ref.Name))
+	d := Doomed{Ref: ref, Through: h.Last, Purge: purge}
+	var trial dropping
+	if err := trial.add(ctx, s, caller, []Doomed{d}); err != nil || len(trial.versions) == 0 || h.Last == 0 {
+		return Doomed{}, cmp.Or(err, notFound(ref))
+	}
+	return d, nil
 }

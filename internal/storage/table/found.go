@@ -176,11 +176,12 @@ func (w *mover) copyAs(ctx context.Context, m *manifest, name string) (api.Signa
 	}
 	l := &layout{version: m.Version, listed: pieces}
 	l.Name, l.Version, l.Expires = name, h.Latest, time.Time{}
+	l.Dropped, l.InTrash = false, false // as a manifest says that was rewritten in the trash
 	l.Distribution = api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}
 	if err := s.writeManifest(ctx, w.owner, &l.version, pieces); err != nil {
 		return api.Signal{}, err
 	}
-	live := catalog.Cond{Key: liveKey(w.owner), Rev: w.registered}
+	live := w.live()
 	// An audit that began meanwhile has not seen these files, so the janitor is asked to look.
 	ops := append(saveOps(l, nil), catalog.PutJSON(entries[0].Key, h).IfRoom(), catalog.Delete(live.Key), catalog.Put(refKey(hurtPrefix, l.Ref()), nil))
 	return l.Signal, s.commit(ctx, []catalog.Cond{live, entries[0].Same()}, ops...)

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	formats "github.com/kestrel-ridge/chirpdb/internal/astro/format"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -86,7 +88,7 @@ func checkIngest(r api.IngestRequest) error {
 // BeginIngest opens a version for batches, or finds the one that the same source
 // opened before.
 func (s *Store) BeginIngest(ctx context.Context, caller api.Caller, r api.IngestRequest) (api.Ingest, error) {
-	if err := checkIngest(r); err != nil {
+	if err := cmp.Or(checkIngest(r), formats.TakeDedispersion(&r.Meta)); err != nil {
 		return api.Ingest{}, err
 	}
 	var l *layout
@@ -96,15 +98,22 @@ func (s *Store) BeginIngest(ctx context.Context, caller api.Caller, r api.Ingest
 	})
 	if last, ok := errors.AsType[otherLast](err); ok {
 		return api.Ingest{Ref: signal.Ref{Name: r.Name}, Last: int64(last)}, nil
+	} else if errors.Is(err, errs.Exists) || errors.Is(err, errs.Invalid) {
+		return s.offerHealing(ctx, caller, r, err)
 	} else if err != nil {
-		return api.Ingest{}, err
+		return api.Ingest{}, s.makeRoom(ctx, err, 1)
 	}
-	reply := api.Ingest{Ref: l.Ref(), BatchSamples: l.Ingest.BatchSamples, Saved: []int64{}, Closed: !l.Open}
+	reply := api.Ingest{Base: l.Ingest.Base, Ref: l.Ref(), BatchSamples: l.Ingest.BatchSamples, Saved: []int64{}, Closed: !l.Open}
 	reply.Route = s.roster().placer(l.Signal).route(l.Ingest.Scan, l.Ingest.Blocks)
 	for _, b := range l.batches {
 		reply.Saved = append(reply.Saved, b.index)
 	}
-	return reply, nil
+	look := byName // a resumed ingest is in a hurry, but a whole one comes again only if something is in doubt
+	if reply.Closed {
+		look = byReread
+	}
+	reply.Stored, err = s.stretches(ctx, l.since(reply.Base), reply.Base, look)
+	return reply, err
 }
 
 // otherLast is a name's highest number, when the request expected another.
@@ -146,13 +155,16 @@ func (s *Store) begin(ctx context.Context, caller api.Caller, r api.IngestReques
 		if err := s.roomToAppend(ctx, base); err != nil {
 			return nil, err
 		}
-		if err := l.follow(base, r); err != nil {
+		if err := l.follow(base, r, s.roster()); err != nil {
 			return nil, err
 		}
 		conds = append(conds, base.same)
 	}
 	if r.Last != nil && *r.Last != h.Last {
 		return nil, otherLast(h.Last)
+	}
+	if h.Latest == 0 && r.Append {
+		return nil, errs.NotFound.Errorf("there is no signal %s to append to: check the name, or leave out --append to begin one", r.Name)
 	}
 	if l.Distribution, err = s.roster().settle(l.Distribution); err != nil {
 		return nil, err
@@ -162,12 +174,25 @@ func (s *Store) begin(ctx context.Context, caller api.Caller, r api.IngestReques
 	}
 	h.Open, l.Ingest.Asked = true, l.Distribution
 	l.Name, l.Version, l.Owner, l.Open, l.Created = r.Name, h.Latest, h.Owner, true, time.Now().UTC()
+	if l.Samples == l.Ingest.Base {
+		return l, s.open(ctx, l, h, conds)
+	}
+	return l, s.asMover(ctx, func(w *mover) error {
+		if err := w.bridge(ctx, l); err != nil {
+			return err
+		}
+		return s.open(ctx, l, h, append(conds, w.live()))
+	})
+}
+
+// open commits a new ingest.
+func (s *Store) open(ctx context.Context, l *layout, h head, conds []catalog.Cond) error {
 	tally(&l.Signal, l.listed)
-	ops := append(saveOps(l, nil), catalog.PutJSON(sameHead.Key, h).IfRoom(), s.renew(l.Ingest.Writer))
+	ops := append(saveOps(l, nil), catalog.PutJSON(headPrefix+l.Name, h).IfRoom(), s.renew(l.Ingest.Writer))
 	if len(l.listed) > 0 { // an audit under way has not seen this version share its base's files
 		ops = append(ops, catalog.Put(refKey(hurtPrefix, l.Ref()), nil))
 	}
-	return l, s.commit(ctx, conds, ops...)
+	return s.commit(ctx, conds, ops...)
 }
 
 // renew registers an ingest's writer for another term.

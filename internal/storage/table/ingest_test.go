@@ -103,7 +103,7 @@ func TestAppendFromAPipeSharesFiles(t *testing.T) {
 	rest.raw, rest.meta.Samples = whole.raw[2*150_001:], 50_000
 	c.ingest("x", &first, api.Distribution{Key: api.ByScan})
 	r := rest.request("x", api.Distribution{})
-	r.Append, r.Meta.Samples, r.Meta.Start = true, 0, signal.Time{Unix: 5}
+	r.Append, r.Meta.Samples, r.Meta.Start = true, 0, signal.Time{Unix: 500}
 	c.refused(errs.Invalid, second(c.stores[0].BeginIngest(c.ctx, ann, r)))
 	r.Meta.Start = first.meta.Start.AddSamples(150_001, 1e6)
 	c.refused(errs.Denied, second(c.stores[0].BeginIngest(c.ctx, bob, r)))

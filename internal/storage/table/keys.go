@@ -20,6 +20,8 @@ const (
 	pinPrefix     = "table/pin/"     // REF/WHO: a reader or a job needs this version
 	dropPrefix    = "table/drop/"    // REF: dropped, and to be purged once unpinned
 	expiryPrefix  = "table/expiry/"  // TIME/REF: to be dropped then
+	trashPrefix   = "table/trash/"   // TIME/REF: a dropped recording, to be purged then
+	freeingKey    = "table/freeing"  // the trash has just given up space, which is not yet free
 	livePrefix    = "table/live/"    // OWNER: a writer that may yet publish files
 	usePrefix     = "table/use/"     // OWNER/REF: this version has files of that owner, so many on each node
 	unusedPrefix  = "table/unused/"  // TIME/RANDOM: owners some of whose files are now unused
@@ -61,6 +63,8 @@ func timeKey(prefix string, t time.Time) string {
 }
 
 func expiryKey(v *version) string { return refKey(timeKey(expiryPrefix, v.Expires), v.Ref()) }
+
+func trashKey(v *version) string { return refKey(timeKey(trashPrefix, v.Expires), v.Ref()) }
 
 // sweepNotice has every node look again at its files of some owners.
 func sweepNotice(owners []uint64) catalog.Op { return notice(unusedPrefix, owners) }

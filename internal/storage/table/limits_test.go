@@ -46,16 +46,16 @@ func TestDropsTogetherAreAllOrNone(t *testing.T) {
 		doomed = append(doomed, Doomed{Ref: signal.Ref{Name: name}})
 	}
 	s := c.stores[0]
-	c.must(second(s.Drop(c.ctx, ann, "d", 0)))
+	c.must(second(s.Purge(c.ctx, ann, "d", 0)))
 	c.must(second(s.BeginIngest(c.ctx, bob, src.request("d", api.Distribution{}))))
 	c.refused(errs.Denied, s.DropTogether(c.ctx, ann, doomed))
 	for _, d := range doomed[:3] {
 		c.must(c.reads(d.Name, src))
 	}
 	c.must(s.DropTogether(c.ctx, ann, doomed[:3]))
-	marks, _, err := s.catalog.List(c.ctx, dropPrefix, catalog.ListOptions{})
+	marks, _, err := s.catalog.List(c.ctx, trashPrefix, catalog.ListOptions{})
 	c.must(err)
-	if len(marks) != 4 || marks[0].Rev != marks[1].Rev || marks[0].Rev != marks[2].Rev {
+	if len(marks) != 3 || marks[0].Rev != marks[1].Rev || marks[0].Rev != marks[2].Rev {
 		t.Errorf("the drops were not one commit: %v", marks)
 	}
 }

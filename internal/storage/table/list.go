@@ -56,6 +56,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 	if r.Limit <= 0 || r.Limit > maxPage {
 		r.Limit = maxPage
 	}
+	r.Versions = r.Versions || r.Trash
 	prefix, page := versionPrefix+r.Prefix, catalog.ListOptions{Limit: r.Limit + 1}
 	if r.Name != "" {
 		prefix = versionsOf(r.Name)
@@ -82,7 +83,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			}
 			last := len(list.Signals) - 1
 			switch page.After = e.Key; {
-			case v.Dropped:
+			case r.Trash && !v.InTrash, !r.Trash && v.Dropped:
 			case !r.Versions && last >= 0 && list.Signals[last].Name == v.Name:
 				list.Signals[last] = v.Signal
 			default:

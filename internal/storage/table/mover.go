@@ -30,6 +30,9 @@ func (s *Store) asMover(ctx context.Context, work func(*mover) error) (err error
 	return work(w)
 }
 
+// live holds for as long as the mover's files are kept.
+func (w *mover) live() catalog.Cond { return catalog.Cond{Key: liveKey(w.owner), Rev: w.registered} }
+
 func (w *mover) recopy(ctx context.Context, orders []recopy) ([]Piece, []error) {
 	for i := range orders {
 		orders[i].Owner = w.owner
@@ -42,7 +45,7 @@ func (w *mover) recopy(ctx context.Context, orders []recopy) ([]Piece, []error) 
 // must match old.all() one for one.
 func (w *mover) commit(ctx context.Context, old *layout, next version, pieces []Piece, changed []int) error {
 	s := w.store
-	conds := append([]catalog.Cond{{Key: liveKey(w.owner), Rev: w.registered}, old.same}, w.relies...)
+	conds := append([]catalog.Cond{w.live(), old.same}, w.relies...)
 	keys := []string{epochKey}
 	for _, cond := range conds {
 		keys = append(keys, cond.Key)

@@ -1,7 +1,6 @@
 package table
 
 import (
-	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 
@@ -90,14 +89,8 @@ func (r *rowSummer) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// endRow binds the row's bytes to its place in the signal.
 func (r *rowSummer) endRow() {
-	b := r.piece.Box
-	id := binary.LittleEndian.AppendUint64(make([]byte, 0, 56), r.hash.Sum64())
-	for _, n := range [...]int64{int64(b.Stream + r.stream), b.From, b.To, b.Stride, b.Offset, b.Run} {
-		id = binary.LittleEndian.AppendUint64(id, uint64(n))
-	}
-	r.sum += xxh3.Hash(id)
+	r.sum += r.piece.Box.RowChecksum(r.stream, r.hash.Sum64())
 	r.stream, r.at = r.stream+1, 0
 }
 

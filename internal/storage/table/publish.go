@@ -45,12 +45,26 @@ func (s *Store) CanPublish(ctx context.Context, caller api.Caller, name string) 
 	if err := signal.CheckName(name); err != nil {
 		return err
 	}
-	h, _, err := s.head(ctx, name)
-	if err != nil {
+	return untilSettled(ctx, func() error {
+		h, _, err := s.head(ctx, name)
+		if err == nil {
+			_, err = s.nextResult(ctx, caller, name, h)
+		}
 		return err
+	})
+}
+
+// nextResult is h.next for a result, which must not hide a recording.
+func (s *Store) nextResult(ctx context.Context, caller api.Caller, name string, h head) (head, error) {
+	next, err := h.next(caller, name)
+	if err != nil {
+		return h, err
 	}
-	_, err = h.next(caller, name)
-	return err
+	recording, err := s.holdsRecording(ctx, name, h)
+	if recording {
+		err = errs.Exists.Errorf("%s is a recording, and a result can't take its name: choose another with --into", name)
+	}
+	return next, err
 }
 
 // next returns the head after caller has added a version.
@@ -169,7 +183,7 @@ func (s *Store) prepare(ctx context.Context, owner uint64, r *Result, headEntry,
 	if err := headEntry.Decode(&h); err != nil {
 		return 0, nil, err
 	}
-	h, err := h.after(restored).next(r.Caller, r.Name)
+	h, err := s.nextResult(ctx, r.Caller, r.Name, h.after(restored))
 	if err != nil {
 		return 0, nil, err
 	}

@@ -99,7 +99,7 @@ func TestDroppedFilesStayWhileNeeded(t *testing.T) {
 	ref := c.ingest("x", src, api.Distribution{}).Ref()
 	reader, err := c.stores[1].Open(c.ctx, "x")
 	c.must(err)
-	c.must(second(c.stores[0].Drop(c.ctx, ann, "x", 0)))
+	c.must(second(c.stores[0].Purge(c.ctx, ann, "x", 0)))
 	c.chores()
 	c.must(matches(c.ctx, reader, src, reader.Range(0, reader.Samples)))
 	conds, hold := Hold("job", ref)
@@ -113,7 +113,7 @@ func TestDroppedFilesStayWhileNeeded(t *testing.T) {
 	c.stop(2) // a hold outlives the node that took it
 	c.start(2)
 	c.must(second(c.stores[0].Rebalance(c.ctx, ann, ref)))
-	c.must(second(c.stores[0].Drop(c.ctx, ann, "x", 0)))
+	c.must(second(c.stores[0].Purge(c.ctx, ann, "x", 0)))
 	c.chores()
 	worker, err := c.stores[2].Attach(c.ctx, handle)
 	c.must(err)

@@ -93,7 +93,7 @@ func (snap *Snapshot) readFrom(ctx context.Context, pieces []Piece, box signal.B
 }
 
 func unavailableRows(ref signal.Ref, p Piece, cause error) error {
-	return fmt.Errorf("samples %d to %d of streams %d to %d of %s are unavailable until one of their nodes or disks is back: %w",
+	return fmt.Errorf("samples %d to %d of streams %d to %d of %s are unavailable until one of their nodes or disks is back (if they are lost for good, ingest the original again, or see `chirpdb accept-loss`): %w",
 		p.Box.From, p.Box.To, p.Box.Stream, p.Box.Stream+p.Box.Streams-1, ref, cause)
 }
 

@@ -1,12 +1,16 @@
 package table
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -56,6 +60,24 @@ func (s *Store) Open(ctx context.Context, ref string) (snap *Snapshot, err error
 // Peek is Open without the pin: it writes nothing, and needs no Close.
 func (s *Store) Peek(ctx context.Context, ref string) (*Snapshot, error) {
 	l, err := s.resolve(ctx, ref)
+	if err != nil {
+		return nil, err
+	}
+	return s.snapshot(l, segment.Interactive), nil
+}
+
+// PeekHeld is Peek for a reader that has the version open on some node, and so may go on after a drop.
+func (s *Store) PeekHeld(ctx context.Context, text string) (*Snapshot, error) {
+	snap, gone := s.Peek(ctx, text)
+	ref, err := signal.ParseRef(text)
+	if err != nil || !errors.Is(gone, errs.NotFound) {
+		return snap, gone
+	}
+	pins, _, err := s.catalog.List(ctx, pinsOf(ref), catalog.ListOptions{Limit: 1, KeysOnly: true})
+	if err != nil || len(pins) == 0 {
+		return nil, cmp.Or(err, gone)
+	}
+	l, err := s.load(ctx, segment.Interactive, ref)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@
 //	what is stored  keys, version, manifest, piece; load and transact read and write the records
 //	writing         ingest, continues, append, batch, close (a recording); write, twins, publish (a result); place, choose (where)
 //	reading         snapshot, pin, read, fetch, list, check; transfer moves one copy's bytes
+//	after a loss    heal (from the original), salvage (as gaps); drop and trash
 //	moving          redistribute and mend, by way of survey, recopy and mover
 //	the janitor     audit (find what to mend), tidy (after a drop)
 //	every node      disks, scrub, collect (delete what nothing needs); background starts them all
@@ -96,6 +97,7 @@ type Store struct {
 	manifests *lru.Cache[segment.Name, *manifest]
 	ingests   *lru.Cache[signal.Ref, *ingestState]
 	pins      pins
+	healing   sync.Mutex
 
 	batchRoom, copyRoom *semaphore.Weighted
 	repairRate          *rate.Limiter

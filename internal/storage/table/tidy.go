@@ -12,11 +12,12 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
-// tidy is the janitor's round. Idle, it is five short reads.
+// tidy is the janitor's round. Idle, it is six short reads.
 func (s *Store) tidy(ctx context.Context) error {
 	now := s.clock()
 	return errors.Join(
 		s.eachKey(ctx, expiryPrefix, timeKey(expiryPrefix, now), s.expire),
+		s.eachKey(ctx, trashPrefix, timeKey(trashPrefix, now), s.expireTrash),
 		s.eachKey(ctx, dropPrefix, "", s.purge),
 		s.announce(ctx),
 		s.eachKey(ctx, livePrefix, "", s.releaseIdle),
@@ -49,7 +50,7 @@ func (s *Store) expire(ctx context.Context, e catalog.Entry) error {
 	if err != nil || e.Key >= timeKey(expiryPrefix, now) {
 		return err
 	}
-	_, _, err = s.dropSome(ctx, api.Caller{Admin: true}, refIn(e.Key), 0)
+	_, _, err = s.dropSome(ctx, api.Caller{Admin: true}, Doomed{Ref: refIn(e.Key)})
 	return err
 }
 

@@ -36,6 +36,8 @@ type version struct {
 	Nodes   []byte  `json:"nodes,omitempty"`
 	Ingest  *ingest `json:"ingest,omitempty"`
 	Dropped bool    `json:"dropped,omitempty"`
+	// InTrash marks a dropped version that can be brought back until it Expires.
+	InTrash bool `json:"in_trash,omitempty"`
 }
 
 // mayUse reports whether the version might have a copy on a node.

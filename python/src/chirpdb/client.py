@@ -10,8 +10,8 @@ from typing import Any, Self, Unpack
 from numpy.typing import ArrayLike
 
 from . import errors
-from .cluster import BRIEF, Cluster, with_query
-from .ingest import IngestOptions, Source, ingest, request_for
+from .cluster import BRIEF, LASTING, Cluster, with_query
+from .ingest import IngestOptions, Source, description, ingest, request_for
 from .job import DMs, Job, JobOptions, Op, job_path, job_request, reference_to
 from .progress import Progress, reporter
 from .signal import Signal
@@ -37,10 +37,9 @@ class Client:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self.user = cluster.user
-        # By name, the base and the request of an append that has not returned, and yet may have made its version.
-        self._in_doubt: dict[str, tuple[dict[str, Any] | None, dict[str, Any]]] = {}
 
     def close(self) -> None:
+        """Close the connections. To end an ingest, see `close_ingest`."""
         self._cluster.connections.close()
 
     def __enter__(self) -> Self:
@@ -64,9 +63,12 @@ class Client:
             return False
         return True
 
-    def list(self, prefix: str = "", *, versions: bool = False) -> builtins.list[Signal]:
-        """Return the signals whose names have a prefix, in order: the latest version of each, or all."""
-        return [Signal(self._cluster, info) for info in self._pages(prefix=prefix, versions=versions)]
+    def list(self, prefix: str = "", *, versions: bool = False, trash: bool = False) -> builtins.list[Signal]:
+        """Return the signals whose names have a prefix, in order: the latest version of each, or all.
+
+        With `trash`, return the dropped recordings that `undrop` can bring back.
+        """
+        return [Signal(self._cluster, info) for info in self._pages(prefix=prefix, versions=versions, trash=trash)]
 
     def _pages(self, **query: Any) -> Iterator[dict[str, Any]]:
         after = None
@@ -79,32 +81,61 @@ class Client:
         """Read every row from disk, and return what `chirpdb check --json` prints."""
         return dict(self._cluster.call("POST", "/v1/check", name=reference_to(signal)))
 
-    def drop(self, signal: str | Signal) -> None:
-        """Remove every version of NAME, or the one that NAME@VERSION or a Signal means."""
+    def drop(self, signal: str | Signal, *, purge: bool = False) -> None:
+        """Remove every version of NAME, or the one that NAME@VERSION or a Signal means.
+
+        A recording goes to the trash for 7 days. `purge` deletes it for good, even if it is there already.
+        """
         ref = reference_to(signal)
+        name, numbered, _ = ref.partition("@")
         # The request names the last version it means. Repeated, it then spares whatever has taken the name since.
-        through = self.info(ref)["version"]
-        if "@" not in ref:
-            through = max([through, *(info["version"] for info in self._pages(name=ref, versions=True))])
-        path = with_query("/v1/signal", {"name": ref, "through": through})
+        trashed = self._pages(name=name, trash=True) if purge else ()
+        versions = [info["version"] for info in trashed if ref in (name, f"{name}@{info['version']}")]
+        if not versions:
+            versions.append(self.info(ref)["version"])
+        if not numbered:
+            versions += [info["version"] for info in self._pages(name=name, versions=True)]
+        self._once("DELETE", with_query("/v1/signal", {"name": ref, "through": max(versions), "purge": purge}))
+
+    def undrop(self, signal: str | Signal) -> Signal:
+        """Bring every version of NAME back from the trash, or the one that NAME@VERSION or a Signal means."""
+        ref = reference_to(signal)
+        self._once("POST", with_query("/v1/undrop", {"name": ref}))
+        return self[ref]
+
+    def _once(self, method: str, path: str) -> None:
+        """Make a call that, once it has succeeded, finds nothing to do."""
         attempts = 0
 
         def attempt(address: str) -> None:
             nonlocal attempts
             attempts += 1
             try:
-                self._cluster.send(address, "DELETE", path)
+                self._cluster.send(address, method, path)
             except errors.NotFound:
                 if attempts == 1:  # otherwise an attempt whose outcome was unknown did it
                     raise
 
         self._cluster.retry(BRIEF, None, attempt)
 
+    def close_ingest(self, signal: str | Signal) -> Signal:
+        """End an open ingest at its unbroken prefix, so that jobs can use it."""
+        info = self.info(signal)
+        if info["open"]:
+            request = {"name": info["name"], "version": info["version"], "prefix": True}
+            info = self._cluster.call("POST", "/v1/ingest/close", request, LASTING)
+        return Signal(self._cluster, info)
+
+    def accept_loss(self, signal: str | Signal) -> Signal:
+        """Make a new version of a recording, in which whatever is lost in both copies is a gap."""
+        return Signal(self._cluster, self._cluster.call("POST", "/v1/accept-loss", name=reference_to(signal)))
+
     def ingest(
         self,
         name: str,
         data: ArrayLike,
         *,
+        like: str | Signal | None = None,
         append: bool = False,
         progress: Progress = None,
         **options: Unpack[IngestOptions],
@@ -114,29 +145,20 @@ class Client:
         int8 and int16 are kept as they are, and other types become float32 or complex64. A fourth axis of 2 holds
         real and imaginary parts. After a failure, the same call sends only what is missing. With `append`, the
         samples follow those of the latest version, in a new one.
+
+        The kind, band, rate, start, header and DM are by default those of `like`, or of `data` if that is a Signal.
         """
+        if like is None and isinstance(data, Signal):
+            like = data
+        described = {}
+        if append:
+            described = description(self.info(name), whole=False)
+        if like is not None:
+            described = description(like.info if isinstance(like, Signal) else self.info(like), whole=True)
         source = Source(data)
         with reporter(f"ingest {name}", progress) as report:
-            request = self._appending(name, source, options) if append else request_for(name, source, None, options)
-            try:
-                signal = Signal(self._cluster, ingest(self._cluster, request, source, report))
-            except (errors.Invalid, errors.Exists):
-                self._in_doubt.pop(name, None)  # the same request would only be refused again
-                raise
-        self._in_doubt.pop(name, None)
-        return signal
-
-    def _appending(self, name: str, source: Source, options: IngestOptions) -> dict[str, Any]:
-        """Return the request for an append: the last one again, if this repeats a call that did not return."""
-        whole = [info for info in self._pages(name=name, versions=True) if not info["open"]]
-        base = whole[-1] if whole else None
-        if base and name in self._in_doubt:
-            earlier, request = self._in_doubt[name]
-            if earlier != base and request_for(name, source, earlier, options) == request:
-                return request
-        request = request_for(name, source, base, options)
-        self._in_doubt[name] = base, request
-        return request
+            request = request_for(name, source, described, options) | {"append": append}
+            return Signal(self._cluster, ingest(self._cluster, request, source, report))
 
     def submit(
         self,

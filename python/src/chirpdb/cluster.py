@@ -145,6 +145,10 @@ def _line(body: object) -> bytes:
 
 def _from_numpy(value: object) -> object:
     if isinstance(value, np.generic | np.ndarray):
+        if value.dtype.kind == "f":
+            return value.astype(float).tolist()  # a longdouble's own tolist() gives longdoubles
+        if value.dtype.kind == "c":
+            raise TypeError(f"{value!r} cannot be sent: give a real number")
         return value.tolist()
     raise TypeError(f"{value!r} cannot be sent: give a number or a string")
 

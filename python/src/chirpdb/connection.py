@@ -16,8 +16,19 @@ from . import errors
 
 # A node that has been silent this many seconds is asked, on another connection, whether it lives.
 QUIET = 2.0
+# The kernel ends a connection on which the node's machine has acknowledged nothing for this many seconds, as when a
+# firewall has forgotten it. A busy node still acknowledges.
+STALLED = 20
 # Every node's certificate has this name, whatever address it is reached by.
 SERVER_NAME = "node.chirpdb"
+
+_STALL_OPTIONS = {
+    "TCP_KEEPIDLE": STALLED // 4,
+    "TCP_KEEPALIVE": STALLED // 4,  # macOS's name for the same
+    "TCP_KEEPINTVL": STALLED // 4,
+    "TCP_KEEPCNT": 3,
+    "TCP_USER_TIMEOUT": STALLED * 1000,
+}
 
 # For a node's number, the first generation of its certificates that is still good.
 Withdrawn = dict[str, int]
@@ -28,7 +39,10 @@ class Unreachable(errors.Unavailable):
 
 
 class _PatientSocket(ssl.SSLSocket):
-    """A socket that outwaits its timeout for as long as the node lives: calls have no time limit."""
+    """A socket that outwaits its timeout for as long as the node lives: calls have no time limit.
+
+    A timeout with an errno is the kernel's: the connection itself is dead.
+    """
 
     lives: Callable[[], bool]
 
@@ -36,8 +50,8 @@ class _PatientSocket(ssl.SSLSocket):
         while True:
             try:
                 return super().read(*args)
-            except TimeoutError:
-                if not self.lives():
+            except TimeoutError as silence:
+                if silence.errno or not self.lives():
                     raise
 
     def fill(self, into: memoryview) -> None:
@@ -46,8 +60,8 @@ class _PatientSocket(ssl.SSLSocket):
         while at < size:
             try:
                 count = read(size - at, into[at:])
-            except TimeoutError:
-                if not self.lives():
+            except TimeoutError as silence:
+                if silence.errno or not self.lives():
                     raise
                 continue
             if not count:
@@ -58,8 +72,8 @@ class _PatientSocket(ssl.SSLSocket):
         while True:
             try:
                 return super().send(*args)
-            except TimeoutError:
-                if not self.lives():
+            except TimeoutError as silence:
+                if silence.errno or not self.lives():
                     raise
 
 
@@ -71,6 +85,10 @@ class _Connection(http.client.HTTPConnection):
     def connect(self) -> None:
         super().connect()
         plain: socket.socket = self.sock
+        plain.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option, value in _STALL_OPTIONS.items():
+            if hasattr(socket, option):  # no system has them all
+                plain.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), value)
         self.sock = self._tls.wrap_socket(plain, server_hostname=SERVER_NAME)
         self.sock.lives = self._lives  # type: ignore[attr-defined]
         subject = dict(field for (field,) in cast(Any, self.sock.getpeercert())["subject"])
@@ -119,11 +137,19 @@ class Connections:
             with turn:
                 stream.fill(into[len(head) :])
 
+    def hold(self, address: str, path: str) -> closing[socket.socket]:
+        """Begin a call that lasts until its connection is closed."""
+        with self._request(address, "GET", path, (), keep=False) as (_, stream):
+            return closing(stream)
+
     @contextmanager
     def _request(
-        self, address: str, method: str, path: str, body: Sequence[bytes | memoryview]
+        self, address: str, method: str, path: str, body: Sequence[bytes | memoryview], keep: bool = True
     ) -> Iterator[tuple[http.client.HTTPResponse, _PatientSocket]]:
-        """Yield a successful reply, which must be read to its end, and its socket."""
+        """Yield a successful reply, which must be read to its end, and its socket.
+
+        Without `keep`, the reply may be left unread, and the caller must close the socket.
+        """
         idle = self._idle[os.getpid(), address]
         try:
             connection = idle.pop()
@@ -148,7 +174,8 @@ class Connections:
             idle.clear()  # whatever broke this one has broken them too
             self._forget_failure()
             raise Unreachable(f"{address}: {str(cause) or type(cause).__name__}") from cause
-        idle.append(connection)
+        if keep or failure is not None:
+            idle.append(connection)
         if failure is not None:
             raise failure
 

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import warnings
 from collections.abc import Mapping, Sequence
 from datetime import UTC, datetime
 from typing import Any, Literal, TypedDict
@@ -20,7 +21,7 @@ CHUNK_BYTES, TILE_BYTES = 8 << 20, 512 << 10
 
 
 class IngestOptions(TypedDict, total=False):
-    """What an array does not say of itself. An append takes the band, rate and kind from the signal."""
+    """What an array does not say of itself. An append takes the band, rate, kind and DM from the signal."""
 
     freq_mhz: float
     """The centre of the whole band. Dedispersion needs it, and `bw_mhz`."""
@@ -76,6 +77,7 @@ class Source:
             values = self._convert(start, start + step)
             if self._stored.kind != "i" and not np.isfinite(values.view("<f4")).all():
                 raise errors.Invalid("the array has a NaN or an infinity: replace them, as with np.nan_to_num(data)")
+            _check_exact(self._array[start : start + step], values)
             digests[start] = hashlib.sha256(values.data).digest()
 
         in_parallel(digest, list(digests), PARALLEL)
@@ -96,11 +98,30 @@ class Source:
         return rows.data.cast("B")
 
 
-def request_for(name: str, source: Source, base: dict[str, Any] | None, options: IngestOptions) -> dict[str, Any]:
-    """Return the request that stores a source, after the version `base` if there is one."""
-    request = _request(name, source, base, options)
-    # Naming the base lets a failed append resume, while a second append of equal samples is a new one.
-    return request | {"source": source.fingerprint([request["meta"], base and base["version"]])}
+def _check_exact(given: NDArray[Any], stored: NDArray[Any]) -> None:
+    """Refuse integers that were rounded on their way to float32."""
+    if given.dtype.kind not in "iu" or given.dtype.itemsize <= 2:
+        return
+    with np.errstate(invalid="ignore"):
+        # The largest integers round up, out of their own type, and what they are cast back to is undefined.
+        rounded = (stored.astype(given.dtype) != given) | (stored >= np.float32(np.iinfo(given.dtype).max))
+    if rounded.any():
+        raise errors.Invalid(
+            f"the array has integers that float32 cannot hold, such as {given[rounded][0]}: "
+            "if they may be rounded, give data.astype(np.float32)"
+        )
+
+
+def description(info: dict[str, Any], whole: bool) -> dict[str, Any]:
+    """Return what samples take from a signal: all but their shape, or only what an append shares with it."""
+    shared = ["kind", "freq_mhz", "bw_mhz", "sample_rate_hz", "dedispersed", "bins"]
+    return {key: info[key] for key in shared + ["start", "header"] * whole if key in info}
+
+
+def request_for(name: str, source: Source, described: dict[str, Any], options: IngestOptions) -> dict[str, Any]:
+    """Return the request that stores a source. Equal samples are the same source unless their descriptions differ."""
+    request = _request(name, source, described, options)
+    return request | {"source": source.fingerprint([request["meta"], None])}
 
 
 def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Report) -> dict[str, Any]:
@@ -110,28 +131,30 @@ def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Re
     while not begun.get("version"):
         begun = cluster.call("POST", "/v1/ingest", request | {"last": begun.get("last", 0)})
     version = {"name": name, "version": begun["version"]}
-    if not begun["closed"]:
-        try:
-            _send_missing(cluster, source, version, begun, report)
-        except BaseException as error:
-            error.add_note(f"{name} is left open with the batches saved so far: ingest it again to resume, or drop it")
-            raise
+    _send_lost(cluster, source, version, begun)
+    if begun["closed"]:
+        if request["append"] and "start" not in request["meta"]:
+            warnings.warn(f"{name} already ends with these samples: to add them again, give their start", stacklevel=3)
+        return dict(cluster.call("GET", "/v1/signal", name=f"{name}@{begun['version']}"))
+    try:
+        _send_missing(cluster, source, version, begun, report)
+    except BaseException as error:
+        error.add_note(f"{name} is left open with the batches saved so far: ingest it again, close it or drop it")
+        raise
     info: dict[str, Any] = cluster.call("POST", "/v1/ingest/close", version | {"samples": source.samples}, LASTING)
     return info
 
 
-def _request(name: str, source: Source, base: dict[str, Any] | None, options: IngestOptions) -> dict[str, Any]:
+def _request(name: str, source: Source, described: dict[str, Any], options: IngestOptions) -> dict[str, Any]:
     given: dict[str, Any] = {key: value for key, value in options.items() if value is not None}
     if unknown := given.keys() - IngestOptions.__optional_keys__:
         raise TypeError(f"ingest has no option {min(unknown)!r}: use {sorted(IngestOptions.__optional_keys__)}")
     request = {key: given.pop(key) for key in ("distributed_by", "on_segments", "mirrors") if key in given}
     if "on_segments" in request:
         request["on_segments"] = list(request["on_segments"])
-    meta: dict[str, Any] = {"kind": "voltage"}
-    if base:
-        meta = {key: base[key] for key in ("kind", "freq_mhz", "bw_mhz", "sample_rate_hz")}
+    meta: dict[str, Any] = {"kind": "voltage"} | described
     meta |= given | {"coding": source.coding, "samples": source.samples, "nchan": source.nchan, "npol": source.npol}
-    if source.npol > 2 and not (source.npol == 4 and meta["kind"] == "filterbank"):
+    if source.npol > 2 and not (source.npol == 4 and meta["kind"] in ("filterbank", "profile")):
         raise errors.Invalid(f"the array's third axis has {source.npol} polarisations: give it as (time, channel, pol)")
     critical = abs(meta.get("bw_mhz", 0)) * 1e6 / source.nchan * (1 if source.coding["complex"] else 2)
     meta.setdefault("sample_rate_hz", critical or 1)
@@ -139,7 +162,7 @@ def _request(name: str, source: Source, base: dict[str, Any] | None, options: In
         meta["start"] = _utc(meta["start"])
     if "header" in meta:
         meta["header"] = {key: str(value) for key, value in meta["header"].items()}
-    return request | {"name": name, "meta": meta, "append": base is not None}
+    return request | {"name": name, "meta": meta}
 
 
 def _utc(start: str | datetime | np.datetime64) -> str:
@@ -150,6 +173,21 @@ def _utc(start: str | datetime | np.datetime64) -> str:
     return start
 
 
+def _put(cluster: Cluster, node: int, batch: dict[str, Any], source: Source, start: int, stop: int) -> None:
+    batch, rows = batch | {"samples": stop - start}, source.rows(start, stop)
+    cluster.retry(LASTING, node, lambda address: cluster.send(address, "POST", "/v1/ingest/batch", batch, rows))
+
+
+def _send_lost(cluster: Cluster, source: Source, version: dict[str, Any], begun: dict[str, Any]) -> None:
+    """Send again what the cluster asks for. The fingerprint covers every sample, so the rest needs no comparing."""
+
+    def send(stretch: dict[str, Any]) -> None:
+        again = {"base": begun.get("base", 0), "from": stretch["from"]}
+        _put(cluster, begun["route"][0], version | {"again": again}, source, stretch["from"], stretch["to"])
+
+    in_parallel(send, (stretch for stretch in begun.get("stored", ()) if stretch.get("resend")), 2)
+
+
 def _send_missing(
     cluster: Cluster, source: Source, version: dict[str, Any], begun: dict[str, Any], report: Report
 ) -> None:
@@ -158,9 +196,7 @@ def _send_missing(
 
     def send(index: int) -> None:
         start, stop = index * size, min((index + 1) * size, source.samples)
-        batch, rows = version | {"index": index, "samples": stop - start}, source.rows(start, stop)
-        node = route[index % len(route)]
-        cluster.retry(LASTING, node, lambda address: cluster.send(address, "POST", "/v1/ingest/batch", batch, rows))
+        _put(cluster, route[index % len(route)], version | {"index": index}, source, start, stop)
 
     def done(index: int) -> None:
         saved.add(index)

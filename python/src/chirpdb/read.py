@@ -41,6 +41,7 @@ class Read:
         coding = info["coding"]
         self._cluster, self._ref = cluster, f"{info['name']}@{info['version']}"
         self._streams, self._times = streams, times
+        self._held = False
         self._receiving = Semaphore(RECEIVING)
         self._stride: int = info.get("stride", 0)
         self._sent = np.dtype(np.int8 if coding["bits"] == 8 and not coding.get("levels") else "<f4")
@@ -53,6 +54,15 @@ class Read:
     def run(self) -> NDArray[Any]:
         """Return an array of (stream, time)."""
         size = len(self._streams) * len(self._fetched) * self._sample_bytes
+        if size <= MOST_PART:
+            return self._fetch_all(size)
+        # The hold keeps the version from a drop until the last part has come.
+        path = with_query("/v1/hold", {"name": self._ref})
+        with self._cluster.retry(READING, None, lambda address: self._cluster.connections.hold(address, path)):
+            self._held = True
+            return self._fetch_all(size)
+
+    def _fetch_all(self, size: int) -> NDArray[Any]:
         parts = self._parts(max(LEAST_PART, min(size // PARALLEL, MOST_PART)) // self._sample_bytes)
         if size <= LEAST_PART and self._streams[-1] - self._streams[0] < len(self._streams):
             self._fetch(None, next(parts))
@@ -87,6 +97,7 @@ class Read:
         streams, times, out = self._streams[part.rows], part.times, self._out[part.rows]
         first, span = int(streams[0]), int(streams[-1] - streams[0]) + 1
         query = {"name": self._ref, "stream": first, "streams": span, "from": times.start, "to": times[-1] + 1}
+        query["held"] = self._held
         count = len(times)
         if part.stripe:
             query |= {"stride": self._stride, "offset": times.start + part.stripe.start, "run": len(part.stripe)}

@@ -13,6 +13,11 @@ from .read import Read
 Index = SupportsIndex | slice | EllipsisType | None
 
 AXES = ("time", "channel", "polarisation")
+DEDISPERSED_KEYS = {
+    "dm": "DEDISPERSED_DM",
+    "reference_mhz": "DEDISPERSED_REFERENCE",
+    "constant": "DEDISPERSED_CONSTANT",
+}
 
 
 class Signal:
@@ -36,7 +41,10 @@ class Signal:
         self.sample_rate_hz: float = info["sample_rate_hz"]
         self.start: str = info["start"]
         """The UTC time of sample 0 in ISO 8601, to the picosecond, which a datetime would round."""
-        self.header: dict[str, str] = info.get("header", {})
+        self.header: dict[str, str] = info.get("header", {}) | {
+            key: str(info["dedispersed"][field]) for field, key in DEDISPERSED_KEYS.items() if "dedispersed" in info
+        }
+        """Descriptive keys. Those of a dedispersion are among them, so that an ingest with this header keeps it."""
         self.open: bool = info["open"]
         """Whether this is an unfinished ingest, of which the unbroken prefix can be read."""
 

@@ -1,0 +1,64 @@
+package format
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"maps"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// npyComment follows the dictionary in an exported .npy header, where NumPy passes over it.
+const npyComment = " # chirpdb "
+
+// description is what an array needs beside it, to be the same signal when it is stored again.
+type description struct {
+	Kind        signal.Kind          `json:"kind"`
+	FreqMHz     float64              `json:"freq_mhz"`
+	BWMHz       float64              `json:"bw_mhz"`
+	Rate        float64              `json:"sample_rate_hz"`
+	Start       signal.Time          `json:"start"`
+	Dedispersed *signal.Dedispersion `json:"dedispersed,omitempty"`
+	Bins        int                  `json:"bins,omitempty"`
+}
+
+func describeNPY(m signal.Meta) (string, error) {
+	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins})
+	return npyComment + string(text), err
+}
+
+// readDescription takes what describeNPY put in a header, if anything.
+func readDescription(header []byte, m *signal.Meta) error {
+	_, text, found := bytes.Cut(header, []byte(npyComment))
+	if !found {
+		return nil
+	}
+	var d description
+	err := json.Unmarshal(text, &d)
+	m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins = d.Kind, d.FreqMHz, d.BWMHz, d.Rate, d.Start, d.Dedispersed, d.Bins
+	return err
+}
+
+// TakeDedispersion moves the keys that record a dedispersion from a header to m.Dedispersed, where jobs look.
+// What they leave out stays as m has it, or else is what a job would have used.
+func TakeDedispersion(m *signal.Meta) error {
+	f := &fields{values: m.Header}
+	if !f.has(keyDM) {
+		return nil
+	}
+	d := *cmp.Or(m.Dedispersed, &signal.Dedispersion{ReferenceMHz: m.FreqMHz, Constant: recipe.DispersionConstant})
+	for key, value := range map[string]*float64{keyDM: &d.DM, keyReference: &d.ReferenceMHz, keyConstant: &d.Constant} {
+		if f.has(key) {
+			*value = f.number(key)
+		}
+	}
+	if f.err != nil {
+		return errs.Invalid.Errorf("%w", f.err)
+	}
+	m.Dedispersed, m.Header = &d, maps.Clone(m.Header)
+	maps.DeleteFunc(m.Header, func(key, _ string) bool { return key == keyDM || key == keyReference || key == keyConstant })
+	return nil
+}

@@ -1,0 +1,51 @@
+package sql
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
+)
+
+// change makes a statement that changes one signal at once, and gives a notice of the outcome.
+func (p *parser) change(tag string, name term, do func(ctx context.Context, name string) (notice string, err error)) *Statement {
+	return writing(p.action(tag, nil, func(ctx context.Context, params []any, _ emitter) error {
+		notice, err := do(ctx, name(params))
+		if err == nil {
+			p.block.wrote = true
+			p.client.Notify(pg.Success, notice)
+		}
+		return doubted(ctx, err, "the change may or may not have been made: look in the view versions")
+	}))
+}
+
+func (p *parser) undrop() *Statement {
+	p.Expect("signal")
+	return p.change("UNDROP SIGNAL", p.signalName(), func(ctx context.Context, name string) (string, error) {
+		back, err := p.Store.Undrop(ctx, p.caller, name)
+		return fmt.Sprintf("versions %v of %s are back", back.Versions, back.Name), err
+	})
+}
+
+func (p *parser) closeIngest(ctx context.Context, name string) (string, error) {
+	ref, err := signal.ParseRef(name)
+	if err != nil {
+		return "", err
+	}
+	closed, err := p.Store.CloseIngest(ctx, p.caller, api.CloseIngest{Ref: ref, Prefix: true})
+	return fmt.Sprintf("%s is closed with %d samples; %d beyond a missing batch were discarded", closed.Ref(), closed.Samples, closed.Discarded), err
+}
+
+func (p *parser) acceptLoss(ctx context.Context, name string) (string, error) {
+	info, err := p.Store.AcceptLoss(ctx, p.caller, name)
+	return fmt.Sprintf("%s can be read whole, and has %d samples in gaps", info.Ref(), info.GapSamples), err
+}
+
+func trashView() *view {
+	return newView(query.Table{Name: "trash"}, signalColumns(), func(r *reader, _ query.Request, each func(api.Signal) bool) error {
+		return r.list(api.ListRequest{Trash: true}, each)
+	})
+}

@@ -1,0 +1,113 @@
+"""Nothing is lost, stranded or changed on its way in and out."""
+
+import socket
+import time
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+import chirpdb
+
+BAND = {"freq_mhz": 1400, "bw_mhz": 16, "start": "2020-01-01T00:00:00"}
+
+
+def test_an_append_needs_its_signal(db, name):
+    with pytest.raises(chirpdb.NotFound):
+        db.ingest(name, [1, 2], append=True)
+    assert name not in db
+
+
+def test_large_integers_that_float32_holds_are_kept(db, name):
+    data = np.array([2**24, -(2**63), 2**40])
+    assert_array_equal(db.ingest(name, data)[:, 0, 0], data)
+
+
+def test_the_trash(db, name):
+    db.ingest(name, [1, 2])
+    db.drop(name)
+    assert [s.ref for s in db.list(name, trash=True)] == [name + "@1"]
+    assert_array_equal(db.undrop(name)[:, 0, 0], [1, 2])
+    db.drop(name)
+    db.drop(name, purge=True)
+    with pytest.raises(chirpdb.NotFound):
+        db.undrop(name)
+
+
+def test_an_interrupted_ingest_closes(db, name, noise, monkeypatch):
+    def interrupt(done, total):
+        if done:
+            raise KeyboardInterrupt
+
+    data = noise(1 << 20)
+    monkeypatch.setattr(chirpdb.ingest, "PARALLEL", 2)
+    with pytest.raises(KeyboardInterrupt):
+        db.ingest(name, data, progress=interrupt)
+    closed = db.close_ingest(name)
+    assert not closed.open
+    assert_array_equal(closed[:, 0, 0], data[: len(closed)])
+
+
+def test_a_signal_stored_again_keeps_its_description(db, cluster, name, noise, tmp_path):
+    db.ingest(name, noise(1 << 16), **BAND)
+    clean = db.dedisperse(name, np.longdouble(1.5)).result
+    samples = np.asarray(clean)
+    cluster.run("export", clean.ref, "-o", tmp_path / "x.npy")
+    assert_array_equal(np.load(tmp_path / "x.npy"), samples)
+    cluster.run("ingest", name + ".npy", tmp_path / "x.npy")
+    by_hand = {"freq_mhz": np.longdouble(1400), "bw_mhz": 16, "start": clean.start}
+    copies = [
+        db[name + ".npy"],
+        db.ingest(name + ".whole", clean),
+        db.ingest(name + ".like", samples, like=clean),
+        db.ingest(name + ".header", samples, header=clean.header, **by_hand),
+        db.ingest(name + ".key", samples, header={"DEDISPERSED_DM": "1.5"}, **by_hand),
+        db.ingest(name + ".like", -samples, append=True),
+    ]
+    keys = "kind", "freq_mhz", "bw_mhz", "sample_rate_hz", "start", "dedispersed"
+    for copy in copies:
+        assert [copy.info[key] for key in keys] == [clean.info[key] for key in keys], copy
+
+
+def test_the_original_heals_and_a_loss_can_be_accepted(db, cluster, name, noise):
+    before = set(cluster.directory.rglob("*"))
+    data = noise(1 << 17)
+    signal = db.ingest(name, data)
+
+    def lose_a_piece():
+        files = [f for f in set(cluster.directory.rglob("*")) - before if len(f.name) == 33 and f.name[17] < "8"]
+        for file in files:
+            if file.name == files[0].name:
+                file.unlink()
+        with pytest.raises(chirpdb.Unavailable):
+            db.check(name)
+
+    lose_a_piece()
+    assert db.ingest(name, data).ref == signal.ref
+    assert_array_equal(signal[:, 0, 0], data)
+    lose_a_piece()
+    patched = db.accept_loss(name)
+    assert patched.info["gap_samples"] == np.count_nonzero(patched[:, 0, 0] != data) > 0
+
+
+def test_a_long_read_outlasts_a_drop(db, name, noise, monkeypatch):
+    data = noise(3 << 20)
+    signal, fetch = db.ingest(name, data), chirpdb.read.in_parallel
+
+    def after_a_drop(*args):
+        db.drop(name, purge=True)
+        time.sleep(2.5)  # a round of the janitor
+        fetch(*args)
+
+    monkeypatch.setattr(chirpdb.read, "in_parallel", after_a_drop)
+    assert_array_equal(np.asarray(signal)[:, 0, 0], data)
+    with pytest.raises(chirpdb.NotFound):
+        signal[0]
+
+
+@pytest.mark.skipif(not hasattr(socket, "TCP_USER_TIMEOUT"), reason="it is Linux's")
+def test_the_kernel_watches_every_connection(db):
+    db.list("none")
+    sockets = [c.sock for idle in db._cluster.connections._idle.values() for c in idle if c.sock]
+    assert {s.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) for s in sockets} == {20_000}
+    assert all(s.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE) for s in sockets)
