@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -183,5 +184,15 @@ func TestAFailedExportLeavesTheOldFileAndNoOther(t *testing.T) {
 	now, _ := os.ReadFile(path)
 	if entries, _ := os.ReadDir(dir); len(entries) != 1 || !bytes.Equal(now, old) {
 		t.Errorf("the directory holds %v", entries)
+	}
+}
+
+func TestMirroredVoltagesAreCentredOnTheBandsEdge(t *testing.T) {
+	for bw, want := range map[float64]string{16: `BW +32\n(?s:.*)FREQ +1400\n`, -16: `BW +-32\n(?s:.*)FREQ +1416\n`} {
+		m := signal.Meta{Kind: signal.Voltage, Coding: signal.Complex64, Samples: 8, NChan: 1, NPol: 1, FreqMHz: 1408, BWMHz: bw, Rate: 32e6}
+		file, _ := os.ReadFile(export(t, "x.dada", m, 0, 8, func(context.Context, signal.Box, []byte) error { return nil }))
+		if !regexp.MustCompile(want).Match(file) {
+			t.Errorf("%g MHz: the header is %.600s", bw, file)
+		}
 	}
 }

@@ -100,12 +100,12 @@ func TestAPolycosFrequencyDoesNotMoveThePulse(t *testing.T) {
 	for _, mhz := range []float64{1400, 728, 0} {
 		var late float64 // in the barycentre's frame, where the pulsar spins at its own rate
 		if mhz != 0 {
-			late = DispersionConstant * dm / math.Pow(mhz*(1+receding), 2)
+			late = DispersionConstant * dm / (mhz * mhz * (1 + receding) * (1 + receding))
 		}
 		text := fmt.Sprintf("a b c 58244.0 71 -0.713 -6\n%.9f %d 7 60 2 %g\n0 %.15g\n", 1000-spin*late, spin, mhz, 60*(spin/(1+receding)-spin))
 		args := Args{Op: Dedisperse, DMs: []float64{dm}, Edges: Wrap, Output: signal.Profile, Polyco: text}
 		phase, _, _ := mustResolve(t, args, voltages(1400, 16, 1, 1<<20)).Results[0].Detection.Fold.Piece(0)
-		want := -spin * DispersionConstant * dm / math.Pow(1400*(1+receding), 2)
+		want := -spin * DispersionConstant * dm / (1400 * 1400 * (1 + receding) * (1 + receding))
 		if off := math.Remainder(float64(phase)/(1<<64)-want, 1); math.Abs(off) > 1e-8 {
 			t.Errorf("a polyco at %g MHz is off by %g turns", mhz, off)
 		}

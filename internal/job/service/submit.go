@@ -119,6 +119,9 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if err := d.nameResults(problem.Recipe); err != nil {
 		return nil, err
 	}
+	if err := d.checkDescriptions(problem); err != nil {
+		return nil, err
+	}
 	var reads errgroup.Group
 	for _, result := range d.Results {
 		reads.Go(func() error { return s.Store.CanPublish(ctx, caller, result.Signal) })
