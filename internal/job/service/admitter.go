@@ -107,7 +107,7 @@ func (a *admitter) retire() {
 // due returns the jobs that need a supervisor: those to start now, and running
 // ones left by an earlier admitter.
 func (a *admitter) due(entries []catalog.Entry) (due []record) {
-	now, previous := time.Now(), a.records
+	now, previous := a.Clock.Now(), a.records
 	a.records = make(map[string]*record, len(entries))
 	for _, entry := range entries {
 		id := entry.Key[len(activePrefix):]
@@ -199,7 +199,7 @@ func (a *admitter) appoint(ctx context.Context, r *record, lost int) error {
 
 func (a *admitter) nameDriver(r *record, lost int) {
 	if r.State == api.Queued {
-		r.State, r.Started = api.Running, time.Now().UTC()
+		r.State, r.Started = api.Running, a.Clock.Now()
 		r.QueuedSeconds = max(0, r.Started.Sub(r.Submitted).Seconds()-r.PlanSeconds)
 		if r.QueuedSeconds < freshPlan.Seconds() && r.Plan.Placement != plan.Rebalance {
 			r.Run = 1

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/clock"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member/membertest"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
@@ -40,20 +41,25 @@ type testCluster struct {
 
 type interceptor func(node int, w http.ResponseWriter, r *http.Request, next http.Handler)
 
-func newCluster(t *testing.T, nodes int, memory int64) *testCluster {
+// newCluster takes how far the first nodes' clocks are out, if any are.
+func newCluster(t *testing.T, nodes int, memory int64, skews ...time.Duration) *testCluster {
+	skews = append(skews, make([]time.Duration, nodes)...)
 	c := &testCluster{t: t, members: membertest.New(t, nodes, 1), links: rpctest.New(t, nodes)}
 	var running sync.WaitGroup
 	for id, link := range c.links {
 		dir := t.TempDir()
+		wall := func() time.Time { return time.Now().Add(skews[id]) }
+		agreed := clock.New(wall, link.Peers, c.members.Views[id])
+		clock.Routes(link.Mux, wall)
 		store, err := table.New(table.Config{
-			Node: id, Dirs: map[int]string{id: dir}, Catalog: c.members.Catalogs[id], Members: c.members.Views[id], Peers: link.Peers,
+			Node: id, Dirs: map[int]string{id: dir}, Catalog: c.members.Catalogs[id], Members: c.members.Views[id], Peers: link.Peers, Clock: agreed,
 		})
 		c.must(err)
 		monitor := load.NewMonitor(load.Config{Node: id, Dirs: []string{dir}})
 		picture := load.NewPicture(monitor, link.Peers)
 		s := New(Config{
 			Catalog: c.members.Catalogs[id], Members: c.members.Views[id], Peers: link.Peers, Store: store, Monitor: monitor, Picture: picture,
-			Seats: func() []int { return nil }, Memory: memory, SpillDirs: []string{t.TempDir()},
+			Clock: agreed, Seats: func() []int { return nil }, Memory: memory, SpillDirs: []string{t.TempDir()},
 		})
 		picture.Routes(link.Mux)
 		jobs := http.NewServeMux()

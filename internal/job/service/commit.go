@@ -37,7 +37,7 @@ func (d *driver) commit(ctx context.Context, program flow.Program, reports [][]*
 	}
 	job.State, job.Error, job.Results = api.Done, nil, slices.Clone(job.Results)
 	stopClock := func() {
-		job.Seconds, job.CommitSeconds = time.Since(r.Submitted).Seconds(), time.Since(began).Seconds()
+		job.Seconds, job.CommitSeconds = time.Since(d.submitted).Seconds(), time.Since(began).Seconds()
 	}
 	_, err := d.Store.Publish(ctx, r.ID, results, []catalog.Cond{r.unchanged()}, func(versions []int64) []catalog.Op {
 		for i, version := range versions {

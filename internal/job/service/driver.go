@@ -58,7 +58,9 @@ type driver struct {
 	problem *worker.Problem
 	// resumed is set once workers may hold something of the present run.
 	resumed bool
-	enlist  sync.Map // the nodes that were asked to work
+	// submitted is the record's time on this process's monotonic clock.
+	submitted time.Time
+	enlist    sync.Map // the nodes that were asked to work
 }
 
 // drive answers the admitter when this node is done with the job, and says whether
@@ -92,8 +94,8 @@ func (s *Service) driverFor(r *record) *driver {
 	}
 	ctx, cancel := context.WithCancel(s.life)
 	d := &driver{
-		Service: s, id: r.ID, epoch: r.Epoch, record: r, resumed: r.Epoch > 1 || time.Since(r.Started) > fenceEvery,
-		cancel: cancel, done: make(chan struct{}), advice: make(chan func(*run), 1024),
+		Service: s, id: r.ID, epoch: r.Epoch, record: r, resumed: r.Epoch > 1 || s.Clock.Since(r.Started) > fenceEvery,
+		submitted: s.Clock.Local(r.Submitted), cancel: cancel, done: make(chan struct{}), advice: make(chan func(*run), 1024),
 	}
 	d.books.open(r.Job)
 	s.mu.drivers[r.ID] = d

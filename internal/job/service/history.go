@@ -52,10 +52,19 @@ func (s *Service) keptTimeline(ctx context.Context, id string) (spans []api.Span
 // pruneHistory keeps the catalog's record of past jobs bounded.
 func (s *Service) pruneHistory(ctx context.Context) {
 	for sleep.For(ctx, pruneEvery) {
-		if err := s.prune(ctx, time.Now()); err != nil && ctx.Err() == nil {
+		if err := s.pruneNow(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("pruning the jobs' history", "cause", err)
 		}
 	}
+}
+
+// pruneNow forgets a job, and so frees its key, only if two clocks agree that it is old.
+func (s *Service) pruneNow(ctx context.Context) error {
+	earliest, _, err := s.Clock.Bounds(ctx)
+	if err != nil {
+		return err
+	}
+	return s.prune(ctx, earliest)
 }
 
 func (s *Service) prune(ctx context.Context, now time.Time) error {

@@ -3,7 +3,9 @@ package service
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
+	"math"
 	"net"
 	"sync"
 	"testing"
@@ -75,5 +77,28 @@ func TestALatePruningKeepsAKeyThatIsInUseAgain(t *testing.T) {
 	}
 	if entry, err := s.Catalog.Get(ctx, key); err != nil || string(entry.Value) != id {
 		t.Errorf("the key of job %s now belongs to %q: %v", id, entry.Value, err)
+	}
+}
+
+func TestOneWrongClockForgetsNoKeyAndMovesNoTime(t *testing.T) {
+	const fortyDays = 40 * 24 * time.Hour
+	for _, skew := range []time.Duration{fortyDays, -fortyDays} {
+		c, ctx := newCluster(t, 3, 1<<30, skew), t.Context()
+		c.must(c.nodes[0].pruneNow(ctx)) // which compares clocks, as a node does before it serves
+		for via, node := range c.nodes[:2] {
+			request := c.request()
+			request.Key = fmt.Sprint("through ", via)
+			first, err := node.Submit(ctx, alice, request)
+			c.must(err)
+			if job := c.wait(0, first.ID); time.Since(job.Submitted).Abs() > time.Hour || max(math.Abs(job.Seconds), job.QueuedSeconds) > 3600 {
+				t.Errorf("with a clock %v out: %+v", skew, job)
+			}
+			for _, pruner := range c.nodes {
+				c.must(pruner.pruneNow(ctx))
+			}
+			if again, err := node.Submit(ctx, alice, request); err != nil || again.ID != first.ID {
+				t.Errorf("with a clock %v out, one key made %s and %s: %v", skew, first.ID, again.ID, err)
+			}
+		}
 	}
 }

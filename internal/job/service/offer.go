@@ -53,7 +53,7 @@ func (s *Service) serveOffer(ctx context.Context, r record) (*record, error) {
 
 // promise starts an offered job if the queue would.
 func (a *admitter) promise(r *record) bool {
-	if !slices.Contains(a.next(time.Now(), r.demand()), r.ID) {
+	if !slices.Contains(a.next(a.Clock.Now(), r.demand()), r.ID) {
 		return false
 	}
 	a.nameDriver(r, -1)

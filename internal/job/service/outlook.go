@@ -34,9 +34,9 @@ type asker struct {
 	User string `json:"user"`
 }
 
-func (v *queueView) outlook(job asker) outlook {
+func (v *queueView) outlook(job asker, now time.Time) outlook {
 	var o outlook
-	o.Admitted, o.Queued = admitted(v.records, job.ID)
+	o.Admitted, o.Queued = admitted(v.records, job.ID, now)
 	if err := admit.CheckQueue(demands(v.records), job.User, v.nodes); err != nil {
 		o.Full = errs.From(err)
 	}
@@ -49,7 +49,7 @@ func (s *Service) outlookFor(ctx context.Context, job asker) (o outlook, err err
 		return o, nil
 	}
 	records, err := s.allActive(ctx)
-	return (&queueView{records, len(s.up())}).outlook(job), err
+	return (&queueView{records, len(s.up())}).outlook(job, s.Clock.Now()), err
 }
 
 func (s *Service) askAdmitter(ctx context.Context, path string, in, out any) error {
@@ -66,7 +66,7 @@ func (s *Service) notAdmitting() error {
 
 func (s *Service) serveOutlook(_ context.Context, job asker) (outlook, error) {
 	if a := s.admitter.Load(); a != nil {
-		return a.view.Load().outlook(job), nil
+		return a.view.Load().outlook(job, s.Clock.Now()), nil
 	}
 	return outlook{}, s.notAdmitting()
 }

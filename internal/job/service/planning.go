@@ -94,13 +94,13 @@ func holders(pieces []plan.Piece) []int {
 
 // admitted lists the other jobs that are running, or only just submitted and so
 // likely to start before any load report shows them. Of the rest it lists the memory.
-func admitted(records []*record, except string) (others []plan.Admitted, queued []int64) {
+func admitted(records []*record, except string, now time.Time) (others []plan.Admitted, queued []int64) {
 	for _, r := range records {
 		switch {
 		case r.ID == except:
 		case r.State == api.Running:
-			others = append(others, plan.Admitted{Nodes: r.Plan.Nodes, Seconds: stillToRun(r.Plan.Seconds, r.Started), Memory: r.Plan.Memory})
-		case time.Since(r.Submitted) <= freshPlan:
+			others = append(others, plan.Admitted{Nodes: r.Plan.Nodes, Seconds: stillToRun(r.Plan.Seconds, now.Sub(r.Started)), Memory: r.Plan.Memory})
+		case now.Sub(r.Submitted) <= freshPlan:
 			others = append(others, plan.Admitted{Nodes: r.Plan.Nodes, Seconds: r.Plan.Seconds, Memory: r.Plan.Memory})
 		default:
 			queued = append(queued, r.Plan.Memory)
@@ -110,8 +110,8 @@ func admitted(records []*record, except string) (others []plan.Admitted, queued 
 }
 
 // stillToRun is what remains of a prediction. A job that overruns is not yet over.
-func stillToRun(seconds float64, since time.Time) float64 {
-	return max(seconds-time.Since(since).Seconds(), seconds/10)
+func stillToRun(seconds float64, elapsed time.Duration) float64 {
+	return max(seconds-elapsed.Seconds(), seconds/10)
 }
 
 // replan starts the job's next run, from a fresh picture, first moving the input
@@ -130,7 +130,7 @@ func (d *driver) replan(ctx context.Context) error {
 		return err
 	}
 	ask := d.planRequest(ctx, &r, d.problem, others)
-	ask.Uses = max(0, used.recent(time.Now())-1)
+	ask.Uses = max(0, used.recent(d.Clock.Now())-1)
 	choice, _, err := plan.Choose(ask)
 	if err != nil {
 		return err

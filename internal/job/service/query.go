@@ -40,7 +40,7 @@ func (s *Service) Wait(ctx context.Context, id string, maxWait time.Duration) (a
 			if live.Job.State.Ended() {
 				return live.Job, nil
 			} else if s.driverOf(id) != nil {
-				live.Job.Seconds = time.Since(live.Job.Submitted).Seconds()
+				live.Job.Seconds = s.Clock.Since(live.Job.Submitted).Seconds()
 				return live.Job, ctx.Err()
 			}
 		}
@@ -56,13 +56,13 @@ func (s *Service) Wait(ctx context.Context, id string, maxWait time.Duration) (a
 			return job, nil
 		}
 		// The longer a job has waited, the less often the catalog is asked about it.
-		pause := min(max(2*time.Millisecond, time.Since(job.Submitted)/8), retryPause)
+		pause := min(max(2*time.Millisecond, s.Clock.Since(job.Submitted)/8), retryPause)
 		var started bool
 		if job.State == api.Queued && maxWait > 0 && s.askAdmitter(ctx, startPath, inquiry{ID: id, Wait: time.Until(deadline)}, &started) == nil && started {
 			pause = 0
 		}
 		if !time.Now().Before(deadline) || !sleep.For(ctx, pause) {
-			job.Seconds = time.Since(job.Submitted).Seconds()
+			job.Seconds = s.Clock.Since(job.Submitted).Seconds()
 			return job, ctx.Err()
 		}
 	}

@@ -147,7 +147,7 @@ func (r *record) held() []signal.Ref {
 
 // abort ends a job without a result.
 func (s *Service) abort(ctx context.Context, r *record, job api.Job, state api.JobState, cause error, conds ...catalog.Cond) error {
-	job.State, job.Error, job.Seconds = state, errs.From(cause), time.Since(r.Submitted).Seconds()
+	job.State, job.Error, job.Seconds = state, errs.From(cause), s.Clock.Since(r.Submitted).Seconds()
 	_, err := s.Catalog.Commit(ctx, append(conds, r.unchanged()), append(r.ending(job), table.Release(r.ID))...)
 	return err
 }

@@ -117,7 +117,7 @@ func (r *run) reconsider(nodes []int, inStage bool) (plan.Choice, error) {
 	}
 	others := slices.Clone(r.others.Admitted)
 	for i := range others {
-		others[i].Seconds = stillToRun(others[i].Seconds, r.heard)
+		others[i].Seconds = stillToRun(others[i].Seconds, time.Since(r.heard))
 	}
 	request := r.record.Request
 	return plan.Revise(plan.Request{

@@ -122,7 +122,7 @@ func (r *run) post(event func() error) {
 	}
 }
 
-func (r *run) clock() time.Duration { return time.Since(r.record.Submitted) }
+func (r *run) clock() time.Duration { return time.Since(r.submitted) }
 
 // near lists the nodes that store the largest thing that a task reads.
 func (r *run) near(task flow.Task) []int {

@@ -25,6 +25,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/clock"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
@@ -50,6 +51,7 @@ type Config struct {
 	Catalog *catalog.Catalog
 	Members *member.View
 	Peers   *rpc.Peers
+	Clock   *clock.Clock
 	Store   *table.Store
 	Monitor *load.Monitor
 	Picture *load.Picture

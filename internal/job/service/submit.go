@@ -92,7 +92,7 @@ type draft struct {
 
 // draft refuses a job that is meant for a full queue before any work is spent on it.
 func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobRequest, toQueue bool) (*draft, error) {
-	now := time.Now().UTC()
+	now := s.Clock.Now()
 	d := &draft{record: &record{Caller: caller, Job: api.Job{
 		ID: newID(now), User: caller.Name, State: api.Queued, Request: request, Submitted: now, Driver: s.Peers.Self(),
 	}}}
@@ -137,7 +137,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 		return nil, err
 	}
 	d.setPlan(choice, problem)
-	d.explanation, d.capacity, d.PlanSeconds = explanation, admit.CapacityOf(ask.Nodes), time.Since(now).Seconds()
+	d.explanation, d.capacity, d.PlanSeconds = explanation, admit.CapacityOf(ask.Nodes), s.Clock.Since(now).Seconds()
 	return d, nil
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/clock"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
@@ -59,6 +60,7 @@ type services struct {
 	host     *host.Host
 	members  *member.View
 	peers    *rpc.Peers
+	clock    *clock.Clock
 	users    *user.Registry
 	store    *table.Store
 	monitor  *load.Monitor
@@ -110,6 +112,7 @@ func Run(ctx context.Context, c Config) error {
 
 	early := http.NewServeMux()
 	n.host.Routes(early)
+	clock.Routes(early, time.Now)
 	early.Handle("POST "+config.StatusPath, rpc.JSON(n.serveStatus))
 	early.Handle("POST "+processPath, rpc.JSON(serveProcess))
 	early.HandleFunc("/", n.serveJoined)
@@ -167,6 +170,8 @@ func (n *node) work(ctx context.Context) (err error) {
 	s.peers = rpc.NewPeers(n.ID, n.Identity, s.members.Addr)
 	s.peers.Among(len(n.Nodes))
 	defer s.peers.Close()
+	s.clock = clock.New(time.Now, s.peers, s.members)
+	_, _, _ = s.clock.Bounds(ctx) // sets the clock before it stamps anything; if no node answers, Run tries again
 	err = member.Persist(ctx, "reading the users", func() (err error) {
 		s.users, err = user.New(ctx, cat, n.FirstUser)
 		return err
@@ -180,7 +185,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	const ticksToRepair = 30
 	s.store, err = table.New(table.Config{
 		Node: n.ID, Dirs: n.disks.Dirs, Duplicates: n.disks.Duplicates,
-		Catalog: cat, Members: s.members, Peers: s.peers, Pace: n.RepairAfter / ticksToRepair,
+		Catalog: cat, Members: s.members, Peers: s.peers, Clock: s.clock, Pace: n.RepairAfter / ticksToRepair,
 	})
 	if err != nil {
 		return err
@@ -189,7 +194,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels()})
 	picture := load.NewPicture(s.monitor, s.peers)
 	s.jobs = service.New(service.Config{
-		Catalog: cat, Members: s.members, Peers: s.peers, Store: s.store, Monitor: s.monitor, Picture: picture,
+		Catalog: cat, Members: s.members, Peers: s.peers, Clock: s.clock, Store: s.store, Monitor: s.monitor, Picture: picture,
 		Seats: func() []int { return n.host.Roster().Nodes() }, Memory: n.Memory, SpillDirs: disks,
 	})
 	if err := member.Persist(ctx, "settling a restore", func() error { return s.settleRestore(ctx) }); err != nil {
@@ -204,7 +209,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	s.publicRoutes()
 
 	// Each of these runs until ctx ends, and ends the node if it fails.
-	for _, run := range []func(context.Context) error{s.store.Run, s.monitor.Run, s.jobs.Run, s.openSQL(), s.leaveIfRemoved, s.leaveIfRestored} {
+	for _, run := range []func(context.Context) error{s.clock.Run, s.store.Run, s.monitor.Run, s.jobs.Run, s.openSQL(), s.leaveIfRemoved, s.leaveIfRestored} {
 		group.Go(func() error { return run(ctx) })
 	}
 	n.joined.Store(s)

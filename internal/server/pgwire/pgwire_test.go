@@ -55,7 +55,7 @@ func start(t testing.TB) *ports {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		must(t, err)
 		live := func(node int) bool { return node < len(p.servers) }
-		s := New(Config{Identity: link.Identity, Users: users, Service: sql.New(sql.Config{}), Peers: link.Peers, Live: live})
+		s := New(Config{Identity: link.Identity, Users: users, Service: sql.New(sql.Config{Now: time.Now}), Peers: link.Peers, Live: live})
 		s.Routes(link.Mux)
 		p.servers[i], p.addrs[i] = s, l.Addr().String()
 		serving.Go(func() { s.Serve(ctx, l) })

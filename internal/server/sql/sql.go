@@ -24,6 +24,7 @@ type Config struct {
 	Jobs    *service.Service
 	Scanner *scan.Scanner
 	Nodes   func() []api.Node
+	Now     func() time.Time
 	// Status asks a node about itself.
 	Status func(ctx context.Context, node int) (api.NodeStatus, error)
 }
@@ -70,7 +71,7 @@ func (s *Session) Prepare(tokens *pg.Tokens, params []pg.Type) (_ *Statement, er
 }
 
 func (s *Session) prepareSelect(tokens *pg.Tokens, params []pg.Type) (*Statement, error) {
-	q, err := query.Compile(tokens, params, query.Schema{Tables: tables(), Constants: map[string]string{
+	q, err := query.Compile(tokens, params, query.Schema{Tables: tables(), Now: s.Now, Constants: map[string]string{
 		"version":      "PostgreSQL " + serverVersion + " (ChirpDB)",
 		"current_user": s.caller.Name, "session_user": s.caller.Name, "user": s.caller.Name,
 		"current_schema": "public", "current_database": Database,

@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/clock"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member/membertest"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -43,6 +44,7 @@ func TestMain(m *testing.M) {
 
 // cluster is some stores in one process, with real sockets and a real catalog.
 type cluster struct {
+	skew    map[int]time.Duration // of each node's clock
 	t       testing.TB
 	ctx     context.Context
 	members *membertest.Cluster
@@ -88,13 +90,16 @@ func (c *cluster) boot(node int) {
 	for id := node * perNode; id < (node+1)*perNode; id++ {
 		dirs[id] = strconv.Itoa(id)
 	}
+	wall := func() time.Time { return time.Now().Add(c.skew[node]) }
 	s, err := New(Config{
 		Node: node, Dirs: dirs, Catalog: c.members.Catalogs[node], Members: c.members.Views[node], Peers: c.nets[node].Peers,
-		Pace: testPace, Disk: func(dir string) segment.Disk { return c.open(numberIn(dir)) },
+		Clock: clock.New(wall, c.nets[node].Peers, c.members.Views[node]),
+		Pace:  testPace, Disk: func(dir string) segment.Disk { return c.open(numberIn(dir)) },
 	})
 	c.must(err)
 	mux := http.NewServeMux()
 	s.Routes(mux)
+	clock.Routes(mux, wall)
 	c.stores[node] = s
 	c.routes[node].Store(mux)
 }

@@ -119,4 +119,3 @@ func TestPowerCutAtEveryStep(t *testing.T) {
 		}
 	}
 }
-

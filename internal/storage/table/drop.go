@@ -187,7 +187,7 @@ func (v *version) condemn() []catalog.Op {
 
 func (t *dropping) trash(ctx context.Context, s *Store, v *version) error {
 	if t.until.IsZero() {
-		_, now, err := s.clocks(ctx)
+		_, now, err := s.clock.Bounds(ctx)
 		if err != nil {
 			return err
 		}

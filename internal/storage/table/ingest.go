@@ -8,7 +8,6 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	formats "github.com/kestrel-ridge/chirpdb/internal/astro/format"
@@ -173,7 +172,7 @@ func (s *Store) begin(ctx context.Context, caller api.Caller, r api.IngestReques
 		return nil, err
 	}
 	h.Open, l.Ingest.Asked = true, l.Distribution
-	l.Name, l.Version, l.Owner, l.Open, l.Created = r.Name, h.Latest, h.Owner, true, time.Now().UTC()
+	l.Name, l.Version, l.Owner, l.Open, l.Created = r.Name, h.Latest, h.Owner, true, s.clock.Now()
 	if l.Samples == l.Ingest.Base {
 		return l, s.open(ctx, l, h, conds)
 	}
@@ -197,5 +196,5 @@ func (s *Store) open(ctx context.Context, l *layout, h head, conds []catalog.Con
 
 // renew registers an ingest's writer for another term.
 func (s *Store) renew(owner uint64) catalog.Op {
-	return catalog.PutJSON(liveKey(owner), writer{time.Now().Add(termPaces * s.pace)})
+	return catalog.PutJSON(liveKey(owner), writer{s.clock.Now().Add(termPaces * s.pace)})
 }

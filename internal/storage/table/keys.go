@@ -67,8 +67,8 @@ func expiryKey(v *version) string { return refKey(timeKey(expiryPrefix, v.Expire
 func trashKey(v *version) string { return refKey(timeKey(trashPrefix, v.Expires), v.Ref()) }
 
 // sweepNotice has every node look again at its files of some owners.
-func sweepNotice(owners []uint64) catalog.Op { return notice(unusedPrefix, owners) }
+func sweepNotice(owners []uint64) catalog.Op { return notice(unusedPrefix, time.Now(), owners) }
 
-func notice(prefix string, owners []uint64) catalog.Op {
-	return catalog.PutJSON(timeKey(prefix, time.Now())+strconv.FormatUint(rand.Uint64(), 16), owners)
+func notice(prefix string, at time.Time, owners []uint64) catalog.Op {
+	return catalog.PutJSON(timeKey(prefix, at)+strconv.FormatUint(rand.Uint64(), 16), owners)
 }

@@ -192,16 +192,16 @@ func (s *Store) prepare(ctx context.Context, owner uint64, r *Result, headEntry,
 	}
 	l := &layout{listed: r.Pieces}
 	l.Signal = api.Signal{
-		Name: r.Name, Version: h.Latest, Owner: h.Owner, Meta: r.Meta, Created: time.Now().UTC(), Made: &r.Made,
+		Name: r.Name, Version: h.Latest, Owner: h.Owner, Meta: r.Meta, Created: s.clock.Now(), Made: &r.Made,
 		Distribution: api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered},
 	}
 	changes := []catalog.Op{catalog.PutJSON(headEntry.Key, h)}
 	if r.Keep > 0 {
-		_, now, err := s.clocks(ctx)
+		_, now, err := s.clock.Bounds(ctx)
 		if err != nil {
 			return 0, nil, err
 		}
-		l.Expires = now.UTC().Add(r.Keep)
+		l.Expires = now.Add(r.Keep)
 		changes = append(changes, catalog.Put(expiryKey(&l.version), nil))
 	}
 	if err := s.writeManifest(ctx, owner, &l.version, l.listed); err != nil {

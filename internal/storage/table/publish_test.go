@@ -146,7 +146,7 @@ func TestOneWrongClockDropsNothingEarly(t *testing.T) {
 	t.Parallel()
 	for _, skew := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
 		c, src := newCluster(t, 3), tiny(1)
-		c.stores[0].clock = func() time.Time { return time.Now().Add(skew) }
+		c.skew = map[int]time.Duration{0: skew}
 		for node, name := range []string{"by0", "by1"} {
 			c.commit(Register(name))
 			r := c.result(name, name, src, 0)

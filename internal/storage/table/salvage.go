@@ -45,7 +45,7 @@ func (s *Store) AcceptLoss(ctx context.Context, caller api.Caller, text string) 
 			}
 			in := *old.Ingest
 			in.Source = "" // no source has these gaps
-			l.Version, l.Ingest, l.Created = next.Latest, &in, s.clock().UTC()
+			l.Version, l.Ingest, l.Created = next.Latest, &in, s.clock.Now()
 			if err := s.writeManifest(ctx, w.owner, &l.version, l.listed); err != nil {
 				return err
 			}

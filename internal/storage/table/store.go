@@ -41,6 +41,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/clock"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -67,6 +68,7 @@ type Config struct {
 	Catalog    *catalog.Catalog
 	Members    *member.View
 	Peers      *rpc.Peers
+	Clock      *clock.Clock
 	// Pace is the tick of background work, 2 s if zero. A node that is down for
 	// 30 ticks has its copies rebuilt.
 	Pace time.Duration
@@ -78,7 +80,7 @@ type Config struct {
 type Store struct {
 	self     int
 	pace     time.Duration
-	clock    func() time.Time
+	clock    *clock.Clock
 	catalog  *catalog.Catalog
 	members  *member.View
 	peers    *rpc.Peers
@@ -109,7 +111,7 @@ type Store struct {
 // New opens the node's segments. One whose disk doesn't work starts as failed.
 func New(c Config) (*Store, error) {
 	s := &Store{
-		self: c.Node, pace: cmp.Or(c.Pace, defaultPace), clock: time.Now, catalog: c.Catalog, members: c.Members, peers: c.Peers,
+		self: c.Node, pace: cmp.Or(c.Pace, defaultPace), clock: c.Clock, catalog: c.Catalog, members: c.Members, peers: c.Peers,
 		segments: map[int]*segment.Segment{}, reads: newSpeeds(c.Node), writes: newSpeeds(c.Node),
 		batchRoom: semaphore.NewWeighted(bufferBudget), copyRoom: semaphore.NewWeighted(bufferBudget),
 		repairRate: rate.NewLimiter(repairBytesPerSecond, repairBytesPerSecond),
@@ -133,7 +135,6 @@ func (s *Store) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+recopyPath, rpc.JSON(s.recopyHere))
 	mux.Handle("POST "+mendPath, rpc.JSON(s.mend))
 	mux.Handle("POST "+lostPath, rpc.JSON(s.lostHere))
-	mux.Handle("POST "+clockPath, rpc.JSON(s.clockHere))
 }
 
 // Segments returns the state of this node's disks, in order.

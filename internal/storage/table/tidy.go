@@ -3,7 +3,6 @@ package table
 import (
 	"context"
 	"errors"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,7 +13,7 @@ import (
 
 // tidy is the janitor's round. Idle, it is six short reads.
 func (s *Store) tidy(ctx context.Context) error {
-	now := s.clock()
+	now := s.clock.Now()
 	return errors.Join(
 		s.eachKey(ctx, expiryPrefix, timeKey(expiryPrefix, now), s.expire),
 		s.eachKey(ctx, trashPrefix, timeKey(trashPrefix, now), s.expireTrash),
@@ -46,7 +45,7 @@ func (s *Store) eachKey(ctx context.Context, prefix, end string, do func(context
 }
 
 func (s *Store) expire(ctx context.Context, e catalog.Entry) error {
-	now, _, err := s.clocks(ctx)
+	now, _, err := s.clock.Bounds(ctx)
 	if err != nil || e.Key >= timeKey(expiryPrefix, now) {
 		return err
 	}
@@ -91,14 +90,14 @@ func (s *Store) announce(ctx context.Context) error {
 			break
 		}
 	}
-	return s.commit(ctx, nil, append(ops, notice(sweepPrefix, all))...)
+	return s.commit(ctx, nil, append(ops, notice(sweepPrefix, s.clock.Now(), all))...)
 }
 
 // releaseIdle ends a writer whose term is over. A wrong clock can only cost a
 // batch a second try, since batches are fenced by the live key.
 func (s *Store) releaseIdle(ctx context.Context, e catalog.Entry) error {
 	var w writer
-	if err := e.Decode(&w); err != nil || w.Until.IsZero() || time.Now().Before(w.Until) {
+	if err := e.Decode(&w); err != nil || w.Until.IsZero() || s.clock.Now().Before(w.Until) {
 		return err
 	}
 	return s.commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key))

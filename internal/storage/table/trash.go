@@ -120,7 +120,7 @@ func (s *Store) evict(ctx context.Context, e catalog.Entry) (bytes int64, err er
 
 // expireTrash evicts a version once two nodes' clocks agree that it is due.
 func (s *Store) expireTrash(ctx context.Context, e catalog.Entry) error {
-	now, _, err := s.clocks(ctx)
+	now, _, err := s.clock.Bounds(ctx)
 	if err == nil && e.Key < timeKey(trashPrefix, now) {
 		_, err = s.evict(ctx, e)
 	}

@@ -9,7 +9,6 @@ import (
 	"math"
 	"regexp"
 	"strings"
-	"time"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -134,7 +133,7 @@ func (r *run) prepare() (err error) {
 	}
 	for i, s := range r.slots[:r.stmt.BindCount()] {
 		if s.now {
-			s.constant = time.Now().UnixMicro()
+			s.constant = r.now().UnixMicro()
 		} else if s.param > 0 {
 			s.constant = r.params[s.param-1]
 		}

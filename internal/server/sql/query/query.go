@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 )
@@ -49,6 +50,8 @@ type Schema struct {
 	Tables []*Table
 	// Constants are text functions without arguments, such as version.
 	Constants map[string]string
+	// Now gives the value of now(), once for each run.
+	Now func() time.Time
 }
 
 // Query is a compiled SELECT. It may be run any number of times.
@@ -60,6 +63,7 @@ type Query struct {
 
 	sql        string
 	described  []*Table // by pg_catalog
+	now        func() time.Time
 	slots      []slot
 	functions  []*overload
 	aggregates []*aggregate
@@ -95,7 +99,7 @@ type translator struct {
 // declared; those that are missing or Unknown are inferred.
 func Compile(tokens *pg.Tokens, params []pg.Type, schema Schema) (_ *Query, err error) {
 	defer pg.Catch(&err)
-	t := &translator{Tokens: tokens, Query: &Query{Params: slices.Clone(params), described: schema.Tables}, schema: schema, slotOf: map[any]int{}}
+	t := &translator{Tokens: tokens, Query: &Query{Params: slices.Clone(params), described: schema.Tables, now: schema.Now}, schema: schema, slotOf: map[any]int{}}
 	result := t.settled(t.query(nil))
 	t.ExpectEnd()
 	t.sql = result.sql

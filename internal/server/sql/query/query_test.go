@@ -23,7 +23,7 @@ func compile(text string, tables ...*Table) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Compile(statements[0], nil, Schema{Tables: tables})
+	return Compile(statements[0], nil, Schema{Tables: tables, Now: time.Now})
 }
 
 // ours returns a query's columns and rows, or its SQLSTATE, on one line.
