@@ -81,7 +81,7 @@ def job_request(
     if (keep := request.pop("keep", None)) is not None:
         request["keep_seconds"] = _seconds(keep)
     if "polyco" in request and "\n" not in str(request["polyco"]):
-        request["polyco"] = Path(request["polyco"]).read_bytes().decode()  # with its own line ends, as the command sends it
+        request["polyco"] = Path(request["polyco"]).read_bytes().decode()  # line ends kept, as the command does
     for count in (name for name in request if JobOptions.__annotations__.get(name) is int):
         if request[count] != int(request[count]):
             raise errors.Invalid(f"{count} is {request[count]!r}: give a whole number")
