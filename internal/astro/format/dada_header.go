@@ -33,7 +33,7 @@ var dadaStructure = setOf(`HEADER HDR_VERSION HDR_SIZE DADA_VERSION FILE_NAME FI
 	RESOLUTION BYTES_PER_SECOND ENCODING ENDIAN ORDER ` + keyDM + " " + keyReference + " " + keyConstant)
 
 // dadaKey finds a key that every usable header has. The format has no magic.
-var dadaKey = regexp.MustCompile(`(?im)(^|\r|\x{feff})[ \t]*(HDR_SIZE|HDR_VERSION|HEADER|NBIT|UTC_START)[ \t]+\S`)
+var dadaKey = regexp.MustCompile(`(?im)(^|\r|\x{feff})[ \t]*(HDR_SIZE|HDR_VERSION|HEADER|NBIT|UTC_START)[ \t=:]+\S`)
 
 func isDADA(in *input) (bool, error) {
 	head, err := in.head(16 * dadaHeaderSize)
@@ -45,6 +45,9 @@ func opensDADA(head []byte) bool {
 	return dadaKey.Match(text)
 }
 
+// dadaLine parts a key from its value. People also write KEY=VALUE and KEY: VALUE.
+var dadaLine = regexp.MustCompile(`^([^ =:]+)(?: ?[=:] ?| )(.+)$`)
+
 // parseDADA reads "KEY value" lines. As in PSRDADA's own library, the first of
 // repeated keys counts; conflict names one whose repeats disagree.
 func parseDADA(header []byte, overrides map[string]string) (f *fields, conflict string) {
@@ -52,11 +55,14 @@ func parseDADA(header []byte, overrides map[string]string) (f *fields, conflict 
 	f = &fields{values: map[string]string{}}
 	for line := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == '\n' || r == '\r' }) {
 		line, _, _ = strings.Cut(line, "#")
-		words := strings.Fields(line)
-		if len(words) < 2 {
+		parts := dadaLine.FindStringSubmatch(strings.Join(strings.Fields(line), " "))
+		if parts == nil || parts[2] == "=" {
 			continue
 		}
-		key, value := strings.ToUpper(words[0]), strings.Join(words[1:], " ")
+		key, value := strings.ToUpper(parts[1]), parts[2]
+		if last := len(value) - 1; last > 0 && value[0] == value[last] && (value[0] == '"' || value[0] == '\'') {
+			value = value[1:last]
+		}
 		if earlier, seen := f.values[key]; !seen {
 			f.values[key] = value
 		} else if earlier != value && dadaStructure[key] && overrides[key] == "" {
@@ -67,35 +73,35 @@ func parseDADA(header []byte, overrides map[string]string) (f *fields, conflict 
 	return f, conflict
 }
 
-// readDADAHeader returns a file's header and its size.
-func readDADAHeader(in *input, o Overrides) (*fields, int64, error) {
-	head, err := in.head(dadaHeaderSize)
+// readDADAHeader returns the header at some byte, and its text with padding.
+func readDADAHeader(in *input, at int64, o Overrides) (*fields, []byte, error) {
+	head, err := in.peek(at, dadaHeaderSize)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	// A longer header's first part ends in mid-line, perhaps in mid-number.
 	f, _ := parseDADA(head, o.header())
 	if !bytes.Contains(head, []byte{0}) {
-		if head, err = in.head(maxDADAHeaderSize); err != nil {
-			return nil, 0, err
+		if head, err = in.peek(at, maxDADAHeaderSize); err != nil {
+			return nil, nil, err
 		}
 		f, _ = parseDADA(head, o.header())
 	}
 	size := f.integer("HDR_SIZE", dadaHeaderSize, 64, maxDADAHeaderSize)
 	if f.err != nil {
-		return nil, 0, in.errorf("%w", f.err)
+		return nil, nil, in.errorf("%w", f.err)
 	}
-	if head, err = in.head(size); err != nil {
-		return nil, 0, err
+	if head, err = in.peek(at, size); err != nil {
+		return nil, nil, err
 	}
 	if int64(len(head)) < size {
-		return nil, 0, in.errorf("the file ends within its %d-byte header; check that it was copied completely", size)
+		return nil, nil, in.errorf("the file ends within its %d-byte header; check that it was copied completely", size)
 	}
 	f, conflict := parseDADA(head[:size], o.header())
 	if conflict != "" {
-		return nil, 0, in.errorf("the header gives %s twice, with different values; choose with --header %[1]s=VALUE", conflict)
+		return nil, nil, in.errorf("the header gives %s twice, with different values; choose with --header %[1]s=VALUE", conflict)
 	}
-	return f, size, nil
+	return f, head, nil
 }
 
 // dadaMeta reads all but the start time.

@@ -2,66 +2,137 @@ package format
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
-// dadaLayouts holds each sample order under its name for --layout.
-var dadaLayouts = map[string]struct {
+// dadaLayout is a sample order: blocks, each with a run of every stream.
+type dadaLayout struct {
 	polFirst bool
-	run      int64
-	bits     int // what the layout requires, or 0
+	paired   bool   // a channel's polarisations alternate within its run
+	run      int64  // 0 if a block is RESOLUTION bytes
+	runKey   string // a key that may give another run
+	bits     []int  // the widths that the layout allows, if not all
 	recode   recoding
-}{
-	"time-channel-pol": {run: 1},
-	"time-pol-channel": {run: 1, polFirst: true},
-	"caspsr":           {run: 4, polFirst: true, bits: 8},
-	"mkbf":             {run: 256, polFirst: true, bits: 8},
-	"mkbfro":           {run: 256, polFirst: true, bits: 8, recode: swapHalves32},
-	"uwb":              {run: 2048, polFirst: true, bits: 16, recode: fromUWB},
 }
 
-// instrumentLayouts holds the instruments with an order of their own, which is
-// empty where it is not known.
+// dadaLayouts holds each sample order under its name for --layout.
+var dadaLayouts = map[string]dadaLayout{
+	"time-channel-pol": {run: 1},
+	"time-pol-channel": {run: 1, polFirst: true},
+	"channel-pol-time": {},
+	"pol-channel-time": {polFirst: true},
+	"channel-time-pol": {paired: true},
+	"caspsr":           {run: 4, polFirst: true, bits: []int{8}},
+	"mkbf":             {run: 256, polFirst: true, bits: []int{8}},
+	"mkbfro":           {run: 256, polFirst: true, bits: []int{8}, recode: swapHalves32},
+	"uwb":              {run: 2048, polFirst: true, bits: []int{16}, recode: fromOffsetKeepingZero(16)},
+	"lowcbf":           {run: 32, runKey: "UDP_NSAMP", bits: []int{8, 16}},
+	"boreas":           {run: 384, bits: []int{16, 32}},
+	"lfaasp":           {run: 2048, paired: true, bits: []int{8}},
+}
+
+// instrumentLayouts holds the instruments whose order is known.
 var instrumentLayouts = map[string]string{
 	"CASPSR": "caspsr", "MKBF": "mkbf", "MEERKAT": "mkbf", "MKBFRO": "mkbfro", "UWB": "uwb", "MEDUSA": "uwb",
-	"PUMA2": "", "APSR": "", "CPSR2": "", "GMRT": "", "LUMP": "", "SKA1": "", "LFAASPEAD": "", "MOPSR": "", "VDIF": "",
+	"LOWCBF": "lowcbf", "BOREAS": "boreas", "LFAASP": "lfaasp", "LFAASPEAD": "lfaasp",
 }
+
+// unreadInstruments have an order or a coding of their own that is not read.
+var unreadInstruments = setOf(`APSR ASP COBALT CPSR CPSR2 EDA EMERLIN FADC GMRT KPSR LBADR64 LUMP LWA MARK4 MARK5 MARK5B
+	MAXIM MIDCBF MOPSR PA PUMA PUMA2 S2 SKA1 SMRO SPDA1K VDIF`)
 
 func dadaLayoutNames() string { return strings.Join(slices.Sorted(maps.Keys(dadaLayouts)), ", ") }
 
-// dadaWeave chooses the sample order and recoding.
-func dadaWeave(f *fields, m signal.Meta, name string) weave {
-	instrument, order := f.values["INSTRUMENT"], strings.ToUpper(f.values["ORDER"])
-	own, special := instrumentLayouts[strings.ToUpper(instrument)]
-	switch name = strings.ToLower(name); {
-	case name != "":
-	case special:
-		name = own
-	case m.Streams() == 1 || !f.has("ORDER") || order == "TF" || order == "TFP" || order == "FTP" && m.NChan == 1:
-		name = "time-channel-pol"
+// chooseLayout returns the name of the order that a header implies, or "".
+func (d *dadaReader) chooseLayout(f *fields) string {
+	m, instrument, order := d.Meta, strings.ToUpper(f.values["INSTRUMENT"]), strings.ToUpper(f.values["ORDER"])
+	stepBytes := m.Coding.Bytes(int64(m.Streams()))
+	resolution := (&fields{values: f.values}).integer("RESOLUTION", 0, 0, math.MaxInt64)
+	blocks := resolution > stepBytes && resolution%stepBytes == 0 && m.Coding.SampleBits() >= 8
+	switch {
+	case instrumentLayouts[instrument] != "" || unreadInstruments[instrument]:
+		return instrumentLayouts[instrument]
+	case m.Streams() == 1 || order == "TF" || order == "TFP" || order == "FTP" && m.NChan == 1:
 	case order == "TPF":
-		name = "time-pol-channel"
+		return "time-pol-channel"
+	case f.has("ORDER"):
+		return ""
+	case instrument == "DSPSR" || instrument == "CHIRPDB":
+	case blocks && m.NChan > 1:
+		f.failf("RESOLUTION %d says that samples come in blocks, and the header does not give their order; give --layout with one of %s", resolution, dadaLayoutNames())
+	case blocks || m.NChan > 1 && m.NPol > 1:
+		d.notef("the header does not give the sample order, which was assumed to be time, channel, polarisation; --layout chooses another")
+	}
+	return "time-channel-pol"
+}
+
+// chooseWeave settles the sample order and recoding.
+func (d *dadaReader) chooseWeave(f *fields) weave {
+	m, name := d.Meta, strings.ToLower(d.overrides.Layout)
+	if f.err != nil {
+		return weave{}
+	}
+	if name == "" {
+		name = d.chooseLayout(f)
 	}
 	layout, known := dadaLayouts[name]
 	switch {
 	case name == "":
-		f.failf("the sample order of INSTRUMENT %q, ORDER %q is not known; if it is one of %s, give --layout NAME", instrument, order, dadaLayoutNames())
+		f.failf("the sample order of INSTRUMENT %q, ORDER %q is not known; if it is one of %s, give --layout NAME", f.values["INSTRUMENT"], f.values["ORDER"], dadaLayoutNames())
 	case !known:
 		f.failf("there is no layout %q; give --layout with one of %s", name, dadaLayoutNames())
-	case layout.bits != 0 && (layout.bits != m.Coding.Bits || m.Coding.Complex == (name == "caspsr")):
+	case layout.bits != nil && (!slices.Contains(layout.bits, m.Coding.Bits) || m.Coding.Complex == (name == "caspsr")), layout.run == 0 && m.Coding.SampleBits() < 8:
 		f.failf("the %s layout does not go with NBIT %d and NDIM %d; give --layout with one of %s", name, m.Coding.Bits, m.Coding.Values(), dadaLayoutNames())
+	case name == "lowcbf":
+		d.notef("the scales and flags that SKA-Low keeps in a separate weights file are not applied")
+	}
+	if f.err != nil {
+		return weave{}
 	}
 	w := byChannel(m)
 	if layout.polFirst {
 		w = byPolarisation(m)
 	}
-	if w.run, w.recode = layout.run, layout.recode; w.recode == nil && f.err == nil {
+	w.run, w.paired = layout.runLength(f, m), layout.paired && m.NPol == 2
+	if w.recode = layout.recode; w.recode == nil {
 		w.recode = dadaRecoding(f, m.Coding.Bits)
 	}
 	return w
+}
+
+// runLength returns how many samples of each stream a block holds.
+func (l dadaLayout) runLength(f *fields, m signal.Meta) int64 {
+	const maxBlockBytes = 1 << 28
+	stepBytes := m.Coding.Bytes(int64(m.Streams()))
+	if l.runKey != "" {
+		return f.integer(l.runKey, l.run, 1, maxBlockBytes/stepBytes)
+	}
+	if l.run != 0 {
+		return l.run
+	}
+	size := f.integer("RESOLUTION", required, stepBytes, maxBlockBytes)
+	if size%stepBytes != 0 {
+		f.failf("RESOLUTION %d is not a whole number of samples of every stream; give a block's size with --header RESOLUTION=BYTES", size)
+	}
+	return size / stepBytes
+}
+
+// checkEncoding refuses samples that look like offset binary, if nothing says
+// what they are. Read as two's complement, they would be noise.
+func (d *dadaReader) checkEncoding(first dadaFile) error {
+	bits := d.Meta.Coding.Bits
+	if first.header.has("ENCODING") || bits != 4 && bits != 8 {
+		return nil
+	}
+	data, err := first.peek(first.start, min(first.length(), 1<<15))
+	if below, above := centralShares(data, bits); below+above > 0.9 && min(below, above) > 0.2 {
+		return first.errorf("the samples look like offset binary, and the header does not say; give --header ENCODING=OFFSETBINARY, or ENCODING=TWOSCOMPLEMENT")
+	}
+	return err
 }
 
 func dadaRecoding(f *fields, bits int) recoding {

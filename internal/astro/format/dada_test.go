@@ -105,15 +105,6 @@ func TestAMissingDADAFileIsAGapAndAShortEndIsNoted(t *testing.T) {
 	}
 }
 
-func TestDADAFilesRunTogetherAreRefused(t *testing.T) {
-	c := randomCodes(1, 100, 1, 2, 2, 8)
-	k, data := c.dadaKeys().with(keys{"FILE_SIZE": 256}), pack(c.values, 8, false)
-	joined := slices.Concat(dadaBytes(k, data[:256]), dadaBytes(k.with(keys{"OBS_OFFSET": 256}), data[256:]))
-	wantRefusal(t, pipe(t, joined), Overrides{}, "another header at byte 4352")
-	wantRefusal(t, save(t, joined), Overrides{}, "another header at byte 4352")
-	wantStreams(t, readAll(t, pipe(t, dadaBytes(k, data)), Overrides{}, 8), c.streams(c.faceValue)) // FILE_SIZE is merely wrong
-}
-
 func TestDADAStartAndRate(t *testing.T) {
 	c := randomCodes(1, 8, 1, 2, 2, 8)
 	for _, test := range []struct {
@@ -149,6 +140,10 @@ func TestDADAHeadersAsPeopleSaveThem(t *testing.T) {
 		"CR":            padded(strings.ReplaceAll(text, "\n", "\r"), 4096, data),
 		"tabs":          padded(strings.ReplaceAll(text, " ", "\t \t"), 4096, data),
 		"comments":      padded("# FREQ 1\n\n"+strings.ReplaceAll(text, "\n", "# NBIT 2\n  "), 4096, data),
+		"equals":        padded(strings.ReplaceAll(text, " ", "="), 4096, data),
+		"spaced equals": padded(strings.ReplaceAll(text, " ", " = "), 4096, data),
+		"colons":        padded(strings.ReplaceAll(text, " ", ": "), 4096, data),
+		"quotes":        padded(strings.Replace(text, "B1937+21", `"B1937+21"`, 1), 4096, data),
 		"BOM":           padded("\ufeff"+text, 4096, data),
 		"space padding": append([]byte(text+strings.Repeat(" ", 4096-len(text))), data...),
 		"long":          padded(long, 8192, data),
@@ -184,6 +179,7 @@ func TestDADARefusalsNameTheCause(t *testing.T) {
 		"does not go with":      {"INSTRUMENT": "CASPSR"},
 		"falls within":          {"OBS_OFFSET": 3},
 		"more than thirty year": {"OBS_OFFSET": 1 << 56},
+		"come in blocks":        {"ORDER": nil, "RESOLUTION": 64},
 		"twice":                 {"freq": 800},
 	} {
 		wantRefusal(t, save(t, dadaBytes(k.with(change), data)), Overrides{}, cause)

@@ -90,7 +90,7 @@ func (k keys) with(more keys) keys {
 
 func (c codes) dadaKeys() keys {
 	return keys{"HDR_SIZE": 4096, "UTC_START": "2020-01-02-03:04:05", "OBS_OFFSET": 0, "FREQ": 1400, "BW": c.channels, "SOURCE": "B1937+21",
-		"TSAMP": float64(c.dims) / 2, "NBIT": c.bits, "NDIM": c.dims, "NPOL": c.pols, "NCHAN": c.channels, "FILE_SIZE": 1}
+		"TSAMP": float64(c.dims) / 2, "NBIT": c.bits, "NDIM": c.dims, "NPOL": c.pols, "NCHAN": c.channels, "FILE_SIZE": 1, "ORDER": "TFP"}
 }
 
 func dadaText(k keys) (text string) {

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"math/rand/v2"
@@ -22,6 +23,9 @@ func fuzzReader(f *testing.F, o Overrides, seeds ...[]byte) {
 				t.Fatalf("an error of the wrong kind: %v", err)
 			}
 			return err == nil
+		}
+		if len(file)%2 == 0 {
+			check(drain(pipe(t, file), o))
 		}
 		r, err := Open(save(t, file), o)
 		if !check(err) {
@@ -50,6 +54,20 @@ func fuzzReader(f *testing.F, o Overrides, seeds ...[]byte) {
 	})
 }
 
+// drain reads the start of a pipe.
+func drain(paths []string, o Overrides) error {
+	r, err := Open(paths, o)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	dst := make([]byte, int64(r.Meta.Streams())*r.Meta.Coding.Bytes(16))
+	for from := int64(0); from < 160 && err == nil; from += 16 {
+		_, _, err = r.Read(dst, from, from+16)
+	}
+	return err
+}
+
 func FuzzDADA(f *testing.F) {
 	var seeds [][]byte
 	for seed := range uint64(12) {
@@ -57,14 +75,18 @@ func FuzzDADA(f *testing.F) {
 		text := dadaText(k.with(keys{"HDR_SIZE": 320, "MJD_START": "58850.127835648", "PICOSECONDS": 5, "OS_FACTOR": "1/1"}))
 		seeds = append(seeds, padded(text, 320, data[:min(len(data), 1024)]))
 	}
+	k := randomCodes(1, 1, 2, 2, 2, 8).dadaKeys().with(keys{"HDR_SIZE": 320, "FILE_SIZE": 64})
+	for _, more := range []keys{{}, {"INSTRUMENT": "LowCBF", "UDP_NSAMP": 3}} {
+		seeds = append(seeds, slices.Concat(padded(dadaText(k.with(more)), 320, make([]byte, 64)), padded(dadaText(k.with(more).with(keys{"OBS_OFFSET": 96})), 320, make([]byte, 64))))
+	}
 	fuzzReader(f, Overrides{}, seeds...)
 }
 
 func FuzzGUPPI(f *testing.F) {
 	var seeds [][]byte
-	for i, more := range []keys{{}, {"DIRECTIO": 1}, {"PIPERBLK": 4, "PKTSTART": 8}} {
-		c := randomCodes(1, 64, 2, 2, 2, 2<<i)
-		seeds = append(seeds, slices.Concat(c.guppiBlock(0, 20, 4, true, more), c.guppiBlock(32, 20, 4, true, more)))
+	for i, more := range []keys{{}, {"DIRECTIO": 1}, {"PIPERBLK": 4, "PKTSTART": 8}, {"DATATYPE": "FLOAT", "PKTSIZE": 0}, {"PKTFMT": "1SFA", "NPKT": 8}, {"PKTFMT": "VDIF"}, {"NDROP": 1}} {
+		c := randomCodes(1, 64, 2, 2, 2, 2<<(i%4))
+		seeds = append(seeds, slices.Concat(c.guppiBlock(0, 20, 4, true, more), make([]byte, i), c.guppiBlock(32, 20, 4, true, more)))
 	}
 	fuzzReader(f, Overrides{}, seeds...)
 }
@@ -72,6 +94,8 @@ func FuzzGUPPI(f *testing.F) {
 func FuzzVDIF(f *testing.F) {
 	fuzzReader(f, Overrides{FreqMHz: 600, BWMHz: 1},
 		slices.Concat(randomCodes(1, 160, 1, 2, 1, 2).vdifFrames(32, 0, 1)...),
+		slices.Concat(vdifFill, bytes.Join(randomCodes(1, 160, 1, 2, 1, 2).vdifFrames(32, 0, 1), []byte("junk"))),
+		slices.Concat(withMask(randomCodes(1, 48, 4, 1, 1, 2).vdifFrames(8, 0), 4, 0b1011)...),
 		slices.Concat(randomCodes(1, 6, 8, 1, 2, 4).vdifFrames(1, 0)...))
 }
 

@@ -1,25 +1,21 @@
 package format
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"path/filepath"
 	"slices"
-)
 
-// guppiBlock is a header and the whole block of data after it.
-type guppiBlock struct {
-	*input
-	header *fields
-	offset int64 // of the data
-	size   int64
-	packet int64 // PKTIDX
-}
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
 
 // placedBlock is a block whose first sample has a number.
 type placedBlock struct {
 	*input
 	offset, start int64
+	holed         bool // lost packets may have left runs of zero bytes
 }
 
 // guppiReader reads a series of files of blocks. Blocks are placed by their
@@ -27,7 +23,10 @@ type placedBlock struct {
 type guppiReader struct {
 	*Recording
 	header     *fields // of the first block
+	opening    []byte  // the key of its first card, by which later headers are sought
 	recode     recoding
+	bits       int64 // in a recorded value, which for half floats is less than is stored
+	numbered   bool  // blocks have a PKTIDX
 	blockBytes int64
 	length     int64 // samples in a block
 	advance    int64 // samples from one block to the next: length less the overlap
@@ -52,6 +51,10 @@ func openGUPPI(r *Recording) (sampleReader, error) {
 		return nil, err
 	}
 	name := g.files[0].name
+	var err error
+	if g.opening, err = g.files[0].head(int64(len("BLOCSIZE="))); err != nil {
+		return nil, err
+	}
 	first, err := g.next()
 	if err != nil {
 		return nil, err
@@ -67,84 +70,59 @@ func openGUPPI(r *Recording) (sampleReader, error) {
 		g.notef("the first block of %s is left over from another set-up (its BLOCSIZE differs), and is left out", name)
 		first, second = second, nil
 	}
-	if err := g.describe(*first); err != nil {
-		return nil, err
-	}
+	blocks := []guppiBlock{*first}
 	if second != nil {
-		err = g.place(*second)
+		blocks = append(blocks, *second)
 	}
-	return g, err
+	return g, g.begin(blocks)
+}
+
+// begin describes the recording from its first blocks, and places them.
+func (g *guppiReader) begin(blocks []guppiBlock) error {
+	first := blocks[0]
+	if err := g.describe(first); err != nil {
+		return err
+	}
+	blocks, err := g.settleRise(blocks)
+	if err != nil {
+		return err
+	}
+	if g.overrides.Start == "" {
+		g.setStart()
+	}
+	if g.header.err != nil {
+		return first.errorf("%w", g.header.err)
+	}
+	for _, b := range blocks {
+		if err := g.place(b); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // sortFiles orders the files by their first PKTIDX, or else by name.
 func (g *guppiReader) sortFiles() error {
-	packets, numbered := map[*input]int64{}, false
+	packets := map[*input]int64{}
 	for _, in := range g.inputs {
 		header, _, err := readGUPPIHeader(in, 0, g.overrides)
 		if err != nil {
 			return err
 		}
 		if header != nil {
-			packets[in], numbered = header.integer("PKTIDX", 0, 0, math.MaxInt64), numbered || header.has("PKTIDX")
+			packets[in], g.numbered = header.integer("PKTIDX", 0, 0, math.MaxInt64), g.numbered || header.has("PKTIDX")
 		}
 	}
 	g.files = slices.SortedFunc(slices.Values(g.inputs), func(a, b *input) int {
 		return cmp.Or(cmp.Compare(packets[a], packets[b]), cmp.Compare(filepath.Base(a.name), filepath.Base(b.name)), cmp.Compare(a.name, b.name))
 	})
-	for i := 1; i < len(g.files) && !numbered; i++ {
+	for i := 1; i < len(g.files) && !g.numbered; i++ {
 		if in, before := g.files[i], g.files[i-1]; filepath.Base(in.name) == filepath.Base(before.name) {
 			return in.errorf("without PKTIDX, only names can order the files, and %s has the same; name each file once", before.name)
 		}
 		g.notef("without PKTIDX, the files were joined in the order of their names, and lost blocks or files cannot be noticed")
 	}
 	return nil
-}
-
-// next returns the next whole block, or nil at the end of the last file.
-func (g *guppiReader) next() (*guppiBlock, error) {
-	for ; len(g.files) > 0; g.files, g.offset = g.files[1:], 0 {
-		in := g.files[0]
-		header, size, err := readGUPPIHeader(in, g.offset, g.overrides)
-		if err != nil {
-			return nil, err
-		}
-		if header == nil {
-			// What is left may be a cut-off header, but not further blocks.
-			limit := g.offset + maxGUPPIHeader + g.blockBytes
-			if end, err := in.reach(limit); err != nil {
-				return nil, err
-			} else if end == limit {
-				return nil, in.errorf("there is no block header at byte %d, so the file is damaged; ingest the part before it with head -c %[1]d FILE | chirpdb ingest NAME -", g.offset)
-			}
-		} else {
-			b := &guppiBlock{in, header, g.offset + size, header.integer("BLOCSIZE", required, 1, maxGUPPIBlock), header.integer("PKTIDX", 0, 0, 1<<60)}
-			if header.err != nil {
-				return nil, in.errorf("%w", header.err)
-			}
-			if end, err := in.reach(b.offset + b.size); err != nil {
-				return nil, err
-			} else if end == b.offset+b.size {
-				return b, g.stepOver(b)
-			}
-		}
-		if in.size > g.offset {
-			g.notef("%s ends within a block; its last %d bytes are left out", in.name, in.size-g.offset)
-		}
-	}
-	return nil, nil
-}
-
-// stepOver moves the scan past a block. Some recorders pad its data too.
-func (g *guppiReader) stepOver(b *guppiBlock) error {
-	g.offset = b.offset + b.size
-	if b.header.number("DIRECTIO") == 0 || b.size%directIOAlign == 0 {
-		return nil
-	}
-	found, err := isGUPPIAt(b.input, g.offset)
-	if !found {
-		g.offset = b.offset + roundUp(b.size, directIOAlign)
-	}
-	return err
 }
 
 // describe sets the Meta and the blocks' geometry from the first block.
@@ -164,56 +142,29 @@ func (g *guppiReader) describe(first guppiBlock) error {
 		g.notef("CHAN_BW is %g MHz, but OBSBW/OBSNCHAN is %g; OBSBW was used, and --bw overrides it", width, g.Meta.ChannelBW())
 	}
 
-	bits := g.Meta.Coding.SampleBits()
-	stepBits := bits * int64(g.Meta.Streams())
+	g.bits = f.integer("NBITS", 8, 2, 32)
+	bits, stepBits := g.bits*g.Meta.Coding.Values(), g.stepBits()
 	g.length = 8 * g.blockBytes / stepBits
 	g.advance = g.length - f.integer("OVERLAP", 0, 0, max(g.length-1, 0))
 	if g.length*stepBits != 8*g.blockBytes || g.length*bits%8 != 0 || g.advance*bits%8 != 0 {
 		f.failf("BLOCSIZE %d and OVERLAP do not divide evenly among %d channels of %d polarisations; correct the header with --header KEY=VALUE",
 			g.blockBytes, g.Meta.NChan, g.Meta.NPol)
 	}
-	before := g.countPackets(stepBits)
-	if g.overrides.Start == "" {
-		if before/g.Meta.Rate > 1e9 || before > 1<<53 {
-			f.failf("PKTIDX %d is too far into an observation; give --start TIME", g.origin)
-			before = 0
-		}
-		if !f.has("PKTIDX") {
-			g.notef("without PKTIDX, the first block was taken to begin the observation; if it is a later one, give --start TIME")
-		}
-		g.Meta.Start = guppiEpoch(f).AddSamples(int64(math.Round(before)), g.Meta.Rate)
-	}
 	if f.err != nil {
 		return first.errorf("%w", f.err)
 	}
-	if err := g.chooseCodes(first); err != nil {
-		return err
-	}
-	return g.place(first)
+	return g.chooseCodes(first)
 }
 
-// countPackets works out PKTIDX's rise from block to block, and returns how many
-// samples of the observation came before the first block.
-func (g *guppiReader) countPackets(stepBits int64) float64 {
-	f := g.header
-	switch {
-	case !f.has("PKTIDX"):
-		return 0
-	case f.has("PIPERBLK"):
-		g.packets = f.integer("PIPERBLK", required, 1, 1<<40)
-		return float64(max(g.origin-f.integer("PKTSTART", 0, 0, 1<<60), 0)) * float64(g.advance) / float64(g.packets)
-	}
-	packetBits := 8 * f.integer("PKTSIZE", required, 1, maxGUPPIBlock)
-	if g.packets = g.advance * stepBits / packetBits; g.packets*packetBits != g.advance*stepBits {
-		f.failf("a block is not a whole number of PKTSIZE %d packets; give PKTIDX's rise from block to block with --header PIPERBLK=N", packetBits/8)
-	}
-	return float64(g.origin) * float64(packetBits) / float64(stepBits)
+// stepBits returns the recorded size of one sample of every stream.
+func (g *guppiReader) stepBits() int64 {
+	return g.bits * g.Meta.Coding.Values() * int64(g.Meta.Streams())
 }
 
 // place gives a block its samples' numbers.
 func (g *guppiReader) place(b guppiBlock) error {
 	if key, ok := b.header.differs(g.header, "BLOCSIZE", "OVERLAP", "OBSFREQ", "OBSBW", "OBSNCHAN", "NPOL", "NBITS", "TBIN",
-		"PKTFMT", "PKTSIZE", "STT_IMJD", "STT_SMJD", "STT_OFFS"); ok {
+		"DATATYPE", "PKTFMT", "PKTSIZE", "STT_IMJD", "STT_SMJD", "STT_OFFS"); ok {
 		return b.errorf("%s is %q in the block at byte %d, but %q at first; ingest different observations, and different recorders' bands, as separate signals",
 			key, b.header.values[key], b.offset, g.header.values[key])
 	}
@@ -236,10 +187,12 @@ func (g *guppiReader) place(b guppiBlock) error {
 			return nil
 		}
 	}
-	if b.header.number("NDROP") > 0 {
-		g.notef("the recorder lost packets within some blocks (NDROP); it does not say where, so they are not among the gaps")
+	dropped := b.header.number("NDROP") > 0
+	if dropped {
+		g.notef("the recorder lost packets within some blocks (NDROP); only those that left %d zero bytes in a row are among the gaps", minZeroRun)
 	}
-	g.blocks = append(g.blocks, placedBlock{b.input, b.offset, index * g.advance})
+	holed := dropped && g.bits >= 8 || g.header.values["PKTFMT"] == "VDIF" && g.bits != 4
+	g.blocks = append(g.blocks, placedBlock{b.input, b.offset, index * g.advance, holed})
 	g.placed++
 	return nil
 }
@@ -286,16 +239,70 @@ func (g *guppiReader) fill(b *batch) error {
 // fillFrom reads a block from some sample on. Its order is channel, time,
 // polarisation; or for PKTFMT SIMPLE, time, channel, polarisation.
 func (g *guppiReader) fillFrom(b *batch, block placedBlock, from int64) error {
+	to := min(b.to, block.start+g.length)
+	if from >= to {
+		return nil
+	}
 	w, parts := byChannel(g.Meta), 1
 	if w.recode = g.recode; g.header.values["PKTFMT"] != "SIMPLE" {
 		w.members, parts = g.Meta.NPol, g.Meta.NChan
 	}
 	for part := range parts {
 		w.first = part * w.members
-		start := block.offset + g.Meta.Coding.Bytes((int64(part)*g.length+from-block.start)*int64(w.members))
-		if err := w.fill(b, from, block.start+g.length, func(dst []byte, offset int64) error { return block.read(dst, start+offset) }); err != nil {
+		stepBits := g.bits * g.Meta.Coding.Values() * int64(w.members)
+		row := block.offset + int64(part)*g.length*stepBits/8
+		start := row + (from-block.start)*stepBits/8
+		if err := w.fill(b, from, to, func(dst []byte, offset int64) error { return g.readCoded(block, dst, start, offset) }); err != nil {
+			return err
+		}
+		if !block.holed {
+			continue
+		}
+		err := zeroRuns(block.input, max(start-minZeroRun, row), min(row+((to-block.start)*stepBits+7)/8+minZeroRun, row+g.length*stepBits/8), func(first, end int64) {
+			gap := signal.Gap{Stream: w.first, Streams: w.members,
+				From: max(block.start+(8*(first-row)+stepBits-1)/stepBits, from), To: min(block.start+8*(end-row)/stepBits, to)}
+			if gap.From < gap.To {
+				b.gaps = append(b.gaps, gap)
+			}
+		})
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// readCoded reads the bytes at an offset from start as if they were in the
+// signal's width.
+func (g *guppiReader) readCoded(block placedBlock, dst []byte, start, offset int64) error {
+	if g.bits == int64(g.Meta.Coding.Bits) {
+		return block.read(dst, start+offset)
+	}
+	halves := memory.Get(len(dst) / 2)
+	defer halves.Release()
+	err := block.read(halves.Bytes, start+offset/2)
+	widenHalves(signal.As[float32](dst), signal.As[uint16](halves.Bytes))
+	return err
+}
+
+// minZeroRun is how many zero bytes in a row are lost data rather than noise.
+const minZeroRun = 64
+
+// zeroRuns reports each such run among bytes [from, to) of an input.
+func zeroRuns(in *input, from, to int64, report func(first, end int64)) error {
+	scratch := memory.Get(int(to - from))
+	defer scratch.Release()
+	if err := in.read(scratch.Bytes, from); err != nil {
+		return err
+	}
+	var zeros [minZeroRun]byte
+	for rest := scratch.Bytes; ; {
+		i := bytes.Index(rest, zeros[:])
+		if i < 0 {
+			return nil
+		}
+		first := to - int64(len(rest)-i)
+		rest = bytes.TrimLeft(rest[i:], "\x00")
+		report(first, to-int64(len(rest)))
+	}
 }

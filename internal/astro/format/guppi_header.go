@@ -19,7 +19,7 @@ const (
 var guppiOpening = regexp.MustCompile(`^[A-Z0-9_][A-Z0-9_ -]{7}=[ -~]{71}([A-Z0-9_][A-Z0-9_ -]{7}=|END )`)
 
 // guppiStructure holds the cards that are not kept with a signal.
-var guppiStructure = setOf(`OBSFREQ OBSBW OBSNCHAN CHAN_BW NPOL NBITS TBIN OVERLAP BLOCSIZE DIRECTIO PKTFMT PKTIDX
+var guppiStructure = setOf(`OBSFREQ OBSBW OBSNCHAN CHAN_BW NPOL NBITS DATATYPE TBIN OVERLAP BLOCSIZE DIRECTIO PKTFMT PKTIDX
 	PKTSIZE PIPERBLK STT_IMJD STT_SMJD STT_OFFS NPKT NDROP DROPAVG DROPBLK DROPTOT CURBLOCK DAQPULSE SCANREM`)
 
 // guppiNames gives the DADA names of descriptive cards.
@@ -84,9 +84,15 @@ func guppiMeta(f *fields, o Overrides) signal.Meta {
 	if f.integer("NANTS", 1, 1, math.MaxInt32) > 1 {
 		f.failf("the file holds %s antennas (NANTS); form a beam or split out one antenna first", f.values["NANTS"])
 	}
-	bits, pols := f.integer("NBITS", 8, 2, 16), f.integer("NPOL", required, 1, 4)
+	bits, pols := f.integer("NBITS", 8, 2, 32), f.integer("NPOL", required, 1, 4)
 	if bits&(bits-1) != 0 || pols == 3 {
-		f.failf("NBITS is %d and NPOL %d, but only 2, 4, 8 or 16 bits and NPOL 1, 2 or 4 can be read", bits, pols)
+		f.failf("NBITS is %d and NPOL %d, but only 2, 4, 8, 16 or 32 bits and NPOL 1, 2 or 4 can be read", bits, pols)
+	}
+	switch kind := strings.ToUpper(f.values["DATATYPE"]); {
+	case kind == "FLOAT" && bits >= 16 && f.values["PKTFMT"] != "VDIF":
+		bits = 32
+	case bits == 32 || f.has("DATATYPE") && kind != "INTEGER":
+		f.failf("DATATYPE %q cannot be read at NBITS %d; give --header DATATYPE=INTEGER for up to 16 bits, or DATATYPE=FLOAT for 16 or 32", kind, bits)
 	}
 	m := signal.Meta{
 		Kind:    signal.Voltage,
@@ -122,6 +128,9 @@ func guppiEpoch(f *fields) signal.Time {
 	if !f.has("STT_IMJD") || !f.has("STT_SMJD") {
 		f.failf("the header has no STT_IMJD and STT_SMJD; give --start TIME")
 	}
+	if f.integer("STTVALID", 1, 0, 1) == 0 {
+		f.failf("STTVALID 0 says that the recorder did not know the time; give --start TIME")
+	}
 	whole := signal.FromMJD(f.integer("STT_IMJD", 0, 0, 1e6), float64(f.integer("STT_SMJD", 0, 0, 86400)))
 	fraction := f.number("STT_OFFS")
 	if math.Abs(fraction) > 86400 {
@@ -146,7 +155,8 @@ func (g *guppiReader) chooseCodes(first guppiBlock) error {
 		if err != nil {
 			return err
 		}
-		if layout = "breakthrough"; coding.Bits == 4 && looksOffsetBinary(data) {
+		layout = "breakthrough"
+		if below, above := centralShares(data, 4); coding.Bits == 4 && below+above > 2.0/3 {
 			layout = "dspsr"
 		}
 		g.notef("%d-bit GUPPI has two conventions; this was read as --layout %s", coding.Bits, layout)
@@ -154,24 +164,14 @@ func (g *guppiReader) chooseCodes(first guppiBlock) error {
 	switch {
 	case layout == "dspsr" && coding.Bits == 2:
 		coding.Levels = twoBitLevels
-	case layout == "dspsr" && (coding.Bits == 4 || g.header.values["PKTFMT"] == "VDIF"):
-		g.recode = fromOffsetBinary(coding.Bits)
+	case layout == "dspsr" && coding.Bits == 4:
+		g.recode = fromOffsetBinary(4)
+	case layout == "dspsr" && g.header.values["PKTFMT"] == "VDIF":
+		g.recode = fromOffsetKeepingZero(coding.Bits)
 	case coding.Bits == 2:
 		coding.Levels, g.recode = []float32{3.335875, 1, -1, -3.335875}, reversePairs
 	case coding.Bits == 4:
 		g.recode = swapNibbles
 	}
 	return nil
-}
-
-// looksOffsetBinary reports whether 4-bit codes crowd round 8. Voltages crowd
-// round zero, which in two's complement is code 0.
-func looksOffsetBinary(data []byte) bool {
-	central := 0
-	for _, b := range data {
-		if code := b & 15; code >= 4 && code < 12 {
-			central++
-		}
-	}
-	return len(data) >= 256 && 3*central > 2*len(data)
 }

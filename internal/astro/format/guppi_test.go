@@ -90,7 +90,7 @@ func TestGUPPIRefusalsNameTheCause(t *testing.T) {
 	}
 	wantRefusal(t, save(t, first, first), Overrides{}, "each file once")
 	wantRefusal(t, save(t, slices.Concat(first, first, first, first)), Overrides{}, "--header PKTIDX=")
-	wantRefusal(t, save(t, slices.Concat(first, make([]byte, 1<<18), first)), Overrides{}, "damaged")
+	wantRefusal(t, save(t, slices.Concat(first, make([]byte, 1<<18), first)), Overrides{Header: map[string]string{"PKTIDX": ""}}, "damaged")
 }
 
 func TestGUPPIFilesWithoutPKTIDXFollowTheirNamesNotTheirDirectories(t *testing.T) {

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -123,6 +124,27 @@ func (in *input) peek(offset, n int64) ([]byte, error) {
 	}
 	data := make([]byte, end-offset)
 	return data, in.read(data, offset)
+}
+
+// find returns the first offset in [from, to) at which a text begins, or else to.
+func (in *input) find(text []byte, from, to int64) (int64, error) {
+	overlap := int64(len(text)) - 1
+	scratch := memory.Get(int(min(max(to-from, 0), pieceBytes) + overlap))
+	defer scratch.Release()
+	for at := from; at < to; at += pieceBytes {
+		end, err := in.reach(min(at+pieceBytes, to) + overlap)
+		if err != nil || end <= at {
+			return to, err
+		}
+		piece := scratch.Bytes[:end-at]
+		if err := in.read(piece, at); err != nil {
+			return to, err
+		}
+		if i := bytes.Index(piece, text); i >= 0 {
+			return at + int64(i), nil
+		}
+	}
+	return to, nil
 }
 
 func (in *input) head(n int64) ([]byte, error) { return in.peek(0, n) }

@@ -28,7 +28,7 @@ var (
 type npyType struct {
 	coding signal.Coding
 	size   int64 // bytes in one real value of the file
-	narrow func(dst []float32, src []byte)
+	narrow func(dst []float32, src []byte) error
 }
 
 var npyTypes = map[string]npyType{
@@ -41,14 +41,15 @@ var npyTypes = map[string]npyType{
 	"b1":  {signal.Float32, 1, toFloat32[uint8]},
 	"u1":  {signal.Float32, 1, toFloat32[uint8]},
 	"u2":  {signal.Float32, 2, toFloat32[uint16]},
-	"i4":  {signal.Float32, 4, toFloat32[int32]},
-	"i8":  {signal.Float32, 8, toFloat32[int64]},
+	"i4":  {signal.Float32, 4, integersToFloat32[int32]},
+	"i8":  {signal.Float32, 8, integersToFloat32[int64]},
 }
 
-func toFloat32[T uint8 | uint16 | int32 | int64 | float64](dst []float32, src []byte) {
+func toFloat32[T uint8 | uint16 | float64](dst []float32, src []byte) error {
 	for i, v := range signal.As[T](src) {
 		dst[i] = float32(v)
 	}
+	return nil
 }
 
 // npyReader reads an array of shape (time[, channel[, polarisation]]).
@@ -194,7 +195,9 @@ func (n *npyReader) readCoded(dst []byte, offset int64) error {
 		}
 	}
 	if n.narrow != nil {
-		n.narrow(signal.As[float32](dst), raw)
+		if err := n.narrow(signal.As[float32](dst), raw); err != nil {
+			return n.errorf("%w; if that will do, convert the array with astype('float32')", err)
+		}
 	}
 	return nil
 }

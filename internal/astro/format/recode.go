@@ -1,6 +1,9 @@
 package format
 
 import (
+	"fmt"
+	"math"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
@@ -39,8 +42,45 @@ func fromOffsetBinary(bits int) recoding {
 // of a Gaussian signal.
 var twoBitLevels = []float32{-3.316505, -1, 1, 3.316505}
 
-// fromUWB flips the top bit of each 16-bit value but 0, which marks lost data.
-func fromUWB(w uint64) uint64 {
-	const low = 0x7fff7fff7fff7fff
-	return w ^ (w&low+low|w)&^low
+// fromOffsetKeepingZero is like fromOffsetBinary, but code 0 marks lost data and
+// stays 0.
+func fromOffsetKeepingZero(bits int) recoding {
+	low := ^fromOffsetBinary(bits)(0)
+	return func(w uint64) uint64 { return w ^ (w&low+low|w)&^low }
+}
+
+// centralShares returns the shares of some codes of 4 or 8 bits that lie in the
+// quarter of their range below its middle, and in the quarter above. Voltages
+// crowd round zero, which is the middle in offset binary and an end in two's
+// complement. Too few codes to tell give 0.
+func centralShares(data []byte, bits int) (below, above float64) {
+	if len(data) < 256 {
+		return 0, 0
+	}
+	var quarters [4]float64
+	for _, b := range data {
+		quarters[b>>(bits-2)&3]++
+	}
+	return quarters[1] / float64(len(data)), quarters[2] / float64(len(data))
+}
+
+// widenHalves turns IEEE half-precision floats into float32.
+func widenHalves(dst []float32, src []uint16) {
+	const exponent = 0x7c00
+	for i, half := range src {
+		dst[i] = math.Float32frombits(uint32(half&0x8000)<<16|uint32(half&0x7fff)<<13) * 0x1p112
+		if half&exponent == exponent {
+			dst[i] = float32(math.NaN())
+		}
+	}
+}
+
+// integersToFloat32 converts integers, and fails at one that it would round.
+func integersToFloat32[T int32 | int64](dst []float32, src []byte) error {
+	for i, v := range signal.As[T](src) {
+		if dst[i] = float32(v); dst[i] == 0x1p63 || int64(dst[i]) != int64(v) {
+			return fmt.Errorf("the integer %d would be rounded to %.0f, as samples are stored as float32", v, dst[i])
+		}
+	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
@@ -15,33 +16,34 @@ import (
 // step is the time that one frame covers, counted from the earliest frame.
 type vdifReader struct {
 	*Recording
-	model      vdifHeader // the first valid frame
-	band       vdifHeader // of the first chosen thread, since threads may differ in sideband and width
-	clockError [maxVDIFThreads]int64
-	slots      [maxVDIFThreads]int // each thread's place in the signal, plus 1
-	threads    int
-	length     int64 // samples in a frame
-	perSecond  int64 // frames
-	origin     stamp
+	model       vdifHeader   // the first valid frame
+	others      []vdifHeader // of threads with other shapes, which --threads leaves out
+	oneThread   bool         // the first frames are all of one thread
+	polChannels bool         // neighbouring channels of a frame are polarisations
+	band        vdifHeader   // of the first chosen thread, since threads may differ in sideband and width
+	clockError  [maxVDIFThreads]int64
+	slots       [maxVDIFThreads]int // each thread's place in the signal, plus 1
+	threads     int
+	length      int64 // samples in a frame
+	perSecond   int64 // frames
+	origin      stamp
 
-	chunks     []vdifChunk // a pipe drops those it is past
-	complete   bool        // the index covers all the input
-	strayBytes int64
-	tallying   sync.Mutex
-	tally      vdifTally
+	chunks   []vdifChunk // a pipe drops those it is past
+	complete bool        // the index covers all the input
+	tallying sync.Mutex
+	tally    vdifTally
 
-	// How far a pipe has been indexed, and the stamp up to which it has been read.
-	scanned   int64
-	delivered stamp
+	scanned   int64 // bytes indexed
+	delivered stamp // how far a pipe has been read
 }
 
 func openVDIF(r *Recording) (sampleReader, error) {
-	if err := r.overrides.allow("VDIF", "--npol", "--threads"); err != nil {
+	if err := r.overrides.allow("VDIF", "--layout", "--npol", "--threads"); err != nil {
 		return nil, err
 	}
 	slices.SortFunc(r.inputs, func(a, b *input) int { return cmp.Compare(a.name, b.name) })
 	v := &vdifReader{Recording: r}
-	if err := v.probe(r.inputs[0]); err != nil {
+	if err := v.probe(); err != nil {
 		return nil, err
 	}
 	var err error
@@ -68,51 +70,12 @@ func openVDIF(r *Recording) (sampleReader, error) {
 	return v, v.checkIndex()
 }
 
-// probe learns the frames' shape from the first valid ones.
-func (v *vdifReader) probe(in *input) error {
-	head, err := in.head(vdifHeaderSize)
-	if err != nil {
-		return err
-	}
-	frameBytes := parseVDIF(head).frameBytes()
-	var headers []vdifHeader
-	for offset := int64(0); len(headers) < 1024 && offset < vdifPipeSlack*vdifChunkBytes; offset += frameBytes {
-		frame, err := in.peek(offset, frameBytes)
-		if err != nil {
-			return err
-		}
-		if int64(len(frame)) < frameBytes {
-			break
-		}
-		h := parseVDIF(frame)
-		if headers == nil && !h.invalid() && h.frameBytes() == frameBytes || headers != nil && h.sameShape(v.model) {
-			headers = append(headers, h)
-			v.model = headers[0]
-		}
-	}
-	if headers == nil {
-		return in.errorf("the VDIF frames at the start are all marked invalid; skip them with tail -c +BYTES FILE | chirpdb ingest NAME -")
-	}
-	coding, known := v.model.coding()
-	payloadBits, stepBits := 8*(frameBytes-v.model.size()), coding.SampleBits()*v.model.channels()
-	switch {
-	case !known || payloadBits <= 0 || payloadBits%stepBits != 0:
-		return in.errorf("the VDIF header claims %d channels of %d-bit samples in a %d-byte frame, which cannot be read; the recording is probably corrupted",
-			v.model.channels(), coding.Bits, frameBytes)
-	case v.model.extension() == 0xab:
-		return in.errorf("these frames wrap Mark 5B data (EDV 0xAB), whose coding differs; convert them to plain VDIF")
-	}
-	v.Meta.Coding, v.length = coding, payloadBits/stepBits
-	v.findClockErrors(headers)
-	return nil
-}
-
 // arrangeThreads decides which thread is which sub-band and polarisation.
 func (v *vdifReader) arrangeThreads() error {
 	in, o := v.inputs[0], v.overrides
 	var found []int
 	for thread, seen := range v.tally.threads {
-		if seen {
+		if seen || slices.ContainsFunc(v.others, func(h vdifHeader) bool { return h.thread() == thread }) {
 			found = append(found, thread)
 		}
 	}
@@ -132,21 +95,36 @@ func (v *vdifReader) arrangeThreads() error {
 			return in.errorf("threads %d and %d differ in sideband or width; ingest them as separate signals with --threads, or give --bw if the headers are wrong", chosen[0], thread)
 		}
 	}
+	return v.arrangePols(chosen)
+}
+
+// arrangePols decides whether polarisations are threads or channels.
+func (v *vdifReader) arrangePols(threads []int) error {
+	in, o, channels := v.inputs[0], v.overrides, v.model.channels()
+	if o.Layout != "" && !strings.EqualFold(o.Layout, "channel-pol") {
+		return in.errorf("there is no VDIF layout %q; give --layout channel-pol if neighbouring channels are polarisations", o.Layout)
+	}
 	pols := 1
-	if v.threads == 2 {
+	if v.threads == 2 || o.Layout != "" {
 		pols = 2
 	}
-	if pols = cmp.Or(o.NPol, pols); pols != 1 && pols != 2 || v.threads%pols != 0 {
-		return in.errorf("--npol must be 1, or 2 with an even number of threads; there are %d", v.threads)
+	pols = cmp.Or(o.NPol, pols)
+	v.polChannels = pols == 2 && (o.Layout != "" || v.threads%2 != 0)
+	if pols != 1 && pols != 2 || v.polChannels && channels == 1 || pols == 1 && o.Layout != "" {
+		return in.errorf("--npol must be 1, or 2 with threads or channels to pair; there are %d threads of %d channels", v.threads, channels)
 	}
-	channels := int64(v.threads/pols) * v.model.channels()
-	if channels > maxChannels {
-		return in.errorf("the file has %d channels, and the limit is %d; choose some with --threads", channels, maxChannels)
+	total := int64(v.threads) * channels / int64(pols)
+	if total > maxChannels {
+		return in.errorf("the file has %d channels, and the limit is %d; choose some with --threads", total, maxChannels)
 	}
-	v.Meta.NChan, v.Meta.NPol = int(channels), pols
-	if o.NPol == 0 && v.threads > 1 {
+	v.Meta.NChan, v.Meta.NPol = int(total), pols
+	switch {
+	case o.NPol != 0 || o.Layout != "":
+	case v.threads > 1:
 		v.notef("VDIF does not say what its threads are: %v were taken as %s; --threads and --npol choose otherwise",
-			chosen, map[int]string{1: "adjoining sub-bands of one polarisation", 2: "two polarisations"}[pols])
+			threads, map[int]string{1: "adjoining sub-bands of one polarisation", 2: "two polarisations"}[pols])
+	case channels == 2:
+		v.notef("VDIF does not say what its two channels are: they were taken as sub-bands; --npol 2 takes them as polarisations")
 	}
 	return nil
 }
@@ -157,12 +135,11 @@ func (v *vdifReader) describe() error {
 	m.Kind, m.Header = signal.Voltage, v.overrides.header()
 	m.BWMHz = v.band.sideband() * v.band.channelMHz() * float64(m.NChan)
 	m.Rate = v.band.channelMHz() * 1e6 * 2 / float64(m.Coding.Values())
-	if m.Rate == 0 && v.overrides.Rate == 0 && v.chunks[len(v.chunks)-1].reached.second() > v.origin.second() {
-		m.Rate = float64((v.tally.topNumber + 1) * v.length)
-		v.notef("the sample rate, %.10g Hz, was counted from the frames in a second; --sample-rate overrides it", m.Rate)
-	}
 	if err := v.overrides.apply(m); err != nil {
 		return in.errorf("%w", err)
+	}
+	if m.Rate == 0 && v.chunks[len(v.chunks)-1].reached.second() > v.origin.second() {
+		m.Rate = v.countRate()
 	}
 	if err := v.requireBand(); err != nil {
 		return err
@@ -175,6 +152,18 @@ func (v *vdifReader) describe() error {
 		m.Start = signal.FromElapsed(v.origin.second()).AddSamples(v.origin.number()*v.length, m.Rate)
 	}
 	return nil
+}
+
+// countRate returns the sample rate that the frames in a second show. The last
+// of them may have been lost, so a count that is short of what the bandwidth
+// implies, by under half, gives way to that.
+func (v *vdifReader) countRate() float64 {
+	counted, implied := float64(v.tally.topNumber+1), criticalRate(v.Meta)/float64(v.length)
+	if whole := math.Round(implied); math.Abs(implied-whole) <= 1e-9*whole && counted <= whole && whole < 2*counted {
+		return whole * float64(v.length)
+	}
+	v.notef("the sample rate, %.10g Hz, was counted from the frames in a second; --sample-rate overrides it", counted*float64(v.length))
+	return counted * float64(v.length)
 }
 
 // checkIndex refuses frames that do not fit what was decided about the signal.
@@ -225,7 +214,7 @@ func (v *vdifReader) fill(b *batch) error {
 	steps, payload := (b.to+v.length-1)/v.length-first, v.model.frameBytes()-v.model.size()
 	lines := memory.Get(int(int64(v.threads) * steps * payload))
 	defer lines.Release()
-	present, err := v.lineUp(lines.Bytes, first, steps)
+	present, masks, err := v.lineUp(lines.Bytes, first, steps)
 	if err != nil {
 		return err
 	}
@@ -235,18 +224,21 @@ func (v *vdifReader) fill(b *batch) error {
 			return err
 		}
 	}
-	v.findGaps(b, present, first, steps)
+	v.findGaps(b, present, masks, first, steps)
 	return nil
 }
 
 func (v *vdifReader) threadWeave(slot int) weave {
 	channels, pols := int(v.model.channels()), v.Meta.NPol
+	if v.polChannels {
+		pols = 1
+	}
 	return weave{first: slot/pols*channels*pols + slot%pols, step: pols, groups: 1, members: channels, run: 1}
 }
 
 // lineUp puts the payload of each slot and step at slot*steps + step in lines,
-// and returns which were there.
-func (v *vdifReader) lineUp(lines []byte, first, steps int64) ([]bool, error) {
+// and returns which were there, and the masks of those with invalid channels.
+func (v *vdifReader) lineUp(lines []byte, first, steps int64) ([]bool, map[int64]vdifMask, error) {
 	from, to := v.stamp(first), v.stamp(first+steps)
 	start, _ := slices.BinarySearchFunc(v.chunks, from, func(c vdifChunk, s stamp) int { return cmp.Compare(c.reached, s) })
 	chunks := v.chunks[start:]
@@ -254,7 +246,7 @@ func (v *vdifReader) lineUp(lines []byte, first, steps int64) ([]bool, error) {
 		clear(v.chunks[:start])
 		v.chunks, v.delivered = chunks, to
 	}
-	present := make([]bool, int64(v.threads)*steps)
+	present, masks := make([]bool, int64(v.threads)*steps), map[int64]vdifMask{}
 	payload := int64(len(lines) / len(present))
 	for i := 0; i < len(chunks) && chunks[i].pending < to; i++ {
 		if chunks[i].first >= to || chunks[i].last < from {
@@ -273,26 +265,49 @@ func (v *vdifReader) lineUp(lines []byte, first, steps int64) ([]bool, error) {
 				}
 				copy(place, frame.payload)
 				present[at] = true
+				if v.model.extension() == 4 {
+					if mask := parseVDIF(frame.header).mask(); mask.invalid != 0 {
+						masks[at] = mask
+					}
+				}
 			}
 			return nil
 		})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	for at, there := range present {
 		if place := lines[int64(at)*payload:][:payload]; !there {
 			clear(place)
-		} else if v.Meta.Coding.Bits == 16 {
-			recodeWords(place, fromOffsetBinary(16))
+		} else if err := v.recode(place, masks[int64(at)]); err != nil {
+			return nil, nil, err
 		}
 	}
-	return present, nil
+	return present, masks, nil
+}
+
+// recode brings a payload to the signal's coding, with zeros for invalid channels.
+func (v *vdifReader) recode(payload []byte, mask vdifMask) error {
+	coding := v.Meta.Coding
+	if coding.Bits >= 16 {
+		recodeWords(payload, fromOffsetBinary(coding.Bits))
+	}
+	if mask.invalid != 0 {
+		mask.blank(payload, v.model.channels(), coding.SampleBits())
+	}
+	if coding.Bits == 32 {
+		if err := integersToFloat32[int32](signal.As[float32](payload), payload); err != nil {
+			return v.inputs[0].errorf("32 bits are not read unless they fit a float: %w; requantise the recording to 16 bits", err)
+		}
+	}
+	return nil
 }
 
 // findGaps turns missing frames into gaps: one for a run of steps that every
 // thread lacks, and otherwise one for each run of neighbouring streams.
-func (v *vdifReader) findGaps(b *batch, present []bool, first, steps int64) {
+// Invalid channels are gaps too.
+func (v *vdifReader) findGaps(b *batch, present []bool, masks map[int64]vdifMask, first, steps int64) {
 	anyThread := make([]bool, steps)
 	for at, there := range present {
 		anyThread[int64(at)%steps] = anyThread[int64(at)%steps] || there
@@ -313,11 +328,13 @@ func (v *vdifReader) findGaps(b *batch, present []bool, first, steps int64) {
 	for slot := range v.threads {
 		line, w := present[int64(slot)*steps:][:steps], v.threadWeave(slot)
 		lacks := func(step int64) bool { return anyThread[step] && !line[step] }
-		if w.step == 1 {
+		if w.step == 1 && len(masks) == 0 {
 			report(lacks, w.first, w.members)
-		} else if slices.Contains(line, false) {
+		} else if slices.Contains(line, false) || len(masks) > 0 {
 			for member := range w.members {
-				report(lacks, w.first+member*w.step, 1)
+				report(func(step int64) bool {
+					return lacks(step) || masks[int64(slot)*steps+step].lacks(int64(member), int64(w.members))
+				}, w.first+member*w.step, 1)
 			}
 		}
 	}

@@ -11,6 +11,7 @@ const (
 	vdifHeaderSize = 32
 	maxVDIFFrame   = 1 << 20
 	maxVDIFThreads = 1024
+	vdifSync       = 0xacabfeed // word 5 of several extended headers
 )
 
 // vdifHeader is a frame's header. A legacy one has only its first four words.
@@ -45,13 +46,30 @@ func (h vdifHeader) extension() uint32 {
 	return h[4] >> 24
 }
 
+// vdifShape is the bits of a header that say how its frame holds samples.
+type vdifShape [3]uint32
+
+func (h vdifHeader) shape() vdifShape { return vdifShape{h[0] >> 30 & 1, h[2], h[3] >> 26} }
+
 // sameShape reports whether h is valid and holds samples as o does.
-func (h vdifHeader) sameShape(o vdifHeader) bool {
-	return h[0]>>30 == o[0]>>30 && h[2] == o[2] && h[3]>>26 == o[3]>>26
+func (h vdifHeader) sameShape(o vdifHeader) bool { return !h.invalid() && h.shape() == o.shape() }
+
+// possible reports whether the frame's length leaves a payload, and is within the limit.
+func (h vdifHeader) possible() bool {
+	return h.frameBytes() > h.size() && h.frameBytes() <= maxVDIFFrame
+}
+
+// neighbours reports whether two headers are of different frames that one
+// station recorded at about one time.
+func (h vdifHeader) neighbours(o vdifHeader) bool {
+	const station = 0xffff
+	return h.legacy() == o.legacy() && h[1]>>24 == o[1]>>24 && h[1]>>30 == 0 && h[3]&station == o[3]&station &&
+		max(h.second()-o.second(), o.second()-h.second()) <= vdifFarSeconds &&
+		(h.thread() != o.thread() || h.shape() == o.shape() && (h.number() != o.number() || h.second() != o.second()))
 }
 
 // coding gives offset-binary codes the values that the baseband package does.
-// 16-bit codes must first be turned to two's complement.
+// 16-bit codes must first be turned to two's complement, and 32-bit ones to floats.
 func (h vdifHeader) coding() (c signal.Coding, known bool) {
 	c = signal.Coding{Bits: int(h[3]>>26&31) + 1, Complex: h[3]>>31 != 0}
 	linear := func(zero, scale float32) {
@@ -69,12 +87,12 @@ func (h vdifHeader) coding() (c signal.Coding, known bool) {
 	case 8:
 		linear(127.5, 35.5)
 	}
-	return c, c.Levels != nil || c.Bits == 16
+	return c, c.Levels != nil || c.Bits == 16 || c.Bits == 32
 }
 
 // channelMHz returns the width of a channel, or 0 if the header has none.
 func (h vdifHeader) channelMHz() float64 {
-	if version := h.extension(); version != 1 && version != 3 || h[5] != 0xacabfeed {
+	if version := h.extension(); version != 1 && version != 3 || h[5] != vdifSync {
 		return 0
 	}
 	if h[4]>>23&1 == 0 {
@@ -108,21 +126,3 @@ type stamp int64
 func makeStamp(second, number int64) stamp { return stamp(second<<24 | number) }
 func (s stamp) second() int64              { return int64(s) >> 24 }
 func (s stamp) number() int64              { return int64(s) & 0xffffff }
-
-// isVDIF looks for two frames of one length, or a file of exactly one frame.
-// The format has no magic.
-func isVDIF(in *input) (bool, error) {
-	head, err := in.head(vdifHeaderSize)
-	first := parseVDIF(head)
-	length := first.frameBytes()
-	if err != nil || length <= first.size() || length > maxVDIFFrame {
-		return false, err
-	}
-	// A recorder may put a fill pattern in place of lost frames.
-	for frame := int64(1); frame <= 8; frame++ {
-		if head, err = in.peek(frame*length, vdifHeaderSize); err != nil || parseVDIF(head).frameBytes() == length {
-			return err == nil, err
-		}
-	}
-	return in.size >= length && in.size < 2*length && first[1]>>30 == 0 && first[2]>>29 <= 1, nil
-}

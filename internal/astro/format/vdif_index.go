@@ -19,7 +19,7 @@ const (
 	vdifFarSeconds = 10
 )
 
-// vdifChunk is a run of frames and the times that they cover. Indexing chunks
+// vdifChunk is a run of bytes, the frames that begin in it, and the times that they cover. Indexing chunks
 // instead of frames keeps the index under a ten-thousandth of the data.
 type vdifChunk struct {
 	*input
@@ -28,66 +28,27 @@ type vdifChunk struct {
 	// reached is the latest stamp in this chunk or an earlier one, and pending
 	// the earliest in this or a later one. Both rise, so they can be searched.
 	reached, pending stamp
-	held             []byte // the frames themselves, if they came on a pipe
+	held             []byte // the bytes themselves and their margin, if they came on a pipe
 }
 
 // vdifTally is what a scan found in a chunk besides its times.
 type vdifTally struct {
-	threads    [maxVDIFThreads]bool
-	headers    [maxVDIFThreads]vdifHeader // each thread's earliest
-	frames     int64
-	topNumber  int64
-	junkFrames int64
-}
-
-type vdifFrame struct {
-	thread  int
-	stamp   stamp
-	header  []byte
-	payload []byte
+	threads   [maxVDIFThreads]bool
+	headers   [maxVDIFThreads]vdifHeader // each thread's earliest
+	frames    int64
+	topNumber int64
+	framed    int64 // bytes
 }
 
 func (v *vdifReader) stampOf(h vdifHeader) stamp {
 	return makeStamp(h.second()-v.clockError[h.thread()], h.number())
 }
 
-// frames returns the usable frames of a chunk, and how many others there were
-// that do not admit to being invalid.
-func (v *vdifReader) frames(data []byte) (frames []vdifFrame, junk int64) {
-	frames = make([]vdifFrame, 0, int64(len(data))/v.model.frameBytes())
-	for frame := range slices.Chunk(data, int(v.model.frameBytes())) {
-		if h := parseVDIF(frame[:16]); h.sameShape(v.model) {
-			frames = append(frames, vdifFrame{h.thread(), v.stampOf(h), frame[:h.size()], frame[h.size():]})
-		} else if !h.invalid() || h.frameBytes() != v.model.frameBytes() {
-			junk++
-		}
-	}
-	if len(frames) < 3 {
-		return frames, junk
-	}
-	// A frame far in time from both its neighbours has a damaged stamp. Taking it
-	// at its word would stretch the signal by a gap of that length.
-	far := func(a, b stamp) bool { return max(a.second()-b.second(), b.second()-a.second()) > vdifFarSeconds }
-	kept, before := frames[:0], frames[2].stamp
-	for i, frame := range frames {
-		after := before
-		if i+1 < len(frames) {
-			after = frames[i+1].stamp
-		}
-		if far(frame.stamp, before) && far(frame.stamp, after) {
-			junk++
-			continue
-		}
-		kept, before = append(kept, frame), frame.stamp
-	}
-	return kept, junk
-}
-
 // withFrames calls use with a chunk's frames, which are valid only meanwhile.
-func (v *vdifReader) withFrames(c *vdifChunk, use func(frames []vdifFrame, junk int64) error) error {
+func (v *vdifReader) withFrames(c *vdifChunk, use func(frames []vdifFrame, framed int64) error) error {
 	data := c.held
 	if data == nil {
-		scratch := memory.Get(int(c.size))
+		scratch := memory.Get(int(min(c.size+v.margin(), c.input.size-c.offset)))
 		defer scratch.Release()
 		if data = scratch.Bytes; len(data) > 0 {
 			if err := c.read(data, c.offset); err != nil {
@@ -95,12 +56,12 @@ func (v *vdifReader) withFrames(c *vdifChunk, use func(frames []vdifFrame, junk 
 			}
 		}
 	}
-	return use(v.frames(data))
+	return use(v.frames(data, c.size))
 }
 
 // scan finds a chunk's times, and adds the rest of what it finds to the tally.
 func (v *vdifReader) scan(c *vdifChunk) error {
-	return v.withFrames(c, func(frames []vdifFrame, junk int64) error {
+	return v.withFrames(c, func(frames []vdifFrame, framed int64) error {
 		v.tallying.Lock()
 		defer v.tallying.Unlock()
 		c.first, c.last = math.MaxInt64, math.MinInt64
@@ -113,7 +74,7 @@ func (v *vdifReader) scan(c *vdifChunk) error {
 			v.tally.topNumber = max(v.tally.topNumber, frame.stamp.number())
 		}
 		v.tally.frames += int64(len(frames))
-		v.tally.junkFrames += junk
+		v.tally.framed += framed
 		return nil
 	})
 }
@@ -142,9 +103,8 @@ func (v *vdifReader) scanFiles() error {
 	var all []vdifChunk
 	for _, in := range v.inputs {
 		var chunks []vdifChunk
-		end := in.size - in.size%v.model.frameBytes()
-		for offset := int64(0); offset < end; offset += v.chunkBytes() {
-			chunks = append(chunks, vdifChunk{input: in, offset: offset, size: min(v.chunkBytes(), end-offset)})
+		for offset := int64(0); offset < in.size; offset += v.chunkBytes() {
+			chunks = append(chunks, vdifChunk{input: in, offset: offset, size: min(v.chunkBytes(), in.size-offset)})
 		}
 		var group errgroup.Group
 		group.SetLimit(min(runtime.GOMAXPROCS(0), 8))
@@ -154,11 +114,11 @@ func (v *vdifReader) scanFiles() error {
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		if chunks = slices.DeleteFunc(chunks, func(c vdifChunk) bool { return c.empty() }); len(chunks) == 0 {
+		if chunks = slices.DeleteFunc(chunks, func(c vdifChunk) bool { return c.empty() }); len(chunks) == 0 && v.others == nil {
 			return in.errorf("no valid frame has the length, channels and bits of %s; ingest different recordings as separate signals", v.inputs[0].name)
 		}
 		all = append(all, chunks...)
-		v.strayBytes += in.size - end
+		v.scanned += in.size
 	}
 	slices.SortStableFunc(all, func(a, b vdifChunk) int { return cmp.Compare(a.first, b.first) })
 	for _, c := range all {
@@ -171,14 +131,17 @@ func (v *vdifReader) scanFiles() error {
 // scanPipe indexes a pipe's next chunk, and keeps it.
 func (v *vdifReader) scanPipe() error {
 	in := v.inputs[0]
-	data, err := in.peek(v.scanned, v.chunkBytes())
+	data, err := in.peek(v.scanned, v.chunkBytes()+v.margin())
 	if err != nil {
 		return err
 	}
-	v.scanned += int64(len(data))
+	if len(data) == 0 {
+		v.finishScan()
+		return nil
+	}
+	c := vdifChunk{input: in, size: min(int64(len(data)), v.chunkBytes()), held: data}
+	v.scanned += c.size
 	in.release(v.scanned)
-	v.strayBytes = int64(len(data)) % v.model.frameBytes()
-	c := vdifChunk{input: in, held: data[:int64(len(data))-v.strayBytes]}
 	if err := v.scan(&c); err != nil {
 		return err
 	}
@@ -188,16 +151,13 @@ func (v *vdifReader) scanPipe() error {
 		}
 		v.add(c)
 	}
-	if int64(len(data)) < v.chunkBytes() {
-		v.finishScan()
-	}
 	return nil
 }
 
 func (v *vdifReader) finishScan() {
 	v.complete = true
-	if junk := v.strayBytes + v.tally.junkFrames*v.model.frameBytes(); junk > 0 {
-		v.notef("%d bytes are not frames of this recording, and are left out", junk)
+	if junk := v.scanned - v.tally.framed; junk > 0 {
+		v.notef("%d bytes are not whole frames of this recording, and are left out", junk)
 	}
 }
 

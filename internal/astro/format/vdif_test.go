@@ -139,7 +139,9 @@ func TestVDIFRefusalsNameTheCause(t *testing.T) {
 		other[i+2] = 0x40
 	}
 	wantRefusal(t, save(t, file, other), c.vdifBand(32), "span")
-	file[11] = 31
+	for i := 0; i < len(file); i += 40 {
+		file[i+11] = 31
+	}
 	wantRefusal(t, save(t, file), c.vdifBand(32), "2147483648 channels")
 }
 

@@ -1,6 +1,8 @@
 package format
 
 import (
+	"slices"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
@@ -15,8 +17,10 @@ const pieceBytes = 256 << 10
 type weave struct {
 	first, step     int
 	groups, members int
-	run             int64    // 1, or a power of two with samples of whole bytes
+	run             int64    // 1, unless samples are whole bytes
 	recode          recoding // nil if the bytes are in the signal's coding already
+	// paired says that the runs of each two members are interleaved sample by sample.
+	paired bool
 }
 
 // byChannel weaves all streams as time, channel, polarisation.
@@ -40,7 +44,7 @@ func (w weave) fill(b *batch, origin, end int64, read func(dst []byte, offset in
 		return nil
 	}
 	// At least a cache line of each row comes from a piece, or a whole run.
-	grain := max(w.run, 512/bits)
+	grain := roundUp(512/bits, w.run)
 	length := min(max(pieceBytes*8/stepBits/grain, 1)*grain, to-from+2*w.run)
 	scratch := memory.Get(int(length*stepBits/8 + 16))
 	defer scratch.Release()
@@ -53,9 +57,22 @@ func (w weave) fill(b *batch, origin, end int64, read func(dst []byte, offset in
 		if w.recode != nil {
 			recodeWords(scratch.Bytes[:size+7], w.recode)
 		}
+		if w.paired {
+			unpair(scratch.Bytes[:size], w.run, bits)
+		}
 		w.split(b, scratch.Bytes[:size], at, at+n)
 	}
 	return nil
+}
+
+// unpair puts each two interleaved runs one after the other.
+func unpair(data []byte, run, bits int64) {
+	scratch := memory.Get(int(2 * run * bits / 8))
+	defer scratch.Release()
+	for pair := range slices.Chunk(data, len(scratch.Bytes)) {
+		copy(scratch.Bytes, pair)
+		transpose(grid{data: pair, row: run * bits, column: bits}, grid{data: scratch.Bytes, row: 2 * bits, column: bits}, run, 2, bits)
+	}
 }
 
 // split deals samples [from, to), woven in src, to their rows. The first and

@@ -1,0 +1,176 @@
+package format
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+)
+
+// This file finds the DADA files within an input, which may be several joined as
+// by cat, and checks that they are parts of one observation.
+
+// dadaFile holds bytes [offset, end()) of an observation.
+type dadaFile struct {
+	*input
+	header     *fields
+	headerSize int64
+	start      int64 // where its samples begin in the input
+	stop       int64 // where the next header does, or math.MaxInt64
+	offset     int64
+	// opening is how the header begins, as do the others of its observation.
+	opening []byte
+}
+
+func (f dadaFile) length() int64 { return min(f.stop, f.size) - f.start }
+func (f dadaFile) end() int64    { return f.offset + f.length() }
+
+// promised returns FILE_SIZE, or 0. It is often wrong, so a fault in it is no
+// fault in the header.
+func (f dadaFile) promised() int64 {
+	return (&fields{values: f.header.values}).integer("FILE_SIZE", 0, 0, 1<<56)
+}
+
+// asPromised reports whether the file is FILE_SIZE long, with or without its header.
+func (f dadaFile) asPromised() bool {
+	return f.length() == f.promised() || f.length()+f.headerSize == f.promised()
+}
+
+// openDADAFile reads the header at some byte of an input.
+func openDADAFile(in *input, at int64, o Overrides) (dadaFile, error) {
+	header, text, err := readDADAHeader(in, at, o)
+	if err != nil {
+		return dadaFile{}, err
+	}
+	size := int64(len(text))
+	f := dadaFile{input: in, header: header, headerSize: size, start: at + size, stop: math.MaxInt64, offset: header.integer("OBS_OFFSET", 0, 0, 1<<56)}
+	if header.err != nil {
+		return f, in.errorf("%w", header.err)
+	}
+	// Numbers may differ from file to file. Samples do not match 8 bytes by chance.
+	f.opening = bytes.Clone(text[:min(max(bytes.IndexAny(text, "0123456789"), 8), 256)])
+	return f, nil
+}
+
+// splitDADA returns the files in a regular file, as far as FILE_SIZE leads from
+// one header to the next.
+func splitDADA(in *input, o Overrides) (files []dadaFile, err error) {
+	for at := int64(0); at != math.MaxInt64; {
+		f, err := openDADAFile(in, at, o)
+		if err != nil {
+			return nil, err
+		}
+		if !in.pipe {
+			if f.stop, err = f.promisedHeader(); err != nil {
+				return nil, err
+			}
+		}
+		files, at = append(files, f), f.stop
+	}
+	return files, nil
+}
+
+// promisedHeader returns the place at which FILE_SIZE ends the file if a header
+// is there, and otherwise math.MaxInt64.
+func (f dadaFile) promisedHeader() (int64, error) {
+	at := f.start + f.promised()
+	next, err := f.peek(at, dadaHeaderSize)
+	switch {
+	case bytes.HasPrefix(next, f.opening):
+		return at, nil
+	case f.promised() > 0 && opensDADA(next):
+		return 0, f.errorf("there is another header near byte %d, so files were run together; name them separately", at)
+	}
+	return math.MaxInt64, err
+}
+
+// splitPipe reads a pipe up to some byte of the observation, and begins a new file
+// at each header on the way.
+func (d *dadaReader) splitPipe(end int64) error {
+	for {
+		last := &d.files[len(d.files)-1]
+		from, to := max(d.searched, last.start), last.start+end-last.offset
+		if to <= from {
+			return nil
+		}
+		at, err := last.find(last.opening, from, to)
+		if promised := last.start + last.promised(); err == nil && from <= promised && promised < min(at, to) {
+			_, err = last.promisedHeader() // one that begins otherwise is refused
+		}
+		if d.searched = min(at, to); err != nil || at >= to {
+			return err
+		}
+		next, err := openDADAFile(last.input, at, d.overrides)
+		if err != nil {
+			return err
+		}
+		last.stop = at
+		if err := d.join(next); err != nil {
+			return err
+		}
+	}
+}
+
+// checkSingle refuses samples, read from some byte of a regular file, among which
+// a header begins. Searching as they are read saves reading the file twice.
+func (f dadaFile) checkSingle(samples []byte, at int64) error {
+	if f.pipe || f.asPromised() {
+		return nil
+	}
+	end := at + int64(len(samples))
+	found, err := f.find(f.opening, max(at, end-int64(len(f.opening))), end)
+	if i := bytes.Index(samples, f.opening); i >= 0 {
+		found = at + int64(i)
+	}
+	if err == nil && found < end {
+		return f.errorf("there is another header at byte %d, where FILE_SIZE does not end a file; name the files separately, or use cat FILE | chirpdb ingest NAME -", found)
+	}
+	return err
+}
+
+// join adds a file, if it is a later part of the same observation.
+func (d *dadaReader) join(file dadaFile) error {
+	file.offset -= d.origin
+	if len(d.files) > 0 {
+		if err := d.checkFollows(d.files[len(d.files)-1], file); err != nil {
+			return err
+		}
+	}
+	d.files = append(d.files, file)
+	return nil
+}
+
+func (d *dadaReader) checkFollows(before, file dadaFile) error {
+	epoch := "UTC_START"
+	if !file.header.has(epoch) && !before.header.has(epoch) {
+		epoch = "MJD_START"
+	}
+	if key, ok := file.header.differs(before.header, epoch, "PICOSECONDS", "SOURCE", "FREQ", "BW", "TSAMP",
+		"NBIT", "NDIM", "NPOL", "NCHAN", "STATE", "INSTRUMENT", "ORDER", "ENCODING", "ENDIAN", "DSB", keyDM, keyReference); ok {
+		return file.errorf("%s is %q, but %q in %s; ingest different observations as separate signals",
+			key, file.header.values[key], before.header.values[key], before.label())
+	}
+	shared := before.end() - file.offset
+	if shared > file.header.integer("OBS_OVERLAP", 0, 0, math.MaxInt64) || file.offset <= before.offset || !file.pipe && file.end() < before.end() {
+		return file.errorf("by its OBS_OFFSET this file repeats %d bytes of %s; give each part of one observation once, and on a pipe in order", shared, before.label())
+	}
+	if shared < 0 {
+		d.lost -= shared
+		d.notef("%d bytes are missing between %s and %s, and are a gap", -shared, before.label(), file.label())
+	}
+	recorded := d.recorded
+	if d.Pipe {
+		recorded = file.size
+	}
+	if tooMuchLost(float64(d.lost), float64(recorded)) {
+		return file.errorf("by OBS_OFFSET, %d bytes are missing between these files, far more than they hold; ingest them as separate signals", d.lost)
+	}
+	return nil
+}
+
+// label names the file in a message.
+func (f dadaFile) label() string {
+	if at := f.start - f.headerSize; at > 0 {
+		return fmt.Sprintf("the file at byte %d of %s", at, f.name)
+	}
+	return f.name
+}
