@@ -106,6 +106,35 @@ baseband. The price of keeping the last overlap is that files of one series cann
 - Of 34 re-savings of two DADA headers, 31 read the same. Two were emptied and one had a NUL in its text; those were refused.
 - Two minutes of fuzzing, about a million inputs, for each of DADA, GUPPI and VDIF, and 250,000 inputs for NumPy, found no fault.
 
+## Leap seconds
+
+`signal.Time` added seconds to a Unix time, so everything past a leap second was a second late. Two cures were weighed.
+Storing elapsed time would have changed the meaning of the public field `Unix`, and of every literal that sets it. Instead the
+label stays, a flag marks 23:59:60, and only `AddPicos`, `Sub` and `FromMJD` go through elapsed time. Every caller used those, so
+trims, appends, exports and folds were mended with no edit of their own. A fold across the leap second of 2016 went from 37% of the
+power in the right bin to 100%.
+
+An MJD's fraction has two meanings on such a day: pulsar software divides by 86400 s and Astropy by 86401. A `.dada` export writes
+Astropy's, since the baseband package is what reads that key. `.fil` and `.inf` take the other, which has no name for the leap second.
+
+## Believing the data before the header
+
+- **VDIF after damage.** Frames were taken at multiples of their length, so 40 lost bytes lost the rest of the file. A chunk is now a
+  range of bytes with a margin of two frames, and a frame counts only if the next header is where it should be. Chunks still
+  need nothing from each other, so they are scanned in parallel. The hard case is a next header that comes late: were bytes added,
+  or was a header lost with this frame's end? The first rule, that the two frames be adjacent in time, failed 5 of 120 seeded trials,
+  because any frame looks adjacent to frame 0 of the next second. That step is now believed only for up to 64 added bytes.
+- **GUPPI's rise in `PKTIDX`.** The least step alone would close real gaps when only two blocks remain; `PKTSIZE` alone made a 2-bit
+  file two thirds gaps. The header stands if one step bears it out. Otherwise `NPKT`, 8-bit packets and equal steps are tried in turn.
+  Losing exactly every other block from the start cannot be told from a wrong `PKTSIZE` without `NPKT`; the note names the option.
+- **GUPPI after damage.** The first search was for `BLOCSIZE`, walking back to the header's first card. By reading, a damaged first
+  card would then shift the `DIRECTIO` padding, and the block with it. The search is now for the first card's own key.
+- **DADA joined by `cat`.** Searching a file for headers when it is opened would read it twice. So a file is split where `FILE_SIZE`
+  says, and one whose length is not `FILE_SIZE` is searched piece by piece as it is read, and refused at a hit. A pipe is read in order
+  anyway, so it is split anywhere.
+- **A counted VDIF rate** that falls short of `--bw`'s gives way to it, but only by under half: a far lower count more likely means a
+  wrong `--bw`, which a note and `dedisperse` report.
+
 ## Plots
 
 A panel fetches a bounded number of samples. With 128 long pieces, half of a generated pulsar gave a spectrum with steps of
