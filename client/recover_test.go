@@ -66,6 +66,11 @@ func theTrash(t *testing.T, ann, bob *client.Client) {
 
 	newNoise(1000, 2).ingest(t, bob, "raw")
 	expect(t, second(ann.Undrop(ctx, "raw")), client.ErrExists)
+	expect(t, second(bob.UndropInto(ctx, "raw", "his")), client.ErrNotFound)
+	expect(t, second(ann.UndropInto(ctx, "raw", "rescued")), nil)
+	rescued, err := ann.Info(ctx, "rescued")
+	expect(t, err, nil)
+	n.liesAt(t, ann, rescued.Signal, 0)
 	expect(t, second(bob.Purge(ctx, "raw")), nil) // which takes only his own
 	back, err := ann.Undrop(ctx, "raw")
 	if err != nil || !slices.Equal(back.Versions, []int64{1}) {

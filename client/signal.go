@@ -113,6 +113,14 @@ func (c *Client) Undrop(ctx context.Context, name string) (back Dropped, err err
 	return back, err
 }
 
+// UndropInto copies a version from the trash to a new name, for when its own has been taken.
+func (c *Client) UndropInto(ctx context.Context, name, into string) (Dropped, error) {
+	if err := signal.CheckName(into); err != nil {
+		return Dropped{}, err
+	}
+	return call[Dropped](ctx, c, brief, post(named("/v1/undrop", name)+"&into="+url.QueryEscape(into), nil))
+}
+
 // CloseIngest ends an open ingest at its unbroken prefix, so that jobs can use it.
 func (c *Client) CloseIngest(ctx context.Context, name string) (Closed, error) {
 	info, err := c.Info(ctx, name)

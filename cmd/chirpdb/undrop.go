@@ -11,6 +11,7 @@ import (
 )
 
 func init() {
+	var into string
 	cmd := &cobra.Command{
 		Use:   "undrop NAME",
 		Short: "Bring a recording back from the trash",
@@ -18,7 +19,13 @@ func init() {
 chirpdb list --trash shows what is there.`,
 		Args: cobra.ExactArgs(1),
 		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
-			back, err := c.Undrop(ctx, args[0])
+			var back client.Dropped
+			var err error
+			if into == "" {
+				back, err = c.Undrop(ctx, args[0])
+			} else {
+				back, err = c.UndropInto(ctx, args[0], into)
+			}
 			if err != nil {
 				return err
 			}
@@ -29,5 +36,6 @@ chirpdb list --trash shows what is there.`,
 			})
 		}),
 	}
+	cmd.Flags().StringVar(&into, "into", "", "copy its newest version to this new `name`, if its own has been taken")
 	root.AddCommand(cmd)
 }

@@ -18,6 +18,15 @@ def test_an_append_needs_its_signal(db, name):
     assert name not in db
 
 
+def test_equal_samples_are_one_source_as_they_are_in_go(db, name):
+    db.ingest(name, [1, 2], freq_mhz=1400, bw_mhz=16)
+    with pytest.warns(UserWarning, match="already ends"):
+        assert db.ingest(name, [1, 2], append=True).version == 1
+    for other in {"bw_mhz": 32}, {"bw_mhz": 16, "header": {"SOURCE": "another"}}:
+        with pytest.raises(chirpdb.Exists):
+            db.ingest(name, [1, 2], freq_mhz=1400, **other)
+
+
 def test_large_integers_that_float32_holds_are_kept(db, name):
     data = np.array([2**24, -(2**63), 2**40])
     assert_array_equal(db.ingest(name, data)[:, 0, 0], data)
@@ -29,6 +38,7 @@ def test_the_trash(db, name):
     assert [s.ref for s in db.list(name, trash=True)] == [name + "@1"]
     assert_array_equal(db.undrop(name)[:, 0, 0], [1, 2])
     db.drop(name)
+    assert_array_equal(db.undrop(name, into=name + ".copy")[:, 0, 0], [1, 2])
     db.drop(name, purge=True)
     with pytest.raises(chirpdb.NotFound):
         db.undrop(name)

@@ -52,7 +52,7 @@ func (s *services) dropSignal(c *call) (any, error) {
 }
 
 func (s *services) undropSignal(c *call) (any, error) {
-	return s.store.Undrop(c.ctx, c.caller, c.query.Get("name"))
+	return s.store.Undrop(c.ctx, c.caller, c.query.Get("name"), c.query.Get("into"))
 }
 
 func (s *services) acceptLoss(c *call) (any, error) {

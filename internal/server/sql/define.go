@@ -18,9 +18,9 @@ func (p *parser) alter() *Statement {
 	p.Expect("signal")
 	name := p.signalName()
 	if p.Accept("close") {
-		return p.change("ALTER SIGNAL", name, p.closeIngest)
+		return p.change("ALTER SIGNAL", func(ctx context.Context, params []any) (string, error) { return p.closeIngest(ctx, name(params)) })
 	} else if p.Accept("accept", "loss") {
-		return p.change("ALTER SIGNAL", name, p.acceptLoss)
+		return p.change("ALTER SIGNAL", func(ctx context.Context, params []any) (string, error) { return p.acceptLoss(ctx, name(params)) })
 	}
 	p.Expect("set", "distributed", "by", "(")
 	key := p.term(pg.Text)

@@ -11,9 +11,9 @@ import (
 )
 
 // change makes a statement that changes one signal at once, and gives a notice of the outcome.
-func (p *parser) change(tag string, name term, do func(ctx context.Context, name string) (notice string, err error)) *Statement {
+func (p *parser) change(tag string, do func(ctx context.Context, params []any) (notice string, err error)) *Statement {
 	return writing(p.action(tag, nil, func(ctx context.Context, params []any, _ emitter) error {
-		notice, err := do(ctx, name(params))
+		notice, err := do(ctx, params)
 		if err == nil {
 			p.block.wrote = true
 			p.client.Notify(pg.Success, notice)
@@ -24,8 +24,12 @@ func (p *parser) change(tag string, name term, do func(ctx context.Context, name
 
 func (p *parser) undrop() *Statement {
 	p.Expect("signal")
-	return p.change("UNDROP SIGNAL", p.signalName(), func(ctx context.Context, name string) (string, error) {
-		back, err := p.Store.Undrop(ctx, p.caller, name)
+	name, into := p.signalName(), term(func([]any) string { return "" })
+	if p.Accept("into") {
+		into = p.signalName()
+	}
+	return p.change("UNDROP SIGNAL", func(ctx context.Context, params []any) (string, error) {
+		back, err := p.Store.Undrop(ctx, p.caller, name(params), into(params))
 		return fmt.Sprintf("versions %v of %s are back", back.Versions, back.Name), err
 	})
 }

@@ -3,6 +3,7 @@ package table
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 
@@ -24,6 +25,9 @@ func (v *version) resumableAs(r api.IngestRequest) error {
 	}
 	if differs == "" && (in.Total != r.Meta.Samples || moved) {
 		differs = "length or start time"
+	}
+	if !r.Append && !maps.Equal(v.Header, r.Meta.Header) {
+		differs = "header"
 	}
 	if was := in.Asked; cmp.Or(r.Key, was.Key) != was.Key || cmp.Or(r.Mirrors, was.Mirrors) != was.Mirrors ||
 		len(r.OnSegments) > 0 && !slices.Equal(r.OnSegments, was.OnSegments) {

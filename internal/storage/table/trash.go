@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 // trashTime is how long a dropped recording can be brought back.
@@ -23,13 +24,17 @@ const freeingPaces = 6
 var errFreeing = errs.Unavailable.Errorf("the disks are full, and the oldest recordings in the trash are being deleted to make room: try again")
 
 // Undrop brings a version back from the trash, or with no number all those of a name that can be.
-func (s *Store) Undrop(ctx context.Context, caller api.Caller, text string) (api.Dropped, error) {
+// With into, it copies one version to that new name instead.
+func (s *Store) Undrop(ctx context.Context, caller api.Caller, text, into string) (api.Dropped, error) {
 	ref, err := signal.ParseRef(text)
 	if err != nil {
 		return api.Dropped{}, err
 	}
+	if into != "" {
+		return s.copyFromTrash(ctx, caller, ref, into)
+	}
 	back := api.Dropped{Name: ref.Name}
-	refusal := errs.NotFound.Errorf("the trash holds no %s: `chirpdb list --trash` shows what it holds", ref)
+	refusal := notInTrash(ref)
 	// The newest goes first, so that the name never stands for an old version on the way.
 	for e, err := range s.catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{Descending: true}) {
 		if err != nil {
@@ -54,6 +59,54 @@ func (s *Store) Undrop(ctx context.Context, caller api.Caller, text string) (api
 	return back, nil
 }
 
+func notInTrash(ref signal.Ref) error {
+	return errs.NotFound.Errorf("the trash holds no %s: `chirpdb list --trash` shows what it holds", ref)
+}
+
+// copyFromTrash takes the caller's newest version that ref covers: of an open ingest, the unbroken prefix.
+func (s *Store) copyFromTrash(ctx context.Context, caller api.Caller, ref signal.Ref, into string) (back api.Dropped, _ error) {
+	if err := signal.CheckName(into); err != nil {
+		return back, err
+	}
+	for e, err := range s.catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{Descending: true}) {
+		if err != nil {
+			return back, err
+		}
+		v, err := decodeVersion(e)
+		if err != nil {
+			return back, err
+		}
+		if !v.InTrash || !caller.Owns(v.Owner) || !(Doomed{Ref: ref}).covers(v.Version) {
+			continue
+		}
+		err = untilSettled(ctx, func() error {
+			unpin, err := s.pin(ctx, v.Ref())
+			if errors.Is(err, errRaced) {
+				return notInTrash(ref)
+			} else if err != nil {
+				return err
+			}
+			defer unpin()
+			l, err := s.load(ctx, segment.Interactive, v.Ref())
+			if err != nil {
+				return err
+			}
+			m := &manifest{Version: l.version}
+			if m.Version.Signal, m.Pieces = l.visible(); len(m.Pieces) == 0 {
+				return errs.Invalid.Errorf("%s has no samples to bring back", l.Ref())
+			}
+			m.Version.Open = false
+			return s.asMover(ctx, func(w *mover) error {
+				made, err := w.copyAs(ctx, m, into)
+				back = api.Dropped{Name: into, Versions: []int64{made.Version}}
+				return err
+			})
+		})
+		return back, err
+	}
+	return back, notInTrash(ref)
+}
+
 func (s *Store) undrop(ctx context.Context, caller api.Caller, ref signal.Ref) error {
 	l, err := s.record(ctx, ref)
 	if err != nil {
@@ -76,7 +129,7 @@ func (s *Store) undrop(ctx context.Context, caller api.Caller, ref signal.Ref) e
 	newest := ref.Version > h.Latest
 	// A name has one owner, never mixes results with recordings, and only its latest version may be open.
 	if h.Latest != 0 && (h.Owner != l.Owner || !recording || newest && h.Open || !newest && l.Open) {
-		return errs.Exists.Errorf("%s can't come back while %s@%d, which belongs to %s, has its name: that must be dropped first", ref, ref.Name, h.Latest, h.Owner)
+		return errs.Exists.Errorf("%s can't come back while %s@%d, which belongs to %s, has its name: give it another with --into", ref, ref.Name, h.Latest, h.Owner)
 	}
 	if newest {
 		h.Owner, h.Latest, h.Open = l.Owner, ref.Version, l.Open

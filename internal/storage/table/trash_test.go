@@ -44,6 +44,6 @@ func TestAnIngestTakesTheOldestTrashAndNoMore(t *testing.T) {
 		disk.Intercept(nil)
 	}
 	c.run().eventually(func() error { return short.put(c.ctx, c.stores[0], in, 0) })
-	c.must(second(c.stores[0].Undrop(c.ctx, ann, "recent")))
+	c.must(second(c.stores[0].Undrop(c.ctx, ann, "recent", "")))
 	c.must(c.reads("recent", src))
 }

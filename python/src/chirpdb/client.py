@@ -97,11 +97,14 @@ class Client:
             versions += [info["version"] for info in self._pages(name=name, versions=True)]
         self._once("DELETE", with_query("/v1/signal", {"name": ref, "through": max(versions), "purge": purge}))
 
-    def undrop(self, signal: str | Signal) -> Signal:
-        """Bring every version of NAME back from the trash, or the one that NAME@VERSION or a Signal means."""
+    def undrop(self, signal: str | Signal, *, into: str | None = None) -> Signal:
+        """Bring every version of NAME back from the trash, or the one that NAME@VERSION or a Signal means.
+
+        With `into`, copy the newest of them to that new name instead.
+        """
         ref = reference_to(signal)
-        self._once("POST", with_query("/v1/undrop", {"name": ref}))
-        return self[ref]
+        self._once("POST", with_query("/v1/undrop", {"name": ref, "into": into}))
+        return self[into or ref]
 
     def _once(self, method: str, path: str) -> None:
         """Make a call that, once it has succeeded, finds nothing to do."""

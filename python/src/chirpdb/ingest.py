@@ -119,9 +119,11 @@ def description(info: dict[str, Any], whole: bool) -> dict[str, Any]:
 
 
 def request_for(name: str, source: Source, described: dict[str, Any], options: IngestOptions) -> dict[str, Any]:
-    """Return the request that stores a source. Equal samples are the same source unless their descriptions differ."""
+    """Return the request that stores a source. Equal samples are the same source unless their starts differ."""
     request = _request(name, source, described, options)
-    return request | {"source": source.fingerprint([request["meta"], None])}
+    return request | {
+        "source": source.fingerprint([request["meta"].get(key) for key in ("coding", "nchan", "npol", "start")])
+    }
 
 
 def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Report) -> dict[str, Any]:
