@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -46,4 +47,27 @@ func TestAnIngestTakesTheOldestTrashAndNoMore(t *testing.T) {
 	c.run().eventually(func() error { return short.put(c.ctx, c.stores[0], in, 0) })
 	c.must(second(c.stores[0].Undrop(c.ctx, ann, "recent", "")))
 	c.must(c.reads("recent", src))
+}
+
+func TestTheTrashIsEmptiedAfterSevenDaysByMoreThanOneClock(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	c := newCluster(t, 3)
+	c.ingest("x", small(1), api.Distribution{})
+	c.skew = map[int]time.Duration{0: -30 * day}
+	c.must(second(c.stores[0].Drop(c.ctx, ann, "x", 0)))
+	tidyAt := func(skew map[int]time.Duration) {
+		c.skew = skew
+		for _, s := range c.stores {
+			c.must(s.tidy(c.ctx))
+		}
+	}
+	tidyAt(map[int]time.Duration{0: 30 * day})
+	tidyAt(map[int]time.Duration{0: 6 * day, 1: 6 * day, 2: 6 * day})
+	c.must(c.trashHolds("x"))
+	tidyAt(map[int]time.Duration{0: 8 * day, 1: 8 * day, 2: 8 * day})
+	c.must(c.trashHolds())
+	if c.chores(); len(c.onDisk()) > 0 {
+		t.Errorf("%d files are left", len(c.onDisk()))
+	}
 }
