@@ -39,12 +39,42 @@ removed user for as long as the cut lasted.
 
 ## What came with it
 
-A request under way is checked again every half second. The same check fails within 2.5 s on a node that has lost touch
-with the catalog, whose own calls try for 8 s, so it is also what sends that node's clients elsewhere.
+A request under way is checked again every half second. A new request's check fails within 2.5 s on a node that has lost
+touch with the catalog, whose own calls try for 8 s, so it is also what sends that node's clients elsewhere. At first that
+limit applied to running requests too, and a long election could cancel them. They, and SQL statements, which have no
+other node to go to, now wait as long as the catalog's own calls. The price is that a request already running on a cut-off
+node fails later. Raising the one limit for both was rejected, since every new request would have paid it.
 
 Two things must work when the catalog is down, and so can't wait for this check. `cluster status` has the authority's
 key, and asks each node under a node's certificate made on the spot. `/metrics` accepts a credential that was good when
 the node last checked it.
+
+## Late requests and decoys
+
+An `add user` that was delayed or repeated could arrive after the user's removal, and found the name free. A removal now
+leaves the account's serial number in the catalog for good, and an add is conditional on its absence.
+
+The salts that SQL logins gave for unknown users differed between nodes. They were also raw bytes where real ones are
+base32 text, so one login was enough to tell. They now come from a secret in the catalog, in the real alphabet.
+
+## Clients and withdrawn nodes
+
+A mock with a replaced node's certificate, at its old address, was believed by clients with an older directory, and psql
+gave it the password in clear when asked. Our URLs now require channel binding. For Go and Python we weighed:
+
+| Option | Why not, or why |
+|---|---|
+| Every reply carries the list | A command that makes one call, to the withdrawn node, never hears it. |
+| The authority signs the list | It stops forged lists, but not a withheld one, so a second node must be asked anyway. |
+| Merge whatever any node says | The withdrawn node could have all the others refused. |
+| **Ask three nodes, and take the first list on which two agree** | One node can neither hide nor forge. It costs one parallel round of handshakes on the first call, and a round trip each minute. |
+
+Only the last was built, and its cost was not measured. An agreed list is kept in the user's directory, for a day when only
+the withdrawn node answers. With the mock in place, none of 40 fresh Python clients with the older directory believed it,
+and none of 20 psql logins sent it the password. Kept connections are checked too, at each write in Go and each request in
+Python: closing idle ones would miss a connection that is still being made.
+
+Channel binding does not stop a withdrawn node that has a copy of the catalog, whose verifiers let it pass for a server.
 
 ## A wrong turn
 

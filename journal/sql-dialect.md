@@ -83,3 +83,18 @@ COMMIT, and statements that would see it undone in the meantime are refused.
 The first version deferred a drop only after BEGIN, and then dropped every version. So `DROP SIGNAL a; DROP SIGNAL typo`, sent as
 one query, lost `a` where PostgreSQL would keep it, and a COMMIT could take a version made after the statement. Every drop now waits
 for the end of its transaction, and names the last version that it means.
+
+## A VALUES list that turned to NULL
+
+On the left of a RIGHT or FULL JOIN in a correlated subquery, a text VALUES list read as NULL from the second outer row on.
+Thirteen forms of it would not reproduce the fault, and we blamed the table on the right. The cause was in the test: all
+thirteen shared a WITH clause. We infer that SQLite reads a list of several rows as a coroutine unless the statement has a
+WITH. Each list now gets a WITH of its own, which mends the answers and refuses nothing. A test pins this, since it
+rests on the engine's internals.
+
+## Open results
+
+A result that is fetched in parts keeps its turn, so a session's fifth waited for its own four. One turn for each session
+would let its 16 portals take 16 times the memory. Refusing whenever no turn is free would fail a cursor's loop just because the
+node is busy. So sessions with an open result draw on eight further turns, then on free ordinary ones, and are refused rather than made to wait.
+That doubles the most memory that a node's SELECTs can take.

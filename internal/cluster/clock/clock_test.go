@@ -55,7 +55,7 @@ func TestOneWrongClockNeitherEndsALifeEarlyNorMovesTheMedian(t *testing.T) {
 				}
 			case err != nil || earliest.After(now) || latest.Before(now) || c.Now().Before(now):
 				t.Errorf("%+v: at %v the bounds are %v and %v, and Now is %v: %v", m, now, earliest, latest, c.Now(), err)
-			case answering > 1 && !(earliest.Equal(now) && latest.Equal(now) && c.Now().Equal(now)):
+			case answering > 1 && (!earliest.Equal(latest) || !c.Now().Equal(now)):
 				t.Errorf("%+v: three clocks gave %v at %v", m, c.Now(), now)
 			}
 		})

@@ -20,7 +20,7 @@ from .signal import Signal
 def connect(directory: str | os.PathLike[str] | None = None, *, via: Sequence[int] | None = None) -> "Client":
     """Read the credentials in a user's or a cluster's directory, by default $CHIRPDB_CLUSTER. It makes no call.
 
-    With `via`, the client talks only to those nodes.
+    With `via`, the client talks only to those nodes, except to ask which have been withdrawn.
     """
     directory = directory or os.environ.get("CHIRPDB_CLUSTER")
     if not directory:
