@@ -14,6 +14,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 )
 
+// Coverage varies with the servers' timing, so fuzz these with -fuzzminimizetime 1x.
+
 // A script is messages whose lengths have one byte, so that most changes to it still reach the parsers.
 func script(f *testing.F, messages ...pgproto3.FrontendMessage) (s []byte) {
 	for _, m := range messages {

@@ -28,7 +28,7 @@ func (c *conn) greet(ctx context.Context) (*pgproto3.StartupMessage, error) {
 	for {
 		message, err := c.backend.ReceiveStartupMessage()
 		if err != nil {
-			return nil, err
+			return nil, unreadable(err)
 		}
 		_, secure := c.socket.(*tls.Conn)
 		switch m := message.(type) {
@@ -47,7 +47,7 @@ func (c *conn) greet(ctx context.Context) (*pgproto3.StartupMessage, error) {
 			if _, err = c.socket.Write([]byte{'S'}); err == nil {
 				socket := tls.Server(c.socket, c.server.tls)
 				c.attach(socket, socket, maxLoginMessage) // drops whatever was sent ahead in clear text
-				err = socket.HandshakeContext(ctx)
+				err = unreadable(socket.HandshakeContext(ctx))
 			}
 		default:
 			_, err = c.socket.Write([]byte{'N'})
@@ -179,5 +179,13 @@ func challenge[Reply any](c *conn, kind uint32, question pgproto3.BackendMessage
 	if err == nil && !ok {
 		err = pg.ProtocolViolation.Errorf("expected a SCRAM message")
 	}
-	return reply, err
+	return reply, unreadable(err)
+}
+
+// unreadable blames the client for a message that cannot be read, unless it has simply gone.
+func unreadable(err error) error {
+	if err == nil || errors.Is(err, io.EOF) {
+		return err
+	}
+	return pg.ProtocolViolation.Errorf("%v", err)
 }
