@@ -196,12 +196,12 @@ func (a *actor) settle(op history.Op, call func(*history.Op) error) error {
 
 const retryAfter = 200 * time.Millisecond
 
-// drop removes something that exists, and that nobody else would remove.
+// drop removes something that exists, and that nobody else would remove. It passes over the trash, so the files must go.
 func (a *actor) drop(ref client.Ref) {
 	a.stock.remove(ref)
 	unsure := false
 	_ = a.settle(history.Op{Kind: history.Drop, Ref: ref}, func(*history.Op) error { // the record has the error
-		_, err := a.c.Drop(a.life, ref.String())
+		_, err := a.c.Purge(a.life, ref.String())
 		if unsure && errors.Is(err, errs.NotFound) {
 			return nil
 		}
