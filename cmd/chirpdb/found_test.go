@@ -125,6 +125,8 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 	s, ctx, plain := newSite(t, 3), t.Context(), client.IngestOptions{}
 	s.ingest("grown", 1, plain)
 	s.ingest("dropped", 2, plain)
+	s.ingest("trashed", 2, plain)
+	s.run(true, "drop", "trashed")
 	s.ingest("moved", 3, client.IngestOptions{Distribution: client.Distribution{OnSegments: []int{0}}})
 	piped, pipedData := recording(4, 1<<20)
 	broken := piped
@@ -139,7 +141,7 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 	_, err := s.admin.Ingest(ctx, "piped", piped, plain)
 	succeed(t, err)
 	s.run(true, "redistribute", "moved")
-	s.run(true, "drop", "dropped")
+	s.run(true, "drop", "dropped", "--purge")
 	request := client.JobRequest{Args: client.Args{Op: client.FFT}, Input: "grown@1", Into: "result"}
 	_, err = s.admin.Run(ctx, request, nil)
 	succeed(t, err)
@@ -149,9 +151,15 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 	}
 	kept := s.read("grown@1")
 	s.loseEveryLog()
-	before := s.files(false)
+	before, lostAt := s.files(false), time.Now()
 	s.acceptLoss("backup.gz")
 
+	for v, err := range s.admin.List(ctx, client.ListRequest{Trash: true}) {
+		if succeed(t, err); v.Expires.Before(lostAt.Add(7 * 24 * time.Hour)) {
+			t.Errorf("%s leaves the trash at %s", v.Ref(), v.Expires)
+		}
+	}
+	s.run(true, "undrop", "trashed")
 	if _, err := s.admin.Info(ctx, "later"); !errors.Is(err, errs.NotFound) {
 		t.Errorf("a commit was inferred from files: %v", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
@@ -25,6 +26,32 @@ func (h head) after(restored catalog.Entry) head {
 func (s *Store) ReleaseWriters(ctx context.Context, guard catalog.Cond) error {
 	_, err := s.catalog.Commit(ctx, []catalog.Cond{guard}, catalog.DeletePrefix(livePrefix))
 	return err
+}
+
+// RenewTrash starts the term of everything in the trash again, while guard holds.
+// It may have been brought back in the history that a restore has lost.
+func (s *Store) RenewTrash(ctx context.Context, restored catalog.Entry, guard catalog.Cond) error {
+	for e, err := range s.catalog.All(ctx, trashPrefix, catalog.ListOptions{KeysOnly: true}) {
+		if err != nil {
+			return err
+		}
+		l, err := s.record(ctx, refIn(e.Key))
+		if errors.Is(err, errs.NotFound) {
+			return errRaced
+		} else if err != nil {
+			return err
+		}
+		expires := time.UnixMicro(catalog.LastRestore(restored)).UTC().Add(trashTime)
+		if !l.Expires.Before(expires) {
+			continue // another node has just renewed it
+		}
+		l.Expires = expires
+		err = s.commit(ctx, []catalog.Cond{guard, l.same}, catalog.Delete(e.Key), catalog.Put(trashKey(&l.version), nil), catalog.PutJSON(l.same.Key, l.version))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // sorter moves to lost+found the files that a catalog restored with loss does not need.
