@@ -123,8 +123,9 @@ func (s *site) acceptLoss(backup string) {
 func TestAcceptedLossDeletesNothing(t *testing.T) {
 	t.Parallel()
 	s, ctx, plain := newSite(t, 3), t.Context(), client.IngestOptions{}
-	s.ingest("grown", 1, plain)
 	s.ingest("dropped", 2, plain)
+	doomed := s.files(false)
+	s.ingest("grown", 1, plain)
 	s.ingest("trashed", 2, plain)
 	s.run(true, "drop", "trashed")
 	s.ingest("moved", 3, client.IngestOptions{Distribution: client.Distribution{OnSegments: []int{0}}})
@@ -135,6 +136,7 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 		t.Fatal("the ingest should be left open")
 	}
 	s.run(true, "catalog", "backup", "backup.gz")
+	known := s.files(false) // a repair may replace these
 
 	s.ingest("grown", 5, client.IngestOptions{Append: true})
 	s.ingest("later", 6, plain)
@@ -150,6 +152,12 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 		lost[name] = s.read(name)
 	}
 	kept := s.read("grown@1")
+	s.eventually(func() error {
+		if slices.ContainsFunc(s.files(false), func(name string) bool { return slices.Contains(doomed, name) }) {
+			return errors.New("the dropped version's files are still there")
+		}
+		return nil
+	})
 	s.loseEveryLog()
 	before, lostAt := s.files(false), time.Now()
 	s.acceptLoss("backup.gz")
@@ -205,7 +213,7 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 		t.Error("the backup's version has changed")
 	}
 	s.ingest("back.grown", 8, client.IngestOptions{Append: true})
-	after := append(s.files(false), s.files(true)...)
+	after := slices.Concat(known, s.files(false), s.files(true))
 	if i := slices.IndexFunc(before, func(name string) bool { return !slices.Contains(after, name) }); i >= 0 {
 		t.Errorf("%s was deleted", before[i])
 	}
