@@ -27,6 +27,10 @@ const (
 // added to the signal since. The samples are in s.Coding.Plain(), stream by
 // stream, and take s.BoxBytes(box) bytes.
 func (c *Client) Read(ctx context.Context, s Signal, box Box, dst []byte) error {
+	return c.read(ctx, "/v1/samples", s, box, dst)
+}
+
+func (c *Client) read(ctx context.Context, path string, s Signal, box Box, dst []byte) error {
 	if err := s.CheckBox(box); err != nil {
 		return err
 	}
@@ -52,7 +56,7 @@ func (c *Client) Read(ctx context.Context, s Signal, box Box, dst []byte) error 
 		if size > leastPart {
 			preferred = nodes[int(turn.Add(1))%len(nodes)]
 		}
-		return c.retry(ctx, reading, preferred, func(node int) error { return c.readPart(ctx, node, s, part, into) })
+		return c.retry(ctx, reading, preferred, func(node int) error { return c.readPart(ctx, node, path, s, part, into) })
 	}
 	limit := max(leastPart, min(size/parallelReads, api.PartBytes))
 	if s.Stride == 0 || box.Stride != 0 || size <= limit || box.Len() < s.Stride {
@@ -120,8 +124,8 @@ func (c *Client) Reader(s Signal) func(ctx context.Context, box Box, dst []byte)
 	return func(ctx context.Context, box Box, dst []byte) error { return c.Read(ctx, s, box, dst) }
 }
 
-func (c *Client) readPart(ctx context.Context, node int, s Signal, b Box, dst []byte) error {
-	path := named("/v1/samples", s.Ref().String()) + fmt.Sprintf("&stream=%d&streams=%d&from=%d&to=%d&stride=%d&offset=%d&run=%d",
+func (c *Client) readPart(ctx context.Context, node int, path string, s Signal, b Box, dst []byte) error {
+	path = named(path, s.Ref().String()) + fmt.Sprintf("&stream=%d&streams=%d&from=%d&to=%d&stride=%d&offset=%d&run=%d",
 		b.Stream, b.Streams, b.From, b.To, b.Stride, b.Offset, b.Run)
 	if ctx.Value(heldKey(s.Ref())) != nil {
 		path += "&held=true"

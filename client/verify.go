@@ -17,7 +17,7 @@ func (c *Client) Verify(ctx context.Context, s Signal) (Report, error) {
 	if s.Made == nil {
 		return Report{}, errs.Invalid.Errorf("%s was ingested, not computed, so it has no reference: `chirpdb check` tests its checksums", s.Ref())
 	}
-	source := func(ref Ref, checksum string) (Signal, error) {
+	source := func(ref Ref, checksum string) (SignalInfo, error) {
 		info, err := c.Info(ctx, ref.String())
 		if errors.Is(err, errs.NotFound) {
 			err = errs.NotFound.Errorf("%s cannot be verified, since it was made from %s, which has been dropped", s.Ref(), ref)
@@ -25,7 +25,7 @@ func (c *Client) Verify(ctx context.Context, s Signal) (Report, error) {
 		if err == nil && checksum != "" && info.Checksum != checksum {
 			err = errs.Conflict.Errorf("%s cannot be verified, since it was made from %s with checksum %s, which now has %s", s.Ref(), ref, checksum, info.Checksum)
 		}
-		return info.Signal, err
+		return info, err
 	}
 	input, err := source(s.Made.Input, s.Made.InputChecksum)
 	if err != nil {
@@ -38,9 +38,12 @@ func (c *Client) Verify(ctx context.Context, s Signal) (Report, error) {
 		if err != nil {
 			return Report{}, err
 		}
-		responseMeta, readResponse = &response.Meta, c.Reader(response)
+		responseMeta, readResponse = &response.Meta, c.Reader(response.Signal)
 	}
 	recipe, err := recipe.Resolve(s.Made.Args(), input.Meta, responseMeta)
+	if err == nil && input.HasGaps {
+		err = recipe.SetGaps(func(ctx context.Context, box Box) ([]Gap, error) { return c.Gaps(ctx, input.Signal, box) })
+	}
 	if err != nil {
 		return Report{}, fmt.Errorf("%s cannot be verified: %w", s.Ref(), err)
 	}
@@ -48,5 +51,5 @@ func (c *Client) Verify(ctx context.Context, s Signal) (Report, error) {
 		return Report{}, errs.Corrupt.Errorf("%s has %d streams of %d samples, and the reference has %d of %d",
 			s.Ref(), s.Streams(), s.Samples, want.Streams(), want.Samples)
 	}
-	return reference.Verify(ctx, recipe, s.Made.Result, c.Reader(input), readResponse, c.Reader(s))
+	return reference.Verify(ctx, recipe, s.Made.Result, c.Reader(input.Signal), readResponse, c.Reader(s))
 }

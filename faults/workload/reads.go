@@ -104,7 +104,13 @@ func (a *actor) read(s client.Signal, from, to int64, do caller) error {
 	box := s.Range(from, to)
 	data := make([]byte, s.BoxBytes(box))
 	return do(history.Op{Kind: history.Read, Ref: s.Ref(), From: from, To: to}, func(op *history.Op) error {
+		data := data
 		err := a.c.Read(a.life, s, box, data)
+		if err == nil && s.Made != nil && s.Kind.Detected() {
+			weights := make([]byte, s.BoxBytes(s.WeightsOf(box)))
+			err = a.c.Read(a.life, s, s.WeightsOf(box), weights)
+			data = append(data, weights...)
+		}
 		if err != nil {
 			return err
 		}
@@ -145,7 +151,7 @@ func (w *Workload) compare(s client.Signal, data []byte, digest uint64) (*client
 		return nil, errs.Corrupt.Errorf("%s has %d streams of %d samples, and should have %d of %d", s.Ref(), s.Streams(), s.Samples, want.Streams(), want.Samples)
 	}
 	report, err := reference.Verify(w.life, recipe, result, o.input.noise.Read, nil, func(_ context.Context, box client.Box, dst []byte) error {
-		signal.Copy(dst, box, data, s.Range(0, s.Samples), s.Coding.Bytes(1))
+		signal.Copy(dst, box, data, client.Box{Streams: s.StoredStreams(), To: s.Samples}, s.Coding.Bytes(1))
 		return nil
 	})
 	if err != nil {

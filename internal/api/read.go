@@ -15,12 +15,17 @@ const PartBytes = 16 << 20
 // maxStride keeps a box's arithmetic far from overflow.
 const maxStride = 1 << 56
 
-// CheckBox refuses a box that is not within the version.
+// CheckBox refuses a box that is not within the version's samples, or within its
+// stored weights.
 func (s Signal) CheckBox(b signal.Box) error {
+	streams := s.Streams()
+	if b.Stream >= streams && s.Made != nil {
+		streams = s.StoredStreams()
+	}
 	switch {
 	case b.From < 0 || b.From > b.To || b.To > s.Samples:
 		return errs.Invalid.Errorf("cannot read samples %d to %d of %s: it has %d", b.From, b.To, s.Ref(), s.Samples)
-	case b.Stream < 0 || b.Streams < 0 || b.Streams > s.Streams()-b.Stream:
+	case b.Stream < 0 || b.Streams < 0 || b.Streams > streams-b.Stream:
 		return errs.Invalid.Errorf("cannot read %d streams from number %d of %s: it has %d", b.Streams, b.Stream, s.Ref(), s.Streams())
 	case b.Stride != 0 && (b.Run < 1 || b.Run > b.Stride || b.Stride > maxStride || b.Offset > maxStride || b.Offset < -maxStride):
 		return errs.Invalid.Errorf("cannot read runs of %d at stride %d and offset %d: a run is from 1 to the stride", b.Run, b.Stride, b.Offset)
@@ -55,4 +60,10 @@ func (s Signal) Parts(b signal.Box, limit int64) iter.Seq[signal.Box] {
 			}
 		}
 	}
+}
+
+// AsWeights describes the version's weights as they are read: a float32 for each sample.
+func (s Signal) AsWeights() Signal {
+	s.Coding, s.Made = signal.Float32, nil
+	return s
 }

@@ -52,6 +52,26 @@ type SignalInfo struct {
 	Segments       []SegmentRows `json:"segments"`        // first copies
 	MirrorSegments []SegmentRows `json:"mirror_segments"` // second copies
 	GapSamples     int64         `json:"gap_samples"`     // lost by the recorder, over all streams
+	// Gaps has the first GapsInInfo of the GapCount gaps between the signal's ends.
+	Gaps     []signal.Gap `json:"gaps,omitempty"`
+	GapCount int          `json:"gap_count,omitempty"`
+	// HasGaps is also set if swept gaps lie only beyond the ends.
+	HasGaps bool `json:"has_gaps,omitempty"`
+	// Weighted is set unless every sample's weight is 1.
+	Weighted bool `json:"weighted,omitempty"`
+}
+
+// GapsInInfo and GapsInPage are the most gaps in a SignalInfo and in a GapList.
+const (
+	GapsInInfo = 100
+	GapsInPage = 10_000
+)
+
+// GapList is a page of gaps, in order of time. The next page skips Next of them,
+// and on the last page that is 0.
+type GapList struct {
+	Gaps []signal.Gap `json:"gaps"`
+	Next int          `json:"next,omitempty"`
 }
 
 // SegmentRows is what one segment holds of a version.

@@ -32,6 +32,8 @@ type Meta struct {
 	Dedispersed *Dedispersion `json:"dedispersed,omitempty"`
 	// Bins is the number of phase bins of a Profile.
 	Bins int `json:"bins,omitempty"`
+	// Folded is how many seconds a Profile covers, or 0 if that was not recorded.
+	Folded float64 `json:"folded_seconds,omitempty"`
 	// Header keeps descriptive keys under their DADA names: SOURCE, TELESCOPE,
 	// RA, DEC and any others that the recording had.
 	Header map[string]string `json:"header,omitempty"`
@@ -58,11 +60,3 @@ func (m Meta) ChannelFreq(c int) float64 {
 
 // Range returns the box of samples [from, to) of every stream.
 func (m Meta) Range(from, to int64) Box { return Box{Streams: m.Streams(), From: from, To: to} }
-
-// Gap is a range of samples that the recorder lost. They read as zero.
-type Gap struct {
-	Stream  int   `json:"stream"`
-	Streams int   `json:"streams"`
-	From    int64 `json:"from"`
-	To      int64 `json:"to"`
-}

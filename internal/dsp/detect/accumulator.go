@@ -1,6 +1,7 @@
 package detect
 
 import (
+	"context"
 	"sort"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -81,7 +82,7 @@ func (a *Accumulator) Add(result, channel int, at int64, p, q []complex64) {
 	for left := int64(len(p) / d.Frame); left > 0; {
 		sample, frames := c.next(left)
 		cell := cells[sums.cell(sample)*int64(d.width):][:d.width]
-		if c.fold != nil {
+		if d.width > d.streams {
 			cell[d.streams] += float64(frames)
 		}
 		n := int(frames) * d.Frame
@@ -128,8 +129,14 @@ func energy(x []complex64) (sum float64) {
 
 // Finish keeps the sums as one tile for each task of the last stage, and
 // returns the proof to give to Check.
-func (a *Accumulator) Finish() flow.Proof {
+func (a *Accumulator) Finish(ctx context.Context) (flow.Proof, error) {
 	d := a.d
+	if d.weighted {
+		if err := a.leaveOutGaps(ctx); err != nil {
+			return nil, err
+		}
+		a.settleWeights()
+	}
 	if a.spectra != nil {
 		a.tally.energy = a.spectra.finish()
 	}
@@ -155,5 +162,5 @@ func (a *Accumulator) Finish() flow.Proof {
 		}
 		proof.Seal(tile, int(d.seed), d.stage, a.task, reducer)
 	}
-	return a.tally.encode()
+	return a.tally.encode(), nil
 }

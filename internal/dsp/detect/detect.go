@@ -6,8 +6,9 @@
 // tasks that kept them, and stores the means.
 //
 // The unit of all this is a cell: one output sample of one group of input
-// channels. It holds every product of every channel made from that group and,
-// in a profile, how many frames have been added.
+// channels. It holds every product of every channel made from that group. In a
+// profile, or if there are gaps, it then has how many frames have been added; and
+// if there are gaps, the sum of those frames' weights in each channel.
 package detect
 
 import (
@@ -49,8 +50,9 @@ type Detector struct {
 	// ProofBytes is the length of an Accumulator's proof.
 	ProofBytes int
 
-	recipe.Detection     // of the first result; only Fold differs in the others
-	streams, width   int // output streams, and all values, in a cell
+	recipe.Detection      // of the first result; only Fold differs in the others
+	streams, width   int  // output streams, and all values, in a cell
+	weighted         bool // cells hold weights
 
 	// Each result is cut into groupCuts x sampleCuts regions, one for each
 	// task of the last stage.
@@ -78,7 +80,9 @@ func New(recipe *recipe.Recipe, shape flow.Shape, stage, tasks int, part func(ta
 	d := &Detector{recipe: recipe, seed: shape.Seed, stage: stage, part: part, ProofBytes: tallyBytes, Detection: *recipe.Results[0].Detection}
 	d.streams = d.Frame * d.Products
 	d.width = d.streams
-	if d.Fold != nil {
+	if d.weighted = recipe.Weighted(); d.weighted {
+		d.width += 1 + d.Frame
+	} else if d.Fold != nil {
 		d.width++
 	}
 	d.frames = sync.OnceValue(func() *framePlan { return newFramePlan(d.Frame, d.Products) })
@@ -98,6 +102,9 @@ func New(recipe *recipe.Recipe, shape flow.Shape, stage, tasks int, part func(ta
 	for _, r := range recipe.Results {
 		samples += r.Samples * int64(recipe.Input.Streams())
 		stored += 4 * r.Meta.Samples * int64(r.Meta.Streams())
+		if d.storesWeights() { // a filterbank's may turn out to be fewer
+			stored += 4 * r.Meta.Samples * int64(r.Meta.NChan)
+		}
 	}
 	values := cells * int64(d.width)
 	// However small its region, a task of the last stage holds the seals and a cell.
@@ -136,6 +143,10 @@ func (d *Detector) cut(shape flow.Shape, stored, fetched, fixed int64) {
 		cuts = min(cuts, r.Meta.Samples)
 	}
 	d.sampleCuts = int(cuts)
+}
+
+func (d *Detector) storesWeights() bool {
+	return d.weighted || d.Fold != nil && d.recipe.StoresWeights()
 }
 
 func (d *Detector) groups() int64 { return int64(d.recipe.Input.NChan / d.Group) }

@@ -58,7 +58,7 @@ func (p *program) Run(ctx context.Context, t flow.Task, env flow.Env) (flow.Proo
 			}
 		}
 	}
-	return a.Finish(), nil
+	return a.Finish(ctx)
 }
 
 func noise(nchan, npol int, samples int64) flowtest.Signal {

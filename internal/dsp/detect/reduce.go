@@ -66,18 +66,33 @@ func (d *Detector) Run(ctx context.Context, reducer int, env flow.Env) (flow.Pro
 		}
 	}
 	var t tally
-	samples := int(cells.samples.len())
-	out := signal.As[float32](env.Scratch(4 * int(cells.cells()) * d.streams))
-	for i := range cells.groups.len() {
-		group := sums[i*row:][:row]
-		weigh(d, &t, result, cells.groups.from+i, cells.samples.from, group)
-		d.means(out[int(i)*d.streams*samples:], group, samples)
-	}
+	samples, m := int(cells.samples.len()), d.recipe.Results[result].Meta
 	box := signal.Box{
 		Stream: int(cells.groups.from) * d.streams, Streams: int(cells.groups.len()) * d.streams,
 		From: cells.samples.from, To: cells.samples.to,
 	}
-	return t.encode(), proof.Store(ctx, env, result, box, signal.As[byte](out))
+	values, perGroup := box.Streams*samples, 0
+	if d.storesWeights() {
+		perGroup = d.Frame * samples
+	}
+	out := signal.As[float32](env.Scratch(4 * (values + int(cells.groups.len())*perGroup)))
+	for i := range int(cells.groups.len()) {
+		group := sums[int64(i)*row:][:row]
+		weigh(d, &t, result, cells.groups.from+int64(i), cells.samples.from, group)
+		d.means(out[i*d.streams*samples:], out[values+i*perGroup:][:perGroup], group, samples)
+	}
+	if perGroup > 0 {
+		stored, weights := lowered(m.WeightsOf(box), out[values:])
+		switch {
+		case stored.Stream == box.Stream+box.Streams && stored.Len() == box.Len(): // one file holds both
+			box.Streams, values = box.Streams+stored.Streams, len(out)
+		case stored.Len() > 0:
+			if err := proof.Store(ctx, env, result, stored, signal.As[byte](weights)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return t.encode(), proof.Store(ctx, env, result, box, signal.As[byte](out[:values]))
 }
 
 // addTile adds what a task kept to the sums of a reducer's region.
@@ -103,21 +118,27 @@ func (d *Detector) addTile(sums []float64, tile []byte, task, reducer int) error
 	return nil
 }
 
-// means turns one group's cells into its output streams.
-func (d *Detector) means(out []float32, cells []float64, samples int) {
+// means turns one group's cells into its output streams and, unless there is no
+// room for them, its channels' weights.
+func (d *Detector) means(out, weights []float32, cells []float64, samples int) {
 	// Some cells at a time, so that whole cache lines of out are written.
 	const batch = 32
 	var scales [batch]float64
 	for from := 0; from < samples; from += batch {
 		scales := scales[:min(batch, samples-from)]
-		for i := range scales {
-			frames := float64(d.Average) * float64(d.Group)
-			if d.Fold != nil {
-				frames = max(1, cells[(from+i)*d.width+d.streams]*float64(d.Frame))
-			}
-			scales[i] = 1 / frames
-		}
+		var stored [batch]float32
 		for stream, place := range d.frames().places {
+			if channel := stream / d.Products; stream%d.Products == 0 {
+				for i := 0; i < len(scales) && (channel == 0 || d.weighted); i++ {
+					sum, weight := d.divisor(cells[(from+i)*d.width:], channel)
+					if scales[i], stored[i] = 0, float32(weight); sum > 0 {
+						scales[i] = 1 / sum
+					}
+				}
+				if len(weights) > 0 {
+					copy(weights[channel*samples+from:], stored[:len(scales)])
+				}
+			}
 			dst, src := out[stream*samples+from:][:len(scales)], cells[from*d.width+place:]
 			sign := 1.0
 			if d.Conjugate && stream%4 == 3 {

@@ -107,7 +107,8 @@ type Env interface {
 	// once. A tile may be empty, and may be fetched by any number of tasks.
 	Keep(sizes []int) [][]byte
 	// Store writes rows of one of the job's results, durably, in the result's
-	// coding. Over all tasks, the boxes cover each result exactly once. Each
+	// coding. Over all tasks, the boxes cover each result exactly once, and
+	// may hold the weights of a filterbank or profile (signal.Meta.WeightsOf). Each
 	// call makes a file, so a few large boxes are better than many small.
 	Store(ctx context.Context, result int, box signal.Box, data []byte) error
 }

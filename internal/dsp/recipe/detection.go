@@ -32,7 +32,8 @@ var states = map[int]string{1: "Intensity", 4: "Coherence"}
 //
 // A stored value is the mean of one product over Group neighbouring input
 // channels, and over Average consecutive frames or the frames that fall in one
-// phase bin of one sub-integration. A bin in which no frame falls is 0.
+// phase bin of one sub-integration. The mean is the sum of those frames' powers
+// over the sum of their weights, and is 0 where there is too little to divide by.
 type Detection struct {
 	Frame    int // a power of two; it or Group is 1
 	Group    int

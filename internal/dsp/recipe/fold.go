@@ -125,6 +125,7 @@ func (r *Recipe) foldResult(result *Result, blocks []polyco.Block) error {
 		return errs.Invalid.Errorf("%d sub-integrations of %d bins in %d channels make %.3g values, and the limit is %d: use a longer --subint, or fewer --bins or --channels", subints, f.Bins, m.NChan, values, MaxProfileValues)
 	}
 	result.Detection.Fold = f
+	m.Folded = float64(m.Samples) / m.Rate
 	m.Bins, m.Samples, m.Rate = f.Bins, subints*int64(f.Bins), m.Rate*float64(f.Bins)/float64(f.Subint)
 	return nil
 }

@@ -57,6 +57,8 @@ type Recipe struct {
 	Response *signal.Meta // of Length samples, for Filter
 	Length   int64
 	Results  []Result // one for each DM
+	// Gaps finds the gaps of the input. It is nil if there are none: see SetGaps.
+	Gaps signal.GapReader
 }
 
 // Halved reports whether the input is real and is to be dedispersed.
@@ -76,6 +78,9 @@ type Result struct {
 	First, Samples int64
 	// Chirps has one entry for each channel, or is nil if there is no DM.
 	Chirps []Chirp
+	// Sweeps stands for Chirps in the weights of the input's swept gaps. It is nil
+	// unless the input is dedispersed, and has gaps.
+	Sweeps []Chirp
 	// Detection is nil if y itself is stored.
 	Detection *Detection
 }

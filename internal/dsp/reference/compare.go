@@ -36,6 +36,7 @@ func (r Report) Err() error {
 }
 
 func (j *job) verify(ctx context.Context, stored Reader) (Report, error) {
+	j.stored = stored
 	if err := j.run(ctx, j.compareWith(stored)); err != nil {
 		return Report{}, err
 	}
@@ -138,6 +139,9 @@ func (j *job) report() (Report, error) {
 		report.RelL2 = math.Sqrt(wrong / norm)
 	case wrong > 0:
 		report.RelL2 = 1
+	}
+	if j.weightsWrong != 0 {
+		report.RelL2 = max(report.RelL2, math.Sqrt(j.weightsWrong/max(j.weightsNorm, 1)))
 	}
 	return report, nil
 }

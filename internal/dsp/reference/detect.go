@@ -2,10 +2,12 @@ package reference
 
 import (
 	"context"
+	"math"
 	"math/cmplx"
 	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 // detected sums the output streams that one group of input channels makes.
@@ -14,28 +16,71 @@ type detected struct {
 
 	mu   sync.Mutex // guards the rest
 	sums []float64  // by sample, then stream
-	hits []float64  // by sample
+	// weights sums those of the frames, by sample and then channel.
+	weights []float64
 }
 
 // detect hands out the power of one group of input channels.
 func (j *job) detect(ctx context.Context, group int, out sink) error {
 	d, samples := j.result.Detection, j.result.Meta.Samples
 	streams := int64(d.Frame * d.Products)
-	total := &detected{streams: int(streams), sums: make([]float64, samples*streams), hits: make([]float64, samples)}
+	total := &detected{streams: int(streams), sums: make([]float64, samples*streams), weights: make([]float64, samples*int64(d.Frame))}
 	for channel := group * d.Group; channel < (group+1)*d.Group; channel++ {
 		if err := j.detectChannel(ctx, channel, total); err != nil {
 			return err
 		}
+		if j.recipe.Weighted() {
+			j.loseGaps(channel, total)
+		}
 	}
 	return j.chunks(ctx, samples*streams, streams, func(ctx context.Context, at int64, values []complex128) error {
 		from, n := at/streams, int64(len(values))/streams
+		box := signal.Box{Stream: group * total.streams, Streams: total.streams, From: from, To: from + n}
+		weights := total.weights[from*int64(d.Frame):][:n*int64(d.Frame)]
+		if err := j.settleWeights(ctx, box, weights); err != nil {
+			return err
+		}
 		for t := range n {
 			for s, sum := range total.sums[(from+t)*streams:][:streams] {
-				values[int64(s)*n+t] = complex(sum/max(1, total.hits[from+t]), 0)
+				weight := weights[int(t)*d.Frame+s/d.Products]
+				if values[int64(s)*n+t] = 0; weight > 0 {
+					values[int64(s)*n+t] = complex(sum/weight, 0)
+				}
 			}
 		}
-		return out(ctx, signal.Box{Stream: group * total.streams, Streams: total.streams, From: from, To: from + n}, values)
+		return out(ctx, box, values)
 	})
+}
+
+// settleWeights zeroes the sums of weights that are too small to divide by, and
+// compares them all with those of a box of any stored result.
+func (j *job) settleWeights(ctx context.Context, box signal.Box, sums []float64) error {
+	d, n := j.result.Detection, int(box.Len())
+	unit := float64(d.Group * max(d.Average, 1))
+	var stored []float32
+	if j.stored != nil && j.recipe.StoresWeights() {
+		stored = make([]float32, len(sums))
+		if err := j.stored(ctx, j.result.Meta.WeightsOf(box), signal.As[byte](stored)); err != nil {
+			return err
+		}
+	}
+	var wrong, norm float64
+	for i, sum := range sums {
+		want := sum / unit
+		got := want
+		if stored != nil {
+			got = float64(stored[i%d.Frame*n+i/d.Frame])
+		}
+		// Rounding may put a weight on either side of the least.
+		if borderline := math.Abs(want/recipe.MinWeight-1) < 1e-5; borderline && got == 0 || !borderline && want < recipe.MinWeight {
+			sums[i], want = 0, 0
+		}
+		wrong, norm = wrong+(got-want)*(got-want), norm+want*want
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.weightsWrong, j.weightsNorm = j.weightsWrong+wrong, j.weightsNorm+norm
+	return nil
 }
 
 func (j *job) detectChannel(ctx context.Context, channel int, total *detected) error {
@@ -92,9 +137,9 @@ func (j *job) sampleOf(frame int64) int64 {
 func (d *detected) add(sample int64, p, q []complex128) {
 	n := len(p)
 	sums, scale := d.sums[sample*int64(d.streams):], 1/float64(n)
-	d.hits[sample]++
 	for bin := range p {
 		channel := (bin + n/2) & (n - 1)
+		d.weights[sample*int64(n)+int64(channel)]++
 		if d.streams == n {
 			sums[channel] += scale * (power(p[bin]) + power(q[bin]))
 			continue

@@ -4,7 +4,7 @@
 // It shares no arithmetic with the methods that it checks. Its short
 // transforms are gonum's, and it works out the dispersion from frequencies and
 // DMs, never from the recipe's Chirps. From the recipe it takes only lengths,
-// the samples to keep, and the phase bin of each frame.
+// the samples to keep, the phase bin of each frame and the passband of each channel.
 package reference
 
 import (
@@ -55,6 +55,8 @@ type job struct {
 	index           int
 	result          recipe.Result
 	input, response Reader
+	stored          Reader       // nil unless a result is being compared
+	gaps            []signal.Gap // of the input, if they have weights
 
 	mu           sync.Mutex // guards the rest
 	inputEnergy  float64
@@ -63,6 +65,8 @@ type job struct {
 	compared     int64
 	// Of detected power, leaving out cross terms: the reference's sum, and its largest value.
 	powerSum, powerPeak float64
+	// As wrong and norm, for the weights of detected power.
+	weightsWrong, weightsNorm float64
 }
 
 // sink takes a box of a result, in the box's layout.
@@ -94,6 +98,9 @@ func (j *job) run(ctx context.Context, out sink) error {
 	const samplesInFlight = 1 << 24
 	together := int(max(1, min(samplesInFlight/j.recipe.Length, int64(runtime.GOMAXPROCS(0)))))
 	if d := j.result.Detection; d != nil {
+		if err := j.loadGaps(ctx); err != nil {
+			return err
+		}
 		return parallel(ctx, j.recipe.Input.NChan/d.Group, together, func(ctx context.Context, group int) error {
 			return j.detect(ctx, group, out)
 		})

@@ -12,8 +12,15 @@ import (
 type Reader = func(ctx context.Context, box signal.Box, dst []byte) error
 
 func (j *job) inputSource(stream int) source {
+	var samples source = func(ctx context.Context, from int64, dst []complex128) error {
+		return decode(ctx, j.input, j.recipe.Input.Coding, streamBox(stream, from, dst), dst)
+	}
+	if j.recipe.FollowsPower() {
+		samples = j.followingPower(samples)
+	}
+	samples = j.blanked(samples, stream)
 	return func(ctx context.Context, from int64, dst []complex128) error {
-		if err := decode(ctx, j.input, j.recipe.Input.Coding, streamBox(stream, from, dst), dst); err != nil {
+		if err := samples(ctx, from, dst); err != nil {
 			return fmt.Errorf("reading the input: %w", err)
 		}
 		var energy float64

@@ -37,12 +37,20 @@ func NewProblem(args recipe.Args, inputs []*table.Snapshot) (*Problem, error) {
 	if err != nil {
 		return nil, err
 	}
+	if inputs[0].HasGaps() {
+		if err := recipe.SetGaps(inputs[0].Gaps); err != nil {
+			return nil, err
+		}
+	}
 	p := &Problem{Recipe: recipe, Inputs: inputs, stored: make([][]signal.Box, len(inputs)), reach: make([][]int64, len(inputs))}
 	for i, input := range inputs {
 		var reach int64
 		for _, piece := range input.Pieces {
 			reach = max(reach, piece.Box.To)
-			p.stored[i], p.reach[i] = append(p.stored[i], piece.Box), append(p.reach[i], reach)
+			p.reach[i] = append(p.reach[i], reach)
+			if box := input.SamplesIn(piece.Box); box.Streams > 0 {
+				p.stored[i] = append(p.stored[i], box)
+			}
 		}
 		// Moves only ever split boxes, so their number identifies them.
 		p.Layout += len(input.Pieces)

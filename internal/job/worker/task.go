@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 	"github.com/kestrel-ridge/chirpdb/internal/job/tile"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
 )
@@ -162,6 +163,10 @@ func (t *task) advise(ctx context.Context, path string, message any) {
 // Store implements flow.Env.
 func (t *task) Store(ctx context.Context, result int, box signal.Box, data []byte) error {
 	return t.transfer(ctx, func() error {
+		gaps, err := weight.Inherited(ctx, t.run.problem.Recipe, result, box)
+		if err != nil {
+			return err
+		}
 		hints := table.Hints{
 			Avoid: t.order.Avoid, Alone: t.run.stages[t.order.Task.Stage].Twins,
 			Local: func() func(int64) { return t.worker.Monitor.Begin(load.Write) },
@@ -170,6 +175,7 @@ func (t *task) Store(ctx context.Context, result int, box signal.Box, data []byt
 			defer t.worker.Monitor.Begin(load.Store)(int64(len(data)))
 		}
 		piece, err := t.worker.Store.WritePiece(ctx, t.run.Job, box, data, hints)
+		piece.Gaps = gaps
 		t.report.Stored = append(t.report.Stored, Stored{result, piece})
 		return err
 	})

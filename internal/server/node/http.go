@@ -34,6 +34,8 @@ func (s *services) publicRoutes() {
 	s.forUsers("GET /v1/signal", s.signalInfo)
 	s.forUsers("DELETE /v1/signal", s.dropSignal)
 	s.forUsers("GET /v1/samples", urgently(s.readSamples))
+	s.forUsers("GET /v1/weights", urgently(s.readWeights))
+	s.forUsers("GET /v1/gaps", s.listGaps)
 	s.forUsers("GET /v1/hold", s.holdSignal)
 	s.forUsers("POST /v1/undrop", s.undropSignal)
 	s.forUsers("POST /v1/accept-loss", s.acceptLoss)

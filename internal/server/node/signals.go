@@ -3,6 +3,7 @@ package node
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"io"
 	"log/slog"
 	"math"
@@ -96,36 +97,76 @@ func (s *services) putBatch(c *call) (any, error) {
 	return struct{}{}, nil
 }
 
-func (s *services) readSamples(c *call) (any, error) {
-	peek, held := s.store.Peek, c.flag("held")
-	if held {
-		peek = s.store.PeekHeld
+// peek returns the version that a call names, which its caller may hold.
+func (s *services) peek(c *call) (*table.Snapshot, error) {
+	if c.flag("held") {
+		return s.store.PeekHeld(c.ctx, c.query.Get("name"))
 	}
-	snapshot, err := peek(c.ctx, c.query.Get("name"))
+	return s.store.Peek(c.ctx, c.query.Get("name"))
+}
+
+func (s *services) listGaps(c *call) (any, error) {
+	snapshot, err := s.peek(c)
 	if err != nil {
 		return nil, err
 	}
+	box, skip := boxIn(c, snapshot), c.number("skip", 0)
+	if c.bad != nil {
+		return nil, c.bad
+	}
+	gaps, err := snapshot.Gaps(c.ctx, box)
+	gaps = gaps[max(0, min(skip, int64(len(gaps)))):]
+	page := api.GapList{Gaps: append([]signal.Gap{}, gaps[:min(len(gaps), api.GapsInPage)]...)}
+	if len(gaps) > api.GapsInPage {
+		page.Next = int(max(0, skip)) + api.GapsInPage
+	}
+	return page, err
+}
+
+// boxIn returns the box that a call names, which by default is the whole version.
+func boxIn(c *call, snapshot *table.Snapshot) signal.Box {
 	box := signal.Box{
 		Stream: int(c.number("stream", 0)), From: c.number("from", 0), To: c.number("to", snapshot.Samples),
 		Stride: c.number("stride", 0), Offset: c.number("offset", 0), Run: c.number("run", 0),
 	}
 	box.Streams = int(c.number("streams", int64(snapshot.Streams()-box.Stream)))
-	if err := cmp.Or(c.bad, snapshot.CheckBox(box)); err != nil {
+	return box
+}
+
+func (s *services) readSamples(c *call) (any, error) { return s.sendBox(c, false) }
+func (s *services) readWeights(c *call) (any, error) { return s.sendBox(c, true) }
+
+// sendBox sends the samples of a box, or their weights.
+func (s *services) sendBox(c *call, weights bool) (any, error) {
+	snapshot, err := s.peek(c)
+	if err != nil {
+		return nil, err
+	}
+	box, sent := boxIn(c, snapshot), snapshot.Signal
+	if weights {
+		sent = sent.AsWeights()
+	}
+	if err := cmp.Or(c.bad, sent.CheckBox(box)); err != nil {
 		return nil, err
 	}
 	// A short read takes no pin, which costs two commits: if a drop overtakes it, it can still say so.
-	if !held && snapshot.BoxBytes(box) > api.PartBytes {
+	if !c.flag("held") && sent.BoxBytes(box) > api.PartBytes {
 		if snapshot, err = s.store.Open(c.ctx, snapshot.Ref().String()); err != nil {
 			return nil, err
 		}
 		defer snapshot.Close()
 	}
 	c.w.Header().Set("Content-Type", "application/octet-stream")
-	c.w.Header().Set("Content-Length", strconv.FormatInt(snapshot.BoxBytes(box), 10))
+	c.w.Header().Set("Content-Length", strconv.FormatInt(sent.BoxBytes(box), 10))
 	c.w.Header().Set("Chirpdb-Version", strconv.FormatInt(snapshot.Version, 10))
-	started := false
-	for part := range snapshot.Parts(box, api.PartBytes) {
-		if err := s.sendPart(c, snapshot, part, &started); err != nil && started {
+	started, read := false, snapshot.Read
+	if weights {
+		read = func(ctx context.Context, box signal.Box, dst []byte) error {
+			return snapshot.ReadWeights(ctx, box, signal.As[float32](dst))
+		}
+	}
+	for part := range sent.Parts(box, api.PartBytes) {
+		if err := s.sendPart(c, read, part, sent.BoxBytes(part), &started); err != nil && started {
 			// It is too late for an error, but a short body tells the client.
 			slog.Debug("read broken off", "signal", snapshot.Ref(), "error", err)
 			panic(http.ErrAbortHandler)
@@ -136,15 +177,14 @@ func (s *services) readSamples(c *call) (any, error) {
 	return nil, nil
 }
 
-func (s *services) sendPart(c *call, snapshot *table.Snapshot, part signal.Box, started *bool) error {
-	size := snapshot.BoxBytes(part)
+func (s *services) sendPart(c *call, read func(context.Context, signal.Box, []byte) error, part signal.Box, size int64, started *bool) error {
 	if err := s.readRoom.Acquire(c.ctx, size); err != nil {
 		return err
 	}
 	defer s.readRoom.Release(size)
 	buffer := memory.Get(int(size))
 	defer buffer.Release()
-	if err := snapshot.Read(c.ctx, part, buffer.Bytes); err != nil {
+	if err := read(c.ctx, part, buffer.Bytes); err != nil {
 		return err
 	}
 	*started = true

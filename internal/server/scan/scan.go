@@ -67,7 +67,7 @@ type task struct {
 func tasksOf(snap *table.Snapshot, from, to int64, model task) (tasks []task) {
 	model.Signal = snap.Handle()
 	for _, piece := range snap.Pieces {
-		for model.Box = range snap.Parts(piece.Box.Clip(from, to), taskBytes) {
+		for model.Box = range snap.Parts(snap.SamplesIn(piece.Box).Clip(from, to), taskBytes) {
 			model.holders = []int{piece.Copies[0].Node, piece.Copies[1].Node}
 			tasks = append(tasks, model)
 		}

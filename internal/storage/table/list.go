@@ -29,11 +29,13 @@ func (s *Store) Info(ctx context.Context, ref string) (api.SignalInfo, error) {
 func (l *layout) info() api.SignalInfo {
 	sig, pieces := l.visible()
 	info := api.SignalInfo{Signal: sig, Segments: bySegment(pieces, 0), MirrorSegments: bySegment(pieces, 1)}
-	for _, p := range pieces {
-		for _, g := range p.Gaps {
-			info.GapSamples += int64(g.Streams) * (g.To - g.From)
-		}
+	v := validityOf(sig.Meta, pieces)
+	gaps := v.gaps(sig.Range(0, sig.Samples))
+	for _, g := range gaps {
+		info.GapSamples += int64(g.Streams) * (g.To - g.From)
 	}
+	info.Gaps, info.GapCount = gaps[:min(len(gaps), api.GapsInInfo)], len(gaps)
+	info.HasGaps, info.Weighted = len(v.withGaps) > 0, v.weighted
 	return info
 }
 

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -44,11 +45,7 @@ func (p Piece) rowSize() int64 { return p.Size / int64(p.Box.Streams) }
 func (p Piece) part(from, to int) Piece {
 	part := Piece{Box: p.Box, Size: p.rowSize() * int64(to-from), Scan: p.Scan}
 	part.Box.Stream, part.Box.Streams = from, to-from
-	for _, g := range p.Gaps {
-		if first, end := part.Box.SharedStreams(gapBox(g)); first < end {
-			part.Gaps = append(part.Gaps, signal.Gap{Stream: first, Streams: end - first, From: g.From, To: g.To})
-		}
-	}
+	part.Gaps = signal.ClipGaps(nil, p.Gaps, signal.Box{Stream: from, Streams: to - from, From: math.MinInt64, To: math.MaxInt64})
 	return part
 }
 
@@ -56,10 +53,6 @@ func (p Piece) part(from, to int) Piece {
 func (p Piece) span(part Piece) segment.Span {
 	from := int64(part.Box.Stream-p.Box.Stream) * p.rowSize()
 	return segment.Span{From: from, To: from + part.Size}
-}
-
-func gapBox(g signal.Gap) signal.Box {
-	return signal.Box{Stream: g.Stream, Streams: g.Streams, From: g.From, To: g.To}
 }
 
 func onNode(held []Copy, node int) bool {

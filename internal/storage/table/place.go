@@ -105,7 +105,11 @@ func (p *placer) place(piece Piece, ordinal int) []placed {
 		var parts []placed
 		groups := min(p.streams, len(p.primaries), maxStreamGroups)
 		for g := range groups {
-			if from, to := max(first, g*p.streams/groups), min(end, (g+1)*p.streams/groups); from < to {
+			from, to := max(first, g*p.streams/groups), min(end, (g+1)*p.streams/groups)
+			if g == groups-1 {
+				to = end // stored weights go with the last streams
+			}
+			if from < to {
 				parts = append(parts, placed{piece.part(from, to), p.target(g)})
 			}
 		}

@@ -171,7 +171,7 @@ func (r Result) check(owner uint64) error {
 			return errs.Corrupt.Errorf("box %+v of %s was not stored whole by this job", p.Box, r.Name)
 		}
 	}
-	if err := signal.Tiles(boxes, r.Meta.Range(0, r.Meta.Samples)); err != nil {
+	if err := r.Meta.CoveredBy(boxes); err != nil {
 		return errs.Corrupt.Errorf("the rows of %s don't cover it exactly: %w", r.Name, err)
 	}
 	return nil

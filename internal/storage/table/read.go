@@ -24,13 +24,17 @@ const (
 	sliversTogether = 32
 )
 
-// Read fills dst with a box of samples in the plain coding. Gaps read as zero.
+// Read fills dst with a box of samples in the plain coding. A recording's gaps read
+// as zero. The box may instead be one of stored weights.
 func (snap *Snapshot) Read(ctx context.Context, box signal.Box, dst []byte) error {
 	if err := snap.CheckBox(box); err != nil {
 		return err
 	}
 	if size := snap.BoxBytes(box); int64(len(dst)) < size {
 		return errs.Invalid.Errorf("a box of %d bytes does not fit in %d", size, len(dst))
+	}
+	if box.Stream >= snap.Streams() {
+		signal.FillOnes(signal.As[float32](dst[:snap.BoxBytes(box)]))
 	}
 	for {
 		at := snap.current.Load()
@@ -86,7 +90,7 @@ func (snap *Snapshot) readFrom(ctx context.Context, pieces []Piece, box signal.B
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if want := int64(box.Streams) * box.Len(); found != want {
+	if want := int64(box.Streams) * box.Len(); found != want && box.Stream < snap.Streams() {
 		return errs.Corrupt.Errorf("the rows of %s hold %d of the %d samples asked for", snap.Ref(), found, want)
 	}
 	return nil
@@ -116,12 +120,9 @@ func (snap *Snapshot) readPiece(ctx context.Context, p *Piece, box signal.Box, d
 			return err
 		}
 	}
-	size := snap.Coding.Plain().Bytes(1)
 	for _, g := range p.Gaps {
-		first, end := box.SharedStreams(gapBox(g))
-		for stream := first; stream < end; stream++ {
-			row := int64(stream-box.Stream) * box.Len()
-			clear(dst[(row+box.Index(g.From))*size : (row+box.Index(g.To))*size])
+		if !g.Inherited {
+			g.Clear(dst, box, snap.Coding.Plain().Bytes(1))
 		}
 	}
 	return nil

@@ -26,6 +26,7 @@ type Snapshot struct {
 	manifest Piece
 	current  atomic.Pointer[placement]
 	unpin    func()
+	summary  func() *validity
 }
 
 // placement is the pieces as of a revision of the version's record.
@@ -37,6 +38,7 @@ type placement struct {
 func (s *Store) snapshot(l *layout, class segment.Class) *Snapshot {
 	snap := &Snapshot{store: s, class: class, manifest: l.Manifest, unpin: func() {}}
 	snap.Signal, snap.Pieces = l.visible()
+	snap.summary = sync.OnceValue(func() *validity { return validityOf(snap.Meta, snap.Pieces) })
 	snap.current.Store(&placement{snap.Pieces, l.same.Rev})
 	return snap
 }

@@ -14,7 +14,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
-// Signal is a whole signal in its plain coding, stream by stream.
+// Signal is a whole signal in its plain coding, stream by stream. The Data of a
+// filterbank or profile may go on with its weights, which are otherwise 1.
 type Signal struct {
 	Meta signal.Meta
 	Data []byte
@@ -25,9 +26,18 @@ func (s Signal) Read(_ context.Context, box signal.Box, dst []byte) error {
 	if err := s.fits(box, dst); err != nil {
 		return err
 	}
-	signal.Copy(dst, box, s.Data, s.Meta.Range(0, s.Meta.Samples), s.Meta.Coding.Plain().Bytes(1))
+	if box.Stream >= s.Meta.Streams() {
+		fillOnes(dst)
+	}
+	signal.Copy(dst, box, s.Data, s.whole(), s.Meta.Coding.Plain().Bytes(1))
 	return nil
 }
+
+func (s Signal) whole() signal.Box {
+	return signal.Box{Streams: len(s.Data) / int(s.Meta.Coding.Plain().Bytes(s.Meta.Samples)), To: s.Meta.Samples}
+}
+
+func fillOnes(data []byte) { signal.FillOnes(signal.As[float32](data)) }
 
 // Boxes cuts the signal into stored boxes of n samples, as an ingest would.
 func (s Signal) Boxes(n int64) []signal.Box {
@@ -39,7 +49,7 @@ func (s Signal) Boxes(n int64) []signal.Box {
 }
 
 func (s Signal) fits(box signal.Box, data []byte) error {
-	if box.From < 0 || box.To > s.Meta.Samples || box.Stream < 0 || box.Stream+box.Streams > s.Meta.Streams() {
+	if box.From < 0 || box.To > s.Meta.Samples || box.Stream < 0 || box.Stream+box.Streams > s.Meta.StoredStreams() {
 		return fmt.Errorf("box %+v is outside the signal", box)
 	}
 	if want := s.Meta.Coding.Plain().BoxBytes(box); int64(len(data)) != want {
@@ -83,7 +93,10 @@ func Run(program flow.Program, inputs []Signal, results []signal.Meta, tamper Ta
 	r := &run{program: program, inputs: inputs, tamper: tamper}
 	r.Boxes = make([][]signal.Box, len(results))
 	for _, meta := range results {
-		r.Results = append(r.Results, Signal{meta, make([]byte, int64(meta.Streams())*meta.Coding.Bytes(meta.Samples))})
+		row := int(meta.Coding.Bytes(meta.Samples))
+		data := make([]byte, meta.StoredStreams()*row)
+		fillOnes(data[meta.Streams()*row:])
+		r.Results = append(r.Results, Signal{meta, data})
 	}
 	for s, stage := range program.Stages() {
 		r.tiles = append(r.tiles, make([][][]byte, stage.Tasks))
@@ -99,7 +112,7 @@ func Run(program flow.Program, inputs []Signal, results []signal.Meta, tamper Ta
 		}
 	}
 	for i, result := range r.Results {
-		if err := signal.Tiles(r.Boxes[i], result.Meta.Range(0, result.Meta.Samples)); err != nil {
+		if err := result.Meta.CoveredBy(r.Boxes[i]); err != nil {
 			return nil, fmt.Errorf("result %d: %w", i, err)
 		}
 	}
@@ -196,7 +209,7 @@ func (e *env) Store(_ context.Context, result int, box signal.Box, data []byte) 
 	if e.tamper.Stored != nil {
 		e.tamper.Stored(e.task, box, data)
 	}
-	signal.Copy(out.Data, out.Meta.Range(0, out.Meta.Samples), data, box, out.Meta.Coding.Bytes(1))
+	signal.Copy(out.Data, out.whole(), data, box, out.Meta.Coding.Bytes(1))
 	e.used.StoreBytes += int64(len(data))
 	e.mu.Lock()
 	defer e.mu.Unlock()

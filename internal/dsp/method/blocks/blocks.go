@@ -135,6 +135,7 @@ func (p *program) Reads(t flow.Task) (reads []flow.Read) {
 }
 
 func (p *program) Run(ctx context.Context, t flow.Task, env flow.Env) (flow.Proof, error) {
+	env = detect.Input(p.Recipe, env)
 	switch {
 	case t.Stage > p.blockStage:
 		return p.detector.Run(ctx, t.Index, env)

@@ -85,7 +85,7 @@ func (p *program) runBlocks(ctx context.Context, task flow.Task, env flow.Env) (
 	}
 
 	if p.detected() {
-		return t.power.Finish(), nil
+		return t.power.Finish(ctx)
 	}
 	for r, voltages := range t.voltages {
 		if len(voltages) > 0 {

@@ -31,7 +31,7 @@ func (t *task) detectResults(columns split) sink {
 		return nil // the detector bills for itself
 	}
 	power := t.detector.Begin(t.id.Index, t.env)
-	t.last = func() (flow.Proof, error) { return power.Finish(), nil }
+	t.last = func() (flow.Proof, error) { return power.Finish(t.ctx) }
 	return func(result int, panels [][]complex64) error {
 		var pols [2][]complex64
 		at := 0

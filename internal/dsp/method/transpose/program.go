@@ -181,7 +181,7 @@ func (p *program) Reads(id flow.Task) []flow.Read {
 func (p *program) Run(ctx context.Context, id flow.Task, env flow.Env) (flow.Proof, error) {
 	switch {
 	case id.Stage == 0:
-		return nil, p.runGather(ctx, id, env)
+		return nil, p.runGather(ctx, id, detect.Input(p.recipe, env))
 	case id.Stage > len(p.phases):
 		return p.detector.Run(ctx, id.Index, env)
 	}

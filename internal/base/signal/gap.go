@@ -1,0 +1,101 @@
+package signal
+
+import (
+	"cmp"
+	"context"
+	"slices"
+)
+
+// Gap is a range of samples that the recorder lost. In a recording they read as zero.
+type Gap struct {
+	Stream  int   `json:"stream"`
+	Streams int   `json:"streams"`
+	From    int64 `json:"from"`
+	To      int64 `json:"to"`
+	// Inherited marks a gap of a job's input, placed in the result's time. The
+	// samples there are what the job computed, and their weights say what they are worth.
+	Inherited bool `json:"inherited,omitempty"`
+	// Swept marks an inherited gap that has been dedispersed. It lies at [From, To)
+	// at the reference frequency, and at any other it is early by that frequency's
+	// delay. So it can lie beyond the signal's ends, and still touch its samples.
+	Swept bool `json:"swept,omitempty"`
+}
+
+// Box returns the samples of the gap.
+func (g Gap) Box() Box { return Box{Stream: g.Stream, Streams: g.Streams, From: g.From, To: g.To} }
+
+// Clip returns the part of the gap that lies in a box's streams and between its
+// ends, and whether there is any.
+func (g Gap) Clip(b Box) (Gap, bool) {
+	first, end := b.SharedStreams(g.Box())
+	g.Stream, g.Streams, g.From, g.To = first, end-first, max(g.From, b.From), min(g.To, b.To)
+	return g, g.Streams > 0 && g.From < g.To
+}
+
+// GapReader returns a signal's gaps, clipped to a box that may reach beyond its
+// ends, and merged. The caller may change them. It is called concurrently.
+type GapReader = func(ctx context.Context, box Box) ([]Gap, error)
+
+// ClipGaps appends to dst the parts of some gaps that lie in a box.
+func ClipGaps(dst, gaps []Gap, box Box) []Gap {
+	for _, g := range gaps {
+		if g, ok := g.Clip(box); ok {
+			dst = append(dst, g)
+		}
+	}
+	return dst
+}
+
+// MergeGaps joins, in place, like gaps of the same streams that meet in time, and
+// then those of the same times in neighbouring streams. It returns them in order of time.
+func MergeGaps(gaps []Gap) []Gap {
+	kind := func(g Gap) int {
+		switch {
+		case g.Swept:
+			return 2
+		case g.Inherited:
+			return 1
+		}
+		return 0
+	}
+	slices.SortFunc(gaps, func(a, b Gap) int {
+		return cmp.Or(kind(a)-kind(b), a.Stream-b.Stream, a.Streams-b.Streams, cmp.Compare(a.From, b.From))
+	})
+	gaps = absorb(gaps, func(last *Gap, g Gap) bool {
+		meets := kind(*last) == kind(g) && last.Stream == g.Stream && last.Streams == g.Streams && g.From <= last.To
+		if meets {
+			last.To = max(last.To, g.To)
+		}
+		return meets
+	})
+	slices.SortFunc(gaps, func(a, b Gap) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), kind(a)-kind(b), a.Stream-b.Stream, a.Streams-b.Streams)
+	})
+	return absorb(gaps, func(last *Gap, g Gap) bool {
+		meets := kind(*last) == kind(g) && last.From == g.From && last.To == g.To && g.Stream <= last.Stream+last.Streams
+		if meets {
+			last.Streams = max(last.Streams, g.Stream+g.Streams-last.Stream)
+		}
+		return meets
+	})
+}
+
+// absorb drops each gap that join has added to the last one kept.
+func absorb(gaps []Gap, join func(last *Gap, g Gap) bool) []Gap {
+	kept := gaps[:0]
+	for _, g := range gaps {
+		if len(kept) == 0 || !join(&kept[len(kept)-1], g) {
+			kept = append(kept, g)
+		}
+	}
+	return kept
+}
+
+// Clear sets to zero the gap's samples among those of a box. A sample is size bytes.
+func (g Gap) Clear(samples []byte, box Box, size int64) {
+	first, end := box.SharedStreams(g.Box())
+	for stream := first; stream < end; stream++ {
+		row := int64(stream-box.Stream) * box.Len()
+		clear(samples[(row+box.Index(g.From))*size : (row+box.Index(g.To))*size])
+	}
+}

@@ -1,0 +1,89 @@
+package recipe
+
+import (
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+// MinWeight is the least weight that a detected value may have. Below it, the
+// power that rings or leaks in from valid data can outweigh the value's own, so
+// both the value and its weight are stored as 0.
+const MinWeight = 0.05
+
+// maxLaps bounds how often a sweep may wrap around a signal with gaps, since
+// every lap meets them all again.
+const maxLaps = 64
+
+// SetGaps tells the recipe that its input has gaps, and how to find them.
+func (r *Recipe) SetGaps(gaps signal.GapReader) error {
+	r.Gaps = gaps
+	for i := range r.Results {
+		result, in := &r.Results[i], r.Input
+		if in.Dedispersed != nil {
+			var err error
+			in.Dedispersed, in.Rate = result.Meta.Dedispersed, r.rate()
+			if result.Sweeps, err = Sweeps(in); err != nil {
+				return err
+			}
+		}
+		if head, tail := Reach(result.Chirps, result.Sweeps); r.Args.Edges == Wrap && head+tail > maxLaps*r.Length {
+			return errs.Invalid.Errorf("the signal has gaps, and a sweep of %d samples wraps around it more than %d times: use a longer recording, a smaller DM, or a reference in the band", head+tail, maxLaps)
+		}
+	}
+	return nil
+}
+
+// Sweeps returns, for each channel, the chirp of all the dispersion that has been
+// removed from a signal. Its swept gaps follow them. It is nil if they don't apply.
+func Sweeps(m signal.Meta) ([]Chirp, error) {
+	removed := m.Dedispersed
+	if removed == nil || m.FromDetected() || !m.Coding.Complex || !positive(m.FreqMHz) || m.BWMHz == 0 {
+		return nil, nil
+	}
+	m.Dedispersed = nil
+	return chirps(m, m.Rate, *removed)
+}
+
+// Reach returns how many samples before and after its own a sample depends on,
+// through any of some chirps.
+func Reach(sets ...[]Chirp) (head, tail int64) {
+	for _, chirps := range sets {
+		h, t := polluted(chirps)
+		head, tail = max(head, h), max(tail, t)
+	}
+	return head, tail
+}
+
+// Weighted reports whether the job detects power, and some of its frames may
+// have a weight under 1.
+func (r *Recipe) Weighted() bool {
+	return r.StoresWeights() && (r.Gaps != nil || r.Args.Edges == Pad)
+}
+
+// StoresWeights reports whether the job detects power, by a definition that has weights.
+func (r *Recipe) StoresWeights() bool {
+	return r.Args.Output.Detected() && r.Args.Definition > FirstDefinition
+}
+
+// FollowsPower reports whether the job gives 2-bit samples levels that follow their power.
+func (r *Recipe) FollowsPower() bool {
+	c := r.Input.Coding
+	return r.StoresWeights() && c.Bits == 2 && len(c.Levels) == 4 &&
+		c.Levels[0] == -c.Levels[3] && c.Levels[1] == -c.Levels[2] && c.Levels[0]*c.Levels[0] != c.Levels[1]*c.Levels[1] && c.Levels[0]*c.Levels[1] != 0
+}
+
+// Passband is the frequencies from Low to High, in cycles a sample, of an input channel.
+type Passband struct{ Low, High float64 }
+
+// Passbands returns the frequencies that a weight of one of a frame's channels is about.
+func (d *Detection) Passbands(channel int) []Passband {
+	half := 0.5 / float64(d.Frame)
+	centre := float64(channel-d.Frame/2) / float64(d.Frame)
+	if channel == 0 && d.Frame > 1 { // it holds both edges
+		return []Passband{{-0.5, half - 0.5}, {0.5 - half, 0.5}}
+	}
+	return []Passband{{centre - half, centre + half}}
+}
+
+// InputSamples returns the length of the input in the transform's samples.
+func (r *Recipe) InputSamples() int64 { return r.samples() }
