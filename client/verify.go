@@ -42,7 +42,7 @@ func (c *Client) Verify(ctx context.Context, s Signal) (Report, error) {
 	}
 	recipe, err := recipe.Resolve(s.Made.Args(), input.Meta, responseMeta)
 	if err == nil && input.HasGaps {
-		err = recipe.SetGaps(func(ctx context.Context, box Box) ([]Gap, error) { return c.Gaps(ctx, input.Signal, box) })
+		err = recipe.SetGaps(c.GapReader(input.Signal))
 	}
 	if err != nil {
 		return Report{}, fmt.Errorf("%s cannot be verified: %w", s.Ref(), err)

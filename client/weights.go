@@ -36,3 +36,8 @@ func (c *Client) Gaps(ctx context.Context, s Signal, box Box) (gaps []Gap, err e
 		}
 	}
 }
+
+// GapReader returns Gaps for one version.
+func (c *Client) GapReader(s Signal) func(ctx context.Context, box Box) ([]Gap, error) {
+	return func(ctx context.Context, box Box) ([]Gap, error) { return c.Gaps(ctx, s, box) }
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/format"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 )
 
 func init() {
@@ -28,7 +29,8 @@ func init() {
   .fil   a filterbank's total power, for SIGPROC
   .dat   a filterbank summed over the band, with an .inf, for PRESTO
 
-The file appears whole or not at all.`,
+In .fil and .dat, gaps are filled with the local mean. The weights of a filterbank
+or profile go beside its .npy, in NAME.weights.npy. The file appears whole or not at all.`,
 		Args: cobra.ExactArgs(1),
 		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
 			info, err := c.Info(ctx, args[0])
@@ -47,7 +49,7 @@ The file appears whole or not at all.`,
 				return err
 			}
 			defer release()
-			return writeFile(ctx, path, info.Meta, from, to, c.Reader(info.Signal))
+			return writeFile(ctx, path, info.Meta, from, to, c.Reader(info.Signal), c.WeightReader(info))
 		}),
 	}
 	outputFlag(cmd, &path, "the `file` to write")
@@ -56,13 +58,13 @@ The file appears whole or not at all.`,
 }
 
 // writeFile exports with a progress bar, and reports what it wrote.
-func writeFile(ctx context.Context, path string, m signal.Meta, from, to int64, read format.Source) error {
+func writeFile(ctx context.Context, path string, m signal.Meta, from, to int64, read format.Source, weights weight.Reader) error {
 	bar := newProgress("writing " + path)
 	var done atomic.Int64
-	err := format.Export(ctx, path, m, from, to, func(ctx context.Context, box signal.Box, dst []byte) error {
-		defer func() { bar.Set(done.Add(box.Len()), to-from) }()
+	note, err := format.ExportValid(ctx, path, m, from, to, func(ctx context.Context, box signal.Box, dst []byte) error {
+		defer func() { bar.Set(min(done.Add(box.Len()), to-from), to-from) }()
 		return read(ctx, box, dst)
-	})
+	}, weights)
 	if bar.Close(); errors.Is(err, context.Canceled) {
 		return fmt.Errorf("%s was not written: %w", path, err)
 	} else if err != nil {
@@ -72,7 +74,12 @@ func writeFile(ctx context.Context, path string, m signal.Meta, from, to int64, 
 	if err != nil {
 		return err
 	}
-	return report(map[string]any{"file": path, "bytes": file.Size()}, func(w io.Writer) {
+	wrote := map[string]any{"file": path, "bytes": file.Size()}
+	if note != "" {
+		wrote["note"] = note
+		fmt.Fprintln(os.Stderr, "note:", note)
+	}
+	return report(wrote, func(w io.Writer) {
 		fmt.Fprintf(w, "wrote %s (%s)\n", path, sizeText(file.Size()))
 	})
 }

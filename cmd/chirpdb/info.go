@@ -43,7 +43,10 @@ func describe(w io.Writer, s client.SignalInfo) {
 		fmt.Fprintf(w, "mirrored\tmade from real samples: frequency 0 is a channel's edge, and negative frequencies are its mirror image\n")
 	}
 	fmt.Fprintf(w, "start\t%s\n", s.Start)
-	fmt.Fprintf(w, "rate\t%g Hz, for %g s\n", s.Rate, float64(s.Samples)/s.Rate)
+	fmt.Fprintf(w, "rate\t%g Hz, for %g s\n", s.Rate, s.Seconds())
+	if bins := int64(s.Bins); s.Kind == client.Profile && bins > 0 && s.Samples > bins {
+		fmt.Fprintf(w, "subints\t%d of %g s; the last is %.9g s\n", s.Samples/bins, s.SecondsBefore(bins), s.Seconds()-s.SecondsBefore(s.Samples-bins))
+	}
 	if d := s.Dedispersed; d != nil && d.ReferenceMHz != 0 {
 		fmt.Fprintf(w, "dedispersed\tat DM %g, to %g MHz\n", d.DM, d.ReferenceMHz)
 	} else if d != nil {
@@ -53,12 +56,39 @@ func describe(w io.Writer, s client.SignalInfo) {
 		fmt.Fprintf(w, "made by\t%s\n", madeText(s.Made))
 	}
 	fmt.Fprintf(w, "gaps\t%s\n", gapsText(s))
+	describeGaps(w, s)
 	fmt.Fprintf(w, "rows\t%d, %s, checksum %s\n", s.Rows, sizeText(s.Bytes), s.Checksum)
 	fmt.Fprintf(w, "first copies\t%s\n", spreadText(s.Segments))
 	fmt.Fprintf(w, "second copies\t%s\n", spreadText(s.MirrorSegments))
 	for _, key := range slices.Sorted(maps.Keys(s.Header)) {
 		// A recording's header may hold anything, a terminal's control codes too.
 		fmt.Fprintf(w, "header\t%q\n", key+"="+s.Header[key])
+	}
+}
+
+// describeGaps gives the places of the first few gaps, and says what the weights are.
+func describeGaps(w io.Writer, s client.SignalInfo) {
+	shown := s.Gaps[:min(len(s.Gaps), 10)]
+	for _, g := range shown {
+		fmt.Fprintf(w, "gap\tsamples %d to %d (%.9g to %.9g s)", g.From, g.To, s.SecondsBefore(g.From), s.SecondsBefore(g.To))
+		if g.Streams < s.Streams() {
+			fmt.Fprintf(w, " of streams %d to %d", g.Stream, g.Stream+g.Streams-1)
+		}
+		if g.Swept {
+			fmt.Fprint(w, " at the reference frequency")
+		}
+		fmt.Fprintln(w)
+	}
+	if more := s.GapCount - len(shown); more > 0 {
+		fmt.Fprintf(w, "gap\tand %d more, which gaps() lists in SQL\n", more)
+	}
+	switch {
+	case s.Weighted && s.Kind == client.Profile:
+		fmt.Fprintf(w, "weights\tthe valid spectra in each bin; values are means over those\n")
+	case s.Weighted && s.Kind == client.Filterbank:
+		fmt.Fprintf(w, "weights\tthe valid share of each sample; values are means over that\n")
+	case s.Weighted:
+		fmt.Fprintf(w, "weights\tthe valid share of each sample's band\n")
 	}
 }
 

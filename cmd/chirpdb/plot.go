@@ -83,8 +83,12 @@ func drawJob(ctx context.Context, c *client.Client, id string) (*plot.Figure, er
 	return plot.Timeline(job, spans)
 }
 
-func plottable(c *client.Client, s client.Signal) plot.Signal {
-	return plot.Signal{Meta: s.Meta, Name: s.Ref().String(), To: s.Samples, Read: c.Reader(s)}
+func plottable(c *client.Client, s client.SignalInfo) plot.Signal {
+	p := plot.Signal{Meta: s.Meta, Name: s.Ref().String(), To: s.Samples, Read: c.Reader(s.Signal), Weights: c.WeightReader(s)}
+	if s.HasGaps {
+		p.Gaps = c.GapReader(s.Signal)
+	}
+	return p
 }
 
 func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name string) (*plot.Figure, error) {
@@ -92,7 +96,7 @@ func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name str
 	if err != nil {
 		return nil, err
 	}
-	s := plottable(c, info.Signal)
+	s := plottable(c, info)
 	if s.From, s.To, err = o.part.of(info.Signal); err != nil {
 		return nil, err
 	}
@@ -119,7 +123,7 @@ func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name str
 		} else if err != nil {
 			return nil, err
 		}
-		return plot.Pulse(ctx, plottable(c, input.Signal), s)
+		return plot.Pulse(ctx, plottable(c, input), s)
 	}
 	return nil, errs.Invalid.Errorf("there is no plot %q; give --kind pulse, waterfall, profile or spectrum", o.kind)
 }

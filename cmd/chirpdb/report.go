@@ -42,10 +42,15 @@ func shapeText(m client.Meta) string {
 }
 
 func gapsText(s client.SignalInfo) string {
-	if s.GapSamples == 0 {
+	if s.GapSamples == 0 && s.HasGaps {
+		return "just beyond its ends, and they lower the weights there"
+	} else if s.GapSamples == 0 {
 		return "none"
 	}
 	percent := 100 * float64(s.GapSamples) / float64(s.Samples) / float64(s.Streams())
+	if s.Made != nil {
+		return fmt.Sprintf("%d samples over all streams (%.3g%%) fall in gaps of the input", s.GapSamples, percent)
+	}
 	return fmt.Sprintf("%d samples over all streams (%.3g%%) were lost by the recorder, and read as zero", s.GapSamples, percent)
 }
 

@@ -35,8 +35,8 @@ type output struct {
 	// encode turns n time steps into the file's bytes. Their rows start stride
 	// bytes apart in src.
 	encode func(dst, src []byte, n, stride int64)
-	// sidecar, if set, is the content of a second file at sidecarPath.
-	sidecar     []byte
+	// sidecar, if set, returns the content of a second file at sidecarPath.
+	sidecar     func(*filling) []byte
 	sidecarPath string
 }
 
@@ -52,6 +52,10 @@ var outputs = map[string]func(m signal.Meta, path string) (output, error){
 // Export writes samples [from, to) of a signal to path, in the format that its
 // extension names. The file appears whole or not at all.
 func Export(ctx context.Context, path string, m signal.Meta, from, to int64, read Source) error {
+	return exportFilled(ctx, path, m, from, to, read, &filling{})
+}
+
+func exportFilled(ctx context.Context, path string, m signal.Meta, from, to int64, read Source, filled *filling) error {
 	prepare, ok := outputs[strings.ToLower(filepath.Ext(path))]
 	if !ok {
 		return errs.Invalid.Errorf("cannot tell a format from the name %q; end it in one of %s", path, strings.Join(slices.Sorted(maps.Keys(outputs)), ", "))
@@ -90,7 +94,7 @@ func Export(ctx context.Context, path string, m signal.Meta, from, to int64, rea
 	if err := file.finish(); err != nil {
 		return err
 	}
-	return WriteFile(out.sidecarPath, out.sidecar)
+	return WriteFile(out.sidecarPath, out.sidecar(filled))
 }
 
 func (out output) writeSamples(ctx context.Context, file *pending, m signal.Meta, from int64, read Source) error {

@@ -24,10 +24,10 @@ func prestoOutput(m signal.Meta, path string) (output, error) {
 		return output{}, errs.Invalid.Errorf("a .dat file needs at least 2 samples; ask for more with --samples")
 	}
 	base := strings.TrimSuffix(path, filepath.Ext(path))
-	info, err := prestoInfo(m, filepath.Base(base))
-	if err != nil {
+	if err := requireMJD(prestoEpoch(m), m.Rate); err != nil {
 		return output{}, err
 	}
+	info := func(filled *filling) []byte { return prestoInfo(m, filepath.Base(base), filled) }
 	return output{samples: m.Samples, stepBytes: 4, sidecar: info, sidecarPath: base + ".inf",
 		encode: func(dst, src []byte, _, stride int64) {
 			clear(dst)
@@ -39,7 +39,7 @@ func prestoOutput(m signal.Meta, path string) (output, error) {
 
 // prestoInfo returns an .inf file. PRESTO's C reader goes by line and column, and
 // its Python reader by label, so both are fixed.
-func prestoInfo(m signal.Meta, name string) ([]byte, error) {
+func prestoInfo(m signal.Meta, name string, filled *filling) []byte {
 	var text []byte
 	line := func(label string, value any) {
 		if s, ok := value.(string); ok {
@@ -51,13 +51,9 @@ func prestoInfo(m signal.Meta, name string) ([]byte, error) {
 		a := parseSexagesimal(m.Header[key])
 		return fmt.Sprintf("%s%02d:%02d:%07.4f", map[float64]string{-1: "-"}[a.sign], a.whole, a.minutes, a.seconds)
 	}
-	// PRESTO takes the epoch as the arrival at the highest channel's centre.
-	start, dm := m.Start, 0.0
-	low, high := min(m.ChannelFreq(0), m.ChannelFreq(m.NChan-1)), max(m.ChannelFreq(0), m.ChannelFreq(m.NChan-1))
-	if d := m.Dedispersed; d != nil {
-		reference := cmp.Or(d.ReferenceMHz, high)
-		dm = d.DM
-		start = start.AddSamples(int64(math.Round(1e12*d.Constant*dm*(1/(high*high)-1/(reference*reference)))), 1e12)
+	var dm float64
+	if m.Dedispersed != nil {
+		dm = m.Dedispersed.DM
 	}
 	line("Data file name without suffix", name)
 	line("Telescope used", clip(telescopeOf(m).name, 39))
@@ -66,20 +62,39 @@ func prestoInfo(m signal.Meta, name string) ([]byte, error) {
 	line("J2000 Right Ascension (hh:mm:ss.ssss)", angle("RA"))
 	line("J2000 Declination     (dd:mm:ss.ssss)", angle("DEC"))
 	line("Data observed by", m.Header["OBSERVER"])
-	line("Epoch of observation (MJD)", mjdText(start, 86400, 15))
+	line("Epoch of observation (MJD)", mjdText(prestoEpoch(m), 86400, 15))
 	line("Barycentered?           (1 yes, 0 no)", 0)
 	line("Number of bins in the time series", m.Samples)
 	line("Width of each time series bin (sec)", 1/m.Rate)
-	line("Any breaks in the data? (1 yes, 0 no)", 0)
+	pairs := filled.onOff(m.Samples)
+	line("Any breaks in the data? (1 yes, 0 no)", min(len(pairs), 1))
+	for i, pair := range pairs {
+		line(fmt.Sprintf("On/Off bin pair #%3d", i+1), fmt.Sprintf("%-11d, %d", pair[0], pair[1]))
+	}
 	line("Type of observation (EM band)", "Radio")
 	line("Beam diameter (arcsec)", 0)
 	line("Dispersion measure (cm-3 pc)", dm)
-	line("Central freq of low channel (MHz)", low)
+	line("Central freq of low channel (MHz)", min(m.ChannelFreq(0), m.ChannelFreq(m.NChan-1)))
 	line("Total bandwidth (MHz)", math.Abs(m.BWMHz))
 	line("Number of channels", m.NChan)
 	line("Channel bandwidth (MHz)", math.Abs(m.ChannelBW()))
 	line("Data analyzed by", "ChirpDB")
-	return append(text, " Any additional notes:\n    Coherently dedispersed. The epoch is that of the highest channel.\n\n"...), requireMJD(start, m.Rate)
+	text = append(text, " Any additional notes:\n    Coherently dedispersed. The epoch is that of the highest channel.\n"...)
+	if filled.values > 0 {
+		text = append(text, "    Gaps are filled with the local mean.\n"...)
+	}
+	return append(text, '\n')
+}
+
+// prestoEpoch returns the start as PRESTO takes it: the arrival at the highest channel's centre.
+func prestoEpoch(m signal.Meta) signal.Time {
+	d := m.Dedispersed
+	if d == nil {
+		return m.Start
+	}
+	high := max(m.ChannelFreq(0), m.ChannelFreq(m.NChan-1))
+	reference := cmp.Or(d.ReferenceMHz, high)
+	return m.Start.AddSamples(int64(math.Round(1e12*d.Constant*d.DM*(1/(high*high)-1/(reference*reference)))), 1e12)
 }
 
 // clip cuts a text to the bytes that PRESTO has room for.

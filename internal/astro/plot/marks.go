@@ -3,6 +3,7 @@ package plot
 import (
 	"image"
 	"image/color"
+	"math"
 	"slices"
 
 	"gonum.org/v1/plot"
@@ -10,6 +11,7 @@ import (
 	"gonum.org/v1/plot/palette/moreland"
 	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/vg"
+	"gonum.org/v1/plot/vg/draw"
 )
 
 // span is a range on an axis.
@@ -21,12 +23,14 @@ func (s span) set(axis *plot.Axis) { axis.Min, axis.Max = s.low, s.high }
 
 // quantile returns the value below which some fraction of values lie.
 func quantile(values []float64, fraction float64) float64 {
-	return slices.Sorted(slices.Values(values))[int(fraction*float64(len(values)-1))]
+	values = known(values)
+	slices.Sort(values)
+	return values[int(fraction*float64(len(values)-1))]
 }
 
 // around returns a range that holds all the values with a little to spare.
 func around(values ...[]float64) span {
-	all := slices.Concat(values...)
+	all := known(values...)
 	s := span{slices.Min(all), slices.Max(all)}
 	if s.low == s.high {
 		return span{s.low - 1, s.high + 1}
@@ -42,10 +46,19 @@ func addCurve(p *plot.Plot, values []float64, x span) {
 	}
 	// Filling one path takes time with the square of its crossings of a row of pixels.
 	const piece = 32
-	for at := 0; at < len(points); at += piece {
-		line := &plotter.Line{XYs: points[at:min(at+piece+1, len(points))], LineStyle: plotter.DefaultLineStyle}
-		line.Width = 0.6
-		p.Add(line)
+	for at := 0; at < len(points); {
+		part := points[at:min(at+piece+1, len(points))]
+		if gap := slices.IndexFunc(part, func(p plotter.XY) bool { return math.IsNaN(p.Y) }); gap >= 0 {
+			part, at = part[:gap], at+gap+1
+		} else {
+			at += piece
+		}
+		line := &plotter.Line{XYs: part, LineStyle: plotter.DefaultLineStyle}
+		if line.Width = 0.6; len(part) == 1 {
+			p.Add(&plotter.Scatter{XYs: part, GlyphStyle: draw.GlyphStyle{Color: color.Black, Radius: 0.5, Shape: draw.CircleGlyph{}}})
+		} else if len(part) > 1 {
+			p.Add(line)
+		}
 	}
 	x.set(&p.X)
 	around(values).set(&p.Y)
@@ -58,7 +71,7 @@ func shades(images ...[][]float64) palette.ColorMap {
 	all := slices.Concat(slices.Concat(images...)...)
 	var peaks []float64
 	for _, row := range slices.Concat(images...) {
-		peaks = append(peaks, slices.Max(row))
+		peaks = append(peaks, slices.Max(known(row)))
 	}
 	s := span{quantile(all, 0.01), max(quantile(all, 0.998), quantile(peaks, 0.25))}
 	if s.low == s.high {
@@ -78,8 +91,10 @@ func addImage(p *plot.Plot, rows [][]float64, x, y span, colours palette.ColorMa
 	table := colours.Palette(256).Colors()
 	for r, row := range rows {
 		for c, v := range row {
-			level := (v - colours.Min()) / (colours.Max() - colours.Min())
-			shade := color.RGBAModel.Convert(table[int(255*max(0, min(level, 1)))]).(color.RGBA)
+			shade := color.RGBA{0xa0, 0xa0, 0xa0, 0xff} // nothing here is valid
+			if level := (v - colours.Min()) / (colours.Max() - colours.Min()); !math.IsNaN(level) {
+				shade = color.RGBAModel.Convert(table[int(255*max(0, min(level, 1)))]).(color.RGBA)
+			}
 			for i := range wide * high {
 				picture.SetRGBA(c*wide+i%wide, (len(rows)-1-r)*high+i/wide, shade)
 			}
@@ -103,21 +118,35 @@ func (f *Figure) addColourBar(colours palette.ColorMap, y0, y1 vg.Length, label 
 }
 
 func mean(values []float64) (sum float64) {
+	values = known(values)
 	for _, v := range values {
 		sum += v
 	}
 	return sum / float64(len(values))
 }
 
-// columnMeans averages an image's rows.
+// columnMeans averages an image's rows. Where some are not valid, the others are
+// scaled up by those rows' share of the usual power.
 func columnMeans(rows [][]float64) []float64 {
-	means := make([]float64, len(rows[0]))
+	sums, present, usual := make([]float64, len(rows[0])), make([]float64, len(rows[0])), 0.0
+	valid := make([]bool, len(sums))
 	for _, row := range rows {
+		level := math.Abs(mean(row))
+		usual += level
 		for c, v := range row {
-			means[c] += v / float64(len(rows))
+			if !math.IsNaN(v) {
+				sums[c], present[c], valid[c] = sums[c]+v, present[c]+level, true
+			}
 		}
 	}
-	return means
+	for c := range sums {
+		if sums[c] /= float64(len(rows)); !valid[c] {
+			sums[c] = math.NaN()
+		} else if present[c] > 0 {
+			sums[c] *= usual / present[c]
+		}
+	}
+	return sums
 }
 
 // flatten divides each row by its median, which takes out the bandpass.

@@ -9,9 +9,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"gonum.org/v1/gonum/dsp/fourier"
+	"gonum.org/v1/gonum/floats"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 )
 
 const (
@@ -30,6 +33,9 @@ type Signal struct {
 	From, To int64
 	// Read fills dst with a box in the plain coding. It is called concurrently.
 	Read func(ctx context.Context, box signal.Box, dst []byte) error
+	// Weights and Gaps are nil if the signal has none.
+	Weights weight.Reader
+	Gaps    signal.GapReader
 }
 
 // allowance returns how many samples of each stream one panel may fetch.
@@ -116,11 +122,21 @@ func (s Signal) band(g grid) (span, string) {
 	return span{low - shift, high - shift}, label
 }
 
-// power returns mean total power on a grid, with the lowest frequency first.
+// power returns the mean total power of the valid samples on a grid, with the
+// lowest frequency first.
 func (s Signal) power(ctx context.Context, g grid) ([][]float64, error) {
-	rows := make([][]float64, g.rows)
-	for r := range rows {
-		rows[r] = make([]float64, g.columns)
+	sums, err := s.sums(ctx, g)
+	return sums.means(), err
+}
+
+func (s Signal) sums(ctx context.Context, g grid) (cells, error) {
+	sums := newCells(g.rows, g.columns)
+	var gaps weight.Gaps
+	if !s.Kind.Detected() {
+		var err error
+		if gaps, err = weight.GapsOf(ctx, s.Meta, s.Gaps, s.Range(g.from, g.to())); err != nil {
+			return cells{}, err
+		}
 	}
 	together := 1 // columns in one read
 	if g.taken == g.width {
@@ -129,36 +145,36 @@ func (s Signal) power(ctx context.Context, g grid) ([][]float64, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(8)
 	for first := 0; first < g.columns; first += together {
-		group.Go(func() error { return s.addColumns(ctx, rows, g, first, min(together, g.columns-first)) })
+		group.Go(func() error { return s.addColumns(ctx, sums, gaps, g, first, min(together, g.columns-first)) })
 	}
 	if err := group.Wait(); err != nil {
-		return nil, err
+		return cells{}, err
 	}
-	channels := s.NChan * g.fine
-	members := make([]float64, g.rows)
-	for channel := range channels {
-		members[channel*g.rows/channels]++
-	}
-	for r, row := range rows {
-		for c := range row {
-			if row[c] /= members[r] * float64(g.taken/s.frame(g.fine)); math.IsNaN(row[c] - row[c]) {
-				return nil, errs.Invalid.Errorf("%s has values too large to draw; scale it down", s.Name)
-			}
-		}
+	if total := floats.Sum(slices.Concat(sums.power...)); math.IsNaN(total - total) {
+		return cells{}, errs.Invalid.Errorf("%s has values too large to draw; scale it down", s.Name)
 	}
 	if s.BWMHz < 0 {
-		slices.Reverse(rows)
+		slices.Reverse(sums.power)
+		slices.Reverse(sums.weights)
 	}
-	return rows, nil
+	return sums, nil
 }
 
-// addColumns fetches some neighbouring columns and sums their power into rows.
-func (s Signal) addColumns(ctx context.Context, rows [][]float64, g grid, first, count int) error {
+// addColumns fetches some neighbouring columns and adds up their power and weights.
+// Detected values have weights of their own, and voltages lose theirs to the gaps.
+func (s Signal) addColumns(ctx context.Context, total cells, gaps weight.Gaps, g grid, first, count int) error {
 	from, n := g.from+int64(first)*g.width+(g.width-g.taken)/2, int64(count)*g.taken
 	coding := s.Coding.Plain()
 	data := make([]byte, coding.Bytes(n)*int64(s.Streams()))
 	if err := s.Read(ctx, s.Range(from, from+n), data); err != nil {
 		return err
+	}
+	var weights []float32
+	if s.Kind.Detected() && s.Weights != nil {
+		weights = make([]float32, n*int64(s.Streams()))
+		if err := s.Weights(ctx, s.Range(from, from+n), weights); err != nil {
+			return err
+		}
 	}
 	values, dims := make([]float32, g.taken*coding.Values()), int(coding.Values())
 	frame, sums := make([]complex128, s.frame(g.fine)), make([]float64, g.fine)
@@ -169,10 +185,17 @@ func (s Signal) addColumns(ctx context.Context, rows [][]float64, g grid, first,
 		if stream%s.NPol >= products {
 			continue // cross terms, and their transforms, are no part of total power
 		}
+		lost := lostShares(gaps, g, stream, from, count)
 		for c := range count {
 			coding.Decode(values, data, (int64(stream)*n+int64(c)*g.taken)*coding.Values())
 			clear(sums)
+			frames := float64(g.taken / s.frame(g.fine))
 			switch {
+			case weights != nil:
+				frames = 0
+				for i, w := range weights[int64(stream)*n+int64(c)*g.taken:][:g.taken] {
+					sums[0], frames = sums[0]+float64(w)*float64(values[i]), frames+float64(w)
+				}
 			case s.Kind.Detected():
 				for _, v := range values {
 					sums[0] += float64(v)
@@ -187,7 +210,11 @@ func (s Signal) addColumns(ctx context.Context, rows [][]float64, g grid, first,
 				}
 			}
 			for k, sum := range sums {
-				rows[(stream/s.NPol*g.fine+k)*g.rows/(s.NChan*g.fine)][first+c] += sum
+				if share := 1 - lost[c*g.fine+k]; share >= recipe.MinWeight {
+					row := (stream/s.NPol*g.fine + k) * g.rows / (s.NChan * g.fine)
+					total.power[row][first+c] += sum
+					total.weights[row][first+c] += share * frames / float64(products)
+				}
 			}
 		}
 	}

@@ -25,6 +25,7 @@ func (s Signal) brightest(ctx context.Context) (peak, width int64, err error) {
 		if err != nil {
 			return 0, 0, err
 		}
+		rows[0] = levelled(rows[0])
 		first, count := bestBoxcar(rows[0])
 		width = cmp.Or(width, int64(count)*g.width)
 		// A search of a narrower range follows, down to single samples.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 )
 
 const spectrumPoints = 2048
@@ -28,7 +29,7 @@ func Spectrum(ctx context.Context, s Signal) (*Figure, error) {
 	if err != nil {
 		return nil, err
 	}
-	floor := max(slices.Max(power)*1e-15, math.SmallestNonzeroFloat32)
+	floor := max(slices.Max(known(power))*1e-15, math.SmallestNonzeroFloat32)
 	level := max(quantile(power, 0.5), floor)
 	for i, v := range power {
 		power[i] = 10 * math.Log10(max(v, floor)/level)
@@ -41,19 +42,22 @@ func Spectrum(ctx context.Context, s Signal) (*Figure, error) {
 func (s Signal) averageSpectrum(ctx context.Context, f *Figure) ([]float64, span, string, error) {
 	varying := s.Kind == signal.Filterbank && s.NChan == 1
 	points, frames := spectrumPoints, 16.0
+	if varying && s.Weights != nil {
+		s.Read, s.Gaps = weight.Filler{Meta: s.Meta, Samples: s.Read, Weights: s.Weights}.Read, nil
+	}
 	if varying {
 		// A pulsar's harmonics are narrow, so resolution counts for more than averaging.
 		s.Kind, s.FreqMHz, s.BWMHz, points, frames = signal.Voltage, 0, 0, 4*spectrumPoints, 1
 	}
 	// Few long pieces would catch a pulsar's sweep at some frequencies only.
 	g := s.newGrid(1024, s.fineChannels(points, float64(s.To-s.From)/frames), points)
-	rows, err := s.power(ctx, g)
+	sums, err := s.sums(ctx, g)
 	if err != nil {
 		return nil, span{}, "", err
 	}
-	power := make([]float64, len(rows))
-	for r, row := range rows {
-		power[r] = mean(row)
+	power := make([]float64, g.rows)
+	for r := range power {
+		power[r] = mean(sums.power[r]) / mean(sums.weights[r])
 	}
 	x, label := s.band(g)
 	if varying && len(power) > 1 {

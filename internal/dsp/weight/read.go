@@ -2,51 +2,79 @@ package weight
 
 import (
 	"context"
+	"iter"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// Apply lowers the weights of a box of a stored signal, laid out as its samples
-// are, by the signal's gaps. Those that a filterbank or profile inherited are in
-// its stored weights already, and those of a spectrum are times, not bins.
-func Apply(ctx context.Context, m signal.Meta, read signal.GapReader, box signal.Box, weights []float32) error {
-	if m.Kind == signal.Spectrum {
-		return nil
+// Reader fills dst with the weight of each sample of a box, in the box's layout.
+// It is called concurrently.
+type Reader = func(ctx context.Context, box signal.Box, dst []float32) error
+
+// WholeBand is the passband of a whole stream.
+var WholeBand = recipe.Passband{Low: -0.5, High: 0.5}
+
+// Gaps is the gaps that lower the weights of some samples of a stored signal.
+type Gaps struct {
+	npol   int
+	sweeps []recipe.Chirp
+	gaps   []signal.Gap
+}
+
+// GapsOf finds those of a box. It leaves out a spectrum's, which are times and not
+// bins, and those that are in a filterbank's or profile's stored weights already.
+func GapsOf(ctx context.Context, m signal.Meta, read signal.GapReader, box signal.Box) (Gaps, error) {
+	if m.Kind == signal.Spectrum || read == nil {
+		return Gaps{}, nil
 	}
 	sweeps, err := recipe.Sweeps(m)
 	if err != nil {
-		return err
+		return Gaps{}, err
 	}
-	near := box
 	head, tail := recipe.Reach(sweeps)
-	near.From, near.To = box.From-head, box.To+tail
-	gaps, err := read(ctx, near)
-	if err != nil || len(gaps) == 0 {
-		return err
+	box.From, box.To = box.From-head, box.To+tail
+	gaps, err := read(ctx, box)
+	found := Gaps{npol: m.NPol, sweeps: sweeps}
+	for _, g := range gaps {
+		if !g.Inherited || !m.Kind.Detected() {
+			found.gaps = append(found.gaps, g)
+		}
 	}
-	for i := range box.Streams {
-		row := weights[int64(i)*box.Len():][:box.Len()]
-		for _, g := range ofStream(gaps, box.Stream+i) {
-			switch {
-			case g.Inherited && m.Kind.Detected():
-			case !g.Swept || sweeps == nil:
-				clear(row[box.Index(g.From):box.Index(g.To)])
-			default:
-				lower(row, box, newLoss(g.From, g.To, sweeps[(box.Stream+i)/m.NPol], recipe.Passband{Low: -0.5, High: 0.5}, 1))
+	return found, err
+}
+
+// Losses yields what each of some passbands of a stream loses, with the passband's index.
+func (s Gaps) Losses(stream int, bands ...recipe.Passband) iter.Seq2[int, Loss] {
+	return func(yield func(int, Loss) bool) {
+		for _, g := range ofStream(s.gaps, stream) {
+			var chirp recipe.Chirp
+			if g.Swept {
+				chirp = chirpOf(s.sweeps, stream/s.npol)
+			}
+			for i, band := range bands {
+				if !yield(i, newLoss(g.From, g.To, chirp, band, 1)) {
+					return
+				}
 			}
 		}
 	}
-	return nil
 }
 
-// lower takes a loss from the weights of one stream of a box.
-func lower(row []float32, box signal.Box, loss Loss) {
-	for from, to := range box.Clip(loss.Span()).Runs() {
-		run := row[box.Index(from):][:to-from]
-		for i := range run {
-			sample := from + int64(i)
-			run[i] = max(0, run[i]-float32(loss.Of(sample, sample+1)))
+// Apply lowers the weights of a box of a stored signal by the signal's gaps.
+func Apply(ctx context.Context, m signal.Meta, read signal.GapReader, box signal.Box, weights []float32) error {
+	gaps, err := GapsOf(ctx, m, read, box)
+	for i := 0; i < box.Streams && len(gaps.gaps) > 0; i++ {
+		row := weights[int64(i)*box.Len():][:box.Len()]
+		for _, loss := range gaps.Losses(box.Stream+i, WholeBand) {
+			for from, to := range box.Clip(loss.Span()).Runs() {
+				run := row[box.Index(from):][:to-from]
+				for j := range run {
+					sample := from + int64(j)
+					run[j] = max(0, run[j]-float32(loss.Of(sample, sample+1)))
+				}
+			}
 		}
 	}
+	return err
 }

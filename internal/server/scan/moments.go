@@ -11,7 +11,9 @@ import (
 // Stats describes the samples of one stream. As in PostgreSQL, a NaN spoils a
 // mean, and is larger than any number.
 type Stats struct {
+	// Samples counts the valid ones, which alone are described. Weight is the sum of theirs.
 	Samples        int64
+	Weight         float64
 	MeanRe, MeanIm float64
 	// Stddev is the root of the mean of |x - mean|^2.
 	Stddev float64
@@ -34,7 +36,7 @@ func (s *Scanner) Stats(ctx context.Context, snap *table.Snapshot, from, to int6
 	for i, m := range totals {
 		n := m[count]
 		stats[i] = Stats{
-			int64(n), m[sumRe] / n, m[sumIm] / n, math.Sqrt(m[scatter] / n), m[least], m[most], m[sumPower] / n, m[peak], int64(m[peakAt]),
+			int64(m[valid]), n, m[sumRe] / n, m[sumIm] / n, math.Sqrt(m[scatter] / n), m[least], m[most], m[sumPower] / n, m[peak], int64(m[peakAt]),
 		}
 	}
 	return stats, err
@@ -45,7 +47,8 @@ func (s *Scanner) Stats(ctx context.Context, snap *table.Snapshot, from, to int6
 type moments [momentsLen]float64
 
 const (
-	count = iota
+	valid = iota
+	count // the sum of the weights
 	sumRe
 	sumIm
 	sumPower
@@ -63,13 +66,15 @@ func momentsIn(numbers []float64) *moments { return (*moments)(numbers) }
 func above(a, b float64) bool { return !(a <= b) && !math.IsNaN(b) }
 
 func (m *moments) merge(o moments) {
-	if m[count] == 0 {
+	if o[valid] == 0 {
+		return
+	} else if m[valid] == 0 {
 		*m = o
 		return
 	}
 	re, im := m[sumRe]/m[count]-o[sumRe]/o[count], m[sumIm]/m[count]-o[sumIm]/o[count]
 	m[scatter] += o[scatter] + (re*re+im*im)*m[count]*o[count]/(m[count]+o[count])
-	for _, i := range [...]int{count, sumRe, sumIm, sumPower} {
+	for _, i := range [...]int{valid, count, sumRe, sumIm, sumPower} {
 		m[i] += o[i]
 	}
 	m.include(o[least])
@@ -121,7 +126,7 @@ func measure[T plain](row []T, box signal.Box, meta signal.Meta) (m moments) {
 	}
 	n := float64(len(row) / per)
 	offRe, offIm := totalRe-n*re0, totalIm-n*im0
-	m[count], m[sumRe], m[sumIm], m[sumPower] = n, totalRe, totalIm, power
+	m[valid], m[count], m[sumRe], m[sumIm], m[sumPower] = n, n, totalRe, totalIm, power
 	m[scatter], m[peakAt] = max(0, spread-(offRe*offRe+offIm*offIm)/n), float64(box.Sample(int64(peakIndex/per)))
 	return m
 }

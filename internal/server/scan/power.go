@@ -16,25 +16,29 @@ const windowValues = 1 << 20
 // Bin is the power in some consecutive samples.
 type Bin struct {
 	From, To int64
-	// Power has, for each channel, the mean over the samples of the sum over
-	// polarisations. It is valid until the next bin.
-	Power []float64
+	// Power has, for each channel, the sum over polarisations of the mean over
+	// valid samples, and Weight the mean weight. They are good until the next bin.
+	Power, Weight []float64
 }
 
 // Bins yields the power of samples [from, to) in bins of width samples. Only
 // the last may be shorter.
 func (s *Scanner) Bins(ctx context.Context, snap *table.Snapshot, from, to, width int64) iter.Seq2[Bin, error] {
 	return func(yield func(Bin, error) bool) {
-		channels := int64(snap.NChan)
+		// A bin has a sum of power and one of weights for each polarisation of each channel.
+		pols := snap.PowerPols()
+		each := int64(2 * snap.NChan * pols)
+		bin := Bin{Power: make([]float64, snap.NChan), Weight: make([]float64, snap.NChan)}
 		for from < to {
 			tasks, end := window(snap, from, to, width)
-			sums := make([]float64, (end-from+width-1)/width*channels)
+			sums := make([]float64, (end-from+width-1)/width*each)
 			err := s.run(ctx, snap, tasks, func(t task, answer []float64) {
 				bins := t.bins()
 				for i := range t.Box.Streams {
-					if stream := t.Box.Stream + i; stream%snap.NPol < snap.PowerPols() {
+					if stream := t.Box.Stream + i; stream%snap.NPol < pols {
 						for j, bin := range bins {
-							sums[bin*channels+int64(stream/snap.NPol)] += answer[i*len(bins)+j]
+							sum, part := sums[bin*each+int64(2*(stream/snap.NPol*pols+stream%snap.NPol)):], answer[2*(i*len(bins)+j):]
+							sum[0], sum[1] = sum[0]+part[0], sum[1]+part[1]
 						}
 					}
 				}
@@ -43,10 +47,10 @@ func (s *Scanner) Bins(ctx context.Context, snap *table.Snapshot, from, to, widt
 				yield(Bin{}, err)
 				return
 			}
-			for power := range slices.Chunk(sums, snap.NChan) {
-				bin := Bin{from, min(from+width, end), power}
-				for c := range power {
-					power[c] /= float64(bin.To - bin.From)
+			for sums := range slices.Chunk(sums, int(each)) {
+				bin.From, bin.To = from, min(from+width, end)
+				for c := range bin.Power {
+					bin.Power[c], bin.Weight[c] = channelPower(sums[2*c*pols:][:2*pols], bin.To-bin.From)
 				}
 				if from = bin.To; !yield(bin, nil) {
 					return
@@ -63,11 +67,11 @@ func window(snap *table.Snapshot, from, to, width int64) (tasks []task, end int6
 		tasks = tasksOf(snap, from, end, task{Origin: from, Width: width})
 		values := 0
 		for _, t := range tasks { // interleaved pieces each have a share of a bin
-			if values += t.answerLen(); values > 4*windowValues {
+			if values += t.answerLen(); values > 8*windowValues {
 				break
 			}
 		}
-		if bins <= 1 || values <= 4*windowValues {
+		if bins <= 1 || values <= 8*windowValues {
 			return tasks, end
 		}
 	}
@@ -82,17 +86,23 @@ func (t task) bins() (bins []int64) {
 	return bins
 }
 
-// addPower adds one stream of a part of a task to the sums of the task's bins.
-func addPower[T plain](sums []float64, bins []int64, t task, part signal.Box, row []T, m signal.Meta) {
+// addPower adds one stream of a part of a task to the sums of the task's bins: of
+// power, and of weights. Those are nil if they are all 1.
+func addPower[T plain](sums []float64, bins []int64, t task, part signal.Box, row []T, weights []float32, m signal.Meta) {
 	i, _ := slices.BinarySearch(bins, (part.Sample(0)-t.Origin)/t.Width)
 	per, isPower := m.Coding.Values(), m.Kind.Detected()
 	for at := int64(0); at < int64(len(row)); i++ {
 		end := per * part.Index(t.Origin+(bins[i]+1)*t.Width)
-		if isPower {
-			sums[i] += sum(row[at:end])
-		} else {
-			sums[i] += squares(row[at:end])
+		power, weight := 0.0, float64((end-at)/per)
+		switch {
+		case weights != nil:
+			power, weight = validPower(row[at:end], weights[at/per:end/per], m)
+		case isPower:
+			power = sum(row[at:end])
+		default:
+			power = squares(row[at:end])
 		}
+		sums[2*i], sums[2*i+1] = sums[2*i]+power, sums[2*i+1]+weight
 		at = end
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"io"
 	"net/http"
 	"runtime"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sync/semaphore"
@@ -80,7 +81,7 @@ func (t task) answerLen() int {
 	if t.Width == 0 {
 		return t.Box.Streams * momentsLen
 	}
-	return t.Box.Streams * len(t.bins())
+	return 2 * t.Box.Streams * len(t.bins())
 }
 
 func (s *Scanner) serve(w http.ResponseWriter, r *http.Request) {
@@ -147,7 +148,18 @@ func reduce[T plain](ctx context.Context, snap *table.Snapshot, t task) ([]float
 	if t.Width > 0 {
 		bins = t.bins()
 	}
+	var weights []float32
+	if snap.Weighted() {
+		room := memory.Get(4 * readBytes / int(snap.Coding.Plain().Bytes(1)))
+		defer room.Release()
+		weights = signal.As[float32](room.Bytes)
+	}
 	for part := range snap.Parts(t.Box, readBytes) {
+		if weights != nil {
+			if err := snap.ReadWeights(ctx, part, weights); err != nil {
+				return nil, err
+			}
+		}
 		data := buffer.Bytes[:snap.BoxBytes(part)]
 		if err := snap.Read(ctx, part, data); err != nil {
 			return nil, err
@@ -156,9 +168,18 @@ func reduce[T plain](ctx context.Context, snap *table.Snapshot, t task) ([]float
 		size := len(values) / part.Streams
 		for i := range part.Streams {
 			row, out := values[i*size:][:size], answer[(part.Stream+i-t.Box.Stream)*share:][:share]
-			if t.Width > 0 {
-				addPower(out, bins, t, part, row, snap.Meta)
-			} else {
+			var own []float32
+			if weights != nil {
+				if own = weights[int64(i)*part.Len():][:part.Len()]; !slices.ContainsFunc(own, func(w float32) bool { return w != 1 }) {
+					own = nil
+				}
+			}
+			switch {
+			case t.Width > 0:
+				addPower(out, bins, t, part, row, own, snap.Meta)
+			case own != nil:
+				momentsIn(out).merge(measureValid(row, own, part, snap.Meta))
+			default:
 				momentsIn(out).merge(measure(row, part, snap.Meta))
 			}
 		}

@@ -64,7 +64,8 @@ func rowsFunction() *view {
 		integer("mirror_segment_id", func(r row) int { return r.piece.Copies[1].Segment }),
 		integer("mirror_node_id", func(r row) int { return r.piece.Copies[1].Node }),
 		integer("version", func(r row) int64 { return r.snap.Version }),
-	}.and(streamColumns(func(r row) (*table.Snapshot, int) { return r.snap, r.stream })...).and(
+	}.and(streamColumns(func(r row) (*table.Snapshot, int) { return r.snap, r.stream }).
+		unless(func(r row) bool { return r.stream >= r.snap.Streams() })...).and(
 		integer("first_sample", func(r row) int64 { return r.piece.Box.Sample(0) }),
 		integer("samples", func(r row) int64 { return r.piece.Box.Len() }),
 		integer("run", func(r row) int64 { return r.piece.Box.Run }).unless(func(r row) bool { return r.piece.Box.Stride == 0 }),
@@ -95,6 +96,7 @@ func samplesFunction() *view {
 		index  int64
 		stream int
 		re, im float64
+		weight float32
 	}
 	isBin := func(s sample) bool { return s.snap.Kind == signal.Spectrum }
 	return rangeFunction("samples", nil, columns[sample]{
@@ -103,9 +105,10 @@ func samplesFunction() *view {
 	}.and(streamColumns(func(s sample) (*table.Snapshot, int) { return s.snap, s.stream })...).and(
 		float("re", func(s sample) float64 { return s.re }),
 		float("im", func(s sample) float64 { return s.im }),
-		float("power", func(s sample) float64 { return scan.Power(s.snap.Meta, s.re, s.im) }),
+		float("power", func(s sample) float64 { return scan.Power(s.snap.Meta, s.re, s.im) }).unless(func(s sample) bool { return !scan.Valid(s.weight) }),
 		float("freq_mhz", func(s sample) float64 { return s.snap.SkyMHz(s.stream/s.snap.NPol, s.index) }).unless(func(s sample) bool { return s.snap.FreqMHz == 0 }),
 		float("freq_hz", func(s sample) float64 { return s.snap.BinHz(s.index) }).unless(func(s sample) bool { return !isBin(s) }),
+		float("weight", func(s sample) float64 { return float64(s.weight) }),
 	), func(r *reader, e extent, _ []any, each func(sample) bool) error {
 		step, per := max(8, samplesAtOnce/int64(e.Streams())), e.Coding.Values()
 		for from := e.from; from < e.to; from += step {
@@ -114,11 +117,15 @@ func samplesFunction() *view {
 			if err := e.Read(r.ctx, box, data); err != nil {
 				return err
 			}
+			weights := make([]float32, box.Len()*int64(box.Streams))
+			if err := e.ReadWeights(r.ctx, box, weights); err != nil {
+				return err
+			}
 			e.Coding.Plain().Decode(values, data, 0)
 			for i := range box.Len() {
 				for stream := range box.Streams {
 					at := (int64(stream)*box.Len() + i) * per
-					s := sample{e.Snapshot, from + i, stream, float64(values[at]), 0}
+					s := sample{e.Snapshot, from + i, stream, float64(values[at]), 0, weights[at/per]}
 					if e.Coding.Complex {
 						s.im = float64(values[at+1])
 					}
@@ -141,6 +148,7 @@ func statsFunction() *view {
 	return rangeFunction("stats", nil, streamColumns(func(s stats) (*table.Snapshot, int) { return s.snap, s.stream }).and(
 		float("freq_mhz", func(s stats) float64 { return s.snap.ChannelFreq(s.stream / s.snap.NPol) }),
 		integer("samples", func(s stats) int64 { return s.Samples }),
+	).and(columns[stats]{
 		float("mean_re", func(s stats) float64 { return s.MeanRe }),
 		float("mean_im", func(s stats) float64 { return s.MeanIm }),
 		float("stddev", func(s stats) float64 { return s.Stddev }),
@@ -149,6 +157,8 @@ func statsFunction() *view {
 		float("power", func(s stats) float64 { return s.MeanPower }),
 		float("peak_power", func(s stats) float64 { return s.PeakPower }),
 		integer("peak_sample", func(s stats) int64 { return s.PeakSample }),
+	}.unless(func(s stats) bool { return s.Samples == 0 })...).and(
+		float("weight", func(s stats) float64 { return s.Weight }),
 	), func(r *reader, e extent, _ []any, each func(stats) bool) error {
 		all, err := r.Scanner.Stats(r.ctx, e.Snapshot, e.from, e.to)
 		if err != nil {
@@ -174,7 +184,8 @@ func powerFunction() *view {
 		integer("samples", func(c cell) int64 { return c.To - c.From }),
 		integer("channel", func(c cell) int { return c.channel }),
 		float("freq_mhz", func(c cell) float64 { return c.snap.ChannelFreq(c.channel) }),
-		float("power", func(c cell) float64 { return c.Power[c.channel] }),
+		float("power", func(c cell) float64 { return c.Power[c.channel] }).unless(func(c cell) bool { return c.Weight[c.channel] == 0 }),
+		float("weight", func(c cell) float64 { return c.Weight[c.channel] }),
 	}, func(r *reader, e extent, args []any, each func(cell) bool) error {
 		seconds := args[0].(float64)
 		width := math.Round(seconds * e.Rate)

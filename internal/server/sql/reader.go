@@ -31,7 +31,7 @@ func newView[T any](t query.Table, cs columns[T], read func(r *reader, request q
 func views() []*view {
 	return []*view{
 		signalsView(), versionsView(), trashView(), skewView(), segmentsView(), nodesView(), jobsView(), queueView(), columnsView(),
-		rowsFunction(), samplesFunction(), statsFunction(), powerFunction(),
+		rowsFunction(), samplesFunction(), statsFunction(), powerFunction(), gapsFunction(), subintsFunction(),
 	}
 }
 

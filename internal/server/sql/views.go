@@ -31,7 +31,7 @@ func signalColumns() columns[api.Signal] {
 		float("sample_rate_hz", func(s s) float64 { return s.Rate }),
 		timestamp("start", func(s s) time.Time { return s.Start.UTC() }),
 		text("start_exact", func(s s) string { return s.Start.String() }),
-		float("seconds", func(s s) float64 { return float64(s.Samples) / s.Rate }),
+		float("seconds", func(s s) float64 { return s.Seconds() }),
 		float("dm", func(s s) float64 { return s.Dedispersed.DM }).unless(func(s s) bool { return s.Dedispersed == nil }),
 		text("source", func(s s) string { return s.Header["SOURCE"] }),
 		text("telescope", func(s s) string { return s.Header["TELESCOPE"] }),

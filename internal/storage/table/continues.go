@@ -118,7 +118,7 @@ func (w *mover) bridge(ctx context.Context, l *layout) error {
 	for from := l.Samples; from < in.Base; from += step {
 		to := min(from+step, in.Base)
 		gap := signal.Gap{Streams: l.Streams(), From: from, To: to}
-		parts = append(parts, place.place(Piece{Box: gapBox(gap), Size: int64(l.Streams()) * l.Coding.Bytes(to-from), Gaps: []signal.Gap{gap}, Scan: in.Scan}, in.Blocks)...)
+		parts = append(parts, place.place(Piece{Box: gap.Box(), Size: int64(l.Streams()) * l.Coding.Bytes(to-from), Gaps: []signal.Gap{gap}, Scan: in.Scan}, in.Blocks)...)
 		in.Blocks++
 	}
 	pieces := make([]Piece, len(parts))

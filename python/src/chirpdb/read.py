@@ -37,7 +37,10 @@ class Part(NamedTuple):
 class Read:
     """Some streams of one version at some times, both in rising order."""
 
-    def __init__(self, cluster: Cluster, info: dict[str, Any], streams: NDArray[np.intp], times: range) -> None:
+    def __init__(
+        self, cluster: Cluster, info: dict[str, Any], streams: NDArray[np.intp], times: range, path: str
+    ) -> None:
+        self._path = path
         coding = info["coding"]
         self._cluster, self._ref = cluster, f"{info['name']}@{info['version']}"
         self._streams, self._times = streams, times
@@ -112,7 +115,7 @@ class Read:
             at, skip = at + 1, thinning - skip
         direct = not part.stripe and thinning == 1 and span == len(streams) and self._sent != np.int8
         samples = out[:, at : at + count] if direct else np.empty((span, count * self._values), self._sent)
-        path, into = with_query("/v1/samples", query), samples.data.cast("B")
+        path, into = with_query(self._path, query), samples.data.cast("B")
         # Take the page faults now, in parallel, and not during a turn at receiving.
         np.asarray(into)[:: mmap.PAGESIZE] = 0
         fetch = self._cluster.connections.fetch

@@ -26,8 +26,8 @@ class Signal:
     It reads the version that it was opened at, whatever is added to the signal later.
     """
 
-    def __init__(self, cluster: Cluster, info: dict[str, Any]) -> None:
-        self._cluster = cluster
+    def __init__(self, cluster: Cluster, info: dict[str, Any], path: str = "/v1/samples") -> None:
+        self._cluster, self._path = cluster, path
         self.info = info
         """Everything that the node said of the version."""
         self.name: str = info["name"]
@@ -59,6 +59,28 @@ class Signal:
         nchan = self.shape[1]
         return self.freq_mhz + (np.arange(nchan, dtype=np.float64) + 0.5 - nchan / 2) * self.bw_mhz / nchan
 
+    @property
+    def weights(self) -> "Signal":
+        """Each sample's weight, indexed as the samples are: its valid share, or a profile bin's valid spectra."""
+        return Signal(self._cluster, self.info | {"coding": {"bits": 32, "complex": False}}, "/v1/weights")
+
+    def gaps(self) -> list[dict[str, Any]]:
+        """Return the gaps in order of time: samples `from` up to `to`, of `streams` streams from `stream` on."""
+        gaps: list[dict[str, Any]] = []
+        while True:
+            page = self._cluster.call("GET", "/v1/gaps", name=self.ref, skip=len(gaps))
+            gaps += page["gaps"]
+            if "next" not in page:
+                return gaps
+
+    @property
+    def subint_seconds(self) -> NDArray[np.float64]:
+        """The true length of each sub-integration of a profile."""
+        if self.kind != "profile":
+            raise ValueError(f"{self.ref} is a {self.kind}, and only a profile has sub-integrations")
+        ends = np.arange(0, len(self) + 1, self.info["bins"]) / self.sample_rate_hz
+        return np.diff(np.minimum(ends, self.info.get("folded_seconds", np.inf)))
+
     def __repr__(self) -> str:
         return f"<Signal {self.ref}: {self.kind} {self.shape} {self.dtype}{', open' if self.open else ''}>"
 
@@ -75,7 +97,7 @@ class Signal:
             rows = np.empty(shape, self.dtype)
         else:
             streams = np.add.outer(np.array(channels) * self.shape[2], pols).ravel()
-            rows = Read(self._cluster, self.info, streams, times).run().reshape(shape)
+            rows = Read(self._cluster, self.info, streams, times, self._path).run().reshape(shape)
         return rows.transpose(2, 0, 1)[rest]
 
 

@@ -1,0 +1,79 @@
+package plot
+
+import (
+	"math"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
+)
+
+// cells holds sums of power and of weights, by row and column. A cell that has no
+// weight has no mean: it is NaN, which is drawn grey or not at all.
+type cells struct{ power, weights [][]float64 }
+
+func newCells(rows, columns int) (c cells) {
+	for range rows {
+		c.power, c.weights = append(c.power, make([]float64, columns)), append(c.weights, make([]float64, columns))
+	}
+	return c
+}
+
+func (c cells) add(o cells) {
+	for r := range c.power {
+		for i := range c.power[r] {
+			c.power[r][i] += o.power[r][i]
+			c.weights[r][i] += o.weights[r][i]
+		}
+	}
+}
+
+func (c cells) means() [][]float64 {
+	rows := make([][]float64, len(c.power))
+	for r, row := range c.power {
+		for i, power := range row {
+			rows[r] = append(rows[r], power/c.weights[r][i]) // 0/0 is NaN
+		}
+	}
+	return rows
+}
+
+// known returns the values that are not NaN, or one 0 if there are none.
+func known(values ...[]float64) []float64 {
+	if all := slices.DeleteFunc(slices.Concat(values...), math.IsNaN); len(all) > 0 {
+		return all
+	}
+	return []float64{0}
+}
+
+// levelled returns a row with its mean in place of each NaN.
+func levelled(row []float64) []float64 {
+	row, level := slices.Clone(row), mean(row)
+	for i, v := range row {
+		if math.IsNaN(v) {
+			row[i] = level
+		}
+	}
+	return row
+}
+
+// lostShares returns, by column and fine channel, the share of a stream that gaps
+// took from count columns, which follow each other from a sample on.
+func lostShares(gaps weight.Gaps, g grid, stream int, from int64, count int) []float64 {
+	lost, d := make([]float64, count*g.fine), recipe.Detection{Frame: g.fine}
+	var bands []recipe.Passband
+	var channels []int
+	for channel := range g.fine {
+		for _, band := range d.Passbands(channel) {
+			bands, channels = append(bands, band), append(channels, channel)
+		}
+	}
+	for i, loss := range gaps.Losses(stream, bands...) {
+		first, end := loss.Span()
+		for c := max(first-from, 0) / g.taken; c < int64(count) && from+c*g.taken < end; c++ {
+			part := (bands[i].High - bands[i].Low) * float64(g.fine)
+			lost[int(c)*g.fine+channels[i]] += part * loss.Of(from+c*g.taken, from+(c+1)*g.taken) / float64(g.taken)
+		}
+	}
+	return lost
+}

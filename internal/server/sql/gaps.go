@@ -1,0 +1,61 @@
+package sql
+
+import (
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+)
+
+func gapsFunction() *view {
+	type gap struct {
+		signal.Gap
+		snap   *table.Snapshot
+		stream int
+	}
+	return rangeFunction("gaps", nil, streamColumns(func(g gap) (*table.Snapshot, int) { return g.snap, g.stream }).and(
+		integer("sample", func(g gap) int64 { return g.From }),
+		integer("samples", func(g gap) int64 { return g.To - g.From }),
+		float("time", func(g gap) float64 { return g.snap.SecondsBefore(g.From) }),
+		float("seconds", func(g gap) float64 { return g.snap.SecondsBefore(g.To) - g.snap.SecondsBefore(g.From) }),
+		boolean("swept", func(g gap) bool { return g.Swept }),
+	), func(r *reader, e extent, _ []any, each func(gap) bool) error {
+		gaps, err := e.Gaps(r.ctx, e.Range(e.from, e.to))
+		for _, g := range gaps {
+			for i := range g.Streams {
+				if !each(gap{g, e.Snapshot, g.Stream + i}) {
+					return nil
+				}
+			}
+		}
+		return err
+	})
+}
+
+func subintsFunction() *view {
+	type subint struct {
+		signal.Meta
+		first int64
+	}
+	return newView(query.Table{Name: "subints", Args: []pg.Column{signalArg}, Required: 1}, columns[subint]{
+		integer("subint", func(s subint) int64 { return s.first / int64(s.Bins) }),
+		integer("sample", func(s subint) int64 { return s.first }),
+		float("time", func(s subint) float64 { return s.SecondsBefore(s.first) }),
+		float("seconds", func(s subint) float64 { return s.SecondsBefore(s.first+int64(s.Bins)) - s.SecondsBefore(s.first) }),
+	}, func(r *reader, request query.Request, each func(subint) bool) error {
+		snap, err := r.snapshot(request.Args[0].(string))
+		if err != nil {
+			return err
+		}
+		if snap.Kind != signal.Profile || snap.Bins < 1 {
+			return errs.Invalid.Errorf("%s is a %s, and only a profile has sub-integrations", snap.Ref(), snap.Kind)
+		}
+		for first := int64(0); first < snap.Samples; first += int64(snap.Bins) {
+			if !each(subint{snap.Meta, first}) {
+				break
+			}
+		}
+		return nil
+	})
+}
