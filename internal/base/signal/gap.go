@@ -19,6 +19,8 @@ type Gap struct {
 	// at the reference frequency, and at any other it is early by that frequency's
 	// delay. So it can lie beyond the signal's ends, and still touch its samples.
 	Swept bool `json:"swept,omitempty"`
+	// Weighed marks an inherited gap that the signal's stored weights account for.
+	Weighed bool `json:"weighed,omitempty"`
 }
 
 // Box returns the samples of the gap.
@@ -51,6 +53,8 @@ func ClipGaps(dst, gaps []Gap, box Box) []Gap {
 func MergeGaps(gaps []Gap) []Gap {
 	kind := func(g Gap) int {
 		switch {
+		case g.Weighed:
+			return 3
 		case g.Swept:
 			return 2
 		case g.Inherited:

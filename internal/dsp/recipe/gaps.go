@@ -62,7 +62,7 @@ func (r *Recipe) Weighted() bool {
 
 // StoresWeights reports whether the job detects power, by a definition that has weights.
 func (r *Recipe) StoresWeights() bool {
-	return r.Args.Output.Detected() && r.Args.Definition > FirstDefinition
+	return r.Results[0].Detection != nil && r.Args.Definition > FirstDefinition
 }
 
 // FollowsPower reports whether the job gives 2-bit samples levels that follow their power.

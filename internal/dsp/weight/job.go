@@ -158,6 +158,7 @@ func Inherited(ctx context.Context, r *recipe.Recipe, result int, box signal.Box
 			head, tail := recipe.Reach(res.Chirps)
 			g.From, g.To = g.From-tail, g.To+head
 		}
+		g.Weighed = r.StoresWeights()
 		g.Inherited, g.From, g.To = true, int64(math.Floor(place(g.From))), int64(math.Ceil(place(g.To)))
 		g.Stream, g.Streams = g.Stream/from*made, ((g.Stream+g.Streams+from-1)/from-g.Stream/from)*made
 		if g, ok := g.Clip(own); ok {

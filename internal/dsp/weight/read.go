@@ -37,7 +37,7 @@ func GapsOf(ctx context.Context, m signal.Meta, read signal.GapReader, box signa
 	gaps, err := read(ctx, box)
 	found := Gaps{npol: m.NPol, sweeps: sweeps}
 	for _, g := range gaps {
-		if !g.Inherited || !m.Kind.Detected() {
+		if !g.Weighed {
 			found.gaps = append(found.gaps, g)
 		}
 	}

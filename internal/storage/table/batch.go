@@ -109,7 +109,7 @@ func (v *version) pieceOf(b api.Batch, base, from int64) (Piece, error) {
 	}
 	p := Piece{Box: v.Range(base+from, base+from+b.Samples), Size: int64(v.Streams()) * v.Coding.Bytes(b.Samples), Scan: v.Ingest.Scan}
 	for _, g := range b.Gaps {
-		if g.Inherited || g.Swept || g.Stream < 0 || g.Streams < 1 || g.Streams > v.Streams()-g.Stream || g.From < from || g.To <= g.From || g.To > from+b.Samples {
+		if g.Inherited || g.Swept || g.Weighed || g.Stream < 0 || g.Streams < 1 || g.Streams > v.Streams()-g.Stream || g.From < from || g.To <= g.From || g.To > from+b.Samples {
 			return Piece{}, errs.Invalid.Errorf("gap %+v is not within batch %d", g, b.Index)
 		}
 		g.From, g.To = g.From+base, g.To+base

@@ -1,0 +1,38 @@
+package sql_test
+
+import (
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+// gaps follows two gaps in a constant signal through jobs and scans.
+func (s site) gaps(t *testing.T) {
+	meta := signal.Meta{Kind: signal.Voltage, Coding: signal.ComplexInt8, Samples: 10_000, NChan: 2, NPol: 1, FreqMHz: 1400, BWMHz: 2, Rate: 1e6}
+	_, err := s.admin.Ingest(t.Context(), "lossy", client.Source{Meta: meta, Read: func(dst []byte, from, to int64) (int64, []client.Gap, error) {
+		for i := range dst {
+			dst[i] = 2
+		}
+		return min(to, meta.Samples) - from, []client.Gap{{Streams: 2, From: 1000, To: 2500}, {Stream: 1, Streams: 1, From: 9000, To: 9100}}, nil
+	}}, client.IngestOptions{})
+	must(t, err)
+	db := connect(t, s.admin)
+	db.rows("SELECT * FROM dedisperse('lossy', 0, target => 'lossy.v')")
+	db.rows("SELECT * FROM dedisperse('lossy.v', 0, output => 'filterbank', average => 100, target => 'lossy.f')")
+	db.rows("SELECT * FROM dedisperse('lossy', 0, output => 'profile', period => 0.004, bins => 4, subint => 0.004, target => 'lossy.p')")
+
+	for _, name := range []string{"lossy", "lossy.v", "lossy.f"} {
+		db.expect("0 1000 1500] [1 1000 1500] [1 9000 100", "SELECT channel, round(time * 1e6), round(seconds * 1e6) FROM gaps($1)", name)
+		db.expect("8 1] [<nil> 0] [8 0.5", "SELECT round(power), weight FROM power($1, 0.001) WHERE channel = 0 AND bin < 3", name)
+		db.expect("8 0", "SELECT round(min(power)), round(max(stddev)) FROM stats($1)", name)
+		db.expect("8 0 1", "SELECT round(avg(power)), min(weight), max(weight) FROM samples($1)", name)
+	}
+	db.expect("8500 8500] [8400 8400", "SELECT samples, weight FROM stats('lossy')")
+	db.expect("0 <nil>", "SELECT samples, power FROM stats('lossy', 1000, 10) WHERE channel = 0")
+
+	db.expect("8 1000] [<nil> 0] [8 500] [8 1000", "SELECT round(power), weight FROM samples('lossy.p', 0, 4) WHERE channel = 0")
+	db.expect("8 1000] [8 900] [<nil> 0] [<nil> 0", "SELECT round(power), weight FROM samples('lossy.p', 8) WHERE channel = 1")
+	db.expect("4000] [4000] [2000", "SELECT round(seconds * 1e6) FROM subints('lossy.p')")
+	db.expect("0.01", "SELECT seconds FROM signals WHERE name = 'lossy.p'")
+}

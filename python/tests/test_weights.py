@@ -1,0 +1,76 @@
+"""Gaps and weights, from a recording that lacks a file to exports and plots."""
+
+import numpy as np
+import pytest
+
+SAMPLES = 1 << 16  # in a file
+
+
+@pytest.fixture(scope="module")
+def lossy(cluster, tmp_path_factory):
+    """Noise of power 400 in two channels, without the second of its four files."""
+    folder, rng = tmp_path_factory.mktemp("lossy"), np.random.default_rng(1)
+    for part in (0, 2, 3):
+        header = (
+            "HDR_VERSION 1.0\nHDR_SIZE 4096\nFREQ 400\nBW 2\nTSAMP 1\nNBIT 8\nNDIM 2\nNPOL 2\nNCHAN 2\n"
+            f"UTC_START 2021-03-04-12:10:00\nOBS_OFFSET {part * SAMPLES * 8}\n"
+        )
+        samples = rng.normal(0, 10, SAMPLES * 8).round().astype(np.int8)
+        (folder / f"{part}.dada").write_bytes(header.encode().ljust(4096, b"\0") + samples.tobytes())
+    cluster.run("ingest", "lossy", *folder.iterdir())
+    return "lossy"
+
+
+@pytest.mark.parametrize("method", ["blocks", "transpose"])
+def test_voltages_keep_their_gaps(cluster, db, lossy, name, method, tmp_path):
+    cluster.run("dedisperse", lossy, "--dm", 30, "--method", method, "--into", name)
+    result = db[name]
+    (gap,) = result.gaps()
+    assert (gap["streams"], gap["to"] - gap["from"], gap["swept"]) == (4, SAMPLES, True)
+    weights = result.weights[...]
+    assert weights.shape == result.shape
+    np.testing.assert_allclose((1 - weights).sum(0, np.float64), SAMPLES, atol=1)
+    np.testing.assert_array_equal(result.weights[5::7, 1, 1], weights[5::7, 1, 1])
+    ramp = (weights > 0.1) & (weights < 0.9)
+    assert np.mean(abs(result[...][ramp]) ** 2 / weights[ramp]) == pytest.approx(200, rel=0.03)
+    assert "gaps" in cluster.run("export", name, "-o", tmp_path / "v.dada")["note"]
+    for kind in ("pulse", "waterfall", "spectrum"):
+        cluster.run("plot", name, "--kind", kind, "-o", tmp_path / "v.png")
+
+
+def test_a_filterbank_is_filled_for_searches(cluster, db, lossy, name, tmp_path):
+    cluster.run("dedisperse", lossy, "--dm", 30, "--output", "filterbank", "--average", 1024, "--into", name)
+    cluster.run("redistribute", name, "--distributed-by", "stream")
+    cluster.run("verify", name)
+    values, weights = db[name][...], db[name].weights[...]
+    assert db[name].info["gap_samples"] >= 2 * 64
+    assert (values[weights == 0] == 0).all()
+    np.testing.assert_allclose(values[weights > 0.3], 400, rtol=0.15)
+
+    assert "local mean" in cluster.run("export", name, "-o", tmp_path / "f.dat")["note"]
+    series, off = np.fromfile(tmp_path / "f.dat", np.float32), np.flatnonzero(weights.sum((1, 2)) == 0)
+    np.testing.assert_allclose(series[off], 800, rtol=0.02)
+    lines = [line.split("=")[1] for line in (tmp_path / "f.inf").read_text().splitlines() if "On/Off" in line]
+    assert [[int(n) for n in line.split(",")] for line in lines] == [[0, off[0] - 1], [off[-1] + 1, len(series) - 1]]
+    cluster.run("export", name, "--start", off[3], "--samples", 4, "-o", tmp_path / "within.dat")
+    np.testing.assert_allclose(np.fromfile(tmp_path / "within.dat", np.float32), 800, rtol=0.02)
+
+    cluster.run("export", name, "-o", tmp_path / "f.npy")
+    np.testing.assert_array_equal(np.load(tmp_path / "f.weights.npy"), weights)
+
+    cluster.run("fft", name, "--into", f"{name}.spectrum")
+    cluster.run("ifft", f"{name}.spectrum", "--into", f"{name}.again")
+    assert (db[f"{name}.again"].weights[...][weights == 0] == 0).all()
+
+
+def test_a_profile_keeps_its_counts_and_lengths(cluster, db, lossy, name, tmp_path):
+    fold = ["--output", "profile", "--period", 0.1, "--bins", 10, "--subint", 0.2, "--products", 4]
+    cluster.run("dedisperse", lossy, "--dm", 30, "--edges", "wrap", *fold, "--into", name)
+    cluster.run("verify", name)
+    profile = db[name]
+    np.testing.assert_allclose(profile.subint_seconds, [0.2, 4e-6 * SAMPLES - 0.2])
+    weights = profile.weights[...]
+    np.testing.assert_allclose(weights.sum(0), 3 * SAMPLES, rtol=1e-6)
+    assert (weights[-3:] == 0).all()
+    np.testing.assert_allclose(profile[:, :, 0][weights[:, :, 0] > 2000], 200, rtol=0.07)
+    assert "262" in cluster.run("plot", name, "-o", tmp_path / "p.png")["caption"]
