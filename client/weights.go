@@ -25,7 +25,8 @@ func (c *Client) WeightReader(s SignalInfo) func(ctx context.Context, box Box, d
 
 // Gaps returns the gaps within a box, in order of time.
 func (c *Client) Gaps(ctx context.Context, s Signal, box Box) (gaps []Gap, err error) {
-	path := named("/v1/gaps", s.Ref().String()) + fmt.Sprintf("&stream=%d&streams=%d&from=%d&to=%d&skip=", box.Stream, box.Streams, box.From, box.To)
+	path := named("/v1/gaps", s.Ref().String()) + fmt.Sprintf("&stream=%d&streams=%d&from=%d&to=%d&held=%t&skip=",
+		box.Stream, box.Streams, box.From, box.To, ctx.Value(heldKey(s.Ref())) != nil)
 	for skip := 0; ; {
 		page, err := call[api.GapList](ctx, c, brief, get(fmt.Sprint(path, skip)))
 		if err != nil {

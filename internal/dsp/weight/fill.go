@@ -2,6 +2,7 @@ package weight
 
 import (
 	"context"
+	"math"
 	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
@@ -13,9 +14,12 @@ const (
 	neighbours = 256
 	// enough is the weight at which a mean is steady enough to look no further.
 	enough = 32
+	// A value with under this weight is so noisy that it is drawn towards the local mean.
+	sound = 0.5
 )
 
-// Filler reads a filterbank with each sample of no weight at the local mean of its stream.
+// Filler reads a filterbank with each sample of no weight at the local mean of its
+// stream. A sample of little weight is moved towards that mean, until its noise is that of a sound one.
 type Filler struct {
 	Meta    signal.Meta
 	Samples func(ctx context.Context, box signal.Box, dst []byte) error
@@ -45,36 +49,19 @@ func (f Filler) Read(ctx context.Context, box signal.Box, dst []byte) error {
 	beyond, filled := sync.OnceValues(func() ([]mean, error) { return f.meansBeyond(ctx, box) }), make([]int32, n)
 	for stream := range box.Streams {
 		row, w := values[stream*n:][:n], weights[stream*n:][:n]
-		// near is the sum over [low, high), which slides along so that many gaps cost no more than one.
-		var near mean
-		var low, high int
-		for from := 0; from < n; from++ {
-			if w[from] != 0 {
-				continue
-			}
-			to := from
-			for to < n && w[to] == 0 {
-				to++
-			}
-			var left mean
-			first, end := max(0, from-neighbours), min(n, to+neighbours)
-			if first >= high {
-				near, low, high = mean{}, first, first
-			}
-			left.add(row[low:first], w[low:first])
-			near.add(row[high:end], w[high:end])
-			near, low, high = mean{near.sum - left.sum, near.weight - left.weight}, first, end
-			local := near
-			if local.weight < enough {
+		for _, run := range weakRuns(row, w) {
+			if run.weight < enough {
 				means, err := beyond()
 				if err != nil {
 					return err
 				}
-				local = mean{local.sum + means[stream].sum, local.weight + means[stream].weight}
+				run.sum, run.weight = run.sum+means[stream].sum, run.weight+means[stream].weight
 			}
-			for ; from < to; from++ {
-				row[from] = float32(local.sum / max(local.weight, 1e-3)) // 0 if the stream has nothing valid
-				filled[from]++
+			level := run.sum / max(run.weight, 1e-3) // 0 if the stream has nothing valid
+			for i := run.from; i < run.to; i++ {
+				if row[i] = float32(level + (float64(row[i])-level)*math.Sqrt(float64(w[i])/sound)); w[i] == 0 {
+					filled[i]++
+				}
 			}
 		}
 	}
@@ -82,6 +69,37 @@ func (f Filler) Read(ctx context.Context, box signal.Box, dst []byte) error {
 		f.Filled(box, filled)
 	}
 	return nil
+}
+
+// weakRun is samples [from, to), none of them sound, and the mean in and around them.
+type weakRun struct {
+	from, to int
+	mean
+}
+
+func weakRuns(row, weights []float32) (runs []weakRun) {
+	// near is the sum over [low, high), which slides along so that many runs cost no more than one.
+	var near mean
+	var low, high int
+	for from := 0; from < len(row); from++ {
+		if weights[from] >= sound {
+			continue
+		}
+		to := from
+		for to < len(row) && weights[to] < sound {
+			to++
+		}
+		first, end := max(0, from-neighbours), min(len(row), to+neighbours)
+		if first >= high {
+			near, low, high = mean{}, first, first
+		}
+		var left mean
+		left.add(row[low:first], weights[low:first])
+		near.add(row[high:end], weights[high:end])
+		near, low, high = mean{near.sum - left.sum, near.weight - left.weight}, first, end
+		runs, from = append(runs, weakRun{from, to, near}), to
+	}
+	return runs
 }
 
 func (f Filler) read(ctx context.Context, box signal.Box, values, weights []float32) error {

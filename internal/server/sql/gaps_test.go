@@ -18,9 +18,9 @@ func (s site) gaps(t *testing.T) {
 	}}, client.IngestOptions{})
 	must(t, err)
 	db := connect(t, s.admin)
-	db.rows("SELECT * FROM dedisperse('lossy', 0, target => 'lossy.v')")
-	db.rows("SELECT * FROM dedisperse('lossy.v', 0, output => 'filterbank', average => 100, target => 'lossy.f')")
-	db.rows("SELECT * FROM dedisperse('lossy', 0, output => 'profile', period => 0.004, bins => 4, subint => 0.004, target => 'lossy.p')")
+	db.rows(`DEDISPERSE lossy WITH (dm = 0) INTO "lossy.v"`)
+	db.rows(`DEDISPERSE "lossy.v" WITH (dm = 0, output = filterbank, average = 100) INTO "lossy.f"`)
+	db.rows(`DEDISPERSE lossy WITH (dm = 0, output = profile, period = 0.004, bins = 4, subint = 0.004) INTO "lossy.p"`)
 
 	for _, name := range []string{"lossy", "lossy.v", "lossy.f"} {
 		db.expect("0 1000 1500] [1 1000 1500] [1 9000 100", "SELECT channel, round(time * 1e6), round(seconds * 1e6) FROM gaps($1)", name)

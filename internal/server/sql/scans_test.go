@@ -38,16 +38,17 @@ func (s site) scans(t *testing.T) {
 		for _, width := range []int{1, 37} {
 			db.agree(
 				fmt.Sprintf(`SELECT sample, channel, p.samples, power FROM signals, power(name, %d / sample_rate_hz, $2, 2003) p WHERE name = $1`, width),
-				fmt.Sprintf(`SELECT min(sample), channel, count(DISTINCT sample), sum(power) FILTER (WHERE pol < 2) / count(DISTINCT sample)
+				fmt.Sprintf(`SELECT min(sample), channel, count(DISTINCT sample), sum(power * weight) FILTER (WHERE pol < 2) / sum(weight) FILTER (WHERE pol = 0)
 					FROM samples($1, $2, 2003) GROUP BY (sample - $2) / %d, channel ORDER BY 1, 2`, width), name, start)
 		}
 		db.agree(`SELECT channel, pol, samples, mean_re, mean_im, stddev, min, max, power, peak_power, peak_sample FROM stats($1, $2, 2003)`,
-			`SELECT channel, pol, count(*), avg(re), avg(im), sqrt(var_pop(re) + var_pop(im)),
-				min(least(re, CASE WHEN complex THEN im END)), max(greatest(re, CASE WHEN complex THEN im END)), avg(power), max(power), min(first)
+			`SELECT channel, pol, count(*), sum(weight * re) / sum(weight), sum(weight * im) / sum(weight),
+				sqrt(sum(weight * (re * re + im * im)) / sum(weight) - (sum(weight * re) ^ 2 + sum(weight * im) ^ 2) / sum(weight) ^ 2),
+				min(least(re, CASE WHEN complex THEN im END)), max(greatest(re, CASE WHEN complex THEN im END)), sum(weight * power) / sum(weight), max(power), min(first)
 			FROM (SELECT *, first_value(sample) OVER (PARTITION BY channel, pol ORDER BY power DESC, sample) AS first FROM samples($1, $2, 2003)) s, signals
 			WHERE name = $1 GROUP BY 1, 2 ORDER BY 1, 2`, name, start)
 		db.agree(`SELECT channel, sum(power) FROM stats($1) WHERE pol < 2 GROUP BY 1 ORDER BY 1`,
-			`SELECT channel, sum(power * samples) / sum(samples) FROM power($1, 0.01) GROUP BY 1 ORDER BY 1`, name)
+			`SELECT channel, sum(power * samples * weight) / sum(samples * weight) FROM power($1, 0.01) GROUP BY 1 ORDER BY 1`, name)
 	}
 	db.expect("10", `SELECT count(*) FROM (SELECT * FROM power('clean', 0.001) ORDER BY power DESC LIMIT 10) top`)
 	db.agree(`SELECT sample, channel, power FROM power('woven', 1e-6) OFFSET 524280 LIMIT 20`, // across two windows
