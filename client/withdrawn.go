@@ -19,7 +19,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 const (
@@ -49,7 +48,7 @@ func newVettedPeers(credential *config.Credential, addresses func() []string) *v
 		}
 		return ""
 	})
-	var kept trust.Withdrawn
+	var kept rpc.Withdrawn
 	if text, err := os.ReadFile(p.file()); err == nil && json.Unmarshal(text, &kept) == nil { // or else it is learnt again
 		credential.Identity.Withdraw(kept)
 	}
@@ -100,15 +99,15 @@ func (p *vettedPeers) learn(ctx context.Context, first int) error {
 
 // poll returns the first list on which two nodes agree, so that one can neither hide its own
 // withdrawal nor have the others refused. Failing that, it returns all that any of them withdraws.
-func (p *vettedPeers) poll(ctx context.Context, nodes []int) (all trust.Withdrawn, agreed bool, err error) {
+func (p *vettedPeers) poll(ctx context.Context, nodes []int) (all rpc.Withdrawn, agreed bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
-		list trust.Withdrawn
+		list rpc.Withdrawn
 		err  error
 	}
 	answers, asked := make(chan answer, len(nodes)), 0
-	var lists []trust.Withdrawn
+	var lists []rpc.Withdrawn
 	reached := false
 	for heard := range nodes {
 		for ; asked < min(heard+firstAsked, len(nodes)); asked++ {
@@ -129,7 +128,7 @@ func (p *vettedPeers) poll(ctx context.Context, nodes []int) (all trust.Withdraw
 		if a.err != nil {
 			continue
 		}
-		if slices.ContainsFunc(lists, func(other trust.Withdrawn) bool { return maps.Equal(other, a.list) }) {
+		if slices.ContainsFunc(lists, func(other rpc.Withdrawn) bool { return maps.Equal(other, a.list) }) {
 			return a.list, true, nil
 		}
 		lists, all = append(lists, a.list), all.With(a.list)
@@ -140,7 +139,7 @@ func (p *vettedPeers) poll(ctx context.Context, nodes []int) (all trust.Withdraw
 	return all, false, err
 }
 
-func (p *vettedPeers) ask(ctx context.Context, node int) (list trust.Withdrawn, err error) {
+func (p *vettedPeers) ask(ctx context.Context, node int) (list rpc.Withdrawn, err error) {
 	reply, err := p.Peers.Do(ctx, node, http.MethodGet, rpc.WithdrawnPath)
 	if err != nil {
 		return nil, err

@@ -8,7 +8,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 func TestAnOlderDirectoryLearnsOfWithdrawals(t *testing.T) {
@@ -19,7 +18,7 @@ func TestAnOlderDirectoryLearnsOfWithdrawals(t *testing.T) {
 		addresses = append(addresses, n.Addr)
 		n.Mux.HandleFunc("/", func(http.ResponseWriter, *http.Request) {})
 		if i != stale {
-			n.Identity.Withdraw(trust.Withdrawn{stale: 1})
+			n.Identity.Withdraw(rpc.Withdrawn{stale: 1})
 		}
 	}
 	// The other nodes lend their identities to clients that know of no withdrawal.
@@ -42,7 +41,7 @@ func TestAnOlderDirectoryLearnsOfWithdrawals(t *testing.T) {
 	check("while the withdrawn node says nothing of it", map[int]bool{0: true})
 
 	dir = t.TempDir()
-	nodes[stale].Identity.Withdraw(trust.Withdrawn{0: 1, 1: 1, 2: 1})
+	nodes[stale].Identity.Withdraw(rpc.Withdrawn{0: 1, 1: 1, 2: 1})
 	check("while it calls the others withdrawn", map[int]bool{0: true})
 
 	for _, n := range nodes[:stale] {

@@ -20,11 +20,14 @@ const (
 	// Prefix starts every path that only nodes may call.
 	Prefix   = "/node/"
 	pingPath = Prefix + "ping"
-	// WithdrawnPath gives anyone with a certificate the trust.Withdrawn that a node knows, even without the catalog.
+	// WithdrawnPath gives anyone with a certificate the withdrawals that a node knows, even without the catalog.
 	WithdrawnPath = "/v1/withdrawn"
 	// maxMessage bounds a JSON request.
 	maxMessage = 256 << 20
 )
+
+// Withdrawn is the reply at WithdrawnPath.
+type Withdrawn = trust.Withdrawn
 
 type connKey struct{}
 
