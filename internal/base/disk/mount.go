@@ -2,6 +2,7 @@ package disk
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -44,6 +45,23 @@ func MountPoint(path string) (string, error) {
 		return "", err
 	}
 	return m.Mountpoint, nil
+}
+
+// IntendedMountPoint returns the mount point that /etc/fstab gives a clean, absolute path, or "".
+func IntendedMountPoint(path string) string {
+	fstab, _ := os.ReadFile("/etc/fstab") // a machine need not have one
+	return intendedMountPoint(string(fstab), path)
+}
+
+func intendedMountPoint(fstab, path string) (point string) {
+	for line := range strings.Lines(fstab) {
+		if fields := strings.Fields(line); len(fields) > 2 && fields[0][0] != '#' {
+			if p := filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " ")); Within(path, p) && len(p) > len(point) {
+				point = p
+			}
+		}
+	}
+	return point
 }
 
 // Pool returns a name that is the same for directories that draw on the same free space.

@@ -53,3 +53,18 @@ func TestADirectoryThatExistsIsSyncedToo(t *testing.T) {
 		t.Errorf("synced %v", synced)
 	}
 }
+
+func FuzzIntendedMountPoint(f *testing.F) {
+	const fstab = "/dev/a /data1/ xfs defaults 0 0\n#/dev/b /data2 xfs\n\n/dev/c / ext4\n/dev/d none swap sw\nx /my\\040disk xfs"
+	for path, want := range map[string]string{"/data1": "/data1", "/data1/x": "/data1", "/data10": "/", "/data2": "/", "/my disk/x": "/my disk"} {
+		if got := intendedMountPoint(fstab, path); got != want {
+			f.Errorf("%s is on %q, want %s", path, got, want)
+		}
+		f.Add(fstab, path)
+	}
+	f.Fuzz(func(t *testing.T, fstab, path string) {
+		if got := intendedMountPoint(fstab, path); got != "" && !Within(path, got) {
+			t.Errorf("%q is not under %q", path, got)
+		}
+	})
+}

@@ -205,7 +205,7 @@ func (ds *Disks) presumeMounts(surveys []*survey) {
 		below := func(o *survey) bool {
 			return len(o.segments) > 0 && o.mount != s.mount && disk.Within(o.mount, s.mount)
 		}
-		if found < len(ds.node.Self().Segments) && s.own == nil && s.path != s.mount && slices.ContainsFunc(surveys, below) {
+		if found < len(ds.node.Self().Segments) && len(s.segments) == 0 && s.path != s.mount && slices.ContainsFunc(surveys, below) {
 			ds.record.Mounts[s.path] = s.path
 		}
 	}
@@ -214,11 +214,14 @@ func (ds *Disks) presumeMounts(surveys []*survey) {
 // checkMounted notes the problem of a disk that is not mounted. Its path is then gone, or is on the parent file system.
 func (ds *Disks) checkMounted(s *survey, isData bool) {
 	was, known := ds.record.Mounts[s.path]
+	if !known {
+		was = disk.IntendedMountPoint(s.path)
+	}
 	switch {
-	case !known || s.problem != nil || s.own != nil:
+	case was == "" || s.problem != nil || len(s.segments) > 0 || isData && s.own != nil:
 	case was != s.mount && disk.Within(was, s.mount):
 		s.problem = fmt.Errorf("nothing is mounted on %s: mount the disk, or an empty one in its place", was)
-	case !s.exists && !isData: // the data directory is the node's to make
+	case known && !s.exists && !isData: // the data directory is the node's to make
 		s.problem = errors.New("it is not there: mount the disk, or make the directory on an empty one")
 	}
 }
@@ -243,6 +246,17 @@ func (ds *Disks) Segments() []int { return slices.Sorted(maps.Keys(ds.Dirs)) }
 // Paths returns the segments' directories, in order.
 func (ds *Disks) Paths() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Values(ds.Dirs)), func(dir string) bool { return dir == "" })
+}
+
+// Sound returns the node's own directory on each of the segment directories that is mounted and answers.
+// Nothing may be made on the others.
+func (ds *Disks) Sound() (dirs []string) {
+	for _, s := range ds.listed {
+		if s.problem == nil {
+			dirs = append(dirs, ds.node.Under(s.path))
+		}
+	}
+	return dirs
 }
 
 // Spare returns how many of the segment directories are sound, and have no segment.

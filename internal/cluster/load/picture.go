@@ -147,6 +147,9 @@ func (p *Picture) Cached(up []int) []Report {
 		case e.at.IsZero():
 			reports[k] = unknown
 			reports[k].Node = node
+			if p.peers.SameHost(node) { // so that their free space counts once
+				reports[k].Machine = own.Machine
+			}
 		default:
 			reports[k] = e.report
 			reports[k].Age += time.Since(e.at).Seconds()

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -56,6 +57,13 @@ func (p *Peers) Among(nodes int) { p.tick = min(mostTick, leastTick*time.Duratio
 
 // Self returns this node's number.
 func (p *Peers) Self() int { return p.self }
+
+// SameHost reports whether a node's address has the same host as this node's.
+func (p *Peers) SameHost(node int) bool {
+	own, _, _ := net.SplitHostPort(p.addr(p.self))
+	host, _, err := net.SplitHostPort(p.addr(node))
+	return err == nil && host == own
+}
 
 // WireBytes returns the bodies of all this node's calls to others, both ways.
 func (p *Peers) WireBytes() int64 { return p.wire.Load() }

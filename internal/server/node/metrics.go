@@ -59,7 +59,7 @@ func (s *services) collect(out chan<- prometheus.Metric) {
 		}
 		gauge("bytes", "Samples stored.", float64(segment.Bytes))
 		gauge("files", "Files stored.", float64(segment.Files))
-		gauge("free_bytes", "Room left on the disk.", float64(segment.FreeBytes))
+		gauge("free_bytes", "Room left on the disk, divided between the segments that share it.", float64(segment.FreeBytes))
 		gauge("queue", "Reads and writes under way or waiting.", float64(segment.Queue))
 		writable := 1.0
 		if segment.Full || segment.Failure != "" {

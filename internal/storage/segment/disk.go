@@ -99,4 +99,9 @@ func (d dir) List() ([]string, error) {
 
 func (d dir) Sync() error { return disk.SyncDir(string(d)) }
 
-func (d dir) Space() (free, total int64, err error) { return disk.Space(string(d)) }
+func (d dir) Space() (free, total int64, err error) {
+	if free, total, err = disk.Space(string(d)); err != nil {
+		return 0, 0, &os.PathError{Op: "statfs", Path: string(d), Err: err}
+	}
+	return free, total, nil
+}
