@@ -51,5 +51,15 @@ func (c *Client) Verify(ctx context.Context, s Signal) (Report, error) {
 		return Report{}, errs.Corrupt.Errorf("%s has %d streams of %d samples, and the reference has %d of %d",
 			s.Ref(), s.Streams(), s.Samples, want.Streams(), want.Samples)
 	}
+	for _, ref := range []Ref{s.Ref(), s.Made.Input, s.Made.Response} {
+		if ref.Name == "" {
+			continue
+		}
+		var release func()
+		if ctx, release, err = c.Hold(ctx, ref); err != nil {
+			return Report{}, err
+		}
+		defer release()
+	}
 	return reference.Verify(ctx, recipe, s.Made.Result, c.Reader(input.Signal), readResponse, c.Reader(s))
 }

@@ -96,6 +96,11 @@ func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name str
 	if err != nil {
 		return nil, err
 	}
+	ctx, release, err := c.Hold(ctx, info.Ref())
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	s := plottable(c, info)
 	if s.From, s.To, err = o.part.of(info.Signal); err != nil {
 		return nil, err
