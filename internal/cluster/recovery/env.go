@@ -1,0 +1,131 @@
+package recovery
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// Disk is a node's files, and the members that it runs on them. It gets one call at a time.
+type Disk interface {
+	// Load reads what is stored. No member is running. Files that cannot be read count as absent.
+	Load() Stored
+	// SavePromise returns once the promise is synced.
+	SavePromise(incarnation uint64) error
+	// Found starts a member on a copy of the latest log, or of the backup. Its port is shut and its files do not count until Open.
+	Found(Founding) (Member, error)
+	// Join starts an empty member. Its files count once they hold a snapshot.
+	Join(Cluster, uint64) (Member, error)
+	// Prune clears away every log but that of the running member, if there is one.
+	// Those of incarnations before restored may hold lost commits, and are set aside instead.
+	Prune(restored uint64) error
+	// DropRestore forgets that a restore was asked for.
+	DropRestore() error
+}
+
+// Member is one process of Raft's.
+type Member interface {
+	State() MemberState
+	// Applied waits until a founder has applied its whole log, and returns the roster that results.
+	// In a restore it returns errs.NotFound if the log lacks the backup's revision.
+	Applied(context.Context) (Roster, error)
+	// Open makes a founder's files count, and opens its port.
+	Open() error
+	// Stop returns once the process can do nothing more.
+	Stop()
+}
+
+// MemberState is how a member stands.
+type MemberState struct {
+	// Leaderless is when it started or last knew a leader. It is zero while it knows one.
+	Leaderless time.Time
+	HasLog     bool
+	Ended      bool
+	// Damaged is set if it ended in a way that puts its files in doubt.
+	Damaged bool
+}
+
+// Network calls the methods of the same names on any node, this one included.
+type Network interface {
+	Greet(ctx context.Context, node int, in Greeting) (Status, error)
+	Promise(ctx context.Context, node int, incarnation uint64) (Status, error)
+	Found(ctx context.Context, node int, f Founding) (Roster, error)
+	Start(ctx context.Context, node int, c Cluster) error
+}
+
+// Raft is the running catalog. Reads are linearizable. A change that fails may yet take effect.
+type Raft interface {
+	Roster(context.Context) (Roster, error)
+	Cluster(context.Context) (Cluster, error)
+	AddLearner(context.Context, Replica) error
+	Promote(ctx context.Context, id uint64) error
+	// Move gives a voter another address.
+	Move(context.Context, Replica) error
+	Remove(ctx context.Context, id uint64) error
+}
+
+// Cluster is the membership of one incarnation.
+type Cluster struct {
+	Incarnation uint64    `json:"incarnation"`
+	Replicas    []Replica `json:"replicas"`
+}
+
+// Replica is a member as Raft knows it.
+type Replica struct {
+	ID uint64 `json:"id"`
+	// Addr is empty for an id that no process will use again.
+	Addr    string `json:"addr,omitempty"`
+	Learner bool   `json:"learner,omitempty"`
+}
+
+// An id is random but for its low bits, which are its node's number.
+const nodeBits = 16
+
+func newID(node int) uint64 { return (rand.Uint64()|1)<<nodeBits | uint64(node) }
+
+// Node returns the node whose replica it is.
+func (r Replica) Node() int { return int(r.ID % (1 << nodeBits)) }
+
+func (c Cluster) find(id uint64) (Replica, bool) {
+	if i := slices.IndexFunc(c.Replicas, func(r Replica) bool { return r.ID == id }); i >= 0 {
+		return c.Replicas[i], true
+	}
+	return Replica{}, false
+}
+
+// Of returns a node's replicas.
+func (c Cluster) Of(node int) []Replica {
+	return slices.DeleteFunc(slices.Clone(c.Replicas), func(r Replica) bool { return r.Node() != node })
+}
+
+// Votes reports whether a node's last rejoin is complete.
+func (c Cluster) Votes(node int) bool {
+	own := c.Of(node)
+	return len(own) == 1 && !own[0].Learner && own[0].Addr != ""
+}
+
+// Founding is the order to found an incarnation.
+type Founding struct {
+	Cluster
+	// ID is the founder's.
+	ID uint64 `json:"id"`
+	// Roster is the one that the promises are a read quorum of. It becomes the record if there is none, and in a restore.
+	Roster Roster `json:"roster"`
+	// Restore is set if commits may be lost.
+	Restore *Restore `json:"restore,omitempty"`
+	// FromBackup has a restore use the node's backup instead of its log.
+	FromBackup bool `json:"from_backup,omitempty"`
+}
+
+// Restore is an administrator's leave to lose commits, if the catalog cannot recover otherwise.
+type Restore struct {
+	// Without gives, for each node that is given up, the first generation of its certificates that stays good.
+	Without map[int]int `json:"without,omitempty"`
+	// Revision is that of the backup, or 0 if there is none. A log that ends before it is not used.
+	Revision int64 `json:"revision,omitempty"`
+	// Omit lists the keys to leave out.
+	Omit []string `json:"omit,omitempty"`
+}
+
+func (r Restore) givesUp(node int) bool { return r.Without[node] > 0 }

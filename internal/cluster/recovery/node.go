@@ -1,0 +1,262 @@
+// Package recovery keeps the catalog's members running without ever trusting a disk to be up to date.
+// It does no disk or network work of its own.
+//
+// Raft is safe only if voters never forget, and a disk that was emptied or put back from a copy breaks that. So:
+//
+//  1. A member's id lasts for one process. A node that restarts joins under a new one (rejoin.go).
+//  2. Old files are kept until the new ones hold a snapshot.
+//  3. If too few members are left to admit the others, a read quorum of nodes promise a new incarnation, stop
+//     their members and say where their logs end. A node never joins an incarnation before its promise.
+//  4. The latest log founds the new incarnation, with all its entries committed (recover.go).
+//  5. That has a voter for every node on the roster, so it commits nothing until a majority has the copy.
+//  6. The roster changes by one node at a time, through a record that names both sets (change.go).
+//
+// A read quorum shares two nodes with every majority, so no commit is lost while one node has an old or empty disk.
+package recovery
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+// Config is what a Node works with.
+type Config struct {
+	Self Seat
+	// Roster is the newest that the node has a copy of.
+	Roster Roster
+	// Moved holds the addresses that are known to be newer than Roster's.
+	Moved map[int]Addrs
+	// Others lists some more nodes to ask while the roster is too small to outvote an old disk.
+	Others []int
+	// Restore is set if a restore has been asked for on this node.
+	Restore *Restore
+	Timing  func() Timing
+
+	Disk    Disk
+	Network Network
+	Raft    Raft
+	// Changed is told of each newer roster, with the addresses that its nodes have now. It gets one call at a time.
+	Changed func(Roster, []Seat)
+	Log     *slog.Logger
+}
+
+// Node is one node's part in recoveries and rejoins.
+type Node struct {
+	cfg Config
+	// turn is held, as a lock, to use the disk and to start or stop the member. Run releases it first, once it has read the disk.
+	turn chan struct{}
+	wake chan struct{}
+
+	adopting sync.Mutex // orders the calls of Changed, and is taken before mu
+	mu       struct {
+		sync.Mutex
+		roster Roster
+		moved  map[int]Addrs
+		// found is the roster that a failed recovery found in the latest log. It may never have been committed.
+		found        Roster
+		foundAt      time.Time
+		coordinating bool
+		trouble      error
+
+		// These change only during a turn.
+		ready     bool
+		stored    Stored
+		damagedAt time.Time
+		// unused is an id that no process has had.
+		unused uint64
+		member *running
+	}
+}
+
+// running is the node's member.
+type running struct {
+	Member
+	id, incarnation uint64
+	// These are guarded by Node.mu. A member is settled once it is its node's only replica, and the old files are gone.
+	votes, settled bool
+}
+
+// New returns a node that answers nothing until it is run.
+func New(cfg Config) *Node {
+	n := &Node{cfg: cfg, turn: make(chan struct{}, 1), wake: make(chan struct{}, 1)}
+	n.turn <- struct{}{}
+	n.mu.roster, n.mu.moved = cfg.Roster, map[int]Addrs{cfg.Self.Node: cfg.Self.Addrs}
+	maps.Insert(n.mu.moved, maps.All(cfg.Moved))
+	n.mu.unused = newID(cfg.Self.Node)
+	return n
+}
+
+// locked runs f with mu held.
+func (n *Node) locked(f func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	f()
+}
+
+// inTurn runs f during a turn, unless the node has stopped.
+func (n *Node) inTurn(ctx context.Context, f func() error) error {
+	select {
+	case n.turn <- struct{}{}:
+		defer func() { <-n.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if !n.mu.ready {
+		return n.notReady()
+	}
+	return f()
+}
+
+func (n *Node) notReady() error {
+	return errs.Unavailable.Errorf("node %d is starting or stopping", n.cfg.Self.Node)
+}
+
+func (n *Node) nudge() {
+	select {
+	case n.wake <- struct{}{}:
+	default: // one is enough
+	}
+}
+
+// Roster returns the newest committed roster that this node knows.
+func (n *Node) Roster() (r Roster) {
+	n.locked(func() { r = n.mu.roster })
+	return r
+}
+
+// Seats returns the roster's seats, each with the address that its node last gave.
+func (n *Node) Seats() []Seat {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	seats := slices.Clone(n.mu.roster.All())
+	for i, s := range seats {
+		if addrs, ok := n.mu.moved[s.Node]; ok {
+			seats[i].Addrs = addrs
+		}
+	}
+	return seats
+}
+
+// Addr returns the address of a node that a recovery may call, or "".
+func (n *Node) Addr(node int) string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if addrs, ok := n.mu.moved[node]; ok {
+		return addrs.Addr
+	}
+	for _, s := range slices.Concat(n.mu.roster.All(), n.mu.found.All()) {
+		if s.Node == node {
+			return s.Addr
+		}
+	}
+	return ""
+}
+
+// Adopt takes a committed roster, if it is newer.
+func (n *Node) Adopt(r Roster) { n.learn(n.cfg.Self, r) }
+
+// learn takes in what a node says of itself and of the roster.
+func (n *Node) learn(from Seat, r Roster) {
+	n.adopting.Lock()
+	defer n.adopting.Unlock()
+	before, newer := n.Seats(), false
+	n.locked(func() {
+		if newer = n.mu.roster.Before(r); newer {
+			for _, s := range r.All() {
+				if !slices.Contains(n.mu.roster.All(), s) {
+					delete(n.mu.moved, s.Node)
+				}
+			}
+			n.mu.roster, n.mu.foundAt = r, time.Time{}
+		}
+		n.mu.moved[from.Node], n.mu.moved[n.cfg.Self.Node] = from.Addrs, n.cfg.Self.Addrs
+	})
+	if seats := n.Seats(); newer || !slices.Equal(before, seats) {
+		n.cfg.Changed(n.Roster(), seats)
+		n.nudge()
+	}
+}
+
+// Settled reports whether the node's member has its vote, or the node needs none.
+func (n *Node) Settled() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.mu.member != nil && n.mu.member.settled || !holds(n.mu.roster.target(), n.cfg.Self.Node)
+}
+
+// Trouble returns what the catalog is waiting for, or nil.
+func (n *Node) Trouble() (err error) {
+	n.locked(func() { err = n.mu.trouble })
+	return err
+}
+
+func (n *Node) member() (m *running) {
+	n.locked(func() { m = n.mu.member })
+	return m
+}
+
+// load reads the disk, during a turn. A promise outlives the failure of the disk that it was on.
+func (n *Node) load() {
+	stored := n.cfg.Disk.Load()
+	n.locked(func() {
+		stored.Promise = max(stored.Promise, n.mu.stored.Promise, n.mu.roster.Restored)
+		n.mu.stored = stored
+	})
+}
+
+// savePromise raises the promise, during a turn.
+func (n *Node) savePromise(incarnation uint64) error {
+	if incarnation < n.mu.stored.Promise {
+		return errs.Conflict.Errorf("node %d has promised incarnation %d", n.cfg.Self.Node, n.mu.stored.Promise)
+	}
+	err := n.cfg.Disk.SavePromise(incarnation)
+	if err == nil {
+		n.locked(func() { n.mu.stored.Promise = incarnation })
+	}
+	return err
+}
+
+// start gives the unused id to a member, during a turn.
+func (n *Node) start(c Cluster, launch func(id uint64) (Member, error)) (*running, error) {
+	self, ok := c.find(n.mu.unused)
+	if !ok || n.mu.member != nil {
+		return nil, errs.Conflict.Errorf("node %d has no place in incarnation %d that it may use", n.cfg.Self.Node, c.Incarnation)
+	}
+	if err := n.savePromise(c.Incarnation); err != nil {
+		return nil, err
+	}
+	n.locked(func() { n.mu.unused = newID(n.cfg.Self.Node) })
+	member, err := launch(self.ID)
+	if err != nil {
+		return nil, err
+	}
+	m := &running{Member: member, id: self.ID, incarnation: c.Incarnation, votes: !self.Learner}
+	n.locked(func() { n.mu.member = m })
+	n.nudge()
+	return m, nil
+}
+
+// stop ends the member, if there is one, during a turn.
+func (n *Node) stop() {
+	if m := n.mu.member; m != nil {
+		m.Stop()
+		n.load()
+		n.locked(func() { n.mu.member = nil })
+	}
+}
+
+// stopIfRunning ends m, unless another has taken its place.
+func (n *Node) stopIfRunning(ctx context.Context, m *running) error {
+	return n.inTurn(ctx, func() error {
+		if n.mu.member == m {
+			n.stop()
+		}
+		return nil
+	})
+}

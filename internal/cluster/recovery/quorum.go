@@ -1,0 +1,122 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+// Position is where a log ends. The zero Position is that of a new cluster's empty log.
+type Position struct {
+	Incarnation uint64 `json:"incarnation"`
+	Term        uint64 `json:"term"`
+	Index       uint64 `json:"index"`
+}
+
+// Compare orders logs as Raft's elections do, but first by incarnation.
+func (p Position) Compare(o Position) int {
+	return cmp.Or(cmp.Compare(p.Incarnation, o.Incarnation), cmp.Compare(p.Term, o.Term), cmp.Compare(p.Index, o.Index))
+}
+
+// Stored is what a node's disks hold.
+type Stored struct {
+	// Promise is the earliest incarnation that the node may join.
+	Promise uint64 `json:"promise"`
+	// Log is the end of its latest log, or nil if it has none.
+	Log *Position `json:"log,omitempty"`
+	// Witnessed is the last commit that it was told of under release 0.2.0.
+	Witnessed Position `json:"witnessed,omitzero"`
+}
+
+// Majority returns how many of some members make a commit.
+func Majority(of int) int { return of/2 + 1 }
+
+// readQuorum returns how many nodes share two with every majority, so that one may have an old disk.
+func readQuorum(of int) int { return min(of, logQuorum(of)+1) }
+
+// logQuorum returns how many nodes share one with every majority.
+func logQuorum(of int) int { return of - Majority(of) + 1 }
+
+// answers holds the nodes that have answered, by number.
+type answers map[int]Status
+
+// split divides the nodes of some seats into those that answered and pass a test, and the others.
+func (a answers) split(seats []Seat, test func(Status) bool) (pass, others []int) {
+	for _, node := range nodesOf(seats) {
+		if s, ok := a[node]; ok && test(s) {
+			pass = append(pass, node)
+		} else {
+			others = append(others, node)
+		}
+	}
+	return pass, others
+}
+
+func anyStatus(Status) bool { return true }
+
+// latest returns the node with the latest log. Among equals it prefers one of the founders, and then the lowest number.
+func (a answers) latest(r Roster) (node int, ok bool) {
+	var nodes []int
+	for node, s := range a {
+		if s.Log != nil {
+			nodes = append(nodes, node)
+		}
+	}
+	if nodes == nil {
+		return 0, false
+	}
+	outside := func(node int) int {
+		if holds(r.founders(), node) {
+			return 0
+		}
+		return 1
+	}
+	return slices.MinFunc(nodes, func(x, y int) int {
+		return cmp.Or(a[y].Log.Compare(*a[x].Log), outside(x)-outside(y), x-y)
+	}), true
+}
+
+const acceptLoss = "If they are gone for good, see `chirpdb catalog restore --help`"
+
+// suffice returns nil if the latest log among the answers must hold every commit made under a roster.
+func (a answers) suffice(r Roster) error {
+	if r.Format == WitnessFormat {
+		return a.sufficeToConvert(r)
+	}
+	for _, seats := range r.sets() {
+		if up, missing := a.split(seats, anyStatus); len(up) < readQuorum(len(seats)) {
+			return errs.Unavailable.Errorf("the catalog needs %d of nodes %v to recover, and nodes %v do not answer: start them, even with empty disks. %s",
+				readQuorum(len(seats)), nodesOf(seats), missing, acceptLoss)
+		}
+		if logs, missing := a.split(seats, func(s Status) bool { return s.Log != nil }); len(logs) < logQuorum(len(seats)) {
+			return errs.Unavailable.Errorf("the catalog needs the logs of %d of nodes %v to recover, and those of nodes %v are missing: bring back their disks. %s",
+				logQuorum(len(seats)), nodesOf(seats), missing, acceptLoss)
+		}
+	}
+	return nil
+}
+
+// sufficeToConvert is stricter, because no smaller set of release 0.2.0's witnesses is sure to know of every commit.
+func (a answers) sufficeToConvert(r Roster) error {
+	problem := ""
+	best, ok := a.latest(r)
+	if _, missing := a.split(r.Seats, anyStatus); missing != nil {
+		problem = fmt.Sprintf("nodes %v do not answer: start them with this release", missing)
+	} else if ahead, _ := a.split(r.Seats, func(s Status) bool { return !ok || a[best].Log.Compare(s.Witnessed) < 0 }); ahead != nil {
+		problem = fmt.Sprintf("no log has all the commits that nodes %v witnessed: bring back the members' disks", ahead)
+	} else {
+		return nil
+	}
+	return errs.Unavailable.Errorf("the catalog of release 0.2.0 cannot be converted yet, because %s. %s", problem, acceptLoss)
+}
+
+// sufficeToRestore returns nil once every node that a restore does not give up has answered.
+func (a answers) sufficeToRestore(r Roster, restore Restore) error {
+	_, missing := a.split(r.All(), anyStatus)
+	if missing = slices.DeleteFunc(missing, restore.givesUp); len(missing) > 0 {
+		return errs.Unavailable.Errorf("the restore waits for nodes %v: start them, even with empty disks, or give them up with --without", missing)
+	}
+	return nil
+}

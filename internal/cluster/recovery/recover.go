@@ -1,0 +1,147 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+// recoverIfDue is given a poll that found no leader for this node to follow.
+func (l *loop) recoverIfDue(ctx context.Context, got answers) error {
+	r, t, self := l.guess(), l.cfg.Timing(), l.cfg.Self.Node
+	var restore *Restore
+	err := got.suffice(r)
+	if err != nil && l.restore != nil {
+		restore, err = l.restore, got.sufficeToRestore(r, *l.restore)
+	}
+	if err != nil || !got.stuck(r, got[self].Promise, t) && restore == nil || got.coordinated() {
+		l.due = time.Time{}
+		return err
+	}
+	if l.due.IsZero() {
+		l.due = time.Now()
+	}
+	// The lowest node goes first. It waits one turn for any that are missing, since a rejoin would cost them more.
+	lower, _ := got.split(r.All(), func(s Status) bool { return s.From.Node < self })
+	_, missing := got.split(r.All(), anyStatus)
+	if time.Since(l.due) < time.Duration(len(lower)+min(len(missing), 1))*t.stagger() || time.Now().Before(l.resume) {
+		return l.Trouble()
+	}
+	l.due = time.Time{}
+	l.locked(func() { l.mu.coordinating = true })
+	defer l.locked(func() { l.mu.coordinating = false })
+	if err = l.recover(ctx, r, got, restore); err != nil {
+		l.cfg.Log.Warn("a recovery of the catalog failed, and will be tried again", "error", err)
+		l.backOff()
+	}
+	return err
+}
+
+func (a answers) coordinated() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(a)), func(s Status) bool { return s.Coordinating })
+}
+
+// stuck reports whether only a recovery can give a node with some promise a leader. One crash or pause never makes it so.
+func (a answers) stuck(r Roster, promise uint64, t Timing) bool {
+	var newest uint64
+	for _, s := range a {
+		newest = max(newest, s.Incarnation)
+	}
+	if newest < promise {
+		return true
+	}
+	idle := func(s Status) bool { return s.Incarnation < newest || !s.Votes }
+	seats := r.founders()
+	absent, _ := a.split(seats, idle)
+	waiting, _ := a.split(seats, func(s Status) bool { return idle(s) || s.Leaderless >= t.leaderless() })
+	return len(absent) >= logQuorum(len(seats)) || len(waiting) >= readQuorum(len(seats))
+}
+
+// recover founds a new incarnation with the nodes that have just answered.
+func (l *loop) recover(ctx context.Context, r Roster, up answers, restore *Restore) error {
+	var incarnation uint64
+	for _, s := range up {
+		incarnation = max(incarnation, s.Promise+1)
+	}
+	if restore != nil {
+		// It must exceed even the incarnations and revisions that every disk has forgotten: hence the clock.
+		incarnation = max(incarnation, uint64(time.Now().UnixMicro()), uint64(restore.Revision)+1)
+		maps.DeleteFunc(up, func(node int, _ Status) bool { return restore.givesUp(node) })
+	}
+	asking, cancel := context.WithTimeout(ctx, l.cfg.Timing().Hung())
+	defer cancel()
+	promises := gather(slices.Collect(maps.Keys(up)), func(Status) bool { return false }, func(node int) (Status, error) {
+		return l.cfg.Network.Promise(asking, node, incarnation)
+	})
+	f := Founding{Cluster: Cluster{Incarnation: incarnation}, Roster: r}
+	founder, hasLog := promises.latest(r)
+	switch err := promises.suffice(r); {
+	case err == nil:
+		return l.found(ctx, f, founder, promises)
+	case restore == nil:
+		return err
+	}
+	if err := promises.sufficeToRestore(r, *restore); err != nil {
+		return err
+	}
+	f.Restore, f.Roster = restore, Roster{Format: Format, Restored: incarnation, Withdrawn: r.Withdrawn.With(restore.Without)}
+	for _, node := range slices.Sorted(maps.Keys(promises))[:min(len(promises), MaxSeats)] {
+		f.Roster.Seats = append(f.Roster.Seats, promises[node].From)
+	}
+	if hasLog && *promises[founder].Log != (Position{}) && *promises[founder].Log != l.older {
+		err := l.found(ctx, f, founder, promises)
+		if errors.Is(err, errs.NotFound) {
+			l.older = *promises[founder].Log
+		}
+		return err
+	}
+	if restore.Revision == 0 {
+		return errs.Unavailable.Errorf("no log of the catalog survives: give `chirpdb catalog restore` a backup")
+	}
+	f.FromBackup = true
+	return l.found(ctx, f, l.cfg.Self.Node, promises)
+}
+
+// found has one node found an incarnation, and the others that promised it start their members.
+func (l *loop) found(ctx context.Context, f Founding, founder int, promises answers) error {
+	seats := f.Roster.founders()
+	if !holds(seats, founder) {
+		// With two more voters, of which one never runs, every majority still includes a majority of the seats.
+		seats = append(slices.Clip(seats), Seat{Node: founder})
+		f.Replicas = append(f.Replicas, Replica{ID: newID(founder)})
+	}
+	for _, node := range nodesOf(seats) {
+		replica := Replica{ID: newID(node)}
+		if p, ok := promises[node]; ok {
+			replica = Replica{ID: p.ID, Addr: p.From.CatalogAddr}
+		}
+		f.Replicas = append(f.Replicas, replica)
+	}
+	f.ID = promises[founder].ID
+	result, err := l.cfg.Network.Found(ctx, founder, f)
+	if err != nil {
+		return fmt.Errorf("node %d could not found the catalog: %w", founder, err)
+	}
+	if !result.sameQuorums(f.Roster) {
+		l.locked(func() { l.mu.found, l.mu.foundAt = result, time.Now() })
+		return errs.Unavailable.Errorf("the latest log has another roster, of nodes %v", result.Nodes())
+	}
+	ctx, cancel := context.WithTimeout(ctx, l.cfg.Timing().Hung())
+	defer cancel()
+	var starting sync.WaitGroup
+	for _, node := range nodesOf(seats) {
+		if _, ok := promises[node]; ok && node != founder {
+			starting.Go(func() { _ = l.cfg.Network.Start(ctx, node, f.Cluster) }) // one that misses this rejoins
+		}
+	}
+	starting.Wait()
+	l.cfg.Log.Info("the catalog has a new incarnation", "incarnation", f.Incarnation, "founder", founder,
+		"nodes", slices.Sorted(maps.Keys(promises)), "with_loss", f.Restore != nil, "from_backup", f.FromBackup)
+	return nil
+}

@@ -1,0 +1,151 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+)
+
+// loop is the state that only Run uses.
+type loop struct {
+	*Node
+	restore *Restore
+	// older is the end of a log that proved older than the backup.
+	older Position
+	// due is since when every poll has called for a recovery.
+	due time.Time
+	// Nothing is started before resume. rest doubles with each failure.
+	resume time.Time
+	rest   time.Duration
+	// checked is when a settled member last made sure of its place, and version is the roster's at that time.
+	checked time.Time
+	version int
+	// Since troubled, the catalog has been waiting. That was last logged at warned.
+	troubled, warned time.Time
+}
+
+// Run keeps a member running while the node is on the roster, until ctx ends.
+func (n *Node) Run(ctx context.Context) {
+	n.load()
+	n.locked(func() { n.mu.ready = true })
+	<-n.turn
+	for l := (&loop{Node: n, restore: n.cfg.Restore}); ctx.Err() == nil; {
+		t := n.cfg.Timing()
+		busy, err := l.step(ctx)
+		l.report(ctx, err)
+		pause := t.idle()
+		if err != nil {
+			pause = min(pause, t.tick()+time.Since(l.troubled)/10)
+		} else if busy {
+			pause = t.tick()
+		}
+		select {
+		case <-time.After(pause):
+		case <-n.wake:
+		case <-ctx.Done():
+		}
+	}
+	n.turn <- struct{}{}
+	n.locked(func() { n.mu.ready = false })
+	if m := n.member(); m != nil {
+		m.Stop()
+	}
+	<-n.turn
+}
+
+// report keeps a step's error for Trouble, and logs one that lasts.
+func (l *loop) report(ctx context.Context, err error) {
+	l.locked(func() { l.mu.trouble = err })
+	switch t := l.cfg.Timing(); {
+	case err == nil || ctx.Err() != nil:
+		l.troubled = time.Time{}
+	case l.troubled.IsZero():
+		l.troubled = time.Now()
+	case time.Since(l.troubled) > t.call() && time.Since(l.warned) > t.leaderless():
+		l.warned = time.Now()
+		l.cfg.Log.Warn("the catalog member on this node is waiting", "for", err)
+	}
+}
+
+// backOff puts off the next start of a member or of a recovery.
+func (l *loop) backOff() {
+	t := l.cfg.Timing()
+	l.rest = min(max(t.tick(), 2*l.rest), t.longestRest())
+	l.resume = time.Now().Add(l.rest)
+}
+
+// step does the next thing needed, and reports whether more may follow soon.
+func (l *loop) step(ctx context.Context) (busy bool, err error) {
+	m, r := l.member(), l.Roster()
+	if m != nil && m.State().Ended {
+		l.backOff()
+		return true, errors.Join(errors.New("its process ended"), l.stopIfRunning(ctx, m))
+	}
+	own, err := l.status()
+	if err != nil {
+		return false, err
+	}
+	if m == nil && l.restore == nil && own.Log == nil && !l.guess().Holds(l.cfg.Self.Node) {
+		return false, nil
+	}
+	if own.HasLeader && l.Settled() && r.Version == l.version && time.Since(l.checked) < l.cfg.Timing().memory() {
+		return false, nil
+	}
+	// A leader of an incarnation before this node's promise is of no use to it.
+	leads := func(s Status) bool { return s.HasLeader && s.Incarnation >= own.Promise }
+	if !leads(own) {
+		if got := l.poll(ctx, leads); !slices.ContainsFunc(slices.Collect(maps.Values(got)), leads) {
+			return true, l.recoverIfDue(ctx, got)
+		}
+	}
+	l.due = time.Time{}
+	return l.rejoin(ctx)
+}
+
+// guess returns the roster that a recovery would probably find.
+func (n *Node) guess() Roster {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if time.Since(n.mu.foundAt) < n.cfg.Timing().memory() {
+		return n.mu.found
+	}
+	return n.mu.roster
+}
+
+// poll greets the nodes that a recovery would ask, until one gives an answer that is enough.
+func (l *loop) poll(ctx context.Context, enough func(Status) bool) answers {
+	ctx, cancel := context.WithTimeout(ctx, l.cfg.Timing().call())
+	defer cancel()
+	r := l.guess()
+	nodes := slices.Concat(r.Nodes(), l.Roster().Nodes(), []int{l.cfg.Self.Node})
+	if logQuorum(len(r.Seats)) == 1 {
+		nodes = append(nodes, l.cfg.Others...)
+	}
+	slices.Sort(nodes)
+	return gather(slices.Compact(nodes), enough, func(node int) (Status, error) { return l.Call(ctx, node) })
+}
+
+// gather calls the nodes at once, and returns when all have answered or failed, or one answer is enough.
+func gather(nodes []int, enough func(Status) bool, call func(node int) (Status, error)) answers {
+	results := make(chan *Status, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			if s, err := call(node); err == nil && s.From.Node == node {
+				results <- &s
+			} else {
+				results <- nil
+			}
+		}()
+	}
+	got := answers{}
+	for range nodes {
+		if s := <-results; s != nil {
+			if got[s.From.Node] = *s; enough(*s) {
+				break
+			}
+		}
+	}
+	return got
+}

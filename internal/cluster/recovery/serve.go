@@ -1,0 +1,130 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+// Greeting is what two nodes tell each other, so that both end with the newer roster and each other's address.
+type Greeting struct {
+	From   Seat   `json:"from"`
+	Roster Roster `json:"roster"`
+}
+
+// Status is a node's answer to a greeting, or its promise. Stored.Log is exact only in a promise.
+type Status struct {
+	Greeting
+	Stored
+	// ID is set in a promise. The node keeps it only in memory, so no later process can use it.
+	ID uint64 `json:"id,omitempty"`
+	// Coordinating is set while the node leads a recovery.
+	Coordinating bool `json:"coordinating,omitempty"`
+
+	// The rest describes its member. Incarnation is 0 if it has none.
+	Incarnation uint64 `json:"incarnation,omitempty"`
+	Votes       bool   `json:"votes,omitempty"`
+	HasLeader   bool   `json:"has_leader,omitempty"`
+	// Leaderless is how long it has known no leader.
+	Leaderless time.Duration `json:"leaderless,omitempty"`
+}
+
+func (n *Node) status() (Status, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.mu.ready {
+		return Status{}, n.notReady()
+	}
+	s := Status{Greeting: Greeting{n.cfg.Self, n.mu.roster}, Stored: n.mu.stored, Coordinating: n.mu.coordinating}
+	// Once the catalog has run, a node that seems new may only have been set up again.
+	seemsNew := s.Log != nil && *s.Log == Position{} && n.mu.roster.Version > 0
+	if seemsNew || time.Since(n.mu.damagedAt) < n.cfg.Timing().memory() {
+		s.Log = nil
+	}
+	if m := n.mu.member; m != nil {
+		state := m.State()
+		if state.HasLog {
+			s.Log = &Position{Incarnation: m.incarnation}
+		}
+		if !state.Ended {
+			s.Incarnation, s.Votes, s.HasLeader = m.incarnation, m.votes, state.Leaderless.IsZero()
+			if !s.HasLeader {
+				s.Leaderless = time.Since(state.Leaderless)
+			}
+		}
+	}
+	return s, nil
+}
+
+// Greet answers a greeting, without touching the member's disk.
+func (n *Node) Greet(_ context.Context, in Greeting) (Status, error) {
+	n.learn(in.From, in.Roster)
+	return n.status()
+}
+
+// Call greets another node.
+func (n *Node) Call(ctx context.Context, node int) (Status, error) {
+	s, err := n.cfg.Network.Greet(ctx, node, Greeting{n.cfg.Self, n.Roster()})
+	if err == nil {
+		n.learn(s.From, s.Roster)
+	}
+	return s, err
+}
+
+// Promise stops the member for good, and returns the end of the node's log. Each incarnation is promised at most once.
+func (n *Node) Promise(ctx context.Context, incarnation uint64) (s Status, err error) {
+	err = n.inTurn(ctx, func() error {
+		if incarnation == n.mu.stored.Promise {
+			return errs.Conflict.Errorf("node %d has already promised incarnation %d", n.cfg.Self.Node, incarnation)
+		}
+		if err := n.savePromise(incarnation); err != nil {
+			return err
+		}
+		n.stop()
+		n.locked(func() { n.mu.unused = newID(n.cfg.Self.Node) })
+		s, err = n.status()
+		s.ID = n.mu.unused
+		return err
+	})
+	return s, err
+}
+
+// Found founds an incarnation that this node has promised, and returns the roster that its log ends
+// with. If that needs other quorums than f.Roster, the new files are dropped and nothing is founded.
+func (n *Node) Found(ctx context.Context, f Founding) (Roster, error) {
+	var m *running
+	err := n.inTurn(ctx, func() (err error) {
+		m, err = n.start(f.Cluster, func(uint64) (Member, error) { return n.cfg.Disk.Found(f) })
+		return err
+	})
+	if err != nil {
+		return Roster{}, err
+	}
+	// This takes long, so it is outside the turn: a higher promise may end it.
+	result, err := m.Applied(ctx)
+	if err == nil && result.sameQuorums(f.Roster) {
+		err = n.inTurn(ctx, func() error {
+			if n.mu.member != m {
+				return errs.Conflict.Errorf("node %d has promised a later incarnation", n.cfg.Self.Node)
+			}
+			return m.Open()
+		})
+		if err == nil {
+			return result, nil
+		}
+	}
+	if m.State().Damaged && !f.FromBackup {
+		n.locked(func() { n.mu.damagedAt = time.Now() })
+	}
+	return result, errors.Join(err, n.stopIfRunning(context.WithoutCancel(ctx), m))
+}
+
+// Start runs an empty member in a cluster that lists this node's unused id.
+func (n *Node) Start(ctx context.Context, c Cluster) error {
+	return n.inTurn(ctx, func() error {
+		_, err := n.start(c, func(id uint64) (Member, error) { return n.cfg.Disk.Join(c, id) })
+		return err
+	})
+}

@@ -1,0 +1,30 @@
+package recovery
+
+import "time"
+
+// Timing is Raft's election timeout. Every other wait of a recovery or a rejoin derives from it.
+type Timing time.Duration
+
+// tick is the pause between a node's looks at a catalog that is not in order.
+func (t Timing) tick() time.Duration { return time.Duration(t) / 20 }
+
+// idle is the pause when nothing is amiss, and the longest between polls that find too few nodes.
+func (t Timing) idle() time.Duration { return time.Duration(t) / 2 }
+
+// stagger is how long a node leaves the recovery to each node with a lower number.
+func (t Timing) stagger() time.Duration { return time.Duration(t) / 2 }
+
+// call bounds a call that waits for no disk, or that takes effect whether or not it is waited for.
+func (t Timing) call() time.Duration { return 4 * time.Duration(t) }
+
+// leaderless is how long members may fail to elect a leader before a recovery replaces them.
+func (t Timing) leaderless() time.Duration { return 10 * time.Duration(t) }
+
+// longestRest bounds the pause after a member or a recovery that keeps failing.
+func (t Timing) longestRest() time.Duration { return 10 * time.Duration(t) }
+
+// Hung is how long a small write may take before its disk counts as failed.
+func (t Timing) Hung() time.Duration { return 40 * time.Duration(t) }
+
+// memory is how long a node acts on what a failed recovery showed: that its log is damaged, or that the roster has changed.
+func (t Timing) memory() time.Duration { return 120 * time.Duration(t) }
