@@ -6,18 +6,19 @@ import (
 	"net/http"
 )
 
-// CatalogSeat is a node that witnesses the catalog's commits. A member also keeps a copy of the catalog.
+// CatalogSeat is a node that runs one of the catalog's members.
 type CatalogSeat struct {
 	Node    int    `json:"node"`
 	Address string `json:"addr"`
-	Member  bool   `json:"member"`
+	// Member is always true.
+	Member bool `json:"member"`
 	// Votes is false for a member that is still joining.
 	Votes bool `json:"votes"`
 }
 
 // CatalogStatus says where the catalog is kept.
 type CatalogStatus struct {
-	// Incarnation is 0 until the first restore, and then the time of the last, in microseconds since 1970.
+	// Incarnation is 0 until the first restore with loss, and then the time of the last, in microseconds since 1970.
 	Incarnation uint64        `json:"incarnation"`
 	Seats       []CatalogSeat `json:"seats"`
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -16,6 +17,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
 	"github.com/kestrel-ridge/chirpdb/internal/server/node"
 )
 
@@ -45,11 +47,9 @@ func catalogStatus(ctx context.Context, c *client.Client, _ []string) error {
 	return report(status, func(w io.Writer) {
 		fmt.Fprintln(w, "NODE\tADDRESS\tDUTY\tUP")
 		for _, s := range status.Seats {
-			duty := "witness"
-			if s.Member && s.Votes {
-				duty = "member, witness"
-			} else if s.Member {
-				duty = "member (joining), witness"
+			duty := "member"
+			if !s.Votes {
+				duty = "member (joining)"
 			}
 			fmt.Fprintf(w, "%d\t%s\t%s\t%t\n", s.Node, s.Address, duty, s.Node < len(nodes) && nodes[s.Node].Up)
 		}
@@ -98,40 +98,59 @@ func checkBackup(r io.Reader) (info catalog.BackupInfo, records int, err error) 
 
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore FILE --dir D",
-		Short: "Put a backup in place of a stopped cluster's catalog",
-		Long: `Put a backup in place of a stopped cluster's catalog. Versions made since the backup are
-recovered from the segments; changes to users and jobs are forgotten.
+		Use:   "restore [FILE] --dir D",
+		Short: "Start a catalog that has lost too many of its members' disks",
+		Long: `Leave a backup on a stopped node. By itself this loses nothing: the catalog still recovers from its
+members' logs when the cluster starts, and waits if too few of them survive.
+With --accept-loss it starts even then, from the latest surviving log or the backup, and forgets later commits.
 For a local cluster, name the cluster's directory. Otherwise run this on the machine of any node,
-with the --dir and --data-dir that the node runs with, and start that node before the others.`,
-		Args: cobra.ExactArgs(1),
+with the --dir, --data-dir and --segment-dirs that the node runs with.`,
+		Args: cobra.MaximumNArgs(1),
 	}
+	var req host.RestoreRequest
 	dirFlag(cmd.Flags())
 	dataDir := cmd.Flags().String("data-dir", "", "the node's data `directory`, if it has one")
-	users := cmd.Flags().StringSlice("users", nil, "the `names` whose credentials are still good, or '*' for all; without it, they are only listed")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		nodes, err := nodesToRestore(*dataDir)
+	segmentDirs := cmd.Flags().StringSlice("segment-dirs", nil, "the node's segment `directories`, if it has any")
+	cmd.Flags().StringSliceVar(&req.Users, "users", nil, "the `names` whose credentials are still good, or '*' for all; without it, they are only listed")
+	cmd.Flags().BoolVar(&req.AcceptLoss, "accept-loss", false, "if too few logs survive, start without the commits that are missing")
+	cmd.Flags().IntSliceVar(&req.Without, "without", nil, "with --accept-loss, the `nodes` not to wait for; their certificates are withdrawn")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if !req.AcceptLoss && (len(args) == 0 || len(req.Without) > 0) {
+			return errs.Invalid.Errorf("only a restore with --accept-loss can do without a backup, or without nodes")
+		}
+		nodes, err := nodesToRestore(*dataDir, *segmentDirs, req.Without)
 		if err != nil {
 			return err
 		}
-		backup, err := os.Open(args[0])
+		if len(args) > 0 {
+			backup, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer backup.Close()
+			req.Backup = backup
+		}
+		info, err := node.RestoreCatalog(req, nodes...)
 		if err != nil {
 			return err
 		}
-		defer backup.Close()
-		info, err := node.RestoreCatalog(cmd.Context(), backup, *users, nodes...)
-		if err != nil {
-			return err
-		}
-		return report(map[string]any{"node": nodes[0].ID, "taken": info.Taken, "revision": info.Revision}, func(w io.Writer) {
-			fmt.Fprintf(w, "Restored the catalog of %s on node %d. Now start the cluster.\n", timeText(info.Taken), nodes[0].ID)
+		return report(map[string]any{"node": nodes[0].ID, "taken": info.Taken, "revision": info.Revision, "accept_loss": req.AcceptLoss}, func(w io.Writer) {
+			if info.Revision > 0 {
+				fmt.Fprintf(w, "Node %d has the backup of %s. ", nodes[0].ID, timeText(info.Taken))
+			}
+			fmt.Fprintln(w, "Now start the cluster. If enough logs survive, the catalog recovers from them and loses nothing.")
+			if req.AcceptLoss {
+				fmt.Fprintln(w, "If not, it starts from the latest log or backup, and forgets later commits.")
+			} else {
+				fmt.Fprintln(w, "If not, it waits until this command is given --accept-loss.")
+			}
 		})
 	}
 	return cmd
 }
 
-// nodesToRestore returns the node that --dir names, or all those of the local cluster that it names.
-func nodesToRestore(dataDir string) ([]node.Config, error) {
+// nodesToRestore returns the node that --dir names, or all those of the local cluster that it names, but for some.
+func nodesToRestore(dataDir string, segmentDirs []string, without []int) ([]node.Config, error) {
 	path, err := clusterDir()
 	if err != nil {
 		return nil, err
@@ -139,21 +158,27 @@ func nodesToRestore(dataDir string) ([]node.Config, error) {
 	whole, err := config.Open(path)
 	if errors.Is(err, errs.NotFound) {
 		dir, err := config.OpenNode(path)
-		return []node.Config{{NodeDir: dir, DataDir: dataDir}}, err
+		return []node.Config{{NodeDir: dir, DataDir: dataDir, SegmentDirs: segmentDirs}}, err
 	} else if err != nil {
 		return nil, err
 	}
-	if whole.Local == nil || dataDir != "" {
+	if whole.Local == nil || dataDir != "" || segmentDirs != nil {
 		return nil, errs.Invalid.Errorf("%s is a cluster's directory: on the machine of one node, name that node's own", path)
 	}
 	var nodes []node.Config
 	for _, n := range whole.Members() {
+		if slices.Contains(without, n.ID) {
+			continue
+		}
 		dir, err := config.OpenNode(whole.NodeDir(n.ID))
 		if err != nil {
 			return nil, err
 		}
 		dir.Nodes = whole.Nodes
 		nodes = append(nodes, node.Config{NodeDir: dir})
+	}
+	if nodes == nil {
+		return nil, errs.Invalid.Errorf("--without names every node")
 	}
 	return nodes, nil
 }

@@ -30,7 +30,7 @@ func TestCatalogBackupOutlivesEveryMember(t *testing.T) {
 	run(true, "ingest", "kept", "a.dada")
 	before := run(true, "check", "kept", "--json")
 	eve := c.User("eve")
-	if out := run(true, "catalog", "status"); strings.Count(out, "member, witness") != 3 {
+	if out := run(true, "catalog", "status"); strings.Count(out, "member  ") != 3 {
 		t.Errorf("three members should vote:\n%s", out)
 	}
 	run(true, "catalog", "backup", "backup.gz")
@@ -57,7 +57,7 @@ func TestCatalogBackupOutlivesEveryMember(t *testing.T) {
 			t.Errorf("a restore with %q: %s", users, out)
 		}
 	}
-	run(true, "catalog", "restore", "backup.gz", "--users", "admin")
+	run(true, "catalog", "restore", "backup.gz", "--users", "admin", "--accept-loss")
 	c.Restart()
 	if _, err := eve.Info(t.Context(), "kept"); !errors.Is(err, errs.Denied) {
 		t.Errorf("a user removed since the backup: %v", err)

@@ -115,7 +115,7 @@ func (s *site) loseEveryLog() {
 
 func (s *site) acceptLoss(backup string) {
 	s.t.Helper()
-	s.run(true, "catalog", "restore", backup, "--users", "*")
+	s.run(true, "catalog", "restore", backup, "--users", "*", "--accept-loss")
 	s.Restart()
 	s.admin = s.Client()
 }

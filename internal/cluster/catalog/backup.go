@@ -16,9 +16,10 @@ import (
 const (
 	// OwnPrefix starts the keys that describe the catalog itself. Backups leave them out.
 	OwnPrefix = "catalog/"
-	// RestoredKey exists from a restore until storage has reconciled the catalog
-	// with what the segments hold, and deleted it. No file may be collected meanwhile.
+	// RestoredKey holds the time of the last restore with loss, in microseconds. Every later revision is greater.
 	RestoredKey = OwnPrefix + "restored"
+	// RestoredUsersKey lists, with commas, the accounts to keep, after a restore with loss that started from a log.
+	RestoredUsersKey = OwnPrefix + "restored-users"
 	// IncarnationKey holds the incarnation. It is absent until the first restore.
 	IncarnationKey = OwnPrefix + "incarnation"
 )
@@ -28,6 +29,9 @@ func (c *Catalog) Incarnation(ctx context.Context) (string, error) {
 	e, err := c.Get(ctx, IncarnationKey)
 	return string(e.Value), err
 }
+
+// Lasts reports whether a key outlasts a restore. Pins and claims are fleeting.
+func Lasts(key string, fleeting bool) bool { return !fleeting && !strings.HasPrefix(key, OwnPrefix) }
 
 const backupFormat = 1
 
@@ -58,7 +62,7 @@ func (c *Catalog) Backup(ctx context.Context, cluster string, w io.Writer) error
 		return err
 	}
 	for e, err := range c.All(ctx, "", ListOptions{Rev: rev}) {
-		if err == nil && !e.fleeting && !strings.HasPrefix(e.Key, OwnPrefix) {
+		if err == nil && Lasts(e.Key, e.fleeting) {
 			err = out.Encode(backupLine{[]byte(e.Key), e.Value})
 		}
 		if err != nil {

@@ -151,6 +151,14 @@ func (c *Catalog) Heard() time.Time {
 	return c.routes.heard
 }
 
+// Redial ends the pause before connecting again to members that were down.
+func (c *Catalog) Redial() {
+	all, _ := c.routes.order()
+	for _, to := range all {
+		to.conn.ResetConnectBackoff()
+	}
+}
+
 func (r *routes) close() {
 	all, _ := r.order()
 	for _, to := range all {
@@ -270,6 +278,6 @@ func unavailable(troubles map[Member]string) error {
 		parts = append(parts, fmt.Sprintf("node %d at %s: %s", m.Node, m.Addr, why))
 	}
 	slices.Sort(parts)
-	return errs.Unavailable.Errorf("the catalog is unavailable (%s): it needs a majority of its members and witnesses, so start or reconnect them",
+	return errs.Unavailable.Errorf("the catalog is unavailable (%s): it needs a majority of its members, so start or reconnect them",
 		strings.Join(parts, "; "))
 }

@@ -1,11 +1,10 @@
 // Package catalog is the cluster's linearizable key-value store, kept by etcd
-// on one, three or five nodes. Other packages own their key prefixes and their
+// on up to six nodes. Other packages own their key prefixes and their
 // JSON records; keys under OwnPrefix belong to this package.
 //
 // Every call is repeated on further members until one answers, so a dead, paused
 // or cut-off member costs a fraction of a second. A commit takes effect at most
-// once, however often it is repeated. No member shows a commit, to its writer or to a
-// reader, until the witnesses know of it.
+// once, however often it is repeated.
 package catalog
 
 import (

@@ -24,6 +24,9 @@ const (
 	MaxBytes = 4 << 20
 )
 
+// GrowsHeader is in the gRPC metadata of commits with an Op.IfRoom, which a full catalog refuses.
+const GrowsHeader = "chirpdb-grows"
+
 // maxSlots bounds one node's commits in flight.
 const maxSlots = 64
 
@@ -139,12 +142,6 @@ func (c *Catalog) commit(ctx context.Context, conds []Cond, ops []Op) (int64, er
 	marked := ctx
 	if slices.ContainsFunc(ops, func(op Op) bool { return op.ifRoom }) {
 		marked = metadata.AppendToOutgoingContext(marked, GrowsHeader, "1")
-	}
-
-	// Keys that die with the node need no witness. A conflict does: it may be with
-	// the caller's own earlier attempt, which the caller will then take as saved.
-	if len(ops) > 0 && !slices.ContainsFunc(ops, func(op Op) bool { return op.verb != pin }) {
-		marked = metadata.AppendToOutgoingContext(marked, FleetingHeader, "1")
 	}
 
 	got, err := c.settle(marked, slot, token, inner)

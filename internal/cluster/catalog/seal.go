@@ -21,9 +21,9 @@ func Seal(key, value []byte) []byte { return slices.Concat(value, checksum(key, 
 
 // Intact reports whether a stored value is as Seal made it.
 func Intact(key, stored []byte) bool {
-	value := unseal(stored)
+	value := Unseal(stored)
 	return bytes.Equal(stored[len(value):], checksum(key, value))
 }
 
-// unseal leaves the checking to the members, which can do something about a failure.
-func unseal(stored []byte) []byte { return slices.Clip(stored[:max(len(stored)-sealBytes, 0)]) }
+// Unseal returns a stored value as it was given. It leaves the checking to the members, which can do something about a failure.
+func Unseal(stored []byte) []byte { return slices.Clip(stored[:max(len(stored)-sealBytes, 0)]) }

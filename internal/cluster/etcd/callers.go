@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/etcdserver"
+
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
@@ -22,27 +24,17 @@ type callers struct {
 	heard atomic.Bool
 }
 
-// watchCallers has the member hand over whenever it leads, and no other node reaches it or it can't reach the witnesses.
-func watchCallers(n *Notary, self trust.Peer) *callers {
-	c, s := &callers{self: self.Name}, n.server
-	handOver := func(why string) {
-		slog.Warn("the catalog's leader hands over", "because", why, "error", s.TryTransferLeadershipOnShutdown())
-	}
+// watchCallers has the member hand over whenever it leads and no other node reaches it.
+func watchCallers(s *etcdserver.EtcdServer, self trust.Peer) *callers {
+	c := &callers{self: self.Name}
 	go func() {
-		silent, unheard := 0, 0
+		silent := 0
 		for range time.Tick(tick) { // ticks, not a clock, so that a pause of its own doesn't count
-			follows := !leads(s) || len(s.Cluster().Members()) == 1
-			if silent++; c.heard.Swap(false) || follows {
+			if silent++; c.heard.Swap(false) || !leads(s) || len(s.Cluster().Members()) == 1 {
 				silent = 0
 			} else if silent == lonelyTicks {
-				handOver("no other node reaches it")
+				slog.Warn("the catalog's leader hands over, because no other node reaches it", "error", s.TryTransferLeadershipOnShutdown())
 				silent = 0
-			}
-			if unheard++; n.succeeded.Swap(false) || !n.owes() || follows {
-				unheard = 0
-			} else if unheard == 3*s.Cfg.ElectionTicks {
-				handOver("too few witnesses answer it")
-				unheard = 0
 			}
 		}
 	}()

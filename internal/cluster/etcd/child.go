@@ -3,33 +3,38 @@ package etcd
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"os/signal"
+	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 // processName is the argv[0] with which any binary that holds this package becomes a member.
 const processName = "chirpdb-catalog"
 
-// exitInnocent is the status of a failure that says nothing against the member's data.
-// etcd's own fatal errors and panics give 1 and 2.
-const exitInnocent = 3
+// The statuses with which the process ends. etcd's own fatal errors and panics give 1 and 2.
+const (
+	exitDamaged = 1
+	// exitInnocent is a failure that says nothing against the member's data.
+	exitInnocent = 3
+	// exitOlder is errOlder.
+	exitOlder = 4
+)
 
 // wasted is how much of the database file must be free, besides half, to be worth rewriting.
 const wasted = 256 << 20
@@ -45,128 +50,125 @@ func init() {
 	os.Exit(status)
 }
 
+// child is the member's process, from the inside.
+type child struct {
+	Spec
+	door *door
+	// opened is closed when a founder may open.
+	opened chan struct{}
+	// These are set once the member has its port.
+	server atomic.Pointer[etcdserver.EtcdServer]
+	port   net.Listener
+}
+
 func serve(stdin *json.Decoder) (status int, err error) {
-	var spec Spec
-	if err := stdin.Decode(&spec); err != nil {
+	c := &child{opened: make(chan struct{})}
+	if err := stdin.Decode(&c.Spec); err != nil {
 		return exitInnocent, err
 	}
-	orders, witness := listen(stdin)
-	id, err := spec.Identity()
+	id, err := c.Identity()
 	if err != nil {
 		return exitInnocent, err
 	}
-	cfg, err := spec.settings()
-	if err != nil {
+	c.door = newDoor(id)
+	c.door.withdraw(c.Withdrawn)
+	go c.obey(stdin)
+
+	var server *etcdserver.EtcdServer
+	if c.Founder {
+		server, err = c.found()
+	} else {
+		server, err = c.join()
+	}
+	if errors.Is(err, errOlder) {
+		return exitOlder, err
+	} else if err != nil {
+		return exitDamaged, err
+	}
+	if c.port, err = net.Listen("tcp", c.Listen); err != nil {
 		return exitInnocent, err
 	}
-	server, applied, err := openIn(cfg, spec.Era)
-	if err == nil {
-		err = scrub(server)
-	}
-	if err != nil {
-		return 1, err
-	}
-	// Listening only now spares founding members from waiting on each other's silent ports.
-	port, err := net.Listen("tcp", spec.Listen)
-	if err != nil {
-		return exitInnocent, err
-	}
-	applied.Incarnation = spec.Incarnation
-	say(report{Mark: applied, Applied: true})
-	g := &gate{server: server}
-	if spec.Behind {
-		if len(server.Cluster().Members()) == 1 {
-			return 1, errors.New("its disk is from a time when it was the only member, and lacks later commits")
-		}
-		g.confine()
-		go g.openAt(spec.Floor)
-	}
-	server.Start()
-	notary := NewNotary(server, spec.Incarnation, witness)
-	callers := watchCallers(notary, id.Self())
-	door := newDoor(id)
-	door.withdraw(spec.Withdrawn)
-	clients, peers := door.split(port)
+	c.server.Store(server)
+	callers := watchCallers(server, id.Self())
+	clients, peers := c.door.split(c.port)
 	failed := make(chan error)
-	go func() { failed <- Clients(notary, quota).Serve(callers.on(clients)) }()
+	go func() { failed <- Clients(server, quota).Serve(callers.on(clients)) }()
 	// etcd's calls have no timeout, so a connection that it kept from before a cut would hold one up long after.
-	raft := &http.Server{Handler: g.guard(etcdhttp.NewPeerHandler(cfg.Logger, server)), IdleTimeout: time.Second, ReadHeaderTimeout: handshakeTimeout}
+	raft := &http.Server{Handler: peerHandler(server), IdleTimeout: time.Second, ReadHeaderTimeout: handshakeTimeout}
 	go func() { failed <- raft.Serve(callers.on(peers)) }()
-	go g.skipBacklogs()
+	go skipBacklogs(server)
 	go defragment(server)
 	go keepScrubbing(server)
-
-	var stall stalls
-	for era, ticks := spec.Era, time.Tick(tick); ; leap(server, era) {
-		select {
-		case <-ticks:
-			if stall.tick(server, spec.Incarnation, era) {
-				say(report{Mark: stall.at, Applied: true})
-			}
-		case o := <-orders:
-			era = max(era, o.Era)
-			if o.Stop {
-				_ = server.TryTransferLeadershipOnShutdown() // failing that, there is an election
-				server.Backend().ForceCommit()
-				os.Exit(0)
-			}
-			if o.Trust != 0 {
-				g.trust(types.ID(o.Trust))
-			}
-			door.withdraw(o.Withdraw)
-		case err := <-failed:
-			return exitInnocent, err
-		case <-server.StopNotify():
-			// Started again on this data, it would only stop again, and cost the others an election each time.
-			return 1, errors.New("it is no longer one of the catalog's replicas")
-		}
+	go reportOn(server)
+	select {
+	case err := <-failed:
+		return exitInnocent, err
+	case <-server.StopNotify():
+		return exitInnocent, errors.New("it is no longer one of the catalog's replicas")
 	}
 }
 
-// listen returns the node's orders, and a way to have it witness one mark at a time.
-func listen(stdin *json.Decoder) (<-chan order, func(catalog.Mark) error) {
-	orders, verdicts := make(chan order, 64), make(chan error, 1)
-	go func() {
-		for o := (order{}); stdin.Decode(&o) == nil; o = (order{}) {
-			switch {
-			case o.Witnessed:
-				verdicts <- nil
-			case o.Unwitnessed != "":
-				verdicts <- errors.New(o.Unwitnessed)
-			default:
-				orders <- o
-			}
+// obey carries out the node's orders. It never waits for the disk, which may hang.
+func (c *child) obey(stdin *json.Decoder) {
+	for o := (order{}); stdin.Decode(&o) == nil; o = (order{}) {
+		c.door.withdraw(o.Withdraw)
+		if o.Open {
+			close(c.opened)
 		}
-		os.Exit(0) // the node has died, and its member goes with it
-	}()
-	return orders, func(mark catalog.Mark) error {
-		say(report{Mark: mark})
-		return <-verdicts
+		if o.Stop {
+			if server := c.server.Load(); server != nil {
+				_ = c.port.Close()                           // the next member needs it, even if this process cannot end
+				_ = server.TryTransferLeadershipOnShutdown() // failing that, there is an election
+			}
+			break
+		}
+	}
+	os.Exit(0) // if the node has died, its member goes with it
+}
+
+// reportOn tells the node whenever the member gains or loses a leader, and when it has a log.
+func reportOn(s *etcdserver.EtcdServer) {
+	for last := (report{}); ; {
+		changed, wait := s.LeaderChanged(), tick
+		// An empty member has no cluster version until it has synced a snapshot, and read it.
+		if now := (report{HasLeader: s.Leader() != 0, HasLog: s.ClusterVersion() != nil}); now != last {
+			last = now
+			say(now)
+		}
+		if !last.HasLog {
+			wait = tick / 10
+		}
+		select {
+		case <-changed:
+		case <-time.After(wait):
+		}
 	}
 }
 
 // say writes a whole line at once. If that fails the node has died, and the process is about to end.
 func say(r report) { _ = json.NewEncoder(os.Stdout).Encode(r) }
 
-func (spec Spec) settings() (config.ServerConfig, error) {
-	peers := types.URLsMap{}
-	for _, addr := range spec.Peers {
-		urls, err := types.NewURLs([]string{catalog.Scheme + addr})
-		if err != nil {
-			return config.ServerConfig{}, err
-		}
-		peers[addr] = urls
+// start runs etcd on the files in dir.
+func (spec Spec) start(dir string) (*etcdserver.EtcdServer, error) {
+	self := slices.IndexFunc(spec.Replicas, func(r recovery.Replica) bool { return r.ID == spec.ID })
+	urls, err := types.NewURLs([]string{catalog.URL(spec.Replicas[self])})
+	if err != nil {
+		return nil, err
 	}
 	// etcd warns several times a second about a peer that is down.
 	log := zap.New(zapcore.NewCore(zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig()), os.Stderr, zap.ErrorLevel))
-	cfg := Settings(spec.Dir, spec.Addr, peers, log.Named("catalog"))
-	cfg.NewCluster, cfg.InitialClusterToken = spec.Found, fmt.Sprint("chirpdb-", spec.Incarnation)
-	cfg.ElectionTicks *= catalog.Slack(spec.Nodes)
+	name := spec.Replicas[self].Addr
+	cfg := Settings(dir, name, types.URLsMap{name: urls}, log.Named("catalog"))
+	cfg.ElectionTicks = int(ElectionTimeout(spec.Nodes) / tick)
 	cfg.BootstrapDefragThresholdMegabytes = wasted >> 20
 	cfg.PeerTLSInfo = transport.TLSInfo{
 		CertFile: spec.CertFile, KeyFile: spec.KeyFile, TrustedCAFile: spec.CAFile, ServerName: trust.AnyNode,
 	}
-	return cfg, nil
+	s, err := etcdserver.NewServer(cfg)
+	if err == nil {
+		s.Start()
+	}
+	return s, err
 }
 
 // defragment gives space back after a mass drop. It stops the member answering

@@ -1,64 +1,72 @@
 package etcd
 
 import (
+	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
-// Log says whose Raft log a directory holds, and where it ends.
+// unprovenFile is in a founder's directory until its files may count.
+const unprovenFile = "unproven"
+
+// Log is the Raft log of a member that has stopped.
 type Log struct {
-	ID  uint64       `json:"id"`
-	End catalog.Mark `json:"end"`
+	// Term and Index are those of its last entry.
+	Term, Index uint64
+
+	// entries follow the snapshot at index start, which is in the file database.
+	start    uint64
+	entries  []*raftpb.Entry
+	database string
 }
 
-// ReadLog reads the log in dir, whether or not its member is running.
-// Without a log it returns fs.ErrNotExist.
-func ReadLog(dir string, incarnation uint64) (Log, error) {
-	dir = datadir.ToWALDir(dir)
-	if !wal.Exist(dir) {
+// ReadLog reads the log in dir. It returns fs.ErrNotExist if the files do not count as one.
+func ReadLog(dir string) (Log, error) {
+	walDir := datadir.ToWALDir(dir)
+	if _, err := os.Stat(filepath.Join(dir, unprovenFile)); err == nil {
 		return Log{}, fs.ErrNotExist
 	}
-	last, err := lastSnapshot(dir)
+	if _, err := os.ReadDir(walDir); err != nil {
+		return Log{}, err
+	}
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), walDir)
 	if err != nil {
 		return Log{}, err
 	}
-	w, err := wal.OpenForRead(zap.NewNop(), dir, last)
+	if len(snapshots) == 0 {
+		return Log{}, errs.Corrupt.Errorf("the log in %s has no beginning", dir)
+	}
+	start := snapshots[len(snapshots)-1]
+	w, err := wal.OpenForRead(zap.NewNop(), walDir, start)
 	if err != nil {
 		return Log{}, err
 	}
 	defer w.Close()
-	header, _, entries, err := w.ReadAll()
-	if err != nil {
+	l := Log{Term: start.GetTerm(), Index: start.GetIndex(), start: start.GetIndex()}
+	if _, _, l.entries, err = w.ReadAll(); err != nil {
 		return Log{}, err
 	}
-	var owner pb.Metadata
-	if err := proto.Unmarshal(header, &owner); err != nil {
-		return Log{}, err
+	if n := len(l.entries); n > 0 {
+		l.Term, l.Index = l.entries[n-1].GetTerm(), l.entries[n-1].GetIndex()
 	}
-	end := catalog.Mark{Incarnation: incarnation, Term: last.GetTerm(), Index: last.GetIndex()}
-	if n := len(entries); n > 0 {
-		end.Term, end.Index = entries[n-1].GetTerm(), entries[n-1].GetIndex()
+	if l.Index == 0 {
+		return Log{}, fs.ErrNotExist
 	}
-	return Log{ID: owner.GetNodeID(), End: end}, nil
-}
-
-// lastSnapshot returns the point from which a log is read.
-func lastSnapshot(dir string) (*walpb.Snapshot, error) {
-	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
-	if err != nil {
-		return nil, err
+	// A member that stopped while taking in a snapshot has that beside its database.
+	l.database = filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", l.start))
+	if _, err := os.Stat(l.database); err != nil {
+		l.database = datadir.ToBackendFileName(dir)
 	}
-	if len(snapshots) == 0 {
-		return nil, errs.Corrupt.Errorf("the log in %s has no beginning", dir)
+	if info, err := os.Stat(l.database); err != nil || info.Size() == 0 {
+		return Log{}, errs.Corrupt.Errorf("the log in %s has no database", dir)
 	}
-	return snapshots[len(snapshots)-1], nil
+	return l, nil
 }

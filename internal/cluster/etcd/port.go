@@ -84,7 +84,7 @@ func (d *door) split(port net.Listener) (clients, peers net.Listener) {
 				giveUpOnLoss(conn)
 				go route(tls.Server(guest{conn, d}, config))
 			} else {
-				time.Sleep(tick) // out of file descriptors, for now
+				time.Sleep(tick) // out of file descriptors for now, or the process is ending
 			}
 		}
 	}()

@@ -1,15 +1,17 @@
 package etcd
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
-	"maps"
 	"os"
 	"os/exec"
 	"sync"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
@@ -30,72 +32,63 @@ func (c Credentials) Identity() (*trust.Identity, error) {
 // Spec is all that a member's process is told at its start.
 type Spec struct {
 	Credentials
-	Dir         string
-	Incarnation uint64
-	Listen      string
-	// Addr is where the others reach it. Peers, which includes Addr, matters only while Dir has no log.
-	Addr  string
-	Peers []string
+	// Dir is made for this process, and no other ever runs on it.
+	Dir    string
+	Listen string
 	// Nodes is about how many nodes the cluster has.
 	Nodes int
-	// Found starts a new catalog of Peers, instead of joining them.
-	Found bool
-	// Behind confines the member, until its log reaches Floor, to the peers given to Trust.
-	Behind bool
-	Floor  catalog.Mark
-	// Era is the least term in which it may take part.
-	Era uint64
 	// Withdrawn is the certificates to refuse.
 	Withdrawn trust.Withdrawn
+	// Of Founding, a member that joins uses only the cluster and its id.
+	recovery.Founding
+	// Founder is set if it founds the cluster. Source is the directory of the log that it copies, or "" for a new catalog.
+	Founder bool
+	Source  string
+
+	// A restore also needs these: the backup's file, and the nodes as this one knows them.
+	Backup string
+	Known  []member.Node
 }
 
 // order is a later line on the process's standard input.
 type order struct {
-	Trust    uint64
-	Withdraw trust.Withdrawn
-	Era      uint64
-	Stop     bool
-	// One of these answers each report that asks for a witness.
-	Witnessed   bool
-	Unwitnessed string
+	Withdraw   trust.Withdrawn
+	Open, Stop bool
 }
 
-// report is a line on the process's standard output: a mark to be witnessed, unless it is only Applied.
+// report is a line on the process's standard output.
 type report struct {
-	Mark    catalog.Mark
-	Applied bool
+	HasLeader, HasLog bool
+	// Applied is set once, by a founder.
+	Applied *recovery.Roster
 }
 
-// Keeper is what a member needs of its node. It gets one call at a time.
-type Keeper interface {
-	// Applied is told how far the member has come: first at its start, and then if it stalls in an earlier era.
-	Applied(catalog.Mark)
-	// Witness returns nil once the member may show everything up to a mark.
-	Witness(catalog.Mark) error
-}
-
-// stopGrace is how long a member may take to hand over its leadership.
+// stopGrace is how long a member may take to hand over its leadership, and then to die.
 const stopGrace = time.Second
 
 // Process is a member, run as a child of the node. etcd answers a full disk, a rotten
 // file or a peer that knows better by ending its process, and the node's segments must outlive that.
 type Process struct {
-	cmd       *exec.Cmd
-	done      chan struct{}
-	withdrawn trust.Withdrawn // as last sent
+	cmd     *exec.Cmd
+	done    chan struct{}
+	applied chan recovery.Roster
 
-	sending sync.Mutex
-	orders  *json.Encoder
+	mu struct {
+		sync.Mutex
+		orders *json.Encoder
+		state  recovery.MemberState
+	}
 }
 
-// Start runs a member from this program's own binary.
-func Start(spec Spec, keeper Keeper) (*Process, error) {
+// Start runs a member from this program's own binary. The process holds lock
+// open until it ends. changed is called whenever its state has changed.
+func Start(spec Spec, lock *os.File, changed func()) (*Process, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
 	cmd := exec.Command(self)
-	cmd.Args[0], cmd.Stderr = processName, os.Stderr
+	cmd.Args[0], cmd.Stderr, cmd.ExtraFiles = processName, os.Stderr, []*os.File{lock}
 	cmd.Env = append(os.Environ(), "NO_PROXY=*") // Raft's HTTP client would heed a proxy meant for the internet
 	stdin, err := cmd.StdinPipe()
 	if err != nil {
@@ -108,58 +101,85 @@ func Start(spec Spec, keeper Keeper) (*Process, error) {
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
-	p := &Process{cmd: cmd, orders: json.NewEncoder(stdin), done: make(chan struct{})}
-	go func() {
-		_ = cmd.Wait() // Stop reads the status
-		close(p.done)
-	}()
+	p := &Process{cmd: cmd, done: make(chan struct{}), applied: make(chan recovery.Roster, 1)}
+	p.mu.orders, p.mu.state.Leaderless = json.NewEncoder(stdin), time.Now()
 	p.send(spec)
 	go func() {
-		for reports, r := json.NewDecoder(stdout), (report{}); reports.Decode(&r) == nil; {
-			if r.Applied {
-				keeper.Applied(r.Mark)
-			} else if err := keeper.Witness(r.Mark); err != nil {
-				p.send(order{Unwitnessed: err.Error()})
-			} else {
-				p.send(order{Witnessed: true})
-			}
+		for reports, r := json.NewDecoder(stdout), (report{}); reports.Decode(&r) == nil; r = (report{}) {
+			p.note(r)
+			changed()
 		}
+		_ = cmd.Wait()                        // its status is read next
+		status := cmd.ProcessState.ExitCode() // -1 if it was killed
+		p.mu.Lock()
+		p.mu.state.Ended, p.mu.state.Damaged = true, status > 0 && status < exitInnocent
+		p.mu.Unlock()
+		close(p.done)
+		changed()
 	}()
 	return p, nil
 }
 
-func (p *Process) send(v any) {
-	p.sending.Lock()
-	defer p.sending.Unlock()
-	_ = p.orders.Encode(v) // it fails only if the process has ended
-}
-
-// Withdraw has the member refuse these certificates, and hang up on them. Only one goroutine may call it.
-func (p *Process) Withdraw(w trust.Withdrawn) {
-	if !maps.Equal(p.withdrawn, w) {
-		p.withdrawn = w
-		p.send(order{Withdraw: w})
+func (p *Process) note(r report) {
+	if r.Applied != nil {
+		p.applied <- *r.Applied
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.mu.state.HasLog = r.HasLog
+	if r.HasLeader {
+		p.mu.state.Leaderless = time.Time{}
+	} else if p.mu.state.Leaderless.IsZero() {
+		p.mu.state.Leaderless = time.Now()
 	}
 }
 
-// Trust lets a confined member talk to a replica whose log reaches the floor.
-func (p *Process) Trust(id uint64) { p.send(order{Trust: id}) }
+func (p *Process) send(v any) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_ = p.mu.orders.Encode(v) // it fails only if the process has ended
+}
 
-// Enter has the member, whenever it leads, do so in a term past era.
-func (p *Process) Enter(era uint64) { p.send(order{Era: era}) }
+// State returns how the member stands.
+func (p *Process) State() recovery.MemberState {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.mu.state
+}
+
+// Applied waits until a founder has applied its whole log, and returns the roster that results.
+func (p *Process) Applied(ctx context.Context) (recovery.Roster, error) {
+	select {
+	case r := <-p.applied:
+		return r, nil
+	case <-ctx.Done():
+		return recovery.Roster{}, ctx.Err()
+	case <-p.done:
+	}
+	if p.cmd.ProcessState.ExitCode() == exitOlder {
+		return recovery.Roster{}, errs.NotFound.Errorf("%w", errOlder)
+	}
+	return recovery.Roster{}, errs.Unavailable.Errorf("its member ended with %s: see the node's log", p.cmd.ProcessState)
+}
+
+// Open has a founder make its files count, and open its port.
+func (p *Process) Open() { p.send(order{Open: true}) }
+
+// Withdraw has the member refuse these certificates, and hang up on them.
+func (p *Process) Withdraw(w trust.Withdrawn) { p.send(order{Withdraw: w}) }
 
 // Done is closed when the process has ended.
 func (p *Process) Done() <-chan struct{} { return p.done }
 
-// Stop ends the process, and reports whether it had failed in a way that puts its data in doubt.
-func (p *Process) Stop() (damaged bool) {
+// Stop ends the process. One that waits on a hung disk may linger, but has given up its port and runs no more code.
+func (p *Process) Stop() {
 	p.send(order{Stop: true})
-	select {
-	case <-p.done:
-	case <-time.After(stopGrace):
-		_ = p.cmd.Process.Kill() // it may have ended just now
-		<-p.done
+	for range 2 {
+		select {
+		case <-p.done:
+			return
+		case <-time.After(stopGrace):
+			_ = p.cmd.Process.Kill() // it may have ended just now
+		}
 	}
-	status := p.cmd.ProcessState.ExitCode() // -1 if it was killed
-	return status > 0 && status != exitInnocent
 }

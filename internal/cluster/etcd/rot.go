@@ -3,6 +3,7 @@ package etcd
 import (
 	"context"
 	"fmt"
+	"iter"
 	"log/slog"
 	"time"
 
@@ -41,18 +42,37 @@ func inspect(req, resp any) {
 	}
 }
 
-// scrub checks every record. It runs before a member starts, because the index of keys
+// scrub checks every record. It runs before a founder opens, because the index of keys
 // is built from the records then, and a rotten key would simply seem to be absent.
 func scrub(s *etcdserver.EtcdServer) error {
-	for from := []byte{0}; ; {
-		page, _, err := txn.Range(context.Background(), s.Logger(), s.KV(), &pb.RangeRequest{Key: from, RangeEnd: []byte{0}, Limit: scrubPage}, false)
+	for _, err := range records(s) {
 		if err != nil {
 			return err
 		}
-		if mustBeIntact(page.Kvs); !page.More {
-			return nil
+	}
+	return nil
+}
+
+// records reads a member's own copy of every record, checking each.
+func records(s *etcdserver.EtcdServer) iter.Seq2[*mvccpb.KeyValue, error] {
+	return func(yield func(*mvccpb.KeyValue, error) bool) {
+		for from := []byte{0}; ; {
+			page, _, err := txn.Range(context.Background(), s.Logger(), s.KV(), &pb.RangeRequest{Key: from, RangeEnd: []byte{0}, Limit: scrubPage}, false)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			mustBeIntact(page.Kvs)
+			for _, kv := range page.Kvs {
+				if !yield(kv, nil) {
+					return
+				}
+			}
+			if !page.More {
+				return
+			}
+			from = append(page.Kvs[len(page.Kvs)-1].Key, 0)
 		}
-		from = append(page.Kvs[len(page.Kvs)-1].Key, 0)
 	}
 }
 

@@ -4,6 +4,8 @@ package etcd
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/config"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"go.uber.org/zap"
@@ -20,6 +23,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
 const (
@@ -31,7 +35,16 @@ const (
 	// A follower stands for election after 10 to 20 silent ticks.
 	tick          = 50 * time.Millisecond
 	electionTicks = 10
+	// The log makes a commit durable, so the database is synced seldom, which spares a busy disk. Each
+	// read after a commit copies the list of changes that wait for that sync, so their number is bounded too.
+	flushEvery   = 5 * time.Second
+	flushChanges = 1000
 )
+
+// ElectionTimeout returns how long a follower waits for its leader, at the least, in a cluster of some size.
+func ElectionTimeout(nodes int) time.Duration {
+	return tick * electionTicks * time.Duration(catalog.Slack(nodes))
+}
 
 // Settings returns the configuration of the member called name, one of peers, kept in dir.
 func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.ServerConfig {
@@ -51,10 +64,12 @@ func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.Ser
 		MaxRequestBytes:     2 * catalog.MaxBytes,
 		AutoCompactionMode:  embed.CompactorModePeriodic,
 		BackendFreelistType: "hashmap",
-		MaxLearners:         2,
+		MaxLearners:         2 * recovery.MaxSeats,
 		MaxSnapFiles:        2,
 		MaxWALFiles:         2,
 
+		BackendBatchInterval:        flushEvery,
+		BackendBatchLimit:           flushChanges,
 		InitialElectionTickAdvance:  true,
 		AutoCompactionRetention:     history,
 		WatchProgressNotifyInterval: history / 4,
@@ -72,47 +87,42 @@ func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.Ser
 	}
 }
 
-// Clients returns the server for the clients of a notary's member, which is full past quota bytes.
-func Clients(n *Notary, quota int64) *grpc.Server {
-	s := n.server
+// Clients returns the server for a member's clients. The catalog is full past quota bytes.
+func Clients(s *etcdserver.EtcdServer, quota int64) *grpc.Server {
 	intercept := func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-		if marked(ctx, catalog.GrowsHeader) && s.Backend().SizeInUse() > quota {
+		if len(metadata.ValueFromIncomingContext(ctx, catalog.GrowsHeader)) > 0 && s.Backend().SizeInUse() > quota {
 			return nil, rpctypes.ErrGRPCNoSpace
 		}
 		resp, err := answer(ctx, s, req, handle)
-		if err != nil {
-			return nil, err
-		}
-		inspect(req, resp)
-		switch resp := resp.(type) {
-		case *pb.RangeResponse:
-			if err = n.release(ctx, req, resp.Header, nil); err == nil && marked(ctx, catalog.MarkKey) {
-				err = grpc.SetTrailer(ctx, metadata.Pairs(catalog.MarkKey, n.last.Load().mark.String()))
-			}
-		case *pb.TxnResponse:
-			if marked(ctx, catalog.FleetingHeader) && applied(resp) {
-				n.hurry()
-			} else {
-				err = n.release(ctx, req, resp.Header, resp.Responses)
-			}
+		if err == nil {
+			inspect(req, resp)
 		}
 		return resp, err
 	}
-	return v3rpc.Server(s, nil, intercept, grpc.ChainStreamInterceptor(n.holdWatches, batchWatches()),
+	return v3rpc.Server(s, nil, intercept, grpc.ChainStreamInterceptor(batchWatches()),
 		grpc.StaticStreamWindowSize(catalog.Window), grpc.StaticConnWindowSize(catalog.Window),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))
 }
 
-func marked(ctx context.Context, header string) bool {
-	return len(metadata.ValueFromIncomingContext(ctx, header)) > 0
-}
+func leads(s *etcdserver.EtcdServer) bool { return s.Leader() == s.MemberID() }
 
-// applied reports whether this copy of a commit made its changes.
-func applied(resp *pb.TxnResponse) bool {
-	return len(resp.Responses) > 0 && resp.Responses[0].GetResponseTxn().GetSucceeded()
+// addLearner takes the id from the caller, where etcd would make one from the time of day.
+func addLearner(ctx context.Context, s *etcdserver.EtcdServer, req *pb.MemberAddRequest) (*pb.MemberAddResponse, error) {
+	id, err := types.IDFromString(strings.Join(metadata.ValueFromIncomingContext(ctx, catalog.ReplicaHeader), ""))
+	if err != nil {
+		return nil, err
+	}
+	_, err = s.AddMember(ctx, membership.Member{ID: id, RaftAttributes: membership.RaftAttributes{PeerURLs: req.PeerURLs, IsLearner: true}})
+	if errors.Is(err, membership.ErrIDExists) {
+		err = nil
+	}
+	return &pb.MemberAddResponse{}, err
 }
 
 func answer(ctx context.Context, s *etcdserver.EtcdServer, req any, handle grpc.UnaryHandler) (any, error) {
+	if add, ok := req.(*pb.MemberAddRequest); ok {
+		return addLearner(ctx, s, add)
+	}
 	// etcd would count every key in the range, whatever the limit, and hold up commits meanwhile.
 	if page, ok := req.(*pb.RangeRequest); ok && page.Limit > 0 && s.LinearizableReadNotify(ctx) == nil {
 		if resp, _, err := txn.Range(ctx, s.Logger(), s.KV(), page, false); err == nil {

@@ -1,7 +1,6 @@
 package etcd
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,39 +101,4 @@ func (w *watch) end() {
 	if w.ended = true; w.crowd != nil {
 		w.crowd.Add(-1)
 	}
-}
-
-// holdWatches is an interceptor under which a watch tells only of what has been witnessed.
-// If that takes several election times it ends, and its client finds another member.
-// It goes outside batchWatches, so that a crowd waits once for each batch and not for each change.
-func (n *Notary) holdWatches(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	if info.FullMethod != pb.Watch_Watch_FullMethodName {
-		return handle(server, stream)
-	}
-	ctx, end := context.WithCancel(stream.Context())
-	defer end()
-	return handle(server, heldWatch{stream, n, ctx, end})
-}
-
-type heldWatch struct {
-	grpc.ServerStream
-	notary *Notary
-	life   context.Context
-	end    context.CancelFunc
-}
-
-func (w heldWatch) Context() context.Context { return w.life }
-
-func (w heldWatch) SendMsg(m any) error {
-	// The stream outlives a failure for a moment, and a later message would hide the gap.
-	if err := w.life.Err(); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(w.life, 6*w.notary.server.Cfg.ElectionTimeout())
-	defer cancel()
-	if err := w.notary.await(ctx, m.(*pb.WatchResponse).Header.GetRevision(), 0); err != nil {
-		w.end() // etcd only stops sending
-		return err
-	}
-	return w.ServerStream.SendMsg(m)
 }

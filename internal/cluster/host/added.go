@@ -17,7 +17,10 @@ import (
 
 // addedFile lists the nodes that are newer than this node's settings. They may be
 // newer than a backup too, and a catalog restored without them would not find their rows.
-const addedFile = "added.json"
+const (
+	addedFile   = "added.json"
+	addedFormat = 1
+)
 
 type added struct {
 	Format int           `json:"format"`
@@ -34,7 +37,7 @@ func (h *Host) noteAdded(ctx context.Context, view *member.View) {
 		if nodes = nodes[min(len(nodes), len(h.cfg.Nodes)):]; slices.EqualFunc(nodes, noted, same) {
 			continue
 		}
-		text, err := json.Marshal(added{format, nodes})
+		text, err := json.Marshal(added{addedFormat, nodes})
 		if err == nil {
 			err = disk.WriteFile(filepath.Join(h.cfg.Dir, addedFile), text)
 		}
@@ -48,20 +51,20 @@ func (h *Host) noteAdded(ctx context.Context, view *member.View) {
 }
 
 // known returns every node that this one has heard of.
-func (c Config) known() ([]member.Node, error) {
+func (c Config) known() []member.Node {
 	text, err := os.ReadFile(filepath.Join(c.Dir, addedFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return c.Nodes, nil
-	}
 	var a added
 	if err == nil {
 		err = json.Unmarshal(text, &a)
 	}
-	nodes := slices.Clip(c.Nodes)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("ignoring an unreadable list of added nodes", "error", err)
+	}
+	nodes := slices.Clone(c.Nodes)
 	for _, n := range a.Nodes {
 		if n.ID == len(nodes) {
 			nodes = append(nodes, n)
 		}
 	}
-	return nodes, err
+	return nodes
 }

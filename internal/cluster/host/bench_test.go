@@ -14,10 +14,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
@@ -39,16 +38,14 @@ func reportSpread(b *testing.B, name string, times []time.Duration) {
 func (c *cluster) client(node int) *catalog.Catalog {
 	cfg := catalog.Config{Node: node, TLS: identity(c.config(c.view.Self())).Client(trust.AnyNode)}
 	for _, s := range c.Roster().Seats {
-		if s.Member {
-			cfg.Members = append(cfg.Members, catalog.Member{Node: s.Node, Addr: s.CatalogAddr})
-		}
+		cfg.Members = append(cfg.Members, catalog.Member{Node: s.Node, Addr: s.CatalogAddr})
 	}
 	client := must(catalog.New(cfg))
 	c.t.Cleanup(client.Close)
 	return client
 }
 
-// BenchmarkCommit alternates commits, pins, which wait for no witness, and reads.
+// BenchmarkCommit alternates commits, pins and reads.
 func BenchmarkCommit(b *testing.B) {
 	for _, nodes := range []int{4, 16} {
 		b.Run(fmt.Sprint(nodes, "nodes"), func(b *testing.B) {
@@ -104,7 +101,7 @@ func BenchmarkReadsBesideCommits(b *testing.B) {
 
 // BenchmarkFailover times the first commit after a member fails, and its node being seen as down.
 func BenchmarkFailover(b *testing.B) {
-	for role, offset := range map[string]int{"leader": 0, "follower": 1} {
+	for role, victim := range map[string]int{"leader": 0, "follower": 1} {
 		for fault, signal := range map[string]syscall.Signal{"killed": syscall.SIGKILL, "paused": syscall.SIGSTOP} {
 			b.Run(role+"-"+fault, func(b *testing.B) {
 				c := newCluster(b, 4)
@@ -112,8 +109,8 @@ func BenchmarkFailover(b *testing.B) {
 				for b.Loop() {
 					c.await("all nodes", func() bool { return c.view.Live(0) && c.view.Live(1) && c.view.Live(2) })
 					time.Sleep(time.Second + rand.N(time.Second))
-					victim := (c.leader() + offset) % 3
-					client := c.client(victim + 300) // it starts with the victim
+					c.lead(0)
+					client := c.client(victim + 400) // it starts with the victim
 					must(client.Get(b.Context(), "k"))
 					c.signal(victim, signal)
 					began := time.Now()
@@ -162,13 +159,20 @@ func BenchmarkMillionKeys(b *testing.B) {
 			check(err)
 		}
 	})
-	var backup bytes.Buffer
-	step("backup", func() { check(c.Catalog().Backup(ctx, "", &backup)) })
+	var backup *bytes.Buffer
+	step("backup", func() { backup = c.backUp() })
 	step("restart of all members", func() { c.kill(0, 1, 2); c.start(0, 1, 2); c.verify() })
+	step("all members vote", c.awaitWhole)
 	step("wiped member votes again", func() { c.kill(0); c.wipe(0); c.start(0); c.awaitWhole() })
 	c.kill(0, 1, 2)
-	c.wipe(0)
-	step("restore", func() { check(c.restore("", &backup)) })
+	for node := range 3 {
+		c.wipe(node)
+	}
+	step("restore", func() {
+		check(c.restore("ours", host.RestoreRequest{Backup: backup, AcceptLoss: true}))
+		c.start(0, 1, 2)
+		c.verify()
+	})
 }
 
 // BenchmarkBusyNode counts how often a node loses its claim in 20 s beside goroutines that never yield.
@@ -241,7 +245,8 @@ func BenchmarkThousandNodes(b *testing.B) {
 	b.ReportMetric((clientsAfter-clients)/20/nodes*100, "%core/node")
 	b.ReportMetric((membersAfter-members)/20*100, "%core-all-members")
 
-	victim, condemned := c.leader(), map[int]bool{}
+	victim, condemned := 0, map[int]bool{}
+	c.lead(victim)
 	c.kill(victim)
 	for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(10 * time.Millisecond) {
 		for node := range nodes {
@@ -258,11 +263,11 @@ func BenchmarkReturn(b *testing.B) {
 	c, op := newCluster(b, 4), catalog.Put("k", make([]byte, 1024))
 	var commits []time.Duration
 	for b.Loop() {
-		leader := c.leader()
-		away, other := (leader+1)%3, (leader+2)%3
+		const leader, away, other = 0, 1, 2
+		c.lead(leader)
 		c.signal(away, syscall.SIGSTOP)
-		for _, move := range [][2]int{{leader, other}, {other, leader}} {
-			must(pb.NewMaintenanceClient(c.dial(move[0])).MoveLeader(b.Context(), &pb.MoveLeaderRequest{TargetID: c.raftLog(move[1]).ID}))
+		for _, node := range []int{other, leader} {
+			c.lead(node)
 			must(c.Catalog().Commit(b.Context(), nil, op))
 		}
 		for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(20 * time.Millisecond) {

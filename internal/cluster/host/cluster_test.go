@@ -1,8 +1,10 @@
 package host_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -12,18 +14,27 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/etcd"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 )
 
 // nodeEnv holds the settings with which the test binary becomes a node that has nothing but a host.
@@ -133,7 +144,14 @@ func (c *cluster) path(name string, node int) string {
 	return filepath.Join(c.dir, fmt.Sprint(name, node))
 }
 
-func (c *cluster) catalogDir(node int) string { return c.path("catalog", node) }
+func (c *cluster) catalogDir(node int) string {
+	return filepath.Join(c.path("disks", node), "system", "catalog")
+}
+
+// segment returns one of the two directories that stand for a node's data disks.
+func (c *cluster) segment(node, i int) string {
+	return filepath.Join(c.path("disks", node), fmt.Sprint("segment-", i))
+}
 
 func (c *cluster) log(node int) string {
 	text, _ := os.ReadFile(c.path("log", node))
@@ -144,6 +162,10 @@ func (c *cluster) config(node int) host.Config {
 	cfg := host.Config{
 		Node: node, Dir: c.catalogDir(node), Listen: c.nodes[node].CatalogAddr, Nodes: c.nodes,
 		CertFile: c.path("cert", node), KeyFile: c.path("key", node), CAFile: c.path("ca", node),
+	}
+	for i := range 2 {
+		_ = os.MkdirAll(c.segment(node, i), 0o700) // a test may have broken it
+		cfg.Homes = append(cfg.Homes, filepath.Join(c.segment(node, i), "catalog"))
 	}
 	pair := must(c.authority.IssueNode(node, c.nodes[node].Generation))
 	for path, text := range map[string][]byte{cfg.CertFile: pair.Cert, cfg.KeyFile: pair.Key, cfg.CAFile: c.authority.Cert} {
@@ -183,15 +205,15 @@ func (c *cluster) kill(nodes ...int) {
 // copyDisk returns a function that puts a node's disk back as it is now.
 func (c *cluster) copyDisk(node int) (putBack func()) {
 	c.signal(node, syscall.SIGSTOP)
-	check(exec.Command("cp", "-R", c.catalogDir(node), c.path("copy", node)).Run())
+	check(exec.Command("cp", "-R", "--sparse=always", c.path("disks", node), c.path("copy", node)).Run())
 	c.signal(node, syscall.SIGCONT)
 	return func() {
 		c.wipe(node)
-		check(os.Rename(c.path("copy", node), c.catalogDir(node)))
+		check(os.Rename(c.path("copy", node), c.path("disks", node)))
 	}
 }
 
-func (c *cluster) wipe(node int) { check(os.RemoveAll(c.catalogDir(node))) }
+func (c *cluster) wipe(node int) { check(os.RemoveAll(c.path("disks", node))) }
 
 // await has no bearing on speed: its limit only turns a hang into a failure with logs.
 func (c *cluster) await(what string, done func() bool) {
@@ -203,30 +225,65 @@ func (c *cluster) await(what string, done func() bool) {
 	}
 }
 
-// awaitWhole waits until the roster's members are Raft's voters, and each holds every commit.
+// awaitWhole waits until the roster is steady, and each of its nodes has one voter, on the only log that it keeps.
 func (c *cluster) awaitWhole() {
 	c.t.Helper()
-	var newest catalog.Mark
 	c.await("every member to vote", func() bool {
 		r := c.Roster()
-		replicas, err := c.Catalog().Replicas(c.t.Context())
-		logs := map[catalog.Replica]catalog.Mark{}
-		for _, s := range r.Seats {
-			if s.Member {
-				log, _ := etcd.ReadLog(filepath.Join(c.catalogDir(s.Node), fmt.Sprint("member-", r.Incarnation)), r.Incarnation)
-				logs[catalog.Replica{ID: log.ID, Addr: s.CatalogAddr}] = log.End
-			}
-		}
-		whole, target := err == nil && r.Version > 0 && len(logs) == len(replicas), newest
-		for _, each := range replicas {
-			end, ok := logs[each]
-			whole = whole && ok && target.Index > 0 && !end.Before(target)
-			if newest.Before(end) {
-				newest = end
-			}
-		}
-		return whole
+		raft, err := c.Raft().Cluster(c.t.Context())
+		return err == nil && r.Version > 0 && r.Next == nil && len(raft.Replicas) == len(r.Seats) &&
+			!slices.ContainsFunc(r.Nodes(), func(node int) bool {
+				logs := c.logs(node)
+				if !raft.Votes(node) || len(logs) != 1 || !strings.HasSuffix(logs[0], fmt.Sprintf("-%x", raft.Of(node)[0].ID)) {
+					return true
+				}
+				status, err := c.status(node)
+				return err != nil || status.Header.MemberId != raft.Of(node)[0].ID || status.Leader == 0
+			})
 	})
+}
+
+// logs returns the directories of a node's members.
+func (c *cluster) logs(node int) []string {
+	return must(filepath.Glob(filepath.Join(c.path("disks", node), "*", "catalog", "log-*")))
+}
+
+// dial returns a connection to a node's member.
+func (c *cluster) dial(node int) *grpc.ClientConn {
+	tls := credentials.NewTLS(c.identity(c.view.Self(), 0).Client(trust.AnyNode))
+	return must(grpc.NewClient("passthrough:///"+c.nodes[node].CatalogAddr, grpc.WithTransportCredentials(tls), grpc.WithNoProxy()))
+}
+
+func (c *cluster) status(node int) (*pb.StatusResponse, error) {
+	conn := c.dial(node)
+	defer conn.Close()
+	return pb.NewMaintenanceClient(conn).Status(c.t.Context(), &pb.StatusRequest{})
+}
+
+// lead makes a node's member the leader.
+func (c *cluster) lead(node int) {
+	c.t.Helper()
+	c.await("the leader to move", func() bool {
+		status, err := c.status(node)
+		if err != nil || status.Leader == 0 || status.Leader == status.Header.MemberId {
+			return status.GetLeader() != 0
+		}
+		conn := c.dial(recovery.Replica{ID: status.Leader}.Node())
+		defer conn.Close()
+		_, _ = pb.NewMaintenanceClient(conn).MoveLeader(c.t.Context(), &pb.MoveLeaderRequest{TargetID: status.Header.MemberId}) // checked next time
+		return false
+	})
+}
+
+// refuses checks that the catalog stays silent for several election times, rather than answer without the last keys.
+func (c *cluster) refuses(why string) {
+	c.t.Helper()
+	c.await("a node to say: "+why, func() bool { return strings.Contains(fmt.Sprint(c.Trouble()), why) })
+	ctx, cancel := context.WithTimeout(c.t.Context(), 1500*time.Millisecond)
+	defer cancel()
+	if entries, _, err := c.Catalog().List(ctx, "key/", catalog.ListOptions{}); !errors.Is(err, errs.Unavailable) {
+		c.t.Fatalf("the catalog answered with %d of %d acknowledged keys, and error %v", len(entries), c.keys, err)
+	}
 }
 
 // write commits some more keys, one at a time.
@@ -253,19 +310,20 @@ func (c *cluster) verify() {
 	})
 }
 
-func (c *cluster) awaitLog(node int, text string) {
-	c.t.Helper()
-	c.await(fmt.Sprintf("node %d to log %q", node, text), func() bool { return strings.Contains(c.log(node), text) })
-}
-
 func (c *cluster) identity(node, generation int) *trust.Identity {
 	return must(trust.NewIdentity(must(c.authority.IssueNode(node, generation)), c.authority.Cert, nil))
 }
 
-func (c *cluster) restore(cluster string, backup io.Reader) error {
-	info, entries, err := catalog.ReadBackup(backup)
-	if err != nil {
-		return err
-	}
-	return host.Restore(c.t.Context(), c.config(0), cluster, info, entries)
+func (c *cluster) restore(cluster string, req host.RestoreRequest) error {
+	req.Users = []string{user.Everyone}
+	_, err := host.Restore(c.config(0), cluster, req)
+	return err
+}
+
+// backUp returns a backup, which needs an administrator.
+func (c *cluster) backUp() *bytes.Buffer {
+	var backup bytes.Buffer
+	must(c.Catalog().Commit(c.t.Context(), nil, catalog.PutJSON("user/admin", api.Caller{Name: "admin", Admin: true})))
+	check(c.Catalog().Backup(c.t.Context(), "ours", &backup))
+	return &backup
 }

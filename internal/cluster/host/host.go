@@ -1,25 +1,13 @@
-// Package host is a node's part in the catalog. Every node is a client. Up to six
-// have a seat as witnesses, and one, three or five of those run a member.
-//
-// Raft is safe only if voters never forget, and a disk that was wiped or put back
-// from a copy breaks that. Four rules restore it:
-//
-//  1. A commit is acknowledged, or shown to a reader, only once a majority of the
-//     witnesses have synced its position in the log.
-//  2. A member whose log ends before the furthest position witnessed talks only to
-//     members whose logs do not, until it has caught up.
-//  3. A member with no log, one that fails on its log, or one that has applied entries that
-//     were undone, is removed from Raft and comes back as a learner.
-//     Only the mark left by Init lets it found a catalog.
-//  4. A member that starts does so in a new era of terms, which voids any vote that it has forgotten.
+// Package host is a node's part in the catalog. Every node is a client, and up to six run a member.
+// It gives package recovery its disks and its network, and changes the roster as nodes come and go.
 package host
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"log/slog"
-	"net/http"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,17 +18,16 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/etcd"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 const (
-	witnessPath = rpc.Prefix + "catalog/witness"
-	greetPath   = rpc.Prefix + "catalog/greet"
-	logPath     = rpc.Prefix + "catalog/log"
-	fatePath    = rpc.Prefix + "catalog/fate"
-
+	// founderFile stands for the empty log of a new cluster's node, until that has a real one.
 	founderFile = "founder"
+
+	retryAfter = 50 * time.Millisecond
 
 	// Past the first joinAtOnce, nodes that start together join joinEvery apart.
 	// Each join reads the whole registry, and is news to every other node.
@@ -53,6 +40,9 @@ type Config struct {
 	Node int
 	// Dir is the catalog's own directory on this node.
 	Dir string
+	// Homes lists the directories in which a member may keep its files, best first. It moves to the next if one fails.
+	// Each is made only if its parent exists. Dir comes last, unless it is listed.
+	Homes []string
 	// Listen is where a member on this node listens.
 	Listen string
 	// Nodes is the cluster when this node's settings were written, indexed by number.
@@ -67,9 +57,11 @@ func (c Config) credentials() etcd.Credentials {
 	return etcd.Credentials{CertFile: c.CertFile, KeyFile: c.KeyFile, CAFile: c.CAFile}
 }
 
-// memberDir differs by incarnation, so that a restore leaves the data that it replaces.
-func memberDir(dir string, incarnation uint64) string {
-	return filepath.Join(dir, fmt.Sprint("member-", incarnation))
+func (c Config) homes() []string {
+	if slices.Contains(c.Homes, c.Dir) {
+		return c.Homes
+	}
+	return append(slices.Clip(c.Homes), c.Dir)
 }
 
 // Init marks a directory as that of a new cluster's node. Call it once, when the cluster is made.
@@ -82,17 +74,15 @@ func Init(dir string) error {
 
 // Host does a node's duties to the catalog until it is closed.
 type Host struct {
-	cfg          Config
-	catalog      *catalog.Catalog
-	peers        *rpc.Peers // its own, since it must work before there is a view
-	ledger, eras *ledger
-	eraNoted     chan struct{}
-	view         atomic.Pointer[member.View]
-	joined       uint64
-	refused      chan error
-
-	adopting sync.Mutex
-	roster   atomic.Pointer[Roster]
+	cfg     Config
+	catalog *catalog.Catalog
+	peers   *rpc.Peers // its own, since it must work before there is a view
+	disks   *disks
+	node    *recovery.Node
+	view    atomic.Pointer[member.View]
+	joined  uint64
+	refused chan error
+	unsaved chan struct{} // the roster has changed
 
 	life  context.Context
 	stop  context.CancelFunc
@@ -108,56 +98,69 @@ func Open(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{
-		cfg: cfg, ledger: openLedger(filepath.Join(cfg.Dir, marksFile)), eras: openLedger(filepath.Join(cfg.Dir, erasFile)),
-		eraNoted: make(chan struct{}, 1), refused: make(chan error, 1),
-	}
-	r := readRoster(cfg.Dir)
-	if r.Version == 0 {
-		r = founders(cfg.Nodes)
-	}
-	h.roster.Store(&r)
-	id := cfg.Identity
-	id.Withdraw(r.Withdrawn.With(withdrawn(cfg.Nodes)))
-	h.catalog, err = catalog.New(catalog.Config{
-		Node: cfg.Node, Nodes: len(cfg.Nodes), Members: r.members(), TLS: id.Client(trust.AnyNode),
-	})
+	restore, err := readRestore(cfg.Dir)
 	if err != nil {
 		return nil, err
 	}
+	h := &Host{cfg: cfg, refused: make(chan error, 1), unsaved: make(chan struct{}, 1)}
+	r, id := cfg.readRoster(), cfg.Identity
+	id.Withdraw(r.Withdrawn.With(withdrawn(cfg.Nodes)))
+	if h.disks, err = newDisks(h); err != nil {
+		return nil, err
+	}
+	moved := map[int]recovery.Addrs{}
+	for _, n := range cfg.Nodes {
+		if n.Generation > r.Withdrawn[n.ID] {
+			moved[n.ID] = seatOf(n).Addrs
+		}
+	}
+	h.catalog, err = catalog.New(catalog.Config{
+		Node: cfg.Node, Nodes: h.size(), Members: membersOf(r.All()), TLS: id.Client(trust.AnyNode),
+	})
+	if err != nil {
+		return nil, errors.Join(err, h.disks.lock.Close())
+	}
+	h.node = recovery.New(recovery.Config{
+		Self: seatOf(cfg.Nodes[cfg.Node]), Roster: r, Moved: moved, Others: founders(cfg.Nodes).Nodes(), Restore: restore, Timing: h.timing,
+		Disk: h.disks, Network: network{h}, Raft: h.Raft(), Changed: h.rosterChanged, Log: slog.Default(),
+	})
+	h.rosterChanged(r, h.node.Seats())
 	h.peers = rpc.NewPeers(cfg.Node, id, h.addr)
-	h.peers.Among(len(cfg.Nodes))
+	h.peers.Among(h.size())
 	h.life, h.stop = context.WithCancel(context.Background())
-	h.tasks.Go(func() { h.supervise(h.life) })
+	h.tasks.Go(func() {
+		if h.disks.awaitLock(h.life) {
+			h.node.Run(h.life)
+		}
+	})
+	h.tasks.Go(func() { h.saveRosters(h.life) })
 	h.tasks.Go(func() { h.askAround(h.life) })
 	return h, nil
 }
 
-func (h *Host) addr(node int) string {
-	if node == h.cfg.Node {
-		return h.cfg.Nodes[node].Addr
-	}
-	if view := h.view.Load(); view != nil && view.Live(node) {
-		return view.Addr(node)
-	}
-	for _, s := range h.Roster().Seats {
-		if s.Node == node {
-			return s.Addr
-		}
-	}
-	if view := h.view.Load(); view != nil {
-		return view.Addr(node)
-	}
-	return ""
+// size is the number of nodes from which every timeout of the catalog derives.
+func (h *Host) size() int { return len(h.cfg.Nodes) }
+
+func (h *Host) timing() recovery.Timing { return recovery.Timing(etcd.ElectionTimeout(h.size())) }
+
+func (h *Host) memberChanged() {
+	h.catalog.Redial()
+	h.node.Wake()
 }
 
-// Routes adds the calls between hosts. They must be served before Join, which may depend on them.
-func (h *Host) Routes(mux *http.ServeMux) {
-	mux.Handle(witnessPath, rpc.JSON(h.serveWitness))
-	mux.Handle(greetPath, rpc.JSON(h.serveGreeting))
-	mux.Handle(logPath, rpc.JSON(h.serveLog))
-	mux.Handle(fatePath, rpc.JSON(h.serveFate))
+// Raft returns the catalog's membership.
+func (h *Host) Raft() catalog.Raft { return catalog.Raft{Catalog: h.catalog} }
+
+// Home returns the directory that has the member's files, or "" if the node has no member.
+func (h *Host) Home() string {
+	if !h.Roster().Holds(h.cfg.Node) {
+		return ""
+	}
+	return h.disks.home().dir
 }
+
+// Trouble returns what this node knows that the catalog is waiting for, or nil.
+func (h *Host) Trouble() error { return h.node.Trouble() }
 
 // Catalog returns the node's client.
 func (h *Host) Catalog() *catalog.Catalog { return h.catalog }
@@ -168,29 +171,25 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	if !sleep.For(ctx, h.joinDelay()) {
 		return nil, ctx.Err()
 	}
-	known, err := h.cfg.known()
-	if err != nil {
-		slog.Warn("ignoring an unreadable list of added nodes", "error", err)
-		known = h.cfg.Nodes
-	}
+	known := h.cfg.known()
 	var roster *catalog.Follower
-	err = member.Persist(ctx, "waiting for the catalog", func() (err error) {
+	err := member.Persist(ctx, "waiting for the catalog", func() (err error) {
 		if err := member.Seed(ctx, h.catalog, h.cfg.Nodes); err != nil {
 			return err
 		}
 		if err := member.Recall(ctx, h.catalog, known); err != nil {
 			return err
 		}
-		roster, err = h.catalog.Follow(ctx, rosterKey)
+		roster, err = h.catalog.Follow(ctx, catalog.RosterKey)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := h.adoptRecord(roster.Get(rosterKey)); err != nil {
+	if _, err := h.adoptRecord(roster.Get(catalog.RosterKey)); err != nil {
 		return nil, err
 	}
-	h.joined = h.Roster().Incarnation
+	h.joined = h.Roster().Restored
 	h.tasks.Go(func() { h.followRoster(h.life, roster) })
 	view, err := member.Join(ctx, h.catalog, h.cfg.Node)
 	if err != nil {
@@ -199,6 +198,9 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	h.view.Store(view)
 	h.tasks.Go(func() { h.noteAdded(h.life, view) })
 	h.tasks.Go(func() { view.Lead(h.life, "catalog", h.steward) })
+	// Whoever restarts nodes in turn takes this one's serving as leave to stop the next. A large catalog takes too long to wait for.
+	for began := time.Now(); !h.node.Settled() && time.Since(began) < h.timing().Rejoin() && sleep.For(ctx, retryAfter/10); {
+	}
 	return view, nil
 }
 
@@ -206,7 +208,7 @@ func (h *Host) joinDelay() time.Duration {
 	return time.Duration(max(0, h.cfg.Node-joinAtOnce)) * joinEvery
 }
 
-// Joined returns the incarnation that Join found.
+// Joined returns the last restore with loss that Join found, as Roster.Restored.
 func (h *Host) Joined() uint64 { return h.joined }
 
 // Close gives up the node's session, and then stops its member.
@@ -215,6 +217,5 @@ func (h *Host) Close() {
 	h.stop()
 	h.tasks.Wait()
 	h.peers.Close()
-	h.ledger.close()
-	h.eras.close()
+	_ = h.disks.lock.Close() // nothing was written to it
 }

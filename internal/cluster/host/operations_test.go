@@ -1,22 +1,17 @@
 package host_test
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
@@ -24,13 +19,7 @@ import (
 func (c *cluster) awaitMembers(nodes ...int) {
 	c.t.Helper()
 	c.await("the members to change", func() bool {
-		var members []int
-		for _, s := range c.Roster().Seats {
-			if s.Member {
-				members = append(members, s.Node)
-			}
-		}
-		return slices.Equal(slices.Sorted(slices.Values(members)), nodes)
+		return slices.Equal(slices.Sorted(slices.Values(c.Roster().Nodes())), nodes)
 	})
 	c.awaitWhole()
 }
@@ -39,7 +28,8 @@ func (c *cluster) awaitMembers(nodes ...int) {
 func TestPausedLeaderIsLeftAndComesBack(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
-	leader := c.leader()
+	const leader = 0
+	c.lead(leader)
 	follower := must(c.Catalog().Follow(t.Context(), "key/"))
 	c.await("the leader's node to join", func() bool { return c.view.Live(leader) })
 	boot := c.view.Boot(leader)
@@ -53,18 +43,21 @@ func TestPausedLeaderIsLeftAndComesBack(t *testing.T) {
 	c.verify()
 }
 
-func TestMembersAreDrainedAndReplaced(t *testing.T) {
+func TestMembersAreAddedDrainedAndReplaced(t *testing.T) {
 	t.Parallel()
-	c, ctx := newCluster(t, 4), t.Context()
+	c, ctx := newCluster(t, 3), t.Context()
 	c.write(10)
-	c.nodes = append(c.nodes, must(c.view.Add(ctx, freeAddrs(), 1)))
-	c.start(4)
+	for node := 3; node < 5; node++ {
+		c.nodes = append(c.nodes, must(c.view.Add(ctx, freeAddrs(), 1)))
+		c.start(node)
+	}
+	c.awaitMembers(0, 1, 2, 3, 4)
 	check(c.view.Drain(ctx, 0))
 	c.await("the drained node to lose its seat", func() bool {
 		c.write(1)
 		return !c.Roster().Holds(0)
 	})
-	c.awaitMembers(1, 2, 3)
+	c.awaitMembers(1, 2, 3, 4)
 	c.kill(0, 1)
 	c.write(1)
 
@@ -73,101 +66,12 @@ func TestMembersAreDrainedAndReplaced(t *testing.T) {
 	c.wipe(1)
 	c.start(1)
 	c.await("the new address", func() bool {
-		return slices.Contains(c.Roster().Seats, host.Seat{Node: 1, Addrs: c.nodes[1].Addrs, Member: true})
+		return slices.Contains(c.Roster().Seats, recovery.Seat{Node: 1, Addrs: recovery.Addrs(c.nodes[1].Addrs)})
 	})
 	c.awaitWhole()
-	c.kill(2)
+	c.kill(3)
 	c.write(1)
 	c.verify()
-}
-
-func TestRottenMemberIsRebuilt(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 4)
-	c.write(10)
-	path, key := filepath.Join(c.catalogDir(0), "member-0", "member", "snap", "db"), []byte("key/000003")
-	for i, rot := range []func(db []byte) []byte{
-		func(db []byte) []byte { return bytes.ReplaceAll(db, key, []byte("key/900003")) },
-		func([]byte) []byte { return bytes.Repeat([]byte("rot"), 1<<14) },
-	} {
-		c.await("the key to reach the database", func() bool { return bytes.Contains(must(os.ReadFile(path)), key) })
-		c.write(1)
-		c.await("a later write to reach it", func() bool {
-			return bytes.Contains(must(os.ReadFile(path)), fmt.Appendf(nil, "key/%06d", c.keys-1))
-		})
-		c.kill(0)
-		check(os.WriteFile(path, rot(must(os.ReadFile(path))), 0o600))
-		c.start(0)
-		c.await("a rebuild", func() bool { return strings.Count(c.log(0), "votes again") > i })
-	}
-	c.kill(1)
-	c.write(1)
-	c.verify()
-}
-
-func TestRestore(t *testing.T) {
-	t.Parallel()
-	c, ctx := newCluster(t, 4), t.Context()
-	c.write(10)
-	must(c.Catalog().Commit(ctx, nil, catalog.Put("pin", nil).InSession()))
-	var backup bytes.Buffer
-	check(c.Catalog().Backup(ctx, "ours", &backup))
-	before := must(c.Catalog().Commit(ctx, nil, catalog.Put("later", nil)))
-	c.kill(0, 1, 2)
-	c.wipe(0)
-	c.wipe(1)
-
-	sound := backup.Bytes()
-	flipped := slices.Clone(sound)
-	flipped[len(flipped)-6] ^= 1
-	for name, bad := range map[string]struct {
-		cluster string
-		file    []byte
-		kind    errs.Kind
-	}{
-		"empty":           {"ours", nil, errs.Invalid},
-		"another cluster": {"theirs", sound, errs.Invalid},
-		"cut short":       {"ours", sound[:len(sound)-20], errs.Corrupt},
-		"flipped bit":     {"ours", flipped, errs.Corrupt},
-	} {
-		err := c.restore(bad.cluster, bytes.NewReader(bad.file))
-		if left, _ := os.ReadDir(c.catalogDir(0)); !errors.Is(err, bad.kind) || len(left) > 0 {
-			t.Errorf("%s: got %v, and left %v", name, err, left)
-		}
-	}
-
-	check(c.restore("ours", &backup))
-	c.start(0, 1, 2)
-	c.await("the new incarnation to spread", func() bool { return c.Roster().Incarnation > 0 && len(c.Roster().Seats) == 4 })
-	c.awaitWhole()
-	c.kill(0)
-	c.verify()
-	got := must(c.Catalog().GetMany(ctx, "pin", "later", catalog.RestoredKey, "key/000000"))
-	if got[0].Rev != 0 || got[1].Rev != 0 || got[2].Rev == 0 || got[3].Rev <= before || must(c.Catalog().Incarnation(ctx)) == "" {
-		t.Errorf("after the restore: %+v", got)
-	}
-	c.write(1)
-}
-
-func TestARestoreKnowsNodesNewerThanTheBackupAndTheSettings(t *testing.T) {
-	t.Parallel()
-	c, ctx := newCluster(t, 4), t.Context()
-	var backup bytes.Buffer
-	check(c.Catalog().Backup(ctx, "ours", &backup))
-	added := must(c.view.Add(ctx, freeAddrs(), 1))
-	c.await("a note of the new node", func() bool {
-		_, err := os.Stat(c.catalogDir(1) + "/added.json")
-		return err == nil
-	})
-	c.kill(0, 1, 2)
-	c.wipe(0) // so that only the others know
-	check(c.restore("ours", &backup))
-	c.start(0, 1, 2)
-	c.await("the new incarnation to spread", func() bool { return c.Roster().Incarnation > 0 && len(c.Roster().Seats) == 4 })
-	nodes, _, err := c.Catalog().List(ctx, "member/node/", catalog.ListOptions{})
-	if check(err); len(nodes) != 5 || !bytes.Contains(nodes[4].Value, []byte(added.Addr)) {
-		t.Errorf("the restored catalog has %d nodes, and lacks %+v", len(nodes), added)
-	}
 }
 
 func TestUsersAreKeptOutOfTheCatalogPort(t *testing.T) {
@@ -203,7 +107,7 @@ func TestWithdrawnCertificatesOpenNothing(t *testing.T) {
 			ctx, cancel := context.WithTimeout(ctx, time.Second)
 			defer cancel()
 			_, member = client.Get(ctx, "key")
-			return peers.Call(t.Context(), 0, rpc.Prefix+"catalog/log", 0, nil), member
+			return peers.Call(t.Context(), 0, rpc.Prefix+"catalog/status", recovery.Greeting{From: recovery.Seat{Node: added.ID}}, nil), member
 		}
 	}
 	opens := func(try func() (error, error)) func() bool {
@@ -241,8 +145,8 @@ func TestAReplacedMemberLeavesRaftWithItsCertificate(t *testing.T) {
 		return err == nil
 	})
 	check(c.AwaitWithdrawals(ctx))
-	if replicas := must(c.Catalog().Replicas(ctx)); len(replicas) != 2 {
-		t.Fatalf("Raft still calls %+v", replicas)
+	if old := must(c.Raft().Cluster(ctx)).Of(1); len(old) != 1 || old[0].Addr != "" {
+		t.Fatalf("Raft still calls %+v", old)
 	}
 	c.nodes[1].Generation = 1
 	c.start(1) // on its old disk

@@ -1,63 +1,120 @@
 package host
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"iter"
+	"io"
+	"io/fs"
 	"os"
-	"time"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/etcd"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 )
 
-// Restore makes a stopped node the only seat of a new incarnation of the catalog, holding a
-// backup of this cluster. Once the node runs, the others learn of it, leave the catalog that
-// they knew, and take seats again. Nothing changes unless the whole backup is sound.
-func Restore(ctx context.Context, cfg Config, cluster string, info catalog.BackupInfo, entries iter.Seq2[catalog.Entry, error]) error {
-	if info.Cluster != cluster {
-		return errs.Invalid.Errorf("the backup is of cluster %s, and this node belongs to cluster %s", info.Cluster, cluster)
-	}
-	nodes, err := cfg.known()
-	if err != nil {
-		return errs.Corrupt.Errorf("this node's list of added nodes is unreadable, so restore on another: %w", err)
-	}
-	// An incarnation must exceed all earlier ones, even those that this disk has forgotten: hence the clock.
-	r := Roster{
-		Format: format, Version: 1,
-		Incarnation: max(uint64(time.Now().UnixMicro()), uint64(info.Revision)+1, readRoster(cfg.Dir).Incarnation+1),
-		Seats:       []Seat{{Node: cfg.Node, Addrs: cfg.Nodes[cfg.Node].Addrs, Member: true}},
-		Withdrawn:   readRoster(cfg.Dir).Withdrawn,
-	}
-	roster, err := json.Marshal(r)
-	if err != nil {
-		return err
-	}
-	spec := cfg.spec(r)
-	err = etcd.Build(ctx, spec, func(yield func(catalog.Entry, error) bool) {
-		incarnation := fmt.Append(nil, r.Incarnation)
-		for key, value := range map[string][]byte{rosterKey: roster, catalog.IncarnationKey: incarnation, catalog.RestoredKey: incarnation} {
-			if !yield(catalog.Entry{Key: key, Value: value}, nil) {
-				return
-			}
-		}
-		member.Amend(entries, nodes, cfg.Node)(yield)
-	})
-	if err != nil {
-		return errors.Join(err, os.RemoveAll(spec.Dir))
-	}
-	return writeRoster(cfg.Dir, r)
+// What a restore leaves in the node's directory.
+const (
+	backupFile  = "backup.gz"
+	restoreFile = "restore.json"
+)
+
+// RestoreRequest is what an administrator asks of a restore.
+type RestoreRequest struct {
+	// Backup may be nil. One that an earlier request left is then used, if there is one.
+	Backup io.Reader
+	// Users names the accounts to keep.
+	Users []string
+	// AcceptLoss lets the catalog start without commits that no surviving log or backup holds.
+	AcceptLoss bool
+	// Without lists the nodes not to wait for. Their certificates are withdrawn.
+	Without []int
 }
 
-// Announce tells a stopped node of a restore made on another, so that it never serves the catalog that it knew.
-func Announce(restored, to Config) error {
-	if err := disk.MkdirAll(to.Dir, 0o700); err != nil {
-		return err
+// Restore leaves a backup on a stopped node, and with AcceptLoss the leave to use it. That is
+// used only if the catalog cannot recover from its logs. Nothing changes unless the whole request is sound.
+func Restore(cfg Config, cluster string, req RestoreRequest) (info catalog.BackupInfo, err error) {
+	order := recovery.Restore{Users: req.Users, Without: map[int]int{}}
+	known, withdrawn := cfg.known(), cfg.readRoster().Withdrawn
+	for _, node := range req.Without {
+		if node < 0 || node >= len(known) || node == cfg.Node {
+			return info, errs.Invalid.Errorf("--without takes nodes from 0 to %d, other than node %d, on which this runs", len(known)-1, cfg.Node)
+		}
+		order.Without[node] = min(max(known[node].Generation, withdrawn[node])+1, trust.Forever)
 	}
-	return writeRoster(to.Dir, readRoster(restored.Dir))
+	if err := disk.MkdirAll(cfg.Dir, 0o700); err != nil {
+		return info, err
+	}
+	if req.Backup == nil {
+		left, err := os.Open(filepath.Join(cfg.Dir, backupFile))
+		if err == nil {
+			defer left.Close()
+			req.Backup = left
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return info, err
+		}
+	}
+	if req.Backup != nil {
+		info, err = keepBackup(cfg, cluster, req)
+	} else if len(req.Users) == 0 {
+		err = errs.Invalid.Errorf("name with --users those whose credentials are still good, or give --users '%s' for all", user.Everyone)
+	}
+	if err != nil {
+		return info, err
+	}
+	if !req.AcceptLoss {
+		return info, dropRestore(cfg.Dir)
+	}
+	order.Revision = info.Revision
+	text, err := json.Marshal(order)
+	if err != nil {
+		return info, err
+	}
+	return info, disk.WriteFile(filepath.Join(cfg.Dir, restoreFile), text)
+}
+
+// keepBackup copies the backup into the node's directory, if a restore could use all of it.
+func keepBackup(cfg Config, cluster string, req RestoreRequest) (catalog.BackupInfo, error) {
+	file, err := renameio.NewPendingFile(filepath.Join(cfg.Dir, backupFile), renameio.WithStaticPermissions(0o600))
+	if err != nil {
+		return catalog.BackupInfo{}, err
+	}
+	defer file.Cleanup() //nolint:errcheck // it only removes a temporary file
+	info, entries, err := catalog.ReadBackup(io.TeeReader(req.Backup, file))
+	if err != nil {
+		return info, err
+	}
+	if info.Cluster != cluster {
+		return info, errs.Invalid.Errorf("the backup is of cluster %s, and this node belongs to cluster %s", info.Cluster, cluster)
+	}
+	for _, err := range member.Amend(user.Sift(entries, req.Users), cfg.known(), cfg.Node) {
+		if err != nil {
+			return info, err
+		}
+	}
+	return info, errors.Join(file.CloseAtomicallyReplace(), disk.SyncDir(cfg.Dir))
+}
+
+// readRestore returns the leave that Restore left, or nil.
+func readRestore(dir string) (order *recovery.Restore, err error) {
+	text, err := os.ReadFile(filepath.Join(dir, restoreFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err == nil {
+		err = json.Unmarshal(text, &order)
+	}
+	if err != nil {
+		return nil, errs.Corrupt.Errorf("%s in %s is unreadable (%w): run `chirpdb catalog restore` again", restoreFile, dir, err)
+	}
+	return order, nil
+}
+
+func dropRestore(dir string) error {
+	return errors.Join(os.RemoveAll(filepath.Join(dir, restoreFile)), disk.SyncDir(dir))
 }

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,159 +13,112 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
-const (
-	// format is the version of the roster and witness files.
-	format     = 1
-	rosterKey  = catalog.OwnPrefix + "roster"
-	rosterFile = "roster.json"
-)
+const rosterFile = "roster.json"
 
-// Seat is a node with a duty to the catalog. Every seat is a witness, and some are members too.
-type Seat struct {
-	Node int `json:"node"`
-	member.Addrs
-	Member bool `json:"member"`
+func seatOf(n member.Node) recovery.Seat {
+	return recovery.Seat{Node: n.ID, Addrs: recovery.Addrs(n.Addrs)}
 }
 
-// VotesAmong reports whether Raft counts the seat's vote.
-func (s Seat) VotesAmong(replicas []catalog.Replica) bool {
-	return slices.ContainsFunc(replicas, func(r catalog.Replica) bool { return r.Addr == s.CatalogAddr && !r.Learner })
-}
-
-// Roster lists the seats. The catalog holds it, and every node keeps a copy by which to find the catalog.
-type Roster struct {
-	Format      int    `json:"format"`
-	Incarnation uint64 `json:"incarnation"`
-	// Version is 0 for the guess that a node makes from its settings, and 1 for the founders.
-	Version int    `json:"version"`
-	Seats   []Seat `json:"seats"`
-	// Withdrawn is here so that every node knows it before the catalog runs, and when it does not.
-	Withdrawn trust.Withdrawn `json:"withdrawn,omitempty"`
-}
-
-// Holds reports whether a node has a duty to the catalog.
-func (r Roster) Holds(node int) bool {
-	return slices.Contains(r.Nodes(), node)
-}
-
-// Nodes lists those that have.
-func (r Roster) Nodes() (nodes []int) {
-	for _, s := range r.Seats {
-		nodes = append(nodes, s.Node)
-	}
-	return nodes
-}
-
-func (r Roster) members() (members []catalog.Member) {
-	for _, s := range r.Seats {
-		if s.Member {
-			members = append(members, catalog.Member{Node: s.Node, Addr: s.CatalogAddr})
-		}
+func membersOf(seats []recovery.Seat) (members []catalog.Member) {
+	for _, s := range seats {
+		members = append(members, catalog.Member{Node: s.Node, Addr: s.CatalogAddr})
 	}
 	return members
 }
 
-func (r Roster) memberAt(addr string) bool {
-	return slices.ContainsFunc(r.members(), func(m catalog.Member) bool { return m.Addr == addr })
-}
-
-func (r Roster) before(o Roster) bool {
-	return cmp.Or(cmp.Compare(r.Incarnation, o.Incarnation), cmp.Compare(r.Version, o.Version)) < 0
-}
-
-// sizes returns how many members and seats a cluster of some nodes should have. Seats
-// are even in number where possible: two majorities of them then share two, so one may forget.
-func sizes(nodes int) (members, seats int) {
-	switch {
-	case nodes < 3:
-		return 1, 1
-	case nodes < 6:
-		return 3, min(nodes, 4)
-	case nodes < 16:
-		return 3, 6
-	}
-	return 5, 6
-}
-
 // founders seats the lowest-numbered nodes.
-func founders(nodes []member.Node) Roster {
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n member.Node) bool { return n.State == member.Removed })
-	members, seats := sizes(len(nodes))
-	r := Roster{Format: format}
-	for i, n := range nodes[:seats] {
-		r.Seats = append(r.Seats, Seat{Node: n.ID, Addrs: n.Addrs, Member: i < members})
-	}
-	return r
-}
-
-// readRoster returns the copy in dir, or the zero Roster, since a lost copy can be had again from others.
-func readRoster(dir string) (r Roster) {
-	text, err := os.ReadFile(filepath.Join(dir, rosterFile))
-	if err == nil {
-		err = json.Unmarshal(text, &r)
-	}
-	if err != nil || r.Format != format || len(r.members()) == 0 {
-		if !errors.Is(err, fs.ErrNotExist) {
-			slog.Warn("ignoring an unreadable copy of the catalog's roster", "dir", dir, "error", err)
+func founders(nodes []member.Node) recovery.Roster {
+	r := recovery.Roster{Format: recovery.Format}
+	for _, n := range nodes {
+		if n.State != member.Removed && len(r.Seats) < recovery.MaxSeats {
+			r.Seats = append(r.Seats, seatOf(n))
 		}
-		return Roster{}
 	}
 	return r
 }
 
-func writeRoster(dir string, r Roster) error {
-	text, err := json.MarshalIndent(r, "", "  ")
-	if err != nil {
-		return err
+// readRoster returns the newest copy that the node has, or a guess from its settings. A lost copy can be had again from others.
+func (c Config) readRoster() recovery.Roster {
+	newest := founders(c.Nodes)
+	for _, dir := range c.homes() {
+		r, err := within(&home{dir: dir}, disk.HangLimit, func() (r recovery.Roster, err error) {
+			text, err := os.ReadFile(filepath.Join(dir, rosterFile))
+			if err != nil {
+				return r, err
+			}
+			return r, json.Unmarshal(text, &r)
+		})
+		known := slices.Contains([]int{recovery.WitnessFormat, recovery.Format}, r.Format) && len(r.Seats) > 0
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil || !known:
+			slog.Warn("ignoring an unreadable copy of the catalog's roster", "dir", dir, "error", err)
+		case newest.Before(r):
+			newest = r
+		}
 	}
-	return disk.WriteFile(filepath.Join(dir, rosterFile), text)
+	return newest
 }
 
 // Roster returns the newest roster that this node knows.
-func (h *Host) Roster() Roster { return *h.roster.Load() }
+func (h *Host) Roster() recovery.Roster { return h.node.Roster() }
 
-func (h *Host) adopt(r Roster) {
-	h.adopting.Lock()
-	defer h.adopting.Unlock()
-	if !h.Roster().before(r) {
-		return
-	}
-	if err := h.catalog.SetMembers(r.members()); err != nil {
-		slog.Error("ignoring a roster", "error", err)
-		return
+// rosterChanged passes on a newer roster, or newer addresses.
+func (h *Host) rosterChanged(r recovery.Roster, seats []recovery.Seat) {
+	if err := h.catalog.SetMembers(membersOf(seats)); err != nil {
+		slog.Error("using the catalog's roster", "error", err)
 	}
 	h.cfg.Identity.Withdraw(r.Withdrawn)
-	h.roster.Store(&r)
-	if err := writeRoster(h.cfg.Dir, r); err != nil {
-		slog.Error("saving the catalog's roster", "error", err)
+	if p := h.disks.process.Load(); p != nil {
+		p.Withdraw(r.Withdrawn)
+	}
+	select {
+	case h.unsaved <- struct{}{}:
+	default: // one is enough
 	}
 }
 
-// fetchRoster adopts and returns the catalog's own record, which is absent at first.
-func (h *Host) fetchRoster(ctx context.Context) (catalog.Entry, error) {
-	e, err := h.catalog.Get(ctx, rosterKey)
-	if err != nil {
-		return e, err
+// saveRosters keeps a copy in the node's directory, and one beside the member's files, which may outlive that.
+func (h *Host) saveRosters(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-h.unsaved:
+		case <-ctx.Done():
+			if len(h.unsaved) == 0 {
+				return
+			}
+		}
+		r := h.Roster()
+		if r.Format != recovery.Format { // until it is converted, release 0.2.0 can still use its files
+			continue
+		}
+		text, err := json.MarshalIndent(r, "", "  ")
+		if err == nil {
+			err = disk.WriteFile(filepath.Join(h.cfg.Dir, rosterFile), text)
+		}
+		if home := h.disks.home(); err == nil && home.dir != h.cfg.Dir {
+			err = home.do(h.disks.limit(), func() error { return home.write(rosterFile, text) })
+		}
+		if err != nil {
+			slog.Error("saving the catalog's roster", "error", err)
+		}
 	}
-	return e, h.adoptRecord(e)
 }
 
-func (h *Host) adoptRecord(e catalog.Entry) error {
-	var r Roster
-	err := e.Decode(&r)
-	if err == nil {
-		h.adopt(r)
+func (h *Host) adoptRecord(e catalog.Entry) (r recovery.Roster, err error) {
+	if err = e.Decode(&r); err == nil {
+		h.node.Adopt(r)
 	}
-	return err
+	return r, err
 }
 
 func (h *Host) followRoster(ctx context.Context, f *catalog.Follower) {
 	for ctx.Err() == nil {
 		changed := f.Changed()
-		if err := h.adoptRecord(f.Get(rosterKey)); err != nil {
+		if _, err := h.adoptRecord(f.Get(catalog.RosterKey)); err != nil {
 			slog.Error("ignoring a roster", "error", err)
 		}
 		select {

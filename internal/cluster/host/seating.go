@@ -3,78 +3,46 @@ package host
 import (
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
-// standing is what step knows of a node.
+// standing is what reseat knows of a node.
 type standing struct {
 	member.Node
-	live, lost bool
-	votes      bool // it runs one of Raft's voters
+	live bool
+	// lost is set if it has been down, or its member without a vote, for too long.
+	lost bool
 }
 
 func (n standing) stays() bool { return n.State == member.Active && !n.lost }
 
-// step returns the seats one change nearer to what the nodes call for. It adds before
-// it takes away, so that a move never lowers the number of failures that can be borne.
-func step(seats []Seat, nodes []standing) []Seat {
-	seats = slices.Clone(seats)
-	var active, available, staying, members int
-	for _, n := range nodes {
-		if n.State == member.Active {
-			active++
-			if n.live {
-				available++
-			}
+// reseat returns the seats one node nearer to what the nodes call for, or nil if they are right. It
+// adds before it takes away, unless the roster is full. A lost node keeps its seat until there is a spare.
+func reseat(r recovery.Roster, nodes []standing) []recovery.Seat {
+	spare := slices.IndexFunc(nodes, func(n standing) bool { return n.stays() && n.live && !r.Holds(n.ID) })
+	if spare >= 0 && len(r.Seats) < recovery.MaxSeats {
+		return append(slices.Clone(r.Seats), seatOf(nodes[spare].Node))
+	}
+	for i, s := range r.Seats {
+		if n := nodes[s.Node]; n.stays() || n.State == member.Active && spare < 0 || len(r.Seats) <= api.MinNodes {
+			continue
+		}
+		rest := slices.Delete(slices.Clone(r.Seats), i, i+1)
+		up := slices.DeleteFunc(slices.Clone(rest), func(s recovery.Seat) bool { return !nodes[s.Node].live })
+		if len(up) >= recovery.Majority(len(rest)) {
+			return rest
 		}
 	}
-	for i, s := range seats {
-		n := nodes[s.Node]
-		if s.Addrs != n.Addrs {
-			seats[i].Addrs = n.Addrs
-			return seats
-		}
-		if n.stays() {
-			staying++
-			if s.Member {
-				members++
-			}
-		}
-	}
-	joining := slices.ContainsFunc(seats, func(s Seat) bool { return s.Member && nodes[s.Node].stays() && !nodes[s.Node].votes })
-	// Two seats would be worse than one: either could stop the cluster.
-	if joining || len(seats) == 1 && staying == 1 && available < 3 {
-		return seats
-	}
-	wantMembers, wantSeats := sizes(active)
-	find := func(isMember bool, test func(standing) bool) int {
-		return slices.IndexFunc(seats, func(s Seat) bool { return s.Member == isMember && test(nodes[s.Node]) })
-	}
-	ready := func(n standing) bool { return n.stays() && n.live }
-	leaves := func(n standing) bool { return !n.stays() }
-	// surplus picks a seat to give up: one that is leaving, or else one too many, best of all one that is down.
-	surplus := func(isMember bool, have, want int) int {
-		if i := find(isMember, leaves); i >= 0 && have >= want {
-			return i
-		}
-		if have <= want {
-			return -1
-		}
-		if i := find(isMember, func(n standing) bool { return !n.live }); i >= 0 {
-			return i
-		}
-		return find(isMember, ready)
-	}
-	spare := slices.IndexFunc(nodes, func(n standing) bool { return ready(n) && !(Roster{Seats: seats}).Holds(n.ID) })
+	return nil
+}
 
-	if i := find(false, ready); i >= 0 && members < wantMembers {
-		seats[i].Member = true
-	} else if spare >= 0 && (staying < wantSeats || members < wantMembers) {
-		seats = append(seats, Seat{Node: spare, Addrs: nodes[spare].Addrs})
-	} else if i := surplus(true, members, wantMembers); i >= 0 {
-		seats[i].Member = false
-	} else if i := surplus(false, staying, wantSeats); i >= 0 {
-		seats = slices.Delete(seats, i, i+1)
+// readdress returns the seats with the addresses that their nodes have in the registry.
+func readdress(seats []recovery.Seat, nodes []standing) []recovery.Seat {
+	seats = slices.Clone(seats)
+	for i, s := range seats {
+		seats[i] = seatOf(nodes[s.Node].Node)
 	}
 	return seats
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
 const (
@@ -55,70 +56,76 @@ func (h *Host) callBack(ctx context.Context, view *member.View) {
 }
 
 // tend makes at most one change, and reports whether more may follow at once.
-// It keeps in joining when each member that has no vote was first seen without one.
+// It keeps in joining when each node on the roster that has no vote was first seen without one.
 func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond, joining map[int]time.Time) (busy bool, err error) {
-	// Read in this order, a replica that the roster lacks cannot be one that has just been invited.
-	replicas, err := h.catalog.Replicas(ctx)
+	// The membership is read between two readings of the roster, and so belongs with it.
+	record, err := h.catalog.Get(ctx, catalog.RosterKey)
 	if err != nil {
 		return false, err
 	}
-	record, err := h.fetchRoster(ctx)
+	raft := h.Raft()
+	c, err := raft.Cluster(ctx)
 	if err != nil {
 		return false, err
 	}
-	r := h.Roster()
-	next, changed := r, record.Rev == 0 || r.lacks(view.Nodes())
-	next.Withdrawn = r.Withdrawn.With(withdrawn(view.Nodes()))
-	if id, ok := r.ousted(view, replicas); ok {
-		return true, h.catalog.RemoveReplica(ctx, id)
+	if again, err := h.catalog.Get(ctx, catalog.RosterKey); err != nil || again.Rev != record.Rev {
+		return true, err
 	}
-	if !changed {
-		for _, old := range replicas {
-			if !r.memberAt(old.Addr) {
-				return true, h.catalog.RemoveReplica(ctx, old.ID)
-			}
+	r, err := h.adoptRecord(record)
+	if err != nil {
+		return false, err
+	}
+	nodes := standings(view, r, c, joining)
+	if slices.Max(r.Nodes()) >= len(nodes) {
+		return true, nil // this node's view is behind the roster
+	}
+	if old, ok := ousted(r, view, c); ok && old.Learner {
+		return true, raft.Remove(ctx, old.ID)
+	} else if ok {
+		return true, raft.Move(ctx, recovery.Replica{ID: old.ID})
+	}
+	done, err := recovery.Advance(ctx, raft, r, c)
+	if err != nil {
+		return false, err
+	}
+
+	next := r
+	next.Format, next.Withdrawn = recovery.Format, r.Withdrawn.With(withdrawn(view.Nodes()))
+	next.Seats, next.Next = readdress(r.Seats, nodes), readdress(r.Next, nodes)
+	switch {
+	case done:
+		next.Seats, next.Next = next.Next, nil
+	case r.Version == 0 || !slices.Equal(next.All(), r.All()) || next.Format != r.Format || lacks(r, view.Nodes()):
+	case r.Next == nil:
+		if next.Next = reseat(r, nodes); next.Next == nil {
+			return false, nil
 		}
-		var nodes []standing
-		for _, n := range view.Nodes() {
-			s := standing{Node: n, live: view.Live(n.ID)}
-			s.votes = Seat{Addrs: n.Addrs}.VotesAmong(replicas)
-			if s.votes || !r.memberAt(n.CatalogAddr) {
-				delete(joining, n.ID)
-			} else if joining[n.ID].IsZero() {
-				joining[n.ID] = time.Now()
-			}
-			// A node can be up and its member never get going, as with a full disk.
-			s.lost = overdue(view.DownSince(n.ID)) || overdue(joining[n.ID])
-			busy = busy || s.live && !s.lost && !joining[n.ID].IsZero()
-			nodes = append(nodes, s)
-		}
-		if slices.ContainsFunc(r.Seats, func(s Seat) bool { return s.Node >= len(nodes) }) {
-			return true, nil // this node's view is behind the roster
-		}
-		if next.Seats = step(r.Seats, nodes); slices.Equal(next.Seats, r.Seats) {
-			return busy, nil
-		}
+	case len(r.Next) > len(r.Seats) && !nodes[r.Next[len(r.Seats)].Node].stays():
+		next.Seats, next.Next = next.Next, next.Seats // the newcomer leaves again
+	default:
+		return len(r.Next) < len(r.Seats) || nodes[r.Next[len(r.Seats)].Node].live, nil
 	}
 	next.Version++
-	// Seats change one at a time, and the old and the new witnesses each catch up.
-	if err := h.catchUp(ctx); err != nil {
+	if _, err := h.catalog.Commit(ctx, []catalog.Cond{fence, record.Same()}, catalog.PutJSON(catalog.RosterKey, next)); err != nil {
 		return false, err
 	}
-	if _, err := h.catalog.Commit(ctx, []catalog.Cond{fence, record.Same()}, catalog.PutJSON(rosterKey, next)); err != nil {
-		return false, err
-	}
-	h.adopt(next)
-	slog.Info("the catalog has a new roster", "members", next.members(), "witnesses", next.Nodes())
-	return true, h.catchUp(ctx)
+	h.node.Adopt(next)
+	slog.Info("the catalog has a new roster", "nodes", next.Nodes(), "changing", next.Next != nil)
+	return true, nil
 }
 
-// catchUp tells the witnesses on this node's roster of every commit. A member's roster may be older.
-func (h *Host) catchUp(ctx context.Context) error {
-	mark, err := h.catalog.Mark(ctx)
-	if err != nil {
-		return err
+func standings(view *member.View, r recovery.Roster, c recovery.Cluster, joining map[int]time.Time) (nodes []standing) {
+	for _, n := range view.Nodes() {
+		// One that lost its seat for want of a vote is not offered another for as long again.
+		if !r.Holds(n.ID) && time.Since(joining[n.ID]) > 2*lostAfter || c.Votes(n.ID) {
+			delete(joining, n.ID)
+		} else if r.Holds(n.ID) && joining[n.ID].IsZero() {
+			joining[n.ID] = time.Now()
+		}
+		// A node can be up and its member never get going, as with a full disk.
+		nodes = append(nodes, standing{Node: n, live: view.Live(n.ID), lost: overdue(view.DownSince(n.ID)) || overdue(joining[n.ID])})
 	}
-	return h.witness(ctx, mark)
+	return nodes
 }
 
 func overdue(since time.Time) bool { return !since.IsZero() && time.Since(since) > lostAfter }

@@ -1,92 +1,47 @@
 package host
 
 import (
-	"slices"
+	"math/rand/v2"
 	"testing"
 
-	"pgregory.net/rapid"
-
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
-func TestSeatsSettleWithoutLosingMembersOnTheWay(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		all := member.Layout(make([]member.Addrs, rapid.IntRange(2, 20).Draw(t, "nodes")), 1)
-		r := founders(all[:rapid.IntRange(2, len(all)).Draw(t, "founders")])
+func TestSeatsSettleOneNodeAtATime(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		all := member.Layout(make([]member.Addrs, api.MinNodes+random.IntN(8)), 1)
+		r := founders(all[:api.MinNodes+random.IntN(len(all)-api.MinNodes+1)])
 		var nodes []standing
-		active := 0
-		for i, n := range all {
-			if i >= 2 && rapid.Bool().Draw(t, "drained") {
-				all[i].State = member.Draining
+		staying, leaving := 0, random.IntN(len(all))
+		for _, n := range all {
+			s := standing{Node: n, live: true}
+			if n.ID == leaving && len(all) > api.MinNodes {
+				s.live = random.IntN(2) == 0
+				if s.lost = !s.live; s.live {
+					s.State = member.Draining
+				}
 			} else {
-				active++
+				staying++
 			}
-			n.State = all[i].State
-			nodes = append(nodes, standing{Node: n, live: true, votes: true})
+			nodes = append(nodes, s)
 		}
-		members, seats := sizes(active)
-		least := min(members, len(r.members()))
-		for steps := 0; ; steps++ {
-			next := step(r.Seats, nodes)
-			if slices.Equal(next, r.Seats) {
-				break
+		for steps, next := 0, reseat(r, nodes); next != nil; steps, next = steps+1, reseat(r, nodes) {
+			if change := len(next) - len(r.Seats); change*change != 1 || len(next) < api.MinNodes || len(next) > recovery.MaxSeats || steps > 10 {
+				t.Fatalf("seed %d: step %d takes %v to %v", seed, steps, r.Nodes(), next)
 			}
-			if r.Seats = next; len(r.members()) < least || steps > 30 {
-				t.Fatalf("step %d gave %+v", steps, next)
+			r.Seats = next
+		}
+		want := min(staying, recovery.MaxSeats)
+		if n := nodes[leaving]; r.Holds(leaving) && !n.stays() {
+			if want++; !n.lost || staying >= recovery.MaxSeats { // only a lost node may stay, for want of a spare
+				t.Fatalf("seed %d: node %d keeps its seat among %v", seed, leaving, r.Nodes())
 			}
 		}
-		leaving := slices.ContainsFunc(r.Seats, func(s Seat) bool { return !nodes[s.Node].stays() })
-		if len(r.members()) != members || len(r.Seats) != seats || leaving {
-			t.Fatalf("%d active nodes ended with %+v", active, r.Seats)
-		}
-	})
-}
-
-func TestLostMemberKeepsItsSeatUntilThereIsASpare(t *testing.T) {
-	var nodes []standing
-	all := member.Layout(make([]member.Addrs, 4), 1)
-	for _, n := range all {
-		nodes = append(nodes, standing{Node: n, live: n.ID != 0, lost: n.ID == 0, votes: true})
-	}
-	for size, want := range map[int][]int{3: {0, 1, 2}, 4: {1, 2, 3}} {
-		r := founders(all[:size])
-		for range 10 {
-			r.Seats = step(r.Seats, nodes[:size])
-		}
-		var got []int
-		for _, m := range r.members() {
-			got = append(got, m.Node)
-		}
-		if !slices.Equal(got, want) || len(r.Seats) != size {
-			t.Errorf("%d nodes: seats %+v", size, r.Seats)
-		}
-	}
-}
-
-// Whichever majority witnessed a commit and whichever one of them was wiped or rolled back, a conclusive poll hears of it.
-func TestConclusivePollsIncludeEveryCommit(t *testing.T) {
-	old, commit := catalog.Mark{Term: 1, Index: 1}, catalog.Mark{Term: 1, Index: 2}
-	for _, seats := range []int{2, 3, 4, 5, 6, 7} {
-		for fault := range 2 * seats {
-			forgot, kept := fault/2, []catalog.Mark{{}, old}[fault%2]
-			for answered := range 1 << seats {
-				var marks []catalog.Mark
-				for seat := range seats {
-					switch {
-					case answered>>seat&1 == 0:
-					case seat == forgot:
-						marks = append(marks, kept)
-					case seat < majority(seats):
-						marks = append(marks, commit)
-					default:
-						marks = append(marks, old)
-					}
-				}
-				if conclusive(marks, seats) && !slices.Contains(marks, commit) {
-					t.Errorf("%d seats: %v is taken as conclusive", seats, marks)
-				}
-			}
+		if len(r.Seats) != want {
+			t.Fatalf("seed %d: %d nodes stay, and the seats are %v", seed, staying, r.Nodes())
 		}
 	}
 }

@@ -3,11 +3,10 @@ package host
 import (
 	"context"
 	"maps"
-	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
@@ -21,28 +20,25 @@ func withdrawn(nodes []member.Node) trust.Withdrawn {
 }
 
 // lacks reports whether the roster has yet to withdraw a certificate of these nodes.
-func (r Roster) lacks(nodes []member.Node) bool {
+func lacks(r recovery.Roster, nodes []member.Node) bool {
 	return !maps.Equal(r.Withdrawn, r.Withdrawn.With(withdrawn(nodes)))
 }
 
-// ousted returns the replica of a node that has been replaced since the roster was written. Raft's own
-// calls check no withdrawal, so the old machine could answer as that replica for as long as there is one.
-func (r Roster) ousted(view *member.View, replicas []catalog.Replica) (id uint64, ok bool) {
-	for _, s := range r.Seats {
-		if view.Node(s.Node).Generation <= r.Withdrawn[s.Node] || view.Live(s.Node) {
-			continue
-		}
-		if i := slices.IndexFunc(replicas, func(p catalog.Replica) bool { return p.Addr == s.CatalogAddr }); i >= 0 {
-			return replicas[i].ID, true
+// ousted returns a replica of a node that has been replaced since the roster was written. Raft's own
+// calls check no withdrawal, so the old machine could answer as that replica for as long as it has an address.
+func ousted(r recovery.Roster, view *member.View, c recovery.Cluster) (recovery.Replica, bool) {
+	for _, replica := range c.Replicas {
+		if node := replica.Node(); replica.Addr != "" && view.Node(node).Generation > r.Withdrawn[node] && !view.Live(node) {
+			return replica, true
 		}
 	}
-	return 0, false
+	return recovery.Replica{}, false
 }
 
 // AwaitWithdrawals returns once the roster withdraws the certificates of every node that
 // this one knows to be removed or replaced. The other nodes have it within milliseconds.
 func (h *Host) AwaitWithdrawals(ctx context.Context) error {
-	for nodes := h.view.Load().Nodes(); h.Roster().lacks(nodes); {
+	for nodes := h.view.Load().Nodes(); lacks(h.Roster(), nodes); {
 		if !sleep.For(ctx, retryAfter) {
 			return ctx.Err()
 		}

@@ -53,7 +53,9 @@ func merge(nodes, known []Node) []Node {
 		} else if n.State == Removed {
 			nodes[n.ID].State = Removed
 		}
-		nodes[n.ID].Generation = max(nodes[n.ID].Generation, n.Generation)
+		if n.Generation > nodes[n.ID].Generation {
+			nodes[n.ID].Generation, nodes[n.ID].Addrs = n.Generation, n.Addrs
+		}
 	}
 	return nodes
 }

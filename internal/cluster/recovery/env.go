@@ -19,7 +19,7 @@ type Disk interface {
 	Join(Cluster, uint64) (Member, error)
 	// Prune clears away every log but that of the running member, if there is one.
 	// Those of incarnations before restored may hold lost commits, and are set aside instead.
-	Prune(restored uint64) error
+	Prune(restored uint64)
 	// DropRestore forgets that a restore was asked for.
 	DropRestore() error
 }
@@ -30,8 +30,8 @@ type Member interface {
 	// Applied waits until a founder has applied its whole log, and returns the roster that results.
 	// In a restore it returns errs.NotFound if the log lacks the backup's revision.
 	Applied(context.Context) (Roster, error)
-	// Open makes a founder's files count, and opens its port.
-	Open() error
+	// Open has a founder make its files count, and then open its port.
+	Open()
 	// Stop returns once the process can do nothing more.
 	Stop()
 }
@@ -124,8 +124,8 @@ type Restore struct {
 	Without map[int]int `json:"without,omitempty"`
 	// Revision is that of the backup, or 0 if there is none. A log that ends before it is not used.
 	Revision int64 `json:"revision,omitempty"`
-	// Omit lists the keys to leave out.
-	Omit []string `json:"omit,omitempty"`
+	// Users names the accounts to keep.
+	Users []string `json:"users"`
 }
 
 func (r Restore) givesUp(node int) bool { return r.Without[node] > 0 }

@@ -32,7 +32,7 @@ type Config struct {
 	Roster Roster
 	// Moved holds the addresses that are known to be newer than Roster's.
 	Moved map[int]Addrs
-	// Others lists some more nodes to ask while the roster is too small to outvote an old disk.
+	// Others lists some more nodes that a restore seats if they answer.
 	Others []int
 	// Restore is set if a restore has been asked for on this node.
 	Restore *Restore
@@ -52,6 +52,8 @@ type Node struct {
 	// turn is held, as a lock, to use the disk and to start or stop the member. Run releases it first, once it has read the disk.
 	turn chan struct{}
 	wake chan struct{}
+	// loaded is when the disk was last read. It is guarded by turn.
+	loaded time.Time
 
 	adopting sync.Mutex // orders the calls of Changed, and is taken before mu
 	mu       struct {
@@ -117,7 +119,8 @@ func (n *Node) notReady() error {
 	return errs.Unavailable.Errorf("node %d is starting or stopping", n.cfg.Self.Node)
 }
 
-func (n *Node) nudge() {
+// Wake has the node look at once at its member and at the catalog.
+func (n *Node) Wake() {
 	select {
 	case n.wake <- struct{}{}:
 	default: // one is enough
@@ -179,7 +182,7 @@ func (n *Node) learn(from Seat, r Roster) {
 	})
 	if seats := n.Seats(); newer || !slices.Equal(before, seats) {
 		n.cfg.Changed(n.Roster(), seats)
-		n.nudge()
+		n.Wake()
 	}
 }
 
@@ -204,10 +207,18 @@ func (n *Node) member() (m *running) {
 // load reads the disk, during a turn. A promise outlives the failure of the disk that it was on.
 func (n *Node) load() {
 	stored := n.cfg.Disk.Load()
+	n.loaded = time.Now()
 	n.locked(func() {
 		stored.Promise = max(stored.Promise, n.mu.stored.Promise, n.mu.roster.Restored)
 		n.mu.stored = stored
 	})
+}
+
+// reload reads the disk again if that was some time ago and no member runs, since a disk that was away may be back.
+func (n *Node) reload() {
+	if n.mu.member == nil && time.Since(n.loaded) > n.cfg.Timing().call() {
+		n.load()
+	}
 }
 
 // savePromise raises the promise, during a turn.
@@ -238,7 +249,7 @@ func (n *Node) start(c Cluster, launch func(id uint64) (Member, error)) (*runnin
 	}
 	m := &running{Member: member, id: self.ID, incarnation: c.Incarnation, votes: !self.Learner}
 	n.locked(func() { n.mu.member = m })
-	n.nudge()
+	n.Wake()
 	return m, nil
 }
 

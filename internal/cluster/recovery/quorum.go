@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -54,6 +55,10 @@ func (a answers) split(seats []Seat, test func(Status) bool) (pass, others []int
 	return pass, others
 }
 
+func (a answers) any(test func(Status) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(a)), test)
+}
+
 func anyStatus(Status) bool { return true }
 
 // latest returns the node with the latest log. Among equals it prefers one of the founders, and then the lowest number.
@@ -82,6 +87,9 @@ const acceptLoss = "If they are gone for good, see `chirpdb catalog restore --he
 
 // suffice returns nil if the latest log among the answers must hold every commit made under a roster.
 func (a answers) suffice(r Roster) error {
+	if len(r.All()) == 1 {
+		return errs.Unavailable.Errorf("the catalog is on node %d alone, which cannot tell whether its disk is up to date: start the other nodes. %s", r.Seats[0].Node, acceptLoss)
+	}
 	if r.Format == WitnessFormat {
 		return a.sufficeToConvert(r)
 	}

@@ -16,13 +16,14 @@ import (
 func (l *loop) recoverIfDue(ctx context.Context, got answers) error {
 	r, t, self := l.guess(), l.cfg.Timing(), l.cfg.Self.Node
 	var restore *Restore
-	err := got.suffice(r)
+	err, stuck := got.suffice(r), got.stuck(r, got[self].Promise, t)
 	if err != nil && l.restore != nil {
 		restore, err = l.restore, got.sufficeToRestore(r, *l.restore)
+		stuck = !got.any(func(s Status) bool { return s.Votes && s.Leaderless < t.leaderless() })
 	}
-	if err != nil || !got.stuck(r, got[self].Promise, t) && restore == nil || got.coordinated() {
+	if err != nil || !stuck || got.any(func(s Status) bool { return s.Coordinating }) {
 		l.due = time.Time{}
-		return err
+		return errors.Join(err, l.inTurn(ctx, func() error { l.reload(); return nil }))
 	}
 	if l.due.IsZero() {
 		l.due = time.Now()
@@ -41,10 +42,6 @@ func (l *loop) recoverIfDue(ctx context.Context, got answers) error {
 		l.backOff()
 	}
 	return err
-}
-
-func (a answers) coordinated() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(a)), func(s Status) bool { return s.Coordinating })
 }
 
 // stuck reports whether only a recovery can give a node with some promise a leader. One crash or pause never makes it so.

@@ -68,7 +68,7 @@ func (l *loop) rejoin(ctx context.Context) (busy bool, err error) {
 // then has the next step follow at once, if this one succeeded.
 func (l *loop) then(err error) error {
 	if err == nil {
-		l.nudge()
+		l.Wake()
 	}
 	return err
 }
@@ -107,11 +107,11 @@ func (l *loop) prune(ctx context.Context, m *running, r Roster) error {
 		if l.mu.member != m {
 			return nil
 		}
-		err := l.cfg.Disk.Prune(r.Restored)
+		l.cfg.Disk.Prune(r.Restored)
 		if m == nil {
 			l.load()
 		}
-		return err
+		return nil
 	})
 }
 

@@ -3,7 +3,6 @@ package recovery
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 )
@@ -96,7 +95,7 @@ func (l *loop) step(ctx context.Context) (busy bool, err error) {
 	// A leader of an incarnation before this node's promise is of no use to it.
 	leads := func(s Status) bool { return s.HasLeader && s.Incarnation >= own.Promise }
 	if !leads(own) {
-		if got := l.poll(ctx, leads); !slices.ContainsFunc(slices.Collect(maps.Values(got)), leads) {
+		if got := l.poll(ctx, leads); !got.any(leads) {
 			return true, l.recoverIfDue(ctx, got)
 		}
 	}
@@ -120,7 +119,7 @@ func (l *loop) poll(ctx context.Context, enough func(Status) bool) answers {
 	defer cancel()
 	r := l.guess()
 	nodes := slices.Concat(r.Nodes(), l.Roster().Nodes(), []int{l.cfg.Self.Node})
-	if logQuorum(len(r.Seats)) == 1 {
+	if l.restore != nil {
 		nodes = append(nodes, l.cfg.Others...)
 	}
 	slices.Sort(nodes)

@@ -76,7 +76,7 @@ func (n *Node) Call(ctx context.Context, node int) (Status, error) {
 // Promise stops the member for good, and returns the end of the node's log. Each incarnation is promised at most once.
 func (n *Node) Promise(ctx context.Context, incarnation uint64) (s Status, err error) {
 	err = n.inTurn(ctx, func() error {
-		if incarnation == n.mu.stored.Promise {
+		if n.reload(); incarnation == n.mu.stored.Promise {
 			return errs.Conflict.Errorf("node %d has already promised incarnation %d", n.cfg.Self.Node, incarnation)
 		}
 		if err := n.savePromise(incarnation); err != nil {
@@ -109,7 +109,8 @@ func (n *Node) Found(ctx context.Context, f Founding) (Roster, error) {
 			if n.mu.member != m {
 				return errs.Conflict.Errorf("node %d has promised a later incarnation", n.cfg.Self.Node)
 			}
-			return m.Open()
+			m.Open()
+			return nil
 		})
 		if err == nil {
 			return result, nil

@@ -17,6 +17,9 @@ func (t Timing) stagger() time.Duration { return time.Duration(t) / 2 }
 // call bounds a call that waits for no disk, or that takes effect whether or not it is waited for.
 func (t Timing) call() time.Duration { return 4 * time.Duration(t) }
 
+// Rejoin is ample for the rejoin of a small catalog.
+func (t Timing) Rejoin() time.Duration { return 6 * time.Duration(t) }
+
 // leaderless is how long members may fail to elect a leader before a recovery replaces them.
 func (t Timing) leaderless() time.Duration { return 10 * time.Duration(t) }
 

@@ -2,7 +2,7 @@ package node
 
 import (
 	"context"
-	"io"
+	"path/filepath"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -11,11 +11,20 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
 func (c Config) hostConfig() host.Config {
 	config := host.Config{Node: c.ID, Dir: c.CatalogDir(c.DataDir), Listen: c.Listen.Catalog(), Identity: c.Identity}
+	// The member's files go on a segment's disk, so that they outlive the system's, unless they were given one of their own.
+	if c.DataDir != "" || len(c.SegmentDirs) == 0 {
+		config.Homes = []string{config.Dir}
+	}
+	if len(c.SegmentDirs) > 0 {
+		for _, segment := range c.disks.Paths() {
+			config.Homes = append(config.Homes, filepath.Join(segment, "catalog"))
+		}
+	}
 	config.CertFile, config.KeyFile, config.CAFile = c.TLSFiles()
 	for _, n := range c.Nodes {
 		state := member.Active
@@ -29,16 +38,17 @@ func (c Config) hostConfig() host.Config {
 
 func (s *services) catalogSeats(c *call) (any, error) {
 	type seat struct {
-		host.Seat
-		Votes bool `json:"votes"`
+		recovery.Seat
+		Member bool `json:"member"`
+		Votes  bool `json:"votes"`
 	}
-	replicas, err := s.host.Catalog().Replicas(c.ctx)
+	cluster, err := s.host.Raft().Cluster(c.ctx)
 	roster := s.host.Roster()
 	var seats []seat
-	for _, held := range roster.Seats {
-		seats = append(seats, seat{held, held.VotesAmong(replicas)})
+	for _, held := range roster.All() {
+		seats = append(seats, seat{held, true, cluster.Votes(held.Node)})
 	}
-	return map[string]any{"incarnation": roster.Incarnation, "seats": seats}, err
+	return map[string]any{"incarnation": roster.Restored, "seats": seats}, err
 }
 
 // backUpCatalog streams a backup. One that fails part-way lacks its end, which the client checks for.
@@ -51,33 +61,25 @@ func (s *services) backUpCatalog(c *call) (any, error) {
 // versions and jobs may be of a history that no longer happened.
 func (s *services) leaveIfRestored(ctx context.Context) error {
 	for joined := s.host.Joined(); sleep.For(ctx, time.Second/4); {
-		if s.host.Roster().Incarnation != joined {
+		if s.host.Roster().Restored != joined {
 			return errs.Conflict.Errorf("the catalog was restored from a backup while node %d was running: start the node again", s.ID)
 		}
 	}
 	return nil
 }
 
-// RestoreCatalog restores a backup on the first of some stopped nodes, and tells the rest.
-// users says whose accounts come back.
-func RestoreCatalog(ctx context.Context, backup io.Reader, users []string, nodes ...Config) (catalog.BackupInfo, error) {
+// RestoreCatalog leaves a request for a restore on the first of some stopped nodes.
+func RestoreCatalog(req host.RestoreRequest, nodes ...Config) (info catalog.BackupInfo, err error) {
 	for _, c := range nodes {
 		lock, err := config.Lock(c.Dir)
 		if err != nil {
-			return catalog.BackupInfo{}, errs.From(err).Kind.Errorf("node %d must be stopped for a restore: %w", c.ID, err)
+			return info, errs.From(err).Kind.Errorf("node %d must be stopped for a restore: %w", c.ID, err)
 		}
 		defer lock.Close()
 	}
-	info, entries, err := catalog.ReadBackup(backup)
-	if err != nil {
+	first := nodes[0]
+	if first.disks, err = first.findDisks(); err != nil {
 		return info, err
 	}
-	first := nodes[0].hostConfig()
-	err = host.Restore(ctx, first, nodes[0].Cluster, info, user.Sift(entries, users))
-	for _, other := range nodes[1:] {
-		if err == nil {
-			err = host.Announce(first, other.hostConfig())
-		}
-	}
-	return info, err
+	return host.Restore(first.hostConfig(), first.Cluster, req)
 }

@@ -7,6 +7,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -117,8 +118,7 @@ func Run(ctx context.Context, c Config) error {
 	early.Handle("POST "+processPath, rpc.JSON(serveProcess))
 	early.HandleFunc("/", n.serveJoined)
 
-	// The port outlives the rest, since leaving the catalog is a commit, and this
-	// node may be one of its witnesses.
+	// The port outlives the rest, since a recovery of the catalog may need this node until it has left.
 	open, closePort := context.WithCancel(context.WithoutCancel(ctx))
 	group, working := errgroup.WithContext(ctx)
 	group.Go(func() error { return rpc.Serve(open, listener, c.Identity, early) })
@@ -152,7 +152,7 @@ func openHost(c Config) (*host.Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	return host.Open(config)
+	return host.Open(c.hostConfig()) // which now has the new segments
 }
 
 func addrsOf(a config.Address) member.Addrs {
@@ -238,7 +238,8 @@ func (n *node) serveJoined(w http.ResponseWriter, r *http.Request) {
 		s.routes.ServeHTTP(w, r)
 		return
 	}
-	httperr.Write(w, errs.Unavailable.Errorf("node %d is stopping, or is waiting for the catalog, a majority of whose members must be up", n.ID))
+	why := cmp.Or(n.host.Trouble(), errors.New("a majority of its members must be up"))
+	httperr.Write(w, errs.Unavailable.Errorf("node %d is stopping, or is waiting for the catalog: %v", n.ID, why)) //nolint:errorlint // its kind is not this error's
 }
 
 func (c Config) status() api.NodeStatus {

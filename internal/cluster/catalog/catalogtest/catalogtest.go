@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/url"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -18,26 +19,10 @@ import (
 func New(t testing.TB) *catalog.Catalog { return Client(t, 0, Start(t)) }
 
 // Start starts an empty catalog that lasts until the test ends.
-func Start(t testing.TB) catalog.Member { return StartSmall(t, roomy) }
+func Start(t testing.TB) catalog.Member { return StartSmall(t, 1<<40) }
 
 // StartSmall starts one that is full past quota bytes.
 func StartSmall(t testing.TB, quota int64) catalog.Member {
-	return start(t, quota, func(catalog.Mark) error { return nil })
-}
-
-// StartWitnessed starts one whose commits are safe only once witness has returned nil.
-func StartWitnessed(t testing.TB, witness func(catalog.Mark) error) catalog.Member {
-	return start(t, roomy, witness)
-}
-
-// StartSmallWitnessed is StartSmall and StartWitnessed together.
-func StartSmallWitnessed(t testing.TB, quota int64, witness func(catalog.Mark) error) catalog.Member {
-	return start(t, quota, witness)
-}
-
-const roomy = 1 << 40
-
-func start(t testing.TB, quota int64, witness func(catalog.Mark) error) catalog.Member {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -46,13 +31,14 @@ func start(t testing.TB, quota int64, witness func(catalog.Mark) error) catalog.
 	addr := listener.Addr().String()
 	cfg := etcd.Settings(t.TempDir(), "test", types.URLsMap{"test": {url.URL{Scheme: "http", Host: addr}}}, zap.NewNop())
 	cfg.NewCluster, cfg.UnsafeNoFsync, cfg.TickMs = true, true, 10
+	cfg.BackendBatchInterval = 50 * time.Millisecond // so that it soon knows its size
 	server, err := etcdserver.NewServer(cfg)
 	if err != nil {
 		t.Fatal(err)
 	}
 	server.Start()
 	<-server.ReadyNotify()
-	clients := etcd.Clients(etcd.NewNotary(server, 0, witness), quota)
+	clients := etcd.Clients(server, quota)
 	go clients.Serve(listener) //nolint:errcheck // it ends with the test
 	t.Cleanup(func() {
 		clients.Stop()

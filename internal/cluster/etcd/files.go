@@ -1,0 +1,123 @@
+package etcd
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
+)
+
+// A draft is the files of a member that has yet to start.
+type draft struct {
+	dir string
+	db  backend.Backend
+	// tail is the requests that its log is to hold, all committed.
+	tail [][]byte
+}
+
+// newDraft makes dir with a copy of a database, or an empty one if that is "".
+func newDraft(dir, database string) (*draft, error) {
+	if err := disk.MkdirAll(datadir.ToSnapDir(dir), 0o700); err != nil {
+		return nil, err
+	}
+	path := datadir.ToBackendFileName(dir)
+	if database != "" {
+		if err := copyFile(database, path); err != nil {
+			return nil, err
+		}
+	}
+	d := &draft{dir: dir, db: backend.NewDefaultBackend(zap.NewNop(), path)}
+	schema.CreateMetaBucket(d.db.BatchTx())
+	return d, nil
+}
+
+// copyFile leaves the syncing to the database's next commit.
+func copyFile(from, to string) error {
+	in, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	out, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(out, in)
+	return errors.Join(err, out.Close())
+}
+
+// finish writes the membership and the log. The incarnation is Raft's cluster id, so incarnations never mix.
+//
+// A founder's log begins with a snapshot, so that each other member gets all of it or nothing. last is where it ends.
+func (d *draft) finish(c recovery.Cluster, self uint64, founder bool) (last uint64, err error) {
+	members, conf := schema.NewMembershipBackend(zap.NewNop(), d.db), &raftpb.ConfState{}
+	members.MustCreateBackendBuckets()
+	if founder {
+		members.MustSaveClusterVersionToBackend(&version.V3_7)
+	}
+	d.db.ForceCommit()
+	if err := members.TrimMembershipFromBackend(); err != nil {
+		return 0, errors.Join(err, d.db.Close())
+	}
+	for _, r := range c.Replicas {
+		// Until a snapshot says otherwise, an empty member takes itself for a learner. So it may vote, but never stands for election.
+		learner := r.Learner || r.ID == self && !founder
+		members.MustSaveMemberToBackend(&membership.Member{
+			ID: types.ID(r.ID), RaftAttributes: membership.RaftAttributes{PeerURLs: []string{catalog.URL(r)}, IsLearner: learner},
+		})
+		conf.Voters = append(conf.Voters, r.ID)
+	}
+	tx := d.db.BatchTx()
+	tx.LockOutsideApply()
+	schema.UnsafeSetStorageVersion(tx, &version.V3_7)
+	if founder {
+		schema.UnsafeUpdateConsistentIndexForce(tx, 1, 1)
+		schema.MustUnsafeSaveConfStateToBackend(zap.NewNop(), tx, conf)
+	}
+	tx.Unlock()
+	if err := errors.Join(d.db.Close(), disk.SyncDir(datadir.ToSnapDir(d.dir))); err != nil {
+		return 0, err
+	}
+
+	header, err := proto.Marshal(&pb.Metadata{NodeID: &self, ClusterID: &c.Incarnation})
+	if err != nil {
+		return 0, err
+	}
+	if founder {
+		if err := disk.WriteFile(filepath.Join(d.dir, unprovenFile), nil); err != nil {
+			return 0, err
+		}
+	}
+	w, err := wal.Create(zap.NewNop(), datadir.ToWALDir(d.dir), header)
+	if err != nil {
+		return 0, err
+	}
+	if founder {
+		first := new(uint64(1))
+		var entries []*raftpb.Entry
+		for i, data := range append(d.tail, nil) { // so that there is always one to apply
+			last = uint64(i + 2)
+			entries = append(entries, &raftpb.Entry{Term: first, Index: new(last), Data: data})
+		}
+		err = errors.Join(w.SaveSnapshot(&walpb.Snapshot{Index: first, Term: first, ConfState: conf}),
+			w.Save(&raftpb.HardState{Term: first, Commit: &last}, entries))
+	}
+	return last, errors.Join(err, w.Close())
+}

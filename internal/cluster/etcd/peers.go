@@ -1,0 +1,62 @@
+package etcd
+
+import (
+	"net/http"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+)
+
+// peerHandler serves Raft's calls. etcd answers 403 to a message for another id, at which the sender stops as if it had
+// been removed. But the sender may only be late to learn that this address has a new member, so it is told to try later.
+func peerHandler(s *etcdserver.EtcdServer) http.Handler {
+	peers := etcdhttp.NewPeerHandler(s.Logger(), s)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == rafthttp.RaftPrefix || r.URL.Path == rafthttp.RaftSnapshotPrefix {
+			w = neverForbids{w}
+		}
+		peers.ServeHTTP(w, r)
+	})
+}
+
+type neverForbids struct{ http.ResponseWriter }
+
+func (w neverForbids) WriteHeader(status int) {
+	if status == http.StatusForbidden {
+		status = http.StatusServiceUnavailable
+	}
+	w.ResponseWriter.WriteHeader(status)
+}
+
+// Flush is called by etcd before it disconnects.
+func (w neverForbids) Flush() { w.ResponseWriter.(http.Flusher).Flush() }
+
+// skipBacklogs drops what was held up while the member was paused or cut off. That is thousands of
+// heartbeats, one for each read. A leader that has yet to find where this log ends would answer
+// every reply with another megabyte of entries, and new ones would queue behind them.
+func skipBacklogs(s *etcdserver.EtcdServer) {
+	election := s.Cfg.ElectionTimeout()
+	eachPeer := func(do func(types.ID)) {
+		for _, m := range s.Cluster().Members() {
+			do(m.ID)
+		}
+	}
+	for inTouch := time.Now(); ; {
+		select {
+		case <-time.After(tick):
+		case <-s.LeaderChanged():
+		}
+		if s.Leader() == 0 {
+			continue
+		}
+		if time.Since(inTouch) > 6*election {
+			eachPeer(s.CutPeer)
+			time.Sleep(election / 2)
+			eachPeer(s.MendPeer)
+		}
+		inTouch = time.Now()
+	}
+}

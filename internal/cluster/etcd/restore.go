@@ -1,0 +1,100 @@
+package etcd
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
+)
+
+var errOlder = errors.New("the latest log is older than the backup")
+
+// restore drafts a catalog that may lack commits, from the backup or from a log.
+func (c *child) restore(dir string) (*draft, error) {
+	if c.FromBackup {
+		file, err := os.Open(c.Backup)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		_, backup, err := catalog.ReadBackup(file)
+		if err != nil {
+			return nil, err
+		}
+		return c.rebuild(dir, user.Sift(backup, c.Restore.Users))
+	}
+
+	scratch := filepath.Join(dir, "scratch")
+	defer os.RemoveAll(scratch)
+	d, err := c.copyLog(scratch)
+	if err != nil {
+		return nil, err
+	}
+	s, err := c.apply(d)
+	if err != nil {
+		return nil, err
+	}
+	defer s.HardStop()
+	if s.KV().Rev() < c.Restore.Revision {
+		return nil, errOlder
+	}
+	return c.rebuild(dir, func(yield func(catalog.Entry, error) bool) {
+		if !yield(catalog.Entry{Key: catalog.RestoredUsersKey, Value: []byte(strings.Join(c.Restore.Users, ","))}, nil) {
+			return
+		}
+		for kv, err := range records(s) {
+			key := string(kv.GetKey())
+			if (err != nil || catalog.Lasts(key, kv.Lease != 0)) && !yield(catalog.Entry{Key: key, Value: catalog.Unseal(kv.GetValue())}, err) {
+				return
+			}
+		}
+	})
+}
+
+// rebuild writes a database of the entries. Revisions start after the incarnation, so none read before a restore can match one after it.
+func (c *child) rebuild(dir string, from iter.Seq2[catalog.Entry, error]) (*draft, error) {
+	d, err := newDraft(dir, "")
+	if err != nil {
+		return nil, err
+	}
+	tx, rev := d.db.BatchTx(), int64(c.Incarnation)
+	tx.LockOutsideApply()
+	tx.UnsafeCreateBucket(schema.Key)
+	mvcc.UnsafeSetScheduledCompact(tx, rev)
+	mvcc.UnsafeSetFinishedCompact(tx, rev)
+	tx.Unlock()
+	put := func(key string, value []byte) error {
+		rev++
+		record, err := proto.Marshal(&mvccpb.KeyValue{
+			Key: []byte(key), Value: catalog.Seal([]byte(key), value), CreateRevision: rev, ModRevision: rev, Version: 1,
+		})
+		tx.LockOutsideApply()
+		defer tx.Unlock()
+		tx.UnsafeSeqPut(schema.Key, mvcc.RevToBytes(mvcc.Revision{Main: rev}, mvcc.NewRevBytes()), record)
+		return err
+	}
+	for e, err := range member.Amend(from, c.Known, recovery.Replica{ID: c.ID}.Node()) {
+		if err == nil {
+			err = put(e.Key, e.Value)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	roster, err := json.Marshal(c.Roster)
+	incarnation := fmt.Append(nil, c.Incarnation)
+	return d, errors.Join(err, put(catalog.RosterKey, roster), put(catalog.IncarnationKey, incarnation), put(catalog.RestoredKey, incarnation))
+}

@@ -1,0 +1,201 @@
+package host
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/etcd"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
+)
+
+const lockFile = "member.lock"
+
+// disks is the node's recovery.Disk.
+type disks struct {
+	host  *Host
+	homes []*home
+	// current is the index of the home in use. It moves on when that fails.
+	current atomic.Int32
+	// lock is held by the node and by its member, so a later node process waits for both to end.
+	lock    *os.File
+	process atomic.Pointer[etcd.Process]
+
+	// promise is the last one saved in the home promisedAt.
+	promise    uint64
+	promisedAt *home
+	// latest is the directory of the latest log, and running that of the member.
+	latest, running string
+}
+
+func newDisks(h *Host) (*disks, error) {
+	lock, err := os.OpenFile(filepath.Join(h.cfg.Dir, lockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	d := &disks{host: h, lock: lock}
+	for _, dir := range h.cfg.homes() {
+		d.homes = append(d.homes, &home{dir: dir})
+	}
+	return d, err
+}
+
+// awaitLock returns true once no member of an earlier process of this node can be running.
+func (d *disks) awaitLock(ctx context.Context) bool {
+	for warn := time.Now().Add(time.Second); ; {
+		err := unix.Flock(int(d.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if err == nil {
+			return true
+		}
+		if time.Now().After(warn) {
+			slog.Warn("waiting for this node's last catalog member to end", "lock", d.lock.Name(), "error", err)
+			warn = time.Now().Add(time.Minute)
+		}
+		if !sleep.For(ctx, retryAfter/5) {
+			return false
+		}
+	}
+}
+
+func (d *disks) limit() time.Duration { return d.host.timing().Hung() }
+
+func (d *disks) home() *home { return d.homes[d.current.Load()] }
+
+// leave moves on from a home, if it is still the one in use.
+func (d *disks) leave(h *home, why error) {
+	i := int32(slices.Index(d.homes, h))
+	if next := (i + 1) % int32(len(d.homes)); next != i && d.current.CompareAndSwap(i, next) {
+		slog.Warn("the catalog member on this node is moving to another directory", "from", h.dir, "to", d.homes[next].dir, "cause", why)
+	}
+}
+
+// Load reads every home, since one that failed may have come back. The highest promise stands.
+func (d *disks) Load() (s recovery.Stored) {
+	d.latest, d.running = "", ""
+	if _, err := os.Stat(filepath.Join(d.host.cfg.Dir, founderFile)); err == nil {
+		s.Log = &recovery.Position{}
+	}
+	for _, h := range d.homes {
+		c, err := within(h, d.limit(), h.read)
+		if err != nil {
+			slog.Warn("reading the catalog's files", "error", err)
+			d.leave(h, err)
+		}
+		s.Promise = max(s.Promise, c.promise)
+		if c.witnessed.Compare(s.Witnessed) > 0 {
+			s.Witnessed = c.witnessed
+		}
+		for _, l := range c.logs {
+			s.Promise = max(s.Promise, l.end.Incarnation)
+			switch {
+			case errors.Is(l.err, fs.ErrNotExist):
+				_ = h.do(d.limit(), func() error { return os.RemoveAll(l.dir) }) // or else Prune does
+			case l.err != nil:
+				slog.Warn("ignoring a damaged log of the catalog", "dir", l.dir, "error", l.err)
+			case s.Log == nil || l.end.Compare(*s.Log) > 0:
+				s.Log, d.latest = &l.end, l.dir
+			}
+		}
+	}
+	return s
+}
+
+// SavePromise moves to another home if the one in use cannot take it.
+func (d *disks) SavePromise(incarnation uint64) (err error) {
+	text := sealed(binary.LittleEndian.AppendUint64(nil, incarnation))
+	for range d.homes {
+		h := d.home()
+		if d.promisedAt == h && d.promise == incarnation {
+			return nil
+		}
+		if err = h.do(d.limit(), func() error { return h.write(promiseFile, text) }); err == nil {
+			d.promise, d.promisedAt = incarnation, h
+			return nil
+		}
+		d.leave(h, err)
+	}
+	return err
+}
+
+func (d *disks) Found(f recovery.Founding) (recovery.Member, error) {
+	spec := etcd.Spec{Founding: f, Founder: true, Source: d.latest}
+	if f.Restore != nil {
+		spec.Backup, spec.Known = filepath.Join(d.host.cfg.Dir, backupFile), d.host.cfg.known()
+		for node, generation := range f.Restore.Without {
+			if node < len(spec.Known) {
+				spec.Known[node].Generation = max(spec.Known[node].Generation, generation)
+			}
+		}
+	}
+	return d.start(spec)
+}
+
+func (d *disks) Join(c recovery.Cluster, id uint64) (recovery.Member, error) {
+	return d.start(etcd.Spec{Founding: recovery.Founding{Cluster: c, ID: id}})
+}
+
+func (d *disks) start(spec etcd.Spec) (recovery.Member, error) {
+	cfg, h := d.host.cfg, d.promisedAt
+	spec.Credentials, spec.Listen, spec.Nodes = cfg.credentials(), cfg.Listen, d.host.size()
+	spec.Dir, spec.Withdrawn = filepath.Join(h.dir, fmt.Sprintf(logName, spec.Incarnation, spec.ID)), d.host.Roster().Withdrawn
+	p, err := etcd.Start(spec, d.lock, d.host.memberChanged)
+	if err != nil {
+		return nil, err
+	}
+	d.process.Store(p)
+	p.Withdraw(d.host.Roster().Withdrawn) // it may just have grown
+	d.running = spec.Dir
+	go d.watch(p, h)
+	return runningMember{p, d, h}, nil
+}
+
+// watch ends a member whose disk fails or hangs. etcd would wait on a hung disk for ever.
+func (d *disks) watch(p *etcd.Process, h *home) {
+	for {
+		select {
+		case <-p.Done():
+			return
+		case <-time.After(d.limit() / 4):
+		}
+		if err := h.do(d.limit(), func() error { return h.write(probeFile, nil) }); err != nil && len(d.homes) > 1 {
+			d.leave(h, err)
+			p.Stop()
+			return
+		}
+	}
+}
+
+// runningMember is a process, and the home that it runs in.
+type runningMember struct {
+	*etcd.Process
+	disks *disks
+	home  *home
+}
+
+// Stop also gives up a home in which the member failed, as it does when the disk is full.
+func (m runningMember) Stop() {
+	m.Process.Stop()
+	if m.disks.promisedAt = nil; m.State().Damaged {
+		m.disks.leave(m.home, errors.New("it failed there"))
+	}
+}
+
+// Prune only logs a failure. What stays is an old log, which a later one outranks.
+func (d *disks) Prune(restored uint64) {
+	keep := d.running
+	for _, h := range d.homes {
+		if err := h.do(d.limit(), func() error { return h.prune(keep, restored) }); err != nil {
+			slog.Warn("clearing away the catalog's old logs", "error", err)
+		}
+	}
+}
+
+func (d *disks) DropRestore() error { return dropRestore(d.host.cfg.Dir) }

@@ -1,0 +1,156 @@
+package host
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/etcd"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
+)
+
+// What a home holds.
+const (
+	promiseFile = "promise"
+	probeFile   = "probe"
+	asideDir    = "lost+found"
+	// logName takes the incarnation and the member's id.
+	logName = "log-%d-%x"
+	// These are release 0.2.0's.
+	oldLogName  = "member-%d"
+	witnessFile = "witness"
+	eraFile     = "era"
+)
+
+// A home is a directory in which the member may keep its promise and its log. Its disk may fail or hang at any time.
+type home struct {
+	dir string
+	// overdue counts the operations that were given up on, and have yet to return.
+	overdue atomic.Int32
+}
+
+// within runs f, and gives up on it after a limit. f must share no variable with its caller.
+func within[T any](h *home, limit time.Duration, f func() (T, error)) (value T, err error) {
+	hung := fmt.Errorf("the disk of %s does not answer", h.dir)
+	if h.overdue.Load() > 0 {
+		return value, hung
+	}
+	type result struct {
+		value T
+		err   error
+	}
+	done := make(chan result, 1)
+	go func() {
+		value, err := f()
+		done <- result{value, err}
+	}()
+	select {
+	case r := <-done:
+		return r.value, r.err
+	case <-time.After(limit):
+	}
+	h.overdue.Add(1)
+	go func() {
+		<-done
+		h.overdue.Add(-1)
+	}()
+	return value, hung
+}
+
+func (h *home) do(limit time.Duration, f func() error) error {
+	_, err := within(h, limit, func() (any, error) { return nil, f() })
+	return err
+}
+
+// write replaces a file. It makes the home but never its parent, which may be on a disk that is not mounted.
+func (h *home) write(name string, data []byte) error {
+	if err := os.Mkdir(h.dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return errors.Join(disk.WriteFile(filepath.Join(h.dir, name), data), disk.SyncDir(filepath.Dir(h.dir)))
+}
+
+// sealed ends a small file's contents with their checksum.
+func sealed(body []byte) []byte {
+	return binary.LittleEndian.AppendUint32(body, crc32.ChecksumIEEE(body))
+}
+
+// readSealed fills v from such a file, and leaves it alone if the file is missing or damaged.
+func readSealed(path string, v any) {
+	text, _ := os.ReadFile(path)
+	if size := binary.Size(v); len(text) > size && string(sealed(text[:size:size])) == string(text) {
+		_, _ = binary.Decode(text, binary.LittleEndian, v) // it is long enough
+	}
+}
+
+// storedLog is a member's directory.
+type storedLog struct {
+	dir string
+	end recovery.Position
+	// err is fs.ErrNotExist if the member never had a log, and anything else if that is damaged.
+	err error
+}
+
+// logs lists the home's members' directories, giving only the incarnation of each.
+func (h *home) logs() (logs []storedLog, err error) {
+	entries, err := os.ReadDir(h.dir)
+	for _, e := range entries {
+		l := storedLog{dir: filepath.Join(h.dir, e.Name())}
+		_, errNew := fmt.Sscanf(e.Name(), logName, &l.end.Incarnation, new(uint64))
+		if _, errOld := fmt.Sscanf(e.Name(), oldLogName, &l.end.Incarnation); errNew == nil || errOld == nil {
+			logs = append(logs, l)
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return logs, err
+}
+
+// contents is what a home holds.
+type contents struct {
+	promise   uint64
+	witnessed recovery.Position
+	logs      []storedLog
+}
+
+func (h *home) read() (c contents, err error) {
+	readSealed(filepath.Join(h.dir, promiseFile), &c.promise)
+	var witness struct {
+		Format uint32
+		Mark   recovery.Position
+	}
+	readSealed(filepath.Join(h.dir, witnessFile), &witness)
+	c.witnessed = witness.Mark
+	c.logs, err = h.logs()
+	for i, l := range c.logs {
+		log, err := etcd.ReadLog(l.dir)
+		c.logs[i].end.Term, c.logs[i].end.Index, c.logs[i].err = log.Term, log.Index, err
+	}
+	return c, err
+}
+
+// prune clears away every log but keep. Those from before a restore are set aside, since they may hold what it lost.
+func (h *home) prune(keep string, restored uint64) error {
+	logs, err := h.logs()
+	for _, l := range logs {
+		switch aside := filepath.Join(h.dir, asideDir); {
+		case l.dir == keep:
+		case l.end.Incarnation < restored:
+			err = errors.Join(err, disk.MkdirAll(aside, 0o700), os.Rename(l.dir, filepath.Join(aside, filepath.Base(l.dir))))
+		default:
+			err = errors.Join(err, os.RemoveAll(l.dir))
+		}
+	}
+	for _, name := range []string{founderFile, witnessFile, eraFile} {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(h.dir, name)))
+	}
+	return err
+}

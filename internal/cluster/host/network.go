@@ -1,0 +1,102 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+)
+
+const (
+	greetPath   = rpc.Prefix + "catalog/status"
+	promisePath = rpc.Prefix + "catalog/promise"
+	foundPath   = rpc.Prefix + "catalog/found"
+	startPath   = rpc.Prefix + "catalog/start"
+
+	// lonelyAfter is how long a node hears nothing from the catalog before it asks around for a newer roster.
+	lonelyAfter = time.Second
+)
+
+// Routes adds the calls between hosts. They must be served before Join, which may depend on them.
+func (h *Host) Routes(mux *http.ServeMux) {
+	mux.Handle(greetPath, rpc.JSON(h.node.Greet))
+	mux.Handle(promisePath, rpc.JSON(h.node.Promise))
+	mux.Handle(foundPath, rpc.JSON(h.node.Found))
+	mux.Handle(startPath, rpc.JSON(func(ctx context.Context, c recovery.Cluster) (struct{}, error) {
+		return struct{}{}, h.node.Start(ctx, c)
+	}))
+}
+
+// network is the node's recovery.Network.
+type network struct{ *Host }
+
+func (n network) Greet(ctx context.Context, node int, in recovery.Greeting) (s recovery.Status, err error) {
+	if err = n.peers.Call(ctx, node, greetPath, in, &s); errors.Is(err, errs.Denied) {
+		select {
+		case n.refused <- err:
+		default: // one is enough
+		}
+	}
+	return s, err
+}
+
+func (n network) Promise(ctx context.Context, node int, incarnation uint64) (s recovery.Status, err error) {
+	return s, n.peers.Call(ctx, node, promisePath, incarnation, &s)
+}
+
+func (n network) Found(ctx context.Context, node int, f recovery.Founding) (r recovery.Roster, err error) {
+	return r, n.peers.Call(ctx, node, foundPath, f, &r)
+}
+
+func (n network) Start(ctx context.Context, node int, c recovery.Cluster) error {
+	return n.peers.Call(ctx, node, startPath, c, nil)
+}
+
+func (h *Host) addr(node int) string {
+	view := h.view.Load()
+	if view != nil && view.Live(node) && node != h.cfg.Node {
+		return view.Addr(node)
+	}
+	if addr := h.node.Addr(node); addr != "" {
+		return addr
+	}
+	if view != nil {
+		return view.Addr(node)
+	}
+	if node < len(h.cfg.Nodes) {
+		return h.cfg.Nodes[node].Addr
+	}
+	return ""
+}
+
+// askAround finds a catalog that moved while this node was away. On a large cluster it
+// asks seldom, and one seat at a time, since a silent catalog is likelier to be swamped.
+func (h *Host) askAround(ctx context.Context) {
+	slack := catalog.Slack(h.size())
+	lonely := lonelyAfter * time.Duration(slack*slack)
+	for wait := h.joinDelay() + lonely; sleep.For(ctx, wait); wait = lonely {
+		if time.Since(h.catalog.Heard()) > lonely {
+			seats := h.Roster().Nodes()
+			if slack > 1 {
+				seats = []int{seats[rand.IntN(len(seats))]}
+			}
+			h.greetAll(ctx, seats)
+		}
+	}
+}
+
+func (h *Host) greetAll(ctx context.Context, nodes []int) {
+	var wg sync.WaitGroup
+	for _, node := range nodes {
+		wg.Go(func() { _, _ = h.node.Call(ctx, node) }) // those that are down are tried again
+	}
+	wg.Wait()
+}
