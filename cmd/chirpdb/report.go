@@ -51,7 +51,7 @@ func gapsText(s client.SignalInfo) string {
 	if s.Made != nil {
 		return fmt.Sprintf("%d samples over all streams (%.3g%%) fall in gaps of the input", s.GapSamples, percent)
 	}
-	return fmt.Sprintf("%d samples over all streams (%.3g%%) were lost by the recorder, and read as zero", s.GapSamples, percent)
+	return fmt.Sprintf("%d samples over all streams (%.3g%%) were lost, and read as zero", s.GapSamples, percent)
 }
 
 func spreadText(segments []api.SegmentRows) string {

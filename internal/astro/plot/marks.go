@@ -83,6 +83,9 @@ func shades(images ...[][]float64) palette.ColorMap {
 	return colours
 }
 
+// invalidShade is the grey of a cell that holds nothing valid.
+var invalidShade = color.RGBA{0xa0, 0xa0, 0xa0, 0xff}
+
 // addImage draws rows of values from the bottom up.
 func addImage(p *plot.Plot, rows [][]float64, x, y span, colours palette.ColorMap) {
 	// Enlarging it here keeps a coarse image's cells square-edged.
@@ -91,7 +94,7 @@ func addImage(p *plot.Plot, rows [][]float64, x, y span, colours palette.ColorMa
 	table := colours.Palette(256).Colors()
 	for r, row := range rows {
 		for c, v := range row {
-			shade := color.RGBA{0xa0, 0xa0, 0xa0, 0xff} // nothing here is valid
+			shade := invalidShade
 			if level := (v - colours.Min()) / (colours.Max() - colours.Min()); !math.IsNaN(level) {
 				shade = color.RGBAModel.Convert(table[int(255*max(0, min(level, 1)))]).(color.RGBA)
 			}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/blocks"
@@ -104,7 +105,7 @@ func TestGapsAndLevelsMatchReference(t *testing.T) {
 	pick := func(from ...int) int { return from[rng.IntN(len(from))] }
 	codings := []signal.Coding{signal.Complex64, signal.Float32, {Bits: 2, Complex: true, Levels: twoBits}, {Bits: 2, Levels: twoBits}}
 	for range 80 {
-		c, nchan, npol, samples := codings[rng.IntN(4)], pick(1, 1, 4), pick(1, 2), int64(pick(18000, 20480))
+		c, nchan, npol, samples := codings[rng.IntN(4)], pick(1, 1, 4), pick(1, 2), int64(pick(18000, 20480, 18001))
 		var gaps []signal.Gap
 		for range pick(0, 1, 3, 12) {
 			g := signal.Gap{Streams: nchan * npol, From: max(0, rng.Int64N(samples+999)-999)}
@@ -119,6 +120,9 @@ func TestGapsAndLevelsMatchReference(t *testing.T) {
 		}
 		if rng.IntN(2) == 0 {
 			args.Output, args.Average, args.Period, args.Subint = signal.Profile, 0, 0.0011, float64(pick(0, 1, 3))/1000
+		}
+		if samples%2 == 1 && args.Edges == "wrap" {
+			args.Edges = "pad"
 		}
 		method := transpose.New
 		if c.Complex && rng.IntN(2) == 0 {
@@ -182,4 +186,14 @@ func TestLevelsFollowThePower(t *testing.T) {
 	if ratio := values[1] / values[0]; math.Abs(float64(values[0])-8.67) > 0.2 || math.Abs(float64(ratio)-4) > 0.15 {
 		t.Errorf("a power of %g rose %g times, and should be 8.67 and rise 4 times", values[0], ratio)
 	}
+}
+
+func BenchmarkFollowPower(b *testing.B) {
+	in := record(signal.Coding{Bits: 2, Complex: true, Levels: twoBits}, 1, 1, 1<<16, steady)
+	values := make([]float32, 2<<16)
+	for b.Loop() {
+		copy(values, signal.As[float32](in.Data))
+		detect.FollowPower(values, in.Meta.Coding)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/(1<<16), "ns/sample")
 }
