@@ -51,7 +51,7 @@ type SignalInfo struct {
 	Signal
 	Segments       []SegmentRows `json:"segments"`        // first copies
 	MirrorSegments []SegmentRows `json:"mirror_segments"` // second copies
-	GapSamples     int64         `json:"gap_samples"`     // lost by the recorder, over all streams
+	GapSamples     int64         `json:"gap_samples"`     // in gaps, over all streams
 	// Gaps has the first GapsInInfo of the GapCount gaps between the signal's ends.
 	Gaps     []signal.Gap `json:"gaps,omitempty"`
 	GapCount int          `json:"gap_count,omitempty"`

@@ -3,7 +3,6 @@ package detect
 import (
 	"context"
 	"math"
-	"slices"
 	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
@@ -59,48 +58,30 @@ func (e twoBitEnv) Read(ctx context.Context, read flow.Read, dst []byte) error {
 // FollowPower replaces the fixed levels of one stream's decoded 2-bit samples,
 // which start on a multiple of 512. Gaps, being zero, are left out and stay so.
 func FollowPower(values []float32, c signal.Coding) {
-	a, b := math.Abs(float64(c.Levels[0])), math.Abs(float64(c.Levels[1]))
+	outer, inner := c.Levels[0]*c.Levels[0], c.Levels[1]*c.Levels[1]
+	lowPower, highPower := min(inner, outer), max(inner, outer)
 	// Noise with two thirds of its states low keeps the power that fixed levels give it.
-	deviation := math.Sqrt((2*min(a, b)*min(a, b) + max(a, b)*max(a, b)) / 3)
-	between := math.Float32bits(float32((a + b) / 2))
-	for block := range slices.Chunk(values, levelBlock*int(c.Values())) {
-		if len(block)%2 == 0 {
-			setLevels(signal.As[uint64](block), c.Complex, between, deviation)
-			continue
+	deviation := math.Sqrt((2*float64(lowPower) + float64(highPower)) / 3)
+	lowScale, highScale := deviation/math.Sqrt(float64(lowPower)), deviation/math.Sqrt(float64(highPower))
+	// Sizes are compared as bits, without branches: the states are random.
+	const size = 1<<31 - 1
+	between, parts := math.Float32bits(float32(math.Sqrt(float64(lowPower+highPower)/2))), int(c.Values())
+	for len(values) > 0 {
+		block := values[:min(len(values), levelBlock*parts)]
+		values = values[len(block):]
+		bits := signal.As[uint32](block)
+		for part := range parts {
+			var high, valid uint32
+			for i := part; i < len(bits); i += parts {
+				high += (between - bits[i]&size) >> 31
+				valid += -(bits[i] & size) >> 31
+			}
+			levels := blockLevels(int(valid-high), int(valid))
+			scales := [2]float32{float32(levels[0] * lowScale), float32(levels[1] * highScale)}
+			for i := part; i < len(block); i += parts {
+				block[i] *= scales[(between-bits[i]&size)>>31]
+			}
 		}
-		even := append(slices.Clone(block), 0)
-		setLevels(signal.As[uint64](even), c.Complex, between, deviation)
-		copy(block, even)
-	}
-}
-
-// setLevels does one block. The states are random, so it avoids branches, and works
-// on the bits of two floats at once: adding to a size carries into the sign's place.
-// Sizes over between are high, and the two floats have their own levels if apart.
-func setLevels(pairs []uint64, apart bool, between uint32, deviation float64) {
-	const (
-		ones  = 1<<32 + 1
-		sizes = (1<<31 - 1) * ones
-		whole = 1<<32 - 1 // spreads a flag over its float
-	)
-	toHigh := sizes - uint64(between)*ones
-	var high, valid uint64
-	for _, v := range pairs {
-		high += (v&sizes + toHigh) >> 31 & ones
-		valid += (v&sizes + sizes) >> 31 & ones
-	}
-	if !apart {
-		high, valid = (high>>32+high&whole)*ones, (valid>>32+valid&whole)*ones
-	}
-	var lows, highs uint64
-	for _, shift := range [...]int{0, 32} {
-		levels := blockLevels(int((valid-high)>>shift&whole), int(valid>>shift&whole))
-		lows |= uint64(math.Float32bits(float32(deviation*levels[0]))) << shift
-		highs |= uint64(math.Float32bits(float32(deviation*levels[1]))) << shift
-	}
-	for i, v := range pairs {
-		isHigh, isValid := ((v&sizes+toHigh)>>31&ones)*whole, ((v&sizes+sizes)>>31&ones)*whole
-		pairs[i] = v&^sizes | (lows&isValid ^ (lows^highs)&isHigh)
 	}
 }
 
