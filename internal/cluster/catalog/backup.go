@@ -18,8 +18,6 @@ const (
 	OwnPrefix = "catalog/"
 	// RestoredKey holds the time of the last restore with loss, in microseconds. Every later revision is greater.
 	RestoredKey = OwnPrefix + "restored"
-	// RestoredUsersKey lists, with commas, the accounts to keep, after a restore with loss that started from a log.
-	RestoredUsersKey = OwnPrefix + "restored-users"
 	// IncarnationKey holds the incarnation. It is absent until the first restore.
 	IncarnationKey = OwnPrefix + "incarnation"
 )

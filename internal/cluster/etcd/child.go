@@ -19,6 +19,7 @@ import (
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
@@ -80,9 +81,12 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	} else {
 		server, err = c.join()
 	}
-	if errors.Is(err, errOlder) {
+	switch {
+	case errors.Is(err, errOlder):
 		return exitOlder, err
-	} else if err != nil {
+	case errors.Is(err, errs.Invalid):
+		return exitInnocent, err
+	case err != nil:
 		return exitDamaged, err
 	}
 	if c.port, err = net.Listen("tcp", c.Listen); err != nil {

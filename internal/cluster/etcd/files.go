@@ -24,6 +24,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
+// etcd sets aside two files of this size for each log, and every start of a member makes a new log.
+func init() { wal.SegmentSizeBytes = 8 << 20 }
+
 // A draft is the files of a member that has yet to start.
 type draft struct {
 	dir string

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -34,7 +33,7 @@ func (c *child) restore(dir string) (*draft, error) {
 		if err != nil {
 			return nil, err
 		}
-		return c.rebuild(dir, user.Sift(backup, c.Restore.Users))
+		return c.rebuild(dir, backup)
 	}
 
 	scratch := filepath.Join(dir, "scratch")
@@ -52,9 +51,6 @@ func (c *child) restore(dir string) (*draft, error) {
 		return nil, errOlder
 	}
 	return c.rebuild(dir, func(yield func(catalog.Entry, error) bool) {
-		if !yield(catalog.Entry{Key: catalog.RestoredUsersKey, Value: []byte(strings.Join(c.Restore.Users, ","))}, nil) {
-			return
-		}
 		for kv, err := range records(s) {
 			key := string(kv.GetKey())
 			if (err != nil || catalog.Lasts(key, kv.Lease != 0)) && !yield(catalog.Entry{Key: key, Value: catalog.Unseal(kv.GetValue())}, err) {
@@ -86,7 +82,7 @@ func (c *child) rebuild(dir string, from iter.Seq2[catalog.Entry, error]) (*draf
 		tx.UnsafeSeqPut(schema.Key, mvcc.RevToBytes(mvcc.Revision{Main: rev}, mvcc.NewRevBytes()), record)
 		return err
 	}
-	for e, err := range member.Amend(from, c.Known, recovery.Replica{ID: c.ID}.Node()) {
+	for e, err := range member.Amend(user.Sift(from, c.Restore.Users), c.Known, recovery.Replica{ID: c.ID}.Node()) {
 		if err == nil {
 			err = put(e.Key, e.Value)
 		}

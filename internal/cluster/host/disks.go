@@ -83,6 +83,7 @@ func (d *disks) Load() (s recovery.Stored) {
 	if _, err := os.Stat(filepath.Join(d.host.cfg.Dir, founderFile)); err == nil {
 		s.Log = &recovery.Position{}
 	}
+	var sound []storedLog
 	for _, h := range d.homes {
 		c, err := within(h, d.limit(), h.read)
 		if err != nil {
@@ -97,15 +98,26 @@ func (d *disks) Load() (s recovery.Stored) {
 			s.Promise = max(s.Promise, l.end.Incarnation)
 			switch {
 			case errors.Is(l.err, fs.ErrNotExist):
-				_ = h.do(d.limit(), func() error { return os.RemoveAll(l.dir) }) // or else Prune does
+				d.discard(l)
 			case l.err != nil:
 				slog.Warn("ignoring a damaged log of the catalog", "dir", l.dir, "error", l.err)
-			case s.Log == nil || l.end.Compare(*s.Log) > 0:
-				s.Log, d.latest = &l.end, l.dir
+			default:
+				sound = append(sound, l)
 			}
 		}
 	}
+	// Members that keep failing must not fill the disk. The log from before the trouble is kept, and the latest two.
+	slices.SortFunc(sound, func(a, b storedLog) int { return a.end.Compare(b.end) })
+	for i, l := range sound {
+		if s.Log, d.latest = &l.end, l.dir; i > 0 && i < len(sound)-2 {
+			d.discard(l)
+		}
+	}
 	return s
+}
+
+func (d *disks) discard(l storedLog) {
+	_ = l.home.do(d.limit(), func() error { return os.RemoveAll(l.dir) }) // or else Prune does
 }
 
 // SavePromise moves to another home if the one in use cannot take it.

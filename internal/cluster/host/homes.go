@@ -92,8 +92,9 @@ func readSealed(path string, v any) {
 
 // storedLog is a member's directory.
 type storedLog struct {
-	dir string
-	end recovery.Position
+	home *home
+	dir  string
+	end  recovery.Position
 	// err is fs.ErrNotExist if the member never had a log, and anything else if that is damaged.
 	err error
 }
@@ -102,7 +103,7 @@ type storedLog struct {
 func (h *home) logs() (logs []storedLog, err error) {
 	entries, err := os.ReadDir(h.dir)
 	for _, e := range entries {
-		l := storedLog{dir: filepath.Join(h.dir, e.Name())}
+		l := storedLog{home: h, dir: filepath.Join(h.dir, e.Name())}
 		_, errNew := fmt.Sscanf(e.Name(), logName, &l.end.Incarnation, new(uint64))
 		if _, errOld := fmt.Sscanf(e.Name(), oldLogName, &l.end.Incarnation); errNew == nil || errOld == nil {
 			logs = append(logs, l)

@@ -3,6 +3,7 @@ package host_test
 import (
 	"bytes"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -210,4 +211,33 @@ func TestARestorePrefersALaterBackupAndGivesUpNodes(t *testing.T) {
 	c.await("the node that only node 1 knew of", func() bool {
 		return bytes.Contains(must(c.Catalog().Get(ctx, "member/node/000004")).Value, []byte(added.Addr))
 	})
+}
+
+// Each member that node 0 starts, to found or to join, finds its port taken.
+func TestFailedMembersDoNotPileUp(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.lead(0)
+	c.write(5)
+	c.kill(0, 1)
+	var port net.Listener
+	c.await("the port", func() (free bool) {
+		port, _ = net.Listen("tcp", c.nodes[0].CatalogAddr) // the member may outlive its node for a moment
+		return port != nil
+	})
+	c.start(0, 1)
+	seen := map[string]bool{}
+	c.await("four tries", func() bool {
+		logs := c.logs(0)
+		if len(logs) > 4 {
+			t.Fatalf("node 0 keeps %v", logs)
+		}
+		for _, log := range logs {
+			seen[log] = true
+		}
+		return len(seen) > 4
+	})
+	check(port.Close())
+	c.verify()
+	c.awaitWhole()
 }

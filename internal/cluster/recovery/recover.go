@@ -39,8 +39,8 @@ func (l *loop) recoverIfDue(ctx context.Context, got answers) error {
 	defer l.locked(func() { l.mu.coordinating = false })
 	if err = l.recover(ctx, r, got, restore); err != nil {
 		l.cfg.Log.Warn("a recovery of the catalog failed, and will be tried again", "error", err)
-		l.backOff()
 	}
+	l.backOff() // even after a success, since its members may all fail
 	return err
 }
 
