@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
@@ -21,7 +22,7 @@ import (
 var (
 	GridCodings = []string{"8bit", "float32"}
 	GridLayouts = []string{"even", "paired", "scattered"}
-	GridJobs    = []string{plan.Blocks, plan.Transpose, "fold", "search"}
+	GridJobs    = []string{method.Subbands, method.Transpose, "fold", "search"}
 	GridPlans   = []string{plan.Stay, plan.Spread, plan.Naive, plan.Rebalance}
 )
 
@@ -252,7 +253,7 @@ func (g *Grid) sample(ctx context.Context, at Case, o Observation) (sample *Samp
 // profileSample keeps a whole profile, made by transposes. The reference would
 // take longer than the grid, so here one method is checked by the other.
 func (g *Grid) profileSample(ctx context.Context, r client.JobRequest) (*Sample, error) {
-	r.Method = plan.Transpose
+	r.Method = method.Transpose
 	job, err := g.Client.Run(ctx, r, nil)
 	if err != nil {
 		return nil, err

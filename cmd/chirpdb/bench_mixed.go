@@ -44,7 +44,7 @@ func init() {
 	f := cmd.Flags()
 	f.IntVar(&users, "users", 60, "users")
 	f.IntSliceVar(&mixed.Log2s, "log2", []int{26, 28, 30}, "the jobs' sizes, as powers of two")
-	f.StringVar(&mixed.Method, "method", "", "force transpose or blocks")
+	f.StringVar(&mixed.Method, "method", "", "force subbands or transpose")
 	f.StringVar(&mixed.Mirrors, "mirrors", "paired", "scattered or paired")
 	f.Float64Var(&mixed.Load, "load", 0.5, "arrivals, as a share of capacity")
 	f.DurationVar(&mixed.Duration, "for", time.Minute, "how long jobs arrive")

@@ -51,7 +51,7 @@ func init() {
 	f.IntVar(&users, "users", 4, "users, and so jobs at once")
 	f.IntVar(&stream.Signals, "signals", 1, "input signals, which the users share")
 	f.IntVar(&log2, "log2", 26, "each has 2^`N` samples")
-	f.StringVar(&stream.Request.Method, "method", "", "force transpose or blocks")
+	f.StringVar(&stream.Request.Method, "method", "", "force subbands or transpose")
 	f.StringVar(&stream.Request.SecondCopy, "second-copy", "", "force the results' second copies to be sent or computed")
 	f.IntVar(&stream.Request.Width, "width", 0, "force a spread over this many `nodes`")
 	f.DurationVar(&stream.Warmup, "warmup", 10*time.Second, "how long jobs run before they are counted")

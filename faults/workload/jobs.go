@@ -58,7 +58,7 @@ func (a *actor) request(input item) client.JobRequest {
 		r.Op = pick(a, client.FFT, client.IFFT)
 		return r
 	}
-	r.Op, r.Method = client.Dedisperse, pick(a, "transpose", "blocks")
+	r.Op, r.Method = client.Dedisperse, pick(a, "transpose", "subbands")
 	r.DMs, r.Edges = pick(a, []float64{2}, []float64{2}, []float64{1, 3}), pick(a, "trim", "pad", "wrap")
 	if r.Edges == "wrap" {
 		r.Method = "auto" // blocks are refused for most lengths

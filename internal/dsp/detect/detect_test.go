@@ -185,7 +185,7 @@ func TestSelfCheck(t *testing.T) {
 	args := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{10}, Output: signal.Profile, Channels: 4, Period: 0.001}
 	p := newProgram(t, args, noise(1, 2, 20000), cutting{1, 4, 0, flow.Shape{Tasks: 4}})
 	fetched := func(change func([][]byte)) flowtest.Tamper {
-		return flowtest.Tamper{Fetched: func(_ flow.Task, _ flow.Need, tiles [][]byte) { change(tiles) }}
+		return flowtest.Tamper{Fetched: func(_ flow.Task, _ []flow.Part, tiles [][]byte) { change(tiles) }}
 	}
 	for name, tamper := range map[string]flowtest.Tamper{
 		"flipped bit":   fetched(func(tiles [][]byte) { tiles[1][40] ^= 1 }),

@@ -55,7 +55,7 @@ func (d *Detector) Run(ctx context.Context, reducer int, env flow.Env) (flow.Pro
 	row := cells.samples.len() * int64(d.width)
 	sums := zeros(env, cells.groups.len()*row)
 	for _, need := range d.Needs(reducer) {
-		tiles, err := env.Fetch(ctx, need)
+		tiles, err := flow.FetchTiles(ctx, env, need)
 		if err != nil {
 			return nil, err
 		}

@@ -2,9 +2,13 @@
 // machinery that runs it.
 //
 // A Program is a list of stages, each of independent tasks. A task reads
-// stored samples, fetches tiles that tasks of earlier stages kept, and keeps
-// tiles or stores result rows of its own. A program knows nothing of nodes,
-// and the machinery knows nothing of Fourier transforms.
+// stored samples, fetches parts of the tiles that tasks of earlier stages kept,
+// and keeps tiles or stores result rows of its own. A program knows nothing of
+// nodes, and the machinery knows nothing of Fourier transforms.
+//
+// There is no barrier between stages. A task is ready when the tasks that it
+// Needs have finished. A task's tiles are freed when all that need it have
+// finished, and are made again if they are lost before then.
 //
 // Two rules make recovery a matter of recomputation:
 //
@@ -12,6 +16,7 @@
 //     builds the same one.
 //  2. A task is a pure function of what it reads and fetches. It may run any
 //     number of times, anywhere, and at the same time as any other task.
+//     Processors with the same kernels give the same bytes.
 package flow
 
 import (
@@ -36,8 +41,20 @@ type Stage struct {
 	AtData bool `json:"at_data,omitempty"`
 	// Relay marks such a stage that runs on the job's own nodes instead, wherever the rows are.
 	Relay bool `json:"relay,omitempty"`
-	// Twins says that tasks 2i and 2i+1 are the same, and each stores one copy.
+	// Twins says that the second half of the tasks repeats the first, and that each
+	// task stores one copy. Only Twice sets it.
 	Twins bool `json:"twins,omitempty"`
+
+	// Along says that the tasks lie in order along the signal, evenly spaced on an
+	// axis from 0 to 1 that all such stages share. Each node gets one unbroken
+	// stretch of that axis, so tasks that are close on it share a node.
+	Along bool `json:"along,omitempty"`
+	// Margins are the lengths of the axis before the first task and after the last,
+	// for a stage that does not span it, such as one that makes only valid samples.
+	Margins [2]float64 `json:"margins,omitzero"`
+	// Reach is the length of the axis, centred on a task, over which the bytes that
+	// it fetches from Along stages are spread: the sweep, over the signal's length.
+	Reach float64 `json:"reach,omitempty"`
 
 	ReadBytes  int64 `json:"read_bytes"`  // stored samples read, at their recorded width
 	FetchBytes int64 `json:"fetch_bytes"` // tiles fetched
@@ -58,11 +75,56 @@ func (s *Stage) SentCopies() int64 {
 	return s.StoreBytes
 }
 
-// Need names tile number Tile of each of the tasks [From, To) of a stage.
+// Twin returns the task that repeats one of a stage of Twins.
+func (s *Stage) Twin(index int) int { return (index + s.Tasks/2) % s.Tasks }
+
+// Position returns where the middle of a task of an Along stage lies on the axis.
+// The second half of a stage of Twins lies on a copy of the axis, from 1 to 2.
+func (s *Stage) Position(index int) float64 {
+	n := s.Tasks
+	if s.Twins {
+		n /= 2
+	}
+	span := 1 - s.Margins[0] - s.Margins[1]
+	return float64(index/n) + s.Margins[0] + span*(float64(index%n)+0.5)/float64(n)
+}
+
+// Need names the tasks [From, To) of a stage.
 type Need struct {
 	Stage    int
 	From, To int
-	Tile     int
+	// Tile is the tile that FetchTiles takes from each. Nothing else looks at it.
+	Tile int
+}
+
+// Has reports whether a task is one of those needed.
+func (n Need) Has(t Task) bool { return t.Stage == n.Stage && n.From <= t.Index && t.Index < n.To }
+
+// Rest, as a Part's Bytes, stands for all of the tile from its Offset on.
+const Rest = -1
+
+// Part names some bytes of a tile that a task kept.
+type Part struct {
+	Task
+	Tile          int
+	Offset, Bytes int
+}
+
+// Within returns the bounds of the part in a tile of some size, and whether it fits.
+func (p Part) Within(size int) (from, to int, ok bool) {
+	if from, to = p.Offset, p.Offset+p.Bytes; p.Bytes == Rest {
+		to = size
+	}
+	return from, to, 0 <= from && from <= to && to <= size
+}
+
+// FetchTiles fetches the whole of tile number need.Tile from each task of a Need.
+func FetchTiles(ctx context.Context, env Env, need Need) ([][]byte, error) {
+	parts := make([]Part, need.To-need.From)
+	for i := range parts {
+		parts[i] = Part{Task: Task{need.Stage, need.From + i}, Tile: need.Tile, Bytes: Rest}
+	}
+	return env.Fetch(ctx, parts)
 }
 
 // Read names stored samples of one of the job's inputs. Input 0 is the signal,
@@ -81,7 +143,8 @@ type Proof []byte
 // since the planner builds many; tables are made by the first task to run.
 type Program interface {
 	Stages() []Stage
-	// Needs lists the tiles that a task fetches, all from earlier stages.
+	// Needs lists, in a few ranges, the tasks of earlier stages from which a task may
+	// fetch. The scheduler calls it several times for each task, so it must be cheap.
 	Needs(Task) []Need
 	// Reads lists the stored samples that a task reads.
 	Reads(Task) []Read
@@ -100,9 +163,10 @@ type Env interface {
 	// Read fills dst with stored samples in their plain coding, gaps as zero.
 	// The box must lie within the signal.
 	Read(ctx context.Context, r Read, dst []byte) error
-	// Fetch returns one read-only tile for each task of a Need that the task
-	// declared. Tiles are aligned to 8 bytes.
-	Fetch(context.Context, Need) ([][]byte, error)
+	// Fetch returns the bytes of each part, read-only. The parts must be of tasks that
+	// this one Needs. Local parts cost no copy, and the others one request for each
+	// holder, so ask for all at once. A part is aligned as its Offset is, up to 8 bytes.
+	Fetch(context.Context, []Part) ([][]byte, error)
 	// Keep returns the task's tiles, for it to fill. A task calls it at most
 	// once. A tile may be empty, and may be fetched by any number of tasks.
 	Keep(sizes []int) [][]byte
@@ -111,6 +175,19 @@ type Env interface {
 	// may hold the weights of a filterbank or profile (signal.Meta.WeightsOf). Each
 	// call makes a file, so a few large boxes are better than many small.
 	Store(ctx context.Context, result int, box signal.Box, data []byte) error
+	// Stream is Store for rows that are made a little at a time. They are summed,
+	// written and sent while still in cache. A task may have several streams open.
+	Stream(ctx context.Context, result int, box signal.Box) (Writer, error)
+}
+
+// Writer takes the rows of a box in order: all of its first stream, then the next.
+// A task that fails need not close its writers.
+type Writer interface {
+	// Next returns room for the next n bytes, to be filled before the next call.
+	// A few hundred kilobytes at a time is best.
+	Next(n int) ([]byte, error)
+	// Close returns once the rows are durable. Next must have been asked for them all.
+	Close() error
 }
 
 // Shape is how the planner wants a job cut up. It changes a result only by

@@ -5,53 +5,101 @@ import (
 	"slices"
 )
 
-// twice runs each task of a program's last stage as two twins, 2i and 2i+1.
-// No task needs the last stage's tiles, so Needs keep their numbers.
+// twice repeats the tasks of a program's last stages. Of 2n tasks, task n+i is the
+// twin of task i, and needs the twins of the repeated tasks that task i needs.
 type twice struct {
 	Program
 	stages []Stage
 }
 
-// Twice returns a program whose last stage computes both copies of the rows
-// that it stores, and so sends neither.
+// Twice returns a program that computes both copies of the rows that it stores,
+// and so sends neither. It repeats the last stage and, if that is Along, the Along
+// stages just before it, so that no tiles of theirs pass between the copies.
 func Twice(p Program) Program { return twice{p, TwiceStages(p.Stages())} }
 
 // TwiceStages returns the stages that Twice would give a program with these.
 func TwiceStages(stages []Stage) []Stage {
 	stages = slices.Clone(stages)
-	last := &stages[len(stages)-1]
-	last.Twins = true
-	last.Tasks *= 2
-	last.ReadBytes *= 2
-	last.FetchBytes *= 2
-	last.Seconds *= 2
+	for i := range slices.Backward(stages) {
+		s := &stages[i]
+		s.Twins = true
+		s.Tasks *= 2
+		s.ReadBytes *= 2
+		s.FetchBytes *= 2
+		s.KeepBytes *= 2
+		s.Seconds *= 2
+		if !s.Along || i == 0 || !stages[i-1].Along {
+			break
+		}
+	}
 	return stages
 }
 
-func (t twice) original(task Task) Task {
-	if t.stages[task.Stage].Twins {
-		task.Index /= 2
+// offset returns where a copy's tasks begin in a stage.
+func (t twice) offset(stage, copy int) int {
+	if !t.stages[stage].Twins {
+		return 0
 	}
-	return task
+	return copy * t.stages[stage].Tasks / 2
 }
 
-func (t twice) Stages() []Stage        { return t.stages }
-func (t twice) Needs(task Task) []Need { return t.Program.Needs(t.original(task)) }
-func (t twice) Reads(task Task) []Read { return t.Program.Reads(t.original(task)) }
+// original returns the task that one repeats, and which copy it makes, 0 or 1.
+func (t twice) original(task Task) (_ Task, copy int) {
+	if half := t.offset(task.Stage, 1); half > 0 && task.Index >= half {
+		return Task{task.Stage, task.Index - half}, 1
+	}
+	return task, 0
+}
+
+func (t twice) Stages() []Stage { return t.stages }
+
+func (t twice) Needs(task Task) []Need {
+	task, copy := t.original(task)
+	needs := slices.Clone(t.Program.Needs(task))
+	for i, need := range needs {
+		needs[i].From += t.offset(need.Stage, copy)
+		needs[i].To += t.offset(need.Stage, copy)
+	}
+	return needs
+}
+
+func (t twice) Reads(task Task) []Read {
+	task, _ = t.original(task)
+	return t.Program.Reads(task)
+}
 
 func (t twice) Run(ctx context.Context, task Task, env Env) (Proof, error) {
-	return t.Program.Run(ctx, t.original(task), env)
+	task, copy := t.original(task)
+	if copy == 1 {
+		env = secondEnv{env, t}
+	}
+	return t.Program.Run(ctx, task, env)
+}
+
+// secondEnv turns a second twin's fetches to the second copy's tiles.
+type secondEnv struct {
+	Env
+	program twice
+}
+
+func (e secondEnv) Fetch(ctx context.Context, parts []Part) ([][]byte, error) {
+	parts = slices.Clone(parts)
+	for i := range parts {
+		parts[i].Index += e.program.offset(parts[i].Stage, 1)
+	}
+	return e.Env.Fetch(ctx, parts)
 }
 
 // Check checks the first twins and then the second, since either's rows may be kept.
 func (t twice) Check(proofs [][]Proof) error {
-	last := len(proofs) - 1
-	for twin := range 2 {
-		var some []Proof
-		for i := twin; i < len(proofs[last]); i += 2 {
-			some = append(some, proofs[last][i])
+	for copy := range 2 {
+		some := slices.Clone(proofs)
+		for stage := range some {
+			if t.stages[stage].Twins {
+				some[stage] = some[stage][t.offset(stage, copy):t.offset(stage, copy+1)]
+			}
 		}
-		if err := t.Program.Check(append(proofs[:last:last], some)); err != nil {
+		if err := t.Program.Check(some); err != nil {
 			return err
 		}
 	}

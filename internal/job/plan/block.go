@@ -11,9 +11,9 @@ import (
 // it shares any. On a crowded cluster the least busy nodes lie here and there, and
 // taking those would tie each job to several others. So it takes the least busy aligned
 // block, which it shares whole or not at all. The best of the rest fill a few gaps.
-func (c *cluster) team(method string, order []int, width int) []int {
+func (c *cluster) team(allToAll bool, order []int, width int) []int {
 	best := order[:width]
-	if method != Transpose || !c.crowded() || 2*width > len(order) {
+	if !allToAll || !c.crowded() || 2*width > len(order) {
 		return best
 	}
 	blocks := slices.DeleteFunc(c.blocks(order, width), func(block []int) bool { return 4*len(block) < 3*width })

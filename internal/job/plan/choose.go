@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 )
 
 const (
@@ -65,13 +66,13 @@ func Choose(r Request) (Choice, api.Explanation, error) {
 	}
 	var refused []api.Refusal
 	var reasons []string
-	for _, method := range []string{Blocks, Transpose} {
-		if r.Method != "" && r.Method != method {
+	for i, m := range method.All {
+		if r.Method != "" && r.Method != m.Name {
 			continue
 		}
-		if err := s.tryMethod(method, input); err != nil {
-			refused = append(refused, api.Refusal{Method: method, Reason: err.Error()})
-			reasons = append(reasons, fmt.Sprintf("the %s method cannot do this job: %v", method, err))
+		if err := s.tryMethod(&method.All[i], input); err != nil {
+			refused = append(refused, api.Refusal{Method: m.Name, Reason: err.Error()})
+			reasons = append(reasons, fmt.Sprintf("the %s method cannot do this job: %v", m.Name, err))
 		}
 	}
 	if len(s.found) == 0 {
@@ -87,6 +88,13 @@ func (r *Request) normalise() error {
 	if r.Method == Auto {
 		r.Method = ""
 	}
+	if r.Method != "" {
+		m, err := method.Named(r.Method)
+		if err != nil {
+			return err
+		}
+		r.Method = m.Name
+	}
 	if r.Placement == Auto {
 		r.Placement = ""
 	}
@@ -94,8 +102,6 @@ func (r *Request) normalise() error {
 		r.Placement = Spread
 	}
 	switch {
-	case !slices.Contains([]string{"", Transpose, Blocks}, r.Method):
-		return errs.Invalid.Errorf("there is no method %q; use auto, transpose or blocks", r.Method)
 	case !slices.Contains([]string{"", Stay, Spread, Rebalance, Naive}, r.Placement):
 		return errs.Invalid.Errorf("there is no placement %q; use auto, stay, spread or rebalance", r.Placement)
 	case !slices.Contains([]string{"", Auto, Sent, Computed}, r.SecondCopy):
@@ -110,14 +116,14 @@ func (r *Request) normalise() error {
 	return nil
 }
 
-func (s *search) tryMethod(method string, input *layout) error {
+func (s *search) tryMethod(m *method.Method, input *layout) error {
 	tasks := s.tasksFor(input.holders[:min(4, len(input.holders))], 4)
-	first := s.cut(way{method: method}, tasks)
+	first := s.cut(way{method: m}, tasks)
 	if first.err != nil {
 		return first.err
 	}
 	for _, twice := range s.copyings(first.stages) {
-		w := way{method: method, twice: twice}
+		w := way{method: m, twice: twice}
 		s.tryWay(w, s.cut(w, tasks), input)
 	}
 	return nil
@@ -128,15 +134,15 @@ func (s *search) tryWay(w way, first cut, input *layout) {
 	allowed := func(placement string) bool { return s.Placement == "" || s.Placement == placement }
 	try := func(placement string, nodes []int, in *layout, move judged) float64 {
 		w := w
-		w.relay = w.method == Transpose && placement == Spread && s.relays(nodes, in)
+		w.relay = w.method.AllToAll && placement == Spread && s.relays(nodes, in)
 		c := s.bestCut(w, layoutPlan{nodes: nodes, input: in, dealt: placement == Naive}, first)
-		c.method, c.placement, c.move = w.method, placement, move
+		c.method, c.placement, c.move = w.method.Name, placement, move
 		if c.score = s.score(&c.judged); placement == Rebalance {
 			c.score = (c.score + move.stake()/float64(1+max(0, s.Uses))) * (1 + rebalanceMargin)
 		} else if placement == Stay {
 			c.score *= 1 - stayBonus
 		}
-		c.score *= s.copyMargin(w) * s.misfit(w.method, &c.layoutPlan)
+		c.score *= s.copyMargin(w) * s.misfit(w.method.AllToAll, &c.layoutPlan)
 		if placement == Spread && s.Width == 0 { // more nodes than tasks would only stand by
 			most := slices.MaxFunc(c.layoutPlan.stages, func(a, b flow.Stage) int { return a.Tasks - b.Tasks })
 			c.nodes = nodes[:max(1, min(len(nodes), most.Tasks))]
@@ -163,7 +169,7 @@ func (s *search) tryWay(w way, first cut, input *layout) {
 			if allowed(Stay) && slices.Equal(order[:width], holders) {
 				return s.found[stay].score // the same plan
 			}
-			return try(Spread, s.team(w.method, order, width), input, judged{})
+			return try(Spread, s.team(w.method.AllToAll, order, width), input, judged{})
 		})
 		if others := apart(order, input, first.stages); len(others) >= max(1, s.Width) {
 			bestOf(Spread, others, len(others), input, judged{})

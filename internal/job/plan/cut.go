@@ -37,7 +37,7 @@ func (s *search) cut(w way, tasks int) cut {
 	usual := min(usualTaskMemory, s.budget/4/s.mostCores)
 	for _, memory := range []float64{usual, max(usual, s.budget/2/s.mostCores), s.budget / 2} {
 		c.shape = flow.Shape{Tasks: tasks, TaskMemory: int64(memory), Seed: s.Seed, Relay: w.relay}
-		if c.stages, c.err = s.Stages(w.method, c.shape); c.err == nil {
+		if c.stages, c.err = s.Stages(w.method.Name, c.shape); c.err == nil {
 			break
 		}
 	}
@@ -67,7 +67,7 @@ func (s *search) bestCut(w way, plan layoutPlan, fallback cut) candidate {
 		}
 		plan.stages = c.stages
 		seconds := s.price(&plan, outlook{hogs: true, slowWire: true}).Seconds
-		if seconds > least || w.method == Transpose && seconds > least*(1-finerMargin) {
+		if seconds > least || w.method.AllToAll && seconds > least*(1-finerMargin) {
 			break
 		}
 		best, least = c, seconds

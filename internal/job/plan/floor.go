@@ -1,5 +1,7 @@
 package plan
 
+import "github.com/kestrel-ridge/chirpdb/internal/dsp/method"
+
 // Bound describes a job and a cluster to Floor.
 type Bound struct {
 	Method      string
@@ -23,7 +25,7 @@ func Floor(b Bound) float64 {
 	samples, result := float64(b.Samples), float64(b.ResultBytes)
 	wire, disk := b.Wire*float64(b.Nodes), b.Write*float64(b.Nodes)
 	gather := float64(b.InputBytes) / (b.Wire * float64(min(b.Holders, b.Nodes)))
-	if b.Method == Transpose {
+	if m, err := method.Named(b.Method); err == nil && m.AllToAll {
 		return gather + 8*samples/wire + max((8*samples+result)/wire, 2*result/disk)
 	}
 	halos := samples / wire // with the band edge, about a byte a sample

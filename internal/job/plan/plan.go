@@ -11,12 +11,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 )
 
-// The methods and placements. Auto, or nothing, leaves the choice to Choose.
+// The placements. Auto, or nothing, leaves a choice to Choose.
 const (
 	Auto = "auto"
-
-	Transpose = "transpose"
-	Blocks    = "blocks"
 
 	Stay      = api.Stay      // compute on the nodes that hold either copy of the rows
 	Spread    = api.Spread    // move rows to chosen nodes for this job alone

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 )
 
 const (
@@ -38,7 +39,11 @@ func Revise(r Request, c Choice, kept []map[int]int64) (Choice, error) {
 	if err != nil {
 		return c, err
 	}
-	v := revision{pricer: p, method: c.Method, before: c.Nodes, plan: p.remainder(c, input, kept)}
+	m, err := method.Named(c.Method)
+	if err != nil {
+		return c, err
+	}
+	v := revision{pricer: p, allToAll: m.AllToAll, before: c.Nodes, plan: p.remainder(c, input, kept)}
 	v.settled = p.settled(c.Nodes, r.Admitted)
 	if v.tryAll(r); v.best.nodes == nil { // in mid-stage, with none of its nodes in reach
 		return c, nil
@@ -99,7 +104,7 @@ func (p *pricer) remainder(c Choice, input *layout, kept []map[int]int64) layout
 // revision is the state of one call of Revise.
 type revision struct {
 	*pricer
-	method    string
+	allToAll  bool
 	before    []int // ids
 	settled   bool  // it may take no new nodes
 	plan      layoutPlan
@@ -134,7 +139,7 @@ func (v *revision) tryAll(r Request) {
 		return
 	}
 	if r.Width > 0 {
-		v.try(v.team(v.method, order, r.Width), reviseMargin)
+		v.try(v.team(v.allToAll, order, r.Width), reviseMargin)
 		return
 	}
 	if r.Placement == "" {
@@ -144,7 +149,7 @@ func (v *revision) tryAll(r Request) {
 	if e := source(v.plan.stages, done); e >= 0 {
 		v.try(pick(func(i int) bool { return v.plan.kept[e][i] > 0 }), reviseMargin)
 	}
-	narrow(widths(len(order), healthy), func(w int) float64 { return v.try(v.team(v.method, order, w), reviseMargin) })
+	narrow(widths(len(order), healthy), func(w int) float64 { return v.try(v.team(v.allToAll, order, w), reviseMargin) })
 }
 
 // try scores a set of nodes, which must beat the others by a margin.
@@ -163,7 +168,7 @@ func (v *revision) try(nodes []int, margin float64) float64 {
 	}
 	v.plan.nodes = nodes
 	j := v.judge(v.plan)
-	score := v.score(&j)*v.misfit(v.method, &v.plan)*(1+margin) + fixed
+	score := v.score(&j)*v.misfit(v.allToAll, &v.plan)*(1+margin) + fixed
 	if v.best.nodes == nil || score < v.bestScore {
 		v.best, v.bestScore = j, score
 	}

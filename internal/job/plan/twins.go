@@ -3,6 +3,7 @@ package plan
 import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 )
 
 // The ways in which a result gets its second copy.
@@ -33,7 +34,7 @@ func (c *cluster) copyMargin(w way) float64 {
 
 // way is a method, whether it computes the second copy, and whether it relays its input.
 type way struct {
-	method       string
+	method       *method.Method
 	twice, relay bool
 }
 

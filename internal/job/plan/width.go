@@ -18,8 +18,8 @@ const (
 // wide job's many short waits is for the busiest, so jobs of mixed widths get little
 // done, and the queue behind them grows. So beside several of its size a job keeps
 // to its share of the nodes, or to the width at which it is efficient if that is more.
-func (c *cluster) misfit(method string, plan *layoutPlan) float64 {
-	if method != Transpose {
+func (c *cluster) misfit(allToAll bool, plan *layoutPlan) float64 {
+	if !allToAll {
 		return 1
 	}
 	var kept, exchanged int64

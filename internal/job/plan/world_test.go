@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 )
 
 // modest machines wait for their disks and links. Those of rented ones were
@@ -93,3 +94,8 @@ func choose(t testing.TB, r Request) Choice {
 	}
 	return c
 }
+
+const (
+	Blocks    = method.Subbands
+	Transpose = method.Transpose
+)

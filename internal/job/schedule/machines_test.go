@@ -67,7 +67,7 @@ func (c *cluster) blocks(tasks int, homes func(i int) []int) *cluster {
 	c.graph = Graph{
 		Stages: []flow.Stage{{Tasks: tasks, AtData: true, ReadBytes: 1}, {Tasks: 1}, {Tasks: 2 * tasks, Twins: true, ReadBytes: 1}},
 		Near: func(t flow.Task) []int {
-			return [][]int{homes(t.Index), nil, homes(t.Index / 2)}[t.Stage]
+			return [][]int{homes(t.Index), nil, homes(t.Index % tasks)}[t.Stage]
 		},
 		Needs: func(flow.Task) []flow.Need { return nil },
 	}

@@ -91,7 +91,7 @@ func (s *Schedule) near(t flow.Task) (near []*worker) {
 		}
 	}
 	if stage.Twins {
-		nodes = ownCopy(t, nodes)
+		nodes = ownCopy(2*t.Index/stage.Tasks, nodes)
 	}
 	for _, node := range nodes {
 		if w := s.workers[node]; w != nil && w.accuses == Nobody && (w.chosen || stage.AtData) {

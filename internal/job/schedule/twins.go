@@ -13,7 +13,7 @@ func (s *Schedule) barred(t flow.Task, node int) bool {
 	if !s.graph.Stages[t.Stage].Twins {
 		return false
 	}
-	twin := &s.tasks[t.Stage][t.Index^1]
+	twin := &s.tasks[t.Stage][s.graph.Stages[t.Stage].Twin(t.Index)]
 	return twin.isOn(node) && slices.ContainsFunc(s.order, func(other *worker) bool {
 		return other.takesTasks() && !twin.isOn(other.node) && !s.task(t).isOn(other.node)
 	})
@@ -24,8 +24,8 @@ func (t *task) isOn(node int) bool {
 }
 
 // ownCopy gives each twin one of the two nodes nearest to their rows.
-func ownCopy(t flow.Task, near []int) []int {
-	if twin := t.Index & 1; twin < len(near) {
+func ownCopy(twin int, near []int) []int {
+	if twin < len(near) {
 		return near[twin : twin+1]
 	}
 	return nil

@@ -21,7 +21,7 @@ func TestTwinsKeepApartWhileThereAreTwoNodes(t *testing.T) {
 		s := simulate(t, Graph{
 			Stages: []flow.Stage{{Tasks: 2 * pairs, Twins: true}},
 			Needs:  func(flow.Task) []flow.Need { return nil },
-			Near:   func(t flow.Task) []int { return homes[t.Index/2] },
+			Near:   func(t flow.Task) []int { return homes[t.Index%pairs] },
 		}, nodes)
 		s.speed[random.IntN(nodes)] = 0.2
 		lossAt := random.IntN(30)
@@ -35,7 +35,7 @@ func TestTwinsKeepApartWhileThereAreTwoNodes(t *testing.T) {
 			// A spare attempt may join its twin, rather than wait for a slow node.
 			for _, a := range s.live {
 				_, running := s.left[a]
-				twin := s.task(flow.Task{Index: a.Index ^ 1})
+				twin := s.task(flow.Task{Index: (a.Index + pairs) % (2 * pairs)})
 				beside := slices.ContainsFunc(twin.attempts, func(b *Attempt) bool { return !b.Spare && b.Node == a.Node })
 				if running && nodes > 1 && !a.Spare && (beside || nodes > 3 && twin.holder == a.Node) {
 					t.Fatalf("seed %d: %+v is on the node of its twin", seed, a)

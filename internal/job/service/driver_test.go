@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
 
@@ -62,7 +62,7 @@ func TestADriverTakesUpAPlanThatItDidNotKnowWasSaved(t *testing.T) {
 		<-saved
 		next.ServeHTTP(w, r)
 	})
-	request.Method = plan.Blocks
+	request.Method = method.Subbands
 	job := c.submit(request)
 	<-joining
 	r, err := s.active(ctx, job.ID)
@@ -74,7 +74,7 @@ func TestADriverTakesUpAPlanThatItDidNotKnowWasSaved(t *testing.T) {
 
 	job = c.wait(0, job.ID)
 	c.verify(0, job)
-	if job.Method != plan.Transpose || job.TasksDone != next.Tasks {
+	if job.Method != method.Transpose || job.TasksDone != next.Tasks {
 		t.Errorf("%d tasks of %s were done, where the plan had %d of %s", job.TasksDone, job.Method, next.Tasks, next.Method)
 	}
 }

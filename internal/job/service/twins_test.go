@@ -7,13 +7,14 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
 func TestTwinsCommitOnTwoNodes(t *testing.T) {
 	c := newCluster(t, 2, smallMemory)
 	request := c.request()
-	request.Method, request.SecondCopy, request.DMs = plan.Blocks, plan.Computed, []float64{1}
+	request.Method, request.SecondCopy, request.DMs = method.Subbands, plan.Computed, []float64{1}
 	// A node whose own disk was slow for a moment would read the input from the other.
 	c.on("/table/get", func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
 		httperr.Write(w, errs.NotFound.Errorf("read your own copy"))
@@ -35,7 +36,7 @@ func TestTwinsOnOneNodeAreCopied(t *testing.T) {
 }
 
 func TestTwinsSurviveTheLossOfANode(t *testing.T) {
-	for _, method := range []string{plan.Blocks, plan.Transpose} {
+	for _, method := range []string{method.Subbands, method.Transpose} {
 		t.Run(method, func(t *testing.T) { loseATwin(t, method) })
 	}
 }

@@ -8,11 +8,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/blocks"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/transpose"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
-	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
 )
 
@@ -71,16 +69,16 @@ func Attach(ctx context.Context, store *table.Store, args recipe.Args, handles [
 }
 
 // Program cuts the problem into tasks, or says why the method cannot.
-func (p *Problem) Program(method string, shape flow.Shape) (flow.Program, error) {
+func (p *Problem) Program(name string, shape flow.Shape) (flow.Program, error) {
 	if shape.Layout != 0 && shape.Layout != p.Layout {
 		return nil, errs.Corrupt.Errorf("the input was split by stream while the job ran: submit it again")
 	}
 	shape.Stored = p.stored
-	build := transpose.New
-	if method == plan.Blocks {
-		build = blocks.New
+	m, err := method.Named(name)
+	if err != nil {
+		return nil, err
 	}
-	program, err := build(p.Recipe, shape)
+	program, err := m.New(p.Recipe, shape)
 	if err != nil {
 		return nil, err
 	}

@@ -132,12 +132,57 @@ func (t *task) Read(ctx context.Context, r flow.Read, dst []byte) error {
 }
 
 // Fetch implements flow.Env.
-func (t *task) Fetch(ctx context.Context, need flow.Need) (data [][]byte, err error) {
-	i := slices.Index(t.run.program.Needs(t.order.Task), need)
+func (t *task) Fetch(ctx context.Context, parts []flow.Part) (data [][]byte, err error) {
+	for len(parts) > 0 {
+		need := flow.Need{Stage: parts[0].Stage, From: parts[0].Index, To: parts[0].Index, Tile: parts[0].Tile}
+		for _, p := range parts {
+			if p.Stage != need.Stage || p.Index != need.To || p.Tile != need.Tile {
+				break
+			}
+			need.To++
+		}
+		tiles, err := t.fetch(ctx, need)
+		if err != nil {
+			return nil, err
+		}
+		for i, tile := range tiles {
+			from, to, _ := parts[i].Within(len(tile))
+			data = append(data, tile[from:to])
+		}
+		parts = parts[len(tiles):]
+	}
+	return data, nil
+}
+
+// Stream implements flow.Env.
+func (t *task) Stream(ctx context.Context, result int, box signal.Box) (flow.Writer, error) {
+	rows := t.Scratch(int(t.run.problem.Recipe.Results[result].Meta.Coding.BoxBytes(box)))
+	return &writer{rows, func() error { return t.Store(ctx, result, box, rows) }}, nil
+}
+
+type writer struct {
+	rest  []byte
+	store func() error
+}
+
+func (w *writer) Next(n int) (room []byte, _ error) {
+	room, w.rest = w.rest[:n:n], w.rest[n:]
+	return room, nil
+}
+
+func (w *writer) Close() error { return w.store() }
+
+func (t *task) fetch(ctx context.Context, need flow.Need) (data [][]byte, err error) {
+	var holders []int
+	needs := t.run.program.Needs(t.order.Task)
+	for index := need.From; index < need.To; index++ {
+		i := slices.IndexFunc(needs, func(n flow.Need) bool { return n.Has(flow.Task{Stage: need.Stage, Index: index}) })
+		holders = append(holders, t.order.Holders[i][index-needs[i].From])
+	}
 	err = t.transfer(ctx, func() error {
 		stage := t.run.stages[t.order.Task.Stage]
 		tiles, err := t.run.courier.Fetch(ctx, tile.Fetch{
-			Need: need, Holders: t.order.Holders[i], Bytes: stage.FetchBytes / int64(stage.Tasks),
+			Need: need, Holders: holders, Bytes: stage.FetchBytes / int64(stage.Tasks),
 			Slow: func(holder int) {
 				go t.advise(ctx, ComplainPath, Complaint{t.run.Job, t.worker.Peers.Self(), t.order.Task, holder})
 			},

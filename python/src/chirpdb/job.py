@@ -43,7 +43,7 @@ class JobOptions(TypedDict, total=False):
     transform_length: int
     definition: int
     placement: Literal["auto", "stay", "spread", "rebalance"]
-    method: Literal["auto", "transpose", "blocks"]
+    method: Literal["auto", "subbands", "transpose", "blocks"]
     width: int
     key: str
     """Submitting the same key again gives the first job, and makes no second version."""

@@ -3,13 +3,16 @@ package flowtest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
 	"sync"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
@@ -62,8 +65,8 @@ func (s Signal) fits(box signal.Box, data []byte) error {
 type Tamper struct {
 	// Kept sees a task's tiles after it has run, and may change or reorder them.
 	Kept func(task flow.Task, tiles [][]byte)
-	// Fetched sees private copies of the tiles that a task is about to get.
-	Fetched func(task flow.Task, need flow.Need, tiles [][]byte)
+	// Fetched sees private copies of the parts that a task is about to get.
+	Fetched func(task flow.Task, parts []flow.Part, data [][]byte)
 	// Stored sees rows as Store gets them, in the task's own memory.
 	Stored func(task flow.Task, box signal.Box, data []byte)
 }
@@ -83,14 +86,20 @@ type run struct {
 	tamper  Tamper
 	tiles   [][][][]byte // by stage, task and tile
 
-	mu sync.Mutex // guards Boxes and Used
+	mu    sync.Mutex           // guards Boxes, Used and first
+	first map[storedBox]uint64 // the hash of what the first of two twins stored
 	Outcome
 }
 
+type storedBox struct {
+	result int
+	box    signal.Box
+}
+
 // Run runs every task, then the program's Check. The outcome is there even if
-// only the check failed.
+// only the check failed. The twins of flow.Twice must store the same bytes.
 func Run(program flow.Program, inputs []Signal, results []signal.Meta, tamper Tamper) (*Outcome, error) {
-	r := &run{program: program, inputs: inputs, tamper: tamper}
+	r := &run{program: program, inputs: inputs, tamper: tamper, first: map[storedBox]uint64{}}
 	r.Boxes = make([][]signal.Box, len(results))
 	for _, meta := range results {
 		row := int(meta.Coding.Bytes(meta.Samples))
@@ -120,8 +129,16 @@ func Run(program flow.Program, inputs []Signal, results []signal.Meta, tamper Ta
 }
 
 func (r *run) task(task flow.Task) error {
-	e := &env{run: r, task: task}
+	e := &env{run: r, task: task, needs: r.program.Needs(task)}
+	for _, need := range e.needs {
+		if need.Stage >= task.Stage || need.From < 0 || need.From > need.To || need.To > len(r.tiles[need.Stage]) {
+			return fmt.Errorf("task %+v needs %+v, which are not tasks of an earlier stage", task, need)
+		}
+	}
 	proof, err := r.program.Run(context.Background(), task, e)
+	if err == nil {
+		err = e.tidy()
+	}
 	if err != nil {
 		return fmt.Errorf("task %+v: %w", task, err)
 	}
@@ -142,9 +159,26 @@ func (r *run) task(task flow.Task) error {
 
 type env struct {
 	*run
-	task flow.Task
-	kept [][]byte
-	used flow.Stage
+	task    flow.Task
+	needs   []flow.Need
+	kept    [][]byte
+	fetched [][]byte
+	hashes  []uint64 // of fetched, as it was given
+	open    int      // writers
+	used    flow.Stage
+}
+
+// tidy checks what a task has left behind.
+func (e *env) tidy() error {
+	for i, data := range e.fetched {
+		if xxh3.Hash(data) != e.hashes[i] {
+			return errors.New("it wrote to what it fetched")
+		}
+	}
+	if e.open > 0 {
+		return errors.New("it left a writer open")
+	}
+	return nil
 }
 
 // dirty returns memory full of NaNs, as a program must expect of reused memory.
@@ -167,26 +201,32 @@ func (e *env) Read(ctx context.Context, r flow.Read, dst []byte) error {
 	return e.inputs[r.Input].Read(ctx, r.Box, dst)
 }
 
-func (e *env) Fetch(_ context.Context, need flow.Need) ([][]byte, error) {
-	if need.Stage >= e.task.Stage || !slices.Contains(e.program.Needs(e.task), need) {
-		return nil, fmt.Errorf("fetch of %+v is not declared, or not from an earlier stage", need)
-	}
-	var tiles [][]byte
-	for _, kept := range e.tiles[need.Stage][need.From:need.To] {
-		if need.Tile >= len(kept) {
-			return nil, fmt.Errorf("fetch of %+v, but a task kept only %d tiles", need, len(kept))
+func (e *env) Fetch(_ context.Context, parts []flow.Part) ([][]byte, error) {
+	data := make([][]byte, len(parts))
+	for i, part := range parts {
+		if !slices.ContainsFunc(e.needs, func(need flow.Need) bool { return need.Has(part.Task) }) {
+			return nil, fmt.Errorf("fetch of %+v, which is not among its needs %+v", part, e.needs)
 		}
-		tile := kept[need.Tile]
-		if e.tamper.Fetched != nil {
-			tile = slices.Clone(tile)
+		kept := e.tiles[part.Stage][part.Index]
+		if part.Tile >= len(kept) {
+			return nil, fmt.Errorf("fetch of %+v, but that task kept only %d tiles", part, len(kept))
 		}
-		tiles = append(tiles, tile)
-		e.used.FetchBytes += int64(len(tile))
+		from, to, ok := part.Within(len(kept[part.Tile]))
+		if !ok {
+			return nil, fmt.Errorf("fetch of %+v, from a tile of %d bytes", part, len(kept[part.Tile]))
+		}
+		if data[i] = kept[part.Tile][from:to:to]; e.tamper.Fetched != nil {
+			data[i] = slices.Clone(data[i])
+		}
+		e.used.FetchBytes += int64(to - from)
 	}
 	if e.tamper.Fetched != nil {
-		e.tamper.Fetched(e.task, need, tiles)
+		e.tamper.Fetched(e.task, parts, data)
 	}
-	return tiles, nil
+	for _, part := range data {
+		e.fetched, e.hashes = append(e.fetched, part), append(e.hashes, xxh3.Hash(part))
+	}
+	return data, nil
 }
 
 func (e *env) Keep(sizes []int) [][]byte {
@@ -209,10 +249,50 @@ func (e *env) Store(_ context.Context, result int, box signal.Box, data []byte) 
 	if e.tamper.Stored != nil {
 		e.tamper.Stored(e.task, box, data)
 	}
+	if twin, err := e.record(storedBox{result, box}, data); twin {
+		return err
+	}
 	signal.Copy(out.Data, out.whole(), data, box, out.Meta.Coding.Bytes(1))
 	e.used.StoreBytes += int64(len(data))
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.Boxes[result] = append(e.Boxes[result], box)
 	return nil
 }
+
+// record notes a stored box, unless the task's twin has, with which it must then agree.
+func (e *env) record(key storedBox, data []byte) (twin bool, err error) {
+	hash := xxh3.Hash(data)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if first, ok := e.first[key]; ok && e.program.Stages()[e.task.Stage].Twins {
+		if first != hash {
+			err = errs.Corrupt.Errorf("twins stored different bytes in box %+v", key.box)
+		}
+		return true, err
+	}
+	e.first[key], e.Boxes[key.result] = hash, append(e.Boxes[key.result], key.box)
+	return false, nil
+}
+
+func (e *env) Stream(ctx context.Context, result int, box signal.Box) (flow.Writer, error) {
+	e.open++
+	size := int(e.Results[result].Meta.Coding.BoxBytes(box))
+	return &writer{size: size, store: func(data []byte) error {
+		e.open--
+		return e.Store(ctx, result, box, data)
+	}}, nil
+}
+
+// writer takes each run of bytes at the next call, and so misses any that are filled late.
+type writer struct {
+	size       int
+	data, room []byte
+	store      func([]byte) error
+}
+
+func (w *writer) Next(n int) ([]byte, error) {
+	if w.data, w.room = append(w.data, w.room...), dirty(n); len(w.data)+n > w.size {
+		return nil, fmt.Errorf("%d bytes were written to a box of %d", len(w.data)+n, w.size)
+	}
+	return w.room, nil
+}
+
+func (w *writer) Close() error { return w.store(append(w.data, w.room...)) }

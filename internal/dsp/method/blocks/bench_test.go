@@ -14,6 +14,7 @@ import (
 
 // bare runs tasks one by one on pooled memory, and throws results away.
 type bare struct {
+	flow.Env
 	in      flowtest.Signal
 	task    flow.Task
 	tiles   map[flow.Task][][]byte
@@ -31,9 +32,9 @@ func (e *bare) Read(ctx context.Context, r flow.Read, dst []byte) error {
 	return e.in.Read(ctx, r.Box, dst)
 }
 
-func (e *bare) Fetch(_ context.Context, need flow.Need) (tiles [][]byte, _ error) {
-	for i := need.From; i < need.To; i++ {
-		tiles = append(tiles, e.tiles[flow.Task{Stage: need.Stage, Index: i}][need.Tile])
+func (e *bare) Fetch(_ context.Context, parts []flow.Part) (tiles [][]byte, _ error) {
+	for _, part := range parts {
+		tiles = append(tiles, e.tiles[part.Task][part.Tile])
 	}
 	return tiles, nil
 }

@@ -147,7 +147,7 @@ func unshifted(c recipe.Chirp, length int64) *fft.Chirp {
 // filtered series at the task's times, stream by stream.
 func (p *program) runEdge(ctx context.Context, t flow.Task, env flow.Env) error {
 	band, chirps := t.Index/len(p.Results), p.Results[t.Index%len(p.Results)].Chirps
-	slivers, err := env.Fetch(ctx, p.Needs(t)[0])
+	slivers, err := flow.FetchTiles(ctx, env, p.Needs(t)[0])
 	if err != nil {
 		return err
 	}

@@ -113,7 +113,7 @@ func (t *blockTask) gather(ctx context.Context, task flow.Task) error {
 	t.blockSeries, t.sliverBins = scratch(t.env, int(t.block/t.factor)), scratch(t.env, int(t.block/t.factor))
 	t.sliverWork = spectrum(t.env, t.blockSliverRow())
 	need := t.Needs(task)[0]
-	tiles, err := t.env.Fetch(ctx, need)
+	tiles, err := flow.FetchTiles(ctx, t.env, need)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 
 // benchEnv has a node's memory, but reads that only copy and stores that do nothing.
 type benchEnv struct {
+	flow.Env
 	noise   []byte
 	tiles   [][][][]byte // by stage, task and tile
 	task    flow.Task
@@ -35,9 +36,9 @@ func (e *benchEnv) Read(_ context.Context, _ flow.Read, dst []byte) error {
 	return nil
 }
 
-func (e *benchEnv) Fetch(_ context.Context, need flow.Need) (tiles [][]byte, _ error) {
-	for _, kept := range e.tiles[need.Stage][need.From:need.To] {
-		tiles = append(tiles, kept[need.Tile])
+func (e *benchEnv) Fetch(_ context.Context, parts []flow.Part) (tiles [][]byte, _ error) {
+	for _, part := range parts {
+		tiles = append(tiles, e.tiles[part.Stage][part.Index][part.Tile])
 	}
 	return tiles, nil
 }

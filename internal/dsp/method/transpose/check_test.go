@@ -101,7 +101,7 @@ func TestAnyDamagedTileStopsTheJob(t *testing.T) {
 				return flowtest.Tamper{Kept: func(task flow.Task, tiles [][]byte) { strike(struck, task, tiles) }}
 			})
 			mustStop("fetched tile "+name, func(struck func()) flowtest.Tamper {
-				return flowtest.Tamper{Fetched: func(task flow.Task, _ flow.Need, tiles [][]byte) { strike(struck, task, tiles) }}
+				return flowtest.Tamper{Fetched: func(task flow.Task, _ []flow.Part, tiles [][]byte) { strike(struck, task, tiles) }}
 			})
 		}
 	})

@@ -108,7 +108,7 @@ func (t *task) need(need flow.Need, bytes int) *inbox {
 // open fetches tiles, and removes their seals. An empty tile has none, so it is
 // for its reader to know if it should be empty.
 func (t *task) open(in *inbox) error {
-	tiles, err := t.env.Fetch(t.ctx, in.Need)
+	tiles, err := flow.FetchTiles(t.ctx, t.env, in.Need)
 	if err != nil {
 		return err
 	}

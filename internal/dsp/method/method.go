@@ -1,0 +1,50 @@
+// Package method is the registry of the ways to compute a job. The planner and
+// the workers know methods only through it.
+package method
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/blocks"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/transpose"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// The methods' names, as users give them.
+const (
+	Subbands  = "subbands"
+	Transpose = "transpose"
+)
+
+// Method is one way to cut a job into tasks.
+type Method struct {
+	Name string
+	// Alias is another name that users may give.
+	Alias string
+	// AllToAll says that each task of some stage needs tiles from all of the job's nodes.
+	AllToAll bool
+	// New returns the program for a recipe, or an errs.Invalid error that says why
+	// this method cannot compute it.
+	New func(*recipe.Recipe, flow.Shape) (flow.Program, error)
+}
+
+// All lists the methods. Of two that cost the same, the planner takes the first.
+var All = []Method{
+	{Name: Subbands, Alias: "blocks", New: blocks.New},
+	{Name: Transpose, AllToAll: true, New: transpose.New},
+}
+
+// Named returns the method with a name or alias.
+func Named(name string) (*Method, error) {
+	if i := slices.IndexFunc(All, func(m Method) bool { return name != "" && (name == m.Name || name == m.Alias) }); i >= 0 {
+		return &All[i], nil
+	}
+	var names []string
+	for _, m := range All {
+		names = append(names, m.Name)
+	}
+	return nil, errs.Invalid.Errorf("there is no method %q; use auto, %s", name, strings.Join(names, " or "))
+}
