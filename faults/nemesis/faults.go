@@ -101,12 +101,13 @@ func (n *nemesis) rollBack() error {
 	return errors.Join(rollBack(), n.rig.Boot(n.victim))
 }
 
-// amnesia is the case in which plain Raft forgets. Commits reach just two of three
-// members. One of those then loses them, and meets the third with the other away.
+// amnesia is the case in which plain Raft forgets. Commits reach a bare majority of the members.
+// One of those then loses them, and meets those that were behind, with as few others as can recover.
 func (n *nemesis) amnesia() error {
-	followers := slices.DeleteFunc(slices.Clone(n.roles.Members), func(node int) bool { return node == n.roles.Leader })
-	forgetful, behind := followers[0], followers[1]
-	n.note += fmt.Sprintf(", %d forgets and %d is behind", forgetful, behind)
+	followers := without(n.roles.Members, n.roles.Leader)
+	behind, holders := followers[:len(followers)/2], followers[len(followers)/2:]
+	forgetful, late := holders[0], append([]int{n.roles.Leader}, holders[min(2, len(holders)):]...)
+	n.note += fmt.Sprintf(", %d forgets, %v are behind and %v start late", forgetful, behind, late)
 	forget := func() error { return n.rig.Wipe(forgetful) }
 	if n.IntN(3) > 0 {
 		var err error
@@ -114,11 +115,13 @@ func (n *nemesis) amnesia() error {
 			return err
 		}
 	}
-	n.rig.SignalMember(syscall.SIGSTOP, behind)
+	for _, node := range behind {
+		n.rig.SignalMember(syscall.SIGSTOP, node)
+	}
 	n.work.AwaitProgress(n.note)
-	err := errors.Join(n.rig.CutPower(n.Rand, n.rig.All()...), forget(), n.rig.Boot(n.rig.All(n.roles.Leader)...))
-	sleep.For(n.ctx, 2*repairAfter) // long enough for an election
-	return errors.Join(err, n.rig.Boot(n.roles.Leader))
+	err := errors.Join(n.rig.CutPower(n.Rand, n.rig.All()...), forget(), n.rig.Boot(n.rig.All(late...)...))
+	sleep.For(n.ctx, 2*repairAfter) // long enough for a recovery
+	return errors.Join(err, n.rig.Boot(late...))
 }
 
 // rot spoils some of one node's files. Reads or the scrubber must find them all.
@@ -162,8 +165,12 @@ func (n *nemesis) afflict(a disk.Ailment) error {
 
 // bothCopies stops two nodes that the catalog can do without.
 func (n *nemesis) bothCopies() error {
-	down := n.rig.All(n.roles.Members...)
-	down = down[max(0, len(down)-2):]
+	down := n.rig.All(n.roles.Leader)
+	down = down[len(down)-2:]
+	if len(without(n.roles.Members, down...)) <= len(n.roles.Members)/2 {
+		n.note += ", skipped in so small a cluster"
+		return nil
+	}
 	n.note += fmt.Sprint(", down are ", down)
 	n.rig.Kill(down...)
 	n.work.ExpectRowsUnavailable(down)
@@ -171,7 +178,7 @@ func (n *nemesis) bothCopies() error {
 }
 
 func (n *nemesis) noMajority() error {
-	down := n.roles.Members[:len(n.roles.Members)/2+1]
+	down := n.roles.Members[:(len(n.roles.Members)+1)/2]
 	n.note += fmt.Sprint(", down are ", down)
 	n.rig.Kill(down...)
 	n.work.ExpectCatalogUnavailable()

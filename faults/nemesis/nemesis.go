@@ -7,6 +7,7 @@
 package nemesis
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -27,6 +28,8 @@ type Config struct {
 	workload.Config
 	Program string
 	Nodes   int
+	// From is how many nodes there are at first, if not 0. The rest are added under load.
+	From int
 	// Faults are each done Rounds times, in shuffled order.
 	Faults []string
 	Rounds int
@@ -40,8 +43,20 @@ const RecordFile = "record.jsonl"
 // repairAfter is short, so that about half the faults outlast it.
 const repairAfter = 2 * time.Second
 
-// Faults lists the faults by name.
+// Faults lists by name the faults that leave the same machines in the cluster.
 func Faults() []string { return slices.Sorted(maps.Keys(faults)) }
+
+// Changes lists the faults that change the nodes, or the catalog's members.
+func Changes() []string { return slices.Sorted(maps.Keys(changes)) }
+
+func find(name string) func(*nemesis) error {
+	if name == "add" {
+		return (*nemesis).add
+	} else if fault, ok := faults[name]; ok {
+		return fault
+	}
+	return changes[name]
+}
 
 type nemesis struct {
 	Config
@@ -50,6 +65,8 @@ type nemesis struct {
 	rig  *rig.Rig
 	work *workload.Workload
 	log  *history.Log
+
+	images []image // oldest first
 
 	// For the fault in hand:
 	roles  rig.Roles
@@ -65,16 +82,17 @@ func Run(ctx context.Context, c Config) ([]history.Op, error) {
 	}
 	defer out.Close()
 	n := &nemesis{Config: c, Rand: rand.New(rand.NewPCG(c.Seed, ^uint64(0))), ctx: ctx, log: history.NewLog(out)}
-	var plan []string
+	first := min(cmp.Or(c.From, c.Nodes), c.Nodes)
+	plan := slices.Repeat([]string{"add"}, c.Nodes-first)
 	for range c.Rounds {
 		for _, i := range n.Perm(len(c.Faults)) {
-			if plan = append(plan, c.Faults[i]); faults[c.Faults[i]] == nil {
-				return nil, fmt.Errorf("there is no fault %q: use some of %v", c.Faults[i], Faults())
+			if plan = append(plan, c.Faults[i]); find(c.Faults[i]) == nil {
+				return nil, fmt.Errorf("there is no fault %q: use some of %v", c.Faults[i], append(Faults(), Changes()...))
 			}
 		}
 	}
 	n.rig, err = rig.Start(ctx, rig.Config{
-		Dir: c.Dir, Program: c.Program, Nodes: c.Nodes,
+		Dir: c.Dir, Program: c.Program, Nodes: first,
 		Args: []string{"--memory", "256MiB", "--cores", "2", "--repair-after", repairAfter.String()},
 		Died: func(node int, how error) { n.log.Miss(history.Finishes, "node %d ended by itself: %v", node, how) },
 	})
@@ -118,16 +136,20 @@ func (n *nemesis) inflict(name string) (err error) {
 	if n.roles, err = n.rig.Roles(n.ctx); err != nil {
 		return err
 	}
-	n.victim = pick(n, n.roles.Leader, n.roles.Admitter, n.roles.Janitor, n.IntN(n.Nodes), n.IntN(n.Nodes))
+	n.victim = pick(n, n.roles.Leader, n.roles.Admitter, n.roles.Janitor, pick(n, n.rig.All()...), pick(n, n.rig.All()...))
 	n.note = fmt.Sprintf("%s, aimed at node %d, with %+v", name, n.victim, n.roles)
 	n.work.AwaitJob()
 	began := n.log.Now()
-	err = faults[name](n)
+	err = find(name)(n)
 	n.log.Add(history.Op{Kind: history.Fault, Call: began, State: name, Note: n.note}, nil)
 	return err
 }
 
 func pick[T any](n *nemesis, choices ...T) T { return choices[n.IntN(len(choices))] }
+
+func without(nodes []int, unwanted ...int) []int {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node int) bool { return slices.Contains(unwanted, node) })
+}
 
 // aim changes the victim of a fault that needs one with a certain role.
 func (n *nemesis) aim(node int) { n.victim, n.note = node, fmt.Sprint(n.note, ", then at node ", node) }

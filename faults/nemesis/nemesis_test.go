@@ -51,6 +51,14 @@ func TestPromisesHoldThroughEveryFault(t *testing.T) {
 	}
 }
 
+// Four members are the fewest that outlast a crash at any moment, and three the fewest of all.
+func TestPromisesHoldAsNodesChange(t *testing.T) {
+	t.Parallel()
+	for _, v := range run(t, rig.Sound, nemesis.Config{From: 3, Nodes: 4, Faults: nemesis.Changes(), Rounds: 1}) {
+		t.Error(v)
+	}
+}
+
 // A run ends at the first loss, so the later rounds seldom happen.
 func TestBrokenBuildsAreCaught(t *testing.T) {
 	t.Parallel()

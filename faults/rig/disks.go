@@ -21,8 +21,20 @@ import (
 // dataDir has all that a node stores: its segments, and its part of the catalog.
 func (r *Rig) dataDir(node int) string { return filepath.Join(r.config.Dir, fmt.Sprint("disk-", node)) }
 
+// HasTwoDisks reports whether a node has a disk for each segment. The others have one for everything.
+func HasTwoDisks(node int) bool { return node%2 == 1 }
+
+// diskFlags mounts a node's disks, which are directories in its dataDir, and names them.
+func (r *Rig) diskFlags(node int) ([]string, error) {
+	a, b := filepath.Join(r.dataDir(node), "a"), filepath.Join(r.dataDir(node), "b")
+	if HasTwoDisks(node) {
+		return []string{"--segment-dirs", a + "," + b}, errors.Join(os.MkdirAll(a, 0o700), os.MkdirAll(b, 0o700))
+	}
+	return []string{"--data-dir", a}, os.MkdirAll(a, 0o700)
+}
+
 func (r *Rig) glob(node int, pattern string) []string {
-	paths, _ := filepath.Glob(filepath.Join(r.dataDir(node), "*", pattern)) // the patterns are sound
+	paths, _ := filepath.Glob(filepath.Join(r.dataDir(node), "*", "*", pattern)) // the patterns are sound
 	return paths
 }
 
@@ -56,8 +68,9 @@ func (r *Rig) Snapshot(node int) (rollBack func() error, err error) {
 	r.Signal(syscall.SIGSTOP, node)
 	defer r.Signal(syscall.SIGCONT, node)
 	time.Sleep(10 * pollPeriod) // for system calls under way
-	saved := r.dataDir(node) + ".old"
-	if out, err := exec.Command("cp", "-a", r.dataDir(node), saved).CombinedOutput(); err != nil {
+	r.images++
+	saved := fmt.Sprint(r.dataDir(node), ".image-", r.images)
+	if out, err := exec.Command("cp", "-a", "--sparse=always", r.dataDir(node), saved).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("%w: %s", err, out)
 	}
 	return func() error { return errors.Join(r.Wipe(node), os.Rename(saved, r.dataDir(node))) }, nil
@@ -73,12 +86,31 @@ func (r *Rig) StoredFiles(node int) (paths []string) {
 	return paths
 }
 
-// CatalogFiles returns a node's witness file, and its member's log and database.
+// CatalogFiles returns a node's promise, and its member's log and database.
 func (r *Rig) CatalogFiles(node int) (paths []string) {
-	for _, pattern := range []string{"catalog/witness", "catalog/member-*/member/wal/*.wal", "catalog/member-*/member/snap/db"} {
+	for _, pattern := range []string{"catalog/promise", "catalog/log-*/member/wal/*.wal", "catalog/log-*/member/snap/db"} {
 		paths = append(paths, r.glob(node, pattern)...)
 	}
 	return paths
+}
+
+// WipeCatalog deletes a node's part of the catalog. The node must be down.
+func (r *Rig) WipeCatalog(node int) (err error) {
+	for _, dir := range r.glob(node, "catalog") {
+		err = errors.Join(err, os.RemoveAll(dir))
+	}
+	return err
+}
+
+// UnplugCatalog takes away the disk with a member's log, so that every path into it fails.
+func (r *Rig) UnplugCatalog(node int) (plugIn func() error, err error) {
+	logs := r.glob(node, "catalog/log-*")
+	if len(logs) == 0 {
+		return nil, fmt.Errorf("node %d has no log", node)
+	}
+	mount, away := filepath.Join(logs[len(logs)-1], "../../.."), r.dataDir(node)+".unplugged"
+	plugIn = func() error { return errors.Join(os.Remove(mount), os.Rename(away, mount)) }
+	return plugIn, errors.Join(os.Rename(mount, away), os.WriteFile(mount, nil, 0o600))
 }
 
 // FlipBit spoils one bit in the first half of a file's used bytes, if it still exists.

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -18,7 +17,7 @@ func TestACutHoldsBytesBackOneWayUntilItHeals(t *testing.T) {
 	back, err := net.Listen("tcp4", "127.0.0.1:0")
 	must(t, err)
 	defer back.Close()
-	r := &Rig{processes: make([]atomic.Pointer[process], 1)}
+	r := &Rig{}
 	r.processes[0].Store(&process{pid: os.Getpid()}) // this test is node 0, and calls node 1
 	n := newNetwork(r.nodeOf)
 	defer n.close()

@@ -38,6 +38,7 @@ type Config struct {
 }
 
 const (
+	maxNodes        = 1024 // including those removed
 	segmentsPerNode = 2
 	firstPort       = 17400
 	pollPeriod      = 10 * time.Millisecond
@@ -48,8 +49,11 @@ type Rig struct {
 	*config.Cluster
 	*Network
 	config    Config
-	listen    []config.Address
-	processes []atomic.Pointer[process]
+	subnet    string
+	addresses int // how many have been given out
+	images    int
+	listen    [maxNodes]config.Address
+	processes [maxNodes]atomic.Pointer[process]
 	sockets   struct {
 		sync.Mutex
 		owners map[string]int
@@ -65,7 +69,7 @@ type process struct {
 
 // Start makes a cluster, and returns when all its nodes serve.
 func Start(ctx context.Context, cfg Config) (_ *Rig, err error) {
-	r := &Rig{config: cfg, processes: make([]atomic.Pointer[process], cfg.Nodes)}
+	r := &Rig{config: cfg}
 	r.Network = newNetwork(r.nodeOf)
 	defer func() {
 		if err != nil {
@@ -73,17 +77,12 @@ func Start(ctx context.Context, cfg Config) (_ *Rig, err error) {
 		}
 	}()
 	// Each rig has loopback addresses of its own, so that many can run at once.
-	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
-	var hosts []string
-	for node := range cfg.Nodes {
-		port := firstPort + node*config.PortsPerNode
-		front, back := config.Address(fmt.Sprint(subnet, "1:", port)), config.Address(fmt.Sprint(subnet, "2:", port))
-		if cfg.Direct {
-			back = front
-		} else if err := errors.Join(r.forward(node, string(front), string(back)), r.forward(node, front.Catalog(), back.Catalog())); err != nil {
+	r.subnet = fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
+	hosts := make([]string, cfg.Nodes)
+	for node := range hosts {
+		if hosts[node], err = r.newAddress(node); err != nil {
 			return nil, err
 		}
-		hosts, r.listen = append(hosts, string(front)), append(r.listen, back)
 	}
 	if r.Cluster, err = config.Init(filepath.Join(cfg.Dir, "cluster"), hosts, segmentsPerNode, nil); err != nil {
 		return nil, err
@@ -96,9 +95,9 @@ func Start(ctx context.Context, cfg Config) (_ *Rig, err error) {
 
 // All returns the nodes' numbers, but for some.
 func (r *Rig) All(except ...int) (nodes []int) {
-	for node := range r.config.Nodes {
-		if !slices.Contains(except, node) {
-			nodes = append(nodes, node)
+	for _, n := range r.Members() {
+		if !slices.Contains(except, n.ID) {
+			nodes = append(nodes, n.ID)
 		}
 	}
 	return nodes
@@ -123,12 +122,16 @@ func (r *Rig) AwaitServing(ctx context.Context) error {
 // Boot starts nodes that are down, without waiting for them.
 func (r *Rig) Boot(nodes ...int) error {
 	for _, node := range nodes {
+		disks, err := r.diskFlags(node)
+		if err != nil {
+			return err
+		}
 		log, err := os.OpenFile(r.LogFile(node), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		if err != nil {
 			return err
 		}
-		cmd := exec.Command(r.config.Program, "node", "--dir", r.NodeDir(node), "--data-dir", r.dataDir(node), "--listen", string(r.listen[node]))
-		cmd.Args = append(cmd.Args, r.config.Args...)
+		cmd := exec.Command(r.config.Program, "node", "--dir", r.NodeDir(node), "--listen", string(r.listen[node]))
+		cmd.Args = slices.Concat(cmd.Args, disks, r.config.Args)
 		cmd.Stdout, cmd.Stderr = log, log
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 		if err := errors.Join(cmd.Start(), log.Close()); err != nil {
@@ -188,7 +191,9 @@ func (r *Rig) Kill(nodes ...int) {
 
 // Close kills the cluster, and leaves its files.
 func (r *Rig) Close() {
-	r.Kill(r.All()...)
+	for node := range r.processes {
+		r.Kill(node)
+	}
 	r.close()
 }
 

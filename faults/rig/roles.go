@@ -8,17 +8,22 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
+	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
+
+// mostMembers is how many nodes keep the catalog, in a cluster that has so many.
+const mostMembers = 6
 
 // Roles says which nodes matter most just now. They serve to aim faults, so they
 // are read from the catalog directly: no client can learn them.
@@ -30,18 +35,23 @@ type Roles struct {
 // Roles waits until each role has a node, and every member of the catalog votes.
 // All nodes must be up.
 func (r *Rig) Roles(ctx context.Context) (Roles, error) {
-	own, err := config.OpenNode(r.NodeDir(0))
+	admin, err := client.Open(r.Dir)
 	if err != nil {
 		return Roles{}, err
 	}
+	defer admin.Close()
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	for {
-		roles, failure := Roles{Leader: -1, Admitter: -1, Janitor: -1}, error(nil)
-		for _, node := range r.All() {
-			failure = errors.Join(failure, r.askMember(ctx, own.Identity, node, &roles))
+		roles := Roles{Leader: -1, Admitter: -1, Janitor: -1}
+		status, failure := admin.CatalogStatus(ctx)
+		if slices.ContainsFunc(status.Seats, func(s client.CatalogSeat) bool { return !s.Votes }) {
+			failure = fmt.Errorf("not all of %+v vote", status.Seats)
 		}
-		if failure == nil && len(roles.Members) >= 3 && min(roles.Leader, roles.Admitter, roles.Janitor) >= 0 {
+		for _, node := range r.All() {
+			failure = errors.Join(failure, r.askMember(ctx, node, &roles))
+		}
+		if failure == nil && len(roles.Members) == min(len(r.All()), mostMembers) && min(roles.Leader, roles.Admitter, roles.Janitor) >= 0 {
 			return roles, nil
 		}
 		if !sleep.For(ctx, 5*pollPeriod) {
@@ -50,12 +60,21 @@ func (r *Rig) Roles(ctx context.Context) (Roles, error) {
 	}
 }
 
-func (r *Rig) askMember(ctx context.Context, id *trust.Identity, node int, roles *Roles) error {
+// dialMember calls a node's member with the node's own certificate.
+func (r *Rig) dialMember(node int) (*grpc.ClientConn, error) {
+	own, err := config.OpenNode(r.NodeDir(node))
+	if err != nil {
+		return nil, err
+	}
+	return grpc.NewClient("passthrough:///"+r.listen[node].Catalog(), grpc.WithNoProxy(),
+		grpc.WithTransportCredentials(credentials.NewTLS(own.Identity.Client(trust.AnyNode))))
+}
+
+func (r *Rig) askMember(ctx context.Context, node int, roles *Roles) error {
 	if p := r.processes[node].Load(); p == nil || len(children(p.pid)) == 0 {
 		return nil
 	}
-	conn, err := grpc.NewClient("passthrough:///"+r.listen[node].Catalog(), grpc.WithNoProxy(),
-		grpc.WithTransportCredentials(credentials.NewTLS(id.Client(trust.AnyNode))))
+	conn, err := r.dialMember(node)
 	if err != nil {
 		return err
 	}

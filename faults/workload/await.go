@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 const (
@@ -69,6 +70,17 @@ func (w *Workload) AwaitJob() {
 	for deadline := time.Now().Add(w.Patience); w.jobsInHand.Load() == 0 && time.Now().Before(deadline) && !w.Aborted(); {
 		time.Sleep(time.Millisecond)
 	}
+}
+
+// AwaitDown waits until the cluster shows a node as down.
+func (w *Workload) AwaitDown(node int) {
+	w.Await(history.Clear, func() error {
+		nodes, err := w.admin.Nodes(w.life)
+		if err == nil && nodes[node].Up {
+			err = fmt.Errorf("node %d is still shown as up", node)
+		}
+		return err
+	})
 }
 
 // AwaitRepair waits until every node is up and every row has two copies. Rows
@@ -160,7 +172,11 @@ func (a *actor) readEverything() (versions []client.Ref) {
 func (w *Workload) countFiles() (files int, err error) {
 	ctx, cancel := context.WithTimeout(w.life, w.Patience)
 	defer cancel()
-	nodes, err := w.cluster.Status(ctx)
+	cluster, err := config.Open(w.Dir) // the nodes may have changed
+	if err != nil {
+		return 0, err
+	}
+	nodes, err := cluster.Status(ctx)
 	for _, n := range nodes {
 		if !n.Up {
 			return 0, fmt.Errorf("node %d is not up", n.Node)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,8 @@ type Workload struct {
 	abort, stop   context.CancelFunc
 	running       sync.WaitGroup
 	actors        []*actor
+	nodes         atomic.Pointer[[]config.Node] // those whose segments a client may ask for
+	watched       []int
 	stock         stock
 	jobsInHand    atomic.Int32
 	references    sync.Map // what a Digest of a result has been found to be
@@ -81,6 +84,7 @@ func Start(ctx context.Context, cfg Config, log *history.Log) (_ *Workload, err 
 	if w.cluster, err = config.Open(w.Dir); err != nil {
 		return nil, err
 	}
+	w.nodes.Store(new(w.cluster.Members()))
 	if w.admin, err = client.Open(w.Dir); err != nil {
 		return nil, err
 	}
@@ -103,12 +107,8 @@ func Start(ctx context.Context, cfg Config, log *history.Log) (_ *Workload, err 
 			return nil, err
 		}
 	}
-	// A client that cannot move on hears what a cut-off or returning node believes.
-	nodes := w.cluster.Members()
-	for _, n := range nodes[:min(len(nodes), maxWatchers)] {
-		if err := w.hire(w.Dir, fmt.Sprint("watcher of node ", n.ID), (*actor).glance, n.ID); err != nil {
-			return nil, err
-		}
+	if err := w.UseNodes(w.cluster.Members()); err != nil {
+		return nil, err
 	}
 	if !w.Rebalancer {
 		return w, nil
@@ -123,6 +123,21 @@ func Start(ctx context.Context, cfg Config, log *history.Log) (_ *Workload, err 
 		return nil, err
 	}
 	return w, nil
+}
+
+// UseNodes tells the clients whose segments they may ask for, from their next steps on. It ties
+// a watcher to each new node, since a client that cannot move on hears what a cut-off or returning node believes.
+func (w *Workload) UseNodes(nodes []config.Node) error {
+	w.nodes.Store(&nodes)
+	for _, n := range nodes {
+		if len(w.watched) < maxWatchers && !slices.Contains(w.watched, n.ID) {
+			w.watched = append(w.watched, n.ID)
+			if err := w.hire(w.Dir, fmt.Sprint("watcher of node ", n.ID), (*actor).glance, n.ID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // addUser returns the directory of a new user's credential, and the family for their results.
@@ -214,7 +229,7 @@ func (a *actor) drop(ref client.Ref) {
 func (a *actor) distribution() client.Distribution {
 	d := client.Distribution{Key: pick(a, api.ByBlock, api.ByBlock, api.ByStream, api.ByScan), Mirrors: pick(a, api.Scattered, api.Paired)}
 	if a.oneIn(2) {
-		d.OnSegments = []int{pick(a, pick(a, a.cluster.Members()...).Segments...)}
+		d.OnSegments = []int{pick(a, pick(a, *a.nodes.Load()...).Segments...)}
 	}
 	return d
 }

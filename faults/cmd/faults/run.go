@@ -22,8 +22,9 @@ func init() {
 	var c nemesis.Config
 	f := cmd.Flags()
 	workloadFlags(f, &c.Config)
-	f.IntVar(&c.Nodes, "nodes", 6, "how many nodes: at least 4, or 6 for both-copies")
-	f.StringSliceVar(&c.Faults, "faults", nemesis.Faults(), "the faults to do")
+	f.IntVar(&c.Nodes, "nodes", 6, "how many nodes: at least 4, or 5 for both-copies")
+	f.IntVar(&c.From, "from", 3, "how many nodes there are at first: the rest are added under load")
+	f.StringSliceVar(&c.Faults, "faults", append(nemesis.Faults(), nemesis.Changes()...), "the faults to do")
 	f.IntVar(&c.Rounds, "rounds", 1, "how many times to do each")
 	f.DurationVar(&c.Hold, "hold", 4*time.Second, "the longest that a fault lasts, once work is seen to go on")
 	defect := f.String("defect", "", fmt.Sprintf("build with a flaw that must be caught: %s, %s or %s", rig.OneCopy, rig.NoSync, rig.EarlyPublish))
