@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -162,7 +163,7 @@ func TestARestoreKeepsEachResultOfJobsThatRacedForAName(t *testing.T) {
 	}
 }
 
-// Since the backup, three nodes have been added and one has moved.
+// Since the backup, two nodes have been added and one has moved.
 func TestARestoreKnowsTheNodesAsTheyAreNow(t *testing.T) {
 	t.Parallel()
 	s, ctx := newSite(t, 3), t.Context()
@@ -171,6 +172,16 @@ func TestARestoreKnowsTheNodesAsTheyAreNow(t *testing.T) {
 	s.run(true, "cluster", "add")
 	s.run(true, "cluster", "add")
 	s.reopen()
+	s.awaitMembers(5)
+	s.Kill(2)
+	s.eventually(func() error {
+		if nodes, err := s.admin.Nodes(ctx); err != nil || nodes[2].Up {
+			return errors.Join(errors.New("node 2 is still up"), err)
+		}
+		return nil
+	})
+	first := netip.MustParseAddrPort(string(s.Nodes[0].Address))
+	s.run(true, "cluster", "replace", "2", "--host", netip.AddrPortFrom(first.Addr(), first.Port()+60).String()) // the test holds these ports
 	s.admin = s.Client()
 	s.ingest("x", 2, client.IngestOptions{Append: true})
 	s.ingest("new", 3, client.IngestOptions{Distribution: client.Distribution{OnSegments: []int{3, 4}}})
@@ -182,6 +193,40 @@ func TestARestoreKnowsTheNodesAsTheyAreNow(t *testing.T) {
 	succeed(t, s.Start(ctx, clustertest.Binary(t), s.Nodes[:4]...))
 	if !bytes.Equal(s.read("x"), x) || !bytes.Equal(s.read("new"), fresh) {
 		t.Error("with a node down, the versions are not as they were")
+	}
+
+	// The backup alone knows nothing of these nodes.
+	s.Restart()
+	s.loseEveryLog()
+	s.acceptLoss("backup.gz")
+	found := s.found().Versions
+	i := slices.IndexFunc(found, func(v client.FoundVersion) bool { return v.Signal.Name == "new" })
+	if i < 0 {
+		t.Fatalf("only %+v were found", found)
+	}
+	if s.run(true, "catalog", "found", found[i].ID, "--into", "new"); !bytes.Equal(s.read("new"), fresh) {
+		t.Error("the version on the new nodes came back changed")
+	}
+}
+
+func TestAcceptedLossFromALogKeepsOnlyTheUsersNamed(t *testing.T) {
+	t.Parallel()
+	s, ctx := newSite(t, 3), t.Context()
+	ada, eve := s.User("ada"), s.User("eve")
+	s.run(true, "catalog", "backup", "backup.gz")
+	s.ingest("later", 1, client.IngestOptions{})
+	s.awaitMembers(3)
+	later := s.read("later")
+	s.restore("backup.gz", 0, 1)
+	s.run(true, "catalog", "restore", "backup.gz", "--accept-loss", "--users", "admin,ada")
+	s.Restart()
+	if !bytes.Equal(s.read("later"), later) {
+		t.Error("the surviving log's version has changed")
+	}
+	_, err := ada.Info(ctx, "later")
+	succeed(t, err)
+	if _, err := eve.Info(ctx, "later"); !errors.Is(err, errs.Denied) {
+		t.Errorf("a user who was not named: %v", err)
 	}
 }
 
