@@ -86,17 +86,22 @@ func (r *Rig) StoredFiles(node int) (paths []string) {
 	return paths
 }
 
+// inCatalog is glob in a member's directories, which are beside the segments or in them.
+func (r *Rig) inCatalog(node int, pattern string) []string {
+	return append(r.glob(node, "catalog/"+pattern), r.glob(node, "segment-*[0-9]/catalog/"+pattern)...)
+}
+
 // CatalogFiles returns a node's promise, and its member's log and database.
 func (r *Rig) CatalogFiles(node int) (paths []string) {
-	for _, pattern := range []string{"catalog/promise", "catalog/log-*/member/wal/*.wal", "catalog/log-*/member/snap/db"} {
-		paths = append(paths, r.glob(node, pattern)...)
+	for _, pattern := range []string{"promise", "log-*/member/wal/*.wal", "log-*/member/snap/db"} {
+		paths = append(paths, r.inCatalog(node, pattern)...)
 	}
 	return paths
 }
 
 // WipeCatalog deletes a node's part of the catalog. The node must be down.
 func (r *Rig) WipeCatalog(node int) (err error) {
-	for _, dir := range r.glob(node, "catalog") {
+	for _, dir := range r.inCatalog(node, "") {
 		err = errors.Join(err, os.RemoveAll(dir))
 	}
 	return err
@@ -104,11 +109,14 @@ func (r *Rig) WipeCatalog(node int) (err error) {
 
 // UnplugCatalog takes away the disk with a member's log, so that every path into it fails.
 func (r *Rig) UnplugCatalog(node int) (plugIn func() error, err error) {
-	logs := r.glob(node, "catalog/log-*")
+	logs := r.inCatalog(node, "log-*")
 	if len(logs) == 0 {
 		return nil, fmt.Errorf("node %d has no log", node)
 	}
-	mount, away := filepath.Join(logs[len(logs)-1], "../../.."), r.dataDir(node)+".unplugged"
+	mount, away := logs[0], r.dataDir(node)+".unplugged"
+	for filepath.Dir(mount) != r.dataDir(node) {
+		mount = filepath.Dir(mount)
+	}
 	plugIn = func() error { return errors.Join(os.Remove(mount), os.Rename(away, mount)) }
 	return plugIn, errors.Join(os.Rename(mount, away), os.WriteFile(mount, nil, 0o600))
 }
