@@ -146,7 +146,7 @@ func (n *nemesis) replace() error {
 // Nothing may be lost, even if they say that it may.
 func (n *nemesis) restore() error {
 	backup := filepath.Join(n.rig.Dir, "backup.gz")
-	if err := n.rig.Command(n.ctx, "catalog", "backup", backup, "--dir", n.rig.Dir); err != nil {
+	if err := n.rig.Command(n.ctx, "catalog", "backup", backup, "--cluster", n.rig.Dir); err != nil {
 		return err
 	}
 	n.fresh()
