@@ -79,8 +79,5 @@ func (r *Rig) Restore(ctx context.Context, node int, backup string, flags ...str
 	if err != nil {
 		return err
 	}
-	if HasTwoDisks(node) {
-		disks = nil // the backup is left in the node's own directory
-	}
 	return r.Command(ctx, append(append([]string{"catalog", "restore", backup, "--users", "*", "--dir", r.NodeDir(node)}, disks...), flags...)...)
 }
