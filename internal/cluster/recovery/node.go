@@ -18,6 +18,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -217,7 +218,12 @@ func (n *Node) load() {
 // reload reads the disk again if that was some time ago and no member runs, since a disk that was away may be back.
 func (n *Node) reload() {
 	if n.mu.member == nil && time.Since(n.loaded) > n.cfg.Timing().call() {
+		was := n.mu.stored.Log
 		n.load()
+		if !reflect.DeepEqual(was, n.mu.stored.Log) {
+			// A recovery may have chosen this node for the log that it reported. Without that id it cannot found anything.
+			n.locked(func() { n.mu.unused = newID(n.cfg.Self.Node) })
+		}
 	}
 }
 
