@@ -125,13 +125,17 @@ Astropy's, since the baseband package is what reads that key. `.fil` and `.inf` 
   or was a header lost with this frame's end? The first rule, that the two frames be adjacent in time, failed 5 of 120 seeded trials,
   because any frame looks adjacent to frame 0 of the next second. That step is now believed only for up to 64 added bytes.
 - **GUPPI's rise in `PKTIDX`.** The least step alone would close real gaps when only two blocks remain; `PKTSIZE` alone made a 2-bit
-  file two thirds gaps. The header stands if one step bears it out. Otherwise `NPKT`, 8-bit packets and equal steps are tried in turn.
-  Losing exactly every other block from the start cannot be told from a wrong `PKTSIZE` without `NPKT`; the note names the option.
+  file two thirds gaps. The header stands if one step bears it out. Otherwise `NPKT` and 8-bit packets are tried, and then the least
+  step, if `PKTSIZE` does not divide it. If it does, losing every other block cannot be told from a wrong `PKTSIZE`. Equal steps were at
+  first believed, with a note, which closed real gaps; and one lost block in a cut-down file sent it back to `PKTSIZE`. Both are now refused.
 - **GUPPI after damage.** The first search was for `BLOCSIZE`, walking back to the header's first card. By reading, a damaged first
   card would then shift the `DIRECTIO` padding, and the block with it. The search is now for the first card's own key.
-- **DADA joined by `cat`.** Searching a file for headers when it is opened would read it twice. So a file is split where `FILE_SIZE`
-  says, and one whose length is not `FILE_SIZE` is searched piece by piece as it is read, and refused at a hit. A pipe is read in order
-  anyway, so it is split anywhere.
+- **DADA joined by `cat`.** A file is split where `FILE_SIZE` says. One whose length is not `FILE_SIZE` was at first searched piece by
+  piece as it was read, to save reading it twice, but a hit could then only refuse it, with part already stored. It is now searched
+  when it is opened, and split at each header, as a pipe is. Only such files pay for the second reading.
+- **Polycos from tempo2 itself** showed that a site's name of five letters (`meerkat`, `chime`, `lofar`) touches the spin frequency, so
+  they were refused. They also confirm the Doppler factor: at DM 100 and -0.977e-4, polycos for 700 and 1400 MHz differ by 63.523345
+  turns of a 100 Hz pulsar, 1.000196 times the plain delay, which is 1/(1 + Doppler) in the site's time and again in its spin frequency.
 - **A counted VDIF rate** that falls short of `--bw`'s gives way to it, but only by under half: a far lower count more likely means a
   wrong `--bw`, which a note and `dedisperse` report.
 

@@ -11,6 +11,7 @@ type dadaReader struct {
 	*Recording
 	files          []dadaFile // by offset, which counts from the first file
 	weave          weave
+	offsetLayout   bool  // the layout says that the samples are offset binary
 	stepBits       int64 // one sample of every stream
 	origin         int64 // the first file's OBS_OFFSET
 	lost, recorded int64 // bytes between the files, and in them
@@ -149,9 +150,6 @@ func (d *dadaReader) read(dst []byte, offset int64) error {
 			continue
 		}
 		if err := file.read(dst[:n], at); err != nil {
-			return err
-		}
-		if err := file.checkSingle(dst[:n], at); err != nil {
 			return err
 		}
 		dst, offset = dst[n:], offset+n

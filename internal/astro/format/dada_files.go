@@ -51,8 +51,7 @@ func openDADAFile(in *input, at int64, o Overrides) (dadaFile, error) {
 	return f, nil
 }
 
-// splitDADA returns the files in a regular file, as far as FILE_SIZE leads from
-// one header to the next.
+// splitDADA returns the files in a regular file, or the first in a pipe.
 func splitDADA(in *input, o Overrides) (files []dadaFile, err error) {
 	for at := int64(0); at != math.MaxInt64; {
 		f, err := openDADAFile(in, at, o)
@@ -60,13 +59,26 @@ func splitDADA(in *input, o Overrides) (files []dadaFile, err error) {
 			return nil, err
 		}
 		if !in.pipe {
-			if f.stop, err = f.promisedHeader(); err != nil {
+			if f.stop, err = f.nextHeader(); err != nil {
 				return nil, err
 			}
 		}
 		files, at = append(files, f), f.stop
 	}
 	return files, nil
+}
+
+// nextHeader returns where the next file begins, or math.MaxInt64. The samples are
+// searched, and so read twice, only if FILE_SIZE does not say where they end.
+func (f dadaFile) nextHeader() (int64, error) {
+	at, err := f.promisedHeader()
+	if err != nil || at != math.MaxInt64 || f.asPromised() {
+		return at, err
+	}
+	if at, err = f.find(f.opening, f.start, f.size); at == f.size {
+		at = math.MaxInt64
+	}
+	return at, err
 }
 
 // promisedHeader returns the place at which FILE_SIZE ends the file if a header
@@ -108,23 +120,6 @@ func (d *dadaReader) splitPipe(end int64) error {
 			return err
 		}
 	}
-}
-
-// checkSingle refuses samples, read from some byte of a regular file, among which
-// a header begins. Searching as they are read saves reading the file twice.
-func (f dadaFile) checkSingle(samples []byte, at int64) error {
-	if f.pipe || f.asPromised() {
-		return nil
-	}
-	end := at + int64(len(samples))
-	found, err := f.find(f.opening, max(at, end-int64(len(f.opening))), end)
-	if i := bytes.Index(samples, f.opening); i >= 0 {
-		found = at + int64(i)
-	}
-	if err == nil && found < end {
-		return f.errorf("there is another header at byte %d, where FILE_SIZE does not end a file; name the files separately, or use cat FILE | chirpdb ingest NAME -", found)
-	}
-	return err
 }
 
 // join adds a file, if it is a later part of the same observation.

@@ -16,7 +16,8 @@ type dadaLayout struct {
 	run      int64  // 0 if a block is RESOLUTION bytes
 	runKey   string // a key that may give another run
 	bits     []int  // the widths that the layout allows, if not all
-	recode   recoding
+	offset   bool   // offset binary with 0 for lost data, unless the header says otherwise
+	reorder  recoding
 }
 
 // dadaLayouts holds each sample order under its name for --layout.
@@ -28,8 +29,8 @@ var dadaLayouts = map[string]dadaLayout{
 	"channel-time-pol": {paired: true},
 	"caspsr":           {run: 4, polFirst: true, bits: []int{8}},
 	"mkbf":             {run: 256, polFirst: true, bits: []int{8}},
-	"mkbfro":           {run: 256, polFirst: true, bits: []int{8}, recode: swapHalves32},
-	"uwb":              {run: 2048, polFirst: true, bits: []int{16}, recode: fromOffsetKeepingZero(16)},
+	"mkbfro":           {run: 256, polFirst: true, bits: []int{8}, reorder: swapHalves32},
+	"uwb":              {run: 2048, polFirst: true, bits: []int{16}, offset: true},
 	"lowcbf":           {run: 32, runKey: "UDP_NSAMP", bits: []int{8, 16}},
 	"boreas":           {run: 384, bits: []int{16, 32}},
 	"lfaasp":           {run: 2048, paired: true, bits: []int{8}},
@@ -98,8 +99,14 @@ func (d *dadaReader) chooseWeave(f *fields) weave {
 		w = byPolarisation(m)
 	}
 	w.run, w.paired = layout.runLength(f, m), layout.paired && m.NPol == 2
-	if w.recode = layout.recode; w.recode == nil {
-		w.recode = dadaRecoding(f, m.Coding.Bits)
+	w.recode = dadaRecoding(f, m.Coding.Bits)
+	if d.offsetLayout = layout.offset && !bigEndian(f) && !strings.HasPrefix(strings.ToUpper(f.values["ENCODING"]), "TWOS"); d.offsetLayout {
+		w.recode = fromOffsetKeepingZero(m.Coding.Bits)
+	}
+	if values := w.recode; layout.reorder != nil && values != nil {
+		w.recode = func(word uint64) uint64 { return values(layout.reorder(word)) }
+	} else if layout.reorder != nil {
+		w.recode = layout.reorder
 	}
 	return w
 }
@@ -121,24 +128,42 @@ func (l dadaLayout) runLength(f *fields, m signal.Meta) int64 {
 	return size / stepBytes
 }
 
-// checkEncoding refuses samples that look like offset binary, if nothing says
-// what they are. Read as two's complement, they would be noise.
+// checkEncoding refuses samples that look like offset binary or big-endian, if
+// nothing says what they are. Read in the usual way, they would be noise.
 func (d *dadaReader) checkEncoding(first dadaFile) error {
-	bits := d.Meta.Coding.Bits
-	if first.header.has("ENCODING") || bits != 4 && bits != 8 {
+	f, bits := first.header, d.Meta.Coding.Bits
+	if bits != 4 && bits != 8 && bits != 16 || d.offsetLayout {
 		return nil
 	}
 	data, err := first.peek(first.start, min(first.length(), 1<<15))
-	if below, above := centralShares(data, bits); below+above > 0.9 && min(below, above) > 0.2 {
+	if err != nil {
+		return err
+	}
+	top := quartersOf(data, bits)
+	if bits == 16 {
+		var bytes [2][]byte // each value's first, and its second
+		for i, b := range data {
+			bytes[i%2] = append(bytes[i%2], b)
+		}
+		leading := quartersOf(bytes[0], 8)
+		if top = quartersOf(bytes[1], 8); bigEndian(f) {
+			top = leading
+		} else if !f.has("ENDIAN") && top.even() && (leading.crowd(0, 3) || leading.crowd(1, 2)) {
+			return first.errorf("the samples look big-endian, and the header does not say; give --header ENDIAN=BIG, or ENDIAN=LITTLE")
+		}
+	}
+	if !f.has("ENCODING") && top.crowd(1, 2) {
 		return first.errorf("the samples look like offset binary, and the header does not say; give --header ENCODING=OFFSETBINARY, or ENCODING=TWOSCOMPLEMENT")
 	}
-	return err
+	return nil
 }
+
+func bigEndian(f *fields) bool { return strings.EqualFold(f.values["ENDIAN"], "BIG") }
 
 func dadaRecoding(f *fields, bits int) recoding {
 	encoding := strings.ToUpper(f.values["ENCODING"])
 	offset, twos := strings.HasPrefix(encoding, "OFFSET"), strings.HasPrefix(encoding, "TWOS")
-	big := bits > 8 && strings.EqualFold(f.values["ENDIAN"], "BIG")
+	big := bits > 8 && bigEndian(f)
 	switch {
 	case bits == 32 && big:
 		return swapBytes32

@@ -32,11 +32,8 @@ func TestDADAFilesJoinedByCatAreReadAsOneObservation(t *testing.T) {
 			return joined
 		}
 		wrong := join(oneOf[any](r, nil, 1<<30))
-		for _, paths := range append(fileAndPipe(t, join(size)), pipe(t, wrong)) {
+		for _, paths := range append(fileAndPipe(t, join(size)), fileAndPipe(t, wrong)...) {
 			wantStreams(t, readAll(t, paths, Overrides{}, anyBatch(r)), want)
-		}
-		if size < len(data) && k["INSTRUMENT"] == nil {
-			wantRefusal(t, save(t, wrong), Overrides{}, "another header")
 		}
 	})
 }
@@ -95,14 +92,14 @@ func TestGUPPIRiseIsToldFromTheBlocks(t *testing.T) {
 		rise, origin int
 		blocks       int
 	}{
-		"cut to 2 bits":            {keys{"PKTFMT": "1SFA"}, 16, 16, 1},
-		"cut to fewer channels":    {keys{"NPKT": 32}, 32, 32, 2},
-		"a multiple, every time":   {keys{}, 12, 12, 3},
-		"less than PKTSIZE says":   {keys{}, 3, 3, 3},
-		"no PKTSIZE":               {keys{"PKTSIZE": 0}, 7, 7, 2},
-		"PKTIDX runs freely":       {keys{"PKTSTART": 1000}, 4, 1004, 2},
-		"2-bit packets after all":  {keys{"PKTFMT": "1SFA"}, 4, 4, 4},
-		"and NPKT alone shows it ": {keys{"PKTFMT": "1SFA", "NPKT": 4}, 4, 4, 1},
+		"cut to 2 bits":             {keys{"PKTFMT": "1SFA"}, 16, 16, 1},
+		"cut to fewer channels":     {keys{"NPKT": 32}, 32, 32, 2},
+		"a multiple, with PIPERBLK": {keys{"PIPERBLK": 12}, 12, 12, 3},
+		"less than PKTSIZE says":    {keys{}, 3, 3, 3},
+		"no PKTSIZE":                {keys{"PKTSIZE": 0}, 7, 7, 2},
+		"PKTIDX runs freely":        {keys{"PKTSTART": 1000}, 4, 1004, 2},
+		"2-bit packets after all":   {keys{"PKTFMT": "1SFA"}, 4, 4, 4},
+		"and NPKT alone shows it ":  {keys{"PKTFMT": "1SFA", "NPKT": 4}, 4, 4, 1},
 	} {
 		var file []byte
 		for i := range test.blocks {
@@ -115,6 +112,54 @@ func TestGUPPIRiseIsToldFromTheBlocks(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestGUPPIThatMayHaveLostEveryOtherBlockIsNotGuessed(t *testing.T) {
+	c := randomCodes(1, 9*64, 2, 2, 2, 8)
+	for _, kept := range [][]int{{0, 2, 4}, {0, 2, 4, 8}} {
+		var file []byte
+		want := c.streams(func(uint32) float32 { return 0 })
+		for _, i := range kept {
+			file = append(file, c.guppiBlock(64*i, 64, 0, false, nil)...)
+			for s, stream := range c.streams(c.faceValue) {
+				copy(want[s][64*i:], stream[64*i:][:64])
+			}
+		}
+		for s := range want {
+			want[s] = want[s][:64*(slices.Max(kept)+1)]
+		}
+		for _, paths := range fileAndPipe(t, file) {
+			wantRefusal(t, paths, Overrides{}, "PIPERBLK=8, and if blocks were lost --header PIPERBLK=4")
+		}
+		wantStreams(t, readAll(t, save(t, file), Overrides{Header: map[string]string{"PIPERBLK": "4"}}, 64), want)
+	}
+}
+
+func TestSixteenBitDADACodingsAreNotGuessed(t *testing.T) {
+	c := randomCodes(1, 2048, 1, 2, 2, 16)
+	for i, v := range c.values {
+		c.values[i] = (v%2048 - 1024) & 0xffff
+	}
+	for remedy, recode := range map[string]recoding{"ENCODING=OFFSETBINARY": fromOffsetBinary(16), "ENDIAN=BIG": swapBytes16} {
+		data := pack(c.values, 16, false)
+		recodeWords(data, recode)
+		paths := save(t, dadaBytes(c.dadaKeys(), data))
+		wantRefusal(t, paths, Overrides{}, remedy)
+		key, value, _ := strings.Cut(remedy, "=")
+		wantStreams(t, readAll(t, paths, Overrides{Header: map[string]string{key: value}}, 64), c.streams(c.faceValue))
+	}
+}
+
+func TestENCODINGCountsInEveryLayout(t *testing.T) {
+	c := randomCodes(1, 2048, 1, 2, 2, 16)
+	file := dadaBytes(c.dadaKeys().with(keys{"INSTRUMENT": "UWB", "ENCODING": "TWOSCOMPLEMENT"}), pack(c.heaps(2048, false), 16, false))
+	wantStreams(t, readAll(t, save(t, file), Overrides{}, 64), c.streams(c.faceValue))
+
+	c = randomCodes(1, 256, 2, 2, 2, 8)
+	data := pack(c.heaps(256, true), 8, false)
+	recodeWords(data, fromOffsetBinary(8))
+	file = dadaBytes(c.dadaKeys().with(keys{"INSTRUMENT": "MKBFRo", "ENCODING": "OFFSETBINARY"}), data)
+	wantStreams(t, readAll(t, save(t, file), Overrides{}, 64), c.streams(c.faceValue))
 }
 
 func TestGUPPIGoesOnAfterDamage(t *testing.T) {

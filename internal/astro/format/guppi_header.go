@@ -156,7 +156,7 @@ func (g *guppiReader) chooseCodes(first guppiBlock) error {
 			return err
 		}
 		layout = "breakthrough"
-		if below, above := centralShares(data, 4); coding.Bits == 4 && below+above > 2.0/3 {
+		if q := quartersOf(data, 4); coding.Bits == 4 && q[1]+q[2] > 2.0/3 {
 			layout = "dspsr"
 		}
 		g.notef("%d-bit GUPPI has two conventions; this was read as --layout %s", coding.Bits, layout)

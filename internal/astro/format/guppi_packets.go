@@ -53,6 +53,9 @@ func (g *guppiReader) settleRise(blocks []guppiBlock) ([]guppiBlock, error) {
 	switch g.packets = g.chooseRise(claimed, steps); {
 	case g.packets == 0 && len(steps) == 0 && (g.overrides.Start != "" || g.origin == g.startPacket()):
 		g.packets = 1 // nothing depends on it
+	case g.packets == 0 && claimed > 0:
+		return nil, first.errorf("PKTIDX rises by %d or more a block, and PKTSIZE implies %d; if the file was cut to fewer bits or channels give --header PIPERBLK=%[1]d, and if blocks were lost --header PIPERBLK=%[2]d",
+			slices.Min(steps), claimed)
 	case g.packets == 0:
 		return nil, first.errorf("neither PKTSIZE nor the blocks show PKTIDX's rise from block to block; give it with --header PIPERBLK=N")
 	case g.packets != claimed:
@@ -96,7 +99,9 @@ func (g *guppiReader) chooseRise(claimed int64, steps []int64) int64 {
 		return counted
 	case g.bits < 8 && g.header.values["PKTFMT"] == "1SFA" && fits(eightBit) && (g.bits == 2 || least == eightBit):
 		return eightBit
-	case fits(least) && (repeats > 1 && repeats == int64(len(steps)) || !fits(claimed) && (repeats > 1 || claimed == 0)):
+	case fits(least) && fits(claimed) && len(steps) > 1:
+		return 0 // a file that was cut down looks just like one that lost blocks regularly
+	case fits(least) && !fits(claimed) && (repeats > 1 || claimed == 0):
 		return least
 	}
 	return claimed

@@ -95,6 +95,13 @@ func (p *parser) next() []string {
 	return nil
 }
 
+// A value that fills its columns touches the one before it. In tempo2's files a
+// residual of -10 or less does, and so does a site's name of five letters or more.
+var (
+	dopplerAndResidual = regexp.MustCompile(`^(-?\d*\.\d+)-\d+\.\d+$`)
+	spinAndSite        = regexp.MustCompile(`^(\d+\.\d+)([A-Za-z]\w\S{3,})$`)
+)
+
 func (p *parser) block(title []string) (b Block) {
 	first := p.read - 1
 	if len(title) < 4 {
@@ -108,13 +115,18 @@ func (p *parser) block(title []string) (b Block) {
 	b.Mid = signal.FromMJD(day, part*86400)
 
 	if b.Pulsar = title[0]; len(title) > 5 {
-		b.Doppler = 1e-4 * p.number(title[5])
+		b.Doppler = 1e-4 * p.number(dopplerAndResidual.ReplaceAllString(title[5], "$1"))
 	}
 	if math.Abs(b.Doppler) > maxDoppler {
 		p.fail("the Doppler shift is more than any telescope's")
 	}
 
 	fields := p.next()
+	if len(fields) > 1 {
+		if parts := spinAndSite.FindStringSubmatch(fields[1]); parts != nil {
+			fields = slices.Replace(fields, 1, 2, parts[1:]...)
+		}
+	}
 	if len(fields) < 6 {
 		p.fail("expected a phase, spin frequency, site, span, coefficient count and sky frequency")
 		return b

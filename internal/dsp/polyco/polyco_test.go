@@ -35,6 +35,26 @@ func TestPhase(t *testing.T) {
 	}
 }
 
+func TestFieldsThatTouch(t *testing.T) {
+	for _, site := range []string{"meerkat", "chime", "effix", "DE601", "KAT-7", "jbmk2roach"} {
+		blocks, err := Parse(strings.NewReplacer("000    7", "000"+site, "0.100 -6.000", "-0.500-10.123").Replace(example))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if b := blocks[0]; b.Site != site || b.F0 != 100 || b.Span != 3600 || b.FreqMHz != 1400 || b.Doppler != -0.5e-4 {
+			t.Errorf("%+v", b)
+		}
+	}
+}
+
+func TestTempo2SiteNames(t *testing.T) {
+	for name, want := range map[string]string{"c": "vla", "q": "jodrell", "JBODFB": "jodrell", "w": "nancay", "STL_BAT": barycentre, "NARRABRI": "atca"} {
+		if got, known := siteNamed(name); !known || got != want {
+			t.Errorf("%s is %s, want %s", name, got, want)
+		}
+	}
+}
+
 func TestRealFiles(t *testing.T) {
 	for _, name := range []string{"B1957_polyco.dat", "vela.polyco", "B1937_polyco.dat"} {
 		text, err := os.ReadFile("../../../../shared/samples/ephem/" + name)

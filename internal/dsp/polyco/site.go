@@ -9,20 +9,21 @@ import (
 const barycentre = "barycentre"
 
 // sites lists each observatory's name, then TEMPO's codes for it, tempo2's, and
-// other names that recordings use.
+// other names that recordings use. The two give 6, k and y to different sites, and
+// these are read as in TEMPO, whose format this is.
 var sites = [][]string{
-	{barycentre, "@", "bat", "ssb", "bary", "barycenter"},
+	{barycentre, "@", "bat", "ssb", "bary", "barycenter", "stl_bat"},
 	{"geocentre", "0", "coe", "geo", "geocenter"},
 	{"gbt", "1", "gb", "greenbank"},
-	{"arecibo", "3", "ao"},
+	{"arecibo", "3", "ao", "arecebo"},
 	{"hobart", "4", "ho", "hob"},
-	{"vla", "6", "vl", "jvla"},
+	{"vla", "6", "c", "vl", "jvla"},
 	{"parkes", "7", "pk", "pks", "murriyang"},
-	{"jodrell", "8", "jb", "jbo", "lovell", "jbdfb", "jbroach", "jodrellbank"},
+	{"jodrell", "8", "q", "jb", "jbo", "lovell", "jbafb", "jboafb", "jbdfb", "jbodfb", "jbroach", "jboroach", "jodrellbank"},
 	{"gb140", "a", "10"},
 	{"molonglo", "e", "14", "mo", "most"},
-	{"nancay", "f", "15", "nc", "ncy", "nrt", "ncyobs", "nuppi"},
-	{"effelsberg", "g", "16", "ef", "eff", "effix"},
+	{"nancay", "f", "w", "15", "nc", "ncy", "nrt", "ncyobs", "nuppi"},
+	{"effelsberg", "g", "16", "ef", "eff", "effix", "effelsberg_asterix"},
 	{"wsrt", "i", "18", "ws", "we", "westerbork"},
 	{"fast", "k", "20", "fa"},
 	{"meerkat", "m", "22", "mk"},
@@ -32,6 +33,14 @@ var sites = [][]string{
 	{"lwa1", "x", "33", "lw"},
 	{"chime", "y", "34", "ch"},
 	{"srt", "z", "35", "sr"},
+	{"atca", "2", "narrabri"},
+	{"nanshan", "ns", "uao"},
+	{"tidbinbilla", "tid43", "dss_43"},
+	{"goldstone", "gs"},
+	{"hartebeesthoek", "hart"},
+	{"lwa-sv", "lwasv", "lwa_sv"},
+	{"nenufar"},
+	{"shao"},
 	{"ata"},
 	{"kat-7", "kat7", "k7"},
 	{"ooty", "ort"},
