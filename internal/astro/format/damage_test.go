@@ -78,7 +78,9 @@ func TestDADABlocksOfAnyLength(t *testing.T) {
 
 func TestWhatADADAHeaderDoesNotSayIsNotGuessedSilently(t *testing.T) {
 	c := randomCodes(1, 64, 2, 2, 2, 8)
-	wantNote(t, readAll(t, save(t, dadaBytes(c.dadaKeys().with(keys{"ORDER": nil}), pack(c.values, 8, false))), Overrides{}, 8), "assumed")
+	got := readAll(t, save(t, dadaBytes(c.dadaKeys().with(keys{"ORDER": nil}), pack(c.values, 8, false))), Overrides{}, 8)
+	wantNote(t, got, "assumed")
+	wantStreams(t, got, c.streams(c.faceValue))
 	for i := range c.values {
 		c.values[i] = 112 + c.values[i]%32
 	}

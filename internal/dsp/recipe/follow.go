@@ -19,8 +19,10 @@ func (r *Recipe) polycoBlocks() ([]polyco.Block, error) {
 	}
 	slices.SortStableFunc(blocks, func(a, b polyco.Block) int { return cmp.Compare(a.Mid.Sub(b.Mid), 0) })
 	if a.Definition == FirstDefinition {
-		for i := range blocks {
-			blocks[i].Doppler = 0
+		// It counted no leap seconds, so each block moves by those between it and the input.
+		leaps := func(t signal.Time) int64 { return t.Elapsed() - t.Unix }
+		for i, b := range blocks {
+			blocks[i].Doppler, blocks[i].Mid = 0, b.Mid.AddSamples(leaps(r.Input.Start)-leaps(b.Mid), 1)
 		}
 		return blocks, nil
 	}
