@@ -151,14 +151,6 @@ func (h *Host) memberChanged() {
 // Raft returns the catalog's membership.
 func (h *Host) Raft() catalog.Raft { return catalog.Raft{Catalog: h.catalog} }
 
-// Home returns the directory that has the member's files, or "" if the node has no member.
-func (h *Host) Home() string {
-	if !h.Roster().Holds(h.cfg.Node) {
-		return ""
-	}
-	return h.disks.home().dir
-}
-
 // Trouble returns what this node knows that the catalog is waiting for, or nil.
 func (h *Host) Trouble() error { return h.node.Trouble() }
 

@@ -3,8 +3,9 @@ package host_test
 import (
 	"bytes"
 	"errors"
-	"net"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -213,31 +214,20 @@ func TestARestorePrefersALaterBackupAndGivesUpNodes(t *testing.T) {
 	})
 }
 
-// Each member that node 0 starts, to found or to join, finds its port taken.
-func TestFailedMembersDoNotPileUp(t *testing.T) {
+func TestLogsOfFailedMembersDoNotPileUp(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
-	c.lead(0)
 	c.write(5)
 	c.kill(0, 1)
-	var port net.Listener
-	c.await("the port", func() (free bool) {
-		port, _ = net.Listen("tcp", c.nodes[0].CatalogAddr) // the member may outlive its node for a moment
-		return port != nil
-	})
-	c.start(0, 1)
-	seen := map[string]bool{}
-	c.await("four tries", func() bool {
-		logs := c.logs(0)
-		if len(logs) > 4 {
-			t.Fatalf("node 0 keeps %v", logs)
+	first := c.logs(0)[0]
+	for i := range 6 {
+		copied := filepath.Join(filepath.Dir(first), fmt.Sprintf("log-%d-1", 10+i))
+		check(exec.Command("cp", "-R", "--sparse=always", first, copied).Run())
+		if i%2 == 0 { // as a founder leaves it, that never opened
+			check(os.WriteFile(filepath.Join(copied, "unproven"), nil, 0o600))
 		}
-		for _, log := range logs {
-			seen[log] = true
-		}
-		return len(seen) > 4
-	})
-	check(port.Close())
-	c.verify()
-	c.awaitWhole()
+	}
+	c.start(0)
+	want := []string{first, filepath.Join(filepath.Dir(first), "log-13-1"), filepath.Join(filepath.Dir(first), "log-15-1")}
+	c.await("only the oldest log and the latest two", func() bool { return slices.Equal(c.logs(0), want) })
 }

@@ -31,6 +31,8 @@ type Stored struct {
 	Witnessed Position `json:"witnessed,omitzero"`
 }
 
+func (s Stored) hasEntries() bool { return s.Log != nil && *s.Log != Position{} }
+
 // Majority returns how many of some members make a commit.
 func Majority(of int) int { return of/2 + 1 }
 

@@ -91,7 +91,7 @@ func (l *loop) recover(ctx context.Context, r Roster, up answers, restore *Resto
 	for _, node := range slices.Sorted(maps.Keys(promises))[:min(len(promises), MaxSeats)] {
 		f.Roster.Seats = append(f.Roster.Seats, promises[node].From)
 	}
-	if hasLog && *promises[founder].Log != (Position{}) && *promises[founder].Log != l.older {
+	if hasLog && promises[founder].hasEntries() && *promises[founder].Log != l.older {
 		err := l.found(ctx, f, founder, promises)
 		if errors.Is(err, errs.NotFound) {
 			l.older = *promises[founder].Log

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"flag"
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
@@ -10,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 )
+
+var thorough = flag.Bool("thorough", false, "try every fault in every story on five and six nodes too, and ten times the seeds")
 
 func TestAReadQuorumSharesTwoNodesWithEveryMajority(t *testing.T) {
 	for size := 3; size <= MaxSeats; size++ {
@@ -77,6 +80,9 @@ func TestAFaultAtEveryStep(t *testing.T) {
 	for size := 3; size <= MaxSeats; size++ {
 		for name, story := range stories {
 			for kind, fault := range faults {
+				if !*thorough && size > 4 && (size > 5 || kind != "power cut" || name != "growth" && name != "shrinking") {
+					continue
+				}
 				t.Run(fmt.Sprint(size, " nodes/", name, "/", kind), func(t *testing.T) {
 					t.Parallel()
 					for at, struck := 1, true; struck && !t.Failed(); at++ {
@@ -123,7 +129,11 @@ func tell(t *testing.T, size int, story func(*world, int) int, at int, fault fun
 
 func TestRandomFaultsLoseNothing(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(40) {
+	seeds := uint64(24)
+	if *thorough {
+		seeds *= 10
+	}
+	for seed := range seeds {
 		synctest.Test(t, func(t *testing.T) {
 			random, size := rand.New(rand.NewPCG(seed, 0)), 3+int(seed%4)
 			w, early := whole(t, size)
@@ -220,5 +230,23 @@ func TestTooFewLogsWaitForLeaveToLose(t *testing.T) {
 		}
 		w.do(func() { w.crash(0); w.start(0) })
 		refuses("on node 0 alone")
+	})
+}
+
+func TestMembersThatKeepFailingAreStartedSeldom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _ := whole(t, 3)
+		want := seats(0, 1, 2)
+		fail := func(failing bool) {
+			w.do(func() { w.machines[1].failing, w.machines[2].failing = failing, failing })
+		}
+		fail(true)
+		w.do(func() { w.crash(0, 1, 2); w.start(0, 1, 2) })
+		w.run(5*time.Minute, want)
+		fail(false)
+		w.await(want)
+		if most := 4 * int(5*time.Minute/Timing(election).longestRest()); len(w.clusters) > most {
+			t.Errorf("%d incarnations in five minutes", len(w.clusters))
+		}
 	})
 }

@@ -86,7 +86,8 @@ func (l *loop) step(ctx context.Context) (busy bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if m == nil && l.restore == nil && own.Log == nil && !l.guess().Holds(l.cfg.Self.Node) {
+	// A node off the roster has nothing to do, once it has cleared away its logs.
+	if m == nil && l.restore == nil && !own.hasEntries() && !l.guess().Holds(l.cfg.Self.Node) {
 		return false, nil
 	}
 	if own.HasLeader && l.Settled() && r.Version == l.version && time.Since(l.checked) < l.cfg.Timing().memory() {

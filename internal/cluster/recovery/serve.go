@@ -39,8 +39,7 @@ func (n *Node) status() (Status, error) {
 	}
 	s := Status{Greeting: Greeting{n.cfg.Self, n.mu.roster}, Stored: n.mu.stored, Coordinating: n.mu.coordinating}
 	// Once the catalog has run, a node that seems new may only have been set up again.
-	seemsNew := s.Log != nil && *s.Log == Position{} && n.mu.roster.Version > 0
-	if seemsNew || time.Since(n.mu.damagedAt) < n.cfg.Timing().memory() {
+	if !s.hasEntries() && n.mu.roster.Version > 0 || time.Since(n.mu.damagedAt) < n.cfg.Timing().memory() {
 		s.Log = nil
 	}
 	if m := n.mu.member; m != nil {

@@ -20,7 +20,7 @@ var errDown = errors.New("it does not answer")
 
 // A world is real Nodes on simulated disks, a simulated network and a simplified Raft, in a synctest bubble.
 //
-// Raft is as harsh as it may be: a commit reaches only a bare majority, and nobody else hears of it until the next one does.
+// Raft is as harsh as it may be: a commit reaches only a bare majority, and the others lag.
 type world struct {
 	t     *testing.T
 	tasks sync.WaitGroup
@@ -76,6 +76,8 @@ type machine struct {
 	files
 	process *process // nil while it is down
 	cut     bool
+	// failing has every member that joins end at once.
+	failing bool
 }
 
 // process is one run of a node. Once it has crashed, nothing that it does has any effect.
@@ -93,6 +95,7 @@ type simMember struct {
 	// draft is a founder's log, until it opens.
 	draft      *simCluster
 	leaderless time.Time
+	failed     bool
 }
 
 func seats(nodes ...int) (list []Seat) {
@@ -201,6 +204,14 @@ func (w *world) quorum(c *simCluster) (members []*simMember, majority int) {
 	if !led || up < Majority(voters) {
 		return nil, 0
 	}
+	// Node 0, whose disk may be put back, is in every majority that it can be. Node 1 is in as few.
+	rank := func(m *simMember) int {
+		if m.number == 1 {
+			return len(w.machines)
+		}
+		return m.number
+	}
+	slices.SortFunc(members[:up], func(a, b *simMember) int { return rank(a) - rank(b) })
 	return members, Majority(voters)
 }
 
@@ -261,12 +272,6 @@ func (w *world) commit(c *simCluster, change func()) {
 	for _, m := range members[:majority] {
 		w.machines[m.number].kept[m.id] = c.log
 	}
-	// A learner is promoted only once it has the entry that promotes it, or soon will.
-	for _, m := range members[majority:] {
-		if _, ok := w.machines[m.number].kept[m.id]; !ok {
-			w.machines[m.number].kept[m.id] = c.log
-		}
-	}
 }
 
 // step takes time, lets the fault strike, and then runs f unless the process has crashed.
@@ -319,7 +324,10 @@ func (d simDisk) launch(c Cluster, id uint64, draft func() *simCluster) (Member,
 		if d.used[id] || d.member != nil {
 			d.t.Errorf("node %d starts a second member, or uses id %x twice", d.number, id)
 		}
-		d.used[id], d.member, m.draft = true, m, draft()
+		d.used[id], m.draft = true, draft()
+		if m.failed = m.draft == nil && d.machines[d.number].failing; !m.failed {
+			d.member = m
+		}
 		return nil
 	})
 }
@@ -344,7 +352,7 @@ func (d simDisk) Found(f Founding) (Member, error) {
 func (m *simMember) State() (s MemberState) {
 	m.do(func() {
 		_, s.HasLog = m.machines[m.number].kept[m.id]
-		s.Leaderless = m.leaderless
+		s.Leaderless, s.Ended = m.leaderless, m.failed
 	})
 	return s
 }
@@ -356,7 +364,9 @@ func (m *simMember) Applied(context.Context) (r Roster, err error) {
 
 func (m *simMember) Open() {
 	_ = m.step(func() error {
-		// Two of one incarnation can be founded only by a node with an old disk, and then the first never had a majority.
+		if m.clusters[m.incarnation] != nil {
+			m.t.Errorf("incarnation %d is founded twice", m.incarnation)
+		}
 		m.clusters[m.incarnation], m.machines[m.number].kept[m.id], m.draft = m.draft, m.draft.log, nil
 		return nil
 	})
