@@ -250,3 +250,29 @@ func TestMembersThatKeepFailingAreStartedSeldom(t *testing.T) {
 		}
 	})
 }
+
+// The others have a leader, which the node may never follow again.
+func TestAPromiseToARecoveryThatWentSilentStartsAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _ := whole(t, 4)
+		if _, err := w.machines[1].process.node.Promise(t.Context(), 7); err != nil {
+			t.Fatal(err)
+		}
+		if w.await(seats(0, 1, 2, 3)); w.clusters[8] == nil {
+			t.Errorf("the incarnations are %v", w.clusters)
+		}
+	})
+}
+
+func TestAChangingRosterNeedsAReadQuorumOfEachSet(t *testing.T) {
+	log := Status{Stored: Stored{Log: &Position{}}}
+	three, four := seats(0, 1, 2), seats(0, 1, 2, 3)
+	for _, r := range []Roster{{Seats: three, Next: four}, {Seats: four, Next: three}} {
+		if err := (answers{0: log, 1: log, 3: log}).suffice(r); err == nil {
+			t.Errorf("%+v recovers without node 2", r)
+		}
+		if err := (answers{0: log, 1: log, 2: log}).suffice(r); err != nil || len(r.founders()) != 4 {
+			t.Errorf("%+v is founded by %v: %v", r, r.founders(), err)
+		}
+	}
+}
