@@ -1,5 +1,7 @@
 # A catalog whose members may forget
 
+This is the design of release 0.2.0, which [recovery from a quorum of logs](catalog-recovery.md) has replaced.
+
 All figures are from one 32-core machine over loopback, shared with other heavy work (load average 20 to 70).
 
 ## The problem

@@ -1,5 +1,7 @@
 # Which reads may skip the witnesses
 
+This is the design of release 0.2.0, which [recovery from a quorum of logs](catalog-recovery.md) has replaced.
+
 A member shows nothing until the witnesses have it ([why](catalog-amnesia.md#showing-only-what-is-witnessed)). To spare most reads that wait, it
 answered at once if the answer had been the same at its last witnessed revision.
 
