@@ -95,6 +95,10 @@ func (a answers) suffice(r Roster) error {
 	if r.Format == WitnessFormat {
 		return a.sufficeToConvert(r)
 	}
+	// A node that has run, and lost its log, must not be outvoted by new machines: an empty catalog would disown its segments.
+	if used, _ := a.split(r.Seats, func(s Status) bool { return s.Log == nil }); used != nil && !a.any(Status.hasEntries) {
+		return errs.Unavailable.Errorf("nodes %v are not new, but no log of the catalog has been found: bring back the members' disks. %s", used, acceptLoss)
+	}
 	for _, seats := range r.sets() {
 		if up, missing := a.split(seats, anyStatus); len(up) < readQuorum(len(seats)) {
 			return errs.Unavailable.Errorf("the catalog needs %d of nodes %v to recover, and nodes %v do not answer: start them, even with empty disks. %s",

@@ -53,6 +53,13 @@ func TestAConversionNeedsEveryWitnessAndALogThatReachesThem(t *testing.T) {
 	}
 }
 
+func TestNewMachinesFoundNoCatalogBesideANodeThatHasRun(t *testing.T) {
+	fresh := Status{Stored: Stored{Log: &Position{}}}
+	if err := (answers{0: {}, 1: fresh, 2: fresh}).suffice(Roster{Format: Format, Seats: seats(0, 1, 2)}); err == nil {
+		t.Error("an empty catalog may be founded")
+	}
+}
+
 // whole returns a world whose catalog has served for a while, and node 0's disk as it was at first.
 func whole(t *testing.T, size int) (w *world, early files) {
 	w = newWorld(t, size)
