@@ -69,6 +69,14 @@ func parseDADA(header []byte, overrides map[string]string) (f *fields, conflict 
 			conflict = key
 		}
 	}
+	// The oldest headers have OFFSET for OBS_OFFSET, and CPSR2's name no instrument.
+	if f.has("OFFSET") && !f.has("OBS_OFFSET") {
+		f.values["OBS_OFFSET"] = f.values["OFFSET"]
+		delete(f.values, "OFFSET")
+	}
+	if f.has("CPSR2_HEADER_VERSION") && !f.has("HDR_VERSION") && !f.has("INSTRUMENT") {
+		f.values["INSTRUMENT"] = "CPSR2"
+	}
 	maps.Copy(f.values, overrides)
 	return f, conflict
 }

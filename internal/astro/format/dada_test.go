@@ -114,6 +114,8 @@ func TestDADAStartAndRate(t *testing.T) {
 		rate  float64
 	}{
 		{keys{"OBS_OFFSET": "6.4e9"}, Overrides{}, "03:30:45Z", 1e6},
+		{keys{"OBS_OFFSET": nil, "OFFSET": "6.4e9"}, Overrides{}, "03:30:45Z", 1e6},
+		{keys{"OFFSET": "6.4e9"}, Overrides{}, "03:04:05Z", 1e6},
 		{keys{"UTC_START": "2020-01-02-03:04:05.25", "PICOSECONDS": 7}, Overrides{}, "03:04:05.250000000007Z", 1e6},
 		{keys{"UTC_START": nil, "MJD_START": "58850.12500000000000115741"}, Overrides{}, "03:00:00.0000000001Z", 1e6},
 		{keys{"UTC_START": "2020-01-02-03:00:00", "MJD_START": "58850.12501000000000"}, Overrides{}, "03:00:00.864Z", 1e6},
@@ -176,6 +178,7 @@ func TestDADARefusalsNameTheCause(t *testing.T) {
 		"no whole samples":      {"NCHAN": 65536},
 		"DSB 0":                 {"DSB": 0},
 		"--layout NAME":         {"INSTRUMENT": "PuMa2"},
+		`INSTRUMENT "CPSR2"`:    {"CPSR2_HEADER_VERSION": "0.2"},
 		"does not go with":      {"INSTRUMENT": "CASPSR"},
 		"falls within":          {"OBS_OFFSET": 3},
 		"more than thirty year": {"OBS_OFFSET": 1 << 56},

@@ -84,6 +84,9 @@ func guppiMeta(f *fields, o Overrides) signal.Meta {
 	if f.integer("NANTS", 1, 1, math.MaxInt32) > 1 {
 		f.failf("the file holds %s antennas (NANTS); form a beam or split out one antenna first", f.values["NANTS"])
 	}
+	if f.values["PKTFMT"] == "FAST4K" {
+		f.failf("PKTFMT FAST4K is detected power, not voltages, so it cannot be coherently dedispersed; if the header is wrong, give --header PKTFMT=1SFA")
+	}
 	bits, pols := f.integer("NBITS", 8, 2, 32), f.integer("NPOL", required, 1, 4)
 	if bits&(bits-1) != 0 || pols == 3 {
 		f.failf("NBITS is %d and NPOL %d, but only 2, 4, 8, 16 or 32 bits and NPOL 1, 2 or 4 can be read", bits, pols)

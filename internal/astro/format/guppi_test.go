@@ -72,6 +72,7 @@ func TestGUPPIRefusalsNameTheCause(t *testing.T) {
 	for cause, change := range map[string]keys{
 		"--freq":         {"OBSFREQ": nil},
 		"--start":        {"STT_IMJD": nil},
+		"detected power": {"PKTFMT": "FAST4K"},
 		"antennas":       {"NANTS": 2},
 		"BLOCSIZE is":    {"BLOCSIZE": "1e15"},
 		"no whole block": {"BLOCSIZE": "4e9"},
