@@ -241,9 +241,10 @@ func TestASecondRestoreLosesNeitherHistory(t *testing.T) {
 	s := newSite(t, 3)
 	s.run(true, "catalog", "backup", "older.gz")
 	first := s.ingest("x", 1, client.IngestOptions{})
-	firstData, firstFiles := s.read("x"), s.files(false)
+	firstData := s.read("x")
 	s.run(true, "catalog", "backup", "newer.gz")
 	s.loseEveryLog()
+	firstFiles := s.files(false) // a slow write may have left a third copy, which comes and goes
 	s.acceptLoss("older.gz")
 	s.found()
 	if lost := s.files(true); !slices.Equal(lost, firstFiles) {
@@ -255,8 +256,11 @@ func TestASecondRestoreLosesNeitherHistory(t *testing.T) {
 	s.loseEveryLog()
 	s.acceptLoss("newer.gz")
 	found := s.found().Versions
-	if kept := s.files(false); !slices.Equal(kept, firstFiles) || !bytes.Equal(s.read("x"), firstData) {
+	if kept := s.files(false); len(kept) == 0 || slices.ContainsFunc(kept, func(name string) bool { return !slices.Contains(firstFiles, name) }) {
 		t.Errorf("the segments have %v, and not %v", kept, firstFiles)
+	}
+	if check, err := s.admin.Check(t.Context(), "x"); err != nil || check.SingleRows > 0 || !bytes.Equal(s.read("x"), firstData) {
+		t.Errorf("the first x is not whole: %+v, %v", check, err)
 	}
 	if len(found) != 1 || found[0].Signal.Ref() != second.Ref() {
 		t.Fatalf("found %+v, and not %s", found, second.Ref())

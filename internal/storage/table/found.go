@@ -95,12 +95,18 @@ func (s *Store) Found(ctx context.Context) (api.Found, error) {
 		created time.Time
 	}
 	best := map[identity]api.FoundVersion{}
-	for _, file := range files {
+	for name, file := range files {
 		v, m, err := s.examine(ctx, file)
 		if errors.Is(err, errs.Invalid) || ctx.Err() != nil {
 			return api.Found{}, cmp.Or(ctx.Err(), err)
 		} else if err != nil || m.Version.Open {
 			continue // a crash tore it, or its ingest had not ended
+		}
+		known, err := s.record(ctx, v.Signal.Ref())
+		if err == nil && slices.ContainsFunc(known.Manifest.Copies, func(c Copy) bool { return c.File == name }) {
+			continue // a spare copy, left by a slow write, of a manifest that the catalog has
+		} else if err != nil && !errors.Is(err, errs.NotFound) {
+			return api.Found{}, err
 		}
 		id := identity{v.Signal.Ref(), v.Signal.Created}
 		if other, ok := best[id]; !ok || cmp.Or(cmp.Compare(v.MissingRows, other.MissingRows), cmp.Compare(v.ID, other.ID)) < 0 {
