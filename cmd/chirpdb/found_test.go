@@ -128,7 +128,10 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 	s.ingest("grown", 1, plain)
 	s.ingest("trashed", 2, plain)
 	s.run(true, "drop", "trashed")
+	others := s.files(false)
 	s.ingest("moved", 3, client.IngestOptions{Distribution: client.Distribution{OnSegments: []int{0}}})
+	isOldManifest := func(name string) bool { return !slices.Contains(others, name) && name[len(name)-16] >= '8' }
+	doomed = append(doomed, slices.DeleteFunc(s.files(false), func(name string) bool { return !isOldManifest(name) })...)
 	piped, pipedData := recording(4, 1<<20)
 	broken := piped
 	broken.Read = func([]byte, int64, int64) (int64, []client.Gap, error) { return 0, nil, errs.Invalid }
@@ -154,7 +157,7 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 	kept := s.read("grown@1")
 	s.eventually(func() error {
 		if slices.ContainsFunc(s.files(false), func(name string) bool { return slices.Contains(doomed, name) }) {
-			return errors.New("the dropped version's files are still there")
+			return errors.New("the dropped and moved versions' old files are still there")
 		}
 		return nil
 	})

@@ -104,7 +104,10 @@ func openStored(t *testing.T, archive string) {
 
 	// The old catalog's backup serves as well as its files did.
 	succeed(t, c.Stop(t.Context(), c.Nodes...))
-	execute(t, clustertest.Binary(t), "catalog", "restore", filepath.Join(dir, backupFile), "--dir", dir, "--users", "*")
+	for _, n := range c.Nodes {
+		succeed(t, os.RemoveAll(filepath.Join(c.NodeDir(n.ID), "catalog")))
+	}
+	execute(t, clustertest.Binary(t), "catalog", "restore", filepath.Join(dir, backupFile), "--dir", dir, "--users", "*", "--accept-loss")
 	c.Restart()
 	want.expect(t, readContents(t, c.Client()))
 
@@ -121,7 +124,7 @@ func openStored(t *testing.T, archive string) {
 	}
 	job, err := user.Run(t.Context(), client.JobRequest{Args: client.Args{Op: client.FFT}, Input: "striped", Into: "striped"}, nil)
 	succeed(t, err)
-	if job.Version < 2 {
+	if job.Version < 1e9 { // numbers jump to the clock after such a restore
 		t.Errorf("a new result is version %d", job.Version)
 	}
 	readContents(t, c.Client())

@@ -95,18 +95,15 @@ func (s *Store) Found(ctx context.Context) (api.Found, error) {
 		created time.Time
 	}
 	best := map[identity]api.FoundVersion{}
-	for name, file := range files {
+	for _, file := range files {
 		v, m, err := s.examine(ctx, file)
 		if errors.Is(err, errs.Invalid) || ctx.Err() != nil {
 			return api.Found{}, cmp.Or(ctx.Err(), err)
 		} else if err != nil || m.Version.Open {
 			continue // a crash tore it, or its ingest had not ended
 		}
-		known, err := s.record(ctx, v.Signal.Ref())
-		if err == nil && slices.ContainsFunc(known.Manifest.Copies, func(c Copy) bool { return c.File == name }) {
-			continue // a spare copy, left by a slow write, of a manifest that the catalog has
-		} else if err != nil && !errors.Is(err, errs.NotFound) {
-			return api.Found{}, err
+		if s.hasWhole(ctx, v.Signal) {
+			continue // this is a spare copy of its manifest, or one from before a repair
 		}
 		id := identity{v.Signal.Ref(), v.Signal.Created}
 		if other, ok := best[id]; !ok || cmp.Or(cmp.Compare(v.MissingRows, other.MissingRows), cmp.Compare(v.ID, other.ID)) < 0 {
@@ -118,6 +115,16 @@ func (s *Store) Found(ctx context.Context) (api.Found, error) {
 		return cmp.Or(cmp.Compare(a.Signal.Name, b.Signal.Name), cmp.Compare(a.Signal.Version, b.Signal.Version), a.Signal.Created.Compare(b.Signal.Created))
 	})
 	return api.Found{Versions: versions, Unsearched: partial}, nil
+}
+
+// hasWhole reports whether the catalog lists this very version, and all its rows are within reach.
+func (s *Store) hasWhole(ctx context.Context, sig api.Signal) bool {
+	l, err := s.load(ctx, segment.Background, sig.Ref())
+	if err != nil || l.Dropped || l.Open || !l.Created.Equal(sig.Created) || l.Checksum != sig.Checksum {
+		return false
+	}
+	copies, err := s.survey(ctx, l.listed, byName, everyNode)
+	return err == nil && assess(l.Ref(), l.listed, copies).UnavailableRows == 0
 }
 
 // BringBack copies a version in lost+found to a name that is free, for its former owner.
