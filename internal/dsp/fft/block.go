@@ -38,11 +38,17 @@ func Unpack(panels []Vec, order []int32, rows [][]byte, at int) {
 // blockRun is the most blocks that a kernel takes.
 const blockRun = 16
 
-// blockPair holds the addresses of a packed block and of the first of its Vecs.
-type blockPair struct{ packed, vec unsafe.Pointer }
+// BlockPair holds the addresses of a packed block and of the first of its four Vecs.
+type BlockPair struct{ Packed, Vecs unsafe.Pointer }
+
+// PackBlocks packs up to 16 blocks, each of whose Vecs are stride bytes apart. It checks no bounds.
+func PackBlocks(blocks []BlockPair, stride int) { packBlocks(blocks, stride) }
+
+// UnpackBlocks undoes PackBlocks.
+func UnpackBlocks(blocks []BlockPair, stride int) { unpackBlocks(blocks, stride) }
 
 func pairBlocks(rows [][]byte, at int, panels []Vec, order []int32, pack bool) {
-	var run [blockRun]blockPair
+	var run [blockRun]BlockPair
 	n, height, blocks := 0, len(order), len(panels)/(4*len(order))
 	if 4*blocks*height != len(panels) {
 		panic(fmt.Sprintf("fft: %d Vecs are not whole blocks of %d rows", len(panels), height))
@@ -50,7 +56,7 @@ func pairBlocks(rows [][]byte, at int, panels []Vec, order []int32, pack bool) {
 	for i, row := range front(order, len(rows)) {
 		packed := front(rows[i][at:], blocks*PackedBytes)
 		for b := range blocks {
-			run[n] = blockPair{unsafe.Pointer(&packed[b*PackedBytes]), unsafe.Pointer(&panels[4*b*height:][:height][row])}
+			run[n] = BlockPair{unsafe.Pointer(&packed[b*PackedBytes]), unsafe.Pointer(&panels[4*b*height:][:height][row])}
 			if n++; n < blockRun && (i < len(rows)-1 || b < blocks-1) {
 				continue
 			}

@@ -17,12 +17,12 @@ import (
 //
 //go:norace
 //go:nocheckptr
-func packBlocksKernel(blocks []blockPair, stride int) {
+func packBlocksKernel(blocks []BlockPair, stride int) {
 	magnitude, least := simd.BroadcastUint32s(1<<31-1), simd.BroadcastUint32s(leastScale)
 	step := vectorBytes(cx{}.re)
 	var lanes [blockRun][Lanes]uint32
 	for n, block := range blocks {
-		peaks, src := least, block.vec
+		peaks, src := least, block.Vecs
 		for i := 0; i < VecBytes; i += step {
 			a, b := wordsAt(src, i).And(magnitude), wordsAt(src, i+stride).And(magnitude)
 			c, d := wordsAt(src, i+2*stride).And(magnitude), wordsAt(src, i+3*stride).And(magnitude)
@@ -40,7 +40,7 @@ func packBlocksKernel(blocks []blockPair, stride int) {
 	one, full := simd.BroadcastFloat32s(1), simd.BroadcastFloat32s(fullScale)
 	round, high, low := simd.BroadcastUint32s(1<<7), simd.BroadcastUint32s(0xffffff00), simd.BroadcastUint32s(0xff)
 	for n, block := range blocks {
-		dst, src, unit := block.packed, block.vec, one.Div(simd.BroadcastUint32s(scales[n]).BitsToFloat32())
+		dst, src, unit := block.Packed, block.Vecs, one.Div(simd.BroadcastUint32s(scales[n]).BitsToFloat32())
 		for i := 0; i < VecBytes; i += step {
 			a := floatsAt(src, i).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round)
 			b := floatsAt(src, i+stride).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round)
@@ -58,10 +58,10 @@ func packBlocksKernel(blocks []blockPair, stride int) {
 //
 //go:norace
 //go:nocheckptr
-func unpackBlocksKernel(blocks []blockPair, stride int) {
+func unpackBlocksKernel(blocks []BlockPair, stride int) {
 	unit, high, low := simd.BroadcastFloat32s(1.0/fullScale), simd.BroadcastUint32s(0xffffff00), simd.BroadcastUint32s(0xff)
 	for _, block := range blocks {
-		dst, src := block.vec, block.packed
+		dst, src := block.Vecs, block.Packed
 		scale := simd.BroadcastFloat32s(*(*float32)(unsafe.Add(src, 3*VecBytes)))
 		for i := 0; i < VecBytes; i += vectorBytes(unit) {
 			a, b, c := *wordsAt(src, i), *wordsAt(src, i+VecBytes), *wordsAt(src, i+2*VecBytes)

@@ -6,39 +6,25 @@ package fft
 
 import "unsafe"
 
-func packBlocks(blocks []blockPair, stride int) { packBlocksKernel(blocks, stride) }
+func packBlocks(blocks []BlockPair, stride int) { packBlocksKernel(blocks, stride) }
 
-func unpackBlocks(blocks []blockPair, stride int) { unpackBlocksKernel(blocks, stride) }
+func unpackBlocks(blocks []BlockPair, stride int) { unpackBlocksKernel(blocks, stride) }
 
-func weighBlocks(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights) {
-	weighBlocksKernel(sum, powers, z, outer, w)
-}
+func weighBlocks(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights) { weighBlocksKernel(sum, powers, z, outer, w) }
 
-func radix2(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
-	radix2Kernel(p, bytes, s, twiddles)
-}
+func radix2(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) { radix2Kernel(p, bytes, s, twiddles) }
 
-func radix3(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
-	radix3Kernel(p, bytes, s, twiddles)
-}
+func radix3(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) { radix3Kernel(p, bytes, s, twiddles) }
 
-func radix4(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
-	radix4Kernel(p, bytes, s, twiddles)
-}
+func radix4(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) { radix4Kernel(p, bytes, s, twiddles) }
 
-func radix5(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
-	radix5Kernel(p, bytes, s, twiddles)
-}
+func radix5(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) { radix5Kernel(p, bytes, s, twiddles) }
 
-func radix8(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
-	radix8Kernel(p, bytes, s, twiddles)
-}
+func radix8(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) { radix8Kernel(p, bytes, s, twiddles) }
 
 func multiply(dst, x, h []Vec) { multiplyKernel(dst, x, h) }
 
-func twiddleSquare(p []Vec, near *[Lanes]Vec, far *Vec, sign float32) {
-	twiddleSquareKernel(p, near, far, sign)
-}
+func twiddleSquare(p []Vec, near *[Lanes]Vec, far *Vec, sign float32) { twiddleSquareKernel(p, near, far, sign) }
 
 func rotate(dst, src []Vec, turns []phases, gain float32) { rotateKernel(dst, src, turns, gain) }
 
@@ -50,9 +36,7 @@ func dot(sum *Vec, powers *[Lanes]float32, p []Vec, w []complex64) { dotKernel(s
 
 func squares(powers *[Lanes]float32, p []Vec) { squaresKernel(powers, p) }
 
-func filterTaps(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) {
-	filterTapsKernel(ring, first, p, weights)
-}
+func filterTaps(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) { filterTapsKernel(ring, first, p, weights) }
 
 func copyRows(g grid, toSamples bool) { copyRowsKernel(g, toSamples) }
 

@@ -10,7 +10,7 @@ import (
 	"unsafe"
 )
 
-func packBlocks(blocks []blockPair, stride int) {
+func packBlocks(blocks []BlockPair, stride int) {
 	switch vectorBits {
 	case 512:
 		packBlocksKernelx16(blocks, stride)
@@ -23,7 +23,7 @@ func packBlocks(blocks []blockPair, stride int) {
 	}
 }
 
-func unpackBlocks(blocks []blockPair, stride int) {
+func unpackBlocks(blocks []BlockPair, stride int) {
 	switch vectorBits {
 	case 512:
 		unpackBlocksKernelx16(blocks, stride)
@@ -259,401 +259,71 @@ func addRows(sum *Vec, p []Vec) {
 
 //go:norace
 //go:nocheckptr
-func packBlocksKernelx16(blocks []blockPair, stride int) {
-	magnitude, least := archsimd.BroadcastUint32x16(1<<31-1), archsimd.BroadcastUint32x16(leastScale)
-	step := vectorBytesx16(cxx16{}.re)
-	var lanes [blockRun][Lanes]uint32
-	for n, block := range blocks {
-		peaks, src := least, block.vec
-		for i := 0; i < VecBytes; i += step {
-			a, b := wordsAtx16(src, i).And(magnitude), wordsAtx16(src, i+stride).And(magnitude)
-			c, d := wordsAtx16(src, i+2*stride).And(magnitude), wordsAtx16(src, i+3*stride).And(magnitude)
-			peaks = peaks.Max(a.Max(b)).Max(c.Max(d))
-		}
-		peaks.Store(lanes[n][:])
-	}
-	var scales [blockRun]uint32
-	for n := range blocks {
-		l := &lanes[n]
-		scales[n] = max(max(l[0], l[1], l[2], l[3]), max(l[4], l[5], l[6], l[7]), max(l[8], l[9], l[10], l[11]), max(l[12], l[13], l[14], l[15]))
-	}
-	one, full := archsimd.BroadcastFloat32x16(1), archsimd.BroadcastFloat32x16(fullScale)
-	round, high, low := archsimd.BroadcastUint32x16(1<<7), archsimd.BroadcastUint32x16(0xffffff00), archsimd.BroadcastUint32x16(0xff)
-	for n, block := range blocks {
-		dst, src, unit := block.packed, block.vec, one.Div(archsimd.BroadcastUint32x16(scales[n]).BitsToFloat32())
-		for i := 0; i < VecBytes; i += step {
-			a := floatsAtx16(src, i).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round)
-			b := floatsAtx16(src, i+stride).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round)
-			c := floatsAtx16(src, i+2*stride).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round)
-			d := floatsAtx16(src, i+3*stride).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round)
-			*wordsAtx16(dst, i) = a.And(high).Or(d.ShiftAllRight(8).And(low))
-			*wordsAtx16(dst, i+VecBytes) = b.And(high).Or(d.ShiftAllRight(16).And(low))
-			*wordsAtx16(dst, i+2*VecBytes) = c.And(high).Or(d.ShiftAllRight(24))
-		}
-		*(*uint32)(unsafe.Add(dst, 3*VecBytes)) = scales[n]
-	}
-}
+func packBlocksKernelx16(blocks []BlockPair, stride int) { magnitude, least := archsimd.BroadcastUint32x16(1<<31-1), archsimd.BroadcastUint32x16(leastScale); step := vectorBytesx16(cxx16{}.re); var lanes [blockRun][Lanes]uint32; for n, block := range blocks { peaks, src := least, block.Vecs; for i := 0; i < VecBytes; i += step { a, b := wordsAtx16(src, i).And(magnitude), wordsAtx16(src, i+stride).And(magnitude); c, d := wordsAtx16(src, i+2*stride).And(magnitude), wordsAtx16(src, i+3*stride).And(magnitude); peaks = peaks.Max(a.Max(b)).Max(c.Max(d)); }; peaks.Store(lanes[n][:]); }; var scales [blockRun]uint32; for n := range blocks { l := &lanes[n]; scales[n] = max(max(l[0], l[1], l[2], l[3]), max(l[4], l[5], l[6], l[7]), max(l[8], l[9], l[10], l[11]), max(l[12], l[13], l[14], l[15])); }; one, full := archsimd.BroadcastFloat32x16(1), archsimd.BroadcastFloat32x16(fullScale); round, high, low := archsimd.BroadcastUint32x16(1<<7), archsimd.BroadcastUint32x16(0xffffff00), archsimd.BroadcastUint32x16(0xff); for n, block := range blocks { dst, src, unit := block.Packed, block.Vecs, one.Div(archsimd.BroadcastUint32x16(scales[n]).BitsToFloat32()); for i := 0; i < VecBytes; i += step { a := floatsAtx16(src, i).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round); b := floatsAtx16(src, i+stride).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round); c := floatsAtx16(src, i+2*stride).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round); d := floatsAtx16(src, i+3*stride).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round); *wordsAtx16(dst, i) = a.And(high).Or(d.ShiftAllRight(8).And(low)); *wordsAtx16(dst, i+VecBytes) = b.And(high).Or(d.ShiftAllRight(16).And(low)); *wordsAtx16(dst, i+2*VecBytes) = c.And(high).Or(d.ShiftAllRight(24)); }; *(*uint32)(unsafe.Add(dst, 3*VecBytes)) = scales[n]; }; }
 
 //go:norace
 //go:nocheckptr
-func unpackBlocksKernelx16(blocks []blockPair, stride int) {
-	unit, high, low := archsimd.BroadcastFloat32x16(1.0/fullScale), archsimd.BroadcastUint32x16(0xffffff00), archsimd.BroadcastUint32x16(0xff)
-	for _, block := range blocks {
-		dst, src := block.vec, block.packed
-		scale := archsimd.BroadcastFloat32x16(*(*float32)(unsafe.Add(src, 3*VecBytes)))
-		for i := 0; i < VecBytes; i += vectorBytesx16(unit) {
-			a, b, c := *wordsAtx16(src, i), *wordsAtx16(src, i+VecBytes), *wordsAtx16(src, i+2*VecBytes)
-			d := a.And(low).ShiftAllLeft(8).Or(b.And(low).ShiftAllLeft(16)).Or(c.ShiftAllLeft(24))
-			*floatsAtx16(dst, i) = a.And(high).BitsToInt32().ConvertToFloat32().Mul(unit).Mul(scale)
-			*floatsAtx16(dst, i+stride) = b.And(high).BitsToInt32().ConvertToFloat32().Mul(unit).Mul(scale)
-			*floatsAtx16(dst, i+2*stride) = c.And(high).BitsToInt32().ConvertToFloat32().Mul(unit).Mul(scale)
-			*floatsAtx16(dst, i+3*stride) = d.BitsToInt32().ConvertToFloat32().Mul(unit).Mul(scale)
-		}
-	}
-}
+func unpackBlocksKernelx16(blocks []BlockPair, stride int) { unit, high, low := archsimd.BroadcastFloat32x16(1.0/fullScale), archsimd.BroadcastUint32x16(0xffffff00), archsimd.BroadcastUint32x16(0xff); for _, block := range blocks { dst, src := block.Vecs, block.Packed; scale := archsimd.BroadcastFloat32x16(*(*float32)(unsafe.Add(src, 3*VecBytes))); for i := 0; i < VecBytes; i += vectorBytesx16(unit) { a, b, c := *wordsAtx16(src, i), *wordsAtx16(src, i+VecBytes), *wordsAtx16(src, i+2*VecBytes); d := a.And(low).ShiftAllLeft(8).Or(b.And(low).ShiftAllLeft(16)).Or(c.ShiftAllLeft(24)); *floatsAtx16(dst, i) = a.And(high).BitsToInt32().ConvertToFloat32().Mul(unit).Mul(scale); *floatsAtx16(dst, i+stride) = b.And(high).BitsToInt32().ConvertToFloat32().Mul(unit).Mul(scale); *floatsAtx16(dst, i+2*stride) = c.And(high).BitsToInt32().ConvertToFloat32().Mul(unit).Mul(scale); *floatsAtx16(dst, i+3*stride) = d.BitsToInt32().ConvertToFloat32().Mul(unit).Mul(scale); }; }; }
 
 //go:norace
 //go:nocheckptr
-func weighBlocksKernelx16(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights) {
-	var total cxx16
-	var energy archsimd.Float32x16
-	const toIm = 8 * Block
-	step := vectorBytesx16(energy)
-	for n, factor := range outer {
-		var block cxx16
-		var blockSquares archsimd.Float32x16
-		for at, z := unsafe.Pointer(&w.toRe), unsafe.Add(z, n*8*Block); at != unsafe.Pointer(&w.toIm); at, z = unsafe.Add(at, 2*step), unsafe.Add(z, 2*step) {
-			x, y := *floatsAtx16(z, 0), *floatsAtx16(z, step)
-			block = block.add(cxx16{x.MulAdd(*floatsAtx16(at, 0), y.Mul(*floatsAtx16(at, step))), x.MulAdd(*floatsAtx16(at, toIm), y.Mul(*floatsAtx16(at, toIm+step)))})
-			blockSquares = blockSquares.Add(x.MulAdd(x, y.Mul(y)))
-		}
-		energy = energy.Add(blockSquares)
-		total = total.add(block.times(archsimd.BroadcastFloat32x16(real(factor)), archsimd.BroadcastFloat32x16(imag(factor))))
-	}
-	total.store(unsafe.Pointer(sum))
-	*floatsAtx16(unsafe.Pointer(powers), 0) = energy
-}
+func weighBlocksKernelx16(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights) { var total cxx16; var energy archsimd.Float32x16; const toIm = 8 * Block; step := vectorBytesx16(energy); for n, factor := range outer { var block cxx16; var blockSquares archsimd.Float32x16; for at, z := unsafe.Pointer(&w.toRe), unsafe.Add(z, n*8*Block); at != unsafe.Pointer(&w.toIm); at, z = unsafe.Add(at, 2*step), unsafe.Add(z, 2*step) { x, y := *floatsAtx16(z, 0), *floatsAtx16(z, step); block = block.add(cxx16{ x.MulAdd(*floatsAtx16(at, 0), y.Mul(*floatsAtx16(at, step))), x.MulAdd(*floatsAtx16(at, toIm), y.Mul(*floatsAtx16(at, toIm+step))), }); blockSquares = blockSquares.Add(x.MulAdd(x, y.Mul(y))); }; energy = energy.Add(blockSquares); total = total.add(block.times(archsimd.BroadcastFloat32x16(real(factor)), archsimd.BroadcastFloat32x16(imag(factor)))); }; total.store(unsafe.Pointer(sum)); *floatsAtx16(unsafe.Pointer(powers), 0) = energy; }
 
 //go:norace
 //go:nocheckptr
-func radix2Kernelx16(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
-	in, back := s.in, s.back
-	for ; bytes > 0; bytes, p, twiddles = bytes-2*in, unsafe.Add(p, in), unsafe.Add(twiddles, s.eachSpan) {
-		for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) {
-			for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx16(cxx16{}.re)) {
-				x0, q := loadx16(p), p
-				x1, _ := loadNextx16(q, back)
-				y0, y1 := x0.both(x1)
-				y0.store(p)
-				if s.plain {
-					y1.put(unsafe.Add(p, -s.first))
-					continue
-				}
-				putTimesx16(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[1]complex64)(w)[0])
-			}
-		}
-	}
-}
+func radix2Kernelx16(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) { in, back := s.in, s.back; for ; bytes > 0; bytes, p, twiddles = bytes-2*in, unsafe.Add(p, in), unsafe.Add(twiddles, s.eachSpan) { for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) { for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx16(cxx16{}.re)) { x0, q := loadx16(p), p; x1, _ := loadNextx16(q, back); y0, y1 := x0.both(x1); y0.store(p); if s.plain { y1.put(unsafe.Add(p, -s.first)); continue; }; putTimesx16(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[1]complex64)(w)[0]); }; }; }; }
 
 //go:norace
 //go:nocheckptr
-func radix3Kernelx16(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
-	minusHalf, sin := archsimd.BroadcastFloat32x16(-0.5), archsimd.BroadcastFloat32x16(sin60)
-	in, back := s.in, s.back
-	for ; bytes > 0; bytes, p, twiddles = bytes-3*in, unsafe.Add(p, 2*in), unsafe.Add(twiddles, s.eachSpan) {
-		for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) {
-			for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx16(cxx16{}.re)) {
-				x0, q := loadx16(p), p
-				x1, q := loadNextx16(q, back)
-				x2, _ := loadNextx16(q, back)
-				sum, difference := x1.both(x2)
-				y0 := x0.add(sum)
-				y1, y2 := sum.scaleAdd(minusHalf, x0).bothTurned(difference.scale(sin))
-				y0.store(p)
-				if s.plain {
-					q = y1.put(unsafe.Add(p, -s.first))
-					y2.put(unsafe.Add(q, -s.out))
-					continue
-				}
-				q = putTimesx16(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[2]complex64)(w)[0])
-				putTimesx16(unsafe.Add(q, -s.out), y2.re, y2.im, &(*[2]complex64)(w)[1])
-			}
-		}
-	}
-}
+func radix3Kernelx16(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) { minusHalf, sin := archsimd.BroadcastFloat32x16(-0.5), archsimd.BroadcastFloat32x16(sin60); in, back := s.in, s.back; for ; bytes > 0; bytes, p, twiddles = bytes-3*in, unsafe.Add(p, 2*in), unsafe.Add(twiddles, s.eachSpan) { for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) { for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx16(cxx16{}.re)) { x0, q := loadx16(p), p; x1, q := loadNextx16(q, back); x2, _ := loadNextx16(q, back); sum, difference := x1.both(x2); y0 := x0.add(sum); y1, y2 := sum.scaleAdd(minusHalf, x0).bothTurned(difference.scale(sin)); y0.store(p); if s.plain { q = y1.put(unsafe.Add(p, -s.first)); y2.put(unsafe.Add(q, -s.out)); continue; }; q = putTimesx16(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[2]complex64)(w)[0]); putTimesx16(unsafe.Add(q, -s.out), y2.re, y2.im, &(*[2]complex64)(w)[1]); }; }; }; }
 
 //go:norace
 //go:nocheckptr
-func radix4Kernelx16(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
-	in, back := s.in, s.back
-	for ; bytes > 0; bytes, p, twiddles = bytes-4*in, unsafe.Add(p, 3*in), unsafe.Add(twiddles, s.eachSpan) {
-		for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) {
-			for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx16(cxx16{}.re)) {
-				x0, q := loadx16(p), p
-				x1, q := loadNextx16(q, back)
-				x2, q := loadNextx16(q, back)
-				x3, _ := loadNextx16(q, back)
-				a0, a1 := x0.both(x2)
-				b0, b1 := x1.both(x3)
-				y0, y2 := a0.both(b0)
-				y1, y3 := a1.bothTurned(b1)
-				y0.store(p)
-				if s.plain {
-					q = y1.put(unsafe.Add(p, -s.first))
-					q = y2.put(unsafe.Add(q, -s.out))
-					y3.put(unsafe.Add(q, -s.out))
-					continue
-				}
-				q = putTimesx16(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[3]complex64)(w)[0])
-				q = putTimesx16(unsafe.Add(q, -s.out), y2.re, y2.im, &(*[3]complex64)(w)[1])
-				putTimesx16(unsafe.Add(q, -s.out), y3.re, y3.im, &(*[3]complex64)(w)[2])
-			}
-		}
-	}
-}
+func radix4Kernelx16(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) { in, back := s.in, s.back; for ; bytes > 0; bytes, p, twiddles = bytes-4*in, unsafe.Add(p, 3*in), unsafe.Add(twiddles, s.eachSpan) { for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) { for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx16(cxx16{}.re)) { x0, q := loadx16(p), p; x1, q := loadNextx16(q, back); x2, q := loadNextx16(q, back); x3, _ := loadNextx16(q, back); a0, a1 := x0.both(x2); b0, b1 := x1.both(x3); y0, y2 := a0.both(b0); y1, y3 := a1.bothTurned(b1); y0.store(p); if s.plain { q = y1.put(unsafe.Add(p, -s.first)); q = y2.put(unsafe.Add(q, -s.out)); y3.put(unsafe.Add(q, -s.out)); continue; }; q = putTimesx16(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[3]complex64)(w)[0]); q = putTimesx16(unsafe.Add(q, -s.out), y2.re, y2.im, &(*[3]complex64)(w)[1]); putTimesx16(unsafe.Add(q, -s.out), y3.re, y3.im, &(*[3]complex64)(w)[2]); }; }; }; }
 
 //go:norace
 //go:nocheckptr
-func radix5Kernelx16(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
-	c1, c2 := archsimd.BroadcastFloat32x16(cos72), archsimd.BroadcastFloat32x16(cos144)
-	s1, s2, minusS1 := archsimd.BroadcastFloat32x16(sin72), archsimd.BroadcastFloat32x16(sin144), archsimd.BroadcastFloat32x16(-sin72)
-	in, back := s.in, s.back
-	for ; bytes > 0; bytes, p, twiddles = bytes-5*in, unsafe.Add(p, 4*in), unsafe.Add(twiddles, s.eachSpan) {
-		for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) {
-			for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx16(cxx16{}.re)) {
-				x0, q := loadx16(p), p
-				x1, q := loadNextx16(q, back)
-				x2, q := loadNextx16(q, back)
-				x3, q := loadNextx16(q, back)
-				x4, _ := loadNextx16(q, back)
-				a1, b1 := x1.both(x4)
-				a2, b2 := x2.both(x3)
-				y0 := x0.add(a1.add(a2))
-				y1, y4 := a1.scaleAdd(c1, a2.scaleAdd(c2, x0)).bothTurned(b1.scaleAdd(s1, b2.scale(s2)))
-				y2, y3 := a1.scaleAdd(c2, a2.scaleAdd(c1, x0)).bothTurned(b1.scaleAdd(s2, b2.scale(minusS1)))
-				y0.store(p)
-				if s.plain {
-					q = y1.put(unsafe.Add(p, -s.first))
-					q = y2.put(unsafe.Add(q, -s.out))
-					q = y3.put(unsafe.Add(q, -s.out))
-					y4.put(unsafe.Add(q, -s.out))
-					continue
-				}
-				q = putTimesx16(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[4]complex64)(w)[0])
-				q = putTimesx16(unsafe.Add(q, -s.out), y2.re, y2.im, &(*[4]complex64)(w)[1])
-				q = putTimesx16(unsafe.Add(q, -s.out), y3.re, y3.im, &(*[4]complex64)(w)[2])
-				putTimesx16(unsafe.Add(q, -s.out), y4.re, y4.im, &(*[4]complex64)(w)[3])
-			}
-		}
-	}
-}
+func radix5Kernelx16(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) { c1, c2 := archsimd.BroadcastFloat32x16(cos72), archsimd.BroadcastFloat32x16(cos144); s1, s2, minusS1 := archsimd.BroadcastFloat32x16(sin72), archsimd.BroadcastFloat32x16(sin144), archsimd.BroadcastFloat32x16(-sin72); in, back := s.in, s.back; for ; bytes > 0; bytes, p, twiddles = bytes-5*in, unsafe.Add(p, 4*in), unsafe.Add(twiddles, s.eachSpan) { for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) { for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx16(cxx16{}.re)) { x0, q := loadx16(p), p; x1, q := loadNextx16(q, back); x2, q := loadNextx16(q, back); x3, q := loadNextx16(q, back); x4, _ := loadNextx16(q, back); a1, b1 := x1.both(x4); a2, b2 := x2.both(x3); y0 := x0.add(a1.add(a2)); y1, y4 := a1.scaleAdd(c1, a2.scaleAdd(c2, x0)).bothTurned(b1.scaleAdd(s1, b2.scale(s2))); y2, y3 := a1.scaleAdd(c2, a2.scaleAdd(c1, x0)).bothTurned(b1.scaleAdd(s2, b2.scale(minusS1))); y0.store(p); if s.plain { q = y1.put(unsafe.Add(p, -s.first)); q = y2.put(unsafe.Add(q, -s.out)); q = y3.put(unsafe.Add(q, -s.out)); y4.put(unsafe.Add(q, -s.out)); continue; }; q = putTimesx16(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[4]complex64)(w)[0]); q = putTimesx16(unsafe.Add(q, -s.out), y2.re, y2.im, &(*[4]complex64)(w)[1]); q = putTimesx16(unsafe.Add(q, -s.out), y3.re, y3.im, &(*[4]complex64)(w)[2]); putTimesx16(unsafe.Add(q, -s.out), y4.re, y4.im, &(*[4]complex64)(w)[3]); }; }; }; }
 
 //go:norace
 //go:nocheckptr
-func radix8Kernelx16(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
-	root, minusRoot := archsimd.BroadcastFloat32x16(math.Sqrt2/2), archsimd.BroadcastFloat32x16(-math.Sqrt2/2)
-	in, back := s.in, s.back
-	for ; bytes > 0; bytes, p, twiddles = bytes-8*in, unsafe.Add(p, 7*in), unsafe.Add(twiddles, s.eachSpan) {
-		for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) {
-			for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx16(cxx16{}.re)) {
-				x0, q := loadx16(p), p
-				x1, q := loadNextx16(q, back)
-				x2, q := loadNextx16(q, back)
-				x3, q := loadNextx16(q, back)
-				x4, q := loadNextx16(q, back)
-				x5, q := loadNextx16(q, back)
-				x6, q := loadNextx16(q, back)
-				x7, _ := loadNextx16(q, back)
-				a0, b0 := x0.both(x4)
-				a1, b1 := x1.both(x5)
-				a2, b2 := x2.both(x6)
-				a3, b3 := x3.both(x7)
-				c0, c1 := a0.both(a2)
-				d0, d1 := a1.both(a3)
-				y0, y4 := c0.both(d0)
-				y2, y6 := c1.bothTurned(d1)
-				e0, e1 := b0.bothTurned(b2)
-				sum, difference := b1.both(b3)
-				f0, f1 := difference.bothTurned(sum)
-				y1, y5 := f0.scaleAdd(root, e0), f0.scaleAdd(minusRoot, e0)
-				y3, y7 := f1.scaleAdd(minusRoot, e1), f1.scaleAdd(root, e1)
-				y0.store(p)
-				if s.plain {
-					q = y1.put(unsafe.Add(p, -s.first))
-					q = y2.put(unsafe.Add(q, -s.out))
-					q = y3.put(unsafe.Add(q, -s.out))
-					q = y4.put(unsafe.Add(q, -s.out))
-					q = y5.put(unsafe.Add(q, -s.out))
-					q = y6.put(unsafe.Add(q, -s.out))
-					y7.put(unsafe.Add(q, -s.out))
-					continue
-				}
-				q = putTimesx16(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[7]complex64)(w)[0])
-				q = putTimesx16(unsafe.Add(q, -s.out), y2.re, y2.im, &(*[7]complex64)(w)[1])
-				q = putTimesx16(unsafe.Add(q, -s.out), y3.re, y3.im, &(*[7]complex64)(w)[2])
-				q = putTimesx16(unsafe.Add(q, -s.out), y4.re, y4.im, &(*[7]complex64)(w)[3])
-				q = putTimesx16(unsafe.Add(q, -s.out), y5.re, y5.im, &(*[7]complex64)(w)[4])
-				q = putTimesx16(unsafe.Add(q, -s.out), y6.re, y6.im, &(*[7]complex64)(w)[5])
-				putTimesx16(unsafe.Add(q, -s.out), y7.re, y7.im, &(*[7]complex64)(w)[6])
-			}
-		}
-	}
-}
+func radix8Kernelx16(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) { root, minusRoot := archsimd.BroadcastFloat32x16(math.Sqrt2/2), archsimd.BroadcastFloat32x16(-math.Sqrt2/2); in, back := s.in, s.back; for ; bytes > 0; bytes, p, twiddles = bytes-8*in, unsafe.Add(p, 7*in), unsafe.Add(twiddles, s.eachSpan) { for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) { for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx16(cxx16{}.re)) { x0, q := loadx16(p), p; x1, q := loadNextx16(q, back); x2, q := loadNextx16(q, back); x3, q := loadNextx16(q, back); x4, q := loadNextx16(q, back); x5, q := loadNextx16(q, back); x6, q := loadNextx16(q, back); x7, _ := loadNextx16(q, back); a0, b0 := x0.both(x4); a1, b1 := x1.both(x5); a2, b2 := x2.both(x6); a3, b3 := x3.both(x7); c0, c1 := a0.both(a2); d0, d1 := a1.both(a3); y0, y4 := c0.both(d0); y2, y6 := c1.bothTurned(d1); e0, e1 := b0.bothTurned(b2); sum, difference := b1.both(b3); f0, f1 := difference.bothTurned(sum); y1, y5 := f0.scaleAdd(root, e0), f0.scaleAdd(minusRoot, e0); y3, y7 := f1.scaleAdd(minusRoot, e1), f1.scaleAdd(root, e1); y0.store(p); if s.plain { q = y1.put(unsafe.Add(p, -s.first)); q = y2.put(unsafe.Add(q, -s.out)); q = y3.put(unsafe.Add(q, -s.out)); q = y4.put(unsafe.Add(q, -s.out)); q = y5.put(unsafe.Add(q, -s.out)); q = y6.put(unsafe.Add(q, -s.out)); y7.put(unsafe.Add(q, -s.out)); continue; }; q = putTimesx16(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[7]complex64)(w)[0]); q = putTimesx16(unsafe.Add(q, -s.out), y2.re, y2.im, &(*[7]complex64)(w)[1]); q = putTimesx16(unsafe.Add(q, -s.out), y3.re, y3.im, &(*[7]complex64)(w)[2]); q = putTimesx16(unsafe.Add(q, -s.out), y4.re, y4.im, &(*[7]complex64)(w)[3]); q = putTimesx16(unsafe.Add(q, -s.out), y5.re, y5.im, &(*[7]complex64)(w)[4]); q = putTimesx16(unsafe.Add(q, -s.out), y6.re, y6.im, &(*[7]complex64)(w)[5]); putTimesx16(unsafe.Add(q, -s.out), y7.re, y7.im, &(*[7]complex64)(w)[6]); }; }; }; }
 
 //go:norace
 //go:nocheckptr
-func multiplyKernelx16(dst, x, h []Vec) {
-	d, a, b := address(dst), address(x[:len(dst)]), address(h[:len(dst)])
-	for i := 0; i < len(dst)*VecBytes; i = (cxx16{}).next(i) {
-		w := loadx16(unsafe.Add(b, i))
-		loadx16(unsafe.Add(a, i)).times(w.re, w.im).store(unsafe.Add(d, i))
-	}
-}
+func multiplyKernelx16(dst, x, h []Vec) { d, a, b := address(dst), address(x[:len(dst)]), address(h[:len(dst)]); for i := 0; i < len(dst)*VecBytes; i = (cxx16{}).next(i) { w := loadx16(unsafe.Add(b, i)); loadx16(unsafe.Add(a, i)).times(w.re, w.im).store(unsafe.Add(d, i)); }; }
 
 //go:norace
 //go:nocheckptr
-func twiddleSquareKernelx16(p []Vec, near *[Lanes]Vec, far *Vec, sign float32) {
-	flip := archsimd.BroadcastFloat32x16(sign)
-	for l := 0; l < half; l += vectorBytesx16(flip) {
-		f := loadx16(unsafe.Add(unsafe.Pointer(far), l))
-		a, b, c, d := f.re, f.im.Mul(flip), f.re.Mul(flip), f.im.Mul(archsimd.BroadcastFloat32x16(-1))
-		from, to := unsafe.Add(unsafe.Pointer(near), l), unsafe.Add(address(p), l)
-		for n := len(near[:len(p)]); n > 0; n-- {
-			w := loadx16(from)
-			loadx16(to).times(w.re.MulAdd(a, w.im.Mul(d)), w.re.MulAdd(b, w.im.Mul(c))).store(to)
-			from, to = unsafe.Add(from, VecBytes), unsafe.Add(to, VecBytes)
-		}
-	}
-}
+func twiddleSquareKernelx16(p []Vec, near *[Lanes]Vec, far *Vec, sign float32) { flip := archsimd.BroadcastFloat32x16(sign); for l := 0; l < half; l += vectorBytesx16(flip) { f := loadx16(unsafe.Add(unsafe.Pointer(far), l)); a, b, c, d := f.re, f.im.Mul(flip), f.re.Mul(flip), f.im.Mul(archsimd.BroadcastFloat32x16(-1)); from, to := unsafe.Add(unsafe.Pointer(near), l), unsafe.Add(address(p), l); for n := len(near[:len(p)]); n > 0; n-- { w := loadx16(from); loadx16(to).times(w.re.MulAdd(a, w.im.Mul(d)), w.re.MulAdd(b, w.im.Mul(c))).store(to); from, to = unsafe.Add(from, VecBytes), unsafe.Add(to, VecBytes); }; }; }
 
 //go:norace
 //go:nocheckptr
-func rotateKernelx16(dst, src []Vec, turns []phases, gain float32) {
-	f := archsimd.BroadcastFloat32x16
-	s1, s3, s5, s7, s9 := f(1.5707963), f(-0.645963), f(0.07968748), f(-0.0046710796), f(0.00015036031)
-	c0, c2, c4, c6, c8, c10 := f(1), f(-1.2337005), f(0.25366914), f(-0.020862188), f(0.0009171655), f(-2.3606073e-05)
-	unit, scale := f(1.0/(1<<31)), f(gain).ToBits()
-	quarter, top := archsimd.BroadcastUint32x16(1<<30), archsimd.BroadcastUint32x16(1<<31)
-	d, s, t := address(dst), address(src[:len(dst)]), address(turns[:len(dst)])
-	for i, j := 0, 0; i < len(dst)*VecBytes; i, j = (cxx16{}).next(i), j+vectorBytesx16(unit) {
-		phase := *(*archsimd.Uint32x16)(unsafe.Add(t, j))
-		x := phase.Add(phase).BitsToInt32().ConvertToFloat32().Mul(unit)
-		signed := phase.Add(quarter).And(top).Xor(scale).BitsToFloat32()
-		xx := x.Mul(x)
-		sin := s9.MulAdd(xx, s7).MulAdd(xx, s5).MulAdd(xx, s3).MulAdd(xx, s1).Mul(x)
-		cos := c10.MulAdd(xx, c8).MulAdd(xx, c6).MulAdd(xx, c4).MulAdd(xx, c2).MulAdd(xx, c0)
-		loadx16(unsafe.Add(s, i)).times(cos, sin).scale(signed).store(unsafe.Add(d, i))
-	}
-}
+func rotateKernelx16(dst, src []Vec, turns []phases, gain float32) { f := archsimd.BroadcastFloat32x16; s1, s3, s5, s7, s9 := f(1.5707963), f(-0.645963), f(0.07968748), f(-0.0046710796), f(0.00015036031); c0, c2, c4, c6, c8, c10 := f(1), f(-1.2337005), f(0.25366914), f(-0.020862188), f(0.0009171655), f(-2.3606073e-05); unit, scale := f(1.0/(1<<31)), f(gain).ToBits(); quarter, top := archsimd.BroadcastUint32x16(1<<30), archsimd.BroadcastUint32x16(1<<31); d, s, t := address(dst), address(src[:len(dst)]), address(turns[:len(dst)]); for i, j := 0, 0; i < len(dst)*VecBytes; i, j = (cxx16{}).next(i), j+vectorBytesx16(unit) { phase := *(*archsimd.Uint32x16)(unsafe.Add(t, j)); x := phase.Add(phase).BitsToInt32().ConvertToFloat32().Mul(unit); signed := phase.Add(quarter).And(top).Xor(scale).BitsToFloat32(); xx := x.Mul(x); sin := s9.MulAdd(xx, s7).MulAdd(xx, s5).MulAdd(xx, s3).MulAdd(xx, s1).Mul(x); cos := c10.MulAdd(xx, c8).MulAdd(xx, c6).MulAdd(xx, c4).MulAdd(xx, c2).MulAdd(xx, c0); loadx16(unsafe.Add(s, i)).times(cos, sin).scale(signed).store(unsafe.Add(d, i)); }; }
 
 //go:norace
 //go:nocheckptr
-func rampsKernelx16(dst []phases, rows []int32, first, step Turn) {
-	for i, row := range rows[:len(dst)] {
-		from, by := archsimd.BroadcastUint32x16(first.Times(int64(row)).short()), archsimd.BroadcastUint32x16(step.Times(int64(row)).short())
-		for l := 0; l < Lanes; l += from.Len() {
-			archsimd.LoadUint32x16(laneNumbers[l:]).Mul(by).Add(from).Store(dst[i][l:])
-		}
-	}
-}
+func rampsKernelx16(dst []phases, rows []int32, first, step Turn) { for i, row := range rows[:len(dst)] { from, by := archsimd.BroadcastUint32x16(first.Times(int64(row)).short()), archsimd.BroadcastUint32x16(step.Times(int64(row)).short()); for l := 0; l < Lanes; l += from.Len() { archsimd.LoadUint32x16(laneNumbers[l:]).Mul(by).Add(from).Store(dst[i][l:]); }; }; }
 
 //go:norace
 //go:nocheckptr
-func chirpPhasesKernelx16(dst []phases, ranks []float64, c *chirpRun) {
-	f := archsimd.BroadcastFloat64x8
-	a, b, delay, one := f(c.a), f(c.b), f(c.delay), f(1)
-	length, nyquist, rankBins, rankShift := f(c.length), f(c.nyquist), f(c.rankBins), f(c.rankShift)
-	whole := f(3 << 51)
-	for parity := range 2 {
-		for l := 0; l < Lanes/2; l += one.Len() {
-			bins, start := archsimd.LoadFloat64x8(c.bins[parity][l:]), archsimd.LoadFloat64x8(c.start[parity][l:])
-			to := unsafe.Add(address(dst), 8*l)
-			for _, r := range ranks[:len(dst)] {
-				rank := f(r)
-				k := rank.MulAdd(rankBins, bins)
-				k = k.IfElse(k.Less(nyquist), k.Sub(length))
-				slope := a.Div(b.MulAdd(k, one)).MulAdd(k, delay)
-				fraction := slope.MulAdd(k, whole.Sub(slope.MulAdd(k, whole)))
-				phase, pairs := fraction.Add(rank.MulAdd(rankShift, start)).ToBits(), (*archsimd.Uint64x8)(to)
-				*pairs = pairs.ShiftAllRight(32).Or(phase.ShiftAllLeft(32))
-				to = unsafe.Add(to, 4*Lanes)
-			}
-		}
-	}
-}
+func chirpPhasesKernelx16(dst []phases, ranks []float64, c *chirpRun) { f := archsimd.BroadcastFloat64x8; a, b, delay, one := f(c.a), f(c.b), f(c.delay), f(1); length, nyquist, rankBins, rankShift := f(c.length), f(c.nyquist), f(c.rankBins), f(c.rankShift); whole := f(3 << 51); for parity := range 2 { for l := 0; l < Lanes/2; l += one.Len() { bins, start := archsimd.LoadFloat64x8(c.bins[parity][l:]), archsimd.LoadFloat64x8(c.start[parity][l:]); to := unsafe.Add(address(dst), 8*l); for _, r := range ranks[:len(dst)] { rank := f(r); k := rank.MulAdd(rankBins, bins); k = k.IfElse(k.Less(nyquist), k.Sub(length)); slope := a.Div(b.MulAdd(k, one)).MulAdd(k, delay); fraction := slope.MulAdd(k, whole.Sub(slope.MulAdd(k, whole))); phase, pairs := fraction.Add(rank.MulAdd(rankShift, start)).ToBits(), (*archsimd.Uint64x8)(to); *pairs = pairs.ShiftAllRight(32).Or(phase.ShiftAllLeft(32)); to = unsafe.Add(to, 4*Lanes); }; }; }; }
 
 //go:norace
 //go:nocheckptr
-func dotKernelx16(sum *Vec, powers *[Lanes]float32, p []Vec, w []complex64) {
-	for l := 0; l < half; l += vectorBytesx16(cxx16{}.re) {
-		var byRe, byIm cxx16
-		var power archsimd.Float32x16
-		row, weight := unsafe.Add(address(p), l), address(w)
-		for n := len(w[:len(p)]); n > 0; n-- {
-			x, k := loadx16(row), (*complex64)(weight)
-			byRe = byRe.add(x.scale(archsimd.BroadcastFloat32x16(real(*k))))
-			byIm = byIm.add(x.scale(archsimd.BroadcastFloat32x16(imag(*k))))
-			power = power.Add(x.power())
-			row, weight = unsafe.Add(row, VecBytes), unsafe.Add(weight, 8)
-		}
-		_, total := byRe.bothTurned(byIm)
-		total.store(unsafe.Add(unsafe.Pointer(sum), l))
-		*floatsAtx16(unsafe.Pointer(powers), l) = power
-	}
-}
+func dotKernelx16(sum *Vec, powers *[Lanes]float32, p []Vec, w []complex64) { for l := 0; l < half; l += vectorBytesx16(cxx16{}.re) { var byRe, byIm cxx16; var power archsimd.Float32x16; row, weight := unsafe.Add(address(p), l), address(w); for n := len(w[:len(p)]); n > 0; n-- { x, k := loadx16(row), (*complex64)(weight); byRe = byRe.add(x.scale(archsimd.BroadcastFloat32x16(real(*k)))); byIm = byIm.add(x.scale(archsimd.BroadcastFloat32x16(imag(*k)))); power = power.Add(x.power()); row, weight = unsafe.Add(row, VecBytes), unsafe.Add(weight, 8); }; _, total := byRe.bothTurned(byIm); total.store(unsafe.Add(unsafe.Pointer(sum), l)); *floatsAtx16(unsafe.Pointer(powers), l) = power; }; }
 
 //go:norace
 //go:nocheckptr
-func squaresKernelx16(powers *[Lanes]float32, p []Vec) {
-	for l := 0; l < half; l += vectorBytesx16(cxx16{}.re) {
-		var power archsimd.Float32x16
-		row := unsafe.Add(address(p), l)
-		for n := len(p); n > 0; n-- {
-			power = power.Add(loadx16(row).power())
-			row = unsafe.Add(row, VecBytes)
-		}
-		*floatsAtx16(unsafe.Pointer(powers), l) = power
-	}
-}
+func squaresKernelx16(powers *[Lanes]float32, p []Vec) { for l := 0; l < half; l += vectorBytesx16(cxx16{}.re) { var power archsimd.Float32x16; row := unsafe.Add(address(p), l); for n := len(p); n > 0; n-- { power = power.Add(loadx16(row).power()); row = unsafe.Add(row, VecBytes); }; *floatsAtx16(unsafe.Pointer(powers), l) = power; }; }
 
 //go:norace
 //go:nocheckptr
-func filterTapsKernelx16(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) {
-	weights = weights[:len(p)]
-	for tap := 0; tap < Taps; tap += 4 {
-		for l := 0; l < half; l += vectorBytesx16(cxx16{}.re) {
-			var a, b, c, d cxx16
-			row, w := unsafe.Add(address(p), l), unsafe.Add(address(weights), tap*half+l)
-			for n := len(p); n > 0; n-- {
-				x := loadx16(row)
-				a, b = a.add(x.scale(*floatsAtx16(w, 0))), b.add(x.scale(*floatsAtx16(w, half)))
-				c, d = c.add(x.scale(*floatsAtx16(w, 2*half))), d.add(x.scale(*floatsAtx16(w, 3*half)))
-				row, w = unsafe.Add(row, VecBytes), unsafe.Add(w, Taps*half)
-			}
-			a.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap)%Taps]), l))
-			b.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+1)%Taps]), l))
-			c.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+2)%Taps]), l))
-			d.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+3)%Taps]), l))
-		}
-	}
-}
+func filterTapsKernelx16(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) { weights = weights[:len(p)]; for tap := 0; tap < Taps; tap += 4 { for l := 0; l < half; l += vectorBytesx16(cxx16{}.re) { var a, b, c, d cxx16; row, w := unsafe.Add(address(p), l), unsafe.Add(address(weights), tap*half+l); for n := len(p); n > 0; n-- { x := loadx16(row); a, b = a.add(x.scale(*floatsAtx16(w, 0))), b.add(x.scale(*floatsAtx16(w, half))); c, d = c.add(x.scale(*floatsAtx16(w, 2*half))), d.add(x.scale(*floatsAtx16(w, 3*half))); row, w = unsafe.Add(row, VecBytes), unsafe.Add(w, Taps*half); }; a.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap)%Taps]), l)); b.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+1)%Taps]), l)); c.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+2)%Taps]), l)); d.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+3)%Taps]), l)); }; }; }
 
 //go:norace
 //go:nocheckptr
-func copyRowsKernelx16(g grid, toSamples bool) {
-	for panel := range g.panels {
-		for row := range g.rows {
-			v, from := g.at(row, panel, 8)
-			to := unsafe.Pointer(v)
-			if toSamples {
-				to, from = from, to
-			}
-			for l := 0; l < half; l += vectorBytesx16(cxx16{}.re) {
-				loadx16(unsafe.Add(from, l)).store(unsafe.Add(to, l))
-			}
-		}
-	}
-}
+func copyRowsKernelx16(g grid, toSamples bool) { for panel := range g.panels { for row := range g.rows { v, from := g.at(row, panel, 8); to := unsafe.Pointer(v); if toSamples { to, from = from, to; }; for l := 0; l < half; l += vectorBytesx16(cxx16{}.re) { loadx16(unsafe.Add(from, l)).store(unsafe.Add(to, l)); }; }; }; }
 
 //go:norace
 //go:nocheckptr
@@ -661,33 +331,11 @@ func (x cxx16) power() archsimd.Float32x16 { return x.re.MulAdd(x.re, x.im.Mul(x
 
 //go:norace
 //go:nocheckptr
-func productsKernelx16(p, q []Vec, cross bool) {
-	var x cxx16
-	for i := 0; i < len(p)*VecBytes; i = x.next(i) {
-		atP, atQ := unsafe.Add(address(p), i), unsafe.Add(address(q), i)
-		x = loadx16(atP)
-		y := loadx16(atQ)
-		pp, qq := x.power(), y.power()
-		if cross {
-			cxx16{x.re.MulAdd(y.re, x.im.Mul(y.im)), x.re.Mul(y.im).Sub(x.im.Mul(y.re))}.store(atQ)
-		} else {
-			pp = pp.Add(qq)
-		}
-		cxx16{pp, qq}.store(atP)
-	}
-}
+func productsKernelx16(p, q []Vec, cross bool) { var x cxx16; for i := 0; i < len(p)*VecBytes; i = x.next(i) { atP, atQ := unsafe.Add(address(p), i), unsafe.Add(address(q), i); x = loadx16(atP); y := loadx16(atQ); pp, qq := x.power(), y.power(); if cross { cxx16{x.re.MulAdd(y.re, x.im.Mul(y.im)), x.re.Mul(y.im).Sub(x.im.Mul(y.re))}.store(atQ); } else { pp = pp.Add(qq); }; cxx16{pp, qq}.store(atP); }; }
 
 //go:norace
 //go:nocheckptr
-func addRowsKernelx16(sum *Vec, p []Vec) {
-	for l := 0; l < half; l += vectorBytesx16(cxx16{}.re) {
-		var total cxx16
-		for i := range p {
-			total = total.add(loadx16(unsafe.Add(unsafe.Pointer(&p[i]), l)))
-		}
-		total.store(unsafe.Add(unsafe.Pointer(sum), l))
-	}
-}
+func addRowsKernelx16(sum *Vec, p []Vec) { for l := 0; l < half; l += vectorBytesx16(cxx16{}.re) { var total cxx16; for i := range p { total = total.add(loadx16(unsafe.Add(unsafe.Pointer(&p[i]), l))); }; total.store(unsafe.Add(unsafe.Pointer(sum), l)); }; }
 
 type cxx16 struct{ re, im archsimd.Float32x16 }
 
@@ -697,19 +345,15 @@ func vectorBytesx16(v archsimd.Float32x16) int { return v.Len() * 4 }
 
 //go:norace
 //go:nocheckptr
-func (x cxx16) next(i int) int { i += vectorBytesx16(x.re); return i + i&half }
+func (x cxx16) next(i int) int { i += vectorBytesx16(x.re); return i + i&half; }
 
 //go:norace
 //go:nocheckptr
-func loadx16(p unsafe.Pointer) cxx16 {
-	return cxx16{*(*archsimd.Float32x16)(p), *(*archsimd.Float32x16)(unsafe.Add(p, half))}
-}
+func loadx16(p unsafe.Pointer) cxx16 { return cxx16{*(*archsimd.Float32x16)(p), *(*archsimd.Float32x16)(unsafe.Add(p, half))}; }
 
 //go:norace
 //go:nocheckptr
-func (x cxx16) store(p unsafe.Pointer) {
-	*(*archsimd.Float32x16)(p), *(*archsimd.Float32x16)(unsafe.Add(p, half)) = x.re, x.im
-}
+func (x cxx16) store(p unsafe.Pointer) { *(*archsimd.Float32x16)(p), *(*archsimd.Float32x16)(unsafe.Add(p, half)) = x.re, x.im; }
 
 //go:norace
 //go:nocheckptr
@@ -721,15 +365,11 @@ func (x cxx16) addTo(p unsafe.Pointer) { x.add(loadx16(p)).store(p) }
 
 //go:norace
 //go:nocheckptr
-func (x cxx16) both(y cxx16) (sum, difference cxx16) {
-	return cxx16{x.re.Add(y.re), x.im.Add(y.im)}, cxx16{x.re.Sub(y.re), x.im.Sub(y.im)}
-}
+func (x cxx16) both(y cxx16) (sum, difference cxx16) { return cxx16{x.re.Add(y.re), x.im.Add(y.im)}, cxx16{x.re.Sub(y.re), x.im.Sub(y.im)}; }
 
 //go:norace
 //go:nocheckptr
-func (x cxx16) bothTurned(y cxx16) (minus, plus cxx16) {
-	return cxx16{x.re.Add(y.im), x.im.Sub(y.re)}, cxx16{x.re.Sub(y.im), x.im.Add(y.re)}
-}
+func (x cxx16) bothTurned(y cxx16) (minus, plus cxx16) { return cxx16{x.re.Add(y.im), x.im.Sub(y.re)}, cxx16{x.re.Sub(y.im), x.im.Add(y.re)}; }
 
 //go:norace
 //go:nocheckptr
@@ -737,447 +377,99 @@ func (x cxx16) scale(k archsimd.Float32x16) cxx16 { return cxx16{x.re.Mul(k), x.
 
 //go:norace
 //go:nocheckptr
-func (x cxx16) scaleAdd(k archsimd.Float32x16, y cxx16) cxx16 {
-	return cxx16{x.re.MulAdd(k, y.re), x.im.MulAdd(k, y.im)}
-}
+func (x cxx16) scaleAdd(k archsimd.Float32x16, y cxx16) cxx16 { return cxx16{x.re.MulAdd(k, y.re), x.im.MulAdd(k, y.im)}; }
 
 //go:norace
 //go:nocheckptr
-func (x cxx16) times(re, im archsimd.Float32x16) cxx16 {
-	return cxx16{x.re.Mul(re).Sub(x.im.Mul(im)), x.re.MulAdd(im, x.im.Mul(re))}
-}
+func (x cxx16) times(re, im archsimd.Float32x16) cxx16 { return cxx16{x.re.Mul(re).Sub(x.im.Mul(im)), x.re.MulAdd(im, x.im.Mul(re))}; }
 
 //go:norace
 //go:nocheckptr
-func (x cxx16) put(p unsafe.Pointer) unsafe.Pointer {
-	*(*archsimd.Float32x16)(p), *(*archsimd.Float32x16)(unsafe.Add(p, half)) = x.re, x.im
-	return p
-}
+func (x cxx16) put(p unsafe.Pointer) unsafe.Pointer { *(*archsimd.Float32x16)(p), *(*archsimd.Float32x16)(unsafe.Add(p, half)) = x.re, x.im; return p; }
 
 //go:norace
 //go:nocheckptr
-func putTimesx16(p unsafe.Pointer, re, im archsimd.Float32x16, w *complex64) unsafe.Pointer {
-	c, s := archsimd.BroadcastFloat32x16(real(*w)), archsimd.BroadcastFloat32x16(imag(*w))
-	*(*archsimd.Float32x16)(p), *(*archsimd.Float32x16)(unsafe.Add(p, half)) = re.Mul(c).Sub(im.Mul(s)), re.MulAdd(s, im.Mul(c))
-	return p
-}
+func putTimesx16(p unsafe.Pointer, re, im archsimd.Float32x16, w *complex64) unsafe.Pointer { c, s := archsimd.BroadcastFloat32x16(real(*w)), archsimd.BroadcastFloat32x16(imag(*w)); *(*archsimd.Float32x16)(p), *(*archsimd.Float32x16)(unsafe.Add(p, half)) = re.Mul(c).Sub(im.Mul(s)), re.MulAdd(s, im.Mul(c)); return p; }
 
 //go:norace
 //go:nocheckptr
-func loadNextx16(p unsafe.Pointer, back int) (cxx16, unsafe.Pointer) {
-	p = unsafe.Add(p, -back)
-	return cxx16{*(*archsimd.Float32x16)(p), *(*archsimd.Float32x16)(unsafe.Add(p, half))}, p
-}
+func loadNextx16(p unsafe.Pointer, back int) (cxx16, unsafe.Pointer) { p = unsafe.Add(p, -back); return cxx16{*(*archsimd.Float32x16)(p), *(*archsimd.Float32x16)(unsafe.Add(p, half))}, p; }
 
 //go:norace
 //go:nocheckptr
-func floatsAtx16(p unsafe.Pointer, offset int) *archsimd.Float32x16 {
-	return (*archsimd.Float32x16)(unsafe.Add(p, offset))
-}
+func floatsAtx16(p unsafe.Pointer, offset int) *archsimd.Float32x16 { return (*archsimd.Float32x16)(unsafe.Add(p, offset)); }
 
 //go:norace
 //go:nocheckptr
-func wordsAtx16(p unsafe.Pointer, offset int) *archsimd.Uint32x16 {
-	return (*archsimd.Uint32x16)(unsafe.Add(p, offset))
-}
+func wordsAtx16(p unsafe.Pointer, offset int) *archsimd.Uint32x16 { return (*archsimd.Uint32x16)(unsafe.Add(p, offset)); }
 
 //go:norace
 //go:nocheckptr
-func packBlocksKernelx8(blocks []blockPair, stride int) {
-	magnitude, least := archsimd.BroadcastUint32x8(1<<31-1), archsimd.BroadcastUint32x8(leastScale)
-	step := vectorBytesx8(cxx8{}.re)
-	var lanes [blockRun][Lanes]uint32
-	for n, block := range blocks {
-		peaks, src := least, block.vec
-		for i := 0; i < VecBytes; i += step {
-			a, b := wordsAtx8(src, i).And(magnitude), wordsAtx8(src, i+stride).And(magnitude)
-			c, d := wordsAtx8(src, i+2*stride).And(magnitude), wordsAtx8(src, i+3*stride).And(magnitude)
-			peaks = peaks.Max(a.Max(b)).Max(c.Max(d))
-		}
-		peaks.Store(lanes[n][:])
-	}
-	var scales [blockRun]uint32
-	for n := range blocks {
-		l := &lanes[n]
-		scales[n] = max(max(l[0], l[1], l[2], l[3]), max(l[4], l[5], l[6], l[7]), max(l[8], l[9], l[10], l[11]), max(l[12], l[13], l[14], l[15]))
-	}
-	one, full := archsimd.BroadcastFloat32x8(1), archsimd.BroadcastFloat32x8(fullScale)
-	round, high, low := archsimd.BroadcastUint32x8(1<<7), archsimd.BroadcastUint32x8(0xffffff00), archsimd.BroadcastUint32x8(0xff)
-	for n, block := range blocks {
-		dst, src, unit := block.packed, block.vec, one.Div(archsimd.BroadcastUint32x8(scales[n]).BitsToFloat32())
-		for i := 0; i < VecBytes; i += step {
-			a := floatsAtx8(src, i).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round)
-			b := floatsAtx8(src, i+stride).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round)
-			c := floatsAtx8(src, i+2*stride).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round)
-			d := floatsAtx8(src, i+3*stride).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round)
-			*wordsAtx8(dst, i) = a.And(high).Or(d.ShiftAllRight(8).And(low))
-			*wordsAtx8(dst, i+VecBytes) = b.And(high).Or(d.ShiftAllRight(16).And(low))
-			*wordsAtx8(dst, i+2*VecBytes) = c.And(high).Or(d.ShiftAllRight(24))
-		}
-		*(*uint32)(unsafe.Add(dst, 3*VecBytes)) = scales[n]
-	}
-}
+func packBlocksKernelx8(blocks []BlockPair, stride int) { magnitude, least := archsimd.BroadcastUint32x8(1<<31-1), archsimd.BroadcastUint32x8(leastScale); step := vectorBytesx8(cxx8{}.re); var lanes [blockRun][Lanes]uint32; for n, block := range blocks { peaks, src := least, block.Vecs; for i := 0; i < VecBytes; i += step { a, b := wordsAtx8(src, i).And(magnitude), wordsAtx8(src, i+stride).And(magnitude); c, d := wordsAtx8(src, i+2*stride).And(magnitude), wordsAtx8(src, i+3*stride).And(magnitude); peaks = peaks.Max(a.Max(b)).Max(c.Max(d)); }; peaks.Store(lanes[n][:]); }; var scales [blockRun]uint32; for n := range blocks { l := &lanes[n]; scales[n] = max(max(l[0], l[1], l[2], l[3]), max(l[4], l[5], l[6], l[7]), max(l[8], l[9], l[10], l[11]), max(l[12], l[13], l[14], l[15])); }; one, full := archsimd.BroadcastFloat32x8(1), archsimd.BroadcastFloat32x8(fullScale); round, high, low := archsimd.BroadcastUint32x8(1<<7), archsimd.BroadcastUint32x8(0xffffff00), archsimd.BroadcastUint32x8(0xff); for n, block := range blocks { dst, src, unit := block.Packed, block.Vecs, one.Div(archsimd.BroadcastUint32x8(scales[n]).BitsToFloat32()); for i := 0; i < VecBytes; i += step { a := floatsAtx8(src, i).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round); b := floatsAtx8(src, i+stride).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round); c := floatsAtx8(src, i+2*stride).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round); d := floatsAtx8(src, i+3*stride).Mul(unit).Mul(full).ConvertToInt32().ToBits().Add(round); *wordsAtx8(dst, i) = a.And(high).Or(d.ShiftAllRight(8).And(low)); *wordsAtx8(dst, i+VecBytes) = b.And(high).Or(d.ShiftAllRight(16).And(low)); *wordsAtx8(dst, i+2*VecBytes) = c.And(high).Or(d.ShiftAllRight(24)); }; *(*uint32)(unsafe.Add(dst, 3*VecBytes)) = scales[n]; }; }
 
 //go:norace
 //go:nocheckptr
-func unpackBlocksKernelx8(blocks []blockPair, stride int) {
-	unit, high, low := archsimd.BroadcastFloat32x8(1.0/fullScale), archsimd.BroadcastUint32x8(0xffffff00), archsimd.BroadcastUint32x8(0xff)
-	for _, block := range blocks {
-		dst, src := block.vec, block.packed
-		scale := archsimd.BroadcastFloat32x8(*(*float32)(unsafe.Add(src, 3*VecBytes)))
-		for i := 0; i < VecBytes; i += vectorBytesx8(unit) {
-			a, b, c := *wordsAtx8(src, i), *wordsAtx8(src, i+VecBytes), *wordsAtx8(src, i+2*VecBytes)
-			d := a.And(low).ShiftAllLeft(8).Or(b.And(low).ShiftAllLeft(16)).Or(c.ShiftAllLeft(24))
-			*floatsAtx8(dst, i) = a.And(high).BitsToInt32().ConvertToFloat32().Mul(unit).Mul(scale)
-			*floatsAtx8(dst, i+stride) = b.And(high).BitsToInt32().ConvertToFloat32().Mul(unit).Mul(scale)
-			*floatsAtx8(dst, i+2*stride) = c.And(high).BitsToInt32().ConvertToFloat32().Mul(unit).Mul(scale)
-			*floatsAtx8(dst, i+3*stride) = d.BitsToInt32().ConvertToFloat32().Mul(unit).Mul(scale)
-		}
-	}
-}
+func unpackBlocksKernelx8(blocks []BlockPair, stride int) { unit, high, low := archsimd.BroadcastFloat32x8(1.0/fullScale), archsimd.BroadcastUint32x8(0xffffff00), archsimd.BroadcastUint32x8(0xff); for _, block := range blocks { dst, src := block.Vecs, block.Packed; scale := archsimd.BroadcastFloat32x8(*(*float32)(unsafe.Add(src, 3*VecBytes))); for i := 0; i < VecBytes; i += vectorBytesx8(unit) { a, b, c := *wordsAtx8(src, i), *wordsAtx8(src, i+VecBytes), *wordsAtx8(src, i+2*VecBytes); d := a.And(low).ShiftAllLeft(8).Or(b.And(low).ShiftAllLeft(16)).Or(c.ShiftAllLeft(24)); *floatsAtx8(dst, i) = a.And(high).BitsToInt32().ConvertToFloat32().Mul(unit).Mul(scale); *floatsAtx8(dst, i+stride) = b.And(high).BitsToInt32().ConvertToFloat32().Mul(unit).Mul(scale); *floatsAtx8(dst, i+2*stride) = c.And(high).BitsToInt32().ConvertToFloat32().Mul(unit).Mul(scale); *floatsAtx8(dst, i+3*stride) = d.BitsToInt32().ConvertToFloat32().Mul(unit).Mul(scale); }; }; }
 
 //go:norace
 //go:nocheckptr
-func weighBlocksKernelx8(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights) {
-	var total cxx8
-	var energy archsimd.Float32x8
-	const toIm = 8 * Block
-	step := vectorBytesx8(energy)
-	for n, factor := range outer {
-		var block cxx8
-		var blockSquares archsimd.Float32x8
-		for at, z := unsafe.Pointer(&w.toRe), unsafe.Add(z, n*8*Block); at != unsafe.Pointer(&w.toIm); at, z = unsafe.Add(at, 2*step), unsafe.Add(z, 2*step) {
-			x, y := *floatsAtx8(z, 0), *floatsAtx8(z, step)
-			block = block.add(cxx8{x.MulAdd(*floatsAtx8(at, 0), y.Mul(*floatsAtx8(at, step))), x.MulAdd(*floatsAtx8(at, toIm), y.Mul(*floatsAtx8(at, toIm+step)))})
-			blockSquares = blockSquares.Add(x.MulAdd(x, y.Mul(y)))
-		}
-		energy = energy.Add(blockSquares)
-		total = total.add(block.times(archsimd.BroadcastFloat32x8(real(factor)), archsimd.BroadcastFloat32x8(imag(factor))))
-	}
-	total.store(unsafe.Pointer(sum))
-	*floatsAtx8(unsafe.Pointer(powers), 0) = energy
-}
+func weighBlocksKernelx8(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights) { var total cxx8; var energy archsimd.Float32x8; const toIm = 8 * Block; step := vectorBytesx8(energy); for n, factor := range outer { var block cxx8; var blockSquares archsimd.Float32x8; for at, z := unsafe.Pointer(&w.toRe), unsafe.Add(z, n*8*Block); at != unsafe.Pointer(&w.toIm); at, z = unsafe.Add(at, 2*step), unsafe.Add(z, 2*step) { x, y := *floatsAtx8(z, 0), *floatsAtx8(z, step); block = block.add(cxx8{ x.MulAdd(*floatsAtx8(at, 0), y.Mul(*floatsAtx8(at, step))), x.MulAdd(*floatsAtx8(at, toIm), y.Mul(*floatsAtx8(at, toIm+step))), }); blockSquares = blockSquares.Add(x.MulAdd(x, y.Mul(y))); }; energy = energy.Add(blockSquares); total = total.add(block.times(archsimd.BroadcastFloat32x8(real(factor)), archsimd.BroadcastFloat32x8(imag(factor)))); }; total.store(unsafe.Pointer(sum)); *floatsAtx8(unsafe.Pointer(powers), 0) = energy; }
 
 //go:norace
 //go:nocheckptr
-func radix2Kernelx8(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
-	in, back := s.in, s.back
-	for ; bytes > 0; bytes, p, twiddles = bytes-2*in, unsafe.Add(p, in), unsafe.Add(twiddles, s.eachSpan) {
-		for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) {
-			for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx8(cxx8{}.re)) {
-				x0, q := loadx8(p), p
-				x1, _ := loadNextx8(q, back)
-				y0, y1 := x0.both(x1)
-				y0.store(p)
-				if s.plain {
-					y1.put(unsafe.Add(p, -s.first))
-					continue
-				}
-				putTimesx8(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[1]complex64)(w)[0])
-			}
-		}
-	}
-}
+func radix2Kernelx8(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) { in, back := s.in, s.back; for ; bytes > 0; bytes, p, twiddles = bytes-2*in, unsafe.Add(p, in), unsafe.Add(twiddles, s.eachSpan) { for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) { for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx8(cxx8{}.re)) { x0, q := loadx8(p), p; x1, _ := loadNextx8(q, back); y0, y1 := x0.both(x1); y0.store(p); if s.plain { y1.put(unsafe.Add(p, -s.first)); continue; }; putTimesx8(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[1]complex64)(w)[0]); }; }; }; }
 
 //go:norace
 //go:nocheckptr
-func radix3Kernelx8(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
-	minusHalf, sin := archsimd.BroadcastFloat32x8(-0.5), archsimd.BroadcastFloat32x8(sin60)
-	in, back := s.in, s.back
-	for ; bytes > 0; bytes, p, twiddles = bytes-3*in, unsafe.Add(p, 2*in), unsafe.Add(twiddles, s.eachSpan) {
-		for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) {
-			for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx8(cxx8{}.re)) {
-				x0, q := loadx8(p), p
-				x1, q := loadNextx8(q, back)
-				x2, _ := loadNextx8(q, back)
-				sum, difference := x1.both(x2)
-				y0 := x0.add(sum)
-				y1, y2 := sum.scaleAdd(minusHalf, x0).bothTurned(difference.scale(sin))
-				y0.store(p)
-				if s.plain {
-					q = y1.put(unsafe.Add(p, -s.first))
-					y2.put(unsafe.Add(q, -s.out))
-					continue
-				}
-				q = putTimesx8(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[2]complex64)(w)[0])
-				putTimesx8(unsafe.Add(q, -s.out), y2.re, y2.im, &(*[2]complex64)(w)[1])
-			}
-		}
-	}
-}
+func radix3Kernelx8(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) { minusHalf, sin := archsimd.BroadcastFloat32x8(-0.5), archsimd.BroadcastFloat32x8(sin60); in, back := s.in, s.back; for ; bytes > 0; bytes, p, twiddles = bytes-3*in, unsafe.Add(p, 2*in), unsafe.Add(twiddles, s.eachSpan) { for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) { for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx8(cxx8{}.re)) { x0, q := loadx8(p), p; x1, q := loadNextx8(q, back); x2, _ := loadNextx8(q, back); sum, difference := x1.both(x2); y0 := x0.add(sum); y1, y2 := sum.scaleAdd(minusHalf, x0).bothTurned(difference.scale(sin)); y0.store(p); if s.plain { q = y1.put(unsafe.Add(p, -s.first)); y2.put(unsafe.Add(q, -s.out)); continue; }; q = putTimesx8(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[2]complex64)(w)[0]); putTimesx8(unsafe.Add(q, -s.out), y2.re, y2.im, &(*[2]complex64)(w)[1]); }; }; }; }
 
 //go:norace
 //go:nocheckptr
-func radix4Kernelx8(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
-	in, back := s.in, s.back
-	for ; bytes > 0; bytes, p, twiddles = bytes-4*in, unsafe.Add(p, 3*in), unsafe.Add(twiddles, s.eachSpan) {
-		for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) {
-			for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx8(cxx8{}.re)) {
-				x0, q := loadx8(p), p
-				x1, q := loadNextx8(q, back)
-				x2, q := loadNextx8(q, back)
-				x3, _ := loadNextx8(q, back)
-				a0, a1 := x0.both(x2)
-				b0, b1 := x1.both(x3)
-				y0, y2 := a0.both(b0)
-				y1, y3 := a1.bothTurned(b1)
-				y0.store(p)
-				if s.plain {
-					q = y1.put(unsafe.Add(p, -s.first))
-					q = y2.put(unsafe.Add(q, -s.out))
-					y3.put(unsafe.Add(q, -s.out))
-					continue
-				}
-				q = putTimesx8(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[3]complex64)(w)[0])
-				q = putTimesx8(unsafe.Add(q, -s.out), y2.re, y2.im, &(*[3]complex64)(w)[1])
-				putTimesx8(unsafe.Add(q, -s.out), y3.re, y3.im, &(*[3]complex64)(w)[2])
-			}
-		}
-	}
-}
+func radix4Kernelx8(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) { in, back := s.in, s.back; for ; bytes > 0; bytes, p, twiddles = bytes-4*in, unsafe.Add(p, 3*in), unsafe.Add(twiddles, s.eachSpan) { for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) { for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx8(cxx8{}.re)) { x0, q := loadx8(p), p; x1, q := loadNextx8(q, back); x2, q := loadNextx8(q, back); x3, _ := loadNextx8(q, back); a0, a1 := x0.both(x2); b0, b1 := x1.both(x3); y0, y2 := a0.both(b0); y1, y3 := a1.bothTurned(b1); y0.store(p); if s.plain { q = y1.put(unsafe.Add(p, -s.first)); q = y2.put(unsafe.Add(q, -s.out)); y3.put(unsafe.Add(q, -s.out)); continue; }; q = putTimesx8(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[3]complex64)(w)[0]); q = putTimesx8(unsafe.Add(q, -s.out), y2.re, y2.im, &(*[3]complex64)(w)[1]); putTimesx8(unsafe.Add(q, -s.out), y3.re, y3.im, &(*[3]complex64)(w)[2]); }; }; }; }
 
 //go:norace
 //go:nocheckptr
-func radix5Kernelx8(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
-	c1, c2 := archsimd.BroadcastFloat32x8(cos72), archsimd.BroadcastFloat32x8(cos144)
-	s1, s2, minusS1 := archsimd.BroadcastFloat32x8(sin72), archsimd.BroadcastFloat32x8(sin144), archsimd.BroadcastFloat32x8(-sin72)
-	in, back := s.in, s.back
-	for ; bytes > 0; bytes, p, twiddles = bytes-5*in, unsafe.Add(p, 4*in), unsafe.Add(twiddles, s.eachSpan) {
-		for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) {
-			for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx8(cxx8{}.re)) {
-				x0, q := loadx8(p), p
-				x1, q := loadNextx8(q, back)
-				x2, q := loadNextx8(q, back)
-				x3, q := loadNextx8(q, back)
-				x4, _ := loadNextx8(q, back)
-				a1, b1 := x1.both(x4)
-				a2, b2 := x2.both(x3)
-				y0 := x0.add(a1.add(a2))
-				y1, y4 := a1.scaleAdd(c1, a2.scaleAdd(c2, x0)).bothTurned(b1.scaleAdd(s1, b2.scale(s2)))
-				y2, y3 := a1.scaleAdd(c2, a2.scaleAdd(c1, x0)).bothTurned(b1.scaleAdd(s2, b2.scale(minusS1)))
-				y0.store(p)
-				if s.plain {
-					q = y1.put(unsafe.Add(p, -s.first))
-					q = y2.put(unsafe.Add(q, -s.out))
-					q = y3.put(unsafe.Add(q, -s.out))
-					y4.put(unsafe.Add(q, -s.out))
-					continue
-				}
-				q = putTimesx8(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[4]complex64)(w)[0])
-				q = putTimesx8(unsafe.Add(q, -s.out), y2.re, y2.im, &(*[4]complex64)(w)[1])
-				q = putTimesx8(unsafe.Add(q, -s.out), y3.re, y3.im, &(*[4]complex64)(w)[2])
-				putTimesx8(unsafe.Add(q, -s.out), y4.re, y4.im, &(*[4]complex64)(w)[3])
-			}
-		}
-	}
-}
+func radix5Kernelx8(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) { c1, c2 := archsimd.BroadcastFloat32x8(cos72), archsimd.BroadcastFloat32x8(cos144); s1, s2, minusS1 := archsimd.BroadcastFloat32x8(sin72), archsimd.BroadcastFloat32x8(sin144), archsimd.BroadcastFloat32x8(-sin72); in, back := s.in, s.back; for ; bytes > 0; bytes, p, twiddles = bytes-5*in, unsafe.Add(p, 4*in), unsafe.Add(twiddles, s.eachSpan) { for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) { for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx8(cxx8{}.re)) { x0, q := loadx8(p), p; x1, q := loadNextx8(q, back); x2, q := loadNextx8(q, back); x3, q := loadNextx8(q, back); x4, _ := loadNextx8(q, back); a1, b1 := x1.both(x4); a2, b2 := x2.both(x3); y0 := x0.add(a1.add(a2)); y1, y4 := a1.scaleAdd(c1, a2.scaleAdd(c2, x0)).bothTurned(b1.scaleAdd(s1, b2.scale(s2))); y2, y3 := a1.scaleAdd(c2, a2.scaleAdd(c1, x0)).bothTurned(b1.scaleAdd(s2, b2.scale(minusS1))); y0.store(p); if s.plain { q = y1.put(unsafe.Add(p, -s.first)); q = y2.put(unsafe.Add(q, -s.out)); q = y3.put(unsafe.Add(q, -s.out)); y4.put(unsafe.Add(q, -s.out)); continue; }; q = putTimesx8(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[4]complex64)(w)[0]); q = putTimesx8(unsafe.Add(q, -s.out), y2.re, y2.im, &(*[4]complex64)(w)[1]); q = putTimesx8(unsafe.Add(q, -s.out), y3.re, y3.im, &(*[4]complex64)(w)[2]); putTimesx8(unsafe.Add(q, -s.out), y4.re, y4.im, &(*[4]complex64)(w)[3]); }; }; }; }
 
 //go:norace
 //go:nocheckptr
-func radix8Kernelx8(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) {
-	root, minusRoot := archsimd.BroadcastFloat32x8(math.Sqrt2/2), archsimd.BroadcastFloat32x8(-math.Sqrt2/2)
-	in, back := s.in, s.back
-	for ; bytes > 0; bytes, p, twiddles = bytes-8*in, unsafe.Add(p, 7*in), unsafe.Add(twiddles, s.eachSpan) {
-		for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) {
-			for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx8(cxx8{}.re)) {
-				x0, q := loadx8(p), p
-				x1, q := loadNextx8(q, back)
-				x2, q := loadNextx8(q, back)
-				x3, q := loadNextx8(q, back)
-				x4, q := loadNextx8(q, back)
-				x5, q := loadNextx8(q, back)
-				x6, q := loadNextx8(q, back)
-				x7, _ := loadNextx8(q, back)
-				a0, b0 := x0.both(x4)
-				a1, b1 := x1.both(x5)
-				a2, b2 := x2.both(x6)
-				a3, b3 := x3.both(x7)
-				c0, c1 := a0.both(a2)
-				d0, d1 := a1.both(a3)
-				y0, y4 := c0.both(d0)
-				y2, y6 := c1.bothTurned(d1)
-				e0, e1 := b0.bothTurned(b2)
-				sum, difference := b1.both(b3)
-				f0, f1 := difference.bothTurned(sum)
-				y1, y5 := f0.scaleAdd(root, e0), f0.scaleAdd(minusRoot, e0)
-				y3, y7 := f1.scaleAdd(minusRoot, e1), f1.scaleAdd(root, e1)
-				y0.store(p)
-				if s.plain {
-					q = y1.put(unsafe.Add(p, -s.first))
-					q = y2.put(unsafe.Add(q, -s.out))
-					q = y3.put(unsafe.Add(q, -s.out))
-					q = y4.put(unsafe.Add(q, -s.out))
-					q = y5.put(unsafe.Add(q, -s.out))
-					q = y6.put(unsafe.Add(q, -s.out))
-					y7.put(unsafe.Add(q, -s.out))
-					continue
-				}
-				q = putTimesx8(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[7]complex64)(w)[0])
-				q = putTimesx8(unsafe.Add(q, -s.out), y2.re, y2.im, &(*[7]complex64)(w)[1])
-				q = putTimesx8(unsafe.Add(q, -s.out), y3.re, y3.im, &(*[7]complex64)(w)[2])
-				q = putTimesx8(unsafe.Add(q, -s.out), y4.re, y4.im, &(*[7]complex64)(w)[3])
-				q = putTimesx8(unsafe.Add(q, -s.out), y5.re, y5.im, &(*[7]complex64)(w)[4])
-				q = putTimesx8(unsafe.Add(q, -s.out), y6.re, y6.im, &(*[7]complex64)(w)[5])
-				putTimesx8(unsafe.Add(q, -s.out), y7.re, y7.im, &(*[7]complex64)(w)[6])
-			}
-		}
-	}
-}
+func radix8Kernelx8(p unsafe.Pointer, bytes int, s *pass, twiddles unsafe.Pointer) { root, minusRoot := archsimd.BroadcastFloat32x8(math.Sqrt2/2), archsimd.BroadcastFloat32x8(-math.Sqrt2/2); in, back := s.in, s.back; for ; bytes > 0; bytes, p, twiddles = bytes-8*in, unsafe.Add(p, 7*in), unsafe.Add(twiddles, s.eachSpan) { for w, end := twiddles, unsafe.Add(p, in); p != end; p, w = unsafe.Add(p, half), unsafe.Add(w, s.eachRow) { for end := unsafe.Add(p, half); p != end; p = unsafe.Add(p, vectorBytesx8(cxx8{}.re)) { x0, q := loadx8(p), p; x1, q := loadNextx8(q, back); x2, q := loadNextx8(q, back); x3, q := loadNextx8(q, back); x4, q := loadNextx8(q, back); x5, q := loadNextx8(q, back); x6, q := loadNextx8(q, back); x7, _ := loadNextx8(q, back); a0, b0 := x0.both(x4); a1, b1 := x1.both(x5); a2, b2 := x2.both(x6); a3, b3 := x3.both(x7); c0, c1 := a0.both(a2); d0, d1 := a1.both(a3); y0, y4 := c0.both(d0); y2, y6 := c1.bothTurned(d1); e0, e1 := b0.bothTurned(b2); sum, difference := b1.both(b3); f0, f1 := difference.bothTurned(sum); y1, y5 := f0.scaleAdd(root, e0), f0.scaleAdd(minusRoot, e0); y3, y7 := f1.scaleAdd(minusRoot, e1), f1.scaleAdd(root, e1); y0.store(p); if s.plain { q = y1.put(unsafe.Add(p, -s.first)); q = y2.put(unsafe.Add(q, -s.out)); q = y3.put(unsafe.Add(q, -s.out)); q = y4.put(unsafe.Add(q, -s.out)); q = y5.put(unsafe.Add(q, -s.out)); q = y6.put(unsafe.Add(q, -s.out)); y7.put(unsafe.Add(q, -s.out)); continue; }; q = putTimesx8(unsafe.Add(p, -s.first), y1.re, y1.im, &(*[7]complex64)(w)[0]); q = putTimesx8(unsafe.Add(q, -s.out), y2.re, y2.im, &(*[7]complex64)(w)[1]); q = putTimesx8(unsafe.Add(q, -s.out), y3.re, y3.im, &(*[7]complex64)(w)[2]); q = putTimesx8(unsafe.Add(q, -s.out), y4.re, y4.im, &(*[7]complex64)(w)[3]); q = putTimesx8(unsafe.Add(q, -s.out), y5.re, y5.im, &(*[7]complex64)(w)[4]); q = putTimesx8(unsafe.Add(q, -s.out), y6.re, y6.im, &(*[7]complex64)(w)[5]); putTimesx8(unsafe.Add(q, -s.out), y7.re, y7.im, &(*[7]complex64)(w)[6]); }; }; }; }
 
 //go:norace
 //go:nocheckptr
-func multiplyKernelx8(dst, x, h []Vec) {
-	d, a, b := address(dst), address(x[:len(dst)]), address(h[:len(dst)])
-	for i := 0; i < len(dst)*VecBytes; i = (cxx8{}).next(i) {
-		w := loadx8(unsafe.Add(b, i))
-		loadx8(unsafe.Add(a, i)).times(w.re, w.im).store(unsafe.Add(d, i))
-	}
-}
+func multiplyKernelx8(dst, x, h []Vec) { d, a, b := address(dst), address(x[:len(dst)]), address(h[:len(dst)]); for i := 0; i < len(dst)*VecBytes; i = (cxx8{}).next(i) { w := loadx8(unsafe.Add(b, i)); loadx8(unsafe.Add(a, i)).times(w.re, w.im).store(unsafe.Add(d, i)); }; }
 
 //go:norace
 //go:nocheckptr
-func twiddleSquareKernelx8(p []Vec, near *[Lanes]Vec, far *Vec, sign float32) {
-	flip := archsimd.BroadcastFloat32x8(sign)
-	for l := 0; l < half; l += vectorBytesx8(flip) {
-		f := loadx8(unsafe.Add(unsafe.Pointer(far), l))
-		a, b, c, d := f.re, f.im.Mul(flip), f.re.Mul(flip), f.im.Mul(archsimd.BroadcastFloat32x8(-1))
-		from, to := unsafe.Add(unsafe.Pointer(near), l), unsafe.Add(address(p), l)
-		for n := len(near[:len(p)]); n > 0; n-- {
-			w := loadx8(from)
-			loadx8(to).times(w.re.MulAdd(a, w.im.Mul(d)), w.re.MulAdd(b, w.im.Mul(c))).store(to)
-			from, to = unsafe.Add(from, VecBytes), unsafe.Add(to, VecBytes)
-		}
-	}
-}
+func twiddleSquareKernelx8(p []Vec, near *[Lanes]Vec, far *Vec, sign float32) { flip := archsimd.BroadcastFloat32x8(sign); for l := 0; l < half; l += vectorBytesx8(flip) { f := loadx8(unsafe.Add(unsafe.Pointer(far), l)); a, b, c, d := f.re, f.im.Mul(flip), f.re.Mul(flip), f.im.Mul(archsimd.BroadcastFloat32x8(-1)); from, to := unsafe.Add(unsafe.Pointer(near), l), unsafe.Add(address(p), l); for n := len(near[:len(p)]); n > 0; n-- { w := loadx8(from); loadx8(to).times(w.re.MulAdd(a, w.im.Mul(d)), w.re.MulAdd(b, w.im.Mul(c))).store(to); from, to = unsafe.Add(from, VecBytes), unsafe.Add(to, VecBytes); }; }; }
 
 //go:norace
 //go:nocheckptr
-func rotateKernelx8(dst, src []Vec, turns []phases, gain float32) {
-	f := archsimd.BroadcastFloat32x8
-	s1, s3, s5, s7, s9 := f(1.5707963), f(-0.645963), f(0.07968748), f(-0.0046710796), f(0.00015036031)
-	c0, c2, c4, c6, c8, c10 := f(1), f(-1.2337005), f(0.25366914), f(-0.020862188), f(0.0009171655), f(-2.3606073e-05)
-	unit, scale := f(1.0/(1<<31)), f(gain).ToBits()
-	quarter, top := archsimd.BroadcastUint32x8(1<<30), archsimd.BroadcastUint32x8(1<<31)
-	d, s, t := address(dst), address(src[:len(dst)]), address(turns[:len(dst)])
-	for i, j := 0, 0; i < len(dst)*VecBytes; i, j = (cxx8{}).next(i), j+vectorBytesx8(unit) {
-		phase := *(*archsimd.Uint32x8)(unsafe.Add(t, j))
-		x := phase.Add(phase).BitsToInt32().ConvertToFloat32().Mul(unit)
-		signed := phase.Add(quarter).And(top).Xor(scale).BitsToFloat32()
-		xx := x.Mul(x)
-		sin := s9.MulAdd(xx, s7).MulAdd(xx, s5).MulAdd(xx, s3).MulAdd(xx, s1).Mul(x)
-		cos := c10.MulAdd(xx, c8).MulAdd(xx, c6).MulAdd(xx, c4).MulAdd(xx, c2).MulAdd(xx, c0)
-		loadx8(unsafe.Add(s, i)).times(cos, sin).scale(signed).store(unsafe.Add(d, i))
-	}
-}
+func rotateKernelx8(dst, src []Vec, turns []phases, gain float32) { f := archsimd.BroadcastFloat32x8; s1, s3, s5, s7, s9 := f(1.5707963), f(-0.645963), f(0.07968748), f(-0.0046710796), f(0.00015036031); c0, c2, c4, c6, c8, c10 := f(1), f(-1.2337005), f(0.25366914), f(-0.020862188), f(0.0009171655), f(-2.3606073e-05); unit, scale := f(1.0/(1<<31)), f(gain).ToBits(); quarter, top := archsimd.BroadcastUint32x8(1<<30), archsimd.BroadcastUint32x8(1<<31); d, s, t := address(dst), address(src[:len(dst)]), address(turns[:len(dst)]); for i, j := 0, 0; i < len(dst)*VecBytes; i, j = (cxx8{}).next(i), j+vectorBytesx8(unit) { phase := *(*archsimd.Uint32x8)(unsafe.Add(t, j)); x := phase.Add(phase).BitsToInt32().ConvertToFloat32().Mul(unit); signed := phase.Add(quarter).And(top).Xor(scale).BitsToFloat32(); xx := x.Mul(x); sin := s9.MulAdd(xx, s7).MulAdd(xx, s5).MulAdd(xx, s3).MulAdd(xx, s1).Mul(x); cos := c10.MulAdd(xx, c8).MulAdd(xx, c6).MulAdd(xx, c4).MulAdd(xx, c2).MulAdd(xx, c0); loadx8(unsafe.Add(s, i)).times(cos, sin).scale(signed).store(unsafe.Add(d, i)); }; }
 
 //go:norace
 //go:nocheckptr
-func rampsKernelx8(dst []phases, rows []int32, first, step Turn) {
-	for i, row := range rows[:len(dst)] {
-		from, by := archsimd.BroadcastUint32x8(first.Times(int64(row)).short()), archsimd.BroadcastUint32x8(step.Times(int64(row)).short())
-		for l := 0; l < Lanes; l += from.Len() {
-			archsimd.LoadUint32x8(laneNumbers[l:]).Mul(by).Add(from).Store(dst[i][l:])
-		}
-	}
-}
+func rampsKernelx8(dst []phases, rows []int32, first, step Turn) { for i, row := range rows[:len(dst)] { from, by := archsimd.BroadcastUint32x8(first.Times(int64(row)).short()), archsimd.BroadcastUint32x8(step.Times(int64(row)).short()); for l := 0; l < Lanes; l += from.Len() { archsimd.LoadUint32x8(laneNumbers[l:]).Mul(by).Add(from).Store(dst[i][l:]); }; }; }
 
 //go:norace
 //go:nocheckptr
-func chirpPhasesKernelx8(dst []phases, ranks []float64, c *chirpRun) {
-	f := archsimd.BroadcastFloat64x4
-	a, b, delay, one := f(c.a), f(c.b), f(c.delay), f(1)
-	length, nyquist, rankBins, rankShift := f(c.length), f(c.nyquist), f(c.rankBins), f(c.rankShift)
-	whole := f(3 << 51)
-	for parity := range 2 {
-		for l := 0; l < Lanes/2; l += one.Len() {
-			bins, start := archsimd.LoadFloat64x4(c.bins[parity][l:]), archsimd.LoadFloat64x4(c.start[parity][l:])
-			to := unsafe.Add(address(dst), 8*l)
-			for _, r := range ranks[:len(dst)] {
-				rank := f(r)
-				k := rank.MulAdd(rankBins, bins)
-				k = k.IfElse(k.Less(nyquist), k.Sub(length))
-				slope := a.Div(b.MulAdd(k, one)).MulAdd(k, delay)
-				fraction := slope.MulAdd(k, whole.Sub(slope.MulAdd(k, whole)))
-				phase, pairs := fraction.Add(rank.MulAdd(rankShift, start)).ToBits(), (*archsimd.Uint64x4)(to)
-				*pairs = pairs.ShiftAllRight(32).Or(phase.ShiftAllLeft(32))
-				to = unsafe.Add(to, 4*Lanes)
-			}
-		}
-	}
-}
+func chirpPhasesKernelx8(dst []phases, ranks []float64, c *chirpRun) { f := archsimd.BroadcastFloat64x4; a, b, delay, one := f(c.a), f(c.b), f(c.delay), f(1); length, nyquist, rankBins, rankShift := f(c.length), f(c.nyquist), f(c.rankBins), f(c.rankShift); whole := f(3 << 51); for parity := range 2 { for l := 0; l < Lanes/2; l += one.Len() { bins, start := archsimd.LoadFloat64x4(c.bins[parity][l:]), archsimd.LoadFloat64x4(c.start[parity][l:]); to := unsafe.Add(address(dst), 8*l); for _, r := range ranks[:len(dst)] { rank := f(r); k := rank.MulAdd(rankBins, bins); k = k.IfElse(k.Less(nyquist), k.Sub(length)); slope := a.Div(b.MulAdd(k, one)).MulAdd(k, delay); fraction := slope.MulAdd(k, whole.Sub(slope.MulAdd(k, whole))); phase, pairs := fraction.Add(rank.MulAdd(rankShift, start)).ToBits(), (*archsimd.Uint64x4)(to); *pairs = pairs.ShiftAllRight(32).Or(phase.ShiftAllLeft(32)); to = unsafe.Add(to, 4*Lanes); }; }; }; }
 
 //go:norace
 //go:nocheckptr
-func dotKernelx8(sum *Vec, powers *[Lanes]float32, p []Vec, w []complex64) {
-	for l := 0; l < half; l += vectorBytesx8(cxx8{}.re) {
-		var byRe, byIm cxx8
-		var power archsimd.Float32x8
-		row, weight := unsafe.Add(address(p), l), address(w)
-		for n := len(w[:len(p)]); n > 0; n-- {
-			x, k := loadx8(row), (*complex64)(weight)
-			byRe = byRe.add(x.scale(archsimd.BroadcastFloat32x8(real(*k))))
-			byIm = byIm.add(x.scale(archsimd.BroadcastFloat32x8(imag(*k))))
-			power = power.Add(x.power())
-			row, weight = unsafe.Add(row, VecBytes), unsafe.Add(weight, 8)
-		}
-		_, total := byRe.bothTurned(byIm)
-		total.store(unsafe.Add(unsafe.Pointer(sum), l))
-		*floatsAtx8(unsafe.Pointer(powers), l) = power
-	}
-}
+func dotKernelx8(sum *Vec, powers *[Lanes]float32, p []Vec, w []complex64) { for l := 0; l < half; l += vectorBytesx8(cxx8{}.re) { var byRe, byIm cxx8; var power archsimd.Float32x8; row, weight := unsafe.Add(address(p), l), address(w); for n := len(w[:len(p)]); n > 0; n-- { x, k := loadx8(row), (*complex64)(weight); byRe = byRe.add(x.scale(archsimd.BroadcastFloat32x8(real(*k)))); byIm = byIm.add(x.scale(archsimd.BroadcastFloat32x8(imag(*k)))); power = power.Add(x.power()); row, weight = unsafe.Add(row, VecBytes), unsafe.Add(weight, 8); }; _, total := byRe.bothTurned(byIm); total.store(unsafe.Add(unsafe.Pointer(sum), l)); *floatsAtx8(unsafe.Pointer(powers), l) = power; }; }
 
 //go:norace
 //go:nocheckptr
-func squaresKernelx8(powers *[Lanes]float32, p []Vec) {
-	for l := 0; l < half; l += vectorBytesx8(cxx8{}.re) {
-		var power archsimd.Float32x8
-		row := unsafe.Add(address(p), l)
-		for n := len(p); n > 0; n-- {
-			power = power.Add(loadx8(row).power())
-			row = unsafe.Add(row, VecBytes)
-		}
-		*floatsAtx8(unsafe.Pointer(powers), l) = power
-	}
-}
+func squaresKernelx8(powers *[Lanes]float32, p []Vec) { for l := 0; l < half; l += vectorBytesx8(cxx8{}.re) { var power archsimd.Float32x8; row := unsafe.Add(address(p), l); for n := len(p); n > 0; n-- { power = power.Add(loadx8(row).power()); row = unsafe.Add(row, VecBytes); }; *floatsAtx8(unsafe.Pointer(powers), l) = power; }; }
 
 //go:norace
 //go:nocheckptr
-func filterTapsKernelx8(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) {
-	weights = weights[:len(p)]
-	for tap := 0; tap < Taps; tap += 4 {
-		for l := 0; l < half; l += vectorBytesx8(cxx8{}.re) {
-			var a, b, c, d cxx8
-			row, w := unsafe.Add(address(p), l), unsafe.Add(address(weights), tap*half+l)
-			for n := len(p); n > 0; n-- {
-				x := loadx8(row)
-				a, b = a.add(x.scale(*floatsAtx8(w, 0))), b.add(x.scale(*floatsAtx8(w, half)))
-				c, d = c.add(x.scale(*floatsAtx8(w, 2*half))), d.add(x.scale(*floatsAtx8(w, 3*half)))
-				row, w = unsafe.Add(row, VecBytes), unsafe.Add(w, Taps*half)
-			}
-			a.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap)%Taps]), l))
-			b.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+1)%Taps]), l))
-			c.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+2)%Taps]), l))
-			d.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+3)%Taps]), l))
-		}
-	}
-}
+func filterTapsKernelx8(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) { weights = weights[:len(p)]; for tap := 0; tap < Taps; tap += 4 { for l := 0; l < half; l += vectorBytesx8(cxx8{}.re) { var a, b, c, d cxx8; row, w := unsafe.Add(address(p), l), unsafe.Add(address(weights), tap*half+l); for n := len(p); n > 0; n-- { x := loadx8(row); a, b = a.add(x.scale(*floatsAtx8(w, 0))), b.add(x.scale(*floatsAtx8(w, half))); c, d = c.add(x.scale(*floatsAtx8(w, 2*half))), d.add(x.scale(*floatsAtx8(w, 3*half))); row, w = unsafe.Add(row, VecBytes), unsafe.Add(w, Taps*half); }; a.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap)%Taps]), l)); b.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+1)%Taps]), l)); c.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+2)%Taps]), l)); d.addTo(unsafe.Add(unsafe.Pointer(&ring[(first+tap+3)%Taps]), l)); }; }; }
 
 //go:norace
 //go:nocheckptr
-func copyRowsKernelx8(g grid, toSamples bool) {
-	for panel := range g.panels {
-		for row := range g.rows {
-			v, from := g.at(row, panel, 8)
-			to := unsafe.Pointer(v)
-			if toSamples {
-				to, from = from, to
-			}
-			for l := 0; l < half; l += vectorBytesx8(cxx8{}.re) {
-				loadx8(unsafe.Add(from, l)).store(unsafe.Add(to, l))
-			}
-		}
-	}
-}
+func copyRowsKernelx8(g grid, toSamples bool) { for panel := range g.panels { for row := range g.rows { v, from := g.at(row, panel, 8); to := unsafe.Pointer(v); if toSamples { to, from = from, to; }; for l := 0; l < half; l += vectorBytesx8(cxx8{}.re) { loadx8(unsafe.Add(from, l)).store(unsafe.Add(to, l)); }; }; }; }
 
 //go:norace
 //go:nocheckptr
@@ -1185,33 +477,11 @@ func (x cxx8) power() archsimd.Float32x8 { return x.re.MulAdd(x.re, x.im.Mul(x.i
 
 //go:norace
 //go:nocheckptr
-func productsKernelx8(p, q []Vec, cross bool) {
-	var x cxx8
-	for i := 0; i < len(p)*VecBytes; i = x.next(i) {
-		atP, atQ := unsafe.Add(address(p), i), unsafe.Add(address(q), i)
-		x = loadx8(atP)
-		y := loadx8(atQ)
-		pp, qq := x.power(), y.power()
-		if cross {
-			cxx8{x.re.MulAdd(y.re, x.im.Mul(y.im)), x.re.Mul(y.im).Sub(x.im.Mul(y.re))}.store(atQ)
-		} else {
-			pp = pp.Add(qq)
-		}
-		cxx8{pp, qq}.store(atP)
-	}
-}
+func productsKernelx8(p, q []Vec, cross bool) { var x cxx8; for i := 0; i < len(p)*VecBytes; i = x.next(i) { atP, atQ := unsafe.Add(address(p), i), unsafe.Add(address(q), i); x = loadx8(atP); y := loadx8(atQ); pp, qq := x.power(), y.power(); if cross { cxx8{x.re.MulAdd(y.re, x.im.Mul(y.im)), x.re.Mul(y.im).Sub(x.im.Mul(y.re))}.store(atQ); } else { pp = pp.Add(qq); }; cxx8{pp, qq}.store(atP); }; }
 
 //go:norace
 //go:nocheckptr
-func addRowsKernelx8(sum *Vec, p []Vec) {
-	for l := 0; l < half; l += vectorBytesx8(cxx8{}.re) {
-		var total cxx8
-		for i := range p {
-			total = total.add(loadx8(unsafe.Add(unsafe.Pointer(&p[i]), l)))
-		}
-		total.store(unsafe.Add(unsafe.Pointer(sum), l))
-	}
-}
+func addRowsKernelx8(sum *Vec, p []Vec) { for l := 0; l < half; l += vectorBytesx8(cxx8{}.re) { var total cxx8; for i := range p { total = total.add(loadx8(unsafe.Add(unsafe.Pointer(&p[i]), l))); }; total.store(unsafe.Add(unsafe.Pointer(sum), l)); }; }
 
 type cxx8 struct{ re, im archsimd.Float32x8 }
 
@@ -1221,19 +491,15 @@ func vectorBytesx8(v archsimd.Float32x8) int { return v.Len() * 4 }
 
 //go:norace
 //go:nocheckptr
-func (x cxx8) next(i int) int { i += vectorBytesx8(x.re); return i + i&half }
+func (x cxx8) next(i int) int { i += vectorBytesx8(x.re); return i + i&half; }
 
 //go:norace
 //go:nocheckptr
-func loadx8(p unsafe.Pointer) cxx8 {
-	return cxx8{*(*archsimd.Float32x8)(p), *(*archsimd.Float32x8)(unsafe.Add(p, half))}
-}
+func loadx8(p unsafe.Pointer) cxx8 { return cxx8{*(*archsimd.Float32x8)(p), *(*archsimd.Float32x8)(unsafe.Add(p, half))}; }
 
 //go:norace
 //go:nocheckptr
-func (x cxx8) store(p unsafe.Pointer) {
-	*(*archsimd.Float32x8)(p), *(*archsimd.Float32x8)(unsafe.Add(p, half)) = x.re, x.im
-}
+func (x cxx8) store(p unsafe.Pointer) { *(*archsimd.Float32x8)(p), *(*archsimd.Float32x8)(unsafe.Add(p, half)) = x.re, x.im; }
 
 //go:norace
 //go:nocheckptr
@@ -1245,15 +511,11 @@ func (x cxx8) addTo(p unsafe.Pointer) { x.add(loadx8(p)).store(p) }
 
 //go:norace
 //go:nocheckptr
-func (x cxx8) both(y cxx8) (sum, difference cxx8) {
-	return cxx8{x.re.Add(y.re), x.im.Add(y.im)}, cxx8{x.re.Sub(y.re), x.im.Sub(y.im)}
-}
+func (x cxx8) both(y cxx8) (sum, difference cxx8) { return cxx8{x.re.Add(y.re), x.im.Add(y.im)}, cxx8{x.re.Sub(y.re), x.im.Sub(y.im)}; }
 
 //go:norace
 //go:nocheckptr
-func (x cxx8) bothTurned(y cxx8) (minus, plus cxx8) {
-	return cxx8{x.re.Add(y.im), x.im.Sub(y.re)}, cxx8{x.re.Sub(y.im), x.im.Add(y.re)}
-}
+func (x cxx8) bothTurned(y cxx8) (minus, plus cxx8) { return cxx8{x.re.Add(y.im), x.im.Sub(y.re)}, cxx8{x.re.Sub(y.im), x.im.Add(y.re)}; }
 
 //go:norace
 //go:nocheckptr
@@ -1261,46 +523,28 @@ func (x cxx8) scale(k archsimd.Float32x8) cxx8 { return cxx8{x.re.Mul(k), x.im.M
 
 //go:norace
 //go:nocheckptr
-func (x cxx8) scaleAdd(k archsimd.Float32x8, y cxx8) cxx8 {
-	return cxx8{x.re.MulAdd(k, y.re), x.im.MulAdd(k, y.im)}
-}
+func (x cxx8) scaleAdd(k archsimd.Float32x8, y cxx8) cxx8 { return cxx8{x.re.MulAdd(k, y.re), x.im.MulAdd(k, y.im)}; }
 
 //go:norace
 //go:nocheckptr
-func (x cxx8) times(re, im archsimd.Float32x8) cxx8 {
-	return cxx8{x.re.Mul(re).Sub(x.im.Mul(im)), x.re.MulAdd(im, x.im.Mul(re))}
-}
+func (x cxx8) times(re, im archsimd.Float32x8) cxx8 { return cxx8{x.re.Mul(re).Sub(x.im.Mul(im)), x.re.MulAdd(im, x.im.Mul(re))}; }
 
 //go:norace
 //go:nocheckptr
-func (x cxx8) put(p unsafe.Pointer) unsafe.Pointer {
-	*(*archsimd.Float32x8)(p), *(*archsimd.Float32x8)(unsafe.Add(p, half)) = x.re, x.im
-	return p
-}
+func (x cxx8) put(p unsafe.Pointer) unsafe.Pointer { *(*archsimd.Float32x8)(p), *(*archsimd.Float32x8)(unsafe.Add(p, half)) = x.re, x.im; return p; }
 
 //go:norace
 //go:nocheckptr
-func putTimesx8(p unsafe.Pointer, re, im archsimd.Float32x8, w *complex64) unsafe.Pointer {
-	c, s := archsimd.BroadcastFloat32x8(real(*w)), archsimd.BroadcastFloat32x8(imag(*w))
-	*(*archsimd.Float32x8)(p), *(*archsimd.Float32x8)(unsafe.Add(p, half)) = re.Mul(c).Sub(im.Mul(s)), re.MulAdd(s, im.Mul(c))
-	return p
-}
+func putTimesx8(p unsafe.Pointer, re, im archsimd.Float32x8, w *complex64) unsafe.Pointer { c, s := archsimd.BroadcastFloat32x8(real(*w)), archsimd.BroadcastFloat32x8(imag(*w)); *(*archsimd.Float32x8)(p), *(*archsimd.Float32x8)(unsafe.Add(p, half)) = re.Mul(c).Sub(im.Mul(s)), re.MulAdd(s, im.Mul(c)); return p; }
 
 //go:norace
 //go:nocheckptr
-func loadNextx8(p unsafe.Pointer, back int) (cxx8, unsafe.Pointer) {
-	p = unsafe.Add(p, -back)
-	return cxx8{*(*archsimd.Float32x8)(p), *(*archsimd.Float32x8)(unsafe.Add(p, half))}, p
-}
+func loadNextx8(p unsafe.Pointer, back int) (cxx8, unsafe.Pointer) { p = unsafe.Add(p, -back); return cxx8{*(*archsimd.Float32x8)(p), *(*archsimd.Float32x8)(unsafe.Add(p, half))}, p; }
 
 //go:norace
 //go:nocheckptr
-func floatsAtx8(p unsafe.Pointer, offset int) *archsimd.Float32x8 {
-	return (*archsimd.Float32x8)(unsafe.Add(p, offset))
-}
+func floatsAtx8(p unsafe.Pointer, offset int) *archsimd.Float32x8 { return (*archsimd.Float32x8)(unsafe.Add(p, offset)); }
 
 //go:norace
 //go:nocheckptr
-func wordsAtx8(p unsafe.Pointer, offset int) *archsimd.Uint32x8 {
-	return (*archsimd.Uint32x8)(unsafe.Add(p, offset))
-}
+func wordsAtx8(p unsafe.Pointer, offset int) *archsimd.Uint32x8 { return (*archsimd.Uint32x8)(unsafe.Add(p, offset)); }

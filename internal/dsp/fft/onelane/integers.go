@@ -12,3 +12,7 @@ func (x Uint32s) Max(y Uint32s) Uint32s          { return max(x, y) }
 func (x Uint32s) ShiftAllLeft(n uint64) Uint32s  { return x << n }
 func (x Uint32s) ShiftAllRight(n uint64) Uint32s { return x >> n }
 func (x Float32s) Div(y Float32s) Float32s       { return x / y }
+func (x Float32s) Max(y Float32s) Float32s       { return max(x, y) }
+func (x Float32s) Neg() Float32s                 { return -x }
+func (x Uint32s) Sub(y Uint32s) Uint32s          { return x - y }
+func (x Int32s) ShiftAllRight(n uint64) Int32s   { return x >> n }

@@ -1,0 +1,90 @@
+package bank
+
+import (
+	"math"
+	"sync"
+	"unsafe"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+)
+
+// Shape is the size of a response, and the frequency of each bin, in a Convolver's order.
+// It takes 12 bytes a bin, and serves all the series whose centres are the same modulo 1 cycle
+// a frame: every fifth of Voltages, and every fourth of Channels.
+type Shape struct {
+	frequencies []float64
+	gains       []float32
+}
+
+// NewShape tabulates a real gain, for a series whose centre is at some cycles a frame, which is
+// Centre(series) * Step. The gain's argument is measured from there, and is at most 1/2 in size.
+func (c *Convolver) NewShape(centre float64, gain func(f float64) float64) *Shape {
+	s := &Shape{fft.Aligned[float64](c.length), fft.Aligned[float32](c.length)}
+	centre -= math.Round(centre)
+	scale := 1 / float64(c.length)
+	c.eachBin(func(place, bin int) {
+		f := float64(bin)*scale - centre
+		if f >= 0.5 {
+			f--
+		}
+		s.frequencies[fft.Float64Place(place)], s.gains[place] = f, float32(scale*gain(f))
+	})
+	return s
+}
+
+// Phase is a response's phase, in turns, at f cycles a frame from a series' centre:
+//
+//	Constant + Slope f + Curve f^2 / (1 + Skew f)
+//
+// Apart from Constant, it must stay under 2^18 turns. A Slope of d takes frame t of the result from frame t + d.
+type Phase struct{ Constant, Slope, Curve, Skew float64 }
+
+// Phase returns, for one series, the phase A u^2 / (1 + B u) + delay u, where u is in cycles a sample.
+// It leaves out shift whole frames of delay, for the caller to apply: frame t of the result is
+// frame t + shift of the filtered series.
+func (b *Bank) Phase(series int, A, B, delay float64, shift int64) Phase { //nolint:revive // as in recipe.Chirp
+	u, step := b.Centre(series), float64(b.Step)
+	d := 1 + B*u
+	own := A * u * u / d
+	// The centre is hop*(series + offset - Bands/2)/parts cycles a frame, so its multiple is reduced exactly.
+	den := int64(2 * b.parts)
+	shifted := int64(b.hop*(2*series+int(2*b.offset())-b.Bands)) % den * (shift % den) % den
+	return Phase{
+		Constant: own - math.Round(own) + delay*u - float64(shifted)/float64(den),
+		Slope:    (A*u*(1+d)/(d*d)+delay)/step - float64(shift),
+		Curve:    A / (d * d * d * step * step),
+		Skew:     B / (d * step),
+	}
+}
+
+// Delay returns the slope of the phase: how many frames ahead the response reads, at a frequency.
+func (p Phase) Delay(f float64) float64 {
+	d := 1 + p.Skew*f
+	return p.Slope + p.Curve*f*(1+d)/(d*d)
+}
+
+// fixedPoint, added to some turns, leaves their fraction in the low 32 bits.
+const fixedPoint = 3 << 19
+
+// Multipliers fills h with the multipliers for a shape and a phase, from Vec number at on.
+func (s *Shape) Multipliers(h []fft.Vec, at int, p Phase) {
+	terms := [4]float64{p.Constant - math.Round(p.Constant) + fixedPoint, p.Slope, p.Curve, p.Skew}
+	gains := front(s.gains[at*fft.Lanes:], len(h)*fft.Lanes)
+	chirp(address(h), address(s.frequencies[at*fft.Lanes:]), address(gains), len(h), &terms)
+}
+
+var leaves = sync.Pool{New: func() any { return (*[leafVecs]fft.Vec)(fft.Aligned[fft.Vec](leafVecs)) }}
+
+// Dechirp is Convolve, with the multipliers for a shape and a phase. It makes them as it
+// goes, which is quicker than fetching them from main memory.
+func (c *Convolver) Dechirp(dst, src, work []fft.Vec, s *Shape, p Phase) {
+	if len(s.gains) != c.length {
+		panic("bank: the shape is for another length")
+	}
+	h := leaves.Get().(*[leafVecs]fft.Vec)
+	defer leaves.Put(h)
+	c.run(dst, src, work, func(at, n int) unsafe.Pointer {
+		s.Multipliers(h[:n], at, p)
+		return unsafe.Pointer(h)
+	})
+}

@@ -1,0 +1,109 @@
+package bank
+
+import (
+	"fmt"
+	"unsafe"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+)
+
+// Convolver does circular convolutions of series of one length. The spectrum's order
+// depends on the vectors' width, so multipliers are for this machine only.
+type Convolver struct {
+	length int
+	levels []level
+	cores  []int32 // the lowest bin of each part that the core kernel transforms
+}
+
+// coreVecs is how many Vecs the core kernel transforms at a time.
+var coreVecs = len(coreBins) / fft.Lanes
+
+// CanConvolve reports whether n is 2^a 3^b 5^c times 128, and more than 128.
+func CanConvolve(n int) bool { return n > 128 && n%128 == 0 && fft.Smooth(int64(n)) }
+
+// NewConvolver plans convolutions of n frames, for which CanConvolve must hold.
+func NewConvolver(n int) *Convolver {
+	if !CanConvolve(n) {
+		panic(fmt.Sprintf("bank: cannot convolve %d frames", n))
+	}
+	c := &Convolver{length: n, levels: newLevels(n / len(coreBins)), cores: make([]int32, n/len(coreBins))}
+	for i := range c.cores {
+		c.cores[i] = int32(firstBin(c.levels, i))
+	}
+	for i := range c.levels {
+		l := &c.levels[i]
+		l.rows *= coreVecs
+		twiddles := fft.Aligned[fft.Vec](l.rows * (l.radix - 1))
+		for time := range l.rows * fft.Lanes {
+			root, w, lane := Phasor(-float64(time)/float64(l.radix*l.rows*fft.Lanes)), complex128(1), time%fft.Lanes
+			for k := range l.radix - 1 {
+				w *= root
+				twiddles[time/fft.Lanes*(l.radix-1)+k].Set(lane, fft.Factor(lane, w))
+			}
+		}
+		l.twiddles = address(twiddles)
+	}
+	return c
+}
+
+// Len returns the number of frames in a block.
+func (c *Convolver) Len() int { return c.length }
+
+// Vecs returns the number of Vecs in a block, and in its multipliers.
+func (c *Convolver) Vecs() int { return c.length / fft.Lanes }
+
+// eachBin calls f with each place among the multipliers, in order, and its bin.
+func (c *Convolver) eachBin(f func(place, bin int)) {
+	for i, first := range c.cores {
+		for j, bin := range coreBins {
+			f(i*len(coreBins)+j, int(first)+bin*len(c.cores))
+		}
+	}
+}
+
+// Tabulate fills h with the multipliers for a response, which is given for bins 0 to Len-1.
+func (c *Convolver) Tabulate(h []fft.Vec, response func(bin int) complex128) {
+	scale := 1 / float64(c.length)
+	c.eachBin(func(place, bin int) {
+		w := response(bin)
+		h[place/fft.Lanes].Set(place%fft.Lanes, fft.Factor(place, complex(scale*real(w), scale*imag(w))))
+	})
+}
+
+// Convolve sets dst to src filtered by the multipliers h. A response of 1 leaves it as it
+// is. Only the first pass reads src, and only the last writes dst. So those two may overlap
+// in any way, and either may be the very same as work, which should be in a cache.
+func (c *Convolver) Convolve(dst, src, work, h []fft.Vec) {
+	h = front(h, c.Vecs())
+	c.run(dst, src, work, func(at, _ int) unsafe.Pointer { return address(h[at:]) })
+}
+
+var (
+	along   = [...]func(dst, src, w unsafe.Pointer, back, n int){2: along2, 3: along3, 4: along4, 5: along5, 8: along8}
+	unalong = [...]func(dst, src, w unsafe.Pointer, back, n int){2: unalong2, 3: unalong3, 4: unalong4, 5: unalong5, 8: unalong8}
+)
+
+// leafVecs is the most multipliers that run asks for at once.
+const leafVecs = 64
+
+// run convolves with the multipliers that a function gives for n Vecs from at on.
+func (c *Convolver) run(dst, src, work []fft.Vec, multipliers func(at, n int) unsafe.Pointer) {
+	n := c.Vecs()
+	convolve(c.levels, address(front(dst, n)), address(front(src, n)), address(front(work, n)), 0, multipliers)
+}
+
+// convolve works depth first, so that each part stays in the smallest cache that it fits.
+func convolve(levels []level, dst, src, work unsafe.Pointer, at int, multipliers func(at, n int) unsafe.Pointer) {
+	l := &levels[0]
+	stride := l.rows * fft.VecBytes
+	along[l.radix](work, src, l.twiddles, -stride, l.rows)
+	if len(levels) == 1 {
+		core(work, multipliers(at, l.radix*l.rows), l.radix)
+	} else {
+		for k := range l.radix {
+			part := unsafe.Add(work, k*stride)
+			convolve(levels[1:], part, part, part, at+k*l.rows, multipliers)
+		}
+	}
+	unalong[l.radix](dst, work, l.twiddles, -stride, l.rows)
+}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft/emit"
+)
+
+// alongPasses emits n butterflies on neighbouring Vecs. Each has its own radix-1 Vecs of twiddles.
+func (g gen) alongPasses(radix int) {
+	g.bothWays(fmt.Sprint("along", radix), fmt.Sprint("unalong", radix), "dst, src, w unsafe.Pointer, back, n int", func(inverse bool) {
+		g.Block("for ; n > 0; n--", func() {
+			g.EachVector(func() {
+				g.butterfly(radix, inverse, "dst", "src", func(p string) emit.Address { return g.Vec(p, 0) },
+					func(k int) emit.Address { return g.Vec("w", 0).Plus(k * emit.VecBytes) })
+			}, "dst", "src", "w")
+			g.Step(emit.VecBytes, "dst", "src")
+			g.Step((radix-1)*emit.VecBytes, "w")
+		})
+	})
+}
+
+// core emits the middle of a convolution: n times, it transforms a few Vecs, multiplies by as
+// many of h, and inverts, all in registers. coreBins lists the bins that h must hold.
+func (g gen) core() {
+	rows := max(8, 16/g.Lanes)
+	f := g.NewFlow(rows, true)
+	for row := range rows {
+		f.Get(row, fixed(g.Vec("p", row)))
+	}
+	f.Radix(emit.Count(0, 1, rows))
+	for left := g.Lanes; left > 1; left /= min(left, rows) {
+		for row := 0; row < rows; row += min(left, rows) {
+			f.AcrossLanes(emit.Count(row, 1, min(left, rows)))
+		}
+	}
+	var bins []int
+	for i := range rows * g.Lanes {
+		bins = append(bins, f.Bin(i/g.Lanes, i%g.Lanes))
+	}
+	g.Ints("coreBins", bins)
+	g.Kernel("core", "p, h unsafe.Pointer, n int", func() {
+		g.Block("for ; n > 0; n--", func() {
+			f.Emit(false)
+			for row := range rows {
+				f.X[row] = g.TimesFactor(f.X[row], g.Load(g.Vec("h", row)))
+			}
+			f.Emit(true)
+			g.Step(rows*g.rowBytes(), "p", "h")
+		})
+	})
+}
+
+// chirp emits the kernel that sets n Vecs of h to the factors
+//
+//	gain exp(2 pi i (c[0] + c[1] f + c[2] f^2 / (1 + c[3] f)))
+//
+// from a float64 f and a float32 gain for each. c[0] includes fixedPoint.
+func (g gen) chirp() {
+	g.Kernel("chirp", "h, f, gains unsafe.Pointer, n int, c *[4]float64", func() {
+		var c [4]string
+		for i := range c {
+			c[i] = g.Let("BroadcastVd(c[%d])", i)
+		}
+		one := g.Let("BroadcastVd(1)")
+		g.Block("for ; n > 0; n--", func() {
+			g.EachVector(func() {
+				phase := g.LowWords(func(h int) string {
+					f := g.Let("%s", emit.Mem("Vd", "f", h*g.Bytes()))
+					curve := g.Op("Div", c[2], g.Op("Add", g.Op("Mul", f, c[3]), one))
+					return g.Horner(f, c[0], c[1], curve)
+				})
+				g.Store(g.Vec("h", 0), g.Phasor(phase, g.Let("%s", emit.Mem("Vu", "gains", 0)), true))
+				g.Step(2*g.Bytes(), "f")
+			}, "h", "gains")
+			g.Step(emit.VecBytes, "h")
+			g.Step(emit.VecBytes/2, "gains")
+		})
+	})
+}
