@@ -9,6 +9,7 @@ linters:
   exclusions:
     generated: disable
     presets: [std-error-handling]
+    paths: [/gen_]
 formatters:
   enable: [gofmt]
   exclusions:

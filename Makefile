@@ -14,7 +14,7 @@ CONCURRENT := $(addprefix ./internal/,base/memory job/service job/tile storage/s
 	$(addprefix ./internal/cluster/,catalog load member rpc user)
 
 # The only packages whose files depend on the toolchain or the processor.
-KERNELS := ./internal/dsp/fft/...
+KERNELS := ./internal/dsp/fft/... ./internal/dsp/bank/...
 
 # For a build that is used once. Libraries compile a quarter sooner unoptimised; a later -gcflags exempts some packages.
 UNOPTIMISED := -gcflags='all=-N -l -dwarf=false'
