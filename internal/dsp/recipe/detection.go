@@ -24,19 +24,25 @@ var states = map[int]string{1: "Intensity", 4: "Coherence"}
 
 // Detection says how power is made from the voltages y of a Result.
 //
-// Each stream of y is cut into frames of Frame samples from y[0] on, and
-// Result.Samples is a whole number of frames. A frame's transform, divided by
-// sqrt(Frame) and rotated by Frame/2 to put it in order of frequency, gives
-// Frame channels. With polarisations P and Q, a channel has the products
-// |P|^2 + |Q|^2, or else |P|^2, |Q|^2, and Re and Im of conj(P) Q.
+// Each input channel makes Frame channels, and time is cut into frames of Frame
+// samples from y[0] on. Result.Samples is a whole number of frames. With
+// polarisations P and Q, a channel has the products |P|^2 + |Q|^2, or else |P|^2,
+// |Q|^2, and Re and Im of conj(P) Q.
+//
+// If Frame is 1, P and Q are samples of y. Otherwise a channel's voltages are y
+// with Result.ChirpOf times Window for its chirp. They repeat after Length samples,
+// and have values between samples. Frame n has the mean of their products at the
+// times n Frame + Frame/4 - 1/2 and n Frame + 3 Frame/4 - 1/2.
 //
 // A stored value is the mean of one product over Group neighbouring input
 // channels, and over Average consecutive frames or the frames that fall in one
-// phase bin of one sub-integration. The mean is the sum of those frames' powers
-// over the sum of their weights, and is 0 where there is too little to divide by.
+// phase bin of one sub-integration. Only Result.Frames count. The mean is the sum of
+// their powers over the sum of their weights, and is 0 where there is too little to
+// divide by.
 type Detection struct {
 	Frame    int // a power of two; it or Group is 1
 	Group    int
+	Windowed bool // or else a frame is a plain transform
 	Products int
 	// Conjugate negates the fourth product. A lower sideband's voltages are the
 	// conjugates of the sky's, and the stored sign is the sky's.
@@ -45,19 +51,27 @@ type Detection struct {
 	Fold      *Fold // of a profile
 }
 
-// detect turns the results into detected ones, if that was asked for.
-func (r *Recipe) detect() error {
-	if !r.Args.Output.Detected() {
+// skySign reports whether the fourth product has its sign on the sky.
+func (a Args) skySign() bool { return a.Products == 4 && a.Definition > FirstDefinition }
+
+// detection returns a new Detection, or nil if the job detects nothing.
+func (r *Recipe) detection() *Detection {
+	a, in := r.Args, r.Input
+	if !a.Output.Detected() {
 		return nil
 	}
-	a := &r.Args
-	a.Channels, a.Products = cmp.Or(a.Channels, r.Input.NChan), cmp.Or(a.Products, 1)
-	if err := r.checkDetection(); err != nil {
-		return err
+	return &Detection{
+		Frame: max(1, a.Channels/in.NChan), Group: max(1, in.NChan/a.Channels), Windowed: a.Definition == 3,
+		Products: a.Products, Conjugate: a.skySign() && in.BWMHz < 0,
 	}
-	d := Detection{Frame: max(1, a.Channels/r.Input.NChan), Group: max(1, r.Input.NChan/a.Channels), Products: a.Products}
-	skySign := a.Products == 4 && a.Definition > FirstDefinition
-	d.Conjugate = skySign && r.Input.BWMHz < 0
+}
+
+// detect turns the results into detected ones, if that was asked for.
+func (r *Recipe) detect() error {
+	a, d := r.Args, r.Results[0].Detection
+	if d == nil {
+		return nil
+	}
 	frame, fewest := int64(d.Frame), int64(math.MaxInt64)
 	for i := range r.Results {
 		result := &r.Results[i]
@@ -65,17 +79,16 @@ func (r *Recipe) detect() error {
 			return errs.Invalid.Errorf("%d channels need %d samples and the result has %d: ask for fewer --channels", a.Channels, frame, result.Samples)
 		}
 		result.Samples -= result.Samples % frame
-		result.Detection = new(d)
 		fewest = min(fewest, result.Samples/frame)
 
 		m := &result.Meta
 		m.Coding, m.NChan, m.NPol = signal.Float32, a.Channels, a.Products
 		m.Samples, m.Rate = result.Samples/frame, m.Rate/float64(frame)
 		m.Header = withKey(m.Header, "STATE", states[a.Products])
-		if skySign {
+		if a.skySign() {
 			m.Header[signal.SkySignKey] = "1"
 		}
-		if frame > 1 {
+		if frame > 1 && !d.Windowed {
 			// Bin Frame/2 is centred on its input channel, not beside the centre.
 			m.FreqMHz -= m.BWMHz / float64(2*m.NChan)
 		}
@@ -86,8 +99,13 @@ func (r *Recipe) detect() error {
 	return r.average(fewest)
 }
 
+// checkDetection fills in the channels and products, and checks them.
 func (r *Recipe) checkDetection() error {
-	a, in := r.Args, r.Input
+	a, in := &r.Args, r.Input
+	if !a.Output.Detected() {
+		return nil
+	}
+	a.Channels, a.Products = cmp.Or(a.Channels, in.NChan), cmp.Or(a.Products, 1)
 	finer := a.Channels > in.NChan
 	switch {
 	case in.NPol > 2:
@@ -102,8 +120,6 @@ func (r *Recipe) checkDetection() error {
 		return errs.Invalid.Errorf("%d channels can't be made from the signal's %d: ask for %[2]d times a power of two, or for a divisor of %[2]d", a.Channels, in.NChan)
 	case finer && in.BWMHz != 0 && r.rate()/1e6 > 1.01*math.Abs(in.ChannelBW()):
 		return errs.Invalid.Errorf("the signal is oversampled, so finer channels would not tile its band: ask for at most %d --channels", in.NChan)
-	case a.Reference == Channel && in.NChan > 1 && (a.Channels < in.NChan || a.Polyco != ""):
-		return errs.Invalid.Errorf("--reference channel leaves the channels out of step, so they can't be added or folded by a polyco: use --reference band")
 	}
 	return nil
 }

@@ -15,43 +15,35 @@ const MinWeight = 0.05
 const maxLaps = 64
 
 // SetGaps tells the recipe that its input has gaps, and how to find them.
-func (r *Recipe) SetGaps(gaps signal.GapReader) error {
+func (r *Recipe) SetGaps(gaps signal.GapReader) (err error) {
 	r.Gaps = gaps
 	for i := range r.Results {
-		result, in := &r.Results[i], r.Input
-		if in.Dedispersed != nil {
-			var err error
-			in.Dedispersed, in.Rate = result.Meta.Dedispersed, r.rate()
-			if result.Sweeps, err = Sweeps(in); err != nil {
+		result := &r.Results[i]
+		if sweeps(r.Input) {
+			result.sweep = &dedispersion{input: &r.Input, rate: r.rate(), want: *result.Meta.Dedispersed}
+			if result.Sweeps, err = result.sweep.chirps(result.group()); err != nil {
 				return err
 			}
 		}
-		if head, tail := Reach(result.Chirps, result.Sweeps); r.Args.Edges == Wrap && head+tail > maxLaps*r.Length {
+		if head, tail := result.Reach(); r.Args.Edges == Wrap && head+tail > maxLaps*r.Length {
 			return errs.Invalid.Errorf("the signal has gaps, and a sweep of %d samples wraps around it more than %d times: use a longer recording, a smaller DM, or a reference in the band", head+tail, maxLaps)
 		}
 	}
 	return nil
 }
 
+// sweeps reports whether a signal's swept gaps move with frequency within its channels.
+func sweeps(m signal.Meta) bool {
+	return m.Dedispersed != nil && !m.FromDetected() && m.Coding.Complex && positive(m.FreqMHz) && m.BWMHz != 0
+}
+
 // Sweeps returns, for each channel, the chirp of all the dispersion that has been
 // removed from a signal. Its swept gaps follow them. It is nil if they don't apply.
 func Sweeps(m signal.Meta) ([]Chirp, error) {
-	removed := m.Dedispersed
-	if removed == nil || m.FromDetected() || !m.Coding.Complex || !positive(m.FreqMHz) || m.BWMHz == 0 {
+	if !sweeps(m) {
 		return nil, nil
 	}
-	m.Dedispersed = nil
-	return chirps(m, m.Rate, *removed)
-}
-
-// Reach returns how many samples before and after its own a sample depends on,
-// through any of some chirps.
-func Reach(sets ...[]Chirp) (head, tail int64) {
-	for _, chirps := range sets {
-		h, t := polluted(chirps)
-		head, tail = max(head, h), max(tail, t)
-	}
-	return head, tail
+	return (&dedispersion{input: &m, rate: m.Rate, want: *m.Dedispersed}).chirps(1)
 }
 
 // Weighted reports whether the job detects power, and some of its frames may
@@ -72,11 +64,11 @@ func (r *Recipe) FollowsPower() bool {
 		c.Levels[0] == -c.Levels[3] && c.Levels[1] == -c.Levels[2] && c.Levels[0]*c.Levels[0] != c.Levels[1]*c.Levels[1] && c.Levels[0]*c.Levels[1] != 0
 }
 
-// Passband is the frequencies from Low to High, in cycles a sample, of an input channel.
-type Passband struct{ Low, High float64 }
-
 // Passbands returns the frequencies that a weight of one of a frame's channels is about.
 func (d *Detection) Passbands(channel int) []Passband {
+	if d.Windowed {
+		return []Passband{d.Passband(channel)}
+	}
 	half := 0.5 / float64(d.Frame)
 	centre := float64(channel-d.Frame/2) / float64(d.Frame)
 	if channel == 0 && d.Frame > 1 { // it holds both edges

@@ -76,13 +76,19 @@ type Result struct {
 	// Meta describes what is stored: y itself, or what is detected from it.
 	Meta           signal.Meta
 	First, Samples int64
-	// Chirps has one entry for each channel, or is nil if there is no DM.
+	// Chirps has one entry for each input channel, or is nil if there is no DM.
+	// Fine channels have their own: see ChirpOf.
 	Chirps []Chirp
 	// Sweeps stands for Chirps in the weights of the input's swept gaps. It is nil
 	// unless the input is dedispersed, and has gaps.
 	Sweeps []Chirp
 	// Detection is nil if y itself is stored.
 	Detection *Detection
+
+	// filter and sweep made Chirps and Sweeps.
+	filter, sweep *dedispersion
+	// ragged is the input's length if each channel keeps its own frames, and otherwise 0.
+	ragged int64
 }
 
 // Chirp is the response of one channel. At u cycles a sample, -1/2 <= u < 1/2,

@@ -20,7 +20,7 @@ func Resolve(args Args, input signal.Meta, response *signal.Meta) (*Recipe, erro
 		return nil, err
 	}
 	r := &Recipe{Args: args, Input: input, Response: response}
-	for _, step := range []func() error{r.checkInput, r.makeResults, r.fitEdges, r.checkResponse, r.detect} {
+	for _, step := range []func() error{r.checkInput, r.checkDetection, r.makeResults, r.fitEdges, r.checkResponse, r.detect} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -107,24 +107,33 @@ func withKey(header map[string]string, key, value string) map[string]string {
 
 // makeResults describes each result as if it were voltages of the input's length.
 func (r *Recipe) makeResults() error {
-	meta := r.transformed()
 	if len(r.Args.DMs) == 0 {
-		r.Results = []Result{{Meta: meta, Samples: meta.Samples}}
-		return nil
-	}
-	reference, err := r.Args.referenceMHz(r.Input)
-	if err != nil {
-		return err
+		r.Results = []Result{r.plainResult()}
 	}
 	for _, dm := range r.Args.DMs {
-		meta.Dedispersed = &signal.Dedispersion{DM: dm, ReferenceMHz: reference, Constant: DispersionConstant}
-		responses, err := chirps(r.Input, r.rate(), *meta.Dedispersed)
+		result, err := r.resultAt(dm)
 		if err != nil {
 			return err
 		}
-		r.Results = append(r.Results, Result{Meta: meta, Samples: meta.Samples, Chirps: responses})
+		r.Results = append(r.Results, result)
 	}
 	return nil
+}
+
+func (r *Recipe) plainResult() Result {
+	return Result{Meta: r.transformed(), Samples: r.samples(), Detection: r.detection()}
+}
+
+func (r *Recipe) resultAt(dm float64) (Result, error) {
+	result := r.plainResult()
+	reference, err := r.Args.referenceMHz(r.Input)
+	if err != nil {
+		return result, err
+	}
+	result.Meta.Dedispersed = &signal.Dedispersion{DM: dm, ReferenceMHz: reference, Constant: DispersionConstant}
+	result.filter = &dedispersion{input: &r.Input, rate: r.rate(), done: r.Input.Dedispersed, want: *result.Meta.Dedispersed}
+	result.Chirps, err = result.filter.chirps(result.group())
+	return result, err
 }
 
 // fitEdges chooses the transform's length, and trims the results.
@@ -141,8 +150,13 @@ func (r *Recipe) fitEdges() error {
 	need := n
 	for i := range r.Results {
 		result := &r.Results[i]
-		head, tail := polluted(result.Chirps)
-		switch sweep := head + tail; {
+		ends := result.ends()
+		head, tail := max(ends.mostHead, 0), max(ends.mostTail, 0)
+		sweep := head + tail
+		if r.Args.Edges == Trim && r.Args.Output == signal.Profile && r.Args.Definition == 3 {
+			head, tail, sweep, result.ragged = ends.leastHead, ends.leastTail, ends.sweep, n
+		}
+		switch {
 		case r.Args.Edges == Pad && sweep <= mostPadding:
 			need = max(need, n+sweep)
 		case r.Args.Edges == Pad:
@@ -151,8 +165,8 @@ func (r *Recipe) fitEdges() error {
 			return r.sweepError(i, sweep, "no sample would be clean; use a longer recording or a smaller DM, or take the signal as periodic with --edges wrap")
 		case sweep >= n:
 			return r.sweepError(i, sweep, "no sample would be clean; use a longer recording or a smaller DM, or keep polluted samples with --edges pad")
-		case sweep > 0:
-			result.First, result.Samples = head, n-sweep
+		case head != 0 || tail != 0:
+			result.First, result.Samples = head, n-head-tail
 			result.Meta.Samples = result.Samples
 			result.Meta.Start = r.Input.Start.AddSamples(head, r.rate())
 		}

@@ -50,7 +50,7 @@ type Invalid struct {
 // box of a result's voltages.
 func Find(ctx context.Context, r *recipe.Recipe, result int, box signal.Box) (Invalid, error) {
 	res := &r.Results[result]
-	head, tail := recipe.Reach(res.Chirps, res.Sweeps)
+	head, tail := res.Reach()
 	box.From, box.To = res.First+box.From-head, res.First+box.To+tail
 	gaps, err := inputGaps(ctx, r, box)
 	if err != nil {
@@ -90,15 +90,15 @@ func (v Invalid) Losses(channel int) iter.Seq2[int, Loss] {
 	return func(yield func(int, Loss) bool) {
 		for pol := range npol {
 			for _, g := range ofStream(v.gaps, channel*npol+pol) {
-				chirps, share := v.result.Sweeps, 1/float64(npol)
+				chirpOf, share := v.result.SweepOf, 1/float64(npol)
 				if !g.Swept {
-					if chirps, share = v.result.Chirps, 1; pol > 0 {
+					if chirpOf, share = v.result.ChirpOf, 1; pol > 0 {
 						continue // it is in every polarisation
 					}
 				}
 				for fine := range d.Frame {
 					for _, band := range d.Passbands(fine) {
-						if !yield(fine, newLoss(g.From, g.To, chirpOf(chirps, channel), band, share*(band.High-band.Low)*float64(d.Frame))) {
+						if !yield(fine, newLoss(g.From, g.To, chirpOf(channel, fine), band, share*(band.High-band.Low)*float64(d.Frame))) {
 							return
 						}
 					}
@@ -132,7 +132,7 @@ func Inherited(ctx context.Context, r *recipe.Recipe, result int, box signal.Box
 	bins := int64(max(1, m.Bins)) // a profile's samples divide the time of a sub-integration evenly
 	place := func(voltage int64) float64 { return float64(voltage-res.First) * float64(bins) / float64(voltages) }
 
-	head, tail := recipe.Reach(res.Chirps, res.Sweeps)
+	head, tail := res.Reach()
 	near := signal.Box{Stream: box.Stream / made * from, From: res.First + box.From/bins*voltages - head, To: res.First + (box.To+bins-1)/bins*voltages + tail}
 	near.Streams = (box.Stream+box.Streams+made-1)/made*from - near.Stream
 	gaps, err := inputGaps(ctx, r, near)

@@ -12,9 +12,6 @@ import (
 // It is called concurrently.
 type Reader = func(ctx context.Context, box signal.Box, dst []float32) error
 
-// WholeBand is the passband of a whole stream.
-var WholeBand = recipe.Passband{Low: -0.5, High: 0.5}
-
 // Gaps is the gaps that lower the weights of some samples of a stored signal.
 type Gaps struct {
 	npol   int
@@ -49,8 +46,8 @@ func (s Gaps) Losses(stream int, bands ...recipe.Passband) iter.Seq2[int, Loss] 
 	return func(yield func(int, Loss) bool) {
 		for _, g := range ofStream(s.gaps, stream) {
 			var chirp recipe.Chirp
-			if g.Swept {
-				chirp = chirpOf(s.sweeps, stream/s.npol)
+			if g.Swept && s.sweeps != nil {
+				chirp = s.sweeps[stream/s.npol]
 			}
 			for i, band := range bands {
 				if !yield(i, newLoss(g.From, g.To, chirp, band, 1)) {
@@ -66,7 +63,7 @@ func Apply(ctx context.Context, m signal.Meta, read signal.GapReader, box signal
 	gaps, err := GapsOf(ctx, m, read, box)
 	for i := 0; i < box.Streams && len(gaps.gaps) > 0; i++ {
 		row := weights[int64(i)*box.Len():][:box.Len()]
-		for _, loss := range gaps.Losses(box.Stream+i, WholeBand) {
+		for _, loss := range gaps.Losses(box.Stream+i, recipe.WholeBand) {
 			for from, to := range box.Clip(loss.Span()).Runs() {
 				run := row[box.Index(from):][:to-from]
 				for j := range run {

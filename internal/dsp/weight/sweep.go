@@ -62,11 +62,3 @@ func (l Loss) earlier(x0, n float64) float64 {
 	}
 	return whole + (x1-x0)*share
 }
-
-// chirpOf returns a channel's chirp, or one that moves nothing if there are none.
-func chirpOf(chirps []recipe.Chirp, channel int) recipe.Chirp {
-	if chirps == nil {
-		return recipe.Chirp{}
-	}
-	return chirps[channel]
-}

@@ -1,0 +1,110 @@
+package recipe
+
+import (
+	"math"
+	"slices"
+)
+
+// ChirpOf returns the chirp of one of the channels that are made from an input
+// channel. It is the input channel's, unless each channel of the result keeps its
+// own delay: then its Phase, Delay and Shift differ. With no DM it does nothing.
+func (r *Result) ChirpOf(channel, fine int) Chirp {
+	return r.chirpOf(r.Chirps, r.filter, channel, fine)
+}
+
+// SweepOf is to Sweeps what ChirpOf is to Chirps.
+func (r *Result) SweepOf(channel, fine int) Chirp {
+	return r.chirpOf(r.Sweeps, r.sweep, channel, fine)
+}
+
+func (r *Result) chirpOf(chirps []Chirp, d *dedispersion, channel, fine int) Chirp {
+	switch {
+	case chirps == nil:
+		return Chirp{}
+	case !r.ownDelays():
+		return chirps[channel]
+	}
+	frame := r.Detection.Frame
+	// The limits were checked for the input channel, within which this reference lies.
+	c, _ := d.chirp(channel, d.centre(channel*frame+fine, len(chirps)*frame))
+	return c
+}
+
+// ownDelays reports whether the result has fine channels that each keep their own delay.
+func (r *Result) ownDelays() bool {
+	return r.frame() > 1 && r.Detection.Windowed && r.filter != nil && r.filter.want.ReferenceMHz == 0
+}
+
+// frame returns how many channels are made from each input channel.
+func (r *Result) frame() int {
+	if r.Detection == nil {
+		return 1
+	}
+	return r.Detection.Frame
+}
+
+// group returns how many input channels make each channel.
+func (r *Result) group() int {
+	if r.Detection == nil {
+		return 1
+	}
+	return r.Detection.Group
+}
+
+// reachOf returns how many samples before and after its own a sample of one
+// channel depends on, apart from ringing. One of them may be negative.
+func (r *Result) reachOf(channel, fine int) (head, tail int64) {
+	c, band := r.ChirpOf(channel, fine), WholeBand
+	if r.Detection != nil {
+		band = r.Detection.Window(fine).Support()
+	}
+	head, tail = c.reach(band)
+	return head - c.Shift, tail + c.Shift
+}
+
+// Frames returns the frames [from, to) that count in one of the channels made from
+// an input channel. They are all of the result's, except in a trimmed profile, where
+// they are those whose whole sweep in that channel lies within the input.
+func (r *Result) Frames(channel, fine int) (from, to int64) {
+	frame := int64(r.frame())
+	if r.ragged == 0 {
+		return 0, r.Samples / frame
+	}
+	head, tail := r.reachOf(channel, fine)
+	from = (max(head-r.First, 0) + frame - 1) / frame
+	return from, max(from, min(r.ragged-tail-r.First, r.Samples)/frame)
+}
+
+// ends holds the extremes of reachOf over a result's channels.
+type ends struct {
+	leastHead, mostHead int64
+	leastTail, mostTail int64
+	sweep               int64 // the longest within one channel
+}
+
+func (r *Result) ends() ends {
+	e := ends{math.MaxInt64, math.MinInt64, math.MaxInt64, math.MinInt64, 0}
+	// Delays run one way across an input channel, but its outer windows are narrower.
+	last := r.frame() - 1
+	fines := []int{0, last, 1, last - 1}[:min(4, last+1)]
+	for channel := range max(1, len(r.Chirps)) {
+		for _, fine := range fines {
+			head, tail := r.reachOf(channel, fine)
+			e = ends{min(e.leastHead, head), max(e.mostHead, head), min(e.leastTail, tail), max(e.mostTail, tail), max(e.sweep, head+tail)}
+		}
+	}
+	return e
+}
+
+// Reach bounds how many samples before and after its own a sample of the result,
+// or its weight, depends on in any channel. Neither is negative.
+func (r *Result) Reach() (head, tail int64) {
+	head, tail = Reach(slices.Concat(r.Chirps, r.Sweeps))
+	if r.ownDelays() {
+		// A fine channel's reference lies within its input channel, so it moves the
+		// delays by less than the whole sweep across that.
+		sweep := r.filter.longestSweep()
+		head, tail = head+sweep, tail+sweep
+	}
+	return head, tail
+}
