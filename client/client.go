@@ -52,8 +52,11 @@ type Client struct {
 	credential *config.Credential
 	only       []int
 	peers      *vettedPeers
-	addresses  atomic.Pointer[[]string] // by node; "" for one that was removed
-	home       atomic.Int64             // the node to try first
+	addresses  atomic.Pointer[[]string]  // by node; "" for one that was removed
+	home       atomic.Int64              // the node to try first
+	refreshed  atomic.Pointer[time.Time] // when addresses was last asked for
+	life       context.Context           // ends with Close
+	end        context.CancelFunc
 }
 
 // Open reads the credentials in a user's directory, or the administrator's in a
@@ -75,6 +78,8 @@ func Open(dir string, only ...int) (*Client, error) {
 	if len(nodes) == 0 {
 		return nil, errs.Invalid.Errorf("the credentials in %s list no nodes", credential.Dir)
 	}
+	c.life, c.end = context.WithCancel(context.Background())
+	c.refreshed.Store(new(time.Now()))
 	c.home.Store(int64(nodes[rand.IntN(len(nodes))]))
 	c.peers = newVettedPeers(credential, func() []string { return *c.addresses.Load() })
 	return c, nil
@@ -82,6 +87,7 @@ func Open(dir string, only ...int) (*Client, error) {
 
 // Close closes the client's connections.
 func (c *Client) Close() error {
+	c.end()
 	c.peers.Close()
 	return nil
 }
@@ -153,6 +159,7 @@ func (c *Client) retry(ctx context.Context, p patience, preferred int, attempt f
 			if preferred == anyNode {
 				c.home.Store(int64(node))
 			}
+			c.refreshIfOld()
 			return err
 		}
 		if n == 1 {

@@ -37,7 +37,8 @@ The last two were the first draft of the chosen design, which had looked sound o
 
 Raft's log is the only log, a restarted member never votes under its old id, and a cold start founds a new incarnation from a quorum of logs
 that shares two nodes with every majority. `long.txt` lists the searches, on three to six nodes, and `quick.txt` those that CI runs.
-The quick ones take 29 s on two cores of a busy machine, mostly in compiling.
+The quick ones take 29 s on two cores of a busy machine, mostly in compiling. The 31 long ones took 9 minutes,
+storing only hashes of states, and the largest has 28 million.
 
 A model that cannot fail proves nothing, so `quick.txt` also breaks 15 rules, one at a time, and each must give a counterexample.
 The largest takes 78,105 states. One more search must reach a commit after a recovery and a change of roster.

@@ -114,6 +114,24 @@ Seen, and left:
   which nodes lost touch and from the 1,000 to 2,000 sockets open. One scan now serves all.
 - The first one-copy build also spoilt manifests, so repair never ended and the run reported that, not the loss.
 
+## Changing the nodes, and the catalog without witnesses
+
+The witnesses' three losses all needed a change of membership or a disk from an earlier stage ([the model](catalog-model.md)), and the harness
+did neither. It now grows from three nodes, and drains, removes and replaces them. It restores backups, cuts the power during a cold start, crashes a
+member as a learner and again with two votes, unplugs a member's disk, and returns disks copied at each of those stages.
+
+These have a test of their own on four nodes, so that the old test keeps its faults and their order. It runs beside the old one, and took 93 s to that
+one's 148 s on a busy machine. It has not been timed on two cores. A restore that loses commits is left to the command's tests, since it breaks the checker's rules by design.
+
+Six more runs, on three to seven nodes, lost nothing and gave no wrong answer. One broke a promise (seed 8, three nodes): two clients waited for ever. Every
+node in their directory had been removed or had moved, and a client asked for the list only when an ingest's route named a node that it did not know. One in use now asks again every 2 s for each node that it knows.
+
+Reading the recovery against its model found two ways to lose commits that no run had met:
+
+- A restore that gave up all but one node made a roster of one. That node, on an old disk, was then its own read quorum. A roster of one no longer recovers without leave.
+- A founder whose disk failed after its promise founded the catalog from whatever was left, which could be nothing. The model takes the log from the promise, and the
+  code took it from the disk. This came in with the fix for a lesser flaw, that a returned disk was never read again.
+
 ## Losing a node in mid-job
 
 `faults loss`: 16 nodes of one core on tmpfs, 2^27 samples by transposes with sent copies, 448 tasks, one run a case. The
