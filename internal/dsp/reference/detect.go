@@ -4,149 +4,203 @@ import (
 	"context"
 	"math"
 	"math/cmplx"
+	"runtime"
 	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// detected sums the output streams that one group of input channels makes.
-type detected struct {
-	streams int
+// channelSums holds one channel of a detected result.
+type channelSums struct {
+	mu      sync.Mutex // guards the rest while frames are added
+	powers  []float64  // by product, then sample
+	weights []float64  // by sample
+}
 
-	mu   sync.Mutex // guards the rest
-	sums []float64  // by sample, then stream
-	// weights sums those of the frames, by sample and then channel.
-	weights []float64
+func (j *job) newChannelSums() *channelSums {
+	m := j.result.Meta
+	return &channelSums{powers: make([]float64, int64(m.NPol)*m.Samples), weights: make([]float64, m.Samples)}
 }
 
 // detect hands out the power of one group of input channels.
 func (j *job) detect(ctx context.Context, group int, out sink) error {
-	d, samples := j.result.Detection, j.result.Meta.Samples
-	streams := int64(d.Frame * d.Products)
-	total := &detected{streams: int(streams), sums: make([]float64, samples*streams), weights: make([]float64, samples*int64(d.Frame))}
+	d := j.result.Detection
+	if d.Frame > 1 {
+		return j.detectFine(ctx, group, out)
+	}
+	total := j.newChannelSums()
 	for channel := group * d.Group; channel < (group+1)*d.Group; channel++ {
-		if err := j.detectChannel(ctx, channel, total); err != nil {
+		first, _ := j.result.Frames(channel, 0)
+		err := j.withPols(channel, func(stream int) (*series, error) { return j.stream(ctx, stream) }, func(pols []*series) error {
+			return j.addFrames(ctx, channel, 0, pols, j.result.First+first, total)
+		})
+		if err != nil {
 			return err
-		}
-		if j.recipe.Weighted() {
-			j.loseGaps(channel, total)
 		}
 	}
-	return j.chunks(ctx, samples*streams, streams, func(ctx context.Context, at int64, values []complex128) error {
-		from, n := at/streams, int64(len(values))/streams
-		box := signal.Box{Stream: group * total.streams, Streams: total.streams, From: from, To: from + n}
-		weights := total.weights[from*int64(d.Frame):][:n*int64(d.Frame)]
-		if err := j.settleWeights(ctx, box, weights); err != nil {
-			return err
-		}
-		for t := range n {
-			for s, sum := range total.sums[(from+t)*streams:][:streams] {
-				weight := weights[int(t)*d.Frame+s/d.Products]
-				if values[int64(s)*n+t] = 0; weight > 0 {
-					values[int64(s)*n+t] = complex(sum/weight, 0)
+	return j.handOut(ctx, group, []*channelSums{total}, out)
+}
+
+// detectFine hands out the power of the fine channels of one input channel.
+func (j *job) detectFine(ctx context.Context, channel int, out sink) error {
+	r, m, frame := j.recipe, j.result.Meta, j.result.Detection.Frame
+	spectrum := func(stream int) (*series, error) {
+		return j.spectrum(ctx, r.Length, padded(j.inputSource(stream), r.Input.Samples))
+	}
+	// Small channels are handed out in batches, since each box costs a read.
+	cores := runtime.GOMAXPROCS(0)
+	batch := int(max(1, min(maxChunk/(int64(m.NPol)*m.Samples), int64(frame/cores))))
+	together := max(1, min(cores, frame/16)) // so that they need less room than the spectra
+	return j.withPols(channel, spectrum, func(spectra []*series) error {
+		return parallel(ctx, (frame+batch-1)/batch, together, func(ctx context.Context, i int) error {
+			var totals []*channelSums
+			for fine := i * batch; fine < min((i+1)*batch, frame); fine++ {
+				total := j.newChannelSums()
+				voltages := func(stream int) (*series, error) {
+					return j.fineVoltages(ctx, spectra[stream%r.Input.NPol], stream, fine)
 				}
+				err := j.withPols(channel, voltages, func(pols []*series) error { return j.addFrames(ctx, channel, fine, pols, 0, total) })
+				if err != nil {
+					return err
+				}
+				totals = append(totals, total)
 			}
-		}
-		return out(ctx, box, values)
+			return j.handOut(ctx, channel*frame+i*batch, totals, out)
+		})
 	})
 }
 
-// settleWeights zeroes the sums of weights that are too small to divide by, and
-// compares them all with those of a box of any stored result.
-func (j *job) settleWeights(ctx context.Context, box signal.Box, sums []float64) error {
+// withPols makes a series for each stream of an input channel, uses them and closes them.
+func (j *job) withPols(channel int, of func(stream int) (*series, error), use func([]*series) error) error {
+	var pols []*series
+	for pol := range j.recipe.Input.NPol {
+		s, err := of(channel*j.recipe.Input.NPol + pol)
+		if err != nil {
+			return err
+		}
+		defer s.close()
+		pols = append(pols, s)
+	}
+	return use(pols)
+}
+
+// addFrames adds all the frames that count in one of the channels made from an input
+// channel. Their voltages begin at element start of series that repeat.
+func (j *job) addFrames(ctx context.Context, channel, fine int, pols []*series, start int64, total *channelSums) error {
+	d, samples := j.result.Detection, j.result.Meta.Samples
+	first, end := j.result.Frames(channel, fine)
+	each := int64(min(d.Frame, 2)) // voltages in a frame
+	err := j.chunks(ctx, (end-first)*each, each, func(ctx context.Context, from int64, p []complex128) error {
+		q, release := j.buffer(int64(len(p)))
+		defer release()
+		clear(q)
+		for pol, values := range [][]complex128{p, q}[:len(pols)] {
+			if err := periodic(pols[pol].read, pols[pol].n, start)(ctx, from, values); err != nil {
+				return err
+			}
+		}
+		total.mu.Lock()
+		defer total.mu.Unlock()
+		frames, share := sampler{Detection: d}, 1/float64(each)
+		for i := range p {
+			at := frames.of(first + (from+int64(i))/each)
+			total.weights[at] += share
+			if d.Products == 1 {
+				total.powers[at] += share * (power(p[i]) + power(q[i]))
+				continue
+			}
+			cross := cmplx.Conj(p[i]) * q[i]
+			if d.Conjugate {
+				cross = cmplx.Conj(cross)
+			}
+			for product, v := range [4]float64{power(p[i]), power(q[i]), real(cross), imag(cross)} {
+				total.powers[int64(product)*samples+at] += share * v
+			}
+		}
+		return nil
+	})
+	if err == nil && j.recipe.Weighted() {
+		j.loseGaps(channel, fine, total.weights)
+	}
+	return err
+}
+
+// sampler says to which output sample each frame belongs. Frames come in order.
+type sampler struct {
+	*recipe.Detection
+	// Frame first has this phase, and each frame before end adds step.
+	first, end  int64
+	phase, step uint64
+}
+
+func (s *sampler) of(frame int64) int64 {
+	f := s.Fold
+	if f == nil {
+		return frame / int64(s.Average)
+	}
+	if frame >= s.end {
+		s.first = frame
+		s.phase, s.step, s.end = f.Piece(frame)
+	}
+	return frame/f.Subint*int64(f.Bins) + int64(f.Bin(s.phase+uint64(frame-s.first)*s.step))
+}
+
+// handOut gives the means of consecutive channels of the result to out.
+func (j *job) handOut(ctx context.Context, channel int, totals []*channelSums, out sink) error {
+	m := j.result.Meta
+	streams := len(totals) * m.NPol
+	for from, most := int64(0), max(1, maxChunk/int64(streams)); from < m.Samples; from += most {
+		box := signal.Box{Stream: channel * m.NPol, Streams: streams, From: from, To: min(from+most, m.Samples)}
+		if err := j.settleWeights(ctx, box, totals); err != nil {
+			return err
+		}
+		values := make([]complex128, int64(streams)*box.Len())
+		for s := range streams {
+			total, row := totals[s/m.NPol], values[int64(s)*box.Len():]
+			for t, sum := range total.powers[int64(s%m.NPol)*m.Samples:][box.From:box.To] {
+				if weight := total.weights[from+int64(t)]; weight > 0 {
+					row[t] = complex(sum/weight, 0)
+				}
+			}
+		}
+		if err := out(ctx, box, values); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// settleWeights zeroes, within a box, the sums of weights that are too small to divide
+// by, and compares them all with those of any stored result.
+func (j *job) settleWeights(ctx context.Context, box signal.Box, totals []*channelSums) error {
 	d, n := j.result.Detection, int(box.Len())
 	unit := float64(d.Group * max(d.Average, 1))
 	var stored []float32
 	if j.stored != nil && j.recipe.StoresWeights() {
-		stored = make([]float32, len(sums))
+		stored = make([]float32, len(totals)*n)
 		if err := j.stored(ctx, j.result.Meta.WeightsOf(box), signal.As[byte](stored)); err != nil {
 			return err
 		}
 	}
 	var wrong, norm float64
-	for i, sum := range sums {
-		want := sum / unit
-		got := want
-		if stored != nil {
-			got = float64(stored[i%d.Frame*n+i/d.Frame])
+	for c, total := range totals {
+		sums := total.weights[box.From:box.To]
+		for i, sum := range sums {
+			want := sum / unit
+			got := want
+			if stored != nil {
+				got = float64(stored[c*n+i])
+			}
+			// Rounding may put a weight on either side of the least.
+			if borderline := math.Abs(want/recipe.MinWeight-1) < 1e-5; borderline && got == 0 || !borderline && want < recipe.MinWeight {
+				sums[i], want = 0, 0
+			}
+			wrong, norm = wrong+(got-want)*(got-want), norm+want*want
 		}
-		// Rounding may put a weight on either side of the least.
-		if borderline := math.Abs(want/recipe.MinWeight-1) < 1e-5; borderline && got == 0 || !borderline && want < recipe.MinWeight {
-			sums[i], want = 0, 0
-		}
-		wrong, norm = wrong+(got-want)*(got-want), norm+want*want
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.weightsWrong, j.weightsNorm = j.weightsWrong+wrong, j.weightsNorm+norm
 	return nil
-}
-
-func (j *job) detectChannel(ctx context.Context, channel int, total *detected) error {
-	npol, frame := j.recipe.Input.NPol, int64(j.result.Detection.Frame)
-	var pols []*series
-	for pol := range npol {
-		y, err := j.stream(ctx, channel*npol+pol)
-		if err != nil {
-			return err
-		}
-		defer y.close()
-		pols = append(pols, y)
-	}
-	return j.chunks(ctx, j.result.Samples, frame, func(ctx context.Context, from int64, p []complex128) error {
-		q, release := j.buffer(int64(len(p)))
-		defer release()
-		clear(q)
-		for pol, values := range [][]complex128{p, q}[:npol] {
-			if err := pols[pol].read(ctx, j.result.First+from, values); err != nil {
-				return err
-			}
-			j.short(values, frame, forward)
-		}
-		if j.result.Detection.Conjugate {
-			for i := range p {
-				p[i], q[i] = cmplx.Conj(p[i]), cmplx.Conj(q[i])
-			}
-		}
-		samples := make([]int64, int64(len(p))/frame)
-		for i := range samples {
-			samples[i] = j.sampleOf(from/frame + int64(i))
-		}
-		total.mu.Lock()
-		defer total.mu.Unlock()
-		for _, sample := range samples {
-			total.add(sample, p[:frame], q[:frame])
-			p, q = p[frame:], q[frame:]
-		}
-		return nil
-	})
-}
-
-// sampleOf returns the output sample to which a frame belongs.
-func (j *job) sampleOf(frame int64) int64 {
-	d := j.result.Detection
-	if d.Fold == nil {
-		return frame / int64(d.Average)
-	}
-	phase, _, _ := d.Fold.Piece(frame)
-	return frame/d.Fold.Subint*int64(d.Fold.Bins) + int64(d.Fold.Bin(phase))
-}
-
-// add adds the unscaled spectra of one frame to a sample.
-func (d *detected) add(sample int64, p, q []complex128) {
-	n := len(p)
-	sums, scale := d.sums[sample*int64(d.streams):], 1/float64(n)
-	for bin := range p {
-		channel := (bin + n/2) & (n - 1)
-		d.weights[sample*int64(n)+int64(channel)]++
-		if d.streams == n {
-			sums[channel] += scale * (power(p[bin]) + power(q[bin]))
-			continue
-		}
-		cross := cmplx.Conj(p[bin]) * q[bin]
-		for i, v := range [4]float64{power(p[bin]), power(q[bin]), real(cross), imag(cross)} {
-			sums[4*channel+i] += scale * v
-		}
-	}
 }

@@ -116,38 +116,55 @@ func (s *series) twiddle(values []complex128, row int64, dir sign) {
 	}
 }
 
-// bluestein does a transform of any length as a longer convolution, by way of
-// jk = (j^2 + k^2 - (k-j)^2) / 2.
+// bluestein does a transform of any length.
 func (s *series) bluestein(ctx context.Context, dir sign) error {
-	unit := int64(1) << (bits.Len64(uint64(2*s.n)) - 4)
-	m := (2*s.n + unit - 1) / unit * unit // 8 to 16 times a power of two
-	squares := func(dir sign, scale float64) source {
+	sums, err := s.w.chirpZ(ctx, s.read, s.n, s.n, 1, s.n, dir)
+	if err != nil {
+		return err
+	}
+	defer sums.close()
+	return s.fill(ctx, sums.read)
+}
+
+// chirpZ returns a series whose element k, for k under count, is the sum of
+// x[j] exp(dir 2 pi i j k step / n) over j under terms. The inverse has 1/n. It is a
+// convolution, by way of jk = (j^2 + k^2 - (k-j)^2) / 2. The caller closes it.
+func (w *workspace) chirpZ(ctx context.Context, x source, terms, count, step, n int64, dir sign) (*series, error) {
+	unit := int64(1) << max(0, bits.Len64(uint64(terms+count))-4)
+	m := (terms + count + unit - 1) / unit * unit // 8 to 16 times a power of two
+	squares := func(dir sign, scale float64, positive int64) source {
 		return func(_ context.Context, from int64, dst []complex128) error {
 			for i := range dst {
-				j := min(from+int64(i), m-from-int64(i))
-				dst[i] = complex(scale, 0) * phasor(float64(dir)*ratio(j, j, 2*s.n))
+				j := from + int64(i)
+				if j >= positive {
+					j = m - j
+				}
+				dst[i] = complex(scale, 0) * phasor(float64(dir)*ratio(j, j*step, 2*n))
 			}
 			return nil
 		}
 	}
-	a, err := s.w.transformed(ctx, m, padded(s.w.times(s.read, squares(dir, 1)), s.n), forward)
+	b, err := w.transformed(ctx, m, squares(-dir, 1, count), forward)
 	if err != nil {
-		return err
-	}
-	defer a.close()
-	b, err := s.w.transformed(ctx, m, squares(-dir, 1), forward)
-	if err != nil {
-		return err
+		return nil, err
 	}
 	defer b.close()
-	if err := a.convolve(ctx, b.read); err != nil {
-		return err
+	a, err := w.transformed(ctx, m, padded(w.times(x, squares(dir, 1, m)), terms), forward)
+	if err != nil {
+		return nil, err
 	}
 	scale := 1.0
 	if dir == inverse {
-		scale /= float64(s.n)
+		scale /= float64(n)
 	}
-	return s.fill(ctx, s.w.times(a.read, squares(dir, scale)))
+	if err = a.convolve(ctx, b.read); err == nil {
+		err = a.fill(ctx, padded(w.times(a.read, squares(dir, scale, m)), count))
+	}
+	if err != nil {
+		a.close()
+		return nil, err
+	}
+	return a, nil
 }
 
 // transformed returns the DFT of n elements of a source. The caller closes it.

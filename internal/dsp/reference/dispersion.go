@@ -39,30 +39,38 @@ type dispersion struct {
 	linear, constant, inverse *big.Float
 }
 
-// newDispersion returns a result's filter on the bins of a transform of some length.
-func newDispersion(r *recipe.Recipe, result, channel int, length int64) *dispersion {
+// newDispersion returns a result's filter on the bins of a transform of some length,
+// for one of the channels that are made from an input channel.
+func newDispersion(r *recipe.Recipe, result, channel, fine int, length int64) *dispersion {
 	in := r.Input
 	sideband, samples := math.Copysign(1, in.BWMHz), length
 	if r.Halved() {
 		samples *= 2
 	}
-	fromCentre := number(float64(channel) + 0.5 - float64(in.NChan)/2)
+	centre := func(i, count int) *big.Float {
+		return add(number(in.FreqMHz), quo(mul(number(float64(i)+0.5-float64(count)/2), number(in.BWMHz)), number(float64(count))))
+	}
 	d := &dispersion{
 		length:  length,
-		centre:  add(number(in.FreqMHz), quo(mul(fromCentre, number(in.BWMHz)), number(float64(in.NChan)))),
+		centre:  centre(channel, in.NChan),
 		spacing: quo(number(sideband*in.Rate), mul(number(1e6), number(float64(samples)))),
 		linear:  number(0), constant: number(0), inverse: number(0),
 	}
-	d.include(*r.Results[result].Meta.Dedispersed, -sideband)
+	made := r.Results[result].Meta
+	own := centre(channel*made.NChan/in.NChan+fine, made.NChan)
+	if det := r.Results[result].Detection; det != nil && det.Frame > 1 && !det.Windowed {
+		own = d.centre
+	}
+	d.include(*made.Dedispersed, own, -sideband)
 	if in.Dedispersed != nil {
-		d.include(*in.Dedispersed, sideband)
+		d.include(*in.Dedispersed, d.centre, sideband)
 	}
 	return d
 }
 
-func (d *dispersion) include(removed signal.Dedispersion, sign float64) {
+// include adds a dedispersion, which is to a reference frequency unless it has its own.
+func (d *dispersion) include(removed signal.Dedispersion, reference *big.Float, sign float64) {
 	scale := quo(mul(number(sign*1e12), number(removed.DM)), number(241)) // K is 1e6/241 exactly
-	reference := d.centre
 	if removed.ReferenceMHz != 0 {
 		reference = number(removed.ReferenceMHz)
 	}

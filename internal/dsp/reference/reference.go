@@ -4,7 +4,7 @@
 // It shares no arithmetic with the methods that it checks. Its short
 // transforms are gonum's, and it works out the dispersion from frequencies and
 // DMs, never from the recipe's Chirps. From the recipe it takes only lengths,
-// the samples to keep, the phase bin of each frame and the passband of each channel.
+// the samples and frames to keep, the phase bin of each frame and the passband of each channel.
 package reference
 
 import (
@@ -102,6 +102,9 @@ func (j *job) run(ctx context.Context, out sink) error {
 			return err
 		}
 		return parallel(ctx, j.recipe.Input.NChan/d.Group, together, func(ctx context.Context, group int) error {
+			if d.Frame > 1 && !d.Windowed {
+				return j.detectFrames(ctx, group, out)
+			}
 			return j.detect(ctx, group, out)
 		})
 	}
@@ -144,7 +147,7 @@ func (j *job) stream(ctx context.Context, stream int) (*series, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := s.convolve(ctx, j.filter(stream)); err != nil {
+	if err := s.convolve(ctx, j.filter(stream, 0)); err != nil {
 		s.close()
 		return nil, err
 	}
@@ -164,15 +167,20 @@ func (j *job) spectrum(ctx context.Context, n int64, x source) (*series, error) 
 	return j.load(ctx, n, periodic(whole.read, n, n/2))
 }
 
-// filter returns the bins of H for one stream.
-func (j *job) filter(stream int) source {
+// filter returns the bins of H for one of the channels that are made from a stream.
+func (j *job) filter(stream, fine int) source {
 	r := j.recipe
-	if len(r.Args.DMs) == 0 {
-		return j.responseSource(stream)
+	h := func(_ context.Context, _ int64, dst []complex128) error {
+		for i := range dst {
+			dst[i] = 1
+		}
+		return nil
 	}
-	chirp := newDispersion(r, j.index, stream/r.Input.NPol, r.Length).read
+	if len(r.Args.DMs) > 0 {
+		h = newDispersion(r, j.index, stream/r.Input.NPol, fine, r.Length).read
+	}
 	if r.Response == nil {
-		return chirp
+		return h
 	}
-	return j.times(chirp, j.responseSource(stream))
+	return j.times(h, j.responseSource(stream))
 }

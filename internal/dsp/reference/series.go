@@ -76,6 +76,10 @@ func (w *workspace) load(ctx context.Context, n int64, src source) (*series, err
 }
 
 func (s *series) allocate() (err error) {
+	if s.n <= minChunk { // not worth a system call
+		s.memory = make([]complex128, s.n)
+		return nil
+	}
 	if s.w.free.Add(-s.n*valueBytes) >= 0 {
 		// Mapped, so that closing one huge series frees it before the next is made.
 		b, err := unix.Mmap(-1, 0, int(s.n*valueBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
@@ -100,6 +104,9 @@ func (s *series) allocate() (err error) {
 }
 
 func (s *series) close() {
+	if s.n <= minChunk {
+		return
+	}
 	if s.file != nil {
 		_ = s.file.Close() // nothing in it is wanted any more
 		return

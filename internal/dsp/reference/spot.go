@@ -77,7 +77,7 @@ type patch struct {
 // in the band from -1 to 1.
 func (j *job) fitPatch(stream int, place float64) patch {
 	for length := int64(shortestPatch); ; length *= 2 {
-		chirp, margin := newDispersion(j.recipe, j.index, stream/j.recipe.Input.NPol, length), float64(length/4)
+		chirp, margin := newDispersion(j.recipe, j.index, stream/j.recipe.Input.NPol, 0, length), float64(length/4)
 		for width := 1.0 / 256; deviations/(2*math.Pi*width) < margin; width /= 2 {
 			reach := deviations * width
 			centre := place * (0.5 - reach)

@@ -67,15 +67,15 @@ func union(all []stretch) (out []stretch) {
 
 // loseGaps takes from the weights of a channel's frames what arrived in a gap or
 // beyond the ends.
-func (j *job) loseGaps(channel int, total *detected) {
+func (j *job) loseGaps(channel, fine int, weights []float64) {
 	r, npol := j.recipe, j.recipe.Input.NPol
 	plain := j.gapsOf(channel*npol, npol, false)
 	if r.Args.Edges != recipe.Wrap {
 		plain = append(plain, stretch{-far, 0}, stretch{r.Input.Samples + r.Input.Samples%j.step(), far})
 	}
-	j.lose(plain, j.arrivals(channel, r.Input.Dedispersed), 1, total)
+	j.lose(channel, fine, plain, r.Input.Dedispersed, 1, weights)
 	for pol := range npol {
-		j.lose(j.gapsOf(channel*npol+pol, 1, true), j.arrivals(channel, nil), 1/float64(npol), total)
+		j.lose(channel, fine, j.gapsOf(channel*npol+pol, 1, true), nil, 1/float64(npol), weights)
 	}
 }
 
@@ -95,13 +95,13 @@ type arrivals struct {
 }
 
 // arrivals returns the delays between the result and the input at an earlier dedispersion.
-func (j *job) arrivals(channel int, since *signal.Dedispersion) arrivals {
+func (j *job) arrivals(channel, fine int, since *signal.Dedispersion) arrivals {
 	if j.result.Meta.Dedispersed == nil || since != nil && len(j.recipe.Args.DMs) == 0 {
 		return arrivals{}
 	}
 	r := *j.recipe
 	r.Input.Dedispersed = since
-	d := newDispersion(&r, j.index, channel, 1)
+	d := newDispersion(&r, j.index, channel, fine, 1)
 	scale := quo(mul(d.inverse, d.spacing), mul(d.centre, d.centre))
 	lag := sub(mul(d.linear, d.spacing), scale)
 	whole, _ := lag.Int64()
@@ -117,8 +117,13 @@ func (a arrivals) frequency(lag float64) float64 {
 	return math.Expm1(-math.Log1p((a.part-lag)/a.scale)/2) / a.slope
 }
 
-func (j *job) lose(gaps []stretch, a arrivals, share float64, total *detected) {
-	r, d := j.recipe, j.result.Detection
+// lose takes a share of what some gaps cost from the weights of a channel. They arose
+// when the input had been dedispersed as since says.
+func (j *job) lose(channel, fine int, gaps []stretch, since *signal.Dedispersion, share float64, weights []float64) {
+	if len(gaps) == 0 {
+		return
+	}
+	r, d, a := j.recipe, j.result.Detection, j.arrivals(channel, fine, since)
 	frame, wraps := int64(d.Frame), r.Args.Edges == recipe.Wrap
 	var lost []stretch
 	for _, g := range gaps {
@@ -133,18 +138,17 @@ func (j *job) lose(gaps []stretch, a arrivals, share float64, total *detected) {
 	if wraps {
 		laps = 1 + int64(math.Abs(float64(a.whole))+max(math.Abs(a.lag(-0.5)), math.Abs(a.lag(0.5))))/r.Length
 	}
+	band := d.Passband(fine)
+	low, high := a.lag(band.Low), a.lag(band.High)
+	firstKept, endKept := j.result.Frames(channel, fine)
 	for _, g := range union(lost) {
 		for lap := -laps; lap <= laps; lap++ {
 			origin := lap*r.Length - j.result.First - a.whole
 			from, to := origin+g.from, origin+g.to
-			for channel := range d.Frame {
-				for _, band := range d.Passbands(channel) {
-					low, high := a.lag(band.Low), a.lag(band.High)
-					first, end := from-int64(math.Ceil(max(low, high))), min(to-int64(math.Floor(min(low, high))), j.result.Samples)
-					for at := max(first, 0) / frame * frame; at < end; at += frame {
-						total.weights[j.sampleOf(at/frame)*frame+int64(channel)] -= share * a.overlap(band, float64(from-at), float64(to-at), float64(frame))
-					}
-				}
+			first, end := from-int64(math.Ceil(max(low, high))), min(to-int64(math.Floor(min(low, high))), endKept*frame)
+			samples := sampler{Detection: d}
+			for at := max(first/frame, firstKept) * frame; at < end; at += frame {
+				weights[samples.of(at/frame)] -= share * a.overlap(band, float64(from-at), float64(to-at), float64(frame))
 			}
 		}
 	}
