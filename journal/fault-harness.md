@@ -124,7 +124,8 @@ These have a test of their own on four nodes, so that the old test keeps its fau
 one's 148 s on a busy machine. It has not been timed on two cores. A restore that loses commits is left to the command's tests, since it breaks the checker's rules by design.
 
 Six more runs, on three to seven nodes, lost nothing and gave no wrong answer. One broke a promise (seed 8, three nodes): two clients waited for ever. Every
-node in their directory had been removed or had moved, and a client asked for the list only when an ingest's route named a node that it did not know. One in use now asks again every 2 s for each node that it knows.
+node in their directory had been removed or had moved, and a client asked for the list only when an ingest's route named a node that it did not know. One in use now asks again every 2 s for each node that it knows,
+and that seed passes.
 
 Reading the recovery against its model found two ways to lose commits that no run had met:
 
