@@ -13,4 +13,4 @@ linters:
 formatters:
   enable: [gofmt]
   exclusions:
-    paths: [_twin]
+    paths: [/gen_]

@@ -111,7 +111,7 @@ func (b *Bank) Centre(series int) float64 {
 func (b *Bank) complexWindow() []float32 {
 	g := fft.Aligned[float32](b.Len())
 	for n := range b.Len() / 2 {
-		weight := b.weight(float64(n)) * float32(1-n%2*2)
+		weight := b.Window(float64(n)) * float32(1-n%2*2)
 		b.setWeight(g, n, 0, weight)
 		b.setWeight(g, b.Len()-1-n, 0, -weight)
 	}
@@ -130,14 +130,15 @@ func (b *Bank) joinWindow() []float32 {
 func (b *Bank) realWindow() []float32 {
 	g := fft.Aligned[float32](2 * b.Len())
 	for n := range b.Len() {
-		weight := b.weight(float64(n)/2) / 2
+		weight := b.Window(float64(n)/2) / 2
 		b.setWeight(g, n/2, n%2, weight)
 		b.setWeight(g, (2*b.Len()-2-n)/2, n%2, weight)
 	}
 	return g
 }
 
-func (b *Bank) weight(n float64) float32 {
+// Window returns g[n]. Real samples take it at every half n.
+func (b *Bank) Window(n float64) float32 {
 	return float32(b.window((n-float64(b.Len()-1)/2)/float64(b.Step)) / float64(b.Step))
 }
 

@@ -95,14 +95,14 @@ func TestSplitMatchesItsDefinition(t *testing.T) {
 			b := New(design, bands)
 			window := make([]float32, 2*b.Len())
 			for n := range window {
-				window[n] = b.weight(float64(n) / 2)
+				window[n] = b.Window(float64(n) / 2)
 			}
 			for _, c := range codings {
 				name := fmt.Sprintf("%d sub-bands of %v", bands, c)
 				src, values := noise(c, b.Reach())
 				splitter, series := b.NewSplitter(c, dirty(b.SplitterBytes())), newSeries(bands, Batch+16)
 				splitter.Split(series, 16, src)
-				var split, packing, edge errorSum
+				var split, packing errorSum
 				for s := 0; s < bands; s += 1 + 3*i*i {
 					split.add(frame(series[s], 16+s%Batch), defined(b, c, window, values, s, s%Batch))
 				}
@@ -123,14 +123,6 @@ func TestSplitMatchesItsDefinition(t *testing.T) {
 					}
 				}
 				packing.check(t, name+", packed", 2e-7)
-
-				if design == Voltages {
-					splitter.Edge(unpacked, src)
-					for f := range Batch {
-						edge.add(frame(unpacked, f), frame(series[0], 16+f))
-					}
-					edge.check(t, name+", edge", 4e-7)
-				}
 			}
 		}
 	}
@@ -151,6 +143,19 @@ func TestGainIsTheWindowsTransform(t *testing.T) {
 	}
 }
 
+func checkSums(t *testing.T, sums Sums, dst, src []fft.Vec) {
+	t.Helper()
+	check := func(x []fft.Vec, first complex128, energy float64) {
+		t.Helper()
+		want := fft.Energy(x)
+		if math.Abs(energy-want) > 2e-6*want || cmplx.Abs(first-frame(x, 0)) > 2e-6*math.Sqrt(want/float64(len(x)*fft.Lanes)) {
+			t.Errorf("the spectrum gives %g and energy %g, want %g and %g", first, energy, frame(x, 0), want)
+		}
+	}
+	check(src, sums.SrcFirst, sums.SrcEnergy)
+	check(dst, sums.DstFirst, sums.DstEnergy)
+}
+
 func TestConvolveMatchesASum(t *testing.T) {
 	for _, n := range []int{256, 384, 640, 1024, 2048, 5760, 8192, 1 << 15} {
 		c, blocks := NewConvolver(n), newSeries(4, n)
@@ -164,7 +169,7 @@ func TestConvolveMatchesASum(t *testing.T) {
 			}
 			return sum
 		})
-		c.Convolve(dst, src, work, h)
+		checkSums(t, c.Convolve(dst, src, work, h), dst, src)
 		var e errorSum
 		for i := range n {
 			var want complex128
@@ -206,7 +211,8 @@ func TestSplitDechirpAndJoinGiveTheResponse(t *testing.T) {
 	}
 	for s, y := range series {
 		shift := int64(b.Phase(s, a, skew, delay, 0).Delay(0)) / fft.Lanes
-		c.Dechirp(y, y, y, shapes[s%5], b.Phase(s, a, skew, delay, shift*fft.Lanes))
+		before := slices.Clone(y)
+		checkSums(t, c.Dechirp(y, y, y, shapes[s%5], b.Phase(s, a, skew, delay, shift*fft.Lanes)), y, before)
 		at := int(shift) & (len(y) - 1)
 		series[s] = append(y[at:], y[:at]...)
 	}

@@ -2,8 +2,6 @@ package bank
 
 import (
 	"math"
-	"sync"
-	"unsafe"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 )
@@ -73,18 +71,14 @@ func (s *Shape) Multipliers(h []fft.Vec, at int, p Phase) {
 	chirp(address(h), address(s.frequencies[at*fft.Lanes:]), address(gains), len(h), &terms)
 }
 
-var leaves = sync.Pool{New: func() any { return (*[leafVecs]fft.Vec)(fft.Aligned[fft.Vec](leafVecs)) }}
-
 // Dechirp is Convolve, with the multipliers for a shape and a phase. It makes them as it
-// goes, which is quicker than fetching them from main memory.
-func (c *Convolver) Dechirp(dst, src, work []fft.Vec, s *Shape, p Phase) {
+// goes, which is quicker than fetching them from main memory. DstEnergy comes from the shape alone.
+func (c *Convolver) Dechirp(dst, src, work []fft.Vec, s *Shape, p Phase) Sums {
 	if len(s.gains) != c.length {
 		panic("bank: the shape is for another length")
 	}
-	h := leaves.Get().(*[leafVecs]fft.Vec)
-	defer leaves.Put(h)
-	c.run(dst, src, work, func(at, n int) unsafe.Pointer {
-		s.Multipliers(h[:n], at, p)
-		return unsafe.Pointer(h)
-	})
+	r := runs.Get().(*run)
+	defer runs.Put(r)
+	r.table, r.shape, r.phase = nil, s, p
+	return r.convolve(c, dst, src, work)
 }

@@ -2,6 +2,7 @@ package bank
 
 import (
 	"fmt"
+	"sync"
 	"unsafe"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
@@ -73,9 +74,19 @@ func (c *Convolver) Tabulate(h []fft.Vec, response func(bin int) complex128) {
 // Convolve sets dst to src filtered by the multipliers h. A response of 1 leaves it as it
 // is. Only the first pass reads src, and only the last writes dst. So those two may overlap
 // in any way, and either may be the very same as work, which should be in a cache.
-func (c *Convolver) Convolve(dst, src, work, h []fft.Vec) {
-	h = front(h, c.Vecs())
-	c.run(dst, src, work, func(at, _ int) unsafe.Pointer { return address(h[at:]) })
+func (c *Convolver) Convolve(dst, src, work, h []fft.Vec) Sums {
+	r := runs.Get().(*run)
+	defer runs.Put(r)
+	r.table, r.shape = front(h, c.Vecs()), nil
+	return r.convolve(c, dst, src, work)
+}
+
+// Sums is what the spectrum says of a convolution's two ends, for the self-check: the first
+// frame and the sum of the squared magnitudes, of src and of dst. Squares are taken in float32,
+// so the energies are right only for spectra from about 1e-15 to 1e17.
+type Sums struct {
+	SrcFirst, DstFirst   complex128
+	SrcEnergy, DstEnergy float64
 }
 
 var (
@@ -83,27 +94,63 @@ var (
 	unalong = [...]func(dst, src, w unsafe.Pointer, back, n int){2: unalong2, 3: unalong3, 4: unalong4, 5: unalong5, 8: unalong8}
 )
 
-// leafVecs is the most multipliers that run asks for at once.
-const leafVecs = 64
+// A run is one convolution, with either a table of multipliers or a shape and a phase.
+type run struct {
+	table []fft.Vec
+	shape *Shape
+	phase Phase
 
-// run convolves with the multipliers that a function gives for n Vecs from at on.
-func (c *Convolver) run(dst, src, work []fft.Vec, multipliers func(at, n int) unsafe.Pointer) {
-	n := c.Vecs()
-	convolve(c.levels, address(front(dst, n)), address(front(src, n)), address(front(work, n)), 0, multipliers)
+	leaf    []fft.Vec // the shape's multipliers for the Vecs in hand
+	partial []fft.Vec // the core kernel's three sums, since they were last moved to sums
+	cores   int       // how many parts those hold
+	sums    Sums
 }
 
-// convolve works depth first, so that each part stays in the smallest cache that it fits.
-func convolve(levels []level, dst, src, work unsafe.Pointer, at int, multipliers func(at, n int) unsafe.Pointer) {
+var runs = sync.Pool{New: func() any { return &run{leaf: fft.Aligned[fft.Vec](8 * coreVecs), partial: fft.Aligned[fft.Vec](3)} }}
+
+func (r *run) convolve(c *Convolver, dst, src, work []fft.Vec) Sums {
+	n, length := c.Vecs(), float64(c.length)
+	r.sums = Sums{}
+	r.walk(c.levels, address(front(dst, n)), address(front(src, n)), address(front(work, n)), 0)
+	r.flush()
+	return Sums{r.sums.SrcFirst / complex(length, 0), r.sums.DstFirst, r.sums.SrcEnergy / length, r.sums.DstEnergy * length}
+}
+
+// walk works depth first, so that each part stays in the smallest cache that it fits. The part begins at Vec number at.
+func (r *run) walk(levels []level, dst, src, work unsafe.Pointer, at int) {
 	l := &levels[0]
 	stride := l.rows * fft.VecBytes
 	along[l.radix](work, src, l.twiddles, -stride, l.rows)
 	if len(levels) == 1 {
-		core(work, multipliers(at, l.radix*l.rows), l.radix)
+		r.multiply(work, at, l.radix)
 	} else {
 		for k := range l.radix {
 			part := unsafe.Add(work, k*stride)
-			convolve(levels[1:], part, part, part, at+k*l.rows, multipliers)
+			r.walk(levels[1:], part, part, part, at+k*l.rows)
 		}
 	}
 	unalong[l.radix](dst, work, l.twiddles, -stride, l.rows)
+}
+
+func (r *run) multiply(p unsafe.Pointer, at, cores int) {
+	if r.shape == nil {
+		core(p, address(r.table[at:]), nil, address(r.partial), cores)
+	} else {
+		r.shape.Multipliers(r.leaf[:cores*coreVecs], at, r.phase)
+		coreShaped(p, address(r.leaf), address(r.shape.gains[at*fft.Lanes:]), address(r.partial), cores)
+	}
+	if r.cores += cores; r.cores >= 64 { // longer sums would lose digits
+		r.flush()
+	}
+}
+
+func (r *run) flush() {
+	for l := range fft.Width() {
+		r.sums.SrcFirst += complex128(r.partial[0].At(l))
+		r.sums.DstFirst += complex128(r.partial[1].At(l))
+		r.sums.SrcEnergy += float64(r.partial[2].Re[l])
+		r.sums.DstEnergy += float64(r.partial[2].Im[l])
+	}
+	clear(r.partial)
+	r.cores = 0
 }

@@ -96,8 +96,12 @@ func unalong8(dst, src, w unsafe.Pointer, back, n int) {
 	unalong8x1(dst, src, w, back, n)
 }
 
-func core(p, h unsafe.Pointer, n int) {
-	corex1(p, h, n)
+func core(p, h, gains, sums unsafe.Pointer, n int) {
+	corex1(p, h, gains, sums, n)
+}
+
+func coreShaped(p, h, gains, sums unsafe.Pointer, n int) {
+	coreShapedx1(p, h, gains, sums, n)
 }
 
 func chirp(h, f, gains unsafe.Pointer, n int, c *[4]float64) {
@@ -132,24 +136,12 @@ func foldChannels(dst, x, g, w unsafe.Pointer) {
 	foldChannelsx1(dst, x, g, w)
 }
 
-func foldEdge(dst, x, g unsafe.Pointer) {
-	foldEdgex1(dst, x, g)
-}
-
 func foldVoltagesReal(dst, x, g, w unsafe.Pointer) {
 	foldVoltagesRealx1(dst, x, g, w)
 }
 
 func foldChannelsReal(dst, x, g, w unsafe.Pointer) {
 	foldChannelsRealx1(dst, x, g, w)
-}
-
-func foldEdgeReal(dst, x, g unsafe.Pointer) {
-	foldEdgeRealx1(dst, x, g)
-}
-
-func sumLanes(dst, p unsafe.Pointer) {
-	sumLanesx1(dst, p)
 }
 
 func unfold(dst, frames, g unsafe.Pointer, back int) {

@@ -54,22 +54,16 @@ func (b *Bank) NewSplitter(c signal.Coding, scratch []byte) *Splitter {
 	return s
 }
 
-// eachColumn unpacks each column of src into the strip, and calls f with it and its window.
-func (s *Splitter) eachColumn(src []byte, f func(c int, window unsafe.Pointer)) {
+// foldColumns applies the window to each column of src, and does the butterfly across its parts.
+func (s *Splitter) foldColumns(src []byte) {
 	src = front(src, s.Reach()*s.pairSize)
 	fresh := src[(s.Reach()-Batch*s.Step)*s.pairSize:] // what the batch before did not read
 	fetch(address(fresh), len(fresh))
 	each := fft.Width() * s.pairSize
 	for c := range s.columns {
 		s.unpack(s.strip, address(src[c*each:]), s.columns*each, s.stripRows())
-		f(c, address(s.window[c*len(s.window)/s.columns:]))
+		s.fold[s.real](s.column(c), s.strip, address(s.window[c*len(s.window)/s.columns:]), unsafe.Add(address(s.first), c*s.parts*rowBytes))
 	}
-}
-
-func (s *Splitter) foldColumns(src []byte) {
-	s.eachColumn(src, func(c int, window unsafe.Pointer) {
-		s.fold[s.real](s.column(c), s.strip, window, unsafe.Add(address(s.first), c*s.parts*rowBytes))
-	})
 }
 
 // Split writes a batch of each series to dst[series], from a frame on. That is a multiple of 16.
@@ -145,19 +139,4 @@ func (s *Splitter) SplitPacked(dst [][]byte, batch int, src []byte) {
 			fft.PackBlocks(run[:], fft.VecBytes)
 		}
 	})
-}
-
-// Edge writes a batch of only series 0 of Voltages, which takes no transform.
-func (s *Splitter) Edge(dst []fft.Vec, src []byte) {
-	if s.Design != Voltages {
-		panic("bank: this design has no series at the edge")
-	}
-	dst = front(dst, BatchVecs)
-	clear(unsafe.Slice((*byte)(s.frames), Batch*rowBytes))
-	fold := [...]func(dst, x, g unsafe.Pointer){foldEdge, foldEdgeReal}[s.real]
-	s.eachColumn(src, func(_ int, window unsafe.Pointer) { fold(s.frames, s.strip, window) })
-	sumLanes(address(dst), s.frames)
-	if s.real == 1 {
-		untangleEnds(dst, dst)
-	}
 }

@@ -15,12 +15,6 @@ const (
 	// PackedBytes is the size of a packed block: three bytes for each real number,
 	// and the scale.
 	PackedBytes = 3*VecBytes + 4
-
-	// fullScale is what a block's largest number becomes. It stops short of 2^31
-	// so that rounding can't overflow.
-	fullScale = 1<<31 - 1<<10
-	// leastScale is the smallest normal float32, whose reciprocal is finite.
-	leastScale = 1 << 23
 )
 
 // Pack writes some panels, which lie end to end, as one packed block for every
@@ -42,10 +36,10 @@ const blockRun = 16
 type BlockPair struct{ Packed, Vecs unsafe.Pointer }
 
 // PackBlocks packs up to 16 blocks, each of whose Vecs are stride bytes apart. It checks no bounds.
-func PackBlocks(blocks []BlockPair, stride int) { packBlocks(blocks, stride) }
+func PackBlocks(blocks []BlockPair, stride int) { packBlocks(blocks, -stride) }
 
 // UnpackBlocks undoes PackBlocks.
-func UnpackBlocks(blocks []BlockPair, stride int) { unpackBlocks(blocks, stride) }
+func UnpackBlocks(blocks []BlockPair, stride int) { unpackBlocks(blocks, -stride) }
 
 func pairBlocks(rows [][]byte, at int, panels []Vec, order []int32, pack bool) {
 	var run [blockRun]BlockPair
@@ -61,9 +55,9 @@ func pairBlocks(rows [][]byte, at int, panels []Vec, order []int32, pack bool) {
 				continue
 			}
 			if pack {
-				packBlocks(run[:n], height*VecBytes)
+				packBlocks(run[:n], -height*VecBytes)
 			} else {
-				unpackBlocks(run[:n], height*VecBytes)
+				unpackBlocks(run[:n], -height*VecBytes)
 			}
 			n = 0
 		}

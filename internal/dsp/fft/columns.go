@@ -9,15 +9,6 @@ import (
 // leafVecs is the most Vecs that several passes can work on within a level-1 cache.
 const leafVecs = 256
 
-// Sines and cosines of angles in degrees, for the butterflies.
-const (
-	sin60  = 0.8660254037844386
-	cos72  = 0.30901699437494745
-	sin72  = 0.9510565162951535
-	cos144 = -0.8090169943749475
-	sin144 = 0.5877852522924731
-)
-
 // Smooth reports whether n is a length that the package can transform.
 func Smooth(n int64) bool {
 	for _, p := range [...]int64{2, 3, 5} {

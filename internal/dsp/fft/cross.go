@@ -60,10 +60,10 @@ func crossSquare(panel []Vec, places []int32, there []Vec, spare *[2 * Lanes]Vec
 	}
 	columns, rows := square{&panel[0], (*[Lanes]int32)(places)}, square{&there[0], &inOrder}
 	if d == toSpectrum {
-		shuffles.transposeRows(rows, columns)
+		transposeRows(rows, columns)
 		twiddleSquare(there, near, far, 1)
 	} else {
 		twiddleSquare(there, near, far, -1)
-		shuffles.transposeRows(columns, rows)
+		transposeRows(columns, rows)
 	}
 }

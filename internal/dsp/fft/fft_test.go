@@ -275,6 +275,24 @@ func TestToneSums(t *testing.T) {
 	}
 }
 
+func TestInnerMatchesAPlainLoop(t *testing.T) {
+	weights, _ := noise(signal.Complex64, 96)
+	w := signal.As[float32](weights)
+	for _, c := range []signal.Coding{{Bits: 8}, {Bits: 32}} {
+		for _, n := range []int{1, 63, 64, 193, 20001} {
+			src, x := noise(c, n)
+			var want, energy float64
+			for i := range x {
+				want, energy = want+real(x[i])*float64(w[i%len(w)]), energy+real(x[i])*real(x[i])
+			}
+			scale := math.Sqrt(energy * wideSquares(w) / float64(len(w)))
+			if got, power := Inner(w, src, c); math.Abs(got-want) > 1e-6*scale || math.Abs(power-energy) > 1e-6*energy {
+				t.Errorf("%d of %v: got %g and %g, want %g and %g", n, c, got, power, want, energy)
+			}
+		}
+	}
+}
+
 func TestDecimatorMatchesAPlainLoop(t *testing.T) {
 	weight := func(i, tap int) float64 { return math.Cos(float64(i*Taps + tap)) }
 	for i, factor := range []int{16, 48, 64, 4096} {

@@ -14,8 +14,12 @@ func (r *Row) inPlace() bool {
 
 // copier moves columns to or from the matrix in dst.
 func (r *Row) copier(dst []complex64, toMatrix bool) mover {
+	move := restoreRows
+	if toMatrix {
+		move = saveRows
+	}
 	return func(work []Vec, from, columns int) {
-		newGrid(work, signal.As[byte](dst[from:r.Len()]), 8, r.width, columns).inBands(func(g grid) { copyRows(g, toMatrix) })
+		newGrid(work, signal.As[byte](dst[from:r.Len()]), 8, r.width, columns).inBands(move)
 	}
 }
 

@@ -34,6 +34,9 @@ func Vecs(b []byte) []Vec {
 	return unsafe.Slice((*Vec)(address(b)), len(b)/VecBytes)
 }
 
+// Bytes undoes Vecs.
+func Bytes(p []Vec) []byte { return unsafe.Slice((*byte)(address(p)), len(p)*VecBytes) }
+
 func address[T any](s []T) unsafe.Pointer { return unsafe.Pointer(unsafe.SliceData(s)) }
 
 // front returns s[:n]. Unlike that expression, it panics if s is shorter, whatever its capacity.
@@ -69,11 +72,11 @@ func Store(dst []complex64, src []Vec, stride, width int) {
 		return
 	}
 	g := newGrid(src, signal.As[byte](dst), 8, stride, width)
-	g.inBands(shuffles.pack)
+	g.inBands(packComplex64)
 	if rest := width % Lanes; rest > 0 {
 		var padded [Lanes]complex64
 		for i := range g.rows {
-			shuffles.pack(grid{vecs: &src[g.panels*g.rows+i], samples: unsafe.Pointer(&padded), rows: 1, panels: 1})
+			packComplex64(grid{vecs: &src[g.panels*g.rows+i], samples: unsafe.Pointer(&padded), rows: 1, panels: 1})
 			copy(dst[i*stride+g.panels*Lanes:], padded[:rest])
 		}
 	}
@@ -122,12 +125,12 @@ func unpacker(c signal.Coding) func(grid) {
 	case !c.IsPlain():
 		panic("fft: samples must be in a plain coding")
 	case c.Complex && c.Bits == 8:
-		return shuffles.unpackComplexInt8
+		return unpackComplexInt8
 	case c.Complex:
-		return shuffles.unpackComplex64
+		return unpackComplex64
 	case c.Bits == 8:
-		return shuffles.unpackInt8
+		return unpackInt8
 	default:
-		return unpackReal[float32]
+		return unpackFloat32
 	}
 }

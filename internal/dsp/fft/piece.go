@@ -75,9 +75,9 @@ type Chirp struct {
 
 // chirpRun is a Chirp in terms of signed bins, for the Vecs of one piece.
 type chirpRun struct {
-	// These are for the Vec of rank 0, even lanes and then odd ones. start is Phase
+	// These are for the Vec of rank 0, in the order of Float64Place. start is Phase
 	// and Shift's part, plus fixedPoint.
-	bins, start [2][Lanes / 2]float64
+	bins, start [Lanes]float64
 	// These are added for each further rank.
 	rankBins, rankShift          float64
 	a, b, delay, length, nyquist float64
@@ -96,7 +96,7 @@ func (p Piece) Chirp(from []Vec, c *Chirp) {
 	phase, from := c.Phase-math.Round(c.Phase), front(from, len(p.Data))
 	for l := range Lanes {
 		k := c.First + c.Stride*int64(p.first+min(l, p.width-1))
-		run.bins[l%2][l/2], run.start[l%2][l/2] = float64(k), phase+shift.Times(k).turns()+fixedPoint
+		run.bins[Float64Place(l)], run.start[Float64Place(l)] = float64(k), phase+shift.Times(k).turns()+fixedPoint
 	}
 	var turns [batch]phases
 	for at := 0; at < len(p.Data); at += batch {

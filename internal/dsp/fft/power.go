@@ -11,7 +11,7 @@ const FrameScratch = 4 * Lanes
 func LoadFrames(dst []Vec, src []complex64, squares *[FrameScratch]Vec) {
 	if len(dst) < Lanes {
 		Load(squares[:Lanes], signal.As[byte](src), signal.Complex64, len(dst), Lanes)
-		shuffles.transpose((*[Lanes]Vec)(squares[Lanes:]), (*[Lanes]Vec)(squares[:]))
+		transpose((*[Lanes]Vec)(squares[Lanes:]), (*[Lanes]Vec)(squares[:]))
 		copy(dst, squares[Lanes:])
 		return
 	}
@@ -19,7 +19,7 @@ func LoadFrames(dst []Vec, src []complex64, squares *[FrameScratch]Vec) {
 	for from := 0; from < len(dst); from += width {
 		Load(squares[:width], signal.As[byte](src[from:]), signal.Complex64, len(dst), width)
 		for at := 0; at < width; at += Lanes {
-			shuffles.transpose((*[Lanes]Vec)(dst[from+at:]), (*[Lanes]Vec)(squares[at:]))
+			transpose((*[Lanes]Vec)(dst[from+at:]), (*[Lanes]Vec)(squares[at:]))
 		}
 	}
 }
@@ -33,7 +33,7 @@ func Detect(p, q []Vec, cross bool) { products(p, front(q, len(p)), cross) }
 // begins. Lane j of sums[i] gets its total in row j of the square, and the rest of
 // sums is scratch.
 func SumLanes(sums, square *[Lanes]Vec, ends []int) {
-	shuffles.transpose(sums, square)
+	transpose(sums, square)
 	from := 0
 	for i, to := range ends {
 		if to > i+1 { // or else the run is one lane, and already in place

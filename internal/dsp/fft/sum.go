@@ -41,6 +41,39 @@ func Energy(p []Vec) (sum float64) {
 
 func numbers(p []Vec) []float32 { return unsafe.Slice(&p[0].Re[0], 2*Lanes*len(p)) }
 
+// Inner returns the sum of x[i] * w[i%len(w)] over the real values x of some samples in a plain
+// coding, and the sum of their squares. The length of w is a multiple of 64.
+func Inner(w []float32, src []byte, c signal.Coding) (sum, energy float64) {
+	const unit = 64
+	kernel, size := innerInt8, c.Bits/8
+	if size > 1 {
+		kernel = innerFloat32
+	}
+	if !c.IsPlain() || len(w) == 0 || len(w)%unit != 0 {
+		panic("fft: an inner product needs plain samples, and a multiple of 64 weights")
+	}
+	var parts Vec
+	var padded [unit]float32
+	for at := 0; len(src) >= size; {
+		run := src[:min(len(src)/size/unit*unit, len(w)-at, 4*sumRun*Width())*size]
+		if len(run) == 0 {
+			run = signal.As[byte](padded[:])[:unit*size]
+			copy(run, src)
+		}
+		kernel(&parts, address(w[at:]), address(run), len(run)/size)
+		for _, part := range parts.Re[:Width()] {
+			sum += float64(part)
+		}
+		var values []float32 // the squares of int8s stay in range
+		if size > 1 {
+			values = signal.As[float32](run)
+		}
+		energy += totalPower(&parts.Im, values)
+		src, at = src[min(len(run), len(src)):], (at+len(run)/size)%len(w)
+	}
+	return sum, energy
+}
+
 // totalPower returns the sum of the squares of some values, given a kernel's parts of it.
 func totalPower(powers *[Lanes]float32, values []float32) (sum float64) {
 	for _, power := range powers {

@@ -91,19 +91,6 @@ func (g gen) fold(d design, windows int) {
 	})
 }
 
-// foldEdge emits a kernel that adds all the parts of each frame to its row of dst.
-func (g gen) foldEdge(d design, windows int) {
-	g.Kernel(forCoding("foldEdge", windows), "dst, x, g unsafe.Pointer", func() {
-		g.weigh(d, windows, func(t int, parts []emit.Cx) {
-			var sum emit.Cx
-			for _, part := range parts {
-				sum = g.Add(sum, part)
-			}
-			g.Store(g.Row("dst", t), g.Add(sum, g.Load(g.Row("dst", t))))
-		})
-	})
-}
-
 // eachLanes emits a loop over a batch of a series, Lanes frames at a time. The frames are -back
 // bytes into the batch, and p has a row for each.
 func (g gen) eachLanes(body func()) {
@@ -111,18 +98,6 @@ func (g gen) eachLanes(body func()) {
 		body()
 		g.Step(g.Lanes*g.rowBytes(), "p")
 		g.Line("back -= %d\nback -= -back & %d", g.Bytes(), emit.VecBytes/2)
-	})
-}
-
-// sumLanes emits a kernel that makes a batch of a series, with the sum of each row of p as a frame.
-func (g gen) sumLanes() {
-	g.Kernel("sumLanes", "dst, p unsafe.Pointer", func() {
-		g.eachLanes(func() {
-			sum := func(offset int) string {
-				return g.Reduce("Add", func(i int) string { return g.Let("%s", emit.Mem("Vf", "p", i*g.rowBytes()+offset)) })
-			}
-			g.Store(g.Vec(g.Let("unsafe.Add(dst, -back)"), 0), emit.Cx{Re: sum(0), Im: sum(g.Bytes())})
-		})
 	})
 }
 

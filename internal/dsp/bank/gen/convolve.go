@@ -39,16 +39,49 @@ func (g gen) core() {
 		bins = append(bins, f.Bin(i/g.Lanes, i%g.Lanes))
 	}
 	g.Ints("coreBins", bins)
-	g.Kernel("core", "p, h unsafe.Pointer, n int", func() {
-		g.Block("for ; n > 0; n--", func() {
-			f.Emit(false)
-			for row := range rows {
-				f.X[row] = g.TimesFactor(f.X[row], g.Load(g.Vec("h", row)))
-			}
-			f.Emit(true)
-			g.Step(rows*g.rowBytes(), "p", "h")
+	for _, name := range []string{"core", "coreShaped"} {
+		shaped := name != "core"
+		g.Kernel(name, "p, h, gains, sums unsafe.Pointer, n int", func() {
+			g.Block("for ; n > 0; n--", func() {
+				f.Emit(false)
+				g.multiply(f.X, shaped)
+				f.Emit(true)
+				g.Step(rows*g.rowBytes(), "p", "h")
+				if shaped {
+					g.Step(rows*g.Bytes(), "gains")
+				}
+			})
 		})
-	})
+	}
+}
+
+// multiply multiplies a spectrum x by h. It adds to three Vecs at sums: x, the product, and the powers
+// of those two. If shaped, the product's power comes from the gains that h was made with.
+func (g gen) multiply(x []emit.Cx, shaped bool) {
+	var before, after, powers emit.Cx
+	add := func(i int, part emit.Cx) {
+		at := g.Vec("sums", 0).Plus(i * emit.VecBytes)
+		g.Store(at, g.Add(part, g.Load(at)))
+	}
+	for row := range x {
+		before = g.Add(before, x[row])
+	}
+	add(0, before)
+	for row := range x {
+		power := g.Power(x[row])
+		x[row] = g.TimesFactor(x[row], g.Load(g.Vec("h", row)))
+		if shaped {
+			gain := g.Let("%s", emit.Mem("Vf", "gains", row*g.Bytes()))
+			powers = g.Add(powers, emit.Cx{Re: power, Im: g.Op("Mul", g.Op("Mul", gain, power), gain)})
+		} else {
+			powers = g.Add(powers, emit.Cx{Re: power, Im: g.Power(x[row])})
+		}
+	}
+	add(2, powers)
+	for row := range x {
+		after = g.Add(after, x[row])
+	}
+	add(1, after)
 }
 
 // chirp emits the kernel that sets n Vecs of h to the factors

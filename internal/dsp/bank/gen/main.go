@@ -36,9 +36,7 @@ func main() {
 		for _, windows := range []int{1, 2} {
 			g.fold(voltages, windows)
 			g.fold(channels, windows)
-			g.foldEdge(voltages, windows)
 		}
-		g.sumLanes()
 		g.unfold(voltages)
 	})
 }

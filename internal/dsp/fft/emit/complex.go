@@ -160,8 +160,8 @@ func (e *Emitter) Phasor(phase, gain string, asFactor bool) Cx {
 		}
 		return sum
 	}
-	// These are fits to the cosine and sine of x pi/2, for |x| <= 1.
-	cos := series(0.999999953, -1.23369821, 0.25365071, -0.0208105714, 0.000858162543)
-	sin := series(1.57079629, -0.645963358, 0.0796884748, -0.00467222026, 0.00015081716)
+	// These are least-squares fits to the cosine and sine of x pi/2, for |x| <= 1, within 1e-8.
+	cos := series(1, -1.2337005, 0.25366914, -0.020862188, 0.0009171655, -2.3606073e-05)
+	sin := series(1.5707963, -0.645963, 0.07968748, -0.0046710796, 0.00015036031)
 	return Cx{e.Op("Mul", cos, gain), e.Op("Mul", sin, e.Op("Mul", x, gain))}
 }

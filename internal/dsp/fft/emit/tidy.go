@@ -51,12 +51,16 @@ func (e *Emitter) spareCopies(lines []string) []string {
 		}
 		depth += strings.Count(line, "{") - strings.Count(line, "}")
 	}
+	doubles := map[string]bool{} // the values of type Vd
 	for i, line := range lines {
+		if m := let.FindStringSubmatch(line); m != nil && !strings.Contains(m[2], "Float32") {
+			doubles[m[1]] = strings.Contains(m[2], "Vd") || doubles[names.FindString(m[2])]
+		}
 		switch m := fused.FindStringSubmatch(line); {
 		case m == nil || last[m[2]] == i:
 		case last[m[3]] == i:
 			lines[i] = fmt.Sprintf("%s := %s.MulAdd(%s, %s)", m[1], m[3], m[2], m[4])
-		case e.Lanes == 16:
+		case e.Lanes == 16 && !doubles[m[2]]:
 			lines[i] = fmt.Sprintf("%s := %s.Add(Vf{}).MulAdd(%s, %s)", m[1], m[2], m[3], m[4])
 		}
 	}

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft/emit"
+)
+
+const (
+	// fullScale is what a block's largest number becomes. It stops short of 2^31
+	// so that rounding can't overflow.
+	fullScale = 1<<31 - 1<<10
+	// leastScale is the smallest normal float32, whose reciprocal is finite.
+	leastScale = 1 << 23
+	high       = 0xffffff00
+)
+
+// eachPart emits body for each vector of a Vec's 32 numbers, given its offset from the pointers.
+func (g gen) eachPart(body func(offset int), pointers ...string) {
+	g.EachVector(func() {
+		body(0)
+		body(half)
+	}, pointers...)
+}
+
+// packBlocks emits the kernel that packs blocks whose four Vecs are -back bytes apart. The first three
+// keep their places, in the high 24 bits of each word, and the fourth is spread over their low
+// bytes. So no number changes its lane.
+//
+// Finding a scale is a long chain of steps, so each step is done for all the blocks.
+func (g gen) packBlocks() {
+	g.Kernel("packBlocks", "blocks []BlockPair, back int", func() {
+		g.Line("var peaks [blockRun][%d]uint32\nvar scales [blockRun]uint32\nvar units [blockRun]float32", g.Lanes)
+		magnitude, least := g.Word(1<<31-1), g.Word(leastScale)
+		g.Block("for n := range blocks[:min(len(blocks), blockRun)]", func() {
+			g.Line("src, peak := blocks[n].Vecs, %s", least)
+			g.eachPart(func(offset int) {
+				leg := g.Legs("src", "back")
+				size := func(i int) string { return g.Op("And", g.words(leg(i), offset), magnitude) }
+				g.Line("peak = %s", g.Op("Max", "peak", g.Op("Max", g.Op("Max", size(0), size(1)), g.Op("Max", size(2), size(3)))))
+			}, "src")
+			g.Line("*(*Vu)(unsafe.Pointer(&peaks[n])) = peak")
+		})
+		g.Block(fmt.Sprint("for n := 0; n < min(len(blocks), blockRun); n += ", g.Lanes), func() {
+			g.Line("group := unsafe.Pointer(&peaks[n])")
+			scale := g.Reduce("Max", func(i int) string { return g.floats("group", i*g.Bytes()) })
+			g.Line("*(*Vf)(unsafe.Pointer(&scales[n])), *(*Vf)(unsafe.Pointer(&units[n])) = %s, %s", scale, g.Op("Div", g.Splat(1), scale))
+		})
+		// One factor would overflow for a tiny scale.
+		full, round, high, low := g.Splat(fullScale), g.Word(1<<7), g.Word(high), g.Word(0xff)
+		g.Block("for n, block := range blocks", func() {
+			g.Line("dst, src := block.Packed, block.Vecs")
+			unit := g.Let("BroadcastVf(units[n])")
+			g.eachPart(func(offset int) {
+				leg := g.Legs("src", "back")
+				whole := func(i int) string {
+					return g.Op("Add", g.Let("%s.ConvertToInt32().ToBits()", g.Op("Mul", g.Op("Mul", g.floats(leg(i), offset), unit), full)), round)
+				}
+				fourth := whole(3)
+				for i := range 3 {
+					spread := g.Op("ShiftAllRight", fourth, fmt.Sprint(8+8*i))
+					if i < 2 {
+						spread = g.Op("And", spread, low)
+					}
+					g.Line("%s = %s", emit.Mem("Vu", "dst", offset+i*vecBytes), g.Op("Or", g.Op("And", whole(i), high), spread))
+				}
+			}, "dst", "src")
+			g.Line("*(*uint32)(unsafe.Add(dst, 3*VecBytes)) = scales[n]")
+		})
+	})
+}
+
+// unpackBlocks emits the inverse of packBlocks.
+func (g gen) unpackBlocks() {
+	g.Kernel("unpackBlocks", "blocks []BlockPair, back int", func() {
+		unit, high, low := g.Splat(1.0/fullScale), g.Word(high), g.Word(0xff)
+		g.Block("for _, block := range blocks", func() {
+			g.Line("dst, src := block.Vecs, block.Packed")
+			scale := g.Let("BroadcastVf(*(*float32)(unsafe.Add(src, 3*VecBytes)))")
+			g.eachPart(func(offset int) {
+				a, b, c := g.words("src", offset), g.words("src", offset+vecBytes), g.words("src", offset+2*vecBytes)
+				d := g.Op("Or", g.Op("ShiftAllLeft", g.Op("And", a, low), "8"), g.Op("ShiftAllLeft", g.Op("And", b, low), "16"))
+				d = g.Op("Or", d, g.Op("ShiftAllLeft", c, "24"))
+				leg := g.Legs("dst", "back")
+				for i, whole := range []string{g.Op("And", a, high), g.Op("And", b, high), g.Op("And", c, high), d} {
+					x := g.Op("Mul", g.Op("Mul", g.Let("%s.BitsToInt32().ConvertToFloat32()", whole), unit), scale)
+					g.Line("%s = %s", emit.Mem("Vf", leg(i), offset), x)
+				}
+			}, "dst", "src")
+		})
+	})
+}

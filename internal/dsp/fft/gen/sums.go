@@ -1,0 +1,151 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft/emit"
+)
+
+// dot emits kernels that sum each lane of some rows: p[i] * w[i] and |p[i]|^2, only |p[i]|^2, and only p[i].
+func (g gen) dot() {
+	downRows := func(body func(x emit.Cx)) {
+		g.Block("for i, row := 0, row; i < len(p); i++", func() {
+			body(g.load("row"))
+			g.Step(vecBytes, "row")
+		})
+	}
+	g.Kernel("dot", "sum *Vec, powers *[Lanes]float32, p []Vec, w []complex64", func() {
+		g.Line("w = w[:len(p)]\nrow, toSum, toPowers := address(p), unsafe.Pointer(sum), unsafe.Pointer(powers)")
+		g.EachVector(func() {
+			byRe, byIm := g.total("byRe"), g.total("byIm")
+			g.Line("var power Vf")
+			downRows(func(x emit.Cx) {
+				k := g.broadcast("w[i]")
+				g.set(byRe, g.Add(byRe, g.Scale(x, k.Re)))
+				g.set(byIm, g.Add(byIm, g.Scale(x, k.Im)))
+				g.Line("power = %s", g.Op("Add", "power", g.Power(x)))
+			})
+			_, sum := g.Turned(byRe, byIm)
+			g.store("toSum", sum)
+			g.Line("%s = power", emit.Mem("Vf", "toPowers", 0))
+		}, "row", "toSum", "toPowers")
+	})
+	g.Kernel("squares", "powers *[Lanes]float32, p []Vec", func() {
+		g.Line("row, to := address(p), unsafe.Pointer(powers)")
+		g.EachVector(func() {
+			g.Line("var power Vf")
+			downRows(func(x emit.Cx) { g.Line("power = %s", g.Op("Add", "power", g.Power(x))) })
+			g.Line("%s = power", emit.Mem("Vf", "to", 0))
+		}, "row", "to")
+	})
+	g.Kernel("addRows", "sum *Vec, p []Vec", func() {
+		g.Line("row, to := address(p), unsafe.Pointer(sum)")
+		g.EachVector(func() {
+			total := g.total("total")
+			downRows(func(x emit.Cx) { g.set(total, g.Add(total, x)) })
+			g.store("to", total)
+		}, "row", "to")
+	})
+}
+
+// inner emits kernels that sum w[i] x[i] and x[i]^2 over n values, a multiple of 64. They
+// leave parts of those in the real and imaginary parts of as many lanes as a vector has.
+func (g gen) inner() {
+	for _, size := range []int{1, 4} {
+		g.Kernel(map[int]string{1: "innerInt8", 4: "innerFloat32"}[size], "sums *Vec, w, x unsafe.Pointer, n int", func() {
+			var totals [4]emit.Cx
+			for i := range totals {
+				totals[i] = g.total(fmt.Sprint("total", i))
+			}
+			g.Block(fmt.Sprint("for ; n > 0; n -= ", len(totals)*g.Lanes), func() {
+				for i, total := range totals {
+					x := g.floats("x", i*g.Bytes())
+					if size == 1 {
+						x = g.LoadInt8("x", i*g.Lanes, 1)[0]
+					}
+					g.set(total, emit.Cx{Re: g.Op("MulAdd", g.floats("w", i*g.Bytes()), x, total.Re), Im: g.Op("MulAdd", x, x, total.Im)})
+				}
+				g.Step(len(totals)*g.Bytes(), "w")
+				g.Step(len(totals)*g.Lanes*size, "x")
+			})
+			g.store("unsafe.Pointer(sums)", g.Add(g.Add(totals[0], totals[1]), g.Add(totals[2], totals[3])))
+		})
+	}
+}
+
+// weighBlocks emits Weights.Sum in float32, for as many whole blocks as outer has. It leaves
+// parts of the sum and of the energy in as many lanes as a vector has.
+func (g gen) weighBlocks() {
+	g.Kernel("weighBlocks", "sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights", func() {
+		const toIm = 8 * 64 // from a weight in w.toRe
+		total := g.total("total")
+		g.Line("var energy Vf")
+		g.Block("for _, factor := range outer", func() {
+			// Each block is summed apart: equal terms round the same way, so in one long
+			// sum a tone's errors would add up.
+			block := g.total("block")
+			g.Line("var power Vf")
+			g.Block("for at := unsafe.Pointer(&w.toRe); at != unsafe.Pointer(&w.toIm); ", func() {
+				x := g.Load(g.Row("z", 0))
+				weigh := func(offset int) string {
+					return g.Op("MulAdd", g.floats("at", offset), x.Re, g.Op("Mul", x.Im, g.floats("at", offset+g.Bytes())))
+				}
+				g.set(block, g.Add(block, emit.Cx{Re: weigh(0), Im: weigh(toIm)}))
+				g.Line("power = %s", g.Op("Add", "power", g.Power(x)))
+				g.Step(2*g.Bytes(), "at", "z")
+			})
+			g.Line("energy = %s", g.Op("Add", "energy", "power"))
+			g.set(total, g.Add(total, g.Times(block, g.broadcast("factor"))))
+		})
+		g.store("unsafe.Pointer(sum)", total)
+		g.Line("%s = energy", emit.Mem("Vf", "unsafe.Pointer(powers)", 0))
+	})
+}
+
+// filterTaps emits: ring[(first+tap)%Taps] += the sum of p[i] * weights[i][tap]. It takes as
+// many taps at a time as the registers hold.
+func (g gen) filterTaps() {
+	const taps = 8
+	sums := make([]emit.Cx, max(4, g.Lanes/2))
+	g.Kernel("filterTaps", "ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32", func() {
+		g.Block(fmt.Sprint("for tap := 0; tap < Taps; tap += ", len(sums)), func() {
+			g.Line("row, w, base := address(p), unsafe.Add(address(weights[:len(p)]), tap*half), unsafe.Pointer(ring)")
+			g.EachVector(func() {
+				for i := range sums {
+					sums[i] = g.total(fmt.Sprint("sum", i))
+				}
+				g.Block("for n, row, w := len(p), row, w; n > 0; n--", func() {
+					x := g.load("row")
+					for i, sum := range sums {
+						g.set(sum, g.Add(sum, g.Scale(x, g.floats("w", i*half))))
+					}
+					g.Step(vecBytes, "row")
+					g.Step(taps*half, "w")
+				})
+				for i, sum := range sums {
+					to := g.Let("unsafe.Add(base, (first+tap+%d)&(Taps-1)*VecBytes)", i)
+					g.store(to, g.Add(sum, g.load(to)))
+				}
+			}, "row", "w", "base")
+		})
+	})
+}
+
+// products emits, in each lane of each row,
+//
+//	p, q = complex(|p|^2, |q|^2), conj(p)*q   // with cross terms
+//	p = complex(|p|^2 + |q|^2, |q|^2)         // without
+func (g gen) products() {
+	g.Kernel("products", "p, q []Vec, cross bool", func() {
+		g.Line("atP, atQ := address(p), address(q)")
+		g.eachVec("p", func() {
+			x, y := g.load("atP"), g.load("atQ")
+			pp, qq := g.Power(x), g.Power(y)
+			g.Block("if cross", func() {
+				g.store("atQ", g.Times(y.Swapped(), x).Swapped())
+				g.store("atP", emit.Cx{Re: pp, Im: qq})
+			})
+			g.Block("if !cross", func() { g.store("atP", emit.Cx{Re: g.Op("Add", pp, qq), Im: qq}) })
+		}, "atP", "atQ")
+	})
+}
