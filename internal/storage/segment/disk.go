@@ -17,7 +17,9 @@ type Disk interface {
 	Create(name string, size int64) (File, error)
 	Open(name string) (File, error)
 	Remove(name string) error
-	// Move renames a file, into or out of lost+found. Open, Size and List see the files there too.
+	// Link gives a file another name. It fails if that is taken.
+	Link(from, to string) error
+	// Move renames a file, perhaps into or out of lost+found. Open, Size and List see the files there too.
 	Move(from, to string) error
 	Size(name string) (int64, error)
 	List() ([]string, error)
@@ -65,9 +67,19 @@ func (d dir) Open(name string) (File, error) {
 
 func (d dir) Remove(name string) error { return os.Remove(d.path(name)) }
 
+func (d dir) Link(from, to string) error {
+	err := os.Link(d.path(from), d.path(to))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = os.Link(d.path(lostDir+from), d.path(to))
+	}
+	return err
+}
+
 func (d dir) Move(from, to string) error {
-	if err := os.Mkdir(d.path(lostDir), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
+	if parent := filepath.Dir(to); parent != "." {
+		if err := os.Mkdir(d.path(parent), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
 	}
 	return os.Rename(d.path(from), d.path(to))
 }

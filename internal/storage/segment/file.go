@@ -3,10 +3,9 @@ package segment
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -40,37 +39,11 @@ func chunkOf(f File) int64 {
 	return chunkSize
 }
 
-// Name identifies a file. A name is never used for different bytes.
-type Name struct {
-	Owner  uint64 // whoever wrote it
-	Serial uint64
-}
-
-func (n Name) String() string { return fmt.Sprintf("%016x-%016x", n.Owner, n.Serial) }
-
-// MarshalText implements encoding.TextMarshaler.
-func (n Name) MarshalText() ([]byte, error) { return []byte(n.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (n *Name) UnmarshalText(text []byte) error {
-	var raw [16]byte
-	if len(text) != 33 || text[16] != '-' || !unhex(raw[:8], text[:16]) || !unhex(raw[8:], text[17:]) {
-		return errs.Invalid.Errorf("%.40q is not the name of a stored file", text)
-	}
-	*n = Name{binary.BigEndian.Uint64(raw[:]), binary.BigEndian.Uint64(raw[8:])}
-	return nil
-}
-
-func unhex(dst, src []byte) bool {
-	_, err := hex.Decode(dst, src)
-	return err == nil
-}
-
 // appendSums appends the checksums of data, which starts a page at offset.
 func (n Name) appendSums(sums, data []byte, offset int64) []byte {
 	page := uint64(offset / pageSize)
 	for bytes := range slices.Chunk(data, pageSize) {
-		sums = binary.LittleEndian.AppendUint64(sums, xxh3.HashSeed(bytes, n.Owner^(n.Serial+page*0x9e3779b97f4a7c15)))
+		sums = binary.LittleEndian.AppendUint64(sums, xxh3.HashSeed(bytes, n.writer()^(n.Serial+page*0x9e3779b97f4a7c15)))
 		page++
 	}
 	return sums
@@ -90,6 +63,32 @@ func dataSize(stored int64) int64 {
 // Write stores size bytes from r as a new file, durably. A failed write leaves
 // nothing behind, and an existing file is never touched.
 func (s *Segment) Write(ctx context.Context, c Class, name Name, size int64, r io.Reader) error {
+	if err := s.create(ctx, c, name.String(), name, size, r); err != nil {
+		return err
+	}
+	s.index(name, size)
+	return nil
+}
+
+// Replace is Write for a file that may exist, perhaps damaged. The new one takes its place in one step, and keeps its label.
+func (s *Segment) Replace(ctx context.Context, c Class, name Name, size int64, r io.Reader) error {
+	draft, failures := draftPrefix+rand.Text(), s.names.failures.Load()
+	if err := s.create(ctx, c, draft, name, size, r); err != nil {
+		return err
+	}
+	if err := s.disk.Move(draft, name.String()); err != nil {
+		_ = s.disk.Remove(draft) // else the next mount does
+		return s.writeFailed(err)
+	}
+	s.index(name, size)
+	s.mu.Lock()
+	delete(s.rotten, name)
+	s.mu.Unlock()
+	return s.syncNames(failures)
+}
+
+// create durably makes a file at path, with the checksums of name.
+func (s *Segment) create(ctx context.Context, c Class, path string, name Name, size int64, r io.Reader) error {
 	if err := context.Cause(s.whileAwake()); err != nil {
 		return err
 	}
@@ -97,7 +96,7 @@ func (s *Segment) Write(ctx context.Context, c Class, name Name, size int64, r i
 		return err
 	}
 	failures := s.names.failures.Load()
-	f, err := s.disk.Create(name.String(), storedSize(size))
+	f, err := s.disk.Create(path, storedSize(size))
 	if errors.Is(err, fs.ErrExist) {
 		return errs.Exists.Errorf("segment %d already has file %s", s.ID, name)
 	} else if err != nil {
@@ -107,11 +106,9 @@ func (s *Segment) Write(ctx context.Context, c Class, name Name, size int64, r i
 	go func() { named <- s.syncNames(failures) }()
 	err = s.fill(ctx, c, f, name, size, r)
 	if err = cmp.Or(err, <-named, s.writeFailed(f.Close())); err != nil {
-		_ = s.disk.Remove(name.String()) // else it is collected after the next start
-		return err
+		_ = s.disk.Remove(path) // else it is collected after the next start
 	}
-	s.index(name, size)
-	return nil
+	return err
 }
 
 // syncNames returns once the names made before the call are durable. Callers that

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,6 +30,8 @@ const (
 	// probePrefix starts the name of one that each mount makes anew. Its absence shows that
 	// the directory has been emptied, unmounted or mounted over under a running node.
 	probePrefix = "probe"
+	// draftPrefix starts the name of a file that is to replace another.
+	draftPrefix = "draft-"
 	// A disk is full when less than 1/reserveShare of it, or maxReserve if that
 	// is smaller, is free: the catalog and the logs may share it.
 	reserveShare = 50
@@ -56,23 +57,24 @@ type Segment struct {
 		failures   atomic.Int64
 	}
 
-	mu      sync.Mutex
-	files   map[uint64]map[uint64]int64 // owner, serial: bytes of data
-	count   int
-	bytes   int64
-	rotten  map[Name]bool
-	free    int64
-	full    bool
-	failure error
-	awake   context.Context // see whileAwake
-	hang    context.CancelCauseFunc
-	sorting *sorting // nil until Unsorted has looked at this mount
+	mu         sync.Mutex
+	files      map[uint64]map[Name]Entry // by owner
+	total      Digest
+	groups     map[string]Digest
+	unlabelled map[uint64]int // files, by owner
+	rotten     map[Name]bool
+	free       int64
+	full       bool
+	failure    error
+	awake      context.Context // see whileAwake
+	hang       context.CancelCauseFunc
+	sorting    *sorting // nil until Unsorted has looked at this mount
 }
 
 // Open lists a disk's files. A disk that can't be used gives a failed segment,
 // so that the node's other segments work on. damaged must not block.
 func Open(id int, disk Disk, damaged func(Name)) *Segment {
-	s := &Segment{ID: id, disk: disk, damaged: damaged, files: map[uint64]map[uint64]int64{}, rotten: map[Name]bool{}}
+	s := &Segment{ID: id, disk: disk, damaged: damaged, files: map[uint64]map[Name]Entry{}, groups: map[string]Digest{}, unlabelled: map[uint64]int{}, rotten: map[Name]bool{}}
 	s.awake, s.hang = context.WithCancelCause(context.Background())
 	s.failure = s.mount()
 	s.Probe()
@@ -94,7 +96,7 @@ func (s *Segment) mount() error {
 		}
 	}
 	for _, text := range names {
-		if strings.HasPrefix(text, probePrefix) {
+		if strings.HasPrefix(text, probePrefix) || strings.HasPrefix(text, draftPrefix) {
 			_ = s.disk.Remove(text) // the next mount tries again
 		}
 		var name Name
@@ -103,6 +105,13 @@ func (s *Segment) mount() error {
 		}
 		if stored, err := s.disk.Size(text); err == nil {
 			s.index(name, dataSize(stored))
+		}
+	}
+	for _, owner := range s.Owners() {
+		for name := range s.Files(owner) {
+			if _, err := s.disk.Size(name.String()); errors.Is(err, fs.ErrNotExist) {
+				s.forget(name)
+			}
 		}
 	}
 	if !slices.Contains(names, marker) {
@@ -242,55 +251,6 @@ func (s *Segment) Remove(ctx context.Context, name Name) error {
 	return nil
 }
 
-// index keeps the greatest size given, since mount may meet a file that is still being written.
-func (s *Segment) index(name Name, size int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.files[name.Owner] == nil {
-		s.files[name.Owner] = map[uint64]int64{}
-	}
-	was, known := s.files[name.Owner][name.Serial]
-	if !known {
-		s.count++
-	}
-	size = max(size, was)
-	s.files[name.Owner][name.Serial] = size
-	s.bytes += size - was
-}
-
-func (s *Segment) forget(name Name) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.rotten, name)
-	owned := s.files[name.Owner]
-	if size, known := owned[name.Serial]; known {
-		delete(owned, name.Serial)
-		s.count--
-		s.bytes -= size
-	}
-	if len(owned) == 0 {
-		delete(s.files, name.Owner)
-	}
-}
-
-// Owners lists those who have files here.
-func (s *Segment) Owners() []uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Collect(maps.Keys(s.files))
-}
-
-// Files returns the names and sizes of an owner's finished files.
-func (s *Segment) Files(owner uint64) map[Name]int64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	files := make(map[Name]int64, len(s.files[owner]))
-	for serial, size := range s.files[owner] {
-		files[Name{owner, serial}] = size
-	}
-	return files
-}
-
 // Status is the state of a segment's disk.
 type Status struct {
 	Files   int
@@ -305,5 +265,5 @@ type Status struct {
 func (s *Segment) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Status{s.count, s.bytes, s.free, s.queue.length(), s.full, s.failure}
+	return Status{s.total.Files, s.total.Bytes, s.free, s.queue.length(), s.full, s.failure}
 }

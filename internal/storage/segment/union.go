@@ -40,6 +40,15 @@ func (u union) Create(name string, size int64) (File, error) {
 func (u union) Open(name string) (File, error)  { return u.holder(name).Open(name) }
 func (u union) Size(name string) (int64, error) { return u.holder(name).Size(name) }
 
+// Link syncs an older directory at once, since Sync covers only the first.
+func (u union) Link(from, to string) error {
+	holder := u.holder(from)
+	if err := holder.Link(from, to); err != nil || holder == u.Disk {
+		return err
+	}
+	return holder.Sync()
+}
+
 func (u union) Remove(name string) error { return inEither(u.older.Remove(name), u.Disk.Remove(name)) }
 func (u union) Move(from, to string) error {
 	return inEither(u.older.Move(from, to), u.Disk.Move(from, to))
@@ -66,6 +75,7 @@ type absent struct{}
 func (absent) Create(string, int64) (File, error)    { return nil, errAbsent }
 func (absent) Open(string) (File, error)             { return nil, errAbsent }
 func (absent) Remove(string) error                   { return errAbsent }
+func (absent) Link(string, string) error             { return errAbsent }
 func (absent) Move(string, string) error             { return errAbsent }
 func (absent) Size(string) (int64, error)            { return 0, errAbsent }
 func (absent) List() ([]string, error)               { return nil, errAbsent }

@@ -105,6 +105,20 @@ func (d *Disk) Remove(name string) error {
 	return d.with("remove", name, func(*file) { delete(d.files, name) })
 }
 
+// Link implements segment.Disk.
+func (d *Disk) Link(from, to string) error {
+	return d.do("create", func() error {
+		switch {
+		case d.files[from] == nil:
+			return fs.ErrNotExist
+		case d.files[to] != nil:
+			return fs.ErrExist
+		}
+		d.files[to] = d.files[from]
+		return nil
+	})
+}
+
 // Move implements segment.Disk, except that the file no longer opens by its old name.
 func (d *Disk) Move(from, to string) error {
 	return d.with("remove", from, func(f *file) { d.files[to] = f; delete(d.files, from) })

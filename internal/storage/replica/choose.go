@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+)
+
+// drawback is what speaks against a site for a copy. Each bit outweighs all
+// those before it together.
+type drawback int
+
+const (
+	inUse    drawback = 1 << iota // this node is writing to it already
+	stranger                      // outside the neighbourhood that takes this node's second copies
+	sluggish                      // slow, but still quicker than the trip that a twin is there to save
+	remote                        // a first copy could save a trip by staying here
+	slow
+	misplaced // against the distribution
+	stalled   // its node has stalled on this very piece
+	unreachable
+	barred
+)
+
+// choice is the search for the site of one copy.
+type choice struct {
+	*Store
+	Target
+	roster   *Roster
+	role     int
+	attempts []*attempt
+	// packed holds the nodes of a signal that is confined to half the cluster or
+	// less. Its mirrors keep off them: they are busy enough, and its primaries
+	// have nowhere else to go.
+	packed map[int]bool
+}
+
+// Choose returns the best site for one copy, beside those that are kept.
+func (s *Store) Choose(to Target, role int) (Site, bool) { return s.choose(to, role, to.kept()) }
+
+// choose returns the wanted site if it is fit, and otherwise the best untried
+// one. Among equals it takes turns, so that copies spread evenly.
+func (s *Store) choose(to Target, role int, attempts []*attempt) (best Site, ok bool) {
+	c := choice{Store: s, Target: to, roster: s.Roster(), role: role, attempts: attempts, packed: map[int]bool{}}
+	if want := to.Want[role]; want != nil && c.unfit(*want) == 0 {
+		return *want, true
+	}
+	for _, segment := range to.Within {
+		c.packed[s.members.NodeOf(segment)] = true
+	}
+	if 2*len(c.packed) > len(c.roster.Nodes) {
+		c.packed = nil
+	}
+	s.turns.Lock()
+	defer s.turns.Unlock()
+	sites, least, first := c.roster.Sites, barred, s.turns.next[role]
+	for i := 0; i < len(sites) && least > 0; i++ {
+		at := (first + i) % len(sites)
+		if d := c.unfit(sites[at]) | c.unsuited(sites[at]); d < least {
+			best, least, s.turns.next[role] = sites[at], d, at+1
+		}
+	}
+	return best, least < barred
+}
+
+// unfit returns the drawbacks that count even against a site that was asked for.
+func (c *choice) unfit(site Site) (d drawback) {
+	if !c.roster.TakesWrites(site) {
+		return barred
+	}
+	for _, a := range c.attempts {
+		switch {
+		case a.Node != site.Node:
+		case a.Segment == site.Segment || a.promising() || errors.Is(a.err, rpc.ErrUnreachable):
+			return barred
+		case a.stalled:
+			d |= stalled
+		}
+	}
+	if !c.Reachable(c.roster, site.Node) {
+		d |= unreachable
+	}
+	return d
+}
+
+// unsuited returns the drawbacks that only rank the sites that are free to choose.
+func (c *choice) unsuited(site Site) (d drawback) {
+	isSlow, busy := c.writes.state(site.Segment)
+	if busy > 0 {
+		d |= inUse
+	}
+	if isSlow || slices.Contains(c.hints.Avoid, site.Node) {
+		if c.hints.Alone && site.Node == c.self && !c.writes.shunned(site.Segment) {
+			d |= sluggish
+		} else {
+			d |= slow
+		}
+	}
+	if c.role > 0 {
+		// It is across the ring, since a job's workers tend to be neighbours.
+		if n := len(c.roster.Nodes); rpc.Apart(site.Node, c.self+n/2, n) > rpc.Reach {
+			d |= stranger
+		}
+		if c.packed[site.Node] {
+			d |= misplaced
+		}
+		return d
+	}
+	if mirror := c.Want[1]; mirror != nil && mirror.Node == site.Node || len(c.Within) > 0 && !slices.Contains(c.Within, site.Segment) {
+		d |= misplaced
+	}
+	if c.Want[0] == nil && c.Kept[1] == nil && site.Node != c.self {
+		d |= remote
+	}
+	return d
+}

@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+const (
+	// leastReadPatience is the least that a read waits for one copy.
+	leastReadPatience = 200 * time.Millisecond
+	// leastLastPatience is the same for the last copy within reach, which is then asked again.
+	leastLastPatience = 2 * time.Second
+	// hung is how long a transfer with no alternative is waited for, beyond its
+	// usual patience.
+	hung = time.Minute
+)
+
+// ErrNoCopy is in the chain of an error when no copy of a piece could be read.
+var ErrNoCopy = errors.New("no copy can be read")
+
+// fetch fills parts with a selection of a piece, from whichever copy serves.
+// When one is slow or breaks off, the other goes on from the same byte, so
+// changing copies costs no extra traffic and no extra memory. A slow last copy
+// is asked again too, since the fault may lie in one connection.
+func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel selection, parts [][]byte) error {
+	turns := s.byPromise(ctx, held)
+	patience := s.reads.patience(totalLen(parts), leastReadPatience)
+	deadline := time.Now().Add(patience + hung)
+	var failures []string
+	for len(turns) > 0 {
+		from := turns[0]
+		turns = turns[1:]
+		if !slices.ContainsFunc(turns, func(c Copy) bool { return s.Reachable(s.Roster(), c.Node) }) {
+			patience = max(patience, leastLastPatience)
+		}
+		attempt, cancel := context.WithTimeout(ctx, min(patience, max(time.Until(deadline), leastLastPatience)))
+		request := getRequest{sel, from, class, totalLen(parts)}
+		end := s.reads.begin(from.Site, request.Left)
+		var err error
+		parts, err = s.get(attempt, parts, request)
+		slow := attempt.Err() != nil
+		cancel()
+		end(err == nil)
+		switch {
+		case err == nil:
+			return nil
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case slow && time.Now().Before(deadline):
+			s.reads.shun(from.Segment)
+			turns, patience = append(turns, from), 2*patience
+		case totalLen(parts) < request.Left: // the other copy may get past a bad page
+			turns = append(turns, from)
+		default:
+			failures = append(failures, fmt.Sprintf("segment %d on node %d: %v", from.Segment, from.Node, err))
+		}
+	}
+	return errs.Unavailable.Errorf("%w (%s)", ErrNoCopy, strings.Join(failures, "; "))
+}
+
+// FetchRows reads the rows of a part of p as they are stored.
+func (s *Store) FetchRows(ctx context.Context, class segment.Class, p, part Piece, dst []byte) error {
+	return s.FetchSpan(ctx, class, p, p.Span(part), dst)
+}
+
+// FetchSpan reads some bytes of p.
+func (s *Store) FetchSpan(ctx context.Context, class segment.Class, p Piece, span segment.Span, dst []byte) error {
+	return s.fetch(ctx, class, p.Copies, byteRange(p, span), [][]byte{dst})
+}
+
+type avoidKey struct{}
+
+// Avoiding returns a context whose reads ask some nodes only after the others.
+func Avoiding(ctx context.Context, nodes []int) context.Context {
+	return context.WithValue(ctx, avoidKey{}, nodes)
+}
+
+// byPromise orders copies: reachable, then local, then not slow, then least
+// asked. Ties fall at random, so that mirrors share the reading.
+func (s *Store) byPromise(ctx context.Context, held []Copy) []Copy {
+	avoid, _ := ctx.Value(avoidKey{}).([]int)
+	roster := s.Roster()
+	rank := func(c Copy) int {
+		slow, busy := s.reads.state(c.Segment)
+		switch {
+		case !s.Reachable(roster, c.Node):
+			return 2 << 20
+		case c.Node == s.self && !s.reads.shunned(c.Segment): // a busy node's own reads look slow
+			return -1
+		case slow, slices.Contains(avoid, c.Node):
+			return 1 << 20
+		}
+		return busy
+	}
+	order := slices.Clone(held)
+	rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+	slices.SortFunc(order, func(a, b Copy) int { return cmp.Compare(rank(a), rank(b)) })
+	return order
+}
+
+func totalLen(parts [][]byte) (n int64) {
+	for _, part := range parts {
+		n += int64(len(part))
+	}
+	return n
+}

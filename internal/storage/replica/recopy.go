@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+const recopyPath = "/node/replica/recopy"
+
+// LostError says that some pieces of a result lost every copy before they were committed.
+type LostError struct {
+	Result int
+	Boxes  []signal.Box
+}
+
+func (e *LostError) Error() string {
+	return fmt.Sprintf("%d pieces of a result lost both their copies before it was committed", len(e.Boxes))
+}
+
+// Unwrap gives the error its kind.
+func (e *LostError) Unwrap() error { return errs.Unavailable.Errorf("%s", e.Error()) }
+
+// Recopy is an order to give some rows new copies.
+type Recopy struct {
+	From  Piece         `json:"from"`
+	Part  Piece         `json:"part"` // which of From's rows
+	To    Target        `json:"to"`
+	Owner uint64        `json:"owner"`
+	Class segment.Class `json:"class"`
+}
+
+// executor returns the node at which the order moves the fewest bytes out of
+// the nodes that have the rows now.
+func (o Recopy) executor() (node int, ok bool) {
+	for role, want := range o.To.Want {
+		if want != nil && o.To.Kept[role] == nil {
+			return want.Node, true
+		}
+	}
+	for _, kept := range o.To.Kept {
+		if kept != nil {
+			return kept.Node, true
+		}
+	}
+	return 0, false
+}
+
+// RecopyAll carries out orders on many nodes at once, and returns each one's
+// new piece or its error.
+func (s *Store) RecopyAll(ctx context.Context, orders []Recopy) ([]Piece, []error) {
+	made, failures := make([]Piece, len(orders)), make([]error, len(orders))
+	var group errgroup.Group
+	group.SetLimit(min(3*len(s.Roster().Nodes)+1, 256))
+	for i, o := range orders {
+		group.Go(func() error {
+			node, ok := o.executor()
+			if ok && node != s.self && s.Reachable(s.Roster(), node) {
+				if failures[i] = s.peers.Call(ctx, node, recopyPath, o, &made[i]); !errors.Is(failures[i], rpc.ErrUnreachable) {
+					return nil
+				}
+			}
+			made[i], failures[i] = s.recopyHere(ctx, o)
+			return nil
+		})
+	}
+	_ = group.Wait() // the errors are in failures
+	return made, failures
+}
+
+func (s *Store) recopyHere(ctx context.Context, o Recopy) (made Piece, err error) {
+	err = s.WithCopyBuffer(ctx, o.Part.Size, func(data []byte) error {
+		if err := s.FetchRows(ctx, o.Class, o.From, o.Part, data); err != nil {
+			return err
+		}
+		made, err = s.Write(ctx, o.Class, NewName(o.Owner), o.Part, data, o.To)
+		return err
+	})
+	if err == nil && o.Part.Size == o.From.Size && made.Sum != o.From.Sum {
+		err = errs.Corrupt.Errorf("the rows of box %+v changed as they were copied", o.From.Box)
+	}
+	return made, err
+}
+
+// replacement returns the order that replaces the copies of p that keep refuses.
+func replacement(p Piece, found []Condition, keep func(Condition) bool) (o Recopy, needed bool) {
+	o.From, o.Part = p, p
+	for role, c := range p.Copies {
+		if keep(found[role]) {
+			o.To.Kept[role] = &c
+		}
+	}
+	return o, slices.Contains(o.To.Kept[:], nil)
+}
+
+// Secure returns pieces that are about to be committed, with a new copy for each
+// that is in doubt. An audit looks only at what was committed before it began,
+// so if one has begun since the pieces were written, every copy is in doubt.
+func (s *Store) Secure(ctx context.Context, class segment.Class, owner uint64, pieces []Piece, audited bool) ([]Piece, error) {
+	roster := s.Roster()
+	// A node that seems out of reach would take seconds not to answer. It is asked
+	// only if some rows have no better copy.
+	silent, needed := map[int]bool{}, map[int]bool{}
+	for _, p := range pieces {
+		doubtful := slices.DeleteFunc(slices.Clone(p.Copies), func(c Copy) bool { return s.Reachable(roster, c.Node) })
+		for _, c := range doubtful {
+			silent[c.Node], needed[c.Node] = true, needed[c.Node] || len(doubtful) == len(p.Copies)
+		}
+	}
+	found, err := s.Survey(ctx, pieces, ByName, func(node int) bool { return needed[node] || audited && !silent[node] })
+	if err != nil {
+		return nil, err
+	}
+	for i, p := range pieces {
+		for j, c := range p.Copies {
+			if silent[c.Node] && !needed[c.Node] {
+				found[i][j] = max(found[i][j], Away)
+			}
+		}
+	}
+	var orders []Recopy
+	var at []int
+	for i, p := range pieces {
+		if o, needed := replacement(p, found[i], func(c Condition) bool { return c == Sound }); needed {
+			o.Owner, o.Class = owner, class
+			orders, at = append(orders, o), append(at, i)
+		}
+	}
+	if len(orders) == 0 {
+		return pieces, nil
+	}
+	pieces = slices.Clone(pieces)
+	made, failures := s.RecopyAll(ctx, orders)
+	var lost LostError
+	for k, i := range at {
+		switch {
+		case failures[k] == nil:
+			pieces[i] = made[k]
+		case ctx.Err() == nil && ReadableCopies(found[i]) == 0:
+			lost.Boxes = append(lost.Boxes, pieces[i].Box)
+		default:
+			return nil, failures[k]
+		}
+	}
+	if len(lost.Boxes) > 0 {
+		return nil, &lost
+	}
+	return pieces, nil
+}

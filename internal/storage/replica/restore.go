@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// Restore makes a copy of p on this node, in place of any file of its name. p's copies
+// may include that file, whose good pages then serve.
+func (s *Store) Restore(ctx context.Context, class segment.Class, p Piece, to Copy) error {
+	return s.WithCopyBuffer(ctx, p.Size, func(data []byte) error {
+		if err := s.FetchSpan(ctx, class, p, segment.Span{To: p.Size}, data); err != nil {
+			return err
+		}
+		return s.put(ctx, class, to, true, data)
+	})
+}
+
+// Overwrite makes a copy on any node, in place of any file of its name.
+func (s *Store) Overwrite(ctx context.Context, to Copy, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, s.writes.patience(int64(len(data)), leastWritePatience)+hung)
+	defer cancel()
+	return s.put(ctx, segment.Interactive, to, true, data)
+}

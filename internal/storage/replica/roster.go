@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+)
+
+// Roster is the cluster's segments as this node last heard of them.
+type Roster struct {
+	// Sites are the segments of active nodes: the first of each node, then the
+	// second of each, and so on, so that neighbours are on different nodes.
+	Sites  []Site
+	Nodes  []member.Node // by number
+	live   []bool
+	Failed map[int]bool // by segment
+	Full   map[int]bool
+
+	membersChanged, fullChanged <-chan struct{}
+	following                   *catalog.Follower
+}
+
+// Roster returns the latest, which must not be changed.
+func (s *Store) Roster() *Roster {
+	following := s.full.Load()
+	if r := s.lastRoster.Load(); r != nil && r.following == following {
+		select {
+		case <-r.membersChanged:
+		case <-r.fullChanged:
+		default:
+			return r
+		}
+	}
+	r := &Roster{membersChanged: s.members.Changed(), following: following, Failed: map[int]bool{}, Full: map[int]bool{}}
+	if following != nil {
+		r.fullChanged = following.Changed()
+		for _, e := range following.Entries() {
+			segment, _ := strconv.Atoi(strings.TrimPrefix(e.Key, fullPrefix)) // WatchDisks wrote it
+			r.Full[segment] = true
+		}
+	}
+	r.Nodes = s.members.Nodes()
+	most := 0
+	for id, n := range r.Nodes {
+		r.live = append(r.live, s.members.Live(id))
+		most = max(most, len(n.Segments))
+		for _, segment := range n.Failed {
+			r.Failed[segment] = true
+		}
+	}
+	for slot := range most {
+		for id, n := range r.Nodes {
+			if n.State == member.Active && slot < len(n.Segments) {
+				r.Sites = append(r.Sites, Site{n.Segments[slot], id})
+			}
+		}
+	}
+	s.lastRoster.Store(r)
+	return r
+}
+
+// Is reports whether a node exists and is in some state.
+func (r *Roster) Is(node int, state member.State) bool {
+	return node < len(r.Nodes) && r.Nodes[node].State == state
+}
+
+// IsLive reports whether a node holds its lease.
+func (r *Roster) IsLive(node int) bool { return node < len(r.live) && r.live[node] }
+
+// TakesWrites reports whether a site is on an active node, and neither failed nor full.
+func (r *Roster) TakesWrites(site Site) bool {
+	return r.Is(site.Node, member.Active) && !r.Failed[site.Segment] && !r.Full[site.Segment]
+}
+
+// Site returns where a segment of an active node is.
+func (r *Roster) Site(segment int) (Site, bool) {
+	if i := slices.IndexFunc(r.Sites, func(s Site) bool { return s.Segment == segment }); i >= 0 {
+		return r.Sites[i], true
+	}
+	return Site{}, false
+}
+
+// Reachable reports whether a call to a node is likely to be answered.
+func (s *Store) Reachable(r *Roster, node int) bool {
+	return node == s.self || r.IsLive(node) && !s.peers.Suspect(node)
+}
+
+// Lost reports whether a node's copies no longer count.
+func (s *Store) Lost(r *Roster, node int) bool {
+	if r.Is(node, member.Removed) {
+		return true
+	}
+	if r.IsLive(node) {
+		return false
+	}
+	since := s.members.DownSince(node)
+	return !since.IsZero() && time.Since(since) > lostPaces*s.pace
+}
+
+// Workers returns the reachable active nodes.
+func (s *Store) Workers(r *Roster) (nodes []int) {
+	for node := range r.Nodes {
+		if r.Is(node, member.Active) && s.Reachable(r, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// scrubPaces is the time allowed for a round of a segment with many files: six days, which leaves one to spare in a week.
+const scrubPaces = 6 * 24 * 60 * 60 / 2
+
+// Scrub reads every file again and again until ctx ends, so that rot is found while it can be mended.
+// Each segment reads a file a tick, or faster to go round in a week. After an owner's
+// files on a segment it calls passed, perhaps from several goroutines at once.
+func (s *Store) Scrub(ctx context.Context, passed func(owner uint64)) {
+	var segments sync.WaitGroup
+	for _, seg := range s.segments {
+		segments.Go(func() {
+			for sleep.For(ctx, lostPaces*s.pace) {
+				s.scrubRound(ctx, seg, passed)
+			}
+		})
+	}
+	segments.Wait()
+}
+
+// scrubRound goes in random order, so that a node that often restarts still gets to every file.
+func (s *Store) scrubRound(ctx context.Context, seg *segment.Segment, passed func(owner uint64)) {
+	owners := seg.Owners()
+	rand.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
+	share, due := min(scrubPaces*s.pace/time.Duration(1+seg.Status().Files), s.pace), time.Now()
+	for _, owner := range owners {
+		for name, size := range seg.Files(owner) {
+			if due = due.Add(share); !sleep.For(ctx, time.Until(due)) {
+				return
+			}
+			_ = seg.Scrub(ctx, name, size) // the segment reports damage
+		}
+		passed(owner)
+	}
+}
+
+func (s *Store) noteDamage(name segment.Name) {
+	s.damaged.Lock()
+	defer s.damaged.Unlock()
+	s.damaged.names[name] = true
+}
+
+// TakeDamaged returns and forgets up to n files that reads here found missing or rotten.
+func (s *Store) TakeDamaged(n int) (names []segment.Name) {
+	s.damaged.Lock()
+	defer s.damaged.Unlock()
+	for name := range s.damaged.names {
+		if len(names) == n {
+			break
+		}
+		names = append(names, name)
+		delete(s.damaged.names, name)
+	}
+	return names
+}

@@ -1,0 +1,152 @@
+// Package replica reads and writes the copies of pieces, on this node's segments and on others'.
+//
+// A piece is an immutable box of samples with a copy on each of two nodes. A write that fails or
+// stalls is joined by one to another segment, and a read goes on from the other copy. The package
+// knows nothing of versions: its callers say which pieces exist, and which files are needed.
+//
+// The files, by what they do:
+//
+//	what is where  piece, roster, disks
+//	writing        write, twins (copies that were computed twice), choose (where)
+//	reading        read (samples), fetch (bytes); speeds times both, and transfer moves one copy
+//	upkeep         survey, recopy, restore, link, scrub
+package replica
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// Background intervals are multiples of Config.Pace.
+const (
+	defaultPace = 2 * time.Second
+	lostPaces   = 30 // a node that is down this long has its copies rebuilt
+)
+
+// bufferBudget bounds the memory of batches in hand, and again of pieces being copied.
+const bufferBudget = 256 << 20
+
+// Config is what a node gives its Store.
+type Config struct {
+	Node int
+	// Dirs and Duplicates are those of config.Disks.
+	Dirs       map[int]string
+	Duplicates map[int][]string
+	Catalog    *catalog.Catalog
+	Members    *member.View
+	Peers      *rpc.Peers
+	// Pace is the tick of background work, 2 s if zero. A node that is down for
+	// 30 ticks counts as lost.
+	Pace time.Duration
+	// Disk opens a segment's directory. It is segment.Dir if nil.
+	Disk func(dir string) segment.Disk
+}
+
+// Store is one node's access to the cluster's files.
+type Store struct {
+	self     int
+	pace     time.Duration
+	catalog  *catalog.Catalog
+	members  *member.View
+	peers    *rpc.Peers
+	segments map[int]*segment.Segment
+	sharing  map[int]int64 // by segment: how many of them draw on its free space
+
+	full       atomic.Pointer[catalog.Follower] // nil until WatchDisks has reached the catalog
+	lastRoster atomic.Pointer[Roster]
+
+	reads, writes *speeds
+	turns         struct {
+		sync.Mutex
+		next [Copies]int // where choose looks first, for each role
+	}
+
+	batchRoom, copyRoom *semaphore.Weighted
+
+	damaged struct {
+		sync.Mutex
+		names map[segment.Name]bool
+	}
+}
+
+// New opens the node's segments. One whose disk doesn't work starts as failed.
+func New(c Config) *Store {
+	s := &Store{
+		self: c.Node, pace: cmp.Or(c.Pace, defaultPace), catalog: c.Catalog, members: c.Members, peers: c.Peers,
+		segments: map[int]*segment.Segment{}, reads: newSpeeds(c.Node), writes: newSpeeds(c.Node),
+		batchRoom: semaphore.NewWeighted(bufferBudget), copyRoom: semaphore.NewWeighted(bufferBudget),
+	}
+	s.turns.next[1] = rand.IntN(1 << 20)
+	s.damaged.names = map[segment.Name]bool{}
+	if c.Disk == nil {
+		c.Disk = segment.Dir
+	}
+	s.openSegments(c)
+	return s
+}
+
+// Routes adds the calls that other nodes make.
+func (s *Store) Routes(mux *http.ServeMux) {
+	mux.HandleFunc("PUT "+putPath, s.servePut)
+	mux.HandleFunc("POST "+getPath, s.serveGet)
+	mux.Handle("POST "+inspectPath, rpc.JSON(s.inspectHere))
+	mux.Handle("POST "+recopyPath, rpc.JSON(s.recopyHere))
+	mux.Handle("POST "+linkPath, rpc.JSON(s.linkHere))
+}
+
+// Local returns this node's segments by number. The map must not be changed.
+func (s *Store) Local() map[int]*segment.Segment { return s.segments }
+
+// Shunned reports whether a write to a segment has lately failed or stalled.
+func (s *Store) Shunned(segment int) bool { return s.writes.shunned(segment) }
+
+// Segments returns the state of this node's disks, in order.
+func (s *Store) Segments() []api.SegmentStatus {
+	var all []api.SegmentStatus
+	for _, id := range slices.Sorted(maps.Keys(s.segments)) {
+		st := s.segments[id].Status()
+		status := api.SegmentStatus{Segment: id, Node: s.self, Files: st.Files, Bytes: st.Bytes, FreeBytes: st.Free / s.sharing[id], Queue: st.Queue, Full: st.Full}
+		if st.Failure != nil {
+			status.Failure = st.Failure.Error()
+		}
+		all = append(all, status)
+	}
+	return all
+}
+
+// withBuffer runs use with size bytes, once they fit in a budget.
+func withBuffer(ctx context.Context, room *semaphore.Weighted, size int64, use func([]byte) error) error {
+	if err := room.Acquire(ctx, min(size, bufferBudget)); err != nil {
+		return err
+	}
+	defer room.Release(min(size, bufferBudget))
+	buffer := memory.Get(int(size))
+	defer buffer.Release()
+	return use(buffer.Bytes)
+}
+
+// WithBatchBuffer runs use with size bytes, once they fit in the budget for ingest.
+func (s *Store) WithBatchBuffer(ctx context.Context, size int64, use func([]byte) error) error {
+	return withBuffer(ctx, s.batchRoom, size, use)
+}
+
+// WithCopyBuffer runs use with size bytes, once they fit in the budget for copying pieces.
+func (s *Store) WithCopyBuffer(ctx context.Context, size int64, use func([]byte) error) error {
+	return withBuffer(ctx, s.copyRoom, size, use)
+}

@@ -1,0 +1,181 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+const inspectPath = "/node/replica/inspect"
+
+// Condition is what is known of a copy.
+type Condition int
+
+// The conditions, best first.
+const (
+	Sound   Condition = iota
+	Leaving           // sound, on a node that is being drained
+	Away              // on a node that doesn't answer, but is not yet lost
+	Gone              // missing, rotten, on a failed disk or on a lost node
+)
+
+// Readable reports whether a read could use the copy.
+func (c Condition) Readable() bool { return c <= Leaving }
+
+func (c Condition) String() string {
+	return [...]string{"sound", "leaving", "out of reach", "lost or damaged"}[c]
+}
+
+// Depth is how hard a survey looks.
+type Depth int
+
+// The depths.
+const (
+	ByName   Depth = iota // the file is there, and of the right length
+	ByReread              // its rows, read from the device, have the piece's sum
+)
+
+type inspection struct {
+	Depth Depth `json:"depth"`
+	// Pieces each list only their copy on the node asked.
+	Pieces []Piece `json:"pieces"`
+}
+
+// timeout is far longer than a working node takes. It is for one that answers
+// pings while a disk hangs.
+func (in inspection) timeout() time.Duration {
+	timeout := 10*time.Second + time.Duration(len(in.Pieces))*10*time.Millisecond
+	if in.Depth == ByReread {
+		for _, p := range in.Pieces {
+			timeout += time.Duration(p.Size) * time.Microsecond // a megabyte a second
+		}
+		timeout += hung
+	}
+	return timeout
+}
+
+// Survey returns the condition of each copy of each piece. It asks the nodes
+// that ask picks, all at once, and goes by the roster for the rest.
+func (s *Store) Survey(ctx context.Context, pieces []Piece, d Depth, ask func(node int) bool) ([][]Condition, error) {
+	roster := s.Roster()
+	type question struct {
+		inspection
+		answers []*Condition
+	}
+	questions := map[int]*question{}
+	found := make([][]Condition, len(pieces))
+	for i, p := range pieces {
+		found[i] = make([]Condition, len(p.Copies))
+		for j, c := range p.Copies {
+			if found[i][j] = s.presume(roster, c, d); !found[i][j].Readable() || !ask(c.Node) {
+				continue
+			}
+			if questions[c.Node] == nil {
+				questions[c.Node] = &question{inspection: inspection{Depth: d}}
+			}
+			q := questions[c.Node]
+			q.Pieces = append(q.Pieces, Piece{Box: p.Box, Size: p.Size, Sum: p.Sum, Copies: []Copy{c}})
+			q.answers = append(q.answers, &found[i][j])
+		}
+	}
+	var calls sync.WaitGroup
+	for node, q := range questions {
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, q.timeout())
+			defer cancel()
+			var whole []bool
+			err := s.peers.Call(ctx, node, inspectPath, q.inspection, &whole)
+			for i, answer := range q.answers {
+				if err != nil || len(whole) != len(q.answers) {
+					*answer = Away
+				} else if !whole[i] {
+					*answer = Gone
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return found, ctx.Err()
+}
+
+// presume returns the best condition that a copy can be in, by the roster alone.
+func (s *Store) presume(r *Roster, c Copy, d Depth) Condition {
+	switch {
+	case s.Lost(r, c.Node), r.Failed[c.Segment] && d == ByName:
+		return Gone
+	case !r.IsLive(c.Node) && s.peers.Suspect(c.Node):
+		return Away
+	case r.Is(c.Node, member.Draining):
+		return Leaving
+	}
+	return Sound
+}
+
+// EveryNode has Survey ask all nodes.
+func EveryNode(int) bool { return true }
+
+// ReadableCopies counts those that a read could use.
+func ReadableCopies(found []Condition) (n int) {
+	for _, c := range found {
+		if c.Readable() {
+			n++
+		}
+	}
+	return n
+}
+
+// AllSound reports whether a piece has all its copies, in good order.
+func AllSound(found []Condition) bool {
+	return len(found) == Copies && !slices.ContainsFunc(found, func(c Condition) bool { return c != Sound })
+}
+
+// inspectHere reports which of some copies on this node are whole.
+func (s *Store) inspectHere(ctx context.Context, in inspection) ([]bool, error) {
+	whole := make([]bool, len(in.Pieces))
+	var group errgroup.Group
+	group.SetLimit(4 * max(1, len(s.segments)))
+	for i, p := range in.Pieces {
+		c := p.Copies[0]
+		seg := s.segments[c.Segment]
+		switch {
+		case seg == nil:
+		case in.Depth == ByName:
+			whole[i] = seg.Has(c.File, p.Size)
+		default:
+			group.Go(func() error {
+				rows := rowSummer{piece: p}
+				whole[i] = seg.Reread(ctx, segment.Job, c.File, p.Size, &rows) == nil && rows.sum == p.Sum
+				return ctx.Err()
+			})
+		}
+	}
+	return whole, group.Wait()
+}
+
+// Assess counts the rows that a survey found short of copies.
+func Assess(ref signal.Ref, pieces []Piece, found [][]Condition) api.AtRisk {
+	risk := api.AtRisk{Ref: ref}
+	for i, p := range pieces {
+		switch ReadableCopies(found[i]) {
+		case 0:
+			risk.UnavailableRows += int64(p.Box.Streams)
+		case 1:
+			risk.SingleRows += int64(p.Box.Streams)
+		}
+		for j, c := range p.Copies {
+			if !found[i][j].Readable() && !slices.Contains(risk.Nodes, c.Node) {
+				risk.Nodes = append(risk.Nodes, c.Node)
+			}
+		}
+	}
+	slices.Sort(risk.Nodes)
+	return risk
+}

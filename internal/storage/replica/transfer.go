@@ -1,0 +1,272 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// This file moves the bytes of one copy, on this node or another.
+
+const (
+	putPath  = "/node/replica/put"
+	putQuery = "segment=%d&class=%d&replace=%t&file=%s"
+	getPath  = "/node/replica/get"
+)
+
+// loan is the caller's memory, lent to an operation on a local disk. A stalled
+// disk can't be interrupted, so the caller takes the memory back instead.
+type loan struct {
+	mu    sync.Mutex
+	parts [][]byte // what is left to read or to fill
+}
+
+// move copies between p and the start of what is left.
+func (l *loan) move(p []byte, copyPart func(part, p []byte) int) (n int, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for n < len(p) && len(l.parts) > 0 {
+		moved := copyPart(l.parts[0], p[n:])
+		n += moved
+		if l.parts[0] = l.parts[0][moved:]; len(l.parts[0]) == 0 {
+			l.parts = l.parts[1:]
+		}
+	}
+	if n < len(p) {
+		err = io.ErrClosedPipe
+	}
+	return n, err
+}
+
+func (l *loan) Read(p []byte) (int, error) {
+	return l.move(p, func(part, p []byte) int { return copy(p, part) })
+}
+
+func (l *loan) Write(p []byte) (int, error) {
+	return l.move(p, func(part, p []byte) int { return copy(part, p) })
+}
+
+// lend runs op on parts until it or ctx ends, and returns what op did not
+// reach. It alters the elements of parts.
+func lend(ctx context.Context, parts [][]byte, op func(*loan) error) (left [][]byte, err error) {
+	l, done := &loan{parts: parts}, make(chan error, 1)
+	go func() { done <- op(l) }()
+	select {
+	case err = <-done:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	left, l.parts = l.parts, nil
+	return left, err
+}
+
+func (s *Store) local(id int) (*segment.Segment, error) {
+	if seg := s.segments[id]; seg != nil {
+		return seg, nil
+	}
+	return nil, errs.NotFound.Errorf("node %d has no segment %d", s.self, id)
+}
+
+// put writes one copy durably.
+func (s *Store) put(ctx context.Context, class segment.Class, to Copy, replace bool, data []byte) error {
+	if to.Node == s.self {
+		_, err := lend(ctx, [][]byte{data}, func(l *loan) error { return s.putLocal(ctx, class, to, replace, int64(len(data)), l) })
+		return err
+	}
+	path := fmt.Sprintf("%s?"+putQuery, putPath, to.Segment, class, replace, to.File)
+	reply, err := s.peers.Do(ctx, to.Node, http.MethodPut, path, data)
+	if err != nil {
+		return err
+	}
+	return reply.Close()
+}
+
+func (s *Store) putLocal(ctx context.Context, class segment.Class, to Copy, replace bool, size int64, r io.Reader) error {
+	seg, err := s.local(to.Segment)
+	if err != nil {
+		return err
+	}
+	if class == segment.Interactive {
+		defer priority.Begin()()
+	}
+	if replace {
+		return seg.Replace(ctx, class, to.File, size, r)
+	}
+	return seg.Write(ctx, class, to.File, size, r)
+}
+
+func (s *Store) servePut(w http.ResponseWriter, r *http.Request) {
+	var to Copy
+	var class segment.Class
+	var replace bool
+	var name string
+	_, err := fmt.Sscanf(r.URL.RawQuery, putQuery, &to.Segment, &class, &replace, &name)
+	if err != nil || to.File.UnmarshalText([]byte(name)) != nil || r.ContentLength <= 0 {
+		httperr.Write(w, errs.Invalid.Errorf("malformed write %q", r.URL.RawQuery))
+		return
+	}
+	if err := s.putLocal(r.Context(), class, to, replace, r.ContentLength, r.Body); err != nil {
+		_, _ = io.Copy(io.Discard, r.Body) // so that the sender hears why, not a reset
+		httperr.Write(w, err)
+	}
+}
+
+// selection is the bytes of a piece that hold the samples of a box. Both ends
+// of a read work them out, so a request is small however many runs it has.
+type selection struct {
+	Piece signal.Box `json:"piece"`
+	Size  int64      `json:"size"`
+	Bits  int64      `json:"bits"` // in a sample
+	Want  signal.Box `json:"want"`
+	// From and To narrow the selection to a window of time.
+	From int64 `json:"from"`
+	To   int64 `json:"to"`
+}
+
+// run is samples that are consecutive both in a piece and in the wanted box.
+type run struct {
+	bytes   segment.Span
+	skip    int64 // bits before the first sample
+	to      int64 // index in the wanted box
+	samples int64
+}
+
+func (sel selection) runs() []run {
+	type shared struct{ from, to, n int64 }
+	var row []shared
+	for a, b := range sel.Piece.Clip(sel.From, sel.To).SharedRuns(sel.Want) {
+		next := shared{sel.Piece.Index(a), sel.Want.Index(a), b - a}
+		if i := len(row) - 1; i >= 0 && row[i].from+row[i].n == next.from && row[i].to+row[i].n == next.to {
+			row[i].n += next.n
+		} else {
+			row = append(row, next)
+		}
+	}
+	first, end := sel.Piece.SharedStreams(sel.Want)
+	rowSize, wantLen := sel.Size/int64(sel.Piece.Streams), sel.Want.Len()
+	runs := make([]run, 0, len(row)*(end-first))
+	for stream := first; stream < end; stream++ {
+		for _, r := range row {
+			bit := int64(stream-sel.Piece.Stream)*rowSize*8 + r.from*sel.Bits
+			bytes := segment.Span{From: bit / 8, To: (bit + r.n*sel.Bits + 7) / 8}
+			runs = append(runs, run{bytes, bit % 8, int64(stream-sel.Want.Stream)*wantLen + r.to, r.n})
+		}
+	}
+	return runs
+}
+
+// byteRange selects plain bytes of a piece.
+func byteRange(p Piece, span segment.Span) selection {
+	return selection{Blob(p.Size).Box, p.Size, 8, Blob(p.Size).Box, span.From, span.To}
+}
+
+type getRequest struct {
+	selection
+	Copy  Copy          `json:"copy"`
+	Class segment.Class `json:"class"`
+	// Left is how many bytes to send, from the end: another copy sent the rest.
+	Left int64 `json:"left"`
+}
+
+func (r getRequest) spans() []segment.Span {
+	runs := r.runs()
+	spans := make([]segment.Span, len(runs))
+	i := len(runs)
+	for left := r.Left; left > 0 && i > 0; left -= spans[i].To - spans[i].From {
+		i--
+		spans[i] = segment.Span{From: max(runs[i].bytes.From, runs[i].bytes.To-left), To: runs[i].bytes.To}
+	}
+	return spans[i:]
+}
+
+// get fills parts from some copies on one node, and returns what it did not reach.
+func (s *Store) get(ctx context.Context, parts [][]byte, requests ...getRequest) (left [][]byte, err error) {
+	node := requests[0].Copy.Node
+	if node == s.self {
+		return lend(ctx, parts, func(l *loan) error { return s.getLocal(ctx, requests, l) })
+	}
+	request, err := json.Marshal(requests)
+	if err != nil {
+		return parts, err
+	}
+	reply, err := s.peers.Do(ctx, node, http.MethodPost, getPath, request)
+	if err != nil {
+		return parts, err
+	}
+	defer reply.Close()
+	for ; len(parts) > 0; parts = parts[1:] {
+		n, err := io.ReadFull(reply, parts[0])
+		if parts[0] = parts[0][n:]; err != nil {
+			return parts, err
+		}
+	}
+	return nil, nil
+}
+
+func (s *Store) getLocal(ctx context.Context, requests []getRequest, w io.Writer) error {
+	if slices.ContainsFunc(requests, func(r getRequest) bool { return r.Class == segment.Interactive }) {
+		defer priority.Begin()()
+	}
+	for _, r := range requests {
+		seg, err := s.local(r.Copy.Segment)
+		if err != nil {
+			return err
+		}
+		if err := seg.Read(ctx, r.Class, r.Copy.File, r.Size, r.spans(), w); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var gatherers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 64<<10) }}
+
+func (s *Store) serveGet(w http.ResponseWriter, r *http.Request) {
+	var requests []getRequest
+	if err := json.NewDecoder(r.Body).Decode(&requests); err != nil {
+		httperr.Write(w, errs.Invalid.Errorf("malformed read: %w", err))
+		return
+	}
+	_, _ = io.Copy(io.Discard, r.Body) // only then does net/http notice a caller that leaves
+	var size int64
+	for _, request := range requests {
+		size += request.Left
+	}
+	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
+	sent := &noting{w: w}
+	out := gatherers.Get().(*bufio.Writer) // joins short runs into one TLS record
+	defer gatherers.Put(out)
+	out.Reset(sent)
+	err := s.getLocal(r.Context(), requests, out)
+	if err == nil {
+		err = out.Flush()
+	}
+	if err != nil && !sent.any { // later, the short body tells the caller
+		httperr.Write(w, err)
+	}
+}
+
+// noting notes whether anything has been written.
+type noting struct {
+	w   io.Writer
+	any bool
+}
+
+func (n *noting) Write(p []byte) (int, error) {
+	n.any = true
+	return n.w.Write(p)
+}

@@ -1,0 +1,219 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// The least that a write waits for a copy before starting another elsewhere.
+// A placement that somebody asked for is given up less readily.
+const (
+	leastWritePatience  = 500 * time.Millisecond
+	leastPlacedPatience = 3 * time.Second
+)
+
+// maxAttempts bounds the segments that one write tries.
+const maxAttempts = 24
+
+// Hints steer the copies of a piece.
+type Hints struct {
+	Avoid []int // nodes to use only if there is no other
+	Alone bool  // write only the first copy, for Pair to find the second
+	// Local, if set, is called as a write to this node's disks begins, and what
+	// it returns is given the bytes that were written.
+	Local func() (end func(bytes int64))
+}
+
+// WritePiece stores a box of a result durably on two nodes: this one, if it is
+// fit, and unless hints say Alone another. The owner must be registered. Every
+// call makes new files, and those that are never published are collected.
+func (s *Store) WritePiece(ctx context.Context, owner string, box signal.Box, data []byte, hints Hints) (Piece, error) {
+	if box.Streams <= 0 || len(data) == 0 || len(data)%box.Streams != 0 {
+		return Piece{}, errs.Invalid.Errorf("%d bytes are not the rows of box %+v", len(data), box)
+	}
+	p := Piece{Box: box, Size: int64(len(data))}
+	return s.Write(ctx, segment.Job, NewName(OwnerID(owner)), p, data, Target{hints: hints})
+}
+
+// Target says where the copies of a piece should go. Copy 0 is the primary.
+type Target struct {
+	// Kept are copies that exist and count, and Want the sites for the others.
+	// Where both are nil, any fit site will do.
+	Kept [Copies]*Copy `json:"kept"`
+	Want [Copies]*Site `json:"want"`
+	// Within lists the segments that the primary should stay on, if any.
+	Within []int `json:"within,omitempty"`
+	hints  Hints
+}
+
+// kept returns the kept copies as attempts that have succeeded.
+func (to Target) kept() (attempts []*attempt) {
+	for role, c := range to.Kept {
+		if c != nil {
+			attempts = append(attempts, &attempt{Copy: *c, role: role, done: true})
+		}
+	}
+	return attempts
+}
+
+// attempt is the writing of one copy.
+type attempt struct {
+	Copy
+	role          int
+	done, stalled bool
+	err           error
+}
+
+// Write returns p with its sum and two durable copies on different nodes. An
+// attempt that fails or stalls is joined by one on another segment, and the
+// first two nodes to finish win. data is not used after it returns.
+func (s *Store) Write(ctx context.Context, class segment.Class, name segment.Name, p Piece, data []byte, to Target) (Piece, error) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	wanted := Copies
+	if to.hints.Alone {
+		wanted = 1
+	}
+	attempts := to.kept()
+	type outcome struct {
+		*attempt
+		failure error
+	}
+	outcomes := make(chan outcome)
+	// start begins attempts until each role has a promising one, if it can.
+	start := func() {
+		for role := range wanted {
+			if slices.ContainsFunc(attempts, func(a *attempt) bool { return a.role == role && a.promising() }) {
+				continue
+			}
+			site, ok := s.choose(to, role, attempts)
+			if !ok || len(attempts) == maxAttempts {
+				continue
+			}
+			a := &attempt{Copy: Copy{site, name}, role: role}
+			attempts = append(attempts, a)
+			end := s.writes.begin(site, p.Size)
+			running.Go(func() {
+				err := s.putTimed(ctx, class, a.Copy, data, to.hints)
+				end(err == nil)
+				select {
+				case outcomes <- outcome{a, err}:
+				case <-ctx.Done():
+				}
+			})
+		}
+	}
+	start()
+	p.Sum = p.SumOf(data)
+
+	patience := s.writes.patience(p.Size, leastWritePatience)
+	if to.Want != [Copies]*Site{} {
+		patience = max(patience, leastPlacedPatience)
+	}
+	stall, deadline := time.NewTimer(patience), time.Now().Add(2*patience+hung)
+	defer stall.Stop()
+	for {
+		if p.Copies = finished(attempts); len(p.Copies) >= wanted {
+			return p, nil
+		}
+		if time.Now().After(deadline) || !slices.ContainsFunc(attempts, (*attempt).pending) {
+			return Piece{}, s.cannotWrite(attempts)
+		}
+		select {
+		case o := <-outcomes:
+			if o.done, o.err = o.failure == nil, o.failure; o.err != nil {
+				s.writes.shun(o.Segment)
+			}
+		case <-stall.C:
+			for _, a := range attempts {
+				if a.pending() {
+					a.stalled = true
+					s.writes.shun(a.Segment)
+				}
+			}
+			patience *= 2
+			stall.Reset(patience)
+		case <-ctx.Done():
+			return Piece{}, ctx.Err()
+		}
+		reinstate(attempts)
+		if len(finished(attempts)) < wanted {
+			start()
+		}
+	}
+}
+
+func (s *Store) putTimed(ctx context.Context, class segment.Class, to Copy, data []byte, hints Hints) error {
+	if to.Node != s.self || hints.Local == nil {
+		return s.put(ctx, class, to, false, data)
+	}
+	end := hints.Local()
+	if err := s.put(ctx, class, to, false, data); err != nil {
+		end(0)
+		return err
+	}
+	end(int64(len(data)))
+	return nil
+}
+
+func (a *attempt) pending() bool   { return !a.done && a.err == nil }
+func (a *attempt) promising() bool { return a.err == nil && !a.stalled }
+
+// reinstate settles attempts that finished after being given up on. They count
+// again, and whatever else was started on their node no longer does.
+func reinstate(attempts []*attempt) {
+	for _, late := range attempts {
+		if !late.done || !late.stalled || late.err != nil {
+			continue
+		}
+		late.stalled = false
+		for _, a := range attempts {
+			if a != late && a.Node == late.Node && a.role != late.role {
+				a.role = late.role
+			}
+		}
+	}
+}
+
+// finished returns the durable copies, one a node, the primary first.
+func finished(attempts []*attempt) (held []Copy) {
+	for role := range Copies {
+		for _, a := range attempts {
+			if a.done && a.role == role && len(held) < Copies && !OnNode(held, a.Node) {
+				held = append(held, a.Copy)
+			}
+		}
+	}
+	return held
+}
+
+func (s *Store) cannotWrite(attempts []*attempt) error {
+	kind, remedy := errs.Unavailable, "start more nodes, or see `chirpdb cluster status`"
+	const makeRoom = "disks are full, so drop some signals or add nodes"
+	if len(s.Roster().Full) > 0 && !slices.ContainsFunc(attempts, func(a *attempt) bool { return !a.done }) {
+		kind, remedy = errs.Overloaded, makeRoom
+	}
+	reasons := []string{fmt.Sprintf("%d of them succeeded", len(finished(attempts)))}
+	for _, a := range attempts {
+		if errors.Is(a.err, errs.Overloaded) {
+			kind, remedy = errs.Overloaded, makeRoom
+		}
+		if !a.done && len(reasons) <= 4 {
+			reasons = append(reasons, fmt.Sprintf("node %d: %v", a.Node, cmp.Or(a.err, errors.New("its disk has stalled"))))
+		}
+	}
+	return kind.Errorf("rows must be written on %d different nodes, and only %s: %s", Copies, strings.Join(reasons, "; "), remedy)
+}
