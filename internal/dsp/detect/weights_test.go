@@ -11,12 +11,14 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/blocks"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/transpose"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/reference"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 )
+
+var bySubbands = method.All[0].New
 
 // recording is a signal with gaps.
 type recording struct {
@@ -126,7 +128,7 @@ func TestGapsAndLevelsMatchReference(t *testing.T) {
 		}
 		method := transpose.New
 		if c.Complex && rng.IntN(2) == 0 {
-			method = blocks.New
+			method = bySubbands
 		}
 		record(c, nchan, npol, samples, steady, gaps...).run(t, method, args)
 	}
@@ -135,7 +137,7 @@ func TestGapsAndLevelsMatchReference(t *testing.T) {
 func TestAGapLeavesNoDipInAProfile(t *testing.T) {
 	in := record(signal.Complex64, 1, 2, 1<<18, steady, signal.Gap{Streams: 2, From: 100_000, To: 112_000})
 	args := recipe.Args{DMs: []float64{50}, Edges: "wrap", Output: signal.Profile, Channels: 4, Period: 0.065536, Bins: 16}
-	values, weights := in.run(t, blocks.New, args).rows()
+	values, weights := in.run(t, bySubbands, args).rows()
 	if low, high := slices.Min(values), slices.Max(values); low < 3.8 || high > 4.2 {
 		t.Errorf("noise of power 4 folds to between %g and %g", low, high)
 	}
@@ -147,7 +149,7 @@ func TestAGapLeavesNoDipInAProfile(t *testing.T) {
 		t.Errorf("the weights add up to %g valid frames, not %g", frames, want)
 	}
 	args.Definition = recipe.FirstDefinition
-	if values, _ = in.run(t, blocks.New, args).rows(); slices.Min(values) > 3.3 {
+	if values, _ = in.run(t, bySubbands, args).rows(); slices.Min(values) > 3.3 {
 		t.Errorf("the first definition has lost its dip: %g", slices.Min(values))
 	}
 }
@@ -156,7 +158,7 @@ func TestVoltagesPassOnTheirGaps(t *testing.T) {
 	// The first gap lies wholly in what is trimmed, and still touches the result.
 	in := record(signal.Complex64, 2, 1, 40_000, steady, signal.Gap{Streams: 2, From: 100, To: 200}, signal.Gap{Stream: 1, Streams: 1, From: 20_001, To: 20_400})
 	for _, edges := range []string{"trim", "wrap"} {
-		for _, method := range []func(*recipe.Recipe, flow.Shape) (flow.Program, error){blocks.New, transpose.New} {
+		for _, method := range []func(*recipe.Recipe, flow.Shape) (flow.Program, error){bySubbands, transpose.New} {
 			args := recipe.Args{DMs: []float64{9}, Edges: edges}
 			voltages := in.run(t, method, args)
 			got := make([]float32, 2*voltages.Meta.Samples)
@@ -181,7 +183,7 @@ func TestVoltagesPassOnTheirGaps(t *testing.T) {
 
 func TestLevelsFollowThePower(t *testing.T) {
 	in := record(signal.Coding{Bits: 2, Complex: true, Levels: twoBits}, 1, 1, 1<<17, func(i int64) float64 { return float64(1 + i>>16) })
-	values, _ := in.run(t, blocks.New, recipe.Args{DMs: []float64{0}, Output: signal.Filterbank, Average: 1 << 16}).rows()
+	values, _ := in.run(t, bySubbands, recipe.Args{DMs: []float64{0}, Output: signal.Filterbank, Average: 1 << 16}).rows()
 	// Fixed levels give the first half 8.67, and the second 1.7 times as much.
 	if ratio := values[1] / values[0]; math.Abs(float64(values[0])-8.67) > 0.2 || math.Abs(float64(ratio)-4) > 0.15 {
 		t.Errorf("a power of %g rose %g times, and should be 8.67 and rise 4 times", values[0], ratio)

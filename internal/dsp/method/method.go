@@ -8,7 +8,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/blocks"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/subbands"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/transpose"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -33,8 +33,16 @@ type Method struct {
 
 // All lists the methods. Of two that cost the same, the planner takes the first.
 var All = []Method{
-	{Name: Subbands, Alias: "blocks", New: blocks.New},
+	{Name: Subbands, Alias: "blocks", New: newSubbands},
 	{Name: Transpose, AllToAll: true, New: transpose.New},
+}
+
+// newSubbands picks between the programs for voltages and for finer channels.
+func newSubbands(r *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
+	if d := r.Results[0].Detection; d != nil && d.Frame > 1 && r.Response == nil {
+		return transpose.New(r, shape)
+	}
+	return subbands.New(r, shape)
 }
 
 // Named returns the method with a name or alias.

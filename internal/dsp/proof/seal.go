@@ -40,3 +40,20 @@ func Store(ctx context.Context, env flow.Env, result int, box signal.Box, data [
 	}
 	return nil
 }
+
+// Repeat checks arithmetic that is too slight to need a cheaper check. It does the work
+// twice, and fails unless the bytes that it returns are the same.
+func Repeat(work func() ([]byte, error)) error {
+	var hashes [2]uint64
+	for i := range hashes {
+		made, err := work()
+		if err != nil {
+			return err
+		}
+		hashes[i] = xxh3.Hash(made)
+	}
+	if hashes[0] != hashes[1] {
+		return Failed("the same arithmetic gave two answers")
+	}
+	return nil
+}

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/blocks"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/subbands"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/reference"
@@ -25,7 +25,7 @@ func (j job) withinToleranceOrRefused(t *testing.T, name string) (share float64,
 	t.Helper()
 	r := j.build(t).recipe
 	j.shape.TaskMemory = 1 << 30
-	for _, method := range []func(*recipe.Recipe, flow.Shape) (flow.Program, error){New, blocks.New} {
+	for _, method := range []func(*recipe.Recipe, flow.Shape) (flow.Program, error){New, subbands.New} {
 		p, err := method(r, j.shape)
 		if err != nil {
 			continue

@@ -1,0 +1,59 @@
+package subbands
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+func TestSelfCheckStopsDamageToWhatAnyTaskFetches(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, output := range []signal.Kind{signal.Voltage, signal.Filterbank} {
+		p, in := smallJob(t, recipe.Args{Output: output}, output == signal.Voltage)
+		for s, stage := range p.stages {
+			for i := 0; i < stage.Tasks && stage.FetchBytes > 0; i++ {
+				for name, spoil := range map[string]func(data [][]byte){
+					"a bit of any part":       func(data [][]byte) { part := pick(random, data...); part[random.IntN(len(part))] ^= 1 },
+					"a bit of the first part": func(data [][]byte) { data[0][len(data[0])-1] ^= 1 },
+					"parts swapped":           func(data [][]byte) { copy(data[len(data)-1], data[len(data)-2]) },
+				} {
+					_, err := run(p, in, flowtest.Tamper{Fetched: func(task flow.Task, _ []flow.Part, data [][]byte) {
+						if task == (flow.Task{Stage: s, Index: i}) {
+							spoil(data)
+						}
+					}})
+					if !errors.Is(err, errs.Corrupt) {
+						t.Errorf("%s, %s in task %d of %s: got %v, want a failed check", output, name, i, stage.Name, err)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestDecimationChecksItself(t *testing.T) {
+	const n = 1 << 16
+	for _, factor := range []int64{128, 8192} {
+		c := &cut{job: &job{coding: signal.Complex64, sides: 1}, factor: factor}
+		s, work := c.newSliver(), make([]complex64, n)
+		for _, distance := range []float64{0, 0.001, 1 / float64(factor), 0.3} {
+			if _, _, err := s.decimate(work, record(band(n, 1, 1, signal.Complex64), 1e6, distance).Data, 5, 0); err != nil {
+				t.Errorf("a pure tone %g from the edge: %v", distance, err)
+			}
+		}
+		first := c.decimations()[0]
+		s.filters[0][0] = fft.NewDecimator(int(first), func(i, tap int) float64 {
+			return 1.001 * float64(1-i%2*2) * kaiser(float64(i)/float64(first)+early-float64(tap))
+		})
+		if _, _, err := s.decimate(work, record(band(n, 1, 1, signal.Complex64), 0, 0).Data, 5, 0); !errors.Is(err, errs.Corrupt) {
+			t.Errorf("a filter that is slightly off: got %v, want a failed check", err)
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package subbands
+
+import (
+	"math"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// tables are what a job's split and join tasks share.
+type tables struct {
+	bank  *bank.Bank
+	split proof.Split
+	join  proof.Join
+	// The centres of the series repeat, modulo a cycle a frame, and so do their filters.
+	inner        [5]*proof.Filter
+	bottom, top  *proof.Filter // for the two halves of series 0
+	interpolator interpolator
+}
+
+// edgeBlock returns the length of the transform for each half of series 0. They ring for longer
+// than the others, since they leave out the sliver.
+func (c *cut) edgeBlock() int64 {
+	return max(c.block, smoothAbove(c.hop+c.overlap(c.edgeRinging()), 128))
+}
+
+func (c *cut) newTables() *tables {
+	b := bank.New(bank.Voltages, c.series())
+	t := &tables{bank: b, split: proof.NewSplit(b, c.coding, c.Seed), join: proof.NewJoin(b, c.Seed), interpolator: newInterpolator(c.factor / c.step)}
+	inner, edge := bank.NewConvolver(int(c.block)), bank.NewConvolver(int(c.edgeBlock()))
+	for s := range t.inner {
+		t.inner[s] = proof.NewFilter(inner, b.Centre(s)*float64(c.step), bank.Weight, c.Seed)
+	}
+	half := func(side float64) *proof.Filter {
+		return proof.NewFilter(edge, 0, func(f float64) float64 {
+			if side*f <= 0 {
+				return 0
+			}
+			return bank.Weight(f) * (1 - edgeTaper(f*float64(c.factor/c.step)))
+		}, c.Seed)
+	}
+	t.bottom, t.top = half(1), half(-1)
+	return t
+}
+
+// A subband says how one series is filtered, for one box of a result. There is one more than there are
+// series: the first is the half of series 0 at the bottom of the band, and the last the half at the top.
+type subband struct {
+	filter *proof.Filter
+	series int
+	// To make n frames of the box from number i on, filter the n + overlap frames of the series from
+	// first + i on. The block then has a batch of history, and those frames.
+	first, overlap int64
+	phase          bank.Phase
+}
+
+// subbands fills dst for a box whose first sample is at a time.
+func (p *program) subbands(dst []subband, g *group, c recipe.Chirp, start int64) {
+	t, step, last := p.tables(), float64(p.step), p.series()
+	for s := range dst {
+		sub := subband{filter: t.inner[s%len(t.inner)], series: s % last}
+		low, high, ringing := -bank.Support, bank.Support, int64(bank.Ringing)
+		switch s {
+		case 0:
+			sub.filter, low, ringing = t.bottom, 0, p.edgeRinging()
+		case last:
+			sub.filter, high, ringing = t.top, 0, p.edgeRinging()
+		}
+		unshifted := t.bank.Phase(s, c.A, c.B, c.Delay, 0)
+		a, b := unshifted.Delay(low)*step, unshifted.Delay(high)*step
+		from := start + int64(math.Floor(min(a, b))) - (windowFrames+ringing)*p.step
+		to := start + int64(math.Ceil(max(a, b))) + ringing*p.step
+
+		lap := p.lap(g, from)
+		sub.first = floorTo(from-lap, fft.Lanes*p.step) / p.step
+		sub.overlap = ceilTo(to-lap, p.step)/p.step - sub.first
+		// The block's input is this much later than its output.
+		advance := sub.first*p.step + lap - (start - batch*p.step)
+		whole := floorTo(advance, p.step)
+		sub.phase = t.bank.Phase(s, c.A, c.B, c.Delay-float64(advance-whole), whole/p.step)
+		sub.phase.Constant += c.Phase
+		dst[s] = sub
+	}
+}

@@ -1,0 +1,61 @@
+package subbands
+
+import (
+	"math"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+)
+
+// group is some neighbouring channels, which share their tasks.
+type group struct {
+	channel, channels int
+	// origins has, for each result, the time of sample 0 in the middle channel.
+	// Tasks are cut by that time, so that all results can share a split.
+	origins       []int64
+	before, after int64 // how much earlier or later any channel can be than that
+	from, to      int64 // the middle channel's times that any result needs
+}
+
+// grouping deals all the channels into groups.
+type grouping struct {
+	groups []group
+	span   int64 // the longest to - from
+	spread int64 // the greatest before + after
+	drift  int64 // the most by which results differ in one channel's lag
+}
+
+// lag returns how much later a channel is than the middle one of its group.
+func (j *job) lag(g *group, result, channel int) int64 {
+	chirps := j.Results[result].Chirps
+	return chirps[channel].Shift - chirps[g.channel+g.channels/2].Shift
+}
+
+func (j *job) group(channels int) *grouping {
+	count := int(fft.CeilDiv(int64(j.Input.NChan), int64(channels)))
+	all, origins := &grouping{groups: make([]group, count)}, make([]int64, count*len(j.Results))
+	for i := range all.groups {
+		g := &all.groups[i]
+		g.channel, g.channels = i*channels, min(channels, j.Input.NChan-i*channels)
+		g.origins, g.from, g.to = origins[i*len(j.Results):][:len(j.Results)], math.MaxInt64, math.MinInt64
+		for r := range j.Results {
+			result := &j.Results[r]
+			g.origins[r] = result.First + result.Chirps[g.channel+g.channels/2].Shift
+			g.origins[r] -= floorTo(g.origins[r]-g.origins[0]+j.Length/2, j.Length) // the repeat nearest to the first result's
+			g.from, g.to = min(g.from, g.origins[r]), max(g.to, g.origins[r]+result.Samples)
+		}
+		for channel := g.channel; channel < g.channel+g.channels; channel++ {
+			least, most := int64(math.MaxInt64), int64(math.MinInt64)
+			for r := range j.Results {
+				least, most = min(least, j.lag(g, r, channel)), max(most, j.lag(g, r, channel))
+			}
+			g.before, g.after, all.drift = max(g.before, -least), max(g.after, most), max(all.drift, most-least)
+		}
+		all.span, all.spread = max(all.span, g.to-g.from), max(all.spread, g.before+g.after)
+	}
+	return all
+}
+
+// origin returns the time of a result's sample 0 in a channel.
+func (j *job) origin(g *group, result, channel int) int64 {
+	return g.origins[result] + j.lag(g, result, channel)
+}

@@ -1,0 +1,249 @@
+package subbands
+
+import (
+	"context"
+	"math"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
+)
+
+// joinTask is one running task of the join stage.
+type joinTask struct {
+	*program
+	part part
+	out  *output
+
+	plans   [][]subband // by result, for the channel in hand
+	edges   [][][]byte  // by result and stream: the sealed runs of the edge series
+	fetched []*fetched  // by polarisation, if there is a split stage
+	rings   []*ring     // or else for each polarisation that goes together
+
+	joiner   *bank.Joiner
+	check    proof.Join
+	filtered [][]fft.Vec // by series: a batch of history, and then a round's frames
+	room     []fft.Vec   // a block, before it is filtered
+	extra    []fft.Vec   // a term of series 0
+	edge     []complex64 // a round's part of the edge series
+	samples  []complex64 // a batch that cannot be joined in its place
+}
+
+// filteredVecs returns the distance between the filtered series, an odd number of batches.
+func (c *cut) filteredVecs() int { return int(c.block/batch|1) * bank.BatchVecs }
+
+// edgeRoom returns how many samples of the edge series a round can need.
+func (c *cut) edgeRoom() int64 { return (c.hop+batch)*c.step/c.factor + fft.Taps + 2*edgeRun + 1 }
+
+func (p *program) runJoin(ctx context.Context, part part, env flow.Env, out *output) error {
+	if part.from == part.to {
+		return nil
+	}
+	b, edgeVecs := p.tables().bank, int(p.edgeBlock()/fft.Lanes)
+	t := &joinTask{
+		program: p, part: part, out: out, plans: make([][]subband, len(p.Results)), edges: make([][][]byte, len(p.Results)),
+		joiner: b.NewJoiner(env.Scratch(b.JoinerBytes())), check: p.tables().join,
+		filtered: scratchRows(env, p.series(), p.filteredVecs()), room: scratchVecs(env, edgeVecs+2*granuleVecs),
+		extra: scratchVecs(env, edgeVecs), edge: scratch(env, p.edgeRoom()), samples: scratch(env, batch*p.step),
+	}
+	if err := t.gather(ctx, env); err != nil {
+		return err
+	}
+	for stream := part.stream; stream < part.stream+part.streams; stream += p.together() {
+		first := t.plan(stream / p.Input.NPol)
+		for pol, ring := range t.rings {
+			ring.begin(stream+pol, first)
+		}
+		for round := range p.rounds {
+			for r, box := range part.Boxes {
+				from := part.starts[r] + round*p.hop*p.step
+				box = box.Clip(from, from+p.hop*p.step)
+				for pol := 0; pol < p.together() && box.Len() > 0; pol++ {
+					if err := t.runRound(ctx, r, stream+pol, box); err != nil {
+						return err
+					}
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// plan makes a channel's plans, and returns the first frame that any needs.
+func (t *joinTask) plan(channel int) (first int64) {
+	first = math.MaxInt64
+	for r, box := range t.part.Boxes {
+		if box.Len() == 0 {
+			continue
+		}
+		if t.plans[r] == nil {
+			t.plans[r] = make([]subband, t.series()+1)
+		}
+		t.subbands(t.plans[r], t.part.group, t.Results[r].Chirps[channel], t.origin(t.part.group, r, channel)+box.From)
+		for i := range t.plans[r] {
+			first = min(first, t.plans[r][i].first)
+		}
+	}
+	return first
+}
+
+// gather gets the task's parts of the edge series, and either its series or its samples.
+func (t *joinTask) gather(ctx context.Context, env flow.Env) error {
+	var parts []flow.Part
+	for r, box := range t.part.Boxes {
+		from, to := t.edgeRuns(box)
+		for i := 0; i < box.Streams && box.Len() > 0; i++ {
+			parts = append(parts, flow.Part{
+				Task: flow.Task{Stage: edgeStage, Index: t.part.band*len(t.Results) + r}, Tile: box.Stream + i - t.bandStreams(t.part.band).Stream,
+				Offset: from * edgeRunBytes, Bytes: (to - from) * edgeRunBytes,
+			})
+		}
+	}
+	if t.exchanged() {
+		parts = t.askForSeries(parts)
+	}
+	data, err := env.Fetch(ctx, parts)
+	if err != nil {
+		return err
+	}
+	for r, box := range t.part.Boxes {
+		if box.Len() > 0 {
+			t.edges[r], data = data[:box.Streams], data[box.Streams:]
+		}
+	}
+	for _, f := range t.fetched {
+		data = f.take(data)
+	}
+	if t.exchanged() {
+		return nil
+	}
+	s, err := t.newSplitter(ctx, env, t.partWindow(t.part))
+	for range t.together() {
+		t.rings = append(t.rings, t.newRing(s, env))
+	}
+	return err
+}
+
+// askForSeries adds the parts of the splits that the task's one result needs.
+func (t *joinTask) askForSeries(parts []flow.Part) []flow.Part {
+	t.plan(t.part.channel)
+	for r, plan := range t.plans {
+		for pol := 0; pol < t.part.streams && plan != nil; pol++ {
+			f := &fetched{stream: t.part.stream + pol, runs: make([][]stretch, t.series())}
+			ask := func(sub subband) {
+				parts = f.ask(t.cut, parts, t.part.group, sub.series, sub.first, sub.first+t.framesFor(sub, t.part.Boxes[r]))
+			}
+			ask(plan[t.series()])
+			for _, sub := range plan[:t.series()] {
+				ask(sub)
+			}
+			t.fetched = append(t.fetched, f)
+		}
+	}
+	return parts
+}
+
+// framesFor returns how many frames of a series it takes to make the samples of a box.
+func (c *cut) framesFor(sub subband, box signal.Box) int64 {
+	return ceilTo(fft.CeilDiv(box.Len(), c.step)+sub.overlap, fft.Lanes)
+}
+
+// runRound makes a box of one stream of a result.
+func (t *joinTask) runRound(ctx context.Context, result, stream int, box signal.Box) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	var from source
+	if pol := stream % t.Input.NPol; t.exchanged() {
+		from = t.fetched[pol]
+	} else {
+		from = t.rings[pol%t.together()]
+	}
+	batches := int(fft.CeilDiv(box.Len(), batch*t.step))
+	vecs, done := (1+batches)*bank.BatchVecs, (box.From-t.part.Boxes[result].From)/t.step
+
+	// Series 0 is the sum of the edge series and two halves.
+	if err := t.interpolateEdge(t.filtered[0][:vecs], result, stream, box); err != nil {
+		return err
+	}
+	t.check.Series(0, t.filtered[0][:vecs])
+	for s, sub := range t.plans[result] {
+		n, dst := t.framesFor(sub, box), t.filtered[sub.series]
+		block, err := from.frames(t.room, sub.series, sub.first+done, n)
+		if err != nil {
+			return err
+		}
+		block = block[:sub.filter.Vecs()]
+		clear(block[n/fft.Lanes:])
+		if sub.series == 0 {
+			if dst = t.extra; t.sides == 2 {
+				takeReal(block, s > 0)
+			}
+		}
+		if err := sub.filter.Dechirp(dst, block, block, sub.phase); err != nil {
+			return err
+		}
+		if t.check.Series(sub.series, dst[:vecs]); sub.series == 0 {
+			addVecs(t.filtered[0], dst[:vecs])
+		}
+	}
+	return t.join(result, stream, box)
+}
+
+// interpolateEdge fills dst with the edge series' part of a round, from its batch of history on.
+func (t *joinTask) interpolateEdge(dst []fft.Vec, result, stream int, box signal.Box) error {
+	first, _ := t.edgeRuns(t.part.Boxes[result])
+	from, to := t.edgeRuns(box)
+	runs := t.edges[result][stream-t.part.stream][(from-first)*edgeRunBytes : (to-first)*edgeRunBytes]
+	return proof.Repeat(func() ([]byte, error) {
+		err := openEdge(t.edge, runs, result, stream, from)
+		t.tables().interpolator.interpolate(dst, t.edge, int((box.From+t.edgeLead()-int64(from)*edgeRun*t.factor)/t.step)-batch)
+		return fft.Bytes(dst), err
+	})
+}
+
+// join adds up the filtered series, and hands on each batch of samples while it is in cache.
+func (t *joinTask) join(result, stream int, box signal.Box) (err error) {
+	t.joiner.Join(nil, t.filtered, 0)
+	for at, frame := box.From, batch; at < box.To; at, frame = at+int64(len(t.samples)), frame+batch {
+		var room []complex64
+		n := int(min(box.To-at, int64(len(t.samples))))
+		if n == len(t.samples) {
+			if room, err = t.out.room(result, n); err != nil {
+				return err
+			}
+		}
+		samples := room
+		if room == nil {
+			samples = t.samples
+		}
+		t.joiner.Join(samples, t.filtered, frame)
+		if t.check.Samples(samples); room == nil {
+			if err := t.out.add(result, stream/t.Input.NPol, stream%t.Input.NPol, at, samples[:n]); err != nil {
+				return err
+			}
+		}
+	}
+	return t.check.Settle()
+}
+
+// takeReal leaves one of the two real series that series 0 of real samples holds.
+func takeReal(series []fft.Vec, top bool) {
+	for i := range series {
+		if top {
+			series[i].Re = series[i].Im
+		}
+		clear(series[i].Im[:])
+	}
+}
+
+func addVecs(sums, terms []fft.Vec) {
+	for i := range terms {
+		for lane := range fft.Lanes {
+			sums[i].Re[lane] += terms[i].Re[lane]
+			sums[i].Im[lane] += terms[i].Im[lane]
+		}
+	}
+}

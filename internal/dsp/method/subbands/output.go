@@ -1,0 +1,93 @@
+package subbands
+
+import (
+	"context"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+)
+
+// storeRun is the most samples that are copied to a writer at a time.
+const storeRun = 1 << 15
+
+// output stores or detects a task's voltages as they are made.
+type output struct {
+	pols    int
+	writers []flow.Writer       // by result; nil where the task stores nothing
+	power   *detect.Accumulator // nil unless detected
+
+	// The first of two polarisations waits here for the second.
+	first     []complex64
+	firstFrom int64
+}
+
+func (p *program) newOutput(ctx context.Context, task int, part part, env flow.Env) (_ *output, err error) {
+	o := &output{pols: p.together(), writers: make([]flow.Writer, len(p.Results))}
+	if p.detected() {
+		o.power = p.detector.Begin(task, env)
+		o.first = scratch(env, p.waiting())[:0]
+		return o, nil
+	}
+	for r, box := range part.Boxes {
+		if box.Len() > 0 {
+			if o.writers[r], err = env.Stream(ctx, r, box); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return o, nil
+}
+
+// room returns the place for a result's next n samples if they are to be stored, so
+// that they need no copy. Otherwise it returns nil, and they must be given to add.
+func (o *output) room(result, n int) ([]complex64, error) {
+	if o.power != nil {
+		return nil, nil
+	}
+	room, err := o.writers[result].Next(8 * n)
+	return signal.As[complex64](room), err
+}
+
+// add takes the next samples of a stream, from sample at of a result on. If polarisations
+// go together, a stretch of the first is followed by the same stretch of the second.
+func (o *output) add(result, channel, pol int, at int64, y []complex64) error {
+	switch {
+	case o.power == nil:
+		for len(y) > 0 {
+			room, err := o.room(result, min(len(y), storeRun))
+			if err != nil {
+				return err
+			}
+			y = y[copy(room, y):]
+		}
+	case o.pols == 1:
+		o.power.Add(result, channel, at, y, nil)
+	case pol == 0:
+		if len(o.first) == 0 {
+			o.firstFrom = at
+		}
+		o.first = append(o.first, y...)
+	default:
+		end := int(at-o.firstFrom) + len(y)
+		o.power.Add(result, channel, at, o.first[end-len(y):end], y)
+		if end == len(o.first) {
+			o.first = o.first[:0]
+		}
+	}
+	return nil
+}
+
+func (o *output) finish(ctx context.Context) (flow.Proof, error) {
+	if o.power != nil {
+		return o.power.Finish(ctx)
+	}
+	for _, w := range o.writers {
+		if w != nil {
+			if err := w.Close(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return nil, nil
+}

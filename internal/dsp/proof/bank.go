@@ -1,0 +1,194 @@
+package proof
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+)
+
+// A split and a join are linear. So a randomly weighted sum of what one makes equals a sum of
+// what it was given, whose weights the adjoint makes once for the whole job. Every number on
+// both sides has a weight, and every batch has the same ones.
+
+// balance is the state of such a check.
+type balance struct {
+	difference float64 // between the two sides
+	energy     float64 // of both, in the units of the sums
+	batches    int
+}
+
+// settle compares the two sides, and starts afresh. If the signal repeats from batch to
+// batch then so do its rounding errors, and the scale allows for their adding up.
+func (b *balance) settle(what string) error {
+	defer func() { *b = balance{} }()
+	if !Agree(complex(b.difference, 0), 0, math.Sqrt(b.energy*float64(b.batches))) {
+		return Failed("%s disagree", what)
+	}
+	return nil
+}
+
+// randomWeight returns a number whose parts are from 1/2 to 1 in size.
+func randomWeight(random *rand.Rand) complex128 {
+	part := func(bits uint32) float64 {
+		return float64(int32(bits))/(1<<32) + math.Copysign(0.5, float64(int32(bits)))
+	}
+	bits := random.Uint64()
+	return complex(part(uint32(bits)), part(uint32(bits>>32)))
+}
+
+func floats(vecs []fft.Vec) []float32 { return signal.As[float32](fft.Bytes(vecs)) }
+
+// Split checks the batches of a bank.Splitter. Each goroutine needs its own copy.
+type Split struct {
+	coding  signal.Coding
+	step    float64
+	samples []float32 // a weight for each value that a batch reads
+	series  []fft.Vec // a batch of weights for each series
+	balance
+}
+
+// NewSplit returns the check for a bank of Voltages, and samples in a plain coding.
+// Its weights come from the bank's definition, in float64, and not from its kernels.
+func NewSplit(b *bank.Bank, c signal.Coding, seed uint64) Split {
+	s := Split{coding: c, step: float64(b.Step), samples: fft.Aligned[float32](2 * b.Reach()), series: fft.Aligned[fft.Vec](b.Bands * bank.BatchVecs)}
+	// A weight is the product of one for its series and one for its frame.
+	random, byFrame, bySeries := Rand(seed, b.Bands), [bank.Batch]complex128{}, make([]complex128, b.Bands)
+	for t := range byFrame {
+		byFrame[t] = randomWeight(random)
+	}
+	for i := range bySeries {
+		bySeries[i] = bank.Phasor(random.Float64())
+		for t, w := range byFrame {
+			s.series[i*bank.BatchVecs+t/fft.Lanes].Set(t%fft.Lanes, complex64(w*bySeries[i]))
+		}
+	}
+	each := 2 / int(c.Values()) // recorded samples for each complex one
+	taps := adjointTaps(b, bySeries, each)
+	sums := make([]complex128, each*b.Reach())
+	for t, w := range byFrame {
+		at := sums[t*each*b.Step:][:len(taps)]
+		for n, tap := range taps {
+			at[n] += w * tap
+		}
+	}
+	for n, sum := range sums {
+		if c.Complex {
+			s.samples[2*n], s.samples[2*n+1] = float32(real(sum)), float32(imag(sum))
+		} else {
+			s.samples[n] = float32(real(sum))
+		}
+	}
+	if !c.Complex { // the imaginary parts of series 0 are the real series at the top of the band
+		for n := range taps {
+			tap := float32(1-n%2*2) * b.Window(float64(n)/2)
+			for t, w := range byFrame {
+				s.samples[2*t*b.Step+n] += float32(imag(w*bySeries[0])) * tap
+			}
+		}
+	}
+	return s
+}
+
+// adjointTaps returns the recorded samples that the adjoint of a split makes of one frame.
+func adjointTaps(b *bank.Bank, frame []complex128, each int) []complex128 {
+	period := each * b.Bands
+	roots, sums := make([]complex128, period), make([]complex128, period)
+	for n := range roots {
+		roots[n] = bank.Phasor(float64(n) / float64(period))
+	}
+	for n := range sums {
+		root := 0
+		for _, x := range frame {
+			sums[n] += x * roots[root]
+			if root += n; root >= period {
+				root -= period
+			}
+		}
+		if each == 1 && n%2 == 1 { // series 0 of complex samples is at half their rate
+			sums[n] = -sums[n]
+		}
+	}
+	taps := make([]complex128, each*(b.Len()-1)+1)
+	for n := range taps {
+		taps[n] = sums[n%period] * complex(float64(b.Window(float64(n)/float64(each))), 0)
+	}
+	return taps
+}
+
+// Samples enters what one batch was made from.
+func (s *Split) Samples(src []byte) {
+	sum, energy := fft.Inner(s.samples, src, s.coding)
+	s.difference, s.energy, s.batches = s.difference+sum, s.energy+energy/s.step, s.batches+1
+}
+
+// Series enters the same batches of one series.
+func (s *Split) Series(series int, frames []fft.Vec) {
+	sum, _ := fft.Inner(floats(s.series[series*bank.BatchVecs:][:bank.BatchVecs]), fft.Bytes(frames), signal.Float32)
+	s.difference -= sum
+}
+
+// Settle returns errs.Corrupt unless the series that have been entered since the last call
+// are those of the samples, or errs.Invalid if those are not Finite.
+func (s *Split) Settle() error {
+	if err := Finite(s.energy); err != nil {
+		return err
+	}
+	return s.settle("samples and their sub-bands")
+}
+
+// Join checks a run of a bank.Joiner's batches. Each goroutine needs its own copy.
+type Join struct {
+	step    float64
+	samples []float32 // a weight for each value of a batch
+	// A batch of weights for each series: for the batch of history, for the last, and for those between.
+	first, last, middle []fft.Vec
+	balance
+}
+
+// NewJoin returns the check for a bank of Voltages. Its weights come from a split.
+func NewJoin(b *bank.Bank, seed uint64) Join {
+	n, random := bank.Batch*b.Step, Rand(seed, b.Step)
+	padded := fft.Aligned[complex64](2*n + b.Len())
+	for i := range n {
+		padded[n+i] = complex64(randomWeight(random))
+	}
+	splitter := b.NewSplitter(signal.Complex64, fft.Aligned[byte](b.SplitterBytes()))
+	split := func(from int) []fft.Vec {
+		all, series := fft.Aligned[fft.Vec](b.Bands*bank.BatchVecs), make([][]fft.Vec, b.Bands)
+		for i := range series {
+			series[i] = all[i*bank.BatchVecs:]
+		}
+		splitter.Split(series, 0, signal.As[byte](padded[from:]))
+		return all
+	}
+	j := Join{step: float64(b.Step), samples: signal.As[float32](padded[n:][:n]), first: split(0), last: split(n)}
+	j.middle = fft.AlignedCopy(j.first)
+	for i, w := range floats(j.last) {
+		floats(j.middle)[i] += w
+	}
+	return j
+}
+
+// Series enters one series, or a term of it: the batch of history, and each batch after that.
+func (j *Join) Series(series int, frames []fft.Vec) {
+	const n = bank.BatchVecs
+	enter := func(weights, frames []fft.Vec) {
+		sum, energy := fft.Inner(floats(weights[series*n:][:n]), fft.Bytes(frames), signal.Float32)
+		j.difference, j.energy = j.difference+j.step*sum, j.energy+j.step*energy
+	}
+	enter(j.first, frames[:n])
+	enter(j.middle, frames[n:len(frames)-n])
+	enter(j.last, frames[len(frames)-n:])
+}
+
+// Samples enters one batch that was made.
+func (j *Join) Samples(samples []complex64) {
+	sum, _ := fft.Inner(j.samples, signal.As[byte](samples), signal.Float32)
+	j.difference, j.batches = j.difference-sum, j.batches+1
+}
+
+// Settle returns errs.Corrupt unless the samples that have been entered since the last call are the join of the series.
+func (j *Join) Settle() error { return j.settle("sub-bands and their sum") }
