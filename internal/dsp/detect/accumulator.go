@@ -76,7 +76,7 @@ func zeros(env flow.Env, n int64) []float64 {
 // order of calls, so a task makes them in a fixed one.
 func (a *Accumulator) Add(result, channel int, at int64, p, q []complex64) {
 	d, sums := a.d, &a.results[result]
-	a.tally.covered += d.mark(result, channel, at+int64(len(p))) - d.mark(result, channel, at)
+	a.tally.covered += mark(d.seed, result, channel, at+int64(len(p))) - mark(d.seed, result, channel, at)
 	cells := sums.group(int64(channel/d.Group)-a.groups.from, d.width)
 	c := cursor{frame: at / int64(d.Frame), average: int64(d.Average), fold: d.fold(result)}
 	for left := int64(len(p) / d.Frame); left > 0; {
@@ -157,7 +157,7 @@ func (a *Accumulator) Finish(ctx context.Context) (flow.Proof, error) {
 			for i, v := range sums {
 				out[i] = float32(v * scale)
 			}
-			weigh(d, &a.tally, l.result, group, s.from, out[:len(sums)])
+			weigh(&a.tally, d.form(), mark(d.seed, l.result, int(group), -1), s.from, out[:len(sums)])
 			out = out[len(sums):]
 		}
 		proof.Seal(tile, int(d.seed), d.stage, a.task, reducer)

@@ -45,8 +45,8 @@ func decodeTally(p flow.Proof) (tally, error) {
 const golden = 0x9e3779b97f4a7c15
 
 // mark hashes a place in a result.
-func (d *Detector) mark(result, channel int, at int64) uint64 {
-	h := d.seed
+func mark(seed uint64, result, channel int, at int64) uint64 {
+	h := seed
 	for _, v := range [...]uint64{uint64(result), uint64(channel), uint64(at), 0} {
 		h = (h + v + 1) * golden
 		h ^= h >> 32
@@ -54,15 +54,20 @@ func (d *Detector) mark(result, channel int, at int64) uint64 {
 	return h
 }
 
-// weigh adds consecutive cells of a group, from a sample on, to a tally.
-func weigh[T float32 | float64](d *Detector, t *tally, result int, group, sample int64, cells []T) {
-	draw := d.mark(result, int(group), -1) + uint64(sample)*golden
-	powers := d.Frame * min(d.Products, 2) // a cell starts with them; the rest are cross terms
+// cellForm counts the values in a cell. It starts with those of its output streams,
+// and they start with powers. The other streams are cross terms.
+type cellForm struct{ width, streams, powers int }
+
+func (d *Detector) form() cellForm { return cellForm{d.width, d.streams, d.Frame * min(d.Products, 2)} }
+
+// weigh adds consecutive cells of a row, from a sample on, to a tally.
+func weigh[T float32 | float64](t *tally, form cellForm, row uint64, sample int64, cells []T) {
+	draw := row + uint64(sample)*golden
 	var allPower, weighed float64
-	for ; len(cells) > 0; cells, draw = cells[d.width:], draw+golden {
-		power := total(cells[:powers])
+	for ; len(cells) > 0; cells, draw = cells[form.width:], draw+golden {
+		power := total(cells[:form.powers])
 		allPower += power
-		weighed += float64(int64(draw>>11)) / (1 << 53) * (power + total(cells[powers:d.streams]))
+		weighed += float64(int64(draw>>11)) / (1 << 53) * (power + total(cells[form.powers:form.streams]))
 	}
 	t.power, t.weighed = t.power+allPower, t.weighed+weighed
 }
@@ -82,6 +87,17 @@ func total[T float32 | float64](values []T) float64 {
 // stage. It returns errs.Corrupt unless every voltage was detected once and
 // all its power reached the results.
 func (d *Detector) Check(accumulated, reduced []flow.Proof) error {
+	var covered uint64
+	for i, r := range d.recipe.Results {
+		for channel := range d.recipe.Input.NChan {
+			covered += mark(d.seed, i, channel, r.Samples) - mark(d.seed, i, channel, 0)
+		}
+	}
+	return checkTallies(accumulated, reduced, covered)
+}
+
+// checkTallies compares the tallies of a first and a last stage. Their marks must add up to covered.
+func checkTallies(accumulated, reduced []flow.Proof, covered uint64) error {
 	// Powers under float32's normal range lose digits, or vanish.
 	const tiny = 1e-25
 	agree := func(a, b, scale float64) bool { return proof.Agree(complex(a, 0), complex(b, 0), scale+tiny) }
@@ -106,12 +122,7 @@ func (d *Detector) Check(accumulated, reduced []flow.Proof) error {
 		}
 		after.weighed += t.weighed
 	}
-	for i, r := range d.recipe.Results {
-		for channel := range d.recipe.Input.NChan {
-			after.covered += d.mark(i, channel, r.Samples) - d.mark(i, channel, 0)
-		}
-	}
-	if before.covered != after.covered {
+	if before.covered != covered {
 		return proof.Failed("some voltages were detected twice or not at all")
 	}
 	if !agree(before.weighed, after.weighed, before.power) {

@@ -78,21 +78,27 @@ func (d *Detector) Run(ctx context.Context, reducer int, env flow.Env) (flow.Pro
 	out := signal.As[float32](env.Scratch(4 * (values + int(cells.groups.len())*perGroup)))
 	for i := range int(cells.groups.len()) {
 		group := sums[int64(i)*row:][:row]
-		weigh(d, &t, result, cells.groups.from+int64(i), cells.samples.from, group)
+		weigh(&t, d.form(), mark(d.seed, result, int(cells.groups.from)+i, -1), cells.samples.from, group)
 		d.means(out[i*d.streams*samples:], out[values+i*perGroup:][:perGroup], group, samples)
 	}
-	if perGroup > 0 {
+	return t.encode(), store(ctx, env, result, m, box, out)
+}
+
+// store writes the rows of a box. In out they may be followed by those of its weights.
+func store(ctx context.Context, env flow.Env, result int, m signal.Meta, box signal.Box, out []float32) error {
+	values := box.Streams * int(box.Len())
+	if len(out) > values {
 		stored, weights := lowered(m.WeightsOf(box), out[values:])
 		switch {
 		case stored.Stream == box.Stream+box.Streams && stored.Len() == box.Len(): // one file holds both
 			box.Streams, values = box.Streams+stored.Streams, len(out)
 		case stored.Len() > 0:
 			if err := proof.Store(ctx, env, result, stored, signal.As[byte](weights)); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	return t.encode(), proof.Store(ctx, env, result, box, signal.As[byte](out[:values]))
+	return proof.Store(ctx, env, result, box, signal.As[byte](out[:values]))
 }
 
 // addTile adds what a task kept to the sums of a reducer's region.

@@ -15,6 +15,8 @@ type span struct{ from, to int64 }
 
 func (s span) len() int64 { return max(0, s.to-s.from) }
 
+func (s span) has(i int64) bool { return s.from <= i && i < s.to }
+
 func (s span) clip(o span) span { return span{max(s.from, o.from), min(s.to, o.to)} }
 
 // cover returns the units that a span that isn't empty touches.
@@ -67,32 +69,39 @@ func (d *Detector) mostSamples(result int, box signal.Box) int64 {
 // touched lists, in order and apart, the output samples within a window that
 // a task keeps for a box. Both ends of a tile work it out for themselves.
 func (d *Detector) touched(result int, box signal.Box, window span) []span {
-	var out []span
-	add := func(s span) {
-		switch s = s.clip(window); {
-		case s.len() == 0:
-		case len(out) > 0 && s.from <= out[len(out)-1].to:
-			out[len(out)-1].to = max(out[len(out)-1].to, s.to)
-		default:
-			out = append(out, s)
-		}
-	}
 	if window = window.clip(d.bound(result, box)); window.len() == 0 {
 		return nil
 	}
-	f := d.fold(result)
-	if f == nil {
-		length := int64(d.Frame) * int64(d.Average)
-		for from, to := range box.Clip(window.from*length, window.to*length).Runs() {
-			add(span{from, to}.cover(length))
-		}
-		return out
+	if f := d.fold(result); f != nil {
+		return foldedSpans(f, d.framesOf(box), window)
 	}
+	var out []span
+	length := int64(d.Frame) * int64(d.Average)
+	for from, to := range box.Clip(window.from*length, window.to*length).Runs() {
+		out = appendSpan(out, span{from, to}.cover(length).clip(window))
+	}
+	return out
+}
+
+// appendSpan adds a span to a list that is in order, and joins it to the last if they meet.
+func appendSpan(list []span, s span) []span {
+	switch last := len(list) - 1; {
+	case s.len() == 0:
+	case last >= 0 && s.from <= list[last].to:
+		list[last].to = max(list[last].to, s.to)
+	default:
+		list = append(list, s)
+	}
+	return list
+}
+
+// foldedSpans lists, in order and apart, the samples of a profile within a window that some frames touch.
+func foldedSpans(f *recipe.Fold, frames, window span) (out []span) {
 	bins := int64(f.Bins)
 	subints := window.cover(bins)
 	for s := subints.from; s < subints.to; s++ {
-		for _, b := range binsOf(f, d.framesOf(box).clip(span{s * f.Subint, (s + 1) * f.Subint})) {
-			add(span{s*bins + b.from, s*bins + b.to})
+		for _, b := range binsOf(f, frames.clip(span{s * f.Subint, (s + 1) * f.Subint})) {
+			out = appendSpan(out, span{s*bins + b.from, s*bins + b.to}.clip(window))
 		}
 	}
 	return out
@@ -143,11 +152,7 @@ func (c *cursor) next(most int64) (sample, frames int64) {
 		c.frame += frames
 		return sample, frames
 	}
-	if c.frame >= c.end {
-		subint := c.frame / f.Subint
-		c.phase, c.step, c.end = f.Piece(c.frame)
-		c.first, c.end = subint*int64(f.Bins), min(c.end, (subint+1)*f.Subint)
-	}
+	c.follow()
 	bin, within := bits.Mul64(c.phase, uint64(f.Bins))
 	frames = 1
 	if whole, step := bits.Mul64(c.step, uint64(f.Bins)); whole == 0 && step <= ^within {
@@ -155,4 +160,38 @@ func (c *cursor) next(most int64) (sample, frames int64) {
 	}
 	c.frame, c.phase = c.frame+frames, c.phase+uint64(frames)*c.step
 	return c.first + int64(bin), frames
+}
+
+// follow moves on to the next piece of a profile's phase, if the last has ended.
+func (c *cursor) follow() {
+	if f := c.fold; c.frame >= c.end {
+		subint := c.frame / f.Subint
+		c.phase, c.step, c.end = f.Piece(c.frame)
+		c.first, c.end = subint*int64(f.Bins), min(c.end, (subint+1)*f.Subint)
+	}
+}
+
+// each takes a frame for each entry of samples, and sets that to its sample less origin.
+func (c *cursor) each(samples []int32, origin int64) {
+	if c.fold == nil {
+		sample, within := int32(c.frame/c.average-origin), c.frame%c.average
+		for i := range samples {
+			samples[i] = sample
+			if within++; within == c.average {
+				sample, within = sample+1, 0
+			}
+		}
+		c.frame += int64(len(samples))
+		return
+	}
+	for len(samples) > 0 {
+		c.follow()
+		n := min(int64(len(samples)), c.end-c.frame)
+		first, phase, step, bins := int32(c.first-origin), c.phase, c.step, uint64(c.fold.Bins)
+		for i := range samples[:n] {
+			bin, _ := bits.Mul64(phase, bins)
+			samples[i], phase = first+int32(bin), phase+step
+		}
+		c.frame, c.phase, samples = c.frame+n, phase, samples[n:]
+	}
 }
