@@ -98,19 +98,16 @@ func (d *Detector) Check(accumulated, reduced []flow.Proof) error {
 
 // checkTallies compares the tallies of a first and a last stage. Their marks must add up to covered.
 func checkTallies(accumulated, reduced []flow.Proof, covered uint64) error {
-	// Powers under float32's normal range lose digits, or vanish.
-	const tiny = 1e-25
-	agree := func(a, b, scale float64) bool { return proof.Agree(complex(a, 0), complex(b, 0), scale+tiny) }
 	var before, after tally
 	for task, p := range accumulated {
 		t, err := decodeTally(p)
 		if err != nil {
 			return err
 		}
-		if math.IsNaN(t.power) || math.IsInf(t.power, 0) {
-			return errs.Invalid.Errorf("the signal's power is NaN or too large for float32: remove NaN and infinite samples, or scale the signal down")
+		if err := Finite(t.power); err != nil {
+			return err
 		}
-		if !agree(t.energy, t.power, t.energy) {
+		if !Agree(t.energy, t.power, t.energy) {
 			return proof.Failed("task %d detected a power of %g in voltages whose energy is %g", task, t.power, t.energy)
 		}
 		before.covered, before.power, before.weighed = before.covered+t.covered, before.power+t.power, before.weighed+t.weighed
@@ -125,8 +122,22 @@ func checkTallies(accumulated, reduced []flow.Proof, covered uint64) error {
 	if before.covered != covered {
 		return proof.Failed("some voltages were detected twice or not at all")
 	}
-	if !agree(before.weighed, after.weighed, before.power) {
+	if !Agree(before.weighed, after.weighed, before.power) {
 		return proof.Failed("the power sums came to %g before the exchange and %g after it", before.weighed, after.weighed)
+	}
+	return nil
+}
+
+// Agree reports whether two sums of powers differ only by rounding, at some scale.
+func Agree(a, b, scale float64) bool {
+	const tiny = 1e-25 // powers under float32's normal range lose digits, or vanish
+	return proof.Agree(complex(a, 0), complex(b, 0), scale+tiny)
+}
+
+// Finite returns an errs.Invalid error unless a sum of powers is finite.
+func Finite(power float64) error {
+	if math.IsNaN(power) || math.IsInf(power, 0) {
+		return errs.Invalid.Errorf("the signal's power is NaN or too large for float32: remove NaN and infinite samples, or scale the signal down")
 	}
 	return nil
 }

@@ -12,9 +12,9 @@ import (
 
 const (
 	// A run is consecutive frames that go to one cell. Shorter ones than leastRun
-	// are added frame by frame. Longer ones than mostRun are added in parts, since
+	// are added frame by frame. Longer ones than MostRun are added in parts, since
 	// float32 would not hold their sums well enough.
-	leastRun, mostRun = 6, 1024
+	leastRun = 6
 	// mostNarrowAdds is how often a float32 may be added to. Its error is then
 	// 2e-7 for noise, and under 2e-6 if all its roundings go one way.
 	mostNarrowAdds = 128
@@ -136,7 +136,7 @@ func (s *Sums) Add(result, output int, first int64, products [][]float32, power 
 		} else {
 			end := 0
 			for ; done+end < n && len(ends) < batch; ends = append(ends, int32(end)) {
-				sample, frames := at.next(int64(min(n-done-end, mostRun)))
+				sample, frames := at.next(int64(min(n-done-end, MostRun)))
 				cells[len(ends)], end = int32(sample-ch.samples.from), end+int(frames)
 			}
 			for i, p := range products {
@@ -304,12 +304,4 @@ func (c *Collector) keep(task flow.Task, env flow.Env, frames func(result int, o
 		proof.Seal(tile, int(c.seed), task.Stage, task.Index, i)
 	}
 	return nil
-}
-
-// SumRuns sets dst[i] to the sum of the values from the end before up to ends[i].
-func SumRuns(dst, values []float32, ends []int32) {
-	from := int32(0)
-	for i, to := range ends {
-		dst[i], from = float32(total(values[from:to])), to
-	}
 }

@@ -1,0 +1,214 @@
+package fine
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+const (
+	// usualSamples is how many samples of each polarisation a task takes, for each result, if
+	// the planner does not want more tasks: a few tenths of a second.
+	usualSamples = 1 << 25
+	// leastBlocks is the shortest stretch, unless there are too few input channels to share out.
+	leastBlocks = 4
+)
+
+// A cut is a grid, and how its blocks are shared among tasks.
+type cut struct {
+	grid
+	stretches, blocks int // the number of stretches, and the blocks in each
+	results, inputs   int // in a task
+}
+
+// choose returns the cheapest of some layouts' programs that fits in a task's memory.
+func choose(r *recipe.Recipe, shape flow.Shape, layouts []layout) (*program, error) {
+	all := probes(r)
+	extremes := longestSweeps(all)
+	var cuts []cut
+	grids := map[[2]bool]grid{} // they differ only in how they reckon delays
+	for _, l := range layouts {
+		reach, ok := l.reach(extremes)
+		if !ok {
+			continue
+		}
+		kind := [2]bool{l.joins(), l.circular}
+		g, known := grids[kind]
+		if !known {
+			g = newGrid(r, l, reach, all)
+			grids[kind] = g
+		}
+		g.layout, g.reach = l, reach
+		if shape.TaskMemory == 0 || g.workBytes() < shape.TaskMemory {
+			cuts = append(cuts, newCut(g, shape.Tasks))
+		}
+	}
+	slices.SortStableFunc(cuts, func(a, b cut) int { return cmp.Compare(a.wallSeconds(shape.Tasks), b.wallSeconds(shape.Tasks)) })
+	for _, c := range cuts {
+		for {
+			p := newProgram(c, shape)
+			if shape.TaskMemory == 0 || !slices.ContainsFunc(p.stages, func(s flow.Stage) bool { return s.Memory > shape.TaskMemory }) {
+				return p, nil
+			}
+			if !c.shrink() {
+				break
+			}
+		}
+	}
+	return nil, errs.Invalid.Errorf("sub-bands can't make these channels within a task's %d MiB, since the sweep within one is too long or a profile too large: use --method transpose, or other --channels", shape.TaskMemory>>20)
+}
+
+// longestSweeps returns the probes of the result that has the longest sweep.
+func longestSweeps(all []probe) []probe {
+	worst := slices.MaxFunc(all, func(a, b probe) int { return cmp.Compare(math.Abs(a.chirp.A), math.Abs(b.chirp.A)) })
+	return slices.DeleteFunc(slices.Clone(all), func(p probe) bool { return p.result != worst.result })
+}
+
+// newCut cuts a grid into about some number of tasks, or into more if they would be long.
+// It cuts time first, so that tasks can run near their rows.
+func newCut(g grid, tasks int) cut {
+	r := g.recipe
+	c := cut{grid: g, results: len(r.Results)}
+	tasks = max(tasks, 1)
+	blocks := fft.CeilDiv(g.span, int64(g.mostHop()))
+	// Each stretch splits again what the one before has split of its first block.
+	overlap := int64(2*g.halo + g.spread*g.tileSamples()/g.channels)
+	usual := max(usualSamples/int64(g.channels*r.Input.NChan*c.results), 16*overlap, leastBlocks*int64(g.mostHop()))
+	stretches := max(int64(fft.CeilDiv(tasks, r.Input.NChan)), min(int64(tasks), blocks/leastBlocks))
+	c.cutTime(stretches * fft.CeilDiv(g.span, stretches*usual))
+
+	groups := max(int64(fft.CeilDiv(tasks, c.stretches)), int64(r.Input.NChan*c.results*g.channels*c.hop)*int64(c.blocks)/(2*usualSamples))
+	c.inputs = int(fft.CeilDiv(int64(r.Input.NChan), groups))
+	if groups = fft.CeilDiv(groups, int64(r.Input.NChan)); groups > 1 {
+		// Results in one task share its split, so few are not worth parting.
+		c.results = max(int(fft.CeilDiv(int64(c.results), groups)), min(c.results, 8))
+	}
+	return c
+}
+
+func (g *grid) mostHop() int { return (g.frames - 2*g.halo) / g.hopUnit() * g.hopUnit() }
+
+// cutTime makes at most some number of stretches, and shortens the hop so that they are alike.
+func (c *cut) cutTime(stretches int64) {
+	unit := int64(c.hopUnit())
+	blocks := fft.CeilDiv(c.span, stretches*int64(c.mostHop()))
+	c.blocks, c.hop = int(blocks), c.mostHop()
+	if blocks > 1 {
+		c.hop = int(fft.CeilDiv(c.span, stretches*blocks*unit) * unit)
+	}
+	c.stretches = int(fft.CeilDiv(c.span, blocks*int64(c.hop)))
+}
+
+// shrink makes each task's sums smaller, and reports whether it could.
+func (c *cut) shrink() bool {
+	switch {
+	case c.inputs > 1:
+		c.inputs = fft.CeilDiv(c.inputs, 2)
+	case c.results > 1:
+		c.results = fft.CeilDiv(c.results, 2)
+	case c.blocks > 1:
+		c.cutTime(2 * int64(c.stretches))
+	default:
+		return false
+	}
+	return true
+}
+
+func (c *cut) tasks() int {
+	return c.stretches * fft.CeilDiv(c.recipe.Input.NChan, c.inputs) * fft.CeilDiv(len(c.recipe.Results), c.results)
+}
+
+func (c *cut) collector(shape flow.Shape) *detect.Collector {
+	s := detect.Stretches{Count: c.stretches, Step: int64(c.blocks) * int64(c.hop), Results: c.results, Channels: c.inputs}
+	s.Offset = func(result, channel, fine int) int64 {
+		offset, _ := c.place(result, channel, fine, c.recipe.Results[result].ChirpOf(channel, fine))
+		return offset
+	}
+	for result := range c.recipe.Results {
+		least, most := c.offsets(result)
+		s.Least, s.Most = append(s.Least, least), append(s.Most, most)
+	}
+	return detect.NewCollector(c.recipe, shape, s)
+}
+
+// poolTiles bounds the tiles that a task holds.
+func (g *grid) poolTiles() int { return g.bands*(g.length()/bank.Batch+g.meanSpread) + 1 }
+
+// workBytes bounds the memory of a task, apart from its sums.
+func (g *grid) workBytes() int64 {
+	pols := g.recipe.Input.NPol
+	bytes := int64(g.inputBytes() + pols*(lineBytes(g.length())+binsBytes(g.frames)+lineBytes(2*g.frames)) + 4*planeBytes(g.frames))
+	if g.bands > 1 {
+		bytes += int64(g.poolTiles()*pols*tileBytes + g.ringBytes() + g.bands*5/2*tileBytes + 32<<10) // the last two bound the splitter's
+	}
+	return bytes
+}
+
+// readSamples returns how many samples of a stream all tasks read, for each group of results.
+func (c *cut) readSamples() float64 {
+	overlap := c.bins() - c.hop*c.channels + c.spread*c.tileSamples() + c.window()
+	return float64(c.stretches) * (float64(c.blocks)*float64(c.hop*c.channels) + float64(overlap))
+}
+
+// Nanoseconds for each number, on one of eight busy cores, from this package's benchmark.
+const (
+	nsPerLevel    = 0.075 // of a transform, for each doubling of its length
+	nsPerSplit    = 1.4   // the bank's window, for each sample
+	nsPerTile     = 0.9   // writing a series to memory, and reading it
+	nsPerBin      = 0.5   // the multipliers and the check
+	nsPerDetected = 0.15
+	nsPerCall     = 150  // for each channel or series of a block
+	nsPerTable    = 5    // made once on each node
+	nsPerByte     = 0.03 // of a task's memory, which starts in no cache
+)
+
+// transformNs returns the time of a transform. Its buffers, of some bytes in all, fall out
+// of one cache after another.
+func transformNs(length, bytes int) float64 {
+	missed := math.Log2(float64(bytes) / (512 << 10))
+	return float64(length) * (nsPerLevel*math.Log2(float64(length)) + 0.35*min(max(missed, 0), 6))
+}
+
+// seconds returns the time of all the first stage's arithmetic, apart from its sums.
+func (c *cut) seconds() float64 {
+	r := c.recipe
+	pols, groups := r.Input.NPol, float64(fft.CeilDiv(len(r.Results), c.results))
+	all := float64(c.stretches) * float64(c.blocks)
+	// A channel may have frames in only some of the blocks.
+	used := min(all, float64(r.Results[0].Samples)/float64(c.channels*c.hop)+1)
+
+	forward := transformNs(c.length(), 8*pols*c.length()) + nsPerCall
+	bins := 1.25 * float64(c.frames)
+	var ns float64
+	switch {
+	case c.joins():
+		each := float64(c.bands / c.channels)
+		parts := each + 2*math.Ceil((each-1)/8)
+		forward, bins = forward+nsPerTile/2*float64(c.length()), 1.25*bins
+		ns = float64(len(r.Results)*c.channels) * used * parts * forward
+	case c.bands > 1:
+		ns = float64(c.bands) * min(groups*all, float64(len(r.Results))*used) * (forward + nsPerTile/2*float64(c.length()))
+	default:
+		ns = groups * all * forward
+	}
+	if c.bands > 1 {
+		perFrame := transformNs(c.bands, (1+pols)*tileBytes*c.bands) + nsPerTile/2*float64(c.bands)
+		ns += groups * c.readSamples() * (nsPerSplit + perFrame/float64(c.step()))
+	}
+	inverse := bins*nsPerBin + transformNs(2*c.frames, (16+10+8)*pols*c.frames) + 2*nsPerDetected*float64(c.frames) + nsPerCall
+	ns += float64(len(r.Results)*c.channels) * used * inverse
+	return 1e-9 * (ns*float64(r.Input.Streams()) + nsPerByte*float64(c.tasks())*float64(c.workBytes()))
+}
+
+// wallSeconds returns about how long the first stage takes, if some number of tasks can run at once.
+func (c *cut) wallSeconds(tasks int) float64 {
+	tables := 1e-9 * nsPerTable * float64(c.length()+8*c.frames+20*c.bands)
+	return c.seconds()/float64(min(c.tasks(), max(tasks, 1))) + tables/4
+}

@@ -1,0 +1,104 @@
+// Package fine computes filterbanks and profiles whose channels are finer than the input's.
+//
+// Such channels have smooth windows, so each depends only on the input within its own sweep
+// and the ringing of its tapers. A task therefore takes a stretch of the input, and needs
+// nothing from any other. Each channel's frames come out at their own delay, which is only an
+// index: detect.Collector folds them, or regroups them by time.
+//
+// The stretch is cut into overlapping blocks. For each block and channel, the task multiplies
+// the channel's bins by its window and chirp, inverts them to two samples a frame, and detects.
+// The bins come from one of three kinds of layout, whichever is cheapest:
+//
+//   - One transform of the samples gives every channel's bins. That suits short sweeps.
+//   - A polyphase bank first splits the band into series, and the transform of a block of
+//     one series gives the bins of one channel or several.
+//   - The bank makes several series for each channel. Each is taken at its own delay, and
+//     their bins are joined under ramps. That suits few channels and long sweeps.
+//
+// Every transform is checked by its energy, and a random bin of each block's product is
+// checked against the definition.
+package fine
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+type program struct {
+	cut
+	*detect.Collector
+	seed   uint64
+	stages []flow.Stage
+	tables func() *tables
+	// tamper, in tests, sees each of a worker's buffers after it is filled.
+	tamper func(step string, buffer []byte)
+}
+
+// New returns the program for a recipe that makes several channels from each of its input's.
+func New(r *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
+	if r.Response != nil {
+		return nil, errs.Invalid.Errorf("sub-bands can't apply a stored response: use --method transpose")
+	}
+	p, err := choose(r, shape, slices.Collect(layouts(r)))
+	if err != nil {
+		return nil, err
+	}
+	return proof.WithAmplitudes(p, r), nil
+}
+
+func newProgram(c cut, shape flow.Shape) *program {
+	p := &program{cut: c, Collector: c.collector(shape), seed: shape.Seed}
+	p.tables = sync.OnceValue(func() *tables { return newTables(&p.grid) })
+	p.stages = slices.Clone(p.Collector.Stages())
+	first, in := &p.stages[0], c.recipe.Input
+	samples := int64(min(c.readSamples(), float64(c.stretches)*float64(c.recipe.Length))) * c.valuesEach()
+	first.ReadBytes = in.Coding.Bytes(samples) * int64(in.Streams()*fft.CeilDiv(len(c.recipe.Results), c.results))
+	first.Seconds += c.seconds()
+	first.Memory += c.workBytes()
+	return p
+}
+
+func (p *program) Stages() []flow.Stage { return p.stages }
+
+func (p *program) Reads(task flow.Task) (reads []flow.Read) {
+	if task.Stage > 0 {
+		return nil
+	}
+	share, r := p.Share(task), p.recipe
+	from := p.firstSample(share.Stretches[0]*int64(p.blocks)) - int64(p.spread*p.tileSamples())
+	to := p.firstSample(share.Stretches[1]*int64(p.blocks)-1) + int64(p.bins()+p.window())
+	if from, to = from-page, to+page; to-from >= r.Length {
+		from, to = 0, r.Length
+	}
+	box := signal.Box{Stream: share.Channels[0] * r.Input.NPol, Streams: (share.Channels[1] - share.Channels[0]) * r.Input.NPol}
+	for from < to {
+		var n int64
+		if box.From, box.To, n = p.stored(from, to); box.Len() > 0 {
+			reads = append(reads, flow.Read{Box: box})
+		}
+		from += n
+	}
+	return reads
+}
+
+func (p *program) Run(ctx context.Context, task flow.Task, env flow.Env) (flow.Proof, error) {
+	if task.Stage > 0 {
+		return p.Collector.Run(ctx, task, env)
+	}
+	w, share := newWorker(p, task, detect.Input(p.recipe, env)), p.Share(task)
+	for input := share.Channels[0]; input < share.Channels[1]; input++ {
+		if err := w.run(ctx, input, share.Results); err != nil {
+			return nil, err
+		}
+	}
+	return w.sums.Finish(ctx)
+}

@@ -1,0 +1,187 @@
+package fine
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+	"unsafe"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+)
+
+// A source gives the blocks of an input channel's series. Blocks are taken in order.
+type source interface {
+	// begin starts on blocks [from, to). waits has the longest wait of each series.
+	begin(channel int, from, to int64, waits []int)
+	// prepare makes a block ready to load.
+	prepare(ctx context.Context, block int64) error
+	// load does the first pass of the transform of a series, and returns the energy of its samples.
+	load(dst unsafe.Pointer, block int64, series, wait, pol int) float64
+	// release says that a block is done with the series before end.
+	release(ctx context.Context, block int64, end int) error
+}
+
+// samples is the source whose one series is the input itself.
+type samples struct {
+	*tables
+	input *input
+}
+
+func (s samples) begin(channel int, from, to int64, _ []int) {
+	s.input.begin(channel, s.firstSample(from), s.firstSample(to-1)+int64(s.bins()))
+}
+
+func (s samples) prepare(ctx context.Context, block int64) error {
+	return s.input.advance(ctx, s.firstSample(block), s.bins())
+}
+
+func (s samples) load(dst unsafe.Pointer, block int64, _, _, pol int) (energy float64) {
+	const most = 64 // butterflies whose energy a float32 sums well
+	size, l, kernel := s.sampleBytes(), s.forward, fromInt8
+	src := s.input.samples(pol, s.firstSample(block))[:l.length*size]
+	if s.coding().Bits == 32 {
+		kernel = fromFloat32
+	}
+	for row, rows := 0, l.length/lanes/firstRadix; row < rows; row += most {
+		var energies [fft.Lanes]float32
+		twiddles := unsafe.Add(l.first, row*(firstRadix-1)*rowBytes)
+		kernel(unsafe.Add(dst, row*rowBytes), twiddles, -l.pitch, address(src[row*lanes*size:]), -len(src)/firstRadix, min(most, rows-row), address(energies[:]))
+		for _, e := range energies[:lanes] {
+			energy += float64(e)
+		}
+	}
+	return energy
+}
+
+func (samples) release(context.Context, int64, int) error { return nil }
+
+// tileBytes is the size of a tile of one polarisation: a batch of one series.
+const tileBytes = bank.BatchVecs * fft.VecBytes
+
+// ringTiles returns a power of two of tiles that spans all the times at which tiles are held.
+func (g *grid) ringTiles() int { return 1 << bits.Len(uint(2*g.length()/bank.Batch+g.spread)) }
+
+func (g *grid) ringBytes() int { return g.ringTiles() * g.bands * (8 + 4*g.recipe.Input.NPol) }
+
+// subbands is the source that splits the input by a bank. Its times are in tiles.
+//
+// A block of all the series is far larger than a cache. So as soon as a series has been read,
+// its tiles are filled with the next block's series, and writing them fetches nothing from memory.
+type subbands struct {
+	*tables
+	input    *input
+	splitter *bank.Splitter
+
+	// A tile is named by minus its offset in the pool. Tile 0 takes what no block needs.
+	pool  []byte
+	fresh int   // the last tile that was ever used
+	free  []int // the last freed is last
+	// These rings are indexed by time, then by polarisation if they have that, and by series.
+	tiles    []int
+	energies []float32
+
+	waits    []int
+	oldest   []int64 // by series: the first time that is still needed
+	now, end int64   // the times of the next batch, and after the last
+	released int     // series, of the current block
+
+	batch [][]fft.Vec
+	legs  [][firstRadix]int
+}
+
+func newSubbands(t *tables, in *input, env flow.Env) *subbands {
+	ring, slots := env.Scratch(t.ringBytes()), t.ringTiles()*t.bands
+	return &subbands{
+		tables: t, input: in, splitter: t.bank.NewSplitter(t.coding(), env.Scratch(t.bank.SplitterBytes())),
+		pool:  env.Scratch(t.poolTiles() * len(in.buffers) * tileBytes),
+		tiles: unsafe.Slice((*int)(address(ring)), slots), energies: signal.As[float32](ring[8*slots:]),
+		oldest: make([]int64, t.bands), batch: make([][]fft.Vec, t.bands), legs: make([][firstRadix]int, t.length()/seriesUnit),
+	}
+}
+
+// timeOf returns the time at which a block begins, in a series that does not wait.
+func (s *subbands) timeOf(block int64) int64 { return block * int64(s.hop*s.channels/s.tileSamples()) }
+
+func (s *subbands) endOf(block int64) int64 { return s.timeOf(block) + int64(s.length()/bank.Batch) }
+
+func (s *subbands) sampleOf(time int64) int64 { return s.firstSample(0) + time*int64(s.tileSamples()) }
+
+func (s *subbands) slot(time int64) int { return int(time) & (len(s.tiles)/s.bands - 1) }
+
+func (s *subbands) begin(channel int, from, to int64, waits []int) {
+	for i, wait := range waits {
+		s.oldest[i] = s.timeOf(from) - int64(wait)
+	}
+	s.waits, s.now, s.end, s.fresh, s.free = waits, slices.Min(s.oldest), s.endOf(to-1), 0, s.free[:0]
+	s.input.begin(channel, s.sampleOf(s.now), s.sampleOf(s.end-1)+int64(s.bank.Reach()))
+}
+
+func (s *subbands) prepare(ctx context.Context, block int64) (err error) {
+	for s.released = 0; s.now < s.endOf(block) && err == nil; {
+		err = s.split(ctx)
+	}
+	return err
+}
+
+// split makes the next tile of every series.
+func (s *subbands) split(ctx context.Context) error {
+	from, pols := s.sampleOf(s.now), len(s.input.buffers)
+	if err := s.input.advance(ctx, from, s.bank.Reach()); err != nil {
+		return err
+	}
+	slot := s.slot(s.now)
+	tiles := s.tiles[slot*s.bands:][:s.bands]
+	for i := range tiles {
+		switch last := len(s.free) - 1; {
+		case s.now < s.oldest[i]:
+			tiles[i] = 0
+		case last >= 0:
+			tiles[i], s.free = s.free[last], s.free[:last]
+		default:
+			s.fresh -= pols * tileBytes
+			tiles[i] = s.fresh
+		}
+	}
+	for pol := range pols {
+		pool := fft.Vecs(s.pool[pol*tileBytes:])
+		for i, tile := range tiles {
+			s.batch[i] = pool[uint(-tile)/fft.VecBytes:][:bank.BatchVecs]
+		}
+		s.splitter.Split(s.batch, 0, s.input.samples(pol, from))
+		tileEnergies(address(s.energies[(slot*pols+pol)*s.bands:][:s.bands]), address(pool), tiles)
+	}
+	s.now++
+	return nil
+}
+
+func (s *subbands) load(dst unsafe.Pointer, block int64, series, wait, pol int) (energy float64) {
+	time, pols, mask := int(s.timeOf(block))-wait, len(s.input.buffers), len(s.tiles)/s.bands-1
+	for leg := range firstRadix {
+		for i := range s.legs {
+			s.legs[i][leg] = s.tiles[time&mask*s.bands+series]
+			energy += float64(s.energies[(time&mask*pols+pol)*s.bands+series])
+			time++
+		}
+	}
+	fromTiles(dst, s.forward.first, -s.forward.pitch, address(s.pool[pol*tileBytes:]), s.legs)
+	return energy
+}
+
+func (s *subbands) release(ctx context.Context, block int64, end int) (err error) {
+	if s.endOf(block) == s.end {
+		return nil
+	}
+	for mask := len(s.tiles)/s.bands - 1; s.released < end; s.released++ {
+		oldest := &s.oldest[s.released]
+		for needed := s.timeOf(block+1) - int64(s.waits[s.released]); *oldest < needed; *oldest++ {
+			s.free = append(s.free, s.tiles[int(*oldest)&mask*s.bands+s.released])
+		}
+	}
+	for len(s.free) >= s.bands && err == nil {
+		err = s.split(ctx)
+	}
+	return err
+}

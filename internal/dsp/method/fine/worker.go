@@ -1,0 +1,296 @@
+package fine
+
+import (
+	"context"
+	"math"
+	"math/cmplx"
+	"math/rand/v2"
+	"unsafe"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
+)
+
+// binsBytes returns the size of a channel's bins, for a block of some frames.
+func binsBytes(frames int) int { return 8*frames*5/4 + fft.VecBytes }
+
+// planeBytes returns the size of one product of a block's frames, with room for kernels to read past them.
+func planeBytes(frames int) int { return 4 * (frames + fft.Lanes) }
+
+// A worker does one task of the first stage.
+type worker struct {
+	*tables
+	sums   *detect.Sums
+	source source
+	random *rand.Rand
+	pols   int
+
+	channels []channel // of one input channel, by fine channel and then result
+	waits    []int
+
+	// These have each polarisation in turn. Bins and voltages have their real and
+	// imaginary parts swapped, so that a forward transform inverts.
+	spectrum, bins, voltages []byte
+	planes                   []float32 // each product of a block's frames
+
+	// held names the block of a series that is in spectrum, and has the energy that it should have.
+	held struct {
+		series, wait int
+		energy       float64
+	}
+	terms [5]float64
+	ends []int32
+	runs []float32
+
+	tamper func(step string, buffer []byte)
+}
+
+func newWorker(p *program, task flow.Task, env flow.Env) *worker {
+	t, pols := p.tables(), p.recipe.Input.NPol
+	w := &worker{
+		tables: t, sums: p.Begin(task, env), random: proof.Rand(p.seed, task.Index), pols: pols, waits: make([]int, t.bands),
+		spectrum: env.Scratch(pols * lineBytes(t.length())), bins: env.Scratch(pols * binsBytes(t.frames)),
+		voltages: env.Scratch(pols * lineBytes(2*t.frames)), planes: signal.As[float32](env.Scratch(p.Products * planeBytes(t.frames))),
+		runs: make([]float32, t.frames/detect.MostRun+2*fft.Lanes), tamper: p.tamper,
+	}
+	// Their padding counts in their energies.
+	clear(w.spectrum)
+	clear(w.bins)
+	if in := newInput(t.grid, env); t.bands == 1 {
+		w.source = samples{t, in}
+	} else {
+		w.source = newSubbands(t, in, env)
+	}
+	return w
+}
+
+// run makes the task's frames from one input channel, for some results.
+func (w *worker) run(ctx context.Context, input int, results [2]int) error {
+	each, hop := results[1]-results[0], int64(w.hop)
+	if w.channels == nil {
+		w.channels = make([]channel, w.layout.channels*each)
+	}
+	first, end := int64(math.MaxInt64), int64(math.MinInt64)
+	clear(w.waits)
+	for i := range w.channels {
+		ch, result, fine := &w.channels[i], results[0]+i%each, i/each
+		if ch.from, ch.to = w.sums.Frames(result, input*w.layout.channels+fine); ch.from >= ch.to {
+			continue
+		}
+		w.plan(ch, result, input, fine)
+		first, end = min(first, (ch.from-ch.offset)/hop), max(end, fft.CeilDiv(ch.to-ch.offset, hop))
+		for _, p := range ch.parts {
+			w.waits[p.series] = max(w.waits[p.series], p.wait)
+		}
+	}
+	if first >= end {
+		return nil
+	}
+	w.source.begin(input, first, end, w.waits)
+	for block := first; block < end; block++ {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := w.runBlock(ctx, input, block, each); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runBlock makes one block of every channel. Each fine channel has some number of results.
+func (w *worker) runBlock(ctx context.Context, input int, block int64, results int) error {
+	if err := w.source.prepare(ctx, block); err != nil {
+		return err
+	}
+	w.held.series = -1
+	probed := w.random.IntN(len(w.channels))
+	for i := range w.channels {
+		ch := &w.channels[i]
+		first := ch.offset + block*int64(w.hop)
+		if from, to := max(ch.from, first), min(ch.to, first+int64(w.hop)); from < to {
+			if err := w.filter(ch, block, i >= probed); err != nil {
+				return err
+			}
+			if i >= probed {
+				probed = len(w.channels)
+			}
+			if err := w.detect(ch, input, from, w.halo+int(from-first), w.halo+int(to-first)); err != nil {
+				return err
+			}
+		}
+		if (i+1)%results == 0 {
+			next := w.bands
+			if i+1 < len(w.channels) {
+				next, _ = w.seriesOf((i + 1) / results)
+			}
+			if err := w.source.release(ctx, block, next); err != nil {
+				return err
+			}
+		}
+	}
+	return w.checkSpectrum()
+}
+
+// transform puts a block of a part's series in the spectrum, unless it is there.
+func (w *worker) transform(p *part, block int64) error {
+	if w.held.series == p.series && w.held.wait == p.wait {
+		return nil
+	}
+	if err := w.checkSpectrum(); err != nil {
+		return err
+	}
+	w.held.series, w.held.wait, w.held.energy = p.series, p.wait, 0
+	for pol := range w.pols {
+		dst := address(w.spectrum[pol*len(w.spectrum)/w.pols:])
+		w.held.energy += w.source.load(dst, block, p.series, p.wait, pol)
+		w.forward.finish(dst)
+	}
+	w.show("spectrum", w.spectrum)
+	return detect.Finite(w.held.energy)
+}
+
+// checkSpectrum checks the spectrum once it has been used, so as to guard it all the while.
+func (w *worker) checkSpectrum() error {
+	if w.held.series < 0 {
+		return nil
+	}
+	if got := fft.Energy(fft.Vecs(w.spectrum)) / float64(w.length()); !detect.Agree(got, w.held.energy, w.held.energy) {
+		return proof.Failed("a block with an energy of %g had %g after its transform", w.held.energy, got)
+	}
+	return nil
+}
+
+var multipliers = [3][2]func(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows []int, gains, lanes unsafe.Pointer, c *[5]float64){
+	1: {multiply1, multiplyAdd1}, 2: {multiply2, multiplyAdd2},
+}
+
+// filter sets the bins to a block of a channel. If probe is set, it checks one of them.
+func (w *worker) filter(ch *channel, block int64, probe bool) error {
+	low, high := w.binsOf(ch.fine)
+	bin, written := -1, ch.parts[0].from
+	if probe {
+		bin = written + w.random.IntN(ch.parts[len(ch.parts)-1].to-written)
+	}
+	var want complex128
+	var scale float64
+	w.clearBins(0, written-low)
+	for i := range ch.parts {
+		p := &ch.parts[i]
+		if err := w.transform(p, block); err != nil {
+			return err
+		}
+		// The first bins are shared with the part before.
+		w.multiply(p, low, p.from, written, multipliers[w.pols][1])
+		w.multiply(p, low, written, p.to, multipliers[w.pols][0])
+		if written = p.to; p.from <= bin && bin < p.to {
+			y, size := w.product(ch, i, bin)
+			want, scale = want+y, scale+size
+		}
+	}
+	w.clearBins(written-low, high-low)
+	w.show("bins", w.bins)
+	if !probe {
+		return nil
+	}
+	if got := at(w.bins, -(bin-low)/lanes*rowBytes, bin%lanes); !proof.Agree(complex(imag(got), real(got)), want, scale) {
+		return proof.Failed("a bin of a channel is %g, and should be %g", complex(imag(got), real(got)), want)
+	}
+	return nil
+}
+
+func (w *worker) clearBins(from, to int) {
+	for pol := 0; pol < w.pols && from < to; pol++ {
+		clear(w.bins[pol*binsBytes(w.frames):][8*from : 8*to])
+	}
+}
+
+// rowOf returns the index in rows of a bin. Every series has frequency 0 at its bin 0.
+func (w *worker) rowOf(bin int) int {
+	return (bin + w.layout.bins()/2) % w.forward.length / lanes
+}
+
+// multiply gives a kernel the bins [from, to) of a part, whose channel's start at low.
+func (w *worker) multiply(p *part, low, from, to int, kernel func(unsafe.Pointer, int, unsafe.Pointer, int, []int, unsafe.Pointer, unsafe.Pointer, *[5]float64)) {
+	if from == to {
+		return
+	}
+	w.terms = [5]float64{p.terms[0], p.terms[1], p.terms[2], p.terms[3], float64(from - (p.from+p.to)/2)}
+	rows := w.rows[w.rowOf(from):][:(to-from)/lanes]
+	kernel(address(w.bins[8*(from-low):8*(to-low)]), -binsBytes(w.frames), address(w.spectrum), -lineBytes(w.forward.length),
+		rows, address(p.shape[from-p.from:to-p.from]), address(w.numbers), &w.terms)
+}
+
+// product works out in float64 what a part gives a bin of its channel's first polarisation,
+// and the most that it could give.
+func (w *worker) product(ch *channel, part, bin int) (y complex128, size float64) {
+	p, u := &ch.parts[part], w.frequency(float64(bin))
+	window := w.recipe.Results[ch.result].Detection.Window(ch.fine)
+	x := at(w.spectrum, w.rows[w.rowOf(bin)], bin%lanes) * complex(w.share(bin, p.series, part > 0, part < len(ch.parts)-1), 0)
+	return x * complex(window.At(u), 0) * bank.Phasor(p.phase(ch.chirp, u)), cmplx.Abs(x) / math.Sqrt(window.High-window.Low)
+}
+
+// detect inverts the bins, and adds frames [from, to) of the block to the sums. The first is a frame of the result.
+func (w *worker) detect(ch *channel, input int, frame int64, from, to int) error {
+	size, l := lineBytes(w.inverse.length), w.inverse
+	for pol := range w.pols {
+		dst := address(w.voltages[pol*size:])
+		fromBins(dst, l.first, -l.pitch, address(w.bins[pol*binsBytes(w.frames):]), -l.length)
+		l.finish(dst)
+	}
+	w.show("voltages", w.voltages)
+	plane := planeBytes(w.frames) / 4
+	kernel, count := power1, len(w.planes)/plane
+	if count == 4 {
+		kernel = products
+	} else if w.pols == 2 {
+		kernel = power2
+	}
+	kernel(address(w.planes), -4*plane, address(w.voltages), -size, w.samples)
+
+	var planes [4][]float32
+	var kept, all float64
+	for i := range count {
+		if planes[i] = w.planes[i*plane:][from:to]; i < 2 {
+			inner, whole := w.total(w.planes[i*plane:], from, to)
+			kept, all = kept+inner, all+whole
+		}
+	}
+	if want := fft.Energy(fft.Vecs(w.bins)) * float64(l.length); !detect.Agree(all, want, want) {
+		if err := detect.Finite(float64(float32(want))); err != nil {
+			return err
+		}
+		return proof.Failed("a block of a channel with an energy of %g had a power of %g", want, all)
+	}
+	w.sums.Add(ch.result, input*w.layout.channels+ch.fine, frame, planes[:count], kept)
+	return nil
+}
+
+// total returns the sum of the frames [from, to) of a plane, and that of all of them.
+func (w *worker) total(plane []float32, from, to int) (inner, all float64) {
+	w.ends = w.ends[:0]
+	at := 0
+	for _, end := range [...]int{from, to, w.frames} {
+		for at < end {
+			at = min(at+detect.MostRun, end)
+			w.ends = append(w.ends, int32(at))
+		}
+	}
+	detect.SumRuns(w.runs, plane, w.ends)
+	for i, end := range w.ends {
+		if all += float64(w.runs[i]); int(end) > from && int(end) <= to {
+			inner += float64(w.runs[i])
+		}
+	}
+	return inner, all
+}
+
+func (w *worker) show(step string, buffer []byte) {
+	if w.tamper != nil {
+		w.tamper(step, buffer)
+	}
+}
