@@ -12,16 +12,16 @@ const PackedBytes = fft.PackedBytes
 
 // Pack packs whole batches of a series. The numbers must be finite.
 func Pack(dst []byte, src []fft.Vec) {
-	eachRun(dst, src, func(run []fft.BlockPair) { fft.PackBlocks(run, fft.VecBytes) })
+	eachRun(dst, src, true)
 }
 
 // Unpack fills dst, which is whole batches, from a packed series.
 func Unpack(dst []fft.Vec, src []byte) {
 	fetch(address(src), min(len(src), len(dst)/BatchVecs*PackedBytes))
-	eachRun(src, dst, func(run []fft.BlockPair) { fft.UnpackBlocks(run, fft.VecBytes) })
+	eachRun(src, dst, false)
 }
 
-func eachRun(packed []byte, vecs []fft.Vec, kernel func([]fft.BlockPair)) {
+func eachRun(packed []byte, vecs []fft.Vec, pack bool) {
 	batches := len(vecs) / BatchVecs
 	if len(vecs)%BatchVecs != 0 || len(packed) < batches*PackedBytes {
 		panic(fmt.Sprintf("bank: %d Vecs do not match %d packed bytes", len(vecs), len(packed)))
@@ -32,6 +32,10 @@ func eachRun(packed []byte, vecs []fft.Vec, kernel func([]fft.BlockPair)) {
 		for i := range n {
 			run[i] = fft.BlockPair{Packed: address(packed[(first+i)*PackedBytes:]), Vecs: address(vecs[(first+i)*BatchVecs:])}
 		}
-		kernel(run[:n])
+		if pack {
+			fft.PackBlocks(run[:n], fft.VecBytes)
+		} else {
+			fft.UnpackBlocks(run[:n], fft.VecBytes)
+		}
 	}
 }

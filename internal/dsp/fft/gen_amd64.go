@@ -152,25 +152,25 @@ func addRows(sum *Vec, p []Vec) {
 	}
 }
 
-func innerInt8(sums *Vec, w, x unsafe.Pointer, n int) {
+func innerInt8(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	switch Width() {
 	case 16:
-		innerInt8x16(sums, w, x, n)
+		innerInt8x16(sums, w, x, n, periods)
 	case 8:
-		innerInt8x8(sums, w, x, n)
+		innerInt8x8(sums, w, x, n, periods)
 	default:
-		innerInt8x1(sums, w, x, n)
+		innerInt8x1(sums, w, x, n, periods)
 	}
 }
 
-func innerFloat32(sums *Vec, w, x unsafe.Pointer, n int) {
+func innerFloat32(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	switch Width() {
 	case 16:
-		innerFloat32x16(sums, w, x, n)
+		innerFloat32x16(sums, w, x, n, periods)
 	case 8:
-		innerFloat32x8(sums, w, x, n)
+		innerFloat32x8(sums, w, x, n, periods)
 	default:
-		innerFloat32x1(sums, w, x, n)
+		innerFloat32x1(sums, w, x, n, periods)
 	}
 }
 
@@ -871,39 +871,41 @@ func addRowsx16(sum *Vec, p []Vec) {
 
 //go:norace
 //go:nocheckptr
-func innerInt8x16(sums *Vec, w, x unsafe.Pointer, n int) {
+func innerInt8x16(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	constants := constantsx16
 	var total0Re, total0Im vf16
 	var total1Re, total1Im vf16
 	var total2Re, total2Im vf16
 	var total3Re, total3Im vf16
-	for ; n > 0; n -= 64 {
-		v2, v3 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 0)))), *(*vu16)(unsafe.Add(constants, 1600))
-		v4, v5 := v2.Permute(v3), *(*vu16)(unsafe.Add(constants, 1664))
-		v6 := v4.ShiftLeft(v5)
-		v7, v8 := v6.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf16)(w))
-		v9, v10 := v8.MulAdd(v7, total0Re), v7.MulAdd(v7, total0Im)
-		total0Re, total0Im = v9, v10
-		v12 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 16))))
-		v13 := v12.Permute(v3)
-		v14 := v13.ShiftLeft(v5)
-		v15, v16 := v14.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf16)(unsafe.Add(w, 64)))
-		v17, v18 := v16.MulAdd(v15, total1Re), v15.MulAdd(v15, total1Im)
-		total1Re, total1Im = v17, v18
-		v20 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 32))))
-		v21 := v20.Permute(v3)
-		v22 := v21.ShiftLeft(v5)
-		v23, v24 := v22.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf16)(unsafe.Add(w, 128)))
-		v25, v26 := v24.MulAdd(v23, total2Re), v23.MulAdd(v23, total2Im)
-		total2Re, total2Im = v25, v26
-		v28 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 48))))
-		v29 := v28.Permute(v3)
-		v30 := v29.ShiftLeft(v5)
-		v31, v32 := v30.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf16)(unsafe.Add(w, 192)))
-		v33, v34 := v32.MulAdd(v31, total3Re), v31.MulAdd(v31, total3Im)
-		total3Re, total3Im = v33, v34
-		w = unsafe.Add(w, 256)
-		x = unsafe.Add(x, 64)
+	for range periods {
+		for n, w := n, w; n > 0; n -= 64 {
+			v2, v3 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 0)))), *(*vu16)(unsafe.Add(constants, 1600))
+			v4, v5 := v2.Permute(v3), *(*vu16)(unsafe.Add(constants, 1664))
+			v6 := v4.ShiftLeft(v5)
+			v7, v8 := v6.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf16)(w))
+			v9, v10 := v8.MulAdd(v7, total0Re), v7.MulAdd(v7, total0Im)
+			total0Re, total0Im = v9, v10
+			v12 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 16))))
+			v13 := v12.Permute(v3)
+			v14 := v13.ShiftLeft(v5)
+			v15, v16 := v14.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf16)(unsafe.Add(w, 64)))
+			v17, v18 := v16.MulAdd(v15, total1Re), v15.MulAdd(v15, total1Im)
+			total1Re, total1Im = v17, v18
+			v20 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 32))))
+			v21 := v20.Permute(v3)
+			v22 := v21.ShiftLeft(v5)
+			v23, v24 := v22.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf16)(unsafe.Add(w, 128)))
+			v25, v26 := v24.MulAdd(v23, total2Re), v23.MulAdd(v23, total2Im)
+			total2Re, total2Im = v25, v26
+			v28 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 48))))
+			v29 := v28.Permute(v3)
+			v30 := v29.ShiftLeft(v5)
+			v31, v32 := v30.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf16)(unsafe.Add(w, 192)))
+			v33, v34 := v32.MulAdd(v31, total3Re), v31.MulAdd(v31, total3Im)
+			total3Re, total3Im = v33, v34
+			w = unsafe.Add(w, 256)
+			x = unsafe.Add(x, 64)
+		}
 	}
 	v35, v36, v37, v38 := total0Re.Add(total1Re), total0Im.Add(total1Im), total2Re.Add(total3Re), total2Im.Add(total3Im)
 	v39, v40 := v35.Add(v37), v36.Add(v38)
@@ -913,26 +915,28 @@ func innerInt8x16(sums *Vec, w, x unsafe.Pointer, n int) {
 
 //go:norace
 //go:nocheckptr
-func innerFloat32x16(sums *Vec, w, x unsafe.Pointer, n int) {
+func innerFloat32x16(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	var total0Re, total0Im vf16
 	var total1Re, total1Im vf16
 	var total2Re, total2Im vf16
 	var total3Re, total3Im vf16
-	for ; n > 0; n -= 64 {
-		v1, v2 := (*(*vf16)(x)), (*(*vf16)(w))
-		v3, v4 := v2.MulAdd(v1, total0Re), v1.MulAdd(v1, total0Im)
-		total0Re, total0Im = v3, v4
-		v5, v6 := (*(*vf16)(unsafe.Add(x, 64))), (*(*vf16)(unsafe.Add(w, 64)))
-		v7, v8 := v6.MulAdd(v5, total1Re), v5.MulAdd(v5, total1Im)
-		total1Re, total1Im = v7, v8
-		v9, v10 := (*(*vf16)(unsafe.Add(x, 128))), (*(*vf16)(unsafe.Add(w, 128)))
-		v11, v12 := v10.MulAdd(v9, total2Re), v9.MulAdd(v9, total2Im)
-		total2Re, total2Im = v11, v12
-		v13, v14 := (*(*vf16)(unsafe.Add(x, 192))), (*(*vf16)(unsafe.Add(w, 192)))
-		v15, v16 := v14.MulAdd(v13, total3Re), v13.MulAdd(v13, total3Im)
-		total3Re, total3Im = v15, v16
-		w = unsafe.Add(w, 256)
-		x = unsafe.Add(x, 256)
+	for range periods {
+		for n, w := n, w; n > 0; n -= 64 {
+			v1, v2 := (*(*vf16)(x)), (*(*vf16)(w))
+			v3, v4 := v2.MulAdd(v1, total0Re), v1.MulAdd(v1, total0Im)
+			total0Re, total0Im = v3, v4
+			v5, v6 := (*(*vf16)(unsafe.Add(x, 64))), (*(*vf16)(unsafe.Add(w, 64)))
+			v7, v8 := v6.MulAdd(v5, total1Re), v5.MulAdd(v5, total1Im)
+			total1Re, total1Im = v7, v8
+			v9, v10 := (*(*vf16)(unsafe.Add(x, 128))), (*(*vf16)(unsafe.Add(w, 128)))
+			v11, v12 := v10.MulAdd(v9, total2Re), v9.MulAdd(v9, total2Im)
+			total2Re, total2Im = v11, v12
+			v13, v14 := (*(*vf16)(unsafe.Add(x, 192))), (*(*vf16)(unsafe.Add(w, 192)))
+			v15, v16 := v14.MulAdd(v13, total3Re), v13.MulAdd(v13, total3Im)
+			total3Re, total3Im = v15, v16
+			w = unsafe.Add(w, 256)
+			x = unsafe.Add(x, 256)
+		}
 	}
 	v17, v18, v19, v20 := total0Re.Add(total1Re), total0Im.Add(total1Im), total2Re.Add(total3Re), total2Im.Add(total3Im)
 	v21, v22 := v17.Add(v19), v18.Add(v20)
@@ -2157,39 +2161,41 @@ func addRowsx8(sum *Vec, p []Vec) {
 
 //go:norace
 //go:nocheckptr
-func innerInt8x8(sums *Vec, w, x unsafe.Pointer, n int) {
+func innerInt8x8(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	constants := constantsx8
 	var total0Re, total0Im vf8
 	var total1Re, total1Im vf8
 	var total2Re, total2Im vf8
 	var total3Re, total3Im vf8
-	for ; n > 0; n -= 32 {
-		v2, v3 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 0))).ReshapeToUint32s(), *(*vu8)(unsafe.Add(constants, 800))
-		v4, v5 := v2.Permute(v3), *(*vu8)(unsafe.Add(constants, 832))
-		v6 := v4.ShiftLeft(v5)
-		v7, v8 := v6.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf8)(w))
-		v9, v10 := v8.MulAdd(v7, total0Re), v7.MulAdd(v7, total0Im)
-		total0Re, total0Im = v9, v10
-		v12 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 8))).ReshapeToUint32s()
-		v13 := v12.Permute(v3)
-		v14 := v13.ShiftLeft(v5)
-		v15, v16 := v14.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf8)(unsafe.Add(w, 32)))
-		v17, v18 := v16.MulAdd(v15, total1Re), v15.MulAdd(v15, total1Im)
-		total1Re, total1Im = v17, v18
-		v20 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 16))).ReshapeToUint32s()
-		v21 := v20.Permute(v3)
-		v22 := v21.ShiftLeft(v5)
-		v23, v24 := v22.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf8)(unsafe.Add(w, 64)))
-		v25, v26 := v24.MulAdd(v23, total2Re), v23.MulAdd(v23, total2Im)
-		total2Re, total2Im = v25, v26
-		v28 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 24))).ReshapeToUint32s()
-		v29 := v28.Permute(v3)
-		v30 := v29.ShiftLeft(v5)
-		v31, v32 := v30.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf8)(unsafe.Add(w, 96)))
-		v33, v34 := v32.MulAdd(v31, total3Re), v31.MulAdd(v31, total3Im)
-		total3Re, total3Im = v33, v34
-		w = unsafe.Add(w, 128)
-		x = unsafe.Add(x, 32)
+	for range periods {
+		for n, w := n, w; n > 0; n -= 32 {
+			v2, v3 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 0))).ReshapeToUint32s(), *(*vu8)(unsafe.Add(constants, 800))
+			v4, v5 := v2.Permute(v3), *(*vu8)(unsafe.Add(constants, 832))
+			v6 := v4.ShiftLeft(v5)
+			v7, v8 := v6.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf8)(w))
+			v9, v10 := v8.MulAdd(v7, total0Re), v7.MulAdd(v7, total0Im)
+			total0Re, total0Im = v9, v10
+			v12 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 8))).ReshapeToUint32s()
+			v13 := v12.Permute(v3)
+			v14 := v13.ShiftLeft(v5)
+			v15, v16 := v14.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf8)(unsafe.Add(w, 32)))
+			v17, v18 := v16.MulAdd(v15, total1Re), v15.MulAdd(v15, total1Im)
+			total1Re, total1Im = v17, v18
+			v20 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 16))).ReshapeToUint32s()
+			v21 := v20.Permute(v3)
+			v22 := v21.ShiftLeft(v5)
+			v23, v24 := v22.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf8)(unsafe.Add(w, 64)))
+			v25, v26 := v24.MulAdd(v23, total2Re), v23.MulAdd(v23, total2Im)
+			total2Re, total2Im = v25, v26
+			v28 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 24))).ReshapeToUint32s()
+			v29 := v28.Permute(v3)
+			v30 := v29.ShiftLeft(v5)
+			v31, v32 := v30.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf8)(unsafe.Add(w, 96)))
+			v33, v34 := v32.MulAdd(v31, total3Re), v31.MulAdd(v31, total3Im)
+			total3Re, total3Im = v33, v34
+			w = unsafe.Add(w, 128)
+			x = unsafe.Add(x, 32)
+		}
 	}
 	v35, v36, v37, v38 := total0Re.Add(total1Re), total0Im.Add(total1Im), total2Re.Add(total3Re), total2Im.Add(total3Im)
 	v39, v40 := v35.Add(v37), v36.Add(v38)
@@ -2199,26 +2205,28 @@ func innerInt8x8(sums *Vec, w, x unsafe.Pointer, n int) {
 
 //go:norace
 //go:nocheckptr
-func innerFloat32x8(sums *Vec, w, x unsafe.Pointer, n int) {
+func innerFloat32x8(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	var total0Re, total0Im vf8
 	var total1Re, total1Im vf8
 	var total2Re, total2Im vf8
 	var total3Re, total3Im vf8
-	for ; n > 0; n -= 32 {
-		v1, v2 := (*(*vf8)(x)), (*(*vf8)(w))
-		v3, v4 := v2.MulAdd(v1, total0Re), v1.MulAdd(v1, total0Im)
-		total0Re, total0Im = v3, v4
-		v5, v6 := (*(*vf8)(unsafe.Add(x, 32))), (*(*vf8)(unsafe.Add(w, 32)))
-		v7, v8 := v6.MulAdd(v5, total1Re), v5.MulAdd(v5, total1Im)
-		total1Re, total1Im = v7, v8
-		v9, v10 := (*(*vf8)(unsafe.Add(x, 64))), (*(*vf8)(unsafe.Add(w, 64)))
-		v11, v12 := v10.MulAdd(v9, total2Re), v9.MulAdd(v9, total2Im)
-		total2Re, total2Im = v11, v12
-		v13, v14 := (*(*vf8)(unsafe.Add(x, 96))), (*(*vf8)(unsafe.Add(w, 96)))
-		v15, v16 := v14.MulAdd(v13, total3Re), v13.MulAdd(v13, total3Im)
-		total3Re, total3Im = v15, v16
-		w = unsafe.Add(w, 128)
-		x = unsafe.Add(x, 128)
+	for range periods {
+		for n, w := n, w; n > 0; n -= 32 {
+			v1, v2 := (*(*vf8)(x)), (*(*vf8)(w))
+			v3, v4 := v2.MulAdd(v1, total0Re), v1.MulAdd(v1, total0Im)
+			total0Re, total0Im = v3, v4
+			v5, v6 := (*(*vf8)(unsafe.Add(x, 32))), (*(*vf8)(unsafe.Add(w, 32)))
+			v7, v8 := v6.MulAdd(v5, total1Re), v5.MulAdd(v5, total1Im)
+			total1Re, total1Im = v7, v8
+			v9, v10 := (*(*vf8)(unsafe.Add(x, 64))), (*(*vf8)(unsafe.Add(w, 64)))
+			v11, v12 := v10.MulAdd(v9, total2Re), v9.MulAdd(v9, total2Im)
+			total2Re, total2Im = v11, v12
+			v13, v14 := (*(*vf8)(unsafe.Add(x, 96))), (*(*vf8)(unsafe.Add(w, 96)))
+			v15, v16 := v14.MulAdd(v13, total3Re), v13.MulAdd(v13, total3Im)
+			total3Re, total3Im = v15, v16
+			w = unsafe.Add(w, 128)
+			x = unsafe.Add(x, 128)
+		}
 	}
 	v17, v18, v19, v20 := total0Re.Add(total1Re), total0Im.Add(total1Im), total2Re.Add(total3Re), total2Im.Add(total3Im)
 	v21, v22 := v17.Add(v19), v18.Add(v20)

@@ -61,12 +61,12 @@ func addRows(sum *Vec, p []Vec) {
 	addRowsx4(sum, p)
 }
 
-func innerInt8(sums *Vec, w, x unsafe.Pointer, n int) {
-	innerInt8x4(sums, w, x, n)
+func innerInt8(sums *Vec, w, x unsafe.Pointer, n, periods int) {
+	innerInt8x4(sums, w, x, n, periods)
 }
 
-func innerFloat32(sums *Vec, w, x unsafe.Pointer, n int) {
-	innerFloat32x4(sums, w, x, n)
+func innerFloat32(sums *Vec, w, x unsafe.Pointer, n, periods int) {
+	innerFloat32x4(sums, w, x, n, periods)
 }
 
 func weighBlocks(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights) {
@@ -726,35 +726,37 @@ func addRowsx4(sum *Vec, p []Vec) {
 
 //go:norace
 //go:nocheckptr
-func innerInt8x4(sums *Vec, w, x unsafe.Pointer, n int) {
+func innerInt8x4(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	constants := constantsx4
 	var total0Re, total0Im vf4
 	var total1Re, total1Im vf4
 	var total2Re, total2Im vf4
 	var total3Re, total3Im vf4
-	for ; n > 0; n -= 16 {
-		v2, v3 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 0))), *(*vu4)(unsafe.Add(constants, 400))
-		v4 := v2.Mul(v3)
-		v5, v6 := v4.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf4)(w))
-		v7, v8 := v6.MulAdd(v5, total0Re), v5.MulAdd(v5, total0Im)
-		total0Re, total0Im = v7, v8
-		v10 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 4)))
-		v11 := v10.Mul(v3)
-		v12, v13 := v11.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf4)(unsafe.Add(w, 16)))
-		v14, v15 := v13.MulAdd(v12, total1Re), v12.MulAdd(v12, total1Im)
-		total1Re, total1Im = v14, v15
-		v17 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 8)))
-		v18 := v17.Mul(v3)
-		v19, v20 := v18.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf4)(unsafe.Add(w, 32)))
-		v21, v22 := v20.MulAdd(v19, total2Re), v19.MulAdd(v19, total2Im)
-		total2Re, total2Im = v21, v22
-		v24 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 12)))
-		v25 := v24.Mul(v3)
-		v26, v27 := v25.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf4)(unsafe.Add(w, 48)))
-		v28, v29 := v27.MulAdd(v26, total3Re), v26.MulAdd(v26, total3Im)
-		total3Re, total3Im = v28, v29
-		w = unsafe.Add(w, 64)
-		x = unsafe.Add(x, 16)
+	for range periods {
+		for n, w := n, w; n > 0; n -= 16 {
+			v2, v3 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 0))), *(*vu4)(unsafe.Add(constants, 400))
+			v4 := v2.Mul(v3)
+			v5, v6 := v4.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf4)(w))
+			v7, v8 := v6.MulAdd(v5, total0Re), v5.MulAdd(v5, total0Im)
+			total0Re, total0Im = v7, v8
+			v10 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 4)))
+			v11 := v10.Mul(v3)
+			v12, v13 := v11.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf4)(unsafe.Add(w, 16)))
+			v14, v15 := v13.MulAdd(v12, total1Re), v12.MulAdd(v12, total1Im)
+			total1Re, total1Im = v14, v15
+			v17 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 8)))
+			v18 := v17.Mul(v3)
+			v19, v20 := v18.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf4)(unsafe.Add(w, 32)))
+			v21, v22 := v20.MulAdd(v19, total2Re), v19.MulAdd(v19, total2Im)
+			total2Re, total2Im = v21, v22
+			v24 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 12)))
+			v25 := v24.Mul(v3)
+			v26, v27 := v25.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), (*(*vf4)(unsafe.Add(w, 48)))
+			v28, v29 := v27.MulAdd(v26, total3Re), v26.MulAdd(v26, total3Im)
+			total3Re, total3Im = v28, v29
+			w = unsafe.Add(w, 64)
+			x = unsafe.Add(x, 16)
+		}
 	}
 	v30, v31, v32, v33 := total0Re.Add(total1Re), total0Im.Add(total1Im), total2Re.Add(total3Re), total2Im.Add(total3Im)
 	v34, v35 := v30.Add(v32), v31.Add(v33)
@@ -763,26 +765,28 @@ func innerInt8x4(sums *Vec, w, x unsafe.Pointer, n int) {
 
 //go:norace
 //go:nocheckptr
-func innerFloat32x4(sums *Vec, w, x unsafe.Pointer, n int) {
+func innerFloat32x4(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	var total0Re, total0Im vf4
 	var total1Re, total1Im vf4
 	var total2Re, total2Im vf4
 	var total3Re, total3Im vf4
-	for ; n > 0; n -= 16 {
-		v1, v2 := (*(*vf4)(x)), (*(*vf4)(w))
-		v3, v4 := v2.MulAdd(v1, total0Re), v1.MulAdd(v1, total0Im)
-		total0Re, total0Im = v3, v4
-		v5, v6 := (*(*vf4)(unsafe.Add(x, 16))), (*(*vf4)(unsafe.Add(w, 16)))
-		v7, v8 := v6.MulAdd(v5, total1Re), v5.MulAdd(v5, total1Im)
-		total1Re, total1Im = v7, v8
-		v9, v10 := (*(*vf4)(unsafe.Add(x, 32))), (*(*vf4)(unsafe.Add(w, 32)))
-		v11, v12 := v10.MulAdd(v9, total2Re), v9.MulAdd(v9, total2Im)
-		total2Re, total2Im = v11, v12
-		v13, v14 := (*(*vf4)(unsafe.Add(x, 48))), (*(*vf4)(unsafe.Add(w, 48)))
-		v15, v16 := v14.MulAdd(v13, total3Re), v13.MulAdd(v13, total3Im)
-		total3Re, total3Im = v15, v16
-		w = unsafe.Add(w, 64)
-		x = unsafe.Add(x, 64)
+	for range periods {
+		for n, w := n, w; n > 0; n -= 16 {
+			v1, v2 := (*(*vf4)(x)), (*(*vf4)(w))
+			v3, v4 := v2.MulAdd(v1, total0Re), v1.MulAdd(v1, total0Im)
+			total0Re, total0Im = v3, v4
+			v5, v6 := (*(*vf4)(unsafe.Add(x, 16))), (*(*vf4)(unsafe.Add(w, 16)))
+			v7, v8 := v6.MulAdd(v5, total1Re), v5.MulAdd(v5, total1Im)
+			total1Re, total1Im = v7, v8
+			v9, v10 := (*(*vf4)(unsafe.Add(x, 32))), (*(*vf4)(unsafe.Add(w, 32)))
+			v11, v12 := v10.MulAdd(v9, total2Re), v9.MulAdd(v9, total2Im)
+			total2Re, total2Im = v11, v12
+			v13, v14 := (*(*vf4)(unsafe.Add(x, 48))), (*(*vf4)(unsafe.Add(w, 48)))
+			v15, v16 := v14.MulAdd(v13, total3Re), v13.MulAdd(v13, total3Im)
+			total3Re, total3Im = v15, v16
+			w = unsafe.Add(w, 64)
+			x = unsafe.Add(x, 64)
+		}
 	}
 	v17, v18, v19, v20 := total0Re.Add(total1Re), total0Im.Add(total1Im), total2Re.Add(total3Re), total2Im.Add(total3Im)
 	v21, v22 := v17.Add(v19), v18.Add(v20)

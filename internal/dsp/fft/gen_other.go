@@ -60,12 +60,12 @@ func addRows(sum *Vec, p []Vec) {
 	addRowsx1(sum, p)
 }
 
-func innerInt8(sums *Vec, w, x unsafe.Pointer, n int) {
-	innerInt8x1(sums, w, x, n)
+func innerInt8(sums *Vec, w, x unsafe.Pointer, n, periods int) {
+	innerInt8x1(sums, w, x, n, periods)
 }
 
-func innerFloat32(sums *Vec, w, x unsafe.Pointer, n int) {
-	innerFloat32x1(sums, w, x, n)
+func innerFloat32(sums *Vec, w, x unsafe.Pointer, n, periods int) {
+	innerFloat32x1(sums, w, x, n, periods)
 }
 
 func weighBlocks(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights) {

@@ -595,26 +595,28 @@ func addRowsx1(sum *Vec, p []Vec) {
 
 //go:norace
 //go:nocheckptr
-func innerInt8x1(sums *Vec, w, x unsafe.Pointer, n int) {
+func innerInt8x1(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	var total0Re, total0Im vf1
 	var total1Re, total1Im vf1
 	var total2Re, total2Im vf1
 	var total3Re, total3Im vf1
-	for ; n > 0; n -= 4 {
-		v2, v3 := vf1((*[1]int8)(unsafe.Add(x, 0))[0]), (*(*vf1)(w))
-		v4, v5 := v3*v2+total0Re, v2*v2+total0Im
-		total0Re, total0Im = v4, v5
-		v7, v8 := vf1((*[1]int8)(unsafe.Add(x, 1))[0]), (*(*vf1)(unsafe.Add(w, 4)))
-		v9, v10 := v8*v7+total1Re, v7*v7+total1Im
-		total1Re, total1Im = v9, v10
-		v12, v13 := vf1((*[1]int8)(unsafe.Add(x, 2))[0]), (*(*vf1)(unsafe.Add(w, 8)))
-		v14, v15 := v13*v12+total2Re, v12*v12+total2Im
-		total2Re, total2Im = v14, v15
-		v17, v18 := vf1((*[1]int8)(unsafe.Add(x, 3))[0]), (*(*vf1)(unsafe.Add(w, 12)))
-		v19, v20 := v18*v17+total3Re, v17*v17+total3Im
-		total3Re, total3Im = v19, v20
-		w = unsafe.Add(w, 16)
-		x = unsafe.Add(x, 4)
+	for range periods {
+		for n, w := n, w; n > 0; n -= 4 {
+			v2, v3 := vf1((*[1]int8)(unsafe.Add(x, 0))[0]), (*(*vf1)(w))
+			v4, v5 := v3*v2+total0Re, v2*v2+total0Im
+			total0Re, total0Im = v4, v5
+			v7, v8 := vf1((*[1]int8)(unsafe.Add(x, 1))[0]), (*(*vf1)(unsafe.Add(w, 4)))
+			v9, v10 := v8*v7+total1Re, v7*v7+total1Im
+			total1Re, total1Im = v9, v10
+			v12, v13 := vf1((*[1]int8)(unsafe.Add(x, 2))[0]), (*(*vf1)(unsafe.Add(w, 8)))
+			v14, v15 := v13*v12+total2Re, v12*v12+total2Im
+			total2Re, total2Im = v14, v15
+			v17, v18 := vf1((*[1]int8)(unsafe.Add(x, 3))[0]), (*(*vf1)(unsafe.Add(w, 12)))
+			v19, v20 := v18*v17+total3Re, v17*v17+total3Im
+			total3Re, total3Im = v19, v20
+			w = unsafe.Add(w, 16)
+			x = unsafe.Add(x, 4)
+		}
 	}
 	v21, v22, v23, v24 := total0Re+total1Re, total0Im+total1Im, total2Re+total3Re, total2Im+total3Im
 	v25, v26 := v21+v23, v22+v24
@@ -623,26 +625,28 @@ func innerInt8x1(sums *Vec, w, x unsafe.Pointer, n int) {
 
 //go:norace
 //go:nocheckptr
-func innerFloat32x1(sums *Vec, w, x unsafe.Pointer, n int) {
+func innerFloat32x1(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	var total0Re, total0Im vf1
 	var total1Re, total1Im vf1
 	var total2Re, total2Im vf1
 	var total3Re, total3Im vf1
-	for ; n > 0; n -= 4 {
-		v1, v2 := (*(*vf1)(x)), (*(*vf1)(w))
-		v3, v4 := v2*v1+total0Re, v1*v1+total0Im
-		total0Re, total0Im = v3, v4
-		v5, v6 := (*(*vf1)(unsafe.Add(x, 4))), (*(*vf1)(unsafe.Add(w, 4)))
-		v7, v8 := v6*v5+total1Re, v5*v5+total1Im
-		total1Re, total1Im = v7, v8
-		v9, v10 := (*(*vf1)(unsafe.Add(x, 8))), (*(*vf1)(unsafe.Add(w, 8)))
-		v11, v12 := v10*v9+total2Re, v9*v9+total2Im
-		total2Re, total2Im = v11, v12
-		v13, v14 := (*(*vf1)(unsafe.Add(x, 12))), (*(*vf1)(unsafe.Add(w, 12)))
-		v15, v16 := v14*v13+total3Re, v13*v13+total3Im
-		total3Re, total3Im = v15, v16
-		w = unsafe.Add(w, 16)
-		x = unsafe.Add(x, 16)
+	for range periods {
+		for n, w := n, w; n > 0; n -= 4 {
+			v1, v2 := (*(*vf1)(x)), (*(*vf1)(w))
+			v3, v4 := v2*v1+total0Re, v1*v1+total0Im
+			total0Re, total0Im = v3, v4
+			v5, v6 := (*(*vf1)(unsafe.Add(x, 4))), (*(*vf1)(unsafe.Add(w, 4)))
+			v7, v8 := v6*v5+total1Re, v5*v5+total1Im
+			total1Re, total1Im = v7, v8
+			v9, v10 := (*(*vf1)(unsafe.Add(x, 8))), (*(*vf1)(unsafe.Add(w, 8)))
+			v11, v12 := v10*v9+total2Re, v9*v9+total2Im
+			total2Re, total2Im = v11, v12
+			v13, v14 := (*(*vf1)(unsafe.Add(x, 12))), (*(*vf1)(unsafe.Add(w, 12)))
+			v15, v16 := v14*v13+total3Re, v13*v13+total3Im
+			total3Re, total3Im = v15, v16
+			w = unsafe.Add(w, 16)
+			x = unsafe.Add(x, 16)
+		}
 	}
 	v17, v18, v19, v20 := total0Re+total1Re, total0Im+total1Im, total2Re+total3Re, total2Im+total3Im
 	v21, v22 := v17+v19, v18+v20

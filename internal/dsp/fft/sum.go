@@ -45,41 +45,43 @@ func numbers(p []Vec) []float32 { return unsafe.Slice(&p[0].Re[0], 2*Lanes*len(p
 // coding, and the sum of their squares. The length of w is a multiple of 64.
 func Inner(w []float32, src []byte, c signal.Coding) (sum, energy float64) {
 	const unit = 64
-	kernel, size := innerInt8, c.Bits/8
-	if size > 1 {
-		kernel = innerFloat32
-	}
+	size, shift := c.Bits/8, c.Bits/16
 	if !c.IsPlain() || len(w) == 0 || len(w)%unit != 0 {
 		panic("fft: an inner product needs plain samples, and a multiple of 64 weights")
 	}
 	var parts Vec
-	var padded [unit]float32
 	for at := 0; len(src) >= size; {
-		run := src[:min(len(src)/size/unit*unit, len(w)-at, 4*sumRun*Width())*size]
-		if len(run) == 0 {
-			run = signal.As[byte](padded[:])[:unit*size]
+		most := min(len(src)>>shift&-unit, 4*sumRun*Width())
+		n, periods := min(most, len(w)-at), 1
+		if n == len(w) {
+			periods = most / n
+		}
+		run := src[:n*periods*size]
+		if n == 0 {
+			n, run = unit, make([]byte, unit*size)
 			copy(run, src)
 		}
-		kernel(&parts, address(w[at:]), address(run), len(run)/size)
-		for _, part := range parts.Re[:Width()] {
-			sum += float64(part)
+		if size > 1 {
+			innerFloat32(&parts, address(w[at:]), address(run), n, periods)
+		} else {
+			innerInt8(&parts, address(w[at:]), address(run), n, periods)
 		}
+		sum += addLanes(&parts.Re)
 		var values []float32 // the squares of int8s stay in range
 		if size > 1 {
 			values = signal.As[float32](run)
 		}
 		energy += totalPower(&parts.Im, values)
-		src, at = src[min(len(run), len(src)):], (at+len(run)/size)%len(w)
+		if src, at = src[min(len(run), len(src)):], at+n; at == len(w) {
+			at = 0
+		}
 	}
 	return sum, energy
 }
 
 // totalPower returns the sum of the squares of some values, given a kernel's parts of it.
 func totalPower(powers *[Lanes]float32, values []float32) (sum float64) {
-	for _, power := range powers {
-		sum += float64(power)
-	}
-	if sum < 1e-24 || sum > 1e36 { // squares may have left the range of float32
+	if sum = addLanes(powers); sum < 1e-24 || sum > 1e36 { // squares may have left the range of float32
 		return wideSquares(values)
 	}
 	return sum
@@ -152,3 +154,9 @@ func (t *Tone) Sum(src []byte, c signal.Coding) (sum complex128, energy float64)
 
 // panels lends working space that fits the level-1 cache.
 var panels = sync.Pool{New: func() any { return new([leafVecs]Vec) }}
+
+// addLanes adds up some parts in float64. It adds pairs, so that few additions wait for others.
+func addLanes(p *[Lanes]float32) float64 {
+	four := func(i int) float64 { return (float64(p[i]) + float64(p[i+1])) + (float64(p[i+2]) + float64(p[i+3])) }
+	return (four(0) + four(4)) + (four(8) + four(12))
+}

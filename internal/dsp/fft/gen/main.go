@@ -56,4 +56,6 @@ func (g gen) total(name string) emit.Cx {
 	return emit.Cx{Re: name + "Re", Im: name + "Im"}
 }
 
-func (g gen) set(variable, x emit.Cx) { g.Line("%s, %s = %s, %s", variable.Re, variable.Im, x.Re, x.Im) }
+func (g gen) set(variable, x emit.Cx) {
+	g.Line("%s, %s = %s, %s", variable.Re, variable.Im, x.Re, x.Im)
+}

@@ -48,25 +48,28 @@ func (g gen) dot() {
 	})
 }
 
-// inner emits kernels that sum w[i] x[i] and x[i]^2 over n values, a multiple of 64. They
-// leave parts of those in the real and imaginary parts of as many lanes as a vector has.
+// inner emits kernels that sum w[i] x[i] and x[i]^2 over some periods of n values, a multiple of 64,
+// each with the same weights. They leave parts of those in the real and imaginary parts of
+// as many lanes as a vector has.
 func (g gen) inner() {
 	for _, size := range []int{1, 4} {
-		g.Kernel(map[int]string{1: "innerInt8", 4: "innerFloat32"}[size], "sums *Vec, w, x unsafe.Pointer, n int", func() {
+		g.Kernel(map[int]string{1: "innerInt8", 4: "innerFloat32"}[size], "sums *Vec, w, x unsafe.Pointer, n, periods int", func() {
 			var totals [4]emit.Cx
 			for i := range totals {
 				totals[i] = g.total(fmt.Sprint("total", i))
 			}
-			g.Block(fmt.Sprint("for ; n > 0; n -= ", len(totals)*g.Lanes), func() {
-				for i, total := range totals {
-					x := g.floats("x", i*g.Bytes())
-					if size == 1 {
-						x = g.LoadInt8("x", i*g.Lanes, 1)[0]
+			g.Block("for range periods", func() {
+				g.Block(fmt.Sprint("for n, w := n, w; n > 0; n -= ", len(totals)*g.Lanes), func() {
+					for i, total := range totals {
+						x := g.floats("x", i*g.Bytes())
+						if size == 1 {
+							x = g.LoadInt8("x", i*g.Lanes, 1)[0]
+						}
+						g.set(total, emit.Cx{Re: g.Op("MulAdd", g.floats("w", i*g.Bytes()), x, total.Re), Im: g.Op("MulAdd", x, x, total.Im)})
 					}
-					g.set(total, emit.Cx{Re: g.Op("MulAdd", g.floats("w", i*g.Bytes()), x, total.Re), Im: g.Op("MulAdd", x, x, total.Im)})
-				}
-				g.Step(len(totals)*g.Bytes(), "w")
-				g.Step(len(totals)*g.Lanes*size, "x")
+					g.Step(len(totals)*g.Bytes(), "w")
+					g.Step(len(totals)*g.Lanes*size, "x")
+				})
 			})
 			g.store("unsafe.Pointer(sums)", g.Add(g.Add(totals[0], totals[1]), g.Add(totals[2], totals[3])))
 		})
