@@ -185,6 +185,23 @@ func TestConvolveMatchesASum(t *testing.T) {
 	}
 }
 
+func TestMultipliersMatchTheirPhase(t *testing.T) {
+	c, tables := NewConvolver(1024), newSeries(2, 1024)
+	// The first takes the series, and the second the division.
+	for _, p := range []Phase{{0.3, -700.5, 2000, 4e-3}, {1e6 + 0.1, 20, -900, -0.3}} {
+		c.NewShape(-3.2, math.Cos).Multipliers(tables[0], 0, p)
+		c.Tabulate(tables[1], func(bin int) complex128 {
+			f := math.Remainder(float64(bin)/1024+3.2, 1)
+			return complex(math.Cos(f), 0) * turn(p.Constant+p.Slope*f+p.Curve*f*f/(1+p.Skew*f))
+		})
+		var e errorSum
+		for i := range c.Len() {
+			e.add(frame(tables[0], i), frame(tables[1], i))
+		}
+		e.check(t, fmt.Sprint(p), 1.5e-7)
+	}
+}
+
 // Tones repeat after one block, so a circular convolution of each series is exact.
 func TestSplitDechirpAndJoinGiveTheResponse(t *testing.T) {
 	const frames, a, skew, delay = 1024, 3e5, 0.4, 0.3

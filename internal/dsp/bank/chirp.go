@@ -66,7 +66,14 @@ const fixedPoint = 3 << 19
 
 // Multipliers fills h with the multipliers for a shape and a phase, from Vec number at on.
 func (s *Shape) Multipliers(h []fft.Vec, at int, p Phase) {
-	terms := [4]float64{p.Constant - math.Round(p.Constant) + fixedPoint, p.Slope, p.Curve, p.Skew}
+	chirp, terms := chirpBySeries, [7]float64{p.Constant - math.Round(p.Constant) + fixedPoint, p.Slope, p.Curve}
+	for i := 3; i < len(terms); i++ {
+		terms[i] = -p.Skew * terms[i-1]
+	}
+	// Division is slow on older processors, and is needed only if the first term left out, at f = 1/2, is too large.
+	if math.Abs(terms[6]*p.Skew)/(1<<7) > 2e-9 {
+		chirp, terms[3] = chirpByDivision, p.Skew
+	}
 	gains := front(s.gains[at*fft.Lanes:], len(h)*fft.Lanes)
 	chirp(address(h), address(s.frequencies[at*fft.Lanes:]), address(gains), len(h), &terms)
 }

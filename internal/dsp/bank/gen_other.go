@@ -104,8 +104,12 @@ func coreShaped(p, h, gains, sums unsafe.Pointer, n int) {
 	coreShapedx1(p, h, gains, sums, n)
 }
 
-func chirp(h, f, gains unsafe.Pointer, n int, c *[4]float64) {
-	chirpx1(h, f, gains, n, c)
+func chirpBySeries(h, f, gains unsafe.Pointer, n int, c *[7]float64) {
+	chirpBySeriesx1(h, f, gains, n, c)
+}
+
+func chirpByDivision(h, f, gains unsafe.Pointer, n int, c *[7]float64) {
+	chirpByDivisionx1(h, f, gains, n, c)
 }
 
 func scatter(p unsafe.Pointer, series []unsafe.Pointer) {

@@ -24,81 +24,103 @@ func (g gen) unpack() {
 	kernel("unpackFloat32", func() emit.Cx { return g.LoadComplex64("src", 0) })
 }
 
-// tile is how many frames the window kernels take at once: as many as the registers hold.
-func (g gen) tile(windows int) int {
-	if g.Lanes == 16 && windows == 1 {
-		return 2
+// The window kernels are bound by multiply-adds if they need at most one load for each. With 32
+// registers, two whole frames at a time share their loads. With 16, or with a window for each
+// of a pair of real samples, one sum of each of four frames shares the window's.
+const pair, quad = 2, 4
+
+func (g gen) vector(p string, i int) string { return g.Once("%s", emit.Mem("Vf", p, i*g.Bytes())) }
+
+// accumulate adds row number row of p, times a weight for each of its two parts, to a sum.
+func (g gen) accumulate(sum *emit.Cx, p string, row int, weights emit.Cx) {
+	term := func(sum, x, weight string) string {
+		if sum == "" {
+			return g.Op("Mul", x, weight)
+		}
+		return g.Op("MulAdd", x, weight, sum)
 	}
-	return 1
+	*sum = emit.Cx{Re: term(sum.Re, g.vector(p, 2*row), weights.Re), Im: term(sum.Im, g.vector(p, 2*row+1), weights.Im)}
 }
 
-// weigh emits a loop over a batch, for one column. With the window g and the strip x counted in rows,
+// weights loads row i of a window g that has one or two vectors a row.
+func (g gen) weights(i, windows int) emit.Cx {
+	return emit.Cx{Re: g.vector("g", i*windows), Im: g.vector("g", (i+1)*windows-1)}
+}
+
+// fold emits the first step of the split, for one column of a batch. With the window g and the strip x counted in rows,
 //
 //	part j of frame t = the sum of g[i] x[hop*t+i] for all i that are j modulo parts
 //
-// Real samples are taken in pairs, as if complex, and each of a pair has its own window.
-func (g gen) weigh(d design, windows int, finish func(t int, parts []emit.Cx)) {
-	frames, length := g.tile(windows), d.parts*d.taps
-	g.Block(fmt.Sprint("for range ", batch/frames), func() {
-		sums := make([][]emit.Cx, frames)
-		for t := range sums {
-			sums[t] = make([]emit.Cx, d.parts)
-		}
-		for row := range length + d.hop*(frames-1) {
-			x := g.Load(g.Row("x", row))
-			for t := range frames {
-				if i := row - d.hop*t; i >= 0 && i < length {
-					sum := &sums[t][i%d.parts]
-					sum.Re = g.accumulate(sum.Re, x.Re, g.Once("%s", emit.Mem("Vf", "g", i*windows*g.Bytes())))
-					sum.Im = g.accumulate(sum.Im, x.Im, g.Once("%s", emit.Mem("Vf", "g", ((i+1)*windows-1)*g.Bytes())))
-				}
-			}
-		}
-		for t := range frames {
-			g.Forget()
-			finish(t, sums[t])
-		}
-		g.Step(frames*g.rowBytes(), "dst")
-		g.Step(d.hop*frames*g.rowBytes(), "x")
-	})
-}
-
-func (g gen) accumulate(sum, x, weight string) string {
-	if sum == "" {
-		return g.Op("Mul", x, weight)
-	}
-	return g.Op("MulAdd", x, weight, sum)
-}
-
-func forCoding(name string, windows int) string {
-	return name + [...]string{1: "", 2: "Real"}[windows]
-}
-
-// fold emits the first step of the split: weigh, a butterfly across the parts, and its twiddles w, a row for each part.
+// and then come a butterfly across the parts and its twiddles w, a row for each part. Real
+// samples are taken in pairs, as if complex, and each of a pair has its own window.
 func (g gen) fold(d design, windows int) {
-	g.Kernel(forCoding("fold"+d.name, windows), "dst, x, g, w unsafe.Pointer", func() {
-		g.weigh(d, windows, func(t int, parts []emit.Cx) {
-			for j := 0; j < d.parts && d.halfOff; j++ {
-				parts[j] = g.Rotate(parts[j], -0.5*float64(j)/float64(d.parts))
-			}
-			for k, y := range g.DFT(parts) {
-				if k > 0 || d.halfOff {
-					y = g.TimesFactor(y, g.Load(g.Row("w", k)))
-				}
-				g.Store(g.Row("dst", k*partRows+t), y)
-			}
-		})
+	g.Kernel("fold"+d.name+[...]string{1: "", 2: "Real"}[windows], "dst, x, g, w unsafe.Pointer", func() {
+		if g.Lanes == 16 && windows == 1 {
+			g.foldPairs(d)
+		} else {
+			g.foldQuads(d, windows)
+		}
 	})
 }
 
-// eachLanes emits a loop over a batch of a series, Lanes frames at a time. The frames are -back
-// bytes into the batch, and p has a row for each.
-func (g gen) eachLanes(body func()) {
-	g.Block(fmt.Sprintf("for back := 0; back > %d; ", -batch*8), func() {
-		body()
-		g.Step(g.Lanes*g.rowBytes(), "p")
-		g.Line("back -= %d\nback -= -back & %d", g.Bytes(), emit.VecBytes/2)
+func (g gen) foldPairs(d design) {
+	length := d.parts * d.taps
+	g.Block(fmt.Sprint("for range ", batch/pair), func() {
+		sums := [pair][]emit.Cx{make([]emit.Cx, d.parts), make([]emit.Cx, d.parts)}
+		for row := range length + d.hop {
+			for t := range pair {
+				if i := row - d.hop*t; i >= 0 && i < length {
+					g.accumulate(&sums[t][i%d.parts], "x", row, g.weights(i, 1))
+				}
+			}
+		}
+		for t := range pair {
+			g.Forget()
+			g.acrossParts(d, t, sums[t])
+		}
+		g.Step(pair*g.rowBytes(), "dst")
+		g.Step(d.hop*pair*g.rowBytes(), "x")
 	})
+}
+
+func (g gen) foldQuads(d design, windows int) {
+	g.Block(fmt.Sprint("for range ", batch/quad), func() {
+		g.Block(fmt.Sprintf("for n, dst, x, g := %d, dst, x, g; n > 0; n--", d.parts), func() {
+			var sums [quad]emit.Cx
+			for i := 0; i < d.parts*d.taps; i += d.parts {
+				for t := range sums {
+					g.accumulate(&sums[t], "x", d.hop*t+i, g.weights(i, windows))
+				}
+			}
+			for t, sum := range sums {
+				g.Store(g.Row("dst", t), sum)
+			}
+			g.Step(partRows*g.rowBytes(), "dst")
+			g.Step(g.rowBytes(), "x")
+			g.Step(windows*g.Bytes(), "g")
+		})
+		g.Block(fmt.Sprint("for range ", quad), func() {
+			parts := make([]emit.Cx, d.parts)
+			for j := range parts {
+				parts[j] = g.Load(g.Row("dst", j*partRows))
+			}
+			g.acrossParts(d, 0, parts)
+			g.Step(g.rowBytes(), "dst")
+		})
+		g.Step(d.hop*quad*g.rowBytes(), "x")
+	})
+}
+
+func (g gen) acrossParts(d design, frame int, parts []emit.Cx) {
+	for j := 0; j < d.parts && d.halfOff; j++ {
+		parts[j] = g.Rotate(parts[j], -0.5*float64(j)/float64(d.parts))
+	}
+	for k, y := range g.DFT(parts) {
+		if k > 0 || d.halfOff {
+			y = g.TimesFactor(y, g.Load(g.Row("w", k)))
+		}
+		g.Store(g.Row("dst", k*partRows+frame), y)
+	}
 }
 
 // turn emits the last step of a batch's transforms, and its inverse. Each row of p is a frame, to be
@@ -138,7 +160,12 @@ func (g gen) turn() {
 	g.Ints("turnBins", bins)
 	g.bothWays("scatter", "gather", "p unsafe.Pointer, series []unsafe.Pointer", func(inverse bool) {
 		g.Line("_ = series[%d]", g.Lanes-1)
-		g.eachLanes(func() { f.Emit(inverse) })
+		// The frames are -back bytes into the batch of each series.
+		g.Block(fmt.Sprintf("for back := 0; back > %d; ", -batch*8), func() {
+			f.Emit(inverse)
+			g.Step(g.Lanes*g.rowBytes(), "p")
+			g.Line("back -= %d\nback -= -back & %d", g.Bytes(), emit.VecBytes/2)
+		})
 	})
 }
 
@@ -168,23 +195,30 @@ func (g gen) untangle() {
 //
 //	row hop*t+r of the result = the sum of g[i] (part i%parts of frame t - i/hop) for all i that are r modulo hop
 func (g gen) unfold(d design) {
-	frames, length := g.tile(1), d.parts*d.taps
+	frames, together := quad, 1 // and so many rows of each frame
+	if g.Lanes == 16 {
+		frames, together = pair, d.hop
+	}
+	length := d.parts * d.taps
 	g.Kernel("unfold", "dst, frames, g unsafe.Pointer, back int", func() {
 		g.Block(fmt.Sprint("for range ", batch/frames), func() {
-			sums := make([]emit.Cx, d.hop*frames)
-			for from := frames - 1; d.hop*from > -length; from-- {
-				for row := range sums {
-					if i := row - d.hop*from; i >= 0 && i < length {
-						at := g.Row("frames", i%d.parts*partRows+from)
-						x := emit.Cx{Re: g.Once("%s", emit.Mem("Vf", "frames", at.Re)), Im: g.Once("%s", emit.Mem("Vf", "frames", at.Im))}
-						sums[row] = g.MulAdd(x, g.Once("%s", emit.Mem("Vf", "g", i*g.Bytes())), sums[row])
+			for first := 0; first < d.hop; first += together {
+				sums := make([]emit.Cx, frames*together)
+				for n := range (length/d.hop + frames - 1) * len(sums) {
+					t, r, age := n%len(sums)/together, first+n%together, n/len(sums)
+					if together > 1 { // take the frames that share their loads at once
+						age += t - (frames - 1)
+					}
+					if i := d.hop*age + r; i >= 0 && i < length {
+						g.accumulate(&sums[n%len(sums)], "frames", i%d.parts*partRows+t-age, g.weights(i, 1))
 					}
 				}
+				g.Forget()
+				for n, sum := range sums {
+					g.StoreComplex64(g.Let("unsafe.Add(dst, -%d*back)", n/together*d.hop+first+n%together), 0, sum)
+				}
 			}
-			for _, sum := range sums {
-				g.StoreComplex64("dst", 0, sum)
-				g.Step("-back", "dst")
-			}
+			g.Step(fmt.Sprintf("-%d*back", frames*d.hop), "dst")
 			g.Step(frames*g.rowBytes(), "frames")
 		})
 	})

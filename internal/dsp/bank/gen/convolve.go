@@ -45,6 +45,7 @@ func (g gen) core() {
 			g.Block("for ; n > 0; n--", func() {
 				f.Emit(false)
 				g.multiply(f.X, shaped)
+				g.Forget()
 				f.Emit(true)
 				g.Step(rows*g.rowBytes(), "p", "h")
 				if shaped {
@@ -84,30 +85,41 @@ func (g gen) multiply(x []emit.Cx, shaped bool) {
 	add(1, after)
 }
 
-// chirp emits the kernel that sets n Vecs of h to the factors
+// chirp emits the kernels that set n Vecs of h to the factors gain exp(2 pi i turns), from
+// a float64 f and a float32 gain for each. The turns are a polynomial in f, or else
 //
-//	gain exp(2 pi i (c[0] + c[1] f + c[2] f^2 / (1 + c[3] f)))
+//	c[0] + c[1] f + c[2] f^2 / (1 + c[3] f)
 //
-// from a float64 f and a float32 gain for each. c[0] includes fixedPoint.
+// c[0] includes fixedPoint. The phases wait in h, since two short loops overlap better than one long one.
 func (g gen) chirp() {
-	g.Kernel("chirp", "h, f, gains unsafe.Pointer, n int, c *[4]float64", func() {
-		var c [4]string
-		for i := range c {
-			c[i] = g.Let("BroadcastVd(c[%d])", i)
-		}
-		one := g.Let("BroadcastVd(1)")
-		g.Block("for ; n > 0; n--", func() {
-			g.EachVector(func() {
-				phase := g.LowWords(func(h int) string {
-					f := g.Let("%s", emit.Mem("Vd", "f", h*g.Bytes()))
-					curve := g.Op("Div", c[2], g.Op("Add", g.Op("Mul", f, c[3]), one))
-					return g.Horner(f, c[0], c[1], curve)
+	kernel := func(name string, terms int, turns func(f string, c []string) string) {
+		g.Kernel(name, "h, f, gains unsafe.Pointer, n int, c *[7]float64", func() {
+			c := make([]string, terms)
+			for i := range c {
+				c[i] = g.Let("BroadcastVd(c[%d])", i)
+			}
+			eachVector := func(body func()) {
+				g.Block("for n, h := n, h; n > 0; n--", func() {
+					g.EachVector(body, "h")
+					g.Step(emit.VecBytes, "h")
 				})
-				g.Store(g.Vec("h", 0), g.Phasor(phase, g.Let("%s", emit.Mem("Vu", "gains", 0)), true))
+			}
+			eachVector(func() {
+				g.Line("%s = %s", emit.Mem("Vu", "h", 0), g.LowWords(func(h int) string {
+					return turns(g.Let("%s", emit.Mem("Vd", "f", h*g.Bytes())), c)
+				}))
 				g.Step(2*g.Bytes(), "f")
-			}, "h", "gains")
-			g.Step(emit.VecBytes, "h")
-			g.Step(emit.VecBytes/2, "gains")
+			})
+			eachVector(func() {
+				g.Store(g.Vec("h", 0), g.Phasor(g.Let("%s", emit.Mem("Vu", "h", 0)), emit.Mem("Vu", "gains", 0), true))
+				g.Step(g.Bytes(), "gains")
+			})
 		})
+	}
+	kernel("chirpBySeries", 7, func(f string, c []string) string {
+		return g.Horner(f, append(c[:5:5], g.Op("Add", g.Op("Mul", f, c[6]), c[5]))...)
+	})
+	kernel("chirpByDivision", 4, func(f string, c []string) string {
+		return g.Horner(f, c[0], c[1], g.Op("Div", c[2], g.Op("Add", g.Op("Mul", f, c[3]), g.Once("BroadcastVd(1)"))))
 	})
 }
