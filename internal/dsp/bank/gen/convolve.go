@@ -23,7 +23,7 @@ func (g gen) alongPasses(radix int) {
 // core emits the middle of a convolution: n times, it transforms a few Vecs, multiplies by as
 // many of h, and inverts, all in registers. coreBins lists the bins that h must hold.
 func (g gen) core() {
-	rows := max(8, 16/g.Lanes)
+	rows := map[int]int{16: 8, 8: 4, 4: 8, 1: 16}[g.Lanes] // as many as the registers hold, but at least a Vec
 	f := g.NewFlow(rows, true)
 	for row := range rows {
 		f.Get(row, fixed(g.Vec("p", row)))

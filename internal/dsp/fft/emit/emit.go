@@ -57,7 +57,7 @@ func (e *Emitter) Kernel(name, params string, body func()) {
 	body()
 	e.kernels = append(e.kernels, kernel{name, params})
 	code := strings.Join(joinLets(e.spareCopies(dropUnused(e.lines))), "\n")
-	if strings.Contains(code, "(constants,") {
+	if strings.Contains(code, "(constants") {
 		code = fmt.Sprintf("constants := constants%s\n%s", e.suffix(), code)
 	}
 	if e.Lanes >= 8 {

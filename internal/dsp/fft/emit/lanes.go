@@ -5,8 +5,11 @@ import "fmt"
 // This file holds all that moves numbers between lanes, which each width does in its own way.
 
 // Permute returns the vector whose lane l is lane from(l) of a and b, end to end. It needs 16 lanes.
+// The instruction overwrites its indices, so each use loads its own. Copies would spill.
 func (e *Emitter) Permute(a, b string, from func(lane int) int) string {
-	return e.Op("ConcatPermute", a, b, e.Words(func(l int) uint32 { return uint32(from(l)) }))
+	indices := e.Let("%s", Mem("Vu", "constants", 4*len(e.constants)))
+	e.constants = append(e.constants, e.eachLane(func(l int) uint32 { return uint32(from(l)) })...)
+	return e.Op("ConcatPermute", a, b, indices)
 }
 
 // exchanged describes Exchange: it returns the lane of a and b, end to end, that goes to a lane of result h.
