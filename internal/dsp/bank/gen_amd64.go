@@ -1161,233 +1161,277 @@ func corex16(p, h, gains, sums unsafe.Pointer, n int) {
 		v105, v106, v107 := v62.MulAddEvenSubOdd(v101, v103), v64.MulAddOddSubEven(v101, v104), (*(*vf16)(unsafe.Add(constants, 1408)))
 		v108 := (*(*vf16)(unsafe.Add(constants, 1472)))
 		v109, v110 := v70.Mul(v108), v108.Mul(v69)
-		v111, v112, v113 := v69.MulAddEvenSubOdd(v107, v109), v70.MulAddOddSubEven(v107, v110), *(*vu16)(unsafe.Add(constants, 1536))
-		v114, v115 := v49.ConcatPermute(v93, v113), *(*vu16)(unsafe.Add(constants, 1600))
-		v116, v117, v118, v119 := v49.ConcatPermute(v93, v115), v50.ConcatPermute(v94, v113), v50.ConcatPermute(v94, v115), v75.ConcatPermute(v99, v113)
-		v120, v121, v122, v123 := v75.ConcatPermute(v99, v115), v76.ConcatPermute(v100, v113), v76.ConcatPermute(v100, v115), v81.ConcatPermute(v105, v113)
-		v124, v125, v126, v127 := v81.ConcatPermute(v105, v115), v82.ConcatPermute(v106, v113), v82.ConcatPermute(v106, v115), v87.ConcatPermute(v111, v113)
-		v128, v129, v130, v131 := v87.ConcatPermute(v111, v115), v88.ConcatPermute(v112, v113), v88.ConcatPermute(v112, v115), *(*vu16)(unsafe.Add(constants, 1664))
-		v132, v133 := v114.ConcatPermute(v123, v131), *(*vu16)(unsafe.Add(constants, 1728))
-		v134, v135, v136, v137 := v114.ConcatPermute(v123, v133), v117.ConcatPermute(v125, v131), v117.ConcatPermute(v125, v133), v119.ConcatPermute(v127, v131)
-		v138, v139, v140, v141 := v119.ConcatPermute(v127, v133), v121.ConcatPermute(v129, v131), v121.ConcatPermute(v129, v133), v116.ConcatPermute(v124, v131)
-		v142, v143, v144, v145 := v116.ConcatPermute(v124, v133), v118.ConcatPermute(v126, v131), v118.ConcatPermute(v126, v133), v120.ConcatPermute(v128, v131)
-		v146, v147, v148 := v120.ConcatPermute(v128, v133), v122.ConcatPermute(v130, v131), v122.ConcatPermute(v130, v133)
-		v149, v150 := v132.ToBits().InterleaveLoGrouped(v137.ToBits()).BitsToFloat32(), v132.ToBits().InterleaveHiGrouped(v137.ToBits()).BitsToFloat32()
-		v151, v152 := v135.ToBits().InterleaveLoGrouped(v139.ToBits()).BitsToFloat32(), v135.ToBits().InterleaveHiGrouped(v139.ToBits()).BitsToFloat32()
-		v153, v154 := v134.ToBits().InterleaveLoGrouped(v138.ToBits()).BitsToFloat32(), v134.ToBits().InterleaveHiGrouped(v138.ToBits()).BitsToFloat32()
-		v155, v156 := v136.ToBits().InterleaveLoGrouped(v140.ToBits()).BitsToFloat32(), v136.ToBits().InterleaveHiGrouped(v140.ToBits()).BitsToFloat32()
-		v157, v158 := v141.ToBits().InterleaveLoGrouped(v145.ToBits()).BitsToFloat32(), v141.ToBits().InterleaveHiGrouped(v145.ToBits()).BitsToFloat32()
-		v159, v160 := v143.ToBits().InterleaveLoGrouped(v147.ToBits()).BitsToFloat32(), v143.ToBits().InterleaveHiGrouped(v147.ToBits()).BitsToFloat32()
-		v161, v162 := v142.ToBits().InterleaveLoGrouped(v146.ToBits()).BitsToFloat32(), v142.ToBits().InterleaveHiGrouped(v146.ToBits()).BitsToFloat32()
-		v163, v164 := v144.ToBits().InterleaveLoGrouped(v148.ToBits()).BitsToFloat32(), v144.ToBits().InterleaveHiGrouped(v148.ToBits()).BitsToFloat32()
-		v165, v166, v167, v168, v169, v170, v171 := v149.Add(v157), v151.Add(v159), v149.Sub(v157), v151.Sub(v159), v153.Add(v161), v155.Add(v163), v153.Sub(v161)
-		v172, v173, v174, v175, v176 := v155.Sub(v163), v165.Add(v169), v166.Add(v170), v165.Sub(v169), v166.Sub(v170)
-		v177, v178, v179, v180, v181, v182, v183 := v167.Add(v172), v167.Sub(v172), v168.Sub(v171), v168.Add(v171), v150.Add(v158), v152.Add(v160), v150.Sub(v158)
-		v184, v185, v186, v187, v188 := v152.Sub(v160), v154.Add(v162), v156.Add(v164), v154.Sub(v162), v156.Sub(v164)
-		v189, v190, v191, v192, v193, v194, v195 := v181.Add(v185), v182.Add(v186), v181.Sub(v185), v182.Sub(v186), v183.Add(v188), v183.Sub(v188), v184.Sub(v187)
-		v196, v197, v198, v199, v200, v201, v202 := v184.Add(v187), v173.Add(v189), v174.Add(v190), v173.Sub(v189), v174.Sub(v190), v193.Add(v195), v195.Sub(v193)
-		v203, v204, v205, v206 := v201.Add(vf16{}).MulAdd(v55, v177), v202.Add(vf16{}).MulAdd(v55, v179), v201.MulAdd(v58, v177), v202.MulAdd(v58, v179)
-		v207, v208, v209, v210, v211, v212 := v175.Add(v192), v175.Sub(v192), v176.Sub(v191), v176.Add(v191), v194.Sub(v196), v196.Add(v194)
-		v213, v214, v215, v216 := v211.Add(vf16{}).MulAdd(v58, v178), v58.MulAdd(v212, v180), v211.MulAdd(v55, v178), v212.MulAdd(v55, v180)
-		v217, v218 := (*(*vf16)(unsafe.Add(constants, 1792))), (*(*vf16)(unsafe.Add(constants, 1856)))
-		v219, v220 := v204.Mul(v218), v218.Mul(v203)
-		v221, v222, v223 := v203.MulAddEvenSubOdd(v217, v219), v204.MulAddOddSubEven(v217, v220), (*(*vf16)(unsafe.Add(constants, 1920)))
-		v224 := (*(*vf16)(unsafe.Add(constants, 1984)))
-		v225, v226 := v209.Mul(v224), v224.Mul(v207)
-		v227, v228, v229 := v207.MulAddEvenSubOdd(v223, v225), v209.MulAddOddSubEven(v223, v226), (*(*vf16)(unsafe.Add(constants, 2048)))
-		v230 := (*(*vf16)(unsafe.Add(constants, 2112)))
-		v231, v232 := v214.Mul(v230), v230.Mul(v213)
-		v233, v234, v235 := v213.MulAddEvenSubOdd(v229, v231), v214.MulAddOddSubEven(v229, v232), (*(*vf16)(unsafe.Add(constants, 2176)))
-		v236 := (*(*vf16)(unsafe.Add(constants, 2240)))
-		v237, v238 := v200.Mul(v236), v236.Mul(v199)
-		v239, v240, v241 := v199.MulAddEvenSubOdd(v235, v237), v200.MulAddOddSubEven(v235, v238), (*(*vf16)(unsafe.Add(constants, 2304)))
-		v242 := (*(*vf16)(unsafe.Add(constants, 2368)))
-		v243, v244 := v206.Mul(v242), v242.Mul(v205)
-		v245, v246, v247 := v205.MulAddEvenSubOdd(v241, v243), v206.MulAddOddSubEven(v241, v244), (*(*vf16)(unsafe.Add(constants, 2432)))
-		v248 := (*(*vf16)(unsafe.Add(constants, 2496)))
-		v249, v250 := v210.Mul(v248), v248.Mul(v208)
-		v251, v252, v253 := v208.MulAddEvenSubOdd(v247, v249), v210.MulAddOddSubEven(v247, v250), (*(*vf16)(unsafe.Add(constants, 2560)))
-		v254 := (*(*vf16)(unsafe.Add(constants, 2624)))
-		v255, v256 := v216.Mul(v254), v254.Mul(v215)
-		v257, v258, v259 := v215.MulAddEvenSubOdd(v253, v255), v216.MulAddOddSubEven(v253, v256), v197.ToBits().InterleaveLoGrouped(v221.ToBits()).BitsToFloat32()
-		v260, v261 := v197.ToBits().InterleaveHiGrouped(v221.ToBits()).BitsToFloat32(), v198.ToBits().InterleaveLoGrouped(v222.ToBits()).BitsToFloat32()
-		v262, v263 := v198.ToBits().InterleaveHiGrouped(v222.ToBits()).BitsToFloat32(), v259.Add(v260)
-		v264, v265, v266, v267 := v261.Add(v262), v259.Sub(v260), v261.Sub(v262), v227.ToBits().InterleaveLoGrouped(v233.ToBits()).BitsToFloat32()
-		v268, v269 := v227.ToBits().InterleaveHiGrouped(v233.ToBits()).BitsToFloat32(), v228.ToBits().InterleaveLoGrouped(v234.ToBits()).BitsToFloat32()
-		v270, v271 := v228.ToBits().InterleaveHiGrouped(v234.ToBits()).BitsToFloat32(), v267.Add(v268)
-		v272, v273, v274, v275 := v269.Add(v270), v267.Sub(v268), v269.Sub(v270), v239.ToBits().InterleaveLoGrouped(v245.ToBits()).BitsToFloat32()
-		v276, v277 := v239.ToBits().InterleaveHiGrouped(v245.ToBits()).BitsToFloat32(), v240.ToBits().InterleaveLoGrouped(v246.ToBits()).BitsToFloat32()
-		v278, v279 := v240.ToBits().InterleaveHiGrouped(v246.ToBits()).BitsToFloat32(), v275.Add(v276)
-		v280, v281, v282, v283 := v277.Add(v278), v275.Sub(v276), v277.Sub(v278), v251.ToBits().InterleaveLoGrouped(v257.ToBits()).BitsToFloat32()
-		v284, v285 := v251.ToBits().InterleaveHiGrouped(v257.ToBits()).BitsToFloat32(), v252.ToBits().InterleaveLoGrouped(v258.ToBits()).BitsToFloat32()
-		v286, v287 := v252.ToBits().InterleaveHiGrouped(v258.ToBits()).BitsToFloat32(), v283.Add(v284)
-		v288, v289, v290, v291, v292 := v285.Add(v286), v283.Sub(v284), v285.Sub(v286), v263.Add(v265), v264.Add(v266)
-		v293, v294 := v291.Add(v271), v292.Add(v272)
-		v295, v296 := v293.Add(v273), v294.Add(v274)
-		v297, v298 := v295.Add(v279), v296.Add(v280)
-		v299, v300 := v297.Add(v281), v298.Add(v282)
-		v301, v302 := v299.Add(v287), v300.Add(v288)
-		v303, v304, v305, v306 := v301.Add(v289), v302.Add(v290), (*(*vf16)(sums)), (*(*vf16)(unsafe.Add(sums, 64)))
-		v307, v308 := v303.Add(v305), v304.Add(v306)
-		(*(*vf16)(sums)), (*(*vf16)(unsafe.Add(sums, 64))) = v307, v308
-		v309 := v264.Mul(v264)
-		v310, v311, v312 := v263.Add(vf16{}).MulAdd(v263, v309), (*(*vf16)(h)), (*(*vf16)(unsafe.Add(h, 64)))
-		v313, v314 := v264.Mul(v312), v312.Mul(v263)
-		v315, v316 := v263.MulAddEvenSubOdd(v311, v313), v264.MulAddOddSubEven(v311, v314)
-		v317 := v316.Mul(v316)
-		v318, v319 := v315.Add(vf16{}).MulAdd(v315, v317), v266.Mul(v266)
-		v320, v321, v322 := v265.Add(vf16{}).MulAdd(v265, v319), (*(*vf16)(unsafe.Add(h, 128))), (*(*vf16)(unsafe.Add(h, 192)))
-		v323, v324 := v266.Mul(v322), v322.Mul(v265)
-		v325, v326 := v265.MulAddEvenSubOdd(v321, v323), v266.MulAddOddSubEven(v321, v324)
-		v327 := v326.Mul(v326)
-		v328, v329 := v325.Add(vf16{}).MulAdd(v325, v327), v310.Add(v320)
-		v330, v331 := v318.Add(v328), v272.Mul(v272)
-		v332, v333, v334 := v271.Add(vf16{}).MulAdd(v271, v331), (*(*vf16)(unsafe.Add(h, 256))), (*(*vf16)(unsafe.Add(h, 320)))
-		v335, v336 := v272.Mul(v334), v334.Mul(v271)
-		v337, v338 := v271.MulAddEvenSubOdd(v333, v335), v272.MulAddOddSubEven(v333, v336)
-		v339 := v338.Mul(v338)
-		v340, v341 := v337.Add(vf16{}).MulAdd(v337, v339), v329.Add(v332)
-		v342, v343 := v330.Add(v340), v274.Mul(v274)
-		v344, v345, v346 := v273.Add(vf16{}).MulAdd(v273, v343), (*(*vf16)(unsafe.Add(h, 384))), (*(*vf16)(unsafe.Add(h, 448)))
-		v347, v348 := v274.Mul(v346), v346.Mul(v273)
-		v349, v350 := v273.MulAddEvenSubOdd(v345, v347), v274.MulAddOddSubEven(v345, v348)
-		v351 := v350.Mul(v350)
-		v352, v353 := v349.Add(vf16{}).MulAdd(v349, v351), v341.Add(v344)
-		v354, v355 := v342.Add(v352), v280.Mul(v280)
-		v356, v357, v358 := v279.Add(vf16{}).MulAdd(v279, v355), (*(*vf16)(unsafe.Add(h, 512))), (*(*vf16)(unsafe.Add(h, 576)))
-		v359, v360 := v280.Mul(v358), v358.Mul(v279)
-		v361, v362 := v279.MulAddEvenSubOdd(v357, v359), v280.MulAddOddSubEven(v357, v360)
-		v363 := v362.Mul(v362)
-		v364, v365 := v361.Add(vf16{}).MulAdd(v361, v363), v353.Add(v356)
-		v366, v367 := v354.Add(v364), v282.Mul(v282)
-		v368, v369, v370 := v281.Add(vf16{}).MulAdd(v281, v367), (*(*vf16)(unsafe.Add(h, 640))), (*(*vf16)(unsafe.Add(h, 704)))
-		v371, v372 := v282.Mul(v370), v370.Mul(v281)
-		v373, v374 := v281.MulAddEvenSubOdd(v369, v371), v282.MulAddOddSubEven(v369, v372)
-		v375 := v374.Mul(v374)
-		v376, v377 := v373.Add(vf16{}).MulAdd(v373, v375), v365.Add(v368)
-		v378, v379 := v366.Add(v376), v288.Mul(v288)
-		v380, v381, v382 := v287.Add(vf16{}).MulAdd(v287, v379), (*(*vf16)(unsafe.Add(h, 768))), (*(*vf16)(unsafe.Add(h, 832)))
-		v383, v384 := v288.Mul(v382), v382.Mul(v287)
-		v385, v386 := v287.MulAddEvenSubOdd(v381, v383), v288.MulAddOddSubEven(v381, v384)
-		v387 := v386.Mul(v386)
-		v388, v389 := v385.Add(vf16{}).MulAdd(v385, v387), v377.Add(v380)
-		v390, v391 := v378.Add(v388), v290.Mul(v290)
-		v392, v393, v394 := v289.Add(vf16{}).MulAdd(v289, v391), (*(*vf16)(unsafe.Add(h, 896))), (*(*vf16)(unsafe.Add(h, 960)))
-		v395, v396 := v290.Mul(v394), v394.Mul(v289)
-		v397, v398 := v289.MulAddEvenSubOdd(v393, v395), v290.MulAddOddSubEven(v393, v396)
-		v399 := v398.Mul(v398)
-		v400, v401 := v397.Add(vf16{}).MulAdd(v397, v399), v389.Add(v392)
-		v402, v403, v404 := v390.Add(v400), (*(*vf16)(unsafe.Add(sums, 256))), (*(*vf16)(unsafe.Add(sums, 320)))
-		v405, v406 := v401.Add(v403), v402.Add(v404)
-		(*(*vf16)(unsafe.Add(sums, 256))), (*(*vf16)(unsafe.Add(sums, 320))) = v405, v406
-		v407, v408 := v315.Add(v325), v316.Add(v326)
-		v409, v410 := v407.Add(v337), v408.Add(v338)
-		v411, v412 := v409.Add(v349), v410.Add(v350)
-		v413, v414 := v411.Add(v361), v412.Add(v362)
-		v415, v416 := v413.Add(v373), v414.Add(v374)
-		v417, v418 := v415.Add(v385), v416.Add(v386)
-		v419, v420, v421, v422 := v417.Add(v397), v418.Add(v398), (*(*vf16)(unsafe.Add(sums, 128))), (*(*vf16)(unsafe.Add(sums, 192)))
-		v423, v424 := v419.Add(v421), v420.Add(v422)
-		(*(*vf16)(unsafe.Add(sums, 128))), (*(*vf16)(unsafe.Add(sums, 192))) = v423, v424
-		v425, v426, v427, v428 := v386.Add(v398), v385.Add(v397), v386.Sub(v398), v385.Sub(v397)
-		v429, v430 := v426.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v428), v426.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v428)
-		v431, v432, v433, v434 := v425.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v427), v425.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v427), v362.Add(v374), v361.Add(v373)
-		v435, v436 := v362.Sub(v374), v361.Sub(v373)
-		v437, v438 := v434.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v436), v434.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v436)
-		v439, v440, v441, v442 := v433.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v435), v433.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v435), v338.Add(v350), v337.Add(v349)
-		v443, v444 := v338.Sub(v350), v337.Sub(v349)
-		v445, v446 := v442.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v444), v442.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v444)
-		v447, v448, v449, v450 := v441.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v443), v441.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v443), v316.Add(v326), v315.Add(v325)
-		v451, v452 := v316.Sub(v326), v315.Sub(v325)
-		v453, v454 := v450.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v452), v450.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v452)
-		v455, v456 := v449.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v451), v449.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v451)
-		v457, v458 := (*(*vf16)(unsafe.Add(constants, 2688))), (*(*vf16)(unsafe.Add(constants, 2752)))
-		v459, v460 := v430.Mul(v458), v458.Mul(v432)
-		v461, v462, v463 := v432.MulAddEvenSubOdd(v457, v459), v430.MulAddOddSubEven(v457, v460), (*(*vf16)(unsafe.Add(constants, 2816)))
-		v464 := (*(*vf16)(unsafe.Add(constants, 2880)))
-		v465, v466 := v429.Mul(v464), v464.Mul(v431)
-		v467, v468, v469 := v431.MulAddEvenSubOdd(v463, v465), v429.MulAddOddSubEven(v463, v466), (*(*vf16)(unsafe.Add(constants, 2944)))
-		v470 := (*(*vf16)(unsafe.Add(constants, 3008)))
-		v471, v472 := v438.Mul(v470), v470.Mul(v440)
-		v473, v474, v475 := v440.MulAddEvenSubOdd(v469, v471), v438.MulAddOddSubEven(v469, v472), (*(*vf16)(unsafe.Add(constants, 3072)))
-		v476 := (*(*vf16)(unsafe.Add(constants, 3136)))
-		v477, v478 := v437.Mul(v476), v476.Mul(v439)
-		v479, v480, v481 := v439.MulAddEvenSubOdd(v475, v477), v437.MulAddOddSubEven(v475, v478), (*(*vf16)(unsafe.Add(constants, 3200)))
-		v482 := (*(*vf16)(unsafe.Add(constants, 3264)))
-		v483, v484 := v446.Mul(v482), v482.Mul(v448)
-		v485, v486, v487 := v448.MulAddEvenSubOdd(v481, v483), v446.MulAddOddSubEven(v481, v484), (*(*vf16)(unsafe.Add(constants, 3328)))
-		v488 := (*(*vf16)(unsafe.Add(constants, 3392)))
-		v489, v490 := v445.Mul(v488), v488.Mul(v447)
-		v491, v492, v493 := v447.MulAddEvenSubOdd(v487, v489), v445.MulAddOddSubEven(v487, v490), (*(*vf16)(unsafe.Add(constants, 3456)))
-		v494 := (*(*vf16)(unsafe.Add(constants, 3520)))
-		v495, v496 := v454.Mul(v494), v494.Mul(v456)
-		v497, v498, v499, v500, v501 := v456.MulAddEvenSubOdd(v493, v495), v454.MulAddOddSubEven(v493, v496), v455.Add(v479), v453.Add(v480), v455.Sub(v479)
-		v502, v503, v504, v505, v506 := v453.Sub(v480), v491.Add(v467), v492.Add(v468), v491.Sub(v467), v492.Sub(v468)
-		v507, v508, v509, v510, v511, v512, v513 := v499.Add(v503), v500.Add(v504), v499.Sub(v503), v500.Sub(v504), v501.Add(v506), v501.Sub(v506), v502.Sub(v505)
-		v514, v515, v516, v517, v518, v519, v520 := v502.Add(v505), v497.Add(v473), v498.Add(v474), v497.Sub(v473), v498.Sub(v474), v485.Add(v461), v486.Add(v462)
-		v521, v522, v523, v524, v525, v526 := v485.Sub(v461), v486.Sub(v462), v515.Add(v519), v516.Add(v520), v515.Sub(v519), v516.Sub(v520)
-		v527, v528, v529, v530, v531, v532, v533 := v517.Add(v522), v517.Sub(v522), v518.Sub(v521), v518.Add(v521), v507.Add(v523), v508.Add(v524), v507.Sub(v523)
-		v534, v535, v536, v537 := v508.Sub(v524), v527.Add(v529), v529.Sub(v527), *(*vf16)(unsafe.Add(constants, 512))
-		v538, v539, v540 := v535.Add(vf16{}).MulAdd(v537, v511), v536.Add(vf16{}).MulAdd(v537, v513), *(*vf16)(unsafe.Add(constants, 576))
-		v541, v542, v543, v544, v545, v546 := v535.MulAdd(v540, v511), v536.MulAdd(v540, v513), v509.Add(v526), v509.Sub(v526), v510.Sub(v525), v510.Add(v525)
-		v547, v548 := v528.Sub(v530), v530.Add(v528)
-		v549, v550, v551, v552 := v547.Add(vf16{}).MulAdd(v540, v512), v548.Add(vf16{}).MulAdd(v540, v514), v547.MulAdd(v537, v512), v548.MulAdd(v537, v514)
-		v553, v554 := v546.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v552), v546.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v552)
-		v555, v556 := v544.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v551), v544.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v551)
-		v557, v558 := v534.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v542), v534.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v542)
-		v559, v560 := v533.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v541), v533.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v541)
-		v561, v562 := v545.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v550), v545.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v550)
-		v563, v564 := v543.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v549), v543.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v549)
-		v565, v566 := v532.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v539), v532.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v539)
-		v567, v568, v569 := v531.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v538), v531.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v538), *(*vu16)(unsafe.Add(constants, 1664))
-		v570, v571 := v558.ConcatPermute(v554, v569), *(*vu16)(unsafe.Add(constants, 1728))
-		v572, v573, v574, v575 := v558.ConcatPermute(v554, v571), v560.ConcatPermute(v556, v569), v560.ConcatPermute(v556, v571), v557.ConcatPermute(v553, v569)
-		v576, v577, v578, v579 := v557.ConcatPermute(v553, v571), v559.ConcatPermute(v555, v569), v559.ConcatPermute(v555, v571), v566.ConcatPermute(v562, v569)
-		v580, v581, v582, v583 := v566.ConcatPermute(v562, v571), v568.ConcatPermute(v564, v569), v568.ConcatPermute(v564, v571), v565.ConcatPermute(v561, v569)
-		v584, v585, v586, v587 := v565.ConcatPermute(v561, v571), v567.ConcatPermute(v563, v569), v567.ConcatPermute(v563, v571), *(*vu16)(unsafe.Add(constants, 1536))
-		v588, v589 := v580.ConcatPermute(v572, v587), *(*vu16)(unsafe.Add(constants, 1600))
-		v590, v591, v592, v593 := v580.ConcatPermute(v572, v589), v582.ConcatPermute(v574, v587), v582.ConcatPermute(v574, v589), v584.ConcatPermute(v576, v587)
-		v594, v595, v596, v597 := v584.ConcatPermute(v576, v589), v586.ConcatPermute(v578, v587), v586.ConcatPermute(v578, v589), v579.ConcatPermute(v570, v587)
-		v598, v599, v600, v601 := v579.ConcatPermute(v570, v589), v581.ConcatPermute(v573, v587), v581.ConcatPermute(v573, v589), v583.ConcatPermute(v575, v587)
-		v602, v603, v604, v605 := v583.ConcatPermute(v575, v589), v585.ConcatPermute(v577, v587), v585.ConcatPermute(v577, v589), (*(*vf16)(unsafe.Add(constants, 3584)))
-		v606 := (*(*vf16)(unsafe.Add(constants, 3648)))
-		v607, v608 := v590.Mul(v606), v606.Mul(v592)
-		v609, v610, v611 := v592.MulAddEvenSubOdd(v605, v607), v590.MulAddOddSubEven(v605, v608), (*(*vf16)(unsafe.Add(constants, 3712)))
-		v612 := (*(*vf16)(unsafe.Add(constants, 3776)))
-		v613, v614 := v594.Mul(v612), v612.Mul(v596)
-		v615, v616, v617 := v596.MulAddEvenSubOdd(v611, v613), v594.MulAddOddSubEven(v611, v614), (*(*vf16)(unsafe.Add(constants, 3840)))
-		v618 := (*(*vf16)(unsafe.Add(constants, 3904)))
-		v619, v620 := v598.Mul(v618), v618.Mul(v600)
-		v621, v622, v623 := v600.MulAddEvenSubOdd(v617, v619), v598.MulAddOddSubEven(v617, v620), (*(*vf16)(unsafe.Add(constants, 3968)))
-		v624 := (*(*vf16)(unsafe.Add(constants, 4032)))
-		v625, v626 := v602.Mul(v624), v624.Mul(v604)
-		v627, v628, v629 := v604.MulAddEvenSubOdd(v623, v625), v602.MulAddOddSubEven(v623, v626), (*(*vf16)(unsafe.Add(constants, 4096)))
-		v630 := (*(*vf16)(unsafe.Add(constants, 4160)))
-		v631, v632 := v588.Mul(v630), v630.Mul(v591)
-		v633, v634, v635 := v591.MulAddEvenSubOdd(v629, v631), v588.MulAddOddSubEven(v629, v632), (*(*vf16)(unsafe.Add(constants, 4224)))
-		v636 := (*(*vf16)(unsafe.Add(constants, 4288)))
-		v637, v638 := v593.Mul(v636), v636.Mul(v595)
-		v639, v640, v641 := v595.MulAddEvenSubOdd(v635, v637), v593.MulAddOddSubEven(v635, v638), (*(*vf16)(unsafe.Add(constants, 4352)))
-		v642 := (*(*vf16)(unsafe.Add(constants, 4416)))
-		v643, v644 := v597.Mul(v642), v642.Mul(v599)
-		v645, v646, v647, v648, v649 := v599.MulAddEvenSubOdd(v641, v643), v597.MulAddOddSubEven(v641, v644), v603.Add(v627), v601.Add(v628), v603.Sub(v627)
-		v650, v651, v652, v653, v654 := v601.Sub(v628), v639.Add(v615), v640.Add(v616), v639.Sub(v615), v640.Sub(v616)
-		v655, v656, v657, v658, v659, v660, v661 := v647.Add(v651), v648.Add(v652), v647.Sub(v651), v648.Sub(v652), v649.Add(v654), v649.Sub(v654), v650.Sub(v653)
-		v662, v663, v664, v665, v666, v667, v668 := v650.Add(v653), v645.Add(v621), v646.Add(v622), v645.Sub(v621), v646.Sub(v622), v633.Add(v609), v634.Add(v610)
-		v669, v670, v671, v672, v673, v674 := v633.Sub(v609), v634.Sub(v610), v663.Add(v667), v664.Add(v668), v663.Sub(v667), v664.Sub(v668)
-		v675, v676, v677, v678, v679, v680, v681 := v665.Add(v670), v665.Sub(v670), v666.Sub(v669), v666.Add(v669), v655.Add(v671), v656.Add(v672), v655.Sub(v671)
-		v682, v683, v684 := v656.Sub(v672), v675.Add(v677), v677.Sub(v675)
-		v685, v686, v687, v688 := v683.Add(vf16{}).MulAdd(v537, v659), v684.Add(vf16{}).MulAdd(v537, v661), v683.MulAdd(v540, v659), v684.MulAdd(v540, v661)
-		v689, v690, v691, v692, v693, v694 := v657.Add(v674), v657.Sub(v674), v658.Sub(v673), v658.Add(v673), v676.Sub(v678), v678.Add(v676)
-		v695, v696, v697, v698 := v693.Add(vf16{}).MulAdd(v540, v660), v540.MulAdd(v694, v662), v693.MulAdd(v537, v660), v694.MulAdd(v537, v662)
-		(*(*vf16)(unsafe.Add(p, 896))), (*(*vf16)(unsafe.Add(p, 960))) = v698, v697
-		(*(*vf16)(unsafe.Add(p, 768))), (*(*vf16)(unsafe.Add(p, 832))) = v692, v690
-		(*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704))) = v688, v687
-		(*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))) = v682, v681
-		(*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448))) = v696, v695
-		(*(*vf16)(unsafe.Add(p, 256))), (*(*vf16)(unsafe.Add(p, 320))) = v691, v689
-		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v686, v685
-		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v680, v679
+		v111, v112, v113 := v69.MulAddEvenSubOdd(v107, v109), v70.MulAddOddSubEven(v107, v110), (*(*vu16)(unsafe.Add(constants, 1536)))
+		v114, v115 := v49.ConcatPermute(v93, v113), (*(*vu16)(unsafe.Add(constants, 1600)))
+		v116, v117 := v49.ConcatPermute(v93, v115), (*(*vu16)(unsafe.Add(constants, 1664)))
+		v118, v119 := v50.ConcatPermute(v94, v117), (*(*vu16)(unsafe.Add(constants, 1728)))
+		v120, v121 := v50.ConcatPermute(v94, v119), (*(*vu16)(unsafe.Add(constants, 1792)))
+		v122, v123 := v75.ConcatPermute(v99, v121), (*(*vu16)(unsafe.Add(constants, 1856)))
+		v124, v125 := v75.ConcatPermute(v99, v123), (*(*vu16)(unsafe.Add(constants, 1920)))
+		v126, v127 := v76.ConcatPermute(v100, v125), (*(*vu16)(unsafe.Add(constants, 1984)))
+		v128, v129 := v76.ConcatPermute(v100, v127), (*(*vu16)(unsafe.Add(constants, 2048)))
+		v130, v131 := v81.ConcatPermute(v105, v129), (*(*vu16)(unsafe.Add(constants, 2112)))
+		v132, v133 := v81.ConcatPermute(v105, v131), (*(*vu16)(unsafe.Add(constants, 2176)))
+		v134, v135 := v82.ConcatPermute(v106, v133), (*(*vu16)(unsafe.Add(constants, 2240)))
+		v136, v137 := v82.ConcatPermute(v106, v135), (*(*vu16)(unsafe.Add(constants, 2304)))
+		v138, v139 := v87.ConcatPermute(v111, v137), (*(*vu16)(unsafe.Add(constants, 2368)))
+		v140, v141 := v87.ConcatPermute(v111, v139), (*(*vu16)(unsafe.Add(constants, 2432)))
+		v142, v143 := v88.ConcatPermute(v112, v141), (*(*vu16)(unsafe.Add(constants, 2496)))
+		v144, v145 := v88.ConcatPermute(v112, v143), (*(*vu16)(unsafe.Add(constants, 2560)))
+		v146, v147 := v114.ConcatPermute(v130, v145), (*(*vu16)(unsafe.Add(constants, 2624)))
+		v148, v149 := v114.ConcatPermute(v130, v147), (*(*vu16)(unsafe.Add(constants, 2688)))
+		v150, v151 := v118.ConcatPermute(v134, v149), (*(*vu16)(unsafe.Add(constants, 2752)))
+		v152, v153 := v118.ConcatPermute(v134, v151), (*(*vu16)(unsafe.Add(constants, 2816)))
+		v154, v155 := v122.ConcatPermute(v138, v153), (*(*vu16)(unsafe.Add(constants, 2880)))
+		v156, v157 := v122.ConcatPermute(v138, v155), (*(*vu16)(unsafe.Add(constants, 2944)))
+		v158, v159 := v126.ConcatPermute(v142, v157), (*(*vu16)(unsafe.Add(constants, 3008)))
+		v160, v161 := v126.ConcatPermute(v142, v159), (*(*vu16)(unsafe.Add(constants, 3072)))
+		v162, v163 := v116.ConcatPermute(v132, v161), (*(*vu16)(unsafe.Add(constants, 3136)))
+		v164, v165 := v116.ConcatPermute(v132, v163), (*(*vu16)(unsafe.Add(constants, 3200)))
+		v166, v167 := v120.ConcatPermute(v136, v165), (*(*vu16)(unsafe.Add(constants, 3264)))
+		v168, v169 := v120.ConcatPermute(v136, v167), (*(*vu16)(unsafe.Add(constants, 3328)))
+		v170, v171 := v124.ConcatPermute(v140, v169), (*(*vu16)(unsafe.Add(constants, 3392)))
+		v172, v173 := v124.ConcatPermute(v140, v171), (*(*vu16)(unsafe.Add(constants, 3456)))
+		v174, v175 := v128.ConcatPermute(v144, v173), (*(*vu16)(unsafe.Add(constants, 3520)))
+		v176, v177 := v128.ConcatPermute(v144, v175), v146.ToBits().InterleaveLoGrouped(v154.ToBits()).BitsToFloat32()
+		v178, v179 := v146.ToBits().InterleaveHiGrouped(v154.ToBits()).BitsToFloat32(), v150.ToBits().InterleaveLoGrouped(v158.ToBits()).BitsToFloat32()
+		v180, v181 := v150.ToBits().InterleaveHiGrouped(v158.ToBits()).BitsToFloat32(), v148.ToBits().InterleaveLoGrouped(v156.ToBits()).BitsToFloat32()
+		v182, v183 := v148.ToBits().InterleaveHiGrouped(v156.ToBits()).BitsToFloat32(), v152.ToBits().InterleaveLoGrouped(v160.ToBits()).BitsToFloat32()
+		v184, v185 := v152.ToBits().InterleaveHiGrouped(v160.ToBits()).BitsToFloat32(), v162.ToBits().InterleaveLoGrouped(v170.ToBits()).BitsToFloat32()
+		v186, v187 := v162.ToBits().InterleaveHiGrouped(v170.ToBits()).BitsToFloat32(), v166.ToBits().InterleaveLoGrouped(v174.ToBits()).BitsToFloat32()
+		v188, v189 := v166.ToBits().InterleaveHiGrouped(v174.ToBits()).BitsToFloat32(), v164.ToBits().InterleaveLoGrouped(v172.ToBits()).BitsToFloat32()
+		v190, v191 := v164.ToBits().InterleaveHiGrouped(v172.ToBits()).BitsToFloat32(), v168.ToBits().InterleaveLoGrouped(v176.ToBits()).BitsToFloat32()
+		v192, v193, v194, v195, v196 := v168.ToBits().InterleaveHiGrouped(v176.ToBits()).BitsToFloat32(), v177.Add(v185), v179.Add(v187), v177.Sub(v185), v179.Sub(v187)
+		v197, v198, v199, v200 := v181.Add(v189), v183.Add(v191), v181.Sub(v189), v183.Sub(v191)
+		v201, v202, v203, v204, v205, v206, v207 := v193.Add(v197), v194.Add(v198), v193.Sub(v197), v194.Sub(v198), v195.Add(v200), v195.Sub(v200), v196.Sub(v199)
+		v208, v209, v210, v211, v212, v213, v214 := v196.Add(v199), v178.Add(v186), v180.Add(v188), v178.Sub(v186), v180.Sub(v188), v182.Add(v190), v184.Add(v192)
+		v215, v216, v217, v218, v219, v220 := v182.Sub(v190), v184.Sub(v192), v209.Add(v213), v210.Add(v214), v209.Sub(v213), v210.Sub(v214)
+		v221, v222, v223, v224, v225, v226, v227 := v211.Add(v216), v211.Sub(v216), v212.Sub(v215), v212.Add(v215), v201.Add(v217), v202.Add(v218), v201.Sub(v217)
+		v228, v229, v230 := v202.Sub(v218), v221.Add(v223), v223.Sub(v221)
+		v231, v232, v233, v234 := v229.Add(vf16{}).MulAdd(v55, v205), v230.Add(vf16{}).MulAdd(v55, v207), v229.MulAdd(v58, v205), v230.MulAdd(v58, v207)
+		v235, v236, v237, v238, v239, v240 := v203.Add(v220), v203.Sub(v220), v204.Sub(v219), v204.Add(v219), v222.Sub(v224), v224.Add(v222)
+		v241, v242, v243, v244 := v239.Add(vf16{}).MulAdd(v58, v206), v58.MulAdd(v240, v208), v239.MulAdd(v55, v206), v240.MulAdd(v55, v208)
+		v245, v246 := (*(*vf16)(unsafe.Add(constants, 3584))), (*(*vf16)(unsafe.Add(constants, 3648)))
+		v247, v248 := v232.Mul(v246), v246.Mul(v231)
+		v249, v250, v251 := v231.MulAddEvenSubOdd(v245, v247), v232.MulAddOddSubEven(v245, v248), (*(*vf16)(unsafe.Add(constants, 3712)))
+		v252 := (*(*vf16)(unsafe.Add(constants, 3776)))
+		v253, v254 := v237.Mul(v252), v252.Mul(v235)
+		v255, v256, v257 := v235.MulAddEvenSubOdd(v251, v253), v237.MulAddOddSubEven(v251, v254), (*(*vf16)(unsafe.Add(constants, 3840)))
+		v258 := (*(*vf16)(unsafe.Add(constants, 3904)))
+		v259, v260 := v242.Mul(v258), v258.Mul(v241)
+		v261, v262, v263 := v241.MulAddEvenSubOdd(v257, v259), v242.MulAddOddSubEven(v257, v260), (*(*vf16)(unsafe.Add(constants, 3968)))
+		v264 := (*(*vf16)(unsafe.Add(constants, 4032)))
+		v265, v266 := v228.Mul(v264), v264.Mul(v227)
+		v267, v268, v269 := v227.MulAddEvenSubOdd(v263, v265), v228.MulAddOddSubEven(v263, v266), (*(*vf16)(unsafe.Add(constants, 4096)))
+		v270 := (*(*vf16)(unsafe.Add(constants, 4160)))
+		v271, v272 := v234.Mul(v270), v270.Mul(v233)
+		v273, v274, v275 := v233.MulAddEvenSubOdd(v269, v271), v234.MulAddOddSubEven(v269, v272), (*(*vf16)(unsafe.Add(constants, 4224)))
+		v276 := (*(*vf16)(unsafe.Add(constants, 4288)))
+		v277, v278 := v238.Mul(v276), v276.Mul(v236)
+		v279, v280, v281 := v236.MulAddEvenSubOdd(v275, v277), v238.MulAddOddSubEven(v275, v278), (*(*vf16)(unsafe.Add(constants, 4352)))
+		v282 := (*(*vf16)(unsafe.Add(constants, 4416)))
+		v283, v284 := v244.Mul(v282), v282.Mul(v243)
+		v285, v286, v287 := v243.MulAddEvenSubOdd(v281, v283), v244.MulAddOddSubEven(v281, v284), v225.ToBits().InterleaveLoGrouped(v249.ToBits()).BitsToFloat32()
+		v288, v289 := v225.ToBits().InterleaveHiGrouped(v249.ToBits()).BitsToFloat32(), v226.ToBits().InterleaveLoGrouped(v250.ToBits()).BitsToFloat32()
+		v290, v291 := v226.ToBits().InterleaveHiGrouped(v250.ToBits()).BitsToFloat32(), v287.Add(v288)
+		v292, v293, v294, v295 := v289.Add(v290), v287.Sub(v288), v289.Sub(v290), v255.ToBits().InterleaveLoGrouped(v261.ToBits()).BitsToFloat32()
+		v296, v297 := v255.ToBits().InterleaveHiGrouped(v261.ToBits()).BitsToFloat32(), v256.ToBits().InterleaveLoGrouped(v262.ToBits()).BitsToFloat32()
+		v298, v299 := v256.ToBits().InterleaveHiGrouped(v262.ToBits()).BitsToFloat32(), v295.Add(v296)
+		v300, v301, v302, v303 := v297.Add(v298), v295.Sub(v296), v297.Sub(v298), v267.ToBits().InterleaveLoGrouped(v273.ToBits()).BitsToFloat32()
+		v304, v305 := v267.ToBits().InterleaveHiGrouped(v273.ToBits()).BitsToFloat32(), v268.ToBits().InterleaveLoGrouped(v274.ToBits()).BitsToFloat32()
+		v306, v307 := v268.ToBits().InterleaveHiGrouped(v274.ToBits()).BitsToFloat32(), v303.Add(v304)
+		v308, v309, v310, v311 := v305.Add(v306), v303.Sub(v304), v305.Sub(v306), v279.ToBits().InterleaveLoGrouped(v285.ToBits()).BitsToFloat32()
+		v312, v313 := v279.ToBits().InterleaveHiGrouped(v285.ToBits()).BitsToFloat32(), v280.ToBits().InterleaveLoGrouped(v286.ToBits()).BitsToFloat32()
+		v314, v315 := v280.ToBits().InterleaveHiGrouped(v286.ToBits()).BitsToFloat32(), v311.Add(v312)
+		v316, v317, v318, v319, v320 := v313.Add(v314), v311.Sub(v312), v313.Sub(v314), v291.Add(v293), v292.Add(v294)
+		v321, v322 := v319.Add(v299), v320.Add(v300)
+		v323, v324 := v321.Add(v301), v322.Add(v302)
+		v325, v326 := v323.Add(v307), v324.Add(v308)
+		v327, v328 := v325.Add(v309), v326.Add(v310)
+		v329, v330 := v327.Add(v315), v328.Add(v316)
+		v331, v332, v333, v334 := v329.Add(v317), v330.Add(v318), (*(*vf16)(sums)), (*(*vf16)(unsafe.Add(sums, 64)))
+		v335, v336 := v331.Add(v333), v332.Add(v334)
+		(*(*vf16)(sums)), (*(*vf16)(unsafe.Add(sums, 64))) = v335, v336
+		v337 := v292.Mul(v292)
+		v338, v339, v340 := v291.Add(vf16{}).MulAdd(v291, v337), (*(*vf16)(h)), (*(*vf16)(unsafe.Add(h, 64)))
+		v341, v342 := v292.Mul(v340), v340.Mul(v291)
+		v343, v344 := v291.MulAddEvenSubOdd(v339, v341), v292.MulAddOddSubEven(v339, v342)
+		v345 := v344.Mul(v344)
+		v346, v347 := v343.Add(vf16{}).MulAdd(v343, v345), v294.Mul(v294)
+		v348, v349, v350 := v293.Add(vf16{}).MulAdd(v293, v347), (*(*vf16)(unsafe.Add(h, 128))), (*(*vf16)(unsafe.Add(h, 192)))
+		v351, v352 := v294.Mul(v350), v350.Mul(v293)
+		v353, v354 := v293.MulAddEvenSubOdd(v349, v351), v294.MulAddOddSubEven(v349, v352)
+		v355 := v354.Mul(v354)
+		v356, v357 := v353.Add(vf16{}).MulAdd(v353, v355), v338.Add(v348)
+		v358, v359 := v346.Add(v356), v300.Mul(v300)
+		v360, v361, v362 := v299.Add(vf16{}).MulAdd(v299, v359), (*(*vf16)(unsafe.Add(h, 256))), (*(*vf16)(unsafe.Add(h, 320)))
+		v363, v364 := v300.Mul(v362), v362.Mul(v299)
+		v365, v366 := v299.MulAddEvenSubOdd(v361, v363), v300.MulAddOddSubEven(v361, v364)
+		v367 := v366.Mul(v366)
+		v368, v369 := v365.Add(vf16{}).MulAdd(v365, v367), v357.Add(v360)
+		v370, v371 := v358.Add(v368), v302.Mul(v302)
+		v372, v373, v374 := v301.Add(vf16{}).MulAdd(v301, v371), (*(*vf16)(unsafe.Add(h, 384))), (*(*vf16)(unsafe.Add(h, 448)))
+		v375, v376 := v302.Mul(v374), v374.Mul(v301)
+		v377, v378 := v301.MulAddEvenSubOdd(v373, v375), v302.MulAddOddSubEven(v373, v376)
+		v379 := v378.Mul(v378)
+		v380, v381 := v377.Add(vf16{}).MulAdd(v377, v379), v369.Add(v372)
+		v382, v383 := v370.Add(v380), v308.Mul(v308)
+		v384, v385, v386 := v307.Add(vf16{}).MulAdd(v307, v383), (*(*vf16)(unsafe.Add(h, 512))), (*(*vf16)(unsafe.Add(h, 576)))
+		v387, v388 := v308.Mul(v386), v386.Mul(v307)
+		v389, v390 := v307.MulAddEvenSubOdd(v385, v387), v308.MulAddOddSubEven(v385, v388)
+		v391 := v390.Mul(v390)
+		v392, v393 := v389.Add(vf16{}).MulAdd(v389, v391), v381.Add(v384)
+		v394, v395 := v382.Add(v392), v310.Mul(v310)
+		v396, v397, v398 := v309.Add(vf16{}).MulAdd(v309, v395), (*(*vf16)(unsafe.Add(h, 640))), (*(*vf16)(unsafe.Add(h, 704)))
+		v399, v400 := v310.Mul(v398), v398.Mul(v309)
+		v401, v402 := v309.MulAddEvenSubOdd(v397, v399), v310.MulAddOddSubEven(v397, v400)
+		v403 := v402.Mul(v402)
+		v404, v405 := v401.Add(vf16{}).MulAdd(v401, v403), v393.Add(v396)
+		v406, v407 := v394.Add(v404), v316.Mul(v316)
+		v408, v409, v410 := v315.Add(vf16{}).MulAdd(v315, v407), (*(*vf16)(unsafe.Add(h, 768))), (*(*vf16)(unsafe.Add(h, 832)))
+		v411, v412 := v316.Mul(v410), v410.Mul(v315)
+		v413, v414 := v315.MulAddEvenSubOdd(v409, v411), v316.MulAddOddSubEven(v409, v412)
+		v415 := v414.Mul(v414)
+		v416, v417 := v413.Add(vf16{}).MulAdd(v413, v415), v405.Add(v408)
+		v418, v419 := v406.Add(v416), v318.Mul(v318)
+		v420, v421, v422 := v317.Add(vf16{}).MulAdd(v317, v419), (*(*vf16)(unsafe.Add(h, 896))), (*(*vf16)(unsafe.Add(h, 960)))
+		v423, v424 := v318.Mul(v422), v422.Mul(v317)
+		v425, v426 := v317.MulAddEvenSubOdd(v421, v423), v318.MulAddOddSubEven(v421, v424)
+		v427 := v426.Mul(v426)
+		v428, v429 := v425.Add(vf16{}).MulAdd(v425, v427), v417.Add(v420)
+		v430, v431, v432 := v418.Add(v428), (*(*vf16)(unsafe.Add(sums, 256))), (*(*vf16)(unsafe.Add(sums, 320)))
+		v433, v434 := v429.Add(v431), v430.Add(v432)
+		(*(*vf16)(unsafe.Add(sums, 256))), (*(*vf16)(unsafe.Add(sums, 320))) = v433, v434
+		v435, v436 := v343.Add(v353), v344.Add(v354)
+		v437, v438 := v435.Add(v365), v436.Add(v366)
+		v439, v440 := v437.Add(v377), v438.Add(v378)
+		v441, v442 := v439.Add(v389), v440.Add(v390)
+		v443, v444 := v441.Add(v401), v442.Add(v402)
+		v445, v446 := v443.Add(v413), v444.Add(v414)
+		v447, v448, v449, v450 := v445.Add(v425), v446.Add(v426), (*(*vf16)(unsafe.Add(sums, 128))), (*(*vf16)(unsafe.Add(sums, 192)))
+		v451, v452 := v447.Add(v449), v448.Add(v450)
+		(*(*vf16)(unsafe.Add(sums, 128))), (*(*vf16)(unsafe.Add(sums, 192))) = v451, v452
+		v453, v454, v455, v456 := v414.Add(v426), v413.Add(v425), v414.Sub(v426), v413.Sub(v425)
+		v457, v458 := v454.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v456), v454.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v456)
+		v459, v460, v461, v462 := v453.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v455), v453.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v455), v390.Add(v402), v389.Add(v401)
+		v463, v464 := v390.Sub(v402), v389.Sub(v401)
+		v465, v466 := v462.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v464), v462.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v464)
+		v467, v468, v469, v470 := v461.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v463), v461.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v463), v366.Add(v378), v365.Add(v377)
+		v471, v472 := v366.Sub(v378), v365.Sub(v377)
+		v473, v474 := v470.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v472), v470.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v472)
+		v475, v476, v477, v478 := v469.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v471), v469.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v471), v344.Add(v354), v343.Add(v353)
+		v479, v480 := v344.Sub(v354), v343.Sub(v353)
+		v481, v482 := v478.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v480), v478.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v480)
+		v483, v484 := v477.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v479), v477.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v479)
+		v485, v486 := (*(*vf16)(unsafe.Add(constants, 4480))), (*(*vf16)(unsafe.Add(constants, 4544)))
+		v487, v488 := v458.Mul(v486), v486.Mul(v460)
+		v489, v490, v491 := v460.MulAddEvenSubOdd(v485, v487), v458.MulAddOddSubEven(v485, v488), (*(*vf16)(unsafe.Add(constants, 4608)))
+		v492 := (*(*vf16)(unsafe.Add(constants, 4672)))
+		v493, v494 := v457.Mul(v492), v492.Mul(v459)
+		v495, v496, v497 := v459.MulAddEvenSubOdd(v491, v493), v457.MulAddOddSubEven(v491, v494), (*(*vf16)(unsafe.Add(constants, 4736)))
+		v498 := (*(*vf16)(unsafe.Add(constants, 4800)))
+		v499, v500 := v466.Mul(v498), v498.Mul(v468)
+		v501, v502, v503 := v468.MulAddEvenSubOdd(v497, v499), v466.MulAddOddSubEven(v497, v500), (*(*vf16)(unsafe.Add(constants, 4864)))
+		v504 := (*(*vf16)(unsafe.Add(constants, 4928)))
+		v505, v506 := v465.Mul(v504), v504.Mul(v467)
+		v507, v508, v509 := v467.MulAddEvenSubOdd(v503, v505), v465.MulAddOddSubEven(v503, v506), (*(*vf16)(unsafe.Add(constants, 4992)))
+		v510 := (*(*vf16)(unsafe.Add(constants, 5056)))
+		v511, v512 := v474.Mul(v510), v510.Mul(v476)
+		v513, v514, v515 := v476.MulAddEvenSubOdd(v509, v511), v474.MulAddOddSubEven(v509, v512), (*(*vf16)(unsafe.Add(constants, 5120)))
+		v516 := (*(*vf16)(unsafe.Add(constants, 5184)))
+		v517, v518 := v473.Mul(v516), v516.Mul(v475)
+		v519, v520, v521 := v475.MulAddEvenSubOdd(v515, v517), v473.MulAddOddSubEven(v515, v518), (*(*vf16)(unsafe.Add(constants, 5248)))
+		v522 := (*(*vf16)(unsafe.Add(constants, 5312)))
+		v523, v524 := v482.Mul(v522), v522.Mul(v484)
+		v525, v526, v527, v528, v529 := v484.MulAddEvenSubOdd(v521, v523), v482.MulAddOddSubEven(v521, v524), v483.Add(v507), v481.Add(v508), v483.Sub(v507)
+		v530, v531, v532, v533, v534 := v481.Sub(v508), v519.Add(v495), v520.Add(v496), v519.Sub(v495), v520.Sub(v496)
+		v535, v536, v537, v538, v539, v540, v541 := v527.Add(v531), v528.Add(v532), v527.Sub(v531), v528.Sub(v532), v529.Add(v534), v529.Sub(v534), v530.Sub(v533)
+		v542, v543, v544, v545, v546, v547, v548 := v530.Add(v533), v525.Add(v501), v526.Add(v502), v525.Sub(v501), v526.Sub(v502), v513.Add(v489), v514.Add(v490)
+		v549, v550, v551, v552, v553, v554 := v513.Sub(v489), v514.Sub(v490), v543.Add(v547), v544.Add(v548), v543.Sub(v547), v544.Sub(v548)
+		v555, v556, v557, v558, v559, v560, v561 := v545.Add(v550), v545.Sub(v550), v546.Sub(v549), v546.Add(v549), v535.Add(v551), v536.Add(v552), v535.Sub(v551)
+		v562, v563, v564, v565 := v536.Sub(v552), v555.Add(v557), v557.Sub(v555), *(*vf16)(unsafe.Add(constants, 512))
+		v566, v567, v568 := v563.Add(vf16{}).MulAdd(v565, v539), v564.Add(vf16{}).MulAdd(v565, v541), *(*vf16)(unsafe.Add(constants, 576))
+		v569, v570, v571, v572, v573, v574 := v563.MulAdd(v568, v539), v564.MulAdd(v568, v541), v537.Add(v554), v537.Sub(v554), v538.Sub(v553), v538.Add(v553)
+		v575, v576 := v556.Sub(v558), v558.Add(v556)
+		v577, v578, v579, v580 := v575.Add(vf16{}).MulAdd(v568, v540), v576.Add(vf16{}).MulAdd(v568, v542), v575.MulAdd(v565, v540), v576.MulAdd(v565, v542)
+		v581, v582 := v574.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v580), v574.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v580)
+		v583, v584 := v572.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v579), v572.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v579)
+		v585, v586 := v562.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v570), v562.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v570)
+		v587, v588 := v561.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v569), v561.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v569)
+		v589, v590 := v573.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v578), v573.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v578)
+		v591, v592 := v571.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v577), v571.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v577)
+		v593, v594 := v560.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v567), v560.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v567)
+		v595, v596 := v559.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v566), v559.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v566)
+		v597 := (*(*vu16)(unsafe.Add(constants, 5376)))
+		v598, v599 := v586.ConcatPermute(v582, v597), (*(*vu16)(unsafe.Add(constants, 5440)))
+		v600, v601 := v586.ConcatPermute(v582, v599), (*(*vu16)(unsafe.Add(constants, 5504)))
+		v602, v603 := v588.ConcatPermute(v584, v601), (*(*vu16)(unsafe.Add(constants, 5568)))
+		v604, v605 := v588.ConcatPermute(v584, v603), (*(*vu16)(unsafe.Add(constants, 5632)))
+		v606, v607 := v585.ConcatPermute(v581, v605), (*(*vu16)(unsafe.Add(constants, 5696)))
+		v608, v609 := v585.ConcatPermute(v581, v607), (*(*vu16)(unsafe.Add(constants, 5760)))
+		v610, v611 := v587.ConcatPermute(v583, v609), (*(*vu16)(unsafe.Add(constants, 5824)))
+		v612, v613 := v587.ConcatPermute(v583, v611), (*(*vu16)(unsafe.Add(constants, 5888)))
+		v614, v615 := v594.ConcatPermute(v590, v613), (*(*vu16)(unsafe.Add(constants, 5952)))
+		v616, v617 := v594.ConcatPermute(v590, v615), (*(*vu16)(unsafe.Add(constants, 6016)))
+		v618, v619 := v596.ConcatPermute(v592, v617), (*(*vu16)(unsafe.Add(constants, 6080)))
+		v620, v621 := v596.ConcatPermute(v592, v619), (*(*vu16)(unsafe.Add(constants, 6144)))
+		v622, v623 := v593.ConcatPermute(v589, v621), (*(*vu16)(unsafe.Add(constants, 6208)))
+		v624, v625 := v593.ConcatPermute(v589, v623), (*(*vu16)(unsafe.Add(constants, 6272)))
+		v626, v627 := v595.ConcatPermute(v591, v625), (*(*vu16)(unsafe.Add(constants, 6336)))
+		v628, v629 := v595.ConcatPermute(v591, v627), (*(*vu16)(unsafe.Add(constants, 6400)))
+		v630, v631 := v616.ConcatPermute(v600, v629), (*(*vu16)(unsafe.Add(constants, 6464)))
+		v632, v633 := v616.ConcatPermute(v600, v631), (*(*vu16)(unsafe.Add(constants, 6528)))
+		v634, v635 := v620.ConcatPermute(v604, v633), (*(*vu16)(unsafe.Add(constants, 6592)))
+		v636, v637 := v620.ConcatPermute(v604, v635), (*(*vu16)(unsafe.Add(constants, 6656)))
+		v638, v639 := v624.ConcatPermute(v608, v637), (*(*vu16)(unsafe.Add(constants, 6720)))
+		v640, v641 := v624.ConcatPermute(v608, v639), (*(*vu16)(unsafe.Add(constants, 6784)))
+		v642, v643 := v628.ConcatPermute(v612, v641), (*(*vu16)(unsafe.Add(constants, 6848)))
+		v644, v645 := v628.ConcatPermute(v612, v643), (*(*vu16)(unsafe.Add(constants, 6912)))
+		v646, v647 := v614.ConcatPermute(v598, v645), (*(*vu16)(unsafe.Add(constants, 6976)))
+		v648, v649 := v614.ConcatPermute(v598, v647), (*(*vu16)(unsafe.Add(constants, 7040)))
+		v650, v651 := v618.ConcatPermute(v602, v649), (*(*vu16)(unsafe.Add(constants, 7104)))
+		v652, v653 := v618.ConcatPermute(v602, v651), (*(*vu16)(unsafe.Add(constants, 7168)))
+		v654, v655 := v622.ConcatPermute(v606, v653), (*(*vu16)(unsafe.Add(constants, 7232)))
+		v656, v657 := v622.ConcatPermute(v606, v655), (*(*vu16)(unsafe.Add(constants, 7296)))
+		v658, v659 := v626.ConcatPermute(v610, v657), (*(*vu16)(unsafe.Add(constants, 7360)))
+		v660, v661, v662 := v626.ConcatPermute(v610, v659), (*(*vf16)(unsafe.Add(constants, 7424))), (*(*vf16)(unsafe.Add(constants, 7488)))
+		v663, v664 := v632.Mul(v662), v662.Mul(v636)
+		v665, v666, v667 := v636.MulAddEvenSubOdd(v661, v663), v632.MulAddOddSubEven(v661, v664), (*(*vf16)(unsafe.Add(constants, 7552)))
+		v668 := (*(*vf16)(unsafe.Add(constants, 7616)))
+		v669, v670 := v640.Mul(v668), v668.Mul(v644)
+		v671, v672, v673 := v644.MulAddEvenSubOdd(v667, v669), v640.MulAddOddSubEven(v667, v670), (*(*vf16)(unsafe.Add(constants, 7680)))
+		v674 := (*(*vf16)(unsafe.Add(constants, 7744)))
+		v675, v676 := v648.Mul(v674), v674.Mul(v652)
+		v677, v678, v679 := v652.MulAddEvenSubOdd(v673, v675), v648.MulAddOddSubEven(v673, v676), (*(*vf16)(unsafe.Add(constants, 7808)))
+		v680 := (*(*vf16)(unsafe.Add(constants, 7872)))
+		v681, v682 := v656.Mul(v680), v680.Mul(v660)
+		v683, v684, v685 := v660.MulAddEvenSubOdd(v679, v681), v656.MulAddOddSubEven(v679, v682), (*(*vf16)(unsafe.Add(constants, 7936)))
+		v686 := (*(*vf16)(unsafe.Add(constants, 8000)))
+		v687, v688 := v630.Mul(v686), v686.Mul(v634)
+		v689, v690, v691 := v634.MulAddEvenSubOdd(v685, v687), v630.MulAddOddSubEven(v685, v688), (*(*vf16)(unsafe.Add(constants, 8064)))
+		v692 := (*(*vf16)(unsafe.Add(constants, 8128)))
+		v693, v694 := v638.Mul(v692), v692.Mul(v642)
+		v695, v696, v697 := v642.MulAddEvenSubOdd(v691, v693), v638.MulAddOddSubEven(v691, v694), (*(*vf16)(unsafe.Add(constants, 8192)))
+		v698 := (*(*vf16)(unsafe.Add(constants, 8256)))
+		v699, v700 := v646.Mul(v698), v698.Mul(v650)
+		v701, v702, v703, v704, v705 := v650.MulAddEvenSubOdd(v697, v699), v646.MulAddOddSubEven(v697, v700), v658.Add(v683), v654.Add(v684), v658.Sub(v683)
+		v706, v707, v708, v709, v710 := v654.Sub(v684), v695.Add(v671), v696.Add(v672), v695.Sub(v671), v696.Sub(v672)
+		v711, v712, v713, v714, v715, v716, v717 := v703.Add(v707), v704.Add(v708), v703.Sub(v707), v704.Sub(v708), v705.Add(v710), v705.Sub(v710), v706.Sub(v709)
+		v718, v719, v720, v721, v722, v723, v724 := v706.Add(v709), v701.Add(v677), v702.Add(v678), v701.Sub(v677), v702.Sub(v678), v689.Add(v665), v690.Add(v666)
+		v725, v726, v727, v728, v729, v730 := v689.Sub(v665), v690.Sub(v666), v719.Add(v723), v720.Add(v724), v719.Sub(v723), v720.Sub(v724)
+		v731, v732, v733, v734, v735, v736, v737 := v721.Add(v726), v721.Sub(v726), v722.Sub(v725), v722.Add(v725), v711.Add(v727), v712.Add(v728), v711.Sub(v727)
+		v738, v739, v740 := v712.Sub(v728), v731.Add(v733), v733.Sub(v731)
+		v741, v742, v743, v744 := v739.Add(vf16{}).MulAdd(v565, v715), v740.Add(vf16{}).MulAdd(v565, v717), v739.MulAdd(v568, v715), v740.MulAdd(v568, v717)
+		v745, v746, v747, v748, v749, v750 := v713.Add(v730), v713.Sub(v730), v714.Sub(v729), v714.Add(v729), v732.Sub(v734), v734.Add(v732)
+		v751, v752, v753, v754 := v749.Add(vf16{}).MulAdd(v568, v716), v568.MulAdd(v750, v718), v749.MulAdd(v565, v716), v750.MulAdd(v565, v718)
+		(*(*vf16)(unsafe.Add(p, 896))), (*(*vf16)(unsafe.Add(p, 960))) = v754, v753
+		(*(*vf16)(unsafe.Add(p, 768))), (*(*vf16)(unsafe.Add(p, 832))) = v748, v746
+		(*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704))) = v744, v743
+		(*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))) = v738, v737
+		(*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448))) = v752, v751
+		(*(*vf16)(unsafe.Add(p, 256))), (*(*vf16)(unsafe.Add(p, 320))) = v747, v745
+		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v742, v741
+		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v736, v735
 		p = unsafe.Add(p, 1024)
 		h = unsafe.Add(h, 1024)
 	}
@@ -1411,254 +1455,298 @@ func coreShapedx16(p, h, gains, sums unsafe.Pointer, n int) {
 		v56, v57, v58 := v53.Add(vf16{}).MulAdd(v55, v29), v54.Add(vf16{}).MulAdd(v55, v31), *(*vf16)(unsafe.Add(constants, 576))
 		v59, v60, v61, v62, v63, v64, v65 := v53.MulAdd(v58, v29), v54.MulAdd(v58, v31), v27.Add(v44), v27.Sub(v44), v28.Sub(v43), v28.Add(v43), v46.Sub(v48)
 		v66, v67 := v48.Add(v46), v65.Add(vf16{}).MulAdd(v58, v30)
-		v68, v69, v70, v71 := v66.Add(vf16{}).MulAdd(v58, v32), v65.MulAdd(v55, v30), v66.MulAdd(v55, v32), (*(*vf16)(unsafe.Add(constants, 4480)))
-		v72 := (*(*vf16)(unsafe.Add(constants, 4544)))
+		v68, v69, v70, v71 := v66.Add(vf16{}).MulAdd(v58, v32), v65.MulAdd(v55, v30), v66.MulAdd(v55, v32), (*(*vf16)(unsafe.Add(constants, 8320)))
+		v72 := (*(*vf16)(unsafe.Add(constants, 8384)))
 		v73, v74 := v57.Mul(v72), v72.Mul(v56)
-		v75, v76, v77 := v56.MulAddEvenSubOdd(v71, v73), v57.MulAddOddSubEven(v71, v74), (*(*vf16)(unsafe.Add(constants, 4608)))
-		v78 := (*(*vf16)(unsafe.Add(constants, 4672)))
+		v75, v76, v77 := v56.MulAddEvenSubOdd(v71, v73), v57.MulAddOddSubEven(v71, v74), (*(*vf16)(unsafe.Add(constants, 8448)))
+		v78 := (*(*vf16)(unsafe.Add(constants, 8512)))
 		v79, v80 := v63.Mul(v78), v78.Mul(v61)
-		v81, v82, v83 := v61.MulAddEvenSubOdd(v77, v79), v63.MulAddOddSubEven(v77, v80), (*(*vf16)(unsafe.Add(constants, 4736)))
-		v84 := (*(*vf16)(unsafe.Add(constants, 4800)))
+		v81, v82, v83 := v61.MulAddEvenSubOdd(v77, v79), v63.MulAddOddSubEven(v77, v80), (*(*vf16)(unsafe.Add(constants, 8576)))
+		v84 := (*(*vf16)(unsafe.Add(constants, 8640)))
 		v85, v86 := v68.Mul(v84), v84.Mul(v67)
-		v87, v88, v89 := v67.MulAddEvenSubOdd(v83, v85), v68.MulAddOddSubEven(v83, v86), (*(*vf16)(unsafe.Add(constants, 4864)))
-		v90 := (*(*vf16)(unsafe.Add(constants, 4928)))
+		v87, v88, v89 := v67.MulAddEvenSubOdd(v83, v85), v68.MulAddOddSubEven(v83, v86), (*(*vf16)(unsafe.Add(constants, 8704)))
+		v90 := (*(*vf16)(unsafe.Add(constants, 8768)))
 		v91, v92 := v52.Mul(v90), v90.Mul(v51)
-		v93, v94, v95 := v51.MulAddEvenSubOdd(v89, v91), v52.MulAddOddSubEven(v89, v92), (*(*vf16)(unsafe.Add(constants, 4992)))
-		v96 := (*(*vf16)(unsafe.Add(constants, 5056)))
+		v93, v94, v95 := v51.MulAddEvenSubOdd(v89, v91), v52.MulAddOddSubEven(v89, v92), (*(*vf16)(unsafe.Add(constants, 8832)))
+		v96 := (*(*vf16)(unsafe.Add(constants, 8896)))
 		v97, v98 := v60.Mul(v96), v96.Mul(v59)
-		v99, v100, v101 := v59.MulAddEvenSubOdd(v95, v97), v60.MulAddOddSubEven(v95, v98), (*(*vf16)(unsafe.Add(constants, 5120)))
-		v102 := (*(*vf16)(unsafe.Add(constants, 5184)))
+		v99, v100, v101 := v59.MulAddEvenSubOdd(v95, v97), v60.MulAddOddSubEven(v95, v98), (*(*vf16)(unsafe.Add(constants, 8960)))
+		v102 := (*(*vf16)(unsafe.Add(constants, 9024)))
 		v103, v104 := v64.Mul(v102), v102.Mul(v62)
-		v105, v106, v107 := v62.MulAddEvenSubOdd(v101, v103), v64.MulAddOddSubEven(v101, v104), (*(*vf16)(unsafe.Add(constants, 5248)))
-		v108 := (*(*vf16)(unsafe.Add(constants, 5312)))
+		v105, v106, v107 := v62.MulAddEvenSubOdd(v101, v103), v64.MulAddOddSubEven(v101, v104), (*(*vf16)(unsafe.Add(constants, 9088)))
+		v108 := (*(*vf16)(unsafe.Add(constants, 9152)))
 		v109, v110 := v70.Mul(v108), v108.Mul(v69)
-		v111, v112, v113 := v69.MulAddEvenSubOdd(v107, v109), v70.MulAddOddSubEven(v107, v110), *(*vu16)(unsafe.Add(constants, 1536))
-		v114, v115 := v49.ConcatPermute(v93, v113), *(*vu16)(unsafe.Add(constants, 1600))
-		v116, v117, v118, v119 := v49.ConcatPermute(v93, v115), v50.ConcatPermute(v94, v113), v50.ConcatPermute(v94, v115), v75.ConcatPermute(v99, v113)
-		v120, v121, v122, v123 := v75.ConcatPermute(v99, v115), v76.ConcatPermute(v100, v113), v76.ConcatPermute(v100, v115), v81.ConcatPermute(v105, v113)
-		v124, v125, v126, v127 := v81.ConcatPermute(v105, v115), v82.ConcatPermute(v106, v113), v82.ConcatPermute(v106, v115), v87.ConcatPermute(v111, v113)
-		v128, v129, v130, v131 := v87.ConcatPermute(v111, v115), v88.ConcatPermute(v112, v113), v88.ConcatPermute(v112, v115), *(*vu16)(unsafe.Add(constants, 1664))
-		v132, v133 := v114.ConcatPermute(v123, v131), *(*vu16)(unsafe.Add(constants, 1728))
-		v134, v135, v136, v137 := v114.ConcatPermute(v123, v133), v117.ConcatPermute(v125, v131), v117.ConcatPermute(v125, v133), v119.ConcatPermute(v127, v131)
-		v138, v139, v140, v141 := v119.ConcatPermute(v127, v133), v121.ConcatPermute(v129, v131), v121.ConcatPermute(v129, v133), v116.ConcatPermute(v124, v131)
-		v142, v143, v144, v145 := v116.ConcatPermute(v124, v133), v118.ConcatPermute(v126, v131), v118.ConcatPermute(v126, v133), v120.ConcatPermute(v128, v131)
-		v146, v147, v148 := v120.ConcatPermute(v128, v133), v122.ConcatPermute(v130, v131), v122.ConcatPermute(v130, v133)
-		v149, v150 := v132.ToBits().InterleaveLoGrouped(v137.ToBits()).BitsToFloat32(), v132.ToBits().InterleaveHiGrouped(v137.ToBits()).BitsToFloat32()
-		v151, v152 := v135.ToBits().InterleaveLoGrouped(v139.ToBits()).BitsToFloat32(), v135.ToBits().InterleaveHiGrouped(v139.ToBits()).BitsToFloat32()
-		v153, v154 := v134.ToBits().InterleaveLoGrouped(v138.ToBits()).BitsToFloat32(), v134.ToBits().InterleaveHiGrouped(v138.ToBits()).BitsToFloat32()
-		v155, v156 := v136.ToBits().InterleaveLoGrouped(v140.ToBits()).BitsToFloat32(), v136.ToBits().InterleaveHiGrouped(v140.ToBits()).BitsToFloat32()
-		v157, v158 := v141.ToBits().InterleaveLoGrouped(v145.ToBits()).BitsToFloat32(), v141.ToBits().InterleaveHiGrouped(v145.ToBits()).BitsToFloat32()
-		v159, v160 := v143.ToBits().InterleaveLoGrouped(v147.ToBits()).BitsToFloat32(), v143.ToBits().InterleaveHiGrouped(v147.ToBits()).BitsToFloat32()
-		v161, v162 := v142.ToBits().InterleaveLoGrouped(v146.ToBits()).BitsToFloat32(), v142.ToBits().InterleaveHiGrouped(v146.ToBits()).BitsToFloat32()
-		v163, v164 := v144.ToBits().InterleaveLoGrouped(v148.ToBits()).BitsToFloat32(), v144.ToBits().InterleaveHiGrouped(v148.ToBits()).BitsToFloat32()
-		v165, v166, v167, v168, v169, v170, v171 := v149.Add(v157), v151.Add(v159), v149.Sub(v157), v151.Sub(v159), v153.Add(v161), v155.Add(v163), v153.Sub(v161)
-		v172, v173, v174, v175, v176 := v155.Sub(v163), v165.Add(v169), v166.Add(v170), v165.Sub(v169), v166.Sub(v170)
-		v177, v178, v179, v180, v181, v182, v183 := v167.Add(v172), v167.Sub(v172), v168.Sub(v171), v168.Add(v171), v150.Add(v158), v152.Add(v160), v150.Sub(v158)
-		v184, v185, v186, v187, v188 := v152.Sub(v160), v154.Add(v162), v156.Add(v164), v154.Sub(v162), v156.Sub(v164)
-		v189, v190, v191, v192, v193, v194, v195 := v181.Add(v185), v182.Add(v186), v181.Sub(v185), v182.Sub(v186), v183.Add(v188), v183.Sub(v188), v184.Sub(v187)
-		v196, v197, v198, v199, v200, v201, v202 := v184.Add(v187), v173.Add(v189), v174.Add(v190), v173.Sub(v189), v174.Sub(v190), v193.Add(v195), v195.Sub(v193)
-		v203, v204, v205, v206 := v201.Add(vf16{}).MulAdd(v55, v177), v202.Add(vf16{}).MulAdd(v55, v179), v201.MulAdd(v58, v177), v202.MulAdd(v58, v179)
-		v207, v208, v209, v210, v211, v212 := v175.Add(v192), v175.Sub(v192), v176.Sub(v191), v176.Add(v191), v194.Sub(v196), v196.Add(v194)
-		v213, v214, v215, v216 := v211.Add(vf16{}).MulAdd(v58, v178), v58.MulAdd(v212, v180), v211.MulAdd(v55, v178), v212.MulAdd(v55, v180)
-		v217, v218 := (*(*vf16)(unsafe.Add(constants, 5376))), (*(*vf16)(unsafe.Add(constants, 5440)))
-		v219, v220 := v204.Mul(v218), v218.Mul(v203)
-		v221, v222, v223 := v203.MulAddEvenSubOdd(v217, v219), v204.MulAddOddSubEven(v217, v220), (*(*vf16)(unsafe.Add(constants, 5504)))
-		v224 := (*(*vf16)(unsafe.Add(constants, 5568)))
-		v225, v226 := v209.Mul(v224), v224.Mul(v207)
-		v227, v228, v229 := v207.MulAddEvenSubOdd(v223, v225), v209.MulAddOddSubEven(v223, v226), (*(*vf16)(unsafe.Add(constants, 5632)))
-		v230 := (*(*vf16)(unsafe.Add(constants, 5696)))
-		v231, v232 := v214.Mul(v230), v230.Mul(v213)
-		v233, v234, v235 := v213.MulAddEvenSubOdd(v229, v231), v214.MulAddOddSubEven(v229, v232), (*(*vf16)(unsafe.Add(constants, 5760)))
-		v236 := (*(*vf16)(unsafe.Add(constants, 5824)))
-		v237, v238 := v200.Mul(v236), v236.Mul(v199)
-		v239, v240, v241 := v199.MulAddEvenSubOdd(v235, v237), v200.MulAddOddSubEven(v235, v238), (*(*vf16)(unsafe.Add(constants, 5888)))
-		v242 := (*(*vf16)(unsafe.Add(constants, 5952)))
-		v243, v244 := v206.Mul(v242), v242.Mul(v205)
-		v245, v246, v247 := v205.MulAddEvenSubOdd(v241, v243), v206.MulAddOddSubEven(v241, v244), (*(*vf16)(unsafe.Add(constants, 6016)))
-		v248 := (*(*vf16)(unsafe.Add(constants, 6080)))
-		v249, v250 := v210.Mul(v248), v248.Mul(v208)
-		v251, v252, v253 := v208.MulAddEvenSubOdd(v247, v249), v210.MulAddOddSubEven(v247, v250), (*(*vf16)(unsafe.Add(constants, 6144)))
-		v254 := (*(*vf16)(unsafe.Add(constants, 6208)))
-		v255, v256 := v216.Mul(v254), v254.Mul(v215)
-		v257, v258, v259 := v215.MulAddEvenSubOdd(v253, v255), v216.MulAddOddSubEven(v253, v256), v197.ToBits().InterleaveLoGrouped(v221.ToBits()).BitsToFloat32()
-		v260, v261 := v197.ToBits().InterleaveHiGrouped(v221.ToBits()).BitsToFloat32(), v198.ToBits().InterleaveLoGrouped(v222.ToBits()).BitsToFloat32()
-		v262, v263 := v198.ToBits().InterleaveHiGrouped(v222.ToBits()).BitsToFloat32(), v259.Add(v260)
-		v264, v265, v266, v267 := v261.Add(v262), v259.Sub(v260), v261.Sub(v262), v227.ToBits().InterleaveLoGrouped(v233.ToBits()).BitsToFloat32()
-		v268, v269 := v227.ToBits().InterleaveHiGrouped(v233.ToBits()).BitsToFloat32(), v228.ToBits().InterleaveLoGrouped(v234.ToBits()).BitsToFloat32()
-		v270, v271 := v228.ToBits().InterleaveHiGrouped(v234.ToBits()).BitsToFloat32(), v267.Add(v268)
-		v272, v273, v274, v275 := v269.Add(v270), v267.Sub(v268), v269.Sub(v270), v239.ToBits().InterleaveLoGrouped(v245.ToBits()).BitsToFloat32()
-		v276, v277 := v239.ToBits().InterleaveHiGrouped(v245.ToBits()).BitsToFloat32(), v240.ToBits().InterleaveLoGrouped(v246.ToBits()).BitsToFloat32()
-		v278, v279 := v240.ToBits().InterleaveHiGrouped(v246.ToBits()).BitsToFloat32(), v275.Add(v276)
-		v280, v281, v282, v283 := v277.Add(v278), v275.Sub(v276), v277.Sub(v278), v251.ToBits().InterleaveLoGrouped(v257.ToBits()).BitsToFloat32()
-		v284, v285 := v251.ToBits().InterleaveHiGrouped(v257.ToBits()).BitsToFloat32(), v252.ToBits().InterleaveLoGrouped(v258.ToBits()).BitsToFloat32()
-		v286, v287 := v252.ToBits().InterleaveHiGrouped(v258.ToBits()).BitsToFloat32(), v283.Add(v284)
-		v288, v289, v290, v291, v292 := v285.Add(v286), v283.Sub(v284), v285.Sub(v286), v263.Add(v265), v264.Add(v266)
-		v293, v294 := v291.Add(v271), v292.Add(v272)
-		v295, v296 := v293.Add(v273), v294.Add(v274)
-		v297, v298 := v295.Add(v279), v296.Add(v280)
-		v299, v300 := v297.Add(v281), v298.Add(v282)
-		v301, v302 := v299.Add(v287), v300.Add(v288)
-		v303, v304, v305, v306 := v301.Add(v289), v302.Add(v290), (*(*vf16)(sums)), (*(*vf16)(unsafe.Add(sums, 64)))
-		v307, v308 := v303.Add(v305), v304.Add(v306)
-		(*(*vf16)(sums)), (*(*vf16)(unsafe.Add(sums, 64))) = v307, v308
-		v309 := v264.Mul(v264)
-		v310, v311, v312 := v263.Add(vf16{}).MulAdd(v263, v309), (*(*vf16)(h)), (*(*vf16)(unsafe.Add(h, 64)))
-		v313, v314 := v264.Mul(v312), v312.Mul(v263)
-		v315, v316, v317 := v263.MulAddEvenSubOdd(v311, v313), v264.MulAddOddSubEven(v311, v314), (*(*vf16)(gains))
-		v318 := v317.Mul(v310)
-		v319, v320 := v318.Mul(v317), v266.Mul(v266)
-		v321, v322, v323 := v265.Add(vf16{}).MulAdd(v265, v320), (*(*vf16)(unsafe.Add(h, 128))), (*(*vf16)(unsafe.Add(h, 192)))
-		v324, v325 := v266.Mul(v323), v323.Mul(v265)
-		v326, v327, v328 := v265.MulAddEvenSubOdd(v322, v324), v266.MulAddOddSubEven(v322, v325), (*(*vf16)(unsafe.Add(gains, 64)))
-		v329 := v328.Mul(v321)
-		v330, v331 := v329.Mul(v328), v310.Add(v321)
-		v332, v333 := v319.Add(v330), v272.Mul(v272)
-		v334, v335, v336 := v271.Add(vf16{}).MulAdd(v271, v333), (*(*vf16)(unsafe.Add(h, 256))), (*(*vf16)(unsafe.Add(h, 320)))
-		v337, v338 := v272.Mul(v336), v336.Mul(v271)
-		v339, v340, v341 := v271.MulAddEvenSubOdd(v335, v337), v272.MulAddOddSubEven(v335, v338), (*(*vf16)(unsafe.Add(gains, 128)))
-		v342 := v341.Mul(v334)
-		v343, v344 := v342.Mul(v341), v331.Add(v334)
-		v345, v346 := v332.Add(v343), v274.Mul(v274)
-		v347, v348, v349 := v273.Add(vf16{}).MulAdd(v273, v346), (*(*vf16)(unsafe.Add(h, 384))), (*(*vf16)(unsafe.Add(h, 448)))
-		v350, v351 := v274.Mul(v349), v349.Mul(v273)
-		v352, v353, v354 := v273.MulAddEvenSubOdd(v348, v350), v274.MulAddOddSubEven(v348, v351), (*(*vf16)(unsafe.Add(gains, 192)))
-		v355 := v354.Mul(v347)
-		v356, v357 := v355.Mul(v354), v344.Add(v347)
-		v358, v359 := v345.Add(v356), v280.Mul(v280)
-		v360, v361, v362 := v279.Add(vf16{}).MulAdd(v279, v359), (*(*vf16)(unsafe.Add(h, 512))), (*(*vf16)(unsafe.Add(h, 576)))
-		v363, v364 := v280.Mul(v362), v362.Mul(v279)
-		v365, v366, v367 := v279.MulAddEvenSubOdd(v361, v363), v280.MulAddOddSubEven(v361, v364), (*(*vf16)(unsafe.Add(gains, 256)))
-		v368 := v367.Mul(v360)
-		v369, v370 := v368.Mul(v367), v357.Add(v360)
-		v371, v372 := v358.Add(v369), v282.Mul(v282)
-		v373, v374, v375 := v281.Add(vf16{}).MulAdd(v281, v372), (*(*vf16)(unsafe.Add(h, 640))), (*(*vf16)(unsafe.Add(h, 704)))
-		v376, v377 := v282.Mul(v375), v375.Mul(v281)
-		v378, v379, v380 := v281.MulAddEvenSubOdd(v374, v376), v282.MulAddOddSubEven(v374, v377), (*(*vf16)(unsafe.Add(gains, 320)))
-		v381 := v380.Mul(v373)
-		v382, v383 := v381.Mul(v380), v370.Add(v373)
-		v384, v385 := v371.Add(v382), v288.Mul(v288)
-		v386, v387, v388 := v287.Add(vf16{}).MulAdd(v287, v385), (*(*vf16)(unsafe.Add(h, 768))), (*(*vf16)(unsafe.Add(h, 832)))
-		v389, v390 := v288.Mul(v388), v388.Mul(v287)
-		v391, v392, v393 := v287.MulAddEvenSubOdd(v387, v389), v288.MulAddOddSubEven(v387, v390), (*(*vf16)(unsafe.Add(gains, 384)))
-		v394 := v393.Mul(v386)
-		v395, v396 := v394.Mul(v393), v383.Add(v386)
-		v397, v398 := v384.Add(v395), v290.Mul(v290)
-		v399, v400, v401 := v289.Add(vf16{}).MulAdd(v289, v398), (*(*vf16)(unsafe.Add(h, 896))), (*(*vf16)(unsafe.Add(h, 960)))
-		v402, v403 := v290.Mul(v401), v401.Mul(v289)
-		v404, v405, v406 := v289.MulAddEvenSubOdd(v400, v402), v290.MulAddOddSubEven(v400, v403), (*(*vf16)(unsafe.Add(gains, 448)))
-		v407 := v406.Mul(v399)
-		v408, v409 := v407.Mul(v406), v396.Add(v399)
-		v410, v411, v412 := v397.Add(v408), (*(*vf16)(unsafe.Add(sums, 256))), (*(*vf16)(unsafe.Add(sums, 320)))
-		v413, v414 := v409.Add(v411), v410.Add(v412)
-		(*(*vf16)(unsafe.Add(sums, 256))), (*(*vf16)(unsafe.Add(sums, 320))) = v413, v414
-		v415, v416 := v315.Add(v326), v316.Add(v327)
-		v417, v418 := v415.Add(v339), v416.Add(v340)
-		v419, v420 := v417.Add(v352), v418.Add(v353)
-		v421, v422 := v419.Add(v365), v420.Add(v366)
-		v423, v424 := v421.Add(v378), v422.Add(v379)
-		v425, v426 := v423.Add(v391), v424.Add(v392)
-		v427, v428, v429, v430 := v425.Add(v404), v426.Add(v405), (*(*vf16)(unsafe.Add(sums, 128))), (*(*vf16)(unsafe.Add(sums, 192)))
-		v431, v432 := v427.Add(v429), v428.Add(v430)
-		(*(*vf16)(unsafe.Add(sums, 128))), (*(*vf16)(unsafe.Add(sums, 192))) = v431, v432
-		v433, v434, v435, v436 := v392.Add(v405), v391.Add(v404), v392.Sub(v405), v391.Sub(v404)
-		v437, v438 := v434.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v436), v434.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v436)
-		v439, v440, v441, v442 := v433.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v435), v433.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v435), v366.Add(v379), v365.Add(v378)
-		v443, v444 := v366.Sub(v379), v365.Sub(v378)
-		v445, v446 := v442.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v444), v442.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v444)
-		v447, v448, v449, v450 := v441.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v443), v441.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v443), v340.Add(v353), v339.Add(v352)
-		v451, v452 := v340.Sub(v353), v339.Sub(v352)
-		v453, v454 := v450.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v452), v450.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v452)
-		v455, v456, v457, v458 := v449.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v451), v449.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v451), v316.Add(v327), v315.Add(v326)
-		v459, v460 := v316.Sub(v327), v315.Sub(v326)
-		v461, v462 := v458.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v460), v458.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v460)
-		v463, v464 := v457.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v459), v457.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v459)
-		v465, v466 := (*(*vf16)(unsafe.Add(constants, 6272))), (*(*vf16)(unsafe.Add(constants, 6336)))
-		v467, v468 := v438.Mul(v466), v466.Mul(v440)
-		v469, v470, v471 := v440.MulAddEvenSubOdd(v465, v467), v438.MulAddOddSubEven(v465, v468), (*(*vf16)(unsafe.Add(constants, 6400)))
-		v472 := (*(*vf16)(unsafe.Add(constants, 6464)))
-		v473, v474 := v437.Mul(v472), v472.Mul(v439)
-		v475, v476, v477 := v439.MulAddEvenSubOdd(v471, v473), v437.MulAddOddSubEven(v471, v474), (*(*vf16)(unsafe.Add(constants, 6528)))
-		v478 := (*(*vf16)(unsafe.Add(constants, 6592)))
-		v479, v480 := v446.Mul(v478), v478.Mul(v448)
-		v481, v482, v483 := v448.MulAddEvenSubOdd(v477, v479), v446.MulAddOddSubEven(v477, v480), (*(*vf16)(unsafe.Add(constants, 6656)))
-		v484 := (*(*vf16)(unsafe.Add(constants, 6720)))
-		v485, v486 := v445.Mul(v484), v484.Mul(v447)
-		v487, v488, v489 := v447.MulAddEvenSubOdd(v483, v485), v445.MulAddOddSubEven(v483, v486), (*(*vf16)(unsafe.Add(constants, 6784)))
-		v490 := (*(*vf16)(unsafe.Add(constants, 6848)))
-		v491, v492 := v454.Mul(v490), v490.Mul(v456)
-		v493, v494, v495 := v456.MulAddEvenSubOdd(v489, v491), v454.MulAddOddSubEven(v489, v492), (*(*vf16)(unsafe.Add(constants, 6912)))
-		v496 := (*(*vf16)(unsafe.Add(constants, 6976)))
-		v497, v498 := v453.Mul(v496), v496.Mul(v455)
-		v499, v500, v501 := v455.MulAddEvenSubOdd(v495, v497), v453.MulAddOddSubEven(v495, v498), (*(*vf16)(unsafe.Add(constants, 7040)))
-		v502 := (*(*vf16)(unsafe.Add(constants, 7104)))
-		v503, v504 := v462.Mul(v502), v502.Mul(v464)
-		v505, v506, v507, v508, v509 := v464.MulAddEvenSubOdd(v501, v503), v462.MulAddOddSubEven(v501, v504), v463.Add(v487), v461.Add(v488), v463.Sub(v487)
-		v510, v511, v512, v513, v514 := v461.Sub(v488), v499.Add(v475), v500.Add(v476), v499.Sub(v475), v500.Sub(v476)
-		v515, v516, v517, v518, v519, v520, v521 := v507.Add(v511), v508.Add(v512), v507.Sub(v511), v508.Sub(v512), v509.Add(v514), v509.Sub(v514), v510.Sub(v513)
-		v522, v523, v524, v525, v526, v527, v528 := v510.Add(v513), v505.Add(v481), v506.Add(v482), v505.Sub(v481), v506.Sub(v482), v493.Add(v469), v494.Add(v470)
-		v529, v530, v531, v532, v533, v534 := v493.Sub(v469), v494.Sub(v470), v523.Add(v527), v524.Add(v528), v523.Sub(v527), v524.Sub(v528)
-		v535, v536, v537, v538, v539, v540, v541 := v525.Add(v530), v525.Sub(v530), v526.Sub(v529), v526.Add(v529), v515.Add(v531), v516.Add(v532), v515.Sub(v531)
-		v542, v543, v544, v545 := v516.Sub(v532), v535.Add(v537), v537.Sub(v535), *(*vf16)(unsafe.Add(constants, 512))
-		v546, v547, v548 := v543.Add(vf16{}).MulAdd(v545, v519), v544.Add(vf16{}).MulAdd(v545, v521), *(*vf16)(unsafe.Add(constants, 576))
-		v549, v550, v551, v552, v553, v554 := v543.MulAdd(v548, v519), v544.MulAdd(v548, v521), v517.Add(v534), v517.Sub(v534), v518.Sub(v533), v518.Add(v533)
-		v555, v556 := v536.Sub(v538), v538.Add(v536)
-		v557, v558, v559, v560 := v555.Add(vf16{}).MulAdd(v548, v520), v556.Add(vf16{}).MulAdd(v548, v522), v555.MulAdd(v545, v520), v556.MulAdd(v545, v522)
-		v561, v562 := v554.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v560), v554.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v560)
-		v563, v564 := v552.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v559), v552.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v559)
-		v565, v566 := v542.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v550), v542.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v550)
-		v567, v568 := v541.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v549), v541.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v549)
-		v569, v570 := v553.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v558), v553.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v558)
-		v571, v572 := v551.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v557), v551.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v557)
-		v573, v574 := v540.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v547), v540.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v547)
-		v575, v576, v577 := v539.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v546), v539.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v546), *(*vu16)(unsafe.Add(constants, 1664))
-		v578, v579 := v566.ConcatPermute(v562, v577), *(*vu16)(unsafe.Add(constants, 1728))
-		v580, v581, v582, v583 := v566.ConcatPermute(v562, v579), v568.ConcatPermute(v564, v577), v568.ConcatPermute(v564, v579), v565.ConcatPermute(v561, v577)
-		v584, v585, v586, v587 := v565.ConcatPermute(v561, v579), v567.ConcatPermute(v563, v577), v567.ConcatPermute(v563, v579), v574.ConcatPermute(v570, v577)
-		v588, v589, v590, v591 := v574.ConcatPermute(v570, v579), v576.ConcatPermute(v572, v577), v576.ConcatPermute(v572, v579), v573.ConcatPermute(v569, v577)
-		v592, v593, v594, v595 := v573.ConcatPermute(v569, v579), v575.ConcatPermute(v571, v577), v575.ConcatPermute(v571, v579), *(*vu16)(unsafe.Add(constants, 1536))
-		v596, v597 := v588.ConcatPermute(v580, v595), *(*vu16)(unsafe.Add(constants, 1600))
-		v598, v599, v600, v601 := v588.ConcatPermute(v580, v597), v590.ConcatPermute(v582, v595), v590.ConcatPermute(v582, v597), v592.ConcatPermute(v584, v595)
-		v602, v603, v604, v605 := v592.ConcatPermute(v584, v597), v594.ConcatPermute(v586, v595), v594.ConcatPermute(v586, v597), v587.ConcatPermute(v578, v595)
-		v606, v607, v608, v609 := v587.ConcatPermute(v578, v597), v589.ConcatPermute(v581, v595), v589.ConcatPermute(v581, v597), v591.ConcatPermute(v583, v595)
-		v610, v611, v612, v613 := v591.ConcatPermute(v583, v597), v593.ConcatPermute(v585, v595), v593.ConcatPermute(v585, v597), (*(*vf16)(unsafe.Add(constants, 7168)))
-		v614 := (*(*vf16)(unsafe.Add(constants, 7232)))
-		v615, v616 := v598.Mul(v614), v614.Mul(v600)
-		v617, v618, v619 := v600.MulAddEvenSubOdd(v613, v615), v598.MulAddOddSubEven(v613, v616), (*(*vf16)(unsafe.Add(constants, 7296)))
-		v620 := (*(*vf16)(unsafe.Add(constants, 7360)))
-		v621, v622 := v602.Mul(v620), v620.Mul(v604)
-		v623, v624, v625 := v604.MulAddEvenSubOdd(v619, v621), v602.MulAddOddSubEven(v619, v622), (*(*vf16)(unsafe.Add(constants, 7424)))
-		v626 := (*(*vf16)(unsafe.Add(constants, 7488)))
-		v627, v628 := v606.Mul(v626), v626.Mul(v608)
-		v629, v630, v631 := v608.MulAddEvenSubOdd(v625, v627), v606.MulAddOddSubEven(v625, v628), (*(*vf16)(unsafe.Add(constants, 7552)))
-		v632 := (*(*vf16)(unsafe.Add(constants, 7616)))
-		v633, v634 := v610.Mul(v632), v632.Mul(v612)
-		v635, v636, v637 := v612.MulAddEvenSubOdd(v631, v633), v610.MulAddOddSubEven(v631, v634), (*(*vf16)(unsafe.Add(constants, 7680)))
-		v638 := (*(*vf16)(unsafe.Add(constants, 7744)))
-		v639, v640 := v596.Mul(v638), v638.Mul(v599)
-		v641, v642, v643 := v599.MulAddEvenSubOdd(v637, v639), v596.MulAddOddSubEven(v637, v640), (*(*vf16)(unsafe.Add(constants, 7808)))
-		v644 := (*(*vf16)(unsafe.Add(constants, 7872)))
-		v645, v646 := v601.Mul(v644), v644.Mul(v603)
-		v647, v648, v649 := v603.MulAddEvenSubOdd(v643, v645), v601.MulAddOddSubEven(v643, v646), (*(*vf16)(unsafe.Add(constants, 7936)))
-		v650 := (*(*vf16)(unsafe.Add(constants, 8000)))
-		v651, v652 := v605.Mul(v650), v650.Mul(v607)
-		v653, v654, v655, v656, v657 := v607.MulAddEvenSubOdd(v649, v651), v605.MulAddOddSubEven(v649, v652), v611.Add(v635), v609.Add(v636), v611.Sub(v635)
-		v658, v659, v660, v661, v662 := v609.Sub(v636), v647.Add(v623), v648.Add(v624), v647.Sub(v623), v648.Sub(v624)
-		v663, v664, v665, v666, v667, v668, v669 := v655.Add(v659), v656.Add(v660), v655.Sub(v659), v656.Sub(v660), v657.Add(v662), v657.Sub(v662), v658.Sub(v661)
-		v670, v671, v672, v673, v674, v675, v676 := v658.Add(v661), v653.Add(v629), v654.Add(v630), v653.Sub(v629), v654.Sub(v630), v641.Add(v617), v642.Add(v618)
-		v677, v678, v679, v680, v681, v682 := v641.Sub(v617), v642.Sub(v618), v671.Add(v675), v672.Add(v676), v671.Sub(v675), v672.Sub(v676)
-		v683, v684, v685, v686, v687, v688, v689 := v673.Add(v678), v673.Sub(v678), v674.Sub(v677), v674.Add(v677), v663.Add(v679), v664.Add(v680), v663.Sub(v679)
-		v690, v691, v692 := v664.Sub(v680), v683.Add(v685), v685.Sub(v683)
-		v693, v694, v695, v696 := v691.Add(vf16{}).MulAdd(v545, v667), v692.Add(vf16{}).MulAdd(v545, v669), v691.MulAdd(v548, v667), v692.MulAdd(v548, v669)
-		v697, v698, v699, v700, v701, v702 := v665.Add(v682), v665.Sub(v682), v666.Sub(v681), v666.Add(v681), v684.Sub(v686), v686.Add(v684)
-		v703, v704, v705, v706 := v701.Add(vf16{}).MulAdd(v548, v668), v548.MulAdd(v702, v670), v701.MulAdd(v545, v668), v702.MulAdd(v545, v670)
-		(*(*vf16)(unsafe.Add(p, 896))), (*(*vf16)(unsafe.Add(p, 960))) = v706, v705
-		(*(*vf16)(unsafe.Add(p, 768))), (*(*vf16)(unsafe.Add(p, 832))) = v700, v698
-		(*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704))) = v696, v695
-		(*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))) = v690, v689
-		(*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448))) = v704, v703
-		(*(*vf16)(unsafe.Add(p, 256))), (*(*vf16)(unsafe.Add(p, 320))) = v699, v697
-		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v694, v693
-		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v688, v687
+		v111, v112, v113 := v69.MulAddEvenSubOdd(v107, v109), v70.MulAddOddSubEven(v107, v110), (*(*vu16)(unsafe.Add(constants, 9216)))
+		v114, v115 := v49.ConcatPermute(v93, v113), (*(*vu16)(unsafe.Add(constants, 9280)))
+		v116, v117 := v49.ConcatPermute(v93, v115), (*(*vu16)(unsafe.Add(constants, 9344)))
+		v118, v119 := v50.ConcatPermute(v94, v117), (*(*vu16)(unsafe.Add(constants, 9408)))
+		v120, v121 := v50.ConcatPermute(v94, v119), (*(*vu16)(unsafe.Add(constants, 9472)))
+		v122, v123 := v75.ConcatPermute(v99, v121), (*(*vu16)(unsafe.Add(constants, 9536)))
+		v124, v125 := v75.ConcatPermute(v99, v123), (*(*vu16)(unsafe.Add(constants, 9600)))
+		v126, v127 := v76.ConcatPermute(v100, v125), (*(*vu16)(unsafe.Add(constants, 9664)))
+		v128, v129 := v76.ConcatPermute(v100, v127), (*(*vu16)(unsafe.Add(constants, 9728)))
+		v130, v131 := v81.ConcatPermute(v105, v129), (*(*vu16)(unsafe.Add(constants, 9792)))
+		v132, v133 := v81.ConcatPermute(v105, v131), (*(*vu16)(unsafe.Add(constants, 9856)))
+		v134, v135 := v82.ConcatPermute(v106, v133), (*(*vu16)(unsafe.Add(constants, 9920)))
+		v136, v137 := v82.ConcatPermute(v106, v135), (*(*vu16)(unsafe.Add(constants, 9984)))
+		v138, v139 := v87.ConcatPermute(v111, v137), (*(*vu16)(unsafe.Add(constants, 10048)))
+		v140, v141 := v87.ConcatPermute(v111, v139), (*(*vu16)(unsafe.Add(constants, 10112)))
+		v142, v143 := v88.ConcatPermute(v112, v141), (*(*vu16)(unsafe.Add(constants, 10176)))
+		v144, v145 := v88.ConcatPermute(v112, v143), (*(*vu16)(unsafe.Add(constants, 10240)))
+		v146, v147 := v114.ConcatPermute(v130, v145), (*(*vu16)(unsafe.Add(constants, 10304)))
+		v148, v149 := v114.ConcatPermute(v130, v147), (*(*vu16)(unsafe.Add(constants, 10368)))
+		v150, v151 := v118.ConcatPermute(v134, v149), (*(*vu16)(unsafe.Add(constants, 10432)))
+		v152, v153 := v118.ConcatPermute(v134, v151), (*(*vu16)(unsafe.Add(constants, 10496)))
+		v154, v155 := v122.ConcatPermute(v138, v153), (*(*vu16)(unsafe.Add(constants, 10560)))
+		v156, v157 := v122.ConcatPermute(v138, v155), (*(*vu16)(unsafe.Add(constants, 10624)))
+		v158, v159 := v126.ConcatPermute(v142, v157), (*(*vu16)(unsafe.Add(constants, 10688)))
+		v160, v161 := v126.ConcatPermute(v142, v159), (*(*vu16)(unsafe.Add(constants, 10752)))
+		v162, v163 := v116.ConcatPermute(v132, v161), (*(*vu16)(unsafe.Add(constants, 10816)))
+		v164, v165 := v116.ConcatPermute(v132, v163), (*(*vu16)(unsafe.Add(constants, 10880)))
+		v166, v167 := v120.ConcatPermute(v136, v165), (*(*vu16)(unsafe.Add(constants, 10944)))
+		v168, v169 := v120.ConcatPermute(v136, v167), (*(*vu16)(unsafe.Add(constants, 11008)))
+		v170, v171 := v124.ConcatPermute(v140, v169), (*(*vu16)(unsafe.Add(constants, 11072)))
+		v172, v173 := v124.ConcatPermute(v140, v171), (*(*vu16)(unsafe.Add(constants, 11136)))
+		v174, v175 := v128.ConcatPermute(v144, v173), (*(*vu16)(unsafe.Add(constants, 11200)))
+		v176, v177 := v128.ConcatPermute(v144, v175), v146.ToBits().InterleaveLoGrouped(v154.ToBits()).BitsToFloat32()
+		v178, v179 := v146.ToBits().InterleaveHiGrouped(v154.ToBits()).BitsToFloat32(), v150.ToBits().InterleaveLoGrouped(v158.ToBits()).BitsToFloat32()
+		v180, v181 := v150.ToBits().InterleaveHiGrouped(v158.ToBits()).BitsToFloat32(), v148.ToBits().InterleaveLoGrouped(v156.ToBits()).BitsToFloat32()
+		v182, v183 := v148.ToBits().InterleaveHiGrouped(v156.ToBits()).BitsToFloat32(), v152.ToBits().InterleaveLoGrouped(v160.ToBits()).BitsToFloat32()
+		v184, v185 := v152.ToBits().InterleaveHiGrouped(v160.ToBits()).BitsToFloat32(), v162.ToBits().InterleaveLoGrouped(v170.ToBits()).BitsToFloat32()
+		v186, v187 := v162.ToBits().InterleaveHiGrouped(v170.ToBits()).BitsToFloat32(), v166.ToBits().InterleaveLoGrouped(v174.ToBits()).BitsToFloat32()
+		v188, v189 := v166.ToBits().InterleaveHiGrouped(v174.ToBits()).BitsToFloat32(), v164.ToBits().InterleaveLoGrouped(v172.ToBits()).BitsToFloat32()
+		v190, v191 := v164.ToBits().InterleaveHiGrouped(v172.ToBits()).BitsToFloat32(), v168.ToBits().InterleaveLoGrouped(v176.ToBits()).BitsToFloat32()
+		v192, v193, v194, v195, v196 := v168.ToBits().InterleaveHiGrouped(v176.ToBits()).BitsToFloat32(), v177.Add(v185), v179.Add(v187), v177.Sub(v185), v179.Sub(v187)
+		v197, v198, v199, v200 := v181.Add(v189), v183.Add(v191), v181.Sub(v189), v183.Sub(v191)
+		v201, v202, v203, v204, v205, v206, v207 := v193.Add(v197), v194.Add(v198), v193.Sub(v197), v194.Sub(v198), v195.Add(v200), v195.Sub(v200), v196.Sub(v199)
+		v208, v209, v210, v211, v212, v213, v214 := v196.Add(v199), v178.Add(v186), v180.Add(v188), v178.Sub(v186), v180.Sub(v188), v182.Add(v190), v184.Add(v192)
+		v215, v216, v217, v218, v219, v220 := v182.Sub(v190), v184.Sub(v192), v209.Add(v213), v210.Add(v214), v209.Sub(v213), v210.Sub(v214)
+		v221, v222, v223, v224, v225, v226, v227 := v211.Add(v216), v211.Sub(v216), v212.Sub(v215), v212.Add(v215), v201.Add(v217), v202.Add(v218), v201.Sub(v217)
+		v228, v229, v230 := v202.Sub(v218), v221.Add(v223), v223.Sub(v221)
+		v231, v232, v233, v234 := v229.Add(vf16{}).MulAdd(v55, v205), v230.Add(vf16{}).MulAdd(v55, v207), v229.MulAdd(v58, v205), v230.MulAdd(v58, v207)
+		v235, v236, v237, v238, v239, v240 := v203.Add(v220), v203.Sub(v220), v204.Sub(v219), v204.Add(v219), v222.Sub(v224), v224.Add(v222)
+		v241, v242, v243, v244 := v239.Add(vf16{}).MulAdd(v58, v206), v58.MulAdd(v240, v208), v239.MulAdd(v55, v206), v240.MulAdd(v55, v208)
+		v245, v246 := (*(*vf16)(unsafe.Add(constants, 11264))), (*(*vf16)(unsafe.Add(constants, 11328)))
+		v247, v248 := v232.Mul(v246), v246.Mul(v231)
+		v249, v250, v251 := v231.MulAddEvenSubOdd(v245, v247), v232.MulAddOddSubEven(v245, v248), (*(*vf16)(unsafe.Add(constants, 11392)))
+		v252 := (*(*vf16)(unsafe.Add(constants, 11456)))
+		v253, v254 := v237.Mul(v252), v252.Mul(v235)
+		v255, v256, v257 := v235.MulAddEvenSubOdd(v251, v253), v237.MulAddOddSubEven(v251, v254), (*(*vf16)(unsafe.Add(constants, 11520)))
+		v258 := (*(*vf16)(unsafe.Add(constants, 11584)))
+		v259, v260 := v242.Mul(v258), v258.Mul(v241)
+		v261, v262, v263 := v241.MulAddEvenSubOdd(v257, v259), v242.MulAddOddSubEven(v257, v260), (*(*vf16)(unsafe.Add(constants, 11648)))
+		v264 := (*(*vf16)(unsafe.Add(constants, 11712)))
+		v265, v266 := v228.Mul(v264), v264.Mul(v227)
+		v267, v268, v269 := v227.MulAddEvenSubOdd(v263, v265), v228.MulAddOddSubEven(v263, v266), (*(*vf16)(unsafe.Add(constants, 11776)))
+		v270 := (*(*vf16)(unsafe.Add(constants, 11840)))
+		v271, v272 := v234.Mul(v270), v270.Mul(v233)
+		v273, v274, v275 := v233.MulAddEvenSubOdd(v269, v271), v234.MulAddOddSubEven(v269, v272), (*(*vf16)(unsafe.Add(constants, 11904)))
+		v276 := (*(*vf16)(unsafe.Add(constants, 11968)))
+		v277, v278 := v238.Mul(v276), v276.Mul(v236)
+		v279, v280, v281 := v236.MulAddEvenSubOdd(v275, v277), v238.MulAddOddSubEven(v275, v278), (*(*vf16)(unsafe.Add(constants, 12032)))
+		v282 := (*(*vf16)(unsafe.Add(constants, 12096)))
+		v283, v284 := v244.Mul(v282), v282.Mul(v243)
+		v285, v286, v287 := v243.MulAddEvenSubOdd(v281, v283), v244.MulAddOddSubEven(v281, v284), v225.ToBits().InterleaveLoGrouped(v249.ToBits()).BitsToFloat32()
+		v288, v289 := v225.ToBits().InterleaveHiGrouped(v249.ToBits()).BitsToFloat32(), v226.ToBits().InterleaveLoGrouped(v250.ToBits()).BitsToFloat32()
+		v290, v291 := v226.ToBits().InterleaveHiGrouped(v250.ToBits()).BitsToFloat32(), v287.Add(v288)
+		v292, v293, v294, v295 := v289.Add(v290), v287.Sub(v288), v289.Sub(v290), v255.ToBits().InterleaveLoGrouped(v261.ToBits()).BitsToFloat32()
+		v296, v297 := v255.ToBits().InterleaveHiGrouped(v261.ToBits()).BitsToFloat32(), v256.ToBits().InterleaveLoGrouped(v262.ToBits()).BitsToFloat32()
+		v298, v299 := v256.ToBits().InterleaveHiGrouped(v262.ToBits()).BitsToFloat32(), v295.Add(v296)
+		v300, v301, v302, v303 := v297.Add(v298), v295.Sub(v296), v297.Sub(v298), v267.ToBits().InterleaveLoGrouped(v273.ToBits()).BitsToFloat32()
+		v304, v305 := v267.ToBits().InterleaveHiGrouped(v273.ToBits()).BitsToFloat32(), v268.ToBits().InterleaveLoGrouped(v274.ToBits()).BitsToFloat32()
+		v306, v307 := v268.ToBits().InterleaveHiGrouped(v274.ToBits()).BitsToFloat32(), v303.Add(v304)
+		v308, v309, v310, v311 := v305.Add(v306), v303.Sub(v304), v305.Sub(v306), v279.ToBits().InterleaveLoGrouped(v285.ToBits()).BitsToFloat32()
+		v312, v313 := v279.ToBits().InterleaveHiGrouped(v285.ToBits()).BitsToFloat32(), v280.ToBits().InterleaveLoGrouped(v286.ToBits()).BitsToFloat32()
+		v314, v315 := v280.ToBits().InterleaveHiGrouped(v286.ToBits()).BitsToFloat32(), v311.Add(v312)
+		v316, v317, v318, v319, v320 := v313.Add(v314), v311.Sub(v312), v313.Sub(v314), v291.Add(v293), v292.Add(v294)
+		v321, v322 := v319.Add(v299), v320.Add(v300)
+		v323, v324 := v321.Add(v301), v322.Add(v302)
+		v325, v326 := v323.Add(v307), v324.Add(v308)
+		v327, v328 := v325.Add(v309), v326.Add(v310)
+		v329, v330 := v327.Add(v315), v328.Add(v316)
+		v331, v332, v333, v334 := v329.Add(v317), v330.Add(v318), (*(*vf16)(sums)), (*(*vf16)(unsafe.Add(sums, 64)))
+		v335, v336 := v331.Add(v333), v332.Add(v334)
+		(*(*vf16)(sums)), (*(*vf16)(unsafe.Add(sums, 64))) = v335, v336
+		v337 := v292.Mul(v292)
+		v338, v339, v340 := v291.Add(vf16{}).MulAdd(v291, v337), (*(*vf16)(h)), (*(*vf16)(unsafe.Add(h, 64)))
+		v341, v342 := v292.Mul(v340), v340.Mul(v291)
+		v343, v344, v345 := v291.MulAddEvenSubOdd(v339, v341), v292.MulAddOddSubEven(v339, v342), (*(*vf16)(gains))
+		v346 := v345.Mul(v338)
+		v347, v348 := v346.Mul(v345), v294.Mul(v294)
+		v349, v350, v351 := v293.Add(vf16{}).MulAdd(v293, v348), (*(*vf16)(unsafe.Add(h, 128))), (*(*vf16)(unsafe.Add(h, 192)))
+		v352, v353 := v294.Mul(v351), v351.Mul(v293)
+		v354, v355, v356 := v293.MulAddEvenSubOdd(v350, v352), v294.MulAddOddSubEven(v350, v353), (*(*vf16)(unsafe.Add(gains, 64)))
+		v357 := v356.Mul(v349)
+		v358, v359 := v357.Mul(v356), v338.Add(v349)
+		v360, v361 := v347.Add(v358), v300.Mul(v300)
+		v362, v363, v364 := v299.Add(vf16{}).MulAdd(v299, v361), (*(*vf16)(unsafe.Add(h, 256))), (*(*vf16)(unsafe.Add(h, 320)))
+		v365, v366 := v300.Mul(v364), v364.Mul(v299)
+		v367, v368, v369 := v299.MulAddEvenSubOdd(v363, v365), v300.MulAddOddSubEven(v363, v366), (*(*vf16)(unsafe.Add(gains, 128)))
+		v370 := v369.Mul(v362)
+		v371, v372 := v370.Mul(v369), v359.Add(v362)
+		v373, v374 := v360.Add(v371), v302.Mul(v302)
+		v375, v376, v377 := v301.Add(vf16{}).MulAdd(v301, v374), (*(*vf16)(unsafe.Add(h, 384))), (*(*vf16)(unsafe.Add(h, 448)))
+		v378, v379 := v302.Mul(v377), v377.Mul(v301)
+		v380, v381, v382 := v301.MulAddEvenSubOdd(v376, v378), v302.MulAddOddSubEven(v376, v379), (*(*vf16)(unsafe.Add(gains, 192)))
+		v383 := v382.Mul(v375)
+		v384, v385 := v383.Mul(v382), v372.Add(v375)
+		v386, v387 := v373.Add(v384), v308.Mul(v308)
+		v388, v389, v390 := v307.Add(vf16{}).MulAdd(v307, v387), (*(*vf16)(unsafe.Add(h, 512))), (*(*vf16)(unsafe.Add(h, 576)))
+		v391, v392 := v308.Mul(v390), v390.Mul(v307)
+		v393, v394, v395 := v307.MulAddEvenSubOdd(v389, v391), v308.MulAddOddSubEven(v389, v392), (*(*vf16)(unsafe.Add(gains, 256)))
+		v396 := v395.Mul(v388)
+		v397, v398 := v396.Mul(v395), v385.Add(v388)
+		v399, v400 := v386.Add(v397), v310.Mul(v310)
+		v401, v402, v403 := v309.Add(vf16{}).MulAdd(v309, v400), (*(*vf16)(unsafe.Add(h, 640))), (*(*vf16)(unsafe.Add(h, 704)))
+		v404, v405 := v310.Mul(v403), v403.Mul(v309)
+		v406, v407, v408 := v309.MulAddEvenSubOdd(v402, v404), v310.MulAddOddSubEven(v402, v405), (*(*vf16)(unsafe.Add(gains, 320)))
+		v409 := v408.Mul(v401)
+		v410, v411 := v409.Mul(v408), v398.Add(v401)
+		v412, v413 := v399.Add(v410), v316.Mul(v316)
+		v414, v415, v416 := v315.Add(vf16{}).MulAdd(v315, v413), (*(*vf16)(unsafe.Add(h, 768))), (*(*vf16)(unsafe.Add(h, 832)))
+		v417, v418 := v316.Mul(v416), v416.Mul(v315)
+		v419, v420, v421 := v315.MulAddEvenSubOdd(v415, v417), v316.MulAddOddSubEven(v415, v418), (*(*vf16)(unsafe.Add(gains, 384)))
+		v422 := v421.Mul(v414)
+		v423, v424 := v422.Mul(v421), v411.Add(v414)
+		v425, v426 := v412.Add(v423), v318.Mul(v318)
+		v427, v428, v429 := v317.Add(vf16{}).MulAdd(v317, v426), (*(*vf16)(unsafe.Add(h, 896))), (*(*vf16)(unsafe.Add(h, 960)))
+		v430, v431 := v318.Mul(v429), v429.Mul(v317)
+		v432, v433, v434 := v317.MulAddEvenSubOdd(v428, v430), v318.MulAddOddSubEven(v428, v431), (*(*vf16)(unsafe.Add(gains, 448)))
+		v435 := v434.Mul(v427)
+		v436, v437 := v435.Mul(v434), v424.Add(v427)
+		v438, v439, v440 := v425.Add(v436), (*(*vf16)(unsafe.Add(sums, 256))), (*(*vf16)(unsafe.Add(sums, 320)))
+		v441, v442 := v437.Add(v439), v438.Add(v440)
+		(*(*vf16)(unsafe.Add(sums, 256))), (*(*vf16)(unsafe.Add(sums, 320))) = v441, v442
+		v443, v444 := v343.Add(v354), v344.Add(v355)
+		v445, v446 := v443.Add(v367), v444.Add(v368)
+		v447, v448 := v445.Add(v380), v446.Add(v381)
+		v449, v450 := v447.Add(v393), v448.Add(v394)
+		v451, v452 := v449.Add(v406), v450.Add(v407)
+		v453, v454 := v451.Add(v419), v452.Add(v420)
+		v455, v456, v457, v458 := v453.Add(v432), v454.Add(v433), (*(*vf16)(unsafe.Add(sums, 128))), (*(*vf16)(unsafe.Add(sums, 192)))
+		v459, v460 := v455.Add(v457), v456.Add(v458)
+		(*(*vf16)(unsafe.Add(sums, 128))), (*(*vf16)(unsafe.Add(sums, 192))) = v459, v460
+		v461, v462, v463, v464 := v420.Add(v433), v419.Add(v432), v420.Sub(v433), v419.Sub(v432)
+		v465, v466 := v462.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v464), v462.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v464)
+		v467, v468, v469, v470 := v461.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v463), v461.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v463), v394.Add(v407), v393.Add(v406)
+		v471, v472 := v394.Sub(v407), v393.Sub(v406)
+		v473, v474 := v470.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v472), v470.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v472)
+		v475, v476, v477, v478 := v469.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v471), v469.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v471), v368.Add(v381), v367.Add(v380)
+		v479, v480 := v368.Sub(v381), v367.Sub(v380)
+		v481, v482 := v478.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v480), v478.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v480)
+		v483, v484, v485, v486 := v477.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v479), v477.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v479), v344.Add(v355), v343.Add(v354)
+		v487, v488 := v344.Sub(v355), v343.Sub(v354)
+		v489, v490 := v486.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v488), v486.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v488)
+		v491, v492 := v485.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v487), v485.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v487)
+		v493, v494 := (*(*vf16)(unsafe.Add(constants, 12160))), (*(*vf16)(unsafe.Add(constants, 12224)))
+		v495, v496 := v466.Mul(v494), v494.Mul(v468)
+		v497, v498, v499 := v468.MulAddEvenSubOdd(v493, v495), v466.MulAddOddSubEven(v493, v496), (*(*vf16)(unsafe.Add(constants, 12288)))
+		v500 := (*(*vf16)(unsafe.Add(constants, 12352)))
+		v501, v502 := v465.Mul(v500), v500.Mul(v467)
+		v503, v504, v505 := v467.MulAddEvenSubOdd(v499, v501), v465.MulAddOddSubEven(v499, v502), (*(*vf16)(unsafe.Add(constants, 12416)))
+		v506 := (*(*vf16)(unsafe.Add(constants, 12480)))
+		v507, v508 := v474.Mul(v506), v506.Mul(v476)
+		v509, v510, v511 := v476.MulAddEvenSubOdd(v505, v507), v474.MulAddOddSubEven(v505, v508), (*(*vf16)(unsafe.Add(constants, 12544)))
+		v512 := (*(*vf16)(unsafe.Add(constants, 12608)))
+		v513, v514 := v473.Mul(v512), v512.Mul(v475)
+		v515, v516, v517 := v475.MulAddEvenSubOdd(v511, v513), v473.MulAddOddSubEven(v511, v514), (*(*vf16)(unsafe.Add(constants, 12672)))
+		v518 := (*(*vf16)(unsafe.Add(constants, 12736)))
+		v519, v520 := v482.Mul(v518), v518.Mul(v484)
+		v521, v522, v523 := v484.MulAddEvenSubOdd(v517, v519), v482.MulAddOddSubEven(v517, v520), (*(*vf16)(unsafe.Add(constants, 12800)))
+		v524 := (*(*vf16)(unsafe.Add(constants, 12864)))
+		v525, v526 := v481.Mul(v524), v524.Mul(v483)
+		v527, v528, v529 := v483.MulAddEvenSubOdd(v523, v525), v481.MulAddOddSubEven(v523, v526), (*(*vf16)(unsafe.Add(constants, 12928)))
+		v530 := (*(*vf16)(unsafe.Add(constants, 12992)))
+		v531, v532 := v490.Mul(v530), v530.Mul(v492)
+		v533, v534, v535, v536, v537 := v492.MulAddEvenSubOdd(v529, v531), v490.MulAddOddSubEven(v529, v532), v491.Add(v515), v489.Add(v516), v491.Sub(v515)
+		v538, v539, v540, v541, v542 := v489.Sub(v516), v527.Add(v503), v528.Add(v504), v527.Sub(v503), v528.Sub(v504)
+		v543, v544, v545, v546, v547, v548, v549 := v535.Add(v539), v536.Add(v540), v535.Sub(v539), v536.Sub(v540), v537.Add(v542), v537.Sub(v542), v538.Sub(v541)
+		v550, v551, v552, v553, v554, v555, v556 := v538.Add(v541), v533.Add(v509), v534.Add(v510), v533.Sub(v509), v534.Sub(v510), v521.Add(v497), v522.Add(v498)
+		v557, v558, v559, v560, v561, v562 := v521.Sub(v497), v522.Sub(v498), v551.Add(v555), v552.Add(v556), v551.Sub(v555), v552.Sub(v556)
+		v563, v564, v565, v566, v567, v568, v569 := v553.Add(v558), v553.Sub(v558), v554.Sub(v557), v554.Add(v557), v543.Add(v559), v544.Add(v560), v543.Sub(v559)
+		v570, v571, v572, v573 := v544.Sub(v560), v563.Add(v565), v565.Sub(v563), *(*vf16)(unsafe.Add(constants, 512))
+		v574, v575, v576 := v571.Add(vf16{}).MulAdd(v573, v547), v572.Add(vf16{}).MulAdd(v573, v549), *(*vf16)(unsafe.Add(constants, 576))
+		v577, v578, v579, v580, v581, v582 := v571.MulAdd(v576, v547), v572.MulAdd(v576, v549), v545.Add(v562), v545.Sub(v562), v546.Sub(v561), v546.Add(v561)
+		v583, v584 := v564.Sub(v566), v566.Add(v564)
+		v585, v586, v587, v588 := v583.Add(vf16{}).MulAdd(v576, v548), v584.Add(vf16{}).MulAdd(v576, v550), v583.MulAdd(v573, v548), v584.MulAdd(v573, v550)
+		v589, v590 := v582.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v588), v582.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v588)
+		v591, v592 := v580.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v587), v580.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v587)
+		v593, v594 := v570.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v578), v570.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v578)
+		v595, v596 := v569.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v577), v569.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v577)
+		v597, v598 := v581.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v586), v581.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v586)
+		v599, v600 := v579.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v585), v579.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v585)
+		v601, v602 := v568.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v575), v568.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v575)
+		v603, v604 := v567.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v574), v567.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v574)
+		v605 := (*(*vu16)(unsafe.Add(constants, 13056)))
+		v606, v607 := v594.ConcatPermute(v590, v605), (*(*vu16)(unsafe.Add(constants, 13120)))
+		v608, v609 := v594.ConcatPermute(v590, v607), (*(*vu16)(unsafe.Add(constants, 13184)))
+		v610, v611 := v596.ConcatPermute(v592, v609), (*(*vu16)(unsafe.Add(constants, 13248)))
+		v612, v613 := v596.ConcatPermute(v592, v611), (*(*vu16)(unsafe.Add(constants, 13312)))
+		v614, v615 := v593.ConcatPermute(v589, v613), (*(*vu16)(unsafe.Add(constants, 13376)))
+		v616, v617 := v593.ConcatPermute(v589, v615), (*(*vu16)(unsafe.Add(constants, 13440)))
+		v618, v619 := v595.ConcatPermute(v591, v617), (*(*vu16)(unsafe.Add(constants, 13504)))
+		v620, v621 := v595.ConcatPermute(v591, v619), (*(*vu16)(unsafe.Add(constants, 13568)))
+		v622, v623 := v602.ConcatPermute(v598, v621), (*(*vu16)(unsafe.Add(constants, 13632)))
+		v624, v625 := v602.ConcatPermute(v598, v623), (*(*vu16)(unsafe.Add(constants, 13696)))
+		v626, v627 := v604.ConcatPermute(v600, v625), (*(*vu16)(unsafe.Add(constants, 13760)))
+		v628, v629 := v604.ConcatPermute(v600, v627), (*(*vu16)(unsafe.Add(constants, 13824)))
+		v630, v631 := v601.ConcatPermute(v597, v629), (*(*vu16)(unsafe.Add(constants, 13888)))
+		v632, v633 := v601.ConcatPermute(v597, v631), (*(*vu16)(unsafe.Add(constants, 13952)))
+		v634, v635 := v603.ConcatPermute(v599, v633), (*(*vu16)(unsafe.Add(constants, 14016)))
+		v636, v637 := v603.ConcatPermute(v599, v635), (*(*vu16)(unsafe.Add(constants, 14080)))
+		v638, v639 := v624.ConcatPermute(v608, v637), (*(*vu16)(unsafe.Add(constants, 14144)))
+		v640, v641 := v624.ConcatPermute(v608, v639), (*(*vu16)(unsafe.Add(constants, 14208)))
+		v642, v643 := v628.ConcatPermute(v612, v641), (*(*vu16)(unsafe.Add(constants, 14272)))
+		v644, v645 := v628.ConcatPermute(v612, v643), (*(*vu16)(unsafe.Add(constants, 14336)))
+		v646, v647 := v632.ConcatPermute(v616, v645), (*(*vu16)(unsafe.Add(constants, 14400)))
+		v648, v649 := v632.ConcatPermute(v616, v647), (*(*vu16)(unsafe.Add(constants, 14464)))
+		v650, v651 := v636.ConcatPermute(v620, v649), (*(*vu16)(unsafe.Add(constants, 14528)))
+		v652, v653 := v636.ConcatPermute(v620, v651), (*(*vu16)(unsafe.Add(constants, 14592)))
+		v654, v655 := v622.ConcatPermute(v606, v653), (*(*vu16)(unsafe.Add(constants, 14656)))
+		v656, v657 := v622.ConcatPermute(v606, v655), (*(*vu16)(unsafe.Add(constants, 14720)))
+		v658, v659 := v626.ConcatPermute(v610, v657), (*(*vu16)(unsafe.Add(constants, 14784)))
+		v660, v661 := v626.ConcatPermute(v610, v659), (*(*vu16)(unsafe.Add(constants, 14848)))
+		v662, v663 := v630.ConcatPermute(v614, v661), (*(*vu16)(unsafe.Add(constants, 14912)))
+		v664, v665 := v630.ConcatPermute(v614, v663), (*(*vu16)(unsafe.Add(constants, 14976)))
+		v666, v667 := v634.ConcatPermute(v618, v665), (*(*vu16)(unsafe.Add(constants, 15040)))
+		v668, v669, v670 := v634.ConcatPermute(v618, v667), (*(*vf16)(unsafe.Add(constants, 15104))), (*(*vf16)(unsafe.Add(constants, 15168)))
+		v671, v672 := v640.Mul(v670), v670.Mul(v644)
+		v673, v674, v675 := v644.MulAddEvenSubOdd(v669, v671), v640.MulAddOddSubEven(v669, v672), (*(*vf16)(unsafe.Add(constants, 15232)))
+		v676 := (*(*vf16)(unsafe.Add(constants, 15296)))
+		v677, v678 := v648.Mul(v676), v676.Mul(v652)
+		v679, v680, v681 := v652.MulAddEvenSubOdd(v675, v677), v648.MulAddOddSubEven(v675, v678), (*(*vf16)(unsafe.Add(constants, 15360)))
+		v682 := (*(*vf16)(unsafe.Add(constants, 15424)))
+		v683, v684 := v656.Mul(v682), v682.Mul(v660)
+		v685, v686, v687 := v660.MulAddEvenSubOdd(v681, v683), v656.MulAddOddSubEven(v681, v684), (*(*vf16)(unsafe.Add(constants, 15488)))
+		v688 := (*(*vf16)(unsafe.Add(constants, 15552)))
+		v689, v690 := v664.Mul(v688), v688.Mul(v668)
+		v691, v692, v693 := v668.MulAddEvenSubOdd(v687, v689), v664.MulAddOddSubEven(v687, v690), (*(*vf16)(unsafe.Add(constants, 15616)))
+		v694 := (*(*vf16)(unsafe.Add(constants, 15680)))
+		v695, v696 := v638.Mul(v694), v694.Mul(v642)
+		v697, v698, v699 := v642.MulAddEvenSubOdd(v693, v695), v638.MulAddOddSubEven(v693, v696), (*(*vf16)(unsafe.Add(constants, 15744)))
+		v700 := (*(*vf16)(unsafe.Add(constants, 15808)))
+		v701, v702 := v646.Mul(v700), v700.Mul(v650)
+		v703, v704, v705 := v650.MulAddEvenSubOdd(v699, v701), v646.MulAddOddSubEven(v699, v702), (*(*vf16)(unsafe.Add(constants, 15872)))
+		v706 := (*(*vf16)(unsafe.Add(constants, 15936)))
+		v707, v708 := v654.Mul(v706), v706.Mul(v658)
+		v709, v710, v711, v712, v713 := v658.MulAddEvenSubOdd(v705, v707), v654.MulAddOddSubEven(v705, v708), v666.Add(v691), v662.Add(v692), v666.Sub(v691)
+		v714, v715, v716, v717, v718 := v662.Sub(v692), v703.Add(v679), v704.Add(v680), v703.Sub(v679), v704.Sub(v680)
+		v719, v720, v721, v722, v723, v724, v725 := v711.Add(v715), v712.Add(v716), v711.Sub(v715), v712.Sub(v716), v713.Add(v718), v713.Sub(v718), v714.Sub(v717)
+		v726, v727, v728, v729, v730, v731, v732 := v714.Add(v717), v709.Add(v685), v710.Add(v686), v709.Sub(v685), v710.Sub(v686), v697.Add(v673), v698.Add(v674)
+		v733, v734, v735, v736, v737, v738 := v697.Sub(v673), v698.Sub(v674), v727.Add(v731), v728.Add(v732), v727.Sub(v731), v728.Sub(v732)
+		v739, v740, v741, v742, v743, v744, v745 := v729.Add(v734), v729.Sub(v734), v730.Sub(v733), v730.Add(v733), v719.Add(v735), v720.Add(v736), v719.Sub(v735)
+		v746, v747, v748 := v720.Sub(v736), v739.Add(v741), v741.Sub(v739)
+		v749, v750, v751, v752 := v747.Add(vf16{}).MulAdd(v573, v723), v748.Add(vf16{}).MulAdd(v573, v725), v747.MulAdd(v576, v723), v748.MulAdd(v576, v725)
+		v753, v754, v755, v756, v757, v758 := v721.Add(v738), v721.Sub(v738), v722.Sub(v737), v722.Add(v737), v740.Sub(v742), v742.Add(v740)
+		v759, v760, v761, v762 := v757.Add(vf16{}).MulAdd(v576, v724), v576.MulAdd(v758, v726), v757.MulAdd(v573, v724), v758.MulAdd(v573, v726)
+		(*(*vf16)(unsafe.Add(p, 896))), (*(*vf16)(unsafe.Add(p, 960))) = v762, v761
+		(*(*vf16)(unsafe.Add(p, 768))), (*(*vf16)(unsafe.Add(p, 832))) = v756, v754
+		(*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704))) = v752, v751
+		(*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))) = v746, v745
+		(*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448))) = v760, v759
+		(*(*vf16)(unsafe.Add(p, 256))), (*(*vf16)(unsafe.Add(p, 320))) = v755, v753
+		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v750, v749
+		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v744, v743
 		p = unsafe.Add(p, 1024)
 		h = unsafe.Add(h, 1024)
 		gains = unsafe.Add(gains, 512)
@@ -1699,22 +1787,22 @@ func chirpBySeriesx16(h, f, gains unsafe.Pointer, n int, c *[7]float64) {
 	for n, h := n, h; n > 0; n-- {
 		v29 := (*(*vu16)(h))
 		v30 := v29.Add(v29)
-		v31, v33 := v30.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 8128))
-		v34, v35 := v31.Mul(v33), *(*vu16)(unsafe.Add(constants, 8192))
-		v36, v37 := v29.Add(v35), *(*vu16)(unsafe.Add(constants, 8256))
+		v31, v33 := v30.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 16064))
+		v34, v35 := v31.Mul(v33), *(*vu16)(unsafe.Add(constants, 16128))
+		v36, v37 := v29.Add(v35), *(*vu16)(unsafe.Add(constants, 16192))
 		v38 := v36.And(v37)
 		v39 := v38.Xor((*(*vu16)(gains)))
-		v40, v41, v42 := v39.BitsToFloat32(), v34.Mul(v34), *(*vf16)(unsafe.Add(constants, 8320))
-		v43, v44 := v41.Mul(v42), *(*vf16)(unsafe.Add(constants, 8384))
-		v45, v46 := v43.Add(v44), *(*vf16)(unsafe.Add(constants, 8448))
-		v47, v48 := v45.MulAdd(v41, v46), *(*vf16)(unsafe.Add(constants, 8512))
-		v49, v50 := v47.MulAdd(v41, v48), *(*vf16)(unsafe.Add(constants, 8576))
-		v51, v52 := v49.MulAdd(v41, v50), *(*vf16)(unsafe.Add(constants, 8640))
-		v53, v54 := v51.MulAdd(v41, v52), *(*vf16)(unsafe.Add(constants, 8704))
-		v55, v56 := v41.Mul(v54), *(*vf16)(unsafe.Add(constants, 8768))
-		v57, v58 := v55.Add(v56), *(*vf16)(unsafe.Add(constants, 8832))
-		v59, v60 := v57.MulAdd(v41, v58), *(*vf16)(unsafe.Add(constants, 8896))
-		v61, v62 := v59.MulAdd(v41, v60), *(*vf16)(unsafe.Add(constants, 8960))
+		v40, v41, v42 := v39.BitsToFloat32(), v34.Mul(v34), *(*vf16)(unsafe.Add(constants, 16256))
+		v43, v44 := v41.Mul(v42), *(*vf16)(unsafe.Add(constants, 16320))
+		v45, v46 := v43.Add(v44), *(*vf16)(unsafe.Add(constants, 16384))
+		v47, v48 := v45.MulAdd(v41, v46), *(*vf16)(unsafe.Add(constants, 16448))
+		v49, v50 := v47.MulAdd(v41, v48), *(*vf16)(unsafe.Add(constants, 16512))
+		v51, v52 := v49.MulAdd(v41, v50), *(*vf16)(unsafe.Add(constants, 16576))
+		v53, v54 := v51.MulAdd(v41, v52), *(*vf16)(unsafe.Add(constants, 16640))
+		v55, v56 := v41.Mul(v54), *(*vf16)(unsafe.Add(constants, 16704))
+		v57, v58 := v55.Add(v56), *(*vf16)(unsafe.Add(constants, 16768))
+		v59, v60 := v57.MulAdd(v41, v58), *(*vf16)(unsafe.Add(constants, 16832))
+		v61, v62 := v59.MulAdd(v41, v60), *(*vf16)(unsafe.Add(constants, 16896))
 		v63, v64, v65 := v61.MulAdd(v41, v62), v53.Mul(v40), v34.Mul(v40)
 		v66 := v63.Mul(v65)
 		(*(*vf16)(h)), (*(*vf16)(unsafe.Add(h, 64))) = v64, v66
@@ -1752,22 +1840,22 @@ func chirpByDivisionx16(h, f, gains unsafe.Pointer, n int, c *[7]float64) {
 	for n, h := n, h; n > 0; n-- {
 		v23 := (*(*vu16)(h))
 		v24 := v23.Add(v23)
-		v25, v27 := v24.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 8128))
-		v28, v29 := v25.Mul(v27), *(*vu16)(unsafe.Add(constants, 8192))
-		v30, v31 := v23.Add(v29), *(*vu16)(unsafe.Add(constants, 8256))
+		v25, v27 := v24.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 16064))
+		v28, v29 := v25.Mul(v27), *(*vu16)(unsafe.Add(constants, 16128))
+		v30, v31 := v23.Add(v29), *(*vu16)(unsafe.Add(constants, 16192))
 		v32 := v30.And(v31)
 		v33 := v32.Xor((*(*vu16)(gains)))
-		v34, v35, v36 := v33.BitsToFloat32(), v28.Mul(v28), *(*vf16)(unsafe.Add(constants, 8320))
-		v37, v38 := v35.Mul(v36), *(*vf16)(unsafe.Add(constants, 8384))
-		v39, v40 := v37.Add(v38), *(*vf16)(unsafe.Add(constants, 8448))
-		v41, v42 := v39.MulAdd(v35, v40), *(*vf16)(unsafe.Add(constants, 8512))
-		v43, v44 := v41.MulAdd(v35, v42), *(*vf16)(unsafe.Add(constants, 8576))
-		v45, v46 := v43.MulAdd(v35, v44), *(*vf16)(unsafe.Add(constants, 8640))
-		v47, v48 := v45.MulAdd(v35, v46), *(*vf16)(unsafe.Add(constants, 8704))
-		v49, v50 := v35.Mul(v48), *(*vf16)(unsafe.Add(constants, 8768))
-		v51, v52 := v49.Add(v50), *(*vf16)(unsafe.Add(constants, 8832))
-		v53, v54 := v51.MulAdd(v35, v52), *(*vf16)(unsafe.Add(constants, 8896))
-		v55, v56 := v53.MulAdd(v35, v54), *(*vf16)(unsafe.Add(constants, 8960))
+		v34, v35, v36 := v33.BitsToFloat32(), v28.Mul(v28), *(*vf16)(unsafe.Add(constants, 16256))
+		v37, v38 := v35.Mul(v36), *(*vf16)(unsafe.Add(constants, 16320))
+		v39, v40 := v37.Add(v38), *(*vf16)(unsafe.Add(constants, 16384))
+		v41, v42 := v39.MulAdd(v35, v40), *(*vf16)(unsafe.Add(constants, 16448))
+		v43, v44 := v41.MulAdd(v35, v42), *(*vf16)(unsafe.Add(constants, 16512))
+		v45, v46 := v43.MulAdd(v35, v44), *(*vf16)(unsafe.Add(constants, 16576))
+		v47, v48 := v45.MulAdd(v35, v46), *(*vf16)(unsafe.Add(constants, 16640))
+		v49, v50 := v35.Mul(v48), *(*vf16)(unsafe.Add(constants, 16704))
+		v51, v52 := v49.Add(v50), *(*vf16)(unsafe.Add(constants, 16768))
+		v53, v54 := v51.MulAdd(v35, v52), *(*vf16)(unsafe.Add(constants, 16832))
+		v55, v56 := v53.MulAdd(v35, v54), *(*vf16)(unsafe.Add(constants, 16896))
 		v57, v58, v59 := v55.MulAdd(v35, v56), v47.Mul(v34), v28.Mul(v34)
 		v60 := v57.Mul(v59)
 		(*(*vf16)(h)), (*(*vf16)(unsafe.Add(h, 64))) = v58, v60
@@ -1786,160 +1874,207 @@ func scatterx16(p unsafe.Pointer, series []unsafe.Pointer) {
 	_ = series[15]
 	for back := 0; back > -512; {
 		v1, v2, v3, v4, v5 := (*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))), (*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))), (*(*vf16)(unsafe.Add(p, 1024)))
-		v6, v7, v8, v9 := (*(*vf16)(unsafe.Add(p, 1088))), (*(*vf16)(unsafe.Add(p, 1536))), (*(*vf16)(unsafe.Add(p, 1600))), *(*vu16)(unsafe.Add(constants, 1536))
-		v10, v11 := v1.ConcatPermute(v5, v9), *(*vu16)(unsafe.Add(constants, 1600))
-		v12, v13, v14, v15, v16 := v1.ConcatPermute(v5, v11), v2.ConcatPermute(v6, v9), v2.ConcatPermute(v6, v11), v3.ConcatPermute(v7, v9), v3.ConcatPermute(v7, v11)
-		v17, v18, v19 := v4.ConcatPermute(v8, v9), v4.ConcatPermute(v8, v11), *(*vu16)(unsafe.Add(constants, 1664))
-		v20, v21 := v10.ConcatPermute(v15, v19), *(*vu16)(unsafe.Add(constants, 1728))
-		v22, v23, v24, v25 := v10.ConcatPermute(v15, v21), v13.ConcatPermute(v17, v19), v13.ConcatPermute(v17, v21), v12.ConcatPermute(v16, v19)
-		v26, v27, v28, v29 := v12.ConcatPermute(v16, v21), v14.ConcatPermute(v18, v19), v14.ConcatPermute(v18, v21), v20.Add(v25)
-		v30, v31, v32, v33, v34, v35, v36 := v23.Add(v27), v20.Sub(v25), v23.Sub(v27), v22.Add(v26), v24.Add(v28), v22.Sub(v26), v24.Sub(v28)
-		v37, v38, v39, v40, v41, v42, v43, v44 := v29.Add(v33), v30.Add(v34), v29.Sub(v33), v30.Sub(v34), v31.Add(v36), v31.Sub(v36), v32.Sub(v35), v32.Add(v35)
-		v45, v46 := (*(*vf16)(unsafe.Add(constants, 9024))), (*(*vf16)(unsafe.Add(constants, 9088)))
-		v47, v48 := v43.Mul(v46), v46.Mul(v41)
-		v49, v50, v51 := v41.MulAddEvenSubOdd(v45, v47), v43.MulAddOddSubEven(v45, v48), (*(*vf16)(unsafe.Add(constants, 9152)))
-		v52 := (*(*vf16)(unsafe.Add(constants, 9216)))
-		v53, v54 := v40.Mul(v52), v52.Mul(v39)
-		v55, v56, v57 := v39.MulAddEvenSubOdd(v51, v53), v40.MulAddOddSubEven(v51, v54), (*(*vf16)(unsafe.Add(constants, 9280)))
-		v58 := (*(*vf16)(unsafe.Add(constants, 9344)))
-		v59, v60 := v44.Mul(v58), v58.Mul(v42)
-		v61, v62 := v42.MulAddEvenSubOdd(v57, v59), v44.MulAddOddSubEven(v57, v60)
-		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v37, v38
-		(*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))) = v49, v50
-		(*(*vf16)(unsafe.Add(p, 1024))), (*(*vf16)(unsafe.Add(p, 1088))) = v55, v56
-		(*(*vf16)(unsafe.Add(p, 1536))), (*(*vf16)(unsafe.Add(p, 1600))) = v61, v62
-		v63, v64, v65, v66 := (*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))), (*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704)))
-		v67, v68, v69, v70 := (*(*vf16)(unsafe.Add(p, 1152))), (*(*vf16)(unsafe.Add(p, 1216))), (*(*vf16)(unsafe.Add(p, 1664))), (*(*vf16)(unsafe.Add(p, 1728)))
-		v71, v72, v73, v74 := v63.ConcatPermute(v67, v9), v63.ConcatPermute(v67, v11), v64.ConcatPermute(v68, v9), v64.ConcatPermute(v68, v11)
-		v75, v76, v77, v78 := v65.ConcatPermute(v69, v9), v65.ConcatPermute(v69, v11), v66.ConcatPermute(v70, v9), v66.ConcatPermute(v70, v11)
-		v79, v80, v81, v82 := v71.ConcatPermute(v75, v19), v71.ConcatPermute(v75, v21), v73.ConcatPermute(v77, v19), v73.ConcatPermute(v77, v21)
-		v83, v84, v85, v86 := v72.ConcatPermute(v76, v19), v72.ConcatPermute(v76, v21), v74.ConcatPermute(v78, v19), v74.ConcatPermute(v78, v21)
-		v87, v88, v89, v90, v91, v92, v93, v94 := v79.Add(v83), v81.Add(v85), v79.Sub(v83), v81.Sub(v85), v80.Add(v84), v82.Add(v86), v80.Sub(v84), v82.Sub(v86)
-		v95, v96, v97, v98, v99, v100, v101, v102 := v87.Add(v91), v88.Add(v92), v87.Sub(v91), v88.Sub(v92), v89.Add(v94), v89.Sub(v94), v90.Sub(v93), v90.Add(v93)
-		v103, v104 := (*(*vf16)(unsafe.Add(constants, 9408))), (*(*vf16)(unsafe.Add(constants, 9472)))
-		v105, v106 := v101.Mul(v104), v104.Mul(v99)
-		v107, v108, v109 := v99.MulAddEvenSubOdd(v103, v105), v101.MulAddOddSubEven(v103, v106), (*(*vf16)(unsafe.Add(constants, 9536)))
-		v110 := (*(*vf16)(unsafe.Add(constants, 9600)))
-		v111, v112 := v98.Mul(v110), v110.Mul(v97)
-		v113, v114, v115 := v97.MulAddEvenSubOdd(v109, v111), v98.MulAddOddSubEven(v109, v112), (*(*vf16)(unsafe.Add(constants, 9664)))
-		v116 := (*(*vf16)(unsafe.Add(constants, 9728)))
-		v117, v118 := v102.Mul(v116), v116.Mul(v100)
-		v119, v120 := v100.MulAddEvenSubOdd(v115, v117), v102.MulAddOddSubEven(v115, v118)
-		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v95, v96
-		(*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704))) = v107, v108
-		(*(*vf16)(unsafe.Add(p, 1152))), (*(*vf16)(unsafe.Add(p, 1216))) = v113, v114
-		(*(*vf16)(unsafe.Add(p, 1664))), (*(*vf16)(unsafe.Add(p, 1728))) = v119, v120
-		v121, v122, v123, v124 := (*(*vf16)(unsafe.Add(p, 256))), (*(*vf16)(unsafe.Add(p, 320))), (*(*vf16)(unsafe.Add(p, 768))), (*(*vf16)(unsafe.Add(p, 832)))
-		v125, v126, v127, v128 := (*(*vf16)(unsafe.Add(p, 1280))), (*(*vf16)(unsafe.Add(p, 1344))), (*(*vf16)(unsafe.Add(p, 1792))), (*(*vf16)(unsafe.Add(p, 1856)))
-		v129, v130, v131, v132 := v121.ConcatPermute(v125, v9), v121.ConcatPermute(v125, v11), v122.ConcatPermute(v126, v9), v122.ConcatPermute(v126, v11)
-		v133, v134, v135, v136 := v123.ConcatPermute(v127, v9), v123.ConcatPermute(v127, v11), v124.ConcatPermute(v128, v9), v124.ConcatPermute(v128, v11)
-		v137, v138, v139, v140 := v129.ConcatPermute(v133, v19), v129.ConcatPermute(v133, v21), v131.ConcatPermute(v135, v19), v131.ConcatPermute(v135, v21)
-		v141, v142, v143, v144 := v130.ConcatPermute(v134, v19), v130.ConcatPermute(v134, v21), v132.ConcatPermute(v136, v19), v132.ConcatPermute(v136, v21)
-		v145, v146, v147, v148, v149, v150, v151 := v137.Add(v141), v139.Add(v143), v137.Sub(v141), v139.Sub(v143), v138.Add(v142), v140.Add(v144), v138.Sub(v142)
-		v152, v153, v154, v155, v156 := v140.Sub(v144), v145.Add(v149), v146.Add(v150), v145.Sub(v149), v146.Sub(v150)
-		v157, v158, v159, v160, v161 := v147.Add(v152), v147.Sub(v152), v148.Sub(v151), v148.Add(v151), (*(*vf16)(unsafe.Add(constants, 9792)))
-		v162 := (*(*vf16)(unsafe.Add(constants, 9856)))
-		v163, v164 := v159.Mul(v162), v162.Mul(v157)
-		v165, v166, v167 := v157.MulAddEvenSubOdd(v161, v163), v159.MulAddOddSubEven(v161, v164), (*(*vf16)(unsafe.Add(constants, 9920)))
-		v168 := (*(*vf16)(unsafe.Add(constants, 9984)))
-		v169, v170 := v156.Mul(v168), v168.Mul(v155)
-		v171, v172, v173 := v155.MulAddEvenSubOdd(v167, v169), v156.MulAddOddSubEven(v167, v170), (*(*vf16)(unsafe.Add(constants, 10048)))
-		v174 := (*(*vf16)(unsafe.Add(constants, 10112)))
-		v175, v176 := v160.Mul(v174), v174.Mul(v158)
-		v177, v178, v179, v180 := v158.MulAddEvenSubOdd(v173, v175), v160.MulAddOddSubEven(v173, v176), (*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448)))
-		v181, v182, v183, v184 := (*(*vf16)(unsafe.Add(p, 896))), (*(*vf16)(unsafe.Add(p, 960))), (*(*vf16)(unsafe.Add(p, 1408))), (*(*vf16)(unsafe.Add(p, 1472)))
-		v185, v186, v187, v188 := (*(*vf16)(unsafe.Add(p, 1920))), (*(*vf16)(unsafe.Add(p, 1984))), v179.ConcatPermute(v183, v9), v179.ConcatPermute(v183, v11)
-		v189, v190, v191, v192 := v180.ConcatPermute(v184, v9), v180.ConcatPermute(v184, v11), v181.ConcatPermute(v185, v9), v181.ConcatPermute(v185, v11)
-		v193, v194, v195, v196 := v182.ConcatPermute(v186, v9), v182.ConcatPermute(v186, v11), v187.ConcatPermute(v191, v19), v187.ConcatPermute(v191, v21)
-		v197, v198, v199, v200 := v189.ConcatPermute(v193, v19), v189.ConcatPermute(v193, v21), v188.ConcatPermute(v192, v19), v188.ConcatPermute(v192, v21)
-		v201, v202, v203 := v190.ConcatPermute(v194, v19), v190.ConcatPermute(v194, v21), v195.Add(v199)
-		v204, v205, v206, v207, v208, v209, v210 := v197.Add(v201), v195.Sub(v199), v197.Sub(v201), v196.Add(v200), v198.Add(v202), v196.Sub(v200), v198.Sub(v202)
-		v211, v212, v213, v214, v215, v216, v217 := v203.Add(v207), v204.Add(v208), v203.Sub(v207), v204.Sub(v208), v205.Add(v210), v205.Sub(v210), v206.Sub(v209)
-		v218, v219, v220 := v206.Add(v209), (*(*vf16)(unsafe.Add(constants, 10176))), (*(*vf16)(unsafe.Add(constants, 10240)))
-		v221, v222 := v217.Mul(v220), v220.Mul(v215)
-		v223, v224, v225 := v215.MulAddEvenSubOdd(v219, v221), v217.MulAddOddSubEven(v219, v222), (*(*vf16)(unsafe.Add(constants, 10304)))
-		v226 := (*(*vf16)(unsafe.Add(constants, 10368)))
-		v227, v228 := v214.Mul(v226), v226.Mul(v213)
-		v229, v230, v231 := v213.MulAddEvenSubOdd(v225, v227), v214.MulAddOddSubEven(v225, v228), (*(*vf16)(unsafe.Add(constants, 10432)))
-		v232 := (*(*vf16)(unsafe.Add(constants, 10496)))
-		v233, v234 := v218.Mul(v232), v232.Mul(v216)
-		v235, v236, v237, v238 := v216.MulAddEvenSubOdd(v231, v233), v218.MulAddOddSubEven(v231, v234), (*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64)))
-		v239, v240, v241 := (*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))), v237.ToBits().InterleaveLoGrouped(v153.ToBits()).BitsToFloat32()
-		v242, v243 := v237.ToBits().InterleaveHiGrouped(v153.ToBits()).BitsToFloat32(), v238.ToBits().InterleaveLoGrouped(v154.ToBits()).BitsToFloat32()
-		v244, v245 := v238.ToBits().InterleaveHiGrouped(v154.ToBits()).BitsToFloat32(), v239.ToBits().InterleaveLoGrouped(v211.ToBits()).BitsToFloat32()
-		v246, v247 := v239.ToBits().InterleaveHiGrouped(v211.ToBits()).BitsToFloat32(), v240.ToBits().InterleaveLoGrouped(v212.ToBits()).BitsToFloat32()
-		v248, v249 := v240.ToBits().InterleaveHiGrouped(v212.ToBits()).BitsToFloat32(), v241.ToBits().InterleaveLoGrouped(v245.ToBits()).BitsToFloat32()
-		v250, v251 := v241.ToBits().InterleaveHiGrouped(v245.ToBits()).BitsToFloat32(), v243.ToBits().InterleaveLoGrouped(v247.ToBits()).BitsToFloat32()
-		v252, v253 := v243.ToBits().InterleaveHiGrouped(v247.ToBits()).BitsToFloat32(), v242.ToBits().InterleaveLoGrouped(v246.ToBits()).BitsToFloat32()
-		v254, v255 := v242.ToBits().InterleaveHiGrouped(v246.ToBits()).BitsToFloat32(), v244.ToBits().InterleaveLoGrouped(v248.ToBits()).BitsToFloat32()
-		v256, v257, v258, v259, v260 := v244.ToBits().InterleaveHiGrouped(v248.ToBits()).BitsToFloat32(), v249.Add(v253), v251.Add(v255), v249.Sub(v253), v251.Sub(v255)
-		v261, v262, v263, v264 := v250.Add(v254), v252.Add(v256), v250.Sub(v254), v252.Sub(v256)
-		v265, v266, v267, v268, v269, v270, v271 := v257.Add(v261), v258.Add(v262), v257.Sub(v261), v258.Sub(v262), v259.Add(v264), v259.Sub(v264), v260.Sub(v263)
-		v272, v273 := v260.Add(v263), unsafe.Add(series[0], -back)
-		(*(*vf16)(v273)), (*(*vf16)(unsafe.Add(v273, 64))) = v265, v266
-		v274 := unsafe.Add(series[1], -back)
-		(*(*vf16)(v274)), (*(*vf16)(unsafe.Add(v274, 64))) = v269, v271
-		v275 := unsafe.Add(series[2], -back)
-		(*(*vf16)(v275)), (*(*vf16)(unsafe.Add(v275, 64))) = v267, v268
-		v276 := unsafe.Add(series[3], -back)
-		(*(*vf16)(v276)), (*(*vf16)(unsafe.Add(v276, 64))) = v270, v272
-		v277, v278, v279, v280 := (*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))), (*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704)))
-		v281, v282 := v277.ToBits().InterleaveLoGrouped(v165.ToBits()).BitsToFloat32(), v277.ToBits().InterleaveHiGrouped(v165.ToBits()).BitsToFloat32()
-		v283, v284 := v278.ToBits().InterleaveLoGrouped(v166.ToBits()).BitsToFloat32(), v278.ToBits().InterleaveHiGrouped(v166.ToBits()).BitsToFloat32()
-		v285, v286 := v279.ToBits().InterleaveLoGrouped(v223.ToBits()).BitsToFloat32(), v279.ToBits().InterleaveHiGrouped(v223.ToBits()).BitsToFloat32()
-		v287, v288 := v280.ToBits().InterleaveLoGrouped(v224.ToBits()).BitsToFloat32(), v280.ToBits().InterleaveHiGrouped(v224.ToBits()).BitsToFloat32()
-		v289, v290 := v281.ToBits().InterleaveLoGrouped(v285.ToBits()).BitsToFloat32(), v281.ToBits().InterleaveHiGrouped(v285.ToBits()).BitsToFloat32()
-		v291, v292 := v283.ToBits().InterleaveLoGrouped(v287.ToBits()).BitsToFloat32(), v283.ToBits().InterleaveHiGrouped(v287.ToBits()).BitsToFloat32()
-		v293, v294 := v282.ToBits().InterleaveLoGrouped(v286.ToBits()).BitsToFloat32(), v282.ToBits().InterleaveHiGrouped(v286.ToBits()).BitsToFloat32()
-		v295, v296 := v284.ToBits().InterleaveLoGrouped(v288.ToBits()).BitsToFloat32(), v284.ToBits().InterleaveHiGrouped(v288.ToBits()).BitsToFloat32()
-		v297, v298, v299, v300, v301, v302, v303 := v289.Add(v293), v291.Add(v295), v289.Sub(v293), v291.Sub(v295), v290.Add(v294), v292.Add(v296), v290.Sub(v294)
-		v304, v305, v306, v307, v308 := v292.Sub(v296), v297.Add(v301), v298.Add(v302), v297.Sub(v301), v298.Sub(v302)
-		v309, v310, v311, v312, v313 := v299.Add(v304), v299.Sub(v304), v300.Sub(v303), v300.Add(v303), unsafe.Add(series[4], -back)
-		(*(*vf16)(v313)), (*(*vf16)(unsafe.Add(v313, 64))) = v305, v306
-		v314 := unsafe.Add(series[5], -back)
-		(*(*vf16)(v314)), (*(*vf16)(unsafe.Add(v314, 64))) = v309, v311
-		v315 := unsafe.Add(series[6], -back)
-		(*(*vf16)(v315)), (*(*vf16)(unsafe.Add(v315, 64))) = v307, v308
-		v316 := unsafe.Add(series[7], -back)
-		(*(*vf16)(v316)), (*(*vf16)(unsafe.Add(v316, 64))) = v310, v312
-		v317, v318, v319, v320 := (*(*vf16)(unsafe.Add(p, 1024))), (*(*vf16)(unsafe.Add(p, 1088))), (*(*vf16)(unsafe.Add(p, 1152))), (*(*vf16)(unsafe.Add(p, 1216)))
-		v321, v322 := v317.ToBits().InterleaveLoGrouped(v171.ToBits()).BitsToFloat32(), v317.ToBits().InterleaveHiGrouped(v171.ToBits()).BitsToFloat32()
-		v323, v324 := v318.ToBits().InterleaveLoGrouped(v172.ToBits()).BitsToFloat32(), v318.ToBits().InterleaveHiGrouped(v172.ToBits()).BitsToFloat32()
-		v325, v326 := v319.ToBits().InterleaveLoGrouped(v229.ToBits()).BitsToFloat32(), v319.ToBits().InterleaveHiGrouped(v229.ToBits()).BitsToFloat32()
-		v327, v328 := v320.ToBits().InterleaveLoGrouped(v230.ToBits()).BitsToFloat32(), v320.ToBits().InterleaveHiGrouped(v230.ToBits()).BitsToFloat32()
-		v329, v330 := v321.ToBits().InterleaveLoGrouped(v325.ToBits()).BitsToFloat32(), v321.ToBits().InterleaveHiGrouped(v325.ToBits()).BitsToFloat32()
-		v331, v332 := v323.ToBits().InterleaveLoGrouped(v327.ToBits()).BitsToFloat32(), v323.ToBits().InterleaveHiGrouped(v327.ToBits()).BitsToFloat32()
-		v333, v334 := v322.ToBits().InterleaveLoGrouped(v326.ToBits()).BitsToFloat32(), v322.ToBits().InterleaveHiGrouped(v326.ToBits()).BitsToFloat32()
-		v335, v336 := v324.ToBits().InterleaveLoGrouped(v328.ToBits()).BitsToFloat32(), v324.ToBits().InterleaveHiGrouped(v328.ToBits()).BitsToFloat32()
-		v337, v338, v339, v340, v341, v342, v343 := v329.Add(v333), v331.Add(v335), v329.Sub(v333), v331.Sub(v335), v330.Add(v334), v332.Add(v336), v330.Sub(v334)
-		v344, v345, v346, v347, v348 := v332.Sub(v336), v337.Add(v341), v338.Add(v342), v337.Sub(v341), v338.Sub(v342)
-		v349, v350, v351, v352, v353 := v339.Add(v344), v339.Sub(v344), v340.Sub(v343), v340.Add(v343), unsafe.Add(series[8], -back)
-		(*(*vf16)(v353)), (*(*vf16)(unsafe.Add(v353, 64))) = v345, v346
-		v354 := unsafe.Add(series[9], -back)
-		(*(*vf16)(v354)), (*(*vf16)(unsafe.Add(v354, 64))) = v349, v351
-		v355 := unsafe.Add(series[10], -back)
-		(*(*vf16)(v355)), (*(*vf16)(unsafe.Add(v355, 64))) = v347, v348
-		v356 := unsafe.Add(series[11], -back)
-		(*(*vf16)(v356)), (*(*vf16)(unsafe.Add(v356, 64))) = v350, v352
-		v357, v358, v359, v360 := (*(*vf16)(unsafe.Add(p, 1536))), (*(*vf16)(unsafe.Add(p, 1600))), (*(*vf16)(unsafe.Add(p, 1664))), (*(*vf16)(unsafe.Add(p, 1728)))
-		v361, v362 := v357.ToBits().InterleaveLoGrouped(v177.ToBits()).BitsToFloat32(), v357.ToBits().InterleaveHiGrouped(v177.ToBits()).BitsToFloat32()
-		v363, v364 := v358.ToBits().InterleaveLoGrouped(v178.ToBits()).BitsToFloat32(), v358.ToBits().InterleaveHiGrouped(v178.ToBits()).BitsToFloat32()
-		v365, v366 := v359.ToBits().InterleaveLoGrouped(v235.ToBits()).BitsToFloat32(), v359.ToBits().InterleaveHiGrouped(v235.ToBits()).BitsToFloat32()
-		v367, v368 := v360.ToBits().InterleaveLoGrouped(v236.ToBits()).BitsToFloat32(), v360.ToBits().InterleaveHiGrouped(v236.ToBits()).BitsToFloat32()
-		v369, v370 := v361.ToBits().InterleaveLoGrouped(v365.ToBits()).BitsToFloat32(), v361.ToBits().InterleaveHiGrouped(v365.ToBits()).BitsToFloat32()
-		v371, v372 := v363.ToBits().InterleaveLoGrouped(v367.ToBits()).BitsToFloat32(), v363.ToBits().InterleaveHiGrouped(v367.ToBits()).BitsToFloat32()
-		v373, v374 := v362.ToBits().InterleaveLoGrouped(v366.ToBits()).BitsToFloat32(), v362.ToBits().InterleaveHiGrouped(v366.ToBits()).BitsToFloat32()
-		v375, v376 := v364.ToBits().InterleaveLoGrouped(v368.ToBits()).BitsToFloat32(), v364.ToBits().InterleaveHiGrouped(v368.ToBits()).BitsToFloat32()
-		v377, v378, v379, v380, v381, v382, v383 := v369.Add(v373), v371.Add(v375), v369.Sub(v373), v371.Sub(v375), v370.Add(v374), v372.Add(v376), v370.Sub(v374)
-		v384, v385, v386, v387, v388 := v372.Sub(v376), v377.Add(v381), v378.Add(v382), v377.Sub(v381), v378.Sub(v382)
-		v389, v390, v391, v392, v393 := v379.Add(v384), v379.Sub(v384), v380.Sub(v383), v380.Add(v383), unsafe.Add(series[12], -back)
-		(*(*vf16)(v393)), (*(*vf16)(unsafe.Add(v393, 64))) = v385, v386
-		v394 := unsafe.Add(series[13], -back)
-		(*(*vf16)(v394)), (*(*vf16)(unsafe.Add(v394, 64))) = v389, v391
-		v395 := unsafe.Add(series[14], -back)
-		(*(*vf16)(v395)), (*(*vf16)(unsafe.Add(v395, 64))) = v387, v388
-		v396 := unsafe.Add(series[15], -back)
-		(*(*vf16)(v396)), (*(*vf16)(unsafe.Add(v396, 64))) = v390, v392
+		v6, v7, v8, v9 := (*(*vf16)(unsafe.Add(p, 1088))), (*(*vf16)(unsafe.Add(p, 1536))), (*(*vf16)(unsafe.Add(p, 1600))), (*(*vu16)(unsafe.Add(constants, 16960)))
+		v10, v11 := v1.ConcatPermute(v5, v9), (*(*vu16)(unsafe.Add(constants, 17024)))
+		v12, v13 := v1.ConcatPermute(v5, v11), (*(*vu16)(unsafe.Add(constants, 17088)))
+		v14, v15 := v2.ConcatPermute(v6, v13), (*(*vu16)(unsafe.Add(constants, 17152)))
+		v16, v17 := v2.ConcatPermute(v6, v15), (*(*vu16)(unsafe.Add(constants, 17216)))
+		v18, v19 := v3.ConcatPermute(v7, v17), (*(*vu16)(unsafe.Add(constants, 17280)))
+		v20, v21 := v3.ConcatPermute(v7, v19), (*(*vu16)(unsafe.Add(constants, 17344)))
+		v22, v23 := v4.ConcatPermute(v8, v21), (*(*vu16)(unsafe.Add(constants, 17408)))
+		v24, v25 := v4.ConcatPermute(v8, v23), (*(*vu16)(unsafe.Add(constants, 17472)))
+		v26, v27 := v10.ConcatPermute(v18, v25), (*(*vu16)(unsafe.Add(constants, 17536)))
+		v28, v29 := v10.ConcatPermute(v18, v27), (*(*vu16)(unsafe.Add(constants, 17600)))
+		v30, v31 := v14.ConcatPermute(v22, v29), (*(*vu16)(unsafe.Add(constants, 17664)))
+		v32, v33 := v14.ConcatPermute(v22, v31), (*(*vu16)(unsafe.Add(constants, 17728)))
+		v34, v35 := v12.ConcatPermute(v20, v33), (*(*vu16)(unsafe.Add(constants, 17792)))
+		v36, v37 := v12.ConcatPermute(v20, v35), (*(*vu16)(unsafe.Add(constants, 17856)))
+		v38, v39 := v16.ConcatPermute(v24, v37), (*(*vu16)(unsafe.Add(constants, 17920)))
+		v40, v41, v42, v43, v44, v45 := v16.ConcatPermute(v24, v39), v26.Add(v34), v30.Add(v38), v26.Sub(v34), v30.Sub(v38), v28.Add(v36)
+		v46, v47, v48, v49 := v32.Add(v40), v28.Sub(v36), v32.Sub(v40), v41.Add(v45)
+		v50, v51, v52, v53, v54, v55, v56 := v42.Add(v46), v41.Sub(v45), v42.Sub(v46), v43.Add(v48), v43.Sub(v48), v44.Sub(v47), v44.Add(v47)
+		v57, v58 := (*(*vf16)(unsafe.Add(constants, 17984))), (*(*vf16)(unsafe.Add(constants, 18048)))
+		v59, v60 := v55.Mul(v58), v58.Mul(v53)
+		v61, v62, v63 := v53.MulAddEvenSubOdd(v57, v59), v55.MulAddOddSubEven(v57, v60), (*(*vf16)(unsafe.Add(constants, 18112)))
+		v64 := (*(*vf16)(unsafe.Add(constants, 18176)))
+		v65, v66 := v52.Mul(v64), v64.Mul(v51)
+		v67, v68, v69 := v51.MulAddEvenSubOdd(v63, v65), v52.MulAddOddSubEven(v63, v66), (*(*vf16)(unsafe.Add(constants, 18240)))
+		v70 := (*(*vf16)(unsafe.Add(constants, 18304)))
+		v71, v72 := v56.Mul(v70), v70.Mul(v54)
+		v73, v74 := v54.MulAddEvenSubOdd(v69, v71), v56.MulAddOddSubEven(v69, v72)
+		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v49, v50
+		(*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))) = v61, v62
+		(*(*vf16)(unsafe.Add(p, 1024))), (*(*vf16)(unsafe.Add(p, 1088))) = v67, v68
+		(*(*vf16)(unsafe.Add(p, 1536))), (*(*vf16)(unsafe.Add(p, 1600))) = v73, v74
+		v75, v76, v77, v78 := (*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))), (*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704)))
+		v79, v80, v81, v82 := (*(*vf16)(unsafe.Add(p, 1152))), (*(*vf16)(unsafe.Add(p, 1216))), (*(*vf16)(unsafe.Add(p, 1664))), (*(*vf16)(unsafe.Add(p, 1728)))
+		v83 := (*(*vu16)(unsafe.Add(constants, 18368)))
+		v84, v85 := v75.ConcatPermute(v79, v83), (*(*vu16)(unsafe.Add(constants, 18432)))
+		v86, v87 := v75.ConcatPermute(v79, v85), (*(*vu16)(unsafe.Add(constants, 18496)))
+		v88, v89 := v76.ConcatPermute(v80, v87), (*(*vu16)(unsafe.Add(constants, 18560)))
+		v90, v91 := v76.ConcatPermute(v80, v89), (*(*vu16)(unsafe.Add(constants, 18624)))
+		v92, v93 := v77.ConcatPermute(v81, v91), (*(*vu16)(unsafe.Add(constants, 18688)))
+		v94, v95 := v77.ConcatPermute(v81, v93), (*(*vu16)(unsafe.Add(constants, 18752)))
+		v96, v97 := v78.ConcatPermute(v82, v95), (*(*vu16)(unsafe.Add(constants, 18816)))
+		v98, v99 := v78.ConcatPermute(v82, v97), (*(*vu16)(unsafe.Add(constants, 18880)))
+		v100, v101 := v84.ConcatPermute(v92, v99), (*(*vu16)(unsafe.Add(constants, 18944)))
+		v102, v103 := v84.ConcatPermute(v92, v101), (*(*vu16)(unsafe.Add(constants, 19008)))
+		v104, v105 := v88.ConcatPermute(v96, v103), (*(*vu16)(unsafe.Add(constants, 19072)))
+		v106, v107 := v88.ConcatPermute(v96, v105), (*(*vu16)(unsafe.Add(constants, 19136)))
+		v108, v109 := v86.ConcatPermute(v94, v107), (*(*vu16)(unsafe.Add(constants, 19200)))
+		v110, v111 := v86.ConcatPermute(v94, v109), (*(*vu16)(unsafe.Add(constants, 19264)))
+		v112, v113 := v90.ConcatPermute(v98, v111), (*(*vu16)(unsafe.Add(constants, 19328)))
+		v114, v115, v116, v117, v118, v119 := v90.ConcatPermute(v98, v113), v100.Add(v108), v104.Add(v112), v100.Sub(v108), v104.Sub(v112), v102.Add(v110)
+		v120, v121, v122, v123 := v106.Add(v114), v102.Sub(v110), v106.Sub(v114), v115.Add(v119)
+		v124, v125, v126, v127, v128, v129, v130 := v116.Add(v120), v115.Sub(v119), v116.Sub(v120), v117.Add(v122), v117.Sub(v122), v118.Sub(v121), v118.Add(v121)
+		v131, v132 := (*(*vf16)(unsafe.Add(constants, 19392))), (*(*vf16)(unsafe.Add(constants, 19456)))
+		v133, v134 := v129.Mul(v132), v132.Mul(v127)
+		v135, v136, v137 := v127.MulAddEvenSubOdd(v131, v133), v129.MulAddOddSubEven(v131, v134), (*(*vf16)(unsafe.Add(constants, 19520)))
+		v138 := (*(*vf16)(unsafe.Add(constants, 19584)))
+		v139, v140 := v126.Mul(v138), v138.Mul(v125)
+		v141, v142, v143 := v125.MulAddEvenSubOdd(v137, v139), v126.MulAddOddSubEven(v137, v140), (*(*vf16)(unsafe.Add(constants, 19648)))
+		v144 := (*(*vf16)(unsafe.Add(constants, 19712)))
+		v145, v146 := v130.Mul(v144), v144.Mul(v128)
+		v147, v148 := v128.MulAddEvenSubOdd(v143, v145), v130.MulAddOddSubEven(v143, v146)
+		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v123, v124
+		(*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704))) = v135, v136
+		(*(*vf16)(unsafe.Add(p, 1152))), (*(*vf16)(unsafe.Add(p, 1216))) = v141, v142
+		(*(*vf16)(unsafe.Add(p, 1664))), (*(*vf16)(unsafe.Add(p, 1728))) = v147, v148
+		v149, v150, v151, v152 := (*(*vf16)(unsafe.Add(p, 256))), (*(*vf16)(unsafe.Add(p, 320))), (*(*vf16)(unsafe.Add(p, 768))), (*(*vf16)(unsafe.Add(p, 832)))
+		v153, v154, v155, v156 := (*(*vf16)(unsafe.Add(p, 1280))), (*(*vf16)(unsafe.Add(p, 1344))), (*(*vf16)(unsafe.Add(p, 1792))), (*(*vf16)(unsafe.Add(p, 1856)))
+		v157 := (*(*vu16)(unsafe.Add(constants, 19776)))
+		v158, v159 := v149.ConcatPermute(v153, v157), (*(*vu16)(unsafe.Add(constants, 19840)))
+		v160, v161 := v149.ConcatPermute(v153, v159), (*(*vu16)(unsafe.Add(constants, 19904)))
+		v162, v163 := v150.ConcatPermute(v154, v161), (*(*vu16)(unsafe.Add(constants, 19968)))
+		v164, v165 := v150.ConcatPermute(v154, v163), (*(*vu16)(unsafe.Add(constants, 20032)))
+		v166, v167 := v151.ConcatPermute(v155, v165), (*(*vu16)(unsafe.Add(constants, 20096)))
+		v168, v169 := v151.ConcatPermute(v155, v167), (*(*vu16)(unsafe.Add(constants, 20160)))
+		v170, v171 := v152.ConcatPermute(v156, v169), (*(*vu16)(unsafe.Add(constants, 20224)))
+		v172, v173 := v152.ConcatPermute(v156, v171), (*(*vu16)(unsafe.Add(constants, 20288)))
+		v174, v175 := v158.ConcatPermute(v166, v173), (*(*vu16)(unsafe.Add(constants, 20352)))
+		v176, v177 := v158.ConcatPermute(v166, v175), (*(*vu16)(unsafe.Add(constants, 20416)))
+		v178, v179 := v162.ConcatPermute(v170, v177), (*(*vu16)(unsafe.Add(constants, 20480)))
+		v180, v181 := v162.ConcatPermute(v170, v179), (*(*vu16)(unsafe.Add(constants, 20544)))
+		v182, v183 := v160.ConcatPermute(v168, v181), (*(*vu16)(unsafe.Add(constants, 20608)))
+		v184, v185 := v160.ConcatPermute(v168, v183), (*(*vu16)(unsafe.Add(constants, 20672)))
+		v186, v187 := v164.ConcatPermute(v172, v185), (*(*vu16)(unsafe.Add(constants, 20736)))
+		v188, v189, v190, v191, v192, v193 := v164.ConcatPermute(v172, v187), v174.Add(v182), v178.Add(v186), v174.Sub(v182), v178.Sub(v186), v176.Add(v184)
+		v194, v195, v196, v197 := v180.Add(v188), v176.Sub(v184), v180.Sub(v188), v189.Add(v193)
+		v198, v199, v200, v201, v202, v203, v204 := v190.Add(v194), v189.Sub(v193), v190.Sub(v194), v191.Add(v196), v191.Sub(v196), v192.Sub(v195), v192.Add(v195)
+		v205, v206 := (*(*vf16)(unsafe.Add(constants, 20800))), (*(*vf16)(unsafe.Add(constants, 20864)))
+		v207, v208 := v203.Mul(v206), v206.Mul(v201)
+		v209, v210, v211 := v201.MulAddEvenSubOdd(v205, v207), v203.MulAddOddSubEven(v205, v208), (*(*vf16)(unsafe.Add(constants, 20928)))
+		v212 := (*(*vf16)(unsafe.Add(constants, 20992)))
+		v213, v214 := v200.Mul(v212), v212.Mul(v199)
+		v215, v216, v217 := v199.MulAddEvenSubOdd(v211, v213), v200.MulAddOddSubEven(v211, v214), (*(*vf16)(unsafe.Add(constants, 21056)))
+		v218 := (*(*vf16)(unsafe.Add(constants, 21120)))
+		v219, v220 := v204.Mul(v218), v218.Mul(v202)
+		v221, v222, v223, v224 := v202.MulAddEvenSubOdd(v217, v219), v204.MulAddOddSubEven(v217, v220), (*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448)))
+		v225, v226, v227, v228 := (*(*vf16)(unsafe.Add(p, 896))), (*(*vf16)(unsafe.Add(p, 960))), (*(*vf16)(unsafe.Add(p, 1408))), (*(*vf16)(unsafe.Add(p, 1472)))
+		v229, v230, v231 := (*(*vf16)(unsafe.Add(p, 1920))), (*(*vf16)(unsafe.Add(p, 1984))), (*(*vu16)(unsafe.Add(constants, 21184)))
+		v232, v233 := v223.ConcatPermute(v227, v231), (*(*vu16)(unsafe.Add(constants, 21248)))
+		v234, v235 := v223.ConcatPermute(v227, v233), (*(*vu16)(unsafe.Add(constants, 21312)))
+		v236, v237 := v224.ConcatPermute(v228, v235), (*(*vu16)(unsafe.Add(constants, 21376)))
+		v238, v239 := v224.ConcatPermute(v228, v237), (*(*vu16)(unsafe.Add(constants, 21440)))
+		v240, v241 := v225.ConcatPermute(v229, v239), (*(*vu16)(unsafe.Add(constants, 21504)))
+		v242, v243 := v225.ConcatPermute(v229, v241), (*(*vu16)(unsafe.Add(constants, 21568)))
+		v244, v245 := v226.ConcatPermute(v230, v243), (*(*vu16)(unsafe.Add(constants, 21632)))
+		v246, v247 := v226.ConcatPermute(v230, v245), (*(*vu16)(unsafe.Add(constants, 21696)))
+		v248, v249 := v232.ConcatPermute(v240, v247), (*(*vu16)(unsafe.Add(constants, 21760)))
+		v250, v251 := v232.ConcatPermute(v240, v249), (*(*vu16)(unsafe.Add(constants, 21824)))
+		v252, v253 := v236.ConcatPermute(v244, v251), (*(*vu16)(unsafe.Add(constants, 21888)))
+		v254, v255 := v236.ConcatPermute(v244, v253), (*(*vu16)(unsafe.Add(constants, 21952)))
+		v256, v257 := v234.ConcatPermute(v242, v255), (*(*vu16)(unsafe.Add(constants, 22016)))
+		v258, v259 := v234.ConcatPermute(v242, v257), (*(*vu16)(unsafe.Add(constants, 22080)))
+		v260, v261 := v238.ConcatPermute(v246, v259), (*(*vu16)(unsafe.Add(constants, 22144)))
+		v262, v263, v264, v265, v266, v267 := v238.ConcatPermute(v246, v261), v248.Add(v256), v252.Add(v260), v248.Sub(v256), v252.Sub(v260), v250.Add(v258)
+		v268, v269, v270, v271 := v254.Add(v262), v250.Sub(v258), v254.Sub(v262), v263.Add(v267)
+		v272, v273, v274, v275, v276, v277, v278 := v264.Add(v268), v263.Sub(v267), v264.Sub(v268), v265.Add(v270), v265.Sub(v270), v266.Sub(v269), v266.Add(v269)
+		v279, v280 := (*(*vf16)(unsafe.Add(constants, 22208))), (*(*vf16)(unsafe.Add(constants, 22272)))
+		v281, v282 := v277.Mul(v280), v280.Mul(v275)
+		v283, v284, v285 := v275.MulAddEvenSubOdd(v279, v281), v277.MulAddOddSubEven(v279, v282), (*(*vf16)(unsafe.Add(constants, 22336)))
+		v286 := (*(*vf16)(unsafe.Add(constants, 22400)))
+		v287, v288 := v274.Mul(v286), v286.Mul(v273)
+		v289, v290, v291 := v273.MulAddEvenSubOdd(v285, v287), v274.MulAddOddSubEven(v285, v288), (*(*vf16)(unsafe.Add(constants, 22464)))
+		v292 := (*(*vf16)(unsafe.Add(constants, 22528)))
+		v293, v294 := v278.Mul(v292), v292.Mul(v276)
+		v295, v296, v297, v298 := v276.MulAddEvenSubOdd(v291, v293), v278.MulAddOddSubEven(v291, v294), (*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64)))
+		v299, v300, v301 := (*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))), v297.ToBits().InterleaveLoGrouped(v197.ToBits()).BitsToFloat32()
+		v302, v303 := v297.ToBits().InterleaveHiGrouped(v197.ToBits()).BitsToFloat32(), v298.ToBits().InterleaveLoGrouped(v198.ToBits()).BitsToFloat32()
+		v304, v305 := v298.ToBits().InterleaveHiGrouped(v198.ToBits()).BitsToFloat32(), v299.ToBits().InterleaveLoGrouped(v271.ToBits()).BitsToFloat32()
+		v306, v307 := v299.ToBits().InterleaveHiGrouped(v271.ToBits()).BitsToFloat32(), v300.ToBits().InterleaveLoGrouped(v272.ToBits()).BitsToFloat32()
+		v308, v309 := v300.ToBits().InterleaveHiGrouped(v272.ToBits()).BitsToFloat32(), v301.ToBits().InterleaveLoGrouped(v305.ToBits()).BitsToFloat32()
+		v310, v311 := v301.ToBits().InterleaveHiGrouped(v305.ToBits()).BitsToFloat32(), v303.ToBits().InterleaveLoGrouped(v307.ToBits()).BitsToFloat32()
+		v312, v313 := v303.ToBits().InterleaveHiGrouped(v307.ToBits()).BitsToFloat32(), v302.ToBits().InterleaveLoGrouped(v306.ToBits()).BitsToFloat32()
+		v314, v315 := v302.ToBits().InterleaveHiGrouped(v306.ToBits()).BitsToFloat32(), v304.ToBits().InterleaveLoGrouped(v308.ToBits()).BitsToFloat32()
+		v316, v317, v318, v319, v320 := v304.ToBits().InterleaveHiGrouped(v308.ToBits()).BitsToFloat32(), v309.Add(v313), v311.Add(v315), v309.Sub(v313), v311.Sub(v315)
+		v321, v322, v323, v324 := v310.Add(v314), v312.Add(v316), v310.Sub(v314), v312.Sub(v316)
+		v325, v326, v327, v328, v329, v330, v331 := v317.Add(v321), v318.Add(v322), v317.Sub(v321), v318.Sub(v322), v319.Add(v324), v319.Sub(v324), v320.Sub(v323)
+		v332, v333 := v320.Add(v323), unsafe.Add(series[0], -back)
+		(*(*vf16)(v333)), (*(*vf16)(unsafe.Add(v333, 64))) = v325, v326
+		v334 := unsafe.Add(series[1], -back)
+		(*(*vf16)(v334)), (*(*vf16)(unsafe.Add(v334, 64))) = v329, v331
+		v335 := unsafe.Add(series[2], -back)
+		(*(*vf16)(v335)), (*(*vf16)(unsafe.Add(v335, 64))) = v327, v328
+		v336 := unsafe.Add(series[3], -back)
+		(*(*vf16)(v336)), (*(*vf16)(unsafe.Add(v336, 64))) = v330, v332
+		v337, v338, v339, v340 := (*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))), (*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704)))
+		v341, v342 := v337.ToBits().InterleaveLoGrouped(v209.ToBits()).BitsToFloat32(), v337.ToBits().InterleaveHiGrouped(v209.ToBits()).BitsToFloat32()
+		v343, v344 := v338.ToBits().InterleaveLoGrouped(v210.ToBits()).BitsToFloat32(), v338.ToBits().InterleaveHiGrouped(v210.ToBits()).BitsToFloat32()
+		v345, v346 := v339.ToBits().InterleaveLoGrouped(v283.ToBits()).BitsToFloat32(), v339.ToBits().InterleaveHiGrouped(v283.ToBits()).BitsToFloat32()
+		v347, v348 := v340.ToBits().InterleaveLoGrouped(v284.ToBits()).BitsToFloat32(), v340.ToBits().InterleaveHiGrouped(v284.ToBits()).BitsToFloat32()
+		v349, v350 := v341.ToBits().InterleaveLoGrouped(v345.ToBits()).BitsToFloat32(), v341.ToBits().InterleaveHiGrouped(v345.ToBits()).BitsToFloat32()
+		v351, v352 := v343.ToBits().InterleaveLoGrouped(v347.ToBits()).BitsToFloat32(), v343.ToBits().InterleaveHiGrouped(v347.ToBits()).BitsToFloat32()
+		v353, v354 := v342.ToBits().InterleaveLoGrouped(v346.ToBits()).BitsToFloat32(), v342.ToBits().InterleaveHiGrouped(v346.ToBits()).BitsToFloat32()
+		v355, v356 := v344.ToBits().InterleaveLoGrouped(v348.ToBits()).BitsToFloat32(), v344.ToBits().InterleaveHiGrouped(v348.ToBits()).BitsToFloat32()
+		v357, v358, v359, v360, v361, v362, v363 := v349.Add(v353), v351.Add(v355), v349.Sub(v353), v351.Sub(v355), v350.Add(v354), v352.Add(v356), v350.Sub(v354)
+		v364, v365, v366, v367, v368 := v352.Sub(v356), v357.Add(v361), v358.Add(v362), v357.Sub(v361), v358.Sub(v362)
+		v369, v370, v371, v372, v373 := v359.Add(v364), v359.Sub(v364), v360.Sub(v363), v360.Add(v363), unsafe.Add(series[4], -back)
+		(*(*vf16)(v373)), (*(*vf16)(unsafe.Add(v373, 64))) = v365, v366
+		v374 := unsafe.Add(series[5], -back)
+		(*(*vf16)(v374)), (*(*vf16)(unsafe.Add(v374, 64))) = v369, v371
+		v375 := unsafe.Add(series[6], -back)
+		(*(*vf16)(v375)), (*(*vf16)(unsafe.Add(v375, 64))) = v367, v368
+		v376 := unsafe.Add(series[7], -back)
+		(*(*vf16)(v376)), (*(*vf16)(unsafe.Add(v376, 64))) = v370, v372
+		v377, v378, v379, v380 := (*(*vf16)(unsafe.Add(p, 1024))), (*(*vf16)(unsafe.Add(p, 1088))), (*(*vf16)(unsafe.Add(p, 1152))), (*(*vf16)(unsafe.Add(p, 1216)))
+		v381, v382 := v377.ToBits().InterleaveLoGrouped(v215.ToBits()).BitsToFloat32(), v377.ToBits().InterleaveHiGrouped(v215.ToBits()).BitsToFloat32()
+		v383, v384 := v378.ToBits().InterleaveLoGrouped(v216.ToBits()).BitsToFloat32(), v378.ToBits().InterleaveHiGrouped(v216.ToBits()).BitsToFloat32()
+		v385, v386 := v379.ToBits().InterleaveLoGrouped(v289.ToBits()).BitsToFloat32(), v379.ToBits().InterleaveHiGrouped(v289.ToBits()).BitsToFloat32()
+		v387, v388 := v380.ToBits().InterleaveLoGrouped(v290.ToBits()).BitsToFloat32(), v380.ToBits().InterleaveHiGrouped(v290.ToBits()).BitsToFloat32()
+		v389, v390 := v381.ToBits().InterleaveLoGrouped(v385.ToBits()).BitsToFloat32(), v381.ToBits().InterleaveHiGrouped(v385.ToBits()).BitsToFloat32()
+		v391, v392 := v383.ToBits().InterleaveLoGrouped(v387.ToBits()).BitsToFloat32(), v383.ToBits().InterleaveHiGrouped(v387.ToBits()).BitsToFloat32()
+		v393, v394 := v382.ToBits().InterleaveLoGrouped(v386.ToBits()).BitsToFloat32(), v382.ToBits().InterleaveHiGrouped(v386.ToBits()).BitsToFloat32()
+		v395, v396 := v384.ToBits().InterleaveLoGrouped(v388.ToBits()).BitsToFloat32(), v384.ToBits().InterleaveHiGrouped(v388.ToBits()).BitsToFloat32()
+		v397, v398, v399, v400, v401, v402, v403 := v389.Add(v393), v391.Add(v395), v389.Sub(v393), v391.Sub(v395), v390.Add(v394), v392.Add(v396), v390.Sub(v394)
+		v404, v405, v406, v407, v408 := v392.Sub(v396), v397.Add(v401), v398.Add(v402), v397.Sub(v401), v398.Sub(v402)
+		v409, v410, v411, v412, v413 := v399.Add(v404), v399.Sub(v404), v400.Sub(v403), v400.Add(v403), unsafe.Add(series[8], -back)
+		(*(*vf16)(v413)), (*(*vf16)(unsafe.Add(v413, 64))) = v405, v406
+		v414 := unsafe.Add(series[9], -back)
+		(*(*vf16)(v414)), (*(*vf16)(unsafe.Add(v414, 64))) = v409, v411
+		v415 := unsafe.Add(series[10], -back)
+		(*(*vf16)(v415)), (*(*vf16)(unsafe.Add(v415, 64))) = v407, v408
+		v416 := unsafe.Add(series[11], -back)
+		(*(*vf16)(v416)), (*(*vf16)(unsafe.Add(v416, 64))) = v410, v412
+		v417, v418, v419, v420 := (*(*vf16)(unsafe.Add(p, 1536))), (*(*vf16)(unsafe.Add(p, 1600))), (*(*vf16)(unsafe.Add(p, 1664))), (*(*vf16)(unsafe.Add(p, 1728)))
+		v421, v422 := v417.ToBits().InterleaveLoGrouped(v221.ToBits()).BitsToFloat32(), v417.ToBits().InterleaveHiGrouped(v221.ToBits()).BitsToFloat32()
+		v423, v424 := v418.ToBits().InterleaveLoGrouped(v222.ToBits()).BitsToFloat32(), v418.ToBits().InterleaveHiGrouped(v222.ToBits()).BitsToFloat32()
+		v425, v426 := v419.ToBits().InterleaveLoGrouped(v295.ToBits()).BitsToFloat32(), v419.ToBits().InterleaveHiGrouped(v295.ToBits()).BitsToFloat32()
+		v427, v428 := v420.ToBits().InterleaveLoGrouped(v296.ToBits()).BitsToFloat32(), v420.ToBits().InterleaveHiGrouped(v296.ToBits()).BitsToFloat32()
+		v429, v430 := v421.ToBits().InterleaveLoGrouped(v425.ToBits()).BitsToFloat32(), v421.ToBits().InterleaveHiGrouped(v425.ToBits()).BitsToFloat32()
+		v431, v432 := v423.ToBits().InterleaveLoGrouped(v427.ToBits()).BitsToFloat32(), v423.ToBits().InterleaveHiGrouped(v427.ToBits()).BitsToFloat32()
+		v433, v434 := v422.ToBits().InterleaveLoGrouped(v426.ToBits()).BitsToFloat32(), v422.ToBits().InterleaveHiGrouped(v426.ToBits()).BitsToFloat32()
+		v435, v436 := v424.ToBits().InterleaveLoGrouped(v428.ToBits()).BitsToFloat32(), v424.ToBits().InterleaveHiGrouped(v428.ToBits()).BitsToFloat32()
+		v437, v438, v439, v440, v441, v442, v443 := v429.Add(v433), v431.Add(v435), v429.Sub(v433), v431.Sub(v435), v430.Add(v434), v432.Add(v436), v430.Sub(v434)
+		v444, v445, v446, v447, v448 := v432.Sub(v436), v437.Add(v441), v438.Add(v442), v437.Sub(v441), v438.Sub(v442)
+		v449, v450, v451, v452, v453 := v439.Add(v444), v439.Sub(v444), v440.Sub(v443), v440.Add(v443), unsafe.Add(series[12], -back)
+		(*(*vf16)(v453)), (*(*vf16)(unsafe.Add(v453, 64))) = v445, v446
+		v454 := unsafe.Add(series[13], -back)
+		(*(*vf16)(v454)), (*(*vf16)(unsafe.Add(v454, 64))) = v449, v451
+		v455 := unsafe.Add(series[14], -back)
+		(*(*vf16)(v455)), (*(*vf16)(unsafe.Add(v455, 64))) = v447, v448
+		v456 := unsafe.Add(series[15], -back)
+		(*(*vf16)(v456)), (*(*vf16)(unsafe.Add(v456, 64))) = v450, v452
 		p = unsafe.Add(p, 2048)
 		back -= 64
 		back -= -back & 64
@@ -2023,92 +2158,138 @@ func gatherx16(p unsafe.Pointer, series []unsafe.Pointer) {
 		v175, v176 := v167.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v163), v167.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v163)
 		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v169, v171
 		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v173, v175
-		v177, v178 := (*(*vf16)(unsafe.Add(constants, 10560))), (*(*vf16)(unsafe.Add(constants, 10624)))
+		v177, v178 := (*(*vf16)(unsafe.Add(constants, 22592))), (*(*vf16)(unsafe.Add(constants, 22656)))
 		v179, v180 := v38.Mul(v178), v178.Mul(v40)
-		v181, v182, v183 := v40.MulAddEvenSubOdd(v177, v179), v38.MulAddOddSubEven(v177, v180), (*(*vf16)(unsafe.Add(constants, 10688)))
-		v184 := (*(*vf16)(unsafe.Add(constants, 10752)))
+		v181, v182, v183 := v40.MulAddEvenSubOdd(v177, v179), v38.MulAddOddSubEven(v177, v180), (*(*vf16)(unsafe.Add(constants, 22720)))
+		v184 := (*(*vf16)(unsafe.Add(constants, 22784)))
 		v185, v186 := v82.Mul(v184), v184.Mul(v84)
-		v187, v188, v189 := v84.MulAddEvenSubOdd(v183, v185), v82.MulAddOddSubEven(v183, v186), (*(*vf16)(unsafe.Add(constants, 10816)))
-		v190 := (*(*vf16)(unsafe.Add(constants, 10880)))
+		v187, v188, v189 := v84.MulAddEvenSubOdd(v183, v185), v82.MulAddOddSubEven(v183, v186), (*(*vf16)(unsafe.Add(constants, 22848)))
+		v190 := (*(*vf16)(unsafe.Add(constants, 22912)))
 		v191, v192 := v126.Mul(v190), v190.Mul(v128)
 		v193, v194, v195, v196, v197 := v128.MulAddEvenSubOdd(v189, v191), v126.MulAddOddSubEven(v189, v192), v172.Add(v187), v170.Add(v188), v172.Sub(v187)
 		v198, v199, v200, v201, v202 := v170.Sub(v188), v193.Add(v181), v194.Add(v182), v193.Sub(v181), v194.Sub(v182)
 		v203, v204, v205, v206, v207, v208, v209 := v195.Add(v199), v196.Add(v200), v195.Sub(v199), v196.Sub(v200), v197.Add(v202), v197.Sub(v202), v198.Sub(v201)
-		v210, v211 := v198.Add(v201), *(*vu16)(unsafe.Add(constants, 1664))
-		v212, v213 := v206.ConcatPermute(v210, v211), *(*vu16)(unsafe.Add(constants, 1728))
-		v214, v215, v216, v217 := v206.ConcatPermute(v210, v213), v205.ConcatPermute(v208, v211), v205.ConcatPermute(v208, v213), v204.ConcatPermute(v209, v211)
-		v218, v219, v220, v221 := v204.ConcatPermute(v209, v213), v203.ConcatPermute(v207, v211), v203.ConcatPermute(v207, v213), *(*vu16)(unsafe.Add(constants, 1536))
-		v222, v223 := v218.ConcatPermute(v214, v221), *(*vu16)(unsafe.Add(constants, 1600))
-		v224, v225, v226, v227 := v218.ConcatPermute(v214, v223), v220.ConcatPermute(v216, v221), v220.ConcatPermute(v216, v223), v217.ConcatPermute(v212, v221)
-		v228, v229, v230 := v217.ConcatPermute(v212, v223), v219.ConcatPermute(v215, v221), v219.ConcatPermute(v215, v223)
-		(*(*vf16)(unsafe.Add(p, 1920))), (*(*vf16)(unsafe.Add(p, 1984))) = v224, v226
-		(*(*vf16)(unsafe.Add(p, 1408))), (*(*vf16)(unsafe.Add(p, 1472))) = v228, v230
-		(*(*vf16)(unsafe.Add(p, 896))), (*(*vf16)(unsafe.Add(p, 960))) = v222, v225
-		(*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448))) = v227, v229
-		v231, v232 := (*(*vf16)(unsafe.Add(constants, 10944))), (*(*vf16)(unsafe.Add(constants, 11008)))
-		v233, v234 := v42.Mul(v232), v232.Mul(v44)
-		v235, v236, v237 := v44.MulAddEvenSubOdd(v231, v233), v42.MulAddOddSubEven(v231, v234), (*(*vf16)(unsafe.Add(constants, 11072)))
-		v238 := (*(*vf16)(unsafe.Add(constants, 11136)))
-		v239, v240 := v86.Mul(v238), v238.Mul(v88)
-		v241, v242, v243 := v88.MulAddEvenSubOdd(v237, v239), v86.MulAddOddSubEven(v237, v240), (*(*vf16)(unsafe.Add(constants, 11200)))
-		v244 := (*(*vf16)(unsafe.Add(constants, 11264)))
-		v245, v246 := v130.Mul(v244), v244.Mul(v132)
-		v247, v248, v249, v250, v251 := v132.MulAddEvenSubOdd(v243, v245), v130.MulAddOddSubEven(v243, v246), v176.Add(v241), v174.Add(v242), v176.Sub(v241)
-		v252, v253, v254, v255, v256 := v174.Sub(v242), v247.Add(v235), v248.Add(v236), v247.Sub(v235), v248.Sub(v236)
-		v257, v258, v259, v260, v261, v262, v263 := v249.Add(v253), v250.Add(v254), v249.Sub(v253), v250.Sub(v254), v251.Add(v256), v251.Sub(v256), v252.Sub(v255)
-		v264 := v252.Add(v255)
-		v265, v266, v267, v268 := v260.ConcatPermute(v264, v211), v260.ConcatPermute(v264, v213), v259.ConcatPermute(v262, v211), v259.ConcatPermute(v262, v213)
-		v269, v270, v271, v272 := v258.ConcatPermute(v263, v211), v258.ConcatPermute(v263, v213), v257.ConcatPermute(v261, v211), v257.ConcatPermute(v261, v213)
-		v273, v274, v275, v276 := v270.ConcatPermute(v266, v221), v270.ConcatPermute(v266, v223), v272.ConcatPermute(v268, v221), v272.ConcatPermute(v268, v223)
-		v277, v278, v279, v280 := v269.ConcatPermute(v265, v221), v269.ConcatPermute(v265, v223), v271.ConcatPermute(v267, v221), v271.ConcatPermute(v267, v223)
-		(*(*vf16)(unsafe.Add(p, 1792))), (*(*vf16)(unsafe.Add(p, 1856))) = v274, v276
-		(*(*vf16)(unsafe.Add(p, 1280))), (*(*vf16)(unsafe.Add(p, 1344))) = v278, v280
-		(*(*vf16)(unsafe.Add(p, 768))), (*(*vf16)(unsafe.Add(p, 832))) = v273, v275
-		(*(*vf16)(unsafe.Add(p, 256))), (*(*vf16)(unsafe.Add(p, 320))) = v277, v279
-		v281, v282, v283, v284 := (*(*vf16)(unsafe.Add(p, 1664))), (*(*vf16)(unsafe.Add(p, 1728))), (*(*vf16)(unsafe.Add(p, 1152))), (*(*vf16)(unsafe.Add(p, 1216)))
-		v285, v286, v287, v288 := (*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704))), (*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192)))
-		v289, v290 := (*(*vf16)(unsafe.Add(constants, 11328))), (*(*vf16)(unsafe.Add(constants, 11392)))
-		v291, v292 := v281.Mul(v290), v290.Mul(v282)
-		v293, v294, v295 := v282.MulAddEvenSubOdd(v289, v291), v281.MulAddOddSubEven(v289, v292), (*(*vf16)(unsafe.Add(constants, 11456)))
-		v296 := (*(*vf16)(unsafe.Add(constants, 11520)))
-		v297, v298 := v283.Mul(v296), v296.Mul(v284)
-		v299, v300, v301 := v284.MulAddEvenSubOdd(v295, v297), v283.MulAddOddSubEven(v295, v298), (*(*vf16)(unsafe.Add(constants, 11584)))
-		v302 := (*(*vf16)(unsafe.Add(constants, 11648)))
-		v303, v304 := v285.Mul(v302), v302.Mul(v286)
-		v305, v306, v307, v308, v309 := v286.MulAddEvenSubOdd(v301, v303), v285.MulAddOddSubEven(v301, v304), v288.Add(v299), v287.Add(v300), v288.Sub(v299)
-		v310, v311, v312, v313, v314 := v287.Sub(v300), v305.Add(v293), v306.Add(v294), v305.Sub(v293), v306.Sub(v294)
-		v315, v316, v317, v318, v319, v320, v321 := v307.Add(v311), v308.Add(v312), v307.Sub(v311), v308.Sub(v312), v309.Add(v314), v309.Sub(v314), v310.Sub(v313)
-		v322 := v310.Add(v313)
-		v323, v324, v325, v326 := v318.ConcatPermute(v322, v211), v318.ConcatPermute(v322, v213), v317.ConcatPermute(v320, v211), v317.ConcatPermute(v320, v213)
-		v327, v328, v329, v330 := v316.ConcatPermute(v321, v211), v316.ConcatPermute(v321, v213), v315.ConcatPermute(v319, v211), v315.ConcatPermute(v319, v213)
-		v331, v332, v333, v334 := v328.ConcatPermute(v324, v221), v328.ConcatPermute(v324, v223), v330.ConcatPermute(v326, v221), v330.ConcatPermute(v326, v223)
-		v335, v336, v337, v338 := v327.ConcatPermute(v323, v221), v327.ConcatPermute(v323, v223), v329.ConcatPermute(v325, v221), v329.ConcatPermute(v325, v223)
-		(*(*vf16)(unsafe.Add(p, 1664))), (*(*vf16)(unsafe.Add(p, 1728))) = v332, v334
-		(*(*vf16)(unsafe.Add(p, 1152))), (*(*vf16)(unsafe.Add(p, 1216))) = v336, v338
-		(*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704))) = v331, v333
-		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v335, v337
-		v339, v340, v341, v342 := (*(*vf16)(unsafe.Add(p, 1536))), (*(*vf16)(unsafe.Add(p, 1600))), (*(*vf16)(unsafe.Add(p, 1024))), (*(*vf16)(unsafe.Add(p, 1088)))
-		v343, v344, v345, v346 := (*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))), (*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64)))
-		v347, v348 := (*(*vf16)(unsafe.Add(constants, 11712))), (*(*vf16)(unsafe.Add(constants, 11776)))
-		v349, v350 := v339.Mul(v348), v348.Mul(v340)
-		v351, v352, v353 := v340.MulAddEvenSubOdd(v347, v349), v339.MulAddOddSubEven(v347, v350), (*(*vf16)(unsafe.Add(constants, 11840)))
-		v354 := (*(*vf16)(unsafe.Add(constants, 11904)))
-		v355, v356 := v341.Mul(v354), v354.Mul(v342)
-		v357, v358, v359 := v342.MulAddEvenSubOdd(v353, v355), v341.MulAddOddSubEven(v353, v356), (*(*vf16)(unsafe.Add(constants, 11968)))
-		v360 := (*(*vf16)(unsafe.Add(constants, 12032)))
-		v361, v362 := v343.Mul(v360), v360.Mul(v344)
-		v363, v364, v365, v366, v367 := v344.MulAddEvenSubOdd(v359, v361), v343.MulAddOddSubEven(v359, v362), v346.Add(v357), v345.Add(v358), v346.Sub(v357)
-		v368, v369, v370, v371, v372 := v345.Sub(v358), v363.Add(v351), v364.Add(v352), v363.Sub(v351), v364.Sub(v352)
-		v373, v374, v375, v376, v377, v378, v379 := v365.Add(v369), v366.Add(v370), v365.Sub(v369), v366.Sub(v370), v367.Add(v372), v367.Sub(v372), v368.Sub(v371)
-		v380 := v368.Add(v371)
-		v381, v382, v383, v384 := v376.ConcatPermute(v380, v211), v376.ConcatPermute(v380, v213), v375.ConcatPermute(v378, v211), v375.ConcatPermute(v378, v213)
-		v385, v386, v387, v388 := v374.ConcatPermute(v379, v211), v374.ConcatPermute(v379, v213), v373.ConcatPermute(v377, v211), v373.ConcatPermute(v377, v213)
-		v389, v390, v391, v392 := v386.ConcatPermute(v382, v221), v386.ConcatPermute(v382, v223), v388.ConcatPermute(v384, v221), v388.ConcatPermute(v384, v223)
-		v393, v394, v395, v396 := v385.ConcatPermute(v381, v221), v385.ConcatPermute(v381, v223), v387.ConcatPermute(v383, v221), v387.ConcatPermute(v383, v223)
-		(*(*vf16)(unsafe.Add(p, 1536))), (*(*vf16)(unsafe.Add(p, 1600))) = v390, v392
-		(*(*vf16)(unsafe.Add(p, 1024))), (*(*vf16)(unsafe.Add(p, 1088))) = v394, v396
-		(*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))) = v389, v391
-		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v393, v395
+		v210, v211 := v198.Add(v201), (*(*vu16)(unsafe.Add(constants, 22976)))
+		v212, v213 := v206.ConcatPermute(v210, v211), (*(*vu16)(unsafe.Add(constants, 23040)))
+		v214, v215 := v206.ConcatPermute(v210, v213), (*(*vu16)(unsafe.Add(constants, 23104)))
+		v216, v217 := v205.ConcatPermute(v208, v215), (*(*vu16)(unsafe.Add(constants, 23168)))
+		v218, v219 := v205.ConcatPermute(v208, v217), (*(*vu16)(unsafe.Add(constants, 23232)))
+		v220, v221 := v204.ConcatPermute(v209, v219), (*(*vu16)(unsafe.Add(constants, 23296)))
+		v222, v223 := v204.ConcatPermute(v209, v221), (*(*vu16)(unsafe.Add(constants, 23360)))
+		v224, v225 := v203.ConcatPermute(v207, v223), (*(*vu16)(unsafe.Add(constants, 23424)))
+		v226, v227 := v203.ConcatPermute(v207, v225), (*(*vu16)(unsafe.Add(constants, 23488)))
+		v228, v229 := v222.ConcatPermute(v214, v227), (*(*vu16)(unsafe.Add(constants, 23552)))
+		v230, v231 := v222.ConcatPermute(v214, v229), (*(*vu16)(unsafe.Add(constants, 23616)))
+		v232, v233 := v226.ConcatPermute(v218, v231), (*(*vu16)(unsafe.Add(constants, 23680)))
+		v234, v235 := v226.ConcatPermute(v218, v233), (*(*vu16)(unsafe.Add(constants, 23744)))
+		v236, v237 := v220.ConcatPermute(v212, v235), (*(*vu16)(unsafe.Add(constants, 23808)))
+		v238, v239 := v220.ConcatPermute(v212, v237), (*(*vu16)(unsafe.Add(constants, 23872)))
+		v240, v241 := v224.ConcatPermute(v216, v239), (*(*vu16)(unsafe.Add(constants, 23936)))
+		v242 := v224.ConcatPermute(v216, v241)
+		(*(*vf16)(unsafe.Add(p, 1920))), (*(*vf16)(unsafe.Add(p, 1984))) = v230, v234
+		(*(*vf16)(unsafe.Add(p, 1408))), (*(*vf16)(unsafe.Add(p, 1472))) = v238, v242
+		(*(*vf16)(unsafe.Add(p, 896))), (*(*vf16)(unsafe.Add(p, 960))) = v228, v232
+		(*(*vf16)(unsafe.Add(p, 384))), (*(*vf16)(unsafe.Add(p, 448))) = v236, v240
+		v243, v244 := (*(*vf16)(unsafe.Add(constants, 24000))), (*(*vf16)(unsafe.Add(constants, 24064)))
+		v245, v246 := v42.Mul(v244), v244.Mul(v44)
+		v247, v248, v249 := v44.MulAddEvenSubOdd(v243, v245), v42.MulAddOddSubEven(v243, v246), (*(*vf16)(unsafe.Add(constants, 24128)))
+		v250 := (*(*vf16)(unsafe.Add(constants, 24192)))
+		v251, v252 := v86.Mul(v250), v250.Mul(v88)
+		v253, v254, v255 := v88.MulAddEvenSubOdd(v249, v251), v86.MulAddOddSubEven(v249, v252), (*(*vf16)(unsafe.Add(constants, 24256)))
+		v256 := (*(*vf16)(unsafe.Add(constants, 24320)))
+		v257, v258 := v130.Mul(v256), v256.Mul(v132)
+		v259, v260, v261, v262, v263 := v132.MulAddEvenSubOdd(v255, v257), v130.MulAddOddSubEven(v255, v258), v176.Add(v253), v174.Add(v254), v176.Sub(v253)
+		v264, v265, v266, v267, v268 := v174.Sub(v254), v259.Add(v247), v260.Add(v248), v259.Sub(v247), v260.Sub(v248)
+		v269, v270, v271, v272, v273, v274, v275 := v261.Add(v265), v262.Add(v266), v261.Sub(v265), v262.Sub(v266), v263.Add(v268), v263.Sub(v268), v264.Sub(v267)
+		v276, v277 := v264.Add(v267), (*(*vu16)(unsafe.Add(constants, 24384)))
+		v278, v279 := v272.ConcatPermute(v276, v277), (*(*vu16)(unsafe.Add(constants, 24448)))
+		v280, v281 := v272.ConcatPermute(v276, v279), (*(*vu16)(unsafe.Add(constants, 24512)))
+		v282, v283 := v271.ConcatPermute(v274, v281), (*(*vu16)(unsafe.Add(constants, 24576)))
+		v284, v285 := v271.ConcatPermute(v274, v283), (*(*vu16)(unsafe.Add(constants, 24640)))
+		v286, v287 := v270.ConcatPermute(v275, v285), (*(*vu16)(unsafe.Add(constants, 24704)))
+		v288, v289 := v270.ConcatPermute(v275, v287), (*(*vu16)(unsafe.Add(constants, 24768)))
+		v290, v291 := v269.ConcatPermute(v273, v289), (*(*vu16)(unsafe.Add(constants, 24832)))
+		v292, v293 := v269.ConcatPermute(v273, v291), (*(*vu16)(unsafe.Add(constants, 24896)))
+		v294, v295 := v288.ConcatPermute(v280, v293), (*(*vu16)(unsafe.Add(constants, 24960)))
+		v296, v297 := v288.ConcatPermute(v280, v295), (*(*vu16)(unsafe.Add(constants, 25024)))
+		v298, v299 := v292.ConcatPermute(v284, v297), (*(*vu16)(unsafe.Add(constants, 25088)))
+		v300, v301 := v292.ConcatPermute(v284, v299), (*(*vu16)(unsafe.Add(constants, 25152)))
+		v302, v303 := v286.ConcatPermute(v278, v301), (*(*vu16)(unsafe.Add(constants, 25216)))
+		v304, v305 := v286.ConcatPermute(v278, v303), (*(*vu16)(unsafe.Add(constants, 25280)))
+		v306, v307 := v290.ConcatPermute(v282, v305), (*(*vu16)(unsafe.Add(constants, 25344)))
+		v308 := v290.ConcatPermute(v282, v307)
+		(*(*vf16)(unsafe.Add(p, 1792))), (*(*vf16)(unsafe.Add(p, 1856))) = v296, v300
+		(*(*vf16)(unsafe.Add(p, 1280))), (*(*vf16)(unsafe.Add(p, 1344))) = v304, v308
+		(*(*vf16)(unsafe.Add(p, 768))), (*(*vf16)(unsafe.Add(p, 832))) = v294, v298
+		(*(*vf16)(unsafe.Add(p, 256))), (*(*vf16)(unsafe.Add(p, 320))) = v302, v306
+		v309, v310, v311, v312 := (*(*vf16)(unsafe.Add(p, 1664))), (*(*vf16)(unsafe.Add(p, 1728))), (*(*vf16)(unsafe.Add(p, 1152))), (*(*vf16)(unsafe.Add(p, 1216)))
+		v313, v314, v315, v316 := (*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704))), (*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192)))
+		v317, v318 := (*(*vf16)(unsafe.Add(constants, 25408))), (*(*vf16)(unsafe.Add(constants, 25472)))
+		v319, v320 := v309.Mul(v318), v318.Mul(v310)
+		v321, v322, v323 := v310.MulAddEvenSubOdd(v317, v319), v309.MulAddOddSubEven(v317, v320), (*(*vf16)(unsafe.Add(constants, 25536)))
+		v324 := (*(*vf16)(unsafe.Add(constants, 25600)))
+		v325, v326 := v311.Mul(v324), v324.Mul(v312)
+		v327, v328, v329 := v312.MulAddEvenSubOdd(v323, v325), v311.MulAddOddSubEven(v323, v326), (*(*vf16)(unsafe.Add(constants, 25664)))
+		v330 := (*(*vf16)(unsafe.Add(constants, 25728)))
+		v331, v332 := v313.Mul(v330), v330.Mul(v314)
+		v333, v334, v335, v336, v337 := v314.MulAddEvenSubOdd(v329, v331), v313.MulAddOddSubEven(v329, v332), v316.Add(v327), v315.Add(v328), v316.Sub(v327)
+		v338, v339, v340, v341, v342 := v315.Sub(v328), v333.Add(v321), v334.Add(v322), v333.Sub(v321), v334.Sub(v322)
+		v343, v344, v345, v346, v347, v348, v349 := v335.Add(v339), v336.Add(v340), v335.Sub(v339), v336.Sub(v340), v337.Add(v342), v337.Sub(v342), v338.Sub(v341)
+		v350, v351 := v338.Add(v341), (*(*vu16)(unsafe.Add(constants, 25792)))
+		v352, v353 := v346.ConcatPermute(v350, v351), (*(*vu16)(unsafe.Add(constants, 25856)))
+		v354, v355 := v346.ConcatPermute(v350, v353), (*(*vu16)(unsafe.Add(constants, 25920)))
+		v356, v357 := v345.ConcatPermute(v348, v355), (*(*vu16)(unsafe.Add(constants, 25984)))
+		v358, v359 := v345.ConcatPermute(v348, v357), (*(*vu16)(unsafe.Add(constants, 26048)))
+		v360, v361 := v344.ConcatPermute(v349, v359), (*(*vu16)(unsafe.Add(constants, 26112)))
+		v362, v363 := v344.ConcatPermute(v349, v361), (*(*vu16)(unsafe.Add(constants, 26176)))
+		v364, v365 := v343.ConcatPermute(v347, v363), (*(*vu16)(unsafe.Add(constants, 26240)))
+		v366, v367 := v343.ConcatPermute(v347, v365), (*(*vu16)(unsafe.Add(constants, 26304)))
+		v368, v369 := v362.ConcatPermute(v354, v367), (*(*vu16)(unsafe.Add(constants, 26368)))
+		v370, v371 := v362.ConcatPermute(v354, v369), (*(*vu16)(unsafe.Add(constants, 26432)))
+		v372, v373 := v366.ConcatPermute(v358, v371), (*(*vu16)(unsafe.Add(constants, 26496)))
+		v374, v375 := v366.ConcatPermute(v358, v373), (*(*vu16)(unsafe.Add(constants, 26560)))
+		v376, v377 := v360.ConcatPermute(v352, v375), (*(*vu16)(unsafe.Add(constants, 26624)))
+		v378, v379 := v360.ConcatPermute(v352, v377), (*(*vu16)(unsafe.Add(constants, 26688)))
+		v380, v381 := v364.ConcatPermute(v356, v379), (*(*vu16)(unsafe.Add(constants, 26752)))
+		v382 := v364.ConcatPermute(v356, v381)
+		(*(*vf16)(unsafe.Add(p, 1664))), (*(*vf16)(unsafe.Add(p, 1728))) = v370, v374
+		(*(*vf16)(unsafe.Add(p, 1152))), (*(*vf16)(unsafe.Add(p, 1216))) = v378, v382
+		(*(*vf16)(unsafe.Add(p, 640))), (*(*vf16)(unsafe.Add(p, 704))) = v368, v372
+		(*(*vf16)(unsafe.Add(p, 128))), (*(*vf16)(unsafe.Add(p, 192))) = v376, v380
+		v383, v384, v385, v386 := (*(*vf16)(unsafe.Add(p, 1536))), (*(*vf16)(unsafe.Add(p, 1600))), (*(*vf16)(unsafe.Add(p, 1024))), (*(*vf16)(unsafe.Add(p, 1088)))
+		v387, v388, v389, v390 := (*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))), (*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64)))
+		v391, v392 := (*(*vf16)(unsafe.Add(constants, 26816))), (*(*vf16)(unsafe.Add(constants, 26880)))
+		v393, v394 := v383.Mul(v392), v392.Mul(v384)
+		v395, v396, v397 := v384.MulAddEvenSubOdd(v391, v393), v383.MulAddOddSubEven(v391, v394), (*(*vf16)(unsafe.Add(constants, 26944)))
+		v398 := (*(*vf16)(unsafe.Add(constants, 27008)))
+		v399, v400 := v385.Mul(v398), v398.Mul(v386)
+		v401, v402, v403 := v386.MulAddEvenSubOdd(v397, v399), v385.MulAddOddSubEven(v397, v400), (*(*vf16)(unsafe.Add(constants, 27072)))
+		v404 := (*(*vf16)(unsafe.Add(constants, 27136)))
+		v405, v406 := v387.Mul(v404), v404.Mul(v388)
+		v407, v408, v409, v410, v411 := v388.MulAddEvenSubOdd(v403, v405), v387.MulAddOddSubEven(v403, v406), v390.Add(v401), v389.Add(v402), v390.Sub(v401)
+		v412, v413, v414, v415, v416 := v389.Sub(v402), v407.Add(v395), v408.Add(v396), v407.Sub(v395), v408.Sub(v396)
+		v417, v418, v419, v420, v421, v422, v423 := v409.Add(v413), v410.Add(v414), v409.Sub(v413), v410.Sub(v414), v411.Add(v416), v411.Sub(v416), v412.Sub(v415)
+		v424, v425 := v412.Add(v415), (*(*vu16)(unsafe.Add(constants, 27200)))
+		v426, v427 := v420.ConcatPermute(v424, v425), (*(*vu16)(unsafe.Add(constants, 27264)))
+		v428, v429 := v420.ConcatPermute(v424, v427), (*(*vu16)(unsafe.Add(constants, 27328)))
+		v430, v431 := v419.ConcatPermute(v422, v429), (*(*vu16)(unsafe.Add(constants, 27392)))
+		v432, v433 := v419.ConcatPermute(v422, v431), (*(*vu16)(unsafe.Add(constants, 27456)))
+		v434, v435 := v418.ConcatPermute(v423, v433), (*(*vu16)(unsafe.Add(constants, 27520)))
+		v436, v437 := v418.ConcatPermute(v423, v435), (*(*vu16)(unsafe.Add(constants, 27584)))
+		v438, v439 := v417.ConcatPermute(v421, v437), (*(*vu16)(unsafe.Add(constants, 27648)))
+		v440, v441 := v417.ConcatPermute(v421, v439), (*(*vu16)(unsafe.Add(constants, 27712)))
+		v442, v443 := v436.ConcatPermute(v428, v441), (*(*vu16)(unsafe.Add(constants, 27776)))
+		v444, v445 := v436.ConcatPermute(v428, v443), (*(*vu16)(unsafe.Add(constants, 27840)))
+		v446, v447 := v440.ConcatPermute(v432, v445), (*(*vu16)(unsafe.Add(constants, 27904)))
+		v448, v449 := v440.ConcatPermute(v432, v447), (*(*vu16)(unsafe.Add(constants, 27968)))
+		v450, v451 := v434.ConcatPermute(v426, v449), (*(*vu16)(unsafe.Add(constants, 28032)))
+		v452, v453 := v434.ConcatPermute(v426, v451), (*(*vu16)(unsafe.Add(constants, 28096)))
+		v454, v455 := v438.ConcatPermute(v430, v453), (*(*vu16)(unsafe.Add(constants, 28160)))
+		v456 := v438.ConcatPermute(v430, v455)
+		(*(*vf16)(unsafe.Add(p, 1536))), (*(*vf16)(unsafe.Add(p, 1600))) = v444, v448
+		(*(*vf16)(unsafe.Add(p, 1024))), (*(*vf16)(unsafe.Add(p, 1088))) = v452, v456
+		(*(*vf16)(unsafe.Add(p, 512))), (*(*vf16)(unsafe.Add(p, 576))) = v442, v446
+		(*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))) = v450, v454
 		p = unsafe.Add(p, 2048)
 		back -= 64
 		back -= -back & 64
@@ -2121,10 +2302,10 @@ func gatherx16(p unsafe.Pointer, series []unsafe.Pointer) {
 func unpackInt8x16(dst, src unsafe.Pointer, stride, n int) {
 	constants := constantsx16
 	for ; n > 0; n-- {
-		v1, v2 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(src, 0))), *(*vu16)(unsafe.Add(constants, 12096))
-		v3, v4 := v1.Permute(v2), *(*vu16)(unsafe.Add(constants, 12160))
+		v1, v2 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(src, 0))), *(*vu16)(unsafe.Add(constants, 28224))
+		v3, v4 := v1.Permute(v2), *(*vu16)(unsafe.Add(constants, 28288))
 		v5 := v3.ShiftLeft(v4)
-		v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu16)(unsafe.Add(constants, 12224))
+		v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu16)(unsafe.Add(constants, 28352))
 		v8 := v3.ShiftLeft(v7)
 		v9 := v8.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
 		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v6, v9
@@ -2139,8 +2320,8 @@ func unpackInt8x16(dst, src unsafe.Pointer, stride, n int) {
 func unpackFloat32x16(dst, src unsafe.Pointer, stride, n int) {
 	constants := constantsx16
 	for ; n > 0; n-- {
-		v1, v2, v3 := (*(*vf16)(src)), (*(*vf16)(unsafe.Add(src, 64))), *(*vu16)(unsafe.Add(constants, 12288))
-		v4, v5 := v1.ConcatPermute(v2, v3), *(*vu16)(unsafe.Add(constants, 12352))
+		v1, v2, v3 := (*(*vf16)(src)), (*(*vf16)(unsafe.Add(src, 64))), (*(*vu16)(unsafe.Add(constants, 28416)))
+		v4, v5 := v1.ConcatPermute(v2, v3), (*(*vu16)(unsafe.Add(constants, 28480)))
 		v6 := v1.ConcatPermute(v2, v5)
 		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v4, v6
 		dst = unsafe.Add(dst, 128)
@@ -2605,8 +2786,8 @@ func foldChannelsx16(dst, x, g, w unsafe.Pointer) {
 		v286, v287 := v285.MulAdd(v268, v267), *(*vf16)(unsafe.Add(constants, 512))
 		v288, v289 := v258.Mul(v287), *(*vf16)(unsafe.Add(constants, 576))
 		v290, v291 := v256.Mul(v289), v256.MulAdd(v287, v288)
-		v292, v293 := v258.MulAdd(v287, v290), *(*vf16)(unsafe.Add(constants, 8640))
-		v294, v295 := v265.Mul(v293), *(*vf16)(unsafe.Add(constants, 12416))
+		v292, v293 := v258.MulAdd(v287, v290), *(*vf16)(unsafe.Add(constants, 16576))
+		v294, v295 := v265.Mul(v293), *(*vf16)(unsafe.Add(constants, 28544))
 		v296, v297, v298 := v263.Mul(v295), v272.Mul(v287), v270.Mul(v289)
 		v299, v300, v301, v302, v303, v304 := v270.MulAdd(v289, v297), v272.MulAdd(v289, v298), v249.Add(v294), v251.Add(v296), v249.Sub(v294), v251.Sub(v296)
 		v305, v306, v307, v308 := v291.Add(v299), v292.Add(v300), v291.Sub(v299), v292.Sub(v300)
@@ -2630,8 +2811,8 @@ func foldChannelsx16(dst, x, g, w unsafe.Pointer) {
 		v341 := *(*vf16)(unsafe.Add(constants, 512))
 		v342, v343 := v278.Mul(v341), *(*vf16)(unsafe.Add(constants, 576))
 		v344, v345 := v276.Mul(v343), v276.MulAdd(v341, v342)
-		v346, v347 := v278.MulAdd(v341, v344), *(*vf16)(unsafe.Add(constants, 8640))
-		v348, v349 := v282.Mul(v347), *(*vf16)(unsafe.Add(constants, 12416))
+		v346, v347 := v278.MulAdd(v341, v344), *(*vf16)(unsafe.Add(constants, 16576))
+		v348, v349 := v282.Mul(v347), *(*vf16)(unsafe.Add(constants, 28544))
 		v350, v351, v352 := v280.Mul(v349), v286.Mul(v341), v284.Mul(v343)
 		v353, v354, v355, v356, v357, v358 := v284.MulAdd(v343, v351), v286.MulAdd(v343, v352), v273.Add(v348), v274.Add(v350), v273.Sub(v348), v274.Sub(v350)
 		v359, v360, v361, v362 := v345.Add(v353), v346.Add(v354), v345.Sub(v353), v346.Sub(v354)
@@ -2942,8 +3123,8 @@ func foldChannelsRealx16(dst, x, g, w unsafe.Pointer) {
 			v189 := *(*vf16)(unsafe.Add(constants, 512))
 			v190, v191 := v184.Mul(v189), *(*vf16)(unsafe.Add(constants, 576))
 			v192, v193 := v183.Mul(v191), v183.MulAdd(v189, v190)
-			v194, v195 := v184.MulAdd(v189, v192), *(*vf16)(unsafe.Add(constants, 8640))
-			v196, v197 := v186.Mul(v195), *(*vf16)(unsafe.Add(constants, 12416))
+			v194, v195 := v184.MulAdd(v189, v192), *(*vf16)(unsafe.Add(constants, 16576))
+			v196, v197 := v186.Mul(v195), *(*vf16)(unsafe.Add(constants, 28544))
 			v198, v199, v200 := v185.Mul(v197), v188.Mul(v189), v187.Mul(v191)
 			v201, v202, v203, v204, v205, v206 := v187.MulAdd(v191, v199), v188.MulAdd(v191, v200), v181.Add(v196), v182.Add(v198), v181.Sub(v196), v182.Sub(v198)
 			v207, v208, v209, v210 := v193.Add(v201), v194.Add(v202), v193.Sub(v201), v194.Sub(v202)
@@ -3239,24 +3420,38 @@ func unfoldx16(dst, frames, g unsafe.Pointer, back int) {
 		v600, v601 := v599.MulAdd(v585, v570), (*(*vf16)(unsafe.Add(frames, 29504)))
 		v602, v603 := v601.MulAdd(v585, v572), (*(*vf16)(unsafe.Add(frames, 40064)))
 		v604, v605 := v603.MulAdd(v588, v574), (*(*vf16)(unsafe.Add(frames, 40128)))
-		v606, v607, v608 := v605.MulAdd(v588, v576), unsafe.Add(dst, -0*back), *(*vu16)(unsafe.Add(constants, 12480))
-		v609, v610 := v592.ConcatPermute(v594, v608), *(*vu16)(unsafe.Add(constants, 12544))
+		v606, v607, v608 := v605.MulAdd(v588, v576), unsafe.Add(dst, -0*back), (*(*vu16)(unsafe.Add(constants, 28608)))
+		v609, v610 := v592.ConcatPermute(v594, v608), (*(*vu16)(unsafe.Add(constants, 28672)))
 		v611 := v592.ConcatPermute(v594, v610)
 		(*(*vf16)(v607)), (*(*vf16)(unsafe.Add(v607, 64))) = v609, v611
-		v612, v613, v614 := unsafe.Add(dst, -1*back), v596.ConcatPermute(v598, v608), v596.ConcatPermute(v598, v610)
-		(*(*vf16)(v612)), (*(*vf16)(unsafe.Add(v612, 64))) = v613, v614
-		v615, v616, v617 := unsafe.Add(dst, -2*back), v600.ConcatPermute(v602, v608), v600.ConcatPermute(v602, v610)
-		(*(*vf16)(v615)), (*(*vf16)(unsafe.Add(v615, 64))) = v616, v617
-		v618, v619, v620 := unsafe.Add(dst, -3*back), v604.ConcatPermute(v606, v608), v604.ConcatPermute(v606, v610)
-		(*(*vf16)(v618)), (*(*vf16)(unsafe.Add(v618, 64))) = v619, v620
-		v621, v622, v623 := unsafe.Add(dst, -4*back), v579.ConcatPermute(v581, v608), v579.ConcatPermute(v581, v610)
-		(*(*vf16)(v621)), (*(*vf16)(unsafe.Add(v621, 64))) = v622, v623
-		v624, v625, v626 := unsafe.Add(dst, -5*back), v583.ConcatPermute(v584, v608), v583.ConcatPermute(v584, v610)
-		(*(*vf16)(v624)), (*(*vf16)(unsafe.Add(v624, 64))) = v625, v626
-		v627, v628, v629 := unsafe.Add(dst, -6*back), v586.ConcatPermute(v587, v608), v586.ConcatPermute(v587, v610)
-		(*(*vf16)(v627)), (*(*vf16)(unsafe.Add(v627, 64))) = v628, v629
-		v630, v631, v632 := unsafe.Add(dst, -7*back), v589.ConcatPermute(v590, v608), v589.ConcatPermute(v590, v610)
-		(*(*vf16)(v630)), (*(*vf16)(unsafe.Add(v630, 64))) = v631, v632
+		v612, v613 := unsafe.Add(dst, -1*back), (*(*vu16)(unsafe.Add(constants, 28736)))
+		v614, v615 := v596.ConcatPermute(v598, v613), (*(*vu16)(unsafe.Add(constants, 28800)))
+		v616 := v596.ConcatPermute(v598, v615)
+		(*(*vf16)(v612)), (*(*vf16)(unsafe.Add(v612, 64))) = v614, v616
+		v617, v618 := unsafe.Add(dst, -2*back), (*(*vu16)(unsafe.Add(constants, 28864)))
+		v619, v620 := v600.ConcatPermute(v602, v618), (*(*vu16)(unsafe.Add(constants, 28928)))
+		v621 := v600.ConcatPermute(v602, v620)
+		(*(*vf16)(v617)), (*(*vf16)(unsafe.Add(v617, 64))) = v619, v621
+		v622, v623 := unsafe.Add(dst, -3*back), (*(*vu16)(unsafe.Add(constants, 28992)))
+		v624, v625 := v604.ConcatPermute(v606, v623), (*(*vu16)(unsafe.Add(constants, 29056)))
+		v626 := v604.ConcatPermute(v606, v625)
+		(*(*vf16)(v622)), (*(*vf16)(unsafe.Add(v622, 64))) = v624, v626
+		v627, v628 := unsafe.Add(dst, -4*back), (*(*vu16)(unsafe.Add(constants, 29120)))
+		v629, v630 := v579.ConcatPermute(v581, v628), (*(*vu16)(unsafe.Add(constants, 29184)))
+		v631 := v579.ConcatPermute(v581, v630)
+		(*(*vf16)(v627)), (*(*vf16)(unsafe.Add(v627, 64))) = v629, v631
+		v632, v633 := unsafe.Add(dst, -5*back), (*(*vu16)(unsafe.Add(constants, 29248)))
+		v634, v635 := v583.ConcatPermute(v584, v633), (*(*vu16)(unsafe.Add(constants, 29312)))
+		v636 := v583.ConcatPermute(v584, v635)
+		(*(*vf16)(v632)), (*(*vf16)(unsafe.Add(v632, 64))) = v634, v636
+		v637, v638 := unsafe.Add(dst, -6*back), (*(*vu16)(unsafe.Add(constants, 29376)))
+		v639, v640 := v586.ConcatPermute(v587, v638), (*(*vu16)(unsafe.Add(constants, 29440)))
+		v641 := v586.ConcatPermute(v587, v640)
+		(*(*vf16)(v637)), (*(*vf16)(unsafe.Add(v637, 64))) = v639, v641
+		v642, v643 := unsafe.Add(dst, -7*back), (*(*vu16)(unsafe.Add(constants, 29504)))
+		v644, v645 := v589.ConcatPermute(v590, v643), (*(*vu16)(unsafe.Add(constants, 29568)))
+		v646 := v589.ConcatPermute(v590, v645)
+		(*(*vf16)(v642)), (*(*vf16)(unsafe.Add(v642, 64))) = v644, v646
 		dst = unsafe.Add(dst, -8*back)
 		frames = unsafe.Add(frames, 256)
 	}
@@ -3290,6 +3485,34 @@ var constantsx16 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
 	0x80000000, 0x3eac7cd4, 0xbf226799, 0x3f5b941a, 0xbf7b14be, 0x3f7d3aac, 0xbf61c598, 0x3f2beb4a, 0xbec3ef15, 0x3d48fb30, 0x3e94a031, 0xbf187fc0, 0x3f54db31, 0xbf7853f8, 0x3f7ec46d, 0xbf676bd8,
 	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
 	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
 	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e,
@@ -3320,6 +3543,38 @@ var constantsx16 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
 	0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
 	0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e,
 	0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x3f800000, 0x3f710908, 0x3f45e403, 0x3f039c3d, 0x3e47c5c2, 0xbe164083, 0xbef15aea, 0xbf3daef9, 0xbf6c835e, 0xbf7fb10f, 0xbf74fa0b, 0xbf4d9f02, 0xbf0e39da, 0xbe78cfcc, 0x3dc8bd36, 0x3edae880,
 	0x80000000, 0x3eac7cd4, 0xbf226799, 0x3f5b941a, 0xbf7b14be, 0x3f7d3aac, 0xbf61c598, 0x3f2beb4a, 0xbec3ef15, 0x3d48fb30, 0x3e94a031, 0xbf187fc0, 0x3f54db31, 0xbf7853f8, 0x3f7ec46d, 0xbf676bd8,
 	0x3f800000, 0x3f74fa0b, 0x3f54db31, 0x3f226799, 0x3ec3ef15, 0x3dc8bd36, 0xbe47c5c2, 0xbef15aea, 0xbf3504f3, 0xbf61c598, 0xbf7b14be, 0xbf7ec46d, 0xbf6c835e, 0xbf45e403, 0xbf0e39da, 0xbe94a031,
@@ -3348,6 +3603,38 @@ var constantsx16 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
 	0x80000000, 0x3e94a031, 0xbf0e39da, 0x3f45e403, 0xbf6c835e, 0x3f7ec46d, 0xbf7b14be, 0x3f61c598, 0xbf3504f3, 0x3ef15aea, 0xbe47c5c2, 0xbdc8bd36, 0x3ec3ef15, 0xbf226799, 0x3f54db31, 0xbf74fa0b,
 	0x3f800000, 0x3f710908, 0x3f45e403, 0x3f039c3d, 0x3e47c5c2, 0xbe164083, 0xbef15aea, 0xbf3daef9, 0xbf6c835e, 0xbf7fb10f, 0xbf74fa0b, 0xbf4d9f02, 0xbf0e39da, 0xbe78cfcc, 0x3dc8bd36, 0x3edae880,
 	0x80000000, 0x3eac7cd4, 0xbf226799, 0x3f5b941a, 0xbf7b14be, 0x3f7d3aac, 0xbf61c598, 0x3f2beb4a, 0xbec3ef15, 0x3d48fb30, 0x3e94a031, 0xbf187fc0, 0x3f54db31, 0xbf7853f8, 0x3f7ec46d, 0xbf676bd8,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e,
 	0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15,
 	0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3,
@@ -3376,6 +3663,38 @@ var constantsx16 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
 	0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
 	0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e, 0x3f800000, 0x3f800000, 0x3f6c835e, 0x3f6c835e,
 	0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15, 0x80000000, 0x0, 0xbec3ef15, 0x3ec3ef15,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x3f800000, 0x3f710908, 0x3f45e403, 0x3f039c3d, 0x3e47c5c2, 0xbe164083, 0xbef15aea, 0xbf3daef9, 0xbf6c835e, 0xbf7fb10f, 0xbf74fa0b, 0xbf4d9f02, 0xbf0e39da, 0xbe78cfcc, 0x3dc8bd36, 0x3edae880,
 	0x80000000, 0x3eac7cd4, 0xbf226799, 0x3f5b941a, 0xbf7b14be, 0x3f7d3aac, 0xbf61c598, 0x3f2beb4a, 0xbec3ef15, 0x3d48fb30, 0x3e94a031, 0xbf187fc0, 0x3f54db31, 0xbf7853f8, 0x3f7ec46d, 0xbf676bd8,
 	0x3f800000, 0x3f74fa0b, 0x3f54db31, 0x3f226799, 0x3ec3ef15, 0x3dc8bd36, 0xbe47c5c2, 0xbef15aea, 0xbf3504f3, 0xbf61c598, 0xbf7b14be, 0xbf7ec46d, 0xbf6c835e, 0xbf45e403, 0xbf0e39da, 0xbe94a031,
@@ -3405,24 +3724,88 @@ var constantsx16 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
 	0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331, 0x3da33331,
 	0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5, 0xbf255dd5,
 	0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda, 0x3fc90fda,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
 	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
 	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
 	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
 	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
 	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
 	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
 	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
 	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
 	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
 	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
 	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
 	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
 	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
 	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
 	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
 	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
 	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
@@ -3435,30 +3818,108 @@ var constantsx16 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
 	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
 	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
 	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
 	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
 	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
 	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
 	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
 	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
 	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
 	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
 	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
 	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
 	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
 	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
 	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
 	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
 	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
 	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x0, 0x0, 0x1, 0x1, 0x2, 0x2, 0x3, 0x3, 0x4, 0x4, 0x5, 0x5, 0x6, 0x6, 0x7, 0x7,
 	0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x18, 0x8, 0x18, 0x8,
 	0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0,
 	0x0, 0x2, 0x4, 0x6, 0x8, 0xa, 0xc, 0xe, 0x10, 0x12, 0x14, 0x16, 0x18, 0x1a, 0x1c, 0x1e,
 	0x1, 0x3, 0x5, 0x7, 0x9, 0xb, 0xd, 0xf, 0x11, 0x13, 0x15, 0x17, 0x19, 0x1b, 0x1d, 0x1f,
 	0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000, 0xbf800000,
+	0x0, 0x10, 0x1, 0x11, 0x2, 0x12, 0x3, 0x13, 0x4, 0x14, 0x5, 0x15, 0x6, 0x16, 0x7, 0x17,
+	0x8, 0x18, 0x9, 0x19, 0xa, 0x1a, 0xb, 0x1b, 0xc, 0x1c, 0xd, 0x1d, 0xe, 0x1e, 0xf, 0x1f,
+	0x0, 0x10, 0x1, 0x11, 0x2, 0x12, 0x3, 0x13, 0x4, 0x14, 0x5, 0x15, 0x6, 0x16, 0x7, 0x17,
+	0x8, 0x18, 0x9, 0x19, 0xa, 0x1a, 0xb, 0x1b, 0xc, 0x1c, 0xd, 0x1d, 0xe, 0x1e, 0xf, 0x1f,
+	0x0, 0x10, 0x1, 0x11, 0x2, 0x12, 0x3, 0x13, 0x4, 0x14, 0x5, 0x15, 0x6, 0x16, 0x7, 0x17,
+	0x8, 0x18, 0x9, 0x19, 0xa, 0x1a, 0xb, 0x1b, 0xc, 0x1c, 0xd, 0x1d, 0xe, 0x1e, 0xf, 0x1f,
+	0x0, 0x10, 0x1, 0x11, 0x2, 0x12, 0x3, 0x13, 0x4, 0x14, 0x5, 0x15, 0x6, 0x16, 0x7, 0x17,
+	0x8, 0x18, 0x9, 0x19, 0xa, 0x1a, 0xb, 0x1b, 0xc, 0x1c, 0xd, 0x1d, 0xe, 0x1e, 0xf, 0x1f,
+	0x0, 0x10, 0x1, 0x11, 0x2, 0x12, 0x3, 0x13, 0x4, 0x14, 0x5, 0x15, 0x6, 0x16, 0x7, 0x17,
+	0x8, 0x18, 0x9, 0x19, 0xa, 0x1a, 0xb, 0x1b, 0xc, 0x1c, 0xd, 0x1d, 0xe, 0x1e, 0xf, 0x1f,
+	0x0, 0x10, 0x1, 0x11, 0x2, 0x12, 0x3, 0x13, 0x4, 0x14, 0x5, 0x15, 0x6, 0x16, 0x7, 0x17,
+	0x8, 0x18, 0x9, 0x19, 0xa, 0x1a, 0xb, 0x1b, 0xc, 0x1c, 0xd, 0x1d, 0xe, 0x1e, 0xf, 0x1f,
+	0x0, 0x10, 0x1, 0x11, 0x2, 0x12, 0x3, 0x13, 0x4, 0x14, 0x5, 0x15, 0x6, 0x16, 0x7, 0x17,
+	0x8, 0x18, 0x9, 0x19, 0xa, 0x1a, 0xb, 0x1b, 0xc, 0x1c, 0xd, 0x1d, 0xe, 0x1e, 0xf, 0x1f,
 	0x0, 0x10, 0x1, 0x11, 0x2, 0x12, 0x3, 0x13, 0x4, 0x14, 0x5, 0x15, 0x6, 0x16, 0x7, 0x17,
 	0x8, 0x18, 0x9, 0x19, 0xa, 0x1a, 0xb, 0x1b, 0xc, 0x1c, 0xd, 0x1d, 0xe, 0x1e, 0xf, 0x1f,
 })[0])
@@ -4230,7 +4691,7 @@ func unalong8x8(dst, src, w unsafe.Pointer, back, n int) {
 	archsimd.ClearAVXUpperBits()
 }
 
-var coreBinsx8 = []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31, 32, 33, 34, 35, 36, 37, 38, 39, 40, 41, 42, 43, 44, 45, 46, 47, 48, 49, 50, 51, 52, 53, 54, 55, 56, 57, 58, 59, 60, 61, 62, 63}
+var coreBinsx8 = []int{0, 4, 1, 5, 2, 6, 3, 7, 16, 20, 17, 21, 18, 22, 19, 23, 8, 12, 9, 13, 10, 14, 11, 15, 24, 28, 25, 29, 26, 30, 27, 31}
 
 //go:norace
 //go:nocheckptr
@@ -4238,205 +4699,116 @@ func corex8(p, h, gains, sums unsafe.Pointer, n int) {
 	constants := constantsx8
 	for ; n > 0; n-- {
 		v1, v2, v3, v4, v5 := (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 96))), (*(*vf8)(unsafe.Add(p, 128)))
-		v6, v7, v8, v9 := (*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 224))), (*(*vf8)(unsafe.Add(p, 256)))
-		v10, v11, v12, v13 := (*(*vf8)(unsafe.Add(p, 320))), (*(*vf8)(unsafe.Add(p, 288))), (*(*vf8)(unsafe.Add(p, 352))), (*(*vf8)(unsafe.Add(p, 384)))
-		v14, v15, v16, v17, v18, v19 := (*(*vf8)(unsafe.Add(p, 448))), (*(*vf8)(unsafe.Add(p, 416))), (*(*vf8)(unsafe.Add(p, 480))), v1.Add(v9), v2.Add(v10), v1.Sub(v9)
-		v20, v21, v22, v23, v24 := v2.Sub(v10), v5.Add(v13), v6.Add(v14), v5.Sub(v13), v6.Sub(v14)
-		v25, v26, v27, v28, v29, v30, v31, v32 := v17.Add(v21), v18.Add(v22), v17.Sub(v21), v18.Sub(v22), v19.Add(v24), v19.Sub(v24), v20.Sub(v23), v20.Add(v23)
-		v33, v34, v35, v36, v37, v38, v39, v40 := v3.Add(v11), v4.Add(v12), v3.Sub(v11), v4.Sub(v12), v7.Add(v15), v8.Add(v16), v7.Sub(v15), v8.Sub(v16)
-		v41, v42, v43, v44, v45, v46, v47, v48 := v33.Add(v37), v34.Add(v38), v33.Sub(v37), v34.Sub(v38), v35.Add(v40), v35.Sub(v40), v36.Sub(v39), v36.Add(v39)
-		v49, v50, v51, v52, v53, v54, v55 := v25.Add(v41), v26.Add(v42), v25.Sub(v41), v26.Sub(v42), v45.Add(v47), v47.Sub(v45), *(*vf8)(unsafe.Add(constants, 256))
-		v56, v57, v58 := v53.MulAdd(v55, v29), v54.MulAdd(v55, v31), *(*vf8)(unsafe.Add(constants, 288))
-		v59, v60, v61, v62, v63, v64, v65 := v53.MulAdd(v58, v29), v54.MulAdd(v58, v31), v27.Add(v44), v27.Sub(v44), v28.Sub(v43), v28.Add(v43), v46.Sub(v48)
-		v66, v67 := v48.Add(v46), v65.MulAdd(v58, v30)
-		v68, v69, v70, v71 := v66.MulAdd(v58, v32), v65.MulAdd(v55, v30), v66.MulAdd(v55, v32), (*(*vf8)(unsafe.Add(constants, 320)))
-		v72 := (*(*vf8)(unsafe.Add(constants, 352)))
-		v73, v74 := v57.Mul(v72), v72.Mul(v56)
-		v75, v76, v77, v78 := v56.MulAddEvenSubOdd(v71, v73), v57.MulAddOddSubEven(v71, v74), (*(*vf8)(unsafe.Add(constants, 384))), (*(*vf8)(unsafe.Add(constants, 416)))
-		v79, v80 := v63.Mul(v78), v78.Mul(v61)
-		v81, v82, v83, v84 := v61.MulAddEvenSubOdd(v77, v79), v63.MulAddOddSubEven(v77, v80), (*(*vf8)(unsafe.Add(constants, 448))), (*(*vf8)(unsafe.Add(constants, 480)))
-		v85, v86 := v68.Mul(v84), v84.Mul(v67)
-		v87, v88, v89, v90 := v67.MulAddEvenSubOdd(v83, v85), v68.MulAddOddSubEven(v83, v86), (*(*vf8)(unsafe.Add(constants, 512))), (*(*vf8)(unsafe.Add(constants, 544)))
-		v91, v92 := v52.Mul(v90), v90.Mul(v51)
-		v93, v94, v95, v96 := v51.MulAddEvenSubOdd(v89, v91), v52.MulAddOddSubEven(v89, v92), (*(*vf8)(unsafe.Add(constants, 576))), (*(*vf8)(unsafe.Add(constants, 608)))
-		v97, v98 := v60.Mul(v96), v96.Mul(v59)
-		v99, v100, v101 := v59.MulAddEvenSubOdd(v95, v97), v60.MulAddOddSubEven(v95, v98), (*(*vf8)(unsafe.Add(constants, 640)))
-		v102 := (*(*vf8)(unsafe.Add(constants, 672)))
-		v103, v104 := v64.Mul(v102), v102.Mul(v62)
-		v105, v106, v107 := v62.MulAddEvenSubOdd(v101, v103), v64.MulAddOddSubEven(v101, v104), (*(*vf8)(unsafe.Add(constants, 704)))
-		v108 := (*(*vf8)(unsafe.Add(constants, 736)))
-		v109, v110 := v70.Mul(v108), v108.Mul(v69)
-		v111, v112, v113 := v69.MulAddEvenSubOdd(v107, v109), v70.MulAddOddSubEven(v107, v110), v49.ConcatPermute128Scalars(0, 2, v93)
-		v114, v115, v116 := v49.ConcatPermute128Scalars(1, 3, v93), v50.ConcatPermute128Scalars(0, 2, v94), v50.ConcatPermute128Scalars(1, 3, v94)
-		v117, v118, v119 := v75.ConcatPermute128Scalars(0, 2, v99), v75.ConcatPermute128Scalars(1, 3, v99), v76.ConcatPermute128Scalars(0, 2, v100)
-		v120, v121, v122 := v76.ConcatPermute128Scalars(1, 3, v100), v81.ConcatPermute128Scalars(0, 2, v105), v81.ConcatPermute128Scalars(1, 3, v105)
-		v123, v124, v125 := v82.ConcatPermute128Scalars(0, 2, v106), v82.ConcatPermute128Scalars(1, 3, v106), v87.ConcatPermute128Scalars(0, 2, v111)
-		v126, v127, v128 := v87.ConcatPermute128Scalars(1, 3, v111), v88.ConcatPermute128Scalars(0, 2, v112), v88.ConcatPermute128Scalars(1, 3, v112)
-		v129, v130 := v113.ToBits().InterleaveLoGrouped(v121.ToBits()).BitsToFloat32(), v113.ToBits().InterleaveHiGrouped(v121.ToBits()).BitsToFloat32()
-		v131, v132 := v115.ToBits().InterleaveLoGrouped(v123.ToBits()).BitsToFloat32(), v115.ToBits().InterleaveHiGrouped(v123.ToBits()).BitsToFloat32()
-		v133, v134 := v117.ToBits().InterleaveLoGrouped(v125.ToBits()).BitsToFloat32(), v117.ToBits().InterleaveHiGrouped(v125.ToBits()).BitsToFloat32()
-		v135, v136 := v119.ToBits().InterleaveLoGrouped(v127.ToBits()).BitsToFloat32(), v119.ToBits().InterleaveHiGrouped(v127.ToBits()).BitsToFloat32()
-		v137, v138 := v114.ToBits().InterleaveLoGrouped(v122.ToBits()).BitsToFloat32(), v114.ToBits().InterleaveHiGrouped(v122.ToBits()).BitsToFloat32()
-		v139, v140 := v116.ToBits().InterleaveLoGrouped(v124.ToBits()).BitsToFloat32(), v116.ToBits().InterleaveHiGrouped(v124.ToBits()).BitsToFloat32()
-		v141, v142 := v118.ToBits().InterleaveLoGrouped(v126.ToBits()).BitsToFloat32(), v118.ToBits().InterleaveHiGrouped(v126.ToBits()).BitsToFloat32()
-		v143, v144 := v120.ToBits().InterleaveLoGrouped(v128.ToBits()).BitsToFloat32(), v120.ToBits().InterleaveHiGrouped(v128.ToBits()).BitsToFloat32()
-		v145, v146 := v129.ToBits().InterleaveLoGrouped(v133.ToBits()).BitsToFloat32(), v129.ToBits().InterleaveHiGrouped(v133.ToBits()).BitsToFloat32()
-		v147, v148 := v131.ToBits().InterleaveLoGrouped(v135.ToBits()).BitsToFloat32(), v131.ToBits().InterleaveHiGrouped(v135.ToBits()).BitsToFloat32()
-		v149, v150 := v130.ToBits().InterleaveLoGrouped(v134.ToBits()).BitsToFloat32(), v130.ToBits().InterleaveHiGrouped(v134.ToBits()).BitsToFloat32()
-		v151, v152 := v132.ToBits().InterleaveLoGrouped(v136.ToBits()).BitsToFloat32(), v132.ToBits().InterleaveHiGrouped(v136.ToBits()).BitsToFloat32()
-		v153, v154 := v137.ToBits().InterleaveLoGrouped(v141.ToBits()).BitsToFloat32(), v137.ToBits().InterleaveHiGrouped(v141.ToBits()).BitsToFloat32()
-		v155, v156 := v139.ToBits().InterleaveLoGrouped(v143.ToBits()).BitsToFloat32(), v139.ToBits().InterleaveHiGrouped(v143.ToBits()).BitsToFloat32()
-		v157, v158 := v138.ToBits().InterleaveLoGrouped(v142.ToBits()).BitsToFloat32(), v138.ToBits().InterleaveHiGrouped(v142.ToBits()).BitsToFloat32()
-		v159, v160 := v140.ToBits().InterleaveLoGrouped(v144.ToBits()).BitsToFloat32(), v140.ToBits().InterleaveHiGrouped(v144.ToBits()).BitsToFloat32()
-		v161, v162, v163, v164, v165, v166, v167 := v145.Add(v153), v147.Add(v155), v145.Sub(v153), v147.Sub(v155), v149.Add(v157), v151.Add(v159), v149.Sub(v157)
-		v168, v169, v170, v171, v172 := v151.Sub(v159), v161.Add(v165), v162.Add(v166), v161.Sub(v165), v162.Sub(v166)
-		v173, v174, v175, v176, v177, v178, v179 := v163.Add(v168), v163.Sub(v168), v164.Sub(v167), v164.Add(v167), v146.Add(v154), v148.Add(v156), v146.Sub(v154)
-		v180, v181, v182, v183, v184 := v148.Sub(v156), v150.Add(v158), v152.Add(v160), v150.Sub(v158), v152.Sub(v160)
-		v185, v186, v187, v188, v189, v190, v191 := v177.Add(v181), v178.Add(v182), v177.Sub(v181), v178.Sub(v182), v179.Add(v184), v179.Sub(v184), v180.Sub(v183)
-		v192, v193, v194, v195, v196, v197, v198 := v180.Add(v183), v169.Add(v185), v170.Add(v186), v169.Sub(v185), v170.Sub(v186), v189.Add(v191), v191.Sub(v189)
-		v199, v200, v201, v202, v203 := v197.MulAdd(v55, v173), v198.MulAdd(v55, v175), v197.MulAdd(v58, v173), v198.MulAdd(v58, v175), v171.Add(v188)
-		v204, v205, v206, v207, v208 := v171.Sub(v188), v172.Sub(v187), v172.Add(v187), v190.Sub(v192), v192.Add(v190)
-		v209, v210, v211, v212, v213 := v207.MulAdd(v58, v174), v58.MulAdd(v208, v176), v207.MulAdd(v55, v174), v208.MulAdd(v55, v176), v193.Add(v199)
-		v214, v215 := v194.Add(v200), v213.Add(v203)
-		v216, v217 := v214.Add(v205), v215.Add(v209)
-		v218, v219 := v216.Add(v210), v217.Add(v195)
-		v220, v221 := v218.Add(v196), v219.Add(v201)
-		v222, v223 := v220.Add(v202), v221.Add(v204)
-		v224, v225 := v222.Add(v206), v223.Add(v211)
-		v226, v227, v228 := v224.Add(v212), (*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64)))
-		v229, v230 := v225.Add(v227), v226.Add(v228)
-		(*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64))) = v229, v230
-		v231 := v194.Mul(v194)
-		v232, v233, v234 := v193.MulAdd(v193, v231), (*(*vf8)(h)), (*(*vf8)(unsafe.Add(h, 64)))
-		v235, v236 := v194.Mul(v234), v234.Mul(v193)
-		v237, v238 := v193.MulAddEvenSubOdd(v233, v235), v194.MulAddOddSubEven(v233, v236)
-		v239 := v238.Mul(v238)
-		v240, v241 := v237.MulAdd(v237, v239), v200.Mul(v200)
-		v242, v243, v244 := v199.MulAdd(v199, v241), (*(*vf8)(unsafe.Add(h, 32))), (*(*vf8)(unsafe.Add(h, 96)))
-		v245, v246 := v200.Mul(v244), v244.Mul(v199)
-		v247, v248 := v199.MulAddEvenSubOdd(v243, v245), v200.MulAddOddSubEven(v243, v246)
-		v249 := v248.Mul(v248)
-		v250, v251 := v247.MulAdd(v247, v249), v232.Add(v242)
-		v252, v253 := v240.Add(v250), v205.Mul(v205)
-		v254, v255, v256 := v203.MulAdd(v203, v253), (*(*vf8)(unsafe.Add(h, 128))), (*(*vf8)(unsafe.Add(h, 192)))
-		v257, v258 := v205.Mul(v256), v256.Mul(v203)
-		v259, v260 := v203.MulAddEvenSubOdd(v255, v257), v205.MulAddOddSubEven(v255, v258)
-		v261 := v260.Mul(v260)
-		v262, v263 := v259.MulAdd(v259, v261), v251.Add(v254)
-		v264, v265 := v252.Add(v262), v210.Mul(v210)
-		v266, v267, v268 := v209.MulAdd(v209, v265), (*(*vf8)(unsafe.Add(h, 160))), (*(*vf8)(unsafe.Add(h, 224)))
-		v269, v270 := v210.Mul(v268), v268.Mul(v209)
-		v271, v272 := v209.MulAddEvenSubOdd(v267, v269), v210.MulAddOddSubEven(v267, v270)
-		v273 := v272.Mul(v272)
-		v274, v275 := v271.MulAdd(v271, v273), v263.Add(v266)
-		v276, v277 := v264.Add(v274), v196.Mul(v196)
-		v278, v279, v280 := v195.MulAdd(v195, v277), (*(*vf8)(unsafe.Add(h, 256))), (*(*vf8)(unsafe.Add(h, 320)))
-		v281, v282 := v196.Mul(v280), v280.Mul(v195)
-		v283, v284 := v195.MulAddEvenSubOdd(v279, v281), v196.MulAddOddSubEven(v279, v282)
-		v285 := v284.Mul(v284)
-		v286, v287 := v283.MulAdd(v283, v285), v275.Add(v278)
-		v288, v289 := v276.Add(v286), v202.Mul(v202)
-		v290, v291, v292 := v201.MulAdd(v201, v289), (*(*vf8)(unsafe.Add(h, 288))), (*(*vf8)(unsafe.Add(h, 352)))
-		v293, v294 := v202.Mul(v292), v292.Mul(v201)
-		v295, v296 := v201.MulAddEvenSubOdd(v291, v293), v202.MulAddOddSubEven(v291, v294)
-		v297 := v296.Mul(v296)
-		v298, v299 := v295.MulAdd(v295, v297), v287.Add(v290)
-		v300, v301 := v288.Add(v298), v206.Mul(v206)
-		v302, v303, v304 := v204.MulAdd(v204, v301), (*(*vf8)(unsafe.Add(h, 384))), (*(*vf8)(unsafe.Add(h, 448)))
-		v305, v306 := v206.Mul(v304), v304.Mul(v204)
-		v307, v308 := v204.MulAddEvenSubOdd(v303, v305), v206.MulAddOddSubEven(v303, v306)
-		v309 := v308.Mul(v308)
-		v310, v311 := v307.MulAdd(v307, v309), v299.Add(v302)
-		v312, v313 := v300.Add(v310), v212.Mul(v212)
-		v314, v315, v316 := v211.MulAdd(v211, v313), (*(*vf8)(unsafe.Add(h, 416))), (*(*vf8)(unsafe.Add(h, 480)))
-		v317, v318 := v212.Mul(v316), v316.Mul(v211)
-		v319, v320 := v211.MulAddEvenSubOdd(v315, v317), v212.MulAddOddSubEven(v315, v318)
-		v321 := v320.Mul(v320)
-		v322, v323 := v319.MulAdd(v319, v321), v311.Add(v314)
-		v324, v325, v326 := v312.Add(v322), (*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320)))
-		v327, v328 := v323.Add(v325), v324.Add(v326)
-		(*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320))) = v327, v328
-		v329, v330 := v237.Add(v247), v238.Add(v248)
-		v331, v332 := v329.Add(v259), v330.Add(v260)
-		v333, v334 := v331.Add(v271), v332.Add(v272)
-		v335, v336 := v333.Add(v283), v334.Add(v284)
-		v337, v338 := v335.Add(v295), v336.Add(v296)
-		v339, v340 := v337.Add(v307), v338.Add(v308)
-		v341, v342, v343, v344 := v339.Add(v319), v340.Add(v320), (*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192)))
-		v345, v346 := v341.Add(v343), v342.Add(v344)
-		(*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192))) = v345, v346
-		v347, v348, v349, v350, v351, v352, v353 := v238.Add(v284), v237.Add(v283), v238.Sub(v284), v237.Sub(v283), v260.Add(v308), v259.Add(v307), v260.Sub(v308)
-		v354, v355, v356, v357, v358 := v259.Sub(v307), v347.Add(v351), v348.Add(v352), v347.Sub(v351), v348.Sub(v352)
-		v359, v360, v361, v362, v363, v364, v365 := v349.Add(v354), v349.Sub(v354), v350.Sub(v353), v350.Add(v353), v248.Add(v296), v247.Add(v295), v248.Sub(v296)
-		v366, v367, v368, v369, v370 := v247.Sub(v295), v272.Add(v320), v271.Add(v319), v272.Sub(v320), v271.Sub(v319)
-		v371, v372, v373, v374, v375, v376, v377 := v363.Add(v367), v364.Add(v368), v363.Sub(v367), v364.Sub(v368), v365.Add(v370), v365.Sub(v370), v366.Sub(v369)
-		v378, v379, v380, v381, v382, v383, v384 := v366.Add(v369), v355.Add(v371), v356.Add(v372), v355.Sub(v371), v356.Sub(v372), v375.Add(v377), v377.Sub(v375)
-		v385 := *(*vf8)(unsafe.Add(constants, 256))
-		v386, v387, v388 := v383.MulAdd(v385, v359), v384.MulAdd(v385, v361), *(*vf8)(unsafe.Add(constants, 288))
-		v389, v390, v391, v392, v393, v394 := v383.MulAdd(v388, v359), v384.MulAdd(v388, v361), v357.Add(v374), v357.Sub(v374), v358.Sub(v373), v358.Add(v373)
-		v395, v396 := v376.Sub(v378), v378.Add(v376)
-		v397, v398, v399, v400 := v395.MulAdd(v388, v360), v396.MulAdd(v388, v362), v395.MulAdd(v385, v360), v396.MulAdd(v385, v362)
-		v401, v402 := v394.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v400), v394.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v400)
-		v403, v404 := v392.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v399), v392.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v399)
-		v405, v406 := v382.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v390), v382.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v390)
-		v407, v408 := v381.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v389), v381.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v389)
-		v409, v410 := v393.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v398), v393.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v398)
-		v411, v412 := v391.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v397), v391.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v397)
-		v413, v414 := v380.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v387), v380.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v387)
-		v415, v416 := v379.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v386), v379.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v386)
-		v417, v418 := v406.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v402), v406.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v402)
-		v419, v420 := v408.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v404), v408.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v404)
-		v421, v422 := v405.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v401), v405.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v401)
-		v423, v424 := v407.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v403), v407.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v403)
-		v425, v426 := v414.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v410), v414.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v410)
-		v427, v428 := v416.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v412), v416.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v412)
-		v429, v430 := v413.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v409), v413.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v409)
-		v431, v432 := v415.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v411), v415.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v411)
-		v433, v434, v435 := v426.ConcatPermute128Scalars(0, 2, v418), v426.ConcatPermute128Scalars(1, 3, v418), v428.ConcatPermute128Scalars(0, 2, v420)
-		v436, v437, v438 := v428.ConcatPermute128Scalars(1, 3, v420), v430.ConcatPermute128Scalars(0, 2, v422), v430.ConcatPermute128Scalars(1, 3, v422)
-		v439, v440, v441 := v432.ConcatPermute128Scalars(0, 2, v424), v432.ConcatPermute128Scalars(1, 3, v424), v425.ConcatPermute128Scalars(0, 2, v417)
-		v442, v443, v444 := v425.ConcatPermute128Scalars(1, 3, v417), v427.ConcatPermute128Scalars(0, 2, v419), v427.ConcatPermute128Scalars(1, 3, v419)
-		v445, v446, v447 := v429.ConcatPermute128Scalars(0, 2, v421), v429.ConcatPermute128Scalars(1, 3, v421), v431.ConcatPermute128Scalars(0, 2, v423)
-		v448, v449, v450 := v431.ConcatPermute128Scalars(1, 3, v423), (*(*vf8)(unsafe.Add(constants, 768))), (*(*vf8)(unsafe.Add(constants, 800)))
-		v451, v452 := v434.Mul(v450), v450.Mul(v436)
-		v453, v454, v455 := v436.MulAddEvenSubOdd(v449, v451), v434.MulAddOddSubEven(v449, v452), (*(*vf8)(unsafe.Add(constants, 832)))
-		v456 := (*(*vf8)(unsafe.Add(constants, 864)))
-		v457, v458 := v438.Mul(v456), v456.Mul(v440)
-		v459, v460, v461 := v440.MulAddEvenSubOdd(v455, v457), v438.MulAddOddSubEven(v455, v458), (*(*vf8)(unsafe.Add(constants, 896)))
-		v462 := (*(*vf8)(unsafe.Add(constants, 928)))
-		v463, v464 := v442.Mul(v462), v462.Mul(v444)
-		v465, v466, v467 := v444.MulAddEvenSubOdd(v461, v463), v442.MulAddOddSubEven(v461, v464), (*(*vf8)(unsafe.Add(constants, 960)))
-		v468 := (*(*vf8)(unsafe.Add(constants, 992)))
-		v469, v470 := v446.Mul(v468), v468.Mul(v448)
-		v471, v472, v473 := v448.MulAddEvenSubOdd(v467, v469), v446.MulAddOddSubEven(v467, v470), (*(*vf8)(unsafe.Add(constants, 1024)))
-		v474 := (*(*vf8)(unsafe.Add(constants, 1056)))
-		v475, v476 := v433.Mul(v474), v474.Mul(v435)
-		v477, v478, v479 := v435.MulAddEvenSubOdd(v473, v475), v433.MulAddOddSubEven(v473, v476), (*(*vf8)(unsafe.Add(constants, 1088)))
-		v480 := (*(*vf8)(unsafe.Add(constants, 1120)))
-		v481, v482 := v437.Mul(v480), v480.Mul(v439)
-		v483, v484, v485 := v439.MulAddEvenSubOdd(v479, v481), v437.MulAddOddSubEven(v479, v482), (*(*vf8)(unsafe.Add(constants, 1152)))
-		v486 := (*(*vf8)(unsafe.Add(constants, 1184)))
-		v487, v488 := v441.Mul(v486), v486.Mul(v443)
-		v489, v490, v491, v492, v493 := v443.MulAddEvenSubOdd(v485, v487), v441.MulAddOddSubEven(v485, v488), v447.Add(v471), v445.Add(v472), v447.Sub(v471)
-		v494, v495, v496, v497, v498 := v445.Sub(v472), v483.Add(v459), v484.Add(v460), v483.Sub(v459), v484.Sub(v460)
-		v499, v500, v501, v502, v503, v504, v505 := v491.Add(v495), v492.Add(v496), v491.Sub(v495), v492.Sub(v496), v493.Add(v498), v493.Sub(v498), v494.Sub(v497)
-		v506, v507, v508, v509, v510, v511, v512 := v494.Add(v497), v489.Add(v465), v490.Add(v466), v489.Sub(v465), v490.Sub(v466), v477.Add(v453), v478.Add(v454)
-		v513, v514, v515, v516, v517, v518 := v477.Sub(v453), v478.Sub(v454), v507.Add(v511), v508.Add(v512), v507.Sub(v511), v508.Sub(v512)
-		v519, v520, v521, v522, v523, v524, v525 := v509.Add(v514), v509.Sub(v514), v510.Sub(v513), v510.Add(v513), v499.Add(v515), v500.Add(v516), v499.Sub(v515)
-		v526, v527, v528 := v500.Sub(v516), v519.Add(v521), v521.Sub(v519)
-		v529, v530, v531, v532, v533 := v527.MulAdd(v385, v503), v528.MulAdd(v385, v505), v527.MulAdd(v388, v503), v528.MulAdd(v388, v505), v501.Add(v518)
-		v534, v535, v536, v537, v538 := v501.Sub(v518), v502.Sub(v517), v502.Add(v517), v520.Sub(v522), v522.Add(v520)
-		v539, v540, v541, v542 := v537.MulAdd(v388, v504), v388.MulAdd(v538, v506), v537.MulAdd(v385, v504), v538.MulAdd(v385, v506)
-		(*(*vf8)(unsafe.Add(p, 416))), (*(*vf8)(unsafe.Add(p, 480))) = v542, v541
-		(*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 448))) = v536, v534
-		(*(*vf8)(unsafe.Add(p, 288))), (*(*vf8)(unsafe.Add(p, 352))) = v532, v531
-		(*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 320))) = v526, v525
-		(*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 224))) = v540, v539
-		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 192))) = v535, v533
-		(*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 96))) = v530, v529
-		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 64))) = v524, v523
-		p = unsafe.Add(p, 512)
-		h = unsafe.Add(h, 512)
+		v6, v7, v8, v9 := (*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 224))), v1.Add(v5)
+		v10, v11, v12, v13, v14, v15, v16 := v2.Add(v6), v1.Sub(v5), v2.Sub(v6), v3.Add(v7), v4.Add(v8), v3.Sub(v7), v4.Sub(v8)
+		v17, v18, v19, v20, v21, v22, v23, v24 := v9.Add(v13), v10.Add(v14), v9.Sub(v13), v10.Sub(v14), v11.Add(v16), v11.Sub(v16), v12.Sub(v15), v12.Add(v15)
+		v25, v26 := (*(*vf8)(unsafe.Add(constants, 320))), (*(*vf8)(unsafe.Add(constants, 352)))
+		v27, v28 := v23.Mul(v26), v26.Mul(v21)
+		v29, v30, v31, v32 := v21.MulAddEvenSubOdd(v25, v27), v23.MulAddOddSubEven(v25, v28), (*(*vf8)(unsafe.Add(constants, 384))), (*(*vf8)(unsafe.Add(constants, 416)))
+		v33, v34 := v20.Mul(v32), v32.Mul(v19)
+		v35, v36, v37, v38 := v19.MulAddEvenSubOdd(v31, v33), v20.MulAddOddSubEven(v31, v34), (*(*vf8)(unsafe.Add(constants, 448))), (*(*vf8)(unsafe.Add(constants, 480)))
+		v39, v40 := v24.Mul(v38), v38.Mul(v22)
+		v41, v42, v43 := v22.MulAddEvenSubOdd(v37, v39), v24.MulAddOddSubEven(v37, v40), v17.ConcatPermute128Scalars(0, 2, v35)
+		v44, v45, v46 := v17.ConcatPermute128Scalars(1, 3, v35), v18.ConcatPermute128Scalars(0, 2, v36), v18.ConcatPermute128Scalars(1, 3, v36)
+		v47, v48, v49 := v29.ConcatPermute128Scalars(0, 2, v41), v29.ConcatPermute128Scalars(1, 3, v41), v30.ConcatPermute128Scalars(0, 2, v42)
+		v50, v51 := v30.ConcatPermute128Scalars(1, 3, v42), v43.ToBits().InterleaveLoGrouped(v47.ToBits()).BitsToFloat32()
+		v52, v53 := v43.ToBits().InterleaveHiGrouped(v47.ToBits()).BitsToFloat32(), v45.ToBits().InterleaveLoGrouped(v49.ToBits()).BitsToFloat32()
+		v54, v55 := v45.ToBits().InterleaveHiGrouped(v49.ToBits()).BitsToFloat32(), v44.ToBits().InterleaveLoGrouped(v48.ToBits()).BitsToFloat32()
+		v56, v57 := v44.ToBits().InterleaveHiGrouped(v48.ToBits()).BitsToFloat32(), v46.ToBits().InterleaveLoGrouped(v50.ToBits()).BitsToFloat32()
+		v58, v59, v60, v61, v62 := v46.ToBits().InterleaveHiGrouped(v50.ToBits()).BitsToFloat32(), v51.Add(v55), v53.Add(v57), v51.Sub(v55), v53.Sub(v57)
+		v63, v64, v65, v66 := v52.Add(v56), v54.Add(v58), v52.Sub(v56), v54.Sub(v58)
+		v67, v68, v69, v70, v71, v72, v73, v74 := v59.Add(v63), v60.Add(v64), v59.Sub(v63), v60.Sub(v64), v61.Add(v66), v61.Sub(v66), v62.Sub(v65), v62.Add(v65)
+		v75, v76 := (*(*vf8)(unsafe.Add(constants, 512))), (*(*vf8)(unsafe.Add(constants, 544)))
+		v77, v78 := v73.Mul(v76), v76.Mul(v71)
+		v79, v80, v81, v82 := v71.MulAddEvenSubOdd(v75, v77), v73.MulAddOddSubEven(v75, v78), (*(*vf8)(unsafe.Add(constants, 576))), (*(*vf8)(unsafe.Add(constants, 608)))
+		v83, v84 := v70.Mul(v82), v82.Mul(v69)
+		v85, v86, v87, v88 := v69.MulAddEvenSubOdd(v81, v83), v70.MulAddOddSubEven(v81, v84), (*(*vf8)(unsafe.Add(constants, 640))), (*(*vf8)(unsafe.Add(constants, 672)))
+		v89, v90 := v74.Mul(v88), v88.Mul(v72)
+		v91, v92, v93 := v72.MulAddEvenSubOdd(v87, v89), v74.MulAddOddSubEven(v87, v90), v67.ToBits().InterleaveLoGrouped(v79.ToBits()).BitsToFloat32()
+		v94, v95 := v67.ToBits().InterleaveHiGrouped(v79.ToBits()).BitsToFloat32(), v68.ToBits().InterleaveLoGrouped(v80.ToBits()).BitsToFloat32()
+		v96, v97 := v68.ToBits().InterleaveHiGrouped(v80.ToBits()).BitsToFloat32(), v93.Add(v94)
+		v98, v99, v100, v101 := v95.Add(v96), v93.Sub(v94), v95.Sub(v96), v85.ToBits().InterleaveLoGrouped(v91.ToBits()).BitsToFloat32()
+		v102, v103 := v85.ToBits().InterleaveHiGrouped(v91.ToBits()).BitsToFloat32(), v86.ToBits().InterleaveLoGrouped(v92.ToBits()).BitsToFloat32()
+		v104, v105 := v86.ToBits().InterleaveHiGrouped(v92.ToBits()).BitsToFloat32(), v101.Add(v102)
+		v106, v107, v108, v109, v110 := v103.Add(v104), v101.Sub(v102), v103.Sub(v104), v97.Add(v99), v98.Add(v100)
+		v111, v112 := v109.Add(v105), v110.Add(v106)
+		v113, v114, v115, v116 := v111.Add(v107), v112.Add(v108), (*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64)))
+		v117, v118 := v113.Add(v115), v114.Add(v116)
+		(*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64))) = v117, v118
+		v119 := v98.Mul(v98)
+		v120, v121, v122 := v97.MulAdd(v97, v119), (*(*vf8)(h)), (*(*vf8)(unsafe.Add(h, 64)))
+		v123, v124 := v98.Mul(v122), v122.Mul(v97)
+		v125, v126 := v97.MulAddEvenSubOdd(v121, v123), v98.MulAddOddSubEven(v121, v124)
+		v127 := v126.Mul(v126)
+		v128, v129 := v125.MulAdd(v125, v127), v100.Mul(v100)
+		v130, v131, v132 := v99.MulAdd(v99, v129), (*(*vf8)(unsafe.Add(h, 32))), (*(*vf8)(unsafe.Add(h, 96)))
+		v133, v134 := v100.Mul(v132), v132.Mul(v99)
+		v135, v136 := v99.MulAddEvenSubOdd(v131, v133), v100.MulAddOddSubEven(v131, v134)
+		v137 := v136.Mul(v136)
+		v138, v139 := v135.MulAdd(v135, v137), v120.Add(v130)
+		v140, v141 := v128.Add(v138), v106.Mul(v106)
+		v142, v143, v144 := v105.MulAdd(v105, v141), (*(*vf8)(unsafe.Add(h, 128))), (*(*vf8)(unsafe.Add(h, 192)))
+		v145, v146 := v106.Mul(v144), v144.Mul(v105)
+		v147, v148 := v105.MulAddEvenSubOdd(v143, v145), v106.MulAddOddSubEven(v143, v146)
+		v149 := v148.Mul(v148)
+		v150, v151 := v147.MulAdd(v147, v149), v139.Add(v142)
+		v152, v153 := v140.Add(v150), v108.Mul(v108)
+		v154, v155, v156 := v107.MulAdd(v107, v153), (*(*vf8)(unsafe.Add(h, 160))), (*(*vf8)(unsafe.Add(h, 224)))
+		v157, v158 := v108.Mul(v156), v156.Mul(v107)
+		v159, v160 := v107.MulAddEvenSubOdd(v155, v157), v108.MulAddOddSubEven(v155, v158)
+		v161 := v160.Mul(v160)
+		v162, v163 := v159.MulAdd(v159, v161), v151.Add(v154)
+		v164, v165, v166 := v152.Add(v162), (*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320)))
+		v167, v168 := v163.Add(v165), v164.Add(v166)
+		(*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320))) = v167, v168
+		v169, v170 := v125.Add(v135), v126.Add(v136)
+		v171, v172 := v169.Add(v147), v170.Add(v148)
+		v173, v174, v175, v176 := v171.Add(v159), v172.Add(v160), (*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192)))
+		v177, v178 := v173.Add(v175), v174.Add(v176)
+		(*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192))) = v177, v178
+		v179, v180, v181, v182 := v148.Add(v160), v147.Add(v159), v148.Sub(v160), v147.Sub(v159)
+		v183, v184 := v180.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v182), v180.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v182)
+		v185, v186, v187, v188 := v179.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v181), v179.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v181), v126.Add(v136), v125.Add(v135)
+		v189, v190 := v126.Sub(v136), v125.Sub(v135)
+		v191, v192 := v188.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v190), v188.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v190)
+		v193, v194, v195 := v187.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v189), v187.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v189), (*(*vf8)(unsafe.Add(constants, 704)))
+		v196 := (*(*vf8)(unsafe.Add(constants, 736)))
+		v197, v198 := v184.Mul(v196), v196.Mul(v186)
+		v199, v200, v201 := v186.MulAddEvenSubOdd(v195, v197), v184.MulAddOddSubEven(v195, v198), (*(*vf8)(unsafe.Add(constants, 768)))
+		v202 := (*(*vf8)(unsafe.Add(constants, 800)))
+		v203, v204 := v183.Mul(v202), v202.Mul(v185)
+		v205, v206, v207 := v185.MulAddEvenSubOdd(v201, v203), v183.MulAddOddSubEven(v201, v204), (*(*vf8)(unsafe.Add(constants, 832)))
+		v208 := (*(*vf8)(unsafe.Add(constants, 864)))
+		v209, v210 := v192.Mul(v208), v208.Mul(v194)
+		v211, v212, v213, v214, v215 := v194.MulAddEvenSubOdd(v207, v209), v192.MulAddOddSubEven(v207, v210), v193.Add(v205), v191.Add(v206), v193.Sub(v205)
+		v216, v217, v218, v219, v220 := v191.Sub(v206), v211.Add(v199), v212.Add(v200), v211.Sub(v199), v212.Sub(v200)
+		v221, v222, v223, v224, v225, v226, v227 := v213.Add(v217), v214.Add(v218), v213.Sub(v217), v214.Sub(v218), v215.Add(v220), v215.Sub(v220), v216.Sub(v219)
+		v228 := v216.Add(v219)
+		v229, v230 := v224.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v228), v224.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v228)
+		v231, v232 := v223.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v226), v223.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v226)
+		v233, v234 := v222.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v227), v222.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v227)
+		v235, v236 := v221.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v225), v221.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v225)
+		v237, v238, v239 := v234.ConcatPermute128Scalars(0, 2, v230), v234.ConcatPermute128Scalars(1, 3, v230), v236.ConcatPermute128Scalars(0, 2, v232)
+		v240, v241, v242 := v236.ConcatPermute128Scalars(1, 3, v232), v233.ConcatPermute128Scalars(0, 2, v229), v233.ConcatPermute128Scalars(1, 3, v229)
+		v243, v244, v245 := v235.ConcatPermute128Scalars(0, 2, v231), v235.ConcatPermute128Scalars(1, 3, v231), (*(*vf8)(unsafe.Add(constants, 896)))
+		v246 := (*(*vf8)(unsafe.Add(constants, 928)))
+		v247, v248 := v238.Mul(v246), v246.Mul(v240)
+		v249, v250, v251 := v240.MulAddEvenSubOdd(v245, v247), v238.MulAddOddSubEven(v245, v248), (*(*vf8)(unsafe.Add(constants, 960)))
+		v252 := (*(*vf8)(unsafe.Add(constants, 992)))
+		v253, v254 := v242.Mul(v252), v252.Mul(v244)
+		v255, v256, v257 := v244.MulAddEvenSubOdd(v251, v253), v242.MulAddOddSubEven(v251, v254), (*(*vf8)(unsafe.Add(constants, 1024)))
+		v258 := (*(*vf8)(unsafe.Add(constants, 1056)))
+		v259, v260 := v237.Mul(v258), v258.Mul(v239)
+		v261, v262, v263, v264, v265 := v239.MulAddEvenSubOdd(v257, v259), v237.MulAddOddSubEven(v257, v260), v243.Add(v255), v241.Add(v256), v243.Sub(v255)
+		v266, v267, v268, v269, v270 := v241.Sub(v256), v261.Add(v249), v262.Add(v250), v261.Sub(v249), v262.Sub(v250)
+		v271, v272, v273, v274, v275, v276, v277 := v263.Add(v267), v264.Add(v268), v263.Sub(v267), v264.Sub(v268), v265.Add(v270), v265.Sub(v270), v266.Sub(v269)
+		v278 := v266.Add(v269)
+		(*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 224))) = v278, v276
+		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 192))) = v274, v273
+		(*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 96))) = v277, v275
+		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 64))) = v272, v271
+		p = unsafe.Add(p, 256)
+		h = unsafe.Add(h, 256)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -4447,210 +4819,121 @@ func coreShapedx8(p, h, gains, sums unsafe.Pointer, n int) {
 	constants := constantsx8
 	for ; n > 0; n-- {
 		v1, v2, v3, v4, v5 := (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 96))), (*(*vf8)(unsafe.Add(p, 128)))
-		v6, v7, v8, v9 := (*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 224))), (*(*vf8)(unsafe.Add(p, 256)))
-		v10, v11, v12, v13 := (*(*vf8)(unsafe.Add(p, 320))), (*(*vf8)(unsafe.Add(p, 288))), (*(*vf8)(unsafe.Add(p, 352))), (*(*vf8)(unsafe.Add(p, 384)))
-		v14, v15, v16, v17, v18, v19 := (*(*vf8)(unsafe.Add(p, 448))), (*(*vf8)(unsafe.Add(p, 416))), (*(*vf8)(unsafe.Add(p, 480))), v1.Add(v9), v2.Add(v10), v1.Sub(v9)
-		v20, v21, v22, v23, v24 := v2.Sub(v10), v5.Add(v13), v6.Add(v14), v5.Sub(v13), v6.Sub(v14)
-		v25, v26, v27, v28, v29, v30, v31, v32 := v17.Add(v21), v18.Add(v22), v17.Sub(v21), v18.Sub(v22), v19.Add(v24), v19.Sub(v24), v20.Sub(v23), v20.Add(v23)
-		v33, v34, v35, v36, v37, v38, v39, v40 := v3.Add(v11), v4.Add(v12), v3.Sub(v11), v4.Sub(v12), v7.Add(v15), v8.Add(v16), v7.Sub(v15), v8.Sub(v16)
-		v41, v42, v43, v44, v45, v46, v47, v48 := v33.Add(v37), v34.Add(v38), v33.Sub(v37), v34.Sub(v38), v35.Add(v40), v35.Sub(v40), v36.Sub(v39), v36.Add(v39)
-		v49, v50, v51, v52, v53, v54, v55 := v25.Add(v41), v26.Add(v42), v25.Sub(v41), v26.Sub(v42), v45.Add(v47), v47.Sub(v45), *(*vf8)(unsafe.Add(constants, 256))
-		v56, v57, v58 := v53.MulAdd(v55, v29), v54.MulAdd(v55, v31), *(*vf8)(unsafe.Add(constants, 288))
-		v59, v60, v61, v62, v63, v64, v65 := v53.MulAdd(v58, v29), v54.MulAdd(v58, v31), v27.Add(v44), v27.Sub(v44), v28.Sub(v43), v28.Add(v43), v46.Sub(v48)
-		v66, v67 := v48.Add(v46), v65.MulAdd(v58, v30)
-		v68, v69, v70, v71 := v66.MulAdd(v58, v32), v65.MulAdd(v55, v30), v66.MulAdd(v55, v32), (*(*vf8)(unsafe.Add(constants, 1216)))
-		v72 := (*(*vf8)(unsafe.Add(constants, 1248)))
-		v73, v74 := v57.Mul(v72), v72.Mul(v56)
-		v75, v76, v77 := v56.MulAddEvenSubOdd(v71, v73), v57.MulAddOddSubEven(v71, v74), (*(*vf8)(unsafe.Add(constants, 1280)))
-		v78 := (*(*vf8)(unsafe.Add(constants, 1312)))
-		v79, v80 := v63.Mul(v78), v78.Mul(v61)
-		v81, v82, v83 := v61.MulAddEvenSubOdd(v77, v79), v63.MulAddOddSubEven(v77, v80), (*(*vf8)(unsafe.Add(constants, 1344)))
-		v84 := (*(*vf8)(unsafe.Add(constants, 1376)))
-		v85, v86 := v68.Mul(v84), v84.Mul(v67)
-		v87, v88, v89 := v67.MulAddEvenSubOdd(v83, v85), v68.MulAddOddSubEven(v83, v86), (*(*vf8)(unsafe.Add(constants, 1408)))
-		v90 := (*(*vf8)(unsafe.Add(constants, 1440)))
-		v91, v92 := v52.Mul(v90), v90.Mul(v51)
-		v93, v94, v95 := v51.MulAddEvenSubOdd(v89, v91), v52.MulAddOddSubEven(v89, v92), (*(*vf8)(unsafe.Add(constants, 1472)))
-		v96 := (*(*vf8)(unsafe.Add(constants, 1504)))
-		v97, v98 := v60.Mul(v96), v96.Mul(v59)
-		v99, v100, v101 := v59.MulAddEvenSubOdd(v95, v97), v60.MulAddOddSubEven(v95, v98), (*(*vf8)(unsafe.Add(constants, 1536)))
-		v102 := (*(*vf8)(unsafe.Add(constants, 1568)))
-		v103, v104 := v64.Mul(v102), v102.Mul(v62)
-		v105, v106, v107 := v62.MulAddEvenSubOdd(v101, v103), v64.MulAddOddSubEven(v101, v104), (*(*vf8)(unsafe.Add(constants, 1600)))
-		v108 := (*(*vf8)(unsafe.Add(constants, 1632)))
-		v109, v110 := v70.Mul(v108), v108.Mul(v69)
-		v111, v112, v113 := v69.MulAddEvenSubOdd(v107, v109), v70.MulAddOddSubEven(v107, v110), v49.ConcatPermute128Scalars(0, 2, v93)
-		v114, v115, v116 := v49.ConcatPermute128Scalars(1, 3, v93), v50.ConcatPermute128Scalars(0, 2, v94), v50.ConcatPermute128Scalars(1, 3, v94)
-		v117, v118, v119 := v75.ConcatPermute128Scalars(0, 2, v99), v75.ConcatPermute128Scalars(1, 3, v99), v76.ConcatPermute128Scalars(0, 2, v100)
-		v120, v121, v122 := v76.ConcatPermute128Scalars(1, 3, v100), v81.ConcatPermute128Scalars(0, 2, v105), v81.ConcatPermute128Scalars(1, 3, v105)
-		v123, v124, v125 := v82.ConcatPermute128Scalars(0, 2, v106), v82.ConcatPermute128Scalars(1, 3, v106), v87.ConcatPermute128Scalars(0, 2, v111)
-		v126, v127, v128 := v87.ConcatPermute128Scalars(1, 3, v111), v88.ConcatPermute128Scalars(0, 2, v112), v88.ConcatPermute128Scalars(1, 3, v112)
-		v129, v130 := v113.ToBits().InterleaveLoGrouped(v121.ToBits()).BitsToFloat32(), v113.ToBits().InterleaveHiGrouped(v121.ToBits()).BitsToFloat32()
-		v131, v132 := v115.ToBits().InterleaveLoGrouped(v123.ToBits()).BitsToFloat32(), v115.ToBits().InterleaveHiGrouped(v123.ToBits()).BitsToFloat32()
-		v133, v134 := v117.ToBits().InterleaveLoGrouped(v125.ToBits()).BitsToFloat32(), v117.ToBits().InterleaveHiGrouped(v125.ToBits()).BitsToFloat32()
-		v135, v136 := v119.ToBits().InterleaveLoGrouped(v127.ToBits()).BitsToFloat32(), v119.ToBits().InterleaveHiGrouped(v127.ToBits()).BitsToFloat32()
-		v137, v138 := v114.ToBits().InterleaveLoGrouped(v122.ToBits()).BitsToFloat32(), v114.ToBits().InterleaveHiGrouped(v122.ToBits()).BitsToFloat32()
-		v139, v140 := v116.ToBits().InterleaveLoGrouped(v124.ToBits()).BitsToFloat32(), v116.ToBits().InterleaveHiGrouped(v124.ToBits()).BitsToFloat32()
-		v141, v142 := v118.ToBits().InterleaveLoGrouped(v126.ToBits()).BitsToFloat32(), v118.ToBits().InterleaveHiGrouped(v126.ToBits()).BitsToFloat32()
-		v143, v144 := v120.ToBits().InterleaveLoGrouped(v128.ToBits()).BitsToFloat32(), v120.ToBits().InterleaveHiGrouped(v128.ToBits()).BitsToFloat32()
-		v145, v146 := v129.ToBits().InterleaveLoGrouped(v133.ToBits()).BitsToFloat32(), v129.ToBits().InterleaveHiGrouped(v133.ToBits()).BitsToFloat32()
-		v147, v148 := v131.ToBits().InterleaveLoGrouped(v135.ToBits()).BitsToFloat32(), v131.ToBits().InterleaveHiGrouped(v135.ToBits()).BitsToFloat32()
-		v149, v150 := v130.ToBits().InterleaveLoGrouped(v134.ToBits()).BitsToFloat32(), v130.ToBits().InterleaveHiGrouped(v134.ToBits()).BitsToFloat32()
-		v151, v152 := v132.ToBits().InterleaveLoGrouped(v136.ToBits()).BitsToFloat32(), v132.ToBits().InterleaveHiGrouped(v136.ToBits()).BitsToFloat32()
-		v153, v154 := v137.ToBits().InterleaveLoGrouped(v141.ToBits()).BitsToFloat32(), v137.ToBits().InterleaveHiGrouped(v141.ToBits()).BitsToFloat32()
-		v155, v156 := v139.ToBits().InterleaveLoGrouped(v143.ToBits()).BitsToFloat32(), v139.ToBits().InterleaveHiGrouped(v143.ToBits()).BitsToFloat32()
-		v157, v158 := v138.ToBits().InterleaveLoGrouped(v142.ToBits()).BitsToFloat32(), v138.ToBits().InterleaveHiGrouped(v142.ToBits()).BitsToFloat32()
-		v159, v160 := v140.ToBits().InterleaveLoGrouped(v144.ToBits()).BitsToFloat32(), v140.ToBits().InterleaveHiGrouped(v144.ToBits()).BitsToFloat32()
-		v161, v162, v163, v164, v165, v166, v167 := v145.Add(v153), v147.Add(v155), v145.Sub(v153), v147.Sub(v155), v149.Add(v157), v151.Add(v159), v149.Sub(v157)
-		v168, v169, v170, v171, v172 := v151.Sub(v159), v161.Add(v165), v162.Add(v166), v161.Sub(v165), v162.Sub(v166)
-		v173, v174, v175, v176, v177, v178, v179 := v163.Add(v168), v163.Sub(v168), v164.Sub(v167), v164.Add(v167), v146.Add(v154), v148.Add(v156), v146.Sub(v154)
-		v180, v181, v182, v183, v184 := v148.Sub(v156), v150.Add(v158), v152.Add(v160), v150.Sub(v158), v152.Sub(v160)
-		v185, v186, v187, v188, v189, v190, v191 := v177.Add(v181), v178.Add(v182), v177.Sub(v181), v178.Sub(v182), v179.Add(v184), v179.Sub(v184), v180.Sub(v183)
-		v192, v193, v194, v195, v196, v197, v198 := v180.Add(v183), v169.Add(v185), v170.Add(v186), v169.Sub(v185), v170.Sub(v186), v189.Add(v191), v191.Sub(v189)
-		v199, v200, v201, v202, v203 := v197.MulAdd(v55, v173), v198.MulAdd(v55, v175), v197.MulAdd(v58, v173), v198.MulAdd(v58, v175), v171.Add(v188)
-		v204, v205, v206, v207, v208 := v171.Sub(v188), v172.Sub(v187), v172.Add(v187), v190.Sub(v192), v192.Add(v190)
-		v209, v210, v211, v212, v213 := v207.MulAdd(v58, v174), v58.MulAdd(v208, v176), v207.MulAdd(v55, v174), v208.MulAdd(v55, v176), v193.Add(v199)
-		v214, v215 := v194.Add(v200), v213.Add(v203)
-		v216, v217 := v214.Add(v205), v215.Add(v209)
-		v218, v219 := v216.Add(v210), v217.Add(v195)
-		v220, v221 := v218.Add(v196), v219.Add(v201)
-		v222, v223 := v220.Add(v202), v221.Add(v204)
-		v224, v225 := v222.Add(v206), v223.Add(v211)
-		v226, v227, v228 := v224.Add(v212), (*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64)))
-		v229, v230 := v225.Add(v227), v226.Add(v228)
-		(*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64))) = v229, v230
-		v231 := v194.Mul(v194)
-		v232, v233, v234 := v193.MulAdd(v193, v231), (*(*vf8)(h)), (*(*vf8)(unsafe.Add(h, 64)))
-		v235, v236 := v194.Mul(v234), v234.Mul(v193)
-		v237, v238, v239 := v193.MulAddEvenSubOdd(v233, v235), v194.MulAddOddSubEven(v233, v236), (*(*vf8)(gains))
-		v240 := v239.Mul(v232)
-		v241, v242 := v240.Mul(v239), v200.Mul(v200)
-		v243, v244, v245 := v199.MulAdd(v199, v242), (*(*vf8)(unsafe.Add(h, 32))), (*(*vf8)(unsafe.Add(h, 96)))
-		v246, v247 := v200.Mul(v245), v245.Mul(v199)
-		v248, v249, v250 := v199.MulAddEvenSubOdd(v244, v246), v200.MulAddOddSubEven(v244, v247), (*(*vf8)(unsafe.Add(gains, 32)))
-		v251 := v250.Mul(v243)
-		v252, v253 := v251.Mul(v250), v232.Add(v243)
-		v254, v255 := v241.Add(v252), v205.Mul(v205)
-		v256, v257, v258 := v203.MulAdd(v203, v255), (*(*vf8)(unsafe.Add(h, 128))), (*(*vf8)(unsafe.Add(h, 192)))
-		v259, v260 := v205.Mul(v258), v258.Mul(v203)
-		v261, v262, v263 := v203.MulAddEvenSubOdd(v257, v259), v205.MulAddOddSubEven(v257, v260), (*(*vf8)(unsafe.Add(gains, 64)))
-		v264 := v263.Mul(v256)
-		v265, v266 := v264.Mul(v263), v253.Add(v256)
-		v267, v268 := v254.Add(v265), v210.Mul(v210)
-		v269, v270, v271 := v209.MulAdd(v209, v268), (*(*vf8)(unsafe.Add(h, 160))), (*(*vf8)(unsafe.Add(h, 224)))
-		v272, v273 := v210.Mul(v271), v271.Mul(v209)
-		v274, v275, v276 := v209.MulAddEvenSubOdd(v270, v272), v210.MulAddOddSubEven(v270, v273), (*(*vf8)(unsafe.Add(gains, 96)))
-		v277 := v276.Mul(v269)
-		v278, v279 := v277.Mul(v276), v266.Add(v269)
-		v280, v281 := v267.Add(v278), v196.Mul(v196)
-		v282, v283, v284 := v195.MulAdd(v195, v281), (*(*vf8)(unsafe.Add(h, 256))), (*(*vf8)(unsafe.Add(h, 320)))
-		v285, v286 := v196.Mul(v284), v284.Mul(v195)
-		v287, v288, v289 := v195.MulAddEvenSubOdd(v283, v285), v196.MulAddOddSubEven(v283, v286), (*(*vf8)(unsafe.Add(gains, 128)))
-		v290 := v289.Mul(v282)
-		v291, v292 := v290.Mul(v289), v279.Add(v282)
-		v293, v294 := v280.Add(v291), v202.Mul(v202)
-		v295, v296, v297 := v201.MulAdd(v201, v294), (*(*vf8)(unsafe.Add(h, 288))), (*(*vf8)(unsafe.Add(h, 352)))
-		v298, v299 := v202.Mul(v297), v297.Mul(v201)
-		v300, v301, v302 := v201.MulAddEvenSubOdd(v296, v298), v202.MulAddOddSubEven(v296, v299), (*(*vf8)(unsafe.Add(gains, 160)))
-		v303 := v302.Mul(v295)
-		v304, v305 := v303.Mul(v302), v292.Add(v295)
-		v306, v307 := v293.Add(v304), v206.Mul(v206)
-		v308, v309, v310 := v204.MulAdd(v204, v307), (*(*vf8)(unsafe.Add(h, 384))), (*(*vf8)(unsafe.Add(h, 448)))
-		v311, v312 := v206.Mul(v310), v310.Mul(v204)
-		v313, v314, v315 := v204.MulAddEvenSubOdd(v309, v311), v206.MulAddOddSubEven(v309, v312), (*(*vf8)(unsafe.Add(gains, 192)))
-		v316 := v315.Mul(v308)
-		v317, v318 := v316.Mul(v315), v305.Add(v308)
-		v319, v320 := v306.Add(v317), v212.Mul(v212)
-		v321, v322, v323 := v211.MulAdd(v211, v320), (*(*vf8)(unsafe.Add(h, 416))), (*(*vf8)(unsafe.Add(h, 480)))
-		v324, v325 := v212.Mul(v323), v323.Mul(v211)
-		v326, v327, v328 := v211.MulAddEvenSubOdd(v322, v324), v212.MulAddOddSubEven(v322, v325), (*(*vf8)(unsafe.Add(gains, 224)))
-		v329 := v328.Mul(v321)
-		v330, v331 := v329.Mul(v328), v318.Add(v321)
-		v332, v333, v334 := v319.Add(v330), (*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320)))
-		v335, v336 := v331.Add(v333), v332.Add(v334)
-		(*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320))) = v335, v336
-		v337, v338 := v237.Add(v248), v238.Add(v249)
-		v339, v340 := v337.Add(v261), v338.Add(v262)
-		v341, v342 := v339.Add(v274), v340.Add(v275)
-		v343, v344 := v341.Add(v287), v342.Add(v288)
-		v345, v346 := v343.Add(v300), v344.Add(v301)
-		v347, v348 := v345.Add(v313), v346.Add(v314)
-		v349, v350, v351, v352 := v347.Add(v326), v348.Add(v327), (*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192)))
-		v353, v354 := v349.Add(v351), v350.Add(v352)
-		(*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192))) = v353, v354
-		v355, v356, v357, v358, v359, v360, v361 := v238.Add(v288), v237.Add(v287), v238.Sub(v288), v237.Sub(v287), v262.Add(v314), v261.Add(v313), v262.Sub(v314)
-		v362, v363, v364, v365, v366 := v261.Sub(v313), v355.Add(v359), v356.Add(v360), v355.Sub(v359), v356.Sub(v360)
-		v367, v368, v369, v370, v371, v372, v373 := v357.Add(v362), v357.Sub(v362), v358.Sub(v361), v358.Add(v361), v249.Add(v301), v248.Add(v300), v249.Sub(v301)
-		v374, v375, v376, v377, v378 := v248.Sub(v300), v275.Add(v327), v274.Add(v326), v275.Sub(v327), v274.Sub(v326)
-		v379, v380, v381, v382, v383, v384, v385 := v371.Add(v375), v372.Add(v376), v371.Sub(v375), v372.Sub(v376), v373.Add(v378), v373.Sub(v378), v374.Sub(v377)
-		v386, v387, v388, v389, v390, v391, v392 := v374.Add(v377), v363.Add(v379), v364.Add(v380), v363.Sub(v379), v364.Sub(v380), v383.Add(v385), v385.Sub(v383)
-		v393 := *(*vf8)(unsafe.Add(constants, 256))
-		v394, v395, v396 := v391.MulAdd(v393, v367), v392.MulAdd(v393, v369), *(*vf8)(unsafe.Add(constants, 288))
-		v397, v398, v399, v400, v401, v402 := v391.MulAdd(v396, v367), v392.MulAdd(v396, v369), v365.Add(v382), v365.Sub(v382), v366.Sub(v381), v366.Add(v381)
-		v403, v404 := v384.Sub(v386), v386.Add(v384)
-		v405, v406, v407, v408 := v403.MulAdd(v396, v368), v404.MulAdd(v396, v370), v403.MulAdd(v393, v368), v404.MulAdd(v393, v370)
-		v409, v410 := v402.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v408), v402.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v408)
-		v411, v412 := v400.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v407), v400.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v407)
-		v413, v414 := v390.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v398), v390.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v398)
-		v415, v416 := v389.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v397), v389.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v397)
-		v417, v418 := v401.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v406), v401.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v406)
-		v419, v420 := v399.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v405), v399.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v405)
-		v421, v422 := v388.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v395), v388.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v395)
-		v423, v424 := v387.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v394), v387.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v394)
-		v425, v426 := v414.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v410), v414.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v410)
-		v427, v428 := v416.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v412), v416.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v412)
-		v429, v430 := v413.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v409), v413.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v409)
-		v431, v432 := v415.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v411), v415.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v411)
-		v433, v434 := v422.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v418), v422.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v418)
-		v435, v436 := v424.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v420), v424.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v420)
-		v437, v438 := v421.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v417), v421.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v417)
-		v439, v440 := v423.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v419), v423.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v419)
-		v441, v442, v443 := v434.ConcatPermute128Scalars(0, 2, v426), v434.ConcatPermute128Scalars(1, 3, v426), v436.ConcatPermute128Scalars(0, 2, v428)
-		v444, v445, v446 := v436.ConcatPermute128Scalars(1, 3, v428), v438.ConcatPermute128Scalars(0, 2, v430), v438.ConcatPermute128Scalars(1, 3, v430)
-		v447, v448, v449 := v440.ConcatPermute128Scalars(0, 2, v432), v440.ConcatPermute128Scalars(1, 3, v432), v433.ConcatPermute128Scalars(0, 2, v425)
-		v450, v451, v452 := v433.ConcatPermute128Scalars(1, 3, v425), v435.ConcatPermute128Scalars(0, 2, v427), v435.ConcatPermute128Scalars(1, 3, v427)
-		v453, v454, v455 := v437.ConcatPermute128Scalars(0, 2, v429), v437.ConcatPermute128Scalars(1, 3, v429), v439.ConcatPermute128Scalars(0, 2, v431)
-		v456, v457, v458 := v439.ConcatPermute128Scalars(1, 3, v431), (*(*vf8)(unsafe.Add(constants, 1664))), (*(*vf8)(unsafe.Add(constants, 1696)))
-		v459, v460 := v442.Mul(v458), v458.Mul(v444)
-		v461, v462, v463 := v444.MulAddEvenSubOdd(v457, v459), v442.MulAddOddSubEven(v457, v460), (*(*vf8)(unsafe.Add(constants, 1728)))
-		v464 := (*(*vf8)(unsafe.Add(constants, 1760)))
-		v465, v466 := v446.Mul(v464), v464.Mul(v448)
-		v467, v468, v469 := v448.MulAddEvenSubOdd(v463, v465), v446.MulAddOddSubEven(v463, v466), (*(*vf8)(unsafe.Add(constants, 1792)))
-		v470 := (*(*vf8)(unsafe.Add(constants, 1824)))
-		v471, v472 := v450.Mul(v470), v470.Mul(v452)
-		v473, v474, v475 := v452.MulAddEvenSubOdd(v469, v471), v450.MulAddOddSubEven(v469, v472), (*(*vf8)(unsafe.Add(constants, 1856)))
-		v476 := (*(*vf8)(unsafe.Add(constants, 1888)))
-		v477, v478 := v454.Mul(v476), v476.Mul(v456)
-		v479, v480, v481 := v456.MulAddEvenSubOdd(v475, v477), v454.MulAddOddSubEven(v475, v478), (*(*vf8)(unsafe.Add(constants, 1920)))
-		v482 := (*(*vf8)(unsafe.Add(constants, 1952)))
-		v483, v484 := v441.Mul(v482), v482.Mul(v443)
-		v485, v486, v487 := v443.MulAddEvenSubOdd(v481, v483), v441.MulAddOddSubEven(v481, v484), (*(*vf8)(unsafe.Add(constants, 1984)))
-		v488 := (*(*vf8)(unsafe.Add(constants, 2016)))
-		v489, v490 := v445.Mul(v488), v488.Mul(v447)
-		v491, v492, v493 := v447.MulAddEvenSubOdd(v487, v489), v445.MulAddOddSubEven(v487, v490), (*(*vf8)(unsafe.Add(constants, 2048)))
-		v494 := (*(*vf8)(unsafe.Add(constants, 2080)))
-		v495, v496 := v449.Mul(v494), v494.Mul(v451)
-		v497, v498, v499, v500, v501 := v451.MulAddEvenSubOdd(v493, v495), v449.MulAddOddSubEven(v493, v496), v455.Add(v479), v453.Add(v480), v455.Sub(v479)
-		v502, v503, v504, v505, v506 := v453.Sub(v480), v491.Add(v467), v492.Add(v468), v491.Sub(v467), v492.Sub(v468)
-		v507, v508, v509, v510, v511, v512, v513 := v499.Add(v503), v500.Add(v504), v499.Sub(v503), v500.Sub(v504), v501.Add(v506), v501.Sub(v506), v502.Sub(v505)
-		v514, v515, v516, v517, v518, v519, v520 := v502.Add(v505), v497.Add(v473), v498.Add(v474), v497.Sub(v473), v498.Sub(v474), v485.Add(v461), v486.Add(v462)
-		v521, v522, v523, v524, v525, v526 := v485.Sub(v461), v486.Sub(v462), v515.Add(v519), v516.Add(v520), v515.Sub(v519), v516.Sub(v520)
-		v527, v528, v529, v530, v531, v532, v533 := v517.Add(v522), v517.Sub(v522), v518.Sub(v521), v518.Add(v521), v507.Add(v523), v508.Add(v524), v507.Sub(v523)
-		v534, v535, v536 := v508.Sub(v524), v527.Add(v529), v529.Sub(v527)
-		v537, v538, v539, v540, v541 := v535.MulAdd(v393, v511), v536.MulAdd(v393, v513), v535.MulAdd(v396, v511), v536.MulAdd(v396, v513), v509.Add(v526)
-		v542, v543, v544, v545, v546 := v509.Sub(v526), v510.Sub(v525), v510.Add(v525), v528.Sub(v530), v530.Add(v528)
-		v547, v548, v549, v550 := v545.MulAdd(v396, v512), v396.MulAdd(v546, v514), v545.MulAdd(v393, v512), v546.MulAdd(v393, v514)
-		(*(*vf8)(unsafe.Add(p, 416))), (*(*vf8)(unsafe.Add(p, 480))) = v550, v549
-		(*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 448))) = v544, v542
-		(*(*vf8)(unsafe.Add(p, 288))), (*(*vf8)(unsafe.Add(p, 352))) = v540, v539
-		(*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 320))) = v534, v533
-		(*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 224))) = v548, v547
-		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 192))) = v543, v541
-		(*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 96))) = v538, v537
-		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 64))) = v532, v531
-		p = unsafe.Add(p, 512)
-		h = unsafe.Add(h, 512)
-		gains = unsafe.Add(gains, 256)
+		v6, v7, v8, v9 := (*(*vf8)(unsafe.Add(p, 192))), (*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 224))), v1.Add(v5)
+		v10, v11, v12, v13, v14, v15, v16 := v2.Add(v6), v1.Sub(v5), v2.Sub(v6), v3.Add(v7), v4.Add(v8), v3.Sub(v7), v4.Sub(v8)
+		v17, v18, v19, v20, v21, v22, v23, v24 := v9.Add(v13), v10.Add(v14), v9.Sub(v13), v10.Sub(v14), v11.Add(v16), v11.Sub(v16), v12.Sub(v15), v12.Add(v15)
+		v25, v26 := (*(*vf8)(unsafe.Add(constants, 1088))), (*(*vf8)(unsafe.Add(constants, 1120)))
+		v27, v28 := v23.Mul(v26), v26.Mul(v21)
+		v29, v30, v31 := v21.MulAddEvenSubOdd(v25, v27), v23.MulAddOddSubEven(v25, v28), (*(*vf8)(unsafe.Add(constants, 1152)))
+		v32 := (*(*vf8)(unsafe.Add(constants, 1184)))
+		v33, v34 := v20.Mul(v32), v32.Mul(v19)
+		v35, v36, v37 := v19.MulAddEvenSubOdd(v31, v33), v20.MulAddOddSubEven(v31, v34), (*(*vf8)(unsafe.Add(constants, 1216)))
+		v38 := (*(*vf8)(unsafe.Add(constants, 1248)))
+		v39, v40 := v24.Mul(v38), v38.Mul(v22)
+		v41, v42, v43 := v22.MulAddEvenSubOdd(v37, v39), v24.MulAddOddSubEven(v37, v40), v17.ConcatPermute128Scalars(0, 2, v35)
+		v44, v45, v46 := v17.ConcatPermute128Scalars(1, 3, v35), v18.ConcatPermute128Scalars(0, 2, v36), v18.ConcatPermute128Scalars(1, 3, v36)
+		v47, v48, v49 := v29.ConcatPermute128Scalars(0, 2, v41), v29.ConcatPermute128Scalars(1, 3, v41), v30.ConcatPermute128Scalars(0, 2, v42)
+		v50, v51 := v30.ConcatPermute128Scalars(1, 3, v42), v43.ToBits().InterleaveLoGrouped(v47.ToBits()).BitsToFloat32()
+		v52, v53 := v43.ToBits().InterleaveHiGrouped(v47.ToBits()).BitsToFloat32(), v45.ToBits().InterleaveLoGrouped(v49.ToBits()).BitsToFloat32()
+		v54, v55 := v45.ToBits().InterleaveHiGrouped(v49.ToBits()).BitsToFloat32(), v44.ToBits().InterleaveLoGrouped(v48.ToBits()).BitsToFloat32()
+		v56, v57 := v44.ToBits().InterleaveHiGrouped(v48.ToBits()).BitsToFloat32(), v46.ToBits().InterleaveLoGrouped(v50.ToBits()).BitsToFloat32()
+		v58, v59, v60, v61, v62 := v46.ToBits().InterleaveHiGrouped(v50.ToBits()).BitsToFloat32(), v51.Add(v55), v53.Add(v57), v51.Sub(v55), v53.Sub(v57)
+		v63, v64, v65, v66 := v52.Add(v56), v54.Add(v58), v52.Sub(v56), v54.Sub(v58)
+		v67, v68, v69, v70, v71, v72, v73, v74 := v59.Add(v63), v60.Add(v64), v59.Sub(v63), v60.Sub(v64), v61.Add(v66), v61.Sub(v66), v62.Sub(v65), v62.Add(v65)
+		v75, v76 := (*(*vf8)(unsafe.Add(constants, 1280))), (*(*vf8)(unsafe.Add(constants, 1312)))
+		v77, v78 := v73.Mul(v76), v76.Mul(v71)
+		v79, v80, v81 := v71.MulAddEvenSubOdd(v75, v77), v73.MulAddOddSubEven(v75, v78), (*(*vf8)(unsafe.Add(constants, 1344)))
+		v82 := (*(*vf8)(unsafe.Add(constants, 1376)))
+		v83, v84 := v70.Mul(v82), v82.Mul(v69)
+		v85, v86, v87 := v69.MulAddEvenSubOdd(v81, v83), v70.MulAddOddSubEven(v81, v84), (*(*vf8)(unsafe.Add(constants, 1408)))
+		v88 := (*(*vf8)(unsafe.Add(constants, 1440)))
+		v89, v90 := v74.Mul(v88), v88.Mul(v72)
+		v91, v92, v93 := v72.MulAddEvenSubOdd(v87, v89), v74.MulAddOddSubEven(v87, v90), v67.ToBits().InterleaveLoGrouped(v79.ToBits()).BitsToFloat32()
+		v94, v95 := v67.ToBits().InterleaveHiGrouped(v79.ToBits()).BitsToFloat32(), v68.ToBits().InterleaveLoGrouped(v80.ToBits()).BitsToFloat32()
+		v96, v97 := v68.ToBits().InterleaveHiGrouped(v80.ToBits()).BitsToFloat32(), v93.Add(v94)
+		v98, v99, v100, v101 := v95.Add(v96), v93.Sub(v94), v95.Sub(v96), v85.ToBits().InterleaveLoGrouped(v91.ToBits()).BitsToFloat32()
+		v102, v103 := v85.ToBits().InterleaveHiGrouped(v91.ToBits()).BitsToFloat32(), v86.ToBits().InterleaveLoGrouped(v92.ToBits()).BitsToFloat32()
+		v104, v105 := v86.ToBits().InterleaveHiGrouped(v92.ToBits()).BitsToFloat32(), v101.Add(v102)
+		v106, v107, v108, v109, v110 := v103.Add(v104), v101.Sub(v102), v103.Sub(v104), v97.Add(v99), v98.Add(v100)
+		v111, v112 := v109.Add(v105), v110.Add(v106)
+		v113, v114, v115, v116 := v111.Add(v107), v112.Add(v108), (*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64)))
+		v117, v118 := v113.Add(v115), v114.Add(v116)
+		(*(*vf8)(sums)), (*(*vf8)(unsafe.Add(sums, 64))) = v117, v118
+		v119 := v98.Mul(v98)
+		v120, v121, v122 := v97.MulAdd(v97, v119), (*(*vf8)(h)), (*(*vf8)(unsafe.Add(h, 64)))
+		v123, v124 := v98.Mul(v122), v122.Mul(v97)
+		v125, v126, v127 := v97.MulAddEvenSubOdd(v121, v123), v98.MulAddOddSubEven(v121, v124), (*(*vf8)(gains))
+		v128 := v127.Mul(v120)
+		v129, v130 := v128.Mul(v127), v100.Mul(v100)
+		v131, v132, v133 := v99.MulAdd(v99, v130), (*(*vf8)(unsafe.Add(h, 32))), (*(*vf8)(unsafe.Add(h, 96)))
+		v134, v135 := v100.Mul(v133), v133.Mul(v99)
+		v136, v137, v138 := v99.MulAddEvenSubOdd(v132, v134), v100.MulAddOddSubEven(v132, v135), (*(*vf8)(unsafe.Add(gains, 32)))
+		v139 := v138.Mul(v131)
+		v140, v141 := v139.Mul(v138), v120.Add(v131)
+		v142, v143 := v129.Add(v140), v106.Mul(v106)
+		v144, v145, v146 := v105.MulAdd(v105, v143), (*(*vf8)(unsafe.Add(h, 128))), (*(*vf8)(unsafe.Add(h, 192)))
+		v147, v148 := v106.Mul(v146), v146.Mul(v105)
+		v149, v150, v151 := v105.MulAddEvenSubOdd(v145, v147), v106.MulAddOddSubEven(v145, v148), (*(*vf8)(unsafe.Add(gains, 64)))
+		v152 := v151.Mul(v144)
+		v153, v154 := v152.Mul(v151), v141.Add(v144)
+		v155, v156 := v142.Add(v153), v108.Mul(v108)
+		v157, v158, v159 := v107.MulAdd(v107, v156), (*(*vf8)(unsafe.Add(h, 160))), (*(*vf8)(unsafe.Add(h, 224)))
+		v160, v161 := v108.Mul(v159), v159.Mul(v107)
+		v162, v163, v164 := v107.MulAddEvenSubOdd(v158, v160), v108.MulAddOddSubEven(v158, v161), (*(*vf8)(unsafe.Add(gains, 96)))
+		v165 := v164.Mul(v157)
+		v166, v167 := v165.Mul(v164), v154.Add(v157)
+		v168, v169, v170 := v155.Add(v166), (*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320)))
+		v171, v172 := v167.Add(v169), v168.Add(v170)
+		(*(*vf8)(unsafe.Add(sums, 256))), (*(*vf8)(unsafe.Add(sums, 320))) = v171, v172
+		v173, v174 := v125.Add(v136), v126.Add(v137)
+		v175, v176 := v173.Add(v149), v174.Add(v150)
+		v177, v178, v179, v180 := v175.Add(v162), v176.Add(v163), (*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192)))
+		v181, v182 := v177.Add(v179), v178.Add(v180)
+		(*(*vf8)(unsafe.Add(sums, 128))), (*(*vf8)(unsafe.Add(sums, 192))) = v181, v182
+		v183, v184, v185, v186 := v150.Add(v163), v149.Add(v162), v150.Sub(v163), v149.Sub(v162)
+		v187, v188 := v184.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v186), v184.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v186)
+		v189, v190, v191, v192 := v183.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v185), v183.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v185), v126.Add(v137), v125.Add(v136)
+		v193, v194 := v126.Sub(v137), v125.Sub(v136)
+		v195, v196 := v192.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v194), v192.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v194)
+		v197, v198 := v191.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v193), v191.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v193)
+		v199, v200 := (*(*vf8)(unsafe.Add(constants, 1472))), (*(*vf8)(unsafe.Add(constants, 1504)))
+		v201, v202 := v188.Mul(v200), v200.Mul(v190)
+		v203, v204, v205 := v190.MulAddEvenSubOdd(v199, v201), v188.MulAddOddSubEven(v199, v202), (*(*vf8)(unsafe.Add(constants, 1536)))
+		v206 := (*(*vf8)(unsafe.Add(constants, 1568)))
+		v207, v208 := v187.Mul(v206), v206.Mul(v189)
+		v209, v210, v211 := v189.MulAddEvenSubOdd(v205, v207), v187.MulAddOddSubEven(v205, v208), (*(*vf8)(unsafe.Add(constants, 1600)))
+		v212 := (*(*vf8)(unsafe.Add(constants, 1632)))
+		v213, v214 := v196.Mul(v212), v212.Mul(v198)
+		v215, v216, v217, v218, v219 := v198.MulAddEvenSubOdd(v211, v213), v196.MulAddOddSubEven(v211, v214), v197.Add(v209), v195.Add(v210), v197.Sub(v209)
+		v220, v221, v222, v223, v224 := v195.Sub(v210), v215.Add(v203), v216.Add(v204), v215.Sub(v203), v216.Sub(v204)
+		v225, v226, v227, v228, v229, v230, v231 := v217.Add(v221), v218.Add(v222), v217.Sub(v221), v218.Sub(v222), v219.Add(v224), v219.Sub(v224), v220.Sub(v223)
+		v232 := v220.Add(v223)
+		v233, v234 := v228.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v232), v228.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v232)
+		v235, v236 := v227.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v230), v227.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v230)
+		v237, v238 := v226.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v231), v226.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v231)
+		v239, v240 := v225.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v229), v225.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v229)
+		v241, v242, v243 := v238.ConcatPermute128Scalars(0, 2, v234), v238.ConcatPermute128Scalars(1, 3, v234), v240.ConcatPermute128Scalars(0, 2, v236)
+		v244, v245, v246 := v240.ConcatPermute128Scalars(1, 3, v236), v237.ConcatPermute128Scalars(0, 2, v233), v237.ConcatPermute128Scalars(1, 3, v233)
+		v247, v248, v249 := v239.ConcatPermute128Scalars(0, 2, v235), v239.ConcatPermute128Scalars(1, 3, v235), (*(*vf8)(unsafe.Add(constants, 1664)))
+		v250 := (*(*vf8)(unsafe.Add(constants, 1696)))
+		v251, v252 := v242.Mul(v250), v250.Mul(v244)
+		v253, v254, v255 := v244.MulAddEvenSubOdd(v249, v251), v242.MulAddOddSubEven(v249, v252), (*(*vf8)(unsafe.Add(constants, 1728)))
+		v256 := (*(*vf8)(unsafe.Add(constants, 1760)))
+		v257, v258 := v246.Mul(v256), v256.Mul(v248)
+		v259, v260, v261 := v248.MulAddEvenSubOdd(v255, v257), v246.MulAddOddSubEven(v255, v258), (*(*vf8)(unsafe.Add(constants, 1792)))
+		v262 := (*(*vf8)(unsafe.Add(constants, 1824)))
+		v263, v264 := v241.Mul(v262), v262.Mul(v243)
+		v265, v266, v267, v268, v269 := v243.MulAddEvenSubOdd(v261, v263), v241.MulAddOddSubEven(v261, v264), v247.Add(v259), v245.Add(v260), v247.Sub(v259)
+		v270, v271, v272, v273, v274 := v245.Sub(v260), v265.Add(v253), v266.Add(v254), v265.Sub(v253), v266.Sub(v254)
+		v275, v276, v277, v278, v279, v280, v281 := v267.Add(v271), v268.Add(v272), v267.Sub(v271), v268.Sub(v272), v269.Add(v274), v269.Sub(v274), v270.Sub(v273)
+		v282 := v270.Add(v273)
+		(*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(unsafe.Add(p, 224))) = v282, v280
+		(*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 192))) = v278, v277
+		(*(*vf8)(unsafe.Add(p, 32))), (*(*vf8)(unsafe.Add(p, 96))) = v281, v279
+		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 64))) = v276, v275
+		p = unsafe.Add(p, 256)
+		h = unsafe.Add(h, 256)
+		gains = unsafe.Add(gains, 128)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -4692,22 +4975,22 @@ func chirpBySeriesx8(h, f, gains unsafe.Pointer, n int, c *[7]float64) {
 		for left, h := 2, h; left > 0; left-- {
 			v29 := (*(*vu8)(h))
 			v30 := v29.Add(v29)
-			v31, v33 := v30.BitsToInt32().ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 2144))
-			v34, v35 := v31.Mul(v33), *(*vu8)(unsafe.Add(constants, 2176))
-			v36, v37 := v29.Add(v35), *(*vu8)(unsafe.Add(constants, 2208))
+			v31, v33 := v30.BitsToInt32().ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 1888))
+			v34, v35 := v31.Mul(v33), *(*vu8)(unsafe.Add(constants, 1920))
+			v36, v37 := v29.Add(v35), *(*vu8)(unsafe.Add(constants, 1952))
 			v38 := v36.And(v37)
 			v39 := v38.Xor((*(*vu8)(gains)))
-			v40, v41, v42 := v39.BitsToFloat32(), v34.Mul(v34), *(*vf8)(unsafe.Add(constants, 2240))
-			v43, v44 := v41.Mul(v42), *(*vf8)(unsafe.Add(constants, 2272))
-			v45, v46 := v43.Add(v44), *(*vf8)(unsafe.Add(constants, 2304))
-			v47, v48 := v45.MulAdd(v41, v46), *(*vf8)(unsafe.Add(constants, 2336))
-			v49, v50 := v47.MulAdd(v41, v48), *(*vf8)(unsafe.Add(constants, 2368))
-			v51, v52 := v49.MulAdd(v41, v50), *(*vf8)(unsafe.Add(constants, 2400))
-			v53, v54 := v51.MulAdd(v41, v52), *(*vf8)(unsafe.Add(constants, 2432))
-			v55, v56 := v41.Mul(v54), *(*vf8)(unsafe.Add(constants, 2464))
-			v57, v58 := v55.Add(v56), *(*vf8)(unsafe.Add(constants, 2496))
-			v59, v60 := v57.MulAdd(v41, v58), *(*vf8)(unsafe.Add(constants, 2528))
-			v61, v62 := v59.MulAdd(v41, v60), *(*vf8)(unsafe.Add(constants, 2560))
+			v40, v41, v42 := v39.BitsToFloat32(), v34.Mul(v34), *(*vf8)(unsafe.Add(constants, 1984))
+			v43, v44 := v41.Mul(v42), *(*vf8)(unsafe.Add(constants, 2016))
+			v45, v46 := v43.Add(v44), *(*vf8)(unsafe.Add(constants, 2048))
+			v47, v48 := v45.MulAdd(v41, v46), *(*vf8)(unsafe.Add(constants, 2080))
+			v49, v50 := v47.MulAdd(v41, v48), *(*vf8)(unsafe.Add(constants, 2112))
+			v51, v52 := v49.MulAdd(v41, v50), *(*vf8)(unsafe.Add(constants, 2144))
+			v53, v54 := v51.MulAdd(v41, v52), *(*vf8)(unsafe.Add(constants, 2176))
+			v55, v56 := v41.Mul(v54), *(*vf8)(unsafe.Add(constants, 2208))
+			v57, v58 := v55.Add(v56), *(*vf8)(unsafe.Add(constants, 2240))
+			v59, v60 := v57.MulAdd(v41, v58), *(*vf8)(unsafe.Add(constants, 2272))
+			v61, v62 := v59.MulAdd(v41, v60), *(*vf8)(unsafe.Add(constants, 2304))
 			v63, v64, v65 := v61.MulAdd(v41, v62), v53.Mul(v40), v34.Mul(v40)
 			v66 := v63.Mul(v65)
 			(*(*vf8)(h)), (*(*vf8)(unsafe.Add(h, 64))) = v64, v66
@@ -4751,22 +5034,22 @@ func chirpByDivisionx8(h, f, gains unsafe.Pointer, n int, c *[7]float64) {
 		for left, h := 2, h; left > 0; left-- {
 			v23 := (*(*vu8)(h))
 			v24 := v23.Add(v23)
-			v25, v27 := v24.BitsToInt32().ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 2144))
-			v28, v29 := v25.Mul(v27), *(*vu8)(unsafe.Add(constants, 2176))
-			v30, v31 := v23.Add(v29), *(*vu8)(unsafe.Add(constants, 2208))
+			v25, v27 := v24.BitsToInt32().ConvertToFloat32(), *(*vf8)(unsafe.Add(constants, 1888))
+			v28, v29 := v25.Mul(v27), *(*vu8)(unsafe.Add(constants, 1920))
+			v30, v31 := v23.Add(v29), *(*vu8)(unsafe.Add(constants, 1952))
 			v32 := v30.And(v31)
 			v33 := v32.Xor((*(*vu8)(gains)))
-			v34, v35, v36 := v33.BitsToFloat32(), v28.Mul(v28), *(*vf8)(unsafe.Add(constants, 2240))
-			v37, v38 := v35.Mul(v36), *(*vf8)(unsafe.Add(constants, 2272))
-			v39, v40 := v37.Add(v38), *(*vf8)(unsafe.Add(constants, 2304))
-			v41, v42 := v39.MulAdd(v35, v40), *(*vf8)(unsafe.Add(constants, 2336))
-			v43, v44 := v41.MulAdd(v35, v42), *(*vf8)(unsafe.Add(constants, 2368))
-			v45, v46 := v43.MulAdd(v35, v44), *(*vf8)(unsafe.Add(constants, 2400))
-			v47, v48 := v45.MulAdd(v35, v46), *(*vf8)(unsafe.Add(constants, 2432))
-			v49, v50 := v35.Mul(v48), *(*vf8)(unsafe.Add(constants, 2464))
-			v51, v52 := v49.Add(v50), *(*vf8)(unsafe.Add(constants, 2496))
-			v53, v54 := v51.MulAdd(v35, v52), *(*vf8)(unsafe.Add(constants, 2528))
-			v55, v56 := v53.MulAdd(v35, v54), *(*vf8)(unsafe.Add(constants, 2560))
+			v34, v35, v36 := v33.BitsToFloat32(), v28.Mul(v28), *(*vf8)(unsafe.Add(constants, 1984))
+			v37, v38 := v35.Mul(v36), *(*vf8)(unsafe.Add(constants, 2016))
+			v39, v40 := v37.Add(v38), *(*vf8)(unsafe.Add(constants, 2048))
+			v41, v42 := v39.MulAdd(v35, v40), *(*vf8)(unsafe.Add(constants, 2080))
+			v43, v44 := v41.MulAdd(v35, v42), *(*vf8)(unsafe.Add(constants, 2112))
+			v45, v46 := v43.MulAdd(v35, v44), *(*vf8)(unsafe.Add(constants, 2144))
+			v47, v48 := v45.MulAdd(v35, v46), *(*vf8)(unsafe.Add(constants, 2176))
+			v49, v50 := v35.Mul(v48), *(*vf8)(unsafe.Add(constants, 2208))
+			v51, v52 := v49.Add(v50), *(*vf8)(unsafe.Add(constants, 2240))
+			v53, v54 := v51.MulAdd(v35, v52), *(*vf8)(unsafe.Add(constants, 2272))
+			v55, v56 := v53.MulAdd(v35, v54), *(*vf8)(unsafe.Add(constants, 2304))
 			v57, v58, v59 := v55.MulAdd(v35, v56), v47.Mul(v34), v28.Mul(v34)
 			v60 := v57.Mul(v59)
 			(*(*vf8)(h)), (*(*vf8)(unsafe.Add(h, 64))) = v58, v60
@@ -4797,13 +5080,13 @@ func scatterx8(p unsafe.Pointer, series []unsafe.Pointer) {
 		v24, v25, v26, v27, v28 := v12.ToBits().InterleaveHiGrouped(v16.ToBits()).BitsToFloat32(), v17.Add(v21), v19.Add(v23), v17.Sub(v21), v19.Sub(v23)
 		v29, v30, v31, v32 := v18.Add(v22), v20.Add(v24), v18.Sub(v22), v20.Sub(v24)
 		v33, v34, v35, v36, v37, v38, v39, v40 := v25.Add(v29), v26.Add(v30), v25.Sub(v29), v26.Sub(v30), v27.Add(v32), v27.Sub(v32), v28.Sub(v31), v28.Add(v31)
-		v41, v42 := (*(*vf8)(unsafe.Add(constants, 2592))), (*(*vf8)(unsafe.Add(constants, 2624)))
+		v41, v42 := (*(*vf8)(unsafe.Add(constants, 2336))), (*(*vf8)(unsafe.Add(constants, 2368)))
 		v43, v44 := v39.Mul(v42), v42.Mul(v37)
-		v45, v46, v47 := v37.MulAddEvenSubOdd(v41, v43), v39.MulAddOddSubEven(v41, v44), (*(*vf8)(unsafe.Add(constants, 2656)))
-		v48 := (*(*vf8)(unsafe.Add(constants, 2688)))
+		v45, v46, v47 := v37.MulAddEvenSubOdd(v41, v43), v39.MulAddOddSubEven(v41, v44), (*(*vf8)(unsafe.Add(constants, 2400)))
+		v48 := (*(*vf8)(unsafe.Add(constants, 2432)))
 		v49, v50 := v36.Mul(v48), v48.Mul(v35)
-		v51, v52, v53 := v35.MulAddEvenSubOdd(v47, v49), v36.MulAddOddSubEven(v47, v50), (*(*vf8)(unsafe.Add(constants, 2720)))
-		v54 := (*(*vf8)(unsafe.Add(constants, 2752)))
+		v51, v52, v53 := v35.MulAddEvenSubOdd(v47, v49), v36.MulAddOddSubEven(v47, v50), (*(*vf8)(unsafe.Add(constants, 2464)))
+		v54 := (*(*vf8)(unsafe.Add(constants, 2496)))
 		v55, v56 := v40.Mul(v54), v54.Mul(v38)
 		v57, v58 := v38.MulAddEvenSubOdd(v53, v55), v40.MulAddOddSubEven(v53, v56)
 		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))) = v33, v34
@@ -4821,13 +5104,13 @@ func scatterx8(p unsafe.Pointer, series []unsafe.Pointer) {
 		v82, v83, v84, v85, v86 := v70.ToBits().InterleaveHiGrouped(v74.ToBits()).BitsToFloat32(), v75.Add(v79), v77.Add(v81), v75.Sub(v79), v77.Sub(v81)
 		v87, v88, v89, v90 := v76.Add(v80), v78.Add(v82), v76.Sub(v80), v78.Sub(v82)
 		v91, v92, v93, v94, v95, v96, v97, v98 := v83.Add(v87), v84.Add(v88), v83.Sub(v87), v84.Sub(v88), v85.Add(v90), v85.Sub(v90), v86.Sub(v89), v86.Add(v89)
-		v99, v100 := (*(*vf8)(unsafe.Add(constants, 2784))), (*(*vf8)(unsafe.Add(constants, 2816)))
+		v99, v100 := (*(*vf8)(unsafe.Add(constants, 2528))), (*(*vf8)(unsafe.Add(constants, 2560)))
 		v101, v102 := v97.Mul(v100), v100.Mul(v95)
-		v103, v104, v105 := v95.MulAddEvenSubOdd(v99, v101), v97.MulAddOddSubEven(v99, v102), (*(*vf8)(unsafe.Add(constants, 2848)))
-		v106 := (*(*vf8)(unsafe.Add(constants, 2880)))
+		v103, v104, v105 := v95.MulAddEvenSubOdd(v99, v101), v97.MulAddOddSubEven(v99, v102), (*(*vf8)(unsafe.Add(constants, 2592)))
+		v106 := (*(*vf8)(unsafe.Add(constants, 2624)))
 		v107, v108 := v94.Mul(v106), v106.Mul(v93)
-		v109, v110, v111 := v93.MulAddEvenSubOdd(v105, v107), v94.MulAddOddSubEven(v105, v108), (*(*vf8)(unsafe.Add(constants, 2912)))
-		v112 := (*(*vf8)(unsafe.Add(constants, 2944)))
+		v109, v110, v111 := v93.MulAddEvenSubOdd(v105, v107), v94.MulAddOddSubEven(v105, v108), (*(*vf8)(unsafe.Add(constants, 2656)))
+		v112 := (*(*vf8)(unsafe.Add(constants, 2688)))
 		v113, v114 := v98.Mul(v112), v112.Mul(v96)
 		v115, v116, v117, v118 := v96.MulAddEvenSubOdd(v111, v113), v98.MulAddOddSubEven(v111, v114), (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32)))
 		v119, v120 := v117.ToBits().InterleaveLoGrouped(v91.ToBits()).BitsToFloat32(), v117.ToBits().InterleaveHiGrouped(v91.ToBits()).BitsToFloat32()
@@ -4898,13 +5181,13 @@ func gatherx8(p unsafe.Pointer, series []unsafe.Pointer) {
 		v53, v54 := v50.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v52), v50.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v52)
 		v55, v56 := v49.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v51), v49.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v51)
 		(*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32))) = v53, v55
-		v57, v58 := (*(*vf8)(unsafe.Add(constants, 2976))), (*(*vf8)(unsafe.Add(constants, 3008)))
+		v57, v58 := (*(*vf8)(unsafe.Add(constants, 2720))), (*(*vf8)(unsafe.Add(constants, 2752)))
 		v59, v60 := v12.Mul(v58), v58.Mul(v14)
-		v61, v62, v63 := v14.MulAddEvenSubOdd(v57, v59), v12.MulAddOddSubEven(v57, v60), (*(*vf8)(unsafe.Add(constants, 3040)))
-		v64 := (*(*vf8)(unsafe.Add(constants, 3072)))
+		v61, v62, v63 := v14.MulAddEvenSubOdd(v57, v59), v12.MulAddOddSubEven(v57, v60), (*(*vf8)(unsafe.Add(constants, 2784)))
+		v64 := (*(*vf8)(unsafe.Add(constants, 2816)))
 		v65, v66 := v26.Mul(v64), v64.Mul(v28)
-		v67, v68, v69 := v28.MulAddEvenSubOdd(v63, v65), v26.MulAddOddSubEven(v63, v66), (*(*vf8)(unsafe.Add(constants, 3104)))
-		v70 := (*(*vf8)(unsafe.Add(constants, 3136)))
+		v67, v68, v69 := v28.MulAddEvenSubOdd(v63, v65), v26.MulAddOddSubEven(v63, v66), (*(*vf8)(unsafe.Add(constants, 2848)))
+		v70 := (*(*vf8)(unsafe.Add(constants, 2880)))
 		v71, v72 := v40.Mul(v70), v70.Mul(v42)
 		v73, v74, v75, v76, v77, v78 := v42.MulAddEvenSubOdd(v69, v71), v40.MulAddOddSubEven(v69, v72), v56.Add(v67), v54.Add(v68), v56.Sub(v67), v54.Sub(v68)
 		v79, v80, v81, v82 := v73.Add(v61), v74.Add(v62), v73.Sub(v61), v74.Sub(v62)
@@ -4922,13 +5205,13 @@ func gatherx8(p unsafe.Pointer, series []unsafe.Pointer) {
 		(*(*vf8)(unsafe.Add(p, 64))), (*(*vf8)(unsafe.Add(p, 96))) = v103, v105
 		v107, v108, v109, v110 := (*(*vf8)(unsafe.Add(p, 384))), (*(*vf8)(unsafe.Add(p, 416))), (*(*vf8)(unsafe.Add(p, 256))), (*(*vf8)(unsafe.Add(p, 288)))
 		v111, v112, v113, v114 := (*(*vf8)(unsafe.Add(p, 128))), (*(*vf8)(unsafe.Add(p, 160))), (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32)))
-		v115, v116 := (*(*vf8)(unsafe.Add(constants, 3168))), (*(*vf8)(unsafe.Add(constants, 3200)))
+		v115, v116 := (*(*vf8)(unsafe.Add(constants, 2912))), (*(*vf8)(unsafe.Add(constants, 2944)))
 		v117, v118 := v107.Mul(v116), v116.Mul(v108)
-		v119, v120, v121 := v108.MulAddEvenSubOdd(v115, v117), v107.MulAddOddSubEven(v115, v118), (*(*vf8)(unsafe.Add(constants, 3232)))
-		v122 := (*(*vf8)(unsafe.Add(constants, 3264)))
+		v119, v120, v121 := v108.MulAddEvenSubOdd(v115, v117), v107.MulAddOddSubEven(v115, v118), (*(*vf8)(unsafe.Add(constants, 2976)))
+		v122 := (*(*vf8)(unsafe.Add(constants, 3008)))
 		v123, v124 := v109.Mul(v122), v122.Mul(v110)
-		v125, v126, v127 := v110.MulAddEvenSubOdd(v121, v123), v109.MulAddOddSubEven(v121, v124), (*(*vf8)(unsafe.Add(constants, 3296)))
-		v128 := (*(*vf8)(unsafe.Add(constants, 3328)))
+		v125, v126, v127 := v110.MulAddEvenSubOdd(v121, v123), v109.MulAddOddSubEven(v121, v124), (*(*vf8)(unsafe.Add(constants, 3040)))
+		v128 := (*(*vf8)(unsafe.Add(constants, 3072)))
 		v129, v130 := v111.Mul(v128), v128.Mul(v112)
 		v131, v132, v133, v134, v135 := v112.MulAddEvenSubOdd(v127, v129), v111.MulAddOddSubEven(v127, v130), v114.Add(v125), v113.Add(v126), v114.Sub(v125)
 		v136, v137, v138, v139, v140 := v113.Sub(v126), v131.Add(v119), v132.Add(v120), v131.Sub(v119), v132.Sub(v120)
@@ -4957,10 +5240,10 @@ func gatherx8(p unsafe.Pointer, series []unsafe.Pointer) {
 func unpackInt8x8(dst, src unsafe.Pointer, stride, n int) {
 	constants := constantsx8
 	for ; n > 0; n-- {
-		v1, v2 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(src, 0))), *(*vu8)(unsafe.Add(constants, 3360))
-		v3, v4 := v1.Permute(v2), *(*vu8)(unsafe.Add(constants, 3392))
+		v1, v2 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(src, 0))), *(*vu8)(unsafe.Add(constants, 3104))
+		v3, v4 := v1.Permute(v2), *(*vu8)(unsafe.Add(constants, 3136))
 		v5 := v3.ShiftLeft(v4)
-		v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu8)(unsafe.Add(constants, 3424))
+		v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu8)(unsafe.Add(constants, 3168))
 		v8 := v3.ShiftLeft(v7)
 		v9 := v8.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
 		(*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32))) = v6, v9
@@ -5296,8 +5579,8 @@ func foldChannelsx8(dst, x, g, w unsafe.Pointer) {
 			v179 := *(*vf8)(unsafe.Add(constants, 256))
 			v180, v181 := v174.Mul(v179), *(*vf8)(unsafe.Add(constants, 288))
 			v182, v183 := v173.Mul(v181), v173.MulAdd(v179, v180)
-			v184, v185 := v174.MulAdd(v179, v182), *(*vf8)(unsafe.Add(constants, 2400))
-			v186, v187 := v176.Mul(v185), *(*vf8)(unsafe.Add(constants, 3456))
+			v184, v185 := v174.MulAdd(v179, v182), *(*vf8)(unsafe.Add(constants, 2144))
+			v186, v187 := v176.Mul(v185), *(*vf8)(unsafe.Add(constants, 3200))
 			v188, v189, v190 := v175.Mul(v187), v178.Mul(v179), v177.Mul(v181)
 			v191, v192, v193, v194, v195, v196 := v177.MulAdd(v181, v189), v178.MulAdd(v181, v190), v171.Add(v186), v172.Add(v188), v171.Sub(v186), v172.Sub(v188)
 			v197, v198, v199, v200 := v183.Add(v191), v184.Add(v192), v183.Sub(v191), v184.Sub(v192)
@@ -5609,8 +5892,8 @@ func foldChannelsRealx8(dst, x, g, w unsafe.Pointer) {
 			v189 := *(*vf8)(unsafe.Add(constants, 256))
 			v190, v191 := v184.Mul(v189), *(*vf8)(unsafe.Add(constants, 288))
 			v192, v193 := v183.Mul(v191), v183.MulAdd(v189, v190)
-			v194, v195 := v184.MulAdd(v189, v192), *(*vf8)(unsafe.Add(constants, 2400))
-			v196, v197 := v186.Mul(v195), *(*vf8)(unsafe.Add(constants, 3456))
+			v194, v195 := v184.MulAdd(v189, v192), *(*vf8)(unsafe.Add(constants, 2144))
+			v196, v197 := v186.Mul(v195), *(*vf8)(unsafe.Add(constants, 3200))
 			v198, v199, v200 := v185.Mul(v197), v188.Mul(v189), v187.Mul(v191)
 			v201, v202, v203, v204, v205, v206 := v187.MulAdd(v191, v199), v188.MulAdd(v191, v200), v181.Add(v196), v182.Add(v198), v181.Sub(v196), v182.Sub(v198)
 			v207, v208, v209, v210 := v193.Add(v201), v194.Add(v202), v193.Sub(v201), v194.Sub(v202)
@@ -6358,34 +6641,30 @@ var constantsx8 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
 	0xbf0f1bbd, 0xbf0f1bbd, 0xbf0f1bbd, 0xbf0f1bbd, 0xbf0f1bbd, 0xbf0f1bbd, 0xbf0f1bbd, 0xbf0f1bbd, 0x3f737871, 0x3f737871, 0x3f737871, 0x3f737871, 0x3f737871, 0x3f737871, 0x3f737871, 0x3f737871,
 	0x3f167918, 0x3f167918, 0x3f167918, 0x3f167918, 0x3f167918, 0x3f167918, 0x3f167918, 0x3f167918, 0xbf737871, 0xbf737871, 0xbf737871, 0xbf737871, 0xbf737871, 0xbf737871, 0xbf737871, 0xbf737871,
 	0x3f3504f3, 0x3f3504f3, 0x3f3504f3, 0x3f3504f3, 0x3f3504f3, 0x3f3504f3, 0x3f3504f3, 0x3f3504f3, 0xbf3504f3, 0xbf3504f3, 0xbf3504f3, 0xbf3504f3, 0xbf3504f3, 0xbf3504f3, 0xbf3504f3, 0xbf3504f3,
-	0x3f800000, 0x3f7ec46d, 0x3f7b14be, 0x3f74fa0b, 0x3f6c835e, 0x3f61c598, 0x3f54db31, 0x3f45e403, 0x80000000, 0x3dc8bd36, 0xbe47c5c2, 0x3e94a031, 0xbec3ef15, 0x3ef15aea, 0xbf0e39da, 0x3f226799,
 	0x3f800000, 0x3f7b14be, 0x3f6c835e, 0x3f54db31, 0x3f3504f3, 0x3f0e39da, 0x3ec3ef15, 0x3e47c5c2, 0x80000000, 0x3e47c5c2, 0xbec3ef15, 0x3f0e39da, 0xbf3504f3, 0x3f54db31, 0xbf6c835e, 0x3f7b14be,
-	0x3f800000, 0x3f74fa0b, 0x3f54db31, 0x3f226799, 0x3ec3ef15, 0x3dc8bd36, 0xbe47c5c2, 0xbef15aea, 0x80000000, 0x3e94a031, 0xbf0e39da, 0x3f45e403, 0xbf6c835e, 0x3f7ec46d, 0xbf7b14be, 0x3f61c598,
 	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x248d3132, 0xbec3ef15, 0xbf3504f3, 0xbf6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0xbf800000, 0x3f6c835e, 0xbf3504f3, 0x3ec3ef15,
-	0x3f800000, 0x3f61c598, 0x3f0e39da, 0x3dc8bd36, 0xbec3ef15, 0xbf45e403, 0xbf7b14be, 0xbf74fa0b, 0x80000000, 0x3ef15aea, 0xbf54db31, 0x3f7ec46d, 0xbf6c835e, 0x3f226799, 0xbe47c5c2, 0xbe94a031,
 	0x3f800000, 0x3f54db31, 0x3ec3ef15, 0xbe47c5c2, 0xbf3504f3, 0xbf7b14be, 0xbf6c835e, 0xbf0e39da, 0x80000000, 0x3f0e39da, 0xbf6c835e, 0x3f7b14be, 0xbf3504f3, 0x3e47c5c2, 0x3ec3ef15, 0xbf54db31,
-	0x3f800000, 0x3f45e403, 0x3e47c5c2, 0xbef15aea, 0xbf6c835e, 0xbf74fa0b, 0xbf0e39da, 0x3dc8bd36, 0x80000000, 0x3f226799, 0xbf7b14be, 0x3f61c598, 0xbec3ef15, 0xbe94a031, 0x3f54db31, 0xbf7ec46d,
-	0x3f800000, 0x3f45e403, 0x3e47c5c2, 0xbef15aea, 0xbf6c835e, 0xbf74fa0b, 0xbf0e39da, 0x3dc8bd36, 0x80000000, 0x3f226799, 0xbf7b14be, 0x3f61c598, 0xbec3ef15, 0xbe94a031, 0x3f54db31, 0xbf7ec46d,
+	0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
+	0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x80000000, 0x0, 0xbf800000, 0x3f800000,
+	0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
+	0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
+	0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x80000000, 0x0, 0xbf800000, 0x3f800000,
+	0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
 	0x3f800000, 0x3f54db31, 0x3ec3ef15, 0xbe47c5c2, 0xbf3504f3, 0xbf7b14be, 0xbf6c835e, 0xbf0e39da, 0x80000000, 0x3f0e39da, 0xbf6c835e, 0x3f7b14be, 0xbf3504f3, 0x3e47c5c2, 0x3ec3ef15, 0xbf54db31,
-	0x3f800000, 0x3f61c598, 0x3f0e39da, 0x3dc8bd36, 0xbec3ef15, 0xbf45e403, 0xbf7b14be, 0xbf74fa0b, 0x80000000, 0x3ef15aea, 0xbf54db31, 0x3f7ec46d, 0xbf6c835e, 0x3f226799, 0xbe47c5c2, 0xbe94a031,
 	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x248d3132, 0xbec3ef15, 0xbf3504f3, 0xbf6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0xbf800000, 0x3f6c835e, 0xbf3504f3, 0x3ec3ef15,
-	0x3f800000, 0x3f74fa0b, 0x3f54db31, 0x3f226799, 0x3ec3ef15, 0x3dc8bd36, 0xbe47c5c2, 0xbef15aea, 0x80000000, 0x3e94a031, 0xbf0e39da, 0x3f45e403, 0xbf6c835e, 0x3f7ec46d, 0xbf7b14be, 0x3f61c598,
 	0x3f800000, 0x3f7b14be, 0x3f6c835e, 0x3f54db31, 0x3f3504f3, 0x3f0e39da, 0x3ec3ef15, 0x3e47c5c2, 0x80000000, 0x3e47c5c2, 0xbec3ef15, 0x3f0e39da, 0xbf3504f3, 0x3f54db31, 0xbf6c835e, 0x3f7b14be,
-	0x3f800000, 0x3f7ec46d, 0x3f7b14be, 0x3f74fa0b, 0x3f6c835e, 0x3f61c598, 0x3f54db31, 0x3f45e403, 0x80000000, 0x3dc8bd36, 0xbe47c5c2, 0x3e94a031, 0xbec3ef15, 0x3ef15aea, 0xbf0e39da, 0x3f226799,
-	0x3f800000, 0x3f7ec46d, 0x3f7b14be, 0x3f74fa0b, 0x3f6c835e, 0x3f61c598, 0x3f54db31, 0x3f45e403, 0x80000000, 0x3dc8bd36, 0xbe47c5c2, 0x3e94a031, 0xbec3ef15, 0x3ef15aea, 0xbf0e39da, 0x3f226799,
 	0x3f800000, 0x3f7b14be, 0x3f6c835e, 0x3f54db31, 0x3f3504f3, 0x3f0e39da, 0x3ec3ef15, 0x3e47c5c2, 0x80000000, 0x3e47c5c2, 0xbec3ef15, 0x3f0e39da, 0xbf3504f3, 0x3f54db31, 0xbf6c835e, 0x3f7b14be,
-	0x3f800000, 0x3f74fa0b, 0x3f54db31, 0x3f226799, 0x3ec3ef15, 0x3dc8bd36, 0xbe47c5c2, 0xbef15aea, 0x80000000, 0x3e94a031, 0xbf0e39da, 0x3f45e403, 0xbf6c835e, 0x3f7ec46d, 0xbf7b14be, 0x3f61c598,
 	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x248d3132, 0xbec3ef15, 0xbf3504f3, 0xbf6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0xbf800000, 0x3f6c835e, 0xbf3504f3, 0x3ec3ef15,
-	0x3f800000, 0x3f61c598, 0x3f0e39da, 0x3dc8bd36, 0xbec3ef15, 0xbf45e403, 0xbf7b14be, 0xbf74fa0b, 0x80000000, 0x3ef15aea, 0xbf54db31, 0x3f7ec46d, 0xbf6c835e, 0x3f226799, 0xbe47c5c2, 0xbe94a031,
 	0x3f800000, 0x3f54db31, 0x3ec3ef15, 0xbe47c5c2, 0xbf3504f3, 0xbf7b14be, 0xbf6c835e, 0xbf0e39da, 0x80000000, 0x3f0e39da, 0xbf6c835e, 0x3f7b14be, 0xbf3504f3, 0x3e47c5c2, 0x3ec3ef15, 0xbf54db31,
-	0x3f800000, 0x3f45e403, 0x3e47c5c2, 0xbef15aea, 0xbf6c835e, 0xbf74fa0b, 0xbf0e39da, 0x3dc8bd36, 0x80000000, 0x3f226799, 0xbf7b14be, 0x3f61c598, 0xbec3ef15, 0xbe94a031, 0x3f54db31, 0xbf7ec46d,
-	0x3f800000, 0x3f45e403, 0x3e47c5c2, 0xbef15aea, 0xbf6c835e, 0xbf74fa0b, 0xbf0e39da, 0x3dc8bd36, 0x80000000, 0x3f226799, 0xbf7b14be, 0x3f61c598, 0xbec3ef15, 0xbe94a031, 0x3f54db31, 0xbf7ec46d,
+	0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
+	0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x80000000, 0x0, 0xbf800000, 0x3f800000,
+	0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
+	0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x3f800000, 0x3f800000, 0xbf3504f3, 0xbf3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
+	0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x3f800000, 0x3f800000, 0x248d3132, 0x248d3132, 0x80000000, 0x0, 0xbf800000, 0x3f800000, 0x80000000, 0x0, 0xbf800000, 0x3f800000,
+	0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x3f800000, 0x3f800000, 0x3f3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3, 0x80000000, 0x0, 0xbf3504f3, 0x3f3504f3,
 	0x3f800000, 0x3f54db31, 0x3ec3ef15, 0xbe47c5c2, 0xbf3504f3, 0xbf7b14be, 0xbf6c835e, 0xbf0e39da, 0x80000000, 0x3f0e39da, 0xbf6c835e, 0x3f7b14be, 0xbf3504f3, 0x3e47c5c2, 0x3ec3ef15, 0xbf54db31,
-	0x3f800000, 0x3f61c598, 0x3f0e39da, 0x3dc8bd36, 0xbec3ef15, 0xbf45e403, 0xbf7b14be, 0xbf74fa0b, 0x80000000, 0x3ef15aea, 0xbf54db31, 0x3f7ec46d, 0xbf6c835e, 0x3f226799, 0xbe47c5c2, 0xbe94a031,
 	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x248d3132, 0xbec3ef15, 0xbf3504f3, 0xbf6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0xbf800000, 0x3f6c835e, 0xbf3504f3, 0x3ec3ef15,
-	0x3f800000, 0x3f74fa0b, 0x3f54db31, 0x3f226799, 0x3ec3ef15, 0x3dc8bd36, 0xbe47c5c2, 0xbef15aea, 0x80000000, 0x3e94a031, 0xbf0e39da, 0x3f45e403, 0xbf6c835e, 0x3f7ec46d, 0xbf7b14be, 0x3f61c598,
 	0x3f800000, 0x3f7b14be, 0x3f6c835e, 0x3f54db31, 0x3f3504f3, 0x3f0e39da, 0x3ec3ef15, 0x3e47c5c2, 0x80000000, 0x3e47c5c2, 0xbec3ef15, 0x3f0e39da, 0xbf3504f3, 0x3f54db31, 0xbf6c835e, 0x3f7b14be,
-	0x3f800000, 0x3f7ec46d, 0x3f7b14be, 0x3f74fa0b, 0x3f6c835e, 0x3f61c598, 0x3f54db31, 0x3f45e403, 0x80000000, 0x3dc8bd36, 0xbe47c5c2, 0x3e94a031, 0xbec3ef15, 0x3ef15aea, 0xbf0e39da, 0x3f226799,
 	0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0xb0000000, 0x30000000, 0xb0000000, 0x30000000, 0xb0000000, 0x30000000, 0xb0000000,
 	0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x80000000, 0x80000000, 0x80000000, 0x80000000, 0x80000000, 0x80000000, 0x80000000, 0x80000000,
 	0xb7c605a8, 0xb7c605a8, 0xb7c605a8, 0xb7c605a8, 0xb7c605a8, 0xb7c605a8, 0xb7c605a8, 0xb7c605a8, 0x3a706def, 0x3a706def, 0x3a706def, 0x3a706def, 0x3a706def, 0x3a706def, 0x3a706def, 0x3a706def,

@@ -45,40 +45,50 @@ func sumRunsx16(dst, values, masks unsafe.Pointer, ends []int32) {
 			}
 			sums[i], from = sum, int(to)
 		}
-		v4, v5, v6 := sums[0], sums[8], *(*vu16)(unsafe.Add(constants, 0))
-		v7, v8 := v4.ConcatPermute(v5, v6), *(*vu16)(unsafe.Add(constants, 64))
+		v4, v5, v6 := sums[0], sums[8], (*(*vu16)(constants))
+		v7, v8 := v4.ConcatPermute(v5, v6), (*(*vu16)(unsafe.Add(constants, 64)))
 		v9 := v4.ConcatPermute(v5, v8)
-		v10, v11, v12 := v7.Add(v9), sums[4], sums[12]
-		v13, v14 := v11.ConcatPermute(v12, v6), v11.ConcatPermute(v12, v8)
-		v15, v16 := v13.Add(v14), *(*vu16)(unsafe.Add(constants, 128))
-		v17, v18 := v10.ConcatPermute(v15, v16), *(*vu16)(unsafe.Add(constants, 192))
-		v19 := v10.ConcatPermute(v15, v18)
-		v20, v21, v22 := v17.Add(v19), sums[2], sums[10]
-		v23, v24 := v21.ConcatPermute(v22, v6), v21.ConcatPermute(v22, v8)
-		v25, v26, v27 := v23.Add(v24), sums[6], sums[14]
-		v28, v29 := v26.ConcatPermute(v27, v6), v26.ConcatPermute(v27, v8)
-		v30 := v28.Add(v29)
-		v31, v32 := v25.ConcatPermute(v30, v16), v25.ConcatPermute(v30, v18)
-		v33 := v31.Add(v32)
-		v34, v35 := v20.ToBits().InterleaveLoGrouped(v33.ToBits()).BitsToFloat32(), v20.ToBits().InterleaveHiGrouped(v33.ToBits()).BitsToFloat32()
-		v36, v37, v38 := v34.Add(v35), sums[1], sums[9]
-		v39, v40 := v37.ConcatPermute(v38, v6), v37.ConcatPermute(v38, v8)
-		v41, v42, v43 := v39.Add(v40), sums[5], sums[13]
-		v44, v45 := v42.ConcatPermute(v43, v6), v42.ConcatPermute(v43, v8)
-		v46 := v44.Add(v45)
-		v47, v48 := v41.ConcatPermute(v46, v16), v41.ConcatPermute(v46, v18)
-		v49, v50, v51 := v47.Add(v48), sums[3], sums[11]
-		v52, v53 := v50.ConcatPermute(v51, v6), v50.ConcatPermute(v51, v8)
-		v54, v55, v56 := v52.Add(v53), sums[7], sums[15]
-		v57, v58 := v55.ConcatPermute(v56, v6), v55.ConcatPermute(v56, v8)
-		v59 := v57.Add(v58)
-		v60, v61 := v54.ConcatPermute(v59, v16), v54.ConcatPermute(v59, v18)
-		v62 := v60.Add(v61)
-		v63, v64 := v49.ToBits().InterleaveLoGrouped(v62.ToBits()).BitsToFloat32(), v49.ToBits().InterleaveHiGrouped(v62.ToBits()).BitsToFloat32()
-		v65 := v63.Add(v64)
-		v66, v67 := v36.ToBits().InterleaveLoGrouped(v65.ToBits()).BitsToFloat32(), v36.ToBits().InterleaveHiGrouped(v65.ToBits()).BitsToFloat32()
-		v68 := v66.Add(v67)
-		(*(*vf16)(dst)) = v68
+		v10, v11, v12, v13 := v7.Add(v9), sums[4], sums[12], (*(*vu16)(unsafe.Add(constants, 128)))
+		v14, v15 := v11.ConcatPermute(v12, v13), (*(*vu16)(unsafe.Add(constants, 192)))
+		v16 := v11.ConcatPermute(v12, v15)
+		v17, v18 := v14.Add(v16), (*(*vu16)(unsafe.Add(constants, 256)))
+		v19, v20 := v10.ConcatPermute(v17, v18), (*(*vu16)(unsafe.Add(constants, 320)))
+		v21 := v10.ConcatPermute(v17, v20)
+		v22, v23, v24, v25 := v19.Add(v21), sums[2], sums[10], (*(*vu16)(unsafe.Add(constants, 384)))
+		v26, v27 := v23.ConcatPermute(v24, v25), (*(*vu16)(unsafe.Add(constants, 448)))
+		v28 := v23.ConcatPermute(v24, v27)
+		v29, v30, v31, v32 := v26.Add(v28), sums[6], sums[14], (*(*vu16)(unsafe.Add(constants, 512)))
+		v33, v34 := v30.ConcatPermute(v31, v32), (*(*vu16)(unsafe.Add(constants, 576)))
+		v35 := v30.ConcatPermute(v31, v34)
+		v36, v37 := v33.Add(v35), (*(*vu16)(unsafe.Add(constants, 640)))
+		v38, v39 := v29.ConcatPermute(v36, v37), (*(*vu16)(unsafe.Add(constants, 704)))
+		v40 := v29.ConcatPermute(v36, v39)
+		v41 := v38.Add(v40)
+		v42, v43 := v22.ToBits().InterleaveLoGrouped(v41.ToBits()).BitsToFloat32(), v22.ToBits().InterleaveHiGrouped(v41.ToBits()).BitsToFloat32()
+		v44, v45, v46, v47 := v42.Add(v43), sums[1], sums[9], (*(*vu16)(unsafe.Add(constants, 768)))
+		v48, v49 := v45.ConcatPermute(v46, v47), (*(*vu16)(unsafe.Add(constants, 832)))
+		v50 := v45.ConcatPermute(v46, v49)
+		v51, v52, v53, v54 := v48.Add(v50), sums[5], sums[13], (*(*vu16)(unsafe.Add(constants, 896)))
+		v55, v56 := v52.ConcatPermute(v53, v54), (*(*vu16)(unsafe.Add(constants, 960)))
+		v57 := v52.ConcatPermute(v53, v56)
+		v58, v59 := v55.Add(v57), (*(*vu16)(unsafe.Add(constants, 1024)))
+		v60, v61 := v51.ConcatPermute(v58, v59), (*(*vu16)(unsafe.Add(constants, 1088)))
+		v62 := v51.ConcatPermute(v58, v61)
+		v63, v64, v65, v66 := v60.Add(v62), sums[3], sums[11], (*(*vu16)(unsafe.Add(constants, 1152)))
+		v67, v68 := v64.ConcatPermute(v65, v66), (*(*vu16)(unsafe.Add(constants, 1216)))
+		v69 := v64.ConcatPermute(v65, v68)
+		v70, v71, v72, v73 := v67.Add(v69), sums[7], sums[15], (*(*vu16)(unsafe.Add(constants, 1280)))
+		v74, v75 := v71.ConcatPermute(v72, v73), (*(*vu16)(unsafe.Add(constants, 1344)))
+		v76 := v71.ConcatPermute(v72, v75)
+		v77, v78 := v74.Add(v76), (*(*vu16)(unsafe.Add(constants, 1408)))
+		v79, v80 := v70.ConcatPermute(v77, v78), (*(*vu16)(unsafe.Add(constants, 1472)))
+		v81 := v70.ConcatPermute(v77, v80)
+		v82 := v79.Add(v81)
+		v83, v84 := v63.ToBits().InterleaveLoGrouped(v82.ToBits()).BitsToFloat32(), v63.ToBits().InterleaveHiGrouped(v82.ToBits()).BitsToFloat32()
+		v85 := v83.Add(v84)
+		v86, v87 := v44.ToBits().InterleaveLoGrouped(v85.ToBits()).BitsToFloat32(), v44.ToBits().InterleaveHiGrouped(v85.ToBits()).BitsToFloat32()
+		v88 := v86.Add(v87)
+		(*(*vf16)(dst)) = v88
 		dst = unsafe.Add(dst, 64)
 		ends = ends[len(some):]
 	}
@@ -86,6 +96,26 @@ func sumRunsx16(dst, values, masks unsafe.Pointer, ends []int32) {
 }
 
 var constantsx16 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
 	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,

@@ -1159,8 +1159,8 @@ func unpackComplex64x16(g grid) {
 		first, samples := g.at(0, panel, 8)
 		v := unsafe.Pointer(first)
 		for range g.rows {
-			v1, v2, v3 := (*(*vf16)(samples)), (*(*vf16)(unsafe.Add(samples, 64))), *(*vu16)(unsafe.Add(constants, 1984))
-			v4, v5 := v1.ConcatPermute(v2, v3), *(*vu16)(unsafe.Add(constants, 2048))
+			v1, v2, v3 := (*(*vf16)(samples)), (*(*vf16)(unsafe.Add(samples, 64))), (*(*vu16)(unsafe.Add(constants, 1984)))
+			v4, v5 := v1.ConcatPermute(v2, v3), (*(*vu16)(unsafe.Add(constants, 2048)))
 			v6 := v1.ConcatPermute(v2, v5)
 			(*(*vf16)(v)), (*(*vf16)(unsafe.Add(v, 64))) = v4, v6
 			v = unsafe.Add(v, 128)
@@ -1178,8 +1178,8 @@ func packComplex64x16(g grid) {
 		first, samples := g.at(0, panel, 8)
 		v := unsafe.Pointer(first)
 		for range g.rows {
-			v1, v2, v3 := (*(*vf16)(v)), (*(*vf16)(unsafe.Add(v, 64))), *(*vu16)(unsafe.Add(constants, 2112))
-			v4, v5 := v1.ConcatPermute(v2, v3), *(*vu16)(unsafe.Add(constants, 2176))
+			v1, v2, v3 := (*(*vf16)(v)), (*(*vf16)(unsafe.Add(v, 64))), (*(*vu16)(unsafe.Add(constants, 2112)))
+			v4, v5 := v1.ConcatPermute(v2, v3), (*(*vu16)(unsafe.Add(constants, 2176)))
 			v6 := v1.ConcatPermute(v2, v5)
 			(*(*vf16)(samples)), (*(*vf16)(unsafe.Add(samples, 64))) = v4, v6
 			v = unsafe.Add(v, 128)
@@ -1239,49 +1239,72 @@ func transposeRowsx16(dst, src square) {
 		v9, v10 := *(*vf16)(unsafe.Add(from, int(fromRows[8])*VecBytes)), *(*vf16)(unsafe.Add(from, int(fromRows[9])*VecBytes))
 		v11, v12 := *(*vf16)(unsafe.Add(from, int(fromRows[10])*VecBytes)), *(*vf16)(unsafe.Add(from, int(fromRows[11])*VecBytes))
 		v13, v14 := *(*vf16)(unsafe.Add(from, int(fromRows[12])*VecBytes)), *(*vf16)(unsafe.Add(from, int(fromRows[13])*VecBytes))
-		v15, v16, v17 := *(*vf16)(unsafe.Add(from, int(fromRows[14])*VecBytes)), *(*vf16)(unsafe.Add(from, int(fromRows[15])*VecBytes)), *(*vu16)(unsafe.Add(constants, 2240))
-		v18, v19 := v1.ConcatPermute(v9, v17), *(*vu16)(unsafe.Add(constants, 2304))
-		v20, v21, v22, v23 := v1.ConcatPermute(v9, v19), v2.ConcatPermute(v10, v17), v2.ConcatPermute(v10, v19), v3.ConcatPermute(v11, v17)
-		v24, v25, v26, v27 := v3.ConcatPermute(v11, v19), v4.ConcatPermute(v12, v17), v4.ConcatPermute(v12, v19), v5.ConcatPermute(v13, v17)
-		v28, v29, v30, v31 := v5.ConcatPermute(v13, v19), v6.ConcatPermute(v14, v17), v6.ConcatPermute(v14, v19), v7.ConcatPermute(v15, v17)
-		v32, v33, v34, v35 := v7.ConcatPermute(v15, v19), v8.ConcatPermute(v16, v17), v8.ConcatPermute(v16, v19), *(*vu16)(unsafe.Add(constants, 2368))
-		v36, v37 := v18.ConcatPermute(v27, v35), *(*vu16)(unsafe.Add(constants, 2432))
-		v38, v39, v40, v41 := v18.ConcatPermute(v27, v37), v21.ConcatPermute(v29, v35), v21.ConcatPermute(v29, v37), v23.ConcatPermute(v31, v35)
-		v42, v43, v44, v45 := v23.ConcatPermute(v31, v37), v25.ConcatPermute(v33, v35), v25.ConcatPermute(v33, v37), v20.ConcatPermute(v28, v35)
-		v46, v47, v48, v49 := v20.ConcatPermute(v28, v37), v22.ConcatPermute(v30, v35), v22.ConcatPermute(v30, v37), v24.ConcatPermute(v32, v35)
-		v50, v51, v52 := v24.ConcatPermute(v32, v37), v26.ConcatPermute(v34, v35), v26.ConcatPermute(v34, v37)
-		v53, v54 := v36.ToBits().InterleaveLoGrouped(v41.ToBits()).BitsToFloat32(), v36.ToBits().InterleaveHiGrouped(v41.ToBits()).BitsToFloat32()
-		v55, v56 := v39.ToBits().InterleaveLoGrouped(v43.ToBits()).BitsToFloat32(), v39.ToBits().InterleaveHiGrouped(v43.ToBits()).BitsToFloat32()
-		v57, v58 := v38.ToBits().InterleaveLoGrouped(v42.ToBits()).BitsToFloat32(), v38.ToBits().InterleaveHiGrouped(v42.ToBits()).BitsToFloat32()
-		v59, v60 := v40.ToBits().InterleaveLoGrouped(v44.ToBits()).BitsToFloat32(), v40.ToBits().InterleaveHiGrouped(v44.ToBits()).BitsToFloat32()
-		v61, v62 := v45.ToBits().InterleaveLoGrouped(v49.ToBits()).BitsToFloat32(), v45.ToBits().InterleaveHiGrouped(v49.ToBits()).BitsToFloat32()
-		v63, v64 := v47.ToBits().InterleaveLoGrouped(v51.ToBits()).BitsToFloat32(), v47.ToBits().InterleaveHiGrouped(v51.ToBits()).BitsToFloat32()
-		v65, v66 := v46.ToBits().InterleaveLoGrouped(v50.ToBits()).BitsToFloat32(), v46.ToBits().InterleaveHiGrouped(v50.ToBits()).BitsToFloat32()
-		v67, v68 := v48.ToBits().InterleaveLoGrouped(v52.ToBits()).BitsToFloat32(), v48.ToBits().InterleaveHiGrouped(v52.ToBits()).BitsToFloat32()
-		v69, v70 := v53.ToBits().InterleaveLoGrouped(v55.ToBits()).BitsToFloat32(), v53.ToBits().InterleaveHiGrouped(v55.ToBits()).BitsToFloat32()
-		v71, v72 := v54.ToBits().InterleaveLoGrouped(v56.ToBits()).BitsToFloat32(), v54.ToBits().InterleaveHiGrouped(v56.ToBits()).BitsToFloat32()
-		v73, v74 := v57.ToBits().InterleaveLoGrouped(v59.ToBits()).BitsToFloat32(), v57.ToBits().InterleaveHiGrouped(v59.ToBits()).BitsToFloat32()
-		v75, v76 := v58.ToBits().InterleaveLoGrouped(v60.ToBits()).BitsToFloat32(), v58.ToBits().InterleaveHiGrouped(v60.ToBits()).BitsToFloat32()
-		v77, v78 := v61.ToBits().InterleaveLoGrouped(v63.ToBits()).BitsToFloat32(), v61.ToBits().InterleaveHiGrouped(v63.ToBits()).BitsToFloat32()
-		v79, v80 := v62.ToBits().InterleaveLoGrouped(v64.ToBits()).BitsToFloat32(), v62.ToBits().InterleaveHiGrouped(v64.ToBits()).BitsToFloat32()
-		v81, v82 := v65.ToBits().InterleaveLoGrouped(v67.ToBits()).BitsToFloat32(), v65.ToBits().InterleaveHiGrouped(v67.ToBits()).BitsToFloat32()
-		v83, v84 := v66.ToBits().InterleaveLoGrouped(v68.ToBits()).BitsToFloat32(), v66.ToBits().InterleaveHiGrouped(v68.ToBits()).BitsToFloat32()
-		*(*vf16)(unsafe.Add(to, int(toRows[0])*VecBytes)) = v69
-		*(*vf16)(unsafe.Add(to, int(toRows[1])*VecBytes)) = v70
-		*(*vf16)(unsafe.Add(to, int(toRows[2])*VecBytes)) = v71
-		*(*vf16)(unsafe.Add(to, int(toRows[3])*VecBytes)) = v72
-		*(*vf16)(unsafe.Add(to, int(toRows[4])*VecBytes)) = v73
-		*(*vf16)(unsafe.Add(to, int(toRows[5])*VecBytes)) = v74
-		*(*vf16)(unsafe.Add(to, int(toRows[6])*VecBytes)) = v75
-		*(*vf16)(unsafe.Add(to, int(toRows[7])*VecBytes)) = v76
-		*(*vf16)(unsafe.Add(to, int(toRows[8])*VecBytes)) = v77
-		*(*vf16)(unsafe.Add(to, int(toRows[9])*VecBytes)) = v78
-		*(*vf16)(unsafe.Add(to, int(toRows[10])*VecBytes)) = v79
-		*(*vf16)(unsafe.Add(to, int(toRows[11])*VecBytes)) = v80
-		*(*vf16)(unsafe.Add(to, int(toRows[12])*VecBytes)) = v81
-		*(*vf16)(unsafe.Add(to, int(toRows[13])*VecBytes)) = v82
-		*(*vf16)(unsafe.Add(to, int(toRows[14])*VecBytes)) = v83
-		*(*vf16)(unsafe.Add(to, int(toRows[15])*VecBytes)) = v84
+		v15, v16 := *(*vf16)(unsafe.Add(from, int(fromRows[14])*VecBytes)), *(*vf16)(unsafe.Add(from, int(fromRows[15])*VecBytes))
+		v17 := (*(*vu16)(unsafe.Add(constants, 2240)))
+		v18, v19 := v1.ConcatPermute(v9, v17), (*(*vu16)(unsafe.Add(constants, 2304)))
+		v20, v21 := v1.ConcatPermute(v9, v19), (*(*vu16)(unsafe.Add(constants, 2368)))
+		v22, v23 := v2.ConcatPermute(v10, v21), (*(*vu16)(unsafe.Add(constants, 2432)))
+		v24, v25 := v2.ConcatPermute(v10, v23), (*(*vu16)(unsafe.Add(constants, 2496)))
+		v26, v27 := v3.ConcatPermute(v11, v25), (*(*vu16)(unsafe.Add(constants, 2560)))
+		v28, v29 := v3.ConcatPermute(v11, v27), (*(*vu16)(unsafe.Add(constants, 2624)))
+		v30, v31 := v4.ConcatPermute(v12, v29), (*(*vu16)(unsafe.Add(constants, 2688)))
+		v32, v33 := v4.ConcatPermute(v12, v31), (*(*vu16)(unsafe.Add(constants, 2752)))
+		v34, v35 := v5.ConcatPermute(v13, v33), (*(*vu16)(unsafe.Add(constants, 2816)))
+		v36, v37 := v5.ConcatPermute(v13, v35), (*(*vu16)(unsafe.Add(constants, 2880)))
+		v38, v39 := v6.ConcatPermute(v14, v37), (*(*vu16)(unsafe.Add(constants, 2944)))
+		v40, v41 := v6.ConcatPermute(v14, v39), (*(*vu16)(unsafe.Add(constants, 3008)))
+		v42, v43 := v7.ConcatPermute(v15, v41), (*(*vu16)(unsafe.Add(constants, 3072)))
+		v44, v45 := v7.ConcatPermute(v15, v43), (*(*vu16)(unsafe.Add(constants, 3136)))
+		v46, v47 := v8.ConcatPermute(v16, v45), (*(*vu16)(unsafe.Add(constants, 3200)))
+		v48, v49 := v8.ConcatPermute(v16, v47), (*(*vu16)(unsafe.Add(constants, 3264)))
+		v50, v51 := v18.ConcatPermute(v34, v49), (*(*vu16)(unsafe.Add(constants, 3328)))
+		v52, v53 := v18.ConcatPermute(v34, v51), (*(*vu16)(unsafe.Add(constants, 3392)))
+		v54, v55 := v22.ConcatPermute(v38, v53), (*(*vu16)(unsafe.Add(constants, 3456)))
+		v56, v57 := v22.ConcatPermute(v38, v55), (*(*vu16)(unsafe.Add(constants, 3520)))
+		v58, v59 := v26.ConcatPermute(v42, v57), (*(*vu16)(unsafe.Add(constants, 3584)))
+		v60, v61 := v26.ConcatPermute(v42, v59), (*(*vu16)(unsafe.Add(constants, 3648)))
+		v62, v63 := v30.ConcatPermute(v46, v61), (*(*vu16)(unsafe.Add(constants, 3712)))
+		v64, v65 := v30.ConcatPermute(v46, v63), (*(*vu16)(unsafe.Add(constants, 3776)))
+		v66, v67 := v20.ConcatPermute(v36, v65), (*(*vu16)(unsafe.Add(constants, 3840)))
+		v68, v69 := v20.ConcatPermute(v36, v67), (*(*vu16)(unsafe.Add(constants, 3904)))
+		v70, v71 := v24.ConcatPermute(v40, v69), (*(*vu16)(unsafe.Add(constants, 3968)))
+		v72, v73 := v24.ConcatPermute(v40, v71), (*(*vu16)(unsafe.Add(constants, 4032)))
+		v74, v75 := v28.ConcatPermute(v44, v73), (*(*vu16)(unsafe.Add(constants, 4096)))
+		v76, v77 := v28.ConcatPermute(v44, v75), (*(*vu16)(unsafe.Add(constants, 4160)))
+		v78, v79 := v32.ConcatPermute(v48, v77), (*(*vu16)(unsafe.Add(constants, 4224)))
+		v80, v81 := v32.ConcatPermute(v48, v79), v50.ToBits().InterleaveLoGrouped(v58.ToBits()).BitsToFloat32()
+		v82, v83 := v50.ToBits().InterleaveHiGrouped(v58.ToBits()).BitsToFloat32(), v54.ToBits().InterleaveLoGrouped(v62.ToBits()).BitsToFloat32()
+		v84, v85 := v54.ToBits().InterleaveHiGrouped(v62.ToBits()).BitsToFloat32(), v52.ToBits().InterleaveLoGrouped(v60.ToBits()).BitsToFloat32()
+		v86, v87 := v52.ToBits().InterleaveHiGrouped(v60.ToBits()).BitsToFloat32(), v56.ToBits().InterleaveLoGrouped(v64.ToBits()).BitsToFloat32()
+		v88, v89 := v56.ToBits().InterleaveHiGrouped(v64.ToBits()).BitsToFloat32(), v66.ToBits().InterleaveLoGrouped(v74.ToBits()).BitsToFloat32()
+		v90, v91 := v66.ToBits().InterleaveHiGrouped(v74.ToBits()).BitsToFloat32(), v70.ToBits().InterleaveLoGrouped(v78.ToBits()).BitsToFloat32()
+		v92, v93 := v70.ToBits().InterleaveHiGrouped(v78.ToBits()).BitsToFloat32(), v68.ToBits().InterleaveLoGrouped(v76.ToBits()).BitsToFloat32()
+		v94, v95 := v68.ToBits().InterleaveHiGrouped(v76.ToBits()).BitsToFloat32(), v72.ToBits().InterleaveLoGrouped(v80.ToBits()).BitsToFloat32()
+		v96, v97 := v72.ToBits().InterleaveHiGrouped(v80.ToBits()).BitsToFloat32(), v81.ToBits().InterleaveLoGrouped(v83.ToBits()).BitsToFloat32()
+		v98, v99 := v81.ToBits().InterleaveHiGrouped(v83.ToBits()).BitsToFloat32(), v82.ToBits().InterleaveLoGrouped(v84.ToBits()).BitsToFloat32()
+		v100, v101 := v82.ToBits().InterleaveHiGrouped(v84.ToBits()).BitsToFloat32(), v85.ToBits().InterleaveLoGrouped(v87.ToBits()).BitsToFloat32()
+		v102, v103 := v85.ToBits().InterleaveHiGrouped(v87.ToBits()).BitsToFloat32(), v86.ToBits().InterleaveLoGrouped(v88.ToBits()).BitsToFloat32()
+		v104, v105 := v86.ToBits().InterleaveHiGrouped(v88.ToBits()).BitsToFloat32(), v89.ToBits().InterleaveLoGrouped(v91.ToBits()).BitsToFloat32()
+		v106, v107 := v89.ToBits().InterleaveHiGrouped(v91.ToBits()).BitsToFloat32(), v90.ToBits().InterleaveLoGrouped(v92.ToBits()).BitsToFloat32()
+		v108, v109 := v90.ToBits().InterleaveHiGrouped(v92.ToBits()).BitsToFloat32(), v93.ToBits().InterleaveLoGrouped(v95.ToBits()).BitsToFloat32()
+		v110, v111 := v93.ToBits().InterleaveHiGrouped(v95.ToBits()).BitsToFloat32(), v94.ToBits().InterleaveLoGrouped(v96.ToBits()).BitsToFloat32()
+		v112 := v94.ToBits().InterleaveHiGrouped(v96.ToBits()).BitsToFloat32()
+		*(*vf16)(unsafe.Add(to, int(toRows[0])*VecBytes)) = v97
+		*(*vf16)(unsafe.Add(to, int(toRows[1])*VecBytes)) = v98
+		*(*vf16)(unsafe.Add(to, int(toRows[2])*VecBytes)) = v99
+		*(*vf16)(unsafe.Add(to, int(toRows[3])*VecBytes)) = v100
+		*(*vf16)(unsafe.Add(to, int(toRows[4])*VecBytes)) = v101
+		*(*vf16)(unsafe.Add(to, int(toRows[5])*VecBytes)) = v102
+		*(*vf16)(unsafe.Add(to, int(toRows[6])*VecBytes)) = v103
+		*(*vf16)(unsafe.Add(to, int(toRows[7])*VecBytes)) = v104
+		*(*vf16)(unsafe.Add(to, int(toRows[8])*VecBytes)) = v105
+		*(*vf16)(unsafe.Add(to, int(toRows[9])*VecBytes)) = v106
+		*(*vf16)(unsafe.Add(to, int(toRows[10])*VecBytes)) = v107
+		*(*vf16)(unsafe.Add(to, int(toRows[11])*VecBytes)) = v108
+		*(*vf16)(unsafe.Add(to, int(toRows[12])*VecBytes)) = v109
+		*(*vf16)(unsafe.Add(to, int(toRows[13])*VecBytes)) = v110
+		*(*vf16)(unsafe.Add(to, int(toRows[14])*VecBytes)) = v111
+		*(*vf16)(unsafe.Add(to, int(toRows[15])*VecBytes)) = v112
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -1293,7 +1316,7 @@ func packBlocksx16(blocks []BlockPair, back int) {
 	var peaks [blockRun][16]uint32
 	var scales [blockRun]uint32
 	var units [blockRun]float32
-	v1, v2 := *(*vu16)(unsafe.Add(constants, 2496)), *(*vu16)(unsafe.Add(constants, 2560))
+	v1, v2 := *(*vu16)(unsafe.Add(constants, 4288)), *(*vu16)(unsafe.Add(constants, 4352))
 	for n := range blocks[:min(len(blocks), blockRun)] {
 		src, peak := blocks[n].Vecs, v2
 		v3 := (*(*vu16)(src))
@@ -1326,114 +1349,124 @@ func packBlocksx16(blocks []BlockPair, back int) {
 	}
 	for n := 0; n < min(len(blocks), blockRun); n += 16 {
 		group := unsafe.Pointer(&peaks[n])
-		v33, v34, v35 := (*(*vf16)(group)), (*(*vf16)(unsafe.Add(group, 512))), *(*vu16)(unsafe.Add(constants, 2240))
-		v36, v37 := v33.ConcatPermute(v34, v35), *(*vu16)(unsafe.Add(constants, 2304))
+		v33, v34, v35 := (*(*vf16)(group)), (*(*vf16)(unsafe.Add(group, 512))), (*(*vu16)(unsafe.Add(constants, 4416)))
+		v36, v37 := v33.ConcatPermute(v34, v35), (*(*vu16)(unsafe.Add(constants, 4480)))
 		v38 := v33.ConcatPermute(v34, v37)
-		v39, v40, v41 := v36.Max(v38), (*(*vf16)(unsafe.Add(group, 256))), (*(*vf16)(unsafe.Add(group, 768)))
-		v42, v43 := v40.ConcatPermute(v41, v35), v40.ConcatPermute(v41, v37)
-		v44, v45 := v42.Max(v43), *(*vu16)(unsafe.Add(constants, 2368))
-		v46, v47 := v39.ConcatPermute(v44, v45), *(*vu16)(unsafe.Add(constants, 2432))
-		v48 := v39.ConcatPermute(v44, v47)
-		v49, v50, v51 := v46.Max(v48), (*(*vf16)(unsafe.Add(group, 128))), (*(*vf16)(unsafe.Add(group, 640)))
-		v52, v53 := v50.ConcatPermute(v51, v35), v50.ConcatPermute(v51, v37)
-		v54, v55, v56 := v52.Max(v53), (*(*vf16)(unsafe.Add(group, 384))), (*(*vf16)(unsafe.Add(group, 896)))
-		v57, v58 := v55.ConcatPermute(v56, v35), v55.ConcatPermute(v56, v37)
-		v59 := v57.Max(v58)
-		v60, v61 := v54.ConcatPermute(v59, v45), v54.ConcatPermute(v59, v47)
-		v62 := v60.Max(v61)
-		v63, v64 := v49.ToBits().InterleaveLoGrouped(v62.ToBits()).BitsToFloat32(), v49.ToBits().InterleaveHiGrouped(v62.ToBits()).BitsToFloat32()
-		v65, v66, v67 := v63.Max(v64), (*(*vf16)(unsafe.Add(group, 64))), (*(*vf16)(unsafe.Add(group, 576)))
-		v68, v69 := v66.ConcatPermute(v67, v35), v66.ConcatPermute(v67, v37)
-		v70, v71, v72 := v68.Max(v69), (*(*vf16)(unsafe.Add(group, 320))), (*(*vf16)(unsafe.Add(group, 832)))
-		v73, v74 := v71.ConcatPermute(v72, v35), v71.ConcatPermute(v72, v37)
-		v75 := v73.Max(v74)
-		v76, v77 := v70.ConcatPermute(v75, v45), v70.ConcatPermute(v75, v47)
-		v78, v79, v80 := v76.Max(v77), (*(*vf16)(unsafe.Add(group, 192))), (*(*vf16)(unsafe.Add(group, 704)))
-		v81, v82 := v79.ConcatPermute(v80, v35), v79.ConcatPermute(v80, v37)
-		v83, v84, v85 := v81.Max(v82), (*(*vf16)(unsafe.Add(group, 448))), (*(*vf16)(unsafe.Add(group, 960)))
-		v86, v87 := v84.ConcatPermute(v85, v35), v84.ConcatPermute(v85, v37)
-		v88 := v86.Max(v87)
-		v89, v90 := v83.ConcatPermute(v88, v45), v83.ConcatPermute(v88, v47)
-		v91 := v89.Max(v90)
-		v92, v93 := v78.ToBits().InterleaveLoGrouped(v91.ToBits()).BitsToFloat32(), v78.ToBits().InterleaveHiGrouped(v91.ToBits()).BitsToFloat32()
-		v94 := v92.Max(v93)
-		v95, v96 := v65.ToBits().InterleaveLoGrouped(v94.ToBits()).BitsToFloat32(), v65.ToBits().InterleaveHiGrouped(v94.ToBits()).BitsToFloat32()
-		v97, v98 := v95.Max(v96), *(*vf16)(unsafe.Add(constants, 1216))
-		v99 := v98.Div(v97)
-		*(*vf16)(unsafe.Pointer(&scales[n])), *(*vf16)(unsafe.Pointer(&units[n])) = v97, v99
+		v39, v40, v41, v42 := v36.Max(v38), (*(*vf16)(unsafe.Add(group, 256))), (*(*vf16)(unsafe.Add(group, 768))), (*(*vu16)(unsafe.Add(constants, 4544)))
+		v43, v44 := v40.ConcatPermute(v41, v42), (*(*vu16)(unsafe.Add(constants, 4608)))
+		v45 := v40.ConcatPermute(v41, v44)
+		v46, v47 := v43.Max(v45), (*(*vu16)(unsafe.Add(constants, 4672)))
+		v48, v49 := v39.ConcatPermute(v46, v47), (*(*vu16)(unsafe.Add(constants, 4736)))
+		v50 := v39.ConcatPermute(v46, v49)
+		v51, v52, v53, v54 := v48.Max(v50), (*(*vf16)(unsafe.Add(group, 128))), (*(*vf16)(unsafe.Add(group, 640))), (*(*vu16)(unsafe.Add(constants, 4800)))
+		v55, v56 := v52.ConcatPermute(v53, v54), (*(*vu16)(unsafe.Add(constants, 4864)))
+		v57 := v52.ConcatPermute(v53, v56)
+		v58, v59, v60, v61 := v55.Max(v57), (*(*vf16)(unsafe.Add(group, 384))), (*(*vf16)(unsafe.Add(group, 896))), (*(*vu16)(unsafe.Add(constants, 4928)))
+		v62, v63 := v59.ConcatPermute(v60, v61), (*(*vu16)(unsafe.Add(constants, 4992)))
+		v64 := v59.ConcatPermute(v60, v63)
+		v65, v66 := v62.Max(v64), (*(*vu16)(unsafe.Add(constants, 5056)))
+		v67, v68 := v58.ConcatPermute(v65, v66), (*(*vu16)(unsafe.Add(constants, 5120)))
+		v69 := v58.ConcatPermute(v65, v68)
+		v70 := v67.Max(v69)
+		v71, v72 := v51.ToBits().InterleaveLoGrouped(v70.ToBits()).BitsToFloat32(), v51.ToBits().InterleaveHiGrouped(v70.ToBits()).BitsToFloat32()
+		v73, v74, v75, v76 := v71.Max(v72), (*(*vf16)(unsafe.Add(group, 64))), (*(*vf16)(unsafe.Add(group, 576))), (*(*vu16)(unsafe.Add(constants, 5184)))
+		v77, v78 := v74.ConcatPermute(v75, v76), (*(*vu16)(unsafe.Add(constants, 5248)))
+		v79 := v74.ConcatPermute(v75, v78)
+		v80, v81, v82, v83 := v77.Max(v79), (*(*vf16)(unsafe.Add(group, 320))), (*(*vf16)(unsafe.Add(group, 832))), (*(*vu16)(unsafe.Add(constants, 5312)))
+		v84, v85 := v81.ConcatPermute(v82, v83), (*(*vu16)(unsafe.Add(constants, 5376)))
+		v86 := v81.ConcatPermute(v82, v85)
+		v87, v88 := v84.Max(v86), (*(*vu16)(unsafe.Add(constants, 5440)))
+		v89, v90 := v80.ConcatPermute(v87, v88), (*(*vu16)(unsafe.Add(constants, 5504)))
+		v91 := v80.ConcatPermute(v87, v90)
+		v92, v93, v94, v95 := v89.Max(v91), (*(*vf16)(unsafe.Add(group, 192))), (*(*vf16)(unsafe.Add(group, 704))), (*(*vu16)(unsafe.Add(constants, 5568)))
+		v96, v97 := v93.ConcatPermute(v94, v95), (*(*vu16)(unsafe.Add(constants, 5632)))
+		v98 := v93.ConcatPermute(v94, v97)
+		v99, v100, v101, v102 := v96.Max(v98), (*(*vf16)(unsafe.Add(group, 448))), (*(*vf16)(unsafe.Add(group, 960))), (*(*vu16)(unsafe.Add(constants, 5696)))
+		v103, v104 := v100.ConcatPermute(v101, v102), (*(*vu16)(unsafe.Add(constants, 5760)))
+		v105 := v100.ConcatPermute(v101, v104)
+		v106, v107 := v103.Max(v105), (*(*vu16)(unsafe.Add(constants, 5824)))
+		v108, v109 := v99.ConcatPermute(v106, v107), (*(*vu16)(unsafe.Add(constants, 5888)))
+		v110 := v99.ConcatPermute(v106, v109)
+		v111 := v108.Max(v110)
+		v112, v113 := v92.ToBits().InterleaveLoGrouped(v111.ToBits()).BitsToFloat32(), v92.ToBits().InterleaveHiGrouped(v111.ToBits()).BitsToFloat32()
+		v114 := v112.Max(v113)
+		v115, v116 := v73.ToBits().InterleaveLoGrouped(v114.ToBits()).BitsToFloat32(), v73.ToBits().InterleaveHiGrouped(v114.ToBits()).BitsToFloat32()
+		v117, v118 := v115.Max(v116), *(*vf16)(unsafe.Add(constants, 1216))
+		v119 := v118.Div(v117)
+		*(*vf16)(unsafe.Pointer(&scales[n])), *(*vf16)(unsafe.Pointer(&units[n])) = v117, v119
 	}
-	v100, v101, v102 := *(*vf16)(unsafe.Add(constants, 2624)), *(*vu16)(unsafe.Add(constants, 2688)), *(*vu16)(unsafe.Add(constants, 2752))
-	v103 := *(*vu16)(unsafe.Add(constants, 2816))
+	v120, v121, v122 := *(*vf16)(unsafe.Add(constants, 5952)), *(*vu16)(unsafe.Add(constants, 6016)), *(*vu16)(unsafe.Add(constants, 6080))
+	v123 := *(*vu16)(unsafe.Add(constants, 6144))
 	for n, block := range blocks {
 		dst, src := block.Packed, block.Vecs
-		v104, v105 := archsimd.BroadcastFloat32x16(units[n]), unsafe.Add(src, -back)
-		v106 := unsafe.Add(v105, -back)
-		v107 := unsafe.Add(v106, -back)
-		v108 := (*(*vf16)(v107))
-		v109 := v108.Mul(v104)
-		v110 := v109.Mul(v100)
-		v111 := v110.ConvertToInt32().ToBits()
-		v112 := v111.Add(v101)
-		v113 := v112.ShiftAllRight(8)
-		v114, v115 := v113.And(v103), (*(*vf16)(src))
-		v116 := v115.Mul(v104)
-		v117 := v116.Mul(v100)
-		v118 := v117.ConvertToInt32().ToBits()
-		v119 := v118.Add(v101)
-		v120 := v119.And(v102)
-		v121 := v120.Or(v114)
-		(*(*vu16)(dst)) = v121
-		v122 := v112.ShiftAllRight(16)
-		v123, v124 := v122.And(v103), (*(*vf16)(v105))
-		v125 := v124.Mul(v104)
-		v126 := v125.Mul(v100)
-		v127 := v126.ConvertToInt32().ToBits()
-		v128 := v127.Add(v101)
-		v129 := v128.And(v102)
-		v130 := v129.Or(v123)
-		(*(*vu16)(unsafe.Add(dst, 128))) = v130
-		v131, v132 := v112.ShiftAllRight(24), (*(*vf16)(v106))
-		v133 := v132.Mul(v104)
-		v134 := v133.Mul(v100)
-		v135 := v134.ConvertToInt32().ToBits()
-		v136 := v135.Add(v101)
-		v137 := v136.And(v102)
-		v138 := v137.Or(v131)
-		(*(*vu16)(unsafe.Add(dst, 256))) = v138
-		v139 := unsafe.Add(src, -back)
-		v140 := unsafe.Add(v139, -back)
-		v141 := unsafe.Add(v140, -back)
-		v142 := (*(*vf16)(unsafe.Add(v141, 64)))
-		v143 := v142.Mul(v104)
-		v144 := v143.Mul(v100)
-		v145 := v144.ConvertToInt32().ToBits()
-		v146 := v145.Add(v101)
-		v147 := v146.ShiftAllRight(8)
-		v148, v149 := v147.And(v103), (*(*vf16)(unsafe.Add(src, 64)))
-		v150 := v149.Mul(v104)
-		v151 := v150.Mul(v100)
-		v152 := v151.ConvertToInt32().ToBits()
-		v153 := v152.Add(v101)
-		v154 := v153.And(v102)
-		v155 := v154.Or(v148)
-		(*(*vu16)(unsafe.Add(dst, 64))) = v155
-		v156 := v146.ShiftAllRight(16)
-		v157, v158 := v156.And(v103), (*(*vf16)(unsafe.Add(v139, 64)))
-		v159 := v158.Mul(v104)
-		v160 := v159.Mul(v100)
-		v161 := v160.ConvertToInt32().ToBits()
-		v162 := v161.Add(v101)
-		v163 := v162.And(v102)
-		v164 := v163.Or(v157)
-		(*(*vu16)(unsafe.Add(dst, 192))) = v164
-		v165, v166 := v146.ShiftAllRight(24), (*(*vf16)(unsafe.Add(v140, 64)))
-		v167 := v166.Mul(v104)
-		v168 := v167.Mul(v100)
-		v169 := v168.ConvertToInt32().ToBits()
-		v170 := v169.Add(v101)
-		v171 := v170.And(v102)
-		v172 := v171.Or(v165)
-		(*(*vu16)(unsafe.Add(dst, 320))) = v172
+		v124, v125 := archsimd.BroadcastFloat32x16(units[n]), unsafe.Add(src, -back)
+		v126 := unsafe.Add(v125, -back)
+		v127 := unsafe.Add(v126, -back)
+		v128 := (*(*vf16)(v127))
+		v129 := v128.Mul(v124)
+		v130 := v129.Mul(v120)
+		v131 := v130.ConvertToInt32().ToBits()
+		v132 := v131.Add(v121)
+		v133 := v132.ShiftAllRight(8)
+		v134, v135 := v133.And(v123), (*(*vf16)(src))
+		v136 := v135.Mul(v124)
+		v137 := v136.Mul(v120)
+		v138 := v137.ConvertToInt32().ToBits()
+		v139 := v138.Add(v121)
+		v140 := v139.And(v122)
+		v141 := v140.Or(v134)
+		(*(*vu16)(dst)) = v141
+		v142 := v132.ShiftAllRight(16)
+		v143, v144 := v142.And(v123), (*(*vf16)(v125))
+		v145 := v144.Mul(v124)
+		v146 := v145.Mul(v120)
+		v147 := v146.ConvertToInt32().ToBits()
+		v148 := v147.Add(v121)
+		v149 := v148.And(v122)
+		v150 := v149.Or(v143)
+		(*(*vu16)(unsafe.Add(dst, 128))) = v150
+		v151, v152 := v132.ShiftAllRight(24), (*(*vf16)(v126))
+		v153 := v152.Mul(v124)
+		v154 := v153.Mul(v120)
+		v155 := v154.ConvertToInt32().ToBits()
+		v156 := v155.Add(v121)
+		v157 := v156.And(v122)
+		v158 := v157.Or(v151)
+		(*(*vu16)(unsafe.Add(dst, 256))) = v158
+		v159 := unsafe.Add(src, -back)
+		v160 := unsafe.Add(v159, -back)
+		v161 := unsafe.Add(v160, -back)
+		v162 := (*(*vf16)(unsafe.Add(v161, 64)))
+		v163 := v162.Mul(v124)
+		v164 := v163.Mul(v120)
+		v165 := v164.ConvertToInt32().ToBits()
+		v166 := v165.Add(v121)
+		v167 := v166.ShiftAllRight(8)
+		v168, v169 := v167.And(v123), (*(*vf16)(unsafe.Add(src, 64)))
+		v170 := v169.Mul(v124)
+		v171 := v170.Mul(v120)
+		v172 := v171.ConvertToInt32().ToBits()
+		v173 := v172.Add(v121)
+		v174 := v173.And(v122)
+		v175 := v174.Or(v168)
+		(*(*vu16)(unsafe.Add(dst, 64))) = v175
+		v176 := v166.ShiftAllRight(16)
+		v177, v178 := v176.And(v123), (*(*vf16)(unsafe.Add(v159, 64)))
+		v179 := v178.Mul(v124)
+		v180 := v179.Mul(v120)
+		v181 := v180.ConvertToInt32().ToBits()
+		v182 := v181.Add(v121)
+		v183 := v182.And(v122)
+		v184 := v183.Or(v177)
+		(*(*vu16)(unsafe.Add(dst, 192))) = v184
+		v185, v186 := v166.ShiftAllRight(24), (*(*vf16)(unsafe.Add(v160, 64)))
+		v187 := v186.Mul(v124)
+		v188 := v187.Mul(v120)
+		v189 := v188.ConvertToInt32().ToBits()
+		v190 := v189.Add(v121)
+		v191 := v190.And(v122)
+		v192 := v191.Or(v185)
+		(*(*vu16)(unsafe.Add(dst, 320))) = v192
 		*(*uint32)(unsafe.Add(dst, 3*VecBytes)) = scales[n]
 	}
 	archsimd.ClearAVXUpperBits()
@@ -1443,7 +1476,7 @@ func packBlocksx16(blocks []BlockPair, back int) {
 //go:nocheckptr
 func unpackBlocksx16(blocks []BlockPair, back int) {
 	constants := constantsx16
-	v1, v2, v3 := *(*vf16)(unsafe.Add(constants, 2880)), *(*vu16)(unsafe.Add(constants, 2752)), *(*vu16)(unsafe.Add(constants, 2816))
+	v1, v2, v3 := *(*vf16)(unsafe.Add(constants, 6208)), *(*vu16)(unsafe.Add(constants, 6080)), *(*vu16)(unsafe.Add(constants, 6144))
 	for _, block := range blocks {
 		dst, src := block.Vecs, block.Packed
 		v4, v5, v6, v7 := archsimd.BroadcastFloat32x16(*(*float32)(unsafe.Add(src, 3*VecBytes))), (*(*vu16)(src)), (*(*vu16)(unsafe.Add(src, 128))), (*(*vu16)(unsafe.Add(src, 256)))
@@ -1532,10 +1565,62 @@ var constantsx16 = unsafe.Pointer(&AlignedCopy([]uint32{
 	0x8, 0x18, 0x9, 0x19, 0xa, 0x1a, 0xb, 0x1b, 0xc, 0x1c, 0xd, 0x1d, 0xe, 0x1e, 0xf, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
 	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
 	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff,
 	0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000, 0x800000,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8, 0x4efffff8,
 	0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80,
 	0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00, 0xffffff00,

@@ -586,78 +586,79 @@ func fromFloat32x16(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack
 	constants := constantsx16
 	var total vf16
 	for ; n > 0; n-- {
-		v1, v2, v3 := (*(*vf16)(src)), (*(*vf16)(unsafe.Add(src, 64))), *(*vu16)(unsafe.Add(constants, 832))
-		v4, v5 := v1.ConcatPermute(v2, v3), *(*vu16)(unsafe.Add(constants, 896))
+		v1, v2, v3 := (*(*vf16)(src)), (*(*vf16)(unsafe.Add(src, 64))), (*(*vu16)(unsafe.Add(constants, 832)))
+		v4, v5 := v1.ConcatPermute(v2, v3), (*(*vu16)(unsafe.Add(constants, 896)))
 		v6, v7 := v1.ConcatPermute(v2, v5), v4.Mul(v4)
 		v8, v9 := v6.Add(vf16{}).MulAdd(v6, v7), unsafe.Add(src, -srcBack)
-		v10, v11 := (*(*vf16)(v9)), (*(*vf16)(unsafe.Add(v9, 64)))
-		v12, v13 := v10.ConcatPermute(v11, v3), v10.ConcatPermute(v11, v5)
-		v14 := v12.Add(vf16{}).MulAdd(v12, v8)
-		v15, v16 := v13.Add(vf16{}).MulAdd(v13, v14), unsafe.Add(v9, -srcBack)
-		v17, v18 := (*(*vf16)(v16)), (*(*vf16)(unsafe.Add(v16, 64)))
-		v19, v20 := v17.ConcatPermute(v18, v3), v17.ConcatPermute(v18, v5)
-		v21 := v19.Add(vf16{}).MulAdd(v19, v15)
-		v22, v23 := v20.Add(vf16{}).MulAdd(v20, v21), unsafe.Add(v16, -srcBack)
-		v24, v25 := (*(*vf16)(v23)), (*(*vf16)(unsafe.Add(v23, 64)))
-		v26, v27 := v24.ConcatPermute(v25, v3), v24.ConcatPermute(v25, v5)
-		v28 := v26.Add(vf16{}).MulAdd(v26, v22)
-		v29, v30 := v27.Add(vf16{}).MulAdd(v27, v28), unsafe.Add(v23, -srcBack)
-		v31, v32 := (*(*vf16)(v30)), (*(*vf16)(unsafe.Add(v30, 64)))
-		v33, v34 := v31.ConcatPermute(v32, v3), v31.ConcatPermute(v32, v5)
-		v35 := v33.Add(vf16{}).MulAdd(v33, v29)
-		v36, v37 := v34.Add(vf16{}).MulAdd(v34, v35), unsafe.Add(v30, -srcBack)
-		v38, v39 := (*(*vf16)(v37)), (*(*vf16)(unsafe.Add(v37, 64)))
-		v40, v41 := v38.ConcatPermute(v39, v3), v38.ConcatPermute(v39, v5)
-		v42 := v40.Add(vf16{}).MulAdd(v40, v36)
-		v43, v44 := v41.Add(vf16{}).MulAdd(v41, v42), unsafe.Add(v37, -srcBack)
-		v45, v46 := (*(*vf16)(v44)), (*(*vf16)(unsafe.Add(v44, 64)))
-		v47, v48 := v45.ConcatPermute(v46, v3), v45.ConcatPermute(v46, v5)
-		v49 := v47.Add(vf16{}).MulAdd(v47, v43)
-		v50, v51 := v48.Add(vf16{}).MulAdd(v48, v49), unsafe.Add(v44, -srcBack)
-		v52, v53 := (*(*vf16)(v51)), (*(*vf16)(unsafe.Add(v51, 64)))
-		v54, v55 := v52.ConcatPermute(v53, v3), v52.ConcatPermute(v53, v5)
-		v56 := v54.Add(vf16{}).MulAdd(v54, v50)
-		v57 := v55.Add(vf16{}).MulAdd(v55, v56)
-		v58 := total.Add(v57)
-		total = v58
-		v59, v60, v61, v62, v63, v64, v65, v66 := v4.Add(v33), v6.Add(v34), v4.Sub(v33), v6.Sub(v34), v19.Add(v47), v20.Add(v48), v19.Sub(v47), v20.Sub(v48)
-		v67, v68, v69, v70, v71, v72, v73, v74 := v59.Add(v63), v60.Add(v64), v59.Sub(v63), v60.Sub(v64), v61.Add(v66), v61.Sub(v66), v62.Sub(v65), v62.Add(v65)
-		v75, v76, v77, v78, v79, v80, v81, v82 := v12.Add(v40), v13.Add(v41), v12.Sub(v40), v13.Sub(v41), v26.Add(v54), v27.Add(v55), v26.Sub(v54), v27.Sub(v55)
-		v83, v84, v85, v86, v87, v88, v89, v90 := v75.Add(v79), v76.Add(v80), v75.Sub(v79), v76.Sub(v80), v77.Add(v82), v77.Sub(v82), v78.Sub(v81), v78.Add(v81)
-		v91, v92, v93, v94, v95, v96, v97 := v67.Add(v83), v68.Add(v84), v67.Sub(v83), v68.Sub(v84), v87.Add(v89), v89.Sub(v87), *(*vf16)(unsafe.Add(constants, 512))
-		v98, v99, v100 := v95.Add(vf16{}).MulAdd(v97, v71), v96.Add(vf16{}).MulAdd(v97, v73), *(*vf16)(unsafe.Add(constants, 576))
-		v101, v102, v103, v104, v105, v106, v107 := v95.MulAdd(v100, v71), v96.MulAdd(v100, v73), v69.Add(v86), v69.Sub(v86), v70.Sub(v85), v70.Add(v85), v88.Sub(v90)
-		v108, v109 := v90.Add(v88), v107.Add(vf16{}).MulAdd(v100, v72)
-		v110, v111, v112 := v100.MulAdd(v108, v74), v107.MulAdd(v97, v72), v108.MulAdd(v97, v74)
-		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v91, v92
-		v113, v114 := (*(*vf16)(w)), (*(*vf16)(unsafe.Add(w, 64)))
-		v115, v116 := v99.Mul(v114), v114.Mul(v98)
-		v117, v118, v119 := v98.MulAddEvenSubOdd(v113, v115), v99.MulAddOddSubEven(v113, v116), unsafe.Add(dst, -back)
-		(*(*vf16)(v119)), (*(*vf16)(unsafe.Add(v119, 64))) = v117, v118
-		v120, v121 := (*(*vf16)(unsafe.Add(w, 128))), (*(*vf16)(unsafe.Add(w, 192)))
-		v122, v123 := v105.Mul(v121), v121.Mul(v103)
-		v124, v125, v126 := v103.MulAddEvenSubOdd(v120, v122), v105.MulAddOddSubEven(v120, v123), unsafe.Add(v119, -back)
-		(*(*vf16)(v126)), (*(*vf16)(unsafe.Add(v126, 64))) = v124, v125
-		v127, v128 := (*(*vf16)(unsafe.Add(w, 256))), (*(*vf16)(unsafe.Add(w, 320)))
-		v129, v130 := v110.Mul(v128), v128.Mul(v109)
-		v131, v132, v133 := v109.MulAddEvenSubOdd(v127, v129), v110.MulAddOddSubEven(v127, v130), unsafe.Add(v126, -back)
+		v10, v11, v12 := (*(*vf16)(v9)), (*(*vf16)(unsafe.Add(v9, 64))), (*(*vu16)(unsafe.Add(constants, 960)))
+		v13, v14 := v10.ConcatPermute(v11, v12), (*(*vu16)(unsafe.Add(constants, 1024)))
+		v15, v16 := v10.ConcatPermute(v11, v14), v13.Add(vf16{}).MulAdd(v13, v8)
+		v17, v18 := v15.Add(vf16{}).MulAdd(v15, v16), unsafe.Add(v9, -srcBack)
+		v19, v20, v21 := (*(*vf16)(v18)), (*(*vf16)(unsafe.Add(v18, 64))), (*(*vu16)(unsafe.Add(constants, 1088)))
+		v22, v23 := v19.ConcatPermute(v20, v21), (*(*vu16)(unsafe.Add(constants, 1152)))
+		v24, v25 := v19.ConcatPermute(v20, v23), v22.Add(vf16{}).MulAdd(v22, v17)
+		v26, v27 := v24.Add(vf16{}).MulAdd(v24, v25), unsafe.Add(v18, -srcBack)
+		v28, v29, v30 := (*(*vf16)(v27)), (*(*vf16)(unsafe.Add(v27, 64))), (*(*vu16)(unsafe.Add(constants, 1216)))
+		v31, v32 := v28.ConcatPermute(v29, v30), (*(*vu16)(unsafe.Add(constants, 1280)))
+		v33, v34 := v28.ConcatPermute(v29, v32), v31.Add(vf16{}).MulAdd(v31, v26)
+		v35, v36 := v33.Add(vf16{}).MulAdd(v33, v34), unsafe.Add(v27, -srcBack)
+		v37, v38, v39 := (*(*vf16)(v36)), (*(*vf16)(unsafe.Add(v36, 64))), (*(*vu16)(unsafe.Add(constants, 1344)))
+		v40, v41 := v37.ConcatPermute(v38, v39), (*(*vu16)(unsafe.Add(constants, 1408)))
+		v42, v43 := v37.ConcatPermute(v38, v41), v40.Add(vf16{}).MulAdd(v40, v35)
+		v44, v45 := v42.Add(vf16{}).MulAdd(v42, v43), unsafe.Add(v36, -srcBack)
+		v46, v47, v48 := (*(*vf16)(v45)), (*(*vf16)(unsafe.Add(v45, 64))), (*(*vu16)(unsafe.Add(constants, 1472)))
+		v49, v50 := v46.ConcatPermute(v47, v48), (*(*vu16)(unsafe.Add(constants, 1536)))
+		v51, v52 := v46.ConcatPermute(v47, v50), v49.Add(vf16{}).MulAdd(v49, v44)
+		v53, v54 := v51.Add(vf16{}).MulAdd(v51, v52), unsafe.Add(v45, -srcBack)
+		v55, v56, v57 := (*(*vf16)(v54)), (*(*vf16)(unsafe.Add(v54, 64))), (*(*vu16)(unsafe.Add(constants, 1600)))
+		v58, v59 := v55.ConcatPermute(v56, v57), (*(*vu16)(unsafe.Add(constants, 1664)))
+		v60, v61 := v55.ConcatPermute(v56, v59), v58.Add(vf16{}).MulAdd(v58, v53)
+		v62, v63 := v60.Add(vf16{}).MulAdd(v60, v61), unsafe.Add(v54, -srcBack)
+		v64, v65, v66 := (*(*vf16)(v63)), (*(*vf16)(unsafe.Add(v63, 64))), (*(*vu16)(unsafe.Add(constants, 1728)))
+		v67, v68 := v64.ConcatPermute(v65, v66), (*(*vu16)(unsafe.Add(constants, 1792)))
+		v69, v70 := v64.ConcatPermute(v65, v68), v67.Add(vf16{}).MulAdd(v67, v62)
+		v71 := v69.Add(vf16{}).MulAdd(v69, v70)
+		v72 := total.Add(v71)
+		total = v72
+		v73, v74, v75, v76, v77, v78, v79, v80 := v4.Add(v40), v6.Add(v42), v4.Sub(v40), v6.Sub(v42), v22.Add(v58), v24.Add(v60), v22.Sub(v58), v24.Sub(v60)
+		v81, v82, v83, v84, v85, v86, v87, v88 := v73.Add(v77), v74.Add(v78), v73.Sub(v77), v74.Sub(v78), v75.Add(v80), v75.Sub(v80), v76.Sub(v79), v76.Add(v79)
+		v89, v90, v91, v92, v93, v94, v95, v96 := v13.Add(v49), v15.Add(v51), v13.Sub(v49), v15.Sub(v51), v31.Add(v67), v33.Add(v69), v31.Sub(v67), v33.Sub(v69)
+		v97, v98, v99, v100, v101, v102, v103, v104 := v89.Add(v93), v90.Add(v94), v89.Sub(v93), v90.Sub(v94), v91.Add(v96), v91.Sub(v96), v92.Sub(v95), v92.Add(v95)
+		v105, v106, v107, v108, v109, v110 := v81.Add(v97), v82.Add(v98), v81.Sub(v97), v82.Sub(v98), v101.Add(v103), v103.Sub(v101)
+		v111 := *(*vf16)(unsafe.Add(constants, 512))
+		v112, v113, v114 := v109.Add(vf16{}).MulAdd(v111, v85), v110.Add(vf16{}).MulAdd(v111, v87), *(*vf16)(unsafe.Add(constants, 576))
+		v115, v116, v117, v118, v119, v120 := v109.MulAdd(v114, v85), v110.MulAdd(v114, v87), v83.Add(v100), v83.Sub(v100), v84.Sub(v99), v84.Add(v99)
+		v121, v122 := v102.Sub(v104), v104.Add(v102)
+		v123, v124, v125, v126 := v121.Add(vf16{}).MulAdd(v114, v86), v114.MulAdd(v122, v88), v121.MulAdd(v111, v86), v122.MulAdd(v111, v88)
+		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v105, v106
+		v127, v128 := (*(*vf16)(w)), (*(*vf16)(unsafe.Add(w, 64)))
+		v129, v130 := v113.Mul(v128), v128.Mul(v112)
+		v131, v132, v133 := v112.MulAddEvenSubOdd(v127, v129), v113.MulAddOddSubEven(v127, v130), unsafe.Add(dst, -back)
 		(*(*vf16)(v133)), (*(*vf16)(unsafe.Add(v133, 64))) = v131, v132
-		v134, v135 := (*(*vf16)(unsafe.Add(w, 384))), (*(*vf16)(unsafe.Add(w, 448)))
-		v136, v137 := v94.Mul(v135), v135.Mul(v93)
-		v138, v139, v140 := v93.MulAddEvenSubOdd(v134, v136), v94.MulAddOddSubEven(v134, v137), unsafe.Add(v133, -back)
+		v134, v135 := (*(*vf16)(unsafe.Add(w, 128))), (*(*vf16)(unsafe.Add(w, 192)))
+		v136, v137 := v119.Mul(v135), v135.Mul(v117)
+		v138, v139, v140 := v117.MulAddEvenSubOdd(v134, v136), v119.MulAddOddSubEven(v134, v137), unsafe.Add(v133, -back)
 		(*(*vf16)(v140)), (*(*vf16)(unsafe.Add(v140, 64))) = v138, v139
-		v141, v142 := (*(*vf16)(unsafe.Add(w, 512))), (*(*vf16)(unsafe.Add(w, 576)))
-		v143, v144 := v102.Mul(v142), v142.Mul(v101)
-		v145, v146, v147 := v101.MulAddEvenSubOdd(v141, v143), v102.MulAddOddSubEven(v141, v144), unsafe.Add(v140, -back)
+		v141, v142 := (*(*vf16)(unsafe.Add(w, 256))), (*(*vf16)(unsafe.Add(w, 320)))
+		v143, v144 := v124.Mul(v142), v142.Mul(v123)
+		v145, v146, v147 := v123.MulAddEvenSubOdd(v141, v143), v124.MulAddOddSubEven(v141, v144), unsafe.Add(v140, -back)
 		(*(*vf16)(v147)), (*(*vf16)(unsafe.Add(v147, 64))) = v145, v146
-		v148, v149 := (*(*vf16)(unsafe.Add(w, 640))), (*(*vf16)(unsafe.Add(w, 704)))
-		v150, v151 := v106.Mul(v149), v149.Mul(v104)
-		v152, v153, v154 := v104.MulAddEvenSubOdd(v148, v150), v106.MulAddOddSubEven(v148, v151), unsafe.Add(v147, -back)
+		v148, v149 := (*(*vf16)(unsafe.Add(w, 384))), (*(*vf16)(unsafe.Add(w, 448)))
+		v150, v151 := v108.Mul(v149), v149.Mul(v107)
+		v152, v153, v154 := v107.MulAddEvenSubOdd(v148, v150), v108.MulAddOddSubEven(v148, v151), unsafe.Add(v147, -back)
 		(*(*vf16)(v154)), (*(*vf16)(unsafe.Add(v154, 64))) = v152, v153
-		v155, v156 := (*(*vf16)(unsafe.Add(w, 768))), (*(*vf16)(unsafe.Add(w, 832)))
-		v157, v158 := v112.Mul(v156), v156.Mul(v111)
-		v159, v160, v161 := v111.MulAddEvenSubOdd(v155, v157), v112.MulAddOddSubEven(v155, v158), unsafe.Add(v154, -back)
+		v155, v156 := (*(*vf16)(unsafe.Add(w, 512))), (*(*vf16)(unsafe.Add(w, 576)))
+		v157, v158 := v116.Mul(v156), v156.Mul(v115)
+		v159, v160, v161 := v115.MulAddEvenSubOdd(v155, v157), v116.MulAddOddSubEven(v155, v158), unsafe.Add(v154, -back)
 		(*(*vf16)(v161)), (*(*vf16)(unsafe.Add(v161, 64))) = v159, v160
+		v162, v163 := (*(*vf16)(unsafe.Add(w, 640))), (*(*vf16)(unsafe.Add(w, 704)))
+		v164, v165 := v120.Mul(v163), v163.Mul(v118)
+		v166, v167, v168 := v118.MulAddEvenSubOdd(v162, v164), v120.MulAddOddSubEven(v162, v165), unsafe.Add(v161, -back)
+		(*(*vf16)(v168)), (*(*vf16)(unsafe.Add(v168, 64))) = v166, v167
+		v169, v170 := (*(*vf16)(unsafe.Add(w, 768))), (*(*vf16)(unsafe.Add(w, 832)))
+		v171, v172 := v126.Mul(v170), v170.Mul(v125)
+		v173, v174, v175 := v125.MulAddEvenSubOdd(v169, v171), v126.MulAddOddSubEven(v169, v172), unsafe.Add(v168, -back)
+		(*(*vf16)(v175)), (*(*vf16)(unsafe.Add(v175, 64))) = v173, v174
 		dst = unsafe.Add(dst, 128)
 		w = unsafe.Add(w, 896)
 		src = unsafe.Add(src, 128)
@@ -793,180 +794,226 @@ func squaresx16(p unsafe.Pointer, rows []int) {
 		v2, v3, v4 := (*(*vf16)(v1)), (*(*vf16)(unsafe.Add(v1, 64))), unsafe.Add(p, -int(square[4]))
 		v5, v6, v7 := (*(*vf16)(v4)), (*(*vf16)(unsafe.Add(v4, 64))), unsafe.Add(p, -int(square[8]))
 		v8, v9, v10 := (*(*vf16)(v7)), (*(*vf16)(unsafe.Add(v7, 64))), unsafe.Add(p, -int(square[12]))
-		v11, v12, v13 := (*(*vf16)(v10)), (*(*vf16)(unsafe.Add(v10, 64))), *(*vu16)(unsafe.Add(constants, 960))
-		v14, v15 := v2.ConcatPermute(v8, v13), *(*vu16)(unsafe.Add(constants, 1024))
-		v16, v17, v18, v19 := v2.ConcatPermute(v8, v15), v3.ConcatPermute(v9, v13), v3.ConcatPermute(v9, v15), v5.ConcatPermute(v11, v13)
-		v20, v21, v22, v23 := v5.ConcatPermute(v11, v15), v6.ConcatPermute(v12, v13), v6.ConcatPermute(v12, v15), *(*vu16)(unsafe.Add(constants, 1088))
-		v24, v25 := v14.ConcatPermute(v19, v23), *(*vu16)(unsafe.Add(constants, 1152))
-		v26, v27, v28, v29 := v14.ConcatPermute(v19, v25), v17.ConcatPermute(v21, v23), v17.ConcatPermute(v21, v25), v16.ConcatPermute(v20, v23)
-		v30, v31, v32, v33 := v16.ConcatPermute(v20, v25), v18.ConcatPermute(v22, v23), v18.ConcatPermute(v22, v25), v24.Add(v29)
-		v34, v35, v36, v37, v38, v39, v40 := v27.Add(v31), v24.Sub(v29), v27.Sub(v31), v26.Add(v30), v28.Add(v32), v26.Sub(v30), v28.Sub(v32)
-		v41, v42, v43, v44, v45, v46, v47, v48 := v33.Add(v37), v34.Add(v38), v33.Sub(v37), v34.Sub(v38), v35.Add(v40), v35.Sub(v40), v36.Sub(v39), v36.Add(v39)
-		v49, v50 := (*(*vf16)(unsafe.Add(constants, 1216))), (*(*vf16)(unsafe.Add(constants, 1280)))
-		v51, v52 := v47.Mul(v50), v50.Mul(v45)
-		v53, v54, v55 := v45.MulAddEvenSubOdd(v49, v51), v47.MulAddOddSubEven(v49, v52), (*(*vf16)(unsafe.Add(constants, 1344)))
-		v56 := (*(*vf16)(unsafe.Add(constants, 1408)))
-		v57, v58 := v44.Mul(v56), v56.Mul(v43)
-		v59, v60, v61 := v43.MulAddEvenSubOdd(v55, v57), v44.MulAddOddSubEven(v55, v58), (*(*vf16)(unsafe.Add(constants, 1472)))
-		v62 := (*(*vf16)(unsafe.Add(constants, 1536)))
-		v63, v64 := v48.Mul(v62), v62.Mul(v46)
-		v65, v66, v67 := v46.MulAddEvenSubOdd(v61, v63), v48.MulAddOddSubEven(v61, v64), unsafe.Add(p, -int(square[0]))
-		(*(*vf16)(v67)), (*(*vf16)(unsafe.Add(v67, 64))) = v41, v42
-		v68 := unsafe.Add(p, -int(square[4]))
-		(*(*vf16)(v68)), (*(*vf16)(unsafe.Add(v68, 64))) = v53, v54
-		v69 := unsafe.Add(p, -int(square[8]))
-		(*(*vf16)(v69)), (*(*vf16)(unsafe.Add(v69, 64))) = v59, v60
-		v70 := unsafe.Add(p, -int(square[12]))
-		(*(*vf16)(v70)), (*(*vf16)(unsafe.Add(v70, 64))) = v65, v66
-		v71 := unsafe.Add(p, -int(square[1]))
-		v72, v73, v74 := (*(*vf16)(v71)), (*(*vf16)(unsafe.Add(v71, 64))), unsafe.Add(p, -int(square[5]))
-		v75, v76, v77 := (*(*vf16)(v74)), (*(*vf16)(unsafe.Add(v74, 64))), unsafe.Add(p, -int(square[9]))
-		v78, v79, v80 := (*(*vf16)(v77)), (*(*vf16)(unsafe.Add(v77, 64))), unsafe.Add(p, -int(square[13]))
-		v81, v82, v83, v84, v85 := (*(*vf16)(v80)), (*(*vf16)(unsafe.Add(v80, 64))), v72.ConcatPermute(v78, v13), v72.ConcatPermute(v78, v15), v73.ConcatPermute(v79, v13)
-		v86, v87, v88, v89 := v73.ConcatPermute(v79, v15), v75.ConcatPermute(v81, v13), v75.ConcatPermute(v81, v15), v76.ConcatPermute(v82, v13)
-		v90, v91, v92, v93 := v76.ConcatPermute(v82, v15), v83.ConcatPermute(v87, v23), v83.ConcatPermute(v87, v25), v85.ConcatPermute(v89, v23)
-		v94, v95, v96, v97 := v85.ConcatPermute(v89, v25), v84.ConcatPermute(v88, v23), v84.ConcatPermute(v88, v25), v86.ConcatPermute(v90, v23)
-		v98, v99, v100, v101, v102, v103 := v86.ConcatPermute(v90, v25), v91.Add(v95), v93.Add(v97), v91.Sub(v95), v93.Sub(v97), v92.Add(v96)
-		v104, v105, v106, v107 := v94.Add(v98), v92.Sub(v96), v94.Sub(v98), v99.Add(v103)
-		v108, v109, v110, v111, v112, v113, v114 := v100.Add(v104), v99.Sub(v103), v100.Sub(v104), v101.Add(v106), v101.Sub(v106), v102.Sub(v105), v102.Add(v105)
-		v115, v116 := (*(*vf16)(unsafe.Add(constants, 1600))), (*(*vf16)(unsafe.Add(constants, 1664)))
-		v117, v118 := v113.Mul(v116), v116.Mul(v111)
-		v119, v120, v121 := v111.MulAddEvenSubOdd(v115, v117), v113.MulAddOddSubEven(v115, v118), (*(*vf16)(unsafe.Add(constants, 1728)))
-		v122 := (*(*vf16)(unsafe.Add(constants, 1792)))
-		v123, v124 := v110.Mul(v122), v122.Mul(v109)
-		v125, v126, v127 := v109.MulAddEvenSubOdd(v121, v123), v110.MulAddOddSubEven(v121, v124), (*(*vf16)(unsafe.Add(constants, 1856)))
-		v128 := (*(*vf16)(unsafe.Add(constants, 1920)))
-		v129, v130 := v114.Mul(v128), v128.Mul(v112)
-		v131, v132, v133 := v112.MulAddEvenSubOdd(v127, v129), v114.MulAddOddSubEven(v127, v130), unsafe.Add(p, -int(square[1]))
-		(*(*vf16)(v133)), (*(*vf16)(unsafe.Add(v133, 64))) = v107, v108
-		v134 := unsafe.Add(p, -int(square[5]))
-		(*(*vf16)(v134)), (*(*vf16)(unsafe.Add(v134, 64))) = v119, v120
-		v135 := unsafe.Add(p, -int(square[9]))
-		(*(*vf16)(v135)), (*(*vf16)(unsafe.Add(v135, 64))) = v125, v126
-		v136 := unsafe.Add(p, -int(square[13]))
-		(*(*vf16)(v136)), (*(*vf16)(unsafe.Add(v136, 64))) = v131, v132
-		v137 := unsafe.Add(p, -int(square[2]))
-		v138, v139, v140 := (*(*vf16)(v137)), (*(*vf16)(unsafe.Add(v137, 64))), unsafe.Add(p, -int(square[6]))
-		v141, v142, v143 := (*(*vf16)(v140)), (*(*vf16)(unsafe.Add(v140, 64))), unsafe.Add(p, -int(square[10]))
-		v144, v145, v146 := (*(*vf16)(v143)), (*(*vf16)(unsafe.Add(v143, 64))), unsafe.Add(p, -int(square[14]))
-		v147, v148, v149, v150 := (*(*vf16)(v146)), (*(*vf16)(unsafe.Add(v146, 64))), v138.ConcatPermute(v144, v13), v138.ConcatPermute(v144, v15)
-		v151, v152, v153, v154 := v139.ConcatPermute(v145, v13), v139.ConcatPermute(v145, v15), v141.ConcatPermute(v147, v13), v141.ConcatPermute(v147, v15)
-		v155, v156, v157, v158 := v142.ConcatPermute(v148, v13), v142.ConcatPermute(v148, v15), v149.ConcatPermute(v153, v23), v149.ConcatPermute(v153, v25)
-		v159, v160, v161, v162 := v151.ConcatPermute(v155, v23), v151.ConcatPermute(v155, v25), v150.ConcatPermute(v154, v23), v150.ConcatPermute(v154, v25)
-		v163, v164, v165 := v152.ConcatPermute(v156, v23), v152.ConcatPermute(v156, v25), v157.Add(v161)
-		v166, v167, v168, v169, v170, v171, v172 := v159.Add(v163), v157.Sub(v161), v159.Sub(v163), v158.Add(v162), v160.Add(v164), v158.Sub(v162), v160.Sub(v164)
-		v173, v174, v175, v176, v177, v178, v179 := v165.Add(v169), v166.Add(v170), v165.Sub(v169), v166.Sub(v170), v167.Add(v172), v167.Sub(v172), v168.Sub(v171)
-		v180, v181, v182 := v168.Add(v171), (*(*vf16)(unsafe.Add(constants, 1984))), (*(*vf16)(unsafe.Add(constants, 2048)))
-		v183, v184 := v179.Mul(v182), v182.Mul(v177)
-		v185, v186, v187 := v177.MulAddEvenSubOdd(v181, v183), v179.MulAddOddSubEven(v181, v184), (*(*vf16)(unsafe.Add(constants, 2112)))
-		v188 := (*(*vf16)(unsafe.Add(constants, 2176)))
-		v189, v190 := v176.Mul(v188), v188.Mul(v175)
-		v191, v192, v193 := v175.MulAddEvenSubOdd(v187, v189), v176.MulAddOddSubEven(v187, v190), (*(*vf16)(unsafe.Add(constants, 2240)))
-		v194 := (*(*vf16)(unsafe.Add(constants, 2304)))
-		v195, v196 := v180.Mul(v194), v194.Mul(v178)
-		v197, v198, v199 := v178.MulAddEvenSubOdd(v193, v195), v180.MulAddOddSubEven(v193, v196), unsafe.Add(p, -int(square[3]))
-		v200, v201, v202 := (*(*vf16)(v199)), (*(*vf16)(unsafe.Add(v199, 64))), unsafe.Add(p, -int(square[7]))
-		v203, v204, v205 := (*(*vf16)(v202)), (*(*vf16)(unsafe.Add(v202, 64))), unsafe.Add(p, -int(square[11]))
-		v206, v207, v208 := (*(*vf16)(v205)), (*(*vf16)(unsafe.Add(v205, 64))), unsafe.Add(p, -int(square[15]))
-		v209, v210, v211, v212 := (*(*vf16)(v208)), (*(*vf16)(unsafe.Add(v208, 64))), v200.ConcatPermute(v206, v13), v200.ConcatPermute(v206, v15)
-		v213, v214, v215, v216 := v201.ConcatPermute(v207, v13), v201.ConcatPermute(v207, v15), v203.ConcatPermute(v209, v13), v203.ConcatPermute(v209, v15)
-		v217, v218, v219, v220 := v204.ConcatPermute(v210, v13), v204.ConcatPermute(v210, v15), v211.ConcatPermute(v215, v23), v211.ConcatPermute(v215, v25)
-		v221, v222, v223, v224 := v213.ConcatPermute(v217, v23), v213.ConcatPermute(v217, v25), v212.ConcatPermute(v216, v23), v212.ConcatPermute(v216, v25)
-		v225, v226, v227 := v214.ConcatPermute(v218, v23), v214.ConcatPermute(v218, v25), v219.Add(v223)
-		v228, v229, v230, v231, v232, v233, v234 := v221.Add(v225), v219.Sub(v223), v221.Sub(v225), v220.Add(v224), v222.Add(v226), v220.Sub(v224), v222.Sub(v226)
-		v235, v236, v237, v238, v239, v240, v241 := v227.Add(v231), v228.Add(v232), v227.Sub(v231), v228.Sub(v232), v229.Add(v234), v229.Sub(v234), v230.Sub(v233)
-		v242, v243, v244 := v230.Add(v233), (*(*vf16)(unsafe.Add(constants, 2368))), (*(*vf16)(unsafe.Add(constants, 2432)))
-		v245, v246 := v241.Mul(v244), v244.Mul(v239)
-		v247, v248, v249 := v239.MulAddEvenSubOdd(v243, v245), v241.MulAddOddSubEven(v243, v246), (*(*vf16)(unsafe.Add(constants, 2496)))
-		v250 := (*(*vf16)(unsafe.Add(constants, 2560)))
-		v251, v252 := v238.Mul(v250), v250.Mul(v237)
-		v253, v254, v255 := v237.MulAddEvenSubOdd(v249, v251), v238.MulAddOddSubEven(v249, v252), (*(*vf16)(unsafe.Add(constants, 2624)))
-		v256 := (*(*vf16)(unsafe.Add(constants, 2688)))
-		v257, v258 := v242.Mul(v256), v256.Mul(v240)
-		v259, v260, v261 := v240.MulAddEvenSubOdd(v255, v257), v242.MulAddOddSubEven(v255, v258), unsafe.Add(p, -int(square[0]))
-		v262, v263, v264 := (*(*vf16)(v261)), (*(*vf16)(unsafe.Add(v261, 64))), unsafe.Add(p, -int(square[1]))
-		v265, v266, v267 := (*(*vf16)(v264)), (*(*vf16)(unsafe.Add(v264, 64))), v262.ToBits().InterleaveLoGrouped(v173.ToBits()).BitsToFloat32()
-		v268, v269 := v262.ToBits().InterleaveHiGrouped(v173.ToBits()).BitsToFloat32(), v263.ToBits().InterleaveLoGrouped(v174.ToBits()).BitsToFloat32()
-		v270, v271 := v263.ToBits().InterleaveHiGrouped(v174.ToBits()).BitsToFloat32(), v265.ToBits().InterleaveLoGrouped(v235.ToBits()).BitsToFloat32()
-		v272, v273 := v265.ToBits().InterleaveHiGrouped(v235.ToBits()).BitsToFloat32(), v266.ToBits().InterleaveLoGrouped(v236.ToBits()).BitsToFloat32()
-		v274, v275 := v266.ToBits().InterleaveHiGrouped(v236.ToBits()).BitsToFloat32(), v267.ToBits().InterleaveLoGrouped(v271.ToBits()).BitsToFloat32()
-		v276, v277 := v267.ToBits().InterleaveHiGrouped(v271.ToBits()).BitsToFloat32(), v269.ToBits().InterleaveLoGrouped(v273.ToBits()).BitsToFloat32()
-		v278, v279 := v269.ToBits().InterleaveHiGrouped(v273.ToBits()).BitsToFloat32(), v268.ToBits().InterleaveLoGrouped(v272.ToBits()).BitsToFloat32()
-		v280, v281 := v268.ToBits().InterleaveHiGrouped(v272.ToBits()).BitsToFloat32(), v270.ToBits().InterleaveLoGrouped(v274.ToBits()).BitsToFloat32()
-		v282, v283, v284, v285, v286 := v270.ToBits().InterleaveHiGrouped(v274.ToBits()).BitsToFloat32(), v275.Add(v279), v277.Add(v281), v275.Sub(v279), v277.Sub(v281)
-		v287, v288, v289, v290 := v276.Add(v280), v278.Add(v282), v276.Sub(v280), v278.Sub(v282)
-		v291, v292, v293, v294, v295, v296, v297 := v283.Add(v287), v284.Add(v288), v283.Sub(v287), v284.Sub(v288), v285.Add(v290), v285.Sub(v290), v286.Sub(v289)
-		v298, v299 := v286.Add(v289), unsafe.Add(p, -int(square[0]))
-		(*(*vf16)(v299)), (*(*vf16)(unsafe.Add(v299, 64))) = v291, v292
-		v300 := unsafe.Add(p, -int(square[1]))
-		(*(*vf16)(v300)), (*(*vf16)(unsafe.Add(v300, 64))) = v295, v297
-		v301 := unsafe.Add(p, -int(square[2]))
-		(*(*vf16)(v301)), (*(*vf16)(unsafe.Add(v301, 64))) = v293, v294
-		v302 := unsafe.Add(p, -int(square[3]))
-		(*(*vf16)(v302)), (*(*vf16)(unsafe.Add(v302, 64))) = v296, v298
-		v303 := unsafe.Add(p, -int(square[4]))
-		v304, v305, v306 := (*(*vf16)(v303)), (*(*vf16)(unsafe.Add(v303, 64))), unsafe.Add(p, -int(square[5]))
-		v307, v308, v309 := (*(*vf16)(v306)), (*(*vf16)(unsafe.Add(v306, 64))), v304.ToBits().InterleaveLoGrouped(v185.ToBits()).BitsToFloat32()
-		v310, v311 := v304.ToBits().InterleaveHiGrouped(v185.ToBits()).BitsToFloat32(), v305.ToBits().InterleaveLoGrouped(v186.ToBits()).BitsToFloat32()
-		v312, v313 := v305.ToBits().InterleaveHiGrouped(v186.ToBits()).BitsToFloat32(), v307.ToBits().InterleaveLoGrouped(v247.ToBits()).BitsToFloat32()
-		v314, v315 := v307.ToBits().InterleaveHiGrouped(v247.ToBits()).BitsToFloat32(), v308.ToBits().InterleaveLoGrouped(v248.ToBits()).BitsToFloat32()
-		v316, v317 := v308.ToBits().InterleaveHiGrouped(v248.ToBits()).BitsToFloat32(), v309.ToBits().InterleaveLoGrouped(v313.ToBits()).BitsToFloat32()
-		v318, v319 := v309.ToBits().InterleaveHiGrouped(v313.ToBits()).BitsToFloat32(), v311.ToBits().InterleaveLoGrouped(v315.ToBits()).BitsToFloat32()
-		v320, v321 := v311.ToBits().InterleaveHiGrouped(v315.ToBits()).BitsToFloat32(), v310.ToBits().InterleaveLoGrouped(v314.ToBits()).BitsToFloat32()
-		v322, v323 := v310.ToBits().InterleaveHiGrouped(v314.ToBits()).BitsToFloat32(), v312.ToBits().InterleaveLoGrouped(v316.ToBits()).BitsToFloat32()
-		v324, v325, v326, v327, v328 := v312.ToBits().InterleaveHiGrouped(v316.ToBits()).BitsToFloat32(), v317.Add(v321), v319.Add(v323), v317.Sub(v321), v319.Sub(v323)
-		v329, v330, v331, v332 := v318.Add(v322), v320.Add(v324), v318.Sub(v322), v320.Sub(v324)
-		v333, v334, v335, v336, v337, v338, v339 := v325.Add(v329), v326.Add(v330), v325.Sub(v329), v326.Sub(v330), v327.Add(v332), v327.Sub(v332), v328.Sub(v331)
-		v340, v341 := v328.Add(v331), unsafe.Add(p, -int(square[4]))
-		(*(*vf16)(v341)), (*(*vf16)(unsafe.Add(v341, 64))) = v333, v334
-		v342 := unsafe.Add(p, -int(square[5]))
-		(*(*vf16)(v342)), (*(*vf16)(unsafe.Add(v342, 64))) = v337, v339
-		v343 := unsafe.Add(p, -int(square[6]))
-		(*(*vf16)(v343)), (*(*vf16)(unsafe.Add(v343, 64))) = v335, v336
-		v344 := unsafe.Add(p, -int(square[7]))
-		(*(*vf16)(v344)), (*(*vf16)(unsafe.Add(v344, 64))) = v338, v340
-		v345 := unsafe.Add(p, -int(square[8]))
-		v346, v347, v348 := (*(*vf16)(v345)), (*(*vf16)(unsafe.Add(v345, 64))), unsafe.Add(p, -int(square[9]))
-		v349, v350, v351 := (*(*vf16)(v348)), (*(*vf16)(unsafe.Add(v348, 64))), v346.ToBits().InterleaveLoGrouped(v191.ToBits()).BitsToFloat32()
-		v352, v353 := v346.ToBits().InterleaveHiGrouped(v191.ToBits()).BitsToFloat32(), v347.ToBits().InterleaveLoGrouped(v192.ToBits()).BitsToFloat32()
-		v354, v355 := v347.ToBits().InterleaveHiGrouped(v192.ToBits()).BitsToFloat32(), v349.ToBits().InterleaveLoGrouped(v253.ToBits()).BitsToFloat32()
-		v356, v357 := v349.ToBits().InterleaveHiGrouped(v253.ToBits()).BitsToFloat32(), v350.ToBits().InterleaveLoGrouped(v254.ToBits()).BitsToFloat32()
-		v358, v359 := v350.ToBits().InterleaveHiGrouped(v254.ToBits()).BitsToFloat32(), v351.ToBits().InterleaveLoGrouped(v355.ToBits()).BitsToFloat32()
-		v360, v361 := v351.ToBits().InterleaveHiGrouped(v355.ToBits()).BitsToFloat32(), v353.ToBits().InterleaveLoGrouped(v357.ToBits()).BitsToFloat32()
-		v362, v363 := v353.ToBits().InterleaveHiGrouped(v357.ToBits()).BitsToFloat32(), v352.ToBits().InterleaveLoGrouped(v356.ToBits()).BitsToFloat32()
-		v364, v365 := v352.ToBits().InterleaveHiGrouped(v356.ToBits()).BitsToFloat32(), v354.ToBits().InterleaveLoGrouped(v358.ToBits()).BitsToFloat32()
-		v366, v367, v368, v369, v370 := v354.ToBits().InterleaveHiGrouped(v358.ToBits()).BitsToFloat32(), v359.Add(v363), v361.Add(v365), v359.Sub(v363), v361.Sub(v365)
-		v371, v372, v373, v374 := v360.Add(v364), v362.Add(v366), v360.Sub(v364), v362.Sub(v366)
-		v375, v376, v377, v378, v379, v380, v381 := v367.Add(v371), v368.Add(v372), v367.Sub(v371), v368.Sub(v372), v369.Add(v374), v369.Sub(v374), v370.Sub(v373)
-		v382, v383 := v370.Add(v373), unsafe.Add(p, -int(square[8]))
-		(*(*vf16)(v383)), (*(*vf16)(unsafe.Add(v383, 64))) = v375, v376
-		v384 := unsafe.Add(p, -int(square[9]))
-		(*(*vf16)(v384)), (*(*vf16)(unsafe.Add(v384, 64))) = v379, v381
-		v385 := unsafe.Add(p, -int(square[10]))
-		(*(*vf16)(v385)), (*(*vf16)(unsafe.Add(v385, 64))) = v377, v378
-		v386 := unsafe.Add(p, -int(square[11]))
-		(*(*vf16)(v386)), (*(*vf16)(unsafe.Add(v386, 64))) = v380, v382
-		v387 := unsafe.Add(p, -int(square[12]))
-		v388, v389, v390 := (*(*vf16)(v387)), (*(*vf16)(unsafe.Add(v387, 64))), unsafe.Add(p, -int(square[13]))
-		v391, v392, v393 := (*(*vf16)(v390)), (*(*vf16)(unsafe.Add(v390, 64))), v388.ToBits().InterleaveLoGrouped(v197.ToBits()).BitsToFloat32()
-		v394, v395 := v388.ToBits().InterleaveHiGrouped(v197.ToBits()).BitsToFloat32(), v389.ToBits().InterleaveLoGrouped(v198.ToBits()).BitsToFloat32()
-		v396, v397 := v389.ToBits().InterleaveHiGrouped(v198.ToBits()).BitsToFloat32(), v391.ToBits().InterleaveLoGrouped(v259.ToBits()).BitsToFloat32()
-		v398, v399 := v391.ToBits().InterleaveHiGrouped(v259.ToBits()).BitsToFloat32(), v392.ToBits().InterleaveLoGrouped(v260.ToBits()).BitsToFloat32()
-		v400, v401 := v392.ToBits().InterleaveHiGrouped(v260.ToBits()).BitsToFloat32(), v393.ToBits().InterleaveLoGrouped(v397.ToBits()).BitsToFloat32()
-		v402, v403 := v393.ToBits().InterleaveHiGrouped(v397.ToBits()).BitsToFloat32(), v395.ToBits().InterleaveLoGrouped(v399.ToBits()).BitsToFloat32()
-		v404, v405 := v395.ToBits().InterleaveHiGrouped(v399.ToBits()).BitsToFloat32(), v394.ToBits().InterleaveLoGrouped(v398.ToBits()).BitsToFloat32()
-		v406, v407 := v394.ToBits().InterleaveHiGrouped(v398.ToBits()).BitsToFloat32(), v396.ToBits().InterleaveLoGrouped(v400.ToBits()).BitsToFloat32()
-		v408, v409, v410, v411, v412 := v396.ToBits().InterleaveHiGrouped(v400.ToBits()).BitsToFloat32(), v401.Add(v405), v403.Add(v407), v401.Sub(v405), v403.Sub(v407)
-		v413, v414, v415, v416 := v402.Add(v406), v404.Add(v408), v402.Sub(v406), v404.Sub(v408)
-		v417, v418, v419, v420, v421, v422, v423 := v409.Add(v413), v410.Add(v414), v409.Sub(v413), v410.Sub(v414), v411.Add(v416), v411.Sub(v416), v412.Sub(v415)
-		v424, v425 := v412.Add(v415), unsafe.Add(p, -int(square[12]))
-		(*(*vf16)(v425)), (*(*vf16)(unsafe.Add(v425, 64))) = v417, v418
-		v426 := unsafe.Add(p, -int(square[13]))
-		(*(*vf16)(v426)), (*(*vf16)(unsafe.Add(v426, 64))) = v421, v423
-		v427 := unsafe.Add(p, -int(square[14]))
-		(*(*vf16)(v427)), (*(*vf16)(unsafe.Add(v427, 64))) = v419, v420
-		v428 := unsafe.Add(p, -int(square[15]))
-		(*(*vf16)(v428)), (*(*vf16)(unsafe.Add(v428, 64))) = v422, v424
+		v11, v12, v13 := (*(*vf16)(v10)), (*(*vf16)(unsafe.Add(v10, 64))), (*(*vu16)(unsafe.Add(constants, 1856)))
+		v14, v15 := v2.ConcatPermute(v8, v13), (*(*vu16)(unsafe.Add(constants, 1920)))
+		v16, v17 := v2.ConcatPermute(v8, v15), (*(*vu16)(unsafe.Add(constants, 1984)))
+		v18, v19 := v3.ConcatPermute(v9, v17), (*(*vu16)(unsafe.Add(constants, 2048)))
+		v20, v21 := v3.ConcatPermute(v9, v19), (*(*vu16)(unsafe.Add(constants, 2112)))
+		v22, v23 := v5.ConcatPermute(v11, v21), (*(*vu16)(unsafe.Add(constants, 2176)))
+		v24, v25 := v5.ConcatPermute(v11, v23), (*(*vu16)(unsafe.Add(constants, 2240)))
+		v26, v27 := v6.ConcatPermute(v12, v25), (*(*vu16)(unsafe.Add(constants, 2304)))
+		v28, v29 := v6.ConcatPermute(v12, v27), (*(*vu16)(unsafe.Add(constants, 2368)))
+		v30, v31 := v14.ConcatPermute(v22, v29), (*(*vu16)(unsafe.Add(constants, 2432)))
+		v32, v33 := v14.ConcatPermute(v22, v31), (*(*vu16)(unsafe.Add(constants, 2496)))
+		v34, v35 := v18.ConcatPermute(v26, v33), (*(*vu16)(unsafe.Add(constants, 2560)))
+		v36, v37 := v18.ConcatPermute(v26, v35), (*(*vu16)(unsafe.Add(constants, 2624)))
+		v38, v39 := v16.ConcatPermute(v24, v37), (*(*vu16)(unsafe.Add(constants, 2688)))
+		v40, v41 := v16.ConcatPermute(v24, v39), (*(*vu16)(unsafe.Add(constants, 2752)))
+		v42, v43 := v20.ConcatPermute(v28, v41), (*(*vu16)(unsafe.Add(constants, 2816)))
+		v44, v45, v46, v47, v48, v49 := v20.ConcatPermute(v28, v43), v30.Add(v38), v34.Add(v42), v30.Sub(v38), v34.Sub(v42), v32.Add(v40)
+		v50, v51, v52, v53 := v36.Add(v44), v32.Sub(v40), v36.Sub(v44), v45.Add(v49)
+		v54, v55, v56, v57, v58, v59, v60 := v46.Add(v50), v45.Sub(v49), v46.Sub(v50), v47.Add(v52), v47.Sub(v52), v48.Sub(v51), v48.Add(v51)
+		v61, v62 := (*(*vf16)(unsafe.Add(constants, 2880))), (*(*vf16)(unsafe.Add(constants, 2944)))
+		v63, v64 := v59.Mul(v62), v62.Mul(v57)
+		v65, v66, v67 := v57.MulAddEvenSubOdd(v61, v63), v59.MulAddOddSubEven(v61, v64), (*(*vf16)(unsafe.Add(constants, 3008)))
+		v68 := (*(*vf16)(unsafe.Add(constants, 3072)))
+		v69, v70 := v56.Mul(v68), v68.Mul(v55)
+		v71, v72, v73 := v55.MulAddEvenSubOdd(v67, v69), v56.MulAddOddSubEven(v67, v70), (*(*vf16)(unsafe.Add(constants, 3136)))
+		v74 := (*(*vf16)(unsafe.Add(constants, 3200)))
+		v75, v76 := v60.Mul(v74), v74.Mul(v58)
+		v77, v78, v79 := v58.MulAddEvenSubOdd(v73, v75), v60.MulAddOddSubEven(v73, v76), unsafe.Add(p, -int(square[0]))
+		(*(*vf16)(v79)), (*(*vf16)(unsafe.Add(v79, 64))) = v53, v54
+		v80 := unsafe.Add(p, -int(square[4]))
+		(*(*vf16)(v80)), (*(*vf16)(unsafe.Add(v80, 64))) = v65, v66
+		v81 := unsafe.Add(p, -int(square[8]))
+		(*(*vf16)(v81)), (*(*vf16)(unsafe.Add(v81, 64))) = v71, v72
+		v82 := unsafe.Add(p, -int(square[12]))
+		(*(*vf16)(v82)), (*(*vf16)(unsafe.Add(v82, 64))) = v77, v78
+		v83 := unsafe.Add(p, -int(square[1]))
+		v84, v85, v86 := (*(*vf16)(v83)), (*(*vf16)(unsafe.Add(v83, 64))), unsafe.Add(p, -int(square[5]))
+		v87, v88, v89 := (*(*vf16)(v86)), (*(*vf16)(unsafe.Add(v86, 64))), unsafe.Add(p, -int(square[9]))
+		v90, v91, v92 := (*(*vf16)(v89)), (*(*vf16)(unsafe.Add(v89, 64))), unsafe.Add(p, -int(square[13]))
+		v93, v94, v95 := (*(*vf16)(v92)), (*(*vf16)(unsafe.Add(v92, 64))), (*(*vu16)(unsafe.Add(constants, 3264)))
+		v96, v97 := v84.ConcatPermute(v90, v95), (*(*vu16)(unsafe.Add(constants, 3328)))
+		v98, v99 := v84.ConcatPermute(v90, v97), (*(*vu16)(unsafe.Add(constants, 3392)))
+		v100, v101 := v85.ConcatPermute(v91, v99), (*(*vu16)(unsafe.Add(constants, 3456)))
+		v102, v103 := v85.ConcatPermute(v91, v101), (*(*vu16)(unsafe.Add(constants, 3520)))
+		v104, v105 := v87.ConcatPermute(v93, v103), (*(*vu16)(unsafe.Add(constants, 3584)))
+		v106, v107 := v87.ConcatPermute(v93, v105), (*(*vu16)(unsafe.Add(constants, 3648)))
+		v108, v109 := v88.ConcatPermute(v94, v107), (*(*vu16)(unsafe.Add(constants, 3712)))
+		v110, v111 := v88.ConcatPermute(v94, v109), (*(*vu16)(unsafe.Add(constants, 3776)))
+		v112, v113 := v96.ConcatPermute(v104, v111), (*(*vu16)(unsafe.Add(constants, 3840)))
+		v114, v115 := v96.ConcatPermute(v104, v113), (*(*vu16)(unsafe.Add(constants, 3904)))
+		v116, v117 := v100.ConcatPermute(v108, v115), (*(*vu16)(unsafe.Add(constants, 3968)))
+		v118, v119 := v100.ConcatPermute(v108, v117), (*(*vu16)(unsafe.Add(constants, 4032)))
+		v120, v121 := v98.ConcatPermute(v106, v119), (*(*vu16)(unsafe.Add(constants, 4096)))
+		v122, v123 := v98.ConcatPermute(v106, v121), (*(*vu16)(unsafe.Add(constants, 4160)))
+		v124, v125 := v102.ConcatPermute(v110, v123), (*(*vu16)(unsafe.Add(constants, 4224)))
+		v126, v127, v128, v129, v130, v131 := v102.ConcatPermute(v110, v125), v112.Add(v120), v116.Add(v124), v112.Sub(v120), v116.Sub(v124), v114.Add(v122)
+		v132, v133, v134, v135 := v118.Add(v126), v114.Sub(v122), v118.Sub(v126), v127.Add(v131)
+		v136, v137, v138, v139, v140, v141, v142 := v128.Add(v132), v127.Sub(v131), v128.Sub(v132), v129.Add(v134), v129.Sub(v134), v130.Sub(v133), v130.Add(v133)
+		v143, v144 := (*(*vf16)(unsafe.Add(constants, 4288))), (*(*vf16)(unsafe.Add(constants, 4352)))
+		v145, v146 := v141.Mul(v144), v144.Mul(v139)
+		v147, v148, v149 := v139.MulAddEvenSubOdd(v143, v145), v141.MulAddOddSubEven(v143, v146), (*(*vf16)(unsafe.Add(constants, 4416)))
+		v150 := (*(*vf16)(unsafe.Add(constants, 4480)))
+		v151, v152 := v138.Mul(v150), v150.Mul(v137)
+		v153, v154, v155 := v137.MulAddEvenSubOdd(v149, v151), v138.MulAddOddSubEven(v149, v152), (*(*vf16)(unsafe.Add(constants, 4544)))
+		v156 := (*(*vf16)(unsafe.Add(constants, 4608)))
+		v157, v158 := v142.Mul(v156), v156.Mul(v140)
+		v159, v160, v161 := v140.MulAddEvenSubOdd(v155, v157), v142.MulAddOddSubEven(v155, v158), unsafe.Add(p, -int(square[1]))
+		(*(*vf16)(v161)), (*(*vf16)(unsafe.Add(v161, 64))) = v135, v136
+		v162 := unsafe.Add(p, -int(square[5]))
+		(*(*vf16)(v162)), (*(*vf16)(unsafe.Add(v162, 64))) = v147, v148
+		v163 := unsafe.Add(p, -int(square[9]))
+		(*(*vf16)(v163)), (*(*vf16)(unsafe.Add(v163, 64))) = v153, v154
+		v164 := unsafe.Add(p, -int(square[13]))
+		(*(*vf16)(v164)), (*(*vf16)(unsafe.Add(v164, 64))) = v159, v160
+		v165 := unsafe.Add(p, -int(square[2]))
+		v166, v167, v168 := (*(*vf16)(v165)), (*(*vf16)(unsafe.Add(v165, 64))), unsafe.Add(p, -int(square[6]))
+		v169, v170, v171 := (*(*vf16)(v168)), (*(*vf16)(unsafe.Add(v168, 64))), unsafe.Add(p, -int(square[10]))
+		v172, v173, v174 := (*(*vf16)(v171)), (*(*vf16)(unsafe.Add(v171, 64))), unsafe.Add(p, -int(square[14]))
+		v175, v176, v177 := (*(*vf16)(v174)), (*(*vf16)(unsafe.Add(v174, 64))), (*(*vu16)(unsafe.Add(constants, 4672)))
+		v178, v179 := v166.ConcatPermute(v172, v177), (*(*vu16)(unsafe.Add(constants, 4736)))
+		v180, v181 := v166.ConcatPermute(v172, v179), (*(*vu16)(unsafe.Add(constants, 4800)))
+		v182, v183 := v167.ConcatPermute(v173, v181), (*(*vu16)(unsafe.Add(constants, 4864)))
+		v184, v185 := v167.ConcatPermute(v173, v183), (*(*vu16)(unsafe.Add(constants, 4928)))
+		v186, v187 := v169.ConcatPermute(v175, v185), (*(*vu16)(unsafe.Add(constants, 4992)))
+		v188, v189 := v169.ConcatPermute(v175, v187), (*(*vu16)(unsafe.Add(constants, 5056)))
+		v190, v191 := v170.ConcatPermute(v176, v189), (*(*vu16)(unsafe.Add(constants, 5120)))
+		v192, v193 := v170.ConcatPermute(v176, v191), (*(*vu16)(unsafe.Add(constants, 5184)))
+		v194, v195 := v178.ConcatPermute(v186, v193), (*(*vu16)(unsafe.Add(constants, 5248)))
+		v196, v197 := v178.ConcatPermute(v186, v195), (*(*vu16)(unsafe.Add(constants, 5312)))
+		v198, v199 := v182.ConcatPermute(v190, v197), (*(*vu16)(unsafe.Add(constants, 5376)))
+		v200, v201 := v182.ConcatPermute(v190, v199), (*(*vu16)(unsafe.Add(constants, 5440)))
+		v202, v203 := v180.ConcatPermute(v188, v201), (*(*vu16)(unsafe.Add(constants, 5504)))
+		v204, v205 := v180.ConcatPermute(v188, v203), (*(*vu16)(unsafe.Add(constants, 5568)))
+		v206, v207 := v184.ConcatPermute(v192, v205), (*(*vu16)(unsafe.Add(constants, 5632)))
+		v208, v209, v210, v211, v212, v213 := v184.ConcatPermute(v192, v207), v194.Add(v202), v198.Add(v206), v194.Sub(v202), v198.Sub(v206), v196.Add(v204)
+		v214, v215, v216, v217 := v200.Add(v208), v196.Sub(v204), v200.Sub(v208), v209.Add(v213)
+		v218, v219, v220, v221, v222, v223, v224 := v210.Add(v214), v209.Sub(v213), v210.Sub(v214), v211.Add(v216), v211.Sub(v216), v212.Sub(v215), v212.Add(v215)
+		v225, v226 := (*(*vf16)(unsafe.Add(constants, 5696))), (*(*vf16)(unsafe.Add(constants, 5760)))
+		v227, v228 := v223.Mul(v226), v226.Mul(v221)
+		v229, v230, v231 := v221.MulAddEvenSubOdd(v225, v227), v223.MulAddOddSubEven(v225, v228), (*(*vf16)(unsafe.Add(constants, 5824)))
+		v232 := (*(*vf16)(unsafe.Add(constants, 5888)))
+		v233, v234 := v220.Mul(v232), v232.Mul(v219)
+		v235, v236, v237 := v219.MulAddEvenSubOdd(v231, v233), v220.MulAddOddSubEven(v231, v234), (*(*vf16)(unsafe.Add(constants, 5952)))
+		v238 := (*(*vf16)(unsafe.Add(constants, 6016)))
+		v239, v240 := v224.Mul(v238), v238.Mul(v222)
+		v241, v242, v243 := v222.MulAddEvenSubOdd(v237, v239), v224.MulAddOddSubEven(v237, v240), unsafe.Add(p, -int(square[3]))
+		v244, v245, v246 := (*(*vf16)(v243)), (*(*vf16)(unsafe.Add(v243, 64))), unsafe.Add(p, -int(square[7]))
+		v247, v248, v249 := (*(*vf16)(v246)), (*(*vf16)(unsafe.Add(v246, 64))), unsafe.Add(p, -int(square[11]))
+		v250, v251, v252 := (*(*vf16)(v249)), (*(*vf16)(unsafe.Add(v249, 64))), unsafe.Add(p, -int(square[15]))
+		v253, v254, v255 := (*(*vf16)(v252)), (*(*vf16)(unsafe.Add(v252, 64))), (*(*vu16)(unsafe.Add(constants, 6080)))
+		v256, v257 := v244.ConcatPermute(v250, v255), (*(*vu16)(unsafe.Add(constants, 6144)))
+		v258, v259 := v244.ConcatPermute(v250, v257), (*(*vu16)(unsafe.Add(constants, 6208)))
+		v260, v261 := v245.ConcatPermute(v251, v259), (*(*vu16)(unsafe.Add(constants, 6272)))
+		v262, v263 := v245.ConcatPermute(v251, v261), (*(*vu16)(unsafe.Add(constants, 6336)))
+		v264, v265 := v247.ConcatPermute(v253, v263), (*(*vu16)(unsafe.Add(constants, 6400)))
+		v266, v267 := v247.ConcatPermute(v253, v265), (*(*vu16)(unsafe.Add(constants, 6464)))
+		v268, v269 := v248.ConcatPermute(v254, v267), (*(*vu16)(unsafe.Add(constants, 6528)))
+		v270, v271 := v248.ConcatPermute(v254, v269), (*(*vu16)(unsafe.Add(constants, 6592)))
+		v272, v273 := v256.ConcatPermute(v264, v271), (*(*vu16)(unsafe.Add(constants, 6656)))
+		v274, v275 := v256.ConcatPermute(v264, v273), (*(*vu16)(unsafe.Add(constants, 6720)))
+		v276, v277 := v260.ConcatPermute(v268, v275), (*(*vu16)(unsafe.Add(constants, 6784)))
+		v278, v279 := v260.ConcatPermute(v268, v277), (*(*vu16)(unsafe.Add(constants, 6848)))
+		v280, v281 := v258.ConcatPermute(v266, v279), (*(*vu16)(unsafe.Add(constants, 6912)))
+		v282, v283 := v258.ConcatPermute(v266, v281), (*(*vu16)(unsafe.Add(constants, 6976)))
+		v284, v285 := v262.ConcatPermute(v270, v283), (*(*vu16)(unsafe.Add(constants, 7040)))
+		v286, v287, v288, v289, v290, v291 := v262.ConcatPermute(v270, v285), v272.Add(v280), v276.Add(v284), v272.Sub(v280), v276.Sub(v284), v274.Add(v282)
+		v292, v293, v294, v295 := v278.Add(v286), v274.Sub(v282), v278.Sub(v286), v287.Add(v291)
+		v296, v297, v298, v299, v300, v301, v302 := v288.Add(v292), v287.Sub(v291), v288.Sub(v292), v289.Add(v294), v289.Sub(v294), v290.Sub(v293), v290.Add(v293)
+		v303, v304 := (*(*vf16)(unsafe.Add(constants, 7104))), (*(*vf16)(unsafe.Add(constants, 7168)))
+		v305, v306 := v301.Mul(v304), v304.Mul(v299)
+		v307, v308, v309 := v299.MulAddEvenSubOdd(v303, v305), v301.MulAddOddSubEven(v303, v306), (*(*vf16)(unsafe.Add(constants, 7232)))
+		v310 := (*(*vf16)(unsafe.Add(constants, 7296)))
+		v311, v312 := v298.Mul(v310), v310.Mul(v297)
+		v313, v314, v315 := v297.MulAddEvenSubOdd(v309, v311), v298.MulAddOddSubEven(v309, v312), (*(*vf16)(unsafe.Add(constants, 7360)))
+		v316 := (*(*vf16)(unsafe.Add(constants, 7424)))
+		v317, v318 := v302.Mul(v316), v316.Mul(v300)
+		v319, v320, v321 := v300.MulAddEvenSubOdd(v315, v317), v302.MulAddOddSubEven(v315, v318), unsafe.Add(p, -int(square[0]))
+		v322, v323, v324 := (*(*vf16)(v321)), (*(*vf16)(unsafe.Add(v321, 64))), unsafe.Add(p, -int(square[1]))
+		v325, v326, v327 := (*(*vf16)(v324)), (*(*vf16)(unsafe.Add(v324, 64))), v322.ToBits().InterleaveLoGrouped(v217.ToBits()).BitsToFloat32()
+		v328, v329 := v322.ToBits().InterleaveHiGrouped(v217.ToBits()).BitsToFloat32(), v323.ToBits().InterleaveLoGrouped(v218.ToBits()).BitsToFloat32()
+		v330, v331 := v323.ToBits().InterleaveHiGrouped(v218.ToBits()).BitsToFloat32(), v325.ToBits().InterleaveLoGrouped(v295.ToBits()).BitsToFloat32()
+		v332, v333 := v325.ToBits().InterleaveHiGrouped(v295.ToBits()).BitsToFloat32(), v326.ToBits().InterleaveLoGrouped(v296.ToBits()).BitsToFloat32()
+		v334, v335 := v326.ToBits().InterleaveHiGrouped(v296.ToBits()).BitsToFloat32(), v327.ToBits().InterleaveLoGrouped(v331.ToBits()).BitsToFloat32()
+		v336, v337 := v327.ToBits().InterleaveHiGrouped(v331.ToBits()).BitsToFloat32(), v329.ToBits().InterleaveLoGrouped(v333.ToBits()).BitsToFloat32()
+		v338, v339 := v329.ToBits().InterleaveHiGrouped(v333.ToBits()).BitsToFloat32(), v328.ToBits().InterleaveLoGrouped(v332.ToBits()).BitsToFloat32()
+		v340, v341 := v328.ToBits().InterleaveHiGrouped(v332.ToBits()).BitsToFloat32(), v330.ToBits().InterleaveLoGrouped(v334.ToBits()).BitsToFloat32()
+		v342, v343, v344, v345, v346 := v330.ToBits().InterleaveHiGrouped(v334.ToBits()).BitsToFloat32(), v335.Add(v339), v337.Add(v341), v335.Sub(v339), v337.Sub(v341)
+		v347, v348, v349, v350 := v336.Add(v340), v338.Add(v342), v336.Sub(v340), v338.Sub(v342)
+		v351, v352, v353, v354, v355, v356, v357 := v343.Add(v347), v344.Add(v348), v343.Sub(v347), v344.Sub(v348), v345.Add(v350), v345.Sub(v350), v346.Sub(v349)
+		v358, v359 := v346.Add(v349), unsafe.Add(p, -int(square[0]))
+		(*(*vf16)(v359)), (*(*vf16)(unsafe.Add(v359, 64))) = v351, v352
+		v360 := unsafe.Add(p, -int(square[1]))
+		(*(*vf16)(v360)), (*(*vf16)(unsafe.Add(v360, 64))) = v355, v357
+		v361 := unsafe.Add(p, -int(square[2]))
+		(*(*vf16)(v361)), (*(*vf16)(unsafe.Add(v361, 64))) = v353, v354
+		v362 := unsafe.Add(p, -int(square[3]))
+		(*(*vf16)(v362)), (*(*vf16)(unsafe.Add(v362, 64))) = v356, v358
+		v363 := unsafe.Add(p, -int(square[4]))
+		v364, v365, v366 := (*(*vf16)(v363)), (*(*vf16)(unsafe.Add(v363, 64))), unsafe.Add(p, -int(square[5]))
+		v367, v368, v369 := (*(*vf16)(v366)), (*(*vf16)(unsafe.Add(v366, 64))), v364.ToBits().InterleaveLoGrouped(v229.ToBits()).BitsToFloat32()
+		v370, v371 := v364.ToBits().InterleaveHiGrouped(v229.ToBits()).BitsToFloat32(), v365.ToBits().InterleaveLoGrouped(v230.ToBits()).BitsToFloat32()
+		v372, v373 := v365.ToBits().InterleaveHiGrouped(v230.ToBits()).BitsToFloat32(), v367.ToBits().InterleaveLoGrouped(v307.ToBits()).BitsToFloat32()
+		v374, v375 := v367.ToBits().InterleaveHiGrouped(v307.ToBits()).BitsToFloat32(), v368.ToBits().InterleaveLoGrouped(v308.ToBits()).BitsToFloat32()
+		v376, v377 := v368.ToBits().InterleaveHiGrouped(v308.ToBits()).BitsToFloat32(), v369.ToBits().InterleaveLoGrouped(v373.ToBits()).BitsToFloat32()
+		v378, v379 := v369.ToBits().InterleaveHiGrouped(v373.ToBits()).BitsToFloat32(), v371.ToBits().InterleaveLoGrouped(v375.ToBits()).BitsToFloat32()
+		v380, v381 := v371.ToBits().InterleaveHiGrouped(v375.ToBits()).BitsToFloat32(), v370.ToBits().InterleaveLoGrouped(v374.ToBits()).BitsToFloat32()
+		v382, v383 := v370.ToBits().InterleaveHiGrouped(v374.ToBits()).BitsToFloat32(), v372.ToBits().InterleaveLoGrouped(v376.ToBits()).BitsToFloat32()
+		v384, v385, v386, v387, v388 := v372.ToBits().InterleaveHiGrouped(v376.ToBits()).BitsToFloat32(), v377.Add(v381), v379.Add(v383), v377.Sub(v381), v379.Sub(v383)
+		v389, v390, v391, v392 := v378.Add(v382), v380.Add(v384), v378.Sub(v382), v380.Sub(v384)
+		v393, v394, v395, v396, v397, v398, v399 := v385.Add(v389), v386.Add(v390), v385.Sub(v389), v386.Sub(v390), v387.Add(v392), v387.Sub(v392), v388.Sub(v391)
+		v400, v401 := v388.Add(v391), unsafe.Add(p, -int(square[4]))
+		(*(*vf16)(v401)), (*(*vf16)(unsafe.Add(v401, 64))) = v393, v394
+		v402 := unsafe.Add(p, -int(square[5]))
+		(*(*vf16)(v402)), (*(*vf16)(unsafe.Add(v402, 64))) = v397, v399
+		v403 := unsafe.Add(p, -int(square[6]))
+		(*(*vf16)(v403)), (*(*vf16)(unsafe.Add(v403, 64))) = v395, v396
+		v404 := unsafe.Add(p, -int(square[7]))
+		(*(*vf16)(v404)), (*(*vf16)(unsafe.Add(v404, 64))) = v398, v400
+		v405 := unsafe.Add(p, -int(square[8]))
+		v406, v407, v408 := (*(*vf16)(v405)), (*(*vf16)(unsafe.Add(v405, 64))), unsafe.Add(p, -int(square[9]))
+		v409, v410, v411 := (*(*vf16)(v408)), (*(*vf16)(unsafe.Add(v408, 64))), v406.ToBits().InterleaveLoGrouped(v235.ToBits()).BitsToFloat32()
+		v412, v413 := v406.ToBits().InterleaveHiGrouped(v235.ToBits()).BitsToFloat32(), v407.ToBits().InterleaveLoGrouped(v236.ToBits()).BitsToFloat32()
+		v414, v415 := v407.ToBits().InterleaveHiGrouped(v236.ToBits()).BitsToFloat32(), v409.ToBits().InterleaveLoGrouped(v313.ToBits()).BitsToFloat32()
+		v416, v417 := v409.ToBits().InterleaveHiGrouped(v313.ToBits()).BitsToFloat32(), v410.ToBits().InterleaveLoGrouped(v314.ToBits()).BitsToFloat32()
+		v418, v419 := v410.ToBits().InterleaveHiGrouped(v314.ToBits()).BitsToFloat32(), v411.ToBits().InterleaveLoGrouped(v415.ToBits()).BitsToFloat32()
+		v420, v421 := v411.ToBits().InterleaveHiGrouped(v415.ToBits()).BitsToFloat32(), v413.ToBits().InterleaveLoGrouped(v417.ToBits()).BitsToFloat32()
+		v422, v423 := v413.ToBits().InterleaveHiGrouped(v417.ToBits()).BitsToFloat32(), v412.ToBits().InterleaveLoGrouped(v416.ToBits()).BitsToFloat32()
+		v424, v425 := v412.ToBits().InterleaveHiGrouped(v416.ToBits()).BitsToFloat32(), v414.ToBits().InterleaveLoGrouped(v418.ToBits()).BitsToFloat32()
+		v426, v427, v428, v429, v430 := v414.ToBits().InterleaveHiGrouped(v418.ToBits()).BitsToFloat32(), v419.Add(v423), v421.Add(v425), v419.Sub(v423), v421.Sub(v425)
+		v431, v432, v433, v434 := v420.Add(v424), v422.Add(v426), v420.Sub(v424), v422.Sub(v426)
+		v435, v436, v437, v438, v439, v440, v441 := v427.Add(v431), v428.Add(v432), v427.Sub(v431), v428.Sub(v432), v429.Add(v434), v429.Sub(v434), v430.Sub(v433)
+		v442, v443 := v430.Add(v433), unsafe.Add(p, -int(square[8]))
+		(*(*vf16)(v443)), (*(*vf16)(unsafe.Add(v443, 64))) = v435, v436
+		v444 := unsafe.Add(p, -int(square[9]))
+		(*(*vf16)(v444)), (*(*vf16)(unsafe.Add(v444, 64))) = v439, v441
+		v445 := unsafe.Add(p, -int(square[10]))
+		(*(*vf16)(v445)), (*(*vf16)(unsafe.Add(v445, 64))) = v437, v438
+		v446 := unsafe.Add(p, -int(square[11]))
+		(*(*vf16)(v446)), (*(*vf16)(unsafe.Add(v446, 64))) = v440, v442
+		v447 := unsafe.Add(p, -int(square[12]))
+		v448, v449, v450 := (*(*vf16)(v447)), (*(*vf16)(unsafe.Add(v447, 64))), unsafe.Add(p, -int(square[13]))
+		v451, v452, v453 := (*(*vf16)(v450)), (*(*vf16)(unsafe.Add(v450, 64))), v448.ToBits().InterleaveLoGrouped(v241.ToBits()).BitsToFloat32()
+		v454, v455 := v448.ToBits().InterleaveHiGrouped(v241.ToBits()).BitsToFloat32(), v449.ToBits().InterleaveLoGrouped(v242.ToBits()).BitsToFloat32()
+		v456, v457 := v449.ToBits().InterleaveHiGrouped(v242.ToBits()).BitsToFloat32(), v451.ToBits().InterleaveLoGrouped(v319.ToBits()).BitsToFloat32()
+		v458, v459 := v451.ToBits().InterleaveHiGrouped(v319.ToBits()).BitsToFloat32(), v452.ToBits().InterleaveLoGrouped(v320.ToBits()).BitsToFloat32()
+		v460, v461 := v452.ToBits().InterleaveHiGrouped(v320.ToBits()).BitsToFloat32(), v453.ToBits().InterleaveLoGrouped(v457.ToBits()).BitsToFloat32()
+		v462, v463 := v453.ToBits().InterleaveHiGrouped(v457.ToBits()).BitsToFloat32(), v455.ToBits().InterleaveLoGrouped(v459.ToBits()).BitsToFloat32()
+		v464, v465 := v455.ToBits().InterleaveHiGrouped(v459.ToBits()).BitsToFloat32(), v454.ToBits().InterleaveLoGrouped(v458.ToBits()).BitsToFloat32()
+		v466, v467 := v454.ToBits().InterleaveHiGrouped(v458.ToBits()).BitsToFloat32(), v456.ToBits().InterleaveLoGrouped(v460.ToBits()).BitsToFloat32()
+		v468, v469, v470, v471, v472 := v456.ToBits().InterleaveHiGrouped(v460.ToBits()).BitsToFloat32(), v461.Add(v465), v463.Add(v467), v461.Sub(v465), v463.Sub(v467)
+		v473, v474, v475, v476 := v462.Add(v466), v464.Add(v468), v462.Sub(v466), v464.Sub(v468)
+		v477, v478, v479, v480, v481, v482, v483 := v469.Add(v473), v470.Add(v474), v469.Sub(v473), v470.Sub(v474), v471.Add(v476), v471.Sub(v476), v472.Sub(v475)
+		v484, v485 := v472.Add(v475), unsafe.Add(p, -int(square[12]))
+		(*(*vf16)(v485)), (*(*vf16)(unsafe.Add(v485, 64))) = v477, v478
+		v486 := unsafe.Add(p, -int(square[13]))
+		(*(*vf16)(v486)), (*(*vf16)(unsafe.Add(v486, 64))) = v481, v483
+		v487 := unsafe.Add(p, -int(square[14]))
+		(*(*vf16)(v487)), (*(*vf16)(unsafe.Add(v487, 64))) = v479, v480
+		v488 := unsafe.Add(p, -int(square[15]))
+		(*(*vf16)(v488)), (*(*vf16)(unsafe.Add(v488, 64))) = v482, v484
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -991,40 +1038,50 @@ func tileEnergiesx16(dst, pool unsafe.Pointer, tiles []int) {
 			v18 := v15.Add(v17)
 			sums[i] = v18
 		}
-		v19, v20, v21 := sums[0], sums[8], *(*vu16)(unsafe.Add(constants, 960))
-		v22, v23 := v19.ConcatPermute(v20, v21), *(*vu16)(unsafe.Add(constants, 1024))
+		v19, v20, v21 := sums[0], sums[8], (*(*vu16)(unsafe.Add(constants, 7488)))
+		v22, v23 := v19.ConcatPermute(v20, v21), (*(*vu16)(unsafe.Add(constants, 7552)))
 		v24 := v19.ConcatPermute(v20, v23)
-		v25, v26, v27 := v22.Add(v24), sums[4], sums[12]
-		v28, v29 := v26.ConcatPermute(v27, v21), v26.ConcatPermute(v27, v23)
-		v30, v31 := v28.Add(v29), *(*vu16)(unsafe.Add(constants, 1088))
-		v32, v33 := v25.ConcatPermute(v30, v31), *(*vu16)(unsafe.Add(constants, 1152))
-		v34 := v25.ConcatPermute(v30, v33)
-		v35, v36, v37 := v32.Add(v34), sums[2], sums[10]
-		v38, v39 := v36.ConcatPermute(v37, v21), v36.ConcatPermute(v37, v23)
-		v40, v41, v42 := v38.Add(v39), sums[6], sums[14]
-		v43, v44 := v41.ConcatPermute(v42, v21), v41.ConcatPermute(v42, v23)
-		v45 := v43.Add(v44)
-		v46, v47 := v40.ConcatPermute(v45, v31), v40.ConcatPermute(v45, v33)
-		v48 := v46.Add(v47)
-		v49, v50 := v35.ToBits().InterleaveLoGrouped(v48.ToBits()).BitsToFloat32(), v35.ToBits().InterleaveHiGrouped(v48.ToBits()).BitsToFloat32()
-		v51, v52, v53 := v49.Add(v50), sums[1], sums[9]
-		v54, v55 := v52.ConcatPermute(v53, v21), v52.ConcatPermute(v53, v23)
-		v56, v57, v58 := v54.Add(v55), sums[5], sums[13]
-		v59, v60 := v57.ConcatPermute(v58, v21), v57.ConcatPermute(v58, v23)
-		v61 := v59.Add(v60)
-		v62, v63 := v56.ConcatPermute(v61, v31), v56.ConcatPermute(v61, v33)
-		v64, v65, v66 := v62.Add(v63), sums[3], sums[11]
-		v67, v68 := v65.ConcatPermute(v66, v21), v65.ConcatPermute(v66, v23)
-		v69, v70, v71 := v67.Add(v68), sums[7], sums[15]
-		v72, v73 := v70.ConcatPermute(v71, v21), v70.ConcatPermute(v71, v23)
-		v74 := v72.Add(v73)
-		v75, v76 := v69.ConcatPermute(v74, v31), v69.ConcatPermute(v74, v33)
-		v77 := v75.Add(v76)
-		v78, v79 := v64.ToBits().InterleaveLoGrouped(v77.ToBits()).BitsToFloat32(), v64.ToBits().InterleaveHiGrouped(v77.ToBits()).BitsToFloat32()
-		v80 := v78.Add(v79)
-		v81, v82 := v51.ToBits().InterleaveLoGrouped(v80.ToBits()).BitsToFloat32(), v51.ToBits().InterleaveHiGrouped(v80.ToBits()).BitsToFloat32()
-		v83 := v81.Add(v82)
-		(*(*vf16)(dst)) = v83
+		v25, v26, v27, v28 := v22.Add(v24), sums[4], sums[12], (*(*vu16)(unsafe.Add(constants, 7616)))
+		v29, v30 := v26.ConcatPermute(v27, v28), (*(*vu16)(unsafe.Add(constants, 7680)))
+		v31 := v26.ConcatPermute(v27, v30)
+		v32, v33 := v29.Add(v31), (*(*vu16)(unsafe.Add(constants, 7744)))
+		v34, v35 := v25.ConcatPermute(v32, v33), (*(*vu16)(unsafe.Add(constants, 7808)))
+		v36 := v25.ConcatPermute(v32, v35)
+		v37, v38, v39, v40 := v34.Add(v36), sums[2], sums[10], (*(*vu16)(unsafe.Add(constants, 7872)))
+		v41, v42 := v38.ConcatPermute(v39, v40), (*(*vu16)(unsafe.Add(constants, 7936)))
+		v43 := v38.ConcatPermute(v39, v42)
+		v44, v45, v46, v47 := v41.Add(v43), sums[6], sums[14], (*(*vu16)(unsafe.Add(constants, 8000)))
+		v48, v49 := v45.ConcatPermute(v46, v47), (*(*vu16)(unsafe.Add(constants, 8064)))
+		v50 := v45.ConcatPermute(v46, v49)
+		v51, v52 := v48.Add(v50), (*(*vu16)(unsafe.Add(constants, 8128)))
+		v53, v54 := v44.ConcatPermute(v51, v52), (*(*vu16)(unsafe.Add(constants, 8192)))
+		v55 := v44.ConcatPermute(v51, v54)
+		v56 := v53.Add(v55)
+		v57, v58 := v37.ToBits().InterleaveLoGrouped(v56.ToBits()).BitsToFloat32(), v37.ToBits().InterleaveHiGrouped(v56.ToBits()).BitsToFloat32()
+		v59, v60, v61, v62 := v57.Add(v58), sums[1], sums[9], (*(*vu16)(unsafe.Add(constants, 8256)))
+		v63, v64 := v60.ConcatPermute(v61, v62), (*(*vu16)(unsafe.Add(constants, 8320)))
+		v65 := v60.ConcatPermute(v61, v64)
+		v66, v67, v68, v69 := v63.Add(v65), sums[5], sums[13], (*(*vu16)(unsafe.Add(constants, 8384)))
+		v70, v71 := v67.ConcatPermute(v68, v69), (*(*vu16)(unsafe.Add(constants, 8448)))
+		v72 := v67.ConcatPermute(v68, v71)
+		v73, v74 := v70.Add(v72), (*(*vu16)(unsafe.Add(constants, 8512)))
+		v75, v76 := v66.ConcatPermute(v73, v74), (*(*vu16)(unsafe.Add(constants, 8576)))
+		v77 := v66.ConcatPermute(v73, v76)
+		v78, v79, v80, v81 := v75.Add(v77), sums[3], sums[11], (*(*vu16)(unsafe.Add(constants, 8640)))
+		v82, v83 := v79.ConcatPermute(v80, v81), (*(*vu16)(unsafe.Add(constants, 8704)))
+		v84 := v79.ConcatPermute(v80, v83)
+		v85, v86, v87, v88 := v82.Add(v84), sums[7], sums[15], (*(*vu16)(unsafe.Add(constants, 8768)))
+		v89, v90 := v86.ConcatPermute(v87, v88), (*(*vu16)(unsafe.Add(constants, 8832)))
+		v91 := v86.ConcatPermute(v87, v90)
+		v92, v93 := v89.Add(v91), (*(*vu16)(unsafe.Add(constants, 8896)))
+		v94, v95 := v85.ConcatPermute(v92, v93), (*(*vu16)(unsafe.Add(constants, 8960)))
+		v96 := v85.ConcatPermute(v92, v95)
+		v97 := v94.Add(v96)
+		v98, v99 := v78.ToBits().InterleaveLoGrouped(v97.ToBits()).BitsToFloat32(), v78.ToBits().InterleaveHiGrouped(v97.ToBits()).BitsToFloat32()
+		v100 := v98.Add(v99)
+		v101, v102 := v59.ToBits().InterleaveLoGrouped(v100.ToBits()).BitsToFloat32(), v59.ToBits().InterleaveHiGrouped(v100.ToBits()).BitsToFloat32()
+		v103 := v101.Add(v102)
+		(*(*vf16)(dst)) = v103
 		dst = unsafe.Add(dst, 64)
 	}
 	archsimd.ClearAVXUpperBits()
@@ -1056,22 +1113,22 @@ func multiply1x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack i
 		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
 		v26, v27 := v24.ToBits(), (*(*vu16)(gains))
 		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 2816))
-		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 2880))
-		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 2944))
+		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
+		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 9152))
+		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 9216))
 		v36 := v34.And(v35)
 		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 3008))
-		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 3072))
-		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 3136))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 3200))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 3264))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 3328))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 3392))
-		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 3456))
-		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 3520))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 3584))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 3648))
+		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 9280))
+		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 9344))
+		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 9408))
+		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 9472))
+		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 9536))
+		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 9600))
+		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 9664))
+		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 9728))
+		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 9792))
+		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 9856))
+		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 9920))
 		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
 		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
 		v66, v67 := (*(*vf16)(v65)), (*(*vf16)(unsafe.Add(v65, 64)))
@@ -1114,22 +1171,22 @@ func multiplyAdd1x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBac
 		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
 		v26, v27 := v24.ToBits(), (*(*vu16)(gains))
 		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 2816))
-		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 2880))
-		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 2944))
+		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
+		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 9152))
+		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 9216))
 		v36 := v34.And(v35)
 		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 3008))
-		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 3072))
-		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 3136))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 3200))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 3264))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 3328))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 3392))
-		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 3456))
-		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 3520))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 3584))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 3648))
+		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 9280))
+		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 9344))
+		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 9408))
+		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 9472))
+		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 9536))
+		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 9600))
+		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 9664))
+		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 9728))
+		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 9792))
+		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 9856))
+		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 9920))
 		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
 		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
 		v66, v67 := (*(*vf16)(v65)), (*(*vf16)(unsafe.Add(v65, 64)))
@@ -1190,22 +1247,22 @@ func multiply2x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack i
 		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
 		v26, v27 := v24.ToBits(), (*(*vu16)(gains))
 		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 2816))
-		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 2880))
-		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 2944))
+		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
+		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 9152))
+		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 9216))
 		v36 := v34.And(v35)
 		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 3008))
-		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 3072))
-		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 3136))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 3200))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 3264))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 3328))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 3392))
-		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 3456))
-		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 3520))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 3584))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 3648))
+		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 9280))
+		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 9344))
+		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 9408))
+		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 9472))
+		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 9536))
+		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 9600))
+		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 9664))
+		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 9728))
+		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 9792))
+		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 9856))
+		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 9920))
 		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
 		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
 		v66, v67 := (*(*vf16)(v65)), (*(*vf16)(unsafe.Add(v65, 64)))
@@ -1253,22 +1310,22 @@ func multiplyAdd2x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBac
 		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
 		v26, v27 := v24.ToBits(), (*(*vu16)(gains))
 		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 2816))
-		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 2880))
-		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 2944))
+		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
+		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 9152))
+		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 9216))
 		v36 := v34.And(v35)
 		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 3008))
-		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 3072))
-		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 3136))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 3200))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 3264))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 3328))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 3392))
-		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 3456))
-		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 3520))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 3584))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 3648))
+		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 9280))
+		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 9344))
+		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 9408))
+		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 9472))
+		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 9536))
+		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 9600))
+		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 9664))
+		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 9728))
+		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 9792))
+		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 9856))
+		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 9920))
 		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
 		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
 		v66, v67 := (*(*vf16)(v65)), (*(*vf16)(unsafe.Add(v65, 64)))
@@ -1361,8 +1418,34 @@ var constantsx16 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
 	0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0, 0x10, 0x0,
 	0x0, 0x2, 0x4, 0x6, 0x8, 0xa, 0xc, 0xe, 0x10, 0x12, 0x14, 0x16, 0x18, 0x1a, 0x1c, 0x1e,
 	0x1, 0x3, 0x5, 0x7, 0x9, 0xb, 0xd, 0xf, 0x11, 0x13, 0x15, 0x17, 0x19, 0x1b, 0x1d, 0x1f,
+	0x0, 0x2, 0x4, 0x6, 0x8, 0xa, 0xc, 0xe, 0x10, 0x12, 0x14, 0x16, 0x18, 0x1a, 0x1c, 0x1e,
+	0x1, 0x3, 0x5, 0x7, 0x9, 0xb, 0xd, 0xf, 0x11, 0x13, 0x15, 0x17, 0x19, 0x1b, 0x1d, 0x1f,
+	0x0, 0x2, 0x4, 0x6, 0x8, 0xa, 0xc, 0xe, 0x10, 0x12, 0x14, 0x16, 0x18, 0x1a, 0x1c, 0x1e,
+	0x1, 0x3, 0x5, 0x7, 0x9, 0xb, 0xd, 0xf, 0x11, 0x13, 0x15, 0x17, 0x19, 0x1b, 0x1d, 0x1f,
+	0x0, 0x2, 0x4, 0x6, 0x8, 0xa, 0xc, 0xe, 0x10, 0x12, 0x14, 0x16, 0x18, 0x1a, 0x1c, 0x1e,
+	0x1, 0x3, 0x5, 0x7, 0x9, 0xb, 0xd, 0xf, 0x11, 0x13, 0x15, 0x17, 0x19, 0x1b, 0x1d, 0x1f,
+	0x0, 0x2, 0x4, 0x6, 0x8, 0xa, 0xc, 0xe, 0x10, 0x12, 0x14, 0x16, 0x18, 0x1a, 0x1c, 0x1e,
+	0x1, 0x3, 0x5, 0x7, 0x9, 0xb, 0xd, 0xf, 0x11, 0x13, 0x15, 0x17, 0x19, 0x1b, 0x1d, 0x1f,
+	0x0, 0x2, 0x4, 0x6, 0x8, 0xa, 0xc, 0xe, 0x10, 0x12, 0x14, 0x16, 0x18, 0x1a, 0x1c, 0x1e,
+	0x1, 0x3, 0x5, 0x7, 0x9, 0xb, 0xd, 0xf, 0x11, 0x13, 0x15, 0x17, 0x19, 0x1b, 0x1d, 0x1f,
+	0x0, 0x2, 0x4, 0x6, 0x8, 0xa, 0xc, 0xe, 0x10, 0x12, 0x14, 0x16, 0x18, 0x1a, 0x1c, 0x1e,
+	0x1, 0x3, 0x5, 0x7, 0x9, 0xb, 0xd, 0xf, 0x11, 0x13, 0x15, 0x17, 0x19, 0x1b, 0x1d, 0x1f,
+	0x0, 0x2, 0x4, 0x6, 0x8, 0xa, 0xc, 0xe, 0x10, 0x12, 0x14, 0x16, 0x18, 0x1a, 0x1c, 0x1e,
+	0x1, 0x3, 0x5, 0x7, 0x9, 0xb, 0xd, 0xf, 0x11, 0x13, 0x15, 0x17, 0x19, 0x1b, 0x1d, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
 	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
 	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
@@ -1371,24 +1454,96 @@ var constantsx16 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
 	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
 	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
 	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
 	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
 	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
 	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
 	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
 	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
 	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
 	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
 	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
 	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
 	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15, 0x3f800000, 0x3f6c835e, 0x3f3504f3, 0x3ec3ef15,
 	0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e, 0x80000000, 0x3ec3ef15, 0xbf3504f3, 0x3f6c835e,
 	0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3, 0x3f800000, 0x3f3504f3, 0x248d3132, 0xbf3504f3,
 	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
 	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
 	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000, 0x30000000,
 	0x30000000, 0xb0000000, 0x30000000, 0xb0000000, 0x30000000, 0xb0000000, 0x30000000, 0xb0000000, 0x30000000, 0xb0000000, 0x30000000, 0xb0000000, 0x30000000, 0xb0000000, 0x30000000, 0xb0000000,
 	0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000, 0x40000000,
