@@ -18,10 +18,10 @@ import (
 
 func init() {
 	var path string
-	var part sampleRange
+	var part partFlags
 	cmd := &cobra.Command{
 		Use:   "export NAME -o FILE",
-		Short: "Write a signal, or some of its samples, to a file",
+		Short: "Write a signal, or a part of it, to a file",
 		Long: `The extension chooses the format:
 
   .npy   any signal, decoded, with shape (time, channel, polarisation)
@@ -37,7 +37,7 @@ or profile go beside its .npy, in NAME.weights.npy. The file appears whole or no
 			if err != nil {
 				return err
 			}
-			from, to, err := part.of(info.Signal)
+			s, err := part.of(c, info)
 			if err != nil {
 				return err
 			}
@@ -49,11 +49,11 @@ or profile go beside its .npy, in NAME.weights.npy. The file appears whole or no
 				return err
 			}
 			defer release()
-			return writeFile(ctx, path, info.Meta, from, to, c.Reader(info.Signal), c.WeightReader(info))
+			return writeFile(ctx, path, s.Meta, s.From, s.To, s.Read, s.Weights)
 		}),
 	}
 	outputFlag(cmd, &path, "the `file` to write")
-	part.flags(cmd.Flags())
+	part.add(cmd)
 	root.AddCommand(cmd)
 }
 

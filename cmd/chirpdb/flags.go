@@ -11,9 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
 // sizeFlag is a number of bytes, such as 512MiB.
@@ -67,27 +65,4 @@ func outputFlag(cmd *cobra.Command, path *string, usage string) {
 
 func require(cmd *cobra.Command, flag string) {
 	_ = cmd.MarkFlagRequired(flag) // fails only for a flag that does not exist
-}
-
-// sampleRange is the part of a signal chosen by --start and --samples.
-type sampleRange struct {
-	start, samples int64
-	set            *pflag.FlagSet
-}
-
-func (r *sampleRange) flags(f *pflag.FlagSet) {
-	r.set = f
-	f.Int64Var(&r.start, "start", 0, "the first `sample`, counting from 0")
-	f.Int64Var(&r.samples, "samples", 0, "how many `samples` of each stream (default: to the end)")
-}
-
-func (r *sampleRange) of(s client.Signal) (from, to int64, err error) {
-	n := r.samples
-	if !r.set.Changed("samples") {
-		n = s.Samples - r.start
-	}
-	if r.start < 0 || n < 1 || n > s.Samples-r.start {
-		return 0, 0, errs.Invalid.Errorf("%s has %d samples, and the range asked for is not within them; change --start or --samples", s.Ref(), s.Samples)
-	}
-	return r.start, r.start + n, nil
 }

@@ -18,7 +18,7 @@ import (
 
 type plotOptions struct {
 	path, job, kind string
-	part            sampleRange
+	part            partFlags
 }
 
 func init() {
@@ -40,8 +40,8 @@ A panel fetches 2^26 samples at most. Its caption says what was left out.`,
 	outputFlag(cmd, &o.path, "the `file` to write: .png or .svg")
 	cmd.Flags().StringVar(&o.job, "job", "", "draw the timeline of the job with this `ID`")
 	cmd.Flags().StringVar(&o.kind, "kind", "", "the `kind` of plot: pulse, waterfall, profile or spectrum")
-	o.part.flags(cmd.Flags())
-	for _, other := range []string{"kind", "start", "samples"} {
+	o.part.add(cmd)
+	for _, other := range []string{"kind", "start", "samples", "from", "duration", "band"} {
 		cmd.MarkFlagsMutuallyExclusive("job", other)
 	}
 	root.AddCommand(cmd)
@@ -83,14 +83,6 @@ func drawJob(ctx context.Context, c *client.Client, id string) (*plot.Figure, er
 	return plot.Timeline(job, spans)
 }
 
-func plottable(c *client.Client, s client.SignalInfo) plot.Signal {
-	p := plot.Signal{Meta: s.Meta, Name: s.Ref().String(), To: s.Samples, Read: c.Reader(s.Signal), Weights: c.WeightReader(s)}
-	if s.HasGaps {
-		p.Gaps = c.GapReader(s.Signal)
-	}
-	return p
-}
-
 func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name string) (*plot.Figure, error) {
 	info, err := c.Info(ctx, name)
 	if err != nil {
@@ -101,8 +93,8 @@ func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name str
 		return nil, err
 	}
 	defer release()
-	s := plottable(c, info)
-	if s.From, s.To, err = o.part.of(info.Signal); err != nil {
+	s, err := o.part.of(c, info)
+	if err != nil {
 		return nil, err
 	}
 	usual := map[signal.Kind]string{client.Profile: "profile", client.Spectrum: "spectrum"}[s.Kind]
@@ -128,7 +120,11 @@ func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name str
 		} else if err != nil {
 			return nil, err
 		}
-		return plot.Pulse(ctx, plottable(c, input), s)
+		before, err := bandOf(c, input, cmp.Or(o.part.Band, info.Made.Request.Band))
+		if err != nil {
+			return nil, err
+		}
+		return plot.Pulse(ctx, before, s)
 	}
 	return nil, errs.Invalid.Errorf("there is no plot %q; give --kind pulse, waterfall, profile or spectrum", o.kind)
 }

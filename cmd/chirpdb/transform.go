@@ -51,6 +51,23 @@ func transformCommand(op recipe.Op, use, short string) *cobra.Command {
 	return cmd
 }
 
+// listOrRange is a list of numbers that also takes LO:HI:STEP.
+type listOrRange struct {
+	pflag.Value
+	span *string
+}
+
+func (l listOrRange) Set(text string) error {
+	if !strings.Contains(text, ":") {
+		return l.Value.Set(text)
+	}
+	if *l.span != "" {
+		return errs.Invalid.Errorf("a job takes one range")
+	}
+	*l.span = text
+	return nil
+}
+
 // addOption makes an option's flag. That of a file holds its path until the job is sent.
 func addOption(f *pflag.FlagSet, o api.Option) {
 	name, help := strings.ReplaceAll(o.Name, "_", "-"), strings.NewReplacer("[", "`", "]", "`").Replace(o.Help)
@@ -64,7 +81,10 @@ func addOption(f *pflag.FlagSet, o api.Option) {
 	case *int64:
 		f.Int64Var(field, name, 0, help)
 	case *[]float64:
-		f.Float64SliceVar(field, name, nil, help)
+		if f.Float64SliceVar(field, name, nil, help); o.Range != nil {
+			flag := f.Lookup(name)
+			flag.Value, flag.DefValue = listOrRange{flag.Value, o.Range}, ""
+		}
 	case *float64:
 		if o.As == api.AsDuration {
 			f.Var((*secondsFlag)(field), name, help)

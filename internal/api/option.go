@@ -25,6 +25,8 @@ type Option struct {
 	As   string
 	// Field points into the request: a *string, *int, *int64, *float64, *[]float64 or *bool.
 	Field any
+	// Range, if not nil, is the field that takes LO:HI:STEP in place of a list.
+	Range *string
 
 	ops []string
 }
@@ -53,7 +55,11 @@ func (r *JobRequest) Options() (options []Option) {
 			field = field.Convert(reflect.TypeFor[*string]())
 		}
 		name, _, _ := strings.Cut(cmp.Or(f.Tag.Get("option"), f.Tag.Get("json")), ",")
-		options = append(options, Option{name, help, f.Tag.Get("as"), field.Interface(), strings.Fields(f.Tag.Get("for"))})
+		o := Option{Name: name, Help: help, As: f.Tag.Get("as"), Field: field.Interface(), ops: strings.Fields(f.Tag.Get("for"))}
+		if o.Field == any(&r.DMs) {
+			o.Range = &r.DMRange
+		}
+		options = append(options, o)
 	}
 	return options
 }

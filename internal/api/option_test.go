@@ -20,7 +20,7 @@ func TestPythonHasEveryOption(t *testing.T) {
 	class, _, _ = strings.Cut(class, "\n\n\n")
 	python := []string{"dm", "response"} // which are arguments of their own
 	for _, match := range regexp.MustCompile(`(?m)^    (\w+): `).FindAllStringSubmatch(class, -1) {
-		python = append(python, match[1])
+		python = append(python, strings.TrimSuffix(match[1], "_"))
 	}
 	var declared []string
 	for _, o := range new(JobRequest).Options() {

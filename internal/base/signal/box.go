@@ -69,6 +69,15 @@ func (b Box) Clip(from, to int64) Box {
 	return b
 }
 
+// Moved returns the box that is so many streams and samples further on.
+func (b Box) Moved(streams int, samples int64) Box {
+	b.Stream, b.From, b.To = b.Stream+streams, b.From+samples, b.To+samples
+	if b.Stride != 0 {
+		b.Offset += samples
+	}
+	return b
+}
+
 // SharedStreams returns the streams [from, to) that both boxes cover.
 func (b Box) SharedStreams(o Box) (from, to int) {
 	from = max(b.Stream, o.Stream)

@@ -2,8 +2,6 @@ package recipe
 
 import (
 	"cmp"
-	"math"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -26,9 +24,9 @@ const (
 
 // Limits on a request.
 const (
-	MaxDMs    = 64      // in one job
+	MaxDMs    = 1024    // in one job
 	MaxDM     = 1e5     // in size, pc/cm^3
-	MaxLength = 1 << 36 // of a transform
+	MaxLength = 1 << 42 // of a transform
 
 	minReferenceMHz, maxReferenceMHz = 1e-3, 1e12
 )
@@ -36,6 +34,9 @@ const (
 // settle checks what can be checked without the input, and fills in defaults.
 func (a Args) settle() (_ Args, err error) {
 	if a.Definition, err = a.settleDefinition(); err != nil {
+		return a, err
+	}
+	if a, err = a.settleDMs(); err != nil {
 		return a, err
 	}
 	switch a.Op {
@@ -59,9 +60,6 @@ func (a Args) settle() (_ Args, err error) {
 	if a.Edges != Trim && a.Edges != Pad && a.Edges != Wrap {
 		return a, errs.Invalid.Errorf("unknown edges %q: use trim, pad or wrap", a.Edges)
 	}
-	if err := checkDMs(a.DMs); err != nil {
-		return a, err
-	}
 	if len(a.DMs) > 0 {
 		a.Reference = cmp.Or(a.Reference, Band)
 	} else if a.Reference != "" {
@@ -84,21 +82,6 @@ func (a Args) Canonical() Args {
 		a.Products = cmp.Or(a.Products, 1)
 	}
 	return a
-}
-
-func checkDMs(dms []float64) error {
-	if len(dms) > MaxDMs {
-		return errs.Invalid.Errorf("%d DMs are more than the %d that one job takes: split them over several jobs", len(dms), MaxDMs)
-	}
-	for i, dm := range dms {
-		if !(math.Abs(dm) <= MaxDM) {
-			return errs.Invalid.Errorf("the DM is %g: give a finite number of pc/cm^3 from %g to %g", dm, -MaxDM, MaxDM)
-		}
-		if slices.Contains(dms[:i], dm) {
-			return errs.Invalid.Errorf("DM %g is listed twice: list each once", dm)
-		}
-	}
-	return nil
 }
 
 // settleOutput refuses options that the chosen output would silently ignore.

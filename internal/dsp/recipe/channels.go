@@ -71,7 +71,7 @@ func (r *Result) Frames(channel, fine int) (from, to int64) {
 		return 0, r.Samples / frame
 	}
 	head, tail := r.reachOf(channel, fine)
-	from = (max(head-r.First, 0) + frame - 1) / frame
+	from = (max(0, min(head-r.First, r.Samples)) + frame - 1) / frame
 	return from, max(from, min(r.ragged-tail-r.First, r.Samples)/frame)
 }
 
@@ -82,15 +82,34 @@ type ends struct {
 	sweep               int64 // the longest within one channel
 }
 
+var noEnds = ends{math.MaxInt64, math.MinInt64, math.MaxInt64, math.MinInt64, 0}
+
+func (e ends) with(o ends) ends {
+	return ends{min(e.leastHead, o.leastHead), max(e.mostHead, o.mostHead), min(e.leastTail, o.leastTail), max(e.mostTail, o.mostTail), max(e.sweep, o.sweep)}
+}
+
+// endsAt returns the extremes over the results that some DMs would give.
+func (r *Recipe) endsAt(dms []float64) (ends, error) {
+	e := noEnds
+	for _, dm := range dms {
+		result, err := r.resultAt(dm)
+		if err != nil {
+			return e, err
+		}
+		e = e.with(result.ends())
+	}
+	return e, nil
+}
+
 func (r *Result) ends() ends {
-	e := ends{math.MaxInt64, math.MinInt64, math.MaxInt64, math.MinInt64, 0}
+	e := noEnds
 	// Delays run one way across an input channel, but its outer windows are narrower.
 	last := r.frame() - 1
 	fines := []int{0, last, 1, last - 1}[:min(4, last+1)]
 	for channel := range max(1, len(r.Chirps)) {
 		for _, fine := range fines {
 			head, tail := r.reachOf(channel, fine)
-			e = ends{min(e.leastHead, head), max(e.mostHead, head), min(e.leastTail, tail), max(e.mostTail, tail), max(e.sweep, head+tail)}
+			e = e.with(ends{head, head, tail, tail, head + tail})
 		}
 	}
 	return e

@@ -13,7 +13,7 @@ import (
 // Limits on a profile.
 const (
 	MaxBins          = 1 << 16
-	MaxProfileValues = 1 << 28 // bins x sub-integrations x channels x products
+	MaxProfileValues = 1 << 36 // bins x sub-integrations x channels x products
 
 	defaultBins = 1024
 	// pieceSeconds is how long a polyco's phase is taken as linear in time.
@@ -113,9 +113,9 @@ func (r *Recipe) foldResult(result *Result, blocks []polyco.Block) error {
 	}
 	middle := (frame - 1) / 2 // of frame 0, in samples
 	if blocks == nil {
-		// Phase 0 is the input's first sample, so profiles at all DMs line up.
+		// Phase 0 is the stored signal's first sample, so profiles of all DMs and stretches line up.
 		turn := exact(r.rate()).mul(exact(r.Args.Period))
-		f.phase = fixed(exact(float64(result.First)+middle).div(turn)) + nudge
+		f.phase = fixed(exact(float64(r.cutOff()+result.First)+middle).div(turn)) + nudge
 		f.step = fixed(exact(frame).div(turn))
 	} else if err := f.follow(blocks, *m, middle/r.rate(), r.Input.FreqMHz); err != nil {
 		return err

@@ -14,9 +14,11 @@ const MinWeight = 0.05
 // every lap meets them all again.
 const maxLaps = 64
 
-// SetGaps tells the recipe that its input has gaps, and how to find them.
+// SetGaps tells the recipe that the stored signal has gaps, and how to find them.
 func (r *Recipe) SetGaps(gaps signal.GapReader) (err error) {
-	r.Gaps = gaps
+	if r.Gaps = gaps; r.View != nil {
+		r.Gaps = r.View.Gaps(gaps)
+	}
 	for i := range r.Results {
 		result := &r.Results[i]
 		if sweeps(r.Input) {

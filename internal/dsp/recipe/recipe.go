@@ -18,10 +18,14 @@ const (
 // Args is what a user asks for. Empty fields take their defaults. A field with
 // help is an option of the command and of SQL: see api.Option.
 type Args struct {
-	Op        Op        `json:"op"`
-	DMs       []float64 `json:"dm,omitempty" for:"dedisperse filter" help:"dispersion [measures] in pc/cm^3; each makes a signal"`
-	Edges     string    `json:"edges,omitempty" for:"dedisperse filter" help:"[how] to treat the ends: trim, pad or wrap (default trim, and wrap without a DM)"`
-	Reference string    `json:"reference,omitempty" for:"dedisperse filter" help:"the [frequency] that is not delayed: band (the default), channel, or MHz"`
+	Op  Op        `json:"op"`
+	DMs []float64 `json:"dm,omitempty" for:"dedisperse filter" help:"dispersion [measures] in pc/cm^3, as a list or as LO:HI:STEP; each makes a signal"`
+	// DMRange is LO:HI:STEP, in place of DMs. Users give it as the same option.
+	DMRange   string `json:"dm_range,omitempty"`
+	Edges     string `json:"edges,omitempty" for:"dedisperse filter" help:"[how] to treat the ends: trim, pad or wrap (default trim, and wrap without a DM)"`
+	Reference string `json:"reference,omitempty" for:"dedisperse filter" help:"the [frequency] that is not delayed: band (the default), channel, or MHz"`
+
+	Selection
 
 	Output   signal.Kind `json:"output,omitempty" for:"dedisperse filter" help:"[what] to store: voltage (the default), filterbank or profile"`
 	Channels int         `json:"channels,omitempty" for:"dedisperse filter" help:"channels of a filterbank or profile, over the whole band"`
@@ -35,8 +39,9 @@ type Args struct {
 	Site   string  `json:"site,omitempty" for:"dedisperse filter" help:"use the polyco's blocks for the site of this [code] (default: the signal's TELESCOPE)"`
 	Subint float64 `json:"subint,omitempty" for:"dedisperse filter" help:"[seconds] in each sub-integration (default: one in all)"`
 
-	Length     int64 `json:"transform_length,omitempty" for:"dedisperse filter" help:"transform this many [samples] (default: the fewest that serve)"`
-	Definition int   `json:"definition,omitempty" help:"make the result as this [number] of the definition did (default: the latest)"`
+	AxisDMs    []float64 `json:"axis_dm,omitempty" for:"dedisperse filter" help:"give all results the one time axis that a range over these [DMs] would"`
+	Length     int64     `json:"transform_length,omitempty" for:"dedisperse filter" help:"transform this many [samples] (default: the fewest that serve)"`
+	Definition int       `json:"definition,omitempty" help:"make the result as this [number] of the definition did (default: the latest)"`
 }
 
 // Recipe fixes a job's answer. For each stream of Input, padded with zeros to
@@ -52,13 +57,17 @@ type Args struct {
 // rotated by Length/2 to centre the band, stand for fft(x); all counts below
 // are then in complex samples at half the recorded rate, and Length is even.
 type Recipe struct {
-	Args     Args // with defaults filled in
+	Args Args // with defaults filled in
+	// Input describes the stored signal or, if a part of that is selected, the View.
 	Input    signal.Meta
+	View     *View
 	Response *signal.Meta // of Length samples, for Filter
 	Length   int64
 	Results  []Result // one for each DM
 	// Gaps finds the gaps of the input. It is nil if there are none: see SetGaps.
 	Gaps signal.GapReader
+
+	stretch [2]int64 // of y, outside which nothing is kept
 }
 
 // Halved reports whether the input is real and is to be dedispersed.

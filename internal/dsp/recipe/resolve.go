@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -20,7 +21,7 @@ func Resolve(args Args, input signal.Meta, response *signal.Meta) (*Recipe, erro
 		return nil, err
 	}
 	r := &Recipe{Args: args, Input: input, Response: response}
-	for _, step := range []func() error{r.checkInput, r.checkDetection, r.makeResults, r.fitEdges, r.checkResponse, r.detect} {
+	for _, step := range []func() error{r.selectBand, r.checkInput, r.checkDetection, r.selectTime, r.makeResults, r.fitEdges, r.checkResponse, r.detect} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -28,21 +29,19 @@ func Resolve(args Args, input signal.Meta, response *signal.Meta) (*Recipe, erro
 	return r, nil
 }
 
-// samples returns the input's length in the complex samples that a recipe counts.
-func (r *Recipe) samples() int64 {
+// step returns how many of the input's samples make one of those that a recipe counts.
+func (r *Recipe) step() int64 {
 	if r.Halved() {
-		return (r.Input.Samples + 1) / 2
+		return 2
 	}
-	return r.Input.Samples
+	return 1
 }
 
-// rate returns how many of those samples there are in a second.
-func (r *Recipe) rate() float64 {
-	if r.Halved() {
-		return r.Input.Rate / 2
-	}
-	return r.Input.Rate
-}
+// samples returns the input's length in those.
+func (r *Recipe) samples() int64 { return (r.Input.Samples + r.step() - 1) / r.step() }
+
+// rate returns how many of them there are in a second.
+func (r *Recipe) rate() float64 { return r.Input.Rate / float64(r.step()) }
 
 func positive(v float64) bool { return v > 0 && !math.IsInf(v, 1) }
 
@@ -51,8 +50,6 @@ func (r *Recipe) checkInput() error {
 	switch {
 	case in.Samples < 1 || in.NChan < 1 || in.NPol < 1:
 		return errs.Invalid.Errorf("the signal has no samples: ingest some first")
-	case in.Samples > MaxLength:
-		return errs.Invalid.Errorf("the signal has %d samples in a stream and the longest transform is %d: ingest it in parts", in.Samples, int64(MaxLength))
 	case len(r.Args.DMs) == 0 && !r.Args.Output.Detected():
 		return nil // plain arithmetic needs no physics
 	case in.FromDetected():
@@ -139,43 +136,63 @@ func (r *Recipe) resultAt(dm float64) (Result, error) {
 // fitEdges chooses the transform's length, and trims the results.
 func (r *Recipe) fitEdges() error {
 	n := r.samples()
-	if r.Args.Edges == Wrap {
-		if r.Halved() && r.Input.Samples%4 != 0 {
-			return errs.Invalid.Errorf("real samples wrap only if their number is a multiple of 4, and the signal has %d: use --edges pad or trim", r.Input.Samples)
-		}
-		return r.setLength(n, n, n)
+	if r.Input.Samples > MaxLength {
+		return errs.Invalid.Errorf("the signal has %d samples in a stream and a job takes at most %d: select a part with --from and --duration", r.Input.Samples, int64(MaxLength))
+	}
+	shared, err := r.endsAt(r.Args.AxisDMs)
+	if err != nil {
+		return err
 	}
 	// Padding is work that the input's size doesn't show, so it is bounded.
 	mostPadding := min(max(16*n, 1<<24), MaxLength-n)
 	need := n
 	for i := range r.Results {
 		result := &r.Results[i]
-		ends := result.ends()
+		ends := result.ends().with(shared)
 		head, tail := max(ends.mostHead, 0), max(ends.mostTail, 0)
 		sweep := head + tail
 		if r.Args.Edges == Trim && r.Args.Output == signal.Profile && r.Args.Definition == 3 {
 			head, tail, sweep, result.ragged = ends.leastHead, ends.leastTail, ends.sweep, n
 		}
 		switch {
+		case r.Args.Edges == Wrap:
+			head, tail = 0, 0
 		case r.Args.Edges == Pad && sweep <= mostPadding:
-			need = max(need, n+sweep)
+			need, head, tail = max(need, n+sweep), 0, 0
 		case r.Args.Edges == Pad:
 			return r.sweepError(i, sweep, "use a longer recording or a smaller DM; padding is limited to 16 times the signal")
 		case sweep >= n && r.Args.Op == Filter:
 			return r.sweepError(i, sweep, "no sample would be clean; use a longer recording or a smaller DM, or take the signal as periodic with --edges wrap")
 		case sweep >= n:
 			return r.sweepError(i, sweep, "no sample would be clean; use a longer recording or a smaller DM, or keep polluted samples with --edges pad")
-		case head != 0 || tail != 0:
-			result.First, result.Samples = head, n-head-tail
-			result.Meta.Samples = result.Samples
-			result.Meta.Start = r.Input.Start.AddSamples(head, r.rate())
 		}
+		if err := r.keep(result, head, n-tail); err != nil {
+			return err
+		}
+	}
+	if r.Args.Edges == Wrap {
+		if r.Halved() && r.Input.Samples%4 != 0 {
+			return errs.Invalid.Errorf("real samples wrap only if their number is a multiple of 4, and the signal has %d: use --edges pad or trim", r.Input.Samples)
+		}
+		return r.setLength(n, n, n)
 	}
 	usual := transformLength(need, r.Halved())
 	if h := r.Response; h != nil && r.Args.Edges == Trim && h.Samples != usual && r.evenIfHalved(n) {
 		usual = n // a response is most often made at the input's length
 	}
 	return r.setLength(usual, need, transformLength(n+mostPadding, r.Halved()))
+}
+
+// keep limits a result to those of the samples [from, to) that were selected.
+func (r *Recipe) keep(result *Result, from, to int64) error {
+	if from, to = max(from, r.stretch[0]), min(to, r.stretch[1]); from >= to {
+		return errs.Invalid.Errorf("the selected stretch lies within a sweep of the signal's end, so no sample would be clean: move --from, or keep polluted samples with --edges pad")
+	}
+	if from != 0 {
+		result.Meta.Start = r.Input.Start.AddSamples(from, r.rate())
+	}
+	result.First, result.Samples, result.Meta.Samples = from, to-from, to-from
+	return nil
 }
 
 func (r *Recipe) evenIfHalved(length int64) bool { return !r.Halved() || length%2 == 0 }
@@ -190,15 +207,20 @@ func (r *Recipe) setLength(usual, least, most int64) error {
 }
 
 func (r *Recipe) sweepError(result int, sweep int64, remedy string) error {
-	if r.Halved() {
-		sweep *= 2 // the user counts real samples
+	sweep *= r.step() // the user counts recorded samples
+	dm := r.Args.DMs[result]
+	if axis := r.Args.AxisDMs; len(axis) > 0 {
+		dm = slices.MaxFunc(axis, func(a, b float64) int { return cmp.Compare(math.Abs(a), math.Abs(b)) })
+	}
+	if r.Args.Timed() {
+		return errs.Invalid.Errorf("at DM %g the sweep is %.4g s, and the signal has only %.4g s of the selected stretch and its sweep: %s", dm, float64(sweep)/r.Input.Rate, float64(r.Input.Samples)/r.Input.Rate, remedy)
 	}
 	if r.Args.Reference != Band && r.Args.Reference != Channel {
 		remedy += "; the sweep runs to the reference frequency, so one inside the band is shortest"
 	}
 	in := r.Input
 	return errs.Invalid.Errorf("at DM %g the sweep of %d samples (%.4g s) is longer than the signal's %d samples (%.4g s): %s",
-		r.Args.DMs[result], sweep, float64(sweep)/in.Rate, in.Samples, float64(in.Samples)/in.Rate, remedy)
+		dm, sweep, float64(sweep)/in.Rate, in.Samples, float64(in.Samples)/in.Rate, remedy)
 }
 
 // transformLength returns the smallest 2^a 3^b 5^c that is at least n and,

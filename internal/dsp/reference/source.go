@@ -12,9 +12,7 @@ import (
 type Reader = func(ctx context.Context, box signal.Box, dst []byte) error
 
 func (j *job) inputSource(stream int) source {
-	var samples source = func(ctx context.Context, from int64, dst []complex128) error {
-		return decode(ctx, j.input, j.recipe.Input.Coding, streamBox(stream, from, dst), dst)
-	}
+	samples := j.viewSource(stream)
 	if j.recipe.FollowsPower() {
 		samples = j.followingPower(samples)
 	}

@@ -80,7 +80,7 @@ func TestARecordMakesItsResultAgain(t *testing.T) {
 		fmt.Fprintf(&polyco, "0000+00 1-JAN-70 0 %.11f 10 0 0\n0.5 100 7 60 12 1400\n%s", 40587+float64(hour)/24, strings.Repeat(strings.Repeat("  0.00000000000000000e+00", 3)+"\n", 4))
 	}
 	fold := recipe.Args{Op: recipe.Dedisperse, Output: signal.Profile, Polyco: polyco.String(), Bins: 16}
-	for dm := range recipe.MaxDMs {
+	for dm := range 64 {
 		fold.DMs = append(fold.DMs, float64(dm))
 	}
 	c.run(api.JobRequest{Args: fold, Input: "raw", Into: "folded"})

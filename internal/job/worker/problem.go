@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/view"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
 )
 
@@ -78,11 +79,17 @@ func (p *Problem) Program(name string, shape flow.Shape) (flow.Program, error) {
 	if err != nil {
 		return nil, err
 	}
-	program, err := m.New(p.Recipe, shape)
+	program, err := view.Program(p.Recipe.View, shape, func(shape flow.Shape) (flow.Program, error) {
+		program, err := m.New(p.Recipe, shape)
+		if err != nil {
+			return nil, err
+		}
+		return proof.WithAmplitudes(program, p.Recipe), nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	if program = proof.WithAmplitudes(program, p.Recipe); shape.Twice {
+	if shape.Twice {
 		program = flow.Twice(program)
 	}
 	return program, nil

@@ -185,7 +185,7 @@ func (p *parser) optionValues(field any) (terms []term) {
 		natural = pg.Float8
 	case *[]int:
 		natural, many = pg.Int8, true
-	case *[]float64:
+	case *[]float64, listOrRange:
 		natural, many = pg.Float8, true
 	}
 	if p.Expect("="); !many || !p.Accept("(") {
@@ -198,6 +198,12 @@ func (p *parser) optionValues(field any) (terms []term) {
 
 // lifetime is a number of seconds that is written as an interval.
 type lifetime float64
+
+// listOrRange is a list of numbers that may be written as LO:HI:STEP.
+type listOrRange struct {
+	list *[]float64
+	span *string
+}
 
 // assign sets a field from text. The text of a list may have commas.
 func assign(field any, text string) {
@@ -220,6 +226,14 @@ func assign(field any, text string) {
 		assignEach(field, text)
 	case *[]float64:
 		assignEach(field, text)
+	case listOrRange:
+		if !strings.Contains(text, ":") {
+			assignEach(field.list, text)
+		} else if *field.span == "" {
+			*field.span = text
+		} else {
+			pg.BadParameter.Raise("a job takes one range")
+		}
 	}
 }
 

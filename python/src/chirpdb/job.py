@@ -3,7 +3,7 @@
 import os
 import re
 from collections.abc import Sequence
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any, Literal, Self, TypedDict
 from urllib.parse import quote
@@ -20,7 +20,8 @@ from .signal import Signal
 WAIT_SECONDS = 0.25
 
 Op = Literal["dedisperse", "filter", "fft", "ifft"]
-DMs = float | Sequence[float] | NDArray[Any]
+DMs = float | Sequence[float] | NDArray[Any] | str
+"""One DM, several, or a range written as "LO:HI:STEP"."""
 
 
 class JobOptions(TypedDict, total=False):
@@ -29,6 +30,11 @@ class JobOptions(TypedDict, total=False):
     into: str
     edges: Literal["trim", "pad", "wrap"]
     reference: Literal["band", "channel"] | float
+    from_: float | str | datetime
+    """Seconds from the first sample, a UTC time, or "mjd:NUMBER"."""
+    duration: float
+    band: str | tuple[float, float]
+    """Sky frequencies in MHz: a pair, or "LO:HI"."""
     output: Literal["voltage", "filterbank", "profile"]
     channels: int
     average: int
@@ -40,6 +46,7 @@ class JobOptions(TypedDict, total=False):
     pulsar: str
     site: str
     subint: float
+    axis_dm: Sequence[float]
     transform_length: int
     definition: int
     placement: Literal["auto", "stay", "spread", "rebalance"]
@@ -65,6 +72,12 @@ def _seconds(keep: float | str | timedelta) -> float:
     return float(keep[:-1]) * {"s": 1, "m": 60, "h": 3600, "d": 86400}[keep[-1]]
 
 
+def _time_text(time: float | str | datetime) -> str:
+    if isinstance(time, datetime):  # one with no zone is UTC already
+        return (time.astimezone(UTC) if time.tzinfo else time).isoformat()
+    return str(time)
+
+
 def job_request(
     op: Op, signal: str | Signal, dm: DMs | None, response: str | Signal | None, options: JobOptions
 ) -> dict[str, Any]:
@@ -72,12 +85,18 @@ def job_request(
     if unknown := request.keys() - JobOptions.__optional_keys__:
         raise TypeError(f"{op} has no option {min(unknown)!r}: use {sorted(JobOptions.__optional_keys__)}")
     request |= {"op": op, "input": reference_to(signal)}
-    if dm is not None:
+    if isinstance(dm, str) and ":" in dm:
+        request["dm_range"] = dm
+    elif dm is not None:
         request["dm"] = np.asarray(dm, np.float64).ravel()
     if response is not None:
         request["response"] = reference_to(response)
     if "reference" in request:
         request["reference"] = str(request["reference"])
+    if (start := request.pop("from_", None)) is not None:
+        request["from"] = _time_text(start)
+    if not isinstance(request.get("band", ""), str):
+        request["band"] = ":".join(repr(float(mhz)) for mhz in request["band"])
     if (keep := request.pop("keep", None)) is not None:
         request["keep_seconds"] = _seconds(keep)
     if "polyco" in request and "\n" not in str(request["polyco"]):

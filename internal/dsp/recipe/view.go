@@ -1,0 +1,236 @@
+package recipe
+
+import (
+	"context"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+// Selection asks for a stretch of time and a part of the band. Empty fields select all.
+type Selection struct {
+	From     string  `json:"from,omitempty" for:"dedisperse filter fft" help:"begin at this [time]: seconds from the first sample, ISO 8601 UTC, or mjd:NUMBER"`
+	Duration float64 `json:"duration,omitempty" for:"dedisperse filter fft" help:"take only so many [seconds] (default: to the end)"`
+	Band     string  `json:"band,omitempty" help:"take only the sky frequencies [LO:HI], in MHz"`
+}
+
+// Timed reports whether a stretch of time is selected.
+func (s Selection) Timed() bool { return s.From != "" || s.Duration != 0 }
+
+// Samples returns the samples [from, to) of a signal that lie in the selected
+// stretch. Of a profile, they are the sub-integrations that it touches.
+func (s Selection) Samples(m signal.Meta) (from, to int64, err error) {
+	switch {
+	case !s.Timed():
+		return 0, m.Samples, nil
+	case m.Kind == signal.Spectrum || !positive(m.Rate):
+		return 0, 0, errs.Invalid.Errorf("--from and --duration need samples against time, with a sample rate, and this %s has none", m.Kind)
+	case s.Duration != 0 && !positive(s.Duration):
+		return 0, 0, errs.Invalid.Errorf("--duration is %g: give a positive number of seconds", s.Duration)
+	}
+	seconds, err := secondsAfter(m.Start, s.From)
+	if err != nil {
+		return 0, 0, err
+	}
+	first, end := math.Round(seconds*m.Rate), float64(m.Samples)
+	if s.Duration != 0 {
+		end = min(end, first+max(1, math.Round(s.Duration*m.Rate)))
+	}
+	if first = max(first, 0); !(first < end) {
+		return 0, 0, errs.Invalid.Errorf("the signal lasts %.9g s from %s, and the stretch that begins %.9g s after that is outside it: change --from", float64(m.Samples)/m.Rate, m.Start, seconds)
+	}
+	bins := int64(max(1, m.Bins))
+	return int64(first) / bins * bins, (int64(end) + bins - 1) / bins * bins, nil
+}
+
+// secondsAfter returns how long after start a time is, as Selection.From gives it.
+func secondsAfter(start signal.Time, text string) (float64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil && math.Abs(seconds) < math.MaxFloat64 {
+		return seconds, nil
+	}
+	if mjd, ok := strings.CutPrefix(strings.ToLower(text), "mjd:"); ok {
+		// The day is read by itself, since one float64 would be good only to a microsecond.
+		whole, digits, _ := strings.Cut(mjd, ".")
+		day, dayErr := strconv.ParseUint(whole, 10, 20)
+		fraction, err := strconv.ParseFloat("0."+digits, 64)
+		if dayErr == nil && err == nil && strings.Trim(digits, "0123456789") == "" {
+			return signal.FromMJD(int64(day), 86400*fraction).Sub(start), nil
+		}
+	}
+	var at signal.Time
+	if err := at.UnmarshalText([]byte(strings.TrimSuffix(text, "+00:00"))); err != nil {
+		return 0, errs.Invalid.Errorf("--from is %q: give seconds from the first sample, a UTC time like 2013-07-02T01:39:20.25Z, or one like mjd:56475.069", text)
+	}
+	return at.Sub(start), nil
+}
+
+// View is a part of a stored signal, taken as a whole signal.
+type View struct {
+	Meta, Stored signal.Meta
+	// Stream is the stored stream that is the view's first.
+	Stream int
+	// Narrowing is nil unless the view is a part of one channel.
+	Narrowing *Narrowing
+	// First counts the samples that are cut from the start, after any narrowing.
+	First int64
+}
+
+// ViewOf returns the selected band of a signal, for all of its time.
+func (s Selection) ViewOf(m signal.Meta) (*View, error) {
+	v := &View{Meta: m, Stored: m}
+	if s.Band == "" {
+		return v, nil
+	}
+	lowText, highText, _ := strings.Cut(s.Band, ":")
+	low, lowErr := strconv.ParseFloat(lowText, 64)
+	high, highErr := strconv.ParseFloat(highText, 64)
+	switch {
+	case lowErr != nil || highErr != nil || !(low < high):
+		return nil, errs.Invalid.Errorf("--band is %q: give the lower and the higher frequency in MHz, as in 1300:1350", s.Band)
+	case m.BWMHz == 0:
+		return nil, errs.Invalid.Errorf("the signal has no bandwidth, which --band needs: ingest it again with --freq and --bw")
+	}
+	// Channel c lies from c to c+1 on this scale.
+	place := func(mhz float64) float64 {
+		return max(0, min((mhz-m.FreqMHz)/m.ChannelBW()+float64(m.NChan)/2, float64(m.NChan)))
+	}
+	const slack = 1e-6
+	a, b := min(place(low), place(high)), max(place(low), place(high))
+	if b-a < slack {
+		return nil, errs.Invalid.Errorf("the signal's band is %g to %g MHz, and --band %s has none of it", m.FreqMHz-math.Abs(m.BWMHz)/2, m.FreqMHz+math.Abs(m.BWMHz)/2, s.Band)
+	}
+	if channel := math.Floor(a + slack); b <= channel+1+slack {
+		v.takeChannels(int(channel), int(channel)+1)
+		if b-a < 1-2*slack && m.Kind == signal.Voltage && !m.FromDetected() {
+			return v, v.narrow((a+b)/2-channel-0.5, b-a)
+		}
+		return v, nil
+	}
+	first, end := int(math.Ceil(a-0.5-slack)), int(math.Floor(b+0.5+slack))
+	if first >= end {
+		return nil, errs.Invalid.Errorf("--band %s crosses the edge between two channels and holds the centre of neither: widen it, or keep it within one", s.Band)
+	}
+	v.takeChannels(first, end)
+	return v, nil
+}
+
+func (v *View) takeChannels(first, end int) {
+	m := v.Stored
+	v.Stream, v.Meta.NChan = first*m.NPol, end-first
+	if end-first < m.NChan {
+		v.Meta.FreqMHz += float64(float64(first+end-m.NChan) / 2 * m.ChannelBW())
+		v.Meta.BWMHz = float64(end-first) * m.ChannelBW()
+	}
+}
+
+// cut keeps only some of the view's samples.
+func (v *View) cut(from, to int64) {
+	v.First, v.Meta.Samples, v.Meta.Start = from, to-from, v.Meta.Start.AddSamples(from, v.Meta.Rate)
+}
+
+// Source returns the stored samples from which a box of the view is made.
+func (v *View) Source(box signal.Box) signal.Box {
+	box = box.Moved(v.Stream, v.First)
+	n := v.Narrowing
+	if n == nil {
+		return box
+	}
+	from, _ := n.Block(box.From / n.Hop())
+	_, to := n.Block((box.To - 1) / n.Hop())
+	return signal.Box{Stream: box.Stream, Streams: box.Streams, From: max(0, from), To: min(to, v.Stored.Samples)}
+}
+
+// Gaps returns a reader of the view's gaps, given one of the stored signal's.
+func (v *View) Gaps(stored signal.GapReader) signal.GapReader {
+	ratio := 1.0 // of stored samples to the view's
+	if n := v.Narrowing; n != nil {
+		ratio = float64(n.In) / float64(n.Out)
+	}
+	scaled := func(from, to int64, by float64) (int64, int64) {
+		const far = 1 << 52
+		return int64(max(-far, math.Floor(float64(from)*by))), int64(min(math.Ceil(float64(to)*by), far))
+	}
+	return func(ctx context.Context, box signal.Box) (gaps []signal.Gap, err error) {
+		// Only a swept gap can lie beyond a signal's ends and touch it.
+		inside := box.Clip(0, v.Meta.Samples)
+		if v.Stored.Dedispersed == nil {
+			box = inside
+		}
+		source := box.Moved(v.Stream, v.First)
+		source.From, source.To = scaled(source.From, source.To, ratio)
+		found, err := stored(ctx, source)
+		for _, g := range found {
+			g.From, g.To = scaled(g.From, g.To, 1/ratio)
+			g.Stream, g.From, g.To = g.Stream-v.Stream, g.From-v.First, g.To-v.First
+			if g.Swept {
+				gaps = signal.ClipGaps(gaps, []signal.Gap{g}, box)
+			} else {
+				gaps = signal.ClipGaps(gaps, []signal.Gap{g}, inside)
+			}
+		}
+		return signal.MergeGaps(gaps), err
+	}
+}
+
+// Reads returns the box of the stored signal outside which the job reads nothing.
+func (r *Recipe) Reads() signal.Box {
+	all := r.Input.Range(0, r.Input.Samples)
+	if r.View == nil {
+		return all
+	}
+	return r.View.Source(all)
+}
+
+// selectBand makes the selected band the job's input.
+func (r *Recipe) selectBand() (err error) {
+	if r.Args.Selection == (Selection{}) {
+		return nil
+	}
+	if r.View, err = r.Args.ViewOf(r.Input); err == nil {
+		r.Input = r.View.Meta
+	}
+	return err
+}
+
+// selectTime cuts the input down to the selected stretch and its sweep.
+func (r *Recipe) selectTime() error {
+	r.stretch = [2]int64{math.MinInt64, math.MaxInt64}
+	if !r.Args.Timed() {
+		return nil
+	}
+	from, to, err := r.Args.Samples(r.Input)
+	if err != nil {
+		return err
+	}
+	e, err := r.endsAt(slices.Concat(r.Args.DMs[:min(1, len(r.Args.DMs))], r.Args.AxisDMs))
+	if err != nil {
+		return err
+	}
+	// Real samples are cut at multiples of 4, so that centring the band gives the
+	// cut-out the phase that it gives the whole.
+	step, unit := r.step(), int64(1)
+	if r.Halved() {
+		unit = 4
+	}
+	from, to = from/step, from/step+(to-from+step-1)/step
+	first := max(0, step*(from-max(e.mostHead, 0))) / unit * unit
+	end := min((step*(to+max(e.mostTail, 0))+unit-1)/unit*unit, r.Input.Samples)
+	r.View.cut(first, end)
+	r.Input, r.stretch = r.View.Meta, [2]int64{from - first/step, to - first/step}
+	return nil
+}
+
+// cutOff returns how many of the transform's samples were cut from the input's start.
+func (r *Recipe) cutOff() int64 {
+	if r.View == nil {
+		return 0
+	}
+	return r.View.First / r.step()
+}
