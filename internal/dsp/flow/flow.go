@@ -7,8 +7,9 @@
 // nodes, and the machinery knows nothing of Fourier transforms.
 //
 // There is no barrier between stages. A task is ready when the tasks that it
-// Needs have finished. A task's tiles are freed when all that need it have
-// finished, and are made again if they are lost before then.
+// Needs have finished. A task's tiles may be freed when all that need it have
+// finished, and are made again if they are lost before then. They are so freed
+// where they pass from one Along stage to neighbours in another.
 //
 // Two rules make recovery a matter of recomputation:
 //
@@ -75,16 +76,21 @@ func (s *Stage) SentCopies() int64 {
 	return s.StoreBytes
 }
 
+// Copies returns how many times the stage does each of the program's tasks.
+func (s *Stage) Copies() int {
+	if s.Twins {
+		return 2
+	}
+	return 1
+}
+
 // Twin returns the task that repeats one of a stage of Twins.
 func (s *Stage) Twin(index int) int { return (index + s.Tasks/2) % s.Tasks }
 
 // Position returns where the middle of a task of an Along stage lies on the axis.
 // The second half of a stage of Twins lies on a copy of the axis, from 1 to 2.
 func (s *Stage) Position(index int) float64 {
-	n := s.Tasks
-	if s.Twins {
-		n /= 2
-	}
+	n := s.Tasks / s.Copies()
 	span := 1 - s.Margins[0] - s.Margins[1]
 	return float64(index/n) + s.Margins[0] + span*(float64(index%n)+0.5)/float64(n)
 }

@@ -242,9 +242,13 @@ func (s *search) choice(c *candidate) Choice {
 		Method: c.method, Placement: c.placement, Shape: c.shape, Nodes: s.ids(c.nodes), Stages: c.priced.stages, SlowDisks: s.slowDisks,
 		Seconds: jobSeconds + c.move.Seconds + c.Seconds, MoveSeconds: c.move.Seconds, Work: c.work, Disk: c.SpillBytes,
 	}
+	if out.Shares = s.shares(&c.layoutPlan); c.shape.Twice {
+		out.Kernels, out.Nodes = s.alike(out.Nodes)
+	}
 	var working int64
-	for _, st := range out.Stages {
-		out.Memory += st.KeepBytes
+	for k, st := range out.Stages {
+		nodes := float64(st.Nodes)
+		out.Memory += int64(math.Round(nodes * heldFraction(c.layoutPlan.stages, k, 1/nodes, s.nodes[c.nodes[0]].slots()) * float64(st.KeepBytes)))
 		out.Disk += 2 * st.StoreBytes
 		working = max(working, st.Memory*int64(min(st.Tasks, st.Nodes*int(s.mostCores))))
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 )
 
 const (
@@ -36,6 +37,9 @@ type node struct {
 	budget, memory, disk float64   // bytes: all memory, free memory, free disk
 	others               []float64 // seconds left of each other job here
 }
+
+// slots is how many tasks a worker runs at once.
+func (n *node) slots() float64 { return float64(schedule.Slots(int(n.cores))) }
 
 // cluster is the nodes that are up. Everywhere in this package a node is an
 // index into nodes; only requests and choices hold ids.

@@ -43,9 +43,17 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 	// Each task has its data of homeBytes on some node, which sends it if another
 	// takes the task. The scattered bytes move wherever the task runs.
 	fetch, read, store := float64(st.FetchBytes), float64(st.ReadBytes), float64(st.StoreBytes)
-	whole, arithmetic := plan.input.whole(st), p.arithmetic(st)
+	whole, arithmetic := plan.input.whole(st, len(plan.nodes)), p.arithmetic(st)
 	home, homeBytes, scattered := plan.input.supply, read*whole, fetch+read*(1-whole)
 	nodes := plan.nodes[:max(1, min(len(plan.nodes), st.Tasks))]
+	stolen := homeBytes // what follows a task to a thief
+	if st.Along {
+		stolen = read
+	}
+	if streams(plan.stages, s-1) {
+		scattered -= fetch * (1 - farFraction(st.Reach, stretchOf(st, 1/float64(len(nodes)))))
+		stolen += fetch
+	}
 	var covered, strangers, senders, move, work float64
 	for _, i := range nodes {
 		n := &p.nodes[i]
@@ -55,7 +63,7 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 		if covered += home[i]; home[i] <= nothing || st.Relay {
 			strangers++
 		}
-		move, work = move+homeBytes*n.wire, work+p.alone[i]
+		move, work = move+stolen*n.wire, work+p.alone[i]
 	}
 	each := float64(time.Second) / float64(len(nodes)*max(1, st.Tasks))
 	advice = schedule.Advice{Move: time.Duration(move * each), Work: time.Duration(work * each)}
@@ -105,7 +113,7 @@ func (p *pricer) slowServers(plan *layoutPlan, s int, nodes []int, homeBytes, sp
 	for _, i := range nodes {
 		n, share := &p.nodes[i], 1/p.alone[i]/speed
 		bytes := (far*plan.input.supply[i] + (n.mirror-share)*float64(st.SentCopies())) * (1 + load.DiskPass)
-		if e >= 0 {
+		if e >= 0 && !streams(plan.stages, e) {
 			bytes += (p.keepers[e][i] - share) * float64(st.FetchBytes)
 		}
 		serving := bytes * speed * n.handle * p.slowCore[i] / p.cores[i]

@@ -9,6 +9,7 @@ import (
 type layout struct {
 	bytes  float64
 	pieces int
+	runs   int // of neighbouring pieces with their first copies on one node
 	// held counts either copy, and so sums to 2 when all nodes are up. supply
 	// is what each node provides when reads by others are balanced between the
 	// copies, and local the same when each node reads for itself.
@@ -32,7 +33,9 @@ func newLayout(c *cluster, pieces []Piece, firstOnly bool) (*layout, error) {
 			b = a
 		}
 		copies[k] = [2]int{a, b}
-		l.bytes += float64(p.Bytes)
+		if l.bytes += float64(p.Bytes); k == 0 || p.Nodes[0] != pieces[k-1].Nodes[0] {
+			l.runs++
+		}
 	}
 	if l.bytes <= 0 {
 		return nil, errs.Invalid.Errorf("the signal has no stored samples; ingest some first")
@@ -80,17 +83,21 @@ func balance(copies [][2]int, parts, cost []float64) []float64 {
 }
 
 // whole is the part of a task's rows that can be sure to be on its node.
-// Neighbouring pieces are on different nodes, so a long task finds only one.
-func (l *layout) whole(st *flow.Stage) float64 {
+// Neighbouring pieces are on different nodes, so a long task finds only one,
+// and a stretch only one run.
+func (l *layout) whole(st *flow.Stage, nodes int) float64 {
 	if st.AtData {
 		return 1
+	}
+	if st.Along {
+		return min(1, float64(nodes)/float64(l.runs))
 	}
 	return min(1, float64(st.Tasks)/float64(l.pieces))
 }
 
 // evenLayout is the input after a rebalance, on as many nodes as it has pieces.
 func (c *cluster) evenLayout(order []int, pieces int, bytes float64) *layout {
-	l := &layout{bytes: bytes, pieces: pieces, held: make([]float64, len(c.nodes)), supply: make([]float64, len(c.nodes))}
+	l := &layout{bytes: bytes, pieces: pieces, runs: pieces, held: make([]float64, len(c.nodes)), supply: make([]float64, len(c.nodes))}
 	l.holders, l.local = order[:min(len(order), pieces)], l.supply
 	for _, i := range l.holders {
 		l.supply[i] = 1 / float64(len(l.holders))

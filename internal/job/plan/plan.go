@@ -90,6 +90,10 @@ type Choice struct {
 	// Nodes, in ascending order, run every stage that is not AtData.
 	Nodes  []int   `json:"nodes"`
 	Stages []Stage `json:"stages"` // as the program numbers them
+	// Shares has the part of the stretches that each node is expected to do.
+	Shares map[int]float32 `json:"shares,omitempty"`
+	// Kernels is what all the job's workers must have, if it computes both copies.
+	Kernels string `json:"kernels,omitempty"`
 	// SlowDisks lists the nodes that should get no second copies of the result.
 	SlowDisks []int `json:"slow_disks,omitempty"`
 
@@ -101,4 +105,12 @@ type Choice struct {
 	Work   float64 `json:"work"`
 	Memory int64   `json:"memory"`
 	Disk   int64   `json:"disk"`
+}
+
+// Speed returns how quick a node is expected to be, where the mean of the job's nodes is 1.
+func (c *Choice) Speed(node int) float64 {
+	if share := c.Shares[node]; share > 0 {
+		return float64(share) * float64(len(c.Shares))
+	}
+	return 1
 }

@@ -82,6 +82,9 @@ func (p *pricer) price(plan *layoutPlan, o outlook) priced {
 	out := priced{stages: make([]Stage, 0, len(plan.stages))}
 	for s := len(plan.kept); s < len(plan.stages); s++ {
 		stage, work := p.stage(plan, s)
+		if last := len(out.stages) - 1; last >= 0 && streams(plan.stages, s-1) {
+			stage.Predicted.Seconds -= overlap(&out.stages[last], &stage)
+		}
 		out.stages = append(out.stages, stage)
 		out.Add(stage.Predicted)
 		out.work += work

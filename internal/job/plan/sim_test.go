@@ -61,7 +61,7 @@ func simulate(c Choice, pieces []Piece, nodes []load.Report, revise func(Choice,
 	}
 	s.schedule = schedule.New(graph)
 	for _, n := range nodes {
-		s.schedule.Join(n.Node, 2*n.Cores+2, false, nil)
+		s.schedule.Join(schedule.Worker{Node: n.Node, Cores: n.Cores, Slots: schedule.Slots(n.Cores), Speed: 1}, nil)
 	}
 	var kept []map[int]int64
 	for k, st := range c.Stages {
@@ -226,7 +226,6 @@ func (s *sim) stage(k int) {
 			s.queues[r] = left
 		}
 		for _, t := range ready {
-			s.schedule.Arrived(t.attempt.Task, t.attempt.Node, clock()-t.attempt.Start, clock())
 			if s.advance(t) {
 				continue
 			}

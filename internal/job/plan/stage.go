@@ -22,6 +22,8 @@ type traffic struct {
 	tiles, requests, files float64
 	from                   []float64 // by node: its fraction of the tiles that are fetched
 	sources                int
+	// streamed says that its tiles come from neighbours along the signal.
+	streamed bool
 }
 
 // ownRead is the rows that a node reads from its own disks, for its share of the tasks.
@@ -37,7 +39,7 @@ func (p *pricer) traffic(plan *layoutPlan, s, workers int) traffic {
 	store := float64(st.StoreBytes)
 	t := traffic{
 		Stage: st, input: in, tasks: float64(max(1, st.Tasks)), arithmetic: p.arithmetic(st),
-		fetch: float64(st.FetchBytes), read: float64(st.ReadBytes), whole: in.whole(st),
+		fetch: float64(st.FetchBytes), read: float64(st.ReadBytes), whole: in.whole(st, workers),
 		mirrored: float64(st.SentCopies()), computed: 2*store - float64(st.SentCopies()), from: p.share,
 	}
 	if workers < 2 {
@@ -54,6 +56,12 @@ func (p *pricer) traffic(plan *layoutPlan, s, workers int) traffic {
 		}
 	}
 	t.requests, t.files = lesser(t.tiles, t.tasks*float64(t.sources)), min(t.tasks, store)
+	if t.streamed = streams(plan.stages, s-1); t.streamed {
+		// Only the tasks within reach of a stretch's ends ask others, and only those in reach.
+		asked := lesser(float64(workers-1), st.Reach/stretchOf(st, 1/float64(workers)))
+		t.sources, t.requests, t.tiles = min(t.sources, 1+2*int(math.Ceil(asked/2))), t.tasks*asked, t.tasks*asked
+		return t
+	}
 	t.requests /= merged(t.tasks/float64(workers), t.fetch/(t.requests+1))
 	return t
 }
@@ -74,9 +82,12 @@ type burden struct {
 }
 
 // burden also enters what the node keeps, in memory and on disk.
-func (p *pricer) burden(t *traffic, i int) (b burden) {
+func (p *pricer) burden(stages []flow.Stage, s int, t *traffic, i int) (b burden) {
 	n, share := &p.nodes[i], p.share[i]
 	near := share * t.from[i]
+	if t.streamed {
+		near = greater(near, lesser(share, t.from[i])*(1-farFraction(t.Reach, stretchOf(t.Stage, share))))
+	}
 	nearRead, sentRead := t.ownRead(i, share), t.farRead*t.input.supply[i]
 	asked, answered := share-near, t.from[i]-near
 	received := share*t.read - nearRead + asked*t.fetch + n.mirror*t.mirrored
@@ -84,11 +95,15 @@ func (p *pricer) burden(t *traffic, i int) (b burden) {
 	b.sent = sentRead + answered*t.fetch + share*t.mirrored
 	b.served = greater(share, greater(answered, sentRead/(t.read+1)))
 
-	kept := share * float64(t.KeepBytes)
-	room := n.memory - lesser(share*t.tasks, p.cores[i])*float64(t.Memory) - p.held[i]
-	b.spill = kept - greater(0, lesser(kept, room))
+	// Running tasks push out the oldest tiles, of whichever stage. Once a stream's
+	// window is too large for the room, all of it passes through the disk.
+	kept := heldFraction(stages, s, share, n.slots()) * float64(t.KeepBytes)
+	room := greater(0, n.memory-lesser(lesser(share*t.tasks, n.slots())*float64(t.Memory), n.budget/2))
+	b.spill = greater(0, p.held[i]+kept-room)
 	p.held[i] += kept - b.spill
-	p.diskUsed[i] += written + b.spill
+	if p.diskUsed[i] += written + b.spill; b.spill > 0 {
+		b.spill += share*float64(t.KeepBytes) - kept
+	}
 
 	handled := received + load.DiskPass*(nearRead+written) + (asked+answered)*t.requests*load.RequestPass + (share+t.from[i])*t.tiles*tilePass
 	b.own = (share*t.arithmetic*n.compute + handled*n.handle + share*t.tasks*taskSeconds*n.chore) * p.slowCore[i]
@@ -113,7 +128,7 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 	var worst, wire, spilled, slowestTask, meanTask float64
 	c := &out.Predicted
 	for _, i := range p.active {
-		b := p.burden(&t, i)
+		b := p.burden(plan.stages, s, &t, i)
 		if pool := p.nodes[i].pool; pool >= 0 {
 			p.poolLoad[pool] += b.core
 		}

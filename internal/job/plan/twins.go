@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
@@ -54,14 +56,14 @@ func (s *search) copyings(stages []flow.Stage) []bool {
 	// On one machine there is no wire to spare. Twins would also hide that, since
 	// the price of a socket is not learnt from jobs that use none.
 	last := stages[len(stages)-1]
-	if s.Placement == Naive || s.oneMachine || last.StoreBytes <= last.ReadBytes+last.FetchBytes || !s.roundAlike() {
+	if s.Placement == Naive || s.oneMachine || !last.Along && last.StoreBytes <= last.ReadBytes+last.FetchBytes || !s.roundAlike() {
 		return []bool{false}
 	}
 	return []bool{false, true}
 }
 
-// roundAlike reports whether nine nodes in ten have the same kernels. Twins on
-// different ones make different bytes, and so have to be copied.
+// roundAlike reports whether nine nodes in ten have the same kernels. Different ones
+// make different bytes, so a job with twins leaves the rest out.
 func (s *search) roundAlike() bool {
 	counts, most := map[string]int{}, 0
 	for i := range s.Nodes {
@@ -69,6 +71,20 @@ func (s *search) roundAlike() bool {
 		most = max(most, counts[s.Nodes[i].Kernels])
 	}
 	return 10*most >= 9*len(s.Nodes)
+}
+
+// alike returns the commonest kernels of some nodes, and the ids of those not known to have others.
+func (s *search) alike(ids []int) (kernels string, _ []int) {
+	of := func(id int) string { return s.Nodes[s.index[id]].Kernels }
+	counts := map[string]int{}
+	for _, id := range ids {
+		if k := of(id); k != "" {
+			if counts[k]++; counts[k] > counts[kernels] {
+				kernels = k
+			}
+		}
+	}
+	return kernels, slices.DeleteFunc(ids, func(id int) bool { return of(id) != "" && of(id) != kernels })
 }
 
 // keepTwinsApart gives no node more than half of a stage, if it has company.

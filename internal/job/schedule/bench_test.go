@@ -1,25 +1,19 @@
 package schedule
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
-
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
 // BenchmarkJob offers after every single event, which is the dearest way to drive a schedule.
 func BenchmarkJob(b *testing.B) {
-	for _, method := range []string{"transposes", "blocks", "packed"} {
-		for _, nodes := range []int{75, 300, 1000} {
+	for _, method := range []string{"transposes", "subbands"} {
+		for _, nodes := range []int{75, 1000} {
 			graph := transposes(nodes, 16)
-			if even := graph.Near; method == "blocks" {
-				graph = newCluster(nodes, 0).blocks(8*nodes, func(i int) []int { return even(flow.Task{Index: i}) }).graph
-			} else if method == "packed" {
-				graph = newCluster(nodes, 0).blocks(2*nodes, packed).graph
+			if method == "subbands" {
+				graph = subbands(nodes, 1<<18, 128, true)
 			}
 			b.Run(fmt.Sprint(method, "/", nodes), func(b *testing.B) {
 				tasks := 0
@@ -34,32 +28,28 @@ func BenchmarkJob(b *testing.B) {
 
 // drive runs a job whose tasks take 0.1 to 0.3 s, and counts them.
 func drive(graph Graph, nodes int) (tasks int) {
-	type event struct {
-		*Attempt
-		at     time.Duration
-		arrive bool
-	}
 	s, random := New(graph), rand.New(rand.NewPCG(1, 1))
 	for node := range nodes {
-		s.Join(node, 6, true, nil)
+		s.Join(Worker{Node: node, Cores: 2, Slots: Slots(2), Speed: 1, Memory: 256, Chosen: true}, nil)
 	}
-	var events []event
-	post := func(e event) {
-		i, _ := slices.BinarySearchFunc(events, e, func(a, b event) int { return cmp.Compare(a.at, b.at) })
-		events = slices.Insert(events, i, e)
-	}
-	for now := time.Duration(0); !s.Done(); events = events[1:] {
-		for _, a := range s.Offer(now) {
-			if post(event{a, now + duration(0.1+0.2*random.Float64()), false}); a.Away {
-				post(event{a, now + 20*time.Millisecond, true})
+	ending := map[int][]*Attempt{} // by millisecond
+	for ms := 0; !s.Done(); ms++ {
+		offer := func() {
+			for _, a := range s.Offer(time.Duration(ms) * time.Millisecond) {
+				end := ms + 100 + random.IntN(200)
+				ending[end] = append(ending[end], a)
 			}
 		}
-		if e := events[0]; e.arrive {
-			s.Arrived(e.Task, e.Node, e.at-e.Start, e.at)
-		} else if counts, _ := s.Finish(e.Attempt, e.at); counts {
-			tasks++
+		if ms%10 == 0 {
+			offer()
 		}
-		now = events[0].at
+		for _, a := range ending[ms] {
+			if counts, _ := s.Finish(a, time.Duration(ms)*time.Millisecond); counts {
+				tasks++
+			}
+			offer()
+		}
+		delete(ending, ms)
 	}
 	return tasks
 }

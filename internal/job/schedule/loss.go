@@ -14,9 +14,10 @@ func (s *Schedule) Drop(node int) (stopped []*Attempt) {
 	if w == nil {
 		return nil
 	}
+	known := map[flow.Need]bool{}
 	for _, other := range s.order {
 		for _, a := range other.running {
-			if other == w || s.needsTilesOf(a.Task, node) {
+			if other == w || s.needsTilesOf(a.Task, node, known) {
 				stopped = append(stopped, a)
 			}
 		}
@@ -31,21 +32,30 @@ func (s *Schedule) Drop(node int) (stopped []*Attempt) {
 			other.accuses = Nobody
 		}
 	}
-	for _, tasks := range s.tasks {
-		for i := range tasks {
-			if tasks[i].holder == node {
-				tasks[i].holder = Nobody
+	for i := range s.stages {
+		for index := range s.stages[i].tasks {
+			if t := &s.stages[i].tasks[index]; int(t.holder) == node {
+				t.holder = Nobody
 			}
 		}
 	}
-	s.review()
+	s.stale = true
 	return stopped
 }
 
-func (s *Schedule) needsTilesOf(t flow.Task, node int) bool {
+func (s *Schedule) needsTilesOf(t flow.Task, node int, known map[flow.Need]bool) bool {
 	return slices.ContainsFunc(s.graph.Needs(t), func(need flow.Need) bool {
-		return slices.ContainsFunc(s.tasks[need.Stage][need.From:need.To], func(t task) bool { return t.holder == node })
+		need.Tile = 0
+		if _, seen := known[need]; !seen {
+			known[need] = slices.ContainsFunc(s.stages[need.Stage].tasks[need.From:need.To], func(t task) bool { return int(t.holder) == node })
+		}
+		return known[need]
 	})
+}
+
+// Redo has a finished task run again, because the rows that it stored are lost.
+func (s *Schedule) Redo(t flow.Task) {
+	s.task(t).finished, s.stale = false, true
 }
 
 // Accuse records that one worker could not reach another's tiles, and reports
@@ -78,10 +88,8 @@ func (s *Schedule) StandDown(node int) {
 	if w := s.workers[node]; w != nil {
 		w.accuses = node
 	}
-	s.requeue()
+	s.stale = true
 }
-
-func (w *worker) takesTasks() bool { return w.chosen && w.accuses == Nobody }
 
 // Stuck reports whether no worker will take a task.
 func (s *Schedule) Stuck() bool {

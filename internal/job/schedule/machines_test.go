@@ -74,6 +74,13 @@ func (c *cluster) blocks(tasks int, homes func(i int) []int) *cluster {
 	return c
 }
 
+// stretches is the same job with its last stage in stretches, in tasks of 2^20 samples.
+func (c *cluster) stretches(homes func(i int) []int) *cluster {
+	c.blocks(1<<10, homes).graph.Stages[2].Along = true
+	c.graph.Sources = len(slices.Compact(slices.Sorted(slices.Values(slices.Concat(homes(0), homes(1), homes(2))))))
+	return c
+}
+
 // transposes sets a job of 2^30 samples that are stored evenly.
 func (c *cluster) transposes(perNode int) *cluster {
 	samples := float64(1<<30) / float64(perNode*len(c.machines))
@@ -101,7 +108,7 @@ func duration(seconds float64) time.Duration { return time.Duration(seconds * 1e
 func (c *cluster) run(seed uint64) *cluster {
 	random, s := rand.New(rand.NewPCG(seed, 1)), New(c.graph)
 	for node := range c.machines {
-		s.Join(node, 2*machineCores+2, true, nil)
+		s.Join(Worker{Node: node, Cores: machineCores, Slots: Slots(machineCores), Speed: 1, Memory: 1 << 30, Chosen: true}, nil)
 	}
 	var jobs []*job
 	for !s.Done() {
@@ -129,7 +136,6 @@ func (c *cluster) run(seed uint64) *cluster {
 			switch w, now := c.work[j.Stage], duration(c.seconds); j.phase {
 			case receiving:
 				j.phase, j.left = queueing, w.compute*math.Exp(0.15*random.NormFloat64())
-				s.Arrived(j.Task, j.Node, now-j.Start, now)
 			case computing:
 				j.phase, j.left = writing, w.write
 			default:
@@ -199,13 +205,12 @@ func (c *cluster) advance(jobs []*job) {
 // packed stores a signal on three pairs of nodes.
 func packed(i int) []int { return []int{i % 3, 3 + i%3} }
 
-// The best time has every holder's link and cores busy from start to end.
+// The best time has every holder's link busy from the edge pass to the end, with each copy's rows.
 func TestAPackedSignalLeavesItsHoldersAtTheirLinksPace(t *testing.T) {
 	for _, link := range []float64{25e6, 200e6} {
 		for _, believed := range []float64{link, 2e9} {
-			c := newCluster(75, link).blocks(256, packed).advise(believed).run(1)
-			rate := link/2 + (machineCores-link*coreSeconds)/22e-9 // samples a second, of one holder
-			best := (1 << 30) * (3e-9/machineCores + 2/rate) / 6
+			c := newCluster(75, link).stretches(packed).advise(believed).run(1)
+			best := (1 << 30) * (3e-9/machineCores + 4/link) / 6
 			t.Logf("%3.0f MB/s, believed %4.0f: %.2f s, best %.2f, %.2f bytes a sample, %d attempts wasted", link/1e6, believed/1e6, c.seconds, best, c.moved/(1<<30), c.wasted)
 			if c.seconds > 1.2*best {
 				t.Errorf("that is %.2f times the best", c.seconds/best)

@@ -4,70 +4,37 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
 const (
-	// sweepShare spreads the cost of looking at every node over many events: it is
-	// done once in as many as there are attempts running, over this.
-	sweepShare = 32
-	// idleFactor is how many times later than the others a node must be with a
-	// task, before its cores are better left idle.
-	idleFactor = 1.3
+	// surveyShare spreads the cost of looking at every node over many events: it is
+	// done once in as many as there are tasks running, over this.
+	surveyShare = 32
+	// lookAhead is how far into the pool a node looks for a task whose twin it lacks.
+	lookAhead = 32
 )
-
-// round is the open stage.
-type round struct {
-	stage int
-	// queued is false when the workers' queues and backlogs must be made again.
-	queued bool
-	advice Advice
-
-	work, moves, took mean
-	// rate is the tasks a second of all the nodes that take them, at the last sweep.
-	rate    float64
-	slow    []int
-	slots   int     // of those nodes
-	unswept int     // events since then
-	median  float64 // of the seconds between results, over the nodes at work
-	turn    int
-}
 
 // Offer starts tasks on the workers that have room. Call it after every few
 // events, and every so often when there are none.
 func (s *Schedule) Offer(now time.Duration) (started []*Attempt) {
-	s.now = now
-	stage := s.Stage()
-	if stage == len(s.tasks) {
+	if s.now = now; s.Done() {
 		return nil
 	}
-	if s.round == nil || s.round.stage != stage {
-		s.retime(s.round)
-		s.round = &round{stage: stage}
-		for _, w := range s.order {
-			w.declined, w.took, w.finished = false, 0, 0
-		}
-	}
-	r, changed := s.round, s.changed
+	changed := s.changed
 	s.changed = nil
-	if r.unswept += len(changed); r.queued && len(changed) > 0 && r.unswept*sweepShare < s.running {
-		return s.serve(changed, nil, s.wants)
+	if s.unsurveyed += len(changed); !s.surveyDue && len(changed) > 0 && s.unsurveyed*surveyShare < len(s.attempts) {
+		return s.serve(changed)
 	}
-	if !r.queued {
-		s.fillQueues()
-	}
-	r.turn, r.unswept = r.turn+1, 0
-	s.survey()
-	started = s.serve(s.quickestFirst(), s.victims(), s.wants)
-	if s.running == 0 { // each node has left the tasks to the others
-		started = s.serve(s.quickestFirst(), nil, (*worker).hasRoom)
-	}
-	return append(started, s.offerSpares()...)
+	s.takeSurvey()
+	return append(s.serve(s.quickestFirst()), s.stealRunning()...)
 }
 
 // quickestFirst returns the workers with room, by how soon they would end another task.
 func (s *Schedule) quickestFirst() (free []*worker) {
 	for i := range s.order {
-		if w := s.order[(i+s.round.turn)%len(s.order)]; w.hasRoom() {
+		if w := s.order[(i+s.surveys)%len(s.order)]; w.hasRoom() {
 			free, w.rank = append(free, w), s.next(w)
 		}
 	}
@@ -75,57 +42,123 @@ func (s *Schedule) quickestFirst() (free []*worker) {
 	return free
 }
 
-// serve gives the willing of some workers one task each in turn. In each turn,
-// every node takes what is near it before any takes another's.
-func (s *Schedule) serve(free []*worker, all victims, willing func(*worker) bool) (started []*Attempt) {
+// serve gives some workers one task each in turn, for as long as they take any.
+func (s *Schedule) serve(free []*worker) (started []*Attempt) {
 	for len(free) > 0 {
-		var served, unserved []*worker
-		for _, w := range free {
-			if s.workers[w.node] != w || !willing(w) {
-				continue
+		free = slices.DeleteFunc(free, func(w *worker) bool {
+			t, ok := s.pick(w)
+			if ok {
+				started = append(started, s.start(t, w))
 			}
-			if t, ok := s.takeFrom(w, w); ok {
-				started, served = append(started, s.start(t, w, nil)), append(served, w)
-			} else if w.takesTasks() {
-				unserved = append(unserved, w)
-			}
-		}
-		for i := 0; i < len(all) && len(served) > 0; i++ {
-			all[i].gain = s.gain(all[i].worker)
-		}
-		for _, w := range unserved {
-			if !willing(w) {
-				continue
-			}
-			a := s.takeHomeless(w)
-			if a == nil {
-				a = s.steal(all, w)
-			}
-			if a != nil {
-				started, served = append(started, a), append(served, w)
-			}
-		}
-		free = served
+			return !ok
+		})
 	}
 	return started
 }
 
-// wants reports whether a node has room for a task, and would end it no later
-// than the others would end the stage. A slow node so takes fewer tasks at once
-// as the end nears, and at last none.
-func (s *Schedule) wants(w *worker) bool {
-	if !w.hasRoom() || s.graph.Deal {
-		return w.hasRoom()
+// pick returns the task that a node should run next. Earlier lanes come first, even
+// where that takes a theft, because all the later ones may wait for them.
+func (s *Schedule) pick(w *worker) (flow.Task, bool) {
+	for _, l := range s.lanes {
+		if !w.hasRoom() || s.work(l) == 0 {
+			continue
+		}
+		if t, ok := s.pickOwn(w, l); ok {
+			return t, true
+		}
+		if t, ok := s.pickShared(w, l); ok {
+			return t, true
+		}
+		if s.steal(w, l) {
+			if t, ok := s.pickOwn(w, l); ok {
+				return t, true
+			}
+		}
 	}
-	r := s.round
-	// Its own tasks can leave only as fast as its link takes them.
-	end := max(float64(s.wanted[r.stage])/r.rate, float64(w.work.width)*r.usual()) + w.own*s.move(w)
-	atData := s.graph.Stages[r.stage].AtData
-	if atData { // only the nodes with the other copies can help
-		end += float64(len(w.queue)) / 2 * r.usual()
+	return flow.Task{}, false
+}
+
+// pickOwn prefers the tasks that free tiles, from the last stage back, and otherwise
+// goes in order along the signal. So a node holds little more than a sweep or two.
+func (s *Schedule) pickOwn(w *worker, l *lane) (best flow.Task, found bool) {
+	for _, stage := range slices.Backward(l.stages) {
+		switch t, ok := s.firstReady(&w.queues[stage], w.Node, stage); {
+		case !ok || s.tooFarAhead(w, stage):
+		case len(w.running) >= w.Cores && !s.stages[stage].AtData && s.tooLate(w, stage): // it is left for a thief
+		case s.stages[stage].drains:
+			return t, true
+		case !found || s.position(t) <= s.position(best):
+			best, found = t, true
+		}
 	}
-	if len(w.running) < w.work.width {
-		return atData || s.next(w) <= idleFactor*(end+r.usual())
+	return best, found
+}
+
+// tooFarAhead reports whether a node must make no more of a stage's tiles for now: it has
+// no room for them, and the tasks that would free them may be waiting for an earlier lane.
+// The earliest stage with wanted tasks is never held back, so there is no deadlock.
+func (s *Schedule) tooFarAhead(w *worker, stage int) bool {
+	st := &s.stages[stage]
+	if !st.streamed || w.streamed < w.Memory {
+		return false
 	}
-	return s.next(w) <= end+r.usual()
+	for i := range stage {
+		if s.stages[i].wanted > 0 && s.stages[i].lane != st.lane {
+			return true
+		}
+	}
+	return false
+}
+
+// pickShared returns another's task whose rows a node stores too, or one from the pool.
+func (s *Schedule) pickShared(w *worker, l *lane) (flow.Task, bool) {
+	for _, stage := range l.stages {
+		// It helps from the far end of the other's queue.
+		for q := &w.queues[stage]; len(q.helps) > 0; q.helps = q.helps[:len(q.helps)-1] {
+			t := flow.Task{Stage: stage, Index: int(q.helps[len(q.helps)-1])}
+			if task := s.task(t); task.idle() && task.ready {
+				if owner := s.workers[int(task.owner)]; s.next(w)*s.stages[stage].usual <= s.endOf(owner, l) {
+					return t, true
+				}
+				break
+			}
+		}
+		q := &s.pool[stage]
+		if _, ok := s.firstReady(q, Nobody, stage); !ok || !w.takesTasks() || s.tooFarAhead(w, stage) || s.tooLate(w, stage) {
+			continue
+		}
+		for i, index := range q.ready[:min(len(q.ready), lookAhead)] {
+			if t := (flow.Task{Stage: stage, Index: int(index)}); s.waitsFor(Nobody, stage, index) && !s.barred(w, t) {
+				copy(q.ready[1:], q.ready[:i])
+				q.ready = q.ready[1:]
+				return t, true
+			}
+		}
+	}
+	return flow.Task{}, false
+}
+
+// tooLate reports whether a node would end one more task of a stage after the others had
+// ended its lane. A slow node so takes fewer at once as the end nears.
+func (s *Schedule) tooLate(w *worker, stage int) bool {
+	st := &s.stages[stage]
+	others := max(s.work(st.lane)/st.usual/s.speed, float64(w.Cores)*s.median) + s.median
+	return len(s.attempts) > 0 && !s.graph.Deal && s.next(w) > others
+}
+
+// barred reports whether a node has a task's twin, and some other node could take the task.
+func (s *Schedule) barred(w *worker, t flow.Task) bool {
+	return s.hasTwin(w, t) && slices.ContainsFunc(s.order, func(other *worker) bool { return other.takesTasks() && !s.hasTwin(other, t) })
+}
+
+// hasTwin reports whether a node has done, is doing or owns the twin of a task. If both
+// twins store their rows on one node, those have to be copied.
+func (s *Schedule) hasTwin(w *worker, t flow.Task) bool {
+	st := &s.stages[t.Stage]
+	if !st.Twins {
+		return false
+	}
+	twin := flow.Task{Stage: t.Stage, Index: st.Twin(t.Index)}
+	task := s.task(twin)
+	return int(task.holder) == w.Node || int(task.owner) == w.Node || task.running && s.runsOn(twin, w.Node) != nil
 }

@@ -6,148 +6,167 @@ import (
 )
 
 const (
-	// slowFactor times the usual time for a task makes a node slow.
+	// slowFactor times another node's time for a task makes a node slow beside it.
 	slowFactor = 2
-	// A node's slowness in one stage is expected again in the next, within these bounds.
-	leastSlowness, mostSlowness = 1, 8
+	// scatter is how many times slower than most a node may seem by chance.
+	scatter = 1.5
+	// misjudged times the planner's word is as much as a usual node may take.
+	misjudged = 8
+	// leastUsual keeps a task's expected seconds above zero.
+	leastUsual = 1e-6
 )
 
-// meter times something that serves several attempts at once: a node, or its link.
-// Its clock counts seconds of full use, so a result's cost does not depend on how
-// many others were queued with it.
-type meter struct {
-	width int // the attempts that it takes to use it fully
-	// It remembers as many results as it can have attempts, since those may all end together.
-	memory int
-	busy   int
-	at     time.Duration // when the clock was last set
-	clock  float64
-	// marks holds the clock at the remembered results. since is that at the one before, and latest at the last.
-	marks         []float64
-	since, latest float64
+// pace times a node.
+type pace struct {
+	// clock counts the seconds that the node has given each running attempt, as if they
+	// shared it equally. On it, an attempt's cost does not depend on the queue's length.
+	clock float64
+	at    time.Duration // when the clock was set
+	// Of late it has been fully used for spent seconds, and has finished what would take a
+	// usual node earned seconds. unit is the usual seconds of its last finished task.
+	spent, earned, unit float64
+	// expected is its slowness beside the other nodes, by its own word.
+	expected float64
 }
 
-func (m *meter) read(now time.Duration) float64 {
-	return m.clock + (now-m.at).Seconds()*min(1, float64(m.busy)/float64(m.width))
+// advance sets the clock and returns it. Call it before the running attempts change.
+func (w *worker) advance(now time.Duration) float64 {
+	share := (now - w.at).Seconds() / w.sharers()
+	w.clock, w.spent, w.at = w.clock+share, w.spent+share*float64(len(w.running)), now
+	return w.clock
 }
 
-// add changes the number of attempts being served.
-func (m *meter) add(n int, now time.Duration) {
-	m.clock, m.at, m.busy = m.read(now), now, m.busy+n
-}
+// sharers returns how many times longer than its cost an attempt now lasts.
+func (w *worker) sharers() float64 { return float64(max(len(w.running), w.Cores)) }
 
-// silence returns the use since the last result.
-func (m *meter) silence(now time.Duration) float64 { return m.read(now) - m.latest }
+// cost returns the node's seconds that an attempt has had so far.
+func (s *Schedule) cost(a *Attempt) float64 { return a.worker.advance(s.now) - a.began }
 
-// mark records a result, of whose time only a part was the meter's, and returns its cost.
-func (m *meter) mark(part float64, now time.Duration) float64 {
-	cost := part * m.silence(now)
-	m.latest += cost
-	m.clock, m.at, m.marks = m.latest, now, append(m.marks, m.latest)
-	if len(m.marks) > m.memory {
-		m.since, m.marks = m.marks[0], m.marks[1:]
+// expect takes the planner's word for the stages, and the nodes' own for their speeds,
+// where nothing has been timed yet.
+func (s *Schedule) expect() {
+	for i := range s.stages {
+		st := &s.stages[i]
+		if s.graph.Advice != nil {
+			st.advice = s.graph.Advice(i)
+		}
+		if st.results == 0 {
+			st.usual = max(st.advice.Work.Seconds(), leastUsual)
+		}
 	}
-	return cost
-}
-
-// past returns the seconds that each result has lately cost. What was expected
-// counts as one more round of results.
-func (m *meter) past(expected float64) float64 {
-	return (m.latest - m.since + float64(m.width)*expected) / float64(len(m.marks)+m.width)
-}
-
-// each is like past, but grows while results are overdue.
-func (m *meter) each(expected float64, now time.Duration) float64 {
-	return max(m.past(expected), (m.read(now)-m.since+float64(m.width)*expected)/float64(len(m.marks)+2*m.width))
-}
-
-// mean is the mean cost of all of a stage's results of one kind.
-type mean struct{ sum, n float64 }
-
-func (m *mean) add(cost float64) { m.sum, m.n = m.sum+cost, m.n+1 }
-
-// or returns the mean, or the advice until there is one. It is never zero.
-func (m *mean) or(advice time.Duration) float64 {
-	if m.n == 0 {
-		return max(advice.Seconds(), 1e-6)
+	mean := 0.0
+	for _, w := range s.order {
+		mean += w.Speed / float64(len(s.order))
 	}
-	return max(m.sum/m.n, 1e-6)
+	for _, w := range s.order {
+		w.expected = mean / w.Speed
+	}
 }
 
-// usual returns the seconds between results on a usual node that is fully used.
-// The first results are the quickest, so the nodes that have none yet count too.
-func (r *round) usual() float64 { return max(r.work.or(r.advice.Work), r.median) }
-
-// each returns the same for one node.
-func (s *Schedule) each(w *worker) float64 { return w.work.each(w.slowness*s.round.usual(), s.now) }
-
-// move returns the seconds for which one task's rows take up a node's link.
-func (s *Schedule) move(w *worker) float64 {
-	return w.link.each(s.round.moves.or(s.round.advice.Move), s.now)
+// time enters a finished attempt in the moving means. They remember about one result
+// for each slot, since all of a node's attempts may end together.
+func (s *Schedule) time(a *Attempt) {
+	w, st := a.worker, &s.stages[a.Stage]
+	st.results++
+	st.usual += (max(s.cost(a), leastUsual) - st.usual) / float64(min(st.results, 2*w.Slots*len(s.order)))
+	w.earned, w.unit = w.earned+st.usual, st.usual
+	if keep := float64(w.Slots) * st.usual / w.earned; keep < 1 {
+		w.spent, w.earned = keep*w.spent, keep*w.earned
+	}
 }
 
-// next returns how soon a node would end one more task, if it had the rows.
+// slowness returns a node's recent time for a task over the usual one. It grows while
+// results are overdue. What was expected counts as one more task for each core, and the
+// running tasks as half done.
+func (s *Schedule) slowness(w *worker) float64 {
+	w.advance(s.now)
+	expected, unit := w.expected*s.median, w.unit
+	if len(w.running) > 0 {
+		st := &s.stages[w.running[0].Stage]
+		if unit = st.usual; st.results == 0 {
+			if st.advice.Work == 0 {
+				return expected
+			}
+			return max(expected, s.cost(w.running[0])/unit/misjudged)
+		}
+	}
+	if unit == 0 {
+		return expected
+	}
+	prior := float64(w.Cores) * unit
+	return (w.spent + expected*prior) / (w.earned + prior + float64(min(len(w.running), w.Cores))*unit/2)
+}
+
+// next returns how soon a node would end one more task, in usual tasks.
 func (s *Schedule) next(w *worker) float64 {
-	return float64(max(len(w.running)+1, w.work.width)) * s.each(w)
+	return float64(max(len(w.running)+1, w.Cores)) * s.slowness(w)
 }
 
-// remaining returns how soon a node's i-th oldest attempt should end. One that is
-// overdue is expected to need twice its overrun again.
-func (s *Schedule) remaining(w *worker, i int) float64 {
-	a, each := w.running[i], s.each(w)
-	age, alone := (s.now - a.began).Seconds(), float64(w.work.width)*each
-	if l := a.lender; l != nil {
-		due := float64(max(a.company, l.link.busy)) * l.link.past(s.round.moves.or(s.round.advice.Move))
-		return max(due-age, 2*(age-due), s.move(l)) + alone
+// work returns a usual node's seconds for all of a lane's wanted tasks.
+func (s *Schedule) work(l *lane) (seconds float64) {
+	for _, i := range l.stages {
+		seconds += float64(s.stages[i].wanted) * s.stages[i].usual
 	}
-	due := float64(max(a.company, len(w.running), w.work.width)) * w.work.past(w.slowness*s.round.usual())
-	return max(float64(i+1)*each-w.work.silence(s.now), alone-age, 2*(age-due))
+	return seconds
 }
 
-// survey works out the rate of all nodes together, and which are slow.
-func (s *Schedule) survey() {
-	r := s.round
-	r.rate, r.slots, r.slow, r.median = 0, 0, nil, 0
-	var paces []float64
+// backlog returns the same for the idle tasks that one node owns.
+func (s *Schedule) backlog(w *worker, l *lane) (seconds float64) {
+	for _, i := range l.stages {
+		seconds += float64(w.queues[i].idle) * s.stages[i].usual
+	}
+	return seconds
+}
+
+// endOf returns how soon a node would end its running tasks, and its own in a lane.
+func (s *Schedule) endOf(w *worker, l *lane) float64 {
+	seconds := s.backlog(w, l)
+	for _, a := range w.running {
+		seconds += s.stages[a.Stage].usual
+	}
+	return seconds * s.slowness(w)
+}
+
+// survey is what was found at the last look at every node.
+type survey struct {
+	surveyDue           bool
+	surveys, unsurveyed int // how many there have been, and the events since the last
+
+	// speed is the sum over the nodes that take tasks of one over their slowness.
+	speed float64
+	// median is the slowness of the nodes that have finished any.
+	median float64
+	slow   []int
+}
+
+func (s *Schedule) takeSurvey() {
+	s.survey = survey{surveys: s.surveys + 1, median: s.median}
+	for _, l := range s.lanes {
+		l.listed = false
+	}
+	timed := make([]float64, 0, len(s.order))
 	for _, w := range s.order {
-		if w.work.busy > 0 || len(w.work.marks) > 0 {
-			paces = append(paces, s.each(w))
+		if w.rank = s.slowness(w); w.takesTasks() {
+			s.speed += 1 / w.rank
+		}
+		if w.earned > 0 {
+			timed = append(timed, w.rank)
 		}
 	}
-	if slices.Sort(paces); len(paces) > 0 {
-		r.median = paces[(len(paces)-1)/2]
+	if slices.Sort(timed); len(timed) > 0 {
+		s.median = timed[(len(timed)-1)/2]
+	}
+	// The few holders of a packed signal are slowed by sending, and none can be spared.
+	if packed := s.graph.Sources > 0 && 2*s.graph.Sources < len(s.order); packed || s.graph.Deal {
+		return
 	}
 	for _, w := range s.order {
-		each := s.each(w)
-		if w.takesTasks() {
-			r.rate, r.slots = r.rate+1/each, r.slots+w.slots
-		}
-		// The few holders of a packed signal are slowed by sending, and none can be spared.
-		w.slow = !s.packed() && !s.graph.Deal && (r.work.n > 0 || w.slowness > slowFactor) && each > slowFactor*r.usual() && 5*len(r.slow) < len(s.order)
-		if w.slow {
-			r.slow = append(r.slow, w.node)
+		if w.rank > slowFactor*s.median && 5*len(s.slow) < len(s.order) {
+			s.slow = append(s.slow, w.Node)
 		}
 	}
 }
-
-// packed reports whether most workers store none of the input.
-func (s *Schedule) packed() bool { return s.graph.Sources > 0 && 2*s.graph.Sources < len(s.order) }
 
 // Slow lists the nodes that tasks should neither read from nor send rows to, if
 // they have a choice. They are a fifth of all at most.
-func (s *Schedule) Slow() []int { return s.round.slow }
-
-// retime starts the meters for a new stage. The last one may be nil.
-func (s *Schedule) retime(last *round) {
-	if last != nil {
-		s.usuals[last.stage] = last.usual()
-	}
-	for _, w := range append(s.order, &s.anywhere) {
-		if last != nil && last.work.n > 0 {
-			w.slowness = min(max(s.each(w)/last.usual(), leastSlowness), mostSlowness)
-		}
-		for _, m := range []*meter{&w.work, &w.link} {
-			*m = meter{width: m.width, memory: m.memory, busy: m.busy, at: s.now}
-		}
-	}
-}
+func (s *Schedule) Slow() []int { return s.slow }

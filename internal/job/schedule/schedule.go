@@ -1,14 +1,16 @@
-// Package schedule decides which node runs which task of a job, and what must
-// be done again when a node is lost.
+// Package schedule decides which node runs which task of a job, when tiles can be
+// freed, and what must be done again when a node is lost.
 //
 // It does no I/O and reads no clock: the driver reports events and asks for
-// work, so that a job on 1,000 nodes is an ordinary deterministic test. Books
-// are kept on tasks, never on tiles.
+// work, so that a job on 1,000 nodes is an ordinary deterministic test.
 //
-// A task is wanted if it has never finished, or if its tiles are lost and a
-// wanted task needs them. Only the earliest stage with a wanted task is open.
-// So every tile that an offered task needs is held by some node, and recovery
-// is the ordinary path: a loss reopens an earlier stage.
+// A task is wanted if it has not finished, or if its tiles are gone and a wanted
+// task needs them. It is ready when all that it needs is held by some node. So
+// recovery is the ordinary path: a loss only makes more tasks wanted.
+//
+// Each wanted task has an owner, or else waits in a pool for any node. The tasks of
+// Along stages are dealt in unbroken stretches, and others to the nodes that store
+// their rows. A node runs its own ready tasks, then the pool's, and then steals.
 package schedule
 
 import (
@@ -18,7 +20,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
-// Nobody is the holder of tiles that are lost or not yet made.
+// Nobody is the holder of tiles that are freed, lost or not yet made.
 const Nobody = -1
 
 // Graph is what the scheduler needs to know of a program and its input.
@@ -27,13 +29,43 @@ type Graph struct {
 	Needs  func(flow.Task) []flow.Need
 	// Near lists the nodes that store most of what a task reads, best first.
 	Near func(flow.Task) []int
-	// Deal fixes each node's share in advance and never runs a task twice. It is
-	// the naive plan that benchmarks compare with.
+	// Deal gives all nodes equal shares, and never moves a task or runs it twice.
+	// It is the naive plan that benchmarks compare with.
 	Deal bool
 	// Sources is how many nodes store the input, or 0 if that is not known.
 	Sources int
 	// Advice may be nil.
 	Advice func(stage int) Advice
+}
+
+// Advice is what the planner expects of one task of a stage.
+type Advice struct {
+	// Move is how long its rows or tiles keep a link busy if it is stolen.
+	Move time.Duration `json:"move,omitempty"`
+	// Work is a usual node's time for it. It counts until some tasks have been timed.
+	Work time.Duration `json:"work,omitempty"`
+}
+
+// Worker describes a node that joins a job.
+type Worker struct {
+	Node int
+	// Slots is how many tasks it takes at once. Those beyond its Cores wait for bytes.
+	Cores, Slots int
+	// Speed is the work that it is expected to do in a second, in any unit that all share.
+	Speed float64
+	// Memory is the bytes of tiles that it may make ahead of an earlier stage.
+	Memory int64
+	// Chosen is false for a node that only serves its tiles and runs AtData tasks.
+	Chosen bool
+}
+
+// Slots returns how many tasks a node should take at once, so that some fetch while others compute.
+func Slots(cores int) int { return 2*cores + 2 }
+
+// Finished is a task that a worker did for an earlier driver.
+type Finished struct {
+	flow.Task
+	Freed bool // its tiles
 }
 
 // Attempt is one run of a task on a node.
@@ -43,123 +75,72 @@ type Attempt struct {
 	Start time.Duration
 	// Spare marks a second attempt, which a busy node should refuse.
 	Spare bool
-	// Away marks one whose rows come from other nodes. Report their arrival.
-	Away bool
+	// Free lists tasks whose tiles the node should free first.
+	Free []flow.Task
 
-	worker *worker
-	lender *worker // whose link its rows are crossing, or nil
-	// It began to wait for that link, or else for its node, in a company of so many.
-	began      time.Duration
-	company    int
+	worker     *worker
+	began      float64 // on the worker's clock
 	complaints []complaint
 }
 
-type task struct {
-	finished bool // at least once, so its proof and rows are known
-	wanted   bool
-	holder   int
-	attempts []*Attempt
-	claims   []*worker // whose backlogs it is in, while idle
-}
-
-// on returns the task's attempt on a node, or nil.
-func (t *task) on(node int) *Attempt {
-	if i := slices.IndexFunc(t.attempts, func(a *Attempt) bool { return a.Node == node }); i >= 0 {
-		return t.attempts[i]
-	}
-	return nil
-}
-
 type worker struct {
-	node, slots int
-	// chosen is false for a node that only serves its tiles and runs AtData tasks.
-	chosen  bool
+	Worker
+	pace
 	running []*Attempt // the oldest first
+	queues  []queue    // by stage
 	// accuses is the holder that this node could not reach, itself if it has
 	// stood down for its own reasons, or Nobody.
 	accuses int
-	// slowness is its time for a task over the usual one, in the stages before.
-	slowness float64
-	// blameless is when the others were last not waiting for its tiles.
-	blameless time.Duration
-
-	// The rest is about the open stage.
-	work, link meter
-	// queue holds the idle tasks near it, and backlog those that may be stolen. A task
-	// may be in several, so entries are checked as they are taken.
-	queue, backlog []int
-	own            float64 // the backlog's idle tasks, one near two nodes as a half
-	slow           bool
-	took           time.Duration // its last attempt
-	finished       int
-	declined       bool    // a spare attempt
-	rank           float64 // scratch for sorting
+	// streamed is the bytes of streamed stages' tiles that it holds or is making.
+	streamed int64
+	free     []flow.Task   // for its next attempt
+	lent     time.Duration // when its link will have sent what thieves need
+	declined time.Duration // until when it gets no spare attempts
+	rank     float64       // scratch for sorting
 }
 
-func newWorker(node, slots int, chosen bool) worker {
-	// A node has two slots for each core, and two more.
-	return worker{
-		node: node, slots: slots, chosen: chosen, accuses: Nobody, slowness: 1,
-		work: meter{width: max(1, slots/2-1), memory: max(slots, window)}, link: meter{width: 1, memory: window},
-	}
-}
-
-func (w *worker) hasRoom() bool { return len(w.running) < w.slots && w.accuses == Nobody }
+func (w *worker) hasRoom() bool    { return len(w.running) < w.Slots && w.accuses == Nobody }
+func (w *worker) takesTasks() bool { return w.Chosen && w.accuses == Nobody }
 
 // Schedule is the state of one job. It is not safe for concurrent use.
 type Schedule struct {
-	graph   Graph
-	tasks   [][]task
-	wanted  []int // for each stage
-	workers map[int]*worker
-	order   []*worker // by number
-	// anywhere stands in as the holder of the tasks that are near no node.
-	anywhere  worker
-	running   int           // attempts
-	changed   []*worker     // by the events since the last offer
-	now       time.Duration // of the latest event
-	round     *round
-	usuals    []float64 // of the stages that have been open
-	won, lost float64   // spare attempts
+	graph    Graph
+	stages   []stage
+	lanes    []*lane
+	attempts map[flow.Task][]*Attempt // those that are running
+	workers  map[int]*worker
+	order    []*worker // by number
+	pool     []queue   // by stage
+
+	// stale says that only the tasks' finished, holder and owner can be trusted.
+	// The next review works out the rest from those.
+	stale   bool
+	version int
+	now     time.Duration // of the latest event
+	changed []*worker     // since the last offer
+	survey
+	won, lost float64 // spare attempts
 	evicted   int
 }
 
 // New returns a schedule with nothing done and no workers.
 func New(graph Graph) *Schedule {
-	s := &Schedule{
-		graph: graph, workers: map[int]*worker{},
-		wanted: make([]int, len(graph.Stages)), usuals: make([]float64, len(graph.Stages)),
-		anywhere: newWorker(Nobody, 0, false),
-	}
-	for _, stage := range graph.Stages {
-		s.tasks = append(s.tasks, slices.Repeat([]task{{holder: Nobody}}, stage.Tasks))
-	}
-	s.review()
+	s := &Schedule{graph: graph, workers: map[int]*worker{}, attempts: map[flow.Task][]*Attempt{}, stale: true}
+	s.median = 1
+	s.layOut()
 	return s
 }
 
-func (s *Schedule) task(t flow.Task) *task { return &s.tasks[t.Stage][t.Index] }
-
-// Join adds a worker that runs up to slots tasks at once, and has already
-// finished the held ones.
-func (s *Schedule) Join(node, slots int, chosen bool, held []flow.Task) {
-	w := newWorker(node, slots, chosen)
-	i, _ := slices.BinarySearchFunc(s.order, node, func(w *worker, node int) int { return w.node - node })
-	s.workers[node], s.order = &w, slices.Insert(s.order, i, &w)
+// Join adds a worker, with the tasks that it has already finished.
+func (s *Schedule) Join(joiner Worker, held []Finished) {
+	w := &worker{Worker: joiner, accuses: Nobody}
+	i, _ := slices.BinarySearchFunc(s.order, w.Node, func(w *worker, node int) int { return w.Node - node })
+	s.workers[w.Node], s.order, s.stale = w, slices.Insert(s.order, i, w), true
 	for _, t := range held {
-		if task := s.task(t); task.holder == Nobody {
-			task.finished, task.holder = true, node
+		task := s.task(t.Task)
+		if task.finished = true; task.holder == Nobody && !t.Freed {
+			task.holder = int32(w.Node)
 		}
-	}
-	if len(held) > 0 {
-		s.review()
-	}
-	s.requeue() // so that it gets the tasks that are near it
-}
-
-func (s *Schedule) requeue() {
-	if s.round != nil {
-		s.round.queued = false
 	}
 }
 
@@ -167,38 +148,44 @@ func (s *Schedule) requeue() {
 // stood down another chance. The nodes are in ascending order.
 func (s *Schedule) Choose(nodes []int) {
 	for node, w := range s.workers {
-		_, w.chosen = slices.BinarySearch(nodes, node)
-		w.accuses = Nobody
+		_, chosen := slices.BinarySearch(nodes, node)
+		s.stale = s.stale || chosen != w.Chosen || w.accuses != Nobody
+		w.Chosen, w.accuses = chosen, Nobody
 	}
-	s.requeue()
 }
 
 // Has reports whether a node is a worker.
 func (s *Schedule) Has(node int) bool { return s.workers[node] != nil }
 
-// Stage returns the open stage, which is len(Stages) when the job is done.
+// Stage returns the earliest stage with a wanted task, or len(Stages) when the job is done.
 func (s *Schedule) Stage() int {
-	if i := slices.IndexFunc(s.wanted, func(n int) bool { return n > 0 }); i >= 0 {
-		return i
+	s.review()
+	for i := range s.stages {
+		if s.stages[i].wanted > 0 {
+			return i
+		}
 	}
-	return len(s.wanted)
+	return len(s.stages)
 }
 
 // Done reports whether every task has finished.
-func (s *Schedule) Done() bool { return s.Stage() == len(s.wanted) }
+func (s *Schedule) Done() bool { return s.Stage() == len(s.stages) }
 
 // Holder returns the node that has a task's tiles, or Nobody.
-func (s *Schedule) Holder(t flow.Task) int { return s.task(t).holder }
+func (s *Schedule) Holder(t flow.Task) int { return int(s.task(t).holder) }
+
+// Version numbers the holders. While it stays the same, the tiles that a ready task
+// needs stay where they are.
+func (s *Schedule) Version() int { return s.version }
 
 // Finish records a successful attempt. It reports whether the attempt counts,
 // and returns the task's other attempts, which should be stopped.
 func (s *Schedule) Finish(a *Attempt, now time.Duration) (counts bool, beaten []*Attempt) {
-	s.arrived(a, now-a.Start, now) // in case that word was lost
-	if !s.end(a) {
+	if s.now = now; !s.end(a) {
 		return false, nil
 	}
-	t := s.task(a.Task)
-	beaten = slices.Clone(t.attempts)
+	s.time(a)
+	beaten = slices.Clone(s.attempts[a.Task])
 	if a.Spare && len(beaten) > 0 {
 		s.won++
 	}
@@ -207,104 +194,59 @@ func (s *Schedule) Finish(a *Attempt, now time.Duration) (counts bool, beaten []
 			s.lost++
 		}
 		s.end(other)
+		other.worker.free = append(other.worker.free, a.Task) // in case it has finished too
 	}
-	if s.round != nil && s.round.stage == a.Stage {
-		s.round.work.add(a.worker.work.mark(1, now))
-		a.worker.took, a.worker.finished = now-a.Start, a.worker.finished+1
-		s.round.took.add(a.worker.took.Seconds())
-	}
-	t.finished, t.holder = true, a.Node
-	if t.wanted {
-		t.wanted = false
-		s.wanted[a.Stage]--
-	}
+	s.finish(a.Task, a.worker)
 	return true, beaten
 }
 
 // Fail records an attempt that did not finish. The task is offered again.
 func (s *Schedule) Fail(a *Attempt) {
-	if !s.end(a) || s.round == nil || s.round.stage != a.Stage {
+	if !s.end(a) {
 		return
 	}
 	if a.Spare {
-		a.worker.declined = true
+		a.worker.declined = s.now + declineFor
 	}
-	if s.idle(a.Task) {
-		s.requeue()
-	}
+	s.stale = s.stale || !s.task(a.Task).running
 }
 
-// idle reports whether a task is waiting to be offered.
-func (s *Schedule) idle(t flow.Task) bool {
+// start begins an attempt.
+func (s *Schedule) start(t flow.Task, w *worker) *Attempt {
 	task := s.task(t)
-	return task.wanted && len(task.attempts) == 0
-}
-
-// start begins an attempt. Its rows come from the lender, if there is one.
-func (s *Schedule) start(t flow.Task, w, lender *worker) *Attempt {
-	task := s.task(t)
-	a := &Attempt{Task: t, Node: w.node, Start: s.now, Spare: len(task.attempts) > 0, worker: w}
-	task.attempts = append(task.attempts, a)
-	task.unclaim()
-	w.running = append(w.running, a)
-	s.running++
-	if lender == nil || s.graph.Stages[t.Stage].ReadBytes == 0 || slices.Contains(s.graph.Near(t), w.node) {
-		s.begin(a)
-		return a
+	a := &Attempt{Task: t, Node: w.Node, Start: s.now, Spare: task.running, Free: w.free, worker: w, began: w.advance(s.now)}
+	if !task.running {
+		s.queueOf(t).idle--
 	}
-	lender.link.add(1, s.now)
-	a.Away, a.lender, a.began, a.company = true, lender, s.now, lender.link.busy
+	task.running, s.attempts[t] = true, append(s.attempts[t], a)
+	w.running, w.free = append(w.running, a), nil
+	w.streamed += s.stages[t.Stage].streamedBytes()
 	return a
 }
 
-// begin counts an attempt that has its rows as its node's work.
-func (s *Schedule) begin(a *Attempt) {
-	a.worker.work.add(1, s.now)
-	a.began, a.company = s.now, a.worker.work.busy
-}
-
-// end takes an attempt off the books, and reports whether it was on them.
+// end removes an attempt, and reports whether it was running.
 func (s *Schedule) end(a *Attempt) bool {
-	t := s.task(a.Task)
-	i := slices.Index(t.attempts, a)
+	w := a.worker
+	i := slices.Index(w.running, a)
 	if i < 0 {
 		return false
 	}
-	t.attempts = slices.Delete(t.attempts, i, i+1)
-	w := a.worker
-	w.running = slices.DeleteFunc(w.running, func(b *Attempt) bool { return a == b })
-	s.running, s.changed = s.running-1, append(s.changed, w)
-	if a.lender == nil {
-		w.work.add(-1, s.now)
-	} else {
-		a.lender.link.add(-1, s.now)
-		a.lender = nil
+	w.advance(s.now)
+	w.running, s.changed = slices.Delete(w.running, i, i+1), append(s.changed, w)
+	w.streamed -= s.stages[a.Stage].streamedBytes()
+	if s.attempts[a.Task] = slices.DeleteFunc(s.attempts[a.Task], func(b *Attempt) bool { return a == b }); len(s.attempts[a.Task]) == 0 {
+		delete(s.attempts, a.Task)
+		s.task(a.Task).running = false
 	}
 	return true
 }
 
-// review works out afresh which tasks are wanted, from the last stage back.
-func (s *Schedule) review() {
-	// The running sum of edges[stage] counts the wanted tasks that need a task.
-	edges := make([][]int, len(s.tasks))
-	for stage := range edges {
-		edges[stage] = make([]int, len(s.tasks[stage])+1)
-	}
-	for stage, tasks := range slices.Backward(s.tasks) {
-		s.wanted[stage] = 0
-		needers := 0
-		for i := range tasks {
-			t := &tasks[i]
-			needers += edges[stage][i]
-			if t.wanted = !t.finished || t.holder == Nobody && needers > 0; !t.wanted {
-				continue
-			}
-			s.wanted[stage]++
-			for _, need := range s.graph.Needs(flow.Task{Stage: stage, Index: i}) {
-				edges[need.Stage][need.From]++
-				edges[need.Stage][need.To]--
-			}
+// runsOn returns a task's attempt on a node, or nil.
+func (s *Schedule) runsOn(t flow.Task, node int) *Attempt {
+	for _, a := range s.attempts[t] {
+		if a.Node == node {
+			return a
 		}
 	}
-	s.requeue()
+	return nil
 }

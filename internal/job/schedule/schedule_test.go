@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -31,7 +32,7 @@ func transposes(nodes, perNode int) Graph {
 }
 
 // simulation runs a schedule in steps of 10 ms. A node shares its speed among
-// its attempts, and a task is 100 ms of work.
+// its attempts, and a task is 100 ms of work unless its stage says.
 type simulation struct {
 	*Schedule
 	t     *testing.T
@@ -40,16 +41,53 @@ type simulation struct {
 	live  []*Attempt
 	now   time.Duration
 	runs  int // attempts that counted
+	// tiles has the tasks whose tiles each node really holds, and ran the node of each task.
+	tiles     []map[flow.Task]bool
+	ran       map[flow.Task]int
+	mostTiles int
+	// fetched counts the needed tasks of Along stages, and far those on other nodes.
+	fetched, far float64
 }
 
 const step = 10 * time.Millisecond
 
 func simulate(t *testing.T, graph Graph, nodes int) *simulation {
-	s := &simulation{Schedule: New(graph), t: t, speed: slices.Repeat([]float64{1}, nodes), left: map[*Attempt]float64{}}
+	s := &simulation{Schedule: New(graph), t: t, speed: slices.Repeat([]float64{1}, nodes), left: map[*Attempt]float64{}, ran: map[flow.Task]int{}}
 	for node := range nodes {
-		s.Join(node, 3, true, nil)
+		s.tiles = append(s.tiles, nil)
+		s.join(node, 3)
 	}
 	return s
+}
+
+func (s *simulation) join(node, slots int) {
+	s.tiles[node] = map[flow.Task]bool{}
+	s.Join(Worker{Node: node, Cores: 1, Slots: slots, Speed: 1, Memory: 8, Chosen: true}, nil)
+}
+
+// checkNeeds sees that an attempt's tiles are where the schedule says.
+func (s *simulation) checkNeeds(a *Attempt) {
+	for _, need := range s.graph.Needs(a.Task) {
+		for i := need.From; i < need.To; i += 1 + (need.To-need.From)/64 {
+			t := flow.Task{Stage: need.Stage, Index: i}
+			if holder := s.Holder(t); !s.Has(holder) || !s.tiles[holder][t] {
+				s.t.Fatalf("%+v needs %+v, which is not on node %d", a.Task, t, holder)
+			} else if s.stages[need.Stage].Along {
+				if s.fetched++; holder != a.Node {
+					s.far++
+				}
+			}
+		}
+	}
+}
+
+func (s *simulation) streamedOn(node int) (tiles int) {
+	for t := range s.tiles[node] {
+		if s.stages[t.Stage].streamed {
+			tiles++
+		}
+	}
+	return tiles
 }
 
 func (s *simulation) stop(attempts []*Attempt) {
@@ -64,13 +102,12 @@ func (s *simulation) run(each func()) time.Duration {
 			s.t.Fatal("the job never ends")
 		}
 		each()
-		for i, a := range s.Offer(s.now) {
-			s.left[a], s.live = 10, append(s.live, a)
-			for _, need := range s.graph.Needs(a.Task) {
-				if i == 0 && slices.ContainsFunc(s.tasks[need.Stage], func(t task) bool { return !s.Has(t.holder) }) {
-					s.t.Fatalf("%+v was offered, but some of its tiles are nowhere", a)
-				}
+		for _, a := range s.Offer(s.now) {
+			s.left[a], s.live = cmp.Or(100*s.stages[a.Stage].Seconds/float64(s.stages[a.Stage].Tasks), 10), append(s.live, a)
+			for _, t := range a.Free {
+				delete(s.tiles[a.Node], t)
 			}
+			s.checkNeeds(a)
 		}
 		s.live = slices.DeleteFunc(s.live, func(a *Attempt) bool { _, ok := s.left[a]; return !ok })
 		sharing := make([]float64, len(s.speed))
@@ -82,9 +119,11 @@ func (s *simulation) run(each func()) time.Duration {
 				continue
 			}
 			if s.left[a] -= s.speed[a.Node] / sharing[a.Node]; s.left[a] <= 1e-9 {
+				s.checkNeeds(a)
 				_, beaten := s.Finish(a, s.now+step)
 				s.stop(append(beaten, a))
-				s.runs++
+				s.runs, s.ran[a.Task], s.tiles[a.Node][a.Task] = s.runs+1, a.Node, true
+				s.mostTiles = max(s.mostTiles, s.streamedOn(a.Node))
 			}
 		}
 	}
@@ -127,7 +166,7 @@ func TestALossCostsTheLostNodesShare(t *testing.T) {
 }
 
 func TestAJobEndsWhateverComesAndGoes(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(300) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		nodes := 2 + r.IntN(8)
 		graph := transposes(nodes, 1+r.IntN(4))
@@ -136,13 +175,16 @@ func TestAJobEndsWhateverComesAndGoes(t *testing.T) {
 			graph.Stages[0].AtData, graph.Advice = false, func(int) Advice { return advice }
 			graph.Near = func(t flow.Task) []int { return []int{t.Index % 2, 1 - t.Index%2}[:max(0, 2-t.Stage)] }
 		}
+		if seed%3 == 2 {
+			graph = subbands(nodes, 4+r.IntN(40), r.IntN(12), r.IntN(2) == 0)
+		}
 		s := simulate(t, graph, nodes)
 		s.run(func() {
 			node, other := r.IntN(nodes), r.IntN(nodes)
 			switch event := r.IntN(200); {
 			case s.Stuck() || event < 4:
 				s.stop(s.Drop(node))
-				s.Join(node, 1+r.IntN(3), true, nil)
+				s.join(node, 1+r.IntN(3))
 			case s.now > 20*time.Second:
 			case event < 6:
 				s.stop(s.Drop(node))
@@ -154,8 +196,8 @@ func TestAJobEndsWhateverComesAndGoes(t *testing.T) {
 				s.stop([]*Attempt{a})
 			}
 		})
-		for stage, tasks := range s.tasks {
-			if slices.ContainsFunc(tasks, func(t task) bool { return !t.finished }) {
+		for stage := range s.stages {
+			if slices.ContainsFunc(s.stages[stage].tasks, func(t task) bool { return !t.finished }) {
 				t.Fatalf("seed %d: done, with stage %d unfinished", seed, stage)
 			}
 		}
@@ -164,7 +206,11 @@ func TestAJobEndsWhateverComesAndGoes(t *testing.T) {
 
 func TestASuccessorKeepsFinishedWork(t *testing.T) {
 	s := New(transposes(2, 1))
-	s.Join(0, 1, true, []flow.Task{{Stage: 0, Index: 0}, {Stage: 1, Index: 0}, {Stage: 1, Index: 1}, {Stage: 2, Index: 1}})
+	var held []Finished
+	for _, t := range []flow.Task{{Stage: 0, Index: 0}, {Stage: 1, Index: 0}, {Stage: 1, Index: 1}, {Stage: 2, Index: 1}} {
+		held = append(held, Finished{Task: t})
+	}
+	s.Join(Worker{Cores: 1, Slots: 1, Speed: 1, Chosen: true}, held)
 	// The other gather task is lost with its proof, so it alone is redone first.
 	var ran []flow.Task
 	for !s.Done() {

@@ -35,9 +35,9 @@ func TestTwinsKeepApartWhileThereAreTwoNodes(t *testing.T) {
 			// A spare attempt may join its twin, rather than wait for a slow node.
 			for _, a := range s.live {
 				_, running := s.left[a]
-				twin := s.task(flow.Task{Index: (a.Index + pairs) % (2 * pairs)})
-				beside := slices.ContainsFunc(twin.attempts, func(b *Attempt) bool { return !b.Spare && b.Node == a.Node })
-				if running && nodes > 1 && !a.Spare && (beside || nodes > 3 && twin.holder == a.Node) {
+				twin := flow.Task{Index: (a.Index + pairs) % (2 * pairs)}
+				beside := slices.ContainsFunc(s.attempts[twin], func(b *Attempt) bool { return !b.Spare && b.Node == a.Node })
+				if running && nodes > 1 && !a.Spare && (beside || nodes > 3 && s.Holder(twin) == a.Node) {
 					t.Fatalf("seed %d: %+v is on the node of its twin", seed, a)
 				}
 			}

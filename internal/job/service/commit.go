@@ -11,30 +11,20 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
-	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
 )
 
 // commit checks the job's proofs, then publishes its results and ends it in one
 // transaction.
-func (d *driver) commit(ctx context.Context, program flow.Program, reports [][]*worker.Report) error {
+func (d *driver) commit(ctx context.Context, program flow.Program, reports *reports) error {
 	began, r := time.Now(), d.record
 	results := d.results()
-	proofs := gather(reports, results)
+	proofs := reports.gather(results)
 	if err := program.Check(proofs); err != nil {
 		return err
 	}
 
-	job := d.books.status()
-	if stages := program.Stages(); stages[len(stages)-1].Twins {
-		for i := range results {
-			paired, copied, err := d.Store.Pair(ctx, r.ID, results[i].Pieces)
-			if err != nil {
-				return err
-			}
-			results[i].Pieces, job.WireBytes = paired, job.WireBytes+copied
-		}
-	}
+	job := d.tracker.status()
 	job.State, job.Error, job.Results = api.Done, nil, slices.Clone(job.Results)
 	stopClock := func() {
 		job.Seconds, job.CommitSeconds = time.Since(d.submitted).Seconds(), time.Since(began).Seconds()
@@ -54,29 +44,31 @@ func (d *driver) commit(ctx context.Context, program flow.Program, reports [][]*
 		return err
 	}
 	stopClock()
-	d.books.open(job)
-	d.dismiss()
-	slog.Info("job committed", "job", r.ID, "user", r.User, "signal", job.Signal, "version", job.Version, "seconds", job.Seconds)
-
-	// The committed record's time lacks the transaction itself.
-	if _, err := d.Catalog.Commit(ctx, nil, catalog.PutJSON(endedPrefix+r.ID, job), putTimeline(r.ID, d.books.timeline())); err != nil {
-		slog.Warn("a job's timeline was not kept", "job", r.ID, "cause", err)
-	}
+	d.conclude(job)
 	return nil
 }
 
-// gather gives each result the pieces that the tasks stored, and returns their proofs.
-func gather(reports [][]*worker.Report, results []table.Result) [][]flow.Proof {
-	proofs := make([][]flow.Proof, len(reports))
-	for stage := range reports {
-		for _, report := range reports[stage] {
-			proofs[stage] = append(proofs[stage], report.Proof)
-			for _, stored := range report.Stored {
-				results[stored.Result].Pieces = append(results[stored.Result].Pieces, stored.Piece)
-			}
-		}
+// conclude does what is left once a job is committed.
+func (d *driver) conclude(job api.Job) {
+	d.tracker.open(job)
+	d.dismiss()
+	slog.Info("job committed", "job", d.id, "user", d.record.User, "signal", job.Signal, "version", job.Version, "seconds", job.Seconds)
+
+	// The committed record's time lacks the transaction itself.
+	if _, err := d.Catalog.Commit(d.life, nil, catalog.PutJSON(endedPrefix+d.id, job), putTimeline(d.id, d.tracker.timeline())); err != nil {
+		slog.Warn("a job's timeline was not kept", "job", d.id, "cause", err)
 	}
-	return proofs
+}
+
+// checkCommit concludes a job whose transaction was made although its answer was lost.
+func (d *driver) checkCommit(ctx context.Context) {
+	var job api.Job
+	if !d.in(committing) {
+		return
+	}
+	if entry, err := d.Catalog.Get(ctx, endedPrefix+d.id); err == nil && entry.Decode(&job) == nil && job.State == api.Done && job.Driver == d.record.Driver {
+		d.conclude(job)
+	}
 }
 
 // results describes the job's results, still without their pieces.

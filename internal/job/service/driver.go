@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -42,6 +43,32 @@ type appointment struct {
 	Silent int `json:"silent"`
 }
 
+// phase is how far a driver has come with the job's present run.
+type phase int32
+
+const (
+	// unplanned: the job needs a new run, being new or having failed its self-check.
+	unplanned phase = iota
+	// planned: the run is in the job's record, and no worker has anything of it.
+	planned
+	// running: workers may hold tasks of the run, for this driver or one before it.
+	running
+	// committing: every task has finished, and the transaction may have ended the job.
+	committing
+)
+
+// stall is how long a job has been held up since a task last finished.
+type stall struct {
+	tasksDone int
+	since     time.Time
+}
+
+func (s *stall) note(tasksDone int) {
+	if tasksDone > s.tasksDone || s.since.IsZero() {
+		*s = stall{tasksDone, time.Now()}
+	}
+}
+
 // driver takes one job to its end, under one epoch.
 type driver struct {
 	*Service
@@ -50,14 +77,15 @@ type driver struct {
 	cancel   context.CancelFunc
 	done     chan struct{}
 	resigned error           // why another node should drive; set before done is closed
-	advice   chan func(*run) // from workers
-	books    books
+	calls    chan func(*run) // from workers
+	tracker  tracker
+	phase    atomic.Int32 // set by the driver's goroutine
 
 	// The rest belongs to the driver's goroutine.
 	record  *record
 	problem *worker.Problem
-	// resumed is set once workers may hold something of the present run.
-	resumed bool
+	// serial counts orders and schedules, on from those of earlier drivers.
+	serial int64
 	// submitted is the record's time on this process's monotonic clock.
 	submitted time.Time
 	enlist    sync.Map // the nodes that were asked to work
@@ -80,7 +108,10 @@ func (s *Service) drive(ctx context.Context, a appointment) (committed bool, err
 	}
 }
 
-func (d *driver) committed() bool { return d.books.status().State == api.Done }
+func (d *driver) enter(p phase)   { d.phase.Store(int32(p)) }
+func (d *driver) in(p phase) bool { return phase(d.phase.Load()) == p }
+
+func (d *driver) committed() bool { return d.tracker.status().State == api.Done }
 
 func (s *Service) driverFor(r *record) *driver {
 	s.mu.Lock()
@@ -94,10 +125,18 @@ func (s *Service) driverFor(r *record) *driver {
 	}
 	ctx, cancel := context.WithCancel(s.life)
 	d := &driver{
-		Service: s, id: r.ID, epoch: r.Epoch, record: r, resumed: r.Epoch > 1 || s.Clock.Since(r.Started) > fenceEvery,
-		submitted: s.Clock.Local(r.Submitted), cancel: cancel, done: make(chan struct{}), advice: make(chan func(*run), 1024),
+		Service: s, id: r.ID, epoch: r.Epoch, record: r, serial: int64(r.Epoch) << 40,
+		submitted: s.Clock.Local(r.Submitted), cancel: cancel, done: make(chan struct{}), calls: make(chan func(*run), 1024),
 	}
-	d.books.open(r.Job)
+	switch {
+	case r.Run == 0:
+		d.enter(unplanned)
+	case r.Epoch == 1 && s.Clock.Since(r.Started) <= fenceEvery: // or else this node may have restarted
+		d.enter(planned)
+	default:
+		d.enter(running)
+	}
+	d.tracker.open(r.Job)
 	s.mu.drivers[r.ID] = d
 	go d.watchFence(ctx)
 	go func() {
@@ -135,10 +174,11 @@ func (s *Service) stop(_ context.Context, id string) (any, error) {
 	return nil, nil
 }
 
-// watchFence saves the work of a driver that could no longer commit.
+// watchFence saves the work of a driver that could no longer commit. It leaves one that
+// is committing, which may itself have ended the job, and whose transaction is fenced.
 func (d *driver) watchFence(ctx context.Context) {
 	for sleep.For(ctx, fenceEvery) {
-		if _, err := d.own(ctx); errors.Is(err, errs.Conflict) && !d.books.status().State.Ended() {
+		if _, err := d.own(ctx); errors.Is(err, errs.Conflict) && !d.in(committing) {
 			d.cancel()
 		}
 	}
@@ -158,40 +198,42 @@ func (d *driver) own(ctx context.Context) (*record, error) {
 // Every try after the first is a takeover from itself: it reads the record, and
 // asks the workers what they hold.
 func (d *driver) finish(ctx context.Context) {
-	fresh, progress, stalled := d.record.Run == 0, 0, time.Time{}
+	var stalled stall
 	for {
-		err := d.try(ctx, fresh)
+		err := d.try(ctx)
 		if err == nil || ctx.Err() != nil {
 			return
 		}
 		slog.Warn("a job was held up", "job", d.id, "cause", err)
-		d.books.heldUp(err)
-		if done := d.books.status().TasksDone; done > progress || stalled.IsZero() {
-			progress, stalled = done, time.Now()
-		}
+		d.tracker.heldUp(err)
+		stalled.note(d.tracker.status().TasksDone)
 		asked := time.Now()
 		r, ok := d.reread(ctx)
 		if !ok {
+			d.checkCommit(ctx)
 			return
 		}
 		if r.Run != d.record.Run { // it was saved without this driver's knowing
 			d.problem = nil
-			d.books.open(r.Job)
+			d.tracker.open(r.Job)
+			d.enter(planned)
+		} else if d.in(committing) {
+			d.enter(running)
 		}
 		// A job outlasts any outage of the catalog, so that wait is not counted.
-		d.record, stalled = r, stalled.Add(time.Since(asked))
-		switch kind := errs.From(err).Kind; {
+		d.record, stalled.since = r, stalled.since.Add(time.Since(asked))
+		switch kind, waited := errs.From(err).Kind, time.Since(stalled.since); {
 		case kind == errs.Corrupt && r.Run > 0 && r.Run < maxRuns:
 			d.dismiss()
-			fresh, progress = true, 0
-		case kind == errs.Unavailable && time.Since(stalled) > resignAfter && d.epoch < maxDrivers && d.cutOff():
+			d.enter(unplanned)
+			stalled.tasksDone = 0
+		case kind == errs.Unavailable && waited > resignAfter && d.epoch < maxDrivers && d.cutOff():
 			d.resigned = err
 			return
-		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && time.Since(stalled) < patience:
-			fresh = fresh && !d.resumed
-			sleep.For(ctx, retryPause+time.Since(stalled)/10)
+		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && waited < patience:
+			sleep.For(ctx, retryPause+waited/10)
 		default:
-			if d.abort(ctx, r, d.books.status(), api.Failed, err) == nil {
+			if d.abort(ctx, r, d.tracker.status(), api.Failed, err) == nil {
 				d.dismiss()
 				return
 			}
@@ -217,7 +259,7 @@ func (d *driver) reread(ctx context.Context) (*record, bool) {
 
 // try turns a panic into the job's failure. Otherwise the job would be handed
 // to one node after another, and stop each of them.
-func (d *driver) try(ctx context.Context, fresh bool) (err error) {
+func (d *driver) try(ctx context.Context) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			slog.Error("a driver panicked", "job", d.id, "cause", cause, "stack", string(debug.Stack()))
@@ -229,12 +271,12 @@ func (d *driver) try(ctx context.Context, fresh bool) (err error) {
 			return err
 		}
 	}
-	if fresh || d.record.Run == 0 {
-		d.resumed = false
+	if d.in(unplanned) {
 		if err := d.replan(ctx); err != nil {
 			return err
 		}
-		d.books.open(d.record.Job)
+		d.tracker.open(d.record.Job)
+		d.enter(planned)
 	}
 	program, err := d.problem.Program(d.record.Plan.Method, d.record.Plan.Shape)
 	if err != nil {
@@ -244,6 +286,7 @@ func (d *driver) try(ctx context.Context, fresh bool) (err error) {
 	if err != nil {
 		return err
 	}
+	d.enter(committing)
 	return d.commit(ctx, program, reports)
 }
 

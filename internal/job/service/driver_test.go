@@ -27,9 +27,9 @@ func TestALateDriverLeavesAFinishedJobAlone(t *testing.T) {
 
 	// It has no watcher of its fence, as if it were quicker than that.
 	late := &driver{Service: c.nodes[job.Driver], id: job.ID, epoch: record.Epoch, record: record}
-	late.books.open(record.Job)
+	late.tracker.open(record.Job)
 	late.finish(t.Context())
-	if job = c.wait(0, job.ID); !reflect.DeepEqual(job, ended) || late.books.status().State.Ended() {
+	if job = c.wait(0, job.ID); !reflect.DeepEqual(job, ended) || late.tracker.status().State.Ended() {
 		t.Errorf("the job ended as %+v, and is now %+v", ended, job)
 	}
 	c.verify(0, job)

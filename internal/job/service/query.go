@@ -90,8 +90,8 @@ func (s *Service) progress(ctx context.Context, q inquiry) (p progress, err erro
 	case <-time.After(q.Wait):
 	case <-ctx.Done():
 	}
-	if p.Job = d.books.status(); q.Spans {
-		p.Spans = d.books.timeline()
+	if p.Job = d.tracker.status(); q.Spans {
+		p.Spans = d.tracker.timeline()
 	}
 	return p, nil
 }

@@ -73,8 +73,12 @@ func (r *run) liveTeam() []int {
 
 // revise lets the planner choose from all nodes when a stage first opens.
 // Losses that reopen a stage don't count: the others just pull more tasks.
+// A job with stretches keeps its nodes, unless it has just been taken over.
 func (r *run) revise() {
-	if stage := r.schedule.Stage(); stage > r.revised {
+	if r.revised >= 0 && slices.ContainsFunc(r.stages, func(stage flow.Stage) bool { return stage.Along }) {
+		return
+	}
+	if stage := r.schedule.Stage(); stage > r.revised && stage < len(r.stages) {
 		r.revised, r.team = stage, nil
 		choice, err := r.reconsider(slices.DeleteFunc(r.up(), func(node int) bool { return r.shunned[node] }), false)
 		if err != nil {
@@ -132,7 +136,7 @@ func (r *run) follow(choice plan.Choice) {
 			"from", len(r.choice.Nodes), "to", len(choice.Nodes), "seconds", r.clock().Seconds())
 	}
 	r.choice = choice
-	r.books.update(func(job *api.Job) { job.Placement, job.Nodes = choice.Placement, len(choice.Nodes) })
+	r.tracker.update(func(job *api.Job) { job.Placement, job.Nodes = choice.Placement, len(choice.Nodes) })
 	r.schedule.Choose(choice.Nodes)
 	for _, node := range choice.Nodes {
 		if !r.schedule.Has(node) && !r.joining[node] {

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -26,6 +27,8 @@ const (
 	dueFactor = 8
 	// maxFailures is how many nodes may fail at one task before the run stops.
 	maxFailures = 3
+	// mostHolders bounds the bytes that an order spends on the holders of one Need.
+	mostHolders = 256
 )
 
 // run connects a schedule to real workers. One goroutine owns it: calls are
@@ -39,17 +42,20 @@ type run struct {
 	events   chan func() error
 	pieces   []plan.Piece
 
-	reports  [][]*worker.Report // the latest of each task
+	reports *reports
+	copying bool // some pieces are being given second copies
+	// versions is added to the schedule's, so that none is used twice in a run.
+	versions int64
 	attempts map[*schedule.Attempt]context.CancelFunc
 	failures map[flow.Task]int
 	// trouble is the last thing that went wrong, to explain a dead end.
 	trouble error
-	crew
+	workers
 }
 
 // runTasks runs whatever tasks the workers have not already done, and returns
 // the reports of all.
-func (d *driver) runTasks(ctx context.Context, program flow.Program) ([][]*worker.Report, error) {
+func (d *driver) runTasks(ctx context.Context, program flow.Program) (*reports, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := &run{
@@ -57,39 +63,32 @@ func (d *driver) runTasks(ctx context.Context, program flow.Program) ([][]*worke
 		attempts: map[*schedule.Attempt]context.CancelFunc{}, failures: map[flow.Task]int{},
 		trouble: errors.New("none is up"), pieces: pieces(d.problem),
 	}
-	for _, stage := range r.stages {
-		r.reports = append(r.reports, make([]*worker.Report, stage.Tasks))
-	}
-	near := map[flow.Task][]int{}
+	d.serial += 1 << 30
+	r.reports, r.versions = newReports(r.stages), d.serial
 	r.schedule = schedule.New(schedule.Graph{
 		Stages: r.stages, Needs: program.Needs, Deal: d.record.Plan.Placement == plan.Naive,
 		Sources: len(holders(r.pieces)),
 		Advice:  func(stage int) schedule.Advice { return r.choice.Stages[stage].Advice },
-		Near: func(task flow.Task) []int {
-			if _, known := near[task]; !known {
-				near[task] = r.near(task)
-			}
-			return near[task]
-		},
+		Near:    r.near,
 	})
-	if err := r.muster(); err != nil {
+	if err := r.gatherWorkers(); err != nil {
 		return nil, err
 	}
 	look := time.NewTicker(lookEvery)
 	defer look.Stop()
-	for !r.schedule.Done() {
+	for !r.done() {
 		r.revise()
 		for _, attempt := range r.schedule.Offer(r.clock()) {
 			r.launch(attempt)
 		}
-		if len(r.attempts) == 0 && len(r.joining) == 0 && r.schedule.Stuck() {
-			return nil, errs.Unavailable.Errorf("no node can run the job's tasks: %w", r.trouble)
+		if len(r.attempts) == 0 && !r.copying && len(r.joining) == 0 && r.schedule.Stuck() {
+			return nil, r.stuck()
 		}
 		if err := r.await(look.C); err != nil {
 			return nil, err
 		}
 		// A driver that is behind catches up before it looks at the schedule again.
-		for n := len(r.events) + len(r.advice); n > 0; n-- {
+		for n := len(r.events) + len(r.calls); n > 0; n-- {
 			if err := r.await(look.C); err != nil {
 				return nil, err
 			}
@@ -98,14 +97,23 @@ func (d *driver) runTasks(ctx context.Context, program flow.Program) ([][]*worke
 	return r.reports, nil
 }
 
+// done reports whether every task has finished, and every piece has both its copies.
+func (r *run) done() bool {
+	if r.schedule.Done() {
+		r.watchCopies()
+	}
+	return r.schedule.Done() && !r.copying
+}
+
 // await handles one event, or returns when the timer fires.
 func (r *run) await(timer <-chan time.Time) error {
 	select {
 	case event := <-r.events:
-		return event()
-	case heed := <-r.advice:
-		heed(r)
+		return cmp.Or(event(), r.ctx.Err())
+	case call := <-r.calls:
+		call(r)
 	case <-timer:
+		r.watchCopies()
 		if holder := r.schedule.Laggard(r.clock()); holder != schedule.Nobody {
 			r.shun(holder)
 		}
@@ -150,15 +158,13 @@ func (r *run) due(stage int) time.Time {
 }
 
 func (r *run) launch(a *schedule.Attempt) {
+	r.serial++
 	order := worker.Order{
-		Run: r.record.run(), Epoch: r.epoch, Task: a.Task, Due: r.due(a.Stage), Spare: a.Spare, Away: a.Away, Avoid: r.avoided(),
+		Run: r.record.run(), Epoch: r.epoch, Task: a.Task, Due: r.due(a.Stage), Spare: a.Spare, Avoid: r.avoided(),
+		Serial: r.serial, Version: r.versions + int64(r.schedule.Version()), Free: a.Free,
 	}
 	for _, need := range r.program.Needs(a.Task) {
-		holders := make([]int, need.To-need.From)
-		for i := range holders {
-			holders[i] = r.schedule.Holder(flow.Task{Stage: need.Stage, Index: need.From + i})
-		}
-		order.Holders = append(order.Holders, holders)
+		order.Holders = append(order.Holders, worker.ListHolders(need, r.schedule.Holder, mostHolders))
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	r.attempts[a] = cancel
@@ -169,11 +175,11 @@ func (r *run) launch(a *schedule.Attempt) {
 	}()
 }
 
-// retire stops an attempt if it still runs, and enters it in the books.
+// retire stops an attempt if it still runs, and enters it in the timeline.
 func (r *run) retire(a *schedule.Attempt, report *worker.Report) {
 	r.attempts[a]()
 	delete(r.attempts, a)
-	r.books.attempt(api.Span{Node: a.Node, Stage: a.Stage, Task: a.Index, Start: a.Start.Seconds(), End: r.clock().Seconds()}, report)
+	r.tracker.attempt(api.Span{Node: a.Node, Stage: a.Stage, Task: a.Index, Start: a.Start.Seconds(), End: r.clock().Seconds()}, report)
 }
 
 // ended acts on the answer to an order. An error stops the run.
@@ -184,19 +190,20 @@ func (r *run) ended(a *schedule.Attempt, outcome worker.Outcome, err error) erro
 	if err != nil {
 		return r.lost(a.Node, err)
 	}
-	r.Picture.Put(outcome.Load)
+	if outcome.Load != nil {
+		r.Picture.Put(*outcome.Load)
+	}
 	if outcome.Error != nil {
 		r.schedule.Fail(a)
 		r.retire(a, nil)
 		return r.failed(a, outcome)
 	}
 	_, beaten := r.schedule.Finish(a, r.clock())
-	r.reports[a.Stage][a.Index] = &outcome.Report
 	r.retire(a, &outcome.Report)
 	for _, other := range beaten {
 		r.retire(other, nil)
 	}
-	return nil
+	return r.reports.add(&outcome.Report)
 }
 
 // failed works out who is to blame for a task's error.

@@ -101,7 +101,7 @@ func (s *Service) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+startPath, rpc.JSON(s.awaitStart))
 	mux.Handle("POST "+stopPath, rpc.JSON(s.stop))
 	mux.Handle("POST "+worker.ComplainPath, rpc.JSON(s.complain))
-	mux.Handle("POST "+worker.ArrivedPath, rpc.JSON(s.arrived))
+	mux.Handle("POST "+worker.HoldersPath, rpc.JSON(s.locate))
 }
 
 // Run does the background work until ctx ends.

@@ -3,7 +3,6 @@ package tile
 import (
 	"context"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -11,12 +10,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
-// A holder is slow once its errand has taken leastSlow, and slowFactor times
-// as long for each tile as the median of the fetch's finished errands.
-const (
-	leastSlow  = 400 * time.Millisecond
-	slowFactor = 4
-)
+// slowAfter is how long a request is open before its holder may be called slow.
+const slowAfter = time.Second
 
 // HolderError says which node failed to give its tiles.
 type HolderError struct {
@@ -30,99 +25,96 @@ func (e *HolderError) Error() string {
 
 func (e *HolderError) Unwrap() error { return e.Err }
 
-// Fetch is one task's request for the tiles of a Need.
+// Fetch is one task's request for parts of tiles.
 type Fetch struct {
-	Need flow.Need
-	// Holders has the node of each task of the Need.
+	Parts []flow.Part
+	// Holders has the node of each part.
 	Holders []int
-	// Bytes is roughly the size of all the tiles.
+	// Bytes is roughly the size of all the parts.
 	Bytes int64
-	// Slow is told, once, of each holder that is far slower than the rest.
+	// Slow is told, once, of each holder that is long awaited when the rest have answered.
+	// It must not block.
 	Slow func(holder int)
 }
 
-// Fetch gathers a task's tiles from their holders.
-func (c *Courier) Fetch(ctx context.Context, f Fetch) (_ *Tiles, err error) {
-	tasks := map[int][]int{}
-	for i, holder := range f.Holders {
-		tasks[holder] = append(tasks[holder], f.Need.From+i)
+// Fetch gathers a task's parts from their holders.
+func (f *Fetcher) Fetch(ctx context.Context, fetch Fetch) (*Tiles, error) {
+	own, remote := f.divide(fetch)
+	f.enqueue(remote, fetch.Bytes/int64(max(1, len(fetch.Parts))))
+	var err error
+	if own.tiles, err = f.store.get(f.run, own.parts); err != nil {
+		err = &HolderError{own.holder, err}
+	} else if len(remote) > 0 {
+		err = f.await(ctx, remote, fetch.Slow)
 	}
-	self, all := c.peers.Self(), &Tiles{Data: make([][]byte, len(f.Holders))}
-	take := func(holder int, tiles *Tiles) {
-		all.release, all.Wire = append(all.release, tiles.Release), all.Wire+tiles.Wire
-		for i, task := range tasks[holder] {
-			all.Data[task-f.Need.From] = tiles.Data[i]
-		}
+	if err != nil {
+		own.tiles.Release()
+		f.abandon(remote)
+		return nil, err
 	}
-	r := &request{tile: f.Need.Tile, answers: make(chan answer, len(tasks))}
-	awaited := c.send(r, f, tasks)
-	defer func() {
-		if err != nil {
-			c.abandon(r, awaited)
-			all.Release()
-		}
-	}()
-	if own := tasks[self]; own != nil {
-		tiles, err := c.store.get(query{c.run, f.Need.Stage, []int{f.Need.Tile}, own})
-		if err != nil {
-			return nil, &HolderError{self, err}
-		}
-		take(self, tiles)
-	}
-
-	ticker := time.NewTicker(leastSlow / 4)
-	defer ticker.Stop()
-	var paces []time.Duration
-	for len(awaited) > 0 {
-		select {
-		case a := <-r.answers:
-			delete(awaited, a.errand)
-			if a.err != nil {
-				return nil, &HolderError{a.holder, a.err}
-			}
-			paces = append(paces, a.pace())
-			take(a.holder, a.tiles)
-		case <-ticker.C:
-			for _, holder := range c.laggards(awaited, paces) {
-				f.Slow(holder)
-			}
-		case <-ctx.Done():
-			return nil, ctx.Err()
+	all := &Tiles{Data: make([][]byte, len(fetch.Parts))}
+	for _, w := range append(remote, own) {
+		all.release, all.Wire = append(all.release, w.tiles.Release), all.Wire+w.tiles.Wire
+		for i, place := range w.places {
+			all.Data[place] = w.tiles.Data[i]
 		}
 	}
 	return all, nil
 }
 
-// send queues an errand to each other holder, in an order of its own, so that
-// nodes that start together don't all turn to the same one.
-func (c *Courier) send(r *request, f Fetch, tasks map[int][]int) map[*errand]bool {
-	holders := slices.Collect(maps.Keys(tasks))
-	rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
-	errands := map[*errand]bool{}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, holder := range holders {
-		if holder != c.peers.Self() {
-			bytes := f.Bytes * int64(len(tasks[holder])) / int64(len(f.Holders))
-			errands[c.enqueue(r, holder, f.Need.Stage, tasks[holder], bytes)] = false
+// divide groups parts by holder. It shuffles the others, so that nodes that start
+// together don't all turn to the same one.
+func (f *Fetcher) divide(fetch Fetch) (own *want, remote []*want) {
+	own = &want{holder: f.peers.Self()}
+	byHolder, w := map[int]*want{own.holder: own}, own
+	for i, holder := range fetch.Holders {
+		if holder != w.holder {
+			if w = byHolder[holder]; w == nil {
+				w = &want{holder: holder}
+				byHolder[holder], remote = w, append(remote, w)
+			}
 		}
+		w.parts, w.places = append(w.parts, fetch.Parts[i]), append(w.places, i)
 	}
-	c.dispatch()
-	return errands
+	rand.Shuffle(len(remote), func(i, j int) { remote[i], remote[j] = remote[j], remote[i] })
+	answers := make(chan *want, len(remote))
+	for _, w := range remote {
+		w.answers = answers
+	}
+	return own, remote
 }
 
-// laggards returns the holders that are now slow, and marks their errands as named.
-func (c *Courier) laggards(named map[*errand]bool, paces []time.Duration) (holders []int) {
-	if len(paces) < 3 {
-		return nil
-	}
-	slices.Sort(paces)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for e := range named {
-		if !named[e] && !e.began.IsZero() && time.Since(e.began) > leastSlow && e.pace() > slowFactor*paces[len(paces)/2] {
-			named[e], holders = true, append(holders, e.holder)
+// await returns when all of a task's wants are answered, or one has failed.
+func (f *Fetcher) await(ctx context.Context, wants []*want, slow func(holder int)) error {
+	ticker := time.NewTicker(slowAfter / 4)
+	defer ticker.Stop()
+	unnamed := slices.Clone(wants)
+	for left := len(wants); left > 0; {
+		select {
+		case w := <-wants[0].answers:
+			if left--; w.err != nil {
+				return &HolderError{w.holder, w.err}
+			}
+		case <-ticker.C:
+			if left <= max(1, len(wants)/5) {
+				unnamed = f.nameSlow(unnamed, slow)
+			}
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
-	return holders
+	return nil
+}
+
+// nameSlow reports the holders of the wants that are overdue, and returns the other wants.
+func (f *Fetcher) nameSlow(wants []*want, slow func(holder int)) []*want {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.DeleteFunc(wants, func(w *want) bool {
+		overdue := w.tiles == nil && !w.batch.began.IsZero() && time.Since(w.batch.began) > slowAfter
+		if overdue {
+			slow(w.holder)
+		}
+		return overdue
+	})
 }

@@ -9,7 +9,6 @@ package tile
 import (
 	"container/list"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"sync"
@@ -34,6 +33,8 @@ func aligned(n int) int { return (n + align - 1) &^ (align - 1) }
 type Set struct {
 	// Tile i is [aligned(ends[i-1]), ends[i]).
 	ends []int
+	// serial is that of the attempt that made it.
+	serial int64
 
 	// The rest is guarded by the store's lock.
 	buffer *memory.Buffer
@@ -107,8 +108,9 @@ func (s *Store) Open(run string) {
 	}
 }
 
-// Put takes over a task's set, in place of any that it had before.
-func (s *Store) Put(run string, task flow.Task, set *Set) {
+// Put takes over a task's set, in place of any that it had before. Serial numbers
+// rise with each attempt of a run.
+func (s *Store) Put(run string, task flow.Task, serial int64, set *Set) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	sets := s.mu.runs[run]
@@ -119,8 +121,21 @@ func (s *Store) Put(run string, task flow.Task, set *Set) {
 	if old := sets[task]; old != nil {
 		s.remove(old)
 	}
-	sets[task], set.resident = set, s.mu.resident.PushBack(set)
+	sets[task], set.serial, set.resident = set, serial, s.mu.resident.PushBack(set)
 	s.mu.bytes += int64(len(set.buffer.Bytes))
+}
+
+// Free frees the tiles of some tasks, unless an attempt from some serial number on made
+// them. Word that they were not needed may come late, after they were needed again.
+func (s *Store) Free(run string, tasks []flow.Task, serial int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, task := range tasks {
+		if set := s.mu.runs[run][task]; set != nil && set.serial < serial {
+			s.remove(set)
+			delete(s.mu.runs[run], task)
+		}
+	}
 }
 
 // Forget frees all of a run's tiles.
@@ -141,6 +156,13 @@ func (s *Store) lose(run string, task flow.Task, set *Set) {
 		s.remove(set)
 		delete(s.mu.runs[run], task)
 	}
+}
+
+// Has reports whether a task's tiles are here.
+func (s *Store) Has(run string, task flow.Task) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.mu.runs[run][task] != nil
 }
 
 // Resident returns the bytes of tiles in memory.
@@ -236,100 +258,5 @@ func (s *Store) tidy(set *Set) {
 	}
 	if set.removed && set.file != nil && set.fileReaders == 0 {
 		go set.file.Close() // freeing a large file's blocks is slow
-	}
-}
-
-// Tiles is one tile from each of some tasks. They last until Release.
-type Tiles struct {
-	Data [][]byte
-	// Wire is how many bytes came from other nodes.
-	Wire    int64
-	release []func()
-}
-
-// Release gives up the tiles.
-func (t *Tiles) Release() {
-	for _, release := range t.release {
-		release()
-	}
-}
-
-// query names the same tiles of each of some tasks of a stage.
-type query struct {
-	Run   string `json:"run"`
-	Stage int    `json:"stage"`
-	Tiles []int  `json:"tiles"`
-	Tasks []int  `json:"tasks"`
-}
-
-// get returns the local tiles of a query for one tile number. It lends those in
-// memory, unless the store is crowded: a loan lasts as long as the task, and
-// spilling a set that is on loan frees nothing.
-func (s *Store) get(q query) (*Tiles, error) {
-	sets, files, err := s.pin(q)
-	if err != nil {
-		return nil, err
-	}
-	s.mu.Lock()
-	lend := !s.mu.crowded
-	s.mu.Unlock()
-	tiles := &Tiles{Data: make([][]byte, len(sets))}
-	if lend {
-		tiles.release = append(tiles.release, func() { s.unpin(sets, files) })
-	} else {
-		defer s.unpin(sets, files)
-	}
-	for i, set := range sets {
-		from, to := set.bounds(q.Tiles[0])
-		if files[i] == nil && lend {
-			tiles.Data[i] = set.buffer.Bytes[from:to:to]
-			continue
-		}
-		buffer := memory.Get(to - from)
-		tiles.Data[i], tiles.release = buffer.Bytes, append(tiles.release, buffer.Release)
-		if files[i] == nil {
-			copy(buffer.Bytes, set.buffer.Bytes[from:to])
-		} else if _, err := files[i].ReadAt(buffer.Bytes, int64(from)); err != nil {
-			tiles.Release()
-			return nil, errs.NotFound.Errorf("a spilled tile is lost: %w", err)
-		}
-	}
-	return tiles, nil
-}
-
-func (s *Store) pin(q query) ([]*Set, []*os.File, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	sets, files := make([]*Set, len(q.Tasks)), make([]*os.File, len(q.Tasks))
-	for i, index := range q.Tasks {
-		sets[i] = s.mu.runs[q.Run][flow.Task{Stage: q.Stage, Index: index}]
-		if sets[i] == nil {
-			return nil, nil, errs.NotFound.Errorf("the tiles of task %d of stage %d are not here", index, q.Stage)
-		}
-		if last := slices.Max(q.Tiles); last >= len(sets[i].ends) {
-			return nil, nil, fmt.Errorf("task %d of stage %d has no tile %d", index, q.Stage, last)
-		}
-	}
-	for i, set := range sets {
-		files[i] = set.file
-		*set.readersOf(files[i])++
-	}
-	return sets, files, nil
-}
-
-// readersOf returns the count of those who read from a file, or from the buffer if it is nil.
-func (s *Set) readersOf(file *os.File) *int {
-	if file == nil {
-		return &s.readers
-	}
-	return &s.fileReaders
-}
-
-func (s *Store) unpin(sets []*Set, files []*os.File) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for i, set := range sets {
-		*set.readersOf(files[i])--
-		s.tidy(set)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -38,7 +39,7 @@ func TestTilesComeBackFromMemoryDiskAndOtherNodes(t *testing.T) {
 			want[task][i] = bytes.Clone(tile)
 		}
 		holders[task] = task % len(nodes)
-		stores[holders[task]].Put("run", flow.Task{Index: task}, set)
+		stores[holders[task]].Put("run", flow.Task{Index: task}, 0, set)
 	}
 	for _, store := range stores {
 		budget := store.Resident() / 2
@@ -46,9 +47,16 @@ func TestTilesComeBackFromMemoryDiskAndOtherNodes(t *testing.T) {
 			t.Fatalf("spilled %d for a budget of %d, left %d: %v", spilled, budget, store.Resident(), err)
 		}
 	}
-	courier := NewCourier(stores[0], nodes[0].Peers, "run", 1)
+	fetcher := NewFetcher(stores[0], nodes[0].Peers, "run", 1)
 	fetch := func(ctx context.Context, tile int) (*Tiles, error) {
-		return courier.Fetch(ctx, Fetch{Need: flow.Need{From: 2, To: tasks, Tile: tile}, Holders: holders[2:], Slow: func(int) {}})
+		var parts []flow.Part
+		for task := 2; task < tasks; task++ {
+			parts = append(parts, flow.Part{Task: flow.Task{Index: task}, Tile: tile, Offset: len(want[task][tile]) / 3, Bytes: flow.Rest})
+			if task%2 == 0 {
+				parts[task-2].Bytes = len(want[task][tile]) / 2
+			}
+		}
+		return fetcher.Fetch(ctx, Fetch{Parts: parts, Holders: holders[2:], Slow: func(int) {}})
 	}
 	// Many at once share requests, and one that gives up must not harm the others.
 	var fetches sync.WaitGroup
@@ -69,7 +77,12 @@ func TestTilesComeBackFromMemoryDiskAndOtherNodes(t *testing.T) {
 			}
 			defer got.Release()
 			for i, data := range got.Data {
-				if !bytes.Equal(data, want[2+i][tile]) {
+				whole := want[2+i][tile]
+				part := whole[len(whole)/3:]
+				if i%2 == 0 {
+					part = part[:len(whole)/2]
+				}
+				if !bytes.Equal(data, part) {
 					t.Errorf("tile %d of task %d differs", tile, 2+i)
 				}
 			}
@@ -97,9 +110,9 @@ func TestASpillFreesMemoryThoughReadersOverlap(t *testing.T) {
 	defer store.Forget("run")
 	before := memory.InUse()
 	set, _ := NewSet([]int{100, 1 << 20})
-	store.Put("run", flow.Task{}, set)
+	store.Put("run", flow.Task{}, 0, set)
 	read := func() *Tiles {
-		tiles, err := store.get(query{Run: "run", Tiles: []int{0}, Tasks: []int{0}})
+		tiles, err := store.get("run", []flow.Part{{Bytes: flow.Rest}})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -127,11 +140,11 @@ func TestACrowdedStoreLendsNothing(t *testing.T) {
 	before := memory.InUse()
 	set, tiles := NewSet([]int{1 << 20, 4})
 	copy(tiles[1], "tile")
-	store.Put("run", flow.Task{}, set)
+	store.Put("run", flow.Task{}, 0, set)
 	if spilled, err := store.Shrink(3 << 19); spilled != 0 || err != nil {
 		t.Fatalf("spilled %d: %v", spilled, err)
 	}
-	got, err := store.get(query{Run: "run", Tiles: []int{1}, Tasks: []int{0}})
+	got, err := store.get("run", []flow.Part{{Tile: 1, Bytes: flow.Rest}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -148,7 +161,7 @@ func TestAnUnreadableSpillIsReportedLost(t *testing.T) {
 	store.Routes(nodes[1].Mux)
 	store.Open("run")
 	set, _ := NewSet([]int{1 << 20})
-	store.Put("run", flow.Task{}, set)
+	store.Put("run", flow.Task{}, 0, set)
 	if _, err := store.Shrink(0); err != nil {
 		t.Fatal(err)
 	}
@@ -156,8 +169,39 @@ func TestAnUnreadableSpillIsReportedLost(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, want := range []error{errs.Unavailable, errs.NotFound} {
-		if _, err := store.request(t.Context(), nodes[0].Peers, 1, query{Run: "run", Tiles: []int{0}, Tasks: []int{0}}); !errors.Is(err, want) {
+		if _, err := NewFetcher(store, nodes[0].Peers, "run", 1).Fetch(t.Context(), Fetch{Parts: []flow.Part{{Bytes: flow.Rest}}, Holders: []int{1}}); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)
 		}
 	}
+}
+
+func TestLateWordDoesNotFreeTilesThatWereMadeAgain(t *testing.T) {
+	store := NewStore(nil, load.NewMonitor(load.Config{}))
+	store.Open("run")
+	defer store.Forget("run")
+	set, _ := NewSet([]int{100})
+	store.Put("run", flow.Task{}, 7, set)
+	if store.Free("run", []flow.Task{{}}, 7); !store.Has("run", flow.Task{}) {
+		t.Fatal("they were freed by the order that made them")
+	}
+	if store.Free("run", []flow.Task{{}}, 8); store.Has("run", flow.Task{}) || store.Resident() != 0 {
+		t.Error("a later order did not free them")
+	}
+}
+
+func FuzzParts(f *testing.F) {
+	f.Add(encodeParts([]flow.Part{{Tile: 1, Offset: 8, Bytes: flow.Rest}, {Offset: 99, Bytes: 1}}))
+	store := NewStore(nil, load.NewMonitor(load.Config{}))
+	store.Open("run")
+	defer store.Forget("run")
+	set, _ := NewSet([]int{100, 20})
+	store.Put("run", flow.Task{}, 0, set)
+	f.Fuzz(func(t *testing.T, text []byte) {
+		parts, _ := decodeParts(text)
+		if again, err := decodeParts(encodeParts(parts)); err != nil || !slices.Equal(parts, again) {
+			t.Errorf("%v came back as %v: %v", parts, again, err)
+		}
+		tiles, _ := store.get("run", parts)
+		tiles.Release()
+	})
 }

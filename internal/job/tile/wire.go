@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"io"
+	"math"
 	"net/http"
 	"strconv"
 	"sync"
@@ -19,12 +21,46 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
-// A query is answered with a part for each of its tile numbers. A part is its size
-// in 8 bytes, then each task's tile: its size, its data, and padding to a multiple of 8.
+// A query is answered with a section for each of its wants. A section is its size in 8
+// bytes, then each part: its size, its data, and padding to a multiple of 8. If a
+// want cannot be met, its size is absent, and the others are not affected.
 const (
-	path = rpc.Prefix + "tiles"
-	word = 8
+	path   = rpc.Prefix + "tiles"
+	word   = 8
+	absent = math.MaxUint64
 )
+
+// query asks for several tasks' wants. Each is a list of parts, as partFields varints apiece.
+type query struct {
+	Run   string   `json:"run"`
+	Wants [][]byte `json:"wants"`
+}
+
+const partFields = 5
+
+func encodeParts(parts []flow.Part) (text []byte) {
+	for _, p := range parts {
+		for _, n := range [partFields]int{p.Stage, p.Index, p.Tile, p.Offset, p.Bytes} {
+			text = binary.AppendVarint(text, int64(n))
+		}
+	}
+	return text
+}
+
+func decodeParts(text []byte) (parts []flow.Part, _ error) {
+	for len(text) > 0 {
+		var p flow.Part
+		for _, field := range [partFields]*int{&p.Stage, &p.Index, &p.Tile, &p.Offset, &p.Bytes} {
+			n, size := binary.Varint(text)
+			if size <= 0 {
+				return nil, errs.Invalid.Errorf("a list of tiles is cut short")
+			}
+			*field, text = int(n), text[size:]
+		}
+		parts = append(parts, p)
+	}
+	return parts, nil
+}
 
 func framed(size int) int { return word + (size+word-1)&^(word-1) }
 
@@ -43,91 +79,115 @@ func (y yielding) Write(p []byte) (int, error) {
 // Routes serves the store's tiles to other nodes.
 func (s *Store) Routes(mux *http.ServeMux) { mux.HandleFunc("POST "+path, s.serve) }
 
+// section is a want that is being served. Its pins are nil if it cannot be met.
+type section struct {
+	parts []flow.Part
+	pins  []pinned
+	size  uint64
+}
+
 func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
 	var q query
 	if err := json.NewDecoder(r.Body).Decode(&q); err != nil {
 		httperr.Write(w, err)
 		return
 	}
-	sets, files, err := s.pin(q)
-	if err != nil {
-		httperr.Write(w, err)
-		return
-	}
-	defer s.unpin(sets, files)
-	parts, total := make([]int, len(q.Tiles)), 0
-	for i, tile := range q.Tiles {
-		for _, set := range sets {
-			from, to := set.bounds(tile)
-			parts[i] += framed(to - from)
+	sections, total := make([]section, len(q.Wants)), word*len(q.Wants)
+	defer func() {
+		for _, section := range sections {
+			s.unpin(section.pins)
 		}
-		total += word + parts[i]
+	}()
+	for i, text := range q.Wants {
+		section, err := &sections[i], error(nil)
+		if section.parts, err = decodeParts(text); err == nil {
+			section.pins, err = s.pin(q.Run, section.parts)
+		}
+		if errors.Is(err, errs.NotFound) {
+			section.size = absent
+		} else if err != nil {
+			httperr.Write(w, err)
+			return
+		}
+		for _, p := range section.pins {
+			section.size, total = section.size+uint64(framed(p.to-p.from)), total+framed(p.to-p.from)
+		}
 	}
 	defer s.monitor.Begin(load.Send)(int64(total))
 	w.Header().Set("Content-Length", strconv.Itoa(total))
 	out := writers.Get().(*bufio.Writer)
 	defer writers.Put(out)
 	out.Reset(yielding{w})
-	// The first error sticks, and means that the caller has gone.
-	writeSize := func(size int) {
-		_, _ = out.Write(binary.LittleEndian.AppendUint64(out.AvailableBuffer(), uint64(size)))
-	}
-	var padding [word]byte
-	for part, tile := range q.Tiles {
-		writeSize(parts[part])
-		for i, set := range sets {
-			from, to := set.bounds(tile)
-			size := to - from
-			writeSize(size)
-			if files[i] == nil {
-				_, _ = out.Write(set.buffer.Bytes[from:to])
-			} else if _, err := io.CopyN(out, io.NewSectionReader(files[i], int64(from), int64(size)), int64(size)); err != nil {
-				if out.Flush() == nil { // the caller is there, so it was the file
-					s.lose(q.Run, flow.Task{Stage: q.Stage, Index: q.Tasks[i]}, set)
-				}
-				return
-			}
-			_, _ = out.Write(padding[:framed(size)-word-size])
+	for _, section := range sections {
+		if !s.write(out, q.Run, section) {
+			return
 		}
 	}
 	_ = out.Flush()
 }
 
-// request asks another node for tiles, and returns them by tile number.
-func (s *Store) request(ctx context.Context, peers *rpc.Peers, node int, q query) ([]*Tiles, error) {
-	body, err := json.Marshal(q)
-	if err != nil {
-		return nil, err
-	}
-	received, end := int64(0), s.monitor.Begin(load.Fetch)
-	defer func() { end(received) }()
-	reply, err := peers.Do(ctx, node, http.MethodPost, path, body)
-	if err != nil {
-		return nil, err
-	}
-	defer reply.Close()
-	parts := make([]*Tiles, len(q.Tiles))
-	for i := range parts {
-		if parts[i], err = readPart(reply, len(q.Tasks)); err != nil {
-			for _, part := range parts[:i] {
-				part.Release()
+// write sends a section, and reports whether to go on. The writer's first error
+// sticks, and means that the caller has gone.
+func (s *Store) write(out *bufio.Writer, run string, section section) bool {
+	writeSize := func(size uint64) { _, _ = out.Write(binary.LittleEndian.AppendUint64(out.AvailableBuffer(), size)) }
+	var padding [word]byte
+	writeSize(section.size)
+	for i, p := range section.pins {
+		size := p.to - p.from
+		writeSize(uint64(size))
+		if p.file == nil {
+			_, _ = out.Write(p.set.buffer.Bytes[p.from:p.to])
+		} else if _, err := io.CopyN(out, io.NewSectionReader(p.file, int64(p.from), int64(size)), int64(size)); err != nil {
+			if out.Flush() == nil { // the caller is there, so it was the file
+				s.lose(run, section.parts[i].Task, p.set)
 			}
-			return nil, err
+			return false
 		}
+		_, _ = out.Write(padding[:framed(size)-word-size])
 	}
-	received = reply.Size
-	return parts, nil
+	return true
 }
 
-// readPart reads into a buffer of the part's own, since its task may outlast the others.
-func readPart(reply *rpc.Reply, tasks int) (*Tiles, error) {
+// request sends a batch, and answers its wants in order as their bytes arrive.
+func (f *Fetcher) request(ctx context.Context, b *batch, answer func(*Tiles, error)) error {
+	q := query{Run: f.run}
+	for _, w := range b.wants {
+		q.Wants = append(q.Wants, encodeParts(w.parts))
+	}
+	body, err := json.Marshal(q)
+	if err != nil {
+		return err
+	}
+	received, end := int64(0), f.store.monitor.Begin(load.Fetch)
+	defer func() { end(received) }()
+	reply, err := f.peers.Do(ctx, b.holder, http.MethodPost, path, body)
+	if err != nil {
+		return err
+	}
+	defer reply.Close()
+	for _, w := range b.wants {
+		tiles, err := readSection(reply, reply.Size, len(w.parts))
+		if err != nil && !errors.Is(err, errs.NotFound) {
+			return err
+		}
+		answer(tiles, err)
+	}
+	received = reply.Size
+	return nil
+}
+
+// readSection reads into a buffer of the section's own, since its task may outlast the others.
+func readSection(reply io.Reader, most int64, parts int) (*Tiles, error) {
 	short := func() error { return errs.Corrupt.Errorf("fewer tiles were sent than were asked for") }
 	var head [word]byte
 	if _, err := io.ReadFull(reply, head[:]); err != nil {
 		return nil, err
 	}
 	size := binary.LittleEndian.Uint64(head[:])
-	if size > uint64(max(0, reply.Size)) || size%word != 0 {
+	if size == absent {
+		return nil, errs.NotFound.Errorf("it no longer has them")
+	}
+	if size > uint64(max(0, most)) || size%word != 0 {
 		return nil, short()
 	}
 	buffer := memory.Get(int(size))
@@ -136,7 +196,7 @@ func readPart(reply *rpc.Reply, tasks int) (*Tiles, error) {
 		return nil, err
 	}
 	tiles, rest := &Tiles{Wire: int64(word + size), release: []func(){buffer.Release}}, buffer.Bytes
-	for range tasks {
+	for range parts {
 		if len(rest) < word || binary.LittleEndian.Uint64(rest) > uint64(len(rest)-word) {
 			buffer.Release()
 			return nil, short()

@@ -17,7 +17,7 @@ const (
 	RunPath      = rpc.Prefix + "job/run"      // Order to Outcome
 	ForgetPath   = rpc.Prefix + "job/forget"   // Run
 	ComplainPath = rpc.Prefix + "job/complain" // Complaint
-	ArrivedPath  = rpc.Prefix + "job/arrived"  // Arrival
+	HoldersPath  = rpc.Prefix + "job/holders"  // Where to Holders
 )
 
 // Run names one way of cutting a job into tasks. A job that fails its
@@ -44,8 +44,11 @@ type Join struct {
 
 // Joined says how many tasks to give a node at once, and which it has done.
 type Joined struct {
-	Slots int      `json:"slots"`
-	Held  []Report `json:"held,omitempty"`
+	Slots int `json:"slots"`
+	// Memory is the bytes of tiles that the run may make before they can be used.
+	Memory int64       `json:"memory"`
+	Load   load.Report `json:"load"`
+	Held   []Report    `json:"held,omitempty"`
 }
 
 // Order asks for one task. It is answered when the task ends, and hanging up
@@ -56,12 +59,16 @@ type Order struct {
 	Task  flow.Task `json:"task"`
 	// Due orders the tasks of different jobs on one node, earliest first.
 	Due time.Time `json:"due"`
-	// Holders has, for each of the task's Needs, the node of each task in it.
-	Holders [][]int `json:"holders,omitempty"`
+	// Serial rises with each order of a run, from one driver to the next too.
+	Serial int64 `json:"serial"`
+	// Holders has an entry for each of the task's Needs. A long one is left empty, for the
+	// worker to ask for. The answer serves all orders with the same Version.
+	Holders []Holders `json:"holders,omitempty"`
+	Version int64     `json:"version,omitempty"`
+	// Free lists earlier tasks whose tiles are no longer needed.
+	Free []flow.Task `json:"free,omitempty"`
 	// Spare tasks are refused unless they can start at once.
 	Spare bool `json:"spare,omitempty"`
-	// Away asks for an Arrival, because the task's rows are on other nodes.
-	Away bool `json:"away,omitempty"`
 	// Avoid lists nodes that the task should neither read from nor store on, given a choice.
 	Avoid []int `json:"avoid,omitempty"`
 }
@@ -72,8 +79,9 @@ type Outcome struct {
 	Report Report      `json:"report"`
 	Error  *errs.Error `json:"error,omitempty"`
 	// Holder is the node whose tiles could not be had, if that was the error.
-	Holder *int        `json:"holder,omitempty"`
-	Load   load.Report `json:"load"`
+	Holder *int `json:"holder,omitempty"`
+	// Load is sent with few of a run's outcomes.
+	Load *load.Report `json:"load,omitempty"`
 }
 
 // Report is all that must be remembered of a finished task.
@@ -83,6 +91,8 @@ type Report struct {
 	Stored  []Stored   `json:"stored,omitempty"`
 	Wire    int64      `json:"wire,omitempty"`
 	Spilled int64      `json:"spilled,omitempty"`
+	// Freed says, in Joined, that the task's tiles are gone.
+	Freed bool `json:"freed,omitempty"`
 }
 
 // Stored is a durable piece of one of the job's results.
@@ -91,12 +101,10 @@ type Stored struct {
 	Piece  table.Piece `json:"piece"`
 }
 
-// Arrival says that a task has read its rows, and how long that took.
-type Arrival struct {
-	Job  string        `json:"job"`
-	Node int           `json:"node"`
-	Task flow.Task     `json:"task"`
-	Took time.Duration `json:"took"`
+// Where asks a driver who holds the tiles of a Need.
+type Where struct {
+	Run  Run       `json:"run"`
+	Need flow.Need `json:"need"`
 }
 
 // Complaint says that a task is being held up by one holder.

@@ -31,12 +31,11 @@ type task struct {
 
 	report   Report
 	kept     *tile.Set
+	declared []declared
 	release  []func()
 	wire     atomic.Int64
 	offCore  func() // nil unless the task has a core
 	computed time.Duration
-	reads    int           // that have ended
-	reading  time.Duration // in them
 }
 
 // execute runs the task. A panic in a program fails one job, not the node.
@@ -109,49 +108,32 @@ func (t *task) Keep(sizes []int) (tiles [][]byte) {
 	return tiles
 }
 
-// Read implements flow.Env.
-func (t *task) Read(ctx context.Context, r flow.Read, dst []byte) error {
-	return t.transfer(ctx, func() error {
-		input := t.run.problem.Inputs[r.Input]
-		bytes := input.Coding.BoxBytes(r.Box)
-		if !slices.Contains(t.run.problem.Near(r), t.worker.Peers.Self()) {
-			defer t.worker.Monitor.Begin(load.Fetch)(bytes)
-		} else if t.run.stages[t.order.Task.Stage].AtData { // other stages don't press the disk
-			defer t.worker.Monitor.Begin(load.Read)(bytes)
-		}
-		began := time.Now()
-		if err := input.Read(table.Avoiding(ctx, t.order.Avoid), r.Box, dst); err != nil {
-			return err
-		}
-		t.reads, t.reading = t.reads+1, t.reading+time.Since(began)
-		if t.order.Away && t.reads == len(t.run.program.Reads(t.order.Task)) {
-			go t.advise(ctx, ArrivedPath, Arrival{t.run.Job, t.worker.Peers.Self(), t.order.Task, t.reading})
-		}
-		return nil
-	})
-}
-
 // Fetch implements flow.Env.
-func (t *task) Fetch(ctx context.Context, parts []flow.Part) (data [][]byte, err error) {
-	for len(parts) > 0 {
-		need := flow.Need{Stage: parts[0].Stage, From: parts[0].Index, To: parts[0].Index, Tile: parts[0].Tile}
-		for _, p := range parts {
-			if p.Stage != need.Stage || p.Index != need.To || p.Tile != need.Tile {
-				break
-			}
-			need.To++
-		}
-		tiles, err := t.fetch(ctx, need)
-		if err != nil {
-			return nil, err
-		}
-		for i, tile := range tiles {
-			from, to, _ := parts[i].Within(len(tile))
-			data = append(data, tile[from:to])
-		}
-		parts = parts[len(tiles):]
+func (t *task) Fetch(ctx context.Context, parts []flow.Part) (data [][]byte, _ error) {
+	holders, err := t.holdersOf(ctx, parts)
+	if err != nil {
+		return nil, err
 	}
-	return data, nil
+	self, stage := t.worker.Peers.Self(), &t.run.stages[t.order.Task.Stage]
+	fetch := func() error {
+		tiles, err := t.run.fetcher.Fetch(ctx, tile.Fetch{
+			Parts: parts, Holders: holders, Bytes: stage.FetchBytes / int64(stage.Tasks),
+			Slow: func(holder int) { // nothing rests on a complaint
+				go func() { _ = t.callDriver(ctx, ComplainPath, Complaint{t.run.Job, self, t.order.Task, holder}, nil) }()
+			},
+		})
+		if err == nil {
+			data, t.release = tiles.Data, append(t.release, tiles.Release)
+			t.wire.Add(tiles.Wire)
+		}
+		return err
+	}
+	if slices.ContainsFunc(holders, func(holder int) bool { return holder != self }) {
+		err = t.transfer(ctx, fetch)
+	} else {
+		err = fetch()
+	}
+	return data, err
 }
 
 // Stream implements flow.Env.
@@ -172,37 +154,12 @@ func (w *writer) Next(n int) (room []byte, _ error) {
 
 func (w *writer) Close() error { return w.store() }
 
-func (t *task) fetch(ctx context.Context, need flow.Need) (data [][]byte, err error) {
-	var holders []int
-	needs := t.run.program.Needs(t.order.Task)
-	for index := need.From; index < need.To; index++ {
-		i := slices.IndexFunc(needs, func(n flow.Need) bool { return n.Has(flow.Task{Stage: need.Stage, Index: index}) })
-		holders = append(holders, t.order.Holders[i][index-needs[i].From])
-	}
-	err = t.transfer(ctx, func() error {
-		stage := t.run.stages[t.order.Task.Stage]
-		tiles, err := t.run.courier.Fetch(ctx, tile.Fetch{
-			Need: need, Holders: holders, Bytes: stage.FetchBytes / int64(stage.Tasks),
-			Slow: func(holder int) {
-				go t.advise(ctx, ComplainPath, Complaint{t.run.Job, t.worker.Peers.Self(), t.order.Task, holder})
-			},
-		})
-		if err == nil {
-			data, t.release = tiles.Data, append(t.release, tiles.Release)
-			t.wire.Add(tiles.Wire)
-		}
-		return err
-	})
-	return data, err
-}
-
-// advise tells the driver something that it can do without.
-func (t *task) advise(ctx context.Context, path string, message any) {
+func (t *task) callDriver(ctx context.Context, path string, in, out any) error {
 	w := t.worker
 	w.mu.Lock()
 	driver := t.run.driver
 	w.mu.Unlock()
-	_ = w.Peers.Call(ctx, driver, path, message, nil)
+	return w.Peers.Call(ctx, driver, path, in, out)
 }
 
 // Store implements flow.Env.

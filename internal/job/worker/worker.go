@@ -1,7 +1,7 @@
 // Package worker runs the tasks that jobs' drivers send to a node.
 //
-// A worker keeps each finished task's tiles and report until the job ends.
-// That is all the state a job has outside the catalog, so a new driver
+// A worker keeps each finished task's report until the job ends, and its tiles until
+// the driver frees them. That is all the state a job has outside the catalog, so a new driver
 // recovers it by asking.
 package worker
 
@@ -9,9 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,12 +18,19 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/job/tile"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
 )
 
-// sweepEvery is how often a worker looks for runs that it was never told to forget.
-const sweepEvery = 5 * time.Second
+const (
+	// sweepEvery is how often a worker looks for runs that it was never told to forget.
+	sweepEvery = 5 * time.Second
+	// loadEvery is how often a run's driver is sent the node's load, at most.
+	loadEvery = 100 * time.Millisecond
+	// aheadShare divides the budget, to give what one run may fill with tiles that cannot be used yet.
+	aheadShare = 4
+)
 
 // Config is what a worker is made of.
 type Config struct {
@@ -56,16 +61,18 @@ type Worker struct {
 
 type run struct {
 	Run
-	problem *Problem
-	program flow.Program
-	stages  []flow.Stage
-	opened  time.Time
-	courier *tile.Courier
+	problem   *Problem
+	program   flow.Program
+	stages    []flow.Stage
+	opened    time.Time
+	fetcher   *tile.Fetcher
+	directory directory
 
 	// Guarded by the worker's lock.
 	epoch, driver int
 	done          map[flow.Task]Report
 	heard         time.Time // from its driver
+	loadSent      time.Time
 }
 
 func (r Run) String() string { return fmt.Sprintf("%s/%d", r.Job, r.Number) }
@@ -74,7 +81,7 @@ func (r Run) String() string { return fmt.Sprintf("%s/%d", r.Job, r.Number) }
 func New(c Config) *Worker {
 	cores := c.Monitor.Report().Cores
 	w := &Worker{Config: c, tiles: tile.NewStore(c.SpillDirs, c.Monitor)}
-	w.cores.slots, w.gate.slots, w.gate.memory = cores, 2*cores+2, c.Memory/2
+	w.cores.slots, w.gate.slots, w.gate.memory = cores, schedule.Slots(cores), c.Memory/2
 	w.mu.runs = map[Run]*run{}
 	c.Monitor.SetUsage(func() load.Usage {
 		tasks, memory := w.gate.usage()
@@ -140,12 +147,17 @@ func (w *Worker) join(ctx context.Context, j Join) (Joined, error) {
 	if err != nil {
 		return Joined{}, err
 	}
+	joined := Joined{Slots: w.gate.slots, Memory: w.Memory / aheadShare, Load: w.Monitor.Report()}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if j.Epoch >= r.epoch {
 		r.epoch, r.driver = j.Epoch, j.Driver
 	}
-	return Joined{Slots: w.gate.slots, Held: slices.Collect(maps.Values(r.done))}, nil
+	for task, report := range r.done {
+		report.Freed = !w.tiles.Has(r.String(), task)
+		joined.Held = append(joined.Held, report)
+	}
+	return joined, nil
 }
 
 func (w *Worker) open(ctx context.Context, j Join) (*run, error) {
@@ -158,7 +170,7 @@ func (w *Worker) open(ctx context.Context, j Join) (*run, error) {
 		return nil, err
 	}
 	r := &run{Run: j.Run, problem: problem, program: program, stages: program.Stages(), heard: time.Now(), done: map[flow.Task]Report{}}
-	r.opened, r.courier = r.heard, tile.NewCourier(w.tiles, w.Peers, r.String(), w.gate.slots)
+	r.opened, r.fetcher = r.heard, tile.NewFetcher(w.tiles, w.Peers, r.String(), w.gate.slots)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.mu.runs[j.Run] == nil {
@@ -188,6 +200,7 @@ func (w *Worker) runTask(ctx context.Context, order Order) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
+	w.tiles.Free(r.String(), order.Free, order.Serial)
 	var outcome Outcome
 	if outcome.Report, err = w.do(ctx, r, order); err != nil {
 		outcome.Error = errs.From(err)
@@ -195,8 +208,20 @@ func (w *Worker) runTask(ctx context.Context, order Order) (Outcome, error) {
 			outcome.Holder = &blame.Holder
 		}
 	}
-	outcome.Load = w.Monitor.Report()
+	if w.loadIsDue(r) {
+		outcome.Load = new(w.Monitor.Report())
+	}
 	return outcome, nil
+}
+
+func (w *Worker) loadIsDue(r *run) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if time.Since(r.loadSent) < loadEvery {
+		return false
+	}
+	r.loadSent = time.Now()
+	return true
 }
 
 func (w *Worker) do(ctx context.Context, r *run, order Order) (Report, error) {
@@ -217,9 +242,10 @@ func (w *Worker) do(ctx context.Context, r *run, order Order) (Report, error) {
 		return Report{}, err
 	}
 	w.Monitor.Observe(stage.Name, stage.Seconds/float64(stage.Tasks), t.computed)
-	if t.kept != nil {
-		w.tiles.Put(r.String(), order.Task, t.kept)
+	if t.kept == nil {
+		t.Keep(nil) // so that the store knows which tasks have been freed
 	}
+	w.tiles.Put(r.String(), order.Task, order.Serial, t.kept)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	r.done[order.Task] = t.report

@@ -10,21 +10,22 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
 
 const (
-	// musterGrace is how long a new run waits for its last nodes to join. The
+	// joinGrace is how long a new run waits for its last nodes to join. The
 	// first to join would otherwise take the tasks whose data is on the others.
-	musterGrace = 300 * time.Millisecond
+	joinGrace = 300 * time.Millisecond
 	// mostCanvassed is the largest cluster on which a new driver asks every node
 	// what it holds. On a larger one the handshakes would silence the driver, and
 	// then its successor, so work that was done outside the plan is done again.
 	mostCanvassed = 128
 )
 
-// crew is which nodes work on a run.
-type crew struct {
+// workers is which nodes work on a run.
+type workers struct {
 	choice plan.Choice
 	// revised is the last stage for which the nodes were chosen.
 	revised int
@@ -32,12 +33,15 @@ type crew struct {
 	joining map[int]bool
 	joined  map[int]time.Duration // when each last did
 	dropped map[int]bool
-	shunned map[int]bool // too slow to have back
+	shunned map[int]bool // too slow to have back, or with other kernels
+	unlike  bool         // some node was left out for its kernels
 }
 
-// muster gathers the first workers, and what they hold from an earlier driver.
-func (r *run) muster() error {
-	r.crew = crew{
+// gatherWorkers joins the first workers, and learns what they hold from an earlier driver.
+func (r *run) gatherWorkers() error {
+	resumed := r.in(running)
+	r.enter(running)
+	r.workers = workers{
 		choice:  r.record.Plan,
 		joining: map[int]bool{}, joined: map[int]time.Duration{}, dropped: map[int]bool{}, shunned: map[int]bool{},
 	}
@@ -49,21 +53,20 @@ func (r *run) muster() error {
 	up := r.up()
 	for _, node := range up {
 		_, enlisted := r.enlist.Load(node)
-		if need := slices.Contains(needed, node); need || r.resumed && (enlisted || len(up) <= mostCanvassed) {
+		if need := slices.Contains(needed, node); need || resumed && (enlisted || len(up) <= mostCanvassed) {
 			r.join(node, !need, held)
 		}
 	}
-	grace := time.Now().Add(musterGrace)
-	for len(r.joining) > 0 && (r.resumed || time.Now().Before(grace)) {
+	grace := time.Now().Add(joinGrace)
+	for len(r.joining) > 0 && (resumed || time.Now().Before(grace)) {
 		if err := r.await(time.After(max(lookEvery, time.Until(grace)))); err != nil {
 			return err
 		}
 	}
-	if r.resumed {
-		r.books.adopt(held)
+	if resumed {
+		r.tracker.adopt(held)
 		r.revised = -1
 	}
-	r.resumed = true
 	return nil
 }
 
@@ -85,26 +88,46 @@ func (r *run) join(node int, ifKnown bool, held map[int][]worker.Report) {
 				return r.lost(node, err)
 			}
 			if reply.Slots > 0 {
-				r.welcome(node, reply, held)
+				return r.welcome(node, reply, held)
 			}
 			return nil
 		})
 	}()
 }
 
-func (r *run) welcome(node int, reply worker.Joined, held map[int][]worker.Report) {
-	var tasks []flow.Task
+func (r *run) welcome(node int, reply worker.Joined, held map[int][]worker.Report) error {
+	// Twins agree only if all that leads to them was rounded alike.
+	if kernels := r.record.Plan.Kernels; kernels != "" && reply.Load.Kernels != kernels {
+		r.shunned[node], r.unlike = true, true
+		return nil
+	}
+	var tasks []schedule.Finished
 	if held != nil {
 		held[node] = reply.Held
 		for _, report := range reply.Held {
-			if tasks = append(tasks, report.Task); r.reports[report.Task.Stage][report.Task.Index] == nil {
-				r.reports[report.Task.Stage][report.Task.Index] = &report
+			if tasks = append(tasks, schedule.Finished{Task: report.Task, Freed: report.Freed}); r.reports.of(report.Task) != nil {
+				continue
+			}
+			if err := r.reports.add(&report); err != nil {
+				return err
 			}
 		}
 	}
 	r.joined[node] = r.clock()
 	delete(r.dropped, node)
-	r.schedule.Join(node, reply.Slots, slices.Contains(r.choice.Nodes, node), tasks)
+	r.schedule.Join(schedule.Worker{
+		Node: node, Cores: reply.Load.Cores, Slots: reply.Slots, Speed: r.choice.Speed(node), Memory: reply.Memory,
+		Chosen: slices.Contains(r.choice.Nodes, node),
+	}, tasks)
+	return nil
+}
+
+// stuck says why no node takes the run's tasks.
+func (r *run) stuck() error {
+	if r.unlike && len(r.joined) == 0 { // only a new run can use other kernels
+		return errs.Corrupt.Errorf("no node is left with the %s kernels that the job began with", r.record.Plan.Kernels)
+	}
+	return errs.Unavailable.Errorf("no node can run the job's tasks: %w", r.trouble)
 }
 
 // lost acts on a failed call to a worker. An error stops the run.

@@ -1,0 +1,134 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+)
+
+// votes is how many tasks of a stretch are asked where their rows are.
+const votes = 8
+
+// placed is a task that needs an owner, with its position.
+type placed struct {
+	flow.Task
+	at float64
+}
+
+// deal finds owners for a lane's idle tasks that have none fit to run them: at the
+// start all of them, and after a loss the lost node's, with those to be remade.
+func (s *Schedule) deal(l *lane) {
+	takers := slices.DeleteFunc(slices.Clone(s.order), func(w *worker) bool { return !w.takesTasks() })
+	var along []placed
+	for _, i := range l.stages {
+		st, dealt := &s.stages[i], map[*worker]float64{}
+		for index := range st.tasks {
+			t, task := flow.Task{Stage: i, Index: index}, &st.tasks[index]
+			if !task.idle() {
+				continue
+			}
+			if st.Along && !st.AtData {
+				if w := s.workers[int(task.owner)]; w == nil || !w.takesTasks() {
+					task.owner, along = Nobody, append(along, placed{t, s.position(t)})
+				}
+				continue
+			}
+			// These are dealt afresh, so that a node that joins late gets those near it.
+			task.owner = Nobody
+			if near := s.near(t); len(near) > 0 {
+				w := near[0]
+				if !s.graph.Deal {
+					w = slices.MinFunc(near, func(a, b *worker) int { return cmp.Compare(dealt[a], dealt[b]) })
+				}
+				task.owner, dealt[w] = int32(w.Node), dealt[w]+s.slowness(w)
+			} else if s.graph.Deal && len(takers) > 0 {
+				task.owner = int32(takers[index%len(takers)].Node)
+			}
+		}
+	}
+	if len(along) > 0 && len(takers) > 0 {
+		slices.SortFunc(along, func(a, b placed) int { return cmp.Or(cmp.Compare(a.at, b.at), a.Stage-b.Stage) })
+		s.cut(along, s.arrange(along, takers))
+	}
+}
+
+// near returns the workers that could run a task without moving its rows.
+func (s *Schedule) near(t flow.Task) (near []*worker) {
+	st := &s.stages[t.Stage]
+	nodes := s.graph.Near(t)
+	if st.Twins && !st.Along { // each twin has one of the two copies
+		twin := 2 * t.Index / st.Tasks
+		nodes = nodes[min(twin, len(nodes)):min(twin+1, len(nodes))]
+	}
+	for _, node := range nodes {
+		if w := s.workers[node]; w != nil && w.accuses == Nobody && (w.Chosen || st.AtData) {
+			near = append(near, w)
+		}
+	}
+	return near
+}
+
+// arrange orders nodes so that, given equal stretches of some tasks, as many as
+// possible would store the rows of their own.
+func (s *Schedule) arrange(tasks []placed, nodes []*worker) []*worker {
+	type claim struct {
+		place, votes int
+		*worker
+	}
+	reading := slices.DeleteFunc(slices.Clone(tasks), func(t placed) bool { return s.stages[t.Stage].ReadBytes == 0 })
+	var claims []claim
+	for place := 0; place < len(nodes) && len(reading) > 0; place++ {
+		first := len(claims)
+		for k := range votes {
+			for _, w := range s.near(reading[(2*(place*votes+k)+1)*len(reading)/(2*votes*len(nodes))].Task) {
+				if i := slices.IndexFunc(claims[first:], func(c claim) bool { return c.worker == w }); i >= 0 {
+					claims[first+i].votes++
+				} else if w.takesTasks() {
+					claims = append(claims, claim{place, 1, w})
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(claims, func(a, b claim) int { return b.votes - a.votes })
+	arranged, seated := make([]*worker, len(nodes)), map[*worker]bool{}
+	for _, c := range claims {
+		if arranged[c.place] == nil && !seated[c.worker] {
+			arranged[c.place], seated[c.worker] = c.worker, true
+		}
+	}
+	nodes = slices.DeleteFunc(nodes, func(w *worker) bool { return seated[w] })
+	for place := range arranged {
+		if arranged[place] == nil {
+			arranged[place], nodes = nodes[0], nodes[1:]
+		}
+	}
+	return arranged
+}
+
+// cut gives each node in turn one stretch of some tasks, in proportion to its speed.
+func (s *Schedule) cut(tasks []placed, nodes []*worker) {
+	speeds, speed, work := make([]float64, len(nodes)), 0.0, 0.0
+	for i, w := range nodes {
+		if speeds[i] = 1; !s.graph.Deal {
+			speeds[i] /= s.slowness(w)
+		}
+		speed += speeds[i]
+	}
+	// A stretch of more than half would hold both twins of some tasks.
+	if most := slices.Max(speeds); s.stages[tasks[0].Stage].Twins && len(nodes) > 1 && 2*most > speed {
+		speeds[slices.Index(speeds, most)], speed = speed-most, 2*(speed-most)
+	}
+	for _, t := range tasks {
+		work += s.stages[t.Stage].usual
+	}
+	i, dealt, end := 0, 0.0, speeds[0]/speed*work
+	for _, t := range tasks {
+		usual := s.stages[t.Stage].usual
+		for dealt+usual/2 > end && i < len(nodes)-1 {
+			i++
+			end += speeds[i] / speed * work
+		}
+		s.task(t.Task).owner, dealt = int32(nodes[i].Node), dealt+usual
+	}
+}

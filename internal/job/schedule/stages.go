@@ -1,0 +1,98 @@
+package schedule
+
+import (
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+)
+
+// stage is a stage of the program, with the state of its tasks.
+type stage struct {
+	flow.Stage
+	advice Advice
+	tasks  []task
+	wanted int
+
+	// streamed says that a task's tiles are freed once all that need them have finished.
+	// That is so where they serve only neighbours along the signal. Other tiles are
+	// kept, since remaking one lost task would otherwise mean remaking a whole stage.
+	streamed bool
+	// drains says that it needs a streamed stage, and so frees memory.
+	drains bool
+	lane   *lane
+
+	usual   float64 // a usual node's seconds for a task, when it is fully used
+	results int     // that have been timed
+}
+
+func (st *stage) streamedBytes() int64 {
+	if !st.streamed {
+		return 0
+	}
+	return st.KeepBytes / int64(st.Tasks)
+}
+
+// lane is a set of stages that are dealt and stolen together: streamed ones with
+// those that need them. Any other stage is a lane by itself.
+type lane struct {
+	stages []int // ascending
+	// victims has the nodes with ready tasks, those that will end last first. It is
+	// made by the first thief after each survey.
+	victims []victim
+	listed  bool
+}
+
+// layOut finds which stages are streamed, and groups them in lanes.
+func (s *Schedule) layOut() {
+	s.stages = make([]stage, len(s.graph.Stages))
+	for i, st := range s.graph.Stages {
+		s.stages[i] = stage{Stage: st, streamed: st.Along, tasks: slices.Repeat([]task{{holder: Nobody, owner: Nobody}}, st.Tasks)}
+	}
+	needers := make([][]int, len(s.stages)) // the stages that need each
+	for i, st := range s.graph.Stages {
+		for index := range st.Tasks {
+			for _, need := range s.graph.Needs(flow.Task{Stage: i, Index: index}) {
+				needed := &s.stages[need.Stage]
+				if !st.Along || 2*(need.To-need.From)*needed.Copies() > needed.Tasks {
+					needed.streamed = false
+				}
+				if !slices.Contains(needers[need.Stage], i) {
+					needers[need.Stage] = append(needers[need.Stage], i)
+				}
+			}
+		}
+	}
+	first := make([]int, len(s.stages)) // the first stage of each one's lane
+	for i := range first {
+		first[i] = i
+	}
+	for i := range s.stages {
+		if s.stages[i].streamed = s.stages[i].streamed && len(needers[i]) > 0; !s.stages[i].streamed {
+			continue
+		}
+		for _, needer := range needers[i] {
+			s.stages[needer].drains = true
+			low, high := min(first[i], first[needer]), max(first[i], first[needer])
+			for k := range first {
+				if first[k] == high {
+					first[k] = low
+				}
+			}
+		}
+	}
+	for i := range s.stages {
+		if first[i] == i {
+			s.lanes = append(s.lanes, &lane{})
+			s.stages[i].lane = s.lanes[len(s.lanes)-1]
+		}
+		l := s.stages[first[i]].lane
+		s.stages[i].lane, l.stages = l, append(l.stages, i)
+	}
+}
+
+func (s *Schedule) position(t flow.Task) float64 {
+	if st := &s.stages[t.Stage]; st.Along {
+		return st.Position(t.Index)
+	}
+	return float64(t.Index)
+}

@@ -1,0 +1,74 @@
+package service
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+)
+
+// watchCopies sees that every stored piece has two copies on nodes that are up, so
+// that the commit has nothing to move.
+//
+// A twin whose rows are lost is run again. Its stretch's other copy lies on one or two
+// nodes, which would be slow to send it, whereas all nodes can recompute it. Sent copies
+// are the other way round: scattered along the signal, so each would take a whole sweep
+// to recompute, but on many nodes. So those are copied.
+func (r *run) watchCopies() {
+	var lost []int
+	for node := range r.reports.nodes {
+		if !r.reachable(node) {
+			lost, r.dropped[node] = append(lost, node), true
+		}
+	}
+	for _, task := range r.reports.lose(lost) {
+		r.schedule.Redo(task)
+	}
+	if r.copying || len(r.reports.lone) == 0 {
+		return
+	}
+	lone := r.reports.takeLone()
+	r.copying = true
+	go func() {
+		copied, err := r.copyPieces(lone)
+		r.post(func() error {
+			r.copying = false
+			if err == nil {
+				r.reports.mended(lone)
+				r.tracker.update(func(job *api.Job) { job.WireBytes += copied })
+			}
+			return err
+		})
+	}()
+}
+
+// copyPieces gives each piece a second copy, and returns the bytes that it moved.
+func (r *run) copyPieces(lone []lonePiece) (copied int64, _ error) {
+	byResult := map[int][]*worker.Stored{}
+	for i := range lone {
+		byResult[lone[i].Result] = append(byResult[lone[i].Result], &lone[i].Stored)
+	}
+	for _, result := range slices.Sorted(maps.Keys(byResult)) {
+		var pieces []table.Piece
+		for _, stored := range byResult[result] {
+			pieces = append(pieces, stored.Piece)
+		}
+		paired, bytes, err := r.Store.Pair(r.ctx, r.id, pieces)
+		if err != nil {
+			return 0, err
+		}
+		for i, stored := range byResult[result] {
+			stored.Piece = paired[i]
+		}
+		copied += bytes
+	}
+	return copied, nil
+}
+
+func byBox(a, b worker.Stored) int {
+	x, y := a.Piece.Box, b.Piece.Box
+	return cmp.Or(a.Result-b.Result, x.Stream-y.Stream, cmp.Compare(x.From, y.From))
+}

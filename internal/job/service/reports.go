@@ -1,0 +1,160 @@
+package service
+
+import (
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+)
+
+// reports has the proof and stored pieces of each of a run's finished tasks, and knows
+// which pieces lack a second copy. It does no I/O.
+type reports struct {
+	stages []flow.Stage
+	tasks  [][]*worker.Report
+	nodes  map[int]bool       // that have copies
+	lone   map[flow.Task]bool // tasks that may have pieces with one copy
+}
+
+// lonePiece is piece number k of a report, which has one copy.
+type lonePiece struct {
+	worker.Stored
+	report *worker.Report
+	k      int
+}
+
+func newReports(stages []flow.Stage) *reports {
+	r := &reports{stages: stages, nodes: map[int]bool{}, lone: map[flow.Task]bool{}}
+	for _, stage := range stages {
+		r.tasks = append(r.tasks, make([]*worker.Report, stage.Tasks))
+	}
+	return r
+}
+
+func (r *reports) of(t flow.Task) *worker.Report { return r.tasks[t.Stage][t.Index] }
+
+// twin returns the report of a task's twin, or nil.
+func (r *reports) twin(t flow.Task) *worker.Report {
+	if stage := &r.stages[t.Stage]; stage.Twins {
+		return r.tasks[t.Stage][stage.Twin(t.Index)]
+	}
+	return nil
+}
+
+// add enters a task's report in place of any before. Twins that differ fail the self-check.
+func (r *reports) add(report *worker.Report) error {
+	t := report.Task
+	slices.SortFunc(report.Stored, byBox)
+	r.tasks[t.Stage][t.Index] = report
+	same := func(a, b worker.Stored) bool { return byBox(a, b) == 0 && a.Piece.Sum == b.Piece.Sum }
+	if twin := r.twin(t); twin != nil && !slices.EqualFunc(report.Stored, twin.Stored, same) {
+		return errs.Corrupt.Errorf("the self-check failed: the two copies of task %d of stage %s differ", t.Index, r.stages[t.Stage].Name)
+	}
+	r.count(report)
+	return nil
+}
+
+// count notes where a report's copies are, and whether any are missing.
+func (r *reports) count(report *worker.Report) {
+	t := report.Task
+	for k, stored := range report.Stored {
+		for _, c := range stored.Piece.Copies {
+			r.nodes[c.Node] = true
+		}
+		if r.lacksCopy(t, k) {
+			r.lone[t] = true
+		}
+	}
+}
+
+// lacksCopy reports whether a task's piece number k has one copy, and no twin to wait for.
+func (r *reports) lacksCopy(t flow.Task, k int) bool {
+	return (!r.stages[t.Stage].Twins || r.twin(t) != nil) && len(r.piece(t, k).Copies) == 1
+}
+
+// piece returns a task's piece number k, with its twin's copy if it needs that.
+func (r *reports) piece(t flow.Task, k int) table.Piece {
+	piece := r.of(t).Stored[k].Piece
+	if twin := r.twin(t); twin != nil {
+		for _, c := range twin.Stored[k].Piece.Copies {
+			if len(piece.Copies) == 1 && c.Node != piece.Copies[0].Node {
+				piece.Copies = []table.Copy{piece.Copies[0], c}
+			}
+		}
+	}
+	return piece
+}
+
+// lose forgets the copies on some nodes, and returns the tasks that must run again.
+func (r *reports) lose(nodes []int) (redo []flow.Task) {
+	if len(nodes) == 0 {
+		return nil
+	}
+	for _, node := range nodes {
+		delete(r.nodes, node)
+	}
+	isLost := func(c table.Copy) bool { return slices.Contains(nodes, c.Node) }
+	for _, stage := range r.tasks {
+		for i, report := range stage {
+			for k := 0; report != nil && k < len(report.Stored); k++ {
+				piece := &report.Stored[k].Piece
+				if !slices.ContainsFunc(piece.Copies, isLost) {
+					continue
+				}
+				if piece.Copies = slices.DeleteFunc(slices.Clone(piece.Copies), isLost); len(piece.Copies) == 0 {
+					stage[i], redo = nil, append(redo, report.Task)
+					break
+				}
+				r.lone[report.Task] = true
+			}
+		}
+	}
+	return redo
+}
+
+// takeLone returns the pieces that should be copied.
+func (r *reports) takeLone() (lone []lonePiece) {
+	for t := range r.lone {
+		delete(r.lone, t)
+		report := r.of(t)
+		if twin := r.twin(t); report == nil || twin != nil && r.lone[twin.Task] {
+			continue
+		}
+		for k, stored := range report.Stored {
+			if r.lacksCopy(t, k) {
+				lone = append(lone, lonePiece{stored, report, k})
+			}
+		}
+	}
+	return lone
+}
+
+// mended enters pieces that have been copied, unless their tasks have since been lost.
+func (r *reports) mended(pieces []lonePiece) {
+	for _, p := range pieces {
+		p.report.Stored[p.k] = p.Stored
+	}
+	for i, p := range pieces {
+		if r.of(p.report.Task) == p.report && (i == 0 || p.report != pieces[i-1].report) {
+			r.count(p.report)
+		}
+	}
+}
+
+// gather gives each result its pieces, and returns the proofs.
+func (r *reports) gather(results []table.Result) [][]flow.Proof {
+	proofs := make([][]flow.Proof, len(r.tasks))
+	for s, stage := range r.stages {
+		for i, report := range r.tasks[s] {
+			proofs[s] = append(proofs[s], report.Proof)
+			for k, stored := range report.Stored {
+				if !stage.Twins || i < stage.Twin(i) {
+					results[stored.Result].Pieces = append(results[stored.Result].Pieces, r.piece(report.Task, k))
+				}
+			}
+		}
+	}
+	return proofs
+}

@@ -1,0 +1,71 @@
+package worker
+
+import (
+	"context"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+)
+
+// mostAhead bounds the bytes that a task is given ahead of asking for them.
+const mostAhead = 256 << 20
+
+// declared is one of a task's Reads. If its rows are on other nodes and the task takes
+// them a little at a time, they are all read at once, to wait for one round trip only.
+type declared struct {
+	flow.Read
+	local bool
+	rows  []byte
+}
+
+func (d *declared) contains(r flow.Read) bool {
+	outer, inner := d.Box, r.Box
+	return d.Input == r.Input && outer.Stride == 0 && inner.Stride == 0 && outer.From <= inner.From && inner.To <= outer.To &&
+		outer.Stream <= inner.Stream && inner.Stream+inner.Streams <= outer.Stream+outer.Streams
+}
+
+func (t *task) isLocal(r flow.Read) bool {
+	return slices.Contains(t.run.problem.Near(r), t.worker.Peers.Self())
+}
+
+// Read implements flow.Env.
+func (t *task) Read(ctx context.Context, r flow.Read, dst []byte) error {
+	if t.declared == nil {
+		for _, read := range t.run.program.Reads(t.order.Task) {
+			t.declared = append(t.declared, declared{Read: read, local: t.isLocal(read)})
+		}
+	}
+	i := slices.IndexFunc(t.declared, func(d declared) bool { return d.Read == r || d.contains(r) })
+	if i < 0 {
+		return t.read(ctx, r, t.isLocal(r), dst)
+	}
+	d, coding := &t.declared[i], t.run.problem.Inputs[r.Input].Coding.Plain()
+	if size := coding.BoxBytes(d.Box); d.rows == nil {
+		if d.local || d.Read == r || size > mostAhead {
+			return t.read(ctx, r, d.local, dst)
+		}
+		rows := t.Scratch(int(size))
+		if err := t.read(ctx, d.Read, false, rows); err != nil {
+			return err
+		}
+		d.rows = rows
+	}
+	signal.Copy(dst, r.Box, d.rows, d.Box, coding.Bytes(1))
+	return nil
+}
+
+func (t *task) read(ctx context.Context, r flow.Read, local bool, dst []byte) error {
+	return t.transfer(ctx, func() error {
+		input := t.run.problem.Inputs[r.Input]
+		bytes := input.Coding.BoxBytes(r.Box)
+		if !local {
+			defer t.worker.Monitor.Begin(load.Fetch)(bytes)
+		} else if t.run.stages[t.order.Task.Stage].AtData { // other stages don't press the disk
+			defer t.worker.Monitor.Begin(load.Read)(bytes)
+		}
+		return input.Read(table.Avoiding(ctx, t.order.Avoid), r.Box, dst)
+	})
+}
