@@ -141,6 +141,28 @@ func (d *disk) Open(name string) (segment.File, error) {
 	return f, d.unless(func() (err error) { f.File, err = d.Disk.Open(name); return err })
 }
 
+func (d *disk) Patch(name string, size int64, data []byte, at int64) error {
+	return d.unless(func() error { return d.Disk.Patch(name, size, data, at) }, Full, Quota)
+}
+
+func (d *disk) Link(from, to string) error {
+	return d.unless(func() error {
+		d.entries.Lock()
+		defer d.entries.Unlock()
+		if _, err := os.Stat(d.file(to)); err == nil {
+			return fs.ErrExist
+		}
+		if err := os.WriteFile(d.path(newEntry, to), nil, 0o600); err != nil {
+			return err
+		}
+		return d.Disk.Link(from, to)
+	}, Full, Quota)
+}
+
+func (d *disk) Move(from, to string) error {
+	return d.unless(func() error { return d.Disk.Move(from, to) })
+}
+
 func (d *disk) Remove(name string) error {
 	return d.unless(func() error { return os.Rename(d.file(name), d.path(removed, name)) })
 }

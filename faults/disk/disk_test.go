@@ -10,7 +10,7 @@ import (
 
 func TestAPowerCutKeepsOnlyWhatWasSynced(t *testing.T) {
 	const content = "some samples"
-	dir := filepath.Join(t.TempDir(), "segment")
+	dir := t.TempDir()
 	d := Open(dir)
 	write := func(name string, sync bool) {
 		f, err := d.Create(name, int64(len(content)))

@@ -3,8 +3,10 @@
 package nemesis
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"syscall"
@@ -124,21 +126,34 @@ func (n *nemesis) amnesia() error {
 	return errors.Join(err, n.rig.Boot(late...))
 }
 
-// rot spoils some of one node's files. Reads or the scrubber must find them all.
+// rot spoils some of one node's files: half by a bit, which their parity restores, and half wholly.
+// Reads or the scrubber must find them all, and each must then be as it was, or gone.
 func (n *nemesis) rot() error {
 	const most = 20
 	files := n.rig.StoredFiles(n.victim)
 	n.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
-	files = files[:min(most, len(files))]
+	spoiled := map[string][]byte{}
 	for _, path := range files {
-		if err := rig.FlipBit(n.Rand, path); err != nil {
+		was, err := os.ReadFile(path)
+		if err != nil || !bytes.HasSuffix(was, []byte("chirpdb\x02")) || len(spoiled) == most {
+			continue // it is gone, or unfinished
+		}
+		if spoiled[path] = was; len(spoiled)%2 == 0 {
+			err = rig.FlipBit(n.Rand, path)
+		} else {
+			err = rig.Blank(path, len(was))
+		}
+		if err != nil {
 			return err
 		}
 	}
 	n.work.Await(history.Repaired, func() error {
-		files = slices.DeleteFunc(files, func(path string) bool { _, err := os.Stat(path); return err != nil })
-		if len(files) > 0 {
-			return fmt.Errorf("the rotten files %v are still there", files)
+		maps.DeleteFunc(spoiled, func(path string, was []byte) bool {
+			now, err := os.ReadFile(path)
+			return err != nil || bytes.Equal(now, was)
+		})
+		if len(spoiled) > 0 {
+			return fmt.Errorf("the rotten files %v are still there", slices.Sorted(maps.Keys(spoiled)))
 		}
 		return nil
 	})

@@ -38,7 +38,7 @@ var defects = map[Defect][]edit{
 	Sound: nil,
 	OneCopy: {{"internal/storage/table/write.go", put, `var err error
 		if a.role == 0 || class != segment.Interactive || to.Want[0] == nil { err = s.put(ctx, class, a.Copy, data) }`}},
-	NoSync: {{"internal/storage/segment/file.go", "s.writeFailed(f.Sync())", "nil"}},
+	NoSync: {{"internal/storage/segment/write.go", "s.writeFailed(f.Sync())", "nil"}},
 	EarlyPublish: {{"internal/storage/table/write.go", put, `var err error
 		if rows := slices.Clone(data); class == segment.Job && to.Want[0] == nil {
 			time.AfterFunc(3*time.Second, func() { _ = s.put(context.Background(), class, a.Copy, rows) })

@@ -121,6 +121,18 @@ func (r *Rig) UnplugCatalog(node int) (plugIn func() error, err error) {
 	return plugIn, errors.Join(os.Rename(mount, away), os.WriteFile(mount, nil, 0o600))
 }
 
+// Blank overwrites the first n bytes of a file with zeros, if it still exists.
+func Blank(path string, n int) error {
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	_, err = f.Write(make([]byte, n))
+	return errors.Join(err, f.Close())
+}
+
 // FlipBit spoils one bit in the first half of a file's used bytes, if it still exists.
 func FlipBit(draw *rand.Rand, path string) error {
 	f, err := os.OpenFile(path, os.O_RDWR, 0)

@@ -82,7 +82,7 @@ func (to *peer) findAstray(calls map[string]*call) {
 	for id := range calls {
 		query.Add("id", id)
 	}
-	response, err := to.send(ctx, to.transport, "", http.MethodGet, astrayPath+"?"+query.Encode(), nil)
+	response, err := to.send(ctx, to.transport, "", http.MethodGet, astrayPath+"?"+query.Encode(), Body{})
 	if err != nil {
 		return
 	}

@@ -11,15 +11,19 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 // crypto/tls makes a system call for each 16 KiB record, which costs more than
 // the encryption. The two types here batch records on both sides. A buffer is
 // held only while it has bytes in it, so idle connections cost nothing.
-const batchSize = 256 << 10
+const (
+	batchSize = 256 << 10
+	batchRoom = batchSize + 4<<10 // with the records' headers and tags
+)
 
-var batches = sync.Pool{New: func() any { return new([batchSize]byte) }}
+var batches = sync.Pool{New: func() any { return new([batchRoom]byte) }}
 
 // connectTimeout bounds the making of a connection.
 const connectTimeout = 20 * time.Second
@@ -36,12 +40,12 @@ type socket struct {
 	raw   syscall.RawConn
 	heard *atomic.Bool // set whenever bytes arrive
 
-	in     *[batchSize]byte // TLS reads one at a time
+	in     *[batchRoom]byte // TLS reads one at a time
 	unread []byte
 
 	mu struct {
 		sync.Mutex
-		out    *[batchSize]byte // nil unless corked
+		out    *[batchRoom]byte // nil unless corked
 		filled int
 	}
 }
@@ -73,7 +77,7 @@ func (s *socket) fill() error {
 	var n int
 	var readErr error
 	err := s.raw.Read(func(fd uintptr) bool {
-		in := batches.Get().(*[batchSize]byte)
+		in := batches.Get().(*[batchRoom]byte)
 		for n, readErr = syscall.Read(int(fd), in[:]); readErr == syscall.EINTR; { //nolint:errorlint // a bare errno
 			n, readErr = syscall.Read(int(fd), in[:])
 		}
@@ -102,7 +106,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	if s.mu.out == nil {
 		return s.Conn.Write(p)
 	}
-	if s.mu.filled+len(p) > batchSize {
+	if s.mu.filled+len(p) > batchRoom {
 		if err := s.flush(); err != nil {
 			return 0, err
 		}
@@ -120,7 +124,7 @@ func (s *socket) flush() error {
 // corked runs write with the socket's writes held back into batches.
 func (s *socket) corked(write func() error) error {
 	s.mu.Lock()
-	s.mu.out = batches.Get().(*[batchSize]byte)
+	s.mu.out = batches.Get().(*[batchRoom]byte)
 	s.mu.Unlock()
 	err := write()
 	s.mu.Lock()
@@ -190,10 +194,26 @@ func (c *conn) Write(p []byte) (n int, err error) {
 
 // ReadFrom lets net/http send a request's body in batches, not 32 KiB steps.
 func (c *conn) ReadFrom(r io.Reader) (int64, error) {
-	buffer := batches.Get().(*[batchSize]byte)
+	if body, ok := r.(*io.LimitedReader); ok {
+		if lender, ok := body.R.(memory.Lender); ok {
+			return c.writeLent(lender, body.N)
+		}
+	}
+	buffer := batches.Get().(*[batchRoom]byte)
 	defer batches.Put(buffer)
-	const whole = batchSize - 16<<10 // with record headers, still one batch
-	return io.CopyBuffer(struct{ io.Writer }{c}, struct{ io.Reader }{r}, buffer[:whole])
+	return io.CopyBuffer(struct{ io.Writer }{c}, struct{ io.Reader }{r}, buffer[:batchSize])
+}
+
+func (c *conn) writeLent(lender memory.Lender, size int64) (sent int64, err error) {
+	for sent < size && err == nil {
+		var data []byte
+		if data, err = lender.Lend(int(min(batchSize, size-sent))); err == nil {
+			var n int
+			n, err = c.Write(data)
+			sent += int64(n)
+		}
+	}
+	return sent, err
 }
 
 func dial(ctx context.Context, addr string, id *trust.Identity, node int, tick time.Duration, heard *atomic.Bool) (net.Conn, error) {

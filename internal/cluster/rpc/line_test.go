@@ -22,7 +22,7 @@ func plainLine(t *testing.T, handle http.HandlerFunc) (*line, *httptest.Server) 
 
 func post(ctx context.Context, l *line, server *httptest.Server) error {
 	to := &peer{from: &Peers{addr: func(int) string { return server.Listener.Addr().String() }}}
-	response, err := to.send(ctx, l, "", http.MethodPost, "/", [][]byte{{0}})
+	response, err := to.send(ctx, l, "", http.MethodPost, "/", joined([]byte{0}))
 	if err != nil {
 		return err
 	}

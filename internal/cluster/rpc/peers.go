@@ -16,6 +16,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -101,7 +102,7 @@ func (p *Peers) Call(ctx context.Context, node int, path string, in, out any) er
 	if err != nil {
 		return err
 	}
-	reply, err := p.do(ctx, p.peer(node).line, node, http.MethodPost, path, request)
+	reply, err := p.do(ctx, p.peer(node).line, node, http.MethodPost, path, joined(request))
 	if err != nil {
 		return err
 	}
@@ -130,10 +131,23 @@ type Reply struct {
 // errs.Unavailable that wraps ErrUnreachable. A request may arrive twice, so
 // handlers must be idempotent.
 func (p *Peers) Do(ctx context.Context, node int, method, path string, body ...[]byte) (*Reply, error) {
-	return p.do(ctx, p.peer(node).transport, node, method, path, body...)
+	return p.Send(ctx, node, method, path, joined(body...))
 }
 
-func (p *Peers) do(ctx context.Context, via http.RoundTripper, node int, method, path string, body ...[]byte) (*Reply, error) {
+// Body is what a request sends.
+type Body struct {
+	Size int64
+	// Open returns the bytes from the start, each time that the request is sent. A
+	// reader may wait for them until ctx ends. One that is a memory.Lender saves a copy.
+	Open func(ctx context.Context) io.ReadCloser
+}
+
+// Send is Do for a body that may not all exist yet.
+func (p *Peers) Send(ctx context.Context, node int, method, path string, body Body) (*Reply, error) {
+	return p.do(ctx, p.peer(node).transport, node, method, path, body)
+}
+
+func (p *Peers) do(ctx context.Context, via http.RoundTripper, node int, method, path string, body Body) (*Reply, error) {
 	to := p.peer(node)
 	whole := ctx
 	ctx, c, done := to.watched(whole)
@@ -142,7 +156,7 @@ func (p *Peers) do(ctx context.Context, via http.RoundTripper, node int, method,
 		if done(); err == nil {
 			response.Body.Close()
 		}
-		return p.do(whole, via, node, method, path, body...)
+		return p.do(whole, via, node, method, path, body)
 	}
 	if err != nil {
 		defer done()
@@ -157,7 +171,7 @@ func (p *Peers) do(ctx context.Context, via http.RoundTripper, node int, method,
 	return &Reply{response.Header, response.ContentLength, ctx, response.Body, to, done}, nil
 }
 
-func (to *peer) send(ctx context.Context, via http.RoundTripper, id, method, path string, body [][]byte) (*http.Response, error) {
+func (to *peer) send(ctx context.Context, via http.RoundTripper, id, method, path string, body Body) (*http.Response, error) {
 	addr := to.from.addr(to.node)
 	if addr == "" {
 		return nil, errors.New("it has no address")
@@ -166,27 +180,26 @@ func (to *peer) send(ctx context.Context, via http.RoundTripper, id, method, pat
 	if err != nil {
 		return nil, err
 	}
-	for _, part := range body {
-		request.ContentLength += int64(len(part))
-	}
-	if request.ContentLength > 0 {
-		request.GetBody = func() (io.ReadCloser, error) { return joined(body), nil }
-		request.Body = joined(body)
+	if request.ContentLength = body.Size; body.Size > 0 {
+		request.GetBody = func() (io.ReadCloser, error) { return body.Open(ctx), nil }
+		request.Body = body.Open(ctx)
 	}
 	request.Header[callHeader] = []string{id}
 	request.Header["Idempotency-Key"] = nil // has net/http resend on a stale connection
 	return via.RoundTrip(request)
 }
 
-func joined(parts [][]byte) io.ReadCloser {
-	if len(parts) == 1 { // net/http sends this kind together with the header
-		return io.NopCloser(bytes.NewReader(parts[0]))
+func joined(parts ...[]byte) (body Body) {
+	for _, part := range parts {
+		body.Size += int64(len(part))
 	}
-	readers := make([]io.Reader, len(parts))
-	for i, part := range parts {
-		readers[i] = bytes.NewReader(part)
+	body.Open = func(context.Context) io.ReadCloser {
+		if len(parts) == 1 { // net/http sends this kind together with the header
+			return io.NopCloser(bytes.NewReader(parts[0]))
+		}
+		return io.NopCloser(new(net.Buffers(slices.Clone(parts))))
 	}
-	return io.NopCloser(io.MultiReader(readers...))
+	return body
 }
 
 func (r *Reply) Read(p []byte) (int, error) {

@@ -157,7 +157,7 @@ func (to *peer) ping() {
 	defer to.pings.Add(-1)
 	ctx, cancel := context.WithTimeout(to.from.closing, to.from.silence())
 	defer cancel()
-	if response, err := to.send(ctx, to.transport, "", http.MethodGet, pingPath, nil); err == nil {
+	if response, err := to.send(ctx, to.transport, "", http.MethodGet, pingPath, Body{}); err == nil {
 		response.Body.Close()
 	}
 }

@@ -49,7 +49,7 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 		parts, err = s.get(attempt, parts, request)
 		slow := attempt.Err() != nil
 		cancel()
-		end(err == nil)
+		end(err == nil, 0)
 		switch {
 		case err == nil:
 			return nil

@@ -13,7 +13,7 @@ func (s *Store) Restore(ctx context.Context, class segment.Class, p Piece, to Co
 		if err := s.FetchSpan(ctx, class, p, segment.Span{To: p.Size}, data); err != nil {
 			return err
 		}
-		return s.put(ctx, class, to, true, data)
+		return s.put(ctx, class, to, true, &source{feed: ready(data)})
 	})
 }
 
@@ -21,5 +21,5 @@ func (s *Store) Restore(ctx context.Context, class segment.Class, p Piece, to Co
 func (s *Store) Overwrite(ctx context.Context, to Copy, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, s.writes.patience(int64(len(data)), leastWritePatience)+hung)
 	defer cancel()
-	return s.put(ctx, segment.Interactive, to, true, data)
+	return s.put(ctx, segment.Interactive, to, true, &source{feed: ready(data)})
 }

@@ -50,16 +50,16 @@ func (s *speeds) of(segment int) *speed {
 	return s.segments[segment]
 }
 
-// begin notes a transfer, and returns the function to call with its outcome.
-func (s *speeds) begin(site Site, bytes int64) (end func(ok bool)) {
+// begin notes a transfer, and returns the function to call with its outcome, and with how long it had nothing to send.
+func (s *speeds) begin(site Site, bytes int64) (end func(ok bool, idle time.Duration)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.of(site.Segment).busy++
 	start := time.Now()
-	return func(ok bool) {
+	return func(ok bool, idle time.Duration) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		seg, took := s.of(site.Segment), time.Since(start)
+		seg, took := s.of(site.Segment), time.Since(start)-idle
 		seg.busy--
 		cost := math.Log(max(took, time.Microsecond).Seconds() / float64(bytes+overhead))
 		if !ok && cost < s.typical { // a transfer cut short gives only a lower bound

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -26,19 +27,18 @@ const (
 	getPath  = "/node/replica/get"
 )
 
-// loan is the caller's memory, lent to an operation on a local disk. A stalled
+// loan is the caller's memory, lent to a read of a local disk. A stalled
 // disk can't be interrupted, so the caller takes the memory back instead.
 type loan struct {
 	mu    sync.Mutex
-	parts [][]byte // what is left to read or to fill
+	parts [][]byte // what is left to fill
 }
 
-// move copies between p and the start of what is left.
-func (l *loan) move(p []byte, copyPart func(part, p []byte) int) (n int, err error) {
+func (l *loan) Write(p []byte) (n int, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for n < len(p) && len(l.parts) > 0 {
-		moved := copyPart(l.parts[0], p[n:])
+		moved := copy(l.parts[0], p[n:])
 		n += moved
 		if l.parts[0] = l.parts[0][moved:]; len(l.parts[0]) == 0 {
 			l.parts = l.parts[1:]
@@ -50,24 +50,23 @@ func (l *loan) move(p []byte, copyPart func(part, p []byte) int) (n int, err err
 	return n, err
 }
 
-func (l *loan) Read(p []byte) (int, error) {
-	return l.move(p, func(part, p []byte) int { return copy(p, part) })
-}
-
-func (l *loan) Write(p []byte) (int, error) {
-	return l.move(p, func(part, p []byte) int { return copy(part, p) })
+// unlessEnded returns what op does, or an error once ctx has ended. op may then outlive the call.
+func unlessEnded(ctx context.Context, op func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- op() }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // lend runs op on parts until it or ctx ends, and returns what op did not
 // reach. It alters the elements of parts.
 func lend(ctx context.Context, parts [][]byte, op func(*loan) error) (left [][]byte, err error) {
-	l, done := &loan{parts: parts}, make(chan error, 1)
-	go func() { done <- op(l) }()
-	select {
-	case err = <-done:
-	case <-ctx.Done():
-		err = ctx.Err()
-	}
+	l := &loan{parts: parts}
+	err = unlessEnded(ctx, func() error { return op(l) })
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	left, l.parts = l.parts, nil
@@ -82,13 +81,13 @@ func (s *Store) local(id int) (*segment.Segment, error) {
 }
 
 // put writes one copy durably.
-func (s *Store) put(ctx context.Context, class segment.Class, to Copy, replace bool, data []byte) error {
+func (s *Store) put(ctx context.Context, class segment.Class, to Copy, replace bool, from *source) error {
+	size := int64(len(from.data))
 	if to.Node == s.self {
-		_, err := lend(ctx, [][]byte{data}, func(l *loan) error { return s.putLocal(ctx, class, to, replace, int64(len(data)), l) })
-		return err
+		return unlessEnded(ctx, func() error { return s.putLocal(ctx, class, to, replace, size, from.open(ctx)) })
 	}
 	path := fmt.Sprintf("%s?"+putQuery, putPath, to.Segment, class, replace, to.File)
-	reply, err := s.peers.Do(ctx, to.Node, http.MethodPut, path, data)
+	reply, err := s.peers.Send(ctx, to.Node, http.MethodPut, path, rpc.Body{Size: size, Open: from.open})
 	if err != nil {
 		return err
 	}

@@ -29,8 +29,8 @@ const maxAttempts = 24
 type Hints struct {
 	Avoid []int // nodes to use only if there is no other
 	Alone bool  // write only the first copy, for Pair to find the second
-	// Local, if set, is called as a write to this node's disks begins, and what
-	// it returns is given the bytes that were written.
+	// Local, if set, is called as a write to this node's disks begins or resumes,
+	// and what it returns is given the bytes that were then written.
 	Local func() (end func(bytes int64))
 }
 
@@ -38,11 +38,18 @@ type Hints struct {
 // fit, and unless hints say Alone another. The owner must be registered. Every
 // call makes new files, and those that are never published are collected.
 func (s *Store) WritePiece(ctx context.Context, owner string, box signal.Box, data []byte, hints Hints) (Piece, error) {
-	if box.Streams <= 0 || len(data) == 0 || len(data)%box.Streams != 0 {
-		return Piece{}, errs.Invalid.Errorf("%d bytes are not the rows of box %+v", len(data), box)
+	if err := checkRows(box, int64(len(data))); err != nil {
+		return Piece{}, err
 	}
 	p := Piece{Box: box, Size: int64(len(data))}
 	return s.Write(ctx, segment.Job, NewName(OwnerID(owner)), p, data, Target{hints: hints})
+}
+
+func checkRows(box signal.Box, size int64) error {
+	if box.Streams <= 0 || size <= 0 || size%int64(box.Streams) != 0 {
+		return errs.Invalid.Errorf("%d bytes are not the rows of box %+v", size, box)
+	}
+	return nil
 }
 
 // Target says where the copies of a piece should go. Copy 0 is the primary.
@@ -78,6 +85,11 @@ type attempt struct {
 // attempt that fails or stalls is joined by one on another segment, and the
 // first two nodes to finish win. data is not used after it returns.
 func (s *Store) Write(ctx context.Context, class segment.Class, name segment.Name, p Piece, data []byte, to Target) (Piece, error) {
+	return s.write(ctx, class, name, p, ready(data), to, func() uint64 { return p.SumOf(data) })
+}
+
+// write is Write for data that may still be coming. It calls sum for the piece's sum, once all has come.
+func (s *Store) write(ctx context.Context, class segment.Class, name segment.Name, p Piece, data *feed, to Target, sum func() uint64) (Piece, error) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -107,8 +119,9 @@ func (s *Store) Write(ctx context.Context, class segment.Class, name segment.Nam
 			attempts = append(attempts, a)
 			end := s.writes.begin(site, p.Size)
 			running.Go(func() {
-				err := s.putTimed(ctx, class, a.Copy, data, to.hints)
-				end(err == nil)
+				from := &source{feed: data}
+				err := s.putTimed(ctx, class, a.Copy, from, to.hints)
+				end(err == nil, time.Duration(from.idle.Load()))
 				select {
 				case outcomes <- outcome{a, err}:
 				case <-ctx.Done():
@@ -117,27 +130,29 @@ func (s *Store) Write(ctx context.Context, class segment.Class, name segment.Nam
 		}
 	}
 	start()
-	p.Sum = p.SumOf(data)
 
 	patience := s.writes.patience(p.Size, leastWritePatience)
 	if to.Want != [Copies]*Site{} {
 		patience = max(patience, leastPlacedPatience)
 	}
-	stall, deadline := time.NewTimer(patience), time.Now().Add(2*patience+hung)
-	defer stall.Stop()
-	for {
-		if p.Copies = finished(attempts); len(p.Copies) >= wanted {
+	var stall <-chan time.Time // both are set once all the data has come
+	var deadline time.Time
+	for complete := data.complete; ; {
+		if p.Copies = finished(attempts); len(p.Copies) >= wanted && complete == nil {
 			return p, nil
 		}
-		if time.Now().After(deadline) || !slices.ContainsFunc(attempts, (*attempt).pending) {
+		if len(p.Copies) < wanted && (complete == nil && time.Now().After(deadline) || !slices.ContainsFunc(attempts, (*attempt).pending)) {
 			return Piece{}, s.cannotWrite(attempts)
 		}
 		select {
+		case <-complete:
+			p.Sum, complete = sum(), nil
+			stall, deadline = time.After(patience), time.Now().Add(2*patience+hung)
 		case o := <-outcomes:
 			if o.done, o.err = o.failure == nil, o.failure; o.err != nil {
 				s.writes.shun(o.Segment)
 			}
-		case <-stall.C:
+		case <-stall:
 			for _, a := range attempts {
 				if a.pending() {
 					a.stalled = true
@@ -145,7 +160,7 @@ func (s *Store) Write(ctx context.Context, class segment.Class, name segment.Nam
 				}
 			}
 			patience *= 2
-			stall.Reset(patience)
+			stall = time.After(patience)
 		case <-ctx.Done():
 			return Piece{}, ctx.Err()
 		}
@@ -156,17 +171,14 @@ func (s *Store) Write(ctx context.Context, class segment.Class, name segment.Nam
 	}
 }
 
-func (s *Store) putTimed(ctx context.Context, class segment.Class, to Copy, data []byte, hints Hints) error {
-	if to.Node != s.self || hints.Local == nil {
-		return s.put(ctx, class, to, false, data)
+func (s *Store) putTimed(ctx context.Context, class segment.Class, to Copy, from *source, hints Hints) error {
+	if to.Node == s.self && hints.Local != nil {
+		from.meter = &meter{begin: hints.Local}
+		from.meter.resume(0)
 	}
-	end := hints.Local()
-	if err := s.put(ctx, class, to, false, data); err != nil {
-		end(0)
-		return err
-	}
-	end(int64(len(data)))
-	return nil
+	err := s.put(ctx, class, to, false, from)
+	from.meter.stop(err == nil)
+	return err
 }
 
 func (a *attempt) pending() bool   { return !a.done && a.err == nil }

@@ -16,6 +16,8 @@ type Disk interface {
 	// Create makes a new file that will have size bytes. It fails if the name is taken.
 	Create(name string, size int64) (File, error)
 	Open(name string) (File, error)
+	// Patch durably overwrites some bytes of a file, after making its length size in one step.
+	Patch(name string, size int64, data []byte, at int64) error
 	Remove(name string) error
 	// Link gives a file another name. It fails if that is taken.
 	Link(from, to string) error
@@ -63,6 +65,17 @@ func (d dir) Open(name string) (File, error) {
 		return nil, err
 	}
 	return newFile(f, 0), nil
+}
+
+func (d dir) Patch(name string, size int64, data []byte, at int64) error {
+	f, err := os.OpenFile(d.path(name), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	if err = f.Truncate(size); err == nil {
+		_, err = f.WriteAt(data, at)
+	}
+	return errors.Join(err, f.Sync(), f.Close())
 }
 
 func (d dir) Remove(name string) error { return os.Remove(d.path(name)) }

@@ -23,7 +23,7 @@ func (s *Segment) LinkAll(names []Name, owner uint64) []error {
 }
 
 func (s *Segment) link(from, to Name) error {
-	if err := s.roomFor(0); s.Status().Failure != nil {
+	if err := s.roomFor(Interactive, 0); s.Status().Failure != nil {
 		return err
 	}
 	err := s.disk.Link(from.String(), to.String())
@@ -32,11 +32,11 @@ func (s *Segment) link(from, to Name) error {
 	} else if err != nil && !errors.Is(err, fs.ErrExist) {
 		return s.writeFailed(err)
 	}
-	stored, err := s.disk.Size(to.String())
+	size, err := s.dataSize(to.String())
 	if err != nil {
 		return s.readFailed(to, err)
 	}
-	s.index(to, dataSize(stored))
+	s.index(to, size)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.rotten[from] {

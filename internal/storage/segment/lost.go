@@ -33,8 +33,8 @@ func (s *Segment) Lost() (map[Name]int64, error) {
 	for _, text := range names {
 		var name Name
 		if base, lost := strings.CutPrefix(text, lostDir); lost && name.UnmarshalText([]byte(base)) == nil {
-			if stored, err := s.disk.Size(text); err == nil {
-				files[name] = dataSize(stored)
+			if size, err := s.dataSize(text); err == nil {
+				files[name] = size
 			}
 		}
 	}
@@ -106,8 +106,8 @@ func (s *Segment) Sort(owner uint64, needed func(Name) bool) error {
 	for _, name := range state.pending[owner] {
 		if needed(name) {
 			err := s.disk.Move(lostDir+name.String(), name.String())
-			if stored, sizeErr := s.disk.Size(name.String()); err == nil && sizeErr == nil {
-				s.index(name, dataSize(stored))
+			if size, sizeErr := s.dataSize(name.String()); err == nil && sizeErr == nil {
+				s.index(name, size)
 			} else if !errors.Is(err, fs.ErrNotExist) {
 				return cmp.Or(err, sizeErr)
 			}

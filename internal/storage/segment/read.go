@@ -1,10 +1,11 @@
 package segment
 
 import (
-	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
@@ -13,54 +14,64 @@ import (
 // Span is the bytes [From, To) of a file's data.
 type Span struct{ From, To int64 }
 
-// Read sends spans of a file with size bytes of data to w. No byte is sent
-// before its page has been verified. The spans must start in rising order.
+// Read sends spans of a file with size bytes of data to w. No byte is sent before its page
+// has been verified, or restored from parity. The spans must start in rising order.
 func (s *Segment) Read(ctx context.Context, c Class, name Name, size int64, spans []Span, w io.Writer) error {
-	f, err := s.open(name)
+	r, err := s.open(name, size)
 	if err != nil {
 		return err
 	}
-	defer f.Close()
-	return s.send(ctx, c, f, name, size, spans, w)
+	defer r.file.Close()
+	return s.send(ctx, c, r, spans, w)
 }
 
 // Reread sends a whole file to w from the device, not from the kernel's cache.
 func (s *Segment) Reread(ctx context.Context, c Class, name Name, size int64, w io.Writer) error {
-	f, err := s.open(name)
+	r, err := s.open(name, size)
 	if err != nil {
 		return err
 	}
-	defer f.Close()
-	f.Uncache()
-	return s.send(ctx, c, f, name, size, []Span{{0, size}}, w)
+	defer r.file.Close()
+	r.file.Uncache()
+	return s.send(ctx, c, r, []Span{{0, size}}, w)
 }
 
-// Scrub verifies a whole file in the background, and gives up if the disk hangs.
-func (s *Segment) Scrub(ctx context.Context, name Name, size int64) error {
-	return s.unlessHung(func() error { return s.Reread(ctx, Background, name, size, io.Discard) })
+// reader is an open file.
+type reader struct {
+	file   File
+	name   Name
+	layout layout
+	// damaged is set once a read has needed the parity or the second checksums.
+	damaged  bool
+	restored []int64 // the offsets of pages that came from parity
 }
 
-func (s *Segment) open(name Name) (File, error) {
+func (s *Segment) open(name Name, size int64) (*reader, error) {
 	if err := context.Cause(s.whileAwake()); err != nil {
 		return nil, err
 	}
 	f, err := s.disk.Open(name.String())
-	return f, s.readFailed(name, err)
+	return &reader{file: f, name: name, layout: layout(size)}, s.readFailed(name, err)
 }
 
-func (s *Segment) send(ctx context.Context, c Class, f File, name Name, size int64, spans []Span, w io.Writer) error {
-	buffer := memory.Get(int(min(size, chunkOf(f))))
+func (s *Segment) send(ctx context.Context, c Class, r *reader, spans []Span, w io.Writer) error {
+	size, chunk := int64(r.layout), chunkOf(r.file)
+	buffer := memory.Get(int(min(size, chunk)))
 	defer buffer.Release()
+	defer func() {
+		if r.damaged {
+			s.mendSoon(r)
+		}
+	}()
 	var held Span // what the buffer holds
 	for i, span := range spans {
 		if span.From < 0 || span.To > size {
-			return errs.Invalid.Errorf("bytes %d to %d are outside file %s, which has %d", span.From, span.To, name, size)
+			return errs.Invalid.Errorf("bytes %d to %d are outside file %s, which has %d", span.From, span.To, r.name, size)
 		}
 		for at := span.From; at < span.To; at = held.To {
 			if at < held.From || at >= held.To {
-				held = window(at, spans[i:], min(at-at%pageSize+chunkOf(f), size))
-				err := s.queue.do(ctx, c, func() error { return s.readFailed(name, load(buffer.Bytes, f, name, size, held)) })
-				if err != nil {
+				held = window(at, spans[i:], min(at-at%PageSize+chunk, size))
+				if err := s.load(ctx, c, r, buffer.Bytes[:held.To-held.From], held.From); err != nil {
 					return err
 				}
 			}
@@ -75,32 +86,45 @@ func (s *Segment) send(ctx context.Context, c Class, f File, name Name, size int
 // window returns the pages to read in one go, from the one that holds at for as
 // long as the spans need every page, but not past limit.
 func window(at int64, spans []Span, limit int64) Span {
-	from := at - at%pageSize
-	to := from + pageSize
+	from := at - at%PageSize
+	to := from + PageSize
 	for _, span := range spans {
-		if to >= limit || span.From >= to+pageSize {
+		if to >= limit || span.From >= to+PageSize {
 			break
 		}
-		to = max(to, pages(span.To)*pageSize)
+		to = max(to, pages(span.To)*PageSize)
 	}
 	return Span{from, min(to, limit)}
 }
 
 var errChecksum = errors.New("a page does not match its checksum")
 
-// load reads and verifies some whole pages.
-func load(buffer []byte, f File, name Name, size int64, part Span) error {
-	data := buffer[:part.To-part.From]
-	stored := make([]byte, pages(part.To-part.From)*sumSize)
-	if _, err := f.ReadAt(data, part.From); err != nil {
+// load reads whole pages, from an offset on, that are sure to be right.
+func (s *Segment) load(ctx context.Context, c Class, r *reader, data []byte, at int64) error {
+	return s.queue.do(ctx, c, func() error {
+		err := r.verified(data, at)
+		if err != nil && !shortage(err) && r.salvage(data, at) {
+			r.damaged = true
+			return nil
+		}
+		return s.readFailed(r.name, err)
+	})
+}
+
+// verified reads whole pages in one go, and checks them against their first checksums.
+func (r *reader) verified(data []byte, at int64) error {
+	sums := make([]byte, pages(int64(len(data)))*sumSize)
+	if _, err := r.file.ReadAt(data, at); err != nil {
 		return err
 	}
-	if _, err := f.ReadAt(stored, size+part.From/pageSize*sumSize); err != nil {
+	if _, err := r.file.ReadAt(sums, int64(r.layout)+at/PageSize*sumSize); err != nil {
 		return err
 	}
-	var sums [chunkSize / pageSize * sumSize]byte
-	if !bytes.Equal(stored, name.appendSums(sums[:0], data, part.From)) {
-		return errChecksum
+	for page := range slices.Chunk(data, PageSize) {
+		if binary.LittleEndian.Uint64(sums) != r.name.sum(page, at) {
+			return errChecksum
+		}
+		sums, at = sums[sumSize:], at+PageSize
 	}
 	return nil
 }

@@ -50,6 +50,8 @@ type Segment struct {
 	probing  chan bool
 	probeDue time.Time
 
+	mending sync.Map // the names that mendSoon has in hand
+
 	names struct {
 		sync.Mutex              // held during a sync of the directory
 		begun      atomic.Int64 // syncs
@@ -103,8 +105,8 @@ func (s *Segment) mount() error {
 		if name.UnmarshalText([]byte(text)) != nil {
 			continue
 		}
-		if stored, err := s.disk.Size(text); err == nil {
-			s.index(name, dataSize(stored))
+		if size, err := s.dataSize(text); err == nil {
+			s.index(name, size)
 		}
 	}
 	for _, owner := range s.Owners() {
@@ -128,11 +130,11 @@ func (s *Segment) mount() error {
 
 // touch makes a small file durably. Only its name matters if the disk is full.
 func (s *Segment) touch(name string) error {
-	f, err := s.disk.Create(name, int64(len(magic)))
+	f, err := s.disk.Create(name, int64(len(magic1)))
 	if err != nil {
 		return err
 	}
-	_, err = f.Write([]byte(magic))
+	_, err = f.Write([]byte(magic1))
 	if err = errors.Join(err, f.Sync(), f.Close(), s.disk.Sync()); noSpace(err) {
 		return nil
 	}
@@ -153,12 +155,12 @@ func (s *Segment) examine() (returned bool) {
 		s.failure, s.sorting = err, nil
 	}
 	s.mu.Unlock()
-	_ = s.roomFor(0) // updates free and full
+	_ = s.roomFor(Interactive, 0) // updates free and full
 	return failed && err == nil
 }
 
 // roomFor returns an error unless the segment can take a file.
-func (s *Segment) roomFor(size int64) error {
+func (s *Segment) roomFor(c Class, size int64) error {
 	free, total, err := s.disk.Space()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -228,7 +230,7 @@ func (s *Segment) readFailed(name Name, err error) error {
 func (s *Segment) Has(name Name, size int64) bool {
 	err := s.unlessHung(func() error {
 		stored, err := s.disk.Size(name.String())
-		if err == nil && stored != storedSize(size) {
+		if err == nil && stored != layout(size).storedSize() && stored != layout(size).version1Size() {
 			return io.ErrUnexpectedEOF
 		}
 		return err
@@ -236,6 +238,20 @@ func (s *Segment) Has(name Name, size int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return err == nil && !s.rotten[name] && s.failure == nil
+}
+
+// dataSize finds how many bytes of data a file has.
+func (s *Segment) dataSize(path string) (int64, error) {
+	stored, err := s.disk.Size(path)
+	if err != nil {
+		return 0, err
+	}
+	f, err := s.disk.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	return int64(layoutOf(f, stored)), nil
 }
 
 // Remove deletes a file. It is not synced: if a crash brings the file back, it

@@ -67,7 +67,7 @@ func TestDamageIsNeverSent(t *testing.T) {
 	}
 	for what, damage := range map[string]func(file, twin []byte){
 		"a flipped bit":            func(f, _ []byte) { f[page+5] ^= 1 },
-		"a flipped checksum":       func(f, _ []byte) { f[size+9] ^= 1 },
+		"a flipped checksum":       func(f, _ []byte) { f[size+9] ^= 1; f[len(f)-17] ^= 1 },
 		"pages and sums swapped":   func(f, _ []byte) { swap(f[:page], f[page:]); swap(f[size:size+8], f[size+8:]) },
 		"another file in its name": func(f, twin []byte) { copy(f, twin) },
 	} {
@@ -79,7 +79,7 @@ func TestDamageIsNeverSent(t *testing.T) {
 		}
 		var other []byte
 		disk.Edit(twin.String(), func(f []byte) { other = f })
-		disk.Edit(name.String(), func(f []byte) { damage(f, other) })
+		disk.Edit(name.String(), func(f []byte) { segmenttest.RuinParity(f); damage(f, other) })
 		var got bytes.Buffer
 		err := s.Read(t.Context(), segment.Job, name, size, []segment.Span{{From: page + 100, To: page + 101}}, &got)
 		if !errors.Is(err, errs.Corrupt) || got.Len() > 0 || reported != name || s.Has(name, size) {

@@ -40,6 +40,10 @@ func (u union) Create(name string, size int64) (File, error) {
 func (u union) Open(name string) (File, error)  { return u.holder(name).Open(name) }
 func (u union) Size(name string) (int64, error) { return u.holder(name).Size(name) }
 
+func (u union) Patch(name string, size int64, data []byte, at int64) error {
+	return u.holder(name).Patch(name, size, data, at)
+}
+
 // Link syncs an older directory at once, since Sync covers only the first.
 func (u union) Link(from, to string) error {
 	holder := u.holder(from)
@@ -72,12 +76,13 @@ var errAbsent = errors.New("it is on none of the node's disks")
 
 type absent struct{}
 
-func (absent) Create(string, int64) (File, error)    { return nil, errAbsent }
-func (absent) Open(string) (File, error)             { return nil, errAbsent }
-func (absent) Remove(string) error                   { return errAbsent }
-func (absent) Link(string, string) error             { return errAbsent }
-func (absent) Move(string, string) error             { return errAbsent }
-func (absent) Size(string) (int64, error)            { return 0, errAbsent }
-func (absent) List() ([]string, error)               { return nil, errAbsent }
-func (absent) Sync() error                           { return errAbsent }
-func (absent) Space() (free, total int64, err error) { return 0, 0, errAbsent }
+func (absent) Create(string, int64) (File, error)       { return nil, errAbsent }
+func (absent) Open(string) (File, error)                { return nil, errAbsent }
+func (absent) Remove(string) error                      { return errAbsent }
+func (absent) Link(string, string) error                { return errAbsent }
+func (absent) Patch(string, int64, []byte, int64) error { return errAbsent }
+func (absent) Move(string, string) error                { return errAbsent }
+func (absent) Size(string) (int64, error)               { return 0, errAbsent }
+func (absent) List() ([]string, error)                  { return nil, errAbsent }
+func (absent) Sync() error                              { return errAbsent }
+func (absent) Space() (free, total int64, err error)    { return 0, 0, errAbsent }

@@ -359,7 +359,7 @@ func (c *cluster) chores() {
 }
 
 func (c *cluster) rot(file Copy, at int) {
-	c.disks[file.Segment].Edit(file.File.String(), func(data []byte) { data[at] ^= 4 })
+	c.disks[file.Segment].Edit(file.File.String(), func(data []byte) { segmenttest.RuinParity(data); data[at] ^= 4 })
 }
 
 // failing makes some operations of a disk fail.

@@ -3,8 +3,10 @@ package segmenttest
 
 import (
 	"bytes"
+	"encoding/binary"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -57,6 +59,13 @@ func (d *Disk) Edit(name string, change func([]byte)) {
 	change(d.files[name].data)
 }
 
+// RuinParity spoils the parity of a stored file, so that any other damage to its data is beyond mending.
+func RuinParity(file []byte) {
+	size := int(binary.LittleEndian.Uint64(file[len(file)-16:]))
+	sums := (size+segment.PageSize-1)/segment.PageSize*8 + 16
+	_, _ = rand.NewChaCha8([32]byte{}).Read(file[size+sums : len(file)-sums])
+}
+
 func (d *Disk) do(op string, act func() error) error {
 	d.mu.Lock()
 	hook := d.hook
@@ -103,6 +112,15 @@ func (d *Disk) Open(name string) (opened segment.File, err error) {
 // Remove implements segment.Disk.
 func (d *Disk) Remove(name string) error {
 	return d.with("remove", name, func(*file) { delete(d.files, name) })
+}
+
+// Patch implements segment.Disk.
+func (d *Disk) Patch(name string, size int64, data []byte, at int64) error {
+	return d.with("write", name, func(f *file) {
+		f.data = append(f.data, make([]byte, max(0, int(size)-len(f.data)))...)[:size]
+		f.synced = int(size)
+		copy(f.data[at:], data)
+	})
 }
 
 // Link implements segment.Disk.

@@ -4,31 +4,16 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
-	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 )
 
-// A file is its data, then a checksum for each page of the data, then a footer:
-// the data's length and the magic, whose last byte is the format's version.
-// Checksums are seeded with the file's name and the page's number, so a page
-// that is intact but in the wrong place or the wrong file fails too.
-const (
-	pageSize   = 16 << 10
-	sumSize    = 8
-	magic      = "chirpdb\x01"
-	footerSize = 8 + len(magic)
-
-	// chunkSize is the unit of I/O.
-	chunkSize = 1 << 20
-)
+// chunkSize is the unit of I/O.
+const chunkSize = 1 << 20
 
 // chunkOf returns a file's unit of I/O. A device wants large requests. Where the
 // processor does the copying, it is quicker from chunks that stay in its cache.
@@ -39,29 +24,9 @@ func chunkOf(f File) int64 {
 	return chunkSize
 }
 
-// appendSums appends the checksums of data, which starts a page at offset.
-func (n Name) appendSums(sums, data []byte, offset int64) []byte {
-	page := uint64(offset / pageSize)
-	for bytes := range slices.Chunk(data, pageSize) {
-		sums = binary.LittleEndian.AppendUint64(sums, xxh3.HashSeed(bytes, n.writer()^(n.Serial+page*0x9e3779b97f4a7c15)))
-		page++
-	}
-	return sums
-}
-
-func pages(size int64) int64 { return (size + pageSize - 1) / pageSize }
-
-// storedSize returns the length of a file with size bytes of data.
-func storedSize(size int64) int64 { return size + pages(size)*sumSize + int64(footerSize) }
-
-// dataSize is the inverse of storedSize.
-func dataSize(stored int64) int64 {
-	n := max(0, stored-int64(footerSize))
-	return max(0, n-(n+pageSize+sumSize-1)/(pageSize+sumSize)*sumSize)
-}
-
 // Write stores size bytes from r as a new file, durably. A failed write leaves
-// nothing behind, and an existing file is never touched.
+// nothing behind, and an existing file is never touched. If r is a memory.Lender, its
+// bytes are not copied, and may be reused once ctx has ended: the file is then never finished.
 func (s *Segment) Write(ctx context.Context, c Class, name Name, size int64, r io.Reader) error {
 	if err := s.create(ctx, c, name.String(), name, size, r); err != nil {
 		return err
@@ -92,11 +57,11 @@ func (s *Segment) create(ctx context.Context, c Class, path string, name Name, s
 	if err := context.Cause(s.whileAwake()); err != nil {
 		return err
 	}
-	if err := s.roomFor(size); err != nil {
+	if err := s.roomFor(c, size); err != nil {
 		return err
 	}
 	failures := s.names.failures.Load()
-	f, err := s.disk.Create(path, storedSize(size))
+	f, err := s.disk.Create(path, layout(size).storedSize())
 	if errors.Is(err, fs.ErrExist) {
 		return errs.Exists.Errorf("segment %d already has file %s", s.ID, name)
 	} else if err != nil {
@@ -134,40 +99,65 @@ func (s *Segment) syncNames(failures int64) error {
 	return nil
 }
 
-// fill writes and syncs a file. It receives each chunk while the disk takes the
-// one before.
+// fill writes and syncs a file. It receives each chunk while a device takes the one before.
 func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, size int64, r io.Reader) error {
 	chunk := chunkOf(f)
-	buffer := memory.Get(int(min(size, 2*chunk)))
-	defer buffer.Release()
+	lender, ok := r.(memory.Lender)
+	if !ok {
+		buffer := memory.Get(int(min(size, 2*chunk)))
+		defer buffer.Release()
+		lender = &copier{Reader: r, room: buffer.Bytes, halves: size > chunk && !f.InMemory()}
+	}
+	trailer := newTrailer(name, layout(size))
+	defer trailer.Release()
 	written := make(chan error, 1) // holds an outcome whenever no write is under way
 	written <- nil
-	tail := make([]byte, 0, storedSize(size)-size)
+	write := func(data []byte) {
+		written <- s.queue.do(ctx, c, func() error {
+			_, err := f.Write(data)
+			return s.writeFailed(err)
+		})
+	}
 	for at := int64(0); at < size; at += chunk {
-		data := buffer.Bytes[at%(2*chunk):][:min(chunk, size-at)]
-		_, err := io.ReadFull(r, data)
-		if err != nil {
-			err = errs.Unavailable.Errorf("receiving a file for segment %d: %w", s.ID, err)
+		data, err := lender.Lend(int(min(chunk, size-at)))
+		if err != nil || int64(len(data)) < min(chunk, size-at) {
+			return cmp.Or(<-written, errs.Unavailable.Errorf("receiving a file for segment %d: %w", s.ID, cmp.Or(err, io.ErrUnexpectedEOF)))
 		}
-		tail = name.appendSums(tail, data, at)
-		if err = cmp.Or(<-written, err); err != nil {
+		trailer.add(data, at)
+		if err := <-written; err != nil {
 			return err
 		}
-		go func() {
-			written <- s.queue.do(ctx, c, func() error {
-				_, err := f.Write(data)
-				return s.writeFailed(err)
-			})
-		}()
+		if f.InMemory() {
+			write(data) // on this core, in whose cache it is
+		} else {
+			go write(data)
+		}
 	}
 	if err := <-written; err != nil {
 		return err
 	}
-	tail = append(binary.LittleEndian.AppendUint64(tail, uint64(size)), magic...)
 	return s.queue.do(ctx, c, func() error {
-		if _, err := f.Write(tail); err != nil {
+		if _, err := f.Write(trailer.finish()); err != nil {
 			return s.writeFailed(err)
 		}
 		return s.writeFailed(f.Sync())
 	})
+}
+
+// copier lends a plain reader's chunks from a buffer.
+type copier struct {
+	io.Reader
+	room []byte
+	// halves has the buffer's two halves take turns, so that a chunk lasts until the next but one.
+	halves bool
+	at     int
+}
+
+func (c *copier) Lend(n int) ([]byte, error) {
+	data := c.room[c.at:][:n]
+	if c.halves {
+		c.at = n - c.at
+	}
+	_, err := io.ReadFull(c, data)
+	return data, err
 }

@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// feed is the bytes of a piece, which may still be being made, from start to end.
+type feed struct {
+	data     []byte
+	complete chan struct{} // closed when all are made
+
+	mu   sync.Mutex
+	made int
+	grew chan struct{} // closed and replaced whenever made grows
+}
+
+func newFeed(data []byte) *feed {
+	return &feed{data: data, complete: make(chan struct{}), grew: make(chan struct{})}
+}
+
+// ready returns a feed of bytes that are all made.
+func ready(data []byte) *feed {
+	f := newFeed(data)
+	f.advance(len(data))
+	return f
+}
+
+// advance says that the first n bytes are made, which is more than it last said.
+func (f *feed) advance(n int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	close(f.grew)
+	if f.made, f.grew = n, make(chan struct{}); n == len(f.data) {
+		close(f.complete)
+	}
+}
+
+// wanting returns nil if the first n bytes are made, and otherwise a channel to wait on before asking again.
+func (f *feed) wanting(n int) <-chan struct{} {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.made >= n {
+		return nil
+	}
+	return f.grew
+}
+
+// source is a feed as one copy draws on it. The wait for bytes to be made says nothing
+// of that copy's link or disk, so it is kept out of their timings.
+type source struct {
+	*feed
+	idle  atomic.Int64 // nanoseconds spent waiting
+	meter *meter       // or nil
+}
+
+// open returns a reader from the start, which is a memory.Lender.
+func (s *source) open(ctx context.Context) io.ReadCloser { return &cursor{source: s, ctx: ctx} }
+
+type cursor struct {
+	*source
+	ctx context.Context
+	at  int
+}
+
+func (c *cursor) Lend(n int) ([]byte, error) {
+	if c.at == len(c.data) {
+		return nil, io.EOF
+	}
+	end := min(c.at+n, len(c.data))
+	for grew := c.wanting(end); grew != nil; grew = c.wanting(end) {
+		c.meter.pause()
+		began := time.Now()
+		select {
+		case <-grew:
+		case <-c.ctx.Done():
+			return nil, c.ctx.Err()
+		}
+		c.idle.Add(int64(time.Since(began)))
+	}
+	data := c.data[c.at:end]
+	c.meter.resume(len(data))
+	c.at = end
+	return data, nil
+}
+
+func (c *cursor) Read(p []byte) (int, error) {
+	data, err := c.Lend(len(p))
+	return copy(p, data), err
+}
+
+func (c *cursor) Close() error { return nil }
+
+// meter calls Hints.Local for each stretch in which a write has bytes in hand. A nil one does nothing.
+type meter struct {
+	mu    sync.Mutex
+	begin func() (end func(bytes int64)) // nil once stopped
+	end   func(bytes int64)              // nil between stretches
+	bytes int64
+}
+
+// resume begins a stretch if none is open, and adds n bytes to it.
+func (m *meter) resume(n int) {
+	if m == nil {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.end == nil && m.begin != nil {
+		m.end = m.begin()
+	}
+	m.bytes += int64(n)
+}
+
+func (m *meter) pause() {
+	if m == nil {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.end != nil {
+		m.end(m.bytes)
+	}
+	m.end, m.bytes = nil, 0
+}
+
+// stop ends the last stretch, whose bytes count only if the write succeeded.
+func (m *meter) stop(written bool) {
+	if m == nil {
+		return
+	}
+	m.mu.Lock()
+	if m.begin = nil; !written {
+		m.bytes = 0
+	}
+	m.mu.Unlock()
+	m.pause()
+}

@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"context"
+	"runtime"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// Writer stores a piece while it is being made. It holds the whole piece until the end, so a slow
+// disk or link never holds up its caller before Close, and a copy that fails can begin again elsewhere.
+// It is for one goroutine, which must call Close or Abort.
+type Writer struct {
+	buffer *memory.Buffer
+	feed   *feed
+	rows   rowSummer
+	filled int // bytes passed on
+	given  int // bytes that Next has returned
+	cancel context.CancelFunc
+
+	done  chan struct{} // guards the rest
+	piece Piece
+	err   error
+}
+
+// StreamPiece is WritePiece for size bytes of rows that are made a little at a time.
+// They are summed, written and sent while they are still in cache.
+func (s *Store) StreamPiece(ctx context.Context, owner string, box signal.Box, size int64, hints Hints) (*Writer, error) {
+	if err := checkRows(box, size); err != nil {
+		return nil, err
+	}
+	p, buffer := Piece{Box: box, Size: size}, memory.Get(int(size))
+	ctx, cancel := context.WithCancel(ctx)
+	w := &Writer{buffer: buffer, feed: newFeed(buffer.Bytes), rows: rowSummer{piece: p}, cancel: cancel, done: make(chan struct{})}
+	go func() {
+		defer close(w.done)
+		w.piece, w.err = s.write(ctx, segment.Job, NewName(OwnerID(owner)), p, w.feed, Target{hints: hints}, func() uint64 { return w.rows.sum })
+	}()
+	return w, nil
+}
+
+// Next returns room for the next n bytes, which must be filled before the next call. It never waits.
+func (w *Writer) Next(n int) ([]byte, error) {
+	if n < 0 || n > len(w.feed.data)-w.given {
+		return nil, errs.Invalid.Errorf("%d more bytes do not fit in a piece of %d, after %d", n, len(w.feed.data), w.given)
+	}
+	if w.given-w.filled >= leastStep {
+		w.pass()
+		runtime.Gosched() // so that the copies take the bytes on this core, in whose cache they are
+	}
+	select {
+	case <-w.done:
+		if w.err != nil {
+			return nil, w.err
+		}
+	default:
+	}
+	w.given += n
+	return w.feed.data[w.given-n : w.given : w.given], nil
+}
+
+// leastStep is the fewest bytes that are worth waking the copies for.
+const leastStep = 128 << 10
+
+func (w *Writer) pass() {
+	if w.given > w.filled {
+		_, _ = w.rows.Write(w.feed.data[w.filled:w.given]) // it never fails
+		w.filled = w.given
+		w.feed.advance(w.filled)
+	}
+}
+
+// Close returns the piece once its copies are durable.
+func (w *Writer) Close() (Piece, error) {
+	defer w.Abort()
+	if w.given < len(w.feed.data) {
+		return Piece{}, errs.Invalid.Errorf("a piece of %d bytes was closed after %d", len(w.feed.data), w.given)
+	}
+	w.pass()
+	<-w.done
+	return w.piece, w.err
+}
+
+// Abort gives up the piece, and takes back the room that Next returned. After Close it does nothing.
+func (w *Writer) Abort() {
+	w.cancel()
+	<-w.done
+	w.buffer.Release()
+}

@@ -1,0 +1,160 @@
+package segment
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+)
+
+// matches reports whether the page at an offset has either of its stored checksums.
+func (r *reader) matches(page []byte, at int64) bool {
+	sum := r.name.sum(page, at)
+	return slices.ContainsFunc([]int64{int64(r.layout), r.layout.secondSums()}, func(sums int64) bool {
+		var stored [sumSize]byte
+		_, err := r.file.ReadAt(stored[:], sums+at/PageSize*sumSize)
+		return err == nil && binary.LittleEndian.Uint64(stored[:]) == sum
+	})
+}
+
+// loadPage reads the page at an offset into the start of dst, and reports whether it is right.
+func (r *reader) loadPage(dst []byte, at int64) bool {
+	page := dst[:min(PageSize, int64(r.layout)-at)]
+	_, err := r.file.ReadAt(page, at)
+	return err == nil && r.matches(page, at)
+}
+
+// salvage reads whole pages one at a time, so that an unreadable sector spoils only one, and restores the bad ones.
+func (r *reader) salvage(data []byte, at int64) (ok bool) {
+	for page := range slices.Chunk(data, PageSize) {
+		if !r.loadPage(page, at) {
+			if !r.restore(page, at) {
+				return false
+			}
+			r.restored = append(r.restored, at)
+		}
+		at += PageSize
+	}
+	return true
+}
+
+// restore works out the page at an offset from the rest of its stripe.
+func (r *reader) restore(page []byte, at int64) (ok bool) {
+	stripe, index := at-at%stripeSize, int(at%stripeSize/PageSize)
+	parity, length := r.layout.parity(stripe)
+	buffer := memory.Get((stripePages + parityPages) * int(length))
+	defer buffer.Release()
+	clear(buffer.Bytes) // a short stripe is padded with zeros
+	shards, missing := slices.Collect(slices.Chunk(buffer.Bytes, int(length))), 0
+	for i, shard := range shards {
+		if from := stripe + int64(i)*PageSize; i < stripePages {
+			ok = i != index && (from >= int64(r.layout) || r.loadPage(shard, from))
+		} else {
+			_, err := r.file.ReadAt(shard, parity+int64(i-stripePages)*length)
+			ok = err == nil
+		}
+		if !ok {
+			shards[i] = nil
+			if missing++; missing > parityPages {
+				return false
+			}
+		}
+	}
+	// Parity has no checksums, so the second try does without the first page of it.
+	for range parityPages {
+		trial := slices.Clone(shards)
+		if code().ReconstructData(trial) == nil && r.matches(trial[index][:len(page)], at) {
+			copy(page, trial[index])
+			return true
+		}
+		shards[stripePages] = nil
+	}
+	return false
+}
+
+// Scrub verifies a whole file on the device, in the background. It rewrites in place whatever
+// was damaged and can be restored, and adds parity to a file of version 1. It gives up if the disk hangs.
+func (s *Segment) Scrub(ctx context.Context, name Name, size int64) error {
+	return s.unlessHung(func() error {
+		r, err := s.open(name, size)
+		if err != nil {
+			return err
+		}
+		defer r.file.Close()
+		r.file.Uncache()
+		return s.scrub(ctx, r)
+	})
+}
+
+func (s *Segment) scrub(ctx context.Context, r *reader) error {
+	size := int64(r.layout)
+	want := newTrailer(r.name, r.layout)
+	defer want.Release()
+	buffer := memory.Get(int(min(size, chunkSize)))
+	defer buffer.Release()
+	patch := func(data []byte, at int64) error {
+		return s.queue.do(ctx, Background, func() error { return s.disk.Patch(r.name.String(), r.layout.storedSize(), data, at) })
+	}
+	var partial []byte // a last page that is not whole. It shares a sector with the trailer, so they are written together.
+	for at := int64(0); at < size; at += chunkSize {
+		data := buffer.Bytes[:min(chunkSize, size-at)]
+		r.restored = nil
+		if err := s.load(ctx, Background, r, data, at); err != nil {
+			return err
+		}
+		want.add(data, at)
+		for _, page := range r.restored {
+			if page+PageSize > size {
+				continue
+			}
+			if err := patch(data[page-at:][:PageSize], page); err != nil {
+				return s.unmended(ctx, r.name, err)
+			}
+		}
+		partial = data[len(data)-len(data)%PageSize:]
+	}
+	end, at := slices.Concat(partial, want.finish()), size-int64(len(partial))
+	found, read := make([]byte, len(end)), 0
+	err := s.queue.do(ctx, Background, func() error {
+		read, _ = r.file.ReadAt(found, at) // what can't be read is rewritten
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	version1 := at+int64(read) == r.layout.version1Size() && bytes.HasPrefix(end, found[:read])
+	r.damaged = r.damaged || !version1 && !bytes.Equal(end, found[:read])
+	if version1 && s.roomFor(Background, int64(len(end))) == nil {
+		whole := read - read%sectorSize
+		_ = patch(end[whole:], at+int64(whole)) // the file is no worse for a failure, and the next round tries again
+	} else if !version1 && !bytes.Equal(end, found[:read]) {
+		if err := patch(end, at); err != nil {
+			return s.unmended(ctx, r.name, err)
+		}
+	}
+	if r.damaged {
+		slog.Warn("mended a damaged file from its own parity and checksums", "segment", s.ID, "file", r.name)
+	}
+	return nil
+}
+
+// unmended reports as rotten a file that can be read but not rewritten, so that it is replaced.
+func (s *Segment) unmended(ctx context.Context, name Name, err error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return s.readFailed(name, err)
+}
+
+// mendSoon scrubs a file that a read found damaged, unless that is under way.
+func (s *Segment) mendSoon(r *reader) {
+	if _, busy := s.mending.LoadOrStore(r.name, nil); !busy {
+		go func() {
+			defer s.mending.Delete(r.name)
+			_ = s.Scrub(context.Background(), r.name, int64(r.layout)) // which reports what it can't mend
+		}()
+	}
+}
