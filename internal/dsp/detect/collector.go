@@ -340,7 +340,7 @@ func (c *Collector) describe() {
 		return taskChannels*cells*c.sampleBytes() + places*proof.SealBytes
 	}
 	_, bound := c.mostCells(1)
-	sums := taskChannels * bound * c.sampleBytes()
+	sums := (taskChannels*bound + 1) * c.sampleBytes()
 	if c.wide {
 		sums *= 2
 	}

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// A run is consecutive frames that go to one cell. Shorter ones than leastRun
-	// are added frame by frame. Longer ones than MostRun are added in parts, since
-	// float32 would not hold their sums well enough.
-	leastRun = 6
+	// A run is consecutive frames that go to one cell. Shorter ones than leastRun are added frame by frame.
+	leastRun = 4
+	// batch is how many runs, or frames, are added to their cells at a time.
+	batch = 512
 	// mostNarrowAdds is how often a float32 may be added to. Its error is then
 	// 2e-7 for noise, and under 2e-6 if all its roundings go one way.
 	mostNarrowAdds = 128
@@ -58,48 +58,48 @@ type Sums struct {
 	channels []channelSums // by result, then output channel
 	tally    tally
 
-	// Room for a batch of runs, or of frames: their cells, ends and sums.
-	cells, ends [batch]int32
-	runs        [4][batch]float32
+	// The cells are in one of these. Only those that the task's frames touch are set.
+	// Cell 0 takes the frames that are not to be kept.
+	narrow []float32
+	wide   []float64
+
+	byFrame bool
+	// Runs wait here, so that the processor can fetch many of their cells at once.
+	runs struct {
+		count  int
+		cells  [batch]int
+		frames [batch]int32
+		sums   [batch][4]float32
+	}
+	ends, samples [batch]int32
 }
 
-const batch = 512
-
-// channelSums holds the cells of one output channel, in narrow or in wide. Only
-// those that its frames touch are set.
+// channelSums says which frames a task has of one output channel, and where its cells are.
 type channelSums struct {
 	frames, samples span
-	narrow          []float32
-	wide            []float64
+	origin          int64 // the cell of sample 0
 }
 
 // Begin starts a task of the first stage. Finish will call env.Keep, so the task must not.
 func (c *Collector) Begin(task flow.Task, env flow.Env) *Sums {
-	s := &Sums{c: c, task: task, share: c.Share(task), env: env}
-	outputs, width, values := c.outputs(s.share), int64(c.width), int64(0)
+	s := &Sums{c: c, task: task, share: c.Share(task), env: env, byFrame: c.run() < leastRun}
+	outputs, width, cells := c.outputs(s.share), int64(c.width), int64(1)
 	for result := s.share.Results[0]; result < s.share.Results[1]; result++ {
 		for output := outputs.from; output < outputs.to; output++ {
 			frames := c.timeline(result, output).frames(s.share.Stretches)
-			s.channels = append(s.channels, channelSums{frames: frames, samples: c.bound(result, frames)})
-			values += c.bound(result, frames).len() * width
+			samples := c.bound(result, frames)
+			s.channels, cells = append(s.channels, channelSums{frames, samples, cells - samples.from}), cells+samples.len()
 		}
 	}
-	var narrow []float32
-	var wide []float64
 	if c.wide {
-		wide = zeros(env, values)
-	} else {
-		narrow = signal.As[float32](env.Scratch(int(4 * values)))
+		s.wide = zeros(env, cells*width)
+		return s
 	}
-	for i := range s.channels {
-		ch := &s.channels[i]
-		if n := ch.samples.len() * width; c.wide {
-			ch.wide, wide = wide[:n], wide[n:]
-		} else {
-			ch.narrow, narrow = narrow[:n], narrow[n:]
-			for _, t := range c.touched(s.share.Results[0]+i/int(outputs.len()), ch.frames, ch.samples) {
-				clear(ch.narrow[(t.from-ch.samples.from)*width:][:t.len()*width])
-			}
+	s.narrow = signal.As[float32](env.Scratch(int(4 * cells * width)))
+	clear(s.narrow[:width])
+	for i, ch := range s.channels {
+		for _, t := range c.touched(s.share.Results[0]+i/int(outputs.len()), ch.frames, ch.samples) {
+			clear(s.narrow[(ch.origin+t.from)*width:][:t.len()*width])
 		}
 	}
 	return s
@@ -116,70 +116,92 @@ func (s *Sums) Frames(result, output int) (from, to int64) {
 	return frames.from, frames.to
 }
 
-// Add takes consecutive frames of an output channel, with one slice for each product,
-// and their total power. Each slice must have fft.Lanes of spare capacity. Sums
-// depend, by rounding, on the order of calls, so a task makes them in a fixed one.
-func (s *Sums) Add(result, output int, first int64, products [][]float32, power float64) {
-	c, ch, n := s.c, s.channel(result, int64(output)), len(products[0])
-	s.tally.covered += mark(c.seed, result, output, first+int64(n)) - mark(c.seed, result, output, first)
-	s.tally.energy += power
+// Add takes frames [from, to) of some planes, of which the first is a frame of an output channel.
+// It returns the power in all the planes' frames, for the caller to check. Sums depend, by
+// rounding, on the order of calls, so a task makes them in a fixed one.
+func (s *Sums) Add(result, output int, first int64, p *Planes, from, to int) (power float64) {
+	c, ch := s.c, s.channel(result, int64(output))
+	s.tally.covered += mark(c.seed, result, output, first+int64(to-from)) - mark(c.seed, result, output, first)
 	at := cursor{frame: first, average: int64(c.Average), fold: c.fold(result)}
-	var values [4][]float32
-	for done := 0; done < n; {
-		cells, ends := s.cells[:min(batch, n-done)], s.ends[:0]
-		if c.run() < leastRun {
-			at.each(cells, ch.samples.from)
-			for i, p := range products {
-				values[i] = p[done:]
+	for done, r := 0, &s.runs; done < p.Frames; {
+		begun, start := r.count, done
+		for ; done < p.Frames && r.count < batch; r.count++ {
+			cell, frames := 0, min(p.Frames-done, mostRun)
+			switch {
+			case done < from:
+				frames = min(frames, from-done)
+			case done < to && s.byFrame:
+				frames = min(frames, to-done)
+			case done < to:
+				sample, n := at.next(int64(min(frames, to-done)))
+				cell, frames = int(ch.origin+sample), int(n)
 			}
-			done += len(cells)
-		} else {
-			end := 0
-			for ; done+end < n && len(ends) < batch; ends = append(ends, int32(end)) {
-				sample, frames := at.next(int64(min(n-done-end, MostRun)))
-				cells[len(ends)], end = int32(sample-ch.samples.from), end+int(frames)
-			}
-			for i, p := range products {
-				values[i] = s.runs[i][:len(ends)]
-				SumRuns(values[i], p[done:], ends)
-			}
-			cells, done = cells[:len(ends)], done+end
+			done += frames
+			r.cells[r.count], r.frames[r.count], s.ends[r.count] = cell, int32(frames), int32(done)
 		}
-		if c.wide {
-			addCells(ch.wide, c.width, cells, ends, values[:c.Products])
+		ends := s.ends[begun:r.count]
+		p.sumRuns(r.sums[begun:], start, ends)
+		var kept, all float64
+		for i, end := range ends {
+			sum := float64(r.sums[begun+i][0] + r.sums[begun+i][1])
+			if all += sum; int(end) > from && int(end) <= to {
+				kept += sum
+			}
+		}
+		if power, s.tally.energy = power+all, s.tally.energy+kept; r.count == batch {
+			s.addRuns()
+		}
+	}
+	for ; s.byFrame && from < to; from += batch {
+		samples := s.samples[:min(batch, to-from)]
+		if at.each(samples, ch.samples.from); c.wide {
+			addFrames(s.wide[(ch.origin+ch.samples.from)*int64(c.width):], c.width, samples, p, from)
 		} else {
-			addCells(ch.narrow, c.width, cells, ends, values[:c.Products])
+			addFrames(s.narrow[(ch.origin+ch.samples.from)*int64(c.width):], c.width, samples, p, from)
+		}
+	}
+	return power
+}
+
+// addRuns adds the runs that are waiting to their cells.
+func (s *Sums) addRuns() {
+	if r := &s.runs; s.c.wide {
+		addRuns(s.wide, s.c.form(), r.cells[:r.count], r.frames[:], r.sums[:])
+	} else {
+		addRuns(s.narrow, s.c.form(), r.cells[:r.count], r.frames[:], r.sums[:])
+	}
+	s.runs.count = 0
+}
+
+func addRuns[T float32 | float64](all []T, form cellForm, cells []int, frames []int32, sums [][4]float32) {
+	for i, cell := range cells {
+		to, sum := all[cell*form.width:][:form.width], &sums[i]
+		if to[0] += T(sum[0]); form.streams == 4 {
+			to[1], to[2], to[3] = to[1]+T(sum[1]), to[2]+T(sum[2]), to[3]+T(sum[3])
+		}
+		if form.width > form.streams {
+			to[form.streams] += T(frames[i])
 		}
 	}
 }
 
-// addCells adds values[p][i] to product p of cells[i], and counts their frames.
-// Each is a run that stops at ends[i], or one frame if there are no ends.
-func addCells[T float32 | float64](sums []T, width int, cells, ends []int32, values [][]float32) {
-	a := values[0][:len(cells)]
-	frames := func(i int) T {
-		switch {
-		case len(ends) == 0:
-			return 1
-		case i == 0:
-			return T(ends[0])
-		}
-		return T(ends[i] - ends[i-1])
-	}
-	if len(values) == 1 {
+// addFrames adds frames of some planes, from one on, to a cell each.
+func addFrames[T float32 | float64](all []T, width int, cells []int32, p *Planes, from int) {
+	a := p.plane(0)[from:][:len(cells)]
+	if p.Products == 1 {
 		for i, cell := range cells {
-			if sums[int(cell)*width] += T(a[i]); width > 1 {
-				sums[int(cell)*width+1] += frames(i)
+			if all[int(cell)*width] += T(a[i]); width > 1 {
+				all[int(cell)*width+1]++
 			}
 		}
 		return
 	}
-	b, c, d := values[1][:len(cells)], values[2][:len(cells)], values[3][:len(cells)]
+	b, c, d := p.plane(1)[from:][:len(cells)], p.plane(2)[from:][:len(cells)], p.plane(3)[from:][:len(cells)]
 	for i, cell := range cells {
-		to := (*[4]T)(sums[int(cell)*width:])
+		to := (*[4]T)(all[int(cell)*width:])
 		to[0], to[1], to[2], to[3] = to[0]+T(a[i]), to[1]+T(b[i]), to[2]+T(c[i]), to[3]+T(d[i])
 		if width > 4 {
-			sums[int(cell)*width+4] += frames(i)
+			all[int(cell)*width+4]++
 		}
 	}
 }
@@ -187,18 +209,17 @@ func addCells[T float32 | float64](sums []T, width int, cells, ends []int32, val
 // Finish keeps the sums as tiles, and returns the proof to give to Check.
 func (s *Sums) Finish(ctx context.Context) (flow.Proof, error) {
 	c, width := s.c, int64(s.c.width)
-	if c.recipe.Weighted() {
+	if s.addRuns(); c.recipe.Weighted() {
 		if err := s.leaveOutGaps(ctx); err != nil {
 			return nil, err
 		}
 	}
 	frames := func(result int, output int64) span { return s.channel(result, output).frames }
 	err := c.keep(s.task, s.env, frames, func(p place, output int64, samples span, dst []float32) error {
-		ch := s.channel(p.result, output)
-		if at := (samples.from - ch.samples.from) * width; c.wide {
-			narrow(dst, ch.wide[at:])
+		if at := (s.channel(p.result, output).origin + samples.from) * width; c.wide {
+			narrow(dst, s.wide[at:])
 		} else {
-			copy(dst, ch.narrow[at:])
+			copy(dst, s.narrow[at:])
 		}
 		weigh(&s.tally, c.form(), mark(c.seed, p.result, int(output), -1), samples.from, dst)
 		return nil
@@ -249,10 +270,11 @@ func (s *Sums) leaveOutGaps(ctx context.Context) error {
 				}
 			}
 			for fine := range frame {
-				if ch := s.channel(result, int64(channel)*frame+fine); some[fine] && c.wide {
-					takeLosses(ch.wide, c.width, lost[fine*bound:])
+				ch := s.channel(result, int64(channel)*frame+fine)
+				if at, lost := (ch.origin+ch.samples.from)*int64(c.width), lost[fine*bound:][:ch.samples.len()]; some[fine] && c.wide {
+					takeLosses(s.wide[at:], c.width, lost)
 				} else if some[fine] {
-					takeLosses(ch.narrow, c.width, lost[fine*bound:])
+					takeLosses(s.narrow[at:], c.width, lost)
 				}
 			}
 			if clear(some); ctx.Err() != nil {
@@ -265,7 +287,7 @@ func (s *Sums) leaveOutGaps(ctx context.Context) error {
 
 // takeLosses lowers each cell's weight by its loss, and clears that.
 func takeLosses[T float32 | float64](cells []T, width int, lost []float64) {
-	for i, loss := range lost[:len(cells)/width] {
+	for i, loss := range lost {
 		if weight := &cells[(i+1)*width-1]; loss != 0 {
 			*weight, lost[i] = T(max(0, float64(*weight)-loss)), 0
 		}

@@ -10,159 +10,188 @@ import (
 	"unsafe"
 )
 
-func sumRuns(dst, values, masks unsafe.Pointer, ends []int32) {
+func sumRuns1(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from int, ends []int32) {
 	switch fft.Width() {
 	case 16:
-		sumRunsx16(dst, values, masks, ends)
+		sumRuns1x16(dst, values, back, masks, from, ends)
 	case 8:
-		sumRunsx8(dst, values, masks, ends)
+		sumRuns1x8(dst, values, back, masks, from, ends)
 	default:
-		sumRunsx1(dst, values, masks, ends)
+		sumRuns1x1(dst, values, back, masks, from, ends)
 	}
 }
 
-type vf16 = archsimd.Float32x16
+func sumRuns4(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from int, ends []int32) {
+	switch fft.Width() {
+	case 16:
+		sumRuns4x16(dst, values, back, masks, from, ends)
+	case 8:
+		sumRuns4x8(dst, values, back, masks, from, ends)
+	default:
+		sumRuns4x1(dst, values, back, masks, from, ends)
+	}
+}
 
 type vu16 = archsimd.Uint32x16
 
+type vf16 = archsimd.Float32x16
+
 //go:norace
 //go:nocheckptr
-func sumRunsx16(dst, values, masks unsafe.Pointer, ends []int32) {
-	constants := constantsx16
-	var sums [16]vf16
-	from := 0
-	for len(ends) > 0 {
-		some := ends[:min(len(ends), len(sums))]
-		for i, to := range some {
-			p, odd := unsafe.Add(values, 4*from), (int(to)-from)&15
-			last := unsafe.Add(values, 4*(int(to)-odd))
-			v1 := (*(*vu16)(last)).And((*(*vu16)(unsafe.Add(masks, -4*odd))))
-			v2 := v1.BitsToFloat32()
-			sum := v2
-			for ; p != last; p = unsafe.Add(p, 64) {
-				v3 := sum.Add((*(*vf16)(p)))
-				sum = v3
-			}
-			sums[i], from = sum, int(to)
+func sumRuns1x16(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from int, ends []int32) {
+	for _, to := range ends {
+		odd := (int(to) - from) & 15
+		last := unsafe.Add(values, 4*(int(to)-odd))
+		v1 := (*(*vu16)(unsafe.Add(masks, -4*odd)))
+		v2 := v1.And((*(*vu16)(last)))
+		v3 := v2.BitsToFloat32()
+		sum0 := v3
+		for p := unsafe.Add(values, 4*from); p != last; p = unsafe.Add(p, 64) {
+			v4 := sum0.Add((*(*vf16)(p)))
+			sum0 = v4
 		}
-		v4, v5, v6 := sums[0], sums[8], (*(*vu16)(constants))
-		v7, v8 := v4.ConcatPermute(v5, v6), (*(*vu16)(unsafe.Add(constants, 64)))
-		v9 := v4.ConcatPermute(v5, v8)
-		v10, v11, v12, v13 := v7.Add(v9), sums[4], sums[12], (*(*vu16)(unsafe.Add(constants, 128)))
-		v14, v15 := v11.ConcatPermute(v12, v13), (*(*vu16)(unsafe.Add(constants, 192)))
-		v16 := v11.ConcatPermute(v12, v15)
-		v17, v18 := v14.Add(v16), (*(*vu16)(unsafe.Add(constants, 256)))
-		v19, v20 := v10.ConcatPermute(v17, v18), (*(*vu16)(unsafe.Add(constants, 320)))
-		v21 := v10.ConcatPermute(v17, v20)
-		v22, v23, v24, v25 := v19.Add(v21), sums[2], sums[10], (*(*vu16)(unsafe.Add(constants, 384)))
-		v26, v27 := v23.ConcatPermute(v24, v25), (*(*vu16)(unsafe.Add(constants, 448)))
-		v28 := v23.ConcatPermute(v24, v27)
-		v29, v30, v31, v32 := v26.Add(v28), sums[6], sums[14], (*(*vu16)(unsafe.Add(constants, 512)))
-		v33, v34 := v30.ConcatPermute(v31, v32), (*(*vu16)(unsafe.Add(constants, 576)))
-		v35 := v30.ConcatPermute(v31, v34)
-		v36, v37 := v33.Add(v35), (*(*vu16)(unsafe.Add(constants, 640)))
-		v38, v39 := v29.ConcatPermute(v36, v37), (*(*vu16)(unsafe.Add(constants, 704)))
-		v40 := v29.ConcatPermute(v36, v39)
-		v41 := v38.Add(v40)
-		v42, v43 := v22.ToBits().InterleaveLoGrouped(v41.ToBits()).BitsToFloat32(), v22.ToBits().InterleaveHiGrouped(v41.ToBits()).BitsToFloat32()
-		v44, v45, v46, v47 := v42.Add(v43), sums[1], sums[9], (*(*vu16)(unsafe.Add(constants, 768)))
-		v48, v49 := v45.ConcatPermute(v46, v47), (*(*vu16)(unsafe.Add(constants, 832)))
-		v50 := v45.ConcatPermute(v46, v49)
-		v51, v52, v53, v54 := v48.Add(v50), sums[5], sums[13], (*(*vu16)(unsafe.Add(constants, 896)))
-		v55, v56 := v52.ConcatPermute(v53, v54), (*(*vu16)(unsafe.Add(constants, 960)))
-		v57 := v52.ConcatPermute(v53, v56)
-		v58, v59 := v55.Add(v57), (*(*vu16)(unsafe.Add(constants, 1024)))
-		v60, v61 := v51.ConcatPermute(v58, v59), (*(*vu16)(unsafe.Add(constants, 1088)))
-		v62 := v51.ConcatPermute(v58, v61)
-		v63, v64, v65, v66 := v60.Add(v62), sums[3], sums[11], (*(*vu16)(unsafe.Add(constants, 1152)))
-		v67, v68 := v64.ConcatPermute(v65, v66), (*(*vu16)(unsafe.Add(constants, 1216)))
-		v69 := v64.ConcatPermute(v65, v68)
-		v70, v71, v72, v73 := v67.Add(v69), sums[7], sums[15], (*(*vu16)(unsafe.Add(constants, 1280)))
-		v74, v75 := v71.ConcatPermute(v72, v73), (*(*vu16)(unsafe.Add(constants, 1344)))
-		v76 := v71.ConcatPermute(v72, v75)
-		v77, v78 := v74.Add(v76), (*(*vu16)(unsafe.Add(constants, 1408)))
-		v79, v80 := v70.ConcatPermute(v77, v78), (*(*vu16)(unsafe.Add(constants, 1472)))
-		v81 := v70.ConcatPermute(v77, v80)
-		v82 := v79.Add(v81)
-		v83, v84 := v63.ToBits().InterleaveLoGrouped(v82.ToBits()).BitsToFloat32(), v63.ToBits().InterleaveHiGrouped(v82.ToBits()).BitsToFloat32()
-		v85 := v83.Add(v84)
-		v86, v87 := v44.ToBits().InterleaveLoGrouped(v85.ToBits()).BitsToFloat32(), v44.ToBits().InterleaveHiGrouped(v85.ToBits()).BitsToFloat32()
-		v88 := v86.Add(v87)
-		(*(*vf16)(dst)) = v88
-		dst = unsafe.Add(dst, 64)
-		ends = ends[len(some):]
+		v5, v6 := sum0.ToBits().InterleaveLoGrouped(vf16{}.ToBits()).BitsToFloat32(), sum0.ToBits().InterleaveHiGrouped(vf16{}.ToBits()).BitsToFloat32()
+		v7, v8, v9 := v5.Add(v6), vf16{}.ToBits().InterleaveLoGrouped(vf16{}.ToBits()).BitsToFloat32(), vf16{}.ToBits().InterleaveHiGrouped(vf16{}.ToBits()).BitsToFloat32()
+		v10 := v8.Add(v9)
+		v11, v12 := v7.ToBits().InterleaveLoGrouped(v10.ToBits()).BitsToFloat32(), v7.ToBits().InterleaveHiGrouped(v10.ToBits()).BitsToFloat32()
+		v13 := v11.Add(v12)
+		v14, v15 := v13.GetLo(), v13.GetHi()
+		v16 := v14.Add(v15)
+		v17, v18 := v16.GetLo(), v16.GetHi()
+		v19 := v17.Add(v18)
+		(*(*archsimd.Float32x4)(dst)) = v19
+		dst, from = unsafe.Add(dst, 16), int(to)
 	}
 	archsimd.ClearAVXUpperBits()
 }
 
-var constantsx16 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
-	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
-	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
-	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
-	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
-	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
-	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
-	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
-	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
-	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
-	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
-	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
-	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
-	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
-})[0])
-
-type vf8 = archsimd.Float32x8
+//go:norace
+//go:nocheckptr
+func sumRuns4x16(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from int, ends []int32) {
+	for _, to := range ends {
+		odd := (int(to) - from) & 15
+		last := unsafe.Add(values, 4*(int(to)-odd))
+		v1 := (*(*vu16)(unsafe.Add(masks, -4*odd)))
+		v2 := v1.And((*(*vu16)(last)))
+		v3 := v2.BitsToFloat32()
+		sum0 := v3
+		v4 := unsafe.Add(last, -back)
+		v5 := v1.And((*(*vu16)(v4)))
+		v6 := v5.BitsToFloat32()
+		sum1 := v6
+		v7 := unsafe.Add(v4, -back)
+		v8 := v1.And((*(*vu16)(v7)))
+		v9 := v8.BitsToFloat32()
+		sum2 := v9
+		v10 := unsafe.Add(v7, -back)
+		v11 := v1.And((*(*vu16)(v10)))
+		v12 := v11.BitsToFloat32()
+		sum3 := v12
+		for p := unsafe.Add(values, 4*from); p != last; p = unsafe.Add(p, 64) {
+			v13 := sum0.Add((*(*vf16)(p)))
+			sum0 = v13
+			v14 := unsafe.Add(p, -back)
+			v15 := sum1.Add((*(*vf16)(v14)))
+			sum1 = v15
+			v16 := unsafe.Add(v14, -back)
+			v17 := sum2.Add((*(*vf16)(v16)))
+			sum2 = v17
+			v18 := unsafe.Add(v16, -back)
+			v19 := sum3.Add((*(*vf16)(v18)))
+			sum3 = v19
+		}
+		v20, v21 := sum0.ToBits().InterleaveLoGrouped(sum2.ToBits()).BitsToFloat32(), sum0.ToBits().InterleaveHiGrouped(sum2.ToBits()).BitsToFloat32()
+		v22, v23 := v20.Add(v21), sum1.ToBits().InterleaveLoGrouped(sum3.ToBits()).BitsToFloat32()
+		v24 := sum1.ToBits().InterleaveHiGrouped(sum3.ToBits()).BitsToFloat32()
+		v25 := v23.Add(v24)
+		v26, v27 := v22.ToBits().InterleaveLoGrouped(v25.ToBits()).BitsToFloat32(), v22.ToBits().InterleaveHiGrouped(v25.ToBits()).BitsToFloat32()
+		v28 := v26.Add(v27)
+		v29, v30 := v28.GetLo(), v28.GetHi()
+		v31 := v29.Add(v30)
+		v32, v33 := v31.GetLo(), v31.GetHi()
+		v34 := v32.Add(v33)
+		(*(*archsimd.Float32x4)(dst)) = v34
+		dst, from = unsafe.Add(dst, 16), int(to)
+	}
+	archsimd.ClearAVXUpperBits()
+}
 
 type vu8 = archsimd.Uint32x8
 
+type vf8 = archsimd.Float32x8
+
 //go:norace
 //go:nocheckptr
-func sumRunsx8(dst, values, masks unsafe.Pointer, ends []int32) {
-	var sums [8]vf8
-	from := 0
-	for len(ends) > 0 {
-		some := ends[:min(len(ends), len(sums))]
-		for i, to := range some {
-			p, odd := unsafe.Add(values, 4*from), (int(to)-from)&7
-			last := unsafe.Add(values, 4*(int(to)-odd))
-			v1 := (*(*vu8)(last)).And((*(*vu8)(unsafe.Add(masks, -4*odd))))
-			v2 := v1.BitsToFloat32()
-			sum := v2
-			for ; p != last; p = unsafe.Add(p, 32) {
-				v3 := sum.Add((*(*vf8)(p)))
-				sum = v3
-			}
-			sums[i], from = sum, int(to)
+func sumRuns1x8(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from int, ends []int32) {
+	for _, to := range ends {
+		odd := (int(to) - from) & 7
+		last := unsafe.Add(values, 4*(int(to)-odd))
+		v1 := (*(*vu8)(unsafe.Add(masks, -4*odd)))
+		v2 := v1.And((*(*vu8)(last)))
+		v3 := v2.BitsToFloat32()
+		sum0 := v3
+		for p := unsafe.Add(values, 4*from); p != last; p = unsafe.Add(p, 32) {
+			v4 := sum0.Add((*(*vf8)(p)))
+			sum0 = v4
 		}
-		v4, v5 := sums[0], sums[4]
-		v6, v7 := v4.ConcatPermute128Scalars(0, 2, v5), v4.ConcatPermute128Scalars(1, 3, v5)
-		v8, v9, v10 := v6.Add(v7), sums[2], sums[6]
-		v11, v12 := v9.ConcatPermute128Scalars(0, 2, v10), v9.ConcatPermute128Scalars(1, 3, v10)
+		v5, v6 := sum0.ToBits().InterleaveLoGrouped(vf8{}.ToBits()).BitsToFloat32(), sum0.ToBits().InterleaveHiGrouped(vf8{}.ToBits()).BitsToFloat32()
+		v7, v8, v9 := v5.Add(v6), vf8{}.ToBits().InterleaveLoGrouped(vf8{}.ToBits()).BitsToFloat32(), vf8{}.ToBits().InterleaveHiGrouped(vf8{}.ToBits()).BitsToFloat32()
+		v10 := v8.Add(v9)
+		v11, v12 := v7.ToBits().InterleaveLoGrouped(v10.ToBits()).BitsToFloat32(), v7.ToBits().InterleaveHiGrouped(v10.ToBits()).BitsToFloat32()
 		v13 := v11.Add(v12)
-		v14, v15 := v8.ToBits().InterleaveLoGrouped(v13.ToBits()).BitsToFloat32(), v8.ToBits().InterleaveHiGrouped(v13.ToBits()).BitsToFloat32()
-		v16, v17, v18 := v14.Add(v15), sums[1], sums[5]
-		v19, v20 := v17.ConcatPermute128Scalars(0, 2, v18), v17.ConcatPermute128Scalars(1, 3, v18)
-		v21, v22, v23 := v19.Add(v20), sums[3], sums[7]
-		v24, v25 := v22.ConcatPermute128Scalars(0, 2, v23), v22.ConcatPermute128Scalars(1, 3, v23)
-		v26 := v24.Add(v25)
-		v27, v28 := v21.ToBits().InterleaveLoGrouped(v26.ToBits()).BitsToFloat32(), v21.ToBits().InterleaveHiGrouped(v26.ToBits()).BitsToFloat32()
-		v29 := v27.Add(v28)
-		v30, v31 := v16.ToBits().InterleaveLoGrouped(v29.ToBits()).BitsToFloat32(), v16.ToBits().InterleaveHiGrouped(v29.ToBits()).BitsToFloat32()
-		v32 := v30.Add(v31)
-		(*(*vf8)(dst)) = v32
-		dst = unsafe.Add(dst, 32)
-		ends = ends[len(some):]
+		v14, v15 := v13.GetLo(), v13.GetHi()
+		v16 := v14.Add(v15)
+		(*(*archsimd.Float32x4)(dst)) = v16
+		dst, from = unsafe.Add(dst, 16), int(to)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func sumRuns4x8(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from int, ends []int32) {
+	for _, to := range ends {
+		odd := (int(to) - from) & 7
+		last := unsafe.Add(values, 4*(int(to)-odd))
+		v1 := (*(*vu8)(unsafe.Add(masks, -4*odd)))
+		v2 := v1.And((*(*vu8)(last)))
+		v3 := v2.BitsToFloat32()
+		sum0 := v3
+		v4 := unsafe.Add(last, -back)
+		v5 := v1.And((*(*vu8)(v4)))
+		v6 := v5.BitsToFloat32()
+		sum1 := v6
+		v7 := unsafe.Add(v4, -back)
+		v8 := v1.And((*(*vu8)(v7)))
+		v9 := v8.BitsToFloat32()
+		sum2 := v9
+		v10 := unsafe.Add(v7, -back)
+		v11 := v1.And((*(*vu8)(v10)))
+		v12 := v11.BitsToFloat32()
+		sum3 := v12
+		for p := unsafe.Add(values, 4*from); p != last; p = unsafe.Add(p, 32) {
+			v13 := sum0.Add((*(*vf8)(p)))
+			sum0 = v13
+			v14 := unsafe.Add(p, -back)
+			v15 := sum1.Add((*(*vf8)(v14)))
+			sum1 = v15
+			v16 := unsafe.Add(v14, -back)
+			v17 := sum2.Add((*(*vf8)(v16)))
+			sum2 = v17
+			v18 := unsafe.Add(v16, -back)
+			v19 := sum3.Add((*(*vf8)(v18)))
+			sum3 = v19
+		}
+		v20, v21 := sum0.ToBits().InterleaveLoGrouped(sum2.ToBits()).BitsToFloat32(), sum0.ToBits().InterleaveHiGrouped(sum2.ToBits()).BitsToFloat32()
+		v22, v23 := v20.Add(v21), sum1.ToBits().InterleaveLoGrouped(sum3.ToBits()).BitsToFloat32()
+		v24 := sum1.ToBits().InterleaveHiGrouped(sum3.ToBits()).BitsToFloat32()
+		v25 := v23.Add(v24)
+		v26, v27 := v22.ToBits().InterleaveLoGrouped(v25.ToBits()).BitsToFloat32(), v22.ToBits().InterleaveHiGrouped(v25.ToBits()).BitsToFloat32()
+		v28 := v26.Add(v27)
+		v29, v30 := v28.GetLo(), v28.GetHi()
+		v31 := v29.Add(v30)
+		(*(*archsimd.Float32x4)(dst)) = v31
+		dst, from = unsafe.Add(dst, 16), int(to)
 	}
 	archsimd.ClearAVXUpperBits()
 }

@@ -9,42 +9,83 @@ import (
 	"unsafe"
 )
 
-func sumRuns(dst, values, masks unsafe.Pointer, ends []int32) {
-	sumRunsx4(dst, values, masks, ends)
+func sumRuns1(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from int, ends []int32) {
+	sumRuns1x4(dst, values, back, masks, from, ends)
 }
 
-type vf4 = archsimd.Float32x4
+func sumRuns4(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from int, ends []int32) {
+	sumRuns4x4(dst, values, back, masks, from, ends)
+}
 
 type vu4 = archsimd.Uint32x4
 
+type vf4 = archsimd.Float32x4
+
 //go:norace
 //go:nocheckptr
-func sumRunsx4(dst, values, masks unsafe.Pointer, ends []int32) {
-	var sums [4]vf4
-	from := 0
-	for len(ends) > 0 {
-		some := ends[:min(len(ends), len(sums))]
-		for i, to := range some {
-			p, odd := unsafe.Add(values, 4*from), (int(to)-from)&3
-			last := unsafe.Add(values, 4*(int(to)-odd))
-			v1 := (*(*vu4)(last)).And((*(*vu4)(unsafe.Add(masks, -4*odd))))
-			v2 := v1.BitsToFloat32()
-			sum := v2
-			for ; p != last; p = unsafe.Add(p, 16) {
-				v3 := sum.Add((*(*vf4)(p)))
-				sum = v3
-			}
-			sums[i], from = sum, int(to)
+func sumRuns1x4(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from int, ends []int32) {
+	for _, to := range ends {
+		odd := (int(to) - from) & 3
+		last := unsafe.Add(values, 4*(int(to)-odd))
+		v1 := (*(*vu4)(unsafe.Add(masks, -4*odd)))
+		v2 := v1.And((*(*vu4)(last)))
+		v3 := v2.BitsToFloat32()
+		sum0 := v3
+		for p := unsafe.Add(values, 4*from); p != last; p = unsafe.Add(p, 16) {
+			v4 := sum0.Add((*(*vf4)(p)))
+			sum0 = v4
 		}
-		v4, v5 := sums[0], sums[2]
-		v6, v7 := v4.ToBits().InterleaveLo(v5.ToBits()).BitsToFloat32(), v4.ToBits().InterleaveHi(v5.ToBits()).BitsToFloat32()
-		v8, v9, v10 := v6.Add(v7), sums[1], sums[3]
-		v11, v12 := v9.ToBits().InterleaveLo(v10.ToBits()).BitsToFloat32(), v9.ToBits().InterleaveHi(v10.ToBits()).BitsToFloat32()
+		v5, v6 := sum0.ToBits().InterleaveLo(vf4{}.ToBits()).BitsToFloat32(), sum0.ToBits().InterleaveHi(vf4{}.ToBits()).BitsToFloat32()
+		v7, v8, v9 := v5.Add(v6), vf4{}.ToBits().InterleaveLo(vf4{}.ToBits()).BitsToFloat32(), vf4{}.ToBits().InterleaveHi(vf4{}.ToBits()).BitsToFloat32()
+		v10 := v8.Add(v9)
+		v11, v12 := v7.ToBits().InterleaveLo(v10.ToBits()).BitsToFloat32(), v7.ToBits().InterleaveHi(v10.ToBits()).BitsToFloat32()
 		v13 := v11.Add(v12)
-		v14, v15 := v8.ToBits().InterleaveLo(v13.ToBits()).BitsToFloat32(), v8.ToBits().InterleaveHi(v13.ToBits()).BitsToFloat32()
-		v16 := v14.Add(v15)
-		(*(*vf4)(dst)) = v16
-		dst = unsafe.Add(dst, 16)
-		ends = ends[len(some):]
+		(*(*archsimd.Float32x4)(dst)) = v13
+		dst, from = unsafe.Add(dst, 16), int(to)
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func sumRuns4x4(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from int, ends []int32) {
+	for _, to := range ends {
+		odd := (int(to) - from) & 3
+		last := unsafe.Add(values, 4*(int(to)-odd))
+		v1 := (*(*vu4)(unsafe.Add(masks, -4*odd)))
+		v2 := v1.And((*(*vu4)(last)))
+		v3 := v2.BitsToFloat32()
+		sum0 := v3
+		v4 := unsafe.Add(last, -back)
+		v5 := v1.And((*(*vu4)(v4)))
+		v6 := v5.BitsToFloat32()
+		sum1 := v6
+		v7 := unsafe.Add(v4, -back)
+		v8 := v1.And((*(*vu4)(v7)))
+		v9 := v8.BitsToFloat32()
+		sum2 := v9
+		v10 := unsafe.Add(v7, -back)
+		v11 := v1.And((*(*vu4)(v10)))
+		v12 := v11.BitsToFloat32()
+		sum3 := v12
+		for p := unsafe.Add(values, 4*from); p != last; p = unsafe.Add(p, 16) {
+			v13 := sum0.Add((*(*vf4)(p)))
+			sum0 = v13
+			v14 := unsafe.Add(p, -back)
+			v15 := sum1.Add((*(*vf4)(v14)))
+			sum1 = v15
+			v16 := unsafe.Add(v14, -back)
+			v17 := sum2.Add((*(*vf4)(v16)))
+			sum2 = v17
+			v18 := unsafe.Add(v16, -back)
+			v19 := sum3.Add((*(*vf4)(v18)))
+			sum3 = v19
+		}
+		v20, v21 := sum0.ToBits().InterleaveLo(sum2.ToBits()).BitsToFloat32(), sum0.ToBits().InterleaveHi(sum2.ToBits()).BitsToFloat32()
+		v22, v23, v24 := v20.Add(v21), sum1.ToBits().InterleaveLo(sum3.ToBits()).BitsToFloat32(), sum1.ToBits().InterleaveHi(sum3.ToBits()).BitsToFloat32()
+		v25 := v23.Add(v24)
+		v26, v27 := v22.ToBits().InterleaveLo(v25.ToBits()).BitsToFloat32(), v22.ToBits().InterleaveHi(v25.ToBits()).BitsToFloat32()
+		v28 := v26.Add(v27)
+		(*(*archsimd.Float32x4)(dst)) = v28
+		dst, from = unsafe.Add(dst, 16), int(to)
 	}
 }

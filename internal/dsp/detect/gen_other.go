@@ -8,6 +8,10 @@ import (
 	"unsafe"
 )
 
-func sumRuns(dst, values, masks unsafe.Pointer, ends []int32) {
-	sumRunsx1(dst, values, masks, ends)
+func sumRuns1(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from int, ends []int32) {
+	sumRuns1x1(dst, values, back, masks, from, ends)
+}
+
+func sumRuns4(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from int, ends []int32) {
+	sumRuns4x1(dst, values, back, masks, from, ends)
 }

@@ -9,32 +9,65 @@ import (
 	"unsafe"
 )
 
-type vf1 = onelane.Float32s
-
 type vu1 = onelane.Uint32s
+
+type vf1 = onelane.Float32s
 
 //go:norace
 //go:nocheckptr
-func sumRunsx1(dst, values, masks unsafe.Pointer, ends []int32) {
-	var sums [1]vf1
-	from := 0
-	for len(ends) > 0 {
-		some := ends[:min(len(ends), len(sums))]
-		for i, to := range some {
-			p, odd := unsafe.Add(values, 4*from), (int(to)-from)&0
-			last := unsafe.Add(values, 4*(int(to)-odd))
-			v1 := (*(*vu1)(last)) & (*(*vu1)(unsafe.Add(masks, -4*odd)))
-			v2 := v1.BitsToFloat32()
-			sum := v2
-			for ; p != last; p = unsafe.Add(p, 4) {
-				v3 := sum + (*(*vf1)(p))
-				sum = v3
-			}
-			sums[i], from = sum, int(to)
+func sumRuns1x1(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from int, ends []int32) {
+	for _, to := range ends {
+		odd := (int(to) - from) & 0
+		last := unsafe.Add(values, 4*(int(to)-odd))
+		v1 := (*(*vu1)(unsafe.Add(masks, -4*odd)))
+		v2 := v1 & (*(*vu1)(last))
+		v3 := v2.BitsToFloat32()
+		sum0 := v3
+		for p := unsafe.Add(values, 4*from); p != last; p = unsafe.Add(p, 4) {
+			v4 := sum0 + (*(*vf1)(p))
+			sum0 = v4
 		}
-		v4 := sums[0]
-		(*(*vf1)(dst)) = v4
-		dst = unsafe.Add(dst, 4)
-		ends = ends[len(some):]
+		*(*[4]vf1)(dst) = [4]vf1{sum0}
+		dst, from = unsafe.Add(dst, 16), int(to)
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func sumRuns4x1(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from int, ends []int32) {
+	for _, to := range ends {
+		odd := (int(to) - from) & 0
+		last := unsafe.Add(values, 4*(int(to)-odd))
+		v1 := (*(*vu1)(unsafe.Add(masks, -4*odd)))
+		v2 := v1 & (*(*vu1)(last))
+		v3 := v2.BitsToFloat32()
+		sum0 := v3
+		v4 := unsafe.Add(last, -back)
+		v5 := v1 & (*(*vu1)(v4))
+		v6 := v5.BitsToFloat32()
+		sum1 := v6
+		v7 := unsafe.Add(v4, -back)
+		v8 := v1 & (*(*vu1)(v7))
+		v9 := v8.BitsToFloat32()
+		sum2 := v9
+		v10 := unsafe.Add(v7, -back)
+		v11 := v1 & (*(*vu1)(v10))
+		v12 := v11.BitsToFloat32()
+		sum3 := v12
+		for p := unsafe.Add(values, 4*from); p != last; p = unsafe.Add(p, 4) {
+			v13 := sum0 + (*(*vf1)(p))
+			sum0 = v13
+			v14 := unsafe.Add(p, -back)
+			v15 := sum1 + (*(*vf1)(v14))
+			sum1 = v15
+			v16 := unsafe.Add(v14, -back)
+			v17 := sum2 + (*(*vf1)(v16))
+			sum2 = v17
+			v18 := unsafe.Add(v16, -back)
+			v19 := sum3 + (*(*vf1)(v18))
+			sum3 = v19
+		}
+		*(*[4]vf1)(dst) = [4]vf1{sum0, sum1, sum2, sum3}
+		dst, from = unsafe.Add(dst, 16), int(to)
 	}
 }

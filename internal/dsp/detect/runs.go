@@ -10,15 +10,33 @@ import (
 
 //go:generate go run ./gen
 
-// MostRun is the most values whose sum SumRuns gives to within 1e-6.
-const MostRun = 1024
+// mostRun is the most values whose sum a kernel gives to within 1e-6.
+const mostRun = 1024
 
 var runMasks = append(slices.Repeat([]uint32{math.MaxUint32}, fft.Lanes), make([]uint32, fft.Lanes)...)
 
-// SumRuns sets dst[i] to the sum of the values from the end before up to ends[i]. The ends
-// must be in order. The capacity of dst must reach a multiple of fft.Lanes, and that of
-// values must reach fft.Lanes past the last end.
-func SumRuns(dst, values []float32, ends []int32) {
-	dst, values = dst[:fft.CeilDiv(len(ends), fft.Lanes)*fft.Lanes], values[:ends[len(ends)-1]+fft.Lanes]
-	sumRuns(unsafe.Pointer(&dst[0]), unsafe.Pointer(&values[0]), unsafe.Pointer(&runMasks[fft.Lanes]), ends)
+// Planes holds some consecutive frames of a channel: all of one product, and then of the next.
+type Planes struct {
+	Frames, Products int
+	Values           []float32
+}
+
+// PlaneLength returns how many values lie from one plane to the next. Kernels read past the last frame.
+func PlaneLength(frames int) int { return frames + fft.Lanes }
+
+func (p *Planes) plane(product int) []float32 {
+	return p.Values[product*PlaneLength(p.Frames):][:p.Frames]
+}
+
+// sumRuns sets dst[i] to the sums of the products, from the end before up to ends[i]. The first
+// run starts at from, and the ends are in order.
+func (p *Planes) sumRuns(dst [][4]float32, from int, ends []int32) {
+	kernel, length := sumRuns1, PlaneLength(p.Frames)
+	if p.Products == 4 {
+		kernel = sumRuns4
+	}
+	if from < 0 || int(ends[len(ends)-1]) > p.Frames || len(dst) < len(ends) || len(p.Values) < p.Products*length {
+		panic("detect: runs outside their planes")
+	}
+	kernel(unsafe.Pointer(&dst[0]), unsafe.Pointer(&p.Values[0]), -4*length, unsafe.Pointer(&runMasks[fft.Lanes]), from, ends)
 }

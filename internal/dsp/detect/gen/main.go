@@ -1,32 +1,59 @@
-// Command gen writes the kernel of package detect.
+// Command gen writes the kernels of package detect.
 package main
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft/emit"
 )
 
-func main() { emit.Main("detect", sumRuns) }
+func main() {
+	emit.Main("detect", func(e *emit.Emitter) {
+		sumRuns(e, 1)
+		sumRuns(e, 4)
+	})
+}
 
-// sumRuns emits the kernel of SumRuns. masks points just past some words of all ones, to as many zeros.
-func sumRuns(e *emit.Emitter) {
-	e.Kernel("sumRuns", "dst, values, masks unsafe.Pointer, ends []int32", func() {
-		e.Line("var sums [%d]Vf\nfrom := 0", e.Lanes)
-		e.Block("for len(ends) > 0", func() {
-			e.Line("some := ends[:min(len(ends), len(sums))]")
-			e.Block("for i, to := range some", func() {
-				e.Line("p, odd := unsafe.Add(values, 4*from), (int(to)-from)&%d", e.Lanes-1)
-				e.Line("last := unsafe.Add(values, 4*(int(to)-odd))")
-				e.Line("sum := %s", e.Op("BitsToFloat32", e.Op("And", emit.Mem("Vu", "last", 0), emit.Mem("Vu", "unsafe.Add(masks, -4*odd)", 0))))
-				e.Block(fmt.Sprintf("for ; p != last; p = unsafe.Add(p, %d)", e.Bytes()), func() {
-					e.Line("sum = %s", e.Op("Add", "sum", emit.Mem("Vf", "p", 0)))
-				})
-				e.Line("sums[i], from = sum, int(to)")
+// sumRuns emits a kernel that sets four float32s at dst for each of ends. They are the sums of each
+// plane of values, from the end before. Planes are -back bytes apart, and missing ones count as zero.
+// masks points just past some words of all ones, to as many zeros.
+func sumRuns(e *emit.Emitter, planes int) {
+	e.Kernel(fmt.Sprint("sumRuns", planes), "dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from int, ends []int32", func() {
+		e.Block("for _, to := range ends", func() {
+			e.Line("odd := (int(to) - from) & %d", e.Lanes-1)
+			e.Line("last := unsafe.Add(values, 4*(int(to)-odd))")
+			sums := [4]string{"Vf{}", "Vf{}", "Vf{}", "Vf{}"}
+			mask, plane := e.Let("%s", emit.Mem("Vu", "unsafe.Add(masks, -4*odd)", 0)), e.Legs("last", "back")
+			for i := range planes {
+				sums[i] = fmt.Sprint("sum", i)
+				e.Line("%s := %s", sums[i], e.Op("BitsToFloat32", e.Op("And", mask, emit.Mem("Vu", plane(i), 0))))
+			}
+			e.Block(fmt.Sprintf("for p := unsafe.Add(values, 4*from); p != last; p = unsafe.Add(p, %d)", e.Bytes()), func() {
+				plane := e.Legs("p", "back")
+				for i, sum := range sums[:planes] {
+					e.Line("%s = %s", sum, e.Op("Add", sum, emit.Mem("Vf", plane(i), 0)))
+				}
 			})
-			e.Line("%s = %s", emit.Mem("Vf", "dst", 0), e.Reduce("Add", func(i int) string { return e.Let("sums[%d]", i) }))
-			e.Step(e.Bytes(), "dst")
-			e.Line("ends = ends[len(some):]")
+			storeTotals(e, sums, planes)
+			e.Line("dst, from = unsafe.Add(dst, 16), int(to)")
 		})
 	})
+}
+
+// storeTotals stores the sum of the lanes of each of four vectors.
+func storeTotals(e *emit.Emitter, sums [4]string, planes int) {
+	if e.Lanes == 1 {
+		e.Line("*(*[4]Vf)(dst) = [4]Vf{%s}", strings.Join(sums[:planes], ", "))
+		return
+	}
+	fold := func(a, b string, bit int) string {
+		a, b = e.Exchange(a, b, bit)
+		return e.Op("Add", a, b)
+	}
+	total := fold(fold(sums[0], sums[2], 2), fold(sums[1], sums[3], 2), 1)
+	for lanes := e.Lanes; lanes > 4; lanes /= 2 {
+		total = e.Op("Add", e.Op("GetLo", total), e.Op("GetHi", total))
+	}
+	e.Line("%s = %s", emit.Mem("archsimd.Float32x4", "dst", 0), total)
 }

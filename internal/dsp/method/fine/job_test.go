@@ -109,7 +109,9 @@ func (j job) build() (*program, error) {
 		for _, g := range j.gaps {
 			g.Clear(j.input.Data, j.input.Meta.Range(0, j.input.Meta.Samples), j.input.Meta.Coding.Plain().Bytes(1))
 		}
-		if err := r.SetGaps(func(_ context.Context, box signal.Box) ([]signal.Gap, error) { return signal.ClipGaps(nil, j.gaps, box), nil }); err != nil {
+		if err := r.SetGaps(func(_ context.Context, box signal.Box) ([]signal.Gap, error) {
+			return signal.ClipGaps(nil, j.gaps, box), nil
+		}); err != nil {
 			return nil, err
 		}
 	}

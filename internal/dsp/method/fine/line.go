@@ -21,7 +21,7 @@ var (
 const (
 	firstRadix = 8
 	// cachedBytes is the most that several passes work on within a level-1 cache.
-	cachedBytes = 16 << 10
+	cachedBytes = 24 << 10
 )
 
 var passes = [...]func(p, twiddles unsafe.Pointer, back, spans int){2: pass2, 3: pass3, 4: pass4, 5: pass5, 6: pass6, 8: pass8}
@@ -52,7 +52,12 @@ type level struct {
 }
 
 // lineBytes returns the size of the buffer in which a line works.
-func lineBytes(length int) int { return 8*length + firstRadix*fft.VecBytes }
+func lineBytes(length int) int {
+	if 8*length <= cachedBytes {
+		return 8 * length
+	}
+	return 8*length + firstRadix*fft.VecBytes
+}
 
 // newLine plans transforms whose rows end with bins that are spacing apart. The length is
 // 2^a 3^b 5^c times 256*spacing.
@@ -130,8 +135,12 @@ func twiddles(radix, rows int) unsafe.Pointer {
 
 // finish does all but the first pass.
 func (l *line) finish(p unsafe.Pointer) {
-	for k := range firstRadix {
-		split(l.levels, unsafe.Add(p, k*l.pitch), 1)
+	if l.pitch == l.length { // it has no padding
+		split(l.levels, p, firstRadix)
+	} else {
+		for k := range firstRadix {
+			split(l.levels, unsafe.Add(p, k*l.pitch), 1)
+		}
 	}
 	squares(p, l.squares)
 }

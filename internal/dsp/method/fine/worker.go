@@ -18,8 +18,8 @@ import (
 // binsBytes returns the size of a channel's bins, for a block of some frames.
 func binsBytes(frames int) int { return 8*frames*5/4 + fft.VecBytes }
 
-// planeBytes returns the size of one product of a block's frames, with room for kernels to read past them.
-func planeBytes(frames int) int { return 4 * (frames + fft.Lanes) }
+// planeBytes returns the size of one product of a block's frames.
+func planeBytes(frames int) int { return 4 * detect.PlaneLength(frames) }
 
 // A worker does one task of the first stage.
 type worker struct {
@@ -35,7 +35,7 @@ type worker struct {
 	// These have each polarisation in turn. Bins and voltages have their real and
 	// imaginary parts swapped, so that a forward transform inverts.
 	spectrum, bins, voltages []byte
-	planes                   []float32 // each product of a block's frames
+	planes                   detect.Planes
 
 	// held names the block of a series that is in spectrum, and has the energy that it should have.
 	held struct {
@@ -43,8 +43,6 @@ type worker struct {
 		energy       float64
 	}
 	terms [5]float64
-	ends []int32
-	runs []float32
 
 	tamper func(step string, buffer []byte)
 }
@@ -54,8 +52,8 @@ func newWorker(p *program, task flow.Task, env flow.Env) *worker {
 	w := &worker{
 		tables: t, sums: p.Begin(task, env), random: proof.Rand(p.seed, task.Index), pols: pols, waits: make([]int, t.bands),
 		spectrum: env.Scratch(pols * lineBytes(t.length())), bins: env.Scratch(pols * binsBytes(t.frames)),
-		voltages: env.Scratch(pols * lineBytes(2*t.frames)), planes: signal.As[float32](env.Scratch(p.Products * planeBytes(t.frames))),
-		runs: make([]float32, t.frames/detect.MostRun+2*fft.Lanes), tamper: p.tamper,
+		voltages: env.Scratch(pols * lineBytes(2*t.frames)), tamper: p.tamper,
+		planes: detect.Planes{Frames: t.frames, Products: p.Products, Values: signal.As[float32](env.Scratch(p.Products * planeBytes(t.frames)))},
 	}
 	// Their padding counts in their energies.
 	clear(w.spectrum)
@@ -243,50 +241,22 @@ func (w *worker) detect(ch *channel, input int, frame int64, from, to int) error
 		l.finish(dst)
 	}
 	w.show("voltages", w.voltages)
-	plane := planeBytes(w.frames) / 4
-	kernel, count := power1, len(w.planes)/plane
-	if count == 4 {
+	kernel := power1
+	if w.planes.Products == 4 {
 		kernel = products
 	} else if w.pols == 2 {
 		kernel = power2
 	}
-	kernel(address(w.planes), -4*plane, address(w.voltages), -size, w.samples)
-
-	var planes [4][]float32
-	var kept, all float64
-	for i := range count {
-		if planes[i] = w.planes[i*plane:][from:to]; i < 2 {
-			inner, whole := w.total(w.planes[i*plane:], from, to)
-			kept, all = kept+inner, all+whole
-		}
-	}
-	if want := fft.Energy(fft.Vecs(w.bins)) * float64(l.length); !detect.Agree(all, want, want) {
-		if err := detect.Finite(float64(float32(want))); err != nil {
+	kernel(address(w.planes.Values), -planeBytes(w.frames), address(w.voltages), -size, w.samples)
+	w.show("planes", signal.As[byte](w.planes.Values))
+	power := w.sums.Add(ch.result, input*w.layout.channels+ch.fine, frame, &w.planes, from, to)
+	if want := fft.Energy(fft.Vecs(w.bins)) * float64(l.length); !detect.Agree(power, want, want) {
+		if err := detect.Finite(power + float64(float32(want))); err != nil {
 			return err
 		}
-		return proof.Failed("a block of a channel with an energy of %g had a power of %g", want, all)
+		return proof.Failed("a block of a channel with an energy of %g had a power of %g", want, power)
 	}
-	w.sums.Add(ch.result, input*w.layout.channels+ch.fine, frame, planes[:count], kept)
 	return nil
-}
-
-// total returns the sum of the frames [from, to) of a plane, and that of all of them.
-func (w *worker) total(plane []float32, from, to int) (inner, all float64) {
-	w.ends = w.ends[:0]
-	at := 0
-	for _, end := range [...]int{from, to, w.frames} {
-		for at < end {
-			at = min(at+detect.MostRun, end)
-			w.ends = append(w.ends, int32(at))
-		}
-	}
-	detect.SumRuns(w.runs, plane, w.ends)
-	for i, end := range w.ends {
-		if all += float64(w.runs[i]); int(end) > from && int(end) <= to {
-			inner += float64(w.runs[i])
-		}
-	}
-	return inner, all
 }
 
 func (w *worker) show(step string, buffer []byte) {

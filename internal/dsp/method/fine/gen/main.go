@@ -105,7 +105,9 @@ func (g gen) fromSamples(name string, bytes int, load func(p string) emit.Cx) {
 }
 
 // addPower returns sum + |x|^2. An empty sum is zero.
-func (g gen) addPower(sum string, x emit.Cx) string { return g.addTimes(g.addTimes(sum, x.Re, x.Re), x.Im, x.Im) }
+func (g gen) addPower(sum string, x emit.Cx) string {
+	return g.addTimes(g.addTimes(sum, x.Re, x.Re), x.Im, x.Im)
+}
 
 func (g gen) addTimes(sum, a, b string) string {
 	if sum == "" {
