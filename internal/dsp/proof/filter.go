@@ -41,8 +41,10 @@ func NewFilter(c *bank.Convolver, centre float64, gain func(f float64) float64, 
 func (f *Filter) Dechirp(dst, src, work []fft.Vec, p bank.Phase) error {
 	before := f.view(src)
 	sums := f.Convolver.Dechirp(dst, src, work, f.shape, p)
-	after := f.view(dst)
+	return f.compare(before, f.view(dst), sums, p)
+}
 
+func (f *Filter) compare(before, after view, sums bank.Sums, p bank.Phase) error {
 	x := f.frequency
 	factor := complex(f.gain, 0) * bank.Phasor(p.Constant+p.Slope*x+p.Curve*x*x/(1+p.Skew*x))
 	largest := math.Sqrt(float64(f.Len())) * (math.Sqrt(after.energy) + cmplx.Abs(factor)*math.Sqrt(before.energy))
