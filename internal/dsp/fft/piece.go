@@ -6,6 +6,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
+// PieceVecs is the most Vecs in a Piece.
+const PieceVecs = leafVecs
+
 // Piece is a part of a Row's spectrum that fits the level-1 cache. Lanes that
 // stand for no bin must stay zero; the methods see to that.
 type Piece struct {

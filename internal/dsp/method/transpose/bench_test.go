@@ -122,7 +122,8 @@ func BenchmarkStages(b *testing.B) {
 		{"four DMs", dedisperse(recipe.Trim, 1, 2, 3, 4), 1 << 26, 1, 64},
 		{"fft", recipe.Args{Op: recipe.FFT}, 1 << 26, 1, 64},
 		{"ifft", recipe.Args{Op: recipe.IFFT}, 1 << 26, 1, 64},
-		{"prime", dedisperse(recipe.Wrap, 1), 1<<24 - 3, 1, 64},
+		{"prime fft", recipe.Args{Op: recipe.FFT}, 15<<20 + 7, 1, 64},
+		{"prime", dedisperse(recipe.Wrap, 1), 15<<20 + 7, 1, 64},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			benchmark(b, plan(b, c.args, signal.ComplexInt8, c.samples, c.nchan, flow.Shape{Tasks: c.tasks}))

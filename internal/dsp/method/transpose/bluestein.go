@@ -12,8 +12,8 @@ import (
 //
 //	X[k] = c[k] sum (x[n] c[n]) conj(c[k-n])
 //
-// which is a convolution, and so a filter of any smooth length from 2L-1 up. The
-// kernel conj(c) travels beside the data as series 0, and is transformed with it.
+// which is a convolution, and so a filter of a smooth length a little over 2L. The
+// spectrum of its kernel conj(c) has a formula (kernel.go).
 //
 // A filter needs two such convolutions. Between them the spectrum lies in the
 // same panels as the samples did, and the two factors c[k] cancel.
@@ -31,6 +31,7 @@ const (
 const (
 	sweepSeconds    = 1.5e-9
 	responseSeconds = 4e-9
+	kernelSeconds   = 4e-9
 )
 
 func (p *program) planBluestein() {
@@ -42,17 +43,17 @@ func (p *program) planBluestein() {
 		parts = 2
 	}
 	p.gatherAs(theSignal, p.panels.times(parts))
-	first := p.newExchange(m, 1+p.width*parts, signal.Complex64)
+	first := p.newExchange(m, p.width*parts, signal.Complex64)
 	p.add("columns", p.panels, func(t *task) func() error { return t.sendSwept(first, sign, parts) })
-	results, lastSign := p.addConvolution(first), sign
+	results, lastSign := p.addConvolution(first, sign), sign
 
 	if r.Args.Op != recipe.FFT && r.Args.Op != recipe.IFFT {
 		if r.Response != nil {
 			p.gatherAs(theResponse, p.panels)
 		}
-		spectra, second := results, p.newExchange(m, 1+len(r.Results)*p.width, signal.Complex64)
+		spectra, second := results, p.newExchange(m, len(r.Results)*p.width, signal.Complex64)
 		p.add("respond", p.panels, func(t *task) func() error { return t.respond(spectra, second, parts) })
-		results, lastSign = p.addConvolution(second), inverseSign
+		results, lastSign = p.addConvolution(second, inverseSign), inverseSign
 	}
 	gain := 1.0
 	if lastSign == inverseSign {
@@ -74,38 +75,19 @@ func (t *task) eachRun(panel []complex64, visit func(run []complex64, n, at int)
 	clear(panel[at:])
 }
 
+// sweepRun is the most numbers in a call of fft.Sweep. Then the phases start afresh, before their errors show.
+const sweepRun = 1 << 14
+
 // sweep multiplies run[i] by gain * c[n+i].
 func sweep(run []complex64, n int, sign, length int64, gain float64) {
-	const stretch = 1 << 14           // then the phases start afresh, before their errors show
 	turn := func(a, b int) fft.Turn { // sign a b / (2 length), reduced exactly
 		hi, lo := bits.Mul64(uint64(a), uint64(b))
 		return fft.Ratio(sign*int64(bits.Rem64(hi, lo, uint64(2*length))), 2*length)
 	}
-	for at := 0; at < len(run); at += stretch {
-		k := (n + at + int(2*length)) % int(2*length) // c has this period, and n may be negative
-		fft.Sweep(run[at:min(at+stretch, len(run))], turn(k, k), turn(2*k+1, 1), turn(2, 1), float32(gain))
+	for at := 0; at < len(run); at += sweepRun {
+		k := n + at
+		fft.Sweep(run[at:min(at+sweepRun, len(run))], turn(k, k), turn(2*k+1, 1), turn(2, 1), float32(gain))
 	}
-}
-
-// sendKernel sends conj(c[n]) for -L < n < L, wrapped round, and scaled for the
-// unscaled inverse. Where the two ends don't meet it is zero.
-func (t *task) sendKernel(send func(int, func([]byte) error) error, sign int64) error {
-	length, size := t.recipe.Length, int64(t.rows*t.panels.total)
-	stripe := t.panels.stripe(t.part, size)
-	return send(0, func(bytes []byte) error {
-		panel := signal.As[complex64](bytes)
-		clear(panel)
-		for _, side := range [...]struct{ from, to, wrap int64 }{{0, length, 0}, {size - length + 1, size, size}} {
-			for from, to := range stripe.Clip(side.from, side.to).Runs() {
-				run := panel[stripe.Index(from):][:to-from]
-				for i := range run {
-					run[i] = 1
-				}
-				sweep(run, int(from-side.wrap), -sign, length, 1/float64(size))
-			}
-		}
-		return nil
-	})
 }
 
 // stripeLen returns how many samples of the task's panel lie within the recipe's length.
@@ -130,11 +112,10 @@ func decode(run []complex64, src []byte, c signal.Coding, first, stride int) {
 func (t *task) sendSwept(x *exchange, sign int64, parts int) func() error {
 	in, send := t.gathered(theSignal), t.sendPanels(x)
 	stripe := t.scratch(parts * t.stripeLen() * in.size)
-	t.spend((x.series+1)*t.stripeLen(), sweepSeconds)
-	return func() error {
-		err := t.sendKernel(send, sign)
+	t.spend(x.series*t.stripeLen(), sweepSeconds)
+	return func() (err error) {
 		for i := 0; i < t.width*parts && err == nil; i++ {
-			err = send(1+i, func(panel []byte) error {
+			err = send(i, func(panel []byte) error {
 				if i%parts == 0 {
 					if err := in.fill(stripe, i/parts); err != nil {
 						return err
@@ -154,31 +135,38 @@ func (t *task) sendSwept(x *exchange, sign int64, parts int) func() error {
 	}
 }
 
-// addConvolution appends the step that filters each series by the first, and
-// returns the exchange that it sends.
-func (p *program) addConvolution(in *exchange) *exchange {
-	out := p.newExchange(in.matrix, in.series-1, signal.Complex64)
-	p.add("rows", p.bands, func(t *task) func() error { return t.convolveRows(in, out) })
+// addConvolution appends the step that filters each series by the kernel for a
+// transform of some sign, and returns the exchange that it sends.
+func (p *program) addConvolution(in *exchange, sign int64) *exchange {
+	out := p.newExchange(in.matrix, in.series, signal.Complex64)
+	p.add("rows", p.bands, func(t *task) func() error { return t.convolveRows(in, out, sign) })
 	return out
 }
 
-func (t *task) convolveRows(in, out *exchange) func() error {
+func (t *task) convolveRows(in, out *exchange, sign int64) func() error {
 	first, rows := t.bands.span(t.part)
+	n := in.panels.total
 	receive, send := t.receiveRows(in), t.sendRows(out)
-	kernel, work := t.vecs(in.rowSize), t.vecs(in.rowSize)
-	t.spendOnRows(in.matrix, in.series+out.series, 0)
+	kernel, spare, work, h := t.numbers(n), t.numbers(min(n, sweepRun)), t.vecs(in.rowSize), t.vecs(fft.PieceVecs)
+	t.spendOnRows(in.matrix, 2*in.series, orderSeconds/4)
+	t.bill.Seconds += float64(rows*n) * kernelSeconds
+	times := func(piece fft.Piece) {
+		factors := piece
+		factors.Data = h[:len(piece.Data)]
+		factors.Load(signal.As[byte](kernel), signal.Complex64)
+		piece.Times(piece.Data, factors.Data)
+	}
+	made := -1 // the row that kernel holds
 	return func() error {
 		for i := range rows * in.series {
 			row, series := first+i/in.series, i%in.series
+			if row != made {
+				kernelBins(kernel, spare, row, t.rows, -sign, t.recipe.Length)
+				made = row
+			}
 			src, coding, err := receive(series, row)
-			switch {
-			case err != nil:
-			case series == 0:
-				err = in.row().Forward(kernel, src, coding, nil)
-			default:
-				err = send(series-1, row, func(z []complex64) error {
-					return in.row().Filter(z, src, coding, work, func(piece fft.Piece) { piece.Times(piece.Data, piece.Of(kernel)) })
-				})
+			if err == nil {
+				err = send(series, row, func(z []complex64) error { return in.row().Filter(z, src, coding, work, times) })
 			}
 			if err != nil {
 				return err
@@ -192,15 +180,12 @@ func (t *task) convolveRows(in, out *exchange) func() error {
 // starts the second.
 func (t *task) respond(in, out *exchange, parts int) func() error {
 	spectra, send := t.sweptSpectra(in, parts), t.sendPanels(out)
-	t.spend((out.series-1)*t.stripeLen(), responseSeconds)
+	t.spend(out.series*t.stripeLen(), responseSeconds)
 	return func() error {
-		if err := t.sendKernel(send, inverseSign); err != nil {
-			return err
-		}
 		for stream := range t.width {
 			spectrum, err := spectra(stream)
 			for result := 0; result < len(t.recipe.Results) && err == nil; result++ {
-				err = send(1+result*t.width+stream, func(panel []byte) error {
+				err = send(result*t.width+stream, func(panel []byte) error {
 					c := t.chirp(result, stream)
 					t.eachRun(signal.As[complex64](panel), func(run []complex64, k, at int) {
 						copy(run, spectrum[at:])

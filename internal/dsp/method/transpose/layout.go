@@ -85,9 +85,10 @@ func matrixSize(r *recipe.Recipe) int {
 	if fft.Smooth(r.Length) {
 		return n
 	}
-	// Bluestein's convolution needs 2n-1, and is fastest with mostly twos.
-	twos := max(0, bits.Len(uint(2*n-1))-6)
-	factor := fft.CeilDiv(2*n-1, 1<<twos)
+	// Bluestein's convolution is fastest with mostly twos.
+	n = convolutionSize(r.Length)
+	twos := max(0, bits.Len(uint(n))-6)
+	factor := fft.CeilDiv(n, 1<<twos)
 	for !fft.Smooth(int64(factor)) {
 		factor++
 	}
