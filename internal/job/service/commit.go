@@ -35,6 +35,7 @@ func (d *driver) commit(ctx context.Context, program flow.Program, reports *repo
 		}
 		job.JobResult = job.Results[0]
 		stopClock()
+		d.offered = job.Seconds
 		return r.ending(job)
 	})
 	if _, lost := errors.AsType[*table.LostError](err); lost {
@@ -66,7 +67,7 @@ func (d *driver) checkCommit(ctx context.Context) {
 	if !d.in(committing) {
 		return
 	}
-	if entry, err := d.Catalog.Get(ctx, endedPrefix+d.id); err == nil && entry.Decode(&job) == nil && job.State == api.Done && job.Driver == d.record.Driver {
+	if entry, err := d.Catalog.Get(ctx, endedPrefix+d.id); err == nil && entry.Decode(&job) == nil && job.State == api.Done && job.Seconds == d.offered {
 		d.conclude(job)
 	}
 }

@@ -84,6 +84,8 @@ type driver struct {
 	// The rest belongs to the driver's goroutine.
 	record  *record
 	problem *worker.Problem
+	// offered is the job's seconds in its last transaction, by which that is recognised.
+	offered float64
 	// serial counts orders and schedules, on from those of earlier drivers.
 	serial int64
 	// submitted is the record's time on this process's monotonic clock.

@@ -27,6 +27,7 @@ func TestALateDriverLeavesAFinishedJobAlone(t *testing.T) {
 
 	// It has no watcher of its fence, as if it were quicker than that.
 	late := &driver{Service: c.nodes[job.Driver], id: job.ID, epoch: record.Epoch, record: record}
+	late.enter(planned)
 	late.tracker.open(record.Job)
 	late.finish(t.Context())
 	if job = c.wait(0, job.ID); !reflect.DeepEqual(job, ended) || late.tracker.status().State.Ended() {

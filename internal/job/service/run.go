@@ -63,7 +63,7 @@ func (d *driver) runTasks(ctx context.Context, program flow.Program) (*reports, 
 		attempts: map[*schedule.Attempt]context.CancelFunc{}, failures: map[flow.Task]int{},
 		trouble: errors.New("none is up"), pieces: pieces(d.problem),
 	}
-	d.serial += 1 << 30
+	d.serial += 1 << 24
 	r.reports, r.versions = newReports(r.stages), d.serial
 	r.schedule = schedule.New(schedule.Graph{
 		Stages: r.stages, Needs: program.Needs, Deal: d.record.Plan.Placement == plan.Naive,

@@ -1,0 +1,66 @@
+package service
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+)
+
+// storedOn is the report of a task that stored sample number at, on some nodes.
+func storedOn(index int, at int64, sum uint64, nodes ...int) *worker.Report {
+	piece := table.Piece{Box: signal.Box{Streams: 1, From: at, To: at + 1}, Sum: sum, Copies: make([]table.Copy, len(nodes))}
+	for i, node := range nodes {
+		piece.Copies[i].Node = node
+	}
+	return &worker.Report{Task: flow.Task{Index: index}, Stored: []worker.Stored{{Piece: piece}}}
+}
+
+func reportsOf(t *testing.T, stage flow.Stage, all ...*worker.Report) *reports {
+	r := newReports([]flow.Stage{stage})
+	for _, report := range all {
+		if err := r.add(report); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return r
+}
+
+func TestALostTwinIsRunAgainAndTwinsOnOneNodeAreCopied(t *testing.T) {
+	r := reportsOf(t, flow.Stage{Tasks: 4, Twins: true}, storedOn(0, 0, 7, 0), storedOn(1, 1, 8, 2), storedOn(2, 0, 7, 1), storedOn(3, 1, 8, 2))
+	lone := r.takeLone()
+	if len(lone) != 1 || lone[0].Piece.Box.From != 1 {
+		t.Fatalf("it would copy %+v", lone)
+	}
+	lone[0].Stored = storedOn(1, 1, 8, 2, 3).Stored[0]
+	r.mended(lone)
+	if redo := r.lose([]int{1}); !slices.Equal(redo, []flow.Task{{Index: 2}}) || len(r.takeLone()) > 0 {
+		t.Fatalf("it would redo %v", redo)
+	}
+	if err := r.add(storedOn(2, 0, 9, 3)); !errors.Is(err, errs.Corrupt) {
+		t.Errorf("a twin that differs gave %v", err)
+	}
+	if err := r.add(storedOn(2, 0, 7, 3)); err != nil {
+		t.Fatal(err)
+	}
+	results := make([]table.Result, 1)
+	r.gather(results)
+	for i, want := range []*worker.Report{storedOn(0, 0, 7, 0, 3), storedOn(1, 1, 8, 2, 3)} {
+		if got := results[0].Pieces; len(got) != 2 || !slices.Equal(got[i].Copies, want.Stored[0].Piece.Copies) {
+			t.Errorf("the pieces are %+v", got)
+		}
+	}
+}
+
+func TestALostSentCopyIsCopiedUnlessBothAreLost(t *testing.T) {
+	r := reportsOf(t, flow.Stage{Tasks: 3}, storedOn(0, 0, 7, 0, 1), storedOn(1, 1, 8, 1, 2), storedOn(2, 2, 9, 0, 3))
+	redo := r.lose([]int{1, 2})
+	if lone := r.takeLone(); !slices.Equal(redo, []flow.Task{{Index: 1}}) || len(lone) != 1 || lone[0].Piece.Copies[0].Node != 0 {
+		t.Errorf("it would redo %v, and copy %+v", redo, lone)
+	}
+}
