@@ -172,9 +172,8 @@ func (d *disk) Size(name string) (size int64, err error) {
 	return size, err
 }
 
-func (d *disk) List() (names []string, err error) {
-	err = d.unless(func() error { names, err = d.Disk.List(); return err })
-	return names, err
+func (d *disk) Walk(dir string, visit func(name string)) error {
+	return d.unless(func() error { return d.Disk.Walk(dir, visit) })
 }
 
 func (d *disk) Space() (free, total int64, err error) {

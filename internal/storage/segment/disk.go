@@ -21,10 +21,13 @@ type Disk interface {
 	Remove(name string) error
 	// Link gives a file another name. It fails if that is taken.
 	Link(from, to string) error
-	// Move renames a file, perhaps into or out of lost+found. Open, Size and List see the files there too.
+	// Move renames a file, perhaps into or out of lost+found. Open, Patch and Size find the files there too.
 	Move(from, to string) error
 	Size(name string) (int64, error)
-	List() ([]string, error)
+	// Walk visits the names in the directory, or in lost+found, without holding them all.
+	Walk(dir string, visit func(name string)) error
+	// Path returns where a file is for other libraries to open, or "" if it is in no file system.
+	Path(name string) string
 	Sync() error
 	Space() (free, total int64, err error)
 }
@@ -46,10 +49,19 @@ func Dir(path string) Disk { return dir(path) }
 
 type dir string
 
-func (d dir) path(name string) string { return filepath.Join(string(d), name) }
+func (d dir) Path(name string) string { return filepath.Join(string(d), name) }
+
+// inEitherPlace uses a file's path, or its path in lost+found.
+func inEitherPlace[T any](d dir, name string, use func(path string) (T, error)) (T, error) {
+	result, err := use(d.Path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return use(d.Path(lostDir + name))
+	}
+	return result, err
+}
 
 func (d dir) Create(name string, size int64) (File, error) {
-	f, err := os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	f, err := os.OpenFile(d.Path(name), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -57,10 +69,7 @@ func (d dir) Create(name string, size int64) (File, error) {
 }
 
 func (d dir) Open(name string) (File, error) {
-	f, err := os.Open(d.path(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		f, err = os.Open(d.path(lostDir + name))
-	}
+	f, err := inEitherPlace(d, name, os.Open)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +77,7 @@ func (d dir) Open(name string) (File, error) {
 }
 
 func (d dir) Patch(name string, size int64, data []byte, at int64) error {
-	f, err := os.OpenFile(d.path(name), os.O_WRONLY, 0)
+	f, err := inEitherPlace(d, name, func(path string) (*os.File, error) { return os.OpenFile(path, os.O_WRONLY, 0) })
 	if err != nil {
 		return err
 	}
@@ -78,48 +87,47 @@ func (d dir) Patch(name string, size int64, data []byte, at int64) error {
 	return errors.Join(err, f.Sync(), f.Close())
 }
 
-func (d dir) Remove(name string) error { return os.Remove(d.path(name)) }
+func (d dir) Remove(name string) error { return os.Remove(d.Path(name)) }
 
 func (d dir) Link(from, to string) error {
-	err := os.Link(d.path(from), d.path(to))
-	if errors.Is(err, fs.ErrNotExist) {
-		err = os.Link(d.path(lostDir+from), d.path(to))
-	}
+	_, err := inEitherPlace(d, from, func(path string) (any, error) { return nil, os.Link(path, d.Path(to)) })
 	return err
 }
 
 func (d dir) Move(from, to string) error {
 	if parent := filepath.Dir(to); parent != "." {
-		if err := os.Mkdir(d.path(parent), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := os.Mkdir(d.Path(parent), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
-	return os.Rename(d.path(from), d.path(to))
+	return os.Rename(d.Path(from), d.Path(to))
 }
 
 func (d dir) Size(name string) (int64, error) {
-	info, err := os.Stat(d.path(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		info, err = os.Stat(d.path(lostDir + name))
-	}
+	info, err := inEitherPlace(d, name, os.Stat)
 	if err != nil {
 		return 0, err
 	}
 	return info.Size(), nil
 }
 
-func (d dir) List() ([]string, error) {
-	f, err := os.Open(string(d))
+func (d dir) Walk(dir string, visit func(name string)) error {
+	f, err := os.Open(d.Path(dir))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer f.Close()
-	names, err := f.Readdirnames(0)
-	lost, _ := os.ReadDir(d.path(lostDir)) // there is seldom one
-	for _, entry := range lost {
-		names = append(names, lostDir+entry.Name())
+	for {
+		names, err := f.Readdirnames(1024)
+		for _, name := range names {
+			visit(name)
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
 	}
-	return names, err
 }
 
 func (d dir) Sync() error { return disk.SyncDir(string(d)) }

@@ -1,138 +1,259 @@
 package segment
 
 import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"log/slog"
 	"maps"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 )
 
-// Label is what the caller knows of a committed file. A file that loses its label is only labelled again.
-type Label struct{ Group, Data string }
+// The index lists a segment's files by owner and by group. The directory is the truth, and the index
+// follows it: reads and writes go by name and never wait for the index, which is told of their changes
+// later. After each mount the two are compared, so a crash may lose the index's latest
+// changes, and damage may lose it all, at the cost only of labels.
 
-// Entry is a file, with the bytes of its data. Its label is zero until it is given one.
-type Entry struct {
-	Name  Name
-	Size  int64
-	Label Label
-}
+const (
+	indexFile = "index"
+	// These take the place of a changed file's size.
+	gone    = -1
+	doubted = -2 // it may be gone, or be on its way back
+	// changesTogether bounds the changes that a comparison holds in memory.
+	changesTogether = 1 << 14
+)
 
-// Digest sums up the files of a group.
-type Digest struct {
-	Files int
-	Bytes int64
-	Hash  uint64 // the sum of the hashes of their labels' Data
-}
-
-// count adds an entry to the totals, or with a sign of -1 takes it out. The caller holds s.mu.
-func (s *Segment) count(e Entry, sign int) {
-	s.total.Files += sign
-	s.total.Bytes += int64(sign) * e.Size
-	if e.Label == (Label{}) {
-		if s.unlabelled[e.Name.Owner] += sign; s.unlabelled[e.Name.Owner] == 0 {
-			delete(s.unlabelled, e.Name.Owner)
-		}
-		return
-	}
-	d := s.groups[e.Label.Group]
-	d = Digest{d.Files + sign, d.Bytes + int64(sign)*e.Size, d.Hash + uint64(sign)*xxh3.HashString(e.Label.Data)}
-	if s.groups[e.Label.Group] = d; d.Files == 0 {
-		delete(s.groups, e.Label.Group)
-	}
-}
-
-// index keeps the greatest size given, since mount may meet a file that is still being written.
+// index notes a file that is whole and sound.
 func (s *Segment) index(name Name, size int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.files[name.Owner] == nil {
-		s.files[name.Owner] = map[Name]Entry{}
-	}
-	e, known := s.files[name.Owner][name]
-	if known {
-		s.count(e, -1)
-	}
-	e.Name, e.Size = name, max(size, e.Size)
-	s.files[name.Owner][name] = e
-	s.count(e, 1)
+	s.changed[name] = size
+	delete(s.rotten, name)
 }
 
+// doubt has a file taken out of the index if it is not on the disk.
+func (s *Segment) doubt(name Name) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.changed[name] = doubted
+}
+
+// forget notes a file that is gone.
 func (s *Segment) forget(name Name) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.changed[name] = gone
 	delete(s.rotten, name)
-	owned := s.files[name.Owner]
-	if e, known := owned[name]; known {
-		delete(owned, name)
-		s.count(e, -1)
+}
+
+// settle brings the index up to date.
+func (s *Segment) settle() {
+	_, _ = withIndex(s, func(*database) (any, error) { return nil, nil }) // a failure shows in Status
+}
+
+// settleSoon settles in the background, unless that is under way. It then returns nil.
+func (s *Segment) settleSoon() (done chan struct{}) {
+	if s.indexing.due.Swap(true) {
+		return nil
 	}
-	if len(owned) == 0 {
-		delete(s.files, name.Owner)
-	}
+	done = make(chan struct{})
+	go func() {
+		s.settle()
+		s.indexing.due.Store(false)
+		close(done)
+	}()
+	return done
 }
 
-// SetLabels labels those of some files that are here.
-func (s *Segment) SetLabels(labels map[Name]Label) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for name, label := range labels {
-		if e, known := s.files[name.Owner][name]; known {
-			s.count(e, -1)
-			e.Label = label
-			s.files[name.Owner][name] = e
-			s.count(e, 1)
-		}
-	}
-}
-
-// Unlabelled lists the owners who have a file with no label.
-func (s *Segment) Unlabelled() []uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Collect(maps.Keys(s.unlabelled))
-}
-
-// Owners lists those who have files here.
-func (s *Segment) Owners() []uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Collect(maps.Keys(s.files))
-}
-
-// Entries returns an owner's finished files.
-func (s *Segment) Entries(owner uint64) []Entry {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Collect(maps.Values(s.files[owner]))
-}
-
-// Files returns the names and sizes of an owner's finished files.
-func (s *Segment) Files(owner uint64) map[Name]int64 {
-	files := map[Name]int64{}
-	for _, e := range s.Entries(owner) {
-		files[e.Name] = e.Size
-	}
-	return files
-}
-
-// Groups returns the digest of each group that has files here.
-func (s *Segment) Groups() map[string]Digest {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return maps.Clone(s.groups)
-}
-
-// InGroup returns up to limit of a group's files, in order of name, from just after one. The zero Name starts the list.
-func (s *Segment) InGroup(group string, after Name, limit int) (entries []Entry) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, owned := range s.files {
-		for name, e := range owned {
-			if e.Label != (Label{}) && e.Label.Group == group && name.compare(after) > 0 {
-				entries = append(entries, e)
+// withIndex runs op in one transaction on an index that is up to date. If the index is damaged
+// it is made again, and if the disk has no room for it, in memory. op may so run more than once.
+func withIndex[T any](s *Segment, op func(*database) (T, error)) (none T, _ error) {
+	var result T
+	err := s.unlessHung(func() error {
+		s.indexing.Lock()
+		defer s.indexing.Unlock()
+		paths := []string{s.disk.Path(indexFile), s.disk.Path(indexFile), ""}
+		for {
+			db, err := s.readyIndex(paths[0])
+			if err == nil {
+				result, err = op(db)
+			}
+			if err == nil {
+				if err = db.commit(); err == nil {
+					return nil
+				}
+			}
+			s.closeIndex()
+			if failure := s.Status().Failure; failure != nil {
+				return failure
+			} else if shortage(err) {
+				time.Sleep(indexWait)
+				continue
+			}
+			slog.Warn("a segment's index can't be used, and is being made again", "segment", s.ID, "cause", err)
+			if paths = paths[1:]; len(paths) == 0 || !s.removeIndex() {
+				return s.fail(err)
 			}
 		}
+	})
+	if err != nil {
+		return none, err
 	}
-	slices.SortFunc(entries, func(a, b Entry) int { return a.Name.compare(b.Name) })
-	return entries[:min(limit, len(entries))]
+	return result, nil
+}
+
+func (s *Segment) closeIndex() {
+	s.indexing.db.close()
+	s.indexing.db = nil
+}
+
+func (s *Segment) removeIndex() (ok bool) {
+	for _, suffix := range []string{"-wal", "-journal", ""} {
+		if err := s.disk.Remove(indexFile + suffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return false
+		}
+	}
+	return true
+}
+
+// readyIndex returns the index with all changes made. If it is not open since the last mount, it opens it at path.
+func (s *Segment) readyIndex(path string) (_ *database, err error) {
+	s.mu.Lock()
+	failure, stale := s.failure, !s.indexed || s.indexing.db == nil
+	s.indexed, s.comparing = true, stale
+	s.mu.Unlock()
+	if failure != nil {
+		return nil, failure // so it is closed, and the disk can be unmounted
+	}
+	if stale {
+		s.closeIndex()
+		if s.indexing.db, err = openDatabase(path); err != nil {
+			return nil, err
+		}
+		if err := s.compare(s.indexing.db); err != nil {
+			return nil, err
+		}
+	}
+	err = s.applyChanges(s.indexing.db)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.comparing = false
+	return s.indexing.db, err
+}
+
+// compare totals the index, and notes how the directory differs from it, in 9 bytes of memory a file. A
+// file torn by a crash is noted too: nothing refers to it, so it gets collected.
+func (s *Segment) compare(db *database) error {
+	var known []uint64
+	hash, sums := func(name Name) uint64 { return xxh3.Hash(name.key()) }, newTotals()
+	err := db.all(func(e Entry) {
+		known = append(known, hash(e.Name))
+		sums.count(e, 1)
+	})
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.totals = sums
+	s.mu.Unlock()
+	slices.Sort(known)
+	seen := make([]bool, len(known))
+	walkErr := s.disk.Walk("", func(text string) {
+		var name Name
+		if name.UnmarshalText([]byte(text)) != nil {
+			if strings.HasPrefix(text, probePrefix) && !strings.HasPrefix(text, s.probeName()) {
+				_ = s.disk.Remove(text) // the next mount tries again
+			}
+		} else if i, ok := slices.BinarySearch(known, hash(name)); ok {
+			seen[i] = true
+		} else if err == nil {
+			err = s.discover(db, name)
+		}
+	})
+	if walkErr != nil && !shortage(walkErr) {
+		return s.fail(walkErr)
+	}
+	if err = cmp.Or(err, walkErr); err != nil || !slices.Contains(seen, false) {
+		return err
+	}
+	return db.all(func(e Entry) {
+		if i, ok := slices.BinarySearch(known, hash(e.Name)); ok && !seen[i] {
+			s.doubt(e.Name)
+		}
+	})
+}
+
+// discover notes a file that the index lacks, unless there is later news of it.
+func (s *Segment) discover(db *database, name Name) error {
+	size, err := s.dataSize(name.String())
+	if shortage(err) {
+		return err
+	}
+	s.mu.Lock()
+	if _, noted := s.changed[name]; !noted && err == nil {
+		s.changed[name] = size
+	}
+	few := len(s.changed) < changesTogether
+	s.mu.Unlock()
+	if few {
+		return nil
+	}
+	return cmp.Or(s.applyChanges(db), db.commit())
+}
+
+func (s *Segment) applyChanges(db *database) error {
+	s.mu.Lock()
+	changed := maps.Clone(s.changed)
+	s.mu.Unlock()
+	for name, noted := range changed {
+		size, statErr := noted, error(nil)
+		if noted == doubted {
+			size, statErr = s.dataSize(name.String())
+		}
+		err := s.change(db, name, func(e *Entry, known bool) bool {
+			if statErr != nil {
+				return known && !errors.Is(statErr, fs.ErrNotExist)
+			}
+			e.Size = size
+			return size != gone
+		})
+		if err != nil {
+			return err
+		}
+		s.mu.Lock()
+		if s.changed[name] == noted {
+			delete(s.changed, name)
+		}
+		s.mu.Unlock()
+	}
+	return nil
+}
+
+// change lets edit alter a file's entry, and say whether it is to have one.
+func (s *Segment) change(db *database, name Name, edit func(e *Entry, known bool) (keep bool)) error {
+	was, known := Entry{Name: name}, false
+	err := db.between(name, name, func(e Entry) { was, known = e, true })
+	if err != nil {
+		return err
+	}
+	e := was
+	keep := edit(&e, known)
+	if keep && (!known || e != was) {
+		err = db.put(e)
+	} else if known && !keep {
+		err = db.delete(name)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if known {
+		s.totals.count(was, -1)
+	}
+	if keep {
+		s.totals.count(e, 1)
+	}
+	return err
 }

@@ -15,6 +15,7 @@ func (s *Segment) LinkAll(names []Name, owner uint64) []error {
 	for i, name := range names {
 		failures[i] = s.unlessHung(func() error { return s.link(name, name.As(owner)) })
 	}
+	s.settleSoon()
 	synced := s.unlessHung(func() error { return s.syncNames(failedSyncs) })
 	for i := range failures {
 		failures[i] = cmp.Or(failures[i], synced)
@@ -36,10 +37,9 @@ func (s *Segment) link(from, to Name) error {
 	if err != nil {
 		return s.readFailed(to, err)
 	}
-	s.index(to, size)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.rotten[from] {
+	if s.changed[to] = size; s.rotten[from] {
 		s.rotten[to] = true
 	}
 	return nil

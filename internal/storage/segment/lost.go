@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"strings"
 )
 
 // lostDir holds the files that a catalog restored with loss did not know. They can
@@ -22,23 +21,38 @@ type sorting struct {
 	pending map[uint64][]Name // by owner, those in lostDir; owners with none are keys too
 }
 
-// sortedMarker names the file which shows that the sorting is done. It is on the
-// disk, so that one which was away during the restore is sorted when it returns.
+// sortedMarker names the file which shows that the sorting is done. It is in each
+// directory, so that one which was away during the restore is sorted when it returns.
 func sortedMarker(restore int64) string { return fmt.Sprint("sorted-", restore) }
 
 // Lost returns the names and sizes of the files in lost+found.
 func (s *Segment) Lost() (map[Name]int64, error) {
-	names, err := s.disk.List()
 	files := map[Name]int64{}
-	for _, text := range names {
+	err := s.disk.Walk(lostDir, func(text string) {
 		var name Name
-		if base, lost := strings.CutPrefix(text, lostDir); lost && name.UnmarshalText([]byte(base)) == nil {
-			if size, err := s.dataSize(text); err == nil {
+		if name.UnmarshalText([]byte(text)) == nil {
+			if size, err := s.dataSize(lostDir + text); err == nil {
 				files[name] = size
 			}
 		}
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil // there is seldom one
 	}
 	return files, err
+}
+
+// unmarked returns those of the segment's directories that have not been sorted since a restore.
+// An older one that does not answer is left out, as its files are.
+func (s *Segment) unmarked(restore int64) (unmarked []Disk, err error) {
+	for i, d := range directories(s.disk) {
+		if _, err := d.Size(sortedMarker(restore)); errors.Is(err, fs.ErrNotExist) {
+			unmarked = append(unmarked, d)
+		} else if err != nil && i == 0 {
+			return nil, err
+		}
+	}
+	return unmarked, nil
 }
 
 // Unsorted returns the owners that Sort must yet be given after a restore. Once there
@@ -53,29 +67,36 @@ func (s *Segment) Unsorted(restore int64) ([]uint64, error) {
 	if state != nil && state.restore == restore && state.pending == nil {
 		return nil, nil
 	}
-	_, err := s.disk.Size(sortedMarker(restore))
+	unmarked, err := s.unmarked(restore)
 	switch {
-	case err == nil:
-		state = &sorting{restore: restore}
-	case !errors.Is(err, fs.ErrNotExist):
+	case err != nil:
 		return nil, err
+	case len(unmarked) == 0:
+		state = &sorting{restore: restore}
 	case state == nil || state.restore != restore:
 		lost, err := s.Lost()
 		if err != nil {
 			return nil, err
 		}
+		owners, err := s.owners()
+		if err != nil {
+			return nil, err
+		}
 		state = &sorting{restore, map[uint64][]Name{}}
-		for _, owner := range s.Owners() {
+		for _, owner := range owners {
 			state.pending[owner] = nil
 		}
 		for name := range lost {
 			state.pending[name.Owner] = append(state.pending[name.Owner], name)
 		}
 	case len(state.pending) == 0:
-		if err := s.disk.Sync(); err != nil { // the moves must be durable before the marker is
-			return nil, err
+		for _, d := range unmarked {
+			if err := d.Sync(); err != nil { // the moves must be durable before the marker is
+				return nil, err
+			}
+			err = errors.Join(err, touch(d, sortedMarker(restore)))
 		}
-		return nil, s.touch(sortedMarker(restore))
+		return nil, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -96,9 +117,13 @@ func (s *Segment) Sort(owner uint64, needed func(Name) bool) error {
 	s.mu.Lock()
 	state := cmp.Or(s.sorting, &sorting{})
 	s.mu.Unlock()
-	for name := range s.Files(owner) {
-		if !needed(name) {
-			if err := s.setAside(name); err != nil {
+	entries, err := s.entries(owner)
+	if err != nil {
+		return err
+	}
+	for _, e := range entries {
+		if !needed(e.Name) {
+			if err := s.setAside(e.Name); err != nil {
 				return err
 			}
 		}
@@ -124,6 +149,7 @@ func (s *Segment) setAside(name Name) error {
 		return err
 	}
 	s.forget(name)
+	s.settle()
 	return nil
 }
 
@@ -140,5 +166,5 @@ func (s *Segment) Discard(ctx context.Context, name Name, restore int64) error {
 	if sorted {
 		return s.Remove(ctx, name)
 	}
-	return s.queue.do(ctx, Job, func() error { return s.setAside(name) })
+	return s.setAside(name)
 }

@@ -27,10 +27,6 @@ func (n Name) As(owner uint64) Name {
 
 func (n Name) writer() uint64 { return cmp.Or(n.Origin, n.Owner) }
 
-func (n Name) compare(other Name) int {
-	return cmp.Or(cmp.Compare(n.Owner, other.Owner), cmp.Compare(n.Serial, other.Serial), cmp.Compare(n.Origin, other.Origin))
-}
-
 func (n Name) String() string {
 	if n.Origin != 0 {
 		return fmt.Sprintf("%016x-%016x-%016x", n.Owner, n.Serial, n.Origin)

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -29,14 +28,12 @@ const (
 	markerPrefix = "segment-"
 	// probePrefix starts the name of one that each mount makes anew. Its absence shows that
 	// the directory has been emptied, unmounted or mounted over under a running node.
+	// That name also starts those of drafts, which are to replace other files.
 	probePrefix = "probe"
-	// draftPrefix starts the name of a file that is to replace another.
-	draftPrefix = "draft-"
-	// A disk is full when less than 1/reserveShare of it, or maxReserve if that
-	// is smaller, is free: the catalog and the logs may share it.
-	reserveShare = 50
-	maxReserve   = 1 << 30
 )
+
+// indexWait is how long a mount waits for the index, which is long enough for all but large segments.
+const indexWait = 200 * time.Millisecond
 
 // Segment is the files of one disk. Its methods are safe for concurrent use.
 type Segment struct {
@@ -45,7 +42,6 @@ type Segment struct {
 	queue queue
 	// damaged is told of each file that a read found missing or rotten.
 	damaged func(Name)
-	probe   string // the file that Probe looks for
 	// probing has the outcome of the probe under way, if there is one.
 	probing  chan bool
 	probeDue time.Time
@@ -59,127 +55,117 @@ type Segment struct {
 		failures   atomic.Int64
 	}
 
-	mu         sync.Mutex
-	files      map[uint64]map[Name]Entry // by owner
-	total      Digest
-	groups     map[string]Digest
-	unlabelled map[uint64]int // files, by owner
-	rotten     map[Name]bool
-	free       int64
-	full       bool
-	failure    error
-	awake      context.Context // see whileAwake
-	hang       context.CancelCauseFunc
-	sorting    *sorting // nil until Unsorted has looked at this mount
+	indexing struct {
+		sync.Mutex           // held during each use of the index, and taken before mu
+		db         *database // nil if closed
+		due        atomic.Bool
+	}
+
+	mu        sync.Mutex
+	probe     string // the file that Probe looks for
+	indexed   bool   // the index has been, or is being, compared with the disk since the last mount
+	comparing bool
+	totals    totals         // changed only with both locks held
+	changed   map[Name]int64 // what the index has yet to be told: a size, gone or doubted
+	rotten    map[Name]bool
+	space     space
+	failure   error
+	awake     context.Context // see whileAwake
+	hang      context.CancelCauseFunc
+	sorting   *sorting // nil until Unsorted has looked at this mount
 }
 
-// Open lists a disk's files. A disk that can't be used gives a failed segment,
-// so that the node's other segments work on. damaged must not block.
+// Open mounts a disk, in a time that does not depend on what it holds. A disk that can't be
+// used gives a failed segment, so that the node's other segments work on. damaged must not block.
 func Open(id int, disk Disk, damaged func(Name)) *Segment {
-	s := &Segment{ID: id, disk: disk, damaged: damaged, files: map[uint64]map[Name]Entry{}, groups: map[string]Digest{}, unlabelled: map[uint64]int{}, rotten: map[Name]bool{}}
+	s := &Segment{ID: id, disk: disk, damaged: damaged, totals: newTotals(), changed: map[Name]int64{}, rotten: map[Name]bool{}}
 	s.awake, s.hang = context.WithCancelCause(context.Background())
-	s.failure = s.mount()
+	s.failure = errors.New("it is not mounted")
 	s.Probe()
 	return s
 }
 
-// mount proves that the disk takes writes, and indexes what it holds. A file
-// torn by a crash is indexed too: nothing refers to it, so it gets collected.
-func (s *Segment) mount() error {
-	names, err := s.disk.List()
-	if err != nil {
-		return err
-	}
+// mount proves that the disk is this segment's, and takes writes. It lists only a directory that is new to the segment.
+func (s *Segment) mount() (probe string, err error) {
 	marker := markerPrefix + strconv.Itoa(s.ID)
-	for _, text := range names {
-		if other, ok := strings.CutPrefix(text, markerPrefix); ok && text != marker {
-			// Its files would look unneeded here, so they must not be indexed.
-			return fmt.Errorf("its directory holds segment %s: put each disk back in its own place", other)
-		}
-	}
-	for _, text := range names {
-		if strings.HasPrefix(text, probePrefix) || strings.HasPrefix(text, draftPrefix) {
-			_ = s.disk.Remove(text) // the next mount tries again
-		}
-		var name Name
-		if name.UnmarshalText([]byte(text)) != nil {
+	for i, d := range directories(s.disk) {
+		if _, err := d.Size(marker); err == nil || i > 0 && !errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		if size, err := s.dataSize(text); err == nil {
-			s.index(name, size)
-		}
-	}
-	for _, owner := range s.Owners() {
-		for name := range s.Files(owner) {
-			if _, err := s.disk.Size(name.String()); errors.Is(err, fs.ErrNotExist) {
-				s.forget(name)
+		other := ""
+		err := d.Walk("", func(name string) {
+			if strings.HasPrefix(name, markerPrefix) && name != marker {
+				other = name[len(markerPrefix):]
 			}
+		})
+		if other != "" { // its files would look unneeded here, so they must not be indexed
+			return "", fmt.Errorf("its directory holds segment %s: put each disk back in its own place", other)
+		}
+		if err == nil {
+			err = touch(d, marker)
+		}
+		if err != nil && i == 0 {
+			return "", err
 		}
 	}
-	if !slices.Contains(names, marker) {
-		if err := s.touch(marker); err != nil {
-			return err
-		}
+	probe = probePrefix + "-" + rand.Text()
+	if err = touch(s.disk, probe); noSpace(err) {
+		return marker, nil
 	}
-	s.probe = probePrefix + "-" + rand.Text()
-	if err = s.touch(s.probe); noSpace(err) {
-		s.probe, err = marker, nil
-	}
-	return err
+	return probe, err
+}
+
+func (s *Segment) probeName() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.probe
 }
 
 // touch makes a small file durably. Only its name matters if the disk is full.
-func (s *Segment) touch(name string) error {
-	f, err := s.disk.Create(name, int64(len(magic1)))
+func touch(d Disk, name string) error {
+	f, err := d.Create(name, int64(len(magic1)))
 	if err != nil {
 		return err
 	}
 	_, err = f.Write([]byte(magic1))
-	if err = errors.Join(err, f.Sync(), f.Close(), s.disk.Sync()); noSpace(err) {
+	if err = errors.Join(err, f.Sync(), f.Close(), d.Sync()); noSpace(err) {
 		return nil
+	} else if err != nil {
+		_ = d.Remove(name) // or a disk that stays so would gain a file at each try
 	}
 	return err
 }
 
 // examine is Probe without its time limit.
 func (s *Segment) examine() (returned bool) {
-	failed := s.Status().Failure != nil
+	failed, probe := s.Status().Failure != nil, s.probeName()
 	var err error
 	if failed {
-		err = s.mount()
+		probe, err = s.mount()
 	} else {
-		_, err = s.disk.Size(s.probe)
+		_, err = s.disk.Size(probe)
 	}
 	s.mu.Lock()
 	if failed || err != nil {
-		s.failure, s.sorting = err, nil
+		s.failure, s.sorting, s.probe, s.indexed = err, nil, probe, false
 	}
 	s.mu.Unlock()
-	_ = s.roomFor(Interactive, 0) // updates free and full
+	if settled := s.settleSoon(); failed && err == nil {
+		select {
+		case <-settled:
+		case <-time.After(indexWait):
+		}
+	}
+	_ = s.roomFor(Interactive, 0) // updates the space
 	return failed && err == nil
 }
 
-// roomFor returns an error unless the segment can take a file.
-func (s *Segment) roomFor(c Class, size int64) error {
-	free, total, err := s.disk.Space()
+// fail takes the disk out of use until it is mounted again.
+func (s *Segment) fail(err error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err != nil {
-		s.failure = err
-	}
-	if s.failure != nil {
-		return errs.Unavailable.Errorf("the disk of segment %d has failed: %w", s.ID, s.failure)
-	}
-	reserve := min(total/reserveShare, maxReserve)
-	s.free, s.full = free, free <= reserve
-	if s.full || free-size < reserve/2 {
-		return s.errFull()
-	}
-	return nil
-}
-
-func (s *Segment) errFull() error {
-	return errs.Overloaded.Errorf("the disk of segment %d is full", s.ID)
+	s.failure = err
+	return err
 }
 
 func noSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
@@ -197,7 +183,7 @@ func (s *Segment) writeFailed(err error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if noSpace(err) {
-		s.full = true
+		s.space.full = true
 		return s.errFull()
 	}
 	if !shortage(err) {
@@ -214,7 +200,8 @@ func (s *Segment) readFailed(name Name, err error) error {
 	case shortage(err):
 		return errs.Unavailable.Errorf("reading from segment %d: %w", s.ID, err)
 	case errors.Is(err, fs.ErrNotExist):
-		s.forget(name)
+		s.doubt(name)
+		s.settleSoon()
 		s.damaged(name)
 		return errs.NotFound.Errorf("segment %d lacks file %s", s.ID, name)
 	}
@@ -264,22 +251,36 @@ func (s *Segment) Remove(ctx context.Context, name Name) error {
 		return err
 	}
 	s.forget(name)
+	s.settle()
 	return nil
 }
 
 // Status is the state of a segment's disk.
 type Status struct {
-	Files   int
-	Bytes   int64
-	Free    int64
-	Queue   int // operations under way or waiting
-	Full    bool
-	Failure error
+	Files int
+	Bytes int64
+	Free  int64
+	Queue int // operations under way or waiting
+	Full  bool
+	// Reserved says that what room is left is kept for ingest and repair.
+	Reserved bool
+	// Indexing says that the index is being compared with the disk, so Files and Bytes may be out of date.
+	Indexing bool
+	Failure  error
 }
 
-// Status returns what is known without asking the disk.
+// Status returns what is known without asking the disk. A file that has just been replaced may count twice.
 func (s *Segment) Status() Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Status{s.total.Files, s.total.Bytes, s.free, s.queue.length(), s.full, s.failure}
+	status := Status{
+		Files: s.totals.all.Files, Bytes: s.totals.all.Bytes, Free: s.space.free, Queue: s.queue.length(),
+		Full: s.space.full, Reserved: s.space.reserved, Indexing: (!s.indexed || s.comparing) && s.failure == nil, Failure: s.failure,
+	}
+	for _, size := range s.changed {
+		if size >= 0 {
+			status.Files, status.Bytes = status.Files+1, status.Bytes+size
+		}
+	}
+	return status
 }

@@ -133,7 +133,7 @@ func TestFileWrittenWhileItsDiskReturnsIsListedAtItsFullSize(t *testing.T) {
 			t.Error("the disk did not fail and return")
 		}
 	}))
-	if status := s.Status(); err != nil || s.Files(name.Owner)[name] != size || status.Files != 1 || status.Bytes != size {
+	if files, status := s.Files(name.Owner), s.Status(); err != nil || files[name] != size || status.Files != 1 || status.Bytes != size {
 		t.Errorf("%v, with files %v and %+v", err, s.Files(name.Owner), status)
 	}
 }
@@ -214,7 +214,7 @@ func TestEarlierDirectoryPutBackIsNoticed(t *testing.T) {
 	if err := errors.Join(os.RemoveAll(dir), os.Rename(dir+".away", dir)); err != nil || s.Probe() || !s.Probe() {
 		t.Fatalf("the first one again: %v, %+v", err, s.Status())
 	}
-	if names, err := os.ReadDir(dir); err != nil || len(names) != 2 || s.Probe() || s.Status().Failure != nil {
+	if names, err := os.ReadDir(dir); err != nil || len(names) != 4 /* the marker, one probe, and the index with its log */ || s.Probe() || s.Status().Failure != nil {
 		t.Errorf("it holds %v: %v, %+v", names, err, s.Status())
 	}
 }

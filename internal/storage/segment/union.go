@@ -3,7 +3,6 @@ package segment
 import (
 	"errors"
 	"io/fs"
-	"slices"
 )
 
 // Union returns the Disk of a segment that is in several directories, as when a
@@ -66,10 +65,17 @@ func inEither(older, newer error) error {
 	return newer
 }
 
-func (u union) List() ([]string, error) {
-	names, err := u.Disk.List()
-	older, _ := u.older.List() // if that disk has died, its files are missing, and are rebuilt
-	return slices.Concat(names, older), err
+func (u union) Walk(dir string, visit func(name string)) error {
+	_ = u.older.Walk(dir, visit) // if that disk has died, its files are missing, and are rebuilt
+	return u.Disk.Walk(dir, visit)
+}
+
+// directories returns the parts of a Disk, newest first.
+func directories(d Disk) []Disk {
+	if u, ok := d.(union); ok {
+		return append([]Disk{u.Disk}, directories(u.older)...)
+	}
+	return []Disk{d}
 }
 
 var errAbsent = errors.New("it is on none of the node's disks")
@@ -83,6 +89,7 @@ func (absent) Link(string, string) error                { return errAbsent }
 func (absent) Patch(string, int64, []byte, int64) error { return errAbsent }
 func (absent) Move(string, string) error                { return errAbsent }
 func (absent) Size(string) (int64, error)               { return 0, errAbsent }
-func (absent) List() ([]string, error)                  { return nil, errAbsent }
+func (absent) Walk(string, func(string)) error          { return errAbsent }
+func (absent) Path(string) string                       { return "" }
 func (absent) Sync() error                              { return errAbsent }
 func (absent) Space() (free, total int64, err error)    { return 0, 0, errAbsent }

@@ -37,7 +37,7 @@ func (s *Segment) Write(ctx context.Context, c Class, name Name, size int64, r i
 
 // Replace is Write for a file that may exist, perhaps damaged. The new one takes its place in one step, and keeps its label.
 func (s *Segment) Replace(ctx context.Context, c Class, name Name, size int64, r io.Reader) error {
-	draft, failures := draftPrefix+rand.Text(), s.names.failures.Load()
+	draft, failures := s.probeName()+"-"+rand.Text(), s.names.failures.Load()
 	if err := s.create(ctx, c, draft, name, size, r); err != nil {
 		return err
 	}
@@ -46,9 +46,7 @@ func (s *Segment) Replace(ctx context.Context, c Class, name Name, size int64, r
 		return s.writeFailed(err)
 	}
 	s.index(name, size)
-	s.mu.Lock()
-	delete(s.rotten, name)
-	s.mu.Unlock()
+	s.settleSoon()
 	return s.syncNames(failures)
 }
 
@@ -72,6 +70,7 @@ func (s *Segment) create(ctx context.Context, c Class, path string, name Name, s
 	err = s.fill(ctx, c, f, name, size, r)
 	if err = cmp.Or(err, <-named, s.writeFailed(f.Close())); err != nil {
 		_ = s.disk.Remove(path) // else it is collected after the next start
+		s.doubt(name)
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"sync"
 
@@ -148,7 +149,21 @@ func (d *Disk) Size(name string) (size int64, err error) {
 	return size, err
 }
 
-// List implements segment.Disk.
+// Walk implements segment.Disk.
+func (d *Disk) Walk(dir string, visit func(name string)) error {
+	names, err := d.List()
+	for _, name := range names {
+		if parent, base := path.Split(name); parent == dir {
+			visit(base)
+		}
+	}
+	return err
+}
+
+// Path implements segment.Disk. The index is then in memory, so labels last only for one mount.
+func (d *Disk) Path(string) string { return "" }
+
+// List returns the names of all files.
 func (d *Disk) List() ([]string, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

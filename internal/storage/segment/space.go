@@ -1,0 +1,63 @@
+package segment
+
+import "github.com/kestrel-ridge/chirpdb/internal/base/errs"
+
+const (
+	// A disk is full when less than 1/reserveShare of it, or maxReserve if that
+	// is smaller, is free: logs and other programs may share it.
+	reserveShare = 50
+	maxReserve   = 1 << 30
+
+	// These are shares of the segment's capacity, which is what it holds and what is free.
+	// Other programs' files are left out, so that a crowded laptop still runs jobs.
+	//
+	// The catalog's member takes up to 8 GiB, and as much again when it rejoins.
+	catalogShare      = 10
+	maxCatalogReserve = 16 << 30
+	// A recording can't be made again, so jobs' results are refused first.
+	ingestShare = 20
+)
+
+// space is what was last seen of a disk's room.
+type space struct {
+	free           int64
+	full, reserved bool
+	catalog        bool // see HostCatalog
+}
+
+// HostCatalog says whether the catalog's member keeps its files on this disk, and so needs room to be left for it.
+func (s *Segment) HostCatalog(hosts bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.space.catalog = hosts
+}
+
+// roomFor returns an error unless the segment can take a file.
+func (s *Segment) roomFor(c Class, size int64) error {
+	free, total, err := s.disk.Space()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		s.failure = err
+	}
+	if s.failure != nil {
+		return errs.Unavailable.Errorf("the disk of segment %d has failed: %w", s.ID, s.failure)
+	}
+	capacity, reserve := min(free+s.totals.all.Bytes, total), min(total/reserveShare, maxReserve)
+	room := free - reserve
+	if s.space.catalog {
+		room -= min(capacity/catalogShare, maxCatalogReserve)
+	}
+	s.space.free, s.space.full, s.space.reserved = free, room <= 0, room <= capacity/ingestShare
+	if s.space.full || size > room+reserve/2 {
+		return s.errFull()
+	}
+	if c == Job && s.space.reserved {
+		return errs.Overloaded.Errorf("the disk of segment %d is full, but for room that is kept for ingest", s.ID)
+	}
+	return nil
+}
+
+func (s *Segment) errFull() error {
+	return errs.Overloaded.Errorf("the disk of segment %d is full", s.ID)
+}
