@@ -41,18 +41,18 @@ func TestSelfCheckStopsDamageToWhatAnyTaskFetches(t *testing.T) {
 func TestDecimationChecksItself(t *testing.T) {
 	const n = 1 << 16
 	for _, factor := range []int64{128, 8192} {
-		c := &cut{job: &job{coding: signal.Complex64, sides: 1}, factor: factor}
+		c := &cut{job: &job{coding: signal.Complex64, recorded: 1}, factor: factor}
 		s, work := c.newSliver(), make([]complex64, n)
 		for _, distance := range []float64{0, 0.001, 1 / float64(factor), 0.3} {
-			if _, _, err := s.decimate(work, record(band(n, 1, 1, signal.Complex64), 1e6, distance).Data, 5, 0); err != nil {
+			if _, _, err := s.decimate(work, record(band(n, 1, 1, signal.Complex64), 1e6, distance).Data, 5); err != nil {
 				t.Errorf("a pure tone %g from the edge: %v", distance, err)
 			}
 		}
 		first := c.decimations()[0]
-		s.filters[0][0] = fft.NewDecimator(int(first), func(i, tap int) float64 {
+		s.filters[0] = fft.NewDecimator(int(first), func(i, tap int) float64 {
 			return 1.001 * float64(1-i%2*2) * kaiser(float64(i)/float64(first)+early-float64(tap))
 		})
-		if _, _, err := s.decimate(work, record(band(n, 1, 1, signal.Complex64), 0, 0).Data, 5, 0); !errors.Is(err, errs.Corrupt) {
+		if _, _, err := s.decimate(work, record(band(n, 1, 1, signal.Complex64), 0, 0).Data, 5); !errors.Is(err, errs.Corrupt) {
 			t.Errorf("a filter that is slightly off: got %v, want a failed check", err)
 		}
 	}

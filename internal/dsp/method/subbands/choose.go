@@ -43,7 +43,7 @@ func (j *job) bestCut(memory int64) (*cut, error) {
 	}
 	for channels := 1; channels < 2*j.Input.NChan; channels *= 2 {
 		groups := j.group(channels)
-		if j.Length <= maxWhole && j.sides == 1 && fft.Smooth(j.Length) {
+		if j.Length <= maxWhole && j.recorded == 1 && fft.Smooth(j.Length) {
 			try(cut{job: j, grouping: groups}, false)
 		}
 		for step := int64(minStep); step <= maxStep; step *= 2 {
@@ -114,7 +114,7 @@ func (c *cut) chooseFactor() {
 	// What each sample of the factor costs for each sample made.
 	ringing := 2 * taperRinging * 2 / float64(c.series()) * 3 * filterSeconds / float64(c.hop*c.step)
 	if !c.exchanged() {
-		ringing += 2 * taperRinging * (splitSeconds + byteSeconds*float64(c.coding.Bytes(c.sides))) / float64(c.segment())
+		ringing += 2 * taperRinging * (splitSeconds + byteSeconds*float64(c.coding.Bytes(c.recorded))) / float64(c.segment())
 	}
 	best := math.Sqrt(edge / ringing)
 	for c.factor = 2 * c.step; c.Length/c.factor > c.longestEdge || float64(c.factor)*math.Sqrt2 < best && c.Length/c.factor > 1<<10; {

@@ -11,7 +11,7 @@ import (
 
 // Arithmetic with its checks, in seconds on a core with 512-bit vectors, from BenchmarkJob.
 const (
-	decimateSeconds = 0.7e-9 // a recorded sample, for each side
+	decimateSeconds = 0.7e-9 // a sample
 	rowSeconds      = 1e-6   // for each stream of a piece, in the stages that handle it
 	edgeSeconds     = 80e-9  // a sample of the edge series
 	splitSeconds    = 2e-9   // a sample
@@ -40,7 +40,7 @@ func (c *cut) inputBytes() int64 {
 }
 
 // readSamples returns the most recorded samples of a stream that a window of some length shows.
-func (c *cut) readSamples(time int64) int64 { return min(c.sides*time, c.Input.Samples) }
+func (c *cut) readSamples(time int64) int64 { return min(c.recorded*time, c.Input.Samples) }
 
 // reach returns the most time that a task which splits for itself reads.
 func (c *cut) reach() int64 {
@@ -101,11 +101,11 @@ func (c *cut) splitMemory() int64 {
 
 // sliverBytes returns the size of some streams' edge series, in so many rows of pieces.
 func (c *cut) sliverBytes(streams, rows int64) int64 {
-	return 8 * c.sides * (streams*fft.CeilDiv(c.Input.Samples, c.sides*c.factor) + rows*(fft.Taps+2))
+	return 8 * (streams*fft.CeilDiv(c.Input.Samples, c.recorded*c.factor) + rows*(fft.Taps+2))
 }
 
 func (c *cut) decimateMemory() int64 {
-	kept := 8 * c.sides * (c.largestPiece/(c.sides*c.factor) + int64(c.Input.Streams())*(fft.Taps+3))
+	kept := 8 * (c.largestPiece/(c.recorded*c.factor) + int64(c.Input.Streams())*(fft.Taps+3))
 	return kept + int64(c.bands())*proof.SealBytes + c.decimateBytes() + 8*c.decimateWork()
 }
 
@@ -137,7 +137,7 @@ func (c *cut) outline() []flow.Stage {
 	decimate := flow.Stage{
 		Name: "decimate", Tasks: c.pieces, AtData: c.stored != nil, Memory: c.decimateMemory(), ReadBytes: c.inputBytes(),
 		KeepBytes: c.sliverBytes(streams, c.pieceRows) + int64(c.pieces*c.bands())*proof.SealBytes,
-		Seconds:   float64(c.sides) * (float64(streams*c.Input.Samples)*decimateSeconds + float64(c.pieceRows)*rowSeconds),
+		Seconds:   float64(streams*c.Input.Samples/c.recorded)*decimateSeconds + float64(c.pieceRows)*rowSeconds,
 	}
 	edge := flow.Stage{
 		Name: "edge", Tasks: c.bands() * len(c.Results), Memory: c.edgeMemory(), FetchBytes: results * decimate.KeepBytes,
@@ -153,7 +153,7 @@ func (c *cut) outline() []flow.Stage {
 		(float64(streams*made)+rounds*float64(batch*c.step))*joinSeconds*inBank
 	if !c.exchanged() {
 		beyond := c.head + c.tail + 2*c.halo()
-		voltages.ReadBytes = streams * c.Input.Coding.Bytes(min(c.sides*(c.span+segments*(c.spread+beyond)), segments*c.Input.Samples))
+		voltages.ReadBytes = streams * c.Input.Coding.Bytes(min(c.recorded*(c.span+segments*(c.spread+beyond)), segments*c.Input.Samples))
 		voltages.Seconds += float64(streams*(c.span+segments*(c.drift+beyond))) * splitSeconds * inBank * slowing(8*series*c.ringFrames())
 		return []flow.Stage{decimate, edge, voltages}
 	}
@@ -165,7 +165,7 @@ func (c *cut) outline() []flow.Stage {
 	voltages.Seconds += float64(fetched) * packSeconds
 
 	splits, covered := int64(c.splits), int64(c.splits)*c.splitFrames*c.step
-	read := float64(splits*c.readSamples((c.splitFrames+windowFrames)*c.step)) * float64(c.Input.Samples) / float64(c.sides*c.Length)
+	read := float64(splits*c.readSamples((c.splitFrames+windowFrames)*c.step)) * float64(c.Input.Samples) / float64(c.recorded*c.Length)
 	split := flow.Stage{
 		Name: "split", Tasks: len(c.groups) * c.splits, Along: true, Memory: c.splitMemory(),
 		ReadBytes: streams * c.Input.Coding.Bytes(int64(read)), KeepBytes: streams * splits * series * int64(c.seriesBytes()),

@@ -24,9 +24,8 @@ type job struct {
 	*recipe.Recipe
 	flow.Shape
 	coding signal.Coding // in which the input is read
-	// sides is 2 for real input and otherwise 1. It is the number of recorded samples in
-	// each unit of time, and of places in their spectrum where the kept band has an edge.
-	sides       int64
+	// recorded is 2 for real input and otherwise 1. It is the number of recorded samples in each unit of time.
+	recorded    int64
 	head, tail  int64   // the longest of any chirp
 	spreading   float64 // the most that any chirp's lag changes for each cycle a sample
 	longestEdge int64   // the most samples of an edge series that fit a task
@@ -46,10 +45,10 @@ const (
 )
 
 func newJob(recipe *recipe.Recipe, shape flow.Shape) *job {
-	j := &job{Recipe: recipe, Shape: shape, coding: recipe.Input.Coding.Plain(), sides: 1, longestEdge: shape.TaskMemory / 128}
+	j := &job{Recipe: recipe, Shape: shape, coding: recipe.Input.Coding.Plain(), recorded: 1, longestEdge: shape.TaskMemory / 128}
 	j.Tasks = max(j.Tasks, 1)
 	if recipe.Halved() {
-		j.sides = 2
+		j.recorded = 2
 	}
 	for _, result := range recipe.Results {
 		for _, c := range result.Chirps {

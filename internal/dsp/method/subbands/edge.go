@@ -2,7 +2,6 @@ package subbands
 
 import (
 	"context"
-	"math/cmplx"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
@@ -94,9 +93,10 @@ func (c *cut) newEdgeFilter() *edgeFilter {
 	return f
 }
 
-// response sets the multiplier of each bin for one channel, whose result starts at a time. Sample j
-// of the filtered series is then what the join needs in a frame that begins at start - edgeLead + j*factor.
-func (f *edgeFilter) response(dst []complex64, c recipe.Chirp, start int64) {
+// respond multiplies each bin by its response in a channel whose result starts at a time, and conjugates
+// it. Sample j of the filtered series is then what the join needs in a frame that begins at
+// start - edgeLead + j*factor.
+func (f *edgeFilter) respond(bins []complex64, c recipe.Chirp, start int64) {
 	first, _ := f.edgeBins()
 	c.Shift = 0
 	// The join's window has its centre between two samples, so this counts half samples.
@@ -104,7 +104,7 @@ func (f *edgeFilter) response(dst []complex64, c recipe.Chirp, start int64) {
 	sign := float64(1 - start&1*2) // the join alternates its signs from the result's first sample on
 	for i, gain := range f.gains {
 		k := first + int64(i)
-		dst[i] = complex64(c.At((k+f.Length)%f.Length, f.Length) * advance.Times(2*k-f.Length).Phasor() * complex(sign*gain, 0))
+		bins[i] = conj(bins[i] * complex64(c.At((k+f.Length)%f.Length, f.Length)*advance.Times(2*k-f.Length).Phasor()*complex(sign*gain, 0)))
 	}
 }
 
@@ -124,28 +124,32 @@ type term struct {
 	samples []complex64
 }
 
-// filter adds up each side's terms, and returns the filtered series.
-func (f *edgeFilter) filter(w *edgeWork, terms [2][]term, c recipe.Chirp, start int64) ([]complex64, error) {
-	f.response(w.bins, c, start)
+// filter adds up a series, and returns it filtered.
+func (f *edgeFilter) filter(w *edgeWork, terms []term, c recipe.Chirp, start int64) ([]complex64, error) {
+	clear(w.bins)
 	first, _ := f.edgeBins()
-	for side := range f.sides {
+	for member := range f.recorded { // of each pair, if samples are real
 		clear(w.row)
-		for _, t := range terms[side] {
+		for _, t := range terms {
 			addTo(w.row[t.at+sliverLead:], t.samples)
 		}
 		for i, a := range f.chirp {
+			if x := w.row[i]; f.recorded == 2 {
+				w.row[i] = complex([...]float32{real(x), imag(x)}[member], 0)
+			}
 			w.row[i] *= conj(a)
 		}
 		if err := f.convolve(w); err != nil {
 			return nil, err
 		}
-		// The bins from Length/2 on are the bottom of the band, which real samples have at zero frequency.
 		for i, x := range w.row[f.place:][:len(w.bins)] {
-			if bottom := 2*(first+int64(i)) >= f.Length; f.sides == 1 || bottom == (side == 1) {
-				w.bins[i] = conj(w.bins[i] * x)
+			if member == 1 { // it is half a sample late, and this bin is number k + Length/2 of 2 Length
+				x *= complex64(fft.Ratio(-((first + int64(i) + f.Length/2 + f.Length) % f.Length), 2*f.Length).Phasor())
 			}
+			w.bins[i] += x
 		}
 	}
+	f.respond(w.bins, c, start)
 	clear(w.row)
 	copy(w.row[f.place:], w.bins)
 	err := f.convolve(w)
@@ -155,7 +159,7 @@ func (f *edgeFilter) filter(w *edgeWork, terms [2][]term, c recipe.Chirp, start 
 	return w.row[:len(f.chirp)], err
 }
 
-func conj(x complex64) complex64 { return complex64(cmplx.Conj(complex128(x))) }
+func conj(x complex64) complex64 { return complex(real(x), -imag(x)) }
 
 // runEdge keeps one tile for each stream of its band, which holds the filtered series.
 func (p *program) runEdge(ctx context.Context, t flow.Task, env flow.Env) error {
@@ -204,14 +208,12 @@ func (p *program) runEdge(ctx context.Context, t flow.Task, env flow.Env) error 
 	return nil
 }
 
-// terms takes the next rows off each piece that has the stream, and returns them by side.
-func (p *program) terms(rows [][]complex64, stream int) (terms [2][]term) {
+// terms takes the next row off each piece that has the stream.
+func (p *program) terms(rows [][]complex64, stream int) (terms []term) {
 	for task := range p.pieces {
 		if piece := p.piece(task); piece.Stream <= stream && stream < piece.Stream+piece.Streams {
 			at, n := p.decimated(piece.From, piece.To)
-			for side := range p.sides {
-				terms[side], rows[task] = append(terms[side], term{at, rows[task][:n]}), rows[task][n:]
-			}
+			terms, rows[task] = append(terms, term{at, rows[task][:n]}), rows[task][n:]
 		}
 	}
 	return terms

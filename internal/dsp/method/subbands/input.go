@@ -22,8 +22,8 @@ func (j *job) storedBoxes(w window) []signal.Box {
 		return []signal.Box{all}
 	}
 	period := floorTo(w.from, j.Length)
-	from, to := j.sides*(w.from-period), j.sides*(w.to-period)
-	return slices.DeleteFunc([]signal.Box{all.Clip(from, to), all.Clip(0, to-j.sides*j.Length)}, func(b signal.Box) bool { return b.Len() == 0 })
+	from, to := j.recorded*(w.from-period), j.recorded*(w.to-period)
+	return slices.DeleteFunc([]signal.Box{all.Clip(from, to), all.Clip(0, to-j.recorded*j.Length)}, func(b signal.Box) bool { return b.Len() == 0 })
 }
 
 // input is a window that has been read.
@@ -52,7 +52,7 @@ func (j *job) read(ctx context.Context, env flow.Env, w window) (*input, error) 
 // or too far off to matter.
 func (in *input) samples(stream int, start, n int64) []byte {
 	size := in.coding.Bytes(1)
-	start, n = in.sides*(start-floorTo(start, in.Length)), in.sides*n
+	start, n = in.recorded*(start-floorTo(start, in.Length)), in.recorded*n
 	row := func(i int) []byte { return in.rows[i][int64(stream-in.boxes[i].Stream)*in.boxes[i].Len()*size:] }
 	for i, box := range in.boxes {
 		if box.From <= start && start+n <= box.To {
@@ -63,7 +63,7 @@ func (in *input) samples(stream int, start, n int64) []byte {
 		in.padded = in.env.Scratch(int(n * size))
 	}
 	clear(in.padded)
-	for ; start+n > 0; start -= in.sides * in.Length {
+	for ; start+n > 0; start -= in.recorded * in.Length {
 		for i, box := range in.boxes {
 			if part := box.Clip(start, start+n); part.Len() > 0 {
 				copy(in.padded[(part.From-start)*size:], row(i)[(part.From-box.From)*size:][:part.Len()*size])

@@ -178,7 +178,7 @@ func (t *joinTask) runRound(ctx context.Context, result, stream int, box signal.
 		block = block[:sub.filter.Vecs()]
 		clear(block[n/fft.Lanes:])
 		if sub.series == 0 {
-			if dst = t.extra; t.sides == 2 {
+			if dst = t.extra; t.recorded == 2 {
 				takeReal(block, s > 0)
 			}
 		}

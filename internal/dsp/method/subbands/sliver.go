@@ -52,15 +52,14 @@ func kaiserGain(f float64) float64 {
 
 var kaiserArea = fft.Taps * math.Sinh(beta) / beta
 
-// decimations returns the factors by which recorded samples are thinned in turn. A large
+// decimations returns the factors by which samples are thinned in turn. A large
 // one is done in two steps, so that the window for the first stays in the level-1 cache.
 func (c *cut) decimations() []int64 {
 	const first = 512
-	all := c.sides * c.factor
-	if all < first*fft.Lanes {
-		return []int64{all}
+	if c.factor < first*fft.Lanes {
+		return []int64{c.factor}
 	}
-	return []int64{first, all / first}
+	return []int64{first, c.factor / first}
 }
 
 // sliverGain returns the gain of those steps together.
@@ -74,6 +73,7 @@ func (c *cut) sliverGain(f float64) float64 {
 // decimated returns the samples of the edge series to which some recorded samples add.
 // None is before -sliverLead.
 func (c *cut) decimated(from, to int64) (first, n int64) {
+	from, to = from/c.recorded, fft.CeilDiv(to, c.recorded)
 	for _, factor := range c.decimations() {
 		from, to = floorTo(from, factor)/factor-early, ceilTo(to, factor)/factor+fft.Taps-1-early
 	}
@@ -89,62 +89,63 @@ const sliverLead = early + 1
 // always the first does.
 const witnesses = 4
 
-// sliver filters the edges of the band out of recorded samples. Side 0 is at half
-// their rate. Real samples also have side 1, at zero frequency.
+// sliver filters the edge of the band out of complex samples, where it is at half their rate.
+//
+// The band of real samples has two edges, at zero and at half their rate. Taken in pairs, as the
+// parts of complex samples, they have both at zero, and the edge stage tells them apart.
 type sliver struct {
 	*cut
-	filters   [2][]*fft.Decimator // by side and step
-	witnesses [2][witnesses]witness
+	pairs     signal.Coding
+	filters   []*fft.Decimator
+	witnesses [witnesses]witness
 }
 
 // witness is a frequency in the sliver.
 type witness struct {
-	tone *fft.Tone // for the recorded samples
+	tone *fft.Tone // for the samples
 	step fft.Turn  // from one of those to the next
 	gain float64
 }
 
 func (c *cut) newSliver() *sliver {
-	s := &sliver{cut: c}
-	for side := range int(c.sides) {
-		for step, factor := range c.decimations() {
-			s.filters[side] = append(s.filters[side], fft.NewDecimator(int(factor), func(i, tap int) float64 {
-				weight := kaiser(float64(i)/float64(factor) + early - float64(tap))
-				if side == 0 && step == 0 && i%2 == 1 { // alternating signs move the edge to zero frequency
-					return -weight
-				}
-				return weight
-			}))
-		}
-		for w := range witnesses {
-			const parts = 1 << 30
-			f := proof.Rand(c.Seed, decimateStage, w).Int64N(parts/4) - parts/8
-			step := fft.Ratio(int64(1-side), 2) - fft.Ratio(f, parts*c.sides*c.factor)
-			s.witnesses[side][w] = witness{fft.NewTone(step), step, c.sliverGain(float64(f) / parts)}
-		}
+	s := &sliver{cut: c, pairs: signal.Coding{Bits: c.coding.Bits, Complex: true}}
+	edge := 2 - c.recorded // in half cycles a sample
+	for step, factor := range c.decimations() {
+		s.filters = append(s.filters, fft.NewDecimator(int(factor), func(i, tap int) float64 {
+			weight := kaiser(float64(i)/float64(factor) + early - float64(tap))
+			if edge == 1 && step == 0 && i%2 == 1 { // alternating signs move it to zero frequency
+				return -weight
+			}
+			return weight
+		}))
+	}
+	for w := range witnesses {
+		const parts = 1 << 30
+		f := proof.Rand(c.Seed, decimateStage, w).Int64N(parts/4) - parts/8
+		step := fft.Ratio(edge, 2) - fft.Ratio(f, parts*c.factor)
+		s.witnesses[w] = witness{fft.NewTone(step), step, c.sliverGain(float64(f) / parts)}
 	}
 	return s
 }
 
-// decimate returns what the samples from number at on add to one side's series, and where.
+// decimate returns what the samples from time at on add to the series, and where.
 // Filters are linear, so runs need no halo: their series overlap and are added.
-func (s *sliver) decimate(work []complex64, src []byte, at int64, side int) (first int64, series []complex64, _ error) {
-	from, coding, first := src, s.coding, at
+func (s *sliver) decimate(work []complex64, src []byte, at int64) (first int64, series []complex64, _ error) {
+	from, coding, first := src, s.pairs, at
 	for step, factor := range s.decimations() {
 		skip := first - floorTo(first, factor)
 		n := fft.CeilDiv(skip+int64(len(from))/coding.Bytes(1), factor) + fft.Taps - 1
 		series, work = work[:n], work[n:]
-		s.filters[side][step].Decimate(series, from, coding, int(skip))
+		s.filters[step].Decimate(series, from, coding, int(skip))
 		from, coding, first = signal.As[byte](series), signal.Complex64, (first-skip)/factor-early
 	}
-	factor := s.sides * s.factor
-	for _, w := range s.witnesses[side] {
-		samples, energy := w.tone.Sum(src, s.coding)
+	for _, w := range s.witnesses {
+		samples, energy := w.tone.Sum(src, s.pairs)
 		if err := proof.Finite(energy); err != nil {
 			return 0, nil, err
 		}
 		var sum complex128
-		weight, turn := w.step.Times(first*factor-at).Phasor()/complex(w.gain, 0), w.step.Times(factor).Phasor()
+		weight, turn := w.step.Times(first*s.factor-at).Phasor()/complex(w.gain, 0), w.step.Times(s.factor).Phasor()
 		for _, x := range series {
 			sum += complex128(x) * weight
 			weight *= turn
@@ -156,28 +157,39 @@ func (s *sliver) decimate(work []complex64, src []byte, at int64, side int) (fir
 	return 0, nil, proof.Failed("samples and their edge series disagree")
 }
 
-// decimateBytes returns how much a decimate task reads at a time. Rows on its own
-// node are filtered while in cache, and others come in large requests.
-func (c *cut) decimateBytes() int64 {
+// decimateSamples returns how many recorded samples a decimate task reads at a time. Rows on
+// its own node are filtered while in cache, and others come in large requests.
+func (c *cut) decimateSamples() int64 {
+	bytes := int64(16 << 20)
 	if c.stored != nil {
-		return min(512<<10, c.TaskMemory/4)
+		bytes = 512 << 10
 	}
-	return min(16<<20, c.TaskMemory/4, c.coding.Bytes(c.largestPiece))
+	return min(min(bytes, c.TaskMemory/4)/c.coding.Bytes(1), c.largestPiece)
 }
 
-// decimateWork returns the size of the working space for that.
-func (c *cut) decimateWork() int64 {
-	return 2 * (c.decimateBytes()/c.coding.Bytes(c.decimations()[0]) + 2*fft.Taps)
+// decimateBytes returns the room for them, with a zero at each end.
+func (c *cut) decimateBytes() int64 { return c.coding.Bytes(c.decimateSamples() + 2) }
+
+// decimateWork returns the size of the working space for their series.
+func (c *cut) decimateWork() int64 { return 2 * (c.decimateSamples()/c.decimations()[0] + 2*fft.Taps) }
+
+// readPairs reads a box. If that cuts a pair of real samples in two, it must have one stream,
+// and the missing half is zero.
+func (c *cut) readPairs(ctx context.Context, env flow.Env, box signal.Box, room []byte) ([]byte, error) {
+	before, size, after := c.coding.Bytes(box.From%c.recorded), c.coding.BoxBytes(box), c.coding.Bytes(box.To%c.recorded)
+	clear(room[:before])
+	clear(room[before+size:][:after])
+	return room[:before+size+after], env.Read(ctx, flow.Read{Box: box}, room[before:][:size])
 }
 
-// runDecimate keeps one tile for each band, with a row for each side of each of its streams.
+// runDecimate keeps one tile for each band, with a row for each of its streams.
 func (p *program) runDecimate(ctx context.Context, task int, env flow.Env) error {
 	piece := p.piece(task)
 	first, n := p.decimated(piece.From, piece.To)
 	sizes := make([]int, p.bands())
 	for band := range sizes {
 		from, to := piece.SharedStreams(p.bandStreams(band))
-		sizes[band] = proof.SealBytes + 8*int(p.sides*n)*(to-from)
+		sizes[band] = proof.SealBytes + 8*int(n)*(to-from)
 	}
 	tiles := env.Keep(sizes)
 	var rows [][]complex64
@@ -189,21 +201,24 @@ func (p *program) runDecimate(ctx context.Context, task int, env flow.Env) error
 	}
 
 	room, work := env.Scratch(int(p.decimateBytes())), scratch(env, p.decimateWork())
-	fits := int64(len(room)) / p.coding.Bytes(1)
+	fits := p.decimateSamples()
 	for box := piece; box.Stream < piece.Stream+piece.Streams; box.Stream += box.Streams {
 		box.Streams = min(max(1, int(fits/piece.Len())), piece.Stream+piece.Streams-box.Stream)
+		if piece.From%p.recorded != 0 || piece.To%p.recorded != 0 {
+			box.Streams = 1
+		}
 		for from := box.From; from < box.To; from += fits {
 			run := box.Clip(from, from+fits)
-			if err := env.Read(ctx, flow.Read{Box: run}, room[:p.coding.BoxBytes(run)]); err != nil {
+			samples, err := p.readPairs(ctx, env, run, room)
+			if err != nil {
 				return err
 			}
-			rowBytes, sides := int(p.coding.Bytes(run.Len())), int(p.sides)
-			for i := range run.Streams * sides {
-				at, series, err := p.sliver().decimate(work, room[i/sides*rowBytes:][:rowBytes], from, i%sides)
+			for i, size := 0, len(samples)/run.Streams; i < run.Streams; i++ {
+				at, series, err := p.sliver().decimate(work, samples[i*size:][:size], from/p.recorded)
 				if err != nil {
 					return err
 				}
-				addTo(rows[(run.Stream-piece.Stream)*sides+i][at-first:], series)
+				addTo(rows[run.Stream-piece.Stream+i][at-first:], series)
 			}
 		}
 	}
