@@ -72,7 +72,7 @@ func NewCollector(r *recipe.Recipe, shape flow.Shape, cut Stretches) *Collector 
 	}
 	c.wide = c.mostAdds() > mostNarrowAdds
 	c.groups = fft.CeilDiv(len(r.Results), cut.Results) * c.channelGroups()
-	for c.tasks(c.merges+1) >= max(leastMerging, shape.Tasks/fanIn) && 2*c.keptBytes(c.merges+1) <= c.keptBytes(c.merges) {
+	for c.tasks(c.merges+1) >= max(leastMerging, shape.Tasks/(2*fanIn)) && 2*c.keptBytes(c.merges+1) <= c.keptBytes(c.merges) {
 		c.merges++
 	}
 	c.cutRegions(shape)

@@ -139,7 +139,7 @@ func (c *cut) collector(shape flow.Shape) *detect.Collector {
 }
 
 // poolTiles bounds the tiles that a task holds.
-func (g *grid) poolTiles() int { return g.bands*(g.length()/bank.Batch+g.meanSpread) + 1 }
+func (g *grid) poolTiles() int { return g.bands * (g.length()/bank.Batch + g.meanSpread + 1) }
 
 // workBytes bounds the memory of a task, apart from its sums.
 func (g *grid) workBytes() int64 {
@@ -155,6 +155,12 @@ func (g *grid) workBytes() int64 {
 func (c *cut) readSamples() float64 {
 	overlap := c.bins() - c.hop*c.channels + c.spread*c.tileSamples() + c.window()
 	return float64(c.stretches) * (float64(c.blocks)*float64(c.hop*c.channels) + float64(overlap))
+}
+
+// readBytes returns what one task reads, in the input's plain coding.
+func (c *cut) readBytes() int64 {
+	samples := min(int64(c.readSamples())/int64(c.stretches)+2*page, c.recipe.Length)
+	return c.recipe.Input.Coding.Plain().Bytes(samples*c.valuesEach()) * int64(c.inputs*c.recipe.Input.NPol)
 }
 
 // Nanoseconds for each number, on one of eight busy cores, from this package's benchmark.
@@ -173,7 +179,7 @@ const (
 // of one cache after another.
 func transformNs(length, bytes int) float64 {
 	missed := math.Log2(float64(bytes) / (512 << 10))
-	return float64(length) * (nsPerLevel*math.Log2(float64(length)) + 0.35*min(max(missed, 0), 6))
+	return float64(length) * (nsPerLevel*math.Log2(float64(length)) + 0.45*min(max(missed, 0), 6) + 0.7*min(max(missed-3, 0), 3))
 }
 
 // seconds returns the time of all the first stage's arithmetic, apart from its sums.

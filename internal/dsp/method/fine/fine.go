@@ -15,8 +15,8 @@
 //   - The bank makes several series for each channel. Each is taken at its own delay, and
 //     their bins are joined under ramps. That suits few channels and long sweeps.
 //
-// Every transform is checked by its energy, and a random bin of each block's product is
-// checked against the definition.
+// The split is checked by a randomly weighted sum, and every later step by its energy.
+// A random bin of each block's product is checked against the definition.
 package fine
 
 import (
@@ -39,8 +39,6 @@ type program struct {
 	seed   uint64
 	stages []flow.Stage
 	tables func() *tables
-	// tamper, in tests, sees each of a worker's buffers after it is filled.
-	tamper func(step string, buffer []byte)
 }
 
 // New returns the program for a recipe that makes several channels from each of its input's.
@@ -57,13 +55,13 @@ func New(r *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
 
 func newProgram(c cut, shape flow.Shape) *program {
 	p := &program{cut: c, Collector: c.collector(shape), seed: shape.Seed}
-	p.tables = sync.OnceValue(func() *tables { return newTables(&p.grid) })
+	p.tables = sync.OnceValue(func() *tables { return newTables(&p.grid, p.seed) })
 	p.stages = slices.Clone(p.Collector.Stages())
 	first, in := &p.stages[0], c.recipe.Input
 	samples := int64(min(c.readSamples(), float64(c.stretches)*float64(c.recipe.Length))) * c.valuesEach()
 	first.ReadBytes = in.Coding.Bytes(samples) * int64(in.Streams()*fft.CeilDiv(len(c.recipe.Results), c.results))
 	first.Seconds += c.seconds()
-	first.Memory += c.workBytes()
+	first.Memory += c.workBytes() + c.readBytes() // a worker may read remote rows all at once
 	return p
 }
 

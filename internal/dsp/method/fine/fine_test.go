@@ -73,3 +73,70 @@ func TestRandomJobsMatchTheReference(t *testing.T) {
 		})
 	}
 }
+
+func TestLongSweepsAndManyChannels(t *testing.T) {
+	for _, c := range []struct {
+		channels int
+		dm       float64
+		kind     string
+	}{{512, 1000, "whole"}, {512, 1000, "split"}, {1024, 300, "split"}, {8, 1000, "joined"}, {128, 1000, "joined"}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			j := noisyJob(profile(c.channels, 32, 1, 0.02, c.dm), c.kind)
+			j.input = record(signal.ComplexInt8, 1<<20, 1, 1, noise(2, 20).plus(tone(20, 0.31)))
+			j.verify(t, j.mustBuild(t))
+		})
+	}
+}
+
+// A tone gives every frame the same power, so all the roundings of a float32 sum would go one way.
+func TestLongSumsStayExact(t *testing.T) {
+	for _, args := range []recipe.Args{profile(2, 2, 1, 4/16e6, 0), profile(2, 2, 1, 40/16e6, 0), filterbank(2, 1<<19, 1, 0)} {
+		j := job{args: args, input: record(signal.Complex64, 1<<20, 1, 1, tone(1.1, 0.25)), shape: flow.Shape{Tasks: 1}}
+		j.verify(t, j.mustBuild(t))
+	}
+}
+
+func TestMergingAndRegions(t *testing.T) {
+	input := record(signal.ComplexInt8, 1<<20, 2, 1, noise(3, 20))
+	subints := profile(32, 64, 1, 2e-4, 100, 5)
+	subints.Subint = 0.002
+	for i, args := range []recipe.Args{profile(32, 64, 1, 2e-4, 100), subints, filterbank(32, 1, 1, 100, 5)} {
+		j := job{args: args, input: input, shape: flow.Shape{Tasks: 256, TaskMemory: 1 << 20}, kind: kinds["whole"]}
+		p := j.mustBuild(t)
+		if last := p.stages[len(p.stages)-1]; i == 0 && len(p.stages) < 3 || i == 2 && !last.Along {
+			t.Errorf("%v has the stages %+v", j, p.stages)
+		}
+		j.verify(t, p)
+	}
+}
+
+func TestAMillisecondPulsarByPolyco(t *testing.T) {
+	for kind := range kinds {
+		j := noisyJob(profile(map[bool]int{true: 16, false: 64}[kind == "joined"], 256, 4, 0, 20), kind)
+		j.input = record(signal.ComplexInt8, 1<<19, 1, 2, noise(4, 20))
+		j.input.Meta.Start, j.args.Polyco = signal.FromMJD(60000, 43200), polyco
+		j.verify(t, j.mustBuild(t))
+	}
+}
+
+const polyco = `1937+21    25-Feb-23  120000.00   60000.50100000000            71.020000 -0.300 -6.000
+     12345678.250000  641.928222000000    7   60    3  1400.000
+  1.00000000000000000e-03  2.00000000000000000e-01  3.00000000000000000e-03
+`
+
+// A program for hours of samples is as quick to build as any, and its tasks are no larger.
+func TestMemoryIsBoundedAtAnyLength(t *testing.T) {
+	subints := profile(512, 1024, 4, 0.0016, 71)
+	subints.Subint = 10
+	for _, args := range []recipe.Args{profile(512, 1024, 4, 0.0016, 71), subints, filterbank(4096, 8, 1, 500), profile(64, 1024, 4, 1.3, 500)} {
+		j := job{args: args, input: record(signal.ComplexInt8, 1, 1, 2, noise(1, 1)), shape: flow.Shape{Tasks: 512, TaskMemory: 256 << 20}}
+		j.input.Meta.Samples, j.input.Meta.BWMHz, j.input.Meta.Rate = 1<<40, 400, 400e6
+		p := j.mustBuild(t)
+		for i, s := range p.stages {
+			if needs := p.Needs(flow.Task{Stage: i, Index: s.Tasks / 2}); s.Memory > j.shape.TaskMemory || len(needs) > 8 {
+				t.Errorf("%v: %+v needs %v", j, s, needs)
+			}
+		}
+	}
+}

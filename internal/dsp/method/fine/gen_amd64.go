@@ -142,14 +142,14 @@ func squares(p unsafe.Pointer, rows []int) {
 	}
 }
 
-func tileEnergies(dst, pool unsafe.Pointer, tiles []int) {
+func tileSums(energies, sums, weights, pool unsafe.Pointer, tiles []int) {
 	switch fft.Width() {
 	case 16:
-		tileEnergiesx16(dst, pool, tiles)
+		tileSumsx16(energies, sums, weights, pool, tiles)
 	case 8:
-		tileEnergiesx8(dst, pool, tiles)
+		tileSumsx8(energies, sums, weights, pool, tiles)
 	default:
-		tileEnergiesx1(dst, pool, tiles)
+		tileSumsx1(energies, sums, weights, pool, tiles)
 	}
 }
 
@@ -1020,69 +1020,113 @@ func squaresx16(p unsafe.Pointer, rows []int) {
 
 //go:norace
 //go:nocheckptr
-func tileEnergiesx16(dst, pool unsafe.Pointer, tiles []int) {
+func tileSumsx16(energies, sums, weights, pool unsafe.Pointer, tiles []int) {
 	constants := constantsx16
-	var sums [16]vf16
+	var lanes [2][16]vf16
 	for ; len(tiles) >= 16; tiles = tiles[16:] {
-		for i := range sums {
+		for i := range lanes[0] {
 			v1 := unsafe.Add(pool, -tiles[i])
-			v2 := (*(*vf16)(v1))
-			v3, v4 := v2.Mul(v2), (*(*vf16)(unsafe.Add(v1, 64)))
-			v5, v6 := v4.Mul(v4), (*(*vf16)(unsafe.Add(v1, 128)))
-			v7, v8 := v6.MulAdd(v6, v3), (*(*vf16)(unsafe.Add(v1, 192)))
-			v9, v10 := v8.MulAdd(v8, v5), (*(*vf16)(unsafe.Add(v1, 256)))
-			v11, v12 := v10.MulAdd(v10, v7), (*(*vf16)(unsafe.Add(v1, 320)))
-			v13, v14 := v12.MulAdd(v12, v9), (*(*vf16)(unsafe.Add(v1, 384)))
-			v15, v16 := v14.MulAdd(v14, v11), (*(*vf16)(unsafe.Add(v1, 448)))
-			v17 := v16.MulAdd(v16, v13)
-			v18 := v15.Add(v17)
-			sums[i] = v18
+			v2, v3 := (*(*vf16)(v1)), (*(*vf16)(weights))
+			v4, v5, v6, v7 := v3.Mul(v2), v2.Mul(v2), (*(*vf16)(unsafe.Add(v1, 64))), (*(*vf16)(unsafe.Add(weights, 64)))
+			v8, v9, v10, v11 := v7.MulAdd(v6, v4), v6.MulAdd(v6, v5), (*(*vf16)(unsafe.Add(v1, 128))), (*(*vf16)(unsafe.Add(weights, 128)))
+			v12, v13, v14, v15 := v11.MulAdd(v10, v8), v10.MulAdd(v10, v9), (*(*vf16)(unsafe.Add(v1, 192))), (*(*vf16)(unsafe.Add(weights, 192)))
+			v16, v17, v18, v19 := v15.MulAdd(v14, v12), v14.MulAdd(v14, v13), (*(*vf16)(unsafe.Add(v1, 256))), (*(*vf16)(unsafe.Add(weights, 256)))
+			v20, v21, v22, v23 := v19.MulAdd(v18, v16), v18.MulAdd(v18, v17), (*(*vf16)(unsafe.Add(v1, 320))), (*(*vf16)(unsafe.Add(weights, 320)))
+			v24, v25, v26, v27 := v23.MulAdd(v22, v20), v22.MulAdd(v22, v21), (*(*vf16)(unsafe.Add(v1, 384))), (*(*vf16)(unsafe.Add(weights, 384)))
+			v28, v29, v30, v31 := v27.MulAdd(v26, v24), v26.MulAdd(v26, v25), (*(*vf16)(unsafe.Add(v1, 448))), (*(*vf16)(unsafe.Add(weights, 448)))
+			v32, v33 := v31.MulAdd(v30, v28), v30.MulAdd(v30, v29)
+			lanes[0][i], lanes[1][i] = v33, v32
 		}
-		v19, v20, v21 := sums[0], sums[8], (*(*vu16)(unsafe.Add(constants, 7488)))
-		v22, v23 := v19.ConcatPermute(v20, v21), (*(*vu16)(unsafe.Add(constants, 7552)))
-		v24 := v19.ConcatPermute(v20, v23)
-		v25, v26, v27, v28 := v22.Add(v24), sums[4], sums[12], (*(*vu16)(unsafe.Add(constants, 7616)))
-		v29, v30 := v26.ConcatPermute(v27, v28), (*(*vu16)(unsafe.Add(constants, 7680)))
-		v31 := v26.ConcatPermute(v27, v30)
-		v32, v33 := v29.Add(v31), (*(*vu16)(unsafe.Add(constants, 7744)))
-		v34, v35 := v25.ConcatPermute(v32, v33), (*(*vu16)(unsafe.Add(constants, 7808)))
-		v36 := v25.ConcatPermute(v32, v35)
-		v37, v38, v39, v40 := v34.Add(v36), sums[2], sums[10], (*(*vu16)(unsafe.Add(constants, 7872)))
-		v41, v42 := v38.ConcatPermute(v39, v40), (*(*vu16)(unsafe.Add(constants, 7936)))
-		v43 := v38.ConcatPermute(v39, v42)
-		v44, v45, v46, v47 := v41.Add(v43), sums[6], sums[14], (*(*vu16)(unsafe.Add(constants, 8000)))
-		v48, v49 := v45.ConcatPermute(v46, v47), (*(*vu16)(unsafe.Add(constants, 8064)))
-		v50 := v45.ConcatPermute(v46, v49)
-		v51, v52 := v48.Add(v50), (*(*vu16)(unsafe.Add(constants, 8128)))
-		v53, v54 := v44.ConcatPermute(v51, v52), (*(*vu16)(unsafe.Add(constants, 8192)))
-		v55 := v44.ConcatPermute(v51, v54)
-		v56 := v53.Add(v55)
-		v57, v58 := v37.ToBits().InterleaveLoGrouped(v56.ToBits()).BitsToFloat32(), v37.ToBits().InterleaveHiGrouped(v56.ToBits()).BitsToFloat32()
-		v59, v60, v61, v62 := v57.Add(v58), sums[1], sums[9], (*(*vu16)(unsafe.Add(constants, 8256)))
-		v63, v64 := v60.ConcatPermute(v61, v62), (*(*vu16)(unsafe.Add(constants, 8320)))
+		v34, v35, v36 := lanes[0][0], lanes[0][8], (*(*vu16)(unsafe.Add(constants, 7488)))
+		v37, v38 := v34.ConcatPermute(v35, v36), (*(*vu16)(unsafe.Add(constants, 7552)))
+		v39 := v34.ConcatPermute(v35, v38)
+		v40, v41, v42, v43 := v37.Add(v39), lanes[0][4], lanes[0][12], (*(*vu16)(unsafe.Add(constants, 7616)))
+		v44, v45 := v41.ConcatPermute(v42, v43), (*(*vu16)(unsafe.Add(constants, 7680)))
+		v46 := v41.ConcatPermute(v42, v45)
+		v47, v48 := v44.Add(v46), (*(*vu16)(unsafe.Add(constants, 7744)))
+		v49, v50 := v40.ConcatPermute(v47, v48), (*(*vu16)(unsafe.Add(constants, 7808)))
+		v51 := v40.ConcatPermute(v47, v50)
+		v52, v53, v54, v55 := v49.Add(v51), lanes[0][2], lanes[0][10], (*(*vu16)(unsafe.Add(constants, 7872)))
+		v56, v57 := v53.ConcatPermute(v54, v55), (*(*vu16)(unsafe.Add(constants, 7936)))
+		v58 := v53.ConcatPermute(v54, v57)
+		v59, v60, v61, v62 := v56.Add(v58), lanes[0][6], lanes[0][14], (*(*vu16)(unsafe.Add(constants, 8000)))
+		v63, v64 := v60.ConcatPermute(v61, v62), (*(*vu16)(unsafe.Add(constants, 8064)))
 		v65 := v60.ConcatPermute(v61, v64)
-		v66, v67, v68, v69 := v63.Add(v65), sums[5], sums[13], (*(*vu16)(unsafe.Add(constants, 8384)))
-		v70, v71 := v67.ConcatPermute(v68, v69), (*(*vu16)(unsafe.Add(constants, 8448)))
-		v72 := v67.ConcatPermute(v68, v71)
-		v73, v74 := v70.Add(v72), (*(*vu16)(unsafe.Add(constants, 8512)))
-		v75, v76 := v66.ConcatPermute(v73, v74), (*(*vu16)(unsafe.Add(constants, 8576)))
-		v77 := v66.ConcatPermute(v73, v76)
-		v78, v79, v80, v81 := v75.Add(v77), sums[3], sums[11], (*(*vu16)(unsafe.Add(constants, 8640)))
-		v82, v83 := v79.ConcatPermute(v80, v81), (*(*vu16)(unsafe.Add(constants, 8704)))
-		v84 := v79.ConcatPermute(v80, v83)
-		v85, v86, v87, v88 := v82.Add(v84), sums[7], sums[15], (*(*vu16)(unsafe.Add(constants, 8768)))
-		v89, v90 := v86.ConcatPermute(v87, v88), (*(*vu16)(unsafe.Add(constants, 8832)))
-		v91 := v86.ConcatPermute(v87, v90)
-		v92, v93 := v89.Add(v91), (*(*vu16)(unsafe.Add(constants, 8896)))
-		v94, v95 := v85.ConcatPermute(v92, v93), (*(*vu16)(unsafe.Add(constants, 8960)))
-		v96 := v85.ConcatPermute(v92, v95)
-		v97 := v94.Add(v96)
-		v98, v99 := v78.ToBits().InterleaveLoGrouped(v97.ToBits()).BitsToFloat32(), v78.ToBits().InterleaveHiGrouped(v97.ToBits()).BitsToFloat32()
-		v100 := v98.Add(v99)
-		v101, v102 := v59.ToBits().InterleaveLoGrouped(v100.ToBits()).BitsToFloat32(), v59.ToBits().InterleaveHiGrouped(v100.ToBits()).BitsToFloat32()
-		v103 := v101.Add(v102)
-		(*(*vf16)(dst)) = v103
-		dst = unsafe.Add(dst, 64)
+		v66, v67 := v63.Add(v65), (*(*vu16)(unsafe.Add(constants, 8128)))
+		v68, v69 := v59.ConcatPermute(v66, v67), (*(*vu16)(unsafe.Add(constants, 8192)))
+		v70 := v59.ConcatPermute(v66, v69)
+		v71 := v68.Add(v70)
+		v72, v73 := v52.ToBits().InterleaveLoGrouped(v71.ToBits()).BitsToFloat32(), v52.ToBits().InterleaveHiGrouped(v71.ToBits()).BitsToFloat32()
+		v74, v75, v76, v77 := v72.Add(v73), lanes[0][1], lanes[0][9], (*(*vu16)(unsafe.Add(constants, 8256)))
+		v78, v79 := v75.ConcatPermute(v76, v77), (*(*vu16)(unsafe.Add(constants, 8320)))
+		v80 := v75.ConcatPermute(v76, v79)
+		v81, v82, v83, v84 := v78.Add(v80), lanes[0][5], lanes[0][13], (*(*vu16)(unsafe.Add(constants, 8384)))
+		v85, v86 := v82.ConcatPermute(v83, v84), (*(*vu16)(unsafe.Add(constants, 8448)))
+		v87 := v82.ConcatPermute(v83, v86)
+		v88, v89 := v85.Add(v87), (*(*vu16)(unsafe.Add(constants, 8512)))
+		v90, v91 := v81.ConcatPermute(v88, v89), (*(*vu16)(unsafe.Add(constants, 8576)))
+		v92 := v81.ConcatPermute(v88, v91)
+		v93, v94, v95, v96 := v90.Add(v92), lanes[0][3], lanes[0][11], (*(*vu16)(unsafe.Add(constants, 8640)))
+		v97, v98 := v94.ConcatPermute(v95, v96), (*(*vu16)(unsafe.Add(constants, 8704)))
+		v99 := v94.ConcatPermute(v95, v98)
+		v100, v101, v102, v103 := v97.Add(v99), lanes[0][7], lanes[0][15], (*(*vu16)(unsafe.Add(constants, 8768)))
+		v104, v105 := v101.ConcatPermute(v102, v103), (*(*vu16)(unsafe.Add(constants, 8832)))
+		v106 := v101.ConcatPermute(v102, v105)
+		v107, v108 := v104.Add(v106), (*(*vu16)(unsafe.Add(constants, 8896)))
+		v109, v110 := v100.ConcatPermute(v107, v108), (*(*vu16)(unsafe.Add(constants, 8960)))
+		v111 := v100.ConcatPermute(v107, v110)
+		v112 := v109.Add(v111)
+		v113, v114 := v93.ToBits().InterleaveLoGrouped(v112.ToBits()).BitsToFloat32(), v93.ToBits().InterleaveHiGrouped(v112.ToBits()).BitsToFloat32()
+		v115 := v113.Add(v114)
+		v116, v117 := v74.ToBits().InterleaveLoGrouped(v115.ToBits()).BitsToFloat32(), v74.ToBits().InterleaveHiGrouped(v115.ToBits()).BitsToFloat32()
+		v118 := v116.Add(v117)
+		(*(*vf16)(energies)) = v118
+		energies = unsafe.Add(energies, 64)
+		v119, v120, v121 := lanes[1][0], lanes[1][8], (*(*vu16)(unsafe.Add(constants, 9024)))
+		v122, v123 := v119.ConcatPermute(v120, v121), (*(*vu16)(unsafe.Add(constants, 9088)))
+		v124 := v119.ConcatPermute(v120, v123)
+		v125, v126, v127, v128 := v122.Add(v124), lanes[1][4], lanes[1][12], (*(*vu16)(unsafe.Add(constants, 9152)))
+		v129, v130 := v126.ConcatPermute(v127, v128), (*(*vu16)(unsafe.Add(constants, 9216)))
+		v131 := v126.ConcatPermute(v127, v130)
+		v132, v133 := v129.Add(v131), (*(*vu16)(unsafe.Add(constants, 9280)))
+		v134, v135 := v125.ConcatPermute(v132, v133), (*(*vu16)(unsafe.Add(constants, 9344)))
+		v136 := v125.ConcatPermute(v132, v135)
+		v137, v138, v139, v140 := v134.Add(v136), lanes[1][2], lanes[1][10], (*(*vu16)(unsafe.Add(constants, 9408)))
+		v141, v142 := v138.ConcatPermute(v139, v140), (*(*vu16)(unsafe.Add(constants, 9472)))
+		v143 := v138.ConcatPermute(v139, v142)
+		v144, v145, v146, v147 := v141.Add(v143), lanes[1][6], lanes[1][14], (*(*vu16)(unsafe.Add(constants, 9536)))
+		v148, v149 := v145.ConcatPermute(v146, v147), (*(*vu16)(unsafe.Add(constants, 9600)))
+		v150 := v145.ConcatPermute(v146, v149)
+		v151, v152 := v148.Add(v150), (*(*vu16)(unsafe.Add(constants, 9664)))
+		v153, v154 := v144.ConcatPermute(v151, v152), (*(*vu16)(unsafe.Add(constants, 9728)))
+		v155 := v144.ConcatPermute(v151, v154)
+		v156 := v153.Add(v155)
+		v157, v158 := v137.ToBits().InterleaveLoGrouped(v156.ToBits()).BitsToFloat32(), v137.ToBits().InterleaveHiGrouped(v156.ToBits()).BitsToFloat32()
+		v159, v160, v161, v162 := v157.Add(v158), lanes[1][1], lanes[1][9], (*(*vu16)(unsafe.Add(constants, 9792)))
+		v163, v164 := v160.ConcatPermute(v161, v162), (*(*vu16)(unsafe.Add(constants, 9856)))
+		v165 := v160.ConcatPermute(v161, v164)
+		v166, v167, v168, v169 := v163.Add(v165), lanes[1][5], lanes[1][13], (*(*vu16)(unsafe.Add(constants, 9920)))
+		v170, v171 := v167.ConcatPermute(v168, v169), (*(*vu16)(unsafe.Add(constants, 9984)))
+		v172 := v167.ConcatPermute(v168, v171)
+		v173, v174 := v170.Add(v172), (*(*vu16)(unsafe.Add(constants, 10048)))
+		v175, v176 := v166.ConcatPermute(v173, v174), (*(*vu16)(unsafe.Add(constants, 10112)))
+		v177 := v166.ConcatPermute(v173, v176)
+		v178, v179, v180, v181 := v175.Add(v177), lanes[1][3], lanes[1][11], (*(*vu16)(unsafe.Add(constants, 10176)))
+		v182, v183 := v179.ConcatPermute(v180, v181), (*(*vu16)(unsafe.Add(constants, 10240)))
+		v184 := v179.ConcatPermute(v180, v183)
+		v185, v186, v187, v188 := v182.Add(v184), lanes[1][7], lanes[1][15], (*(*vu16)(unsafe.Add(constants, 10304)))
+		v189, v190 := v186.ConcatPermute(v187, v188), (*(*vu16)(unsafe.Add(constants, 10368)))
+		v191 := v186.ConcatPermute(v187, v190)
+		v192, v193 := v189.Add(v191), (*(*vu16)(unsafe.Add(constants, 10432)))
+		v194, v195 := v185.ConcatPermute(v192, v193), (*(*vu16)(unsafe.Add(constants, 10496)))
+		v196 := v185.ConcatPermute(v192, v195)
+		v197 := v194.Add(v196)
+		v198, v199 := v178.ToBits().InterleaveLoGrouped(v197.ToBits()).BitsToFloat32(), v178.ToBits().InterleaveHiGrouped(v197.ToBits()).BitsToFloat32()
+		v200 := v198.Add(v199)
+		v201, v202 := v159.ToBits().InterleaveLoGrouped(v200.ToBits()).BitsToFloat32(), v159.ToBits().InterleaveHiGrouped(v200.ToBits()).BitsToFloat32()
+		v203 := v201.Add(v202)
+		(*(*vf16)(sums)) = v203
+		sums = unsafe.Add(sums, 64)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -1113,22 +1157,22 @@ func multiply1x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack i
 		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
 		v26, v27 := v24.ToBits(), (*(*vu16)(gains))
 		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
-		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 9152))
-		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 9216))
+		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 10624))
+		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 10688))
+		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 10752))
 		v36 := v34.And(v35)
 		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 9280))
-		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 9344))
-		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 9408))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 9472))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 9536))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 9600))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 9664))
-		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 9728))
-		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 9792))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 9856))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 9920))
+		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 10816))
+		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 10880))
+		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 10944))
+		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 11008))
+		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 11072))
+		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 11136))
+		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 11200))
+		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 11264))
+		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 11328))
+		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 11392))
+		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 11456))
 		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
 		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
 		v66, v67 := (*(*vf16)(v65)), (*(*vf16)(unsafe.Add(v65, 64)))
@@ -1171,22 +1215,22 @@ func multiplyAdd1x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBac
 		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
 		v26, v27 := v24.ToBits(), (*(*vu16)(gains))
 		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
-		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 9152))
-		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 9216))
+		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 10624))
+		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 10688))
+		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 10752))
 		v36 := v34.And(v35)
 		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 9280))
-		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 9344))
-		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 9408))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 9472))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 9536))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 9600))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 9664))
-		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 9728))
-		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 9792))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 9856))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 9920))
+		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 10816))
+		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 10880))
+		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 10944))
+		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 11008))
+		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 11072))
+		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 11136))
+		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 11200))
+		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 11264))
+		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 11328))
+		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 11392))
+		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 11456))
 		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
 		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
 		v66, v67 := (*(*vf16)(v65)), (*(*vf16)(unsafe.Add(v65, 64)))
@@ -1247,22 +1291,22 @@ func multiply2x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack i
 		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
 		v26, v27 := v24.ToBits(), (*(*vu16)(gains))
 		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
-		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 9152))
-		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 9216))
+		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 10624))
+		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 10688))
+		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 10752))
 		v36 := v34.And(v35)
 		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 9280))
-		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 9344))
-		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 9408))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 9472))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 9536))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 9600))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 9664))
-		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 9728))
-		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 9792))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 9856))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 9920))
+		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 10816))
+		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 10880))
+		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 10944))
+		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 11008))
+		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 11072))
+		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 11136))
+		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 11200))
+		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 11264))
+		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 11328))
+		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 11392))
+		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 11456))
 		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
 		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
 		v66, v67 := (*(*vf16)(v65)), (*(*vf16)(unsafe.Add(v65, 64)))
@@ -1310,22 +1354,22 @@ func multiplyAdd2x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBac
 		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
 		v26, v27 := v24.ToBits(), (*(*vu16)(gains))
 		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
-		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 9152))
-		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 9216))
+		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 10624))
+		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 10688))
+		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 10752))
 		v36 := v34.And(v35)
 		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 9280))
-		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 9344))
-		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 9408))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 9472))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 9536))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 9600))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 9664))
-		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 9728))
-		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 9792))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 9856))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 9920))
+		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 10816))
+		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 10880))
+		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 10944))
+		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 11008))
+		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 11072))
+		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 11136))
+		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 11200))
+		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 11264))
+		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 11328))
+		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 11392))
+		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 11456))
 		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
 		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
 		v66, v67 := (*(*vf16)(v65)), (*(*vf16)(unsafe.Add(v65, 64)))
@@ -1520,6 +1564,30 @@ var constantsx16 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
 	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
 	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
 	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
+	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
+	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
+	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
 	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
@@ -2218,48 +2286,64 @@ func squaresx8(p unsafe.Pointer, rows []int) {
 
 //go:norace
 //go:nocheckptr
-func tileEnergiesx8(dst, pool unsafe.Pointer, tiles []int) {
-	var sums [8]vf8
+func tileSumsx8(energies, sums, weights, pool unsafe.Pointer, tiles []int) {
+	var lanes [2][8]vf8
 	for ; len(tiles) >= 8; tiles = tiles[8:] {
-		for i := range sums {
+		for i := range lanes[0] {
 			v1 := unsafe.Add(pool, -tiles[i])
-			v2 := (*(*vf8)(v1))
-			v3, v4 := v2.Mul(v2), (*(*vf8)(unsafe.Add(v1, 32)))
-			v5, v6 := v4.Mul(v4), (*(*vf8)(unsafe.Add(v1, 64)))
-			v7, v8 := v6.MulAdd(v6, v3), (*(*vf8)(unsafe.Add(v1, 96)))
-			v9, v10 := v8.MulAdd(v8, v5), (*(*vf8)(unsafe.Add(v1, 128)))
-			v11, v12 := v10.MulAdd(v10, v7), (*(*vf8)(unsafe.Add(v1, 160)))
-			v13, v14 := v12.MulAdd(v12, v9), (*(*vf8)(unsafe.Add(v1, 192)))
-			v15, v16 := v14.MulAdd(v14, v11), (*(*vf8)(unsafe.Add(v1, 224)))
-			v17, v18 := v16.MulAdd(v16, v13), (*(*vf8)(unsafe.Add(v1, 256)))
-			v19, v20 := v18.MulAdd(v18, v15), (*(*vf8)(unsafe.Add(v1, 288)))
-			v21, v22 := v20.MulAdd(v20, v17), (*(*vf8)(unsafe.Add(v1, 320)))
-			v23, v24 := v22.MulAdd(v22, v19), (*(*vf8)(unsafe.Add(v1, 352)))
-			v25, v26 := v24.MulAdd(v24, v21), (*(*vf8)(unsafe.Add(v1, 384)))
-			v27, v28 := v26.MulAdd(v26, v23), (*(*vf8)(unsafe.Add(v1, 416)))
-			v29, v30 := v28.MulAdd(v28, v25), (*(*vf8)(unsafe.Add(v1, 448)))
-			v31, v32 := v30.MulAdd(v30, v27), (*(*vf8)(unsafe.Add(v1, 480)))
-			v33 := v32.MulAdd(v32, v29)
-			v34 := v31.Add(v33)
-			sums[i] = v34
+			v2, v3 := (*(*vf8)(v1)), (*(*vf8)(weights))
+			v4, v5, v6, v7 := v3.Mul(v2), v2.Mul(v2), (*(*vf8)(unsafe.Add(v1, 32))), (*(*vf8)(unsafe.Add(weights, 32)))
+			v8, v9, v10, v11 := v7.MulAdd(v6, v4), v6.MulAdd(v6, v5), (*(*vf8)(unsafe.Add(v1, 64))), (*(*vf8)(unsafe.Add(weights, 64)))
+			v12, v13, v14, v15 := v11.MulAdd(v10, v8), v10.MulAdd(v10, v9), (*(*vf8)(unsafe.Add(v1, 96))), (*(*vf8)(unsafe.Add(weights, 96)))
+			v16, v17, v18, v19 := v15.MulAdd(v14, v12), v14.MulAdd(v14, v13), (*(*vf8)(unsafe.Add(v1, 128))), (*(*vf8)(unsafe.Add(weights, 128)))
+			v20, v21, v22, v23 := v19.MulAdd(v18, v16), v18.MulAdd(v18, v17), (*(*vf8)(unsafe.Add(v1, 160))), (*(*vf8)(unsafe.Add(weights, 160)))
+			v24, v25, v26, v27 := v23.MulAdd(v22, v20), v22.MulAdd(v22, v21), (*(*vf8)(unsafe.Add(v1, 192))), (*(*vf8)(unsafe.Add(weights, 192)))
+			v28, v29, v30, v31 := v27.MulAdd(v26, v24), v26.MulAdd(v26, v25), (*(*vf8)(unsafe.Add(v1, 224))), (*(*vf8)(unsafe.Add(weights, 224)))
+			v32, v33, v34, v35 := v31.MulAdd(v30, v28), v30.MulAdd(v30, v29), (*(*vf8)(unsafe.Add(v1, 256))), (*(*vf8)(unsafe.Add(weights, 256)))
+			v36, v37, v38, v39 := v35.MulAdd(v34, v32), v34.MulAdd(v34, v33), (*(*vf8)(unsafe.Add(v1, 288))), (*(*vf8)(unsafe.Add(weights, 288)))
+			v40, v41, v42, v43 := v39.MulAdd(v38, v36), v38.MulAdd(v38, v37), (*(*vf8)(unsafe.Add(v1, 320))), (*(*vf8)(unsafe.Add(weights, 320)))
+			v44, v45, v46, v47 := v43.MulAdd(v42, v40), v42.MulAdd(v42, v41), (*(*vf8)(unsafe.Add(v1, 352))), (*(*vf8)(unsafe.Add(weights, 352)))
+			v48, v49, v50, v51 := v47.MulAdd(v46, v44), v46.MulAdd(v46, v45), (*(*vf8)(unsafe.Add(v1, 384))), (*(*vf8)(unsafe.Add(weights, 384)))
+			v52, v53, v54, v55 := v51.MulAdd(v50, v48), v50.MulAdd(v50, v49), (*(*vf8)(unsafe.Add(v1, 416))), (*(*vf8)(unsafe.Add(weights, 416)))
+			v56, v57, v58, v59 := v55.MulAdd(v54, v52), v54.MulAdd(v54, v53), (*(*vf8)(unsafe.Add(v1, 448))), (*(*vf8)(unsafe.Add(weights, 448)))
+			v60, v61, v62, v63 := v59.MulAdd(v58, v56), v58.MulAdd(v58, v57), (*(*vf8)(unsafe.Add(v1, 480))), (*(*vf8)(unsafe.Add(weights, 480)))
+			v64, v65 := v63.MulAdd(v62, v60), v62.MulAdd(v62, v61)
+			lanes[0][i], lanes[1][i] = v65, v64
 		}
-		v35, v36 := sums[0], sums[4]
-		v37, v38 := v35.ConcatPermute128Scalars(0, 2, v36), v35.ConcatPermute128Scalars(1, 3, v36)
-		v39, v40, v41 := v37.Add(v38), sums[2], sums[6]
-		v42, v43 := v40.ConcatPermute128Scalars(0, 2, v41), v40.ConcatPermute128Scalars(1, 3, v41)
-		v44 := v42.Add(v43)
-		v45, v46 := v39.ToBits().InterleaveLoGrouped(v44.ToBits()).BitsToFloat32(), v39.ToBits().InterleaveHiGrouped(v44.ToBits()).BitsToFloat32()
-		v47, v48, v49 := v45.Add(v46), sums[1], sums[5]
-		v50, v51 := v48.ConcatPermute128Scalars(0, 2, v49), v48.ConcatPermute128Scalars(1, 3, v49)
-		v52, v53, v54 := v50.Add(v51), sums[3], sums[7]
-		v55, v56 := v53.ConcatPermute128Scalars(0, 2, v54), v53.ConcatPermute128Scalars(1, 3, v54)
-		v57 := v55.Add(v56)
-		v58, v59 := v52.ToBits().InterleaveLoGrouped(v57.ToBits()).BitsToFloat32(), v52.ToBits().InterleaveHiGrouped(v57.ToBits()).BitsToFloat32()
-		v60 := v58.Add(v59)
-		v61, v62 := v47.ToBits().InterleaveLoGrouped(v60.ToBits()).BitsToFloat32(), v47.ToBits().InterleaveHiGrouped(v60.ToBits()).BitsToFloat32()
-		v63 := v61.Add(v62)
-		(*(*vf8)(dst)) = v63
-		dst = unsafe.Add(dst, 32)
+		v66, v67 := lanes[0][0], lanes[0][4]
+		v68, v69 := v66.ConcatPermute128Scalars(0, 2, v67), v66.ConcatPermute128Scalars(1, 3, v67)
+		v70, v71, v72 := v68.Add(v69), lanes[0][2], lanes[0][6]
+		v73, v74 := v71.ConcatPermute128Scalars(0, 2, v72), v71.ConcatPermute128Scalars(1, 3, v72)
+		v75 := v73.Add(v74)
+		v76, v77 := v70.ToBits().InterleaveLoGrouped(v75.ToBits()).BitsToFloat32(), v70.ToBits().InterleaveHiGrouped(v75.ToBits()).BitsToFloat32()
+		v78, v79, v80 := v76.Add(v77), lanes[0][1], lanes[0][5]
+		v81, v82 := v79.ConcatPermute128Scalars(0, 2, v80), v79.ConcatPermute128Scalars(1, 3, v80)
+		v83, v84, v85 := v81.Add(v82), lanes[0][3], lanes[0][7]
+		v86, v87 := v84.ConcatPermute128Scalars(0, 2, v85), v84.ConcatPermute128Scalars(1, 3, v85)
+		v88 := v86.Add(v87)
+		v89, v90 := v83.ToBits().InterleaveLoGrouped(v88.ToBits()).BitsToFloat32(), v83.ToBits().InterleaveHiGrouped(v88.ToBits()).BitsToFloat32()
+		v91 := v89.Add(v90)
+		v92, v93 := v78.ToBits().InterleaveLoGrouped(v91.ToBits()).BitsToFloat32(), v78.ToBits().InterleaveHiGrouped(v91.ToBits()).BitsToFloat32()
+		v94 := v92.Add(v93)
+		(*(*vf8)(energies)) = v94
+		energies = unsafe.Add(energies, 32)
+		v95, v96 := lanes[1][0], lanes[1][4]
+		v97, v98 := v95.ConcatPermute128Scalars(0, 2, v96), v95.ConcatPermute128Scalars(1, 3, v96)
+		v99, v100, v101 := v97.Add(v98), lanes[1][2], lanes[1][6]
+		v102, v103 := v100.ConcatPermute128Scalars(0, 2, v101), v100.ConcatPermute128Scalars(1, 3, v101)
+		v104 := v102.Add(v103)
+		v105, v106 := v99.ToBits().InterleaveLoGrouped(v104.ToBits()).BitsToFloat32(), v99.ToBits().InterleaveHiGrouped(v104.ToBits()).BitsToFloat32()
+		v107, v108, v109 := v105.Add(v106), lanes[1][1], lanes[1][5]
+		v110, v111 := v108.ConcatPermute128Scalars(0, 2, v109), v108.ConcatPermute128Scalars(1, 3, v109)
+		v112, v113, v114 := v110.Add(v111), lanes[1][3], lanes[1][7]
+		v115, v116 := v113.ConcatPermute128Scalars(0, 2, v114), v113.ConcatPermute128Scalars(1, 3, v114)
+		v117 := v115.Add(v116)
+		v118, v119 := v112.ToBits().InterleaveLoGrouped(v117.ToBits()).BitsToFloat32(), v112.ToBits().InterleaveHiGrouped(v117.ToBits()).BitsToFloat32()
+		v120 := v118.Add(v119)
+		v121, v122 := v107.ToBits().InterleaveLoGrouped(v120.ToBits()).BitsToFloat32(), v107.ToBits().InterleaveHiGrouped(v120.ToBits()).BitsToFloat32()
+		v123 := v121.Add(v122)
+		(*(*vf8)(sums)) = v123
+		sums = unsafe.Add(sums, 32)
 	}
 	archsimd.ClearAVXUpperBits()
 }

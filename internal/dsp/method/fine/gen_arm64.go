@@ -58,8 +58,8 @@ func squares(p unsafe.Pointer, rows []int) {
 	squaresx4(p, rows)
 }
 
-func tileEnergies(dst, pool unsafe.Pointer, tiles []int) {
-	tileEnergiesx4(dst, pool, tiles)
+func tileSums(energies, sums, weights, pool unsafe.Pointer, tiles []int) {
+	tileSumsx4(energies, sums, weights, pool, tiles)
 }
 
 func multiply1(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows []int, gains, lanes unsafe.Pointer, c *[5]float64) {
@@ -719,56 +719,64 @@ func squaresx4(p unsafe.Pointer, rows []int) {
 
 //go:norace
 //go:nocheckptr
-func tileEnergiesx4(dst, pool unsafe.Pointer, tiles []int) {
-	var sums [4]vf4
+func tileSumsx4(energies, sums, weights, pool unsafe.Pointer, tiles []int) {
+	var lanes [2][4]vf4
 	for ; len(tiles) >= 4; tiles = tiles[4:] {
-		for i := range sums {
+		for i := range lanes[0] {
 			v1 := unsafe.Add(pool, -tiles[i])
-			v2 := (*(*vf4)(v1))
-			v3, v4 := v2.Mul(v2), (*(*vf4)(unsafe.Add(v1, 16)))
-			v5, v6 := v4.Mul(v4), (*(*vf4)(unsafe.Add(v1, 32)))
-			v7, v8 := v6.MulAdd(v6, v3), (*(*vf4)(unsafe.Add(v1, 48)))
-			v9, v10 := v8.MulAdd(v8, v5), (*(*vf4)(unsafe.Add(v1, 64)))
-			v11, v12 := v10.MulAdd(v10, v7), (*(*vf4)(unsafe.Add(v1, 80)))
-			v13, v14 := v12.MulAdd(v12, v9), (*(*vf4)(unsafe.Add(v1, 96)))
-			v15, v16 := v14.MulAdd(v14, v11), (*(*vf4)(unsafe.Add(v1, 112)))
-			v17, v18 := v16.MulAdd(v16, v13), (*(*vf4)(unsafe.Add(v1, 128)))
-			v19, v20 := v18.MulAdd(v18, v15), (*(*vf4)(unsafe.Add(v1, 144)))
-			v21, v22 := v20.MulAdd(v20, v17), (*(*vf4)(unsafe.Add(v1, 160)))
-			v23, v24 := v22.MulAdd(v22, v19), (*(*vf4)(unsafe.Add(v1, 176)))
-			v25, v26 := v24.MulAdd(v24, v21), (*(*vf4)(unsafe.Add(v1, 192)))
-			v27, v28 := v26.MulAdd(v26, v23), (*(*vf4)(unsafe.Add(v1, 208)))
-			v29, v30 := v28.MulAdd(v28, v25), (*(*vf4)(unsafe.Add(v1, 224)))
-			v31, v32 := v30.MulAdd(v30, v27), (*(*vf4)(unsafe.Add(v1, 240)))
-			v33, v34 := v32.MulAdd(v32, v29), (*(*vf4)(unsafe.Add(v1, 256)))
-			v35, v36 := v34.MulAdd(v34, v31), (*(*vf4)(unsafe.Add(v1, 272)))
-			v37, v38 := v36.MulAdd(v36, v33), (*(*vf4)(unsafe.Add(v1, 288)))
-			v39, v40 := v38.MulAdd(v38, v35), (*(*vf4)(unsafe.Add(v1, 304)))
-			v41, v42 := v40.MulAdd(v40, v37), (*(*vf4)(unsafe.Add(v1, 320)))
-			v43, v44 := v42.MulAdd(v42, v39), (*(*vf4)(unsafe.Add(v1, 336)))
-			v45, v46 := v44.MulAdd(v44, v41), (*(*vf4)(unsafe.Add(v1, 352)))
-			v47, v48 := v46.MulAdd(v46, v43), (*(*vf4)(unsafe.Add(v1, 368)))
-			v49, v50 := v48.MulAdd(v48, v45), (*(*vf4)(unsafe.Add(v1, 384)))
-			v51, v52 := v50.MulAdd(v50, v47), (*(*vf4)(unsafe.Add(v1, 400)))
-			v53, v54 := v52.MulAdd(v52, v49), (*(*vf4)(unsafe.Add(v1, 416)))
-			v55, v56 := v54.MulAdd(v54, v51), (*(*vf4)(unsafe.Add(v1, 432)))
-			v57, v58 := v56.MulAdd(v56, v53), (*(*vf4)(unsafe.Add(v1, 448)))
-			v59, v60 := v58.MulAdd(v58, v55), (*(*vf4)(unsafe.Add(v1, 464)))
-			v61, v62 := v60.MulAdd(v60, v57), (*(*vf4)(unsafe.Add(v1, 480)))
-			v63, v64 := v62.MulAdd(v62, v59), (*(*vf4)(unsafe.Add(v1, 496)))
-			v65 := v64.MulAdd(v64, v61)
-			v66 := v63.Add(v65)
-			sums[i] = v66
+			v2, v3 := (*(*vf4)(v1)), (*(*vf4)(weights))
+			v4, v5, v6, v7 := v3.Mul(v2), v2.Mul(v2), (*(*vf4)(unsafe.Add(v1, 16))), (*(*vf4)(unsafe.Add(weights, 16)))
+			v8, v9, v10, v11 := v7.MulAdd(v6, v4), v6.MulAdd(v6, v5), (*(*vf4)(unsafe.Add(v1, 32))), (*(*vf4)(unsafe.Add(weights, 32)))
+			v12, v13, v14, v15 := v11.MulAdd(v10, v8), v10.MulAdd(v10, v9), (*(*vf4)(unsafe.Add(v1, 48))), (*(*vf4)(unsafe.Add(weights, 48)))
+			v16, v17, v18, v19 := v15.MulAdd(v14, v12), v14.MulAdd(v14, v13), (*(*vf4)(unsafe.Add(v1, 64))), (*(*vf4)(unsafe.Add(weights, 64)))
+			v20, v21, v22, v23 := v19.MulAdd(v18, v16), v18.MulAdd(v18, v17), (*(*vf4)(unsafe.Add(v1, 80))), (*(*vf4)(unsafe.Add(weights, 80)))
+			v24, v25, v26, v27 := v23.MulAdd(v22, v20), v22.MulAdd(v22, v21), (*(*vf4)(unsafe.Add(v1, 96))), (*(*vf4)(unsafe.Add(weights, 96)))
+			v28, v29, v30, v31 := v27.MulAdd(v26, v24), v26.MulAdd(v26, v25), (*(*vf4)(unsafe.Add(v1, 112))), (*(*vf4)(unsafe.Add(weights, 112)))
+			v32, v33, v34, v35 := v31.MulAdd(v30, v28), v30.MulAdd(v30, v29), (*(*vf4)(unsafe.Add(v1, 128))), (*(*vf4)(unsafe.Add(weights, 128)))
+			v36, v37, v38, v39 := v35.MulAdd(v34, v32), v34.MulAdd(v34, v33), (*(*vf4)(unsafe.Add(v1, 144))), (*(*vf4)(unsafe.Add(weights, 144)))
+			v40, v41, v42, v43 := v39.MulAdd(v38, v36), v38.MulAdd(v38, v37), (*(*vf4)(unsafe.Add(v1, 160))), (*(*vf4)(unsafe.Add(weights, 160)))
+			v44, v45, v46, v47 := v43.MulAdd(v42, v40), v42.MulAdd(v42, v41), (*(*vf4)(unsafe.Add(v1, 176))), (*(*vf4)(unsafe.Add(weights, 176)))
+			v48, v49, v50, v51 := v47.MulAdd(v46, v44), v46.MulAdd(v46, v45), (*(*vf4)(unsafe.Add(v1, 192))), (*(*vf4)(unsafe.Add(weights, 192)))
+			v52, v53, v54, v55 := v51.MulAdd(v50, v48), v50.MulAdd(v50, v49), (*(*vf4)(unsafe.Add(v1, 208))), (*(*vf4)(unsafe.Add(weights, 208)))
+			v56, v57, v58, v59 := v55.MulAdd(v54, v52), v54.MulAdd(v54, v53), (*(*vf4)(unsafe.Add(v1, 224))), (*(*vf4)(unsafe.Add(weights, 224)))
+			v60, v61, v62, v63 := v59.MulAdd(v58, v56), v58.MulAdd(v58, v57), (*(*vf4)(unsafe.Add(v1, 240))), (*(*vf4)(unsafe.Add(weights, 240)))
+			v64, v65, v66, v67 := v63.MulAdd(v62, v60), v62.MulAdd(v62, v61), (*(*vf4)(unsafe.Add(v1, 256))), (*(*vf4)(unsafe.Add(weights, 256)))
+			v68, v69, v70, v71 := v67.MulAdd(v66, v64), v66.MulAdd(v66, v65), (*(*vf4)(unsafe.Add(v1, 272))), (*(*vf4)(unsafe.Add(weights, 272)))
+			v72, v73, v74, v75 := v71.MulAdd(v70, v68), v70.MulAdd(v70, v69), (*(*vf4)(unsafe.Add(v1, 288))), (*(*vf4)(unsafe.Add(weights, 288)))
+			v76, v77, v78, v79 := v75.MulAdd(v74, v72), v74.MulAdd(v74, v73), (*(*vf4)(unsafe.Add(v1, 304))), (*(*vf4)(unsafe.Add(weights, 304)))
+			v80, v81, v82, v83 := v79.MulAdd(v78, v76), v78.MulAdd(v78, v77), (*(*vf4)(unsafe.Add(v1, 320))), (*(*vf4)(unsafe.Add(weights, 320)))
+			v84, v85, v86, v87 := v83.MulAdd(v82, v80), v82.MulAdd(v82, v81), (*(*vf4)(unsafe.Add(v1, 336))), (*(*vf4)(unsafe.Add(weights, 336)))
+			v88, v89, v90, v91 := v87.MulAdd(v86, v84), v86.MulAdd(v86, v85), (*(*vf4)(unsafe.Add(v1, 352))), (*(*vf4)(unsafe.Add(weights, 352)))
+			v92, v93, v94, v95 := v91.MulAdd(v90, v88), v90.MulAdd(v90, v89), (*(*vf4)(unsafe.Add(v1, 368))), (*(*vf4)(unsafe.Add(weights, 368)))
+			v96, v97, v98, v99 := v95.MulAdd(v94, v92), v94.MulAdd(v94, v93), (*(*vf4)(unsafe.Add(v1, 384))), (*(*vf4)(unsafe.Add(weights, 384)))
+			v100, v101, v102, v103 := v99.MulAdd(v98, v96), v98.MulAdd(v98, v97), (*(*vf4)(unsafe.Add(v1, 400))), (*(*vf4)(unsafe.Add(weights, 400)))
+			v104, v105, v106, v107 := v103.MulAdd(v102, v100), v102.MulAdd(v102, v101), (*(*vf4)(unsafe.Add(v1, 416))), (*(*vf4)(unsafe.Add(weights, 416)))
+			v108, v109, v110, v111 := v107.MulAdd(v106, v104), v106.MulAdd(v106, v105), (*(*vf4)(unsafe.Add(v1, 432))), (*(*vf4)(unsafe.Add(weights, 432)))
+			v112, v113, v114, v115 := v111.MulAdd(v110, v108), v110.MulAdd(v110, v109), (*(*vf4)(unsafe.Add(v1, 448))), (*(*vf4)(unsafe.Add(weights, 448)))
+			v116, v117, v118, v119 := v115.MulAdd(v114, v112), v114.MulAdd(v114, v113), (*(*vf4)(unsafe.Add(v1, 464))), (*(*vf4)(unsafe.Add(weights, 464)))
+			v120, v121, v122, v123 := v119.MulAdd(v118, v116), v118.MulAdd(v118, v117), (*(*vf4)(unsafe.Add(v1, 480))), (*(*vf4)(unsafe.Add(weights, 480)))
+			v124, v125, v126, v127 := v123.MulAdd(v122, v120), v122.MulAdd(v122, v121), (*(*vf4)(unsafe.Add(v1, 496))), (*(*vf4)(unsafe.Add(weights, 496)))
+			v128, v129 := v127.MulAdd(v126, v124), v126.MulAdd(v126, v125)
+			lanes[0][i], lanes[1][i] = v129, v128
 		}
-		v67, v68 := sums[0], sums[2]
-		v69, v70 := v67.ToBits().InterleaveLo(v68.ToBits()).BitsToFloat32(), v67.ToBits().InterleaveHi(v68.ToBits()).BitsToFloat32()
-		v71, v72, v73 := v69.Add(v70), sums[1], sums[3]
-		v74, v75 := v72.ToBits().InterleaveLo(v73.ToBits()).BitsToFloat32(), v72.ToBits().InterleaveHi(v73.ToBits()).BitsToFloat32()
-		v76 := v74.Add(v75)
-		v77, v78 := v71.ToBits().InterleaveLo(v76.ToBits()).BitsToFloat32(), v71.ToBits().InterleaveHi(v76.ToBits()).BitsToFloat32()
-		v79 := v77.Add(v78)
-		(*(*vf4)(dst)) = v79
-		dst = unsafe.Add(dst, 16)
+		v130, v131 := lanes[0][0], lanes[0][2]
+		v132, v133 := v130.ToBits().InterleaveLo(v131.ToBits()).BitsToFloat32(), v130.ToBits().InterleaveHi(v131.ToBits()).BitsToFloat32()
+		v134, v135, v136 := v132.Add(v133), lanes[0][1], lanes[0][3]
+		v137, v138 := v135.ToBits().InterleaveLo(v136.ToBits()).BitsToFloat32(), v135.ToBits().InterleaveHi(v136.ToBits()).BitsToFloat32()
+		v139 := v137.Add(v138)
+		v140, v141 := v134.ToBits().InterleaveLo(v139.ToBits()).BitsToFloat32(), v134.ToBits().InterleaveHi(v139.ToBits()).BitsToFloat32()
+		v142 := v140.Add(v141)
+		(*(*vf4)(energies)) = v142
+		energies = unsafe.Add(energies, 16)
+		v143, v144 := lanes[1][0], lanes[1][2]
+		v145, v146 := v143.ToBits().InterleaveLo(v144.ToBits()).BitsToFloat32(), v143.ToBits().InterleaveHi(v144.ToBits()).BitsToFloat32()
+		v147, v148, v149 := v145.Add(v146), lanes[1][1], lanes[1][3]
+		v150, v151 := v148.ToBits().InterleaveLo(v149.ToBits()).BitsToFloat32(), v148.ToBits().InterleaveHi(v149.ToBits()).BitsToFloat32()
+		v152 := v150.Add(v151)
+		v153, v154 := v147.ToBits().InterleaveLo(v152.ToBits()).BitsToFloat32(), v147.ToBits().InterleaveHi(v152.ToBits()).BitsToFloat32()
+		v155 := v153.Add(v154)
+		(*(*vf4)(sums)) = v155
+		sums = unsafe.Add(sums, 16)
 	}
 }
 

@@ -56,8 +56,8 @@ func squares(p unsafe.Pointer, rows []int) {
 	squaresx1(p, rows)
 }
 
-func tileEnergies(dst, pool unsafe.Pointer, tiles []int) {
-	tileEnergiesx1(dst, pool, tiles)
+func tileSums(energies, sums, weights, pool unsafe.Pointer, tiles []int) {
+	tileSumsx1(energies, sums, weights, pool, tiles)
 }
 
 func multiply1(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows []int, gains, lanes unsafe.Pointer, c *[5]float64) {

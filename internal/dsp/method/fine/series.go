@@ -1,15 +1,19 @@
 package fine
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"math/bits"
 	"slices"
 	"unsafe"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 )
 
 // A source gives the blocks of an input channel's series. Blocks are taken in order.
@@ -75,9 +79,9 @@ type subbands struct {
 	input    *input
 	splitter *bank.Splitter
 
-	// A tile is named by minus its offset in the pool. Tile 0 takes what no block needs.
+	// A tile is named by minus its offset in the pool.
 	pool  []byte
-	fresh int   // the last tile that was ever used
+	fresh int   // the first tile that has never been used
 	free  []int // the last freed is last
 	// These rings are indexed by time, then by polarisation if they have that, and by series.
 	tiles    []int
@@ -89,6 +93,7 @@ type subbands struct {
 	released int     // series, of the current block
 
 	batch [][]fft.Vec
+	sums  []float32 // of each tile of a batch
 	legs  [][firstRadix]int
 }
 
@@ -98,7 +103,7 @@ func newSubbands(t *tables, in *input, env flow.Env) *subbands {
 		tables: t, input: in, splitter: t.bank.NewSplitter(t.coding(), env.Scratch(t.bank.SplitterBytes())),
 		pool:  env.Scratch(t.poolTiles() * len(in.buffers) * tileBytes),
 		tiles: unsafe.Slice((*int)(address(ring)), slots), energies: signal.As[float32](ring[8*slots:]),
-		oldest: make([]int64, t.bands), batch: make([][]fft.Vec, t.bands), legs: make([][firstRadix]int, t.length()/seriesUnit),
+		oldest: make([]int64, t.bands), sums: make([]float32, t.bands), batch: make([][]fft.Vec, t.bands), legs: make([][firstRadix]int, t.length()/seriesUnit),
 	}
 }
 
@@ -135,14 +140,10 @@ func (s *subbands) split(ctx context.Context) error {
 	slot := s.slot(s.now)
 	tiles := s.tiles[slot*s.bands:][:s.bands]
 	for i := range tiles {
-		switch last := len(s.free) - 1; {
-		case s.now < s.oldest[i]:
-			tiles[i] = 0
-		case last >= 0:
+		if last := len(s.free) - 1; last >= 0 {
 			tiles[i], s.free = s.free[last], s.free[:last]
-		default:
-			s.fresh -= pols * tileBytes
-			tiles[i] = s.fresh
+		} else {
+			tiles[i], s.fresh = s.fresh, s.fresh-pols*tileBytes
 		}
 	}
 	for pol := range pols {
@@ -150,10 +151,33 @@ func (s *subbands) split(ctx context.Context) error {
 		for i, tile := range tiles {
 			s.batch[i] = pool[uint(-tile)/fft.VecBytes:][:bank.BatchVecs]
 		}
-		s.splitter.Split(s.batch, 0, s.input.samples(pol, from))
-		tileEnergies(address(s.energies[(slot*pols+pol)*s.bands:][:s.bands]), address(pool), tiles)
+		src := s.input.samples(pol, from)[:s.bank.Reach()*s.sampleBytes()]
+		s.splitter.Split(s.batch, 0, src)
+		s.show("series", s.pool[pol*tileBytes-tiles[len(tiles)-1]:][:tileBytes])
+		if err := s.checkSplit(src, pool, tiles, s.energies[(slot*pols+pol)*s.bands:][:s.bands]); err != nil {
+			return err
+		}
+	}
+	for i, tile := range tiles {
+		if s.now < s.oldest[i] { // this series does not wait so long
+			s.free = append(s.free, tile)
+		}
 	}
 	s.now++
+	return nil
+}
+
+// checkSplit compares a batch of series with its samples, and notes the tiles' energies.
+func (s *subbands) checkSplit(src []byte, pool []fft.Vec, tiles []int, energies []float32) error {
+	tileSums(address(energies), address(s.sums), address(s.check.frames), address(pool), tiles)
+	want, energy := fft.Inner(s.check.samples, src, s.coding())
+	var got float64
+	for i, sum := range s.sums {
+		got += float64(sum * s.check.signs[i])
+	}
+	if scale := math.Sqrt(energy / float64(s.step())); !proof.Agree(complex(got, 0), complex(want, 0), 2*scale) {
+		return cmp.Or(detect.Finite(float64(float32(energy))), proof.Failed("samples and their sub-bands disagree"))
+	}
 	return nil
 }
 
@@ -180,7 +204,7 @@ func (s *subbands) release(ctx context.Context, block int64, end int) (err error
 			s.free = append(s.free, s.tiles[int(*oldest)&mask*s.bands+s.released])
 		}
 	}
-	for len(s.free) >= s.bands && err == nil {
+	for len(s.free) >= s.bands && s.now < s.endOf(block+1) && err == nil {
 		err = s.split(ctx)
 	}
 	return err

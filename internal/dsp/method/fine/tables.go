@@ -16,6 +16,7 @@ import (
 type tables struct {
 	*grid
 	bank             *bank.Bank // nil if there is one band
+	check            *splitCheck
 	forward, inverse *line
 	// rows has the place of each row of a series' spectrum, twice over so that runs need not wrap.
 	rows []int
@@ -29,9 +30,12 @@ type tables struct {
 
 	mu     sync.Mutex
 	shapes map[int]func() [][]float32 // by the first channel that has them
+
+	// tamper, in tests, sees each buffer after it is filled.
+	tamper func(step string, buffer []byte)
 }
 
-func newTables(g *grid) *tables {
+func newTables(g *grid, seed uint64) *tables {
 	t := &tables{grid: g, shapes: map[int]func() [][]float32{}, numbers: fft.Aligned[float64](lanes)}
 	var group sync.WaitGroup // the node's other tasks are waiting, so their processors are free
 	group.Go(func() {
@@ -53,6 +57,7 @@ func newTables(g *grid) *tables {
 	}
 	if band := g.bins() / g.bands; g.bands > 1 {
 		t.bank = bank.New(bank.Channels, g.bands)
+		group.Go(func() { t.check = newSplitCheck(t.bank, int(g.valuesEach()), seed) })
 		length := float64(g.length())
 		t.flat = tabulate(band*5/4, func(i float64) float64 { return 1 / (length * t.bank.Gain((i-float64(band*5/8))/length)) })
 		if g.joins() {
@@ -156,5 +161,11 @@ func (t *tables) share(bin, series int, below, above bool) float64 {
 		return share * (1 - t.ramp[i-band])
 	default:
 		return share
+	}
+}
+
+func (t *tables) show(step string, buffer []byte) {
+	if t.tamper != nil {
+		t.tamper(step, buffer)
 	}
 }

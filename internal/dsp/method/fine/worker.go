@@ -43,8 +43,6 @@ type worker struct {
 		energy       float64
 	}
 	terms [5]float64
-
-	tamper func(step string, buffer []byte)
 }
 
 func newWorker(p *program, task flow.Task, env flow.Env) *worker {
@@ -52,8 +50,8 @@ func newWorker(p *program, task flow.Task, env flow.Env) *worker {
 	w := &worker{
 		tables: t, sums: p.Begin(task, env), random: proof.Rand(p.seed, task.Index), pols: pols, waits: make([]int, t.bands),
 		spectrum: env.Scratch(pols * lineBytes(t.length())), bins: env.Scratch(pols * binsBytes(t.frames)),
-		voltages: env.Scratch(pols * lineBytes(2*t.frames)), tamper: p.tamper,
-		planes: detect.Planes{Frames: t.frames, Products: p.Products, Values: signal.As[float32](env.Scratch(p.Products * planeBytes(t.frames)))},
+		voltages: env.Scratch(pols * lineBytes(2*t.frames)),
+		planes:   detect.Planes{Frames: t.frames, Products: p.Products, Values: signal.As[float32](env.Scratch(p.Products * planeBytes(t.frames)))},
 	}
 	// Their padding counts in their energies.
 	clear(w.spectrum)
@@ -257,10 +255,4 @@ func (w *worker) detect(ch *channel, input int, frame int64, from, to int) error
 		return proof.Failed("a block of a channel with an energy of %g had a power of %g", want, power)
 	}
 	return nil
-}
-
-func (w *worker) show(step string, buffer []byte) {
-	if w.tamper != nil {
-		w.tamper(step, buffer)
-	}
 }

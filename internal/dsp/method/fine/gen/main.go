@@ -27,7 +27,7 @@ func main() {
 		g.fromTiles()
 		g.fromBins()
 		g.squares()
-		g.tileEnergies()
+		g.tileSums()
 		for pols := 1; pols <= 2; pols++ {
 			g.multiply(pols, false)
 			g.multiply(pols, true)
@@ -189,22 +189,26 @@ func (g gen) squares() {
 	})
 }
 
-// tileEnergies emits a kernel that sets a float32 for each of some tiles, a multiple of 16.
-func (g gen) tileEnergies() {
-	g.Kernel("tileEnergies", "dst, pool unsafe.Pointer, tiles []int", func() {
-		g.Line("var sums [%d]Vf", g.Lanes)
+// tileSums emits a kernel that sets two float32s for each of some tiles, a multiple of 16: its
+// energy, and the sum of its numbers times a tile of weights.
+func (g gen) tileSums() {
+	g.Kernel("tileSums", "energies, sums, weights, pool unsafe.Pointer, tiles []int", func() {
+		g.Line("var lanes [2][%d]Vf", g.Lanes)
 		g.Block(fmt.Sprintf("for ; len(tiles) >= %d; tiles = tiles[%[1]d:]", g.Lanes), func() {
-			g.Block("for i := range sums", func() {
+			g.Block("for i := range lanes[0]", func() {
 				tile := g.Let("unsafe.Add(pool, -tiles[i])")
-				var parts [2]string
+				var energy, sum string
 				for v := range 2 * tileFrames / g.Lanes {
 					x := g.Let("%s", emit.Mem("Vf", tile, v*g.Bytes()))
-					parts[v%2] = g.addTimes(parts[v%2], x, x)
+					sum = g.addTimes(sum, g.Let("%s", emit.Mem("Vf", "weights", v*g.Bytes())), x)
+					energy = g.addTimes(energy, x, x)
 				}
-				g.Line("sums[i] = %s", g.Op("Add", parts[0], parts[1]))
+				g.Line("lanes[0][i], lanes[1][i] = %s, %s", energy, sum)
 			})
-			g.Line("%s = %s", emit.Mem("Vf", "dst", 0), g.Reduce("Add", func(i int) string { return g.Let("sums[%d]", i) }))
-			g.Step(g.Bytes(), "dst")
+			for j, dst := range []string{"energies", "sums"} {
+				g.Line("%s = %s", emit.Mem("Vf", dst, 0), g.Reduce("Add", func(i int) string { return g.Let("lanes[%d][%d]", j, i) }))
+				g.Step(g.Bytes(), dst)
+			}
 		})
 	})
 }
