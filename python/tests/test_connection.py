@@ -127,3 +127,23 @@ def test_calls_move_on_from_a_failed_node(cluster, name, noise, fault):
             if fault == signal.SIGSTOP:
                 os.kill(pid, signal.SIGCONT)
             cluster.start()
+
+
+def test_a_client_in_use_outlives_the_nodes_that_it_began_with(cluster, tmp_path, monkeypatch):
+    copy = shutil.copytree(cluster.directory / "users" / "admin", tmp_path / "admin")
+    settings = json.loads((copy / "client.json").read_text())
+    first = settings["nodes"][0]
+    (copy / "client.json").write_text(json.dumps(settings | {"nodes": [first]}))
+    monkeypatch.setattr("chirpdb.cluster.REFRESH_PER_NODE", 0)
+    call = connection.Connections.call
+
+    def as_if_gone(self, address, *request):
+        if address == first:
+            raise connection.Unreachable("gone")
+        return call(self, address, *request)
+
+    with chirpdb.connect(copy) as db, chirpdb.connect(copy, via=[0]) as bound:
+        db.list(), bound.list()
+        monkeypatch.setattr(connection.Connections, "call", as_if_gone)
+        db.list()
+        assert (db._cluster.nodes, bound._cluster.nodes) == ([0, 1, 2], [0])

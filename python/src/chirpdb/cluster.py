@@ -2,10 +2,12 @@
 
 import itertools
 import json
+import math
 import random
 import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from contextlib import suppress
 from pathlib import Path
 from threading import Event, local
 from typing import Any, NamedTuple, TypeVar
@@ -36,13 +38,16 @@ LASTING = Patience(120, 120, busy=3)  # outlasts a restart of the whole cluster,
 SUSPICION = 10.0
 # No call gives up before it has tried this many nodes, or all there are.
 LEAST_NODES = 6
+# A client goes by its list of nodes for this many seconds for each node in it. No cluster replaces its nodes faster,
+# so a client in use never outlives all that it knows.
+REFRESH_PER_NODE = 2.0
 
 # In a thread of `in_parallel`, `abandoned` is an Event that ends its retries.
 _thread = local()
 
 
 class Cluster:
-    """The nodes that one user's credentials list."""
+    """The nodes that one user's credentials list, and later those that the cluster itself lists."""
 
     def __init__(self, directory: Path, via: Sequence[int] | None) -> None:
         self._arguments = directory, via
@@ -66,6 +71,7 @@ class Cluster:
             raise errors.NotFound(f"the credentials in {directory} lack a node asked for: they list {listed}")
         self._home = random.choice(self.nodes)
         self._suspect_until: dict[int, float] = {}
+        self._refreshed = time.monotonic() if via is None else math.inf
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Cluster, self._arguments
@@ -89,10 +95,10 @@ class Cluster:
         answer: errors.Error | None = None  # the last failure that a node reported itself
         since = busy_since = 0.0
         for attempts in itertools.count(1):
-            node = self._choose(self._home if preferred is None else preferred, tried)
+            node, address = self._choose(self._home if preferred is None else preferred, tried)
             try:
-                self._withdrawals.learn(self.connections, self._addresses[node])
-                result = attempt(self._addresses[node])
+                self._withdrawals.learn(self.connections, address)
+                result = attempt(address)
             except Unreachable as error:
                 self._suspect_until[node] = time.monotonic() + SUSPICION
                 silence = error
@@ -105,6 +111,7 @@ class Cluster:
             else:
                 if preferred is None:
                     self._home = node
+                self._refresh_if_old(address)
                 return result
             tried.add(node)
             since = since or time.monotonic()
@@ -118,10 +125,20 @@ class Cluster:
             f"no node answers ({silence}): check the cluster with `chirpdb cluster status`"
         )
 
-    def _choose(self, preferred: int, tried: set[int]) -> int:
-        now = time.monotonic()
-        return min(
-            self._addresses,
+    def _refresh_if_old(self, address: str) -> None:
+        """Ask a node that has just answered which nodes there are now."""
+        if time.monotonic() - self._refreshed < REFRESH_PER_NODE * len(self._addresses):
+            return
+        self._refreshed = time.monotonic()
+        with suppress(errors.Error):  # the old list serves until the next try
+            nodes = self.send(address, "GET", "/v1/nodes")["nodes"]
+            self._addresses = {n["node"]: n["address"] for n in nodes if n["state"] != "removed"}
+            self._withdrawals.addresses = list(self._addresses.values())
+
+    def _choose(self, preferred: int, tried: set[int]) -> tuple[int, str]:
+        now, addresses = time.monotonic(), self._addresses  # another thread may replace them
+        node = min(
+            addresses,
             key=lambda n: (
                 n in tried,
                 self._suspect_until.get(n, 0) > now,
@@ -129,6 +146,7 @@ class Cluster:
                 random.random(),
             ),
         )
+        return node, addresses[node]
 
 
 def with_query(path: str, query: dict[str, Any]) -> str:

@@ -27,7 +27,7 @@ class Withdrawals:
 
     def __init__(self, directory: Path, settings: dict[str, Any]) -> None:
         self.known: Withdrawn = dict(settings.get("withdrawn", {}))
-        self._addresses: list[str] = [address for address in settings["nodes"] if address]
+        self.addresses: list[str] = [address for address in settings["nodes"] if address]
         self._learnt = -math.inf
         # This keeps what has been learnt, for a day when only a withdrawn node answers.
         self._file = directory / f"withdrawn-{settings['cluster']}.json"
@@ -38,7 +38,7 @@ class Withdrawals:
         """Ask one node and some others, if that is due. It fails only if none of them can be reached."""
         if time.monotonic() - self._learnt < RELEARN_AFTER:
             return
-        others = [address for address in self._addresses if address != first]
+        others = [address for address in self.addresses if address != first]
         lists, agreed = _poll(connections, [first, *random.sample(others, min(len(others), MOST_ASKED - 1))])
         for listed in lists:
             if self._add(listed) and agreed:
