@@ -13,14 +13,17 @@ import (
 
 // channelSums holds one channel of a detected result.
 type channelSums struct {
+	from    int64      // the first sample that is held
 	mu      sync.Mutex // guards the rest while frames are added
 	powers  []float64  // by product, then sample
 	weights []float64  // by sample
 }
 
-func (j *job) newChannelSums() *channelSums {
-	m := j.result.Meta
-	return &channelSums{powers: make([]float64, int64(m.NPol)*m.Samples), weights: make([]float64, m.Samples)}
+func (j *job) newChannelSums() *channelSums { return j.newSums(0, j.result.Meta.Samples) }
+
+// newSums returns the sums of only some samples.
+func (j *job) newSums(from, n int64) *channelSums {
+	return &channelSums{from: from, powers: make([]float64, int64(j.result.Meta.NPol)*n), weights: make([]float64, n)}
 }
 
 // detect hands out the power of one group of input channels.
@@ -88,10 +91,19 @@ func (j *job) withPols(channel int, of func(stream int) (*series, error), use fu
 // addFrames adds all the frames that count in one of the channels made from an input
 // channel. Their voltages begin at element start of series that repeat.
 func (j *job) addFrames(ctx context.Context, channel, fine int, pols []*series, start int64, total *channelSums) error {
-	d, samples := j.result.Detection, j.result.Meta.Samples
 	first, end := j.result.Frames(channel, fine)
+	err := j.sumFrames(ctx, first, end, pols, start, total)
+	if err == nil && j.recipe.Weighted() {
+		j.loseGaps(channel, fine, total.weights)
+	}
+	return err
+}
+
+// sumFrames adds those of the frames [first, end) that fall in the samples which total holds.
+func (j *job) sumFrames(ctx context.Context, first, end int64, pols []*series, start int64, total *channelSums) error {
+	d, samples := j.result.Detection, int64(len(total.weights))
 	each := int64(min(d.Frame, 2)) // voltages in a frame
-	err := j.chunks(ctx, (end-first)*each, each, func(ctx context.Context, from int64, p []complex128) error {
+	return j.chunks(ctx, (end-first)*each, each, func(ctx context.Context, from int64, p []complex128) error {
 		q, release := j.buffer(int64(len(p)))
 		defer release()
 		clear(q)
@@ -104,7 +116,10 @@ func (j *job) addFrames(ctx context.Context, channel, fine int, pols []*series, 
 		defer total.mu.Unlock()
 		frames, share := sampler{Detection: d}, 1/float64(each)
 		for i := range p {
-			at := frames.of(first + (from+int64(i))/each)
+			at := frames.of(first+(from+int64(i))/each) - total.from
+			if at < 0 || at >= samples {
+				continue
+			}
 			total.weights[at] += share
 			if d.Products == 1 {
 				total.powers[at] += share * (power(p[i]) + power(q[i]))
@@ -120,10 +135,6 @@ func (j *job) addFrames(ctx context.Context, channel, fine int, pols []*series, 
 		}
 		return nil
 	})
-	if err == nil && j.recipe.Weighted() {
-		j.loseGaps(channel, fine, total.weights)
-	}
-	return err
 }
 
 // sampler says to which output sample each frame belongs. Frames come in order.

@@ -30,17 +30,27 @@ const (
 // outermost two percent of the band, can be missed. A patch is judged against its own
 // power, so the check suits signals with a roughly flat spectrum.
 //
-// Streams too short for patches are compared whole, up to 64 of them. Results
-// other than dedispersed voltages are given to Verify.
+// Streams too short for patches are compared whole, up to 64 of them. Fine channels
+// have patches of their own: see spotCheckPower. Any other result is given to Verify.
 func SpotCheck(ctx context.Context, r *recipe.Recipe, result int, input, response, stored Reader, seed uint64) (Report, error) {
 	j, err := newJob(r, result, input, response)
 	if err != nil {
 		return Report{}, err
 	}
-	if r.Args.Op != recipe.Dedisperse || j.result.Detection != nil {
+	switch {
+	case !HasPatches(r):
 		return j.verify(ctx, stored)
+	case j.result.Detection != nil:
+		return j.spotCheckPower(ctx, stored, seed)
 	}
 	return j.spotCheck(ctx, stored, spotPatches, seed)
+}
+
+// HasPatches reports whether SpotCheck can check a recipe's results without computing the whole.
+// Power with no window depends on the band edge, and so on the whole signal.
+func HasPatches(r *recipe.Recipe) bool {
+	d := r.Results[0].Detection
+	return r.Args.Op == recipe.Dedisperse && (d == nil || d.Windowed && d.Frame > 1 && r.Gaps == nil)
 }
 
 func (j *job) spotCheck(ctx context.Context, stored Reader, patches int, seed uint64) (Report, error) {
@@ -104,15 +114,19 @@ func (p patch) gaussian(delay int64) source {
 	}
 }
 
-func (j *job) checkPatch(ctx context.Context, p patch, stored Reader) error {
-	// Centring real input flips the sign of odd samples, so start on an even one.
-	start := (j.result.First + p.from + p.lag) &^ 1
+// spectrumAt returns the spectrum of n samples of a stream, which repeats as it does in the recipe.
+func (j *job) spectrumAt(ctx context.Context, stream int, start, n int64) (*series, error) {
 	step := int64(1)
 	if j.recipe.Halved() {
 		step = 2
 	}
-	x := periodic(padded(j.inputSource(p.stream), j.recipe.Input.Samples), step*j.recipe.Length, step*start)
-	want, err := j.spectrum(ctx, p.length, x)
+	return j.spectrum(ctx, n, periodic(padded(j.inputSource(stream), j.recipe.Input.Samples), step*j.recipe.Length, step*start))
+}
+
+func (j *job) checkPatch(ctx context.Context, p patch, stored Reader) error {
+	// Centring real input flips the sign of odd samples, so start on an even one.
+	start := (j.result.First + p.from + p.lag) &^ 1
+	want, err := j.spectrumAt(ctx, p.stream, start, p.length)
 	if err != nil {
 		return err
 	}

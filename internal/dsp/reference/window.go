@@ -62,13 +62,18 @@ func tapers(fine, count int) (low, high taper) {
 // and three quarters through each frame that counts, up to a phase that the
 // polarisations share. The series repeats, and the caller closes it.
 func (j *job) fineVoltages(ctx context.Context, spectrum *series, stream, fine int) (*series, error) {
+	first, end := j.result.Frames(stream/j.recipe.Input.NPol, fine)
+	return j.throughWindow(ctx, spectrum, j.filter(stream, fine), fine, j.result.First+first*int64(j.result.Detection.Frame), end-first)
+}
+
+// throughWindow is fineVoltages for any spectrum and filter h, and for some frames from sample start on.
+func (j *job) throughWindow(ctx context.Context, spectrum *series, h source, fine int, start, frames int64) (*series, error) {
 	n, frame := spectrum.n, j.result.Detection.Frame
 	low, high := tapers(fine, frame)
 	firstBin := int64(math.Floor(low.zero*float64(n))) + 1
 	bins := max(0, int64(math.Ceil(high.zero*float64(n)))-firstBin)
-	first, end := j.result.Frames(stream/j.recipe.Input.NPol, fine)
 	step := int64(frame / 2)
-	twiceStart := modulo(2*(j.result.First+first*int64(frame))+step-1, 2*n)
+	twiceStart := modulo(2*start+step-1, 2*n)
 
 	scale := 1 / math.Sqrt(high.middle()-low.middle())
 	divides := n%step == 0
@@ -83,9 +88,9 @@ func (j *job) fineVoltages(ctx context.Context, spectrum *series, stream, fine i
 		}
 		return nil
 	}
-	filtered := j.times(periodic(j.times(spectrum.read, j.filter(stream, fine)), n, firstBin), window)
+	filtered := j.times(periodic(j.times(spectrum.read, h), n, firstBin), window)
 	if divides {
 		return j.transformed(ctx, n/step, padded(filtered, bins), inverse)
 	}
-	return j.chirpZ(ctx, filtered, bins, max(1, 2*(end-first)), step, n, inverse)
+	return j.chirpZ(ctx, filtered, bins, max(1, 2*frames), step, n, inverse)
 }
