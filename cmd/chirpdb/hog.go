@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
+	"os/exec"
 	"runtime"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -56,11 +59,16 @@ func hog(ctx context.Context, threads int, dirs []string, length time.Duration) 
 	ctx, cancel := context.WithTimeout(ctx, length)
 	defer cancel()
 	// The kernel shares a core between threads, so each goroutine needs its own.
-	runtime.GOMAXPROCS(threads + hogWriters*len(dirs) + 1)
+	cores := runtime.NumCPU()
+	runtime.GOMAXPROCS(cores + hogWriters*len(dirs) + 1)
 	began := time.Now()
 	var written atomic.Int64
 	hogs, ctx := errgroup.WithContext(ctx)
-	for range threads {
+	own := threads
+	for ; own > cores; own -= cores {
+		hogs.Go(func() error { return hogInSession(ctx, cores, length) })
+	}
+	for range own {
 		hogs.Go(func() error { load.HogCPU(ctx); return nil })
 	}
 	for k := range hogWriters * len(dirs) {
@@ -77,4 +85,21 @@ func hog(ctx context.Context, threads int, dirs []string, length time.Duration) 
 	return report(map[string]any{"seconds": seconds, "threads": threads, "written_bytes": written.Load()}, func(w io.Writer) {
 		fmt.Fprintf(w, "ran %d busy threads and wrote %s in %.1f s\n", threads, sizeText(written.Load()), seconds)
 	})
+}
+
+// hogInSession runs some threads in a session of their own. Linux by default shares a core between
+// sessions first, so any number of threads in one session would leave another program half.
+func hogInSession(ctx context.Context, threads int, length time.Duration) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	runtime.LockOSThread() // the child is killed when this thread ends
+	defer runtime.UnlockOSThread()
+	cmd := exec.CommandContext(ctx, self, "hog", "--cpu", fmt.Sprint(threads), "--for", length.String()) //nolint:gosec // This program.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Run(); ctx.Err() == nil {
+		return err
+	}
+	return nil
 }
