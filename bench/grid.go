@@ -104,7 +104,7 @@ func (g *Grid) Run(ctx context.Context, at Case) (out Outcome, err error) {
 	if g.samples == nil {
 		g.seed, g.samples = rand.Uint64(), map[Case]*Sample{}
 	}
-	o := Observation{Samples: 1 << at.Log2, Sweep: 1 << min(20, at.Log2-4), Float: at.Coding == "float32", Seed: g.seed}
+	o := Observation{Samples: 1 << at.Log2, DM: Band{}.DMFor(1 << min(20, at.Log2-4)), Float: at.Coding == "float32", Seed: g.seed}
 	sample, err := g.sample(ctx, at, o)
 	if err != nil {
 		return out, err
@@ -241,31 +241,7 @@ func (g *Grid) sample(ctx context.Context, at Case, o Observation) (sample *Samp
 	if err != nil {
 		return nil, err
 	}
-	if r := at.request(input); r.Output == signal.Profile {
-		sample, err = g.profileSample(ctx, r)
-	} else {
-		sample, err = input.Sample(ctx, g.Client, r)
-	}
+	sample, err = input.Sample(ctx, g.Client, at.request(input))
 	g.samples[at] = sample
 	return sample, errors.Join(err, input.Drop(context.WithoutCancel(ctx), g.Client))
-}
-
-// profileSample keeps a whole profile, made by transposes. The reference would
-// take longer than the grid, so here one method is checked by the other.
-func (g *Grid) profileSample(ctx context.Context, r client.JobRequest) (*Sample, error) {
-	r.Method = method.Transpose
-	job, err := g.Client.Run(ctx, r, nil)
-	if err != nil {
-		return nil, err
-	}
-	info, err := g.Client.Info(ctx, versionOf(job.JobResult))
-	if err != nil {
-		return nil, err
-	}
-	box := info.Range(0, info.Samples)
-	data := make([]byte, info.BoxBytes(box))
-	if err := g.Client.Read(ctx, info.Signal, box, data); err != nil {
-		return nil, err
-	}
-	return &Sample{slices.Repeat([]client.Box{box}, windows), slices.Repeat([][]byte{data}, windows)}, dropResults(ctx, g.Client, job)
 }

@@ -5,220 +5,263 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
-// Mixed is many users' jobs of several sizes, beside reads and a recorder.
-//
-// Each size has an even signal and a packed one. A job is half as likely to be
-// of the next size up, and twice as likely to be on the packed signal. Users'
-// shares fall off as 1/rank.
+// Phases are the kinds of load that Mixed can run.
+var Phases = []string{"steady", "bursts", "flood", "full"}
+
+// An ingest burst is this many recorders at once, each with this many scans in a row.
+const burstRecorders, burstScans = 16, 8
+
+// Mixed runs a script on a cluster.
 type Mixed struct {
-	Users   []*client.Client
-	Log2s   []int // rising
-	Method  string
-	Mirrors string
-	// Load is the rate of arrivals, as a share of what the cluster is found to manage.
-	Load     float64
-	Duration time.Duration
-	// Workers is how many jobs are kept going to find that.
-	Workers int
-	Log     io.Writer
+	*Script
+	Users    []*client.Client // the last is the one that floods
+	Phases   []string
+	Duration time.Duration // of each phase
+	Rate     float64       // chains a second
+	Burst    time.Duration // between bursts
+	Flood    int           // jobs that a flood keeps submitted
+	Workers  int           // chains kept going at full load
+	Method   string
+	Mirrors  string
+	Log      io.Writer
 
-	subjects []*subject
+	response string        // the name of the signal that filters
+	scan     client.Source // what the recorders ingest
 }
 
-// subject is a signal that jobs run on.
-type subject struct {
-	*Stored
-	size   int // index in Log2s
-	weight float64
-	sample *Sample
-}
-
-// MixedResult has latencies from submit to commit, and those of the traffic.
-type MixedResult struct {
-	Capacity   float64 `json:"capacity_jobs_per_second"`
-	Throughput float64 `json:"jobs_per_second"`
-	Refused    Latency `json:"refused"`
-	Sizes      []Size  `json:"sizes"`
-	// Each is quiet, then loaded.
-	Reads   [2]Latency `json:"reads"`
-	Ingests [2]Latency `json:"ingests"`
-}
-
-// Size is how jobs of one size did.
-type Size struct {
-	Log2 int `json:"log2"`
-	// Alone is the mean of the median times of its two signals on an idle cluster.
-	Alone  float64 `json:"alone"`
-	Loaded Latency `json:"loaded"`
-}
-
-// Run measures jobs alone, then the capacity, then the mix.
-func (m *Mixed) Run(ctx context.Context) (result MixedResult, err error) {
-	defer func() {
-		for _, s := range m.subjects {
-			err = errors.Join(err, s.Drop(context.WithoutCancel(ctx), m.Users[0]))
-		}
-	}()
-	if result.Sizes, err = m.prepare(ctx); err != nil {
-		return result, err
-	}
-	// The first round opens connections, and outlasts the removal of the results so far.
-	for _, span := range []time.Duration{m.Duration / 10, m.Duration / 4} {
-		if result.Reads[0], result.Ingests[0], err = m.traffic(ctx, time.Now().Add(span)); err != nil {
-			return result, err
+// Run checks and times each chain alone, and then runs a quiet phase and those asked for.
+func (m *Mixed) Run(ctx context.Context) (results []Phase, err error) {
+	for _, name := range m.Phases {
+		if !slices.Contains(Phases, name) {
+			return nil, errs.Invalid.Errorf("there is no phase %q: choose from %v", name, Phases)
 		}
 	}
-	if result.Capacity, err = m.capacity(ctx, m.Duration/3); err != nil {
-		return result, err
+	defer func() { err = errors.Join(err, m.dropInputs(context.WithoutCancel(ctx))) }()
+	if err := m.ingest(ctx); err != nil {
+		return nil, err
 	}
-	fmt.Fprintf(m.Log, "%s: capacity is %.2f jobs a second; the mix begins\n", time.Now().Format(time.TimeOnly), result.Capacity)
-
-	began, loaded := time.Now(), make([]waits, len(m.Log2s))
-	var refused waits
-	var done atomic.Int64
-	group, all := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		result.Reads[1], result.Ingests[1], err = m.traffic(all, began.Add(m.Duration))
-		return err
-	})
-	group.Go(func() error {
-		return arrivals(all, began.Add(m.Duration), time.Duration(float64(time.Second)/(m.Load*result.Capacity)), func() error {
-			s, asked := m.pick(), time.Now()
-			seconds, err := m.job(all, s)
-			if errors.Is(err, client.ErrOverloaded) {
-				refused.add(time.Since(asked).Seconds())
-				return nil
-			}
-			loaded[s.size].add(seconds)
-			done.Add(1)
-			return err
-		})
-	})
-	err = group.Wait()
-	result.Refused, result.Throughput = refused.summary(), float64(done.Load())/time.Since(began).Seconds()
-	for i := range result.Sizes {
-		result.Sizes[i].Loaded = loaded[i].summary()
+	for _, c := range m.chains {
+		if err := m.timeAlone(ctx, c); err != nil {
+			return nil, fmt.Errorf("on %v: %w", c.signal, err)
+		}
 	}
-	return result, err
+	// This opens connections, and outlasts the removal of the results so far.
+	if _, err := m.phase(ctx, "warm-up", m.Duration/20); err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Concat([]string{"quiet"}, m.Phases) {
+		span := m.Duration
+		if name == "quiet" {
+			span /= 5
+		}
+		result, err := m.phase(ctx, name, span)
+		if err != nil {
+			return nil, err
+		}
+		result.Print(m.Log) // so that a later failure does not lose it
+		results = append(results, result)
+	}
+	return results, nil
 }
 
-func (m *Mixed) prepare(ctx context.Context) ([]Size, error) {
+func (m *Mixed) ingest(ctx context.Context) error {
 	c := m.Users[0]
 	packed, err := Packed(ctx, c, 3)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	sizes := make([]Size, len(m.Log2s))
-	for i, log2 := range m.Log2s {
-		sizes[i].Log2 = log2
-		for j, on := range [][]int{nil, packed} {
-			o := Observation{Samples: 1 << log2, Sweep: 1 << min(20, log2-4), Seed: rand.Uint64()}
-			o.OnSegments, o.Mirrors = on, m.Mirrors
-			stored, err := o.Ingest(ctx, c, nil)
-			if err != nil {
-				return nil, err
-			}
-			s := &subject{Stored: stored, size: i, weight: float64(1+j) / float64(int(1)<<i)}
-			m.subjects = append(m.subjects, s)
-			if s.sample, err = s.Sample(ctx, c, m.request(s)); err != nil {
-				return nil, err
-			}
-			var alone waits
-			for range 3 {
-				seconds, err := m.job(ctx, s)
-				if err != nil {
-					return nil, err
-				}
-				alone.add(seconds)
-			}
-			sizes[i].Alone += alone.summary().P50 / 2
-			fmt.Fprintf(m.Log, "2^%d on segments %v, alone: %.2f s\n", log2, on, alone.seconds)
+	for _, s := range m.signals {
+		if s.packed {
+			s.OnSegments, s.Mirrors = packed, m.Mirrors
 		}
-	}
-	return sizes, nil
-}
-
-func (m *Mixed) request(s *subject) client.JobRequest {
-	return client.JobRequest{Args: client.Args{Op: client.Dedisperse, DMs: []float64{s.DM}}, Input: s.Name, Method: m.Method}
-}
-
-// draw returns an index below n, each as likely as its weight.
-func draw(n int, weight func(int) float64) (chosen int) {
-	total := 0.0
-	for i := range n {
-		if total += weight(i); rand.Float64()*total < weight(i) {
-			chosen = i
+		stored, err := s.Ingest(ctx, c, nil)
+		if err != nil {
+			return err
 		}
+		s.stored = stored
 	}
-	return chosen
-}
-
-func (m *Mixed) pick() *subject {
-	return m.subjects[draw(len(m.subjects), func(i int) float64 { return m.subjects[i].weight })]
-}
-
-// job runs, checks and drops one job, and returns its time from submit to commit.
-func (m *Mixed) job(ctx context.Context, s *subject) (float64, error) {
-	c := m.Users[draw(len(m.Users), func(i int) float64 { return 1 / float64(i+1) })]
-	job, err := c.Run(ctx, m.request(s), nil)
+	if m.scan, err = recording(ctx, Observation{Samples: scanSamples}); err != nil {
+		return err
+	}
+	response, err := recording(ctx, Observation{Samples: m.signals[0].Samples, Float: true})
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return job.Seconds, s.sample.Check(ctx, c, job)
+	response.Meta.FreqMHz, response.Meta.BWMHz = 0, 0 // a plain array suits any band
+	info, err := c.Ingest(ctx, newName(), response, client.IngestOptions{})
+	m.response = info.Name
+	return err
 }
 
-// capacity keeps the cluster full for a while, and returns the jobs of the mix's
-// mean size that it finished in a second. The traffic runs too, since on a small
-// cluster it takes a good part of what there is.
-func (m *Mixed) capacity(ctx context.Context, span time.Duration) (float64, error) {
-	began := time.Now()
-	var samples atomic.Int64
-	group, all := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		_, _, err := m.traffic(all, began.Add(span))
+func (m *Mixed) dropInputs(ctx context.Context) (err error) {
+	if m.response != "" {
+		_, err = m.Users[0].Purge(ctx, m.response)
+	}
+	for _, s := range m.signals {
+		if s.stored != nil {
+			err = errors.Join(err, s.stored.Drop(ctx, m.Users[0]))
+		}
+	}
+	return err
+}
+
+// timeAlone runs a chain twice. It checks the first results by the reference, and keeps each step's better time.
+func (m *Mixed) timeAlone(ctx context.Context, c *chain) error {
+	user := m.Users[0]
+	err := m.run(ctx, user, c, func(s *step, job client.Job) (err error) {
+		s.alone = job.Seconds
+		s.sample, err = c.signal.stored.sampleOf(ctx, user, job)
 		return err
 	})
-	for range m.Workers {
+	if err != nil {
+		return err
+	}
+	return m.run(ctx, user, c, func(s *step, job client.Job) error {
+		s.alone = math.Min(s.alone, job.Seconds)
+		fmt.Fprintf(m.Log, "%.3f s alone: %v %s %s, DM %.4g, %d channels, edges %q, by %s on %d nodes\n",
+			s.alone, c.signal, s.Op, s.Output, s.DMs, s.Channels, s.Edges, job.Method, job.Nodes)
+		return s.sample.matches(ctx, user, job)
+	})
+}
+
+// run runs a chain's jobs, shows each to done, and then drops their results.
+func (m *Mixed) run(ctx context.Context, user *client.Client, c *chain, done func(*step, client.Job) error) (err error) {
+	input := c.signal.stored.Name
+	for _, s := range c.steps {
+		request := client.JobRequest{Args: s.Args, Input: input}
+		if s.Op == client.Dedisperse {
+			request.Method = m.Method
+		}
+		if s.Op == client.Filter {
+			request.Response = m.response
+		}
+		job, failure := user.Run(ctx, request, nil)
+		if failure != nil {
+			return failure
+		}
+		defer func() { err = errors.Join(err, DropResults(context.WithoutCancel(ctx), user, job)) }()
+		if err := done(s, job); err != nil {
+			return err
+		}
+		input = versionOf(lastResult(job))
+	}
+	return nil
+}
+
+// offer runs a chain under load. Only a wrong answer ends the benchmark; other failures are counted.
+func (m *Mixed) offer(ctx context.Context, user int, c *chain, t *tally) error {
+	return t.unlessWrong(m.run(ctx, m.Users[user], c, func(s *step, job client.Job) error {
+		t.addJob(c.signal.log2, s.alone, job)
+		return s.sample.matches(ctx, m.Users[user], job)
+	}))
+}
+
+// phase offers one kind of load for a span, and waits for the jobs to end.
+func (m *Mixed) phase(ctx context.Context, name string, span time.Duration) (Phase, error) {
+	began, users := time.Now(), len(m.Users)-1
+	until := began.Add(span)
+	fmt.Fprintf(m.Log, "%s: phase %s begins\n", began.Format(time.TimeOnly), name)
+	t, flood := newTally(until, m.Log), newTally(until, m.Log)
+	group, ctx := errgroup.WithContext(ctx)
+	at := func(after time.Duration, do func() error) {
+		group.Go(func() error {
+			if !sleep.For(ctx, time.Until(began.Add(after))) {
+				return ctx.Err()
+			}
+			return do()
+		})
+	}
+	arrive := func(burst time.Duration) {
+		for _, a := range m.arrivals(users, m.Rate, span, burst) {
+			at(a.at, func() error { return m.offer(ctx, a.user, a.chain, t) })
+		}
+	}
+	repeat := func(do func() error) {
 		group.Go(func() (err error) {
-			for err == nil && time.Since(began) < span {
-				s := m.pick()
-				_, err = m.job(all, s)
-				samples.Add(s.Samples)
+			for err == nil && time.Now().Before(until) && sleep.For(ctx, 10*time.Millisecond) {
+				err = do()
 			}
 			return err
 		})
 	}
-	err := group.Wait()
-	var weighted, weights float64
-	for _, s := range m.subjects {
-		weighted, weights = weighted+s.weight*float64(s.Samples), weights+s.weight
+	switch name {
+	case "steady":
+		arrive(0)
+	case "bursts":
+		arrive(m.Burst)
+		for after := m.Burst / 2; after < span; after += m.Burst {
+			for i := range burstRecorders {
+				at(after, func() error { return m.recordBurst(ctx, m.Users[i%users], t) })
+			}
+		}
+	case "flood":
+		arrive(0)
+		for range m.Flood {
+			repeat(func() error { return m.flood(ctx, until, flood) })
+		}
+	case "full":
+		for i := range m.Workers {
+			random := rand.New(rand.NewPCG(m.seed, uint64(2+i)))
+			repeat(func() error { return m.offer(ctx, i%users, m.drawChain(random), t) })
+		}
 	}
-	return float64(samples.Load()) / (weighted / weights) / time.Since(began).Seconds(), err
+	m.traffic(ctx, group, t)
+	err := group.Wait()
+	result := t.phase(name, span)
+	result.FloodJobs = flood.inTime
+	return result, err
 }
 
-func (m *Mixed) traffic(ctx context.Context, until time.Time) (reads, ingests Latency, err error) {
-	scan, err := recording(ctx)
+// flood runs one of a flood's jobs, unless the phase ends first.
+func (m *Mixed) flood(ctx context.Context, until time.Time, t *tally) error {
+	user, c := m.Users[len(m.Users)-1], m.floodChain()
+	job, err := user.Submit(ctx, client.JobRequest{Args: c.steps[0].Args, Input: c.signal.stored.Name, Method: m.Method})
 	if err != nil {
-		return reads, ingests, err
+		sleep.For(ctx, time.Second)
+		return t.unlessWrong(err)
 	}
-	var read, saved waits
-	group, all := errgroup.WithContext(ctx)
-	user := func() *client.Client { return m.Users[rand.IntN(min(4, len(m.Users)))] }
-	group.Go(func() error {
-		return arrivals(all, until, readEvery, func() error { return m.pick().read(all, user(), &read) })
+	defer time.AfterFunc(time.Until(until), func() { _, _ = user.Cancel(ctx, job.ID) }).Stop() // it may have ended
+	switch job, err = user.Wait(ctx, job.ID, nil); {
+	case errors.Is(err, errs.Cancelled):
+		return nil
+	case err == nil:
+		t.addJob(c.signal.log2, c.steps[0].alone, job)
+		err = c.steps[0].sample.Check(ctx, user, job)
+	}
+	return t.unlessWrong(err)
+}
+
+func (m *Mixed) recordBurst(ctx context.Context, user *client.Client, t *tally) (err error) {
+	for i := 0; i < burstScans && err == nil; i++ {
+		err = t.unlessWrong(record(ctx, user, m.scan, &t.acks))
+	}
+	return err
+}
+
+// traffic starts the reads, listings and ingests of a few users, and watches the nodes.
+func (m *Mixed) traffic(ctx context.Context, group *errgroup.Group, t *tally) {
+	user := func() *client.Client { return m.Users[rand.IntN(min(4, len(m.Users)-1))] }
+	every := func(gap time.Duration, do func() error) {
+		group.Go(func() error { return arrivals(ctx, t.until, gap, func() error { return t.unlessWrong(do()) }) })
+	}
+	every(readEvery, func() error { return m.signals[rand.IntN(len(m.signals))].stored.read(ctx, user(), &t.reads) })
+	every(listEvery, func() error { return list(ctx, user(), &t.lists) })
+	every(scanEvery, func() error { return record(ctx, user(), m.scan, &t.acks) })
+	every(time.Second/2, func() error {
+		nodes, err := user().Nodes(ctx)
+		t.addNodes(nodes)
+		return err
 	})
-	group.Go(func() error {
-		return arrivals(all, until, scanEvery, func() error { return record(all, user(), scan, &saved) })
-	})
-	err = group.Wait()
-	return read.summary(), saved.summary(), err
 }

@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -15,42 +16,58 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// The band of every benchmark, in MHz.
-const (
-	centre = 1400
-	band   = 400
-)
+// Band is what a receiver records. The zero Band is one stream of 400 MHz at 1400 MHz.
+type Band struct {
+	FreqMHz, BWMHz float64
+	NChan, NPol    int
+}
+
+func (b Band) filled() Band {
+	return Band{cmp.Or(b.FreqMHz, 1400), cmp.Or(b.BWMHz, 400), cmp.Or(b.NChan, 1), cmp.Or(b.NPol, 1)}
+}
+
+// SweepPerDM returns the delay across the lowest channel at DM 1, in its own samples.
+func (b Band) SweepPerDM() float64 {
+	b = b.filled()
+	low, width := b.FreqMHz-math.Abs(b.BWMHz)/2, math.Abs(b.BWMHz)/float64(b.NChan)
+	return width * 1e6 * recipe.DispersionConstant * (math.Pow(low, -2) - math.Pow(low+width, -2))
+}
+
+// DMFor returns the dispersion measure that gives a sweep across the whole band, in samples of the whole band.
+func (b Band) DMFor(sweep int64) float64 {
+	b.NChan = 1
+	return math.Round(float64(sweep)/b.SweepPerDM()*1e4) / 1e4
+}
 
 // Observation describes a synthetic recording, and where to store it.
 type Observation struct {
+	Band
 	Samples int64 // in each stream
-	// Sweep is the delay across the band in samples of the whole band, which
-	// sets the DM.
-	Sweep       int64
-	NChan, NPol int
-	Float       bool
-	Seed        uint64
+	DM      float64
+	Float   bool
+	Seed    uint64
 	client.Distribution
 }
 
-// DM returns the dispersion measure that gives the sweep.
-func (o Observation) DM() float64 {
-	perDM := band * 1e6 * recipe.DispersionConstant * (math.Pow(centre-band/2, -2) - math.Pow(centre+band/2, -2))
-	return math.Round(float64(o.Sweep)/perDM*1e4) / 1e4
+func (o Observation) generator() (*generate.Pulsar, error) {
+	b := o.filled()
+	return generate.New(generate.Config{
+		Samples: o.Samples, NChan: b.NChan, NPol: b.NPol, FreqMHz: b.FreqMHz, BWMHz: b.BWMHz, DM: o.DM, Seed: o.Seed, Float: o.Float,
+	})
 }
 
 // Stored is an observation in a cluster.
 type Stored struct {
 	client.Signal
 	DM     float64
+	band   Band
+	placed client.SignalInfo // as it was when ingested
 	pulsar *generate.Pulsar
 }
 
 // Ingest makes the observation and stores it under a new name.
 func (o Observation) Ingest(ctx context.Context, c *client.Client, saved func(client.Batch)) (*Stored, error) {
-	pulsar, err := generate.New(generate.Config{
-		Samples: o.Samples, NChan: o.NChan, NPol: o.NPol, FreqMHz: centre, BWMHz: band, DM: o.DM(), Seed: o.Seed, Float: o.Float,
-	})
+	pulsar, err := o.generator()
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +78,7 @@ func (o Observation) Ingest(ctx context.Context, c *client.Client, saved func(cl
 			return to - from, nil, pulsar.Read(ctx, meta.Range(from, to), dst[:int64(meta.Streams())*meta.Coding.Bytes(to-from)])
 		},
 	}, client.IngestOptions{Distribution: o.Distribution, Saved: saved})
-	return &Stored{info.Signal, o.DM(), pulsar}, err
+	return &Stored{info.Signal, o.DM, o.Band, info, pulsar}, err
 }
 
 func newName() string { return fmt.Sprintf("bench-%012x", rand.Uint64N(1<<48)) }

@@ -2,10 +2,12 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/reference"
@@ -17,64 +19,108 @@ const (
 	windowSamples = 1 << 15
 )
 
-// Sample is parts of a voltage result that passed the reference. It checks
-// repeats of the same job cheaply enough to keep up with a whole cluster.
+// Sample is parts of a result that passed its check. It checks repeats of the
+// same job cheaply enough to keep up with a whole cluster.
 type Sample struct {
-	boxes []client.Box
-	data  [][]byte
+	windows []window
+	power   float64 // the mean square of all their numbers
 }
 
-// Sample runs a job on the observation, checks it, and keeps parts of its result.
+type window struct {
+	box    client.Box
+	values []float32
+}
+
+// Sample runs a job on the observation, checks it, keeps parts of its last result, and drops them all.
 func (s *Stored) Sample(ctx context.Context, c *client.Client, request client.JobRequest) (*Sample, error) {
 	job, err := c.Run(ctx, request, nil)
 	if err != nil {
 		return nil, err
 	}
-	info, err := c.Info(ctx, versionOf(job.JobResult))
+	sample, err := s.sampleOf(ctx, c, job)
+	return sample, errors.Join(err, DropResults(ctx, c, job))
+}
+
+// sampleOf checks a job, and keeps parts of its last result.
+func (s *Stored) sampleOf(ctx context.Context, c *client.Client, job client.Job) (*Sample, error) {
+	if _, err := (Checker{Client: c, Generated: s}).Job(ctx, job); err != nil {
+		return nil, err
+	}
+	return takeSample(ctx, c, lastResult(job))
+}
+
+func lastResult(job client.Job) api.JobResult { return job.Results[len(job.Results)-1] }
+
+func takeSample(ctx context.Context, c *client.Client, result api.JobResult) (*Sample, error) {
+	info, err := c.Info(ctx, versionOf(result))
 	if err != nil {
 		return nil, err
 	}
 	sample := &Sample{}
 	for range windows {
-		from := rand.Int64N(info.Samples - windowSamples)
-		box := info.Range(from, from+windowSamples)
-		data := make([]byte, info.BoxBytes(box))
-		if err := c.Read(ctx, info.Signal, box, data); err != nil {
+		box := randomBox(info.Meta, windowSamples)
+		values, err := readFloats(ctx, c, info.Signal, box)
+		if err != nil {
 			return nil, err
 		}
-		sample.boxes, sample.data = append(sample.boxes, box), append(sample.data, data)
-	}
-	_, err = s.Check(ctx, c, job, false)
-	return sample, err
-}
-
-// Check compares a window of a job's first result with the sample, and drops them all.
-func (s *Sample) Check(ctx context.Context, c *client.Client, job client.Job) error {
-	info, err := c.Info(ctx, versionOf(job.JobResult))
-	if err != nil {
-		return err
-	}
-	i := rand.IntN(windows)
-	got := make([]byte, len(s.data[i]))
-	if err := c.Read(ctx, info.Signal, s.boxes[i], got); err != nil {
-		return err
-	}
-	var wrong, norm float64
-	for j, want := range signal.As[float32](s.data[i]) {
-		difference := float64(signal.As[float32](got)[j] - want)
-		wrong, norm = wrong+difference*difference, norm+float64(want)*float64(want)
-	}
-	if off := math.Sqrt(wrong / norm); !(off <= reference.Tolerance) {
-		return errs.Corrupt.Errorf("job %s differs by %.1e from an earlier one, in %+v", job.ID, off, s.boxes[i])
-	}
-	return dropResults(ctx, c, job)
-}
-
-func dropResults(ctx context.Context, c *client.Client, job client.Job) error {
-	for _, result := range job.Results {
-		if _, err := c.Purge(ctx, versionOf(result)); err != nil {
-			return err
+		for _, v := range values {
+			sample.power += float64(v) * float64(v) / float64(windows*len(values))
 		}
+		sample.windows = append(sample.windows, window{box, values})
 	}
-	return nil
+	return sample, nil
+}
+
+// randomBox returns up to n samples of a signal, from as few streams as have them.
+func randomBox(m client.Meta, n int64) client.Box {
+	length := min(n, m.Samples)
+	streams, from := min(int(n/length), m.Streams()), rand.Int64N(m.Samples-length+1)
+	return client.Box{Stream: rand.IntN(m.Streams() - streams + 1), Streams: streams, From: from, To: from + length}
+}
+
+func readFloats(ctx context.Context, c *client.Client, s client.Signal, box client.Box) ([]float32, error) {
+	values := make([]float32, s.BoxBytes(box)/4)
+	return values, c.Read(ctx, s, box, signal.As[byte](values))
+}
+
+// Check compares a window of a job's last result with the sample, and drops them all.
+func (s *Sample) Check(ctx context.Context, c *client.Client, job client.Job) error {
+	if err := s.matches(ctx, c, job); err != nil {
+		return err
+	}
+	return DropResults(ctx, c, job)
+}
+
+func (s *Sample) matches(ctx context.Context, c *client.Client, job client.Job) error {
+	info, err := c.Info(ctx, versionOf(lastResult(job)))
+	if err == nil {
+		_, err = s.compare(ctx, c, info.Signal, s.windows[rand.IntN(windows):][:1])
+	}
+	return err
+}
+
+// compare returns the largest relative error of a result in some of the sample's windows.
+func (s *Sample) compare(ctx context.Context, c *client.Client, result client.Signal, some []window) (worst float64, err error) {
+	tolerance := reference.Tolerance
+	if result.Kind.Detected() {
+		tolerance = reference.DetectedTolerance
+	}
+	for _, w := range some {
+		got, err := readFloats(ctx, c, result, w.box)
+		if err != nil {
+			return 0, err
+		}
+		var wrong, norm float64
+		for i, want := range w.values {
+			difference := float64(got[i] - want)
+			wrong, norm = wrong+difference*difference, norm+float64(want)*float64(want)
+		}
+		// A window in a padded end holds little, but has the rounding of the rest.
+		off := math.Sqrt(wrong / max(norm, s.power*float64(len(got))))
+		if !(off <= tolerance) {
+			return 0, errs.Corrupt.Errorf("%s differs by %.1e from another result of the same request, in %+v", result.Ref(), off, w.box)
+		}
+		worst = max(worst, off)
+	}
+	return worst, nil
 }

@@ -36,7 +36,7 @@ type Stream struct {
 	sample *Sample
 
 	mu     sync.Mutex
-	tally  tally
+	streamTally  streamTally
 	failed int
 }
 
@@ -58,7 +58,7 @@ type StreamResult struct {
 	Redone   Latency `json:"tasks_redone"`
 }
 
-type tally struct {
+type streamTally struct {
 	jobs                                             float64
 	seconds, queued, planning, commit, nodes, redone waits
 }
@@ -89,7 +89,7 @@ func (s *Stream) Run(ctx context.Context) (result StreamResult, err error) {
 		group.Go(func() error { return s.user(all, group, i, from, from.Add(s.Duration)) })
 	}
 	err = group.Wait()
-	t := &s.tally
+	t := &s.streamTally
 	result.Throughput, result.Failed = t.jobs/s.Duration.Seconds(), s.failed
 	result.Seconds, result.Queued, result.Planning = t.seconds.summary(), t.queued.summary(), t.planning.summary()
 	result.Commit, result.Nodes, result.Redone = t.commit.summary(), t.nodes.summary(), t.redone.summary()
@@ -157,7 +157,7 @@ func (s *Stream) user(ctx context.Context, checks *errgroup.Group, i int, from, 
 func (s *Stream) count(job client.Job, err error, began, from, to time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now, t := time.Now(), &s.tally
+	now, t := time.Now(), &s.streamTally
 	if err != nil {
 		s.failed++
 		fmt.Fprintf(s.Log, "%s: job %s: %v\n", now.Format(time.TimeOnly), job.ID, err)

@@ -9,15 +9,15 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/astro/generate"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
-// Traffic is the background of a busy cluster: short reads, and a recorder.
+// Traffic is the background of a busy cluster: short reads, listings and a recorder.
 const (
 	readSamples = 1 << 18 // half a MiB of 8-bit samples
 	readEvery   = 50 * time.Millisecond
+	listEvery   = 250 * time.Millisecond
 	scanSamples = 1 << 22
 	scanEvery   = 125 * time.Millisecond
 )
@@ -73,8 +73,7 @@ func arrivals(ctx context.Context, until time.Time, gap time.Duration, do func()
 
 // read times a short read at a random place, and compares it with the generator.
 func (s *Stored) read(ctx context.Context, c *client.Client, w *waits) error {
-	from := rand.Int64N(s.Samples - readSamples)
-	box := s.Range(from, from+readSamples)
+	box := randomBox(s.Meta, readSamples)
 	got, want := make([]byte, s.BoxBytes(box)), make([]byte, s.BoxBytes(box))
 	began := time.Now()
 	if err := c.Read(ctx, s.Signal, box, got); err != nil {
@@ -84,19 +83,31 @@ func (s *Stored) read(ctx context.Context, c *client.Client, w *waits) error {
 	if err := s.pulsar.Read(ctx, box, want); err != nil || bytes.Equal(got, want) {
 		return err
 	}
-	return errs.Corrupt.Errorf("%s reads wrongly from sample %d", s.Name, from)
+	return errs.Corrupt.Errorf("%s reads wrongly in %+v", s.Name, box)
 }
 
-// recording makes the recorder's samples beforehand, so that its times are the
+// list times a listing of all signals.
+func list(ctx context.Context, c *client.Client, w *waits) error {
+	began := time.Now()
+	for _, err := range c.List(ctx, client.ListRequest{}) {
+		if err != nil {
+			return err
+		}
+	}
+	w.add(time.Since(began).Seconds())
+	return nil
+}
+
+// recording makes one stream's samples beforehand, so that an ingest's times are the
 // cluster's and not the generator's.
-func recording(ctx context.Context) (client.Source, error) {
-	pulsar, err := generate.New(generate.Config{Samples: scanSamples, FreqMHz: centre, BWMHz: band, Seed: rand.Uint64()})
+func recording(ctx context.Context, o Observation) (client.Source, error) {
+	pulsar, err := o.generator()
 	if err != nil {
 		return client.Source{}, err
 	}
 	meta := pulsar.Meta()
-	data := make([]byte, meta.Coding.Bytes(scanSamples))
-	err = pulsar.Read(ctx, meta.Range(0, scanSamples), data)
+	data := make([]byte, meta.Coding.Bytes(o.Samples))
+	err = pulsar.Read(ctx, meta.Range(0, o.Samples), data)
 	return client.FromBytes(meta, data), err
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ var benchCluster struct {
 	nodes, segments int
 	under           string
 	local           config.Local
+	made            bool // for this run
 }
 
 type jobBench struct {
@@ -34,7 +36,7 @@ type jobBench struct {
 	log2, sweep, packed, nDMs int
 	warmups, repeats          int
 	whole                     bool
-	wire, write               float64
+	probes                    []string
 }
 
 func newBenchCommand() *cobra.Command {
@@ -43,7 +45,8 @@ func newBenchCommand() *cobra.Command {
 		Use:   "bench",
 		Short: "Time dedispersion on fresh data, checking every result",
 		Long: "Time dedispersion from submit to commit, on a 400 MHz band made from a seed. Every result is checked\n" +
-			"against the float64 reference. The median is printed last. Without --cluster, a local cluster is made for the run.",
+			"against the float64 reference. The median is printed last. Without --cluster, a local cluster is made for the run,\n" +
+			"and this machine is probed for the roofline.",
 		Args: cobra.NoArgs,
 		RunE: benchmarking(b.run),
 	}
@@ -55,9 +58,13 @@ func newBenchCommand() *cobra.Command {
 	where.BoolVar(&benchCluster.local.Pin, "pin", false, "pin each of its nodes to its own cores")
 
 	f := cmd.Flags()
-	f.IntVar(&b.log2, "log2", 26, "the signal has 2^`N` samples in each stream")
+	f.IntVar(&b.log2, "log2", 28, "the signal has 2^`N` samples in each stream")
 	f.Int64Var(&b.Samples, "samples", 0, "or this many")
-	f.IntVar(&b.sweep, "sweep", 20, "the DM is that of a sweep of 2^`N` samples")
+	f.Float64Var(&b.DM, "dm", 71, "the dispersion `measure`")
+	f.IntVar(&b.sweep, "sweep", 0, "or that of a sweep of 2^`N` samples")
+	cmd.MarkFlagsMutuallyExclusive("dm", "sweep")
+	f.Float64Var(&b.FreqMHz, "freq", 1400, "centre of the band in `MHz`")
+	f.Float64Var(&b.BWMHz, "bw", 400, "its width in `MHz`")
 	f.IntVar(&b.NChan, "nchan", 1, "channels")
 	f.IntVar(&b.NPol, "npol", 1, "polarisations")
 	f.BoolVar(&b.Float, "float", false, "store float32, not 8-bit samples")
@@ -71,12 +78,14 @@ func newBenchCommand() *cobra.Command {
 	f.StringVar((*string)(&b.request.Output), "output", "", "voltage, filterbank or profile")
 	f.IntVar(&b.request.Channels, "channels", 0, "channels of a detected output")
 	f.IntVar(&b.request.Average, "average", 0, "spectra in one filterbank sample")
-	f.Float64Var(&b.request.Period, "period", 0, "seconds to fold at")
+	f.IntVar(&b.request.Products, "products", 0, "1 for total power, or 4")
+	f.Float64Var(&b.request.Period, "period", 0, "seconds to fold at (default 0.0894)")
+	f.IntVar(&b.request.Bins, "bins", 0, "phase bins of a profile")
+	f.StringVar(&b.request.Edges, "edges", "", "trim, pad or wrap")
+	f.StringVar(&b.request.Reference, "reference", "", "band, channel, or MHz")
 	f.IntVar(&b.nDMs, "dms", 1, "DMs in each job")
 	f.BoolVar(&b.whole, "verify", false, "compare every sample with the reference, not random patches")
-	f.Float64Var(&b.wire, "wire", 0, "one node's `MB/s` on the network, as bench/probe finds it, to print time over the floor")
-	f.Float64Var(&b.write, "write", 0, "one node's `MB/s` of synced writes, likewise")
-	cmd.MarkFlagsRequiredTogether("wire", "write")
+	f.StringSliceVar(&b.probes, "probes", nil, "`files` with the output of bench probe --json on every machine, for the roofline")
 	f.IntVar(&b.warmups, "warmups", 1, "jobs before the timed ones")
 	f.IntVar(&b.repeats, "repeats", 3, "timed jobs")
 	return cmd
@@ -94,6 +103,7 @@ func benchmarking(run func(context.Context, *client.Client) error) func(*cobra.C
 			return err
 		}
 		defer os.RemoveAll(global.cluster)
+		benchCluster.made = true
 		local, err := config.InitLocal(global.cluster, benchCluster.nodes, benchCluster.segments, 0, benchCluster.local)
 		if err != nil {
 			return err
@@ -110,16 +120,22 @@ func (b *jobBench) run(ctx context.Context, c *client.Client) (err error) {
 	if b.repeats < 1 || b.warmups < 0 || b.nDMs < 1 || min(b.log2, b.sweep) < 0 || max(b.log2, b.sweep) > 40 {
 		return errs.Invalid.Errorf("--repeats and --dms must be at least 1, and --log2 and --sweep between 0 and 40")
 	}
-	if (b.wire != 0 || b.write != 0) && !(b.wire > 0 && b.write > 0) {
-		return errs.Invalid.Errorf("--wire and --write must be positive")
-	}
 	if b.Samples == 0 {
 		b.Samples = 1 << b.log2
 	}
 	if b.Seed == 0 {
 		b.Seed = rand.Uint64N(1e9)
 	}
-	b.Sweep = 1 << b.sweep
+	if b.sweep > 0 {
+		b.DM = b.DMFor(1 << b.sweep)
+	}
+	if b.request.Output == client.Profile {
+		b.request.Period = cmp.Or(b.request.Period, bench.Period)
+	}
+	rates, err := benchRates(b.probes)
+	if err != nil {
+		return err
+	}
 	if b.OnSegments, err = bench.Packed(ctx, c, b.packed); err != nil {
 		return err
 	}
@@ -137,31 +153,39 @@ func (b *jobBench) run(ctx context.Context, c *client.Client) (err error) {
 
 	var jobs []client.Job
 	var seconds []float64
-	var floor float64
+	var work bench.Work
+	var wire []float64
+	checker := bench.Checker{Client: c, Generated: input, Whole: b.whole}
 	for i := -b.warmups; i < b.repeats; i++ {
 		job, err := c.Run(ctx, b.request, nil)
 		if err != nil {
 			return err
 		}
-		if b.wire > 0 {
-			if floor, err = bench.Floor(ctx, c, job, b.wire, b.write); err != nil {
-				return err
-			}
+		if work, err = input.Work(ctx, c, job); err != nil {
+			return err
 		}
-		worst, err := input.Check(ctx, c, job, b.whole)
-		if err != nil {
+		worst, err := checker.Job(ctx, job)
+		if err = errors.Join(err, bench.DropResults(ctx, c, job)); err != nil {
 			return err
 		}
 		logJob(job, samples, worst)
 		if i >= 0 {
 			jobs, seconds = append(jobs, job), append(seconds, job.Seconds)
+			wire = append(wire, float64(job.WireBytes)/samples)
 		}
 	}
 	median := bench.Quantile(seconds, 0.5)
-	return report(map[string]any{"seed": b.Seed, "jobs": jobs, "seconds": median, "floor_seconds": floor}, func(w io.Writer) {
-		if floor > 0 {
-			fmt.Fprintf(w, "%.2f times the floor of %.3f s, which is for a second copy that is sent\n", median/floor, floor)
+	summary := map[string]any{"seed": b.Seed, "jobs": jobs, "seconds": median, "wire_bytes_a_sample": bench.Quantile(wire, 0.5)}
+	var roofline bench.Roofline
+	if rates.Wire > 0 {
+		roofline = work.Roofline(rates)
+		summary["probe"], summary["roofline"] = rates, roofline
+	}
+	return report(summary, func(w io.Writer) {
+		if rates.Wire > 0 {
+			fmt.Fprintf(w, "%s\n%.2f times the roofline of %v\n", rates, median/roofline.Seconds(), roofline)
 		}
+		fmt.Fprintf(w, "%.1f wire bytes a sample\n", bench.Quantile(wire, 0.5))
 		fmt.Fprintf(w, "range %.3f to %.3f s, median %.3f s\n", bench.Quantile(seconds, 0), bench.Quantile(seconds, 1), median)
 	})
 }

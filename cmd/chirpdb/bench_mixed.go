@@ -19,36 +19,56 @@ import (
 )
 
 func init() {
-	mixed, users := bench.Mixed{Log: os.Stderr}, 0
+	mixed := bench.Mixed{Log: os.Stderr}
+	var users, signals int
+	var log2s []int
+	var seed uint64
 	cmd := &cobra.Command{
 		Use:   "mixed",
-		Short: "Time many users' jobs of several sizes, beside reads and an ingest",
-		Long: "Time jobs alone, find the cluster's capacity, then offer it a share of that from many users, beside reads and\n" +
-			"an ingest. It needs the cluster's directory, in which it adds the users bench-0, bench-1 and so on.",
+		Short: "Time many users' jobs, beside reads, listings and ingests",
+		Long: "Check and time each kind of job alone, and then run phases of load. The same flags give the same arrivals.\n" +
+			"It needs the cluster's directory, in which it adds the users bench-0, bench-1 and so on. The phases:\n" +
+			"  steady  jobs arrive at random, at --rate\n" +
+			"  bursts  the same jobs, but half of them come together, once in each --burst, as does a burst of ingests\n" +
+			"  flood   as steady, while one more user keeps --flood jobs submitted\n" +
+			"  full    each of --workers users starts a job as soon as the last has ended",
 		Args: cobra.NoArgs,
-		RunE: benchmarking(func(ctx context.Context, admin *client.Client) error {
-			if users < 1 || mixed.Workers < 1 || !(mixed.Load > 0) || len(mixed.Log2s) == 0 || slices.Min(mixed.Log2s) < 20 || slices.Max(mixed.Log2s) > 40 {
-				return errs.Invalid.Errorf("--users, --workers and --load must be positive, and each --log2 between 20 and 40")
+		RunE: benchmarking(func(ctx context.Context, admin *client.Client) (err error) {
+			if min(users, signals, mixed.Workers, mixed.Flood) < 1 || !(mixed.Rate > 0 && mixed.Rate <= 1e3) || min(mixed.Duration, mixed.Burst) <= 0 {
+				return errs.Invalid.Errorf("--users, --signals, --workers, --flood, --for and --burst must be positive, and --rate too, up to 1000")
 			}
-			var err error
-			if mixed.Users, err = benchUsers(ctx, admin, users); err != nil {
+			if len(log2s) == 0 || slices.Min(log2s) < 22 || slices.Max(log2s) > 40 {
+				return errs.Invalid.Errorf("each --log2 must be between 22 and 40")
+			}
+			if mixed.Users, err = benchUsers(ctx, admin, users+1); err != nil {
 				return err
 			}
+			slices.Sort(log2s)
+			mixed.Script = bench.NewScript(seed, slices.Compact(log2s), signals)
 			result, err := mixed.Run(ctx)
 			if err != nil {
 				return err
 			}
-			return report(result, func(w io.Writer) { printMixed(w, result) })
+			return report(result, func(w io.Writer) {
+				for _, phase := range result {
+					phase.Print(w)
+				}
+			})
 		}),
 	}
 	f := cmd.Flags()
+	f.Uint64Var(&seed, "seed", 1, "fixes the signals, the requests and their arrivals")
 	f.IntVar(&users, "users", 60, "users")
-	f.IntSliceVar(&mixed.Log2s, "log2", []int{26, 28, 30}, "the jobs' sizes, as powers of two")
+	f.IntSliceVar(&log2s, "log2", []int{26, 28, 30}, "the signals' sizes, as powers of two")
+	f.IntVar(&signals, "signals", 4, "signals of each size")
+	f.StringSliceVar(&mixed.Phases, "phases", bench.Phases, "what to run, in order")
+	f.DurationVar(&mixed.Duration, "for", 2*time.Minute, "how long jobs arrive in each phase")
+	f.Float64Var(&mixed.Rate, "rate", 0.5, "arrivals a second")
+	f.DurationVar(&mixed.Burst, "burst", time.Minute, "the time between bursts")
+	f.IntVar(&mixed.Flood, "flood", 70, "jobs in a flood")
+	f.IntVar(&mixed.Workers, "workers", 16, "jobs kept going at full load")
 	f.StringVar(&mixed.Method, "method", "", "force subbands or transpose")
-	f.StringVar(&mixed.Mirrors, "mirrors", "paired", "scattered or paired")
-	f.Float64Var(&mixed.Load, "load", 0.5, "arrivals, as a share of capacity")
-	f.DurationVar(&mixed.Duration, "for", time.Minute, "how long jobs arrive")
-	f.IntVar(&mixed.Workers, "workers", 8, "jobs kept going to find the capacity")
+	f.StringVar(&mixed.Mirrors, "mirrors", "paired", "of packed signals: scattered or paired")
 	benchCommand.AddCommand(cmd)
 }
 
@@ -73,18 +93,4 @@ func benchUsers(ctx context.Context, admin *client.Client, n int) (clients []*cl
 		clients = append(clients, c)
 	}
 	return clients, nil
-}
-
-func printMixed(w io.Writer, r bench.MixedResult) {
-	fmt.Fprintln(w, "SECONDS\tCOUNT\tP50\tP95\tP99\tALONE\tP95/ALONE")
-	for i, load := range []string{"quiet", "loaded"} {
-		fmt.Fprintf(w, "read, %s\t%s\t\t\ningest, %s\t%s\t\t\n", load, r.Reads[i], load, r.Ingests[i])
-	}
-	fmt.Fprintf(w, "refusal\t%s\t\t\n", r.Refused)
-	worst := 0.0
-	for _, size := range r.Sizes {
-		worst = max(worst, size.Loaded.P95/size.Alone)
-		fmt.Fprintf(w, "job of 2^%d\t%s\t%.3f\t%.2f\n", size.Log2, size.Loaded, size.Alone, size.Loaded.P95/size.Alone)
-	}
-	fmt.Fprintf(w, "capacity %.2f jobs/s, done %.2f jobs/s, %d refused, worst p95 %.2f times alone\n", r.Capacity, r.Throughput, r.Refused.Count, worst)
 }

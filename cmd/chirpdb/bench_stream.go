@@ -35,7 +35,7 @@ func init() {
 			if stream.Users, err = benchUsers(ctx, admin, users); err != nil {
 				return err
 			}
-			stream.Samples, stream.Sweep, stream.Seed = 1<<log2, 1<<min(20, log2-4), rand.Uint64()
+			stream.Samples, stream.DM, stream.Seed = 1<<log2, stream.DMFor(1<<min(20, log2-4)), rand.Uint64()
 			result, err := stream.Run(ctx)
 			if err != nil {
 				return err

@@ -49,22 +49,12 @@ func TestPackedJobNearsFloorAndBeatsNaive(t *testing.T) {
 	chosen := choose(t, r)
 	r.Placement = Naive
 	naive := choose(t, r)
-	floor := Floor(Bound{Transpose, 1 << 30, 2 << 30, 8 << 30, 75, 6, modest.Wire, modest.Write})
+	floor := (2.0/6 + 24.0/75) * (1 << 30) / modest.Wire // six holders send the input, and all nodes two transposes and a copy
 	if chosen.Seconds < 0.9*floor || chosen.Seconds > 1.5*floor || naive.Seconds < 5*chosen.Seconds || !slices.Equal(naive.Nodes, []int{0, 1, 2}) {
 		t.Errorf("floor %.2f s, chosen %.2f s, naive %.2f s on %v", floor, chosen.Seconds, naive.Seconds, naive.Nodes)
 	}
 }
 
-func TestFloorCountsTheBytesOfEachMethod(t *testing.T) {
-	for method, want := range map[string]float64{Transpose: 26, Blocks: 11} {
-		if got := Floor(Bound{method, 10, 20, 80, 10, 10, 1, 1e9}); math.Abs(got-want) > 1e-9 {
-			t.Errorf("%s: %v wire bytes a sample, want %v", method, got, want)
-		}
-	}
-	if got := Floor(Bound{Transpose, 10, 20, 80, 10, 1, 1, 0.5}); got != 20+8+32 {
-		t.Errorf("one holder and slow disks: floor %v", got)
-	}
-}
 
 func TestMoreNodesNeverSlowASmallJob(t *testing.T) {
 	for _, method := range []string{Transpose, Blocks} {

@@ -1,0 +1,55 @@
+package bench
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+func TestASeedFixesTheArrivals(t *testing.T) {
+	of := func(seed uint64, burst time.Duration) []arrival {
+		return NewScript(seed, []int{26, 28}, 4).arrivals(60, 0.5, time.Hour, burst)
+	}
+	steady, bursts := of(1, 0), of(1, time.Minute)
+	if !reflect.DeepEqual(steady, of(1, 0)) || reflect.DeepEqual(steady, of(2, 0)) {
+		t.Error("the arrivals are not a function of the seed")
+	}
+	together := 0
+	for _, a := range bursts {
+		if a.at%time.Minute == time.Minute/2 {
+			together++
+		}
+	}
+	if n := len(steady); n < 1700 || n > 1900 || len(bursts) != n || together != n/2 {
+		t.Errorf("%d steady arrivals; with bursts %d, of which %d together", n, len(bursts), together)
+	}
+}
+
+func TestEveryScriptIsValidByEveryDefinition(t *testing.T) {
+	for seed := range uint64(6) {
+		for _, c := range NewScript(seed, []int{22, 24, 26, 28, 30, 33}, 4).chains {
+			pulsar, err := c.signal.generator()
+			if err != nil {
+				t.Fatalf("%v: %v", c.signal, err)
+			}
+			for _, definition := range []int{recipe.FirstDefinition, 0} {
+				input := pulsar.Meta()
+				for _, s := range c.steps {
+					if s.Op == client.Filter {
+						continue
+					}
+					args := s.Args
+					args.Definition = definition
+					r, err := recipe.Resolve(args, input, nil)
+					if err != nil {
+						t.Fatalf("seed %d, %v, %+v: %v", seed, c.signal, args, err)
+					}
+					input = r.Results[0].Meta
+				}
+			}
+		}
+	}
+}

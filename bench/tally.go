@@ -1,0 +1,133 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+// Phase is how one phase of a mixed load went. A flood's own jobs count only in FloodJobs.
+type Phase struct {
+	Name string `json:"name"`
+	// Jobs is from submit to commit.
+	Jobs  Latency `json:"jobs"`
+	Sizes []Size  `json:"sizes"`
+	// JobsAnHour counts those that ended while jobs were still arriving.
+	JobsAnHour float64 `json:"jobs_an_hour"`
+	FloodJobs  int     `json:"flood_jobs"`
+	// Refused and Failed count calls of any kind.
+	Refused int `json:"refused"`
+	Failed  int `json:"failed"`
+	// Tasks are redone when a worker is lost or evicted.
+	JobsWithRedone int   `json:"jobs_with_tasks_redone"`
+	TasksRedone    int   `json:"tasks_redone"`
+	Down           []int `json:"nodes_seen_down"`
+
+	Reads Latency `json:"reads"`
+	Lists Latency `json:"lists"`
+	Acks  Latency `json:"acknowledgements"`
+}
+
+// Size is how the jobs on signals of one size did.
+type Size struct {
+	Log2   int     `json:"log2"`
+	Loaded Latency `json:"loaded"`
+	// Alone is of the same jobs on an idle cluster, and Slowdown of each one's ratio to that.
+	Alone    Latency `json:"alone"`
+	Slowdown Latency `json:"slowdown"`
+}
+
+// Print writes a phase as a table.
+func (p Phase) Print(to io.Writer) {
+	w := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
+	defer w.Flush()
+	fmt.Fprintf(w, "== %s: %.0f jobs an hour (and %d of a flood), %d calls refused, %d failed, %d tasks redone in %d jobs, nodes seen down %v\n",
+		p.Name, p.JobsAnHour, p.FloodJobs, p.Refused, p.Failed, p.TasksRedone, p.JobsWithRedone, p.Down)
+	fmt.Fprintln(w, "SECONDS\tCOUNT\tP50\tP95\tP99\tALONE P50\tP95\tSLOWDOWN P50\tP95")
+	for _, s := range p.Sizes {
+		fmt.Fprintf(w, "jobs of 2^%d\t%s\t%.3f\t%.3f\t%.2f\t%.2f\n", s.Log2, s.Loaded, s.Alone.P50, s.Alone.P95, s.Slowdown.P50, s.Slowdown.P95)
+	}
+	fmt.Fprintf(w, "all jobs\t%s\t\nreads\t%s\t\nlists\t%s\t\nacknowledgements\t%s\t\n", p.Jobs, p.Reads, p.Lists, p.Acks)
+}
+
+// tally collects a phase's figures from many goroutines.
+type tally struct {
+	until                    time.Time
+	log                      io.Writer
+	jobs, reads, lists, acks waits
+
+	mu     sync.Mutex // guards the rest
+	counts Phase
+	inTime int
+	sizes  map[int]*sizeWaits
+	down   map[int]bool
+}
+
+type sizeWaits struct{ loaded, alone, slowdown waits }
+
+func newTally(until time.Time, log io.Writer) *tally {
+	return &tally{until: until, log: log, sizes: map[int]*sizeWaits{}, down: map[int]bool{}}
+}
+
+func (t *tally) addJob(log2 int, alone float64, job client.Job) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.sizes[log2] == nil {
+		t.sizes[log2] = &sizeWaits{}
+	}
+	t.jobs.add(job.Seconds)
+	t.sizes[log2].loaded.add(job.Seconds)
+	t.sizes[log2].alone.add(alone)
+	t.sizes[log2].slowdown.add(job.Seconds / alone)
+	if time.Now().Before(t.until) {
+		t.inTime++
+	}
+	t.counts.TasksRedone += job.TasksRedone
+	t.counts.JobsWithRedone += min(1, job.TasksRedone)
+}
+
+func (t *tally) addNodes(nodes []client.Node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, n := range nodes {
+		if !n.Up && n.State != "removed" {
+			t.down[n.ID] = true
+		}
+	}
+}
+
+// unlessWrong counts a failure, and returns it only if it was a wrong answer.
+func (t *tally) unlessWrong(err error) error {
+	if err == nil || errors.Is(err, errs.Corrupt) {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if errors.Is(err, errs.Overloaded) {
+		t.counts.Refused++
+	} else {
+		t.counts.Failed++
+		fmt.Fprintf(t.log, "%s: %v\n", time.Now().Format(time.TimeOnly), err)
+	}
+	return nil
+}
+
+// phase sums up, once all calls have ended.
+func (t *tally) phase(name string, span time.Duration) Phase {
+	p := t.counts
+	p.Name, p.JobsAnHour, p.Down = name, float64(t.inTime)/span.Hours(), slices.Sorted(maps.Keys(t.down))
+	p.Jobs, p.Reads, p.Lists, p.Acks = t.jobs.summary(), t.reads.summary(), t.lists.summary(), t.acks.summary()
+	for _, log2 := range slices.Sorted(maps.Keys(t.sizes)) {
+		s := t.sizes[log2]
+		p.Sizes = append(p.Sizes, Size{log2, s.loaded.summary(), s.alone.summary(), s.slowdown.summary()})
+	}
+	return p
+}
