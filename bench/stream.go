@@ -35,9 +35,9 @@ type Stream struct {
 	inputs []*Stored
 	sample *Sample
 
-	mu     sync.Mutex
-	streamTally  streamTally
-	failed int
+	mu          sync.Mutex
+	streamTally streamTally
+	failed      int
 }
 
 // StreamResult describes the jobs that ended after the warm-up.

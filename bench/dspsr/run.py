@@ -55,7 +55,7 @@ class Row(NamedTuple):
 BEST_X = {(10, 512): 256, (71, 512): 512, (500, 512): 4096, (10, 64): 4096, (71, 64): 65536, (500, 64): 262144}
 ROWS = {
     **{f"fold-{dm}-{channels}": Row(dm, channels, x) for (dm, channels), x in BEST_X.items()},
-    **{f"filterbank-{dm}-{channels}": Row(dm, channels, x, output="filterbank") for (dm, channels), x in BEST_X.items()},
+    **{f"filterbank-{dm}-{n}": Row(dm, n, x, output="filterbank") for (dm, n), x in BEST_X.items()},
     "shape-16-channels": Row(71, 16),
     "shape-4096-channels": Row(71, 4096),
     "shape-64-recorded": Row(71, 512, recording=Recording(nchan=64)),
@@ -85,9 +85,8 @@ def write_vdif(path, recording, samples):
             at = rng.randrange(len(noise) - size)
             file.write(struct.pack("<4I16x", second, 46 << 24 | number, (size + 32) // 8, 1 << 26) + noise[at:][:size])
     header = path.with_suffix(".hdr")
-    header.write_text(
-        f"INSTRUMENT VDIF\nDATAFILE {path}\nFREQ {recording.freq}\nBW {recording.bw}\nTELESCOPE PKS\nSOURCE noise\nNPOL 1\n"
-    )
+    band = f"FREQ {recording.freq}\nBW {recording.bw}\nNPOL 1\n"
+    header.write_text(f"INSTRUMENT VDIF\nDATAFILE {path}\nTELESCOPE PKS\nSOURCE noise\n{band}")
     return header
 
 
@@ -217,7 +216,7 @@ def main():
                     runs.append([peer.time(row, file, x), *(db.time(row, checker) for db in ours)])
                 (theirs, given), *sides = [statistics.median_low(side) for side in zip(*runs[1:], strict=True)]
                 leads[name] = [theirs / seconds * min(1, kept / given) for seconds, kept in sides]
-                cells = (f"{s:6.3f} ({kept:.2f}) lead {n:5.2f}" for (s, kept), n in zip(sides, leads[name], strict=True))
+                cells = (f"{s:6.3f} ({k:.2f}) lead {n:5.2f}" for (s, k), n in zip(sides, leads[name], strict=True))
                 print(f"{name:24} -x {x:<7} DSPSR {theirs:6.3f} ({given:.2f})  ChirpDB", " | ".join(cells), flush=True)
             for db in ours:
                 db("drop", "in")

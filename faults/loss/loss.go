@@ -46,7 +46,7 @@ func Measure(ctx context.Context, r *rig.Rig, c Config, out io.Writer) (err erro
 		return err
 	}
 	defer t.admin.Close()
-	if t.input, err = (bench.Observation{Samples: c.Samples, Sweep: 1 << 16, Seed: 1}).Ingest(ctx, t.admin, nil); err != nil {
+	if t.input, err = (bench.Observation{Samples: c.Samples, DM: bench.Band{}.DMFor(1 << 16), Seed: 1}).Ingest(ctx, t.admin, nil); err != nil {
 		return err
 	}
 	t.request = client.JobRequest{Input: t.input.Name, Method: c.Method, Placement: "spread", Width: len(r.Nodes)}
@@ -115,7 +115,10 @@ func (t *trial) run(ctx context.Context, role, way string, percent int) (job cli
 	if job, err = t.admin.Wait(ctx, job.ID, nil); err != nil {
 		return job, 0, err
 	}
-	if _, err := t.input.Check(ctx, t.admin, job, false); err != nil {
+	if _, err := (bench.Checker{Client: t.admin, Generated: t.input}).Job(ctx, job); err != nil {
+		return job, 0, err
+	}
+	if err := bench.DropResults(ctx, t.admin, job); err != nil {
 		return job, 0, err
 	}
 	if err = mend(); way != "" {
