@@ -19,9 +19,15 @@ whose exchange is a buffer in the task. They move 10 bytes a sample, not 22.
 run those declarations with no memory behind them, for a few tasks of each stage. A test holds them to 2% of what tasks
 use. Planning 2^33 samples in two polarisations, 7,000 tasks, takes 0.65 ms.
 
-**Any other length is Bluestein's convolution**, twice for a filter. Its kernel travels as one more series, so it needs no
-stage of its own. By arithmetic that makes about 70 wire bytes a sample for a filter, and it takes ten times the CPU of a
-smooth length. Its products are scalar, and were not tuned.
+**Any other length is Bluestein's convolution**, twice for a filter. At first its kernel travelled as one more series, which made
+74 bytes of tiles a sample for a filter, by arithmetic. But the transform of an endless chirp is another chirp. So the kernel is now defined by that
+spectrum, tapered just beyond the frequencies that matter, and each task works out its own rows of it. The convolution must be 7 sqrt(L) longer. That
+leaves 50 bytes for a filter, and 26 in place of 38 for a transform. CPU time fell less than hoped, since the formula's sweeps are
+partly scalar: at 15 x 2^20 + 7 samples, side by side on one core, from 88 to 79 ns a sample for a filter, and from 37 to 36 for a transform.
+
+**Results are stored whole, not streamed.** The inverse transforms go down columns, so no row of a panel is ready until all are. A stream
+holds its whole piece anyway, so it would add a copy. Transposing spectra through a small buffer, a whole cache line at a time, was tried too: the rows stage of `fft` went from 4.5 to 5.0 ns and
+that of `ifft` from 7.2 to 5.7, which is within the noise, and it was dropped.
 
 **Real input sends half its rows.** The first version treated it as complex input of twice the length, which doubled the
 first exchange. Rows k and R - k mirror each other, so one task now makes both. The CPU time for each real sample fell

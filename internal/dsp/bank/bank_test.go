@@ -8,12 +8,15 @@ import (
 	"slices"
 	"testing"
 
+	"gonum.org/v1/gonum/dsp/fourier"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft/ffttest"
 )
 
 func TestOtherWidths(t *testing.T)       { ffttest.OtherWidths(t, "") }
+func TestOlderProcessors(t *testing.T)   { ffttest.OlderProcessors(t, "Definition") }
 func TestKernelsAreCurrent(t *testing.T) { ffttest.Current(t) }
 
 var codings = []signal.Coding{{Bits: 8, Complex: true}, {Bits: 32, Complex: true}, {Bits: 8}, {Bits: 32}}
@@ -156,49 +159,34 @@ func checkSums(t *testing.T, sums Sums, dst, src []fft.Vec) {
 	check(dst, sums.DstFirst, sums.DstEnergy)
 }
 
-func TestConvolveMatchesASum(t *testing.T) {
-	for _, n := range []int{256, 384, 640, 1024, 2048, 5760, 8192, 1 << 15} {
-		c, blocks := NewConvolver(n), newSeries(4, n)
-		dst, src, work, h := blocks[0], blocks[1], blocks[2], blocks[3]
-		_, values := noise(signal.Complex64, n)
-		copy(src, fft.Vecs(signal.As[byte](values)))
-		taps := map[int]complex128{0: 0.5, 1: 1i, 77: -1, n - 3: 2 + 1i}
-		c.Tabulate(h, func(bin int) (sum complex128) {
-			for lag, w := range taps {
-				sum += w * turn(float64(bin*lag%n)/float64(n))
-			}
-			return sum
-		})
-		checkSums(t, c.Convolve(dst, src, work, h), dst, src)
+func TestDechirpMatchesGonum(t *testing.T) {
+	const centre = -3.2345
+	for i, n := range []int{256, 384, 640, 1024, 2048, 5760, 8192, 1 << 15} {
+		// The first phase takes the series, and the second the division.
+		p := []Phase{{0.3, -700.5, 2000, 4e-3}, {1e6 + 0.1, 20, -900, -0.3}}[i%2]
+		c, blocks := NewConvolver(n), newSeries(3, n)
+		dst, src, work, shape := blocks[0], blocks[1], blocks[2], c.NewShape(centre, math.Exp)
+		raw, _ := noise(signal.Complex64, n)
+		copy(src, fft.Vecs(raw))
+		checkSums(t, c.Dechirp(dst, src, work, shape, p), dst, src)
+
+		x, plan := make([]complex128, n), fourier.NewCmplxFFT(n)
+		for i := range x {
+			x[i] = frame(src, i)
+		}
+		for bin := range plan.Coefficients(x, x) {
+			f := float64(bin)/float64(n) - centre
+			f -= math.Floor(f + 0.5)
+			x[bin] *= complex(math.Exp(f)/float64(n), 0) * turn(p.Constant+p.Slope*f+p.Curve*f*f/(1+p.Skew*f))
+		}
 		var e errorSum
-		for i := range n {
-			var want complex128
-			for lag, w := range taps {
-				want += w * frame(src, (i+lag)%n)
-			}
+		for i, want := range plan.Sequence(x, x) {
 			e.add(frame(dst, i), want)
 		}
 		e.check(t, fmt.Sprint(n, " frames"), 4e-7)
-		if c.Convolve(src, src, src, h); !slices.Equal(src, dst) {
+		if c.Dechirp(src, src, src, shape, p); !slices.Equal(src, dst) {
 			t.Errorf("%d frames: the result differs in place", n)
 		}
-	}
-}
-
-func TestMultipliersMatchTheirPhase(t *testing.T) {
-	c, tables := NewConvolver(1024), newSeries(2, 1024)
-	// The first takes the series, and the second the division.
-	for _, p := range []Phase{{0.3, -700.5, 2000, 4e-3}, {1e6 + 0.1, 20, -900, -0.3}} {
-		c.NewShape(-3.2, math.Cos).Multipliers(tables[0], 0, p)
-		c.Tabulate(tables[1], func(bin int) complex128 {
-			f := math.Remainder(float64(bin)/1024+3.2, 1)
-			return complex(math.Cos(f), 0) * turn(p.Constant+p.Slope*f+p.Curve*f*f/(1+p.Skew*f))
-		})
-		var e errorSum
-		for i := range c.Len() {
-			e.add(frame(tables[0], i), frame(tables[1], i))
-		}
-		e.check(t, fmt.Sprint(p), 1.5e-7)
 	}
 }
 

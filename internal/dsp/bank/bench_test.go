@@ -87,8 +87,7 @@ func BenchmarkFilter(b *testing.B) {
 		}
 		run("pack", func() { Pack(packed, src) })
 		run("unpack", func() { Unpack(dst, packed) })
-		run("multipliers", func() { shape.Multipliers(h, 0, phase) })
-		run("convolve", func() { c.Convolve(dst, src, work, h) })
+		run("multipliers", func() { shape.multipliers(h, 0, phase) })
 		run("dechirp", func() { c.Dechirp(dst, src, work, shape, phase) })
 		run("plan", func() { NewConvolver(n) })
 		run("shape", func() { c.NewShape(0.2, Weight) })

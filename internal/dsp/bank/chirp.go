@@ -64,8 +64,8 @@ func (p Phase) Delay(f float64) float64 {
 // fixedPoint, added to some turns, leaves their fraction in the low 32 bits.
 const fixedPoint = 3 << 19
 
-// Multipliers fills h with the multipliers for a shape and a phase, from Vec number at on.
-func (s *Shape) Multipliers(h []fft.Vec, at int, p Phase) {
+// multipliers fills h with the multipliers for a shape and a phase, from Vec number at on.
+func (s *Shape) multipliers(h []fft.Vec, at int, p Phase) {
 	chirp, terms := chirpBySeries, [7]float64{p.Constant - math.Round(p.Constant) + fixedPoint, p.Slope, p.Curve}
 	for i := 3; i < len(terms); i++ {
 		terms[i] = -p.Skew * terms[i-1]
@@ -76,16 +76,4 @@ func (s *Shape) Multipliers(h []fft.Vec, at int, p Phase) {
 	}
 	gains := front(s.gains[at*fft.Lanes:], len(h)*fft.Lanes)
 	chirp(address(h), address(s.frequencies[at*fft.Lanes:]), address(gains), len(h), &terms)
-}
-
-// Dechirp is Convolve, with the multipliers for a shape and a phase. It makes them as it
-// goes, which is quicker than fetching them from main memory. DstEnergy comes from the shape alone.
-func (c *Convolver) Dechirp(dst, src, work []fft.Vec, s *Shape, p Phase) Sums {
-	if len(s.gains) != c.length {
-		panic("bank: the shape is for another length")
-	}
-	r := runs.Get().(*run)
-	defer runs.Put(r)
-	r.table, r.shape, r.phase = nil, s, p
-	return r.convolve(c, dst, src, work)
 }

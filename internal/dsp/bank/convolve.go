@@ -19,12 +19,9 @@ type Convolver struct {
 // coreVecs is how many Vecs the core kernel transforms at a time.
 var coreVecs = len(coreBins) / fft.Lanes
 
-// CanConvolve reports whether n is 2^a 3^b 5^c times 128, and more than 128.
-func CanConvolve(n int) bool { return n > 128 && n%128 == 0 && fft.Smooth(int64(n)) }
-
-// NewConvolver plans convolutions of n frames, for which CanConvolve must hold.
+// NewConvolver plans convolutions of n frames, which is 2^a 3^b 5^c times 128, and more than 128.
 func NewConvolver(n int) *Convolver {
-	if !CanConvolve(n) {
+	if n <= 128 || n%128 != 0 || !fft.Smooth(int64(n)) {
 		panic(fmt.Sprintf("bank: cannot convolve %d frames", n))
 	}
 	c := &Convolver{length: n, levels: newLevels(n / len(coreBins)), cores: make([]int32, n/len(coreBins))}
@@ -62,27 +59,27 @@ func (c *Convolver) eachBin(f func(place, bin int)) {
 	}
 }
 
-// Tabulate fills h with the multipliers for a response, which is given for bins 0 to Len-1.
-func (c *Convolver) Tabulate(h []fft.Vec, response func(bin int) complex128) {
-	scale := 1 / float64(c.length)
-	c.eachBin(func(place, bin int) {
-		w := response(bin)
-		h[place/fft.Lanes].Set(place%fft.Lanes, fft.Factor(place, complex(scale*real(w), scale*imag(w))))
-	})
-}
-
-// Convolve sets dst to src filtered by the multipliers h. A response of 1 leaves it as it
-// is. Only the first pass reads src, and only the last writes dst. So those two may overlap
-// in any way, and either may be the very same as work, which should be in a cache.
-func (c *Convolver) Convolve(dst, src, work, h []fft.Vec) Sums {
+// Dechirp sets dst to src filtered by the response that has a shape and a phase. It makes the
+// multipliers as it goes, which is quicker than fetching them from main memory.
+//
+// Only the first pass reads src, and only the last writes dst. So those two may overlap in
+// any way, and either may be the very same as work, which should be in a cache.
+func (c *Convolver) Dechirp(dst, src, work []fft.Vec, s *Shape, p Phase) Sums {
+	if len(s.gains) != c.length {
+		panic("bank: the shape is for another length")
+	}
 	r := runs.Get().(*run)
 	defer runs.Put(r)
-	r.table, r.shape = front(h, c.Vecs()), nil
-	return r.convolve(c, dst, src, work)
+	r.shape, r.phase, r.sums = s, p, Sums{}
+	n, length := c.Vecs(), float64(c.length)
+	r.walk(c.levels, address(front(dst, n)), address(front(src, n)), address(front(work, n)), 0)
+	r.flush()
+	return Sums{r.sums.SrcFirst / complex(length, 0), r.sums.DstFirst, r.sums.SrcEnergy / length, r.sums.DstEnergy * length}
 }
 
 // Sums is what the spectrum says of a convolution's two ends, for the self-check: the first
-// frame and the sum of the squared magnitudes, of src and of dst. Squares are taken in float32,
+// frame and the sum of the squared magnitudes, of src and of dst. DstEnergy comes from the
+// shape alone, so it checks the multipliers too. Squares are taken in float32,
 // so the energies are right only for spectra from about 1e-15 to 1e17.
 type Sums struct {
 	SrcFirst, DstFirst   complex128
@@ -94,9 +91,8 @@ var (
 	unalong = [...]func(dst, src, w unsafe.Pointer, back, n int){2: unalong2, 3: unalong3, 4: unalong4, 5: unalong5, 8: unalong8}
 )
 
-// A run is one convolution, with either a table of multipliers or a shape and a phase.
+// A run is one convolution.
 type run struct {
-	table []fft.Vec
 	shape *Shape
 	phase Phase
 
@@ -107,14 +103,6 @@ type run struct {
 }
 
 var runs = sync.Pool{New: func() any { return &run{leaf: fft.Aligned[fft.Vec](8 * coreVecs), partial: fft.Aligned[fft.Vec](3)} }}
-
-func (r *run) convolve(c *Convolver, dst, src, work []fft.Vec) Sums {
-	n, length := c.Vecs(), float64(c.length)
-	r.sums = Sums{}
-	r.walk(c.levels, address(front(dst, n)), address(front(src, n)), address(front(work, n)), 0)
-	r.flush()
-	return Sums{r.sums.SrcFirst / complex(length, 0), r.sums.DstFirst, r.sums.SrcEnergy / length, r.sums.DstEnergy * length}
-}
 
 // walk works depth first, so that each part stays in the smallest cache that it fits. The part begins at Vec number at.
 func (r *run) walk(levels []level, dst, src, work unsafe.Pointer, at int) {
@@ -133,12 +121,8 @@ func (r *run) walk(levels []level, dst, src, work unsafe.Pointer, at int) {
 }
 
 func (r *run) multiply(p unsafe.Pointer, at, cores int) {
-	if r.shape == nil {
-		core(p, address(r.table[at:]), nil, address(r.partial), cores)
-	} else {
-		r.shape.Multipliers(r.leaf[:cores*coreVecs], at, r.phase)
-		coreShaped(p, address(r.leaf), address(r.shape.gains[at*fft.Lanes:]), address(r.partial), cores)
-	}
+	r.shape.multipliers(r.leaf[:cores*coreVecs], at, r.phase)
+	core(p, address(r.leaf), address(r.shape.gains[at*fft.Lanes:]), address(r.partial), cores)
 	if r.cores += cores; r.cores >= 64 { // longer sums would lose digits
 		r.flush()
 	}

@@ -100,10 +100,6 @@ func core(p, h, gains, sums unsafe.Pointer, n int) {
 	corex1(p, h, gains, sums, n)
 }
 
-func coreShaped(p, h, gains, sums unsafe.Pointer, n int) {
-	coreShapedx1(p, h, gains, sums, n)
-}
-
 func chirpBySeries(h, f, gains unsafe.Pointer, n int, c *[7]float64) {
 	chirpBySeriesx1(h, f, gains, n, c)
 }

@@ -162,20 +162,12 @@ func TestRowMatchesGonum(t *testing.T) {
 		raw, x := noise(c, n)
 		spec, ordered := guarded(t, RowSize(n)), make([]complex64, n)
 		step := Ratio(int64(n/3), int64(n))
-		probe, sum, energy, visited := r.NewProbe(step), complex128(0), 0.0, 0
+		probe, sum, energy := r.NewProbe(step), complex128(0), 0.0
 		r.Forward(spec, raw, c, func(p Piece) {
 			p.Store(ordered)
-			p.Each(n/3, n-n/4, func(bin int, v *Vec, lane int) {
-				if visited++; v.At(lane) != ordered[bin] || bin < n/3 || bin >= n-n/4 {
-					t.Fatalf("length %d: Each misplaces bin %d", n, bin)
-				}
-			})
 			part, power := p.Sum(probe)
 			sum, energy = sum+part, energy+power
 		})
-		if visited != n-n/4-n/3 {
-			t.Fatalf("length %d: Each visited %d bins", n, visited)
-		}
 		want := oracle.Coefficients(nil, x)
 		near(t, fmt.Sprint("forward ", n), widen(ordered), want, transformTolerance)
 		for bin, v := range ordered {

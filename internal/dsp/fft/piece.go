@@ -50,17 +50,6 @@ func (p Piece) Store(dst []complex64) {
 	Store(dst[p.first:], ordered[:len(p.Data)], p.step(), p.width)
 }
 
-// Each calls f with the place of each bin in [from, to) that the piece holds.
-func (p Piece) Each(from, to int, f func(bin int, v *Vec, lane int)) {
-	step := p.step()
-	for n := max(0, CeilDiv(from-p.first-p.width+1, step)); n < len(p.Data) && p.first+n*step < to; n++ {
-		first, v := p.first+n*step, &p.Data[p.row.piecePlaces[n]]
-		for bin := max(from, first); bin < min(to, first+p.width); bin++ {
-			f(bin, v, bin-first)
-		}
-	}
-}
-
 // Chirp is a response for a row whose bin j is bin k = First + Stride*j of a
 // transform of Length samples. With u = k/Length, less 1 if that is 1/2 or more,
 // it is Gain exp(2 pi i turns), where
@@ -107,10 +96,4 @@ func (p Piece) Chirp(from []Vec, c *Chirp) {
 		chirpPhases(turns[:len(part)], p.row.pieceRanks[at:], &run)
 		rotate(part, from[at:], turns[:], c.Gain)
 	}
-}
-
-// Tabulate writes c to this piece of another spectrum, for later calls of Times.
-func (p Piece) Tabulate(table []Vec, c *Chirp) {
-	p.Data = p.Of(table)
-	p.Chirp(ones[:], c)
 }

@@ -22,9 +22,8 @@ type Row struct {
 	groups        int          // panels in a spectrum
 	columns       int          // taken at a time by the outer step
 	nearTwiddles  [][Lanes]Vec // for the first square of each panel of the spectrum
-	// The rank by bin of each Vec of a piece, and the Vec of each rank.
-	pieceOrder, piecePlaces []int32
-	pieceRanks              []float64 // pieceOrder again
+	pieceOrder    []int32      // the rank by bin of each Vec of a piece
+	pieceRanks    []float64    // pieceOrder again
 }
 
 const (
@@ -46,8 +45,7 @@ func NewRow(n int) *Row {
 			r.nearTwiddles[k/Lanes][c].Set(k%Lanes, w)
 		}
 	}
-	piece := NewColumns(r.inner.leaf)
-	r.pieceOrder, r.piecePlaces = piece.bins, piece.places
+	r.pieceOrder = NewColumns(r.inner.leaf).bins
 	for _, rank := range r.pieceOrder {
 		r.pieceRanks = append(r.pieceRanks, float64(rank))
 	}

@@ -39,26 +39,21 @@ func (g gen) core() {
 		bins = append(bins, f.Bin(i/g.Lanes, i%g.Lanes))
 	}
 	g.Ints("coreBins", bins)
-	for _, name := range []string{"core", "coreShaped"} {
-		shaped := name != "core"
-		g.Kernel(name, "p, h, gains, sums unsafe.Pointer, n int", func() {
-			g.Block("for ; n > 0; n--", func() {
-				f.Emit(false)
-				g.multiply(f.X, shaped)
-				g.Forget()
-				f.Emit(true)
-				g.Step(rows*g.rowBytes(), "p", "h")
-				if shaped {
-					g.Step(rows*g.Bytes(), "gains")
-				}
-			})
+	g.Kernel("core", "p, h, gains, sums unsafe.Pointer, n int", func() {
+		g.Block("for ; n > 0; n--", func() {
+			f.Emit(false)
+			g.multiply(f.X)
+			g.Forget()
+			f.Emit(true)
+			g.Step(rows*g.rowBytes(), "p", "h")
+			g.Step(rows*g.Bytes(), "gains")
 		})
-	}
+	})
 }
 
 // multiply multiplies a spectrum x by h. It adds to three Vecs at sums: x, the product, and the powers
-// of those two. If shaped, the product's power comes from the gains that h was made with.
-func (g gen) multiply(x []emit.Cx, shaped bool) {
+// of those two. The product's power comes from the gains that h was made with.
+func (g gen) multiply(x []emit.Cx) {
 	var before, after, powers emit.Cx
 	add := func(i int, part emit.Cx) {
 		at := g.Vec("sums", 0).Plus(i * emit.VecBytes)
@@ -71,12 +66,8 @@ func (g gen) multiply(x []emit.Cx, shaped bool) {
 	for row := range x {
 		power := g.Power(x[row])
 		x[row] = g.TimesFactor(x[row], g.Load(g.Vec("h", row)))
-		if shaped {
-			gain := g.Let("%s", emit.Mem("Vf", "gains", row*g.Bytes()))
-			powers = g.Add(powers, emit.Cx{Re: power, Im: g.Op("Mul", g.Op("Mul", gain, power), gain)})
-		} else {
-			powers = g.Add(powers, emit.Cx{Re: power, Im: g.Power(x[row])})
-		}
+		gain := g.Let("%s", emit.Mem("Vf", "gains", row*g.Bytes()))
+		powers = g.Add(powers, emit.Cx{Re: power, Im: g.Op("Mul", g.Op("Mul", gain, power), gain)})
 	}
 	add(2, powers)
 	for row := range x {
