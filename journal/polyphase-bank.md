@@ -55,8 +55,8 @@ window's 2.5 multiply-adds a sample on two ports and the rest on four. Figures f
 | Dechirp 8,192 frames with its sums, a frame | 9.8 | 2.5 | 0.74 (1.48) | 1.6 (2.7) | | |
 | Join, a sample | 5.6 | 2.0 | 0.61 (1.21) | 1.0 (1.7) | 10 | 2.1 (2.2) |
 
-In cache the bank is within about twice its limit, and the convolution two and a half times. The limit counts no loads or stores, and assumes an even mix of
-operations. Memory adds about 1 ns to each end, which is 10 bytes at the 7 to 9 GB/s that the prototype found a core to get. Go can't prefetch, so that adds
+In cache the bank takes 1.4 to 1.9 times its limit, and the convolution about twice. The limit counts no loads or stores, and assumes an even mix of
+operations. Memory adds up to about 1 ns to each end, which is 10 bytes at the 7 to 9 GB/s that the prototype found a core to get. Go can't prefetch, so that adds
 to the arithmetic and does not hide behind it. Left untried: a fast FIR algorithm for the window, which would save a quarter of its
 multiply-adds, and padding to keep the legs of the first pass out of one cache set.
 
