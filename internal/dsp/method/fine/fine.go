@@ -62,6 +62,16 @@ func newProgram(c cut, shape flow.Shape) *program {
 	first.ReadBytes = in.Coding.Bytes(samples) * int64(in.Streams()*fft.CeilDiv(len(c.recipe.Results), c.results))
 	first.Seconds += c.seconds()
 	first.Memory += c.workBytes() + c.readBytes() // a worker may read remote rows all at once
+
+	// Stored pieces go round the nodes, so a node's unbroken stretch has few of its own. Tasks
+	// that are no longer than a piece, and whose sums need no merging, can run where it is.
+	if len(p.stages) == 2 && len(shape.Stored) > 0 && len(shape.Stored[0]) > 0 &&
+		int64(c.blocks*c.hop*c.channels)*c.valuesEach() <= shape.Stored[0][0].Len()*9/8 {
+		for i := range p.stages {
+			s := &p.stages[i]
+			s.Along, s.Margins, s.Reach = false, [2]float64{}, 0
+		}
+	}
 	return p
 }
 
