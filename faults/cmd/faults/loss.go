@@ -22,7 +22,7 @@ func init() {
 	f := cmd.Flags()
 	f.IntVar(&cluster.Nodes, "nodes", 16, "how many nodes")
 	f.Int64Var(&c.Samples, "samples", 1<<27, "the size of the job")
-	f.StringVar(&c.Method, "method", "transpose", "transpose or blocks")
+	f.StringVar(&c.Method, "method", "transpose", "subbands or transpose")
 	f.StringSliceVar(&c.Roles, "lose", []string{"worker", "driver", "admitter", "leader"}, "the roles of the lost node")
 	f.StringSliceVar(&c.Ways, "by", []string{"kill", "pause"}, "the ways to lose it")
 	f.IntSliceVar(&c.Percents, "at", []int{10, 50, 90}, "the percentages of tasks done")

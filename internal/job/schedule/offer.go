@@ -139,11 +139,18 @@ func (s *Schedule) pickShared(w *worker, l *lane) (flow.Task, bool) {
 }
 
 // tooLate reports whether a node would end one more task of a stage after the others had
-// ended its lane. A slow node so takes fewer at once as the end nears.
+// ended its lane. A slow node so takes fewer at once as the end nears. Tasks of other
+// lanes don't count, or busy nodes would all pass over a short stage that they wait for.
 func (s *Schedule) tooLate(w *worker, stage int) bool {
 	st := &s.stages[stage]
 	others := max(s.work(st.lane)/st.usual/s.speed, float64(w.Cores)*s.median) + s.median
-	return len(s.attempts) > 0 && !s.graph.Deal && s.next(w) > others
+	inLane := 0
+	for _, a := range w.running {
+		if s.stages[a.Stage].lane == st.lane {
+			inLane++
+		}
+	}
+	return len(s.attempts) > 0 && !s.graph.Deal && float64(max(inLane+1, w.Cores))*s.slowness(w) > others
 }
 
 // barred reports whether a node has a task's twin, and some other node could take the task.

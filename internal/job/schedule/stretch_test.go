@@ -133,3 +133,19 @@ func TestALostStretchIsSharedByAll(t *testing.T) {
 		}
 	}
 }
+
+func TestTheEdgeDoesNotWaitBehindSplits(t *testing.T) {
+	s := New(subbands(4, 400, 8, false))
+	for node := range 4 {
+		s.Join(Worker{Node: node, Cores: 2, Slots: Slots(2), Speed: 1, Memory: 1 << 20, Chosen: true}, nil)
+	}
+	var running []*Attempt // which end in turn
+	for now := time.Duration(0); s.Stage() <= 1; now += time.Millisecond {
+		running = append(running, s.Offer(now)...)
+		if s.Stage() == 1 && !slices.ContainsFunc(running, func(a *Attempt) bool { return a.Stage == 1 }) {
+			t.Fatal("the edge is ready, and has not started")
+		}
+		s.Finish(running[0], now)
+		running = running[1:]
+	}
+}

@@ -154,6 +154,9 @@ func (r *run) due(stage int) time.Time {
 		cost := p.Stages[stage].Predicted
 		seconds = min(seconds, cost.Seconds-cost.Queue)
 	}
+	if !r.stages[stage].Along { // any stretches wait for it, so it passes them
+		seconds *= 0.99
+	}
 	return r.record.Started.Add(time.Duration(dueFactor * seconds * float64(time.Second)))
 }
 
