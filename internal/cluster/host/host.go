@@ -154,6 +154,14 @@ func (h *Host) Raft() catalog.Raft { return catalog.Raft{Catalog: h.catalog} }
 // Trouble returns what this node knows that the catalog is waiting for, or nil.
 func (h *Host) Trouble() error { return h.node.Trouble() }
 
+// Home returns the directory in which this node's member keeps its files, or "" if the node has no seat.
+func (h *Host) Home() string {
+	if !slices.Contains(h.Roster().Nodes(), h.cfg.Node) {
+		return ""
+	}
+	return h.disks.home().dir
+}
+
 // Catalog returns the node's client.
 func (h *Host) Catalog() *catalog.Catalog { return h.catalog }
 

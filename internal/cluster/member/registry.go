@@ -52,6 +52,8 @@ type Node struct {
 	State    State `json:"state"`
 	// Generation is that of its oldest certificate that is still good.
 	Generation int `json:"generation,omitempty"`
+	// Rack names what it may fail together with. A piece's copies go to different racks.
+	Rack string `json:"rack,omitempty"`
 	// Failed is those of its segments whose disks cannot be used.
 	Failed []int `json:"failed,omitempty"`
 }
@@ -244,11 +246,23 @@ func (v *View) edit(ctx context.Context, change func([]Node) (Node, error)) (Nod
 
 // SetFailed records whether the disk of one of this node's segments is unusable.
 func (v *View) SetFailed(ctx context.Context, segment int, failed bool) error {
-	err := catalog.Update(ctx, v.catalog, nodeKey(v.self), func(n *Node, _ bool) error {
+	return v.updateSelf(ctx, func(n *Node) {
 		n.Failed = slices.DeleteFunc(n.Failed, func(s int) bool { return s == segment })
 		if failed {
 			n.Failed = append(n.Failed, segment)
 		}
+	})
+}
+
+// SetRack records this node's rack.
+func (v *View) SetRack(ctx context.Context, rack string) error {
+	return v.updateSelf(ctx, func(n *Node) { n.Rack = rack })
+}
+
+// updateSelf changes this node's record, and returns once the view shows it.
+func (v *View) updateSelf(ctx context.Context, change func(*Node)) error {
+	err := catalog.Update(ctx, v.catalog, nodeKey(v.self), func(n *Node, _ bool) error {
+		change(n)
 		return nil
 	})
 	if err != nil {

@@ -12,12 +12,14 @@ import (
 type drawback int
 
 const (
-	inUse    drawback = 1 << iota // this node is writing to it already
-	stranger                      // outside the neighbourhood that takes this node's second copies
-	sluggish                      // slow, but still quicker than the trip that a twin is there to save
-	remote                        // a first copy could save a trip by staying here
+	besideCatalog drawback = 1 << iota // writes there delay the catalog's commits
+	inUse                              // this node is writing to it already
+	stranger                           // outside the neighbourhood that takes this node's second copies
+	sluggish                           // slow, but still quicker than the trip that a twin is there to save
+	remote                             // a first copy could save a trip by staying here
 	slow
 	misplaced // against the distribution
+	sameRack  // as another copy
 	stalled   // its node has stalled on this very piece
 	unreachable
 	barred
@@ -66,7 +68,7 @@ func (s *Store) choose(to Target, role int, attempts []*attempt) (best Site, ok 
 
 // unfit returns the drawbacks that count even against a site that was asked for.
 func (c *choice) unfit(site Site) (d drawback) {
-	if !c.roster.TakesWrites(site) {
+	if !c.roster.TakesWrites(site) || c.result && c.roster.notice(site.Segment) == reserved {
 		return barred
 	}
 	for _, a := range c.attempts {
@@ -86,6 +88,12 @@ func (c *choice) unfit(site Site) (d drawback) {
 
 // unsuited returns the drawbacks that only rank the sites that are free to choose.
 func (c *choice) unsuited(site Site) (d drawback) {
+	if c.roster.notice(site.Segment) == shared {
+		d |= besideCatalog
+	}
+	if slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.promising() && c.roster.SameRack(a.Node, site.Node) }) {
+		d |= sameRack
+	}
 	isSlow, busy := c.writes.state(site.Segment)
 	if busy > 0 {
 		d |= inUse

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"log/slog"
+	"path/filepath"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -37,15 +38,42 @@ func (s *Store) openSegments(c Config) {
 	}
 }
 
-// fullPrefix and a segment's number are a key in the catalog while its disk is full.
-const fullPrefix = "table/full/"
+// noticePrefix and a segment's number are a key in the catalog while its disk has a notice.
+const noticePrefix = "table/full/"
 
-// WatchDisks probes this node's disks, and tells the cluster which have failed or filled. Even with
-// an error, it reports whether a failed disk has returned. Call it at each tick, one call at a time.
+// notice is why a working disk should be given fewer pieces.
+type notice string
+
+const (
+	full     notice = ""
+	reserved notice = "reserved" // it takes no results
+	shared   notice = "catalog"  // a member of the catalog syncs its log there
+	none     notice = "none"     // which has no key
+)
+
+func noticeOf(status segment.Status, hostsCatalog bool) notice {
+	switch {
+	case status.Full:
+		return full
+	case status.Reserved:
+		return reserved
+	case hostsCatalog:
+		return shared
+	}
+	return none
+}
+
+func (s *Store) hostsCatalog(id int) bool {
+	return s.catalogHome != nil && filepath.Dir(s.catalogHome()) == filepath.Clean(s.dirs[id]) && s.dirs[id] != ""
+}
+
+// WatchDisks probes this node's disks, and tells the cluster its rack and which disks have failed or filled.
+// Even with an error, it reports whether a failed disk has returned. Call it at each tick, one call at a time.
 func (s *Store) WatchDisks(ctx context.Context) (returned bool, err error) {
 	var probes sync.WaitGroup
 	var back atomic.Bool
-	for _, seg := range s.segments {
+	for id, seg := range s.segments {
+		seg.HostCatalog(s.hostsCatalog(id))
 		probes.Go(func() { back.CompareAndSwap(false, seg.Probe()) })
 	}
 	probes.Wait()
@@ -53,14 +81,19 @@ func (s *Store) WatchDisks(ctx context.Context) (returned bool, err error) {
 }
 
 func (s *Store) reportDisks(ctx context.Context) error {
-	if s.full.Load() == nil {
-		following, err := s.catalog.Follow(ctx, fullPrefix)
+	if s.notices.Load() == nil {
+		following, err := s.catalog.Follow(ctx, noticePrefix)
 		if err != nil {
 			return err
 		}
-		s.full.Store(following)
+		s.notices.Store(following)
 	}
 	roster := s.Roster()
+	if s.self < len(roster.Nodes) && roster.Nodes[s.self].Rack != s.rack {
+		if err := s.members.SetRack(ctx, s.rack); err != nil {
+			return err
+		}
+	}
 	var ops []catalog.Op
 	for id, seg := range s.segments {
 		status := seg.Status()
@@ -70,10 +103,14 @@ func (s *Store) reportDisks(ctx context.Context) error {
 				return err
 			}
 		}
-		if key := fullPrefix + strconv.Itoa(id); status.Full && !roster.Full[id] {
-			ops = append(ops, catalog.Put(key, nil))
-		} else if !status.Full && roster.Full[id] {
+		key, now := noticePrefix+strconv.Itoa(id), noticeOf(status, s.hostsCatalog(id))
+		if now == roster.notice(id) {
+			continue
+		}
+		if now == none {
 			ops = append(ops, catalog.Delete(key))
+		} else {
+			ops = append(ops, catalog.Put(key, []byte(now)))
 		}
 	}
 	if len(ops) == 0 {

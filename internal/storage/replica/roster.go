@@ -14,33 +14,36 @@ import (
 type Roster struct {
 	// Sites are the segments of active nodes: the first of each node, then the
 	// second of each, and so on, so that neighbours are on different nodes.
-	Sites  []Site
-	Nodes  []member.Node // by number
-	live   []bool
-	Failed map[int]bool // by segment
-	Full   map[int]bool
+	Sites   []Site
+	Nodes   []member.Node // by number
+	live    []bool
+	Failed  map[int]bool // by segment
+	Full    map[int]bool
+	notices map[int]notice
 
-	membersChanged, fullChanged <-chan struct{}
-	following                   *catalog.Follower
+	membersChanged, noticesChanged <-chan struct{}
+	following                      *catalog.Follower
 }
 
 // Roster returns the latest, which must not be changed.
 func (s *Store) Roster() *Roster {
-	following := s.full.Load()
+	following := s.notices.Load()
 	if r := s.lastRoster.Load(); r != nil && r.following == following {
 		select {
 		case <-r.membersChanged:
-		case <-r.fullChanged:
+		case <-r.noticesChanged:
 		default:
 			return r
 		}
 	}
-	r := &Roster{membersChanged: s.members.Changed(), following: following, Failed: map[int]bool{}, Full: map[int]bool{}}
+	r := &Roster{membersChanged: s.members.Changed(), following: following, Failed: map[int]bool{}, Full: map[int]bool{}, notices: map[int]notice{}}
 	if following != nil {
-		r.fullChanged = following.Changed()
+		r.noticesChanged = following.Changed()
 		for _, e := range following.Entries() {
-			segment, _ := strconv.Atoi(strings.TrimPrefix(e.Key, fullPrefix)) // WatchDisks wrote it
-			r.Full[segment] = true
+			segment, _ := strconv.Atoi(strings.TrimPrefix(e.Key, noticePrefix)) // WatchDisks wrote it
+			if r.notices[segment] = notice(e.Value); r.notices[segment] == full {
+				r.Full[segment] = true
+			}
 		}
 	}
 	r.Nodes = s.members.Nodes()
@@ -74,6 +77,18 @@ func (r *Roster) IsLive(node int) bool { return node < len(r.live) && r.live[nod
 // TakesWrites reports whether a site is on an active node, and neither failed nor full.
 func (r *Roster) TakesWrites(site Site) bool {
 	return r.Is(site.Node, member.Active) && !r.Failed[site.Segment] && !r.Full[site.Segment]
+}
+
+func (r *Roster) notice(segment int) notice {
+	if n, ok := r.notices[segment]; ok {
+		return n
+	}
+	return none
+}
+
+// SameRack reports whether two nodes name one rack.
+func (r *Roster) SameRack(a, b int) bool {
+	return max(a, b) < len(r.Nodes) && r.Nodes[a].Rack != "" && r.Nodes[a].Rack == r.Nodes[b].Rack
 }
 
 // Site returns where a segment of an active node is.

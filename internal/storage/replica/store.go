@@ -15,6 +15,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -23,10 +24,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/spool"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
@@ -51,6 +50,10 @@ type Config struct {
 	Catalog    *catalog.Catalog
 	Members    *member.View
 	Peers      *rpc.Peers
+	// Rack names what this node may fail together with, if anything.
+	Rack string
+	// CatalogHome, if set, returns the directory in which this node's member of the catalog runs, or "".
+	CatalogHome func() string
 	// Pace is the tick of background work, 2 s if zero. A node that is down for
 	// 30 ticks counts as lost.
 	Pace time.Duration
@@ -60,15 +63,18 @@ type Config struct {
 
 // Store is one node's access to the cluster's files.
 type Store struct {
-	self     int
-	pace     time.Duration
-	catalog  *catalog.Catalog
-	members  *member.View
-	peers    *rpc.Peers
-	segments map[int]*segment.Segment
-	sharing  map[int]int64 // by segment: how many of them draw on its free space
+	self        int
+	pace        time.Duration
+	catalog     *catalog.Catalog
+	members     *member.View
+	peers       *rpc.Peers
+	segments    map[int]*segment.Segment
+	dirs        map[int]string
+	rack        string
+	catalogHome func() string
+	sharing     map[int]int64 // by segment: how many of them draw on its free space
 
-	full       atomic.Pointer[catalog.Follower] // nil until WatchDisks has reached the catalog
+	notices    atomic.Pointer[catalog.Follower] // nil until WatchDisks has reached the catalog
 	lastRoster atomic.Pointer[Roster]
 
 	reads, writes *speeds
@@ -77,7 +83,7 @@ type Store struct {
 		next [Copies]int // where choose looks first, for each role
 	}
 
-	batchRoom, copyRoom *semaphore.Weighted
+	batchRoom, copyRoom *spool.Budget
 
 	damaged struct {
 		sync.Mutex
@@ -87,10 +93,12 @@ type Store struct {
 
 // New opens the node's segments. One whose disk doesn't work starts as failed.
 func New(c Config) *Store {
+	dirs := slices.DeleteFunc(slices.Collect(maps.Values(c.Dirs)), func(dir string) bool { return dir == "" })
 	s := &Store{
 		self: c.Node, pace: cmp.Or(c.Pace, defaultPace), catalog: c.Catalog, members: c.Members, peers: c.Peers,
 		segments: map[int]*segment.Segment{}, reads: newSpeeds(c.Node), writes: newSpeeds(c.Node),
-		batchRoom: semaphore.NewWeighted(bufferBudget), copyRoom: semaphore.NewWeighted(bufferBudget),
+		batchRoom: spool.NewBudget(bufferBudget, dirs), copyRoom: spool.NewBudget(bufferBudget, nil),
+		rack: c.Rack, catalogHome: c.CatalogHome, dirs: c.Dirs,
 	}
 	s.turns.next[1] = rand.IntN(1 << 20)
 	s.damaged.names = map[segment.Name]bool{}
@@ -130,23 +138,18 @@ func (s *Store) Segments() []api.SegmentStatus {
 	return all
 }
 
-// withBuffer runs use with size bytes, once they fit in a budget.
-func withBuffer(ctx context.Context, room *semaphore.Weighted, size int64, use func([]byte) error) error {
-	if err := room.Acquire(ctx, min(size, bufferBudget)); err != nil {
-		return err
-	}
-	defer room.Release(min(size, bufferBudget))
-	buffer := memory.Get(int(size))
-	defer buffer.Release()
-	return use(buffer.Bytes)
+// ReceiveBatch reads all of body, which must be size bytes, and runs use on them. what names them in errors.
+// A slow client does not keep its share of the budget for ingest.
+func (s *Store) ReceiveBatch(ctx context.Context, what string, size int64, body io.Reader, use func([]byte) error) error {
+	return s.batchRoom.Receive(ctx, what, size, body, use)
 }
 
 // WithBatchBuffer runs use with size bytes, once they fit in the budget for ingest.
 func (s *Store) WithBatchBuffer(ctx context.Context, size int64, use func([]byte) error) error {
-	return withBuffer(ctx, s.batchRoom, size, use)
+	return s.batchRoom.With(ctx, size, use)
 }
 
 // WithCopyBuffer runs use with size bytes, once they fit in the budget for copying pieces.
 func (s *Store) WithCopyBuffer(ctx context.Context, size int64, use func([]byte) error) error {
-	return withBuffer(ctx, s.copyRoom, size, use)
+	return s.copyRoom.With(ctx, size, use)
 }

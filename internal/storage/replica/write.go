@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -61,6 +62,7 @@ type Target struct {
 	// Within lists the segments that the primary should stay on, if any.
 	Within []int `json:"within,omitempty"`
 	hints  Hints
+	result bool // it may not use room that is reserved for ingest
 }
 
 // kept returns the kept copies as attempts that have succeeded.
@@ -95,6 +97,7 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
+	to.result = class == segment.Job
 	wanted := Copies
 	if to.hints.Alone {
 		wanted = 1
@@ -215,7 +218,8 @@ func finished(attempts []*attempt) (held []Copy) {
 func (s *Store) cannotWrite(attempts []*attempt) error {
 	kind, remedy := errs.Unavailable, "start more nodes, or see `chirpdb cluster status`"
 	const makeRoom = "disks are full, so drop some signals or add nodes"
-	if len(s.Roster().Full) > 0 && !slices.ContainsFunc(attempts, func(a *attempt) bool { return !a.done }) {
+	short := func(n notice) bool { return n != shared }
+	if slices.ContainsFunc(slices.Collect(maps.Values(s.Roster().notices)), short) && !slices.ContainsFunc(attempts, func(a *attempt) bool { return !a.done }) {
 		kind, remedy = errs.Overloaded, makeRoom
 	}
 	reasons := []string{fmt.Sprintf("%d of them succeeded", len(finished(attempts)))}

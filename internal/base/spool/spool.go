@@ -1,0 +1,223 @@
+// Package spool passes large buffers to and from clients within a budget of memory, which slow clients can't use up.
+//
+// A transfer begins in memory. If it proves slow while the budget is in demand, its
+// bytes move to a nameless file, and its share of the budget is free for others.
+package spool
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+)
+
+const (
+	// step is the size of the private buffer with which a transfer waits on its client.
+	step = 256 << 10
+	// A transfer is slow if, at its rate over the last period, it needs more than patience to finish.
+	period   = 25 * time.Millisecond
+	patience = 500 * time.Millisecond
+)
+
+// Budget is memory that transfers share.
+type Budget struct {
+	size   int64
+	dirs   []string
+	room   *semaphore.Weighted
+	demand atomic.Int64 // bytes held or waited for
+}
+
+// NewBudget returns one of size bytes, whose files go in some directories, or in the system's temporary one.
+func NewBudget(size int64, dirs []string) *Budget {
+	if len(dirs) == 0 {
+		dirs = []string{""}
+	}
+	return &Budget{size: size, dirs: dirs, room: semaphore.NewWeighted(size)}
+}
+
+// With runs use with size bytes, once they fit. It is for work that waits on no client.
+func (b *Budget) With(ctx context.Context, size int64, use func([]byte) error) error {
+	t := &transfer{budget: b, size: size}
+	defer t.close()
+	if err := t.acquire(ctx); err != nil {
+		return err
+	}
+	return use(t.buffer.Bytes)
+}
+
+// Receive reads all of r, which must be size bytes, and runs use on them. what names them in errors.
+func (b *Budget) Receive(ctx context.Context, what string, size int64, r io.Reader, use func([]byte) error) error {
+	t := &transfer{budget: b, size: size, receiving: true}
+	defer t.close()
+	if err := t.acquire(ctx); err != nil {
+		return err
+	}
+	err := t.run(func(chunk []byte) error {
+		n, err := io.ReadFull(r, chunk)
+		switch end := t.done + int64(n); {
+		case errors.Is(err, errs.Unavailable):
+			return err // the connection failed, and so the bytes are worth sending again
+		case err != nil:
+			return errs.Invalid.Errorf("%s ended after %d of its %d bytes: send it again", what, end, size)
+		case end == size:
+			if n, _ := io.ReadFull(r, make([]byte, 1)); n > 0 {
+				return errs.Invalid.Errorf("%s has more than its %d bytes", what, size)
+			}
+		}
+		return t.move(chunk)
+	})
+	if err == nil && t.buffer == nil {
+		if err = t.acquire(ctx); err == nil {
+			_, err = t.file.ReadAt(t.buffer.Bytes, 0)
+			err = fileFailed(err)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return use(t.buffer.Bytes)
+}
+
+// Send has fill make size bytes, and writes them to w.
+func (b *Budget) Send(ctx context.Context, size int64, fill func([]byte) error, w io.Writer) (sent int64, err error) {
+	t := &transfer{budget: b, size: size}
+	defer t.close()
+	if err := t.acquire(ctx); err != nil {
+		return 0, err
+	}
+	if err := fill(t.buffer.Bytes); err != nil {
+		return 0, err
+	}
+	err = t.run(func(chunk []byte) error {
+		if err := t.move(chunk); err != nil {
+			return err
+		}
+		n, err := w.Write(chunk)
+		sent += int64(n)
+		return err
+	})
+	return sent, err
+}
+
+// transfer has its bytes in its buffer, or if that is nil in its file.
+type transfer struct {
+	budget    *Budget
+	size      int64
+	receiving bool
+
+	mu     sync.Mutex // guards the rest while run runs
+	buffer *memory.Buffer
+	file   *os.File
+	done   int64 // bytes moved
+}
+
+func (t *transfer) acquire(ctx context.Context) error {
+	b := t.budget
+	b.demand.Add(t.size)
+	if err := b.room.Acquire(ctx, min(t.size, b.size)); err != nil {
+		b.demand.Add(-t.size)
+		return err
+	}
+	t.buffer = memory.Get(int(t.size))
+	return nil
+}
+
+func (t *transfer) release() {
+	if t.buffer != nil {
+		t.buffer.Release()
+		t.buffer = nil
+		t.budget.room.Release(min(t.size, t.budget.size))
+		t.budget.demand.Add(-t.size)
+	}
+}
+
+func (t *transfer) close() {
+	if t.release(); t.file != nil {
+		_ = t.file.Close() // nothing in it is needed
+	}
+}
+
+// run calls next, which must call move, with a private buffer for each step.
+func (t *transfer) run(next func(chunk []byte) error) (err error) {
+	private, ended := memory.Get(int(min(t.size, step))), make(chan struct{})
+	defer private.Release()
+	var watcher sync.WaitGroup
+	watcher.Go(func() { t.watch(ended) })
+	defer watcher.Wait()
+	defer close(ended)
+	for t.done < t.size && err == nil {
+		err = next(private.Bytes[:min(step, t.size-t.done)])
+	}
+	return err
+}
+
+// move copies the next bytes to or from a chunk.
+func (t *transfer) move(chunk []byte) (err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case t.buffer != nil && t.receiving:
+		copy(t.buffer.Bytes[t.done:], chunk)
+	case t.buffer != nil:
+		copy(chunk, t.buffer.Bytes[t.done:])
+	case t.receiving:
+		_, err = t.file.WriteAt(chunk, t.done)
+	default:
+		_, err = t.file.ReadAt(chunk, t.done)
+	}
+	t.done += int64(len(chunk))
+	return fileFailed(err)
+}
+
+// watch spills the transfer if it is slow. It does so once half the budget is wanted, before anyone need wait.
+func (t *transfer) watch(ended <-chan struct{}) {
+	for before, wait := int64(0), period; wait > 0; {
+		select {
+		case <-ended:
+			return
+		case <-time.After(wait):
+		}
+		t.mu.Lock()
+		if (t.done-before)*int64(patience/period) <= t.size-t.done && t.budget.demand.Load() > t.budget.size/2 {
+			if wait = 0; t.spill() != nil {
+				wait = patience // and then another disk, perhaps
+			}
+		}
+		before = t.done
+		t.mu.Unlock()
+	}
+}
+
+func (t *transfer) spill() error {
+	f, err := os.CreateTemp(t.budget.dirs[rand.IntN(len(t.budget.dirs))], "spool-")
+	if err != nil {
+		return err
+	}
+	if err = os.Remove(f.Name()); err == nil && t.receiving {
+		_, err = f.Write(t.buffer.Bytes[:t.done])
+	} else if err == nil {
+		_, err = f.WriteAt(t.buffer.Bytes[t.done:], t.done)
+	}
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	t.file = f
+	t.release()
+	return nil
+}
+
+func fileFailed(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errs.Unavailable.Errorf("keeping a slow transfer on disk: %w", err)
+}

@@ -1,0 +1,70 @@
+package spool
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+func TestStalledClientsHoldNoBudgetAndLoseNothing(t *testing.T) {
+	const size, clients = 3*step + 5, 8
+	dir, data := t.TempDir(), make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	b, resume := NewBudget(2*size, []string{dir}), make(chan struct{})
+	var stalled, all sync.WaitGroup
+	stalled.Add(2 * clients)
+	stall := func() { stalled.Done(); <-resume }
+	for i := range clients {
+		at := 1 + i*(size-2)/(clients-1)
+		upR, upW := io.Pipe()
+		downR, downW := io.Pipe()
+		all.Go(func() {
+			_, _ = upW.Write(data[:at])
+			stall()
+			_, _ = upW.Write(data[at:])
+			upW.Close()
+		})
+		all.Go(func() {
+			same := false
+			if err := b.Receive(t.Context(), "it", size, upR, func(got []byte) error { same = bytes.Equal(got, data); return nil }); err != nil || !same {
+				t.Errorf("an upload that stalled at %d is wrong, or %v", at, err)
+			}
+		})
+		all.Go(func() {
+			_, err := b.Send(t.Context(), size, func(room []byte) error { copy(room, data); return nil }, downW)
+			downW.CloseWithError(err)
+		})
+		all.Go(func() {
+			first, _ := io.ReadAll(io.LimitReader(downR, int64(at)))
+			stall()
+			if rest, err := io.ReadAll(downR); err != nil || !bytes.Equal(append(first, rest...), data) {
+				t.Errorf("a download that stalled at %d is wrong, or %v", at, err)
+			}
+		})
+	}
+	stalled.Wait()
+	began := time.Now()
+	err := b.With(t.Context(), 2*size, func([]byte) error { return nil })
+	t.Log("the whole budget came after", time.Since(began))
+	close(resume)
+	all.Wait()
+	if left, _ := os.ReadDir(dir); err != nil || len(left) > 0 || b.demand.Load() != 0 {
+		t.Errorf("%v, with files %v and %d bytes in demand", err, left, b.demand.Load())
+	}
+}
+
+func TestWrongLengthsAreRefused(t *testing.T) {
+	for _, n := range []int{0, step, step + 2} {
+		err := NewBudget(10, nil).Receive(t.Context(), "it", step+1, bytes.NewReader(make([]byte, n)), nil)
+		if !errors.Is(err, errs.Invalid) {
+			t.Errorf("%d bytes gave %v", n, err)
+		}
+	}
+}

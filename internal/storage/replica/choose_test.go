@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+// publish has every node report its disks, and waits until node 0 has heard.
+func (c *cluster) publish(heard func(*Roster) bool) {
+	for _, s := range c.stores {
+		_, err := s.WatchDisks(c.ctx)
+		c.must(err)
+	}
+	for deadline := time.Now().Add(time.Minute); !heard(c.stores[0].Roster()); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.t.Fatalf("the roster is still %+v", c.stores[0].Roster())
+		}
+	}
+}
+
+func TestCopiesPartByRackAndKeepOffTheCatalogsDisks(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, func(c *Config) {
+		home := c.Dirs[c.Node*perNode] + "/catalog"
+		c.Rack, c.CatalogHome = []string{"a", "a", "a", "b"}[c.Node], func() string { return home }
+	})
+	c.publish(func(r *Roster) bool { return len(r.notices) == 4 && r.Nodes[3].Rack == "b" })
+	for range 8 {
+		p, err := c.stores[0].WritePiece(c.ctx, "job", Blob(9).Box, noise(9), Hints{})
+		c.must(err)
+		if p.Copies[0].Site != (Site{1, 0}) || p.Copies[1].Node != 3 {
+			t.Fatalf("the copies are %+v", p.Copies)
+		}
+	}
+	defer c.stores[0].writes.begin(Site{1, 0}, 0)(false, 0)
+	if site, _ := c.stores[0].Choose(Target{}, 0); site != (Site{0, 0}) {
+		t.Errorf("with the other disk in use, it chose %+v", site)
+	}
+}
