@@ -98,10 +98,11 @@ class Dspsr:
 
     def run(self, row, file, x):
         """Return the seconds after start-up, and all that it said."""
-        command = ["-r", "-D", row.dm, "-F", f"{row.channels}:D", "-overlap", *(["-x", x] if x else []), file]
+        # Without -Z simd, FFTW takes its arrays to be unaligned, and uses no AVX.
+        command = ["-Z", "simd", "-D", row.dm, "-F", f"{row.channels}:D", "-overlap", *(["-x", x] if x else []), file]
         if row.output == "profile":
             phase = ["-P", "polyco"] if row.polyco else ["-c", PERIOD]
-            options = ["-t", CORES, "-k", "PKS", "-b", BINS, "-d", row.recording.npol**2, "-U", "min", *phase]
+            options = ["-r", "-t", CORES, "-k", "PKS", "-b", BINS, "-d", row.recording.npol**2, "-U", "min", *phase]
             command = ["dspsr", *options, "-a", "PSRFITS", "-O", "o", *command]
         else:
             # Its blocks must hold a transform, and are quickest when they hold no more.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
@@ -64,12 +65,14 @@ func hog(ctx context.Context, threads int, dirs []string, length time.Duration) 
 	began := time.Now()
 	var written atomic.Int64
 	hogs, ctx := errgroup.WithContext(ctx)
-	own := threads
-	for ; own > cores; own -= cores {
-		hogs.Go(func() error { return hogInSession(ctx, cores, length) })
-	}
-	for range own {
-		hogs.Go(func() error { load.HogCPU(ctx); return nil })
+	if session, _ := unix.Getsid(0); session == os.Getpid() && threads <= cores {
+		for range threads {
+			hogs.Go(func() error { load.HogCPU(ctx); return nil })
+		}
+	} else {
+		for first := 0; first < threads; first += cores {
+			hogs.Go(func() error { return hogInSession(ctx, min(cores, threads-first), length) })
+		}
 	}
 	for k := range hogWriters * len(dirs) {
 		hogs.Go(func() error {
@@ -88,7 +91,8 @@ func hog(ctx context.Context, threads int, dirs []string, length time.Duration) 
 }
 
 // hogInSession runs some threads in a session of their own. Linux by default shares a core between
-// sessions first, so any number of threads in one session would leave another program half.
+// sessions first, so any number of threads in one session would leave another program half,
+// and more if the session had work on other cores.
 func hogInSession(ctx context.Context, threads int, length time.Duration) error {
 	self, err := os.Executable()
 	if err != nil {
