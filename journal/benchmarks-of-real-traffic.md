@@ -27,6 +27,17 @@ beat its roofline (0.72 times). The probe now takes the better of two rounds.
 A seed fixes signals, requests and arrivals, and the rate is given. The set of requests is finite, three a signal, so that each can be checked once by the reference
 and timed alone. Drawing a new request for every arrival would be more varied, but a client could not check them as fast as a cluster answers.
 
+## Hogs
+
+Four spinning threads on two cores should leave a program that uses both a third. Linux shares a core between sessions first, and spreads a session's weight over all its cores,
+so `hog --cpu 4` left 0.44 to 0.87 of each core. Moving all but one core's worth of threads into sessions of their own left 0.47 and 0.81, since the rest still shared
+the caller's busy session. With every thread moved it left 0.27, 0.33, 0.35 and 0.49, on a machine that was itself very busy.
+
+## DSPSR at its best
+
+The first guess was that loading and saving FFTW's wisdom would do. The saved file showed estimated, unaligned plans with no AVX codelet. So the script has FFTW
+measure its plans, and passes `-Z simd`, without which even measured plans used no AVX.
+
 ## A tiny job by the command
 
 Alternating runs of 25 on 8 cores of a machine at a load average over 50, so only rough. Milliseconds, as median (least):
