@@ -39,6 +39,10 @@ These are from the package's simulations, with the real scheduler. Ideal is all 
 | Transposes, a tenth slow in processor, link or disk | 1.03 to 1.11 times quiet |
 | The scheduler's own time, at a million tasks on 75 and 1,000 nodes | 5 and 18 µs a task, on an overloaded machine |
 
+The planner left room for one task a core, where a worker runs two a core and two more, and it did not count the earlier
+tiles that a later stage pushes out. With both mended, a transpose of 2^26 samples on four nodes of 192 MiB was predicted
+to spill 520 MiB, and spilled 510. `--explain` of 4,096 channels took 0.15, 0.21 and 0.82 s for 4, 16 and 64 DMs.
+
 ## What failed
 
 - **Timing a node by its attempts' shares of it.** Cores serve tasks in turn, so a slow node's first results look quick. With

@@ -106,7 +106,7 @@ type Need struct {
 // Has reports whether a task is one of those needed.
 func (n Need) Has(t Task) bool { return t.Stage == n.Stage && n.From <= t.Index && t.Index < n.To }
 
-// Rest, as a Part's Bytes, stands for all of the tile from its Offset on.
+// Rest is the Bytes of a Part that runs to the end of its tile.
 const Rest = -1
 
 // Part names some bytes of a tile that a task kept.

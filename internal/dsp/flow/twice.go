@@ -36,15 +36,15 @@ func TwiceStages(stages []Stage) []Stage {
 }
 
 // offset returns where a copy's tasks begin in a stage.
-func (t twice) offset(stage, copy int) int {
+func (t twice) offset(stage, twin int) int {
 	if !t.stages[stage].Twins {
 		return 0
 	}
-	return copy * t.stages[stage].Tasks / 2
+	return twin * t.stages[stage].Tasks / 2
 }
 
 // original returns the task that one repeats, and which copy it makes, 0 or 1.
-func (t twice) original(task Task) (_ Task, copy int) {
+func (t twice) original(task Task) (_ Task, twin int) {
 	if half := t.offset(task.Stage, 1); half > 0 && task.Index >= half {
 		return Task{task.Stage, task.Index - half}, 1
 	}
@@ -54,11 +54,11 @@ func (t twice) original(task Task) (_ Task, copy int) {
 func (t twice) Stages() []Stage { return t.stages }
 
 func (t twice) Needs(task Task) []Need {
-	task, copy := t.original(task)
+	task, twin := t.original(task)
 	needs := slices.Clone(t.Program.Needs(task))
 	for i, need := range needs {
-		needs[i].From += t.offset(need.Stage, copy)
-		needs[i].To += t.offset(need.Stage, copy)
+		needs[i].From += t.offset(need.Stage, twin)
+		needs[i].To += t.offset(need.Stage, twin)
 	}
 	return needs
 }
@@ -69,8 +69,8 @@ func (t twice) Reads(task Task) []Read {
 }
 
 func (t twice) Run(ctx context.Context, task Task, env Env) (Proof, error) {
-	task, copy := t.original(task)
-	if copy == 1 {
+	task, twin := t.original(task)
+	if twin == 1 {
 		env = secondEnv{env, t}
 	}
 	return t.Program.Run(ctx, task, env)
@@ -92,11 +92,11 @@ func (e secondEnv) Fetch(ctx context.Context, parts []Part) ([][]byte, error) {
 
 // Check checks the first twins and then the second, since either's rows may be kept.
 func (t twice) Check(proofs [][]Proof) error {
-	for copy := range 2 {
+	for twin := range 2 {
 		some := slices.Clone(proofs)
 		for stage := range some {
 			if t.stages[stage].Twins {
-				some[stage] = some[stage][t.offset(stage, copy):t.offset(stage, copy+1)]
+				some[stage] = some[stage][t.offset(stage, twin):t.offset(stage, twin+1)]
 			}
 		}
 		if err := t.Program.Check(some); err != nil {

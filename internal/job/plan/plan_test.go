@@ -55,7 +55,6 @@ func TestPackedJobNearsFloorAndBeatsNaive(t *testing.T) {
 	}
 }
 
-
 func TestMoreNodesNeverSlowASmallJob(t *testing.T) {
 	for _, method := range []string{Transpose, Blocks} {
 		for _, place := range []mirror{even, paired, scattered} {
