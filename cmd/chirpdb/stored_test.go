@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -160,8 +161,12 @@ func readContents(t *testing.T, c *client.Client) (all contents) {
 		}
 		if info.Made != nil {
 			report, err := c.Verify(t.Context(), info.Signal)
-			succeed(t, err)
-			succeed(t, report.Err())
+			// Release 0.2.0's finer channels were plain frames, which are no longer computed.
+			if made := info.Made.Args(); made.Definition == 1 && made.Channels > 1 && errors.Is(err, client.ErrInvalid) && strings.Contains(err.Error(), "plain frames") {
+				t.Log(err)
+			} else {
+				succeed(t, errors.Join(err, report.Err()))
+			}
 		}
 		digest := fmt.Sprintf("%x", sha256.Sum256(values(t, c, info.Signal)))
 		all.Versions = append(all.Versions, storedVersion{info.Signal, info.GapSamples, digest})

@@ -122,7 +122,7 @@ func TestNoiseIsWhiteAndIndependent(t *testing.T) {
 func TestBadConfigs(t *testing.T) {
 	nan := math.NaN()
 	for _, c := range []Config{
-		{Samples: -1}, {Samples: 1 << 40}, {NChan: -1}, {NChan: 1 << 30}, {NPol: 3}, {DM: nan}, {FreqMHz: nan}, {BWMHz: nan}, {FreqMHz: 32},
+		{Samples: -1}, {Samples: 1 << 43}, {NChan: -1}, {NChan: 1 << 30}, {NPol: 3}, {DM: nan}, {FreqMHz: nan}, {BWMHz: nan}, {FreqMHz: 32},
 		{Period: nan}, {Period: -1}, {Period: math.Inf(1)}, {Period: 1e-9}, {DM: 1000, Period: 1e-5},
 	} {
 		if c.Samples == 0 {

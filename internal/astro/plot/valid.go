@@ -60,12 +60,14 @@ func levelled(row []float64) []float64 {
 // lostShares returns, by column and fine channel, the share of a stream that gaps
 // took from count columns, which follow each other from a sample on.
 func lostShares(gaps weight.Gaps, g grid, stream int, from int64, count int) []float64 {
-	lost, d := make([]float64, count*g.fine), recipe.Detection{Frame: g.fine}
+	lost, half := make([]float64, count*g.fine), 0.5/float64(g.fine)
 	var bands []recipe.Passband
 	var channels []int
 	for channel := range g.fine {
-		for _, band := range d.Passbands(channel) {
-			bands, channels = append(bands, band), append(channels, channel)
+		centre := float64(channel-g.fine/2) / float64(g.fine) // of a bin of a plain transform
+		bands, channels = append(bands, recipe.Passband{Low: max(centre-half, -0.5), High: centre + half}), append(channels, channel)
+		if centre-half < -0.5 { // it holds both edges
+			bands, channels = append(bands, recipe.Passband{Low: 0.5 - half, High: 0.5}), append(channels, channel)
 		}
 	}
 	for i, loss := range gaps.Losses(stream, bands...) {

@@ -18,7 +18,6 @@ type Accumulator struct {
 	part    Part
 	groups  span
 	results []partial
-	spectra *spectra // nil if a frame is one sample
 	tally   tally
 }
 
@@ -51,16 +50,14 @@ func (p *partial) group(i int64, width int) []float64 {
 func (d *Detector) Begin(task int, env flow.Env) *Accumulator {
 	a := &Accumulator{d: d, task: task, env: env, part: d.part(task)}
 	a.groups = d.groupsOf(a.part)
-	for i, box := range a.part.Boxes {
+	for i := range a.part.Boxes {
+		box := d.covered(i, a.part)
 		p := partial{spans: d.touched(i, box, d.bound(i, box)), before: []int64{0}}
 		for j, s := range p.spans {
 			p.before = append(p.before, p.before[j]+s.len())
 		}
 		p.sums = zeros(env, a.groups.len()*p.before[len(p.spans)]*int64(d.width))
 		a.results = append(a.results, p)
-	}
-	if d.Frame > 1 {
-		a.spectra = newSpectra(d, env)
 	}
 	return a
 }
@@ -71,33 +68,28 @@ func zeros(env flow.Env, n int64) []float64 {
 	return values
 }
 
-// Add takes whole frames of one channel's voltages, from sample at of a result
+// Add takes some of one channel's voltages, from sample at of a result
 // on. q is the second polarisation, or nil. Sums depend, by rounding, on the
 // order of calls, so a task makes them in a fixed one.
 func (a *Accumulator) Add(result, channel int, at int64, p, q []complex64) {
 	d, sums := a.d, &a.results[result]
-	a.tally.covered += mark(d.seed, result, channel, at+int64(len(p))) - mark(d.seed, result, channel, at)
+	frames := d.placed(result, channel, signal.Box{From: at, To: at + int64(len(p))})
+	a.tally.covered += mark(d.seed, result, channel, frames.To) - mark(d.seed, result, channel, frames.From)
 	cells := sums.group(int64(channel/d.Group)-a.groups.from, d.width)
-	c := cursor{frame: at / int64(d.Frame), average: int64(d.Average), fold: d.fold(result)}
-	for left := int64(len(p) / d.Frame); left > 0; {
-		sample, frames := c.next(left)
+	c := cursor{frame: frames.From, average: int64(d.Average), fold: d.fold(result)}
+	for left := frames.Len(); left > 0; {
+		sample, n := c.next(left)
 		cell := cells[sums.cell(sample)*int64(d.width):][:d.width]
-		if d.width > d.streams {
-			cell[d.streams] += float64(frames)
+		if d.width > d.Products {
+			cell[d.Products] += float64(n)
 		}
-		n := int(frames) * d.Frame
-		second := q[:min(n, len(q))]
-		if a.spectra != nil {
-			a.spectra.add(cell, p[:n], second)
-		} else {
-			a.tally.energy += addSamples(cell[:d.streams], p[:n], second)
-		}
-		p, q, left = p[n:], q[len(second):], left-frames
+		second := q[:min(int(n), len(q))]
+		a.tally.energy += addSamples(cell[:d.Products], p[:n], second)
+		p, q, left = p[n:], q[len(second):], left-n
 	}
 }
 
-// addSamples adds the products of samples that are each a frame, and returns
-// their total power.
+// addSamples adds the products of some samples, and returns their total power.
 func addSamples(cell []float64, p, q []complex64) float64 {
 	if len(cell) == 1 {
 		total := energy(p) + energy(q)
@@ -137,15 +129,11 @@ func (a *Accumulator) Finish(ctx context.Context) (flow.Proof, error) {
 		}
 		a.settleWeights()
 	}
-	if a.spectra != nil {
-		a.tally.energy = a.spectra.finish()
-	}
 	layouts, sizes := make([]layout, d.reducers()), make([]int, d.reducers())
 	for reducer := range layouts {
 		layouts[reducer] = d.layout(a.task, a.part, reducer)
 		sizes[reducer] = layouts[reducer].bytes(d.width)
 	}
-	scale := 1 / float64(d.Frame)
 	for reducer, tile := range a.env.Keep(sizes) {
 		if len(tile) == 0 {
 			continue
@@ -155,7 +143,7 @@ func (a *Accumulator) Finish(ctx context.Context) (flow.Proof, error) {
 		for group, s := range l.runs() {
 			sums := p.group(group-a.groups.from, d.width)[p.cell(s.from)*int64(d.width):][:s.len()*int64(d.width)]
 			for i, v := range sums {
-				out[i] = float32(v * scale)
+				out[i] = float32(v)
 			}
 			weigh(&a.tally, d.form(), mark(d.seed, l.result, int(group), -1), s.from, out[:len(sums)])
 			out = out[len(sums):]

@@ -58,7 +58,7 @@ func mark(seed uint64, result, channel int, at int64) uint64 {
 // and they start with powers. The other streams are cross terms.
 type cellForm struct{ width, streams, powers int }
 
-func (d *Detector) form() cellForm { return cellForm{d.width, d.streams, d.Frame * min(d.Products, 2)} }
+func (d *Detector) form() cellForm { return cellForm{d.width, d.Products, min(d.Products, 2)} }
 
 // weigh adds consecutive cells of a row, from a sample on, to a tally.
 func weigh[T float32 | float64](t *tally, form cellForm, row uint64, sample int64, cells []T) {
@@ -88,9 +88,9 @@ func total[T float32 | float64](values []T) float64 {
 // all its power reached the results.
 func (d *Detector) Check(accumulated, reduced []flow.Proof) error {
 	var covered uint64
-	for i, r := range d.recipe.Results {
-		for channel := range d.recipe.Input.NChan {
-			covered += mark(d.seed, i, channel, r.Samples) - mark(d.seed, i, channel, 0)
+	for i, channels := range d.kept {
+		for channel, frames := range channels {
+			covered += mark(d.seed, i, channel, frames.to) - mark(d.seed, i, channel, frames.from)
 		}
 	}
 	return checkTallies(accumulated, reduced, covered)

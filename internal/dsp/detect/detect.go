@@ -1,20 +1,17 @@
 // Package detect turns a job's voltages into filterbanks and folded profiles,
 // so that they are never stored or sent.
 //
-// A task that has made voltages adds their power to an Accumulator, and keeps
-// its partial sums as tiles. A last stage adds the tiles, in the order of the
-// tasks that kept them, and stores the means.
+// There are two ways. Fine channels each have their own time, and go to a Collector.
+// Other power is that of single samples, and goes to a Detector: a task that has made
+// voltages adds them to an Accumulator, and keeps its partial sums as tiles. A last
+// stage adds the tiles, in the order of the tasks that kept them, and stores the means.
 //
-// The unit of all this is a cell: one output sample of one group of input
-// channels. It holds every product of every channel made from that group. In a
-// profile, or if there are gaps, it then has how many frames have been added; and
-// if there are gaps, the sum of those frames' weights in each channel.
+// The unit of those is a cell: one output sample of one group of input channels. It
+// holds every product. In a profile, or if there are gaps, it then has how many
+// samples have been added; and if there are gaps, the sum of their weights.
 package detect
 
 import (
-	"math/bits"
-	"sync"
-
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
@@ -27,16 +24,15 @@ const (
 	leastReduceBytes = 4 << 20
 	// Times on one core, from this package's benchmarks.
 	secondsPerSample = 0.4e-9
-	secondsPerPass   = 0.14e-9 // for each sample and each doubling of a frame
-	secondsPerValue  = 2e-9    // for each value of a tile, on each side
+	secondsPerValue  = 2e-9 // for each value of a tile, on each side
 )
 
 // Part is what one task hands to its Accumulator: the same samples of some
 // consecutive input channels. Over all tasks, parts cover each result once.
 type Part struct {
 	Channel, Channels int
-	// Boxes has one entry for each result, of which the streams are ignored.
-	// Sample 0 is y[First], and every run is a whole number of frames.
+	// Boxes has one entry for each result, of which the streams are ignored. They
+	// count the samples of Recipe.Voltages, from its y[First] on.
 	Boxes []signal.Box
 }
 
@@ -51,7 +47,7 @@ type Detector struct {
 	ProofBytes int
 
 	recipe.Detection      // of the first result; only Fold differs in the others
-	streams, width   int  // output streams, and all values, in a cell
+	width            int  // values in a cell
 	weighted         bool // cells hold weights
 
 	// Each result is cut into groupCuts x sampleCuts regions, one for each
@@ -60,7 +56,7 @@ type Detector struct {
 	bounds                [][]region // by result and task: where its cells lie
 	cost, reduce          flow.Stage
 
-	frames func() *framePlan
+	kept [][]span // by result and channel: Result.Frames
 }
 
 // region is a rectangle of cells.
@@ -74,33 +70,41 @@ func (r region) clip(o region) region {
 
 func (r region) cells() int64 { return r.groups.len() * r.samples.len() }
 
-// New plans the detection of a recipe whose results all have a Detection. The
+// New plans the detection of a recipe that has no finer channels than its input. The
 // voltages come from the tasks of one stage, and part says which from each.
 func New(recipe *recipe.Recipe, shape flow.Shape, stage, tasks int, part func(task int) Part) *Detector {
+	recipe, _ = recipe.Whole()
 	d := &Detector{recipe: recipe, seed: shape.Seed, stage: stage, part: part, ProofBytes: tallyBytes, Detection: *recipe.Results[0].Detection}
-	d.streams = d.Frame * d.Products
-	d.width = d.streams
+	d.width = d.Products
 	if d.weighted = recipe.Weighted(); d.weighted {
-		d.width += 1 + d.Frame
+		d.width += 2
 	} else if d.Fold != nil {
 		d.width++
 	}
-	d.frames = sync.OnceValue(func() *framePlan { return newFramePlan(d.Frame, d.Products) })
+	var samples int64
+	for i := range recipe.Results {
+		kept := make([]span, recipe.Input.NChan)
+		for channel := range kept {
+			kept[channel].from, kept[channel].to = recipe.Results[i].Frames(channel, 0)
+			samples += kept[channel].len() * int64(recipe.Input.NPol)
+		}
+		d.kept = append(d.kept, kept)
+	}
 
 	d.bounds = make([][]region, len(recipe.Results))
 	var cells, mostCells int64
 	for task := range tasks {
 		p, n := part(task), int64(0)
-		for i, box := range p.Boxes {
+		for i := range p.Boxes {
+			box := d.covered(i, p)
 			bound := region{d.groupsOf(p), d.bound(i, box)}
 			d.bounds[i] = append(d.bounds[i], bound)
 			n += bound.groups.len() * d.mostSamples(i, box)
 		}
 		cells, mostCells = cells+n, max(mostCells, n)
 	}
-	var samples, stored int64
+	var stored int64
 	for _, r := range recipe.Results {
-		samples += r.Samples * int64(recipe.Input.Streams())
 		stored += 4 * r.Meta.Samples * int64(r.Meta.Streams())
 		if d.storesWeights() { // a filterbank's may turn out to be fewer
 			stored += 4 * r.Meta.Samples * int64(r.Meta.NChan)
@@ -113,8 +117,8 @@ func New(recipe *recipe.Recipe, shape flow.Shape, stage, tasks int, part func(ta
 	seals := int64(d.reducers()) * proof.SealBytes
 	d.cost = flow.Stage{
 		KeepBytes: 4 * values,
-		Seconds:   float64(samples)*(secondsPerSample+secondsPerPass*float64(bits.Len(uint(d.Frame-1)))) + float64(values)*secondsPerValue,
-		Memory:    (8+4)*mostCells*int64(d.width) + seals + int64(frameScratchBytes(d.Frame)),
+		Seconds:   float64(samples)*secondsPerSample + float64(values)*secondsPerValue,
+		Memory:    (8+4)*mostCells*int64(d.width) + seals,
 	}
 	d.reduce.Name, d.reduce.Tasks = "reduce", d.reducers()
 	d.reduce.FetchBytes, d.reduce.StoreBytes = 4*values, stored

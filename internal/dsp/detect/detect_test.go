@@ -81,15 +81,27 @@ type cutting struct {
 func newProgram(t testing.TB, args recipe.Args, in flowtest.Signal, c cutting) *program {
 	t.Helper()
 	rec, err := recipe.Resolve(args, in.Meta, nil)
-	plain, err2 := recipe.Resolve(recipe.Args{Op: args.Op, DMs: args.DMs}, in.Meta, nil)
-	if err != nil || err2 != nil {
-		t.Fatal(args, err, err2)
+	if err != nil {
+		t.Fatal(args, err)
 	}
 	p := &program{input: in, tasks: c.channels * c.times, skip: -1}
-	for i, result := range plain.Results {
-		y, err := reference.Compute(t.Context(), plain, i, in.Read, nil)
+	for i, result := range rec.Voltages().Results {
+		// A channel's voltages begin at its first frame.
+		var y []complex128
+		whole := *rec
+		whole.Results = []recipe.Result{{Meta: in.Meta, Samples: rec.Length}}
+		m := &whole.Results[0].Meta
+		m.Coding, m.Samples, m.Dedispersed = signal.Complex64, rec.Length, result.Meta.Dedispersed
+		whole.Args.Output = signal.Voltage
+		period, err := reference.Compute(t.Context(), &whole, 0, in.Read, nil)
 		if err != nil {
 			t.Fatal(err)
+		}
+		for stream := range in.Meta.Streams() {
+			from, _ := rec.Results[i].Frames(stream/in.Meta.NPol, 0)
+			for n := range result.Samples {
+				y = append(y, period[int64(stream)*rec.Length+((rec.Results[i].First+from+n)%rec.Length+rec.Length)%rec.Length])
+			}
 		}
 		narrow := make([]complex64, len(y))
 		for j, v := range y {
@@ -101,11 +113,10 @@ func newProgram(t testing.TB, args recipe.Args, in flowtest.Signal, c cutting) *
 		i, j, times := task%c.channels, int64(task/c.channels), int64(c.times)
 		part := Part{Channel: i * in.Meta.NChan / c.channels}
 		part.Channels = (i+1)*in.Meta.NChan/c.channels - part.Channel
-		for _, r := range rec.Results {
-			frame := int64(r.Detection.Frame)
-			box := signal.Box{From: r.Samples / frame * j / times * frame, To: r.Samples / frame * (j + 1) / times * frame}
-			if run := c.run * frame; run > 0 {
-				box = signal.Box{To: r.Samples, Stride: run * times, Offset: run*j - frame, Run: run}
+		for _, r := range rec.Voltages().Results {
+			box := signal.Box{From: r.Samples * j / times, To: r.Samples * (j + 1) / times}
+			if c.run > 0 {
+				box = signal.Box{To: r.Samples, Stride: c.run * times, Offset: c.run*j - 1, Run: c.run}
 			}
 			part.Boxes = append(part.Boxes, box)
 		}
@@ -138,7 +149,7 @@ func TestMatchesReference(t *testing.T) {
 		in := noise(pick(1, 1, 2, 6), pick(1, 2, 2), 5500+rng.Int64N(1000))
 		nchan := in.Meta.NChan
 		args := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{900, 0, 300}[:pick(1, 1, 3)]}
-		args.Channels = pick(1, (nchan+1)/2, nchan, 2*nchan, 8*nchan, 16*nchan, 128*nchan)
+		args.Channels = pick(1, (nchan+1)/2, nchan, nchan)
 		args.Products = pick(1, in.Meta.NPol*in.Meta.NPol)
 		if rng.IntN(2) == 0 {
 			args.Output, args.Average = signal.Filterbank, pick(0, 1, 3, 16, 35)
@@ -166,7 +177,7 @@ func TestMatchesReference(t *testing.T) {
 }
 
 func TestContiguousPartsSendAboutTheOutput(t *testing.T) {
-	args := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{10}, Output: signal.Filterbank, Channels: 64, Average: 8}
+	args := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{10}, Output: signal.Filterbank, Average: 8}
 	p := newProgram(t, args, noise(1, 2, 1<<17), cutting{1, 8, 0, flow.Shape{Tasks: 8}})
 	first, err := p.run(flowtest.Tamper{})
 	again, err2 := p.run(flowtest.Tamper{})
@@ -182,7 +193,7 @@ func TestContiguousPartsSendAboutTheOutput(t *testing.T) {
 }
 
 func TestSelfCheck(t *testing.T) {
-	args := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{10}, Output: signal.Profile, Channels: 4, Period: 0.001}
+	args := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{10}, Output: signal.Profile, Period: 0.001}
 	p := newProgram(t, args, noise(1, 2, 20000), cutting{1, 4, 0, flow.Shape{Tasks: 4}})
 	fetched := func(change func([][]byte)) flowtest.Tamper {
 		return flowtest.Tamper{Fetched: func(_ flow.Task, _ []flow.Part, tiles [][]byte) { change(tiles) }}
@@ -193,7 +204,7 @@ func TestSelfCheck(t *testing.T) {
 		"lost tile":     fetched(func(tiles [][]byte) { tiles[2] = nil }),
 		"changed rows":  {Stored: func(_ flow.Task, _ signal.Box, data []byte) { data[0] ^= 1 }},
 		"wrong sum under a good seal": fetched(func(tiles [][]byte) {
-			signal.As[float32](tiles[1][proof.SealBytes:])[11] *= 2
+			signal.As[float32](tiles[1][proof.SealBytes:])[10] *= 2
 			proof.Seal(tiles[1], 0, 0, 1, 0)
 		}),
 	} {
@@ -234,8 +245,7 @@ func (a *arena) Keep(sizes []int) (tiles [][]byte) {
 func BenchmarkAccumulate(b *testing.B) {
 	in := noise(1, 2, 1<<20)
 	for _, args := range []recipe.Args{
-		{Average: 1024}, {Channels: 4, Average: 64}, {Channels: 64, Average: 64}, {Channels: 1024, Average: 16}, {Channels: 1024, Average: 1},
-		{Channels: 16384, Average: 16}, {Period: 4.1}, {Period: 0.0123}, {Channels: 128, Period: 16.1},
+		{Average: 1024}, {Average: 1}, {Period: 4.1}, {Period: 0.0123},
 	} {
 		for _, args.Products = range []int{1, 4} {
 			args.Op, args.DMs, args.Output = recipe.Dedisperse, []float64{0}, signal.Filterbank

@@ -10,7 +10,7 @@ import (
 )
 
 // layout lists the cells in one tile. After its seal, the tile has their
-// values as float32, divided by the frame length, group by group.
+// values as float32, group by group.
 type layout struct {
 	result int
 	groups span
@@ -22,7 +22,7 @@ func (d *Detector) layout(task int, p Part, reducer int) layout {
 	if cells = cells.clip(d.bounds[result][task]); cells.cells() == 0 {
 		return layout{}
 	}
-	return layout{result, cells.groups, d.touched(result, p.Boxes[result], cells.samples)}
+	return layout{result, cells.groups, d.touched(result, d.covered(result, p), cells.samples)}
 }
 
 // runs yields the group and samples of each run of cells, in the tile's order.
@@ -68,18 +68,18 @@ func (d *Detector) Run(ctx context.Context, reducer int, env flow.Env) (flow.Pro
 	var t tally
 	samples, m := int(cells.samples.len()), d.recipe.Results[result].Meta
 	box := signal.Box{
-		Stream: int(cells.groups.from) * d.streams, Streams: int(cells.groups.len()) * d.streams,
+		Stream: int(cells.groups.from) * d.Products, Streams: int(cells.groups.len()) * d.Products,
 		From: cells.samples.from, To: cells.samples.to,
 	}
 	values, perGroup := box.Streams*samples, 0
 	if d.storesWeights() {
-		perGroup = d.Frame * samples
+		perGroup = samples
 	}
 	out := signal.As[float32](env.Scratch(4 * (values + int(cells.groups.len())*perGroup)))
 	for i := range int(cells.groups.len()) {
 		group := sums[int64(i)*row:][:row]
 		weigh(&t, d.form(), mark(d.seed, result, int(cells.groups.from)+i, -1), cells.samples.from, group)
-		d.means(out[i*d.streams*samples:], out[values+i*perGroup:][:perGroup], group, samples)
+		d.means(out[i*d.Products*samples:], out[values+i*perGroup:][:perGroup], group, samples)
 	}
 	return t.encode(), store(ctx, env, result, m, box, out)
 }
@@ -124,35 +124,32 @@ func (d *Detector) addTile(sums []float64, tile []byte, task, reducer int) error
 	return nil
 }
 
+// addTo adds values to the first sums.
+func addTo(sums []float64, values []float32) {
+	sums = sums[:len(values)]
+	for i, v := range values {
+		sums[i] += float64(v)
+	}
+}
+
 // means turns one group's cells into its output streams and, unless there is no
-// room for them, its channels' weights.
+// room for them, its weights.
 func (d *Detector) means(out, weights []float32, cells []float64, samples int) {
-	// Some cells at a time, so that whole cache lines of out are written.
-	const batch = 32
-	var scales [batch]float64
-	for from := 0; from < samples; from += batch {
-		scales := scales[:min(batch, samples-from)]
-		var stored [batch]float32
-		for stream, place := range d.frames().places {
-			if channel := stream / d.Products; stream%d.Products == 0 {
-				for i := 0; i < len(scales) && (channel == 0 || d.weighted); i++ {
-					sum, weight := d.divisor(cells[(from+i)*d.width:], channel)
-					if scales[i], stored[i] = 0, float32(weight); sum > 0 {
-						scales[i] = 1 / sum
-					}
-				}
-				if len(weights) > 0 {
-					copy(weights[channel*samples+from:], stored[:len(scales)])
-				}
+	for i := range samples {
+		cell := cells[i*d.width:][:d.width]
+		sum, weight := d.divisor(cell)
+		if len(weights) > 0 {
+			weights[i] = float32(weight)
+		}
+		var scale float64
+		if sum > 0 {
+			scale = 1 / sum
+		}
+		for product, power := range cell[:d.Products] {
+			if product == 3 && d.Conjugate {
+				power = -power
 			}
-			dst, src := out[stream*samples+from:][:len(scales)], cells[from*d.width+place:]
-			sign := 1.0
-			if d.Conjugate && stream%4 == 3 {
-				sign = -1
-			}
-			for i, scale := range scales {
-				dst[i] = float32(sign * src[i*d.width] * scale)
-			}
+			out[product*samples+i] = float32(power * scale)
 		}
 	}
 }

@@ -22,10 +22,28 @@ func (s span) clip(o span) span { return span{max(s.from, o.from), min(s.to, o.t
 // cover returns the units that a span that isn't empty touches.
 func (s span) cover(unit int64) span { return span{s.from / unit, fft.CeilDiv(s.to, unit)} }
 
-// framesOf returns the frames from the first of a box to its last.
-func (d *Detector) framesOf(box signal.Box) span {
-	return span{box.From, box.To}.cover(int64(d.Frame))
+// placed returns the frames that some of a channel's voltages make.
+func (d *Detector) placed(result, channel int, voltages signal.Box) signal.Box {
+	kept := d.kept[result][channel]
+	return voltages.Moved(0, kept.from).Clip(kept.from, kept.to)
 }
+
+// covered returns a box that holds the frames of all a part's channels.
+func (d *Detector) covered(result int, p Part) signal.Box {
+	all := d.placed(result, p.Channel, p.Boxes[result])
+	for channel := p.Channel + 1; channel < p.Channel+p.Channels && d.Fold != nil; channel++ {
+		switch box := d.placed(result, channel, p.Boxes[result]); {
+		case all.Len() == 0:
+			all = box
+		case box.Len() > 0:
+			all = signal.Box{From: min(all.From, box.From), To: max(all.To, box.To)}
+		}
+	}
+	return all
+}
+
+// framesOf returns the frames from the first of a box to its last.
+func framesOf(box signal.Box) span { return span{box.From, box.To} }
 
 func (d *Detector) fold(result int) *recipe.Fold { return d.recipe.Results[result].Detection.Fold }
 
@@ -36,9 +54,9 @@ func (d *Detector) bound(result int, box signal.Box) span {
 	}
 	f := d.fold(result)
 	if f == nil {
-		return d.framesOf(box).cover(int64(d.Average))
+		return framesOf(box).cover(int64(d.Average))
 	}
-	subints := d.framesOf(box).cover(f.Subint)
+	subints := framesOf(box).cover(f.Subint)
 	return span{subints.from * int64(f.Bins), subints.to * int64(f.Bins)}
 }
 
@@ -50,7 +68,7 @@ func (d *Detector) mostSamples(result int, box signal.Box) int64 {
 	}
 	if f := d.fold(result); f != nil {
 		const drift = 1.01 // of a polyco's period
-		frames := d.framesOf(box)
+		frames := framesOf(box)
 		_, step, _ := f.Piece(frames.from)
 		turns := drift * float64(frames.len()) * float64(step) / (1 << 64)
 		return min(all, int64(turns*float64(f.Bins))+2*all/int64(f.Bins))
@@ -58,7 +76,7 @@ func (d *Detector) mostSamples(result int, box signal.Box) int64 {
 	if box.Stride == 0 {
 		return all
 	}
-	length := int64(d.Frame) * int64(d.Average)
+	length := int64(d.Average)
 	each := fft.CeilDiv(box.Run, length)
 	if box.Offset%length != 0 || box.Stride%length != 0 {
 		each++
@@ -73,10 +91,10 @@ func (d *Detector) touched(result int, box signal.Box, window span) []span {
 		return nil
 	}
 	if f := d.fold(result); f != nil {
-		return foldedSpans(f, d.framesOf(box), window)
+		return foldedSpans(f, framesOf(box), window)
 	}
 	var out []span
-	length := int64(d.Frame) * int64(d.Average)
+	length := int64(d.Average)
 	for from, to := range box.Clip(window.from*length, window.to*length).Runs() {
 		out = appendSpan(out, span{from, to}.cover(length).clip(window))
 	}

@@ -11,7 +11,8 @@ import (
 // leaveOutGaps lowers the weights of the task's part by the input's gaps and ends.
 func (a *Accumulator) leaveOutGaps(ctx context.Context) error {
 	npol := a.d.recipe.Input.NPol
-	for result, box := range a.part.Boxes {
+	for result := range a.part.Boxes {
+		box := a.d.covered(result, a.part)
 		if box.Len() == 0 {
 			continue
 		}
@@ -21,8 +22,8 @@ func (a *Accumulator) leaveOutGaps(ctx context.Context) error {
 			return err
 		}
 		for channel := a.part.Channel; channel < a.part.Channel+a.part.Channels; channel++ {
-			for fine, loss := range invalid.Losses(channel) {
-				a.Lose(result, channel, fine, loss)
+			for _, loss := range invalid.Losses(channel) {
+				a.lose(result, channel, loss)
 			}
 			if err := ctx.Err(); err != nil {
 				return err
@@ -32,53 +33,42 @@ func (a *Accumulator) leaveOutGaps(ctx context.Context) error {
 	return nil
 }
 
-// Lose takes a loss from the weights of one of the channels that are made from an
-// input channel, within the task's part. The recipe must be Weighted.
-func (a *Accumulator) Lose(result, channel, fine int, loss weight.Loss) {
-	d, sums, frame := a.d, &a.results[result], int64(a.d.Frame)
+// lose takes a loss from the weights of an input channel, within the task's part.
+func (a *Accumulator) lose(result, channel int, loss weight.Loss) {
+	d, sums := a.d, &a.results[result]
 	cells := sums.group(int64(channel/d.Group)-a.groups.from, d.width)
-	from, to := loss.Span()
-	frames := span{max(from, 0), max(to, 0)}.cover(frame)
-	for from, to := range a.part.Boxes[result].Clip(frames.from*frame, frames.to*frame).Runs() {
-		c := cursor{frame: from / frame, average: int64(d.Average), fold: d.fold(result)}
+	for from, to := range d.placed(result, channel, a.part.Boxes[result]).Clip(loss.Span()).Runs() {
+		c := cursor{frame: from, average: int64(d.Average), fold: d.fold(result)}
 		for from < to {
-			sample, frames := c.next((to - from) / frame)
-			cells[sums.cell(sample)*int64(d.width)+int64(d.streams+1+fine)] -= loss.Of(from, from+frames*frame) / float64(frame)
-			from += frames * frame
+			sample, n := c.next(to - from)
+			cells[sums.cell(sample)*int64(d.width)+int64(d.Products+1)] -= loss.Of(from, from+n)
+			from += n
 		}
 	}
 }
 
-// settleWeights turns each cell's losses into the weights that are left. It comes
+// settleWeights turns each cell's loss into the weight that is left. It comes
 // before the rounding to float32, which would swamp a small remainder.
 func (a *Accumulator) settleWeights() {
 	d := a.d
 	for _, p := range a.results {
 		for cells := p.sums; len(cells) > 0; cells = cells[d.width:] {
-			frames, weights := cells[d.streams], cells[d.streams+1:d.width]
-			for i, lost := range weights {
-				weights[i] = max(0, frames+lost)
-			}
+			cells[d.Products+1] = max(0, cells[d.Products]+cells[d.Products+1])
 		}
 	}
 }
 
-// divisor returns the sum of the weights of the frames in one channel of a cell
-// of the last stage, and the weight to store. Both are 0 if too little is valid.
-func (d *Detector) divisor(cell []float64, channel int) (sum, stored float64) {
-	whole := float64(d.Group) // a profile's weights count frames
+// divisor returns the sum of the weights of the samples in a cell of the last
+// stage, and the weight to store. Both are 0 if too little is valid.
+func (d *Detector) divisor(cell []float64) (sum, stored float64) {
+	whole := float64(d.Group) // a profile's weights count samples
 	if d.Fold == nil {
 		whole *= float64(d.Average)
 	}
-	switch {
-	case d.weighted:
-		sum = cell[d.streams+1+channel] * float64(d.Frame)
-	case d.Fold != nil:
-		sum = cell[d.streams] * float64(d.Frame)
-	default:
+	if d.width == d.Products {
 		return whole, 1
 	}
-	if sum < recipe.MinWeight*whole {
+	if sum = cell[d.width-1]; sum < recipe.MinWeight*whole {
 		return 0, 0
 	}
 	return sum, sum / whole

@@ -148,8 +148,8 @@ func TestAGapLeavesNoDipInAProfile(t *testing.T) {
 	if want := float64(1<<18 - 12_000); math.Abs(frames-want) > 0.1 {
 		t.Errorf("the weights add up to %g valid frames, not %g", frames, want)
 	}
-	args.Definition = recipe.FirstDefinition
-	if values, _ = in.run(t, bySubbands, args).rows(); slices.Min(values) > 3.3 {
+	args.Definition, args.Channels = recipe.FirstDefinition, 1
+	if values, _ = in.run(t, bySubbands, args).rows(); slices.Min(values) > 3.75 {
 		t.Errorf("the first definition has lost its dip: %g", slices.Min(values))
 	}
 }

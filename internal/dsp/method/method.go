@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/fine"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/subbands"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/transpose"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
@@ -39,8 +40,8 @@ var All = []Method{
 
 // newSubbands picks between the programs for voltages and for finer channels.
 func newSubbands(r *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
-	if d := r.Results[0].Detection; d != nil && d.Frame > 1 && r.Response == nil {
-		return transpose.New(r, shape)
+	if d := r.Results[0].Detection; d != nil && d.Frame > 1 {
+		return fine.New(r, shape)
 	}
 	return subbands.New(r, shape)
 }

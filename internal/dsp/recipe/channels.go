@@ -9,7 +9,13 @@ import (
 // channel. It is the input channel's, unless each channel of the result keeps its
 // own delay: then its Phase, Delay and Shift differ. With no DM it does nothing.
 func (r *Result) ChirpOf(channel, fine int) Chirp {
-	return r.chirpOf(r.Chirps, r.filter, channel, fine)
+	c := r.chirpOf(r.Chirps, r.filter, channel, fine)
+	if !r.filtered || r.Chirps == nil {
+		return c
+	}
+	done := r.Chirps[channel]
+	whole := math.Round(c.Delay - done.Delay)
+	return Chirp{Shift: c.Shift - done.Shift + int64(whole), Delay: c.Delay - done.Delay - whole}
 }
 
 // SweepOf is to Sweeps what ChirpOf is to Chirps.
@@ -32,7 +38,7 @@ func (r *Result) chirpOf(chirps []Chirp, d *dedispersion, channel, fine int) Chi
 
 // ownDelays reports whether the result has fine channels that each keep their own delay.
 func (r *Result) ownDelays() bool {
-	return r.frame() > 1 && r.Detection.Windowed && r.filter != nil && r.filter.want.ReferenceMHz == 0
+	return r.frame() > 1 && r.filter != nil && r.filter.want.ReferenceMHz == 0
 }
 
 // frame returns how many channels are made from each input channel.
@@ -54,7 +60,7 @@ func (r *Result) group() int {
 // reachOf returns how many samples before and after its own a sample of one
 // channel depends on, apart from ringing. One of them may be negative.
 func (r *Result) reachOf(channel, fine int) (head, tail int64) {
-	c, band := r.ChirpOf(channel, fine), WholeBand
+	c, band := r.chirpOf(r.Chirps, r.filter, channel, fine), WholeBand
 	if r.Detection != nil {
 		band = r.Detection.Window(fine).Support()
 	}

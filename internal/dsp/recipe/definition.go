@@ -19,7 +19,7 @@ const (
 )
 
 func (a Args) settleDefinition() (int, error) {
-	if a.Definition < 0 || a.Definition > Definition+1 {
+	if a.Definition < 0 || a.Definition > Definition {
 		return a.Definition, errs.Invalid.Errorf("this release knows definitions %d to %d of a result, and not %d: use a release that does", FirstDefinition, Definition, a.Definition)
 	}
 	return cmp.Or(a.Definition, Definition), nil

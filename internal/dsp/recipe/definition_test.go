@@ -36,7 +36,7 @@ func TestFilterWithADMTrims(t *testing.T) {
 	if err != nil || old.Results[0].Samples != in.Samples {
 		t.Errorf("by the first definition: %+v, %v", old, err)
 	}
-	if _, err := Resolve(Args{Op: FFT, Definition: Definition + 2}, in, nil); !refused(err, "definition") {
+	if _, err := Resolve(Args{Op: FFT, Definition: Definition + 1}, in, nil); !refused(err, "definition") {
 		t.Errorf("by a later definition: %v", err)
 	}
 }

@@ -42,7 +42,6 @@ var states = map[int]string{1: "Intensity", 4: "Coherence"}
 type Detection struct {
 	Frame    int // a power of two; it or Group is 1
 	Group    int
-	Windowed bool // or else a frame is a plain transform
 	Products int
 	// Conjugate negates the fourth product. A lower sideband's voltages are the
 	// conjugates of the sky's, and the stored sign is the sky's.
@@ -61,7 +60,7 @@ func (r *Recipe) detection() *Detection {
 		return nil
 	}
 	return &Detection{
-		Frame: max(1, a.Channels/in.NChan), Group: max(1, in.NChan/a.Channels), Windowed: a.Definition == 3,
+		Frame: max(1, a.Channels/in.NChan), Group: max(1, in.NChan/a.Channels),
 		Products: a.Products, Conjugate: a.skySign() && in.BWMHz < 0,
 	}
 }
@@ -87,10 +86,6 @@ func (r *Recipe) detect() error {
 		m.Header = withKey(m.Header, "STATE", states[a.Products])
 		if a.skySign() {
 			m.Header[signal.SkySignKey] = "1"
-		}
-		if frame > 1 && !d.Windowed {
-			// Bin Frame/2 is centred on its input channel, not beside the centre.
-			m.FreqMHz -= m.BWMHz / float64(2*m.NChan)
 		}
 	}
 	if a.Output == signal.Profile {
@@ -118,6 +113,8 @@ func (r *Recipe) checkDetection() error {
 		return errs.Invalid.Errorf("--channels is %d: ask for 1 to %d", a.Channels, max(MaxChannels, in.NChan))
 	case finer && (a.Channels%in.NChan != 0 || bits.OnesCount(uint(a.Channels/in.NChan)) != 1), !finer && in.NChan%a.Channels != 0:
 		return errs.Invalid.Errorf("%d channels can't be made from the signal's %d: ask for %[2]d times a power of two, or for a divisor of %[2]d", a.Channels, in.NChan)
+	case finer && a.Definition == FirstDefinition:
+		return errs.Invalid.Errorf("definition 1, of release 0.2.0, made finer channels from plain frames, which this release can't compute: use that release, or run the job again by the latest definition")
 	case finer && in.BWMHz != 0 && r.rate()/1e6 > 1.01*math.Abs(in.ChannelBW()):
 		return errs.Invalid.Errorf("the signal is oversampled, so finer channels would not tile its band: ask for at most %d --channels", in.NChan)
 	}

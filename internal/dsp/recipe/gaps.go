@@ -51,12 +51,13 @@ func Sweeps(m signal.Meta) ([]Chirp, error) {
 // Weighted reports whether the job detects power, and some of its frames may
 // have a weight under 1.
 func (r *Recipe) Weighted() bool {
+	r, _ = r.Whole()
 	return r.StoresWeights() && (r.Gaps != nil || r.Args.Edges == Pad)
 }
 
 // StoresWeights reports whether the job detects power, by a definition that has weights.
 func (r *Recipe) StoresWeights() bool {
-	return r.Results[0].Detection != nil && r.Args.Definition > FirstDefinition
+	return r.Args.Output.Detected() && r.Args.Definition > FirstDefinition
 }
 
 // FollowsPower reports whether the job gives 2-bit samples levels that follow their power.
@@ -64,19 +65,6 @@ func (r *Recipe) FollowsPower() bool {
 	c := r.Input.Coding
 	return r.StoresWeights() && c.Bits == 2 && len(c.Levels) == 4 &&
 		c.Levels[0] == -c.Levels[3] && c.Levels[1] == -c.Levels[2] && c.Levels[0]*c.Levels[0] != c.Levels[1]*c.Levels[1] && c.Levels[0]*c.Levels[1] != 0
-}
-
-// Passbands returns the frequencies that a weight of one of a frame's channels is about.
-func (d *Detection) Passbands(channel int) []Passband {
-	if d.Windowed {
-		return []Passband{d.Passband(channel)}
-	}
-	half := 0.5 / float64(d.Frame)
-	centre := float64(channel-d.Frame/2) / float64(d.Frame)
-	if channel == 0 && d.Frame > 1 { // it holds both edges
-		return []Passband{{-0.5, half - 0.5}, {0.5 - half, 0.5}}
-	}
-	return []Passband{{centre - half, centre + half}}
 }
 
 // InputSamples returns the length of the input in the transform's samples.

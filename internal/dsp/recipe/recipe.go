@@ -68,6 +68,9 @@ type Recipe struct {
 	Gaps signal.GapReader
 
 	stretch [2]int64 // of y, outside which nothing is kept
+	// whole is the recipe of which this is one step, if it is: see Whole.
+	whole       *Recipe
+	firstResult int
 }
 
 // Halved reports whether the input is real and is to be dedispersed.
@@ -83,7 +86,9 @@ func (r *Recipe) ResponseStream(stream int) int {
 // Result is one signal that a job makes.
 type Result struct {
 	// Meta describes what is stored: y itself, or what is detected from it.
-	Meta           signal.Meta
+	Meta signal.Meta
+	// In a trimmed profile, First may be negative and Samples more than Length.
+	// Each channel then uses only its own Frames, and methods take Recipe.Voltages.
 	First, Samples int64
 	// Chirps has one entry for each input channel, or is nil if there is no DM.
 	// Fine channels have their own: see ChirpOf.
@@ -98,6 +103,8 @@ type Result struct {
 	filter, sweep *dedispersion
 	// ragged is the input's length if each channel keeps its own frames, and otherwise 0.
 	ragged int64
+	// filtered says that Chirps have been applied already: see Channelling.
+	filtered bool
 }
 
 // Chirp is the response of one channel. At u cycles a sample, -1/2 <= u < 1/2,

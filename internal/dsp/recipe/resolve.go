@@ -151,7 +151,7 @@ func (r *Recipe) fitEdges() error {
 		ends := result.ends().with(shared)
 		head, tail := max(ends.mostHead, 0), max(ends.mostTail, 0)
 		sweep := head + tail
-		if r.Args.Edges == Trim && r.Args.Output == signal.Profile && r.Args.Definition == 3 {
+		if r.Args.Edges == Trim && r.Args.Output == signal.Profile && r.Args.Definition > FirstDefinition && result.Chirps != nil {
 			head, tail, sweep, result.ragged = ends.leastHead, ends.leastTail, ends.sweep, n
 		}
 		switch {

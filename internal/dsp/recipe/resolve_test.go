@@ -170,7 +170,7 @@ func TestResolveAnything(t *testing.T) {
 			continue
 		}
 		accepted++
-		for _, result := range r.Results {
+		for _, result := range r.Voltages().Results {
 			if m := result.Meta; result.First < 0 || result.Samples < 1 || result.First+result.Samples > r.Length || m.Samples < 1 || !positive(m.Rate) {
 				t.Fatalf("%+v on %+v gave %+v", args, in, result)
 			}

@@ -58,9 +58,6 @@ func newDispersion(r *recipe.Recipe, result, channel, fine int, length int64) *d
 	}
 	made := r.Results[result].Meta
 	own := centre(channel*made.NChan/in.NChan+fine, made.NChan)
-	if det := r.Results[result].Detection; det != nil && det.Frame > 1 && !det.Windowed {
-		own = d.centre
-	}
 	d.include(*made.Dedispersed, own, -sideband)
 	if in.Dedispersed != nil {
 		d.include(*in.Dedispersed, d.centre, sideband)

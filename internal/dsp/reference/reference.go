@@ -102,9 +102,6 @@ func (j *job) run(ctx context.Context, out sink) error {
 			return err
 		}
 		return parallel(ctx, j.recipe.Input.NChan/d.Group, together, func(ctx context.Context, group int) error {
-			if d.Frame > 1 && !d.Windowed {
-				return j.detectFrames(ctx, group, out)
-			}
 			return j.detect(ctx, group, out)
 		})
 	}

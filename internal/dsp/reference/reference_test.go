@@ -169,7 +169,7 @@ func TestToneLandsInItsChannel(t *testing.T) {
 	for _, bw := range []float64{16, -16} {
 		in := noise(signal.Complex64, 1400, bw, 2, 2, 4096)
 		clear(in.Data)
-		const u = -3.0 / 8 // in input channel 1
+		const u = -5.0 / 16 // in input channel 1
 		for i := range 4096 {
 			signal.As[complex64](in.Data)[2*4096+i] = complex64(phasor(u * float64(i)))
 			signal.As[complex64](in.Data)[3*4096+i] = complex64(2i * phasor(u*float64(i)))

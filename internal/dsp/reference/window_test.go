@@ -23,7 +23,7 @@ func TestFineChannelsAreTheRecipesSums(t *testing.T) {
 		{1000, 8, 64, recipe.Trim, "1401"}, {900, -8, 32, recipe.Trim, recipe.Channel}, {600, 8, 1024, recipe.Wrap, recipe.Band},
 	} {
 		in, args := noise(signal.ComplexInt8, 1400, c.bw, 2, 1, c.samples), dedisperse(1, c.edges, c.reference)
-		args.Output, args.Channels, args.Average, args.Definition = signal.Filterbank, c.channels, 1, 3
+		args.Output, args.Channels, args.Average = signal.Filterbank, c.channels, 1
 		r, got := compute(t, args, in)
 		res, n, x := &r.Results[0], r.Length, values(t, in)
 		frame := res.Detection.Frame

@@ -49,7 +49,8 @@ type Invalid struct {
 // Find returns the gaps, and the times beyond the input's ends, that can touch a
 // box of a result's voltages.
 func Find(ctx context.Context, r *recipe.Recipe, result int, box signal.Box) (Invalid, error) {
-	res := &r.Results[result]
+	r, first := r.Whole()
+	res := &r.Results[first+result]
 	head, tail := res.Reach()
 	box.From, box.To = res.First+box.From-head, res.First+box.To+tail
 	gaps, err := inputGaps(ctx, r, box)
@@ -97,10 +98,8 @@ func (v Invalid) Losses(channel int) iter.Seq2[int, Loss] {
 					}
 				}
 				for fine := range d.Frame {
-					for _, band := range d.Passbands(fine) {
-						if !yield(fine, newLoss(g.From, g.To, chirpOf(channel, fine), band, share*(band.High-band.Low)*float64(d.Frame))) {
-							return
-						}
+					if !yield(fine, newLoss(g.From, g.To, chirpOf(channel, fine), d.Passband(fine), share)) {
+						return
 					}
 				}
 			}

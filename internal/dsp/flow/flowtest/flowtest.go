@@ -213,7 +213,7 @@ func (e *env) Fetch(_ context.Context, parts []flow.Part) ([][]byte, error) {
 		}
 		from, to, ok := part.Within(len(kept[part.Tile]))
 		if !ok {
-			return nil, fmt.Errorf("fetch of %+v, from a tile of %d bytes", part, len(kept[part.Tile]))
+			return nil, errs.Corrupt.Errorf("fetch of %+v, from a tile of %d bytes", part, len(kept[part.Tile]))
 		}
 		if data[i] = kept[part.Tile][from:to:to]; e.tamper.Fetched != nil {
 			data[i] = slices.Clone(data[i])

@@ -100,7 +100,6 @@ func (j job) String() string {
 }
 
 func (j job) build() (*program, error) {
-	j.args.Definition = 3
 	r, err := recipe.Resolve(j.args, j.input.Meta, nil)
 	if err != nil {
 		return nil, err

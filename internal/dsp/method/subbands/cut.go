@@ -45,6 +45,7 @@ const (
 )
 
 func newJob(recipe *recipe.Recipe, shape flow.Shape) *job {
+	recipe = recipe.Voltages()
 	j := &job{Recipe: recipe, Shape: shape, coding: recipe.Input.Coding.Plain(), recorded: 1, longestEdge: shape.TaskMemory / 128}
 	j.Tasks = max(j.Tasks, 1)
 	if recipe.Halved() {

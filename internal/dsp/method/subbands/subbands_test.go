@@ -100,7 +100,8 @@ func (p *program) String() string {
 
 func run(p *program, in flowtest.Signal, tamper flowtest.Tamper) (*flowtest.Outcome, error) {
 	var results []signal.Meta
-	for _, result := range p.Results {
+	whole, _ := p.Whole()
+	for _, result := range whole.Results {
 		results = append(results, result.Meta)
 	}
 	return flowtest.Run(p, []flowtest.Signal{in}, results, tamper)
@@ -113,8 +114,9 @@ func verify(t *testing.T, p *program, in flowtest.Signal) *flowtest.Outcome {
 	if err != nil {
 		t.Fatal(err)
 	}
+	whole, _ := p.Whole()
 	for r, result := range outcome.Results {
-		report, err := reference.Verify(t.Context(), p.Recipe, r, in.Read, nil, result.Read)
+		report, err := reference.Verify(t.Context(), whole, r, in.Read, nil, result.Read)
 		if err = errors.Join(err, report.Err()); err != nil {
 			t.Errorf("result %d: %v", r, err)
 		}

@@ -28,16 +28,16 @@ func smallJobs() map[string]job {
 		return args
 	}
 	return map[string]job{
-		"dedisperse":   newJob(dedisperse(recipe.Trim, 0.1), 3, one),
-		"two DMs":      newJob(dedisperse(recipe.Wrap, 0.1, 0), 4, in(signal.ComplexInt8, 1024, 1, 2)),
-		"real":         newJob(dedisperse(recipe.Pad, 0.1), 3, in(signal.Int8, 4000, 1, 1)),
-		"streams":      newJob(dedisperse(recipe.Trim, 0.1), 2, in(signal.ComplexInt8, 100, 3, 2)),
-		"fft":          newJob(recipe.Args{Op: recipe.FFT}, 3, one),
-		"ifft":         newJob(recipe.Args{Op: recipe.IFFT}, 3, one),
-		"filter":       newJob(recipe.Args{Op: recipe.Filter}, 3, one, one),
-		"prime filter": newJob(recipe.Args{Op: recipe.Filter}, 2, prime, prime),
-		"filterbank":   newJob(filterbank(4), 3, in(signal.ComplexInt8, 2048, 1, 2)),
-		"joined":       newJob(filterbank(512), 3, in(signal.ComplexInt8, 2048, 1, 2)),
+		"dedisperse":    newJob(dedisperse(recipe.Trim, 0.1), 3, one),
+		"two DMs":       newJob(dedisperse(recipe.Wrap, 0.1, 0), 4, in(signal.ComplexInt8, 1024, 1, 2)),
+		"real":          newJob(dedisperse(recipe.Pad, 0.1), 3, in(signal.Int8, 4000, 1, 1)),
+		"streams":       newJob(dedisperse(recipe.Trim, 0.1), 2, in(signal.ComplexInt8, 100, 3, 2)),
+		"fft":           newJob(recipe.Args{Op: recipe.FFT}, 3, one),
+		"ifft":          newJob(recipe.Args{Op: recipe.IFFT}, 3, one),
+		"filter":        newJob(recipe.Args{Op: recipe.Filter}, 3, one, one),
+		"prime filter":  newJob(recipe.Args{Op: recipe.Filter}, 2, prime, prime),
+		"filterbank":    newJob(filterbank(1), 3, in(signal.ComplexInt8, 2048, 1, 2)),
+		"fine channels": newJob(filterbank(512), 3, in(signal.ComplexInt8, 2048, 1, 2)),
 	}
 }
 

@@ -25,7 +25,7 @@ func (p *program) planDetection(shape flow.Shape) {
 	p.stages = append(p.stages, p.detector.Stage())
 }
 
-// detectResults returns a sink for panels whose rows are whole frames.
+// detectResults returns a sink that adds up the power of its panels.
 func (t *task) detectResults(columns split) sink {
 	if t.env == nil {
 		return nil // the detector bills for itself

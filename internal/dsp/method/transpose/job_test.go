@@ -101,7 +101,8 @@ func (j job) build(t testing.TB) *program {
 
 func (j job) run(p *program, tamper flowtest.Tamper) (*flowtest.Outcome, error) {
 	var results []signal.Meta
-	for _, r := range p.recipe.Results {
+	whole, _ := p.recipe.Whole()
+	for _, r := range whole.Results {
 		results = append(results, r.Meta)
 	}
 	return flowtest.Run(p, j.inputs, results, tamper)
@@ -116,8 +117,9 @@ func (j job) verify(t testing.TB) (outcome *flowtest.Outcome, worst float64) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	whole, _ := p.recipe.Whole()
 	for i, result := range outcome.Results {
-		report, err := reference.Verify(t.Context(), p.recipe, i, j.inputs[0].Read, j.inputs[len(j.inputs)-1].Read, result.Read)
+		report, err := reference.Verify(t.Context(), whole, i, j.inputs[0].Read, j.inputs[len(j.inputs)-1].Read, result.Read)
 		if err == nil {
 			err = report.Err()
 		}

@@ -105,29 +105,17 @@ func wholeLayout(r *recipe.Recipe, tasks int) layout {
 func splitLayout(r *recipe.Recipe, parts int) layout {
 	width, size := unitWidth(r), matrixSize(r)
 	rows := chooseRows(r, size, parts)
-	grain := fft.Block
-	if frame := frameOf(r); size/rows%frame == 0 && 2*size/rows/frame >= parts {
-		grain = max(grain, frame) // so that frames can be detected where they are made
-	}
 	banded := rows
 	if isFolded(r) {
 		banded = rows/2 + 1
 	}
-	return layout{width, split{r.Input.Streams() / width, 1}, false, rows, newSplit(size/rows, parts, grain), newSplit(banded, parts, 1)}
+	return layout{width, split{r.Input.Streams() / width, 1}, false, rows, newSplit(size/rows, parts, fft.Block), newSplit(banded, parts, 1)}
 }
 
 // isFolded reports whether half the rows stand for all. A stored response rules
 // that out, because a band and its mirror image are not one stripe of it.
 func isFolded(r *recipe.Recipe) bool {
 	return r.Halved() && r.Response == nil && fft.Smooth(r.Length)
-}
-
-// frameOf returns the number of consecutive samples that an output needs at once.
-func frameOf(r *recipe.Recipe) int {
-	if d := r.Results[0].Detection; d != nil {
-		return d.Frame
-	}
-	return 1
 }
 
 // mostParts returns how many parts can each have both a row and a block of columns.
@@ -142,9 +130,6 @@ func chooseRows(r *recipe.Recipe, size, parts int) int {
 	}
 	if isFolded(r) {
 		ideal = max(ideal, 2*parts)
-	}
-	if framed := size / (frameOf(r) * parts); 2*framed >= parts {
-		ideal = min(ideal, max(framed, size/maxRow)) // stripes a frame wide save an exchange
 	}
 	ideal = max(1, min(ideal, size/(fft.Block*parts)))
 

@@ -15,33 +15,20 @@ type output struct {
 	columns split
 	// settledLater is set if the ledger will be shown the panels after they are stored.
 	settledLater bool
-	// join is not nil if they go to another exchange, to be made contiguous.
-	join *cut
 }
 
-// newOutput returns an output that stores or detects these stripes.
+// newOutput returns an output that stores, keeps or detects these stripes.
 func (p *program) newOutput(columns split) *output {
 	p.stripes = columns
 	return &output{columns: columns}
 }
 
-// addInverse appends the step that receives the results, and any that follows it.
+// addInverse appends the step that receives the results.
 // If polish is not nil, it turns each panel that is received into the result.
 func (p *program) addInverse(x *exchange, polish func(t *task, panel []complex64)) {
-	out, frame := p.newOutput(p.panels), frameOf(p.recipe)
+	out := p.newOutput(p.panels)
 	out.settledLater = polish == nil && !p.whole
-	if !p.whole && (p.panels.total%frame != 0 || p.panels.width%frame != 0) {
-		samples := 0
-		for _, r := range p.recipe.Results {
-			samples = max(samples, int(r.Samples))
-		}
-		out.join = &cut{split{x.series, x.series}, newSplit(samples, p.panels.parts(), frame), int64(samples), 8}
-	}
 	p.add("inverse", p.panels, func(t *task) func() error { return t.finishResults(x, out, polish) })
-	if out.join != nil {
-		joined := p.newOutput(out.join.columns)
-		p.add("join", joined.columns, func(t *task) func() error { return t.joinResults(out, joined) })
-	}
 }
 
 func (t *task) finishResults(x *exchange, out *output, polish func(*task, []complex64)) func() error {
@@ -72,8 +59,8 @@ func (t *task) finishResults(x *exchange, out *output, polish func(*task, []comp
 // deliver declares a task's output.
 func (t *task) deliver(out *output) sink {
 	switch {
-	case out.join != nil:
-		return t.dealResults(out)
+	case t.channelled():
+		return t.keepResults()
 	case t.recipe.Results[0].Detection != nil:
 		return t.detectResults(out.columns)
 	}
@@ -144,51 +131,6 @@ func (t *task) storeGroup(boxes []signal.Box) sink {
 	return func(result int, panels [][]complex64) error {
 		for i, panel := range panels {
 			copy(nth(rows[result], t.stream(i)-boxes[result].Stream, int(boxes[result].Len())), panel)
-		}
-		return nil
-	}
-}
-
-// joinBox returns what one task deals out to be joined. Its streams are the
-// series of one unit.
-func (o *output) joinBox(part int) signal.Box {
-	box := o.columns.stripe(part, o.join.samples)
-	box.Streams = o.join.streams.total
-	return box
-}
-
-func (t *task) dealResults(out *output) sink {
-	box := out.joinBox(t.part)
-	tiles := t.keep(out.join.tiles(), 8*box.Streams*int(box.Len()), func() []int { return out.join.sizes(box) })
-	t.spend(box.Streams*int(box.Len()), 8*copySeconds)
-	return func(result int, panels [][]complex64) error {
-		for i, panel := range panels {
-			out.join.deal(tiles, box, result*t.width+i, signal.As[byte](panel))
-		}
-		return nil
-	}
-}
-
-// joinResults is the fourth exchange: it makes a stretch of time from all the stripes.
-func (t *task) joinResults(from, to *output) func() error {
-	senders := from.columns.parts()
-	need := flow.Need{Stage: t.id.Stage - 1, From: t.group * senders, To: (t.group + 1) * senders}
-	collect := t.collect(from.join, 0, need, func(task int) signal.Box { return from.joinBox(task % senders) })
-	_, samples := to.columns.span(t.part)
-	panels, put := make([][]complex64, t.width), t.deliver(to)
-	for i := range panels {
-		panels[i] = t.numbers(samples)
-	}
-	return func() error {
-		for result := range t.recipe.Results {
-			for i, panel := range panels {
-				if err := collect(signal.As[byte](panel), result*t.width+i); err != nil {
-					return err
-				}
-			}
-			if err := put(result, panels); err != nil {
-				return err
-			}
 		}
 		return nil
 	}

@@ -33,17 +33,18 @@ import (
 )
 
 // program is a job's stages: gather, then its phases, and then the detector's
-// own stage if there is a detector.
+// own stage or the channeller's stages, if there is either.
 type program struct {
 	recipe *recipe.Recipe
 	seed   uint64
 	layout
 
-	gather   *gather
-	phases   []phase
-	stripes  split // in which the last phase has the results
-	detector *detect.Detector
-	stages   []flow.Stage
+	gather     *gather
+	phases     []phase
+	stripes    split // in which the last phase has the results
+	detector   *detect.Detector
+	channeller *channeller
+	stages     []flow.Stage
 }
 
 // phase is a stage in which task group*parts + part takes one part of a group of
@@ -56,6 +57,7 @@ type phase struct {
 
 // New cuts a recipe into tasks.
 func New(rec *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
+	rec = rec.Voltages()
 	tasks, units := max(1, shape.Tasks), rec.Input.Streams()/unitWidth(rec)
 	if shape.TaskMemory <= 0 {
 		shape.TaskMemory = math.MaxInt64
@@ -82,10 +84,10 @@ func New(rec *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
 	size, parts := matrixSize(rec), fft.CeilDiv(tasks, units)
 	enough := tasks < 2*units || units >= 16 && tasks <= 4*units
 	if (size < minSplit || size <= maxWhole && enough) && fit(tasks, wholeLayout, units) {
-		return p, nil
+		return p.withChannels(shape)
 	}
 	if fit(parts, splitLayout, mostParts(size)) {
-		return p, nil
+		return p.withChannels(shape)
 	}
 	return nil, errs.Invalid.Errorf("a task of this job needs %d MiB and may have %d MiB: give the nodes more memory, or ask for fewer DMs at once",
 		p.memory()>>20+1, shape.TaskMemory>>20)
@@ -160,6 +162,8 @@ func (p *program) Stages() []flow.Stage { return slices.Clone(p.stages) }
 
 func (p *program) Needs(id flow.Task) (needs []flow.Need) {
 	switch {
+	case id.Stage > len(p.phases) && p.channeller != nil:
+		return p.channeller.needs(id)
 	case id.Stage > len(p.phases):
 		return p.detector.Needs(id.Index)
 	case id.Stage > 0:
@@ -182,6 +186,8 @@ func (p *program) Run(ctx context.Context, id flow.Task, env flow.Env) (flow.Pro
 	switch {
 	case id.Stage == 0:
 		return nil, p.runGather(ctx, id, detect.Input(p.recipe, env))
+	case id.Stage > len(p.phases) && p.channeller != nil:
+		return p.channeller.run(ctx, id, env)
 	case id.Stage > len(p.phases):
 		return p.detector.Run(ctx, id.Index, env)
 	}
@@ -194,6 +200,11 @@ func (p *program) Check(proofs [][]flow.Proof) error {
 	if p.detector != nil {
 		var err error
 		if ledgers[len(p.phases)], err = p.checkDetection(proofs[len(p.phases)], proofs[len(p.phases)+1]); err != nil {
+			return err
+		}
+	}
+	if p.channeller != nil {
+		if err := p.channeller.check(proofs); err != nil {
 			return err
 		}
 	}

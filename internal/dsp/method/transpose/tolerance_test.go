@@ -13,19 +13,27 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/fine"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/subbands"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/reference"
 )
 
+func fineOnly(r *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
+	if d := r.Results[0].Detection; d == nil || d.Frame == 1 {
+		return nil, errors.ErrUnsupported
+	}
+	return fine.New(r, shape)
+}
+
 // withinToleranceOrRefused runs a job by each method that takes it. It returns the
 // worst share of the tolerance that was used, and any refusal, which must blame the input.
 func (j job) withinToleranceOrRefused(t *testing.T, name string) (share float64, refusal error) {
 	t.Helper()
-	r := j.build(t).recipe
+	r, _ := j.build(t).recipe.Whole()
 	j.shape.TaskMemory = 1 << 30
-	for _, method := range []func(*recipe.Recipe, flow.Shape) (flow.Program, error){New, subbands.New} {
+	for _, method := range []func(*recipe.Recipe, flow.Shape) (flow.Program, error){New, subbands.New, fineOnly} {
 		p, err := method(r, j.shape)
 		if err != nil {
 			continue

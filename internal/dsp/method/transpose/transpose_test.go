@@ -106,7 +106,7 @@ func TestFineChannelsOfAPrimeLength(t *testing.T) {
 	args := dedisperse(recipe.Wrap, 2, 1)
 	args.Output, args.Channels, args.Products = signal.Filterbank, 1024, 4
 	outcome, _ := newJob(args, 8, record(signal.ComplexInt8, 9973, 1, 2, noise(1, 20))).verify(t)
-	if stages := names(outcome.Used); !slices.Contains(stages, "respond") || !slices.Contains(stages, "join") {
+	if stages := names(outcome.Used); !slices.Contains(stages, "respond") || !slices.Contains(stages, "detect") {
 		t.Errorf("ran %v", stages)
 	}
 }
@@ -205,25 +205,13 @@ func TestLargeJobsAreCutAsAsked(t *testing.T) {
 	}
 }
 
-func TestFramesAreJoinedOnlyIfStripesCannotHoldThem(t *testing.T) {
-	for channels, joined := range map[int]bool{1: false, 1024: false, 1 << 16: true} {
-		args := dedisperse(recipe.Trim, 10)
-		args.Output, args.Channels = signal.Filterbank, channels
-		for _, c := range []struct{ log2, tasks int }{{26, 256}, {30, 1200}} {
-			p := plan(t, args, signal.ComplexInt8, 1<<c.log2, 1, flow.Shape{Tasks: c.tasks})
-			if stages := names(p.stages); slices.Contains(stages, "join") != joined {
-				t.Errorf("%d channels, %+v: %v", channels, c, stages)
-			}
-		}
-	}
-}
-
 // The larger a filterbank, the more exactly its regions fill the tasks that store it.
 func TestLargeFilterbanksFitTaskMemory(t *testing.T) {
 	for _, c := range []struct{ log2, channels int }{{30, 1 << 16}, {33, 4096}, {33, 1 << 16}} {
 		args := dedisperse(recipe.Trim, 10)
 		args.Output, args.Channels, args.Average = signal.Filterbank, c.channels, 1
-		for _, memory := range []int64{64 << 20, 256 << 20} {
+		for _, memory := range []int64{128 << 20, 256 << 20} {
+			memory *= max(1, int64(c.channels)>>13) // a block holds over a hundred frames of every channel
 			p := plan(t, args, signal.ComplexInt8, 1<<c.log2, 1, flow.Shape{Tasks: 256, TaskMemory: memory})
 			if p.memory() > memory {
 				t.Errorf("%+v: a task holds %d bytes, and may hold %d", c, p.memory(), memory)

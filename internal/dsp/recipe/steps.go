@@ -1,0 +1,71 @@
+package recipe
+
+import (
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+// Voltages returns the recipe of the voltages that a method must make for this one.
+//
+// For fine channels, they are the whole period of each stream, with no Detection,
+// and Channelling does the rest. Otherwise voltage 0 of each channel is the first of
+// its Frames, and those after its last are to be ignored.
+func (r *Recipe) Voltages() *Recipe {
+	if first := &r.Results[0]; r.whole != nil || first.frame() == 1 && first.ragged == 0 {
+		return r
+	}
+	v := *r
+	v.whole, v.Results = r, nil
+	for i := range r.Results {
+		result := &r.Results[i]
+		if result.frame() == 1 {
+			v.Results = append(v.Results, result.staggered())
+			continue
+		}
+		m := result.Meta
+		m.Kind, m.Coding, m.NChan, m.NPol = signal.Voltage, signal.Complex64, r.Input.NChan, r.Input.NPol
+		m.Samples, m.Rate, m.Bins = r.Length, r.rate(), 0
+		v.Results = append(v.Results, Result{Meta: m, Samples: r.Length, Chirps: result.Chirps})
+	}
+	return &v
+}
+
+// staggered returns the result with each channel moved to begin at its own first frame.
+func (r *Result) staggered() Result {
+	s := Result{Meta: r.Meta, Detection: r.Detection, Chirps: slices.Clone(r.Chirps)}
+	for channel := range s.Chirps {
+		from, to := r.Frames(channel, 0)
+		if s.Samples = max(s.Samples, to-from); from < to {
+			s.Chirps[channel].Shift += r.First + from
+		} else {
+			s.Chirps[channel].Shift = 0
+		}
+	}
+	s.First = s.Chirps[0].Shift
+	for _, c := range s.Chirps {
+		s.First = min(s.First, c.Shift)
+	}
+	for channel := range s.Chirps {
+		s.Chirps[channel].Shift -= s.First
+	}
+	return s
+}
+
+// Channelling returns the recipe that makes the fine channels of one result from its
+// Voltages. Its chirps only delay.
+func (r *Recipe) Channelling(result int) *Recipe {
+	c := &Recipe{Args: r.Args, Input: r.Input, Length: r.Length, Results: []Result{r.Results[result]}, whole: r, firstResult: result}
+	c.Input.Coding, c.Input.Samples, c.Input.Rate, c.Input.Dedispersed = signal.Complex64, r.Length, r.rate(), nil
+	c.Results[0].filtered = true
+	return c
+}
+
+// Whole returns the recipe of which this is one step, or else this one. It also
+// returns the number that this recipe's first result has there.
+func (r *Recipe) Whole() (whole *Recipe, firstResult int) {
+	if r.whole == nil {
+		return r, 0
+	}
+	return r.whole, r.firstResult
+}
