@@ -120,3 +120,10 @@ def test_options_may_be_written_as_for_the_command(db, name, noise, tmp_path):
         db.dedisperse(signal, 1, output="filterbank", channels=16.5)
     with pytest.raises(TypeError, match="ingest first"):
         db.filter(signal, np.ones(4096))
+
+
+def test_a_stretch_of_a_band_at_a_range_of_dms(db, name, noise):
+    signal = db.ingest(name, noise(1 << 16), freq_mhz=1400, bw_mhz=1)
+    results = db.dedisperse(signal, "0.1:0.3:0.1", from_=0.01, duration=0.02, band=(1400, 1400.25)).results
+    assert [r.name.split(".dm")[1].split(".voltage")[0] for r in results] == ["0.1", "0.2", "0.3"]
+    assert {(len(r), r.freq_mhz, r.bw_mhz) for r in results} == {(5000, 1400.125, 0.25)}

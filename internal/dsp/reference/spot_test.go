@@ -50,7 +50,6 @@ func TestSpotCheckOfFineChannels(t *testing.T) {
 		"real":       {noise(signal.Int8, 1400, 16, 1, 1, 1<<19), fold(dedisperse(20, recipe.Wrap, ""))},
 		"filterbank": {noise(signal.ComplexInt8, 1400, 16, 2, 2, 1<<16), bank},
 	} {
-		c.args.Definition = 3
 		r, y := compute(t, c.args, c.in)
 		stored := store(r.Results[0].Meta, y)
 		check := func() Report { return must(SpotCheck(t.Context(), r, 0, c.in.Read, nil, stored.Read, 1)) }

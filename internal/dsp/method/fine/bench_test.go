@@ -84,7 +84,6 @@ func BenchmarkDetect(b *testing.B) {
 		if c.change != nil {
 			c.change(&meta)
 		}
-		c.args.Definition = 3
 		r, err := recipe.Resolve(c.args, meta, nil)
 		if err != nil {
 			b.Fatal(err)
