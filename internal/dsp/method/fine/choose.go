@@ -32,7 +32,11 @@ type cut struct {
 func choose(r *recipe.Recipe, shape flow.Shape, layouts []layout) (*program, error) {
 	all := probes(r)
 	extremes := longestSweeps(all)
-	var cuts []cut
+	type priced struct {
+		cut
+		seconds float64
+	}
+	var cuts []priced
 	grids := map[[2]bool]grid{} // they differ only in how they reckon delays
 	for _, l := range layouts {
 		reach, ok := l.reach(extremes)
@@ -47,13 +51,14 @@ func choose(r *recipe.Recipe, shape flow.Shape, layouts []layout) (*program, err
 		}
 		g.layout, g.reach = l, reach
 		if shape.TaskMemory == 0 || g.workBytes() < shape.TaskMemory {
-			cuts = append(cuts, newCut(g, shape.Tasks))
+			c := newCut(g, shape.Tasks)
+			cuts = append(cuts, priced{c, c.wallSeconds(shape.Tasks)})
 		}
 	}
-	slices.SortStableFunc(cuts, func(a, b cut) int { return cmp.Compare(a.wallSeconds(shape.Tasks), b.wallSeconds(shape.Tasks)) })
+	slices.SortStableFunc(cuts, func(a, b priced) int { return cmp.Compare(a.seconds, b.seconds) })
 	for _, c := range cuts {
 		for {
-			p := newProgram(c, shape)
+			p := newProgram(c.cut, shape)
 			if shape.TaskMemory == 0 || !slices.ContainsFunc(p.stages, func(s flow.Stage) bool { return s.Memory > shape.TaskMemory }) {
 				return p, nil
 			}
@@ -62,7 +67,7 @@ func choose(r *recipe.Recipe, shape flow.Shape, layouts []layout) (*program, err
 			}
 		}
 	}
-	return nil, errs.Invalid.Errorf("sub-bands can't make these channels within a task's %d MiB, since the sweep within one is too long or a profile too large: use --method transpose, or other --channels", shape.TaskMemory>>20)
+	return nil, errs.Invalid.Errorf("sub-bands can't make these channels within a task's %d MiB: the sweep within one is too long, or they are too many; ask for other --channels, or give the nodes more memory", shape.TaskMemory>>20)
 }
 
 // longestSweeps returns the probes of the result that has the longest sweep.

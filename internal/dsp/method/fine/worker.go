@@ -54,7 +54,9 @@ func newWorker(p *program, task flow.Task, env flow.Env) *worker {
 		planes:   detect.Planes{Frames: t.frames, Products: p.Products, Values: signal.As[float32](env.Scratch(p.Products * planeBytes(t.frames)))},
 	}
 	// Their padding counts in their energies.
-	clear(w.spectrum)
+	for pitch, end := t.forward.pitch, t.forward.pitch; end <= len(w.spectrum); end += pitch {
+		clear(w.spectrum[end-pitch+t.forward.length : end])
+	}
 	clear(w.bins)
 	if in := newInput(t.grid, env); t.bands == 1 {
 		w.source = samples{t, in}
