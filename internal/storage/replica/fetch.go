@@ -43,7 +43,7 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 			patience = max(patience, leastLastPatience)
 		}
 		attempt, cancel := context.WithTimeout(ctx, min(patience, max(time.Until(deadline), leastLastPatience)))
-		request := getRequest{sel, from, class, totalLen(parts)}
+		request := getRequest{sel, from, class, totalLen(parts), sel.noise && s.reads.rate() < slowLink && !s.peers.SameHost(from.Node)}
 		end := s.reads.begin(from.Site, request.Left)
 		var err error
 		parts, err = s.get(attempt, parts, request)
