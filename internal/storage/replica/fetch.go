@@ -36,6 +36,7 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 	patience := s.reads.patience(totalLen(parts), leastReadPatience)
 	deadline := time.Now().Add(patience + hung)
 	var failures []string
+	var stuck []Copy // those that failed at the present byte
 	for len(turns) > 0 {
 		from := turns[0]
 		turns = turns[1:]
@@ -50,6 +51,9 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 		slow := attempt.Err() != nil
 		cancel()
 		end(err == nil, 0)
+		if totalLen(parts) < request.Left { // they may be good from here on
+			turns, stuck, failures = append(turns, stuck...), nil, nil
+		}
 		switch {
 		case err == nil:
 			return nil
@@ -61,6 +65,7 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 		case totalLen(parts) < request.Left: // the other copy may get past a bad page
 			turns = append(turns, from)
 		default:
+			stuck = append(stuck, from)
 			failures = append(failures, fmt.Sprintf("segment %d on node %d: %v", from.Segment, from.Node, err))
 		}
 	}
