@@ -26,7 +26,7 @@ func (s site) jobs(t *testing.T) {
 	contains(t, fmt.Sprint(db.rows(`DEDISPERSE $1@1 WITH (dm = ($2, 2), output = 'filterbank', channels = $3, average = 16, products = 4, keep = '1h30m')`,
 		"B1937+21", 1.5, 8)), "dm1.5.filterbank.admin 1", "dm2.filterbank.admin 1")
 	db.expect("8 4 true", `SELECT nchan, npol, expires - created BETWEEN '89 min' AND '91 min' FROM signals WHERE name LIKE 'B1937+21.dm2.%'`)
-	contains(t, fmt.Sprint(db.rows(`DEDISPERSE "B1937+21" INTO part WITH (dm = '0.1:0.3:0.1', from = 0.01, duration = 0.02, band = '1399.9:1400.1')`)), "part.dm0.3 1")
+	contains(t, fmt.Sprint(db.rows(`DEDISPERSE "B1937+21" INTO part WITH (dm = '0.1:0.3:0.1', from = 0.01, duration = 0.02, band = '1400.1:1400.3')`)), "part.dm0.3 1")
 	db.rows(`DEDISPERSE "B1937+21" INTO folded WITH (dm = 1, output = profile, period = 0.01, bins = 16, subint = 0.25, channels = 2, edges = pad, reference = 1400)`)
 
 	id := db.rows(`FFT "B1937+21" WITH (detach, key = 'k', placement = spread, width = 3) INTO spectrum`)[0][0]
