@@ -10,7 +10,7 @@ PYTHON := $(or $(CHIRPDB_PYTHON),python3)
 
 # The packages whose goroutines share memory. The numerical ones are far too slow under the race detector, and
 # those whose tests run the binary would build it a second time, with cgo and no detector.
-CONCURRENT := $(addprefix ./internal/,base/memory job/service job/tile storage/segment storage/table) \
+CONCURRENT := $(addprefix ./internal/,base/memory job/service job/tile storage/segment storage/store) \
 	$(addprefix ./internal/cluster/,catalog load member rpc user)
 
 # The only packages whose files depend on the toolchain or the processor.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 )
 
 func TestNothingIsLostOrStranded(t *testing.T) {
@@ -177,6 +178,7 @@ func acceptingALoss(t *testing.T, cluster *clustertest.Cluster) {
 	for i, path := range copiesOf(t, cluster, n.data[:64]) {
 		data, err := os.ReadFile(path)
 		expect(t, err, nil)
+		segmenttest.RuinParity(data)
 		data[2*page+5]++
 		data[(4+i)*page]++ // the other copy has this page
 		expect(t, os.WriteFile(path, data, 0o600), nil)

@@ -17,8 +17,8 @@ type edit struct{ file, old, new string }
 
 // seam has segments keep the notes that let their power be cut.
 var seam = []edit{
-	{"internal/storage/table/store.go", "import (", "import (\n\"github.com/kestrel-ridge/chirpdb/faults/disk\""},
-	{"internal/storage/table/store.go", "c.Disk = segment.Dir", "c.Disk = disk.Open"},
+	{"internal/storage/replica/store.go", "import (", "import (\n\"github.com/kestrel-ridge/chirpdb/faults/disk\""},
+	{"internal/storage/replica/store.go", "c.Disk = segment.Dir", "c.Disk = disk.Open"},
 }
 
 // Defect is a flaw put into a build, to show that the checker can fail.
@@ -32,17 +32,19 @@ const (
 	EarlyPublish Defect = "early-publish" // a result is published before its rows are written
 )
 
-const put = "err := s.putTimed(ctx, class, a.Copy, data, to.hints)"
+const put = "err := s.putTimed(ctx, class, a.Copy, from, to.hints)"
 
 var defects = map[Defect][]edit{
 	Sound: nil,
-	OneCopy: {{"internal/storage/table/write.go", put, `var err error
-		if a.role == 0 || class != segment.Interactive || to.Want[0] == nil { err = s.put(ctx, class, a.Copy, data) }`}},
+	OneCopy: {{"internal/storage/replica/write.go", put, `var err error
+		if a.role == 0 || class != segment.Interactive || to.Want[0] == nil { err = s.put(ctx, class, a.Copy, false, from) }`}},
 	NoSync: {{"internal/storage/segment/write.go", "s.writeFailed(f.Sync())", "nil"}},
-	EarlyPublish: {{"internal/storage/table/write.go", put, `var err error
-		if rows := slices.Clone(data); class == segment.Job && to.Want[0] == nil {
-			time.AfterFunc(3*time.Second, func() { _ = s.put(context.Background(), class, a.Copy, rows) })
-		} else { err = s.put(ctx, class, a.Copy, data) }`}},
+	EarlyPublish: {{"internal/storage/replica/write.go", "import (", "import (\n\"bytes\""}, {"internal/storage/replica/write.go", put, `var err error
+		if class == segment.Job && to.Want[0] == nil {
+			var rows bytes.Buffer
+			_, err = rows.ReadFrom(from.open(ctx))
+			time.AfterFunc(3*time.Second, func() { _ = s.Overwrite(context.Background(), a.Copy, rows.Bytes()) })
+		} else { err = s.put(ctx, class, a.Copy, false, from) }`}},
 }
 
 // Build compiles chirpdb into dir from the source tree around the working

@@ -22,7 +22,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/reference"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/store"
 )
 
 var alice = api.Caller{Name: "alice"}
@@ -51,10 +52,9 @@ func newCluster(t *testing.T, nodes int, memory int64, skews ...time.Duration) *
 		wall := func() time.Time { return time.Now().Add(skews[id]) }
 		agreed := clock.New(wall, link.Peers, c.members.Views[id])
 		clock.Routes(link.Mux, wall)
-		store, err := table.New(table.Config{
-			Node: id, Dirs: map[int]string{id: dir}, Catalog: c.members.Catalogs[id], Members: c.members.Views[id], Peers: link.Peers, Clock: agreed,
-		})
-		c.must(err)
+		store := store.New(store.Config{Clock: agreed, Config: replica.Config{
+			Node: id, Dirs: map[int]string{id: dir}, Catalog: c.members.Catalogs[id], Members: c.members.Views[id], Peers: link.Peers,
+		}})
 		monitor := load.NewMonitor(load.Config{Node: id, Dirs: []string{dir}})
 		picture := load.NewPicture(monitor, link.Peers)
 		s := New(Config{

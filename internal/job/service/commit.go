@@ -11,7 +11,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // commit checks the job's proofs, then publishes its results and ends it in one
@@ -38,7 +39,7 @@ func (d *driver) commit(ctx context.Context, program flow.Program, reports *repo
 		d.offered = job.Seconds
 		return r.ending(job)
 	})
-	if _, lost := errors.AsType[*table.LostError](err); lost {
+	if _, lost := errors.AsType[*replica.LostError](err); lost {
 		return errs.Corrupt.Errorf("%w", err) // only a new run makes the rows again
 	}
 	if err != nil {
@@ -73,11 +74,11 @@ func (d *driver) checkCommit(ctx context.Context) {
 }
 
 // results describes the job's results, still without their pieces.
-func (d *driver) results() []table.Result {
+func (d *driver) results() []version.Result {
 	r := d.record
-	results := make([]table.Result, len(r.Results))
+	results := make([]version.Result, len(r.Results))
 	for i, result := range r.Results {
-		results[i] = table.Result{
+		results[i] = version.Result{
 			Name: result.Signal, Caller: r.Caller, Meta: d.problem.Recipe.Results[i].Meta, Made: r.provenance(d.problem, i),
 			Keep: time.Duration(r.Request.Keep * float64(time.Second)),
 		}

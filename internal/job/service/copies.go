@@ -7,7 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 // watchCopies sees that every stored piece has two copies on nodes that are up, so
@@ -52,11 +52,11 @@ func (r *run) copyPieces(lone []lonePiece) (copied int64, _ error) {
 		byResult[lone[i].Result] = append(byResult[lone[i].Result], &lone[i].Stored)
 	}
 	for _, result := range slices.Sorted(maps.Keys(byResult)) {
-		var pieces []table.Piece
+		var pieces []replica.Piece
 		for _, stored := range byResult[result] {
 			pieces = append(pieces, stored.Piece)
 		}
-		paired, bytes, err := r.Store.Pair(r.ctx, r.id, pieces)
+		paired, bytes, err := r.Store.Files.Pair(r.ctx, r.id, pieces)
 		if err != nil {
 			return 0, err
 		}

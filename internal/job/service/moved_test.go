@@ -10,7 +10,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 )
 
 // The workers join after a move, when the manifest that the driver planned on has gone.
@@ -40,7 +40,7 @@ func TestAJobSurvivesItsInputBeingSplitByStream(t *testing.T) {
 		if err := split(); err != nil {
 			t.Error(err)
 		}
-		join.Inputs[0].Manifest = table.Piece{}
+		join.Inputs[0] = read.Handle{Ref: join.Inputs[0].Ref}
 		body, _ := json.Marshal(join)
 		r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 		next.ServeHTTP(w, r)

@@ -13,7 +13,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 const (
@@ -60,7 +61,7 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 			return program.Stages(), nil
 		},
 	}
-	ask.Fixed = table.MayRebalance(r.Caller, problem.Inputs[0].Signal, false) != nil
+	ask.Fixed = version.MayRebalance(r.Caller, problem.Inputs[0].Signal, false) != nil
 	up := s.up()
 	ask.Spared = s.spared()
 	ask.Nodes = s.Picture.Take(ctx, up, ask.Likely(up))
@@ -72,8 +73,8 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 
 func pieces(problem *worker.Problem) []plan.Piece {
 	var all []plan.Piece
-	for _, input := range problem.Inputs {
-		for _, piece := range input.Pieces {
+	for i, input := range problem.Inputs {
+		for _, piece := range problem.Pieces[i] {
 			all = append(all, plan.Piece{
 				Bytes: input.Coding.BoxBytes(piece.Box),
 				Nodes: [2]int{piece.Copies[0].Node, piece.Copies[len(piece.Copies)-1].Node},
@@ -151,7 +152,7 @@ func (d *driver) replan(ctx context.Context) error {
 
 // reopen takes the inputs as they lie now, for a run that is about to be planned.
 func (d *driver) reopen(ctx context.Context, r *record) error {
-	handles := make([]table.Handle, len(r.Refs))
+	handles := make([]read.Handle, len(r.Refs))
 	for i, ref := range r.Refs {
 		handles[i].Ref = ref
 	}

@@ -18,7 +18,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // The catalog's keys. A job is under exactly one of the first two.
@@ -43,9 +44,9 @@ func newID(at time.Time) string { return idTime(at) + strings.ToLower(rand.Text(
 // revision, and so is its commit: that is what fences out a replaced driver.
 type record struct {
 	api.Job
-	Caller api.Caller     `json:"caller"`
-	Refs   []signal.Ref   `json:"refs"` // the signal, then any stored response
-	Inputs []table.Handle `json:"inputs"`
+	Caller api.Caller    `json:"caller"`
+	Refs   []signal.Ref  `json:"refs"` // the signal, then any stored response
+	Inputs []read.Handle `json:"inputs"`
 	// Definition is fixed at submission, so that an upgrade doesn't change the job.
 	Definition int `json:"definition"`
 
@@ -132,7 +133,7 @@ func (r *record) setPlan(c plan.Choice, problem *worker.Problem) {
 func (r *record) ending(job api.Job) []catalog.Op {
 	ops := []catalog.Op{catalog.Delete(activePrefix + r.ID), catalog.PutJSON(endedPrefix+r.ID, job)}
 	for _, ref := range r.held() {
-		ops = append(ops, table.Unhold(r.ID, ref))
+		ops = append(ops, version.Unhold(r.ID, ref))
 	}
 	return ops
 }
@@ -148,7 +149,7 @@ func (r *record) held() []signal.Ref {
 // abort ends a job without a result.
 func (s *Service) abort(ctx context.Context, r *record, job api.Job, state api.JobState, cause error, conds ...catalog.Cond) error {
 	job.State, job.Error, job.Seconds = state, errs.From(cause), s.Clock.Since(r.Submitted).Seconds()
-	_, err := s.Catalog.Commit(ctx, append(conds, r.unchanged()), append(r.ending(job), table.Release(r.ID))...)
+	_, err := s.Catalog.Commit(ctx, append(conds, r.unchanged()), append(r.ending(job), version.Release(r.ID))...)
 	return err
 }
 

@@ -6,7 +6,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // reports has the proof and stored pieces of each of a run's finished tasks, and knows
@@ -75,12 +76,12 @@ func (r *reports) lacksCopy(t flow.Task, k int) bool {
 }
 
 // piece returns a task's piece number k, with its twin's copy if it needs that.
-func (r *reports) piece(t flow.Task, k int) table.Piece {
+func (r *reports) piece(t flow.Task, k int) replica.Piece {
 	piece := r.of(t).Stored[k].Piece
 	if twin := r.twin(t); twin != nil {
 		for _, c := range twin.Stored[k].Piece.Copies {
 			if len(piece.Copies) == 1 && c.Node != piece.Copies[0].Node {
-				piece.Copies = []table.Copy{piece.Copies[0], c}
+				piece.Copies = []replica.Copy{piece.Copies[0], c}
 			}
 		}
 	}
@@ -95,7 +96,7 @@ func (r *reports) lose(nodes []int) (redo []flow.Task) {
 	for _, node := range nodes {
 		delete(r.nodes, node)
 	}
-	isLost := func(c table.Copy) bool { return slices.Contains(nodes, c.Node) }
+	isLost := func(c replica.Copy) bool { return slices.Contains(nodes, c.Node) }
 	for _, stage := range r.tasks {
 		for i, report := range stage {
 			for k := 0; report != nil && k < len(report.Stored); k++ {
@@ -144,7 +145,7 @@ func (r *reports) mended(pieces []lonePiece) {
 }
 
 // gather gives each result its pieces, and returns the proofs.
-func (r *reports) gather(results []table.Result) [][]flow.Proof {
+func (r *reports) gather(results []version.Result) [][]flow.Proof {
 	proofs := make([][]flow.Proof, len(r.tasks))
 	for s, stage := range r.stages {
 		for i, report := range r.tasks[s] {

@@ -9,12 +9,13 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // storedOn is the report of a task that stored sample number at, on some nodes.
 func storedOn(index int, at int64, sum uint64, nodes ...int) *worker.Report {
-	piece := table.Piece{Box: signal.Box{Streams: 1, From: at, To: at + 1}, Sum: sum, Copies: make([]table.Copy, len(nodes))}
+	piece := replica.Piece{Box: signal.Box{Streams: 1, From: at, To: at + 1}, Sum: sum, Copies: make([]replica.Copy, len(nodes))}
 	for i, node := range nodes {
 		piece.Copies[i].Node = node
 	}
@@ -48,7 +49,7 @@ func TestALostTwinIsRunAgainAndTwinsOnOneNodeAreCopied(t *testing.T) {
 	if err := r.add(storedOn(2, 0, 7, 3)); err != nil {
 		t.Fatal(err)
 	}
-	results := make([]table.Result, 1)
+	results := make([]version.Result, 1)
 	r.gather(results)
 	for i, want := range []*worker.Report{storedOn(0, 0, 7, 0, 3), storedOn(1, 1, 8, 2, 3)} {
 		if got := results[0].Pieces; len(got) != 2 || !slices.Equal(got[i].Copies, want.Stored[0].Piece.Copies) {

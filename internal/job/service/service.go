@@ -31,7 +31,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/store"
 )
 
 const (
@@ -52,7 +52,7 @@ type Config struct {
 	Members *member.View
 	Peers   *rpc.Peers
 	Clock   *clock.Clock
-	Store   *table.Store
+	Store   *store.Store
 	Monitor *load.Monitor
 	Picture *load.Picture
 	// Seats lists the nodes that have a duty to the catalog.

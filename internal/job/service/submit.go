@@ -16,7 +16,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 const (
@@ -108,7 +109,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 		return nil, err
 	}
 	if request.Placement == plan.Rebalance {
-		if err := table.MayRebalance(caller, problem.Inputs[0].Signal, true); err != nil {
+		if err := version.MayRebalance(caller, problem.Inputs[0].Signal, true); err != nil {
 			return nil, err
 		}
 	}
@@ -152,7 +153,7 @@ func (s *Service) openProblem(ctx context.Context, request api.JobRequest) (*wor
 	if request.Response != "" {
 		names = append(names, request.Response)
 	}
-	var inputs []*table.Snapshot
+	var inputs []*read.Snapshot
 	for _, name := range names {
 		input, err := s.Store.Peek(ctx, name)
 		if err != nil {
@@ -163,7 +164,7 @@ func (s *Service) openProblem(ctx context.Context, request api.JobRequest) (*wor
 		}
 		inputs = append(inputs, input)
 	}
-	return worker.NewProblem(request.Args, inputs)
+	return worker.NewProblem(ctx, request.Args, inputs)
 }
 
 func (r *record) nameResults(rec *recipe.Recipe) error {
@@ -195,10 +196,10 @@ func (s *Service) enqueue(ctx context.Context, d *draft) error {
 	ops := []catalog.Op{
 		catalog.PutJSON(activePrefix+d.ID, d.record).IfRoom(),
 		catalog.PutJSON(usesKey(d.Refs[0]), uses{d.uses.recent(d.Submitted) + 1, d.Submitted}),
-		table.Register(d.ID),
+		version.Register(d.ID),
 	}
 	for _, ref := range d.held() {
-		exists, hold := table.Hold(d.ID, ref)
+		exists, hold := version.Hold(d.ID, ref)
 		conds, ops = append(conds, exists...), append(ops, hold)
 	}
 	if d.Request.Key != "" {

@@ -12,22 +12,26 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/view"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/store"
 )
 
 // Problem is a job's recipe with its inputs open, before it is cut into tasks.
 type Problem struct {
 	Recipe *recipe.Recipe
-	Inputs []*table.Snapshot // the signal, then any stored response
+	Inputs []*read.Snapshot // the signal, then any stored response
 	// Layout is what a plan made for this problem must have in its Shape.
 	Layout int
+	// Pieces has, for each input, those that the job can read.
+	Pieces [][]replica.Piece
 	stored [][]signal.Box
 	// reach has, for each piece of each input, the latest end of any piece up to it.
 	reach [][]int64
 }
 
 // NewProblem checks a job's arguments against its inputs.
-func NewProblem(args recipe.Args, inputs []*table.Snapshot) (*Problem, error) {
+func NewProblem(ctx context.Context, args recipe.Args, inputs []*read.Snapshot) (*Problem, error) {
 	var response *signal.Meta
 	if len(inputs) > 1 {
 		response = &inputs[1].Meta
@@ -41,10 +45,18 @@ func NewProblem(args recipe.Args, inputs []*table.Snapshot) (*Problem, error) {
 			return nil, err
 		}
 	}
-	p := &Problem{Recipe: recipe, Inputs: inputs, stored: make([][]signal.Box, len(inputs)), reach: make([][]int64, len(inputs))}
+	p := &Problem{Recipe: recipe, Inputs: inputs, Pieces: make([][]replica.Piece, len(inputs)), stored: make([][]signal.Box, len(inputs)), reach: make([][]int64, len(inputs))}
 	for i, input := range inputs {
 		var reach int64
-		for _, piece := range input.Pieces {
+		needed := input.Range(0, input.Samples)
+		if i == 0 {
+			needed = recipe.Reads()
+		}
+		for piece, err := range input.Pieces(ctx, needed.From, needed.To) {
+			if err != nil {
+				return nil, err
+			}
+			p.Pieces[i] = append(p.Pieces[i], piece)
 			reach = max(reach, piece.Box.To)
 			p.reach[i] = append(p.reach[i], reach)
 			if box := input.SamplesIn(piece.Box); box.Streams > 0 {
@@ -52,21 +64,21 @@ func NewProblem(args recipe.Args, inputs []*table.Snapshot) (*Problem, error) {
 			}
 		}
 		// Moves only ever split boxes, so their number identifies them.
-		p.Layout += len(input.Pieces)
+		p.Layout += len(p.Pieces[i])
 	}
 	return p, nil
 }
 
 // Attach opens the problem of a job that holds its inputs.
-func Attach(ctx context.Context, store *table.Store, args recipe.Args, handles []table.Handle) (*Problem, error) {
-	inputs := make([]*table.Snapshot, len(handles))
+func Attach(ctx context.Context, store *store.Store, args recipe.Args, handles []read.Handle) (*Problem, error) {
+	inputs := make([]*read.Snapshot, len(handles))
 	for i, handle := range handles {
 		var err error
 		if inputs[i], err = store.Attach(ctx, handle); err != nil {
 			return nil, err
 		}
 	}
-	return NewProblem(args, inputs)
+	return NewProblem(ctx, args, inputs)
 }
 
 // Program cuts the problem into tasks, or says why the method cannot.
@@ -98,7 +110,7 @@ func (p *Problem) Program(name string, shape flow.Shape) (flow.Program, error) {
 // Near lists the nodes that store a third or more of what is read, most first, and
 // first copies before second ones.
 func (p *Problem) Near(read flow.Read) []int {
-	pieces, box := p.Inputs[read.Input].Pieces, read.Box
+	pieces, box := p.Pieces[read.Input], read.Box
 	var nodes []int
 	samples := map[int]int64{}
 	first, _ := slices.BinarySearch(p.reach[read.Input], box.From+1)

@@ -8,7 +8,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 // The calls that a driver makes to workers, and those they make to it.
@@ -36,10 +37,10 @@ type Join struct {
 	// IfKnown makes a node that has not worked on the run answer with no slots.
 	IfKnown bool `json:"if_known,omitempty"`
 
-	Args   recipe.Args    `json:"args"`
-	Inputs []table.Handle `json:"inputs"`
-	Method string         `json:"method"`
-	Shape  flow.Shape     `json:"shape"`
+	Args   recipe.Args   `json:"args"`
+	Inputs []read.Handle `json:"inputs"`
+	Method string        `json:"method"`
+	Shape  flow.Shape    `json:"shape"`
 }
 
 // Joined says how many tasks to give a node at once, and which it has done.
@@ -97,8 +98,8 @@ type Report struct {
 
 // Stored is a durable piece of one of the job's results.
 type Stored struct {
-	Result int         `json:"result"`
-	Piece  table.Piece `json:"piece"`
+	Result int           `json:"result"`
+	Piece  replica.Piece `json:"piece"`
 }
 
 // Where asks a driver who holds the tiles of a Need.

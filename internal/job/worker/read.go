@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 // mostAhead bounds the bytes that a task is given ahead of asking for them.
@@ -66,6 +66,6 @@ func (t *task) read(ctx context.Context, r flow.Read, local bool, dst []byte) er
 		} else if t.run.stages[t.order.Task.Stage].AtData { // other stages don't press the disk
 			defer t.worker.Monitor.Begin(load.Read)(bytes)
 		}
-		return input.Read(table.Avoiding(ctx, t.order.Avoid), r.Box, dst)
+		return input.Read(replica.Avoiding(ctx, t.order.Avoid), r.Box, dst)
 	})
 }

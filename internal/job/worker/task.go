@@ -20,7 +20,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 	"github.com/kestrel-ridge/chirpdb/internal/job/tile"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 // task is the flow.Env of one attempt.
@@ -169,14 +169,14 @@ func (t *task) Store(ctx context.Context, result int, box signal.Box, data []byt
 		if err != nil {
 			return err
 		}
-		hints := table.Hints{
+		hints := replica.Hints{
 			Avoid: t.order.Avoid, Alone: t.run.stages[t.order.Task.Stage].Twins,
 			Local: func() func(int64) { return t.worker.Monitor.Begin(load.Write) },
 		}
 		if !hints.Alone {
 			defer t.worker.Monitor.Begin(load.Store)(int64(len(data)))
 		}
-		piece, err := t.worker.Store.WritePiece(ctx, t.run.Job, box, data, hints)
+		piece, err := t.worker.Store.Files.WritePiece(ctx, t.run.Job, box, data, hints)
 		piece.Gaps = gaps
 		t.report.Stored = append(t.report.Stored, Stored{result, piece})
 		return err

@@ -20,7 +20,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/job/tile"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/store"
 )
 
 const (
@@ -35,7 +35,7 @@ const (
 // Config is what a worker is made of.
 type Config struct {
 	Peers   *rpc.Peers
-	Store   *table.Store
+	Store   *store.Store
 	Monitor *load.Monitor
 	// Memory is the budget for running tasks and kept tiles together.
 	Memory    int64

@@ -32,7 +32,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/job/service"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/store"
 )
 
 // Config says how to run a node on this machine.
@@ -63,7 +64,7 @@ type services struct {
 	peers    *rpc.Peers
 	clock    *clock.Clock
 	users    *user.Registry
-	store    *table.Store
+	store    *store.Store
 	monitor  *load.Monitor
 	jobs     *service.Service
 	metrics  *metrics
@@ -183,13 +184,10 @@ func (n *node) work(ctx context.Context) (err error) {
 		return err
 	}
 	const ticksToRepair = 30
-	s.store, err = table.New(table.Config{
+	s.store = store.New(store.Config{Clock: s.clock, Config: replica.Config{
 		Node: n.ID, Dirs: n.disks.Dirs, Duplicates: n.disks.Duplicates,
-		Catalog: cat, Members: s.members, Peers: s.peers, Clock: s.clock, Pace: n.RepairAfter / ticksToRepair,
-	})
-	if err != nil {
-		return err
-	}
+		Catalog: cat, Members: s.members, Peers: s.peers, Pace: n.RepairAfter / ticksToRepair,
+	}})
 	disks := n.disks.Paths()
 	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels()})
 	picture := load.NewPicture(s.monitor, s.peers)
@@ -248,7 +246,7 @@ func (c Config) status() api.NodeStatus {
 
 func (s *services) status() api.NodeStatus {
 	status := s.Config.status()
-	status.Serving, status.Segments = true, s.store.Segments()
+	status.Serving, status.Segments = true, s.store.Files.Segments()
 	for _, other := range s.members.Nodes() {
 		if s.members.Live(other.ID) && !s.peers.Suspect(other.ID) {
 			status.Sees++

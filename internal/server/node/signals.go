@@ -15,7 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 )
 
 const (
@@ -98,7 +98,7 @@ func (s *services) putBatch(c *call) (any, error) {
 }
 
 // peek returns the version that a call names, which its caller may hold.
-func (s *services) peek(c *call) (*table.Snapshot, error) {
+func (s *services) peek(c *call) (*read.Snapshot, error) {
 	if c.flag("held") {
 		return s.store.PeekHeld(c.ctx, c.query.Get("name"))
 	}
@@ -124,7 +124,7 @@ func (s *services) listGaps(c *call) (any, error) {
 }
 
 // boxIn returns the box that a call names, which by default is the whole version.
-func boxIn(c *call, snapshot *table.Snapshot) signal.Box {
+func boxIn(c *call, snapshot *read.Snapshot) signal.Box {
 	box := signal.Box{
 		Stream: int(c.number("stream", 0)), From: c.number("from", 0), To: c.number("to", snapshot.Samples),
 		Stride: c.number("stride", 0), Offset: c.number("offset", 0), Run: c.number("run", 0),

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 )
 
 const (
@@ -93,7 +93,7 @@ func (d *dispatch) orphaned(i int, t task) bool {
 const lastResort = -1
 
 // run has the tasks done, and passes each answer to combine, in order.
-func (s *Scanner) run(ctx context.Context, snap *table.Snapshot, tasks []task, combine func(task, []float64)) error {
+func (s *Scanner) run(ctx context.Context, snap *read.Snapshot, tasks []task, combine func(task, []float64)) error {
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)

@@ -5,7 +5,7 @@ import (
 	"math"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 )
 
 // Stats describes the samples of one stream. As in PostgreSQL, a NaN spoils a
@@ -25,9 +25,13 @@ type Stats struct {
 }
 
 // Stats describes samples [from, to) of each stream. There must be some.
-func (s *Scanner) Stats(ctx context.Context, snap *table.Snapshot, from, to int64) ([]Stats, error) {
+func (s *Scanner) Stats(ctx context.Context, snap *read.Snapshot, from, to int64) ([]Stats, error) {
 	totals := make([]moments, snap.Streams())
-	err := s.run(ctx, snap, tasksOf(snap, from, to, task{}), func(t task, answer []float64) {
+	tasks, err := tasksOf(ctx, snap, from, to, task{})
+	if err != nil {
+		return nil, err
+	}
+	err = s.run(ctx, snap, tasks, func(t task, answer []float64) {
 		for i := range t.Box.Streams {
 			totals[t.Box.Stream+i].merge(*momentsIn(answer[i*momentsLen:]))
 		}

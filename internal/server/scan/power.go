@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 )
 
 // windowValues bounds the answers that are asked for at once. A longer result
@@ -23,16 +23,20 @@ type Bin struct {
 
 // Bins yields the power of samples [from, to) in bins of width samples. Only
 // the last may be shorter.
-func (s *Scanner) Bins(ctx context.Context, snap *table.Snapshot, from, to, width int64) iter.Seq2[Bin, error] {
+func (s *Scanner) Bins(ctx context.Context, snap *read.Snapshot, from, to, width int64) iter.Seq2[Bin, error] {
 	return func(yield func(Bin, error) bool) {
 		// A bin has a sum of power and one of weights for each polarisation of each channel.
 		pols := snap.PowerPols()
 		each := int64(2 * snap.NChan * pols)
 		bin := Bin{Power: make([]float64, snap.NChan), Weight: make([]float64, snap.NChan)}
 		for from < to {
-			tasks, end := window(snap, from, to, width)
+			tasks, end, err := window(ctx, snap, from, to, width)
+			if err != nil {
+				yield(Bin{}, err)
+				return
+			}
 			sums := make([]float64, (end-from+width-1)/width*each)
-			err := s.run(ctx, snap, tasks, func(t task, answer []float64) {
+			err = s.run(ctx, snap, tasks, func(t task, answer []float64) {
 				bins := t.bins()
 				for i := range t.Box.Streams {
 					if stream := t.Box.Stream + i; stream%snap.NPol < pols {
@@ -61,10 +65,12 @@ func (s *Scanner) Bins(ctx context.Context, snap *table.Snapshot, from, to, widt
 }
 
 // window returns the tasks of as many bins as fit in windowValues, and their end.
-func window(snap *table.Snapshot, from, to, width int64) (tasks []task, end int64) {
+func window(ctx context.Context, snap *read.Snapshot, from, to, width int64) (tasks []task, end int64, err error) {
 	for bins := min(windowValues/int64(snap.Streams()), (to-from)/width+1); ; bins /= 2 {
 		end = min(to, from+max(bins, 1)*width)
-		tasks = tasksOf(snap, from, end, task{Origin: from, Width: width})
+		if tasks, err = tasksOf(ctx, snap, from, end, task{Origin: from, Width: width}); err != nil {
+			return nil, 0, err
+		}
 		values := 0
 		for _, t := range tasks { // interleaved pieces each have a share of a bin
 			if values += t.answerLen(); values > 8*windowValues {
@@ -72,7 +78,7 @@ func window(snap *table.Snapshot, from, to, width int64) (tasks []task, end int6
 			}
 		}
 		if bins <= 1 || values <= 8*windowValues {
-			return tasks, end
+			return tasks, end, nil
 		}
 	}
 }

@@ -22,7 +22,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/store"
 )
 
 const (
@@ -35,7 +36,7 @@ const (
 
 // Scanner is one node's part in scans: its own, and other nodes'.
 type Scanner struct {
-	store *table.Store
+	store *store.Store
 	peers *rpc.Peers
 	live  func(node int) bool
 	// lanes bounds the tasks that this node works on at once.
@@ -43,7 +44,7 @@ type Scanner struct {
 }
 
 // New returns a scanner. live says which nodes are worth asking.
-func New(store *table.Store, peers *rpc.Peers, live func(node int) bool) *Scanner {
+func New(store *store.Store, peers *rpc.Peers, live func(node int) bool) *Scanner {
 	return &Scanner{store, peers, live, semaphore.NewWeighted(int64(width()))}
 }
 
@@ -56,24 +57,27 @@ func (s *Scanner) Routes(mux *http.ServeMux) { mux.HandleFunc("POST "+taskPath, 
 // task asks for the power in bins of Width samples that count from Origin, or,
 // without a Width, for each stream's moments.
 type task struct {
-	Signal table.Handle `json:"signal"`
-	Box    signal.Box   `json:"box"`
-	Origin int64        `json:"origin,omitempty"`
-	Width  int64        `json:"width,omitempty"`
+	Signal read.Handle `json:"signal"`
+	Box    signal.Box  `json:"box"`
+	Origin int64       `json:"origin,omitempty"`
+	Width  int64       `json:"width,omitempty"`
 
 	holders []int
 }
 
 // tasksOf cuts the samples [from, to) into copies of a task.
-func tasksOf(snap *table.Snapshot, from, to int64, model task) (tasks []task) {
+func tasksOf(ctx context.Context, snap *read.Snapshot, from, to int64, model task) (tasks []task, _ error) {
 	model.Signal = snap.Handle()
-	for _, piece := range snap.Pieces {
+	for piece, err := range snap.Pieces(ctx, from, to) {
+		if err != nil {
+			return nil, err
+		}
 		for model.Box = range snap.Parts(snap.SamplesIn(piece.Box).Clip(from, to), taskBytes) {
 			model.holders = []int{piece.Copies[0].Node, piece.Copies[1].Node}
 			tasks = append(tasks, model)
 		}
 	}
-	return tasks
+	return tasks, nil
 }
 
 // answerLen returns how many numbers answer the task.
@@ -86,7 +90,7 @@ func (t task) answerLen() int {
 
 func (s *Scanner) serve(w http.ResponseWriter, r *http.Request) {
 	var t task
-	var snap *table.Snapshot
+	var snap *read.Snapshot
 	var answer []float64
 	err := json.NewDecoder(r.Body).Decode(&t)
 	if err == nil {
@@ -104,7 +108,7 @@ func (s *Scanner) serve(w http.ResponseWriter, r *http.Request) {
 }
 
 // ask has a node do a task.
-func (s *Scanner) ask(ctx context.Context, node int, snap *table.Snapshot, t task) ([]float64, error) {
+func (s *Scanner) ask(ctx context.Context, node int, snap *read.Snapshot, t task) ([]float64, error) {
 	if node == s.peers.Self() {
 		return s.work(ctx, snap, t)
 	}
@@ -125,7 +129,7 @@ func (s *Scanner) ask(ctx context.Context, node int, snap *table.Snapshot, t tas
 }
 
 // work does a task here, reading from wherever the rows are.
-func (s *Scanner) work(ctx context.Context, snap *table.Snapshot, t task) ([]float64, error) {
+func (s *Scanner) work(ctx context.Context, snap *read.Snapshot, t task) ([]float64, error) {
 	if err := s.lanes.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -139,7 +143,7 @@ func (s *Scanner) work(ctx context.Context, snap *table.Snapshot, t task) ([]flo
 // plain is a value in one of the plain codings.
 type plain interface{ int8 | float32 }
 
-func reduce[T plain](ctx context.Context, snap *table.Snapshot, t task) ([]float64, error) {
+func reduce[T plain](ctx context.Context, snap *read.Snapshot, t task) ([]float64, error) {
 	buffer := memory.Get(readBytes)
 	defer buffer.Release()
 	answer := make([]float64, t.answerLen())

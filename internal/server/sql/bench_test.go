@@ -11,7 +11,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/store"
 )
 
 // BenchmarkMillionVersions times statements, from their text to their last row,
@@ -19,10 +20,9 @@ import (
 // It writes the records itself, since a million jobs would take hours.
 func BenchmarkMillionVersions(b *testing.B) {
 	members := membertest.New(b, 2, 1)
-	store, err := table.New(table.Config{
+	signals := store.New(store.Config{Config: replica.Config{
 		Dirs: map[int]string{0: b.TempDir()}, Catalog: members.Catalogs[0], Members: members.Views[0], Peers: rpctest.New(b, 2)[0].Peers,
-	})
-	must(b, err)
+	}})
 	var ops []catalog.Op
 	add := func(name string, versions int64) {
 		ops = append(ops, catalog.PutJSON("table/name/"+name, map[string]int64{"latest": versions, "last": versions}))
@@ -30,7 +30,7 @@ func BenchmarkMillionVersions(b *testing.B) {
 			ops = append(ops, catalog.PutJSON(fmt.Sprintf("table/version/%s %012d", name, v+1), struct {
 				Format int `json:"format"`
 				api.Signal
-			}{1, api.Signal{Name: name, Version: v + 1, Owner: "admin", Meta: recording}}))
+			}{2, api.Signal{Name: name, Version: v + 1, Owner: "admin", Meta: recording}}))
 			if len(ops) >= 2000 || name == "long" && v+1 == versions {
 				_, err := members.Catalogs[0].Commit(b.Context(), nil, ops...)
 				must(b, err)
@@ -43,7 +43,7 @@ func BenchmarkMillionVersions(b *testing.B) {
 	}
 	add("long", 500_000)
 
-	session := sql.New(sql.Config{Store: store}).Open(api.Caller{Name: "admin"}, nil)
+	session := sql.New(sql.Config{Store: signals}).Open(api.Caller{Name: "admin"}, nil)
 	for _, query := range []struct {
 		text string
 		rows int64

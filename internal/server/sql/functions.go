@@ -8,14 +8,15 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/server/scan"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 var signalArg = pg.Column{Name: "signal", Type: pg.Text}
 
 // extent is the samples [from, to) of a version.
 type extent struct {
-	*table.Snapshot
+	*read.Snapshot
 	from, to int64
 }
 
@@ -45,7 +46,7 @@ func rangeFunction[T any](name string, args []pg.Column, cs columns[T], read fun
 }
 
 // streamColumns say which stream of which signal a row is about.
-func streamColumns[T any](stream func(T) (*table.Snapshot, int)) columns[T] {
+func streamColumns[T any](stream func(T) (*read.Snapshot, int)) columns[T] {
 	return columns[T]{
 		integer("channel", func(item T) int { snap, s := stream(item); return s / snap.NPol }),
 		integer("pol", func(item T) int { snap, s := stream(item); return s % snap.NPol }),
@@ -54,8 +55,8 @@ func streamColumns[T any](stream func(T) (*table.Snapshot, int)) columns[T] {
 
 func rowsFunction() *view {
 	type row struct {
-		snap   *table.Snapshot
-		piece  *table.Piece
+		snap   *read.Snapshot
+		piece  *replica.Piece
 		stream int
 	}
 	return newView(query.Table{Name: "signal_rows", Args: []pg.Column{signalArg}, Required: 1}, columns[row]{
@@ -64,7 +65,7 @@ func rowsFunction() *view {
 		integer("mirror_segment_id", func(r row) int { return r.piece.Copies[1].Segment }),
 		integer("mirror_node_id", func(r row) int { return r.piece.Copies[1].Node }),
 		integer("version", func(r row) int64 { return r.snap.Version }),
-	}.and(streamColumns(func(r row) (*table.Snapshot, int) { return r.snap, r.stream }).
+	}.and(streamColumns(func(r row) (*read.Snapshot, int) { return r.snap, r.stream }).
 		unless(func(r row) bool { return r.stream >= r.snap.Streams() })...).and(
 		integer("first_sample", func(r row) int64 { return r.piece.Box.Sample(0) }),
 		integer("samples", func(r row) int64 { return r.piece.Box.Len() }),
@@ -76,9 +77,12 @@ func rowsFunction() *view {
 		if err != nil {
 			return err
 		}
-		for i, piece := range snap.Pieces {
+		for piece, err := range snap.Pieces(r.ctx, 0, snap.Samples) {
+			if err != nil {
+				return err
+			}
 			for s := range piece.Box.Streams {
-				if !each(row{snap, &snap.Pieces[i], piece.Box.Stream + s}) {
+				if !each(row{snap, &piece, piece.Box.Stream + s}) {
 					return nil
 				}
 			}
@@ -92,7 +96,7 @@ const samplesAtOnce = 1 << 16
 
 func samplesFunction() *view {
 	type sample struct {
-		snap   *table.Snapshot
+		snap   *read.Snapshot
 		index  int64
 		stream int
 		re, im float64
@@ -102,7 +106,7 @@ func samplesFunction() *view {
 	return rangeFunction("samples", nil, columns[sample]{
 		integer("sample", func(s sample) int64 { return s.index }),
 		float("time", func(s sample) float64 { return float64(s.index) / s.snap.Rate }).unless(isBin),
-	}.and(streamColumns(func(s sample) (*table.Snapshot, int) { return s.snap, s.stream })...).and(
+	}.and(streamColumns(func(s sample) (*read.Snapshot, int) { return s.snap, s.stream })...).and(
 		float("re", func(s sample) float64 { return s.re }),
 		float("im", func(s sample) float64 { return s.im }),
 		float("power", func(s sample) float64 { return scan.Power(s.snap.Meta, s.re, s.im) }).unless(func(s sample) bool { return !scan.Valid(s.weight) }),
@@ -141,11 +145,11 @@ func samplesFunction() *view {
 
 func statsFunction() *view {
 	type stats struct {
-		snap   *table.Snapshot
+		snap   *read.Snapshot
 		stream int
 		scan.Stats
 	}
-	return rangeFunction("stats", nil, streamColumns(func(s stats) (*table.Snapshot, int) { return s.snap, s.stream }).and(
+	return rangeFunction("stats", nil, streamColumns(func(s stats) (*read.Snapshot, int) { return s.snap, s.stream }).and(
 		float("freq_mhz", func(s stats) float64 { return s.snap.ChannelFreq(s.stream / s.snap.NPol) }),
 		integer("samples", func(s stats) int64 { return s.Samples }),
 	).and(columns[stats]{
@@ -173,7 +177,7 @@ func statsFunction() *view {
 
 func powerFunction() *view {
 	type cell struct {
-		snap         *table.Snapshot
+		snap         *read.Snapshot
 		bin, channel int
 		scan.Bin
 	}

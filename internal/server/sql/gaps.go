@@ -5,16 +5,16 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 )
 
 func gapsFunction() *view {
 	type gap struct {
 		signal.Gap
-		snap   *table.Snapshot
+		snap   *read.Snapshot
 		stream int
 	}
-	return rangeFunction("gaps", nil, streamColumns(func(g gap) (*table.Snapshot, int) { return g.snap, g.stream }).and(
+	return rangeFunction("gaps", nil, streamColumns(func(g gap) (*read.Snapshot, int) { return g.snap, g.stream }).and(
 		integer("sample", func(g gap) int64 { return g.From }),
 		integer("samples", func(g gap) int64 { return g.To - g.From }),
 		float("time", func(g gap) float64 { return g.snap.SecondsBefore(g.From) }),

@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 )
 
 // view is a table with the function that reads it.
@@ -62,11 +62,11 @@ type reader struct {
 	ctx context.Context
 	// latest is nil if the statement has only one table, and so nothing to agree with.
 	latest map[string]int64
-	open   map[signal.Ref]*table.Snapshot
+	open   map[signal.Ref]*read.Snapshot
 }
 
 func newReader(ctx context.Context, s *Service, severalTables bool) *reader {
-	r := &reader{Service: s, ctx: ctx, open: map[signal.Ref]*table.Snapshot{}}
+	r := &reader{Service: s, ctx: ctx, open: map[signal.Ref]*read.Snapshot{}}
 	if severalTables {
 		r.latest = map[string]int64{}
 	}
@@ -91,7 +91,7 @@ func (r *reader) fix(ref signal.Ref) {
 }
 
 // snapshot returns the version that NAME or NAME@VERSION means in this statement.
-func (r *reader) snapshot(text string) (*table.Snapshot, error) {
+func (r *reader) snapshot(text string) (*read.Snapshot, error) {
 	asked, err := signal.ParseRef(text)
 	if err != nil {
 		return nil, err

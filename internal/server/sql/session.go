@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // Database is the name of the one database.
@@ -60,7 +60,7 @@ type Session struct {
 type block struct {
 	state           byte
 	readOnly, wrote bool
-	drops           []table.Doomed
+	drops           []version.Doomed
 }
 
 // Open starts a session.
@@ -90,7 +90,9 @@ func (s *Session) Sync(ctx context.Context) error {
 
 func (s *Session) commit(ctx context.Context) error {
 	drops := s.block.drops
-	s.block = block{state: idle}
+	if s.block = (block{state: idle}); len(drops) == 0 {
+		return nil
+	}
 	return doubted(ctx, s.Store.DropTogether(ctx, s.caller, drops), "its drops may or may not have been made: look in the view versions")
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/server/scan"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/table"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/store"
 )
 
 // maxQueryTime bounds a SELECT, whatever statement_timeout says.
@@ -20,7 +20,7 @@ const maxQueryTime = 10 * time.Minute
 
 // Config is what statements act on.
 type Config struct {
-	Store   *table.Store
+	Store   *store.Store
 	Jobs    *service.Service
 	Scanner *scan.Scanner
 	Nodes   func() []api.Node

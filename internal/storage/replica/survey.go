@@ -179,3 +179,8 @@ func Assess(ref signal.Ref, pieces []Piece, found [][]Condition) api.AtRisk {
 	slices.Sort(risk.Nodes)
 	return risk
 }
+
+// AllGone reports whether no copy of a piece is left, not even on a node that may return.
+func AllGone(found []Condition) bool {
+	return !slices.ContainsFunc(found, func(c Condition) bool { return c != Gone })
+}

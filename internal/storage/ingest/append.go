@@ -1,0 +1,138 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// resumableAs refuses the same source when it is now described differently.
+func resumableAs(v *version.Record, r api.IngestRequest) error {
+	differs := difference(v.Meta, r.Meta)
+	in := v.Ingest
+	moved := v.Start != r.Meta.Start
+	if in.Scan > 0 {
+		moved = !followsOn(r.Meta, v.Start.AddSamples(in.Base, v.Rate))
+	}
+	if differs == "" && (in.Total != r.Meta.Samples || moved) {
+		differs = "length or start time"
+	}
+	if !r.Append && !maps.Equal(v.Header, r.Meta.Header) {
+		differs = "header"
+	}
+	if was := in.Asked; cmp.Or(r.Key, was.Key) != was.Key || cmp.Or(r.Mirrors, was.Mirrors) != was.Mirrors ||
+		len(r.OnSegments) > 0 && !slices.Equal(r.OnSegments, was.OnSegments) {
+		differs = "distribution"
+	}
+	if differs != "" {
+		return errs.Exists.Errorf("%s has this source already, with another %s: drop it, or choose another name", v.Ref(), differs)
+	}
+	if !v.Open && v.Samples-in.Base < in.Total {
+		return cutShort(v)
+	}
+	return nil
+}
+
+// difference names a way in which two signals are not of one kind.
+func difference(a, b signal.Meta) string {
+	switch {
+	case a.Kind != b.Kind || a.Bins != b.Bins:
+		return "kind"
+	case a.Coding.Bits != b.Coding.Bits || a.Coding.Complex != b.Coding.Complex || !slices.Equal(a.Coding.Levels, b.Coding.Levels):
+		return "sample coding"
+	case a.NChan != b.NChan || a.NPol != b.NPol:
+		return "number of channels or polarisations"
+	case a.FreqMHz != b.FreqMHz || a.BWMHz != b.BWMHz:
+		return "frequency or bandwidth"
+	case a.Rate != b.Rate:
+		return "sample rate"
+	case *cmp.Or(a.Dedispersed, new(signal.Dedispersion)) != *cmp.Or(b.Dedispersed, new(signal.Dedispersion)):
+		return "dedispersion"
+	}
+	return ""
+}
+
+// followsOn reports whether samples start within half a sample of end, or don't say when.
+func followsOn(m signal.Meta, end signal.Time) bool {
+	return m.Start == (signal.Time{}) || math.Abs(m.Start.Sub(end)) <= max(0.5/m.Rate, 1e-12)
+}
+
+// missingBefore returns how many samples were lost between a version's end and the start of new ones.
+func missingBefore(v *version.Record, m signal.Meta) (int64, error) {
+	// A gap is stored as zeros. One far longer than the recording is a wrong time, or another observation.
+	const leastBytes, ratio = 64 << 20, 10
+	end := v.Start.AddSamples(v.Samples, v.Rate)
+	if followsOn(m, end) {
+		return 0, nil
+	}
+	late := m.Start.Sub(end)
+	most := float64(8*leastBytes/(v.Coding.SampleBits()*int64(v.Streams())) + ratio*(v.Samples+m.Samples))
+	switch {
+	case late < 0:
+		return 0, errs.Invalid.Errorf("%s ends at %s but the new samples start at %s, %g s earlier: if they are not stored already, ingest them under another name", v.Ref(), end, m.Start, -late)
+	case late*v.Rate > most:
+		return 0, errs.Invalid.Errorf("%s ends at %s but the new samples start at %s, %g s later, and a gap here may last %.3g s at most: ingest them under another name", v.Ref(), end, m.Start, late, most/v.Rate)
+	}
+	return int64(math.Round(late * v.Rate)), nil
+}
+
+// follow makes v the continuation of base. The two share base's files.
+// If the new samples start later than base ends, v.Ingest.Base lies beyond v.Samples.
+func follow(v, base *version.Record, r api.IngestRequest, roster *replica.Roster) error {
+	if base.Ingest == nil {
+		return errs.Invalid.Errorf("%s is the result of a job, and can't be appended to: choose another name", base.Ref())
+	}
+	if differs := difference(base.Meta, r.Meta); differs != "" {
+		return errs.Invalid.Errorf("the new samples have another %s than %s: ingest them under another name", differs, base.Ref())
+	}
+	missing, err := missingBefore(base, r.Meta)
+	if err != nil {
+		return err
+	}
+	v.Meta, v.Key, v.Mirrors = base.Meta, cmp.Or(v.Key, base.Key), cmp.Or(v.Mirrors, base.Mirrors)
+	if len(v.OnSegments) == 0 {
+		// Segments that have been drained since are left out. If all have, the new rows go anywhere.
+		v.OnSegments = slices.DeleteFunc(slices.Clone(base.OnSegments), func(id int) bool { _, ok := roster.Site(id); return !ok })
+	}
+	v.Ingest.Scan, v.Ingest.Base, v.Ingest.Blocks = base.Ingest.Scan+1, base.Samples+missing, int(base.Root.Pieces)
+	return nil
+}
+
+// bridge fills the gap before an append's first sample, and returns the tree with that. The gap counts as a scan of its own.
+func (in *Ingester) bridge(ctx context.Context, w *version.Mover, v *version.Record, tree []manifest.Child) ([]manifest.Child, error) {
+	const writesAtOnce = 16
+	if err := w.Continue(in.versions.Opener(ctx, segment.Interactive, w.Groups), tree); err != nil {
+		return nil, err
+	}
+	scan, step := v.Ingest, batchSamples(v.Meta)
+	zeros := make([]byte, int64(v.Streams())*v.Coding.Bytes(step))
+	placer := placement.New(in.versions.Files.Roster(), v.Signal)
+	for v.Samples < scan.Base {
+		var parts []placement.Placed
+		for ; v.Samples < scan.Base && len(parts) < writesAtOnce; scan.Blocks++ {
+			gap := signal.Gap{Streams: v.Streams(), From: v.Samples, To: min(v.Samples+step, scan.Base)}
+			whole := replica.Piece{Box: gap.Box(), Size: int64(v.Streams()) * v.Coding.Bytes(gap.To-gap.From), Gaps: []signal.Gap{gap}, Scan: scan.Scan}
+			parts, v.Samples = append(parts, placer.Place(whole, scan.Blocks)...), gap.To
+		}
+		pieces, err := in.writeParts(ctx, w.Owner, parts, func(part replica.Piece) []byte { return zeros[:part.Size] })
+		if err == nil {
+			err = w.Add(pieces...)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	scan.Scan++
+	return w.Flush()
+}

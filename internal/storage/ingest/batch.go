@@ -1,0 +1,94 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// A batch's record goes in the catalog, and repeats a gap for each piece that it touches.
+const (
+	maxGaps      = 1 << 14
+	maxSplitGaps = 2 * maxGaps
+)
+
+// describe checks a batch, and returns it as one piece in the signal's numbering.
+func describe(v *version.Record, b api.Batch) (replica.Piece, error) {
+	in := v.Ingest
+	if b.Again != nil {
+		if b.Again.Base < 0 || b.Again.From < 0 || max(b.Again.Base, b.Again.From) > maxSamples || b.Samples < 1 || b.Samples > batchSamples(signal.Meta{NChan: v.NChan, NPol: v.NPol, Coding: v.Coding, Samples: maxSamples}) {
+			return replica.Piece{}, errs.Invalid.Errorf("%d samples from %+v are not a stretch of %s", b.Samples, *b.Again, v.Ref())
+		}
+		return pieceOf(v, b, b.Again.Base, b.Again.From)
+	}
+	if b.Index < 0 || b.Index > maxSamples/in.BatchSamples || b.Samples < 1 || b.Samples > in.BatchSamples {
+		return replica.Piece{}, errs.Invalid.Errorf("batch %d of %d samples doesn't suit %s, whose batches count from 0 and have %d", b.Index, b.Samples, v.Ref(), in.BatchSamples)
+	}
+	from := b.Index * in.BatchSamples
+	if due := min(in.BatchSamples, in.Total-from); in.Total > 0 && b.Samples != due {
+		return replica.Piece{}, errs.Invalid.Errorf("batch %d of %s should have %d samples, not %d", b.Index, v.Ref(), max(0, due), b.Samples)
+	}
+	return pieceOf(v, b, in.Base, from)
+}
+
+// pieceOf places a batch that starts at sample from of a source, which starts at sample base of the signal.
+func pieceOf(v *version.Record, b api.Batch, base, from int64) (replica.Piece, error) {
+	if len(b.Gaps) > maxGaps {
+		return replica.Piece{}, errs.Invalid.Errorf("batch %d has %d gaps, and at most %d can be kept", b.Index, len(b.Gaps), maxGaps)
+	}
+	p := replica.Piece{Box: v.Range(base+from, base+from+b.Samples), Size: int64(v.Streams()) * v.Coding.Bytes(b.Samples), Scan: v.Ingest.Scan}
+	for _, g := range b.Gaps {
+		if g.Inherited || g.Swept || g.Weighed || g.Stream < 0 || g.Streams < 1 || g.Streams > v.Streams()-g.Stream || g.From < from || g.To <= g.From || g.To > from+b.Samples {
+			return replica.Piece{}, errs.Invalid.Errorf("gap %+v is not within batch %d", g, b.Index)
+		}
+		g.From, g.To = g.From+base, g.To+base
+		p.Gaps = append(p.Gaps, g)
+	}
+	return p, nil
+}
+
+// PutBatch stores one batch, whose samples are the whole of body. Once it
+// returns nil, the batch is synced on two nodes and recorded in the catalog.
+// Sending a batch again does nothing, unless it differs, which is refused.
+func (in *Ingester) PutBatch(ctx context.Context, caller api.Caller, b api.Batch, body io.Reader) error {
+	s := in.versions
+	state, err := in.state(ctx, caller, b.Ref, true)
+	if err != nil {
+		return err
+	}
+	whole, err := describe(&state.Record, b)
+	if err != nil {
+		return err
+	}
+	return s.Files.WithBatchBuffer(ctx, whole.Size, func(data []byte) error {
+		if n, err := io.ReadFull(body, data); errors.Is(err, errs.Unavailable) {
+			return err // the connection failed, and so the batch is worth sending again
+		} else if err != nil {
+			return errs.Invalid.Errorf("batch %d ended after %d of its %d bytes: send it again", b.Index, n, len(data))
+		}
+		if n, _ := io.ReadFull(body, make([]byte, 1)); n > 0 {
+			return errs.Invalid.Errorf("batch %d has more than the %d bytes of its %d samples", b.Index, len(data), b.Samples)
+		}
+		batch := &saving{Batch: b, whole: whole, data: data}
+		if b.Again != nil {
+			return s.MakeRoom(ctx, in.heal(ctx, batch), whole.Size)
+		}
+		err := version.UntilSettled(ctx, func() error { return in.save(ctx, caller, batch) })
+		return s.MakeRoom(ctx, err, whole.Size*batchesFrom(&state.Record, b.Index))
+	})
+}
+
+// batchesFrom returns how many batches are due from one on. Of a pipe's, it is a guess.
+func batchesFrom(v *version.Record, index int64) int64 {
+	const ofPipe = 128
+	if v.Ingest.Total == 0 {
+		return ofPipe
+	}
+	return (v.Ingest.Total-1)/v.Ingest.BatchSamples + 1 - index
+}

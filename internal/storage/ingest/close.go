@@ -1,0 +1,112 @@
+package ingest
+
+import (
+	"context"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// CloseIngest turns an open ingest whose batches are all saved into a version,
+// or with r.Prefix one whose first batches are.
+func (in *Ingester) CloseIngest(ctx context.Context, caller api.Caller, r api.CloseIngest) (info api.Closed, err error) {
+	s := in.versions
+	if r.Version == 0 {
+		latest, err := s.Describe(ctx, r.Ref)
+		if err != nil {
+			return info, err
+		}
+		r.Ref = latest.Ref()
+	}
+	var v *version.Version
+	defer in.states.Remove(r.Ref)
+	err = version.UntilSettled(ctx, func() error {
+		state, err := in.state(ctx, caller, r.Ref, false)
+		if err != nil {
+			return err
+		}
+		// Each batch rewrites the live key, so none can slip in after this read.
+		live, err := s.Catalog.Get(ctx, version.LiveKey(state.Ingest.Writer))
+		if err != nil {
+			return err
+		}
+		if v, err = s.Load(ctx, r.Ref); err != nil {
+			return err
+		}
+		if v.Open && (live.Rev == 0 || v.Dropped) {
+			in.states.Remove(r.Ref)
+			return version.ErrRaced
+		}
+		if info.Discarded, err = canClose(v, r); err != nil || !v.Open {
+			return err
+		}
+		return in.close(ctx, v, live.Same())
+	})
+	if err != nil {
+		return info, s.MakeRoom(ctx, err, 1)
+	}
+	info.SignalInfo, err = in.reader.Of(v, segment.Interactive).Info(ctx)
+	return info, err
+}
+
+// canClose returns how many saved samples of each stream closing would discard.
+func canClose(v *version.Version, r api.CloseIngest) (discarded int64, err error) {
+	unbroken, end := v.Unbroken()
+	for _, b := range v.Tail[len(unbroken):] {
+		discarded += b.Pieces[0].Box.Len()
+	}
+	saved := end - v.Ingest.Base
+	switch {
+	case r.Prefix && saved == 0:
+		return 0, errs.Invalid.Errorf("the first batch of %s was never saved, so there is nothing to keep: run the same ingest again, or drop it", v.Ref())
+	case r.Prefix:
+		return discarded, nil
+	case r.Samples <= 0:
+		return 0, errs.Invalid.Errorf("no samples were sent for %s: send some, or drop it", v.Ref())
+	case v.Ingest.Total > 0 && r.Samples != v.Ingest.Total:
+		return 0, errs.Invalid.Errorf("%s was begun with %d samples, and can't be closed with %d", v.Ref(), v.Ingest.Total, r.Samples)
+	case saved < r.Samples && !v.Open:
+		return 0, cutShort(&v.Record)
+	case saved < r.Samples:
+		return 0, errs.Invalid.Errorf("only the first %d of %d samples of %s are saved: run the same ingest again to send the rest", saved, r.Samples, v.Ref())
+	case saved > r.Samples || discarded > 0:
+		return 0, errs.Invalid.Errorf("%s holds batches beyond its first %d samples, so it can't be closed there", v.Ref(), r.Samples)
+	}
+	return 0, nil
+}
+
+// close commits an open ingest's unbroken prefix, and leaves v as the closed version.
+func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.Cond) error {
+	s := in.versions
+	h, err := s.Head(ctx, v.Name)
+	if err != nil {
+		return err
+	}
+	batches, end := v.Unbroken()
+	b, err := in.build(ctx, v, batches)
+	if err != nil {
+		return err
+	}
+	conds := []catalog.Cond{v.Same, h.Same, live, v.Held.Same, version.InEpoch(v.Groups)}
+	v.Samples, v.Open, h.Open = end, false, false
+	if err := v.Finish(b); err != nil {
+		return err
+	}
+	held, owner := v.Held, v.Ingest.Writer
+	held.Tree, held.Open, held.Trimmed = []manifest.Child{v.Root}, false, len(batches) < len(v.Tail)
+	v.Held, v.Tail = nil, nil
+	ops := []catalog.Op{v.Put(), h.Put(), held.Put(), catalog.DeletePrefix(version.TailOf(owner)), catalog.Delete(live.Key)}
+	if held.Trimmed {
+		ops = append(ops, version.SweepNotice([]uint64{owner}))
+	}
+	return s.Commit(ctx, conds, ops...)
+}
+
+// cutShort is the error for samples that come after an ingest was closed at its prefix.
+func cutShort(v *version.Record) error {
+	return errs.Exists.Errorf("%s was closed after %d samples of this source, and takes no more: ingest it under another name, or drop that version first", v.Ref(), v.Samples-v.Ingest.Base)
+}

@@ -1,0 +1,169 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// stretches groups the pieces that start in [base, end) by their first sample, counted
+// from base, and marks for resending those with a piece that has no copy left.
+func (in *Ingester) stretches(ctx context.Context, v *version.Version, base, end int64, d replica.Depth) (all []api.Stretch, _ error) {
+	var sum uint64
+	for listed, err := range manifest.Chunks(v.All().During(in.versions.Opener(ctx, segment.Interactive, v.Groups), base, end), version.Chunk) {
+		if err != nil {
+			return nil, err
+		}
+		found, err := in.versions.Files.Survey(ctx, v.Groups.LocateAll(listed), d, replica.EveryNode)
+		if err != nil {
+			return nil, err
+		}
+		for i, p := range listed {
+			if from := p.Box.From - base; len(all) == 0 || all[len(all)-1].From != from {
+				all, sum = append(all, api.Stretch{From: from, To: p.Box.To - base}), 0
+			}
+			last := &all[len(all)-1]
+			sum += p.Sum
+			last.Checksum, last.Resend = fmt.Sprintf("%016x", sum), last.Resend || replica.AllGone(found[i])
+		}
+	}
+	return all, nil
+}
+
+// offerHealing takes an ingest that was refused. A recording that comes back from an archive has a new
+// fingerprint, so if a scan with the source's description has lost pieces, it asks for all of that scan.
+func (in *Ingester) offerHealing(ctx context.Context, caller api.Caller, r api.IngestRequest, refusal error) (api.Ingest, error) {
+	v, err := in.versions.Resolve(ctx, r.Name)
+	if err != nil || v.Ingest == nil || !caller.Owns(v.Owner) || difference(v.Meta, r.Meta) != "" {
+		return api.Ingest{}, refusal
+	}
+	scans, err := in.scansLike(ctx, v, r.Meta)
+	if err != nil {
+		return api.Ingest{}, refusal
+	}
+	for _, base := range scans {
+		stored, err := in.stretches(ctx, v, base, base+r.Meta.Samples, replica.ByReread)
+		if err != nil {
+			return api.Ingest{}, err
+		}
+		if !slices.ContainsFunc(stored, func(st api.Stretch) bool { return st.Resend }) {
+			continue
+		}
+		for i := range stored {
+			stored[i].Resend = true
+		}
+		return api.Ingest{Ref: v.Ref(), BatchSamples: stored[0].To, Saved: []int64{}, Closed: true, Route: []int{in.versions.Node}, Base: base, Stored: stored}, nil
+	}
+	return api.Ingest{}, refusal
+}
+
+// scansLike returns the first samples of the finished scans that have a source's length and start time.
+func (in *Ingester) scansLike(ctx context.Context, v *version.Version, m signal.Meta) (bases []int64, _ error) {
+	from, to := int64(0), v.Samples
+	if m.Start != (signal.Time{}) { // then only one scan can match
+		at := int64(math.Round(m.Start.Sub(v.Start) * v.Rate))
+		from, to = at-2, min(to, at+m.Samples+2)
+	}
+	scan, base, end := -1, int64(0), int64(0)
+	consider := func() {
+		if scan >= 0 && end-base == m.Samples && followsOn(m, v.Start.AddSamples(base, v.Rate)) {
+			bases = append(bases, base)
+		}
+	}
+	for p, err := range v.All().During(in.versions.Opener(ctx, segment.Interactive, v.Groups), from, to) {
+		if err != nil {
+			return nil, err
+		}
+		if p.Scan != scan {
+			consider()
+			scan, base = p.Scan, p.Box.From
+		}
+		end = p.Box.To
+	}
+	consider()
+	return bases, nil
+}
+
+// heal compares samples with what a version holds there, and stores again any piece that has no copy left.
+// The files keep their names, so that mends every version that shares them. Other versions of the name
+// may have the same rows in files of their own, and are mended too.
+func (in *Ingester) heal(ctx context.Context, b *saving) error {
+	s := in.versions
+	v, err := s.Load(ctx, b.Ref)
+	if err != nil {
+		return err
+	}
+	if err := in.compare(ctx, v, b); err != nil {
+		return err
+	}
+	seen := map[segment.Name]bool{}
+	if err := in.healVersion(ctx, v, b, seen); err != nil {
+		return err
+	}
+	for r, err := range s.Records(ctx, b.Name) {
+		if err != nil {
+			return err
+		}
+		if other, err := s.Load(ctx, r.Ref()); err == nil && r.Ingest != nil && r.Streams() == v.Streams() {
+			_ = in.healVersion(ctx, other, b, seen) // a fault in another version must not stop this one's healing
+		}
+	}
+	return nil
+}
+
+func (in *Ingester) healVersion(ctx context.Context, v *version.Version, b *saving, seen map[segment.Name]bool) error {
+	pieces, err := in.piecesAt(ctx, v, b.whole.Box.From)
+	if err != nil {
+		return err
+	}
+	for _, p := range pieces {
+		name := p.Copies[0].File
+		if seen[name] || p.RowSize() != b.whole.RowSize() || p.SumOf(b.rows(p)) != p.Sum {
+			continue
+		}
+		seen[name] = true
+		found, err := in.versions.Files.Survey(ctx, []replica.Piece{v.Groups.Locate(p)}, replica.ByReread, replica.EveryNode)
+		if err == nil && replica.AllGone(found[0]) {
+			err = version.UntilSettled(ctx, func() error { return in.rewrite(ctx, p, b.rows(p)) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rewrite writes both copies of a piece again, after giving its group new homes if the old ones have gone.
+func (in *Ingester) rewrite(ctx context.Context, p replica.Piece, data []byte) error {
+	s := in.versions
+	groups, err := s.Groups(ctx)
+	if err != nil {
+		return err
+	}
+	g := placement.GroupOf(p)
+	place := groups.Of(g)
+	homes, ok := s.Rehouse(place.Homes, place.Homes)
+	if !ok {
+		return errs.Unavailable.Errorf("there are not two nodes to store the lost rows on: start more nodes")
+	}
+	if homes != place.Homes {
+		return cmp.Or(s.SetPlace(ctx, g, placement.Place{Homes: homes, Former: &place.Homes, Rev: place.Rev}), version.ErrRaced)
+	}
+	for _, c := range groups.Locate(p).Copies {
+		if err := s.Files.Overwrite(ctx, c, data); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,207 @@
+// Package ingest takes a recording's batches, and closes it as a version.
+//
+// A batch is acknowledged once its files are synced on two nodes and its record is in the catalog.
+// Every few hundred batches are folded into a leaf of the manifest, and closing writes the top page.
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/astro/format"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// Ingester is one node's part in ingests. Any node can take any batch.
+type Ingester struct {
+	versions *version.Store
+	reader   *read.Reader
+	states   *lru.Cache[signal.Ref, *version.Version] // without their tails
+}
+
+// New returns a node's Ingester.
+func New(versions *version.Store) *Ingester {
+	states, _ := lru.New[signal.Ref, *version.Version](256) // only a size below 1 is refused
+	return &Ingester{versions, read.New(versions), states}
+}
+
+// Limits on what is ingested.
+const (
+	maxStreams     = 1 << 20
+	maxSamples     = 1 << 50
+	maxSourceBytes = 128
+	maxHeaderBytes = 64 << 10
+)
+
+// batchSamples returns a power of two that makes a batch about 8 MiB: less for a short source, so that
+// it still spreads, and up to 64 MiB for a long one, so that it makes fewer files, or if rows would be tiny.
+func batchSamples(m signal.Meta) int64 {
+	const usual, least, most, leastRow = 8 << 20, 256 << 10, 64 << 20, 16 << 10
+	const leastBatches, leastLarge = 64, 4096
+	perEight := int64(m.Streams()) * m.Coding.Bytes(8)
+	size := int64(usual)
+	if total := min(m.Samples/8, most*leastLarge/perEight+1) * perEight; m.Samples > 0 {
+		size = max(least, min(usual, total/leastBatches), total/leastLarge)
+	}
+	size = min(max(size, int64(m.Streams())*leastRow), most)
+	return 8 << (bits.Len64(uint64(max(1, size/perEight))) - 1)
+}
+
+func checkIngest(r api.IngestRequest) error {
+	m, c := r.Meta, r.Meta.Coding
+	header := 0
+	for key, value := range m.Header {
+		header += len(key) + len(value)
+	}
+	finite := func(x float64) bool { return !math.IsNaN(x - x) }
+	switch {
+	case r.Source == "" || len(r.Source) > maxSourceBytes:
+		return errs.Invalid.Errorf("an ingest needs a fingerprint of its source, of 1 to %d bytes", maxSourceBytes)
+	case !slices.Contains([]signal.Kind{signal.Voltage, signal.Spectrum, signal.Filterbank, signal.Profile}, m.Kind):
+		return errs.Invalid.Errorf("%.40q is not a kind of signal: use voltage, spectrum, filterbank or profile", m.Kind)
+	case m.NChan < 1 || m.NPol < 1 || m.NChan > maxStreams/m.NPol:
+		return errs.Invalid.Errorf("%d channels of %d polarisations are not 1 to %d streams", m.NChan, m.NPol, maxStreams)
+	case m.Samples < 0 || m.Samples > maxSamples/int64(m.Streams()):
+		return errs.Invalid.Errorf("%d samples in each of %d streams are not 0 to 2^50 in all", m.Samples, m.Streams())
+	case !slices.Contains([]int{1, 2, 4, 8, 16, 32}, c.Bits):
+		return errs.Invalid.Errorf("values of %d bits can't be stored: use 1, 2, 4, 8, 16 or 32", c.Bits)
+	case c.Levels != nil && (c.Bits > 8 || len(c.Levels) != 1<<c.Bits):
+		return errs.Invalid.Errorf("%d levels don't suit values of %d bits", len(c.Levels), c.Bits)
+	case !finite(m.FreqMHz) || !finite(m.BWMHz) || !finite(m.Rate) || m.Rate <= 0:
+		return errs.Invalid.Errorf("the frequency (%g MHz) and bandwidth (%g MHz) must be finite, and the sample rate (%g Hz) positive", m.FreqMHz, m.BWMHz, m.Rate)
+	case header > maxHeaderBytes:
+		return errs.Invalid.Errorf("the header has %d bytes, and at most %d can be kept", header, maxHeaderBytes)
+	}
+	return signal.CheckName(r.Name)
+}
+
+// BeginIngest opens a version for batches, or finds the one that the same source
+// opened before.
+func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.IngestRequest) (api.Ingest, error) {
+	if err := cmp.Or(checkIngest(r), format.TakeDedispersion(&r.Meta)); err != nil {
+		return api.Ingest{}, err
+	}
+	var v *version.Version
+	err := version.UntilSettled(ctx, func() (err error) {
+		v, err = in.begin(ctx, caller, r)
+		return err
+	})
+	if last, ok := errors.AsType[otherLast](err); ok {
+		return api.Ingest{Ref: signal.Ref{Name: r.Name}, Last: int64(last)}, nil
+	} else if errors.Is(err, errs.Exists) || errors.Is(err, errs.Invalid) {
+		return in.offerHealing(ctx, caller, r, err)
+	} else if err != nil {
+		return api.Ingest{}, in.versions.MakeRoom(ctx, err, 1)
+	}
+	reply := api.Ingest{Base: v.Ingest.Base, Ref: v.Ref(), BatchSamples: v.Ingest.BatchSamples, Saved: []int64{}, Closed: !v.Open}
+	reply.Route = placement.New(in.versions.Files.Roster(), v.Signal).Route(v.Ingest.Scan, v.Ingest.Blocks)
+	look := replica.ByReread // a whole ingest comes again only if something is in doubt
+	if v.Open {
+		look = replica.ByName // a resumed one is in a hurry
+		for index := range v.Held.Folded {
+			reply.Saved = append(reply.Saved, index)
+		}
+		for _, b := range v.Tail {
+			reply.Saved = append(reply.Saved, b.Index)
+		}
+	}
+	reply.Stored, err = in.stretches(ctx, v, reply.Base, math.MaxInt64, look)
+	return reply, err
+}
+
+// otherLast is a name's highest number, when the request expected another.
+type otherLast int64
+
+func (otherLast) Error() string { return "the name has had other versions" }
+
+func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRequest) (*version.Version, error) {
+	s := in.versions
+	h, err := s.Head(ctx, r.Name)
+	if err != nil {
+		return nil, err
+	}
+	v := &version.Version{Record: version.Record{Format: version.Format}, Groups: &placement.Groups{}}
+	v.Meta, v.Distribution = r.Meta, r.Distribution
+	v.Samples = 0
+	v.Ingest = &version.Ingest{Source: r.Source, Total: r.Meta.Samples, BatchSamples: batchSamples(r.Meta)}
+	var base *version.Version
+	if h.Latest != 0 {
+		base, err = s.Load(ctx, signal.Ref{Name: r.Name, Version: h.Latest})
+		if errors.Is(err, errs.NotFound) {
+			return nil, version.ErrRaced
+		} else if err != nil {
+			return nil, err
+		}
+		if was := base.Ingest; was != nil && was.Source == r.Source && caller.Owns(h.Owner) && (r.Append || was.Scan == 0) {
+			return base, resumableAs(&base.Record, r)
+		}
+		if !r.Append {
+			return nil, errs.Exists.Errorf("signal %s exists: choose another name, drop it, or add to it with --append", r.Name)
+		}
+		if _, err := h.Next(caller); err != nil {
+			return nil, err
+		}
+		if err := follow(&v.Record, &base.Record, r, s.Files.Roster()); err != nil {
+			return nil, err
+		}
+	}
+	if r.Last != nil && *r.Last != h.Last {
+		return nil, otherLast(h.Last)
+	}
+	if h.Latest == 0 && r.Append {
+		return nil, errs.NotFound.Errorf("there is no signal %s to append to: check the name, or leave out --append to begin one", r.Name)
+	}
+	if v.Distribution, err = placement.Settle(s.Files.Roster(), v.Distribution); err != nil {
+		return nil, err
+	}
+	if h, err = h.Next(caller); err != nil {
+		return nil, err
+	}
+	h.Open, v.Ingest.Asked = true, v.Distribution
+	v.Name, v.Version, v.Owner, v.Open, v.Created = r.Name, h.Latest, h.Owner, true, s.Clock.Now()
+	return v, in.open(ctx, v, base, h)
+}
+
+// open commits a new ingest, which continues base if that is not nil.
+func (in *Ingester) open(ctx context.Context, v, base *version.Version, h version.Head) error {
+	s := in.versions
+	conds, ops := []catalog.Cond{h.Same}, []catalog.Op{h.Put().IfRoom()}
+	v.Held = v.NewHolding()
+	if base != nil {
+		parent, err := s.Holding(ctx, base.Holding)
+		if err != nil {
+			return err
+		}
+		parent.Refs, parent.Appended = parent.Refs+1, true
+		v.Held.Parent, v.Held.Tree = parent.ID, parent.Tree
+		conds, ops = append(conds, base.Same, parent.Same), append(ops, parent.Put())
+	}
+	writtenBy := func(owner uint64) []catalog.Op {
+		v.Ingest.Writer, v.Holding.Owner, v.Held.ID.Owner = owner, owner, owner
+		version.Count(&v.Signal, v.All().Totals())
+		return append(ops, v.Put(), v.Held.Put(), s.Renew(owner))
+	}
+	if v.Samples == v.Ingest.Base {
+		return s.Commit(ctx, conds, writtenBy(rand.Uint64())...)
+	}
+	return s.AsMover(ctx, func(w *version.Mover) (err error) {
+		if v.Held.Tree, err = in.bridge(ctx, w, &v.Record, v.Held.Tree); err != nil {
+			return err
+		}
+		return w.Commit(ctx, v.All(), conds, writtenBy(w.Owner)...)
+	})
+}

@@ -1,0 +1,192 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// state returns an ingest as this node last read it. That may be stale: a batch's transaction
+// then fails, and it is read again. Unless hopeful, it checks that the writer is still live. On
+// a large cluster most batches are their node's first, and only an idle ingest loses its writer.
+func (in *Ingester) state(ctx context.Context, caller api.Caller, ref signal.Ref, hopeful bool) (*version.Version, error) {
+	if v, ok := in.states.Get(ref); ok {
+		return v, version.MustOwn(caller, v.Owner, ref.Name)
+	}
+	if err := signal.CheckName(ref.Name); err != nil {
+		return nil, err
+	}
+	s := in.versions
+	v, err := s.LoadWithoutTail(ctx, ref)
+	if errors.Is(err, errs.NotFound) || err == nil && (v.Dropped || v.Ingest == nil) {
+		return nil, errs.NotFound.Errorf("there is no ingest %s: it was dropped, or never begun", ref)
+	} else if err != nil {
+		return nil, err
+	}
+	if err := version.MustOwn(caller, v.Owner, ref.Name); err != nil || !v.Open {
+		return v, err
+	}
+	if !hopeful {
+		live, err := s.Catalog.Get(ctx, version.LiveKey(v.Ingest.Writer))
+		if err != nil {
+			return nil, err
+		}
+		if live.Rev == 0 {
+			v.Held.Term++ // files from before the release may have been collected, and can't be committed now
+			err := s.Commit(ctx, []catalog.Cond{v.Same, v.Held.Same, live.Same()}, v.Held.Put(), s.Renew(v.Ingest.Writer))
+			return nil, cmp.Or(err, version.ErrRaced)
+		}
+	}
+	in.states.Add(ref, v)
+	return v, nil
+}
+
+// writing holds while an ingest is as it was read, and its writer has been live since.
+func writing(v *version.Version) []catalog.Cond {
+	return []catalog.Cond{catalog.Exists(version.LiveKey(v.Ingest.Writer)), v.Held.Same, version.InEpoch(v.Groups)}
+}
+
+// saving is a batch on its way into the catalog.
+type saving struct {
+	api.Batch
+	whole replica.Piece
+	data  []byte
+	// pieces were written while the ingest was as in under.
+	pieces []replica.Piece
+	under  *version.Version
+}
+
+func (in *Ingester) save(ctx context.Context, caller api.Caller, b *saving) error {
+	s := in.versions
+	v, err := in.state(ctx, caller, b.Ref, false)
+	if err != nil {
+		return err
+	}
+	if !v.Open && b.whole.Box.From >= v.Samples {
+		return cutShort(&v.Record)
+	}
+	if !v.Open || b.Index < v.Held.Folded {
+		in.states.Remove(b.Ref) // it may have been dropped since
+		if v, err = in.state(ctx, caller, b.Ref, true); err != nil {
+			return err
+		}
+		return in.compare(ctx, v, b)
+	}
+	if err := in.write(ctx, v, b); err != nil {
+		return err
+	}
+	v.Groups.Enter(b.pieces)
+	key := version.BatchKey(v.Ingest.Writer, b.Index)
+	err = s.Commit(ctx, append(writing(v), catalog.Cond{Key: key}), catalog.PutJSON(key, b.pieces).IfRoom(), s.Renew(v.Ingest.Writer))
+	if every := max(1, s.Leaf/2/len(b.pieces)); err == nil && (b.Index+1)%int64(every) == 0 {
+		in.foldOrWarn(ctx, b.Ref)
+	}
+	if !errors.Is(err, version.ErrRaced) {
+		return err
+	}
+	in.states.Remove(b.Ref)
+	if _, err := in.state(ctx, caller, b.Ref, false); err != nil {
+		return err
+	}
+	e, err := s.Catalog.Get(ctx, key)
+	if err != nil || e.Rev == 0 {
+		return cmp.Or(err, version.ErrRaced)
+	}
+	var saved []replica.Piece
+	if err := e.Decode(&saved); err != nil {
+		return err
+	}
+	return b.sameAs(saved)
+}
+
+// write gives a batch its files, unless those of an earlier try will serve.
+func (in *Ingester) write(ctx context.Context, v *version.Version, b *saving) (err error) {
+	files, owner := in.versions.Files, v.Ingest.Writer
+	if was := b.under; was != nil && was.Held.Term == v.Held.Term {
+		if b.under = v; was.Groups.Epoch == v.Groups.Epoch {
+			return nil
+		}
+		if b.pieces, err = files.Secure(ctx, segment.Interactive, owner, b.pieces, true); err == nil {
+			return nil
+		}
+	}
+	parts := placement.New(files.Roster(), v.Signal).Place(b.whole, v.Ingest.Blocks+int(b.Index))
+	gaps := 0
+	for _, part := range parts {
+		gaps += len(part.Gaps)
+	}
+	if gaps > maxSplitGaps {
+		return errs.Invalid.Errorf("split by stream, batch %d has %d gaps, and at most %d can be kept: drop %s, ingest it by block, and then redistribute it", b.Index, gaps, maxSplitGaps, b.Ref)
+	}
+	anywhere := v.Key == api.ByBlock && len(v.OnSegments) == 0 && v.Mirrors == api.Scattered
+	if want := parts[0].Want[0]; anywhere && want != nil && files.Shunned(want.Segment) {
+		parts[0].Want[0] = nil // nobody asked for that segment, so don't wait for it again
+	}
+	b.under = v
+	b.pieces, err = in.writeParts(ctx, owner, parts, b.rows)
+	return err
+}
+
+func (b *saving) rows(part replica.Piece) []byte {
+	span := b.whole.Span(part)
+	return b.data[span.From:span.To]
+}
+
+func (in *Ingester) writeParts(ctx context.Context, owner uint64, parts []placement.Placed, rows func(replica.Piece) []byte) ([]replica.Piece, error) {
+	pieces := make([]replica.Piece, len(parts))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, part := range parts {
+		group.Go(func() (err error) {
+			pieces[i], err = in.versions.Files.Write(ctx, segment.Interactive, replica.NewName(owner), part.Piece, rows(part.Piece), part.Target)
+			return err
+		})
+	}
+	return pieces, group.Wait()
+}
+
+// piecesAt returns the pieces of a version that start at a sample, as its manifest lists them.
+func (in *Ingester) piecesAt(ctx context.Context, v *version.Version, from int64) (pieces []replica.Piece, _ error) {
+	for p, err := range v.All().During(in.versions.Opener(ctx, segment.Interactive, v.Groups), from, from+1) {
+		if err != nil {
+			return nil, err
+		}
+		if p.Box.From == from {
+			pieces = append(pieces, p)
+		}
+	}
+	return pieces, nil
+}
+
+// compare returns nil if a version has a batch already.
+func (in *Ingester) compare(ctx context.Context, v *version.Version, b *saving) error {
+	saved, err := in.piecesAt(ctx, v, b.whole.Box.From)
+	if err != nil {
+		return err
+	}
+	return b.sameAs(saved)
+}
+
+func (b *saving) sameAs(saved []replica.Piece) error {
+	var sum uint64
+	same := true
+	for _, p := range saved {
+		sum += p.Sum
+		same = same && slices.Equal(p.Gaps, b.whole.Part(p.Box.Stream, p.Box.Stream+p.Box.Streams).Gaps)
+	}
+	if !same || sum != b.whole.SumOf(b.data) {
+		return errs.Exists.Errorf("samples %d to %d of %s differ from the source's, so it is not the one that was stored: ingest it under another name, or drop that version first", b.whole.Box.From, b.whole.Box.To, b.Ref)
+	}
+	return nil
+}

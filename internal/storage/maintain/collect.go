@@ -1,0 +1,220 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// ownersAtOnce is how many owners one call to the catalog asks about.
+const ownersAtOnce = 1000
+
+// collector labels this node's committed files, and deletes those that nothing needs.
+// Package version states the invariants by which that races with nothing.
+type collector struct {
+	*Keeper
+	notices *catalog.Follower
+	seen    int64 // the last notice's revision
+	ticks   int
+	failed  map[uint64]bool // owners whose pages could not be read, and which wait for a later tick
+}
+
+func (c *collector) step(ctx context.Context) (err error) {
+	if c.notices == nil {
+		if c.notices, err = c.versions.Catalog.Follow(ctx, version.SweepPrefix); err != nil {
+			return err
+		}
+	}
+	seen := c.seen
+	for _, e := range c.notices.Entries() {
+		var owners []uint64
+		if e.Rev > seen && e.Decode(&owners) == nil {
+			c.seen = max(c.seen, e.Rev)
+			for _, owner := range owners {
+				c.doubted.add(owner)
+			}
+		}
+	}
+	if c.ticks++; c.ticks%retryPaces == 0 {
+		for owner := range c.failed {
+			c.doubted.add(owner)
+		}
+		c.failed = nil
+	}
+	waiting := slices.DeleteFunc(c.unlabelled(), func(owner uint64) bool { return c.failed[owner] })
+	failed, err := c.settle(ctx, append(waiting, c.doubted.take(4*ownersAtOnce)...), c.ticks%labelPaces == 0)
+	for _, owner := range failed {
+		if c.failed == nil {
+			c.failed = map[uint64]bool{}
+		}
+		c.failed[owner] = true
+	}
+	return err
+}
+
+func (k *Keeper) unlabelled() (owners []uint64) {
+	for _, seg := range k.files.Local() {
+		owners = append(owners, seg.Unlabelled()...)
+	}
+	return owners
+}
+
+// labelAll labels every file here that has been committed, those of open ingests too.
+func (k *Keeper) labelAll(ctx context.Context) error {
+	_, err := k.settle(ctx, k.unlabelled(), true)
+	return err
+}
+
+// Collect looks at every file on this node now, as the background work does in its own time.
+func (k *Keeper) Collect(ctx context.Context) error {
+	var owners []uint64
+	for _, seg := range k.files.Local() {
+		owners = append(owners, seg.Owners()...)
+	}
+	_, err := k.settle(ctx, owners, true)
+	return err
+}
+
+// held is a file on this node.
+type held struct {
+	segment.Entry
+	seg *segment.Segment
+}
+
+// settle labels or deletes the files of some owners, and returns those with which it failed.
+// Unless open is set, it leaves alone the ingests that are still being written.
+func (k *Keeper) settle(ctx context.Context, owners []uint64, open bool) (failed []uint64, failure error) {
+	slices.Sort(owners)
+	var mu sync.Mutex
+	fail := func(err error, owners ...uint64) {
+		mu.Lock()
+		defer mu.Unlock()
+		failed, failure = append(failed, owners...), cmp.Or(failure, err)
+	}
+	for ids := range slices.Chunk(slices.Compact(owners), ownersAtOnce) {
+		files := map[uint64][]held{} // listed before the owner is seen to be dead
+		for _, id := range ids {
+			for _, seg := range k.files.Local() {
+				for _, e := range seg.Entries(id) {
+					files[id] = append(files[id], held{e, seg})
+				}
+			}
+		}
+		if len(files) == 0 {
+			continue
+		}
+		// One call a tick: each job leaves files on many nodes, and all of them ask the one leader.
+		states, err := k.versions.Owners(ctx, slices.Collect(maps.Keys(files)), false)
+		if err != nil {
+			fail(err, ids...)
+		}
+		var group errgroup.Group
+		group.SetLimit(8)
+		for _, o := range states {
+			if o.Live && (!open || !o.Open()) {
+				continue
+			}
+			group.Go(func() error {
+				if err := k.settleOwner(ctx, o, files[o.ID]); err != nil {
+					fail(err, o.ID)
+				}
+				return nil
+			})
+		}
+		_ = group.Wait() // fail has the errors
+	}
+	return failed, failure
+}
+
+func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held) error {
+	if o.Open() {
+		again, err := k.versions.Owners(ctx, []uint64{o.ID}, true)
+		if err != nil {
+			return err
+		}
+		o = again[0]
+	}
+	var garbage, unknown []held
+	labels := map[segment.Name]segment.Label{}
+	for _, f := range files {
+		l, labelled := parseLabel(f.Label)
+		switch holding := o.Holdings[l.holding()]; {
+		case labelled && holding == nil:
+			garbage = append(garbage, f)
+		case !labelled || holding.Trimmed:
+			unknown = append(unknown, f)
+			labels[f.Name] = segment.Label{}
+		}
+	}
+	if len(unknown) > 0 {
+		err := k.eachFile(ctx, o, func(p replica.Piece, id version.HoldingID) {
+			for _, c := range p.Copies {
+				if _, here := labels[c.File]; here {
+					labels[c.File] = labelOf(p, id).in(placement.GroupOf(p))
+				}
+			}
+		})
+		if err != nil {
+			return errors.Join(err, k.discard(ctx, garbage, o.Restore))
+		}
+	}
+	changes := map[*segment.Segment]map[segment.Name]segment.Label{}
+	for _, f := range unknown {
+		l := labels[f.Name]
+		if o.Old {
+			l = oldLabel
+		}
+		if l == (segment.Label{}) && !o.Live {
+			garbage = append(garbage, f)
+		} else if l != f.Label {
+			if changes[f.seg] == nil {
+				changes[f.seg] = map[segment.Name]segment.Label{}
+			}
+			changes[f.seg][f.Name] = l
+		}
+	}
+	for seg, labels := range changes {
+		seg.SetLabels(labels)
+	}
+	return k.discard(ctx, garbage, o.Restore)
+}
+
+// eachFile visits the pieces and pages that an owner's holdings keep.
+func (k *Keeper) eachFile(ctx context.Context, o *version.Owner, visit func(replica.Piece, version.HoldingID)) error {
+	groups, err := k.versions.GroupsSince(ctx, 0) // a page that has moved since is looked for again
+	if err != nil {
+		return err
+	}
+	open := k.versions.Opener(ctx, segment.Background, groups)
+	for id, h := range o.Holdings {
+		for p, err := range o.Files(open, h) {
+			if err != nil {
+				return fmt.Errorf("%s: %w", h.Ref, err)
+			}
+			visit(p, id)
+		}
+	}
+	return nil
+}
+
+// discard deletes files, or moves them to lost+found if their segment has not been sorted since a restore.
+func (k *Keeper) discard(ctx context.Context, files []held, restore int64) error {
+	var removals errgroup.Group
+	removals.SetLimit(2 * len(k.files.Local()))
+	for _, f := range files {
+		removals.Go(func() error { return f.seg.Discard(ctx, f.Name, restore) })
+	}
+	return removals.Wait()
+}

@@ -1,0 +1,119 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// source is a version to be copied under another name.
+type source struct {
+	version.Record
+	page   *manifest.Page
+	groups *placement.Groups
+}
+
+// piecesOf yields a source's pieces, each with every site at which it may be.
+func (k *Keeper) piecesOf(ctx context.Context, src *source) iter.Seq2[replica.Piece, error] {
+	return func(yield func(replica.Piece, error) bool) {
+		for p, err := range src.page.All(k.versions.Opener(ctx, segment.Background, src.groups)) {
+			if err == nil {
+				p = src.groups.Anywhere(p)
+			}
+			if !yield(p, err) {
+				return
+			}
+		}
+	}
+}
+
+// CopyFromTrash copies to a new name the caller's newest version in the trash that text covers: of an open ingest, the unbroken prefix.
+func (k *Keeper) CopyFromTrash(ctx context.Context, caller api.Caller, text, into string) (api.Dropped, error) {
+	s := k.versions
+	asked, err := signal.ParseRef(text)
+	if err := cmp.Or(err, signal.CheckName(into)); err != nil {
+		return api.Dropped{}, err
+	}
+	ref, err := s.NewestInTrash(ctx, caller, asked)
+	if err != nil {
+		return api.Dropped{}, err
+	}
+	unpin, err := s.Pin(ctx, ref)
+	if errors.Is(err, version.ErrRaced) {
+		return api.Dropped{}, version.NotInTrash(asked)
+	} else if err != nil {
+		return api.Dropped{}, err
+	}
+	defer unpin()
+	v, err := s.Load(ctx, ref)
+	if err != nil {
+		return api.Dropped{}, err
+	}
+	src := &source{Record: v.Record, groups: v.Groups}
+	if src.Signal, src.page = v.Visible(); src.Rows == 0 {
+		return api.Dropped{}, errs.Invalid.Errorf("%s has no samples to bring back", ref)
+	}
+	made, err := k.copyAs(ctx, src, into)
+	return api.Dropped{Name: into, Versions: []int64{made.Version}}, err
+}
+
+// copyAs gives a source's rows new files, and commits them as the only version of a name.
+func (k *Keeper) copyAs(ctx context.Context, src *source, name string) (made api.Signal, err error) {
+	s := k.versions
+	err = version.UntilSettled(ctx, func() error {
+		h, err := s.Head(ctx, name)
+		if err != nil {
+			return err
+		}
+		if h.Latest != 0 {
+			made, err = s.Describe(ctx, signal.Ref{Name: name, Version: h.Latest})
+			if err == nil && made.Version > src.Version && made.Created.Equal(src.Created) && made.Checksum == src.Checksum {
+				return nil // a repeat of the request
+			}
+			return cmp.Or(err, errs.Exists.Errorf("signal %s exists: choose another name", name))
+		}
+		if h, err = h.Next(api.Caller{Name: src.Owner}); err != nil {
+			return err
+		}
+		v := src.Record
+		v.Name, v.Version, v.Expires, v.Open, v.Dropped, v.InTrash = name, h.Latest, time.Time{}, false, false, false
+		v.Distribution = api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}
+		err = s.AsMover(ctx, func(w *version.Mover) error {
+			if err := k.copyRows(ctx, w, src); err != nil {
+				return err
+			}
+			return w.Publish(ctx, &v, []catalog.Cond{h.Same}, h.Put().IfRoom())
+		})
+		made = v.Signal
+		return err
+	})
+	return made, err
+}
+
+func (k *Keeper) copyRows(ctx context.Context, w *version.Mover, src *source) error {
+	for pieces, err := range manifest.Chunks(k.piecesOf(ctx, src), version.Chunk) {
+		if err != nil {
+			return err
+		}
+		orders := make([]replica.Recopy, len(pieces))
+		for i, p := range pieces {
+			orders[i] = replica.Recopy{From: p, Part: p, Class: segment.Job}
+		}
+		if err := w.AdoptAll(ctx, orders); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,190 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+const lostPath = "/node/maintain/lost"
+
+// lostManifests is one node's part of lost+found.
+type lostManifests struct {
+	Files []replica.Piece `json:"files"` // each with its one copy
+	// Partial is set if a segment has failed, or has not been sorted since the restore.
+	Partial bool `json:"partial"`
+}
+
+func (k *Keeper) lostHere(_ context.Context, restore int64) (lost lostManifests, _ error) {
+	for id, seg := range k.files.Local() {
+		sorted := seg.Sorted(restore)
+		files, err := seg.Lost()
+		lost.Partial = lost.Partial || !sorted || err != nil
+		for name, size := range files {
+			if name.Serial&version.TopBit != 0 {
+				file := replica.Blob(size)
+				file.Copies = []replica.Copy{{Site: k.site(id), File: name}}
+				lost.Files = append(lost.Files, file)
+			}
+		}
+	}
+	return lost, nil
+}
+
+// lostEverywhere returns the top pages in every node's lost+found, with their copies
+// paired, and the nodes that may have more.
+func (k *Keeper) lostEverywhere(ctx context.Context) (files map[segment.Name]replica.Piece, partial []int, err error) {
+	restored, err := k.versions.Catalog.Get(ctx, catalog.RestoredKey)
+	if err != nil || restored.Rev == 0 {
+		return nil, nil, err
+	}
+	files = map[segment.Name]replica.Piece{}
+	roster := k.files.Roster()
+	for node := range roster.Nodes {
+		if roster.Is(node, member.Removed) {
+			continue
+		}
+		var lost lostManifests
+		if !k.files.Reachable(roster, node) || k.peers.Call(ctx, node, lostPath, catalog.LastRestore(restored), &lost) != nil || lost.Partial {
+			partial = append(partial, node)
+		}
+		for _, file := range lost.Files {
+			name := file.Copies[0].File
+			if other := files[name]; other.Size < file.Size { // the shorter was torn
+				files[name] = file
+			} else if other.Size == file.Size && file.Size > 0 {
+				other.Copies = append(other.Copies, file.Copies...)
+				files[name] = other
+			}
+		}
+	}
+	return files, partial, ctx.Err()
+}
+
+// examine reads a top page in lost+found, and counts the rows that can't be had.
+func (k *Keeper) examine(ctx context.Context, file replica.Piece) (api.FoundVersion, *source, error) {
+	data := make([]byte, file.Size)
+	if err := k.files.FetchRows(ctx, segment.Background, file, file, data); err != nil {
+		return api.FoundVersion{}, nil, err
+	}
+	record, top, err := k.decodeTop(data)
+	if err != nil {
+		return api.FoundVersion{}, nil, err
+	}
+	groups, err := k.versions.Groups(ctx)
+	if err != nil {
+		return api.FoundVersion{}, nil, err
+	}
+	src := &source{*record, top, groups}
+	return api.FoundVersion{ID: file.Copies[0].File.String(), Signal: record.Signal, MissingRows: k.missingRows(ctx, src)}, src, ctx.Err()
+}
+
+func (k *Keeper) decodeTop(data []byte) (*version.Record, *manifest.Page, error) {
+	if !manifest.IsPage(data) {
+		return k.decodeOld(data)
+	}
+	top, err := manifest.Decode(data)
+	if err != nil {
+		return nil, nil, err
+	}
+	record, err := version.RecordIn(top)
+	return record, top, err
+}
+
+// missingRows counts the rows of which no copy can be found, those under a missing page included.
+func (k *Keeper) missingRows(ctx context.Context, src *source) int64 {
+	missing := src.Rows
+	for pieces, err := range manifest.Chunks(k.piecesOf(ctx, src), version.Chunk) {
+		if err != nil {
+			break
+		}
+		found, _ := k.files.Survey(ctx, pieces, replica.ByName, replica.EveryNode) // it fails only with ctx
+		for i, copies := range found {
+			if replica.ReadableCopies(copies) > 0 {
+				missing -= int64(pieces[i].Box.Streams)
+			}
+		}
+	}
+	return missing
+}
+
+// Found lists the versions in lost+found. Files can't show whether a version was ever
+// committed, or was dropped later, so several may have the same name and number.
+func (k *Keeper) Found(ctx context.Context) (api.Found, error) {
+	files, partial, err := k.lostEverywhere(ctx)
+	if err != nil {
+		return api.Found{}, err
+	}
+	// A version has had a top page for each placement of its rows. The fullest stands for all.
+	type identity struct {
+		signal.Ref
+		created time.Time
+	}
+	best := map[identity]api.FoundVersion{}
+	for _, file := range files {
+		v, m, err := k.examine(ctx, file)
+		if errors.Is(err, errs.Invalid) || ctx.Err() != nil {
+			return api.Found{}, cmp.Or(ctx.Err(), err)
+		} else if err != nil || m.Open {
+			continue // a crash tore it, or its ingest had not ended
+		}
+		if k.hasWhole(ctx, v.Signal) {
+			continue // this is a spare copy of its manifest, or one from before a repair
+		}
+		id := identity{v.Signal.Ref(), v.Signal.Created}
+		if other, ok := best[id]; !ok || cmp.Or(cmp.Compare(v.MissingRows, other.MissingRows), cmp.Compare(v.ID, other.ID)) < 0 {
+			best[id] = v
+		}
+	}
+	versions := slices.AppendSeq([]api.FoundVersion{}, maps.Values(best))
+	slices.SortFunc(versions, func(a, b api.FoundVersion) int {
+		return cmp.Or(cmp.Compare(a.Signal.Name, b.Signal.Name), cmp.Compare(a.Signal.Version, b.Signal.Version), a.Signal.Created.Compare(b.Signal.Created))
+	})
+	return api.Found{Versions: versions, Unsearched: partial}, nil
+}
+
+// BringBack copies a version in lost+found to a name that is free, for its former owner.
+// A repeat of the request returns the same version.
+func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackRequest) (api.Signal, error) {
+	if err := signal.CheckName(r.Into); err != nil {
+		return api.Signal{}, err
+	}
+	files, _, err := k.lostEverywhere(ctx)
+	if err != nil {
+		return api.Signal{}, err
+	}
+	var name segment.Name
+	if name.UnmarshalText([]byte(r.ID)) != nil || files[name].Size == 0 {
+		return api.Signal{}, errs.NotFound.Errorf("lost+found has no %.60q: `chirpdb catalog found` lists what it has", r.ID)
+	}
+	found, m, err := k.examine(ctx, files[name])
+	if err != nil {
+		return api.Signal{}, err
+	}
+	if found.MissingRows > 0 || m.Open {
+		return api.Signal{}, errs.NotFound.Errorf("%s is not whole, lacking %d of its %d rows: start any node that is down", r.ID, found.MissingRows, found.Signal.Rows)
+	}
+	return k.copyAs(ctx, m, r.Into)
+}
+
+// hasWhole reports whether the catalog lists this very version, and all its rows are within reach.
+func (k *Keeper) hasWhole(ctx context.Context, sig api.Signal) bool {
+	v, err := k.versions.Load(ctx, sig.Ref())
+	if err != nil || v.Dropped || v.Open || !v.Created.Equal(sig.Created) || v.Checksum != sig.Checksum {
+		return false
+	}
+	return k.missingRows(ctx, &source{v.Record, v.All(), v.Groups}) == 0
+}

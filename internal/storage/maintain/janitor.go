@@ -1,0 +1,171 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"math"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// janitor has the duties that no node can do for its own files.
+type janitor struct {
+	*Keeper
+	// tried holds when each hurt version last could not be mended.
+	tried sync.Map
+	// counted is the nodes that were in trouble at the last census.
+	counted    string
+	lastCensus time.Time
+}
+
+// endAudits ends a node's audit once every node within reach has compared the groups that the two share.
+func (j *janitor) endAudits(ctx context.Context) error {
+	asked, _, err := j.versions.Catalog.List(ctx, auditPrefix, catalog.ListOptions{KeysOnly: true})
+	if err != nil || len(asked) == 0 {
+		return err
+	}
+	backlogs, silent := askAll[backlog](ctx, j.Keeper, pendingPath, struct{}{})
+	roster := j.files.Roster()
+	if slices.ContainsFunc(silent, func(node int) bool { return j.files.Reachable(roster, node) }) {
+		return nil
+	}
+	for _, e := range asked {
+		started, err := j.versions.Catalog.Get(ctx, startPrefix+strconv.Itoa(version.NumberIn(e.Key)))
+		if err != nil {
+			return err
+		}
+		done := true
+		for _, b := range backlogs {
+			done = done && b.Seen >= started.Rev && !slices.Contains(b.Nodes, version.NumberIn(e.Key))
+		}
+		if !done {
+			continue
+		}
+		if err := j.versions.Commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key)); err != nil && !errors.Is(err, version.ErrRaced) {
+			return err
+		}
+	}
+	return nil
+}
+
+// mendHurt tries each hurt version, unless that has just been done.
+func (j *janitor) mendHurt(ctx context.Context) error {
+	return j.versions.EachKey(ctx, version.HurtPrefix, "", func(ctx context.Context, e catalog.Entry) error {
+		last, failedBefore := j.tried.Load(e.Key)
+		if failedBefore && time.Since(last.(time.Time)) < retryPaces*j.versions.Pace {
+			return nil
+		}
+		if err := j.mend(ctx, version.RefIn(e.Key)); err != nil {
+			if j.tried.Store(e.Key, time.Now()); !failedBefore {
+				slog.Warn("a version lacks copies and can't be mended yet", "signal", version.RefIn(e.Key), "error", err)
+			}
+			return nil
+		}
+		j.tried.Delete(e.Key)
+		return j.versions.Commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key))
+	})
+}
+
+// filesOf yields a version's pieces and pages.
+func (k *Keeper) filesOf(ctx context.Context, v *version.Version) iter.Seq2[replica.Piece, error] {
+	return v.All().Files(k.versions.Opener(ctx, segment.Background, v.Groups), func(*manifest.Child) bool { return true })
+}
+
+// mend restores a version's missing copies on their homes. It returns an error if any file is still short of one.
+// The groups of an unfit home are not its business: their other homes move them.
+func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
+	v, err := k.versions.Load(ctx, ref)
+	if errors.Is(err, errs.NotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var short error
+	err = k.survey(ctx, v.Groups, k.filesOf(ctx, v), replica.ByName, func(chunk surveyed) error {
+		for i, p := range chunk.pieces {
+			for role, c := range p.Copies {
+				if found := chunk.found[i][role]; !found.Readable() && (found != replica.Gone || !k.mendCopy(ctx, v.Groups, chunk.listed[i], role)) {
+					short = errs.Unavailable.Errorf("the copy of %s on segment %d is %s", c.File, c.Segment, found)
+				}
+			}
+		}
+		return nil
+	})
+	return cmp.Or(err, short)
+}
+
+func (k *Keeper) mendCopy(ctx context.Context, groups *placement.Groups, p replica.Piece, role int) bool {
+	home := groups.Locate(p).Copies[role].Site
+	file := offered{labelOf(p, version.HoldingID{}), groups.Anywhere(p).Copies, true}
+	var reply taken
+	return !k.versions.Unfit(k.files.Roster(), home) &&
+		k.peers.Call(ctx, home.Node, offerPath, offer{Group: placement.GroupOf(p), To: home, Role: role, Files: []offered{file}}, &reply) == nil && len(reply.Unreadable) == 0
+}
+
+// census marks as hurt the versions with a file that has no copy left. No node can know of a group that has lost both
+// its homes, so this is the one walk of all versions. It is made when two nodes have lost disks together, and once a week.
+func (j *janitor) census(ctx context.Context) error {
+	s := j.versions
+	empty, _, err := s.Catalog.List(ctx, emptyPrefix, catalog.ListOptions{})
+	if err != nil {
+		return err
+	}
+	roster, bereft := j.files.Roster(), map[int]string{}
+	for node, n := range roster.Nodes {
+		if n.State != member.Removed && (len(n.Failed) > 0 || j.files.Lost(roster, node)) {
+			bereft[node] = fmt.Sprint(n.Failed, s.Members.DownSince(node))
+		}
+	}
+	for _, e := range empty {
+		bereft[version.NumberIn(e.Key)] += fmt.Sprint(e.Rev)
+	}
+	if now := fmt.Sprint(bereft); len(bereft) >= replica.Copies && now != j.counted || time.Since(j.lastCensus) > censusPaces*s.Pace {
+		if err := j.markLosses(ctx); err != nil {
+			return err
+		}
+		j.counted, j.lastCensus = now, time.Now()
+	}
+	for _, e := range empty {
+		var at time.Time
+		if e.Decode(&at) != nil || s.Clock.Now().Sub(at) > version.TermPaces*s.Pace {
+			err = errors.Join(err, s.Commit(ctx, nil, catalog.Delete(e.Key)))
+		}
+	}
+	return err
+}
+
+func (j *janitor) markLosses(ctx context.Context) error {
+	var surveys errgroup.Group
+	surveys.SetLimit(4)
+	for r, err := range j.versions.Records(ctx, "") {
+		if err != nil {
+			return errors.Join(err, surveys.Wait())
+		}
+		surveys.Go(func() error {
+			risk, _, err := j.riskOf(ctx, r.Ref(), math.MaxInt)
+			if err != nil || risk.UnavailableRows == 0 {
+				return err
+			}
+			return j.versions.Commit(ctx, nil, markHurt(r.Ref()))
+		})
+	}
+	return surveys.Wait()
+}

@@ -1,0 +1,200 @@
+// Package maintain keeps two copies of every committed file, and no others.
+//
+// Each node labels its files with their placement groups as they are committed, and deletes the rest
+// (collect). From then on it looks after its groups by itself (repair): it copies one whose home is unfit,
+// and compares one with its other home after a restart. So a repair reads no manifest and changes no version.
+//
+// A labelled file is deleted in only two cases: its holding has gone, which is for ever, or its
+// group has left this segment and both the group's homes have said that they have it.
+//
+// Work that needs doing once for the whole cluster falls to an elected janitor, whose transactions
+// are safe without the election.
+package maintain
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// Intervals, in ticks.
+const (
+	retryPaces  = 15      // the longest between tries at what could not be mended
+	labelPaces  = 30      // between labellings of an open ingest's files
+	reviewPaces = 1800    // between comparisons of every group
+	censusPaces = 302_400 // a week at the usual pace
+)
+
+// Keys of the catalog. Each ends with a node.
+const (
+	// startPrefix is rewritten when a node starts or a disk returns. It begins as the epoch's key does, so one follower sees both.
+	startPrefix = version.EpochKey + "/"
+	auditPrefix = "table/audit/" // some of its groups have yet to be compared since
+	emptyPrefix = "table/empty/" // it lately started with an empty segment; the value is when
+)
+
+// OldDecoder parses a manifest of format 1.
+type OldDecoder func(data []byte) (*version.Record, *manifest.Page, error)
+
+// Keeper does one node's share of the upkeep.
+type Keeper struct {
+	versions  *version.Store
+	files     *replica.Store
+	reader    *read.Reader
+	peers     *rpc.Peers
+	decodeOld OldDecoder
+
+	doubted inbox[uint64]       // owners that may have files to delete here
+	damaged inbox[segment.Name] // files that have yet to be mended
+	// hopeless has when files last could not be mended. Each try reads them, and so reports them again.
+	hopeless *lru.Cache[segment.Name, time.Time]
+	repairer repairer
+	restored sync.Map // of replica.Copy: the files that are being restored here
+	leaving  sync.Map // of share: those that are being handed over
+}
+
+// New returns a Keeper, which does no background work until Run.
+func New(versions *version.Store, peers *rpc.Peers, decodeOld OldDecoder) *Keeper {
+	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeOld: decodeOld}
+	k.repairer.Keeper = k
+	k.hopeless, _ = lru.New[segment.Name, time.Time](1 << 16) // only a size below 1 is refused
+	return k
+}
+
+// Routes adds the calls that other nodes make.
+func (k *Keeper) Routes(mux *http.ServeMux) {
+	mux.Handle("POST "+offerPath, rpc.JSON(k.take))
+	mux.Handle("POST "+pendingPath, rpc.JSON(k.repairer.pending))
+	mux.Handle("POST "+exposedPath, rpc.JSON(k.exposedHere))
+	mux.Handle("POST "+lostPath, rpc.JSON(k.lostHere))
+}
+
+// Run does the node's background work until ctx ends. While this node is the janitor, it also runs each duty at every tick.
+func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context) error) {
+	s := k.versions
+	var tasks sync.WaitGroup
+	every := func(what string, step func(context.Context) error) {
+		tasks.Go(func() { k.repeat(ctx, s.Pace, what, step) })
+	}
+	every("releasing pins", s.ReleasePins)
+	every("watching disks", (&diskWatch{Keeper: k, announce: true}).step)
+	every("mending damaged files", k.mendDamage)
+	every("repairing", k.repairer.step)
+	every("sorting files after a restore", (&sorter{Keeper: k}).step)
+	tasks.Go(func() {
+		// Every busy node asks the catalog at each step, so on a large cluster they are rarer.
+		k.repeat(ctx, s.Pace*time.Duration(catalog.Slack(len(s.Members.Nodes()))), "collecting files", (&collector{Keeper: k}).step)
+	})
+	tasks.Go(func() { k.files.Scrub(ctx, k.doubted.add) })
+	s.Members.Lead(ctx, "table", func(ctx context.Context, _ catalog.Cond) {
+		j := &janitor{Keeper: k, lastCensus: time.Now()}
+		all := map[string]func(context.Context) error{"tidying the catalog": s.Tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census}
+		maps.Copy(all, duties)
+		var leading sync.WaitGroup
+		for what, step := range all {
+			leading.Go(func() { k.repeat(ctx, s.Pace, what, step) })
+		}
+		leading.Wait()
+	})
+	tasks.Wait()
+	k.repairer.tasks.Wait()
+}
+
+// repeat runs step again and again. An error that repeats is logged once.
+func (k *Keeper) repeat(ctx context.Context, gap time.Duration, what string, step func(context.Context) error) {
+	for failing := false; ctx.Err() == nil; sleep.For(ctx, gap) {
+		err := step(ctx)
+		if err != nil && !failing && ctx.Err() == nil {
+			slog.Warn("background work failed and will be retried", "node", k.versions.Node, "work", what, "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+func (k *Keeper) site(segment int) replica.Site {
+	return replica.Site{Segment: segment, Node: k.versions.Node}
+}
+
+// diskWatch tells the cluster what becomes of this node's disks.
+type diskWatch struct {
+	*Keeper
+	// announce is set while the node's partners have yet to be asked to compare their groups with it.
+	// Every start needs that, because a disk that was rolled back looks perfectly healthy from here.
+	announce bool
+	empty    bool // a segment had no files when it was mounted
+	looked   bool
+}
+
+func (w *diskWatch) step(ctx context.Context) error {
+	returned, err := w.files.WatchDisks(ctx)
+	if returned || !w.looked {
+		w.empty = w.empty || slices.ContainsFunc(w.files.Segments(), func(s api.SegmentStatus) bool { return s.Files == 0 })
+	}
+	if w.looked, w.announce = true, w.announce || returned; err != nil || !w.announce {
+		return err
+	}
+	ops := AskAudit(w.versions.Node)
+	if w.empty {
+		ops = append(ops, catalog.PutJSON(emptyPrefix+strconv.Itoa(w.versions.Node), w.versions.Clock.Now()))
+	}
+	if err = w.versions.Commit(ctx, nil, ops...); err == nil {
+		w.announce, w.empty = false, false
+	}
+	return err
+}
+
+// AskAudit returns the changes that have every group with a home on a node compared.
+func AskAudit(node int) []catalog.Op {
+	id := strconv.Itoa(node)
+	return []catalog.Op{version.NewEpoch(), catalog.Put(startPrefix+id, nil), catalog.Put(auditPrefix+id, nil)}
+}
+
+// askAll makes a call on every node within reach, and returns the replies by node, and the nodes that gave none. It leaves out removed nodes.
+func askAll[Reply any](ctx context.Context, k *Keeper, path string, request any) (replies map[int]Reply, silent []int) {
+	const width, patience = 32, 10 * time.Second
+	roster := k.files.Roster()
+	var mu sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(width)
+	replies = map[int]Reply{}
+	for node := range roster.Nodes {
+		if roster.Is(node, member.Removed) {
+			continue
+		}
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			var reply Reply
+			answered := k.files.Reachable(roster, node) && k.peers.Call(ctx, node, path, request, &reply) == nil
+			mu.Lock()
+			defer mu.Unlock()
+			if answered {
+				replies[node] = reply
+			} else {
+				silent = append(silent, node)
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // none fails
+	return replies, silent
+}

@@ -1,0 +1,63 @@
+package maintain
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// label is what a segment keeps beside a committed file, so that its group can be copied without
+// reading a manifest. Both copies of a piece have the same.
+type label struct {
+	// Names are the files' names on the group's first and second homes.
+	Names [replica.Copies]segment.Name `json:"names"`
+	// Size is the manifest's. The file's own may be less, if a crash tore it.
+	Size int64 `json:"size"`
+	// Index is that of the holding, among its owner's.
+	Index int32 `json:"index"`
+}
+
+// oldLabel marks a file of format 1. It is in no group, and is kept while its owner is Old.
+var oldLabel = segment.Label{Group: "old", Data: "old"}
+
+func labelOf(p replica.Piece, id version.HoldingID) label {
+	return label{[replica.Copies]segment.Name{p.Copies[0].File, p.Copies[1].File}, p.Size, int32(id.Index)}
+}
+
+func (l label) in(g placement.Group) segment.Label {
+	data, _ := binary.Append(nil, binary.LittleEndian, l) // its size is fixed
+	return segment.Label{Group: g.String(), Data: string(data)}
+}
+
+// parseLabel reports whether a file is in a group.
+func parseLabel(stored segment.Label) (l label, ok bool) {
+	_, err := binary.Decode([]byte(stored.Data), binary.LittleEndian, &l)
+	return l, err == nil
+}
+
+func (l label) holding() version.HoldingID {
+	return version.HoldingID{Owner: l.Names[0].Owner, Index: int(l.Index)}
+}
+
+// share is one segment's files of a group.
+type share struct {
+	segment int
+	group   placement.Group
+}
+
+// shares yields this node's shares, with their digests.
+func (k *Keeper) shares() iter.Seq2[share, segment.Digest] {
+	return func(yield func(share, segment.Digest) bool) {
+		for id, seg := range k.files.Local() {
+			for text, digest := range seg.Groups() {
+				if g, err := placement.ParseGroup(text); err == nil && !yield(share{id, g}, digest) {
+					return
+				}
+			}
+		}
+	}
+}

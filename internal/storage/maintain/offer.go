@@ -1,0 +1,177 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+const (
+	offerPath = "/node/maintain/offer"
+	// offerFiles is the most files in an offer, and takeWidth how many of them are copied at once.
+	offerFiles, takeWidth = 256, 2
+)
+
+// offer asks a segment to have some files of a group, and to copy those that it lacks.
+type offer struct {
+	Group placement.Group `json:"group"`
+	To    replica.Site    `json:"to"`
+	Role  int             `json:"role"` // of To
+	// Digest, if it matches the segment's own, makes the files needless.
+	Digest *segment.Digest `json:"digest,omitempty"`
+	Files  []offered       `json:"files,omitempty"`
+}
+
+type offered struct {
+	label
+	Sources []replica.Copy `json:"sources"`
+	// Bare leaves the labelling to the collector, since the holding is not known.
+	Bare bool `json:"bare,omitempty"`
+}
+
+type taken struct {
+	Same bool `json:"same,omitempty"`
+	// Unreadable lists the files of which no source could be read.
+	Unreadable []int `json:"unreadable,omitempty"`
+}
+
+// take answers an offer. When it returns, the segment has every file that is not Unreadable.
+func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
+	seg := k.files.Local()[o.To.Segment]
+	if seg == nil || o.Role < 0 || o.Role >= replica.Copies {
+		return reply, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, o.To.Segment)
+	}
+	if _, leaving := k.leaving.Load(share{o.To.Segment, o.Group}); leaving {
+		return reply, errs.Unavailable.Errorf("segment %d is handing over group %s", o.To.Segment, o.Group)
+	}
+	if o.Digest != nil {
+		return taken{Same: seg.Groups()[o.Group.String()] == *o.Digest}, nil
+	}
+	failures := make([]error, len(o.Files))
+	var copying errgroup.Group
+	copying.SetLimit(takeWidth)
+	for i, f := range o.Files {
+		copying.Go(func() error {
+			to := replica.Copy{Site: o.To, File: f.Names[o.Role]}
+			if failures[i] = k.restore(ctx, to, f.Size, f.Sources); failures[i] == nil && !f.Bare {
+				seg.SetLabels(map[segment.Name]segment.Label{to.File: f.in(o.Group)})
+			}
+			return nil
+		})
+	}
+	_ = copying.Wait() // the errors are in failures
+	for i, err := range failures {
+		if errors.Is(err, replica.ErrNoCopy) {
+			reply.Unreadable = append(reply.Unreadable, i)
+		} else if err != nil {
+			return reply, err
+		}
+	}
+	return reply, nil
+}
+
+// restore makes a copy on this node, unless it is whole already. Both homes of a group may offer a file at once, and it is copied once.
+func (k *Keeper) restore(ctx context.Context, to replica.Copy, size int64, sources []replica.Copy) error {
+	done := make(chan struct{})
+	for {
+		other, busy := k.restored.LoadOrStore(to, done)
+		if !busy {
+			break
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	defer close(done)
+	defer k.restored.Delete(to)
+	seg := k.files.Local()[to.Segment]
+	if seg.Has(to.File, size) {
+		return nil
+	}
+	p, roster := replica.Blob(size), k.files.Roster()
+	for _, c := range sources {
+		// A copy that is not there would be reported as damaged, and a lost node would take seconds not to answer.
+		if c != to && !k.files.Lost(roster, c.Node) && !slices.Contains(p.Copies, c) {
+			p.Copies = append(p.Copies, c)
+		}
+	}
+	err := k.files.Restore(ctx, segment.Background, p, to)
+	if errors.Is(err, replica.ErrNoCopy) { // if the file is here but rotten, its good pages may be the only ones
+		p.Copies = append(p.Copies, to)
+		err = k.files.Restore(ctx, segment.Background, p, to)
+	}
+	return err
+}
+
+// outcome counts the files of a share that were offered.
+type outcome struct{ taken, unreadable int }
+
+// spread offers a share's files to some roles of a pair, and calls done with the files that all of those now have.
+func (k *Keeper) spread(ctx context.Context, sh share, homes, to placement.Pair, roles []int, done func([]held) error) (result outcome, _ error) {
+	seg := k.files.Local()[sh.segment]
+	for after := (segment.Name{}); ; {
+		entries := seg.InGroup(sh.group.String(), after, offerFiles)
+		if len(entries) == 0 {
+			return result, seg.Status().Failure // a failed disk lists nothing
+		}
+		after = entries[len(entries)-1].Name
+		files, offers, holdings, err := k.stillHeld(ctx, seg, entries, homes)
+		if err != nil {
+			return result, err
+		}
+		unreadable := map[int]bool{}
+		for _, role := range roles {
+			var reply taken
+			if err := k.peers.Call(ctx, to[role].Node, offerPath, offer{Group: sh.group, To: to[role], Role: role, Files: offers}, &reply); err != nil {
+				return result, err
+			}
+			for _, i := range reply.Unreadable {
+				unreadable[i] = true
+			}
+		}
+		var safe []held
+		var hurt []*version.Holding
+		for i, f := range files {
+			if unreadable[i] {
+				hurt = append(hurt, holdings[i])
+			} else {
+				safe = append(safe, f)
+			}
+		}
+		result.taken, result.unreadable = result.taken+len(safe), result.unreadable+len(hurt)
+		if err := cmp.Or(k.markHurt(ctx, hurt), done(safe)); err != nil {
+			return result, err
+		}
+	}
+}
+
+// stillHeld returns the entries whose holdings still exist, each with its offer and holding. It leaves the others to the collector.
+func (k *Keeper) stillHeld(ctx context.Context, seg *segment.Segment, entries []segment.Entry, homes placement.Pair) (files []held, offers []offered, holdings []*version.Holding, _ error) {
+	ids := make([]version.HoldingID, len(entries))
+	for i, e := range entries {
+		l, _ := parseLabel(e.Label)
+		ids[i] = l.holding()
+	}
+	found, err := k.versions.Holdings(ctx, ids)
+	for i, e := range entries {
+		if found[ids[i]] == nil {
+			k.doubted.add(e.Name.Owner)
+			continue
+		}
+		l, _ := parseLabel(e.Label)
+		sources := []replica.Copy{{Site: k.site(seg.ID), File: e.Name}, {Site: homes[0], File: l.Names[0]}, {Site: homes[1], File: l.Names[1]}}
+		files, offers, holdings = append(files, held{e, seg}), append(offers, offered{label: l, Sources: sources}), append(holdings, found[ids[i]])
+	}
+	return files, offers, holdings, err
+}

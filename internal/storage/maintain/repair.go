@@ -1,0 +1,294 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+const (
+	pendingPath = "/node/maintain/pending"
+	// repairWidth is how many shares a node works on at once. Each goes to a different segment, so all nodes share a rebuild.
+	repairWidth = 8
+)
+
+// repairer looks after this node's shares. At each tick it compares each with its group's place,
+// and starts whatever is due. What it remembers only saves work: a node that starts afresh comes to the same end.
+type repairer struct {
+	*Keeper
+	epochs   *catalog.Follower
+	troubles string // the unfit nodes and segments at the last tick
+	ticks    int
+	tasks    sync.WaitGroup
+
+	mu      sync.Mutex
+	seen    int64 // the revision up to which starts have been taken up
+	begun   bool  // it has been through the shares once
+	running int
+	states  map[share]*shareState
+}
+
+type shareState struct {
+	// doubts counts the reasons that there have been to compare the share with its other home, and compared those dealt with.
+	doubts, compared int
+	// place and digest are as at the last tick.
+	place    placement.Place
+	digest   segment.Digest
+	busy     bool
+	failures int
+	due      time.Time
+}
+
+func (r *repairer) step(ctx context.Context) (err error) {
+	s := r.versions
+	if r.epochs == nil {
+		if r.epochs, err = s.Catalog.Follow(ctx, version.EpochKey); err != nil {
+			return err
+		}
+	}
+	started, seen := map[int]bool{}, r.seen
+	for _, e := range r.epochs.Entries() {
+		if e.Rev > r.seen && e.Key != version.EpochKey {
+			started[version.NumberIn(e.Key)], seen = true, max(seen, e.Rev)
+		}
+	}
+	groups, err := s.GroupsSince(ctx, r.epochs.Get(version.EpochKey).Rev)
+	if err != nil {
+		return err
+	}
+	if troubles := fmt.Sprint(r.troubled()); len(started) > 0 || troubles != r.troubles {
+		r.troubles, err = troubles, r.labelAll(ctx) // what this misses is labelled and dealt with later
+	}
+	r.ticks++
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	states := map[share]*shareState{}
+	for sh, digest := range r.shares() {
+		place, state := groups.Of(sh.group), r.states[sh]
+		if state == nil {
+			if state = (&shareState{}); !r.begun {
+				state.doubts++
+			}
+		}
+		// A file that is labelled after its group has begun to move may have missed the copying.
+		changed := place.Rev != state.place.Rev || place.Rev != 0 && digest != state.digest
+		if changed || started[place.Homes[0].Node] || started[place.Homes[1].Node] || r.ticks%reviewPaces == 0 {
+			state.doubts, state.due = state.doubts+1, time.Time{}
+		}
+		state.place, state.digest, states[sh] = place, digest, state
+	}
+	for sh, state := range r.states {
+		if state.busy {
+			states[sh] = state
+		}
+	}
+	r.states, r.seen, r.begun = states, seen, true
+	r.startDue(ctx)
+	return err
+}
+
+// troubled returns the nodes that are lost or draining, or have a failed segment.
+func (k *Keeper) troubled() (nodes []int) {
+	roster := k.files.Roster()
+	for node, n := range roster.Nodes {
+		if n.State == member.Draining || len(n.Failed) > 0 || k.files.Lost(roster, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// startDue starts workers for the shares that need one. r.mu must be held.
+func (r *repairer) startDue(ctx context.Context) {
+	roster := r.files.Roster()
+	var due []share
+	for sh, state := range r.states {
+		if !state.busy && time.Now().After(state.due) && r.needsWork(roster, sh, state) {
+			due = append(due, sh)
+		}
+	}
+	queue := make(chan share, len(due))
+	for _, sh := range due {
+		queue <- sh
+	}
+	close(queue)
+	for n := len(due); n > 0 && r.running < repairWidth; n-- {
+		r.running++
+		r.tasks.Go(func() {
+			for sh := range queue {
+				r.work(ctx, sh)
+			}
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.running--
+		})
+	}
+}
+
+func (r *repairer) needsWork(roster *replica.Roster, sh share, state *shareState) bool {
+	place := state.place
+	unfit := func(site replica.Site) bool { return r.versions.Unfit(roster, site) }
+	if place.Next != nil || slices.ContainsFunc(place.Homes[:], unfit) {
+		return true
+	}
+	reachable := r.files.Reachable(roster, place.Homes[0].Node) && r.files.Reachable(roster, place.Homes[1].Node)
+	return reachable && !roster.Failed[sh.segment] && (state.compared != state.doubts || !place.Homes.Has(r.site(sh.segment)))
+}
+
+func (r *repairer) work(ctx context.Context, sh share) {
+	r.mu.Lock()
+	state := r.states[sh]
+	if state == nil || state.busy || ctx.Err() != nil {
+		r.mu.Unlock()
+		return
+	}
+	doubts, digest := state.doubts, state.digest
+	state.busy = true
+	r.mu.Unlock()
+
+	err := version.UntilSettled(ctx, func() error { return r.repair(ctx, sh, digest) })
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if state.busy = false; err == nil {
+		state.compared, state.failures = doubts, 0
+		return
+	}
+	if state.failures++; state.failures == 3 && ctx.Err() == nil { // the first are often a node that is stopping
+		slog.Warn("some files lack copies and can't be mended yet", "segment", sh.segment, "group", sh.group.String(), "error", err)
+	}
+	state.due = time.Now().Add(time.Duration(min(state.failures, retryPaces)) * r.versions.Pace)
+}
+
+// repair takes a share's next step. It returns ErrRaced when it has changed the group's place, as another step follows.
+func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) error {
+	s := k.versions
+	groups, err := s.Groups(ctx)
+	if err != nil {
+		return err
+	}
+	place := groups.Of(sh.group)
+	goal, ok := s.Rehouse(place.Homes, place.Goal())
+	switch {
+	case !ok:
+		return errs.Unavailable.Errorf("there is no node for another copy")
+	case goal != place.Goal():
+		place.Next = &goal
+		return cmp.Or(s.SetPlace(ctx, sh.group, place), version.ErrRaced)
+	case place.Next != nil:
+		return cmp.Or(k.finishMove(ctx, sh, place), version.ErrRaced)
+	case place.Homes.Has(k.site(sh.segment)):
+		return k.compare(ctx, sh, place.Homes, digest)
+	}
+	return k.handOver(ctx, sh)
+}
+
+func ignore([]held) error { return nil }
+
+// finishMove fills a group's new sites, and makes them its homes. Each segment with files of the group does that, and the
+// first to finish commits. Whatever that one lacked follows when the others compare or hand over, and until then is read from them.
+func (k *Keeper) finishMove(ctx context.Context, sh share, place placement.Place) error {
+	if err := k.labelAll(ctx); err != nil {
+		slog.Warn("some files could not be labelled before a move, and will follow it", "group", sh.group.String(), "error", err)
+	}
+	var roles []int
+	for role, site := range place.Next {
+		if site != place.Homes[role] {
+			roles = append(roles, role)
+		}
+	}
+	result, err := k.spread(ctx, sh, place.Homes, *place.Next, roles, ignore)
+	if err != nil {
+		return err
+	}
+	if result.taken == 0 && result.unreadable > 0 {
+		return errs.Unavailable.Errorf("none of its %d files can be read", result.unreadable)
+	}
+	return k.versions.SetPlace(ctx, sh.group, placement.Place{Homes: *place.Next, Former: &place.Homes, Rev: place.Rev})
+}
+
+// compare gives the other home of a group whatever it lacks of this one's files.
+func (k *Keeper) compare(ctx context.Context, sh share, homes placement.Pair, digest segment.Digest) error {
+	other := 1 - slices.Index(homes[:], k.site(sh.segment))
+	var reply taken
+	err := k.peers.Call(ctx, homes[other].Node, offerPath, offer{Group: sh.group, To: homes[other], Role: other, Digest: &digest}, &reply)
+	if err != nil || reply.Same {
+		return err
+	}
+	result, err := k.spread(ctx, sh, homes, homes, []int{other}, ignore)
+	return cmp.Or(err, result.err())
+}
+
+// handOver deletes a share that is on neither of its group's homes, file by file as both say that they have them.
+//
+// The group might be sent back here meanwhile, by a node that would count on these very files. So this
+// segment refuses offers first, and reads the place afterwards: a move either shows there, or waits for the end.
+func (k *Keeper) handOver(ctx context.Context, sh share) error {
+	k.leaving.Store(sh, true)
+	defer k.leaving.Delete(sh)
+	entries, err := k.versions.Catalog.GetMany(ctx, version.EpochKey, catalog.RestoredKey)
+	if err != nil {
+		return err
+	}
+	groups, err := k.versions.GroupsSince(ctx, entries[0].Rev)
+	if err != nil {
+		return err
+	}
+	place := groups.Of(sh.group)
+	if place.Next != nil || place.Homes.Has(k.site(sh.segment)) {
+		return version.ErrRaced
+	}
+	result, err := k.spread(ctx, sh, place.Homes, place.Homes, []int{0, 1}, func(safe []held) error {
+		return k.discard(ctx, safe, catalog.LastRestore(entries[1]))
+	})
+	return cmp.Or(err, result.err())
+}
+
+func (o outcome) err() error {
+	if o.unreadable > 0 {
+		return errs.Unavailable.Errorf("%d of its files can't be read", o.unreadable)
+	}
+	return nil
+}
+
+// backlog is what a node has yet to compare.
+type backlog struct {
+	// Seen is the revision up to which it has taken up starts.
+	Seen  int64 `json:"seen"`
+	Nodes []int `json:"nodes"`
+}
+
+// pending returns the homes of the shares that are in doubt and could be compared now.
+func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	roster, nodes := r.files.Roster(), map[int]bool{}
+	for sh, state := range r.states {
+		if state.compared != state.doubts && state.failures < 3 && r.needsWork(roster, sh, state) {
+			nodes[state.place.Homes[0].Node], nodes[state.place.Homes[1].Node] = true, true
+		}
+	}
+	return backlog{r.seen, slices.Collect(maps.Keys(nodes))}, nil
+}
+
+// Repair takes every share on this node through its steps now, as the background work does when they are due.
+func (k *Keeper) Repair(ctx context.Context) (failure error) {
+	for sh, digest := range k.shares() {
+		failure = errors.Join(failure, version.UntilSettled(ctx, func() error { return k.repair(ctx, sh, digest) }))
+	}
+	return failure
+}

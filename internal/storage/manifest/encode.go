@@ -1,0 +1,160 @@
+package manifest
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// A page is the magic, and then its note, children and pieces, each after their number.
+// Integers are varints, and hashes and names take 8 bytes. The segment adds the checksums.
+const magic = "CHPM\x02"
+
+// mirrored is the redundancy scheme of a piece with two whole copies. Each piece names its
+// scheme, so that a page can one day list others, and a reader refuses one that it doesn't know.
+const mirrored = 0
+
+// codec goes through a page's fields in one order, to write them or to read them.
+type codec struct {
+	data    []byte // written so far, or left to read
+	reading bool
+	failed  bool
+	name    segment.Name // the last, whose fields the next mostly repeats
+}
+
+// Encode returns the page as it is stored. Each of its pieces must have two copies.
+func (p *Page) Encode() []byte {
+	c := codec{data: []byte(magic)}
+	c.page(p)
+	return c.data
+}
+
+// IsPage reports whether a file starts as a page does.
+func IsPage(data []byte) bool { return bytes.HasPrefix(data, []byte(magic)) }
+
+// Decode parses a page. Its memory is in proportion to the data.
+func Decode(data []byte) (*Page, error) {
+	if !IsPage(data) {
+		return nil, errs.Corrupt.Errorf("it is not a page of a manifest")
+	}
+	c, p := codec{data: data[len(magic):], reading: true}, &Page{}
+	if c.page(p); c.failed || len(c.data) > 0 {
+		return nil, errs.Corrupt.Errorf("the page is damaged, or was written by a later release")
+	}
+	return p, nil
+}
+
+func (c *codec) page(p *Page) {
+	if list(c, &p.Note, 1); c.reading {
+		c.data = c.data[copy(p.Note, c.data):]
+	} else {
+		c.data = append(c.data, p.Note...)
+	}
+	const leastPiece = 24 // bytes
+	for i := range list(c, &p.Children, leastPiece) {
+		child := &p.Children[i]
+		c.piece(&child.File)
+		integers(c, &child.Level, &child.Streams)
+		integers(c, &child.From, &child.To, &child.Pieces, &child.Rows, &child.Bytes, &child.Stride)
+		c.word(&child.Sum)
+		c.flags(&child.Gapped)
+	}
+	for i := range list(c, &p.Pieces, leastPiece) {
+		c.piece(&p.Pieces[i])
+	}
+}
+
+func (c *codec) piece(p *replica.Piece) {
+	scheme, box := mirrored, &p.Box
+	integers(c, &scheme, &box.Stream, &box.Streams, &p.Scan)
+	integers(c, &box.From, &box.To, &box.Stride, &box.Offset, &box.Run, &p.Size)
+	integers(c, &p.Gen)
+	c.word(&p.Sum)
+	if c.reading {
+		p.Copies = make([]replica.Copy, replica.Copies)
+		c.failed = c.failed || scheme != mirrored || box.Streams <= 0 || p.Size <= 0
+	}
+	for i := range p.Copies {
+		held := &p.Copies[i]
+		integers(c, &held.Segment, &held.Node)
+		c.file(&held.File)
+	}
+	for i := range list(c, &p.Gaps, 5) {
+		g := &p.Gaps[i]
+		integers(c, &g.Stream, &g.Streams)
+		integers(c, &g.From, &g.To)
+		c.flags(&g.Inherited, &g.Swept, &g.Weighed)
+	}
+}
+
+// file codes only the fields of a name that differ from the last one's.
+func (c *codec) file(name *segment.Name) {
+	owner, serial, origin := name.Owner != c.name.Owner, name.Serial != c.name.Serial, name.Origin != c.name.Origin
+	if c.flags(&owner, &serial, &origin); !c.reading {
+		c.name = *name
+	}
+	if owner {
+		c.word(&c.name.Owner)
+	}
+	if serial {
+		c.word(&c.name.Serial)
+	}
+	if origin {
+		c.word(&c.name.Origin)
+	}
+	if c.reading {
+		*name = c.name
+	}
+}
+
+// list codes the length of a slice whose elements take at least so many bytes each, and returns it.
+func list[T any](c *codec, s *[]T, least int) int {
+	n := len(*s)
+	if integers(c, &n); c.reading && n != 0 {
+		if c.failed = c.failed || n < 0 || n > len(c.data)/least; c.failed {
+			return 0
+		}
+		*s = make([]T, n)
+	}
+	return n
+}
+
+func integers[T int | int64 | uint32](c *codec, values ...*T) {
+	for _, v := range values {
+		if !c.reading {
+			c.data = binary.AppendVarint(c.data, int64(*v))
+		} else if x, n := binary.Varint(c.data); n > 0 {
+			*v, c.data = T(x), c.data[n:]
+		} else {
+			c.failed = true
+		}
+	}
+}
+
+func (c *codec) word(v *uint64) {
+	switch {
+	case !c.reading:
+		c.data = binary.LittleEndian.AppendUint64(c.data, *v)
+	case len(c.data) >= 8:
+		*v, c.data = binary.LittleEndian.Uint64(c.data), c.data[8:]
+	default:
+		c.failed = true
+	}
+}
+
+func (c *codec) flags(values ...*bool) {
+	set := 0
+	for i, v := range values {
+		if *v {
+			set |= 1 << i
+		}
+	}
+	if integers(c, &set); c.reading {
+		for i, v := range values {
+			*v = set&(1<<i) != 0
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package manifest
+
+import (
+	"iter"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// shelf keeps pages in memory, and counts the reads.
+type shelf struct {
+	files  map[segment.Name][]byte
+	opened int
+}
+
+func (s *shelf) builder(leaf int) *Builder {
+	return &Builder{Leaf: leaf, Write: func(data []byte, _ bool) (replica.Piece, error) {
+		file, name := replica.Blob(int64(len(data))), segment.Name{Owner: 7, Serial: uint64(len(s.files))}
+		file.Copies, s.files[name] = []replica.Copy{{File: name}, {File: name}}, data
+		return file, nil
+	}}
+}
+
+func (s *shelf) open(file replica.Piece) (*Page, error) {
+	s.opened++
+	return Decode(s.files[file.Copies[0].File])
+}
+
+func randomPiece(random *rand.Rand, from int64) replica.Piece {
+	p := replica.Piece{
+		Box:  signal.Box{Stream: random.IntN(3), Streams: 1 + random.IntN(2), From: from, To: from + 1 + random.Int64N(20)},
+		Size: 1 + random.Int64N(1<<26), Sum: random.Uint64(), Scan: random.IntN(3), Gen: random.Uint32N(2),
+	}
+	name := segment.Name{Owner: random.Uint64N(2), Serial: random.Uint64(), Origin: random.Uint64N(2)}
+	for range replica.Copies {
+		p.Copies = append(p.Copies, replica.Copy{Site: replica.Site{Segment: random.IntN(300), Node: random.IntN(75)}, File: name})
+		name.Serial += random.Uint64N(2)
+	}
+	if random.IntN(5) == 0 {
+		p.Box.Stride, p.Box.Run, p.Box.Offset = 4, 2, -3
+		p.Gaps = []signal.Gap{{Streams: 1, From: -5, To: from + 1, Swept: true, Inherited: random.IntN(2) == 0}}
+	}
+	return p
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func collect(pieces iter.Seq2[replica.Piece, error]) (all []replica.Piece) {
+	for p, err := range pieces {
+		all = append(all, must(p, err))
+	}
+	return all
+}
+
+// TestTreesListWhatTheyWereGiven builds by any mix of appends and flushes, and compares with a plain list.
+func TestTreesListWhatTheyWereGiven(t *testing.T) {
+	for seed := range uint64(30) {
+		random, s := rand.New(rand.NewPCG(seed, 0)), &shelf{files: map[segment.Name][]byte{}}
+		var all []replica.Piece
+		var tree []Child
+		for range 1 + random.IntN(60) {
+			b := s.builder(1 + int(seed%4))
+			must(0, b.Continue(s.open, tree))
+			for range 1 + random.IntN(20) {
+				all = append(all, randomPiece(random, int64(len(all))*10))
+				must(0, b.Add(all[len(all)-1]))
+			}
+			if random.IntN(2) == 0 {
+				tree = must(b.Flush())
+			} else {
+				tree = []Child{must(b.Finish([]byte("note")))}
+			}
+			if len(tree) > 3*(Fanout-1) {
+				t.Fatalf("seed %d: %d pieces have %d children", seed, len(all), len(tree))
+			}
+		}
+		root := &Page{Children: tree}
+		if got := collect(root.All(s.open)); !reflect.DeepEqual(got, all) || root.Totals() != (&Page{Pieces: all}).Totals() {
+			t.Fatalf("seed %d: %d pieces came back as %d, with totals %+v", seed, len(all), len(got), root.Totals())
+		}
+		from := random.Int64N(int64(len(all)) * 10)
+		want := slices.DeleteFunc(slices.Clone(all), func(p replica.Piece) bool { return p.Box.To <= from || p.Box.From >= from+15 })
+		s.opened = 0
+		if got := collect(root.During(s.open, from, from+15)); len(got)+len(want) > 0 && !reflect.DeepEqual(got, want) || s.opened > 9 {
+			t.Fatalf("seed %d: a short range gave %d pieces from %d pages, want %d", seed, len(got), s.opened, len(want))
+		}
+	}
+}
+
+func TestGapsEndALeafEarly(t *testing.T) {
+	s := &shelf{files: map[segment.Name][]byte{}}
+	b, p := s.builder(1024), randomPiece(rand.New(rand.NewPCG(1, 0)), 0)
+	p.Gaps = make([]signal.Gap, leafGaps)
+	must(0, b.Add(p, p, p))
+	if leaves := must(b.Flush()); len(leaves) != 3 {
+		t.Errorf("there are %d leaves", len(leaves))
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	random := rand.New(rand.NewPCG(1, 0))
+	page := &Page{Note: []byte("{}"), Children: []Child{{File: randomPiece(random, 0), Level: Top}}}
+	for i := range int64(8) {
+		page.Pieces = append(page.Pieces, randomPiece(random, i))
+	}
+	whole := page.Encode()
+	for n := range whole {
+		if _, err := Decode(whole[:n]); err == nil {
+			f.Fatalf("the first %d of %d bytes were accepted", n, len(whole))
+		}
+	}
+	f.Add(whole)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		page, err := Decode(data)
+		if err != nil {
+			return
+		}
+		if page.Memory() > 20*int64(len(data))+100 {
+			t.Fatalf("%d bytes took %d", len(data), page.Memory())
+		}
+		if again, err := Decode(page.Encode()); err != nil || !reflect.DeepEqual(again, page) {
+			t.Fatalf("%+v came back as %+v, %v", page, again, err)
+		}
+	})
+}

@@ -1,0 +1,68 @@
+package read
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// Check reads both copies of every row from disk, on the nodes that hold them,
+// and compares them with the checksums taken when they were first written.
+func (r *Reader) Check(ctx context.Context, ref string) (api.Check, error) {
+	snap, err := r.Open(ctx, ref)
+	if err != nil {
+		return api.Check{}, err
+	}
+	defer snap.Close()
+	for first := true; ; first = false {
+		at := snap.current.Load()
+		check, err := snap.check(ctx, at)
+		if err == nil && (check.SingleRows == 0 || !first) {
+			return check, nil
+		}
+		if snap.follow(ctx, at, cmp.Or(err, replica.ErrNoCopy)) != nil { // they have not merely moved
+			return check, err
+		}
+	}
+}
+
+func (snap *Snapshot) check(ctx context.Context, at *layout) (api.Check, error) {
+	check := api.Check{Ref: snap.Ref(), Samples: snap.Samples, Open: snap.Open}
+	var sum uint64
+	var unavailable int64
+	var lost replica.Piece // the first
+	var why []replica.Condition
+	all := at.page.Search(snap.store.Opener(ctx, snap.class, at.groups), snap.within(func(manifest.Totals) bool { return true }))
+	for listed, err := range manifest.Chunks(all, version.Chunk) {
+		if err != nil {
+			return api.Check{}, fmt.Errorf("%s: %w", snap.Ref(), err)
+		}
+		pieces := at.groups.LocateAll(listed)
+		found, err := snap.store.Files.Survey(ctx, pieces, replica.ByReread, replica.EveryNode)
+		if err != nil {
+			return api.Check{}, err
+		}
+		risk := replica.Assess(snap.Ref(), pieces, found)
+		check.SingleRows, unavailable = check.SingleRows+risk.SingleRows, unavailable+risk.UnavailableRows
+		for i, p := range pieces {
+			check.Rows, check.Bytes, sum = check.Rows+int64(p.Box.Streams), check.Bytes+p.Size, sum+p.Sum
+			if why == nil && replica.ReadableCopies(found[i]) == 0 {
+				lost, why = p, found[i]
+			}
+		}
+	}
+	if why != nil {
+		a, b := lost.Copies[0], lost.Copies[1]
+		return api.Check{}, replica.UnavailableRows(snap.Ref(), lost, errs.Unavailable.Errorf(
+			"%w: the copy on segment %d of node %d is %s, and that on segment %d of node %d is %s; %d of %d rows are unavailable in all",
+			replica.ErrNoCopy, a.Segment, a.Node, why[0], b.Segment, b.Node, why[1], unavailable, snap.Rows))
+	}
+	check.Checksum = fmt.Sprintf("%016x", sum)
+	return check, nil
+}

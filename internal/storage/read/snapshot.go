@@ -1,0 +1,217 @@
+// Package read opens a version, and reads ranges of its samples, pieces and gaps.
+package read
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// Reader opens versions.
+type Reader struct{ versions *version.Store }
+
+// New returns a node's Reader.
+func New(versions *version.Store) *Reader { return &Reader{versions} }
+
+// Snapshot is one version, for reading. It holds no list of pieces, and follows rows
+// that move while it is open. It is safe for concurrent use.
+type Snapshot struct {
+	api.Signal
+	// Count is how many pieces there were when it was opened. A move can split them.
+	Count int64
+
+	store   *version.Store
+	class   segment.Class
+	totals  manifest.Totals
+	handle  Handle
+	current atomic.Pointer[layout]
+	unpin   func()
+}
+
+// layout is where a version's pieces were at one moment.
+type layout struct {
+	page    *manifest.Page
+	groups  *placement.Groups
+	holding version.HoldingID
+	// doubted is set once a read has failed. Reads then also look where groups used to be.
+	doubted bool
+}
+
+// Of returns a snapshot of a version that has been loaded. It takes no pin.
+func (r *Reader) Of(v *version.Version, class segment.Class) *Snapshot {
+	sig, page := v.Visible()
+	snap := &Snapshot{Signal: sig, store: r.versions, class: class, totals: page.Totals(), unpin: func() {}}
+	snap.Count, snap.handle = snap.totals.Pieces, Handle{v.Ref(), v.Root, v.Groups.Epoch}
+	snap.current.Store(&layout{page: page, groups: v.Groups, holding: v.Holding})
+	return snap
+}
+
+// Open returns a version that stays readable until Close, even if it is dropped.
+func (r *Reader) Open(ctx context.Context, ref string) (snap *Snapshot, err error) {
+	err = version.UntilSettled(ctx, func() error {
+		if snap, err = r.Peek(ctx, ref); err != nil {
+			return err
+		}
+		unpin, err := r.versions.Pin(ctx, snap.Ref())
+		snap.unpin = sync.OnceFunc(unpin)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return snap, nil
+}
+
+// Peek is Open without the pin: it writes nothing, and needs no Close.
+func (r *Reader) Peek(ctx context.Context, ref string) (*Snapshot, error) {
+	v, err := r.versions.Resolve(ctx, ref)
+	if err != nil {
+		return nil, err
+	}
+	return r.Of(v, segment.Interactive), nil
+}
+
+// PeekHeld is Peek for a reader that has the version open on some node, and so may go on after a drop.
+func (r *Reader) PeekHeld(ctx context.Context, text string) (*Snapshot, error) {
+	snap, gone := r.Peek(ctx, text)
+	ref, err := signal.ParseRef(text)
+	if err != nil || !errors.Is(gone, errs.NotFound) {
+		return snap, gone
+	}
+	if pinned, err := r.versions.Pinned(ctx, ref); err != nil || !pinned {
+		return nil, cmp.Or(err, gone)
+	}
+	v, err := r.versions.Load(ctx, ref)
+	if err != nil {
+		return nil, err
+	}
+	return r.Of(v, segment.Interactive), nil
+}
+
+// Close gives up the snapshot's pin.
+func (snap *Snapshot) Close() { snap.unpin() }
+
+// Handle lets another node read the same version without asking the catalog, unless it is an open ingest.
+type Handle struct {
+	Ref   signal.Ref     `json:"ref"`
+	Root  manifest.Child `json:"root,omitzero"`
+	Epoch int64          `json:"epoch,omitempty"`
+}
+
+// Handle returns the snapshot's handle.
+func (snap *Snapshot) Handle() Handle { return snap.handle }
+
+// Attach opens a version that something else pins or holds. Its reads wait
+// behind ingest and users' reads.
+func (r *Reader) Attach(ctx context.Context, h Handle) (*Snapshot, error) {
+	v, err := r.fromTop(ctx, h)
+	if err != nil {
+		if v, err = r.versions.Load(ctx, h.Ref); err != nil {
+			return nil, err
+		}
+	}
+	return r.Of(v, segment.Job), nil
+}
+
+func (r *Reader) fromTop(ctx context.Context, h Handle) (*version.Version, error) {
+	if h.Root.Pieces == 0 {
+		return nil, version.NotFound(h.Ref)
+	}
+	groups, err := r.versions.GroupsSince(ctx, h.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	top, err := r.versions.Opener(ctx, segment.Job, groups)(h.Root.File)
+	if err != nil {
+		return nil, err
+	}
+	record, err := version.RecordIn(top)
+	if err != nil {
+		return nil, err
+	}
+	record.Root = h.Root
+	return &version.Version{Record: *record, Groups: groups}, nil
+}
+
+// follow is called when a file of a layout could not be read. It returns nil if another try
+// may go better, as the rows have moved, and otherwise the error to give.
+func (snap *Snapshot) follow(ctx context.Context, at *layout, failure error) error {
+	if !errors.Is(failure, replica.ErrNoCopy) {
+		return failure
+	}
+	v, err := snap.store.Load(ctx, snap.Ref())
+	if errors.Is(err, errs.NotFound) {
+		return errs.NotFound.Errorf("%s was dropped while it was being read", snap.Ref())
+	} else if err != nil {
+		return failure
+	}
+	sameGroups := len(v.Groups.Moved) == 0 || at.doubted && v.Groups.Epoch == at.groups.Epoch
+	if v.Holding == at.holding && sameGroups {
+		return failure
+	}
+	_, page := v.Visible()
+	snap.current.Store(&layout{page, v.Groups, v.Holding, v.Holding == at.holding})
+	return nil
+}
+
+// within returns want, narrowed to the snapshot's samples: an ingest may have grown since.
+func (snap *Snapshot) within(want func(manifest.Totals) bool) func(manifest.Totals) bool {
+	return func(t manifest.Totals) bool { return t.From < snap.totals.To && want(t) }
+}
+
+// Pieces yields, in order of their first samples, the pieces whose span of time meets [from, to),
+// with their copies where they are now. It ends at the first error.
+func (snap *Snapshot) Pieces(ctx context.Context, from, to int64) iter.Seq2[replica.Piece, error] {
+	return snap.search(ctx, func(t manifest.Totals) bool { return t.From < to && t.To > from })
+}
+
+// search goes on in the new manifest if a move takes away the old. A move splits pieces only by stream,
+// so it holds back those that start at one sample until it has them all.
+func (snap *Snapshot) search(ctx context.Context, want func(manifest.Totals) bool) iter.Seq2[replica.Piece, error] {
+	return func(yield func(replica.Piece, error) bool) {
+		var held []replica.Piece
+		release := func() bool {
+			stopped := slices.ContainsFunc(held, func(p replica.Piece) bool { return !yield(p, nil) })
+			held = held[:0]
+			return !stopped
+		}
+		var next int64 // all that start before this have been yielded
+		rest := snap.within(func(t manifest.Totals) bool { return t.To > next && want(t) })
+		for {
+			at := snap.current.Load()
+			var failure error
+			for p, err := range at.page.Search(snap.store.Opener(ctx, snap.class, at.groups), rest) {
+				if failure = err; err != nil || p.Box.From < next {
+					continue
+				}
+				if p.Box.From > next && !release() {
+					return
+				}
+				next, held = p.Box.From, append(held, at.groups.Locate(p))
+			}
+			if failure == nil {
+				release()
+				return
+			}
+			if err := snap.follow(ctx, at, failure); err != nil {
+				yield(replica.Piece{}, fmt.Errorf("%s: %w", snap.Ref(), err))
+				return
+			}
+			held = nil
+		}
+	}
+}

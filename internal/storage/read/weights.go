@@ -1,0 +1,57 @@
+package read
+
+import (
+	"context"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+)
+
+// ReadWeights fills dst with the weight of each sample of a box, in the box's
+// layout. The box must lie within the signal.
+func (snap *Snapshot) ReadWeights(ctx context.Context, box signal.Box, dst []float32) error {
+	if box.Streams == 0 {
+		return nil
+	}
+	n := box.Len()
+	dst = dst[:int64(box.Streams)*n]
+	if !snap.storesWeights() {
+		signal.FillOnes(dst)
+	} else {
+		// Each channel's row is read to the front, and then copied to its products from the last back.
+		stored := snap.WeightsOf(box)
+		if err := snap.Read(ctx, stored, signal.As[byte](dst)); err != nil {
+			return err
+		}
+		for i := box.Streams - 1; i >= 0; i-- {
+			copy(dst[int64(i)*n:][:n], dst[int64((box.Stream+i)/snap.NPol-box.Stream/snap.NPol)*n:])
+		}
+	}
+	if !snap.HasGaps() {
+		return nil
+	}
+	return weight.Apply(ctx, snap.Meta, snap.Gaps, box, dst)
+}
+
+// HasGaps reports whether the version has any gap.
+func (snap *Snapshot) HasGaps() bool { return snap.totals.Gapped }
+
+// Weighted reports whether any sample may have a weight other than 1.
+func (snap *Snapshot) Weighted() bool {
+	return snap.storesWeights() || snap.HasGaps() && snap.Kind != signal.Spectrum
+}
+
+func (snap *Snapshot) storesWeights() bool { return snap.totals.Streams > snap.Streams() }
+
+// Gaps is the version's signal.GapReader. The pieces at the ends hold any gaps that lie beyond them.
+func (snap *Snapshot) Gaps(ctx context.Context, box signal.Box) (gaps []signal.Gap, _ error) {
+	from, to := min(box.From, snap.Samples-1), max(box.To, 1)
+	for p, err := range snap.search(ctx, func(t manifest.Totals) bool { return t.Gapped && t.From < to && t.To > from }) {
+		if err != nil {
+			return nil, err
+		}
+		gaps = signal.ClipGaps(gaps, p.Gaps, box)
+	}
+	return signal.MergeGaps(gaps), nil
+}

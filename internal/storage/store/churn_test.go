@@ -1,0 +1,94 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// TestChurn runs appends, drops, moves, reads, audits and the release of
+// writers against each other, with the collector at their heels.
+func TestChurn(t *testing.T) {
+	t.Parallel()
+	const scans, scan = 12, 3000
+	c, whole := newCluster(t, 4).run(), newSource(1, signal.Int8, 1, scans*scan)
+	appendScan := func(i int64) error {
+		part := *whole
+		part.raw, part.meta.Samples = whole.raw[i*scan:][:scan], scan
+		r, s := part.request("x", api.Distribution{}), c.stores[i%4]
+		r.Append = i > 0
+		in, err := s.BeginIngest(c.ctx, ann, r)
+		if err != nil {
+			return err
+		}
+		if i > 0 {
+			err = second(s.Purge(c.ctx, ann, "x", in.Version-1))
+		}
+		return errors.Join(err, part.put(c.ctx, c.stores[(i+1)%4], in, 0), second(s.CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Samples: scan})))
+	}
+	c.must(appendScan(0))
+	c.ingest("y", whole, api.Distribution{})
+
+	var group errgroup.Group
+	appended := make(chan struct{})
+	group.Go(func() (err error) {
+		defer close(appended)
+		for i := int64(1); i < scans && err == nil; i++ {
+			err = appendScan(i)
+		}
+		return err
+	})
+	meddle := func(seed uint64, step func(s *Store, name string, random *rand.Rand) error) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		group.Go(func() error {
+			for {
+				select {
+				case <-appended:
+					return nil
+				default:
+				}
+				if err := step(c.stores[random.IntN(4)], []string{"x", "y"}[random.IntN(2)], random); err != nil {
+					return fmt.Errorf("meddler %d: %w", seed, err)
+				}
+			}
+		})
+	}
+	meddle(1, func(s *Store, name string, _ *rand.Rand) error {
+		snap, err := s.Open(c.ctx, name)
+		if err != nil {
+			return err
+		}
+		defer snap.Close()
+		return matches(c.ctx, snap, whole, snap.Range(0, snap.Samples))
+	})
+	for seed := range uint64(2) {
+		meddle(2+seed, func(s *Store, name string, random *rand.Rand) error {
+			r := api.RedistributeRequest{Signal: name, Distribution: api.Distribution{OnSegments: []int{random.IntN(8)}}}
+			_, err := s.Redistribute(c.ctx, ann, r)
+			if name == "x" && (errors.Is(err, errs.Conflict) || errors.Is(err, errs.NotFound)) { // open, or dropped
+				return nil
+			}
+			return err
+		})
+	}
+	meddle(4, func(s *Store, _ string, random *rand.Rand) error {
+		err := s.Commit(c.ctx, nil, maintain.AskAudit(random.IntN(4))...)
+		if l, unread := s.Resolve(c.ctx, "x"); unread == nil && l.Open && random.IntN(4) == 0 {
+			err = errors.Join(err, s.Commit(c.ctx, nil, catalog.Delete(version.LiveKey(l.Ingest.Writer))))
+		}
+		return err
+	})
+	c.must(group.Wait())
+	c.must(errors.Join(c.reads("x", whole), c.reads("y", whole)))
+	c.eventually(c.settled)
+}

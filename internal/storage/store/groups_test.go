@@ -1,0 +1,225 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// paired stores a signal on segment 2 of node 1, and segment 6 of node 3. Its manifest is elsewhere.
+func (c *cluster) paired(name string, src *source) api.Ingest {
+	c.t.Helper()
+	c.useLeaf(0)
+	in, err := c.stores[0].BeginIngest(c.ctx, ann, src.request(name, api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired}))
+	c.must(err)
+	for i := range src.batches(in) {
+		c.must(src.put(c.ctx, c.stores[0], in, i))
+	}
+	return in
+}
+
+func (c *cluster) wipe(node int) {
+	c.disks[node*perNode], c.disks[node*perNode+1] = segmenttest.NewDisk(), segmenttest.NewDisk()
+	c.boot(node)
+}
+
+func TestARepairChangesNoVersionAndNewPiecesJoinANewGroup(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 5), small(1)
+	on := api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired}
+	c.ingest("x", src, on)
+	early := c.peek("x")
+	before, err := c.stores[0].Load(c.ctx, early.Ref())
+	c.must(err)
+	c.drain(1)
+	c.chores()
+	c.drain(3)
+	c.chores()
+	after, err := c.stores[0].Load(c.ctx, early.Ref())
+	if c.must(err); after.Same != before.Same {
+		t.Error("the repair rewrote the version's record")
+	}
+	c.must(errors.Join(second(c.safe(1, 3)), c.settled(), matches(c.ctx, early, src, early.Range(0, early.Samples))))
+
+	for _, node := range []int{1, 3} {
+		c.must(c.members.Views[0].Activate(c.ctx, node))
+		c.heard(node, member.Active)
+	}
+	if info := c.ingest("y", src, on); info.Segments[0].Segment != 2 || info.MirrorSegments[0].Segment != 6 {
+		t.Errorf("new rows on the old pair are said to be on %v and %v", info.Segments, info.MirrorSegments)
+	}
+	c.drain(0) // so the groups go back to nodes that they have left
+	c.drain(2)
+	c.chores()
+	c.must(errors.Join(second(c.safe(0, 2)), c.settled(), c.reads("x", src), c.reads("y", src)))
+}
+
+// The home that stays has lost half its files, and finishes the move before the one that leaves has begun.
+func TestAMoveByAHomeThatLacksFilesLosesNone(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 4), small(1)
+	c.paired("x", src)
+	for _, p := range c.pieces("x")[:2] {
+		c.must(c.disks[6].Remove(p.Copies[1].File.String()))
+	}
+	c.boot(3)
+	c.drain(1)
+	c.must(errors.Join(c.stores[3].Collect(c.ctx), c.stores[3].Repair(c.ctx)))
+	if held := c.pieces("x")[0].Copies; replica.OnNode(held, 1) {
+		t.Fatalf("the group is still on %v", held)
+	}
+	c.must(c.reads("x", src))
+	if drained, err := c.stores[0].Drained(c.ctx, 1); drained || err != nil {
+		t.Errorf("with the last copies on node 1, drained is %v, %v", drained, err)
+	}
+	c.chores()
+	c.must(errors.Join(second(c.safe(1)), c.settled(), c.reads("x", src)))
+}
+
+func TestOldCopiesStayUntilBothHomesHaveThem(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 4), small(1)
+	c.paired("x", src)
+	c.drain(1)
+	c.must(errors.Join(c.stores[3].Collect(c.ctx), c.stores[3].Repair(c.ctx), c.stores[1].Collect(c.ctx)))
+	home := c.pieces("x")[0].Copies[0]
+	c.wipe(3)
+	c.wipe(home.Node)
+	c.disks[6].Intercept(failing(syscall.ENOSPC, "write"))
+	if err := c.stores[1].Repair(c.ctx); err == nil || c.stores[1].Files.Local()[2].Status().Files != 4 {
+		t.Fatalf("with one home full, the hand-over gave %v and left %+v", err, c.stores[1].Files.Segments())
+	}
+	c.disks[6].Intercept(nil)
+	c.boot(3)
+	c.chores()
+	c.must(errors.Join(second(c.safe(1)), c.settled(), c.reads("x", src)))
+}
+
+func TestLosingBothHomesIsNoticedAndHealed(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*cluster){
+		"wiped": func(c *cluster) { c.wipe(1); c.wipe(3); c.run() },
+		"dead":  func(c *cluster) { c.stop(1); c.stop(3); c.run(0, 2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, src := newCluster(t, 4), newSource(1, signal.Int8, 1, 1000)
+			in := c.paired("x", src)
+			lose(c)
+			s := c.stores[0]
+			c.eventually(func() error {
+				if e, _ := s.Catalog.Get(c.ctx, version.RefKey(version.HurtPrefix, in.Ref)); e.Rev == 0 {
+					return errors.New("x is not marked hurt")
+				}
+				again, err := s.BeginIngest(c.ctx, ann, src.request("x", api.Distribution{}))
+				if err == nil && !again.Stored[0].Resend {
+					err = errors.New("the rows are not asked for")
+				}
+				return err
+			})
+			if health, err := s.Health(c.ctx); err != nil || len(health.AtRisk) != 1 || health.AtRisk[0].UnavailableRows != 1 {
+				t.Fatalf("health is %+v, %v", health, err)
+			}
+			c.must(s.PutBatch(c.ctx, ann, api.Batch{Ref: in.Ref, Samples: 1000, Again: &api.Again{}}, bytes.NewReader(src.raw)))
+			c.must(errors.Join(c.reads("x", src), second(c.safe())))
+			c.eventually(c.healthy)
+		})
+	}
+}
+
+func (c *cluster) largestRecord() (size int) {
+	for _, e := range c.backup() {
+		size = max(size, len(e.Value))
+	}
+	return size
+}
+
+func TestNoRecordGrowsWithAppends(t *testing.T) {
+	t.Parallel()
+	const appends, each = 70, 10
+	c, whole := newCluster(t, 2), newSource(1, signal.Int8, 1, appends*each)
+	var early int
+	for i := range int64(appends) {
+		part := whole.part(i*each, (i+1)*each)
+		r := part.request("x", api.Distribution{})
+		r.Append = i > 0
+		if c.send(part, r); i == 2 {
+			early = c.largestRecord()
+		}
+	}
+	if size, keys := c.largestRecord(), len(c.backup()); size > early+40 || keys > 2*appends+2 {
+		t.Errorf("the largest record grew from %d bytes to %d, and there are %d", early, size, keys)
+	}
+	c.must(second(c.stores[0].Purge(c.ctx, ann, "x", appends-1)))
+	c.chores()
+	c.must(errors.Join(c.reads("x", whole), c.settled()))
+	c.must(second(c.stores[0].Purge(c.ctx, ann, "x", 0)))
+	if c.chores(); len(c.onDisk()) > 0 {
+		t.Errorf("%d files outlast their versions", len(c.onDisk()))
+	}
+}
+
+func TestALongOpenIngestKeepsFewRecordsAndResumes(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), newSource(1, signal.Int8, 1, 40<<18)
+	src.gaps = []signal.Gap{{Streams: 1, From: 3 << 18, To: 9<<18 + 1}}
+	s, r := c.stores[0], src.request("x", api.Distribution{})
+	in, err := s.BeginIngest(c.ctx, ann, r)
+	c.must(err)
+	var sending errgroup.Group
+	sending.SetLimit(3)
+	for i := range int64(40) {
+		if i != 37 {
+			sending.Go(func() error { return src.put(c.ctx, c.stores[i%3], in, i) })
+		}
+	}
+	c.must(sending.Wait())
+	tail, _, err := s.Catalog.List(c.ctx, "table/tail/", catalog.ListOptions{})
+	if c.must(err); len(tail) > 12 {
+		t.Errorf("the catalog has %d batches", len(tail))
+	}
+	again, err := s.BeginIngest(c.ctx, ann, r)
+	if c.must(err); len(again.Saved) != 39 || len(again.Stored) != 39 || again.Saved[37] != 38 {
+		t.Errorf("it resumed with %v", again.Saved)
+	}
+	c.must(src.put(c.ctx, c.stores[1], in, 0))
+	c.refused(errs.Exists, newSource(2, signal.Int8, 1, 40<<18).put(c.ctx, c.stores[2], in, 1))
+	c.chores()
+	closed, err := s.CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Prefix: true})
+	if c.must(err); closed.Samples != 37<<18 || closed.Discarded != 2<<18 || !slices.Equal(closed.Gaps, src.gaps) {
+		t.Errorf("it closed as %+v", closed)
+	}
+	c.chores()
+	snap := c.peek("x")
+	c.must(errors.Join(c.settled(), matches(c.ctx, snap, src, snap.Range(0, snap.Samples))))
+}
+
+// A write that stalls is joined by another of the same name, and a crash can leave the loser torn.
+func TestATornFileIsNeverTakenForTheRightOne(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 4), small(1)
+	c.paired("x", src)
+	pieces := c.pieces("x")
+	for i, id := range []int{0, 2} { // beside the homes, and on one
+		name := pieces[i].Copies[0].File.String()
+		_ = c.disks[id].Remove(name) // only the home has it
+		torn, err := c.disks[id].Create(name, 0)
+		c.must(errors.Join(err, torn.Close()))
+		c.boot(id / perNode)
+	}
+	c.chores()
+	c.must(errors.Join(c.settled(), c.reads("x", src)))
+}

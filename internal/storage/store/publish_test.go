@@ -1,0 +1,220 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+func tiny(seed uint64) *source { return newSource(seed, signal.Complex64, 2, 3000) }
+
+func TestPublishIsAllOrNothingAndOnce(t *testing.T) {
+	t.Parallel()
+	c, s := newCluster(t, 3), tiny(1)
+	c.commit(version.Register("job"))
+	a, b := c.result("job", "a", s, 0, 1, 2), c.result("job", "b", s, 1, 2)
+	if first := a.Pieces[1].Copies[0]; first.Node != 1 {
+		t.Errorf("node 1 put its first copy on %v", first)
+	}
+	twice := b
+	twice.Pieces = []replica.Piece{b.Pieces[0], b.Pieces[0]}
+	c.refused(errs.Corrupt, second(c.publish("job", a, twice)))
+	c.refused(errs.Conflict, second(c.stores[0].Publish(c.ctx, "job", []version.Result{a, b}, []catalog.Cond{catalog.Exists("fence")}, nil)))
+	c.refused(errs.NotFound, second(c.stores[0].Info(c.ctx, "a")))
+	c.chores() // must spare the files of a live job
+	versions, err := c.stores[1].Publish(c.ctx, "job", []version.Result{a, b}, nil, func(v []int64) []catalog.Op {
+		return []catalog.Op{catalog.PutJSON("outcome", v)}
+	})
+	c.must(err)
+	if e, _ := c.members.Catalogs[0].Get(c.ctx, "outcome"); !slices.Equal(versions, []int64{1, 1}) || string(e.Value) != "[1,1]" {
+		t.Fatalf("published %v, and recorded %s", versions, e.Value)
+	}
+	c.refused(errs.Conflict, second(c.publish("job", a, b)))
+	c.commit(version.Register("late"), version.Register("bob's"))
+	late, bobs := c.result("late", "a", s, 0), c.result("bob's", "a", s, 0)
+	bobs.Caller = bob
+	c.refused(errs.Denied, second(c.publish("bob's", bobs)))
+	c.commit(version.Release("late"), version.Release("bob's"))
+	c.refused(errs.Conflict, second(c.publish("late", late)))
+	c.chores()
+	c.must(errors.Join(c.reads("a", s), c.reads("b", s), c.settled()))
+}
+
+func TestRacingJobsEachGetAVersion(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	var jobs sync.WaitGroup
+	for i := range 6 {
+		job, src := fmt.Sprint(i), tiny(uint64(i))
+		c.commit(version.Register(job))
+		r := c.result(job, "x", src, i%3)
+		jobs.Go(func() {
+			v, err := c.stores[i%3].Publish(c.ctx, job, []version.Result{r}, nil, nil)
+			if err == nil {
+				err = c.reads(fmt.Sprint("x@", v[0]), src)
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	jobs.Wait()
+}
+
+func TestPublishReplacesCopiesLostSinceTheyWereWritten(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 4), tiny(1)
+	c.commit(version.Register("job"), version.Register("doomed"))
+	r, doomed := c.result("job", "x", src, 0, 1, 2), c.result("doomed", "y", src, 3)
+	// Node 1 comes back empty, and its audit finds nothing, since nothing is published.
+	c.stop(1)
+	c.disks[2], c.disks[3] = segmenttest.NewDisk(), segmenttest.NewDisk()
+	c.start(1)
+	c.commit(maintain.AskAudit(1)...)
+	c.must(second(c.publish("job", r)))
+	c.must(errors.Join(c.reads("x", src), second(c.safe())))
+
+	for _, file := range doomed.Pieces[0].Copies {
+		_ = c.disks[file.Segment].Remove(file.File.String()) // one may have been on node 1
+	}
+	_, err := c.publish("doomed", doomed)
+	if lost, ok := errors.AsType[*replica.LostError](err); !ok || len(lost.Boxes) != 1 {
+		t.Fatalf("with both copies gone: %v", err)
+	}
+	c.refused(errs.Unavailable, err)
+}
+
+func TestDroppedFilesStayWhileNeeded(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), small(1)
+	ref := c.ingest("x", src, api.Distribution{}).Ref()
+	reader, err := c.stores[1].Open(c.ctx, "x")
+	c.must(err)
+	c.must(second(c.stores[0].Purge(c.ctx, ann, "x", 0)))
+	c.chores()
+	c.must(matches(c.ctx, reader, src, reader.Range(0, reader.Samples)))
+	conds, hold := version.Hold("job", ref)
+	c.refused(errs.Conflict, second(c.members.Catalogs[0].Commit(c.ctx, conds, hold)))
+	reader.Close()
+
+	ref = c.ingest("x", src, api.Distribution{}).Ref()
+	handle := c.peek("x").Handle()
+	conds, hold = version.Hold("job", ref)
+	c.must(second(c.members.Catalogs[2].Commit(c.ctx, conds, hold)))
+	c.stop(2) // a hold outlives the node that took it
+	c.start(2)
+	c.must(second(c.stores[0].Rebalance(c.ctx, ann, ref)))
+	c.must(second(c.stores[0].Purge(c.ctx, ann, "x", 0)))
+	c.chores()
+	worker, err := c.stores[2].Attach(c.ctx, handle)
+	c.must(err)
+	c.must(matches(c.ctx, worker, src, worker.Range(0, worker.Samples)))
+
+	c.commit(version.Unhold("job", ref), version.Register("brief"))
+	brief := c.result("brief", "brief", tiny(1), 0, 1)
+	brief.Keep = time.Millisecond
+	c.must(second(c.publish("brief", brief)))
+	c.run().eventually(func() error {
+		left, _, err := c.members.Catalogs[0].List(c.ctx, "table/holding/", catalog.ListOptions{})
+		if n := len(c.onDisk()); n+len(left) > 0 {
+			return fmt.Errorf("%d files and %d holdings are left", n, len(left))
+		}
+		return err
+	})
+}
+
+func TestAResultThatCouldNotBeReadBackIsRefused(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.commit(version.Register("job"))
+	r := c.result("job", "late", tiny(1), 0)
+	r.Meta.Start.Unix = 1 << 40
+	c.refused(errs.Invalid, second(c.publish("job", r)))
+	c.must(second(c.stores[0].List(c.ctx, api.ListRequest{})))
+}
+
+func TestOneWrongClockDropsNothingEarly(t *testing.T) {
+	t.Parallel()
+	for _, skew := range []time.Duration{-48 * time.Hour, 48 * time.Hour} {
+		c, src := newCluster(t, 3), tiny(1)
+		c.skew = map[int]time.Duration{0: skew}
+		for node, name := range []string{"by0", "by1"} {
+			c.commit(version.Register(name))
+			r := c.result(name, name, src, 0)
+			r.Keep = time.Hour
+			c.must(second(c.stores[node].Publish(c.ctx, name, []version.Result{r}, nil, nil)))
+		}
+		for _, s := range c.stores {
+			c.must(s.Tidy(c.ctx))
+		}
+		c.must(errors.Join(c.reads("by0", src), c.reads("by1", src)))
+	}
+}
+
+func TestALonePieceThatIsLostCallsForANewRun(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), tiny(1)
+	c.commit(version.Register("job"))
+	box := src.meta.Range(0, src.meta.Samples)
+	p, err := c.stores[1].Files.WritePiece(c.ctx, "job", box, src.plain(box), replica.Hints{Alone: true})
+	c.must(err)
+	c.must(c.disks[p.Copies[0].Segment].Remove(p.Copies[0].File.String()))
+	_, _, err = c.stores[0].Files.Pair(c.ctx, "job", []replica.Piece{p})
+	c.refused(errs.Corrupt, err)
+}
+
+func TestOnlyEqualTwinsOnTwoNodesAreCopies(t *testing.T) {
+	t.Parallel()
+	for name, twin := range map[string]struct {
+		node   int
+		seed   uint64
+		copied bool
+	}{"equal": {1, 1, false}, "different": {1, 2, true}, "on one node": {0, 1, true}} {
+		t.Run(name, func(t *testing.T) {
+			c, src := newCluster(t, 3), tiny(1)
+			c.commit(version.Register("job"))
+			r := c.result("job", "a", src, 0)
+			box := r.Pieces[0].Box
+			first, err := c.stores[0].Files.WritePiece(c.ctx, "job", box, src.plain(box), replica.Hints{Alone: true})
+			c.must(err)
+			other, err := c.stores[twin.node].Files.WritePiece(c.ctx, "job", box, tiny(twin.seed).plain(box), replica.Hints{Alone: true, Avoid: []int{twin.node}})
+			c.must(err)
+			var copied int64
+			r.Pieces, copied, err = c.stores[2].Files.Pair(c.ctx, "job", []replica.Piece{first, other})
+			c.must(err)
+			if (copied > 0) != twin.copied || (r.Pieces[0].Copies[1] != other.Copies[0]) != twin.copied {
+				t.Errorf("copied %d bytes, and made %+v", copied, r.Pieces)
+			}
+			c.must(second(c.publish("job", r)))
+			c.chores()
+			c.must(errors.Join(c.reads("a", src), c.settled()))
+		})
+	}
+}
+
+func TestSpareFilesGoWhateverTheirNames(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.commit(version.Register("job"))
+	results := []version.Result{c.result("job", "a", tiny(1), 0, 1, 2), c.result("job", "b", tiny(2), 0, 1, 2)}
+	for _, serial := range []uint64{1, 1<<16 - 1} { // their low bits add up to nothing
+		c.must(c.stores[0].Files.Overwrite(c.ctx, replica.Copy{File: segment.Name{Owner: replica.OwnerID("job"), Serial: serial}}, []byte("spare")))
+	}
+	c.must(second(c.publish("job", results...)))
+	c.commit(version.Release("job"))
+	c.chores()
+	c.must(c.settled())
+}

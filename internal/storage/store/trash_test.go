@@ -1,0 +1,98 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+func (c *cluster) trashHolds(want ...string) error {
+	list, err := c.stores[0].List(c.ctx, api.ListRequest{Trash: true})
+	var names []string
+	for _, s := range list.Signals {
+		names = append(names, s.Name)
+	}
+	if !slices.Equal(names, want) {
+		err = errors.Join(err, fmt.Errorf("the trash holds %v, want %v", names, want))
+	}
+	return err
+}
+
+func TestAnIngestTakesTheOldestTrashAndNoMore(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), small(1)
+	for _, name := range []string{"old", "recent"} {
+		c.ingest(name, src, api.Distribution{})
+		c.must(second(c.stores[0].Drop(c.ctx, ann, name, 0)))
+	}
+	short := newSource(2, src.meta.Coding, 2, 1000)
+	in, err := c.stores[0].BeginIngest(c.ctx, ann, short.request("new", api.Distribution{}))
+	c.must(err)
+	for _, disk := range c.disks {
+		disk.Intercept(failing(syscall.ENOSPC, "write"))
+	}
+	for _, s := range c.stores {
+		c.refused(errs.Unavailable, short.put(c.ctx, s, in, 0))
+	}
+	c.must(c.trashHolds("recent"))
+	for _, disk := range c.disks {
+		disk.Intercept(nil)
+	}
+	c.run().eventually(func() error { return short.put(c.ctx, c.stores[0], in, 0) })
+	c.must(second(c.stores[0].Undrop(c.ctx, ann, "recent", "")))
+	c.must(c.reads("recent", src))
+}
+
+func TestTheTrashIsEmptiedAfterSevenDaysByMoreThanOneClock(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	c := newCluster(t, 3)
+	c.ingest("x", small(1), api.Distribution{})
+	c.skew = map[int]time.Duration{0: -30 * day}
+	c.must(second(c.stores[0].Drop(c.ctx, ann, "x", 0)))
+	tidyAt := func(skew map[int]time.Duration) {
+		c.skew = skew
+		for _, s := range c.stores {
+			c.must(s.Tidy(c.ctx))
+		}
+	}
+	tidyAt(map[int]time.Duration{0: 30 * day})
+	tidyAt(map[int]time.Duration{0: 6 * day, 1: 6 * day, 2: 6 * day})
+	c.must(c.trashHolds("x"))
+	tidyAt(map[int]time.Duration{0: 8 * day, 1: 8 * day, 2: 8 * day})
+	c.must(c.trashHolds())
+	if c.chores(); len(c.onDisk()) > 0 {
+		t.Errorf("%d files are left", len(c.onDisk()))
+	}
+}
+
+func TestDropsTogetherAreAllOrNone(t *testing.T) {
+	c, src := newCluster(t, 3), small(1)
+	var doomed []version.Doomed
+	for _, name := range []string{"a", "b", "c", "d"} {
+		c.ingest(name, src, api.Distribution{})
+		doomed = append(doomed, version.Doomed{Ref: signal.Ref{Name: name}})
+	}
+	s := c.stores[0]
+	c.must(second(s.Purge(c.ctx, ann, "d", 0)))
+	c.must(second(s.BeginIngest(c.ctx, bob, src.request("d", api.Distribution{}))))
+	c.refused(errs.Denied, s.DropTogether(c.ctx, ann, doomed))
+	for _, d := range doomed[:3] {
+		c.must(c.reads(d.Name, src))
+	}
+	c.must(s.DropTogether(c.ctx, ann, doomed[:3]))
+	marks, _, err := s.Catalog.List(c.ctx, "table/trash/", catalog.ListOptions{})
+	c.must(err)
+	if len(marks) != 3 || marks[0].Rev != marks[1].Rev || marks[0].Rev != marks[2].Rev {
+		t.Errorf("the drops were not one commit: %v", marks)
+	}
+}

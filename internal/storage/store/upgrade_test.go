@@ -1,0 +1,121 @@
+package store
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// storeOld stores a source of one 8-bit stream as format 1 did, in pieces of 1,000 samples: some in a manifest, and then some as batches.
+func (c *cluster) storeOld(name string, src *source, listed int64, batches ...int64) (pieces []replica.Piece) {
+	files, owner := c.stores[0].Files, rand.Uint64()
+	write := func(p replica.Piece, data []byte) replica.Piece {
+		p, err := files.Write(c.ctx, segment.Interactive, replica.NewName(owner), p, data, replica.Target{})
+		c.must(err)
+		return p
+	}
+	piece := func(i int64) replica.Piece {
+		pieces = append(pieces, write(replica.Piece{Box: src.meta.Range(i*1000, (i+1)*1000), Size: 1000}, src.raw[i*1000:][:1000]))
+		return pieces[len(pieces)-1]
+	}
+	r := version.Record{Format: 1, Ingest: &version.Ingest{Source: "old", Base: listed * 1000, BatchSamples: 1000, Writer: owner}}
+	r.Signal = api.Signal{Name: name, Version: 1, Owner: ann.Name, Meta: src.meta, Open: len(batches) > 0}
+	r.Distribution, r.Samples, r.Owners = api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}, listed*1000, []uint64{owner}
+	for i := range listed {
+		piece(i)
+	}
+	version.Count(&r.Signal, (&manifest.Page{Pieces: pieces}).Totals())
+	text, err := json.Marshal(map[string]any{"version": r, "pieces": pieces})
+	c.must(err)
+	r.Manifest = write(replica.Blob(int64(len(text))), text)
+	ops := []catalog.Op{
+		r.Put(), catalog.PutJSON("table/name/"+name, version.Head{Owner: ann.Name, Latest: 1, Last: 1, Open: r.Open}),
+		catalog.Put(version.RefKey(fmt.Sprintf("table/use/%016x/", owner), r.Ref()), nil),
+	}
+	for _, i := range batches {
+		ops = append(ops, catalog.PutJSON(fmt.Sprintf("%s%012d", version.OldBatchesOf(r.Ref()), i), []replica.Piece{piece(listed + i)}))
+	}
+	c.commit(ops...)
+	return pieces
+}
+
+// aWeekLater does the chores as they would be once the old names have expired.
+func (c *cluster) aWeekLater() {
+	c.skew = map[int]time.Duration{0: 8 * 24 * time.Hour}
+	c.chores()
+	c.skew = nil
+}
+
+func TestPowerCutAtEveryStepOfAnUpgrade(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 2), newSource(1, signal.Int8, 1, 4000)
+	old := slices.Concat(c.storeOld("closed", src, 4), c.storeOld("open", src, 1, 0, 2))
+	c.chores() // must spare the files of format 1
+	cuts := c.cutPower()
+	c.must(c.stores[0].upgrader.Step(c.ctx))
+	cuts.ack("upgrade")
+	for i, p := range slices.Concat(c.pieces("closed"), c.pieces("open")) {
+		for role, held := range p.Copies {
+			if was := old[i].Copies[role]; held.Site != was.Site || held.File != was.File.As(held.File.Owner) {
+				t.Errorf("%v was copied to %v, not linked", was, held)
+			}
+		}
+	}
+	c.aWeekLater()
+	cuts.ack("expiry")
+	cuts.each(func(crash) error {
+		c.chores()
+		c.must(c.stores[1].upgrader.Step(c.ctx))
+		c.aWeekLater()
+		if snap := c.peek("open"); snap.Samples != 2000 {
+			return fmt.Errorf("the open ingest shows %d samples", snap.Samples)
+		}
+		ref := signal.Ref{Name: "open", Version: 1}
+		return errors.Join(c.settled(), c.reads("closed", src),
+			c.stores[1].PutBatch(c.ctx, ann, api.Batch{Ref: ref, Index: 1, Samples: 1000}, bytes.NewReader(src.raw[2000:3000])),
+			second(c.stores[0].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: ref, Samples: 3000})), c.reads("open", src))
+	})
+}
+
+func TestOldVersionsInTroubleAreConvertedOrDropped(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), newSource(1, signal.Int8, 1, 3000)
+	s := c.stores[0]
+	pieces := c.storeOld("hurt", src, 3)
+	for _, file := range append(pieces[2].Copies, pieces[1].Copies[0]) {
+		c.must(c.disks[file.Segment].Remove(file.File.String()))
+	}
+	away := pieces[0].Copies[1].Node
+	c.stop(away)
+	c.refused(errs.Unavailable, second(s.Peek(c.ctx, "hurt")))
+	if list, err := s.List(c.ctx, api.ListRequest{}); err != nil || list.Signals[0].Rows != 3 {
+		t.Errorf("before the upgrade, the list is %+v, %v", list, err)
+	}
+	c.start(away)
+	c.eventually(func() error { return second(s.Peek(c.ctx, "hurt")) })
+	snap := c.peek("hurt")
+	c.must(matches(c.ctx, snap, src, snap.Range(0, 2000)))
+	if health, err := s.Health(c.ctx); err != nil || len(health.AtRisk) != 1 || health.AtRisk[0].UnavailableRows != 1 || health.AtRisk[0].SingleRows != 0 {
+		t.Errorf("health is %+v, %v", health, err)
+	}
+
+	c.storeOld("unwanted", src, 1, 1)
+	c.must(errors.Join(second(s.Purge(c.ctx, ann, "unwanted", 0)), second(s.Purge(c.ctx, ann, "hurt", 0))))
+	if c.chores(); len(c.onDisk()) > 0 {
+		t.Errorf("%d files outlast their versions", len(c.onDisk()))
+	}
+}

@@ -1,0 +1,218 @@
+// Package upgrade converts versions of format 1, and is the only reader of its manifests.
+//
+// A version is converted as a move that only makes hard links, so no sample is copied, and one
+// transaction switches to the result. A crash wastes at most the versions in hand. The janitor
+// goes through them all, and a version that is asked for before its turn is converted at once.
+package upgrade
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// Upgrader converts versions.
+type Upgrader struct {
+	versions *version.Store
+	done     bool
+	due      time.Time // of the next pass, after one that failed
+}
+
+// New returns an Upgrader, and has versions use it.
+func New(versions *version.Store) *Upgrader {
+	u := &Upgrader{versions: versions}
+	versions.Upgrade = u.convert
+	return u
+}
+
+// Step is the janitor's duty. It converts every version that is left, and does nothing once none is.
+func (u *Upgrader) Step(ctx context.Context) (err error) {
+	const width, retryPaces = 16, 15
+	s := u.versions
+	if u.done || time.Now().Before(u.due) {
+		return nil
+	}
+	if u.done, err = s.Upgraded(ctx); u.done || err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(width)
+	for r, unread := range s.Records(ctx, "") {
+		if err = unread; err == nil && r.Format != version.Format {
+			group.Go(func() error { return version.UntilSettled(ctx, func() error { return u.convert(ctx, r.Ref()) }) })
+		}
+	}
+	if err := errors.Join(err, group.Wait()); err != nil {
+		u.due = time.Now().Add(retryPaces * s.Pace)
+		return err
+	}
+	return s.Commit(ctx, nil, catalog.Put(version.UpgradedKey, nil))
+}
+
+// Decode parses a manifest of format 1.
+func Decode(data []byte) (*version.Record, *manifest.Page, error) {
+	var m struct {
+		Version version.Record  `json:"version"`
+		Pieces  []replica.Piece `json:"pieces"`
+	}
+	err := json.Unmarshal(data, &m)
+	if err != nil || m.Version.Format != 1 || slices.ContainsFunc(m.Pieces, func(p replica.Piece) bool { return len(p.Copies) != replica.Copies }) {
+		return nil, nil, errs.Corrupt.Errorf("it is not a manifest of format 1")
+	}
+	return &m.Version, &manifest.Page{Pieces: m.Pieces}, nil
+}
+
+// old is a version of format 1, whole.
+type old struct {
+	*version.Version
+	listed  []replica.Piece
+	batches []version.Batch
+}
+
+func (u *Upgrader) read(ctx context.Context, v *version.Version) (*old, error) {
+	o := &old{Version: v}
+	if file := v.Manifest; file.Size > 0 {
+		data := make([]byte, file.Size)
+		if err := u.versions.Files.FetchRows(ctx, segment.Job, file, file, data); err != nil {
+			return nil, fmt.Errorf("the list of the rows of %s is unavailable: %w", v.Ref(), err)
+		}
+		_, page, err := Decode(data)
+		if err != nil {
+			return nil, fmt.Errorf("reading the list of the rows of %s: %w", v.Ref(), err)
+		}
+		o.listed = page.Pieces
+	}
+	var entries []catalog.Entry // nothing adds to them any more
+	for e, err := range u.versions.Catalog.All(ctx, version.OldBatchesOf(v.Ref()), catalog.ListOptions{}) {
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, e)
+	}
+	var err error
+	o.batches, err = version.DecodeBatches(entries)
+	return o, err
+}
+
+// convert does nothing if the version has been converted, or has gone.
+func (u *Upgrader) convert(ctx context.Context, ref signal.Ref) error {
+	s := u.versions
+	v, err := s.LoadOld(ctx, ref)
+	if errors.Is(err, errs.NotFound) || err == nil && v.Format == version.Format {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	o, err := u.read(ctx, v)
+	if err != nil {
+		return err
+	}
+	return s.AsMover(ctx, func(w *version.Mover) error { return u.convertAs(ctx, w, o) })
+}
+
+func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) error {
+	// The unbroken batches of an open ingest go in its tree, and the rest in its tail.
+	inTree, folded, end := slices.Clip(o.listed), 0, o.Samples
+	for ; folded < len(o.batches) && o.batches[folded].Pieces[0].Box.From == end; folded++ {
+		inTree, end = append(inTree, o.batches[folded].Pieces...), o.batches[folded].Pieces[0].Box.To
+	}
+	whole := true
+	for chunk := range slices.Chunk(inTree, version.Chunk) {
+		pieces, err := u.adopt(ctx, w, chunk, &whole)
+		if err == nil {
+			err = w.Add(pieces...)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	v := &version.Version{Record: o.Record}
+	v.Format, v.OldRecord, v.Holding = version.Format, version.OldRecord{}, version.HoldingID{Owner: w.Owner}
+	ops := []catalog.Op{catalog.Delete(version.LiveKey(w.Owner)), catalog.DeletePrefix(version.OldBatchesOf(v.Ref()))}
+	if !v.Open {
+		if err := v.Finish(w.Builder); err != nil {
+			return err
+		}
+		if v.Checksum != o.Checksum || v.Rows != o.Rows {
+			return errs.Corrupt.Errorf("the list of the rows of %s does not match its record", v.Ref())
+		}
+	}
+	held := v.NewHolding()
+	if v.Open {
+		in := *v.Ingest
+		ops = append(ops, catalog.Delete(version.LiveKey(in.Writer)))
+		in.Writer = w.Owner
+		var err error
+		if held.Tree, err = w.Flush(); err != nil {
+			return err
+		}
+		v.Ingest, v.Held, held.Folded = &in, held, int64(folded)
+		for _, b := range o.batches[folded:] {
+			if b.Pieces, err = u.adopt(ctx, w, b.Pieces, &whole); err != nil {
+				return err
+			}
+			w.Groups.Enter(b.Pieces)
+			v.Tail, ops = append(v.Tail, b), append(ops, catalog.PutJSON(version.BatchKey(w.Owner, b.Index), b.Pieces))
+		}
+	}
+	if !whole {
+		ops = append(ops, catalog.Put(version.RefKey(version.HurtPrefix, v.Ref()), nil))
+	}
+	keep := u.versions.KeepOldNames(&o.Record, held)
+	return w.Commit(ctx, v.All(), []catalog.Cond{o.Same}, append(ops, keep, v.Put(), held.Put())...)
+}
+
+// adopt links pieces' copies. A piece that was lost before stays lost, under new names, and clears whole.
+func (u *Upgrader) adopt(ctx context.Context, w *version.Mover, pieces []replica.Piece, whole *bool) ([]replica.Piece, error) {
+	found, err := u.versions.Files.Survey(ctx, pieces, replica.ByName, replica.EveryNode)
+	if err != nil {
+		return nil, err
+	}
+	orders := make([]replica.Recopy, len(pieces))
+	for i, p := range pieces {
+		// A node that is only starting must not have its files copied.
+		if role := slices.Index(found[i], replica.Away); role >= 0 {
+			return nil, errs.Unavailable.Errorf("node %d is out of reach", p.Copies[role].Node)
+		}
+		orders[i] = version.InPlace(p, found[i], segment.Job)
+	}
+	made, failures := w.Adopt(ctx, orders)
+	for i, err := range failures {
+		if err == nil {
+			continue
+		}
+		if !u.lostForGood(pieces[i], found[i]) {
+			return nil, err
+		}
+		// What is left of a rotten file may yet be salvaged.
+		_ = u.versions.Files.Link(ctx, pieces[i].Copies, w.Owner)
+		made[i], *whole = pieces[i], false
+		made[i].Copies = slices.Clone(made[i].Copies)
+		for role, c := range made[i].Copies {
+			made[i].Copies[role].File = c.File.As(w.Owner)
+		}
+	}
+	return made, nil
+}
+
+// lostForGood reports whether both copies are gone, and not from a node or a disk that may return with them.
+func (u *Upgrader) lostForGood(p replica.Piece, found []replica.Condition) bool {
+	roster := u.versions.Files.Roster()
+	return replica.AllGone(found) && !slices.ContainsFunc(p.Copies, func(c replica.Copy) bool {
+		return !roster.Is(c.Node, member.Removed) && (!roster.IsLive(c.Node) || roster.Failed[c.Segment])
+	})
+}

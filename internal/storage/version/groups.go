@@ -1,0 +1,93 @@
+package version
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+// GroupsSince returns the groups' places as of an epoch, or a later one. It asks the catalog only if this node has none so new.
+func (s *Store) GroupsSince(ctx context.Context, epoch int64) (*placement.Groups, error) {
+	known := s.groups.Load()
+	if known != nil && known.Epoch >= epoch {
+		return known, nil
+	}
+	// The epoch is read first, so the places are no older than it.
+	e, err := s.Catalog.Get(ctx, EpochKey)
+	if err != nil {
+		return nil, err
+	}
+	groups := &placement.Groups{Epoch: e.Rev, Moved: map[placement.Group]placement.Place{}}
+	for e, err := range s.Catalog.All(ctx, groupPrefix, catalog.ListOptions{}) {
+		if err != nil {
+			return nil, err
+		}
+		place := placement.Place{Rev: e.Rev}
+		g, err := placement.ParseGroup(strings.TrimPrefix(e.Key, groupPrefix))
+		if err := cmp.Or(err, e.Decode(&place)); err != nil {
+			return nil, err
+		}
+		groups.Moved[g] = place
+	}
+	s.groups.CompareAndSwap(known, groups)
+	return groups, nil
+}
+
+// Groups returns the groups' places as they are now.
+func (s *Store) Groups(ctx context.Context) (*placement.Groups, error) {
+	e, err := s.Catalog.Get(ctx, EpochKey)
+	if err != nil {
+		return nil, err
+	}
+	return s.GroupsSince(ctx, e.Rev)
+}
+
+// InEpoch holds while no group has moved since, and no disk has come into doubt. It is a condition
+// of every transaction that commits files. So whoever rewrites the epoch and then looks at what has
+// been committed misses nothing: a later commit has looked at its copies again.
+func InEpoch(groups *placement.Groups) catalog.Cond {
+	return catalog.Cond{Key: EpochKey, Rev: groups.Epoch}
+}
+
+// NewEpoch rewrites the epoch.
+func NewEpoch() catalog.Op { return catalog.Put(EpochKey, nil) }
+
+// SetPlace changes a group's place, if its record is still at place.Rev.
+func (s *Store) SetPlace(ctx context.Context, g placement.Group, place placement.Place) error {
+	key := groupPrefix + g.String()
+	return s.Commit(ctx, []catalog.Cond{{Key: key, Rev: place.Rev}}, catalog.PutJSON(key, place), NewEpoch())
+}
+
+// Unfit reports whether a site should hold no copies: its disk has failed, or its node is lost or is being drained.
+func (s *Store) Unfit(r *replica.Roster, site replica.Site) bool {
+	return r.Failed[site.Segment] || r.Is(site.Node, member.Draining) || s.Files.Lost(r, site.Node)
+}
+
+// Rehouse returns goal with another site in place of each that is unfit, or that is full and not yet
+// among a group's homes. ok is false if there are too few nodes for that.
+func (s *Store) Rehouse(homes, goal placement.Pair) (_ placement.Pair, ok bool) {
+	r, ok := s.Files.Roster(), true
+	var to replica.Target
+	for role, site := range goal {
+		if !s.Unfit(r, site) && (!r.Full[site.Segment] || homes.Has(site)) {
+			to.Kept[role] = &replica.Copy{Site: site}
+		}
+	}
+	for role := range goal {
+		if to.Kept[role] != nil {
+			continue
+		}
+		site, found := s.Files.Choose(to, role)
+		if !found || !s.Files.Reachable(r, site.Node) {
+			ok = false
+			continue
+		}
+		goal[role], to.Kept[role] = site, &replica.Copy{Site: site}
+	}
+	return goal, ok
+}

@@ -1,0 +1,155 @@
+package version
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+)
+
+// HoldingID names a holding. A job has one for each of its results, and other owners have one.
+type HoldingID struct {
+	Owner uint64 `json:"owner"`
+	Index int    `json:"index,omitempty"`
+}
+
+func (id HoldingID) key(prefix string) string {
+	return fmt.Sprintf("%s%016x/%06d", prefix, id.Owner, id.Index)
+}
+
+// Holding keeps the files of its owner that its tree lists. It outlives the version that it was
+// made for while an append shares those files.
+type Holding struct {
+	ID  HoldingID  `json:"id"`
+	Ref signal.Ref `json:"ref"`
+	// Tree is the top page, or in an open ingest the pages so far.
+	Tree []manifest.Child `json:"tree,omitempty"`
+	// Refs counts the versions and holdings that refer to this one.
+	Refs int `json:"refs"`
+	// Parent is the holding of the version that an append continues.
+	Parent HoldingID `json:"parent,omitzero"`
+	// Appended is set once a holding has been a parent.
+	Appended bool `json:"appended,omitempty"`
+
+	// Open marks an open ingest's holding, which also keeps the files of the tail.
+	Open bool `json:"open,omitempty"`
+	// Folded counts the batches that have gone from the tail into the tree.
+	Folded int64 `json:"folded,omitempty"`
+	// Term counts the times that the writer has been registered again after a release.
+	Term int `json:"term,omitempty"`
+	// Trimmed says that batches were discarded when the ingest was closed.
+	Trimmed bool `json:"trimmed,omitempty"`
+	// OldNames is the key that keeps the files' names of format 1, if it was converted from that.
+	OldNames string `json:"old_names,omitempty"`
+
+	// Same holds while the holding is as it was read.
+	Same catalog.Cond `json:"-"`
+}
+
+// NewHolding returns the holding of a version that is about to be committed.
+func (r *Record) NewHolding() *Holding {
+	h := &Holding{ID: r.Holding, Ref: r.Ref(), Refs: 1, Open: r.Open}
+	if !r.Open {
+		h.Tree = []manifest.Child{r.Root}
+	}
+	return h
+}
+
+// Holding reads a holding. It returns ErrRaced if that has gone.
+func (s *Store) Holding(ctx context.Context, id HoldingID) (*Holding, error) {
+	e, err := s.Catalog.Get(ctx, id.key(holdingPrefix))
+	if err != nil || e.Rev == 0 {
+		return nil, cmp.Or(err, ErrRaced)
+	}
+	return decodeHolding(e)
+}
+
+// Holdings reads up to catalog.MaxOps holdings, and leaves out those that have gone.
+func (s *Store) Holdings(ctx context.Context, ids []HoldingID) (map[HoldingID]*Holding, error) {
+	keys := make([]string, len(ids))
+	for i, id := range ids {
+		keys[i] = id.key(holdingPrefix)
+	}
+	slices.Sort(keys)
+	entries, err := s.Catalog.GetMany(ctx, slices.Compact(keys)...)
+	if err != nil {
+		return nil, err
+	}
+	return decodeHoldings(slices.DeleteFunc(entries, func(e catalog.Entry) bool { return e.Rev == 0 }))
+}
+
+func decodeHolding(e catalog.Entry) (*Holding, error) {
+	h := &Holding{Same: e.Same()}
+	return h, e.Decode(h)
+}
+
+func decodeHoldings(entries []catalog.Entry) (map[HoldingID]*Holding, error) {
+	all := make(map[HoldingID]*Holding, len(entries))
+	for _, e := range entries {
+		h, err := decodeHolding(e)
+		if err != nil {
+			return nil, err
+		}
+		all[h.ID] = h
+	}
+	return all, nil
+}
+
+// Put saves the holding.
+func (h *Holding) Put() catalog.Op { return catalog.PutJSON(h.ID.key(holdingPrefix), h) }
+
+// Release returns the changes that give up one reference. Commit them on h.Same.
+func (h *Holding) Release() []catalog.Op {
+	if h.Refs--; h.Refs > 0 {
+		return []catalog.Op{h.Put()}
+	}
+	return []catalog.Op{h.Put(), catalog.PutJSON(h.ID.key(freePrefix), h.ID)}
+}
+
+// free deletes a holding that nothing refers to, and then each ancestor that this leaves so.
+func (s *Store) free(ctx context.Context, e catalog.Entry) error {
+	var id HoldingID
+	if err := e.Decode(&id); err != nil {
+		return err
+	}
+	for {
+		h, err := s.Holding(ctx, id)
+		if err != nil || h.Refs > 0 {
+			return err
+		}
+		conds := []catalog.Cond{h.Same}
+		ops := []catalog.Op{catalog.Delete(h.Same.Key), catalog.Delete(id.key(freePrefix)), catalog.DeletePrefix(TailOf(id.Owner)), SweepNotice([]uint64{id.Owner})}
+		if h.OldNames != "" {
+			if err := s.forgetOldNames(ctx, h.OldNames); err != nil {
+				return err
+			}
+		}
+		if id = h.Parent; id == (HoldingID{}) {
+			return s.Commit(ctx, conds, ops...)
+		}
+		parent, err := s.Holding(ctx, id)
+		if err != nil {
+			return err
+		}
+		if err := s.Commit(ctx, append(conds, parent.Same), append(ops, parent.Release()...)...); err != nil {
+			return err
+		}
+	}
+}
+
+// Users returns up to limit versions that may list a holding's files: its own, and those appended since.
+func (s *Store) Users(ctx context.Context, h *Holding, limit int) ([]signal.Ref, error) {
+	refs := []signal.Ref{h.Ref}
+	if !h.Appended {
+		return refs, nil
+	}
+	later, _, err := s.Catalog.List(ctx, versionsOf(h.Ref.Name), catalog.ListOptions{After: RefKey(versionPrefix, h.Ref), Limit: limit, KeysOnly: true})
+	for _, e := range later {
+		refs = append(refs, RefIn(e.Key))
+	}
+	return refs, err
+}

@@ -1,0 +1,82 @@
+package version
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+)
+
+// The catalog's keys. REF is a name, a space and a zero-padded version, so that keys sort by name
+// and then by version. OWNER is 16 hexadecimal digits, and HOLDING is OWNER/INDEX.
+const (
+	headPrefix    = "table/name/"    // NAME: a Head, kept for ever
+	versionPrefix = "table/version/" // REF: a Record
+	holdingPrefix = "table/holding/" // HOLDING: a Holding
+	tailPrefix    = "table/tail/"    // OWNER/INDEX: the pieces of a batch that is in no leaf yet
+	pinPrefix     = "table/pin/"     // REF/WHO: a reader or a job needs this version
+	dropPrefix    = "table/drop/"    // REF: dropped, and to be purged once unpinned
+	freePrefix    = "table/free/"    // HOLDING: nothing refers to it, and it is to be deleted
+	expiryPrefix  = "table/expiry/"  // TIME/REF: to be dropped then
+	trashPrefix   = "table/trash/"   // TIME/REF: a dropped recording, to be purged then
+	freeingKey    = "table/freeing"  // the trash has just given up space, which is not yet free
+	livePrefix    = "table/live/"    // OWNER: a writer that may yet publish files
+	unusedPrefix  = "table/unused/"  // TIME/RANDOM: owners some of whose files are now unused
+	SweepPrefix   = "table/sweep/"   // TIME/RANDOM: those of one tick together, which every node follows
+	HurtPrefix    = "table/hurt/"    // REF: known to lack a copy
+	groupPrefix   = "table/group/"   // GROUP: a placement.Place
+	EpochKey      = "table/epoch"    // rewritten with any place, and when a disk may have lost files
+)
+
+// RefKey returns a version's key under a prefix.
+func RefKey(prefix string, r signal.Ref) string {
+	return fmt.Sprintf("%s%s %012d", prefix, r.Name, r.Version)
+}
+
+// RefIn returns the REF that ends a key.
+func RefIn(key string) signal.Ref {
+	name, number, _ := strings.Cut(key[strings.LastIndexByte(key, '/')+1:], " ")
+	version, _ := strconv.ParseInt(number, 10, 64) // RefKey wrote it
+	return signal.Ref{Name: name, Version: version}
+}
+
+// NumberIn returns the number that ends a key.
+func NumberIn(key string) int {
+	n, _ := strconv.Atoi(key[strings.LastIndexByte(key, '/')+1:]) // we wrote it
+	return n
+}
+
+func versionsOf(name string) string { return versionPrefix + name + " " }
+
+func pinsOf(r signal.Ref) string { return RefKey(pinPrefix, r) + "/" }
+
+// timeKey starts keys that sort by time.
+func timeKey(prefix string, t time.Time) string {
+	return fmt.Sprintf("%s%016d/", prefix, t.UnixMilli())
+}
+
+func expiryKey(v *Record) string { return RefKey(timeKey(expiryPrefix, v.Expires), v.Ref()) }
+
+func trashKey(v *Record) string { return RefKey(timeKey(trashPrefix, v.Expires), v.Ref()) }
+
+// SweepNotice has every node look again at its files of some owners.
+func SweepNotice(owners []uint64) catalog.Op { return notice(unusedPrefix, time.Now(), owners) }
+
+func notice(prefix string, at time.Time, owners []uint64) catalog.Op {
+	return catalog.PutJSON(timeKey(prefix, at)+strconv.FormatUint(rand.Uint64(), 16), owners)
+}
+
+// LiveKey exists while an owner may publish files.
+func LiveKey(owner uint64) string { return fmt.Sprintf("%s%016x", livePrefix, owner) }
+
+func holdingsOf(owner uint64) string { return fmt.Sprintf("%s%016x/", holdingPrefix, owner) }
+
+// TailOf is the prefix of an open ingest's batches.
+func TailOf(owner uint64) string { return fmt.Sprintf("%s%016x/", tailPrefix, owner) }
+
+// BatchKey is the key of one of those.
+func BatchKey(owner uint64, index int64) string { return fmt.Sprintf("%s%016d", TailOf(owner), index) }

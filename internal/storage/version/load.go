@@ -1,0 +1,154 @@
+package version
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+)
+
+// NotFound is the error for a version that does not exist.
+func NotFound(ref signal.Ref) error {
+	return errs.NotFound.Errorf("there is no signal %s: `chirpdb list` shows those that exist", ref)
+}
+
+// record reads only the record of a numbered version, dropped or not, and of either format.
+func (s *Store) record(ctx context.Context, ref signal.Ref) (*Version, error) {
+	entries, err := s.Catalog.GetMany(ctx, RefKey(versionPrefix, ref), EpochKey)
+	if err != nil {
+		return nil, err
+	}
+	if entries[0].Rev == 0 {
+		return nil, NotFound(ref)
+	}
+	r, err := decode(entries[0])
+	if err != nil {
+		return nil, err
+	}
+	groups, err := s.GroupsSince(ctx, entries[1].Rev)
+	return &Version{Record: *r, Same: entries[0].Same(), Groups: groups}, err
+}
+
+// Load reads a numbered version, dropped or not. It reads none of its pages.
+func (s *Store) Load(ctx context.Context, ref signal.Ref) (*Version, error) {
+	return s.load(ctx, ref, s.loadOpen)
+}
+
+// LoadWithoutTail is Load for a writer of batches, which need not know of the others.
+func (s *Store) LoadWithoutTail(ctx context.Context, ref signal.Ref) (*Version, error) {
+	return s.load(ctx, ref, func(ctx context.Context, v *Version) (err error) {
+		if v.Held, err = s.Holding(ctx, v.Holding); err == nil && !v.Held.Open {
+			return ErrRaced
+		}
+		return err
+	})
+}
+
+func (s *Store) load(ctx context.Context, ref signal.Ref, ifOpen func(context.Context, *Version) error) (v *Version, err error) {
+	err = UntilSettled(ctx, func() error {
+		switch v, err = s.record(ctx, ref); {
+		case err != nil:
+			return err
+		case v.Format != Format:
+			return cmp.Or(s.upgrade(ctx, ref), ErrRaced)
+		case v.Open:
+			return ifOpen(ctx, v)
+		}
+		return nil
+	})
+	return v, err
+}
+
+// loadOpen reads an open ingest's holding and tail at one revision.
+func (s *Store) loadOpen(ctx context.Context, v *Version) error {
+	found, err := s.Catalog.ListMany(ctx, v.Holding.key(holdingPrefix), TailOf(v.Holding.Owner))
+	if err != nil || len(found[0]) == 0 {
+		return cmp.Or(err, ErrRaced)
+	}
+	if v.Held, err = decodeHolding(found[0][0]); err != nil || !v.Held.Open {
+		return cmp.Or(err, ErrRaced)
+	}
+	v.Tail, err = DecodeBatches(found[1])
+	return err
+}
+
+// DecodeBatches parses the records of batches.
+func DecodeBatches(entries []catalog.Entry) ([]Batch, error) {
+	batches := make([]Batch, len(entries))
+	for i, e := range entries {
+		batches[i].Index = int64(NumberIn(e.Key))
+		if err := e.Decode(&batches[i].Pieces); err != nil {
+			return nil, err
+		}
+	}
+	return batches, nil
+}
+
+// Resolve loads the version that a user means by NAME or NAME@VERSION.
+func (s *Store) Resolve(ctx context.Context, text string) (*Version, error) {
+	asked, err := signal.ParseRef(text)
+	if err != nil {
+		return nil, err
+	}
+	return s.find(ctx, asked, s.Load)
+}
+
+// find reads a version that has not been dropped: the latest, if it has no number.
+func (s *Store) find(ctx context.Context, asked signal.Ref, read func(context.Context, signal.Ref) (*Version, error)) (v *Version, err error) {
+	err = UntilSettled(ctx, func() error {
+		ref := asked
+		if ref.Version == 0 {
+			h, err := s.Head(ctx, ref.Name)
+			if ref.Version = h.Latest; err != nil || h.Latest == 0 {
+				return cmp.Or(err, NotFound(asked))
+			}
+		}
+		v, err = read(ctx, ref)
+		switch {
+		case !errors.Is(err, errs.NotFound) && (err != nil || !v.Dropped):
+			return err
+		case asked.Version == 0:
+			return ErrRaced
+		}
+		return NotFound(asked)
+	})
+	return v, err
+}
+
+// Records yields the record of every version, or of every version of a name, dropped or not.
+func (s *Store) Records(ctx context.Context, name string) iter.Seq2[*Record, error] {
+	prefix := versionPrefix
+	if name != "" {
+		prefix = versionsOf(name)
+	}
+	return func(yield func(*Record, error) bool) {
+		for e, err := range s.Walk(ctx, prefix, maxPage, maxPage) {
+			var r *Record
+			if err == nil {
+				r, err = decode(e)
+			}
+			if !yield(r, err) {
+				return
+			}
+		}
+	}
+}
+
+// previous returns the newest version before ref that has not been dropped, or 0.
+func (s *Store) previous(ctx context.Context, ref signal.Ref) (int64, error) {
+	for e, err := range s.Catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{After: RefKey(versionPrefix, ref), Descending: true}) {
+		if err != nil {
+			return 0, err
+		}
+		if r, err := decode(e); err != nil {
+			return 0, err
+		} else if !r.Dropped {
+			return r.Version, nil
+		}
+	}
+	return 0, nil
+}

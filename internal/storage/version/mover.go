@@ -1,0 +1,167 @@
+package version
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// Chunk is how many pieces a pass over a version has in hand at once.
+const Chunk = 1024
+
+// Mover is an owner that lasts for one change, or until its node dies. It gives a version a new holding,
+// with files of its own: hard links to the copies that stay where they are, and new copies for the rest.
+type Mover struct {
+	*manifest.Builder
+	Owner uint64
+	// Groups is those that the mover's files enter.
+	Groups *placement.Groups
+	// Copied counts the bytes of the new copies.
+	Copied int64
+
+	store      *Store
+	registered int64 // the revision of its live key
+}
+
+// AsMover registers a mover for as long as work runs.
+func (s *Store) AsMover(ctx context.Context, work func(*Mover) error) (err error) {
+	w := &Mover{store: s, Owner: rand.Uint64()}
+	live := LiveKey(w.Owner)
+	defer s.deleteSoon(catalog.Delete(live)) // even if the registration's outcome is unknown
+	if w.registered, err = s.Catalog.Commit(ctx, nil, catalog.PutJSON(live, writer{}).InSession()); err != nil {
+		return err
+	}
+	if w.Groups, err = s.Groups(ctx); err != nil {
+		return err
+	}
+	w.Builder = s.NewBuilder(ctx, w.Owner, w.Groups)
+	return work(w)
+}
+
+// Adopt carries out orders, and returns each one's piece or its error. It links the copies that
+// they keep, and makes the others. A copy that can't be linked is made anew.
+func (w *Mover) Adopt(ctx context.Context, orders []replica.Recopy) ([]replica.Piece, []error) {
+	var kept []replica.Copy
+	for _, o := range orders {
+		for _, c := range o.To.Kept {
+			if c != nil {
+				kept = append(kept, *c)
+			}
+		}
+	}
+	unlinked := w.store.Files.Link(ctx, kept, w.Owner)
+	pieces, failures := make([]replica.Piece, len(orders)), make([]error, len(orders))
+	var copying []replica.Recopy
+	var at []int
+	for i, o := range orders {
+		for role, c := range o.To.Kept {
+			if c == nil {
+				continue
+			}
+			if o.To.Kept[role] = nil; unlinked[0] == nil {
+				o.To.Kept[role] = &replica.Copy{Site: c.Site, File: c.File.As(w.Owner)}
+			}
+			unlinked = unlinked[1:]
+		}
+		if o.Owner = w.Owner; slices.Contains(o.To.Kept[:], nil) {
+			copying, at = append(copying, o), append(at, i)
+			continue
+		}
+		pieces[i] = o.Part
+		pieces[i].Sum, pieces[i].Copies = o.From.Sum, []replica.Copy{*o.To.Kept[0], *o.To.Kept[1]}
+	}
+	made, failed := w.store.Files.RecopyAll(ctx, copying)
+	for k, i := range at {
+		pieces[i], failures[i] = made[k], failed[k]
+		for _, c := range made[k].Copies {
+			if c.File.Origin == 0 {
+				w.Copied += made[k].Size
+			}
+		}
+	}
+	return pieces, failures
+}
+
+// Add lists pieces that the mover has just written or adopted.
+func (w *Mover) Add(pieces ...replica.Piece) error {
+	w.Groups.Enter(pieces)
+	return w.Builder.Add(pieces...)
+}
+
+// Commit makes a transaction that lists the files of page, while the mover is live. A new epoch alone does not
+// waste its work: it looks at its copies again, and returns ErrRaced only if one is missing or has to move.
+func (w *Mover) Commit(ctx context.Context, page *manifest.Page, conds []catalog.Cond, ops ...catalog.Op) error {
+	s := w.store
+	conds = append(slices.Clip(conds), catalog.Cond{Key: LiveKey(w.Owner), Rev: w.registered})
+	for groups := w.Groups; ; {
+		err := s.Commit(ctx, append(slices.Clip(conds), InEpoch(groups)), ops...)
+		if !errors.Is(err, ErrRaced) {
+			return err
+		}
+		tried := groups.Epoch
+		if groups, err = s.Groups(ctx); err != nil || groups.Epoch == tried {
+			return cmp.Or(err, ErrRaced)
+		}
+		if err := w.verify(ctx, page, groups); err != nil {
+			return err
+		}
+	}
+}
+
+func (w *Mover) verify(ctx context.Context, page *manifest.Page, groups *placement.Groups) error {
+	owner := Owner{ID: w.Owner, tail: []Batch{{Pieces: page.Pieces}}}
+	files := owner.Files(w.store.Opener(ctx, segment.Background, groups), &Holding{Tree: page.Children})
+	for pieces, err := range manifest.Chunks(files, Chunk) {
+		if err != nil {
+			return err
+		}
+		found, err := w.store.Files.Survey(ctx, pieces, replica.ByName, replica.EveryNode)
+		if err != nil {
+			return err
+		}
+		for i, p := range pieces {
+			if !replica.AllSound(found[i]) || groups.Of(placement.GroupOf(p)).Rev != 0 {
+				return ErrRaced
+			}
+		}
+	}
+	return nil
+}
+
+// Publish commits v as a closed version of the pieces that have been added, and ends the mover.
+func (w *Mover) Publish(ctx context.Context, v *Record, conds []catalog.Cond, ops ...catalog.Op) error {
+	v.Holding = HoldingID{Owner: w.Owner}
+	if err := v.Finish(w.Builder); err != nil {
+		return err
+	}
+	held := v.NewHolding()
+	return w.Commit(ctx, &manifest.Page{Children: held.Tree}, conds, append(ops, v.Put(), held.Put(), catalog.Delete(LiveKey(w.Owner)))...)
+}
+
+// AdoptAll adopts and adds the pieces of some orders, or returns the first error.
+func (w *Mover) AdoptAll(ctx context.Context, orders []replica.Recopy) error {
+	pieces, failures := w.Adopt(ctx, orders)
+	if err := cmp.Or(failures...); err != nil {
+		return err
+	}
+	return w.Add(pieces...)
+}
+
+// InPlace returns the order that keeps a piece's sound copies where they are.
+func InPlace(p replica.Piece, found []replica.Condition, class segment.Class) replica.Recopy {
+	o := replica.Recopy{From: p, Part: p, Class: class}
+	for role, c := range p.Copies {
+		if found[role] == replica.Sound {
+			o.To.Kept[role] = &c
+		}
+	}
+	return o
+}

@@ -1,0 +1,70 @@
+package version
+
+import (
+	"context"
+	"iter"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+// Owner is what decides the fate of an owner's files, all as of one revision.
+type Owner struct {
+	ID   uint64
+	Live bool
+	// Old is set if a version has, or lately had, these files in format 1. All of them are then kept.
+	Old      bool
+	Holdings map[HoldingID]*Holding
+	// Restore is catalog.LastRestore.
+	Restore int64
+	tail    []Batch
+}
+
+// Owners reads up to 1,000 owners in one call. Without tails, Files must not be called for an owner with an open holding.
+func (s *Store) Owners(ctx context.Context, ids []uint64, tails bool) ([]*Owner, error) {
+	keys := []string{catalog.RestoredKey}
+	for _, id := range ids {
+		if keys = append(keys, LiveKey(id), oldUsesOf(id), holdingsOf(id)); tails {
+			keys = append(keys, TailOf(id))
+		}
+	}
+	found, err := s.Catalog.ListMany(ctx, keys...)
+	if err != nil {
+		return nil, err
+	}
+	var restore int64
+	if len(found[0]) > 0 {
+		restore = catalog.LastRestore(found[0][0])
+	}
+	owners := make([]*Owner, len(ids))
+	for i, id := range ids {
+		own := found[1+i*(len(keys)-1)/len(ids):]
+		o := &Owner{ID: id, Live: len(own[0]) > 0, Old: len(own[1]) > 0, Restore: restore}
+		if o.Holdings, err = decodeHoldings(own[2]); err == nil && tails {
+			o.tail, err = DecodeBatches(own[3])
+		}
+		if owners[i] = o; err != nil {
+			return nil, err
+		}
+	}
+	return owners, nil
+}
+
+// Open reports whether the owner is an open ingest.
+func (o *Owner) Open() bool {
+	h := o.Holdings[HoldingID{Owner: o.ID}]
+	return h != nil && h.Open
+}
+
+// Files yields the pieces and pages that one of the owner's holdings keeps. It opens only the owner's own pages.
+func (o *Owner) Files(open manifest.Opener, h *Holding) iter.Seq2[replica.Piece, error] {
+	own := func(p replica.Piece) bool { return p.Copies[0].File.Owner == o.ID }
+	return func(yield func(replica.Piece, error) bool) {
+		for p, err := range pageOf(h.Tree, o.tail).Files(open, func(c *manifest.Child) bool { return own(c.File) }) {
+			if (err != nil || own(p)) && !yield(p, err) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package version
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+const (
+	// pageCacheBytes bounds a node's decoded pages. It holds about 300,000 pieces.
+	pageCacheBytes = 64 << 20
+	// TopBit is set in the serial numbers of top pages, so that they can be found without the catalog.
+	TopBit = 1 << 63
+)
+
+// pageCache keeps the pages that were used last.
+type pageCache struct {
+	mu    sync.Mutex
+	pages *simplelru.LRU[segment.Name, *manifest.Page]
+	bytes int64
+}
+
+func (c *pageCache) get(name segment.Name) (*manifest.Page, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pages == nil {
+		c.pages, _ = simplelru.NewLRU[segment.Name, *manifest.Page](math.MaxInt, nil) // only a size below 1 is refused
+	}
+	return c.pages.Get(name)
+}
+
+// add must follow a get.
+func (c *pageCache) add(name segment.Name, page *manifest.Page) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pages.Contains(name) {
+		return
+	}
+	c.pages.Add(name, page)
+	for c.bytes += page.Memory(); c.bytes > pageCacheBytes; {
+		_, oldest, _ := c.pages.RemoveOldest()
+		c.bytes -= oldest.Memory()
+	}
+}
+
+// Opener returns a reader of pages. Those that it reads in the background don't enter the cache.
+func (s *Store) Opener(ctx context.Context, class segment.Class, groups *placement.Groups) manifest.Opener {
+	return func(file replica.Piece) (*manifest.Page, error) {
+		name := file.Copies[0].File
+		if page, ok := s.pages.get(name); ok {
+			return page, nil
+		}
+		data := make([]byte, file.Size)
+		err := s.Files.FetchRows(ctx, class, groups.Locate(file), file, data)
+		if errors.Is(err, replica.ErrNoCopy) {
+			if now, unread := s.Groups(ctx); unread == nil && now.Of(placement.GroupOf(file)).Rev != 0 {
+				err = s.Files.FetchRows(ctx, class, now.Anywhere(file), file, data)
+			}
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the list of its rows is unavailable: %w", err)
+		}
+		page, err := manifest.Decode(data)
+		if err != nil {
+			return nil, fmt.Errorf("reading file %s: %w", name, err)
+		}
+		if class != segment.Background {
+			s.pages.add(name, page)
+		}
+		return page, nil
+	}
+}
+
+// NewBuilder returns a builder whose pages belong to a live owner, and enter groups.
+func (s *Store) NewBuilder(ctx context.Context, owner uint64, groups *placement.Groups) *manifest.Builder {
+	return &manifest.Builder{Leaf: s.Leaf, Write: func(data []byte, top bool) (replica.Piece, error) {
+		name := replica.NewName(owner)
+		if top {
+			name.Serial |= TopBit
+		}
+		file, err := s.Files.Write(ctx, segment.Interactive, name, replica.Blob(int64(len(data))), data, replica.Target{})
+		if err != nil {
+			return file, err
+		}
+		files := []replica.Piece{file}
+		groups.Enter(files)
+		return files[0], nil
+	}}
+}

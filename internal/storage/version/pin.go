@@ -1,0 +1,102 @@
+package version
+
+import (
+	"context"
+	"crypto/rand"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+)
+
+// pins are the versions that this node's readers have open. Readers of one
+// version share a key in the catalog, which lingers a tick after the last of
+// them, so a client that reads range after range costs the catalog no writes.
+type pins struct {
+	mu    sync.Mutex
+	held  map[signal.Ref]*pin
+	ended []catalog.Op // keys yet to be deleted
+}
+
+type pin struct {
+	holder   string // never reused, so a late delete can't undo a later pin
+	readers  int
+	lastUsed time.Time
+}
+
+// Pin keeps a version readable until unpin. It returns ErrRaced if the version has been dropped.
+func (s *Store) Pin(ctx context.Context, ref signal.Ref) (unpin func(), err error) {
+	s.pins.mu.Lock()
+	if s.pins.held == nil {
+		s.pins.held = map[signal.Ref]*pin{}
+	}
+	p := s.pins.held[ref]
+	if p == nil {
+		p = &pin{holder: rand.Text()}
+		s.pins.held[ref] = p
+	}
+	p.readers++
+	s.pins.mu.Unlock()
+	unpin = func() {
+		s.pins.mu.Lock()
+		defer s.pins.mu.Unlock()
+		p.readers, p.lastUsed = p.readers-1, time.Now()
+	}
+	// Even a shared key is looked up: it goes if the node loses its session.
+	e, err := s.Catalog.Get(ctx, pinsOf(ref)+p.holder)
+	if err == nil && e.Rev == 0 {
+		conds, put := Hold(p.holder, ref)
+		err = s.Commit(ctx, conds, put.InSession())
+	}
+	if err != nil {
+		unpin()
+	}
+	return unpin, err
+}
+
+// Pinned reports whether any node or job has a version open.
+func (s *Store) Pinned(ctx context.Context, ref signal.Ref) (bool, error) {
+	pins, _, err := s.Catalog.List(ctx, pinsOf(ref), catalog.ListOptions{Limit: 1, KeysOnly: true})
+	return len(pins) > 0, err
+}
+
+// deleteSoon has a session key deleted, however long the catalog is out of reach.
+func (s *Store) deleteSoon(op catalog.Op) {
+	s.pins.mu.Lock()
+	defer s.pins.mu.Unlock()
+	s.pins.ended = append(s.pins.ended, op)
+}
+
+// ReleasePins deletes the session keys that this node has done with. Call it at each tick.
+func (s *Store) ReleasePins(ctx context.Context) error {
+	s.pins.mu.Lock()
+	for ref, p := range s.pins.held {
+		if p.readers == 0 && time.Since(p.lastUsed) > s.Pace {
+			delete(s.pins.held, ref)
+			s.pins.ended = append(s.pins.ended, Unhold(p.holder, ref))
+		}
+	}
+	due := s.pins.ended[:min(len(s.pins.ended), catalog.MaxOps)]
+	s.pins.mu.Unlock()
+	if len(due) == 0 {
+		return nil
+	}
+	if err := s.Commit(ctx, nil, due...); err != nil {
+		return err
+	}
+	s.pins.mu.Lock()
+	defer s.pins.mu.Unlock()
+	s.pins.ended = s.pins.ended[len(due):]
+	return nil
+}
+
+// Hold keeps a version readable, even if it is dropped, until Unhold. The
+// conditions fail if it has been dropped already. ref must have its number.
+func Hold(holder string, ref signal.Ref) ([]catalog.Cond, catalog.Op) {
+	conds := []catalog.Cond{catalog.Exists(RefKey(versionPrefix, ref)), {Key: RefKey(dropPrefix, ref)}}
+	return conds, catalog.Put(pinsOf(ref)+holder, nil)
+}
+
+// Unhold ends a Hold.
+func Unhold(holder string, ref signal.Ref) catalog.Op { return catalog.Delete(pinsOf(ref) + holder) }

@@ -1,0 +1,192 @@
+package version
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// Result is a signal that a job has made.
+type Result struct {
+	Name   string
+	Caller api.Caller
+	Meta   signal.Meta
+	Pieces []replica.Piece
+	Made   api.Provenance
+	Keep   time.Duration // 0 means until dropped
+}
+
+// CanPublish returns the error that publishing under a name would now meet.
+func (s *Store) CanPublish(ctx context.Context, caller api.Caller, name string) error {
+	if err := signal.CheckName(name); err != nil {
+		return err
+	}
+	return UntilSettled(ctx, func() error {
+		h, err := s.Head(ctx, name)
+		if err == nil {
+			_, err = s.nextResult(ctx, caller, h)
+		}
+		return err
+	})
+}
+
+// nextResult is h.Next for a result, which must not hide a recording.
+func (s *Store) nextResult(ctx context.Context, caller api.Caller, h Head) (Head, error) {
+	next, err := h.Next(caller)
+	if err != nil {
+		return h, err
+	}
+	recording, err := s.holdsRecording(ctx, h)
+	if recording {
+		err = errs.Exists.Errorf("%s is a recording, and a result can't take its name: choose another with --into", h.name)
+	}
+	return next, err
+}
+
+// Publish makes a version of each result, releases their owner and applies the
+// caller's own changes, all in one transaction, and returns the versions'
+// numbers. It returns errs.Conflict if conds fail or the owner has been
+// released, even by an earlier Publish: success means that this call's changes
+// were made. After errs.Unavailable the outcome is unknown.
+func (s *Store) Publish(ctx context.Context, owner string, results []Result, conds []catalog.Cond, ops func(versions []int64) []catalog.Op) ([]int64, error) {
+	id := replica.OwnerID(owner)
+	keys := []string{LiveKey(id), EpochKey, catalog.RestoredKey}
+	results = slices.Clone(results)
+	for _, r := range results {
+		if err := r.check(id); err != nil {
+			return nil, err
+		}
+		if slices.Contains(keys, headPrefix+r.Name) {
+			return nil, errs.Invalid.Errorf("two results are both named %s", r.Name)
+		}
+		keys = append(keys, headPrefix+r.Name)
+	}
+	var versions []int64
+	var refused []catalog.Cond // our own conditions in the last try
+	var verified int64         // the epoch in which the copies were last known good
+	err := UntilSettled(ctx, func() error {
+		entries, err := s.Catalog.GetMany(ctx, keys...)
+		if err != nil {
+			return err
+		}
+		live, epoch, restored, heads := entries[0], entries[1], entries[2], entries[3:]
+		if live.Rev == 0 {
+			return errs.Conflict.Errorf("the job has ended, so its results can't be committed")
+		}
+		var ours []catalog.Cond
+		for _, e := range entries {
+			ours = append(ours, e.Same())
+		}
+		if slices.Equal(ours, refused) {
+			return errs.Conflict.Errorf("the job changed before its results were committed")
+		}
+		groups, err := s.GroupsSince(ctx, epoch.Rev)
+		if err != nil {
+			return err
+		}
+		changes := make([][]catalog.Op, len(results))
+		versions = make([]int64, len(results))
+		audited := epoch.Rev > max(live.Rev, verified)
+		group, each := errgroup.WithContext(ctx)
+		group.SetLimit(publishWidth)
+		for i := range results {
+			group.Go(func() (err error) {
+				versions[i], changes[i], err = s.prepare(each, HoldingID{id, i}, &results[i], heads[i], restored, groups, audited)
+				if lost, ok := errors.AsType[*replica.LostError](err); ok {
+					lost.Result = i
+				}
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		verified, refused = epoch.Rev, ours
+		all := append(slices.Concat(changes...), Release(owner))
+		if ops != nil {
+			all = append(all, ops(versions)...)
+		}
+		return s.Commit(ctx, slices.Concat(ours, conds), all...)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return versions, nil
+}
+
+// check makes sure that the pieces are exactly the result.
+func (r Result) check(owner uint64) error {
+	if err := signal.CheckName(r.Name); err != nil {
+		return err
+	}
+	boxes := make([]signal.Box, len(r.Pieces))
+	for i, p := range r.Pieces {
+		boxes[i] = p.Box
+		foreign := slices.ContainsFunc(p.Copies, func(c replica.Copy) bool { return c.File.Owner != owner })
+		if foreign || len(p.Copies) != replica.Copies || p.Copies[0].Node == p.Copies[1].Node ||
+			p.Size != r.Meta.Coding.BoxBytes(p.Box) {
+			return errs.Corrupt.Errorf("box %+v of %s was not stored whole by this job", p.Box, r.Name)
+		}
+	}
+	if err := r.Meta.CoveredBy(boxes); err != nil {
+		return errs.Corrupt.Errorf("the rows of %s don't cover it exactly: %w", r.Name, err)
+	}
+	return nil
+}
+
+const (
+	// publishWidth is how many results are prepared at once.
+	publishWidth = 16
+	// resultLeaves lets most results list their pieces in the top page, which is one write.
+	resultLeaves = 4
+)
+
+// prepare writes a result's manifest, and returns the changes that publish it.
+func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, head, restored catalog.Entry, groups *placement.Groups, audited bool) (int64, []catalog.Op, error) {
+	h, err := decodeHead(head, restored)
+	if err == nil {
+		h, err = s.nextResult(ctx, r.Caller, h)
+	}
+	if err != nil {
+		return 0, nil, err
+	}
+	if r.Pieces, err = s.Files.Secure(ctx, segment.Job, id.Owner, r.Pieces, audited); err != nil {
+		return 0, nil, err
+	}
+	v := &Record{Holding: id, Signal: api.Signal{
+		Name: r.Name, Version: h.Latest, Owner: h.Owner, Meta: r.Meta, Created: s.Clock.Now(), Made: &r.Made,
+		Distribution: api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered},
+	}}
+	changes := []catalog.Op{h.Put()}
+	if r.Keep > 0 {
+		_, now, err := s.Clock.Bounds(ctx)
+		if err != nil {
+			return 0, nil, err
+		}
+		v.Expires = now.Add(r.Keep)
+		changes = append(changes, catalog.Put(expiryKey(v), nil))
+	}
+	pieces := manifest.Sorted(r.Pieces)
+	groups.Enter(pieces)
+	b := s.NewBuilder(ctx, id.Owner, groups)
+	b.Leaf *= resultLeaves
+	if err := b.Add(pieces...); err != nil {
+		return 0, nil, err
+	}
+	if err := v.Finish(b); err != nil {
+		return 0, nil, err
+	}
+	return h.Latest, append(changes, v.Put(), v.NewHolding().Put()), nil
+}

@@ -1,0 +1,148 @@
+package version
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+// Format is the version number of the records and of the manifests.
+const Format = 2
+
+// Record is a version's catalog record. Its size does not depend on the version's.
+type Record struct {
+	Format int `json:"format"`
+	// In an open ingest the counts are those before its first batch.
+	api.Signal
+	Holding HoldingID `json:"holding,omitzero"`
+	// Root is the top page. An open ingest has none: its holding has its pages.
+	Root    manifest.Child `json:"root,omitzero"`
+	Ingest  *Ingest        `json:"ingest,omitempty"`
+	Dropped bool           `json:"dropped,omitempty"`
+	// InTrash marks a dropped version that can be brought back until it Expires.
+	InTrash bool `json:"in_trash,omitempty"`
+	OldRecord
+}
+
+// Ingest is the part of a record that only ingested versions have.
+type Ingest struct {
+	Source string `json:"source"`
+	// Asked is the distribution at the start. The rows may have moved since.
+	Asked api.Distribution `json:"asked"`
+	// Scan counts the ingests before this one, which left Base samples in Blocks pieces.
+	Scan   int   `json:"scan,omitempty"`
+	Base   int64 `json:"base,omitempty"`
+	Blocks int   `json:"blocks,omitempty"`
+	// Total is the samples promised, or 0 if unknown.
+	Total        int64 `json:"total,omitempty"`
+	BatchSamples int64 `json:"batch_samples"`
+	// Writer owns the files of the batches.
+	Writer uint64 `json:"writer,omitempty"`
+}
+
+// Put saves the record.
+func (r *Record) Put() catalog.Op { return catalog.PutJSON(RefKey(versionPrefix, r.Ref()), r) }
+
+// Count sets a signal's counts from the totals of its pieces.
+func Count(sig *api.Signal, t manifest.Totals) {
+	sig.Rows, sig.Bytes, sig.Stride, sig.Checksum = t.Rows, t.Bytes, t.Stride, fmt.Sprintf("%016x", t.Sum)
+}
+
+// Finish writes the top page of a version whose pieces b has been given, and sets the record's counts and root.
+// The page repeats the record, so that a version which the catalog has lost can be brought back.
+func (r *Record) Finish(b *manifest.Builder) error {
+	r.Format, r.Root, r.OldRecord = Format, manifest.Child{}, OldRecord{}
+	Count(&r.Signal, b.Totals())
+	// A record that could be written but not read, such as one that starts after
+	// the year 9999, could never be dropped, and would stop every listing.
+	note, err := json.Marshal(r)
+	if err := cmp.Or(err, json.Unmarshal(note, new(Record))); err != nil {
+		return errs.Invalid.Errorf("describing %s: %w", r.Ref(), err)
+	}
+	r.Root, err = b.Finish(note)
+	return err
+}
+
+// RecordIn returns the record that a top page repeats. It has no Root.
+func RecordIn(top *manifest.Page) (*Record, error) {
+	return decode(catalog.Entry{Value: top.Note, Rev: 1})
+}
+
+func decode(e catalog.Entry) (*Record, error) {
+	var r Record
+	if err := e.Decode(&r); err != nil {
+		return nil, err
+	}
+	if r.Format < 1 || r.Format > Format {
+		return nil, errs.Invalid.Errorf("%s is stored in format %d, and this program reads format %d: upgrade it", r.Ref(), r.Format, Format)
+	}
+	return &r, nil
+}
+
+// Version is a version as the catalog had it at one moment.
+type Version struct {
+	Record
+	// Same holds while the record is as it was read.
+	Same catalog.Cond
+	// Groups is no older than the record.
+	Groups *placement.Groups
+	// Held and Tail are set for an open ingest. Tail is its batches that are in no leaf, in order.
+	Held *Holding
+	Tail []Batch
+}
+
+// Batch is one batch of an open ingest.
+type Batch struct {
+	Index  int64
+	Pieces []replica.Piece
+}
+
+// All returns a page that lists every piece of the version.
+func (v *Version) All() *manifest.Page { return v.with(v.Tail) }
+
+// Unbroken returns the batches of the tail that no missing one comes before, and the sample at which they end.
+func (v *Version) Unbroken() (batches []Batch, end int64) {
+	end = max(v.Samples, v.with(nil).Totals().To)
+	for i, b := range v.Tail {
+		if b.Pieces[0].Box.From != end {
+			return v.Tail[:i], end
+		}
+		end = b.Pieces[0].Box.To
+	}
+	return v.Tail, end
+}
+
+// Visible returns what readers see: of an open ingest, the unbroken prefix.
+func (v *Version) Visible() (api.Signal, *manifest.Page) {
+	if !v.Open {
+		return v.Signal, v.All()
+	}
+	sig := v.Signal
+	batches, end := v.Unbroken()
+	page := v.with(batches)
+	sig.Samples = end
+	Count(&sig, page.Totals())
+	return sig, page
+}
+
+func (v *Version) with(batches []Batch) *manifest.Page {
+	if v.Held == nil {
+		return &manifest.Page{Children: []manifest.Child{v.Root}}
+	}
+	return pageOf(v.Held.Tree, batches)
+}
+
+func pageOf(tree []manifest.Child, batches []Batch) *manifest.Page {
+	page := &manifest.Page{Children: tree}
+	for _, b := range batches {
+		page.Pieces = append(page.Pieces, b.Pieces...)
+	}
+	return page
+}

@@ -1,0 +1,82 @@
+package version
+
+import (
+	"context"
+	"errors"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+)
+
+// Tidy is the janitor's round. Idle, it is eight short reads.
+func (s *Store) Tidy(ctx context.Context) error {
+	now := s.Clock.Now()
+	return errors.Join(
+		s.EachKey(ctx, expiryPrefix, timeKey(expiryPrefix, now), s.expire),
+		s.EachKey(ctx, trashPrefix, timeKey(trashPrefix, now), s.expireTrash),
+		s.EachKey(ctx, oldPrefix, timeKey(oldPrefix, now), s.expireOldNames),
+		s.EachKey(ctx, dropPrefix, "", s.purge),
+		s.EachKey(ctx, freePrefix, "", s.free),
+		s.announce(ctx),
+		s.EachKey(ctx, livePrefix, "", s.releaseIdle),
+		s.EachKey(ctx, SweepPrefix, timeKey(SweepPrefix, now.Add(-TermPaces*s.Pace)), func(ctx context.Context, e catalog.Entry) error {
+			return s.Commit(ctx, nil, catalog.Delete(e.Key))
+		}))
+}
+
+// purge forgets a dropped version that nothing pins. No new pin can be taken.
+func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
+	ref := RefIn(e.Key)
+	if pinned, err := s.Pinned(ctx, ref); err != nil || pinned {
+		return err
+	}
+	v, err := s.record(ctx, ref)
+	if errors.Is(err, errs.NotFound) {
+		return ErrRaced
+	} else if err != nil {
+		return err
+	}
+	conds := []catalog.Cond{v.Same, catalog.Empty(pinsOf(ref))}
+	ops := []catalog.Op{catalog.Delete(e.Key), catalog.Delete(v.Same.Key), catalog.Delete(RefKey(HurtPrefix, ref))}
+	if v.Format != Format {
+		ops = append(append(ops, oldNames{ref, v.Owners}.forget()...), catalog.DeletePrefix(OldBatchesOf(ref)))
+		return s.Commit(ctx, conds, ops...)
+	}
+	held, err := s.Holding(ctx, v.Holding)
+	if err != nil {
+		return err
+	}
+	return s.Commit(ctx, append(conds, held.Same), append(ops, held.Release()...)...)
+}
+
+// noticeOwners is about the most owners in one notice.
+const noticeOwners = 4000
+
+func (s *Store) expire(ctx context.Context, e catalog.Entry) error {
+	now, _, err := s.Clock.Bounds(ctx)
+	if err != nil || e.Key >= timeKey(expiryPrefix, now) {
+		return err
+	}
+	_, _, err = s.dropSome(ctx, api.Caller{Admin: true}, Doomed{Ref: RefIn(e.Key)})
+	return err
+}
+
+// announce gathers the notices since the last round into one. A notice that every
+// node follows costs the catalog a message to each, which no single drop is worth.
+func (s *Store) announce(ctx context.Context) error {
+	entries, _, err := s.Catalog.List(ctx, unusedPrefix, catalog.ListOptions{Limit: catalog.MaxOps - 1})
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	var ops []catalog.Op
+	var all []uint64
+	for _, e := range entries {
+		var owners []uint64
+		_ = e.Decode(&owners) // the scrubber finds what an unreadable notice named
+		if ops, all = append(ops, catalog.Delete(e.Key)), append(all, owners...); len(all) > noticeOwners {
+			break
+		}
+	}
+	return s.Commit(ctx, nil, append(ops, notice(SweepPrefix, s.Clock.Now(), all))...)
+}

@@ -1,0 +1,82 @@
+package version
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+)
+
+// ErrRaced says that a transaction lost a race, and is worth planning again.
+var ErrRaced = errs.Conflict.Errorf("the signal kept changing: try again")
+
+// Commit is a catalog transaction whose failed conditions are ErrRaced.
+func (s *Store) Commit(ctx context.Context, conds []catalog.Cond, ops ...catalog.Op) error {
+	_, err := s.Catalog.Commit(ctx, conds, ops...)
+	if errors.Is(err, errs.Conflict) {
+		return ErrRaced
+	}
+	return err
+}
+
+// UntilSettled repeats try while it loses races.
+func UntilSettled(ctx context.Context, try func() error) error {
+	const leastTries = 100 // and for at least a minute, since somebody is winning each race
+	for i, start := 0, time.Now(); ; i++ {
+		if err := try(); !errors.Is(err, ErrRaced) || i >= leastTries && time.Since(start) > time.Minute {
+			return err
+		}
+		if !sleep.For(ctx, rand.N(time.Millisecond<<min(i, 7))) {
+			return ctx.Err()
+		}
+	}
+}
+
+// Walk yields the keys under a prefix, in a first page of one size and then in
+// pages of another. Unlike catalog.All it reads each at the latest revision,
+// since a walk may outlast the catalog's history.
+func (s *Store) Walk(ctx context.Context, prefix string, first, later int) iter.Seq2[catalog.Entry, error] {
+	return func(yield func(catalog.Entry, error) bool) {
+		for page := (catalog.ListOptions{Limit: first}); ; page.Limit = later {
+			entries, _, err := s.Catalog.List(ctx, prefix, page)
+			if err != nil {
+				yield(catalog.Entry{}, err)
+				return
+			}
+			for _, e := range entries {
+				if page.After = e.Key; !yield(e, nil) {
+					return
+				}
+			}
+			if len(entries) < page.Limit {
+				return
+			}
+		}
+	}
+}
+
+// EachKey calls do, several at a time, for the keys under a prefix that sort before
+// end, if that is given. A race that do loses is left for the next round.
+func (s *Store) EachKey(ctx context.Context, prefix, end string, do func(context.Context, catalog.Entry) error) error {
+	var group errgroup.Group
+	group.SetLimit(8)
+	for e, err := range s.Walk(ctx, prefix, 16, maxPage) { // in most rounds the first key is not yet due
+		if err != nil || end != "" && e.Key >= end {
+			return errors.Join(err, group.Wait())
+		}
+		group.Go(func() error {
+			if err := do(ctx, e); !errors.Is(err, ErrRaced) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

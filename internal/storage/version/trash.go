@@ -1,0 +1,177 @@
+package version
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+)
+
+// trashTime is how long a dropped recording can be brought back.
+const trashTime = 7 * 24 * time.Hour
+
+// freeingPaces is how long a purge may take to show as free space: the janitor forgets the
+// version and announces it, the nodes delete its files, and their disks are seen to have room.
+const freeingPaces = 6
+
+// errFreeing has a client send its batch again, as it would after any passing fault.
+var errFreeing = errs.Unavailable.Errorf("the disks are full, and the oldest recordings in the trash are being deleted to make room: try again")
+
+// Undrop brings a version back from the trash, or with no number all those of a name that can be.
+func (s *Store) Undrop(ctx context.Context, caller api.Caller, text string) (api.Dropped, error) {
+	ref, err := signal.ParseRef(text)
+	if err != nil {
+		return api.Dropped{}, err
+	}
+	back := api.Dropped{Name: ref.Name}
+	refusal := NotInTrash(ref)
+	// The newest goes first, so that the name never stands for an old version on the way.
+	for e, err := range s.Catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{Descending: true}) {
+		if err != nil {
+			return back, err
+		}
+		at := RefIn(e.Key)
+		if !(Doomed{Ref: ref}).covers(at.Version) {
+			continue
+		}
+		switch err := UntilSettled(ctx, func() error { return s.undrop(ctx, caller, at) }); {
+		case err == nil:
+			back.Versions = append([]int64{at.Version}, back.Versions...)
+		case errors.Is(err, errs.Denied), errors.Is(err, errs.Exists):
+			refusal = err
+		case !errors.Is(err, errs.NotFound):
+			return back, err
+		}
+	}
+	if len(back.Versions) == 0 {
+		return back, refusal
+	}
+	return back, nil
+}
+
+// NotInTrash is the error for a version that can't be brought back.
+func NotInTrash(ref signal.Ref) error {
+	return errs.NotFound.Errorf("the trash holds no %s: `chirpdb list --trash` shows what it holds", ref)
+}
+
+func (s *Store) undrop(ctx context.Context, caller api.Caller, ref signal.Ref) error {
+	l, err := s.record(ctx, ref)
+	if err != nil {
+		return err
+	}
+	if !l.InTrash {
+		return NotFound(ref)
+	}
+	if err := MustOwn(caller, l.Owner, ref.String()); err != nil {
+		return err
+	}
+	h, err := s.Head(ctx, ref.Name)
+	if err != nil {
+		return err
+	}
+	recording, err := s.holdsRecording(ctx, h)
+	if err != nil {
+		return err
+	}
+	newest := ref.Version > h.Latest
+	// A name has one owner, never mixes results with recordings, and only its latest version may be open.
+	if h.Latest != 0 && (h.Owner != l.Owner || !recording || newest && h.Open || !newest && l.Open) {
+		return errs.Exists.Errorf("%s can't come back while %s@%d, which belongs to %s, has its name: give it another with --into", ref, ref.Name, h.Latest, h.Owner)
+	}
+	if newest {
+		h.Owner, h.Latest, h.Open = l.Owner, ref.Version, l.Open
+	}
+	leave := catalog.Delete(trashKey(&l.Record))
+	l.Dropped, l.InTrash, l.Expires = false, false, time.Time{}
+	return s.Commit(ctx, []catalog.Cond{l.Same, h.Same}, leave, l.Put(), h.Put())
+}
+
+// holdsRecording reports whether a name's latest version was ingested.
+func (s *Store) holdsRecording(ctx context.Context, h Head) (bool, error) {
+	if h.Latest == 0 || h.Open {
+		return h.Open, nil
+	}
+	l, err := s.record(ctx, signal.Ref{Name: h.name, Version: h.Latest})
+	if errors.Is(err, errs.NotFound) {
+		return false, ErrRaced
+	}
+	return err == nil && l.Ingest != nil, err
+}
+
+// evict purges the version that a key of the trash names, unless it has left the trash since.
+func (s *Store) evict(ctx context.Context, e catalog.Entry) (bytes int64, err error) {
+	l, err := s.record(ctx, RefIn(e.Key))
+	if errors.Is(err, errs.NotFound) {
+		return 0, ErrRaced
+	} else if err != nil {
+		return 0, err
+	}
+	if bytes = l.Bytes; l.Open && s.loadOpen(ctx, l) == nil {
+		bytes = l.All().Totals().Bytes
+	}
+	if err := s.Commit(ctx, []catalog.Cond{e.Same(), l.Same}, l.condemn()...); err != nil {
+		return 0, err
+	}
+	slog.Info("deleted a recording from the trash", "signal", l.Ref(), "owner", l.Owner)
+	return bytes, nil
+}
+
+// expireTrash evicts a version once two nodes' clocks agree that it is due.
+func (s *Store) expireTrash(ctx context.Context, e catalog.Entry) error {
+	now, _, err := s.Clock.Bounds(ctx)
+	if err == nil && e.Key < timeKey(trashPrefix, now) {
+		_, err = s.evict(ctx, e)
+	}
+	return err
+}
+
+// MakeRoom takes the outcome of an ingest's write. If the disks were full, it evicts about
+// so many bytes from the trash, oldest first, and returns errFreeing. The whole cluster does
+// that once and then waits for the space, so that a burst of refused batches can't empty the trash.
+func (s *Store) MakeRoom(ctx context.Context, outcome error, bytes int64) error {
+	if !errors.Is(outcome, errs.Overloaded) {
+		return outcome
+	}
+	found, err := s.Catalog.Get(ctx, freeingKey)
+	if err != nil || found.Rev != 0 {
+		return errFreeing
+	}
+	oldest, _, err := s.Catalog.List(ctx, trashPrefix, catalog.ListOptions{Limit: maxPage})
+	if err != nil || len(oldest) == 0 {
+		return outcome
+	}
+	err = s.Commit(ctx, []catalog.Cond{found.Same()}, catalog.Put(freeingKey, nil).InSession())
+	if errors.Is(err, ErrRaced) {
+		return errFreeing
+	}
+	wait := s.Pace * time.Duration(freeingPaces+catalog.Slack(len(s.Members.Nodes())))
+	defer time.AfterFunc(wait, func() { s.deleteSoon(catalog.Delete(freeingKey)) }) // even if the commit's outcome is unknown
+	for i := 0; err == nil && i < len(oldest) && bytes > 0; i++ {
+		var freed int64
+		freed, err = s.evict(ctx, oldest[i])
+		bytes -= freed
+	}
+	return errFreeing
+}
+
+// NewestInTrash returns the caller's newest version in the trash that ref covers.
+func (s *Store) NewestInTrash(ctx context.Context, caller api.Caller, ref signal.Ref) (signal.Ref, error) {
+	for e, err := range s.Catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{Descending: true}) {
+		if err != nil {
+			return ref, err
+		}
+		v, err := decode(e)
+		if err != nil {
+			return ref, err
+		}
+		if v.InTrash && caller.Owns(v.Owner) && (Doomed{Ref: ref}).covers(v.Version) {
+			return v.Ref(), nil
+		}
+	}
+	return ref, NotInTrash(ref)
+}

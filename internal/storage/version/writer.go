@@ -1,0 +1,40 @@
+package version
+
+import (
+	"context"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+// writer is the value of a live key.
+type writer struct {
+	// Until is when the janitor may release the writer. Zero means never.
+	Until time.Time `json:"until,omitzero"`
+}
+
+// Register makes owner a writer, whose files are kept until it is released. It
+// must be committed before the first file is written, and never a second time.
+func Register(owner string) catalog.Op {
+	return catalog.PutJSON(LiveKey(replica.OwnerID(owner)), writer{})
+}
+
+// Release ends a writer. It can no longer publish, and its unpublished files go.
+func Release(owner string) catalog.Op { return catalog.Delete(LiveKey(replica.OwnerID(owner))) }
+
+// Renew registers an ingest's writer for another term. The janitor releases one that has been
+// idle that long, so that the files of failed batches can go.
+func (s *Store) Renew(owner uint64) catalog.Op {
+	return catalog.PutJSON(LiveKey(owner), writer{s.Clock.Now().Add(TermPaces * s.Pace)})
+}
+
+// releaseIdle ends a writer whose term is over. A wrong clock can only cost a
+// batch a second try, since batches are fenced by the live key.
+func (s *Store) releaseIdle(ctx context.Context, e catalog.Entry) error {
+	var w writer
+	if err := e.Decode(&w); err != nil || w.Until.IsZero() || s.Clock.Now().Before(w.Until) {
+		return err
+	}
+	return s.Commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key))
+}
