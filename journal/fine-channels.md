@@ -24,7 +24,7 @@ These were weighed by reasoning, and only the second was built.
 | Option | |
 |---|---|
 | Pad with zeros, and weigh partial frames by their valid share | Keeps everything. But a weight assumes a flat band, so in a wide channel with a sloping bandpass the ends would put a ripple in the baseline. |
-| **Each channel keeps the frames whose sweep lies within the input** | Loses one channel's sweep. With 64 channels and a sweep of 94% of the recording, every channel keeps over 97%. |
+| **Each channel keeps the frames whose sweep lies within the input** | Loses one channel's sweep. With 64 channels and a sweep of 94% of the recording, every channel keeps over 97%. A real job on 0.67 s of 400 MHz at DM 500, to 64 channels, kept 98.2%. |
 
 Without finer channels, the methods make voltages as before, with each channel's shift set so that it begins at its own first valid sample
 (`Recipe.Voltages`), and detection puts them back on the common axis. That call first stood at the top of the method's `New`. A test that built a program

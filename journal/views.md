@@ -13,3 +13,15 @@ its reads go to the stored signal. No method knows of it, and exports and plots 
 | Lists of DMs keep their own trims | One axis for every job | Scripts written for 0.2.0 would get shorter results. |
 
 A method that reads its input twice narrows it twice. Keeping the narrow band as tiles would save that, and was not tried.
+
+## Measured
+
+Three local nodes on 8 cores of a busy machine, with 2^28 samples of 400 MHz (0.67 s). Times are from submit to commit.
+
+| Job | Seconds |
+|---|---|
+| 50 ms of it at DM 5, to 256 channels (median of 5, alternating with the next) | 0.21 |
+| The same from a recording of only 56 ms, which is that and its sweep | 0.24 |
+| 0.5 ms of it at 1,024 DMs, to 16 channels (one run) | 5.0 |
+
+An hour was only resolved, not run: its 50 ms at DM 71 reads under 57 million samples.

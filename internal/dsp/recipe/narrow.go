@@ -46,7 +46,7 @@ func (n *Narrowing) Block(i int64) (from, to int64) {
 // narrow takes a part of the view's one channel, whose centre and width are given
 // as shares of the channel.
 func (v *View) narrow(centre, width float64) error {
-	m, step := &v.Meta, int64(3-v.Stored.Coding.Values())
+	m, step := &v.Meta, 3-v.Stored.Coding.Values()
 	span := math.Copysign(m.Rate/float64(step)/1e6, m.BWMHz)
 	share := m.BWMHz / span
 	switch {
