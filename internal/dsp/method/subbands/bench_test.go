@@ -110,20 +110,24 @@ func release(buffers []*memory.Buffer) {
 // BenchmarkJob reports each stage's arithmetic in nanoseconds a sample on a core, beside what the job declared.
 func BenchmarkJob(b *testing.B) {
 	const samples = 1 << 27
+	one := band(samples, 1, 1, signal.ComplexInt8)
 	for _, tc := range []struct {
-		channels, pols, sweep int
-		coding                signal.Coding
-		output                signal.Kind
+		name   string
+		meta   signal.Meta
+		sweep  int
+		output signal.Kind
 	}{
-		{1, 1, 10, signal.ComplexInt8, signal.Voltage}, {1, 1, 14, signal.ComplexInt8, signal.Voltage},
-		{1, 1, 17, signal.ComplexInt8, signal.Voltage}, {1, 1, 20, signal.ComplexInt8, signal.Voltage},
-		{1, 1, 22, signal.ComplexInt8, signal.Voltage}, {1, 1, 25, signal.ComplexInt8, signal.Voltage},
-		{1, 1, 28, signal.ComplexInt8, signal.Voltage}, {1, 1, 25, signal.Int8, signal.Voltage},
-		{1, 2, 22, signal.ComplexInt8, signal.Filterbank}, {64, 2, 13, signal.ComplexInt8, signal.Voltage},
-		{512, 2, 7, signal.ComplexInt8, signal.Voltage}, {4096, 2, 2, signal.ComplexInt8, signal.Voltage},
+		{"one", one, 10, signal.Voltage}, {"one", one, 14, signal.Voltage}, {"one", one, 17, signal.Voltage},
+		{"one", one, 20, signal.Voltage}, {"one", one, 22, signal.Voltage}, {"one", one, 25, signal.Voltage},
+		{"one", one, 28, signal.Voltage},
+		{"prime", band(samples-39, 1, 1, signal.ComplexInt8), 25, signal.Voltage},
+		{"real", band(samples, 1, 1, signal.Int8), 25, signal.Voltage},
+		{"power", band(samples/2, 1, 2, signal.ComplexInt8), 22, signal.Filterbank},
+		{"64channels", band(samples/128, 64, 2, signal.ComplexInt8), 13, signal.Voltage},
+		{"4096channels", band(samples/8192, 4096, 2, signal.ComplexInt8), 2, signal.Voltage},
 	} {
-		b.Run(fmt.Sprintf("%dx%d-%v-%s-%d", tc.channels, tc.pols, tc.coding, tc.output, tc.sweep), func(b *testing.B) {
-			meta := band(samples/int64(tc.channels*tc.pols), tc.channels, tc.pols, tc.coding)
+		b.Run(fmt.Sprint(tc.name, "-", tc.sweep), func(b *testing.B) {
+			meta := tc.meta
 			r := sweeping(b, recipe.Args{Edges: recipe.Wrap, Output: tc.output}, meta, float64(int(1)<<tc.sweep))
 			shape := flow.Shape{Tasks: 32, TaskMemory: 256 << 20, Stored: stored(meta)}
 			p := build(b, r, shape)
@@ -134,8 +138,8 @@ func BenchmarkJob(b *testing.B) {
 				p = force(b, r, shape, l)
 			}
 			b.Log(p)
-			noise := record(band(1<<20, 1, 1, tc.coding), 0, 0).Data
-			in := flowtest.Signal{Meta: meta, Data: bytes.Repeat(noise, samples>>20)}
+			noise := record(band(1<<20, 1, 1, meta.Coding), 0, 0).Data
+			in := flowtest.Signal{Meta: meta, Data: bytes.Repeat(noise, samples>>20)[:meta.Coding.BoxBytes(meta.Range(0, meta.Samples))]}
 			spent := make([]atomic.Int64, len(p.stages))
 			runBare(b, p, in, make([]atomic.Int64, len(spent))) // for the pages
 			for b.Loop() {

@@ -1,8 +1,10 @@
 package subbands
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -10,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -34,6 +37,52 @@ func TestSelfCheckStopsDamageToWhatAnyTaskFetches(t *testing.T) {
 					}
 				}
 			}
+		}
+	}
+}
+
+// faultyMemory is an Env whose working space goes wrong whenever it is asked for room to store.
+type faultyMemory struct {
+	flow.Env
+	flow.Writer
+	largest []byte
+}
+
+func (e *faultyMemory) Scratch(n int) []byte {
+	room := e.Env.Scratch(n)
+	if n > len(e.largest) {
+		e.largest = room
+	}
+	return room
+}
+
+func (e *faultyMemory) Stream(ctx context.Context, result int, box signal.Box) (_ flow.Writer, err error) {
+	e.Writer, err = e.Env.Stream(ctx, result, box)
+	return e, err
+}
+
+func (e *faultyMemory) Next(n int) ([]byte, error) {
+	signal.As[float32](e.largest)[300] += 0.1 // in a filtered series, in the second batch that will be joined
+	return e.Writer.Next(n)
+}
+
+type faultyProgram struct{ flow.Program }
+
+func (p faultyProgram) Run(ctx context.Context, task flow.Task, env flow.Env) (flow.Proof, error) {
+	return p.Program.Run(ctx, task, &faultyMemory{Env: env})
+}
+
+func TestSelfCheckStopsWrongArithmetic(t *testing.T) {
+	p, in := smallJob(t, recipe.Args{}, true)
+	if _, err := flowtest.Run(faultyProgram{p}, []flowtest.Signal{in}, []signal.Meta{p.Results[0].Meta}, flowtest.Tamper{}); !errors.Is(err, errs.Corrupt) {
+		t.Errorf("a filtered series that changes while it waits: got %v, want a failed check", err)
+	}
+	for _, exchanged := range []bool{false, true} {
+		p, in := smallJob(t, recipe.Args{}, exchanged)
+		tables := p.tables()
+		tables.split = proof.NewSplit(tables.bank, signal.Float32, 1) // as if real samples went to the kernels for complex ones
+		if _, err := run(p, in, flowtest.Tamper{}); !errors.Is(err, errs.Corrupt) || !strings.Contains(err.Error(), "samples and their sub-bands") {
+			t.Errorf("the wrong split: got %v, want a failed check", err)
 		}
 	}
 }

@@ -22,12 +22,13 @@ const (
 // the planner prices the winner for the real cluster.
 const (
 	byteSeconds    = 1.5e-9 // to read or store
-	tileSeconds    = 0.4e-9 // for each byte of series that is fetched; most do not leave their node
-	wireSeconds    = 5e-9   // for each byte of an edge series, which crosses one node's link while others wait
+	tileSeconds    = 0.4e-9 // for each byte of series that is fetched
+	wireSeconds    = 5e-9   // more for each byte of a tile that crosses the wire
 	requestSeconds = 100e-6 // for each stored box touched
 	taskSeconds    = 1e-3
 	stageSeconds   = 3e-3
 	tasksPerCore   = 2 // the fewest that a Shape asks for
+	tasksPerNode   = 8
 )
 
 // bestCut returns the quickest cut whose tasks fit in memory, leaving out what detection needs.
@@ -135,7 +136,9 @@ func (c *cut) seconds() (seconds float64) {
 			work += wireSeconds*float64(s.FetchBytes+s.KeepBytes) + requestSeconds/4*tasks*float64(c.pieces)
 		default:
 			boxes := tasks + float64(c.pieces)*float64(len(c.groups))*float64(s.ReadBytes)/float64(c.inputBytes())
-			work += byteSeconds*float64(s.ReadBytes) + tileSeconds*float64(s.FetchBytes) + requestSeconds*boxes
+			// Of the series in a node's stretch, about a quarter of the sweep's worth leave it.
+			sent := min(1, s.Reach*float64(c.Tasks)/tasksPerNode/4)
+			work += byteSeconds*float64(s.ReadBytes) + (tileSeconds+sent*wireSeconds)*float64(s.FetchBytes) + requestSeconds*boxes
 		}
 		seconds += stageSeconds + work/tasks*(1+(tasks-1)*min(1, tasksPerCore/float64(c.Tasks)))
 	}

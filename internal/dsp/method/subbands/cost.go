@@ -15,7 +15,7 @@ const (
 	rowSeconds      = 1e-6   // for each stream of a piece, in the stages that handle it
 	edgeSeconds     = 80e-9  // a sample of the edge series
 	splitSeconds    = 2e-9   // a sample
-	filterSeconds   = 1.6e-9 // a frame of one series' block
+	filterSeconds   = 1.3e-9 // a frame of one series' block
 	packSeconds     = 0.8e-9 // a frame of one series, to pack and seal it, or to undo that
 	blockSeconds    = 0.4e-6 // for each series' block, whatever its length
 	joinSeconds     = 2e-9   // a sample
@@ -105,8 +105,11 @@ func (c *cut) sliverBytes(streams, rows int64) int64 {
 }
 
 func (c *cut) decimateMemory() int64 {
-	kept := 8 * (c.largestPiece/(c.recorded*c.factor) + int64(c.Input.Streams())*(fft.Taps+3))
-	return kept + int64(c.bands())*proof.SealBytes + c.decimateBytes() + 8*c.decimateWork()
+	memory := 8 * (c.largestPiece/(c.recorded*c.factor) + int64(c.Input.Streams())*(fft.Taps+3))
+	if c.stored == nil { // rows from other nodes arrive all at once
+		memory += c.coding.Bytes(c.largestPiece)
+	}
+	return memory + int64(c.bands())*proof.SealBytes + c.decimateBytes() + 8*c.decimateWork()
 }
 
 func (c *cut) edgeMemory() int64 {
@@ -147,7 +150,8 @@ func (c *cut) outline() []flow.Stage {
 
 	series, segments, frames := int64(c.series()), int64(c.segments), fft.CeilDiv(made, c.step)
 	rounds := float64(streams * max(results, fft.CeilDiv(frames, c.hop)))
-	inBank, inBlocks := slowing(c.bankBytes()), slowing(8*series*c.block)
+	// A block is transformed in the nearest caches, beside its twiddles and shape, and then waits with the others.
+	inBank, inBlocks := slowing(c.bankBytes()), slowing(8*series*c.block)*slowing(128*c.block)
 	voltages.FetchBytes = streams * (made + results*segments*(batch*c.step+(edgeRun+fft.Taps)*c.factor)) / c.factor * edgeRunBytes / edgeRun
 	voltages.Seconds = rounds*(float64((series-1)*c.block+2*c.edgeBlock())*filterSeconds*inBlocks+float64(series)*blockSeconds) +
 		(float64(streams*made)+rounds*float64(batch*c.step))*joinSeconds*inBank

@@ -74,7 +74,8 @@ func newJob(recipe *recipe.Recipe, shape flow.Shape) *job {
 }
 
 func (j *job) pieceLength() int64 {
-	return max(pieceSamples/int64(j.Input.Streams()), 1<<12, fft.CeilDiv(j.Input.Samples, mostPieces))
+	usual := min(pieceSamples, j.TaskMemory/2/j.coding.Bytes(1))
+	return max(usual/int64(j.Input.Streams()), fft.CeilDiv(j.Input.Samples, mostPieces))
 }
 
 func (j *job) piece(i int) signal.Box {

@@ -2,6 +2,7 @@ package subbands
 
 import (
 	"math"
+	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
@@ -26,23 +27,30 @@ func (c *cut) edgeBlock() int64 {
 	return max(c.block, smoothAbove(c.hop+c.overlap(c.edgeRinging()), 128))
 }
 
+// newTables works on every core, since the node's tasks are all waiting for it.
 func (c *cut) newTables() *tables {
 	b := bank.New(bank.Voltages, c.series())
-	t := &tables{bank: b, split: proof.NewSplit(b, c.coding, c.Seed), join: proof.NewJoin(b, c.Seed), interpolator: newInterpolator(c.factor / c.step)}
-	inner, edge := bank.NewConvolver(int(c.block)), bank.NewConvolver(int(c.edgeBlock()))
+	t := &tables{bank: b, interpolator: newInterpolator(c.factor / c.step)}
+	var all sync.WaitGroup
+	all.Go(func() { t.split = proof.NewSplit(b, c.coding, c.Seed) })
+	all.Go(func() { t.join = proof.NewJoin(b, c.Seed) })
+	edge := bank.NewConvolver(int(c.edgeBlock()))
+	all.Go(func() { t.bottom = proof.NewFilter(edge, 0, c.halfWeight, c.Seed) })
+	all.Go(func() { t.top = proof.NewFilter(edge, 0, func(f float64) float64 { return c.halfWeight(-f) }, c.Seed) })
+	inner := bank.NewConvolver(int(c.block))
 	for s := range t.inner {
-		t.inner[s] = proof.NewFilter(inner, b.Centre(s)*float64(c.step), bank.Weight, c.Seed)
+		all.Go(func() { t.inner[s] = proof.NewFilter(inner, b.Centre(s)*float64(c.step), bank.Weight, c.Seed) })
 	}
-	half := func(side float64) *proof.Filter {
-		return proof.NewFilter(edge, 0, func(f float64) float64 {
-			if side*f <= 0 {
-				return 0
-			}
-			return bank.Weight(f) * (1 - edgeTaper(f*float64(c.factor/c.step)))
-		}, c.Seed)
-	}
-	t.bottom, t.top = half(1), half(-1)
+	all.Wait()
 	return t
+}
+
+// halfWeight is bank.Weight for the half of series 0 at the bottom of the band, less the sliver.
+func (c *cut) halfWeight(f float64) float64 {
+	if f <= 0 {
+		return 0
+	}
+	return bank.Weight(f) * (1 - edgeTaper(f*float64(c.factor)/float64(c.step)))
 }
 
 // A subband says how one series is filtered, for one box of a result. There is one more than there are

@@ -157,14 +157,9 @@ func (s *sliver) decimate(work []complex64, src []byte, at int64) (first int64, 
 	return 0, nil, proof.Failed("samples and their edge series disagree")
 }
 
-// decimateSamples returns how many recorded samples a decimate task reads at a time. Rows on
-// its own node are filtered while in cache, and others come in large requests.
+// decimateSamples returns how many recorded samples a decimate task reads at a time, to filter while in cache.
 func (c *cut) decimateSamples() int64 {
-	bytes := int64(16 << 20)
-	if c.stored != nil {
-		bytes = 512 << 10
-	}
-	return min(min(bytes, c.TaskMemory/4)/c.coding.Bytes(1), c.largestPiece)
+	return min(min(512<<10, c.TaskMemory/4)/c.coding.Bytes(1), c.largestPiece)
 }
 
 // decimateBytes returns the room for them, with a zero at each end.
