@@ -1,5 +1,7 @@
 # Exact blocks
 
+[Sub-bands](subband-voltages.md) have replaced this method, and kept its first pass.
+
 Times are from one shared, overloaded AMD EPYC machine, in nanoseconds an input sample on one core unless they
 say otherwise.
 

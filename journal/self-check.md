@@ -14,7 +14,7 @@ task may run twice, on processors that round differently, and tiles of both atte
 | column transforms, twiddles, packing and the exchange; stored stripes | one sum with dense random weights | before the commit |
 | each row transform | one time, one bin, and the energy | in the task |
 | the chirp | one random bin of each row, against scalar float64, and the energy | in the task |
-| the adding of an edge series' pieces | one random bin | in the task |
+| each step of the sub-bands | see [their entry](subband-voltages.md#the-self-check) | in the task |
 | other stored rows | a hash before and after the write | in the task |
 
 **Dense weights, not a few bins.** The starting design compared the input's and the output's DFT at a few bins. A bin
