@@ -66,6 +66,19 @@ func (c *Client) Users(ctx context.Context) ([]User, error) {
 	return list.Users, err
 }
 
+// Quota is how much a user's results may take, and do take.
+type Quota = api.Quota
+
+// Quota returns a user's.
+func (c *Client) Quota(ctx context.Context, name string) (Quota, error) {
+	return call[Quota](ctx, c, brief, get(named("/v1/quota", name)))
+}
+
+// SetQuota sets the most bytes that a user's results may take, or with nil removes the limit. It needs an administrator.
+func (c *Client) SetQuota(ctx context.Context, name string, bytes *int64) (Quota, error) {
+	return call[Quota](ctx, c, brief, post("/v1/quota", Quota{Name: name, Bytes: bytes}))
+}
+
 // AddUser lets in the holder of a new credential. It needs an administrator, as
 // do the calls below.
 func (c *Client) AddUser(ctx context.Context, a Account) error {

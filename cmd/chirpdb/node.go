@@ -41,6 +41,7 @@ func nodeCommand() *cobra.Command {
 	listen := f.String("listen", "", "the `address` to listen on, as [HOST]:PORT (default: the node's own)")
 	f.StringVar(&c.DataDir, "data-dir", "", "keep the catalog and segments under this `directory` (default: the node's)")
 	f.StringSliceVar(&c.SegmentDirs, "segment-dirs", nil, "keep the segments in these `directories`, one on each disk, in any order")
+	f.StringVar(&c.Rack, "rack", "", "the `name` of the node's rack, so that copies go to different ones")
 	f.Var((*sizeFlag)(&c.Memory), "memory", "the budget for jobs (default: half the machine's, divided between its nodes)")
 	f.IntVar(&c.Cores, "cores", 0, "cores to compute on (default: the machine's, divided between its nodes)")
 	repairFlag(f, &c.RepairAfter)

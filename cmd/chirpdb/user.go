@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
@@ -28,7 +30,7 @@ func init() {
 	})
 	dirFlag(add.Flags())
 
-	root.AddCommand(group("user", "Add, renew, remove and list users", add, renewCommand(), &cobra.Command{
+	root.AddCommand(group("user", "Add, renew, remove and list users, and set their quotas", add, renewCommand(), quotaCommand(), &cobra.Command{
 		Use:   "remove NAME",
 		Short: "End a user's access on every node; their signals stay",
 		Args:  cobra.ExactArgs(1),
@@ -62,6 +64,37 @@ func reportUser(done string, dir *config.Cluster, who api.Caller) error {
 	return report(map[string]any{"name": who.Name, "admin": who.Admin, "dir": home}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s %s. Give them a private copy of %s, to name with --cluster or CHIRPDB_CLUSTER.\n", done, who.Name, home)
 	})
+}
+
+func quotaCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "quota NAME [SIZE|none]",
+		Short: "Show or set the most that a user's results may take",
+		Args:  cobra.RangeArgs(1, 2),
+		RunE: connected(func(ctx context.Context, c *client.Client, args []string) (err error) {
+			var q client.Quota
+			switch size := new(sizeFlag); {
+			case len(args) == 1:
+				q, err = c.Quota(ctx, args[0])
+			case args[1] == "none":
+				q, err = c.SetQuota(ctx, args[0], nil)
+			case size.Set(args[1]) != nil:
+				err = errs.Invalid.Errorf("%q is not a quota: write a size such as 500GiB or 2TB, or none", args[1])
+			default:
+				q, err = c.SetQuota(ctx, args[0], (*int64)(size))
+			}
+			if err != nil {
+				return err
+			}
+			return report(q, func(w io.Writer) {
+				limit := "no quota"
+				if q.Bytes != nil {
+					limit = "a quota of " + humanize.IBytes(uint64(*q.Bytes))
+				}
+				fmt.Fprintf(w, "%s has %s of results, and %s\n", q.Name, humanize.IBytes(uint64(q.Used)), limit)
+			})
+		}),
+	}
 }
 
 func renewCommand() *cobra.Command {

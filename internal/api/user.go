@@ -13,6 +13,13 @@ type User struct {
 	Created time.Time `json:"created"`
 }
 
+// Quota is how much a user's results may take, and do take, counting one copy of their samples.
+type Quota struct {
+	Name  string `json:"name"`
+	Bytes *int64 `json:"bytes"` // nil for no limit
+	Used  int64  `json:"used"`
+}
+
 // Account is a user with what proves who they are. It holds no secret of the
 // user's.
 type Account struct {

@@ -127,6 +127,11 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	for _, result := range d.Results {
 		reads.Go(func() error { return s.Store.CanPublish(ctx, caller, result.Signal) })
 	}
+	var bytes int64
+	for _, result := range problem.Recipe.Results {
+		bytes += version.ResultBytes(result.Meta)
+	}
+	reads.Go(func() error { return s.Store.CanAfford(ctx, caller.Name, bytes) })
 	reads.Go(func() (err error) { d.uses, err = s.usesOf(ctx, d.Refs[0]); return err })
 	ask := s.planRequest(ctx, d.record, problem, others)
 	if err := reads.Wait(); err != nil {

@@ -138,21 +138,21 @@ func (t *task) Fetch(ctx context.Context, parts []flow.Part) (data [][]byte, _ e
 
 // Stream implements flow.Env.
 func (t *task) Stream(ctx context.Context, result int, box signal.Box) (flow.Writer, error) {
-	rows := t.Scratch(int(t.run.problem.Recipe.Results[result].Meta.Coding.BoxBytes(box)))
-	return &writer{rows, func() error { return t.Store(ctx, result, box, rows) }}, nil
+	size := t.run.problem.Recipe.Results[result].Meta.Coding.BoxBytes(box)
+	w, err := t.worker.Store.Files.StreamPiece(ctx, t.run.Job, box, size, t.hints())
+	if err != nil {
+		return nil, err
+	}
+	t.release = append(t.release, w.Abort)
+	return writer{w, func() error { return t.store(ctx, result, box, size, w.Close) }}, nil
 }
 
 type writer struct {
-	rest  []byte
+	*replica.Writer
 	store func() error
 }
 
-func (w *writer) Next(n int) (room []byte, _ error) {
-	room, w.rest = w.rest[:n:n], w.rest[n:]
-	return room, nil
-}
-
-func (w *writer) Close() error { return w.store() }
+func (w writer) Close() error { return w.store() }
 
 func (t *task) callDriver(ctx context.Context, path string, in, out any) error {
 	w := t.worker
@@ -164,19 +164,29 @@ func (t *task) callDriver(ctx context.Context, path string, in, out any) error {
 
 // Store implements flow.Env.
 func (t *task) Store(ctx context.Context, result int, box signal.Box, data []byte) error {
+	return t.store(ctx, result, box, int64(len(data)), func() (replica.Piece, error) {
+		return t.worker.Store.Files.WritePiece(ctx, t.run.Job, box, data, t.hints())
+	})
+}
+
+func (t *task) hints() replica.Hints {
+	return replica.Hints{
+		Avoid: t.order.Avoid, Alone: t.run.stages[t.order.Task.Stage].Twins,
+		Local: func() func(int64) { return t.worker.Monitor.Begin(load.Write) },
+	}
+}
+
+// store waits for write to make a piece durable, and reports it.
+func (t *task) store(ctx context.Context, result int, box signal.Box, size int64, write func() (replica.Piece, error)) error {
 	return t.transfer(ctx, func() error {
 		gaps, err := weight.Inherited(ctx, t.run.problem.Recipe, result, box)
 		if err != nil {
 			return err
 		}
-		hints := replica.Hints{
-			Avoid: t.order.Avoid, Alone: t.run.stages[t.order.Task.Stage].Twins,
-			Local: func() func(int64) { return t.worker.Monitor.Begin(load.Write) },
+		if !t.hints().Alone {
+			defer t.worker.Monitor.Begin(load.Store)(size)
 		}
-		if !hints.Alone {
-			defer t.worker.Monitor.Begin(load.Store)(int64(len(data)))
-		}
-		piece, err := t.worker.Store.Files.WritePiece(ctx, t.run.Job, box, data, hints)
+		piece, err := write()
 		piece.Gaps = gaps
 		t.report.Stored = append(t.report.Stored, Stored{result, piece})
 		return err

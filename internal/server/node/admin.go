@@ -44,6 +44,23 @@ func (s *services) removeUser(c *call) (any, error) {
 	return struct{}{}, s.users.Remove(c.r.Context(), c.query.Get("name"), created)
 }
 
+func (s *services) quota(ctx context.Context, name string) (api.Quota, error) {
+	if _, err := s.users.Account(ctx, name); err != nil {
+		return api.Quota{}, err
+	}
+	return s.store.Quota(ctx, name)
+}
+
+func (s *services) setQuota(ctx context.Context, _ api.Caller, q api.Quota) (api.Quota, error) {
+	if _, err := s.users.Account(ctx, q.Name); err != nil {
+		return q, err
+	}
+	if err := s.store.SetQuota(ctx, q.Name, q.Bytes); err != nil {
+		return q, err
+	}
+	return s.store.Quota(ctx, q.Name)
+}
+
 // nodeHealth is reached only if this node has just heard from the catalog.
 func (s *services) nodeHealth(*call) (any, error) { return s.status(), nil }
 

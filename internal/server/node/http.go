@@ -55,6 +55,8 @@ func (s *services) publicRoutes() {
 	s.forUsers("GET /v1/users", s.listUsers)
 	s.forAdmins("POST /v1/users", withBody(s.addUser))
 	s.forAdmins("DELETE /v1/users", s.removeUser)
+	s.forUsers("GET /v1/quota", func(c *call) (any, error) { return s.quota(c.ctx, c.query.Get("name")) })
+	s.forAdmins("POST /v1/quota", withBody(s.setQuota))
 
 	s.forUsers("GET /v1/health", s.nodeHealth)
 	s.forUsers("GET /v1/cluster", s.clusterHealth)

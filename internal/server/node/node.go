@@ -18,11 +18,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/base/spool"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/clock"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
@@ -45,6 +45,8 @@ type Config struct {
 	// SegmentDirs, one on each disk. Empty means the node's directory.
 	DataDir     string
 	SegmentDirs []string
+	// Rack names what the node may fail together with, if anything.
+	Rack string
 	// Memory is the budget for jobs, in bytes.
 	Memory int64
 	// Cores is how many tasks compute at once.
@@ -69,7 +71,7 @@ type services struct {
 	jobs     *service.Service
 	metrics  *metrics
 	routes   *http.ServeMux
-	readRoom *semaphore.Weighted
+	readRoom *spool.Budget
 }
 
 // node is what exists from the start of the process.
@@ -163,7 +165,7 @@ func addrsOf(a config.Address) member.Addrs {
 // work joins the cluster, and runs the node's services until ctx ends.
 func (n *node) work(ctx context.Context) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
-	s := &services{Config: n.Config, host: n.host, routes: http.NewServeMux(), readRoom: semaphore.NewWeighted(readMemory)}
+	s := &services{Config: n.Config, host: n.host, routes: http.NewServeMux(), readRoom: spool.NewBudget(readMemory, n.disks.Paths())}
 	cat := n.host.Catalog()
 	if s.members, err = n.host.Join(ctx); err != nil {
 		return err
@@ -185,7 +187,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	}
 	const ticksToRepair = 30
 	s.store = store.New(store.Config{Clock: s.clock, Config: replica.Config{
-		Node: n.ID, Dirs: n.disks.Dirs, Duplicates: n.disks.Duplicates,
+		Node: n.ID, Dirs: n.disks.Dirs, Duplicates: n.disks.Duplicates, Rack: n.Rack, CatalogHome: n.host.Home,
 		Catalog: cat, Members: s.members, Peers: s.peers, Pace: n.RepairAfter / ticksToRepair,
 	}})
 	disks := n.disks.Paths()

@@ -13,7 +13,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 )
@@ -178,18 +177,14 @@ func (s *services) sendBox(c *call, weights bool) (any, error) {
 }
 
 func (s *services) sendPart(c *call, read func(context.Context, signal.Box, []byte) error, part signal.Box, size int64, started *bool) error {
-	if err := s.readRoom.Acquire(c.ctx, size); err != nil {
-		return err
-	}
-	defer s.readRoom.Release(size)
-	buffer := memory.Get(int(size))
-	defer buffer.Release()
-	if err := read(c.ctx, part, buffer.Bytes); err != nil {
-		return err
-	}
-	*started = true
-	_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(stallLimit)) // fails only on a closed connection
-	n, err := c.w.Write(buffer.Bytes)
+	n, err := s.readRoom.Send(c.ctx, size, func(dst []byte) error {
+		if err := read(c.ctx, part, dst); err != nil {
+			return err
+		}
+		*started = true
+		_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(stallLimit)) // fails only on a closed connection
+		return nil
+	}, c.w)
 	s.metrics.read.Add(float64(n))
 	return err
 }

@@ -2,7 +2,7 @@ package ingest
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"io"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -66,15 +66,7 @@ func (in *Ingester) PutBatch(ctx context.Context, caller api.Caller, b api.Batch
 	if err != nil {
 		return err
 	}
-	return s.Files.WithBatchBuffer(ctx, whole.Size, func(data []byte) error {
-		if n, err := io.ReadFull(body, data); errors.Is(err, errs.Unavailable) {
-			return err // the connection failed, and so the batch is worth sending again
-		} else if err != nil {
-			return errs.Invalid.Errorf("batch %d ended after %d of its %d bytes: send it again", b.Index, n, len(data))
-		}
-		if n, _ := io.ReadFull(body, make([]byte, 1)); n > 0 {
-			return errs.Invalid.Errorf("batch %d has more than the %d bytes of its %d samples", b.Index, len(data), b.Samples)
-		}
+	return s.Files.ReceiveBatch(ctx, fmt.Sprint("batch ", b.Index), whole.Size, body, func(data []byte) error {
 		batch := &saving{Batch: b, whole: whole, data: data}
 		if b.Again != nil {
 			return s.MakeRoom(ctx, in.heal(ctx, batch), whole.Size)

@@ -67,8 +67,8 @@ func New(r *replica.Roster, sig api.Signal) *Placer {
 	return p
 }
 
-// pair gives each primary the same slot of a node half the cluster away. The
-// mirrors of a packed signal go, while there are any, to nodes not yet used.
+// pair gives each primary the same slot of a node half the cluster away, or the next in another rack.
+// The mirrors of a packed signal go, while there are any, to nodes not yet used.
 func (p *Placer) pair(r *replica.Roster, used map[int]bool) {
 	var active []int
 	for _, site := range r.Sites {
@@ -79,9 +79,12 @@ func (p *Placer) pair(r *replica.Roster, used map[int]bool) {
 	p.pairs = map[int]replica.Site{}
 	for _, primary := range p.primaries {
 		from := slices.Index(active, primary.Node) + len(active)/2
+		for tries := len(active); tries > 0 && r.SameRack(primary.Node, active[from%len(active)]); tries-- {
+			from++
+		}
 		node := active[from%len(active)]
 		for i := 0; len(used) > 0 && i < len(active); i++ {
-			if next := active[(from+i)%len(active)]; !used[next] {
+			if next := active[(from+i)%len(active)]; !used[next] && r.SameRack(primary.Node, next) == r.SameRack(primary.Node, node) {
 				node, used[next] = next, true
 				break
 			}

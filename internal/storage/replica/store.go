@@ -144,11 +144,6 @@ func (s *Store) ReceiveBatch(ctx context.Context, what string, size int64, body 
 	return s.batchRoom.Receive(ctx, what, size, body, use)
 }
 
-// WithBatchBuffer runs use with size bytes, once they fit in the budget for ingest.
-func (s *Store) WithBatchBuffer(ctx context.Context, size int64, use func([]byte) error) error {
-	return s.batchRoom.With(ctx, size, use)
-}
-
 // WithCopyBuffer runs use with size bytes, once they fit in the budget for copying pieces.
 func (s *Store) WithCopyBuffer(ctx context.Context, size int64, use func([]byte) error) error {
 	return s.copyRoom.With(ctx, size, use)

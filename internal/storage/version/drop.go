@@ -182,7 +182,11 @@ func (v *Record) condemn() []catalog.Op {
 		timer = trashKey(v)
 	}
 	v.Dropped, v.InTrash = true, false
-	return []catalog.Op{v.Put(), catalog.Put(RefKey(dropPrefix, v.Ref()), nil), catalog.Delete(timer)}
+	ops := []catalog.Op{catalog.Put(RefKey(dropPrefix, v.Ref()), nil), catalog.Delete(timer)}
+	if v.Charge.Bytes > 0 {
+		ops, v.Charge = append(ops, spend(v.Charge.User, -v.Charge.Bytes)), Charge{}
+	}
+	return append(ops, v.Put())
 }
 
 func (t *dropping) trash(ctx context.Context, s *Store, v *Record) error {

@@ -29,6 +29,8 @@ const (
 	SweepPrefix   = "table/sweep/"   // TIME/RANDOM: those of one tick together, which every node follows
 	HurtPrefix    = "table/hurt/"    // REF: known to lack a copy
 	groupPrefix   = "table/group/"   // GROUP: a placement.Place
+	quotaPrefix   = "table/quota/"   // USER: the most bytes that their results may take
+	spentPrefix   = "table/spent/"   // USER/RANDOM: bytes that their results have taken, or given back
 	EpochKey      = "table/epoch"    // rewritten with any place, and when a disk may have lost files
 )
 

@@ -28,6 +28,9 @@ type Result struct {
 	Keep   time.Duration // 0 means until dropped
 }
 
+// ResultBytes returns what a result counts against a quota: one copy of its samples.
+func ResultBytes(m signal.Meta) int64 { return int64(m.Streams()) * m.Coding.Bytes(m.Samples) }
+
 // CanPublish returns the error that publishing under a name would now meet.
 func (s *Store) CanPublish(ctx context.Context, caller api.Caller, name string) error {
 	if err := signal.CheckName(name); err != nil {
@@ -62,7 +65,11 @@ func (s *Store) nextResult(ctx context.Context, caller api.Caller, h Head) (Head
 // were made. After errs.Unavailable the outcome is unknown.
 func (s *Store) Publish(ctx context.Context, owner string, results []Result, conds []catalog.Cond, ops func(versions []int64) []catalog.Op) ([]int64, error) {
 	id := replica.OwnerID(owner)
-	keys := []string{LiveKey(id), EpochKey, catalog.RestoredKey}
+	var charge Charge
+	for _, r := range results {
+		charge = Charge{r.Caller.Name, charge.Bytes + ResultBytes(r.Meta)}
+	}
+	keys := []string{LiveKey(id), EpochKey, catalog.RestoredKey, quotaPrefix + charge.User}
 	results = slices.Clone(results)
 	for _, r := range results {
 		if err := r.check(id); err != nil {
@@ -81,11 +88,14 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		if err != nil {
 			return err
 		}
-		live, epoch, restored, heads := entries[0], entries[1], entries[2], entries[3:]
+		live, epoch, restored, limit, heads := entries[0], entries[1], entries[2], entries[3], entries[4:]
 		if live.Rev == 0 {
 			return errs.Conflict.Errorf("the job has ended, so its results can't be committed")
 		}
-		var ours []catalog.Cond
+		ours, err := s.afford(ctx, charge.User, limit, charge.Bytes)
+		if err != nil {
+			return err
+		}
 		for _, e := range entries {
 			ours = append(ours, e.Same())
 		}
@@ -114,7 +124,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 			return err
 		}
 		verified, refused = epoch.Rev, ours
-		all := append(slices.Concat(changes...), Release(owner))
+		all := append(slices.Concat(changes...), Release(owner), spend(charge.User, charge.Bytes))
 		if ops != nil {
 			all = append(all, ops(versions)...)
 		}
@@ -165,7 +175,7 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, head, rest
 	if r.Pieces, err = s.Files.Secure(ctx, segment.Job, id.Owner, r.Pieces, audited); err != nil {
 		return 0, nil, err
 	}
-	v := &Record{Holding: id, Signal: api.Signal{
+	v := &Record{Holding: id, Charge: Charge{r.Caller.Name, ResultBytes(r.Meta)}, Signal: api.Signal{
 		Name: r.Name, Version: h.Latest, Owner: h.Owner, Meta: r.Meta, Created: s.Clock.Now(), Made: &r.Made,
 		Distribution: api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered},
 	}}

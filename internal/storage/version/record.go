@@ -27,7 +27,8 @@ type Record struct {
 	Ingest  *Ingest        `json:"ingest,omitempty"`
 	Dropped bool           `json:"dropped,omitempty"`
 	// InTrash marks a dropped version that can be brought back until it Expires.
-	InTrash bool `json:"in_trash,omitempty"`
+	InTrash bool   `json:"in_trash,omitempty"`
+	Charge  Charge `json:"charge,omitzero"`
 	OldRecord
 }
 
@@ -62,7 +63,9 @@ func (r *Record) Finish(b *manifest.Builder) error {
 	Count(&r.Signal, b.Totals())
 	// A record that could be written but not read, such as one that starts after
 	// the year 9999, could never be dropped, and would stop every listing.
-	note, err := json.Marshal(r)
+	free := *r
+	free.Charge = Charge{} // a copy that is brought back was never charged for
+	note, err := json.Marshal(&free)
 	if err := cmp.Or(err, json.Unmarshal(note, new(Record))); err != nil {
 		return errs.Invalid.Errorf("describing %s: %w", r.Ref(), err)
 	}
