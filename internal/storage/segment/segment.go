@@ -156,7 +156,9 @@ func (s *Segment) examine() (returned bool) {
 		case <-time.After(indexWait):
 		}
 	}
-	_ = s.roomFor(Interactive, 0) // updates the space
+	if s.roomFor(Interactive, 0) == nil { // which updates the space
+		s.retryRefused(probePrefix + "-room-" + rand.Text())
+	}
 	return failed && err == nil
 }
 
@@ -183,7 +185,7 @@ func (s *Segment) writeFailed(err error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if noSpace(err) {
-		s.space.full = true
+		s.space.refused = true
 		return s.errFull()
 	}
 	if !shortage(err) {
@@ -275,7 +277,7 @@ func (s *Segment) Status() Status {
 	defer s.mu.Unlock()
 	status := Status{
 		Files: s.totals.all.Files, Bytes: s.totals.all.Bytes, Free: s.space.free, Queue: s.queue.length(),
-		Full: s.space.full, Reserved: s.space.reserved, Indexing: (!s.indexed || s.comparing) && s.failure == nil, Failure: s.failure,
+		Full: s.space.full || s.space.refused, Reserved: s.space.reserved, Indexing: (!s.indexed || s.comparing) && s.failure == nil, Failure: s.failure,
 	}
 	for _, size := range s.changed {
 		if size >= 0 {

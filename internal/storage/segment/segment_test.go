@@ -191,6 +191,13 @@ func TestDiskThatFillsIsFullAndNotFailed(t *testing.T) {
 	if status := s.Status(); !errors.Is(err, errs.Overloaded) || !status.Full || status.Failure != nil || status.Files != 0 {
 		t.Errorf("%v, %+v", err, status)
 	}
+	if s.Probe(); !s.Status().Full {
+		t.Error("it is no longer full, only because it claims to have room")
+	}
+	disk.Intercept(nil)
+	if s.Probe(); s.Status().Full {
+		t.Error("it is still full, though it takes writes")
+	}
 }
 
 func TestDirectoryThatVanishesFails(t *testing.T) {

@@ -1,6 +1,10 @@
 package segment
 
-import "github.com/kestrel-ridge/chirpdb/internal/base/errs"
+import (
+	"errors"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
 
 const (
 	// A disk is full when less than 1/reserveShare of it, or maxReserve if that
@@ -22,7 +26,9 @@ const (
 type space struct {
 	free           int64
 	full, reserved bool
-	catalog        bool // see HostCatalog
+	// refused says that the disk has refused a write for lack of room, whatever it claims to have, as under a quota.
+	refused bool
+	catalog bool // see HostCatalog
 }
 
 // HostCatalog says whether the catalog's member keeps its files on this disk, and so needs room to be left for it.
@@ -56,6 +62,25 @@ func (s *Segment) roomFor(c Class, size int64) error {
 		return errs.Overloaded.Errorf("the disk of segment %d is full, but for room that is kept for ingest", s.ID)
 	}
 	return nil
+}
+
+// retryRefused has a disk that refused a write count as full until it takes one.
+func (s *Segment) retryRefused(path string) {
+	s.mu.Lock()
+	refused := s.space.refused
+	s.mu.Unlock()
+	if !refused {
+		return
+	}
+	f, err := s.disk.Create(path, chunkSize)
+	if err != nil {
+		return
+	}
+	_, err = f.Write(make([]byte, chunkSize))
+	err = errors.Join(err, f.Sync(), f.Close(), s.disk.Remove(path))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.space.refused = err != nil
 }
 
 func (s *Segment) errFull() error {
