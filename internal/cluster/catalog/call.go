@@ -24,15 +24,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
-const (
-	// hedgeAfter is how long a member may take before the next is asked as well.
-	// It grows once a call has outlasted an election, so that a slow catalog is not swamped.
-	hedgeAfter = 250 * time.Millisecond
-	// retryAfter is the pause once every member has refused.
-	retryAfter = 40 * time.Millisecond
-	// patience covers several elections.
-	patience = 8 * time.Second
-)
+// retryAfter is the pause once every member has refused.
+const retryAfter = 40 * time.Millisecond
 
 // Window is gRPC's flow-control window at both ends. Left to size it, gRPC adds a ping to every small message.
 const Window = 4 << 20
@@ -65,6 +58,23 @@ func (c *Catalog) SetMembers(members []Member) error {
 	if slices.EqualFunc(r.all, members, func(a route, m Member) bool { return a.Member == m }) {
 		return nil
 	}
+	return c.connectLocked(members)
+}
+
+// reconnect replaces the connections, which keep the timeouts that they were made with.
+func (c *Catalog) reconnect() {
+	r := &c.routes
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var members []Member
+	for _, to := range r.all {
+		members = append(members, to.Member)
+	}
+	_ = c.connectLocked(members) // these addresses have been accepted before
+}
+
+func (c *Catalog) connectLocked(members []Member) error {
+	r := &c.routes
 	var all []route
 	for _, m := range members {
 		conn, err := c.dial(m.Addr)
@@ -90,20 +100,17 @@ func (c *Catalog) dial(addr string) (*grpc.ClientConn, error) {
 	if c.cfg.TLS != nil {
 		creds = credentials.NewTLS(c.cfg.TLS)
 	}
-	// A member that is behind with handshakes must not be sent more, nor those that it
-	// has begun be given up. Both the callers and its queue grow with the cluster.
-	slack := time.Duration(Slack(c.cfg.Nodes))
-	square := slack * slack
+	t := c.Timeouts()
 	return grpc.NewClient("passthrough:///"+addr,
 		grpc.WithTransportCredentials(creds),
 		grpc.WithAuthority(c.authority(addr)),
 		grpc.WithNoProxy(),
 		grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(Window),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30)),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 3 * time.Second * slack}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: t.Claim}),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 25 * time.Millisecond * square * square, Multiplier: 1.4, Jitter: 0.2, MaxDelay: time.Second * square},
-			MinConnectTimeout: 3 * time.Second * square,
+			Backoff:           backoff.Config{BaseDelay: t.FirstRedial, Multiplier: 1.4, Jitter: 0.2, MaxDelay: t.LastRedial},
+			MinConnectTimeout: t.Dial,
 		}))
 }
 
@@ -144,12 +151,15 @@ func (r *routes) hear() {
 	r.heard = time.Now()
 }
 
-// Heard returns when a member last answered. A node that has joined hears from one twice a second, less often by Slack.
+// Heard returns when a member last answered. A node that has joined hears from one at each renewal of its claims.
 func (c *Catalog) Heard() time.Time {
 	c.routes.mu.Lock()
 	defer c.routes.mu.Unlock()
 	return c.routes.heard
 }
+
+// inTouch reports whether a member has answered within half the lifetime of a claim.
+func (c *Catalog) inTouch() bool { return time.Since(c.Heard()) < c.Timeouts().Claim/2 }
 
 // Redial ends the pause before connecting again to members that were down.
 func (c *Catalog) Redial() {
@@ -174,17 +184,19 @@ func needLeader(ctx context.Context) context.Context {
 // call returns the first answer that any member gives to try, which must be
 // safe to run several times at once. Slow attempts stay in the race.
 func call[T any](ctx context.Context, c *Catalog, try func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
-	return callHedged(ctx, c, c.hedge, try)
+	return callHedged(ctx, c, c.Timeouts().Hedge, try)
 }
 
 // callHedged is call, with the time that one member has before another is asked.
+// That grows once the call has outlasted an election, so that a slow catalog is not swamped.
 func callHedged[T any](ctx context.Context, c *Catalog, hedge time.Duration, try func(context.Context, *grpc.ClientConn) (T, error)) (T, error) {
 	type answer struct {
 		from  route
 		value T
 		err   error
 	}
-	race, cancel := context.WithTimeout(needLeader(ctx), patience)
+	t := c.Timeouts()
+	race, cancel := context.WithTimeout(needLeader(ctx), t.Call)
 	defer cancel()
 	answers := make(chan answer)
 	order, _ := c.routes.order()
@@ -234,7 +246,7 @@ func callHedged[T any](ctx context.Context, c *Catalog, hedge time.Duration, try
 			if c.repeats.Allow() {
 				launch()
 			} else {
-				timer.Reset(rand.N(c.hedge / 4))
+				timer.Reset(rand.N(t.Hedge / 4))
 			}
 		case <-c.life.Done():
 			return none, errs.Unavailable.Errorf("node %d is shutting down", c.cfg.Node)

@@ -12,11 +12,13 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
 )
 
 // Entry is a key and its value.
@@ -54,7 +56,7 @@ type Config struct {
 	// Node is the calling node. No two clients at a time may share a number.
 	Node    int
 	Members []Member
-	// Nodes is about how many nodes the cluster has.
+	// Nodes is about how many nodes the cluster has, until Resize says otherwise.
 	Nodes int
 	// TLS is nil only in tests.
 	TLS *tls.Config
@@ -67,23 +69,25 @@ type Catalog struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	// hedge is hedgeAfter with the cluster's Slack.
-	hedge   time.Duration
+	nodes   atomic.Int64
 	repeats *rate.Limiter
 
 	routes routes
 	slots  slots
+	// commitTime is how long a commit has lately taken, as a time.Duration.
+	commitTime atomic.Int64
 	// pins outlasts a hiccup that costs the node its claims.
 	pins, claims *session
 }
 
 // New returns a client without waiting for the members to answer.
 func New(cfg Config) (*Catalog, error) {
-	slack := Slack(cfg.Nodes)
 	c := &Catalog{
-		cfg: cfg, hedge: hedgeAfter * time.Duration(slack), repeats: newRepeats(cfg.Nodes),
-		pins: newSession(pinSeconds), claims: newSession(claimSeconds * int64(slack)),
+		cfg: cfg, repeats: rate.NewLimiter(repeatShare(cfg.Nodes), repeatsAtOnce),
+		pins:   newSession(func(t timeouts.Table) time.Duration { return t.Pin }),
+		claims: newSession(func(t timeouts.Table) time.Duration { return t.Claim }),
 	}
+	c.nodes.Store(int64(cfg.Nodes))
 	c.life, c.stop = context.WithCancel(context.Background())
 	c.slots.init(cfg.Node)
 	if err := c.SetMembers(cfg.Members); err != nil {

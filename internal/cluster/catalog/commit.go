@@ -27,8 +27,14 @@ const (
 // GrowsHeader is in the gRPC metadata of commits with an Op.IfRoom, which a full catalog refuses.
 const GrowsHeader = "chirpdb-grows"
 
-// maxSlots bounds one node's commits in flight.
-const maxSlots = 64
+const (
+	// maxSlots bounds one node's commits in flight.
+	maxSlots = 64
+	// Every read and commit waits for those before it in the log. So a node has few commits of
+	// over bulkBytes in flight, and they queue for that apart from the small ones.
+	bulkBytes = 16 << 10
+	bulkRoom  = 8 * bulkBytes
+)
 
 // A slot is a key that makes a commit safe to repeat. The commit is conditional
 // on the slot's revision, and writes its own token and outcome there. So of all
@@ -41,13 +47,13 @@ type slot struct {
 
 // slots is a stack, so that a node uses only as many keys as it has had commits at once.
 type slots struct {
-	room *semaphore.Weighted
-	mu   sync.Mutex
-	free []*slot
+	room, bulk *semaphore.Weighted
+	mu         sync.Mutex
+	free       []*slot
 }
 
 func (s *slots) init(node int) {
-	s.room = semaphore.NewWeighted(maxSlots)
+	s.room, s.bulk = semaphore.NewWeighted(maxSlots), semaphore.NewWeighted(bulkRoom)
 	for i := range maxSlots {
 		s.free = append(s.free, &slot{key: fmt.Sprintf("%scommit/%d/%d", OwnPrefix, node, i)})
 	}
@@ -99,11 +105,17 @@ func (c *Catalog) Commit(ctx context.Context, conds []Cond, ops ...Op) (int64, e
 	return rev, err
 }
 
-func validate(conds []Cond, ops []Op) error {
-	size := 0
+func sizeOf(conds []Cond, ops []Op) (size int) {
 	for _, cond := range conds {
 		size += len(cond.Key)
 	}
+	for _, op := range ops {
+		size += len(op.key) + len(op.value)
+	}
+	return size
+}
+
+func validate(conds []Cond, ops []Op) error {
 	for _, op := range ops {
 		if op.err != nil {
 			return fmt.Errorf("encoding catalog record %q: %w", op.key, op.err)
@@ -111,9 +123,8 @@ func validate(conds []Cond, ops []Op) error {
 		if op.key == "" {
 			return errs.Invalid.Errorf("a catalog key may not be empty")
 		}
-		size += len(op.key) + len(op.value)
 	}
-	if len(conds) > MaxOps || len(ops) > MaxOps || size > MaxBytes {
+	if size := sizeOf(conds, ops); len(conds) > MaxOps || len(ops) > MaxOps || size > MaxBytes {
 		return errs.Invalid.Errorf("a catalog commit of %d conditions, %d changes and %d bytes is over the limit of %d, %d and %d: split it",
 			len(conds), len(ops), size, MaxOps, MaxOps, MaxBytes)
 	}
@@ -121,6 +132,12 @@ func validate(conds []Cond, ops []Op) error {
 }
 
 func (c *Catalog) commit(ctx context.Context, conds []Cond, ops []Op) (int64, error) {
+	if size := int64(min(sizeOf(conds, ops), bulkRoom)); size > bulkBytes {
+		if err := c.slots.bulk.Acquire(ctx, size); err != nil {
+			return 0, err
+		}
+		defer c.slots.bulk.Release(size)
+	}
 	slot, err := c.slots.take(ctx)
 	if err != nil {
 		return 0, err
@@ -184,13 +201,16 @@ func (c *Catalog) send(ctx context.Context, s slot, inner *pb.TxnRequest) (recei
 		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: inner}}, get(s.key)},
 		Failure: []*pb.RequestOp{get(s.key)},
 	}
-	// Every copy goes through the log, so early copies of a large commit would only hold it up.
-	hedge := c.hedge + patience/2*time.Duration(len(inner.Success))/MaxOps
+	// Every copy goes through the log, so early copies of a large commit, or on a busy disk, would only hold it up.
+	t, usual := c.Timeouts(), time.Duration(c.commitTime.Load())
+	hedge := min(max(t.Hedge, 3*usual), t.Call/4) + t.Call/2*time.Duration(len(inner.Success))/MaxOps
 	return callHedged(ctx, c, hedge, func(ctx context.Context, conn *grpc.ClientConn) (receipt, error) {
+		began := time.Now()
 		resp, err := pb.NewKVClient(conn).Txn(ctx, txn)
 		if err != nil {
 			return receipt{}, err
 		}
+		c.commitTime.Store(int64(usual + (time.Since(began)-usual)/4))
 		held := found(s.key, resp.Responses[len(resp.Responses)-1])
 		return receipt{string(held.Value), held.Rev}, nil
 	})

@@ -3,11 +3,13 @@ package catalog
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
 // seekEvery is the mean time between checks that calls go to the leader.
@@ -21,18 +23,24 @@ func (c *Catalog) seekLeader() {
 		if len(order) == 1 {
 			continue
 		}
-		for _, to := range order {
-			if c.leads(to) {
-				c.routes.prefer(to)
-				break
-			}
+		leader, err := c.leader(order[0])
+		i := slices.IndexFunc(order, func(to route) bool { return to.Node == leader })
+		if err != nil || i <= 0 {
+			continue
+		}
+		if confirmed, err := c.leader(order[i]); err == nil && confirmed == leader {
+			c.routes.prefer(order[i])
 		}
 	}
 }
 
-func (c *Catalog) leads(to route) bool {
-	ctx, cancel := context.WithTimeout(c.life, c.hedge)
+// leader asks one member which node leads. It gives -1 if none does.
+func (c *Catalog) leader(to route) (node int, err error) {
+	ctx, cancel := context.WithTimeout(c.life, c.Timeouts().Hedge)
 	defer cancel()
 	status, err := pb.NewMaintenanceClient(to.conn).Status(ctx, &pb.StatusRequest{})
-	return err == nil && status.Leader == status.Header.MemberId
+	if status.GetLeader() == 0 {
+		return -1, err
+	}
+	return recovery.Replica{ID: status.Leader}.Node(), nil
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
 )
 
 // A lease is renewed this often in its lifetime, so that most of it is slack.
@@ -15,16 +16,19 @@ const renewals = 6
 
 // keep renews a session's lease until the catalog is closed, and then gives it up.
 func (c *Catalog) keep(s *session) {
-	lifetime := time.Duration(s.seconds) * time.Second
 	var line line
-	for wait := lifetime / renewals; sleep.For(c.life, wait); {
-		wait = lifetime / renewals
+	// A lease that is granted meanwhile is no shorter than the shortest claim.
+	idle := timeouts.For(0).Claim / renewals
+	for wait := idle; sleep.For(c.life, wait); {
+		wait = idle
 		l := s.live()
 		if l == nil {
 			continue
 		}
+		lifetime := l.lifetime
+		wait = lifetime / renewals
 		// A node that can send but not hear would otherwise keep its claims, and do nothing with them.
-		if time.Since(c.Heard()) > time.Duration(c.claims.seconds)*time.Second/2 && !c.hears(lifetime/2) {
+		if time.Since(c.Heard()) > c.Timeouts().Claim && !c.hears(lifetime/2) {
 			wait = retryAfter
 			continue
 		}
@@ -39,7 +43,7 @@ func (c *Catalog) keep(s *session) {
 		}
 	}
 	if l := s.current.Load(); l != nil {
-		ctx, cancel := context.WithTimeout(needLeader(context.Background()), hedgeAfter)
+		ctx, cancel := context.WithTimeout(needLeader(context.Background()), c.Timeouts().Hedge)
 		defer cancel()
 		order, _ := c.routes.order()
 		_, _ = pb.NewLeaseClient(order[0].conn).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: l.id}) // otherwise it runs out
@@ -73,7 +77,7 @@ func (ln *line) renew(c *Catalog, l *lease) (alive bool, err error) {
 	if ln.stream == nil {
 		ctx, ln.hangUp = context.WithCancel(ctx)
 	}
-	defer time.AfterFunc(c.hedge, ln.hangUp).Stop()
+	defer time.AfterFunc(c.Timeouts().Hedge, ln.hangUp).Stop()
 	if ln.stream == nil {
 		ln.to = order[0]
 		ln.stream, err = pb.NewLeaseClient(ln.to.conn).LeaseKeepAlive(ctx)

@@ -5,38 +5,34 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-)
-
-const (
-	// claimSeconds is how long a silent node keeps its claims, and so how soon it
-	// counts as down, before Slack. A new catalog leader starts every node's time afresh.
-	claimSeconds = 3
-	pinSeconds   = 20
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
 )
 
 var errSessionLost = errs.Unavailable.Errorf("this node was out of touch with the catalog and lost its session: try again")
 
 // A session is a succession of leases: one that has run out is replaced when next needed.
 type session struct {
-	seconds  int64
-	granting chan struct{} // held while a lease is being obtained
+	lifetime func(timeouts.Table) time.Duration // of the next lease
+	granting chan struct{}                      // held while a lease is being obtained
 	current  atomic.Pointer[lease]
 }
 
 type lease struct {
-	id int64
-	// life ends once the catalog has said that the lease is gone.
+	id       int64
+	lifetime time.Duration
+	// life ends once the catalog has said that the lease is gone, or this node has left it to run out.
 	life context.Context
 	end  context.CancelFunc
 }
 
-func newSession(seconds int64) *session {
-	return &session{seconds: seconds, granting: make(chan struct{}, 1)}
+func newSession(lifetime func(timeouts.Table) time.Duration) *session {
+	return &session{lifetime: lifetime, granting: make(chan struct{}, 1)}
 }
 
 func (s *session) live() *lease {
@@ -47,7 +43,7 @@ func (s *session) live() *lease {
 }
 
 func (c *Catalog) lease(ctx context.Context, s *session) (*lease, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, c.Timeouts().Call)
 	defer cancel()
 	select {
 	case s.granting <- struct{}{}:
@@ -58,15 +54,16 @@ func (c *Catalog) lease(ctx context.Context, s *session) (*lease, error) {
 	if l := s.live(); l != nil {
 		return l, nil
 	}
+	lifetime := s.lifetime(c.Timeouts())
 	// Each copy of the request gets its own number, and the spare ones run out. Were they to share
 	// one, a late copy could bring back a lease without its keys, and its loss would go unnoticed.
 	granted, err := call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*pb.LeaseGrantResponse, error) {
-		return pb.NewLeaseClient(conn).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: rand.Int64() | 1, TTL: s.seconds})
+		return pb.NewLeaseClient(conn).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: rand.Int64() | 1, TTL: int64(lifetime.Seconds())})
 	})
 	if err != nil {
 		return nil, err
 	}
-	l := &lease{id: granted.ID}
+	l := &lease{id: granted.ID, lifetime: lifetime}
 	l.life, l.end = context.WithCancel(c.life)
 	s.current.Store(l)
 	return l, nil
@@ -80,7 +77,7 @@ type Claim struct {
 	lease *lease
 }
 
-// Lost is closed once this node has learnt that the claim ran out. A node that is
+// Lost is closed once this node has learnt that the claim ran out, or soon will. A node that is
 // cut off learns it only on its return, so safety rests on Fence alone.
 func (cl *Claim) Lost() <-chan struct{} { return cl.lease.life.Done() }
 

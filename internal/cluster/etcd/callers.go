@@ -12,10 +12,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
-// lonelyTicks is three of the renewals that every node sends the leader, itself
-// or through a follower, and half of the time in which its claims run out.
-const lonelyTicks = int(1500 * time.Millisecond / tick)
-
 // callers notices a leader that can call out but cannot be called. Raft is content
 // with the connections that it dialled itself, so it would go on leading while no
 // node could renew a lease, and all would count as down.
@@ -24,8 +20,10 @@ type callers struct {
 	heard atomic.Bool
 }
 
-// watchCallers has the member hand over whenever it leads and no other node reaches it.
-func watchCallers(s *etcdserver.EtcdServer, self trust.Peer) *callers {
+// watchCallers has the member hand over whenever it leads and no other node reaches it
+// for half the lifetime of a claim. In that time every node sends it three renewals, itself or through a follower.
+func watchCallers(s *etcdserver.EtcdServer, self trust.Peer, claim time.Duration) *callers {
+	lonelyTicks := int(claim / 2 / tick)
 	c := &callers{self: self.Name}
 	go func() {
 		silent := 0

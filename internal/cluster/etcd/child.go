@@ -71,7 +71,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	if err != nil {
 		return exitInnocent, err
 	}
-	c.door = newDoor(id)
+	c.door = newDoor(id, c.Timeouts.Dial)
 	c.door.withdraw(c.Withdrawn)
 	go c.obey(stdin)
 
@@ -93,12 +93,12 @@ func serve(stdin *json.Decoder) (status int, err error) {
 		return exitInnocent, err
 	}
 	c.server.Store(server)
-	callers := watchCallers(server, id.Self())
+	callers := watchCallers(server, id.Self(), c.Timeouts.Claim)
 	clients, peers := c.door.split(c.port)
 	failed := make(chan error)
 	go func() { failed <- Clients(server, quota).Serve(callers.on(clients)) }()
 	// etcd's calls have no timeout, so a connection that it kept from before a cut would hold one up long after.
-	raft := &http.Server{Handler: peerHandler(server), IdleTimeout: time.Second, ReadHeaderTimeout: handshakeTimeout}
+	raft := &http.Server{Handler: peerHandler(server), IdleTimeout: time.Second, ReadHeaderTimeout: c.door.handshake}
 	go func() { failed <- raft.Serve(callers.on(peers)) }()
 	go skipBacklogs(server)
 	go defragment(server)
@@ -163,7 +163,7 @@ func (spec Spec) start(dir string) (*etcdserver.EtcdServer, error) {
 	log := zap.New(zapcore.NewCore(zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig()), os.Stderr, zap.ErrorLevel))
 	name := spec.Replicas[self].Addr
 	cfg := Settings(dir, name, types.URLsMap{name: urls}, log.Named("catalog"))
-	cfg.ElectionTicks = int(ElectionTimeout(spec.Nodes) / tick)
+	cfg.ElectionTicks = int(spec.Timeouts.Election / tick)
 	cfg.BootstrapDefragThresholdMegabytes = wasted >> 20
 	cfg.PeerTLSInfo = transport.TLSInfo{
 		CertFile: spec.CertFile, KeyFile: spec.KeyFile, TrustedCAFile: spec.CAFile, ServerName: trust.AnyNode,

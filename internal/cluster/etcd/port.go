@@ -12,20 +12,22 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
-const handshakeTimeout = 10 * time.Second
-
 // A door knows who is on each connection, since those of gRPC and Raft last for ever.
 type door struct {
-	id *trust.Identity
+	id        *trust.Identity
+	handshake time.Duration
 
 	mu     sync.Mutex
 	inside map[net.Conn]trust.Peer
 }
 
-func newDoor(id *trust.Identity) *door { return &door{id: id, inside: map[net.Conn]trust.Peer{}} }
+// newDoor returns a door that waits for a handshake well after a caller who dials for some time would have given up.
+func newDoor(id *trust.Identity, dial time.Duration) *door {
+	return &door{id: id, handshake: 3 * dial, inside: map[net.Conn]trust.Peer{}}
+}
 
 func (d *door) admit(conn *tls.Conn) error {
-	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), d.handshake)
 	defer cancel()
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
@@ -33,10 +34,9 @@ func (c Credentials) Identity() (*trust.Identity, error) {
 type Spec struct {
 	Credentials
 	// Dir is made for this process, and no other ever runs on it.
-	Dir    string
-	Listen string
-	// Nodes is about how many nodes the cluster has.
-	Nodes int
+	Dir      string
+	Listen   string
+	Timeouts timeouts.Table
 	// Withdrawn is the certificates to refuse.
 	Withdrawn trust.Withdrawn
 	// Of Founding, a member that joins uses only the cluster and its id.

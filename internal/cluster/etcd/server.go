@@ -24,6 +24,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
 )
 
 const (
@@ -32,19 +33,13 @@ const (
 	quota = 8 << 30
 	// history is how long old revisions stay readable.
 	history = 5 * time.Minute
-	// A follower stands for election after 10 to 20 silent ticks.
-	tick          = 50 * time.Millisecond
-	electionTicks = 10
+	// tick is Raft's, and the time between a leader's heartbeats.
+	tick = 50 * time.Millisecond
 	// The log makes a commit durable, so the database is synced seldom, which spares a busy disk. Each
 	// read after a commit copies the list of changes that wait for that sync, so their number is bounded too.
 	flushEvery   = 5 * time.Second
 	flushChanges = 1000
 )
-
-// ElectionTimeout returns how long a follower waits for its leader, at the least, in a cluster of some size.
-func ElectionTimeout(nodes int) time.Duration {
-	return tick * electionTicks * time.Duration(catalog.Slack(nodes))
-}
 
 // Settings returns the configuration of the member called name, one of peers, kept in dir.
 func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.ServerConfig {
@@ -57,7 +52,7 @@ func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.Ser
 		InitialPeerURLsMap:  peers,
 		Logger:              log,
 		TickMs:              uint(tick.Milliseconds()),
-		ElectionTicks:       electionTicks,
+		ElectionTicks:       int(timeouts.For(0).Election / tick),
 		PreVote:             true,
 		QuotaBackendBytes:   -1,
 		MaxTxnOps:           catalog.MaxOps + 16,

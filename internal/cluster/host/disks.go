@@ -156,7 +156,7 @@ func (d *disks) Join(c recovery.Cluster, id uint64) (recovery.Member, error) {
 
 func (d *disks) start(spec etcd.Spec) (recovery.Member, error) {
 	cfg, h := d.host.cfg, d.promisedAt
-	spec.Credentials, spec.Listen, spec.Nodes = cfg.credentials(), cfg.Listen, d.host.size()
+	spec.Credentials, spec.Listen, spec.Timeouts = cfg.credentials(), cfg.Listen, d.host.catalog.Timeouts()
 	spec.Dir, spec.Withdrawn = filepath.Join(h.dir, fmt.Sprintf(logName, spec.Incarnation, spec.ID)), d.host.Roster().Withdrawn
 	p, err := etcd.Start(spec, d.lock, d.host.memberChanged)
 	if err != nil {

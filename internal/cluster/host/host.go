@@ -28,11 +28,6 @@ const (
 	founderFile = "founder"
 
 	retryAfter = 50 * time.Millisecond
-
-	// Past the first joinAtOnce, nodes that start together join joinEvery apart.
-	// Each join reads the whole registry, and is news to every other node.
-	joinAtOnce = 100
-	joinEvery  = 40 * time.Millisecond
 )
 
 // Config is a node's settings.
@@ -115,7 +110,7 @@ func Open(cfg Config) (*Host, error) {
 		}
 	}
 	h.catalog, err = catalog.New(catalog.Config{
-		Node: cfg.Node, Nodes: h.size(), Members: membersOf(r.All()), TLS: id.Client(trust.AnyNode),
+		Node: cfg.Node, Nodes: member.Size(cfg.known()), Members: membersOf(r.All()), TLS: id.Client(trust.AnyNode),
 	})
 	if err != nil {
 		return nil, errors.Join(err, h.disks.lock.Close())
@@ -126,7 +121,7 @@ func Open(cfg Config) (*Host, error) {
 	})
 	h.rosterChanged(r, h.node.Seats())
 	h.peers = rpc.NewPeers(cfg.Node, id, h.addr)
-	h.peers.Among(h.size())
+	h.peers.Among(h.catalog.Timeouts)
 	h.life, h.stop = context.WithCancel(context.Background())
 	h.tasks.Go(func() {
 		if h.disks.awaitLock(h.life) {
@@ -134,14 +129,10 @@ func Open(cfg Config) (*Host, error) {
 		}
 	})
 	h.tasks.Go(func() { h.saveRosters(h.life) })
-	h.tasks.Go(func() { h.askAround(h.life) })
 	return h, nil
 }
 
-// size is the number of nodes from which every timeout of the catalog derives.
-func (h *Host) size() int { return len(h.cfg.Nodes) }
-
-func (h *Host) timing() recovery.Timing { return recovery.Timing(etcd.ElectionTimeout(h.size())) }
+func (h *Host) timing() recovery.Timing { return recovery.Timing(h.catalog.Timeouts().Election) }
 
 func (h *Host) memberChanged() {
 	h.catalog.Redial()
@@ -168,9 +159,8 @@ func (h *Host) Catalog() *catalog.Catalog { return h.catalog }
 // Join waits for the catalog, registers the nodes if the cluster is new, and keeps
 // this node alive in the view until ctx ends.
 func (h *Host) Join(ctx context.Context) (*member.View, error) {
-	if !sleep.For(ctx, h.joinDelay()) {
-		return nil, ctx.Err()
-	}
+	h.awaitTurn(ctx)
+	h.tasks.Go(func() { h.askAround(h.life) })
 	known := h.cfg.known()
 	var roster *catalog.Follower
 	err := member.Persist(ctx, "waiting for the catalog", func() (err error) {
@@ -191,7 +181,7 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	}
 	h.joined = h.Roster().Restored
 	h.tasks.Go(func() { h.followRoster(h.life, roster) })
-	view, err := member.Join(ctx, h.catalog, h.cfg.Node)
+	view, err := member.Join(ctx, h.catalog, h.cfg.Node, h.relay())
 	if err != nil {
 		return nil, err
 	}
@@ -205,10 +195,6 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 		}
 	}
 	return view, nil
-}
-
-func (h *Host) joinDelay() time.Duration {
-	return time.Duration(max(0, h.cfg.Node-joinAtOnce)) * joinEvery
 }
 
 // Joined returns the last restore with loss that Join found, as Roster.Restored.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
@@ -20,15 +19,13 @@ const (
 	promisePath = rpc.Prefix + "catalog/promise"
 	foundPath   = rpc.Prefix + "catalog/found"
 	startPath   = rpc.Prefix + "catalog/start"
-
-	// lonelyAfter is how long a node hears nothing from the catalog before it asks around for a newer roster.
-	lonelyAfter = time.Second
 )
 
 // Routes adds the calls between hosts. They must be served before Join, which may depend on them.
 func (h *Host) Routes(mux *http.ServeMux) {
 	mux.Handle(greetPath, rpc.JSON(h.node.Greet))
 	mux.Handle(promisePath, rpc.JSON(h.node.Promise))
+	mux.Handle(relayPath, rpc.JSON(h.serveRelay))
 	mux.Handle(foundPath, rpc.JSON(h.node.Found))
 	mux.Handle(startPath, rpc.JSON(func(ctx context.Context, c recovery.Cluster) (struct{}, error) {
 		return struct{}{}, h.node.Start(ctx, c)
@@ -80,12 +77,10 @@ func (h *Host) addr(node int) string {
 // askAround finds a catalog that moved while this node was away. On a large cluster it
 // asks seldom, and one seat at a time, since a silent catalog is likelier to be swamped.
 func (h *Host) askAround(ctx context.Context) {
-	slack := catalog.Slack(h.size())
-	lonely := lonelyAfter * time.Duration(slack*slack)
-	for wait := h.joinDelay() + lonely; sleep.For(ctx, wait); wait = lonely {
-		if time.Since(h.catalog.Heard()) > lonely {
+	for sleep.For(ctx, h.catalog.Timeouts().Lonely) {
+		if t := h.catalog.Timeouts(); time.Since(h.catalog.Heard()) > t.Lonely {
 			seats := h.Roster().Nodes()
-			if slack > 1 {
+			if t.Slack > 1 {
 				seats = []int{seats[rand.IntN(len(seats))]}
 			}
 			h.greetAll(ctx, seats)

@@ -41,7 +41,7 @@ func (h *Host) steward(ctx context.Context, fence catalog.Cond) {
 func (h *Host) callBack(ctx context.Context, view *member.View) {
 	for {
 		// The nodes of a large cluster take a while to join, and calling each would be most of this node's work.
-		grace := time.Duration(catalog.Slack(len(view.Nodes()))-1) * callBackAfter
+		grace := time.Duration(h.catalog.Timeouts().Slack-1) * callBackAfter
 		var absent []int
 		for _, n := range view.Nodes() {
 			if n.State != member.Removed && !view.Live(n.ID) && time.Since(view.DownSince(n.ID)) >= grace {

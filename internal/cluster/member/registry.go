@@ -58,6 +58,16 @@ type Node struct {
 	Failed []int `json:"failed,omitempty"`
 }
 
+// Size returns how many of the nodes have not been removed.
+func Size(nodes []Node) (size int) {
+	for _, n := range nodes {
+		if n.State != Removed {
+			size++
+		}
+	}
+	return size
+}
+
 // Layout numbers the nodes and segments of a new cluster.
 func Layout(addrs []Addrs, segmentsPerNode int) []Node {
 	nodes := make([]Node, len(addrs))

@@ -44,11 +44,15 @@ type state struct {
 
 // Join announces that node self is alive, and keeps doing so until ctx ends or the
 // catalog is closed. It waits for the catalog, and fails for a node that was removed.
-func Join(ctx context.Context, c *catalog.Catalog, self int) (*View, error) {
+// It follows the registry by way of relay, unless that is nil, and keeps the catalog told of the cluster's size.
+func Join(ctx context.Context, c *catalog.Catalog, self int, relay catalog.Relay) (*View, error) {
 	v := &View{catalog: c, self: self, boot: rand.Text()}
 	v.state.Store(&state{changed: make(chan struct{})})
+	var own catalog.Entry
 	err := Persist(ctx, "waiting for the catalog", func() (err error) {
-		v.follower, err = c.Follow(ctx, prefix)
+		if own, err = c.Get(ctx, nodeKey(self)); err == nil {
+			v.follower, err = c.FollowVia(ctx, prefix, relay)
+		}
 		return err
 	})
 	if err != nil {
@@ -56,10 +60,13 @@ func Join(ctx context.Context, c *catalog.Catalog, self int) (*View, error) {
 	}
 	changed := v.follower.Changed()
 	v.refresh()
+	go v.follow(ctx, changed)
+	if err := v.reach(ctx, own.Rev); err != nil { // a relay may be behind
+		return nil, err
+	}
 	if _, err := present(v.Nodes(), self); err != nil {
 		return nil, err
 	}
-	go v.follow(ctx, changed)
 
 	// An earlier process's claim may linger. It is simply taken over.
 	var claim *catalog.Claim
@@ -99,7 +106,9 @@ func (v *View) stayAlive(ctx context.Context, claim *catalog.Claim) {
 			continue
 		}
 		if again, err := v.catalog.Claim(ctx, []catalog.Cond{held.Same()}, held.Key, v.boot); err == nil {
-			slog.Warn("this node was counted as down, and is back", "node", v.self)
+			if held.Rev == 0 {
+				slog.Warn("this node was counted as down, and is back", "node", v.self)
+			}
 			claim = again
 		}
 	}
@@ -130,7 +139,7 @@ func (v *View) follow(ctx context.Context, changed <-chan struct{}) {
 		case <-changed:
 			changed = v.follower.Changed()
 			v.refresh()
-			sleep.For(ctx, time.Duration(len(v.Nodes()))*restPerNode)
+			sleep.For(ctx, v.rest())
 		}
 	}
 }
@@ -173,6 +182,7 @@ func (v *View) refresh() {
 			s.hosts[segment] = id
 		}
 	}
+	v.catalog.Resize(Size(s.nodes))
 	v.state.Store(s)
 	close(old.changed)
 }
@@ -195,6 +205,14 @@ func at[T any](list []T, i int) (v T) {
 	}
 	return v
 }
+
+// Since serves another node's catalog.Relay.
+func (v *View) Since(ctx context.Context, after int64) (catalog.Changes, error) {
+	sleep.For(ctx, v.rest()) // so that a burst of changes shares a few replies
+	return v.follower.Since(ctx, after)
+}
+
+func (v *View) rest() time.Duration { return time.Duration(len(v.Nodes())) * restPerNode }
 
 // Self returns this node's number.
 func (v *View) Self() int { return v.self }

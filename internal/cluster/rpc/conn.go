@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
@@ -249,7 +250,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	_ = tcp.(*net.TCPConn).SetKeepAliveConfig(keepAlive(mostTick)) // fails only if already closed, which the first read reports
+	_ = tcp.(*net.TCPConn).SetKeepAliveConfig(keepAlive(timeouts.LongestTick)) // fails only if already closed, which the first read reports
 	s, err := newSocket(tcp, new(atomic.Bool))
 	if err != nil {
 		return nil, err

@@ -57,8 +57,9 @@ func (l *line) RoundTrip(r *http.Request) (response *http.Response, err error) {
 			return nil, ctx.Err()
 		}
 		if err = d.err; err == nil {
-			r = r.Clone(ctx)
-			r.Body, _ = r.GetBody() // bytes in memory
+			if r = r.Clone(ctx); r.GetBody != nil {
+				r.Body, _ = r.GetBody() // bytes in memory
+			}
 			if response, err = d.conn.RoundTrip(r); err == nil || ctx.Err() != nil {
 				return response, err
 			}

@@ -12,7 +12,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -23,6 +22,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
@@ -31,30 +31,26 @@ const IdleTimeout = 5 * time.Minute
 
 // Peers makes calls to the other nodes, and to this one.
 type Peers struct {
-	tick    time.Duration
-	self    int
-	id      *trust.Identity
-	addr    func(node int) string
-	peers   sync.Map // node number to *peer
-	wire    atomic.Int64
-	closing context.Context
-	close   context.CancelFunc
+	timeouts func() timeouts.Table
+	self     int
+	id       *trust.Identity
+	addr     func(node int) string
+	peers    sync.Map // node number to *peer
+	wire     atomic.Int64
+	closing  context.Context
+	close    context.CancelFunc
 }
 
 // NewPeers returns node self's way to the others. addr gives a node's present
 // host:port, or "" if there is no such node.
 func NewPeers(self int, id *trust.Identity, addr func(node int) string) *Peers {
-	p := &Peers{tick: leastTick, self: self, id: id, addr: addr}
+	p := &Peers{timeouts: func() timeouts.Table { return timeouts.For(0) }, self: self, id: id, addr: addr}
 	p.closing, p.close = context.WithCancel(context.Background())
 	return p
 }
 
-// Among sets the pace of watching for a cluster of some size. Call it before any call.
-//
-// A node that works with hundreds of others would spend its core on pings, and when
-// it fell behind they would all ping it, over new connections. So on a large
-// cluster peers are pinged less often, and may be silent for up to 8 s.
-func (p *Peers) Among(nodes int) { p.tick = min(mostTick, leastTick*time.Duration(1+nodes/120)) }
+// Among has the pace of watching follow the cluster's size. Call it before any call.
+func (p *Peers) Among(present func() timeouts.Table) { p.timeouts = present }
 
 // Self returns this node's number.
 func (p *Peers) Self() int { return p.self }
@@ -224,7 +220,7 @@ var ErrUnreachable = errors.New("is out of reach")
 // failed explains an error of the transport.
 func (to *peer) failed(ctx context.Context, err error) error {
 	if cause := context.Cause(ctx); errors.Is(cause, errSilent) {
-		err = fmt.Errorf("%w for %v", cause, to.from.silence())
+		err = cause
 	} else if cause != nil {
 		return ctx.Err()
 	}

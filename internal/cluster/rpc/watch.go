@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -10,22 +11,26 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
 )
 
 // Silence is counted in ticks, not read off a clock, so that a node which was
 // itself paused or starved does not blame its peers. Any byte from the peer
 // breaks it, and a peer that has nothing to say is pinged.
 const (
-	leastTick   = 250 * time.Millisecond
-	mostTick    = time.Second
-	silentTicks = 8
+	silentTicks = timeouts.SilentTicks
+	// A peer that is busy, or behind a full link, answers late before it answers too late. So it may be silent for
+	// lateFactor times the longest silence that it has broken in the last lateTicks, up to lateFactor times the usual.
+	lateFactor = 3
+	lateTicks  = 15 * silentTicks
 	// graceTicks is the chance that a new call gets with a peer already silent.
 	graceTicks = 3
 )
 
 var errSilent = errors.New("nothing heard from it")
 
-func (p *Peers) silence() time.Duration { return silentTicks * p.tick }
+func (p *Peers) silence() time.Duration { return silentTicks * p.timeouts().Tick }
 
 // peer is one other node, as this one sees it.
 type peer struct {
@@ -35,13 +40,36 @@ type peer struct {
 	line      *line           // for Call
 	heard     atomic.Bool
 	suspect   atomic.Bool
-	pings     atomic.Int32 // in flight
+	// The pings in flight.
+	linePings, otherPings atomic.Int32
+	late                  lateness // only watch uses it
 
 	mu struct {
 		sync.Mutex
 		calls    map[*call]struct{}
 		watching bool
 	}
+}
+
+// lateness is the longest silence that a peer has lately broken.
+type lateness struct {
+	ticks int
+	until time.Time
+}
+
+func (l *lateness) note(silent int, tick time.Duration) {
+	// A much longer one was an outage, which says nothing of the next.
+	if now := time.Now(); silent <= lateFactor*silentTicks && (silent >= l.ticks || now.After(l.until)) {
+		*l = lateness{silent, now.Add(lateTicks * tick)}
+	}
+}
+
+// limit returns the ticks of silence that put the peer out of reach.
+func (l *lateness) limit() int {
+	if time.Now().After(l.until) {
+		return silentTicks
+	}
+	return max(silentTicks, lateFactor*min(l.ticks, silentTicks))
 }
 
 type call struct {
@@ -57,7 +85,7 @@ func newPeer(from *Peers, node int) *peer {
 	to := &peer{from: from, node: node}
 	to.mu.calls = map[*call]struct{}{}
 	connect := func(ctx context.Context, _, addr string) (net.Conn, error) {
-		return dial(ctx, addr, from.id, node, from.tick, &to.heard)
+		return dial(ctx, addr, from.id, node, from.timeouts().Tick, &to.heard)
 	}
 	to.line = newLine(connect)
 	to.transport = &http.Transport{
@@ -108,18 +136,24 @@ func (to *peer) startWatching() {
 }
 
 func (to *peer) watch() {
+	limit := to.late.limit()
 	for silent, ticks := 0, 1; to.from.closing.Err() == nil; ticks++ {
-		time.Sleep(to.from.tick)
+		tick := to.from.timeouts().Tick
+		time.Sleep(tick)
 		if to.heard.Swap(false) {
 			if silent >= silentTicks {
 				to.line.redial()
 			}
+			if !to.suspect.Load() || silent >= limit { // one that refused calls was not late, but down
+				to.late.note(silent, tick)
+			}
+			limit = to.late.limit()
 			silent = 0
 			to.suspect.Store(false)
 		} else {
 			silent++
 		}
-		if !to.judge(silent) {
+		if !to.judge(silent, limit) {
 			return
 		}
 		if ticks%askTicks == 0 && silent < askTicks {
@@ -127,25 +161,28 @@ func (to *peer) watch() {
 				go to.findAstray(calls)
 			}
 		}
-		// A second ping covers for one sent down a dead connection. A peer long
-		// gone is tried at every fourth tick.
-		if silent > 0 && to.pings.Load() < 2 && (silent < 8*silentTicks || silent%4 == 0) {
-			to.pings.Add(1)
-			go to.ping()
+		// The line is open already, so a busy peer answers soonest there. A second
+		// ping covers for a dead connection. A peer long gone is tried at every fourth tick.
+		if silent > 0 && (silent < 8*silentTicks || silent%4 == 0) {
+			if !to.suspect.Load() && to.linePings.Load() == 0 {
+				to.ping(to.line, &to.linePings)
+			} else if to.otherPings.Load() < 2 {
+				to.ping(to.transport, &to.otherPings)
+			}
 		}
 	}
 }
 
 // judge ends the calls to a silent peer, and reports whether to go on watching.
-func (to *peer) judge(silent int) bool {
+func (to *peer) judge(silent, limit int) bool {
 	to.mu.Lock()
 	defer to.mu.Unlock()
 	for c := range to.mu.calls {
-		if c.ticks++; silent >= silentTicks && c.ticks >= graceTicks {
-			c.cancel(errSilent)
+		if c.ticks++; silent >= limit && c.ticks >= graceTicks {
+			c.cancel(fmt.Errorf("%w for %v", errSilent, time.Duration(silent)*to.from.timeouts().Tick))
 		}
 	}
-	if silent == silentTicks {
+	if silent == limit {
 		to.suspect.Store(true)
 		to.hangUp()
 	}
@@ -153,11 +190,14 @@ func (to *peer) judge(silent int) bool {
 	return to.mu.watching
 }
 
-func (to *peer) ping() {
-	defer to.pings.Add(-1)
-	ctx, cancel := context.WithTimeout(to.from.closing, to.from.silence())
-	defer cancel()
-	if response, err := to.send(ctx, to.transport, "", http.MethodGet, pingPath, Body{}); err == nil {
-		response.Body.Close()
-	}
+func (to *peer) ping(via http.RoundTripper, inFlight *atomic.Int32) {
+	inFlight.Add(1)
+	go func() {
+		defer inFlight.Add(-1)
+		ctx, cancel := context.WithTimeout(to.from.closing, to.from.silence())
+		defer cancel()
+		if response, err := to.send(ctx, via, "", http.MethodGet, pingPath, Body{}); err == nil {
+			response.Body.Close()
+		}
+	}()
 }

@@ -15,10 +15,7 @@ const (
 	// from before it asked. Remove waits as long, so when that returns no node
 	// believes in the account, and yet most requests need no call to the catalog.
 	trustFor = time.Second
-	// checkLimit is well under the catalog's own patience, so that a node which
-	// has been cut off soon sends new requests elsewhere.
-	checkLimit = 2500 * time.Millisecond
-	// secondChance replaces checkLimit during an outage. Clients come back for each
+	// secondChance replaces the usual limit during an outage. Clients come back for each
 	// batch and each part of a read, and must not wait out the limit every time.
 	secondChance = 100 * time.Millisecond
 )
@@ -53,7 +50,7 @@ var errSlow = errs.Unavailable.Errorf("cannot check credentials: the catalog doe
 
 // Check is Await for a new request, which its client can send to another node. It soon gives errs.Unavailable.
 func (r *Registry) Check(ctx context.Context, name, serial string) (api.Caller, error) {
-	limit, failure := checkLimit, errSlow
+	limit, failure := r.catalog.Timeouts().Check, errSlow
 	if outage := r.outage.Load(); outage != nil {
 		limit, failure = secondChance, *outage
 	}

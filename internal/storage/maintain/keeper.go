@@ -102,7 +102,7 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 	every("sorting files after a restore", (&sorter{Keeper: k}).step)
 	tasks.Go(func() {
 		// Every busy node asks the catalog at each step, so on a large cluster they are rarer.
-		k.repeat(ctx, s.Pace*time.Duration(catalog.Slack(len(s.Members.Nodes()))), "collecting files", (&collector{Keeper: k}).step)
+		k.repeat(ctx, s.Pace*time.Duration(s.Catalog.Timeouts().Slack), "collecting files", (&collector{Keeper: k}).step)
 	})
 	tasks.Go(func() { k.files.Scrub(ctx, k.doubted.add) })
 	s.Members.Lead(ctx, "table", func(ctx context.Context, _ catalog.Cond) {

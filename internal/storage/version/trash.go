@@ -149,7 +149,7 @@ func (s *Store) MakeRoom(ctx context.Context, outcome error, bytes int64) error 
 	if errors.Is(err, ErrRaced) {
 		return errFreeing
 	}
-	wait := s.Pace * time.Duration(freeingPaces+catalog.Slack(len(s.Members.Nodes())))
+	wait := s.Pace * time.Duration(freeingPaces+s.Catalog.Timeouts().Slack)
 	defer time.AfterFunc(wait, func() { s.deleteSoon(catalog.Delete(freeingKey)) }) // even if the commit's outcome is unknown
 	for i := 0; err == nil && i < len(oldest) && bytes > 0; i++ {
 		var freed int64

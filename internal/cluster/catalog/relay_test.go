@@ -1,0 +1,68 @@
+package catalog_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog/catalogtest"
+)
+
+func TestAFollowerByRelayEndsUpAsTheCatalogIs(t *testing.T) {
+	t.Parallel()
+	member, ctx := catalogtest.Start(t), t.Context()
+	c := catalogtest.Client(t, 0, member)
+	source := must(c.Follow(ctx, "p/"))
+	var broken atomic.Bool
+	var relayed atomic.Int32
+	asleep := make(chan struct{})
+	prompt := must(c.FollowVia(ctx, "p/", func(ctx context.Context, after int64) (catalog.Changes, error) {
+		changes, err := source.Since(ctx, after)
+		if relayed.Add(1); broken.Load() {
+			err = errs.Unavailable
+		}
+		return changes, err
+	}))
+	// This one misses more changes than the source remembers.
+	late := must(c.FollowVia(ctx, "p/", func(ctx context.Context, after int64) (catalog.Changes, error) {
+		if after > 0 {
+			<-asleep
+		}
+		return source.Since(ctx, after)
+	}))
+
+	random := rand.New(rand.NewPCG(1, 2))
+	for round := range 40 {
+		ops := []catalog.Op{catalog.PutJSON("p/round", round)}
+		for _, key := range random.Perm(300)[:150] {
+			if random.IntN(3) == 0 {
+				ops = append(ops, catalog.Delete(fmt.Sprint("p/", key)))
+			} else {
+				ops = append(ops, catalog.PutJSON(fmt.Sprint("p/", key), round))
+			}
+		}
+		broken.Store(round >= 30)
+		rev, followers := must(c.Commit(ctx, nil, ops...)), []*catalog.Follower{prompt}
+		if round == 39 {
+			close(asleep)
+			followers = append(followers, late)
+		}
+		want, _, err := c.List(ctx, "p/", catalog.ListOptions{})
+		for _, f := range followers {
+			for changed := f.Changed(); f.Get("p/round").Rev < rev; changed = f.Changed() {
+				<-changed
+			}
+			if err != nil || !slices.EqualFunc(f.Entries(), want, func(a, b catalog.Entry) bool { return a.Same() == b.Same() }) {
+				t.Fatalf("round %d: the follower differs from the catalog (%v)", round, err)
+			}
+		}
+	}
+	if relayed.Load() < 30 {
+		t.Errorf("only %d lots of changes came by the relay", relayed.Load())
+	}
+}

@@ -1,0 +1,38 @@
+package catalog
+
+import (
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
+)
+
+const (
+	// repeatsPerSecond is what the whole cluster may add to its calls by asking
+	// again. Without a bound, a catalog that falls behind is asked five times as
+	// much, loses its leader, and never catches up.
+	repeatsPerSecond = 3000
+	// repeatsAtOnce lets a call try every member.
+	repeatsAtOnce = 5
+)
+
+// Timeouts returns those for the cluster's present size.
+func (c *Catalog) Timeouts() timeouts.Table { return timeouts.For(int(c.nodes.Load())) }
+
+// Resize tells the client how many nodes the cluster has now. Call it from one goroutine.
+//
+// A lease keeps the lifetime that it was granted, and a connection its settings. So when those
+// change, both are replaced: the node's claims are reported lost, while there is time to take them again.
+func (c *Catalog) Resize(nodes int) {
+	old := c.Timeouts()
+	c.nodes.Store(int64(nodes))
+	c.repeats.SetLimit(repeatShare(nodes))
+	if c.Timeouts().Slack == old.Slack {
+		return
+	}
+	c.reconnect()
+	if l := c.claims.live(); l != nil {
+		l.end()
+	}
+}
+
+func repeatShare(nodes int) rate.Limit { return repeatsPerSecond / rate.Limit(max(1, nodes)) }

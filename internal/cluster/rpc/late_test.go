@@ -1,0 +1,75 @@
+package rpc_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
+)
+
+// gated is a listener whose connections write nothing while its gate is locked.
+type gated struct {
+	net.Listener
+	gate sync.RWMutex
+}
+
+func (l *gated) relayTo(addr string) {
+	for near, err := l.Accept(); err == nil; near, err = l.Accept() {
+		if far, err := net.Dial("tcp", addr); err == nil {
+			go l.carry(near, far)
+			go l.carry(far, near)
+		}
+	}
+}
+
+func (l *gated) carry(from, to net.Conn) {
+	defer to.Close()
+	buf := make([]byte, 1<<12)
+	for n, err := from.Read(buf); err == nil; n, err = from.Read(buf) {
+		l.gate.RLock()
+		_, _ = to.Write(buf[:n]) // the other direction notices a failure
+		l.gate.RUnlock()
+	}
+}
+
+func TestAPeerThatHasBeenLateIsGivenLongerButNotForEver(t *testing.T) {
+	t.Parallel()
+	const tick = 50 * time.Millisecond
+	nodes := rpctest.New(t, 2)
+	nodes[1].Mux.Handle("POST /node/any", rpc.JSON(func(context.Context, int) (int, error) { return 0, nil }))
+	port, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	link := &gated{Listener: port}
+	defer link.Close()
+	go link.relayTo(nodes[1].Addr)
+	peers := rpc.NewPeers(0, nodes[0].Identity, func(int) string { return port.Addr().String() })
+	defer peers.Close()
+	peers.Among(func() timeouts.Table { return timeouts.Table{Tick: tick} })
+	stalled := func(open func()) error {
+		link.gate.Lock()
+		defer open()
+		return peers.Call(t.Context(), 1, "/node/any", 0, nil)
+	}
+
+	if err := stalled(link.gate.Unlock); !errors.Is(err, rpc.ErrUnreachable) {
+		t.Fatalf("the first silence gave %v", err)
+	}
+	for peers.Suspect(1) {
+		time.Sleep(tick)
+	}
+	time.AfterFunc((timeouts.SilentTicks+3)*tick, link.gate.Unlock)
+	if err := stalled(func() {}); err != nil {
+		t.Errorf("a second, a little longer, gave %v", err)
+	}
+	if err := stalled(link.gate.Unlock); !errors.Is(err, rpc.ErrUnreachable) {
+		t.Errorf("one without end gave %v", err)
+	}
+}
