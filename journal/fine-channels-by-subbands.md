@@ -114,7 +114,7 @@ does not fit the level-2 cache and Go cannot prefetch. In a job at DM 10, planni
 
 - **Long sweeps read half their rows from other nodes.** Stored pieces go round the nodes, and such a task spans many.
 - **A recording of many channels has short stored rows.** Its first stage took 5.6 ns in memory, but in a job the kernels had only
-  about a third of the processor time. The rest was spread over reading, sending and switching threads.
+  about a third of the processor time. Most of the rest went on reading half of those rows from other nodes.
 - **Large profiles are costly to send.** Each turn of the pulsar leaves a whole profile of sums, 84 MB at 4,096 channels,
   and a millisecond pulsar leaves one in every task. Sums that all of a node's tasks shared would mend that, but tasks
   would no longer be pure.

@@ -29,7 +29,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -50,7 +49,7 @@ func New(r *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
 	if err != nil {
 		return nil, err
 	}
-	return proof.WithAmplitudes(p, r), nil
+	return p, nil
 }
 
 func newProgram(c cut, shape flow.Shape) *program {
