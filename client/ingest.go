@@ -18,10 +18,11 @@ import (
 )
 
 // A batch spends most of its time waiting for two disks, so many are in flight,
-// within a bound on their memory.
+// within a bound on their memory. A long source has larger batches, and so gets up to 2 GiB.
 const (
 	parallelBatches = 32
 	ingestMemory    = 256 << 20
+	sourceShare     = 128 // the bound is at least the source's size over this
 )
 
 // Source is samples to ingest.
@@ -144,7 +145,8 @@ func (in *ingest) bytes(samples int64) int64 {
 
 func (in *ingest) group(ctx context.Context) (*errgroup.Group, context.Context) {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(int(max(2, min(parallelBatches, ingestMemory/in.bytes(in.BatchSamples)))))
+	budget := max(ingestMemory, in.bytes(in.source.Meta.Samples/sourceShare))
+	group.SetLimit(int(max(2, min(parallelBatches, budget/in.bytes(in.BatchSamples)))))
 	return group, ctx
 }
 
