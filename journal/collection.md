@@ -1,5 +1,7 @@
 # Deleting files without racing anyone
 
+This describes format 1. [Storage for a year](a-year-of-storage.md) says what replaced it, and why.
+
 Files are written before the transaction that makes them count, by nodes that may pause for any time. A collector that
 deletes "what the catalog doesn't list" therefore deletes commits in flight. A grace period only makes that rare, and
 listing a million versions on every node is too dear anyway.

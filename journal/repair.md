@@ -1,5 +1,7 @@
 # Finding and replacing lost copies
 
+This describes format 1. [Storage for a year](a-year-of-storage.md) says what replaced it, and why.
+
 ## A rolled-back disk looks healthy
 
 A dead node is easy. The hard case is one that returns with an old disk: its files are valid, its identity is right, and

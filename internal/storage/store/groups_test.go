@@ -223,3 +223,22 @@ func TestATornFileIsNeverTakenForTheRightOne(t *testing.T) {
 	c.chores()
 	c.must(errors.Join(c.settled(), c.reads("x", src)))
 }
+
+// An old backup of the catalog puts groups on homes that they have both left since.
+func TestGroupsReturnToTheHomesThatAnOldCatalogGives(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 5), small(1)
+	c.ingest("x", src, api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired})
+	old := c.backup()
+	c.drain(1)
+	c.drain(3)
+	c.chores()
+	c.must(second(c.safe(1, 3)))
+	for _, node := range []int{1, 3} {
+		c.must(c.members.Views[0].Activate(c.ctx, node))
+		c.heard(node, member.Active)
+	}
+	c.setCatalog(old)
+	c.commit(version.NewEpoch())
+	c.run().eventually(func() error { return errors.Join(c.settled(), c.reads("x", src)) })
+}

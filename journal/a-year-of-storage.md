@@ -1,0 +1,74 @@
+# Storage for a year of data
+
+An hour of 400 MHz is 5.8 TB, and a year is a million versions. Format 1 kept a version's pieces in one JSON manifest, rewrote it for each
+repair, kept a catalog key for every append of every version, and walked all versions at each start. With true-size metadata, 0.2.0 ran two nodes
+out of memory in `cluster status`. The design below was reasoned first and measured afterwards, and its alternatives were not built.
+
+## What it gained
+
+"Before" was measured on 0.2.0 with real processes. "After" is `BenchmarkHour` and `BenchmarkMillionVersions`: four stores in one process
+with real sockets and a real catalog, disks in memory, real pages, and pieces that are only listed. The machine's load average was over 100,
+and each figure is a mean of 3 or 20 runs, so trust only the orders of magnitude.
+
+| An hour | Before, 690,000 pieces | After: 858 | 8,583 | 85,830 (64 MiB batches) | 686,645 (8 MiB) |
+|---|---|---|---|---|---|
+| Find 50 ms in it, on a new store | a 170 MB manifest | 11 ms | 16 ms | 15 ms | 68 ms |
+| The same while it is open | 7 s | 23 ms | 70 ms | 29 ms | 109 ms |
+| `list` beside the open ingest | 7 s | 8 ms | 66 ms | 8 ms | 15 ms |
+| Close it | 28 s, and six elections | 14 ms | 191 ms | 84 ms | 570 ms |
+| `info` | 143 MB of heap kept | 2 ms | 45 ms | 43 ms | 383 ms; the cache keeps at most 64 MiB |
+| Health with six hours and a node down | out of memory | 36 ms | 1.3 s | 1.6 s | 1.1 s |
+
+| Versions in the catalog | 10,000 | 100,000 | 1,000,000 |
+|---|---|---|---|
+| A start's audit, at a tick of 20 ms (before: 107 s at 100,000) | 84 ms | 119 ms | 50 ms |
+| `info` | 0.9 ms | 1.3 ms | 1.2 ms |
+| The first 1,000 of `list` | 20 ms | 69 ms | 16 ms |
+
+Those versions share one version's files, so the audit's figure shows that it reads no version, and not what 2,400 groups a node cost.
+
+## Pages that are never rewritten
+
+The first sketch was a B-tree in which an append or a fold copies one path. Each copy leaves dead pages under an owner that is still live, which
+the collector would have to find again. Instead, 16 pages of one level become one page of the next, as digits carry. The pages that have not
+yet carried, at most 15 a level, lie in the top page, or in an open ingest's holding. No page is ever superseded, and a result of up to 4,096
+pieces is still one write. Folded and short leaves are not merged, so a tree is a little deeper than it need be.
+
+## Repair without manifests
+
+| Option | Why not |
+|---|---|
+| A catalog record for each leaf, rewritten by repair | Scattered pieces put every node in nearly every leaf, so a lost disk is a commit for about every version |
+| The group in the file's name | A write that fails over, and twins, learn their pair only after they have a name |
+| A generation for each segment | One commit seals all its groups, but moving a single group, to even out a cluster, would split them all |
+| **A label on each committed file, and a generation for each pair** | Chosen. The record that begins a move also seals the group |
+
+Each node reads an owner's own pages once, when the owner ends, and labels its files. From then on it compares each share with its group's place at
+every tick, so there is no list of work to lose. Every segment with files of a group drives its move, and the first to finish commits.
+That one may lack files, so safety does not rest on it: an old copy is deleted only after both homes say that they have it, and a failed read looks in the former
+homes too. The price is that a repair no longer knows a version's `--on-segments`.
+
+No node knows of a group whose homes have both gone. So one walk of all versions stays, for when two nodes lose disks together, and once a week.
+
+A drain of 270 MB among 8 nodes ran at 156 MB/s on the one shared disk, and at 1,244 MB/s in memory on 8 cores. Format 1 allowed 64 MiB/s a node.
+
+## What went wrong
+
+**A torn file destroyed both good copies.** A stalled write is joined by another of the same name, and a crash can leave the loser empty. Its name is
+in the manifest, so it was labelled, and offered to the homes at its own size. They found that their files had another size, and replaced them with nothing.
+The power-cut test met it only on a loaded machine, where writes stall. A label now has the manifest's size, and `TestATornFileIsNeverTakenForTheRightOne` fails without that.
+
+**Deleting the old names at once would have voided every backup.** The first plan converted a version of format 1 as a move, whose old files go. A catalog
+restored from the day before would then have listed nothing readable. Keeping the files under their old owners instead fails in another way: two versions can
+pair one file differently, and a file has one group. So the conversion links, and the old names stay for a week.
+
+**I expected to need the writer's term in each file's name,** to tell a released ingest's failed batches from its new ones. A term in the holding is enough: a batch
+is written again if that has changed.
+
+## Left out
+
+- **`info` still reads every page of its version,** for the rows on each segment, and so does closing an ingest, which returns that. Groups move, so a page
+  can't hold those totals, and an hour has tens of thousands of groups.
+- **Runs of batches on one pair.** A model gave 4.3 s against 5.3 for 2^33 samples at DM 71, but 9.1 against 8.5 at DM 500. Runs of four would also put the 32 batches that a client
+  has in flight on a quarter as many links. Not built or measured.
+- **64 MiB batches start at 256 GiB,** so that a recording has at least 4,096 to deal out. A pipe's length is unknown, and its batches stay at 8 MiB.
