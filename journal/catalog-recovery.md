@@ -27,8 +27,8 @@ So a busy disk makes commits slow, but less so than in 0.2.0, which synced a wit
 files therefore go on a segment's disk by default, where they outlive the system disks. `--data-dir` buys a median 2 to 10 times lower
 for those with a disk to spare.
 
-The design also has the member's segment take new pieces last, in space set aside for the member. Neither is built. The member
-has only the room that every segment leaves free, 2% or at most 1 GiB, and moves to another disk if that runs out.
+The design also has the member's segment take new pieces last, in space set aside for the member. [Both are built](parity-and-index.md#reserves),
+and the member still moves to another disk if that runs out.
 
 ## Against 0.2.0
 

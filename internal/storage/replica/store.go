@@ -7,8 +7,8 @@
 // The files, by what they do:
 //
 //	what is where  piece, roster, disks
-//	writing        write, twins (copies that were computed twice), choose (where)
-//	reading        read (samples), fetch (bytes); speeds times both, and transfer moves one copy
+//	writing        write, stream and feed (as a piece is made), twins (copies that were computed twice), choose (where)
+//	reading        read (samples), fetch (bytes); speeds times both, and transfer moves one copy, and huffman shrinks it
 //	upkeep         survey, recopy, restore, link, scrub
 package replica
 
