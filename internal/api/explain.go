@@ -23,13 +23,13 @@ func (e Explanation) Text() string {
 	costs := func(c Cost) string {
 		return fmt.Sprintf("%.3f\t%.3f\t%.3f\t%.3f\t%.3f\t%s\t%s\t", c.Seconds, c.CPU, c.Disk, c.Network, c.Queue, size(c.WireBytes), size(c.SpillBytes))
 	}
-	rows := []string{"\tplacement\tmethod\tcopy\tnodes\tworst\t" + heading}
+	rows := []string{"\tplacement\tmethod\tcopy\tnodes\tprice\t" + heading}
 	for _, p := range e.Plans {
 		mark := ""
 		if p.Chosen {
 			mark = "*"
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%.3f\t%s", mark, p.placement(), p.Method, p.SecondCopy, p.Nodes, p.WorstSeconds, costs(p.Cost)))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%.3f\t%s", mark, p.placement(), p.Method, p.SecondCopy, p.Nodes, p.Price, costs(p.Cost)))
 	}
 	rows = append(rows, "", "stage\ttasks\tnodes\t"+heading)
 	for _, st := range e.Stages {
@@ -71,8 +71,8 @@ func (e Explanation) Motions() []string {
 	lines = append(lines, "Why: "+e.Why)
 	for _, p := range e.Plans {
 		if !p.Chosen {
-			lines = append(lines, fmt.Sprintf("Rejected: %s  (time=%s worst=%s cpu=%.3f disk=%.3f network=%.3f queue=%.3f)",
-				p.name(), seconds(p.Seconds), seconds(p.WorstSeconds), p.CPU, p.Disk, p.Network, p.Queue))
+			lines = append(lines, fmt.Sprintf("Rejected: %s  (time=%s price=%s cpu=%.3f disk=%.3f network=%.3f queue=%.3f)",
+				p.name(), seconds(p.Seconds), seconds(p.Price), p.CPU, p.Disk, p.Network, p.Queue))
 		}
 	}
 	for _, r := range e.Refused {
@@ -92,14 +92,12 @@ func Why(plans []Plan, uses int) string {
 	case won.Placement == Rebalance && rival.Placement != Rebalance:
 		return fmt.Sprintf("The signal had %d recent jobs. Moving it once takes %s, and then each job takes %s instead of %s with %s.",
 			uses, seconds(won.MoveSeconds), seconds(won.Seconds-won.MoveSeconds), seconds(rival.Seconds), rival.name())
-	case rival.Placement == Rebalance && won.Placement != Rebalance && uses <= 0:
-		return fmt.Sprintf("At worst it takes %s. A rebalance is only for a signal that has had other recent jobs.", seconds(won.WorstSeconds))
-	case rival.WorstSeconds > 1.005*won.WorstSeconds:
-		return fmt.Sprintf("At worst it takes %s, against %s for %s, which mostly waits for %s.",
-			seconds(won.WorstSeconds), seconds(rival.WorstSeconds), rival.name(), rival.limit())
+	case rival.Seconds >= won.Seconds:
+		return fmt.Sprintf("It takes %s, against %s for %s, which mostly waits for %s.",
+			seconds(won.Seconds), seconds(rival.Seconds), rival.name(), rival.limit())
 	default:
-		return fmt.Sprintf("At worst it takes %s. With %s it would be %s, which is not enough of a gain to move more rows or to take more from other jobs.",
-			seconds(won.WorstSeconds), rival.name(), seconds(rival.WorstSeconds))
+		return fmt.Sprintf("It takes %s. With %s it would be %s, but other jobs would lose more than this one gained.",
+			seconds(won.Seconds), rival.name(), seconds(rival.Seconds))
 	}
 }
 
@@ -119,7 +117,9 @@ func (p Plan) placement() string {
 }
 
 func (c Cost) limit() string {
-	switch max(c.CPU, c.Disk, c.Network) {
+	switch max(c.CPU, c.Disk, c.Network, c.Queue) {
+	case c.Queue:
+		return "other jobs"
 	case c.Network:
 		return "the network"
 	case c.Disk:

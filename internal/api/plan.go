@@ -46,9 +46,11 @@ type Plan struct {
 	// Apart marks a spread that leaves the input's holders only to send it.
 	Apart bool `json:"apart,omitempty"`
 	Cost
-	WorstSeconds float64 `json:"worst_seconds"`
-	MoveSeconds  float64 `json:"move_seconds,omitempty"`
-	Chosen       bool    `json:"chosen"`
+	// Price adds to Seconds the delay to other users' jobs, and has only this job's share
+	// of a move. The plan with the least is chosen.
+	Price       float64 `json:"price"`
+	MoveSeconds float64 `json:"move_seconds,omitempty"`
+	Chosen      bool    `json:"chosen"`
 }
 
 // Refusal says why a method cannot do the job.

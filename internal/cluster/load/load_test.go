@@ -5,7 +5,6 @@ import (
 	"math"
 	"net/http"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
@@ -133,15 +132,18 @@ func TestSpeedsAreNotLearntFromColdMemoryOrOthersReads(t *testing.T) {
 }
 
 func TestPictureDoesNotWaitForASilentNode(t *testing.T) {
-	nodes, release := rpctest.New(t, 3), make(chan struct{})
+	nodes, release := rpctest.New(t, 4), make(chan struct{})
 	defer close(release)
 	other := NewMonitor(Config{Node: 1})
 	other.SetUsage(func() Usage { return Usage{Tasks: 5} })
 	NewPicture(other, nodes[1].Peers).Routes(nodes[1].Mux)
 	nodes[2].Mux.HandleFunc(reportPath, func(http.ResponseWriter, *http.Request) { <-release })
-	p := NewPicture(NewMonitor(Config{}), nodes[0].Peers)
-	for ; ; time.Sleep(time.Millisecond) {
-		got := p.Take(t.Context(), []int{0, 1, 2}, []int{2})
+	gatherer := NewPicture(NewMonitor(Config{}), nodes[0].Peers)
+	gatherer.Routes(nodes[0].Mux)
+	go gatherer.Gather(t.Context(), func() []int { return []int{0, 1, 2} })
+	for p := NewPicture(NewMonitor(Config{Node: 3}), nodes[3].Peers); ; time.Sleep(10 * time.Millisecond) {
+		p.Copy(t.Context(), 0)
+		got := p.Cached([]int{0, 1, 2})
 		if got[2].Node != 2 || got[2].Age != unknownAge || got[2].Cores < 1 {
 			t.Fatalf("the silent node: %+v", got[2])
 		}
@@ -151,26 +153,23 @@ func TestPictureDoesNotWaitForASilentNode(t *testing.T) {
 	}
 }
 
-func TestPictureSamplesALargeCluster(t *testing.T) {
-	p := NewPicture(nil, rpctest.New(t, 1)[0].Peers)
-	up := make([]int, 1000)
-	for i := range up {
-		up[i] = i
+func TestPictureAsksALargeClusterInTurn(t *testing.T) {
+	p, asked := NewPicture(nil, nil), map[int]bool{}
+	for range 1000/mostAsked + 1 {
+		up := make([]int, 1000)
+		for i := range up {
+			up[i] = i
+		}
+		picked := p.pick(up)
+		for _, node := range picked {
+			asked[node] = true
+		}
+		if len(picked) > mostAsked {
+			t.Fatalf("asked %d nodes at once", len(picked))
+		}
 	}
-	asked := p.pick(append([]int{700, 800}, up[1:]...), len(up))
-	if len(asked) != MostAsked || asked[0]+asked[1] != 1500 {
-		t.Errorf("asked %v", asked)
-	}
-	if again := p.pick(asked, len(up)); len(again) > 0 {
-		t.Errorf("asked %v twice at once", again)
-	}
-}
-
-func TestPictureMeetsFewStrangersAtOnce(t *testing.T) {
-	p := NewPicture(nil, rpctest.New(t, 1)[0].Peers)
-	p.entry(4).at, p.entry(5).at = time.Now().Add(-time.Hour), time.Now().Add(-time.Minute)
-	if asked := p.pick([]int{1, 2, 3, 4, 5}, 2); !slices.Equal(asked, []int{1, 2, 5}) {
-		t.Errorf("asked %v", asked)
+	if len(asked) != 1000 {
+		t.Errorf("asked %d nodes of 1000", len(asked))
 	}
 }
 

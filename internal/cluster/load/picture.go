@@ -1,43 +1,48 @@
 package load
 
 import (
+	"bytes"
 	"context"
+	"encoding/gob"
+	"io"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
 const (
-	reportPath = rpc.Prefix + "load/report"
-	// deadline is how long planning waits for reports. Those that come later
-	// are kept for next time.
-	deadline = 20 * time.Millisecond
-	// MostAsked bounds the cost of a picture on a large cluster.
-	MostAsked = 80
-	// mostMet is how many of them, for each of this node's cores, may need a new
-	// connection. More handshakes than that would not end by the deadline.
-	mostMet = 16
+	reportPath  = rpc.Prefix + "load/report"
+	picturePath = rpc.Prefix + "load/picture"
+	// mostAsked is how many nodes are asked for their reports in each tick.
+	mostAsked = 80
+	// copyPatience is how long planning waits for a copy of the picture.
+	copyPatience = 250 * time.Millisecond
 	// unknownAge is the Age of the stand-in for a node that has never answered.
 	unknownAge = 3600
 )
 
-// Picture keeps the last report of each node. Its methods are safe for
-// concurrent use.
+// Picture keeps the last report of each node. One node gathers them, and the others copy
+// its picture when they need it. Its methods are safe for concurrent use.
 type Picture struct {
 	own   *Monitor
 	peers *rpc.Peers
 
-	mu    sync.Mutex
-	nodes map[int]*entry
+	mu     sync.Mutex
+	nodes  map[int]*entry
+	copied time.Time
+	// encoded is the picture as it was last sent to another node, at encodedAt.
+	encoded   []byte
+	encodedAt time.Time
 }
 
 type entry struct {
 	report Report
 	at     time.Time // of its arrival; zero if none has come
-	asking bool
+	asked  time.Time
 }
 
 // NewPicture returns the picture seen from the monitor's node.
@@ -45,20 +50,24 @@ func NewPicture(own *Monitor, peers *rpc.Peers) *Picture {
 	return &Picture{own: own, peers: peers, nodes: map[int]*entry{}}
 }
 
-// Routes lets other nodes ask for this node's report.
+// Routes lets other nodes ask for this node's report, and for its picture.
 func (p *Picture) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+reportPath, rpc.JSON(func(context.Context, struct{}) (Report, error) {
 		p.own.confirm()
 		return p.own.Report(), nil
 	}))
+	mux.HandleFunc("GET "+picturePath, func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = w.Write(p.encode()) // or the caller has gone
+	})
 }
 
-// Put records a report that has just come with some other message.
-func (p *Picture) Put(r Report) {
+func (p *Picture) put(reports ...Report) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	e := p.entry(r.Node)
-	e.report, e.at = r, time.Now()
+	for _, r := range reports {
+		e := p.entry(r.Node)
+		e.report, e.at = r, time.Now()
+	}
 }
 
 func (p *Picture) entry(node int) *entry {
@@ -68,65 +77,85 @@ func (p *Picture) entry(node int) *entry {
 	return p.nodes[node]
 }
 
-// Take asks MostAsked nodes for fresh reports, beginning with those in first,
-// waits briefly, and returns Cached(up).
-func (p *Picture) Take(ctx context.Context, up, first []int) []Report {
-	asked := p.pick(slices.Concat(first, up), mostMet*p.own.Report().Cores)
-	answers := make(chan struct{}, len(asked))
-	for _, node := range asked {
-		go func() {
-			p.ask(ctx, node)
-			answers <- struct{}{}
-		}()
-	}
-	wait, cancel := context.WithTimeout(ctx, deadline)
-	defer cancel()
-	p.own.confirm()
-	for range asked {
-		select {
-		case <-answers:
-		case <-wait.Done():
+// Gather asks the nodes that are up for their reports, in turn, until ctx ends.
+func (p *Picture) Gather(ctx context.Context, up func() []int) {
+	for ok := true; ok; ok = sleep.For(ctx, tick) {
+		for _, node := range p.pick(up()) {
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, 5*tick)
+				defer cancel()
+				var r Report
+				if p.peers.Call(ctx, node, reportPath, struct{}{}, &r) == nil { // or else its last report ages
+					p.put(r)
+				}
+			}()
 		}
 	}
-	return p.Cached(up)
 }
 
-// pick claims the nodes to ask: those whose report is older than the span that
-// a new one would average over, and that nobody is asking already. Only so many
-// may be strangers.
-func (p *Picture) pick(nodes []int, strangers int) (asked []int) {
+// pick returns the nodes to ask: those that were asked longest ago.
+func (p *Picture) pick(nodes []int) []int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	seen := map[int]bool{}
+	slices.SortStableFunc(nodes, func(a, b int) int { return p.entry(a).asked.Compare(p.entry(b).asked) })
+	nodes = nodes[:min(len(nodes), mostAsked)]
 	for _, node := range nodes {
-		if seen[node] = true; len(seen) > MostAsked {
-			break
-		}
-		e := p.entry(node)
-		if node == p.peers.Self() || e.asking || time.Since(e.at) <= window {
-			continue
-		}
-		if time.Since(e.at) > rpc.IdleTimeout {
-			if strangers--; strangers < 0 {
-				continue
-			}
-		}
-		e.asking, asked = true, append(asked, node)
+		p.entry(node).asked = time.Now()
 	}
-	return asked
+	return nodes
 }
 
-func (p *Picture) ask(ctx context.Context, node int) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+// encode returns all the reports that have come. Only the medians of their Stages are
+// used, so a sample of those is enough.
+func (p *Picture) encode() []byte {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.encodedAt) < window {
+		return p.encoded
+	}
+	var reports []Report
+	sampled := 0
+	for _, e := range p.nodes {
+		if r := e.aged(); !e.at.IsZero() {
+			if sampled += min(1, len(r.Stages)); sampled > mostAsked {
+				r.Stages = nil
+			}
+			reports = append(reports, r)
+		}
+	}
+	var encoded bytes.Buffer
+	_ = gob.NewEncoder(&encoded).Encode(reports) // plain numbers, into memory
+	p.encoded, p.encodedAt = encoded.Bytes(), time.Now()
+	return p.encoded
+}
+
+func (e *entry) aged() Report {
+	r := e.report
+	r.Age += time.Since(e.at).Seconds()
+	return r
+}
+
+// Copy takes the picture of the node that gathers, unless it has just done so. If that
+// node does not answer, the reports age.
+func (p *Picture) Copy(ctx context.Context, from int) {
+	p.mu.Lock()
+	fresh := time.Since(p.copied) < tick
+	p.mu.Unlock()
+	if fresh || from == p.peers.Self() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, copyPatience)
 	defer cancel()
-	var r Report
-	if p.peers.Call(ctx, node, reportPath, struct{}{}, &r) == nil { // or else its last report ages
-		r.Node = node
-		p.Put(r)
+	if reply, err := p.peers.Do(ctx, from, http.MethodGet, picturePath); err == nil {
+		defer reply.Close()
+		var reports []Report
+		if text, err := io.ReadAll(reply); err == nil && gob.NewDecoder(bytes.NewReader(text)).Decode(&reports) == nil {
+			p.put(reports...)
+		}
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.nodes[node].asking = false
+	p.copied = time.Now()
 }
 
 // Cached returns one report for each node of up, in order, without asking any.
@@ -151,8 +180,7 @@ func (p *Picture) Cached(up []int) []Report {
 				reports[k].Machine = own.Machine
 			}
 		default:
-			reports[k] = e.report
-			reports[k].Age += time.Since(e.at).Seconds()
+			reports[k] = e.aged()
 		}
 	}
 	return reports

@@ -1,224 +1,139 @@
-// Package admit decides which queued jobs start.
+// Package admit decides when each job is due, when it starts, and on which nodes.
 //
-// It keeps no state and reads no clock. Every decision is a function of the
-// job list, so a node that takes over admission has nothing to rebuild.
+// A job owns no nodes. Its tasks pass those that are due later, wherever they meet, so
+// only the work that is due earlier stands in its way.
+//
+// The package keeps no state and reads no clock. Every decision is a function of the
+// list of unfinished jobs, so a node that takes over admission has nothing to rebuild.
 package admit
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
-	"github.com/dustin/go-humanize"
-
-	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
-
-// The most jobs that may wait, in all and of one user.
-const (
-	MaxQueued        = 1000
-	MaxQueuedPerUser = 100
-)
-
-// History is how long an ended job is worth listing. Its work counts against its
-// user with a half-life of a fifth of this.
-const History = 5 * time.Minute
 
 const (
-	// overlap is how many times over running jobs may occupy the nodes. More
-	// than once fills the gaps at barriers; much more only slows them all.
-	overlap = 2
-	// A job is small beside another that has this many times its work.
-	smallRatio = 3
-	// headroom is the part of memory that is kept for jobs that fit in it.
-	headroom = 0.15
-	// patience is the wait that makes a job count as half its size.
-	patience = 60 * time.Second
+	// Patience is how many times its length on an idle cluster a job is given until it is due.
+	Patience = 8
+	// horizon is the seconds of earlier work below which a node is ready for another job. It
+	// must outlast the time between reports. Jobs that started sooner would only hold memory.
+	horizon = 1
 )
 
-// Job is a job as admission sees it. The amounts are those of its plan.
+// Job is an unfinished job as admission sees it.
 type Job struct {
-	ID, User     string
-	Work         float64 // node-seconds
-	Nodes        int     // that it occupies
-	Memory, Disk int64   // over the whole cluster
-	// Started is zero while the job is queued, and Ended until it is over.
-	Submitted, Started, Ended time.Time
+	ID, User string
+	Length   float64 // its seconds on an idle cluster
+	Due      time.Time
+	// Tender has the ways to run it. It is needed until the job starts.
+	Tender *plan.Tender
+	// Grant is nil until then.
+	Grant *Grant
+	// Work has the seconds that it still needs of each node.
+	Work map[int]float64
 }
 
-func (j *Job) queued() bool  { return j.Started.IsZero() && j.Ended.IsZero() }
-func (j *Job) running() bool { return !j.Started.IsZero() && j.Ended.IsZero() }
-
-// Capacity is the sum over the nodes that are up.
-type Capacity struct {
-	Nodes  int
-	Memory int64 // budgets, whether used or not
-	Disk   int64 // free
+// Grant is what a job is given.
+type Grant struct {
+	Bid   int   `json:"bid"` // in its tender
+	Nodes []int `json:"nodes"`
+	// Memory is reserved on each of the nodes, and Disk on all of them together.
+	Memory int64 `json:"memory"`
+	Disk   int64 `json:"disk"`
 }
 
-// CapacityOf adds up the nodes' reports. Nodes on one machine are taken to
-// share its free disk.
-func CapacityOf(reports []load.Report) Capacity {
-	c := Capacity{Nodes: len(reports)}
+// Cluster is the nodes that are up.
+type Cluster struct {
+	Memory map[int]int64 // each one's budget, whether used or not
+	Disk   int64         // free on all
+}
+
+// ClusterOf reads the nodes' reports. Nodes on one machine are taken to share its free disk.
+func ClusterOf(reports []load.Report) Cluster {
+	c := Cluster{Memory: make(map[int]int64, len(reports))}
 	counted := map[uint64]bool{}
 	for i := range reports {
 		r := &reports[i]
-		if c.Memory += r.MemoryBudget; r.Machine == 0 || !counted[r.Machine] {
+		if c.Memory[r.Node] = r.MemoryBudget; r.Machine == 0 || !counted[r.Machine] {
 			c.Disk, counted[r.Machine] = c.Disk+r.DiskFree, true
 		}
 	}
 	return c
 }
 
-// CheckDisk refuses, as errs.Overloaded, a job that no wait would make room for.
-func CheckDisk(job Job, c Capacity) error {
-	if job.Disk > c.Disk {
-		return errs.Overloaded.Errorf("the job needs %s of disk for two copies of its result and its spill, and the cluster has %s free; drop signals or add nodes",
-			humanize.IBytes(uint64(job.Disk)), humanize.IBytes(uint64(max(0, c.Disk))))
-	}
-	return nil
-}
-
-// CheckQueue says whether a user may add a job to the others. It needs no plan,
-// so that a refusal is cheap. That is errs.Overloaded, with a time to retry after.
-func CheckQueue(jobs []Job, user string, nodes int) error {
-	var all, own int
-	var work, ownWork float64
-	users := map[string]bool{}
-	for i := range jobs {
-		if j := &jobs[i]; j.queued() {
-			all, work, users[j.User] = all+1, work+j.Work, true
-			if j.User == user {
-				own, ownWork = own+1, ownWork+j.Work
-			}
-		}
-	}
-	// Come back when about a tenth of what is in the way has run.
-	drain := func(work float64) time.Duration {
-		return time.Duration(min(600, max(1, math.Ceil(work/10/float64(max(1, nodes)))))) * time.Second
-	}
-	switch {
-	case own >= MaxQueuedPerUser:
-		after := drain(min(work, ownWork*float64(len(users))))
-		return errs.Retry(after, "%s already has %d jobs queued, which is the limit; cancel some, or retry in %v", user, own, after)
-	case all >= MaxQueued:
-		after := drain(work)
-		return errs.Retry(after, "the queue is full with %d jobs; retry in %v", all, after)
-	}
-	return nil
-}
-
-// Next returns the IDs of the queued jobs to start now, in order. jobs holds
-// all that are queued or running, and those that ended within History.
+// Deadline returns when a new job is due: Patience times as long after its submission as it
+// would take if it shared an idle cluster equally with its user's other jobs.
 //
-// Whenever nothing runs it starts something. So a job whose disk was taken
-// while it waited gets its turn, and fails, rather than waiting for ever.
-func Next(jobs []Job, c Capacity, now time.Time) []string {
-	var running []*Job
-	for i := range jobs {
-		if jobs[i].running() {
-			running = append(running, &jobs[i])
+// So small jobs go first, and a user's many jobs delay mostly each other. None starves,
+// since no job that is submitted after its deadline can pass it.
+func Deadline(job *Job, submitted time.Time, jobs []*Job) time.Time {
+	seconds := job.Length
+	for _, other := range jobs {
+		if other != job && other.User == job.User {
+			seconds += min(job.Length, other.Length)
 		}
 	}
-	var start []string
-	var blocked *Job // the most deserving job that must wait
-	for _, j := range order(jobs, now) {
-		// Only a much smaller job may pass one that waits, and only while the
-		// room that it takes is not what the other is waiting for.
-		passes := blocked == nil || j.Work*smallRatio <= blocked.Work
-		if len(running) == 0 || passes && fits(j, running, c, blocked) {
-			start, running = append(start, j.ID), append(running, j)
-		} else if blocked == nil {
-			blocked = j
-		}
-	}
-	return start
+	return submitted.Add(time.Duration(Patience * seconds * float64(time.Second)))
 }
 
-// fits reports whether a job has room beside those that run.
-func fits(j *Job, running []*Job, c Capacity, blocked *Job) bool {
-	// Nobody reserves the headroom, so a job larger than memory runs, spilling,
-	// when it has all the rest.
-	spare := int64(headroom * float64(c.Memory))
-	most := c.Memory - spare
-	var nodes int
-	var large, small, disk int64
-	for _, r := range running {
-		// Only jobs of about its size count against a job: it does not wait for
-		// much larger ones, and a stream of much smaller ones cannot shut it out.
-		if r.Work < j.Work*smallRatio && j.Work < r.Work*smallRatio {
-			nodes += r.Nodes
-		}
-		if disk += r.Disk; r.Memory <= spare {
-			small += r.Memory
-		} else {
-			large += min(r.Memory, most)
-		}
-	}
-	switch {
-	case float64(nodes) >= overlap*float64(c.Nodes), disk+j.Disk > c.Disk, small+large+min(j.Memory, most) > c.Memory:
-		return false
-	case blocked != nil && disk+j.Disk+blocked.Disk > c.Disk:
-		return false
-	case blocked != nil && small+large+j.Memory+min(blocked.Memory, most) > c.Memory:
-		return small+j.Memory <= spare
-	default:
-		return true
-	}
-}
-
-// order sorts the queued jobs by the work that their user will have had once
-// they are done, which favours light users and small jobs.
+// Start gives grants to queued jobs in the order of their deadlines, until one must wait.
+// None passes that one, or it might never find its memory free.
 //
-// That amount halves with each patience of waiting. So how two jobs compare
-// depends on when they came and not on the time now, and only those that come
-// within a bounded time of a job can pass it.
-func order(jobs []Job, now time.Time) []*Job {
-	type entry struct {
-		*Job
-		rank float64 // a logarithm
+// Whenever nothing runs it starts something. So a job whose disk was taken while it waited
+// gets its turn, and fails, rather than waiting for ever.
+func Start(jobs []*Job, c Cluster) (started []*Job) {
+	queue := slices.DeleteFunc(slices.Clone(jobs), func(j *Job) bool { return j.Grant != nil })
+	slices.SortFunc(queue, func(a, b *Job) int { return cmp.Or(a.Due.Compare(b.Due), cmp.Compare(a.ID, b.ID)) })
+	for _, job := range queue {
+		v := newView(job, jobs, c)
+		if v.running > 0 && !v.hasTime() {
+			break
+		}
+		grant, _ := v.cheapest()
+		if v.running > 0 && !v.hasRoom(grant) {
+			break
+		}
+		job.Take(grant)
+		started = append(started, job)
 	}
-	rank := func(work float64, since time.Time) float64 {
-		return math.Log2(work+1e-3) - now.Sub(since).Seconds()/patience.Seconds()
+	return started
+}
+
+// Place returns the grant that a job would get if it started now, and the price of each
+// of its bids. The grant has no nodes if none that a bid needs is up.
+func Place(job *Job, jobs []*Job, c Cluster) (*Grant, []plan.Price) {
+	return newView(job, jobs, c).cheapest()
+}
+
+// Take starts a job. Until its driver reports, its work is taken to be as it was bid.
+func (j *Job) Take(g *Grant) {
+	if j.Grant, j.Work = g, make(map[int]float64, len(g.Nodes)); len(g.Nodes) == 0 {
+		return
 	}
-	var queue []entry
-	served, begun := map[string]float64{}, map[string][]*Job{}
-	for i := range jobs {
-		switch j := &jobs[i]; {
-		case j.queued():
-			queue = append(queue, entry{j, rank(j.Work, j.Submitted)})
-		case j.running():
-			served[j.User], begun[j.User] = served[j.User]+j.Work, append(begun[j.User], j)
-		case !j.Started.IsZero():
-			left := math.Exp2(-5 * max(0, now.Sub(j.Ended).Seconds()) / History.Seconds())
-			served[j.User], begun[j.User] = served[j.User]+left*j.Work, append(begun[j.User], j)
+	bid := &j.Tender.Bids[g.Bid]
+	for _, node := range j.Tender.Holders {
+		j.Work[node] = bid.Serving / float64(max(1, len(j.Tender.Holders)-bid.Holders))
+	}
+	for _, node := range g.Nodes {
+		j.Work[node] = (bid.Work - bid.Serving) / float64(len(g.Nodes))
+	}
+}
+
+// Report enters the seconds that a job's tasks still need of each node. Its input's other
+// holders only send rows, and are taken to be as far on as those nodes.
+func (j *Job) Report(work map[int]float64) {
+	var before, after float64
+	for _, node := range j.Grant.Nodes {
+		before, after = before+j.Work[node], after+work[node]
+	}
+	for node, seconds := range j.Work {
+		if _, own := slices.BinarySearch(j.Grant.Nodes, node); !own && before > 0 && after > 0 {
+			work[node] = max(work[node], seconds*min(1, after/before))
 		}
 	}
-	byRank := func(a, b entry) int {
-		if a.rank != b.rank {
-			return cmp.Compare(a.rank, b.rank)
-		}
-		return cmp.Compare(a.ID, b.ID)
-	}
-	slices.SortFunc(queue, byRank)
-	for k := range queue {
-		// Against other users, waiting behind one's own jobs earns nothing, or
-		// else an old burst would shut everyone out.
-		e, since := &queue[k], queue[k].Submitted
-		for _, own := range begun[e.User] {
-			if own.Work*smallRatio > e.Work && own.Started.After(since) {
-				since = own.Started
-			}
-		}
-		served[e.User] += e.Work
-		e.rank = rank(served[e.User], since)
-	}
-	slices.SortFunc(queue, byRank)
-	sorted := make([]*Job, len(queue))
-	for k, e := range queue {
-		sorted[k] = e.Job
-	}
-	return sorted
+	j.Work = work
 }

@@ -11,9 +11,7 @@ import (
 const (
 	// trustSeconds is the age at which a report has lost 63% of its weight to
 	// the cluster's typical load.
-	trustSeconds = 10
-	// leastDoubt is the doubt in a fresh report: load can start at any moment.
-	leastDoubt = 0.15
+	trustSeconds = 30
 	// leastShare keeps one bad reading from making a node look dead.
 	leastShare = 0.02
 )
@@ -30,12 +28,10 @@ type node struct {
 	wire    float64
 	read    float64
 	write   float64
-	doubt   float64 // from leastDoubt to 1
 	spared  bool    // see Spared
 	mirror  float64 // its fraction of a result's second copies
 
-	budget, memory, disk float64   // bytes: all memory, free memory, free disk
-	others               []float64 // seconds left of each other job here
+	budget, disk float64 // bytes of memory, and of free disk
 }
 
 // slots is how many tasks a worker runs at once.
@@ -47,10 +43,7 @@ type cluster struct {
 	nodes []node
 	index map[int]int
 	pools []float64 // processors in each set that several nodes share
-	busy  float64   // the fraction of nodes that have other jobs
-	sizes []int64   // the memory of each other job that runs or waits
 
-	places     []int // by node; see places
 	oneMachine bool
 
 	slowDisks []int // ids
@@ -87,7 +80,7 @@ func withoutSiblings(reports []load.Report) []load.Report {
 
 func newCluster(r Request) *cluster {
 	r.Nodes = withoutSiblings(r.Nodes)
-	c := &cluster{nodes: make([]node, len(r.Nodes)), index: make(map[int]int, len(r.Nodes)), sizes: slices.Clone(r.Queued)}
+	c := &cluster{nodes: make([]node, len(r.Nodes)), index: make(map[int]int, len(r.Nodes))}
 	share := func(of func(*load.Report) float64) func(*load.Report, float64) float64 {
 		typical := median(r.Nodes, of)
 		return func(p *load.Report, trust float64) float64 {
@@ -99,41 +92,22 @@ func newCluster(r Request) *cluster {
 	diskShare := share(func(p *load.Report) float64 { return p.Disk })
 	wireShare := share(func(p *load.Report) float64 { return p.Network })
 
-	ids := make([]int, len(r.Nodes))
-	for i := range r.Nodes {
-		ids[i], c.index[r.Nodes[i].Node] = r.Nodes[i].Node, i
-	}
-	c.places, c.oneMachine = places(ids, r.Admitted, r.Seed), onOneMachine(r.Nodes)
-	for _, job := range r.Admitted {
-		c.sizes = append(c.sizes, job.Memory)
-		for _, id := range job.Nodes {
-			if i, up := c.index[id]; up {
-				c.nodes[i].others = append(c.nodes[i].others, max(job.Seconds, stageSeconds))
-			}
-		}
-	}
+	c.oneMachine = onOneMachine(r.Nodes)
 	for i := range r.Nodes {
 		p, n := &r.Nodes[i], &c.nodes[i]
 		trust := math.Exp(-p.Age / trustSeconds)
 		cpu, disk := cpuShare(p, trust), diskShare(p, trust)
-		n.id, n.cores, n.doubt = p.Node, float64(max(1, p.Cores)), 1-trust*(1-leastDoubt)
+		n.id, n.cores, c.index[p.Node] = p.Node, float64(max(1, p.Cores)), i
 		rates := believedRates(p, c.typical)
 		n.compute, n.handle, n.chore = 1/(rates.Compute*cpu), 1/(rates.Handle*cpu), 1/cpu
 		n.read, n.write = 1/(rates.Read*disk), 1/(rates.Write*disk)
 		n.budget, n.disk = float64(p.MemoryBudget), float64(p.DiskFree)
-		n.memory = max(0, n.budget-trust*float64(p.MemoryUsed))
 		if !c.oneMachine {
 			n.wire = 1 / rates.Wire
-			if len(n.others) == 0 { // or else the traffic is theirs, and counted as queue
+			if p.Tasks == 0 { // or else the traffic is that of jobs, and counted as queue
 				n.wire /= wireShare(p, trust)
 			}
 		}
-		if len(n.others) > 0 {
-			c.busy += 1 / float64(len(r.Nodes))
-		}
-	}
-	if len(r.Queued) > 0 { // whatever is free will be taken
-		c.busy = 1
 	}
 	c.findPools(r.Nodes)
 	c.spare(r)
@@ -153,6 +127,11 @@ func onOneMachine(reports []load.Report) (one bool) {
 		one = len(machines) == 1 && nodes > 1
 	}
 	return one
+}
+
+// SlowDisks returns Choice.SlowDisks as it is for any job that is planned now.
+func SlowDisks(nodes []load.Report, spared []int) []int {
+	return newCluster(Request{Nodes: nodes, Spared: spared}).slowDisks
 }
 
 // findSlowDisks keeps second copies from the nodes that would take them far
@@ -199,20 +178,6 @@ func median[T any](items []T, of func(*T) float64) float64 {
 	slices.Sort(values)
 	return values[len(values)/2]
 }
-
-// crowd is how many times slower the node is for a job of this length, because
-// it shares the node with others for as long as they last. A job's tasks overtake
-// those of much longer ones, each of which then counts only for overtaken.
-func (n *node) crowd(seconds, overtaken float64) float64 {
-	factor := 1.0
-	for _, left := range n.others {
-		factor += min(1, left/seconds, max(overtaken, 2*seconds/left))
-	}
-	return factor
-}
-
-// crowded reports whether jobs must mind each other more than their own speed.
-func (c *cluster) crowded() bool { return len(c.sizes) >= manyJobs }
 
 func (c *cluster) ids(nodes []int) []int {
 	ids := make([]int, len(nodes))

@@ -7,6 +7,14 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
+const (
+	// Doubling the tasks of a transpose must gain this much. The gain is in overlapping
+	// the wire with arithmetic, and is not had where traffic takes the same cores.
+	finerMargin = 0.05
+	// Larger tasks gain nothing, and make recovery and second attempts coarse.
+	usualTaskMemory = 256 << 20
+)
+
 type cutKey struct {
 	way
 	tasks int
@@ -21,7 +29,7 @@ type cut struct {
 
 // cut asks for a method's stages. Tasks get more memory than usual only if the
 // method cannot work otherwise.
-func (s *search) cut(w way, tasks int) cut {
+func (s *Planner) cut(w way, tasks int) cut {
 	key := cutKey{w, tasks}
 	c, known := s.cuts[key]
 	if known {
@@ -36,8 +44,8 @@ func (s *search) cut(w way, tasks int) cut {
 	}
 	usual := min(usualTaskMemory, s.budget/4/s.mostCores)
 	for _, memory := range []float64{usual, max(usual, s.budget/2/s.mostCores), s.budget / 2} {
-		c.shape = flow.Shape{Tasks: tasks, TaskMemory: int64(memory), Seed: s.Seed, Relay: w.relay}
-		if c.stages, c.err = s.Stages(w.method.Name, c.shape); c.err == nil {
+		c.shape = flow.Shape{Tasks: tasks, TaskMemory: int64(memory), Seed: s.request.Seed, Relay: w.relay}
+		if c.stages, c.err = s.request.Stages(w.method.Name, c.shape); c.err == nil {
 			break
 		}
 	}
@@ -47,7 +55,7 @@ func (s *search) cut(w way, tasks int) cut {
 
 // tasksFor returns the power of two nearest to perCore tasks for each core.
 // Rounding lets different widths share a cut.
-func (s *search) tasksFor(nodes []int, perCore float64) int {
+func (s *Planner) tasksFor(nodes []int, perCore float64) int {
 	cores := 0.0
 	for _, i := range nodes {
 		cores += s.nodes[i].cores
@@ -55,10 +63,8 @@ func (s *search) tasksFor(nodes []int, perCore float64) int {
 	return 1 << int(math.Round(math.Log2(cores*perCore)))
 }
 
-// bestCut tries a plan with ever more tasks, for as long as that helps its worst
-// outcome, and judges the best.
-func (s *search) bestCut(w way, plan layoutPlan, fallback cut) candidate {
-	best, least := fallback, math.Inf(1)
+// bestCut prices a plan with ever more tasks, for as long as that helps.
+func (s *Planner) bestCut(w way, plan layoutPlan, fallback cut) (best candidate) {
 	for perCore := 1.0; perCore <= 128; perCore *= 2 {
 		c := s.cut(w, s.tasksFor(plan.nodes, perCore))
 		// Memory or the method, not the number asked for, may set the cut.
@@ -66,12 +72,15 @@ func (s *search) bestCut(w way, plan layoutPlan, fallback cut) candidate {
 			continue
 		}
 		plan.stages = c.stages
-		seconds := s.price(&plan, outlook{hogs: true, slowWire: true}).Seconds
-		if seconds > least || w.method.AllToAll && seconds > least*(1-finerMargin) {
+		next := s.price(plan)
+		if best.stages != nil && (next.Seconds > best.Seconds || w.method.AllToAll && next.Seconds > best.Seconds*(1-finerMargin)) {
 			break
 		}
-		best, least = c, seconds
+		best = candidate{priced: next, shape: c.shape}
 	}
-	plan.stages = best.stages
-	return candidate{judged: s.judge(plan), shape: best.shape}
+	if best.stages == nil {
+		plan.stages = fallback.stages
+		best = candidate{priced: s.price(plan), shape: fallback.shape}
+	}
+	return best
 }

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
@@ -57,9 +56,9 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 	var covered, strangers, senders, move, work float64
 	for _, i := range nodes {
 		n := &p.nodes[i]
-		p.busyCore[i] = (arithmetic*n.compute + (2*scattered+load.DiskPass*read+2*(float64(st.SentCopies())+load.DiskPass*store))*n.handle) / p.cores[i] * p.slowCore[i]
-		p.busyDisk[i] = (read*n.read + 2*store*n.write) * p.slowCore[i]
-		p.alone[i] = greater(greater(p.busyCore[i], p.busyDisk[i]), (scattered+float64(st.SentCopies()))*n.wire*p.slowWire[i]) + 1e-9
+		p.busyCore[i] = (arithmetic*n.compute + (2*scattered+load.DiskPass*read+2*(float64(st.SentCopies())+load.DiskPass*store))*n.handle) / p.cores[i]
+		p.busyDisk[i] = (read*n.read + 2*store*n.write)
+		p.alone[i] = greater(greater(p.busyCore[i], p.busyDisk[i]), (scattered+float64(st.SentCopies()))*n.wire) + 1e-9
 		if covered += home[i]; home[i] <= nothing || st.Relay {
 			strangers++
 		}
@@ -75,7 +74,7 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 	total := 0.0
 	for _, i := range nodes {
 		n := &p.nodes[i]
-		moving := homeBytes * n.wire * p.slowWire[i]
+		moving := homeBytes * n.wire
 		switch {
 		case plan.dealt:
 			p.alone[i] = 1
@@ -83,7 +82,7 @@ func (p *pricer) divide(plan *layoutPlan, s int) (workers int, advice schedule.A
 			p.alone[i] = greater(p.alone[i]+2*homeBytes*n.handle/p.cores[i], moving*greater(1, strangers/greater(1, senders)))
 		default: // its own second copies share its link with what it sends
 			asking := strangers / greater(1, senders) * moving / (moving + p.alone[i])
-			mirroring := float64(st.SentCopies()) * n.wire * p.slowWire[i] * (1 + asking)
+			mirroring := float64(st.SentCopies()) * n.wire * (1 + asking)
 			p.alone[i] = greater(p.alone[i], greater(mirroring, moving*(1-covered)))
 		}
 		total += 1 / p.alone[i]
@@ -116,23 +115,12 @@ func (p *pricer) slowServers(plan *layoutPlan, s int, nodes []int, homeBytes, sp
 		if e >= 0 && !streams(plan.stages, e) {
 			bytes += (p.keepers[e][i] - share) * float64(st.FetchBytes)
 		}
-		serving := bytes * speed * n.handle * p.slowCore[i] / p.cores[i]
-		reading := far * plan.input.supply[i] * speed * n.read * p.slowCore[i]
+		serving := bytes * speed * n.handle / p.cores[i]
+		reading := far * plan.input.supply[i] * speed * n.read
 		p.alone[i] = greater(p.alone[i], greater(p.busyCore[i]/greater(leastKept, 1-serving), p.busyDisk[i]/greater(leastKept, 1-reading)))
 		slowed += 1 / p.alone[i]
 	}
 	return slowed
-}
-
-// apart returns the nodes of order that hold none of the input, or nil unless
-// it may pay to compute on those alone. A holder that computes sends second
-// copies of its results over the link that all the others wait for.
-func apart(order []int, input *layout, stages []flow.Stage) []int {
-	readsAndStores := func(st flow.Stage) bool { return !st.AtData && st.ReadBytes > 0 && st.SentCopies() > 0 }
-	if 2*len(input.holders) > len(order) || !slices.ContainsFunc(stages, readsAndStores) {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(order), func(i int) bool { return input.held[i] > 0 })
 }
 
 // settle gives each node the tasks whose data it has, and counts those nodes.

@@ -1,40 +1,55 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 )
 
-func (s *search) explain(choice Choice, input *layout, refused []api.Refusal) api.Explanation {
+// Price is what a bid comes to beside the other jobs, in seconds.
+type Price struct {
+	// Wait is the work that is due earlier on its nodes.
+	Wait float64 `json:"wait"`
+	// Total adds its own time, and the delay that it causes to others. The least wins.
+	Total float64 `json:"total"`
+}
+
+// Explain shows a choice beside the other plans. It takes a price for each of Tender's bids.
+func (s *Planner) Explain(choice Choice, prices []Price) api.Explanation {
 	e := api.Explanation{
-		Method: choice.Method, Placement: choice.Placement, SecondCopy: SecondCopy(choice.Shape), Nodes: len(choice.Nodes),
-		PredictedSeconds: choice.Seconds, Refused: refused,
-		InputBytes: int64(input.bytes), Holders: len(input.holders), ClusterNodes: len(s.nodes), Rates: s.typical,
+		Method: choice.Method, Placement: choice.Placement, SecondCopy: SecondCopy(choice.Shape), Nodes: len(choice.Nodes), Refused: s.refused,
+		InputBytes: int64(s.input.bytes), Holders: len(s.input.holders), ClusterNodes: len(s.nodes), Rates: s.typical,
 	}
 	for _, st := range choice.Stages {
 		e.Stages = append(e.Stages, st.PlanStage)
 	}
-	// Of the other way to make the second copy, the best plan is enough to show.
-	other := func(c candidate) bool { return c.shape.Twice != choice.Shape.Twice }
-	bestOther := slices.IndexFunc(s.found, other)
+	plans := make([]api.Plan, len(s.found))
 	for k := range s.found {
-		c := &s.found[k]
-		if other(*c) && k != bestOther {
-			continue
+		c, p := &s.found[k], &plans[k]
+		*p = api.Plan{
+			Method: c.method.Name, Placement: c.placement, SecondCopy: SecondCopy(c.shape), Nodes: len(c.nodes), Cost: c.Cost,
+			Apart: c.placement == Spread && s.holding(c.nodes) == 0, Price: prices[k].Total, MoveSeconds: c.move.Seconds,
 		}
-		p := api.Plan{
-			Method: c.method, Placement: c.placement, SecondCopy: SecondCopy(c.shape), Nodes: len(c.nodes), Cost: c.Cost,
-			WorstSeconds: jobSeconds + c.worst + c.move.worst, MoveSeconds: c.move.Seconds, Chosen: k == 0,
-		}
-		p.Apart = c.placement == Spread && !slices.ContainsFunc(c.nodes, func(i int) bool { return input.held[i] > 0 })
 		p.Add(c.move.Cost)
-		p.Seconds += jobSeconds
-		for _, st := range c.priced.stages {
+		p.Add(Cost{Seconds: jobSeconds + prices[k].Wait, Queue: prices[k].Wait})
+		for _, st := range c.stages {
 			p.Tasks += st.Tasks
 		}
-		e.Plans = append(e.Plans, p)
 	}
-	e.Why = api.Why(e.Plans, s.Uses)
+	slices.SortStableFunc(plans, func(a, b api.Plan) int { return cmp.Compare(a.Price, b.Price) })
+	// The winner's kind of plan is shown at every width, and the others at their best.
+	for _, p := range plans {
+		shown := func(q api.Plan) bool { return sameKind(p, q) && (p.Nodes == q.Nodes || !sameKind(p, plans[0])) }
+		if !slices.ContainsFunc(e.Plans, shown) {
+			e.Plans = append(e.Plans, p)
+		}
+	}
+	e.Plans[0].Chosen, e.PredictedSeconds = true, choice.Seconds+plans[0].Queue
+	e.Why = api.Why(e.Plans, s.request.Uses)
 	return e
+}
+
+func sameKind(p, q api.Plan) bool {
+	return p.Method == q.Method && p.Placement == q.Placement && p.SecondCopy == q.SecondCopy && p.Apart == q.Apart
 }

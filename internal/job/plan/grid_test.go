@@ -51,22 +51,17 @@ func grid(n int, sizes ...int) (cases []gridCase) {
 	return cases
 }
 
-// run simulates the planner's own choice, revised from the truth between
-// stages, and the best of the forced plans, each planned from the truth.
+// run simulates the planner's own choice,
+// and the best of the forced plans, each planned from the truth.
 func (g gridCase) run(t *testing.T) (c Choice, took, bestForced float64) {
 	r, truth := g.job.on(g.seen, g.method), g.job.on(g.truth, g.method)
 	c = choose(t, r)
-	took = simulate(c, r.Pieces, g.truth, func(c Choice, kept []map[int]int64) Choice {
-		c, err := Revise(truth, c, kept)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return c
-	})
+	c.SlowDisks = SlowDisks(g.truth, nil) // as the admitter tells a running job
+	took = simulate(c, r.Pieces, g.truth)
 	truth.Placement = Stay
-	bestForced = simulate(choose(t, truth), r.Pieces, g.truth, nil)
+	bestForced = simulate(choose(t, truth), r.Pieces, g.truth)
 	for truth.Placement, truth.Width = Spread, len(g.truth); truth.Width >= len(g.truth)/4; truth.Width /= 2 {
-		bestForced = min(bestForced, simulate(choose(t, truth), r.Pieces, g.truth, nil))
+		bestForced = min(bestForced, simulate(choose(t, truth), r.Pieces, g.truth))
 	}
 	return c, took, bestForced
 }

@@ -1,7 +1,7 @@
-// Package plan is the cost model. It prices the ways to run a job in seconds,
-// and takes the one whose worst plausible outcome is best.
+// Package plan is the cost model. It prices the ways to run a job, in seconds, on
+// nodes that have no other job. Package admit adds the queue, and picks one.
 //
-// It does no I/O and reads no clock: the same request gives the same plan.
+// It does no I/O and reads no clock: the same request gives the same prices.
 package plan
 
 import (
@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 )
 
-// The placements. Auto, or nothing, leaves a choice to Choose.
+// The placements. Auto, or nothing, leaves a choice to the prices.
 const (
 	Auto = "auto"
 
@@ -29,19 +29,10 @@ type Piece struct {
 	Nodes [2]int // of the first and second copy; a node with no report is down
 }
 
-// Admitted is another job that is running or about to.
-type Admitted struct {
-	Nodes   []int
-	Seconds float64 // that it is predicted still to take
-	Memory  int64   // of its Choice, which unlike its work hardly depends on its width
-}
-
 // Request is all that the planner knows.
 type Request struct {
-	Nodes    []load.Report // one for every node that is up
-	Admitted []Admitted
-	Queued   []int64 // the Memory of each other job that waits for its turn
-	Pieces   []Piece
+	Nodes  []load.Report // one for every node that is up
+	Pieces []Piece
 	// Spared lists the nodes to keep off. See the function of that name.
 	Spared []int
 	// Uses counts recent jobs on the input. As many again are expected, and
@@ -56,15 +47,10 @@ type Request struct {
 	Width             int
 	SecondCopy        string // Sent or Computed, to force that
 
-	// InStage tells Revise that the stage has begun. It then only falls back to the
-	// holders, and only from nodes that are hogged.
-	InStage bool
-
-	// Seed becomes Shape.Seed, and sends jobs that are planned from the same
-	// picture of a busy cluster to different nodes.
+	// Seed becomes Shape.Seed.
 	Seed uint64
 	// Stages cuts the job up, or says why the method cannot do it. It must add
-	// Shape.Stored itself. Revise does not call it.
+	// Shape.Stored itself.
 	Stages func(method string, shape flow.Shape) ([]flow.Stage, error)
 }
 
@@ -74,15 +60,14 @@ type Cost = api.Cost
 // Stage is a stage of the program with what is expected of it.
 type Stage struct {
 	api.PlanStage
-	// Advice is for the scheduler. Revise keeps it up to date.
+	// Advice is for the scheduler.
 	Advice schedule.Advice `json:"advice"`
 }
 
 // Choice is a plan to carry out.
 //
-// For Rebalance the caller first spreads the input evenly, for good, and then
-// calls Choose again with the new pieces and this Method. If the move fails or
-// runs far past MoveSeconds, it can do the same with the old pieces and no Uses.
+// For Rebalance the caller first spreads the input evenly, for good, and then plans
+// again with the new pieces and this Method.
 type Choice struct {
 	Method    string     `json:"method"`
 	Placement string     `json:"placement"`
@@ -100,11 +85,9 @@ type Choice struct {
 	Seconds     float64 `json:"seconds"` // from submission to commit, with any move
 	MoveSeconds float64 `json:"move_seconds,omitempty"`
 
-	// Work, in node-seconds, and the Memory and Disk to reserve are totals over
-	// the cluster.
-	Work   float64 `json:"work"`
-	Memory int64   `json:"memory"`
-	Disk   int64   `json:"disk"`
+	// Memory is what the job holds on each of its nodes, and Disk what it writes on all.
+	Memory int64 `json:"memory"`
+	Disk   int64 `json:"disk"`
 }
 
 // Speed returns how quick a node is expected to be, where the mean of the job's nodes is 1.

@@ -38,7 +38,7 @@ func TestEachPlacementWins(t *testing.T) {
 		"packed, wide and popular":   {popular, Rebalance},
 		"packed, wide and used once": {once, Spread},
 	} {
-		if got, e, _ := Choose(c.request); got.Placement != c.want {
+		if got, e, _ := best(c.request); got.Placement != c.want {
 			t.Errorf("%s: want %s, got\n%s", name, c.want, e.Text())
 		}
 	}
@@ -108,63 +108,8 @@ func TestNodesOnOneMachineShareItsCores(t *testing.T) {
 
 func TestSpillIsPricedAndReserved(t *testing.T) {
 	c := choose(t, job{33, 2, 8, false, even}.on(machines(8), ""))
-	if spill := c.Stages[2].Predicted.SpillBytes; c.Method != Transpose || spill < 32<<30 || c.Disk < 128<<30+spill || c.Memory < 144<<30 {
+	if spill := c.Stages[2].Predicted.SpillBytes; c.Method != Transpose || spill < 32<<30 || c.Disk < 128<<30+spill || c.Memory < 18<<30 {
 		t.Errorf("%s spills %d and reserves %d of disk and %d of memory", c.Method, spill, c.Disk, c.Memory)
-	}
-}
-
-func TestRevise(t *testing.T) {
-	r := job{28, 8, 150, true, paired}.on(machines(32), Blocks)
-	c := choose(t, r)
-	if c.Placement != Spread {
-		t.Fatalf("chose %s", c.Placement)
-	}
-	revise := func(kept []map[int]int64) Choice {
-		got, err := Revise(r, c, kept)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return got
-	}
-	if got := revise(nil); !slices.Equal(got.Nodes, c.Nodes) {
-		t.Errorf("with nothing new, %v became %v", c.Nodes, got.Nodes)
-	}
-	for i := range r.Nodes {
-		r.Nodes[i].Rates.Wire /= 10
-	}
-	if got := revise(nil); got.Placement != Stay || len(got.Nodes) != 6 {
-		t.Errorf("on a slow wire the move goes on: %s on %v", got.Placement, got.Nodes)
-	}
-	got := revise([]map[int]int64{{0: 1 << 20}, {1: 1 << 20}})
-	if advice := got.Stages[2].Advice; got.Placement != Stay || advice.Move < 9*c.Stages[2].Advice.Move {
-		t.Errorf("before the last stage, on a slow wire: %s on %v, %+v", got.Placement, got.Nodes, advice)
-	}
-	r.Nodes = machines(32)[1:]
-	if got := revise(nil); slices.Contains(got.Nodes, 0) {
-		t.Errorf("a node that is down is kept: %v", got.Nodes)
-	}
-}
-
-func TestInMidStageOnlyAClearLossEndsAMove(t *testing.T) {
-	r := job{28, 8, 150, true, paired}.on(machines(16), Blocks)
-	c := choose(t, r)
-	r.InStage = true
-	for share, want := range map[float64]int{1: len(c.Nodes), 0.3: len(c.Nodes), 0.02: 6} {
-		for i := 6; i < len(r.Nodes); i++ {
-			r.Nodes[i].CPU = share
-		}
-		if got, err := Revise(r, c, []map[int]int64{{0: 1 << 20}, {1: 1 << 20}}); err != nil || len(got.Nodes) != want {
-			t.Errorf("with a share of %v for the others: %v, %v", share, got.Nodes, err)
-		}
-	}
-}
-
-func TestInMidStageAJobWhoseNodesAreAllOutOfReachKeepsThem(t *testing.T) {
-	r := job{28, 8, 150, true, paired}.on(machines(16), Blocks)
-	c := choose(t, r)
-	c.Nodes, r.Nodes, r.InStage = []int{15}, r.Nodes[:6], true
-	if got, err := Revise(r, c, nil); err != nil || got.Placement != Spread || !slices.Equal(got.Nodes, c.Nodes) {
-		t.Errorf("got %s on %v, %v", got.Placement, got.Nodes, err)
 	}
 }
 
@@ -181,7 +126,7 @@ func TestBadRequests(t *testing.T) {
 	} {
 		r := packedJob.on(machines(8), "")
 		spoil(&r)
-		_, _, err := Choose(r)
+		_, _, err := best(r)
 		if !errors.Is(err, errs.Invalid) && !errors.Is(err, errs.Unavailable) || !strings.Contains(err.Error(), want) {
 			t.Errorf("want %q, got %v", want, err)
 		}
@@ -189,7 +134,9 @@ func TestBadRequests(t *testing.T) {
 }
 
 func TestExplanation(t *testing.T) {
-	_, e, err := Choose(job{33, 2, 8, false, paired}.on(machines(75), Auto))
+	r := job{33, 2, 8, false, paired}.on(machines(75), Auto)
+	r.Uses = 1
+	_, e, err := best(r)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -221,7 +168,7 @@ func TestAnyPictureGivesAUsablePlan(t *testing.T) {
 		r := j.on(nodes, "")
 		r.Nodes = nodes[1:]
 		r.Placement = rapid.SampledFrom([]string{Auto, Stay, Spread, Rebalance, Naive}).Draw(t, "placement")
-		c, e, err := Choose(r)
+		c, e, err := best(r)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -231,11 +178,8 @@ func TestAnyPictureGivesAUsablePlan(t *testing.T) {
 		if r.Placement != Auto && c.Placement != r.Placement {
 			t.Fatalf("forced %s, got %s", r.Placement, c.Placement)
 		}
-		if again, _, _ := Choose(r); !reflect.DeepEqual(c, again) {
+		if again, _, _ := best(r); !reflect.DeepEqual(c, again) {
 			t.Fatal("the same request gave two plans")
-		}
-		if c, err = Revise(r, c, []map[int]int64{{0: 5, 1: 5}}); err != nil || len(c.Nodes) == 0 || c.Nodes[0] == 0 {
-			t.Fatalf("revised to %v: %v", c.Nodes, err)
 		}
 	})
 }
@@ -245,18 +189,9 @@ func BenchmarkChoose(b *testing.B) {
 		"2^26": {26, 2, 8, false, even}, "2^30": evenJob, "2^30packed": packedJob, "2^32": {32, 2, 8, false, even},
 	} {
 		r := j.on(machines(1000), "")
-		r.Admitted = []Admitted{{Nodes: []int{1, 2, 3}, Seconds: 1}}
 		for i := range r.Nodes {
 			r.Nodes[i].Stages = map[string]float64{"gather": 1, "columns": 1, "rows": 1, "back": 1, "decimate": 1, "edge": 1, "blocks": 1}
 		}
-		b.Run(name+"/revise", func(b *testing.B) {
-			c := choose(b, r)
-			for b.Loop() {
-				if _, err := Revise(r, c, nil); err != nil {
-					b.Fatal(err)
-				}
-			}
-		})
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				choose(b, r)

@@ -48,8 +48,8 @@ type sim struct {
 }
 
 // simulate returns how long a choice takes on nodes, which may not be as the
-// planner saw them. revise, if set, is called between stages.
-func simulate(c Choice, pieces []Piece, nodes []load.Report, revise func(Choice, []map[int]int64) Choice) float64 {
+// planner saw them.
+func simulate(c Choice, pieces []Piece, nodes []load.Report) float64 {
 	s := &sim{nodes: nodes, pieces: pieces, choice: c, turns: make([]int, len(nodes)), queues: make([][]demand, resources*len(nodes))}
 	stages := make([]flow.Stage, len(c.Stages))
 	for k := range stages {
@@ -63,17 +63,9 @@ func simulate(c Choice, pieces []Piece, nodes []load.Report, revise func(Choice,
 	for _, n := range nodes {
 		s.schedule.Join(schedule.Worker{Node: n.Node, Cores: n.Cores, Slots: schedule.Slots(n.Cores), Speed: 1}, nil)
 	}
-	var kept []map[int]int64
-	for k, st := range c.Stages {
-		if k > 0 && revise != nil {
-			s.choice = revise(s.choice, kept)
-		}
-		s.schedule.Choose(s.choice.Nodes)
+	s.schedule.Choose(c.Nodes)
+	for k := range c.Stages {
 		s.stage(k)
-		kept = append(kept, map[int]int64{})
-		for index := range st.Tasks {
-			kept[k][s.schedule.Holder(flow.Task{Stage: k, Index: index})] += st.KeepBytes / int64(st.Tasks)
-		}
 	}
 	return s.now + jobSeconds
 }

@@ -24,12 +24,12 @@ func TestOneSlowNodeCostsLittleInSimulation(t *testing.T) {
 			r := job{log2, 2, 8, false, even}.on(quiet, method)
 			r.SecondCopy = Computed
 			c := choose(t, r)
-			usual := simulate(c, r.Pieces, quiet, nil)
+			usual := simulate(c, r.Pieces, quiet)
 			var ratios []float64
 			for _, slow := range [][2]float64{{1.0 / 3, 1}, {1, 0.025}, {1, 0.01}} {
 				nodes := slices.Clone(quiet)
 				nodes[5].CPU, nodes[5].Disk = slow[0], slow[1]
-				ratios = append(ratios, simulate(c, r.Pieces, nodes, nil)/usual)
+				ratios = append(ratios, simulate(c, r.Pieces, nodes)/usual)
 			}
 			t.Logf("2^%d %s %d tasks: %.2f s, %.2f", log2, method, c.Shape.Tasks, usual, ratios)
 			if slices.Max(ratios) > 1.5 {

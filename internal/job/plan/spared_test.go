@@ -6,16 +6,15 @@ import (
 )
 
 func TestJobsKeepOffTheCatalogOfALargeCluster(t *testing.T) {
-	seats := first(6)
+	seats := []int{0, 1, 2, 3, 4, 5}
 	if got := Spared(seats, 75, 2); got != nil {
 		t.Errorf("75 nodes spare %v", got)
 	}
 	r := job{33, 2, 8, false, even}.on(rentedMachines(200), "")
 	r.Spared = Spared(seats, 200, 2)
 	c := choose(t, r)
-	revised, err := Revise(r, c, nil)
-	if err != nil || len(c.Nodes) < 128 || c.Nodes[0] < 6 || revised.Nodes[0] < 6 || !slices.Equal(c.SlowDisks, seats) {
-		t.Errorf("the job has %v, then %v (%v), and sends no copies to %v", c.Nodes, revised.Nodes, err, c.SlowDisks)
+	if len(c.Nodes) < 128 || c.Nodes[0] < 6 || !slices.Equal(c.SlowDisks, seats) {
+		t.Errorf("the job has %v, and sends no copies to %v", c.Nodes, c.SlowDisks)
 	}
 	if r.Width = 200; len(choose(t, r).Nodes) != 200 {
 		t.Error("a forced width is not kept")

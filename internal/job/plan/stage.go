@@ -21,7 +21,7 @@ type traffic struct {
 	mirrored, computed     float64
 	tiles, requests, files float64
 	from                   []float64 // by node: its fraction of the tiles that are fetched
-	sources                int
+	sources, workers       int
 	// streamed says that its tiles come from neighbours along the signal.
 	streamed bool
 }
@@ -34,13 +34,26 @@ func (t *traffic) ownRead(i int, share float64) float64 {
 	return t.read * (t.whole*lesser(share, t.input.held[i]) + (1-t.whole)*share*t.input.held[i])
 }
 
+// peers is how many nodes one asks for rows or tiles, or is asked by.
+func (t *traffic) peers(i int, share float64) (peers float64) {
+	pieces, workers := float64(t.input.pieces)*t.farRead/t.input.bytes, float64(t.workers)
+	peers = lesser(share*pieces, float64(len(t.input.holders))) + lesser(t.input.supply[i]*pieces, workers)
+	if t.fetch > t.read && share > nothing {
+		peers += float64(t.sources)
+	}
+	if t.fetch > t.read && t.from[i] > nothing && !t.streamed {
+		peers += workers
+	}
+	return peers
+}
+
 func (p *pricer) traffic(plan *layoutPlan, s, workers int) traffic {
 	st, in := &plan.stages[s], plan.input
 	store := float64(st.StoreBytes)
 	t := traffic{
 		Stage: st, input: in, tasks: float64(max(1, st.Tasks)), arithmetic: p.arithmetic(st),
 		fetch: float64(st.FetchBytes), read: float64(st.ReadBytes), whole: in.whole(st, workers),
-		mirrored: float64(st.SentCopies()), computed: 2*store - float64(st.SentCopies()), from: p.share,
+		mirrored: float64(st.SentCopies()), computed: 2*store - float64(st.SentCopies()), from: p.share, workers: workers,
 	}
 	if workers < 2 {
 		t.mirrored = store // twins on one node are copied all the same
@@ -81,7 +94,7 @@ type burden struct {
 	sent, spill float64 // bytes
 }
 
-// burden also enters what the node keeps, in memory and on disk.
+// burden also enters what the node keeps, in memory and on disk, and how many others it has met.
 func (p *pricer) burden(stages []flow.Stage, s int, t *traffic, i int) (b burden) {
 	n, share := &p.nodes[i], p.share[i]
 	near := share * t.from[i]
@@ -98,7 +111,7 @@ func (p *pricer) burden(stages []flow.Stage, s int, t *traffic, i int) (b burden
 	// Running tasks push out the oldest tiles, of whichever stage. Once a stream's
 	// window is too large for the room, all of it passes through the disk.
 	kept := heldFraction(stages, s, share, n.slots()) * float64(t.KeepBytes)
-	room := greater(0, n.memory-lesser(lesser(share*t.tasks, n.slots())*float64(t.Memory), n.budget/2))
+	room := greater(0, n.budget-lesser(lesser(share*t.tasks, n.slots())*float64(t.Memory), n.budget/2))
 	b.spill = greater(0, p.held[i]+kept-room)
 	p.held[i] += kept - b.spill
 	if p.diskUsed[i] += written + b.spill; b.spill > 0 {
@@ -106,19 +119,20 @@ func (p *pricer) burden(stages []flow.Stage, s int, t *traffic, i int) (b burden
 	}
 
 	handled := received + load.DiskPass*(nearRead+written) + (asked+answered)*t.requests*load.RequestPass + (share+t.from[i])*t.tiles*tilePass
-	b.own = (share*t.arithmetic*n.compute + handled*n.handle + share*t.tasks*taskSeconds*n.chore) * p.slowCore[i]
-	b.core = b.own + (b.sent+load.DiskPass*(sentRead+2*b.spill))*n.handle*p.slowCore[i]
-	b.disk = ((nearRead+sentRead+b.spill)*n.read + (written+b.spill)*n.write + (share+n.mirror)*t.files*fileSeconds) * p.slowCore[i]
-	b.net = (greater(received, b.sent) + greater(asked, answered)*t.requests*requestBytes) * n.wire * p.slowWire[i]
-	if p.oneWay && 8*received < b.sent {
-		b.net /= 2
+	if peers := t.peers(i, share); peers > p.met[i] {
+		handled += (peers - p.met[i]) * greater(0, 1-familiar/float64(len(p.nodes))) * meetingBytes
+		p.met[i] = peers
 	}
+	b.own = (share*t.arithmetic*n.compute + handled*n.handle + share*t.tasks*taskSeconds*n.chore)
+	b.core = b.own + (b.sent+load.DiskPass*(sentRead+2*b.spill))*n.handle
+	b.disk = ((nearRead+sentRead+b.spill)*n.read + (written+b.spill)*n.write + (share+n.mirror)*t.files*fileSeconds)
+	b.net = (greater(received, b.sent) + greater(asked, answered)*t.requests*requestBytes) * n.wire
 	return b
 }
 
 // stage prices one stage as its slowest node's scarcest resource, plus what
 // cannot be overlapped with that.
-func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
+func (p *pricer) stage(plan *layoutPlan, s int) (out Stage) {
 	out = Stage{PlanStage: api.PlanStage{Stage: plan.stages[s]}}
 	out.Nodes, out.Advice = p.divide(plan, s)
 	t, workers := p.traffic(plan, s, out.Nodes), float64(out.Nodes)
@@ -142,7 +156,7 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 			slowestTask, meanTask = greater(slowestTask, task), meanTask+task/workers
 		}
 		c.CPU, c.Disk, c.Network = greater(c.CPU, cpu), greater(c.Disk, b.disk), greater(c.Network, b.net)
-		wire, spilled, work = wire+b.sent, spilled+b.spill, work+most/p.slowCore[i]
+		wire, spilled, p.work[i] = wire+b.sent, spilled+b.spill, p.work[i]+most
 		p.keepers[s][i] = p.share[i]
 	}
 	for pool, core := range p.poolLoad {
@@ -161,5 +175,5 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage, work float64) {
 		c.Seconds += syncSeconds
 	}
 	c.WireBytes, c.SpillBytes = int64(wire), int64(spilled)
-	return out, work
+	return out
 }

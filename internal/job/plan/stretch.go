@@ -42,7 +42,7 @@ func overlap(before, after *Stage) float64 {
 }
 
 // shares returns the part that each of a plan's nodes should take of its longest stage
-// that is dealt in stretches, or nil if there is none.
+// that is dealt in stretches, or nil if there is none. The plan must be the last one priced.
 func (p *pricer) shares(plan *layoutPlan) map[int]float32 {
 	longest := -1
 	for s, st := range plan.stages {
@@ -53,7 +53,6 @@ func (p *pricer) shares(plan *layoutPlan) map[int]float32 {
 	if longest < 0 {
 		return nil
 	}
-	p.price(plan, outlook{})
 	shares := map[int]float32{}
 	for _, i := range plan.nodes {
 		if share := p.keepers[longest][i]; share > nothing {

@@ -14,26 +14,6 @@ const (
 	Computed = api.Computed // by a twin of each storing task, on another node
 )
 
-const (
-	// twiceMargin is what computing the second copy must gain. Twins that end up on
-	// one node are copied after all.
-	twiceMargin = 0.05
-	// sentMargin is what sending it must gain on a crowded cluster. The copies then go
-	// to other jobs' nodes, and each job waits for the rest.
-	sentMargin = 0.1
-)
-
-// copyMargin returns the factor on the score of a way to make the second copy.
-func (c *cluster) copyMargin(w way) float64 {
-	switch {
-	case !w.twice:
-		return 1
-	case c.crowded():
-		return 1 / (1 + sentMargin)
-	}
-	return 1 + twiceMargin
-}
-
 // way is a method, whether it computes the second copy, and whether it relays its input.
 type way struct {
 	method       *method.Method
@@ -49,14 +29,14 @@ func SecondCopy(shape flow.Shape) string {
 }
 
 // copyings lists the values of Shape.Twice that are worth pricing.
-func (s *search) copyings(stages []flow.Stage) []bool {
-	if s.SecondCopy == Sent || s.SecondCopy == Computed {
-		return []bool{s.SecondCopy == Computed}
+func (s *Planner) copyings(stages []flow.Stage) []bool {
+	if s.request.SecondCopy == Sent || s.request.SecondCopy == Computed {
+		return []bool{s.request.SecondCopy == Computed}
 	}
 	// On one machine there is no wire to spare. Twins would also hide that, since
 	// the price of a socket is not learnt from jobs that use none.
 	last := stages[len(stages)-1]
-	if s.Placement == Naive || s.oneMachine || !last.Along && last.StoreBytes <= last.ReadBytes+last.FetchBytes || !s.roundAlike() {
+	if s.request.Placement == Naive || s.oneMachine || !last.Along && last.StoreBytes <= last.ReadBytes+last.FetchBytes || !s.roundAlike() {
 		return []bool{false}
 	}
 	return []bool{false, true}
@@ -64,18 +44,18 @@ func (s *search) copyings(stages []flow.Stage) []bool {
 
 // roundAlike reports whether nine nodes in ten have the same kernels. Different ones
 // make different bytes, so a job with twins leaves the rest out.
-func (s *search) roundAlike() bool {
+func (s *Planner) roundAlike() bool {
 	counts, most := map[string]int{}, 0
-	for i := range s.Nodes {
-		counts[s.Nodes[i].Kernels]++
-		most = max(most, counts[s.Nodes[i].Kernels])
+	for i := range s.request.Nodes {
+		counts[s.request.Nodes[i].Kernels]++
+		most = max(most, counts[s.request.Nodes[i].Kernels])
 	}
-	return 10*most >= 9*len(s.Nodes)
+	return 10*most >= 9*len(s.request.Nodes)
 }
 
 // alike returns the commonest kernels of some nodes, and the ids of those not known to have others.
-func (s *search) alike(ids []int) (kernels string, _ []int) {
-	of := func(id int) string { return s.Nodes[s.index[id]].Kernels }
+func (s *Planner) alike(ids []int) (kernels string, _ []int) {
+	of := func(id int) string { return s.request.Nodes[s.index[id]].Kernels }
 	counts := map[string]int{}
 	for _, id := range ids {
 		if k := of(id); k != "" {

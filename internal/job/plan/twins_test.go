@@ -28,7 +28,7 @@ func TestTheSecondCopyIsComputedOnlyWhereThatPays(t *testing.T) {
 				nodes[i].Kernels = "older"
 			}
 		}
-		_, e, err := Choose(c.job.on(nodes, Blocks))
+		_, e, err := best(c.job.on(nodes, Blocks))
 		if err != nil || e.SecondCopy != c.want {
 			t.Errorf("%s: want %s, got %v\n%s", name, c.want, err, e.Text())
 		}

@@ -1,10 +1,13 @@
 package plan
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
@@ -86,9 +89,28 @@ func (j job) on(nodes []load.Report, method string) Request {
 	return r
 }
 
+// best returns the quickest plan on an idle cluster, on the nodes that it was priced on.
+func best(r Request) (Choice, api.Explanation, error) {
+	s, err := New(r)
+	if err != nil {
+		return Choice{}, api.Explanation{}, err
+	}
+	tender, err := s.Tender(context.Background())
+	if err != nil {
+		return Choice{}, api.Explanation{}, err
+	}
+	var prices []Price
+	for _, b := range tender.Bids {
+		prices = append(prices, Price{Total: b.Seconds})
+	}
+	bid := slices.Index(prices, Price{Total: tender.Length()})
+	c, err := s.Fit(tender, bid, s.ids(s.found[bid].nodes))
+	return c, s.Explain(c, prices), err
+}
+
 func choose(t testing.TB, r Request) Choice {
 	t.Helper()
-	c, _, err := Choose(r)
+	c, _, err := best(r)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -17,29 +15,35 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
-	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
 // retryPause spaces the tries at something that was unavailable.
 const retryPause = 200 * time.Millisecond
 
-// admitter is the one node that starts jobs and sees that each has a driver. It
-// keeps nothing that its successor needs.
+// admitter is the one node that starts jobs, picks their nodes, and sees that each has a
+// driver. It keeps nothing that its successor needs.
 type admitter struct {
 	*Service
-	fence catalog.Cond
-	// records caches the decoded queue, and known the jobs that have a supervisor.
-	records map[string]*record
-	known   map[string]time.Time // when each was started
-	ended   []admit.Job
-	// promised has the jobs that were told to start, and are not yet in the catalog.
-	promised map[string]admit.Job
+	fence  catalog.Cond
+	nudged chan struct{} // has room for one
 
-	// The rest is used by other goroutines.
-	offers chan offer
-	view   atomic.Pointer[queueView]
-	// waiting has a channel for each queued job's ID, closed when it is no longer queued.
-	waiting sync.Map
+	mu struct {
+		sync.Mutex
+		jobs map[string]*entry
+		// slowDisks is plan.SlowDisks, as it was when surveyed.
+		slowDisks []int
+		surveyed  time.Time
+	}
+}
+
+// entry is an unfinished job.
+type entry struct {
+	*admit.Job
+	record *record   // nil from its offer until the catalog shows it
+	heard  time.Time // when it was last offered, started or reported on
+	// leaves is open while the catalog shows it as queued.
+	leaves     chan struct{}
+	supervised bool
 }
 
 func (s *Service) admit(ctx context.Context, fence catalog.Cond) {
@@ -47,6 +51,7 @@ func (s *Service) admit(ctx context.Context, fence catalog.Cond) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
+	tasks.Go(func() { s.Picture.Gather(ctx, s.up) })
 	queue, err := s.Catalog.Follow(ctx, activePrefix)
 	for ; err != nil; queue, err = s.Catalog.Follow(ctx, activePrefix) {
 		if !sleep.For(ctx, retryPause) {
@@ -54,27 +59,17 @@ func (s *Service) admit(ctx context.Context, fence catalog.Cond) {
 		}
 	}
 	tasks.Go(func() { s.pruneHistory(ctx) })
-	tasks.Go(func() { // keeps the picture of capacity current while jobs wait
-		for ok := true; ok; ok = sleep.For(ctx, 2*time.Second) {
-			if len(queue.Entries()) > 0 {
-				s.Picture.Take(ctx, s.up(), nil)
-			}
-		}
-	})
-	a := &admitter{
-		Service: s, fence: fence, records: map[string]*record{}, known: map[string]time.Time{},
-		promised: map[string]admit.Job{}, offers: make(chan offer),
-	}
+	a := &admitter{Service: s, fence: fence, nudged: make(chan struct{}, 1)}
+	a.mu.jobs = map[string]*entry{}
 	defer a.retire()
 	for ctx.Err() == nil {
 		changed := queue.Changed()
-		for _, r := range a.due(queue.Entries()) {
+		for _, r := range a.step(queue.Entries()) {
 			tasks.Go(func() { a.supervise(ctx, r) })
 		}
-		a.publish()
+		s.admitter.Store(a)
 		select {
-		case o := <-a.offers:
-			o.started <- a.promise(o.record)
+		case <-a.nudged:
 		case <-changed:
 		case <-time.After(time.Second):
 		case <-ctx.Done():
@@ -82,88 +77,118 @@ func (s *Service) admit(ctx context.Context, fence catalog.Cond) {
 	}
 }
 
-// publish shows the queue to those who ask, and wakes those who wait for a job that has left it.
-func (a *admitter) publish() {
-	a.view.Store(&queueView{slices.Collect(maps.Values(a.records)), len(a.up())})
-	a.wake()
-	a.admitter.Store(a)
-}
-
-func (a *admitter) wake() {
-	for id, left := range a.waiting.Range {
-		if r := a.records[id.(string)]; r == nil || r.State != api.Queued {
-			a.waiting.Delete(id)
-			close(left.(chan struct{}))
-		}
+func (a *admitter) nudge() {
+	select {
+	case a.nudged <- struct{}{}:
+	default:
 	}
 }
 
 func (a *admitter) retire() {
 	a.admitter.Store(nil)
-	a.records = nil
-	a.wake()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, e := range a.mu.jobs {
+		e.wake()
+	}
 }
 
-// due returns the jobs that need a supervisor: those to start now, and running
-// ones left by an earlier admitter.
-func (a *admitter) due(entries []catalog.Entry) (due []record) {
-	now, previous := a.Clock.Now(), a.records
-	a.records = make(map[string]*record, len(entries))
-	for _, entry := range entries {
-		id := entry.Key[len(activePrefix):]
-		r := previous[id]
-		if r == nil || r.rev != entry.Rev {
-			var err error
-			if r, err = decodeRecord(entry); err != nil {
-				slog.Error("a job's record is unreadable", "job", id, "cause", err)
-				continue
-			}
-			if r.State == api.Queued {
-				a.waiting.LoadOrStore(id, make(chan struct{}))
-			}
-		}
-		a.records[id] = r
-		if _, ok := a.known[id]; !ok && r.State == api.Running {
-			a.known[id], due = r.Started, append(due, *r)
+// wake answers those who wait for the job to leave the queue.
+func (e *entry) wake() {
+	if e.leaves != nil {
+		close(e.leaves)
+		e.leaves = nil
+	}
+}
+
+// step returns the jobs that need a supervisor: those to start now, and running ones that
+// were started on offer or by an earlier admitter.
+func (a *admitter) step(active []catalog.Entry) (due []record) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	listed, waiting := make(map[string]bool, len(active)), false
+	for _, stored := range active {
+		id := stored.Key[len(activePrefix):]
+		listed[id] = true
+		if e := a.mu.jobs[id]; e == nil || e.record == nil || e.record.rev != stored.Rev {
+			a.enter(stored)
 		}
 	}
-	for id, started := range a.known {
-		if a.records[id] == nil {
-			job := previous[id].demand()
-			job.Started, job.Ended = started, now
-			a.ended = append(a.ended, job)
-			delete(a.known, id)
+	for id, e := range a.mu.jobs {
+		switch silence := time.Since(e.heard); {
+		case !listed[id] && (e.record != nil || silence > promiseLasts):
+			e.wake()
+			delete(a.mu.jobs, id)
+		case e.Grant == nil:
+			waiting = true
+		case silence > reportLasts:
+			e.Work = nil
 		}
 	}
-	a.ended = slices.DeleteFunc(a.ended, func(job admit.Job) bool { return now.Sub(job.Ended) > admit.History })
-	maps.DeleteFunc(a.promised, func(id string, job admit.Job) bool {
-		return a.records[id] != nil || now.Sub(job.Started) > promiseLasts
-	})
-	if len(a.known) == len(a.records) {
-		return due
+	if waiting {
+		a.start(a.cluster())
 	}
-	for _, id := range a.next(now) {
-		a.known[id], due = now, append(due, *a.records[id])
+	for _, e := range a.mu.jobs {
+		if e.record != nil && e.Grant != nil && !e.supervised {
+			r := *e.record
+			r.Due, r.Grant = e.Due, e.Grant
+			e.supervised, due = true, append(due, r)
+		}
 	}
 	return due
 }
 
-// next returns the IDs of the jobs to start, of those queued and some more.
-func (a *admitter) next(now time.Time, more ...admit.Job) []string {
-	jobs := slices.AppendSeq(slices.Concat(more, a.ended), maps.Values(a.promised))
-	for id, r := range a.records {
-		job := r.demand()
-		job.Started = a.known[id] // the catalog may not show it yet
-		jobs = append(jobs, job)
+// enter takes in a record that is new or has changed.
+func (a *admitter) enter(stored catalog.Entry) {
+	r, err := decodeRecord(stored)
+	if err != nil {
+		slog.Error("a job's record is unreadable", "key", stored.Key, "cause", err)
+		return
 	}
-	return admit.Next(jobs, admit.CapacityOf(a.Picture.Cached(a.up())), now)
+	e := a.mu.jobs[r.ID]
+	if e == nil || e.Grant == nil && r.State == api.Running {
+		if e != nil {
+			e.wake()
+		}
+		e = &entry{Job: r.demand(), heard: time.Now()}
+		a.mu.jobs[r.ID] = e
+	}
+	if e.record = r; r.State != api.Queued {
+		e.wake()
+	} else if e.leaves == nil {
+		e.leaves = make(chan struct{})
+	}
 }
+
+// jobs lists the unfinished jobs. The lock must be held.
+func (a *admitter) jobs() []*admit.Job {
+	jobs := make([]*admit.Job, 0, len(a.mu.jobs))
+	for _, e := range a.mu.jobs {
+		jobs = append(jobs, e.Job)
+	}
+	return jobs
+}
+
+// start gives grants to the jobs whose turn has come. The lock must be held.
+func (a *admitter) start(c admit.Cluster) {
+	for _, job := range admit.Start(a.jobs(), c) {
+		e := a.mu.jobs[job.ID]
+		if e.heard = time.Now(); e.record != nil {
+			a.nudge()
+		}
+	}
+}
+
+func (s *Service) cluster() admit.Cluster { return admit.ClusterOf(s.Picture.Cached(s.up())) }
 
 // supervise starts a job, then keeps a call open to its driver until the job
 // ends. The call's failure is how a lost driver is noticed.
 func (a *admitter) supervise(ctx context.Context, first record) {
 	r, lost, silent := &first, -1, -1
 	for {
+		if r.State == api.Queued { // as it still is if its start was not saved
+			r.Due, r.Grant = first.Due, first.Grant
+		}
 		err := a.appoint(ctx, r, lost)
 		if err == nil {
 			order := appointment{r, r.rev, silent}
@@ -193,30 +218,26 @@ func (a *admitter) appoint(ctx context.Context, r *record, lost int) error {
 	if r.State == api.Running && r.Driver != lost {
 		return nil
 	}
-	a.nameDriver(r, lost)
+	if r.State == api.Queued {
+		r.start(a.Clock.Now())
+	} else {
+		slog.Warn("replacing a job's driver", "job", r.ID, "driver", lost)
+		r.Epoch++
+	}
+	r.Driver = a.pickDriver(r.Driver, lost)
 	return a.save(ctx, r, a.fence)
 }
 
-func (a *admitter) nameDriver(r *record, lost int) {
-	if r.State == api.Queued {
-		r.State, r.Started = api.Running, a.Clock.Now()
-		r.QueuedSeconds = max(0, r.Started.Sub(r.Submitted).Seconds()-r.PlanSeconds)
-		if r.QueuedSeconds < freshPlan.Seconds() && r.Plan.Placement != plan.Rebalance {
-			r.Run = 1
-		}
-	} else {
-		slog.Warn("replacing a job's driver", "job", r.ID, "driver", lost)
-	}
-	// The node that took the submission drives, since it has the manifest and the
-	// waiting client. But not this one: losing both roles at once would add an
-	// election to the takeover.
+// pickDriver prefers the node that took the submission, since it has the manifest and the
+// waiting client. But not this one: losing both roles at once would add an election to the takeover.
+func (a *admitter) pickDriver(asker, lost int) int {
 	barred := slices.Concat([]int{lost, a.Peers.Self()}, a.spared())
 	unfit := func(node int) bool { return slices.Contains(barred, node) || !a.reachable(node) }
-	if unfit(r.Driver) {
-		r.Driver = a.Peers.Self()
-		if others := slices.DeleteFunc(a.up(), unfit); len(others) > 0 {
-			r.Driver = others[rand.IntN(len(others))]
-		}
+	if !unfit(asker) {
+		return asker
 	}
-	r.Epoch++
+	if others := slices.DeleteFunc(a.up(), unfit); len(others) > 0 {
+		return others[rand.IntN(len(others))]
+	}
+	return a.Peers.Self()
 }

@@ -72,14 +72,15 @@ func (s *stall) note(tasksDone int) {
 // driver takes one job to its end, under one epoch.
 type driver struct {
 	*Service
-	id       string
-	epoch    int
-	cancel   context.CancelFunc
-	done     chan struct{}
-	resigned error           // why another node should drive; set before done is closed
-	calls    chan func(*run) // from workers
-	tracker  tracker
-	phase    atomic.Int32 // set by the driver's goroutine
+	id        string
+	epoch     int
+	cancel    context.CancelFunc
+	done      chan struct{}
+	resigned  error           // why another node should drive; set before done is closed
+	calls     chan func(*run) // from workers
+	tracker   tracker
+	slowDisks atomic.Pointer[[]int] // as the admitter last gave them
+	phase     atomic.Int32          // set by the driver's goroutine
 
 	// The rest belongs to the driver's goroutine.
 	record  *record

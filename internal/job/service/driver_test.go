@@ -54,7 +54,7 @@ func TestADriverTakesUpAPlanThatItDidNotKnowWasSaved(t *testing.T) {
 	c := newCluster(t, 3, smallMemory)
 	ctx, s, request := t.Context(), c.nodes[0], c.request()
 	request.DMs = []float64{1}
-	next, err := s.draft(ctx, alice, request, false)
+	next, err := s.draft(ctx, alice, request, toExplain)
 	c.must(err)
 	joining, saved := make(chan struct{}), make(chan struct{})
 	arrive := sync.OnceFunc(func() { close(joining) })

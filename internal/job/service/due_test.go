@@ -11,10 +11,8 @@ import (
 
 func TestTasksAtTheDataPassAnOlderJob(t *testing.T) {
 	startedAt := func(at time.Time) *run {
-		r := &record{Plan: plan.Choice{
-			Nodes: []int{0, 1}, Work: 10, Stages: []plan.Stage{{PlanStage: api.PlanStage{Predicted: plan.Cost{Seconds: 3.1, Queue: 3}}}, {}},
-		}}
-		r.Started = at
+		r := &record{Plan: plan.Choice{Stages: []plan.Stage{{PlanStage: api.PlanStage{Predicted: plan.Cost{Seconds: 0.1}}}, {}}}}
+		r.Started, r.Due = at, at.Add(40*time.Second)
 		return &run{driver: &driver{record: r}, stages: []flow.Stage{{AtData: true}, {}}}
 	}
 	now := time.Now()

@@ -2,61 +2,155 @@ package service
 
 import (
 	"context"
-	"slices"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
-// Most jobs need not wait. Each is offered to the admitter before it is written,
-// and if its turn has come it enters the catalog as running. That saves a commit,
-// and the reads of a client that waits for it. The admitter then supervises the
-// job as it would one that its predecessor had started.
+// A job is priced by the node that takes it, and then offered to the admitter, which
+// answers with its deadline, its plan and its nodes. Most jobs need not wait, and enter
+// the catalog as running. That saves a commit, and the reads of a client that waits.
 
 const (
-	// promiseLasts is how long room is kept for a job that has not appeared.
-	promiseLasts = time.Second
+	// promiseLasts is how long room is kept for a job that has not appeared in the catalog.
+	promiseLasts = 2 * time.Second
 	// offerPatience bounds the wait for an answer. The queue is always there instead.
-	offerPatience = 250 * time.Millisecond
+	offerPatience = 500 * time.Millisecond
 )
 
+// offer asks the admitter about a job.
 type offer struct {
-	record  *record
-	started chan bool // has room for the answer
+	ID        string       `json:"id"`
+	User      string       `json:"user"`
+	Submitted time.Time    `json:"submitted"`
+	Tender    *plan.Tender `json:"tender"`
+	Driver    int          `json:"driver"` // the node that asks
+	Purpose   purpose      `json:"purpose"`
 }
 
-// offer starts a job that is not yet in the catalog, if the admitter agrees.
-func (s *Service) offer(ctx context.Context, r *record) {
-	ctx, cancel := context.WithTimeout(ctx, offerPatience)
+type purpose int
+
+const (
+	toExplain purpose = iota // nothing is entered
+	toQueue
+	toReplan // the job is running, and gives up its old nodes for the new
+)
+
+// verdict answers an offer.
+type verdict struct {
+	Due time.Time `json:"due"`
+	// Grant is the job's own if it has Started, and otherwise what it would get now.
+	Grant   *admit.Grant `json:"grant"`
+	Started time.Time    `json:"started,omitzero"`
+	Driver  int          `json:"driver"`
+	Prices  []plan.Price `json:"prices,omitempty"` // to explain
+	// Full says why its user may not queue another.
+	Full *errs.Error `json:"full,omitempty"`
+}
+
+// offer asks the admitter. Between admitters it answers from the catalog, and starts nothing.
+func (s *Service) offer(ctx context.Context, r *record, why purpose) (v verdict, err error) {
+	o := offer{r.ID, r.User, r.Submitted, r.Tender, s.Peers.Self(), why}
+	asking, cancel := context.WithTimeout(ctx, offerPatience)
 	defer cancel()
-	var started *record
-	if s.askAdmitter(ctx, offerPath, r, &started) == nil && started != nil {
-		*r = *started
+	if s.askAdmitter(asking, offerPath, o, &v) == nil {
+		return v, nil
 	}
+	records, err := s.allActive(ctx)
+	if err != nil {
+		return v, err
+	}
+	jobs := make([]*admit.Job, len(records))
+	for i, r := range records {
+		jobs[i] = r.demand()
+	}
+	return o.consider(o.demand(jobs), jobs, s.cluster()), nil
 }
 
-// serveOffer returns the record as started, or nil.
-func (s *Service) serveOffer(ctx context.Context, r record) (*record, error) {
+// demand returns an offered job, with its deadline.
+func (o *offer) demand(others []*admit.Job) *admit.Job {
+	job := &admit.Job{ID: o.ID, User: o.User, Length: o.Tender.Length(), Tender: o.Tender}
+	job.Due = admit.Deadline(job, o.Submitted, others)
+	return job
+}
+
+// consider says what a job would get now.
+func (o *offer) consider(job *admit.Job, others []*admit.Job, c admit.Cluster) verdict {
+	v := verdict{Due: job.Due}
+	if v.Grant, v.Prices = admit.Place(job, others, c); o.Purpose != toExplain {
+		v.Prices = nil
+	}
+	if err := admit.CheckQueue(others, o.User); err != nil && o.Purpose == toQueue {
+		v.Full = errs.From(err)
+	}
+	return v
+}
+
+func (s *Service) serveOffer(_ context.Context, o offer) (verdict, error) {
 	a := s.admitter.Load()
 	if a == nil {
-		return nil, s.notAdmitting()
+		return verdict{}, s.notAdmitting()
 	}
-	o := offer{&r, make(chan bool, 1)}
-	select {
-	case a.offers <- o:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	e, known := a.mu.jobs[o.ID] // as it is if the offer came twice
+	if !known {
+		e = &entry{Job: o.demand(a.jobs()), heard: time.Now()}
 	}
-	if !<-o.started {
-		return nil, nil
+	c := a.cluster()
+	v := o.consider(e.Job, a.jobs(), c)
+	switch {
+	case o.Purpose == toReplan:
+		e.Tender = o.Tender
+		v.Grant, _ = admit.Place(e.Job, a.jobs(), c)
+		e.Take(v.Grant)
+		a.mu.jobs[o.ID], e.heard = e, time.Now()
+	case o.Purpose == toQueue && (known || v.Full == nil):
+		a.mu.jobs[o.ID], v.Full = e, nil
+		if a.start(c); e.Grant != nil {
+			v.Grant, v.Started, v.Driver = e.Grant, a.Clock.Now(), a.pickDriver(o.Driver, -1)
+		}
 	}
-	return &r, nil
+	return v, nil
 }
 
-// promise starts an offered job if the queue would.
-func (a *admitter) promise(r *record) bool {
-	if !slices.Contains(a.next(a.Clock.Now(), r.demand()), r.ID) {
-		return false
+func (s *Service) askAdmitter(ctx context.Context, path string, in, out any) error {
+	node, ok := s.Members.Leader(admission)
+	if !ok || !s.reachable(node) {
+		return errs.Unavailable.Errorf("no node is admitting jobs")
 	}
-	a.nameDriver(r, -1)
-	a.promised[r.ID] = r.demand()
-	return true
+	return s.Peers.Call(ctx, node, path, in, out)
+}
+
+func (s *Service) notAdmitting() error {
+	return errs.NotFound.Errorf("node %d is not admitting jobs", s.Peers.Self())
+}
+
+// awaitStart answers when a job has left the queue, or after the wait. It says
+// whether it saw the job leave, and answers at once for one that it doesn't have.
+func (s *Service) awaitStart(ctx context.Context, q inquiry) (left bool, err error) {
+	a := s.admitter.Load()
+	if a == nil {
+		return false, s.notAdmitting()
+	}
+	var leaves chan struct{}
+	a.mu.Lock()
+	if e := a.mu.jobs[q.ID]; e != nil && e.record != nil && e.record.State == api.Queued {
+		leaves = e.leaves
+	}
+	a.mu.Unlock()
+	if leaves == nil {
+		return false, nil
+	}
+	select {
+	case <-leaves:
+		return true, nil
+	case <-time.After(q.Wait):
+		return false, nil
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
 }

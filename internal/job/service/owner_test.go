@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
@@ -19,6 +20,8 @@ func TestOnlyTheOwnersJobsUndoAPlacementMadeByHand(t *testing.T) {
 	c.must(err)
 	request := c.request()
 	request.Width = 0
+	_, err = s.Catalog.Commit(ctx, nil, catalog.PutJSON(usesKey(signal.Ref{Name: "raw", Version: 1}), uses{1, s.Clock.Now()}))
+	c.must(err)
 	for caller, want := range map[api.Caller]bool{alice: true, bob: false, {Name: "root", Admin: true}: true} {
 		explained, err := s.Explain(ctx, caller, request)
 		c.must(err)

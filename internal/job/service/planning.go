@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
@@ -17,13 +16,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-const (
-	// freshPlan is the longest wait in the queue after which the plan made at
-	// submission is still used.
-	freshPlan = 500 * time.Millisecond
-	// usesSpan is how long after its last job a signal still counts as in use.
-	usesSpan = 24 * time.Hour
-)
+// usesSpan is how long after its last job a signal still counts as in use.
+const usesSpan = 24 * time.Hour
 
 // uses counts the jobs on one version. Updates may be lost, which is harmless.
 type uses struct {
@@ -49,10 +43,10 @@ func (s *Service) usesOf(ctx context.Context, ref signal.Ref) (u uses, err error
 }
 
 // planRequest describes a job and the cluster's present load to the planner.
-func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Problem, others outlook) plan.Request {
+func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Problem) plan.Request {
 	ask := plan.Request{
 		Method: r.Request.Method, Placement: r.Request.Placement, Width: r.Request.Width, Seed: rand.Uint64(),
-		SecondCopy: r.Request.SecondCopy, Pieces: pieces(problem), Admitted: others.Admitted, Queued: others.Queued,
+		SecondCopy: r.Request.SecondCopy, Pieces: pieces(problem),
 		Stages: func(method string, shape flow.Shape) ([]flow.Stage, error) {
 			program, err := problem.Program(method, shape)
 			if err != nil {
@@ -62,9 +56,10 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 		},
 	}
 	ask.Fixed = version.MayRebalance(r.Caller, problem.Inputs[0].Signal, false) != nil
-	up := s.up()
-	ask.Spared = s.spared()
-	ask.Nodes = s.Picture.Take(ctx, up, ask.Likely(up))
+	if admitter, ok := s.Members.Leader(admission); ok && s.reachable(admitter) {
+		s.Picture.Copy(ctx, admitter)
+	}
+	ask.Nodes, ask.Spared = s.Picture.Cached(s.up()), s.spared()
 	if ask.Width <= len(s.Members.Nodes()) { // a node that is down costs time, and not the job
 		ask.Width = min(ask.Width, len(ask.Nodes))
 	}
@@ -93,61 +88,70 @@ func holders(pieces []plan.Piece) []int {
 	return slices.Sorted(maps.Keys(nodes))
 }
 
-// admitted lists the other jobs that are running, or only just submitted and so
-// likely to start before any load report shows them. Of the rest it lists the memory.
-func admitted(records []*record, except string, now time.Time) (others []plan.Admitted, queued []int64) {
-	for _, r := range records {
-		switch {
-		case r.ID == except:
-		case r.State == api.Running:
-			others = append(others, plan.Admitted{Nodes: r.Plan.Nodes, Seconds: stillToRun(r.Plan.Seconds, now.Sub(r.Started)), Memory: r.Plan.Memory})
-		case now.Sub(r.Submitted) <= freshPlan:
-			others = append(others, plan.Admitted{Nodes: r.Plan.Nodes, Seconds: r.Plan.Seconds, Memory: r.Plan.Memory})
-		default:
-			queued = append(queued, r.Plan.Memory)
-		}
+// bid prices a job, and puts its tender to the admitter.
+func (s *Service) bid(ctx context.Context, r *record, ask plan.Request, why purpose) (planner *plan.Planner, v verdict, err error) {
+	if planner, err = plan.New(ask); err != nil {
+		return nil, v, err
 	}
-	return others, queued
+	if r.Tender, err = planner.Tender(ctx); err != nil {
+		return nil, v, err
+	}
+	if why != toExplain {
+		r.Tender.Trim()
+	}
+	v, err = s.offer(ctx, r, why)
+	return planner, v, err
 }
 
-// stillToRun is what remains of a prediction. A job that overruns is not yet over.
-func stillToRun(seconds float64, elapsed time.Duration) float64 {
-	return max(seconds-elapsed.Seconds(), seconds/10)
-}
-
-// replan starts the job's next run, from a fresh picture, first moving the input
-// if that is the plan.
+// replan starts the job's next run, first moving the input if that is the plan.
 func (d *driver) replan(ctx context.Context) error {
 	r := *d.record
 	if err := d.reopen(ctx, &r); err != nil {
-		return err
-	}
-	others, err := d.outlookFor(ctx, asker{r.ID, r.User})
-	if err != nil {
 		return err
 	}
 	used, err := d.usesOf(ctx, r.Refs[0])
 	if err != nil {
 		return err
 	}
-	ask := d.planRequest(ctx, &r, d.problem, others)
+	ask := d.planRequest(ctx, &r, d.problem)
 	ask.Uses = max(0, used.recent(d.Clock.Now())-1)
-	choice, _, err := plan.Choose(ask)
+	choice, err := d.choose(ctx, &r, ask)
+	if err == nil && choice.Placement == plan.Rebalance {
+		choice, err = d.rebalance(ctx, &r, choice)
+	}
 	if err != nil {
 		return err
 	}
-	if choice.Placement == plan.Rebalance {
-		if choice, err = d.rebalance(ctx, &r, choice, others); err != nil {
-			return err
-		}
-	}
-	r.Run++
 	r.setPlan(choice, d.problem)
+	r.nextRun()
 	if err := d.save(ctx, &r); err != nil {
 		return err
 	}
 	*d.record = r
 	return nil
+}
+
+// nextRun makes the record's plan the one to run.
+func (r *record) nextRun() { r.Run, r.Tender, r.Grant = r.Run+1, nil, nil }
+
+// choose returns the plan that the job was granted. If it has no grant, or its rows have
+// moved since it was priced, it bids again.
+func (d *driver) choose(ctx context.Context, r *record, ask plan.Request) (plan.Choice, error) {
+	if r.Tender != nil && r.Grant != nil {
+		planner, err := plan.New(ask)
+		if err != nil {
+			return plan.Choice{}, err
+		}
+		if choice, err := planner.Fit(r.Tender, r.Grant.Bid, r.Grant.Nodes); err == nil {
+			return choice, nil
+		}
+	}
+	planner, v, err := d.bid(ctx, r, ask, toReplan)
+	if err != nil {
+		return plan.Choice{}, err
+	}
+	r.Due = v.Due
+	return planner.Fit(r.Tender, v.Grant.Bid, v.Grant.Nodes)
 }
 
 // reopen takes the inputs as they lie now, for a run that is about to be planned.
@@ -169,7 +173,7 @@ func (d *driver) reopen(ctx context.Context, r *record) error {
 
 // rebalance spreads the input for good, and plans the job on what results. A
 // move that the planner chose is abandoned at three times its price.
-func (d *driver) rebalance(ctx context.Context, r *record, move plan.Choice, others outlook) (plan.Choice, error) {
+func (d *driver) rebalance(ctx context.Context, r *record, move plan.Choice) (plan.Choice, error) {
 	moving, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if r.Request.Placement != plan.Rebalance {
@@ -183,9 +187,9 @@ func (d *driver) rebalance(ctx context.Context, r *record, move plan.Choice, oth
 	if err := d.reopen(ctx, r); err != nil {
 		return plan.Choice{}, err
 	}
-	ask := d.planRequest(ctx, r, d.problem, others)
-	ask.Method, ask.Placement = move.Method, plan.Auto
-	choice, _, err := plan.Choose(ask)
+	ask := d.planRequest(ctx, r, d.problem)
+	ask.Method, ask.Placement, r.Grant = move.Method, plan.Auto, nil
+	choice, err := d.choose(ctx, r, ask)
 	if moveErr == nil {
 		choice.Placement, choice.MoveSeconds = plan.Rebalance, move.MoveSeconds
 		choice.Seconds += move.MoveSeconds

@@ -50,11 +50,18 @@ type record struct {
 	// Definition is fixed at submission, so that an upgrade doesn't change the job.
 	Definition int `json:"definition"`
 
+	// Length is its seconds on an idle cluster, and Due its deadline.
+	Length  float64   `json:"length"`
+	Due     time.Time `json:"due"`
 	Started time.Time `json:"started,omitzero"`
+	// Tender has the ways to run it, and Grant the one that the admitter picked. They
+	// are kept until its first run is planned.
+	Tender *plan.Tender `json:"tender,omitempty"`
+	Grant  *admit.Grant `json:"grant,omitempty"`
 	// Epoch counts the job's drivers.
 	Epoch int `json:"epoch"`
 	// Run numbers the plan. Runs are numbered from 1, and 0 means that Plan is
-	// only the estimate for admission.
+	// only an estimate.
 	Run  int         `json:"run"`
 	Plan plan.Choice `json:"plan"`
 
@@ -153,17 +160,20 @@ func (s *Service) abort(ctx context.Context, r *record, job api.Job, state api.J
 	return err
 }
 
-func (r *record) demand() admit.Job {
-	return admit.Job{
-		ID: r.ID, User: r.User, Work: r.Plan.Work, Nodes: len(r.Plan.Nodes), Memory: r.Plan.Memory, Disk: r.Plan.Disk,
-		Submitted: r.Submitted, Started: r.Started,
-	}
+func (r *record) start(at time.Time) {
+	r.State, r.Started, r.Epoch = api.Running, at, r.Epoch+1
+	r.QueuedSeconds = max(0, at.Sub(r.Submitted).Seconds()-r.PlanSeconds)
 }
 
-func demands(records []*record) []admit.Job {
-	jobs := make([]admit.Job, len(records))
-	for i, r := range records {
-		jobs[i] = r.demand()
+// demand returns the job as admission sees it. If it is running, it is taken to be
+// half done until its driver reports.
+func (r *record) demand() *admit.Job {
+	job := &admit.Job{ID: r.ID, User: r.User, Length: r.Length, Due: r.Due, Tender: r.Tender}
+	if r.State == api.Running {
+		job.Grant, job.Work = cmp.Or(r.Grant, &admit.Grant{Nodes: r.Plan.Nodes, Memory: r.Plan.Memory, Disk: r.Plan.Disk}), map[int]float64{}
+		for _, node := range job.Grant.Nodes {
+			job.Work[node] = r.Plan.Seconds / 2
+		}
 	}
-	return jobs
+	return job
 }

@@ -10,7 +10,7 @@ import (
 
 // submitRelayed queues a job as the planner would on a large, busy cluster.
 func (c *testCluster) submitRelayed(request api.JobRequest) *draft {
-	d, err := c.nodes[0].draft(c.t.Context(), alice, request, true)
+	d, err := c.nodes[0].draft(c.t.Context(), alice, request, toQueue)
 	c.must(err)
 	d.Plan.Shape.Relay = true
 	c.must(c.nodes[0].enqueue(c.t.Context(), d))

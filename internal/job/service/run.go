@@ -22,9 +22,6 @@ const (
 	lookEvery = 10 * time.Millisecond
 	// backlog is how many events can be handled in one go.
 	backlog = 256
-	// dueFactor sets how far a small job may overtake a large one on a node: a
-	// job is due this many times its length on idle nodes after it starts.
-	dueFactor = 8
 	// maxFailures is how many nodes may fail at one task before the run stops.
 	maxFailures = 3
 	// mostHolders bounds the bytes that an order spends on the holders of one Need.
@@ -58,6 +55,7 @@ type run struct {
 func (d *driver) runTasks(ctx context.Context, program flow.Program) (*reports, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer d.report(nil)
 	r := &run{
 		driver: d, ctx: ctx, program: program, stages: program.Stages(), events: make(chan func() error, backlog),
 		attempts: map[*schedule.Attempt]context.CancelFunc{}, failures: map[flow.Task]int{},
@@ -77,7 +75,7 @@ func (d *driver) runTasks(ctx context.Context, program flow.Program) (*reports, 
 	look := time.NewTicker(lookEvery)
 	defer look.Stop()
 	for !r.done() {
-		r.revise()
+		r.tend()
 		for _, attempt := range r.schedule.Offer(r.clock()) {
 			r.launch(attempt)
 		}
@@ -144,22 +142,6 @@ func (r *run) near(task flow.Task) []int {
 	return r.problem.Near(largest)
 }
 
-// due places a stage's tasks among those of other jobs. Tasks that must run where
-// their rows are count only their own stage's length: they are short, and would
-// otherwise wait for the jobs of every holder.
-func (r *run) due(stage int) time.Time {
-	p := &r.record.Plan
-	seconds := p.Work / float64(len(p.Nodes))
-	if r.stages[stage].AtData {
-		cost := p.Stages[stage].Predicted
-		seconds = min(seconds, cost.Seconds-cost.Queue)
-	}
-	if !r.stages[stage].Along { // any stretches wait for it, so it passes them
-		seconds *= 0.99
-	}
-	return r.record.Started.Add(time.Duration(dueFactor * seconds * float64(time.Second)))
-}
-
 func (r *run) launch(a *schedule.Attempt) {
 	r.serial++
 	order := worker.Order{
@@ -192,9 +174,6 @@ func (r *run) ended(a *schedule.Attempt, outcome worker.Outcome, err error) erro
 	}
 	if err != nil {
 		return r.lost(a.Node, err)
-	}
-	if outcome.Load != nil {
-		r.Picture.Put(*outcome.Load)
 	}
 	if outcome.Error != nil {
 		r.schedule.Fail(a)

@@ -4,9 +4,9 @@
 //
 //  1. Any node checks and prices the request, and queues it (submit.go). If
 //     the admitter has room, this step and the next share a commit (offer.go).
-//  2. The one elected admitter starts it and names its driver. It names another,
-//     under the next epoch, if that one falls silent (admitter.go).
-//  3. The driver plans it, and hands its tasks to workers (driver.go, run.go).
+//  2. The one elected admitter picks its plan and nodes, and names its driver. It
+//     names another, under the next epoch, if that one falls silent (admitter.go).
+//  3. The driver hands its tasks to workers (driver.go, run.go).
 //  4. The driver checks the tasks' proofs, and publishes all results in one
 //     transaction that also ends the job (commit.go).
 //
@@ -38,7 +38,7 @@ const (
 	drivePath    = rpc.Prefix + "job/drive"
 	progressPath = rpc.Prefix + "job/progress"
 	stopPath     = rpc.Prefix + "job/stop"
-	outlookPath  = rpc.Prefix + "job/outlook"
+	reportPath   = rpc.Prefix + "job/report"
 	offerPath    = rpc.Prefix + "job/offer"
 	startPath    = rpc.Prefix + "job/await-start"
 
@@ -96,7 +96,7 @@ func (s *Service) Routes(mux *http.ServeMux) {
 	s.worker.Routes(mux)
 	mux.Handle("POST "+drivePath, rpc.JSON(s.drive))
 	mux.Handle("POST "+progressPath, rpc.JSON(s.progress))
-	mux.Handle("POST "+outlookPath, rpc.JSON(s.serveOutlook))
+	mux.Handle("POST "+reportPath, rpc.JSON(s.serveReport))
 	mux.Handle("POST "+offerPath, rpc.JSON(s.serveOffer))
 	mux.Handle("POST "+startPath, rpc.JSON(s.awaitStart))
 	mux.Handle("POST "+stopPath, rpc.JSON(s.stop))

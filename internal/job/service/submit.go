@@ -29,7 +29,7 @@ const (
 
 // Explain plans a job without running it.
 func (s *Service) Explain(ctx context.Context, caller api.Caller, request api.JobRequest) (api.Explanation, error) {
-	d, err := s.draft(ctx, caller, request, false)
+	d, err := s.draft(ctx, caller, request, toExplain)
 	if err != nil {
 		return api.Explanation{}, err
 	}
@@ -40,7 +40,7 @@ func (s *Service) Explain(ctx context.Context, caller api.Caller, request api.Jo
 func (s *Service) Submit(ctx context.Context, caller api.Caller, request api.JobRequest) (job api.Job, err error) {
 	for range maxRaces {
 		var d *draft
-		if d, err = s.draft(ctx, caller, request, true); err == nil {
+		if d, err = s.draft(ctx, caller, request, toQueue); err == nil {
 			if err = s.enqueue(ctx, d); err == nil {
 				return d.Job, nil
 			}
@@ -87,23 +87,15 @@ func (s *Service) resubmitted(ctx context.Context, caller api.Caller, request ap
 type draft struct {
 	*record
 	explanation api.Explanation
-	capacity    admit.Capacity
 	uses        uses
 }
 
-// draft refuses a job that is meant for a full queue before any work is spent on it.
-func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobRequest, toQueue bool) (*draft, error) {
+// draft returns a job as it would enter the catalog: running, if the admitter has started it.
+func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobRequest, why purpose) (*draft, error) {
 	now := s.Clock.Now()
 	d := &draft{record: &record{Caller: caller, Job: api.Job{
 		ID: newID(now), User: caller.Name, State: api.Queued, Request: request, Submitted: now, Driver: s.Peers.Self(),
 	}}}
-	others, err := s.outlookFor(ctx, asker{d.ID, d.User})
-	if err != nil {
-		return nil, err
-	}
-	if toQueue && others.Full != nil {
-		return nil, others.Full
-	}
 	problem, err := s.openProblem(ctx, request)
 	if err != nil {
 		return nil, err
@@ -133,17 +125,37 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	}
 	reads.Go(func() error { return s.Store.CanAfford(ctx, caller.Name, bytes) })
 	reads.Go(func() (err error) { d.uses, err = s.usesOf(ctx, d.Refs[0]); return err })
-	ask := s.planRequest(ctx, d.record, problem, others)
+	ask := s.planRequest(ctx, d.record, problem)
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
 	ask.Uses = d.uses.recent(now)
-	choice, explanation, err := plan.Choose(ask)
+	planner, v, err := s.bid(ctx, d.record, ask, why)
+	if err != nil {
+		return nil, err
+	}
+	if v.Full != nil {
+		return nil, v.Full
+	}
+	choice, err := planner.Fit(d.Tender, v.Grant.Bid, v.Grant.Nodes)
 	if err != nil {
 		return nil, err
 	}
 	d.setPlan(choice, problem)
-	d.explanation, d.capacity, d.PlanSeconds = explanation, admit.CapacityOf(ask.Nodes), s.Clock.Since(now).Seconds()
+	d.Length, d.Due, d.PlanSeconds = d.Tender.Length(), v.Due, s.Clock.Since(now).Seconds()
+	if why == toExplain {
+		d.explanation = planner.Explain(choice, v.Prices)
+		return d, nil
+	}
+	if err := admit.CheckDisk(choice.Disk, admit.ClusterOf(ask.Nodes)); err != nil {
+		return nil, err
+	}
+	if !v.Started.IsZero() {
+		d.start(v.Started)
+		if d.Driver, d.Grant = v.Driver, v.Grant; choice.Placement != plan.Rebalance {
+			d.nextRun()
+		}
+	}
 	return d, nil
 }
 
@@ -193,10 +205,6 @@ func (r *record) nameResults(rec *recipe.Recipe) error {
 
 // enqueue puts a job in the catalog, with its hold on its inputs.
 func (s *Service) enqueue(ctx context.Context, d *draft) error {
-	if err := admit.CheckDisk(d.demand(), d.capacity); err != nil {
-		return err
-	}
-	s.offer(ctx, d.record)
 	conds := []catalog.Cond{d.unchanged()}
 	ops := []catalog.Op{
 		catalog.PutJSON(activePrefix+d.ID, d.record).IfRoom(),

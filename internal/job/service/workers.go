@@ -27,14 +27,14 @@ const (
 // workers is which nodes work on a run.
 type workers struct {
 	choice plan.Choice
-	// revised is the last stage for which the nodes were chosen.
-	revised int
-	revision
-	joining map[int]bool
-	joined  map[int]time.Duration // when each last did
-	dropped map[int]bool
-	shunned map[int]bool // too slow to have back, or with other kernels
-	unlike  bool         // some node was left out for its kernels
+	// mustered is the last stage at which the nodes were looked at.
+	mustered int
+	reported time.Time // to the admitter
+	joining  map[int]bool
+	joined   map[int]time.Duration // when each last did
+	dropped  map[int]bool
+	shunned  map[int]bool // too slow to have back, or with other kernels
+	unlike   bool         // some node was left out for its kernels
 }
 
 // gatherWorkers joins the first workers, and learns what they hold from an earlier driver.
@@ -42,7 +42,7 @@ func (r *run) gatherWorkers() error {
 	resumed := r.in(running)
 	r.enter(running)
 	r.workers = workers{
-		choice:  r.record.Plan,
+		choice: r.record.Plan, reported: time.Now(),
 		joining: map[int]bool{}, joined: map[int]time.Duration{}, dropped: map[int]bool{}, shunned: map[int]bool{},
 	}
 	needed := r.choice.Nodes
@@ -65,7 +65,7 @@ func (r *run) gatherWorkers() error {
 	}
 	if resumed {
 		r.tracker.adopt(held)
-		r.revised = -1
+		r.mustered = -1
 	}
 	return nil
 }

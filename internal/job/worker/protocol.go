@@ -81,8 +81,6 @@ type Outcome struct {
 	Error  *errs.Error `json:"error,omitempty"`
 	// Holder is the node whose tiles could not be had, if that was the error.
 	Holder *int `json:"holder,omitempty"`
-	// Load is sent with few of a run's outcomes.
-	Load *load.Report `json:"load,omitempty"`
 }
 
 // Report is all that must be remembered of a finished task.

@@ -26,8 +26,6 @@ import (
 const (
 	// sweepEvery is how often a worker looks for runs that it was never told to forget.
 	sweepEvery = 5 * time.Second
-	// loadEvery is how often a run's driver is sent the node's load, at most.
-	loadEvery = 100 * time.Millisecond
 	// aheadShare divides the budget, to give what one run may fill with tiles that cannot be used yet.
 	aheadShare = 4
 )
@@ -72,7 +70,6 @@ type run struct {
 	epoch, driver int
 	done          map[flow.Task]Report
 	heard         time.Time // from its driver
-	loadSent      time.Time
 }
 
 func (r Run) String() string { return fmt.Sprintf("%s/%d", r.Job, r.Number) }
@@ -208,20 +205,7 @@ func (w *Worker) runTask(ctx context.Context, order Order) (Outcome, error) {
 			outcome.Holder = &blame.Holder
 		}
 	}
-	if w.loadIsDue(r) {
-		outcome.Load = new(w.Monitor.Report())
-	}
 	return outcome, nil
-}
-
-func (w *Worker) loadIsDue(r *run) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if time.Since(r.loadSent) < loadEvery {
-		return false
-	}
-	r.loadSent = time.Now()
-	return true
 }
 
 func (w *Worker) do(ctx context.Context, r *run, order Order) (Report, error) {

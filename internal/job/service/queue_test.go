@@ -25,7 +25,7 @@ func TestAFullQueue(t *testing.T) {
 		case r.URL.Path == worker.JoinPath: // no job gets anywhere
 			_, _ = io.Copy(io.Discard, r.Body)
 			<-r.Context().Done()
-		case r.URL.Path == outlookPath && silent.Load():
+		case r.URL.Path == offerPath && silent.Load():
 			httperr.Write(w, desk.notAdmitting())
 		default:
 			next.ServeHTTP(w, r)
@@ -48,17 +48,15 @@ func TestAFullQueue(t *testing.T) {
 	_, err := desk.Explain(ctx, alice, c.request())
 	c.must(err)
 
-	// Only a refusal that comes before planning can miss that there is no input.
 	refused := func(why string) {
-		request := c.request()
-		request.Input = "absent"
-		if _, err := desk.Submit(ctx, alice, request); !errors.Is(err, errs.Overloaded) || errs.From(err).RetryAfter < 1 {
+		if _, err := desk.Submit(ctx, alice, c.request()); !errors.Is(err, errs.Overloaded) || errs.From(err).RetryAfter < 1 {
 			t.Errorf("%s: got %v, want a refusal with a time to retry", why, err)
 		}
 	}
 	refused("with an admitter")
 	silent.Store(true)
 	refused("between admitters")
+	silent.Store(false)
 
 	var waiter sync.WaitGroup
 	waiter.Go(func() {

@@ -1,0 +1,151 @@
+package admit
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+)
+
+const (
+	// thrift weighs the delay that a job causes to each other user against its own time.
+	// It is more than 1 because that delay is passed on to jobs that have yet to come.
+	thrift = 2
+	// mostMemory is the largest part of a node's memory that one job reserves. A job that
+	// needs more uses what is free, and spills the rest.
+	mostMemory = 0.45
+	// unplaceable is the price of a bid whose nodes are all down. JSON has no infinity.
+	unplaceable = math.MaxFloat64
+)
+
+// node is one node as one job finds it.
+type node struct {
+	id        int
+	speed     float64 // at this job
+	wait, all float64 // seconds of the work that is due before this job, and of all work
+	budget    int64
+	free      int64 // memory that is not reserved
+}
+
+// view is the cluster as one job finds it.
+type view struct {
+	tender *plan.Tender
+	nodes  map[int]*node
+	// holders and others have the nodes that the job may use, in the order in which they
+	// would end a usual share of it.
+	holders, others []*node
+	users, running  int   // those with other jobs, and the other jobs that have started
+	disk            int64 // that is free and not reserved
+}
+
+func newView(job *Job, jobs []*Job, c Cluster) *view {
+	v := &view{tender: cmp.Or(job.Tender, new(plan.Tender)), nodes: make(map[int]*node, len(c.Memory)), disk: c.Disk}
+	for id, budget := range c.Memory {
+		n := &node{id: id, speed: v.tender.Speed(id), budget: budget, free: budget}
+		if v.nodes[id] = n; slices.Contains(v.tender.Spared, id) {
+			continue
+		}
+		if _, holds := slices.BinarySearch(v.tender.Holders, id); holds {
+			v.holders = append(v.holders, n)
+		} else {
+			v.others = append(v.others, n)
+		}
+	}
+	users := map[string]bool{}
+	for _, other := range jobs {
+		if other == job {
+			continue
+		}
+		if other.Grant != nil {
+			v.enter(other, !other.Due.After(job.Due))
+		}
+		if other.Grant == nil || len(other.Work) > 0 { // or else it only has to commit
+			users[other.User] = true
+		}
+	}
+	v.users = len(users)
+	// Of equals, the last are taken: away from the catalog, and warm from the job before.
+	soonest := func(a, b *node) int {
+		return cmp.Or(cmp.Compare(a.wait+job.Length/a.speed, b.wait+job.Length/b.speed), cmp.Compare(a.all, b.all), b.id-a.id)
+	}
+	slices.SortFunc(v.holders, soonest)
+	slices.SortFunc(v.others, soonest)
+	return v
+}
+
+// enter counts a running job's work and reservations.
+func (v *view) enter(job *Job, earlier bool) {
+	v.running, v.disk = v.running+1, v.disk-job.Grant.Disk
+	for id, seconds := range job.Work {
+		if n := v.nodes[id]; n != nil {
+			if n.all += seconds; earlier {
+				n.wait += seconds
+			}
+		}
+	}
+	for _, id := range job.Grant.Nodes {
+		if n := v.nodes[id]; n != nil {
+			n.free -= n.reservation(job.Grant)
+		}
+	}
+}
+
+func (n *node) reservation(g *Grant) int64 { return min(g.Memory, int64(mostMemory*float64(n.budget))) }
+
+// team returns the best nodes for a bid.
+func (v *view) team(b *plan.Bid) []*node {
+	return slices.Concat(v.holders[:min(b.Holders, len(v.holders))], v.others[:min(b.Others, len(v.others))])
+}
+
+// price is the one formula by which plans are compared:
+//
+//	wait + seconds + thrift × users × work / nodes
+//
+// A job's work, spread over the whole cluster, is what it delays each other user by.
+func (v *view) price(b *plan.Bid) plan.Price {
+	var speed, wait, longest float64
+	for _, n := range v.team(b) {
+		speed, wait, longest = speed+n.speed, wait+n.speed*n.wait, max(longest, n.wait)
+	}
+	if speed == 0 {
+		return plan.Price{Total: unplaceable}
+	}
+	if wait /= speed; b.AllToAll { // otherwise the nodes that are free first steal from the rest
+		wait = longest
+	}
+	return plan.Price{Wait: wait, Total: wait + b.Seconds*b.Speed/speed + thrift*float64(v.users)*b.Work/float64(len(v.nodes))}
+}
+
+// cheapest prices every bid, and returns the grant for the best.
+func (v *view) cheapest() (*Grant, []plan.Price) {
+	g, prices := new(Grant), make([]plan.Price, len(v.tender.Bids))
+	if len(prices) == 0 {
+		return g, nil
+	}
+	for k := range prices {
+		if prices[k] = v.price(&v.tender.Bids[k]); prices[k].Total < prices[g.Bid].Total {
+			g.Bid = k
+		}
+	}
+	bid := &v.tender.Bids[g.Bid]
+	for _, n := range v.team(bid) {
+		g.Nodes = append(g.Nodes, n.id)
+	}
+	slices.Sort(g.Nodes)
+	g.Memory, g.Disk = bid.Memory, bid.Disk
+	return g, prices
+}
+
+// hasTime reports whether some node could soon begin on the job.
+func (v *view) hasTime() bool {
+	soon := func(n *node) bool { return n.wait < horizon }
+	return slices.ContainsFunc(v.holders, soon) || slices.ContainsFunc(v.others, soon)
+}
+
+// hasRoom reports whether all of a grant's nodes have its memory. A job may take half of
+// what is free, so that a smaller one still fits.
+func (v *view) hasRoom(g *Grant) bool {
+	short := func(id int) bool { return 2*v.nodes[id].reservation(g) > v.nodes[id].free }
+	return g.Disk <= v.disk && !slices.ContainsFunc(g.Nodes, short)
+}

@@ -1,0 +1,271 @@
+package plan
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
+)
+
+// Planner prices one job on one picture of the cluster. It is not safe for concurrent use.
+type Planner struct {
+	*pricer
+	request           Request
+	input             *layout
+	budget, mostCores float64 // the least memory and the most cores of any node
+	cuts              map[cutKey]cut
+
+	// order has the nodes that the job may use, the quickest first. Tender sets it and the rest.
+	order   []int
+	found   []candidate // one for each bid
+	refused []api.Refusal
+}
+
+// candidate is a priced plan with all that is needed to compare and run it.
+type candidate struct {
+	priced
+	method    *method.Method
+	placement string
+	shape     flow.Shape
+	move      priced // of a rebalance
+}
+
+// New checks a request, and returns its planner.
+func New(r Request) (*Planner, error) {
+	err := r.normalise()
+	if err != nil {
+		return nil, err
+	}
+	s := &Planner{pricer: newPricer(newCluster(r)), request: r, cuts: map[cutKey]cut{}, budget: math.Inf(1)}
+	for i := range s.nodes {
+		s.budget, s.mostCores = min(s.budget, s.nodes[i].budget), max(s.mostCores, s.nodes[i].cores)
+	}
+	s.input, err = newLayout(s.cluster, r.Pieces, r.Placement == Naive)
+	return s, err
+}
+
+// normalise checks what is forced, and spells Auto as nothing.
+func (r *Request) normalise() error {
+	if r.Method == Auto {
+		r.Method = ""
+	}
+	if r.Method != "" {
+		m, err := method.Named(r.Method)
+		if err != nil {
+			return err
+		}
+		r.Method = m.Name
+	}
+	if r.Placement == Auto {
+		r.Placement = ""
+	}
+	if r.Width > 0 && r.Placement == "" {
+		r.Placement = Spread
+	}
+	switch {
+	case !slices.Contains([]string{"", Stay, Spread, Rebalance, Naive}, r.Placement):
+		return errs.Invalid.Errorf("there is no placement %q; use auto, stay, spread or rebalance", r.Placement)
+	case !slices.Contains([]string{"", Auto, Sent, Computed}, r.SecondCopy):
+		return errs.Invalid.Errorf("a second copy cannot be %q; use auto, sent or computed", r.SecondCopy)
+	case len(r.Nodes) == 0:
+		return errs.Unavailable.Errorf("no node is up to run the job; start the cluster")
+	case r.Width < 0 || r.Width > len(r.Nodes):
+		return errs.Invalid.Errorf("a width of %d is impossible with %d nodes up; choose from 1 to %[2]d", r.Width, len(r.Nodes))
+	case r.Width > 0 && (r.Placement == Stay || r.Placement == Naive):
+		return errs.Invalid.Errorf("the rows fix the width of placement %s; leave the width out, or use spread", r.Placement)
+	}
+	return nil
+}
+
+// Tender prices the plans that the request allows. Call it once at most.
+func (s *Planner) Tender(ctx context.Context) (*Tender, error) {
+	t := &Tender{Holders: s.ids(s.input.holders)}
+	var reasons []string
+	for i := range method.All {
+		m := &method.All[i]
+		if s.request.Method != "" && s.request.Method != m.Name {
+			continue
+		}
+		tasks := s.tasksFor(s.input.holders[:min(4, len(s.input.holders))], 4)
+		first := s.cut(way{method: m}, tasks)
+		if first.err != nil {
+			s.refused = append(s.refused, api.Refusal{Method: m.Name, Reason: first.err.Error()})
+			reasons = append(reasons, fmt.Sprintf("the %s method cannot do this job: %v", m.Name, first.err))
+			continue
+		}
+		if s.order == nil {
+			s.order = s.rank(t, first.stages, s.input)
+		}
+		for _, twice := range s.copyings(first.stages) {
+			w := way{method: m, twice: twice}
+			s.tryWay(ctx, w, s.cut(w, tasks))
+		}
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if len(s.found) == 0 {
+		return nil, errs.Invalid.Errorf("%s", strings.Join(reasons, "; "))
+	}
+	if slices.ContainsFunc(s.found, func(c candidate) bool { return !c.overflow }) {
+		s.found = slices.DeleteFunc(s.found, func(c candidate) bool { return c.overflow })
+	}
+	for i := range s.found {
+		t.Bids = append(t.Bids, s.bid(t, &s.found[i]))
+	}
+	return t, nil
+}
+
+// tryWay prices one way of computing the job under each placement, at each width.
+func (s *Planner) tryWay(ctx context.Context, w way, first cut) {
+	r, input := &s.request, s.input
+	allowed := func(placement string) bool { return r.Placement == "" || r.Placement == placement }
+	holders := slices.DeleteFunc(slices.Clone(s.order), func(i int) bool { return input.held[i] == 0 })
+	others := slices.DeleteFunc(slices.Clone(s.order), func(i int) bool { return input.held[i] > 0 })
+	stays := func(nodes []int) bool { return len(nodes) == len(holders) && s.holding(nodes) == len(holders) }
+	tryOne := func(w way, placement string, nodes []int, in *layout) {
+		c := s.bestCut(w, layoutPlan{nodes: nodes, input: in, dealt: placement == Naive}, first)
+		if c.method, c.placement = w.method, placement; placement == Rebalance {
+			c.move = s.priceMove(in)
+		}
+		if placement == Spread && r.Width == 0 { // more nodes than tasks would only stand by
+			most := slices.MaxFunc(c.stages, func(a, b flow.Stage) int { return a.Tasks - b.Tasks })
+			c.nodes = nodes[:max(1, min(len(nodes), most.Tasks))]
+		}
+		s.found = append(s.found, c)
+	}
+	try := func(placement string, nodes []int, in *layout) {
+		if ctx.Err() != nil {
+			return
+		}
+		// A transpose must relay its input if it leaves out a holder, which would otherwise
+		// keep tiles where the job has no memory reserved.
+		mayRelay := w.method.AllToAll && placement == Spread && !stays(nodes)
+		if mayRelay {
+			tryOne(way{w.method, w.twice, true}, placement, nodes, in)
+		}
+		if !mayRelay || s.holding(nodes) == len(holders) {
+			tryOne(w, placement, nodes, in)
+		}
+	}
+
+	if r.Placement == Naive {
+		try(Naive, holders, input)
+	} else if allowed(Stay) {
+		try(Stay, holders, input)
+	}
+	if allowed(Spread) {
+		for _, width := range s.widths(len(s.order)) {
+			if nodes := s.order[:width]; !allowed(Stay) || !stays(nodes) {
+				try(Spread, nodes, input)
+			}
+		}
+		for _, width := range s.widths(len(others)) {
+			if s.holding(s.order[:width]) > 0 {
+				try(Spread, others[:width], input)
+			}
+		}
+	}
+	if even := s.evenLayout(s.order, len(r.Pieces), input.bytes); r.Placement == Rebalance || allowed(Rebalance) && s.mayMove(even) {
+		for _, width := range s.widths(len(s.order)) {
+			try(Rebalance, s.order[:width], even)
+		}
+	}
+}
+
+// mayMove reports whether the input may be moved for good, and would then lie on clearly
+// more nodes. One job never moves a user's rows.
+func (s *Planner) mayMove(even *layout) bool {
+	skewed := slices.Max(s.input.supply)*float64(len(even.holders)) > 1.9 && len(even.holders) > len(s.input.holders)
+	return skewed && !s.request.Fixed && s.request.Uses > 0
+}
+
+func (s *Planner) priceMove(to *layout) priced {
+	move := flow.Stage{Tasks: s.input.pieces, ReadBytes: int64(to.bytes), StoreBytes: int64(to.bytes)}
+	return s.price(layoutPlan{stages: []flow.Stage{move}, nodes: to.holders, input: s.input, dealt: true})
+}
+
+// holding counts those of some nodes that store any of the input.
+func (s *Planner) holding(nodes []int) (holders int) {
+	for _, i := range nodes {
+		if s.input.held[i] > 0 {
+			holders++
+		}
+	}
+	return holders
+}
+
+// widths lists the widths to price on so many nodes. The powers of two are there on any
+// cluster, so that a larger one offers every plan that a smaller one does.
+func (s *Planner) widths(nodes int) (list []int) {
+	if forced := s.request.Width; forced > nodes || nodes == 0 {
+		return nil
+	} else if forced > 0 {
+		return []int{forced}
+	}
+	for w := 1; w < nodes; w *= 2 {
+		list = append(list, w)
+	}
+	return append(list, nodes)
+}
+
+// Fit returns the plan for a bid on some nodes. The tender may be that of an earlier
+// planner, and the error is errs.Conflict if the cluster has changed too much since.
+func (s *Planner) Fit(t *Tender, bid int, ids []int) (Choice, error) {
+	b := &t.Bids[bid]
+	m, err := method.Named(b.Method)
+	if err != nil {
+		return Choice{}, err
+	}
+	plan := layoutPlan{input: s.input, dealt: b.Placement == Naive}
+	for _, id := range ids {
+		if i, up := s.index[id]; up {
+			plan.nodes = append(plan.nodes, i)
+		}
+	}
+	cut := s.cut(way{m, b.Twice, b.Relay}, b.Tasks)
+	if len(plan.nodes) == 0 || cut.err != nil || !slices.Equal(t.Holders, s.ids(s.input.holders)) {
+		return Choice{}, errs.Conflict.Errorf("the job's rows or nodes have changed since it was priced")
+	}
+	c := candidate{method: m, placement: b.Placement, shape: cut.shape}
+	if plan.stages = cut.stages; b.Placement == Rebalance {
+		plan.input = s.evenLayout(s.rank(new(Tender), cut.stages, s.input), s.input.pieces, s.input.bytes)
+		c.move = s.priceMove(plan.input)
+	}
+	c.priced = s.price(plan)
+	out := Choice{
+		Method: m.Name, Placement: b.Placement, Shape: c.shape, Nodes: s.ids(plan.nodes), Stages: c.predicted, Shares: s.shares(&plan),
+		SlowDisks: s.slowDisks, Seconds: jobSeconds + c.move.Seconds + c.Seconds, MoveSeconds: c.move.Seconds,
+		Memory: s.memory(&c), Disk: c.disk(),
+	}
+	if c.shape.Twice {
+		out.Kernels, out.Nodes = s.alike(out.Nodes)
+	}
+	return out, nil
+}
+
+// memory returns the bytes of tiles and of running tasks on each of a plan's nodes.
+func (s *Planner) memory(c *candidate) int64 {
+	var kept, working float64
+	nodes, slots := float64(len(c.nodes)), s.nodes[c.nodes[0]].slots()
+	for k, st := range c.stages {
+		kept += heldFraction(c.stages, k, 1/nodes, slots) * float64(st.KeepBytes)
+		working = max(working, float64(st.Memory)*min(float64(st.Tasks)/nodes, s.mostCores))
+	}
+	return int64(kept + working)
+}
+
+// disk returns the bytes that a plan writes on all nodes together.
+func (c *candidate) disk() int64 {
+	bytes := c.SpillBytes
+	for _, st := range slices.Concat(c.stages, c.move.stages) {
+		bytes += 2 * st.StoreBytes
+	}
+	return bytes
+}

@@ -1,0 +1,52 @@
+package service
+
+import (
+	"context"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+)
+
+const (
+	// reportEvery is how often a driver tells the admitter what is left of its job.
+	reportEvery = 400 * time.Millisecond
+	// reportLasts is how long that is believed. A job that is held up uses no nodes.
+	reportLasts = 3 * time.Second
+)
+
+// workLeft is a driver's report: the seconds that its job still needs of each node.
+type workLeft struct {
+	ID   string          `json:"id"`
+	Work map[int]float64 `json:"work"`
+}
+
+// report sends the work that is left. Nothing waits for it, so a run outlives the admitter.
+func (d *driver) report(work map[int]float64) {
+	go func() {
+		ctx, cancel := context.WithTimeout(d.life, reportLasts)
+		defer cancel()
+		var slow []int
+		if d.askAdmitter(ctx, reportPath, workLeft{d.id, work}, &slow) == nil {
+			d.slowDisks.Store(&slow)
+		}
+	}()
+}
+
+// serveReport answers with the nodes that should now get no second copies.
+func (s *Service) serveReport(_ context.Context, left workLeft) (slowDisks []int, _ error) {
+	a := s.admitter.Load()
+	if a == nil {
+		return nil, s.notAdmitting()
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if e := a.mu.jobs[left.ID]; e != nil && e.Grant != nil {
+		e.Report(left.Work)
+		e.heard = time.Now()
+		a.nudge()
+	}
+	if time.Since(a.mu.surveyed) > time.Second {
+		a.mu.slowDisks, a.mu.surveyed = plan.SlowDisks(a.Picture.Cached(a.up()), a.spared()), time.Now()
+	}
+	return a.mu.slowDisks, nil
+}

@@ -1,0 +1,75 @@
+package service
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+)
+
+// tend exchanges news with the admitter, and keeps the job's nodes complete. Those are looked at when
+// a run is taken over, and when a stage of a transpose first opens. A loss at other times
+// only leaves the rest more to do.
+func (r *run) tend() {
+	if time.Since(r.reported) >= reportEvery {
+		r.reported = time.Now()
+		r.report(r.schedule.Left())
+	}
+	if slow := r.slowDisks.Swap(nil); slow != nil {
+		r.choice.SlowDisks = *slow
+	}
+	stretches := slices.ContainsFunc(r.stages, func(stage flow.Stage) bool { return stage.Along })
+	if stage := r.schedule.Stage(); stage > r.mustered && stage < len(r.stages) && (r.mustered < 0 || !stretches) {
+		r.mustered = stage
+		r.muster()
+	}
+}
+
+// muster gives the nodes that were dropped another chance, and replaces those that are down.
+func (r *run) muster() {
+	unfit := func(node int) bool { return r.shunned[node] || !r.reachable(node) }
+	nodes := slices.DeleteFunc(slices.Clone(r.choice.Nodes), unfit)
+	if lost := len(r.choice.Nodes) - len(nodes); lost > 0 {
+		spare, spared := r.up(), r.spared()
+		if r.choice.Placement == plan.Stay || r.choice.Placement == plan.Naive {
+			spare, spared = holders(r.pieces), nil
+		}
+		spare = slices.DeleteFunc(spare, func(node int) bool {
+			return unfit(node) || slices.Contains(nodes, node) || slices.Contains(spared, node)
+		})
+		rand.Shuffle(len(spare), func(i, j int) { spare[i], spare[j] = spare[j], spare[i] })
+		if spare = spare[:min(lost, len(spare))]; len(spare) > 0 {
+			slog.Info("a job replaced some nodes", "job", r.id, "new", spare)
+			r.choice.Nodes = slices.Sorted(slices.Values(append(nodes, spare...)))
+			nodes = r.choice.Nodes
+		}
+	}
+	r.schedule.Choose(nodes)
+	for _, node := range nodes {
+		if !r.schedule.Has(node) && !r.joining[node] {
+			r.join(node, false, nil)
+		}
+	}
+}
+
+// due places a stage's tasks among those of other jobs: by the job's deadline, with two
+// exceptions. Tasks that must run where their rows are count only their own stage's length,
+// since they are short, and would otherwise wait for the jobs of every holder. And the
+// job's stretches wait for its other stages, so they let those pass.
+func (r *run) due(stage int) time.Time {
+	due := r.record.Due
+	if r.stages[stage].AtData {
+		seconds := admit.Patience * r.record.Plan.Stages[stage].Predicted.Seconds
+		if own := r.record.Started.Add(time.Duration(seconds * float64(time.Second))); own.Before(due) {
+			due = own
+		}
+	}
+	if r.stages[stage].Along {
+		due = due.Add(time.Microsecond)
+	}
+	return due
+}
