@@ -52,6 +52,12 @@ No node knows of a group whose homes have both gone. So one walk of all versions
 
 A drain of 270 MB among 8 nodes ran at 156 MB/s on the one shared disk, and at 1,244 MB/s in memory on 8 cores. Format 1 allowed 64 MiB/s a node.
 
+## What results repeat
+
+A job with 1,024 DMs commits 1,024 records, and each held its polyco, so a polyco of 3 kB filled the transaction. Leaving it only in the top page would make
+`list` need the segments, or show less. So the catalog keeps the repeated parts once, under a holding with no files that is the parent of the results' own. It goes with the last
+of them, by the rule that appends already needed. Readers see whole records, for one more read, and jobs that repeat under 64 KiB don't use it.
+
 ## What went wrong
 
 **A torn file destroyed both good copies.** A stalled write is joined by another of the same name, and a crash can leave the loser empty. Its name is

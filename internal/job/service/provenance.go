@@ -1,31 +1,28 @@
 package service
 
 import (
-	"encoding/json"
-
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // maxDescribed bounds the descriptions of a job's results, which commit together.
-// The rest of the transaction is for the job's own record, and the results' placement.
-const maxDescribed = catalog.MaxBytes * 3 / 4
+// The rest of the transaction is for the job's own record.
+const maxDescribed = catalog.MaxBytes * 7 / 8
 
 // checkDescriptions refuses, before any work, a job whose commit would be too large.
 func (r *record) checkDescriptions(problem *worker.Problem) error {
-	size := 0
+	results := make([]version.Result, len(problem.Recipe.Results))
 	for i, result := range problem.Recipe.Results {
-		text, err := json.Marshal(api.Signal{Meta: result.Meta, Made: new(r.provenance(problem, i))})
-		if err != nil {
-			return err
-		}
-		if size += len(text); size > maxDescribed {
-			return errs.Invalid.Errorf("each result's record holds %d bytes of header and polyco, and one job's may hold %d in all: give at most %d DMs to a job", len(text), maxDescribed, i)
-		}
+		results[i] = version.Result{Name: r.Results[i].Signal, Meta: result.Meta, Made: r.provenance(problem, i)}
 	}
-	return nil
+	size, err := version.CommitBytes(results)
+	if size > maxDescribed {
+		return errs.Invalid.Errorf("the records of the job's results would take %d bytes, and may take %d: give at most %d DMs to a job", size, maxDescribed, len(results)*maxDescribed/size)
+	}
+	return err
 }
 
 // provenance returns the record that result i keeps. Options that only say

@@ -2,13 +2,11 @@ package service
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -95,7 +93,6 @@ func TestARecordMakesItsResultAgain(t *testing.T) {
 		fmt.Fprintf(&polyco, "0000+00 1-JAN-70 0 40587.%012d 10 0 0\n0.5 100 7 60 3 1400\n%s\n", 1157*i, strings.Repeat("  0.00000000000000000e+00", 3))
 	}
 	fold.Polyco, fold.Edges = polyco.String(), recipe.Wrap
-	if _, err := c.nodes[0].Submit(t.Context(), alice, api.JobRequest{Args: fold, Input: "raw"}); !errors.Is(err, errs.Invalid) || !strings.Contains(err.Error(), "DMs to a job") {
-		t.Errorf("a job that could not commit: %v", err)
-	}
+	c.run(api.JobRequest{Args: fold, Input: "raw", Into: "wrapped"}) // 64 copies of the polyco would not fit one commit
+	c.remake("wrapped.dm63")
 }

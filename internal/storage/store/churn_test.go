@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -90,5 +91,33 @@ func TestChurn(t *testing.T) {
 	})
 	c.must(group.Wait())
 	c.must(errors.Join(c.reads("x", whole), c.reads("y", whole)))
+	c.eventually(c.settled)
+}
+
+// TestChurnOfGroups drains nodes and calls that off without waiting, so that groups are sent back to
+// segments that are handing them over, while ingests add to them. No row may ever be short of a copy.
+func TestChurnOfGroups(t *testing.T) {
+	t.Parallel()
+	c, random := newCluster(t, 5).run(), rand.New(rand.NewPCG(1, 0))
+	view := c.members.Views[0]
+	var sources []*source
+	for round := range 12 {
+		sources = append(sources, newSource(uint64(round), signal.Int8, 4, 1000))
+		c.ingest(fmt.Sprint("s", round), sources[round], api.Distribution{Key: api.ByStream})
+		nodes := random.Perm(5)[:2]
+		for _, node := range nodes {
+			c.must(view.Drain(c.ctx, node))
+			time.Sleep(time.Duration(random.Int64N(int64(3 * testPace))))
+		}
+		for i, src := range sources {
+			check, err := c.stores[i%5].Check(c.ctx, fmt.Sprint("s", i))
+			if c.must(errors.Join(err, c.reads(fmt.Sprint("s", i), src))); check.SingleRows > 0 {
+				t.Fatalf("in round %d, check says %+v", round, check)
+			}
+		}
+		for _, node := range nodes {
+			c.must(view.Activate(c.ctx, node))
+		}
+	}
 	c.eventually(c.settled)
 }

@@ -3,7 +3,9 @@ package store
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -217,4 +219,52 @@ func TestSpareFilesGoWhateverTheirNames(t *testing.T) {
 	c.commit(version.Release("job"))
 	c.chores()
 	c.must(c.settled())
+}
+
+func TestResultsKeepWhatTheyRepeatOnceAndShowItEach(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), tiny(1)
+	s := c.stores[0]
+	c.commit(version.Register("job"))
+	var results []version.Result
+	for i := range 6 {
+		r := c.result("job", fmt.Sprint("r", i), src, i%3)
+		r.Made.Request.Polyco = strings.Repeat(fmt.Sprint(i%2), 20_000)
+		r.Meta.Header = map[string]string{"SOURCE": strings.Repeat("x", 5000), "DM": fmt.Sprint(i)}
+		results = append(results, r)
+	}
+	c.must(second(c.publish("job", results...)))
+	stored := 0
+	for _, e := range c.backup() {
+		stored += len(e.Key) + len(e.Value)
+	}
+	if most, err := version.CommitBytes(results); err != nil || stored > most || most > 70_000 {
+		t.Errorf("the catalog has %d bytes, and at most %d were expected: %v", stored, most, err)
+	}
+	shows := func(want ...version.Result) {
+		t.Helper()
+		list, err := s.List(c.ctx, api.ListRequest{})
+		c.must(err)
+		for i, r := range want {
+			attached, err := s.Attach(c.ctx, c.peek(r.Name).Handle())
+			c.must(err)
+			for _, got := range []api.Signal{list.Signals[i], c.peek(r.Name).Signal, attached.Signal} {
+				if got.Made.Request.Polyco != r.Made.Request.Polyco || !maps.Equal(got.Header, r.Meta.Header) {
+					t.Errorf("%s has another polyco or header", r.Name)
+				}
+			}
+		}
+	}
+	shows(results...)
+	c.must(second(s.Redistribute(c.ctx, ann, api.RedistributeRequest{Signal: "r5"})))
+	for i, r := range results {
+		c.must(second(s.Drop(c.ctx, ann, r.Name, 0)))
+		c.chores()
+		shows(results[i+1:]...)
+	}
+	for _, e := range c.backup() {
+		if len(e.Value) > 1000 || strings.HasPrefix(e.Key, "table/holding/") {
+			t.Errorf("%s outlasts the results", e.Key)
+		}
+	}
 }

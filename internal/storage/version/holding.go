@@ -3,6 +3,7 @@ package version
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -25,12 +26,12 @@ func (id HoldingID) key(prefix string) string {
 // made for while an append shares those files.
 type Holding struct {
 	ID  HoldingID  `json:"id"`
-	Ref signal.Ref `json:"ref"`
+	Ref signal.Ref `json:"ref,omitzero"`
 	// Tree is the top page, or in an open ingest the pages so far.
 	Tree []manifest.Child `json:"tree,omitempty"`
 	// Refs counts the versions and holdings that refer to this one.
 	Refs int `json:"refs"`
-	// Parent is the holding of the version that an append continues.
+	// Parent is the holding of the version that an append continues, or of what a job's results have in common.
 	Parent HoldingID `json:"parent,omitzero"`
 	// Appended is set once a holding has been a parent.
 	Appended bool `json:"appended,omitempty"`
@@ -122,7 +123,8 @@ func (s *Store) free(ctx context.Context, e catalog.Entry) error {
 			return err
 		}
 		conds := []catalog.Cond{h.Same}
-		ops := []catalog.Op{catalog.Delete(h.Same.Key), catalog.Delete(id.key(freePrefix)), catalog.DeletePrefix(TailOf(id.Owner)), SweepNotice([]uint64{id.Owner})}
+		ops := []catalog.Op{catalog.Delete(h.Same.Key), catalog.Delete(id.key(freePrefix)), catalog.Delete(id.key(commonPrefix)),
+			catalog.DeletePrefix(TailOf(id.Owner)), SweepNotice([]uint64{id.Owner})}
 		if h.OldNames != "" {
 			if err := s.forgetOldNames(ctx, h.OldNames); err != nil {
 				return err
@@ -135,7 +137,10 @@ func (s *Store) free(ctx context.Context, e catalog.Entry) error {
 		if err != nil {
 			return err
 		}
-		if err := s.Commit(ctx, append(conds, parent.Same), append(ops, parent.Release()...)...); err != nil {
+		err = s.Commit(ctx, append(conds, parent.Same), append(ops, parent.Release()...)...)
+		if errors.Is(err, ErrRaced) { // with a sibling
+			id = h.ID
+		} else if err != nil {
 			return err
 		}
 	}

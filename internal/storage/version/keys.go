@@ -17,6 +17,7 @@ const (
 	headPrefix    = "table/name/"    // NAME: a Head, kept for ever
 	versionPrefix = "table/version/" // REF: a Record
 	holdingPrefix = "table/holding/" // HOLDING: a Holding
+	commonPrefix  = "table/common/"  // HOLDING: what the records of a job's results repeat
 	tailPrefix    = "table/tail/"    // OWNER/INDEX: the pieces of a batch that is in no leaf yet
 	pinPrefix     = "table/pin/"     // REF/WHO: a reader or a job needs this version
 	dropPrefix    = "table/drop/"    // REF: dropped, and to be purged once unpinned

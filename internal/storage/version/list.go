@@ -34,6 +34,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			page.After = versionsOf(after.Name) + "~"
 		}
 	}
+	known := map[HoldingID]*common{}
 	for more := true; more && len(list.Signals) <= r.Limit; {
 		entries, rev, err := s.Catalog.List(ctx, prefix, page)
 		if err != nil {
@@ -42,6 +43,9 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 		more, page.Rev = len(entries) == page.Limit, rev
 		for _, e := range entries {
 			v, err := decode(e)
+			if err == nil {
+				err = s.complete(ctx, v, rev, known)
+			}
 			if err != nil {
 				return list, err
 			}

@@ -26,6 +26,9 @@ func (s *Store) record(ctx context.Context, ref signal.Ref) (*Version, error) {
 		return nil, NotFound(ref)
 	}
 	r, err := decode(entries[0])
+	if err == nil {
+		err = s.complete(ctx, r, 0, map[HoldingID]*common{})
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -80,6 +80,8 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		}
 		keys = append(keys, headPrefix+r.Name)
 	}
+	shared := commonOf(results)
+	parent, sharing := shared.put(id, len(results))
 	var versions []int64
 	var refused []catalog.Cond // our own conditions in the last try
 	var verified int64         // the epoch in which the copies were last known good
@@ -113,18 +115,26 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		group.SetLimit(publishWidth)
 		for i := range results {
 			group.Go(func() (err error) {
-				versions[i], changes[i], err = s.prepare(each, HoldingID{id, i}, &results[i], heads[i], restored, groups, audited)
+				var v *Record
+				v, changes[i], err = s.prepare(each, HoldingID{id, i}, &results[i], heads[i], restored, groups, audited)
 				if lost, ok := errors.AsType[*replica.LostError](err); ok {
 					lost.Result = i
 				}
-				return err
+				if err != nil {
+					return err
+				}
+				v.share(shared, parent)
+				held := v.NewHolding()
+				versions[i], held.Parent = v.Version, parent
+				changes[i] = append(changes[i], v.Put(), held.Put())
+				return nil
 			})
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
 		verified, refused = epoch.Rev, ours
-		all := append(slices.Concat(changes...), Release(owner), spend(charge.User, charge.Bytes))
+		all := append(slices.Concat(append(changes, sharing)...), Release(owner), spend(charge.User, charge.Bytes))
 		if ops != nil {
 			all = append(all, ops(versions)...)
 		}
@@ -163,17 +173,17 @@ const (
 	resultLeaves = 4
 )
 
-// prepare writes a result's manifest, and returns the changes that publish it.
-func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, head, restored catalog.Entry, groups *placement.Groups, audited bool) (int64, []catalog.Op, error) {
+// prepare writes a result's manifest, and returns its record and the changes to its name.
+func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, head, restored catalog.Entry, groups *placement.Groups, audited bool) (*Record, []catalog.Op, error) {
 	h, err := decodeHead(head, restored)
 	if err == nil {
 		h, err = s.nextResult(ctx, r.Caller, h)
 	}
 	if err != nil {
-		return 0, nil, err
+		return nil, nil, err
 	}
 	if r.Pieces, err = s.Files.Secure(ctx, segment.Job, id.Owner, r.Pieces, audited); err != nil {
-		return 0, nil, err
+		return nil, nil, err
 	}
 	v := &Record{Holding: id, Charge: Charge{r.Caller.Name, ResultBytes(r.Meta)}, Signal: api.Signal{
 		Name: r.Name, Version: h.Latest, Owner: h.Owner, Meta: r.Meta, Created: s.Clock.Now(), Made: &r.Made,
@@ -183,7 +193,7 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, head, rest
 	if r.Keep > 0 {
 		_, now, err := s.Clock.Bounds(ctx)
 		if err != nil {
-			return 0, nil, err
+			return nil, nil, err
 		}
 		v.Expires = now.Add(r.Keep)
 		changes = append(changes, catalog.Put(expiryKey(v), nil))
@@ -193,10 +203,7 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, head, rest
 	b := s.NewBuilder(ctx, id.Owner, groups)
 	b.Leaf *= resultLeaves
 	if err := b.Add(pieces...); err != nil {
-		return 0, nil, err
+		return nil, nil, err
 	}
-	if err := v.Finish(b); err != nil {
-		return 0, nil, err
-	}
-	return h.Latest, append(changes, v.Put(), v.NewHolding().Put()), nil
+	return v, changes, v.Finish(b)
 }

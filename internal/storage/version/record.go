@@ -29,6 +29,8 @@ type Record struct {
 	// InTrash marks a dropped version that can be brought back until it Expires.
 	InTrash bool   `json:"in_trash,omitempty"`
 	Charge  Charge `json:"charge,omitzero"`
+	// Common is set if the record's polyco and header are kept once for all of a job's results.
+	Common *CommonRef `json:"common,omitempty"`
 	OldRecord
 }
 
@@ -49,7 +51,9 @@ type Ingest struct {
 }
 
 // Put saves the record.
-func (r *Record) Put() catalog.Op { return catalog.PutJSON(RefKey(versionPrefix, r.Ref()), r) }
+func (r *Record) Put() catalog.Op {
+	return catalog.PutJSON(RefKey(versionPrefix, r.Ref()), r.abridged())
+}
 
 // Count sets a signal's counts from the totals of its pieces.
 func Count(sig *api.Signal, t manifest.Totals) {
@@ -59,7 +63,7 @@ func Count(sig *api.Signal, t manifest.Totals) {
 // Finish writes the top page of a version whose pieces b has been given, and sets the record's counts and root.
 // The page repeats the record, so that a version which the catalog has lost can be brought back.
 func (r *Record) Finish(b *manifest.Builder) error {
-	r.Format, r.Root, r.OldRecord = Format, manifest.Child{}, OldRecord{}
+	r.Format, r.Root, r.Common, r.OldRecord = Format, manifest.Child{}, nil, OldRecord{}
 	Count(&r.Signal, b.Totals())
 	// A record that could be written but not read, such as one that starts after
 	// the year 9999, could never be dropped, and would stop every listing.
