@@ -29,9 +29,17 @@ Reading 8 bytes took 1.4 locally and 12.6 from another node on tmpfs, and 2.7 an
 - **Lending the bytes in place** saves 0.7 to 0.8 of user time a copy. A stalled disk may go on reading memory that has been reused, but its file is never finished.
 - **Parity** costs 0.5 to 0.8 a copy. In a profile of two copies it was 4.6% of 15.3 ns, and all hashing 4.3%.
 - **Streaming gained no processor time here**, which was a wrong guess: the benchmark's producer is a copy, which evicts little. What it
-  does give is that a copy is sent while its piece is made. Its effect on a whole job was not measured.
+  does give is that a copy is sent while its piece is made. In whole jobs of 2^27 on the same loaded cores, medians of five were 1.47 and 2.60 s,
+  each followed by 2.00 and 3.55 s with the piece held back until its end. The drift is larger than the gain.
 - **A ring** could save 0.8 at most, and a copy that failed could not then start again elsewhere. So the writer holds the whole piece.
 - **The yield** is meant to have the copies take each step on the core that made it. Both medians favour it, within wide ranges.
+
+## First copies that left their node
+
+Those jobs moved 14 wire bytes a sample where 9 were due. A count showed that 62% of first copies went to another node: on busy cores a node's own
+writes took over twice the typical time, so it judged all its segments slow. Reads and twins already discounted that. Now a result's first copy leaves only
+after a stall, or on the driver's advice. Five jobs of 2^26 then moved 9.2 to 9.9 bytes, against 10.2 to 17.0. Their times (0.9 to 1.8 s, against 0.6 to 1.3) showed
+no gain on that machine. A disk that is slow but never stalls was not tried again.
 
 ## The roofline
 

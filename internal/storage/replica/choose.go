@@ -15,7 +15,7 @@ const (
 	besideCatalog drawback = 1 << iota // writes there delay the catalog's commits
 	inUse                              // this node is writing to it already
 	stranger                           // outside the neighbourhood that takes this node's second copies
-	sluggish                           // slow, but still quicker than the trip that a twin is there to save
+	sluggish                           // slow, but still quicker than a trip to another node
 	remote                             // a first copy could save a trip by staying here
 	slow
 	misplaced // against the distribution
@@ -98,8 +98,9 @@ func (c *choice) unsuited(site Site) (d drawback) {
 	if busy > 0 {
 		d |= inUse
 	}
-	if isSlow || slices.Contains(c.hints.Avoid, site.Node) {
-		if c.hints.Alone && site.Node == c.self && !c.writes.shunned(site.Segment) {
+	if avoided := slices.Contains(c.hints.Avoid, site.Node); isSlow || avoided {
+		// A busy node's own writes look slow, and sending them away would make it busier.
+		if (c.hints.Alone || c.result && !avoided) && site.Node == c.self && !c.writes.shunned(site.Segment) {
 			d |= sluggish
 		} else {
 			d |= slow

@@ -37,3 +37,26 @@ func TestCopiesPartByRackAndKeepOffTheCatalogsDisks(t *testing.T) {
 		t.Errorf("with the other disk in use, it chose %+v", site)
 	}
 }
+
+func TestResultLeavesItsNodeOnlyForFirmEvidence(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	s := c.stores[0]
+	firstCopy := func(hints Hints) int {
+		p, err := s.WritePiece(c.ctx, "job", Blob(9).Box, noise(9), hints)
+		c.must(err)
+		return p.Copies[0].Node
+	}
+	for id := range perNode {
+		s.writes.of(id).slowUntil = time.Now().Add(time.Hour)
+	}
+	if slow, avoided := firstCopy(Hints{}), firstCopy(Hints{Avoid: []int{0}}); slow != 0 || avoided == 0 {
+		t.Errorf("it went to node %d when its own seemed slow, and to %d when told to avoid it", slow, avoided)
+	}
+	for id := range perNode {
+		s.writes.shun(id)
+	}
+	if firstCopy(Hints{}) == 0 {
+		t.Error("it stayed on disks that had stalled")
+	}
+}
