@@ -60,7 +60,7 @@ func (c *Catalog) Backup(ctx context.Context, cluster string, w io.Writer) error
 		return err
 	}
 	for e, err := range c.All(ctx, "", ListOptions{Rev: rev}) {
-		if err == nil && Lasts(e.Key, e.fleeting) {
+		if err == nil && Lasts(e.Key, e.lease != 0) {
 			err = out.Encode(backupLine{[]byte(e.Key), e.Value})
 		}
 		if err != nil {

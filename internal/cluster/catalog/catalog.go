@@ -28,7 +28,7 @@ type Entry struct {
 	// Rev is the revision of the commit that last wrote the key, or 0 if it is absent.
 	Rev int64
 
-	fleeting bool // a pin or a claim
+	lease int64 // of a pin or a claim
 }
 
 // Decode parses the value as JSON. An absent key leaves v as it is.

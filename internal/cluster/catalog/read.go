@@ -130,7 +130,7 @@ func (c *Catalog) fetch(ctx context.Context, req *pb.RangeRequest) ([]Entry, int
 }
 
 func entry(kv *mvccpb.KeyValue) Entry {
-	return Entry{string(kv.Key), Unseal(kv.Value), kv.ModRevision, kv.Lease != 0}
+	return Entry{string(kv.Key), Unseal(kv.Value), kv.ModRevision, kv.Lease}
 }
 
 func get(key string) *pb.RequestOp {

@@ -101,3 +101,11 @@ func (c *Catalog) Claim(ctx context.Context, conds []Cond, key string, v any) (*
 	}
 	return &Claim{Fence: Cond{Key: key, Rev: rev}, lease: l}, nil
 }
+
+// Revoke ends a claim that has just been read, and all the others that its node has.
+func (c *Catalog) Revoke(ctx context.Context, claim Entry) error {
+	_, err := call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (any, error) {
+		return pb.NewLeaseClient(conn).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: claim.lease})
+	})
+	return err
+}

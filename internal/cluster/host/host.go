@@ -121,7 +121,7 @@ func Open(cfg Config) (*Host, error) {
 	})
 	h.rosterChanged(r, h.node.Seats())
 	h.peers = rpc.NewPeers(cfg.Node, id, h.addr)
-	h.peers.Among(h.catalog.Timeouts)
+	h.Advise(h.peers)
 	h.life, h.stop = context.WithCancel(context.Background())
 	h.tasks.Go(func() {
 		if h.disks.awaitLock(h.life) {
@@ -186,6 +186,7 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 		return nil, err
 	}
 	h.view.Store(view)
+	h.tasks.Go(func() { h.retime(h.life, view) })
 	h.tasks.Go(func() { h.noteAdded(h.life, view) })
 	h.tasks.Go(func() { view.Lead(h.life, "catalog", h.steward) })
 	// Whoever restarts nodes in turn takes this one's serving as leave to stop the next. A large catalog takes too long to wait for.

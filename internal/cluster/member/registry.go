@@ -2,7 +2,7 @@
 // host, which are alive, and which one leads each cluster-wide chore.
 //
 // A node is alive while it holds a claim in the catalog. That is the cluster's
-// agreed view, and takes seconds to change; whether one node can reach another
+// agreed view, and takes seconds to show a pause or a cut; whether one node can reach another
 // right now is for the exchange to say.
 package member
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,7 @@ type View struct {
 	self     int
 	boot     string
 	state    atomic.Pointer[state]
+	evicted  sync.Map // a node to the last of its boots that Evict looked into
 }
 
 // state is immutable. Its slices are indexed by node, except hosts.

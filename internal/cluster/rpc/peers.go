@@ -32,6 +32,7 @@ const IdleTimeout = 5 * time.Minute
 // Peers makes calls to the other nodes, and to this one.
 type Peers struct {
 	timeouts func() timeouts.Table
+	refused  func(node int)
 	self     int
 	id       *trust.Identity
 	addr     func(node int) string
@@ -51,6 +52,9 @@ func NewPeers(self int, id *trust.Identity, addr func(node int) string) *Peers {
 
 // Among has the pace of watching follow the cluster's size. Call it before any call.
 func (p *Peers) Among(present func() timeouts.Table) { p.timeouts = present }
+
+// OnRefusal has report run, in the background, whenever a node refuses a connection. Call it before any call.
+func (p *Peers) OnRefusal(report func(node int)) { p.refused = report }
 
 // Self returns this node's number.
 func (p *Peers) Self() int { return p.self }

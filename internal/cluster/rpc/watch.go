@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/timeouts"
@@ -85,7 +86,11 @@ func newPeer(from *Peers, node int) *peer {
 	to := &peer{from: from, node: node}
 	to.mu.calls = map[*call]struct{}{}
 	connect := func(ctx context.Context, _, addr string) (net.Conn, error) {
-		return dial(ctx, addr, from.id, node, from.timeouts().Tick, &to.heard)
+		conn, err := dial(ctx, addr, from.id, node, from.timeouts().Tick, &to.heard)
+		if errors.Is(err, syscall.ECONNREFUSED) && from.refused != nil {
+			go from.refused(node)
+		}
+		return conn, err
 	}
 	to.line = newLine(connect)
 	to.transport = &http.Transport{

@@ -171,7 +171,7 @@ func (n *node) work(ctx context.Context) (err error) {
 		return err
 	}
 	s.peers = rpc.NewPeers(n.ID, n.Identity, s.members.Addr)
-	s.peers.Among(cat.Timeouts)
+	n.host.Advise(s.peers)
 	defer s.peers.Close()
 	s.clock = clock.New(time.Now, s.peers, s.members)
 	_, _, _ = s.clock.Bounds(ctx) // sets the clock before it stamps anything; if no node answers, Run tries again
