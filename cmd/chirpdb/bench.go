@@ -72,7 +72,7 @@ func newBenchCommand() *cobra.Command {
 	f.IntVar(&b.packed, "packed", 0, "pack the signal on one segment of each of `N` nodes")
 	f.StringVar(&b.Mirrors, "mirrors", "", "scattered or paired")
 	f.StringVar(&b.request.Method, "method", "", "force subbands or transpose")
-	f.StringVar(&b.request.Placement, "placement", "", "force stay, spread, rebalance, or naive: equal shares on the nodes with the rows")
+	f.StringVar(&b.request.Placement, "placement", "", "force stay, spread, cache, rebalance, or naive: equal shares on the nodes with the rows")
 	f.StringVar(&b.request.SecondCopy, "second-copy", "", "force the result's second copy to be sent or computed")
 	f.IntVar(&b.request.Width, "width", 0, "force the `nodes` of a spread")
 	f.StringVar((*string)(&b.request.Output), "output", "", "voltage, filterbank or profile")

@@ -64,7 +64,7 @@ func (e Explanation) Motions() []string {
 			step("Redistribute Motion %d:%d  (bytes=%s)", st.Sources, st.Nodes, size(moved))
 		}
 	}
-	if e.Placement == Rebalance && len(e.Plans) > 0 {
+	if len(e.Plans) > 0 && e.Plans[0].MoveSeconds > 0 {
 		step("Redistribute Motion %d:%d  (lasting, bytes=%s time=%s)", e.Holders, e.ClusterNodes, size(e.InputBytes), seconds(e.Plans[0].MoveSeconds))
 	}
 	step("Signal Scan  (nodes=%d bytes=%s)", e.Holders, size(e.InputBytes))
@@ -92,6 +92,9 @@ func Why(plans []Plan, uses int) string {
 	case won.Placement == Rebalance && rival.Placement != Rebalance:
 		return fmt.Sprintf("The signal had %d recent jobs. Moving it once takes %s, and then each job takes %s instead of %s with %s.",
 			uses, seconds(won.MoveSeconds), seconds(won.Seconds-won.MoveSeconds), seconds(rival.Seconds), rival.name())
+	case won.Placement == Cache && won.MoveSeconds > 0:
+		return fmt.Sprintf("Caching the rows on all nodes takes %s, and then each job takes %s instead of %s with %s.",
+			seconds(won.MoveSeconds), seconds(won.Seconds-won.MoveSeconds), seconds(rival.Seconds), rival.name())
 	case rival.Seconds >= won.Seconds:
 		return fmt.Sprintf("It takes %s, against %s for %s, which mostly waits for %s.",
 			seconds(won.Seconds), seconds(rival.Seconds), rival.name(), rival.limit())

@@ -17,7 +17,7 @@ type JobRequest struct {
 
 	Into      string  `json:"into,omitempty" help:"the [signal] to add the result to (default: named after the input, the job and you)"`
 	Keep      float64 `json:"keep_seconds,omitempty" option:"keep" as:"duration" help:"drop the result after this long, such as 12h or 7d (default: never)"`
-	Placement string  `json:"placement,omitempty" help:"[where] to compute: auto (the default), stay, spread or rebalance"`
+	Placement string  `json:"placement,omitempty" help:"[where] to compute: auto (the default), stay, spread, cache or rebalance"`
 	Method    string  `json:"method,omitempty" help:"[how] to compute: auto (the default), subbands or transpose"`
 	Width     int     `json:"width,omitempty" help:"spread over exactly this many [nodes]"`
 	// Key makes a submission safe to repeat: one user's key names one job.

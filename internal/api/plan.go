@@ -10,6 +10,7 @@ import (
 const (
 	Stay      = "stay"
 	Spread    = "spread"
+	Cache     = "cache"
 	Rebalance = "rebalance"
 
 	Sent     = "sent"

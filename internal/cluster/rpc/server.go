@@ -74,6 +74,9 @@ func Serve(ctx context.Context, l net.Listener, id *trust.Identity, handler http
 				httperr.Write(w, errs.Denied.Errorf("only nodes may call %s", Prefix))
 			case r.URL.Path != pingPath:
 				defer calls.track(r)()
+				if peer.IsNode {
+					r = withDue(r)
+				}
 				handler.ServeHTTP(w, r)
 			}
 		}),

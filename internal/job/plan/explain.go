@@ -29,7 +29,7 @@ func (s *Planner) Explain(choice Choice, prices []Price) api.Explanation {
 		c, p := &s.found[k], &plans[k]
 		*p = api.Plan{
 			Method: c.method.Name, Placement: c.placement, SecondCopy: SecondCopy(c.shape), Nodes: len(c.nodes), Cost: c.Cost,
-			Apart: c.placement == Spread && s.holding(c.nodes) == 0, Price: prices[k].Total, MoveSeconds: c.move.Seconds,
+			Apart: c.placement == Spread && s.input.holding(c.nodes) == 0, Price: prices[k].Total, MoveSeconds: c.move.Seconds,
 		}
 		p.Add(c.move.Cost)
 		p.Add(Cost{Seconds: jobSeconds + prices[k].Wait, Queue: prices[k].Wait})

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
@@ -93,6 +95,27 @@ func (l *layout) whole(st *flow.Stage, nodes int) float64 {
 		return min(1, float64(nodes)/float64(l.runs))
 	}
 	return min(1, float64(st.Tasks)/float64(l.pieces))
+}
+
+// cachedLayout is the input as it is read through its homes. Where one is down, the real copies serve.
+func (c *cluster) cachedLayout(pieces []Piece) (*layout, error) {
+	pieces = slices.Clone(pieces)
+	for i := range pieces {
+		if _, up := c.index[pieces[i].Home]; up {
+			pieces[i].Nodes = [2]int{pieces[i].Home, pieces[i].Home}
+		}
+	}
+	return newLayout(c, pieces, false)
+}
+
+// holding counts those of some nodes that have any of the input.
+func (l *layout) holding(nodes []int) (holders int) {
+	for _, i := range nodes {
+		if l.held[i] > 0 {
+			holders++
+		}
+	}
+	return holders
 }
 
 // evenLayout is the input after a rebalance, on as many nodes as it has pieces.

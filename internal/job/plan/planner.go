@@ -17,7 +17,7 @@ import (
 type Planner struct {
 	*pricer
 	request           Request
-	input             *layout
+	input, cached     *layout // the second is nil if the input cannot be cached
 	budget, mostCores float64 // the least memory and the most cores of any node
 	cuts              map[cutKey]cut
 
@@ -33,7 +33,7 @@ type candidate struct {
 	method    *method.Method
 	placement string
 	shape     flow.Shape
-	move      priced // of a rebalance
+	move      priced // of a rebalance, or of filling a cache
 }
 
 // New checks a request, and returns its planner.
@@ -46,7 +46,9 @@ func New(r Request) (*Planner, error) {
 	for i := range s.nodes {
 		s.budget, s.mostCores = min(s.budget, s.nodes[i].budget), max(s.mostCores, s.nodes[i].cores)
 	}
-	s.input, err = newLayout(s.cluster, r.Pieces, r.Placement == Naive)
+	if s.input, err = newLayout(s.cluster, r.Pieces, r.Placement == Naive); err == nil && (r.Cacheable || r.Placement == Cache) {
+		s.cached, err = s.cachedLayout(r.Pieces)
+	}
 	return s, err
 }
 
@@ -69,8 +71,8 @@ func (r *Request) normalise() error {
 		r.Placement = Spread
 	}
 	switch {
-	case !slices.Contains([]string{"", Stay, Spread, Rebalance, Naive}, r.Placement):
-		return errs.Invalid.Errorf("there is no placement %q; use auto, stay, spread or rebalance", r.Placement)
+	case !slices.Contains([]string{"", Stay, Spread, Cache, Rebalance, Naive}, r.Placement):
+		return errs.Invalid.Errorf("there is no placement %q; use auto, stay, spread, cache or rebalance", r.Placement)
 	case !slices.Contains([]string{"", Auto, Sent, Computed}, r.SecondCopy):
 		return errs.Invalid.Errorf("a second copy cannot be %q; use auto, sent or computed", r.SecondCopy)
 	case len(r.Nodes) == 0:
@@ -128,13 +130,12 @@ func (s *Planner) tryWay(ctx context.Context, w way, first cut) {
 	allowed := func(placement string) bool { return r.Placement == "" || r.Placement == placement }
 	holders := slices.DeleteFunc(slices.Clone(s.order), func(i int) bool { return input.held[i] == 0 })
 	others := slices.DeleteFunc(slices.Clone(s.order), func(i int) bool { return input.held[i] > 0 })
-	stays := func(nodes []int) bool { return len(nodes) == len(holders) && s.holding(nodes) == len(holders) }
+	stays := func(nodes []int) bool { return len(nodes) == len(holders) && s.input.holding(nodes) == len(holders) }
+	var move priced // of the placement in hand
 	tryOne := func(w way, placement string, nodes []int, in *layout) {
 		c := s.bestCut(w, layoutPlan{nodes: nodes, input: in, dealt: placement == Naive}, first)
-		if c.method, c.placement = w.method, placement; placement == Rebalance {
-			c.move = s.priceMove(in)
-		}
-		if placement == Spread && r.Width == 0 { // more nodes than tasks would only stand by
+		c.method, c.placement, c.move = w.method, placement, move
+		if (placement == Spread || placement == Cache) && r.Width == 0 { // more nodes than tasks would only stand by
 			most := slices.MaxFunc(c.stages, func(a, b flow.Stage) int { return a.Tasks - b.Tasks })
 			c.nodes = nodes[:max(1, min(len(nodes), most.Tasks))]
 		}
@@ -146,11 +147,11 @@ func (s *Planner) tryWay(ctx context.Context, w way, first cut) {
 		}
 		// A transpose must relay its input if it leaves out a holder, which would otherwise
 		// keep tiles where the job has no memory reserved.
-		mayRelay := w.method.AllToAll && placement == Spread && !stays(nodes)
+		mayRelay := w.method.AllToAll && (placement == Spread && !stays(nodes) || placement == Cache)
 		if mayRelay {
 			tryOne(way{w.method, w.twice, true}, placement, nodes, in)
 		}
-		if !mayRelay || s.holding(nodes) == len(holders) {
+		if !mayRelay || in.holding(nodes) == in.holding(s.order) {
 			tryOne(w, placement, nodes, in)
 		}
 	}
@@ -167,38 +168,41 @@ func (s *Planner) tryWay(ctx context.Context, w way, first cut) {
 			}
 		}
 		for _, width := range s.widths(len(others)) {
-			if s.holding(s.order[:width]) > 0 {
+			if s.input.holding(s.order[:width]) > 0 {
 				try(Spread, others[:width], input)
 			}
 		}
 	}
-	if even := s.evenLayout(s.order, len(r.Pieces), input.bytes); r.Placement == Rebalance || allowed(Rebalance) && s.mayMove(even) {
+	if cached := s.cached; r.Placement == Cache || allowed(Cache) && cached != nil && s.spreads(cached) {
+		move = s.priceMove(Cache, cached)
+		for _, width := range s.widths(len(s.order)) { // the holders last, since they have to send
+			try(Cache, slices.Concat(others, holders)[:width], cached)
+		}
+	}
+	// One job never moves a user's rows.
+	even := s.evenLayout(s.order, len(r.Pieces), input.bytes)
+	if r.Placement == Rebalance || allowed(Rebalance) && s.spreads(even) && !r.Fixed && r.Uses > 0 {
+		move = s.priceMove(Rebalance, even)
 		for _, width := range s.widths(len(s.order)) {
 			try(Rebalance, s.order[:width], even)
 		}
 	}
 }
 
-// mayMove reports whether the input may be moved for good, and would then lie on clearly
-// more nodes. One job never moves a user's rows.
-func (s *Planner) mayMove(even *layout) bool {
-	skewed := slices.Max(s.input.supply)*float64(len(even.holders)) > 1.9 && len(even.holders) > len(s.input.holders)
-	return skewed && !s.request.Fixed && s.request.Uses > 0
+// spreads reports whether the input would lie on clearly more nodes in another layout.
+func (s *Planner) spreads(to *layout) bool {
+	return slices.Max(s.input.supply)*float64(len(to.holders)) > 1.9 && len(to.holders) > len(s.input.holders)
 }
 
-func (s *Planner) priceMove(to *layout) priced {
-	move := flow.Stage{Tasks: s.input.pieces, ReadBytes: int64(to.bytes), StoreBytes: int64(to.bytes)}
-	return s.price(layoutPlan{stages: []flow.Stage{move}, nodes: to.holders, input: s.input, dealt: true})
-}
-
-// holding counts those of some nodes that store any of the input.
-func (s *Planner) holding(nodes []int) (holders int) {
-	for _, i := range nodes {
-		if s.input.held[i] > 0 {
-			holders++
-		}
+// priceMove prices what must be done before a job, under a placement that leaves its input so.
+func (s *Planner) priceMove(placement string, to *layout) priced {
+	move := flow.Stage{Tasks: s.input.pieces, ReadBytes: int64(to.bytes)}
+	if placement == Rebalance {
+		move.StoreBytes = move.ReadBytes
+	} else if placement != Cache || s.request.Cached {
+		return priced{}
 	}
-	return holders
+	return s.price(layoutPlan{stages: []flow.Stage{move}, nodes: to.holders, input: s.input, dealt: true})
 }
 
 // widths lists the widths to price on so many nodes. The powers of two are there on any
@@ -230,14 +234,16 @@ func (s *Planner) Fit(t *Tender, bid int, ids []int) (Choice, error) {
 		}
 	}
 	cut := s.cut(way{m, b.Twice, b.Relay}, b.Tasks)
-	if len(plan.nodes) == 0 || cut.err != nil || !slices.Equal(t.Holders, s.ids(s.input.holders)) {
+	if len(plan.nodes) == 0 || cut.err != nil || b.Placement == Cache && s.cached == nil || !slices.Equal(t.Holders, s.ids(s.input.holders)) {
 		return Choice{}, errs.Conflict.Errorf("the job's rows or nodes have changed since it was priced")
 	}
 	c := candidate{method: m, placement: b.Placement, shape: cut.shape}
 	if plan.stages = cut.stages; b.Placement == Rebalance {
 		plan.input = s.evenLayout(s.rank(new(Tender), cut.stages, s.input), s.input.pieces, s.input.bytes)
-		c.move = s.priceMove(plan.input)
+	} else if b.Placement == Cache {
+		plan.input = s.cached
 	}
+	c.move = s.priceMove(b.Placement, plan.input)
 	c.priced = s.price(plan)
 	out := Choice{
 		Method: m.Name, Placement: b.Placement, Shape: c.shape, Nodes: s.ids(plan.nodes), Stages: c.predicted, Shares: s.shares(&plan),

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
@@ -39,29 +41,35 @@ type priced struct {
 	layoutPlan
 	Cost
 	predicted []Stage
-	// work is the node-seconds of each node's scarcest resource, and serving the part of
+	// work is the node-seconds of the resource that it needs most, and serving the part of
 	// that which falls on holders of the input that are not among the plan's nodes.
 	work, serving float64
 	overflow      bool // some node would run out of disk
 }
 
+// usage is seconds of a node's processors, its disks and its outward link.
+type usage [3]float64
+
+func (d *usage) add(o usage) { d[0], d[1], d[2] = d[0]+o[0], d[1]+o[1], d[2]+o[2] }
+
 // pricer holds working memory, by node, that is reused from plan to plan.
 type pricer struct {
 	*cluster
-	active                  []int // the plan's nodes, and then the other holders of its input
-	seen                    []bool
-	cores, alone, work, met []float64
-	busyCore, busyDisk      []float64
-	share, held, diskUsed   []float64
-	keepers                 [][]float64 // by stage: the fraction of its tiles on each node
-	poolLoad                []float64
+	active                []int // the plan's nodes, and then the other holders of its input
+	seen                  []bool
+	work                  []usage
+	cores, alone, met     []float64
+	busyCore, busyDisk    []float64
+	share, held, diskUsed []float64
+	keepers               [][]float64 // by stage: the fraction of its tiles on each node
+	poolLoad              []float64
 }
 
 func newPricer(c *cluster) *pricer {
 	floats := func() []float64 { return make([]float64, len(c.nodes)) }
 	return &pricer{
 		cluster: c, seen: make([]bool, len(c.nodes)), poolLoad: make([]float64, len(c.pools)),
-		cores: floats(), alone: floats(), work: floats(), met: floats(),
+		cores: floats(), alone: floats(), work: make([]usage, len(c.nodes)), met: floats(),
 		busyCore: floats(), busyDisk: floats(), share: floats(), held: floats(), diskUsed: floats(),
 	}
 }
@@ -76,13 +84,16 @@ func (p *pricer) price(plan layoutPlan) priced {
 		}
 		out.Add(stage.Predicted)
 	}
+	var work, serving usage
 	for k, i := range p.active {
-		if out.work += p.work[i]; k >= len(plan.nodes) {
-			out.serving += p.work[i]
+		if work.add(p.work[i]); k >= len(plan.nodes) {
+			serving.add(p.work[i])
 		} else if p.diskUsed[i] > p.nodes[i].disk {
 			out.overflow = true
 		}
 	}
+	out.work = slices.Max(work[:])
+	out.serving = serving[slices.Index(work[:], out.work)]
 	return out
 }
 
@@ -96,7 +107,7 @@ func (p *pricer) prepare(plan *layoutPlan) {
 		for _, i := range nodes {
 			if !p.seen[i] {
 				p.seen[i], p.active = true, append(p.active, i)
-				p.held[i], p.diskUsed[i], p.work[i], p.met[i] = 0, 0, 0, 0
+				p.held[i], p.diskUsed[i], p.work[i], p.met[i] = 0, 0, usage{}, 0
 			}
 		}
 	}

@@ -156,7 +156,8 @@ func (p *pricer) stage(plan *layoutPlan, s int) (out Stage) {
 			slowestTask, meanTask = greater(slowestTask, task), meanTask+task/workers
 		}
 		c.CPU, c.Disk, c.Network = greater(c.CPU, cpu), greater(c.Disk, b.disk), greater(c.Network, b.net)
-		wire, spilled, p.work[i] = wire+b.sent, spilled+b.spill, p.work[i]+most
+		wire, spilled = wire+b.sent, spilled+b.spill
+		p.work[i].add(usage{cpu, b.disk, b.sent * p.nodes[i].wire})
 		p.keepers[s][i] = p.share[i]
 	}
 	for pool, core := range p.poolLoad {

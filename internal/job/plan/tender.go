@@ -44,11 +44,18 @@ type Bid struct {
 }
 
 func (s *Planner) bid(t *Tender, c *candidate) Bid {
-	jobs, holders := float64(1+max(0, s.request.Uses)), s.holding(c.nodes)
+	jobs, holders := float64(1+max(0, s.request.Uses)), s.input.holding(c.nodes)
+	serving := c.serving
+	if c.placement == Cache {
+		if !s.request.Hot {
+			jobs = 1
+		}
+		serving = c.move.serving / jobs // the homes that serve it are not the holders
+	}
 	b := Bid{
 		Method: c.method.Name, Placement: c.placement, Twice: c.shape.Twice, Relay: c.shape.Relay, Tasks: c.shape.Tasks,
 		Holders: holders, Others: len(c.nodes) - holders, AllToAll: c.method.AllToAll,
-		Seconds: jobSeconds + c.Seconds + c.move.Seconds/jobs, Work: c.work + c.move.work/jobs, Serving: c.serving,
+		Seconds: jobSeconds + c.Seconds + c.move.Seconds/jobs, Work: c.work + c.move.work/jobs, Serving: serving,
 		Memory: s.memory(c), Disk: c.disk(),
 	}
 	for _, i := range c.nodes {

@@ -281,6 +281,7 @@ func (d *driver) try(ctx context.Context) (err error) {
 		d.tracker.open(d.record.Job)
 		d.enter(planned)
 	}
+	d.problem.Homes = d.record.Plan.Homes
 	program, err := d.problem.Program(d.record.Plan.Method, d.record.Plan.Shape)
 	if err != nil {
 		return err
@@ -289,6 +290,7 @@ func (d *driver) try(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	d.noteCached()
 	d.enter(committing)
 	return d.commit(ctx, program, reports)
 }

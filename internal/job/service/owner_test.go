@@ -20,7 +20,7 @@ func TestOnlyTheOwnersJobsUndoAPlacementMadeByHand(t *testing.T) {
 	c.must(err)
 	request := c.request()
 	request.Width = 0
-	_, err = s.Catalog.Commit(ctx, nil, catalog.PutJSON(usesKey(signal.Ref{Name: "raw", Version: 1}), uses{1, s.Clock.Now()}))
+	_, err = s.Catalog.Commit(ctx, nil, catalog.PutJSON(usesKey(signal.Ref{Name: "raw", Version: 1}), uses{Count: 1, Last: s.Clock.Now()}))
 	c.must(err)
 	for caller, want := range map[api.Caller]bool{alice: true, bob: false, {Name: "root", Admin: true}: true} {
 		explained, err := s.Explain(ctx, caller, request)

@@ -8,45 +8,19 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
-
-// usesSpan is how long after its last job a signal still counts as in use.
-const usesSpan = 24 * time.Hour
-
-// uses counts the jobs on one version. Updates may be lost, which is harmless.
-type uses struct {
-	Count int       `json:"count"`
-	Last  time.Time `json:"last"`
-}
-
-func (u uses) recent(now time.Time) int {
-	if now.Sub(u.Last) > usesSpan {
-		return 0
-	}
-	return u.Count
-}
-
-func usesKey(ref signal.Ref) string { return usesPrefix + ref.String() }
-
-func (s *Service) usesOf(ctx context.Context, ref signal.Ref) (u uses, err error) {
-	entry, err := s.Catalog.Get(ctx, usesKey(ref))
-	if err == nil {
-		err = entry.Decode(&u)
-	}
-	return u, err
-}
 
 // planRequest describes a job and the cluster's present load to the planner.
 func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Problem) plan.Request {
 	ask := plan.Request{
 		Method: r.Request.Method, Placement: r.Request.Placement, Width: r.Request.Width, Seed: rand.Uint64(),
-		SecondCopy: r.Request.SecondCopy, Pieces: pieces(problem),
+		SecondCopy: r.Request.SecondCopy, Pieces: pieces(problem, s.homes()),
 		Stages: func(method string, shape flow.Shape) ([]flow.Stage, error) {
 			program, err := problem.Program(method, shape)
 			if err != nil {
@@ -60,20 +34,25 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 		s.Picture.Copy(ctx, admitter)
 	}
 	ask.Nodes, ask.Spared = s.Picture.Cached(s.up()), s.spared()
+	ask.Cacheable = cacheable(ask)
 	if ask.Width <= len(s.Members.Nodes()) { // a node that is down costs time, and not the job
 		ask.Width = min(ask.Width, len(ask.Nodes))
 	}
 	return ask
 }
 
-func pieces(problem *worker.Problem) []plan.Piece {
+// pieces lists what a job reads, each with its home if there are any.
+func pieces(problem *worker.Problem, homes replica.Homes) []plan.Piece {
 	var all []plan.Piece
 	for i, input := range problem.Inputs {
-		for _, piece := range problem.Pieces[i] {
-			all = append(all, plan.Piece{
-				Bytes: input.Coding.BoxBytes(piece.Box),
-				Nodes: [2]int{piece.Copies[0].Node, piece.Copies[len(piece.Copies)-1].Node},
-			})
+		for k := range problem.Pieces[i] {
+			stored := &problem.Pieces[i][k]
+			nodes := problem.Sources(stored)
+			piece := plan.Piece{Bytes: input.Coding.BoxBytes(stored.Box), Nodes: [2]int{nodes[0], nodes[len(nodes)-1]}}
+			if len(homes) > 0 {
+				piece.Home = homes.Of(stored)
+			}
+			all = append(all, piece)
 		}
 	}
 	return all
@@ -114,7 +93,8 @@ func (d *driver) replan(ctx context.Context) error {
 		return err
 	}
 	ask := d.planRequest(ctx, &r, d.problem)
-	ask.Uses = max(0, used.recent(d.Clock.Now())-1)
+	used.Count-- // this job
+	used.tell(&ask, d.Clock.Now())
 	choice, err := d.choose(ctx, &r, ask)
 	if err == nil && choice.Placement == plan.Rebalance {
 		choice, err = d.rebalance(ctx, &r, choice)
@@ -122,7 +102,7 @@ func (d *driver) replan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.setPlan(choice, d.problem)
+	r.setPlan(d.withHomes(choice), d.problem)
 	r.nextRun()
 	if err := d.save(ctx, &r); err != nil {
 		return err

@@ -129,7 +129,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
-	ask.Uses = d.uses.recent(now)
+	d.uses.tell(&ask, now)
 	planner, v, err := s.bid(ctx, d.record, ask, why)
 	if err != nil {
 		return nil, err
@@ -141,7 +141,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if err != nil {
 		return nil, err
 	}
-	d.setPlan(choice, problem)
+	d.setPlan(s.withHomes(choice), problem)
 	d.Length, d.Due, d.PlanSeconds = d.Tender.Length(), v.Due, s.Clock.Since(now).Seconds()
 	if why == toExplain {
 		d.explanation = planner.Explain(choice, v.Prices)
@@ -208,7 +208,7 @@ func (s *Service) enqueue(ctx context.Context, d *draft) error {
 	conds := []catalog.Cond{d.unchanged()}
 	ops := []catalog.Op{
 		catalog.PutJSON(activePrefix+d.ID, d.record).IfRoom(),
-		catalog.PutJSON(usesKey(d.Refs[0]), uses{d.uses.recent(d.Submitted) + 1, d.Submitted}),
+		catalog.PutJSON(usesKey(d.Refs[0]), uses{Count: d.uses.recent(d.Submitted) + 1, Last: d.Submitted}),
 		version.Register(d.ID),
 	}
 	for _, ref := range d.held() {

@@ -75,7 +75,7 @@ func (r *run) join(node int, ifKnown bool, held map[int][]worker.Report) {
 	record := r.record
 	request := worker.Join{
 		Run: record.run(), Epoch: r.epoch, Driver: r.Peers.Self(), IfKnown: ifKnown,
-		Args: record.args(), Inputs: record.Inputs, Method: record.Plan.Method, Shape: record.Plan.Shape,
+		Args: record.args(), Inputs: record.Inputs, Method: record.Plan.Method, Shape: record.Plan.Shape, Homes: record.Plan.Homes,
 	}
 	r.joining[node] = true
 	r.enlist.Store(node, true)

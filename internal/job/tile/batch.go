@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
@@ -38,6 +39,7 @@ type batch struct {
 	holder int
 	bytes  int64 // expected
 	wants  []*want
+	due    time.Time
 	began  time.Time
 	cancel context.CancelFunc
 }
@@ -67,13 +69,13 @@ func NewFetcher(store *Store, peers *rpc.Peers, run string, slots int) *Fetcher 
 }
 
 // enqueue adds each want to a waiting batch for its holder, or to a new one.
-func (f *Fetcher) enqueue(wants []*want, bytesAPart int64) {
+func (f *Fetcher) enqueue(wants []*want, due time.Time, bytesAPart int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, w := range wants {
 		b := f.mu.joinable[w.holder]
 		if b == nil || b.bytes >= fullBatch {
-			b = &batch{holder: w.holder}
+			b = &batch{holder: w.holder, due: due}
 			f.mu.waiting, f.mu.joinable[w.holder] = append(f.mu.waiting, b), b
 		}
 		w.batch, b.wants, b.bytes = b, append(b.wants, w), b.bytes+bytesAPart*int64(len(w.parts))
@@ -91,7 +93,7 @@ func (f *Fetcher) dispatch() {
 		if b.wants = slices.DeleteFunc(b.wants, func(w *want) bool { return w.abandoned }); len(b.wants) == 0 {
 			continue
 		}
-		ctx, cancel := context.WithCancel(context.Background())
+		ctx, cancel := context.WithCancel(priority.WithDue(context.Background(), b.due))
 		b.began, b.cancel = time.Now(), cancel
 		f.mu.open++
 		go f.send(ctx, b)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
@@ -40,7 +41,7 @@ type Fetch struct {
 // Fetch gathers a task's parts from their holders.
 func (f *Fetcher) Fetch(ctx context.Context, fetch Fetch) (*Tiles, error) {
 	own, remote := f.divide(fetch)
-	f.enqueue(remote, fetch.Bytes/int64(max(1, len(fetch.Parts))))
+	f.enqueue(remote, priority.Due(ctx), fetch.Bytes/int64(max(1, len(fetch.Parts))))
 	var err error
 	if own.tiles, err = f.store.get(f.run, own.parts); err != nil {
 		err = &HolderError{own.holder, err}

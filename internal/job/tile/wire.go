@@ -67,15 +67,6 @@ func framed(size int) int { return word + (size+word-1)&^(word-1) }
 // writers join small tiles into writes that the exchange sends in one batch.
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 240<<10) }}
 
-// yielding lets reads and ingest have the link first. It has no ReadFrom, so
-// spilled tiles go through a writer's buffer, and need no other.
-type yielding struct{ io.Writer }
-
-func (y yielding) Write(p []byte) (int, error) {
-	priority.Yield()
-	return y.Writer.Write(p)
-}
-
 // Routes serves the store's tiles to other nodes.
 func (s *Store) Routes(mux *http.ServeMux) { mux.HandleFunc("POST "+path, s.serve) }
 
@@ -117,7 +108,7 @@ func (s *Store) serve(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Length", strconv.Itoa(total))
 	out := writers.Get().(*bufio.Writer)
 	defer writers.Put(out)
-	out.Reset(yielding{w})
+	out.Reset(priority.Sender(r.Context(), w))
 	for _, section := range sections {
 		if !s.write(out, q.Run, section) {
 			return

@@ -25,6 +25,8 @@ type Problem struct {
 	Layout int
 	// Pieces has, for each input, those that the job can read.
 	Pieces [][]replica.Piece
+	// Homes, if set, are the nodes whose caches the inputs are read through.
+	Homes  replica.Homes
 	stored [][]signal.Box
 	// reach has, for each piece of each input, the latest end of any piece up to it.
 	reach [][]int64
@@ -107,6 +109,17 @@ func (p *Problem) Program(name string, shape flow.Shape) (flow.Program, error) {
 	return program, nil
 }
 
+// Sources lists the nodes from which the job reads a piece.
+func (p *Problem) Sources(piece *replica.Piece) (nodes []int) {
+	if len(p.Homes) > 0 {
+		return []int{p.Homes.Of(piece)}
+	}
+	for _, c := range piece.Copies {
+		nodes = append(nodes, c.Node)
+	}
+	return nodes
+}
+
 // Near lists the nodes that store a third or more of what is read, most first, and
 // first copies before second ones.
 func (p *Problem) Near(read flow.Read) []int {
@@ -126,11 +139,11 @@ func (p *Problem) Near(read flow.Read) []int {
 			}
 			shared = piece.Box.Overlap(box)
 		}
-		for _, c := range piece.Copies {
-			if _, seen := samples[c.Node]; !seen {
-				nodes = append(nodes, c.Node)
+		for _, node := range p.Sources(piece) {
+			if _, seen := samples[node]; !seen {
+				nodes = append(nodes, node)
 			}
-			samples[c.Node] += shared
+			samples[node] += shared
 		}
 	}
 	slices.SortStableFunc(nodes, func(a, b int) int { return cmp.Compare(samples[b], samples[a]) })

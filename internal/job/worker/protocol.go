@@ -41,6 +41,7 @@ type Join struct {
 	Inputs []read.Handle `json:"inputs"`
 	Method string        `json:"method"`
 	Shape  flow.Shape    `json:"shape"`
+	Homes  []int         `json:"homes,omitempty"` // see Problem
 }
 
 // Joined says how many tasks to give a node at once, and which it has done.

@@ -59,13 +59,13 @@ func (t *task) Read(ctx context.Context, r flow.Read, dst []byte) error {
 
 func (t *task) read(ctx context.Context, r flow.Read, local bool, dst []byte) error {
 	return t.transfer(ctx, func() error {
-		input := t.run.problem.Inputs[r.Input]
+		input, homes := t.run.problem.Inputs[r.Input], t.run.problem.Homes
 		bytes := input.Coding.BoxBytes(r.Box)
 		if !local {
 			defer t.worker.Monitor.Begin(load.Fetch)(bytes)
-		} else if t.run.stages[t.order.Task.Stage].AtData { // other stages don't press the disk
+		} else if t.run.stages[t.order.Task.Stage].AtData && homes == nil { // other reads don't press the disk
 			defer t.worker.Monitor.Begin(load.Read)(bytes)
 		}
-		return input.Read(replica.Avoiding(ctx, t.order.Avoid), r.Box, dst)
+		return input.Read(replica.Through(replica.Avoiding(ctx, t.order.Avoid), homes), r.Box, dst)
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
@@ -162,6 +163,7 @@ func (w *Worker) open(ctx context.Context, j Join) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
+	problem.Homes = j.Homes
 	program, err := problem.Program(j.Method, j.Shape)
 	if err != nil {
 		return nil, err
@@ -222,7 +224,7 @@ func (w *Worker) do(ctx context.Context, r *run, order Order) (Report, error) {
 		return Report{}, err
 	}
 	t := &task{worker: w, run: r, order: order, report: Report{Task: order.Task, Spilled: spilled}}
-	if err := t.execute(ctx); err != nil {
+	if err := t.execute(priority.WithDue(ctx, order.Due)); err != nil {
 		return Report{}, err
 	}
 	w.Monitor.Observe(stage.Name, stage.Seconds/float64(stage.Tasks), t.computed)

@@ -61,7 +61,7 @@ func BenchmarkCodedRead(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			c.eachCore(b, func(*Store) error {
 				return c.stores[1].WithCopyBuffer(c.ctx, benchPiece, func(dst []byte) error {
-					_, err := c.stores[1].get(c.ctx, [][]byte{dst}, getRequest{byteRange(p, p.Span(p)), p.Copies[0], segment.Job, p.Size, i == 1})
+					_, err := c.stores[1].get(c.ctx, [][]byte{dst}, getRequest{byteRange(p, p.Span(p)), p.Copies[0], segment.Job, p.Size, i == 1, nil})
 					return err
 				})
 			})

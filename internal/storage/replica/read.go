@@ -62,8 +62,11 @@ func (s *Store) ReadBox(ctx context.Context, class segment.Class, ref signal.Ref
 			group.Go(func() error { return r.readPiece(ctx, p) })
 			continue
 		}
-		from := r.byPromise(ctx, p.Copies)[0]
-		if slivers[from.Node] = append(slivers[from.Node], sliver{p, from}); len(slivers[from.Node]) == sliversTogether {
+		from, cached := r.cachedCopy(ctx, p)
+		if cached == nil {
+			from = r.byPromise(ctx, p.Copies)[0]
+		}
+		if slivers[from.Node] = append(slivers[from.Node], sliver{p, from, cached}); len(slivers[from.Node]) == sliversTogether {
 			send(from.Node)
 		}
 	}
@@ -92,7 +95,7 @@ func (r *reading) readPiece(ctx context.Context, p *Piece) error {
 	}
 	bits := r.coding.SampleBits()
 	for ; from < to; from += window {
-		err := r.readRuns(ctx, p.Copies, selection{p.Box, p.Size, bits, box, from, from + window, r.coding.Bits == 8})
+		err := r.readRuns(ctx, p, selection{p.Box, p.Size, bits, box, from, from + window, r.coding.Bits == 8})
 		if errors.Is(err, ErrNoCopy) {
 			return UnavailableRows(r.ref, *p, err)
 		} else if err != nil {
@@ -109,7 +112,7 @@ func (r *reading) readPiece(ctx context.Context, p *Piece) error {
 
 // readRuns sends plain samples from the socket straight to their places. Others
 // cross the wire as recorded, and are decoded here.
-func (r *reading) readRuns(ctx context.Context, held []Copy, sel selection) error {
+func (r *reading) readRuns(ctx context.Context, p *Piece, sel selection) error {
 	coding := r.coding
 	size := coding.Plain().Bytes(1)
 	runs := sel.runs()
@@ -118,7 +121,7 @@ func (r *reading) readRuns(ctx context.Context, held []Copy, sel selection) erro
 	}
 	parts := places(runs, size, r.dst)
 	if coding.IsPlain() {
-		return r.fetch(ctx, r.class, held, sel, parts)
+		return r.fetchThrough(ctx, r.class, p, sel, parts)
 	}
 	var total int64
 	for _, run := range runs {
@@ -126,7 +129,7 @@ func (r *reading) readRuns(ctx context.Context, held []Copy, sel selection) erro
 	}
 	recorded := memory.Get(int(total))
 	defer recorded.Release()
-	if err := r.fetch(ctx, r.class, held, sel, [][]byte{recorded.Bytes}); err != nil {
+	if err := r.fetchThrough(ctx, r.class, p, sel, [][]byte{recorded.Bytes}); err != nil {
 		return err
 	}
 	rest := recorded.Bytes
@@ -149,7 +152,8 @@ func places(runs []run, size int64, dst []byte) [][]byte {
 // sliver is a piece of which little is wanted, and the copy to ask first.
 type sliver struct {
 	*Piece
-	from Copy
+	from   Copy
+	cached *Piece // see getRequest
 }
 
 // readSlivers reads plain, gapless slivers from one node in one request. If that
@@ -162,7 +166,7 @@ func (r *reading) readSlivers(ctx context.Context, slivers []sliver) error {
 	for _, p := range slivers {
 		sel := selection{p.Box, p.Size, 8 * size, box, box.From, box.To, false}
 		own := places(sel.runs(), size, dst)
-		requests, parts = append(requests, getRequest{sel, p.from, r.class, totalLen(own), false}), append(parts, own...)
+		requests, parts = append(requests, getRequest{sel, p.from, r.class, totalLen(own), false, p.cached}), append(parts, own...)
 	}
 	attempt, cancel := context.WithTimeout(ctx, r.reads.patience(totalLen(parts), leastReadPatience))
 	defer cancel()

@@ -84,6 +84,7 @@ type Store struct {
 	}
 
 	batchRoom, copyRoom *spool.Budget
+	cache               cache
 
 	damaged struct {
 		sync.Mutex
@@ -98,7 +99,7 @@ func New(c Config) *Store {
 		self: c.Node, pace: cmp.Or(c.Pace, defaultPace), catalog: c.Catalog, members: c.Members, peers: c.Peers,
 		segments: map[int]*segment.Segment{}, reads: newSpeeds(c.Node), writes: newSpeeds(c.Node),
 		batchRoom: spool.NewBudget(bufferBudget, dirs), copyRoom: spool.NewBudget(bufferBudget, nil),
-		rack: c.Rack, catalogHome: c.CatalogHome, dirs: c.Dirs,
+		rack: c.Rack, catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, pieces: map[cacheKey]*cached{}},
 	}
 	s.turns.next[1] = rand.IntN(1 << 20)
 	s.damaged.names = map[segment.Name]bool{}

@@ -183,6 +183,8 @@ type getRequest struct {
 	Left int64 `json:"left"`
 	// Coded asks for the reply in Huffman codes. Of several requests, the first decides.
 	Coded bool `json:"coded,omitempty"`
+	// Cached asks the node for this piece from its cache, and not for a copy of its own.
+	Cached *Piece `json:"cached,omitempty"`
 }
 
 func (r getRequest) spans() []segment.Span {
@@ -232,6 +234,12 @@ func (s *Store) getLocal(ctx context.Context, requests []getRequest, w io.Writer
 		defer priority.Begin()()
 	}
 	for _, r := range requests {
+		if r.Cached != nil {
+			if err := s.getCached(ctx, r, w); err != nil {
+				return err
+			}
+			continue
+		}
 		seg, err := s.local(r.Copy.Segment)
 		if err != nil {
 			return err
@@ -256,7 +264,7 @@ func (s *Store) serveGet(w http.ResponseWriter, r *http.Request) {
 	for _, request := range requests {
 		size += request.Left
 	}
-	sent := &noting{w: w}
+	sent := &noting{w: priority.Sender(r.Context(), w)}
 	out := gatherers.Get().(*bufio.Writer) // joins short runs into one TLS record
 	defer gatherers.Put(out)
 	if len(requests) > 0 && requests[0].Coded {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 )
@@ -27,12 +28,17 @@ var depth = [classes]int{Interactive: 32, Job: 6, Background: 2}
 // patience is how many times the head of a class's line may be overtaken.
 const patience = 8
 
-// queue admits disk operations by class, and in order within a class.
+// queue admits disk operations by class, and within a class by deadline and then in order.
 type queue struct {
 	mu        sync.Mutex
 	running   int
-	waiting   [classes][]chan struct{}
+	waiting   [classes][]waiter
 	overtaken [classes]int
+}
+
+type waiter struct {
+	turn chan struct{}
+	due  time.Time
 }
 
 // do runs op in its turn.
@@ -43,9 +49,13 @@ func (q *queue) do(ctx context.Context, c Class, op func() error) error {
 	if c != Interactive {
 		priority.Yield() // which soon stills the transfer that feeds op, too
 	}
-	turn := make(chan struct{})
+	turn, due := make(chan struct{}), priority.Due(ctx)
 	q.mu.Lock()
-	q.waiting[c] = append(q.waiting[c], turn)
+	at := len(q.waiting[c])
+	for at > 0 && q.waiting[c][at-1].due.After(due) {
+		at--
+	}
+	q.waiting[c] = slices.Insert(q.waiting[c], at, waiter{turn, due})
 	q.admit()
 	q.mu.Unlock()
 	defer q.leave(c, turn)
@@ -60,7 +70,7 @@ func (q *queue) do(ctx context.Context, c Class, op func() error) error {
 func (q *queue) leave(c Class, turn chan struct{}) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if i := slices.Index(q.waiting[c], turn); i >= 0 {
+	if i := slices.IndexFunc(q.waiting[c], func(w waiter) bool { return w.turn == turn }); i >= 0 {
 		q.waiting[c] = slices.Delete(q.waiting[c], i, i+1)
 		return
 	}
@@ -71,7 +81,7 @@ func (q *queue) leave(c Class, turn chan struct{}) {
 func (q *queue) admit() {
 	for c := range classes {
 		for len(q.waiting[c]) > 0 && (q.running < depth[c] || q.overtaken[c] >= patience) {
-			close(q.waiting[c][0])
+			close(q.waiting[c][0].turn)
 			q.waiting[c] = q.waiting[c][1:]
 			q.running++
 			q.overtaken[c] = 0

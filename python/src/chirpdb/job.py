@@ -49,7 +49,7 @@ class JobOptions(TypedDict, total=False):
     axis_dm: Sequence[float]
     transform_length: int
     definition: int
-    placement: Literal["auto", "stay", "spread", "rebalance"]
+    placement: Literal["auto", "stay", "spread", "cache", "rebalance"]
     method: Literal["auto", "subbands", "transpose", "blocks"]
     width: int
     key: str

@@ -1,0 +1,212 @@
+package admit
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+)
+
+func TestJobsAreSlowedLittleAtHalfLoad(t *testing.T) {
+	w := newWorld(t, 30)
+	for burst, limit := range map[int]float64{1: 2, 8: 5} {
+		all := traffic(1, 120, 0.25, burst)
+		w.run(all)
+		if got := p95(all, slowdown); got > limit {
+			t.Errorf("with bursts of %d, the p95 is %.2f times a job alone", burst, got)
+		}
+	}
+}
+
+func TestAFloodLeavesOthersAlone(t *testing.T) {
+	w := newWorld(t, 30)
+	others := traffic(2, 60, 0.25, 8)
+	w.run(others)
+	quiet := p95(others, took)
+	for _, log2 := range []int{27, 30} {
+		w.run(append(flood(70, log2, others[10].at), others...))
+		if got := p95(others, took); got > 1.25*quiet {
+			t.Errorf("a flood of 2^%d takes the others' p95 from %.2f s to %.2f s", log2, quiet, got)
+		}
+	}
+}
+
+func TestSmallJobsThatOverloadTheClusterDoNotStarveALargeOne(t *testing.T) {
+	w := newWorld(t, 8)
+	large := &arrival{user: "large", log2: 30, at: 2}
+	all := []*arrival{large}
+	small, length := w.tender(28).Length(), w.tender(30).Length()
+	for at := 0.0; at < 4*Patience*length; at += 0.7 * small {
+		all = append(all, &arrival{user: fmt.Sprint(at), log2: 28, at: at})
+	}
+	if w.run(all); large.took > 2*Patience*length {
+		t.Errorf("a job of %.1f s took %.1f s", length, large.took)
+	}
+}
+
+func TestAFullClusterIsUsedAsWellAsASmallOne(t *testing.T) {
+	perNode := func(nodes int) float64 {
+		all := make([]*arrival, 2*nodes)
+		for i := range all {
+			all[i] = &arrival{user: fmt.Sprint(i), log2: 28}
+		}
+		return float64(len(all)) / newWorld(t, nodes).run(all) / float64(nodes)
+	}
+	if small, large := perNode(16), perNode(128); large < 0.8*small {
+		t.Errorf("a node ends %.3f jobs a second, against %.3f in a small cluster", large, small)
+	}
+}
+
+func TestTwentyJobsOnAPackedSignalCostLittleMoreThanOneMove(t *testing.T) {
+	w := newWorld(t, 75)
+	r := w.request(32)
+	for k := range r.Pieces {
+		r.Pieces[k].Nodes = [2]int{k % 3, 3 + k%3}
+	}
+	r.Cacheable, r.Fixed = true, true
+	move, seconds := float64(len(r.Pieces))*(8<<20)/6/w.reports[0].Rates.Wire, 0.0
+	for r.Uses = range 20 {
+		job := &Job{Tender: w.price(r)}
+		grant, _ := Place(job, nil, ClusterOf(w.reports))
+		bid := job.Tender.Bids[grant.Bid]
+		if seconds += bid.Seconds; bid.Placement == plan.Cache && !r.Cached { // its bid has only its share of the move
+			seconds += move * float64(r.Uses) / float64(1+r.Uses)
+		}
+		r.Hot, r.Cached = true, r.Cached || bid.Placement == plan.Cache
+	}
+	if ideal := move + 20*w.tender(32).Length(); seconds > 1.3*ideal {
+		t.Errorf("they take %.1f s, against %.1f s", seconds, ideal)
+	}
+}
+
+func TestAnyQueueDrainsInOrderAndWithinMemory(t *testing.T) {
+	const nodes, budget = 6, 1000
+	rapid.Check(t, func(t *rapid.T) {
+		c := Cluster{Memory: map[int]int64{}, Disk: 1000}
+		for id := range nodes {
+			c.Memory[id] = budget
+		}
+		var jobs []*Job
+		for i := range rapid.IntRange(1, 30).Draw(t, "jobs") {
+			tender := &plan.Tender{Holders: []int{0, 1}}
+			for range rapid.IntRange(1, 3).Draw(t, "bids") {
+				b := plan.Bid{
+					Holders: rapid.IntRange(1, 2).Draw(t, "holders"), Others: rapid.IntRange(0, 4).Draw(t, "others"), Work: rapid.Float64Range(0.01, 9).Draw(t, "work"),
+					Memory: rapid.Int64Range(0, 2*budget).Draw(t, "memory"), Disk: rapid.Int64Range(0, 1200).Draw(t, "disk"),
+				}
+				b.Speed = float64(b.Holders + b.Others)
+				b.Seconds = b.Work / b.Speed
+				tender.Bids = append(tender.Bids, b)
+			}
+			job := &Job{ID: fmt.Sprint(i), User: fmt.Sprint(rapid.IntRange(0, 3).Draw(t, "user")), Length: tender.Length(), Tender: tender}
+			job.Due = Deadline(job, epoch.Add(time.Duration(i)*time.Second), jobs)
+			jobs = append(jobs, job)
+		}
+		for len(jobs) > 0 {
+			for _, started := range Start(jobs, c) {
+				if slices.ContainsFunc(jobs, func(j *Job) bool { return j.Grant == nil && j.Due.Before(started.Due) }) {
+					t.Fatalf("job %s passed one that is due earlier", started.ID)
+				}
+			}
+			for _, n := range newView(new(Job), jobs, c).nodes {
+				if n.free < 0 {
+					t.Fatalf("node %d is overbooked by %d", n.id, -n.free)
+				}
+			}
+			running := slices.DeleteFunc(slices.Clone(jobs), func(j *Job) bool { return j.Grant == nil })
+			if len(running) == 0 {
+				t.Fatal("jobs wait while none runs")
+			}
+			ends := running[rapid.IntRange(0, len(running)-1).Draw(t, "ends")]
+			jobs = slices.DeleteFunc(jobs, func(j *Job) bool { return j == ends })
+		}
+	})
+}
+
+func TestJobsStartedAtOneMomentPart(t *testing.T) {
+	w := newWorld(t, 32)
+	r := w.request(28)
+	r.Width = 8
+	var jobs []*Job
+	for i := range 4 {
+		tender := w.price(r)
+		jobs = append(jobs, &Job{ID: fmt.Sprint(i), Length: tender.Length(), Tender: tender, Due: epoch.Add(-time.Duration(i))})
+	}
+	used := map[int]bool{}
+	for _, job := range Start(jobs, ClusterOf(w.reports)) {
+		for _, node := range job.Grant.Nodes {
+			used[node] = true
+		}
+	}
+	if len(used) != 32 {
+		t.Errorf("four jobs of 8 nodes share %d", len(used))
+	}
+}
+
+func TestAFullQueueRefusesOnlyItsHeaviestUsers(t *testing.T) {
+	var jobs []*Job
+	add := func(user string, n int) {
+		for range n {
+			jobs = append(jobs, &Job{User: user, Length: 1})
+		}
+	}
+	refused := func(user string) bool {
+		err := CheckQueue(jobs, user)
+		return errors.Is(err, errs.Overloaded) && errs.From(err).RetryAfter >= 1
+	}
+	add("most", MaxQueuedPerUser)
+	add("light", 2)
+	if add("heavy", 90); !refused("most") || refused("heavy") {
+		t.Error("with room in the queue, only a user's own limit should count")
+	}
+	for i := 0; len(jobs) < FullQueue; i++ {
+		add(fmt.Sprint(i), 50)
+	}
+	if !refused("heavy") || refused("light") || refused("new") {
+		t.Errorf("heavy, light and new users are refused: %v, %v, %v", refused("heavy"), refused("light"), refused("new"))
+	}
+}
+
+func TestAMachinesDiskCountsOnce(t *testing.T) {
+	c := ClusterOf([]load.Report{{Node: 0, Machine: 7, DiskFree: 100}, {Node: 1, Machine: 7, DiskFree: 100}, {Node: 2, DiskFree: 10}, {Node: 3, DiskFree: 10}})
+	if CheckDisk(120, c) != nil || !errors.Is(CheckDisk(121, c), errs.Overloaded) {
+		t.Errorf("%d bytes are free", c.Disk)
+	}
+}
+
+// BenchmarkTraffic prints the figures by which the constants were chosen.
+func BenchmarkTraffic(b *testing.B) {
+	w := newWorld(b, 75)
+	for b.Loop() {
+		for _, burst := range []int{1, 16} {
+			all := traffic(1, 600, 0.55, burst)
+			w.run(all)
+			b.ReportMetric(p95(all, took), fmt.Sprintf("p95-s/bursts%d", burst))
+			b.ReportMetric(p95(all, slowdown), fmt.Sprintf("slowdown/bursts%d", burst))
+			w.run(append(flood(70, 30, all[20].at), all[:100]...))
+			b.ReportMetric(p95(all[:100], slowdown), fmt.Sprintf("flooded/bursts%d", burst))
+		}
+		all := traffic(1, 300, 100, 1)
+		b.ReportMetric(3600*float64(len(all))/w.run(all), "jobs/h")
+	}
+}
+
+func BenchmarkPlace(b *testing.B) {
+	w := newWorld(b, 1000)
+	c := ClusterOf(w.reports)
+	var jobs []*Job
+	for i := range 100 {
+		jobs = append(jobs, &Job{ID: fmt.Sprint(i), User: fmt.Sprint(i), Length: 1, Tender: w.tender(28)})
+	}
+	Start(jobs, c)
+	for b.Loop() {
+		Place(&Job{Length: 1, Tender: w.tender(33)}, jobs, c)
+	}
+}

@@ -1,0 +1,204 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+const (
+	// CacheLasts is how long a cached piece is kept after it was last read.
+	CacheLasts = time.Hour
+	// CacheShare is the part of its free disk that a node's cache may take.
+	CacheShare = 0.1
+	// MostCached bounds the pieces in a node's cache, each of which is an open file.
+	MostCached = 4096
+
+	cachePage  = 16 << 10 // bytes under one checksum
+	cacheChunk = 16 * cachePage
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// cache keeps copies of other nodes' pieces, in files that have no name and so end with
+// the process. They count as no copy: any failure here sends the reader to the real ones.
+type cache struct {
+	dirs []string
+
+	mu     sync.Mutex
+	pieces map[cacheKey]*cached
+	bytes  int64
+}
+
+// cacheKey names a piece's contents, which never change.
+type cacheKey struct {
+	file segment.Name
+	sum  uint64
+}
+
+type cached struct {
+	size   int64
+	read   time.Time // guarded by the cache's lock
+	expiry *time.Timer
+
+	// The rest is set before filled is closed.
+	filled chan struct{}
+	file   *os.File
+	sums   []uint32 // by page
+	err    error
+}
+
+// read writes some spans of a piece to w. The first to ask for a piece fetches it whole,
+// and the others wait for that.
+func (c *cache) read(ctx context.Context, p *Piece, spans []segment.Span, w io.Writer, fetch func(context.Context, []byte) error) error {
+	key := cacheKey{p.Copies[0].File, p.Sum}
+	c.mu.Lock()
+	e := c.pieces[key]
+	if e == nil {
+		e = &cached{size: p.Size, filled: make(chan struct{})}
+		e.expiry = time.AfterFunc(CacheLasts, func() { c.evict(key, e) })
+		c.pieces[key], c.bytes = e, c.bytes+p.Size
+		go func() { // which outlasts a reader that gives up
+			if e.err = c.fill(context.WithoutCancel(ctx), e, fetch); e.err != nil {
+				slog.Debug("a piece was not cached", "cause", e.err)
+				c.evict(key, e)
+			}
+			close(e.filled)
+		}()
+	}
+	e.read = time.Now()
+	e.expiry.Reset(CacheLasts)
+	c.mu.Unlock()
+	select {
+	case <-e.filled:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if e.err != nil {
+		return e.err
+	}
+	err := e.copyTo(w, spans)
+	if errors.Is(err, errs.Corrupt) {
+		slog.Warn("dropped a cached piece", "cause", err)
+		c.evict(key, e)
+	}
+	return err
+}
+
+func (c *cache) fill(ctx context.Context, e *cached, fetch func(context.Context, []byte) error) error {
+	if len(c.dirs) == 0 {
+		return errs.Unavailable.Errorf("the node has no disk for a cache")
+	}
+	dir := c.dirs[rand.IntN(len(c.dirs))]
+	free, _, err := disk.Space(dir)
+	if err != nil {
+		return err
+	}
+	if !c.makeRoom(e, free) {
+		return errs.Overloaded.Errorf("the node has no room for a cached piece")
+	}
+	data := memory.Get(int(e.size))
+	defer data.Release()
+	if err := fetch(ctx, data.Bytes); err != nil {
+		return err
+	}
+	for page := range slices.Chunk(data.Bytes, cachePage) {
+		e.sums = append(e.sums, crc32.Checksum(page, castagnoli))
+	}
+	if e.file, err = os.CreateTemp(dir, "cache"); err != nil {
+		return err
+	}
+	if err := os.Remove(e.file.Name()); err != nil {
+		return err
+	}
+	_, err = e.file.Write(data.Bytes)
+	return err
+}
+
+// makeRoom evicts the pieces that were read longest ago, and reports whether a new one may stay.
+func (c *cache) makeRoom(added *cached, free int64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	most := int64(CacheShare * float64(free+c.bytes-added.size))
+	for added.size <= most && (c.bytes > most || len(c.pieces) > MostCached) {
+		var oldest *cached
+		var key cacheKey
+		for k, e := range c.pieces {
+			if oldest == nil || e.read.Before(oldest.read) {
+				key, oldest = k, e
+			}
+		}
+		c.remove(key, oldest)
+	}
+	return added.size <= most
+}
+
+func (c *cache) evict(key cacheKey, e *cached) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pieces[key] == e {
+		c.remove(key, e)
+	}
+}
+
+// remove frees a piece, which fails those who are reading it. The lock is held.
+func (c *cache) remove(key cacheKey, e *cached) {
+	delete(c.pieces, key)
+	c.bytes -= e.size
+	e.expiry.Stop()
+	go func() {
+		<-e.filled
+		_ = e.file.Close() // it has no name, or was never made
+	}()
+}
+
+// copyTo writes only bytes whose pages have passed their checksums.
+func (e *cached) copyTo(w io.Writer, spans []segment.Span) error {
+	buffer := memory.Get(cacheChunk)
+	defer buffer.Release()
+	var held segment.Span // what the buffer has
+	for _, span := range spans {
+		if span.From < 0 || span.To > e.size {
+			return errs.Invalid.Errorf("bytes %d to %d are not in a piece of %d", span.From, span.To, e.size)
+		}
+		for span.From < span.To {
+			if span.From < held.From || span.From >= held.To {
+				held.From = span.From / cachePage * cachePage
+				held.To = min(e.size, held.From+cacheChunk, (span.To+cachePage-1)/cachePage*cachePage)
+				if err := e.readPages(buffer.Bytes[:held.To-held.From], held.From); err != nil {
+					return err
+				}
+			}
+			n, err := w.Write(buffer.Bytes[span.From-held.From : min(span.To, held.To)-held.From])
+			if span.From += int64(n); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (e *cached) readPages(dst []byte, at int64) error {
+	if _, err := e.file.ReadAt(dst, at); err != nil {
+		return errs.Corrupt.Errorf("reading a cached piece: %w", err)
+	}
+	for page := range slices.Chunk(dst, cachePage) {
+		if crc32.Checksum(page, castagnoli) != e.sums[at/cachePage] {
+			return errs.Corrupt.Errorf("a cached piece fails its checksum at byte %d", at)
+		}
+		at += cachePage
+	}
+	return nil
+}
