@@ -13,15 +13,17 @@ import (
 // All yields every job that the catalog has at one moment: the unfinished, and
 // then the ended from the newest.
 func (s *Service) All(ctx context.Context) iter.Seq2[api.Job, error] {
-	return s.latest(ctx, math.MaxInt)
+	return s.latest(ctx, math.MaxInt, "")
 }
 
-// latest is All, with at most so many ended jobs.
-func (s *Service) latest(ctx context.Context, ended int) iter.Seq2[api.Job, error] {
+// latest is All, for one user or everyone, and for a caller who will look at no more than so many ended jobs.
+func (s *Service) latest(ctx context.Context, ended int, user string) iter.Seq2[api.Job, error] {
 	return func(yield func(api.Job, error) bool) {
 		pass := func(entry catalog.Entry, err error) bool {
 			var job api.Job
-			err = cmp.Or(err, entry.Decode(&job))
+			if err = cmp.Or(err, entry.Decode(&job)); err == nil && user != "" && job.User != user {
+				return true
+			}
 			return yield(job, err) && err == nil
 		}
 		active, rev, err := s.Catalog.List(ctx, activePrefix, catalog.ListOptions{})
@@ -37,8 +39,17 @@ func (s *Service) latest(ctx context.Context, ended int) iter.Seq2[api.Job, erro
 		if ended <= 0 {
 			return
 		}
+		loose := map[string]bool{} // a job on its way to the archive is in both places
 		for entry, err := range s.Catalog.All(ctx, endedPrefix, catalog.ListOptions{Descending: true, Rev: rev, Limit: ended}) {
-			if !pass(entry, err) {
+			if loose[entry.Key] = true; !pass(entry, err) {
+				return
+			}
+		}
+		if len(loose) == ended {
+			return
+		}
+		for job, err := range s.archive().Latest(ctx, rev, user) {
+			if !loose[endedPrefix+job.ID] && !yield(job, err) {
 				return
 			}
 		}

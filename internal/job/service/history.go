@@ -13,11 +13,14 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/job/archive"
 )
 
 const (
-	// historyDays is how long an ended job, and so its key, is remembered.
+	// historyDays is how long an ended job's key is remembered, and the job too while the archive has room.
 	historyDays = 30
+	// keptLoose is how many of the latest ended jobs have records of their own. The rest are in the archive.
+	keptLoose = 1000
 	// keptTimelines is how many of the latest jobs keep theirs.
 	keptTimelines = 500
 	pruneEvery    = time.Minute
@@ -68,20 +71,87 @@ func (s *Service) pruneNow(ctx context.Context) error {
 }
 
 func (s *Service) prune(ctx context.Context, now time.Time) error {
+	expired := idTime(now.AddDate(0, 0, -historyDays))
+	if err := s.archiveOld(ctx, expired); err != nil {
+		return err
+	}
+	// Each key's turn comes within hours, and its job's page outlasts that.
+	turn := byte(now.Unix() / int64(pruneEvery.Seconds()))
+	return errors.Join(s.archive().FreeKeys(ctx, turn, expired),
+		s.archive().Trim(ctx, idTime(now.AddDate(0, 0, -historyDays-1)), archive.Budget), s.pruneNotes(ctx, now))
+}
+
+func (s *Service) archive() archive.Archive { return archive.Archive{Catalog: s.Catalog} }
+
+// archiveOld moves all but the latest ended jobs to the archive, and forgets those whose IDs sort before expired.
+func (s *Service) archiveOld(ctx context.Context, expired string) error {
+	latest, _, err := s.Catalog.List(ctx, endedPrefix, catalog.ListOptions{Descending: true, KeysOnly: true, Limit: keptLoose})
+	before := endedPrefix + expired
+	if len(latest) == keptLoose {
+		before = max(before, latest[keptLoose-1].Key)
+	}
+	for more := true; more && err == nil; {
+		more, err = s.archiveBatch(ctx, before, expired)
+	}
+	return err
+}
+
+// archiveBatch deals with some of the ended jobs whose keys in the catalog sort before some text, and reports whether there were any.
+func (s *Service) archiveBatch(ctx context.Context, before, expired string) (found bool, err error) {
+	const most = 256
+	ended, _, err := s.Catalog.List(ctx, endedPrefix, catalog.ListOptions{Limit: most})
+	var kept []api.Job
 	var conds []catalog.Cond
+	var ops []catalog.Op
+	size := 0
+	for _, entry := range ended {
+		var job api.Job
+		if entry.Key >= before || size >= archive.BatchBytes {
+			break
+		} else if err := entry.Decode(&job); err != nil {
+			return false, err
+		}
+		if size += len(entry.Value); job.ID >= expired {
+			kept = append(kept, job)
+		}
+		conds = append(conds, entry.Same()) // once another has pruned it, its key may be a new job's
+		ops = append(ops, catalog.Delete(entry.Key), catalog.Delete(submitKey(job.User, job.Request.Key)))
+	}
+	if len(ops) == 0 {
+		return false, err
+	}
+	if err = s.archive().Add(ctx, kept); err == nil {
+		_, err = s.Catalog.Commit(ctx, conds, ops...)
+	}
+	return true, err
+}
+
+var errKeyArchived = errs.Conflict.Errorf("the job's key has been used before")
+
+// keyNotArchived returns the condition that the archive still lacks a key. A key is put there before its own record goes.
+func (s *Service) keyNotArchived(ctx context.Context, user, key string) (catalog.Cond, error) {
+	id, same, err := s.archive().Key(ctx, user, key)
+	if id != "" {
+		err = errKeyArchived
+	}
+	return same, err
+}
+
+// jobWithKey returns the ID of the job that has a user's key, or "".
+func (s *Service) jobWithKey(ctx context.Context, user, key string) (id string, err error) {
+	entry, err := s.Catalog.Get(ctx, submitKey(user, key))
+	if id = string(entry.Value); err == nil && id == "" {
+		id, _, err = s.archive().Key(ctx, user, key)
+	}
+	return id, err
+}
+
+// pruneNotes deletes old timelines, and the counts of uses that have died away.
+func (s *Service) pruneNotes(ctx context.Context, now time.Time) error {
 	var ops []catalog.Op
 	timelines, _, err := s.Catalog.List(ctx, timelinePrefix, catalog.ListOptions{KeysOnly: true, Limit: keptTimelines + pruneBatch})
 	for _, entry := range timelines[:max(0, len(timelines)-keptTimelines)] {
 		ops = append(ops, catalog.Delete(entry.Key))
-	}
-	ended, _, endedErr := s.Catalog.List(ctx, endedPrefix, catalog.ListOptions{Limit: pruneBatch})
-	for _, entry := range ended {
-		var job api.Job
-		if entry.Key >= endedPrefix+idTime(now.AddDate(0, 0, -historyDays)) || entry.Decode(&job) != nil {
-			break
-		}
-		conds = append(conds, entry.Same()) // once another has pruned it, its key may be a new job's
-		ops = append(ops, catalog.Delete(entry.Key), catalog.Delete(submitKey(job.User, job.Request.Key)))
 	}
 	counts, _, usesErr := s.Catalog.List(ctx, usesPrefix, catalog.ListOptions{Limit: 4 * pruneBatch})
 	for _, entry := range counts {
@@ -90,9 +160,9 @@ func (s *Service) prune(ctx context.Context, now time.Time) error {
 			ops = append(ops, catalog.Delete(entry.Key))
 		}
 	}
-	if err := errors.Join(err, endedErr, usesErr); err != nil || len(ops) == 0 {
+	if err := errors.Join(err, usesErr); err != nil || len(ops) == 0 {
 		return err
 	}
-	_, err = s.Catalog.Commit(ctx, conds, ops...)
+	_, err = s.Catalog.Commit(ctx, nil, ops...)
 	return err
 }

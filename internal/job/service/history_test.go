@@ -102,3 +102,50 @@ func TestOneWrongClockForgetsNoKeyAndMovesNoTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAnArchivedJobIsListedAndKeepsItsKey(t *testing.T) {
+	c, ctx := newCluster(t, 3, 1<<30), t.Context()
+	s, request := c.nodes[0], c.request()
+	request.Key = "nightly"
+	first, err := s.Submit(ctx, alice, request)
+	c.must(err)
+	first = c.wait(0, first.ID)
+	var later []catalog.Op
+	for range keptLoose + 300 {
+		job := api.Job{ID: newID(time.Now().Add(time.Second)), User: "another", State: api.Done}
+		later = append(later, catalog.PutJSON(endedPrefix+job.ID, job))
+	}
+	_, err = s.Catalog.Commit(ctx, nil, later...)
+	c.must(err)
+	listed := func(filter api.JobFilter, want int) {
+		t.Helper()
+		if jobs, err := s.List(ctx, filter); err != nil || len(jobs) != want || jobs[want-1].ID != first.ID {
+			t.Errorf("%+v gave %d jobs, want %d: %v", filter, len(jobs), want, err)
+		}
+	}
+	c.must(s.archive().Add(ctx, []api.Job{first})) // as by a pruner that then died
+	listed(api.JobFilter{Limit: maxListed}, len(later)+1)
+
+	for loose := []catalog.Entry(nil); len(loose) != keptLoose; { // the driver may still be writing the first job's record
+		if err := s.pruneNow(ctx); !errors.Is(err, errs.Conflict) {
+			c.must(err)
+		}
+		loose, _, err = s.Catalog.List(ctx, endedPrefix, catalog.ListOptions{KeysOnly: true})
+		c.must(err)
+	}
+	listed(api.JobFilter{Limit: maxListed}, len(later)+1)
+	listed(api.JobFilter{User: alice.Name}, 1)
+	if again, err := c.nodes[1].Submit(ctx, alice, request); err != nil || again.ID != first.ID || again.Version != first.Version {
+		t.Errorf("the key of %s gave %+v, %v", first.ID, again, err)
+	}
+	c.must(s.archive().Trim(ctx, "", 0))
+	if again, err := s.Submit(ctx, alice, request); !errors.Is(err, errs.Exists) {
+		t.Errorf("once its record had gone, the key gave %+v, %v", again, err)
+	}
+	for turn := range 256 {
+		c.must(s.prune(ctx, time.Now().AddDate(0, 0, historyDays+1).Truncate(pruneEvery).Add(time.Duration(turn)*pruneEvery)))
+	}
+	if again, err := s.Submit(ctx, alice, request); err != nil || again.ID == first.ID {
+		t.Errorf("after %d days the key gave %+v, %v", historyDays, again, err)
+	}
+}

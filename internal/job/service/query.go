@@ -28,7 +28,10 @@ func (s *Service) Get(ctx context.Context, id string) (job api.Job, err error) {
 			return job, err
 		}
 	}
-	return job, errs.NotFound.Errorf("there is no job %q: `chirpdb jobs` lists those of the last %d days", id, historyDays)
+	if job, err = s.archive().Get(ctx, id); errors.Is(err, errs.NotFound) {
+		err = errs.NotFound.Errorf("there is no job %q: `chirpdb jobs` lists those of the last %d days", id, historyDays)
+	}
+	return job, err
 }
 
 // Wait returns a job when it ends, or with its progress after maxWait.
@@ -119,12 +122,9 @@ func (s *Service) List(ctx context.Context, filter api.JobFilter) ([]api.Job, er
 	} else if filter.User == "" {
 		read = ended
 	}
-	for job, err := range s.latest(ctx, read) {
+	for job, err := range s.latest(ctx, read, filter.User) {
 		if err != nil {
 			return nil, err
-		}
-		if filter.User != "" && job.User != filter.User {
-			continue
 		}
 		if jobs = append(jobs, job); job.State.Ended() {
 			if ended--; ended <= 0 {

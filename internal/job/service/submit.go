@@ -49,7 +49,7 @@ func (s *Service) Submit(ctx context.Context, caller api.Caller, request api.Job
 		if earlier, err := s.resubmitted(ctx, caller, request, err); !errors.Is(err, errs.NotFound) {
 			return earlier, err
 		}
-		if !errors.Is(err, errs.Conflict) { // which is a drop of the input
+		if !errors.Is(err, errs.Conflict) { // such as a drop of the input
 			break
 		}
 	}
@@ -67,16 +67,19 @@ func (s *Service) resubmitted(ctx context.Context, caller api.Caller, request ap
 		ctx, cancel = context.WithTimeout(ctx, retryPause)
 		defer cancel()
 	}
-	entry, err := s.Catalog.Get(ctx, submitKey(caller.Name, request.Key))
+	id, err := s.jobWithKey(ctx, caller.Name, request.Key)
 	if err != nil && unavailable {
 		return api.Job{}, failure // so short a wait says nothing against the catalog
 	} else if err != nil {
 		return api.Job{}, err
 	}
-	if entry.Rev == 0 {
+	if id == "" {
 		return api.Job{}, errs.NotFound
 	}
-	job, err := s.Get(ctx, string(entry.Value))
+	job, err := s.Get(ctx, id)
+	if errors.Is(err, errs.NotFound) {
+		return api.Job{}, errs.Exists.Errorf("key %q belongs to job %s, which has ended and is no longer on record: look for its result with `chirpdb list`, or use a new key", request.Key, id)
+	}
 	if err == nil && !job.Request.Same(request) {
 		return api.Job{}, errs.Exists.Errorf("key %q belongs to job %s, which asked for something else: use a new key", request.Key, job.ID)
 	}
@@ -88,6 +91,7 @@ type draft struct {
 	*record
 	explanation api.Explanation
 	uses        uses
+	keyIsNew    catalog.Cond
 }
 
 // draft returns a job as it would enter the catalog: running, if the admitter has started it.
@@ -116,6 +120,9 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 		return nil, err
 	}
 	var reads errgroup.Group
+	if request.Key != "" && why == toQueue {
+		reads.Go(func() (err error) { d.keyIsNew, err = s.keyNotArchived(ctx, d.User, request.Key); return err })
+	}
 	for _, result := range d.Results {
 		reads.Go(func() error { return s.Store.CanPublish(ctx, caller, result.Signal) })
 	}
@@ -217,7 +224,7 @@ func (s *Service) enqueue(ctx context.Context, d *draft) error {
 	}
 	if d.Request.Key != "" {
 		key := submitKey(d.User, d.Request.Key)
-		conds, ops = append(conds, catalog.Cond{Key: key}), append(ops, catalog.Put(key, []byte(d.ID)))
+		conds, ops = append(conds, catalog.Cond{Key: key}, d.keyIsNew), append(ops, catalog.Put(key, []byte(d.ID)))
 	}
 	rev, err := s.Catalog.Commit(ctx, conds, ops...)
 	if err == nil && d.State == api.Running && d.Driver == s.Peers.Self() {
