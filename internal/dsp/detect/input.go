@@ -15,7 +15,7 @@ import (
 // samples. For a job that needs neither, it returns env itself.
 func Input(r *recipe.Recipe, env flow.Env) flow.Env {
 	if r.FollowsPower() {
-		env = twoBitEnv{env, r.Input}
+		env = FollowingPower(env, r.Input)
 	}
 	if r.Weighted() && r.Gaps != nil {
 		env = blankingEnv{env, r}

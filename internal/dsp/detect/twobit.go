@@ -8,10 +8,13 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// levelBlock is how many values of one real part share their levels.
-const levelBlock = 512
+const levelBlock = recipe.LevelBlock
+
+// FollowingPower returns an Env that reads a 2-bit signal with levels that follow its power.
+func FollowingPower(env flow.Env, input signal.Meta) flow.Env { return twoBitEnv{env, input} }
 
 // twoBitEnv reads 2-bit samples with the levels of Jenet and Anderson (1998).
 type twoBitEnv struct {

@@ -60,7 +60,11 @@ func (r *Recipe) StoresWeights() bool {
 	return r.Args.Output.Detected() && r.Args.Definition > FirstDefinition
 }
 
-// FollowsPower reports whether the job gives 2-bit samples levels that follow their power.
+// LevelBlock is how many 2-bit values of one real part share their levels.
+const LevelBlock = 512
+
+// FollowsPower reports whether the job gives the 2-bit samples of Input levels that
+// follow their power. A Narrowing says so for the samples that it reads.
 func (r *Recipe) FollowsPower() bool {
 	c := r.Input.Coding
 	return r.StoresWeights() && c.Bits == 2 && len(c.Levels) == 4 &&

@@ -32,6 +32,8 @@ type Narrowing struct {
 	Centre        int64 // a bin of that transform, which may be negative
 	// Gain multiplies those bins, beside the window, before an unscaled inverse.
 	Gain float64
+	// FollowsPower says that the stored samples first take levels that follow their power.
+	FollowsPower bool
 }
 
 // Hop returns how many narrow samples a block gives.

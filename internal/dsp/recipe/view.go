@@ -144,6 +144,9 @@ func (v *View) Source(box signal.Box) signal.Box {
 	}
 	from, _ := n.Block(box.From / n.Hop())
 	_, to := n.Block((box.To - 1) / n.Hop())
+	if n.FollowsPower {
+		from, to = from/LevelBlock*LevelBlock, (to+LevelBlock-1)/LevelBlock*LevelBlock
+	}
 	return signal.Box{Stream: box.Stream, Streams: box.Streams, From: max(0, from), To: min(to, v.Stored.Samples)}
 }
 
@@ -193,10 +196,14 @@ func (r *Recipe) selectBand() (err error) {
 	if r.Args.Selection == (Selection{}) {
 		return nil
 	}
-	if r.View, err = r.Args.ViewOf(r.Input); err == nil {
-		r.Input = r.View.Meta
+	if r.View, err = r.Args.ViewOf(r.Input); err != nil {
+		return err
 	}
-	return err
+	if n := r.View.Narrowing; n != nil {
+		n.FollowsPower = r.FollowsPower()
+	}
+	r.Input = r.View.Meta
+	return nil
 }
 
 // selectTime cuts the input down to the selected stretch and its sweep.

@@ -40,8 +40,35 @@ func (j *job) verify(ctx context.Context, stored Reader) (Report, error) {
 	if err := j.run(ctx, j.compareWith(stored)); err != nil {
 		return Report{}, err
 	}
+	if err := j.measureChannel(ctx); err != nil {
+		return Report{}, err
+	}
 	j.norm = j.scale()
 	return j.report()
+}
+
+// measureChannel raises the input's energy to that of the whole channel, if the job
+// takes a part of one. What lies outside the band is transformed too.
+func (j *job) measureChannel(ctx context.Context) error {
+	v, box := j.recipe.View, j.recipe.Reads()
+	if v == nil || v.Narrowing == nil {
+		return nil
+	}
+	var energy float64
+	for stream := box.Stream; stream < box.Stream+box.Streams; stream++ {
+		err := j.chunks(ctx, box.Len(), 1, func(ctx context.Context, from int64, values []complex128) error {
+			err := decode(ctx, j.input, v.Stored.Coding, streamBox(stream, box.From+from, values), values)
+			j.addEnergy(&energy, values)
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("reading the input: %w", err)
+		}
+	}
+	// Noise keeps its level, so this is what a channel of noise would give the band.
+	level := energy / float64(box.Len()) * 2 / float64(v.Stored.Coding.Values())
+	j.inputEnergy = max(j.inputEnergy, level*float64(v.Meta.Samples))
+	return nil
 }
 
 // scale returns the square of the norm against which the error is measured.

@@ -13,8 +13,7 @@ import (
 const levelBlock = 512
 
 // followingPower returns a source of 2-bit samples with levels that follow their power.
-func (j *job) followingPower(fixed source) source {
-	in := j.recipe.Input
+func followingPower(fixed source, in signal.Meta) source {
 	return func(ctx context.Context, from int64, dst []complex128) error {
 		start := from / levelBlock * levelBlock
 		end := min(in.Samples, (from+int64(len(dst))+levelBlock-1)/levelBlock*levelBlock)

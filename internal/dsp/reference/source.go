@@ -14,22 +14,27 @@ type Reader = func(ctx context.Context, box signal.Box, dst []byte) error
 func (j *job) inputSource(stream int) source {
 	samples := j.viewSource(stream)
 	if j.recipe.FollowsPower() {
-		samples = j.followingPower(samples)
+		samples = followingPower(samples, j.recipe.Input)
 	}
 	samples = j.blanked(samples, stream)
 	return func(ctx context.Context, from int64, dst []complex128) error {
 		if err := samples(ctx, from, dst); err != nil {
 			return fmt.Errorf("reading the input: %w", err)
 		}
-		var energy float64
-		for _, v := range dst {
-			energy += power(v)
-		}
-		j.mu.Lock()
-		defer j.mu.Unlock()
-		j.inputEnergy += energy
+		j.addEnergy(&j.inputEnergy, dst)
 		return nil
 	}
+}
+
+// addEnergy adds that of some values to a sum that j.mu guards.
+func (j *job) addEnergy(sum *float64, values []complex128) {
+	var energy float64
+	for _, v := range values {
+		energy += power(v)
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	*sum += energy
 }
 
 func (j *job) responseSource(stream int) source {

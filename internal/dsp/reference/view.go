@@ -17,6 +17,9 @@ func (j *job) viewSource(stream int) source {
 		return decode(ctx, j.input, stored.Coding, streamBox(stream, from, dst), dst)
 	}
 	if v != nil && v.Narrowing != nil {
+		if v.Narrowing.FollowsPower {
+			samples = followingPower(samples, stored)
+		}
 		samples = j.narrowed(padded(samples, stored.Samples), stored)
 	}
 	return func(ctx context.Context, from int64, dst []complex128) error { return samples(ctx, first+from, dst) }

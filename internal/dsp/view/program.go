@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
@@ -89,8 +90,12 @@ func (p program) Reads(task flow.Task) []flow.Read {
 }
 
 func (p program) Run(ctx context.Context, task flow.Task, outer flow.Env) (flow.Proof, error) {
+	source := outer
+	if n := p.view.Narrowing; n != nil && n.FollowsPower {
+		source = detect.FollowingPower(outer, p.view.Stored)
+	}
 	stored := func(ctx context.Context, box signal.Box, dst []byte) error {
-		return outer.Read(ctx, flow.Read{Box: box}, dst)
+		return source.Read(ctx, flow.Read{Box: box}, dst)
 	}
 	return p.Program.Run(ctx, task, env{outer, &reader{view: p.view, tables: p.tables, stored: stored, scratch: outer.Scratch}})
 }

@@ -159,3 +159,41 @@ func TestNarrowBandHoldsOnlyItsTones(t *testing.T) {
 		}
 	}
 }
+
+// twoBit returns real 2-bit noise whose second half has 4 times the power, as read with fixed levels.
+func twoBit(samples int64) flowtest.Signal {
+	in, random := noise(signal.Float32, 16, 1, 1, samples), rand.New(rand.NewPCG(1, 2))
+	in.Meta.Coding = signal.Coding{Bits: 2, Levels: []float32{-3.316505, -1, 1, 3.316505}}
+	for i, values := 0, signal.As[float32](in.Data); i < len(values); i++ {
+		x := random.NormFloat64() * float64(1+2*i/len(values))
+		if values[i] = float32(math.Copysign(1, x)); math.Abs(x) > 0.9674 {
+			values[i] *= 3.316505
+		}
+	}
+	return in
+}
+
+func TestNarrowBandOfTwoBitsFollowsThePower(t *testing.T) {
+	in := twoBit(1 << 20)
+	args := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{0}, Output: signal.Filterbank, Average: 1 << 15}
+	args.Band, args.From, args.Duration = "1401:1405", "0.008192", 0.016384
+	for _, m := range method.All {
+		results, _ := run(t, m, must(recipe.Resolve(args, in.Meta, nil)), in)
+		if power := signal.As[float32](results[0].Data); math.Abs(float64(power[1]/power[0])-4) > 0.15 {
+			t.Errorf("%s: the power goes from %g to %g, and should rise 4 times", m.Name, power[0], power[1])
+		}
+	}
+}
+
+// Rounding is in proportion to the whole channel, however little of it the band holds.
+func TestNarrowBandBesideAStrongToneVerifies(t *testing.T) {
+	in := noise(signal.ComplexInt8, 16, 1, 1, 1<<16)
+	for i := range in.Data {
+		in.Data[i] = 100
+	}
+	for _, output := range []signal.Kind{signal.Voltage, signal.Filterbank} {
+		args := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{1}, Output: output}
+		args.Band, args.From, args.Duration = "1401:1405", "0.002", 0.0002
+		run(t, method.All[0], must(recipe.Resolve(args, in.Meta, nil)), in)
+	}
+}
