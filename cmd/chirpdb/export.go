@@ -49,7 +49,7 @@ or profile go beside its .npy, in NAME.weights.npy. The file appears whole or no
 				return err
 			}
 			defer release()
-			return writeFile(ctx, path, s.Meta, s.From, s.To, s.Read, s.Weights)
+			return writeFile(ctx, path, s.Meta, s.From, s.To, s.Read, s.Gaps, s.Weights)
 		}),
 	}
 	outputFlag(cmd, &path, "the `file` to write")
@@ -58,13 +58,13 @@ or profile go beside its .npy, in NAME.weights.npy. The file appears whole or no
 }
 
 // writeFile exports with a progress bar, and reports what it wrote.
-func writeFile(ctx context.Context, path string, m signal.Meta, from, to int64, read format.Source, weights weight.Reader) error {
+func writeFile(ctx context.Context, path string, m signal.Meta, from, to int64, read format.Source, gaps signal.GapReader, weights weight.Reader) error {
 	bar := newProgress("writing " + path)
 	var done atomic.Int64
 	note, err := format.ExportValid(ctx, path, m, from, to, func(ctx context.Context, box signal.Box, dst []byte) error {
 		defer func() { bar.Set(min(done.Add(box.Len()), to-from), to-from) }()
 		return read(ctx, box, dst)
-	}, weights)
+	}, gaps, weights)
 	if bar.Close(); errors.Is(err, context.Canceled) {
 		return fmt.Errorf("%s was not written: %w", path, err)
 	} else if err != nil {

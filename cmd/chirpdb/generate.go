@@ -18,7 +18,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			return writeFile(cmd.Context(), path, pulsar.Meta(), 0, pulsar.Meta().Samples, pulsar.Read, nil)
+			return writeFile(cmd.Context(), path, pulsar.Meta(), 0, pulsar.Meta().Samples, pulsar.Read, nil, nil)
 		},
 	}
 	outputFlag(cmd, &path, "the `file` to write: .dada or .npy")

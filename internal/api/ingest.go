@@ -61,7 +61,8 @@ type Batch struct {
 	signal.Ref
 	Index   int64 `json:"index"`
 	Samples int64 `json:"samples"` // in each stream
-	// Gaps count from the start of the source, and lie within the batch.
+	// Gaps count from the start of the source, and lie within the batch. Swept ones may
+	// go on beyond it, where they count only if the signal ends there. None is Weighed.
 	Gaps []signal.Gap `json:"gaps,omitempty"`
 	// Again, in place of Index, marks a stored stretch. It is refused if it
 	// differs from what was stored, and otherwise replaces any rows that are lost.

@@ -69,6 +69,8 @@ def test_a_signal_stored_again_keeps_its_description(db, cluster, name, noise, t
     copies = [
         db[name + ".npy"],
         db.ingest(name + ".whole", clean),
+        db.ingest(name + ".array", samples),
+        db.ingest(name + ".flat", clean[:, 0, 0]),
         db.ingest(name + ".like", samples, like=clean),
         db.ingest(name + ".header", samples, header=clean.header, **by_hand),
         db.ingest(name + ".key", samples, header={"DEDISPERSED_DM": "1.5"}, **by_hand),
@@ -77,6 +79,10 @@ def test_a_signal_stored_again_keeps_its_description(db, cluster, name, noise, t
     keys = "kind", "freq_mhz", "bw_mhz", "sample_rate_hz", "start", "dedispersed"
     for copy in copies:
         assert [copy.info[key] for key in keys] == [clean.info[key] for key in keys], copy
+    for i, part in enumerate((samples[5:], clean[5:], samples[::-1])):
+        stored = db.ingest(f"{name}.part{i}", part, freq_mhz=1400, bw_mhz=16)
+        assert (stored.info["dedispersed"], stored.start != clean.start) == (clean.info["dedispersed"], True)
+    assert "dedispersed" not in db.ingest(name + ".plain", samples.copy()).info
 
 
 def test_the_original_heals_and_a_loss_can_be_accepted(db, cluster, name, noise):

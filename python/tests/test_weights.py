@@ -74,3 +74,43 @@ def test_a_profile_keeps_its_counts_and_lengths(cluster, db, lossy, name, tmp_pa
     assert (weights[-3:] == 0).all()
     np.testing.assert_allclose(profile[:, :, 0][weights[:, :, 0] > 2000], 200, rtol=0.07)
     assert "262" in cluster.run("plot", name, "-o", tmp_path / "p.png")["caption"]
+
+
+@pytest.mark.parametrize("output", ["voltage", "filterbank", "profile"])
+def test_a_result_stored_again_keeps_its_gaps(cluster, db, lossy, name, output, tmp_path):
+    options = {"filterbank": {"channels": 8, "products": 4}, "profile": {"period": 0.1, "bins": 10, "subint": 0.1}}
+    result = db.dedisperse(lossy, 30, output=output, **options.get(output, {})).result
+    cluster.run("export", result.ref, "-o", tmp_path / "x.npy")
+    cluster.run("ingest", f"{name}.npy", tmp_path / "x.npy")
+    values, weights = np.asarray(result), result.weights[...]
+    np.testing.assert_array_equal(np.load(tmp_path / "x.npy"), values)
+    assert (weights == 0).any()
+    for copy in db[f"{name}.npy"], db.ingest(name, values), db.ingest(f"{name}.like", values.copy(), like=result):
+        np.testing.assert_array_equal(copy[...], values)
+        np.testing.assert_allclose(copy.weights[...], weights if output == "voltage" else weights > 0, atol=1e-6)
+
+
+def test_a_gap_beyond_the_end_is_listed_and_kept(cluster, db, lossy, name, tmp_path):
+    """The gap begins just after the result ends, and the lower frequencies fall in it."""
+    result = db.dedisperse(lossy, 300, duration=0.06).result
+    (gap,) = result.gaps()
+    weights = result.weights[...]
+    assert gap["from"] > len(result)
+    assert weights.min() < 0.5
+    cluster.run("export", result.ref, "--start", 1000, "-o", tmp_path / "x.npy")
+    cluster.run("ingest", f"{name}.npy", tmp_path / "x.npy")
+    np.testing.assert_allclose(db[f"{name}.npy"].weights[...], weights[1000:], atol=1e-6)
+    np.testing.assert_allclose(db.ingest(name, result).weights[...], weights, atol=1e-6)
+    # What is appended is valid, and takes the gap's place.
+    longer = db.ingest(name, np.ones((50_000, 2, 2), np.complex64), append=True)
+    assert (longer.gaps(), longer.info["gap_samples"], longer.weights[...].min()) == ([], 0, 1)
+
+
+def test_a_fil_has_the_local_mean_in_gaps(cluster, db, lossy, tmp_path):
+    result = db.dedisperse(lossy, 30, output="filterbank", channels=8, average=256, products=4).result
+    power, weights = result[:, ::-1, :2].sum(2), result.weights[:, ::-1, 0]
+    assert "local mean" in cluster.run("export", result.ref, "-o", tmp_path / "f.fil")["note"]
+    written = np.frombuffer((tmp_path / "f.fil").read_bytes().partition(b"HEADER_END")[2], "<f4").reshape(power.shape)
+    np.testing.assert_allclose(written[weights >= 0.5], power[weights >= 0.5], rtol=1e-6)
+    assert (weights == 0).any(0).all()
+    np.testing.assert_allclose(written[weights == 0], 400, rtol=0.02)

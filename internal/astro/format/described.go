@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"io"
 	"maps"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -40,6 +41,33 @@ func readDescription(header []byte, m *signal.Meta) error {
 	err := json.Unmarshal(text, &d)
 	m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins = d.Kind, d.FreqMHz, d.BWMHz, d.Rate, d.Start, d.Dedispersed, d.Bins
 	return err
+}
+
+// npyGaps begins the list of gaps that follows an exported array, if it has any. NumPy does not read so far.
+const npyGaps = "\n# chirpdb gaps "
+
+func listGaps(f *filling) ([]byte, error) {
+	if len(f.gaps) == 0 {
+		return nil, nil
+	}
+	text, err := json.Marshal(f.gaps)
+	return append([]byte(npyGaps), text...), err
+}
+
+// readGaps takes what listGaps put after the array, if anything.
+func (n *npyReader) readGaps() error {
+	if n.pipe || n.length > n.input.size/n.stepBytes() {
+		return nil
+	}
+	end := n.headerSize + n.length*n.stepBytes()
+	if mark, err := n.peek(end, int64(len(npyGaps))); err != nil || string(mark) != npyGaps {
+		return err
+	}
+	end += int64(len(npyGaps))
+	if err := json.NewDecoder(io.NewSectionReader(n.file, end, n.input.size-end)).Decode(&n.gaps); err != nil {
+		return n.errorf("the list of gaps after the array is damaged (%v); export the signal again", err)
+	}
+	return nil
 }
 
 // TakeDedispersion moves the keys that record a dedispersion from a header to m.Dedispersed, where jobs look.

@@ -35,6 +35,8 @@ type output struct {
 	// encode turns n time steps into the file's bytes. Their rows start stride
 	// bytes apart in src.
 	encode func(dst, src []byte, n, stride int64)
+	// trailer, if set, returns what follows the samples.
+	trailer func(*filling) ([]byte, error)
 	// sidecar, if set, returns the content of a second file at sidecarPath.
 	sidecar     func(*filling) []byte
 	sidecarPath string
@@ -78,6 +80,15 @@ func exportFilled(ctx context.Context, path string, m signal.Meta, from, to int6
 	defer file.discard()
 	if err := out.writeSamples(ctx, file, m, from, read); err != nil {
 		return err
+	}
+	if out.trailer != nil {
+		trailer, err := out.trailer(filled)
+		if err != nil {
+			return err
+		}
+		if err := file.writeAt(trailer, int64(len(out.header))+out.samples*out.stepBytes); err != nil {
+			return err
+		}
 	}
 	// The header goes last, so that not even the temporary file of a killed
 	// export can be taken for a result.

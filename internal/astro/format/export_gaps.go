@@ -14,16 +14,15 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 )
 
-// ExportValid is Export for a signal whose samples may not all be valid. The
-// weights are nil if they all are. It returns a note of what it did about them.
+// ExportValid is Export for a signal whose samples may not all be valid. The gaps
+// and weights are nil if they all are. It returns a note of what it did about them.
 //
 // Files for searches can't mark a gap, and a drop to zero would swamp every
 // pulse, so they get the local mean. That of voltages is the zero that they hold.
-func ExportValid(ctx context.Context, path string, m signal.Meta, from, to int64, read Source, weights weight.Reader) (note string, err error) {
-	extension := filepath.Ext(path)
+func ExportValid(ctx context.Context, path string, m signal.Meta, from, to int64, read Source, gaps signal.GapReader, weights weight.Reader) (note string, err error) {
 	switch {
-	case m.Kind.Detected() && strings.EqualFold(extension, ".npy"):
-		return exportWithWeights(ctx, path, strings.TrimSuffix(path, extension)+".weights"+extension, m, from, to, read, weights)
+	case strings.EqualFold(filepath.Ext(path), ".npy"):
+		return exportNPY(ctx, path, m, from, to, read, gaps, weights)
 	case weights == nil:
 		return "", Export(ctx, path, m, from, to, read)
 	case m.Kind != signal.Filterbank:
@@ -36,11 +35,23 @@ func ExportValid(ctx context.Context, path string, m signal.Meta, from, to int64
 	return fmt.Sprintf("%.3g%% of the values fell in gaps, and were filled with their channel's local mean", 100*float64(filled.values)/float64(to-from)/float64(m.Streams())), nil
 }
 
-// exportWithWeights writes the weights to a file of their own, in the samples' shape.
-func exportWithWeights(ctx context.Context, path, weightsPath string, m signal.Meta, from, to int64, read Source, weights weight.Reader) (note string, err error) {
-	if err := Export(ctx, path, m, from, to, read); err != nil {
+// exportNPY lists the gaps after the array. It writes the weights of detected power to
+// a file of their own, in the samples' shape.
+func exportNPY(ctx context.Context, path string, m signal.Meta, from, to int64, read Source, gaps signal.GapReader, weights weight.Reader) (note string, err error) {
+	var lost filling
+	if lost.gaps, err = weight.GapsOfCopy(ctx, m, from, to, gaps, weights); err != nil {
 		return "", err
 	}
+	if err := exportFilled(ctx, path, m, from, to, read, &lost); err != nil {
+		return "", err
+	}
+	if !m.Kind.Detected() {
+		if len(lost.gaps) > 0 {
+			note = "the signal has gaps, which the array can't mark: what was lost is zero, the mean of voltages; `chirpdb info` gives their places, and `chirpdb ingest` of this file keeps them"
+		}
+		return note, nil
+	}
+	weightsPath := strings.TrimSuffix(path, filepath.Ext(path)) + ".weights" + filepath.Ext(path)
 	// The old weights don't go with the new samples.
 	if err := os.Remove(followLinks(weightsPath)); err != nil && !os.IsNotExist(err) {
 		return "", fileError(err)
@@ -55,9 +66,10 @@ func exportWithWeights(ctx context.Context, path, weightsPath string, m signal.M
 	return fmt.Sprintf("each value's weight is in %s; a weight of 0 marks a gap, or a bin that got no data", weightsPath), err
 }
 
-// filling records what an export has filled in.
+// filling records what an export lacks, and what it has filled in.
 type filling struct {
-	first int64 // the exported sample 0
+	first int64        // the exported sample 0
+	gaps  []signal.Gap // for a format that lists them
 
 	mu     sync.Mutex // guards the rest
 	values int64

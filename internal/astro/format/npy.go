@@ -62,6 +62,7 @@ type npyReader struct {
 	length     int64
 	fortran    bool
 	bigEndian  bool
+	gaps       []signal.Gap // that an export listed after the array
 }
 
 func isNPY(in *input) (bool, error) {
@@ -86,6 +87,9 @@ func openNPY(r *Recording) (sampleReader, error) {
 		return nil, errs.Invalid.Errorf("--kind is %q, but must be voltage or spectrum", o.Kind)
 	}
 	if err := o.apply(m); err != nil {
+		return nil, err
+	}
+	if err := n.readGaps(); err != nil {
 		return nil, err
 	}
 	m.Rate = cmp.Or(m.Rate, criticalRate(*m), 1)
@@ -154,14 +158,20 @@ func (n *npyReader) reach(to int64) (int64, error) {
 	if err != nil || !past {
 		return to, err
 	}
-	more, err := n.peek(end, 1)
-	if len(more) > 0 {
+	more, err := n.peek(end, int64(len(npyGaps)))
+	switch {
+	case string(more) == npyGaps && n.pipe:
+		return 0, n.errorf("the array's gaps are listed after it, too late for a pipe; name the file")
+	case string(more) != npyGaps && len(more) > 0:
 		n.notef("%s goes on after its array, and the rest is left out; if that is more arrays, save each to a file of its own", n.name)
 	}
 	return to, err
 }
 
 func (n *npyReader) fill(b *batch) error {
+	exported := *n.meta
+	exported.Samples = n.length
+	b.gaps = signal.ClipGaps(nil, n.gaps, exported.GapBounds(b.from, b.to))
 	if !n.fortran {
 		n.release(n.headerSize + b.from*n.stepBytes())
 		return byChannel(*n.meta).fill(b, 0, b.to, n.readCoded)
@@ -216,5 +226,7 @@ func npyOutput(m signal.Meta, _ string) (output, error) {
 	text += comment
 	text += strings.Repeat(" ", 63-(10+len(text))%64) + "\n"
 	header := binary.LittleEndian.AppendUint16([]byte(npyMagic+"\x01\x00"), uint16(len(text)))
-	return interleaved(m, append(header, text...), signal.Coding{Bits: 32, Complex: m.Coding.Complex}), nil
+	out := interleaved(m, append(header, text...), signal.Coding{Bits: 32, Complex: m.Coding.Complex})
+	out.trailer = listGaps
+	return out, nil
 }

@@ -23,6 +23,9 @@ type Gap struct {
 	Weighed bool `json:"weighed,omitempty"`
 }
 
+// Far is further from any signal than a sweep can reach.
+const Far = 1 << 52
+
 // Box returns the samples of the gap.
 func (g Gap) Box() Box { return Box{Stream: g.Stream, Streams: g.Streams, From: g.From, To: g.To} }
 
@@ -37,6 +40,18 @@ func (g Gap) Clip(b Box) (Gap, bool) {
 // GapReader returns a signal's gaps, clipped to a box that may reach beyond its
 // ends, and merged. The caller may change them. It is called concurrently.
 type GapReader = func(ctx context.Context, box Box) ([]Gap, error)
+
+// GapBounds returns where the gaps that go with the samples [from, to) may lie: among
+// them or, at an end of the signal, beyond it.
+func (m Meta) GapBounds(from, to int64) Box {
+	if from == 0 {
+		from = -Far
+	}
+	if to == m.Samples {
+		to = Far
+	}
+	return m.Range(from, to)
+}
 
 // ClipGaps appends to dst the parts of some gaps that lie in a box.
 func ClipGaps(dst, gaps []Gap, box Box) []Gap {

@@ -157,8 +157,7 @@ func (v *View) Gaps(stored signal.GapReader) signal.GapReader {
 		ratio = float64(n.In) / float64(n.Out)
 	}
 	scaled := func(from, to int64, by float64) (int64, int64) {
-		const far = 1 << 52
-		return int64(max(-far, math.Floor(float64(from)*by))), int64(min(math.Ceil(float64(to)*by), far))
+		return int64(max(-signal.Far, math.Floor(float64(from)*by))), int64(min(math.Ceil(float64(to)*by), signal.Far))
 	}
 	return func(ctx context.Context, box signal.Box) (gaps []signal.Gap, err error) {
 		// Only a swept gap can lie beyond a signal's ends and touch it.

@@ -12,8 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// far is further from any signal than a sweep can reach.
-const far = 1 << 52
+const far = signal.Far
 
 // loadGaps finds all the input's gaps, if the result depends on them.
 func (j *job) loadGaps(ctx context.Context) (err error) {

@@ -138,13 +138,8 @@ func Inherited(ctx context.Context, r *recipe.Recipe, result int, box signal.Box
 	if err != nil {
 		return nil, err
 	}
-	own := box
-	if own.From == 0 {
-		own.From = math.MinInt64
-	}
-	if own.To == m.Samples {
-		own.To = math.MaxInt64
-	}
+	own := m.GapBounds(box.From, box.To)
+	own.Stream, own.Streams = box.Stream, box.Streams
 	var kept []signal.Gap
 	for _, g := range gaps {
 		switch {

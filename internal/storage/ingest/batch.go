@@ -44,7 +44,11 @@ func pieceOf(v *version.Record, b api.Batch, base, from int64) (replica.Piece, e
 	}
 	p := replica.Piece{Box: v.Range(base+from, base+from+b.Samples), Size: int64(v.Streams()) * v.Coding.Bytes(b.Samples), Scan: v.Ingest.Scan}
 	for _, g := range b.Gaps {
-		if g.Inherited || g.Swept || g.Weighed || g.Stream < 0 || g.Streams < 1 || g.Streams > v.Streams()-g.Stream || g.From < from || g.To <= g.From || g.To > from+b.Samples {
+		first, end := from, from+b.Samples
+		if g.Swept {
+			first, end = -signal.Far, signal.Far
+		}
+		if g.Swept && !g.Inherited || g.Weighed || g.Stream < 0 || g.Streams < 1 || g.Streams > v.Streams()-g.Stream || g.From < first || g.To <= g.From || g.To > end {
 			return replica.Piece{}, errs.Invalid.Errorf("gap %+v is not within batch %d", g, b.Index)
 		}
 		g.From, g.To = g.From+base, g.To+base

@@ -60,7 +60,7 @@ func (c *gapCounter) add(p replica.Piece) {
 		c.count(p.Box.From)
 	}
 	if len(p.Gaps) > 0 {
-		c.pending = signal.ClipGaps(c.pending, p.Gaps, c.info.Range(0, c.info.Samples))
+		c.pending = signal.ClipGaps(c.pending, p.Gaps, c.info.Range(p.Box.From, min(p.Box.To, c.info.Samples)))
 	}
 }
 

@@ -51,7 +51,8 @@ func (snap *Snapshot) Gaps(ctx context.Context, box signal.Box) (gaps []signal.G
 		if err != nil {
 			return nil, err
 		}
-		gaps = signal.ClipGaps(gaps, p.Gaps, box)
+		own := snap.GapBounds(p.Box.From, p.Box.To) // which shrink if the signal is appended to
+		gaps = signal.ClipGaps(gaps, p.Gaps, box.Clip(own.From, own.To))
 	}
 	return signal.MergeGaps(gaps), nil
 }

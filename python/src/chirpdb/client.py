@@ -3,6 +3,7 @@
 import builtins
 import os
 import secrets
+import warnings
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, Self, Unpack
@@ -11,10 +12,10 @@ from numpy.typing import ArrayLike
 
 from . import errors
 from .cluster import BRIEF, LASTING, Cluster, with_query
-from .ingest import IngestOptions, Source, description, ingest, request_for
+from .ingest import IngestOptions, Source, description, gaps_of_copy, ingest, request_for
 from .job import DMs, Job, JobOptions, Op, job_path, job_request, reference_to
 from .progress import Progress, reporter
-from .signal import Signal
+from .signal import Signal, origin
 
 
 def connect(directory: str | os.PathLike[str] | None = None, *, via: Sequence[int] | None = None) -> "Client":
@@ -149,16 +150,29 @@ class Client:
         real and imaginary parts. After a failure, the same call sends only what is missing. With `append`, the
         samples follow those of the latest version, in a new one.
 
-        The kind, band, rate, start, header and DM are by default those of `like`, or of `data` if that is a Signal.
+        The kind, band, rate, start, header, DM and gaps are by default those of `like`, or of `data` if that is a
+        Signal or the array fetched from one. A part of such an array keeps only the DM.
         """
-        if like is None and isinstance(data, Signal):
-            like = data
+        fetched_from, whole = origin(data)
+        # An appended array follows the signal's end, whenever it was recorded.
+        if like is None and whole and (isinstance(data, Signal) or not append):
+            like = fetched_from
+        model = self[like] if isinstance(like, str) else like
         described = {}
         if append:
             described = description(self.info(name), whole=False)
-        if like is not None:
-            described = description(like.info if isinstance(like, Signal) else self.info(like), whole=True)
+        if model is not None:
+            described = description(model.info, whole=True)
+        elif fetched_from is not None and "dedispersed" in fetched_from.info:
+            described["dedispersed"] = fetched_from.info["dedispersed"]
         source = Source(data)
+        if model is None and whole:
+            model = fetched_from
+        if model is not None and model.shape == (source.samples, source.nchan, source.npol):
+            try:
+                source.gaps = gaps_of_copy(model)
+            except errors.NotFound:
+                warnings.warn(f"{model.ref} has been dropped, so {name} cannot keep its gaps", stacklevel=2)
         with reporter(f"ingest {name}", progress) as report:
             request = request_for(name, source, described, options) | {"append": append}
             return Signal(self._cluster, ingest(self._cluster, request, source, report))

@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 from . import errors
 from .cluster import LASTING, Cluster, in_parallel
 from .progress import Report
+from .signal import FAR, Signal
 
 # A batch spends most of its time waiting for two disks, so several are in flight, within a bound on their memory.
 PARALLEL, MEMORY = 12, 256 << 20
@@ -60,6 +61,13 @@ class Source:
         self.samples, self.nchan, self.npol = self._array.shape[:3]
         self.coding = {"bits": min(32, 8 * self._stored.itemsize), "complex": pairs or kind == "c"}
         self.step_bytes: int = self._array[0].size * self._stored.itemsize
+        self.gaps: list[dict[str, Any]] = []
+
+    def gaps_in(self, start: int, stop: int) -> list[dict[str, Any]]:
+        """Return the gaps that go with some samples. Those at an end take any that lie beyond it."""
+        low, high = start or -FAR, stop if stop < self.samples else FAR
+        clipped = (gap | {"from": max(gap["from"], low), "to": min(gap["to"], high)} for gap in self.gaps)
+        return [gap for gap in clipped if gap["from"] < gap["to"]]
 
     def _convert(self, start: int, stop: int) -> NDArray[Any]:
         try:
@@ -118,12 +126,33 @@ def description(info: dict[str, Any], whole: bool) -> dict[str, Any]:
     return {key: info[key] for key in shared + ["start", "header"] * whole if key in info}
 
 
+def gaps_of_copy(signal: Signal) -> list[dict[str, Any]]:
+    """Return the gaps to store with a signal's samples. They are marked as inherited, which keeps the values in them.
+
+    A copy stores no weights, so those of a filterbank or profile give it a gap wherever they are 0.
+    """
+    if signal.kind not in ("filterbank", "profile"):
+        return [gap | {"inherited": True} for gap in signal.gaps()] if signal.info.get("has_gaps") else []
+    if not signal.info.get("weighted"):
+        return []
+    lost = np.asarray(signal.weights).reshape(len(signal), -1).T == 0
+    edges = np.argwhere(np.diff(lost, prepend=False, append=False)).reshape(-1, 4).tolist()
+    gaps: list[dict[str, Any]] = []
+    latest: dict[tuple[int, int], dict[str, Any]] = {}
+    for stream, start, _, stop in edges:
+        if (gap := latest.get((start, stop))) and gap["stream"] + gap["streams"] == stream:
+            gap["streams"] += 1
+        else:
+            latest[start, stop] = {"stream": stream, "streams": 1, "from": start, "to": stop, "inherited": True}
+            gaps.append(latest[start, stop])
+    return gaps
+
+
 def request_for(name: str, source: Source, described: dict[str, Any], options: IngestOptions) -> dict[str, Any]:
     """Return the request that stores a source. Equal samples are the same source unless their starts differ."""
     request = _request(name, source, described, options)
-    return request | {
-        "source": source.fingerprint([request["meta"].get(key) for key in ("coding", "nchan", "npol", "start")])
-    }
+    identity = [request["meta"].get(key) for key in ("coding", "nchan", "npol", "start")]
+    return request | {"source": source.fingerprint(identity + source.gaps)}
 
 
 def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Report) -> dict[str, Any]:
@@ -176,7 +205,7 @@ def _utc(start: str | datetime | np.datetime64) -> str:
 
 
 def _put(cluster: Cluster, node: int, batch: dict[str, Any], source: Source, start: int, stop: int) -> None:
-    batch, rows = batch | {"samples": stop - start}, source.rows(start, stop)
+    batch, rows = batch | {"samples": stop - start, "gaps": source.gaps_in(start, stop)}, source.rows(start, stop)
     cluster.retry(LASTING, node, lambda address: cluster.send(address, "POST", "/v1/ingest/batch", batch, rows))
 
 

@@ -1,6 +1,7 @@
 """One version of a stored signal, which slices like a numpy array."""
 
 import operator
+import weakref
 from types import EllipsisType
 from typing import Any, SupportsIndex
 
@@ -18,6 +19,12 @@ DEDISPERSED_KEYS = {
     "reference_mhz": "DEDISPERSED_REFERENCE",
     "constant": "DEDISPERSED_CONSTANT",
 }
+
+# Further from any signal than a sweep can reach.
+FAR = 1 << 52
+
+# By the id of the object that owns fetched samples: their signal, and their layout if they are all of it.
+_fetched: dict[int, tuple["Signal", object]] = {}
 
 
 class Signal:
@@ -65,10 +72,14 @@ class Signal:
         return Signal(self._cluster, self.info | {"coding": {"bits": 32, "complex": False}}, "/v1/weights")
 
     def gaps(self) -> list[dict[str, Any]]:
-        """Return the gaps in order of time: samples `from` up to `to`, of `streams` streams from `stream` on."""
+        """Return the gaps in order of time: samples `from` up to `to`, of `streams` streams from `stream` on.
+
+        A swept gap may lie beyond the signal's ends, and still lower its weights.
+        """
         gaps: list[dict[str, Any]] = []
+        everywhere: dict[str, Any] = {"from": -FAR, "to": FAR}
         while True:
-            page = self._cluster.call("GET", "/v1/gaps", name=self.ref, skip=len(gaps))
+            page = self._cluster.call("GET", "/v1/gaps", name=self.ref, skip=len(gaps), **everywhere)
             gaps += page["gaps"]
             if "next" not in page:
                 return gaps
@@ -98,7 +109,38 @@ class Signal:
         else:
             streams = np.add.outer(np.array(channels) * self.shape[2], pols).ravel()
             rows = Read(self._cluster, self.info, streams, times, self._path).run().reshape(shape)
-        return rows.transpose(2, 0, 1)[rest]
+        samples = rows.transpose(2, 0, 1)
+        if self._path == "/v1/samples":
+            owner = _owner(samples)
+            _fetched[id(owner)] = self, _layout(samples) if samples.shape == self.shape else None
+            weakref.finalize(owner, _fetched.pop, id(owner), None)
+        return samples[rest]
+
+
+def origin(data: object) -> tuple[Signal | None, bool]:
+    """Return the signal of which an array is a view, if any, and whether the array is all of it."""
+    if isinstance(data, Signal):
+        return data, True
+    if not isinstance(data, np.ndarray):
+        return None, False
+    signal, whole = _fetched.get(id(_owner(data)), (None, None))
+    return signal, _layout(data) == whole
+
+
+def _owner(array: NDArray[Any]) -> NDArray[Any]:
+    while isinstance(array.base, np.ndarray):
+        array = array.base
+    return array
+
+
+def _layout(array: NDArray[Any]) -> object:
+    """Say which bytes an array is, and in what order. Last axes of length 1 make no difference."""
+    axes = [
+        (axis, size, stride)
+        for axis, (size, stride) in enumerate(zip(array.shape, array.strides, strict=True))
+        if size > 1
+    ]
+    return array.ctypes.data, array.dtype, axes
 
 
 def _select(key: tuple[Index, ...], shape: tuple[int, ...]) -> tuple[list[range], tuple[Any, ...]]:
