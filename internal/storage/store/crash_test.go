@@ -101,6 +101,7 @@ type powerCuts struct {
 	mu      sync.Mutex
 	crashes []crash
 	acked   []string
+	ended   bool // a write that lost to another may still be running
 }
 
 func (c *cluster) cutPower() *powerCuts {
@@ -119,6 +120,9 @@ func (c *cluster) cutPower() *powerCuts {
 func (p *powerCuts) cut(step string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.ended {
+		return
+	}
 	cr := crash{step: step, catalog: p.backup(), acked: slices.Clone(p.acked)}
 	for _, disk := range p.disks {
 		cr.disks = append(cr.disks, disk.Crashed())
@@ -127,12 +131,17 @@ func (p *powerCuts) cut(step string) {
 }
 
 func (p *powerCuts) ack(step string) {
+	p.mu.Lock()
 	p.acked = append(p.acked, step)
+	p.mu.Unlock()
 	p.cut(step)
 }
 
 // each restores every crash in turn, and stops at the first that fails a check.
 func (p *powerCuts) each(check func(crash) error) {
+	p.mu.Lock()
+	p.ended = true
+	p.mu.Unlock()
 	p.t.Logf("%d crash points", len(p.crashes))
 	for i, cr := range p.crashes {
 		p.restore(cr)
