@@ -259,11 +259,14 @@ func callHedged[T any](ctx context.Context, c *Catalog, hedge time.Duration, try
 	}
 }
 
+// ErrFull refuses a commit for which the catalog has no room.
+var ErrFull = errs.Overloaded.Errorf("the catalog is full: drop signals or versions that are no longer needed, and room returns within ten minutes")
+
 // refusal returns the error for an answer that another member would give too, or else nil.
 func refusal(err error) error {
 	switch cause := rpctypes.Error(err); {
 	case errors.Is(cause, rpctypes.ErrNoSpace):
-		return errs.Overloaded.Errorf("the catalog is full: drop signals or versions that are no longer needed, and room returns within ten minutes")
+		return ErrFull
 	case errors.Is(cause, rpctypes.ErrCompacted):
 		return errs.Conflict.Errorf("the catalog no longer holds the revision being read: start again")
 	case errors.Is(cause, rpctypes.ErrLeaseNotFound):

@@ -96,6 +96,9 @@ func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.
 	if err := v.Finish(b); err != nil {
 		return err
 	}
+	if want := v.Ingest.Checksum; want != "" && v.Checksum != want {
+		return errs.Exists.Errorf("the samples of %s are not those of the version whose manifest is lost: drop it, and ingest the original, or these under another name", v.Ref())
+	}
 	held, owner := v.Held, v.Ingest.Writer
 	held.Tree, held.Open, held.Trimmed = []manifest.Child{v.Root}, false, len(batches) < len(v.Tail)
 	v.Held, v.Tail = nil, nil

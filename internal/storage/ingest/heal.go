@@ -1,14 +1,12 @@
 package ingest
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -66,6 +64,17 @@ func (in *Ingester) offerHealing(ctx context.Context, caller api.Caller, r api.I
 		return api.Ingest{Ref: v.Ref(), BatchSamples: stored[0].To, Saved: []int64{}, Closed: true, Route: []int{in.versions.Node}, Base: base, Stored: stored}, nil
 	}
 	return api.Ingest{}, refusal
+}
+
+// canReplace reports whether a source may be the original of a recording whose manifest is lost. Nothing
+// else says which files are its pieces, so the source makes a new version, which must have the same checksum.
+func (in *Ingester) canReplace(ctx context.Context, caller api.Caller, v *version.Version, r api.IngestRequest) (bool, error) {
+	oneSource := v.Ingest != nil && v.Ingest.Scan == 0 && v.Ingest.Source != ""
+	alike := difference(v.Meta, r.Meta) == "" && v.Start == r.Meta.Start && (r.Meta.Samples == 0 || r.Meta.Samples == v.Samples)
+	if v.Open || r.Append || !caller.Owns(v.Owner) || !oneSource || !alike {
+		return false, nil
+	}
+	return in.versions.LacksPage(ctx, v.All(), v.Groups)
 }
 
 // scansLike returns the first samples of the finished scans that have a source's length and start time.
@@ -152,13 +161,8 @@ func (in *Ingester) rewrite(ctx context.Context, p replica.Piece, data []byte) e
 		return err
 	}
 	g := placement.GroupOf(p)
-	place := groups.Of(g)
-	homes, ok := s.Rehouse(place.Homes, place.Homes)
-	if !ok {
-		return errs.Unavailable.Errorf("there are not two nodes to store the lost rows on: start more nodes")
-	}
-	if homes != place.Homes {
-		return cmp.Or(s.SetPlace(ctx, g, placement.Place{Homes: homes, Former: &place.Homes, Rev: place.Rev}), version.ErrRaced)
+	if err := s.Resettle(ctx, g, groups.Of(g)); err != nil {
+		return err
 	}
 	for _, c := range groups.Locate(p).Copies {
 		if err := s.Files.Overwrite(ctx, c, data); err != nil {

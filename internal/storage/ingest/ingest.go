@@ -146,6 +146,13 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 		} else if err != nil {
 			return nil, err
 		}
+		if lost, err := in.canReplace(ctx, caller, base, r); err != nil {
+			return nil, err
+		} else if lost {
+			v.Ingest.BatchSamples, v.Ingest.Checksum, base = base.Ingest.BatchSamples, base.Checksum, nil
+		}
+	}
+	if base != nil {
 		if was := base.Ingest; was != nil && was.Source == r.Source && caller.Owns(h.Owner) && (r.Append || was.Scan == 0) {
 			return base, resumableAs(&base.Record, r)
 		}

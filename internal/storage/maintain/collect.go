@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -158,23 +159,24 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 			labels[f.Name] = segment.Label{}
 		}
 	}
+	var unread error
 	if len(unknown) > 0 {
-		err := k.eachFile(ctx, o, func(p replica.Piece, id version.HoldingID) {
+		unread = k.eachFile(ctx, o, func(p replica.Piece, id version.HoldingID) {
 			for _, c := range p.Copies {
 				if _, here := labels[c.File]; here {
 					labels[c.File] = labelOf(p, id).in(placement.GroupOf(p))
 				}
 			}
 		})
-		if err != nil {
-			return errors.Join(err, k.discard(ctx, garbage, o.Restore))
-		}
 	}
 	changes := map[*segment.Segment]map[segment.Name]segment.Label{}
 	for _, f := range unknown {
 		l := labels[f.Name]
 		if o.Old {
 			l = oldLabel
+		}
+		if l == (segment.Label{}) && unread != nil {
+			continue // the page that could not be read may list it
 		}
 		if l == (segment.Label{}) && !o.Live {
 			garbage = append(garbage, f)
@@ -188,25 +190,29 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 	for seg, labels := range changes {
 		seg.SetLabels(labels)
 	}
-	return k.discard(ctx, garbage, o.Restore)
+	return errors.Join(unread, k.discard(ctx, garbage, o.Restore))
 }
 
-// eachFile visits the pieces and pages that an owner's holdings keep.
-func (k *Keeper) eachFile(ctx context.Context, o *version.Owner, visit func(replica.Piece, version.HoldingID)) error {
+// eachFile visits the pieces and pages that an owner's holdings keep. It goes on past a page that can't be read, and returns the first such error.
+func (k *Keeper) eachFile(ctx context.Context, o *version.Owner, visit func(replica.Piece, version.HoldingID)) (unread error) {
 	groups, err := k.versions.GroupsSince(ctx, 0) // a page that has moved since is looked for again
 	if err != nil {
 		return err
 	}
 	open := k.versions.Opener(ctx, segment.Background, groups)
 	for id, h := range o.Holdings {
-		for p, err := range o.Files(open, h) {
+		openOrSkip := func(file replica.Piece) (*manifest.Page, error) {
+			page, err := open(file)
 			if err != nil {
-				return fmt.Errorf("%s: %w", h.Ref, err)
+				page, unread = &manifest.Page{}, cmp.Or(unread, fmt.Errorf("%s: %w", h.Ref, err))
 			}
+			return page, nil
+		}
+		for p := range o.Files(openOrSkip, h) {
 			visit(p, id)
 		}
 	}
-	return nil
+	return unread
 }
 
 // discard deletes files, or moves them to lost+found if their segment has not been sorted since a restore.

@@ -79,7 +79,7 @@ func (k *Keeper) copyAs(ctx context.Context, src *source, name string) (made api
 		}
 		if h.Latest != 0 {
 			made, err = s.Describe(ctx, signal.Ref{Name: name, Version: h.Latest})
-			if err == nil && made.Version > src.Version && made.Created.Equal(src.Created) && made.Checksum == src.Checksum {
+			if err == nil && made.Ref() != src.Ref() && made.Created.Equal(src.Created) && made.Checksum == src.Checksum {
 				return nil // a repeat of the request
 			}
 			return cmp.Or(err, errs.Exists.Errorf("signal %s exists: choose another name", name))

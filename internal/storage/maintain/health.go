@@ -259,27 +259,39 @@ func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
 			return false, nil
 		}
 	}
-	// A group is known to both its homes, so it is enough that this node, or every other, could answer in full.
 	for id, n := range k.files.Roster().Nodes {
 		if len(n.Failed) > 0 && n.State != member.Removed {
 			silent = append(silent, id)
 		}
 	}
-	if !slices.Contains(silent, node) || !slices.ContainsFunc(silent, func(other int) bool { return other != node }) {
+	if !slices.Contains(silent, node) {
 		return true, nil
 	}
-	for r, err := range k.versions.Records(ctx, "") {
+	// The others can't report the files that they have lost themselves. Those versions are
+	// marked as hurt, unless the loss is too recent for that: then all must be looked at.
+	doubts, err := k.versions.Catalog.ListMany(ctx, auditPrefix, emptyPrefix, uncomparedPrefix)
+	if err != nil {
+		return false, err
+	}
+	for _, e := range slices.Concat(doubts...) {
+		silent = append(silent, version.NumberIn(e.Key))
+	}
+	prefix := version.HurtPrefix
+	if slices.ContainsFunc(silent, func(other int) bool { return other != node }) {
+		prefix = version.RecordPrefix
+	}
+	for e, err := range k.versions.Walk(ctx, prefix, maxAssessed, maxAssessed) {
 		if err != nil {
 			return false, err
 		}
-		if uses, err := k.uses(ctx, r.Ref(), node); uses || err != nil {
+		if uses, err := k.uses(ctx, version.RefIn(e.Key), node); uses || err != nil {
 			return false, err
 		}
 	}
 	return true, nil
 }
 
-// uses reports whether a version may have a copy on a node.
+// uses reports whether a version may have a copy on a node: as a home, or as a former one that has the last copy.
 func (k *Keeper) uses(ctx context.Context, ref signal.Ref, node int) (bool, error) {
 	v, err := k.versions.Load(ctx, ref)
 	if errors.Is(err, errs.NotFound) {
@@ -287,13 +299,15 @@ func (k *Keeper) uses(ctx context.Context, ref signal.Ref, node int) (bool, erro
 	} else if err != nil {
 		return false, err
 	}
-	for p, err := range k.filesOf(ctx, v) {
-		if err != nil {
-			return true, nil //nolint:nilerr // a page that can't be read may list anything
+	err = k.survey(ctx, v.Groups, k.filesOf(ctx, v), replica.ByName, func(chunk surveyed) error {
+		for i, p := range chunk.listed {
+			place := v.Groups.Of(placement.GroupOf(p))
+			last := replica.AllGone(chunk.found[i]) && replica.OnNode(v.Groups.Anywhere(p).Copies, node)
+			if last || place.Homes.HasNode(node) || place.Goal().HasNode(node) {
+				return errEnough
+			}
 		}
-		if place := v.Groups.Of(placement.GroupOf(p)); place.Homes.HasNode(node) || place.Goal().HasNode(node) {
-			return true, nil
-		}
-	}
-	return false, nil
+		return nil
+	})
+	return err != nil, nil // a page that can't be read may list anything
 }

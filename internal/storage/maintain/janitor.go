@@ -59,7 +59,11 @@ func (j *janitor) endAudits(ctx context.Context) error {
 		if !done {
 			continue
 		}
-		if err := j.versions.Commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key)); err != nil && !errors.Is(err, version.ErrRaced) {
+		ops := []catalog.Op{catalog.Delete(e.Key)}
+		if len(silent) > 0 || len(roster.Failed) > 0 {
+			ops = append(ops, j.stamp(uncomparedPrefix, version.NumberIn(e.Key)))
+		}
+		if err := j.versions.Commit(ctx, []catalog.Cond{e.Same()}, ops...); err != nil && !errors.Is(err, version.ErrRaced) {
 			return err
 		}
 	}
@@ -73,7 +77,7 @@ func (j *janitor) mendHurt(ctx context.Context) error {
 		if failedBefore && time.Since(last.(time.Time)) < retryPaces*j.versions.Pace {
 			return nil
 		}
-		if err := j.mend(ctx, version.RefIn(e.Key)); err != nil {
+		if err := version.UntilSettled(ctx, func() error { return j.mend(ctx, version.RefIn(e.Key)) }); err != nil {
 			if j.tried.Store(e.Key, time.Now()); !failedBefore {
 				slog.Warn("a version lacks copies and can't be mended yet", "signal", version.RefIn(e.Key), "error", err)
 			}
@@ -90,7 +94,7 @@ func (k *Keeper) filesOf(ctx context.Context, v *version.Version) iter.Seq2[repl
 }
 
 // mend restores a version's missing copies on their homes. It returns an error if any file is still short of one.
-// The groups of an unfit home are not its business: their other homes move them.
+// The groups of an unfit home are not its business, unless neither home can list them: their other homes move them.
 func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
 	v, err := k.versions.Load(ctx, ref)
 	if errors.Is(err, errs.NotFound) {
@@ -101,6 +105,9 @@ func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
 	var short error
 	err = k.survey(ctx, v.Groups, k.filesOf(ctx, v), replica.ByName, func(chunk surveyed) error {
 		for i, p := range chunk.pieces {
+			if err := k.rescue(ctx, v.Groups, chunk.listed[i], chunk.found[i]); err != nil {
+				return err
+			}
 			for role, c := range p.Copies {
 				if found := chunk.found[i][role]; !found.Readable() && (found != replica.Gone || !k.mendCopy(ctx, v.Groups, chunk.listed[i], role)) {
 					short = errs.Unavailable.Errorf("the copy of %s on segment %d is %s", c.File, c.Segment, found)
@@ -112,19 +119,37 @@ func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
 	return cmp.Or(err, short)
 }
 
+// rescue gives new homes to a group whose homes are both unfit, if a failed disk can still be read. It then returns ErrRaced.
+func (k *Keeper) rescue(ctx context.Context, groups *placement.Groups, p replica.Piece, found []replica.Condition) error {
+	roster, g := k.files.Roster(), placement.GroupOf(p)
+	homes := groups.Of(g).Homes
+	if !replica.AllGone(found) || !k.versions.Unfit(roster, homes[0]) || !k.versions.Unfit(roster, homes[1]) {
+		return nil
+	}
+	p = groups.Locate(p)
+	p.Copies = slices.DeleteFunc(slices.Clone(p.Copies), func(c replica.Copy) bool { return k.files.Lost(roster, c.Node) })
+	if readable := k.files.FetchSpan(ctx, segment.Background, p, segment.Span{To: 1}, make([]byte, 1)) == nil; !readable {
+		return nil
+	}
+	return k.versions.Resettle(ctx, g, groups.Of(g))
+}
+
 func (k *Keeper) mendCopy(ctx context.Context, groups *placement.Groups, p replica.Piece, role int) bool {
 	home := groups.Locate(p).Copies[role].Site
+	if k.versions.Unfit(k.files.Roster(), home) {
+		return false
+	}
 	file := offered{labelOf(p, version.HoldingID{}), groups.Anywhere(p).Copies, true}
-	var reply taken
-	return !k.versions.Unfit(k.files.Roster(), home) &&
-		k.peers.Call(ctx, home.Node, offerPath, offer{Group: placement.GroupOf(p), To: home, Role: role, Files: []offered{file}}, &reply) == nil && len(reply.Unreadable) == 0
+	reply, err := k.send(ctx, offer{Group: placement.GroupOf(p), To: home, Role: role, Files: []offered{file}})
+	return err == nil && len(reply.Unreadable) == 0
 }
 
 // census marks as hurt the versions with a file that has no copy left. No node can know of a group that has lost both
-// its homes, so this is the one walk of all versions. It is made when two nodes have lost disks together, and once a week.
+// its homes, so this is the one walk of all versions. It is made when two nodes have lost disks together,
+// or one has and another may have come back on an old disk, and once a week.
 func (j *janitor) census(ctx context.Context) error {
 	s := j.versions
-	empty, _, err := s.Catalog.List(ctx, emptyPrefix, catalog.ListOptions{})
+	stamps, err := s.Catalog.ListMany(ctx, emptyPrefix, uncomparedPrefix)
 	if err != nil {
 		return err
 	}
@@ -134,7 +159,11 @@ func (j *janitor) census(ctx context.Context) error {
 			bereft[node] = fmt.Sprint(n.Failed, s.Members.DownSince(node))
 		}
 	}
-	for _, e := range empty {
+	suspects := stamps[0]
+	if len(bereft)+len(suspects) > 0 { // otherwise whoever was out will return, and compare
+		suspects = slices.Concat(stamps...)
+	}
+	for _, e := range suspects {
 		bereft[version.NumberIn(e.Key)] += fmt.Sprint(e.Rev)
 	}
 	if now := fmt.Sprint(bereft); len(bereft) >= replica.Copies && now != j.counted || time.Since(j.lastCensus) > censusPaces*s.Pace {
@@ -143,7 +172,7 @@ func (j *janitor) census(ctx context.Context) error {
 		}
 		j.counted, j.lastCensus = now, time.Now()
 	}
-	for _, e := range empty {
+	for _, e := range slices.Concat(stamps...) {
 		var at time.Time
 		if e.Decode(&at) != nil || s.Clock.Now().Sub(at) > version.TermPaces*s.Pace {
 			err = errors.Join(err, s.Commit(ctx, nil, catalog.Delete(e.Key)))

@@ -50,6 +50,8 @@ const (
 	startPrefix = version.EpochKey + "/"
 	auditPrefix = "table/audit/" // some of its groups have yet to be compared since
 	emptyPrefix = "table/empty/" // it lately started with an empty segment; the value is when
+	// uncomparedPrefix is like emptyPrefix, for a node whose audit ended while others were out. If it is on an old disk, they could not say what it lacks.
+	uncomparedPrefix = "table/uncompared/"
 )
 
 // OldDecoder parses a manifest of format 1.
@@ -67,6 +69,8 @@ type Keeper struct {
 	damaged inbox[segment.Name] // files that have yet to be mended
 	// hopeless has when files last could not be mended. Each try reads them, and so reports them again.
 	hopeless *lru.Cache[segment.Name, time.Time]
+	// copied has the names of the files that were lately restored here, by their first names.
+	copied   *lru.Cache[replica.Copy, segment.Name]
 	repairer repairer
 	restored sync.Map // of replica.Copy: the files that are being restored here
 	leaving  sync.Map // of share: those that are being handed over
@@ -77,6 +81,7 @@ func New(versions *version.Store, peers *rpc.Peers, decodeOld OldDecoder) *Keepe
 	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeOld: decodeOld}
 	k.repairer.Keeper = k
 	k.hopeless, _ = lru.New[segment.Name, time.Time](1 << 16) // only a size below 1 is refused
+	k.copied, _ = lru.New[replica.Copy, segment.Name](1 << 16)
 	return k
 }
 
@@ -154,12 +159,17 @@ func (w *diskWatch) step(ctx context.Context) error {
 	}
 	ops := AskAudit(w.versions.Node)
 	if w.empty {
-		ops = append(ops, catalog.PutJSON(emptyPrefix+strconv.Itoa(w.versions.Node), w.versions.Clock.Now()))
+		ops = append(ops, w.stamp(emptyPrefix, w.versions.Node))
 	}
 	if err = w.versions.Commit(ctx, nil, ops...); err == nil {
 		w.announce, w.empty = false, false
 	}
 	return err
+}
+
+// stamp sets a node's key under a prefix to the time.
+func (k *Keeper) stamp(prefix string, node int) catalog.Op {
+	return catalog.PutJSON(prefix+strconv.Itoa(node), k.versions.Clock.Now())
 }
 
 // AskAudit returns the changes that have every group with a home on a node compared.

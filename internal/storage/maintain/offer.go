@@ -44,6 +44,14 @@ type taken struct {
 	Unreadable []int `json:"unreadable,omitempty"`
 }
 
+// send makes an offer. If a home has no room for what it lacks, its group begins to leave it.
+func (k *Keeper) send(ctx context.Context, o offer) (reply taken, err error) {
+	if err = k.peers.Call(ctx, o.To.Node, offerPath, o, &reply); errors.Is(err, errs.Overloaded) {
+		err = cmp.Or(k.versions.LeaveFull(ctx, o.Group, o.To), err)
+	}
+	return reply, err
+}
+
 // take answers an offer. When it returns, the segment has every file that is not Unreadable.
 func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 	seg := k.files.Local()[o.To.Segment]
@@ -79,11 +87,12 @@ func (k *Keeper) take(ctx context.Context, o offer) (reply taken, _ error) {
 	return reply, nil
 }
 
-// restore makes a copy on this node, unless it is whole already. Both homes of a group may offer a file at once, and it is copied once.
+// restore makes a copy on this node, unless it is whole already. Both homes of a group may offer a file at once,
+// and under several names if versions have links to it. It is copied once.
 func (k *Keeper) restore(ctx context.Context, to replica.Copy, size int64, sources []replica.Copy) error {
-	done := make(chan struct{})
+	first, done := replica.Copy{Site: to.Site, File: to.File.First()}, make(chan struct{})
 	for {
-		other, busy := k.restored.LoadOrStore(to, done)
+		other, busy := k.restored.LoadOrStore(first, done)
 		if !busy {
 			break
 		}
@@ -94,22 +103,36 @@ func (k *Keeper) restore(ctx context.Context, to replica.Copy, size int64, sourc
 		}
 	}
 	defer close(done)
-	defer k.restored.Delete(to)
+	defer k.restored.Delete(first)
 	seg := k.files.Local()[to.Segment]
 	if seg.Has(to.File, size) {
 		return nil
 	}
+	if twin, ok := k.copied.Get(first); ok && seg.Has(twin, size) && seg.Link(twin, to.File.Owner) == nil && seg.Has(to.File, size) {
+		return nil
+	}
 	p, roster := replica.Blob(size), k.files.Roster()
-	for _, c := range sources {
-		// A copy that is not there would be reported as damaged, and a lost node would take seconds not to answer.
-		if c != to && !k.files.Lost(roster, c.Node) && !slices.Contains(p.Copies, c) {
+	try := func(c replica.Copy) {
+		if !k.files.Lost(roster, c.Node) && !slices.Contains(p.Copies, c) { // a lost node would take seconds not to answer
 			p.Copies = append(p.Copies, c)
 		}
 	}
+	for _, c := range sources {
+		if c != to { // if it is not there, it would be reported as damaged
+			try(c)
+		}
+	}
 	err := k.files.Restore(ctx, segment.Background, p, to)
-	if errors.Is(err, replica.ErrNoCopy) { // if the file is here but rotten, its good pages may be the only ones
-		p.Copies = append(p.Copies, to)
+	if errors.Is(err, replica.ErrNoCopy) {
+		// If the file is here but rotten, its good pages may be the only ones. A disk from before a link was made has the first name.
+		for _, c := range append(slices.Clip(sources), to) {
+			try(c)
+			try(replica.Copy{Site: c.Site, File: c.File.First()})
+		}
 		err = k.files.Restore(ctx, segment.Background, p, to)
+	}
+	if err == nil {
+		k.copied.Add(first, to.File)
 	}
 	return err
 }
@@ -132,8 +155,8 @@ func (k *Keeper) spread(ctx context.Context, sh share, homes, to placement.Pair,
 		}
 		unreadable := map[int]bool{}
 		for _, role := range roles {
-			var reply taken
-			if err := k.peers.Call(ctx, to[role].Node, offerPath, offer{Group: sh.group, To: to[role], Role: role, Files: offers}, &reply); err != nil {
+			reply, err := k.send(ctx, offer{Group: sh.group, To: to[role], Role: role, Files: offers})
+			if err != nil {
 				return result, err
 			}
 			for _, i := range reply.Unreadable {

@@ -32,8 +32,10 @@ type repairer struct {
 	*Keeper
 	epochs   *catalog.Follower
 	troubles string // the unfit nodes and segments at the last tick
-	ticks    int
-	tasks    sync.WaitGroup
+	// late holds the nodes that started while some files here could not be labelled. Those files have yet to be compared.
+	late  map[int]bool
+	ticks int
+	tasks sync.WaitGroup
 
 	mu      sync.Mutex
 	seen    int64 // the revision up to which starts have been taken up
@@ -50,6 +52,7 @@ type shareState struct {
 	digest   segment.Digest
 	busy     bool
 	failures int
+	noRoom   bool // the last try failed for that
 	due      time.Time
 }
 
@@ -70,8 +73,13 @@ func (r *repairer) step(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if troubles := fmt.Sprint(r.troubled()); len(started) > 0 || troubles != r.troubles {
-		r.troubles, err = troubles, r.labelAll(ctx) // what this misses is labelled and dealt with later
+	late := r.late
+	if troubles := fmt.Sprint(r.troubled()); len(started) > 0 || troubles != r.troubles || len(late) > 0 && r.ticks%retryPaces == 0 {
+		r.troubles, r.late = troubles, nil
+		if err = r.labelAll(ctx); err != nil {
+			r.late = maps.Clone(started)
+			maps.Copy(r.late, late)
+		}
 	}
 	r.ticks++
 	r.mu.Lock()
@@ -84,8 +92,9 @@ func (r *repairer) step(ctx context.Context) (err error) {
 				state.doubts++
 			}
 		}
-		// A file that is labelled after its group has begun to move may have missed the copying.
-		changed := place.Rev != state.place.Rev || place.Rev != 0 && digest != state.digest
+		// A file that is labelled after its group has begun to move, or has been compared, may have missed the copying.
+		missed := place.Rev != 0 || late[place.Homes[0].Node] || late[place.Homes[1].Node]
+		changed := place.Rev != state.place.Rev || missed && digest != state.digest
 		if changed || started[place.Homes[0].Node] || started[place.Homes[1].Node] || r.ticks%reviewPaces == 0 {
 			state.doubts, state.due = state.doubts+1, time.Time{}
 		}
@@ -164,7 +173,8 @@ func (r *repairer) work(ctx context.Context, sh share) {
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if state.busy = false; err == nil {
+	state.busy, state.noRoom = false, errors.Is(err, errs.Overloaded)
+	if err == nil {
 		state.compared, state.failures = doubts, 0
 		return
 	}
@@ -224,8 +234,7 @@ func (k *Keeper) finishMove(ctx context.Context, sh share, place placement.Place
 // compare gives the other home of a group whatever it lacks of this one's files.
 func (k *Keeper) compare(ctx context.Context, sh share, homes placement.Pair, digest segment.Digest) error {
 	other := 1 - slices.Index(homes[:], k.site(sh.segment))
-	var reply taken
-	err := k.peers.Call(ctx, homes[other].Node, offerPath, offer{Group: sh.group, To: homes[other], Role: other, Digest: &digest}, &reply)
+	reply, err := k.send(ctx, offer{Group: sh.group, To: homes[other], Role: other, Digest: &digest})
 	if err != nil || reply.Same {
 		return err
 	}
@@ -273,12 +282,13 @@ type backlog struct {
 }
 
 // pending returns the homes of the shares that are in doubt and could be compared now.
+// Those that lack room stay in doubt, since nothing else would show that their files have one copy.
 func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	roster, nodes := r.files.Roster(), map[int]bool{}
 	for sh, state := range r.states {
-		if state.compared != state.doubts && state.failures < 3 && r.needsWork(roster, sh, state) {
+		if state.compared != state.doubts && (state.failures < 3 || state.noRoom) && r.needsWork(roster, sh, state) {
 			nodes[state.place.Homes[0].Node], nodes[state.place.Homes[1].Node] = true, true
 		}
 	}

@@ -64,10 +64,7 @@ func (k *Keeper) salvageAll(ctx context.Context, w *version.Mover, v *version.Ve
 				orders = append(orders, version.InPlace(p, chunk.found[i], segment.Job))
 				continue
 			}
-			if !replica.AllGone(chunk.found[i]) {
-				return errs.Conflict.Errorf("samples %d to %d of %s are on a node that is out of reach but may yet return: start it, or wait until it counts as lost", p.Box.From, p.Box.To, v.Ref())
-			}
-			p, err := k.salvagePiece(ctx, w.Owner, v.Signal, w.Groups.Anywhere(chunk.listed[i]))
+			p, err := k.salvagePiece(ctx, w.Owner, v.Signal, chunk.listed[i])
 			if err != nil {
 				return err
 			}
@@ -84,6 +81,18 @@ func (k *Keeper) salvageAll(ctx context.Context, w *version.Mover, v *version.Ve
 
 // salvagePiece writes what is left of a piece as a new one, with gaps for the rest.
 func (k *Keeper) salvagePiece(ctx context.Context, owner uint64, sig api.Signal, p replica.Piece) (made replica.Piece, err error) {
+	groups, err := k.versions.Groups(ctx)
+	if err != nil {
+		return made, err
+	}
+	p = groups.Anywhere(p) // a former home may have what the present ones lack
+	found, err := k.files.Survey(ctx, []replica.Piece{p}, replica.ByName, replica.EveryNode)
+	if err != nil {
+		return made, err
+	}
+	if slices.Contains(found[0], replica.Away) {
+		return made, errs.Conflict.Errorf("samples %d to %d of %s are on a node that is out of reach but may yet return: start it, or wait until it counts as lost", p.Box.From, p.Box.To, sig.Ref())
+	}
 	p.Gaps = slices.Clone(p.Gaps)
 	p.Copies = slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return k.files.Lost(k.files.Roster(), c.Node) })
 	err = k.files.WithCopyBuffer(ctx, p.Size, func(data []byte) error {

@@ -34,6 +34,11 @@ func (r *Reader) Check(ctx context.Context, ref string) (api.Check, error) {
 
 func (snap *Snapshot) check(ctx context.Context, at *layout) (api.Check, error) {
 	check := api.Check{Ref: snap.Ref(), Samples: snap.Samples, Open: snap.Open}
+	if lacks, err := snap.store.LacksPage(ctx, at.page, at.groups); err != nil {
+		return api.Check{}, fmt.Errorf("%s: %w", snap.Ref(), err)
+	} else if lacks {
+		return api.Check{}, errs.Unavailable.Errorf("the list of the rows of %s is lost or damaged: %w", snap.Ref(), replica.ErrNoCopy)
+	}
 	var sum uint64
 	var unavailable int64
 	var lost replica.Piece // the first

@@ -190,3 +190,15 @@ func TestFormatIsFixed(t *testing.T) {
 		t.Errorf("the trailer has %d bytes, and the file's hash is %#x", len(file)-size, xxh3.Hash(file))
 	}
 }
+
+// The scrubber lists an owner's files and then takes its time, so a file that a crash left empty may be replaced before its turn.
+func TestScrubbingAnEmptyFileSparesItsReplacement(t *testing.T) {
+	s, name, data := segment.Open(0, segmenttest.NewDisk(), func(segment.Name) {}), segment.Name{Owner: 1}, []byte("samples")
+	if err := s.Replace(t.Context(), segment.Job, name, int64(len(data)), bytes.NewReader(data)); err != nil {
+		t.Fatal(err)
+	}
+	_ = s.Scrub(t.Context(), name, 0)
+	if err := readAll(t, s, name, data); err != nil {
+		t.Error(err)
+	}
+}

@@ -25,6 +25,9 @@ func (n Name) As(owner uint64) Name {
 	return Name{owner, n.Serial, n.writer()}
 }
 
+// First returns the name that the file was written under.
+func (n Name) First() Name { return n.As(n.writer()) }
+
 func (n Name) writer() uint64 { return cmp.Or(n.Origin, n.Owner) }
 
 func (n Name) String() string {

@@ -159,7 +159,18 @@ func second[T any](_ T, err error) error { return err }
 
 func (c *cluster) eventually(check func() error) {
 	c.t.Helper()
-	deadline := time.Now().Add(time.Minute)
+	c.within(time.Minute, check)
+}
+
+// soon is eventually, but gives up before the hourly comparison of every group could mend what is wrong.
+func (c *cluster) soon(check func() error) {
+	c.t.Helper()
+	c.within(1000*testPace, check)
+}
+
+func (c *cluster) within(limit time.Duration, check func() error) {
+	c.t.Helper()
+	deadline := time.Now().Add(limit)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
 			c.t.Fatal(err)

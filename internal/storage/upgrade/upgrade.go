@@ -188,7 +188,7 @@ func (u *Upgrader) adopt(ctx context.Context, w *version.Mover, pieces []replica
 		if role := slices.Index(found[i], replica.Away); role >= 0 {
 			return nil, errs.Unavailable.Errorf("node %d is out of reach", p.Copies[role].Node)
 		}
-		orders[i] = version.InPlace(p, found[i], segment.Job)
+		orders[i] = version.InPlace(p, found[i], segment.Interactive) // which may use the room that is kept from results
 	}
 	made, failures := w.Adopt(ctx, orders)
 	for i, err := range failures {

@@ -124,7 +124,7 @@ func (t *dropping) add(ctx context.Context, s *Store, caller api.Caller, doomed 
 	var denied error // for a version in the trash, which may be a former owner's
 	prefix, lone := versionsOf(name), len(doomed) == 1 && doomed[0].Version != 0
 	if lone {
-		prefix = RefKey(versionPrefix, doomed[0].Ref)
+		prefix = RefKey(RecordPrefix, doomed[0].Ref)
 	}
 	var spared int64 // the newest so far
 	for e, err := range s.Catalog.All(ctx, prefix, catalog.ListOptions{}) {

@@ -3,8 +3,10 @@ package version
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -90,4 +92,37 @@ func (s *Store) Rehouse(homes, goal placement.Pair) (_ placement.Pair, ok bool) 
 		goal[role], to.Kept[role] = site, &replica.Copy{Site: site}
 	}
 	return goal, ok
+}
+
+// Resettle replaces a group's unfit homes at once, with nothing copied, for a caller that has the files from elsewhere.
+// It returns nil if they are fit, and ErrRaced once the place has changed.
+func (s *Store) Resettle(ctx context.Context, g placement.Group, place placement.Place) error {
+	homes, ok := s.Rehouse(place.Homes, place.Homes)
+	if !ok {
+		return errs.Unavailable.Errorf("there are not two nodes to store the lost rows on: start more nodes")
+	}
+	if homes == place.Homes {
+		return nil
+	}
+	return cmp.Or(s.SetPlace(ctx, g, placement.Place{Homes: homes, Former: &place.Homes, Rev: place.Rev}), ErrRaced)
+}
+
+// LeaveFull begins to move a group off a home, if that is full and another segment has room. It then returns ErrRaced.
+func (s *Store) LeaveFull(ctx context.Context, g placement.Group, full replica.Site) error {
+	groups, err := s.Groups(ctx)
+	if err != nil {
+		return err
+	}
+	place := groups.Of(g)
+	role := slices.Index(place.Homes[:], full)
+	if role < 0 || place.Next != nil {
+		return nil
+	}
+	staying := place.Homes[1-role]
+	goal, ok := s.Rehouse(placement.Pair{staying, staying}, place.Homes)
+	if !ok || goal == place.Homes {
+		return nil
+	}
+	place.Next = &goal
+	return cmp.Or(s.SetPlace(ctx, g, place), ErrRaced)
 }

@@ -152,7 +152,7 @@ func (s *Store) Users(ctx context.Context, h *Holding, limit int) ([]signal.Ref,
 	if !h.Appended {
 		return refs, nil
 	}
-	later, _, err := s.Catalog.List(ctx, versionsOf(h.Ref.Name), catalog.ListOptions{After: RefKey(versionPrefix, h.Ref), Limit: limit, KeysOnly: true})
+	later, _, err := s.Catalog.List(ctx, versionsOf(h.Ref.Name), catalog.ListOptions{After: RefKey(RecordPrefix, h.Ref), Limit: limit, KeysOnly: true})
 	for _, e := range later {
 		refs = append(refs, RefIn(e.Key))
 	}

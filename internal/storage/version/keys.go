@@ -15,7 +15,7 @@ import (
 // and then by version. OWNER is 16 hexadecimal digits, and HOLDING is OWNER/INDEX.
 const (
 	headPrefix    = "table/name/"    // NAME: a Head, kept for ever
-	versionPrefix = "table/version/" // REF: a Record
+	RecordPrefix  = "table/version/" // REF: a Record
 	holdingPrefix = "table/holding/" // HOLDING: a Holding
 	commonPrefix  = "table/common/"  // HOLDING: what the records of a job's results repeat
 	tailPrefix    = "table/tail/"    // OWNER/INDEX: the pieces of a batch that is in no leaf yet
@@ -53,7 +53,7 @@ func NumberIn(key string) int {
 	return n
 }
 
-func versionsOf(name string) string { return versionPrefix + name + " " }
+func versionsOf(name string) string { return RecordPrefix + name + " " }
 
 func pinsOf(r signal.Ref) string { return RefKey(pinPrefix, r) + "/" }
 

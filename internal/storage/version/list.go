@@ -21,7 +21,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 		r.Limit = maxPage
 	}
 	r.Versions = r.Versions || r.Trash
-	prefix, page := versionPrefix+r.Prefix, catalog.ListOptions{Limit: r.Limit + 1}
+	prefix, page := RecordPrefix+r.Prefix, catalog.ListOptions{Limit: r.Limit + 1}
 	if r.Name != "" {
 		prefix = versionsOf(r.Name)
 	}
@@ -30,7 +30,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 		if err != nil {
 			return list, err
 		}
-		if page.After = RefKey(versionPrefix, after); !r.Versions {
+		if page.After = RefKey(RecordPrefix, after); !r.Versions {
 			page.After = versionsOf(after.Name) + "~"
 		}
 	}

@@ -18,7 +18,7 @@ func NotFound(ref signal.Ref) error {
 
 // record reads only the record of a numbered version, dropped or not, and of either format.
 func (s *Store) record(ctx context.Context, ref signal.Ref) (*Version, error) {
-	entries, err := s.Catalog.GetMany(ctx, RefKey(versionPrefix, ref), EpochKey)
+	entries, err := s.Catalog.GetMany(ctx, RefKey(RecordPrefix, ref), EpochKey)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +124,7 @@ func (s *Store) find(ctx context.Context, asked signal.Ref, read func(context.Co
 
 // Records yields the record of every version, or of every version of a name, dropped or not.
 func (s *Store) Records(ctx context.Context, name string) iter.Seq2[*Record, error] {
-	prefix := versionPrefix
+	prefix := RecordPrefix
 	if name != "" {
 		prefix = versionsOf(name)
 	}
@@ -143,7 +143,7 @@ func (s *Store) Records(ctx context.Context, name string) iter.Seq2[*Record, err
 
 // previous returns the newest version before ref that has not been dropped, or 0.
 func (s *Store) previous(ctx context.Context, ref signal.Ref) (int64, error) {
-	for e, err := range s.Catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{After: RefKey(versionPrefix, ref), Descending: true}) {
+	for e, err := range s.Catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{After: RefKey(RecordPrefix, ref), Descending: true}) {
 		if err != nil {
 			return 0, err
 		}

@@ -96,3 +96,24 @@ func (s *Store) NewBuilder(ctx context.Context, owner uint64, groups *placement.
 		return files[0], nil
 	}}
 }
+
+// LacksPage reports whether a page of a tree is lost in both copies, even if this node still has it in memory.
+func (s *Store) LacksPage(ctx context.Context, tree *manifest.Page, groups *placement.Groups) (bool, error) {
+	for _, child := range tree.Children {
+		found, err := s.Files.Survey(ctx, []replica.Piece{groups.Anywhere(child.File)}, replica.ByReread, replica.EveryNode)
+		if err != nil || replica.AllGone(found[0]) {
+			return err == nil, err
+		}
+		if child.Level == 0 {
+			continue
+		}
+		below, err := s.Opener(ctx, segment.Interactive, groups)(child.File)
+		if err != nil {
+			return false, err
+		}
+		if lacks, err := s.LacksPage(ctx, below, groups); lacks || err != nil {
+			return lacks, err
+		}
+	}
+	return false, nil
+}

@@ -46,13 +46,15 @@ type Ingest struct {
 	// Total is the samples promised, or 0 if unknown.
 	Total        int64 `json:"total,omitempty"`
 	BatchSamples int64 `json:"batch_samples"`
+	// Checksum, if set, is that of a lost version which this one must equal.
+	Checksum string `json:"checksum,omitempty"`
 	// Writer owns the files of the batches.
 	Writer uint64 `json:"writer,omitempty"`
 }
 
 // Put saves the record.
 func (r *Record) Put() catalog.Op {
-	return catalog.PutJSON(RefKey(versionPrefix, r.Ref()), r.abridged())
+	return catalog.PutJSON(RefKey(RecordPrefix, r.Ref()), r.abridged())
 }
 
 // Count sets a signal's counts from the totals of its pieces.

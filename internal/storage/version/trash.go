@@ -134,7 +134,7 @@ func (s *Store) expireTrash(ctx context.Context, e catalog.Entry) error {
 // so many bytes from the trash, oldest first, and returns errFreeing. The whole cluster does
 // that once and then waits for the space, so that a burst of refused batches can't empty the trash.
 func (s *Store) MakeRoom(ctx context.Context, outcome error, bytes int64) error {
-	if !errors.Is(outcome, errs.Overloaded) {
+	if !errors.Is(outcome, errs.Overloaded) || errors.Is(outcome, catalog.ErrFull) {
 		return outcome
 	}
 	found, err := s.Catalog.Get(ctx, freeingKey)
