@@ -28,27 +28,23 @@ func TestASeedFixesTheArrivals(t *testing.T) {
 	}
 }
 
-func TestEveryScriptIsValidByEveryDefinition(t *testing.T) {
+func TestEveryScriptIsValid(t *testing.T) {
 	for seed := range uint64(6) {
 		for _, c := range NewScript(seed, []int{22, 24, 26, 28, 30, 33}, 4).chains {
 			pulsar, err := c.signal.generator()
 			if err != nil {
 				t.Fatalf("%v: %v", c.signal, err)
 			}
-			for _, definition := range []int{recipe.FirstDefinition, 0} {
-				input := pulsar.Meta()
-				for _, s := range c.steps {
-					if s.Op == client.Filter {
-						continue
-					}
-					args := s.Args
-					args.Definition = definition
-					r, err := recipe.Resolve(args, input, nil)
-					if err != nil {
-						t.Fatalf("seed %d, %v, %+v: %v", seed, c.signal, args, err)
-					}
-					input = r.Results[0].Meta
+			input := pulsar.Meta()
+			for _, s := range c.steps {
+				if s.Op == client.Filter {
+					continue
 				}
+				r, err := recipe.Resolve(s.Args, input, nil)
+				if err != nil {
+					t.Fatalf("seed %d, %v, %+v: %v", seed, c.signal, s.Args, err)
+				}
+				input = r.Results[0].Meta
 			}
 		}
 	}

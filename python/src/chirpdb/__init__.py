@@ -22,7 +22,7 @@ from .errors import (
 from .job import Job
 from .signal import Signal
 
-__version__ = "0.2.0"
+__version__ = "0.3.0.dev0"
 
 __all__ = [
     "Cancelled",
