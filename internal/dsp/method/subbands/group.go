@@ -2,6 +2,7 @@ package subbands
 
 import (
 	"math"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 )
@@ -37,18 +38,25 @@ func (j *job) group(channels int) *grouping {
 		g := &all.groups[i]
 		g.channel, g.channels = i*channels, min(channels, j.Input.NChan-i*channels)
 		g.origins, g.from, g.to = origins[i*len(j.Results):][:len(j.Results)], math.MaxInt64, math.MinInt64
-		for r := range j.Results {
-			result := &j.Results[r]
+	}
+	// Each result's chirps are walked in order, since those of many DMs do not fit in cache.
+	least, most := slices.Repeat([]int64{math.MaxInt64}, j.Input.NChan), slices.Repeat([]int64{math.MinInt64}, j.Input.NChan)
+	for r := range j.Results {
+		for i := range all.groups {
+			g, result := &all.groups[i], &j.Results[r]
 			g.origins[r] = result.First + result.Chirps[g.channel+g.channels/2].Shift
 			g.origins[r] -= floorTo(g.origins[r]-g.origins[0]+j.Length/2, j.Length) // the repeat nearest to the first result's
 			g.from, g.to = min(g.from, g.origins[r]), max(g.to, g.origins[r]+result.Samples)
-		}
-		for channel := g.channel; channel < g.channel+g.channels; channel++ {
-			least, most := int64(math.MaxInt64), int64(math.MinInt64)
-			for r := range j.Results {
-				least, most = min(least, j.lag(g, r, channel)), max(most, j.lag(g, r, channel))
+			for channel := g.channel; channel < g.channel+g.channels; channel++ {
+				lag := j.lag(g, r, channel)
+				least[channel], most[channel] = min(least[channel], lag), max(most[channel], lag)
 			}
-			g.before, g.after, all.drift = max(g.before, -least), max(g.after, most), max(all.drift, most-least)
+		}
+	}
+	for i := range all.groups {
+		g := &all.groups[i]
+		for channel := g.channel; channel < g.channel+g.channels; channel++ {
+			g.before, g.after, all.drift = max(g.before, -least[channel]), max(g.after, most[channel]), max(all.drift, most[channel]-least[channel])
 		}
 		all.span, all.spread = max(all.span, g.to-g.from), max(all.spread, g.before+g.after)
 	}
