@@ -181,6 +181,46 @@ func TestVoltagesPassOnTheirGaps(t *testing.T) {
 	}
 }
 
+// Dedispersed voltages have swept gaps, which may overlap their ends and their own gaps.
+// What is lost in two ways must count once.
+func TestWeightsOfDedispersedVoltagesFollowTheDefinition(t *testing.T) {
+	const n, done, average, channels = 6000, 9, 25, 2
+	swept := []signal.Gap{{From: -700, To: 150}, {From: 2500, To: 2900}, {From: n - 100, To: n + 300}}
+	plain := signal.Gap{Streams: 1, From: 2800, To: 3100}
+	in := record(signal.Complex64, 1, 1, n, steady, plain)
+	in.Meta.Dedispersed = &signal.Dedispersion{DM: done, ReferenceMHz: 400, Constant: recipe.DispersionConstant}
+	for _, g := range swept {
+		in.gaps = append(in.gaps, signal.Gap{Streams: 1, From: g.From, To: g.To, Inherited: true, Swept: true})
+	}
+	within := func(g signal.Gap, at float64) bool { return at >= float64(g.From) && at < float64(g.To) }
+	for _, edges := range []string{recipe.Trim, recipe.Pad, recipe.Wrap} {
+		for _, dm := range []float64{done, 0, 14} {
+			made := in.run(t, bySubbands, recipe.Args{DMs: []float64{dm}, Edges: edges, Output: signal.Filterbank, Channels: channels, Average: average})
+			_, weights := made.rows()
+			first, samples := made.Meta.Start.Sub(in.Meta.Start)*1e6, int(made.Meta.Samples)
+			for i, got := range weights {
+				const points = 2000
+				var want float64
+				for k := range points {
+					mhz := 400.5 - (float64(i/samples)+(float64(k)+0.5)/points)/channels
+					late := 1e6 * recipe.DispersionConstant * (1/(mhz*mhz) - 1.0/(400*400))
+					at := first + (float64(i%samples)+math.Mod(float64(k)*math.Phi, 1))*channels*average + (dm-done)*late
+					if edges == recipe.Wrap {
+						at = math.Mod(at+n, n)
+					}
+					if at >= 0 && at < n && !within(plain, at) && !slices.ContainsFunc(swept, func(g signal.Gap) bool { return within(g, at+done*late) }) {
+						want += 1.0 / points
+					}
+				}
+				if math.Abs(float64(got)-want) > 0.005 && (got != 0 || want > recipe.MinWeight+0.005) {
+					t.Errorf("%s at DM %g: sample %d of channel %d has weight %g, not %g", edges, dm, i%samples, i/samples, got, want)
+					break
+				}
+			}
+		}
+	}
+}
+
 func TestLevelsFollowThePower(t *testing.T) {
 	in := record(signal.Coding{Bits: 2, Complex: true, Levels: twoBits}, 1, 1, 1<<17, func(i int64) float64 { return float64(1 + i>>16) })
 	values, _ := in.run(t, bySubbands, recipe.Args{DMs: []float64{0}, Output: signal.Filterbank, Average: 1 << 16}).rows()

@@ -65,17 +65,31 @@ func union(all []stretch) (out []stretch) {
 }
 
 // loseGaps takes from the weights of a channel's frames what arrived in a gap or
-// beyond the ends.
+// beyond the ends. A swept gap takes only what those have left.
 func (j *job) loseGaps(channel, fine int, weights []float64) {
 	r, npol := j.recipe, j.recipe.Input.NPol
-	plain := j.gapsOf(channel*npol, npol, false)
-	if r.Args.Edges != recipe.Wrap {
-		plain = append(plain, stretch{-far, 0}, stretch{r.Input.Samples + r.Input.Samples%j.step(), far})
+	plain := append(j.counted(j.gapsOf(channel*npol, npol, false)), stretch{-far, 0}, stretch{r.InputSamples(), far})
+	plain, input := union(plain), j.arrivals(channel, fine, r.Input.Dedispersed)
+	for i, g := range plain {
+		if r.Args.Edges == recipe.Wrap {
+			g = stretch{max(g.from, 0), min(g.to, r.Length)}
+		}
+		j.lose(channel, fine, 1, weights, seen{g, input}, seen{g, input})
+		for pol := 0; pol < npol && i > 0; pol++ {
+			valid := seen{stretch{plain[i-1].to, plain[i].from}, input}
+			for _, swept := range union(j.counted(j.gapsOf(channel*npol+pol, 1, true))) {
+				j.lose(channel, fine, 1/float64(npol), weights, valid, seen{swept, j.arrivals(channel, fine, nil)})
+			}
+		}
 	}
-	j.lose(channel, fine, plain, r.Input.Dedispersed, 1, weights)
-	for pol := range npol {
-		j.lose(channel, fine, j.gapsOf(channel*npol+pol, 1, true), nil, 1/float64(npol), weights)
+}
+
+// counted turns stretches of recorded samples into the transform's.
+func (j *job) counted(all []stretch) []stretch {
+	for i, s := range all {
+		all[i] = stretch{s.from / j.step(), (s.to + j.step() - 1) / j.step()}
 	}
+	return all
 }
 
 // step returns how many recorded samples make one of the transform's.
@@ -116,41 +130,39 @@ func (a arrivals) frequency(lag float64) float64 {
 	return math.Expm1(-math.Log1p((a.part-lag)/a.scale)/2) / a.slope
 }
 
-// lose takes a share of what some gaps cost from the weights of a channel. They arose
-// when the input had been dedispersed as since says.
-func (j *job) lose(channel, fine int, gaps []stretch, since *signal.Dedispersion, share float64, weights []float64) {
-	if len(gaps) == 0 {
-		return
-	}
-	r, d, a := j.recipe, j.result.Detection, j.arrivals(channel, fine, since)
-	frame, wraps := int64(d.Frame), r.Args.Edges == recipe.Wrap
-	var lost []stretch
-	for _, g := range gaps {
-		if g = (stretch{g.from / j.step(), (g.to + j.step() - 1) / j.step()}); wraps {
-			g = stretch{max(g.from, 0), min(g.to, r.Length)}
-		}
-		if g.from < g.to {
-			lost = append(lost, g)
-		}
-	}
+// seen is a stretch of the input at some dedispersion, and how it arrives in the result.
+type seen struct {
+	stretch
+	arrivals
+}
+
+// lose takes from the weights of a channel a share of what arrived within both of two stretches.
+func (j *job) lose(channel, fine int, share float64, weights []float64, p, q seen) {
+	r, d := j.recipe, j.result.Detection
+	frame, band := int64(d.Frame), d.Passband(fine)
 	var laps int64
-	if wraps {
-		laps = 1 + int64(math.Abs(float64(a.whole))+max(math.Abs(a.lag(-0.5)), math.Abs(a.lag(0.5))))/r.Length
+	if r.Args.Edges == recipe.Wrap {
+		laps = 1 + int64(math.Abs(float64(p.whole))+max(math.Abs(p.lag(-0.5)), math.Abs(p.lag(0.5))))/r.Length
 	}
-	band := d.Passband(fine)
-	low, high := a.lag(band.Low), a.lag(band.High)
 	firstKept, endKept := j.result.Frames(channel, fine)
-	for _, g := range union(lost) {
-		for lap := -laps; lap <= laps; lap++ {
-			origin := lap*r.Length - j.result.First - a.whole
-			from, to := origin+g.from, origin+g.to
-			first, end := from-int64(math.Ceil(max(low, high))), min(to-int64(math.Floor(min(low, high))), endKept*frame)
-			samples := sampler{Detection: d}
-			for at := max(first/frame, firstKept) * frame; at < end; at += frame {
-				weights[samples.of(at/frame)] -= share * a.overlap(band, float64(from-at), float64(to-at), float64(frame))
-			}
+	for lap := -laps; lap <= laps && p.from < p.to; lap++ {
+		origin, first, end := lap*r.Length-j.result.First, firstKept*frame, endKept*frame
+		for _, s := range []seen{p, q} {
+			low, high := s.lag(band.Low), s.lag(band.High)
+			first = max(first, origin-s.whole+s.from-int64(math.Ceil(max(low, high))))
+			end = min(end, origin-s.whole+s.to-int64(math.Floor(min(low, high))))
+		}
+		samples := sampler{Detection: d}
+		for at := first / frame * frame; at < end; at += frame {
+			weights[samples.of(at/frame)] -= share * overlap(band, float64(frame), p.after(at-origin), q.after(at-origin))
 		}
 	}
+}
+
+// after returns the stretch counted from a sample of the result.
+func (s seen) after(at int64) seen {
+	s.from, s.to = s.from-s.whole-at, s.to-s.whole-at
+	return s
 }
 
 var nodes, nodeWeights = func() (x, w [8]float64) {
@@ -158,22 +170,29 @@ var nodes, nodeWeights = func() (x, w [8]float64) {
 	return x, w
 }()
 
-// overlap integrates over a band how many of the samples [0, n) arrived from one
-// time to another. That is smooth between the frequencies at which two ends meet.
-func (a arrivals) overlap(band recipe.Passband, from, to, n float64) (sum float64) {
-	low, high := a.lag(band.Low), a.lag(band.High)
-	cuts := append(make([]float64, 0, 6), band.Low, band.High)
-	for _, lag := range [...]float64{from - n, from, to - n, to} {
-		if lag > min(low, high) && lag < max(low, high) {
-			cuts = append(cuts, a.frequency(lag))
+// overlap integrates over a band how many of the samples [0, n) arrived within both of
+// two stretches. That is smooth between the frequencies at which two ends meet.
+func overlap(band recipe.Passband, n float64, p, q seen) (sum float64) {
+	cuts := append(make([]float64, 0, 14), band.Low, band.High)
+	meet := func(a arrivals, lags ...float64) {
+		low, high := a.lag(band.Low), a.lag(band.High)
+		for _, lag := range lags {
+			if lag > min(low, high) && lag < max(low, high) {
+				cuts = append(cuts, a.frequency(lag))
+			}
 		}
+	}
+	pFrom, pTo, qFrom, qTo := float64(p.from), float64(p.to), float64(q.from), float64(q.to)
+	if meet(p.arrivals, pFrom-n, pFrom, pTo-n, pTo); q != p {
+		meet(q.arrivals, qFrom-n, qFrom, qTo-n, qTo)
+		meet(arrivals{part: q.part - p.part, scale: q.scale - p.scale, slope: cmp.Or(p.slope, q.slope)}, qFrom-pFrom, qFrom-pTo, qTo-pFrom, qTo-pTo)
 	}
 	slices.Sort(cuts)
 	for i, u := range cuts[:len(cuts)-1] {
 		width := cuts[i+1] - u
 		for k, x := range nodes {
-			lag := a.lag(u + x*width)
-			sum += width * nodeWeights[k] * max(0, min(n, to-lag)-max(0, from-lag))
+			a, b := p.lag(u+x*width), q.lag(u+x*width)
+			sum += width * nodeWeights[k] * max(0, min(n, pTo-a, qTo-b)-max(0, pFrom-a, qFrom-b))
 		}
 	}
 	return sum

@@ -11,39 +11,66 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// inputGaps returns the input's gaps within a box of the transform's samples. If
-// the input wraps, so do they.
-func inputGaps(ctx context.Context, r *recipe.Recipe, box signal.Box) (all []signal.Gap, err error) {
-	if r.Gaps == nil {
-		return nil, nil
+// origins yields where the input begins, in the transform's samples: at 0 or, if it
+// wraps, at the start of each lap that a box touches.
+func origins(r *recipe.Recipe, box signal.Box) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		if r.Gaps == nil {
+			return
+		}
+		if r.Args.Edges != recipe.Wrap {
+			yield(0)
+			return
+		}
+		for origin := box.From - (box.From%r.Length+r.Length)%r.Length; origin < box.To && yield(origin); origin += r.Length {
+		}
 	}
+}
+
+// lapGaps returns the gaps within a box of the transform's samples, of an input that begins at an origin.
+func lapGaps(ctx context.Context, r *recipe.Recipe, box signal.Box, origin int64) ([]signal.Gap, error) {
 	step := int64(1)
 	if r.Halved() {
 		step = 2
 	}
-	read := func(from, to, origin int64) error {
-		gaps, err := r.Gaps(ctx, signal.Box{Stream: box.Stream, Streams: box.Streams, From: step * from, To: step * to})
-		for _, g := range gaps {
-			g.From, g.To = origin+g.From/step, origin+(g.To+step-1)/step
-			all = append(all, g)
+	box.From, box.To = step*(box.From-origin), step*(box.To-origin)
+	gaps, err := r.Gaps(ctx, signal.Box{Stream: box.Stream, Streams: box.Streams, From: box.From, To: box.To})
+	for i := range gaps {
+		gaps[i].From, gaps[i].To = origin+gaps[i].From/step, origin+(gaps[i].To+step-1)/step
+	}
+	return gaps, err
+}
+
+// inputGaps returns the input's gaps within a box of the transform's samples. If
+// the input wraps, so do they.
+func inputGaps(ctx context.Context, r *recipe.Recipe, box signal.Box) (all []signal.Gap, _ error) {
+	for origin := range origins(r, box) {
+		part := box
+		if origin != 0 { // the first lap keeps the swept gaps beyond its ends
+			part = box.Clip(origin, origin+r.Length)
 		}
-		return err
+		gaps, err := lapGaps(ctx, r, part, origin)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, gaps...)
 	}
-	if r.Args.Edges != recipe.Wrap {
-		err = read(box.From, box.To, 0)
-		return all, err
-	}
-	for origin := box.From - (box.From%r.Length+r.Length)%r.Length; origin < box.To && err == nil; origin += r.Length {
-		err = read(max(0, box.From-origin), min(r.Length, box.To-origin), origin)
-	}
-	return all, err
+	return all, nil
 }
 
 // Invalid is the invalid input behind some voltages of a result that is to be detected.
+// Its times are in the result's samples.
 type Invalid struct {
 	recipe *recipe.Recipe
 	result *recipe.Result
-	gaps   []signal.Gap // in the result's samples
+	plain  []signal.Gap // the gaps that are not swept, and the times beyond the ends
+	laps   []lap
+}
+
+// lap is one pass through the input, with its swept gaps. They may reach beyond it, and count only within it.
+type lap struct {
+	from, to int64
+	swept    []signal.Gap
 }
 
 // Find returns the gaps, and the times beyond the input's ends, that can touch a
@@ -53,28 +80,37 @@ func Find(ctx context.Context, r *recipe.Recipe, result int, box signal.Box) (In
 	res := &r.Results[first+result]
 	head, tail := res.Reach()
 	box.From, box.To = res.First+box.From-head, res.First+box.To+tail
-	gaps, err := inputGaps(ctx, r, box)
-	if err != nil {
-		return Invalid{}, err
-	}
+	v := Invalid{recipe: r, result: res}
 	if r.Args.Edges != recipe.Wrap {
-		gaps = signal.ClipGaps(gaps, []signal.Gap{
+		v.plain = signal.ClipGaps(nil, []signal.Gap{
 			{Streams: r.Input.Streams(), From: math.MinInt64, To: 0},
 			{Streams: r.Input.Streams(), From: r.InputSamples(), To: math.MaxInt64},
 		}, box)
 	}
-	for i := range gaps {
-		g := &gaps[i]
-		g.From, g.To = g.From-res.First, g.To-res.First
-		if !g.Swept {
-			*g = Blanked(*g, r.Input.NPol)
+	for origin := range origins(r, box) {
+		gaps, err := lapGaps(ctx, r, box, origin)
+		if err != nil {
+			return Invalid{}, err
 		}
+		l := lap{from: origin - res.First, to: origin + r.InputSamples() - res.First}
+		for _, g := range gaps {
+			switch {
+			case !g.Swept:
+				v.plain = append(v.plain, Blanked(g, r.Input.NPol))
+			case r.Args.Products == 4 && (g.Stream%2 != 0 || g.Streams%2 != 0):
+				return Invalid{}, errs.Invalid.Errorf("the signal was dedispersed with a gap in only one polarisation, so its four products can't share a weight: use the recording, or --products 1")
+			default:
+				g.From, g.To = g.From-res.First, g.To-res.First
+				l.swept = append(l.swept, g)
+			}
+		}
+		v.laps = append(v.laps, l)
 	}
-	gaps = signal.MergeGaps(gaps)
-	if r.Args.Products == 4 && slices.ContainsFunc(gaps, func(g signal.Gap) bool { return g.Stream%2 != 0 || g.Streams%2 != 0 }) {
-		return Invalid{}, errs.Invalid.Errorf("the signal was dedispersed with a gap in only one polarisation, so its four products can't share a weight: use the recording, or --products 1")
+	for i := range v.plain {
+		v.plain[i].From, v.plain[i].To = v.plain[i].From-res.First, v.plain[i].To-res.First
 	}
-	return Invalid{r, res, gaps}, nil
+	v.plain = signal.MergeGaps(v.plain)
+	return v, nil
 }
 
 // Blanked returns what detection leaves out for a gap that is not swept: those
@@ -85,26 +121,62 @@ func Blanked(g signal.Gap, npol int) signal.Gap {
 }
 
 // Losses yields what the channels that are made from one input channel lose, each
-// with its number within the frame. A channel's losses add up.
+// with its number within the frame. A channel's losses are apart, so they add up.
 func (v Invalid) Losses(channel int) iter.Seq2[int, Loss] {
 	npol, d := v.recipe.Input.NPol, v.result.Detection
+	plain := ofStream(v.plain, channel*npol) // they are in every polarisation
 	return func(yield func(int, Loss) bool) {
-		for pol := range npol {
-			for _, g := range ofStream(v.gaps, channel*npol+pol) {
-				chirpOf, share := v.result.SweepOf, 1/float64(npol)
-				if !g.Swept {
-					if chirpOf, share = v.result.ChirpOf, 1; pol > 0 {
-						continue // it is in every polarisation
-					}
+		for _, g := range plain {
+			for fine := range d.Frame {
+				if !yield(fine, newLoss(g.From, g.To, v.result.ChirpOf(channel, fine), d.Passband(fine), 1)) {
+					return
 				}
-				for fine := range d.Frame {
-					if !yield(fine, newLoss(g.From, g.To, chirpOf(channel, fine), d.Passband(fine), share)) {
+			}
+		}
+		for gap, valid := range v.swept(channel, plain) {
+			for fine := range d.Frame {
+				gap.chirp, valid.chirp = v.result.SweepOf(channel, fine), v.result.ChirpOf(channel, fine)
+				for loss := range overlap(valid, gap, d.Passband(fine), 1/float64(npol)) {
+					if !yield(fine, loss) {
 						return
 					}
 				}
 			}
 		}
 	}
+}
+
+// swept pairs each swept gap of a channel's polarisations with each stretch of its lap that is not lost already.
+func (v Invalid) swept(channel int, plain []signal.Gap) iter.Seq2[stretch, stretch] {
+	npol := v.recipe.Input.NPol
+	return func(yield func(gap, valid stretch) bool) {
+		for _, l := range v.laps {
+			valid := outside(plain, l.from, l.to)
+			for pol := range npol {
+				for _, g := range ofStream(l.swept, channel*npol+pol) {
+					for _, s := range valid {
+						if !yield(stretch{from: g.From, to: g.To}, s) {
+							return
+						}
+					}
+				}
+			}
+		}
+	}
+}
+
+// outside returns the parts of [from, to) that lie in none of some gaps, which are in order.
+func outside(gaps []signal.Gap, from, to int64) (parts []stretch) {
+	for _, g := range gaps {
+		if end := min(g.From, to); from < end {
+			parts = append(parts, stretch{from: from, to: end})
+		}
+		from = max(from, g.To)
+	}
+	if from < to {
+		parts = append(parts, stretch{from: from, to: to})
+	}
+	return parts
 }
 
 // ofStream returns one stream's gaps, with those that overlap joined.

@@ -14,9 +14,9 @@ type Reader = func(ctx context.Context, box signal.Box, dst []float32) error
 
 // Gaps is the gaps that lower the weights of some samples of a stored signal.
 type Gaps struct {
-	npol   int
-	sweeps []recipe.Chirp
-	gaps   []signal.Gap
+	npol         int
+	sweeps       []recipe.Chirp
+	plain, swept []signal.Gap
 }
 
 // GapsOf finds those of a box. It leaves out a spectrum's, which are times and not
@@ -34,24 +34,38 @@ func GapsOf(ctx context.Context, m signal.Meta, read signal.GapReader, box signa
 	gaps, err := read(ctx, box)
 	found := Gaps{npol: m.NPol, sweeps: sweeps}
 	for _, g := range gaps {
-		if !g.Weighed {
-			found.gaps = append(found.gaps, g)
+		switch {
+		case g.Weighed:
+		case g.Swept && sweeps != nil:
+			found.swept = append(found.swept, g)
+		default:
+			found.plain = append(found.plain, signal.Gap{Stream: g.Stream, Streams: g.Streams, From: g.From, To: g.To})
 		}
 	}
 	return found, err
 }
 
 // Losses yields what each of some passbands of a stream loses, with the passband's index.
+// A passband's losses are apart, so they add up.
 func (s Gaps) Losses(stream int, bands ...recipe.Passband) iter.Seq2[int, Loss] {
 	return func(yield func(int, Loss) bool) {
-		for _, g := range ofStream(s.gaps, stream) {
-			var chirp recipe.Chirp
-			if g.Swept && s.sweeps != nil {
-				chirp = s.sweeps[stream/s.npol]
-			}
+		plain := ofStream(s.plain, stream)
+		for _, g := range plain {
 			for i, band := range bands {
-				if !yield(i, newLoss(g.From, g.To, chirp, band, 1)) {
+				if !yield(i, newLoss(g.From, g.To, recipe.Chirp{}, band, 1)) {
 					return
+				}
+			}
+		}
+		valid := outside(plain, -signal.Far, signal.Far)
+		for _, g := range ofStream(s.swept, stream) {
+			for _, rest := range valid {
+				for i, band := range bands {
+					for loss := range overlap(rest, stretch{g.From, g.To, s.sweeps[stream/s.npol]}, band, 1) {
+						if !yield(i, loss) {
+							return
+						}
+					}
 				}
 			}
 		}
@@ -61,7 +75,7 @@ func (s Gaps) Losses(stream int, bands ...recipe.Passband) iter.Seq2[int, Loss] 
 // Apply lowers the weights of a box of a stored signal by the signal's gaps.
 func Apply(ctx context.Context, m signal.Meta, read signal.GapReader, box signal.Box, weights []float32) error {
 	gaps, err := GapsOf(ctx, m, read, box)
-	for i := 0; i < box.Streams && len(gaps.gaps) > 0; i++ {
+	for i := 0; i < box.Streams && len(gaps.plain)+len(gaps.swept) > 0; i++ {
 		row := weights[int64(i)*box.Len():][:box.Len()]
 		for _, loss := range gaps.Losses(box.Stream+i, recipe.WholeBand) {
 			for from, to := range box.Clip(loss.Span()).Runs() {

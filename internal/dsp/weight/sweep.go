@@ -7,58 +7,113 @@
 package weight
 
 import (
+	"cmp"
+	"iter"
 	"math"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 // Loss is a stretch of invalid input, as one passband of a result sees it.
 type Loss struct {
-	// Frequency u of sample n was lost if from <= n + delay + lag(u) < to.
-	from, to int64
-	delay    float64
-	a, b     float64 // of the chirp
-	band     recipe.Passband
+	from, to edge
+	share    float64 // of the channel's weight that the passband holds
+}
+
+// edge is one end of a Loss. Frequency u of sample n arrived before it if n + delay + lag(u) < at.
+type edge struct {
+	at    int64
+	delay float64
+	a, b  float64 // of the chirp
+	band  recipe.Passband
 	// least and most are the lags at the ends of the band.
 	least, most float64
-	share       float64 // of the channel's weight that the passband holds
+}
+
+func newEdge(at int64, c recipe.Chirp, band recipe.Passband) edge {
+	low, high := c.Lag(band.Low)-c.Delay, c.Lag(band.High)-c.Delay
+	return edge{at - c.Shift, c.Delay, c.A, c.B, band, min(low, high), max(low, high)}
 }
 
 func newLoss(from, to int64, c recipe.Chirp, band recipe.Passband, share float64) Loss {
-	lag := func(u float64) float64 { return c.A * u * (2 + c.B*u) / ((1 + c.B*u) * (1 + c.B*u)) }
-	low, high := lag(band.Low), lag(band.High)
-	return Loss{from - c.Shift, to - c.Shift, c.Delay, c.A, c.B, band, min(low, high), max(low, high), share}
+	return Loss{newEdge(from, c, band), newEdge(to, c, band), share}
 }
 
 // Span returns the samples [from, to) that lose any weight.
 func (l Loss) Span() (from, to int64) {
-	return l.from - int64(math.Ceil(l.delay+l.most)), l.to - int64(math.Floor(l.delay+l.least))
+	return l.from.at - int64(math.Ceil(l.from.delay+l.from.most)), l.to.at - int64(math.Floor(l.to.delay+l.to.least))
 }
 
 // Of returns the weight that samples [from, to) lose in all, at a cost that does
 // not depend on their number.
 func (l Loss) Of(from, to int64) float64 {
-	n := float64(to - from)
-	return l.share * (l.earlier(float64(l.to-to)-l.delay, n) - l.earlier(float64(l.from-to)-l.delay, n))
+	return l.share * (l.to.before(from, to) - l.from.before(from, to))
 }
 
-// earlier integrates, for x from x0 to x0+n, the share of the band whose lag is under x.
-func (l Loss) earlier(x0, n float64) float64 {
-	if x0 >= l.most {
+// before returns how much of samples [from, to) arrived before the edge. That is the
+// integral, for x from x0 to x0+n, of the share of the band whose lag is under x.
+func (e edge) before(from, to int64) float64 {
+	x0, n := float64(e.at-to)-e.delay, float64(to-from)
+	if x0 >= e.most {
 		return n
 	}
-	whole := max(0, x0+n-l.most)
-	x0, x1 := max(x0, l.least), min(x0+n, l.most)
+	whole := max(0, x0+n-e.most)
+	x0, x1 := max(x0, e.least), min(x0+n, e.most)
 	if x0 >= x1 {
 		return whole
 	}
-	// Lag x belongs to frequency (1/s - 1)/b, where s = sqrt(1 - x b/a). This is the
-	// mean of that from x0 to x1, in a form that doesn't cancel when b is small.
-	s0, s1 := math.Sqrt(1-x0*l.b/l.a), math.Sqrt(1-x1*l.b/l.a)
-	u := (x0/(1+s0) + x1/(1+s1)) / (l.a * (s0 + s1))
-	share := (u - l.band.Low) / (l.band.High - l.band.Low)
-	if l.a < 0 {
+	share := (meanFrequency(e.a, e.b, x0, x1) - e.band.Low) / (e.band.High - e.band.Low)
+	if e.a < 0 {
 		share = 1 - share
 	}
 	return whole + (x1-x0)*share
+}
+
+// meanFrequency averages, over the lags x0 to x1, the frequency at which a chirp has that lag.
+// Lag x belongs to frequency (1/s - 1)/b, where s = sqrt(1 - x b/a). This form doesn't cancel when b is small.
+func meanFrequency(a, b, x0, x1 float64) float64 {
+	s0, s1 := math.Sqrt(1-x0*b/a), math.Sqrt(1-x1*b/a)
+	return (x0/(1+s0) + x1/(1+s1)) / (a * (s0 + s1))
+}
+
+// stretch is the samples [from, to) of a signal, and the chirp that leads from there to a result.
+type stretch struct {
+	from, to int64
+	chirp    recipe.Chirp
+}
+
+// overlap yields the loss of what arrived within both of two stretches. They move against
+// each other with frequency, so the band is cut wherever two of their ends cross.
+func overlap(p, q stretch, band recipe.Passband, share float64) iter.Seq[Loss] {
+	// Time t of p is time t + shift + lag(u) of q.
+	between := recipe.Chirp{A: q.chirp.A - p.chirp.A, B: cmp.Or(p.chirp.B, q.chirp.B), Delay: q.chirp.Delay - p.chirp.Delay}
+	shift, low, high := q.chirp.Shift-p.chirp.Shift, between.Lag(band.Low), between.Lag(band.High)
+	crossing := func(inP, inQ int64) float64 { return float64(inQ - inP - shift) }
+	return func(yield func(Loss) bool) {
+		cuts := append(make([]float64, 0, 6), band.Low, band.High)
+		for _, lag := range [...]float64{crossing(p.from, q.from), crossing(p.from, q.to), crossing(p.to, q.from), crossing(p.to, q.to)} {
+			if x := lag - between.Delay; lag > min(low, high) && lag < max(low, high) {
+				cuts = append(cuts, meanFrequency(between.A, between.B, x, x))
+			}
+		}
+		slices.Sort(cuts)
+		for i := range cuts[1:] {
+			part := recipe.Passband{Low: cuts[i], High: cuts[i+1]}
+			lag := between.Lag((part.Low + part.High) / 2)
+			if part.Low == part.High || lag >= crossing(p.from, q.to) || lag <= crossing(p.to, q.from) {
+				continue
+			}
+			loss := newLoss(q.from, q.to, q.chirp, part, share*(part.High-part.Low)/(band.High-band.Low))
+			if lag > crossing(p.from, q.from) {
+				loss.from = newEdge(p.from, p.chirp, part)
+			}
+			if lag < crossing(p.to, q.to) {
+				loss.to = newEdge(p.to, p.chirp, part)
+			}
+			if !yield(loss) {
+				return
+			}
+		}
+	}
 }
