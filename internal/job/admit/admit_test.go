@@ -176,7 +176,8 @@ func TestAFullQueueRefusesOnlyItsHeaviestUsers(t *testing.T) {
 
 func TestAMachinesDiskCountsOnce(t *testing.T) {
 	c := ClusterOf([]load.Report{{Node: 0, Machine: 7, DiskFree: 100}, {Node: 1, Machine: 7, DiskFree: 100}, {Node: 2, DiskFree: 10}, {Node: 3, DiskFree: 10}})
-	if CheckDisk(120, c) != nil || !errors.Is(CheckDisk(121, c), errs.Overloaded) {
+	writing := func(bytes int64) *plan.Tender { return &plan.Tender{Bids: []plan.Bid{{Disk: bytes}}} }
+	if CheckDisk(writing(120), c) != nil || !errors.Is(CheckDisk(writing(121), c), errs.Overloaded) {
 		t.Errorf("%d bytes are free", c.Disk)
 	}
 }

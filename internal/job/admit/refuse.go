@@ -1,12 +1,15 @@
 package admit
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
 const (
@@ -17,7 +20,8 @@ const (
 )
 
 // CheckDisk refuses, as errs.Overloaded, a job that no wait would make room for.
-func CheckDisk(bytes int64, c Cluster) error {
+func CheckDisk(t *plan.Tender, c Cluster) error {
+	bytes := slices.MinFunc(t.Bids, func(a, b plan.Bid) int { return cmp.Compare(a.Disk, b.Disk) }).Disk
 	if bytes > c.Disk {
 		return errs.Overloaded.Errorf("the job needs %s of disk for two copies of its result and its spill, and the cluster has %s free; drop signals or add nodes",
 			humanize.IBytes(uint64(bytes)), humanize.IBytes(uint64(max(0, c.Disk))))

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
 var (
@@ -167,7 +169,7 @@ func TestAnyPictureGivesAUsablePlan(t *testing.T) {
 		j := job{rapid.IntRange(16, 30).Draw(t, "size"), 2, 8, rapid.Bool().Draw(t, "detected"), rapid.SampledFrom([]mirror{even, paired, scattered}).Draw(t, "place")}
 		r := j.on(nodes, "")
 		r.Nodes = nodes[1:]
-		r.Placement = rapid.SampledFrom([]string{Auto, Stay, Spread, Rebalance, Naive}).Draw(t, "placement")
+		r.Placement = rapid.SampledFrom([]string{Auto, Stay, Spread, Cache, Rebalance, Naive}).Draw(t, "placement")
 		c, e, err := best(r)
 		if err != nil {
 			t.Fatal(err)
@@ -197,5 +199,57 @@ func BenchmarkChoose(b *testing.B) {
 				choose(b, r)
 			}
 		})
+	}
+}
+
+func TestPlanningStopsWhenItsClientLeaves(t *testing.T) {
+	ctx, leave := context.WithCancel(t.Context())
+	r, built := evenJob.on(machines(75), Transpose), 0
+	r.Stages = func(method string, shape flow.Shape) ([]flow.Stage, error) {
+		built++
+		leave()
+		return evenJob.stages(method, shape)
+	}
+	s, err := New(r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := s.Tender(ctx); !errors.Is(err, context.Canceled) || built > 1 {
+		t.Errorf("it built %d programs, and returned %v", built, err)
+	}
+}
+
+// Connections are what limits these widths. With several hundred, a core falls so far behind that it is taken for dead.
+func TestATransposeOnALargeClusterMeetsFewNodes(t *testing.T) {
+	nodes := rentedMachines(1000)
+	for i := range nodes {
+		nodes[i].Cores = 1
+	}
+	for _, place := range []mirror{even, paired} {
+		if c := choose(t, job{28, 2, 8, false, place}.on(nodes, Transpose)); len(c.Nodes) > 256 {
+			t.Errorf("a transpose of 2 GiB takes %d nodes", len(c.Nodes))
+		}
+	}
+}
+
+func TestACacheIsFilledOnlyWhereThatPays(t *testing.T) {
+	for name, c := range map[string]struct {
+		job  job
+		uses int
+		want bool
+	}{
+		"even and popular":      {evenJob, 9, false},
+		"folded once":           {foldedJob, 0, false},
+		"folded, and often":     {foldedJob, 19, true},
+		"packed, and often too": {packedJob, 3, true},
+	} {
+		r := c.job.on(machines(75), Blocks)
+		for k := range r.Pieces {
+			r.Pieces[k].Home = k % 75
+		}
+		r.Cacheable, r.Fixed, r.Uses, r.Hot = true, true, c.uses, true
+		if got, e, _ := best(r); got.Placement == Cache != c.want {
+			t.Errorf("%s:\n%s", name, e.Text())
+		}
 	}
 }

@@ -100,12 +100,13 @@ func (s *Service) serveOffer(_ context.Context, o offer) (verdict, error) {
 	if !known {
 		e = &entry{Job: o.demand(a.jobs()), heard: time.Now()}
 	}
+	if o.Purpose == toReplan {
+		e.Tender = o.Tender
+	}
 	c := a.cluster()
 	v := o.consider(e.Job, a.jobs(), c)
 	switch {
 	case o.Purpose == toReplan:
-		e.Tender = o.Tender
-		v.Grant, _ = admit.Place(e.Job, a.jobs(), c)
 		e.Take(v.Grant)
 		a.mu.jobs[o.ID], e.heard = e, time.Now()
 	case o.Purpose == toQueue && (known || v.Full == nil):

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
@@ -78,6 +79,11 @@ func (s *Service) bid(ctx context.Context, r *record, ask plan.Request, why purp
 	if why != toExplain {
 		r.Tender.Trim()
 	}
+	if why == toQueue {
+		if err := admit.CheckDisk(r.Tender, admit.ClusterOf(ask.Nodes)); err != nil {
+			return nil, v, err
+		}
+	}
 	v, err = s.offer(ctx, r, why)
 	return planner, v, err
 }
@@ -130,7 +136,6 @@ func (d *driver) choose(ctx context.Context, r *record, ask plan.Request) (plan.
 	if err != nil {
 		return plan.Choice{}, err
 	}
-	r.Due = v.Due
 	return planner.Fit(r.Tender, v.Grant.Bid, v.Grant.Nodes)
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
-	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
@@ -153,9 +152,6 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if why == toExplain {
 		d.explanation = planner.Explain(choice, v.Prices)
 		return d, nil
-	}
-	if err := admit.CheckDisk(choice.Disk, admit.ClusterOf(ask.Nodes)); err != nil {
-		return nil, err
 	}
 	if !v.Started.IsZero() {
 		d.start(v.Started)
