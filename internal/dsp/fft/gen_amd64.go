@@ -141,17 +141,6 @@ func squares(powers *[Lanes]float32, p []Vec) {
 	}
 }
 
-func addRows(sum *Vec, p []Vec) {
-	switch Width() {
-	case 16:
-		addRowsx16(sum, p)
-	case 8:
-		addRowsx8(sum, p)
-	default:
-		addRowsx1(sum, p)
-	}
-}
-
 func innerInt8(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	switch Width() {
 	case 16:
@@ -193,17 +182,6 @@ func filterTaps(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]floa
 		filterTapsx8(ring, first, p, weights)
 	default:
 		filterTapsx1(ring, first, p, weights)
-	}
-}
-
-func products(p, q []Vec, cross bool) {
-	switch Width() {
-	case 16:
-		productsx16(p, q, cross)
-	case 8:
-		productsx8(p, q, cross)
-	default:
-		productsx1(p, q, cross)
 	}
 }
 
@@ -856,21 +834,6 @@ func squaresx16(powers *[Lanes]float32, p []Vec) {
 
 //go:norace
 //go:nocheckptr
-func addRowsx16(sum *Vec, p []Vec) {
-	row, to := address(p), unsafe.Pointer(sum)
-	var totalRe, totalIm vf16
-	for i, row := 0, row; i < len(p); i++ {
-		v1, v2 := (*(*vf16)(row)), (*(*vf16)(unsafe.Add(row, 64)))
-		v3, v4 := totalRe.Add(v1), totalIm.Add(v2)
-		totalRe, totalIm = v3, v4
-		row = unsafe.Add(row, 128)
-	}
-	(*(*vf16)(to)), (*(*vf16)(unsafe.Add(to, 64))) = totalRe, totalIm
-	archsimd.ClearAVXUpperBits()
-}
-
-//go:norace
-//go:nocheckptr
 func innerInt8x16(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	constants := constantsx16
 	var total0Re, total0Im vf16
@@ -1062,32 +1025,6 @@ func filterTapsx16(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]f
 		v79, v80 := (*(*vf16)(v78)), (*(*vf16)(unsafe.Add(v78, 64)))
 		v81, v82 := sum7Re.Add(v79), sum7Im.Add(v80)
 		(*(*vf16)(v78)), (*(*vf16)(unsafe.Add(v78, 64))) = v81, v82
-	}
-	archsimd.ClearAVXUpperBits()
-}
-
-//go:norace
-//go:nocheckptr
-func productsx16(p, q []Vec, cross bool) {
-	atP, atQ := address(p), address(q)
-	for range p {
-		v1, v2, v3, v4 := (*(*vf16)(atP)), (*(*vf16)(unsafe.Add(atP, 64))), (*(*vf16)(atQ)), (*(*vf16)(unsafe.Add(atQ, 64)))
-		v5 := v2.Mul(v2)
-		v6, v7 := v1.Add(vf16{}).MulAdd(v1, v5), v4.Mul(v4)
-		v8 := v3.Add(vf16{}).MulAdd(v3, v7)
-		if cross {
-			v9, v10 := v4.Mul(v1), v3.Mul(v2)
-			v11, v12 := v9.Sub(v10), v3.Mul(v1)
-			v13 := v4.Add(vf16{}).MulAdd(v2, v12)
-			(*(*vf16)(atQ)), (*(*vf16)(unsafe.Add(atQ, 64))) = v13, v11
-			(*(*vf16)(atP)), (*(*vf16)(unsafe.Add(atP, 64))) = v6, v8
-		}
-		if !cross {
-			v14 := v6.Add(v8)
-			(*(*vf16)(atP)), (*(*vf16)(unsafe.Add(atP, 64))) = v14, v8
-		}
-		atP = unsafe.Add(atP, 128)
-		atQ = unsafe.Add(atQ, 128)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -2227,25 +2164,6 @@ func squaresx8(powers *[Lanes]float32, p []Vec) {
 
 //go:norace
 //go:nocheckptr
-func addRowsx8(sum *Vec, p []Vec) {
-	row, to := address(p), unsafe.Pointer(sum)
-	for left, row, to := 2, row, to; left > 0; left-- {
-		var totalRe, totalIm vf8
-		for i, row := 0, row; i < len(p); i++ {
-			v1, v2 := (*(*vf8)(row)), (*(*vf8)(unsafe.Add(row, 64)))
-			v3, v4 := totalRe.Add(v1), totalIm.Add(v2)
-			totalRe, totalIm = v3, v4
-			row = unsafe.Add(row, 128)
-		}
-		(*(*vf8)(to)), (*(*vf8)(unsafe.Add(to, 64))) = totalRe, totalIm
-		row = unsafe.Add(row, 32)
-		to = unsafe.Add(to, 32)
-	}
-	archsimd.ClearAVXUpperBits()
-}
-
-//go:norace
-//go:nocheckptr
 func innerInt8x8(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	constants := constantsx8
 	var total0Re, total0Im vf8
@@ -2406,36 +2324,6 @@ func filterTapsx8(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]fl
 			w = unsafe.Add(w, 32)
 			base = unsafe.Add(base, 32)
 		}
-	}
-	archsimd.ClearAVXUpperBits()
-}
-
-//go:norace
-//go:nocheckptr
-func productsx8(p, q []Vec, cross bool) {
-	atP, atQ := address(p), address(q)
-	for range p {
-		for left, atP, atQ := 2, atP, atQ; left > 0; left-- {
-			v1, v2, v3, v4 := (*(*vf8)(atP)), (*(*vf8)(unsafe.Add(atP, 64))), (*(*vf8)(atQ)), (*(*vf8)(unsafe.Add(atQ, 64)))
-			v5 := v2.Mul(v2)
-			v6, v7 := v1.MulAdd(v1, v5), v4.Mul(v4)
-			v8 := v3.MulAdd(v3, v7)
-			if cross {
-				v9, v10 := v4.Mul(v1), v3.Mul(v2)
-				v11, v12 := v9.Sub(v10), v3.Mul(v1)
-				v13 := v4.MulAdd(v2, v12)
-				(*(*vf8)(atQ)), (*(*vf8)(unsafe.Add(atQ, 64))) = v13, v11
-				(*(*vf8)(atP)), (*(*vf8)(unsafe.Add(atP, 64))) = v6, v8
-			}
-			if !cross {
-				v14 := v6.Add(v8)
-				(*(*vf8)(atP)), (*(*vf8)(unsafe.Add(atP, 64))) = v14, v8
-			}
-			atP = unsafe.Add(atP, 32)
-			atQ = unsafe.Add(atQ, 32)
-		}
-		atP = unsafe.Add(atP, 128)
-		atQ = unsafe.Add(atQ, 128)
 	}
 	archsimd.ClearAVXUpperBits()
 }

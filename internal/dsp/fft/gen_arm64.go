@@ -57,10 +57,6 @@ func squares(powers *[Lanes]float32, p []Vec) {
 	squaresx4(powers, p)
 }
 
-func addRows(sum *Vec, p []Vec) {
-	addRowsx4(sum, p)
-}
-
 func innerInt8(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	innerInt8x4(sums, w, x, n, periods)
 }
@@ -75,10 +71,6 @@ func weighBlocks(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []com
 
 func filterTaps(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) {
 	filterTapsx4(ring, first, p, weights)
-}
-
-func products(p, q []Vec, cross bool) {
-	productsx4(p, q, cross)
 }
 
 func unpackInt8(g grid) {
@@ -708,24 +700,6 @@ func squaresx4(powers *[Lanes]float32, p []Vec) {
 
 //go:norace
 //go:nocheckptr
-func addRowsx4(sum *Vec, p []Vec) {
-	row, to := address(p), unsafe.Pointer(sum)
-	for left, row, to := 4, row, to; left > 0; left-- {
-		var totalRe, totalIm vf4
-		for i, row := 0, row; i < len(p); i++ {
-			v1, v2 := (*(*vf4)(row)), (*(*vf4)(unsafe.Add(row, 64)))
-			v3, v4 := totalRe.Add(v1), totalIm.Add(v2)
-			totalRe, totalIm = v3, v4
-			row = unsafe.Add(row, 128)
-		}
-		(*(*vf4)(to)), (*(*vf4)(unsafe.Add(to, 64))) = totalRe, totalIm
-		row = unsafe.Add(row, 16)
-		to = unsafe.Add(to, 16)
-	}
-}
-
-//go:norace
-//go:nocheckptr
 func innerInt8x4(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	constants := constantsx4
 	var total0Re, total0Im vf4
@@ -879,35 +853,6 @@ func filterTapsx4(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]fl
 			w = unsafe.Add(w, 16)
 			base = unsafe.Add(base, 16)
 		}
-	}
-}
-
-//go:norace
-//go:nocheckptr
-func productsx4(p, q []Vec, cross bool) {
-	atP, atQ := address(p), address(q)
-	for range p {
-		for left, atP, atQ := 4, atP, atQ; left > 0; left-- {
-			v1, v2, v3, v4 := (*(*vf4)(atP)), (*(*vf4)(unsafe.Add(atP, 64))), (*(*vf4)(atQ)), (*(*vf4)(unsafe.Add(atQ, 64)))
-			v5 := v2.Mul(v2)
-			v6, v7 := v1.MulAdd(v1, v5), v4.Mul(v4)
-			v8 := v3.MulAdd(v3, v7)
-			if cross {
-				v9, v10 := v4.Mul(v1), v3.Mul(v2)
-				v11, v12 := v9.Sub(v10), v3.Mul(v1)
-				v13 := v4.MulAdd(v2, v12)
-				(*(*vf4)(atQ)), (*(*vf4)(unsafe.Add(atQ, 64))) = v13, v11
-				(*(*vf4)(atP)), (*(*vf4)(unsafe.Add(atP, 64))) = v6, v8
-			}
-			if !cross {
-				v14 := v6.Add(v8)
-				(*(*vf4)(atP)), (*(*vf4)(unsafe.Add(atP, 64))) = v14, v8
-			}
-			atP = unsafe.Add(atP, 16)
-			atQ = unsafe.Add(atQ, 16)
-		}
-		atP = unsafe.Add(atP, 128)
-		atQ = unsafe.Add(atQ, 128)
 	}
 }
 

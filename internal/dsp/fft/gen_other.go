@@ -56,10 +56,6 @@ func squares(powers *[Lanes]float32, p []Vec) {
 	squaresx1(powers, p)
 }
 
-func addRows(sum *Vec, p []Vec) {
-	addRowsx1(sum, p)
-}
-
 func innerInt8(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	innerInt8x1(sums, w, x, n, periods)
 }
@@ -74,10 +70,6 @@ func weighBlocks(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []com
 
 func filterTaps(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) {
 	filterTapsx1(ring, first, p, weights)
-}
-
-func products(p, q []Vec, cross bool) {
-	productsx1(p, q, cross)
 }
 
 func unpackInt8(g grid) {

@@ -577,24 +577,6 @@ func squaresx1(powers *[Lanes]float32, p []Vec) {
 
 //go:norace
 //go:nocheckptr
-func addRowsx1(sum *Vec, p []Vec) {
-	row, to := address(p), unsafe.Pointer(sum)
-	for left, row, to := 16, row, to; left > 0; left-- {
-		var totalRe, totalIm vf1
-		for i, row := 0, row; i < len(p); i++ {
-			v1, v2 := (*(*vf1)(row)), (*(*vf1)(unsafe.Add(row, 64)))
-			v3, v4 := totalRe+v1, totalIm+v2
-			totalRe, totalIm = v3, v4
-			row = unsafe.Add(row, 128)
-		}
-		(*(*vf1)(to)), (*(*vf1)(unsafe.Add(to, 64))) = totalRe, totalIm
-		row = unsafe.Add(row, 4)
-		to = unsafe.Add(to, 4)
-	}
-}
-
-//go:norace
-//go:nocheckptr
 func innerInt8x1(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	var total0Re, total0Im vf1
 	var total1Re, total1Im vf1
@@ -739,35 +721,6 @@ func filterTapsx1(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]fl
 			w = unsafe.Add(w, 4)
 			base = unsafe.Add(base, 4)
 		}
-	}
-}
-
-//go:norace
-//go:nocheckptr
-func productsx1(p, q []Vec, cross bool) {
-	atP, atQ := address(p), address(q)
-	for range p {
-		for left, atP, atQ := 16, atP, atQ; left > 0; left-- {
-			v1, v2, v3, v4 := (*(*vf1)(atP)), (*(*vf1)(unsafe.Add(atP, 64))), (*(*vf1)(atQ)), (*(*vf1)(unsafe.Add(atQ, 64)))
-			v5 := v2 * v2
-			v6, v7 := v1*v1+v5, v4*v4
-			v8 := v3*v3 + v7
-			if cross {
-				v9, v10 := v4*v1, v3*v2
-				v11, v12 := v9-v10, v3*v1
-				v13 := v4*v2 + v12
-				(*(*vf1)(atQ)), (*(*vf1)(unsafe.Add(atQ, 64))) = v13, v11
-				(*(*vf1)(atP)), (*(*vf1)(unsafe.Add(atP, 64))) = v6, v8
-			}
-			if !cross {
-				v14 := v6 + v8
-				(*(*vf1)(atP)), (*(*vf1)(unsafe.Add(atP, 64))) = v14, v8
-			}
-			atP = unsafe.Add(atP, 4)
-			atQ = unsafe.Add(atQ, 4)
-		}
-		atP = unsafe.Add(atP, 128)
-		atQ = unsafe.Add(atQ, 128)
 	}
 }
 

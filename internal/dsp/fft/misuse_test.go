@@ -14,7 +14,6 @@ func TestWrongLengthsPanic(t *testing.T) {
 	vecs, samples, packed := make([]Vec, row.Size()), make([]complex64, row.Len()), make([]byte, PackedBytes)
 	raw := signal.As[byte](samples)
 	for name, call := range map[string]func(){
-		"Detect":            func() { Detect(vecs[:16], vecs[16:17], true) },
 		"Dot":               func() { Dot(vecs[:16], samples[:1]) },
 		"Pack, a short row": func() { Pack([][]byte{packed[:1]}, 0, vecs[:4], []int32{0}) },
 		"Pack, 3 panels":    func() { Pack([][]byte{packed}, 0, vecs[:3], []int32{0}) },

@@ -22,7 +22,6 @@ func main() {
 		g.inner()
 		g.weighBlocks()
 		g.filterTaps()
-		g.products()
 		g.grids()
 		g.transpose()
 		g.packBlocks()

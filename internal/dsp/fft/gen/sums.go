@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft/emit"
 )
 
-// dot emits kernels that sum each lane of some rows: p[i] * w[i] and |p[i]|^2, only |p[i]|^2, and only p[i].
+// dot emits kernels that sum each lane of some rows: p[i] * w[i] and |p[i]|^2, or only |p[i]|^2.
 func (g gen) dot() {
 	downRows := func(body func(x emit.Cx)) {
 		g.Block("for i, row := 0, row; i < len(p); i++", func() {
@@ -36,14 +36,6 @@ func (g gen) dot() {
 			g.Line("var power Vf")
 			downRows(func(x emit.Cx) { g.Line("power = %s", g.Op("Add", "power", g.Power(x))) })
 			g.Line("%s = power", emit.Mem("Vf", "to", 0))
-		}, "row", "to")
-	})
-	g.Kernel("addRows", "sum *Vec, p []Vec", func() {
-		g.Line("row, to := address(p), unsafe.Pointer(sum)")
-		g.EachVector(func() {
-			total := g.total("total")
-			downRows(func(x emit.Cx) { g.set(total, g.Add(total, x)) })
-			g.store("to", total)
 		}, "row", "to")
 	})
 }
@@ -131,24 +123,5 @@ func (g gen) filterTaps() {
 				}
 			}, "row", "w", "base")
 		})
-	})
-}
-
-// products emits, in each lane of each row,
-//
-//	p, q = complex(|p|^2, |q|^2), conj(p)*q   // with cross terms
-//	p = complex(|p|^2 + |q|^2, |q|^2)         // without
-func (g gen) products() {
-	g.Kernel("products", "p, q []Vec, cross bool", func() {
-		g.Line("atP, atQ := address(p), address(q)")
-		g.eachVec("p", func() {
-			x, y := g.load("atP"), g.load("atQ")
-			pp, qq := g.Power(x), g.Power(y)
-			g.Block("if cross", func() {
-				g.store("atQ", g.Times(y.Swapped(), x).Swapped())
-				g.store("atP", emit.Cx{Re: pp, Im: qq})
-			})
-			g.Block("if !cross", func() { g.store("atP", emit.Cx{Re: g.Op("Add", pp, qq), Im: qq}) })
-		}, "atP", "atQ")
 	})
 }
