@@ -160,12 +160,14 @@ func readContents(t *testing.T, c *client.Client) (all contents) {
 			t.Errorf("%s has %d rows with checksum %s, but the disks have %+v", s.Ref(), info.Rows, info.Checksum, check)
 		}
 		if info.Made != nil {
+			input, err := c.Info(t.Context(), info.Made.Input.String())
+			succeed(t, err)
 			report, err := c.Verify(t.Context(), info.Signal)
 			// Release 0.2.0's finer channels were plain frames, which are no longer computed.
-			if made := info.Made.Args(); made.Definition == 1 && made.Channels > 1 && errors.Is(err, client.ErrInvalid) && strings.Contains(err.Error(), "plain frames") {
-				t.Log(err)
-			} else {
+			if info.Made.Args().Definition > 1 || info.NChan <= input.NChan {
 				succeed(t, errors.Join(err, report.Err()))
+			} else if !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), "plain frames") {
+				t.Errorf("verifying %s, of plain frames, gave %+v and %v", s.Ref(), report, err)
 			}
 		}
 		digest := fmt.Sprintf("%x", sha256.Sum256(values(t, c, info.Signal)))

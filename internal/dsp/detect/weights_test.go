@@ -136,20 +136,22 @@ func TestGapsAndLevelsMatchReference(t *testing.T) {
 
 func TestAGapLeavesNoDipInAProfile(t *testing.T) {
 	in := record(signal.Complex64, 1, 2, 1<<18, steady, signal.Gap{Streams: 2, From: 100_000, To: 112_000})
-	args := recipe.Args{DMs: []float64{50}, Edges: "wrap", Output: signal.Profile, Channels: 4, Period: 0.065536, Bins: 16}
-	values, weights := in.run(t, bySubbands, args).rows()
-	if low, high := slices.Min(values), slices.Max(values); low < 3.8 || high > 4.2 {
-		t.Errorf("noise of power 4 folds to between %g and %g", low, high)
+	args := recipe.Args{DMs: []float64{50}, Edges: "wrap", Output: signal.Profile, Period: 0.065536, Bins: 16}
+	for _, args.Channels = range []int{4, 1} {
+		values, weights := in.run(t, bySubbands, args).rows()
+		if low, high := slices.Min(values), slices.Max(values); low < 3.8 || high > 4.2 {
+			t.Errorf("noise of power 4 folds to between %g and %g", low, high)
+		}
+		var frames float64
+		for _, w := range weights {
+			frames += float64(w)
+		}
+		if want := float64(1<<18 - 12_000); math.Abs(frames-want) > 0.1 {
+			t.Errorf("the weights add up to %g valid frames, not %g", frames, want)
+		}
 	}
-	var frames float64
-	for _, w := range weights {
-		frames += float64(w)
-	}
-	if want := float64(1<<18 - 12_000); math.Abs(frames-want) > 0.1 {
-		t.Errorf("the weights add up to %g valid frames, not %g", frames, want)
-	}
-	args.Definition, args.Channels = recipe.FirstDefinition, 1
-	if values, _ = in.run(t, bySubbands, args).rows(); slices.Min(values) > 3.75 {
+	args.Definition = recipe.FirstDefinition
+	if values, _ := in.run(t, bySubbands, args).rows(); slices.Min(values) > 3.3 {
 		t.Errorf("the first definition has lost its dip: %g", slices.Min(values))
 	}
 }

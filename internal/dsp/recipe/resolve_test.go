@@ -170,6 +170,13 @@ func TestResolveAnything(t *testing.T) {
 			continue
 		}
 		accepted++
+		for _, result := range r.Results {
+			// Only a trimmed profile may begin before its input, or last longer.
+			outside := result.First < 0 || result.First+result.Samples > r.Length
+			if m := result.Meta; outside && (m.Kind != signal.Profile || r.Args.Edges != Trim) || result.Samples < 1 || m.Samples < 1 || !positive(m.Rate) {
+				t.Fatalf("%+v on %+v gave %+v", args, in, result)
+			}
+		}
 		for _, result := range r.Voltages().Results {
 			if m := result.Meta; result.First < 0 || result.Samples < 1 || result.First+result.Samples > r.Length || m.Samples < 1 || !positive(m.Rate) {
 				t.Fatalf("%+v on %+v gave %+v", args, in, result)

@@ -35,6 +35,9 @@ func (s site) scans(t *testing.T) {
 	for _, name := range []string{"B1937+21", "packed", "woven", "B1937+21.dm2.filterbank.admin", "folded"} {
 		// The range straddles two rows, if there are two.
 		start := db.rows(`SELECT greatest(0, max(first_sample) - 1001) FROM signal_rows($1)`, name)[0][0]
+		if name != "folded" { // without gaps, the weighted means below must be plain ones
+			db.expect("1 1", `SELECT min(weight), max(weight) FROM samples($1, $2, 2003)`, name, start)
+		}
 		for _, width := range []int{1, 37} {
 			db.agree(
 				fmt.Sprintf(`SELECT sample, channel, p.samples, power FROM signals, power(name, %d / sample_rate_hz, $2, 2003) p WHERE name = $1`, width),

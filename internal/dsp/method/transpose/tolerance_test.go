@@ -129,7 +129,8 @@ func TestAFilterbankComesBackFromItsSpectrum(t *testing.T) {
 		in.Meta.Kind = signal.Filterbank
 		spectrum, _ := newJob(recipe.Args{Op: recipe.FFT}, 4, in).verify(t)
 		back, _ := newJob(recipe.Args{Op: recipe.IFFT}, 4, spectrum.Results[0]).verify(t)
-		if got := back.Results[0]; got.Meta.Kind != signal.Filterbank || !floats.EqualApprox(widened(got)[:len(in.Data)/4], widened(in), 1e-5) {
+		if got := back.Results[0]; got.Meta.Kind != signal.Filterbank || got.Meta.Coding.Complex ||
+			got.Meta.Range(0, got.Meta.Samples) != in.Meta.Range(0, in.Meta.Samples) || !floats.EqualApprox(widened(got)[:len(in.Data)/4], widened(in), 1e-5) {
 			t.Errorf("%v came back as %+v, or with other values", shape, got.Meta)
 		}
 		newJob(recipe.Args{Op: recipe.Filter}, 4, in, response(in.Meta.Samples, noise(2, 1))).verify(t)
