@@ -43,6 +43,18 @@ The price of windows is memory, since a block must hold the ringing of every cha
 | Sub-bands | 64 MiB or less | 512 MiB |
 | After the transposes | 128 MiB | 1 GiB |
 
+That refused, on small nodes, jobs that release 0.2.0 ran. So as a last resort (`Shape.Frugal`), tasks divide an input channel's fine channels among them.
+Each repeats the split and keeps only its own series, and nothing is read ahead for it. The planner asks for this only when half of a node's budget
+is too little, so other plans are as they were. Its time was not measured. Planned memory for 65,536 channels of two 8-bit polarisations, in MiB:
+
+| | Sub-bands, 2^18 samples | 2^30 | After the transposes, 2^18 | 2^30 |
+|---|---|---|---|---|
+| Undivided | 328 | 502 | 534 | 921 |
+| Divided | 86 | 291 | 92 | 921 |
+| Divided, and not read ahead | under 96 | under 96 | | |
+
+A long signal gains nothing after the transposes. There a task fetches its whole block as float32, and a block that can be split has 768 frames, not 256.
+
 ## Old results
 
 Keeping plain frames for `verify` alone would have kept a second detector in the reference, and a second set of labels and passbands. They are refused instead.

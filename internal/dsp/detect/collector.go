@@ -31,8 +31,9 @@ type Stretches struct {
 	Offset func(result, channel, fine int) int64
 	// Least and Most bound each result's offsets.
 	Least, Most []int64
-	// Each stretch has a task for every so many Results and input Channels.
-	Results, Channels int
+	// Each stretch has a task for every so many Results and output channels. Those are
+	// all that some input channels make, or a divisor of that for one.
+	Results, Outputs int
 }
 
 // Collector is the part of a flow.Program that turns the frames of fine channels
@@ -83,7 +84,9 @@ func NewCollector(r *recipe.Recipe, shape flow.Shape, cut Stretches) *Collector 
 // Stages describes the program's stages. The first has only the costs of its sums.
 func (c *Collector) Stages() []flow.Stage { return c.stages }
 
-func (c *Collector) channelGroups() int { return fft.CeilDiv(c.recipe.Input.NChan, c.cut.Channels) }
+func (c *Collector) channelGroups() int {
+	return fft.CeilDiv(c.recipe.Input.NChan*c.Frame, c.cut.Outputs)
+}
 
 // stretchesEach returns how many stretches a task of a stage before the last covers.
 func stretchesEach(stage int) int64 { return int64(math.Pow(fanIn, float64(stage))) }
@@ -95,24 +98,34 @@ func (c *Collector) tasks(stage int) int {
 
 // Share is what one task covers. Each pair is a range [from, to).
 type Share struct {
-	Stretches         [2]int64
-	Results, Channels [2]int // input channels
+	Stretches [2]int64
+	Results   [2]int
+	Outputs   [2]int // output channels
+	Channels  [2]int // the input channels that make them
 }
 
 // Share returns what a task of a stage before the last covers.
 func (c *Collector) Share(task flow.Task) Share {
 	time, group, each := int64(task.Index/c.groups), task.Index%c.groups, stretchesEach(task.Stage)
-	result, channel := group/c.channelGroups()*c.cut.Results, group%c.channelGroups()*c.cut.Channels
+	result, output := group/c.channelGroups()*c.cut.Results, group%c.channelGroups()*c.cut.Outputs
+	end := min(output+c.cut.Outputs, c.recipe.Input.NChan*c.Frame)
 	return Share{
 		Stretches: [2]int64{time * each, min((time+1)*each, int64(c.cut.Count))},
 		Results:   [2]int{result, min(result+c.cut.Results, len(c.recipe.Results))},
-		Channels:  [2]int{channel, min(channel+c.cut.Channels, c.recipe.Input.NChan)},
+		Outputs:   [2]int{output, end},
+		Channels:  [2]int{output / c.Frame, fft.CeilDiv(end, c.Frame)},
 	}
 }
 
 // outputs returns the output channels of a share.
 func (c *Collector) outputs(s Share) span {
-	return span{int64(s.Channels[0] * c.Frame), int64(s.Channels[1] * c.Frame)}
+	return span{int64(s.Outputs[0]), int64(s.Outputs[1])}
+}
+
+// Fines returns which of the channels that are made from an input channel a share has.
+func (c *Collector) Fines(s Share) (from, to int) {
+	from = s.Outputs[0] % c.Frame
+	return from, from + min(c.cut.Outputs, c.Frame)
 }
 
 // timeline says which frames each stretch has of one output channel.
@@ -298,7 +311,7 @@ func (c *Collector) sources(task flow.Task) (times, groups span) {
 	each, perUnit := c.unit(p.result)
 	units := samples.cover(perUnit)
 	times = span{max(0, units.from*each-c.cut.Most[p.result]), max(0, units.to*each-c.cut.Least[p.result])}
-	groups, first := channels.cover(int64(c.cut.Channels*c.Frame)), int64(p.result/c.cut.Results*c.channelGroups())
+	groups, first := channels.cover(int64(c.cut.Outputs)), int64(p.result/c.cut.Results*c.channelGroups())
 	return times.cover(stretchesEach(c.merges) * c.cut.Step).clip(all), span{first + groups.from, first + groups.to}
 }
 
@@ -330,13 +343,13 @@ func (c *Collector) describe() {
 		frames += min(c.allFrames(i), int64(c.cut.Count)*c.cut.Step) * channels
 		stored += r.Meta.Samples * channels * c.sampleBytes()
 	}
-	taskChannels := int64(c.cut.Results * c.cut.Channels * c.Frame)
+	taskChannels := int64(c.cut.Results * c.cut.Outputs)
 	// A task's tiles are its cells, and a seal for each region that it may touch.
 	tileBytes := func(stage int) int64 {
 		cells, bound := c.mostCells(stretchesEach(stage))
 		each, perUnit := c.unit(0)
 		times := min(int64(c.timeCuts), (bound+(spread/each+1)*perUnit)/c.regionSamples+2)
-		places := int64(c.cut.Results) * times * (int64(c.cut.Channels*c.Frame)/c.regionChannels + 2)
+		places := int64(c.cut.Results) * times * (int64(c.cut.Outputs)/c.regionChannels + 2)
 		return taskChannels*cells*c.sampleBytes() + places*proof.SealBytes
 	}
 	_, bound := c.mostCells(1)
@@ -345,7 +358,7 @@ func (c *Collector) describe() {
 		sums *= 2
 	}
 	if c.recipe.Weighted() {
-		sums += int64(c.Frame) * bound * 8
+		sums += int64(min(c.cut.Outputs, c.Frame)) * bound * 8
 	}
 	c.stages = []flow.Stage{{Name: "detect", Tasks: c.tasks(0), Along: true, KeepBytes: c.keptBytes(0), Memory: sums + tileBytes(0)}}
 	c.stages[0].Seconds = float64(frames)*c.secondsPerFrame() + float64(c.keptBytes(0))*secondsPerByte
@@ -366,7 +379,7 @@ func (c *Collector) describe() {
 	all := int64(c.tasks(c.merges) / c.groups)
 	times := min(all, regionFrames/step+2)
 	fetchedCells := min(times*cells, c.regionSamples+times*perUnit)
-	seals := min(all, (regionFrames+spread)/step+2) * (c.regionChannels/int64(c.cut.Channels*c.Frame) + 2) * proof.SealBytes
+	seals := min(all, (regionFrames+spread)/step+2) * (c.regionChannels/int64(c.cut.Outputs) + 2) * proof.SealBytes
 	s.Memory = c.regionChannels*(c.regionSamples+fetchedCells)*c.sampleBytes() + seals + row
 	if axis := float64(c.cut.Count) * float64(c.cut.Step); c.timeCuts > 1 {
 		offset := float64(c.cut.Least[0]+c.cut.Most[0]) / 2

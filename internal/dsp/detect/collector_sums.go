@@ -243,12 +243,14 @@ func (s *Sums) leaveOutGaps(ctx context.Context) error {
 	c, npol, frame := s.c, s.c.recipe.Input.NPol, int64(s.c.Frame)
 	_, bound := c.mostCells(1)
 	// Losses are summed in float64, or their rounding would swamp a small remainder.
-	lost, some := zeros(s.env, frame*bound), make([]bool, frame)
+	firstFine, endFine := c.Fines(s.share)
+	fines := int64(endFine - firstFine)
+	lost, some := zeros(s.env, fines*bound), make([]bool, fines)
 	for result := s.share.Results[0]; result < s.share.Results[1]; result++ {
 		for channel := s.share.Channels[0]; channel < s.share.Channels[1]; channel++ {
-			all := span{math.MaxInt64, math.MinInt64}
-			for fine := range frame {
-				if frames := s.channel(result, int64(channel)*frame+fine).frames; frames.len() > 0 {
+			all, first := span{math.MaxInt64, math.MinInt64}, int64(channel)*frame+int64(firstFine)
+			for fine := range fines {
+				if frames := s.channel(result, first+fine).frames; frames.len() > 0 {
 					all = span{min(all.from, frames.from), max(all.to, frames.to)}
 				}
 			}
@@ -259,8 +261,8 @@ func (s *Sums) leaveOutGaps(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			for fine, loss := range invalid.Losses(channel) {
-				ch := s.channel(result, int64(channel)*frame+int64(fine))
+			for fine, loss := range invalid.Losses(channel, firstFine, endFine) {
+				ch := s.channel(result, first+int64(fine))
 				from, to := loss.Span()
 				frames := span{max(from, 0), max(to, 0)}.cover(frame).clip(ch.frames)
 				for at := (cursor{frame: frames.from, average: int64(c.Average), fold: c.fold(result)}); at.frame < frames.to; {
@@ -269,8 +271,8 @@ func (s *Sums) leaveOutGaps(ctx context.Context) error {
 					some[fine] = true
 				}
 			}
-			for fine := range frame {
-				ch := s.channel(result, int64(channel)*frame+fine)
+			for fine := range fines {
+				ch := s.channel(result, first+fine)
 				if at, lost := (ch.origin+ch.samples.from)*int64(c.width), lost[fine*bound:][:ch.samples.len()]; some[fine] && c.wide {
 					takeLosses(s.wide[at:], c.width, lost)
 				} else if some[fine] {

@@ -22,7 +22,7 @@ func (a *Accumulator) leaveOutGaps(ctx context.Context) error {
 			return err
 		}
 		for channel := a.part.Channel; channel < a.part.Channel+a.part.Channels; channel++ {
-			for _, loss := range invalid.Losses(channel) {
+			for _, loss := range invalid.Losses(channel, 0, 1) {
 				a.lose(result, channel, loss)
 			}
 			if err := ctx.Err(); err != nil {

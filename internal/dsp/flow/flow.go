@@ -203,6 +203,8 @@ type Shape struct {
 	Tasks int `json:"tasks"`
 	// TaskMemory bounds Stage.Memory, and wins over Tasks.
 	TaskMemory int64 `json:"task_memory"`
+	// Frugal lets tasks repeat each other's work to fit, and nothing is read ahead for them. It is a last resort.
+	Frugal bool `json:"frugal,omitempty"`
 	// Seed draws the self-check's bins, times and weights.
 	Seed uint64 `json:"seed"`
 	// Twice asks that the second copy of a result be computed, not sent.

@@ -120,24 +120,24 @@ func Blanked(g signal.Gap, npol int) signal.Gap {
 	return signal.Gap{Stream: first, Streams: end - first, From: g.From, To: g.To}
 }
 
-// Losses yields what the channels that are made from one input channel lose, each
-// with its number within the frame. A channel's losses are apart, so they add up.
-func (v Invalid) Losses(channel int) iter.Seq2[int, Loss] {
+// Losses yields what the channels [first, end) of those made from one input channel lose,
+// each with its number from first. A channel's losses are apart, so they add up.
+func (v Invalid) Losses(channel, first, end int) iter.Seq2[int, Loss] {
 	npol, d := v.recipe.Input.NPol, v.result.Detection
 	plain := ofStream(v.plain, channel*npol) // they are in every polarisation
 	return func(yield func(int, Loss) bool) {
 		for _, g := range plain {
-			for fine := range d.Frame {
-				if !yield(fine, newLoss(g.From, g.To, v.result.ChirpOf(channel, fine), d.Passband(fine), 1)) {
+			for fine := first; fine < end; fine++ {
+				if !yield(fine-first, newLoss(g.From, g.To, v.result.ChirpOf(channel, fine), d.Passband(fine), 1)) {
 					return
 				}
 			}
 		}
 		for gap, valid := range v.swept(channel, plain) {
-			for fine := range d.Frame {
+			for fine := first; fine < end; fine++ {
 				gap.chirp, valid.chirp = v.result.SweepOf(channel, fine), v.result.ChirpOf(channel, fine)
 				for loss := range overlap(valid, gap, d.Passband(fine), 1/float64(npol)) {
-					if !yield(fine, loss) {
+					if !yield(fine-first, loss) {
 						return
 					}
 				}

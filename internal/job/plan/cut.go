@@ -43,8 +43,9 @@ func (s *Planner) cut(w way, tasks int) cut {
 		return c
 	}
 	usual := min(usualTaskMemory, s.budget/4/s.mostCores)
-	for _, memory := range []float64{usual, max(usual, s.budget/2/s.mostCores), s.budget / 2} {
-		c.shape = flow.Shape{Tasks: tasks, TaskMemory: int64(memory), Seed: s.request.Seed, Relay: w.relay}
+	memories := []float64{usual, max(usual, s.budget/2/s.mostCores), s.budget / 2, s.budget / 2}
+	for i, memory := range memories {
+		c.shape = flow.Shape{Tasks: tasks, TaskMemory: int64(memory), Frugal: i == len(memories)-1, Seed: s.request.Seed, Relay: w.relay}
 		if c.stages, c.err = s.request.Stages(w.method.Name, c.shape); c.err == nil {
 			break
 		}

@@ -44,7 +44,7 @@ func (t *task) Read(ctx context.Context, r flow.Read, dst []byte) error {
 	}
 	d, coding := &t.declared[i], t.run.problem.Inputs[r.Input].Coding.Plain()
 	if size := coding.BoxBytes(d.Box); d.rows == nil {
-		if d.local || d.Read == r || size > mostAhead {
+		if d.local || d.Read == r || size > mostAhead || t.run.frugal {
 			return t.read(ctx, r, d.local, dst)
 		}
 		rows := t.Scratch(int(size))

@@ -63,6 +63,7 @@ type run struct {
 	problem   *Problem
 	program   flow.Program
 	stages    []flow.Stage
+	frugal    bool // its tasks have no room to read ahead
 	opened    time.Time
 	fetcher   *tile.Fetcher
 	directory directory
@@ -168,7 +169,7 @@ func (w *Worker) open(ctx context.Context, j Join) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &run{Run: j.Run, problem: problem, program: program, stages: program.Stages(), heard: time.Now(), done: map[flow.Task]Report{}}
+	r := &run{Run: j.Run, problem: problem, program: program, stages: program.Stages(), frugal: j.Shape.Frugal, heard: time.Now(), done: map[flow.Task]Report{}}
 	r.opened, r.fetcher = r.heard, tile.NewFetcher(w.tiles, w.Peers, r.String(), w.gate.slots)
 	w.mu.Lock()
 	defer w.mu.Unlock()

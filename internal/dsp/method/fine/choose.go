@@ -30,6 +30,9 @@ type cut struct {
 
 // choose returns the cheapest of some layouts' programs that fits in a task's memory.
 func choose(r *recipe.Recipe, shape flow.Shape, layouts []layout) (*program, error) {
+	if shape.Frugal {
+		layouts = slices.Concat(layouts, shared(layouts))
+	}
 	all := probes(r)
 	extremes := longestSweeps(all)
 	type priced struct {
@@ -95,6 +98,9 @@ func newCut(g grid, tasks int) cut {
 		// Results in one task share its split, so few are not worth parting.
 		c.results = max(int(fft.CeilDiv(int64(c.results), groups)), min(c.results, 8))
 	}
+	if c.shares > 1 {
+		c.inputs = 1
+	}
 	return c
 }
 
@@ -127,11 +133,11 @@ func (c *cut) shrink() bool {
 }
 
 func (c *cut) tasks() int {
-	return c.stretches * fft.CeilDiv(c.recipe.Input.NChan, c.inputs) * fft.CeilDiv(len(c.recipe.Results), c.results)
+	return c.stretches * c.shares * fft.CeilDiv(c.recipe.Input.NChan, c.inputs) * fft.CeilDiv(len(c.recipe.Results), c.results)
 }
 
 func (c *cut) collector(shape flow.Shape) *detect.Collector {
-	s := detect.Stretches{Count: c.stretches, Step: int64(c.blocks) * int64(c.hop), Results: c.results, Channels: c.inputs}
+	s := detect.Stretches{Count: c.stretches, Step: int64(c.blocks) * int64(c.hop), Results: c.results, Outputs: c.inputs * c.channels / c.shares}
 	s.Offset = func(result, channel, fine int) int64 {
 		offset, _ := c.place(result, channel, fine, c.recipe.Results[result].ChirpOf(channel, fine))
 		return offset
@@ -144,7 +150,9 @@ func (c *cut) collector(shape flow.Shape) *detect.Collector {
 }
 
 // poolTiles bounds the tiles that a task holds.
-func (g *grid) poolTiles() int { return g.bands * (g.length()/bank.Batch + g.meanSpread + 1) }
+func (g *grid) poolTiles() int {
+	return g.bands/g.shares*(g.length()/bank.Batch+g.meanSpread) + g.bands
+}
 
 // workBytes bounds the memory of a task, apart from its sums.
 func (g *grid) workBytes() int64 {
@@ -159,12 +167,12 @@ func (g *grid) workBytes() int64 {
 // readSamples returns how many samples of a stream all tasks read, for each group of results.
 func (c *cut) readSamples() float64 {
 	overlap := c.bins() - c.hop*c.channels + c.spread*c.tileSamples() + c.window()
-	return float64(c.stretches) * (float64(c.blocks)*float64(c.hop*c.channels) + float64(overlap))
+	return float64(c.stretches*c.shares) * (float64(c.blocks)*float64(c.hop*c.channels) + float64(overlap))
 }
 
 // readBytes returns what one task reads, in the input's plain coding.
 func (c *cut) readBytes() int64 {
-	samples := min(int64(c.readSamples())/int64(c.stretches)+2*page, c.recipe.Length)
+	samples := min(int64(c.readSamples())/int64(c.stretches*c.shares)+2*page, c.recipe.Length)
 	return c.recipe.Input.Coding.Plain().Bytes(samples*c.valuesEach()) * int64(c.inputs*c.recipe.Input.NPol)
 }
 

@@ -57,10 +57,13 @@ func newProgram(c cut, shape flow.Shape) *program {
 	p.tables = sync.OnceValue(func() *tables { return newTables(&p.grid, p.seed) })
 	p.stages = slices.Clone(p.Collector.Stages())
 	first, in := &p.stages[0], c.recipe.Input
-	samples := int64(min(c.readSamples(), float64(c.stretches)*float64(c.recipe.Length))) * c.valuesEach()
+	samples := int64(min(c.readSamples(), float64(c.stretches*c.shares)*float64(c.recipe.Length))) * c.valuesEach()
 	first.ReadBytes = in.Coding.Bytes(samples) * int64(in.Streams()*fft.CeilDiv(len(c.recipe.Results), c.results))
 	first.Seconds += c.seconds()
-	first.Memory += c.workBytes() + c.readBytes() // a worker may read remote rows all at once
+	first.Memory += c.workBytes()
+	if !shape.Frugal {
+		first.Memory += c.readBytes() // a worker may read remote rows all at once
+	}
 
 	// Stored pieces go round the nodes, so a node's unbroken stretch has few of its own. Tasks
 	// that are no longer than a piece, and whose sums need no merging, can run where it is.

@@ -89,6 +89,30 @@ func TestLongSweepsAndManyChannels(t *testing.T) {
 	}
 }
 
+func TestTasksShareTheChannelsIfMemoryIsShort(t *testing.T) {
+	padded := filterbank(1024, 3, 4, 20, -5)
+	padded.Edges = recipe.Pad
+	for _, j := range []job{
+		{args: padded, input: record(signal.ComplexInt8, 1<<17, 1, 2, noise(5, 20)), gaps: []signal.Gap{{Streams: 2, From: 9000, To: 70000}}},
+		{args: profile(2048, 4, 1, 0.01, 100), input: record(signal.Int8, 1<<18, 2, 2, noise(6, 20))},
+	} {
+		j.shape = flow.Shape{Tasks: 1, TaskMemory: 4 << 20}
+		if _, err := j.build(); err == nil {
+			t.Fatalf("%v fits without sharing", j)
+		}
+		j.shape.Frugal = true
+		j.verify(t, j.mustBuild(t))
+	}
+}
+
+func TestTheMostChannelsFitASmallTask(t *testing.T) {
+	for _, log2 := range []int{18, 30, 33} {
+		j := job{args: filterbank(recipe.MaxChannels, 1, 1, 10), input: record(signal.ComplexInt8, 0, 1, 2, nil)}
+		j.input.Meta.Samples, j.shape = 1<<log2, flow.Shape{Tasks: 256, TaskMemory: 96 << 20, Frugal: true}
+		j.mustBuild(t)
+	}
+}
+
 // A tone gives every frame the same power, so all the roundings of a float32 sum would go one way.
 func TestLongSumsStayExact(t *testing.T) {
 	for _, args := range []recipe.Args{profile(2, 2, 1, 4/16e6, 0), profile(2, 2, 1, 40/16e6, 0), filterbank(2, 1<<19, 1, 0)} {

@@ -23,6 +23,7 @@ const (
 	// A block of a series is a multiple of seriesUnit: a tile for each leg of its first pass.
 	seriesUnit = firstRadix * bank.Batch
 	mostBins   = 1 << 26
+	mostShares = 64
 )
 
 // A layout is a way to cut a stream into blocks.
@@ -34,6 +35,9 @@ type layout struct {
 	frames int // in a block
 	// circular says that a block is the whole of the signal's period, and loses nothing.
 	circular bool
+	// shares is how many tasks divide the channels of one input channel. Each repeats the
+	// split, and keeps only its own series. It is 1 unless memory is short.
+	shares int
 }
 
 // bins returns how many samples a block spans, which is how many bins it has across the band.
@@ -69,13 +73,13 @@ func layouts(r *recipe.Recipe) iter.Seq[layout] {
 	return func(yield func(layout) bool) {
 		frames := r.Length / int64(channels)
 		if !r.Halved() && r.Length%int64(channels*frameUnit) == 0 && frames <= mostFrames && r.Length <= mostBins && fft.Smooth(frames) {
-			if !yield(layout{channels, 1, int(frames), true}) {
+			if !yield(layout{channels, 1, int(frames), true, 1}) {
 				return
 			}
 		}
 		for bands := 1; bands <= mostBands; bands = max(2*bands, leastBands) {
 			for _, odd := range []int{1, 3, 5, 9, 15} {
-				for l := (layout{channels, bands, odd * frameUnit, false}); l.frames <= mostFrames && l.bins() <= mostBins; l.frames *= 2 {
+				for l := (layout{channels, bands, odd * frameUnit, false, 1}); l.frames <= mostFrames && l.bins() <= mostBins; l.frames *= 2 {
 					fits := l.bins()%(l.step()*seriesUnit) == 0
 					if bands == 1 {
 						fits = !r.Halved() // only a bank takes the analytic half of real samples
@@ -87,6 +91,16 @@ func layouts(r *recipe.Recipe) iter.Seq[layout] {
 			}
 		}
 	}
+}
+
+// shared returns the layouts in which tasks divide the series of some others among them.
+func shared(layouts []layout) (all []layout) {
+	for _, l := range layouts {
+		for l.shares = 2; l.shares <= min(l.bands, mostShares) && !l.joins(); l.shares *= 2 {
+			all = append(all, l)
+		}
+	}
+	return all
 }
 
 // A probe is one of the channels that have the least and greatest delays and sweeps.

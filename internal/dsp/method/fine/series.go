@@ -18,7 +18,7 @@ import (
 
 // A source gives the blocks of an input channel's series. Blocks are taken in order.
 type source interface {
-	// begin starts on blocks [from, to). waits has the longest wait of each series.
+	// begin starts on blocks [from, to). waits has the longest wait of each series, or -1 if it is not wanted.
 	begin(channel int, from, to int64, waits []int)
 	// prepare makes a block ready to load.
 	prepare(ctx context.Context, block int64) error
@@ -118,7 +118,10 @@ func (s *subbands) slot(time int64) int { return int(time) & (len(s.tiles)/s.ban
 
 func (s *subbands) begin(channel int, from, to int64, waits []int) {
 	for i, wait := range waits {
-		s.oldest[i] = s.timeOf(from) - int64(wait)
+		s.oldest[i] = math.MaxInt64
+		if wait >= 0 {
+			s.oldest[i] = s.timeOf(from) - int64(wait)
+		}
 	}
 	s.waits, s.now, s.end, s.fresh, s.free = waits, slices.Min(s.oldest), s.endOf(to-1), 0, s.free[:0]
 	s.input.begin(channel, s.sampleOf(s.now), s.sampleOf(s.end-1)+int64(s.bank.Reach()))

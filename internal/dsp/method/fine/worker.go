@@ -29,8 +29,9 @@ type worker struct {
 	random *rand.Rand
 	pols   int
 
-	channels []channel // of one input channel, by fine channel and then result
-	waits    []int
+	firstFine, endFine int       // the task's channels, of those that an input channel makes
+	channels           []channel // of one input channel, by fine channel and then result
+	waits              []int     // by series; -1 if the task does not keep it
 
 	// These have each polarisation in turn. Bins and voltages have their real and
 	// imaginary parts swapped, so that a forward transform inverts.
@@ -53,6 +54,7 @@ func newWorker(p *program, task flow.Task, env flow.Env) *worker {
 		voltages: env.Scratch(pols * lineBytes(2*t.frames)),
 		planes:   detect.Planes{Frames: t.frames, Products: p.Products, Values: signal.As[float32](env.Scratch(p.Products * planeBytes(t.frames)))},
 	}
+	w.firstFine, w.endFine = p.Fines(p.Share(task))
 	// Their padding counts in their energies.
 	for pitch, end := t.forward.pitch, t.forward.pitch; end <= len(w.spectrum); end += pitch {
 		clear(w.spectrum[end-pitch+t.forward.length : end])
@@ -70,12 +72,17 @@ func newWorker(p *program, task flow.Task, env flow.Env) *worker {
 func (w *worker) run(ctx context.Context, input int, results [2]int) error {
 	each, hop := results[1]-results[0], int64(w.hop)
 	if w.channels == nil {
-		w.channels = make([]channel, w.layout.channels*each)
+		w.channels = make([]channel, (w.endFine-w.firstFine)*each)
 	}
 	first, end := int64(math.MaxInt64), int64(math.MinInt64)
-	clear(w.waits)
+	for i := range w.waits {
+		w.waits[i] = 0
+		if i*w.shares/w.bands != w.firstFine*w.shares/w.layout.channels {
+			w.waits[i] = -1
+		}
+	}
 	for i := range w.channels {
-		ch, result, fine := &w.channels[i], results[0]+i%each, i/each
+		ch, result, fine := &w.channels[i], results[0]+i%each, w.firstFine+i/each
 		if ch.from, ch.to = w.sums.Frames(result, input*w.layout.channels+fine); ch.from >= ch.to {
 			continue
 		}
@@ -124,7 +131,7 @@ func (w *worker) runBlock(ctx context.Context, input int, block int64, results i
 		if (i+1)%results == 0 {
 			next := w.bands
 			if i+1 < len(w.channels) {
-				next, _ = w.seriesOf((i + 1) / results)
+				next, _ = w.seriesOf(w.firstFine + (i+1)/results)
 			}
 			if err := w.source.release(ctx, block, next); err != nil {
 				return err

@@ -71,9 +71,10 @@ func (p *program) withChannels(shape flow.Shape) (flow.Program, error) {
 
 // fit returns a program that leaves its tasks room for the voltages that they fetch.
 func (c *channeller) fit(r *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
+	const mostTasks = 1 << 24
 	memory := shape.TaskMemory
 	shape.Tasks = max(shape.Tasks, int(8*r.Length*int64(r.Input.Streams())/(memory/8+1)))
-	for ; ; shape.TaskMemory, shape.Tasks = shape.TaskMemory/4*3, 2*shape.Tasks {
+	for ; ; shape.TaskMemory, shape.Tasks = shape.TaskMemory/4*3, min(2*shape.Tasks, mostTasks) {
 		program, err := fine.New(r, shape)
 		if err != nil {
 			return nil, errs.Invalid.Errorf("a task that makes these channels needs more than the %d MiB that it may have: give the nodes more memory, or ask for fewer --channels", memory>>20)

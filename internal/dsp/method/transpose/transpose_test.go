@@ -207,15 +207,30 @@ func TestLargeJobsAreCutAsAsked(t *testing.T) {
 
 // The larger a filterbank, the more exactly its regions fill the tasks that store it.
 func TestLargeFilterbanksFitTaskMemory(t *testing.T) {
-	for _, c := range []struct{ log2, channels int }{{30, 1 << 16}, {33, 4096}, {33, 1 << 16}} {
+	for _, c := range []struct {
+		log2, channels int
+		leastMiB       int64 // a task fetches a block of 256 frames of every channel
+	}{{18, 1 << 16, 64}, {30, 1 << 16, 512}, {33, 4096, 64}, {33, 1 << 16, 512}} {
 		args := dedisperse(recipe.Trim, 10)
 		args.Output, args.Channels, args.Average = signal.Filterbank, c.channels, 1
-		for _, memory := range []int64{128 << 20, 256 << 20} {
-			memory *= max(1, int64(c.channels)>>13) // a block holds over a hundred frames of every channel
-			p := plan(t, args, signal.ComplexInt8, 1<<c.log2, 1, flow.Shape{Tasks: 256, TaskMemory: memory})
-			if p.memory() > memory {
-				t.Errorf("%+v: a task holds %d bytes, and may hold %d", c, p.memory(), memory)
+		for _, shape := range []flow.Shape{{Tasks: 256, TaskMemory: c.leastMiB << 20, Frugal: true}, {Tasks: 256, TaskMemory: max(256, 2*c.leastMiB, int64(c.channels)>>7) << 20}} {
+			if p := plan(t, args, signal.ComplexInt8, 1<<c.log2, 1, shape); p.memory() > shape.TaskMemory {
+				t.Errorf("%+v: a task holds %d bytes, and may hold %d", c, p.memory(), shape.TaskMemory)
 			}
 		}
+	}
+}
+
+func TestTheLongestFilterbankIsRefusedIfNoTaskFits(t *testing.T) {
+	in := record(signal.ComplexInt8, 0, 1, 1, nil)
+	in.Meta.Samples = recipe.MaxLength
+	args := dedisperse(recipe.Wrap, 10)
+	args.Output, args.Channels = signal.Filterbank, 2
+	r, err := recipe.Resolve(args, in.Meta, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := New(r, flow.Shape{Tasks: 256, TaskMemory: 512 << 20, Stored: [][]signal.Box{in.Boxes(1 << 28)}}); !errors.Is(err, errs.Invalid) {
+		t.Errorf("planning gave %v", err)
 	}
 }
