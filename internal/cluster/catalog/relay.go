@@ -50,7 +50,7 @@ func (f *Follower) Since(ctx context.Context, after int64) (Changes, error) {
 	}
 }
 
-func (f *Follower) since(after int64) (_ Changes, any bool) {
+func (f *Follower) since(after int64) (_ Changes, ok bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	changes := Changes{Rev: f.rev, Whole: after < f.recentAfter}

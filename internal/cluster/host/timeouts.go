@@ -37,7 +37,8 @@ func (h *Host) retime(ctx context.Context, view *member.View) {
 			slog.Info("restarting the catalog member, since the cluster's size calls for other timeouts")
 			old := h.disks.process.Load()
 			old.Stop()
-			for (h.disks.process.Load() == old || !h.node.Settled()) && h.Home() != "" && sleep.For(ctx, retryAfter) {
+			for (h.disks.process.Load() == old || !h.node.Settled()) && h.Home() != "" && ctx.Err() == nil {
+				sleep.For(ctx, retryAfter)
 			}
 		})
 		done()
