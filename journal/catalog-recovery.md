@@ -60,7 +60,9 @@ or 1,000 changes, instead of every 0.1 s. That was not measured alone here. In t
 - **The roster is guessed, and then checked.** The voters must be written before the log is applied, but the roster is known only afterwards. Loading twice would double a cold
   start. So a founder starts with the guess, and if the result differs its files are dropped and the recovery runs again.
 - **The latest log may be on a node outside the even set,** while the roster changes. The model never had to say who serves the copy. That node then gets two voters, of which one
-  never runs. That raises the majority by one, so every majority still includes a majority of the set. This is argued, and not modelled.
+  never runs. That raises the majority by one, so every majority still includes a majority of the set. The model has this too. With one recovery it holds from four nodes to five
+  (1.6 million states) and back (2.0 million). With two recoveries in turn and four entries, growth holds in 9.6 million, and fails without the dead voter. Shrinking also fails without it, but only with more
+  entries than have been searched with it. So that case, and the rule that the dead voter is removed last, are still only argued.
 - **A roster of one never recovers.** A restore that gives up all other nodes makes one, and its old disk would be its own read quorum. That is the witnesses' first fault again, which a review found here.
 - **New machines found nothing beside a node that has run.** An empty log counts as a log, or no cluster could begin. But two reinstalled nodes of three would then found an empty catalog.
 - **A restore from a log goes by way of its records,** as one from a backup does. The tail must be applied before revisions jump, because its conditions name revisions.

@@ -35,6 +35,8 @@ A firewall can refuse too, so each node evicts each process once at most. A wron
 Every read waits for the commits before it in the log. A commit that took over 250 ms was sent again through another member, and each copy went into the log, so a slow disk multiplied its own load. The wait is now three times
 the recent commits' time. Commits of over 16 KiB share 128 KiB in flight on each node, and queue for that before taking one of the 64 slots, so pins and acknowledgements pass them.
 
+Calls move to whichever member answered first, and each move began every watch again. That may be why a follower of the queue stalled for a minute in bursts on 12 nodes, which was not traced. A watch now gets a second before it is moved.
+
 ## Relays
 
 Each join was an event for a thousand watchers, and each joiner read 2,000 records from the leader. Now only nodes 0 to 37 watch the registry. The rest ask one of 32 relays for the changes after their revision,

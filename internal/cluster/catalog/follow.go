@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -131,7 +132,12 @@ func (f *Follower) watch(ctx context.Context) (gap bool) {
 	order, current := f.catalog.routes.order()
 	ctx, cancel := context.WithCancel(needLeader(ctx))
 	defer cancel()
-	defer context.AfterFunc(current, cancel)()
+	// A member takes a while to catch a new watch up. Under load, calls may move more often than that.
+	grown := time.Now().Add(2 * f.catalog.Timeouts().Election)
+	defer context.AfterFunc(current, func() {
+		sleep.For(ctx, time.Until(grown))
+		cancel()
+	})()
 	stream, err := pb.NewWatchClient(order[0].conn).Watch(ctx)
 	if err != nil {
 		return false
