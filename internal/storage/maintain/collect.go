@@ -208,7 +208,7 @@ func (k *Keeper) eachFile(ctx context.Context, o *version.Owner, visit func(repl
 			}
 			return page, nil
 		}
-		for p := range o.Files(openOrSkip, h) {
+		for p := range o.Files(openOrSkip, h) { //nolint:errcheck // only opening a page can fail
 			visit(p, id)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -89,7 +90,54 @@ func (k *Keeper) examine(ctx context.Context, file replica.Piece) (api.FoundVers
 		return api.FoundVersion{}, nil, err
 	}
 	src := &source{*record, top, groups}
-	return api.FoundVersion{ID: file.Copies[0].File.String(), Signal: record.Signal, MissingRows: k.missingRows(ctx, src)}, src, ctx.Err()
+	missing := k.missingRows(ctx, src)
+	if missing > 0 {
+		src.groups = k.trace(ctx, src)
+		missing = k.missingRows(ctx, src)
+	}
+	return api.FoundVersion{ID: file.Copies[0].File.String(), Signal: record.Signal, MissingRows: missing}, src, ctx.Err()
+}
+
+// trace returns a source's groups with the moves that the catalog has lost. It looks for one file of each group on every segment.
+func (k *Keeper) trace(ctx context.Context, src *source) *placement.Groups {
+	groups := &placement.Groups{Epoch: src.groups.Epoch, Moved: maps.Clone(src.groups.Moved)}
+	traced := map[placement.Group]bool{}
+	for p, err := range src.page.Files(k.versions.Opener(ctx, segment.Background, groups), func(*manifest.Child) bool { return true }) {
+		if err != nil {
+			break
+		}
+		g := placement.GroupOf(p)
+		if traced[g] {
+			continue
+		}
+		traced[g] = true
+		known := groups.Of(g)
+		place := placement.Place{Homes: known.Homes, Next: known.Next, Former: &known.Homes}
+		for role, c := range p.Copies {
+			if sites := k.sitesOf(ctx, p, c.File); len(sites) > 0 {
+				place.Homes[role] = sites[role%len(sites)]
+			}
+		}
+		groups.Moved[g] = place
+	}
+	return groups
+}
+
+// sitesOf returns every site that has a file of a piece.
+func (k *Keeper) sitesOf(ctx context.Context, p replica.Piece, name segment.Name) (sites []replica.Site) {
+	p.Copies = nil
+	for node, n := range k.files.Roster().Nodes {
+		for _, id := range n.Segments {
+			p.Copies = append(p.Copies, replica.Copy{Site: replica.Site{Segment: id, Node: node}, File: name})
+		}
+	}
+	found, _ := k.files.Survey(ctx, []replica.Piece{p}, replica.ByName, replica.EveryNode) // it fails only with ctx
+	for i, c := range p.Copies {
+		if found[0][i].Readable() {
+			sites = append(sites, c.Site)
+		}
+	}
+	return sites
 }
 
 func (k *Keeper) decodeTop(data []byte) (*version.Record, *manifest.Page, error) {

@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -12,8 +14,10 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -295,4 +299,38 @@ func TestAFullCatalogTakesNothingFromTheTrash(t *testing.T) {
 	c.must(second(c.stores[0].Drop(c.ctx, ann, "x", 0)))
 	c.refused(errs.Overloaded, c.stores[0].MakeRoom(c.ctx, catalog.ErrFull, 1))
 	c.must(second(c.stores[0].Undrop(c.ctx, ann, "x", "")))
+}
+
+func TestRowsThatMovedInALostHistoryAreFound(t *testing.T) {
+	t.Parallel()
+	c, src, root := newCluster(t, 5), small(1), t.TempDir()
+	c.open = func(id int) segment.Disk {
+		dir := filepath.Join(root, fmt.Sprint(id))
+		c.must(os.MkdirAll(dir, 0o700))
+		return segment.Dir(dir)
+	}
+	c.useLeaf(2)
+	c.ingest("x", src, api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired})
+	c.drain(1)
+	c.drain(3)
+	c.chores()
+	for _, node := range []int{1, 3} {
+		c.must(c.members.Views[0].Activate(c.ctx, node))
+		c.heard(node, member.Active)
+	}
+	c.setCatalog(nil)
+	c.commit(catalog.Put(catalog.RestoredKey, []byte("1")))
+	c.useLeaf(2) // which starts every node again
+	var found api.Found
+	c.run().eventually(func() (err error) {
+		if found, err = c.stores[0].Found(c.ctx); err == nil && len(found.Unsearched) > 0 {
+			err = fmt.Errorf("nodes %v are not sorted", found.Unsearched)
+		}
+		return err
+	})
+	if len(found.Versions) != 1 || found.Versions[0].MissingRows != 0 {
+		t.Fatalf("lost+found has %+v", found.Versions)
+	}
+	c.must(second(c.stores[0].BringBack(c.ctx, ann, api.BringBackRequest{ID: found.Versions[0].ID, Into: "back"})))
+	c.must(c.reads("back", src))
 }
