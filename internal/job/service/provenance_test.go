@@ -2,11 +2,13 @@ package service
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -95,4 +97,13 @@ func TestARecordMakesItsResultAgain(t *testing.T) {
 	fold.Polyco, fold.Edges = polyco.String(), recipe.Wrap
 	c.run(api.JobRequest{Args: fold, Input: "raw", Into: "wrapped"}) // 64 copies of the polyco would not fit one commit
 	c.remake("wrapped.dm63")
+
+	many := recipe.Args{Op: recipe.Dedisperse, Output: signal.Filterbank}
+	for i := range recipe.MaxDMs {
+		many.DMs = append(many.DMs, float64(i)/16)
+	}
+	_, err := c.nodes[0].Submit(t.Context(), alice, api.JobRequest{Args: many, Input: "raw", Into: strings.Repeat("n", 150)})
+	if !errors.Is(err, errs.Invalid) || !strings.Contains(err.Error(), "DMs to a job") {
+		t.Errorf("a job whose names are too long for one commit: %v", err)
+	}
 }

@@ -82,9 +82,12 @@ func TestFilesThatAreLabelledLateAreCompared(t *testing.T) {
 	c.useLeaf(0)
 	c.ingest("x", src, api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired})
 	pieces := c.pieces("x")
+	c.disks[2] = segmenttest.NewDisk()
+	c.boot(1)
 	var unreadable atomic.Bool
 	unreadable.Store(true)
 	for _, held := range c.top("x").Copies {
+		c.stores[held.Node].Files.Local()[held.Segment].Owners() // waits for the index, which is made by opening files
 		c.disks[held.Segment].Intercept(func(op string) error {
 			if op == "open" && unreadable.Load() {
 				return syscall.EMFILE
@@ -92,8 +95,6 @@ func TestFilesThatAreLabelledLateAreCompared(t *testing.T) {
 			return nil
 		})
 	}
-	c.disks[2] = segmenttest.NewDisk()
-	c.boot(1)
 	c.run().eventually(func() error {
 		for node := range c.stores {
 			if e, _ := c.stores[0].Catalog.Get(c.ctx, fmt.Sprint(version.EpochKey, "/", node)); e.Rev == 0 {
