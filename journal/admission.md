@@ -1,5 +1,7 @@
 # Admission
 
+The rules described here were replaced by [deadlines](deadlines.md).
+
 **Problem.** Jobs differ 128-fold in size, 60 users share the cluster, and the admitting node can change at any time.
 Small jobs must not wait behind large ones, and large ones must not starve.
 

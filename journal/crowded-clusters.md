@@ -1,5 +1,7 @@
 # A stream of transposes on a full cluster
 
+The rules described here were replaced by [deadlines](deadlines.md).
+
 [scale](scale.md) left a stream of 2^28 transposes at 46, 26 and 13 to 23 jobs an hour a core on 16, 75 and 231 one-core machines.
 The target is 80% of the first. Every figure here is one run of 35 s with a user for each 8 nodes, and like runs differ by about 10%.
 

@@ -39,8 +39,9 @@ type admitter struct {
 // entry is an unfinished job.
 type entry struct {
 	*admit.Job
-	record *record   // nil from its offer until the catalog shows it
-	heard  time.Time // when it was last offered, started or reported on
+	record  *record // nil from its offer until the catalog shows it
+	offered time.Time
+	heard   time.Time // when it was last started or reported on
 	// leaves is open while the catalog shows it as queued.
 	leaves     chan struct{}
 	supervised bool
@@ -52,22 +53,37 @@ func (s *Service) admit(ctx context.Context, fence catalog.Cond) {
 	defer tasks.Wait()
 	defer cancel()
 	tasks.Go(func() { s.Picture.Gather(ctx, s.up) })
-	queue, err := s.Catalog.Follow(ctx, activePrefix)
-	for ; err != nil; queue, err = s.Catalog.Follow(ctx, activePrefix) {
-		if !sleep.For(ctx, retryPause) {
-			return
-		}
-	}
 	tasks.Go(func() { s.pruneHistory(ctx) })
 	a := &admitter{Service: s, fence: fence, nudged: make(chan struct{}, 1)}
 	a.mu.jobs = map[string]*entry{}
 	defer a.retire()
 	for ctx.Err() == nil {
-		changed := queue.Changed()
-		for _, r := range a.step(queue.Entries()) {
-			tasks.Go(func() { a.supervise(ctx, r) })
+		if a.follow(ctx, func(r record) { tasks.Go(func() { a.supervise(ctx, r) }) }) != nil {
+			sleep.For(ctx, retryPause)
 		}
-		s.admitter.Store(a)
+	}
+}
+
+// follow reads the unfinished jobs, and acts on their changes until an offered job is overdue
+// in the catalog. Either that job was never written, or the changes have stopped coming, as
+// they can for a minute from an overloaded member. Only reading them again tells which.
+func (a *admitter) follow(ctx context.Context, supervise func(record)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	read := time.Now()
+	queue, err := a.Catalog.Follow(ctx, activePrefix)
+	if err != nil {
+		return err
+	}
+	for ctx.Err() == nil {
+		changed := queue.Changed()
+		due, overdue := a.step(queue.Entries(), read)
+		for _, r := range due {
+			supervise(r)
+		}
+		if a.admitter.Store(a); overdue && time.Since(read) > promiseLasts {
+			break
+		}
 		select {
 		case <-a.nudged:
 		case <-changed:
@@ -75,6 +91,7 @@ func (s *Service) admit(ctx context.Context, fence catalog.Cond) {
 		case <-ctx.Done():
 		}
 	}
+	return nil
 }
 
 func (a *admitter) nudge() {
@@ -102,8 +119,9 @@ func (e *entry) wake() {
 }
 
 // step returns the jobs that need a supervisor: those to start now, and running ones that
-// were started on offer or by an earlier admitter.
-func (a *admitter) step(active []catalog.Entry) (due []record) {
+// were started on offer or by an earlier admitter. It also says whether any offered job is
+// overdue. read is when the entries were last known to be current.
+func (a *admitter) step(active []catalog.Entry, read time.Time) (due []record, overdue bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	listed, waiting := make(map[string]bool, len(active)), false
@@ -115,13 +133,14 @@ func (a *admitter) step(active []catalog.Entry) (due []record) {
 		}
 	}
 	for id, e := range a.mu.jobs {
-		switch silence := time.Since(e.heard); {
-		case !listed[id] && (e.record != nil || silence > promiseLasts):
+		overdue = overdue || e.record == nil && time.Since(e.offered) > promiseLasts
+		switch {
+		case !listed[id] && (e.record != nil || read.Sub(e.offered) > promiseLasts):
 			e.wake()
 			delete(a.mu.jobs, id)
 		case e.Grant == nil:
 			waiting = true
-		case silence > reportLasts:
+		case time.Since(e.heard) > reportLasts:
 			e.Work = nil
 		}
 	}
@@ -135,7 +154,7 @@ func (a *admitter) step(active []catalog.Entry) (due []record) {
 			e.supervised, due = true, append(due, r)
 		}
 	}
-	return due
+	return due, overdue
 }
 
 // enter takes in a record that is new or has changed.

@@ -98,7 +98,7 @@ func (s *Service) serveOffer(_ context.Context, o offer) (verdict, error) {
 	defer a.mu.Unlock()
 	e, known := a.mu.jobs[o.ID] // as it is if the offer came twice
 	if !known {
-		e = &entry{Job: o.demand(a.jobs()), heard: time.Now()}
+		e = &entry{Job: o.demand(a.jobs()), offered: time.Now()}
 	}
 	if o.Purpose == toReplan {
 		e.Tender = o.Tender

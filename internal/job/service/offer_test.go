@@ -38,3 +38,13 @@ func TestOfABurstOnlyTheJobsThatFitSkipTheQueue(t *testing.T) {
 		t.Errorf("%d jobs started at once, with room for one", running.Load())
 	}
 }
+
+func TestRoomIsNotKeptForAJobThatWasNeverWritten(t *testing.T) {
+	c := newCluster(t, 2, smallMemory) // one job takes it all
+	for c.nodes[0].admitter.Load() == nil && c.nodes[1].admitter.Load() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	_, err := c.nodes[0].draft(t.Context(), alice, c.request(), toQueue)
+	c.must(err)
+	c.verify(0, c.wait(0, c.submit(c.request()).ID))
+}

@@ -1,0 +1,83 @@
+# Deadlines, and one place that picks nodes
+
+**Problem.** With 60 users on 75 machines and the processors half idle, 0.2.0's p95 was 18.7 s for jobs that take a few seconds alone. A job that needs 2 s on all
+nodes got 4 nodes and took 42 s. One user's flood took the others' median from 12 s to 70. In one run, 46 jobs on a packed signal never moved it.
+Each job planned alone, from a picture that lacked the others' starts, and about 73 constants and nine adjustments to the price tried to make up for that.
+
+## The designs
+
+These figures are from a prototype simulator: p95 seconds on 75 two-core nodes, with half of the jobs in bursts of 16. Differences under 10% are noise.
+
+| Design | p95 | With hogs and kills | Beside a flood | Jobs an hour | Rate a core on 1,000 nodes |
+|---|---|---|---|---|---|
+| Each job plans alone | 5.5 | 6.4 | 15.3 | 8,710 | |
+| Fixed blocks of 15 nodes | 6.2 | 7.5 | 12.2 | 8,580 | 89% |
+| Central dispatch, task by task | 6.4 | 8.3 | 6.9 | 6,940 | 53% |
+| **Deadlines, nodes picked in one place** | 4.9 | 5.5 | 5.7 | 9,240 | 87% |
+| the same, but fair shares by user | 6.7 | 7.8 | 13.2 | 8,060 | |
+| least attained service | 6.7 | 8.1 | 97 | 8,160 | |
+| least remaining work | 4.7 | 5.9 | starves | 8,710 | |
+| links and disks unordered | 5.2 | 6.0 | 6.4 | 9,390 | |
+| growing onto idle nodes | 4.7 | 5.5 | 5.6 | 8,980 | |
+| random nodes | 4.6 | 5.7 | 8.7 | 8,490 | 54% |
+| always the quickest width | 4.2 | 5.1 | 5.1 | 9,220 | 46% |
+
+## Who computes what
+
+The prototype's admitter ran the whole cost model. The real one takes 40 to 90 ms at 1,000 nodes, and needs the input's manifest, so one node could not run it for 30 jobs a second.
+The submitting node therefore prices every plan for an idle cluster, and sends that list. A plan names no nodes, only how many holders of the input and how many others,
+which is all that its locality depends on. The admitter adds the queue and picks nodes in 0.9 ms, with 1,000 nodes and 100 jobs. The list stays in a queued job's record, so a new admitter needs nothing else.
+
+## Each part alone
+
+`BenchmarkTraffic` in `job/admit` runs the real planner and admitter on 75 fluid nodes. Its jobs are dearer than the prototype's, so compare rows only. Slowdown is the p95 of time over time alone.
+
+| Change | Slowdown, no bursts | Bursts of 16 | Beside a flood | Jobs an hour |
+|---|---|---|---|---|
+| **None** | 1.57 | 5.11 | 1.57 | 6,081 |
+| Deadlines ignore the user's other jobs | 1.52 | 4.86 | 63.5 | 6,063 |
+| Due after 2 lengths, not 8 | 1.72 | 7.37 | 2.32 | 6,088 |
+| after 32 | 1.57 | 5.11 | 1.57 | 6,072 |
+| Others' delay weighs 0, not 2 | 1.54 | 5.86 | 1.60 | 5,412 |
+| 1 | 1.54 | 5.21 | 1.60 | 6,039 |
+| 4 | 1.83 | 4.91 | 1.85 | 6,196 |
+| Start at 0.25 s of earlier work, not 1 s | 1.63 | 5.05 | 1.57 | 5,750 |
+| Start whenever memory allows | 1.57 | 4.93 | 2.71 | 6,078 |
+| Work summed over each node's scarcest resource | 1.63 | 5.65 | 1.60 | 5,163 |
+
+The last row was the first version. It counted a holder's link as if the whole node were busy, so narrow plans looked wasteful, and 128 nodes gave 65% of the rate of 16.
+
+## Rules that became prices
+
+- **Always relaying a spread transpose**, as the prototype did, took 1.04 s against 0.90 on 16 simulated nodes, and 1.39 against 0.84 with scattered mirrors. Both ways are now priced.
+- The rules for a transpose's widest width and for relays both stood for handshakes. A new connection now has a price, and a 2^26 transpose on 1,000 nodes takes 64, where it took 128 without.
+  That price, 1 MiB of handling, is the old rule's threshold, and has not been measured by itself.
+- **Replanning in mid-job** went, and four simulated cases with hogs that move after planning fell to between 1.2 and 1.8 times the best forced plan. The nodes were not the cause, but the list of
+  those that should get no second copies. The admitter now answers each report with that list, and the worst case is 1.16.
+
+## Links
+
+A later job's write stands aside only while four earlier ones are in hand, and for 30 ms at most. Strict order was not built: a write may be waiting for its receiver, and the link would then stand idle,
+and a starved read is taken for a slow node's. The gain from ordering links and disks is within the prototype's noise, and has not been measured on real ones.
+
+## Packed signals
+
+A signal that was placed by hand may not be moved by others' jobs, and packed ones nearly always were. Keeping rows where a job happened to fetch them would need a directory, and a narrow job would leave them packed again.
+So each batch has a home, by its place in the signal, and reads go through that node's cache. The holders send each batch once, however many jobs and twins ask at once.
+
+Twenty jobs in turn by four users, of 2^26 samples, on 12 nodes in namespaces with 400 Mbit/s links. The machine was heavily shared, and each figure is one run.
+
+| Signal | Before | After |
+|---|---|---|
+| even | 30.4 s | 33.1 s |
+| packed on two nodes | 56.6 s | 28.4 s |
+
+## One machine
+
+On the same 12 nodes, `bench mixed` at 0.8 jobs a second gave a p95 of 2.7 s against 4.1 before, and a median of 1.0 s in both. A job of 2^16 on four idle nodes had medians of 40, 50 and 33 ms, against 40, 51 and 47.
+
+With bursts of jobs and ingests, both builds held some jobs for 60 to 100 s, and then ran them all at one moment. Those were the jobs that wait for the admitter to see their records, so its watch of the catalog had probably stalled.
+It now reads the queue again when an offered job is overdue there. The cause has not been confirmed, nor the cure measured.
+
+Planning 16 and 64 DMs of 4,096 channels takes 0.11 and 0.47 s for voltages, and 0.5 and 2.7 s for profiles, nearly all in building programs.
+Profiles of one channel are still worse than linear: 0.06 and 0.7 s.
