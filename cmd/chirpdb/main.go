@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	_ "github.com/kestrel-ridge/chirpdb/internal/base/headroom"
 )
 
 var root = &cobra.Command{

@@ -47,7 +47,8 @@ func (j *job) bestCut(memory int64) (*cut, error) {
 		if j.Length <= maxWhole && j.recorded == 1 && fft.Smooth(j.Length) {
 			try(cut{job: j, grouping: groups}, false)
 		}
-		for step := int64(minStep); step <= maxStep; step *= 2 {
+		// A short job's search would take longer than its transforms, and no cut of three stages can win.
+		for step := int64(minStep); step <= maxStep && quickest > 3*(stageSeconds+taskSeconds); step *= 2 {
 			c := cut{job: j, grouping: groups, step: step}
 			overlap := c.overlap(bank.Ringing)
 			// A block that is mostly overlap is wasted, and one that has very little only leaves the cache.
