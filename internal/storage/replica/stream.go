@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"runtime"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
@@ -27,7 +26,7 @@ type Writer struct {
 }
 
 // StreamPiece is WritePiece for size bytes of rows that are made a little at a time.
-// They are summed, written and sent while they are still in cache.
+// They are summed while they are in cache, and written and sent while the rest are made.
 func (s *Store) StreamPiece(ctx context.Context, owner string, box signal.Box, size int64, hints Hints) (*Writer, error) {
 	if err := checkRows(box, size); err != nil {
 		return nil, err
@@ -49,7 +48,6 @@ func (w *Writer) Next(n int) ([]byte, error) {
 	}
 	if w.given-w.filled >= leastStep {
 		w.pass()
-		runtime.Gosched() // so that the copies take the bytes on this core, in whose cache they are
 	}
 	select {
 	case <-w.done:
