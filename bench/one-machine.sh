@@ -4,7 +4,7 @@
 #   make build
 #   bench/one-machine.sh CASE...
 #
-# A CASE is peer, auto, subbands, transpose, channels or dms; or hog, which puts two of
+# A CASE is peer, auto, subbands, transpose, prime, channels or dms; or hog, which puts two of
 # the cores at triple load for the cases after it. LOG2 (28), SWEEPS ("20 25 27"),
 # REPEATS (3), UNDER (/dev/shm) and CHIRPDB (bin/chirpdb) may be set.
 #
@@ -28,7 +28,8 @@ for case; do
 	peer) on16 "$(dirname "$0")/fftwmpi/run.sh" "$log2" "$repeats" "$under" ;;
 	auto) voltages ;;
 	subbands | transpose) voltages --method "$case" ;;
-	channels) for n in 6 12; do bench --log2 $((log2 - n - 1)) --nchan $((1 << n)) --npol 2 --reference channel; done ;;
+	prime) voltages --samples "$(seq $((1 << log2)) -1 $(((1 << log2) - 999)) | factor | awk 'NF == 2 { print $2; exit }')" ;;
+	channels) for n in 6 12; do bench --log2 $((log2 - n - 1)) --nchan $((1 << n)) --npol 2 --sweep 25; done ;;
 	dms) for n in 1 8; do bench --log2 "$log2" --output filterbank --channels 1024 --average 64 --dms $n; done ;;
 	hog)
 		taskset -c 0,1 "$chirpdb" hog --cpu 4 --for 1h >/dev/null &

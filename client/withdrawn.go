@@ -24,8 +24,10 @@ import (
 const (
 	// relearnAfter is how long a client relies on what it has learnt.
 	relearnAfter = time.Minute
-	// firstAsked nodes are asked at once, and one more for each that fails or disagrees, up to mostAsked.
-	firstAsked, mostAsked = 3, 8
+	// Two nodes are asked at once, and one more for each that fails or disagrees and
+	// after each askAnother, up to mostAsked. Every one costs a handshake.
+	mostAsked  = 8
+	askAnother = 50 * time.Millisecond
 	// secondOpinion is how long the others have once one node has answered.
 	secondOpinion = 2 * time.Second
 )
@@ -109,14 +111,24 @@ func (p *vettedPeers) poll(ctx context.Context, nodes []int) (all rpc.Withdrawn,
 	answers, asked := make(chan answer, len(nodes)), 0
 	var lists []rpc.Withdrawn
 	reached := false
-	for heard := range nodes {
-		for ; asked < min(heard+firstAsked, len(nodes)); asked++ {
+	late := time.NewTicker(askAnother)
+	defer late.Stop()
+	for heard, extra := 0, 0; heard < len(nodes); {
+		// One more answer may agree with a list in hand. Without one it takes two.
+		for ; asked < min(heard+extra+2-min(1, len(lists)), len(nodes)); asked++ {
 			go func(node int) {
 				list, err := p.ask(ctx, node)
 				answers <- answer{list, err}
 			}(nodes[asked])
 		}
-		a := <-answers
+		var a answer
+		select {
+		case a = <-answers:
+			heard++
+		case <-late.C:
+			extra++
+			continue
+		}
 		if errors.Is(a.err, rpc.ErrUnreachable) {
 			err = a.err
 			continue
