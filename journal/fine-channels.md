@@ -45,7 +45,7 @@ The price of windows is memory, since a block must hold the ringing of every cha
 
 That refused, on small nodes, jobs that release 0.2.0 ran. So as a last resort (`Shape.Frugal`), tasks divide an input channel's fine channels among them.
 Each repeats the split and keeps only its own series, and nothing is read ahead for it. The planner asks for this only when half of a node's budget
-is too little, so other plans are as they were. Its time was not measured. Planned memory for 65,536 channels of two 8-bit polarisations, in MiB:
+is too little, so other plans are as they were. It is slow: on three nodes with 300 MB each, on a busy machine, 2^18 samples took 20 s and 1 GiB of the wire, since each task reads the wrapped signal lap after lap. Planned memory for 65,536 channels of two 8-bit polarisations, in MiB:
 
 | | Sub-bands, 2^18 samples | 2^30 | After the transposes, 2^18 | 2^30 |
 |---|---|---|---|---|

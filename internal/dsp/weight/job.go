@@ -22,7 +22,10 @@ func origins(r *recipe.Recipe, box signal.Box) iter.Seq[int64] {
 			yield(0)
 			return
 		}
-		for origin := box.From - (box.From%r.Length+r.Length)%r.Length; origin < box.To && yield(origin); origin += r.Length {
+		for origin := box.From - (box.From%r.Length+r.Length)%r.Length; origin < box.To; origin += r.Length {
+			if !yield(origin) {
+				return
+			}
 		}
 	}
 }
