@@ -104,6 +104,12 @@ func (c *checker) begun() map[client.Ref]Op {
 	for _, op := range c.good(Begin) {
 		begun[op.Ref] = op
 	}
+	for _, op := range c.good(Close) {
+		if begin, ok := begun[op.Ref]; ok && op.To > 0 {
+			begin.To = min(begin.To, op.To)
+			begun[op.Ref] = begin
+		}
+	}
 	return begun
 }
 

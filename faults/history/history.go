@@ -24,11 +24,13 @@ type Kind string
 const (
 	Begin  Kind = "begin"  // an ingest opened Ref, to hold Noise up to sample To
 	Batch  Kind = "batch"  // samples [From, To) of Ref were acknowledged, or were Earlier
-	Close  Kind = "close"  // the ingest of Ref ended
+	Close  Kind = "close"  // the ingest of Ref ended, and was cut short at To if that is set
 	Submit Kind = "submit" // Key was accepted as Job, on the input Ref
 	Job    Kind = "job"    // the job of Key ended in State, having made Results
 	Cancel Kind = "cancel" // cancelling the job of Key left it in State
 	Drop   Kind = "drop"   // Ref went, or every version if it has no number
+	Undrop Kind = "undrop" // Ref came back from the trash
+	Purge  Kind = "purge"  // Ref went from the trash
 	Move   Kind = "move"   // Ref was redistributed
 
 	Info  Kind = "info"  // Ref, or the latest version if it has no number, was described

@@ -14,6 +14,22 @@ type Noise struct {
 	Seed  uint64 `json:"seed"`
 	NChan int    `json:"nchan"`
 	NPol  int    `json:"npol"`
+	// GapEvery is how many samples apart the gaps in its first stream start, or 0 if it has none.
+	GapEvery int64 `json:"gap_every,omitempty"`
+}
+
+// gapLength is how many samples each gap has.
+const gapLength = 777
+
+// Gaps returns the gaps within a box. It never fails.
+func (n Noise) Gaps(_ context.Context, box client.Box) (gaps []client.Gap, _ error) {
+	if n.GapEvery == 0 || box.Stream > 0 {
+		return nil, nil
+	}
+	for end := (box.From/n.GapEvery + 1) * n.GapEvery; end-gapLength < box.To; end += n.GapEvery {
+		gaps = append(gaps, client.Gap{Streams: 1, From: max(end-gapLength, box.From), To: min(end, box.To)})
+	}
+	return gaps, nil
 }
 
 // Meta describes so many samples of it.
@@ -32,6 +48,9 @@ func (n Noise) Read(_ context.Context, box client.Box, dst []byte) error {
 		for from, to := range box.Runs() {
 			for i := from; i < to; i++ {
 				bits := mix(origin + uint64(i))
+				if n.GapEvery > 0 && box.Stream+stream == 0 && i%n.GapEvery >= n.GapEvery-gapLength {
+					bits = 0
+				}
 				dst[0], dst[1], dst = byte(bits), byte(bits>>8), dst[2:]
 			}
 		}

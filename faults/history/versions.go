@@ -72,6 +72,10 @@ func (s shelf) step(op Op) (bool, shelf) {
 		next := shelf{maps.Clone(s.open), s.last}
 		maps.DeleteFunc(next.open, func(ref client.Ref, _ bool) bool { return matches(op.Ref, ref) })
 		return found.Version != 0, next
+	case op.Kind == Undrop:
+		next := shelf{maps.Clone(s.open), s.last}
+		next.open[op.Ref] = false
+		return found.Version == 0, next
 	case op.Kind == List:
 		return len(op.Seen) == len(s.open) && !slices.ContainsFunc(op.Seen, func(seen Seen) bool { return !s.shows(seen) }), s
 	case op.Kind == Read:
@@ -106,7 +110,7 @@ func (c *checker) versions() {
 		case op.Error != nil:
 		case op.Kind == Job && len(op.Results) > 0:
 			add(op.Results[0].Name, op)
-		case slices.Contains([]Kind{Begin, Close, Drop, Move, Info, List, Check, Read}, op.Kind):
+		case slices.Contains([]Kind{Begin, Close, Drop, Undrop, Move, Info, List, Check, Read}, op.Kind):
 			add(op.Ref.Name, op)
 		}
 	}
@@ -143,7 +147,7 @@ func firstUnexplained(ops []porcupine.Operation) []Op {
 	const context = 5
 	for _, each := range slices.Backward(ops) {
 		op := each.Input.(*Op)
-		if len(evidence) > 0 && len(evidence) <= context && op.Call < evidence[0].Return && slices.Contains([]Kind{Begin, Close, Job, Drop}, op.Kind) {
+		if len(evidence) > 0 && len(evidence) <= context && op.Call < evidence[0].Return && slices.Contains([]Kind{Begin, Close, Job, Drop, Undrop}, op.Kind) {
 			evidence = append(evidence, *op)
 		}
 	}

@@ -41,15 +41,19 @@ func (r *recorder) step(a *actor) {
 	case it.open != nil && a.oneIn(4):
 		a.drop(it.open.ref)
 		it.open = nil
+	case it.open != nil && a.oneIn(3):
+		it.cutShort(a)
 	case it.open != nil:
 		it.finish(a)
 	case n == 0 || n < maxVersions && a.oneIn(2):
 		it.start(a, name)
 	case a.oneIn(2):
 		a.move(pick(a, it.versions...).Ref)
+	case a.oneIn(3):
+		a.dropAndUndrop(pick(a, it.versions...).Ref)
 	case a.oneIn(2):
 		i := a.IntN(n)
-		a.drop(it.versions[i].Ref)
+		pick(a, a.drop, a.dropThroughTrash)(it.versions[i].Ref)
 		it.versions = slices.Delete(it.versions, i, i+1)
 	default:
 		a.drop(client.Ref{Name: name})
@@ -64,7 +68,7 @@ func (it *recording) start(a *actor, name string) {
 	if n := len(it.versions); n > 0 {
 		s.noise, s.from, s.options.Append = it.versions[n-1].noise, it.versions[n-1].samples, true
 	} else {
-		s.noise = history.Noise{Seed: a.Uint64(), NChan: pick(a, 1, 1, 4), NPol: pick(a, 1, 2)}
+		s.noise = history.Noise{Seed: a.Uint64(), NChan: pick(a, 1, 1, 4), NPol: pick(a, 1, 2), GapEvery: pick[int64](a, 0, 0, 20011)}
 	}
 	s.to = s.from + (a.Samples/4+a.Int64N(a.Samples*3/4))/int64(s.noise.NChan*s.noise.NPol)
 	it.open = s
@@ -97,10 +101,31 @@ func (it *recording) finish(a *actor) {
 	}
 	senders.Wait()
 	if it.open = nil; s.closed {
-		made := item{s.ref, s.noise, s.to}
-		it.versions = append(it.versions, made)
-		a.stock.add(made)
+		it.keep(a, s, s.to)
 	}
+}
+
+// cutShort closes an ingest that was broken off, if it has added to the unbroken prefix.
+func (it *recording) cutShort(a *actor) {
+	s := it.open
+	if info, err := a.info(s.ref, a.once); err != nil || info.Samples == s.from {
+		return
+	}
+	_ = a.settle(history.Op{Kind: history.Close, Ref: s.ref}, func(op *history.Op) error { // the record has the error
+		closed, err := a.c.CloseIngest(a.life, s.ref.Name)
+		if err == nil {
+			op.To, op.Seen = closed.Samples, []history.Seen{history.SeenOf(closed.Signal)}
+			it.keep(a, s, closed.Samples)
+		}
+		return err
+	})
+	it.open = nil
+}
+
+func (it *recording) keep(a *actor, s *scan, samples int64) {
+	made := item{s.ref, s.noise, samples}
+	it.versions = append(it.versions, made)
+	a.stock.add(made)
 }
 
 // scan is one ingest, of samples [from, to) of some noise, over all its attempts.
@@ -135,7 +160,12 @@ func (s *scan) send(a *actor, limit int64, delay time.Duration) error {
 			return 0, nil, errBrokenOff
 		}
 		sleep.For(a.life, delay*time.Duration((uint64(from)+s.noise.Seed)%7)/6)
-		return to - from, nil, s.noise.Read(a.life, source.Meta.Range(s.from+from, s.from+to), dst)
+		box := source.Meta.Range(s.from+from, s.from+to)
+		gaps, _ := s.noise.Gaps(a.life, box)
+		for i := range gaps {
+			gaps[i].From, gaps[i].To = gaps[i].From-s.from, gaps[i].To-s.from
+		}
+		return to - from, gaps, s.noise.Read(a.life, box, dst)
 	}
 	options := s.options
 	options.Saved = func(b client.Batch) {

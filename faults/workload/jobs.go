@@ -47,13 +47,13 @@ func (s *submitter) step(a *actor) {
 	}
 	for len(s.kept) > keptResults {
 		i := 1 + a.IntN(len(s.kept)-1)
-		a.drop(s.kept[i])
+		a.dropResult(s.kept[i])
 		s.kept = slices.Delete(s.kept, i, i+1)
 	}
 }
 
 func (a *actor) request(input item) client.JobRequest {
-	r := client.JobRequest{Input: input.String(), Placement: pick(a, "auto", "stay", "spread", "spread", history.Rebalance)}
+	r := client.JobRequest{Input: input.String(), Placement: pick(a, "auto", "stay", "spread", "spread", "cache", history.Rebalance)}
 	if a.oneIn(6) {
 		r.Op = pick(a, client.FFT, client.IFFT)
 		return r
@@ -63,6 +63,9 @@ func (a *actor) request(input item) client.JobRequest {
 	if r.Edges == "wrap" {
 		r.Method = "auto" // blocks are refused for most lengths
 	}
+	if a.oneIn(4) {
+		r.From, r.Band = pick(a, "", "0.0003"), pick(a, "", "1396:1404")
+	}
 	switch r.Output = pick(a, client.Voltage, client.Voltage, client.Filterbank, client.Profile); r.Output {
 	case client.Voltage:
 		if r.Placement == "spread" {
@@ -71,7 +74,7 @@ func (a *actor) request(input item) client.JobRequest {
 	case client.Filterbank:
 		r.Channels, r.Average = 16, 8
 	case client.Profile:
-		r.Period, r.Bins = 0.00157, 32
+		r.Period, r.Bins, r.Channels = 0.00157, 32, pick(a, 0, 16)
 	}
 	return r
 }

@@ -141,6 +141,11 @@ func (w *Workload) compare(s client.Signal, data []byte, digest uint64) (*client
 	if err != nil {
 		return nil, err
 	}
+	if o.input.noise.GapEvery > 0 {
+		if err := recipe.SetGaps(o.input.noise.Gaps); err != nil {
+			return nil, err
+		}
+	}
 	result := 0
 	if dms := s.Made.Request.DMs; len(dms) > 0 {
 		if result = slices.Index(o.args.DMs, dms[s.Made.Result]); result < 0 {

@@ -211,20 +211,6 @@ func (a *actor) settle(op history.Op, call func(*history.Op) error) error {
 
 const retryAfter = 200 * time.Millisecond
 
-// drop removes something that exists, and that nobody else would remove. It passes over the trash, so the files must go.
-func (a *actor) drop(ref client.Ref) {
-	a.stock.remove(ref)
-	unsure := false
-	_ = a.settle(history.Op{Kind: history.Drop, Ref: ref}, func(*history.Op) error { // the record has the error
-		_, err := a.c.Purge(a.life, ref.String())
-		if unsure && errors.Is(err, errs.NotFound) {
-			return nil
-		}
-		unsure = true
-		return err
-	})
-}
-
 // distribution draws a placement, often a packed one.
 func (a *actor) distribution() client.Distribution {
 	d := client.Distribution{Key: pick(a, api.ByBlock, api.ByBlock, api.ByStream, api.ByScan), Mirrors: pick(a, api.Scattered, api.Paired)}
