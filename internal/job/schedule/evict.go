@@ -10,6 +10,9 @@ import (
 // at a busy holder explains.
 const stallFactor = 4
 
+// standOut times the others' mean number of complaints singles a holder out.
+const standOut = 4
+
 // complaint says since when an attempt has waited for one holder, having heard from the rest.
 type complaint struct {
 	holder int
@@ -29,21 +32,24 @@ func (s *Schedule) Complain(t flow.Task, node, holder int, now time.Duration) {
 // Complaints alone show only which holder is the bottleneck, and on busy links one always
 // is. But then attempts keep ending, and none waits for much longer than the rest took. So
 // the evidence is the wait of single attempts, on two nodes, since one's own link may be at
-// fault. On a stalled network all are accused alike, so a fifth of the nodes at most go this way.
+// fault. On a congested network all are accused alike, so the holder must stand out from
+// the rest. A fifth of the nodes at most go this way.
 func (s *Schedule) Laggard(now time.Duration) int {
 	if s.graph.Deal || 5*s.evicted >= len(s.order) {
 		return Nobody
 	}
 	accusers := map[int]int{} // the first of each holder
+	against, all := s.complaints()
 	for _, w := range s.order {
 		for _, a := range w.running {
 			st := &s.stages[a.Stage]
 			for _, c := range a.complaints {
 				expected := max((c.at - a.Start).Seconds(), float64(w.Slots)*max(st.usual, st.advice.Work.Seconds()))
+				standsOut := against[c.holder]*(len(s.order)-1) >= standOut*(all-against[c.holder])
 				if (now-a.Start).Seconds() < stallFactor*expected || !s.Has(c.holder) {
 					continue
 				}
-				if first, accused := accusers[c.holder]; accused && first != w.Node {
+				if first, accused := accusers[c.holder]; accused && first != w.Node && standsOut {
 					s.evicted++
 					return c.holder
 				}
@@ -52,4 +58,18 @@ func (s *Schedule) Laggard(now time.Duration) int {
 		}
 	}
 	return Nobody
+}
+
+// complaints counts those of running attempts, against each holder and in all.
+func (s *Schedule) complaints() (against map[int]int, all int) {
+	against = map[int]int{}
+	for _, w := range s.order {
+		for _, a := range w.running {
+			for _, c := range a.complaints {
+				against[c.holder]++
+				all++
+			}
+		}
+	}
+	return against, all
 }

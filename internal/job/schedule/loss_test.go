@@ -16,6 +16,7 @@ func TestOnlyAHolderThatIdlesTheRestIsEvicted(t *testing.T) {
 		"two slow holders":          {func(_ *Attempt, holder int) bool { return holder == 3 || holder == 9 }, 4 * time.Second, []int{3}},
 		"the last to answer":        {func(_ *Attempt, holder int) bool { return holder == 3 }, time.Second / 2, nil},
 		"the bottleneck, by little": {func(_ *Attempt, holder int) bool { return holder == 3 }, 2 * time.Second, nil},
+		"a congested network":       {func(a *Attempt, holder int) bool { return (a.Index+holder)%4 > 0 }, time.Minute, nil},
 		"one slow reader":           {func(a *Attempt, _ int) bool { return a.Node == 3 }, time.Minute, nil},
 	} {
 		s := simulate(t, transposes(nodes, 16), nodes)
