@@ -132,7 +132,7 @@ func (s *Service) driverFor(r *record) *driver {
 		submitted: s.Clock.Local(r.Submitted), cancel: cancel, done: make(chan struct{}), calls: make(chan func(*run), 1024),
 	}
 	switch {
-	case r.Run == 0:
+	case r.needsPlan():
 		d.enter(unplanned)
 	case r.Epoch == 1 && s.Clock.Since(r.Started) <= fenceEvery: // or else this node may have restarted
 		d.enter(planned)

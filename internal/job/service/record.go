@@ -114,6 +114,10 @@ func (r *record) args() recipe.Args {
 	return args
 }
 
+// needsPlan reports whether the job has no run that this release can carry on. Release
+// 0.2.0, which recorded no definition, cut jobs into other stages and tasks.
+func (r *record) needsPlan() bool { return r.Run == 0 || r.Definition == 0 }
+
 func (r *record) run() worker.Run { return worker.Run{Job: r.ID, Number: r.Run} }
 
 // save writes the record if nobody else has.
@@ -127,7 +131,7 @@ func (s *Service) save(ctx context.Context, r *record, conds ...catalog.Cond) er
 
 // setPlan adopts a plan.
 func (r *record) setPlan(c plan.Choice, problem *worker.Problem) {
-	c.Shape.Layout = problem.Layout
+	c.Shape.Layout, r.Definition = problem.Layout, problem.Recipe.Args.Definition
 	r.Plan, r.Method, r.Placement, r.Nodes, r.PredictedSeconds = c, c.Method, c.Placement, len(c.Nodes), c.Seconds
 	r.SecondCopy, r.Tasks, r.Stages = plan.SecondCopy(c.Shape), 0, nil
 	for _, stage := range c.Stages {
