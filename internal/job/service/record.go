@@ -131,7 +131,7 @@ func (s *Service) save(ctx context.Context, r *record, conds ...catalog.Cond) er
 
 // setPlan adopts a plan.
 func (r *record) setPlan(c plan.Choice, problem *worker.Problem) {
-	c.Shape.Layout, r.Definition = problem.Layout, problem.Recipe.Args.Definition
+	c.Shape.Layout, r.Definition = problem.Layout, r.args().Definition
 	r.Plan, r.Method, r.Placement, r.Nodes, r.PredictedSeconds = c, c.Method, c.Placement, len(c.Nodes), c.Seconds
 	r.SecondCopy, r.Tasks, r.Stages = plan.SecondCopy(c.Shape), 0, nil
 	for _, stage := range c.Stages {

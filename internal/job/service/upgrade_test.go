@@ -14,7 +14,7 @@ func TestAJobThatRanUnderTheLastReleaseIsPlannedAgainOnce(t *testing.T) {
 	if err != nil || !r.needsPlan() {
 		t.Fatalf("the old plan would be run: %+v, %v", r, err)
 	}
-	r.setPlan(plan.Choice{}, &worker.Problem{Recipe: &recipe.Recipe{Args: r.args()}})
+	r.setPlan(plan.Choice{}, &worker.Problem{})
 	if r.needsPlan() || r.args().Definition != recipe.FirstDefinition {
 		t.Errorf("once planned, the record is %+v", r)
 	}
