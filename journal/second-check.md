@@ -1,0 +1,37 @@
+# Checking the promises after the redesign
+
+The catalog, storage, scheduler, admission and methods had all been replaced, and several fault tests with them. This check was made
+without having written any of that. It compared each changed test with that of 0.2.0, reran the scripts that had shown 0.2.0's faults, and upgraded a cluster.
+
+## Found and mended
+
+- **Congestion evicted healthy holders again.** The new eviction rule had dropped the test's congested case. Put back, it failed: a node was evicted though
+  all were accused alike. A holder must again have four times the others' mean of complaints.
+- **A job that was running at an upgrade kept 0.2.0's plan.** Four of them ended as done at 97 of 157 tasks, since the record's stages were not
+  the program's. Such a job is now planned again, once.
+
+## Tests that had changed
+
+| Test | Verdict |
+|---|---|
+| The workload's drops | Weaker: plain `drop` was never called. Results are now dropped plainly, and recordings purged, trashed or undropped. |
+| `rot` | As strict: a file must be as it was, byte for byte, or gone. |
+| `amnesia`, `no-majority` | As strict, for rosters of any size. `no-majority` stops the fewest members that break a majority. |
+| `both-copies` | As strict from five nodes, which it needed before too. |
+| The witnesses' three counterexamples | Now in `internal/cluster/host/old_disks_test.go`, on real members. All passed at once. |
+| The slow node | The old test passes unchanged, and is back. |
+| Eviction | A slow holder goes after 4 s where it went after 2. That is the new rule's price. |
+| The packed signal | **Weaker, and left so.** In simulation 0.2.0 took 4.13 s at 25 MB/s and 2.69 s at 200 MB/s. [Stretches](stretches.md) take 27.9 and 3.75 s, and the test's bound moved with them. |
+
+## By script
+
+- Five nodes of 0.2.0 with 1.1 GB on disk, an open ingest, and queued and running jobs were upgraded. All eight versions that were compared kept their
+  checksums, five were exported and kept every byte, and old keys returned their jobs.
+- With every log and one node's disk gone, `--accept-loss --without` restored the backup and deleted no file. Both later versions came back from lost and found with their checksums.
+- A piece deleted in both copies was healed by ingesting the original. `accept-loss` made another a gap, over which fine channels matched the reference.
+
+## A wrong guess
+
+Two runs of the harness shared 32 cores with over 300 runnable processes. One missed two limits of 90 s, and logged copies as "lost or damaged".
+That looked like loss, but the files that were looked for were all on both disks, and nodes had failed to answer even their own calls.
+Such a run shows nothing about time limits.
