@@ -32,6 +32,28 @@ func sumRuns4(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from i
 	}
 }
 
+func countStates(counts, values unsafe.Pointer, n int, between uint32) {
+	switch fft.Width() {
+	case 16:
+		countStatesx16(counts, values, n, between)
+	case 8:
+		countStatesx8(counts, values, n, between)
+	default:
+		countStatesx1(counts, values, n, between)
+	}
+}
+
+func scaleStates(scales, values unsafe.Pointer, n int, between uint32) {
+	switch fft.Width() {
+	case 16:
+		scaleStatesx16(scales, values, n, between)
+	case 8:
+		scaleStatesx8(scales, values, n, between)
+	default:
+		scaleStatesx1(scales, values, n, between)
+	}
+}
+
 type vu16 = archsimd.Uint32x16
 
 type vf16 = archsimd.Float32x16
@@ -116,6 +138,57 @@ func sumRuns4x16(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, fro
 	archsimd.ClearAVXUpperBits()
 }
 
+//go:norace
+//go:nocheckptr
+func countStatesx16(counts, values unsafe.Pointer, n int, between uint32) {
+	constants := constantsx16
+	v1 := archsimd.BroadcastUint32x16(between)
+	var count0 vu16
+	for ; n > 0; n-- {
+		v2 := *(*vu16)(unsafe.Add(constants, 0))
+		v3 := v2.And((*(*vu16)(values)))
+		v4 := v1.Sub(v3)
+		v5 := v4.ShiftAllRight(31)
+		v6, v7 := v5.ShiftAllLeft(16), *(*vu16)(unsafe.Add(constants, 64))
+		v8 := v7.Sub(v3)
+		v9 := v8.ShiftAllRight(31)
+		v10 := v6.Or(v9)
+		v11 := count0.Add(v10)
+		count0 = v11
+		values = unsafe.Add(values, 64)
+	}
+	(*(*vu16)(counts)) = count0
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func scaleStatesx16(scales, values unsafe.Pointer, n int, between uint32) {
+	constants := constantsx16
+	v1 := archsimd.BroadcastUint32x16(between)
+	for ; n > 0; n-- {
+		v2 := *(*vu16)(unsafe.Add(constants, 0))
+		v3 := v2.And((*(*vu16)(values)))
+		v4 := v1.Sub(v3)
+		v5 := v4.BitsToInt32()
+		v6 := v5.ShiftAllRight(31)
+		v7, v8 := v6.ToBits(), (*(*vu16)(scales))
+		v9 := v8.Xor((*(*vu16)(unsafe.Add(scales, 64))))
+		v10 := v7.And(v9)
+		v11 := v8.Xor(v10)
+		v12 := v11.BitsToFloat32()
+		v13 := v12.Mul((*(*vf16)(values)))
+		(*(*vf16)(values)) = v13
+		values = unsafe.Add(values, 64)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+var constantsx16 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
+	0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff,
+	0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0,
+})[0])
+
 type vu8 = archsimd.Uint32x8
 
 type vf8 = archsimd.Float32x8
@@ -195,3 +268,74 @@ func sumRuns4x8(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from
 	}
 	archsimd.ClearAVXUpperBits()
 }
+
+//go:norace
+//go:nocheckptr
+func countStatesx8(counts, values unsafe.Pointer, n int, between uint32) {
+	constants := constantsx8
+	v1 := archsimd.BroadcastUint32x8(between)
+	var count0 vu8
+	var count1 vu8
+	for ; n > 0; n-- {
+		v2 := *(*vu8)(unsafe.Add(constants, 0))
+		v3 := v2.And((*(*vu8)(values)))
+		v4 := v1.Sub(v3)
+		v5 := v4.ShiftAllRight(31)
+		v6, v7 := v5.ShiftAllLeft(16), *(*vu8)(unsafe.Add(constants, 32))
+		v8 := v7.Sub(v3)
+		v9 := v8.ShiftAllRight(31)
+		v10 := v6.Or(v9)
+		v11 := count0.Add(v10)
+		count0 = v11
+		v12 := v2.And((*(*vu8)(unsafe.Add(values, 32))))
+		v13 := v1.Sub(v12)
+		v14 := v13.ShiftAllRight(31)
+		v15, v16 := v14.ShiftAllLeft(16), v7.Sub(v12)
+		v17 := v16.ShiftAllRight(31)
+		v18 := v15.Or(v17)
+		v19 := count1.Add(v18)
+		count1 = v19
+		values = unsafe.Add(values, 64)
+	}
+	(*(*vu8)(counts)) = count0
+	(*(*vu8)(unsafe.Add(counts, 32))) = count1
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func scaleStatesx8(scales, values unsafe.Pointer, n int, between uint32) {
+	constants := constantsx8
+	v1 := archsimd.BroadcastUint32x8(between)
+	for ; n > 0; n-- {
+		v2 := *(*vu8)(unsafe.Add(constants, 0))
+		v3 := v2.And((*(*vu8)(values)))
+		v4 := v1.Sub(v3)
+		v5 := v4.BitsToInt32()
+		v6 := v5.ShiftAllRight(31)
+		v7, v8 := v6.ToBits(), (*(*vu8)(scales))
+		v9 := v8.Xor((*(*vu8)(unsafe.Add(scales, 64))))
+		v10 := v7.And(v9)
+		v11 := v8.Xor(v10)
+		v12 := v11.BitsToFloat32()
+		v13 := v12.Mul((*(*vf8)(values)))
+		(*(*vf8)(values)) = v13
+		v14 := v2.And((*(*vu8)(unsafe.Add(values, 32))))
+		v15 := v1.Sub(v14)
+		v16 := v15.BitsToInt32()
+		v17 := v16.ShiftAllRight(31)
+		v18, v19 := v17.ToBits(), (*(*vu8)(unsafe.Add(scales, 32)))
+		v20 := v19.Xor((*(*vu8)(unsafe.Add(scales, 96))))
+		v21 := v18.And(v20)
+		v22 := v19.Xor(v21)
+		v23 := v22.BitsToFloat32()
+		v24 := v23.Mul((*(*vf8)(unsafe.Add(values, 32))))
+		(*(*vf8)(unsafe.Add(values, 32))) = v24
+		values = unsafe.Add(values, 64)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+var constantsx8 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
+	0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0,
+})[0])

@@ -5,6 +5,7 @@
 package detect
 
 import (
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"simd/archsimd"
 	"unsafe"
 )
@@ -15,6 +16,14 @@ func sumRuns1(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from i
 
 func sumRuns4(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from int, ends []int32) {
 	sumRuns4x4(dst, values, back, masks, from, ends)
+}
+
+func countStates(counts, values unsafe.Pointer, n int, between uint32) {
+	countStatesx4(counts, values, n, between)
+}
+
+func scaleStates(scales, values unsafe.Pointer, n int, between uint32) {
+	scaleStatesx4(scales, values, n, between)
 }
 
 type vu4 = archsimd.Uint32x4
@@ -89,3 +98,114 @@ func sumRuns4x4(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from
 		dst, from = unsafe.Add(dst, 16), int(to)
 	}
 }
+
+//go:norace
+//go:nocheckptr
+func countStatesx4(counts, values unsafe.Pointer, n int, between uint32) {
+	constants := constantsx4
+	v1 := archsimd.BroadcastUint32x4(between)
+	var count0 vu4
+	var count1 vu4
+	var count2 vu4
+	var count3 vu4
+	for ; n > 0; n-- {
+		v2 := *(*vu4)(unsafe.Add(constants, 0))
+		v3 := v2.And((*(*vu4)(values)))
+		v4 := v1.Sub(v3)
+		v5 := v4.ShiftAllRight(31)
+		v6, v7 := v5.ShiftAllLeft(16), *(*vu4)(unsafe.Add(constants, 16))
+		v8 := v7.Sub(v3)
+		v9 := v8.ShiftAllRight(31)
+		v10 := v6.Or(v9)
+		v11 := count0.Add(v10)
+		count0 = v11
+		v12 := v2.And((*(*vu4)(unsafe.Add(values, 16))))
+		v13 := v1.Sub(v12)
+		v14 := v13.ShiftAllRight(31)
+		v15, v16 := v14.ShiftAllLeft(16), v7.Sub(v12)
+		v17 := v16.ShiftAllRight(31)
+		v18 := v15.Or(v17)
+		v19 := count1.Add(v18)
+		count1 = v19
+		v20 := v2.And((*(*vu4)(unsafe.Add(values, 32))))
+		v21 := v1.Sub(v20)
+		v22 := v21.ShiftAllRight(31)
+		v23, v24 := v22.ShiftAllLeft(16), v7.Sub(v20)
+		v25 := v24.ShiftAllRight(31)
+		v26 := v23.Or(v25)
+		v27 := count2.Add(v26)
+		count2 = v27
+		v28 := v2.And((*(*vu4)(unsafe.Add(values, 48))))
+		v29 := v1.Sub(v28)
+		v30 := v29.ShiftAllRight(31)
+		v31, v32 := v30.ShiftAllLeft(16), v7.Sub(v28)
+		v33 := v32.ShiftAllRight(31)
+		v34 := v31.Or(v33)
+		v35 := count3.Add(v34)
+		count3 = v35
+		values = unsafe.Add(values, 64)
+	}
+	(*(*vu4)(counts)) = count0
+	(*(*vu4)(unsafe.Add(counts, 16))) = count1
+	(*(*vu4)(unsafe.Add(counts, 32))) = count2
+	(*(*vu4)(unsafe.Add(counts, 48))) = count3
+}
+
+//go:norace
+//go:nocheckptr
+func scaleStatesx4(scales, values unsafe.Pointer, n int, between uint32) {
+	constants := constantsx4
+	v1 := archsimd.BroadcastUint32x4(between)
+	for ; n > 0; n-- {
+		v2 := *(*vu4)(unsafe.Add(constants, 0))
+		v3 := v2.And((*(*vu4)(values)))
+		v4 := v1.Sub(v3)
+		v5 := v4.BitsToInt32()
+		v6 := v5.ShiftAllRight(31)
+		v7, v8 := v6.ToBits(), (*(*vu4)(scales))
+		v9 := v8.Xor((*(*vu4)(unsafe.Add(scales, 64))))
+		v10 := v7.And(v9)
+		v11 := v8.Xor(v10)
+		v12 := v11.BitsToFloat32()
+		v13 := v12.Mul((*(*vf4)(values)))
+		(*(*vf4)(values)) = v13
+		v14 := v2.And((*(*vu4)(unsafe.Add(values, 16))))
+		v15 := v1.Sub(v14)
+		v16 := v15.BitsToInt32()
+		v17 := v16.ShiftAllRight(31)
+		v18, v19 := v17.ToBits(), (*(*vu4)(unsafe.Add(scales, 16)))
+		v20 := v19.Xor((*(*vu4)(unsafe.Add(scales, 80))))
+		v21 := v18.And(v20)
+		v22 := v19.Xor(v21)
+		v23 := v22.BitsToFloat32()
+		v24 := v23.Mul((*(*vf4)(unsafe.Add(values, 16))))
+		(*(*vf4)(unsafe.Add(values, 16))) = v24
+		v25 := v2.And((*(*vu4)(unsafe.Add(values, 32))))
+		v26 := v1.Sub(v25)
+		v27 := v26.BitsToInt32()
+		v28 := v27.ShiftAllRight(31)
+		v29, v30 := v28.ToBits(), (*(*vu4)(unsafe.Add(scales, 32)))
+		v31 := v30.Xor((*(*vu4)(unsafe.Add(scales, 96))))
+		v32 := v29.And(v31)
+		v33 := v30.Xor(v32)
+		v34 := v33.BitsToFloat32()
+		v35 := v34.Mul((*(*vf4)(unsafe.Add(values, 32))))
+		(*(*vf4)(unsafe.Add(values, 32))) = v35
+		v36 := v2.And((*(*vu4)(unsafe.Add(values, 48))))
+		v37 := v1.Sub(v36)
+		v38 := v37.BitsToInt32()
+		v39 := v38.ShiftAllRight(31)
+		v40, v41 := v39.ToBits(), (*(*vu4)(unsafe.Add(scales, 48)))
+		v42 := v41.Xor((*(*vu4)(unsafe.Add(scales, 112))))
+		v43 := v40.And(v42)
+		v44 := v41.Xor(v43)
+		v45 := v44.BitsToFloat32()
+		v46 := v45.Mul((*(*vf4)(unsafe.Add(values, 48))))
+		(*(*vf4)(unsafe.Add(values, 48))) = v46
+		values = unsafe.Add(values, 64)
+	}
+}
+
+var constantsx4 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
+	0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x0, 0x0, 0x0, 0x0,
+})[0])

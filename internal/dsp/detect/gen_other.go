@@ -15,3 +15,11 @@ func sumRuns1(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from i
 func sumRuns4(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from int, ends []int32) {
 	sumRuns4x1(dst, values, back, masks, from, ends)
 }
+
+func countStates(counts, values unsafe.Pointer, n int, between uint32) {
+	countStatesx1(counts, values, n, between)
+}
+
+func scaleStates(scales, values unsafe.Pointer, n int, between uint32) {
+	scaleStatesx1(scales, values, n, between)
+}

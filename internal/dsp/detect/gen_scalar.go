@@ -5,6 +5,7 @@
 package detect
 
 import (
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft/onelane"
 	"unsafe"
 )
@@ -71,3 +72,366 @@ func sumRuns4x1(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from
 		dst, from = unsafe.Add(dst, 16), int(to)
 	}
 }
+
+//go:norace
+//go:nocheckptr
+func countStatesx1(counts, values unsafe.Pointer, n int, between uint32) {
+	constants := constantsx1
+	v1 := vu1(between)
+	var count0 vu1
+	var count1 vu1
+	var count2 vu1
+	var count3 vu1
+	var count4 vu1
+	var count5 vu1
+	var count6 vu1
+	var count7 vu1
+	var count8 vu1
+	var count9 vu1
+	var count10 vu1
+	var count11 vu1
+	var count12 vu1
+	var count13 vu1
+	var count14 vu1
+	var count15 vu1
+	for ; n > 0; n-- {
+		v2 := *(*vu1)(unsafe.Add(constants, 0))
+		v3 := v2 & (*(*vu1)(values))
+		v4 := v1 - v3
+		v5 := v4.ShiftAllRight(31)
+		v6, v7 := v5.ShiftAllLeft(16), *(*vu1)(unsafe.Add(constants, 4))
+		v8 := v7 - v3
+		v9 := v8.ShiftAllRight(31)
+		v10 := v6 | v9
+		v11 := count0 + v10
+		count0 = v11
+		v12 := v2 & (*(*vu1)(unsafe.Add(values, 4)))
+		v13 := v1 - v12
+		v14 := v13.ShiftAllRight(31)
+		v15, v16 := v14.ShiftAllLeft(16), v7-v12
+		v17 := v16.ShiftAllRight(31)
+		v18 := v15 | v17
+		v19 := count1 + v18
+		count1 = v19
+		v20 := v2 & (*(*vu1)(unsafe.Add(values, 8)))
+		v21 := v1 - v20
+		v22 := v21.ShiftAllRight(31)
+		v23, v24 := v22.ShiftAllLeft(16), v7-v20
+		v25 := v24.ShiftAllRight(31)
+		v26 := v23 | v25
+		v27 := count2 + v26
+		count2 = v27
+		v28 := v2 & (*(*vu1)(unsafe.Add(values, 12)))
+		v29 := v1 - v28
+		v30 := v29.ShiftAllRight(31)
+		v31, v32 := v30.ShiftAllLeft(16), v7-v28
+		v33 := v32.ShiftAllRight(31)
+		v34 := v31 | v33
+		v35 := count3 + v34
+		count3 = v35
+		v36 := v2 & (*(*vu1)(unsafe.Add(values, 16)))
+		v37 := v1 - v36
+		v38 := v37.ShiftAllRight(31)
+		v39, v40 := v38.ShiftAllLeft(16), v7-v36
+		v41 := v40.ShiftAllRight(31)
+		v42 := v39 | v41
+		v43 := count4 + v42
+		count4 = v43
+		v44 := v2 & (*(*vu1)(unsafe.Add(values, 20)))
+		v45 := v1 - v44
+		v46 := v45.ShiftAllRight(31)
+		v47, v48 := v46.ShiftAllLeft(16), v7-v44
+		v49 := v48.ShiftAllRight(31)
+		v50 := v47 | v49
+		v51 := count5 + v50
+		count5 = v51
+		v52 := v2 & (*(*vu1)(unsafe.Add(values, 24)))
+		v53 := v1 - v52
+		v54 := v53.ShiftAllRight(31)
+		v55, v56 := v54.ShiftAllLeft(16), v7-v52
+		v57 := v56.ShiftAllRight(31)
+		v58 := v55 | v57
+		v59 := count6 + v58
+		count6 = v59
+		v60 := v2 & (*(*vu1)(unsafe.Add(values, 28)))
+		v61 := v1 - v60
+		v62 := v61.ShiftAllRight(31)
+		v63, v64 := v62.ShiftAllLeft(16), v7-v60
+		v65 := v64.ShiftAllRight(31)
+		v66 := v63 | v65
+		v67 := count7 + v66
+		count7 = v67
+		v68 := v2 & (*(*vu1)(unsafe.Add(values, 32)))
+		v69 := v1 - v68
+		v70 := v69.ShiftAllRight(31)
+		v71, v72 := v70.ShiftAllLeft(16), v7-v68
+		v73 := v72.ShiftAllRight(31)
+		v74 := v71 | v73
+		v75 := count8 + v74
+		count8 = v75
+		v76 := v2 & (*(*vu1)(unsafe.Add(values, 36)))
+		v77 := v1 - v76
+		v78 := v77.ShiftAllRight(31)
+		v79, v80 := v78.ShiftAllLeft(16), v7-v76
+		v81 := v80.ShiftAllRight(31)
+		v82 := v79 | v81
+		v83 := count9 + v82
+		count9 = v83
+		v84 := v2 & (*(*vu1)(unsafe.Add(values, 40)))
+		v85 := v1 - v84
+		v86 := v85.ShiftAllRight(31)
+		v87, v88 := v86.ShiftAllLeft(16), v7-v84
+		v89 := v88.ShiftAllRight(31)
+		v90 := v87 | v89
+		v91 := count10 + v90
+		count10 = v91
+		v92 := v2 & (*(*vu1)(unsafe.Add(values, 44)))
+		v93 := v1 - v92
+		v94 := v93.ShiftAllRight(31)
+		v95, v96 := v94.ShiftAllLeft(16), v7-v92
+		v97 := v96.ShiftAllRight(31)
+		v98 := v95 | v97
+		v99 := count11 + v98
+		count11 = v99
+		v100 := v2 & (*(*vu1)(unsafe.Add(values, 48)))
+		v101 := v1 - v100
+		v102 := v101.ShiftAllRight(31)
+		v103, v104 := v102.ShiftAllLeft(16), v7-v100
+		v105 := v104.ShiftAllRight(31)
+		v106 := v103 | v105
+		v107 := count12 + v106
+		count12 = v107
+		v108 := v2 & (*(*vu1)(unsafe.Add(values, 52)))
+		v109 := v1 - v108
+		v110 := v109.ShiftAllRight(31)
+		v111, v112 := v110.ShiftAllLeft(16), v7-v108
+		v113 := v112.ShiftAllRight(31)
+		v114 := v111 | v113
+		v115 := count13 + v114
+		count13 = v115
+		v116 := v2 & (*(*vu1)(unsafe.Add(values, 56)))
+		v117 := v1 - v116
+		v118 := v117.ShiftAllRight(31)
+		v119, v120 := v118.ShiftAllLeft(16), v7-v116
+		v121 := v120.ShiftAllRight(31)
+		v122 := v119 | v121
+		v123 := count14 + v122
+		count14 = v123
+		v124 := v2 & (*(*vu1)(unsafe.Add(values, 60)))
+		v125 := v1 - v124
+		v126 := v125.ShiftAllRight(31)
+		v127, v128 := v126.ShiftAllLeft(16), v7-v124
+		v129 := v128.ShiftAllRight(31)
+		v130 := v127 | v129
+		v131 := count15 + v130
+		count15 = v131
+		values = unsafe.Add(values, 64)
+	}
+	(*(*vu1)(counts)) = count0
+	(*(*vu1)(unsafe.Add(counts, 4))) = count1
+	(*(*vu1)(unsafe.Add(counts, 8))) = count2
+	(*(*vu1)(unsafe.Add(counts, 12))) = count3
+	(*(*vu1)(unsafe.Add(counts, 16))) = count4
+	(*(*vu1)(unsafe.Add(counts, 20))) = count5
+	(*(*vu1)(unsafe.Add(counts, 24))) = count6
+	(*(*vu1)(unsafe.Add(counts, 28))) = count7
+	(*(*vu1)(unsafe.Add(counts, 32))) = count8
+	(*(*vu1)(unsafe.Add(counts, 36))) = count9
+	(*(*vu1)(unsafe.Add(counts, 40))) = count10
+	(*(*vu1)(unsafe.Add(counts, 44))) = count11
+	(*(*vu1)(unsafe.Add(counts, 48))) = count12
+	(*(*vu1)(unsafe.Add(counts, 52))) = count13
+	(*(*vu1)(unsafe.Add(counts, 56))) = count14
+	(*(*vu1)(unsafe.Add(counts, 60))) = count15
+}
+
+//go:norace
+//go:nocheckptr
+func scaleStatesx1(scales, values unsafe.Pointer, n int, between uint32) {
+	constants := constantsx1
+	v1 := vu1(between)
+	for ; n > 0; n-- {
+		v2 := *(*vu1)(unsafe.Add(constants, 0))
+		v3 := v2 & (*(*vu1)(values))
+		v4 := v1 - v3
+		v5 := v4.BitsToInt32()
+		v6 := v5.ShiftAllRight(31)
+		v7, v8 := v6.ToBits(), (*(*vu1)(scales))
+		v9 := v8 ^ (*(*vu1)(unsafe.Add(scales, 64)))
+		v10 := v7 & v9
+		v11 := v8 ^ v10
+		v12 := v11.BitsToFloat32()
+		v13 := v12 * (*(*vf1)(values))
+		(*(*vf1)(values)) = v13
+		v14 := v2 & (*(*vu1)(unsafe.Add(values, 4)))
+		v15 := v1 - v14
+		v16 := v15.BitsToInt32()
+		v17 := v16.ShiftAllRight(31)
+		v18, v19 := v17.ToBits(), (*(*vu1)(unsafe.Add(scales, 4)))
+		v20 := v19 ^ (*(*vu1)(unsafe.Add(scales, 68)))
+		v21 := v18 & v20
+		v22 := v19 ^ v21
+		v23 := v22.BitsToFloat32()
+		v24 := v23 * (*(*vf1)(unsafe.Add(values, 4)))
+		(*(*vf1)(unsafe.Add(values, 4))) = v24
+		v25 := v2 & (*(*vu1)(unsafe.Add(values, 8)))
+		v26 := v1 - v25
+		v27 := v26.BitsToInt32()
+		v28 := v27.ShiftAllRight(31)
+		v29, v30 := v28.ToBits(), (*(*vu1)(unsafe.Add(scales, 8)))
+		v31 := v30 ^ (*(*vu1)(unsafe.Add(scales, 72)))
+		v32 := v29 & v31
+		v33 := v30 ^ v32
+		v34 := v33.BitsToFloat32()
+		v35 := v34 * (*(*vf1)(unsafe.Add(values, 8)))
+		(*(*vf1)(unsafe.Add(values, 8))) = v35
+		v36 := v2 & (*(*vu1)(unsafe.Add(values, 12)))
+		v37 := v1 - v36
+		v38 := v37.BitsToInt32()
+		v39 := v38.ShiftAllRight(31)
+		v40, v41 := v39.ToBits(), (*(*vu1)(unsafe.Add(scales, 12)))
+		v42 := v41 ^ (*(*vu1)(unsafe.Add(scales, 76)))
+		v43 := v40 & v42
+		v44 := v41 ^ v43
+		v45 := v44.BitsToFloat32()
+		v46 := v45 * (*(*vf1)(unsafe.Add(values, 12)))
+		(*(*vf1)(unsafe.Add(values, 12))) = v46
+		v47 := v2 & (*(*vu1)(unsafe.Add(values, 16)))
+		v48 := v1 - v47
+		v49 := v48.BitsToInt32()
+		v50 := v49.ShiftAllRight(31)
+		v51, v52 := v50.ToBits(), (*(*vu1)(unsafe.Add(scales, 16)))
+		v53 := v52 ^ (*(*vu1)(unsafe.Add(scales, 80)))
+		v54 := v51 & v53
+		v55 := v52 ^ v54
+		v56 := v55.BitsToFloat32()
+		v57 := v56 * (*(*vf1)(unsafe.Add(values, 16)))
+		(*(*vf1)(unsafe.Add(values, 16))) = v57
+		v58 := v2 & (*(*vu1)(unsafe.Add(values, 20)))
+		v59 := v1 - v58
+		v60 := v59.BitsToInt32()
+		v61 := v60.ShiftAllRight(31)
+		v62, v63 := v61.ToBits(), (*(*vu1)(unsafe.Add(scales, 20)))
+		v64 := v63 ^ (*(*vu1)(unsafe.Add(scales, 84)))
+		v65 := v62 & v64
+		v66 := v63 ^ v65
+		v67 := v66.BitsToFloat32()
+		v68 := v67 * (*(*vf1)(unsafe.Add(values, 20)))
+		(*(*vf1)(unsafe.Add(values, 20))) = v68
+		v69 := v2 & (*(*vu1)(unsafe.Add(values, 24)))
+		v70 := v1 - v69
+		v71 := v70.BitsToInt32()
+		v72 := v71.ShiftAllRight(31)
+		v73, v74 := v72.ToBits(), (*(*vu1)(unsafe.Add(scales, 24)))
+		v75 := v74 ^ (*(*vu1)(unsafe.Add(scales, 88)))
+		v76 := v73 & v75
+		v77 := v74 ^ v76
+		v78 := v77.BitsToFloat32()
+		v79 := v78 * (*(*vf1)(unsafe.Add(values, 24)))
+		(*(*vf1)(unsafe.Add(values, 24))) = v79
+		v80 := v2 & (*(*vu1)(unsafe.Add(values, 28)))
+		v81 := v1 - v80
+		v82 := v81.BitsToInt32()
+		v83 := v82.ShiftAllRight(31)
+		v84, v85 := v83.ToBits(), (*(*vu1)(unsafe.Add(scales, 28)))
+		v86 := v85 ^ (*(*vu1)(unsafe.Add(scales, 92)))
+		v87 := v84 & v86
+		v88 := v85 ^ v87
+		v89 := v88.BitsToFloat32()
+		v90 := v89 * (*(*vf1)(unsafe.Add(values, 28)))
+		(*(*vf1)(unsafe.Add(values, 28))) = v90
+		v91 := v2 & (*(*vu1)(unsafe.Add(values, 32)))
+		v92 := v1 - v91
+		v93 := v92.BitsToInt32()
+		v94 := v93.ShiftAllRight(31)
+		v95, v96 := v94.ToBits(), (*(*vu1)(unsafe.Add(scales, 32)))
+		v97 := v96 ^ (*(*vu1)(unsafe.Add(scales, 96)))
+		v98 := v95 & v97
+		v99 := v96 ^ v98
+		v100 := v99.BitsToFloat32()
+		v101 := v100 * (*(*vf1)(unsafe.Add(values, 32)))
+		(*(*vf1)(unsafe.Add(values, 32))) = v101
+		v102 := v2 & (*(*vu1)(unsafe.Add(values, 36)))
+		v103 := v1 - v102
+		v104 := v103.BitsToInt32()
+		v105 := v104.ShiftAllRight(31)
+		v106, v107 := v105.ToBits(), (*(*vu1)(unsafe.Add(scales, 36)))
+		v108 := v107 ^ (*(*vu1)(unsafe.Add(scales, 100)))
+		v109 := v106 & v108
+		v110 := v107 ^ v109
+		v111 := v110.BitsToFloat32()
+		v112 := v111 * (*(*vf1)(unsafe.Add(values, 36)))
+		(*(*vf1)(unsafe.Add(values, 36))) = v112
+		v113 := v2 & (*(*vu1)(unsafe.Add(values, 40)))
+		v114 := v1 - v113
+		v115 := v114.BitsToInt32()
+		v116 := v115.ShiftAllRight(31)
+		v117, v118 := v116.ToBits(), (*(*vu1)(unsafe.Add(scales, 40)))
+		v119 := v118 ^ (*(*vu1)(unsafe.Add(scales, 104)))
+		v120 := v117 & v119
+		v121 := v118 ^ v120
+		v122 := v121.BitsToFloat32()
+		v123 := v122 * (*(*vf1)(unsafe.Add(values, 40)))
+		(*(*vf1)(unsafe.Add(values, 40))) = v123
+		v124 := v2 & (*(*vu1)(unsafe.Add(values, 44)))
+		v125 := v1 - v124
+		v126 := v125.BitsToInt32()
+		v127 := v126.ShiftAllRight(31)
+		v128, v129 := v127.ToBits(), (*(*vu1)(unsafe.Add(scales, 44)))
+		v130 := v129 ^ (*(*vu1)(unsafe.Add(scales, 108)))
+		v131 := v128 & v130
+		v132 := v129 ^ v131
+		v133 := v132.BitsToFloat32()
+		v134 := v133 * (*(*vf1)(unsafe.Add(values, 44)))
+		(*(*vf1)(unsafe.Add(values, 44))) = v134
+		v135 := v2 & (*(*vu1)(unsafe.Add(values, 48)))
+		v136 := v1 - v135
+		v137 := v136.BitsToInt32()
+		v138 := v137.ShiftAllRight(31)
+		v139, v140 := v138.ToBits(), (*(*vu1)(unsafe.Add(scales, 48)))
+		v141 := v140 ^ (*(*vu1)(unsafe.Add(scales, 112)))
+		v142 := v139 & v141
+		v143 := v140 ^ v142
+		v144 := v143.BitsToFloat32()
+		v145 := v144 * (*(*vf1)(unsafe.Add(values, 48)))
+		(*(*vf1)(unsafe.Add(values, 48))) = v145
+		v146 := v2 & (*(*vu1)(unsafe.Add(values, 52)))
+		v147 := v1 - v146
+		v148 := v147.BitsToInt32()
+		v149 := v148.ShiftAllRight(31)
+		v150, v151 := v149.ToBits(), (*(*vu1)(unsafe.Add(scales, 52)))
+		v152 := v151 ^ (*(*vu1)(unsafe.Add(scales, 116)))
+		v153 := v150 & v152
+		v154 := v151 ^ v153
+		v155 := v154.BitsToFloat32()
+		v156 := v155 * (*(*vf1)(unsafe.Add(values, 52)))
+		(*(*vf1)(unsafe.Add(values, 52))) = v156
+		v157 := v2 & (*(*vu1)(unsafe.Add(values, 56)))
+		v158 := v1 - v157
+		v159 := v158.BitsToInt32()
+		v160 := v159.ShiftAllRight(31)
+		v161, v162 := v160.ToBits(), (*(*vu1)(unsafe.Add(scales, 56)))
+		v163 := v162 ^ (*(*vu1)(unsafe.Add(scales, 120)))
+		v164 := v161 & v163
+		v165 := v162 ^ v164
+		v166 := v165.BitsToFloat32()
+		v167 := v166 * (*(*vf1)(unsafe.Add(values, 56)))
+		(*(*vf1)(unsafe.Add(values, 56))) = v167
+		v168 := v2 & (*(*vu1)(unsafe.Add(values, 60)))
+		v169 := v1 - v168
+		v170 := v169.BitsToInt32()
+		v171 := v170.ShiftAllRight(31)
+		v172, v173 := v171.ToBits(), (*(*vu1)(unsafe.Add(scales, 60)))
+		v174 := v173 ^ (*(*vu1)(unsafe.Add(scales, 124)))
+		v175 := v172 & v174
+		v176 := v173 ^ v175
+		v177 := v176.BitsToFloat32()
+		v178 := v177 * (*(*vf1)(unsafe.Add(values, 60)))
+		(*(*vf1)(unsafe.Add(values, 60))) = v178
+		values = unsafe.Add(values, 64)
+	}
+}
+
+var constantsx1 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
+	0x7fffffff, 0x0,
+})[0])

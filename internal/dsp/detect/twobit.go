@@ -3,10 +3,13 @@ package detect
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
@@ -66,25 +69,28 @@ func FollowPower(values []float32, c signal.Coding) {
 	// Noise with two thirds of its states low keeps the power that fixed levels give it.
 	deviation := math.Sqrt((2*float64(lowPower) + float64(highPower)) / 3)
 	lowScale, highScale := deviation/math.Sqrt(float64(lowPower)), deviation/math.Sqrt(float64(highPower))
-	// Sizes are compared as bits, without branches: the states are random.
-	const size = 1<<31 - 1
 	between, parts := math.Float32bits(float32(math.Sqrt(float64(lowPower+highPower)/2))), int(c.Values())
-	for len(values) > 0 {
-		block := values[:min(len(values), levelBlock*parts)]
-		values = values[len(block):]
-		bits := signal.As[uint32](block)
+	var counts [fft.Lanes]uint32
+	var scales [2][fft.Lanes]float32
+	for block := range slices.Chunk(values, levelBlock*parts) {
+		padded, runs := block, fft.CeilDiv(len(block), fft.Lanes)
+		if len(block)%fft.Lanes != 0 {
+			padded = append(make([]float32, 0, runs*fft.Lanes), block...)
+		}
+		countStates(unsafe.Pointer(&counts), unsafe.Pointer(&padded[0]), runs, between)
 		for part := range parts {
-			var high, valid uint32
-			for i := part; i < len(bits); i += parts {
-				high += (between - bits[i]&size) >> 31
-				valid += -(bits[i] & size) >> 31
+			var count uint32
+			for i := part; i < fft.Lanes; i += parts {
+				count += counts[i]
 			}
-			levels := blockLevels(int(valid-high), int(valid))
-			scales := [2]float32{float32(levels[0] * lowScale), float32(levels[1] * highScale)}
-			for i := part; i < len(block); i += parts {
-				block[i] *= scales[(between-bits[i]&size)>>31]
+			high, valid := int(count>>16), int(uint16(count))
+			levels := blockLevels(valid-high, valid)
+			for i := part; i < fft.Lanes; i += parts {
+				scales[0][i], scales[1][i] = float32(levels[0]*lowScale), float32(levels[1]*highScale)
 			}
 		}
+		scaleStates(unsafe.Pointer(&scales), unsafe.Pointer(&padded[0]), runs, between)
+		copy(block, padded) // which costs nothing if they are one
 	}
 }
 

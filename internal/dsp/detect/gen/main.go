@@ -12,6 +12,56 @@ func main() {
 	emit.Main("detect", func(e *emit.Emitter) {
 		sumRuns(e, 1)
 		sumRuns(e, 4)
+		countStates(e)
+		scaleStates(e)
+	})
+}
+
+// The kernels for 2-bit samples take n runs of 16 values, and treat each place in a run apart.
+// They compare sizes as bits. A value is high if its size is over between.
+const runBytes = 64
+
+// size returns the bits of the size of vector v of a run.
+func size(e *emit.Emitter, v int) string {
+	return e.Op("And", e.Word(1<<31-1), emit.Mem("Vu", "values", v*e.Bytes()))
+}
+
+// countStates emits a kernel that sets 16 uint32s to the number of values that are not 0, plus 2^16 for each that is high.
+func countStates(e *emit.Emitter) {
+	e.Kernel("countStates", "counts, values unsafe.Pointer, n int, between uint32", func() {
+		limit := e.Let("BroadcastVu(between)")
+		for v := range runBytes / e.Bytes() {
+			e.Line("var count%d Vu", v)
+		}
+		e.Block("for ; n > 0; n--", func() {
+			for v := range runBytes / e.Bytes() {
+				x := size(e, v)
+				high := e.Op("ShiftAllLeft", e.Op("ShiftAllRight", e.Op("Sub", limit, x), "31"), "16")
+				valid := e.Op("ShiftAllRight", e.Op("Sub", e.Word(0), x), "31")
+				e.Line("count%d = %s", v, e.Op("Add", fmt.Sprint("count", v), e.Op("Or", high, valid)))
+			}
+			e.Step(runBytes, "values")
+		})
+		for v := range runBytes / e.Bytes() {
+			e.Line("%s = count%d", emit.Mem("Vu", "counts", v*e.Bytes()), v)
+		}
+	})
+}
+
+// scaleStates emits a kernel that multiplies low values by a run of scales, and high ones by the next run.
+func scaleStates(e *emit.Emitter) {
+	e.Kernel("scaleStates", "scales, values unsafe.Pointer, n int, between uint32", func() {
+		limit := e.Let("BroadcastVu(between)")
+		e.Block("for ; n > 0; n--", func() {
+			for v := range runBytes / e.Bytes() {
+				at := v * e.Bytes()
+				high := e.Op("ToBits", e.Op("ShiftAllRight", e.Op("BitsToInt32", e.Op("Sub", limit, size(e, v))), "31"))
+				scale := e.Let("%s", emit.Mem("Vu", "scales", at))
+				scale = e.Op("Xor", scale, e.Op("And", high, e.Op("Xor", scale, emit.Mem("Vu", "scales", runBytes+at))))
+				e.Line("%s = %s", emit.Mem("Vf", "values", at), e.Op("Mul", e.Op("BitsToFloat32", scale), emit.Mem("Vf", "values", at)))
+			}
+			e.Step(runBytes, "values")
+		})
 	})
 }
 
