@@ -171,16 +171,16 @@ func (c *Collector) bound(result int, frames span) span {
 }
 
 // touched lists, in order and apart, the output samples within a window that are
-// kept for some frames. Both ends of a tile work it out for themselves.
-func (c *Collector) touched(result int, frames, window span) []span {
+// kept for some frames. Both ends of a tile work it out for themselves. It reuses the memory of out.
+func (c *Collector) touched(out []span, result int, frames, window span) []span {
 	window = window.clip(c.bound(result, frames))
 	switch f := c.fold(result); {
 	case window.len() == 0:
-		return nil
+		return out[:0]
 	case f == nil:
-		return []span{window}
+		return append(out[:0], window)
 	default:
-		return foldedSpans(f, frames, window)
+		return foldedSpans(out, f, frames, window)
 	}
 }
 

@@ -49,13 +49,14 @@ func (c *Collector) fetch(ctx context.Context, task flow.Task, env flow.Env, pla
 func (c *Collector) addUp(sums []float64, p place, output int64, sources []source) error {
 	_, samples := c.region(p)
 	line, width := c.timeline(p.result, output), int64(c.width)
+	var room [4]span
 	clear(sums)
 	for i := range sources {
 		from := &sources[i]
 		if !c.outputs(from.share).has(output) {
 			continue
 		}
-		for _, t := range c.touched(p.result, line.frames(from.share.Stretches), samples) {
+		for _, t := range c.touched(room[:], p.result, line.frames(from.share.Stretches), samples) {
 			n := t.len() * width
 			if n > int64(len(from.values)) {
 				return proof.Failed("a tile of power sums is cut short")

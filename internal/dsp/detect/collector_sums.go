@@ -84,10 +84,15 @@ type channelSums struct {
 func (c *Collector) Begin(task flow.Task, env flow.Env) *Sums {
 	s := &Sums{c: c, task: task, share: c.Share(task), env: env, byFrame: c.run() < leastRun}
 	outputs, width, cells := c.outputs(s.share), int64(c.width), int64(1)
+	s.channels = make([]channelSums, 0, int(outputs.len())*c.cut.Results)
+	var room [4]span
 	for result := s.share.Results[0]; result < s.share.Results[1]; result++ {
 		for output := outputs.from; output < outputs.to; output++ {
-			frames := c.timeline(result, output).frames(s.share.Stretches)
-			samples := c.bound(result, frames)
+			// A channel has room only from the first cell that it touches to the last, so that all lie close.
+			frames, samples := c.timeline(result, output).frames(s.share.Stretches), span{}
+			if all := c.touched(room[:], result, frames, c.bound(result, frames)); len(all) > 0 {
+				samples = span{all[0].from, all[len(all)-1].to}
+			}
 			s.channels, cells = append(s.channels, channelSums{frames, samples, cells - samples.from}), cells+samples.len()
 		}
 	}
@@ -98,7 +103,7 @@ func (c *Collector) Begin(task flow.Task, env flow.Env) *Sums {
 	s.narrow = signal.As[float32](env.Scratch(int(4 * cells * width)))
 	clear(s.narrow[:width])
 	for i, ch := range s.channels {
-		for _, t := range c.touched(s.share.Results[0]+i/int(outputs.len()), ch.frames, ch.samples) {
+		for _, t := range c.touched(room[:], s.share.Results[0]+i/int(outputs.len()), ch.frames, ch.samples) {
 			clear(s.narrow[(ch.origin+t.from)*width:][:t.len()*width])
 		}
 	}
@@ -307,11 +312,12 @@ func (c *Collector) keep(task flow.Task, env flow.Env, frames func(result int, o
 	share := c.Share(task)
 	places := c.places(share)
 	pieces, sizes := make([][]piece, len(places)), make([]int, len(places))
+	var room [4]span
 	for i, p := range places {
-		sizes[i] = proof.SealBytes
 		outputs, samples := c.region(p)
-		for outputs = outputs.clip(c.outputs(share)); outputs.len() > 0; outputs.from++ {
-			for _, t := range c.touched(p.result, frames(p.result, outputs.from), samples) {
+		outputs = outputs.clip(c.outputs(share))
+		for pieces[i], sizes[i] = make([]piece, 0, outputs.len()), proof.SealBytes; outputs.len() > 0; outputs.from++ {
+			for _, t := range c.touched(room[:], p.result, frames(p.result, outputs.from), samples) {
 				pieces[i], sizes[i] = append(pieces[i], piece{outputs.from, t}), sizes[i]+int(t.len()*c.sampleBytes())
 			}
 		}

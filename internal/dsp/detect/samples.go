@@ -91,7 +91,7 @@ func (d *Detector) touched(result int, box signal.Box, window span) []span {
 		return nil
 	}
 	if f := d.fold(result); f != nil {
-		return foldedSpans(f, framesOf(box), window)
+		return foldedSpans(nil, f, framesOf(box), window)
 	}
 	var out []span
 	length := int64(d.Average)
@@ -114,21 +114,22 @@ func appendSpan(list []span, s span) []span {
 }
 
 // foldedSpans lists, in order and apart, the samples of a profile within a window that some frames touch.
-func foldedSpans(f *recipe.Fold, frames, window span) (out []span) {
-	bins := int64(f.Bins)
+// It reuses the memory of out.
+func foldedSpans(out []span, f *recipe.Fold, frames, window span) []span {
+	var room [4]span
+	out, bins := out[:0], int64(f.Bins)
 	subints := window.cover(bins)
 	for s := subints.from; s < subints.to; s++ {
-		for _, b := range binsOf(f, frames.clip(span{s * f.Subint, (s + 1) * f.Subint})) {
+		for _, b := range binsOf(room[:0], f, frames.clip(span{s * f.Subint, (s + 1) * f.Subint})) {
 			out = appendSpan(out, span{s*bins + b.from, s*bins + b.to}.clip(window))
 		}
 	}
 	return out
 }
 
-// binsOf returns spans, by first bin, that hold the bins of some frames. A task
-// on a wide band sees a small part of one turn, and keeps only that.
-func binsOf(f *recipe.Fold, frames span) []span {
-	var out []span
+// binsOf fills an empty list with spans, by first bin, that hold the bins of some frames.
+// A task on a wide band sees a small part of one turn, and keeps only that.
+func binsOf(out []span, f *recipe.Fold, frames span) []span {
 	var swept uint64
 	for frame := frames.from; frame < frames.to; {
 		phase, step, end := f.Piece(frame)
@@ -136,7 +137,7 @@ func binsOf(f *recipe.Fold, frames span) []span {
 		turns, sweep := bits.Mul64(step, uint64(end-frame))
 		var carry uint64
 		if swept, carry = bits.Add64(swept, sweep, 0); turns+carry > 0 {
-			return []span{{0, int64(f.Bins)}}
+			return append(out[:0], span{0, int64(f.Bins)})
 		}
 		last := phase + sweep - step
 		from, to := int64(f.Bin(phase)), int64(f.Bin(last))+1
