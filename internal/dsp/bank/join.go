@@ -35,7 +35,7 @@ func (b *Bank) NewJoiner(scratch []byte) *Joiner {
 func (j *Joiner) Join(dst []complex64, src [][]fft.Vec, frame int) {
 	j.locate(src, frame)
 	for _, p := range j.slots {
-		fetch(p, batchBytes)
+		Fetch(p, batchBytes)
 	}
 	j.transform(history, true, func(p unsafe.Pointer, slot int) { gather(p, j.slots[slot:]) })
 	partBytes := partRows * rowBytes

@@ -17,7 +17,7 @@ func Pack(dst []byte, src []fft.Vec) {
 
 // Unpack fills dst, which is whole batches, from a packed series.
 func Unpack(dst []fft.Vec, src []byte) {
-	fetch(address(src), min(len(src), len(dst)/BatchVecs*PackedBytes))
+	Fetch(address(src), min(len(src), len(dst)/BatchVecs*PackedBytes))
 	eachRun(src, dst, false)
 }
 

@@ -58,7 +58,7 @@ func (b *Bank) NewSplitter(c signal.Coding, scratch []byte) *Splitter {
 func (s *Splitter) foldColumns(src []byte) {
 	src = front(src, s.Reach()*s.pairSize)
 	fresh := src[(s.Reach()-Batch*s.Step)*s.pairSize:] // what the batch before did not read
-	fetch(address(fresh), len(fresh))
+	Fetch(address(fresh), len(fresh))
 	each := fft.Width() * s.pairSize
 	for c := range s.columns {
 		s.unpack(s.strip, address(src[c*each:]), s.columns*each, s.stripRows())
@@ -71,7 +71,7 @@ func (s *Splitter) Split(dst [][]fft.Vec, frame int, src []byte) {
 	s.foldColumns(src)
 	s.locate(dst, frame)
 	for _, p := range s.slots {
-		claim(p, batchBytes)
+		Claim(p, batchBytes)
 	}
 	if s.real == 1 {
 		s.finishReal(dst, frame)
@@ -112,7 +112,7 @@ func (s *Splitter) SplitPacked(dst [][]byte, batch int, src []byte) {
 	s.foldColumns(src)
 	for i, series := range front(dst, s.Bands) {
 		s.packed[i] = address(front(series[batch*PackedBytes:], PackedBytes))
-		claim(s.packed[i], PackedBytes)
+		Claim(s.packed[i], PackedBytes)
 	}
 	var run [fft.Lanes]fft.BlockPair
 	if s.real == 1 {

@@ -7,23 +7,23 @@ import "unsafe"
 
 const lineBytes = 64
 
-// fetch reads from each cache line of some bytes. It returns something so that the reads are kept.
+// Fetch reads from each cache line of some bytes. It returns something so that the reads are kept.
 //
 //go:noinline
 //go:norace
 //go:nocheckptr
-func fetch(p unsafe.Pointer, bytes int) (junk byte) {
+func Fetch(p unsafe.Pointer, bytes int) (junk byte) {
 	for i := 0; i < bytes; i += lineBytes {
 		junk += *(*byte)(unsafe.Add(p, i))
 	}
 	return junk
 }
 
-// claim is fetch for bytes that are about to be overwritten. Stores keep more misses in flight than loads.
+// Claim is Fetch for bytes that are about to be overwritten. Stores keep more misses in flight than loads.
 //
 //go:norace
 //go:nocheckptr
-func claim(p unsafe.Pointer, bytes int) {
+func Claim(p unsafe.Pointer, bytes int) {
 	for i := 0; i < bytes; i += lineBytes {
 		*(*byte)(unsafe.Add(p, i)) = 0
 	}

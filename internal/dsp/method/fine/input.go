@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// readBytes is about how much of a stream is read at a time. It is used while in cache.
-	readBytes = 128 << 10
+	// readBytes is about how much of a stream is read at a time. Each read lends the core to another
+	// task, which empties the caches, so there should be few.
+	readBytes = 1 << 20
 	// Reads end on multiples of page samples, so that no stored page is checked twice.
 	page = 8 << 10
 )

@@ -193,7 +193,13 @@ func (s *subbands) load(dst unsafe.Pointer, block int64, series, wait, pol int) 
 			time++
 		}
 	}
-	fromTiles(dst, s.forward.first, -s.forward.pitch, address(s.pool[pol*tileBytes:]), s.legs)
+	pool := address(s.pool[pol*tileBytes:])
+	for i := range s.legs {
+		for _, tile := range &s.legs[i] {
+			bank.Fetch(unsafe.Add(pool, -tile), tileBytes)
+		}
+	}
+	fromTiles(dst, s.forward.first, -s.forward.pitch, pool, s.legs)
 	return energy
 }
 
