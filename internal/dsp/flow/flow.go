@@ -215,6 +215,8 @@ type Shape struct {
 	// Stored lists the boxes in which each input is stored, in time order. A
 	// task that reads one whole box can run where that box is.
 	Stored [][]signal.Box `json:"-"`
+	// Run is how many of the signal's boxes in a row are usually on one node. 0 stands for 1.
+	Run int `json:"run,omitempty"`
 	// Layout counts those boxes once a plan is fixed, and 0 before. A move can
 	// split them, and nodes that saw different ones would cut different tasks.
 	Layout int `json:"layout,omitempty"`

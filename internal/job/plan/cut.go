@@ -45,7 +45,7 @@ func (s *Planner) cut(w way, tasks int) cut {
 	usual := min(usualTaskMemory, s.budget/4/s.mostCores)
 	memories := []float64{usual, max(usual, s.budget/2/s.mostCores), s.budget / 2, s.budget / 2}
 	for i, memory := range memories {
-		c.shape = flow.Shape{Tasks: tasks, TaskMemory: int64(memory), Frugal: i == len(memories)-1, Seed: s.request.Seed, Relay: w.relay}
+		c.shape = flow.Shape{Tasks: tasks, TaskMemory: int64(memory), Frugal: i == len(memories)-1, Seed: s.request.Seed, Relay: w.relay, Run: s.input.run()}
 		if c.stages, c.err = s.request.Stages(w.method.Name, c.shape); c.err == nil {
 			break
 		}

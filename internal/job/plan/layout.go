@@ -84,9 +84,11 @@ func balance(copies [][2]int, parts, cost []float64) []float64 {
 	return total
 }
 
+// run returns the usual number of pieces in a run. Those at the ends may be short.
+func (l *layout) run() int { return (l.pieces + l.runs/2) / l.runs }
+
 // whole is the part of a task's rows that can be sure to be on its node.
-// Neighbouring pieces are on different nodes, so a long task finds only one,
-// and a stretch only one run.
+// Neighbouring runs are on different nodes, so a long task, or a stretch, finds only one.
 func (l *layout) whole(st *flow.Stage, nodes int) float64 {
 	if st.AtData {
 		return 1
@@ -94,7 +96,7 @@ func (l *layout) whole(st *flow.Stage, nodes int) float64 {
 	if st.Along {
 		return min(1, float64(nodes)/float64(l.runs))
 	}
-	return min(1, float64(st.Tasks)/float64(l.pieces))
+	return min(1, float64(st.Tasks)/float64(l.runs))
 }
 
 // cachedLayout is the input as it is read through its homes. Where one is down, the real copies serve.

@@ -117,7 +117,7 @@ func (in *Ingester) bridge(ctx context.Context, w *version.Mover, v *version.Rec
 	}
 	scan, step := v.Ingest, batchSamples(v.Meta)
 	zeros := make([]byte, int64(v.Streams())*v.Coding.Bytes(step))
-	placer := placement.New(in.versions.Files.Roster(), v.Signal)
+	placer := placement.New(in.versions.Files.Roster(), v.Signal, 0)
 	for v.Samples < scan.Base {
 		var parts []placement.Placed
 		for ; v.Samples < scan.Base && len(parts) < writesAtOnce; scan.Blocks++ {

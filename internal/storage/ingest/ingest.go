@@ -108,7 +108,7 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 		return api.Ingest{}, in.versions.MakeRoom(ctx, err, 1)
 	}
 	reply := api.Ingest{Base: v.Ingest.Base, Ref: v.Ref(), BatchSamples: v.Ingest.BatchSamples, Saved: []int64{}, Closed: !v.Open}
-	reply.Route = placement.New(in.versions.Files.Roster(), v.Signal).Route(v.Ingest.Scan, v.Ingest.Blocks)
+	reply.Route = placement.New(in.versions.Files.Roster(), v.Signal, v.Ingest.Batches()).Route(v.Ingest.Scan, v.Ingest.Blocks)
 	look := replica.ByReread // a whole ingest comes again only if something is in doubt
 	if v.Open {
 		look = replica.ByName // a resumed one is in a hurry

@@ -122,7 +122,7 @@ func (in *Ingester) write(ctx context.Context, v *version.Version, b *saving) (e
 			return nil
 		}
 	}
-	parts := placement.New(files.Roster(), v.Signal).Place(b.whole, v.Ingest.Blocks+int(b.Index))
+	parts := placement.New(files.Roster(), v.Signal, v.Ingest.Batches()).Place(b.whole, v.Ingest.Blocks+int(b.Index))
 	gaps := 0
 	for _, part := range parts {
 		gaps += len(part.Gaps)

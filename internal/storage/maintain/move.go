@@ -111,7 +111,7 @@ func (k *Keeper) survey(ctx context.Context, groups *placement.Groups, pieces it
 }
 
 func (k *Keeper) moveRows(ctx context.Context, w *version.Mover, class segment.Class, old *version.Version, next api.Signal) error {
-	placer, ordinal := placement.New(k.files.Roster(), next), 0
+	placer, ordinal := placement.New(k.files.Roster(), next, old.All().Totals().Pieces), 0
 	err := k.survey(ctx, w.Groups, old.All().All(k.versions.Opener(ctx, class, w.Groups)), replica.ByName, func(chunk surveyed) error {
 		var orders []replica.Recopy
 		for i, p := range chunk.pieces {

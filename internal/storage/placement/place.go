@@ -46,11 +46,17 @@ type Placer struct {
 	primaries []replica.Site
 	first     int
 	streams   int
+	nodes     int // that have primaries
+	run       int // pieces in a row that go to one node
 	pairs     map[int]replica.Site // by primary segment, for paired mirrors
 }
 
-// New returns the placer of a signal's pieces.
-func New(r *replica.Roster, sig api.Signal) *Placer {
+// A job reads a run of pieces where it is, so longer runs spare the wire. But a client's batches
+// in flight should reach every node, and each node should have several runs.
+const mostRun, batchesInFlight, leastRuns = 8, 32, 4
+
+// New returns the placer of a signal's pieces. About so many are to be placed, or 0 if that is unknown.
+func New(r *replica.Roster, sig api.Signal, pieces int64) *Placer {
 	p := &Placer{Distribution: sig.Distribution, streams: sig.Streams()}
 	packed := map[int]bool{}
 	for _, segment := range p.OnSegments {
@@ -60,6 +66,14 @@ func New(r *replica.Roster, sig api.Signal) *Placer {
 	}
 	if len(p.primaries) == 0 {
 		p.primaries, p.first = r.Sites, int(xxh3.HashString(sig.Name)>>40)
+	}
+	nodes := map[int]bool{}
+	for _, site := range p.primaries {
+		nodes[site.Node] = true
+	}
+	p.nodes, p.run = max(1, len(nodes)), 1
+	for p.run < mostRun && int64(2*p.run*p.nodes) <= min(batchesInFlight, pieces/leastRuns) {
+		p.run *= 2
 	}
 	if p.Mirrors == api.Paired {
 		p.pair(r, packed)
@@ -120,6 +134,9 @@ func (p *Placer) Place(piece replica.Piece, ordinal int) []Placed {
 			}
 		}
 		return parts
+	default: // primaries go round the nodes, so those of a run are a round apart
+		lap := p.nodes * p.run
+		ordinal = ordinal/lap*lap + ordinal%p.run*p.nodes + ordinal%lap/p.run
 	}
 	return []Placed{{piece.Part(first, end), p.target(ordinal)}}
 }
@@ -143,7 +160,11 @@ func (p *Placer) mirror(primary int) *replica.Site {
 
 // Route lists the best node for each batch of a scan, as a cycle.
 func (p *Placer) Route(scan, firstOrdinal int) []int {
-	nodes := make([]int, len(p.primaries))
+	cycle := len(p.primaries)
+	if p.run > 1 {
+		cycle *= p.nodes * p.run
+	}
+	nodes := make([]int, cycle)
 	for i := range nodes {
 		parts := p.Place(replica.Piece{Box: signal.Box{Streams: p.streams}, Scan: scan}, firstOrdinal+i)
 		nodes[i] = parts[i%len(parts)].Want[0].Node

@@ -52,6 +52,9 @@ type Ingest struct {
 	Writer uint64 `json:"writer,omitempty"`
 }
 
+// Batches returns how many whole batches were promised.
+func (in *Ingest) Batches() int64 { return in.Total / max(1, in.BatchSamples) }
+
 // Put saves the record.
 func (r *Record) Put() catalog.Op {
 	return catalog.PutJSON(RefKey(RecordPrefix, r.Ref()), r.abridged())

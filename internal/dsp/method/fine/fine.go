@@ -68,7 +68,7 @@ func newProgram(c cut, shape flow.Shape) *program {
 	// Stored pieces go round the nodes, so a node's unbroken stretch has few of its own. Tasks
 	// that are no longer than a piece, and whose sums need no merging, can run where it is.
 	if len(p.stages) == 2 && len(shape.Stored) > 0 && len(shape.Stored[0]) > 0 &&
-		int64(c.blocks*c.hop*c.channels)*c.valuesEach() <= shape.Stored[0][0].Len()*9/8 {
+		int64(c.blocks*c.hop*c.channels)*c.valuesEach() <= shape.Stored[0][0].Len()*int64(max(shape.Run, 1))*9/8 {
 		for i := range p.stages {
 			s := &p.stages[i]
 			s.Along, s.Margins, s.Reach = false, [2]float64{}, 0
