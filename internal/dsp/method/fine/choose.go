@@ -184,8 +184,9 @@ const (
 	nsPerBin      = 0.5   // the multipliers and the check
 	nsPerDetected = 0.15
 	nsPerCall     = 150  // for each channel or series of a block
+	nsPerChannel  = 1500 // to plan it, in each task
 	nsPerTable    = 5    // made once on each node
-	nsPerByte     = 0.03 // of a task's memory, which starts in no cache
+	nsPerByte     = 0.12 // of a task's memory, which starts in no cache
 )
 
 // transformNs returns the time of a transform. Its buffers, of some bytes in all, fall out
@@ -223,7 +224,8 @@ func (c *cut) seconds() float64 {
 	}
 	inverse := bins*nsPerBin + transformNs(2*c.frames, (16+10+8)*pols*c.frames) + 2*nsPerDetected*float64(c.frames) + nsPerCall
 	ns += float64(len(r.Results)*c.channels) * used * inverse
-	return 1e-9 * (ns*float64(r.Input.Streams()) + nsPerByte*float64(c.tasks())*float64(c.workBytes()))
+	setUp := nsPerByte*float64(c.workBytes()) + nsPerChannel*float64(c.results*c.inputs*c.channels)
+	return 1e-9 * (ns*float64(r.Input.Streams()) + float64(c.tasks())*setUp)
 }
 
 // wallSeconds returns about how long the first stage takes, if some number of tasks can run at once.

@@ -7,13 +7,12 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
-const (
-	// readBytes is about how much of a stream is read at a time. Each read lends the core to another
-	// task, which empties the caches, so there should be few.
-	readBytes = 1 << 20
-	// Reads end on multiples of page samples, so that no stored page is checked twice.
-	page = 8 << 10
-)
+// Reads end on multiples of page samples, so that no stored page is checked twice.
+const page = 8 << 10
+
+// readSize returns about how many bytes of a stream are read at a time. Each read lends the
+// core to another task, which empties the caches. So reads are long, unless blocks are short.
+func (g *grid) readSize() int { return min(max(4*g.bins()*g.sampleBytes(), 128<<10), 1<<20) }
 
 // valuesEach returns how many of the input's samples stand for one complex sample.
 func (g *grid) valuesEach() int64 {
@@ -50,7 +49,7 @@ func (g *grid) mostWanted() int {
 func (g *grid) sampleBytes() int { return g.coding().Bits / 4 }
 
 func (g *grid) inputBytes() int {
-	return g.recipe.Input.NPol * ((g.mostWanted()+page)*g.sampleBytes() + readBytes)
+	return g.recipe.Input.NPol * ((g.mostWanted()+page)*g.sampleBytes() + g.readSize())
 }
 
 // An input holds a window on each polarisation of one input channel, which moves forwards.
@@ -82,7 +81,7 @@ func (in *input) advance(ctx context.Context, from int64, n int) error {
 		return nil
 	}
 	size, kept := int64(in.sampleBytes()), max(0, in.to-from)
-	to := max(from+int64(n), from+kept+readBytes/size)
+	to := max(from+int64(n), from+kept+int64(in.readSize())/size)
 	to = min(in.end, to+mod(-mod(to, in.recipe.Length), page))
 	for pol, buffer := range in.buffers {
 		if kept > 0 {
