@@ -182,6 +182,10 @@ def store(recording, samples, work, ours):
     return file
 
 
+def listed(runs):
+    return " ".join(f"{seconds:.3f}" for seconds, _ in sorted(runs)) + f" ({runs[0][1]:.2f})"
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("rows", nargs="*", default=["*"], help=" ".join(ROWS))
@@ -204,7 +208,7 @@ def main():
         for db in ours:
             db("cluster", "start")
             cleanup.callback(db, "cluster", "stop")
-        print("Median seconds (seconds of signal kept). A lead is scaled down if ChirpDB keeps less.")
+        print("Seconds (seconds of signal kept). A lead is of medians, scaled down if ChirpDB keeps less.")
         leads = {}
         for recording in dict.fromkeys(row.recording for row in rows.values()):
             file = store(recording, 1 << args.log2, work, ours)
@@ -217,8 +221,9 @@ def main():
                     runs.append([peer.time(row, file, x), *(db.time(row, checker) for db in ours)])
                 (theirs, given), *sides = [statistics.median_low(side) for side in zip(*runs[1:], strict=True)]
                 leads[name] = [theirs / seconds * min(1, kept / given) for seconds, kept in sides]
-                cells = (f"{s:6.3f} ({k:.2f}) lead {n:5.2f}" for (s, k), n in zip(sides, leads[name], strict=True))
-                print(f"{name:24} -x {x:<7} DSPSR {theirs:6.3f} ({given:.2f})  ChirpDB", " | ".join(cells), flush=True)
+                peer_runs, *our_runs = [listed(side) for side in zip(*runs[1:], strict=True)]
+                cells = (f"{each} lead {lead:5.2f}" for each, lead in zip(our_runs, leads[name], strict=True))
+                print(f"{name:24} -x {x:<7} DSPSR {peer_runs}  ChirpDB", " | ".join(cells), flush=True)
             for db in ours:
                 db("drop", "in")
             file.unlink()

@@ -67,8 +67,13 @@ func newProgram(c cut, shape flow.Shape) *program {
 
 	// Stored pieces go round the nodes, so a node's unbroken stretch has few of its own. Tasks
 	// that are no longer than a piece, and whose sums need no merging, can run where it is.
+	// So can those within a run of pieces, if the nodes can hold all their sums until the end.
+	pieces := int64(1)
+	if first.KeepBytes/int64(max(shape.Tasks, 1)) <= shape.TaskMemory/2 {
+		pieces = int64(max(shape.Run, 1))
+	}
 	if len(p.stages) == 2 && len(shape.Stored) > 0 && len(shape.Stored[0]) > 0 &&
-		int64(c.blocks*c.hop*c.channels)*c.valuesEach() <= shape.Stored[0][0].Len()*int64(max(shape.Run, 1))*9/8 {
+		int64(c.blocks*c.hop*c.channels)*c.valuesEach() <= shape.Stored[0][0].Len()*pieces*9/8 {
 		for i := range p.stages {
 			s := &p.stages[i]
 			s.Along, s.Margins, s.Reach = false, [2]float64{}, 0
