@@ -67,7 +67,7 @@ gave it the password in clear when asked. Our URLs now require channel binding. 
 | Every reply carries the list | A command that makes one call, to the withdrawn node, never hears it. |
 | The authority signs the list | It stops forged lists, but not a withheld one, so a second node must be asked anyway. |
 | Merge whatever any node says | The withdrawn node could have all the others refused. |
-| **Ask three nodes, and take the first list on which two agree** | One node can neither hide nor forge. It costs one parallel round of handshakes on the first call, and a round trip each minute. |
+| **Ask two nodes, and more if they fail, differ or are late; take the first list on which two agree** | One node can neither hide nor forge. It costs one parallel round of handshakes on the first call, and a round trip each minute. |
 
 Only the last was built, and its cost was not measured. An agreed list is kept in the user's directory, for a day when only
 the withdrawn node answers. With the mock in place, none of 40 fresh Python clients with the older directory believed it,

@@ -32,7 +32,7 @@ Reading 8 bytes took 1.4 locally and 12.6 from another node on tmpfs, and 2.7 an
   does give is that a copy is sent while its piece is made. In whole jobs of 2^27 on the same loaded cores, medians of five were 1.47 and 2.60 s,
   each followed by 2.00 and 3.55 s with the piece held back until its end. The drift is larger than the gain.
 - **A ring** could save 0.8 at most, and a copy that failed could not then start again elsewhere. So the writer holds the whole piece.
-- **The yield** is meant to have the copies take each step on the core that made it. Both medians favour it, within wide ranges.
+- **The yield** is meant to have the copies take each step on the core that made it. Both medians favour it, within wide ranges. In whole jobs it lost, and it is [gone](one-machine.md).
 
 ## First copies that left their node
 
