@@ -32,6 +32,6 @@ without having written any of that. It compared each changed test with that of 0
 
 ## A wrong guess
 
-Two runs of the harness shared 32 cores with over 300 runnable processes. One missed two limits of 90 s, and logged copies as "lost or damaged".
-That looked like loss, but the files that were looked for were all on both disks, and nodes had failed to answer even their own calls.
-Such a run shows nothing about time limits.
+Two runs of the extended harness had a client stuck in the read of a result, and then lost their catalog. That was put down to a loaded machine, and wrongly.
+The reference asks for every gap from far before a signal to far after it, and the harness's noise had no ends, so the list of its gaps
+grew until memory ran out. Its gaps now stop at the recording's ends.

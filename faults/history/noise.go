@@ -21,15 +21,16 @@ type Noise struct {
 // gapLength is how many samples each gap has.
 const gapLength = 777
 
-// Gaps returns the gaps within a box. It never fails.
-func (n Noise) Gaps(_ context.Context, box client.Box) (gaps []client.Gap, _ error) {
+// Gaps returns the gaps that its first so many samples have within a box, which may reach far past their ends.
+func (n Noise) Gaps(samples int64, box client.Box) (gaps []client.Gap) {
 	if n.GapEvery == 0 || box.Stream > 0 {
-		return nil, nil
+		return nil
 	}
-	for end := (box.From/n.GapEvery + 1) * n.GapEvery; end-gapLength < box.To; end += n.GapEvery {
+	box.From, box.To = max(box.From, 0), min(box.To, samples)
+	for end := (box.From/n.GapEvery + 1) * n.GapEvery; max(end-gapLength, box.From) < box.To; end += n.GapEvery {
 		gaps = append(gaps, client.Gap{Streams: 1, From: max(end-gapLength, box.From), To: min(end, box.To)})
 	}
-	return gaps, nil
+	return gaps
 }
 
 // Meta describes so many samples of it.

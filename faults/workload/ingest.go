@@ -161,7 +161,7 @@ func (s *scan) send(a *actor, limit int64, delay time.Duration) error {
 		}
 		sleep.For(a.life, delay*time.Duration((uint64(from)+s.noise.Seed)%7)/6)
 		box := source.Meta.Range(s.from+from, s.from+to)
-		gaps, _ := s.noise.Gaps(a.life, box)
+		gaps := s.noise.Gaps(s.to, box)
 		for i := range gaps {
 			gaps[i].From, gaps[i].To = gaps[i].From-s.from, gaps[i].To-s.from
 		}

@@ -142,7 +142,10 @@ func (w *Workload) compare(s client.Signal, data []byte, digest uint64) (*client
 		return nil, err
 	}
 	if o.input.noise.GapEvery > 0 {
-		if err := recipe.SetGaps(o.input.noise.Gaps); err != nil {
+		gaps := func(_ context.Context, box client.Box) ([]client.Gap, error) {
+			return o.input.noise.Gaps(o.input.samples, box), nil
+		}
+		if err := recipe.SetGaps(gaps); err != nil {
 			return nil, err
 		}
 	}
