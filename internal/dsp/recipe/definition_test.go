@@ -1,6 +1,7 @@
 package recipe
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -108,6 +109,26 @@ func TestAPolycosFrequencyDoesNotMoveThePulse(t *testing.T) {
 		want := -spin * DispersionConstant * dm / (1400 * 1400 * (1 + receding) * (1 + receding))
 		if off := math.Remainder(float64(phase)/(1<<64)-want, 1); math.Abs(off) > 1e-8 {
 			t.Errorf("a polyco at %g MHz is off by %g turns", mhz, off)
+		}
+	}
+}
+
+func TestGapsAreNotWeighedThroughAComplexResponse(t *testing.T) {
+	in := signal.Meta{Kind: signal.Voltage, Coding: signal.ComplexInt8, Samples: 4096, NChan: 1, NPol: 1, FreqMHz: 1400, BWMHz: 1, Rate: 1e6}
+	for _, c := range []struct {
+		response signal.Coding
+		output   signal.Kind
+		refused  bool
+	}{{signal.Complex64, signal.Filterbank, true}, {signal.Float32, signal.Filterbank, false}, {signal.Complex64, signal.Voltage, false}} {
+		response := plainArray(in.Samples)
+		response.Coding = c.response
+		r, err := Resolve(Args{Op: Filter, Output: c.output}, in, response)
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = r.SetGaps(func(context.Context, signal.Box) ([]signal.Gap, error) { return nil, nil })
+		if refused(err, "real response") != c.refused || !c.refused && err != nil {
+			t.Errorf("%+v: %v", c, err)
 		}
 	}
 }

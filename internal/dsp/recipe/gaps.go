@@ -16,6 +16,9 @@ const maxLaps = 64
 
 // SetGaps tells the recipe that the stored signal has gaps, and how to find them.
 func (r *Recipe) SetGaps(gaps signal.GapReader) (err error) {
+	if r.Response != nil && r.Response.Coding.Complex && r.StoresWeights() {
+		return errs.Invalid.Errorf("the signal has gaps, and a complex response can move them in time, so the weights of a %s can't be known: give a real response, with any dispersion as --dm", r.Args.Output)
+	}
 	if r.Gaps = gaps; r.View != nil {
 		r.Gaps = r.View.Gaps(gaps)
 	}
