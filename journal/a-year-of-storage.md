@@ -76,5 +76,5 @@ is written again if that has changed.
 - **`info` still reads every page of its version,** for the rows on each segment, and so does closing an ingest, which returns that. Groups move, so a page
   can't hold those totals, and an hour has tens of thousands of groups.
 - **Runs of batches on one pair.** A model gave 4.3 s against 5.3 for 2^33 samples at DM 71, but 9.1 against 8.5 at DM 500. Runs of four would also put the 32 batches that a client
-  has in flight on a quarter as many links. Not built or measured.
+  has in flight on a quarter as many links. So runs are used only on up to 16 nodes, where those batches still reach every node: see [fine channels](fine-channels-by-subbands.md).
 - **64 MiB batches start at 256 GiB,** so that a recording has at least 4,096 to deal out. A pipe's length is unknown, and its batches stay at 8 MiB.

@@ -118,3 +118,45 @@ does not fit the level-2 cache and Go cannot prefetch. In a job at DM 10, planni
 - **Large profiles are costly to send.** Each turn of the pulsar leaves a whole profile of sums, 84 MB at 4,096 channels,
   and a millisecond pulsar leaves one in every task. Sums that all of a node's tasks shared would mend that, but tasks
   would no longer be pure.
+
+## Tuning the whole job
+
+The machine was shared, and the same binary's time moved by 25% within a minute. So variants of a kernel were mixed in one
+queue of tasks on 8 cores, and compared by their threads' time. Whole jobs could not be compared that closely.
+
+**Where a job's time went,** before these changes, by sampling all 8 cores. Milliseconds of one core, for the largest items:
+
+| DM, channels | 10, 512 | 71, 512 | 10, 64 | 500, 64 |
+|---|---|---|---|---|
+| All: 8 times the command's wall time | 7,700 | 9,300 | 10,100 | 23,400 |
+| Idle: the command's start, planning, the tail and the commit | 1,280 | 1,390 | 1,630 | 3,170 |
+| First pass of the forward transform, which waits for memory | 700 | 840 | 1,020 | 1,670 |
+| The multiply, which at DM 10 and 512 channels gathers from memory | 800 | 280 | 400 | 720 |
+| Claiming tiles and writing series to them | | 670 | 500 | 1,480 |
+| The self-check's sums | 210 | 400 | 480 | 1,070 |
+| Copies and ciphers | 370 | 460 | 340 | 1,550 |
+| Waking and switching threads | 240 | 380 | 340 | 1,080 |
+
+Planning took 8 to 11 ms, the commit 5 to 8, and the last stage 50 at 512 channels and 10 at 64. In memory, with 16 or 32 tasks, the first stage
+took 0.52, 0.69, 0.69 and 1.36 s. In the job, where the planner wanted 32 to 256 tasks, it took 0.81, 1.00, 1.18 and 2.58.
+
+| Change | Gain alone |
+|---|---|
+| A series' tiles of one polarisation are fetched by a loop of their own, just before its transform | 11.1 to 9.9 ns at DM 71 and 512 channels, 13.8 to 12.9 at DM 500, and 12.0 to 11.5 at DM 71 and 64. The prototype had lost by this. Fetching both polarisations at once gained less |
+| Runs of 8 batches on a node, with tasks that run there | with 16 tasks, the first stage sends 7 to 58 MB. With the planner's own count, 617, 583 and 1,032 MB fell to 377, 387 and 745 (DM 500 at 512 channels, DM 71 and 500 at 64). No gain in time stood out from the noise |
+| Reads of 1 MiB, not 128 KiB, since each lends the core to another task | not timed alone |
+| A task's cells lie close, and are listed without allocating; tasks' set-up is priced; kernels for 2-bit levels | not timed alone |
+
+| Tried and left out | Result |
+|---|---|
+| A task keeps its core through a local read, unless that takes 3 ms | worse packing: a node's four equal tasks ended at 350, 670, 690 and 850 ms, and drew spare attempts. Taking turns, they end together |
+| In one long transform, doing the last step a group of channels at a time, just before the multiply | 11.5 ns became 11.6, or 10.9 with the rows fetched first |
+| Fetching ahead for that transform's first pass, or for each eighth | 11.6 and 10.6; with the change above, 11.2 to 11.5 |
+| Fetching ahead for long inverses, or for their products | 0 to 12% slower, but for one layout |
+| Other layouts | of the model's best 10 to 16 in each of seven cases, none beat its choice by more than the noise |
+
+My wrong guess was that fewer, longer, local tasks would bring a job down to its time in memory. With 16 tasks on 8 cores, what
+the wire saved was lost at the tail. Only nodes' first copies form runs, so a task that is taken over still reads half its rows from afar.
+
+**Damage that keeps the energy is still missed.** A tone as the weights of a spectrum tests only one input sample, and so only the
+last pass. Random weights on both sides would catch it, but need two more tables as large as a block, in steps that already wait for memory.
