@@ -153,7 +153,7 @@ took 0.52, 0.69, 0.69 and 1.36 s. In the job, where the planner wanted 32 to 256
 | In one long transform, doing the last step a group of channels at a time, just before the multiply | 11.5 ns became 11.6, or 10.9 with the rows fetched first |
 | Fetching ahead for that transform's first pass, or for each eighth | 11.6 and 10.6; with the change above, 11.2 to 11.5 |
 | Fetching ahead for long inverses, or for their products | 0 to 12% slower, but for one layout |
-| Other layouts | of the model's best 10 to 16 in each of seven cases, none beat its choice by more than the noise |
+| Other layouts | of the model's best 10 to 16 in each of seven cases, the quickest was 0 to 25% quicker than its choice, and single timings moved by as much |
 
 My wrong guess was that fewer, longer, local tasks would bring a job down to its time in memory. With 16 tasks on 8 cores, what
 the wire saved was lost at the tail. Only nodes' first copies form runs, so a task that is taken over still reads half its rows from afar.

@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"gonum.org/v1/gonum/dsp/fourier"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
@@ -51,9 +53,8 @@ type Split struct {
 }
 
 // NewSplit returns the check for a bank of Voltages, and samples in a plain coding.
-// Its weights come from the bank's definition, in float64, and not from its kernels.
 func NewSplit(b *bank.Bank, c signal.Coding, seed uint64) Split {
-	s := Split{coding: c, step: float64(b.Step), samples: fft.Aligned[float32](2 * b.Reach()), series: fft.Aligned[fft.Vec](b.Bands * bank.BatchVecs)}
+	s := Split{coding: c, step: float64(b.Step), series: fft.Aligned[fft.Vec](b.Bands * bank.BatchVecs)}
 	// A weight is the product of one for its series and one for its frame.
 	random, byFrame, bySeries := Rand(seed, b.Bands), [bank.Batch]complex128{}, make([]complex128, b.Bands)
 	for t := range byFrame {
@@ -65,24 +66,9 @@ func NewSplit(b *bank.Bank, c signal.Coding, seed uint64) Split {
 			s.series[i*bank.BatchVecs+t/fft.Lanes].Set(t%fft.Lanes, complex64(w*bySeries[i]))
 		}
 	}
-	each := 2 / int(c.Values()) // recorded samples for each complex one
-	taps := adjointTaps(b, bySeries, each)
-	sums := make([]complex128, each*b.Reach())
-	for t, w := range byFrame {
-		at := sums[t*each*b.Step:][:len(taps)]
-		for n, tap := range taps {
-			at[n] += w * tap
-		}
-	}
-	for n, sum := range sums {
-		if c.Complex {
-			s.samples[2*n], s.samples[2*n+1] = float32(real(sum)), float32(imag(sum))
-		} else {
-			s.samples[n] = float32(real(sum))
-		}
-	}
+	s.samples = SampleWeights(b, c, bySeries, &byFrame)
 	if !c.Complex { // the imaginary parts of series 0 are the real series at the top of the band
-		for n := range taps {
+		for n := range 2*b.Len() - 1 {
 			tap := float32(1-n%2*2) * b.Window(float64(n)/2)
 			for t, w := range byFrame {
 				s.samples[2*t*b.Step+n] += float32(imag(w*bySeries[0])) * tap
@@ -92,30 +78,35 @@ func NewSplit(b *bank.Bank, c signal.Coding, seed uint64) Split {
 	return s
 }
 
-// adjointTaps returns the recorded samples that the adjoint of a split makes of one frame.
-func adjointTaps(b *bank.Bank, frame []complex128, each int) []complex128 {
-	period := each * b.Bands
-	roots, sums := make([]complex128, period), make([]complex128, period)
-	for n := range roots {
-		roots[n] = bank.Phasor(float64(n) / float64(period))
+// SampleWeights returns a weight for each value that a batch of a split reads. Their sum equals that of the
+// series, each number weighted by the product of a weight for its series and one for its frame.
+// They come from the bank's definition, in float64, and not from its kernels.
+func SampleWeights(b *bank.Bank, c signal.Coding, bySeries []complex128, byFrame *[bank.Batch]complex128) []float32 {
+	each := 2 / int(c.Values()) // recorded samples for each complex one
+	period, lowest := each*b.Bands, b.Centre(0)
+	if !c.Complex { // their band starts at 0, and they are twice as frequent
+		lowest = (lowest + 0.5) / 2
 	}
-	for n := range sums {
-		root := 0
-		for _, x := range frame {
-			sums[n] += x * roots[root]
-			if root += n; root >= period {
-				root -= period
-			}
-		}
-		if each == 1 && n%2 == 1 { // series 0 of complex samples is at half their rate
-			sums[n] = -sums[n]
-		}
-	}
-	taps := make([]complex128, each*(b.Len()-1)+1)
+	tones := make([]complex128, period)
+	copy(tones, bySeries)
+	tones = fourier.NewCmplxFFT(period).Sequence(nil, tones)
+	taps, sums := make([]complex128, each*(b.Len()-1)+1), make([]complex128, each*b.Reach())
 	for n := range taps {
-		taps[n] = sums[n%period] * complex(float64(b.Window(float64(n)/float64(each))), 0)
+		taps[n] = tones[n%period] * bank.Phasor(lowest*float64(n)) * complex(float64(b.Window(float64(n)/float64(each))), 0)
 	}
-	return taps
+	for t, w := range byFrame {
+		at := sums[t*each*b.Step:][:len(taps)]
+		for n, tap := range taps {
+			at[n] += w * tap
+		}
+	}
+	weights := fft.Aligned[float32](fft.CeilDiv(2*b.Reach(), 64) * 64) // as fft.Inner needs
+	for n, sum := range sums {
+		if weights[n*2/each] = float32(real(sum)); c.Complex {
+			weights[2*n+1] = float32(imag(sum))
+		}
+	}
+	return weights
 }
 
 // Samples enters what one batch was made from.

@@ -57,7 +57,7 @@ func newTables(g *grid, seed uint64) *tables {
 	}
 	if band := g.bins() / g.bands; g.bands > 1 {
 		t.bank = bank.New(bank.Channels, g.bands)
-		group.Go(func() { t.check = newSplitCheck(t.bank, int(g.valuesEach()), seed) })
+		group.Go(func() { t.check = newSplitCheck(t.bank, g.coding(), seed) })
 		length := float64(g.length())
 		t.flat = tabulate(band*5/4, func(i float64) float64 { return 1 / (length * t.bank.Gain((i-float64(band*5/8))/length)) })
 		if g.joins() {
