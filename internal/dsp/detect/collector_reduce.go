@@ -6,7 +6,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 // source is a tile that is being added up, channel by channel.
@@ -118,32 +117,9 @@ func (c *Collector) reduce(ctx context.Context, task flow.Task, env flow.Env, su
 			return nil, err
 		}
 		weigh(&t, c.form(), mark(c.seed, p.result, int(outputs.from)+i, -1), samples.from, sums)
-		c.means(values[i*c.Products*n:], weights[min(i*n, len(weights)):], sums)
+		means(&c.Detection, values[i*c.Products*n:], weights[min(i*n, len(weights)):], sums, c.width, 1)
 	}
 	return t.encode(), store(ctx, env, p.result, c.recipe.Results[p.result].Meta, box, out)
-}
-
-// means turns one channel's cells into its output streams and, if cells have them, its weights.
-func (c *Collector) means(out, weights []float32, cells []float64) {
-	n, whole := len(cells)/c.width, float64(max(c.Average, 1)) // a profile's weights count frames
-	sign := 1.0
-	if c.Conjugate {
-		sign = -1
-	}
-	scale := 1 / whole
-	for i := range n {
-		cell := cells[i*c.width:][:c.width]
-		if c.width > c.Products {
-			if sum := cell[c.Products]; sum < recipe.MinWeight*whole {
-				scale, weights[i] = 0, 0
-			} else {
-				scale, weights[i] = 1/sum, float32(sum/whole)
-			}
-		}
-		if out[i] = float32(cell[0] * scale); c.Products == 4 {
-			out[n+i], out[2*n+i], out[3*n+i] = float32(cell[1]*scale), float32(cell[2]*scale), float32(sign*cell[3]*scale)
-		}
-	}
 }
 
 // Check takes the proofs of all the program's tasks. It returns errs.Corrupt unless

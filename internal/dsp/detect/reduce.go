@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 // layout lists the cells in one tile. After its seal, the tile has their
@@ -79,7 +80,7 @@ func (d *Detector) Run(ctx context.Context, reducer int, env flow.Env) (flow.Pro
 	for i := range int(cells.groups.len()) {
 		group := sums[int64(i)*row:][:row]
 		weigh(&t, d.form(), mark(d.seed, result, int(cells.groups.from)+i, -1), cells.samples.from, group)
-		d.means(out[i*d.Products*samples:], out[values+i*perGroup:][:perGroup], group, samples)
+		means(&d.Detection, out[i*d.Products*samples:], out[values+i*perGroup:][:perGroup], group, d.width, d.Group)
 	}
 	return t.encode(), store(ctx, env, result, m, box, out)
 }
@@ -132,24 +133,33 @@ func addTo(sums []float64, values []float32) {
 	}
 }
 
-// means turns one group's cells into its output streams and, unless there is no
-// room for them, its weights.
-func (d *Detector) means(out, weights []float32, cells []float64, samples int) {
-	for i := range samples {
-		cell := cells[i*d.width:][:d.width]
-		sum, weight := d.divisor(cell)
+// means turns a row of cells into its output streams and, unless there is no room for them, its
+// weights. A cell that is wider than its products ends with the sum of its weights.
+// Each cell sums a group of channels. Its outputs are 0 if too little is valid.
+func means(d *recipe.Detection, out, weights []float32, cells []float64, width, group int) {
+	n, whole := len(cells)/width, float64(group) // a profile's weights count frames
+	if d.Fold == nil {
+		whole *= float64(d.Average)
+	}
+	sign := 1.0
+	if d.Conjugate {
+		sign = -1
+	}
+	scale, weight := 1/whole, 1.0
+	for i := range n {
+		cell := cells[i*width:][:width]
+		if width > d.Products {
+			if sum := cell[width-1]; sum < recipe.MinWeight*whole {
+				scale, weight = 0, 0
+			} else {
+				scale, weight = 1/sum, sum/whole
+			}
+		}
 		if len(weights) > 0 {
 			weights[i] = float32(weight)
 		}
-		var scale float64
-		if sum > 0 {
-			scale = 1 / sum
-		}
-		for product, power := range cell[:d.Products] {
-			if product == 3 && d.Conjugate {
-				power = -power
-			}
-			out[product*samples+i] = float32(power * scale)
+		if out[i] = float32(cell[0] * scale); d.Products == 4 {
+			out[n+i], out[2*n+i], out[3*n+i] = float32(cell[1]*scale), float32(cell[2]*scale), float32(sign*cell[3]*scale)
 		}
 	}
 }

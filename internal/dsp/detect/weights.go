@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 )
 
@@ -56,22 +55,6 @@ func (a *Accumulator) settleWeights() {
 			cells[d.Products+1] = max(0, cells[d.Products]+cells[d.Products+1])
 		}
 	}
-}
-
-// divisor returns the sum of the weights of the samples in a cell of the last
-// stage, and the weight to store. Both are 0 if too little is valid.
-func (d *Detector) divisor(cell []float64) (sum, stored float64) {
-	whole := float64(d.Group) // a profile's weights count samples
-	if d.Fold == nil {
-		whole *= float64(d.Average)
-	}
-	if d.width == d.Products {
-		return whole, 1
-	}
-	if sum = cell[d.width-1]; sum < recipe.MinWeight*whole {
-		return 0, 0
-	}
-	return sum, sum / whole
 }
 
 // lowered returns the part of a box of weights, from the first time at which any is

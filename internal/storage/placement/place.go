@@ -46,8 +46,8 @@ type Placer struct {
 	primaries []replica.Site
 	first     int
 	streams   int
-	nodes     int // that have primaries
-	run       int // pieces in a row that go to one node
+	nodes     int                  // that have primaries
+	run       int                  // pieces in a row that go to one node
 	pairs     map[int]replica.Site // by primary segment, for paired mirrors
 }
 

@@ -18,7 +18,9 @@ func TestRunsShareANodeAndKeepSegmentsEven(t *testing.T) {
 			roster.Sites = append(roster.Sites, replica.Site{Segment: i, Node: i % c.nodes})
 		}
 		p, held := New(roster, api.Signal{Meta: signal.Meta{NChan: 1, NPol: 1}}, int64(c.pieces)), map[int]int{}
-		site := func(ordinal int) replica.Site { return *p.Place(replica.Piece{Box: signal.Box{Streams: 1}}, ordinal)[0].Want[0] }
+		site := func(ordinal int) replica.Site {
+			return *p.Place(replica.Piece{Box: signal.Box{Streams: 1}}, ordinal)[0].Want[0]
+		}
 		route := p.Route(0, 0)
 		for i := range c.pieces {
 			held[site(i).Segment]++
