@@ -76,7 +76,7 @@ func (k Checker) recipe(ctx context.Context, made *api.Provenance) (_ *recipe.Re
 	if err != nil {
 		return nil, read, err
 	}
-	if read[0] = k.Client.Reader(input.Signal); k.Generated != nil && k.Generated.Name == input.Name {
+	if read[0] = k.Client.Reader(input.Signal); k.Generated != nil && k.Generated.pulsar != nil && k.Generated.Name == input.Name {
 		read[0] = k.Generated.pulsar.Read
 	}
 	var response *client.Meta

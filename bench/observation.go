@@ -5,6 +5,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -46,6 +47,7 @@ type Observation struct {
 	DM      float64
 	Float   bool
 	Seed    uint64
+	Name    string // a new one, if empty
 	client.Distribution
 }
 
@@ -62,23 +64,33 @@ type Stored struct {
 	DM     float64
 	band   Band
 	placed client.SignalInfo // as it was when ingested
-	pulsar *generate.Pulsar
+	pulsar *generate.Pulsar // nil if another run stored it
 }
 
-// Ingest makes the observation and stores it under a new name.
+// Ingest makes the observation and stores it.
 func (o Observation) Ingest(ctx context.Context, c *client.Client, saved func(client.Batch)) (*Stored, error) {
 	pulsar, err := o.generator()
 	if err != nil {
 		return nil, err
 	}
 	meta := pulsar.Meta()
-	info, err := c.Ingest(ctx, newName(), client.Source{
+	info, err := c.Ingest(ctx, cmp.Or(o.Name, newName()), client.Source{
 		Meta: meta, Fingerprint: fmt.Sprint("bench ", o.Seed),
 		Read: func(dst []byte, from, to int64) (int64, []client.Gap, error) {
 			return to - from, nil, pulsar.Read(ctx, meta.Range(from, to), dst[:int64(meta.Streams())*meta.Coding.Bytes(to-from)])
 		},
 	}, client.IngestOptions{Distribution: o.Distribution, Saved: saved})
 	return &Stored{info.Signal, o.DM, o.Band, info, pulsar}, err
+}
+
+// FindOrIngest returns the signal that has the observation's name, whatever it holds, or else stores the observation.
+func (o Observation) FindOrIngest(ctx context.Context, c *client.Client) (*Stored, error) {
+	if o.Name != "" {
+		if info, err := c.Info(ctx, o.Name); !errors.Is(err, errs.NotFound) {
+			return &Stored{info.Signal, o.DM, Band{info.FreqMHz, info.BWMHz, info.NChan, info.NPol}, info, nil}, err
+		}
+	}
+	return o.Ingest(ctx, c, nil)
 }
 
 func newName() string { return fmt.Sprintf("bench-%012x", rand.Uint64N(1<<48)) }

@@ -69,6 +69,7 @@ func newBenchCommand() *cobra.Command {
 	f.IntVar(&b.NPol, "npol", 1, "polarisations")
 	f.BoolVar(&b.Float, "float", false, "store float32, not 8-bit samples")
 	f.Uint64Var(&b.Seed, "seed", 0, "the data's seed (default: a new one)")
+	f.StringVar(&b.Name, "signal", "", "use the stored signal of this `name`; if there is none, make it and keep it")
 	f.IntVar(&b.packed, "packed", 0, "pack the signal on one segment of each of `N` nodes")
 	f.StringVar(&b.Mirrors, "mirrors", "", "scattered or paired")
 	f.StringVar(&b.request.Method, "method", "", "force subbands or transpose")
@@ -139,17 +140,19 @@ func (b *jobBench) run(ctx context.Context, c *client.Client) (err error) {
 	if b.OnSegments, err = bench.Packed(ctx, c, b.packed); err != nil {
 		return err
 	}
-	input, err := b.Ingest(ctx, c, nil)
+	input, err := b.FindOrIngest(ctx, c)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, input.Drop(context.WithoutCancel(ctx), c)) }()
+	if b.Name == "" {
+		defer func() { err = errors.Join(err, input.Drop(context.WithoutCancel(ctx), c)) }()
+	}
 	b.request.Op, b.request.Input = client.Dedisperse, input.Name
 	for i := range b.nDMs {
 		b.request.DMs = append(b.request.DMs, input.DM*(1+float64(i)/64))
 	}
 	samples := float64(input.Samples) * float64(input.Streams())
-	fmt.Fprintf(os.Stderr, "%d streams of %d samples, DM %g, seed %d\n", input.Streams(), input.Samples, input.DM, b.Seed)
+	fmt.Fprintf(os.Stderr, "%s: %d streams of %d samples, DM %g, seed %d\n", input.Name, input.Streams(), input.Samples, input.DM, b.Seed)
 
 	var jobs []client.Job
 	var seconds []float64
