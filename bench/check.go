@@ -50,6 +50,9 @@ func (k Checker) Result(ctx context.Context, name string) (float64, error) {
 		return 0, errs.Invalid.Errorf("%s was ingested, not computed, so it has no reference", name)
 	}
 	r, read, err := k.recipe(ctx, info.Made)
+	if errors.Is(err, errs.Invalid) && !k.Whole { // the cluster runs a release with another definition
+		return k.byOtherMethod(ctx, info)
+	}
 	if err != nil {
 		return 0, err
 	}
