@@ -26,6 +26,8 @@ type cut struct {
 	grid
 	stretches, blocks int // the number of stretches, and the blocks in each
 	results, inputs   int // in a task
+	// stride is the frames from one stretch to the next. Its last block may reach further.
+	stride int64
 }
 
 // choose returns the cheapest of some layouts' programs that fits in a task's memory.
@@ -35,11 +37,7 @@ func choose(r *recipe.Recipe, shape flow.Shape, layouts []layout) (*program, err
 	}
 	all := probes(r)
 	extremes := longestSweeps(all)
-	type priced struct {
-		cut
-		seconds float64
-	}
-	var cuts []priced
+	var cuts, byPieces []cut
 	grids := map[[2]bool]grid{} // they differ only in how they reckon delays
 	for _, l := range layouts {
 		reach, ok := l.reach(extremes)
@@ -54,23 +52,44 @@ func choose(r *recipe.Recipe, shape flow.Shape, layouts []layout) (*program, err
 		}
 		g.layout, g.reach = l, reach
 		if shape.TaskMemory == 0 || g.workBytes() < shape.TaskMemory {
-			c := newCut(g, shape.Tasks)
-			cuts = append(cuts, priced{c, c.wallSeconds(shape.Tasks)})
+			cuts = append(cuts, newCut(g, shape.Tasks))
+			if c, ok := cutByPieces(g, shape); ok {
+				byPieces = append(byPieces, c)
+			}
 		}
 	}
-	slices.SortStableFunc(cuts, func(a, b priced) int { return cmp.Compare(a.seconds, b.seconds) })
-	for _, c := range cuts {
-		for {
-			p := newProgram(c.cut, shape)
+	p := cheapest(cuts, shape)
+	if p == nil {
+		return nil, errs.Invalid.Errorf("sub-bands can't make these channels within a task's %d MiB: the sweep within one is too long, or they are too many; ask for other --channels, or give the nodes more memory", shape.TaskMemory>>20)
+	}
+	if p.stages[0].Along {
+		if local := cheapest(byPieces, shape); local != nil && local.beats(p, shape) {
+			return local, nil
+		}
+	}
+	return p, nil
+}
+
+// cheapest returns the program of the quickest cut that fits in a task's memory, or nil.
+func cheapest(cuts []cut, shape flow.Shape) *program {
+	type priced struct {
+		*cut
+		seconds float64
+	}
+	order := make([]priced, len(cuts))
+	for i := range cuts {
+		order[i] = priced{&cuts[i], cuts[i].wallSeconds(shape.Tasks)}
+	}
+	slices.SortStableFunc(order, func(a, b priced) int { return cmp.Compare(a.seconds, b.seconds) })
+	for _, c := range order {
+		for fits := true; fits; fits = c.shrink() {
+			p := newProgram(*c.cut, shape)
 			if shape.TaskMemory == 0 || !slices.ContainsFunc(p.stages, func(s flow.Stage) bool { return s.Memory > shape.TaskMemory }) {
-				return p, nil
-			}
-			if !c.shrink() {
-				break
+				return p
 			}
 		}
 	}
-	return nil, errs.Invalid.Errorf("sub-bands can't make these channels within a task's %d MiB: the sweep within one is too long, or they are too many; ask for other --channels, or give the nodes more memory", shape.TaskMemory>>20)
+	return nil
 }
 
 // longestSweeps returns the probes of the result that has the longest sweep.
@@ -114,7 +133,8 @@ func (c *cut) cutTime(stretches int64) {
 	if blocks > 1 {
 		c.hop = int(fft.CeilDiv(c.span, stretches*blocks*unit) * unit)
 	}
-	c.stretches = int(fft.CeilDiv(c.span, blocks*int64(c.hop)))
+	c.stride = blocks * int64(c.hop)
+	c.stretches = int(fft.CeilDiv(c.span, c.stride))
 }
 
 // shrink makes each task's sums smaller, and reports whether it could.
@@ -137,7 +157,7 @@ func (c *cut) tasks() int {
 }
 
 func (c *cut) collector(shape flow.Shape) *detect.Collector {
-	s := detect.Stretches{Count: c.stretches, Step: int64(c.blocks) * int64(c.hop), Results: c.results, Outputs: c.inputs * c.channels / c.shares}
+	s := detect.Stretches{Count: c.stretches, Step: c.stride, Results: c.results, Outputs: c.inputs * c.channels / c.shares}
 	s.Offset = func(result, channel, fine int) int64 {
 		offset, _ := c.place(result, channel, fine, c.recipe.Results[result].ChirpOf(channel, fine))
 		return offset

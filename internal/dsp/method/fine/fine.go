@@ -72,8 +72,7 @@ func newProgram(c cut, shape flow.Shape) *program {
 	if first.KeepBytes/int64(max(shape.Tasks, 1)) <= shape.TaskMemory/2 {
 		pieces = int64(max(shape.Run, 1))
 	}
-	if len(p.stages) == 2 && len(shape.Stored) > 0 && len(shape.Stored[0]) > 0 &&
-		int64(c.blocks*c.hop*c.channels)*c.valuesEach() <= shape.Stored[0][0].Len()*pieces*9/8 {
+	if len(p.stages) == 2 && c.stride*int64(c.channels)*c.valuesEach() <= usualPiece(shape).Len()*pieces*9/8 {
 		for i := range p.stages {
 			s := &p.stages[i]
 			s.Along, s.Margins, s.Reach = false, [2]float64{}, 0
@@ -91,7 +90,8 @@ func (p *program) Reads(task flow.Task) (reads []flow.Read) {
 	share, r := p.Share(task), p.recipe
 	from := p.firstSample(share.Stretches[0]*int64(p.blocks)) - int64(p.spread*p.tileSamples())
 	to := p.firstSample(share.Stretches[1]*int64(p.blocks)-1) + int64(p.bins()+p.window())
-	if from, to = from-page, to+page; to-from >= r.Length {
+	slip := p.slip(share) * int64(p.channels)
+	if from, to = from+slip-page, to+slip+page; to-from >= r.Length {
 		from, to = 0, r.Length
 	}
 	box := signal.Box{Stream: share.Channels[0] * r.Input.NPol, Streams: (share.Channels[1] - share.Channels[0]) * r.Input.NPol}

@@ -57,13 +57,14 @@ type input struct {
 	*grid
 	env      flow.Env
 	buffers  [][]byte // by polarisation
+	shift    int64    // added to the times that callers give
 	channel  int
 	from, to int64 // the samples that are held
 	end      int64 // of those that will be wanted
 }
 
-func newInput(g *grid, env flow.Env) *input {
-	in, pols := &input{grid: g, env: env}, g.recipe.Input.NPol
+func newInput(g *grid, env flow.Env, shift int64) *input {
+	in, pols := &input{grid: g, env: env, shift: shift}, g.recipe.Input.NPol
 	for range pols {
 		in.buffers = append(in.buffers, env.Scratch(g.inputBytes()/pols))
 	}
@@ -72,12 +73,12 @@ func newInput(g *grid, env flow.Env) *input {
 
 // begin starts on some samples of a channel.
 func (in *input) begin(channel int, from, end int64) {
-	in.channel, in.from, in.to, in.end = channel, from, from, end
+	in.channel, in.from, in.to, in.end = channel, from+in.shift, from+in.shift, end+in.shift
 }
 
 // advance makes the window hold n samples from some time on. That may not be earlier than the last.
 func (in *input) advance(ctx context.Context, from int64, n int) error {
-	if from+int64(n) <= in.to {
+	if from += in.shift; from+int64(n) <= in.to {
 		return nil
 	}
 	size, kept := int64(in.sampleBytes()), max(0, in.to-from)
@@ -98,7 +99,7 @@ func (in *input) advance(ctx context.Context, from int64, n int) error {
 // samples returns those that the window holds of a polarisation, from some time on.
 func (in *input) samples(pol int, from int64) []byte {
 	size := int64(in.sampleBytes())
-	return in.buffers[pol][(from-in.from)*size : (in.to-in.from)*size]
+	return in.buffers[pol][(from+in.shift-in.from)*size : (in.to-in.from)*size]
 }
 
 // read fills dst with the samples of a polarisation from some time on.

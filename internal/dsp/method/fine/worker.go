@@ -28,6 +28,7 @@ type worker struct {
 	source source
 	random *rand.Rand
 	pols   int
+	slip   int64
 
 	firstFine, endFine int       // the task's channels, of those that an input channel makes
 	channels           []channel // of one input channel, by fine channel and then result
@@ -60,7 +61,8 @@ func newWorker(p *program, task flow.Task, env flow.Env) *worker {
 		clear(w.spectrum[end-pitch+t.forward.length : end])
 	}
 	clear(w.bins)
-	if in := newInput(t.grid, env); t.bands == 1 {
+	w.slip = p.slip(p.Share(task))
+	if in := newInput(t.grid, env, w.slip*int64(p.channels)); t.bands == 1 {
 		w.source = samples{t, in}
 	} else {
 		w.source = newSubbands(t, in, env)
@@ -87,6 +89,7 @@ func (w *worker) run(ctx context.Context, input int, results [2]int) error {
 			continue
 		}
 		w.plan(ch, result, input, fine)
+		ch.offset += w.slip
 		first, end = min(first, (ch.from-ch.offset)/hop), max(end, fft.CeilDiv(ch.to-ch.offset, hop))
 		for _, p := range ch.parts {
 			w.waits[p.series] = max(w.waits[p.series], p.wait)
