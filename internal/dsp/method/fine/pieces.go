@@ -23,7 +23,7 @@ func usualPiece(shape flow.Shape) signal.Box {
 func cutByPieces(g grid, shape flow.Shape) (_ cut, ok bool) {
 	piece, frame := usualPiece(shape), int64(g.channels)
 	length := piece.Len() / g.valuesEach()
-	if g.circular || length == 0 || piece.Stride != 0 || piece.Len()%(2*frame*g.valuesEach()) != 0 {
+	if g.circular || g.shares > 1 || length == 0 || piece.Stride != 0 || piece.Len()%(2*frame*g.valuesEach()) != 0 {
 		return cut{}, false
 	}
 	early := mod(g.start-piece.From/g.valuesEach()&^1, length)
