@@ -76,4 +76,4 @@ the generator's deviation of 12. `BenchmarkCodedRead`, one holder, both ends on 
 
 So it wins 1.4 times where the link is the limit, for 2 ns a byte shared between the ends, which a holder of two cores can afford. It loses about half elsewhere.
 A reader therefore asks for it only from another host, and only while its transfers have typically run under 100 MB/s. Samples that fill their range gain less.
-It has not been run on separate machines.
+On [separate machines](sub-bands-on-75-machines.md) it took 23% of the nodes' own processor time, and was not timed against plain reads.

@@ -61,3 +61,5 @@ samples on three pairs of holders now take the links' time: 3.75 s at 200 MB/s a
 followed their rows could have reached 2.4 and 3.8 s. Longer runs of a recording on one node would win that back.
 
 Each task is still one call from the driver. That has not been measured at 1,000 machines, where orders may need batching.
+
+[On 75 machines](sub-bands-on-75-machines.md), folds were given tasks that follow their rows, and thefts proved much dearer than in simulation.

@@ -1,0 +1,64 @@
+# Sub-bands on 75 machines
+
+The first run of the sub-bands and [stretches](stretches.md) on separate machines: two cores each, 2^33 8-bit samples. The figures that stand
+are in [performance](../docs/performance.md). The targets for speed were missed or left untested. This says why, as far as it was found.
+
+## Folds: a task for each stored piece
+
+Pieces go round the nodes, so an unbroken stretch fetches 97% of its rows: 1.6 s of wire at the probe's rate, and 4 s for a packed signal of a quarter
+the size. A fine channel needs only its halo, so a task can be one piece. Blocks advance by multiples of three, which no piece is,
+so each task starts its own blocks at its piece's start. The price is more sums, all held until the end, so a millisecond pulsar or a very long job keeps stretches.
+
+It moved 0.3 bytes a sample at DM 71, and 0.6 at DM 500. Stretches were not timed beside it, so the gain in time is only worked out.
+
+Of 2.2 s, detection took 1.6 and the reduction 0.5. A task cost about 11 ns a sample, where the probe's arithmetic is under 5. The model chose one large
+transform a block with no bank, and its first pass and multiplier, which stream from memory, were 28% of the profile. Timing the other layouts at this task size is the next step.
+
+## Voltages at DM 71: the costs add
+
+The roofline takes the longest of wire, disk and processor. On these machines all three are processor time. Five seconds of a job, on six nodes of two cores:
+
+| Who | Core-seconds of 10 |
+|---|---|
+| The node | 5.3 to 5.7 |
+| The tunnels | 1.8 to 2.0 |
+| The loop device under the disks | 0.8 |
+| Stolen by the host | 0.4 to 1.2 |
+
+Within the node, joins were 43%, splits 13%, and Huffman coding and decoding 23%. The coding is chosen because transfers are slow, but here they are slow for want of
+processors. It saves 1.2 bytes a sample for 1.3 of those core-seconds, while the tunnels carry 3.9 for 1.9, so it probably loses. It was not switched off to see.
+
+Raw rows are most of the traffic, since each twin fetches all of its stretch. Storing a recording in runs as long as a stretch would remove nearly all of that. It was not
+built: a view of a part, or an ingest, would then fall on two nodes at a time.
+
+## Voltages at DM 500: thefts
+
+The sweep is as long as a stretch. One job each, on all 75 nodes:
+
+| Scheduler | Seconds | GB sent | Half the nodes had ended by |
+|---|---|---|---|
+| As it was | 29.4 | 118 | 25.6 |
+| No spare attempts (445 tasks were also redone) | 27.2 | 113 | 24.8 |
+| No thefts | 22.8 | 72 | 17.8 |
+| Neither, and equal stretches | 26.0 | 65 | 15.1 |
+| Moves priced four times as high, beside two ingests | 33.7 | 95 | |
+
+A stolen join fetches all its series, mostly from the node that it was meant to relieve. That node and its neighbours then look slower, and are stolen from again.
+So a theft of such a task now counts as relief only its time less that of sending its tiles, and must save more than it sends. That rule has
+run only in simulation. At DM 71 the same switches changed little: 14.8 s as it was, 14.0 with no thefts and 13.8 with neither.
+
+Even without thefts a slow node holds up both its neighbours, because it must send them series whatever its share. And every split runs before any join,
+since a stretch's first joins need its neighbour's last splits. Walking every second stretch backwards would let them start at once. It was not tried.
+
+## Also seen
+
+- The planner took 64 of 75 idle nodes for most voltage jobs, at nearly equal prices. Its predictions were 4.7 to 18.7 s for jobs of 12.5 to 16.2, and 15 s for 27 to 31.
+- Three of the four DM 500 jobs that the scheduler ran unchanged redid 136 to 473 tasks, with no fault injected. The cause was not traced.
+- At full load the mix finished no more jobs than version 0.2.0 did. Its background traffic, which includes 250 acknowledgements a second from one client, made `list` take seconds for both.
+- A 2-bit recording of 2^37 samples was stored from a pipe in 186 s. No job was run on it.
+
+## Wrong guesses
+
+- That the wire would be the limit, and hide the arithmetic.
+- That a node's slowness is its own. It is as much that of the nodes from which it fetches.
+- That TCP was timing out. Nodes counted 35 to 113 timeouts in some 40 million segments.
