@@ -44,8 +44,9 @@ The sweep is as long as a stretch. One job each, on all 75 nodes:
 | Moves priced four times as high, beside two ingests | 33.7 | 95 | |
 
 A stolen join fetches all its series, mostly from the node that it was meant to relieve. That node and its neighbours then look slower, and are stolen from again.
-So a theft of such a task now counts as relief only its time less that of sending its tiles, and must save more than it sends. That rule has
-run only in simulation. At DM 71 the same switches changed little: 14.8 s as it was, 14.0 with no thefts and 13.8 with neither.
+"Steal a task whose tiles must follow it only if that relieves its owner" counts as relief only a join's time less that of sending its tiles. It was not kept.
+In simulation, with half of 20 nodes at 0.7 of the speed, it cut the series moved only from 20% to 18%, against 12% on even nodes, since splits are still stolen.
+And it judges a theft by its first join, so it could refuse a long one, whose later joins move nothing. A theft should be priced whole. At DM 71 the same switches changed little: 14.8 s as it was, 14.0 with no thefts and 13.8 with neither.
 
 Even without thefts a slow node holds up both its neighbours, because it must send them series whatever its share. And every split runs before any join,
 since a stretch's first joins need its neighbour's last splits. Walking every second stretch backwards would let them start at once. It was not tried.

@@ -77,15 +77,11 @@ func (s *Schedule) takeFarEnd(thief, from *worker, l *lane) bool {
 		if st.ReadBytes > 0 || len(taken) == 0 || s.position(taken[0])-s.position(t) <= st.Reach {
 			move = s.move(t, from, thief)
 		}
-		relief := st.usual * slow
-		if st.drains { // the victim still has to send the tiles, and others are waiting for it too
-			relief -= move
-		}
 		mine, sending = mine+max(st.usual*quick, move), sending+move
-		if st.drains && relief < move || max(mine, sending) > theirs-relief/2 {
+		if max(mine, sending) > theirs-st.usual*slow/2 {
 			break
 		}
-		theirs, from.lent = theirs-relief, s.now+time.Duration(sending*float64(time.Second))
+		theirs, from.lent = theirs-st.usual*slow, s.now+time.Duration(sending*float64(time.Second))
 		from.queues[t.Stage].idle--
 		s.task(t).owner, taken = int32(thief.Node), append(taken, t)
 	}
