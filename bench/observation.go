@@ -64,7 +64,7 @@ type Stored struct {
 	DM     float64
 	band   Band
 	placed client.SignalInfo // as it was when ingested
-	pulsar *generate.Pulsar // nil if another run stored it
+	pulsar *generate.Pulsar  // nil if another run stored it
 }
 
 // Ingest makes the observation and stores it.
