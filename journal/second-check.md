@@ -9,6 +9,8 @@ without having written any of that. It compared each changed test with that of 0
   all were accused alike. A holder must again have four times the others' mean of complaints.
 - **A job that was running at an upgrade kept 0.2.0's plan.** Four of them ended as done at 97 of 157 tasks, since the record's stages were not
   the program's. Such a job is now planned again, once.
+- **A sound submission failed with `conflict`** during a partial cut: its grant did not fit the submitting node's view, five times running. Clients don't retry that kind.
+  It is now `unavailable`. That was the only broken promise in two runs of the extended harness, with all 31 faults and 414 finished jobs.
 
 ## Tests that had changed
 

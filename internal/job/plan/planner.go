@@ -235,7 +235,7 @@ func (s *Planner) Fit(t *Tender, bid int, ids []int) (Choice, error) {
 	}
 	cut := s.cut(way{m, b.Twice, b.Relay}, b.Tasks)
 	if len(plan.nodes) == 0 || cut.err != nil || b.Placement == Cache && s.cached == nil || !slices.Equal(t.Holders, s.ids(s.input.holders)) {
-		return Choice{}, errs.Conflict.Errorf("the job's rows or nodes have changed since it was priced")
+		return Choice{}, errs.Unavailable.Errorf("the job's rows or nodes have changed since it was priced: try again")
 	}
 	c := candidate{method: m, placement: b.Placement, shape: cut.shape}
 	if plan.stages = cut.stages; b.Placement == Rebalance {

@@ -1,0 +1,23 @@
+package plan
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+// In a partial cut, the admitter may grant nodes that the submitting node can't see.
+func TestAGrantOfNodesOutOfSightSaysToTryAgain(t *testing.T) {
+	s, err := New(evenJob.on(machines(16), Transpose))
+	if err != nil {
+		t.Fatal(err)
+	}
+	tender, err := s.Tender(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := s.Fit(tender, 0, []int{99}); !errors.Is(err, errs.Unavailable) {
+		t.Errorf("got %v", err)
+	}
+}
