@@ -1,4 +1,4 @@
-// Package headroom, when imported, puts off a program's first garbage collection.
+// Package headroom puts off the first garbage collection of a program that imports it.
 //
 // Libraries allocate 3 MB as they start, and Go first collects at 4 MB. So a command that
 // lives for 20 ms would collect twice, which is a fifth of its processor time. This is a package of its
