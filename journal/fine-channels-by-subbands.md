@@ -140,6 +140,10 @@ queue of tasks on 8 cores, and compared by their threads' time. Whole jobs could
 Planning took 8 to 11 ms, the commit 5 to 8, and the last stage 50 at 512 channels and 10 at 64. In memory, with 16 or 32 tasks, the first stage
 took 0.52, 0.69, 0.69 and 1.36 s. In the job, where the planner wanted 32 to 256 tasks, it took 0.81, 1.00, 1.18 and 2.58.
 
+Builds from before and after, which also differ by other work of the same hour, then ran in turn. Medians of three whole commands fell from 1.27 to 1.13 s
+(DM 10, 512 channels), 1.43 to 1.06 (71, 512), 1.94 to 1.41 (500, 512), 1.53 to 1.16 (10, 64) and 2.23 to 1.73 (71, 64). DSPSR took 1.58, 2.17, 3.39, 2.41 and 3.54.
+[Performance](../docs/performance.md#folds-and-filterbanks-beside-dspsr) has another run, in full. DSPSR aborts near the end of the script's 2-bit recording, so that row has no figure.
+
 | Change | Gain alone |
 |---|---|
 | A series' tiles of one polarisation are fetched by a loop of their own, just before its transform | 11.1 to 9.9 ns at DM 71 and 512 channels, 13.8 to 12.9 at DM 500, and 12.0 to 11.5 at DM 71 and 64. The prototype had lost by this. Fetching both polarisations at once gained less |
