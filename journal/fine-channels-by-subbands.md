@@ -142,7 +142,7 @@ took 0.52, 0.69, 0.69 and 1.36 s. In the job, where the planner wanted 32 to 256
 
 Builds from before and after, which also differ by other work of the same hour, then ran in turn. Medians of three whole commands fell from 1.27 to 1.13 s
 (DM 10, 512 channels), 1.43 to 1.06 (71, 512), 1.94 to 1.41 (500, 512), 1.53 to 1.16 (10, 64) and 2.23 to 1.73 (71, 64). DSPSR took 1.58, 2.17, 3.39, 2.41 and 3.54.
-[Performance](../docs/performance.md#folds-and-filterbanks-beside-dspsr) has another run, in full. DSPSR aborts near the end of the script's 2-bit recording, so that row has no figure.
+[Performance](../docs/performance.md#folds-and-filterbanks-beside-dspsr) has another run, in full. DSPSR aborts near the end of the script's 2-bit recording, so that row has no lead. Our own time for it fell from 1.19, 1.28 and 1.43 s to 0.77, 0.77 and 0.93, and each of the later results was checked.
 
 | Change | Gain alone |
 |---|---|
