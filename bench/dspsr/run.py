@@ -60,9 +60,10 @@ ROWS = {
     "shape-4096-channels": Row(71, 4096),
     "shape-64-recorded": Row(71, 512, recording=Recording(nchan=64)),
     "shape-one-polarisation": Row(71, 512, 512, Recording(npol=1)),
-    "shape-2-bit-real": Row(71, 512, recording=Recording(npol=1, two_bit=True)),
     "shape-octave": Row(10, 512, recording=Recording(freq=600)),
     "shape-polyco": Row(71, 512, 512, polyco=True),
+    # DSPSR's 2018 snapshot aborts near the end of this file, which ends the run, so it is last.
+    "two-bit-real": Row(71, 512, recording=Recording(npol=1, two_bit=True)),
 }
 
 
