@@ -92,6 +92,9 @@ type driver struct {
 	// submitted is the record's time on this process's monotonic clock.
 	submitted time.Time
 	enlist    sync.Map // the nodes that were asked to work
+	// tried has the nodes with which a try could run no task. This node may reach
+	// them although they can't reach the rows, so later tries look for others.
+	tried []int
 }
 
 // drive answers the admitter when this node is done with the job, and says whether

@@ -29,6 +29,23 @@ func TestADriverThatCannotReachTheRowsHandsOver(t *testing.T) {
 	c.verify(job.Driver, job)
 }
 
+// The driver reaches that worker, and so has no other reason to replace it.
+func TestAnOnlyWorkerThatCannotReachTheRowsIsReplaced(t *testing.T) {
+	c := newCluster(t, 4, 1<<30)
+	var first sync.Once
+	var cutOff int
+	c.on(worker.RunPath, func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if first.Do(func() { cutOff = node }); node != cutOff {
+			next.ServeHTTP(w, r)
+			return
+		}
+		_ = json.NewEncoder(w).Encode(worker.Outcome{Error: errs.From(errs.Unavailable.Errorf("no copy can be read"))})
+	})
+	request := c.request()
+	request.Width, request.Method = 1, "transpose"
+	c.awaitAndVerify(0, c.submit(request))
+}
+
 // The admitter's call to it stays open, though it can neither commit nor resign.
 func TestADriverThatCannotReachTheCatalogIsReplaced(t *testing.T) {
 	c := newCluster(t, 4, smallMemory)

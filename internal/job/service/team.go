@@ -29,9 +29,9 @@ func (r *run) tend() {
 	}
 }
 
-// muster gives the nodes that were dropped another chance, and replaces those that are down.
+// muster gives the nodes that were dropped another chance, and replaces those that are down or were tried in vain.
 func (r *run) muster() {
-	unfit := func(node int) bool { return r.shunned[node] || !r.reachable(node) }
+	unfit := func(node int) bool { return r.shunned[node] || !r.reachable(node) || slices.Contains(r.tried, node) }
 	nodes := slices.DeleteFunc(slices.Clone(r.choice.Nodes), unfit)
 	if lost := len(r.choice.Nodes) - len(nodes); lost > 0 {
 		spare, spared := r.up(), r.spared()
@@ -47,6 +47,11 @@ func (r *run) muster() {
 			r.choice.Nodes = slices.Sorted(slices.Values(append(nodes, spare...)))
 			nodes = r.choice.Nodes
 		}
+	}
+	if len(nodes) == 0 && len(r.tried) > 0 { // all have had their turn
+		r.tried = nil
+		r.muster()
+		return
 	}
 	r.schedule.Choose(nodes)
 	for _, node := range nodes {

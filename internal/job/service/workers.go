@@ -122,8 +122,9 @@ func (r *run) welcome(node int, reply worker.Joined, held map[int][]worker.Repor
 	return nil
 }
 
-// stuck says why no node takes the run's tasks.
+// stuck says why no node takes the run's tasks, and has the next try take others.
 func (r *run) stuck() error {
+	r.tried = append(r.tried, r.choice.Nodes...)
 	if r.unlike && len(r.joined) == 0 { // only a new run can use other kernels
 		return errs.Corrupt.Errorf("no node is left with the %s kernels that the job began with", r.record.Plan.Kernels)
 	}

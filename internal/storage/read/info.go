@@ -3,22 +3,29 @@ package read
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 // Info describes a version and its placement.
 func (r *Reader) Info(ctx context.Context, ref string) (api.SignalInfo, error) {
-	snap, err := r.Peek(ctx, ref)
-	if err != nil {
-		return api.SignalInfo{}, err
+	for {
+		snap, err := r.Peek(ctx, ref)
+		if err != nil {
+			return api.SignalInfo{}, err
+		}
+		// If it is dropped meanwhile, a bare name then means an earlier version.
+		if info, err := snap.Info(ctx); !errors.Is(err, errs.NotFound) {
+			return info, err
+		}
 	}
-	return snap.Info(ctx)
 }
 
 // Info goes through the pages one at a time, since groups move and so no page can say what each segment has.
