@@ -44,7 +44,7 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 			patience = max(patience, leastLastPatience)
 		}
 		attempt, cancel := context.WithTimeout(ctx, min(patience, max(time.Until(deadline), leastLastPatience)))
-		request := getRequest{sel, from, class, totalLen(parts), s.codes(sel, from.Node), nil}
+		request := getRequest{sel, from, class, totalLen(parts), nil}
 		end := s.reads.begin(from.Site, request.Left)
 		var err error
 		parts, err = s.get(attempt, parts, request)
@@ -70,11 +70,6 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 		}
 	}
 	return errs.Unavailable.Errorf("%w (%s)", ErrNoCopy, strings.Join(failures, "; "))
-}
-
-// codes reports whether a selection is worth coding on its way from a node.
-func (s *Store) codes(sel selection, from int) bool {
-	return sel.noise && s.reads.rate() < slowLink && !s.peers.SameHost(from)
 }
 
 // FetchRows reads the rows of a part of p as they are stored.

@@ -50,7 +50,7 @@ func (s *Store) fetchThrough(ctx context.Context, class segment.Class, p *Piece,
 	if home, cached := s.cachedCopy(ctx, p); cached != nil {
 		attempt, cancel := context.WithTimeout(ctx, homePatience)
 		defer cancel()
-		if parts, err = s.get(attempt, parts, getRequest{sel, home, class, totalLen(parts), s.codes(sel, home.Node), cached}); err == nil {
+		if parts, err = s.get(attempt, parts, getRequest{sel, home, class, totalLen(parts), cached}); err == nil {
 			return nil
 		}
 	}
@@ -60,7 +60,6 @@ func (s *Store) fetchThrough(ctx context.Context, class segment.Class, p *Piece,
 // getCached answers a request to a piece's home.
 func (s *Store) getCached(ctx context.Context, r getRequest, w io.Writer) error {
 	whole := byteRange(*r.Cached, segment.Span{To: r.Cached.Size})
-	whole.noise = r.Coded
 	return s.cache.read(ctx, r.Cached, r.spans(), w, func(ctx context.Context, dst []byte) error {
 		return s.fetch(ctx, r.Class, r.Cached.Copies, whole, [][]byte{dst})
 	})

@@ -95,7 +95,7 @@ func (r *reading) readPiece(ctx context.Context, p *Piece) error {
 	}
 	bits := r.coding.SampleBits()
 	for ; from < to; from += window {
-		err := r.readRuns(ctx, p, selection{p.Box, p.Size, bits, box, from, from + window, r.coding.Bits == 8})
+		err := r.readRuns(ctx, p, selection{p.Box, p.Size, bits, box, from, from + window})
 		if errors.Is(err, ErrNoCopy) {
 			return UnavailableRows(r.ref, *p, err)
 		} else if err != nil {
@@ -164,9 +164,9 @@ func (r *reading) readSlivers(ctx context.Context, slivers []sliver) error {
 	var requests []getRequest
 	var parts [][]byte
 	for _, p := range slivers {
-		sel := selection{p.Box, p.Size, 8 * size, box, box.From, box.To, false}
+		sel := selection{p.Box, p.Size, 8 * size, box, box.From, box.To}
 		own := places(sel.runs(), size, dst)
-		requests, parts = append(requests, getRequest{sel, p.from, r.class, totalLen(own), false, p.cached}), append(parts, own...)
+		requests, parts = append(requests, getRequest{sel, p.from, r.class, totalLen(own), p.cached}), append(parts, own...)
 	}
 	attempt, cancel := context.WithTimeout(ctx, r.reads.patience(totalLen(parts), leastReadPatience))
 	defer cancel()

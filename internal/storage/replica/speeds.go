@@ -102,13 +102,6 @@ func (s *speeds) state(segment int) (slow bool, busy int) {
 	return false, 0
 }
 
-// rate returns the bytes a second of a typical transfer with another node.
-func (s *speeds) rate() float64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return math.Exp(-s.typical)
-}
-
 // patience returns how long to give a transfer before trying elsewhere.
 func (s *speeds) patience(bytes int64, least time.Duration) time.Duration {
 	s.mu.Lock()

@@ -8,7 +8,7 @@
 //
 //	what is where  piece, roster, disks
 //	writing        write, stream and feed (as a piece is made), twins (copies that were computed twice), choose (where)
-//	reading        read (samples), fetch (bytes); speeds times both, and transfer moves one copy, and huffman shrinks it
+//	reading        read (samples), fetch (bytes); speeds times both, and transfer moves one copy
 //	upkeep         survey, recopy, restore, link, scrub
 package replica
 

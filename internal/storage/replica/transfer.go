@@ -134,8 +134,6 @@ type selection struct {
 	// From and To narrow the selection to a window of time.
 	From int64 `json:"from"`
 	To   int64 `json:"to"`
-	// noise says that the bytes are recorded 8-bit numbers, which coding shrinks.
-	noise bool
 }
 
 // run is samples that are consecutive both in a piece and in the wanted box.
@@ -172,7 +170,7 @@ func (sel selection) runs() []run {
 
 // byteRange selects plain bytes of a piece.
 func byteRange(p Piece, span segment.Span) selection {
-	return selection{Blob(p.Size).Box, p.Size, 8, Blob(p.Size).Box, span.From, span.To, false}
+	return selection{Blob(p.Size).Box, p.Size, 8, Blob(p.Size).Box, span.From, span.To}
 }
 
 type getRequest struct {
@@ -181,8 +179,6 @@ type getRequest struct {
 	Class segment.Class `json:"class"`
 	// Left is how many bytes to send, from the end: another copy sent the rest.
 	Left int64 `json:"left"`
-	// Coded asks for the reply in Huffman codes. Of several requests, the first decides.
-	Coded bool `json:"coded,omitempty"`
 	// Cached asks the node for this piece from its cache, and not for a copy of its own.
 	Cached *Piece `json:"cached,omitempty"`
 }
@@ -213,19 +209,12 @@ func (s *Store) get(ctx context.Context, parts [][]byte, requests ...getRequest)
 		return parts, err
 	}
 	defer reply.Close()
-	var body io.Reader = reply
-	if requests[0].Coded {
-		c := decoders.Get().(*coder)
-		defer decoders.Put(c)
-		body = &decoder{coder: c, r: reply}
-	}
 	for ; len(parts) > 0; parts = parts[1:] {
-		n, err := io.ReadFull(body, parts[0])
+		n, err := io.ReadFull(reply, parts[0])
 		if parts[0] = parts[0][n:]; err != nil {
 			return parts, err
 		}
 	}
-	_, _ = io.Copy(io.Discard, reply) // the end of a reply of unknown length, so that its connection is kept
 	return nil, nil
 }
 
@@ -267,14 +256,8 @@ func (s *Store) serveGet(w http.ResponseWriter, r *http.Request) {
 	sent := &noting{w: priority.Sender(r.Context(), w)}
 	out := gatherers.Get().(*bufio.Writer) // joins short runs into one TLS record
 	defer gatherers.Put(out)
-	if len(requests) > 0 && requests[0].Coded {
-		c := encoders.Get().(*coder)
-		defer encoders.Put(c)
-		out.Reset(encoder{c, sent})
-	} else {
-		w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
-		out.Reset(sent)
-	}
+	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
+	out.Reset(sent)
 	err := s.getLocal(r.Context(), requests, out)
 	if err == nil {
 		err = out.Flush()
