@@ -37,3 +37,16 @@ without having written any of that. It compared each changed test with that of 0
 Two runs of the extended harness had a client stuck in the read of a result, and then lost their catalog. That was put down to a loaded machine, and wrongly.
 The reference asks for every gap from far before a signal to far after it, and the harness's noise had no ends, so the list of its gaps
 grew until memory ran out. Its gaps now stop at the recording's ends.
+
+## After the last fixes
+
+The every-fault test then failed once more, at seed 1, where a partial cut left node 1 with only the driver's node in reach.
+
+| What broke | Why | The fix |
+|---|---|---|
+| Three jobs failed after 45 s | Their only worker could reach the driver but neither copy of the rows. The old planner chose nodes again at each try. The new one replaced only nodes that the driver could not reach. | A try that can run no task marks its nodes, and the next takes others. |
+| `info NAME` said not found, though an earlier version existed | It now reads pages after it has found the latest version, and that one was dropped in between. | It looks the name up again. This has no test but the harness. |
+
+The test and its seed are unchanged, and passed after these. So did `faults run --seed 9203 --nodes 6 --faults partial,pause,kill --rounds 5`,
+with 599 jobs done. `faults run --seed 9201 --nodes 5`, with 34 faults of every kind and 891 jobs done, had passed just before them.
+These three runs were made by the author of the two fixes, with the independent checker unchanged.
