@@ -62,7 +62,7 @@ But where the wire is the limit the planner can compute the second copy, which l
 take the [error of packing](wire-precision.md) for good, most of it in weak samples beside a pulse, and every read would decode blocks, where today it
 goes from the socket to its place. Only the writing half was built.
 
-## Huffman codes for recorded samples: kept, on slow links
+## Huffman codes for recorded samples: kept for slow links, then deleted
 
 A recording that is packed on a few segments is read at the speed of its holders' links. Its 8-bit samples are noise, with 5.6 bits of entropy at
 the generator's deviation of 12. `BenchmarkCodedRead`, one holder, both ends on 4 cores, two runs:
@@ -75,5 +75,6 @@ the generator's deviation of 12. `BenchmarkCodedRead`, one holder, both ends on 
 | Unlimited, coded | 529, 456 | 23.6, 22.9 |
 
 So it wins 1.4 times where the link is the limit, for 2 ns a byte shared between the ends, which a holder of two cores can afford. It loses about half elsewhere.
-A reader therefore asks for it only from another host, and only while its transfers have typically run under 100 MB/s. Samples that fill their range gain less.
-On [separate machines](sub-bands-on-75-machines.md) it took 23% of the nodes' own processor time, and was not timed against plain reads.
+A reader therefore asked for it only from another host, and only while its transfers had typically run under 100 MB/s. Samples that fill their range gain less.
+On [separate machines](sub-bands-on-75-machines.md) it took 23% of the nodes' own processor time. Timed there against plain reads it was no better overall, even for a packed
+recording, so it was deleted. A link that is slow and costs no processor time, as in this table, would still gain from it.

@@ -26,7 +26,7 @@ The roofline takes the longest of wire, disk and processor. On these machines al
 | Stolen by the host | 0.4 to 1.2 |
 
 Within the node, joins were 43%, splits 13%, and Huffman coding and decoding 23%. The coding is chosen because transfers are slow, but here they are slow for want of
-processors. It saves 1.2 bytes a sample for 1.3 of those core-seconds, while the tunnels carry 3.9 for 1.9, so it probably loses. It was not switched off to see.
+processors. It saves 1.2 bytes a sample for 1.3 of those core-seconds, while the tunnels carry 3.9 for 1.9, so it probably loses. It was switched off [later](#again-on-15-machines).
 
 Raw rows are most of the traffic, since each twin fetches all of its stretch. Storing a recording in runs as long as a stretch would remove nearly all of that. It was not
 built: a view of a part, or an ingest, would then fall on two nodes at a time.
@@ -57,6 +57,31 @@ since a stretch's first joins need its neighbour's last splits. Walking every se
 - Three of the four DM 500 jobs that the scheduler ran unchanged redid 136 to 473 tasks, with no fault injected. The cause was not traced.
 - At full load the mix finished no more jobs than version 0.2.0 did. Its background traffic, which includes 250 acknowledgements a second from one client, made `list` take seconds for both.
 - A 2-bit recording of 2^37 samples was stored from a pipe in 186 s. No job was run on it.
+
+## Again, on 15 machines
+
+A later build, with 2^30 samples and about the same sweep for a stretch. The builds ran as separate clusters on the same machines, one job at a time, and all
+in the table used 15 nodes. Seconds are the median and range, with the number of jobs, and then wire bytes a sample. Every result was checked in patches, to 4.4e-7 or better.
+The first job after a start is left out: 8.1 and 8.3 s at DM 45, and at DM 315 15.7 s plain and 13.6 s with no thefts.
+
+| | DM 45 | DM 315 | DM 45, packed on 3 with paired mirrors |
+|---|---|---|---|
+| Huffman codes | 6.6 (5.9-7.4) of 6; 4.6 | 11.0 (11.0-11.6) of 3; 10.6 | 10.6 (9.3-11.2) of 3; 5.6 |
+| Plain | 6.5 (5.8-7.4) of 5; 5.2 | 11.9 (10.6-13.1) of 5; 12.4 | 9.4 (7.7-10.0) of 3; 6.5 |
+| Huffman codes, no thefts | | 11.0 (11.0-11.0) of 2; 8.6 | |
+| Version 0.2.0 | 8.4 (8.1-9.3) of 3; 6.2 | 12.9 (12.7-17.1) of 3; 18.8 | |
+
+**The Huffman codes were deleted.** They save about an eighth of the traffic. They tied at DM 45, lost by 13% on the packed recording for which they were built, and
+won by 8% at DM 315, where the plain runs came in after the decision. All three pairs of ranges overlap, so this shows no gain, rather than a loss. No rule follows from it, and plain reads are 200 lines shorter.
+
+**No task was redone** in 15 jobs at DM 315, and the logs of the first nine show no lost worker. So the cause on 75 machines is still not traced. A likely one is the
+eviction of holders on a congested network, which has since been mended, but 15 nodes may also be too few to show it.
+
+**Thefts still add traffic, and gain nothing here.** The jobs sent 8.9 to 11.5 bytes a sample with them, and 8.1 to 8.9 without, in the same time. What varies is the joins' part, 6.9 to 9.0 GB,
+while the splits' stays at 2.6. The scheduler was left alone.
+
+**The planner's choices cost more than either.** For three jobs at DM 315 it took 8 nodes, and 13.4 to 15.1 s. Told to spread the packed recording, it took 8 nodes and 11.6 to 15.4 s.
+Told to take 15 and compute the second copy, it chose the transpose, and 15.4 to 19.7 s. It priced the sub-bands there at 16 to 26 s, and they took 9.3 to 11.2.
 
 ## Wrong guesses
 
