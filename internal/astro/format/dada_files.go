@@ -75,7 +75,7 @@ func (f dadaFile) nextHeader() (int64, error) {
 	if err != nil || at != math.MaxInt64 || f.asPromised() {
 		return at, err
 	}
-	if at, err = f.find(f.opening, f.start, f.size); at == f.size {
+	if at, err = f.findHeader(f.start, f.size); at == f.size {
 		at = math.MaxInt64
 	}
 	return at, err
@@ -90,9 +90,27 @@ func (f dadaFile) promisedHeader() (int64, error) {
 	case bytes.HasPrefix(next, f.opening):
 		return at, nil
 	case f.promised() > 0 && opensDADA(next):
-		return 0, f.errorf("there is another header near byte %d, so files were run together; name them separately", at)
+		return 0, f.strayHeader(at)
 	}
 	return math.MaxInt64, err
+}
+
+// findHeader searches samples for a header that begins as this file's does. One that
+// begins otherwise is refused, since only a key within it can be found, and not its start.
+func (f dadaFile) findHeader(from, to int64) (int64, error) {
+	at, err := f.find(f.opening, from, to)
+	if err != nil {
+		return 0, err
+	}
+	stray, err := f.find([]byte("HDR_SIZE"), from, min(at, to))
+	if err == nil && stray < min(at, to) {
+		err = f.strayHeader(stray)
+	}
+	return at, err
+}
+
+func (f dadaFile) strayHeader(at int64) error {
+	return f.errorf("there is another header near byte %d, so files were run together; name them separately", at)
 }
 
 // splitPipe reads a pipe up to some byte of the observation, and begins a new file
@@ -104,7 +122,7 @@ func (d *dadaReader) splitPipe(end int64) error {
 		if to <= from {
 			return nil
 		}
-		at, err := last.find(last.opening, from, to)
+		at, err := last.findHeader(from, to)
 		if promised := last.start + last.promised(); err == nil && from <= promised && promised < min(at, to) {
 			_, err = last.promisedHeader() // one that begins otherwise is refused
 		}

@@ -52,6 +52,11 @@ func TestJoinedDADAFilesKeepTheirGapsAndMustBeOneObservation(t *testing.T) {
 			wantRefusal(t, paths, Overrides{}, cause)
 		}
 	}
+	// Nothing says where this one lies, and it begins otherwise.
+	unsized := k.with(keys{"FILE_SIZE": nil, "HDR_SIZE": 4096})
+	for _, paths := range fileAndPipe(t, slices.Concat(dadaBytes(unsized.with(keys{"ANTENNA": 1}), data[:128]), dadaBytes(unsized.with(keys{"ARRAY": 1}), data[128:256]))) {
+		wantRefusal(t, paths, Overrides{}, "another header")
+	}
 	for _, paths := range fileAndPipe(t, first[:4096+64]) {
 		wantNote(t, readAll(t, paths, Overrides{}, 8), "64 bytes of samples, but its FILE_SIZE is 128")
 	}
