@@ -226,6 +226,9 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int) (risk ap
 		return nil
 	})
 	if err != nil && !errors.Is(err, errEnough) { // a page that is there but can't be read
+		if len(v.All().Children) == 0 { // there is no such page, so the survey itself failed
+			return risk, files, err
+		}
 		page := v.Groups.Locate(v.All().Children[0].File)
 		risk.SingleRows, risk.UnavailableRows = 0, v.All().Totals().Rows
 		add([]replica.Piece{page}, [][]replica.Condition{{replica.Gone, replica.Gone}})
