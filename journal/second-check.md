@@ -50,3 +50,6 @@ The every-fault test then failed once more, at seed 1, where a partial cut left 
 The test and its seed are unchanged, and passed after these. So did `faults run --seed 9203 --nodes 6 --faults partial,pause,kill --rounds 5`,
 with 599 jobs done. `faults run --seed 9201 --nodes 5`, with 34 faults of every kind and 891 jobs done, had passed just before them.
 These three runs were made by the author of the two fixes, with the independent checker unchanged.
+
+Someone who wrote none of the code then ran `faults run --seed 9301 --nodes 7 --rebalancer`: 35 faults of 32 kinds, 1,125 jobs done, and every promise kept.
+Two small fixes came later: a panic in the survey of a version with no inner pages, and a refusal in the DADA reader.
