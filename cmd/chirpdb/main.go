@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	_ "github.com/kestrel-ridge/chirpdb/internal/base/headroom"
+	_ "github.com/kestrel-ridge/chirpdb/internal/base/unmetered"
 )
 
 var root = &cobra.Command{
