@@ -106,9 +106,23 @@ func TestARecordLoadsAsItWasWritten(t *testing.T) {
 	for _, op := range story() {
 		log.Add(op, nil)
 	}
+	log.Add(Op{Kind: Settled}, nil)
 	written, writeErr := log.Ops()
 	loaded, readErr := Load(&file)
 	if err := errors.Join(writeErr, readErr); err != nil || !slices.EqualFunc(written, loaded, func(a, b Op) bool { return a.String() == b.String() }) {
 		t.Fatalf("wrote %v, and loaded %v: %v", written, loaded, err)
+	}
+}
+
+// No order of events explains a result whose job had not yet answered, and the search for one can take minutes.
+func TestAnInterruptedRecordIsCalledSoAndNotSearched(t *testing.T) {
+	var file bytes.Buffer
+	log := NewLog(&file)
+	log.Add(Op{Kind: Info, Ref: first, Seen: []Seen{{Ref: first}}}, nil)
+	log.Add(Op{Kind: Job, Key: "k", State: "done", Results: []client.Ref{first}}, nil)
+	file.Truncate(file.Len() - 10)
+	ops, err := Load(&file)
+	if found := Violations(ops); err != nil || len(found) != 1 || found[0].Promise != Finishes {
+		t.Errorf("found %v, with error %v", found, err)
 	}
 }

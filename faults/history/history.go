@@ -38,8 +38,9 @@ const (
 	Check Kind = "check" // every row of Ref was read from disk
 	Read  Kind = "read"  // samples [From, To) of Ref had Digest
 
-	Fault  Kind = "fault"  // the Note was done to the cluster
-	Missed Kind = "missed" // the Note, due under Promise, did not happen in time
+	Fault   Kind = "fault"   // the Note was done to the cluster
+	Missed  Kind = "missed"  // the Note, due under Promise, did not happen in time
+	Settled Kind = "settled" // the outcome of every change is in the record
 )
 
 // Op is one thing that a client did. Times count from the start of the run.
@@ -136,11 +137,19 @@ func (l *Log) Ops() ([]Op, error) {
 	return slices.Clip(l.ops), l.err
 }
 
-// Load reads what a Log wrote.
+// Load reads what a Log wrote. The record of an interrupted run lacks the changes
+// that were under way, so it gains a Missed that says so.
 func Load(r io.Reader) (ops []Op, err error) {
 	for in := json.NewDecoder(r); ; {
 		var op Op
-		if err := in.Decode(&op); errors.Is(err, io.EOF) {
+		if err := in.Decode(&op); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			if !slices.ContainsFunc(ops, func(op Op) bool { return op.Kind == Settled }) {
+				var last time.Duration
+				if len(ops) > 0 {
+					last = ops[len(ops)-1].Return
+				}
+				ops = append(ops, Op{Kind: Missed, Call: last, Return: last, Promise: Finishes, Note: Unsettled + ": the record was cut short"})
+			}
 			return ops, nil
 		} else if err != nil {
 			return nil, err

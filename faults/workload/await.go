@@ -131,6 +131,9 @@ func (w *Workload) Finish() {
 		w.abort()
 	})
 	w.running.Wait()
+	if !w.Aborted() {
+		w.log.Add(history.Op{Kind: history.Settled, Call: w.log.Now()}, nil)
+	}
 	auditor := &actor{Workload: w, name: "auditor", c: w.admin}
 	versions := auditor.readEverything()
 	if !overdue.Stop() || w.Aborted() {

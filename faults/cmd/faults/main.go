@@ -16,7 +16,9 @@ import (
 var root = &cobra.Command{Use: "faults", Short: "Check a cluster against its promises while things go wrong", SilenceUsage: true}
 
 func main() {
+	// The first signal asks the command to stop; a second one kills it.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {
 		os.Exit(1)
