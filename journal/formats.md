@@ -133,6 +133,10 @@ Astropy's, since the baseband package is what reads that key. `.fil` and `.inf` 
 - **DADA joined by `cat`.** A file is split where `FILE_SIZE` says. One whose length is not `FILE_SIZE` was at first searched piece by
   piece as it was read, to save reading it twice, but a hit could then only refuse it, with part already stored. It is now searched
   when it is opened, and split at each header, as a pipe is. Only such files pay for the second reading.
+- **A second DADA header that begins otherwise.** That search was for the first header's opening bytes. Where `FILE_SIZE` was absent or
+  wrong, a header with its keys in another order was read as samples, and shifted all that followed. The search is now also for `HDR_SIZE`,
+  by which a DADA header gives its own length, and which random bytes spell once in 2^64 places. A key shows that a header is there but
+  not where it starts, so the file is refused, and not split at a guess. A header with neither that key nor the same opening is still missed.
 - **Polycos from tempo2 itself** showed that a site's name of five letters (`meerkat`, `chime`, `lofar`) touches the spin frequency, so
   they were refused. They also confirm the Doppler factor: at DM 100 and -0.977e-4, polycos for 700 and 1400 MHz differ by 63.523345
   turns of a 100 Hz pulsar, 1.000196 times the plain delay, which is 1/(1 + Doppler) in the site's time and again in its spin frequency.

@@ -25,6 +25,11 @@ The alternatives here were weighed by reasoning, and only the chosen ones were b
 | A gap in one polarisation blanks both | A weight for each product | Four times the weights, for a rare case, and PSRFITS has one for a channel. |
 | A weight under 0.05 gives no value | Always divide | Plain frames leak a tenth of a channel's power into the next, which a tiny weight would turn into a false pulse. |
 
+**A complex response is refused** for a filterbank or profile of a signal with gaps. Weights are worked out from the DM, but a response's phase
+can hold a delay of its own, even a whole chirp. That moves each gap away from its weights, so the means were over the wrong samples, with
+no sign of it. Until then the docs only said so. A stored table of phases has no closed form for where a gap goes, and a real response has
+no such delay, so the error asks for a real one, with the dispersion as `--dm`. Voltages store no weights, and still take either.
+
 Each task reads only the gaps within a sweep of its own samples, and each stored piece keeps those of its own range.
 
 ## Measured
