@@ -209,7 +209,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	s.publicRoutes()
 
 	// Each of these runs until ctx ends, and ends the node if it fails.
-	for _, run := range []func(context.Context) error{s.clock.Run, s.store.Run, s.monitor.Run, s.jobs.Run, s.openSQL(), s.leaveIfRemoved, s.leaveIfRestored} {
+	for _, run := range []func(context.Context) error{s.clock.Run, s.store.Run, s.monitor.Run, s.jobs.Run, s.openSQL(), s.keepConnected, s.leaveIfRemoved, s.leaveIfRestored} {
 		group.Go(func() error { return run(ctx) })
 	}
 	n.joined.Store(s)
