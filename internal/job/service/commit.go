@@ -53,6 +53,7 @@ func (d *driver) commit(ctx context.Context, program flow.Program, reports *repo
 // conclude does what is left once a job is committed.
 func (d *driver) conclude(job api.Job) {
 	d.tracker.open(job)
+	close(d.published)
 	d.dismiss()
 	slog.Info("job committed", "job", d.id, "user", d.record.User, "signal", job.Signal, "version", job.Version, "seconds", job.Seconds)
 

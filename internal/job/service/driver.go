@@ -76,6 +76,7 @@ type driver struct {
 	epoch     int
 	cancel    context.CancelFunc
 	done      chan struct{}
+	published chan struct{}   // closed once the job is committed, before its timeline is kept
 	resigned  error           // why another node should drive; set before done is closed
 	calls     chan func(*run) // from workers
 	tracker   tracker
@@ -132,7 +133,8 @@ func (s *Service) driverFor(r *record) *driver {
 	ctx, cancel := context.WithCancel(s.life)
 	d := &driver{
 		Service: s, id: r.ID, epoch: r.Epoch, record: r, serial: int64(r.Epoch) << 40,
-		submitted: s.Clock.Local(r.Submitted), cancel: cancel, done: make(chan struct{}), calls: make(chan func(*run), 1024),
+		submitted: s.Clock.Local(r.Submitted), cancel: cancel, done: make(chan struct{}), published: make(chan struct{}),
+		calls: make(chan func(*run), 1024),
 	}
 	switch {
 	case r.needsPlan():

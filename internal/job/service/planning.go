@@ -68,24 +68,23 @@ func holders(pieces []plan.Piece) []int {
 	return slices.Sorted(maps.Keys(nodes))
 }
 
-// bid prices a job, and puts its tender to the admitter.
-func (s *Service) bid(ctx context.Context, r *record, ask plan.Request, why purpose) (planner *plan.Planner, v verdict, err error) {
+// price makes the tender with which a job is offered to the admitter.
+func (r *record) price(ctx context.Context, ask plan.Request, why purpose) (planner *plan.Planner, err error) {
 	if planner, err = plan.New(ask); err != nil {
-		return nil, v, err
+		return nil, err
 	}
 	if r.Tender, err = planner.Tender(ctx); err != nil {
-		return nil, v, err
+		return nil, err
 	}
 	if why != toExplain {
 		r.Tender.Trim()
 	}
 	if why == toQueue {
 		if err := admit.CheckDisk(r.Tender, admit.ClusterOf(ask.Nodes)); err != nil {
-			return nil, v, err
+			return nil, err
 		}
 	}
-	v, err = s.offer(ctx, r, why)
-	return planner, v, err
+	return planner, nil
 }
 
 // replan starts the job's next run, first moving the input if that is the plan.
@@ -132,7 +131,11 @@ func (d *driver) choose(ctx context.Context, r *record, ask plan.Request) (plan.
 			return choice, nil
 		}
 	}
-	planner, v, err := d.bid(ctx, r, ask, toReplan)
+	planner, err := r.price(ctx, ask, toReplan)
+	if err != nil {
+		return plan.Choice{}, err
+	}
+	v, err := d.offer(ctx, r, toReplan)
 	if err != nil {
 		return plan.Choice{}, err
 	}

@@ -90,6 +90,7 @@ func (s *Service) progress(ctx context.Context, q inquiry) (p progress, err erro
 	}
 	select {
 	case <-d.done:
+	case <-d.published:
 	case <-time.After(q.Wait):
 	case <-ctx.Done():
 	}

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -118,7 +119,8 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if err := d.checkDescriptions(problem); err != nil {
 		return nil, err
 	}
-	var reads errgroup.Group
+	// The job is priced while these are checked, and offered only if they pass.
+	reads, checking := errgroup.WithContext(ctx)
 	if request.Key != "" && why == toQueue {
 		reads.Go(func() (err error) { d.keyIsNew, err = s.keyNotArchived(ctx, d.User, request.Key); return err })
 	}
@@ -130,13 +132,18 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 		bytes += version.ResultBytes(result.Meta)
 	}
 	reads.Go(func() error { return s.Store.CanAfford(ctx, caller.Name, bytes) })
-	reads.Go(func() (err error) { d.uses, err = s.usesOf(ctx, d.Refs[0]); return err })
+	var counting errgroup.Group
+	counting.Go(func() (err error) { d.uses, err = s.usesOf(ctx, d.Refs[0]); return err })
 	ask := s.planRequest(ctx, d.record, problem)
-	if err := reads.Wait(); err != nil {
+	var planner *plan.Planner
+	if err = counting.Wait(); err == nil {
+		d.uses.tell(&ask, now)
+		planner, err = d.price(checking, ask, why)
+	}
+	if err := cmp.Or(reads.Wait(), err); err != nil {
 		return nil, err
 	}
-	d.uses.tell(&ask, now)
-	planner, v, err := s.bid(ctx, d.record, ask, why)
+	v, err := s.offer(ctx, d.record, why)
 	if err != nil {
 		return nil, err
 	}

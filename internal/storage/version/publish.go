@@ -1,6 +1,7 @@
 package version
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -38,24 +39,23 @@ func (s *Store) CanPublish(ctx context.Context, caller api.Caller, name string) 
 	}
 	return UntilSettled(ctx, func() error {
 		h, err := s.Head(ctx, name)
-		if err == nil {
-			_, err = s.nextResult(ctx, caller, h)
+		if err != nil {
+			return err
 		}
-		return err
+		return s.takesResult(ctx, caller, h)
 	})
 }
 
-// nextResult is h.Next for a result, which must not hide a recording.
-func (s *Store) nextResult(ctx context.Context, caller api.Caller, h Head) (Head, error) {
-	next, err := h.Next(caller)
-	if err != nil {
-		return h, err
+// takesResult checks that caller may add a version to a name, and that it would hide no recording.
+func (s *Store) takesResult(ctx context.Context, caller api.Caller, h Head) error {
+	if _, err := h.Next(caller); err != nil {
+		return err
 	}
 	recording, err := s.holdsRecording(ctx, h)
 	if recording {
 		err = errs.Exists.Errorf("%s is a recording, and a result can't take its name: choose another with --into", h.name)
 	}
-	return next, err
+	return err
 }
 
 // Publish makes a version of each result, releases their owner and applies the
@@ -114,9 +114,16 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		group, each := errgroup.WithContext(ctx)
 		group.SetLimit(publishWidth)
 		for i := range results {
-			group.Go(func() (err error) {
+			group.Go(func() error {
+				h, err := decodeHead(heads[i], restored)
+				if err != nil {
+					return err
+				}
+				var check errgroup.Group // reads the catalog while the manifest is written
+				check.Go(func() error { return s.takesResult(each, results[i].Caller, h) })
 				var v *Record
-				v, changes[i], err = s.prepare(each, HoldingID{id, i}, &results[i], heads[i], restored, groups, audited)
+				v, changes[i], err = s.prepare(each, HoldingID{id, i}, &results[i], h, groups, audited)
+				err = cmp.Or(check.Wait(), err)
 				if lost, ok := errors.AsType[*replica.LostError](err); ok {
 					lost.Result = i
 				}
@@ -174,11 +181,8 @@ const (
 )
 
 // prepare writes a result's manifest, and returns its record and the changes to its name.
-func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, head, restored catalog.Entry, groups *placement.Groups, audited bool) (*Record, []catalog.Op, error) {
-	h, err := decodeHead(head, restored)
-	if err == nil {
-		h, err = s.nextResult(ctx, r.Caller, h)
-	}
+func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, groups *placement.Groups, audited bool) (*Record, []catalog.Op, error) {
+	h, err := h.Next(r.Caller)
 	if err != nil {
 		return nil, nil, err
 	}
