@@ -220,4 +220,6 @@ type Shape struct {
 	// Layout counts those boxes once a plan is fixed, and 0 before. A move can
 	// split them, and nodes that saw different ones would cut different tasks.
 	Layout int `json:"layout,omitempty"`
+	// Passes, if set, cut a long job into sections. Methods ignore them.
+	Passes []Pass `json:"passes,omitempty"`
 }

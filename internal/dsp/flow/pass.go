@@ -1,0 +1,143 @@
+package flow
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+const (
+	// mostSectionTasks bounds what a driver and its workers must remember at once.
+	mostSectionTasks = 1 << 16
+	// leastTargets is how many tasks of its last stage a section should have room for. Neighbouring
+	// sections both make the tiles that the tasks at their ends need, which is then little.
+	leastTargets = 8
+)
+
+// Pass is a run of a long program's stages, from the one after the pass before up to Stage.
+// It is done in consecutive sections, each of which saves the tiles that it makes in Stage.
+type Pass struct {
+	Stage    int `json:"stage"`
+	Sections int `json:"sections"`
+}
+
+// Passes cuts a program into about some number of sections of equal work, or into more if
+// they would have too many tasks. It makes fewer if so many would save more than the job
+// reads and stores, and returns nil if the program is best run whole.
+func Passes(p Program, sections int) []Pass {
+	stages := p.Stages()
+	var seconds float64
+	var tasks int
+	var affordable int64
+	for _, s := range stages {
+		seconds, tasks, affordable = seconds+s.Seconds, tasks+s.Tasks, affordable+s.ReadBytes/2+s.StoreBytes*3/2
+	}
+	for sections = max(sections, tasks/mostSectionTasks); sections > 1; sections /= 2 {
+		if passes, saved := cutPasses(p, seconds/float64(sections)); saved <= affordable {
+			return passes
+		}
+	}
+	return nil
+}
+
+// cutPasses makes sections of about so many seconds of arithmetic, and returns the bytes that they save.
+// A pass goes on while each stage needs only close neighbours in the one before.
+func cutPasses(p Program, each float64) (passes []Pass, saved int64) {
+	stages := p.Stages()
+	var seconds float64
+	var tasks int
+	for s, stage := range stages {
+		seconds, tasks = seconds+stage.Seconds, tasks+stage.Tasks
+		if next := s + 1; next < len(stages) && stage.Along && stages[next].Along {
+			middle := Need{Stage: next, From: stages[next].Tasks / 2, To: stages[next].Tasks/2 + 1}
+			if made, _ := closure(p, passes, middle); secondsOf(stages, made) <= each/leastTargets {
+				continue
+			}
+		}
+		sections := max(int(math.Round(seconds/each)), (tasks-1)/mostSectionTasks+1)
+		passes, saved = append(passes, Pass{s, min(sections, stage.Tasks)}), saved+stage.KeepBytes
+		seconds, tasks = 0, 0
+	}
+	return passes, saved
+}
+
+func secondsOf(stages []Stage, sets []taskSet) (seconds float64) {
+	for s, set := range sets {
+		seconds += stages[s].Seconds * float64(set.len()) / float64(stages[s].Tasks)
+	}
+	return seconds
+}
+
+// closure returns, by stage, some tasks with all that must be made for them, and the
+// tasks whose tiles they take from earlier passes.
+func closure(p Program, earlier []Pass, tasks ...Need) (made, taken []taskSet) {
+	made, taken = make([]taskSet, len(p.Stages())), make([]taskSet, len(p.Stages()))
+	for _, need := range tasks {
+		made[need.Stage].add(need)
+	}
+	for s := range slices.Backward(made) {
+		made[s], taken[s] = made[s].merged(), taken[s].merged()
+		for _, run := range made[s] {
+			for i := run.From; i < run.To; i++ {
+				for _, need := range p.Needs(Task{s, i}) {
+					if ends(earlier, need.Stage) {
+						taken[need.Stage].add(need)
+					} else {
+						made[need.Stage].add(need)
+					}
+				}
+			}
+		}
+	}
+	return made, taken
+}
+
+// ends reports whether a stage is the last of some pass.
+func ends(passes []Pass, stage int) bool {
+	return slices.ContainsFunc(passes, func(p Pass) bool { return p.Stage == stage })
+}
+
+// taskSet has some tasks of one stage. Once merged, its runs are in order and apart.
+type taskSet []taskRun
+
+// taskRun is the tasks [From, To), after so many others in its set.
+type taskRun struct{ From, To, before int }
+
+func (s *taskSet) add(n Need) {
+	if last := len(*s) - 1; last >= 0 && (*s)[last].From <= n.From && n.From <= (*s)[last].To {
+		(*s)[last].To = max((*s)[last].To, n.To)
+	} else if n.From < n.To {
+		*s = append(*s, taskRun{From: n.From, To: n.To})
+	}
+}
+
+func (s taskSet) merged() (out taskSet) {
+	slices.SortFunc(s, func(a, b taskRun) int { return cmp.Compare(a.From, b.From) })
+	for _, run := range s {
+		out.add(Need{From: run.From, To: run.To})
+	}
+	for i := 1; i < len(out); i++ {
+		out[i].before = out[:i].len()
+	}
+	return out
+}
+
+func (s taskSet) len() int {
+	if len(s) == 0 {
+		return 0
+	}
+	last := s[len(s)-1]
+	return last.before + last.To - last.From
+}
+
+// at returns the set's task number i.
+func (s taskSet) at(i int) int {
+	k, _ := slices.BinarySearchFunc(s, i+1, func(r taskRun, i int) int { return cmp.Compare(r.before, i) })
+	return s[k-1].From + i - s[k-1].before
+}
+
+// rank is the inverse of at.
+func (s taskSet) rank(task int) int {
+	k, _ := slices.BinarySearchFunc(s, task+1, func(r taskRun, task int) int { return cmp.Compare(r.From, task) })
+	return s[k-1].before + task - s[k-1].From
+}
