@@ -20,6 +20,8 @@ type JobRequest struct {
 	Placement string  `json:"placement,omitempty" help:"[where] to compute: auto (the default), stay, spread, cache or rebalance"`
 	Method    string  `json:"method,omitempty" help:"[how] to compute: auto (the default), subbands or transpose"`
 	Width     int     `json:"width,omitempty" help:"spread over exactly this many [nodes]"`
+	// Checkpoint applies to a job that is predicted to take at least twice as long.
+	Checkpoint float64 `json:"checkpoint,omitempty" help:"save a long job's progress about every so many [seconds] (default 30)"`
 	// Key makes a submission safe to repeat: one user's key names one job.
 	Key string `json:"key,omitempty" help:"submitting the same [key] twice makes one job"`
 	// SecondCopy forces the result's second copy to be sent or computed. It is for benchmarks.
@@ -69,6 +71,8 @@ type Job struct {
 	Tasks            int     `json:"tasks"`
 	TasksDone        int     `json:"tasks_done"`
 	TasksRedone      int     `json:"tasks_redone"`
+	// TasksSaved counts the finished tasks that a restart of the whole cluster would not repeat.
+	TasksSaved int `json:"tasks_saved,omitempty"`
 
 	Stages []JobStage `json:"stages,omitempty"`
 }

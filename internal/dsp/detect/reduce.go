@@ -10,6 +10,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
+// mostFetched bounds the tiles that are asked for at once. Listing them can take more memory than they do.
+const mostFetched = 1 << 15
+
 // layout lists the cells in one tile. After its seal, the tile has their
 // values as float32, group by group.
 type layout struct {
@@ -56,13 +59,16 @@ func (d *Detector) Run(ctx context.Context, reducer int, env flow.Env) (flow.Pro
 	row := cells.samples.len() * int64(d.width)
 	sums := zeros(env, cells.groups.len()*row)
 	for _, need := range d.Needs(reducer) {
-		tiles, err := flow.FetchTiles(ctx, env, need)
-		if err != nil {
-			return nil, err
-		}
-		for i, tile := range tiles {
-			if err := d.addTile(sums, tile, need.From+i, reducer); err != nil {
+		for end := need.To; need.From < end; need.From = need.To {
+			need.To = min(end, need.From+mostFetched)
+			tiles, err := flow.FetchTiles(ctx, env, need)
+			if err != nil {
 				return nil, err
+			}
+			for i, tile := range tiles {
+				if err := d.addTile(sums, tile, need.From+i, reducer); err != nil {
+					return nil, err
+				}
 			}
 		}
 	}

@@ -156,8 +156,8 @@ type Program interface {
 	Reads(Task) []Read
 	// Run does one task on the calling goroutine.
 	Run(context.Context, Task, Env) (Proof, error)
-	// Check is given every task's proof, by stage and index. It returns an
-	// errs.Corrupt error unless they show that the result is right.
+	// Check is given every task's proof, by stage and index; a stage whose proofs are all empty may
+	// have none. It returns an errs.Corrupt error unless they show that the result is right.
 	Check(proofs [][]Proof) error
 }
 

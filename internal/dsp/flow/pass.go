@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// mostSectionTasks bounds what a driver and its workers must remember at once.
-	mostSectionTasks = 1 << 16
+	// MostSectionTasks bounds what a driver and its workers must remember at once.
+	MostSectionTasks = 1 << 16
 	// leastTargets is how many tasks of its last stage a section should have room for. Neighbouring
 	// sections both make the tiles that the tasks at their ends need, which is then little.
 	leastTargets = 8
@@ -32,7 +32,7 @@ func Passes(p Program, sections int) []Pass {
 	for _, s := range stages {
 		seconds, tasks, affordable = seconds+s.Seconds, tasks+s.Tasks, affordable+s.ReadBytes/2+s.StoreBytes*3/2
 	}
-	for sections = max(sections, tasks/mostSectionTasks); sections > 1; sections /= 2 {
+	for sections = max(sections, tasks/MostSectionTasks); sections > 1; sections /= 2 {
 		if passes, saved := cutPasses(p, seconds/float64(sections)); saved <= affordable {
 			return passes
 		}
@@ -54,7 +54,7 @@ func cutPasses(p Program, each float64) (passes []Pass, saved int64) {
 				continue
 			}
 		}
-		sections := max(int(math.Round(seconds/each)), (tasks-1)/mostSectionTasks+1)
+		sections := max(int(math.Round(seconds/each)), (tasks-1)/MostSectionTasks+1)
 		passes, saved = append(passes, Pass{s, min(sections, stage.Tasks)}), saved+stage.KeepBytes
 		seconds, tasks = 0, 0
 	}

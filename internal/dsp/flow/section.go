@@ -104,33 +104,36 @@ func (s *Section) Stages() []Stage { return s.stages }
 // WholeStage returns the whole program's number for a stage. Saving counts as the stage that is saved.
 func (s *Section) WholeStage(stage int) int { return s.wholeOf[min(stage, len(s.wholeOf)-1)] }
 
-func (s *Section) saves(t Task) bool { return t.Stage == len(s.wholeOf) }
+// Saves reports whether the section stores tiles, and not rows of the results.
+func (s *Section) Saves() bool { return s.perFile > 0 }
+
+func (s *Section) isSaving(t Task) bool { return t.Stage == len(s.wholeOf) }
 
 // Whole returns the whole program's name for a task, and whether it is in the section's Shares.
 // A task that saves goes by the first that it saves.
 func (s *Section) Whole(t Task) (_ Task, own bool) {
 	stage := s.WholeStage(t.Stage)
-	if s.saves(t) {
+	if s.isSaving(t) {
 		return Task{stage, s.made[stage].at(t.Index * s.perFile)}, false
 	}
 	t = Task{stage, s.made[stage].at(t.Index)}
 	return t, (len(s.earlier) == 0 || stage > s.earlier[len(s.earlier)-1].Stage) && s.share(stage).Has(t)
 }
 
-// local is the inverse of Whole.
-func (s *Section) local(t Task) Task {
+// Local is the inverse of Whole.
+func (s *Section) Local(t Task) Task {
 	return Task{slices.Index(s.wholeOf, t.Stage), s.made[t.Stage].rank(t.Index)}
 }
 
 // Needs implements Program.
 func (s *Section) Needs(t Task) (needs []Need) {
-	if s.saves(t) {
+	if s.isSaving(t) {
 		return []Need{s.savedBy(t)}
 	}
 	t, _ = s.Whole(t)
 	for _, need := range s.whole.Needs(t) {
 		if need.From < need.To && !ends(s.earlier, need.Stage) {
-			first := s.local(Task{need.Stage, need.From})
+			first := s.Local(Task{need.Stage, need.From})
 			needs = append(needs, Need{first.Stage, first.Index, first.Index + need.To - need.From, need.Tile})
 		}
 	}
@@ -139,7 +142,7 @@ func (s *Section) Needs(t Task) (needs []Need) {
 
 // Reads implements Program.
 func (s *Section) Reads(t Task) []Read {
-	if s.saves(t) {
+	if s.isSaving(t) {
 		return nil
 	}
 	t, _ = s.Whole(t)
@@ -148,11 +151,11 @@ func (s *Section) Reads(t Task) []Read {
 
 // Run implements Program.
 func (s *Section) Run(ctx context.Context, t Task, env Env) (Proof, error) {
-	if s.saves(t) {
+	if s.isSaving(t) {
 		return nil, s.save(ctx, t, env)
 	}
 	t, _ = s.Whole(t)
-	inner := &sectionEnv{Env: env, section: s, counted: s.perFile > 0 && t.Stage == s.pass.Stage}
+	inner := &sectionEnv{Env: env, section: s, counted: s.Saves() && t.Stage == s.pass.Stage}
 	proof, err := s.whole.Run(ctx, t, inner)
 	if inner.counted && !inner.kept {
 		inner.Keep(nil)
@@ -186,7 +189,7 @@ func (e *sectionEnv) Fetch(ctx context.Context, parts []Part) ([][]byte, error) 
 		if ends(s.earlier, part.Stage) {
 			saved = append(saved, part)
 		} else {
-			part.Task = s.local(part.Task)
+			part.Task = s.Local(part.Task)
 			live = append(live, part)
 		}
 	}

@@ -10,18 +10,16 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // commit checks the job's proofs, then publishes its results and ends it in one
 // transaction.
-func (d *driver) commit(ctx context.Context, program flow.Program, reports *reports) error {
+func (d *driver) commit(ctx context.Context, gather gatherer) error {
 	began, r := time.Now(), d.record
 	results := d.results()
-	proofs := reports.gather(results)
-	if err := program.Check(proofs); err != nil {
+	if err := gather(results); err != nil {
 		return err
 	}
 

@@ -15,7 +15,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 const (
@@ -225,6 +227,9 @@ func (d *driver) finish(ctx context.Context) {
 			d.problem = nil
 			d.tracker.open(r.Job)
 			d.enter(planned)
+		} else if r.Section != d.record.Section { // likewise, or its appointment was out of date
+			d.tracker.open(r.Job)
+			d.enter(running)
 		} else if d.in(committing) {
 			d.enter(running)
 		}
@@ -291,18 +296,38 @@ func (d *driver) try(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	reports, err := d.runTasks(ctx, program)
+	run := d.runWhole
+	if d.record.Plan.Shape.Passes != nil {
+		run = d.runSections
+	}
+	made, err := run(ctx, program)
 	if err != nil {
 		return err
 	}
 	d.noteCached()
 	d.enter(committing)
-	return d.commit(ctx, program, reports)
+	return d.commit(ctx, made)
+}
+
+// gatherer gives each result its pieces, and checks the proofs of the tasks that made them.
+type gatherer func([]version.Result) error
+
+// runWhole runs a job that has no sections.
+func (d *driver) runWhole(ctx context.Context, program flow.Program) (gatherer, error) {
+	w, err := d.prepare(ctx, program, nil)
+	if err != nil {
+		return nil, err
+	}
+	reports, err := d.runTasks(ctx, w)
+	return func(results []version.Result) error { return w.Program.Check(reports.gather(results)) }, err
 }
 
 // dismiss lets the workers free the present run's tiles.
 func (d *driver) dismiss() {
 	run := d.record.run()
+	if run.Section > 0 && run.Section == flow.Sections(d.record.Plan.Shape.Passes) {
+		run.Section--
+	}
 	for node := range d.enlist.Range {
 		go func() { _ = d.Peers.Call(d.life, node.(int), worker.ForgetPath, run, nil) }() // or their sweep will
 	}

@@ -13,7 +13,7 @@ func TestTasksAtTheDataPassAnOlderJob(t *testing.T) {
 	startedAt := func(at time.Time) *run {
 		r := &record{Plan: plan.Choice{Stages: []plan.Stage{{PlanStage: api.PlanStage{Predicted: plan.Cost{Seconds: 0.1}}}, {}}}}
 		r.Started, r.Due = at, at.Add(40*time.Second)
-		return &run{driver: &driver{record: r}, stages: []flow.Stage{{AtData: true}, {}}}
+		return &run{driver: &driver{record: r}, workers: workers{choice: r.Plan}, stages: []flow.Stage{{AtData: true}, {}}}
 	}
 	now := time.Now()
 	older, newer := startedAt(now), startedAt(now.Add(4*time.Second))

@@ -46,10 +46,11 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 func pieces(problem *worker.Problem, homes replica.Homes) []plan.Piece {
 	var all []plan.Piece
 	for i, input := range problem.Inputs {
-		for k := range problem.Pieces[i] {
-			stored := &problem.Pieces[i][k]
+		listed := &problem.Listed[i]
+		for k := range listed.Pieces {
+			stored := &listed.Pieces[k]
 			nodes := problem.Sources(stored)
-			piece := plan.Piece{Bytes: input.Coding.BoxBytes(stored.Box), Nodes: [2]int{nodes[0], nodes[len(nodes)-1]}}
+			piece := plan.Piece{Bytes: int64(listed.Scale * float64(input.Coding.BoxBytes(stored.Box))), Nodes: [2]int{nodes[0], nodes[len(nodes)-1]}}
 			if len(homes) > 0 {
 				piece.Home = homes.Of(stored)
 			}

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -64,6 +65,9 @@ type record struct {
 	// only an estimate.
 	Run  int         `json:"run"`
 	Plan plan.Choice `json:"plan"`
+	// Section counts those of the run that have ended, and Checkpoint is the last one's.
+	Section    int            `json:"section,omitempty"`
+	Checkpoint *replica.Piece `json:"checkpoint,omitempty"`
 
 	rev int64
 }
@@ -118,7 +122,9 @@ func (r *record) args() recipe.Args {
 // 0.2.0, which recorded no definition, cut jobs into other stages and tasks.
 func (r *record) needsPlan() bool { return r.Run == 0 || r.Definition == 0 }
 
-func (r *record) run() worker.Run { return worker.Run{Job: r.ID, Number: r.Run} }
+func (r *record) run() worker.Run {
+	return worker.Run{Job: r.ID, Number: r.Run, Section: r.Section}
+}
 
 // save writes the record if nobody else has.
 func (s *Service) save(ctx context.Context, r *record, conds ...catalog.Cond) error {
@@ -132,9 +138,14 @@ func (s *Service) save(ctx context.Context, r *record, conds ...catalog.Cond) er
 // setPlan adopts a plan.
 func (r *record) setPlan(c plan.Choice, problem *worker.Problem) {
 	c.Shape.Layout, r.Definition = problem.Layout, r.args().Definition
+	c.Shape.Passes = cutSections(c, problem, r.Request.Checkpoint)
+	r.Section, r.Checkpoint, r.TasksDone, r.TasksSaved = 0, nil, 0, 0
 	r.Plan, r.Method, r.Placement, r.Nodes, r.PredictedSeconds = c, c.Method, c.Placement, len(c.Nodes), c.Seconds
 	r.SecondCopy, r.Tasks, r.Stages = plan.SecondCopy(c.Shape), 0, nil
 	for _, stage := range c.Stages {
+		if c.Shape.Passes != nil { // each section has its own twins, which are not counted
+			stage.Tasks /= stage.Copies()
+		}
 		r.Tasks += stage.Tasks
 		r.Stages = append(r.Stages, api.JobStage{Name: stage.Name, Tasks: stage.Tasks, PredictedSeconds: stage.Predicted.Seconds})
 	}

@@ -144,17 +144,28 @@ func (r *reports) mended(pieces []lonePiece) {
 	}
 }
 
-// gather gives each result its pieces, and returns the proofs.
-func (r *reports) gather(results []version.Result) [][]flow.Proof {
-	proofs := make([][]flow.Proof, len(r.tasks))
+// stored yields every piece once, with both its copies.
+func (r *reports) stored(yield func(worker.Stored) bool) {
 	for s, stage := range r.stages {
-		for i, report := range r.tasks[s] {
-			proofs[s] = append(proofs[s], report.Proof)
+		for _, report := range r.tasks[s][:stage.Tasks/stage.Copies()] {
 			for k, stored := range report.Stored {
-				if !stage.Twins || i < stage.Twin(i) {
-					results[stored.Result].Pieces = append(results[stored.Result].Pieces, r.piece(report.Task, k))
+				if !yield(worker.Stored{Result: stored.Result, Piece: r.piece(report.Task, k)}) {
+					return
 				}
 			}
+		}
+	}
+}
+
+// gather gives each result its pieces, and returns the proofs.
+func (r *reports) gather(results []version.Result) [][]flow.Proof {
+	for stored := range r.stored {
+		results[stored.Result].Pieces = append(results[stored.Result].Pieces, stored.Piece)
+	}
+	proofs := make([][]flow.Proof, len(r.tasks))
+	for s, stage := range r.tasks {
+		for _, report := range stage {
+			proofs[s] = append(proofs[s], report.Proof)
 		}
 	}
 	return proofs

@@ -32,6 +32,7 @@ const (
 // made from others, which send back what to do with the answer as an event.
 type run struct {
 	*driver
+	work     work
 	ctx      context.Context
 	program  flow.Program
 	stages   []flow.Stage
@@ -52,12 +53,13 @@ type run struct {
 
 // runTasks runs whatever tasks the workers have not already done, and returns
 // the reports of all.
-func (d *driver) runTasks(ctx context.Context, program flow.Program) (*reports, error) {
+func (d *driver) runTasks(ctx context.Context, w work) (*reports, error) {
+	program := w.Program
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer d.report(nil)
 	r := &run{
-		driver: d, ctx: ctx, program: program, stages: program.Stages(), events: make(chan func() error, backlog),
+		driver: d, work: w, ctx: ctx, program: program, stages: program.Stages(), events: make(chan func() error, backlog),
 		attempts: map[*schedule.Attempt]context.CancelFunc{}, failures: map[flow.Task]int{},
 		trouble: errors.New("none is up"), pieces: pieces(d.problem, nil),
 	}
@@ -139,7 +141,7 @@ func (r *run) near(task flow.Task) []int {
 	largest := slices.MaxFunc(reads, func(a, b flow.Read) int {
 		return int(a.Box.Len()*int64(a.Box.Streams) - b.Box.Len()*int64(b.Box.Streams))
 	})
-	return r.problem.Near(largest)
+	return r.work.Problem.Near(largest)
 }
 
 func (r *run) launch(a *schedule.Attempt) {

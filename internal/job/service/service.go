@@ -117,7 +117,7 @@ func (s *Service) current(ctx context.Context, run worker.Run) (bool, error) {
 	if errors.Is(err, errs.NotFound) {
 		return false, nil
 	}
-	return err == nil && r.Run <= run.Number, err
+	return err == nil && (r.Run < run.Number || r.Run == run.Number && r.Section <= run.Section), err
 }
 
 // up lists, in order, the nodes that are fit to be given work.

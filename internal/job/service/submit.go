@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -175,6 +176,9 @@ func (s *Service) openProblem(ctx context.Context, request api.JobRequest) (*wor
 	}
 	if !(request.Keep >= 0 && request.Keep <= maxKeep.Seconds()) {
 		return nil, errs.Invalid.Errorf("--keep must be between 0 (until dropped) and 100 years")
+	}
+	if !(request.Checkpoint >= 0) || math.IsInf(request.Checkpoint, 0) {
+		return nil, errs.Invalid.Errorf("--checkpoint must be a positive number of seconds")
 	}
 	names := []string{request.Input}
 	if request.Response != "" {

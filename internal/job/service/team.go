@@ -68,7 +68,7 @@ func (r *run) muster() {
 func (r *run) due(stage int) time.Time {
 	due := r.record.Due
 	if r.stages[stage].AtData {
-		seconds := admit.Patience * r.record.Plan.Stages[stage].Predicted.Seconds
+		seconds := admit.Patience * r.choice.Stages[stage].Predicted.Seconds
 		if own := r.record.Started.Add(time.Duration(seconds * float64(time.Second))); own.Before(due) {
 			due = own
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
 
@@ -22,6 +23,26 @@ type tracker struct {
 	finished [][]bool
 	nodes    []map[int]bool
 	began    []float64
+	// section is the one that is running, if the job has any.
+	section *flow.Section
+}
+
+// follow takes attempts to be of some work's tasks from now on.
+func (p *tracker) follow(w worker.Work) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.section = w.Section
+}
+
+// named returns the job's name for a task, and whether the task counts towards its progress.
+// A section's twins do not, and nor do the tasks that it repeats or that save its tiles.
+func (p *tracker) named(t flow.Task) (_ flow.Task, counts bool) {
+	if p.section == nil {
+		return t, true
+	}
+	tasks := p.section.Stages()[t.Stage].Tasks
+	whole, own := p.section.Whole(flow.Task{Stage: t.Stage, Index: t.Index % tasks})
+	return whole, own && t.Index < tasks
 }
 
 // open starts on a new run. The timeline carries on.
@@ -29,7 +50,8 @@ func (p *tracker) open(job api.Job) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !job.State.Ended() {
-		job.TasksRedone, job.WireBytes = p.job.TasksRedone+p.job.TasksDone, max(job.WireBytes, p.job.WireBytes)
+		job.TasksRedone = max(job.TasksRedone, p.job.TasksRedone+p.job.TasksDone-job.TasksDone)
+		job.WireBytes = max(job.WireBytes, p.job.WireBytes)
 	}
 	p.job, p.finished, p.nodes, p.began = job, nil, nil, nil
 	p.job.Stages = slices.Clone(job.Stages)
@@ -65,6 +87,8 @@ func (p *tracker) heldUp(err error) { p.update(func(job *api.Job) { job.Error = 
 func (p *tracker) attempt(span api.Span, report *worker.Report) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	task, counts := p.named(flow.Task{Stage: span.Stage, Index: span.Task})
+	span.Stage, span.Task = task.Stage, task.Index
 	span.Start, span.End, span.Wasted = math.Round(span.Start*1e4)/1e4, math.Round(span.End*1e4)/1e4, report == nil
 	if len(p.spans) < maxSpans {
 		p.spans = append(p.spans, span)
@@ -73,9 +97,13 @@ func (p *tracker) attempt(span api.Span, report *worker.Report) {
 		return
 	}
 	p.job.Error = nil
-	if p.finished[span.Stage][span.Task] {
+	if counts && p.finished[span.Stage][span.Task] {
 		p.job.TasksRedone++
-	} else {
+	} else if counts {
+		// A stage's seconds may go on from a checkpoint's.
+		if math.IsInf(p.began[span.Stage], 1) {
+			p.began[span.Stage] = span.Start - p.job.Stages[span.Stage].Seconds
+		}
 		p.began[span.Stage] = min(p.began[span.Stage], span.Start)
 		p.job.Stages[span.Stage].Seconds = span.End - p.began[span.Stage]
 	}
@@ -87,10 +115,11 @@ func (p *tracker) attempt(span api.Span, report *worker.Report) {
 func (p *tracker) adopt(held map[int][]worker.Report) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	inherited, last := p.job.TasksDone == 0, 0
+	inherited, last := p.job.TasksDone == 0 && p.section == nil, 0
 	for node, reports := range held {
 		for _, report := range reports {
-			if last = max(last, report.Task.Stage); !p.finished[report.Task.Stage][report.Task.Index] {
+			task, counts := p.named(report.Task)
+			if last = max(last, task.Stage); counts && !p.finished[task.Stage][task.Index] {
 				p.enter(node, &report)
 			}
 		}
@@ -103,9 +132,10 @@ func (p *tracker) adopt(held map[int][]worker.Report) {
 }
 
 func (p *tracker) enter(node int, report *worker.Report) {
-	i, stage := report.Task.Stage, &p.job.Stages[report.Task.Stage]
-	if !p.finished[i][report.Task.Index] {
-		p.finished[i][report.Task.Index] = true
+	task, counts := p.named(report.Task)
+	i, stage := task.Stage, &p.job.Stages[task.Stage]
+	if counts && !p.finished[i][task.Index] {
+		p.finished[i][task.Index] = true
 		stage.TasksDone++
 		p.job.TasksDone++
 	}

@@ -42,7 +42,7 @@ func (r *run) gatherWorkers() error {
 	resumed := r.in(running)
 	r.enter(running)
 	r.workers = workers{
-		choice: r.record.Plan, reported: time.Now(),
+		choice: r.work.plan, reported: time.Now(),
 		joining: map[int]bool{}, joined: map[int]time.Duration{}, dropped: map[int]bool{}, shunned: map[int]bool{},
 	}
 	needed := r.choice.Nodes
@@ -65,6 +65,8 @@ func (r *run) gatherWorkers() error {
 	}
 	if resumed {
 		r.tracker.adopt(held)
+	}
+	if resumed || r.record.Section > 0 {
 		r.mustered = -1
 	}
 	return nil
@@ -76,6 +78,7 @@ func (r *run) join(node int, ifKnown bool, held map[int][]worker.Report) {
 	request := worker.Join{
 		Run: record.run(), Epoch: r.epoch, Driver: r.Peers.Self(), IfKnown: ifKnown,
 		Args: record.args(), Inputs: record.Inputs, Method: record.Plan.Method, Shape: record.Plan.Shape, Homes: record.Plan.Homes,
+		Saved: r.work.saved,
 	}
 	r.joining[node] = true
 	r.enlist.Store(node, true)

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/view"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/store"
@@ -23,13 +24,11 @@ type Problem struct {
 	Inputs []*read.Snapshot // the signal, then any stored response
 	// Layout is what a plan made for this problem must have in its Shape.
 	Layout int
-	// Pieces has, for each input, those that the job can read.
-	Pieces [][]replica.Piece
+	// Listed has, for each input, the pieces that the job can read.
+	Listed []Listing
 	// Homes, if set, are the nodes whose caches the inputs are read through.
 	Homes  replica.Homes
 	stored [][]signal.Box
-	// reach has, for each piece of each input, the latest end of any piece up to it.
-	reach [][]int64
 }
 
 // NewProblem checks a job's arguments against its inputs.
@@ -47,26 +46,21 @@ func NewProblem(ctx context.Context, args recipe.Args, inputs []*read.Snapshot) 
 			return nil, err
 		}
 	}
-	p := &Problem{Recipe: recipe, Inputs: inputs, Pieces: make([][]replica.Piece, len(inputs)), stored: make([][]signal.Box, len(inputs)), reach: make([][]int64, len(inputs))}
+	p := &Problem{Recipe: recipe, Inputs: inputs, Listed: make([]Listing, len(inputs))}
 	for i, input := range inputs {
-		var reach int64
 		needed := input.Range(0, input.Samples)
 		if i == 0 {
 			needed = recipe.Reads()
 		}
-		for piece, err := range input.Pieces(ctx, needed.From, needed.To) {
-			if err != nil {
-				return nil, err
-			}
-			p.Pieces[i] = append(p.Pieces[i], piece)
-			reach = max(reach, piece.Box.To)
-			p.reach[i] = append(p.reach[i], reach)
-			if box := input.SamplesIn(piece.Box); box.Streams > 0 {
-				p.stored[i] = append(p.stored[i], box)
-			}
+		l := &p.Listed[i]
+		if err := l.extend(ctx, input, needed.From, needed.To); err != nil {
+			return nil, err
 		}
+		p.stored = append(p.stored, l.boxes(input, needed))
 		// Moves only ever split boxes, so their number identifies them.
-		p.Layout += len(p.Pieces[i])
+		if p.Layout += len(l.Pieces); l.Scale > 1 {
+			p.Layout++
+		}
 	}
 	return p, nil
 }
@@ -83,7 +77,7 @@ func Attach(ctx context.Context, store *store.Store, args recipe.Args, handles [
 	return NewProblem(ctx, args, inputs)
 }
 
-// Program cuts the problem into tasks, or says why the method cannot.
+// Program cuts the problem into tasks, or says why the method cannot. Work adds any twins.
 func (p *Problem) Program(name string, shape flow.Shape) (flow.Program, error) {
 	if shape.Layout != 0 && shape.Layout != p.Layout {
 		return nil, errs.Corrupt.Errorf("the input was split by stream while the job ran: submit it again")
@@ -93,20 +87,21 @@ func (p *Problem) Program(name string, shape flow.Shape) (flow.Program, error) {
 	if err != nil {
 		return nil, err
 	}
-	program, err := view.Program(p.Recipe.View, shape, func(shape flow.Shape) (flow.Program, error) {
+	return view.Program(p.Recipe.View, shape, func(shape flow.Shape) (flow.Program, error) {
 		program, err := m.New(p.Recipe, shape)
 		if err != nil {
 			return nil, err
 		}
 		return proof.WithAmplitudes(program, p.Recipe), nil
 	})
-	if err != nil {
-		return nil, err
+}
+
+// gapsOf returns the gaps of a box that a task stores.
+func (p *Problem) gapsOf(ctx context.Context, result int, box signal.Box) ([]signal.Gap, error) {
+	if result == flow.Saved {
+		return nil, nil
 	}
-	if shape.Twice {
-		program = flow.Twice(program)
-	}
-	return program, nil
+	return weight.Inherited(ctx, p.Recipe, result, box)
 }
 
 // Sources lists the nodes from which the job reads a piece.
@@ -123,10 +118,10 @@ func (p *Problem) Sources(piece *replica.Piece) (nodes []int) {
 // Near lists the nodes that store a third or more of what is read, most first, and
 // first copies before second ones.
 func (p *Problem) Near(read flow.Read) []int {
-	pieces, box := p.Pieces[read.Input], read.Box
+	pieces, box := p.Listed[read.Input].Pieces, read.Box
 	var nodes []int
 	samples := map[int]int64{}
-	first, _ := slices.BinarySearch(p.reach[read.Input], box.From+1)
+	first, _ := slices.BinarySearch(p.Listed[read.Input].reach, box.From+1)
 	for i := first; i < len(pieces) && pieces[i].Box.From < box.To; i++ {
 		piece := &pieces[i]
 		if piece.Box.To <= box.From {

@@ -26,6 +26,8 @@ const (
 type Run struct {
 	Job    string `json:"job"`
 	Number int    `json:"number"`
+	// Section counts the sections of a long job. To a worker, each is a run of its own.
+	Section int `json:"section,omitempty"`
 }
 
 // Join asks a node to work on a run, or to work on for a new driver.
@@ -42,6 +44,8 @@ type Join struct {
 	Method string        `json:"method"`
 	Shape  flow.Shape    `json:"shape"`
 	Homes  []int         `json:"homes,omitempty"` // see Problem
+	// Saved has the files of earlier sections that this one reads, in order.
+	Saved []replica.Piece `json:"saved,omitempty"`
 }
 
 // Joined says how many tasks to give a node at once, and which it has done.
@@ -95,7 +99,7 @@ type Report struct {
 	Freed bool `json:"freed,omitempty"`
 }
 
-// Stored is a durable piece of one of the job's results.
+// Stored is a durable piece of one of the job's results, or of flow.Saved.
 type Stored struct {
 	Result int           `json:"result"`
 	Piece  replica.Piece `json:"piece"`

@@ -18,7 +18,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 	"github.com/kestrel-ridge/chirpdb/internal/job/tile"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
@@ -179,7 +178,7 @@ func (t *task) hints() replica.Hints {
 // store waits for write to make a piece durable, and reports it.
 func (t *task) store(ctx context.Context, result int, box signal.Box, size int64, write func() (replica.Piece, error)) error {
 	return t.transfer(ctx, func() error {
-		gaps, err := weight.Inherited(ctx, t.run.problem.Recipe, result, box)
+		gaps, err := t.run.problem.gapsOf(ctx, result, box)
 		if err != nil {
 			return err
 		}

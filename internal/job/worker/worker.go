@@ -60,6 +60,7 @@ type Worker struct {
 
 type run struct {
 	Run
+	whole     flow.Program // of all the job's sections
 	problem   *Problem
 	program   flow.Program
 	stages    []flow.Stage
@@ -74,7 +75,7 @@ type run struct {
 	heard         time.Time // from its driver
 }
 
-func (r Run) String() string { return fmt.Sprintf("%s/%d", r.Job, r.Number) }
+func (r Run) String() string { return fmt.Sprintf("%s/%d/%d", r.Job, r.Number, r.Section) }
 
 // New returns a worker, which should then be given Routes and be Run.
 func New(c Config) *Worker {
@@ -160,16 +161,18 @@ func (w *Worker) join(ctx context.Context, j Join) (Joined, error) {
 }
 
 func (w *Worker) open(ctx context.Context, j Join) (*run, error) {
-	problem, err := Attach(ctx, w.Store, j.Args, j.Inputs)
+	problem, whole, err := w.carryOn(ctx, j)
 	if err != nil {
 		return nil, err
 	}
-	problem.Homes = j.Homes
-	program, err := problem.Program(j.Method, j.Shape)
+	work, err := problem.Work(ctx, whole, j.Shape, j.Run.Section)
 	if err != nil {
 		return nil, err
 	}
-	r := &run{Run: j.Run, problem: problem, program: program, stages: program.Stages(), frugal: j.Shape.Frugal, heard: time.Now(), done: map[flow.Task]Report{}}
+	if work.Section != nil {
+		work.Section.Read = newSavedReader(w.Store.Files, j.Saved)
+	}
+	r := &run{Run: j.Run, whole: whole, problem: work.Problem, program: work.Program, stages: work.Program.Stages(), frugal: j.Shape.Frugal, heard: time.Now(), done: map[flow.Task]Report{}}
 	r.opened, r.fetcher = r.heard, tile.NewFetcher(w.tiles, w.Peers, r.String(), w.gate.slots)
 	w.mu.Lock()
 	defer w.mu.Unlock()

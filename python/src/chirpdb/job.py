@@ -52,6 +52,8 @@ class JobOptions(TypedDict, total=False):
     placement: Literal["auto", "stay", "spread", "cache", "rebalance"]
     method: Literal["auto", "subbands", "transpose", "blocks"]
     width: int
+    checkpoint: float
+    """Seconds between the saves of a long job's progress."""
     key: str
     """Submitting the same key again gives the first job, and makes no second version."""
     keep: float | str | timedelta

@@ -86,9 +86,10 @@ type run struct {
 	tamper  Tamper
 	tiles   [][][][]byte // by stage, task and tile
 
-	mu    sync.Mutex           // guards Boxes, Used and first
+	mu    sync.Mutex           // guards Boxes, Used, first and saved
 	first map[storedBox]uint64 // the hash of what the first of two twins stored
 	Outcome
+	saved map[signal.Box][]byte // by sections
 }
 
 type storedBox struct {
@@ -99,7 +100,15 @@ type storedBox struct {
 // Run runs every task, then the program's Check. The outcome is there even if
 // only the check failed. The twins of flow.Twice must store the same bytes.
 func Run(program flow.Program, inputs []Signal, results []signal.Meta, tamper Tamper) (*Outcome, error) {
-	r := &run{program: program, inputs: inputs, tamper: tamper, first: map[storedBox]uint64{}}
+	r := newRun(inputs, results, tamper)
+	if err := r.all(program); err != nil {
+		return nil, err
+	}
+	return r.finish(program)
+}
+
+func newRun(inputs []Signal, results []signal.Meta, tamper Tamper) *run {
+	r := &run{inputs: inputs, tamper: tamper, first: map[storedBox]uint64{}, saved: map[signal.Box][]byte{}}
 	r.Boxes = make([][]signal.Box, len(results))
 	for _, meta := range results {
 		row := int(meta.Coding.Bytes(meta.Samples))
@@ -107,6 +116,12 @@ func Run(program flow.Program, inputs []Signal, results []signal.Meta, tamper Ta
 		fillOnes(data[meta.Streams()*row:])
 		r.Results = append(r.Results, Signal{meta, data})
 	}
+	return r
+}
+
+// all runs a program's tasks, and forgets those of any before.
+func (r *run) all(program flow.Program) error {
+	r.program, r.tiles, r.Proofs, r.Used = program, nil, nil, nil
 	for s, stage := range program.Stages() {
 		r.tiles = append(r.tiles, make([][][]byte, stage.Tasks))
 		r.Proofs = append(r.Proofs, make([]flow.Proof, stage.Tasks))
@@ -117,9 +132,13 @@ func Run(program flow.Program, inputs []Signal, results []signal.Meta, tamper Ta
 			tasks.Go(func() error { return r.task(flow.Task{Stage: s, Index: i}) })
 		}
 		if err := tasks.Wait(); err != nil {
-			return nil, err
+			return err
 		}
 	}
+	return nil
+}
+
+func (r *run) finish(program flow.Program) (*Outcome, error) {
 	for i, result := range r.Results {
 		if err := result.Meta.CoveredBy(r.Boxes[i]); err != nil {
 			return nil, fmt.Errorf("result %d: %w", i, err)
@@ -242,6 +261,12 @@ func (e *env) Keep(sizes []int) [][]byte {
 }
 
 func (e *env) Store(_ context.Context, result int, box signal.Box, data []byte) error {
+	if result == flow.Saved {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.saved[box] = slices.Clone(data)
+		return nil
+	}
 	out := e.Results[result]
 	if err := out.fits(box, data); err != nil {
 		return err

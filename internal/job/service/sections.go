@@ -1,0 +1,216 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// A long job runs as consecutive sections (flow.Section). When one ends, the driver writes
+// a checkpoint, and points the job's record at it. Checkpoints and saved tiles are files of
+// the job's, like the rows of its results. So they last while the job does, and the
+// collector deletes them when it ends, however it ends.
+
+const (
+	// usualCheckpoint is the seconds between checkpoints, unless the request says.
+	usualCheckpoint = 30
+	// mostSections bounds the checkpoints that are asked for, since a new driver reads them all.
+	mostSections = 1 << 12
+)
+
+// checkpoint is what one section leaves.
+type checkpoint struct {
+	// Program identifies the job's tasks, and this format. Another release may have others.
+	Program uint64 `json:"program"`
+	// Before is the checkpoint of the section before, if there is one.
+	Before *replica.Piece `json:"before,omitempty"`
+	// Shares has the proofs of the section's own tasks, in the stages that have any.
+	Shares []shareProofs `json:"shares"`
+	// Stored has rows of the results, or else saved tiles.
+	Stored []worker.Stored `json:"stored"`
+}
+
+// shareProofs has the proofs of a stage's tasks from some index on.
+type shareProofs struct {
+	Stage  int          `json:"stage"`
+	From   int          `json:"from"`
+	Proofs []flow.Proof `json:"proofs"`
+}
+
+// cutSections returns the passes of a plan that is long enough to have any. A transpose has
+// none, since it would have to save the whole signal after each stage.
+func cutSections(c plan.Choice, problem *worker.Problem, every float64) []flow.Pass {
+	sections, tasks := int(min((c.Seconds-c.MoveSeconds)/cmp.Or(every, usualCheckpoint), mostSections)), 0
+	for _, stage := range c.Stages {
+		tasks += stage.Tasks / stage.Copies()
+	}
+	if m, err := method.Named(c.Method); err != nil || m.AllToAll || sections < 2 && tasks < 2*flow.MostSectionTasks {
+		return nil
+	}
+	program, err := problem.Program(c.Method, c.Shape)
+	if err != nil {
+		return nil // the driver will meet the same error
+	}
+	return flow.Passes(program, sections)
+}
+
+// fingerprint returns a checkpoint's Program.
+func fingerprint(program flow.Program) uint64 {
+	text := api.Release
+	for _, s := range program.Stages() {
+		text += fmt.Sprintln(s.Name, s.Tasks, s.KeepBytes, s.StoreBytes, s.Memory)
+	}
+	return xxh3.HashString(text)
+}
+
+// runSections runs the sections that have no checkpoint, and returns what all have made.
+func (d *driver) runSections(ctx context.Context, whole flow.Program) (gatherer, error) {
+	var saved []replica.Piece
+	keep := func(c *checkpoint) {
+		for _, stored := range c.Stored {
+			if stored.Result == flow.Saved {
+				saved = append(saved, stored.Piece)
+			}
+		}
+	}
+	if err := d.eachCheckpoint(ctx, whole, keep); err != nil {
+		return nil, err
+	}
+	for d.record.Section < flow.Sections(d.record.Plan.Shape.Passes) {
+		w, err := d.prepare(ctx, whole, saved)
+		if err != nil {
+			return nil, err
+		}
+		reports, err := d.runTasks(ctx, w)
+		if err != nil {
+			return nil, err
+		}
+		c := newCheckpoint(w.Section, reports)
+		c.Program, c.Before = fingerprint(whole), d.record.Checkpoint
+		if err := d.saveCheckpoint(ctx, c); err != nil {
+			return nil, err
+		}
+		keep(c)
+	}
+	return func(results []version.Result) error { return d.gatherSections(ctx, whole, results) }, nil
+}
+
+// work is the present run or section, with what its workers must be told.
+type work struct {
+	worker.Work
+	plan  plan.Choice     // with the stages of Program
+	saved []replica.Piece // the files that it reads, in order
+}
+
+// prepare returns the work that the job's record has reached, given all the files that have been saved.
+func (d *driver) prepare(ctx context.Context, whole flow.Program, saved []replica.Piece) (w work, err error) {
+	w.plan = d.record.Plan
+	if w.Work, err = d.problem.Work(ctx, whole, w.plan.Shape, d.record.Section); err != nil {
+		return w, err
+	}
+	if d.tracker.follow(w.Work); w.Section == nil {
+		return w, nil
+	}
+	w.plan.Stages = nil
+	for i := range w.Section.Stages() {
+		w.plan.Stages = append(w.plan.Stages, d.record.Plan.Stages[w.Section.WholeStage(i)])
+	}
+	if w.Section.Saves() {
+		w.plan.Stages[len(w.plan.Stages)-1].Advice = schedule.Advice{}
+	}
+	w.saved = slices.DeleteFunc(slices.Clone(saved), func(file replica.Piece) bool { return !w.Section.Takes(file.Box) })
+	slices.SortFunc(w.saved, func(a, b replica.Piece) int { return byBox(worker.Stored{Piece: a}, worker.Stored{Piece: b}) })
+	return w, nil
+}
+
+func newCheckpoint(section *flow.Section, reports *reports) *checkpoint {
+	c := &checkpoint{Stored: slices.Collect(reports.stored)}
+	for _, share := range section.Shares() {
+		var proofs []flow.Proof
+		for i := share.From; i < share.To; i++ {
+			proofs = append(proofs, reports.of(section.Local(flow.Task{Stage: share.Stage, Index: i})).Proof)
+		}
+		if slices.ContainsFunc(proofs, func(p flow.Proof) bool { return len(p) > 0 }) {
+			c.Shares = append(c.Shares, shareProofs{share.Stage, share.From, proofs})
+		}
+	}
+	return c
+}
+
+// saveCheckpoint ends the present section.
+func (d *driver) saveCheckpoint(ctx context.Context, c *checkpoint) error {
+	data, err := json.Marshal(c)
+	if err != nil {
+		return err
+	}
+	name := replica.NewName(replica.OwnerID(d.id))
+	file, err := d.Store.Files.Write(ctx, segment.Job, name, replica.Blob(int64(len(data))), data, replica.Target{})
+	if err != nil {
+		return err
+	}
+	r := *d.record
+	r.Job, r.Section, r.Checkpoint = d.tracker.status(), r.Section+1, &file
+	r.TasksSaved, r.Error = r.TasksDone, nil
+	if err := d.save(ctx, &r); err != nil {
+		return err
+	}
+	*d.record = r
+	d.tracker.update(func(job *api.Job) { job.TasksSaved = r.TasksSaved })
+	d.enter(planned)
+	return nil
+}
+
+// eachCheckpoint visits the job's checkpoints, the latest first.
+func (d *driver) eachCheckpoint(ctx context.Context, whole flow.Program, visit func(*checkpoint)) error {
+	for file := d.record.Checkpoint; file != nil; {
+		data := make([]byte, file.Size)
+		if err := worker.ReadSaved(ctx, d.Store.Files, *file, 0, data); err != nil {
+			return err
+		}
+		var c checkpoint
+		if json.Unmarshal(data, &c) != nil || c.Program != fingerprint(whole) {
+			return errs.Corrupt.Errorf("the job's progress was saved by another release")
+		}
+		visit(&c)
+		file = c.Before
+	}
+	return nil
+}
+
+// gatherSections is the gatherer of a job whose sections have all ended.
+func (d *driver) gatherSections(ctx context.Context, whole flow.Program, results []version.Result) error {
+	stages := whole.Stages()
+	proofs := make([][]flow.Proof, len(stages))
+	err := d.eachCheckpoint(ctx, whole, func(c *checkpoint) {
+		for _, share := range c.Shares {
+			if proofs[share.Stage] == nil {
+				proofs[share.Stage] = make([]flow.Proof, stages[share.Stage].Tasks)
+			}
+			copy(proofs[share.Stage][share.From:], share.Proofs)
+		}
+		for _, stored := range c.Stored {
+			if stored.Result != flow.Saved {
+				results[stored.Result].Pieces = append(results[stored.Result].Pieces, stored.Piece)
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return whole.Check(proofs)
+}

@@ -1,0 +1,141 @@
+package service
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"sync"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+// longRequest is a job that is cut into sections.
+func (c *testCluster) longRequest() api.JobRequest {
+	request := c.request()
+	request.Method, request.Checkpoint, request.DMs = method.Subbands, 0.004, []float64{1}
+	return request
+}
+
+// holdLastSection submits a job, and returns its record when its last section has begun.
+// That goes no further until release is called, after which repeated says whether a task of an earlier one was run.
+func (c *testCluster) holdLastSection(request api.JobRequest) (_ *record, release func(), repeated func() bool) {
+	c.t.Helper()
+	reached, released, again := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	arrive, repeat := sync.OnceFunc(func() { close(reached) }), sync.OnceFunc(func() { close(again) })
+	closed := func(c chan struct{}) bool {
+		select {
+		case <-c:
+			return true
+		default:
+			return false
+		}
+	}
+	c.on(worker.RunPath, func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		body, _ := io.ReadAll(r.Body)
+		var order worker.Order
+		_ = json.Unmarshal(body, &order)
+		late := closed(released)
+		if job, err := c.nodes[node].active(r.Context(), order.Run.Job); err == nil && order.Run.Section >= flow.Sections(job.Plan.Shape.Passes)-1 {
+			arrive()
+			select {
+			case <-released:
+			case <-r.Context().Done():
+			}
+		} else if err == nil && late {
+			repeat()
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		next.ServeHTTP(w, r)
+	})
+	job := c.submit(request)
+	<-reached
+	r, err := c.nodes[0].active(c.t.Context(), job.ID)
+	c.must(err)
+	if r.Checkpoint == nil || r.TasksSaved == 0 {
+		c.t.Fatalf("the job has saved nothing in its passes %v", r.Plan.Shape.Passes)
+	}
+	return r, func() { close(released) }, func() bool { return closed(again) }
+}
+
+// filesOf counts a job's files, once every node has collected what it can.
+func (c *testCluster) filesOf(job string) (n int) {
+	for _, node := range c.nodes {
+		c.must(node.Store.Collect(c.t.Context()))
+		for _, seg := range node.Store.Files.Local() {
+			n += len(seg.Entries(replica.OwnerID(job)))
+		}
+	}
+	return n
+}
+
+func TestANewDriverGoesOnFromTheLastCheckpoint(t *testing.T) {
+	for name, change := range map[string]func(*api.JobRequest){
+		"voltages":      func(r *api.JobRequest) { r.SecondCopy = plan.Sent },
+		"twins":         func(r *api.JobRequest) { r.SecondCopy = plan.Computed },
+		"filterbank":    func(r *api.JobRequest) { r.Output, r.Channels = signal.Filterbank, 16 },
+		"profile":       func(r *api.JobRequest) { r.Output, r.Period, r.Bins = signal.Profile, 0.003, 32 },
+		"fine channels": func(r *api.JobRequest) { r.Output, r.Period, r.Bins, r.Channels = signal.Profile, 0.003, 32, 16 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 4, smallMemory)
+			request := c.longRequest()
+			change(&request)
+			r, release, repeated := c.holdLastSection(request)
+			c.kill(r.Driver)
+			release()
+			survivor := (r.Driver + 1) % 4
+			job := c.wait(survivor, r.ID)
+			c.verify(survivor, job)
+			if repeated() || job.TasksDone != job.Tasks {
+				t.Errorf("%d of %d tasks were done; an earlier section was repeated: %v", job.TasksDone, job.Tasks, repeated())
+			}
+		})
+	}
+}
+
+func TestAJobThatEndsLeavesNoCheckpoints(t *testing.T) {
+	c := newCluster(t, 3, smallMemory)
+	r, release, _ := c.holdLastSection(c.longRequest())
+	if c.filesOf(r.ID) == 0 {
+		t.Error("a running job's files were collected")
+	}
+	first := c.nodes[r.Driver].driverOf(r.ID)
+	_, err := c.nodes[0].Cancel(t.Context(), alice, r.ID)
+	c.must(err)
+	<-first.done
+	release()
+	if n := c.filesOf(r.ID); n > 0 {
+		t.Errorf("a cancelled job left %d files", n)
+	}
+
+	c.intercept.Store(nil)
+	job := c.wait(0, c.submit(c.longRequest()).ID)
+	c.verify(0, job)
+	out, err := c.nodes[0].Store.Peek(t.Context(), "out")
+	c.must(err)
+	if n, want := c.filesOf(job.ID), replica.Copies*int(out.Count+1); n != want { // one page lists them
+		t.Errorf("a finished job left %d files, and its result has %d", n, want)
+	}
+}
+
+func TestAJobWhoseCheckpointIsLostStartsAfresh(t *testing.T) {
+	c := newCluster(t, 3, smallMemory)
+	r, release, repeated := c.holdLastSection(c.longRequest())
+	for _, lost := range r.Checkpoint.Copies {
+		c.must(c.nodes[lost.Node].Store.Files.Local()[lost.Segment].Discard(t.Context(), lost.File, 0))
+	}
+	release()
+	job := c.wait(0, r.ID)
+	if c.verify(0, job); !repeated() || job.TasksDone != job.Tasks || job.TasksRedone < r.TasksSaved {
+		t.Errorf("%d of %d tasks were done, and %d again", job.TasksDone, job.Tasks, job.TasksRedone)
+	}
+}

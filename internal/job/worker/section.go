@@ -1,0 +1,143 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// Saved tiles are read in chunks, of which a run keeps a few. A node's tasks are
+// neighbours in time, and take small parts of the same ones.
+const (
+	chunkBytes = 256 << 10
+	mostChunks = 64
+)
+
+// Work is what one Run does: a whole job, or one section of a long one.
+type Work struct {
+	// Problem lists the pieces that Program reads.
+	Problem *Problem
+	Program flow.Program
+	// Section is nil for a whole job. Program is the section, with any twins.
+	Section *flow.Section
+}
+
+// Work returns a section of a program of the problem's, or all of it if the shape has no passes.
+func (p *Problem) Work(ctx context.Context, whole flow.Program, shape flow.Shape, section int) (w Work, err error) {
+	w = Work{Problem: p, Program: whole}
+	if shape.Passes != nil {
+		w.Section = flow.NewSection(whole, shape, section)
+		w.Program = w.Section
+		w.Problem, err = p.narrowed(ctx, w.Section)
+	}
+	if shape.Twice && (w.Section == nil || !w.Section.Saves()) {
+		w.Program = flow.Twice(w.Program)
+	}
+	return w, err
+}
+
+// narrowed returns the problem with only the pieces that a program reads.
+func (p *Problem) narrowed(ctx context.Context, program flow.Program) (*Problem, error) {
+	reads := make([][]signal.Box, len(p.Inputs))
+	for s, stage := range program.Stages() {
+		for i := 0; i < stage.Tasks && stage.ReadBytes > 0; i++ {
+			for _, read := range program.Reads(flow.Task{Stage: s, Index: i}) {
+				reads[read.Input] = append(reads[read.Input], read.Box)
+			}
+		}
+	}
+	narrow := *p
+	narrow.Listed = make([]Listing, len(p.Inputs))
+	for i, boxes := range reads {
+		slices.SortFunc(boxes, func(a, b signal.Box) int { return cmp.Compare(a.From, b.From) })
+		for len(boxes) > 0 {
+			from, to := boxes[0].From, boxes[0].To
+			for ; len(boxes) > 0 && boxes[0].From <= to; boxes = boxes[1:] {
+				to = max(to, boxes[0].To)
+			}
+			if err := narrow.Listed[i].extend(ctx, p.Inputs[i], from, to); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return &narrow, nil
+}
+
+// carryOn returns a job's problem and its whole program. If this node
+// worked on the section before, it takes them from that, and forgets it.
+func (w *Worker) carryOn(ctx context.Context, j Join) (*Problem, flow.Program, error) {
+	before := j.Run
+	before.Section--
+	if r, err := w.find(before, j.Epoch); err == nil {
+		w.forget(before)
+		return r.problem, r.whole, nil
+	}
+	problem, err := Attach(ctx, w.Store, j.Args, j.Inputs)
+	if err != nil {
+		return nil, nil, err
+	}
+	problem.Homes = j.Homes
+	whole, err := problem.Program(j.Method, j.Shape)
+	return problem, whole, err
+}
+
+// ReadSaved reads from a file of a job's progress. If that is lost, the error is errs.Corrupt.
+func ReadSaved(ctx context.Context, files *replica.Store, file replica.Piece, offset int64, dst []byte) error {
+	err := files.FetchSpan(ctx, segment.Job, file, segment.Span{From: offset, To: offset + int64(len(dst))}, dst)
+	if errors.Is(err, replica.ErrNoCopy) {
+		if found, unknown := files.Survey(ctx, []replica.Piece{file}, replica.ByReread, replica.EveryNode); unknown == nil && replica.AllGone(found[0]) {
+			return errs.Corrupt.Errorf("both copies of the job's saved progress are lost: %w", err)
+		}
+	}
+	return err
+}
+
+// savedFiles reads the tiles that earlier sections saved.
+type savedFiles struct {
+	store  *replica.Store
+	files  []replica.Piece
+	chunks *lru.Cache[chunk, []byte]
+}
+
+type chunk struct {
+	file int
+	from int64
+}
+
+func newSavedReader(store *replica.Store, files []replica.Piece) (r flow.SavedReader) {
+	chunks, _ := lru.New[chunk, []byte](mostChunks) // only a size below 1 is refused
+	r.At = (&savedFiles{store: store, files: files, chunks: chunks}).readAt
+	for _, file := range files {
+		r.Files = append(r.Files, file.Box)
+	}
+	return r
+}
+
+func (s *savedFiles) readAt(ctx context.Context, file int, offset int64, dst []byte) error {
+	if offset < 0 || offset+int64(len(dst)) > s.files[file].Size {
+		return errs.Corrupt.Errorf("a file of saved tiles has no %d bytes at %d", len(dst), offset)
+	}
+	for len(dst) > 0 {
+		c := chunk{file, offset - offset%chunkBytes}
+		data, ok := s.chunks.Get(c)
+		if !ok {
+			data = make([]byte, min(chunkBytes, s.files[file].Size-c.from))
+			if err := ReadSaved(ctx, s.store, s.files[file], c.from, data); err != nil {
+				return err
+			}
+			s.chunks.Add(c, data)
+		}
+		n := copy(dst, data[offset-c.from:])
+		dst, offset = dst[n:], offset+int64(n)
+	}
+	return nil
+}
