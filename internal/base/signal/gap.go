@@ -66,37 +66,43 @@ func ClipGaps(dst, gaps []Gap, box Box) []Gap {
 // MergeGaps joins, in place, like gaps of the same streams that meet in time, and
 // then those of the same times in neighbouring streams. It returns them in order of time.
 func MergeGaps(gaps []Gap) []Gap {
-	kind := func(g Gap) int {
-		switch {
-		case g.Weighed:
-			return 3
-		case g.Swept:
-			return 2
-		case g.Inherited:
-			return 1
-		}
-		return 0
-	}
+	gaps = JoinInTime(gaps)
 	slices.SortFunc(gaps, func(a, b Gap) int {
-		return cmp.Or(kind(a)-kind(b), a.Stream-b.Stream, a.Streams-b.Streams, cmp.Compare(a.From, b.From))
-	})
-	gaps = absorb(gaps, func(last *Gap, g Gap) bool {
-		meets := kind(*last) == kind(g) && last.Stream == g.Stream && last.Streams == g.Streams && g.From <= last.To
-		if meets {
-			last.To = max(last.To, g.To)
-		}
-		return meets
-	})
-	slices.SortFunc(gaps, func(a, b Gap) int {
-		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), kind(a)-kind(b), a.Stream-b.Stream, a.Streams-b.Streams)
+		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), gapKind(a)-gapKind(b), a.Stream-b.Stream, a.Streams-b.Streams)
 	})
 	return absorb(gaps, func(last *Gap, g Gap) bool {
-		meets := kind(*last) == kind(g) && last.From == g.From && last.To == g.To && g.Stream <= last.Stream+last.Streams
+		meets := gapKind(*last) == gapKind(g) && last.From == g.From && last.To == g.To && g.Stream <= last.Stream+last.Streams
 		if meets {
 			last.Streams = max(last.Streams, g.Stream+g.Streams-last.Stream)
 		}
 		return meets
 	})
+}
+
+// JoinInTime is the first step of MergeGaps. Unlike the whole, it may be done in parts.
+func JoinInTime(gaps []Gap) []Gap {
+	slices.SortFunc(gaps, func(a, b Gap) int {
+		return cmp.Or(gapKind(a)-gapKind(b), a.Stream-b.Stream, a.Streams-b.Streams, cmp.Compare(a.From, b.From))
+	})
+	return absorb(gaps, func(last *Gap, g Gap) bool {
+		meets := gapKind(*last) == gapKind(g) && last.Stream == g.Stream && last.Streams == g.Streams && g.From <= last.To
+		if meets {
+			last.To = max(last.To, g.To)
+		}
+		return meets
+	})
+}
+
+func gapKind(g Gap) int {
+	switch {
+	case g.Weighed:
+		return 3
+	case g.Swept:
+		return 2
+	case g.Inherited:
+		return 1
+	}
+	return 0
 }
 
 // absorb drops each gap that join has added to the last one kept.

@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -112,7 +111,7 @@ func follow(v, base *version.Record, r api.IngestRequest, roster *replica.Roster
 // bridge fills the gap before an append's first sample, and returns the tree with that. The gap counts as a scan of its own.
 func (in *Ingester) bridge(ctx context.Context, w *version.Mover, v *version.Record, tree []manifest.Child) ([]manifest.Child, error) {
 	const writesAtOnce = 16
-	if err := w.Continue(in.versions.Opener(ctx, segment.Interactive, w.Groups), tree); err != nil {
+	if err := w.Continue(tree); err != nil {
 		return nil, err
 	}
 	scan, step := v.Ingest, batchSamples(v.Meta)

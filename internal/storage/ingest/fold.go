@@ -8,7 +8,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -49,7 +48,7 @@ func (in *Ingester) fold(ctx context.Context, ref signal.Ref) error {
 // build returns a builder that has an open ingest's tree, and then some of its batches.
 func (in *Ingester) build(ctx context.Context, v *version.Version, batches []version.Batch) (*manifest.Builder, error) {
 	b := in.versions.NewBuilder(ctx, v.Ingest.Writer, v.Groups)
-	err := b.Continue(in.versions.Opener(ctx, segment.Interactive, v.Groups), v.Held.Tree)
+	err := b.Continue(v.Held.Tree)
 	for i := 0; err == nil && i < len(batches); i++ {
 		err = b.Add(batches[i].Pieces...)
 	}

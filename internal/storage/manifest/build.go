@@ -2,8 +2,10 @@ package manifest
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -21,18 +23,20 @@ type Builder struct {
 	Leaf int
 	// Write stores an encoded page durably.
 	Write func(data []byte, top bool) (replica.Piece, error)
+	// Open reads the pages that an append continues, or that a new one sums up.
+	Open Opener
 
 	rest Page // what is in no page yet
 	gaps int  // in rest.Pieces
 }
 
 // Continue starts from the children that Flush returned, or from a top page.
-func (b *Builder) Continue(open Opener, tree []Child) error {
+func (b *Builder) Continue(tree []Child) error {
 	if len(tree) != 1 || tree[0].Level != Top {
 		b.rest.Children = slices.Clone(tree)
 		return nil
 	}
-	top, err := open(tree[0].File)
+	top, err := b.Open(tree[0].File)
 	if err != nil {
 		return err
 	}
@@ -69,14 +73,26 @@ func (b *Builder) Flush() ([]Child, error) {
 		page, b.rest.Children = &Page{}, all
 		if first := len(all) - Fanout; first >= 0 && all[first].Level == level {
 			page.Children, b.rest.Children = all[first:], all[:first:first]
+			page.Summary = b.summarize(page)
 		}
 	}
 	return b.rest.Children, nil
 }
 
+// summarize sums up an inner page that is to follow the builder's children. It returns nil if a child
+// can't be read: that must not stop an ingest, and readers then go through the children themselves.
+func (b *Builder) summarize(page *Page) *Summary {
+	t := Tally{Within: signal.Box{Streams: math.MaxInt32, To: math.MaxInt64}, earlier: b.Totals().To, hasPast: len(b.rest.Children) > 0}
+	all := func(Totals) bool { return true }
+	if t.AddPage(page, b.Open, all, all) != nil {
+		return nil
+	}
+	return t.Finish(t.sum.LastFrom)
+}
+
 // Finish writes a top page. It may be called again, with another note.
 func (b *Builder) Finish(note []byte) (Child, error) {
-	return b.write(&Page{note, b.rest.Children, b.rest.Pieces}, Top)
+	return b.write(&Page{Note: note, Children: b.rest.Children, Pieces: b.rest.Pieces}, Top)
 }
 
 func (b *Builder) write(page *Page, level int) (Child, error) {

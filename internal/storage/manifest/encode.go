@@ -5,11 +5,12 @@ import (
 	"encoding/binary"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
-// A page is the magic, and then its note, children and pieces, each after their number.
+// A page is the magic, and then its note, children and pieces, each after their number, and then any summary.
 // Integers are varints, and hashes and names take 8 bytes. The segment adds the checksums.
 const magic = "CHPM\x02"
 
@@ -65,6 +66,23 @@ func (c *codec) page(p *Page) {
 	for i := range list(c, &p.Pieces, leastPiece) {
 		c.piece(&p.Pieces[i])
 	}
+	if c.reading && len(c.data) > 0 {
+		p.Summary = &Summary{}
+	}
+	if p.Summary != nil {
+		c.summary(p.Summary)
+	}
+}
+
+func (c *codec) summary(s *Summary) {
+	for i := range list(c, &s.Shares, 7) {
+		share, first := &s.Shares[i], &s.Shares[i].Group.First
+		integers(c, &first[0].Segment, &first[0].Node, &first[1].Segment, &first[1].Node)
+		integers(c, &share.Group.Gen)
+		integers(c, &share.Rows, &share.Bytes)
+	}
+	integers(c, &s.GapCount, &s.GapSamples, &s.LastFrom)
+	c.gaps(&s.Edges)
 }
 
 func (c *codec) piece(p *replica.Piece) {
@@ -82,8 +100,12 @@ func (c *codec) piece(p *replica.Piece) {
 		integers(c, &held.Segment, &held.Node)
 		c.file(&held.File)
 	}
-	for i := range list(c, &p.Gaps, 5) {
-		g := &p.Gaps[i]
+	c.gaps(&p.Gaps)
+}
+
+func (c *codec) gaps(gaps *[]signal.Gap) {
+	for i := range list(c, gaps, 5) {
+		g := &(*gaps)[i]
 		integers(c, &g.Stream, &g.Streams)
 		integers(c, &g.From, &g.To)
 		c.flags(&g.Inherited, &g.Swept, &g.Weighed)

@@ -2,12 +2,14 @@ package manifest
 
 import (
 	"iter"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
@@ -19,7 +21,7 @@ type shelf struct {
 }
 
 func (s *shelf) builder(leaf int) *Builder {
-	return &Builder{Leaf: leaf, Write: func(data []byte, _ bool) (replica.Piece, error) {
+	return &Builder{Leaf: leaf, Open: s.open, Write: func(data []byte, _ bool) (replica.Piece, error) {
 		file, name := replica.Blob(int64(len(data))), segment.Name{Owner: 7, Serial: uint64(len(s.files))}
 		file.Copies, s.files[name] = []replica.Copy{{File: name}, {File: name}}, data
 		return file, nil
@@ -70,7 +72,7 @@ func TestTreesListWhatTheyWereGiven(t *testing.T) {
 		var tree []Child
 		for range 1 + random.IntN(60) {
 			b := s.builder(1 + int(seed%4))
-			must(0, b.Continue(s.open, tree))
+			must(0, b.Continue(tree))
 			for range 1 + random.IntN(20) {
 				all = append(all, randomPiece(random, int64(len(all))*10))
 				must(0, b.Add(all[len(all)-1]))
@@ -120,6 +122,7 @@ func FuzzDecode(f *testing.F) {
 		}
 	}
 	f.Add(whole)
+	f.Add((&Page{Summary: &Summary{Shares: []Share{{Rows: 1}}, Edges: []signal.Gap{{To: 1}}}}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		page, err := Decode(data)
 		if err != nil {
@@ -132,4 +135,43 @@ func FuzzDecode(f *testing.F) {
 			t.Fatalf("%+v came back as %+v, %v", page, again, err)
 		}
 	})
+}
+
+// TestSummariesGiveWhatThePiecesWould has gaps that run on from page to page, and pieces that overlap in time.
+func TestSummariesGiveWhatThePiecesWould(t *testing.T) {
+	const pieces, listed = 700, 5
+	for seed := range uint64(20) {
+		random, s := rand.New(rand.NewPCG(seed, 1)), &shelf{files: map[segment.Name][]byte{}}
+		b, shares := s.builder(2), map[placement.Group]Share{}
+		var gaps []signal.Gap
+		for from, n := int64(0), 0; n < pieces; from, n = from+random.Int64N(8), n+1 {
+			p := randomPiece(random, from)
+			p.Gaps, p.Copies[0].Site, p.Copies[1].Site = nil, replica.Site{Segment: n % 3}, replica.Site{Node: n % 5}
+			if start := from + random.Int64N(2); random.Uint64N(4) <= seed%4 && start < p.Box.To {
+				p.Gaps = []signal.Gap{{Stream: random.IntN(2), Streams: 1, From: start, To: max(start+1, p.Box.To-random.Int64N(3))}}
+			}
+			g := placement.GroupOf(p)
+			shares[g], gaps = Share{g, shares[g].Rows + int64(p.Box.Streams), shares[g].Bytes + p.Size}, append(gaps, p.Gaps...)
+			must(0, b.Add(p))
+		}
+		top, tally := &Page{Children: []Child{must(b.Finish(nil))}}, Tally{Within: signal.Box{Streams: 2, To: math.MaxInt64}, List: listed}
+		all := func(Totals) bool { return true }
+		s.opened = 0
+		must(0, tally.AddPage(top, s.open, all, all))
+		sum := tally.Finish(math.MaxInt64)
+		gaps = signal.MergeGaps(gaps)
+		var samples int64
+		for _, g := range gaps {
+			samples += int64(g.Streams) * (g.To - g.From)
+		}
+		if sum.GapCount != int64(len(gaps)) || sum.GapSamples != samples || !slices.Equal(tally.Listed, gaps[:min(listed, len(gaps))]) {
+			t.Errorf("seed %d: %d gaps of %d samples from %v, want %d of %d", seed, sum.GapCount, sum.GapSamples, tally.Listed, len(gaps), samples)
+		}
+		if len(sum.Shares) != len(shares) || slices.ContainsFunc(sum.Shares, func(got Share) bool { return got != shares[got.Group] }) {
+			t.Errorf("seed %d: the groups hold %v, want %v", seed, sum.Shares, shares)
+		}
+		if len(gaps) > 20*listed && s.opened > len(s.files)/3 {
+			t.Errorf("seed %d: it read %d of %d pages", seed, s.opened, len(s.files))
+		}
+	}
 }

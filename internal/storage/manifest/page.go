@@ -60,6 +60,7 @@ type Page struct {
 	Note     []byte // in a top page, the version's record
 	Children []Child
 	Pieces   []replica.Piece
+	Summary  *Summary // in an inner page, unless a child was out of reach when it was written
 }
 
 // Totals adds up everything in and under the page.
@@ -79,6 +80,9 @@ func (p *Page) Memory() int64 {
 	n := int(unsafe.Sizeof(*p)) + len(p.Note) + len(p.Children)*(int(unsafe.Sizeof(Child{}))+copies)
 	for i := range p.Pieces {
 		n += int(unsafe.Sizeof(p.Pieces[i])) + copies + len(p.Pieces[i].Gaps)*int(unsafe.Sizeof(signal.Gap{}))
+	}
+	if s := p.Summary; s != nil {
+		n += len(s.Shares)*int(unsafe.Sizeof(Share{})) + len(s.Edges)*int(unsafe.Sizeof(signal.Gap{}))
 	}
 	return int64(n)
 }

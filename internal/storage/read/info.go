@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -28,60 +30,39 @@ func (r *Reader) Info(ctx context.Context, ref string) (api.SignalInfo, error) {
 	}
 }
 
-// Info goes through the pages one at a time, since groups move and so no page can say what each segment has.
+// Info reads the summaries of the version's inner pages, and the few leaves that are under none.
 func (snap *Snapshot) Info(ctx context.Context) (api.SignalInfo, error) {
-	info := api.SignalInfo{Signal: snap.Signal, HasGaps: snap.HasGaps(), Weighted: snap.Weighted()}
-	held := [replica.Copies]map[int]api.SegmentRows{{}, {}}
-	gaps := gapCounter{info: &info}
-	for p, err := range snap.Pieces(ctx, 0, math.MaxInt64) {
-		if err != nil {
-			return api.SignalInfo{}, err
+	want := snap.within(func(manifest.Totals) bool { return true })
+	whole := func(t manifest.Totals) bool { return t.To <= snap.totals.To }
+	for {
+		at, tally := snap.current.Load(), manifest.Tally{Within: snap.Range(0, snap.Samples), List: api.GapsInInfo}
+		failure := tally.AddPage(at.page, snap.store.Opener(ctx, snap.class, at.groups), want, whole)
+		if failure == nil {
+			return snap.describe(&tally, at.groups), nil
 		}
-		for role, c := range p.Copies {
-			h := held[role][c.Segment]
-			held[role][c.Segment] = api.SegmentRows{Segment: c.Segment, Node: c.Node, Rows: h.Rows + int64(p.Box.Streams), Bytes: h.Bytes + p.Size}
+		if err := snap.follow(ctx, at, failure); err != nil {
+			return api.SignalInfo{}, fmt.Errorf("%s: %w", snap.Ref(), err)
 		}
-		gaps.add(p)
 	}
-	gaps.count(math.MaxInt64)
-	info.Segments, info.MirrorSegments = inOrder(held[0]), inOrder(held[1])
-	return info, nil
+}
+
+func (snap *Snapshot) describe(tally *manifest.Tally, groups *placement.Groups) api.SignalInfo {
+	sum := tally.Finish(math.MaxInt64)
+	held := [replica.Copies]map[int]api.SegmentRows{{}, {}}
+	for _, share := range sum.Shares {
+		for role, site := range groups.Of(share.Group).Homes {
+			h := held[role][site.Segment]
+			held[role][site.Segment] = api.SegmentRows{Segment: site.Segment, Node: site.Node, Rows: h.Rows + share.Rows, Bytes: h.Bytes + share.Bytes}
+		}
+	}
+	return api.SignalInfo{
+		Signal: snap.Signal, Segments: inOrder(held[0]), MirrorSegments: inOrder(held[1]), HasGaps: snap.HasGaps(), Weighted: snap.Weighted(),
+		Gaps: tally.Listed, GapCount: int(sum.GapCount), GapSamples: sum.GapSamples,
+	}
 }
 
 func inOrder(held map[int]api.SegmentRows) []api.SegmentRows {
 	rows := slices.AppendSeq([]api.SegmentRows{}, maps.Values(held))
 	slices.SortFunc(rows, func(a, b api.SegmentRows) int { return cmp.Compare(a.Segment, b.Segment) })
 	return rows
-}
-
-// gapCounter merges and counts the gaps of pieces in order of time, without keeping them all.
-type gapCounter struct {
-	info    *api.SignalInfo
-	pending []signal.Gap
-	left    int // how many were pending after the last count
-}
-
-func (c *gapCounter) add(p replica.Piece) {
-	const atOnce = 1 << 16
-	if len(c.pending) > 2*c.left+atOnce {
-		c.count(p.Box.From)
-	}
-	if len(p.Gaps) > 0 {
-		c.pending = signal.ClipGaps(c.pending, p.Gaps, c.info.Range(p.Box.From, min(p.Box.To, c.info.Samples)))
-	}
-}
-
-// count takes the gaps that end before a sample, which no later piece can lengthen.
-func (c *gapCounter) count(before int64) {
-	c.pending = slices.DeleteFunc(signal.MergeGaps(c.pending), func(g signal.Gap) bool {
-		if g.To >= before {
-			return false
-		}
-		c.info.GapSamples += int64(g.Streams) * (g.To - g.From)
-		if c.info.GapCount++; len(c.info.Gaps) < api.GapsInInfo {
-			c.info.Gaps = append(c.info.Gaps, g)
-		}
-		return true
-	})
-	c.left = len(c.pending)
 }

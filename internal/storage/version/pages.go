@@ -82,7 +82,7 @@ func (s *Store) Opener(ctx context.Context, class segment.Class, groups *placeme
 
 // NewBuilder returns a builder whose pages belong to a live owner, and enter groups.
 func (s *Store) NewBuilder(ctx context.Context, owner uint64, groups *placement.Groups) *manifest.Builder {
-	return &manifest.Builder{Leaf: s.Leaf, Write: func(data []byte, top bool) (replica.Piece, error) {
+	return &manifest.Builder{Leaf: s.Leaf, Open: s.Opener(ctx, segment.Interactive, groups), Write: func(data []byte, top bool) (replica.Piece, error) {
 		name := replica.NewName(owner)
 		if top {
 			name.Serial |= TopBit

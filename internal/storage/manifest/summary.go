@@ -1,0 +1,126 @@
+package manifest
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+// Summary lets an inner page answer for everything under it. It counts rows by group and not by
+// segment, since groups move. So its size is bounded by the cluster's, and not by the version's.
+type Summary struct {
+	Shares []Share
+	// GapCount and GapSamples count the merged gaps that no piece outside the page can lengthen. Edges has the others.
+	GapCount, GapSamples int64
+	Edges                []signal.Gap
+	// LastFrom is where the last piece starts.
+	LastFrom int64
+}
+
+// Share is what one group holds.
+type Share struct {
+	Group       placement.Group
+	Rows, Bytes int64
+}
+
+// Tally adds up pieces and summaries, which must come in order of time.
+type Tally struct {
+	// Within is the part of the signal whose gaps count.
+	Within signal.Box
+	// Listed has the first gaps, up to List of them.
+	List   int
+	Listed []signal.Gap
+
+	sum     Summary
+	shares  map[placement.Group]Share
+	earlier int64 // where the pieces before the first end, if there are any
+	hasPast bool
+	left    int // how many edges there were when they were last merged
+}
+
+// AddPage adds the pieces of a page that want accepts. want must accept a child as Search's does,
+// and whole says that it accepts all of it. Only leaves, and pages with gaps yet to be listed, are gone through.
+func (t *Tally) AddPage(p *Page, open Opener, want, whole func(Totals) bool) error {
+	for _, c := range p.Children {
+		if !want(c.Totals) {
+			continue
+		}
+		below, err := open(c.File)
+		if err != nil {
+			return err
+		}
+		if c.Gapped {
+			t.settle(c.From)
+		}
+		if below.Summary != nil && whole(c.Totals) && (!c.Gapped || len(t.Listed) == t.List) {
+			t.addSummary(below.Summary)
+		} else if err := t.AddPage(below, open, want, whole); err != nil {
+			return err
+		}
+	}
+	for i := range p.Pieces {
+		if want(totalsOf(&p.Pieces[i])) {
+			t.addPiece(&p.Pieces[i])
+		}
+	}
+	return nil
+}
+
+func (t *Tally) addShare(s Share) {
+	if t.shares == nil {
+		t.shares = map[placement.Group]Share{}
+	}
+	had := t.shares[s.Group]
+	t.shares[s.Group] = Share{s.Group, had.Rows + s.Rows, had.Bytes + s.Bytes}
+}
+
+func (t *Tally) addSummary(s *Summary) {
+	for _, share := range s.Shares {
+		t.addShare(share)
+	}
+	t.sum.GapCount += s.GapCount
+	t.sum.GapSamples += s.GapSamples
+	t.sum.Edges, t.sum.LastFrom = signal.ClipGaps(t.sum.Edges, s.Edges, t.Within), s.LastFrom
+}
+
+func (t *Tally) addPiece(p *replica.Piece) {
+	const mergedAtOnce = 1 << 16
+	if len(t.sum.Edges) > 2*t.left+mergedAtOnce {
+		t.settle(p.Box.From)
+	}
+	t.addShare(Share{placement.GroupOf(*p), int64(p.Box.Streams), p.Size})
+	span := t.Within
+	span.From, span.To = p.Box.From, min(p.Box.To, span.To)
+	t.sum.Edges, t.sum.LastFrom = signal.ClipGaps(t.sum.Edges, p.Gaps, span), p.Box.From
+}
+
+// settle counts the gaps that end before a sample, which no later piece can lengthen.
+func (t *Tally) settle(before int64) {
+	var ended []signal.Gap
+	t.sum.Edges = slices.DeleteFunc(signal.JoinInTime(t.sum.Edges), func(g signal.Gap) bool {
+		final := g.To < before && (!t.hasPast || g.From > t.earlier)
+		if final {
+			ended = append(ended, g)
+		}
+		return final
+	})
+	t.left, ended = len(t.sum.Edges), signal.MergeGaps(ended)
+	for _, g := range ended {
+		t.sum.GapCount++
+		t.sum.GapSamples += int64(g.Streams) * (g.To - g.From)
+	}
+	t.Listed = append(t.Listed, ended[:min(len(ended), t.List)]...)
+	slices.SortStableFunc(t.Listed, func(a, b signal.Gap) int { return cmp.Compare(a.From, b.From) })
+	t.Listed = t.Listed[:min(len(t.Listed), t.List)]
+}
+
+// Finish returns the sums, given that no later piece starts before a sample.
+func (t *Tally) Finish(next int64) *Summary {
+	t.settle(next)
+	t.sum.Shares = slices.Collect(maps.Values(t.shares))
+	return &t.sum
+}
