@@ -206,6 +206,15 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 			t.Errorf("bringing %s back on top of a signal: %s", was, out)
 		}
 		into := "back." + v.Signal.Name
+		if out := s.run(true, "sql", "SELECT id FROM lost_and_found WHERE missing_rows = 0"); !strings.Contains(out, v.ID) {
+			t.Errorf("%s is not in\n%s", v.ID, out)
+		}
+		if was == "later@1" {
+			s.run(true, "sql", fmt.Sprintf("UNDROP FOUND '%s' INTO by_sql", v.ID))
+			if !bytes.Equal(s.read("by_sql"), lost[was]) {
+				t.Errorf("SQL brought back other samples for %s", was)
+			}
+		}
 		if first, again := s.run(true, "catalog", "found", v.ID, "--into", into), s.run(true, "catalog", "found", v.ID, "--into", into); first != again {
 			t.Errorf("a repeat gave %s after %s", again, first)
 		}

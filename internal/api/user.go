@@ -62,3 +62,11 @@ type Caller struct {
 
 // Owns reports whether the caller may drop, replace or cancel what owner made.
 func (c Caller) Owns(owner string) bool { return c.Admin || c.Name == owner }
+
+// MustBeAdmin refuses a caller who is not an administrator.
+func (c Caller) MustBeAdmin() error {
+	if !c.Admin {
+		return errs.Denied.Errorf("only an administrator may do this, and %s is not one", c.Name)
+	}
+	return nil
+}

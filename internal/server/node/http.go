@@ -96,8 +96,8 @@ type handler func(*call) (any, error)
 
 func (s *services) forAdmins(pattern string, h handler) {
 	s.forUsers(pattern, func(c *call) (any, error) {
-		if !c.caller.Admin {
-			return nil, errs.Denied.Errorf("only an administrator may do this, and %s is not one", c.caller.Name)
+		if err := c.caller.MustBeAdmin(); err != nil {
+			return nil, err
 		}
 		return h(c)
 	})

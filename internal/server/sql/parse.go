@@ -30,10 +30,14 @@ func (p *parser) statement() *Statement {
 	switch {
 	case p.Accept("explain"):
 		return p.explain()
+	case p.Accept("alter", "user"):
+		return p.alterUser()
 	case p.Accept("alter"):
 		return p.alter()
 	case p.Accept("drop"):
 		return p.drop()
+	case p.Accept("undrop", "found"):
+		return p.bringBack()
 	case p.Accept("undrop"):
 		return p.undrop()
 	case p.Accept("cancel"):

@@ -30,7 +30,7 @@ func newView[T any](t query.Table, cs columns[T], read func(r *reader, request q
 
 func views() []*view {
 	return []*view{
-		signalsView(), versionsView(), trashView(), skewView(), segmentsView(), nodesView(), jobsView(), queueView(), columnsView(),
+		signalsView(), versionsView(), trashView(), skewView(), segmentsView(), nodesView(), jobsView(), queueView(), quotasView(), foundView(), columnsView(),
 		rowsFunction(), samplesFunction(), statsFunction(), powerFunction(), gapsFunction(), subintsFunction(),
 	}
 }
@@ -59,14 +59,15 @@ const maxOpen = 10_000
 // which version the name means, and the others then follow it.
 type reader struct {
 	*Service
-	ctx context.Context
+	session *Session
+	ctx     context.Context
 	// latest is nil if the statement has only one table, and so nothing to agree with.
 	latest map[string]int64
 	open   map[signal.Ref]*read.Snapshot
 }
 
-func newReader(ctx context.Context, s *Service, severalTables bool) *reader {
-	r := &reader{Service: s, ctx: ctx, open: map[signal.Ref]*read.Snapshot{}}
+func newReader(ctx context.Context, s *Session, severalTables bool) *reader {
+	r := &reader{Service: s.Service, session: s, ctx: ctx, open: map[signal.Ref]*read.Snapshot{}}
 	if severalTables {
 		r.latest = map[string]int64{}
 	}

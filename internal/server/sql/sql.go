@@ -25,6 +25,9 @@ type Config struct {
 	Scanner *scan.Scanner
 	Nodes   func() []api.Node
 	Now     func() time.Time
+	Users   func(context.Context) ([]api.User, error)
+	// SetQuota refuses a user who does not exist.
+	SetQuota func(context.Context, api.Caller, api.Quota) (api.Quota, error)
 	// Status asks a node about itself.
 	Status func(ctx context.Context, node int) (api.NodeStatus, error)
 }
@@ -87,7 +90,7 @@ func (s *Session) prepareSelect(tokens *pg.Tokens, params []pg.Type) (*Statement
 				return err
 			}
 			defer done()
-			r := newReader(ctx, s.Service, len(q.Tables) > 1)
+			r := newReader(ctx, s, len(q.Tables) > 1)
 			defer r.close()
 			for row, err := range q.Run(ctx, params, r.rows) {
 				if err != nil || !emit(row...) {

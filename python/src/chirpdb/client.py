@@ -134,6 +134,23 @@ class Client:
         """Make a new version of a recording, in which whatever is lost in both copies is a gap."""
         return Signal(self._cluster, self._cluster.call("POST", "/v1/accept-loss", name=reference_to(signal)))
 
+    def quota(self, user: str | None = None) -> dict[str, Any]:
+        """Return what `chirpdb user quota --json` prints, by default for this user."""
+        return dict(self._cluster.call("GET", "/v1/quota", name=user or self.user))
+
+    def set_quota(self, user: str, size: int | None) -> dict[str, Any]:
+        """Set the most bytes that a user's results may take, or with None remove the limit. It needs an admin."""
+        return dict(self._cluster.call("POST", "/v1/quota", {"name": user, "bytes": size}))
+
+    def found(self) -> dict[str, Any]:
+        """Return what `chirpdb catalog found --json` prints: the versions in lost+found. It needs an admin."""
+        return dict(self._cluster.call("GET", "/v1/catalog/found"))
+
+    def bring_back(self, found_id: str, *, into: str) -> Signal:
+        """Copy a whole version in lost+found to a name that is free. It needs an admin."""
+        made = self._cluster.call("POST", "/v1/catalog/found", {"id": found_id, "into": into})
+        return self[f"{made['name']}@{made['version']}"]
+
     def ingest(
         self,
         name: str,

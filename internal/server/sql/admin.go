@@ -1,0 +1,92 @@
+package sql
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
+)
+
+// alterUser takes NAME SET QUOTA, and then a size or none.
+func (p *parser) alterUser() *Statement {
+	name := p.term(pg.Text)
+	p.Expect("set", "quota")
+	size := p.term(pg.Text)
+	return writing(p.action("ALTER USER", nil, func(ctx context.Context, params []any, _ emitter) error {
+		if err := p.caller.MustBeAdmin(); err != nil {
+			return err
+		}
+		quota := api.Quota{Name: name(params)}
+		if text := size(params); text != "none" {
+			bytes, err := humanize.ParseBytes(text)
+			if err != nil || bytes > math.MaxInt64 {
+				return errs.Invalid.Errorf("%.40q is not a quota: write a size such as '500GiB' or '2TB', or NONE", text)
+			}
+			quota.Bytes = new(int64(bytes))
+		}
+		_, err := p.SetQuota(ctx, p.caller, quota)
+		p.block.wrote = p.block.wrote || err == nil
+		return doubted(ctx, err, "the quota may or may not be set: look in the view quotas")
+	}))
+}
+
+func quotasView() *view {
+	type q = api.Quota
+	return newView(query.Table{Name: "quotas"}, columns[q]{
+		text("name", func(q q) string { return q.Name }),
+		integer("quota_bytes", func(q q) int64 { return *q.Bytes }).unless(func(q q) bool { return q.Bytes == nil }),
+		integer("used_bytes", func(q q) int64 { return q.Used }),
+	}, func(r *reader, _ query.Request, each func(q) bool) error {
+		users, err := r.Users(r.ctx)
+		for _, user := range users {
+			quota, err := r.Store.Quota(r.ctx, user.Name)
+			if err != nil || !each(quota) {
+				return err
+			}
+		}
+		return err
+	})
+}
+
+// bringBack takes ID INTO NAME.
+func (p *parser) bringBack() *Statement {
+	id := p.term(pg.Text)
+	p.Expect("into")
+	into := p.signalName()
+	return p.change("UNDROP FOUND", func(ctx context.Context, params []any) (string, error) {
+		if err := p.caller.MustBeAdmin(); err != nil {
+			return "", err
+		}
+		made, err := p.Store.BringBack(ctx, p.caller, api.BringBackRequest{ID: id(params), Into: into(params)})
+		return fmt.Sprintf("brought back %s as %s", id(params), made.Ref()), err
+	})
+}
+
+func foundView() *view {
+	type v = api.FoundVersion
+	return newView(query.Table{Name: "lost_and_found"}, columns[v]{
+		text("id", func(v v) string { return v.ID }),
+		integer("missing_rows", func(v v) int64 { return v.MissingRows }),
+		text("job", func(v v) string { return v.Signal.Made.Job }).unless(func(v v) bool { return v.Signal.Made == nil }),
+	}.and(within(signalColumns(), func(v v) api.Signal { return v.Signal })...), func(r *reader, _ query.Request, each func(v) bool) error {
+		if err := r.session.caller.MustBeAdmin(); err != nil {
+			return err
+		}
+		found, err := r.Store.Found(r.ctx)
+		if len(found.Unsearched) > 0 {
+			r.session.client.Notify(pg.Warning, fmt.Sprintf("nodes %v may hold more: they are down, have a failed disk, or are still sorting their files", found.Unsearched))
+		}
+		for _, version := range found.Versions {
+			if !each(version) {
+				break
+			}
+		}
+		return err
+	})
+}
