@@ -248,17 +248,6 @@ func (ds *Disks) Paths() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Values(ds.Dirs)), func(dir string) bool { return dir == "" })
 }
 
-// Sound returns the node's own directory on each of the segment directories that is mounted and answers.
-// Nothing may be made on the others.
-func (ds *Disks) Sound() (dirs []string) {
-	for _, s := range ds.listed {
-		if s.problem == nil {
-			dirs = append(dirs, ds.node.Under(s.path))
-		}
-	}
-	return dirs
-}
-
 // Spare returns how many of the segment directories are sound, and have no segment.
 func (ds *Disks) Spare() int {
 	if !ds.grows {

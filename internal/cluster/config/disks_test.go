@@ -142,9 +142,7 @@ func TestNothingIsMadeUnderABareMountPoint(t *testing.T) {
 	r.expect("p q p q", "p", "q")
 	r.unmount("q")
 	r.expect("p - p -", "p", "q")
-	if sound := r.expect("p - p -", "p", "q").Sound(); len(sound) != 1 {
-		t.Errorf("the sound disks are %v", sound)
-	}
+	r.expect("p - p -", "p", "q")
 	if _, err := r.try(0, r.disk("q"), "p"); !errors.Is(err, errs.Unavailable) {
 		t.Errorf("as the data directory: %v", err)
 	}

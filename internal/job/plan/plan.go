@@ -47,6 +47,8 @@ type Request struct {
 	Hot bool
 	// Fixed says that the job's user may not move the input for good.
 	Fixed bool
+	// Racks says that copies must part by rack. Twins are dealt without regard to racks, so many would be copied as well.
+	Racks bool
 
 	// Method, Placement and Width force a choice when set. A width implies
 	// Spread unless the placement is Rebalance.

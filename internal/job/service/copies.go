@@ -2,8 +2,6 @@ package service
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
@@ -47,25 +45,15 @@ func (r *run) watchCopies() {
 
 // copyPieces gives each piece a second copy, and returns the bytes that it moved.
 func (r *run) copyPieces(lone []lonePiece) (copied int64, _ error) {
-	byResult := map[int][]*worker.Stored{}
+	pieces := make([]replica.Piece, len(lone))
 	for i := range lone {
-		byResult[lone[i].Result] = append(byResult[lone[i].Result], &lone[i].Stored)
+		pieces[i] = lone[i].Piece
 	}
-	for _, result := range slices.Sorted(maps.Keys(byResult)) {
-		var pieces []replica.Piece
-		for _, stored := range byResult[result] {
-			pieces = append(pieces, stored.Piece)
-		}
-		paired, bytes, err := r.Store.Files.Pair(r.ctx, r.id, pieces)
-		if err != nil {
-			return 0, err
-		}
-		for i, stored := range byResult[result] {
-			stored.Piece = paired[i]
-		}
-		copied += bytes
+	pieces, copied, err := r.Store.Files.AddSecondCopies(r.ctx, r.id, pieces)
+	for i, p := range pieces {
+		lone[i].Piece = p
 	}
-	return copied, nil
+	return copied, err
 }
 
 func byBox(a, b worker.Stored) int {

@@ -17,6 +17,8 @@ type reports struct {
 	tasks  [][]*worker.Report
 	nodes  map[int]bool       // that have copies
 	lone   map[flow.Task]bool // tasks that may have pieces with one copy
+	// apart reports whether two nodes will do for a piece's copies.
+	apart func(a, b int) bool
 }
 
 // lonePiece is piece number k of a report, which has one copy.
@@ -26,8 +28,8 @@ type lonePiece struct {
 	k      int
 }
 
-func newReports(stages []flow.Stage) *reports {
-	r := &reports{stages: stages, nodes: map[int]bool{}, lone: map[flow.Task]bool{}}
+func newReports(stages []flow.Stage, apart func(a, b int) bool) *reports {
+	r := &reports{stages: stages, apart: apart, nodes: map[int]bool{}, lone: map[flow.Task]bool{}}
 	for _, stage := range stages {
 		r.tasks = append(r.tasks, make([]*worker.Report, stage.Tasks))
 	}
@@ -80,7 +82,7 @@ func (r *reports) piece(t flow.Task, k int) replica.Piece {
 	piece := r.of(t).Stored[k].Piece
 	if twin := r.twin(t); twin != nil {
 		for _, c := range twin.Stored[k].Piece.Copies {
-			if len(piece.Copies) == 1 && c.Node != piece.Copies[0].Node {
+			if len(piece.Copies) == 1 && r.apart(c.Node, piece.Copies[0].Node) {
 				piece.Copies = []replica.Copy{piece.Copies[0], c}
 			}
 		}

@@ -23,7 +23,7 @@ func storedOn(index int, at int64, sum uint64, nodes ...int) *worker.Report {
 }
 
 func reportsOf(t *testing.T, stage flow.Stage, all ...*worker.Report) *reports {
-	r := newReports([]flow.Stage{stage})
+	r := newReports([]flow.Stage{stage}, func(a, b int) bool { return a%100 != b%100 }) // nodes 1 and 101 share a rack
 	for _, report := range all {
 		if err := r.add(report); err != nil {
 			t.Fatal(err)
@@ -55,6 +55,13 @@ func TestALostTwinIsRunAgainAndTwinsOnOneNodeAreCopied(t *testing.T) {
 		if got := results[0].Pieces; len(got) != 2 || !slices.Equal(got[i].Copies, want.Stored[0].Piece.Copies) {
 			t.Errorf("the pieces are %+v", got)
 		}
+	}
+}
+
+func TestTwinsInOneRackAreCopied(t *testing.T) {
+	r := reportsOf(t, flow.Stage{Tasks: 2, Twins: true}, storedOn(0, 0, 7, 1), storedOn(1, 0, 7, 101))
+	if lone := r.takeLone(); len(lone) != 1 {
+		t.Errorf("it would copy %+v", lone)
 	}
 }
 

@@ -64,7 +64,7 @@ func (d *driver) runTasks(ctx context.Context, w work) (*reports, error) {
 		trouble: errors.New("none is up"), pieces: pieces(d.problem, nil),
 	}
 	d.serial += 1 << 24
-	r.reports, r.versions = newReports(r.stages), d.serial
+	r.reports, r.versions = newReports(r.stages, d.Store.Files.Roster().Apart), d.serial
 	r.schedule = schedule.New(schedule.Graph{
 		Stages: r.stages, Needs: program.Needs, Deal: d.record.Plan.Placement == plan.Naive,
 		Sources: len(holders(r.pieces)),

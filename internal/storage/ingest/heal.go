@@ -144,7 +144,7 @@ func (in *Ingester) healVersion(ctx context.Context, v *version.Version, b *savi
 		seen[name] = true
 		found, err := in.versions.Files.Survey(ctx, []replica.Piece{v.Groups.Locate(p)}, replica.ByReread, replica.EveryNode)
 		if err == nil && replica.AllGone(found[0]) {
-			err = version.UntilSettled(ctx, func() error { return in.rewrite(ctx, p, b.rows(p)) })
+			err = version.UntilSettled(ctx, func() error { return in.rewrite(ctx, v, p, b.rows(p)) })
 		}
 		if err != nil {
 			return err
@@ -154,14 +154,14 @@ func (in *Ingester) healVersion(ctx context.Context, v *version.Version, b *savi
 }
 
 // rewrite writes both copies of a piece again, after giving its group new homes if the old ones have gone.
-func (in *Ingester) rewrite(ctx context.Context, p replica.Piece, data []byte) error {
+func (in *Ingester) rewrite(ctx context.Context, v *version.Version, p replica.Piece, data []byte) error {
 	s := in.versions
 	groups, err := s.Groups(ctx)
 	if err != nil {
 		return err
 	}
 	g := placement.GroupOf(p)
-	if err := s.Resettle(ctx, g, groups.Of(g)); err != nil {
+	if err := s.Resettle(ctx, g, groups.Of(g), v.OnSegments); err != nil {
 		return err
 	}
 	for _, c := range groups.Locate(p).Copies {

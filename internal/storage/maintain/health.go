@@ -70,7 +70,7 @@ func (k *Keeper) Health(ctx context.Context) (api.StorageHealth, error) {
 		}
 		group.Go(func() (err error) {
 			var files int
-			risks[i], files, err = k.riskOf(ctx, sorted[i], maxFiles)
+			risks[i], files, err = k.riskOf(ctx, sorted[i], maxFiles, false)
 			surveyed.Add(int64(files))
 			cut.CompareAndSwap(false, files >= maxFiles)
 			return err
@@ -187,9 +187,9 @@ func (k *Keeper) exposedHere(ctx context.Context, q exposure) (reply exposed, _ 
 var errEnough = errors.New("the survey has reached its limit")
 
 // riskOf surveys about limit files of a version, and returns how many. Its rows are only as safe as its pages.
-func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int) (risk api.AtRisk, files int, _ error) {
+func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, trashToo bool) (risk api.AtRisk, files int, _ error) {
 	v, err := k.versions.LoadIfUpgraded(ctx, ref)
-	if errors.Is(err, errs.NotFound) || err == nil && (v == nil || v.Dropped) {
+	if errors.Is(err, errs.NotFound) || err == nil && (v == nil || v.Dropped && !(trashToo && v.InTrash)) {
 		return risk, 0, nil
 	} else if err != nil {
 		return risk, 0, err

@@ -105,7 +105,7 @@ func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
 	var short error
 	err = k.survey(ctx, v.Groups, k.filesOf(ctx, v), replica.ByName, func(chunk surveyed) error {
 		for i, p := range chunk.pieces {
-			if err := k.rescue(ctx, v.Groups, chunk.listed[i], chunk.found[i]); err != nil {
+			if err := k.rescue(ctx, v, chunk.listed[i], chunk.found[i]); err != nil {
 				return err
 			}
 			for role, c := range p.Copies {
@@ -120,8 +120,8 @@ func (k *Keeper) mend(ctx context.Context, ref signal.Ref) error {
 }
 
 // rescue gives new homes to a group whose homes are both unfit, if a failed disk can still be read. It then returns ErrRaced.
-func (k *Keeper) rescue(ctx context.Context, groups *placement.Groups, p replica.Piece, found []replica.Condition) error {
-	roster, g := k.files.Roster(), placement.GroupOf(p)
+func (k *Keeper) rescue(ctx context.Context, v *version.Version, p replica.Piece, found []replica.Condition) error {
+	roster, groups, g := k.files.Roster(), v.Groups, placement.GroupOf(p)
 	homes := groups.Of(g).Homes
 	if !replica.AllGone(found) || !k.versions.Unfit(roster, homes[0]) || !k.versions.Unfit(roster, homes[1]) {
 		return nil
@@ -131,7 +131,7 @@ func (k *Keeper) rescue(ctx context.Context, groups *placement.Groups, p replica
 	if readable := k.files.FetchSpan(ctx, segment.Background, p, segment.Span{To: 1}, make([]byte, 1)) == nil; !readable {
 		return nil
 	}
-	return k.versions.Resettle(ctx, g, groups.Of(g))
+	return k.versions.Resettle(ctx, g, groups.Of(g), v.OnSegments)
 }
 
 func (k *Keeper) mendCopy(ctx context.Context, groups *placement.Groups, p replica.Piece, role int) bool {
@@ -189,7 +189,7 @@ func (j *janitor) markLosses(ctx context.Context) error {
 			return errors.Join(err, surveys.Wait())
 		}
 		surveys.Go(func() error {
-			risk, _, err := j.riskOf(ctx, r.Ref(), math.MaxInt)
+			risk, _, err := j.riskOf(ctx, r.Ref(), math.MaxInt, true)
 			if err != nil || risk.UnavailableRows == 0 {
 				return err
 			}

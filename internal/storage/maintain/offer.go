@@ -47,7 +47,11 @@ type taken struct {
 // send makes an offer. If a home has no room for what it lacks, its group begins to leave it.
 func (k *Keeper) send(ctx context.Context, o offer) (reply taken, err error) {
 	if err = k.peers.Call(ctx, o.To.Node, offerPath, o, &reply); errors.Is(err, errs.Overloaded) {
-		err = cmp.Or(k.versions.LeaveFull(ctx, o.Group, o.To), err)
+		within, unread := k.listOf(ctx, o.Group)
+		if unread != nil {
+			return reply, unread
+		}
+		err = cmp.Or(k.versions.LeaveFull(ctx, o.Group, o.To, within), err)
 	}
 	return reply, err
 }

@@ -192,7 +192,11 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) er
 		return err
 	}
 	place := groups.Of(sh.group)
-	goal, ok := s.Rehouse(place.Homes, place.Goal())
+	within, err := k.listOf(ctx, sh.group)
+	if err != nil {
+		return err
+	}
+	goal, ok := s.Rehouse(place.Homes, place.Goal(), within)
 	switch {
 	case !ok:
 		return errs.Unavailable.Errorf("there is no node for another copy")
@@ -205,6 +209,27 @@ func (k *Keeper) repair(ctx context.Context, sh share, digest segment.Digest) er
 		return k.compare(ctx, sh, place.Homes, digest)
 	}
 	return k.handOver(ctx, sh)
+}
+
+// listOf returns the segments to which a group is confined, if any. The holdings of its files here have the list.
+func (k *Keeper) listOf(ctx context.Context, g placement.Group) ([]int, error) {
+	if g.ConfinedTo(nil) {
+		return nil, nil
+	}
+	var ids []version.HoldingID
+	for _, seg := range k.files.Local() {
+		for _, e := range seg.InGroup(g.String(), segment.Name{}, offerFiles/len(k.files.Local())+1) {
+			l, _ := parseLabel(e.Label)
+			ids = append(ids, l.holding())
+		}
+	}
+	holdings, err := k.versions.Holdings(ctx, ids)
+	for _, h := range holdings {
+		if g.ConfinedTo(h.OnSegments) {
+			return h.OnSegments, nil
+		}
+	}
+	return nil, err
 }
 
 func ignore([]held) error { return nil }

@@ -3,7 +3,10 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
@@ -15,9 +18,25 @@ type Pair [replica.Copies]replica.Site
 // repair moves them all by changing one record, and no manifest changes.
 type Group struct {
 	First Pair
-	// Gen counts the earlier groups of that pair. A group takes no new pieces once it has begun to move.
+	// Gen counts the earlier groups of that pair, from a FirstGen. A group takes no new pieces once it has begun to move.
 	Gen uint32
 }
+
+// gensPerList is how many generations lie between one FirstGen and the next.
+const gensPerList = 1 << 12
+
+// FirstGen returns the generation from which the pieces that are confined to a list of segments count.
+// So they share no group with others, and a repair can keep them to their list.
+func FirstGen(within []int) uint32 {
+	if len(within) == 0 {
+		return 0
+	}
+	const lists = math.MaxUint32 / gensPerList
+	return uint32(1+xxh3.HashString(fmt.Sprint(slices.Sorted(slices.Values(within))))%lists) * gensPerList
+}
+
+// ConfinedTo reports whether a group's first copies should stay on a list of segments. The empty list is any segment.
+func (g Group) ConfinedTo(within []int) bool { return g.Gen-g.Gen%gensPerList == FirstGen(within) }
 
 // GroupOf returns the group of a piece as a manifest lists it.
 func GroupOf(p replica.Piece) Group { return Group{Pair{p.Copies[0].Site, p.Copies[1].Site}, p.Gen} }
@@ -69,11 +88,11 @@ func (gs *Groups) Of(g Group) Place {
 	return Place{Homes: g.First}
 }
 
-// Enter puts pieces whose copies have just been made in the open group of their pair.
+// Enter puts pieces whose copies have just been made in the open group of their pair and list.
 func (gs *Groups) Enter(pieces []replica.Piece) {
 	for i := range pieces {
 		p := &pieces[i]
-		for p.Gen = 0; gs.Of(GroupOf(*p)).Rev != 0; {
+		for p.Gen -= p.Gen % gensPerList; gs.Of(GroupOf(*p)).Rev != 0; {
 			p.Gen++
 		}
 	}

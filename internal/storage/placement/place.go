@@ -117,6 +117,7 @@ type Placed struct {
 // Place cuts the ordinal-th piece of a signal into the parts that go to
 // different segments.
 func (p *Placer) Place(piece replica.Piece, ordinal int) []Placed {
+	piece.Gen = FirstGen(p.OnSegments)
 	first, end := piece.Box.Stream, piece.Box.Stream+piece.Box.Streams
 	switch p.Key {
 	case api.ByScan:

@@ -25,13 +25,18 @@ func TestCopiesPartByRackAndKeepOffTheCatalogsDisks(t *testing.T) {
 		c.Rack, c.CatalogHome = []string{"a", "a", "a", "b"}[c.Node], func() string { return home }
 	})
 	c.publish(func(r *Roster) bool { return len(r.notices) == 4 && r.Nodes[3].Rack == "b" })
-	for range 8 { // nothing is written, since a write that was slow would rightly change the choice
-		first, _ := c.stores[0].Choose(Target{}, 0)
-		second, _ := c.stores[0].Choose(Target{Kept: [Copies]*Copy{{Site: first}}}, 1)
-		if first != (Site{1, 0}) || second.Node != 3 {
-			t.Fatalf("the copies go to %+v and %+v", first, second)
+	for range 8 {
+		c.stores[0].writes = newSpeeds(0) // a write that was slow would rightly change the next choice
+		p, err := c.stores[0].WritePiece(c.ctx, "job", Blob(9).Box, noise(9), Hints{})
+		c.must(err)
+		if p.Copies[0].Site != (Site{1, 0}) || p.Copies[1].Node != 3 {
+			t.Fatalf("the copies are %+v", p.Copies)
 		}
 	}
+	if r := c.stores[0].Roster(); !r.HasRacks() || r.Apart(0, 1) || !r.Apart(0, 3) {
+		t.Error("nodes of one rack count as apart, or those of two don't")
+	}
+	c.stores[0].writes = newSpeeds(0)
 	defer c.stores[0].writes.begin(Site{1, 0}, 0)(false, 0)
 	if site, _ := c.stores[0].Choose(Target{}, 0); site != (Site{0, 0}) {
 		t.Errorf("with the other disk in use, it chose %+v", site)

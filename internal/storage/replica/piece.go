@@ -49,7 +49,7 @@ func (p Piece) RowSize() int64 { return p.Size / int64(p.Box.Streams) }
 
 // Part describes the rows of streams [from, to), without their sum or copies.
 func (p Piece) Part(from, to int) Piece {
-	part := Piece{Box: p.Box, Size: p.RowSize() * int64(to-from), Scan: p.Scan}
+	part := Piece{Box: p.Box, Size: p.RowSize() * int64(to-from), Scan: p.Scan, Gen: p.Gen}
 	part.Box.Stream, part.Box.Streams = from, to-from
 	part.Gaps = signal.ClipGaps(nil, p.Gaps, signal.Box{Stream: from, Streams: to - from, From: math.MinInt64, To: math.MaxInt64})
 	return part

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -90,6 +91,22 @@ func (r *Roster) notice(segment int) notice {
 func (r *Roster) SameRack(a, b int) bool {
 	return max(a, b) < len(r.Nodes) && r.Nodes[a].Rack != "" && r.Nodes[a].Rack == r.Nodes[b].Rack
 }
+
+// HasRacks reports whether some active nodes share a rack and others are outside it, so that not any two will do for a piece.
+func (r *Roster) HasRacks() bool {
+	active, inRack := 0, map[string]int{}
+	for _, n := range r.Nodes {
+		if n.State == member.Active {
+			active++
+			inRack[n.Rack]++
+		}
+	}
+	delete(inRack, "")
+	return slices.ContainsFunc(slices.Collect(maps.Values(inRack)), func(n int) bool { return 1 < n && n < active })
+}
+
+// Apart reports whether two nodes will do for a piece's copies.
+func (r *Roster) Apart(a, b int) bool { return a != b && (!r.SameRack(a, b) || !r.HasRacks()) }
 
 // Site returns where a segment of an active node is.
 func (r *Roster) Site(segment int) (Site, bool) {

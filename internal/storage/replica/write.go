@@ -29,7 +29,7 @@ const maxAttempts = 24
 // Hints steer the copies of a piece.
 type Hints struct {
 	Avoid []int // nodes to use only if there is no other
-	Alone bool  // write only the first copy, for Pair to find the second
+	Alone bool  // write only the first copy, as another task computes the second
 	// Local, if set, is called as a write to this node's disks begins or resumes,
 	// and what it returns is given the bytes that were then written.
 	Local func() (end func(bytes int64))

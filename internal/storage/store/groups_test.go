@@ -2,8 +2,11 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"io/fs"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -241,4 +244,57 @@ func TestGroupsReturnToTheHomesThatAnOldCatalogGives(t *testing.T) {
 	c.setCatalog(old)
 	c.commit(version.NewEpoch())
 	c.run().eventually(func() error { return errors.Join(c.settled(), c.reads("x", src)) })
+}
+
+func TestARebuildKeepsFirstCopiesOnTheirSegments(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 6), small(1)
+	lists := map[string][]int{"x": {2, 9}, "y": {2, 7}}
+	for name, list := range lists {
+		c.ingest(name, src, api.Distribution{OnSegments: list})
+	}
+	c.drain(1)
+	c.chores()
+	for name, list := range lists {
+		info, err := c.stores[0].Info(c.ctx, name)
+		if c.must(err); len(info.Segments) != 1 || info.Segments[0].Segment != list[1] {
+			t.Errorf("%s, which was put on %v, is on %+v", name, list, info.Segments)
+		}
+	}
+	c.must(errors.Join(second(c.safe(1)), c.reads("x", src), c.reads("y", src)))
+}
+
+func TestInfoOfANameGoesOnToTheEarlierVersionIfTheLatestIsDropped(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.commit(version.Register("one"), version.Register("two"))
+	c.must(second(c.publish("one", c.result("one", "x", tiny(1), 0))))
+	c.must(second(c.publish("two", c.result("two", "x", tiny(2), 0))))
+	c.chores()
+	c.boot(0) // so that no page is cached
+	var dropped atomic.Bool
+	for _, disk := range c.disks {
+		disk.Intercept(func(op string) error { // the first read of the page is after the record's
+			if op == "open" && dropped.CompareAndSwap(false, true) {
+				c.must(second(c.stores[1].Drop(c.ctx, ann, "x@2", 0)))
+				c.chores()
+				return fs.ErrNotExist
+			}
+			return nil
+		})
+	}
+	if info, err := c.stores[0].Info(c.ctx, "x"); err != nil || info.Version != 1 {
+		t.Errorf("got version %d, %v", info.Version, err)
+	}
+}
+
+func TestASurveyOfAnIngestWithNoPagesCanBeCancelled(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.commit(catalog.Put(version.RefKey(version.HurtPrefix, c.paired("x", small(1)).Ref), nil))
+	ctx, cancel := context.WithCancel(c.ctx)
+	c.disks[2].Intercept(func(string) error { cancel(); return nil })
+	if _, err := c.stores[0].Health(ctx); !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v", err)
+	}
 }

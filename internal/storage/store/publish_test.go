@@ -174,37 +174,26 @@ func TestALonePieceThatIsLostCallsForANewRun(t *testing.T) {
 	p, err := c.stores[1].Files.WritePiece(c.ctx, "job", box, src.plain(box), replica.Hints{Alone: true})
 	c.must(err)
 	c.must(c.disks[p.Copies[0].Segment].Remove(p.Copies[0].File.String()))
-	_, _, err = c.stores[0].Files.Pair(c.ctx, "job", []replica.Piece{p})
+	_, _, err = c.stores[0].Files.AddSecondCopies(c.ctx, "job", []replica.Piece{p})
 	c.refused(errs.Corrupt, err)
 }
 
-func TestOnlyEqualTwinsOnTwoNodesAreCopies(t *testing.T) {
+func TestALonePieceIsCopiedAndPublished(t *testing.T) {
 	t.Parallel()
-	for name, twin := range map[string]struct {
-		node   int
-		seed   uint64
-		copied bool
-	}{"equal": {1, 1, false}, "different": {1, 2, true}, "on one node": {0, 1, true}} {
-		t.Run(name, func(t *testing.T) {
-			c, src := newCluster(t, 3), tiny(1)
-			c.commit(version.Register("job"))
-			r := c.result("job", "a", src, 0)
-			box := r.Pieces[0].Box
-			first, err := c.stores[0].Files.WritePiece(c.ctx, "job", box, src.plain(box), replica.Hints{Alone: true})
-			c.must(err)
-			other, err := c.stores[twin.node].Files.WritePiece(c.ctx, "job", box, tiny(twin.seed).plain(box), replica.Hints{Alone: true, Avoid: []int{twin.node}})
-			c.must(err)
-			var copied int64
-			r.Pieces, copied, err = c.stores[2].Files.Pair(c.ctx, "job", []replica.Piece{first, other})
-			c.must(err)
-			if (copied > 0) != twin.copied || (r.Pieces[0].Copies[1] != other.Copies[0]) != twin.copied {
-				t.Errorf("copied %d bytes, and made %+v", copied, r.Pieces)
-			}
-			c.must(second(c.publish("job", r)))
-			c.chores()
-			c.must(errors.Join(c.reads("a", src), c.settled()))
-		})
+	c, src := newCluster(t, 3), tiny(1)
+	c.commit(version.Register("job"))
+	r := c.result("job", "a", src, 0)
+	box := r.Pieces[0].Box
+	lone, err := c.stores[0].Files.WritePiece(c.ctx, "job", box, src.plain(box), replica.Hints{Alone: true})
+	c.must(err)
+	var copied int64
+	r.Pieces, copied, err = c.stores[2].Files.AddSecondCopies(c.ctx, "job", []replica.Piece{lone})
+	if c.must(err); copied != lone.Size || r.Pieces[0].Copies[0] != lone.Copies[0] {
+		t.Errorf("copied %d bytes, and made %+v", copied, r.Pieces)
 	}
+	c.must(second(c.publish("job", r)))
+	c.chores()
+	c.must(errors.Join(c.reads("a", src), c.settled()))
 }
 
 func TestSpareFilesGoWhateverTheirNames(t *testing.T) {

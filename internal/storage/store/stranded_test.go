@@ -155,6 +155,25 @@ func TestRowsOnTwoFailedDisksAreCopiedWhileTheyCanBeRead(t *testing.T) {
 	c.must(c.reads("x", src))
 }
 
+func TestTheCensusFindsRowsInTheTrash(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 4), small(1)
+	c.paired("x", src)
+	c.must(second(c.stores[0].Drop(c.ctx, ann, "x", 0)))
+	for _, id := range []int{2, 6} {
+		c.disks[id].Intercept(failing(syscall.EROFS, "create", "write", "remove"))
+		c.boot(id / perNode)
+	}
+	c.run().soon(func() error {
+		kept, err := c.kept()
+		if slices.ContainsFunc(kept, func(p replica.Piece) bool { return p.Copies[0].Segment == 2 }) {
+			return errors.New("the rows are still on the failed disks")
+		}
+		return errors.Join(err, second(c.safe()))
+	})
+	c.must(errors.Join(second(c.stores[0].Undrop(c.ctx, ann, "x", "")), c.reads("x", src)))
+}
+
 // No node that is up has any file of the rows, or knows of them.
 func TestTheLastCopiesOnANodeThatIsDownAreReportedAndWaitedFor(t *testing.T) {
 	t.Parallel()

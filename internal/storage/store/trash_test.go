@@ -96,3 +96,34 @@ func TestDropsTogetherAreAllOrNone(t *testing.T) {
 		t.Errorf("the drops were not one commit: %v", marks)
 	}
 }
+
+func TestListingsPassOverEarlierVersionsAndThoseOutsideTheTrash(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	s := c.stores[0]
+	for i, name := range []string{"a", "a", "a", "a", "a", "b", "c", "c", "c", "c"} {
+		r := tiny(uint64(i)).request(name, api.Distribution{})
+		r.Append, r.Meta.Start = i > 0 && i != 5 && i != 6, signal.Time{}
+		c.send(tiny(uint64(i)), r)
+	}
+	for _, ref := range []string{"a@5", "a@2", "c@1", "c@2"} {
+		c.must(second(s.Drop(c.ctx, ann, ref, 0)))
+	}
+	c.must(second(s.Undrop(c.ctx, ann, "c@1", "")))
+	for trash, want := range map[bool]string{false: "a@4 b@1 c@4 ", true: "a@2 a@5 c@2 "} {
+		got := ""
+		for r := (api.ListRequest{Limit: 1, Trash: trash}); ; {
+			page, err := s.List(c.ctx, r)
+			c.must(err)
+			for _, sig := range page.Signals {
+				got += sig.Ref().String() + " "
+			}
+			if r.After = page.Next; r.After == "" {
+				break
+			}
+		}
+		if got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}

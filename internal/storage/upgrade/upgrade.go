@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -132,7 +133,7 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 	}
 	whole := true
 	for chunk := range slices.Chunk(inTree, version.Chunk) {
-		pieces, err := u.adopt(ctx, w, chunk, &whole)
+		pieces, err := u.adopt(ctx, w, o, chunk, &whole)
 		if err == nil {
 			err = w.Add(pieces...)
 		}
@@ -162,7 +163,7 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 		}
 		v.Ingest, v.Held, held.Folded = &in, held, int64(folded)
 		for _, b := range o.batches[folded:] {
-			if b.Pieces, err = u.adopt(ctx, w, b.Pieces, &whole); err != nil {
+			if b.Pieces, err = u.adopt(ctx, w, o, b.Pieces, &whole); err != nil {
 				return err
 			}
 			w.Groups.Enter(b.Pieces)
@@ -177,7 +178,7 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 }
 
 // adopt links pieces' copies. A piece that was lost before stays lost, under new names, and clears whole.
-func (u *Upgrader) adopt(ctx context.Context, w *version.Mover, pieces []replica.Piece, whole *bool) ([]replica.Piece, error) {
+func (u *Upgrader) adopt(ctx context.Context, w *version.Mover, o *old, pieces []replica.Piece, whole *bool) ([]replica.Piece, error) {
 	found, err := u.versions.Files.Survey(ctx, pieces, replica.ByName, replica.EveryNode)
 	if err != nil {
 		return nil, err
@@ -188,6 +189,7 @@ func (u *Upgrader) adopt(ctx context.Context, w *version.Mover, pieces []replica
 		if role := slices.Index(found[i], replica.Away); role >= 0 {
 			return nil, errs.Unavailable.Errorf("node %d is out of reach", p.Copies[role].Node)
 		}
+		p.Gen = placement.FirstGen(o.OnSegments)
 		orders[i] = version.InPlace(p, found[i], segment.Interactive) // which may use the room that is kept from results
 	}
 	made, failures := w.Adopt(ctx, orders)

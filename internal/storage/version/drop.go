@@ -182,7 +182,7 @@ func (v *Record) condemn() []catalog.Op {
 		timer = trashKey(v)
 	}
 	v.Dropped, v.InTrash = true, false
-	ops := []catalog.Op{catalog.Put(RefKey(dropPrefix, v.Ref()), nil), catalog.Delete(timer)}
+	ops := []catalog.Op{catalog.Put(RefKey(dropPrefix, v.Ref()), nil), catalog.Delete(timer), catalog.Delete(RefKey(trashedPrefix, v.Ref()))}
 	if v.Charge.Bytes > 0 {
 		ops, v.Charge = append(ops, spend(v.Charge.User, -v.Charge.Bytes)), Charge{}
 	}
@@ -198,7 +198,7 @@ func (t *dropping) trash(ctx context.Context, s *Store, v *Record) error {
 		t.until = now.UTC().Add(trashTime)
 	}
 	v.Dropped, v.InTrash, v.Expires = true, true, t.until
-	t.ops = append(t.ops, v.Put(), catalog.Put(trashKey(v), nil))
+	t.ops = append(t.ops, v.Put(), catalog.Put(trashKey(v), nil), catalog.Put(RefKey(trashedPrefix, v.Ref()), nil))
 	return nil
 }
 

@@ -71,10 +71,10 @@ func (s *Store) Unfit(r *replica.Roster, site replica.Site) bool {
 }
 
 // Rehouse returns goal with another site in place of each that is unfit, or that is full and not yet
-// among a group's homes. ok is false if there are too few nodes for that.
-func (s *Store) Rehouse(homes, goal placement.Pair) (_ placement.Pair, ok bool) {
+// among a group's homes. The first stays within a list if it can. ok is false if there are too few nodes for that.
+func (s *Store) Rehouse(homes, goal placement.Pair, within []int) (_ placement.Pair, ok bool) {
 	r, ok := s.Files.Roster(), true
-	var to replica.Target
+	to := replica.Target{Within: within}
 	for role, site := range goal {
 		if !s.Unfit(r, site) && (!r.Full[site.Segment] || homes.Has(site)) {
 			to.Kept[role] = &replica.Copy{Site: site}
@@ -96,8 +96,8 @@ func (s *Store) Rehouse(homes, goal placement.Pair) (_ placement.Pair, ok bool) 
 
 // Resettle replaces a group's unfit homes at once, with nothing copied, for a caller that has the files from elsewhere.
 // It returns nil if they are fit, and ErrRaced once the place has changed.
-func (s *Store) Resettle(ctx context.Context, g placement.Group, place placement.Place) error {
-	homes, ok := s.Rehouse(place.Homes, place.Homes)
+func (s *Store) Resettle(ctx context.Context, g placement.Group, place placement.Place, within []int) error {
+	homes, ok := s.Rehouse(place.Homes, place.Homes, within)
 	if !ok {
 		return errs.Unavailable.Errorf("there are not two nodes to store the lost rows on: start more nodes")
 	}
@@ -108,7 +108,7 @@ func (s *Store) Resettle(ctx context.Context, g placement.Group, place placement
 }
 
 // LeaveFull begins to move a group off a home, if that is full and another segment has room. It then returns ErrRaced.
-func (s *Store) LeaveFull(ctx context.Context, g placement.Group, full replica.Site) error {
+func (s *Store) LeaveFull(ctx context.Context, g placement.Group, full replica.Site, within []int) error {
 	groups, err := s.Groups(ctx)
 	if err != nil {
 		return err
@@ -119,7 +119,7 @@ func (s *Store) LeaveFull(ctx context.Context, g placement.Group, full replica.S
 		return nil
 	}
 	staying := place.Homes[1-role]
-	goal, ok := s.Rehouse(placement.Pair{staying, staying}, place.Homes)
+	goal, ok := s.Rehouse(placement.Pair{staying, staying}, place.Homes, within)
 	if !ok || goal == place.Homes {
 		return nil
 	}

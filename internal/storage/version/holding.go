@@ -33,6 +33,8 @@ type Holding struct {
 	Refs int `json:"refs"`
 	// Parent is the holding of the version that an append continues, or of what a job's results have in common.
 	Parent HoldingID `json:"parent,omitzero"`
+	// OnSegments is the version's, for the repair of its groups.
+	OnSegments []int `json:"on_segments,omitempty"`
 	// Appended is set once a holding has been a parent.
 	Appended bool `json:"appended,omitempty"`
 
@@ -53,7 +55,7 @@ type Holding struct {
 
 // NewHolding returns the holding of a version that is about to be committed.
 func (r *Record) NewHolding() *Holding {
-	h := &Holding{ID: r.Holding, Ref: r.Ref(), Refs: 1, Open: r.Open}
+	h := &Holding{ID: r.Holding, Ref: r.Ref(), Refs: 1, Open: r.Open, OnSegments: r.OnSegments}
 	if !r.Open {
 		h.Tree = []manifest.Child{r.Root}
 	}

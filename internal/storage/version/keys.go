@@ -24,6 +24,7 @@ const (
 	freePrefix    = "table/free/"    // HOLDING: nothing refers to it, and it is to be deleted
 	expiryPrefix  = "table/expiry/"  // TIME/REF: to be dropped then
 	trashPrefix   = "table/trash/"   // TIME/REF: a dropped recording, to be purged then
+	trashedPrefix = "table/trashed/" // REF: the same recordings, in order of name
 	freeingKey    = "table/freeing"  // the trash has just given up space, which is not yet free
 	livePrefix    = "table/live/"    // OWNER: a writer that may yet publish files
 	unusedPrefix  = "table/unused/"  // TIME/RANDOM: owners some of whose files are now unused

@@ -3,6 +3,7 @@ package version
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -21,26 +22,40 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 		r.Limit = maxPage
 	}
 	r.Versions = r.Versions || r.Trash
-	prefix, page := RecordPrefix+r.Prefix, catalog.ListOptions{Limit: r.Limit + 1}
+	index := RecordPrefix
+	if r.Trash {
+		index = trashedPrefix
+	}
+	prefix, page := index+r.Prefix, catalog.ListOptions{Limit: r.Limit + 1}
 	if r.Name != "" {
-		prefix = versionsOf(r.Name)
+		prefix = index + r.Name + " "
 	}
 	if r.After != "" {
 		after, err := signal.ParseRef(r.After)
 		if err != nil {
 			return list, err
 		}
-		if page.After = RefKey(RecordPrefix, after); !r.Versions {
+		if page.After = RefKey(index, after); !r.Versions {
 			page.After = versionsOf(after.Name) + "~"
 		}
 	}
 	known := map[HoldingID]*common{}
-	for more := true; more && len(list.Signals) <= r.Limit; {
+	for more := true; more && len(list.Signals) <= r.Limit; page.Limit = maxPage + 1 {
 		entries, rev, err := s.Catalog.List(ctx, prefix, page)
 		if err != nil {
 			return list, err
 		}
-		more, page.Rev = len(entries) == page.Limit, rev
+		if more, page.Rev = len(entries) == page.Limit, rev; more {
+			page.After = entries[len(entries)-1].Key
+		}
+		if r.Trash {
+			entries, err = s.recordsOf(ctx, entries)
+		} else if more && !r.Versions {
+			page.After, err = s.beforeLatest(ctx, page.After, rev)
+		}
+		if err != nil {
+			return list, err
+		}
 		for _, e := range entries {
 			v, err := decode(e)
 			if err == nil {
@@ -49,8 +64,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			if err != nil {
 				return list, err
 			}
-			last := len(list.Signals) - 1
-			switch page.After = e.Key; {
+			switch last := len(list.Signals) - 1; {
 			case r.Trash && !v.InTrash, !r.Trash && v.Dropped:
 			case !r.Versions && last >= 0 && list.Signals[last].Name == v.Name:
 				list.Signals[last] = v.Signal
@@ -58,13 +72,32 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 				list.Signals = append(list.Signals, v.Signal)
 			}
 		}
-		page.Limit = maxPage + 1
 	}
 	if len(list.Signals) > r.Limit {
 		list.Signals = list.Signals[:r.Limit]
 		list.Next = list.Signals[r.Limit-1].Ref().String()
 	}
 	return list, s.countOpen(ctx, list.Signals)
+}
+
+// recordsOf returns the records of the versions that some keys name, without those that have gone.
+func (s *Store) recordsOf(ctx context.Context, named []catalog.Entry) ([]catalog.Entry, error) {
+	keys := make([]string, len(named))
+	for i, e := range named {
+		keys[i] = RefKey(RecordPrefix, RefIn(e.Key))
+	}
+	records, err := s.Catalog.GetMany(ctx, keys...)
+	return slices.DeleteFunc(records, func(e catalog.Entry) bool { return e.Rev == 0 }), err
+}
+
+// beforeLatest returns where a listing that has reached a key can go on, if it wants only the latest version of that name.
+func (s *Store) beforeLatest(ctx context.Context, key string, rev int64) (string, error) {
+	name := RefIn(key).Name
+	h, err := s.Head(ctx, name)
+	if err != nil || h.Same.Rev > rev { // it has changed since the listing began
+		return key, err
+	}
+	return max(key, RefKey(RecordPrefix, signal.Ref{Name: name, Version: max(0, h.Latest-1)})), nil
 }
 
 // countOpen gives open ingests the counts of their unbroken prefixes. It reads

@@ -88,7 +88,7 @@ func (s *Store) undrop(ctx context.Context, caller api.Caller, ref signal.Ref) e
 	}
 	leave := catalog.Delete(trashKey(&l.Record))
 	l.Dropped, l.InTrash, l.Expires = false, false, time.Time{}
-	return s.Commit(ctx, []catalog.Cond{l.Same, h.Same}, leave, l.Put(), h.Put())
+	return s.Commit(ctx, []catalog.Cond{l.Same, h.Same}, leave, catalog.Delete(RefKey(trashedPrefix, ref)), l.Put(), h.Put())
 }
 
 // holdsRecording reports whether a name's latest version was ingested.
