@@ -99,6 +99,9 @@ func Delete(key string) Op { return Op{key: key, verb: remove} }
 // DeletePrefix removes every key with a prefix.
 func DeletePrefix(prefix string) Op { return Op{key: prefix, verb: removePrefix} }
 
+// Key returns the key that o changes.
+func (o Op) Key() string { return o.key }
+
 func (o Op) request() *pb.RequestOp {
 	if o.verb == put || o.verb == pin {
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{

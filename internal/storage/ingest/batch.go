@@ -75,7 +75,7 @@ func (in *Ingester) PutBatch(ctx context.Context, caller api.Caller, b api.Batch
 		if b.Again != nil {
 			return s.MakeRoom(ctx, in.heal(ctx, batch), whole.Size)
 		}
-		err := version.UntilSettled(ctx, func() error { return in.save(ctx, caller, batch) })
+		err := s.UntilCommitted(ctx, func() error { return in.save(ctx, caller, batch) })
 		return s.MakeRoom(ctx, err, whole.Size*batchesFrom(&state.Record, b.Index))
 	})
 }

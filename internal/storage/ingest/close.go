@@ -24,7 +24,7 @@ func (in *Ingester) CloseIngest(ctx context.Context, caller api.Caller, r api.Cl
 	}
 	var v *version.Version
 	defer in.states.Remove(r.Ref)
-	err = version.UntilSettled(ctx, func() error {
+	err = s.UntilCommitted(ctx, func() error {
 		state, err := in.state(ctx, caller, r.Ref, false)
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -120,4 +121,26 @@ func TestChurnOfGroups(t *testing.T) {
 		}
 	}
 	c.eventually(c.settled)
+}
+
+// A transaction that takes longer than an epoch lasts must still commit, and epochs must then go on.
+func TestNewEpochsGiveWay(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	s, tries := c.stores[0], 0
+	newEpoch := func(ctx context.Context) error { return c.stores[1].Commit(ctx, nil, version.NewEpoch()) }
+	c.must(s.UntilCommitted(c.ctx, func() error {
+		if tries++; tries > 10 {
+			return errors.New("the transaction is starved")
+		}
+		groups, err := s.Groups(c.ctx)
+		c.must(err)
+		brief, cancel := context.WithTimeout(c.ctx, 300*time.Millisecond)
+		defer cancel()
+		_ = newEpoch(brief) // it runs out of time if it gives way
+		return s.Commit(c.ctx, []catalog.Cond{version.InEpoch(groups)})
+	}))
+	soon, cancel := context.WithTimeout(c.ctx, 20*time.Second)
+	defer cancel()
+	c.must(newEpoch(soon))
 }

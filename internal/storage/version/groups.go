@@ -49,16 +49,6 @@ func (s *Store) Groups(ctx context.Context) (*placement.Groups, error) {
 	return s.GroupsSince(ctx, e.Rev)
 }
 
-// InEpoch holds while no group has moved since, and no disk has come into doubt. It is a condition
-// of every transaction that commits files. So whoever rewrites the epoch and then looks at what has
-// been committed misses nothing: a later commit has looked at its copies again.
-func InEpoch(groups *placement.Groups) catalog.Cond {
-	return catalog.Cond{Key: EpochKey, Rev: groups.Epoch}
-}
-
-// NewEpoch rewrites the epoch.
-func NewEpoch() catalog.Op { return catalog.Put(EpochKey, nil) }
-
 // SetPlace changes a group's place, if its record is still at place.Rev.
 func (s *Store) SetPlace(ctx context.Context, g placement.Group, place placement.Place) error {
 	key := groupPrefix + g.String()

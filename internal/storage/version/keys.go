@@ -33,6 +33,7 @@ const (
 	groupPrefix   = "table/group/"   // GROUP: a placement.Place
 	quotaPrefix   = "table/quota/"   // USER: the most bytes that their results may take
 	spentPrefix   = "table/spent/"   // USER/RANDOM: bytes that their results have taken, or given back
+	waitingPrefix = "table/waiting/" // RANDOM: a transaction keeps losing to new epochs
 	EpochKey      = "table/epoch"    // rewritten with any place, and when a disk may have lost files
 )
 

@@ -3,7 +3,6 @@ package version
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -101,19 +100,24 @@ func (w *Mover) Add(pieces ...replica.Piece) error {
 func (w *Mover) Commit(ctx context.Context, page *manifest.Page, conds []catalog.Cond, ops ...catalog.Op) error {
 	s := w.store
 	conds = append(slices.Clip(conds), catalog.Cond{Key: LiveKey(w.Owner), Rev: w.registered})
-	for groups := w.Groups; ; {
-		err := s.Commit(ctx, append(slices.Clip(conds), InEpoch(groups)), ops...)
-		if !errors.Is(err, ErrRaced) {
-			return err
+	var outcome error
+	var tried *placement.Groups
+	err := s.UntilCommitted(ctx, func() error {
+		groups := w.Groups
+		if tried != nil {
+			if groups, outcome = s.Groups(ctx); outcome == nil && groups.Epoch == tried.Epoch {
+				outcome = ErrRaced
+			} else if outcome == nil {
+				outcome = w.verify(ctx, page, groups)
+			}
+			if outcome != nil {
+				return nil // a lost race is now the caller's to run again
+			}
 		}
-		tried := groups.Epoch
-		if groups, err = s.Groups(ctx); err != nil || groups.Epoch == tried {
-			return cmp.Or(err, ErrRaced)
-		}
-		if err := w.verify(ctx, page, groups); err != nil {
-			return err
-		}
-	}
+		tried = groups
+		return s.Commit(ctx, append(slices.Clip(conds), InEpoch(groups)), ops...)
+	})
+	return cmp.Or(err, outcome)
 }
 
 func (w *Mover) verify(ctx context.Context, page *manifest.Page, groups *placement.Groups) error {

@@ -85,7 +85,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 	var versions []int64
 	var refused []catalog.Cond // our own conditions in the last try
 	var verified int64         // the epoch in which the copies were last known good
-	err := UntilSettled(ctx, func() error {
+	err := s.UntilCommitted(ctx, func() error {
 		entries, err := s.Catalog.GetMany(ctx, keys...)
 		if err != nil {
 			return err

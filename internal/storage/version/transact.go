@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,11 @@ var ErrRaced = errs.Conflict.Errorf("the signal kept changing: try again")
 
 // Commit is a catalog transaction whose failed conditions are ErrRaced.
 func (s *Store) Commit(ctx context.Context, conds []catalog.Cond, ops ...catalog.Op) error {
+	if slices.ContainsFunc(ops, func(op catalog.Op) bool { return op.Key() == EpochKey }) {
+		if err := s.giveWay(ctx); err != nil {
+			return err
+		}
+	}
 	_, err := s.Catalog.Commit(ctx, conds, ops...)
 	if errors.Is(err, errs.Conflict) {
 		return ErrRaced

@@ -1,0 +1,58 @@
+package version
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+)
+
+// InEpoch holds while no group has moved since, and no disk has come into doubt. It is a condition
+// of every transaction that commits files. So whoever rewrites the epoch and then looks at what has
+// been committed misses nothing: a later commit has looked at its copies again.
+func InEpoch(groups *placement.Groups) catalog.Cond {
+	return catalog.Cond{Key: EpochKey, Rev: groups.Epoch}
+}
+
+// NewEpoch rewrites the epoch.
+func NewEpoch() catalog.Op { return catalog.Put(EpochKey, nil) }
+
+// UntilCommitted is UntilSettled for a transaction that holds only InEpoch. Looking at copies can take longer than
+// an epoch lasts, so after a few lost races it asks that the epoch be left alone until it is done.
+func (s *Store) UntilCommitted(ctx context.Context, try func() error) error {
+	const lossesBeforeAsking = 3
+	key, losses := waitingPrefix+rand.Text(), 0
+	err := UntilSettled(ctx, func() error {
+		if losses == lossesBeforeAsking {
+			if err := s.Commit(ctx, nil, catalog.Put(key, nil).InSession()); err != nil {
+				return err
+			}
+		}
+		err := try()
+		if errors.Is(err, ErrRaced) {
+			losses++
+		}
+		return err
+	})
+	if losses >= lossesBeforeAsking && s.Commit(ctx, nil, catalog.Delete(key)) != nil {
+		s.deleteSoon(catalog.Delete(key))
+	}
+	return err
+}
+
+// giveWay puts off a new epoch while a transaction has asked for that, but not for long, since repairs need new epochs.
+// Nothing's safety depends on it.
+func (s *Store) giveWay(ctx context.Context) error {
+	const longest, poll = 30 * time.Second, 50 * time.Millisecond
+	for start := time.Now(); time.Since(start) < longest; sleep.For(ctx, poll) {
+		waiting, _, err := s.Catalog.List(ctx, waitingPrefix, catalog.ListOptions{Limit: 1, KeysOnly: true})
+		if err != nil || len(waiting) == 0 {
+			return err
+		}
+	}
+	return nil
+}
