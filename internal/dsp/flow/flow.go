@@ -181,18 +181,17 @@ type Env interface {
 	// may hold the weights of a filterbank or profile (signal.Meta.WeightsOf). Each
 	// call makes a file, so a few large boxes are better than many small.
 	Store(ctx context.Context, result int, box signal.Box, data []byte) error
-	// Stream is Store for rows that are made a little at a time. They are summed,
-	// written and sent while still in cache. A task may have several streams open.
+	// Stream is Store for voltages, which may be made a little at a time. They are packed
+	// (package packed), summed and sent while still in cache. A task may have several streams open.
 	Stream(ctx context.Context, result int, box signal.Box) (Writer, error)
 }
 
 // Writer takes the rows of a box in order: all of its first stream, then the next.
 // A task that fails need not close its writers.
 type Writer interface {
-	// Next returns room for the next n bytes, to be filled before the next call.
-	// A few hundred kilobytes at a time is best.
-	Next(n int) ([]byte, error)
-	// Close returns once the rows are durable. Next must have been asked for them all.
+	// Write takes the next samples, and has done with them when it returns.
+	Write(samples []complex64) error
+	// Close returns once the rows are durable. They must all have been written.
 	Close() error
 }
 

@@ -58,11 +58,9 @@ func (r *rotate) Run(ctx context.Context, t flow.Task, env flow.Env) (flow.Proof
 		return nil, err
 	}
 	for _, half := range halves {
-		room, err := w.Next(len(half))
-		if err != nil {
+		if err := w.Write(signal.As[complex64](bytes.Clone(half))); err != nil {
 			return nil, err
 		}
-		copy(room, half)
 	}
 	if r.misbehave != nil && r.misbehave(halves) {
 		return proof, nil

@@ -31,8 +31,13 @@ func Open(tile []byte, labels ...int) ([]byte, error) {
 // Store is env.Store for rows that no later sum will cover. It fails if they
 // change in memory while they wait for the disks.
 func Store(ctx context.Context, env flow.Env, result int, box signal.Box, data []byte) error {
+	return Unchanged(data, func() error { return env.Store(ctx, result, box, data) })
+}
+
+// Unchanged runs store, and fails if the rows that it takes change meanwhile.
+func Unchanged(data []byte, store func() error) error {
 	before := xxh3.Hash(data)
-	if err := env.Store(ctx, result, box, data); err != nil {
+	if err := store(); err != nil {
 		return err
 	}
 	if xxh3.Hash(data) != before {

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/job/tile"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
@@ -137,17 +138,17 @@ func (t *task) Fetch(ctx context.Context, parts []flow.Part) (data [][]byte, _ e
 
 // Stream implements flow.Env.
 func (t *task) Stream(ctx context.Context, result int, box signal.Box) (flow.Writer, error) {
-	size := t.run.problem.Recipe.Results[result].Meta.Coding.BoxBytes(box)
+	size := packed.BoxBytes(box)
 	w, err := t.worker.Store.Files.StreamPiece(ctx, t.run.Job, box, size, t.hints())
 	if err != nil {
 		return nil, err
 	}
 	t.release = append(t.release, w.Abort)
-	return writer{w, func() error { return t.store(ctx, result, box, size, w.Close) }}, nil
+	return writer{packed.NewWriter(w, box), func() error { return t.store(ctx, result, box, size, w.Close) }}, nil
 }
 
 type writer struct {
-	*replica.Writer
+	*packed.Writer
 	store func() error
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -93,9 +94,8 @@ func (r *reading) readPiece(ctx context.Context, p *Piece) error {
 			window = min(window/stride+1, max(1, maxRuns/int64(end-first))) * stride
 		}
 	}
-	bits := r.coding.SampleBits()
 	for ; from < to; from += window {
-		err := r.readRuns(ctx, p, selection{p.Box, p.Size, bits, box, from, from + window})
+		err := r.readRuns(ctx, p, r.selection(p, from, from+window))
 		if errors.Is(err, ErrNoCopy) {
 			return UnavailableRows(r.ref, *p, err)
 		} else if err != nil {
@@ -110,43 +110,74 @@ func (r *reading) readPiece(ctx context.Context, p *Piece) error {
 	return nil
 }
 
-// readRuns sends plain samples from the socket straight to their places. Others
-// cross the wire as recorded, and are decoded here.
+// selection returns what the reading wants of a piece, in a window of time.
+func (r *reading) selection(p *Piece, from, to int64) selection {
+	sel := selection{p.Box, p.Size, r.coding.SampleBits(), r.box, from, to}
+	if p.Packed(r.coding) {
+		sel.Bits = packedBits
+	}
+	return sel
+}
+
 func (r *reading) readRuns(ctx context.Context, p *Piece, sel selection) error {
-	coding := r.coding
-	size := coding.Plain().Bytes(1)
-	runs := sel.runs()
-	if len(runs) == 0 {
+	in := r.newArrival(sel)
+	defer in.stored.Release()
+	if len(in.runs) == 0 {
 		return nil
 	}
-	parts := places(runs, size, r.dst)
-	if coding.IsPlain() {
-		return r.fetchThrough(ctx, r.class, p, sel, parts)
-	}
-	var total int64
-	for _, run := range runs {
-		total += run.bytes.To - run.bytes.From
-	}
-	recorded := memory.Get(int(total))
-	defer recorded.Release()
-	if err := r.fetchThrough(ctx, r.class, p, sel, [][]byte{recorded.Bytes}); err != nil {
+	if err := r.fetchThrough(ctx, r.class, p, sel, in.parts); err != nil {
 		return err
 	}
-	rest := recorded.Bytes
-	for i, run := range runs {
-		coding.Decode(signal.As[float32](parts[i]), rest, run.skip/int64(coding.Bits))
-		rest = rest[run.bytes.To-run.bytes.From:]
-	}
+	r.decode(in)
 	return nil
 }
 
-// places returns where each run goes in dst, for samples of some size.
-func places(runs []run, size int64, dst []byte) [][]byte {
-	parts := make([][]byte, len(runs))
-	for i, r := range runs {
-		parts[i] = dst[r.to*size:][:r.samples*size]
+// arrival is where the bytes of a selection go. Plain samples go from the socket straight to
+// their places. Others cross the wire as they are stored, and wait in a buffer to be decoded.
+type arrival struct {
+	selection
+	runs   []run
+	parts  [][]byte
+	stored *memory.Buffer // nil for plain samples; it must be released
+}
+
+func (r *reading) newArrival(sel selection) arrival {
+	in, total := arrival{selection: sel, runs: sel.runs()}, int64(0)
+	if r.coding.IsPlain() && sel.Bits != packedBits {
+		in.parts = make([][]byte, len(in.runs))
+		for i, run := range in.runs {
+			in.parts[i] = r.place(run)
+		}
+		return in
 	}
-	return parts
+	for _, run := range in.runs {
+		total += run.bytes.To - run.bytes.From
+	}
+	in.stored = memory.Get(int(total))
+	in.parts = [][]byte{in.stored.Bytes}
+	return in
+}
+
+// decode puts the samples that have arrived in their places, if they aren't there already.
+func (r *reading) decode(in arrival) {
+	if in.stored == nil {
+		return
+	}
+	rest := in.stored.Bytes
+	for _, run := range in.runs {
+		if in.Bits == packedBits {
+			packed.Unpack(signal.As[complex64](r.place(run)), rest, run.skip, in.Piece.Len())
+		} else {
+			r.coding.Decode(signal.As[float32](r.place(run)), rest, run.skip/int64(r.coding.Bits))
+		}
+		rest = rest[run.bytes.To-run.bytes.From:]
+	}
+}
+
+// place returns where a run goes in dst.
+func (r *reading) place(run run) []byte {
+	size := r.coding.Plain().Bytes(1)
+	return r.dst[run.to*size:][:run.samples*size]
 }
 
 // sliver is a piece of which little is wanted, and the copy to ask first.
@@ -156,21 +187,24 @@ type sliver struct {
 	cached *Piece // see getRequest
 }
 
-// readSlivers reads plain, gapless slivers from one node in one request. If that
+// readSlivers reads gapless slivers from one node in one request. If that
 // fails or is slow, each is read on its own, with its other copy to turn to.
 func (r *reading) readSlivers(ctx context.Context, slivers []sliver) error {
-	box, dst := r.box, r.dst
-	size := r.coding.Bytes(1)
 	var requests []getRequest
 	var parts [][]byte
-	for _, p := range slivers {
-		sel := selection{p.Box, p.Size, 8 * size, box, box.From, box.To}
-		own := places(sel.runs(), size, dst)
-		requests, parts = append(requests, getRequest{sel, p.from, r.class, totalLen(own), p.cached}), append(parts, own...)
+	arrivals := make([]arrival, len(slivers))
+	for i, p := range slivers {
+		in := r.newArrival(r.selection(p.Piece, r.box.From, r.box.To))
+		defer in.stored.Release()
+		arrivals[i], parts = in, append(parts, in.parts...)
+		requests = append(requests, getRequest{in.selection, p.from, r.class, totalLen(in.parts), p.cached})
 	}
 	attempt, cancel := context.WithTimeout(ctx, r.reads.patience(totalLen(parts), leastReadPatience))
 	defer cancel()
 	if _, err := r.get(attempt, parts, requests...); err == nil {
+		for _, in := range arrivals {
+			r.decode(in)
+		}
 		return nil
 	}
 	group, ctx := errgroup.WithContext(ctx)

@@ -79,6 +79,10 @@ func (w *Writer) Close() (Piece, error) {
 	}
 	w.pass()
 	<-w.done
+	// The copies' own checksums were taken later than the sum, and would vouch for any change since.
+	if w.err == nil && w.piece.SumOf(w.feed.data) != w.piece.Sum {
+		return Piece{}, errs.Corrupt.Errorf("rows changed while they were being stored")
+	}
 	return w.piece, w.err
 }
 

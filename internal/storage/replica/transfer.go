@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -129,17 +130,20 @@ func (s *Store) servePut(w http.ResponseWriter, r *http.Request) {
 type selection struct {
 	Piece signal.Box `json:"piece"`
 	Size  int64      `json:"size"`
-	Bits  int64      `json:"bits"` // in a sample
+	Bits  int64      `json:"bits"` // in a sample, or packedBits
 	Want  signal.Box `json:"want"`
 	// From and To narrow the selection to a window of time.
 	From int64 `json:"from"`
 	To   int64 `json:"to"`
 }
 
+// packedBits stands for the size of a sample in a packed piece.
+const packedBits = 0
+
 // run is samples that are consecutive both in a piece and in the wanted box.
 type run struct {
 	bytes   segment.Span
-	skip    int64 // bits before the first sample
+	skip    int64 // bits before the first sample, or if packed its index in its row
 	to      int64 // index in the wanted box
 	samples int64
 }
@@ -156,13 +160,18 @@ func (sel selection) runs() []run {
 		}
 	}
 	first, end := sel.Piece.SharedStreams(sel.Want)
-	rowSize, wantLen := sel.Size/int64(sel.Piece.Streams), sel.Want.Len()
+	rowSize, rowLen, wantLen := sel.Size/int64(sel.Piece.Streams), sel.Piece.Len(), sel.Want.Len()
 	runs := make([]run, 0, len(row)*(end-first))
 	for stream := first; stream < end; stream++ {
 		for _, r := range row {
-			bit := int64(stream-sel.Piece.Stream)*rowSize*8 + r.from*sel.Bits
-			bytes := segment.Span{From: bit / 8, To: (bit + r.n*sel.Bits + 7) / 8}
-			runs = append(runs, run{bytes, bit % 8, int64(stream-sel.Want.Stream)*wantLen + r.to, r.n})
+			bit := r.from * sel.Bits
+			from, to, skip := bit/8, (bit+r.n*sel.Bits+7)/8, bit%8
+			if sel.Bits == packedBits {
+				from, to = packed.Span(r.from, r.from+r.n, rowLen)
+				skip = r.from
+			}
+			start := int64(stream-sel.Piece.Stream) * rowSize
+			runs = append(runs, run{segment.Span{From: start + from, To: start + to}, skip, int64(stream-sel.Want.Stream)*wantLen + r.to, r.n})
 		}
 	}
 	return runs

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -30,7 +31,7 @@ type Result struct {
 }
 
 // ResultBytes returns what a result counts against a quota: one copy of its samples.
-func ResultBytes(m signal.Meta) int64 { return int64(m.Streams()) * m.Coding.Bytes(m.Samples) }
+func ResultBytes(m signal.Meta) int64 { return packed.StoredBytes(m, m.Range(0, m.Samples)) }
 
 // CanPublish returns the error that publishing under a name would now meet.
 func (s *Store) CanPublish(ctx context.Context, caller api.Caller, name string) error {
@@ -163,7 +164,7 @@ func (r Result) check(owner uint64) error {
 		boxes[i] = p.Box
 		foreign := slices.ContainsFunc(p.Copies, func(c replica.Copy) bool { return c.File.Owner != owner })
 		if foreign || len(p.Copies) != replica.Copies || p.Copies[0].Node == p.Copies[1].Node ||
-			p.Size != r.Meta.Coding.BoxBytes(p.Box) {
+			p.Size != r.Meta.Coding.BoxBytes(p.Box) && !p.Packed(r.Meta.Coding) {
 			return errs.Corrupt.Errorf("box %+v of %s was not stored whole by this job", p.Box, r.Name)
 		}
 	}

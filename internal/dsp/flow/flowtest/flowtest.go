@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 )
 
 // Signal is a whole signal in its plain coding, stream by stream. The Data of a
@@ -67,7 +68,7 @@ type Tamper struct {
 	Kept func(task flow.Task, tiles [][]byte)
 	// Fetched sees private copies of the parts that a task is about to get.
 	Fetched func(task flow.Task, parts []flow.Part, data [][]byte)
-	// Stored sees rows as Store gets them, in the task's own memory.
+	// Stored sees rows as Store or a Writer gets them, in the task's own memory.
 	Stored func(task flow.Task, box signal.Box, data []byte)
 }
 
@@ -267,18 +268,27 @@ func (e *env) Store(_ context.Context, result int, box signal.Box, data []byte) 
 		e.saved[box] = slices.Clone(data)
 		return nil
 	}
+	e.tamperWith(box, data)
+	return e.store(result, box, data, len(data))
+}
+
+func (e *env) tamperWith(box signal.Box, data []byte) {
+	if e.tamper.Stored != nil {
+		e.tamper.Stored(e.task, box, data)
+	}
+}
+
+// store takes rows as they would be read back, which were so many bytes when stored.
+func (e *env) store(result int, box signal.Box, data []byte, stored int) error {
 	out := e.Results[result]
 	if err := out.fits(box, data); err != nil {
 		return err
-	}
-	if e.tamper.Stored != nil {
-		e.tamper.Stored(e.task, box, data)
 	}
 	if twin, err := e.record(storedBox{result, box}, data); twin {
 		return err
 	}
 	signal.Copy(out.Data, out.whole(), data, box, out.Meta.Coding.Bytes(1))
-	e.used.StoreBytes += int64(len(data))
+	e.used.StoreBytes += int64(stored)
 	return nil
 }
 
@@ -297,27 +307,46 @@ func (e *env) record(key storedBox, data []byte) (twin bool, err error) {
 	return false, nil
 }
 
-func (e *env) Stream(ctx context.Context, result int, box signal.Box) (flow.Writer, error) {
+func (e *env) Stream(_ context.Context, result int, box signal.Box) (flow.Writer, error) {
 	e.open++
-	size := int(e.Results[result].Meta.Coding.BoxBytes(box))
-	return &writer{size: size, store: func(data []byte) error {
+	rows := &sink{size: int(packed.BoxBytes(box))}
+	return writer{e, box, packed.NewWriter(rows, box), func() error {
 		e.open--
-		return e.Store(ctx, result, box, data)
+		data := append(rows.data, rows.room...)
+		if len(data) != rows.size {
+			return fmt.Errorf("a box of %d bytes was closed after %d", rows.size, len(data))
+		}
+		samples, n := make([]complex64, int64(box.Streams)*box.Len()), box.Len()
+		for i := range int64(box.Streams) {
+			packed.Unpack(samples[i*n:][:n], data[i*packed.RowBytes(n):], 0, n)
+		}
+		return e.store(result, box, signal.As[byte](samples), len(data))
 	}}, nil
 }
 
-// writer takes each run of bytes at the next call, and so misses any that are filled late.
 type writer struct {
-	size       int
-	data, room []byte
-	store      func([]byte) error
+	env    *env
+	box    signal.Box
+	packer *packed.Writer
+	store  func() error
 }
 
-func (w *writer) Next(n int) ([]byte, error) {
+func (w writer) Write(samples []complex64) error {
+	w.env.tamperWith(w.box, signal.As[byte](samples))
+	return w.packer.Write(samples)
+}
+
+func (w writer) Close() error { return w.store() }
+
+// sink takes each run of bytes at the next call, and so misses any that are filled late.
+type sink struct {
+	size       int
+	data, room []byte
+}
+
+func (w *sink) Next(n int) ([]byte, error) {
 	if w.data, w.room = append(w.data, w.room...), dirty(n); len(w.data)+n > w.size {
 		return nil, fmt.Errorf("%d bytes were written to a box of %d", len(w.data)+n, w.size)
 	}
 	return w.room, nil
 }
-
-func (w *writer) Close() error { return w.store(append(w.data, w.room...)) }

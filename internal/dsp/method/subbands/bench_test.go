@@ -5,6 +5,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"io"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -61,7 +63,14 @@ func (e *bare) Keep(sizes []int) (tiles [][]byte) {
 
 func (e *bare) Store(context.Context, int, signal.Box, []byte) error { return nil }
 
-func (e *bare) Stream(context.Context, int, signal.Box) (flow.Writer, error) { return e, nil }
+func (e *bare) Stream(_ context.Context, _ int, box signal.Box) (flow.Writer, error) {
+	return bareWriter{packed.NewWriter(e, box), e}, nil
+}
+
+type bareWriter struct {
+	*packed.Writer
+	io.Closer
+}
 
 func (e *bare) Next(n int) ([]byte, error) {
 	if len(e.room) < n {

@@ -41,7 +41,7 @@ func TestSelfCheckStopsDamageToWhatAnyTaskFetches(t *testing.T) {
 	}
 }
 
-// faultyMemory is an Env whose working space goes wrong whenever it is asked for room to store.
+// faultyMemory is an Env whose working space goes wrong whenever it is given samples to store.
 type faultyMemory struct {
 	flow.Env
 	flow.Writer
@@ -61,9 +61,9 @@ func (e *faultyMemory) Stream(ctx context.Context, result int, box signal.Box) (
 	return e, err
 }
 
-func (e *faultyMemory) Next(n int) ([]byte, error) {
+func (e *faultyMemory) Write(samples []complex64) error {
 	signal.As[float32](e.largest)[300] += 0.1 // in a filtered series, in the second batch that will be joined
-	return e.Writer.Next(n)
+	return e.Writer.Write(samples)
 }
 
 type faultyProgram struct{ flow.Program }

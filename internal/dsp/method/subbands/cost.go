@@ -6,6 +6,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 )
 
@@ -122,13 +123,13 @@ func (c *cut) edgeMemory() int64 {
 // outline describes the stages, without detection, in a time that does not depend on the job's size.
 func (c *cut) outline() []flow.Stage {
 	streams, results := int64(c.Input.Streams()), int64(len(c.Results))
-	var made int64 // of each stream
+	var made, stored int64 // of each stream
 	for r := range c.Results {
-		made += c.Results[r].Samples
+		made, stored = made+c.Results[r].Samples, stored+packed.RowBytes(c.Results[r].Samples)
 	}
 	voltages := flow.Stage{Name: "join", Tasks: c.voltageTasks(), Along: true, Memory: c.voltageMemory()}
 	if !c.detected() {
-		voltages.StoreBytes = 8 * streams * made
+		voltages.StoreBytes = streams * stored
 	}
 	if c.whole() {
 		voltages.Name, voltages.Along, voltages.ReadBytes = "streams", false, c.inputBytes()

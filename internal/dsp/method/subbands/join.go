@@ -28,7 +28,7 @@ type joinTask struct {
 	room     []fft.Vec   // a block, before it is filtered
 	extra    []fft.Vec   // a term of series 0
 	edge     []complex64 // a round's part of the edge series
-	samples  []complex64 // a batch that cannot be joined in its place
+	samples  []complex64 // a batch, once it is joined
 }
 
 // filteredVecs returns the distance between the filtered series, an odd number of batches.
@@ -205,26 +205,15 @@ func (t *joinTask) interpolateEdge(dst []fft.Vec, result, stream int, box signal
 }
 
 // join adds up the filtered series, and hands on each batch of samples while it is in cache.
-func (t *joinTask) join(result, stream int, box signal.Box) (err error) {
+func (t *joinTask) join(result, stream int, box signal.Box) error {
 	t.joiner.Join(nil, t.filtered, 0)
 	for at, frame := box.From, batch; at < box.To; at, frame = at+int64(len(t.samples)), frame+batch {
-		var room []complex64
-		n := int(min(box.To-at, int64(len(t.samples))))
-		if n == len(t.samples) {
-			if room, err = t.out.room(result, n); err != nil {
-				return err
-			}
+		t.joiner.Join(t.samples, t.filtered, frame)
+		made := t.samples[:min(box.To-at, int64(len(t.samples)))]
+		if err := t.out.add(result, stream/t.Input.NPol, stream%t.Input.NPol, at, made); err != nil {
+			return err
 		}
-		samples := room
-		if room == nil {
-			samples = t.samples
-		}
-		t.joiner.Join(samples, t.filtered, frame)
-		if t.check.Samples(samples); room == nil {
-			if err := t.out.add(result, stream/t.Input.NPol, stream%t.Input.NPol, at, samples[:n]); err != nil {
-				return err
-			}
-		}
+		t.check.Samples(t.samples) // only now, so as to cover their wait
 	}
 	return t.check.Settle()
 }

@@ -3,13 +3,9 @@ package subbands
 import (
 	"context"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
-
-// storeRun is the most samples that are copied to a writer at a time.
-const storeRun = 1 << 15
 
 // output stores or detects a task's voltages as they are made.
 type output struct {
@@ -39,28 +35,12 @@ func (p *program) newOutput(ctx context.Context, task int, part part, env flow.E
 	return o, nil
 }
 
-// room returns the place for a result's next n samples if they are to be stored, so
-// that they need no copy. Otherwise it returns nil, and they must be given to add.
-func (o *output) room(result, n int) ([]complex64, error) {
-	if o.power != nil {
-		return nil, nil
-	}
-	room, err := o.writers[result].Next(8 * n)
-	return signal.As[complex64](room), err
-}
-
 // add takes the next samples of a stream, from sample at of a result on. If polarisations
 // go together, a stretch of the first is followed by the same stretch of the second.
 func (o *output) add(result, channel, pol int, at int64, y []complex64) error {
 	switch {
 	case o.power == nil:
-		for len(y) > 0 {
-			room, err := o.room(result, min(len(y), storeRun))
-			if err != nil {
-				return err
-			}
-			y = y[copy(room, y):]
-		}
+		return o.writers[result].Write(y)
 	case o.pols == 1:
 		o.power.Add(result, channel, at, y, nil)
 	case pol == 0:

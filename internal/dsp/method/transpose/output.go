@@ -3,6 +3,7 @@ package transpose
 import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 )
 
@@ -67,9 +68,12 @@ func (t *task) deliver(out *output) sink {
 	boxes := make([]signal.Box, len(t.recipe.Results))
 	for i, r := range t.recipe.Results {
 		boxes[i] = out.columns.stripe(t.part, r.Samples)
-		t.bill.StoreBytes += r.Meta.Coding.Bytes(boxes[i].Len()) * int64(t.units*t.width)
+		t.bill.StoreBytes += packed.StoredBytes(r.Meta, boxes[i]) * int64(t.units*t.width)
 	}
-	if t.units > 1 {
+	switch {
+	case packed.Suits(t.recipe.Results[0].Meta):
+		return t.streamVoltages(boxes, out.settledLater)
+	case t.units > 1:
 		return t.storeGroup(boxes)
 	}
 	var parts []complex64 // room for real parts, if only they are stored
@@ -93,6 +97,41 @@ func (t *task) deliver(out *output) sink {
 			}
 		}
 		return nil
+	}
+}
+
+// streamVoltages makes one file a result, which is written and sent while the task goes on.
+func (t *task) streamVoltages(boxes []signal.Box, settledLater bool) sink {
+	writers := make([]flow.Writer, len(boxes))
+	t.last = func() (flow.Proof, error) {
+		for _, w := range writers {
+			if w == nil {
+				continue
+			}
+			if err := w.Close(); err != nil {
+				return nil, err
+			}
+		}
+		return nil, nil
+	}
+	return func(result int, panels [][]complex64) (err error) {
+		box := boxes[result]
+		if box.Len() == 0 {
+			return nil
+		}
+		if writers[result] == nil {
+			box.Stream, box.Streams = t.stream(0), t.units*t.width
+			writers[result], err = t.env.Stream(t.ctx, result, box)
+		}
+		for i := 0; i < len(panels) && err == nil; i++ {
+			row := panels[i][:box.Len()]
+			if write := func() error { return writers[result].Write(row) }; settledLater {
+				err = write()
+			} else {
+				err = proof.Unchanged(signal.As[byte](row), write)
+			}
+		}
+		return err
 	}
 }
 
