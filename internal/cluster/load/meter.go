@@ -74,3 +74,29 @@ func (m *meter) rate() float64 {
 func upperQuartile(samples []float64) float64 {
 	return slices.Sorted(slices.Values(samples))[len(samples)*3/4]
 }
+
+// take returns the rate, and forgets the samples.
+func (m *meter) take() float64 {
+	rate := m.rate()
+	m.samples = nil
+	return rate
+}
+
+// peak finds a link's capacity from the rates that it has reached. Those are only lower bounds: a job
+// that is short of processors, or that waits for a few holders, leaves the link idle, however long it
+// lasts. So the estimate is the greatest of a few minutes' traffic, and idle time does not age it.
+type peak struct{ samples []float64 }
+
+func (p *peak) add(rate float64) {
+	const kept = 256
+	p.samples = append(p.samples, rate)
+	p.samples = p.samples[max(0, len(p.samples)-kept):]
+}
+
+// value returns 0 until there is a sample.
+func (p *peak) value() float64 {
+	if len(p.samples) == 0 {
+		return 0
+	}
+	return slices.Max(p.samples)
+}

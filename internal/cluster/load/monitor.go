@@ -57,17 +57,14 @@ type Monitor struct {
 	reading sync.Mutex // held while the kernel is read, which tasks must not wait for
 	last    counters
 
-	mu     sync.Mutex
-	report Report
-	made   time.Time
-	usage  func() Usage
-	meters [transfers]meter
-	speeds speeds
-	// sustained has the link's rate over recent spans that began and ended
-	// with a transfer in flight.
-	sustained []float64
-	wasMoving bool
-	carrier   carrier
+	mu      sync.Mutex
+	report  Report
+	made    time.Time
+	usage   func() Usage
+	meters  [transfers]meter
+	speeds  speeds
+	link    peak // bytes a second
+	carrier carrier
 
 	cpu, disk, network lasting
 }
@@ -168,23 +165,12 @@ func (m *Monitor) Begin(t Transfer) (end func(bytes int64)) {
 }
 
 func (m *Monitor) rates() Rates {
-	// What the link has kept up is better evidence than its bursts, which are half
-	// as fast again where traffic and arithmetic share the cores. A node that sent
-	// no faster than its peers asked has not shown its limit, so what it sent can
-	// only raise the estimate.
-	wire := m.meters[Fetch].rate()
-	if sent := m.meters[Send].rate(); sent > cmp.Or(wire, Prior().Wire) {
-		wire = sent
-	}
-	if len(m.sustained) >= keptSamples/2 {
-		wire = upperQuartile(m.sustained)
-	}
 	// A storing node writes about as many of the others' second copies as first
 	// copies of its own. That rate includes the wire, which a Write does not.
 	return Rates{
 		Compute: m.speeds.compute.value(),
 		Handle:  m.speeds.handle.value(),
-		Wire:    wire,
+		Wire:    m.link.value(),
 		Read:    m.meters[Read].rate(),
 		Write:   max(2*m.meters[Store].rate(), m.meters[Write].rate()),
 	}
@@ -227,11 +213,9 @@ func (m *Monitor) refresh() {
 func (m *Monitor) learn(from, to *counters, working bool) {
 	link := linkRate(from, to)
 	moving := m.meters[Fetch].active+m.meters[Send].active+m.meters[Store].active > 0
-	if moving && m.wasMoving && link > quietLink {
-		m.sustained = append(m.sustained, link)
-		m.sustained = m.sustained[max(0, len(m.sustained)-3*keptSamples):]
+	if fetched := m.meters[Fetch].take(); fetched > 0 || link > quietLink {
+		m.link.add(max(link, fetched))
 	}
-	m.wasMoving = moving
 	r := &m.report
 	carrying := m.carrier.cost(to.at.Sub(from.at).Seconds(), to.received-from.received+to.sent-from.sent, foreignCPU(from, to))
 	cpu, threads := cpuShare(from, to, r.Cores, carrying)

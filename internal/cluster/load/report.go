@@ -59,9 +59,9 @@ type Usage struct {
 type Rates = api.Rates
 
 // Prior returns the rates assumed of a cluster that has finished no work: those
-// of small rented machines.
+// that small rented machines have shown (journal/fluid-model.md).
 func Prior() Rates {
-	return Rates{Compute: 1, Handle: 1.5e9, Wire: 160 << 20, Read: 2e9, Write: 1e9}
+	return Rates{Compute: 0.5, Handle: 2.2e8, Wire: 160 << 20, Read: 1e9, Write: 1e9}
 }
 
 // DiskPass is the processor time of a byte through a file, over that of a byte

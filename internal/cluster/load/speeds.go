@@ -7,6 +7,8 @@ const (
 	// freshMemory is the growth, in bytes a core-second, at which a span counts
 	// half. Pages are slow on first touch, and the next job finds them warm.
 	freshMemory = 8 << 20
+	// A span that shows a Handle rate outside these bounds was spent on something else.
+	slowestHandle, quickestHandle = 90e6, 6e9
 )
 
 // speeds learns what a node's processors do in a second, a span at a time.
@@ -62,8 +64,7 @@ func (s *speeds) closeSpan(from, to *counters, carrying float64) {
 	// of no task here are reads, ingest and others' rows, between file and socket.
 	if s.handled >= leastHandled {
 		handled := s.handled + (1+DiskPass)/2*max(0, to.passed-from.passed-s.passed)
-		usual := handled / Prior().Handle
-		s.handle.add(handled, min(16*usual, max(usual/4, spent)), weight)
+		s.handle.add(handled, min(handled/slowestHandle, max(handled/quickestHandle, spent)), weight)
 	}
 	clear(s.tasks)
 	s.passed, s.handled = 0, 0

@@ -21,10 +21,10 @@ const (
 type node struct {
 	id      int
 	cores   float64
+	slots   float64 // how many tasks it runs at once
 	pool    int     // index into cluster.pools, or -1
 	compute float64 // core-seconds for one second of a stage's model
 	handle  float64 // core-seconds a byte
-	chore   float64 // core-seconds for one second of overhead
 	wire    float64
 	read    float64
 	write   float64
@@ -33,9 +33,6 @@ type node struct {
 
 	budget, disk float64 // bytes of memory, and of free disk
 }
-
-// slots is how many tasks a worker runs at once.
-func (n *node) slots() float64 { return float64(schedule.Slots(int(n.cores))) }
 
 // cluster is the nodes that are up. Everywhere in this package a node is an
 // index into nodes; only requests and choices hold ids.
@@ -48,7 +45,7 @@ type cluster struct {
 
 	slowDisks []int // ids
 	typical   load.Rates
-	effort    map[string]float64 // see typicalRates
+	effort    map[string]float64 // see medianRates
 }
 
 // withoutSiblings returns the reports with the load that the nodes of a pool put
@@ -87,7 +84,9 @@ func newCluster(r Request) *cluster {
 			return min(1, max(leastShare, trust*of(p)+(1-trust)*typical))
 		}
 	}
-	c.typical, c.effort = typicalRates(r.Nodes)
+	medians, effort := medianRates(r.Nodes)
+	c.typical, c.effort = medians, effort
+	c.typical.Wire = usualLink(r.Nodes, medians.Wire)
 	cpuShare := share(func(p *load.Report) float64 { return p.CPU })
 	diskShare := share(func(p *load.Report) float64 { return p.Disk })
 	wireShare := share(func(p *load.Report) float64 { return p.Network })
@@ -98,8 +97,9 @@ func newCluster(r Request) *cluster {
 		trust := math.Exp(-p.Age / trustSeconds)
 		cpu, disk := cpuShare(p, trust), diskShare(p, trust)
 		n.id, n.cores, c.index[p.Node] = p.Node, float64(max(1, p.Cores)), i
-		rates := believedRates(p, c.typical)
-		n.compute, n.handle, n.chore = 1/(rates.Compute*cpu), 1/(rates.Handle*cpu), 1/cpu
+		n.slots = float64(schedule.Slots(int(n.cores)))
+		rates := believedRates(p, medians, c.typical.Wire)
+		n.compute, n.handle = 1/(rates.Compute*cpu), 1/(rates.Handle*cpu)
 		n.read, n.write = 1/(rates.Read*disk), 1/(rates.Write*disk)
 		n.budget, n.disk = float64(p.MemoryBudget), float64(p.DiskFree)
 		if !c.oneMachine {

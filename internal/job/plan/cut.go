@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// Doubling the tasks of a transpose must gain this much. The gain is in overlapping
+	// More tasks in a transpose must gain this much. The gain is in overlapping
 	// the wire with arithmetic, and is not had where traffic takes the same cores.
 	finerMargin = 0.05
 	// Larger tasks gain nothing, and make recovery and second attempts coarse.
@@ -64,8 +64,14 @@ func (s *Planner) tasksFor(nodes []int, perCore float64) int {
 	return 1 << int(math.Round(math.Log2(cores*perCore)))
 }
 
-// bestCut prices a plan with ever more tasks, for as long as that helps.
-func (s *Planner) bestCut(w way, plan layoutPlan, fallback cut) (best candidate) {
+// bestCut prices a plan with ever more tasks, until that makes it clearly dearer. A price may
+// stand still over a doubling and then fall, as when tasks become as short as stored pieces.
+func (s *Planner) bestCut(w way, plan layoutPlan, fallback cut) candidate {
+	var tried []candidate
+	least, margin := math.Inf(1), 0.0
+	if w.method.AllToAll {
+		margin = finerMargin
+	}
 	for perCore := 1.0; perCore <= 128; perCore *= 2 {
 		c := s.cut(w, s.tasksFor(plan.nodes, perCore))
 		// Memory or the method, not the number asked for, may set the cut.
@@ -74,14 +80,14 @@ func (s *Planner) bestCut(w way, plan layoutPlan, fallback cut) (best candidate)
 		}
 		plan.stages = c.stages
 		next := s.price(plan)
-		if best.stages != nil && (next.Seconds > best.Seconds || w.method.AllToAll && next.Seconds > best.Seconds*(1-finerMargin)) {
+		if next.Seconds > least*(1+finerMargin) {
 			break
 		}
-		best = candidate{priced: next, shape: c.shape}
+		tried, least = append(tried, candidate{priced: next, shape: c.shape}), min(least, next.Seconds)
 	}
-	if best.stages == nil {
-		plan.stages = fallback.stages
-		best = candidate{priced: s.price(plan), shape: fallback.shape}
+	if k := slices.IndexFunc(tried, func(c candidate) bool { return c.Seconds <= least*(1+margin) }); k >= 0 {
+		return tried[k]
 	}
-	return best
+	plan.stages = fallback.stages
+	return candidate{priced: s.price(plan), shape: fallback.shape}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
@@ -17,6 +18,8 @@ type layout struct {
 	// copies, and local the same when each node reads for itself.
 	held, supply, local []float64
 	holders             []int // the nodes with held > 0
+	// sending is the seconds that they take together to send a byte.
+	sending float64
 }
 
 // newLayout balances the pieces over their copies, or reads only first copies.
@@ -56,12 +59,21 @@ func newLayout(c *cluster, pieces []Piece, firstOnly bool) (*layout, error) {
 	}
 	reading, sending := make([]float64, len(c.nodes)), make([]float64, len(c.nodes))
 	for i := range c.nodes {
-		n := &c.nodes[i]
-		reading[i] = max(n.read, 2*n.handle/n.cores)
-		sending[i] = max(reading[i], n.wire)
+		reading[i], sending[i] = c.nodes[i].reading(), c.nodes[i].sending()
 	}
 	l.local, l.supply = balance(copies, parts, reading), balance(copies, parts, sending)
+	l.setSending(c)
 	return l, nil
+}
+
+// reading and sending return a node's seconds for a byte of its rows.
+func (n *node) reading() float64 { return max(n.read, (1+load.DiskPass)*n.handle/n.cores) }
+func (n *node) sending() float64 { return max(n.reading(), n.wire) }
+
+func (l *layout) setSending(c *cluster) {
+	for _, i := range l.holders {
+		l.sending = max(l.sending, l.supply[i]*c.nodes[i].sending())
+	}
 }
 
 // balance gives each part to the copy that would finish it sooner, at the
@@ -128,5 +140,6 @@ func (c *cluster) evenLayout(order []int, pieces int, bytes float64) *layout {
 		l.supply[i] = 1 / float64(len(l.holders))
 		l.held[i] = min(1, 2*l.supply[i])
 	}
+	l.setSending(c)
 	return l
 }

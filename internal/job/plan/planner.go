@@ -246,7 +246,7 @@ func (s *Planner) Fit(t *Tender, bid int, ids []int) (Choice, error) {
 	c.move = s.priceMove(b.Placement, plan.input)
 	c.priced = s.price(plan)
 	out := Choice{
-		Method: m.Name, Placement: b.Placement, Shape: c.shape, Nodes: s.ids(plan.nodes), Stages: c.predicted, Shares: s.shares(&plan),
+		Method: m.Name, Placement: b.Placement, Shape: c.shape, Nodes: s.ids(plan.nodes), Stages: c.predicted, Shares: s.shares(&c.priced),
 		SlowDisks: s.slowDisks, Seconds: jobSeconds + c.move.Seconds + c.Seconds, MoveSeconds: c.move.Seconds,
 		Memory: s.memory(&c), Disk: c.disk(),
 	}
@@ -259,7 +259,7 @@ func (s *Planner) Fit(t *Tender, bid int, ids []int) (Choice, error) {
 // memory returns the bytes of tiles and of running tasks on each of a plan's nodes.
 func (s *Planner) memory(c *candidate) int64 {
 	var kept, working float64
-	nodes, slots := float64(len(c.nodes)), s.nodes[c.nodes[0]].slots()
+	nodes, slots := float64(len(c.nodes)), s.nodes[c.nodes[0]].slots
 	for k, st := range c.stages {
 		kept += heldFraction(c.stages, k, 1/nodes, slots) * float64(st.KeepBytes)
 		working = max(working, float64(st.Memory)*min(float64(st.Tasks)/nodes, s.mostCores))

@@ -12,8 +12,8 @@ const (
 	jobSeconds     = 20e-3    // to plan, queue and commit
 	stageSeconds   = 2e-3     // a barrier, and the first round trips after it
 	enlistSeconds  = 100e-6   // of the driver, for each node in each stage
-	handOutSeconds = 60e-6    // of the driver, for each task
-	taskSeconds    = 200e-6   // of a worker's core, for each task
+	handOutSeconds = 60e-6    // of the driver's core, for each task
+	taskSeconds    = 200e-6   // of arithmetic, for each task
 	requestBytes   = 16 << 10 // what a request costs the wire, as if it were bytes
 	tilePass       = 2 << 10  // what a tile costs a core at each end, as if it were bytes through a socket
 	meetingBytes   = 1 << 20  // what a new connection costs a core at each end, in the same terms
@@ -47,30 +47,25 @@ type priced struct {
 	overflow      bool // some node would run out of disk
 }
 
-// usage is seconds of a node's processors, its disks and its outward link.
-type usage [3]float64
-
-func (d *usage) add(o usage) { d[0], d[1], d[2] = d[0]+o[0], d[1]+o[1], d[2]+o[2] }
-
 // pricer holds working memory, by node, that is reused from plan to plan.
 type pricer struct {
 	*cluster
-	active                []int // the plan's nodes, and then the other holders of its input
-	seen                  []bool
-	work                  []usage
-	cores, alone, met     []float64
-	busyCore, busyDisk    []float64
-	share, held, diskUsed []float64
-	keepers               [][]float64 // by stage: the fraction of its tiles on each node
-	poolLoad              []float64
+	active                         []int // the plan's nodes, and then the other holders of its input
+	seen                           []bool
+	burdens                        []burden
+	work                           []usage
+	cores, met, peers, near, spill []float64
+	share, held, diskUsed          []float64
+	keepers                        [][]float64 // by stage: the fraction of its tiles on each node
+	poolCores                      []float64   // by pool: the cores of the stage's nodes in it
 }
 
 func newPricer(c *cluster) *pricer {
 	floats := func() []float64 { return make([]float64, len(c.nodes)) }
 	return &pricer{
-		cluster: c, seen: make([]bool, len(c.nodes)), poolLoad: make([]float64, len(c.pools)),
-		cores: floats(), alone: floats(), work: make([]usage, len(c.nodes)), met: floats(),
-		busyCore: floats(), busyDisk: floats(), share: floats(), held: floats(), diskUsed: floats(),
+		cluster: c, seen: make([]bool, len(c.nodes)), poolCores: make([]float64, len(c.pools)),
+		burdens: make([]burden, len(c.nodes)), work: make([]usage, len(c.nodes)),
+		cores: floats(), met: floats(), peers: floats(), near: floats(), spill: floats(), share: floats(), held: floats(), diskUsed: floats(),
 	}
 }
 
@@ -86,12 +81,13 @@ func (p *pricer) price(plan layoutPlan) priced {
 	}
 	var work, serving usage
 	for k, i := range p.active {
-		if work.add(p.work[i]); k >= len(plan.nodes) {
-			serving.add(p.work[i])
+		if work = work.plus(1, p.work[i]); k >= len(plan.nodes) {
+			serving = serving.plus(1, p.work[i])
 		} else if p.diskUsed[i] > p.nodes[i].disk {
 			out.overflow = true
 		}
 	}
+	work[linkIn] = 0 // each byte is counted where it is sent
 	out.work = slices.Max(work[:])
 	out.serving = serving[slices.Index(work[:], out.work)]
 	return out

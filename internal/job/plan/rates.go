@@ -23,9 +23,9 @@ func rateFields(r *load.Rates) [5]*float64 {
 	return [...]*float64{&r.Compute, &r.Handle, &r.Wire, &r.Read, &r.Write}
 }
 
-// typicalRates returns the medians of the rates that nodes have learnt. effort
+// medianRates returns the medians of the rates that nodes have learnt. effort
 // has, by name, how much longer a stage's arithmetic takes than Compute implies.
-func typicalRates(reports []load.Report) (typical load.Rates, effort map[string]float64) {
+func medianRates(reports []load.Report) (typical load.Rates, effort map[string]float64) {
 	typical = load.Prior()
 	for k, rate := range rateFields(&typical) {
 		*rate = cmp.Or(learnt(reports, func(p *load.Report) float64 { return *rateFields(&p.Rates)[k] }), *rate)
@@ -39,6 +39,24 @@ func typicalRates(reports []load.Report) (typical load.Rates, effort map[string]
 		}
 	}
 	return typical, effort
+}
+
+// usualLink returns the capacity of a usual node's link, given the median of the rates that links have
+// reached. Those are lower bounds. But one end of each transfer was its limit, so at least half of all
+// traffic shows a real capacity: six holders' links, say, though they fed a hundred idle ones. That
+// figure counts only up to the prior, since a few nodes may really have better links than the rest.
+func usualLink(reports []load.Report, median float64) float64 {
+	rates, quarter := make([]float64, len(reports)), 0.0
+	for i := range reports {
+		rates[i], quarter = reports[i].Rates.Wire, quarter+reports[i].Rates.Wire/4
+	}
+	slices.Sort(rates)
+	for _, rate := range slices.Backward(rates) {
+		if quarter -= rate; quarter < 0 {
+			return max(median, min(rate, load.Prior().Wire))
+		}
+	}
+	return median
 }
 
 // learnt returns the median of a rate, weighted by evidence, or 0 if no node has it.
@@ -64,10 +82,10 @@ func learnt(reports []load.Report, of func(*load.Report) float64) float64 {
 // evidence is how far a node's own rates are believed, from 0 to 1.
 func evidence(p *load.Report) float64 { return p.Worked / (p.Worked + fairTrial) }
 
-// believedRates returns the typical rates, but for those in which the node has
-// shown that it differs.
-func believedRates(p *load.Report, rates load.Rates) load.Rates {
-	own := rateFields(&p.Rates)
+// believedRates returns the median rates, but for those in which the node has shown
+// that it differs. Its link is a usual one, unless it has reached more, or less than the others'.
+func believedRates(p *load.Report, median load.Rates, usualLink float64) load.Rates {
+	rates, own := median, rateFields(&p.Rates)
 	for k, rate := range rateFields(&rates) {
 		if *own[k] <= 0 {
 			continue
@@ -76,6 +94,7 @@ func believedRates(p *load.Report, rates load.Rates) load.Rates {
 			*rate *= factor
 		}
 	}
+	rates.Wire = max(rates.Wire, usualLink*min(1, rates.Wire/median.Wire))
 	return rates
 }
 

@@ -5,30 +5,39 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
-// dedispersion is a job of the real methods, on an even 8-bit signal of 2^log2 samples in all.
-func dedispersion(t testing.TB, nodes, log2, channels, dms int, output signal.Kind) Request {
+// dedispersion is a job of the real methods, on an 8-bit signal of 2^log2 samples in all.
+type dedispersion struct {
+	log2, channels, dms int
+	dm                  float64 // the first
+	output              signal.Kind
+	place               mirror
+}
+
+func (d dedispersion) on(t testing.TB, nodes []load.Report) Request {
+	log2, channels, output := d.log2, d.channels, d.output
 	meta := signal.Meta{
 		Kind: signal.Voltage, Coding: signal.ComplexInt8, Samples: 1 << log2 / int64(channels), NChan: channels, NPol: 1,
 		FreqMHz: 1400, BWMHz: 400, Rate: 400e6 / float64(channels),
 	}
 	args := recipe.Args{Op: recipe.Dedisperse, Output: output}
 	if output == signal.Profile {
-		args.Period = 0.0894
+		args.Period, args.Channels = 0.0894, max(512, channels)
 	}
-	for k := range dms {
-		args.DMs = append(args.DMs, 10+float64(k)/8)
+	for k := range d.dms {
+		args.DMs = append(args.DMs, d.dm+float64(k)/8)
 	}
 	rec, err := recipe.Resolve(args, meta, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := job{log2, 2, 0, false, even}.on(rentedMachines(nodes), Auto)
+	r := job{log2, 2, 0, false, d.place}.on(nodes, Auto)
 	var stored []signal.Box
 	for k, batch := int64(0), meta.Samples/int64(len(r.Pieces)); k < meta.Samples; k += batch {
 		stored = append(stored, signal.Box{Streams: channels, From: k, To: k + batch})
@@ -49,7 +58,7 @@ func BenchmarkRealJobs(b *testing.B) {
 	for _, c := range [][4]int{{1000, 28, 1, 1}, {1000, 33, 1, 1}, {75, 30, 1, 16}, {75, 30, 1, 64}, {75, 30, 4096, 1}, {75, 30, 4096, 16}, {75, 30, 4096, 64}} {
 		for _, output := range []signal.Kind{signal.Voltage, signal.Profile} {
 			b.Run(fmt.Sprintf("%dnodes/2^%d/%dchannels/%dDMs/%s", c[0], c[1], c[2], c[3], output), func(b *testing.B) {
-				r := dedispersion(b, c[0], c[1], c[2], c[3], output)
+				r := dedispersion{c[1], c[2], c[3], 10, output, even}.on(b, rentedMachines(c[0]))
 				for b.Loop() {
 					choose(b, r)
 				}

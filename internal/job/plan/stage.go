@@ -2,179 +2,212 @@ package plan
 
 import (
 	"math"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 )
 
-// traffic is what a whole stage does, once its tasks are divided among the nodes.
-type traffic struct {
-	*flow.Stage
-	input             *layout
-	tasks, arithmetic float64
-	fetch, read       float64
-	// whole is layout.whole, and farRead the rows that tasks read from other nodes.
-	whole, farRead float64
-	// mirrored is the second copies that are sent, and computed the copies that
-	// tasks write for themselves.
-	mirrored, computed     float64
-	tiles, requests, files float64
-	from                   []float64 // by node: its fraction of the tiles that are fetched
-	sources, workers       int
-	// streamed says that its tiles come from neighbours along the signal.
-	streamed bool
+// work is some part of a stage, in bytes where nothing else is said.
+type work struct {
+	arithmetic     float64 // the model's seconds
+	received, sent float64
+	read, written  float64
+	// overhead is other processor time, as if it were bytes through a socket.
+	overhead        float64
+	asked, answered float64 // requests
+	files           float64
 }
 
-// ownRead is the rows that a node reads from its own disks, for its share of the tasks.
-func (t *traffic) ownRead(i int, share float64) float64 {
-	if t.Relay { // tasks are handed out with no regard to their rows
-		return t.read * share * t.input.held[i]
+// usage returns the time that some work takes of each of a node's resources. Every
+// byte takes processor time too, which adds to that of the arithmetic.
+func (p *pricer) usage(i int, w *work) usage {
+	n := &p.nodes[i]
+	handled := w.received + w.sent + load.DiskPass*(w.read+w.written) + (w.asked+w.answered)*load.RequestPass + w.overhead
+	return usage{
+		processors: (w.arithmetic*n.compute + handled*n.handle) / p.cores[i],
+		disks:      w.read*n.read + w.written*n.write + w.files*fileSeconds,
+		linkIn:     (w.received + w.asked*requestBytes) * n.wire,
+		linkOut:    (w.sent + w.answered*requestBytes) * n.wire,
 	}
-	return t.read * (t.whole*lesser(share, t.input.held[i]) + (1-t.whole)*share*t.input.held[i])
 }
 
-// peers is how many nodes one asks for rows or tiles, or is asked by.
-func (t *traffic) peers(i int, share float64) (peers float64) {
-	pieces, workers := float64(t.input.pieces)*t.farRead/t.input.bytes, float64(t.workers)
-	peers = lesser(share*pieces, float64(len(t.input.holders))) + lesser(t.input.supply[i]*pieces, workers)
-	if t.fetch > t.read && share > nothing {
-		peers += float64(t.sources)
+// own returns the work of all a stage's tasks, as they would be on one of its nodes.
+func (p *pricer) own(t *traffic, i int) work {
+	far, spill := t.farTiles(i), p.spill[i]/t.even
+	w := work{
+		arithmetic: t.arithmetic + t.tasks*taskSeconds, overhead: t.tiles * tilePass, files: t.files,
+		received: (1-p.near[i])*t.read + far*t.fetch, asked: far * t.requests, sent: t.mirrored,
+		read: p.near[i]*t.read + spill, written: t.written + spill,
 	}
-	if t.fetch > t.read && t.from[i] > nothing && !t.streamed {
-		peers += workers
+	if t.streamed { // its neighbours fetch as much from it
+		w.sent, w.answered = w.sent+far*t.fetch, w.asked
 	}
-	return peers
+	return w
 }
 
-func (p *pricer) traffic(plan *layoutPlan, s, workers int) traffic {
-	st, in := &plan.stages[s], plan.input
-	store := float64(st.StoreBytes)
-	t := traffic{
-		Stage: st, input: in, tasks: float64(max(1, st.Tasks)), arithmetic: p.arithmetic(st),
-		fetch: float64(st.FetchBytes), read: float64(st.ReadBytes), whole: in.whole(st, workers),
-		mirrored: float64(st.SentCopies()), computed: 2*store - float64(st.SentCopies()), from: p.share, workers: workers,
+// serving returns what a node does for others' tasks, when those read so many bytes from afar.
+func (p *pricer) serving(t *traffic, i int, farRead float64) work {
+	rows, copies := farRead*t.input.supply[i], p.nodes[i].mirror*t.mirrored
+	w := work{read: rows, sent: rows, received: copies, written: copies, files: p.nodes[i].mirror * lesser(t.files, t.mirrored)}
+	if t.from != nil && !t.streamed {
+		answered := t.from[i] * (1 - p.share[i])
+		w.sent, w.answered, w.overhead = w.sent+answered*t.fetch, answered*t.requests, t.from[i]*t.tiles*tilePass
 	}
-	if workers < 2 {
-		t.mirrored = store // twins on one node are copied all the same
+	p.peers[i] = t.peers(i, p.share[i], farRead)
+	w.overhead += greater(0, p.peers[i]-p.met[i]) * greater(0, 1-familiar/float64(len(p.nodes))) * meetingBytes
+	return w
+}
+
+// team returns the nodes that run a stage, and sets the cores that each node can give it.
+func (p *pricer) team(plan *layoutPlan, s int) []int {
+	st := &plan.stages[s]
+	nodes := plan.nodes[:max(1, min(len(plan.nodes), st.Tasks))]
+	if st.AtData {
+		nodes = plan.input.holders
 	}
-	if e := source(plan.stages, s); e >= 0 {
-		t.from, t.tiles = p.keepers[e], t.tasks*float64(plan.stages[e].Tasks)
-	}
-	t.farRead = t.read
 	for _, i := range p.active {
-		t.farRead -= t.ownRead(i, p.share[i])
-		if t.fetch > t.read && t.from[i] > nothing || t.fetch <= t.read && in.supply[i] > nothing {
-			t.sources++
+		n := &p.nodes[i]
+		p.share[i], p.spill[i], p.burdens[i] = 0, 0, burden{}
+		p.cores[i] = greater(1, lesser(n.cores, n.budget/2/float64(st.Memory+1)))
+	}
+	if len(p.pools) == 0 {
+		return nodes
+	}
+	clear(p.poolCores)
+	for _, i := range nodes {
+		if pool := p.nodes[i].pool; pool >= 0 {
+			p.poolCores[pool] += lesser(p.cores[i], float64(max(1, st.Tasks))/float64(len(nodes)))
 		}
 	}
-	t.requests, t.files = lesser(t.tiles, t.tasks*float64(t.sources)), min(t.tasks, store)
-	if t.streamed = streams(plan.stages, s-1); t.streamed {
-		// Only the tasks within reach of a stretch's ends ask others, and only those in reach.
-		asked := lesser(float64(workers-1), st.Reach/stretchOf(st, 1/float64(workers)))
-		t.sources, t.requests, t.tiles = min(t.sources, 1+2*int(math.Ceil(asked/2))), t.tasks*asked, t.tasks*asked
-		return t
+	for _, i := range p.active {
+		if pool := p.nodes[i].pool; pool >= 0 {
+			p.cores[i] *= lesser(1, p.pools[pool]/(p.poolCores[pool]+nothing))
+		}
 	}
-	t.requests /= merged(t.tasks/float64(workers), t.fetch/(t.requests+1))
-	return t
+	return nodes
 }
 
-// merged is how many of a node's tasks share a request, when each needs so many
-// bytes from one holder.
-func merged(tasks, bytes float64) float64 {
-	const most, fullRequest = 4, 1 << 20
-	return max(1, min(most, tasks, fullRequest/(bytes+1)))
+// keep enters the tiles that a node holds, and what it must spill. Running tasks push out the
+// oldest tiles, of whichever stage. Once a stream's window is too large for the room, all of
+// it passes through the disk.
+func (p *pricer) keep(plan *layoutPlan, s int, t *traffic, i int) {
+	n := &p.nodes[i]
+	kept := heldFraction(plan.stages, s, t.even, n.slots) * float64(t.KeepBytes)
+	room := greater(0, n.budget-lesser(lesser(t.even*t.tasks, n.slots)*float64(t.Memory), n.budget/2))
+	p.spill[i] = greater(0, p.held[i]+kept-room)
+	p.held[i] += kept - p.spill[i]
+	if p.diskUsed[i] += p.spill[i]; p.spill[i] > 0 {
+		p.spill[i] += t.even*float64(t.KeepBytes) - kept
+	}
 }
 
-// burden is one node's part in a stage.
-type burden struct {
-	own, core   float64 // core-seconds: of its own tasks, and with what it does for others'
-	disk, net   float64 // seconds
-	served      float64 // the fraction of the tasks that it runs or sends to
-	sent, spill float64 // bytes
+// assign sets each node's burden and share in a stage. It returns the bytes that they send in serving.
+func (p *pricer) assign(plan *layoutPlan, s int, t *traffic, nodes []int) (served float64) {
+	askers := 0.0
+	for _, i := range nodes {
+		p.keep(plan, s, t, i)
+		p.near[i] = t.nearRows(i)
+		askers += 1 - p.near[i]
+	}
+	// What the nodes must serve depends on their shares, so those are first found without it.
+	total := 0.0
+	for _, i := range nodes {
+		b, own := &p.burdens[i], p.own(t, i)
+		b.own, b.starved = p.usage(i, &own), (1-p.near[i])*t.read*t.input.sending*askers
+		switch {
+		case t.AtData:
+			p.share[i] = t.input.local[i]
+		case plan.dealt:
+			p.share[i] = 1
+		default:
+			p.share[i] = 1 / greater(b.own.most(), b.starved)
+		}
+		total += p.share[i]
+	}
+	for _, i := range nodes {
+		p.share[i] /= total
+	}
+	if !t.AtData && !plan.dealt {
+		_, longest := p.serve(t, nodes)
+		p.divide(nodes, longest)
+	}
+	if t.Twins {
+		keepTwinsApart(p.share, nodes)
+	}
+	served, _ = p.serve(t, nodes)
+	return served
 }
 
-// burden also enters what the node keeps, in memory and on disk, and how many others it has met.
-func (p *pricer) burden(stages []flow.Stage, s int, t *traffic, i int) (b burden) {
-	n, share := &p.nodes[i], p.share[i]
-	near := share * t.from[i]
-	if t.streamed {
-		near = greater(near, lesser(share, t.from[i])*(1-farFraction(t.Reach, stretchOf(t.Stage, share))))
+// serve sets what each node must serve, given the shares. It returns the bytes that
+// they send, and the longest time that this takes of any resource.
+func (p *pricer) serve(t *traffic, nodes []int) (sent, longest float64) {
+	farRead := 0.0
+	for _, i := range nodes {
+		farRead += p.share[i] * (1 - p.near[i]) * t.read
 	}
-	nearRead, sentRead := t.ownRead(i, share), t.farRead*t.input.supply[i]
-	asked, answered := share-near, t.from[i]-near
-	received := share*t.read - nearRead + asked*t.fetch + n.mirror*t.mirrored
-	written := share*t.computed + n.mirror*t.mirrored
-	b.sent = sentRead + answered*t.fetch + share*t.mirrored
-	b.served = greater(share, greater(answered, sentRead/(t.read+1)))
-
-	// Running tasks push out the oldest tiles, of whichever stage. Once a stream's
-	// window is too large for the room, all of it passes through the disk.
-	kept := heldFraction(stages, s, share, n.slots()) * float64(t.KeepBytes)
-	room := greater(0, n.budget-lesser(lesser(share*t.tasks, n.slots())*float64(t.Memory), n.budget/2))
-	b.spill = greater(0, p.held[i]+kept-room)
-	p.held[i] += kept - b.spill
-	if p.diskUsed[i] += written + b.spill; b.spill > 0 {
-		b.spill += share*float64(t.KeepBytes) - kept
+	for _, i := range p.active {
+		w := p.serving(t, i, farRead)
+		p.burdens[i].serving, sent = p.usage(i, &w), sent+w.sent
+		longest = greater(longest, p.burdens[i].serving.most())
 	}
-
-	handled := received + load.DiskPass*(nearRead+written) + (asked+answered)*t.requests*load.RequestPass + (share+t.from[i])*t.tiles*tilePass
-	if peers := t.peers(i, share); peers > p.met[i] {
-		handled += (peers - p.met[i]) * greater(0, 1-familiar/float64(len(p.nodes))) * meetingBytes
-		p.met[i] = peers
-	}
-	b.own = (share*t.arithmetic*n.compute + handled*n.handle + share*t.tasks*taskSeconds*n.chore)
-	b.core = b.own + (b.sent+load.DiskPass*(sentRead+2*b.spill))*n.handle
-	b.disk = ((nearRead+sentRead+b.spill)*n.read + (written+b.spill)*n.write + (share+n.mirror)*t.files*fileSeconds)
-	b.net = (greater(received, b.sent) + greater(asked, answered)*t.requests*requestBytes) * n.wire
-	return b
+	return sent, longest
 }
 
-// stage prices one stage as its slowest node's scarcest resource, plus what
-// cannot be overlapped with that.
-func (p *pricer) stage(plan *layoutPlan, s int) (out Stage) {
-	out = Stage{PlanStage: api.PlanStage{Stage: plan.stages[s]}}
-	out.Nodes, out.Advice = p.divide(plan, s)
-	t, workers := p.traffic(plan, s, out.Nodes), float64(out.Nodes)
-	out.Sources = t.sources
+// latency returns how long one task takes on a node. Its steps follow one another, and it shares
+// the disks and the link with the node's other running tasks.
+func (p *pricer) latency(t *traffic, i int) float64 {
+	b, running := &p.burdens[i], lesser(p.nodes[i].slots, greater(1, t.tasks*t.even))
+	steps := b.own[processors]*p.cores[i] + b.own[disks] + greater(b.own.link(), b.starved)
+	return greater(steps, running*greater(b.own[disks], b.own.link())) / t.tasks
+}
 
-	clear(p.poolLoad)
-	var worst, wire, spilled, slowestTask, meanTask float64
+// stage prices one stage: the time of its busiest resource, plus what cannot overlap with that.
+func (p *pricer) stage(plan *layoutPlan, s int) Stage {
+	nodes := p.team(plan, s)
+	t := p.traffic(plan, s, len(nodes))
+	wire := p.assign(plan, s, &t, nodes)
+
+	out := Stage{PlanStage: api.PlanStage{Stage: plan.stages[s], Nodes: len(nodes), Sources: t.sources}}
+	if t.fetch <= t.read {
+		out.Sources = len(t.input.holders)
+	}
 	c := &out.Predicted
 	for _, i := range p.active {
-		b := p.burden(plan.stages, s, &t, i)
-		if pool := p.nodes[i].pool; pool >= 0 {
-			p.poolLoad[pool] += b.core
-		}
-		// A task's steps follow one another, so the lesser resources hide behind
-		// the scarcest only as far as there are other tasks to overlap with.
-		cpu := b.core / p.cores[i]
-		most := greater(cpu, greater(b.disk, b.net))
-		worst = greater(worst, most+(cpu+b.disk+b.net-most)/greater(1, b.served*t.tasks/p.cores[i]))
-		if p.share[i] > nothing {
-			task := (b.own + b.disk + b.net) / greater(1, p.share[i]*t.tasks)
-			slowestTask, meanTask = greater(slowestTask, task), meanTask+task/workers
-		}
-		c.CPU, c.Disk, c.Network = greater(c.CPU, cpu), greater(c.Disk, b.disk), greater(c.Network, b.net)
-		wire, spilled = wire+b.sent, spilled+b.spill
-		p.work[i].add(usage{cpu, b.disk, b.sent * p.nodes[i].wire})
-		p.keepers[s][i] = p.share[i]
+		u := p.burdens[i].serving.plus(p.share[i], p.burdens[i].own)
+		c.CPU, c.Disk, c.Network = greater(c.CPU, u[processors]), greater(c.Disk, u[disks]), greater(c.Network, u.link())
+		p.work[i], p.keepers[s][i] = p.work[i].plus(1, u), p.share[i]
+		p.met[i] = greater(p.met[i], p.peers[i])
+		p.diskUsed[i] += p.share[i]*t.written + p.nodes[i].mirror*t.mirrored
 	}
-	for pool, core := range p.poolLoad {
-		c.CPU = max(c.CPU, core/p.pools[pool])
+	// The first four are means over the tasks.
+	var alone, hidden, latency, perByte, slowest, cores, spilled float64
+	for _, i := range nodes {
+		own, share, task := p.burdens[i].own, p.share[i], p.latency(&t, i)
+		u := p.burdens[i].serving.plus(share, own)
+		alone, latency, perByte = alone+share*own.most(), latency+share*task, perByte+share*p.nodes[i].wire
+		hidden += share * (u[processors] + u[disks] + u.link() - u.most())
+		if cores, spilled = cores+p.cores[i], spilled+p.spill[i]; share > nothing {
+			slowest = greater(slowest, task)
+		}
 	}
+	wire += t.mirrored + t.beyond*t.fetch
+	c.WireBytes, c.SpillBytes = int64(wire), int64(spilled)
 
-	// Whole tasks do not divide evenly: the stage ends about half a task after
-	// the fluid finish, and lasts at least one.
-	if !plan.dealt {
-		slowestTask = min(slowestTask, secondAttempt*meanTask)
-	}
-	busy := max(worst, c.CPU)
-	busy = max(busy+slowestTask/2*(1-1/t.tasks), slowestTask)
-	c.Seconds = stageSeconds + workers*enlistSeconds + math.Hypot(busy, t.tasks*handOutSeconds)
+	// A link is driven by the processors, so as both near their limits they hold each other up.
+	busy := max(math.Sqrt(math.Hypot(c.CPU*c.CPU, c.Network*c.Network)), c.Disk)
+	// A task's steps follow one another, so the lesser resources hide behind
+	// the busiest only as far as there are other tasks to overlap with.
+	busy += hidden / max(1, t.tasks/cores)
+	// Whole tasks do not divide evenly. The stage lasts at least one, and ends about half
+	// of one later than a fluid would. The last ones are stolen, so their data must move first.
+	last, move := min(slowest, secondAttempt*latency), t.stolen()*perByte/t.tasks
+	busy = max(busy+(last/2+move)*(1-1/t.tasks), last)
+	c.Seconds = stageSeconds + float64(len(nodes))*enlistSeconds + math.Hypot(busy, t.tasks*handOutSeconds/p.typical.Compute)
 	if out.StoreBytes > 0 {
 		c.Seconds += syncSeconds
 	}
-	c.WireBytes, c.SpillBytes = int64(wire), int64(spilled)
+	out.Advice = schedule.Advice{Move: time.Duration(move * 1e9), Work: time.Duration(alone / t.tasks * 1e9)}
 	return out
 }

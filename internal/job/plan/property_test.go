@@ -1,0 +1,101 @@
+package plan
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+)
+
+func voltages(log2 int, dm float64, place mirror) dedispersion {
+	return dedispersion{log2, 1, 1, dm, signal.Voltage, place}
+}
+
+// unequal returns rented machines whose rates each differ by up to some factor.
+func unequal(n int, factor float64, random *rand.Rand) []load.Report {
+	nodes := rentedMachines(n)
+	for i := range nodes {
+		for _, rate := range rateFields(&nodes[i].Rates) {
+			*rate *= math.Pow(factor, random.Float64()-0.5)
+		}
+		nodes[i].CPU = 1 - random.Float64()/2
+	}
+	return nodes
+}
+
+// A slow node does a small share, which is still better than none.
+func TestALongJobTakesEveryIdleNode(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 8 {
+		for _, c := range []struct {
+			nodes int
+			job   dedispersion
+		}{{15, voltages(30, 45, even)}, {15, voltages(30, 315, even)}, {75, voltages(33, 71, even)}} {
+			if got, e, _ := best(c.job.on(t, unequal(c.nodes, 4, random))); len(got.Nodes) < c.nodes {
+				t.Fatalf("it takes %d nodes of %d:\n%s", len(got.Nodes), c.nodes, e.Text())
+			}
+		}
+	}
+}
+
+// After a job on a packed signal, only its holders have shown what a link can do.
+func TestIdleLinksAreNotTakenForSlowOnes(t *testing.T) {
+	for _, n := range []int{15, 75} {
+		nodes := rentedMachines(n)
+		want := choose(t, voltages(30, 45, paired).on(t, nodes))
+		for i := 6; i < n; i++ {
+			nodes[i].Rates.Wire *= 6 / float64(n)
+		}
+		got := choose(t, voltages(30, 45, paired).on(t, nodes))
+		if got.Method != want.Method || len(got.Nodes) != len(want.Nodes) || got.Seconds > 1.1*want.Seconds {
+			t.Errorf("%s on %d nodes in %.1f s, not %s on %d in %.1f s", got.Method, len(got.Nodes), got.Seconds, want.Method, len(want.Nodes), want.Seconds)
+		}
+	}
+}
+
+func TestASlowLinkIsBelieved(t *testing.T) {
+	nodes := rentedMachines(15)
+	nodes[3].Rates.Wire /= 10
+	if c := choose(t, voltages(30, 45, even).on(t, nodes)); c.Speed(3) > 0.5 {
+		t.Errorf("its node is given %.2f of a usual share", c.Speed(3))
+	}
+}
+
+func TestASlowerClusterCutsAJobNoFiner(t *testing.T) {
+	for _, d := range []dedispersion{voltages(28, 10, even), {28, 1, 1, 71, signal.Profile, even}} {
+		nodes := rentedMachines(15)
+		usual := choose(t, d.on(t, nodes))
+		for i := range nodes {
+			for _, rate := range rateFields(&nodes[i].Rates) {
+				*rate /= 8
+			}
+		}
+		if slow := choose(t, d.on(t, nodes)); slow.Shape.Tasks > usual.Shape.Tasks {
+			t.Errorf("%s: %d tasks became %d", d.output, usual.Shape.Tasks, slow.Shape.Tasks)
+		}
+	}
+}
+
+func TestSharesEndTogether(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 200 {
+		p, nodes, longest := &pricer{burdens: make([]burden, 20), share: make([]float64, 20)}, random.Perm(20)[:1+random.IntN(20)], 0.0
+		for _, i := range nodes {
+			for r := range resourceCount {
+				p.burdens[i].own[r], p.burdens[i].serving[r] = 100*random.Float64(), random.ExpFloat64()
+			}
+			longest = max(longest, p.burdens[i].serving.most())
+		}
+		p.divide(nodes, longest)
+		sum, first, last := 0.0, math.Inf(1), 0.0
+		for _, i := range nodes {
+			ends := p.burdens[i].serving.plus(p.share[i], p.burdens[i].own).most()
+			sum, first, last = sum+p.share[i], min(first, ends), max(last, ends)
+		}
+		if math.Abs(sum-1) > 1e-9 || last > 1.01*max(first, longest) {
+			t.Fatalf("shares sum to %v, and end from %v to %v", sum, first, last)
+		}
+	}
+}
