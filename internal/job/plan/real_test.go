@@ -66,3 +66,16 @@ func BenchmarkRealJobs(b *testing.B) {
 		}
 	}
 }
+
+func BenchmarkLongJobs(b *testing.B) {
+	for _, c := range [][2]int{{36, 4096}, {39, 1}, {42, 1}} {
+		for _, output := range []signal.Kind{signal.Voltage, signal.Profile} {
+			b.Run(fmt.Sprintf("2^%d/%dchannels/%s", c[0], c[1], output), func(b *testing.B) {
+				r := dedispersion{c[0], c[1], 1, 71, output, even}.on(b, rentedMachines(75))
+				for b.Loop() {
+					choose(b, r)
+				}
+			})
+		}
+	}
+}
