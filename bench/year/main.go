@@ -1,0 +1,96 @@
+// Command year measures storage on a local cluster of real processes, which it makes in an empty directory.
+//
+//	go run ./bench/year bin/chirpdb DIR sizes [SCALE...]   commands and restarts; scale 100 is a year's metadata, and needs 12 GB of disk
+//	go run ./bench/year bin/chirpdb DIR slow               ingest and reads beside slow clients
+//	go run ./bench/year bin/chirpdb DIR rebuild            the rates of a rebuild and of a scrub
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+)
+
+var ctx = context.Background()
+
+func main() {
+	modes := map[string]struct {
+		nodes   int
+		options []string
+		measure func(*site, []string)
+	}{"sizes": {3, nil, sizes}, "slow": {3, nil, slow}, "rebuild": {6, []string{"--repair-after=6s"}, rebuild}}
+	if len(os.Args) < 4 || modes[os.Args[3]].nodes == 0 {
+		log.Fatal("usage: year PROGRAM DIR sizes|slow|rebuild")
+	}
+	mode, s := modes[os.Args[3]], &site{program: must(filepath.Abs(os.Args[1])), scratch: os.Args[2]}
+	check(os.Mkdir(s.scratch, 0o700))
+	s.dir = filepath.Join(s.scratch, "cluster")
+	s.run(append([]string{"cluster", "start", "--nodes", strconv.Itoa(mode.nodes), "--segments-per-node=1", "--memory=256MiB"}, mode.options...)...)
+	defer s.run("cluster", "stop")
+	s.Cluster, s.admin = must(config.Open(s.dir)), must(client.Open(s.dir))
+	mode.measure(s, os.Args[4:])
+}
+
+// check panics, so that the cluster is stopped.
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+// site is the cluster. Each node has one segment, of the same number.
+type site struct {
+	*config.Cluster
+	program, scratch, dir string
+	admin                 *client.Client
+}
+
+func (s *site) try(args ...string) (string, error) {
+	cmd := exec.Command(s.program, append(args, "--cluster", s.dir)...)
+	cmd.Dir = s.scratch
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("chirpdb %s: %w: %.300s", strings.Join(args, " "), err, out)
+	}
+	return string(out), err
+}
+
+func (s *site) run(args ...string) string { return must(s.try(args...)) }
+
+func (s *site) segmentDir(node int) string {
+	return filepath.Join(s.NodeDir(node), fmt.Sprint("segment-", node))
+}
+
+// noise returns a source of two streams.
+func noise(bytes int64) client.Source {
+	meta := client.Meta{Kind: client.Voltage, Coding: client.ComplexInt8, Samples: bytes / 4, NChan: 1, NPol: 2, FreqMHz: 1400, BWMHz: 16, Rate: 16e6}
+	data := make([]byte, bytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // it never fails
+	return client.FromBytes(meta, data)
+}
+
+func timed(work func()) time.Duration {
+	began := time.Now()
+	work()
+	return time.Since(began)
+}
+
+func median(times []time.Duration) time.Duration {
+	return slices.Sorted(slices.Values(times))[len(times)/2].Round(100 * time.Microsecond)
+}
