@@ -133,9 +133,9 @@ func (r *reader) describe(ref signal.Ref, each func(api.Signal) bool) (more bool
 	return err == nil && each(sig), err
 }
 
-// list passes on every page of a listing.
+// list passes on every page of a listing. The pages start short, since a LIMIT may want only a few.
 func (r *reader) list(request api.ListRequest, each func(api.Signal) bool) error {
-	for {
+	for request.Limit = 16; ; request.Limit = min(8*request.Limit, 1000) {
 		page, err := r.Store.List(r.ctx, request)
 		if err != nil {
 			return fmt.Errorf("listing signals: %w", err)

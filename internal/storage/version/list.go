@@ -1,6 +1,7 @@
 package version
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -40,7 +41,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 		}
 	}
 	known := map[HoldingID]*common{}
-	for more := true; more && len(list.Signals) <= r.Limit; page.Limit = maxPage + 1 {
+	for more := true; more && len(list.Signals) <= r.Limit; page.Limit = min(4*page.Limit, maxPage+1) {
 		entries, rev, err := s.Catalog.List(ctx, prefix, page)
 		if err != nil {
 			return list, err
@@ -56,7 +57,10 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 		if err != nil {
 			return list, err
 		}
-		for _, e := range entries {
+		for i, e := range entries {
+			if !r.Versions && i+1 < len(entries) && supersedes(entries[i+1], e) {
+				continue
+			}
 			v, err := decode(e)
 			if err == nil {
 				err = s.complete(ctx, v, rev, known)
@@ -78,6 +82,12 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 		list.Next = list.Signals[r.Limit-1].Ref().String()
 	}
 	return list, s.countOpen(ctx, list.Signals)
+}
+
+// supersedes reports whether a record is of the same name as the one before it, and has surely not been dropped.
+// It spares a listing the parsing of versions that it would not show.
+func supersedes(later, earlier catalog.Entry) bool {
+	return RefIn(later.Key).Name == RefIn(earlier.Key).Name && !bytes.Contains(later.Value, []byte(`"dropped":`))
 }
 
 // recordsOf returns the records of the versions that some keys name, without those that have gone.
