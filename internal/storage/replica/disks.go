@@ -74,6 +74,7 @@ func (s *Store) WatchDisks(ctx context.Context) (returned bool, err error) {
 	var back atomic.Bool
 	for id, seg := range s.segments {
 		seg.HostCatalog(s.hostsCatalog(id))
+		seg.Promise(s.Roster().Promised * s.sharing[id])
 		probes.Go(func() { back.CompareAndSwap(false, seg.Probe()) })
 	}
 	probes.Wait()

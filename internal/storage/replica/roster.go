@@ -11,6 +11,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 )
 
+// PromiseKey holds Roster.Promised. It is followed along with the disks' notices.
+const PromiseKey = noticePrefix + "promised"
+
 // Roster is the cluster's segments as this node last heard of them.
 type Roster struct {
 	// Sites are the segments of active nodes: the first of each node, then the
@@ -21,6 +24,8 @@ type Roster struct {
 	Failed  map[int]bool // by segment
 	Full    map[int]bool
 	notices map[int]notice
+	// Promised is the bytes that each segment keeps for the ingests under way.
+	Promised int64
 
 	membersChanged, noticesChanged <-chan struct{}
 	following                      *catalog.Follower
@@ -41,6 +46,10 @@ func (s *Store) Roster() *Roster {
 	if following != nil {
 		r.noticesChanged = following.Changed()
 		for _, e := range following.Entries() {
+			if e.Key == PromiseKey {
+				_ = e.Decode(&r.Promised) // the janitor replaces one that is unreadable
+				continue
+			}
 			segment, _ := strconv.Atoi(strings.TrimPrefix(e.Key, noticePrefix)) // WatchDisks wrote it
 			if r.notices[segment] = notice(e.Value); r.notices[segment] == full {
 				r.Full[segment] = true

@@ -27,8 +27,9 @@ type space struct {
 	free           int64
 	full, reserved bool
 	// refused says that the disk has refused a write for lack of room, whatever it claims to have, as under a quota.
-	refused bool
-	catalog bool // see HostCatalog
+	refused  bool
+	catalog  bool  // see HostCatalog
+	promised int64 // see Promise
 }
 
 // HostCatalog says whether the catalog's member keeps its files on this disk, and so needs room to be left for it.
@@ -36,6 +37,13 @@ func (s *Segment) HostCatalog(hosts bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.space.catalog = hosts
+}
+
+// Promise keeps more room from results, for ingests under way. At most half of the capacity is kept, so that no ingest can stop all jobs on empty disks.
+func (s *Segment) Promise(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.space.promised = bytes
 }
 
 // roomFor returns an error unless the segment can take a file.
@@ -54,7 +62,7 @@ func (s *Segment) roomFor(c Class, size int64) error {
 	if s.space.catalog {
 		room -= min(capacity/catalogShare, maxCatalogReserve)
 	}
-	s.space.free, s.space.full, s.space.reserved = free, room <= 0, room <= capacity/ingestShare
+	s.space.free, s.space.full, s.space.reserved = free, room <= 0, room <= capacity/ingestShare+min(s.space.promised, capacity/2)
 	if s.space.full || size > room+reserve/2 {
 		return s.errFull()
 	}

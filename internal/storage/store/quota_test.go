@@ -6,8 +6,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -36,4 +40,43 @@ func TestRacingJobsStayWithinAQuota(t *testing.T) {
 		t.Errorf("%d were published, and %d bytes are used: %v", published.Load(), q.Used, err)
 	}
 	c.must(c.stores[2].CanAfford(c.ctx, bob.Name, 4*size))
+}
+
+// crowded is a disk with 2 GiB free, of which half is left to other programs.
+type crowded struct{ segment.Disk }
+
+func (crowded) Space() (free, total int64, err error) { return 2 << 30, 1 << 40, nil }
+
+func TestResultsLeaveTheRoomThatAnIngestHasYetToFill(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.open = func(id int) segment.Disk { return crowded{c.disks[id]} }
+	c.useLeaf(0)
+	c.commit(version.Register("job"))
+	write := func() error {
+		return second(c.stores[1].Files.WritePiece(c.ctx, "job", replica.Blob(1).Box, []byte{1}, replica.Hints{}))
+	}
+	tick := func(promised bool) {
+		c.soon(func() error {
+			c.must(c.stores[0].Tidy(c.ctx))
+			for _, s := range c.stores {
+				c.must(second(s.Files.WatchDisks(c.ctx)))
+			}
+			if err := write(); errors.Is(err, errs.Overloaded) != promised || err != nil && !promised {
+				return fmt.Errorf("a result's write gave %w", err)
+			}
+			return nil
+		})
+	}
+	for _, s := range c.stores {
+		s.Pace = time.Minute // so that the promise outlasts any stall of the test
+	}
+	tick(false)
+	request := small(1).request("long", api.Distribution{})
+	request.Meta.Samples = 3 << 30 / 4
+	c.must(second(c.stores[0].BeginIngest(c.ctx, ann, request)))
+	tick(true)
+	c.ingest("other", small(2), api.Distribution{})
+	c.must(second(c.stores[0].Drop(c.ctx, ann, "long", 0)))
+	tick(false)
 }

@@ -20,7 +20,7 @@ func (s *Store) Tidy(ctx context.Context) error {
 		s.EachKey(ctx, freePrefix, "", s.free),
 		s.announce(ctx),
 		s.addUpSpending(ctx),
-		s.EachKey(ctx, livePrefix, "", s.releaseIdle),
+		s.tendWriters(ctx),
 		s.EachKey(ctx, SweepPrefix, timeKey(SweepPrefix, now.Add(-TermPaces*s.Pace)), func(ctx context.Context, e catalog.Entry) error {
 			return s.Commit(ctx, nil, catalog.Delete(e.Key))
 		}))

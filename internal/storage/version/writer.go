@@ -31,10 +31,9 @@ func (s *Store) Renew(owner uint64) catalog.Op {
 
 // releaseIdle ends a writer whose term is over. A wrong clock can only cost a
 // batch a second try, since batches are fenced by the live key.
-func (s *Store) releaseIdle(ctx context.Context, e catalog.Entry) error {
-	var w writer
-	if err := e.Decode(&w); err != nil || w.Until.IsZero() || s.Clock.Now().Before(w.Until) {
-		return err
+func (s *Store) releaseIdle(ctx context.Context, e catalog.Entry, w writer) error {
+	if s.Clock.Now().Before(w.Until) {
+		return nil
 	}
 	return s.Commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key))
 }
