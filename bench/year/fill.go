@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -34,10 +35,13 @@ type filler struct {
 	job    api.Job
 	result version.Record
 
-	versions, jobs int
+	scale, versions, jobs int
+	open                  string // the name of the open ingest
 }
 
-func newFiller(s *site, job api.Job) *filler {
+func newFiller(s *site) *filler {
+	must(s.admin.Ingest(ctx, "small", noise(4<<20), client.IngestOptions{}))
+	job := must(s.admin.Run(ctx, client.JobRequest{Args: client.Args{Op: client.FFT}, Input: "small"}, nil))
 	cfg := catalog.Config{Node: config.MaxNodes, Nodes: len(s.Nodes), TLS: must(config.OpenNode(s.NodeDir(0))).Identity.Client(trust.AnyNode)}
 	for _, n := range s.Nodes {
 		cfg.Members = append(cfg.Members, catalog.Member{Node: n.ID, Addr: n.Address.Catalog()})
@@ -45,13 +49,14 @@ func newFiller(s *site, job api.Job) *filler {
 	f := &filler{site: s, catalog: must(catalog.New(cfg)), pages: map[segment.Name]*manifest.Page{}, job: job}
 	f.staging = s.openStaging()
 	check(must(f.catalog.Get(ctx, version.RefKey(version.RecordPrefix, signal.Ref{Name: job.Signal, Version: job.Version}))).Decode(&f.result))
+	f.commit(catalog.DeletePrefix("table/empty/")) // a new cluster's empty disks would start a census, which would miss the listed pieces
 	return f
 }
 
 func (s *site) stagingDir() string { return filepath.Join(s.scratch, "staging") }
 
 func (s *site) openStaging() *segment.Segment {
-	check(os.Mkdir(s.stagingDir(), 0o700))
+	check(os.MkdirAll(s.stagingDir(), 0o700))
 	return segment.Open(0, segment.Dir(s.stagingDir()), func(segment.Name) {})
 }
 

@@ -1,4 +1,4 @@
-// Command year measures storage on a local cluster of real processes, which it makes in an empty directory.
+// Command year measures storage on a local cluster of real processes, which it makes in a directory.
 //
 //	go run ./bench/year bin/chirpdb DIR sizes [SCALE...]   commands and restarts; scale 100 is a year's metadata, and needs 12 GB of disk
 //	go run ./bench/year bin/chirpdb DIR slow               ingest and reads beside slow clients
@@ -33,13 +33,18 @@ func main() {
 	if len(os.Args) < 4 || modes[os.Args[3]].nodes == 0 {
 		log.Fatal("usage: year PROGRAM DIR sizes|slow|rebuild")
 	}
-	mode, s := modes[os.Args[3]], &site{program: must(filepath.Abs(os.Args[1])), scratch: os.Args[2]}
-	check(os.Mkdir(s.scratch, 0o700))
-	s.dir = filepath.Join(s.scratch, "cluster")
-	s.run(append([]string{"cluster", "start", "--nodes", strconv.Itoa(mode.nodes), "--segments-per-node=1", "--memory=256MiB"}, mode.options...)...)
+	mode := modes[os.Args[3]]
+	s := start(must(filepath.Abs(os.Args[1])), must(filepath.Abs(os.Args[2])), mode.nodes, mode.options...)
 	defer s.run("cluster", "stop")
-	s.Cluster, s.admin = must(config.Open(s.dir)), must(client.Open(s.dir))
 	mode.measure(s, os.Args[4:])
+}
+
+func start(program, scratch string, nodes int, options ...string) *site {
+	s := &site{program: program, scratch: scratch, dir: filepath.Join(scratch, "cluster")}
+	check(os.MkdirAll(scratch, 0o700))
+	s.run(append([]string{"cluster", "start", "--nodes", strconv.Itoa(nodes), "--segments-per-node=1", "--memory=256MiB"}, options...)...)
+	s.Cluster, s.admin = must(config.Open(s.dir)), must(client.Open(s.dir))
+	return s
 }
 
 // check panics, so that the cluster is stopped.
@@ -61,17 +66,15 @@ type site struct {
 	admin                 *client.Client
 }
 
-func (s *site) try(args ...string) (string, error) {
+func (s *site) run(args ...string) string {
 	cmd := exec.Command(s.program, append(args, "--cluster", s.dir)...)
 	cmd.Dir = s.scratch
 	out, err := cmd.CombinedOutput()
 	if err != nil {
-		err = fmt.Errorf("chirpdb %s: %w: %.300s", strings.Join(args, " "), err, out)
+		panic(fmt.Errorf("chirpdb %s: %w: %s", strings.Join(args, " "), err, out))
 	}
-	return string(out), err
+	return string(out)
 }
-
-func (s *site) run(args ...string) string { return must(s.try(args...)) }
 
 func (s *site) segmentDir(node int) string {
 	return filepath.Join(s.NodeDir(node), fmt.Sprint("segment-", node))

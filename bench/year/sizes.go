@@ -3,15 +3,13 @@ package main
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
-
-	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
 // What a hundredth of a year holds.
@@ -35,67 +33,76 @@ var commands = []string{
 	"sql|SELECT count(*) FROM signals",
 }
 
-// sizes grows one cluster through some scales, of which 0 is nearly empty.
+// sizes grows a cluster through some scales. The machine's load may vary, so each command is run in turn there and on
+// one that is nearly empty. A directory that has reached a scale can be measured at it again.
 func sizes(s *site, scales []string) {
 	if len(scales) == 0 {
-		scales = []string{"0", "1", "10", "100"}
+		scales = []string{"1", "10", "100"}
 	}
-	must(s.admin.Ingest(ctx, "small", noise(4<<20), client.IngestOptions{}))
-	f := newFiller(s, must(s.admin.Run(ctx, client.JobRequest{Args: client.Args{Op: client.FFT}, Input: "small"}, nil)))
-	defer f.catalog.Close()
-	f.commit(catalog.DeletePrefix("table/empty/")) // a new cluster's empty disks would start a census, which would miss the listed pieces
-	last := 0
+	empty := start(s.program, filepath.Join(s.scratch, "empty"), len(s.Nodes))
+	defer empty.run("cluster", "stop")
+	both := pair{newFiller(empty), newFiller(s)}
 	for _, text := range scales {
-		scale := must(strconv.Atoi(text))
-		pieces := max(64, scale*piecesPerScale)
-		fmt.Println("scale", scale, "filled in", timed(func() {
-			var filling sync.WaitGroup
-			filling.Go(func() { f.addJobs(max(1, scale*jobsPerScale)) })
-			f.addVersions(max(100, scale*versionsPerScale), (scale-last)*filesPerScale*len(s.Nodes)/2)
-			f.addRecording("hour"+text+"-", pieces/8, 64<<20, false)
-			f.addRecording("piped"+text+"-", pieces, 8<<20, false)
-			f.addRecording("open"+text+"-", pieces, 8<<20, true)
-			filling.Wait()
-		}).Round(time.Second))
-		last = scale
-		s.run("cluster", "stop")
-		s.report("start all nodes", "cluster", "start")
+		fmt.Println("scale", text)
+		both[0].grow(0)
+		both[1].grow(must(strconv.Atoi(text)))
+		both.each(func(f *filler) { f.run("cluster", "stop") })
+		both.compare("cluster|start", 1)
+		both.each((*filler).awaitIdle)
+		for _, command := range commands {
+			both.compare(command, 7)
+		}
+		both.compare("close|OPEN", 1)
+		both.compare("drop|--purge|OPEN", 1)
+		s.reportMemory()
+		both.each(func(f *filler) { check(f.Stop(ctx, f.Nodes[2])) })
+		time.Sleep(5 * time.Second) // for its lease to end
+		fmt.Println("with a node down")
+		both.compare("cluster|status", 5)
+		both.compare("cluster|start", 1)
 		s.awaitIdle()
-		s.measure(strings.NewReplacer("NAME", "s000005", "HOUR", "hour"+text+"-", "PIPED", "piped"+text+"-", "OPEN", "open"+text+"-", "JOB", f.job.ID))
+		s.reportMemory()
 	}
 }
 
-func (s *site) measure(names *strings.Replacer) {
-	for _, command := range commands {
-		s.reportMedian(strings.ReplaceAll(command, "|", " "), strings.Split(names.Replace(command), "|")...)
+func (f *filler) grow(scale int) {
+	pieces, last := max(64, scale*piecesPerScale), f.scale
+	f.scale, f.open = scale, fmt.Sprint("open", time.Now().UnixMilli())
+	f.addRecording(f.open, pieces, 8<<20, true)
+	if _, err := f.admin.Info(ctx, f.named("HOUR")); err == nil {
+		return
 	}
-	s.report("close OPEN", "close", names.Replace("OPEN"))
-	s.report("drop OPEN", "drop", "--purge", names.Replace("OPEN"))
-	s.reportMemory()
-	check(s.Stop(ctx, s.Nodes[2]))
-	time.Sleep(5 * time.Second) // for its lease to end
-	s.reportMedian("cluster status, with a node down", "cluster", "status")
-	s.report("start one node", "cluster", "start")
-	fmt.Println("idle again after", timed(s.awaitIdle).Round(time.Second))
-	s.reportMemory()
+	var filling sync.WaitGroup
+	filling.Go(func() { f.addJobs(max(1, scale*jobsPerScale)) })
+	f.addVersions(max(100, scale*versionsPerScale), (scale-last)*filesPerScale*len(f.Nodes)/2)
+	filling.Wait()
+	f.addRecording(f.named("PIPED"), pieces, 8<<20, false)
+	f.addRecording(f.named("HOUR"), pieces/8, 64<<20, false)
 }
 
-func (s *site) report(what string, args ...string) {
-	fmt.Printf("%10v  %s\n", timed(func() { s.run(args...) }).Round(100*time.Microsecond), what)
+func (f *filler) named(command string) string {
+	return strings.NewReplacer("NAME", "s000005", "HOUR", fmt.Sprintf("hour%d-", f.scale), "PIPED", fmt.Sprintf("piped%d-", f.scale), "OPEN", f.open, "JOB", f.job.ID).Replace(command)
 }
 
-// reportMedian gives the median of five runs, or of fewer if they are long, and the first.
-func (s *site) reportMedian(what string, args ...string) {
-	var times []time.Duration
+// pair is the empty cluster and the full one.
+type pair [2]*filler
+
+func (p pair) each(do func(*filler)) {
+	do(p[0])
+	do(p[1])
+}
+
+// compare prints a command's median times over some runs, or over fewer if they are long.
+func (p pair) compare(command string, runs int) {
+	var times [2][]time.Duration
 	var out string
-	var err error
-	for began := time.Now(); len(times) < 5 && time.Since(began) < 5*time.Second; {
-		times = append(times, timed(func() { out, err = s.try(args...) }))
+	for began := time.Now(); len(times[0]) < runs && time.Since(began) < 5*time.Second; {
+		for i, f := range p {
+			times[i] = append(times[i], timed(func() { out = f.run(strings.Split(f.named(command), "|")...) }))
+		}
 	}
-	fmt.Printf("%10v  first %-8v %6d bytes  %s\n", median(times), median(times[:1]), len(out), what)
-	if err != nil {
-		fmt.Println("           ", err)
-	}
+	empty, full := median(times[0]), median(times[1])
+	fmt.Printf("%8v %8v %5.1f times, first %8v, %5d bytes: %s\n", empty, full, full.Seconds()/empty.Seconds(), median(times[1][:1]), len(out), strings.ReplaceAll(command, "|", " "))
 }
 
 // processes returns each node's process, and those of their catalog members.
