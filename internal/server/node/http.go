@@ -30,7 +30,7 @@ const (
 
 // publicRoutes is the whole of the HTTP API.
 func (s *services) publicRoutes() {
-	s.forUsers("GET /v1/signals", s.listSignals)
+	s.forUsers("GET /v1/signals", urgently(s.listSignals))
 	s.forUsers("GET /v1/signal", s.signalInfo)
 	s.forUsers("DELETE /v1/signal", s.dropSignal)
 	s.forUsers("GET /v1/samples", urgently(s.readSamples))

@@ -12,8 +12,12 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
-// maxPage is the most signals in a page of a list.
-const maxPage = 1000
+const (
+	// maxPage is the most signals in a page of a list.
+	maxPage = 1000
+	// openAtOnce is how many open ingests a list reads in one call. Each may have hundreds of batches.
+	openAtOnce = 100
+)
 
 // List returns a page of signals. Its cost depends on the page, not on how many
 // signals there are.
@@ -40,7 +44,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			page.After = versionsOf(after.Name) + "~"
 		}
 	}
-	known := map[HoldingID]*common{}
+	known, open := map[HoldingID]*common{}, map[signal.Ref]*Record{}
 	for more := true; more && len(list.Signals) <= r.Limit; page.Limit = min(4*page.Limit, maxPage+1) {
 		entries, rev, err := s.Catalog.List(ctx, prefix, page)
 		if err != nil {
@@ -68,6 +72,9 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			if err != nil {
 				return list, err
 			}
+			if v.Open {
+				open[v.Ref()] = v
+			}
 			switch last := len(list.Signals) - 1; {
 			case r.Trash && !v.InTrash, !r.Trash && v.Dropped:
 			case !r.Versions && last >= 0 && list.Signals[last].Name == v.Name:
@@ -81,7 +88,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 		list.Signals = list.Signals[:r.Limit]
 		list.Next = list.Signals[r.Limit-1].Ref().String()
 	}
-	return list, s.countOpen(ctx, list.Signals)
+	return list, s.countOpen(ctx, list.Signals, open, page.Rev)
 }
 
 // supersedes reports whether a record is of the same name as the one before it, and has surely not been dropped.
@@ -110,19 +117,50 @@ func (s *Store) beforeLatest(ctx context.Context, key string, rev int64) (string
 	return max(key, RefKey(RecordPrefix, signal.Ref{Name: name, Version: max(0, h.Latest-1)})), nil
 }
 
-// countOpen gives open ingests the counts of their unbroken prefixes. It reads
-// no page, so that a list works while segments are down.
-func (s *Store) countOpen(ctx context.Context, signals []api.Signal) error {
+// countOpen gives open ingests the counts of their unbroken prefixes, as of the revision at which their
+// records were read. It reads no page, so that a list works while segments are down.
+func (s *Store) countOpen(ctx context.Context, signals []api.Signal, records map[signal.Ref]*Record, rev int64) error {
+	var open []int
 	for i, sig := range signals {
 		if !sig.Open {
 			continue
 		}
-		v, err := s.Load(ctx, sig.Ref())
-		if err == nil {
-			signals[i], _ = v.Visible()
-		} else if !errors.Is(err, errs.NotFound) && !errors.Is(err, errNotUpgraded) {
+		if records[sig.Ref()].Format == Format {
+			open = append(open, i)
+		} else if err := s.count(ctx, &signals[i]); err != nil {
 			return err
 		}
+	}
+	for some := range slices.Chunk(open, openAtOnce) {
+		var prefixes []string
+		for _, i := range some {
+			prefixes = append(prefixes, records[signals[i].Ref()].openKeys()...)
+		}
+		found, err := s.Catalog.ListManyAt(ctx, rev, prefixes...)
+		if err != nil {
+			return err
+		}
+		for k, i := range some {
+			v := &Version{Record: *records[signals[i].Ref()]}
+			if err := v.takeOpen(found[2*k:]); err != nil {
+				return err
+			}
+			signals[i], _ = v.Visible()
+		}
+	}
+	return nil
+}
+
+// count is countOpen for one signal of either format, as it is now.
+func (s *Store) count(ctx context.Context, sig *api.Signal) error {
+	if !sig.Open {
+		return nil
+	}
+	v, err := s.Load(ctx, sig.Ref())
+	if err == nil {
+		*sig, _ = v.Visible()
+	} else if !errors.Is(err, errs.NotFound) && !errors.Is(err, errNotUpgraded) {
+		return err
 	}
 	return nil
 }
@@ -134,7 +172,6 @@ func (s *Store) Describe(ctx context.Context, asked signal.Ref) (api.Signal, err
 	if err != nil {
 		return api.Signal{}, err
 	}
-	one := []api.Signal{v.Signal}
-	err = s.countOpen(ctx, one)
-	return one[0], err
+	err = s.count(ctx, &v.Signal)
+	return v.Signal, err
 }

@@ -68,9 +68,22 @@ func (s *Store) load(ctx context.Context, ref signal.Ref, ifOpen func(context.Co
 
 // loadOpen reads an open ingest's holding and tail at one revision.
 func (s *Store) loadOpen(ctx context.Context, v *Version) error {
-	found, err := s.Catalog.ListMany(ctx, v.Holding.key(holdingPrefix), TailOf(v.Holding.Owner))
-	if err != nil || len(found[0]) == 0 {
-		return cmp.Or(err, ErrRaced)
+	found, err := s.Catalog.ListMany(ctx, v.openKeys()...)
+	if err != nil {
+		return err
+	}
+	return v.takeOpen(found)
+}
+
+// openKeys returns the prefixes of an open ingest's holding and tail.
+func (r *Record) openKeys() []string {
+	return []string{r.Holding.key(holdingPrefix), TailOf(r.Holding.Owner)}
+}
+
+// takeOpen decodes what was found under openKeys.
+func (v *Version) takeOpen(found [][]catalog.Entry) (err error) {
+	if len(found[0]) == 0 {
+		return ErrRaced
 	}
 	if v.Held, err = decodeHolding(found[0][0]); err != nil || !v.Held.Open {
 		return cmp.Or(err, ErrRaced)
