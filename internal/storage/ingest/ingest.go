@@ -49,13 +49,14 @@ const (
 
 // batchSamples returns a power of two that makes a batch about 8 MiB: less for a short source, so that
 // it still spreads, and up to 64 MiB for a long one, so that it makes fewer files, or if rows would be tiny.
+// Every batch costs a commit and two files, so one under 1 MiB is made only to reach a few nodes.
 func batchSamples(m signal.Meta) int64 {
 	const usual, least, most, leastRow = 8 << 20, 256 << 10, 64 << 20, 16 << 10
-	const leastBatches, leastLarge = 64, 4096
+	const small, fewBatches, leastBatches, leastLarge = 1 << 20, 8, 64, 4096
 	perEight := int64(m.Streams()) * m.Coding.Bytes(8)
 	size := int64(usual)
 	if total := min(m.Samples/8, most*leastLarge/perEight+1) * perEight; m.Samples > 0 {
-		size = max(least, min(usual, total/leastBatches), total/leastLarge)
+		size = max(least, min(small, total/fewBatches), min(usual, total/leastBatches), total/leastLarge)
 	}
 	size = min(max(size, int64(m.Streams())*leastRow), most)
 	return 8 << (bits.Len64(uint64(max(1, size/perEight))) - 1)

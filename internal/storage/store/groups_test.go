@@ -177,8 +177,8 @@ func TestNoRecordGrowsWithAppends(t *testing.T) {
 
 func TestALongOpenIngestKeepsFewRecordsAndResumes(t *testing.T) {
 	t.Parallel()
-	c, src := newCluster(t, 3), newSource(1, signal.Int8, 1, 40<<18)
-	src.gaps = []signal.Gap{{Streams: 1, From: 3 << 18, To: 9<<18 + 1}}
+	c, src := newCluster(t, 3), newSource(1, signal.Int8, 1, 40<<20)
+	src.gaps = []signal.Gap{{Streams: 1, From: 3 << 20, To: 9<<20 + 1}}
 	s, r := c.stores[0], src.request("x", api.Distribution{})
 	in, err := s.BeginIngest(c.ctx, ann, r)
 	c.must(err)
@@ -199,10 +199,10 @@ func TestALongOpenIngestKeepsFewRecordsAndResumes(t *testing.T) {
 		t.Errorf("it resumed with %v", again.Saved)
 	}
 	c.must(src.put(c.ctx, c.stores[1], in, 0))
-	c.refused(errs.Exists, newSource(2, signal.Int8, 1, 40<<18).put(c.ctx, c.stores[2], in, 1))
+	c.refused(errs.Exists, newSource(2, signal.Int8, 1, 40<<20).put(c.ctx, c.stores[2], in, 1))
 	c.chores()
 	closed, err := s.CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Prefix: true})
-	if c.must(err); closed.Samples != 37<<18 || closed.Discarded != 2<<18 || !slices.Equal(closed.Gaps, src.gaps) {
+	if c.must(err); closed.Samples != 37<<20 || closed.Discarded != 2<<20 || !slices.Equal(closed.Gaps, src.gaps) {
 		t.Errorf("it closed as %+v", closed)
 	}
 	c.chores()
