@@ -36,12 +36,14 @@ type route struct {
 	conn *grpc.ClientConn
 }
 
-// routes remembers which member answered last.
+// routes remembers which member is asked first.
 type routes struct {
 	mu    sync.Mutex
 	all   []route
 	first int
 	heard time.Time
+	// proven is when the first became so, or last answered a call.
+	proven time.Time
 	// current ends when another member becomes the first, which moves the watches.
 	current context.Context
 	moved   context.CancelFunc
@@ -126,7 +128,7 @@ func (r *routes) moveLocked(first int) {
 	if r.moved != nil {
 		r.moved()
 	}
-	r.first = first
+	r.first, r.proven = first, time.Now()
 	r.current, r.moved = context.WithCancel(context.Background())
 }
 
@@ -143,6 +145,27 @@ func (r *routes) prefer(to route) {
 	if i := slices.Index(r.all, to); i >= 0 && i != r.first {
 		r.moveLocked(i)
 	}
+}
+
+// answered notes who answered a call that began at some time. A member that is only busy stays the
+// first: the others pass their calls on to the leader, so moving to one of them would add to its work.
+func (r *routes) answered(by route, began time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.heard = time.Now()
+	if i := slices.Index(r.all, by); i == r.first {
+		r.proven = r.heard
+	} else if i >= 0 && !r.proven.After(began) {
+		r.moveLocked(i)
+	}
+}
+
+// answering reports whether a member is the first, and has lately answered other calls. It is then only
+// behind, and so is every other member, since they all wait for the same log.
+func (r *routes) answering(to route, within time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.all[r.first] == to && time.Since(r.proven) < within
 }
 
 func (r *routes) hear() {
@@ -204,7 +227,7 @@ func callHedged[T any](ctx context.Context, c *Catalog, hedge time.Duration, try
 	timer := time.NewTimer(hedge)
 	defer timer.Stop()
 
-	next, began := 0, time.Now()
+	next, began, failed := 0, time.Now(), false
 	launch := func() {
 		if next == len(order) {
 			order, _ = c.routes.order()
@@ -227,14 +250,13 @@ func callHedged[T any](ctx context.Context, c *Catalog, hedge time.Duration, try
 		select {
 		case a := <-answers:
 			if a.err == nil {
-				c.routes.hear()
-				c.routes.prefer(a.from)
+				c.routes.answered(a.from, began)
 				return a.value, nil
 			}
 			if err := refusal(a.err); err != nil {
 				return none, err
 			}
-			if race.Err() == nil {
+			if failed = true; race.Err() == nil {
 				troubles[a.from.Member] = trouble(a.err)
 			}
 			if next < len(order) {
@@ -243,7 +265,9 @@ func callHedged[T any](ctx context.Context, c *Catalog, hedge time.Duration, try
 				timer.Reset(retryAfter)
 			}
 		case <-timer.C:
-			if c.repeats.Allow() {
+			if next == 1 && !failed && time.Since(began) < t.Call/4 && c.routes.answering(order[0], t.Hedge) {
+				timer.Reset(t.Hedge / 4)
+			} else if c.repeats.Allow() {
 				launch()
 			} else {
 				timer.Reset(rand.N(t.Hedge / 4))

@@ -58,6 +58,8 @@ type Config struct {
 	Members []Member
 	// Nodes is about how many nodes the cluster has, until Resize says otherwise.
 	Nodes int
+	// Relay is where FollowShared gets its changes. If it is nil, they come from the catalog.
+	Relay Relay
 	// TLS is nil only in tests.
 	TLS *tls.Config
 }
@@ -74,6 +76,9 @@ type Catalog struct {
 
 	routes routes
 	slots  slots
+	shared sync.Map // a prefix to its *Follower
+	// term is Raft's, as of the last renewal of a lease.
+	term atomic.Uint64
 	// commitTime is how long a commit has lately taken, as a time.Duration.
 	commitTime atomic.Int64
 	// pins outlasts a hiccup that costs the node its claims.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -33,12 +32,21 @@ type Follower struct {
 
 // Follow reads the keys under prefix, and keeps them up to date until ctx ends.
 func (c *Catalog) Follow(ctx context.Context, prefix string) (*Follower, error) {
-	return c.FollowVia(ctx, prefix, nil)
+	return c.follow(ctx, prefix, nil)
 }
 
-// FollowVia is Follow by way of a relay, which spares the catalog. The first
-// state may then be a little old. While the relay fails, the catalog is asked.
-func (c *Catalog) FollowVia(ctx context.Context, prefix string, relay Relay) (*Follower, error) {
+// FollowShared is Follow for a prefix that every node follows. It goes by way of the node's relay, if it has
+// one, and the first state may then be a little old. While the relay fails, the catalog is asked.
+func (c *Catalog) FollowShared(ctx context.Context, prefix string) (*Follower, error) {
+	f, err := c.follow(ctx, prefix, c.cfg.Relay)
+	if err == nil {
+		c.shared.Store(prefix, f)
+		context.AfterFunc(ctx, func() { c.shared.CompareAndDelete(prefix, f) })
+	}
+	return f, err
+}
+
+func (c *Catalog) follow(ctx context.Context, prefix string, relay Relay) (*Follower, error) {
 	f := &Follower{catalog: c, prefix: prefix, changed: make(chan struct{})}
 	if relay == nil || f.pull(ctx, relay) != nil {
 		if err := f.load(ctx); err != nil {
@@ -50,6 +58,7 @@ func (c *Catalog) FollowVia(ctx context.Context, prefix string, relay Relay) (*F
 		defer cancel()
 		defer context.AfterFunc(c.life, cancel)()
 		if relay == nil {
+			f.watch(ctx)
 			f.follow(ctx)
 		}
 		for ctx.Err() == nil {
@@ -63,20 +72,12 @@ func (c *Catalog) FollowVia(ctx context.Context, prefix string, relay Relay) (*F
 	return f, nil
 }
 
-// follow takes changes from the catalog until ctx ends.
+// follow takes changes from the catalog until ctx ends. Each watch begins from a new reading. To resume
+// an old one, a member would go through every commit since, to any key, and hold up all calls meanwhile.
 func (f *Follower) follow(ctx context.Context) {
-	for ctx.Err() == nil {
-		gap := f.watch(ctx)
-		for sleep.For(ctx, retryAfter) {
-			var err error
-			if gap {
-				err = f.load(ctx)
-			} else {
-				_, err = f.catalog.Get(ctx, IncarnationKey) // any call finds a member that works
-			}
-			if err == nil {
-				break
-			}
+	for sleep.For(ctx, retryAfter) {
+		if f.load(ctx) == nil {
+			f.watch(ctx)
 		}
 	}
 }
@@ -127,35 +128,21 @@ func (f *Follower) load(ctx context.Context) error {
 }
 
 // watch applies changes until the member fails, or calls have moved to another.
-// It reports whether the changes still to be applied have been compacted away.
-func (f *Follower) watch(ctx context.Context) (gap bool) {
+func (f *Follower) watch(ctx context.Context) {
 	order, current := f.catalog.routes.order()
 	ctx, cancel := context.WithCancel(needLeader(ctx))
 	defer cancel()
-	// A member takes a while to catch a new watch up. Under load, calls may move more often than that.
-	grown := time.Now().Add(2 * f.catalog.Timeouts().Election)
-	defer context.AfterFunc(current, func() {
-		sleep.For(ctx, time.Until(grown))
-		cancel()
-	})()
+	defer context.AfterFunc(current, cancel)()
 	stream, err := pb.NewWatchClient(order[0].conn).Watch(ctx)
 	if err != nil {
-		return false
+		return
 	}
 	from, to := span(f.prefix)
 	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{ // Recv fails too
-		CreateRequest: &pb.WatchCreateRequest{Key: from, RangeEnd: to, StartRevision: f.Rev() + 1, ProgressNotify: true}}})
-	for {
-		resp, err := stream.Recv()
-		switch {
-		case err != nil || resp.Canceled:
-			return err == nil
-		case len(resp.Events) > 0:
+		CreateRequest: &pb.WatchCreateRequest{Key: from, RangeEnd: to, StartRevision: f.Rev() + 1}}})
+	for resp, err := stream.Recv(); err == nil && !resp.Canceled; resp, err = stream.Recv() {
+		if len(resp.Events) > 0 {
 			f.apply(changesOf(resp.Events))
-		case !resp.Created: // nothing has changed up to here, so a later watch need not start so far back
-			f.mu.Lock()
-			f.rev = max(f.rev, resp.Header.Revision)
-			f.mu.Unlock()
 		}
 	}
 }

@@ -3,12 +3,21 @@ package catalog
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
-// recentChanges is how many changes a Follower keeps for others, at the least.
-const recentChanges = 1024
+const (
+	// recentChanges is how many changes a Follower keeps for others, at the least.
+	recentChanges = 1024
+	// restPerNode spaces the handling of changes, whose cost grows with the cluster, so that a burst of them shares a few rounds.
+	restPerNode = 200 * time.Microsecond
+)
+
+// Rest returns how long to wait between one round of changes to a shared prefix and the next.
+func (c *Catalog) Rest() time.Duration { return time.Duration(c.nodes.Load()) * restPerNode }
 
 // Changes takes a Follower up to a revision.
 type Changes struct {
@@ -19,8 +28,8 @@ type Changes struct {
 	Entries []Entry
 }
 
-// Relay gets the changes after a revision from another node's Follower, as Since gives them.
-type Relay func(ctx context.Context, after int64) (Changes, error)
+// Relay gets changes from another node's Since.
+type Relay func(ctx context.Context, prefix string, after int64) (Changes, error)
 
 // change is an entry, and the revision at which a Follower learnt of it.
 type change struct {
@@ -28,16 +37,24 @@ type change struct {
 	at int64
 }
 
-// Since waits for changes after a revision, or gives every key if that is 0. It fails once this
-// node has lost touch with the catalog, so that its caller does not take silence for calm.
-func (f *Follower) Since(ctx context.Context, after int64) (Changes, error) {
+// Since waits for changes to a shared prefix after a revision, or gives every key if that is 0. It fails
+// once this node has lost touch with the catalog, so that its caller does not take silence for calm.
+func (c *Catalog) Since(ctx context.Context, prefix string, after int64) (Changes, error) {
+	if after > 0 {
+		sleep.For(ctx, c.Rest())
+	}
 	for {
-		changed, hedge := f.Changed(), f.catalog.Timeouts().Hedge
+		shared, ok := c.shared.Load(prefix)
+		if !ok {
+			return Changes{}, errs.Unavailable.Errorf("node %d does not follow %q", c.cfg.Node, prefix)
+		}
+		f := shared.(*Follower)
+		changed, hedge := f.Changed(), c.Timeouts().Hedge
 		if changes, ok := f.since(after); ok {
 			return changes, nil
 		}
-		if !f.catalog.inTouch() {
-			return Changes{}, errs.Unavailable.Errorf("node %d is out of touch with the catalog", f.catalog.cfg.Node)
+		if !c.inTouch() {
+			return Changes{}, errs.Unavailable.Errorf("node %d is out of touch with the catalog", c.cfg.Node)
 		}
 		wait, cancel := context.WithTimeout(ctx, 2*hedge)
 		select {
@@ -85,7 +102,7 @@ func (f *Follower) rememberLocked(changes Changes) {
 
 // pull applies one lot of changes from a relay.
 func (f *Follower) pull(ctx context.Context, relay Relay) error {
-	changes, err := relay(ctx, f.Rev())
+	changes, err := relay(ctx, f.prefix, f.Rev())
 	if err == nil {
 		f.apply(changes)
 	}

@@ -17,24 +17,29 @@ func TestAFollowerByRelayEndsUpAsTheCatalogIs(t *testing.T) {
 	t.Parallel()
 	member, ctx := catalogtest.Start(t), t.Context()
 	c := catalogtest.Client(t, 0, member)
-	source := must(c.Follow(ctx, "p/"))
+	must(c.FollowShared(ctx, "p/"))
+	via := func(node int, relay catalog.Relay) *catalog.Follower {
+		own := must(catalog.New(catalog.Config{Node: node, Members: []catalog.Member{member}, Relay: relay}))
+		t.Cleanup(own.Close)
+		return must(own.FollowShared(ctx, "p/"))
+	}
 	var broken atomic.Bool
 	var relayed atomic.Int32
 	asleep := make(chan struct{})
-	prompt := must(c.FollowVia(ctx, "p/", func(ctx context.Context, after int64) (catalog.Changes, error) {
-		changes, err := source.Since(ctx, after)
+	prompt := via(1, func(ctx context.Context, prefix string, after int64) (catalog.Changes, error) {
+		changes, err := c.Since(ctx, prefix, after)
 		if relayed.Add(1); broken.Load() {
 			err = errs.Unavailable
 		}
 		return changes, err
-	}))
+	})
 	// This one misses more changes than the source remembers.
-	late := must(c.FollowVia(ctx, "p/", func(ctx context.Context, after int64) (catalog.Changes, error) {
+	late := via(2, func(ctx context.Context, prefix string, after int64) (catalog.Changes, error) {
 		if after > 0 {
 			<-asleep
 		}
-		return source.Since(ctx, after)
-	}))
+		return c.Since(ctx, prefix, after)
+	})
 
 	random := rand.New(rand.NewPCG(1, 2))
 	for round := range 40 {

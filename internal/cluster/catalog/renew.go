@@ -83,7 +83,7 @@ func (ln *line) renew(c *Catalog, l *lease) (alive bool, err error) {
 		ln.stream, err = pb.NewLeaseClient(ln.to.conn).LeaseKeepAlive(ctx)
 	}
 	if err == nil {
-		alive, err = renewOn(ln.stream, l)
+		alive, err = c.renewOn(ln.stream, l)
 	}
 	if err != nil {
 		ln.close()
@@ -106,12 +106,13 @@ func (c *Catalog) renewAnywhere(l *lease, within time.Duration) (alive bool, err
 		if err != nil {
 			return false, err
 		}
-		return renewOn(stream, l)
+		return c.renewOn(stream, l)
 	})
 }
 
-func renewOn(stream pb.Lease_LeaseKeepAliveClient, l *lease) (alive bool, err error) {
+func (c *Catalog) renewOn(stream pb.Lease_LeaseKeepAliveClient, l *lease) (alive bool, err error) {
 	_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: l.id}) // Recv gives the cause of a failure
 	resp, err := stream.Recv()
+	c.term.Store(resp.GetHeader().GetRaftTerm())
 	return resp.GetTTL() > 0, err
 }

@@ -67,7 +67,6 @@ func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.Ser
 		BackendBatchLimit:           flushChanges,
 		InitialElectionTickAdvance:  true,
 		AutoCompactionRetention:     history,
-		WatchProgressNotifyInterval: history / 4,
 		SnapshotCount:               defaults.SnapshotCount,
 		SnapshotCatchUpEntries:      defaults.SnapshotCatchUpEntries,
 		MaxConcurrentStreams:        defaults.MaxConcurrentStreams,

@@ -222,7 +222,7 @@ func BenchmarkThousandNodes(b *testing.B) {
 	took := timed(func() {
 		for node := 4; node < nodes; node++ {
 			client := c.client(node)
-			joins.Go(func() { must(member.Join(ctx, client, node, nil)) })
+			joins.Go(func() { must(member.Join(ctx, client, node)) })
 		}
 		joins.Wait()
 	})

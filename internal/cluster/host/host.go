@@ -110,7 +110,7 @@ func Open(cfg Config) (*Host, error) {
 		}
 	}
 	h.catalog, err = catalog.New(catalog.Config{
-		Node: cfg.Node, Nodes: member.Size(cfg.known()), Members: membersOf(r.All()), TLS: id.Client(trust.AnyNode),
+		Node: cfg.Node, Nodes: member.Size(cfg.known()), Members: membersOf(r.All()), Relay: h.relay(), TLS: id.Client(trust.AnyNode),
 	})
 	if err != nil {
 		return nil, errors.Join(err, h.disks.lock.Close())
@@ -181,7 +181,7 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	}
 	h.joined = h.Roster().Restored
 	h.tasks.Go(func() { h.followRoster(h.life, roster) })
-	view, err := member.Join(ctx, h.catalog, h.cfg.Node, h.relay())
+	view, err := member.Join(ctx, h.catalog, h.cfg.Node)
 	if err != nil {
 		return nil, err
 	}

@@ -14,9 +14,9 @@ import (
 
 const (
 	// lostAfter is how long a seat's node may be down before another takes its place. It outlasts a reboot.
-	lostAfter     = 10 * time.Minute
-	stewardTick   = time.Second
-	callBackAfter = 20 * time.Second
+	lostAfter       = 10 * time.Minute
+	stewardTick     = time.Second
+	callBackPerNode = 60 * time.Millisecond
 )
 
 // steward runs on one node at a time. It moves seats off nodes that are leaving or
@@ -41,7 +41,7 @@ func (h *Host) steward(ctx context.Context, fence catalog.Cond) {
 func (h *Host) callBack(ctx context.Context, view *member.View) {
 	for {
 		// The nodes of a large cluster take a while to join, and calling each would be most of this node's work.
-		grace := time.Duration(h.catalog.Timeouts().Slack-1) * callBackAfter
+		grace := time.Duration(len(view.Nodes())) * callBackPerNode
 		var absent []int
 		for _, n := range view.Nodes() {
 			if n.State != member.Removed && !view.Live(n.ID) && time.Since(view.DownSince(n.ID)) >= grace {

@@ -29,7 +29,7 @@ func (h *Host) retime(ctx context.Context, view *member.View) {
 			continue
 		}
 		turn, done := context.WithCancel(ctx)
-		view.Lead(turn, "retime", func(ctx context.Context, _ catalog.Cond) {
+		view.Hold(turn, "retime", func(ctx context.Context, _ catalog.Cond) {
 			defer done()
 			if !h.mistimed() || !h.allVote(ctx, view) {
 				return

@@ -2,32 +2,54 @@ package member
 
 import (
 	"context"
+	"hash/crc32"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
-// stagger spaces the live nodes' bids for a vacancy, so that a thousand do not all bid at once.
-const stagger = 50 * time.Millisecond
+const (
+	// stagger spaces the live nodes' bids for a vacancy, so that a thousand do not all bid at once.
+	stagger = 50 * time.Millisecond
+	// The first nodes are likely to keep the catalog. If there are enough others, each name has its home among the next few.
+	firstHome, homes = recovery.MaxSeats, 6
+	noHome           = -1
+)
 
-// Lead competes for a name until ctx ends, and runs work whenever this node has it.
+// Lead is Hold for a duty that any node can do. The name has a home node, which takes it over whenever it is up.
+// Otherwise the first node to start would have every duty, and probably the catalog's leader as well.
+func (v *View) Lead(ctx context.Context, name string, work func(ctx context.Context, fence catalog.Cond)) {
+	v.compete(ctx, name, func() int {
+		if len(v.Nodes()) < firstHome+homes {
+			return noHome
+		}
+		return firstHome + int(crc32.ChecksumIEEE([]byte(name))%homes)
+	}, work)
+}
+
+// Hold competes for a name until ctx ends, and runs work whenever this node has it.
 // work's context ends when the node learns that it has lost the name, which may be
 // after a successor has started: work must put fence in each of its commits.
 // If work returns sooner, the name is contested again.
-func (v *View) Lead(ctx context.Context, name string, work func(ctx context.Context, fence catalog.Cond)) {
+func (v *View) Hold(ctx context.Context, name string, work func(ctx context.Context, fence catalog.Cond)) {
+	v.compete(ctx, name, func() int { return noHome }, work)
+}
+
+func (v *View) compete(ctx context.Context, name string, home func() int, work func(context.Context, catalog.Cond)) {
 	key := leadPrefix + name
 	for ctx.Err() == nil {
 		changed := v.follower.Changed()
-		if !v.vacant(v.follower.Get(key)) {
+		if !v.mayTake(v.follower.Get(key), home()) {
 			select {
 			case <-changed:
 			case <-ctx.Done():
 			}
 			continue
 		}
-		sleep.For(ctx, time.Duration(v.rank())*stagger)
-		if held := v.follower.Get(key); v.vacant(held) {
+		sleep.For(ctx, time.Duration(v.rank(max(0, home())))*stagger)
+		if held := v.follower.Get(key); v.mayTake(held, home()) {
 			if claim, err := v.catalog.Claim(ctx, []catalog.Cond{held.Same()}, key, v.self); err == nil {
 				v.serve(ctx, claim, work)
 			}
@@ -43,15 +65,16 @@ func (v *View) Leader(name string) (node int, ok bool) {
 	return node, ok
 }
 
-// vacant reports whether a name is free, or in this node's name without its
-// knowing: left by an earlier process, or by a bid whose outcome was unknown.
-func (v *View) vacant(held catalog.Entry) bool {
+// mayTake reports whether this node is a name's home, or the name is free, or in this node's
+// name without its knowing: left by an earlier process, or by a bid whose outcome was unknown.
+func (v *View) mayTake(held catalog.Entry, home int) bool {
 	holder := v.self
-	return held.Decode(&holder) == nil && holder == v.self && v.Node(v.self).State != Removed
+	return held.Decode(&holder) == nil && (holder == v.self || home == v.self) && v.Node(v.self).State != Removed
 }
 
-func (v *View) rank() (rank int) {
-	for id := range v.self {
+// rank counts the live nodes that bid before this one, going round from the first.
+func (v *View) rank(first int) (rank int) {
+	for id, nodes := first, len(v.Nodes()); id != v.self; id = (id + 1) % nodes {
 		if v.Live(id) {
 			rank++
 		}

@@ -15,12 +15,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
-const (
-	// retryAfter is the pause after a call to the catalog has failed.
-	retryAfter = 100 * time.Millisecond
-	// restPerNode spaces refreshes, whose cost grows with the cluster, so that a burst of changes shares a few.
-	restPerNode = 200 * time.Microsecond
-)
+// retryAfter is the pause after a call to the catalog has failed.
+const retryAfter = 100 * time.Millisecond
 
 // View is one node's copy of the registry, normally a few milliseconds old.
 // Reading it costs no call, and it stays as it was while the catalog is out of reach.
@@ -46,14 +42,14 @@ type state struct {
 
 // Join announces that node self is alive, and keeps doing so until ctx ends or the
 // catalog is closed. It waits for the catalog, and fails for a node that was removed.
-// It follows the registry by way of relay, unless that is nil, and keeps the catalog told of the cluster's size.
-func Join(ctx context.Context, c *catalog.Catalog, self int, relay catalog.Relay) (*View, error) {
+// It keeps the catalog told of the cluster's size.
+func Join(ctx context.Context, c *catalog.Catalog, self int) (*View, error) {
 	v := &View{catalog: c, self: self, boot: rand.Text()}
 	v.state.Store(&state{changed: make(chan struct{})})
 	var own catalog.Entry
 	err := Persist(ctx, "waiting for the catalog", func() (err error) {
 		if own, err = c.Get(ctx, nodeKey(self)); err == nil {
-			v.follower, err = c.FollowVia(ctx, prefix, relay)
+			v.follower, err = c.FollowShared(ctx, prefix)
 		}
 		return err
 	})
@@ -109,7 +105,7 @@ func (v *View) stayAlive(ctx context.Context, claim *catalog.Claim) {
 		}
 		if again, err := v.catalog.Claim(ctx, []catalog.Cond{held.Same()}, held.Key, v.boot); err == nil {
 			if held.Rev == 0 {
-				slog.Warn("this node was counted as down, and is back", "node", v.self)
+				slog.Warn("this node was counted as down, and is back")
 			}
 			claim = again
 		}
@@ -141,7 +137,7 @@ func (v *View) follow(ctx context.Context, changed <-chan struct{}) {
 		case <-changed:
 			changed = v.follower.Changed()
 			v.refresh()
-			sleep.For(ctx, v.rest())
+			sleep.For(ctx, v.catalog.Rest())
 		}
 	}
 }
@@ -207,14 +203,6 @@ func at[T any](list []T, i int) (v T) {
 	}
 	return v
 }
-
-// Since serves another node's catalog.Relay.
-func (v *View) Since(ctx context.Context, after int64) (catalog.Changes, error) {
-	sleep.For(ctx, v.rest()) // so that a burst of changes shares a few replies
-	return v.follower.Since(ctx, after)
-}
-
-func (v *View) rest() time.Duration { return time.Duration(len(v.Nodes())) * restPerNode }
 
 // Self returns this node's number.
 func (v *View) Self() int { return v.self }

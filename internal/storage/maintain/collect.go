@@ -34,7 +34,7 @@ type collector struct {
 
 func (c *collector) step(ctx context.Context) (err error) {
 	if c.notices == nil {
-		if c.notices, err = c.versions.Catalog.Follow(ctx, version.SweepPrefix); err != nil {
+		if c.notices, err = c.versions.Catalog.FollowShared(ctx, version.SweepPrefix); err != nil {
 			return err
 		}
 	}

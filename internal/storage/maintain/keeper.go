@@ -129,7 +129,7 @@ func (k *Keeper) repeat(ctx context.Context, gap time.Duration, what string, ste
 	for failing := false; ctx.Err() == nil; sleep.For(ctx, gap) {
 		err := step(ctx)
 		if err != nil && !failing && ctx.Err() == nil {
-			slog.Warn("background work failed and will be retried", "node", k.versions.Node, "work", what, "error", err)
+			slog.Warn("background work failed and will be retried", "work", what, "error", err)
 		}
 		failing = err != nil
 	}

@@ -59,7 +59,7 @@ type shareState struct {
 func (r *repairer) step(ctx context.Context) (err error) {
 	s := r.versions
 	if r.epochs == nil {
-		if r.epochs, err = s.Catalog.Follow(ctx, version.EpochKey); err != nil {
+		if r.epochs, err = s.Catalog.FollowShared(ctx, version.EpochKey); err != nil {
 			return err
 		}
 	}

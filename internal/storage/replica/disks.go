@@ -83,7 +83,7 @@ func (s *Store) WatchDisks(ctx context.Context) (returned bool, err error) {
 
 func (s *Store) reportDisks(ctx context.Context) error {
 	if s.notices.Load() == nil {
-		following, err := s.catalog.Follow(ctx, noticePrefix)
+		following, err := s.catalog.FollowShared(ctx, noticePrefix)
 		if err != nil {
 			return err
 		}

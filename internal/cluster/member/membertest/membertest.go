@@ -53,7 +53,7 @@ func (c *Cluster) Start(id int) {
 		cancel()
 		client.Close()
 	}
-	view, err := member.Join(ctx, client, id, nil)
+	view, err := member.Join(ctx, client, id)
 	if err != nil {
 		c.t.Fatal(err)
 	}
