@@ -7,18 +7,24 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-ridge/chirpdb/bench/probe"
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
 // Phases are the kinds of load that Mixed can run.
-var Phases = []string{"steady", "bursts", "flood", "full"}
+var Phases = []string{"steady", "bursts", "flood", "full", "quiet"}
+
+// checksAtOnce is how many chains' first results wait for the reference, and so take room, at a time.
+const checksAtOnce = 3
 
 // An ingest burst is this many recorders at once, each with this many scans in a row.
 const burstRecorders, burstScans = 16, 8
@@ -52,10 +58,8 @@ func (m *Mixed) Run(ctx context.Context) (results []Phase, err error) {
 	if err := m.ingest(ctx); err != nil {
 		return nil, err
 	}
-	for _, c := range m.chains {
-		if err := m.timeAlone(ctx, c); err != nil {
-			return nil, fmt.Errorf("on %v: %w", c.signal, err)
-		}
+	if err := m.timeAlone(ctx); err != nil {
+		return nil, err
 	}
 	// This opens connections, and outlasts the removal of the results so far.
 	if _, err := m.phase(ctx, "warm-up", m.Duration/20); err != nil {
@@ -77,6 +81,7 @@ func (m *Mixed) Run(ctx context.Context) (results []Phase, err error) {
 }
 
 func (m *Mixed) ingest(ctx context.Context) error {
+	m.announce("storing %d signals", len(m.signals))
 	c := m.Users[0]
 	packed, err := Packed(ctx, c, 3)
 	if err != nil {
@@ -117,27 +122,58 @@ func (m *Mixed) dropInputs(ctx context.Context) (err error) {
 	return err
 }
 
-// timeAlone runs a chain twice. It checks the first results by the reference, and keeps each step's better time.
-func (m *Mixed) timeAlone(ctx context.Context, c *chain) error {
-	user := m.Users[0]
-	err := m.run(ctx, user, c, func(s *step, job client.Job) (err error) {
-		s.alone = job.Seconds
-		s.sample, err = c.signal.stored.sampleOf(ctx, user, job)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return m.run(ctx, user, c, func(s *step, job client.Job) error {
-		s.alone = math.Min(s.alone, job.Seconds)
-		fmt.Fprintf(m.Log, "%.3f s alone: %v %s %s, DM %.4g, %d channels, edges %q, by %s on %d nodes\n",
-			s.alone, c.signal, s.Op, s.Output, s.DMs, s.Channels, s.Edges, job.Method, job.Nodes)
-		return s.sample.matches(ctx, user, job)
-	})
+func (m *Mixed) announce(format string, args ...any) {
+	fmt.Fprintf(m.Log, "%s: %s\n", time.Now().Format(time.TimeOnly), fmt.Sprintf(format, args...))
 }
 
+// timeAlone runs each chain twice, one job at a time, and keeps each step's better time.
+// The first results are checked by the reference, while the next jobs run.
+func (m *Mixed) timeAlone(ctx context.Context) error {
+	m.announce("checking %d chains", len(m.chains))
+	user := m.Users[0]
+	var turn sync.Mutex
+	inTurn := func(ctx context.Context, r client.JobRequest) (client.Job, error) {
+		turn.Lock()
+		defer turn.Unlock()
+		return user.Run(ctx, r, nil)
+	}
+	checks, checking := errgroup.WithContext(ctx)
+	checks.SetLimit(checksAtOnce)
+	for _, c := range m.chains {
+		checks.Go(func() error {
+			return m.run(checking, user, c, inTurn, func(s *step, job client.Job) (err error) {
+				s.alone = job.Seconds
+				s.sample, err = c.signal.stored.sampleOf(checking, user, job)
+				return err
+			})
+		})
+	}
+	err := checks.Wait()
+	m.announce("timing them alone")
+	for _, c := range m.chains {
+		if err != nil {
+			break
+		}
+		err = m.run(ctx, user, c, inTurn, func(s *step, job client.Job) error {
+			s.alone = math.Min(s.alone, job.Seconds)
+			fmt.Fprintf(m.Log, "%.3f s alone: %v %s %s, DM %.4g, %d channels, edges %q, by %s on %d nodes\n",
+				s.alone, c.signal, s.Op, s.Output, s.DMs, s.Channels, s.Edges, job.Method, job.Nodes)
+			return s.sample.matches(ctx, user, job)
+		})
+	}
+	return err
+}
+
+// runner runs one job to its end.
+type runner func(context.Context, client.JobRequest) (client.Job, error)
+
 // run runs a chain's jobs, shows each to done, and then drops their results.
-func (m *Mixed) run(ctx context.Context, user *client.Client, c *chain, done func(*step, client.Job) error) (err error) {
+func (m *Mixed) run(ctx context.Context, user *client.Client, c *chain, run runner, done func(*step, client.Job) error) (err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("on %v: %w", c.signal, err)
+		}
+	}()
 	input := c.signal.stored.Name
 	for _, s := range c.steps {
 		request := client.JobRequest{Args: s.Args, Input: input}
@@ -147,7 +183,7 @@ func (m *Mixed) run(ctx context.Context, user *client.Client, c *chain, done fun
 		if s.Op == client.Filter {
 			request.Response = m.response
 		}
-		job, failure := user.Run(ctx, request, nil)
+		job, failure := run(ctx, request)
 		if failure != nil {
 			return failure
 		}
@@ -160,11 +196,17 @@ func (m *Mixed) run(ctx context.Context, user *client.Client, c *chain, done fun
 	return nil
 }
 
-// offer runs a chain under load. Only a wrong answer ends the benchmark; other failures are counted.
-func (m *Mixed) offer(ctx context.Context, user int, c *chain, t *tally) error {
-	return t.unlessWrong(m.run(ctx, m.Users[user], c, func(s *step, job client.Job) error {
-		t.addJob(c.signal.log2, s.alone, job)
-		return s.sample.matches(ctx, m.Users[user], job)
+// offer runs a chain under load, and calls ended once its last job has.
+// Only a wrong answer ends the benchmark; other failures are counted.
+func (m *Mixed) offer(ctx context.Context, userNumber int, c *chain, t *tally, ended func()) error {
+	defer ended()
+	user := m.Users[userNumber]
+	atOnce := func(ctx context.Context, r client.JobRequest) (client.Job, error) { return user.Run(ctx, r, nil) }
+	return t.unlessWrong(m.run(ctx, user, c, atOnce, func(s *step, job client.Job) error {
+		if t.addJob(c.signal.log2, s.alone, job); s == c.steps[len(c.steps)-1] {
+			ended()
+		}
+		return s.sample.matches(ctx, user, job)
 	}))
 }
 
@@ -172,7 +214,8 @@ func (m *Mixed) offer(ctx context.Context, user int, c *chain, t *tally) error {
 func (m *Mixed) phase(ctx context.Context, name string, span time.Duration) (Phase, error) {
 	began, users := time.Now(), len(m.Users)-1
 	until := began.Add(span)
-	fmt.Fprintf(m.Log, "%s: phase %s begins\n", began.Format(time.TimeOnly), name)
+	m.announce("phase %s begins", name)
+	busy := probe.ProcessorTime()
 	t, flood := newTally(until, m.Log), newTally(until, m.Log)
 	group, ctx := errgroup.WithContext(ctx)
 	at := func(after time.Duration, do func() error) {
@@ -185,7 +228,7 @@ func (m *Mixed) phase(ctx context.Context, name string, span time.Duration) (Pha
 	}
 	arrive := func(burst time.Duration) {
 		for _, a := range m.arrivals(users, m.Rate, span, burst) {
-			at(a.at, func() error { return m.offer(ctx, a.user, a.chain, t) })
+			at(a.at, func() error { return m.offer(ctx, a.user, a.chain, t, func() {}) })
 		}
 	}
 	repeat := func(do func() error) {
@@ -214,13 +257,20 @@ func (m *Mixed) phase(ctx context.Context, name string, span time.Duration) (Pha
 	case "full":
 		for i := range m.Workers {
 			random := rand.New(rand.NewPCG(m.seed, uint64(2+i)))
-			repeat(func() error { return m.offer(ctx, i%users, m.drawChain(random), t) })
+			repeat(func() error { // the check and the drop go on beside the next chain
+				c := m.drawChain(random)
+				running, ended := context.WithCancel(ctx)
+				group.Go(func() error { return m.offer(ctx, i%users, c, t, ended) })
+				<-running.Done()
+				return nil
+			})
 		}
 	}
 	m.traffic(ctx, group, t)
 	err := group.Wait()
 	result := t.phase(name, span)
-	result.FloodJobs = flood.inTime
+	result.FloodJobs = int(flood.inTime)
+	result.ClientBusy = (probe.ProcessorTime() - busy).Seconds() / time.Since(began).Seconds() / float64(runtime.GOMAXPROCS(0))
 	return result, err
 }
 
@@ -245,7 +295,7 @@ func (m *Mixed) flood(ctx context.Context, until time.Time, t *tally) error {
 
 func (m *Mixed) recordBurst(ctx context.Context, user *client.Client, t *tally) (err error) {
 	for i := 0; i < burstScans && err == nil; i++ {
-		err = t.unlessWrong(record(ctx, user, m.scan, &t.acks))
+		err = t.unlessWrong(record(ctx, user, m.scan, &t.burstAcks))
 	}
 	return err
 }

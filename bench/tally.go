@@ -20,7 +20,11 @@ type Phase struct {
 	// Jobs is from submit to commit.
 	Jobs  Latency `json:"jobs"`
 	Sizes []Size  `json:"sizes"`
-	// JobsAnHour counts those that ended while jobs were still arriving.
+	// These are parts of that.
+	Queued   Latency `json:"queued"`
+	Planning Latency `json:"planning"`
+	Commit   Latency `json:"commit"`
+	// JobsAnHour counts a job by the share of its life in which jobs were still arriving.
 	JobsAnHour float64 `json:"jobs_an_hour"`
 	FloodJobs  int     `json:"flood_jobs"`
 	// Refused and Failed count calls of any kind.
@@ -34,6 +38,10 @@ type Phase struct {
 	Reads Latency `json:"reads"`
 	Lists Latency `json:"lists"`
 	Acks  Latency `json:"acknowledgements"`
+	// BurstAcks are those of the bursts' own recorders, which also wait for each other on the client's link.
+	BurstAcks Latency `json:"burst_acknowledgements"`
+	// ClientBusy is the share of the client's processors that it used. Near 1, the waits are the client's own.
+	ClientBusy float64 `json:"client_busy"`
 }
 
 // Size is how the jobs on signals of one size did.
@@ -49,24 +57,37 @@ type Size struct {
 func (p Phase) Print(to io.Writer) {
 	w := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
 	defer w.Flush()
-	fmt.Fprintf(w, "== %s: %.0f jobs an hour (and %d of a flood), %d calls refused, %d failed, %d tasks redone in %d jobs, nodes seen down %v\n",
-		p.Name, p.JobsAnHour, p.FloodJobs, p.Refused, p.Failed, p.TasksRedone, p.JobsWithRedone, p.Down)
+	fmt.Fprintf(w, "== %s: %.0f jobs an hour (and %d of a flood), %d calls refused, %d failed, %d tasks redone in %d jobs, nodes seen down %v, client %.0f%% busy\n",
+		p.Name, p.JobsAnHour, p.FloodJobs, p.Refused, p.Failed, p.TasksRedone, p.JobsWithRedone, p.Down, 100*p.ClientBusy)
 	fmt.Fprintln(w, "SECONDS\tCOUNT\tP50\tP95\tP99\tALONE P50\tP95\tSLOWDOWN P50\tP95")
 	for _, s := range p.Sizes {
 		fmt.Fprintf(w, "jobs of 2^%d\t%s\t%.3f\t%.3f\t%.2f\t%.2f\n", s.Log2, s.Loaded, s.Alone.P50, s.Alone.P95, s.Slowdown.P50, s.Slowdown.P95)
 	}
-	fmt.Fprintf(w, "all jobs\t%s\t\nreads\t%s\t\nlists\t%s\t\nacknowledgements\t%s\t\n", p.Jobs, p.Reads, p.Lists, p.Acks)
+	row := func(name string, l Latency) {
+		if l.Count > 0 {
+			fmt.Fprintf(w, "%s\t%s\t\n", name, l)
+		}
+	}
+	row("all jobs", p.Jobs)
+	row("  queued", p.Queued)
+	row("  planning", p.Planning)
+	row("  commit", p.Commit)
+	row("reads", p.Reads)
+	row("lists", p.Lists)
+	row("acknowledgements", p.Acks)
+	row("  of bursts", p.BurstAcks)
 }
 
 // tally collects a phase's figures from many goroutines.
 type tally struct {
-	until                    time.Time
-	log                      io.Writer
-	jobs, reads, lists, acks waits
+	until                          time.Time
+	log                            io.Writer
+	jobs, queued, planning, commit waits
+	reads, lists, acks, burstAcks  waits
 
 	mu     sync.Mutex // guards the rest
 	counts Phase
-	inTime int
+	inTime float64
 	sizes  map[int]*sizeWaits
 	down   map[int]bool
 }
@@ -87,9 +108,10 @@ func (t *tally) addJob(log2 int, alone float64, job client.Job) {
 	t.sizes[log2].loaded.add(job.Seconds)
 	t.sizes[log2].alone.add(alone)
 	t.sizes[log2].slowdown.add(job.Seconds / alone)
-	if time.Now().Before(t.until) {
-		t.inTime++
-	}
+	t.queued.add(job.QueuedSeconds)
+	t.planning.add(job.PlanSeconds)
+	t.commit.add(job.CommitSeconds)
+	t.inTime += max(0, 1-max(0, time.Since(t.until).Seconds())/job.Seconds)
 	t.counts.TasksRedone += job.TasksRedone
 	t.counts.JobsWithRedone += min(1, job.TasksRedone)
 }
@@ -123,8 +145,9 @@ func (t *tally) unlessWrong(err error) error {
 // phase sums up, once all calls have ended.
 func (t *tally) phase(name string, span time.Duration) Phase {
 	p := t.counts
-	p.Name, p.JobsAnHour, p.Down = name, float64(t.inTime)/span.Hours(), slices.Sorted(maps.Keys(t.down))
+	p.Name, p.JobsAnHour, p.Down = name, t.inTime/span.Hours(), slices.Sorted(maps.Keys(t.down))
 	p.Jobs, p.Reads, p.Lists, p.Acks = t.jobs.summary(), t.reads.summary(), t.lists.summary(), t.acks.summary()
+	p.Queued, p.Planning, p.Commit, p.BurstAcks = t.queued.summary(), t.planning.summary(), t.commit.summary(), t.burstAcks.summary()
 	for _, log2 := range slices.Sorted(maps.Keys(t.sizes)) {
 		s := t.sizes[log2]
 		p.Sizes = append(p.Sizes, Size{log2, s.loaded.summary(), s.alone.summary(), s.slowdown.summary()})

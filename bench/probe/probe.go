@@ -71,11 +71,11 @@ func Local(dir string, mib int) (Rates, error) {
 }
 
 func measure(listener net.Listener, others []string, atOnce int, dir string, mib int) (r Rates, err error) {
-	blocks, before := max(1, mib/len(others)), processorTime()
+	blocks, before := max(1, mib/len(others)), ProcessorTime()
 	if r.Wire, err = allToAll(listener, others, atOnce, blocks); err != nil {
 		return r, err
 	}
-	r.WireProcessor = float64(len(others)*blocks*block*runtime.GOMAXPROCS(0)) / (processorTime() - before).Seconds()
+	r.WireProcessor = float64(len(others)*blocks*block*runtime.GOMAXPROCS(0)) / (ProcessorTime() - before).Seconds()
 	r.arithmetic()
 	for range 2 { // the first round may touch memory for the first time
 		rate, err := syncedWrites(dir, atOnce, mib)
@@ -87,7 +87,8 @@ func measure(listener net.Listener, others []string, atOnce int, dir string, mib
 	return r, nil
 }
 
-func processorTime() time.Duration {
+// ProcessorTime returns how much this process has used.
+func ProcessorTime() time.Duration {
 	var used syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // it fails only for bad arguments
 	return time.Duration(used.Utime.Nano() + used.Stime.Nano())

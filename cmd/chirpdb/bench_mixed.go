@@ -31,7 +31,8 @@ func init() {
 			"  steady  jobs arrive at random, at --rate\n" +
 			"  bursts  the same jobs, but half of them come together, once in each --burst, as does a burst of ingests\n" +
 			"  flood   as steady, while one more user keeps --flood jobs submitted\n" +
-			"  full    each of --workers users starts a job as soon as the last has ended",
+			"  full    each of --workers users starts a job as soon as the last has ended\n" +
+			"  quiet   no jobs, for a fifth of --for; one always comes first",
 		Args: cobra.NoArgs,
 		RunE: benchmarking(func(ctx context.Context, admin *client.Client) (err error) {
 			if min(users, signals, mixed.Workers, mixed.Flood) < 1 || !(mixed.Rate > 0 && mixed.Rate <= 1e3) || min(mixed.Duration, mixed.Burst) <= 0 {
@@ -61,7 +62,7 @@ func init() {
 	f.IntVar(&users, "users", 60, "users")
 	f.IntSliceVar(&log2s, "log2", []int{26, 28, 30}, "the signals' sizes, as powers of two")
 	f.IntVar(&signals, "signals", 4, "signals of each size")
-	f.StringSliceVar(&mixed.Phases, "phases", bench.Phases, "what to run, in order")
+	f.StringSliceVar(&mixed.Phases, "phases", []string{"steady", "bursts", "flood", "full"}, "what to run, in order")
 	f.DurationVar(&mixed.Duration, "for", 2*time.Minute, "how long jobs arrive in each phase")
 	f.Float64Var(&mixed.Rate, "rate", 0.5, "arrivals a second")
 	f.DurationVar(&mixed.Burst, "burst", time.Minute, "the time between bursts")
