@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"slices"
 	"strings"
@@ -36,6 +37,10 @@ func classify(err error, unknownCommand, interrupted bool) *errs.Error {
 // reportFailure says why the command failed. With --json, standard output holds
 // one JSON value: the failure, unless a report came before it.
 func reportFailure(failure *errs.Error) {
+	if global.logging {
+		slog.Error(failure.Message, "kind", failure.Kind)
+		return
+	}
 	// A mistyped flag stops the parsing before it reaches --json.
 	global.json = global.json || slices.Contains(os.Args, "--json")
 	if global.json && global.reported {

@@ -29,6 +29,7 @@ var global struct {
 	dir     string // of the commands that need a whole cluster's directory
 
 	reported bool // whether report has printed JSON
+	logging  bool // whether standard error has become a node's log
 }
 
 func main() {

@@ -3,6 +3,7 @@ package config
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -183,8 +184,10 @@ func (c *Cluster) spawn(program string, node int, exits chan<- error) error {
 		_ = cmd.Wait() // its state is reported below
 		text, _ := os.ReadFile(logPath)
 		text = bytes.TrimSpace(text)
+		last := struct{ Msg string }{string(text[bytes.LastIndexByte(text, '\n')+1:])}
+		_ = json.Unmarshal([]byte(last.Msg), &last) // or else it stopped before its log began
 		exits <- errs.Unavailable.Errorf("node %d stopped (%s), saying: %s\nIts log is %s. Any other nodes still run: `chirpdb cluster stop` ends them",
-			node, cmd.ProcessState, text[bytes.LastIndexByte(text, '\n')+1:], logPath)
+			node, cmd.ProcessState, last.Msg, logPath)
 	}()
 	return nil
 }

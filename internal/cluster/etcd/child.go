@@ -16,8 +16,6 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.uber.org/zap"
-	"go.uber.org/zap/zapcore"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -46,6 +44,7 @@ func init() {
 	}
 	// The node decides when to stop, so that it can say goodbye first.
 	signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
 	status, err := serve(json.NewDecoder(os.Stdin))
 	slog.Error("the catalog member stopped", "error", err)
 	os.Exit(status)
@@ -159,10 +158,8 @@ func (spec Spec) start(dir string) (*etcdserver.EtcdServer, error) {
 	if err != nil {
 		return nil, err
 	}
-	// etcd warns several times a second about a peer that is down.
-	log := zap.New(zapcore.NewCore(zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig()), os.Stderr, zap.ErrorLevel))
 	name := spec.Replicas[self].Addr
-	cfg := Settings(dir, name, types.URLsMap{name: urls}, log.Named("catalog"))
+	cfg := Settings(dir, name, types.URLsMap{name: urls}, serverLog())
 	cfg.ElectionTicks = int(spec.Timeouts.Election / tick)
 	cfg.BootstrapDefragThresholdMegabytes = wasted >> 20
 	cfg.PeerTLSInfo = transport.TLSInfo{

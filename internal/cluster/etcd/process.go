@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"os"
 	"os/exec"
 	"sync"
@@ -91,13 +92,17 @@ func Start(spec Spec, lock *os.File, changed func()) (*Process, error) {
 		return nil, err
 	}
 	cmd := exec.Command(self)
-	cmd.Args[0], cmd.Stderr, cmd.ExtraFiles = processName, os.Stderr, []*os.File{lock}
+	cmd.Args[0], cmd.ExtraFiles = processName, []*os.File{lock}
 	cmd.Env = append(os.Environ(), "NO_PROXY=*") // Raft's HTTP client would heed a proxy meant for the internet
 	stdin, err := cmd.StdinPipe()
 	if err != nil {
 		return nil, err
 	}
 	stdout, err := cmd.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	stderr, err := cmd.StderrPipe()
 	if err != nil {
 		return nil, err
 	}
@@ -108,10 +113,13 @@ func Start(spec Spec, lock *os.File, changed func()) (*Process, error) {
 	p.mu.orders, p.mu.state.Leaderless = json.NewEncoder(stdin), time.Now()
 	p.send(spec)
 	go func() {
+		var logging sync.WaitGroup
+		logging.Go(func() { relog(stderr, slog.Default()) })
 		for reports, r := json.NewDecoder(stdout), (report{}); reports.Decode(&r) == nil; r = (report{}) {
 			p.note(r)
 			changed()
 		}
+		logging.Wait()
 		_ = cmd.Wait()                        // its status is read next
 		status := cmd.ProcessState.ExitCode() // -1 if it was killed
 		p.mu.Lock()

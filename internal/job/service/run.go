@@ -207,7 +207,7 @@ func (r *run) failed(a *schedule.Attempt, outcome worker.Outcome) error {
 	case cause.Kind == errs.Invalid || cause.Kind == errs.Corrupt:
 		return cause
 	default:
-		slog.Warn("a task failed", "job", r.id, "node", a.Node, "task", a.Task, "cause", cause)
+		slog.Warn("a task failed", "job", r.id, "worker", a.Node, "task", a.Task, "cause", cause)
 		r.trouble = cause
 		r.schedule.StandDown(a.Node)
 		if r.failures[a.Task]++; r.failures[a.Task] >= maxFailures {

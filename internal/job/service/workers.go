@@ -146,7 +146,7 @@ func (r *run) lost(node int, err error) error {
 
 func (r *run) drop(node int, cause error) {
 	if r.schedule.Has(node) {
-		slog.Warn("a job lost a worker", "job", r.id, "node", node, "cause", cause)
+		slog.Warn("a job lost a worker", "job", r.id, "worker", node, "cause", cause)
 	}
 	r.dropped[node] = true
 	for _, a := range r.schedule.Drop(node) {

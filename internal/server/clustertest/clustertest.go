@@ -3,7 +3,9 @@
 package clustertest
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -140,9 +142,37 @@ func Run(t testing.TB, dir *config.Cluster) *Cluster {
 		}
 		pipe.Close()
 		must(t, stopper.Wait())
+		c.checkLogs()
 	})
 	c.Restart()
 	return c
+}
+
+// checkLogs fails the test for a line that is not a JSON object, or has a key twice.
+func (c *Cluster) checkLogs() {
+	for _, n := range c.Nodes {
+		text, _ := os.ReadFile(c.LogFile(n.ID)) // a test may have wiped the node
+		for line := range bytes.Lines(text) {
+			if !isRecord(line) {
+				c.t.Errorf("node %d logged something other than a JSON object with distinct keys: %s", n.ID, line)
+				break
+			}
+		}
+	}
+}
+
+func isRecord(line []byte) bool {
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(line, &fields) != nil {
+		return false
+	}
+	decoder, keys := json.NewDecoder(bytes.NewReader(line)), 0
+	for _, err := decoder.Token(); err == nil && decoder.More(); keys++ {
+		if _, err = decoder.Token(); err == nil {
+			err = decoder.Decode(new(json.RawMessage))
+		}
+	}
+	return keys == len(fields)
 }
 
 func (c *Cluster) showLogs() {
