@@ -11,42 +11,50 @@ import (
 // feed is the bytes of a piece, which may still be being made, from start to end.
 type feed struct {
 	data     []byte
+	imageOf  int64         // if data is a segment.Image, the size of the piece; otherwise 0
 	complete chan struct{} // closed when all are made
 
-	mu   sync.Mutex
-	made int
-	grew chan struct{} // closed and replaced whenever made grows
+	mu      sync.Mutex
+	made    int
+	waiting map[chan struct{}]int // each is closed once so many bytes are made
 }
 
-func newFeed(data []byte) *feed {
-	return &feed{data: data, complete: make(chan struct{}), grew: make(chan struct{})}
+func newFeed(data []byte, imageOf int64) *feed {
+	return &feed{data: data, imageOf: imageOf, complete: make(chan struct{}), waiting: map[chan struct{}]int{}}
 }
 
 // ready returns a feed of bytes that are all made.
 func ready(data []byte) *feed {
-	f := newFeed(data)
+	f := newFeed(data, 0)
 	f.advance(len(data))
 	return f
 }
 
-// advance says that the first n bytes are made, which is more than it last said.
+// advance says that the first n bytes are made. It says that all are only once.
 func (f *feed) advance(n int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	close(f.grew)
-	if f.made, f.grew = n, make(chan struct{}); n == len(f.data) {
+	for waiter, wanted := range f.waiting {
+		if wanted <= n {
+			close(waiter)
+			delete(f.waiting, waiter)
+		}
+	}
+	if f.made = n; n == len(f.data) {
 		close(f.complete)
 	}
 }
 
-// wanting returns nil if the first n bytes are made, and otherwise a channel to wait on before asking again.
+// wanting returns nil if the first n bytes are made, and otherwise a channel that is closed when they are.
 func (f *feed) wanting(n int) <-chan struct{} {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.made >= n {
 		return nil
 	}
-	return f.grew
+	waiter := make(chan struct{})
+	f.waiting[waiter] = n
+	return waiter
 }
 
 // source is a feed as one copy draws on it. The wait for bytes to be made says nothing
@@ -71,11 +79,11 @@ func (c *cursor) Lend(n int) ([]byte, error) {
 		return nil, io.EOF
 	}
 	end := min(c.at+n, len(c.data))
-	for grew := c.wanting(end); grew != nil; grew = c.wanting(end) {
+	if made := c.wanting(end); made != nil {
 		c.meter.pause()
 		began := time.Now()
 		select {
-		case <-grew:
+		case <-made:
 		case <-c.ctx.Done():
 			return nil, c.ctx.Err()
 		}

@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -51,17 +49,19 @@ func TestAnyBoxOfAPackedPieceIsRead(t *testing.T) {
 	}
 }
 
-func TestRowsThatChangeAfterTheirSumAreRefused(t *testing.T) {
+func TestRowsThatChangeOnTheirWayToTheDisksAreRestored(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 2)
+	c, data := newCluster(t, 2), noise(leastStep+1)
 	w, err := c.stores[0].StreamPiece(c.ctx, "job", Blob(leastStep+1).Box, leastStep+1, Hints{})
 	c.must(err)
 	first, err := w.Next(leastStep)
 	c.must(err)
-	_, err = w.Next(1)
+	copy(first, data)
+	last, err := w.Next(1)
 	c.must(err)
+	copy(last, data[leastStep:])
 	first[0] ^= 1 // no copy has begun on it, since they take more at a time
-	if _, err := w.Close(); !errors.Is(err, errs.Corrupt) {
-		t.Errorf("got %v, want a failed check", err)
-	}
+	p, err := w.Close()
+	c.must(err)
+	c.holds(p, Copies, data)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
@@ -13,7 +12,7 @@ import (
 // disk or link never holds up its caller before Close, and a copy that fails can begin again elsewhere.
 // It is for one goroutine, which must call Close or Abort.
 type Writer struct {
-	buffer *memory.Buffer
+	image  *segment.Image
 	feed   *feed
 	rows   rowSummer
 	filled int // bytes passed on
@@ -26,25 +25,26 @@ type Writer struct {
 }
 
 // StreamPiece is WritePiece for size bytes of rows that are made a little at a time.
-// They are summed while they are in cache, and written and sent while the rest are made.
+// They get their sums and parity while they are in cache, and written and sent while the rest are made.
 func (s *Store) StreamPiece(ctx context.Context, owner string, box signal.Box, size int64, hints Hints) (*Writer, error) {
 	if err := checkRows(box, size); err != nil {
 		return nil, err
 	}
-	p, buffer := Piece{Box: box, Size: size}, memory.Get(int(size))
+	p, name := Piece{Box: box, Size: size}, NewName(OwnerID(owner))
+	image := segment.NewImage(name, size)
 	ctx, cancel := context.WithCancel(ctx)
-	w := &Writer{buffer: buffer, feed: newFeed(buffer.Bytes), rows: rowSummer{piece: p}, cancel: cancel, done: make(chan struct{})}
+	w := &Writer{image: image, feed: newFeed(image.Bytes, size), rows: rowSummer{piece: p}, cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer close(w.done)
-		w.piece, w.err = s.write(ctx, segment.Job, NewName(OwnerID(owner)), p, w.feed, Target{hints: hints}, func() uint64 { return w.rows.sum })
+		w.piece, w.err = s.write(ctx, segment.Job, name, p, w.feed, Target{hints: hints}, func() uint64 { return w.rows.sum })
 	}()
 	return w, nil
 }
 
 // Next returns room for the next n bytes, which must be filled before the next call. It never waits.
 func (w *Writer) Next(n int) ([]byte, error) {
-	if n < 0 || n > len(w.feed.data)-w.given {
-		return nil, errs.Invalid.Errorf("%d more bytes do not fit in a piece of %d, after %d", n, len(w.feed.data), w.given)
+	if n < 0 || n > int(w.feed.imageOf)-w.given {
+		return nil, errs.Invalid.Errorf("%d more bytes do not fit in a piece of %d, after %d", n, w.feed.imageOf, w.given)
 	}
 	if w.given-w.filled >= leastStep {
 		w.pass()
@@ -60,29 +60,25 @@ func (w *Writer) Next(n int) ([]byte, error) {
 	return w.feed.data[w.given-n : w.given : w.given], nil
 }
 
-// leastStep is the fewest bytes that are worth waking the copies for.
-const leastStep = 128 << 10
+// leastStep is the fewest bytes that are worth summing. They are then still in a near cache.
+const leastStep = 64 << 10
 
 func (w *Writer) pass() {
 	if w.given > w.filled {
 		_, _ = w.rows.Write(w.feed.data[w.filled:w.given]) // it never fails
 		w.filled = w.given
-		w.feed.advance(w.filled)
+		w.feed.advance(w.image.Cover(w.filled))
 	}
 }
 
 // Close returns the piece once its copies are durable.
 func (w *Writer) Close() (Piece, error) {
 	defer w.Abort()
-	if w.given < len(w.feed.data) {
-		return Piece{}, errs.Invalid.Errorf("a piece of %d bytes was closed after %d", len(w.feed.data), w.given)
+	if w.given < int(w.feed.imageOf) {
+		return Piece{}, errs.Invalid.Errorf("a piece of %d bytes was closed after %d", w.feed.imageOf, w.given)
 	}
 	w.pass()
 	<-w.done
-	// The copies' own checksums were taken later than the sum, and would vouch for any change since.
-	if w.err == nil && w.piece.SumOf(w.feed.data) != w.piece.Sum {
-		return Piece{}, errs.Corrupt.Errorf("rows changed while they were being stored")
-	}
 	return w.piece, w.err
 }
 
@@ -90,5 +86,5 @@ func (w *Writer) Close() (Piece, error) {
 func (w *Writer) Abort() {
 	w.cancel()
 	<-w.done
-	w.buffer.Release()
+	w.image.Release()
 }

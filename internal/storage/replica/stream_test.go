@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 // stream writes data from node 0 as three rows, in steps of random sizes.
@@ -35,7 +36,7 @@ func TestStreamsOfAnySizeAreStored(t *testing.T) {
 			var metered atomic.Int64
 			p, err := c.stream(noise(size), Hints{Alone: alone, Local: func() func(int64) { return func(n int64) { metered.Add(n) } }})
 			c.must(err)
-			if c.holds(p, copies, noise(size)); p.Copies[0].Node != 0 || metered.Load() != int64(size) {
+			if c.holds(p, copies, noise(size)); p.Copies[0].Node != 0 || metered.Load() != segment.ImageSize(p.Size) {
 				t.Errorf("%d bytes went to %+v, and %d were metered", size, p.Copies, metered.Load())
 			}
 		}

@@ -24,7 +24,7 @@ import (
 
 const (
 	putPath  = "/node/replica/put"
-	putQuery = "segment=%d&class=%d&replace=%t&file=%s"
+	putQuery = "segment=%d&class=%d&replace=%t&image=%d&file=%s"
 	getPath  = "/node/replica/get"
 )
 
@@ -81,13 +81,22 @@ func (s *Store) local(id int) (*segment.Segment, error) {
 	return nil, errs.NotFound.Errorf("node %d has no segment %d", s.self, id)
 }
 
+// putting says how a copy is to be written.
+type putting struct {
+	Copy
+	class   segment.Class
+	replace bool
+	imageOf int64 // as in feed; an image replaces nothing
+}
+
 // put writes one copy durably.
 func (s *Store) put(ctx context.Context, class segment.Class, to Copy, replace bool, from *source) error {
 	size := int64(len(from.data))
+	how := putting{to, class, replace, from.imageOf}
 	if to.Node == s.self {
-		return unlessEnded(ctx, func() error { return s.putLocal(ctx, class, to, replace, size, from.open(ctx)) })
+		return unlessEnded(ctx, func() error { return s.putLocal(ctx, how, size, from.open(ctx)) })
 	}
-	path := fmt.Sprintf("%s?"+putQuery, putPath, to.Segment, class, replace, to.File)
+	path := fmt.Sprintf("%s?"+putQuery, putPath, to.Segment, class, replace, from.imageOf, to.File)
 	reply, err := s.peers.Send(ctx, to.Node, http.MethodPut, path, rpc.Body{Size: size, Open: from.open})
 	if err != nil {
 		return err
@@ -95,31 +104,32 @@ func (s *Store) put(ctx context.Context, class segment.Class, to Copy, replace b
 	return reply.Close()
 }
 
-func (s *Store) putLocal(ctx context.Context, class segment.Class, to Copy, replace bool, size int64, r io.Reader) error {
+func (s *Store) putLocal(ctx context.Context, to putting, size int64, r io.Reader) error {
 	seg, err := s.local(to.Segment)
 	if err != nil {
 		return err
 	}
-	if class == segment.Interactive {
+	if to.class == segment.Interactive {
 		defer priority.Begin()()
 	}
-	if replace {
-		return seg.Replace(ctx, class, to.File, size, r)
+	switch {
+	case to.imageOf > 0:
+		return seg.WriteImage(ctx, to.class, to.File, to.imageOf, r)
+	case to.replace:
+		return seg.Replace(ctx, to.class, to.File, size, r)
 	}
-	return seg.Write(ctx, class, to.File, size, r)
+	return seg.Write(ctx, to.class, to.File, size, r)
 }
 
 func (s *Store) servePut(w http.ResponseWriter, r *http.Request) {
-	var to Copy
-	var class segment.Class
-	var replace bool
+	var to putting
 	var name string
-	_, err := fmt.Sscanf(r.URL.RawQuery, putQuery, &to.Segment, &class, &replace, &name)
-	if err != nil || to.File.UnmarshalText([]byte(name)) != nil || r.ContentLength <= 0 {
+	_, err := fmt.Sscanf(r.URL.RawQuery, putQuery, &to.Segment, &to.class, &to.replace, &to.imageOf, &name)
+	if err != nil || to.File.UnmarshalText([]byte(name)) != nil || r.ContentLength <= 0 || to.imageOf != 0 && segment.ImageSize(to.imageOf) != r.ContentLength {
 		httperr.Write(w, errs.Invalid.Errorf("malformed write %q", r.URL.RawQuery))
 		return
 	}
-	if err := s.putLocal(r.Context(), class, to, replace, r.ContentLength, r.Body); err != nil {
+	if err := s.putLocal(r.Context(), to, r.ContentLength, r.Body); err != nil {
 		_, _ = io.Copy(io.Discard, r.Body) // so that the sender hears why, not a reset
 		httperr.Write(w, err)
 	}

@@ -8,8 +8,6 @@ import (
 
 	"github.com/klauspost/reedsolomon"
 	"github.com/zeebo/xxh3"
-
-	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 )
 
 // A file of version 2 is, in order:
@@ -100,17 +98,19 @@ func (n Name) sum(page []byte, at int64) uint64 {
 	return xxh3.HashSeed(page, n.writer()^(n.Serial+uint64(at/PageSize)*0x9e3779b97f4a7c15))
 }
 
-// trailer builds all that follows a file's data. It must be released.
+// trailer builds all that follows a file's data.
 type trailer struct {
-	*memory.Buffer
+	Bytes  []byte
 	name   Name
 	layout layout
 }
 
-func newTrailer(name Name, l layout) trailer {
-	t := trailer{memory.Get(int(l.storedSize() - int64(l))), name, l}
-	clear(t.Bytes)
-	return t
+func (l layout) trailerSize() int { return int(l.storedSize() - int64(l)) }
+
+// newTrailer builds one in room, which has trailerSize bytes.
+func newTrailer(name Name, l layout, room []byte) trailer {
+	clear(room)
+	return trailer{room, name, l}
 }
 
 // from returns the trailer from an offset in the file.

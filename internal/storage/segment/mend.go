@@ -95,8 +95,9 @@ func (s *Segment) Scrub(ctx context.Context, name Name, size int64) error {
 
 func (s *Segment) scrub(ctx context.Context, r *reader) error {
 	size := int64(r.layout)
-	want := newTrailer(r.name, r.layout)
-	defer want.Release()
+	room := memory.Get(r.layout.trailerSize())
+	defer room.Release()
+	want := newTrailer(r.name, r.layout, room.Bytes)
 	buffer := memory.Get(int(min(size, chunkSize)))
 	defer buffer.Release()
 	patch := func(data []byte, at int64) error {

@@ -28,17 +28,28 @@ func chunkOf(f File) int64 {
 // nothing behind, and an existing file is never touched. If r is a memory.Lender, its
 // bytes are not copied, and may be reused once ctx has ended: the file is then never finished.
 func (s *Segment) Write(ctx context.Context, c Class, name Name, size int64, r io.Reader) error {
-	if err := s.create(ctx, c, name.String(), name, size, r); err != nil {
+	return s.write(ctx, c, name, contents{r, layout(size), false})
+}
+
+// contents reads what a file is to hold: its data, or its whole image.
+type contents struct {
+	from   io.Reader
+	layout layout
+	image  bool
+}
+
+func (s *Segment) write(ctx context.Context, c Class, name Name, in contents) error {
+	if err := s.create(ctx, c, name.String(), name, in); err != nil {
 		return err
 	}
-	s.index(name, size)
+	s.index(name, int64(in.layout))
 	return nil
 }
 
 // Replace is Write for a file that may exist, perhaps damaged. The new one takes its place in one step, and keeps its label.
 func (s *Segment) Replace(ctx context.Context, c Class, name Name, size int64, r io.Reader) error {
 	draft, failures := s.probeName()+"-"+rand.Text(), s.names.failures.Load()
-	if err := s.create(ctx, c, draft, name, size, r); err != nil {
+	if err := s.create(ctx, c, draft, name, contents{r, layout(size), false}); err != nil {
 		return err
 	}
 	if err := s.disk.Move(draft, name.String()); err != nil {
@@ -51,15 +62,15 @@ func (s *Segment) Replace(ctx context.Context, c Class, name Name, size int64, r
 }
 
 // create durably makes a file at path, with the checksums of name.
-func (s *Segment) create(ctx context.Context, c Class, path string, name Name, size int64, r io.Reader) error {
+func (s *Segment) create(ctx context.Context, c Class, path string, name Name, in contents) error {
 	if err := context.Cause(s.whileAwake()); err != nil {
 		return err
 	}
-	if err := s.roomFor(c, size); err != nil {
+	if err := s.roomFor(c, int64(in.layout)); err != nil {
 		return err
 	}
 	failures := s.names.failures.Load()
-	f, err := s.disk.Create(path, layout(size).storedSize())
+	f, err := s.disk.Create(path, in.layout.storedSize())
 	if errors.Is(err, fs.ErrExist) {
 		return errs.Exists.Errorf("segment %d already has file %s", s.ID, name)
 	} else if err != nil {
@@ -67,7 +78,7 @@ func (s *Segment) create(ctx context.Context, c Class, path string, name Name, s
 	}
 	named := make(chan error, 1) // the name becomes durable while the data is written
 	go func() { named <- s.syncNames(failures) }()
-	err = s.fill(ctx, c, f, name, size, r)
+	err = s.fill(ctx, c, f, name, in)
 	if err = cmp.Or(err, <-named, s.writeFailed(f.Close())); err != nil {
 		_ = s.disk.Remove(path) // else it is collected after the next start
 		s.doubt(name)
@@ -98,8 +109,30 @@ func (s *Segment) syncNames(failures int64) error {
 	return nil
 }
 
-// fill writes and syncs a file. It receives each chunk while a device takes the one before.
-func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, size int64, r io.Reader) error {
+// fill writes and syncs a file.
+func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, in contents) error {
+	if in.image {
+		if err := s.pour(ctx, c, f, in.from, in.layout.storedSize(), func([]byte, int64) {}); err != nil {
+			return err
+		}
+		return s.queue.do(ctx, c, func() error { return s.writeFailed(f.Sync()) })
+	}
+	room := memory.Get(in.layout.trailerSize())
+	defer room.Release()
+	trailer := newTrailer(name, in.layout, room.Bytes)
+	if err := s.pour(ctx, c, f, in.from, int64(in.layout), trailer.add); err != nil {
+		return err
+	}
+	return s.queue.do(ctx, c, func() error {
+		if _, err := f.Write(trailer.finish()); err != nil {
+			return s.writeFailed(err)
+		}
+		return s.writeFailed(f.Sync())
+	})
+}
+
+// pour copies size bytes to a file, and shows each chunk to see. It receives a chunk while a device takes the one before.
+func (s *Segment) pour(ctx context.Context, c Class, f File, r io.Reader, size int64, see func(data []byte, at int64)) error {
 	chunk := chunkOf(f)
 	lender, ok := r.(memory.Lender)
 	if !ok {
@@ -107,8 +140,6 @@ func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, size int
 		defer buffer.Release()
 		lender = &copier{Reader: r, room: buffer.Bytes, halves: size > chunk && !f.InMemory()}
 	}
-	trailer := newTrailer(name, layout(size))
-	defer trailer.Release()
 	written := make(chan error, 1) // holds an outcome whenever no write is under way
 	written <- nil
 	write := func(data []byte) {
@@ -122,7 +153,7 @@ func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, size int
 		if err != nil || int64(len(data)) < min(chunk, size-at) {
 			return cmp.Or(<-written, errs.Unavailable.Errorf("receiving a file for segment %d: %w", s.ID, cmp.Or(err, io.ErrUnexpectedEOF)))
 		}
-		trailer.add(data, at)
+		see(data, at)
 		if err := <-written; err != nil {
 			return err
 		}
@@ -132,15 +163,7 @@ func (s *Segment) fill(ctx context.Context, c Class, f File, name Name, size int
 			go write(data)
 		}
 	}
-	if err := <-written; err != nil {
-		return err
-	}
-	return s.queue.do(ctx, c, func() error {
-		if _, err := f.Write(trailer.finish()); err != nil {
-			return s.writeFailed(err)
-		}
-		return s.writeFailed(f.Sync())
-	})
+	return <-written
 }
 
 // copier lends a plain reader's chunks from a buffer.
