@@ -64,7 +64,7 @@ type Stage struct {
 	// Seconds is the arithmetic, on one core with 512-bit vectors. Nodes learn
 	// their own ratio to it.
 	Seconds float64 `json:"seconds"`
-	// Memory is the most that one task holds: scratch, fetched and kept tiles.
+	// Memory is the most that one task holds: scratch, fetched and kept tiles, and the whole of its streams.
 	Memory int64 `json:"memory"`
 }
 
@@ -166,6 +166,9 @@ type Program interface {
 type Env interface {
 	// Scratch returns memory, aligned to 64 bytes.
 	Scratch(bytes int) []byte
+	// Free gives back all that Scratch and Fetch have returned. A task calls it before it waits for
+	// its writers, so that the next task works in the same pages: new ones can cost more than the arithmetic.
+	Free()
 	// Read fills dst with stored samples in their plain coding, gaps as zero.
 	// The box must lie within the signal.
 	Read(ctx context.Context, r Read, dst []byte) error

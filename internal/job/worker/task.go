@@ -32,7 +32,8 @@ type task struct {
 	report   Report
 	kept     *tile.Set
 	declared []declared
-	release  []func()
+	release  []func() // of scratch and fetched tiles
+	streams  []*replica.Writer
 	wire     atomic.Int64
 	offCore  func() // nil unless the task has a core
 	computed time.Duration
@@ -46,8 +47,9 @@ func (t *task) execute(ctx context.Context) (err error) {
 			err = fmt.Errorf("task %d of stage %d panicked on node %d: %v", t.order.Task.Index, t.order.Task.Stage, t.worker.Peers.Self(), cause)
 		}
 		t.leaveCore()
-		for _, release := range t.release {
-			release()
+		t.Free()
+		for _, w := range t.streams {
+			w.Abort()
 		}
 		if err != nil && t.kept != nil {
 			t.kept.Discard()
@@ -102,6 +104,14 @@ func (t *task) Scratch(bytes int) []byte {
 	return buffer.Bytes
 }
 
+// Free implements flow.Env.
+func (t *task) Free() {
+	for _, release := range t.release {
+		release()
+	}
+	t.release, t.declared = nil, nil
+}
+
 // Keep implements flow.Env.
 func (t *task) Keep(sizes []int) (tiles [][]byte) {
 	t.kept, tiles = tile.NewSet(sizes)
@@ -143,7 +153,7 @@ func (t *task) Stream(ctx context.Context, result int, box signal.Box) (flow.Wri
 	if err != nil {
 		return nil, err
 	}
-	t.release = append(t.release, w.Abort)
+	t.streams = append(t.streams, w)
 	return writer{packed.NewWriter(w, box), func() error { return t.store(ctx, result, box, size, w.Close) }}, nil
 }
 

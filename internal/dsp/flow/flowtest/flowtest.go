@@ -182,6 +182,7 @@ type env struct {
 	task    flow.Task
 	needs   []flow.Need
 	kept    [][]byte
+	scratch [][]byte
 	fetched [][]byte
 	hashes  []uint64 // of fetched, as it was given
 	open    int      // writers
@@ -204,16 +205,28 @@ func (e *env) tidy() error {
 // dirty returns memory full of NaNs, as a program must expect of reused memory.
 func dirty(n int) []byte {
 	b := make([]byte, max(n, 64))
-	b[0] = 0xff
-	for done := 1; done < len(b); done *= 2 {
+	spoil(b)
+	return b[:n:n]
+}
+
+func spoil(b []byte) {
+	for done := copy(b, "\xff"); done < len(b); done *= 2 {
 		copy(b[done:], b[:done])
 	}
-	return b[:n:n]
 }
 
 func (e *env) Scratch(n int) []byte {
 	e.used.Memory += int64(n)
-	return dirty(n)
+	e.scratch = append(e.scratch, dirty(n))
+	return e.scratch[len(e.scratch)-1]
+}
+
+// Free spoils the scratch, as another task would.
+func (e *env) Free() {
+	for _, room := range e.scratch {
+		spoil(room)
+	}
+	e.scratch = nil
 }
 
 func (e *env) Read(ctx context.Context, r flow.Read, dst []byte) error {
@@ -309,6 +322,7 @@ func (e *env) record(key storedBox, data []byte) (twin bool, err error) {
 
 func (e *env) Stream(_ context.Context, result int, box signal.Box) (flow.Writer, error) {
 	e.open++
+	e.used.Memory += packed.BoxBytes(box)
 	rows := &sink{size: int(packed.BoxBytes(box))}
 	return writer{e, box, packed.NewWriter(rows, box), func() error {
 		e.open--

@@ -5,7 +5,6 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"io"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -16,7 +15,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/packed"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -29,7 +27,6 @@ type bare struct {
 	task          flow.Task
 	tiles         [][][][]byte // by stage, task and tile
 	scratch, kept []*memory.Buffer
-	room          []byte
 	waited        time.Duration // for reads
 }
 
@@ -37,6 +34,8 @@ func (e *bare) Scratch(n int) []byte {
 	e.scratch = append(e.scratch, memory.Get(n))
 	return e.scratch[len(e.scratch)-1].Bytes
 }
+
+func (e *bare) Free() {}
 
 func (e *bare) Read(ctx context.Context, r flow.Read, dst []byte) error {
 	defer func(start time.Time) { e.waited += time.Since(start) }(time.Now())
@@ -64,22 +63,8 @@ func (e *bare) Keep(sizes []int) (tiles [][]byte) {
 func (e *bare) Store(context.Context, int, signal.Box, []byte) error { return nil }
 
 func (e *bare) Stream(_ context.Context, _ int, box signal.Box) (flow.Writer, error) {
-	return bareWriter{packed.NewWriter(e, box), e}, nil
+	return flowtest.Discard(box), nil
 }
-
-type bareWriter struct {
-	*packed.Writer
-	io.Closer
-}
-
-func (e *bare) Next(n int) ([]byte, error) {
-	if len(e.room) < n {
-		e.room = e.Scratch(n)
-	}
-	return e.room[:n], nil
-}
-
-func (e *bare) Close() error { return nil }
 
 // runBare runs a program on every core, a stage at a time, and adds up each stage's time.
 func runBare(b *testing.B, p *program, in flowtest.Signal, spent []atomic.Int64) {

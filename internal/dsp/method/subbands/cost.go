@@ -81,8 +81,23 @@ func (c *cut) edgeBytes() int64 {
 	return ((min(c.span, c.segment())+2*batch*c.step)/c.factor/edgeRun + 3) * edgeRunBytes
 }
 
+// streamBytes returns the most that a task stores, all of which it holds until that is durable.
+func (c *cut) streamBytes() int64 {
+	if c.detected() {
+		return 0
+	}
+	samples, results := c.span, int64(len(c.Results))
+	if !c.whole() {
+		samples = min(samples, c.segment())
+	}
+	if c.exchanged() {
+		results = 1
+	}
+	return results * c.streams() * packed.MostRowBytes(samples)
+}
+
 func (c *cut) voltageMemory() int64 {
-	memory := 8 * c.waiting()
+	memory := 8*c.waiting() + c.streamBytes()
 	if c.whole() {
 		spectra := int64(c.spectra()) * int64(fft.RowSize(int(c.Length))) * fft.VecBytes
 		return memory + spectra + 8*c.Length + c.coding.Bytes(c.streams()*c.Input.Samples+c.Length)

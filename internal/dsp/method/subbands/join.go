@@ -41,16 +41,15 @@ func (p *program) runJoin(ctx context.Context, part part, env flow.Env, out *out
 	if part.from == part.to {
 		return nil
 	}
-	b, edgeVecs := p.tables().bank, int(p.edgeBlock()/fft.Lanes)
-	t := &joinTask{
-		program: p, part: part, out: out, plans: make([][]subband, len(p.Results)), edges: make([][][]byte, len(p.Results)),
-		joiner: b.NewJoiner(env.Scratch(b.JoinerBytes())), check: p.tables().join,
-		filtered: scratchRows(env, p.series(), p.filteredVecs()), room: scratchVecs(env, edgeVecs+2*granuleVecs),
-		extra: scratchVecs(env, edgeVecs), edge: scratch(env, p.edgeRoom()), samples: scratch(env, batch*p.step),
-	}
+	t := &joinTask{program: p, part: part, out: out, plans: make([][]subband, len(p.Results)), edges: make([][][]byte, len(p.Results))}
 	if err := t.gather(ctx, env); err != nil {
 		return err
 	}
+	// Working space is taken only now, so that tasks which are still fetching hold none.
+	b, edgeVecs := p.tables().bank, int(p.edgeBlock()/fft.Lanes)
+	t.joiner, t.check = b.NewJoiner(env.Scratch(b.JoinerBytes())), p.tables().join
+	t.filtered, t.room = scratchRows(env, p.series(), p.filteredVecs()), scratchVecs(env, edgeVecs+2*granuleVecs)
+	t.extra, t.edge, t.samples = scratchVecs(env, edgeVecs), scratch(env, p.edgeRoom()), scratch(env, batch*p.step)
 	for stream := part.stream; stream < part.stream+part.streams; stream += p.together() {
 		first := t.plan(stream / p.Input.NPol)
 		for pol, ring := range t.rings {

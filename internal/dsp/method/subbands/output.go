@@ -10,7 +10,7 @@ import (
 // output stores or detects a task's voltages as they are made.
 type output struct {
 	pols    int
-	writers []flow.Writer       // by result; nil where the task stores nothing
+	streams *flow.Streams       // nil if detected
 	power   *detect.Accumulator // nil unless detected
 
 	// The first of two polarisations waits here for the second.
@@ -18,21 +18,11 @@ type output struct {
 	firstFrom int64
 }
 
-func (p *program) newOutput(ctx context.Context, task int, part part, env flow.Env) (_ *output, err error) {
-	o := &output{pols: p.together(), writers: make([]flow.Writer, len(p.Results))}
+func (p *program) newOutput(ctx context.Context, task int, part part, env flow.Env) *output {
 	if p.detected() {
-		o.power = p.detector.Begin(task, env)
-		o.first = scratch(env, p.waiting())[:0]
-		return o, nil
+		return &output{pols: p.together(), power: p.detector.Begin(task, env), first: scratch(env, p.waiting())[:0]}
 	}
-	for r, box := range part.Boxes {
-		if box.Len() > 0 {
-			if o.writers[r], err = env.Stream(ctx, r, box); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return o, nil
+	return &output{streams: flow.NewStreams(ctx, env, part.Boxes)}
 }
 
 // add takes the next samples of a stream, from sample at of a result on. If polarisations
@@ -40,7 +30,7 @@ func (p *program) newOutput(ctx context.Context, task int, part part, env flow.E
 func (o *output) add(result, channel, pol int, at int64, y []complex64) error {
 	switch {
 	case o.power == nil:
-		return o.writers[result].Write(y)
+		return o.streams.Write(result, y)
 	case o.pols == 1:
 		o.power.Add(result, channel, at, y, nil)
 	case pol == 0:
@@ -62,12 +52,5 @@ func (o *output) finish(ctx context.Context) (flow.Proof, error) {
 	if o.power != nil {
 		return o.power.Finish(ctx)
 	}
-	for _, w := range o.writers {
-		if w != nil {
-			if err := w.Close(); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return nil, nil
+	return nil, o.streams.Close()
 }

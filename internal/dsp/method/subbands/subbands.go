@@ -160,10 +160,7 @@ func (p *program) runVoltages(ctx context.Context, task int, env flow.Env) (flow
 	if p.whole() {
 		run = p.runWhole
 	}
-	out, err := p.newOutput(ctx, task, part, env)
-	if err != nil {
-		return nil, err
-	}
+	out := p.newOutput(ctx, task, part, env)
 	if err := run(ctx, part, env, out); err != nil {
 		return nil, err
 	}

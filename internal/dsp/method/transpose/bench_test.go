@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -58,6 +59,12 @@ func (e *benchEnv) Keep(sizes []int) (tiles [][]byte) {
 }
 
 func (e *benchEnv) Store(context.Context, int, signal.Box, []byte) error { return nil }
+
+func (e *benchEnv) Free() {}
+
+func (e *benchEnv) Stream(_ context.Context, _ int, box signal.Box) (flow.Writer, error) {
+	return flowtest.Discard(box), nil
+}
 
 func release(buffers *[]*memory.Buffer) {
 	for _, b := range *buffers {

@@ -102,30 +102,19 @@ func (t *task) deliver(out *output) sink {
 
 // streamVoltages makes one file a result, which is written and sent while the task goes on.
 func (t *task) streamVoltages(boxes []signal.Box, settledLater bool) sink {
-	writers := make([]flow.Writer, len(boxes))
-	t.last = func() (flow.Proof, error) {
-		for _, w := range writers {
-			if w == nil {
-				continue
-			}
-			if err := w.Close(); err != nil {
-				return nil, err
-			}
-		}
-		return nil, nil
+	for i := range boxes {
+		boxes[i].Stream, boxes[i].Streams = t.stream(0), t.units*t.width
+		t.bill.Memory += int64(boxes[i].Streams) * packed.MostRowBytes(boxes[i].Len())
 	}
+	if t.env == nil {
+		return nil
+	}
+	streams := flow.NewStreams(t.ctx, t.env, boxes)
+	t.last = func() (flow.Proof, error) { return nil, streams.Close() }
 	return func(result int, panels [][]complex64) (err error) {
-		box := boxes[result]
-		if box.Len() == 0 {
-			return nil
-		}
-		if writers[result] == nil {
-			box.Stream, box.Streams = t.stream(0), t.units*t.width
-			writers[result], err = t.env.Stream(t.ctx, result, box)
-		}
 		for i := 0; i < len(panels) && err == nil; i++ {
-			row := panels[i][:box.Len()]
-			if write := func() error { return writers[result].Write(row) }; settledLater {
+			row := panels[i][:boxes[result].Len()]
+			if write := func() error { return streams.Write(result, row) }; settledLater {
 				err = write()
 			} else {
 				err = proof.Unchanged(signal.As[byte](row), write)

@@ -122,7 +122,7 @@ func (p *program) finish(shape flow.Shape) {
 		stage := flow.Stage{Name: ph.name, Tasks: p.groups.parts() * ph.parts}
 		for group, groups := range representatives(p.groups.parts(), 1) {
 			for part, parts := range representatives(ph.parts, 6) {
-				t, _ := p.prepare(flow.Task{Stage: i + 1, Index: group*ph.parts + part}, nil)
+				t, _ := p.prepare(context.Background(), flow.Task{Stage: i + 1, Index: group*ph.parts + part}, nil)
 				stage.FetchBytes += t.bill.FetchBytes * int64(groups*parts)
 				stage.KeepBytes += t.bill.KeepBytes * int64(groups*parts)
 				stage.StoreBytes += t.bill.StoreBytes * int64(groups*parts)
@@ -167,7 +167,7 @@ func (p *program) Needs(id flow.Task) (needs []flow.Need) {
 	case id.Stage > len(p.phases):
 		return p.detector.Needs(id.Index)
 	case id.Stage > 0:
-		t, _ := p.prepare(id, nil)
+		t, _ := p.prepare(context.Background(), id, nil)
 		for _, in := range t.inboxes {
 			needs = append(needs, in.Need)
 		}
@@ -191,8 +191,8 @@ func (p *program) Run(ctx context.Context, id flow.Task, env flow.Env) (flow.Pro
 	case id.Stage > len(p.phases):
 		return p.detector.Run(ctx, id.Index, env)
 	}
-	t, steps := p.prepare(id, env)
-	return t.run(ctx, steps)
+	t, steps := p.prepare(ctx, id, env)
+	return t.run(steps)
 }
 
 func (p *program) Check(proofs [][]flow.Proof) error {

@@ -24,7 +24,7 @@ type task struct {
 	env         flow.Env // nil in a rehearsal
 	group, part int
 	units       int        // in the group
-	bill        flow.Stage // Memory counts only scratch
+	bill        flow.Stage // Memory counts only scratch and streams
 
 	inboxes []*inbox
 	kept    [][]byte // with their seals
@@ -44,9 +44,9 @@ type inbox struct {
 	tiles [][]byte
 }
 
-func (p *program) prepare(id flow.Task, env flow.Env) (*task, []func() error) {
+func (p *program) prepare(ctx context.Context, id flow.Task, env flow.Env) (*task, []func() error) {
 	ph := p.phases[id.Stage-1]
-	t := &task{program: p, id: id, env: env, group: id.Index / ph.parts, part: id.Index % ph.parts}
+	t := &task{program: p, ctx: ctx, id: id, env: env, group: id.Index / ph.parts, part: id.Index % ph.parts}
 	t.unit, t.units = p.groups.span(t.group)
 	var works []func() error
 	for _, s := range ph.steps {
@@ -55,8 +55,7 @@ func (p *program) prepare(id flow.Task, env flow.Env) (*task, []func() error) {
 	return t, works
 }
 
-func (t *task) run(ctx context.Context, works []func() error) (flow.Proof, error) {
-	t.ctx = ctx
+func (t *task) run(works []func() error) (flow.Proof, error) {
 	for _, in := range t.inboxes {
 		if err := t.open(in); err != nil {
 			return nil, err

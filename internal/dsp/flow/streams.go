@@ -1,0 +1,48 @@
+package flow
+
+import (
+	"context"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+// Streams stores a task's voltages, which are a box of each result. It opens a Writer
+// only for its first samples, so that a task holds no memory or files while it fetches.
+type Streams struct {
+	open    func(result int) (Writer, error)
+	free    func()
+	writers []Writer // by result; nil until then
+}
+
+// NewStreams returns the streams for some boxes, which may be empty.
+func NewStreams(ctx context.Context, env Env, boxes []signal.Box) *Streams {
+	open := func(result int) (Writer, error) { return env.Stream(ctx, result, boxes[result]) }
+	return &Streams{open, env.Free, make([]Writer, len(boxes))}
+}
+
+// Write takes the next samples of a result's box.
+func (s *Streams) Write(result int, samples []complex64) (err error) {
+	if len(samples) == 0 {
+		return nil
+	}
+	if s.writers[result] == nil {
+		if s.writers[result], err = s.open(result); err != nil {
+			return err
+		}
+	}
+	return s.writers[result].Write(samples)
+}
+
+// Close ends the task's work. It calls Env.Free, and returns once all the rows are durable.
+func (s *Streams) Close() error {
+	s.free()
+	for _, w := range s.writers {
+		if w == nil {
+			continue
+		}
+		if err := w.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
