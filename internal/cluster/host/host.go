@@ -78,6 +78,7 @@ type Host struct {
 	joined  uint64
 	refused chan error
 	unsaved chan struct{} // the roster has changed
+	turn    chan struct{} // full while a node that this one relays for is joining
 
 	life  context.Context
 	stop  context.CancelFunc
@@ -97,7 +98,7 @@ func Open(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{cfg: cfg, refused: make(chan error, 1), unsaved: make(chan struct{}, 1)}
+	h := &Host{cfg: cfg, refused: make(chan error, 1), unsaved: make(chan struct{}, 1), turn: make(chan struct{}, 1)}
 	r, id := cfg.readRoster(), cfg.Identity
 	id.Withdraw(r.Withdrawn.With(withdrawn(cfg.Nodes)))
 	if h.disks, err = newDisks(h); err != nil {

@@ -26,6 +26,7 @@ func (h *Host) Routes(mux *http.ServeMux) {
 	mux.Handle(greetPath, rpc.JSON(h.node.Greet))
 	mux.Handle(promisePath, rpc.JSON(h.node.Promise))
 	mux.Handle(relayPath, rpc.JSON(h.serveRelay))
+	mux.Handle(turnPath, rpc.JSON(h.serveTurn))
 	mux.Handle(foundPath, rpc.JSON(h.node.Found))
 	mux.Handle(startPath, rpc.JSON(func(ctx context.Context, c recovery.Cluster) (struct{}, error) {
 		return struct{}{}, h.node.Start(ctx, c)

@@ -16,11 +16,10 @@ import (
 // cluster's size. So only the first nodes follow the shared prefixes there, and they pass them on to the rest.
 const (
 	relayPath = rpc.Prefix + "catalog/changes"
+	turnPath  = rpc.Prefix + "catalog/turn"
 	// The relays come after the nodes that are likely to have seats. At 1,000 nodes each serves 30.
 	firstRelay = recovery.MaxSeats
 	relays     = 32
-	// joinEvery spaces the joins of nodes that start together, each of which costs the leader a handshake.
-	joinEvery = 10 * time.Millisecond
 )
 
 // changesAfter is what a relay is asked for.
@@ -35,47 +34,64 @@ func (h *Host) relay() catalog.Relay {
 		return nil
 	}
 	return func(ctx context.Context, prefix string, after int64) (changes catalog.Changes, err error) {
-		for _, node := range h.ownRelays() {
-			if h.peers.Suspect(node) {
-				err = errors.Join(err, errs.Unavailable.Errorf("node %d %w", node, rpc.ErrUnreachable))
-			} else if err = h.peers.Call(ctx, node, relayPath, changesAfter{prefix, after}, &changes); err == nil {
-				break
-			}
-		}
+		err = h.askRelay(ctx, relayPath, changesAfter{prefix, after}, &changes)
 		return changes, err
 	}
 }
 
-// ownRelays returns a relay and its stand-in.
-func (h *Host) ownRelays() [2]int {
-	return [2]int{firstRelay + h.cfg.Node%relays, firstRelay + (h.cfg.Node+relays/2)%relays}
-}
-
-func (h *Host) serveRelay(ctx context.Context, after changesAfter) (catalog.Changes, error) {
-	if h.view.Load() == nil {
-		return catalog.Changes{}, errs.Unavailable.Errorf("node %d has not joined", h.cfg.Node)
-	}
-	if after.Prefix == "" { // the caller only asks whether this node has joined
-		return catalog.Changes{}, nil
-	}
-	return h.catalog.Since(ctx, after.Prefix, after.Rev)
-}
-
-// awaitTurn keeps a node from the catalog until a relay has joined, and then until its turn. When
-// a whole cluster starts, the members thus elect a leader in peace. Relays that are gone are not waited for long.
-func (h *Host) awaitTurn(ctx context.Context) {
-	relay, t := h.relay(), h.catalog.Timeouts()
-	if relay == nil {
-		return
-	}
-	waiting, cancel := context.WithTimeout(ctx, t.Call)
-	defer cancel()
-	for first := true; ; first = false {
-		if _, err := relay(waiting, "", 0); err == nil && first {
-			return // the cluster was running already
-		} else if err == nil || !sleep.For(waiting, t.Hedge) {
+// askRelay calls this node's relay, or else its stand-in.
+func (h *Host) askRelay(ctx context.Context, path string, in, out any) (err error) {
+	for _, node := range [...]int{firstRelay + h.cfg.Node%relays, firstRelay + (h.cfg.Node+relays/2)%relays} {
+		if h.peers.Suspect(node) {
+			err = errors.Join(err, errs.Unavailable.Errorf("node %d %w", node, rpc.ErrUnreachable))
+		} else if err = h.peers.Call(ctx, node, path, in, out); err == nil {
 			break
 		}
 	}
-	sleep.For(ctx, time.Duration(h.cfg.Node-firstRelay-relays)*joinEvery)
+	return err
+}
+
+func (h *Host) serveRelay(ctx context.Context, after changesAfter) (catalog.Changes, error) {
+	return h.catalog.Since(ctx, after.Prefix, after.Rev)
+}
+
+// awaitTurn keeps a node from the catalog until its relay gives it a turn. When a whole cluster starts, the members
+// thus elect a leader in peace, and then take in nodes as fast as they can, and no faster.
+func (h *Host) awaitTurn(ctx context.Context) {
+	if h.relay() == nil {
+		return
+	}
+	t := h.catalog.Timeouts()
+	for began := time.Now(); h.askRelay(ctx, turnPath, h.cfg.Node, nil) != nil && sleep.For(ctx, t.Hedge); {
+		if time.Since(began) > t.Call { // the relays may be gone for good
+			sleep.For(ctx, time.Duration(h.cfg.Node-firstRelay-relays)*t.Join)
+			return
+		}
+	}
+}
+
+// serveTurn answers one node at a time. The next waits until that one has joined, or seems to have failed.
+func (h *Host) serveTurn(ctx context.Context, node int) (none struct{}, err error) {
+	view := h.view.Load()
+	if view == nil {
+		return none, errs.Unavailable.Errorf("node %d has not joined", h.cfg.Node)
+	}
+	select {
+	case h.turn <- none:
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+	former := view.Boot(node)
+	go func() {
+		defer func() { <-h.turn }()
+		limit := time.After(h.catalog.Timeouts().Check)
+		for changed := view.Changed(); !view.Live(node) || view.Boot(node) == former; changed = view.Changed() {
+			select {
+			case <-changed:
+			case <-limit:
+				return
+			}
+		}
+	}()
+	return none, nil
 }

@@ -25,6 +25,8 @@ type Table struct {
 	// Dial bounds the making of a connection to a member. The pauses between dials grow from FirstRedial to
 	// LastRedial. A member that is behind with handshakes must not be sent more, nor those that it has begun be given up.
 	Dial, FirstRedial, LastRedial time.Duration
+	// Join spaces the joins of nodes that start together, if no relay gives them turns.
+	Join time.Duration
 	// Lonely is how long a node hears nothing from the catalog before it asks around for a newer roster.
 	Lonely time.Duration
 	// Tick is the pace at which a node pings those that it is waiting for. With hundreds of them it would
@@ -55,6 +57,7 @@ func For(nodes int) Table {
 		Dial:        3 * time.Second * square,
 		FirstRedial: 25 * time.Millisecond * square * square,
 		LastRedial:  time.Second * square,
+		Join:        election / 50,
 		Lonely:      time.Second * square,
 		Tick:        min(LongestTick, 250*time.Millisecond*time.Duration(1+nodes/120)),
 	}

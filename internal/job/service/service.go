@@ -18,6 +18,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -133,7 +134,11 @@ func (s *Service) up() []int {
 
 // spared lists the nodes that should neither drive jobs nor work on them.
 func (s *Service) spared() []int {
-	return plan.Spared(s.Seats(), len(s.up()), s.Monitor.Report().Cores)
+	dutiful := s.Seats()
+	if node, ok := s.Members.Leader(admission); ok && !slices.Contains(dutiful, node) {
+		dutiful = append(slices.Clip(dutiful), node)
+	}
+	return plan.Spared(dutiful, len(s.up()), s.Monitor.Report().Cores)
 }
 
 func (s *Service) reachable(node int) bool {

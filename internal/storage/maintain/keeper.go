@@ -103,12 +103,11 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 	every("releasing pins", s.ReleasePins)
 	every("watching disks", (&diskWatch{Keeper: k, announce: true}).step)
 	every("mending damaged files", k.mendDamage)
-	every("repairing", k.repairer.step)
 	every("sorting files after a restore", (&sorter{Keeper: k}).step)
-	tasks.Go(func() {
-		// Every busy node asks the catalog at each step, so on a large cluster they are rarer.
-		k.repeat(ctx, s.Pace*time.Duration(s.Catalog.Timeouts().Slack), "collecting files", (&collector{Keeper: k}).step)
-	})
+	// Every busy node may ask the catalog at each step of these, so on a large cluster they are rarer.
+	rare := s.Pace * time.Duration(s.Catalog.Timeouts().Slack)
+	tasks.Go(func() { k.repeat(ctx, rare, "repairing", k.repairer.step) })
+	tasks.Go(func() { k.repeat(ctx, rare, "collecting files", (&collector{Keeper: k}).step) })
 	tasks.Go(func() { k.files.Scrub(ctx, k.doubted.add) })
 	s.Members.Lead(ctx, "table", func(ctx context.Context, _ catalog.Cond) {
 		j := &janitor{Keeper: k, lastCensus: time.Now()}

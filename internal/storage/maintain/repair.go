@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -65,11 +66,12 @@ func (r *repairer) step(ctx context.Context) (err error) {
 	}
 	started, seen := map[int]bool{}, r.seen
 	for _, e := range r.epochs.Entries() {
-		if e.Rev > r.seen && e.Key != version.EpochKey {
+		if e.Rev > r.seen && strings.HasPrefix(e.Key, startPrefix) {
 			started[version.NumberIn(e.Key)], seen = true, max(seen, e.Rev)
 		}
 	}
-	groups, err := s.GroupsSince(ctx, r.epochs.Get(version.EpochKey).Rev)
+	// Every start begins an epoch, but moves no group, so it need not send every node to the catalog.
+	groups, err := s.GroupsSince(ctx, r.epochs.Get(version.PlacesKey).Rev)
 	if err != nil {
 		return err
 	}

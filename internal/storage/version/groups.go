@@ -52,7 +52,7 @@ func (s *Store) Groups(ctx context.Context) (*placement.Groups, error) {
 // SetPlace changes a group's place, if its record is still at place.Rev.
 func (s *Store) SetPlace(ctx context.Context, g placement.Group, place placement.Place) error {
 	key := groupPrefix + g.String()
-	return s.Commit(ctx, []catalog.Cond{{Key: key, Rev: place.Rev}}, catalog.PutJSON(key, place), NewEpoch())
+	return s.Commit(ctx, []catalog.Cond{{Key: key, Rev: place.Rev}}, catalog.PutJSON(key, place), NewEpoch(), catalog.Put(PlacesKey, nil))
 }
 
 // Unfit reports whether a site should hold no copies: its disk has failed, or its node is lost or is being drained.
