@@ -58,4 +58,4 @@ The aim was half of 0.2.0's time for 2^16 samples. **It was missed**: 47 to 54 m
 The poll had asked three nodes, and a fourth as soon as any answered. It then cancelled the losers, which closed their connections, even the one that the command was about to use.
 
 Not built: faulting the heap in by one call, and running client commands before the catalog's libraries are initialised. The second needs either two programs or
-a reliance on the order of initialisation. Neither would reach the aim alone, since submit to commit is another 17 to 27 ms.
+a reliance on the order of initialisation. Neither would reach the aim alone, since submit to commit is another 17 to 27 ms. [A later round](short-jobs.md) went further.
