@@ -105,10 +105,9 @@ func TestMeterIgnoresSmallTransfers(t *testing.T) {
 	}
 }
 
-// A job that is short of processors keeps transfers in flight, and the link mostly idle.
+// A job that is short of processors leaves the link mostly idle.
 func TestALinkIsNotAsSlowAsItsLastJob(t *testing.T) {
 	m, from := NewMonitor(Config{}), counters{at: time.Now()}
-	defer m.Begin(Fetch)(0)
 	for second := range 60 {
 		to := counters{at: from.at.Add(time.Second), received: from.received + 30e6}
 		if second == 0 {
@@ -117,7 +116,7 @@ func TestALinkIsNotAsSlowAsItsLastJob(t *testing.T) {
 		m.learn(&from, &to, true)
 		from = to
 	}
-	if got := m.rates().Wire; !near(got, 150e6) {
+	if got := m.Report().Reached; !near(got, 150e6) {
 		t.Errorf("%.0f bytes a second", got)
 	}
 }

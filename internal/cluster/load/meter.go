@@ -75,16 +75,7 @@ func upperQuartile(samples []float64) float64 {
 	return slices.Sorted(slices.Values(samples))[len(samples)*3/4]
 }
 
-// take returns the rate, and forgets the samples.
-func (m *meter) take() float64 {
-	rate := m.rate()
-	m.samples = nil
-	return rate
-}
-
-// peak finds a link's capacity from the rates that it has reached. Those are only lower bounds: a job
-// that is short of processors, or that waits for a few holders, leaves the link idle, however long it
-// lasts. So the estimate is the greatest of a few minutes' traffic, and idle time does not age it.
+// peak is the greatest of the recent rates of a link that was in use. Idle time does not age it.
 type peak struct{ samples []float64 }
 
 func (p *peak) add(rate float64) {

@@ -106,7 +106,7 @@ func (m *Monitor) Report() Report {
 	m.refresh()
 	m.mu.Lock()
 	r, usage := m.report, m.usage
-	r.Age, r.Rates = time.Since(m.made).Seconds(), m.rates()
+	r.Age, r.Rates, r.Reached = time.Since(m.made).Seconds(), m.rates(), m.link.value()
 	r.Stages = make(map[string]float64, len(m.speeds.stages))
 	for name, stage := range m.speeds.stages {
 		r.Stages[name] = stage.value()
@@ -133,7 +133,7 @@ func (m *Monitor) confirm() {
 }
 
 func (m *Monitor) linkShare(traffic float64) float64 {
-	return 1 / (1 + traffic/cmp.Or(m.rates().Wire, Prior().Wire))
+	return 1 / (1 + traffic/max(m.link.value(), cmp.Or(m.rates().Wire, Prior().Wire)))
 }
 
 // Observe learns from a finished task. model is its part of its stage's
@@ -170,7 +170,7 @@ func (m *Monitor) rates() Rates {
 	return Rates{
 		Compute: m.speeds.compute.value(),
 		Handle:  m.speeds.handle.value(),
-		Wire:    m.link.value(),
+		Wire:    m.meters[Fetch].rate(),
 		Read:    m.meters[Read].rate(),
 		Write:   max(2*m.meters[Store].rate(), m.meters[Write].rate()),
 	}
@@ -213,8 +213,8 @@ func (m *Monitor) refresh() {
 func (m *Monitor) learn(from, to *counters, working bool) {
 	link := linkRate(from, to)
 	moving := m.meters[Fetch].active+m.meters[Send].active+m.meters[Store].active > 0
-	if fetched := m.meters[Fetch].take(); fetched > 0 || link > quietLink {
-		m.link.add(max(link, fetched))
+	if link > quietLink {
+		m.link.add(link)
 	}
 	r := &m.report
 	carrying := m.carrier.cost(to.at.Sub(from.at).Seconds(), to.received-from.received+to.sent-from.sent, foreignCPU(from, to))

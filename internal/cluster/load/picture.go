@@ -166,7 +166,7 @@ func (p *Picture) Cached(up []int) []Report {
 	defer p.mu.Unlock()
 	unknown := own
 	unknown.Age, unknown.CPU, unknown.Disk, unknown.Network = unknownAge, 1, 1, 1
-	unknown.Rates, unknown.Stages, unknown.Worked = Rates{}, nil, 0
+	unknown.Rates, unknown.Stages, unknown.Worked, unknown.Reached = Rates{}, nil, 0, 0
 	unknown.MemoryUsed, unknown.Tasks, unknown.Machine, unknown.Pool = 0, 0, 0, 0
 	reports := make([]Report, len(up))
 	for k, node := range up {

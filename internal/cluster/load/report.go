@@ -37,6 +37,9 @@ type Report struct {
 	DiskFree int64 `json:"disk_free"`
 	// Rates has 0 for each that the node has yet to learn.
 	Rates Rates `json:"rates"`
+	// Reached is the most that the link has lately carried in a second, by the kernel's count. Rates.Wire
+	// is what fetches get, which is less than the link can do whenever their other end is the limit.
+	Reached float64 `json:"reached,omitempty"`
 	// Stages has Rates.Compute for the stages of each name, since processors
 	// differ in what they are good at.
 	Stages map[string]float64 `json:"stages,omitempty"`

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"cmp"
+	"context"
 	"math"
 	"slices"
 
@@ -11,6 +13,8 @@ const (
 	// More tasks in a transpose must gain this much. The gain is in overlapping
 	// the wire with arithmetic, and is not had where traffic takes the same cores.
 	finerMargin = 0.05
+	// usualTasks is the number for each core where the best is not searched for.
+	usualTasks = 4
 	// Larger tasks gain nothing, and make recovery and second attempts coarse.
 	usualTaskMemory = 256 << 20
 )
@@ -27,8 +31,12 @@ type cut struct {
 	err    error
 }
 
-// cut asks for a method's stages. Tasks get more memory than usual only if the
-// method cannot work otherwise.
+// heaviest returns the number of tasks in the stage with most arithmetic.
+func (c cut) heaviest() int {
+	return slices.MaxFunc(c.stages, func(a, b flow.Stage) int { return cmp.Compare(a.Seconds, b.Seconds) }).Tasks
+}
+
+// cut returns a method's stages, building its program only if need be.
 func (s *Planner) cut(w way, tasks int) cut {
 	key := cutKey{w, tasks}
 	c, known := s.cuts[key]
@@ -39,9 +47,16 @@ func (s *Planner) cut(w way, tasks int) cut {
 		if c = s.cut(way{method: w.method, relay: w.relay}, tasks); c.err == nil {
 			c.shape.Twice, c.stages = true, flow.TwiceStages(c.stages)
 		}
-		s.cuts[key] = c
-		return c
+	} else if c, known = s.cuts[cutKey{w, tasks / 2}]; !known || c.err != nil || c.heaviest() < 2*tasks {
+		c = s.build(w, tasks) // or else memory has already made more tasks than these
 	}
+	s.cuts[key] = c
+	return c
+}
+
+// build asks for a method's stages. Tasks get more memory than usual only if the
+// method cannot work otherwise.
+func (s *Planner) build(w way, tasks int) (c cut) {
 	usual := min(usualTaskMemory, s.budget/4/s.mostCores)
 	memories := []float64{usual, max(usual, s.budget/2/s.mostCores), s.budget / 2, s.budget / 2}
 	for i, memory := range memories {
@@ -50,7 +65,6 @@ func (s *Planner) cut(w way, tasks int) cut {
 			break
 		}
 	}
-	s.cuts[key] = c
 	return c
 }
 
@@ -66,13 +80,13 @@ func (s *Planner) tasksFor(nodes []int, perCore float64) int {
 
 // bestCut prices a plan with ever more tasks, until that makes it clearly dearer. A price may
 // stand still over a doubling and then fall, as when tasks become as short as stored pieces.
-func (s *Planner) bestCut(w way, plan layoutPlan, fallback cut) candidate {
+func (s *Planner) bestCut(ctx context.Context, w way, plan layoutPlan, fallback cut) candidate {
 	var tried []candidate
 	least, margin := math.Inf(1), 0.0
 	if w.method.AllToAll {
 		margin = finerMargin
 	}
-	for perCore := 1.0; perCore <= 128; perCore *= 2 {
+	for perCore := 1.0; perCore <= 128 && ctx.Err() == nil; perCore *= 2 {
 		c := s.cut(w, s.tasksFor(plan.nodes, perCore))
 		// Memory or the method, not the number asked for, may set the cut.
 		if c.err != nil || slices.Equal(plan.stages, c.stages) {
@@ -90,4 +104,30 @@ func (s *Planner) bestCut(w way, plan layoutPlan, fallback cut) candidate {
 	}
 	plan.stages = fallback.stages
 	return candidate{priced: s.price(plan), shape: fallback.shape}
+}
+
+// outdone reports whether no cut of a plan could win, because another method is quicker and does less
+// work on no more nodes. The coarsest cut does the least work, and at best that would divide evenly.
+// Building programs is most of planning, and this spares nearly all of a method that is no rival.
+func (s *Planner) outdone(w way, plan layoutPlan, coarsest cut) bool {
+	if len(s.found) == 0 || s.found[0].method == w.method {
+		return false
+	}
+	plan.stages = coarsest.stages
+	least := s.price(plan)
+	seconds := (least.work - least.serving) / float64(len(plan.nodes))
+	return slices.ContainsFunc(s.found, func(c candidate) bool {
+		return c.method != w.method && !c.overflow && len(c.nodes) <= len(plan.nodes) &&
+			c.work+c.move.work <= least.work && c.Seconds+c.move.Seconds <= seconds
+	})
+}
+
+// oneCut prices a plan with a usual number of tasks.
+func (s *Planner) oneCut(w way, plan layoutPlan, fallback cut) candidate {
+	c := s.cut(w, s.tasksFor(plan.nodes, usualTasks))
+	if c.err != nil {
+		c = fallback
+	}
+	plan.stages = c.stages
+	return candidate{priced: s.price(plan), shape: c.shape}
 }

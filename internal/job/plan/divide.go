@@ -20,9 +20,9 @@ func (u usage) plus(times float64, o usage) usage {
 	return usage{u[0] + times*o[0], u[1] + times*o[1], u[2] + times*o[2], u[3] + times*o[3]}
 }
 
-func (u usage) link() float64 { return greater(u[linkIn], u[linkOut]) }
+func (u *usage) link() float64 { return greater(u[linkIn], u[linkOut]) }
 
-func (u usage) most() float64 { return greater(greater(u[processors], u[disks]), u.link()) }
+func (u *usage) most() float64 { return greater(greater(u[processors], u[disks]), u.link()) }
 
 // burden is what a stage asks of one node: serving + share × own.
 type burden struct {

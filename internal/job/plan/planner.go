@@ -91,10 +91,10 @@ func (s *Planner) Tender(ctx context.Context) (*Tender, error) {
 	var reasons []string
 	for i := range method.All {
 		m := &method.All[i]
-		if s.request.Method != "" && s.request.Method != m.Name {
+		if s.request.Method != "" && s.request.Method != m.Name || ctx.Err() != nil {
 			continue
 		}
-		tasks := s.tasksFor(s.input.holders[:min(4, len(s.input.holders))], 4)
+		tasks := s.tasksFor(s.input.holders[:min(4, len(s.input.holders))], usualTasks)
 		first := s.cut(way{method: m}, tasks)
 		if first.err != nil {
 			s.refused = append(s.refused, api.Refusal{Method: m.Name, Reason: first.err.Error()})
@@ -133,7 +133,15 @@ func (s *Planner) tryWay(ctx context.Context, w way, first cut) {
 	stays := func(nodes []int) bool { return len(nodes) == len(holders) && s.input.holding(nodes) == len(holders) }
 	var move priced // of the placement in hand
 	tryOne := func(w way, placement string, nodes []int, in *layout) {
-		c := s.bestCut(w, layoutPlan{nodes: nodes, input: in, dealt: placement == Naive}, first)
+		plan := layoutPlan{nodes: nodes, input: in, dealt: placement == Naive}
+		var c candidate
+		if !s.outdone(w, plan, first) {
+			c = s.bestCut(ctx, w, plan, first)
+		} else if len(nodes) == len(s.order) && !w.relay { // to show how far behind it is
+			c = s.oneCut(w, plan, first)
+		} else {
+			return
+		}
 		c.method, c.placement, c.move = w.method, placement, move
 		if (placement == Spread || placement == Cache) && r.Width == 0 { // more nodes than tasks would only stand by
 			most := slices.MaxFunc(c.stages, func(a, b flow.Stage) int { return a.Tasks - b.Tasks })

@@ -45,8 +45,11 @@ func TestIdleLinksAreNotTakenForSlowOnes(t *testing.T) {
 	for _, n := range []int{15, 75} {
 		nodes := rentedMachines(n)
 		want := choose(t, voltages(30, 45, paired).on(t, nodes))
-		for i := 6; i < n; i++ {
+		for i := range nodes {
 			nodes[i].Rates.Wire *= 6 / float64(n)
+			if nodes[i].Reached = nodes[i].Rates.Wire; i < 6 {
+				nodes[i].Reached = rented.Wire
+			}
 		}
 		got := choose(t, voltages(30, 45, paired).on(t, nodes))
 		if got.Method != want.Method || len(got.Nodes) != len(want.Nodes) || got.Seconds > 1.1*want.Seconds {
@@ -91,7 +94,8 @@ func TestSharesEndTogether(t *testing.T) {
 		p.divide(nodes, longest)
 		sum, first, last := 0.0, math.Inf(1), 0.0
 		for _, i := range nodes {
-			ends := p.burdens[i].serving.plus(p.share[i], p.burdens[i].own).most()
+			u := p.burdens[i].serving.plus(p.share[i], p.burdens[i].own)
+			ends := u.most()
 			sum, first, last = sum+p.share[i], min(first, ends), max(last, ends)
 		}
 		if math.Abs(sum-1) > 1e-9 || last > 1.01*max(first, longest) {

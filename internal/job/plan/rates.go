@@ -41,14 +41,14 @@ func medianRates(reports []load.Report) (typical load.Rates, effort map[string]f
 	return typical, effort
 }
 
-// usualLink returns the capacity of a usual node's link, given the median of the rates that links have
-// reached. Those are lower bounds. But one end of each transfer was its limit, so at least half of all
-// traffic shows a real capacity: six holders' links, say, though they fed a hundred idle ones. That
-// figure counts only up to the prior, since a few nodes may really have better links than the rest.
+// usualLink returns the capacity of a usual node's link, given the median rate of fetches. That is only a
+// lower bound. But one end of each transfer is its limit, so half of all traffic shows a real capacity:
+// six holders' links, say, though they fed a hundred idle ones. So the upper quartile by traffic counts
+// too, though only up to the prior, since a few nodes may really have better links than the rest.
 func usualLink(reports []load.Report, median float64) float64 {
 	rates, quarter := make([]float64, len(reports)), 0.0
 	for i := range reports {
-		rates[i], quarter = reports[i].Rates.Wire, quarter+reports[i].Rates.Wire/4
+		rates[i], quarter = reports[i].Reached, quarter+reports[i].Reached/4
 	}
 	slices.Sort(rates)
 	for _, rate := range slices.Backward(rates) {
@@ -94,7 +94,7 @@ func believedRates(p *load.Report, median load.Rates, usualLink float64) load.Ra
 			*rate *= factor
 		}
 	}
-	rates.Wire = max(rates.Wire, usualLink*min(1, rates.Wire/median.Wire))
+	rates.Wire = max(rates.Wire, p.Reached, usualLink*min(1, rates.Wire/median.Wire))
 	return rates
 }
 

@@ -62,7 +62,8 @@ func (t *task) read(ctx context.Context, r flow.Read, local bool, dst []byte) er
 		input, homes := t.run.problem.Inputs[r.Input], t.run.problem.Homes
 		bytes := input.Coding.BoxBytes(r.Box)
 		if !local {
-			defer t.worker.Monitor.Begin(load.Fetch)(bytes)
+			end, before := t.worker.Monitor.Begin(load.Fetch), t.wire.Load()
+			defer func() { end(min(bytes, t.wire.Load()-before)) }() // some of the rows may be here
 		} else if t.run.stages[t.order.Task.Stage].AtData && homes == nil { // other reads don't press the disk
 			defer t.worker.Monitor.Begin(load.Read)(bytes)
 		}

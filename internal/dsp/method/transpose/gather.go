@@ -3,6 +3,7 @@ package transpose
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -43,6 +44,7 @@ func newGather(r *recipe.Recipe, shape flow.Shape) (*gather, error) {
 	}
 	for i, meta := range metas {
 		first := len(g.reads)
+		g.reads = slices.Grow(g.reads, len(shape.Stored[i]))
 		for _, box := range shape.Stored[i] {
 			// A task holds its box twice: as it was read, and as tiles.
 			g.add(flow.Read{Input: i, Box: box.Clip(0, meta.Samples)}, meta.Coding, shape.TaskMemory/5*2)
