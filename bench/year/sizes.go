@@ -20,7 +20,7 @@ const (
 	piecesPerScale   = 6_866 // of 8 MiB, in the longest recording
 )
 
-// commands are split at "|". HOUR has batches of 64 MiB, PIPED and OPEN of 8 MiB, and NAME and JOB are old ones.
+// commands are split at "|". HOUR has batches of 64 MiB, PIPED and OPEN of 8 MiB, and NAME has ten versions.
 var commands = []string{
 	"cluster|status", "catalog|status", "user|quota|admin", "info|small", "info|NAME", "info|HOUR", "info|PIPED", "info|OPEN",
 	"list|NAME", "list|--versions|NAME", "list|OPEN", "list|--trash", "jobs|--limit=1", "jobs|--active", "jobs|--user=nobody", "job|JOB",

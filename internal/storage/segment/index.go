@@ -228,6 +228,9 @@ func (s *Segment) applyChanges(db *database) error {
 		if s.changed[name] == noted {
 			delete(s.changed, name)
 		}
+		if len(s.changed) == 0 { // an emptied map keeps its room, and every use of the index would clone all that
+			s.changed = map[Name]int64{}
+		}
 		s.mu.Unlock()
 	}
 	return nil
