@@ -14,8 +14,8 @@ import (
 
 // rebuild stops one node on an idle cluster, and another while a user reads.
 func rebuild(s *site, _ []string) {
-	u, source := newUser(s), noise(1<<30)
-	for i := range 3 {
+	u, source := newUser(s), noise(128<<20)
+	for i := range 20 {
 		must(s.admin.Ingest(ctx, fmt.Sprint("recording", i), source, client.IngestOptions{}))
 	}
 	for lost, reading := range map[int]bool{len(s.Nodes) - 1: false, len(s.Nodes) - 2: true} {

@@ -65,3 +65,20 @@ func TestResultLeavesItsNodeOnlyForFirmEvidence(t *testing.T) {
 		t.Error("it stayed on disks that had stalled")
 	}
 }
+
+func TestNodesDoNotAllRebuildOnTheSameSegment(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 12)
+	for role := range Copies {
+		chosen := map[int]bool{}
+		for node, s := range c.stores {
+			var to Target
+			to.Kept[1-role] = &Copy{Site: Site{node * perNode, node}}
+			site, _ := s.Choose(to, role)
+			chosen[site.Node] = true
+		}
+		if len(chosen) < 3 { // by chance, under once in a million
+			t.Errorf("copy %d goes only to nodes %v", role, chosen)
+		}
+	}
+}

@@ -101,7 +101,9 @@ func New(c Config) *Store {
 		batchRoom: spool.NewBudget(bufferBudget, dirs), copyRoom: spool.NewBudget(bufferBudget, nil),
 		rack: c.Rack, catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, pieces: map[cacheKey]*cached{}},
 	}
-	s.turns.next[1] = rand.IntN(1 << 20)
+	for role := range s.turns.next { // or in a rebuild every node would begin with the same segment
+		s.turns.next[role] = rand.IntN(1 << 20)
+	}
 	s.damaged.names = map[segment.Name]bool{}
 	if c.Disk == nil {
 		c.Disk = segment.Dir
