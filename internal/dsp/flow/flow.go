@@ -66,6 +66,8 @@ type Stage struct {
 	Seconds float64 `json:"seconds"`
 	// Memory is the most that one task holds: scratch, fetched and kept tiles, and the whole of its streams.
 	Memory int64 `json:"memory"`
+	// Ahead is the part of that which is for rows that are read before the task asks for them.
+	Ahead int64 `json:"ahead,omitempty"`
 }
 
 // SentCopies returns the bytes of second copies that the stage's tasks send.

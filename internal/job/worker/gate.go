@@ -57,6 +57,22 @@ func (g *gate) enter(ctx context.Context, due time.Time, memory int64, spare boo
 	}
 }
 
+// borrow takes more memory for a task that is inside, if there is some that nobody is waiting for.
+func (g *gate) borrow(memory int64) (repay func(), ok bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.mu.memory+memory > g.memory || len(g.mu.waiting) > 0 && len(g.mu.running) < g.slots {
+		return nil, false
+	}
+	g.mu.memory += memory
+	return func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.mu.memory -= memory
+		g.admit()
+	}, true
+}
+
 func (g *gate) leave(t *ticket) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

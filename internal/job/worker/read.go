@@ -10,9 +10,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
-// mostAhead bounds the bytes that a task is given ahead of asking for them.
-const mostAhead = 256 << 20
-
 // declared is one of a task's Reads. If its rows are on other nodes and the task takes
 // them a little at a time, they are all read at once, to wait for one round trip only.
 type declared struct {
@@ -44,7 +41,7 @@ func (t *task) Read(ctx context.Context, r flow.Read, dst []byte) error {
 	}
 	d, coding := &t.declared[i], t.run.problem.Inputs[r.Input].Coding.Plain()
 	if size := coding.BoxBytes(d.Box); d.rows == nil {
-		if d.local || d.Read == r || size > mostAhead || t.run.frugal {
+		if d.local || d.Read == r || t.run.frugal || !t.roomAhead(size) {
 			return t.read(ctx, r, d.local, dst)
 		}
 		rows := t.Scratch(int(size))
@@ -55,6 +52,29 @@ func (t *task) Read(ctx context.Context, r flow.Read, dst []byte) error {
 	}
 	signal.Copy(dst, r.Box, d.rows, d.Box, coding.Bytes(1))
 	return nil
+}
+
+// roomAhead reports whether so many more bytes can be read ahead within the node's budget. What
+// the task's stage has not allowed for is borrowed until the task ends.
+func (t *task) roomAhead(size int64) bool {
+	w, allowed := t.worker, t.run.stages[t.order.Task.Stage].Ahead
+	for _, d := range t.declared {
+		allowed -= int64(len(d.rows))
+	}
+	if size <= allowed {
+		return true
+	}
+	repay, ok := w.gate.borrow(size - max(allowed, 0))
+	if !ok {
+		return false
+	}
+	_, running := w.gate.usage()
+	if w.tiles.Resident() > w.Memory-running { // it is not worth a spill
+		repay()
+		return false
+	}
+	t.release = append(t.release, repay)
+	return true
 }
 
 func (t *task) read(ctx context.Context, r flow.Read, local bool, dst []byte) error {

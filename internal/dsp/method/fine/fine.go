@@ -62,7 +62,8 @@ func newProgram(c cut, shape flow.Shape) *program {
 	first.Seconds += c.seconds()
 	first.Memory += c.workBytes()
 	if !shape.Frugal {
-		first.Memory += c.readBytes() // a worker may read remote rows all at once
+		first.Ahead = c.readBytes() // a worker may read remote rows all at once
+		first.Memory += first.Ahead
 	}
 
 	// Stored pieces go round the nodes, so a node's unbroken stretch has few of its own. Tasks
