@@ -13,6 +13,10 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 )
 
+// longInput is the bytes from which a transpose is priced only if nothing else can do the job.
+// Its tasks are then so many that cutting them takes seconds.
+const longInput = 256 << 30
+
 // Planner prices one job on one picture of the cluster. It is not safe for concurrent use.
 type Planner struct {
 	*pricer
@@ -92,6 +96,10 @@ func (s *Planner) Tender(ctx context.Context) (*Tender, error) {
 	for i := range method.All {
 		m := &method.All[i]
 		if s.request.Method != "" && s.request.Method != m.Name || ctx.Err() != nil {
+			continue
+		}
+		if m.AllToAll && len(s.found) > 0 && s.input.bytes >= longInput {
+			s.refused = append(s.refused, api.Refusal{Method: m.Name, Reason: "it would hold all of so long a signal at once, and could save no progress"})
 			continue
 		}
 		tasks := s.tasksFor(s.input.holders[:min(4, len(s.input.holders))], usualTasks)
@@ -256,7 +264,7 @@ func (s *Planner) Fit(t *Tender, bid int, ids []int) (Choice, error) {
 	out := Choice{
 		Method: m.Name, Placement: b.Placement, Shape: c.shape, Nodes: s.ids(plan.nodes), Stages: c.predicted, Shares: s.shares(&c.priced),
 		SlowDisks: s.slowDisks, Seconds: jobSeconds + c.move.Seconds + c.Seconds, MoveSeconds: c.move.Seconds,
-		Memory: s.memory(&c), Disk: c.disk(),
+		Memory: s.memory(&c), Disk: s.disk(&c),
 	}
 	if c.shape.Twice {
 		out.Kernels, out.Nodes = s.alike(out.Nodes)
@@ -275,9 +283,9 @@ func (s *Planner) memory(c *candidate) int64 {
 	return int64(kept + working)
 }
 
-// disk returns the bytes that a plan writes on all nodes together.
-func (c *candidate) disk() int64 {
-	bytes := c.SpillBytes
+// disk returns the room that a plan needs on all nodes together. Spilled tiles take none once they are freed.
+func (s *Planner) disk(c *candidate) int64 {
+	bytes := min(c.SpillBytes, s.memory(c)*int64(len(c.nodes)))
 	for _, st := range slices.Concat(c.stages, c.move.stages) {
 		bytes += 2 * st.StoreBytes
 	}

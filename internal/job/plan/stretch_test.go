@@ -49,3 +49,21 @@ func TestStretchesNeedNoMoreMemoryForALongerSignal(t *testing.T) {
 		t.Errorf("the reservation grew from %d to %d", memory[0], memory[1])
 	}
 }
+
+// A sweep that does not fit in memory passes through the disks, but takes no more room there for a longer signal.
+func TestSpilledStretchesNeedOnlyTheRoomOfTheirSweep(t *testing.T) {
+	nodes := machines(4)
+	for i := range nodes {
+		nodes[i].MemoryBudget = 1 << 30
+	}
+	r := job{log2: 37, width: 2, place: even}.on(nodes, "")
+	r.Stages, r.Width, r.SecondCopy = subbandStages(37, 28), len(nodes), Sent
+	c := choose(t, r)
+	var stored, spilled int64
+	for _, stage := range c.Stages {
+		stored, spilled = stored+2*stage.StoreBytes, spilled+stage.Predicted.SpillBytes
+	}
+	if room := c.Disk - stored; c.Method != Blocks || room <= 0 || room > spilled/10 {
+		t.Errorf("%s spills %d bytes, and asks for room for %d", c.Method, spilled, room)
+	}
+}

@@ -56,7 +56,7 @@ func (s *Planner) bid(t *Tender, c *candidate) Bid {
 		Method: c.method.Name, Placement: c.placement, Twice: c.shape.Twice, Relay: c.shape.Relay, Tasks: c.shape.Tasks,
 		Holders: holders, Others: len(c.nodes) - holders, AllToAll: c.method.AllToAll,
 		Seconds: jobSeconds + c.Seconds + c.move.Seconds/jobs, Work: c.work + c.move.work/jobs, Serving: serving,
-		Memory: s.memory(c), Disk: c.disk(),
+		Memory: s.memory(c), Disk: s.disk(c),
 	}
 	for _, i := range c.nodes {
 		b.Speed += t.Speed(s.nodes[i].id)

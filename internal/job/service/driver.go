@@ -24,6 +24,11 @@ const (
 	// patience is how long a job waits, without progress, for something that is
 	// unavailable. It spans a restart of the nodes that hold both copies of a row.
 	patience = 45 * time.Second
+	// savedPatience is that of a job with a checkpoint. It has more to lose, and
+	// after a power cut the machines may come back minutes apart.
+	savedPatience = 30 * time.Minute
+	// longestPause bounds the wait between tries.
+	longestPause = 5 * time.Second
 	// resignAfter is how long a driver waits for nodes that it alone may be unable
 	// to reach. The last of maxDrivers waits on, in case every node has that trouble.
 	resignAfter = 2 * time.Second
@@ -236,15 +241,17 @@ func (d *driver) finish(ctx context.Context) {
 		// A job outlasts any outage of the catalog, so that wait is not counted.
 		d.record, stalled.since = r, stalled.since.Add(time.Since(asked))
 		switch kind, waited := errs.From(err).Kind, time.Since(stalled.since); {
-		case kind == errs.Corrupt && r.Run > 0 && r.Run < maxRuns:
+		case kind == errs.Corrupt && r.mayRepeatSection():
+			d.repeatSection(ctx)
+		case kind == errs.Corrupt && r.Run > 0 && r.Run-r.Repeats < maxRuns:
 			d.dismiss()
 			d.enter(unplanned)
 			stalled.tasksDone = 0
 		case kind == errs.Unavailable && waited > resignAfter && d.epoch < maxDrivers && d.cutOff():
 			d.resigned = err
 			return
-		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && waited < patience:
-			sleep.For(ctx, retryPause+waited/10)
+		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && waited < r.patience():
+			sleep.For(ctx, min(retryPause+waited/10, longestPause))
 		default:
 			if d.abort(ctx, r, d.tracker.status(), api.Failed, err) == nil {
 				d.dismiss()
@@ -253,6 +260,13 @@ func (d *driver) finish(ctx context.Context) {
 			sleep.For(ctx, retryPause)
 		}
 	}
+}
+
+func (r *record) patience() time.Duration {
+	if r.Checkpoint != nil {
+		return savedPatience
+	}
+	return patience
 }
 
 // cutOff reports whether this node can't reach some node that the catalog can.

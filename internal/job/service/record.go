@@ -68,6 +68,9 @@ type record struct {
 	// Section counts those of the run that have ended, and Checkpoint is the last one's.
 	Section    int            `json:"section,omitempty"`
 	Checkpoint *replica.Piece `json:"checkpoint,omitempty"`
+	// Repeats counts the runs that only repeated a section, and Repeating says that the present section is one.
+	Repeats   int  `json:"repeats,omitempty"`
+	Repeating bool `json:"repeating,omitempty"`
 
 	rev int64
 }
@@ -139,7 +142,7 @@ func (s *Service) save(ctx context.Context, r *record, conds ...catalog.Cond) er
 func (r *record) setPlan(c plan.Choice, problem *worker.Problem) {
 	c.Shape.Layout, r.Definition = problem.Layout, r.args().Definition
 	c.Shape.Passes = cutSections(c, problem, r.Request.Checkpoint)
-	r.Section, r.Checkpoint, r.TasksDone, r.TasksSaved = 0, nil, 0, 0
+	r.Section, r.Checkpoint, r.Repeating, r.TasksDone, r.TasksSaved = 0, nil, false, 0, 0
 	r.Plan, r.Method, r.Placement, r.Nodes, r.PredictedSeconds = c, c.Method, c.Placement, len(c.Nodes), c.Seconds
 	r.SecondCopy, r.Tasks, r.Stages = plan.SecondCopy(c.Shape), 0, nil
 	for _, stage := range c.Stages {

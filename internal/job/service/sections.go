@@ -165,7 +165,7 @@ func (d *driver) saveCheckpoint(ctx context.Context, c *checkpoint) error {
 	}
 	r := *d.record
 	r.Job, r.Section, r.Checkpoint = d.tracker.status(), r.Section+1, &file
-	r.TasksSaved, r.Error = r.TasksDone, nil
+	r.TasksSaved, r.Error, r.Repeating = r.TasksDone, nil, false
 	if err := d.save(ctx, &r); err != nil {
 		return err
 	}
@@ -173,6 +173,25 @@ func (d *driver) saveCheckpoint(ctx context.Context, c *checkpoint) error {
 	d.tracker.update(func(job *api.Job) { job.TasksSaved = r.TasksSaved })
 	d.enter(planned)
 	return nil
+}
+
+// mayRepeatSection reports whether a failed self-check need cost only the present section.
+// If that fails twice, the fault may lie in what was saved.
+func (r *record) mayRepeatSection() bool {
+	return r.Checkpoint != nil && !r.Repeating && r.Section < flow.Sections(r.Plan.Shape.Passes)
+}
+
+// repeatSection starts a run that keeps the plan and the checkpoints, and nothing that the workers hold.
+// If that can't be saved, the next try meets the same failure or the new record.
+func (d *driver) repeatSection(ctx context.Context) {
+	r := *d.record
+	r.Run, r.Repeats, r.Repeating = r.Run+1, r.Repeats+1, true
+	if d.save(ctx, &r) == nil {
+		d.dismiss()
+		*d.record = r
+		d.tracker.open(r.Job)
+		d.enter(planned)
+	}
 }
 
 // eachCheckpoint visits the job's checkpoints, the latest first.

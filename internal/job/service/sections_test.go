@@ -6,9 +6,11 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
@@ -39,10 +41,7 @@ func (c *testCluster) holdLastSection(request api.JobRequest) (_ *record, releas
 		}
 	}
 	c.on(worker.RunPath, func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
-		body, _ := io.ReadAll(r.Body)
-		var order worker.Order
-		_ = json.Unmarshal(body, &order)
-		late := closed(released)
+		order, late := orderIn(r), closed(released)
 		if job, err := c.nodes[node].active(r.Context(), order.Run.Job); err == nil && order.Run.Section >= flow.Sections(job.Plan.Shape.Passes)-1 {
 			arrive()
 			select {
@@ -52,7 +51,6 @@ func (c *testCluster) holdLastSection(request api.JobRequest) (_ *record, releas
 		} else if err == nil && late {
 			repeat()
 		}
-		r.Body = io.NopCloser(bytes.NewReader(body))
 		next.ServeHTTP(w, r)
 	})
 	job := c.submit(request)
@@ -138,4 +136,48 @@ func TestAJobWhoseCheckpointIsLostStartsAfresh(t *testing.T) {
 	if c.verify(0, job); !repeated() || job.TasksDone != job.Tasks || job.TasksRedone < r.TasksSaved {
 		t.Errorf("%d of %d tasks were done, and %d again", job.TasksDone, job.Tasks, job.TasksRedone)
 	}
+}
+
+func TestAFailedSelfCheckCostsALongJobOnlyItsSection(t *testing.T) {
+	c := newCluster(t, 3, smallMemory)
+	var failed sync.Map // by section
+	var again atomic.Bool
+	c.on(worker.RunPath, func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		order := orderIn(r)
+		if order.Run.Section == 0 {
+			again.Store(order.Run.Number > 1)
+		} else if _, before := failed.LoadOrStore(order.Run.Section, true); !before {
+			_ = json.NewEncoder(w).Encode(worker.Outcome{Error: errs.From(errs.Corrupt.Errorf("a flipped bit"))})
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+	job := c.wait(0, c.submit(c.longRequest()).ID)
+	c.verify(0, job)
+	if _, many := failed.Load(maxRuns); !many || again.Load() || job.TasksDone != job.Tasks {
+		t.Errorf("%d of %d tasks were done; enough sections failed: %v; the first was repeated: %v", job.TasksDone, job.Tasks, many, again.Load())
+	}
+}
+
+func TestALongJobThatKeepsFailingItsSelfCheckEnds(t *testing.T) {
+	c := newCluster(t, 3, smallMemory)
+	c.on(worker.RunPath, func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		if orderIn(r).Run.Section == 0 {
+			next.ServeHTTP(w, r)
+		} else {
+			_ = json.NewEncoder(w).Encode(worker.Outcome{Error: errs.From(errs.Corrupt.Errorf("a flipped bit"))})
+		}
+	})
+	job := c.wait(0, c.submit(c.longRequest()).ID)
+	if job.State != api.Failed || job.Error.Kind != errs.Corrupt || c.filesOf(job.ID) > 0 {
+		t.Errorf("the job is %s, and left %d files: %v", job.State, c.filesOf(job.ID), job.Error)
+	}
+}
+
+// orderIn returns the order that a request carries, and leaves it there.
+func orderIn(r *http.Request) (order worker.Order) {
+	body, _ := io.ReadAll(r.Body)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	_ = json.Unmarshal(body, &order)
+	return order
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
 func TestTasksThatAreDueSoonerDoNotWaitForThoseInside(t *testing.T) {
@@ -57,4 +59,27 @@ func TestTasksThatAreDueSoonerDoNotWaitForThoseInside(t *testing.T) {
 		expect("nobody is left", "large again")
 		close(leave["large again"])
 	})
+}
+
+func TestRowsAreReadAheadOnlyWithinTheBudget(t *testing.T) {
+	w := New(Config{Monitor: load.NewMonitor(load.Config{Cores: 1}), Memory: 200})
+	leave, err := w.gate.enter(t.Context(), time.Now(), 60, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer leave()
+	reader := &task{worker: w, run: &run{stages: []flow.Stage{{Memory: 60, Ahead: 30}}}}
+	for _, c := range []struct {
+		size, used int64
+		ok         bool
+	}{{30, 60, true}, {71, 60, false}, {70, 100, true}, {31, 100, false}} {
+		ok := reader.roomAhead(c.size)
+		if _, used := w.gate.usage(); ok != c.ok || used != c.used {
+			t.Errorf("reading %d bytes ahead is allowed: %v, and leaves %d in use", c.size, ok, used)
+		}
+	}
+	reader.release[0]()
+	if _, used := w.gate.usage(); used != 60 {
+		t.Errorf("%d bytes are in use once the loan is repaid", used)
+	}
 }

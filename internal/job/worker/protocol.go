@@ -22,7 +22,7 @@ const (
 )
 
 // Run names one way of cutting a job into tasks. A job that fails its
-// self-check starts a run with the next number, which shares nothing with it.
+// self-check starts a run with the next number, which shares no tiles in memory with it.
 type Run struct {
 	Job    string `json:"job"`
 	Number int    `json:"number"`

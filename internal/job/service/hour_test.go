@@ -1,0 +1,87 @@
+package service
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// repeatRaw commits a signal that lists the first piece of "raw" so many times over.
+func (c *testCluster) repeatRaw(name string, times int64) {
+	ctx, store := c.t.Context(), c.nodes[0].Store
+	raw, err := store.Peek(ctx, "raw")
+	c.must(err)
+	c.must(store.AsMover(ctx, func(w *version.Mover) error {
+		v := version.Record{Format: version.Format, Signal: raw.Signal}
+		for piece, err := range raw.Pieces(ctx, 0, 1) {
+			each := piece.Box.Len()
+			v.Name, v.Samples = name, times*each
+			for i := int64(0); i < times && err == nil; i++ {
+				piece.Box = v.Range(i*each, (i+1)*each)
+				err = w.Add(piece)
+			}
+			c.must(err)
+		}
+		return w.Publish(ctx, &v, nil, catalog.PutJSON("table/name/"+name, version.Head{Owner: v.Owner, Latest: 1, Last: 1}))
+	}))
+}
+
+func TestAJobOnAnHourKeepsLittleInMind(t *testing.T) {
+	const pieces, most = 200_000, 1 << 17
+	c, ctx := newCluster(t, 2, 8<<30), t.Context()
+	c.repeatRaw("hour", pieces)
+	request := c.longRequest()
+	request.Input, request.Checkpoint = "hour", 0
+
+	burst := request
+	burst.From, burst.Duration = "1000", 0.05
+	problem, err := c.nodes[0].openProblem(ctx, burst)
+	c.must(err)
+	if job := c.wait(0, c.submit(burst).ID); job.Err() != nil || job.TasksSaved > 0 || len(problem.Listed[0].Pieces) > 8 {
+		t.Errorf("a burst lists %d pieces, and saves %d tasks: %v", len(problem.Listed[0].Pieces), job.TasksSaved, job.Err())
+	}
+
+	for _, output := range []recipe.Args{
+		{},
+		{Output: signal.Filterbank, Channels: 512, Average: 64},
+		{Output: signal.Profile, Period: 0.089, Bins: 1024},
+	} {
+		request.Args = output
+		request.Op, request.DMs = recipe.Dedisperse, []float64{500}
+		problem, err := c.nodes[0].openProblem(ctx, request)
+		c.must(err)
+		listed := problem.Listed[0]
+		if all := listed.Scale * float64(len(listed.Pieces)); len(listed.Pieces) > most || all < 0.99*pieces || all > 1.01*pieces {
+			t.Fatalf("%d pieces stand for %g", len(listed.Pieces), all)
+		}
+		shape := flow.Shape{Tasks: 512, TaskMemory: 256 << 20}
+		whole, err := problem.Program(method.Subbands, shape)
+		c.must(err)
+		shape.Passes = flow.Passes(whole, 10)
+		for section := range flow.Sections(shape.Passes) {
+			w, err := problem.Work(ctx, whole, shape, section)
+			c.must(err)
+			tasks, name := 0, fmt.Sprintf("section %d of %v", section, shape.Passes)
+			for _, stage := range w.Program.Stages() {
+				tasks += stage.Tasks
+			}
+			if tasks > 9*flow.MostSectionTasks/8 {
+				t.Errorf("%s has %d tasks", name, tasks)
+			}
+			for _, read := range w.Program.Reads(flow.Task{Index: w.Program.Stages()[0].Tasks / 2}) {
+				if read.Box.To = read.Box.From + 1; len(w.Problem.Near(read)) == 0 {
+					t.Errorf("%s does not know where %+v is stored", name, read.Box)
+				}
+			}
+		}
+		if shape.Passes == nil {
+			t.Errorf("%+v has no sections", output)
+		}
+	}
+}
