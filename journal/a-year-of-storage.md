@@ -46,11 +46,29 @@ pieces is still one write. Folded and short leaves are not merged, so a tree is 
 Each node reads an owner's own pages once, when the owner ends, and labels its files. From then on it compares each share with its group's place at
 every tick, so there is no list of work to lose. Every segment with files of a group drives its move, and the first to finish commits.
 That one may lack files, so safety does not rest on it: an old copy is deleted only after both homes say that they have it, and a failed read looks in the former
-homes too. The price is that a repair no longer knows a version's `--on-segments`.
+homes too.
+
+At first a repair did not know a version's `--on-segments`, since a group mixed the pieces of all signals. The list in the group's name would be in every row of every index,
+and a catalog record for each list would never be collected. So pieces that are confined count their generations from a hash of their list, which gives them groups of their own
+with no change of format, and the repair finds the list in the holding of any of the group's files.
 
 No node knows of a group whose homes have both gone. So one walk of all versions stays, for when two nodes lose disks together, and once a week.
 
 A drain of 270 MB among 8 nodes ran at 156 MB/s on the one shared disk, and at 1,244 MB/s in memory on 8 cores. Format 1 allowed 64 MiB/s a node.
+
+## Summaries
+
+`info` read every page of its version, for the rows on each segment and the count of gaps, and so did closing an ingest. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Totals by segment in each child | Groups move, and after a year every version has some that did |
+| A cache of each page's totals | The first `info` on each node still reads everything |
+| Totals by group in the top page | Each append would rewrite them, and each job's nodes fetch them: an hour on 300 disks has tens of thousands of groups |
+| **Totals by group in inner pages only** | Chosen. Each is written once, by reading its 16 children, and `info` reads at most 15 pages a level |
+
+Gaps that run on into a neighbouring page are kept whole in the summary, and the rest are only counted. They may be joined in time early, but not across streams:
+that depends on what the next page holds. A child that is out of reach leaves its parent without a summary, so that it can't stop an ingest.
 
 ## What results repeat
 
@@ -73,8 +91,7 @@ is written again if that has changed.
 
 ## Left out
 
-- **`info` still reads every page of its version,** for the rows on each segment, and so does closing an ingest, which returns that. Groups move, so a page
-  can't hold those totals, and an hour has tens of thousands of groups.
+- **The census** still walks all versions, in the background, once a week and after a double loss. Nothing else can know of a group that has lost both homes.
 - **Runs of batches on one pair.** A model gave 4.3 s against 5.3 for 2^33 samples at DM 71, but 9.1 against 8.5 at DM 500. Runs of four would also put the 32 batches that a client
   has in flight on a quarter as many links. So runs are used only on up to 16 nodes, where those batches still reach every node: see [fine channels](fine-channels-by-subbands.md).
 - **64 MiB batches start at 256 GiB,** so that a recording has at least 4,096 to deal out. A pipe's length is unknown, and its batches stay at 8 MiB.

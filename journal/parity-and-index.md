@@ -46,6 +46,10 @@ commit was synced. A test that looked for the log found that.
 The shares kept for ingest (5%) and for the catalog's member (10%, to 16 GiB) are of what the segment holds plus what is free. Shares of the whole disk would refuse
 all jobs on a laptop with 20 GB free. The member's segment takes results last only among idle segments: strictly last, a node with two disks would write at half speed.
 
+The 5% alone let results cut off any recording that was larger than that. So the janitor adds up what the open ingests have announced and not yet saved, and each
+segment keeps its share of that from results too. It is one key, rounded to three bits and left at zero under 64 MiB a segment, because every node hears of each change.
+It lapses a minute after an ingest's last batch and never takes over half of a segment, or one stalled or hopeless ingest would stop everyone's jobs.
+
 A disk under a quota claims room and refuses writes. Each probe used to clear its mark before the cluster heard of it, and a repair that had chosen
 it never chose again, in four of eight batches of four runs of a test. It now stays full until it takes a trial write.
 
@@ -61,4 +65,14 @@ clients. So a slow transfer's bytes move to a nameless file once half the budget
 | 0.2.0 | 11 to 14 ms | no answer in 8 s |
 | Now | 12 to 13 ms | 12.5 ms |
 
-Uploads take the same path, and have only a unit test.
+`bench/year` later measured all four kinds on three real nodes, through throttled connections, at a load average of about 110. Each figure is the median beside
+the slow clients over the median without, from three alternating rounds. Quiet, they were about 300 ms, 140 ms and 12 ms.
+
+| Beside | Ingest 128 MiB | Read 128 MiB | Read 2 MiB |
+|---|---|---|---|
+| An uploader at 5 MB/s | 1.00 | 1.10 | 1.04 |
+| 17 readers at 1 MB/s | 0.88 | 1.07 | 1.27 |
+| 4 stalled uploaders | 0.97 | 0.87 | 0.80 |
+| 17 stalled readers | 1.03 | 0.81 | 1.11 |
+
+Afterwards the largest node held 614 MiB, since both of its sets of buffers had been full.
