@@ -189,7 +189,7 @@ var errEnough = errors.New("the survey has reached its limit")
 // riskOf surveys about limit files of a version, and returns how many. Its rows are only as safe as its pages.
 func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, trashToo bool) (risk api.AtRisk, files int, _ error) {
 	v, err := k.versions.LoadIfUpgraded(ctx, ref)
-	if errors.Is(err, errs.NotFound) || err == nil && (v == nil || v.Dropped && !(trashToo && v.InTrash)) {
+	if errors.Is(err, errs.NotFound) || err == nil && (v == nil || v.Dropped && (!trashToo || !v.InTrash)) {
 		return risk, 0, nil
 	} else if err != nil {
 		return risk, 0, err

@@ -73,15 +73,15 @@ func (b *Builder) Flush() ([]Child, error) {
 		page, b.rest.Children = &Page{}, all
 		if first := len(all) - Fanout; first >= 0 && all[first].Level == level {
 			page.Children, b.rest.Children = all[first:], all[:first:first]
-			page.Summary = b.summarize(page)
+			page.Summary = b.summarise(page)
 		}
 	}
 	return b.rest.Children, nil
 }
 
-// summarize sums up an inner page that is to follow the builder's children. It returns nil if a child
+// summarise sums up an inner page that is to follow the builder's children. It returns nil if a child
 // can't be read: that must not stop an ingest, and readers then go through the children themselves.
-func (b *Builder) summarize(page *Page) *Summary {
+func (b *Builder) summarise(page *Page) *Summary {
 	t := Tally{Within: signal.Box{Streams: math.MaxInt32, To: math.MaxInt64}, earlier: b.Totals().To, hasPast: len(b.rest.Children) > 0}
 	all := func(Totals) bool { return true }
 	if t.AddPage(page, b.Open, all, all) != nil {
