@@ -143,7 +143,7 @@ func (g *Grid) Run(ctx context.Context, at Case) (out Outcome, err error) {
 	out = Outcome{at, trials[0], trials[1:]}
 	slices.SortFunc(out.Forced, func(a, b Trial) int { return cmp.Compare(a.Seconds, b.Seconds) })
 	explained, err := g.Client.Explain(ctx, requests[0])
-	fmt.Fprintln(g.Log, "  learnt:", explained.Rates)
+	fmt.Fprintf(g.Log, "  learnt: %v, %.0f between rooms\n", explained.Rates, explained.Trunk/1e6)
 	return out, err
 }
 

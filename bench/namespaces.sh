@@ -7,6 +7,7 @@
 #
 # The command gets CHIRPDB_CLUSTER and an uncapped link. Node N's link is the device
 # nN of its namespace, and the node's process id is in $CHIRPDB_CLUSTER/N.pid.
+# With TRUNK, the second half of the nodes is in another room, behind one link of that many Mbit/s.
 # UNDER (/dev/shm), MEMORY (512MiB) and CHIRPDB (bin/chirpdb) may be set.
 set -euo pipefail
 if [[ -z ${IN_HUB:-} ]]; then
@@ -27,12 +28,23 @@ ip link set lo up
 ip link add hub type bridge
 ip address add 10.9.0.1/16 dev hub
 ip link set hub up
+if [[ -n ${TRUNK:-} ]]; then
+	ip link add annex up type bridge
+	ip link add trunk0 mtu 9000 type veth peer name trunk1 mtu 9000
+	ip link set trunk0 master hub up
+	ip link set trunk1 master annex up
+	for end in trunk0 trunk1; do
+		tc qdisc add dev $end root tbf rate "${TRUNK}mbit" burst 256kb latency 50ms
+	done
+fi
 hosts=()
 for ((n = 0; n < nodes; n++)); do
 	hosts+=("$(address $n)")
 	ip netns add n$n
 	ip link add n$n mtu 9000 type veth peer name eth0 mtu 9000 netns n$n
-	ip link set n$n master hub up
+	room=hub
+	[[ -n ${TRUNK:-} && $n -ge $((nodes / 2)) ]] && room=annex
+	ip link set n$n master $room up
 	ip -n n$n -batch - <<<"address add $(address $n)/16 dev eth0
 link set eth0 up
 link set lo up"

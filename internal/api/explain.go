@@ -16,6 +16,9 @@ func (e Explanation) Text() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "Input: %s on %d of %s\n", size(e.InputBytes), e.Holders, countNodes(e.ClusterNodes))
 	fmt.Fprintf(&b, "Nodes: %v\n", e.Rates)
+	if e.Trunk > 0 {
+		fmt.Fprintf(&b, "Rooms: two, joined by %.0f MB/s\n", e.Trunk/1e6)
+	}
 	fmt.Fprintf(&b, "Plan:  %s by %s on %s, %s, second copy %s\n", e.Placement, e.Method, countNodes(e.Nodes), seconds(e.PredictedSeconds), e.SecondCopy)
 	fmt.Fprintf(&b, "Why:   %s\n\n", e.Why)
 

@@ -35,6 +35,8 @@ type Explanation struct {
 	ClusterNodes int   `json:"cluster_nodes"`
 	// Rates are the medians of those that the nodes have learnt.
 	Rates Rates `json:"rates"`
+	// Trunk is the bytes a second between two rooms of nodes, if their transfers have shown any.
+	Trunk float64 `json:"trunk,omitempty"`
 }
 
 // Plan is one priced way to run the job. Its cost includes any move.

@@ -170,7 +170,7 @@ func TestPictureDoesNotWaitForASilentNode(t *testing.T) {
 }
 
 func TestPictureAsksALargeClusterInTurn(t *testing.T) {
-	p, asked := NewPicture(nil, nil), map[int]bool{}
+	p, asked := &Picture{nodes: map[int]*entry{}}, map[int]bool{}
 	for range 1000/mostAsked + 1 {
 		up := make([]int, 1000)
 		for i := range up {

@@ -57,14 +57,15 @@ type Monitor struct {
 	reading sync.Mutex // held while the kernel is read, which tasks must not wait for
 	last    counters
 
-	mu      sync.Mutex
-	report  Report
-	made    time.Time
-	usage   func() Usage
-	meters  [transfers]meter
-	speeds  speeds
-	link    peak // bytes a second
-	carrier carrier
+	mu        sync.Mutex
+	report    Report
+	made      time.Time
+	usage     func() Usage
+	meters    [transfers]meter
+	speeds    speeds
+	link      peak // bytes a second
+	distances distances
+	carrier   carrier
 
 	cpu, disk, network lasting
 }
@@ -107,6 +108,7 @@ func (m *Monitor) Report() Report {
 	m.mu.Lock()
 	r, usage := m.report, m.usage
 	r.Age, r.Rates, r.Reached = time.Since(m.made).Seconds(), m.rates(), m.link.value()
+	r.Far, r.FarRate = m.distances.report()
 	r.Stages = make(map[string]float64, len(m.speeds.stages))
 	for name, stage := range m.speeds.stages {
 		r.Stages[name] = stage.value()
@@ -229,5 +231,6 @@ func (m *Monitor) learn(from, to *counters, working bool) {
 	}
 	r.Disk, r.Network = m.disk.share(to.at, r.Disk, working), m.network.share(to.at, r.Network, working)
 	r.Worked *= math.Exp(-to.at.Sub(from.at).Seconds() / workSpan.Seconds())
+	m.distances.closeSpan(to.at.Sub(from.at).Seconds())
 	m.speeds.closeSpan(from, to, carrying)
 }

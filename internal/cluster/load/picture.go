@@ -45,8 +45,9 @@ type entry struct {
 	asked  time.Time
 }
 
-// NewPicture returns the picture seen from the monitor's node.
+// NewPicture returns the picture seen from the monitor's node, and shows the monitor that node's calls.
 func NewPicture(own *Monitor, peers *rpc.Peers) *Picture {
+	peers.OnReply(own.replied)
 	return &Picture{own: own, peers: peers, nodes: map[int]*entry{}}
 }
 
@@ -167,6 +168,7 @@ func (p *Picture) Cached(up []int) []Report {
 	unknown := own
 	unknown.Age, unknown.CPU, unknown.Disk, unknown.Network = unknownAge, 1, 1, 1
 	unknown.Rates, unknown.Stages, unknown.Worked, unknown.Reached = Rates{}, nil, 0, 0
+	unknown.Far, unknown.FarRate = nil, 0
 	unknown.MemoryUsed, unknown.Tasks, unknown.Machine, unknown.Pool = 0, 0, 0, 0
 	reports := make([]Report, len(up))
 	for k, node := range up {

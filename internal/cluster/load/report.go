@@ -40,6 +40,10 @@ type Report struct {
 	// Reached is the most that the link has lately carried in a second, by the kernel's count. Rates.Wire
 	// is what fetches get, which is less than the link can do whenever their other end is the limit.
 	Reached float64 `json:"reached,omitempty"`
+	// Far lists peers whose replies come much more slowly than others', and FarRate
+	// is the bytes a second that have come from all such peers together.
+	Far     []int   `json:"far,omitempty"`
+	FarRate float64 `json:"far_rate,omitempty"`
 	// Stages has Rates.Compute for the stages of each name, since processors
 	// differ in what they are good at.
 	Stages map[string]float64 `json:"stages,omitempty"`

@@ -33,6 +33,7 @@ const IdleTimeout = 5 * time.Minute
 type Peers struct {
 	timeouts func() timeouts.Table
 	refused  func(node int)
+	replied  atomic.Pointer[func(node int, bytes int64, took time.Duration)]
 	self     int
 	id       *trust.Identity
 	addr     func(node int) string
@@ -52,6 +53,11 @@ func NewPeers(self int, id *trust.Identity, addr func(node int) string) *Peers {
 
 // Among has the pace of watching follow the cluster's size. Call it before any call.
 func (p *Peers) Among(present func() timeouts.Table) { p.timeouts = present }
+
+// OnReply has report run as each reply is closed, with the bytes that were read of it and the time since its call began.
+func (p *Peers) OnReply(report func(node int, bytes int64, took time.Duration)) {
+	p.replied.Store(&report)
+}
 
 // OnRefusal has report run, in the background, whenever a node refuses a connection. Call it before any call.
 func (p *Peers) OnRefusal(report func(node int)) { p.refused = report }
@@ -124,6 +130,9 @@ type Reply struct {
 	body io.ReadCloser
 	to   *peer
 	done func()
+
+	began time.Time
+	read  atomic.Int64
 }
 
 // Do sends the concatenated body to a path, which may have a query. An error is
@@ -149,7 +158,7 @@ func (p *Peers) Send(ctx context.Context, node int, method, path string, body Bo
 
 func (p *Peers) do(ctx context.Context, via http.RoundTripper, node int, method, path string, body Body) (*Reply, error) {
 	to := p.peer(node)
-	whole := ctx
+	whole, began := ctx, time.Now()
 	ctx, c, done := to.watched(whole)
 	response, err := to.send(ctx, via, c.id, method, path, body)
 	if c.settled.Swap(true) { // it was found to be astray
@@ -168,7 +177,7 @@ func (p *Peers) do(ctx context.Context, via http.RoundTripper, node int, method,
 		done()
 		return nil, err
 	}
-	return &Reply{response.Header, response.ContentLength, ctx, response.Body, to, done}, nil
+	return &Reply{Header: response.Header, Size: response.ContentLength, ctx: ctx, body: response.Body, to: to, done: done, began: began}, nil
 }
 
 func (to *peer) send(ctx context.Context, via http.RoundTripper, id, method, path string, body Body) (*http.Response, error) {
@@ -205,6 +214,7 @@ func joined(parts ...[]byte) (body Body) {
 
 func (r *Reply) Read(p []byte) (int, error) {
 	n, err := r.body.Read(p)
+	r.read.Add(int64(n))
 	r.to.from.count(r.ctx, r.to.node, int64(n))
 	if err != nil && err != io.EOF { //nolint:errorlint // io.Reader returns it bare
 		err = r.to.failed(r.ctx, err)
@@ -215,6 +225,9 @@ func (r *Reply) Read(p []byte) (int, error) {
 // Close ends the call.
 func (r *Reply) Close() error {
 	defer r.done()
+	if report := r.to.from.replied.Load(); report != nil {
+		(*report)(r.to.node, r.read.Swap(0), time.Since(r.began))
+	}
 	return r.body.Close()
 }
 

@@ -15,7 +15,7 @@ const (
 	// mostMemory is the largest part of a node's memory that one job reserves. A job that
 	// needs more uses what is free, and spills the rest.
 	mostMemory = 0.45
-	// unplaceable is the price of a bid whose nodes are all down. JSON has no infinity.
+	// unplaceable is the price of a bid whose nodes are all down, or that cannot fit the disks. JSON has no infinity.
 	unplaceable = math.MaxFloat64
 )
 
@@ -36,11 +36,11 @@ type view struct {
 	// would end a usual share of it.
 	holders, others []*node
 	users, running  int   // those with other jobs, and the other jobs that have started
-	disk            int64 // that is free and not reserved
+	disk, allDisk   int64 // that is free and not reserved, and that is free
 }
 
 func newView(job *Job, jobs []*Job, c Cluster) *view {
-	v := &view{tender: cmp.Or(job.Tender, new(plan.Tender)), nodes: make(map[int]*node, len(c.Memory)), disk: c.Disk}
+	v := &view{tender: cmp.Or(job.Tender, new(plan.Tender)), nodes: make(map[int]*node, len(c.Memory)), disk: c.Disk, allDisk: c.Disk}
 	for id, budget := range c.Memory {
 		n := &node{id: id, speed: v.tender.Speed(id), budget: budget, free: budget}
 		if v.nodes[id] = n; slices.Contains(v.tender.Spared, id) {
@@ -66,12 +66,15 @@ func newView(job *Job, jobs []*Job, c Cluster) *view {
 	}
 	v.users = len(users)
 	// Of equals, the last are taken: away from the catalog, and warm from the job before.
-	soonest := func(a, b *node) int {
-		return cmp.Or(cmp.Compare(a.wait+job.Length/a.speed, b.wait+job.Length/b.speed), cmp.Compare(a.all, b.all), b.id-a.id)
-	}
+	soonest := func(a, b *node) int { return cmp.Or(compareNodes(a, b, job.Length), b.id-a.id) }
 	slices.SortFunc(v.holders, soonest)
 	slices.SortFunc(v.others, soonest)
 	return v
+}
+
+// compareNodes puts first the node that would sooner end a usual share of a job, and of equals the less busy.
+func compareNodes(a, b *node, length float64) int {
+	return cmp.Or(cmp.Compare(a.wait+length/a.speed, b.wait+length/b.speed), cmp.Compare(a.all, b.all))
 }
 
 // enter counts a running job's work and reservations.
@@ -86,16 +89,33 @@ func (v *view) enter(job *Job, earlier bool) {
 	}
 	for _, id := range job.Grant.Nodes {
 		if n := v.nodes[id]; n != nil {
-			n.free -= n.reservation(job.Grant)
+			n.free -= n.reservation(job.Grant.Memory)
 		}
 	}
 }
 
-func (n *node) reservation(g *Grant) int64 { return min(g.Memory, int64(mostMemory*float64(n.budget))) }
+func (n *node) reservation(memory int64) int64 {
+	return min(memory, int64(mostMemory*float64(n.budget)))
+}
 
-// team returns the best nodes for a bid.
+// fits reports whether a node has a job's memory. A job may take half of what is free, so that a smaller one still fits.
+func (n *node) fits(memory int64) bool { return 2*n.reservation(memory) <= n.free }
+
+// team returns the best nodes for a bid. Those that have its memory come first.
 func (v *view) team(b *plan.Bid) []*node {
-	return slices.Concat(v.holders[:min(b.Holders, len(v.holders))], v.others[:min(b.Others, len(v.others))])
+	team := make([]*node, 0, b.Holders+b.Others)
+	take := func(nodes []*node, count int) {
+		for _, fits := range []bool{true, false} {
+			for k := 0; k < len(nodes) && count > 0; k++ {
+				if nodes[k].fits(b.Memory) == fits {
+					team, count = append(team, nodes[k]), count-1
+				}
+			}
+		}
+	}
+	take(v.holders, b.Holders)
+	take(v.others, b.Others)
+	return team
 }
 
 // price is the one formula by which plans are compared:
@@ -104,9 +124,12 @@ func (v *view) team(b *plan.Bid) []*node {
 //
 // A job's work, spread over the whole cluster, is what it delays each other user by.
 func (v *view) price(b *plan.Bid) plan.Price {
-	var speed, wait, longest float64
+	var speed, wait, longest, room float64
 	for _, n := range v.team(b) {
 		speed, wait, longest = speed+n.speed, wait+n.speed*n.wait, max(longest, n.wait)
+		if !n.fits(b.Memory) { // until its jobs have ended, whenever they are due
+			room = max(room, n.all)
+		}
 	}
 	if speed == 0 {
 		return plan.Price{Total: unplaceable}
@@ -114,6 +137,7 @@ func (v *view) price(b *plan.Bid) plan.Price {
 	if wait /= speed; b.AllToAll { // otherwise the nodes that are free first steal from the rest
 		wait = longest
 	}
+	wait = max(wait, room)
 	return plan.Price{Wait: wait, Total: wait + b.Seconds*b.Speed/speed + thrift*float64(v.users)*b.Work/float64(len(v.nodes))}
 }
 
@@ -123,8 +147,12 @@ func (v *view) cheapest() (*Grant, []plan.Price) {
 	if len(prices) == 0 {
 		return g, nil
 	}
+	mostDisk := max(v.allDisk, v.tender.LeastDisk())
 	for k := range prices {
-		if prices[k] = v.price(&v.tender.Bids[k]); prices[k].Total < prices[g.Bid].Total {
+		if prices[k] = v.price(&v.tender.Bids[k]); v.tender.Bids[k].Disk > mostDisk {
+			prices[k].Total = unplaceable
+		}
+		if prices[k].Total < prices[g.Bid].Total {
 			g.Bid = k
 		}
 	}
@@ -143,9 +171,7 @@ func (v *view) hasTime() bool {
 	return slices.ContainsFunc(v.holders, soon) || slices.ContainsFunc(v.others, soon)
 }
 
-// hasRoom reports whether all of a grant's nodes have its memory. A job may take half of
-// what is free, so that a smaller one still fits.
+// hasRoom reports whether a grant's disk is free, and its memory on all its nodes.
 func (v *view) hasRoom(g *Grant) bool {
-	short := func(id int) bool { return 2*v.nodes[id].reservation(g) > v.nodes[id].free }
-	return g.Disk <= v.disk && !slices.ContainsFunc(g.Nodes, short)
+	return g.Disk <= v.disk && !slices.ContainsFunc(g.Nodes, func(id int) bool { return !v.nodes[id].fits(g.Memory) })
 }

@@ -1,9 +1,7 @@
 package admit
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -21,7 +19,7 @@ const (
 
 // CheckDisk refuses, as errs.Overloaded, a job that no wait would make room for.
 func CheckDisk(t *plan.Tender, c Cluster) error {
-	bytes := slices.MinFunc(t.Bids, func(a, b plan.Bid) int { return cmp.Compare(a.Disk, b.Disk) }).Disk
+	bytes := t.LeastDisk()
 	if bytes > c.Disk {
 		return errs.Overloaded.Errorf("the job needs %s of disk for two copies of its result and its spill, and the cluster has %s free; drop signals or add nodes",
 			humanize.IBytes(uint64(bytes)), humanize.IBytes(uint64(max(0, c.Disk))))

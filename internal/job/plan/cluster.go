@@ -23,6 +23,7 @@ type node struct {
 	cores   float64
 	slots   float64 // how many tasks it runs at once
 	pool    int     // index into cluster.pools, or -1
+	room    int     // 0 or 1
 	compute float64 // core-seconds for one second of a stage's model
 	handle  float64 // core-seconds a byte
 	wire    float64
@@ -42,6 +43,7 @@ type cluster struct {
 	pools []float64 // processors in each set that several nodes share
 
 	oneMachine bool
+	trunk      float64 // bytes a second each way between two rooms, or 0 if there is one room
 
 	slowDisks []int // ids
 	typical   load.Rates
@@ -110,6 +112,7 @@ func newCluster(r Request) *cluster {
 		}
 	}
 	c.findPools(r.Nodes)
+	c.findRooms(r.Nodes)
 	c.spare(r)
 	c.findSlowDisks()
 	return c

@@ -19,7 +19,7 @@ type Price struct {
 func (s *Planner) Explain(choice Choice, prices []Price) api.Explanation {
 	e := api.Explanation{
 		Method: choice.Method, Placement: choice.Placement, SecondCopy: SecondCopy(choice.Shape), Nodes: len(choice.Nodes), Refused: s.refused,
-		InputBytes: int64(s.input.bytes), Holders: len(s.input.holders), ClusterNodes: len(s.nodes), Rates: s.typical,
+		InputBytes: int64(s.input.bytes), Holders: len(s.input.holders), ClusterNodes: len(s.nodes), Rates: s.typical, Trunk: s.trunk,
 	}
 	for _, st := range choice.Stages {
 		e.Stages = append(e.Stages, st.PlanStage)

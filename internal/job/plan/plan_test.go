@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strings"
@@ -21,6 +22,20 @@ var (
 	packedJob = job{30, 2, 8, false, paired}
 	foldedJob = job{30, 8, 4, true, paired}
 )
+
+func TestAFewScatteredPiecesDoNotMakeASignalEven(t *testing.T) {
+	mostly := func(k, n int, random *rand.Rand) [2]int {
+		if k < n {
+			return even(k, n, random)
+		}
+		return paired(k, n, random)
+	}
+	r := job{30, 8, 8, false, mostly}.on(machines(75), Transpose)
+	r.Uses = 20
+	if c := choose(t, r); c.Placement != Rebalance {
+		t.Errorf("after 20 jobs it is still %s", c.Placement)
+	}
+}
 
 func TestEachPlacementWins(t *testing.T) {
 	popular := job{30, 8, 8, false, paired}.on(machines(75), Transpose)

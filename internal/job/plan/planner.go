@@ -205,9 +205,10 @@ func (s *Planner) tryWay(ctx context.Context, w way, first cut) {
 	}
 }
 
-// spreads reports whether the input would lie on clearly more nodes in another layout.
+// spreads reports whether the input would lie on clearly more nodes in another layout. It is
+// packed only if its busiest holder both has and must supply about twice an even share.
 func (s *Planner) spreads(to *layout) bool {
-	return slices.Max(s.input.supply)*float64(len(to.holders)) > 1.9 && len(to.holders) > len(s.input.holders)
+	return min(slices.Max(s.input.supply), slices.Max(s.input.held)/2)*float64(len(to.holders)) > 1.9
 }
 
 // priceMove prices what must be done before a job, under a placement that leaves its input so.

@@ -181,6 +181,7 @@ func (p *pricer) stage(plan *layoutPlan, s int) Stage {
 		p.met[i] = greater(p.met[i], p.peers[i])
 		p.diskUsed[i] += p.share[i]*t.written + p.nodes[i].mirror*t.mirrored
 	}
+	c.Network = max(c.Network, p.crossing())
 	// The first four are means over the tasks.
 	var alone, hidden, latency, perByte, slowest, cores, spilled float64
 	for _, i := range nodes {

@@ -72,13 +72,21 @@ func (t *Tender) Length() float64 {
 	return slices.MinFunc(t.Bids, func(a, b Bid) int { return cmp.Compare(a.Seconds, b.Seconds) }).Seconds
 }
 
-// Trim drops each bid that cannot win, because another is no slower, does no more
-// work, and needs no more nodes of either kind.
+// LeastDisk returns the bytes that the job must write, whichever way it runs.
+func (t *Tender) LeastDisk() int64 {
+	return slices.MinFunc(t.Bids, func(a, b Bid) int { return cmp.Compare(a.Disk, b.Disk) }).Disk
+}
+
+// Trim drops each bid that cannot win, because another is no slower, and needs no more
+// work, disk or nodes of either kind, nor waits longer for them.
 func (t *Tender) Trim() {
 	slices.SortStableFunc(t.Bids, func(a, b Bid) int { return cmp.Compare(a.Seconds, b.Seconds) })
 	var kept []Bid
 	for _, b := range t.Bids {
-		if !slices.ContainsFunc(kept, func(a Bid) bool { return a.Work <= b.Work && a.Holders <= b.Holders && a.Others <= b.Others }) {
+		better := func(a Bid) bool {
+			return a.Work <= b.Work && a.Disk <= b.Disk && a.Holders <= b.Holders && a.Others <= b.Others && (!a.AllToAll || b.AllToAll)
+		}
+		if !slices.ContainsFunc(kept, better) {
 			kept = append(kept, b)
 		}
 	}

@@ -63,9 +63,11 @@ func (s *Service) offer(ctx context.Context, r *record, why purpose) (v verdict,
 	if err != nil {
 		return v, err
 	}
-	jobs := make([]*admit.Job, len(records))
-	for i, r := range records {
-		jobs[i] = r.demand()
+	var jobs []*admit.Job
+	for _, other := range records {
+		if other.ID != r.ID { // as it is if the job is being planned again
+			jobs = append(jobs, other.demand())
+		}
 	}
 	return o.consider(o.demand(jobs), jobs, s.cluster()), nil
 }
@@ -154,4 +156,34 @@ func (s *Service) awaitStart(ctx context.Context, q inquiry) (left bool, err err
 	case <-ctx.Done():
 		return false, ctx.Err()
 	}
+}
+
+// vacancy asks the admitter for nodes in place of some that a running job has lost.
+type vacancy struct {
+	ID string `json:"id"`
+	admit.Vacancy
+}
+
+// replace returns a job's nodes with its vacancy filled. Between admitters it takes the first candidates.
+func (s *Service) replace(ctx context.Context, v vacancy) (nodes []int) {
+	ctx, cancel := context.WithTimeout(ctx, offerPatience)
+	defer cancel()
+	if s.askAdmitter(ctx, vacancyPath, v, &nodes) != nil {
+		return admit.Replace(new(admit.Job), nil, admit.Cluster{}, v.Vacancy)
+	}
+	return nodes
+}
+
+func (s *Service) serveVacancy(_ context.Context, v vacancy) ([]int, error) {
+	a := s.admitter.Load()
+	if a == nil {
+		return nil, s.notAdmitting()
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	job := new(admit.Job)
+	if e := a.mu.jobs[v.ID]; e != nil {
+		job = e.Job
+	}
+	return admit.Replace(job, a.jobs(), a.cluster(), v.Vacancy), nil
 }

@@ -40,6 +40,7 @@ const (
 	progressPath = rpc.Prefix + "job/progress"
 	stopPath     = rpc.Prefix + "job/stop"
 	reportPath   = rpc.Prefix + "job/report"
+	vacancyPath  = rpc.Prefix + "job/vacancy"
 	offerPath    = rpc.Prefix + "job/offer"
 	startPath    = rpc.Prefix + "job/await-start"
 
@@ -98,6 +99,7 @@ func (s *Service) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+drivePath, rpc.JSON(s.drive))
 	mux.Handle("POST "+progressPath, rpc.JSON(s.progress))
 	mux.Handle("POST "+reportPath, rpc.JSON(s.serveReport))
+	mux.Handle("POST "+vacancyPath, rpc.JSON(s.serveVacancy))
 	mux.Handle("POST "+offerPath, rpc.JSON(s.serveOffer))
 	mux.Handle("POST "+startPath, rpc.JSON(s.awaitStart))
 	mux.Handle("POST "+stopPath, rpc.JSON(s.stop))

@@ -29,7 +29,7 @@ func (r *run) tend() {
 	}
 }
 
-// muster gives the nodes that were dropped another chance, and replaces those that are down or were tried in vain.
+// muster gives the nodes that were dropped another chance, and has the admitter replace those that are down or were tried in vain.
 func (r *run) muster() {
 	unfit := func(node int) bool { return r.shunned[node] || !r.reachable(node) || slices.Contains(r.tried, node) }
 	nodes := slices.DeleteFunc(slices.Clone(r.choice.Nodes), unfit)
@@ -42,10 +42,10 @@ func (r *run) muster() {
 			return unfit(node) || slices.Contains(nodes, node) || slices.Contains(spared, node)
 		})
 		rand.Shuffle(len(spare), func(i, j int) { spare[i], spare[j] = spare[j], spare[i] })
-		if spare = spare[:min(lost, len(spare))]; len(spare) > 0 {
-			slog.Info("a job replaced some nodes", "job", r.id, "new", spare)
-			r.choice.Nodes = slices.Sorted(slices.Values(append(nodes, spare...)))
-			nodes = r.choice.Nodes
+		if len(spare) > 0 {
+			nodes = r.replace(r.life, vacancy{r.id, admit.Vacancy{Kept: nodes, Lost: lost, Candidates: spare}})
+			slog.Info("a job replaced some nodes", "job", r.id, "lost", lost)
+			r.choice.Nodes = nodes
 		}
 	}
 	if len(nodes) == 0 && len(r.tried) > 0 { // all have had their turn

@@ -1,0 +1,67 @@
+package admit
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+)
+
+func idle(nodes int, disk int64) Cluster {
+	c := Cluster{Memory: map[int]int64{}, Disk: disk}
+	for id := range nodes {
+		c.Memory[id] = 1 << 30
+	}
+	return c
+}
+
+// It would otherwise hold up the whole queue until the cluster was empty, and then fail.
+func TestAPlanThatNoWaitMakesRoomForIsPassedOver(t *testing.T) {
+	tender := &plan.Tender{Bids: []plan.Bid{
+		{Others: 2, Speed: 2, Seconds: 1, Work: 2, Disk: 300},
+		{Others: 2, Speed: 2, Seconds: 2, Work: 4, Disk: 100},
+	}}
+	c := idle(4, 200)
+	if tender.Trim(); CheckDisk(tender, c) != nil {
+		t.Fatal("the plan that fits was dropped")
+	}
+	if g, _ := Place(&Job{Tender: tender}, nil, c); g.Disk > c.Disk {
+		t.Errorf("it is granted %d bytes of %d", g.Disk, c.Disk)
+	}
+}
+
+func TestAPlanThatNeedNotWaitForItsBusiestNodeIsKept(t *testing.T) {
+	tender := &plan.Tender{Bids: []plan.Bid{
+		{Others: 4, Speed: 4, Seconds: 1, Work: 4, AllToAll: true},
+		{Others: 4, Speed: 4, Seconds: 1.1, Work: 4.4},
+	}}
+	tender.Trim()
+	busy := &Job{Grant: &Grant{Nodes: []int{0}}, Work: map[int]float64{0: 10}}
+	if g, _ := Place(&Job{Tender: tender}, []*Job{busy}, idle(4, 0)); tender.Bids[g.Bid].AllToAll {
+		t.Error("it waits for the one busy node")
+	}
+}
+
+// A node that has no work of its own left may have no memory left either.
+func TestAJobGoesWhereItsMemoryIsFree(t *testing.T) {
+	now := time.Now()
+	long := &Job{Due: now.Add(time.Hour), Grant: &Grant{Nodes: []int{2, 3}, Memory: 1 << 30}, Work: map[int]float64{2: 900, 3: 900}}
+	short := &Job{Due: now, Grant: &Grant{Nodes: []int{0, 1}}, Work: map[int]float64{0: 0.1, 1: 0.1}}
+	job := &Job{Due: now.Add(time.Second), Length: 1, Tender: &plan.Tender{Bids: []plan.Bid{{Others: 2, Speed: 2, Seconds: 1, Work: 2, Memory: 1 << 30}}}}
+	if Start([]*Job{long, short, job}, idle(4, 0)); job.Grant == nil {
+		t.Error("it waits for the long job's memory, though other nodes have room")
+	}
+}
+
+func TestLostNodesAreReplacedByTheLeastBusy(t *testing.T) {
+	c := idle(6, 0)
+	busy := &Job{Grant: &Grant{Nodes: []int{2, 4}}, Work: map[int]float64{2: 5, 4: 5}}
+	a := &Job{Grant: &Grant{Nodes: []int{0, 1}}, Work: map[int]float64{0: 1, 1: 1}}
+	b := &Job{Grant: &Grant{Nodes: []int{0, 1}}, Work: map[int]float64{0: 1, 1: 1}}
+	jobs, vacancy := []*Job{busy, a, b}, Vacancy{Kept: []int{0}, Lost: 1, Candidates: []int{2, 3, 4, 5}}
+	first, second := Replace(a, jobs, c, vacancy), Replace(b, jobs, c, vacancy)
+	if !slices.Equal(first, []int{0, 3}) || !slices.Equal(second, []int{0, 5}) || !slices.Equal(a.Grant.Nodes, first) {
+		t.Errorf("the jobs now have %v and %v", first, second)
+	}
+}
