@@ -38,10 +38,12 @@ type route struct {
 
 // routes remembers which member is asked first.
 type routes struct {
-	mu    sync.Mutex
-	all   []route
-	first int
-	heard time.Time
+	mu  sync.Mutex
+	all []route
+	// own is the member that this node dialled first, and falls back on. So when the
+	// leader is lost, its callers spread over the others, on connections that they have already.
+	first, own int
+	heard      time.Time
 	// proven is when the first became so, or last answered a call.
 	proven time.Time
 	// current ends when another member becomes the first, which moves the watches.
@@ -89,11 +91,10 @@ func (c *Catalog) connectLocked(members []Member) error {
 		_ = old.conn.Close() // calls on it are repeated on the new routes
 	}
 	r.all = all
-	own := slices.IndexFunc(members, func(m Member) bool { return m.Node == c.cfg.Node })
-	if own < 0 {
-		own = c.cfg.Node % len(all)
+	if r.own = slices.IndexFunc(members, func(m Member) bool { return m.Node == c.cfg.Node }); r.own < 0 {
+		r.own = c.cfg.Node % len(all)
 	}
-	r.moveLocked(own)
+	r.moveLocked(r.own)
 	return nil
 }
 
@@ -136,7 +137,9 @@ func (r *routes) moveLocked(first int) {
 func (r *routes) order() ([]route, context.Context) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.Concat(r.all[r.first:], r.all[:r.first]), r.current
+	first := r.all[r.first]
+	others := slices.DeleteFunc(slices.Concat(r.all[r.own:], r.all[:r.own]), func(to route) bool { return to == first })
+	return slices.Insert(others, 0, first), r.current
 }
 
 func (r *routes) prefer(to route) {
