@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/server/node"
 )
@@ -67,6 +68,7 @@ func nodeCommand() *cobra.Command {
 			return errs.Invalid.Errorf("--repair-after must be at least 1s")
 		}
 		runtime.GOMAXPROCS(2*c.Cores + spareThreads)
+		priority.Raise()
 		memory.SetBudget(c.Memory)
 		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", c.ID))
 		grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(slog.Default().Handler(), slog.LevelError).Writer()))

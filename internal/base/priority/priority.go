@@ -1,9 +1,8 @@
 // Package priority lets reads and ingest go before jobs and repairs, for the
 // processors, links and disks that one process has.
 //
-// The kernel can't be asked to. It shares a core among threads, of which a job
-// keeps many busy, and a lower priority would also rank jobs below other
-// programs. So work that can wait stands still for a moment, between its steps.
+// The kernel can put a task's arithmetic last, if the process may raise its other threads. But any
+// thread may carry a job's transfers, so those stand still for a moment, between their steps.
 package priority
 
 import (

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
@@ -36,6 +37,7 @@ type task struct {
 	streams  []*replica.Writer
 	wire     atomic.Int64
 	offCore  func() // nil unless the task has a core
+	raise    func() // gives its thread back the priority of the rest
 	computed time.Duration
 }
 
@@ -68,6 +70,7 @@ func (t *task) execute(ctx context.Context) (err error) {
 func (t *task) takeCore(ctx context.Context) (err error) {
 	if t.offCore, err = t.worker.cores.enter(ctx, t.order.Due, 0, false); err == nil {
 		runtime.LockOSThread()
+		t.raise = priority.Compute()
 		t.computed -= threadTime()
 	}
 	return err
@@ -76,6 +79,7 @@ func (t *task) takeCore(ctx context.Context) (err error) {
 func (t *task) leaveCore() {
 	if t.offCore != nil {
 		t.computed += threadTime()
+		t.raise()
 		runtime.UnlockOSThread()
 		t.offCore()
 		t.offCore = nil
