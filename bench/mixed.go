@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,15 +34,18 @@ const burstRecorders, burstScans = 16, 8
 type Mixed struct {
 	*Script
 	Users    []*client.Client // the last is the one that floods
-	Phases   []string
-	Duration time.Duration // of each phase
-	Rate     float64       // chains a second
-	Burst    time.Duration // between bursts
-	Flood    int           // jobs that a flood keeps submitted
-	Workers  int           // chains kept going at full load
+	Phases   []string         // each NAME or NAME:DURATION
+	Duration time.Duration    // of a phase that has none of its own
+	Rate     float64          // chains a second
+	Burst    time.Duration    // between bursts
+	Flood    int              // jobs that a flood keeps submitted
+	Workers  int              // chains kept going at full load
 	Method   string
 	Mirrors  string
-	Log      io.Writer
+	// NoReference compares results only with the first of their kind. That saves most of the set-up on a small client,
+	// but misses an error that every run makes. It suits an older build, some of whose results the reference can't check.
+	NoReference bool
+	Log         io.Writer
 
 	response string        // the name of the signal that filters
 	scan     client.Source // what the recorders ingest
@@ -49,10 +53,14 @@ type Mixed struct {
 
 // Run checks and times each chain alone, and then runs a quiet phase and those asked for.
 func (m *Mixed) Run(ctx context.Context) (results []Phase, err error) {
-	for _, name := range m.Phases {
-		if !slices.Contains(Phases, name) {
-			return nil, errs.Invalid.Errorf("there is no phase %q: choose from %v", name, Phases)
+	var names []string
+	var spans []time.Duration
+	for _, text := range slices.Concat([]string{"quiet"}, m.Phases) {
+		name, span, err := m.parsePhase(text)
+		if err != nil {
+			return nil, err
 		}
+		names, spans = append(names, name), append(spans, span)
 	}
 	defer func() { err = errors.Join(err, m.dropInputs(context.WithoutCancel(ctx))) }()
 	if err := m.ingest(ctx); err != nil {
@@ -65,12 +73,8 @@ func (m *Mixed) Run(ctx context.Context) (results []Phase, err error) {
 	if _, err := m.phase(ctx, "warm-up", m.Duration/20); err != nil {
 		return nil, err
 	}
-	for _, name := range slices.Concat([]string{"quiet"}, m.Phases) {
-		span := m.Duration
-		if name == "quiet" {
-			span /= 5
-		}
-		result, err := m.phase(ctx, name, span)
+	for i, name := range names {
+		result, err := m.phase(ctx, name, spans[i])
 		if err != nil {
 			return nil, err
 		}
@@ -78,6 +82,23 @@ func (m *Mixed) Run(ctx context.Context) (results []Phase, err error) {
 		results = append(results, result)
 	}
 	return results, nil
+}
+
+// parsePhase reads NAME or NAME:DURATION.
+func (m *Mixed) parsePhase(text string) (name string, span time.Duration, err error) {
+	name, length, own := strings.Cut(text, ":")
+	switch {
+	case !slices.Contains(Phases, name):
+		return "", 0, errs.Invalid.Errorf("there is no phase %q: choose from %v", name, Phases)
+	case !own && name == "quiet":
+		return name, m.Duration / 5, nil
+	case !own:
+		return name, m.Duration, nil
+	}
+	if span, err = time.ParseDuration(length); err != nil || span <= 0 {
+		return "", 0, errs.Invalid.Errorf("%q is no length for a phase: write one like %s:90s", length, name)
+	}
+	return name, span, nil
 }
 
 func (m *Mixed) ingest(ctx context.Context) error {
@@ -143,7 +164,11 @@ func (m *Mixed) timeAlone(ctx context.Context) error {
 		checks.Go(func() error {
 			return m.run(checking, user, c, inTurn, func(s *step, job client.Job) (err error) {
 				s.alone = job.Seconds
-				s.sample, err = c.signal.stored.sampleOf(checking, user, job)
+				if m.NoReference {
+					s.sample, err = takeSample(checking, user, lastResult(job))
+				} else {
+					s.sample, err = c.signal.stored.sampleOf(checking, user, job)
+				}
 				return err
 			})
 		})

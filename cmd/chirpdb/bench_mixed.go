@@ -62,7 +62,7 @@ func init() {
 	f.IntVar(&users, "users", 60, "users")
 	f.IntSliceVar(&log2s, "log2", []int{26, 28, 30}, "the signals' sizes, as powers of two")
 	f.IntVar(&signals, "signals", 4, "signals of each size")
-	f.StringSliceVar(&mixed.Phases, "phases", []string{"steady", "bursts", "flood", "full"}, "what to run, in order")
+	f.StringSliceVar(&mixed.Phases, "phases", []string{"steady", "bursts", "flood", "full"}, "what to run, in order; full:30s gives one its own length")
 	f.DurationVar(&mixed.Duration, "for", 2*time.Minute, "how long jobs arrive in each phase")
 	f.Float64Var(&mixed.Rate, "rate", 0.5, "arrivals a second")
 	f.DurationVar(&mixed.Burst, "burst", time.Minute, "the time between bursts")
@@ -70,6 +70,7 @@ func init() {
 	f.IntVar(&mixed.Workers, "workers", 16, "jobs kept going at full load")
 	f.StringVar(&mixed.Method, "method", "", "force subbands or transpose")
 	f.StringVar(&mixed.Mirrors, "mirrors", "paired", "of packed signals: scattered or paired")
+	f.BoolVar(&mixed.NoReference, "no-reference", false, "compare results only with each other, as when timing an older build")
 	benchCommand.AddCommand(cmd)
 }
 
