@@ -32,63 +32,72 @@ func (b *balance) settle(what string) error {
 	return nil
 }
 
-// randomWeight returns a number whose parts are from 1/2 to 1 in size.
+// weightOf returns a number from 1/2 to 1 in size, of either sign.
+func weightOf(bits uint32) float64 {
+	return float64(int32(bits))/(1<<32) + math.Copysign(0.5, float64(int32(bits)))
+}
+
 func randomWeight(random *rand.Rand) complex128 {
-	part := func(bits uint32) float64 {
-		return float64(int32(bits))/(1<<32) + math.Copysign(0.5, float64(int32(bits)))
-	}
 	bits := random.Uint64()
-	return complex(part(uint32(bits)), part(uint32(bits>>32)))
+	return complex(weightOf(uint32(bits)), weightOf(uint32(bits>>32)))
+}
+
+// Weights returns n random weights from 1/2 to 1 in size, aligned for kernels.
+func Weights(random *rand.Rand, n int) []float32 {
+	weights := fft.Aligned[float32](n)
+	for i := range weights {
+		weights[i] = float32(weightOf(random.Uint32()))
+	}
+	return weights
 }
 
 func floats(vecs []fft.Vec) []float32 { return signal.As[float32](fft.Bytes(vecs)) }
 
 // Split checks the batches of a bank.Splitter. Each goroutine needs its own copy.
 type Split struct {
+	// Frames has a weight for each frame of a batch. A series' weights are those times a factor of its own.
+	Frames  []fft.Vec
+	factors []float32
 	coding  signal.Coding
 	step    float64
 	samples []float32 // a weight for each value that a batch reads
-	series  []fft.Vec // a batch of weights for each series
 	balance
 }
 
-// NewSplit returns the check for a bank of Voltages, and samples in a plain coding.
+// NewSplit returns the check for a bank, and samples in a plain coding.
 func NewSplit(b *bank.Bank, c signal.Coding, seed uint64) Split {
-	s := Split{coding: c, step: float64(b.Step), series: fft.Aligned[fft.Vec](b.Bands * bank.BatchVecs)}
-	// A weight is the product of one for its series and one for its frame.
-	random, byFrame, bySeries := Rand(seed, b.Bands), [bank.Batch]complex128{}, make([]complex128, b.Bands)
+	random, byFrame := Rand(seed, b.Bands), [bank.Batch]complex128{}
+	s := Split{Frames: fft.Aligned[fft.Vec](bank.BatchVecs), factors: Weights(random, b.Bands), coding: c, step: float64(b.Step)}
 	for t := range byFrame {
-		byFrame[t] = randomWeight(random)
+		w := complex64(randomWeight(random))
+		s.Frames[t/fft.Lanes].Set(t%fft.Lanes, w)
+		byFrame[t] = complex128(w)
 	}
-	for i := range bySeries {
-		bySeries[i] = bank.Phasor(random.Float64())
-		for t, w := range byFrame {
-			s.series[i*bank.BatchVecs+t/fft.Lanes].Set(t%fft.Lanes, complex64(w*bySeries[i]))
-		}
-	}
-	s.samples = SampleWeights(b, c, bySeries, &byFrame)
-	if !c.Complex { // the imaginary parts of series 0 are the real series at the top of the band
+	s.samples = sampleWeights(b, c, s.factors, &byFrame)
+	if !c.Complex && b.Design == bank.Voltages { // the imaginary parts of series 0 are the real series at the top of the band
 		for n := range 2*b.Len() - 1 {
 			tap := float32(1-n%2*2) * b.Window(float64(n)/2)
 			for t, w := range byFrame {
-				s.samples[2*t*b.Step+n] += float32(imag(w*bySeries[0])) * tap
+				s.samples[2*t*b.Step+n] += float32(imag(w)) * s.factors[0] * tap
 			}
 		}
 	}
 	return s
 }
 
-// SampleWeights returns a weight for each value that a batch of a split reads. Their sum equals that of the
+// sampleWeights returns a weight for each value that a batch of a split reads. Their sum equals that of the
 // series, each number weighted by the product of a weight for its series and one for its frame.
 // They come from the bank's definition, in float64, and not from its kernels.
-func SampleWeights(b *bank.Bank, c signal.Coding, bySeries []complex128, byFrame *[bank.Batch]complex128) []float32 {
+func sampleWeights(b *bank.Bank, c signal.Coding, bySeries []float32, byFrame *[bank.Batch]complex128) []float32 {
 	each := 2 / int(c.Values()) // recorded samples for each complex one
 	period, lowest := each*b.Bands, b.Centre(0)
 	if !c.Complex { // their band starts at 0, and they are twice as frequent
 		lowest = (lowest + 0.5) / 2
 	}
 	tones := make([]complex128, period)
-	copy(tones, bySeries)
+	for i, factor := range bySeries {
+		tones[i] = complex(float64(factor), 0)
+	}
 	tones = fourier.NewCmplxFFT(period).Sequence(nil, tones)
 	taps, sums := make([]complex128, each*(b.Len()-1)+1), make([]complex128, each*b.Reach())
 	for n := range taps {
@@ -117,7 +126,13 @@ func (s *Split) Samples(src []byte) {
 
 // Series enters the same batches of one series.
 func (s *Split) Series(series int, frames []fft.Vec) {
-	sum, _ := fft.Inner(floats(s.series[series*bank.BatchVecs:][:bank.BatchVecs]), fft.Bytes(frames), signal.Float32)
+	sum, _ := fft.Inner(floats(s.Frames), fft.Bytes(frames), signal.Float32)
+	s.difference -= sum * float64(s.factors[series])
+}
+
+// Sums enters one batch of every series, as the inner products of its values with those of Frames.
+func (s *Split) Sums(bySeries []float32) {
+	sum, _ := fft.Inner(s.factors, signal.As[byte](bySeries), signal.Float32)
 	s.difference -= sum
 }
 

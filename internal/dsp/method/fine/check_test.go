@@ -24,22 +24,34 @@ func noisyJob(args recipe.Args, kind string) job {
 	return job{args: args, input: record(signal.ComplexInt8, 1<<17, 1, 2, noise(1, 20)), shape: flow.Shape{Tasks: 2, Seed: 3}, kind: kinds[kind]}
 }
 
-// One number is changed, by a few times the usual size of those about it.
+// One number is changed by a few times the usual size of those about it, or in a way that keeps the energy.
 func TestDamageWithinATaskIsCaught(t *testing.T) {
+	damages := map[string]func(values []float32){
+		"a larger number": func(v []float32) { v[100] += 5 * slices.Max(v[:128]) },
+		"a sign":          func(v []float32) { v[100+slices.Index(v[100:], slices.Max(v[100:128]))] *= -1 },
+		"an order":        func(v []float32) { slices.Reverse(v[96:128]) },
+	}
 	for kind := range kinds {
-		for _, step := range []string{"series", "spectrum", "voltages", "planes"} {
-			if step == "series" && kind == "whole" {
-				continue
-			}
-			j := noisyJob(profile(map[bool]int{true: 16, false: 64}[kind == "joined"], 16, 1, 1e-3, 3), kind)
-			p, once := j.mustBuild(t), sync.Once{}
-			p.tables().tamper = func(at string, buffer []byte) {
-				if values := signal.As[float32](buffer); at == step {
-					once.Do(func() { values[100] += 5 * slices.Max(values[:128]) })
+		j := noisyJob(profile(map[bool]int{true: 16, false: 64}[kind == "joined"], 16, 1, 1e-3, 3), kind)
+		j.args.Edges = recipe.Wrap // so that no block starts with zeros
+		for _, step := range []string{"series", "waiting", "first pass", "spectrum", "bins", "voltages", "planes"} {
+			for name, damage := range damages {
+				// There are no series without a bank, and powers are checked only by their sum.
+				if kind == "whole" && (step == "series" || step == "waiting") || step == "planes" && name == "an order" {
+					continue
 				}
-			}
-			if _, err := j.run(p, flowtest.Tamper{}); !errors.Is(err, errs.Corrupt) {
-				t.Errorf("damage to the %s of a %s layout gave %v", step, kind, err)
+				p, once := j.mustBuild(t), sync.Once{}
+				p.tables().tamper = func(at string, buffer []byte) {
+					if values := signal.As[float32](buffer); at == step {
+						if step == "bins" { // the first lie outside the window
+							values = values[len(values)/2:]
+						}
+						once.Do(func() { damage(values) })
+					}
+				}
+				if _, err := j.run(p, flowtest.Tamper{}); !errors.Is(err, errs.Corrupt) {
+					t.Errorf("damage to %s in the %s of a %s layout gave %v", name, step, kind, err)
+				}
 			}
 		}
 	}

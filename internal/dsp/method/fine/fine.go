@@ -15,7 +15,7 @@
 //   - The bank makes several series for each channel. Each is taken at its own delay, and
 //     their bins are joined under ramps. That suits few channels and long sweeps.
 //
-// The split is checked by a randomly weighted sum, and every later step by its energy.
+// The split and both transforms are checked by randomly weighted sums, and detection by its energy.
 // A random bin of each block's product is checked against the definition.
 package fine
 

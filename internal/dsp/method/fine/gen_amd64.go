@@ -87,25 +87,25 @@ func pass8(p, twiddles unsafe.Pointer, back, spans int) {
 	}
 }
 
-func fromInt8(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int, energy unsafe.Pointer) {
+func fromInt8(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int) {
 	switch fft.Width() {
 	case 16:
-		fromInt8x16(dst, w, back, src, srcBack, n, energy)
+		fromInt8x16(dst, w, back, src, srcBack, n)
 	case 8:
-		fromInt8x8(dst, w, back, src, srcBack, n, energy)
+		fromInt8x8(dst, w, back, src, srcBack, n)
 	default:
-		fromInt8x1(dst, w, back, src, srcBack, n, energy)
+		fromInt8x1(dst, w, back, src, srcBack, n)
 	}
 }
 
-func fromFloat32(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int, energy unsafe.Pointer) {
+func fromFloat32(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int) {
 	switch fft.Width() {
 	case 16:
-		fromFloat32x16(dst, w, back, src, srcBack, n, energy)
+		fromFloat32x16(dst, w, back, src, srcBack, n)
 	case 8:
-		fromFloat32x8(dst, w, back, src, srcBack, n, energy)
+		fromFloat32x8(dst, w, back, src, srcBack, n)
 	default:
-		fromFloat32x1(dst, w, back, src, srcBack, n, energy)
+		fromFloat32x1(dst, w, back, src, srcBack, n)
 	}
 }
 
@@ -142,14 +142,14 @@ func squares(p unsafe.Pointer, rows []int) {
 	}
 }
 
-func tileSums(energies, sums, weights, pool unsafe.Pointer, tiles []int) {
+func tileSums(sums, weights, pool unsafe.Pointer, tiles []int) {
 	switch fft.Width() {
 	case 16:
-		tileSumsx16(energies, sums, weights, pool, tiles)
+		tileSumsx16(sums, weights, pool, tiles)
 	case 8:
-		tileSumsx8(energies, sums, weights, pool, tiles)
+		tileSumsx8(sums, weights, pool, tiles)
 	default:
-		tileSumsx1(energies, sums, weights, pool, tiles)
+		tileSumsx1(sums, weights, pool, tiles)
 	}
 }
 
@@ -175,14 +175,14 @@ func multiplyAdd1(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack i
 	}
 }
 
-func power1(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
+func power1(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
 	switch fft.Width() {
 	case 16:
-		power1x16(dst, dstBack, src, srcBack, rows)
+		power1x16(dst, dstBack, src, srcBack, rows, weights, checks)
 	case 8:
-		power1x8(dst, dstBack, src, srcBack, rows)
+		power1x8(dst, dstBack, src, srcBack, rows, weights, checks)
 	default:
-		power1x1(dst, dstBack, src, srcBack, rows)
+		power1x1(dst, dstBack, src, srcBack, rows, weights, checks)
 	}
 }
 
@@ -208,25 +208,25 @@ func multiplyAdd2(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack i
 	}
 }
 
-func power2(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
+func power2(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
 	switch fft.Width() {
 	case 16:
-		power2x16(dst, dstBack, src, srcBack, rows)
+		power2x16(dst, dstBack, src, srcBack, rows, weights, checks)
 	case 8:
-		power2x8(dst, dstBack, src, srcBack, rows)
+		power2x8(dst, dstBack, src, srcBack, rows, weights, checks)
 	default:
-		power2x1(dst, dstBack, src, srcBack, rows)
+		power2x1(dst, dstBack, src, srcBack, rows, weights, checks)
 	}
 }
 
-func products(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
+func products(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
 	switch fft.Width() {
 	case 16:
-		productsx16(dst, dstBack, src, srcBack, rows)
+		productsx16(dst, dstBack, src, srcBack, rows, weights, checks)
 	case 8:
-		productsx8(dst, dstBack, src, srcBack, rows)
+		productsx8(dst, dstBack, src, srcBack, rows, weights, checks)
 	default:
-		productsx1(dst, dstBack, src, srcBack, rows)
+		productsx1(dst, dstBack, src, srcBack, rows, weights, checks)
 	}
 }
 
@@ -478,192 +478,166 @@ func pass8x16(p, twiddles unsafe.Pointer, back, spans int) {
 
 //go:norace
 //go:nocheckptr
-func fromInt8x16(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int, energy unsafe.Pointer) {
+func fromInt8x16(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int) {
 	constants := constantsx16
-	var total vf16
 	for ; n > 0; n-- {
 		v1, v2 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(src, 0))), *(*vu16)(unsafe.Add(constants, 640))
 		v3, v4 := v1.Permute(v2), *(*vu16)(unsafe.Add(constants, 704))
 		v5 := v3.ShiftLeft(v4)
 		v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu16)(unsafe.Add(constants, 768))
 		v8 := v3.ShiftLeft(v7)
-		v9, v10 := v8.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v6.Mul(v6)
-		v11, v12 := v9.Add(vf16{}).MulAdd(v9, v10), unsafe.Add(src, -srcBack)
-		v13 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(v12, 0)))
-		v14 := v13.Permute(v2)
-		v15 := v14.ShiftLeft(v4)
-		v16, v17 := v15.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v14.ShiftLeft(v7)
-		v18, v19 := v17.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v16.Add(vf16{}).MulAdd(v16, v11)
-		v20, v21 := v18.Add(vf16{}).MulAdd(v18, v19), unsafe.Add(v12, -srcBack)
-		v22 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(v21, 0)))
-		v23 := v22.Permute(v2)
-		v24 := v23.ShiftLeft(v4)
-		v25, v26 := v24.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v23.ShiftLeft(v7)
-		v27, v28 := v26.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v25.Add(vf16{}).MulAdd(v25, v20)
-		v29, v30 := v27.Add(vf16{}).MulAdd(v27, v28), unsafe.Add(v21, -srcBack)
-		v31 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(v30, 0)))
-		v32 := v31.Permute(v2)
-		v33 := v32.ShiftLeft(v4)
-		v34, v35 := v33.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v32.ShiftLeft(v7)
-		v36, v37 := v35.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v34.Add(vf16{}).MulAdd(v34, v29)
-		v38, v39 := v36.Add(vf16{}).MulAdd(v36, v37), unsafe.Add(v30, -srcBack)
-		v40 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(v39, 0)))
-		v41 := v40.Permute(v2)
-		v42 := v41.ShiftLeft(v4)
-		v43, v44 := v42.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v41.ShiftLeft(v7)
-		v45, v46 := v44.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v43.Add(vf16{}).MulAdd(v43, v38)
-		v47, v48 := v45.Add(vf16{}).MulAdd(v45, v46), unsafe.Add(v39, -srcBack)
-		v49 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(v48, 0)))
-		v50 := v49.Permute(v2)
-		v51 := v50.ShiftLeft(v4)
-		v52, v53 := v51.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v50.ShiftLeft(v7)
-		v54, v55 := v53.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v52.Add(vf16{}).MulAdd(v52, v47)
-		v56, v57 := v54.Add(vf16{}).MulAdd(v54, v55), unsafe.Add(v48, -srcBack)
-		v58 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(v57, 0)))
-		v59 := v58.Permute(v2)
-		v60 := v59.ShiftLeft(v4)
-		v61, v62 := v60.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v59.ShiftLeft(v7)
-		v63, v64 := v62.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v61.Add(vf16{}).MulAdd(v61, v56)
-		v65, v66 := v63.Add(vf16{}).MulAdd(v63, v64), unsafe.Add(v57, -srcBack)
-		v67 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(v66, 0)))
-		v68 := v67.Permute(v2)
-		v69 := v68.ShiftLeft(v4)
-		v70, v71 := v69.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v68.ShiftLeft(v7)
-		v72, v73 := v71.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v70.Add(vf16{}).MulAdd(v70, v65)
-		v74 := v72.Add(vf16{}).MulAdd(v72, v73)
-		v75 := total.Add(v74)
-		total = v75
-		v76, v77, v78, v79, v80, v81, v82, v83 := v6.Add(v43), v9.Add(v45), v6.Sub(v43), v9.Sub(v45), v25.Add(v61), v27.Add(v63), v25.Sub(v61), v27.Sub(v63)
-		v84, v85, v86, v87, v88, v89, v90, v91 := v76.Add(v80), v77.Add(v81), v76.Sub(v80), v77.Sub(v81), v78.Add(v83), v78.Sub(v83), v79.Sub(v82), v79.Add(v82)
-		v92, v93, v94, v95, v96, v97, v98, v99 := v16.Add(v52), v18.Add(v54), v16.Sub(v52), v18.Sub(v54), v34.Add(v70), v36.Add(v72), v34.Sub(v70), v36.Sub(v72)
-		v100, v101, v102, v103, v104, v105, v106, v107 := v92.Add(v96), v93.Add(v97), v92.Sub(v96), v93.Sub(v97), v94.Add(v99), v94.Sub(v99), v95.Sub(v98), v95.Add(v98)
-		v108, v109, v110, v111, v112, v113 := v84.Add(v100), v85.Add(v101), v84.Sub(v100), v85.Sub(v101), v104.Add(v106), v106.Sub(v104)
-		v114 := *(*vf16)(unsafe.Add(constants, 512))
-		v115, v116, v117 := v112.Add(vf16{}).MulAdd(v114, v88), v113.Add(vf16{}).MulAdd(v114, v90), *(*vf16)(unsafe.Add(constants, 576))
-		v118, v119, v120, v121, v122, v123 := v112.MulAdd(v117, v88), v113.MulAdd(v117, v90), v86.Add(v103), v86.Sub(v103), v87.Sub(v102), v87.Add(v102)
-		v124, v125 := v105.Sub(v107), v107.Add(v105)
-		v126, v127, v128, v129 := v124.Add(vf16{}).MulAdd(v117, v89), v117.MulAdd(v125, v91), v124.MulAdd(v114, v89), v125.MulAdd(v114, v91)
-		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v108, v109
-		v130, v131 := (*(*vf16)(w)), (*(*vf16)(unsafe.Add(w, 64)))
-		v132, v133 := v116.Mul(v131), v131.Mul(v115)
-		v134, v135, v136 := v115.MulAddEvenSubOdd(v130, v132), v116.MulAddOddSubEven(v130, v133), unsafe.Add(dst, -back)
-		(*(*vf16)(v136)), (*(*vf16)(unsafe.Add(v136, 64))) = v134, v135
-		v137, v138 := (*(*vf16)(unsafe.Add(w, 128))), (*(*vf16)(unsafe.Add(w, 192)))
-		v139, v140 := v122.Mul(v138), v138.Mul(v120)
-		v141, v142, v143 := v120.MulAddEvenSubOdd(v137, v139), v122.MulAddOddSubEven(v137, v140), unsafe.Add(v136, -back)
-		(*(*vf16)(v143)), (*(*vf16)(unsafe.Add(v143, 64))) = v141, v142
-		v144, v145 := (*(*vf16)(unsafe.Add(w, 256))), (*(*vf16)(unsafe.Add(w, 320)))
-		v146, v147 := v127.Mul(v145), v145.Mul(v126)
-		v148, v149, v150 := v126.MulAddEvenSubOdd(v144, v146), v127.MulAddOddSubEven(v144, v147), unsafe.Add(v143, -back)
-		(*(*vf16)(v150)), (*(*vf16)(unsafe.Add(v150, 64))) = v148, v149
-		v151, v152 := (*(*vf16)(unsafe.Add(w, 384))), (*(*vf16)(unsafe.Add(w, 448)))
-		v153, v154 := v111.Mul(v152), v152.Mul(v110)
-		v155, v156, v157 := v110.MulAddEvenSubOdd(v151, v153), v111.MulAddOddSubEven(v151, v154), unsafe.Add(v150, -back)
-		(*(*vf16)(v157)), (*(*vf16)(unsafe.Add(v157, 64))) = v155, v156
-		v158, v159 := (*(*vf16)(unsafe.Add(w, 512))), (*(*vf16)(unsafe.Add(w, 576)))
-		v160, v161 := v119.Mul(v159), v159.Mul(v118)
-		v162, v163, v164 := v118.MulAddEvenSubOdd(v158, v160), v119.MulAddOddSubEven(v158, v161), unsafe.Add(v157, -back)
-		(*(*vf16)(v164)), (*(*vf16)(unsafe.Add(v164, 64))) = v162, v163
-		v165, v166 := (*(*vf16)(unsafe.Add(w, 640))), (*(*vf16)(unsafe.Add(w, 704)))
-		v167, v168 := v123.Mul(v166), v166.Mul(v121)
-		v169, v170, v171 := v121.MulAddEvenSubOdd(v165, v167), v123.MulAddOddSubEven(v165, v168), unsafe.Add(v164, -back)
-		(*(*vf16)(v171)), (*(*vf16)(unsafe.Add(v171, 64))) = v169, v170
-		v172, v173 := (*(*vf16)(unsafe.Add(w, 768))), (*(*vf16)(unsafe.Add(w, 832)))
-		v174, v175 := v129.Mul(v173), v173.Mul(v128)
-		v176, v177, v178 := v128.MulAddEvenSubOdd(v172, v174), v129.MulAddOddSubEven(v172, v175), unsafe.Add(v171, -back)
-		(*(*vf16)(v178)), (*(*vf16)(unsafe.Add(v178, 64))) = v176, v177
+		v9, v10 := v8.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(src, -srcBack)
+		v11 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(v10, 0)))
+		v12 := v11.Permute(v2)
+		v13 := v12.ShiftLeft(v4)
+		v14, v15 := v13.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v12.ShiftLeft(v7)
+		v16, v17 := v15.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v10, -srcBack)
+		v18 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(v17, 0)))
+		v19 := v18.Permute(v2)
+		v20 := v19.ShiftLeft(v4)
+		v21, v22 := v20.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v19.ShiftLeft(v7)
+		v23, v24 := v22.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v17, -srcBack)
+		v25 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(v24, 0)))
+		v26 := v25.Permute(v2)
+		v27 := v26.ShiftLeft(v4)
+		v28, v29 := v27.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v26.ShiftLeft(v7)
+		v30, v31 := v29.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v24, -srcBack)
+		v32 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(v31, 0)))
+		v33 := v32.Permute(v2)
+		v34 := v33.ShiftLeft(v4)
+		v35, v36 := v34.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v33.ShiftLeft(v7)
+		v37, v38 := v36.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v31, -srcBack)
+		v39 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(v38, 0)))
+		v40 := v39.Permute(v2)
+		v41 := v40.ShiftLeft(v4)
+		v42, v43 := v41.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v40.ShiftLeft(v7)
+		v44, v45 := v43.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v38, -srcBack)
+		v46 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(v45, 0)))
+		v47 := v46.Permute(v2)
+		v48 := v47.ShiftLeft(v4)
+		v49, v50 := v48.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v47.ShiftLeft(v7)
+		v51, v52 := v50.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v45, -srcBack)
+		v53 := vu16{}.SetLo(*(*archsimd.Uint32x8)(unsafe.Add(v52, 0)))
+		v54 := v53.Permute(v2)
+		v55 := v54.ShiftLeft(v4)
+		v56, v57 := v55.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v54.ShiftLeft(v7)
+		v58, v59, v60, v61, v62, v63 := v57.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v6.Add(v35), v9.Add(v37), v6.Sub(v35), v9.Sub(v37), v21.Add(v49)
+		v64, v65, v66, v67 := v23.Add(v51), v21.Sub(v49), v23.Sub(v51), v59.Add(v63)
+		v68, v69, v70, v71, v72, v73, v74, v75 := v60.Add(v64), v59.Sub(v63), v60.Sub(v64), v61.Add(v66), v61.Sub(v66), v62.Sub(v65), v62.Add(v65), v14.Add(v42)
+		v76, v77, v78, v79, v80, v81, v82 := v16.Add(v44), v14.Sub(v42), v16.Sub(v44), v28.Add(v56), v30.Add(v58), v28.Sub(v56), v30.Sub(v58)
+		v83, v84, v85, v86, v87, v88, v89, v90 := v75.Add(v79), v76.Add(v80), v75.Sub(v79), v76.Sub(v80), v77.Add(v82), v77.Sub(v82), v78.Sub(v81), v78.Add(v81)
+		v91, v92, v93, v94, v95, v96, v97 := v67.Add(v83), v68.Add(v84), v67.Sub(v83), v68.Sub(v84), v87.Add(v89), v89.Sub(v87), *(*vf16)(unsafe.Add(constants, 512))
+		v98, v99, v100 := v95.Add(vf16{}).MulAdd(v97, v71), v96.Add(vf16{}).MulAdd(v97, v73), *(*vf16)(unsafe.Add(constants, 576))
+		v101, v102, v103, v104, v105, v106, v107 := v95.MulAdd(v100, v71), v96.MulAdd(v100, v73), v69.Add(v86), v69.Sub(v86), v70.Sub(v85), v70.Add(v85), v88.Sub(v90)
+		v108, v109 := v90.Add(v88), v107.Add(vf16{}).MulAdd(v100, v72)
+		v110, v111, v112 := v100.MulAdd(v108, v74), v107.MulAdd(v97, v72), v108.MulAdd(v97, v74)
+		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v91, v92
+		v113, v114 := (*(*vf16)(w)), (*(*vf16)(unsafe.Add(w, 64)))
+		v115, v116 := v99.Mul(v114), v114.Mul(v98)
+		v117, v118, v119 := v98.MulAddEvenSubOdd(v113, v115), v99.MulAddOddSubEven(v113, v116), unsafe.Add(dst, -back)
+		(*(*vf16)(v119)), (*(*vf16)(unsafe.Add(v119, 64))) = v117, v118
+		v120, v121 := (*(*vf16)(unsafe.Add(w, 128))), (*(*vf16)(unsafe.Add(w, 192)))
+		v122, v123 := v105.Mul(v121), v121.Mul(v103)
+		v124, v125, v126 := v103.MulAddEvenSubOdd(v120, v122), v105.MulAddOddSubEven(v120, v123), unsafe.Add(v119, -back)
+		(*(*vf16)(v126)), (*(*vf16)(unsafe.Add(v126, 64))) = v124, v125
+		v127, v128 := (*(*vf16)(unsafe.Add(w, 256))), (*(*vf16)(unsafe.Add(w, 320)))
+		v129, v130 := v110.Mul(v128), v128.Mul(v109)
+		v131, v132, v133 := v109.MulAddEvenSubOdd(v127, v129), v110.MulAddOddSubEven(v127, v130), unsafe.Add(v126, -back)
+		(*(*vf16)(v133)), (*(*vf16)(unsafe.Add(v133, 64))) = v131, v132
+		v134, v135 := (*(*vf16)(unsafe.Add(w, 384))), (*(*vf16)(unsafe.Add(w, 448)))
+		v136, v137 := v94.Mul(v135), v135.Mul(v93)
+		v138, v139, v140 := v93.MulAddEvenSubOdd(v134, v136), v94.MulAddOddSubEven(v134, v137), unsafe.Add(v133, -back)
+		(*(*vf16)(v140)), (*(*vf16)(unsafe.Add(v140, 64))) = v138, v139
+		v141, v142 := (*(*vf16)(unsafe.Add(w, 512))), (*(*vf16)(unsafe.Add(w, 576)))
+		v143, v144 := v102.Mul(v142), v142.Mul(v101)
+		v145, v146, v147 := v101.MulAddEvenSubOdd(v141, v143), v102.MulAddOddSubEven(v141, v144), unsafe.Add(v140, -back)
+		(*(*vf16)(v147)), (*(*vf16)(unsafe.Add(v147, 64))) = v145, v146
+		v148, v149 := (*(*vf16)(unsafe.Add(w, 640))), (*(*vf16)(unsafe.Add(w, 704)))
+		v150, v151 := v106.Mul(v149), v149.Mul(v104)
+		v152, v153, v154 := v104.MulAddEvenSubOdd(v148, v150), v106.MulAddOddSubEven(v148, v151), unsafe.Add(v147, -back)
+		(*(*vf16)(v154)), (*(*vf16)(unsafe.Add(v154, 64))) = v152, v153
+		v155, v156 := (*(*vf16)(unsafe.Add(w, 768))), (*(*vf16)(unsafe.Add(w, 832)))
+		v157, v158 := v112.Mul(v156), v156.Mul(v111)
+		v159, v160, v161 := v111.MulAddEvenSubOdd(v155, v157), v112.MulAddOddSubEven(v155, v158), unsafe.Add(v154, -back)
+		(*(*vf16)(v161)), (*(*vf16)(unsafe.Add(v161, 64))) = v159, v160
 		dst = unsafe.Add(dst, 128)
 		w = unsafe.Add(w, 896)
 		src = unsafe.Add(src, 32)
 	}
-	(*(*vf16)(energy)) = total
 	archsimd.ClearAVXUpperBits()
 }
 
 //go:norace
 //go:nocheckptr
-func fromFloat32x16(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int, energy unsafe.Pointer) {
+func fromFloat32x16(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int) {
 	constants := constantsx16
-	var total vf16
 	for ; n > 0; n-- {
 		v1, v2, v3 := (*(*vf16)(src)), (*(*vf16)(unsafe.Add(src, 64))), (*(*vu16)(unsafe.Add(constants, 832)))
 		v4, v5 := v1.ConcatPermute(v2, v3), (*(*vu16)(unsafe.Add(constants, 896)))
-		v6, v7 := v1.ConcatPermute(v2, v5), v4.Mul(v4)
-		v8, v9 := v6.Add(vf16{}).MulAdd(v6, v7), unsafe.Add(src, -srcBack)
-		v10, v11, v12 := (*(*vf16)(v9)), (*(*vf16)(unsafe.Add(v9, 64))), (*(*vu16)(unsafe.Add(constants, 960)))
-		v13, v14 := v10.ConcatPermute(v11, v12), (*(*vu16)(unsafe.Add(constants, 1024)))
-		v15, v16 := v10.ConcatPermute(v11, v14), v13.Add(vf16{}).MulAdd(v13, v8)
-		v17, v18 := v15.Add(vf16{}).MulAdd(v15, v16), unsafe.Add(v9, -srcBack)
-		v19, v20, v21 := (*(*vf16)(v18)), (*(*vf16)(unsafe.Add(v18, 64))), (*(*vu16)(unsafe.Add(constants, 1088)))
-		v22, v23 := v19.ConcatPermute(v20, v21), (*(*vu16)(unsafe.Add(constants, 1152)))
-		v24, v25 := v19.ConcatPermute(v20, v23), v22.Add(vf16{}).MulAdd(v22, v17)
-		v26, v27 := v24.Add(vf16{}).MulAdd(v24, v25), unsafe.Add(v18, -srcBack)
-		v28, v29, v30 := (*(*vf16)(v27)), (*(*vf16)(unsafe.Add(v27, 64))), (*(*vu16)(unsafe.Add(constants, 1216)))
-		v31, v32 := v28.ConcatPermute(v29, v30), (*(*vu16)(unsafe.Add(constants, 1280)))
-		v33, v34 := v28.ConcatPermute(v29, v32), v31.Add(vf16{}).MulAdd(v31, v26)
-		v35, v36 := v33.Add(vf16{}).MulAdd(v33, v34), unsafe.Add(v27, -srcBack)
-		v37, v38, v39 := (*(*vf16)(v36)), (*(*vf16)(unsafe.Add(v36, 64))), (*(*vu16)(unsafe.Add(constants, 1344)))
-		v40, v41 := v37.ConcatPermute(v38, v39), (*(*vu16)(unsafe.Add(constants, 1408)))
-		v42, v43 := v37.ConcatPermute(v38, v41), v40.Add(vf16{}).MulAdd(v40, v35)
-		v44, v45 := v42.Add(vf16{}).MulAdd(v42, v43), unsafe.Add(v36, -srcBack)
-		v46, v47, v48 := (*(*vf16)(v45)), (*(*vf16)(unsafe.Add(v45, 64))), (*(*vu16)(unsafe.Add(constants, 1472)))
-		v49, v50 := v46.ConcatPermute(v47, v48), (*(*vu16)(unsafe.Add(constants, 1536)))
-		v51, v52 := v46.ConcatPermute(v47, v50), v49.Add(vf16{}).MulAdd(v49, v44)
-		v53, v54 := v51.Add(vf16{}).MulAdd(v51, v52), unsafe.Add(v45, -srcBack)
-		v55, v56, v57 := (*(*vf16)(v54)), (*(*vf16)(unsafe.Add(v54, 64))), (*(*vu16)(unsafe.Add(constants, 1600)))
-		v58, v59 := v55.ConcatPermute(v56, v57), (*(*vu16)(unsafe.Add(constants, 1664)))
-		v60, v61 := v55.ConcatPermute(v56, v59), v58.Add(vf16{}).MulAdd(v58, v53)
-		v62, v63 := v60.Add(vf16{}).MulAdd(v60, v61), unsafe.Add(v54, -srcBack)
-		v64, v65, v66 := (*(*vf16)(v63)), (*(*vf16)(unsafe.Add(v63, 64))), (*(*vu16)(unsafe.Add(constants, 1728)))
-		v67, v68 := v64.ConcatPermute(v65, v66), (*(*vu16)(unsafe.Add(constants, 1792)))
-		v69, v70 := v64.ConcatPermute(v65, v68), v67.Add(vf16{}).MulAdd(v67, v62)
-		v71 := v69.Add(vf16{}).MulAdd(v69, v70)
-		v72 := total.Add(v71)
-		total = v72
-		v73, v74, v75, v76, v77, v78, v79, v80 := v4.Add(v40), v6.Add(v42), v4.Sub(v40), v6.Sub(v42), v22.Add(v58), v24.Add(v60), v22.Sub(v58), v24.Sub(v60)
-		v81, v82, v83, v84, v85, v86, v87, v88 := v73.Add(v77), v74.Add(v78), v73.Sub(v77), v74.Sub(v78), v75.Add(v80), v75.Sub(v80), v76.Sub(v79), v76.Add(v79)
-		v89, v90, v91, v92, v93, v94, v95, v96 := v13.Add(v49), v15.Add(v51), v13.Sub(v49), v15.Sub(v51), v31.Add(v67), v33.Add(v69), v31.Sub(v67), v33.Sub(v69)
-		v97, v98, v99, v100, v101, v102, v103, v104 := v89.Add(v93), v90.Add(v94), v89.Sub(v93), v90.Sub(v94), v91.Add(v96), v91.Sub(v96), v92.Sub(v95), v92.Add(v95)
-		v105, v106, v107, v108, v109, v110 := v81.Add(v97), v82.Add(v98), v81.Sub(v97), v82.Sub(v98), v101.Add(v103), v103.Sub(v101)
-		v111 := *(*vf16)(unsafe.Add(constants, 512))
-		v112, v113, v114 := v109.Add(vf16{}).MulAdd(v111, v85), v110.Add(vf16{}).MulAdd(v111, v87), *(*vf16)(unsafe.Add(constants, 576))
-		v115, v116, v117, v118, v119, v120 := v109.MulAdd(v114, v85), v110.MulAdd(v114, v87), v83.Add(v100), v83.Sub(v100), v84.Sub(v99), v84.Add(v99)
-		v121, v122 := v102.Sub(v104), v104.Add(v102)
-		v123, v124, v125, v126 := v121.Add(vf16{}).MulAdd(v114, v86), v114.MulAdd(v122, v88), v121.MulAdd(v111, v86), v122.MulAdd(v111, v88)
-		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v105, v106
-		v127, v128 := (*(*vf16)(w)), (*(*vf16)(unsafe.Add(w, 64)))
-		v129, v130 := v113.Mul(v128), v128.Mul(v112)
-		v131, v132, v133 := v112.MulAddEvenSubOdd(v127, v129), v113.MulAddOddSubEven(v127, v130), unsafe.Add(dst, -back)
-		(*(*vf16)(v133)), (*(*vf16)(unsafe.Add(v133, 64))) = v131, v132
-		v134, v135 := (*(*vf16)(unsafe.Add(w, 128))), (*(*vf16)(unsafe.Add(w, 192)))
-		v136, v137 := v119.Mul(v135), v135.Mul(v117)
-		v138, v139, v140 := v117.MulAddEvenSubOdd(v134, v136), v119.MulAddOddSubEven(v134, v137), unsafe.Add(v133, -back)
-		(*(*vf16)(v140)), (*(*vf16)(unsafe.Add(v140, 64))) = v138, v139
-		v141, v142 := (*(*vf16)(unsafe.Add(w, 256))), (*(*vf16)(unsafe.Add(w, 320)))
-		v143, v144 := v124.Mul(v142), v142.Mul(v123)
-		v145, v146, v147 := v123.MulAddEvenSubOdd(v141, v143), v124.MulAddOddSubEven(v141, v144), unsafe.Add(v140, -back)
-		(*(*vf16)(v147)), (*(*vf16)(unsafe.Add(v147, 64))) = v145, v146
-		v148, v149 := (*(*vf16)(unsafe.Add(w, 384))), (*(*vf16)(unsafe.Add(w, 448)))
-		v150, v151 := v108.Mul(v149), v149.Mul(v107)
-		v152, v153, v154 := v107.MulAddEvenSubOdd(v148, v150), v108.MulAddOddSubEven(v148, v151), unsafe.Add(v147, -back)
-		(*(*vf16)(v154)), (*(*vf16)(unsafe.Add(v154, 64))) = v152, v153
-		v155, v156 := (*(*vf16)(unsafe.Add(w, 512))), (*(*vf16)(unsafe.Add(w, 576)))
-		v157, v158 := v116.Mul(v156), v156.Mul(v115)
-		v159, v160, v161 := v115.MulAddEvenSubOdd(v155, v157), v116.MulAddOddSubEven(v155, v158), unsafe.Add(v154, -back)
-		(*(*vf16)(v161)), (*(*vf16)(unsafe.Add(v161, 64))) = v159, v160
-		v162, v163 := (*(*vf16)(unsafe.Add(w, 640))), (*(*vf16)(unsafe.Add(w, 704)))
-		v164, v165 := v120.Mul(v163), v163.Mul(v118)
-		v166, v167, v168 := v118.MulAddEvenSubOdd(v162, v164), v120.MulAddOddSubEven(v162, v165), unsafe.Add(v161, -back)
-		(*(*vf16)(v168)), (*(*vf16)(unsafe.Add(v168, 64))) = v166, v167
-		v169, v170 := (*(*vf16)(unsafe.Add(w, 768))), (*(*vf16)(unsafe.Add(w, 832)))
-		v171, v172 := v126.Mul(v170), v170.Mul(v125)
-		v173, v174, v175 := v125.MulAddEvenSubOdd(v169, v171), v126.MulAddOddSubEven(v169, v172), unsafe.Add(v168, -back)
-		(*(*vf16)(v175)), (*(*vf16)(unsafe.Add(v175, 64))) = v173, v174
+		v6, v7 := v1.ConcatPermute(v2, v5), unsafe.Add(src, -srcBack)
+		v8, v9, v10 := (*(*vf16)(v7)), (*(*vf16)(unsafe.Add(v7, 64))), (*(*vu16)(unsafe.Add(constants, 960)))
+		v11, v12 := v8.ConcatPermute(v9, v10), (*(*vu16)(unsafe.Add(constants, 1024)))
+		v13, v14 := v8.ConcatPermute(v9, v12), unsafe.Add(v7, -srcBack)
+		v15, v16, v17 := (*(*vf16)(v14)), (*(*vf16)(unsafe.Add(v14, 64))), (*(*vu16)(unsafe.Add(constants, 1088)))
+		v18, v19 := v15.ConcatPermute(v16, v17), (*(*vu16)(unsafe.Add(constants, 1152)))
+		v20, v21 := v15.ConcatPermute(v16, v19), unsafe.Add(v14, -srcBack)
+		v22, v23, v24 := (*(*vf16)(v21)), (*(*vf16)(unsafe.Add(v21, 64))), (*(*vu16)(unsafe.Add(constants, 1216)))
+		v25, v26 := v22.ConcatPermute(v23, v24), (*(*vu16)(unsafe.Add(constants, 1280)))
+		v27, v28 := v22.ConcatPermute(v23, v26), unsafe.Add(v21, -srcBack)
+		v29, v30, v31 := (*(*vf16)(v28)), (*(*vf16)(unsafe.Add(v28, 64))), (*(*vu16)(unsafe.Add(constants, 1344)))
+		v32, v33 := v29.ConcatPermute(v30, v31), (*(*vu16)(unsafe.Add(constants, 1408)))
+		v34, v35 := v29.ConcatPermute(v30, v33), unsafe.Add(v28, -srcBack)
+		v36, v37, v38 := (*(*vf16)(v35)), (*(*vf16)(unsafe.Add(v35, 64))), (*(*vu16)(unsafe.Add(constants, 1472)))
+		v39, v40 := v36.ConcatPermute(v37, v38), (*(*vu16)(unsafe.Add(constants, 1536)))
+		v41, v42 := v36.ConcatPermute(v37, v40), unsafe.Add(v35, -srcBack)
+		v43, v44, v45 := (*(*vf16)(v42)), (*(*vf16)(unsafe.Add(v42, 64))), (*(*vu16)(unsafe.Add(constants, 1600)))
+		v46, v47 := v43.ConcatPermute(v44, v45), (*(*vu16)(unsafe.Add(constants, 1664)))
+		v48, v49 := v43.ConcatPermute(v44, v47), unsafe.Add(v42, -srcBack)
+		v50, v51, v52 := (*(*vf16)(v49)), (*(*vf16)(unsafe.Add(v49, 64))), (*(*vu16)(unsafe.Add(constants, 1728)))
+		v53, v54 := v50.ConcatPermute(v51, v52), (*(*vu16)(unsafe.Add(constants, 1792)))
+		v55, v56, v57, v58, v59, v60, v61 := v50.ConcatPermute(v51, v54), v4.Add(v32), v6.Add(v34), v4.Sub(v32), v6.Sub(v34), v18.Add(v46), v20.Add(v48)
+		v62, v63, v64, v65, v66, v67 := v18.Sub(v46), v20.Sub(v48), v56.Add(v60), v57.Add(v61), v56.Sub(v60), v57.Sub(v61)
+		v68, v69, v70, v71, v72, v73, v74, v75 := v58.Add(v63), v58.Sub(v63), v59.Sub(v62), v59.Add(v62), v11.Add(v39), v13.Add(v41), v11.Sub(v39), v13.Sub(v41)
+		v76, v77, v78, v79 := v25.Add(v53), v27.Add(v55), v25.Sub(v53), v27.Sub(v55)
+		v80, v81, v82, v83, v84, v85, v86, v87 := v72.Add(v76), v73.Add(v77), v72.Sub(v76), v73.Sub(v77), v74.Add(v79), v74.Sub(v79), v75.Sub(v78), v75.Add(v78)
+		v88, v89, v90, v91, v92, v93, v94 := v64.Add(v80), v65.Add(v81), v64.Sub(v80), v65.Sub(v81), v84.Add(v86), v86.Sub(v84), *(*vf16)(unsafe.Add(constants, 512))
+		v95, v96, v97 := v92.Add(vf16{}).MulAdd(v94, v68), v93.Add(vf16{}).MulAdd(v94, v70), *(*vf16)(unsafe.Add(constants, 576))
+		v98, v99, v100, v101, v102, v103, v104 := v92.MulAdd(v97, v68), v93.MulAdd(v97, v70), v66.Add(v83), v66.Sub(v83), v67.Sub(v82), v67.Add(v82), v85.Sub(v87)
+		v105, v106 := v87.Add(v85), v104.Add(vf16{}).MulAdd(v97, v69)
+		v107, v108, v109 := v97.MulAdd(v105, v71), v104.MulAdd(v94, v69), v105.MulAdd(v94, v71)
+		(*(*vf16)(dst)), (*(*vf16)(unsafe.Add(dst, 64))) = v88, v89
+		v110, v111 := (*(*vf16)(w)), (*(*vf16)(unsafe.Add(w, 64)))
+		v112, v113 := v96.Mul(v111), v111.Mul(v95)
+		v114, v115, v116 := v95.MulAddEvenSubOdd(v110, v112), v96.MulAddOddSubEven(v110, v113), unsafe.Add(dst, -back)
+		(*(*vf16)(v116)), (*(*vf16)(unsafe.Add(v116, 64))) = v114, v115
+		v117, v118 := (*(*vf16)(unsafe.Add(w, 128))), (*(*vf16)(unsafe.Add(w, 192)))
+		v119, v120 := v102.Mul(v118), v118.Mul(v100)
+		v121, v122, v123 := v100.MulAddEvenSubOdd(v117, v119), v102.MulAddOddSubEven(v117, v120), unsafe.Add(v116, -back)
+		(*(*vf16)(v123)), (*(*vf16)(unsafe.Add(v123, 64))) = v121, v122
+		v124, v125 := (*(*vf16)(unsafe.Add(w, 256))), (*(*vf16)(unsafe.Add(w, 320)))
+		v126, v127 := v107.Mul(v125), v125.Mul(v106)
+		v128, v129, v130 := v106.MulAddEvenSubOdd(v124, v126), v107.MulAddOddSubEven(v124, v127), unsafe.Add(v123, -back)
+		(*(*vf16)(v130)), (*(*vf16)(unsafe.Add(v130, 64))) = v128, v129
+		v131, v132 := (*(*vf16)(unsafe.Add(w, 384))), (*(*vf16)(unsafe.Add(w, 448)))
+		v133, v134 := v91.Mul(v132), v132.Mul(v90)
+		v135, v136, v137 := v90.MulAddEvenSubOdd(v131, v133), v91.MulAddOddSubEven(v131, v134), unsafe.Add(v130, -back)
+		(*(*vf16)(v137)), (*(*vf16)(unsafe.Add(v137, 64))) = v135, v136
+		v138, v139 := (*(*vf16)(unsafe.Add(w, 512))), (*(*vf16)(unsafe.Add(w, 576)))
+		v140, v141 := v99.Mul(v139), v139.Mul(v98)
+		v142, v143, v144 := v98.MulAddEvenSubOdd(v138, v140), v99.MulAddOddSubEven(v138, v141), unsafe.Add(v137, -back)
+		(*(*vf16)(v144)), (*(*vf16)(unsafe.Add(v144, 64))) = v142, v143
+		v145, v146 := (*(*vf16)(unsafe.Add(w, 640))), (*(*vf16)(unsafe.Add(w, 704)))
+		v147, v148 := v103.Mul(v146), v146.Mul(v101)
+		v149, v150, v151 := v101.MulAddEvenSubOdd(v145, v147), v103.MulAddOddSubEven(v145, v148), unsafe.Add(v144, -back)
+		(*(*vf16)(v151)), (*(*vf16)(unsafe.Add(v151, 64))) = v149, v150
+		v152, v153 := (*(*vf16)(unsafe.Add(w, 768))), (*(*vf16)(unsafe.Add(w, 832)))
+		v154, v155 := v109.Mul(v153), v153.Mul(v108)
+		v156, v157, v158 := v108.MulAddEvenSubOdd(v152, v154), v109.MulAddOddSubEven(v152, v155), unsafe.Add(v151, -back)
+		(*(*vf16)(v158)), (*(*vf16)(unsafe.Add(v158, 64))) = v156, v157
 		dst = unsafe.Add(dst, 128)
 		w = unsafe.Add(w, 896)
 		src = unsafe.Add(src, 128)
 	}
-	(*(*vf16)(energy)) = total
 	archsimd.ClearAVXUpperBits()
 }
 
@@ -1020,112 +994,68 @@ func squaresx16(p unsafe.Pointer, rows []int) {
 
 //go:norace
 //go:nocheckptr
-func tileSumsx16(energies, sums, weights, pool unsafe.Pointer, tiles []int) {
+func tileSumsx16(sums, weights, pool unsafe.Pointer, tiles []int) {
 	constants := constantsx16
-	var lanes [2][16]vf16
+	var lanes [16]vf16
 	for ; len(tiles) >= 16; tiles = tiles[16:] {
-		for i := range lanes[0] {
+		for i := range lanes {
 			v1 := unsafe.Add(pool, -tiles[i])
 			v2, v3 := (*(*vf16)(v1)), (*(*vf16)(weights))
-			v4, v5, v6, v7 := v3.Mul(v2), v2.Mul(v2), (*(*vf16)(unsafe.Add(v1, 64))), (*(*vf16)(unsafe.Add(weights, 64)))
-			v8, v9, v10, v11 := v7.MulAdd(v6, v4), v6.MulAdd(v6, v5), (*(*vf16)(unsafe.Add(v1, 128))), (*(*vf16)(unsafe.Add(weights, 128)))
-			v12, v13, v14, v15 := v11.MulAdd(v10, v8), v10.MulAdd(v10, v9), (*(*vf16)(unsafe.Add(v1, 192))), (*(*vf16)(unsafe.Add(weights, 192)))
-			v16, v17, v18, v19 := v15.MulAdd(v14, v12), v14.MulAdd(v14, v13), (*(*vf16)(unsafe.Add(v1, 256))), (*(*vf16)(unsafe.Add(weights, 256)))
-			v20, v21, v22, v23 := v19.MulAdd(v18, v16), v18.MulAdd(v18, v17), (*(*vf16)(unsafe.Add(v1, 320))), (*(*vf16)(unsafe.Add(weights, 320)))
-			v24, v25, v26, v27 := v23.MulAdd(v22, v20), v22.MulAdd(v22, v21), (*(*vf16)(unsafe.Add(v1, 384))), (*(*vf16)(unsafe.Add(weights, 384)))
-			v28, v29, v30, v31 := v27.MulAdd(v26, v24), v26.MulAdd(v26, v25), (*(*vf16)(unsafe.Add(v1, 448))), (*(*vf16)(unsafe.Add(weights, 448)))
-			v32, v33 := v31.MulAdd(v30, v28), v30.MulAdd(v30, v29)
-			lanes[0][i], lanes[1][i] = v33, v32
+			v4, v5, v6 := v2.Mul(v3), (*(*vf16)(unsafe.Add(v1, 64))), (*(*vf16)(unsafe.Add(weights, 64)))
+			v7, v8, v9 := v5.Mul(v6), (*(*vf16)(unsafe.Add(v1, 128))), (*(*vf16)(unsafe.Add(weights, 128)))
+			v10, v11, v12 := v8.MulAdd(v9, v4), (*(*vf16)(unsafe.Add(v1, 192))), (*(*vf16)(unsafe.Add(weights, 192)))
+			v13, v14, v15 := v11.MulAdd(v12, v7), (*(*vf16)(unsafe.Add(v1, 256))), (*(*vf16)(unsafe.Add(weights, 256)))
+			v16, v17, v18 := v14.MulAdd(v15, v10), (*(*vf16)(unsafe.Add(v1, 320))), (*(*vf16)(unsafe.Add(weights, 320)))
+			v19, v20, v21 := v17.MulAdd(v18, v13), (*(*vf16)(unsafe.Add(v1, 384))), (*(*vf16)(unsafe.Add(weights, 384)))
+			v22, v23, v24 := v20.MulAdd(v21, v16), (*(*vf16)(unsafe.Add(v1, 448))), (*(*vf16)(unsafe.Add(weights, 448)))
+			v25 := v23.MulAdd(v24, v19)
+			v26 := v22.Add(v25)
+			lanes[i] = v26
 		}
-		v34, v35, v36 := lanes[0][0], lanes[0][8], (*(*vu16)(unsafe.Add(constants, 7488)))
-		v37, v38 := v34.ConcatPermute(v35, v36), (*(*vu16)(unsafe.Add(constants, 7552)))
+		v27, v28, v29 := lanes[0], lanes[8], (*(*vu16)(unsafe.Add(constants, 7488)))
+		v30, v31 := v27.ConcatPermute(v28, v29), (*(*vu16)(unsafe.Add(constants, 7552)))
+		v32 := v27.ConcatPermute(v28, v31)
+		v33, v34, v35, v36 := v30.Add(v32), lanes[4], lanes[12], (*(*vu16)(unsafe.Add(constants, 7616)))
+		v37, v38 := v34.ConcatPermute(v35, v36), (*(*vu16)(unsafe.Add(constants, 7680)))
 		v39 := v34.ConcatPermute(v35, v38)
-		v40, v41, v42, v43 := v37.Add(v39), lanes[0][4], lanes[0][12], (*(*vu16)(unsafe.Add(constants, 7616)))
-		v44, v45 := v41.ConcatPermute(v42, v43), (*(*vu16)(unsafe.Add(constants, 7680)))
-		v46 := v41.ConcatPermute(v42, v45)
-		v47, v48 := v44.Add(v46), (*(*vu16)(unsafe.Add(constants, 7744)))
-		v49, v50 := v40.ConcatPermute(v47, v48), (*(*vu16)(unsafe.Add(constants, 7808)))
-		v51 := v40.ConcatPermute(v47, v50)
-		v52, v53, v54, v55 := v49.Add(v51), lanes[0][2], lanes[0][10], (*(*vu16)(unsafe.Add(constants, 7872)))
-		v56, v57 := v53.ConcatPermute(v54, v55), (*(*vu16)(unsafe.Add(constants, 7936)))
+		v40, v41 := v37.Add(v39), (*(*vu16)(unsafe.Add(constants, 7744)))
+		v42, v43 := v33.ConcatPermute(v40, v41), (*(*vu16)(unsafe.Add(constants, 7808)))
+		v44 := v33.ConcatPermute(v40, v43)
+		v45, v46, v47, v48 := v42.Add(v44), lanes[2], lanes[10], (*(*vu16)(unsafe.Add(constants, 7872)))
+		v49, v50 := v46.ConcatPermute(v47, v48), (*(*vu16)(unsafe.Add(constants, 7936)))
+		v51 := v46.ConcatPermute(v47, v50)
+		v52, v53, v54, v55 := v49.Add(v51), lanes[6], lanes[14], (*(*vu16)(unsafe.Add(constants, 8000)))
+		v56, v57 := v53.ConcatPermute(v54, v55), (*(*vu16)(unsafe.Add(constants, 8064)))
 		v58 := v53.ConcatPermute(v54, v57)
-		v59, v60, v61, v62 := v56.Add(v58), lanes[0][6], lanes[0][14], (*(*vu16)(unsafe.Add(constants, 8000)))
-		v63, v64 := v60.ConcatPermute(v61, v62), (*(*vu16)(unsafe.Add(constants, 8064)))
-		v65 := v60.ConcatPermute(v61, v64)
-		v66, v67 := v63.Add(v65), (*(*vu16)(unsafe.Add(constants, 8128)))
-		v68, v69 := v59.ConcatPermute(v66, v67), (*(*vu16)(unsafe.Add(constants, 8192)))
-		v70 := v59.ConcatPermute(v66, v69)
-		v71 := v68.Add(v70)
-		v72, v73 := v52.ToBits().InterleaveLoGrouped(v71.ToBits()).BitsToFloat32(), v52.ToBits().InterleaveHiGrouped(v71.ToBits()).BitsToFloat32()
-		v74, v75, v76, v77 := v72.Add(v73), lanes[0][1], lanes[0][9], (*(*vu16)(unsafe.Add(constants, 8256)))
-		v78, v79 := v75.ConcatPermute(v76, v77), (*(*vu16)(unsafe.Add(constants, 8320)))
+		v59, v60 := v56.Add(v58), (*(*vu16)(unsafe.Add(constants, 8128)))
+		v61, v62 := v52.ConcatPermute(v59, v60), (*(*vu16)(unsafe.Add(constants, 8192)))
+		v63 := v52.ConcatPermute(v59, v62)
+		v64 := v61.Add(v63)
+		v65, v66 := v45.ToBits().InterleaveLoGrouped(v64.ToBits()).BitsToFloat32(), v45.ToBits().InterleaveHiGrouped(v64.ToBits()).BitsToFloat32()
+		v67, v68, v69, v70 := v65.Add(v66), lanes[1], lanes[9], (*(*vu16)(unsafe.Add(constants, 8256)))
+		v71, v72 := v68.ConcatPermute(v69, v70), (*(*vu16)(unsafe.Add(constants, 8320)))
+		v73 := v68.ConcatPermute(v69, v72)
+		v74, v75, v76, v77 := v71.Add(v73), lanes[5], lanes[13], (*(*vu16)(unsafe.Add(constants, 8384)))
+		v78, v79 := v75.ConcatPermute(v76, v77), (*(*vu16)(unsafe.Add(constants, 8448)))
 		v80 := v75.ConcatPermute(v76, v79)
-		v81, v82, v83, v84 := v78.Add(v80), lanes[0][5], lanes[0][13], (*(*vu16)(unsafe.Add(constants, 8384)))
-		v85, v86 := v82.ConcatPermute(v83, v84), (*(*vu16)(unsafe.Add(constants, 8448)))
-		v87 := v82.ConcatPermute(v83, v86)
-		v88, v89 := v85.Add(v87), (*(*vu16)(unsafe.Add(constants, 8512)))
-		v90, v91 := v81.ConcatPermute(v88, v89), (*(*vu16)(unsafe.Add(constants, 8576)))
-		v92 := v81.ConcatPermute(v88, v91)
-		v93, v94, v95, v96 := v90.Add(v92), lanes[0][3], lanes[0][11], (*(*vu16)(unsafe.Add(constants, 8640)))
-		v97, v98 := v94.ConcatPermute(v95, v96), (*(*vu16)(unsafe.Add(constants, 8704)))
+		v81, v82 := v78.Add(v80), (*(*vu16)(unsafe.Add(constants, 8512)))
+		v83, v84 := v74.ConcatPermute(v81, v82), (*(*vu16)(unsafe.Add(constants, 8576)))
+		v85 := v74.ConcatPermute(v81, v84)
+		v86, v87, v88, v89 := v83.Add(v85), lanes[3], lanes[11], (*(*vu16)(unsafe.Add(constants, 8640)))
+		v90, v91 := v87.ConcatPermute(v88, v89), (*(*vu16)(unsafe.Add(constants, 8704)))
+		v92 := v87.ConcatPermute(v88, v91)
+		v93, v94, v95, v96 := v90.Add(v92), lanes[7], lanes[15], (*(*vu16)(unsafe.Add(constants, 8768)))
+		v97, v98 := v94.ConcatPermute(v95, v96), (*(*vu16)(unsafe.Add(constants, 8832)))
 		v99 := v94.ConcatPermute(v95, v98)
-		v100, v101, v102, v103 := v97.Add(v99), lanes[0][7], lanes[0][15], (*(*vu16)(unsafe.Add(constants, 8768)))
-		v104, v105 := v101.ConcatPermute(v102, v103), (*(*vu16)(unsafe.Add(constants, 8832)))
-		v106 := v101.ConcatPermute(v102, v105)
-		v107, v108 := v104.Add(v106), (*(*vu16)(unsafe.Add(constants, 8896)))
-		v109, v110 := v100.ConcatPermute(v107, v108), (*(*vu16)(unsafe.Add(constants, 8960)))
-		v111 := v100.ConcatPermute(v107, v110)
-		v112 := v109.Add(v111)
-		v113, v114 := v93.ToBits().InterleaveLoGrouped(v112.ToBits()).BitsToFloat32(), v93.ToBits().InterleaveHiGrouped(v112.ToBits()).BitsToFloat32()
-		v115 := v113.Add(v114)
-		v116, v117 := v74.ToBits().InterleaveLoGrouped(v115.ToBits()).BitsToFloat32(), v74.ToBits().InterleaveHiGrouped(v115.ToBits()).BitsToFloat32()
-		v118 := v116.Add(v117)
-		(*(*vf16)(energies)) = v118
-		energies = unsafe.Add(energies, 64)
-		v119, v120, v121 := lanes[1][0], lanes[1][8], (*(*vu16)(unsafe.Add(constants, 9024)))
-		v122, v123 := v119.ConcatPermute(v120, v121), (*(*vu16)(unsafe.Add(constants, 9088)))
-		v124 := v119.ConcatPermute(v120, v123)
-		v125, v126, v127, v128 := v122.Add(v124), lanes[1][4], lanes[1][12], (*(*vu16)(unsafe.Add(constants, 9152)))
-		v129, v130 := v126.ConcatPermute(v127, v128), (*(*vu16)(unsafe.Add(constants, 9216)))
-		v131 := v126.ConcatPermute(v127, v130)
-		v132, v133 := v129.Add(v131), (*(*vu16)(unsafe.Add(constants, 9280)))
-		v134, v135 := v125.ConcatPermute(v132, v133), (*(*vu16)(unsafe.Add(constants, 9344)))
-		v136 := v125.ConcatPermute(v132, v135)
-		v137, v138, v139, v140 := v134.Add(v136), lanes[1][2], lanes[1][10], (*(*vu16)(unsafe.Add(constants, 9408)))
-		v141, v142 := v138.ConcatPermute(v139, v140), (*(*vu16)(unsafe.Add(constants, 9472)))
-		v143 := v138.ConcatPermute(v139, v142)
-		v144, v145, v146, v147 := v141.Add(v143), lanes[1][6], lanes[1][14], (*(*vu16)(unsafe.Add(constants, 9536)))
-		v148, v149 := v145.ConcatPermute(v146, v147), (*(*vu16)(unsafe.Add(constants, 9600)))
-		v150 := v145.ConcatPermute(v146, v149)
-		v151, v152 := v148.Add(v150), (*(*vu16)(unsafe.Add(constants, 9664)))
-		v153, v154 := v144.ConcatPermute(v151, v152), (*(*vu16)(unsafe.Add(constants, 9728)))
-		v155 := v144.ConcatPermute(v151, v154)
-		v156 := v153.Add(v155)
-		v157, v158 := v137.ToBits().InterleaveLoGrouped(v156.ToBits()).BitsToFloat32(), v137.ToBits().InterleaveHiGrouped(v156.ToBits()).BitsToFloat32()
-		v159, v160, v161, v162 := v157.Add(v158), lanes[1][1], lanes[1][9], (*(*vu16)(unsafe.Add(constants, 9792)))
-		v163, v164 := v160.ConcatPermute(v161, v162), (*(*vu16)(unsafe.Add(constants, 9856)))
-		v165 := v160.ConcatPermute(v161, v164)
-		v166, v167, v168, v169 := v163.Add(v165), lanes[1][5], lanes[1][13], (*(*vu16)(unsafe.Add(constants, 9920)))
-		v170, v171 := v167.ConcatPermute(v168, v169), (*(*vu16)(unsafe.Add(constants, 9984)))
-		v172 := v167.ConcatPermute(v168, v171)
-		v173, v174 := v170.Add(v172), (*(*vu16)(unsafe.Add(constants, 10048)))
-		v175, v176 := v166.ConcatPermute(v173, v174), (*(*vu16)(unsafe.Add(constants, 10112)))
-		v177 := v166.ConcatPermute(v173, v176)
-		v178, v179, v180, v181 := v175.Add(v177), lanes[1][3], lanes[1][11], (*(*vu16)(unsafe.Add(constants, 10176)))
-		v182, v183 := v179.ConcatPermute(v180, v181), (*(*vu16)(unsafe.Add(constants, 10240)))
-		v184 := v179.ConcatPermute(v180, v183)
-		v185, v186, v187, v188 := v182.Add(v184), lanes[1][7], lanes[1][15], (*(*vu16)(unsafe.Add(constants, 10304)))
-		v189, v190 := v186.ConcatPermute(v187, v188), (*(*vu16)(unsafe.Add(constants, 10368)))
-		v191 := v186.ConcatPermute(v187, v190)
-		v192, v193 := v189.Add(v191), (*(*vu16)(unsafe.Add(constants, 10432)))
-		v194, v195 := v185.ConcatPermute(v192, v193), (*(*vu16)(unsafe.Add(constants, 10496)))
-		v196 := v185.ConcatPermute(v192, v195)
-		v197 := v194.Add(v196)
-		v198, v199 := v178.ToBits().InterleaveLoGrouped(v197.ToBits()).BitsToFloat32(), v178.ToBits().InterleaveHiGrouped(v197.ToBits()).BitsToFloat32()
-		v200 := v198.Add(v199)
-		v201, v202 := v159.ToBits().InterleaveLoGrouped(v200.ToBits()).BitsToFloat32(), v159.ToBits().InterleaveHiGrouped(v200.ToBits()).BitsToFloat32()
-		v203 := v201.Add(v202)
-		(*(*vf16)(sums)) = v203
+		v100, v101 := v97.Add(v99), (*(*vu16)(unsafe.Add(constants, 8896)))
+		v102, v103 := v93.ConcatPermute(v100, v101), (*(*vu16)(unsafe.Add(constants, 8960)))
+		v104 := v93.ConcatPermute(v100, v103)
+		v105 := v102.Add(v104)
+		v106, v107 := v86.ToBits().InterleaveLoGrouped(v105.ToBits()).BitsToFloat32(), v86.ToBits().InterleaveHiGrouped(v105.ToBits()).BitsToFloat32()
+		v108 := v106.Add(v107)
+		v109, v110 := v67.ToBits().InterleaveLoGrouped(v108.ToBits()).BitsToFloat32(), v67.ToBits().InterleaveHiGrouped(v108.ToBits()).BitsToFloat32()
+		v111 := v109.Add(v110)
+		(*(*vf16)(sums)) = v111
 		sums = unsafe.Add(sums, 64)
 	}
 	archsimd.ClearAVXUpperBits()
@@ -1157,22 +1087,22 @@ func multiply1x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack i
 		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
 		v26, v27 := v24.ToBits(), (*(*vu16)(gains))
 		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 10624))
-		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 10688))
-		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 10752))
+		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
+		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 9152))
+		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 9216))
 		v36 := v34.And(v35)
 		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 10816))
-		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 10880))
-		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 10944))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 11008))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 11072))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 11136))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 11200))
-		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 11264))
-		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 11328))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 11392))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 11456))
+		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 9280))
+		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 9344))
+		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 9408))
+		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 9472))
+		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 9536))
+		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 9600))
+		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 9664))
+		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 9728))
+		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 9792))
+		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 9856))
+		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 9920))
 		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
 		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
 		v66, v67 := (*(*vf16)(v65)), (*(*vf16)(unsafe.Add(v65, 64)))
@@ -1215,22 +1145,22 @@ func multiplyAdd1x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBac
 		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
 		v26, v27 := v24.ToBits(), (*(*vu16)(gains))
 		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 10624))
-		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 10688))
-		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 10752))
+		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
+		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 9152))
+		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 9216))
 		v36 := v34.And(v35)
 		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 10816))
-		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 10880))
-		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 10944))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 11008))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 11072))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 11136))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 11200))
-		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 11264))
-		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 11328))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 11392))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 11456))
+		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 9280))
+		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 9344))
+		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 9408))
+		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 9472))
+		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 9536))
+		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 9600))
+		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 9664))
+		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 9728))
+		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 9792))
+		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 9856))
+		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 9920))
 		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
 		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
 		v66, v67 := (*(*vf16)(v65)), (*(*vf16)(unsafe.Add(v65, 64)))
@@ -1250,18 +1180,25 @@ func multiplyAdd1x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBac
 
 //go:norace
 //go:nocheckptr
-func power1x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
+func power1x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
+	var check0 vf16
 	for i := range rows {
-		v1 := unsafe.Add(src, -rows[i][0])
-		v2, v3 := (*(*vf16)(v1)), (*(*vf16)(unsafe.Add(v1, 64)))
-		v4 := v3.Mul(v3)
-		v5, v6 := v2.MulAdd(v2, v4), unsafe.Add(src, -rows[i][1])
-		v7, v8 := (*(*vf16)(v6)), (*(*vf16)(unsafe.Add(v6, 64)))
-		v9 := v8.MulAdd(v8, v5)
-		v10 := v7.MulAdd(v7, v9)
-		(*(*vf16)(dst)) = v10
+		v1, v2, v3 := unsafe.Add(src, -rows[i][0]), (*(*vf16)(weights)), (*(*vf16)(unsafe.Add(weights, 64)))
+		v4, v5 := (*(*vf16)(v1)), (*(*vf16)(unsafe.Add(v1, 64)))
+		v6 := v2.Mul(v4)
+		v7, v8 := v3.MulAdd(v5, v6), v5.Mul(v5)
+		v9, v10, v11, v12 := v4.MulAdd(v4, v8), unsafe.Add(src, -rows[i][1]), (*(*vf16)(unsafe.Add(weights, 128))), (*(*vf16)(unsafe.Add(weights, 192)))
+		v13, v14 := (*(*vf16)(v10)), (*(*vf16)(unsafe.Add(v10, 64)))
+		v15 := v11.MulAdd(v13, v7)
+		v16, v17 := v12.MulAdd(v14, v15), v14.MulAdd(v14, v9)
+		v18 := v13.MulAdd(v13, v17)
+		(*(*vf16)(dst)) = v18
+		v19 := check0.Add(v16)
+		check0 = v19
 		dst = unsafe.Add(dst, 64)
+		weights = unsafe.Add(weights, 256)
 	}
+	(*(*vf16)(checks)) = check0
 	archsimd.ClearAVXUpperBits()
 }
 
@@ -1291,22 +1228,22 @@ func multiply2x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack i
 		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
 		v26, v27 := v24.ToBits(), (*(*vu16)(gains))
 		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 10624))
-		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 10688))
-		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 10752))
+		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
+		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 9152))
+		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 9216))
 		v36 := v34.And(v35)
 		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 10816))
-		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 10880))
-		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 10944))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 11008))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 11072))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 11136))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 11200))
-		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 11264))
-		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 11328))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 11392))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 11456))
+		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 9280))
+		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 9344))
+		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 9408))
+		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 9472))
+		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 9536))
+		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 9600))
+		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 9664))
+		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 9728))
+		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 9792))
+		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 9856))
+		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 9920))
 		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
 		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
 		v66, v67 := (*(*vf16)(v65)), (*(*vf16)(unsafe.Add(v65, 64)))
@@ -1354,22 +1291,22 @@ func multiplyAdd2x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBac
 		v24 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v23)
 		v26, v27 := v24.ToBits(), (*(*vu16)(gains))
 		v28 := v26.Add(v26)
-		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 10624))
-		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 10688))
-		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 10752))
+		v29, v31 := v28.BitsToInt32().ConvertToFloat32(), *(*vf16)(unsafe.Add(constants, 9088))
+		v32, v33 := v29.Mul(v31), *(*vu16)(unsafe.Add(constants, 9152))
+		v34, v35 := v26.Add(v33), *(*vu16)(unsafe.Add(constants, 9216))
 		v36 := v34.And(v35)
 		v37 := v36.Xor(v27)
-		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 10816))
-		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 10880))
-		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 10944))
-		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 11008))
-		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 11072))
-		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 11136))
-		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 11200))
-		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 11264))
-		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 11328))
-		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 11392))
-		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 11456))
+		v38, v39, v40 := v37.BitsToFloat32(), v32.Mul(v32), *(*vf16)(unsafe.Add(constants, 9280))
+		v41, v42 := v39.Mul(v40), *(*vf16)(unsafe.Add(constants, 9344))
+		v43, v44 := v41.Add(v42), *(*vf16)(unsafe.Add(constants, 9408))
+		v45, v46 := v43.MulAdd(v39, v44), *(*vf16)(unsafe.Add(constants, 9472))
+		v47, v48 := v45.MulAdd(v39, v46), *(*vf16)(unsafe.Add(constants, 9536))
+		v49, v50 := v47.MulAdd(v39, v48), *(*vf16)(unsafe.Add(constants, 9600))
+		v51, v52 := v49.MulAdd(v39, v50), *(*vf16)(unsafe.Add(constants, 9664))
+		v53, v54 := v39.Mul(v52), *(*vf16)(unsafe.Add(constants, 9728))
+		v55, v56 := v53.Add(v54), *(*vf16)(unsafe.Add(constants, 9792))
+		v57, v58 := v55.MulAdd(v39, v56), *(*vf16)(unsafe.Add(constants, 9856))
+		v59, v60 := v57.MulAdd(v39, v58), *(*vf16)(unsafe.Add(constants, 9920))
 		v61, v62, v63 := v59.MulAdd(v39, v60), v51.Mul(v38), v32.Mul(v38)
 		v64, v65 := v61.Mul(v63), unsafe.Add(src, -row)
 		v66, v67 := (*(*vf16)(v65)), (*(*vf16)(unsafe.Add(v65, 64)))
@@ -1396,53 +1333,85 @@ func multiplyAdd2x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBac
 
 //go:norace
 //go:nocheckptr
-func power2x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
+func power2x16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
+	var check0 vf16
+	var check1 vf16
 	for i := range rows {
-		v1 := unsafe.Add(src, -rows[i][0])
-		v2, v3, v4 := (*(*vf16)(v1)), (*(*vf16)(unsafe.Add(v1, 64))), unsafe.Add(v1, -srcBack)
-		v5, v6, v7 := (*(*vf16)(v4)), (*(*vf16)(unsafe.Add(v4, 64))), v3.Mul(v3)
-		v8 := v2.MulAdd(v2, v7)
-		v9 := v6.MulAdd(v6, v8)
-		v10, v11 := v5.MulAdd(v5, v9), unsafe.Add(src, -rows[i][1])
-		v12, v13, v14 := (*(*vf16)(v11)), (*(*vf16)(unsafe.Add(v11, 64))), unsafe.Add(v11, -srcBack)
-		v15, v16, v17 := (*(*vf16)(v14)), (*(*vf16)(unsafe.Add(v14, 64))), v13.MulAdd(v13, v10)
-		v18 := v12.MulAdd(v12, v17)
-		v19 := v16.MulAdd(v16, v18)
-		v20 := v15.MulAdd(v15, v19)
-		(*(*vf16)(dst)) = v20
+		v1, v2, v3 := unsafe.Add(src, -rows[i][0]), (*(*vf16)(weights)), (*(*vf16)(unsafe.Add(weights, 64)))
+		v4, v5 := (*(*vf16)(v1)), (*(*vf16)(unsafe.Add(v1, 64)))
+		v6 := v2.Mul(v4)
+		v7, v8 := v3.Add(vf16{}).MulAdd(v5, v6), unsafe.Add(v1, -srcBack)
+		v9, v10 := (*(*vf16)(v8)), (*(*vf16)(unsafe.Add(v8, 64)))
+		v11 := v2.Mul(v9)
+		v12, v13 := v3.MulAdd(v10, v11), v5.Mul(v5)
+		v14 := v4.MulAdd(v4, v13)
+		v15 := v10.MulAdd(v10, v14)
+		v16, v17, v18, v19 := v9.MulAdd(v9, v15), unsafe.Add(src, -rows[i][1]), (*(*vf16)(unsafe.Add(weights, 128))), (*(*vf16)(unsafe.Add(weights, 192)))
+		v20, v21 := (*(*vf16)(v17)), (*(*vf16)(unsafe.Add(v17, 64)))
+		v22 := v18.Add(vf16{}).MulAdd(v20, v7)
+		v23, v24 := v19.Add(vf16{}).MulAdd(v21, v22), unsafe.Add(v17, -srcBack)
+		v25, v26 := (*(*vf16)(v24)), (*(*vf16)(unsafe.Add(v24, 64)))
+		v27 := v18.MulAdd(v25, v12)
+		v28, v29 := v19.MulAdd(v26, v27), v21.MulAdd(v21, v16)
+		v30 := v20.MulAdd(v20, v29)
+		v31 := v26.MulAdd(v26, v30)
+		v32 := v25.MulAdd(v25, v31)
+		(*(*vf16)(dst)) = v32
+		v33 := check0.Add(v23)
+		check0 = v33
+		v34 := check1.Add(v28)
+		check1 = v34
 		dst = unsafe.Add(dst, 64)
+		weights = unsafe.Add(weights, 256)
 	}
+	(*(*vf16)(checks)) = check0
+	(*(*vf16)(unsafe.Add(checks, 64))) = check1
 	archsimd.ClearAVXUpperBits()
 }
 
 //go:norace
 //go:nocheckptr
-func productsx16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
+func productsx16(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
+	var check0 vf16
+	var check1 vf16
 	for i := range rows {
-		v1 := unsafe.Add(src, -rows[i][0])
-		v2, v3, v4 := (*(*vf16)(v1)), (*(*vf16)(unsafe.Add(v1, 64))), unsafe.Add(v1, -srcBack)
-		v5, v6 := (*(*vf16)(v4)), (*(*vf16)(unsafe.Add(v4, 64)))
-		v7, v8 := v3.Mul(v5), v2.Mul(v6)
-		v9, v10 := v7.Sub(v8), v3.Mul(v6)
-		v11, v12 := v2.Add(vf16{}).MulAdd(v5, v10), v3.Mul(v3)
-		v13, v14 := v2.MulAdd(v2, v12), v6.Mul(v6)
-		v15, v16 := v5.MulAdd(v5, v14), unsafe.Add(src, -rows[i][1])
-		v17, v18, v19 := (*(*vf16)(v16)), (*(*vf16)(unsafe.Add(v16, 64))), unsafe.Add(v16, -srcBack)
-		v20, v21 := (*(*vf16)(v19)), (*(*vf16)(unsafe.Add(v19, 64)))
-		v22, v23 := v18.Add(vf16{}).MulAdd(v20, v9), v17.Mul(v21)
-		v24, v25 := v22.Sub(v23), v18.Add(vf16{}).MulAdd(v21, v11)
-		v26, v27 := v17.Add(vf16{}).MulAdd(v20, v25), v18.MulAdd(v18, v13)
-		v28, v29 := v17.MulAdd(v17, v27), v21.MulAdd(v21, v15)
-		v30 := v20.MulAdd(v20, v29)
-		(*(*vf16)(dst)) = v28
-		v31 := unsafe.Add(dst, -dstBack)
-		(*(*vf16)(v31)) = v30
-		v32 := unsafe.Add(v31, -dstBack)
-		(*(*vf16)(v32)) = v26
-		v33 := unsafe.Add(v32, -dstBack)
-		(*(*vf16)(v33)) = v24
+		v1, v2, v3 := unsafe.Add(src, -rows[i][0]), (*(*vf16)(weights)), (*(*vf16)(unsafe.Add(weights, 64)))
+		v4, v5 := (*(*vf16)(v1)), (*(*vf16)(unsafe.Add(v1, 64)))
+		v6 := v2.Mul(v4)
+		v7, v8 := v3.Add(vf16{}).MulAdd(v5, v6), unsafe.Add(v1, -srcBack)
+		v9, v10 := (*(*vf16)(v8)), (*(*vf16)(unsafe.Add(v8, 64)))
+		v11 := v2.Mul(v9)
+		v12, v13, v14 := v3.MulAdd(v10, v11), v5.Mul(v9), v4.Mul(v10)
+		v15, v16 := v13.Sub(v14), v5.Mul(v10)
+		v17, v18 := v4.Add(vf16{}).MulAdd(v9, v16), v5.Mul(v5)
+		v19, v20 := v4.MulAdd(v4, v18), v10.Mul(v10)
+		v21, v22, v23, v24 := v9.MulAdd(v9, v20), unsafe.Add(src, -rows[i][1]), (*(*vf16)(unsafe.Add(weights, 128))), (*(*vf16)(unsafe.Add(weights, 192)))
+		v25, v26 := (*(*vf16)(v22)), (*(*vf16)(unsafe.Add(v22, 64)))
+		v27 := v23.Add(vf16{}).MulAdd(v25, v7)
+		v28, v29 := v24.Add(vf16{}).MulAdd(v26, v27), unsafe.Add(v22, -srcBack)
+		v30, v31 := (*(*vf16)(v29)), (*(*vf16)(unsafe.Add(v29, 64)))
+		v32 := v23.MulAdd(v30, v12)
+		v33, v34, v35 := v24.MulAdd(v31, v32), v26.Add(vf16{}).MulAdd(v30, v15), v25.Mul(v31)
+		v36, v37 := v34.Sub(v35), v26.Add(vf16{}).MulAdd(v31, v17)
+		v38, v39 := v25.Add(vf16{}).MulAdd(v30, v37), v26.MulAdd(v26, v19)
+		v40, v41 := v25.MulAdd(v25, v39), v31.MulAdd(v31, v21)
+		v42 := v30.MulAdd(v30, v41)
+		(*(*vf16)(dst)) = v40
+		v43 := unsafe.Add(dst, -dstBack)
+		(*(*vf16)(v43)) = v42
+		v44 := unsafe.Add(v43, -dstBack)
+		(*(*vf16)(v44)) = v38
+		v45 := unsafe.Add(v44, -dstBack)
+		(*(*vf16)(v45)) = v36
+		v46 := check0.Add(v28)
+		check0 = v46
+		v47 := check1.Add(v33)
+		check1 = v47
 		dst = unsafe.Add(dst, 64)
+		weights = unsafe.Add(weights, 256)
 	}
+	(*(*vf16)(checks)) = check0
+	(*(*vf16)(unsafe.Add(checks, 64))) = check1
 	archsimd.ClearAVXUpperBits()
 }
 
@@ -1564,30 +1533,6 @@ var constantsx16 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
 	0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3, 0x80000000, 0x3f3504f3, 0xbf800000, 0x3f3504f3,
 	0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e, 0x3f800000, 0x3ec3ef15, 0xbf3504f3, 0xbf6c835e,
 	0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15, 0x80000000, 0x3f6c835e, 0xbf3504f3, 0xbec3ef15,
-	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
-	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
-	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
-	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
-	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
-	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
-	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
-	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
-	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
-	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
-	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
-	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
-	0x0, 0x1, 0x2, 0x3, 0x10, 0x11, 0x12, 0x13, 0x8, 0x9, 0xa, 0xb, 0x18, 0x19, 0x1a, 0x1b,
-	0x4, 0x5, 0x6, 0x7, 0x14, 0x15, 0x16, 0x17, 0xc, 0xd, 0xe, 0xf, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
 	0x8, 0x9, 0xa, 0xb, 0xc, 0xd, 0xe, 0xf, 0x18, 0x19, 0x1a, 0x1b, 0x1c, 0x1d, 0x1e, 0x1f,
 	0x0, 0x1, 0x2, 0x3, 0x4, 0x5, 0x6, 0x7, 0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17,
@@ -1877,200 +1822,166 @@ func pass8x8(p, twiddles unsafe.Pointer, back, spans int) {
 
 //go:norace
 //go:nocheckptr
-func fromInt8x8(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int, energy unsafe.Pointer) {
+func fromInt8x8(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int) {
 	constants := constantsx8
-	var total vf8
 	for ; n > 0; n-- {
 		v1, v2 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(src, 0))), *(*vu8)(unsafe.Add(constants, 320))
 		v3, v4 := v1.Permute(v2), *(*vu8)(unsafe.Add(constants, 352))
 		v5 := v3.ShiftLeft(v4)
 		v6, v7 := v5.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu8)(unsafe.Add(constants, 384))
 		v8 := v3.ShiftLeft(v7)
-		v9, v10 := v8.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v6.Mul(v6)
-		v11, v12 := v9.MulAdd(v9, v10), unsafe.Add(src, -srcBack)
-		v13 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(v12, 0)))
-		v14 := v13.Permute(v2)
-		v15 := v14.ShiftLeft(v4)
-		v16, v17 := v15.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v14.ShiftLeft(v7)
-		v18, v19 := v17.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v16.MulAdd(v16, v11)
-		v20, v21 := v18.MulAdd(v18, v19), unsafe.Add(v12, -srcBack)
-		v22 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(v21, 0)))
-		v23 := v22.Permute(v2)
-		v24 := v23.ShiftLeft(v4)
-		v25, v26 := v24.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v23.ShiftLeft(v7)
-		v27, v28 := v26.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v25.MulAdd(v25, v20)
-		v29, v30 := v27.MulAdd(v27, v28), unsafe.Add(v21, -srcBack)
-		v31 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(v30, 0)))
-		v32 := v31.Permute(v2)
-		v33 := v32.ShiftLeft(v4)
-		v34, v35 := v33.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v32.ShiftLeft(v7)
-		v36, v37 := v35.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v34.MulAdd(v34, v29)
-		v38, v39 := v36.MulAdd(v36, v37), unsafe.Add(v30, -srcBack)
-		v40 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(v39, 0)))
-		v41 := v40.Permute(v2)
-		v42 := v41.ShiftLeft(v4)
-		v43, v44 := v42.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v41.ShiftLeft(v7)
-		v45, v46 := v44.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v43.MulAdd(v43, v38)
-		v47, v48 := v45.MulAdd(v45, v46), unsafe.Add(v39, -srcBack)
-		v49 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(v48, 0)))
-		v50 := v49.Permute(v2)
-		v51 := v50.ShiftLeft(v4)
-		v52, v53 := v51.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v50.ShiftLeft(v7)
-		v54, v55 := v53.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v52.MulAdd(v52, v47)
-		v56, v57 := v54.MulAdd(v54, v55), unsafe.Add(v48, -srcBack)
-		v58 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(v57, 0)))
-		v59 := v58.Permute(v2)
-		v60 := v59.ShiftLeft(v4)
-		v61, v62 := v60.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v59.ShiftLeft(v7)
-		v63, v64 := v62.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v61.MulAdd(v61, v56)
-		v65, v66 := v63.MulAdd(v63, v64), unsafe.Add(v57, -srcBack)
-		v67 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(v66, 0)))
-		v68 := v67.Permute(v2)
-		v69 := v68.ShiftLeft(v4)
-		v70, v71 := v69.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v68.ShiftLeft(v7)
-		v72, v73 := v71.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v70.MulAdd(v70, v65)
-		v74 := v72.MulAdd(v72, v73)
-		v75 := total.Add(v74)
-		total = v75
-		v76, v77, v78, v79, v80, v81, v82, v83 := v6.Add(v43), v9.Add(v45), v6.Sub(v43), v9.Sub(v45), v25.Add(v61), v27.Add(v63), v25.Sub(v61), v27.Sub(v63)
-		v84, v85, v86, v87, v88, v89, v90, v91 := v76.Add(v80), v77.Add(v81), v76.Sub(v80), v77.Sub(v81), v78.Add(v83), v78.Sub(v83), v79.Sub(v82), v79.Add(v82)
-		v92, v93, v94, v95, v96, v97, v98, v99 := v16.Add(v52), v18.Add(v54), v16.Sub(v52), v18.Sub(v54), v34.Add(v70), v36.Add(v72), v34.Sub(v70), v36.Sub(v72)
-		v100, v101, v102, v103, v104, v105, v106, v107 := v92.Add(v96), v93.Add(v97), v92.Sub(v96), v93.Sub(v97), v94.Add(v99), v94.Sub(v99), v95.Sub(v98), v95.Add(v98)
-		v108, v109, v110, v111, v112, v113 := v84.Add(v100), v85.Add(v101), v84.Sub(v100), v85.Sub(v101), v104.Add(v106), v106.Sub(v104)
-		v114 := *(*vf8)(unsafe.Add(constants, 256))
-		v115, v116, v117 := v112.MulAdd(v114, v88), v113.MulAdd(v114, v90), *(*vf8)(unsafe.Add(constants, 288))
-		v118, v119, v120, v121, v122, v123 := v112.MulAdd(v117, v88), v113.MulAdd(v117, v90), v86.Add(v103), v86.Sub(v103), v87.Sub(v102), v87.Add(v102)
-		v124, v125 := v105.Sub(v107), v107.Add(v105)
-		v126, v127, v128, v129 := v124.MulAdd(v117, v89), v117.MulAdd(v125, v91), v124.MulAdd(v114, v89), v125.MulAdd(v114, v91)
-		(*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32))) = v108, v109
-		v130, v131 := (*(*vf8)(w)), (*(*vf8)(unsafe.Add(w, 32)))
-		v132, v133 := v116.Mul(v131), v131.Mul(v115)
-		v134, v135, v136 := v115.MulAddEvenSubOdd(v130, v132), v116.MulAddOddSubEven(v130, v133), unsafe.Add(dst, -back)
-		(*(*vf8)(v136)), (*(*vf8)(unsafe.Add(v136, 32))) = v134, v135
-		v137, v138 := (*(*vf8)(unsafe.Add(w, 64))), (*(*vf8)(unsafe.Add(w, 96)))
-		v139, v140 := v122.Mul(v138), v138.Mul(v120)
-		v141, v142, v143 := v120.MulAddEvenSubOdd(v137, v139), v122.MulAddOddSubEven(v137, v140), unsafe.Add(v136, -back)
-		(*(*vf8)(v143)), (*(*vf8)(unsafe.Add(v143, 32))) = v141, v142
-		v144, v145 := (*(*vf8)(unsafe.Add(w, 128))), (*(*vf8)(unsafe.Add(w, 160)))
-		v146, v147 := v127.Mul(v145), v145.Mul(v126)
-		v148, v149, v150 := v126.MulAddEvenSubOdd(v144, v146), v127.MulAddOddSubEven(v144, v147), unsafe.Add(v143, -back)
-		(*(*vf8)(v150)), (*(*vf8)(unsafe.Add(v150, 32))) = v148, v149
-		v151, v152 := (*(*vf8)(unsafe.Add(w, 192))), (*(*vf8)(unsafe.Add(w, 224)))
-		v153, v154 := v111.Mul(v152), v152.Mul(v110)
-		v155, v156, v157 := v110.MulAddEvenSubOdd(v151, v153), v111.MulAddOddSubEven(v151, v154), unsafe.Add(v150, -back)
-		(*(*vf8)(v157)), (*(*vf8)(unsafe.Add(v157, 32))) = v155, v156
-		v158, v159 := (*(*vf8)(unsafe.Add(w, 256))), (*(*vf8)(unsafe.Add(w, 288)))
-		v160, v161 := v119.Mul(v159), v159.Mul(v118)
-		v162, v163, v164 := v118.MulAddEvenSubOdd(v158, v160), v119.MulAddOddSubEven(v158, v161), unsafe.Add(v157, -back)
-		(*(*vf8)(v164)), (*(*vf8)(unsafe.Add(v164, 32))) = v162, v163
-		v165, v166 := (*(*vf8)(unsafe.Add(w, 320))), (*(*vf8)(unsafe.Add(w, 352)))
-		v167, v168 := v123.Mul(v166), v166.Mul(v121)
-		v169, v170, v171 := v121.MulAddEvenSubOdd(v165, v167), v123.MulAddOddSubEven(v165, v168), unsafe.Add(v164, -back)
-		(*(*vf8)(v171)), (*(*vf8)(unsafe.Add(v171, 32))) = v169, v170
-		v172, v173 := (*(*vf8)(unsafe.Add(w, 384))), (*(*vf8)(unsafe.Add(w, 416)))
-		v174, v175 := v129.Mul(v173), v173.Mul(v128)
-		v176, v177, v178 := v128.MulAddEvenSubOdd(v172, v174), v129.MulAddOddSubEven(v172, v175), unsafe.Add(v171, -back)
-		(*(*vf8)(v178)), (*(*vf8)(unsafe.Add(v178, 32))) = v176, v177
+		v9, v10 := v8.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(src, -srcBack)
+		v11 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(v10, 0)))
+		v12 := v11.Permute(v2)
+		v13 := v12.ShiftLeft(v4)
+		v14, v15 := v13.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v12.ShiftLeft(v7)
+		v16, v17 := v15.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v10, -srcBack)
+		v18 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(v17, 0)))
+		v19 := v18.Permute(v2)
+		v20 := v19.ShiftLeft(v4)
+		v21, v22 := v20.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v19.ShiftLeft(v7)
+		v23, v24 := v22.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v17, -srcBack)
+		v25 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(v24, 0)))
+		v26 := v25.Permute(v2)
+		v27 := v26.ShiftLeft(v4)
+		v28, v29 := v27.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v26.ShiftLeft(v7)
+		v30, v31 := v29.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v24, -srcBack)
+		v32 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(v31, 0)))
+		v33 := v32.Permute(v2)
+		v34 := v33.ShiftLeft(v4)
+		v35, v36 := v34.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v33.ShiftLeft(v7)
+		v37, v38 := v36.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v31, -srcBack)
+		v39 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(v38, 0)))
+		v40 := v39.Permute(v2)
+		v41 := v40.ShiftLeft(v4)
+		v42, v43 := v41.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v40.ShiftLeft(v7)
+		v44, v45 := v43.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v38, -srcBack)
+		v46 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(v45, 0)))
+		v47 := v46.Permute(v2)
+		v48 := v47.ShiftLeft(v4)
+		v49, v50 := v48.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v47.ShiftLeft(v7)
+		v51, v52 := v50.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v45, -srcBack)
+		v53 := vu8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(v52, 0)))
+		v54 := v53.Permute(v2)
+		v55 := v54.ShiftLeft(v4)
+		v56, v57 := v55.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v54.ShiftLeft(v7)
+		v58, v59, v60, v61, v62, v63 := v57.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v6.Add(v35), v9.Add(v37), v6.Sub(v35), v9.Sub(v37), v21.Add(v49)
+		v64, v65, v66, v67 := v23.Add(v51), v21.Sub(v49), v23.Sub(v51), v59.Add(v63)
+		v68, v69, v70, v71, v72, v73, v74, v75 := v60.Add(v64), v59.Sub(v63), v60.Sub(v64), v61.Add(v66), v61.Sub(v66), v62.Sub(v65), v62.Add(v65), v14.Add(v42)
+		v76, v77, v78, v79, v80, v81, v82 := v16.Add(v44), v14.Sub(v42), v16.Sub(v44), v28.Add(v56), v30.Add(v58), v28.Sub(v56), v30.Sub(v58)
+		v83, v84, v85, v86, v87, v88, v89, v90 := v75.Add(v79), v76.Add(v80), v75.Sub(v79), v76.Sub(v80), v77.Add(v82), v77.Sub(v82), v78.Sub(v81), v78.Add(v81)
+		v91, v92, v93, v94, v95, v96, v97 := v67.Add(v83), v68.Add(v84), v67.Sub(v83), v68.Sub(v84), v87.Add(v89), v89.Sub(v87), *(*vf8)(unsafe.Add(constants, 256))
+		v98, v99, v100 := v95.MulAdd(v97, v71), v96.MulAdd(v97, v73), *(*vf8)(unsafe.Add(constants, 288))
+		v101, v102, v103, v104, v105, v106, v107 := v95.MulAdd(v100, v71), v96.MulAdd(v100, v73), v69.Add(v86), v69.Sub(v86), v70.Sub(v85), v70.Add(v85), v88.Sub(v90)
+		v108, v109 := v90.Add(v88), v107.MulAdd(v100, v72)
+		v110, v111, v112 := v100.MulAdd(v108, v74), v107.MulAdd(v97, v72), v108.MulAdd(v97, v74)
+		(*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32))) = v91, v92
+		v113, v114 := (*(*vf8)(w)), (*(*vf8)(unsafe.Add(w, 32)))
+		v115, v116 := v99.Mul(v114), v114.Mul(v98)
+		v117, v118, v119 := v98.MulAddEvenSubOdd(v113, v115), v99.MulAddOddSubEven(v113, v116), unsafe.Add(dst, -back)
+		(*(*vf8)(v119)), (*(*vf8)(unsafe.Add(v119, 32))) = v117, v118
+		v120, v121 := (*(*vf8)(unsafe.Add(w, 64))), (*(*vf8)(unsafe.Add(w, 96)))
+		v122, v123 := v105.Mul(v121), v121.Mul(v103)
+		v124, v125, v126 := v103.MulAddEvenSubOdd(v120, v122), v105.MulAddOddSubEven(v120, v123), unsafe.Add(v119, -back)
+		(*(*vf8)(v126)), (*(*vf8)(unsafe.Add(v126, 32))) = v124, v125
+		v127, v128 := (*(*vf8)(unsafe.Add(w, 128))), (*(*vf8)(unsafe.Add(w, 160)))
+		v129, v130 := v110.Mul(v128), v128.Mul(v109)
+		v131, v132, v133 := v109.MulAddEvenSubOdd(v127, v129), v110.MulAddOddSubEven(v127, v130), unsafe.Add(v126, -back)
+		(*(*vf8)(v133)), (*(*vf8)(unsafe.Add(v133, 32))) = v131, v132
+		v134, v135 := (*(*vf8)(unsafe.Add(w, 192))), (*(*vf8)(unsafe.Add(w, 224)))
+		v136, v137 := v94.Mul(v135), v135.Mul(v93)
+		v138, v139, v140 := v93.MulAddEvenSubOdd(v134, v136), v94.MulAddOddSubEven(v134, v137), unsafe.Add(v133, -back)
+		(*(*vf8)(v140)), (*(*vf8)(unsafe.Add(v140, 32))) = v138, v139
+		v141, v142 := (*(*vf8)(unsafe.Add(w, 256))), (*(*vf8)(unsafe.Add(w, 288)))
+		v143, v144 := v102.Mul(v142), v142.Mul(v101)
+		v145, v146, v147 := v101.MulAddEvenSubOdd(v141, v143), v102.MulAddOddSubEven(v141, v144), unsafe.Add(v140, -back)
+		(*(*vf8)(v147)), (*(*vf8)(unsafe.Add(v147, 32))) = v145, v146
+		v148, v149 := (*(*vf8)(unsafe.Add(w, 320))), (*(*vf8)(unsafe.Add(w, 352)))
+		v150, v151 := v106.Mul(v149), v149.Mul(v104)
+		v152, v153, v154 := v104.MulAddEvenSubOdd(v148, v150), v106.MulAddOddSubEven(v148, v151), unsafe.Add(v147, -back)
+		(*(*vf8)(v154)), (*(*vf8)(unsafe.Add(v154, 32))) = v152, v153
+		v155, v156 := (*(*vf8)(unsafe.Add(w, 384))), (*(*vf8)(unsafe.Add(w, 416)))
+		v157, v158 := v112.Mul(v156), v156.Mul(v111)
+		v159, v160, v161 := v111.MulAddEvenSubOdd(v155, v157), v112.MulAddOddSubEven(v155, v158), unsafe.Add(v154, -back)
+		(*(*vf8)(v161)), (*(*vf8)(unsafe.Add(v161, 32))) = v159, v160
 		dst = unsafe.Add(dst, 64)
 		w = unsafe.Add(w, 448)
 		src = unsafe.Add(src, 16)
 	}
-	(*(*vf8)(energy)) = total
 	archsimd.ClearAVXUpperBits()
 }
 
 //go:norace
 //go:nocheckptr
-func fromFloat32x8(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int, energy unsafe.Pointer) {
+func fromFloat32x8(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int) {
 	constants := constantsx8
-	var total vf8
 	for ; n > 0; n-- {
 		v1, v2 := (*(*vf8)(src)), (*(*vf8)(unsafe.Add(src, 32)))
 		v3, v4 := v1.ConcatPermute128Scalars(0, 2, v2), v1.ConcatPermute128Scalars(1, 3, v2)
-		v5, v6 := v3.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v4), v3.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v4)
-		v7 := v5.Mul(v5)
-		v8, v9 := v6.MulAdd(v6, v7), unsafe.Add(src, -srcBack)
-		v10, v11 := (*(*vf8)(v9)), (*(*vf8)(unsafe.Add(v9, 32)))
-		v12, v13 := v10.ConcatPermute128Scalars(0, 2, v11), v10.ConcatPermute128Scalars(1, 3, v11)
-		v14, v15 := v12.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v13), v12.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v13)
-		v16 := v14.MulAdd(v14, v8)
-		v17, v18 := v15.MulAdd(v15, v16), unsafe.Add(v9, -srcBack)
-		v19, v20 := (*(*vf8)(v18)), (*(*vf8)(unsafe.Add(v18, 32)))
-		v21, v22 := v19.ConcatPermute128Scalars(0, 2, v20), v19.ConcatPermute128Scalars(1, 3, v20)
-		v23, v24 := v21.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v22), v21.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v22)
-		v25 := v23.MulAdd(v23, v17)
-		v26, v27 := v24.MulAdd(v24, v25), unsafe.Add(v18, -srcBack)
-		v28, v29 := (*(*vf8)(v27)), (*(*vf8)(unsafe.Add(v27, 32)))
-		v30, v31 := v28.ConcatPermute128Scalars(0, 2, v29), v28.ConcatPermute128Scalars(1, 3, v29)
-		v32, v33 := v30.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v31), v30.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v31)
-		v34 := v32.MulAdd(v32, v26)
-		v35, v36 := v33.MulAdd(v33, v34), unsafe.Add(v27, -srcBack)
-		v37, v38 := (*(*vf8)(v36)), (*(*vf8)(unsafe.Add(v36, 32)))
-		v39, v40 := v37.ConcatPermute128Scalars(0, 2, v38), v37.ConcatPermute128Scalars(1, 3, v38)
-		v41, v42 := v39.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v40), v39.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v40)
-		v43 := v41.MulAdd(v41, v35)
-		v44, v45 := v42.MulAdd(v42, v43), unsafe.Add(v36, -srcBack)
-		v46, v47 := (*(*vf8)(v45)), (*(*vf8)(unsafe.Add(v45, 32)))
-		v48, v49 := v46.ConcatPermute128Scalars(0, 2, v47), v46.ConcatPermute128Scalars(1, 3, v47)
-		v50, v51 := v48.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v49), v48.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v49)
-		v52 := v50.MulAdd(v50, v44)
-		v53, v54 := v51.MulAdd(v51, v52), unsafe.Add(v45, -srcBack)
-		v55, v56 := (*(*vf8)(v54)), (*(*vf8)(unsafe.Add(v54, 32)))
-		v57, v58 := v55.ConcatPermute128Scalars(0, 2, v56), v55.ConcatPermute128Scalars(1, 3, v56)
-		v59, v60 := v57.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v58), v57.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v58)
-		v61 := v59.MulAdd(v59, v53)
-		v62, v63 := v60.MulAdd(v60, v61), unsafe.Add(v54, -srcBack)
-		v64, v65 := (*(*vf8)(v63)), (*(*vf8)(unsafe.Add(v63, 32)))
-		v66, v67 := v64.ConcatPermute128Scalars(0, 2, v65), v64.ConcatPermute128Scalars(1, 3, v65)
-		v68, v69 := v66.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v67), v66.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v67)
-		v70 := v68.MulAdd(v68, v62)
-		v71 := v69.MulAdd(v69, v70)
-		v72 := total.Add(v71)
-		total = v72
-		v73, v74, v75, v76, v77, v78, v79, v80 := v5.Add(v41), v6.Add(v42), v5.Sub(v41), v6.Sub(v42), v23.Add(v59), v24.Add(v60), v23.Sub(v59), v24.Sub(v60)
-		v81, v82, v83, v84, v85, v86, v87, v88 := v73.Add(v77), v74.Add(v78), v73.Sub(v77), v74.Sub(v78), v75.Add(v80), v75.Sub(v80), v76.Sub(v79), v76.Add(v79)
-		v89, v90, v91, v92, v93, v94, v95, v96 := v14.Add(v50), v15.Add(v51), v14.Sub(v50), v15.Sub(v51), v32.Add(v68), v33.Add(v69), v32.Sub(v68), v33.Sub(v69)
-		v97, v98, v99, v100, v101, v102, v103, v104 := v89.Add(v93), v90.Add(v94), v89.Sub(v93), v90.Sub(v94), v91.Add(v96), v91.Sub(v96), v92.Sub(v95), v92.Add(v95)
-		v105, v106, v107, v108, v109, v110 := v81.Add(v97), v82.Add(v98), v81.Sub(v97), v82.Sub(v98), v101.Add(v103), v103.Sub(v101)
-		v111 := *(*vf8)(unsafe.Add(constants, 256))
-		v112, v113, v114 := v109.MulAdd(v111, v85), v110.MulAdd(v111, v87), *(*vf8)(unsafe.Add(constants, 288))
-		v115, v116, v117, v118, v119, v120 := v109.MulAdd(v114, v85), v110.MulAdd(v114, v87), v83.Add(v100), v83.Sub(v100), v84.Sub(v99), v84.Add(v99)
-		v121, v122 := v102.Sub(v104), v104.Add(v102)
-		v123, v124, v125, v126 := v121.MulAdd(v114, v86), v114.MulAdd(v122, v88), v121.MulAdd(v111, v86), v122.MulAdd(v111, v88)
-		(*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32))) = v105, v106
-		v127, v128 := (*(*vf8)(w)), (*(*vf8)(unsafe.Add(w, 32)))
-		v129, v130 := v113.Mul(v128), v128.Mul(v112)
-		v131, v132, v133 := v112.MulAddEvenSubOdd(v127, v129), v113.MulAddOddSubEven(v127, v130), unsafe.Add(dst, -back)
-		(*(*vf8)(v133)), (*(*vf8)(unsafe.Add(v133, 32))) = v131, v132
-		v134, v135 := (*(*vf8)(unsafe.Add(w, 64))), (*(*vf8)(unsafe.Add(w, 96)))
-		v136, v137 := v119.Mul(v135), v135.Mul(v117)
-		v138, v139, v140 := v117.MulAddEvenSubOdd(v134, v136), v119.MulAddOddSubEven(v134, v137), unsafe.Add(v133, -back)
-		(*(*vf8)(v140)), (*(*vf8)(unsafe.Add(v140, 32))) = v138, v139
-		v141, v142 := (*(*vf8)(unsafe.Add(w, 128))), (*(*vf8)(unsafe.Add(w, 160)))
-		v143, v144 := v124.Mul(v142), v142.Mul(v123)
-		v145, v146, v147 := v123.MulAddEvenSubOdd(v141, v143), v124.MulAddOddSubEven(v141, v144), unsafe.Add(v140, -back)
-		(*(*vf8)(v147)), (*(*vf8)(unsafe.Add(v147, 32))) = v145, v146
-		v148, v149 := (*(*vf8)(unsafe.Add(w, 192))), (*(*vf8)(unsafe.Add(w, 224)))
-		v150, v151 := v108.Mul(v149), v149.Mul(v107)
-		v152, v153, v154 := v107.MulAddEvenSubOdd(v148, v150), v108.MulAddOddSubEven(v148, v151), unsafe.Add(v147, -back)
-		(*(*vf8)(v154)), (*(*vf8)(unsafe.Add(v154, 32))) = v152, v153
-		v155, v156 := (*(*vf8)(unsafe.Add(w, 256))), (*(*vf8)(unsafe.Add(w, 288)))
-		v157, v158 := v116.Mul(v156), v156.Mul(v115)
-		v159, v160, v161 := v115.MulAddEvenSubOdd(v155, v157), v116.MulAddOddSubEven(v155, v158), unsafe.Add(v154, -back)
-		(*(*vf8)(v161)), (*(*vf8)(unsafe.Add(v161, 32))) = v159, v160
-		v162, v163 := (*(*vf8)(unsafe.Add(w, 320))), (*(*vf8)(unsafe.Add(w, 352)))
-		v164, v165 := v120.Mul(v163), v163.Mul(v118)
-		v166, v167, v168 := v118.MulAddEvenSubOdd(v162, v164), v120.MulAddOddSubEven(v162, v165), unsafe.Add(v161, -back)
-		(*(*vf8)(v168)), (*(*vf8)(unsafe.Add(v168, 32))) = v166, v167
-		v169, v170 := (*(*vf8)(unsafe.Add(w, 384))), (*(*vf8)(unsafe.Add(w, 416)))
-		v171, v172 := v126.Mul(v170), v170.Mul(v125)
-		v173, v174, v175 := v125.MulAddEvenSubOdd(v169, v171), v126.MulAddOddSubEven(v169, v172), unsafe.Add(v168, -back)
-		(*(*vf8)(v175)), (*(*vf8)(unsafe.Add(v175, 32))) = v173, v174
+		v5, v6, v7 := v3.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v4), v3.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v4), unsafe.Add(src, -srcBack)
+		v8, v9 := (*(*vf8)(v7)), (*(*vf8)(unsafe.Add(v7, 32)))
+		v10, v11 := v8.ConcatPermute128Scalars(0, 2, v9), v8.ConcatPermute128Scalars(1, 3, v9)
+		v12, v13, v14 := v10.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v11), v10.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v11), unsafe.Add(v7, -srcBack)
+		v15, v16 := (*(*vf8)(v14)), (*(*vf8)(unsafe.Add(v14, 32)))
+		v17, v18 := v15.ConcatPermute128Scalars(0, 2, v16), v15.ConcatPermute128Scalars(1, 3, v16)
+		v19, v20, v21 := v17.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v18), v17.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v18), unsafe.Add(v14, -srcBack)
+		v22, v23 := (*(*vf8)(v21)), (*(*vf8)(unsafe.Add(v21, 32)))
+		v24, v25 := v22.ConcatPermute128Scalars(0, 2, v23), v22.ConcatPermute128Scalars(1, 3, v23)
+		v26, v27, v28 := v24.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v25), v24.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v25), unsafe.Add(v21, -srcBack)
+		v29, v30 := (*(*vf8)(v28)), (*(*vf8)(unsafe.Add(v28, 32)))
+		v31, v32 := v29.ConcatPermute128Scalars(0, 2, v30), v29.ConcatPermute128Scalars(1, 3, v30)
+		v33, v34, v35 := v31.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v32), v31.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v32), unsafe.Add(v28, -srcBack)
+		v36, v37 := (*(*vf8)(v35)), (*(*vf8)(unsafe.Add(v35, 32)))
+		v38, v39 := v36.ConcatPermute128Scalars(0, 2, v37), v36.ConcatPermute128Scalars(1, 3, v37)
+		v40, v41, v42 := v38.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v39), v38.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v39), unsafe.Add(v35, -srcBack)
+		v43, v44 := (*(*vf8)(v42)), (*(*vf8)(unsafe.Add(v42, 32)))
+		v45, v46 := v43.ConcatPermute128Scalars(0, 2, v44), v43.ConcatPermute128Scalars(1, 3, v44)
+		v47, v48, v49 := v45.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v46), v45.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v46), unsafe.Add(v42, -srcBack)
+		v50, v51 := (*(*vf8)(v49)), (*(*vf8)(unsafe.Add(v49, 32)))
+		v52, v53 := v50.ConcatPermute128Scalars(0, 2, v51), v50.ConcatPermute128Scalars(1, 3, v51)
+		v54, v55, v56, v57 := v52.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v53), v52.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v53), v5.Add(v33), v6.Add(v34)
+		v58, v59, v60, v61, v62, v63 := v5.Sub(v33), v6.Sub(v34), v19.Add(v47), v20.Add(v48), v19.Sub(v47), v20.Sub(v48)
+		v64, v65, v66, v67, v68, v69, v70, v71 := v56.Add(v60), v57.Add(v61), v56.Sub(v60), v57.Sub(v61), v58.Add(v63), v58.Sub(v63), v59.Sub(v62), v59.Add(v62)
+		v72, v73, v74, v75, v76, v77, v78, v79 := v12.Add(v40), v13.Add(v41), v12.Sub(v40), v13.Sub(v41), v26.Add(v54), v27.Add(v55), v26.Sub(v54), v27.Sub(v55)
+		v80, v81, v82, v83, v84, v85, v86, v87 := v72.Add(v76), v73.Add(v77), v72.Sub(v76), v73.Sub(v77), v74.Add(v79), v74.Sub(v79), v75.Sub(v78), v75.Add(v78)
+		v88, v89, v90, v91, v92, v93, v94 := v64.Add(v80), v65.Add(v81), v64.Sub(v80), v65.Sub(v81), v84.Add(v86), v86.Sub(v84), *(*vf8)(unsafe.Add(constants, 256))
+		v95, v96, v97 := v92.MulAdd(v94, v68), v93.MulAdd(v94, v70), *(*vf8)(unsafe.Add(constants, 288))
+		v98, v99, v100, v101, v102, v103, v104 := v92.MulAdd(v97, v68), v93.MulAdd(v97, v70), v66.Add(v83), v66.Sub(v83), v67.Sub(v82), v67.Add(v82), v85.Sub(v87)
+		v105, v106 := v87.Add(v85), v104.MulAdd(v97, v69)
+		v107, v108, v109 := v97.MulAdd(v105, v71), v104.MulAdd(v94, v69), v105.MulAdd(v94, v71)
+		(*(*vf8)(dst)), (*(*vf8)(unsafe.Add(dst, 32))) = v88, v89
+		v110, v111 := (*(*vf8)(w)), (*(*vf8)(unsafe.Add(w, 32)))
+		v112, v113 := v96.Mul(v111), v111.Mul(v95)
+		v114, v115, v116 := v95.MulAddEvenSubOdd(v110, v112), v96.MulAddOddSubEven(v110, v113), unsafe.Add(dst, -back)
+		(*(*vf8)(v116)), (*(*vf8)(unsafe.Add(v116, 32))) = v114, v115
+		v117, v118 := (*(*vf8)(unsafe.Add(w, 64))), (*(*vf8)(unsafe.Add(w, 96)))
+		v119, v120 := v102.Mul(v118), v118.Mul(v100)
+		v121, v122, v123 := v100.MulAddEvenSubOdd(v117, v119), v102.MulAddOddSubEven(v117, v120), unsafe.Add(v116, -back)
+		(*(*vf8)(v123)), (*(*vf8)(unsafe.Add(v123, 32))) = v121, v122
+		v124, v125 := (*(*vf8)(unsafe.Add(w, 128))), (*(*vf8)(unsafe.Add(w, 160)))
+		v126, v127 := v107.Mul(v125), v125.Mul(v106)
+		v128, v129, v130 := v106.MulAddEvenSubOdd(v124, v126), v107.MulAddOddSubEven(v124, v127), unsafe.Add(v123, -back)
+		(*(*vf8)(v130)), (*(*vf8)(unsafe.Add(v130, 32))) = v128, v129
+		v131, v132 := (*(*vf8)(unsafe.Add(w, 192))), (*(*vf8)(unsafe.Add(w, 224)))
+		v133, v134 := v91.Mul(v132), v132.Mul(v90)
+		v135, v136, v137 := v90.MulAddEvenSubOdd(v131, v133), v91.MulAddOddSubEven(v131, v134), unsafe.Add(v130, -back)
+		(*(*vf8)(v137)), (*(*vf8)(unsafe.Add(v137, 32))) = v135, v136
+		v138, v139 := (*(*vf8)(unsafe.Add(w, 256))), (*(*vf8)(unsafe.Add(w, 288)))
+		v140, v141 := v99.Mul(v139), v139.Mul(v98)
+		v142, v143, v144 := v98.MulAddEvenSubOdd(v138, v140), v99.MulAddOddSubEven(v138, v141), unsafe.Add(v137, -back)
+		(*(*vf8)(v144)), (*(*vf8)(unsafe.Add(v144, 32))) = v142, v143
+		v145, v146 := (*(*vf8)(unsafe.Add(w, 320))), (*(*vf8)(unsafe.Add(w, 352)))
+		v147, v148 := v103.Mul(v146), v146.Mul(v101)
+		v149, v150, v151 := v101.MulAddEvenSubOdd(v145, v147), v103.MulAddOddSubEven(v145, v148), unsafe.Add(v144, -back)
+		(*(*vf8)(v151)), (*(*vf8)(unsafe.Add(v151, 32))) = v149, v150
+		v152, v153 := (*(*vf8)(unsafe.Add(w, 384))), (*(*vf8)(unsafe.Add(w, 416)))
+		v154, v155 := v109.Mul(v153), v153.Mul(v108)
+		v156, v157, v158 := v108.MulAddEvenSubOdd(v152, v154), v109.MulAddOddSubEven(v152, v155), unsafe.Add(v151, -back)
+		(*(*vf8)(v158)), (*(*vf8)(unsafe.Add(v158, 32))) = v156, v157
 		dst = unsafe.Add(dst, 64)
 		w = unsafe.Add(w, 448)
 		src = unsafe.Add(src, 64)
 	}
-	(*(*vf8)(energy)) = total
 	archsimd.ClearAVXUpperBits()
 }
 
@@ -2286,63 +2197,47 @@ func squaresx8(p unsafe.Pointer, rows []int) {
 
 //go:norace
 //go:nocheckptr
-func tileSumsx8(energies, sums, weights, pool unsafe.Pointer, tiles []int) {
-	var lanes [2][8]vf8
+func tileSumsx8(sums, weights, pool unsafe.Pointer, tiles []int) {
+	var lanes [8]vf8
 	for ; len(tiles) >= 8; tiles = tiles[8:] {
-		for i := range lanes[0] {
+		for i := range lanes {
 			v1 := unsafe.Add(pool, -tiles[i])
 			v2, v3 := (*(*vf8)(v1)), (*(*vf8)(weights))
-			v4, v5, v6, v7 := v3.Mul(v2), v2.Mul(v2), (*(*vf8)(unsafe.Add(v1, 32))), (*(*vf8)(unsafe.Add(weights, 32)))
-			v8, v9, v10, v11 := v7.MulAdd(v6, v4), v6.MulAdd(v6, v5), (*(*vf8)(unsafe.Add(v1, 64))), (*(*vf8)(unsafe.Add(weights, 64)))
-			v12, v13, v14, v15 := v11.MulAdd(v10, v8), v10.MulAdd(v10, v9), (*(*vf8)(unsafe.Add(v1, 96))), (*(*vf8)(unsafe.Add(weights, 96)))
-			v16, v17, v18, v19 := v15.MulAdd(v14, v12), v14.MulAdd(v14, v13), (*(*vf8)(unsafe.Add(v1, 128))), (*(*vf8)(unsafe.Add(weights, 128)))
-			v20, v21, v22, v23 := v19.MulAdd(v18, v16), v18.MulAdd(v18, v17), (*(*vf8)(unsafe.Add(v1, 160))), (*(*vf8)(unsafe.Add(weights, 160)))
-			v24, v25, v26, v27 := v23.MulAdd(v22, v20), v22.MulAdd(v22, v21), (*(*vf8)(unsafe.Add(v1, 192))), (*(*vf8)(unsafe.Add(weights, 192)))
-			v28, v29, v30, v31 := v27.MulAdd(v26, v24), v26.MulAdd(v26, v25), (*(*vf8)(unsafe.Add(v1, 224))), (*(*vf8)(unsafe.Add(weights, 224)))
-			v32, v33, v34, v35 := v31.MulAdd(v30, v28), v30.MulAdd(v30, v29), (*(*vf8)(unsafe.Add(v1, 256))), (*(*vf8)(unsafe.Add(weights, 256)))
-			v36, v37, v38, v39 := v35.MulAdd(v34, v32), v34.MulAdd(v34, v33), (*(*vf8)(unsafe.Add(v1, 288))), (*(*vf8)(unsafe.Add(weights, 288)))
-			v40, v41, v42, v43 := v39.MulAdd(v38, v36), v38.MulAdd(v38, v37), (*(*vf8)(unsafe.Add(v1, 320))), (*(*vf8)(unsafe.Add(weights, 320)))
-			v44, v45, v46, v47 := v43.MulAdd(v42, v40), v42.MulAdd(v42, v41), (*(*vf8)(unsafe.Add(v1, 352))), (*(*vf8)(unsafe.Add(weights, 352)))
-			v48, v49, v50, v51 := v47.MulAdd(v46, v44), v46.MulAdd(v46, v45), (*(*vf8)(unsafe.Add(v1, 384))), (*(*vf8)(unsafe.Add(weights, 384)))
-			v52, v53, v54, v55 := v51.MulAdd(v50, v48), v50.MulAdd(v50, v49), (*(*vf8)(unsafe.Add(v1, 416))), (*(*vf8)(unsafe.Add(weights, 416)))
-			v56, v57, v58, v59 := v55.MulAdd(v54, v52), v54.MulAdd(v54, v53), (*(*vf8)(unsafe.Add(v1, 448))), (*(*vf8)(unsafe.Add(weights, 448)))
-			v60, v61, v62, v63 := v59.MulAdd(v58, v56), v58.MulAdd(v58, v57), (*(*vf8)(unsafe.Add(v1, 480))), (*(*vf8)(unsafe.Add(weights, 480)))
-			v64, v65 := v63.MulAdd(v62, v60), v62.MulAdd(v62, v61)
-			lanes[0][i], lanes[1][i] = v65, v64
+			v4, v5, v6 := v2.Mul(v3), (*(*vf8)(unsafe.Add(v1, 32))), (*(*vf8)(unsafe.Add(weights, 32)))
+			v7, v8, v9 := v5.Mul(v6), (*(*vf8)(unsafe.Add(v1, 64))), (*(*vf8)(unsafe.Add(weights, 64)))
+			v10, v11, v12 := v8.MulAdd(v9, v4), (*(*vf8)(unsafe.Add(v1, 96))), (*(*vf8)(unsafe.Add(weights, 96)))
+			v13, v14, v15 := v11.MulAdd(v12, v7), (*(*vf8)(unsafe.Add(v1, 128))), (*(*vf8)(unsafe.Add(weights, 128)))
+			v16, v17, v18 := v14.MulAdd(v15, v10), (*(*vf8)(unsafe.Add(v1, 160))), (*(*vf8)(unsafe.Add(weights, 160)))
+			v19, v20, v21 := v17.MulAdd(v18, v13), (*(*vf8)(unsafe.Add(v1, 192))), (*(*vf8)(unsafe.Add(weights, 192)))
+			v22, v23, v24 := v20.MulAdd(v21, v16), (*(*vf8)(unsafe.Add(v1, 224))), (*(*vf8)(unsafe.Add(weights, 224)))
+			v25, v26, v27 := v23.MulAdd(v24, v19), (*(*vf8)(unsafe.Add(v1, 256))), (*(*vf8)(unsafe.Add(weights, 256)))
+			v28, v29, v30 := v26.MulAdd(v27, v22), (*(*vf8)(unsafe.Add(v1, 288))), (*(*vf8)(unsafe.Add(weights, 288)))
+			v31, v32, v33 := v29.MulAdd(v30, v25), (*(*vf8)(unsafe.Add(v1, 320))), (*(*vf8)(unsafe.Add(weights, 320)))
+			v34, v35, v36 := v32.MulAdd(v33, v28), (*(*vf8)(unsafe.Add(v1, 352))), (*(*vf8)(unsafe.Add(weights, 352)))
+			v37, v38, v39 := v35.MulAdd(v36, v31), (*(*vf8)(unsafe.Add(v1, 384))), (*(*vf8)(unsafe.Add(weights, 384)))
+			v40, v41, v42 := v38.MulAdd(v39, v34), (*(*vf8)(unsafe.Add(v1, 416))), (*(*vf8)(unsafe.Add(weights, 416)))
+			v43, v44, v45 := v41.MulAdd(v42, v37), (*(*vf8)(unsafe.Add(v1, 448))), (*(*vf8)(unsafe.Add(weights, 448)))
+			v46, v47, v48 := v44.MulAdd(v45, v40), (*(*vf8)(unsafe.Add(v1, 480))), (*(*vf8)(unsafe.Add(weights, 480)))
+			v49 := v47.MulAdd(v48, v43)
+			v50 := v46.Add(v49)
+			lanes[i] = v50
 		}
-		v66, v67 := lanes[0][0], lanes[0][4]
-		v68, v69 := v66.ConcatPermute128Scalars(0, 2, v67), v66.ConcatPermute128Scalars(1, 3, v67)
-		v70, v71, v72 := v68.Add(v69), lanes[0][2], lanes[0][6]
-		v73, v74 := v71.ConcatPermute128Scalars(0, 2, v72), v71.ConcatPermute128Scalars(1, 3, v72)
-		v75 := v73.Add(v74)
-		v76, v77 := v70.ToBits().InterleaveLoGrouped(v75.ToBits()).BitsToFloat32(), v70.ToBits().InterleaveHiGrouped(v75.ToBits()).BitsToFloat32()
-		v78, v79, v80 := v76.Add(v77), lanes[0][1], lanes[0][5]
-		v81, v82 := v79.ConcatPermute128Scalars(0, 2, v80), v79.ConcatPermute128Scalars(1, 3, v80)
-		v83, v84, v85 := v81.Add(v82), lanes[0][3], lanes[0][7]
-		v86, v87 := v84.ConcatPermute128Scalars(0, 2, v85), v84.ConcatPermute128Scalars(1, 3, v85)
-		v88 := v86.Add(v87)
-		v89, v90 := v83.ToBits().InterleaveLoGrouped(v88.ToBits()).BitsToFloat32(), v83.ToBits().InterleaveHiGrouped(v88.ToBits()).BitsToFloat32()
-		v91 := v89.Add(v90)
-		v92, v93 := v78.ToBits().InterleaveLoGrouped(v91.ToBits()).BitsToFloat32(), v78.ToBits().InterleaveHiGrouped(v91.ToBits()).BitsToFloat32()
-		v94 := v92.Add(v93)
-		(*(*vf8)(energies)) = v94
-		energies = unsafe.Add(energies, 32)
-		v95, v96 := lanes[1][0], lanes[1][4]
-		v97, v98 := v95.ConcatPermute128Scalars(0, 2, v96), v95.ConcatPermute128Scalars(1, 3, v96)
-		v99, v100, v101 := v97.Add(v98), lanes[1][2], lanes[1][6]
-		v102, v103 := v100.ConcatPermute128Scalars(0, 2, v101), v100.ConcatPermute128Scalars(1, 3, v101)
-		v104 := v102.Add(v103)
-		v105, v106 := v99.ToBits().InterleaveLoGrouped(v104.ToBits()).BitsToFloat32(), v99.ToBits().InterleaveHiGrouped(v104.ToBits()).BitsToFloat32()
-		v107, v108, v109 := v105.Add(v106), lanes[1][1], lanes[1][5]
-		v110, v111 := v108.ConcatPermute128Scalars(0, 2, v109), v108.ConcatPermute128Scalars(1, 3, v109)
-		v112, v113, v114 := v110.Add(v111), lanes[1][3], lanes[1][7]
-		v115, v116 := v113.ConcatPermute128Scalars(0, 2, v114), v113.ConcatPermute128Scalars(1, 3, v114)
-		v117 := v115.Add(v116)
-		v118, v119 := v112.ToBits().InterleaveLoGrouped(v117.ToBits()).BitsToFloat32(), v112.ToBits().InterleaveHiGrouped(v117.ToBits()).BitsToFloat32()
-		v120 := v118.Add(v119)
-		v121, v122 := v107.ToBits().InterleaveLoGrouped(v120.ToBits()).BitsToFloat32(), v107.ToBits().InterleaveHiGrouped(v120.ToBits()).BitsToFloat32()
-		v123 := v121.Add(v122)
-		(*(*vf8)(sums)) = v123
+		v51, v52 := lanes[0], lanes[4]
+		v53, v54 := v51.ConcatPermute128Scalars(0, 2, v52), v51.ConcatPermute128Scalars(1, 3, v52)
+		v55, v56, v57 := v53.Add(v54), lanes[2], lanes[6]
+		v58, v59 := v56.ConcatPermute128Scalars(0, 2, v57), v56.ConcatPermute128Scalars(1, 3, v57)
+		v60 := v58.Add(v59)
+		v61, v62 := v55.ToBits().InterleaveLoGrouped(v60.ToBits()).BitsToFloat32(), v55.ToBits().InterleaveHiGrouped(v60.ToBits()).BitsToFloat32()
+		v63, v64, v65 := v61.Add(v62), lanes[1], lanes[5]
+		v66, v67 := v64.ConcatPermute128Scalars(0, 2, v65), v64.ConcatPermute128Scalars(1, 3, v65)
+		v68, v69, v70 := v66.Add(v67), lanes[3], lanes[7]
+		v71, v72 := v69.ConcatPermute128Scalars(0, 2, v70), v69.ConcatPermute128Scalars(1, 3, v70)
+		v73 := v71.Add(v72)
+		v74, v75 := v68.ToBits().InterleaveLoGrouped(v73.ToBits()).BitsToFloat32(), v68.ToBits().InterleaveHiGrouped(v73.ToBits()).BitsToFloat32()
+		v76 := v74.Add(v75)
+		v77, v78 := v63.ToBits().InterleaveLoGrouped(v76.ToBits()).BitsToFloat32(), v63.ToBits().InterleaveHiGrouped(v76.ToBits()).BitsToFloat32()
+		v79 := v77.Add(v78)
+		(*(*vf8)(sums)) = v79
 		sums = unsafe.Add(sums, 32)
 	}
 	archsimd.ClearAVXUpperBits()
@@ -2467,18 +2362,25 @@ func multiplyAdd1x8(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack
 
 //go:norace
 //go:nocheckptr
-func power1x8(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
+func power1x8(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
+	var check0 vf8
 	for i := range rows {
-		v1 := unsafe.Add(src, -rows[i][0])
-		v2, v3 := (*(*vf8)(v1)), (*(*vf8)(unsafe.Add(v1, 32)))
-		v4 := v3.Mul(v3)
-		v5, v6 := v2.MulAdd(v2, v4), unsafe.Add(src, -rows[i][1])
-		v7, v8 := (*(*vf8)(v6)), (*(*vf8)(unsafe.Add(v6, 32)))
-		v9 := v8.MulAdd(v8, v5)
-		v10 := v7.MulAdd(v7, v9)
-		(*(*vf8)(dst)) = v10
+		v1, v2, v3 := unsafe.Add(src, -rows[i][0]), (*(*vf8)(weights)), (*(*vf8)(unsafe.Add(weights, 32)))
+		v4, v5 := (*(*vf8)(v1)), (*(*vf8)(unsafe.Add(v1, 32)))
+		v6 := v2.Mul(v4)
+		v7, v8 := v3.MulAdd(v5, v6), v5.Mul(v5)
+		v9, v10, v11, v12 := v4.MulAdd(v4, v8), unsafe.Add(src, -rows[i][1]), (*(*vf8)(unsafe.Add(weights, 64))), (*(*vf8)(unsafe.Add(weights, 96)))
+		v13, v14 := (*(*vf8)(v10)), (*(*vf8)(unsafe.Add(v10, 32)))
+		v15 := v11.MulAdd(v13, v7)
+		v16, v17 := v12.MulAdd(v14, v15), v14.MulAdd(v14, v9)
+		v18 := v13.MulAdd(v13, v17)
+		(*(*vf8)(dst)) = v18
+		v19 := check0.Add(v16)
+		check0 = v19
 		dst = unsafe.Add(dst, 32)
+		weights = unsafe.Add(weights, 128)
 	}
+	(*(*vf8)(checks)) = check0
 	archsimd.ClearAVXUpperBits()
 }
 
@@ -2613,53 +2515,85 @@ func multiplyAdd2x8(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack
 
 //go:norace
 //go:nocheckptr
-func power2x8(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
+func power2x8(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
+	var check0 vf8
+	var check1 vf8
 	for i := range rows {
-		v1 := unsafe.Add(src, -rows[i][0])
-		v2, v3, v4 := (*(*vf8)(v1)), (*(*vf8)(unsafe.Add(v1, 32))), unsafe.Add(v1, -srcBack)
-		v5, v6, v7 := (*(*vf8)(v4)), (*(*vf8)(unsafe.Add(v4, 32))), v3.Mul(v3)
-		v8 := v2.MulAdd(v2, v7)
-		v9 := v6.MulAdd(v6, v8)
-		v10, v11 := v5.MulAdd(v5, v9), unsafe.Add(src, -rows[i][1])
-		v12, v13, v14 := (*(*vf8)(v11)), (*(*vf8)(unsafe.Add(v11, 32))), unsafe.Add(v11, -srcBack)
-		v15, v16, v17 := (*(*vf8)(v14)), (*(*vf8)(unsafe.Add(v14, 32))), v13.MulAdd(v13, v10)
-		v18 := v12.MulAdd(v12, v17)
-		v19 := v16.MulAdd(v16, v18)
-		v20 := v15.MulAdd(v15, v19)
-		(*(*vf8)(dst)) = v20
+		v1, v2, v3 := unsafe.Add(src, -rows[i][0]), (*(*vf8)(weights)), (*(*vf8)(unsafe.Add(weights, 32)))
+		v4, v5 := (*(*vf8)(v1)), (*(*vf8)(unsafe.Add(v1, 32)))
+		v6 := v2.Mul(v4)
+		v7, v8 := v3.MulAdd(v5, v6), unsafe.Add(v1, -srcBack)
+		v9, v10 := (*(*vf8)(v8)), (*(*vf8)(unsafe.Add(v8, 32)))
+		v11 := v2.Mul(v9)
+		v12, v13 := v3.MulAdd(v10, v11), v5.Mul(v5)
+		v14 := v4.MulAdd(v4, v13)
+		v15 := v10.MulAdd(v10, v14)
+		v16, v17, v18, v19 := v9.MulAdd(v9, v15), unsafe.Add(src, -rows[i][1]), (*(*vf8)(unsafe.Add(weights, 64))), (*(*vf8)(unsafe.Add(weights, 96)))
+		v20, v21 := (*(*vf8)(v17)), (*(*vf8)(unsafe.Add(v17, 32)))
+		v22 := v18.MulAdd(v20, v7)
+		v23, v24 := v19.MulAdd(v21, v22), unsafe.Add(v17, -srcBack)
+		v25, v26 := (*(*vf8)(v24)), (*(*vf8)(unsafe.Add(v24, 32)))
+		v27 := v18.MulAdd(v25, v12)
+		v28, v29 := v19.MulAdd(v26, v27), v21.MulAdd(v21, v16)
+		v30 := v20.MulAdd(v20, v29)
+		v31 := v26.MulAdd(v26, v30)
+		v32 := v25.MulAdd(v25, v31)
+		(*(*vf8)(dst)) = v32
+		v33 := check0.Add(v23)
+		check0 = v33
+		v34 := check1.Add(v28)
+		check1 = v34
 		dst = unsafe.Add(dst, 32)
+		weights = unsafe.Add(weights, 128)
 	}
+	(*(*vf8)(checks)) = check0
+	(*(*vf8)(unsafe.Add(checks, 32))) = check1
 	archsimd.ClearAVXUpperBits()
 }
 
 //go:norace
 //go:nocheckptr
-func productsx8(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
+func productsx8(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
+	var check0 vf8
+	var check1 vf8
 	for i := range rows {
-		v1 := unsafe.Add(src, -rows[i][0])
-		v2, v3, v4 := (*(*vf8)(v1)), (*(*vf8)(unsafe.Add(v1, 32))), unsafe.Add(v1, -srcBack)
-		v5, v6 := (*(*vf8)(v4)), (*(*vf8)(unsafe.Add(v4, 32)))
-		v7, v8 := v3.Mul(v5), v2.Mul(v6)
-		v9, v10 := v7.Sub(v8), v3.Mul(v6)
-		v11, v12 := v2.MulAdd(v5, v10), v3.Mul(v3)
-		v13, v14 := v2.MulAdd(v2, v12), v6.Mul(v6)
-		v15, v16 := v5.MulAdd(v5, v14), unsafe.Add(src, -rows[i][1])
-		v17, v18, v19 := (*(*vf8)(v16)), (*(*vf8)(unsafe.Add(v16, 32))), unsafe.Add(v16, -srcBack)
-		v20, v21 := (*(*vf8)(v19)), (*(*vf8)(unsafe.Add(v19, 32)))
-		v22, v23 := v18.MulAdd(v20, v9), v17.Mul(v21)
-		v24, v25 := v22.Sub(v23), v18.MulAdd(v21, v11)
-		v26, v27 := v17.MulAdd(v20, v25), v18.MulAdd(v18, v13)
-		v28, v29 := v17.MulAdd(v17, v27), v21.MulAdd(v21, v15)
-		v30 := v20.MulAdd(v20, v29)
-		(*(*vf8)(dst)) = v28
-		v31 := unsafe.Add(dst, -dstBack)
-		(*(*vf8)(v31)) = v30
-		v32 := unsafe.Add(v31, -dstBack)
-		(*(*vf8)(v32)) = v26
-		v33 := unsafe.Add(v32, -dstBack)
-		(*(*vf8)(v33)) = v24
+		v1, v2, v3 := unsafe.Add(src, -rows[i][0]), (*(*vf8)(weights)), (*(*vf8)(unsafe.Add(weights, 32)))
+		v4, v5 := (*(*vf8)(v1)), (*(*vf8)(unsafe.Add(v1, 32)))
+		v6 := v2.Mul(v4)
+		v7, v8 := v3.MulAdd(v5, v6), unsafe.Add(v1, -srcBack)
+		v9, v10 := (*(*vf8)(v8)), (*(*vf8)(unsafe.Add(v8, 32)))
+		v11 := v2.Mul(v9)
+		v12, v13, v14 := v3.MulAdd(v10, v11), v5.Mul(v9), v4.Mul(v10)
+		v15, v16 := v13.Sub(v14), v5.Mul(v10)
+		v17, v18 := v4.MulAdd(v9, v16), v5.Mul(v5)
+		v19, v20 := v4.MulAdd(v4, v18), v10.Mul(v10)
+		v21, v22, v23, v24 := v9.MulAdd(v9, v20), unsafe.Add(src, -rows[i][1]), (*(*vf8)(unsafe.Add(weights, 64))), (*(*vf8)(unsafe.Add(weights, 96)))
+		v25, v26 := (*(*vf8)(v22)), (*(*vf8)(unsafe.Add(v22, 32)))
+		v27 := v23.MulAdd(v25, v7)
+		v28, v29 := v24.MulAdd(v26, v27), unsafe.Add(v22, -srcBack)
+		v30, v31 := (*(*vf8)(v29)), (*(*vf8)(unsafe.Add(v29, 32)))
+		v32 := v23.MulAdd(v30, v12)
+		v33, v34, v35 := v24.MulAdd(v31, v32), v26.MulAdd(v30, v15), v25.Mul(v31)
+		v36, v37 := v34.Sub(v35), v26.MulAdd(v31, v17)
+		v38, v39 := v25.MulAdd(v30, v37), v26.MulAdd(v26, v19)
+		v40, v41 := v25.MulAdd(v25, v39), v31.MulAdd(v31, v21)
+		v42 := v30.MulAdd(v30, v41)
+		(*(*vf8)(dst)) = v40
+		v43 := unsafe.Add(dst, -dstBack)
+		(*(*vf8)(v43)) = v42
+		v44 := unsafe.Add(v43, -dstBack)
+		(*(*vf8)(v44)) = v38
+		v45 := unsafe.Add(v44, -dstBack)
+		(*(*vf8)(v45)) = v36
+		v46 := check0.Add(v28)
+		check0 = v46
+		v47 := check1.Add(v33)
+		check1 = v47
 		dst = unsafe.Add(dst, 32)
+		weights = unsafe.Add(weights, 128)
 	}
+	(*(*vf8)(checks)) = check0
+	(*(*vf8)(unsafe.Add(checks, 32))) = check1
 	archsimd.ClearAVXUpperBits()
 }
 

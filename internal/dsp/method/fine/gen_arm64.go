@@ -38,12 +38,12 @@ func pass8(p, twiddles unsafe.Pointer, back, spans int) {
 	pass8x4(p, twiddles, back, spans)
 }
 
-func fromInt8(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int, energy unsafe.Pointer) {
-	fromInt8x4(dst, w, back, src, srcBack, n, energy)
+func fromInt8(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int) {
+	fromInt8x4(dst, w, back, src, srcBack, n)
 }
 
-func fromFloat32(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int, energy unsafe.Pointer) {
-	fromFloat32x4(dst, w, back, src, srcBack, n, energy)
+func fromFloat32(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int) {
+	fromFloat32x4(dst, w, back, src, srcBack, n)
 }
 
 func fromTiles(dst, w unsafe.Pointer, back int, pool unsafe.Pointer, tiles [][8]int) {
@@ -58,8 +58,8 @@ func squares(p unsafe.Pointer, rows []int) {
 	squaresx4(p, rows)
 }
 
-func tileSums(energies, sums, weights, pool unsafe.Pointer, tiles []int) {
-	tileSumsx4(energies, sums, weights, pool, tiles)
+func tileSums(sums, weights, pool unsafe.Pointer, tiles []int) {
+	tileSumsx4(sums, weights, pool, tiles)
 }
 
 func multiply1(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows []int, gains, lanes unsafe.Pointer, c *[5]float64) {
@@ -70,8 +70,8 @@ func multiplyAdd1(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack i
 	multiplyAdd1x4(dst, dstBack, src, srcBack, rows, gains, lanes, c)
 }
 
-func power1(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
-	power1x4(dst, dstBack, src, srcBack, rows)
+func power1(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
+	power1x4(dst, dstBack, src, srcBack, rows, weights, checks)
 }
 
 func multiply2(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows []int, gains, lanes unsafe.Pointer, c *[5]float64) {
@@ -82,12 +82,12 @@ func multiplyAdd2(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack i
 	multiplyAdd2x4(dst, dstBack, src, srcBack, rows, gains, lanes, c)
 }
 
-func power2(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
-	power2x4(dst, dstBack, src, srcBack, rows)
+func power2(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
+	power2x4(dst, dstBack, src, srcBack, rows, weights, checks)
 }
 
-func products(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
-	productsx4(dst, dstBack, src, srcBack, rows)
+func products(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
+	productsx4(dst, dstBack, src, srcBack, rows, weights, checks)
 }
 
 type vf4 = archsimd.Float32x4
@@ -354,204 +354,171 @@ func pass8x4(p, twiddles unsafe.Pointer, back, spans int) {
 
 //go:norace
 //go:nocheckptr
-func fromInt8x4(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int, energy unsafe.Pointer) {
+func fromInt8x4(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int) {
 	constants := constantsx4
-	var total vf4
 	for ; n > 0; n-- {
 		v1 := archsimd.BroadcastUint64x2(*(*uint64)(unsafe.Add(src, 0))).ReshapeToUint32s()
 		v2, v3 := v1.InterleaveLo(v1), *(*vu4)(unsafe.Add(constants, 160))
 		v4 := v2.Mul(v3)
 		v5, v6 := v4.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), *(*vu4)(unsafe.Add(constants, 176))
 		v7 := v2.Mul(v6)
-		v8, v9 := v7.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v5.Mul(v5)
-		v10, v11 := v8.MulAdd(v8, v9), unsafe.Add(src, -srcBack)
-		v12 := archsimd.BroadcastUint64x2(*(*uint64)(unsafe.Add(v11, 0))).ReshapeToUint32s()
-		v13 := v12.InterleaveLo(v12)
-		v14 := v13.Mul(v3)
-		v15, v16 := v14.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v13.Mul(v6)
-		v17, v18 := v16.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v15.MulAdd(v15, v10)
-		v19, v20 := v17.MulAdd(v17, v18), unsafe.Add(v11, -srcBack)
-		v21 := archsimd.BroadcastUint64x2(*(*uint64)(unsafe.Add(v20, 0))).ReshapeToUint32s()
-		v22 := v21.InterleaveLo(v21)
-		v23 := v22.Mul(v3)
-		v24, v25 := v23.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v22.Mul(v6)
-		v26, v27 := v25.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v24.MulAdd(v24, v19)
-		v28, v29 := v26.MulAdd(v26, v27), unsafe.Add(v20, -srcBack)
-		v30 := archsimd.BroadcastUint64x2(*(*uint64)(unsafe.Add(v29, 0))).ReshapeToUint32s()
-		v31 := v30.InterleaveLo(v30)
-		v32 := v31.Mul(v3)
-		v33, v34 := v32.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v31.Mul(v6)
-		v35, v36 := v34.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v33.MulAdd(v33, v28)
-		v37, v38 := v35.MulAdd(v35, v36), unsafe.Add(v29, -srcBack)
-		v39 := archsimd.BroadcastUint64x2(*(*uint64)(unsafe.Add(v38, 0))).ReshapeToUint32s()
-		v40 := v39.InterleaveLo(v39)
-		v41 := v40.Mul(v3)
-		v42, v43 := v41.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v40.Mul(v6)
-		v44, v45 := v43.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v42.MulAdd(v42, v37)
-		v46, v47 := v44.MulAdd(v44, v45), unsafe.Add(v38, -srcBack)
-		v48 := archsimd.BroadcastUint64x2(*(*uint64)(unsafe.Add(v47, 0))).ReshapeToUint32s()
-		v49 := v48.InterleaveLo(v48)
-		v50 := v49.Mul(v3)
-		v51, v52 := v50.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v49.Mul(v6)
-		v53, v54 := v52.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v51.MulAdd(v51, v46)
-		v55, v56 := v53.MulAdd(v53, v54), unsafe.Add(v47, -srcBack)
-		v57 := archsimd.BroadcastUint64x2(*(*uint64)(unsafe.Add(v56, 0))).ReshapeToUint32s()
-		v58 := v57.InterleaveLo(v57)
-		v59 := v58.Mul(v3)
-		v60, v61 := v59.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v58.Mul(v6)
-		v62, v63 := v61.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v60.MulAdd(v60, v55)
-		v64, v65 := v62.MulAdd(v62, v63), unsafe.Add(v56, -srcBack)
-		v66 := archsimd.BroadcastUint64x2(*(*uint64)(unsafe.Add(v65, 0))).ReshapeToUint32s()
-		v67 := v66.InterleaveLo(v66)
-		v68 := v67.Mul(v3)
-		v69, v70 := v68.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v67.Mul(v6)
-		v71, v72 := v70.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v69.MulAdd(v69, v64)
-		v73 := v71.MulAdd(v71, v72)
-		v74 := total.Add(v73)
-		total = v74
-		v75, v76, v77, v78, v79, v80, v81, v82 := v5.Add(v42), v8.Add(v44), v5.Sub(v42), v8.Sub(v44), v24.Add(v60), v26.Add(v62), v24.Sub(v60), v26.Sub(v62)
-		v83, v84, v85, v86, v87, v88, v89, v90 := v75.Add(v79), v76.Add(v80), v75.Sub(v79), v76.Sub(v80), v77.Add(v82), v77.Sub(v82), v78.Sub(v81), v78.Add(v81)
-		v91, v92, v93, v94, v95, v96, v97, v98 := v15.Add(v51), v17.Add(v53), v15.Sub(v51), v17.Sub(v53), v33.Add(v69), v35.Add(v71), v33.Sub(v69), v35.Sub(v71)
-		v99, v100, v101, v102, v103, v104, v105, v106 := v91.Add(v95), v92.Add(v96), v91.Sub(v95), v92.Sub(v96), v93.Add(v98), v93.Sub(v98), v94.Sub(v97), v94.Add(v97)
-		v107, v108, v109, v110, v111, v112 := v83.Add(v99), v84.Add(v100), v83.Sub(v99), v84.Sub(v100), v103.Add(v105), v105.Sub(v103)
-		v113 := *(*vf4)(unsafe.Add(constants, 128))
-		v114, v115, v116 := v111.MulAdd(v113, v87), v112.MulAdd(v113, v89), *(*vf4)(unsafe.Add(constants, 144))
-		v117, v118, v119, v120, v121, v122 := v111.MulAdd(v116, v87), v112.MulAdd(v116, v89), v85.Add(v102), v85.Sub(v102), v86.Sub(v101), v86.Add(v101)
-		v123, v124 := v104.Sub(v106), v106.Add(v104)
-		v125, v126, v127, v128 := v123.MulAdd(v116, v88), v124.MulAdd(v116, v90), v123.MulAdd(v113, v88), v124.MulAdd(v113, v90)
-		(*(*vf4)(dst)), (*(*vf4)(unsafe.Add(dst, 16))) = v107, v108
-		v129, v130 := (*(*vf4)(w)), (*(*vf4)(unsafe.Add(w, 16)))
-		v131, v132 := v114.Mul(v129), v115.Mul(v130)
-		v133, v134 := v131.Sub(v132), v115.Mul(v129)
-		v135, v136 := v114.MulAdd(v130, v134), unsafe.Add(dst, -back)
-		(*(*vf4)(v136)), (*(*vf4)(unsafe.Add(v136, 16))) = v133, v135
-		v137, v138 := (*(*vf4)(unsafe.Add(w, 32))), (*(*vf4)(unsafe.Add(w, 48)))
-		v139, v140 := v119.Mul(v137), v121.Mul(v138)
-		v141, v142 := v139.Sub(v140), v121.Mul(v137)
-		v143, v144 := v119.MulAdd(v138, v142), unsafe.Add(v136, -back)
-		(*(*vf4)(v144)), (*(*vf4)(unsafe.Add(v144, 16))) = v141, v143
-		v145, v146 := (*(*vf4)(unsafe.Add(w, 64))), (*(*vf4)(unsafe.Add(w, 80)))
-		v147, v148 := v125.Mul(v145), v126.Mul(v146)
-		v149, v150 := v147.Sub(v148), v126.Mul(v145)
-		v151, v152 := v125.MulAdd(v146, v150), unsafe.Add(v144, -back)
-		(*(*vf4)(v152)), (*(*vf4)(unsafe.Add(v152, 16))) = v149, v151
-		v153, v154 := (*(*vf4)(unsafe.Add(w, 96))), (*(*vf4)(unsafe.Add(w, 112)))
-		v155, v156 := v109.Mul(v153), v110.Mul(v154)
-		v157, v158 := v155.Sub(v156), v110.Mul(v153)
-		v159, v160 := v109.MulAdd(v154, v158), unsafe.Add(v152, -back)
-		(*(*vf4)(v160)), (*(*vf4)(unsafe.Add(v160, 16))) = v157, v159
-		v161, v162 := (*(*vf4)(unsafe.Add(w, 128))), (*(*vf4)(unsafe.Add(w, 144)))
-		v163, v164 := v117.Mul(v161), v118.Mul(v162)
-		v165, v166 := v163.Sub(v164), v118.Mul(v161)
-		v167, v168 := v117.MulAdd(v162, v166), unsafe.Add(v160, -back)
-		(*(*vf4)(v168)), (*(*vf4)(unsafe.Add(v168, 16))) = v165, v167
-		v169, v170 := (*(*vf4)(unsafe.Add(w, 160))), (*(*vf4)(unsafe.Add(w, 176)))
-		v171, v172 := v120.Mul(v169), v122.Mul(v170)
-		v173, v174 := v171.Sub(v172), v122.Mul(v169)
-		v175, v176 := v120.MulAdd(v170, v174), unsafe.Add(v168, -back)
-		(*(*vf4)(v176)), (*(*vf4)(unsafe.Add(v176, 16))) = v173, v175
-		v177, v178 := (*(*vf4)(unsafe.Add(w, 192))), (*(*vf4)(unsafe.Add(w, 208)))
-		v179, v180 := v127.Mul(v177), v128.Mul(v178)
-		v181, v182 := v179.Sub(v180), v128.Mul(v177)
-		v183, v184 := v127.MulAdd(v178, v182), unsafe.Add(v176, -back)
-		(*(*vf4)(v184)), (*(*vf4)(unsafe.Add(v184, 16))) = v181, v183
+		v8, v9 := v7.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(src, -srcBack)
+		v10 := archsimd.BroadcastUint64x2(*(*uint64)(unsafe.Add(v9, 0))).ReshapeToUint32s()
+		v11 := v10.InterleaveLo(v10)
+		v12 := v11.Mul(v3)
+		v13, v14 := v12.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v11.Mul(v6)
+		v15, v16 := v14.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v9, -srcBack)
+		v17 := archsimd.BroadcastUint64x2(*(*uint64)(unsafe.Add(v16, 0))).ReshapeToUint32s()
+		v18 := v17.InterleaveLo(v17)
+		v19 := v18.Mul(v3)
+		v20, v21 := v19.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v18.Mul(v6)
+		v22, v23 := v21.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v16, -srcBack)
+		v24 := archsimd.BroadcastUint64x2(*(*uint64)(unsafe.Add(v23, 0))).ReshapeToUint32s()
+		v25 := v24.InterleaveLo(v24)
+		v26 := v25.Mul(v3)
+		v27, v28 := v26.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v25.Mul(v6)
+		v29, v30 := v28.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v23, -srcBack)
+		v31 := archsimd.BroadcastUint64x2(*(*uint64)(unsafe.Add(v30, 0))).ReshapeToUint32s()
+		v32 := v31.InterleaveLo(v31)
+		v33 := v32.Mul(v3)
+		v34, v35 := v33.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v32.Mul(v6)
+		v36, v37 := v35.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v30, -srcBack)
+		v38 := archsimd.BroadcastUint64x2(*(*uint64)(unsafe.Add(v37, 0))).ReshapeToUint32s()
+		v39 := v38.InterleaveLo(v38)
+		v40 := v39.Mul(v3)
+		v41, v42 := v40.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v39.Mul(v6)
+		v43, v44 := v42.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v37, -srcBack)
+		v45 := archsimd.BroadcastUint64x2(*(*uint64)(unsafe.Add(v44, 0))).ReshapeToUint32s()
+		v46 := v45.InterleaveLo(v45)
+		v47 := v46.Mul(v3)
+		v48, v49 := v47.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v46.Mul(v6)
+		v50, v51 := v49.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), unsafe.Add(v44, -srcBack)
+		v52 := archsimd.BroadcastUint64x2(*(*uint64)(unsafe.Add(v51, 0))).ReshapeToUint32s()
+		v53 := v52.InterleaveLo(v52)
+		v54 := v53.Mul(v3)
+		v55, v56 := v54.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v53.Mul(v6)
+		v57, v58, v59, v60, v61, v62 := v56.BitsToInt32().ShiftAllRight(24).ConvertToFloat32(), v5.Add(v34), v8.Add(v36), v5.Sub(v34), v8.Sub(v36), v20.Add(v48)
+		v63, v64, v65, v66 := v22.Add(v50), v20.Sub(v48), v22.Sub(v50), v58.Add(v62)
+		v67, v68, v69, v70, v71, v72, v73, v74 := v59.Add(v63), v58.Sub(v62), v59.Sub(v63), v60.Add(v65), v60.Sub(v65), v61.Sub(v64), v61.Add(v64), v13.Add(v41)
+		v75, v76, v77, v78, v79, v80, v81 := v15.Add(v43), v13.Sub(v41), v15.Sub(v43), v27.Add(v55), v29.Add(v57), v27.Sub(v55), v29.Sub(v57)
+		v82, v83, v84, v85, v86, v87, v88, v89 := v74.Add(v78), v75.Add(v79), v74.Sub(v78), v75.Sub(v79), v76.Add(v81), v76.Sub(v81), v77.Sub(v80), v77.Add(v80)
+		v90, v91, v92, v93, v94, v95, v96 := v66.Add(v82), v67.Add(v83), v66.Sub(v82), v67.Sub(v83), v86.Add(v88), v88.Sub(v86), *(*vf4)(unsafe.Add(constants, 128))
+		v97, v98, v99 := v94.MulAdd(v96, v70), v95.MulAdd(v96, v72), *(*vf4)(unsafe.Add(constants, 144))
+		v100, v101, v102, v103, v104, v105, v106 := v94.MulAdd(v99, v70), v95.MulAdd(v99, v72), v68.Add(v85), v68.Sub(v85), v69.Sub(v84), v69.Add(v84), v87.Sub(v89)
+		v107, v108 := v89.Add(v87), v106.MulAdd(v99, v71)
+		v109, v110, v111 := v107.MulAdd(v99, v73), v106.MulAdd(v96, v71), v107.MulAdd(v96, v73)
+		(*(*vf4)(dst)), (*(*vf4)(unsafe.Add(dst, 16))) = v90, v91
+		v112, v113 := (*(*vf4)(w)), (*(*vf4)(unsafe.Add(w, 16)))
+		v114, v115 := v97.Mul(v112), v98.Mul(v113)
+		v116, v117 := v114.Sub(v115), v98.Mul(v112)
+		v118, v119 := v97.MulAdd(v113, v117), unsafe.Add(dst, -back)
+		(*(*vf4)(v119)), (*(*vf4)(unsafe.Add(v119, 16))) = v116, v118
+		v120, v121 := (*(*vf4)(unsafe.Add(w, 32))), (*(*vf4)(unsafe.Add(w, 48)))
+		v122, v123 := v102.Mul(v120), v104.Mul(v121)
+		v124, v125 := v122.Sub(v123), v104.Mul(v120)
+		v126, v127 := v102.MulAdd(v121, v125), unsafe.Add(v119, -back)
+		(*(*vf4)(v127)), (*(*vf4)(unsafe.Add(v127, 16))) = v124, v126
+		v128, v129 := (*(*vf4)(unsafe.Add(w, 64))), (*(*vf4)(unsafe.Add(w, 80)))
+		v130, v131 := v108.Mul(v128), v109.Mul(v129)
+		v132, v133 := v130.Sub(v131), v109.Mul(v128)
+		v134, v135 := v108.MulAdd(v129, v133), unsafe.Add(v127, -back)
+		(*(*vf4)(v135)), (*(*vf4)(unsafe.Add(v135, 16))) = v132, v134
+		v136, v137 := (*(*vf4)(unsafe.Add(w, 96))), (*(*vf4)(unsafe.Add(w, 112)))
+		v138, v139 := v92.Mul(v136), v93.Mul(v137)
+		v140, v141 := v138.Sub(v139), v93.Mul(v136)
+		v142, v143 := v92.MulAdd(v137, v141), unsafe.Add(v135, -back)
+		(*(*vf4)(v143)), (*(*vf4)(unsafe.Add(v143, 16))) = v140, v142
+		v144, v145 := (*(*vf4)(unsafe.Add(w, 128))), (*(*vf4)(unsafe.Add(w, 144)))
+		v146, v147 := v100.Mul(v144), v101.Mul(v145)
+		v148, v149 := v146.Sub(v147), v101.Mul(v144)
+		v150, v151 := v100.MulAdd(v145, v149), unsafe.Add(v143, -back)
+		(*(*vf4)(v151)), (*(*vf4)(unsafe.Add(v151, 16))) = v148, v150
+		v152, v153 := (*(*vf4)(unsafe.Add(w, 160))), (*(*vf4)(unsafe.Add(w, 176)))
+		v154, v155 := v103.Mul(v152), v105.Mul(v153)
+		v156, v157 := v154.Sub(v155), v105.Mul(v152)
+		v158, v159 := v103.MulAdd(v153, v157), unsafe.Add(v151, -back)
+		(*(*vf4)(v159)), (*(*vf4)(unsafe.Add(v159, 16))) = v156, v158
+		v160, v161 := (*(*vf4)(unsafe.Add(w, 192))), (*(*vf4)(unsafe.Add(w, 208)))
+		v162, v163 := v110.Mul(v160), v111.Mul(v161)
+		v164, v165 := v162.Sub(v163), v111.Mul(v160)
+		v166, v167 := v110.MulAdd(v161, v165), unsafe.Add(v159, -back)
+		(*(*vf4)(v167)), (*(*vf4)(unsafe.Add(v167, 16))) = v164, v166
 		dst = unsafe.Add(dst, 32)
 		w = unsafe.Add(w, 224)
 		src = unsafe.Add(src, 8)
 	}
-	(*(*vf4)(energy)) = total
 }
 
 //go:norace
 //go:nocheckptr
-func fromFloat32x4(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int, energy unsafe.Pointer) {
+func fromFloat32x4(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int) {
 	constants := constantsx4
-	var total vf4
 	for ; n > 0; n-- {
 		v1, v2 := (*(*vf4)(src)), (*(*vf4)(unsafe.Add(src, 16)))
-		v3, v4 := v1.ToBits().ConcatEven(v2.ToBits()).BitsToFloat32(), v1.ToBits().ConcatOdd(v2.ToBits()).BitsToFloat32()
-		v5 := v3.Mul(v3)
-		v6, v7 := v4.MulAdd(v4, v5), unsafe.Add(src, -srcBack)
-		v8, v9 := (*(*vf4)(v7)), (*(*vf4)(unsafe.Add(v7, 16)))
-		v10, v11 := v8.ToBits().ConcatEven(v9.ToBits()).BitsToFloat32(), v8.ToBits().ConcatOdd(v9.ToBits()).BitsToFloat32()
-		v12 := v10.MulAdd(v10, v6)
-		v13, v14 := v11.MulAdd(v11, v12), unsafe.Add(v7, -srcBack)
-		v15, v16 := (*(*vf4)(v14)), (*(*vf4)(unsafe.Add(v14, 16)))
-		v17, v18 := v15.ToBits().ConcatEven(v16.ToBits()).BitsToFloat32(), v15.ToBits().ConcatOdd(v16.ToBits()).BitsToFloat32()
-		v19 := v17.MulAdd(v17, v13)
-		v20, v21 := v18.MulAdd(v18, v19), unsafe.Add(v14, -srcBack)
-		v22, v23 := (*(*vf4)(v21)), (*(*vf4)(unsafe.Add(v21, 16)))
-		v24, v25 := v22.ToBits().ConcatEven(v23.ToBits()).BitsToFloat32(), v22.ToBits().ConcatOdd(v23.ToBits()).BitsToFloat32()
-		v26 := v24.MulAdd(v24, v20)
-		v27, v28 := v25.MulAdd(v25, v26), unsafe.Add(v21, -srcBack)
-		v29, v30 := (*(*vf4)(v28)), (*(*vf4)(unsafe.Add(v28, 16)))
-		v31, v32 := v29.ToBits().ConcatEven(v30.ToBits()).BitsToFloat32(), v29.ToBits().ConcatOdd(v30.ToBits()).BitsToFloat32()
-		v33 := v31.MulAdd(v31, v27)
-		v34, v35 := v32.MulAdd(v32, v33), unsafe.Add(v28, -srcBack)
+		v3, v4, v5 := v1.ToBits().ConcatEven(v2.ToBits()).BitsToFloat32(), v1.ToBits().ConcatOdd(v2.ToBits()).BitsToFloat32(), unsafe.Add(src, -srcBack)
+		v6, v7 := (*(*vf4)(v5)), (*(*vf4)(unsafe.Add(v5, 16)))
+		v8, v9, v10 := v6.ToBits().ConcatEven(v7.ToBits()).BitsToFloat32(), v6.ToBits().ConcatOdd(v7.ToBits()).BitsToFloat32(), unsafe.Add(v5, -srcBack)
+		v11, v12 := (*(*vf4)(v10)), (*(*vf4)(unsafe.Add(v10, 16)))
+		v13, v14, v15 := v11.ToBits().ConcatEven(v12.ToBits()).BitsToFloat32(), v11.ToBits().ConcatOdd(v12.ToBits()).BitsToFloat32(), unsafe.Add(v10, -srcBack)
+		v16, v17 := (*(*vf4)(v15)), (*(*vf4)(unsafe.Add(v15, 16)))
+		v18, v19, v20 := v16.ToBits().ConcatEven(v17.ToBits()).BitsToFloat32(), v16.ToBits().ConcatOdd(v17.ToBits()).BitsToFloat32(), unsafe.Add(v15, -srcBack)
+		v21, v22 := (*(*vf4)(v20)), (*(*vf4)(unsafe.Add(v20, 16)))
+		v23, v24, v25 := v21.ToBits().ConcatEven(v22.ToBits()).BitsToFloat32(), v21.ToBits().ConcatOdd(v22.ToBits()).BitsToFloat32(), unsafe.Add(v20, -srcBack)
+		v26, v27 := (*(*vf4)(v25)), (*(*vf4)(unsafe.Add(v25, 16)))
+		v28, v29, v30 := v26.ToBits().ConcatEven(v27.ToBits()).BitsToFloat32(), v26.ToBits().ConcatOdd(v27.ToBits()).BitsToFloat32(), unsafe.Add(v25, -srcBack)
+		v31, v32 := (*(*vf4)(v30)), (*(*vf4)(unsafe.Add(v30, 16)))
+		v33, v34, v35 := v31.ToBits().ConcatEven(v32.ToBits()).BitsToFloat32(), v31.ToBits().ConcatOdd(v32.ToBits()).BitsToFloat32(), unsafe.Add(v30, -srcBack)
 		v36, v37 := (*(*vf4)(v35)), (*(*vf4)(unsafe.Add(v35, 16)))
-		v38, v39 := v36.ToBits().ConcatEven(v37.ToBits()).BitsToFloat32(), v36.ToBits().ConcatOdd(v37.ToBits()).BitsToFloat32()
-		v40 := v38.MulAdd(v38, v34)
-		v41, v42 := v39.MulAdd(v39, v40), unsafe.Add(v35, -srcBack)
-		v43, v44 := (*(*vf4)(v42)), (*(*vf4)(unsafe.Add(v42, 16)))
-		v45, v46 := v43.ToBits().ConcatEven(v44.ToBits()).BitsToFloat32(), v43.ToBits().ConcatOdd(v44.ToBits()).BitsToFloat32()
-		v47 := v45.MulAdd(v45, v41)
-		v48, v49 := v46.MulAdd(v46, v47), unsafe.Add(v42, -srcBack)
-		v50, v51 := (*(*vf4)(v49)), (*(*vf4)(unsafe.Add(v49, 16)))
-		v52, v53 := v50.ToBits().ConcatEven(v51.ToBits()).BitsToFloat32(), v50.ToBits().ConcatOdd(v51.ToBits()).BitsToFloat32()
-		v54 := v52.MulAdd(v52, v48)
-		v55 := v53.MulAdd(v53, v54)
-		v56 := total.Add(v55)
-		total = v56
-		v57, v58, v59, v60, v61, v62, v63, v64 := v3.Add(v31), v4.Add(v32), v3.Sub(v31), v4.Sub(v32), v17.Add(v45), v18.Add(v46), v17.Sub(v45), v18.Sub(v46)
-		v65, v66, v67, v68, v69, v70, v71, v72 := v57.Add(v61), v58.Add(v62), v57.Sub(v61), v58.Sub(v62), v59.Add(v64), v59.Sub(v64), v60.Sub(v63), v60.Add(v63)
-		v73, v74, v75, v76, v77, v78, v79, v80 := v10.Add(v38), v11.Add(v39), v10.Sub(v38), v11.Sub(v39), v24.Add(v52), v25.Add(v53), v24.Sub(v52), v25.Sub(v53)
-		v81, v82, v83, v84, v85, v86, v87, v88 := v73.Add(v77), v74.Add(v78), v73.Sub(v77), v74.Sub(v78), v75.Add(v80), v75.Sub(v80), v76.Sub(v79), v76.Add(v79)
-		v89, v90, v91, v92, v93, v94, v95 := v65.Add(v81), v66.Add(v82), v65.Sub(v81), v66.Sub(v82), v85.Add(v87), v87.Sub(v85), *(*vf4)(unsafe.Add(constants, 128))
-		v96, v97, v98 := v93.MulAdd(v95, v69), v94.MulAdd(v95, v71), *(*vf4)(unsafe.Add(constants, 144))
-		v99, v100, v101, v102, v103, v104, v105 := v93.MulAdd(v98, v69), v94.MulAdd(v98, v71), v67.Add(v84), v67.Sub(v84), v68.Sub(v83), v68.Add(v83), v86.Sub(v88)
-		v106, v107 := v88.Add(v86), v105.MulAdd(v98, v70)
-		v108, v109, v110 := v106.MulAdd(v98, v72), v105.MulAdd(v95, v70), v106.MulAdd(v95, v72)
-		(*(*vf4)(dst)), (*(*vf4)(unsafe.Add(dst, 16))) = v89, v90
-		v111, v112 := (*(*vf4)(w)), (*(*vf4)(unsafe.Add(w, 16)))
-		v113, v114 := v96.Mul(v111), v97.Mul(v112)
-		v115, v116 := v113.Sub(v114), v97.Mul(v111)
-		v117, v118 := v96.MulAdd(v112, v116), unsafe.Add(dst, -back)
-		(*(*vf4)(v118)), (*(*vf4)(unsafe.Add(v118, 16))) = v115, v117
-		v119, v120 := (*(*vf4)(unsafe.Add(w, 32))), (*(*vf4)(unsafe.Add(w, 48)))
-		v121, v122 := v101.Mul(v119), v103.Mul(v120)
-		v123, v124 := v121.Sub(v122), v103.Mul(v119)
-		v125, v126 := v101.MulAdd(v120, v124), unsafe.Add(v118, -back)
-		(*(*vf4)(v126)), (*(*vf4)(unsafe.Add(v126, 16))) = v123, v125
-		v127, v128 := (*(*vf4)(unsafe.Add(w, 64))), (*(*vf4)(unsafe.Add(w, 80)))
-		v129, v130 := v107.Mul(v127), v108.Mul(v128)
-		v131, v132 := v129.Sub(v130), v108.Mul(v127)
-		v133, v134 := v107.MulAdd(v128, v132), unsafe.Add(v126, -back)
-		(*(*vf4)(v134)), (*(*vf4)(unsafe.Add(v134, 16))) = v131, v133
-		v135, v136 := (*(*vf4)(unsafe.Add(w, 96))), (*(*vf4)(unsafe.Add(w, 112)))
-		v137, v138 := v91.Mul(v135), v92.Mul(v136)
-		v139, v140 := v137.Sub(v138), v92.Mul(v135)
-		v141, v142 := v91.MulAdd(v136, v140), unsafe.Add(v134, -back)
-		(*(*vf4)(v142)), (*(*vf4)(unsafe.Add(v142, 16))) = v139, v141
-		v143, v144 := (*(*vf4)(unsafe.Add(w, 128))), (*(*vf4)(unsafe.Add(w, 144)))
-		v145, v146 := v99.Mul(v143), v100.Mul(v144)
-		v147, v148 := v145.Sub(v146), v100.Mul(v143)
-		v149, v150 := v99.MulAdd(v144, v148), unsafe.Add(v142, -back)
-		(*(*vf4)(v150)), (*(*vf4)(unsafe.Add(v150, 16))) = v147, v149
-		v151, v152 := (*(*vf4)(unsafe.Add(w, 160))), (*(*vf4)(unsafe.Add(w, 176)))
-		v153, v154 := v102.Mul(v151), v104.Mul(v152)
-		v155, v156 := v153.Sub(v154), v104.Mul(v151)
-		v157, v158 := v102.MulAdd(v152, v156), unsafe.Add(v150, -back)
-		(*(*vf4)(v158)), (*(*vf4)(unsafe.Add(v158, 16))) = v155, v157
-		v159, v160 := (*(*vf4)(unsafe.Add(w, 192))), (*(*vf4)(unsafe.Add(w, 208)))
-		v161, v162 := v109.Mul(v159), v110.Mul(v160)
-		v163, v164 := v161.Sub(v162), v110.Mul(v159)
-		v165, v166 := v109.MulAdd(v160, v164), unsafe.Add(v158, -back)
-		(*(*vf4)(v166)), (*(*vf4)(unsafe.Add(v166, 16))) = v163, v165
+		v38, v39, v40, v41 := v36.ToBits().ConcatEven(v37.ToBits()).BitsToFloat32(), v36.ToBits().ConcatOdd(v37.ToBits()).BitsToFloat32(), v3.Add(v23), v4.Add(v24)
+		v42, v43, v44, v45, v46, v47 := v3.Sub(v23), v4.Sub(v24), v13.Add(v33), v14.Add(v34), v13.Sub(v33), v14.Sub(v34)
+		v48, v49, v50, v51, v52, v53, v54, v55 := v40.Add(v44), v41.Add(v45), v40.Sub(v44), v41.Sub(v45), v42.Add(v47), v42.Sub(v47), v43.Sub(v46), v43.Add(v46)
+		v56, v57, v58, v59, v60, v61, v62, v63 := v8.Add(v28), v9.Add(v29), v8.Sub(v28), v9.Sub(v29), v18.Add(v38), v19.Add(v39), v18.Sub(v38), v19.Sub(v39)
+		v64, v65, v66, v67, v68, v69, v70, v71 := v56.Add(v60), v57.Add(v61), v56.Sub(v60), v57.Sub(v61), v58.Add(v63), v58.Sub(v63), v59.Sub(v62), v59.Add(v62)
+		v72, v73, v74, v75, v76, v77, v78 := v48.Add(v64), v49.Add(v65), v48.Sub(v64), v49.Sub(v65), v68.Add(v70), v70.Sub(v68), *(*vf4)(unsafe.Add(constants, 128))
+		v79, v80, v81 := v76.MulAdd(v78, v52), v77.MulAdd(v78, v54), *(*vf4)(unsafe.Add(constants, 144))
+		v82, v83, v84, v85, v86, v87, v88 := v76.MulAdd(v81, v52), v77.MulAdd(v81, v54), v50.Add(v67), v50.Sub(v67), v51.Sub(v66), v51.Add(v66), v69.Sub(v71)
+		v89, v90 := v71.Add(v69), v88.MulAdd(v81, v53)
+		v91, v92, v93 := v89.MulAdd(v81, v55), v88.MulAdd(v78, v53), v89.MulAdd(v78, v55)
+		(*(*vf4)(dst)), (*(*vf4)(unsafe.Add(dst, 16))) = v72, v73
+		v94, v95 := (*(*vf4)(w)), (*(*vf4)(unsafe.Add(w, 16)))
+		v96, v97 := v79.Mul(v94), v80.Mul(v95)
+		v98, v99 := v96.Sub(v97), v80.Mul(v94)
+		v100, v101 := v79.MulAdd(v95, v99), unsafe.Add(dst, -back)
+		(*(*vf4)(v101)), (*(*vf4)(unsafe.Add(v101, 16))) = v98, v100
+		v102, v103 := (*(*vf4)(unsafe.Add(w, 32))), (*(*vf4)(unsafe.Add(w, 48)))
+		v104, v105 := v84.Mul(v102), v86.Mul(v103)
+		v106, v107 := v104.Sub(v105), v86.Mul(v102)
+		v108, v109 := v84.MulAdd(v103, v107), unsafe.Add(v101, -back)
+		(*(*vf4)(v109)), (*(*vf4)(unsafe.Add(v109, 16))) = v106, v108
+		v110, v111 := (*(*vf4)(unsafe.Add(w, 64))), (*(*vf4)(unsafe.Add(w, 80)))
+		v112, v113 := v90.Mul(v110), v91.Mul(v111)
+		v114, v115 := v112.Sub(v113), v91.Mul(v110)
+		v116, v117 := v90.MulAdd(v111, v115), unsafe.Add(v109, -back)
+		(*(*vf4)(v117)), (*(*vf4)(unsafe.Add(v117, 16))) = v114, v116
+		v118, v119 := (*(*vf4)(unsafe.Add(w, 96))), (*(*vf4)(unsafe.Add(w, 112)))
+		v120, v121 := v74.Mul(v118), v75.Mul(v119)
+		v122, v123 := v120.Sub(v121), v75.Mul(v118)
+		v124, v125 := v74.MulAdd(v119, v123), unsafe.Add(v117, -back)
+		(*(*vf4)(v125)), (*(*vf4)(unsafe.Add(v125, 16))) = v122, v124
+		v126, v127 := (*(*vf4)(unsafe.Add(w, 128))), (*(*vf4)(unsafe.Add(w, 144)))
+		v128, v129 := v82.Mul(v126), v83.Mul(v127)
+		v130, v131 := v128.Sub(v129), v83.Mul(v126)
+		v132, v133 := v82.MulAdd(v127, v131), unsafe.Add(v125, -back)
+		(*(*vf4)(v133)), (*(*vf4)(unsafe.Add(v133, 16))) = v130, v132
+		v134, v135 := (*(*vf4)(unsafe.Add(w, 160))), (*(*vf4)(unsafe.Add(w, 176)))
+		v136, v137 := v85.Mul(v134), v87.Mul(v135)
+		v138, v139 := v136.Sub(v137), v87.Mul(v134)
+		v140, v141 := v85.MulAdd(v135, v139), unsafe.Add(v133, -back)
+		(*(*vf4)(v141)), (*(*vf4)(unsafe.Add(v141, 16))) = v138, v140
+		v142, v143 := (*(*vf4)(unsafe.Add(w, 192))), (*(*vf4)(unsafe.Add(w, 208)))
+		v144, v145 := v92.Mul(v142), v93.Mul(v143)
+		v146, v147 := v144.Sub(v145), v93.Mul(v142)
+		v148, v149 := v92.MulAdd(v143, v147), unsafe.Add(v141, -back)
+		(*(*vf4)(v149)), (*(*vf4)(unsafe.Add(v149, 16))) = v146, v148
 		dst = unsafe.Add(dst, 32)
 		w = unsafe.Add(w, 224)
 		src = unsafe.Add(src, 32)
 	}
-	(*(*vf4)(energy)) = total
 }
 
 //go:norace
@@ -719,63 +686,55 @@ func squaresx4(p unsafe.Pointer, rows []int) {
 
 //go:norace
 //go:nocheckptr
-func tileSumsx4(energies, sums, weights, pool unsafe.Pointer, tiles []int) {
-	var lanes [2][4]vf4
+func tileSumsx4(sums, weights, pool unsafe.Pointer, tiles []int) {
+	var lanes [4]vf4
 	for ; len(tiles) >= 4; tiles = tiles[4:] {
-		for i := range lanes[0] {
+		for i := range lanes {
 			v1 := unsafe.Add(pool, -tiles[i])
 			v2, v3 := (*(*vf4)(v1)), (*(*vf4)(weights))
-			v4, v5, v6, v7 := v3.Mul(v2), v2.Mul(v2), (*(*vf4)(unsafe.Add(v1, 16))), (*(*vf4)(unsafe.Add(weights, 16)))
-			v8, v9, v10, v11 := v7.MulAdd(v6, v4), v6.MulAdd(v6, v5), (*(*vf4)(unsafe.Add(v1, 32))), (*(*vf4)(unsafe.Add(weights, 32)))
-			v12, v13, v14, v15 := v11.MulAdd(v10, v8), v10.MulAdd(v10, v9), (*(*vf4)(unsafe.Add(v1, 48))), (*(*vf4)(unsafe.Add(weights, 48)))
-			v16, v17, v18, v19 := v15.MulAdd(v14, v12), v14.MulAdd(v14, v13), (*(*vf4)(unsafe.Add(v1, 64))), (*(*vf4)(unsafe.Add(weights, 64)))
-			v20, v21, v22, v23 := v19.MulAdd(v18, v16), v18.MulAdd(v18, v17), (*(*vf4)(unsafe.Add(v1, 80))), (*(*vf4)(unsafe.Add(weights, 80)))
-			v24, v25, v26, v27 := v23.MulAdd(v22, v20), v22.MulAdd(v22, v21), (*(*vf4)(unsafe.Add(v1, 96))), (*(*vf4)(unsafe.Add(weights, 96)))
-			v28, v29, v30, v31 := v27.MulAdd(v26, v24), v26.MulAdd(v26, v25), (*(*vf4)(unsafe.Add(v1, 112))), (*(*vf4)(unsafe.Add(weights, 112)))
-			v32, v33, v34, v35 := v31.MulAdd(v30, v28), v30.MulAdd(v30, v29), (*(*vf4)(unsafe.Add(v1, 128))), (*(*vf4)(unsafe.Add(weights, 128)))
-			v36, v37, v38, v39 := v35.MulAdd(v34, v32), v34.MulAdd(v34, v33), (*(*vf4)(unsafe.Add(v1, 144))), (*(*vf4)(unsafe.Add(weights, 144)))
-			v40, v41, v42, v43 := v39.MulAdd(v38, v36), v38.MulAdd(v38, v37), (*(*vf4)(unsafe.Add(v1, 160))), (*(*vf4)(unsafe.Add(weights, 160)))
-			v44, v45, v46, v47 := v43.MulAdd(v42, v40), v42.MulAdd(v42, v41), (*(*vf4)(unsafe.Add(v1, 176))), (*(*vf4)(unsafe.Add(weights, 176)))
-			v48, v49, v50, v51 := v47.MulAdd(v46, v44), v46.MulAdd(v46, v45), (*(*vf4)(unsafe.Add(v1, 192))), (*(*vf4)(unsafe.Add(weights, 192)))
-			v52, v53, v54, v55 := v51.MulAdd(v50, v48), v50.MulAdd(v50, v49), (*(*vf4)(unsafe.Add(v1, 208))), (*(*vf4)(unsafe.Add(weights, 208)))
-			v56, v57, v58, v59 := v55.MulAdd(v54, v52), v54.MulAdd(v54, v53), (*(*vf4)(unsafe.Add(v1, 224))), (*(*vf4)(unsafe.Add(weights, 224)))
-			v60, v61, v62, v63 := v59.MulAdd(v58, v56), v58.MulAdd(v58, v57), (*(*vf4)(unsafe.Add(v1, 240))), (*(*vf4)(unsafe.Add(weights, 240)))
-			v64, v65, v66, v67 := v63.MulAdd(v62, v60), v62.MulAdd(v62, v61), (*(*vf4)(unsafe.Add(v1, 256))), (*(*vf4)(unsafe.Add(weights, 256)))
-			v68, v69, v70, v71 := v67.MulAdd(v66, v64), v66.MulAdd(v66, v65), (*(*vf4)(unsafe.Add(v1, 272))), (*(*vf4)(unsafe.Add(weights, 272)))
-			v72, v73, v74, v75 := v71.MulAdd(v70, v68), v70.MulAdd(v70, v69), (*(*vf4)(unsafe.Add(v1, 288))), (*(*vf4)(unsafe.Add(weights, 288)))
-			v76, v77, v78, v79 := v75.MulAdd(v74, v72), v74.MulAdd(v74, v73), (*(*vf4)(unsafe.Add(v1, 304))), (*(*vf4)(unsafe.Add(weights, 304)))
-			v80, v81, v82, v83 := v79.MulAdd(v78, v76), v78.MulAdd(v78, v77), (*(*vf4)(unsafe.Add(v1, 320))), (*(*vf4)(unsafe.Add(weights, 320)))
-			v84, v85, v86, v87 := v83.MulAdd(v82, v80), v82.MulAdd(v82, v81), (*(*vf4)(unsafe.Add(v1, 336))), (*(*vf4)(unsafe.Add(weights, 336)))
-			v88, v89, v90, v91 := v87.MulAdd(v86, v84), v86.MulAdd(v86, v85), (*(*vf4)(unsafe.Add(v1, 352))), (*(*vf4)(unsafe.Add(weights, 352)))
-			v92, v93, v94, v95 := v91.MulAdd(v90, v88), v90.MulAdd(v90, v89), (*(*vf4)(unsafe.Add(v1, 368))), (*(*vf4)(unsafe.Add(weights, 368)))
-			v96, v97, v98, v99 := v95.MulAdd(v94, v92), v94.MulAdd(v94, v93), (*(*vf4)(unsafe.Add(v1, 384))), (*(*vf4)(unsafe.Add(weights, 384)))
-			v100, v101, v102, v103 := v99.MulAdd(v98, v96), v98.MulAdd(v98, v97), (*(*vf4)(unsafe.Add(v1, 400))), (*(*vf4)(unsafe.Add(weights, 400)))
-			v104, v105, v106, v107 := v103.MulAdd(v102, v100), v102.MulAdd(v102, v101), (*(*vf4)(unsafe.Add(v1, 416))), (*(*vf4)(unsafe.Add(weights, 416)))
-			v108, v109, v110, v111 := v107.MulAdd(v106, v104), v106.MulAdd(v106, v105), (*(*vf4)(unsafe.Add(v1, 432))), (*(*vf4)(unsafe.Add(weights, 432)))
-			v112, v113, v114, v115 := v111.MulAdd(v110, v108), v110.MulAdd(v110, v109), (*(*vf4)(unsafe.Add(v1, 448))), (*(*vf4)(unsafe.Add(weights, 448)))
-			v116, v117, v118, v119 := v115.MulAdd(v114, v112), v114.MulAdd(v114, v113), (*(*vf4)(unsafe.Add(v1, 464))), (*(*vf4)(unsafe.Add(weights, 464)))
-			v120, v121, v122, v123 := v119.MulAdd(v118, v116), v118.MulAdd(v118, v117), (*(*vf4)(unsafe.Add(v1, 480))), (*(*vf4)(unsafe.Add(weights, 480)))
-			v124, v125, v126, v127 := v123.MulAdd(v122, v120), v122.MulAdd(v122, v121), (*(*vf4)(unsafe.Add(v1, 496))), (*(*vf4)(unsafe.Add(weights, 496)))
-			v128, v129 := v127.MulAdd(v126, v124), v126.MulAdd(v126, v125)
-			lanes[0][i], lanes[1][i] = v129, v128
+			v4, v5, v6 := v2.Mul(v3), (*(*vf4)(unsafe.Add(v1, 16))), (*(*vf4)(unsafe.Add(weights, 16)))
+			v7, v8, v9 := v5.Mul(v6), (*(*vf4)(unsafe.Add(v1, 32))), (*(*vf4)(unsafe.Add(weights, 32)))
+			v10, v11, v12 := v8.MulAdd(v9, v4), (*(*vf4)(unsafe.Add(v1, 48))), (*(*vf4)(unsafe.Add(weights, 48)))
+			v13, v14, v15 := v11.MulAdd(v12, v7), (*(*vf4)(unsafe.Add(v1, 64))), (*(*vf4)(unsafe.Add(weights, 64)))
+			v16, v17, v18 := v14.MulAdd(v15, v10), (*(*vf4)(unsafe.Add(v1, 80))), (*(*vf4)(unsafe.Add(weights, 80)))
+			v19, v20, v21 := v17.MulAdd(v18, v13), (*(*vf4)(unsafe.Add(v1, 96))), (*(*vf4)(unsafe.Add(weights, 96)))
+			v22, v23, v24 := v20.MulAdd(v21, v16), (*(*vf4)(unsafe.Add(v1, 112))), (*(*vf4)(unsafe.Add(weights, 112)))
+			v25, v26, v27 := v23.MulAdd(v24, v19), (*(*vf4)(unsafe.Add(v1, 128))), (*(*vf4)(unsafe.Add(weights, 128)))
+			v28, v29, v30 := v26.MulAdd(v27, v22), (*(*vf4)(unsafe.Add(v1, 144))), (*(*vf4)(unsafe.Add(weights, 144)))
+			v31, v32, v33 := v29.MulAdd(v30, v25), (*(*vf4)(unsafe.Add(v1, 160))), (*(*vf4)(unsafe.Add(weights, 160)))
+			v34, v35, v36 := v32.MulAdd(v33, v28), (*(*vf4)(unsafe.Add(v1, 176))), (*(*vf4)(unsafe.Add(weights, 176)))
+			v37, v38, v39 := v35.MulAdd(v36, v31), (*(*vf4)(unsafe.Add(v1, 192))), (*(*vf4)(unsafe.Add(weights, 192)))
+			v40, v41, v42 := v38.MulAdd(v39, v34), (*(*vf4)(unsafe.Add(v1, 208))), (*(*vf4)(unsafe.Add(weights, 208)))
+			v43, v44, v45 := v41.MulAdd(v42, v37), (*(*vf4)(unsafe.Add(v1, 224))), (*(*vf4)(unsafe.Add(weights, 224)))
+			v46, v47, v48 := v44.MulAdd(v45, v40), (*(*vf4)(unsafe.Add(v1, 240))), (*(*vf4)(unsafe.Add(weights, 240)))
+			v49, v50, v51 := v47.MulAdd(v48, v43), (*(*vf4)(unsafe.Add(v1, 256))), (*(*vf4)(unsafe.Add(weights, 256)))
+			v52, v53, v54 := v50.MulAdd(v51, v46), (*(*vf4)(unsafe.Add(v1, 272))), (*(*vf4)(unsafe.Add(weights, 272)))
+			v55, v56, v57 := v53.MulAdd(v54, v49), (*(*vf4)(unsafe.Add(v1, 288))), (*(*vf4)(unsafe.Add(weights, 288)))
+			v58, v59, v60 := v56.MulAdd(v57, v52), (*(*vf4)(unsafe.Add(v1, 304))), (*(*vf4)(unsafe.Add(weights, 304)))
+			v61, v62, v63 := v59.MulAdd(v60, v55), (*(*vf4)(unsafe.Add(v1, 320))), (*(*vf4)(unsafe.Add(weights, 320)))
+			v64, v65, v66 := v62.MulAdd(v63, v58), (*(*vf4)(unsafe.Add(v1, 336))), (*(*vf4)(unsafe.Add(weights, 336)))
+			v67, v68, v69 := v65.MulAdd(v66, v61), (*(*vf4)(unsafe.Add(v1, 352))), (*(*vf4)(unsafe.Add(weights, 352)))
+			v70, v71, v72 := v68.MulAdd(v69, v64), (*(*vf4)(unsafe.Add(v1, 368))), (*(*vf4)(unsafe.Add(weights, 368)))
+			v73, v74, v75 := v71.MulAdd(v72, v67), (*(*vf4)(unsafe.Add(v1, 384))), (*(*vf4)(unsafe.Add(weights, 384)))
+			v76, v77, v78 := v74.MulAdd(v75, v70), (*(*vf4)(unsafe.Add(v1, 400))), (*(*vf4)(unsafe.Add(weights, 400)))
+			v79, v80, v81 := v77.MulAdd(v78, v73), (*(*vf4)(unsafe.Add(v1, 416))), (*(*vf4)(unsafe.Add(weights, 416)))
+			v82, v83, v84 := v80.MulAdd(v81, v76), (*(*vf4)(unsafe.Add(v1, 432))), (*(*vf4)(unsafe.Add(weights, 432)))
+			v85, v86, v87 := v83.MulAdd(v84, v79), (*(*vf4)(unsafe.Add(v1, 448))), (*(*vf4)(unsafe.Add(weights, 448)))
+			v88, v89, v90 := v86.MulAdd(v87, v82), (*(*vf4)(unsafe.Add(v1, 464))), (*(*vf4)(unsafe.Add(weights, 464)))
+			v91, v92, v93 := v89.MulAdd(v90, v85), (*(*vf4)(unsafe.Add(v1, 480))), (*(*vf4)(unsafe.Add(weights, 480)))
+			v94, v95, v96 := v92.MulAdd(v93, v88), (*(*vf4)(unsafe.Add(v1, 496))), (*(*vf4)(unsafe.Add(weights, 496)))
+			v97 := v95.MulAdd(v96, v91)
+			v98 := v94.Add(v97)
+			lanes[i] = v98
 		}
-		v130, v131 := lanes[0][0], lanes[0][2]
-		v132, v133 := v130.ToBits().InterleaveLo(v131.ToBits()).BitsToFloat32(), v130.ToBits().InterleaveHi(v131.ToBits()).BitsToFloat32()
-		v134, v135, v136 := v132.Add(v133), lanes[0][1], lanes[0][3]
-		v137, v138 := v135.ToBits().InterleaveLo(v136.ToBits()).BitsToFloat32(), v135.ToBits().InterleaveHi(v136.ToBits()).BitsToFloat32()
-		v139 := v137.Add(v138)
-		v140, v141 := v134.ToBits().InterleaveLo(v139.ToBits()).BitsToFloat32(), v134.ToBits().InterleaveHi(v139.ToBits()).BitsToFloat32()
-		v142 := v140.Add(v141)
-		(*(*vf4)(energies)) = v142
-		energies = unsafe.Add(energies, 16)
-		v143, v144 := lanes[1][0], lanes[1][2]
-		v145, v146 := v143.ToBits().InterleaveLo(v144.ToBits()).BitsToFloat32(), v143.ToBits().InterleaveHi(v144.ToBits()).BitsToFloat32()
-		v147, v148, v149 := v145.Add(v146), lanes[1][1], lanes[1][3]
-		v150, v151 := v148.ToBits().InterleaveLo(v149.ToBits()).BitsToFloat32(), v148.ToBits().InterleaveHi(v149.ToBits()).BitsToFloat32()
-		v152 := v150.Add(v151)
-		v153, v154 := v147.ToBits().InterleaveLo(v152.ToBits()).BitsToFloat32(), v147.ToBits().InterleaveHi(v152.ToBits()).BitsToFloat32()
-		v155 := v153.Add(v154)
-		(*(*vf4)(sums)) = v155
+		v99, v100 := lanes[0], lanes[2]
+		v101, v102 := v99.ToBits().InterleaveLo(v100.ToBits()).BitsToFloat32(), v99.ToBits().InterleaveHi(v100.ToBits()).BitsToFloat32()
+		v103, v104, v105 := v101.Add(v102), lanes[1], lanes[3]
+		v106, v107 := v104.ToBits().InterleaveLo(v105.ToBits()).BitsToFloat32(), v104.ToBits().InterleaveHi(v105.ToBits()).BitsToFloat32()
+		v108 := v106.Add(v107)
+		v109, v110 := v103.ToBits().InterleaveLo(v108.ToBits()).BitsToFloat32(), v103.ToBits().InterleaveHi(v108.ToBits()).BitsToFloat32()
+		v111 := v109.Add(v110)
+		(*(*vf4)(sums)) = v111
 		sums = unsafe.Add(sums, 16)
 	}
 }
@@ -899,18 +858,25 @@ func multiplyAdd1x4(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack
 
 //go:norace
 //go:nocheckptr
-func power1x4(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
+func power1x4(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
+	var check0 vf4
 	for i := range rows {
-		v1 := unsafe.Add(src, -rows[i][0])
-		v2, v3 := (*(*vf4)(v1)), (*(*vf4)(unsafe.Add(v1, 16)))
-		v4 := v3.Mul(v3)
-		v5, v6 := v2.MulAdd(v2, v4), unsafe.Add(src, -rows[i][1])
-		v7, v8 := (*(*vf4)(v6)), (*(*vf4)(unsafe.Add(v6, 16)))
-		v9 := v8.MulAdd(v8, v5)
-		v10 := v7.MulAdd(v7, v9)
-		(*(*vf4)(dst)) = v10
+		v1, v2, v3 := unsafe.Add(src, -rows[i][0]), (*(*vf4)(weights)), (*(*vf4)(unsafe.Add(weights, 16)))
+		v4, v5 := (*(*vf4)(v1)), (*(*vf4)(unsafe.Add(v1, 16)))
+		v6 := v2.Mul(v4)
+		v7, v8 := v3.MulAdd(v5, v6), v5.Mul(v5)
+		v9, v10, v11, v12 := v4.MulAdd(v4, v8), unsafe.Add(src, -rows[i][1]), (*(*vf4)(unsafe.Add(weights, 32))), (*(*vf4)(unsafe.Add(weights, 48)))
+		v13, v14 := (*(*vf4)(v10)), (*(*vf4)(unsafe.Add(v10, 16)))
+		v15 := v11.MulAdd(v13, v7)
+		v16, v17 := v12.MulAdd(v14, v15), v14.MulAdd(v14, v9)
+		v18 := v13.MulAdd(v13, v17)
+		(*(*vf4)(dst)) = v18
+		v19 := check0.Add(v16)
+		check0 = v19
 		dst = unsafe.Add(dst, 16)
+		weights = unsafe.Add(weights, 64)
 	}
+	(*(*vf4)(checks)) = check0
 }
 
 //go:norace
@@ -1046,52 +1012,84 @@ func multiplyAdd2x4(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack
 
 //go:norace
 //go:nocheckptr
-func power2x4(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
+func power2x4(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
+	var check0 vf4
+	var check1 vf4
 	for i := range rows {
-		v1 := unsafe.Add(src, -rows[i][0])
-		v2, v3, v4 := (*(*vf4)(v1)), (*(*vf4)(unsafe.Add(v1, 16))), unsafe.Add(v1, -srcBack)
-		v5, v6, v7 := (*(*vf4)(v4)), (*(*vf4)(unsafe.Add(v4, 16))), v3.Mul(v3)
-		v8 := v2.MulAdd(v2, v7)
-		v9 := v6.MulAdd(v6, v8)
-		v10, v11 := v5.MulAdd(v5, v9), unsafe.Add(src, -rows[i][1])
-		v12, v13, v14 := (*(*vf4)(v11)), (*(*vf4)(unsafe.Add(v11, 16))), unsafe.Add(v11, -srcBack)
-		v15, v16, v17 := (*(*vf4)(v14)), (*(*vf4)(unsafe.Add(v14, 16))), v13.MulAdd(v13, v10)
-		v18 := v12.MulAdd(v12, v17)
-		v19 := v16.MulAdd(v16, v18)
-		v20 := v15.MulAdd(v15, v19)
-		(*(*vf4)(dst)) = v20
+		v1, v2, v3 := unsafe.Add(src, -rows[i][0]), (*(*vf4)(weights)), (*(*vf4)(unsafe.Add(weights, 16)))
+		v4, v5 := (*(*vf4)(v1)), (*(*vf4)(unsafe.Add(v1, 16)))
+		v6 := v2.Mul(v4)
+		v7, v8 := v3.MulAdd(v5, v6), unsafe.Add(v1, -srcBack)
+		v9, v10 := (*(*vf4)(v8)), (*(*vf4)(unsafe.Add(v8, 16)))
+		v11 := v2.Mul(v9)
+		v12, v13 := v3.MulAdd(v10, v11), v5.Mul(v5)
+		v14 := v4.MulAdd(v4, v13)
+		v15 := v10.MulAdd(v10, v14)
+		v16, v17, v18, v19 := v9.MulAdd(v9, v15), unsafe.Add(src, -rows[i][1]), (*(*vf4)(unsafe.Add(weights, 32))), (*(*vf4)(unsafe.Add(weights, 48)))
+		v20, v21 := (*(*vf4)(v17)), (*(*vf4)(unsafe.Add(v17, 16)))
+		v22 := v18.MulAdd(v20, v7)
+		v23, v24 := v19.MulAdd(v21, v22), unsafe.Add(v17, -srcBack)
+		v25, v26 := (*(*vf4)(v24)), (*(*vf4)(unsafe.Add(v24, 16)))
+		v27 := v18.MulAdd(v25, v12)
+		v28, v29 := v19.MulAdd(v26, v27), v21.MulAdd(v21, v16)
+		v30 := v20.MulAdd(v20, v29)
+		v31 := v26.MulAdd(v26, v30)
+		v32 := v25.MulAdd(v25, v31)
+		(*(*vf4)(dst)) = v32
+		v33 := check0.Add(v23)
+		check0 = v33
+		v34 := check1.Add(v28)
+		check1 = v34
 		dst = unsafe.Add(dst, 16)
+		weights = unsafe.Add(weights, 64)
 	}
+	(*(*vf4)(checks)) = check0
+	(*(*vf4)(unsafe.Add(checks, 16))) = check1
 }
 
 //go:norace
 //go:nocheckptr
-func productsx4(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
+func productsx4(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
+	var check0 vf4
+	var check1 vf4
 	for i := range rows {
-		v1 := unsafe.Add(src, -rows[i][0])
-		v2, v3, v4 := (*(*vf4)(v1)), (*(*vf4)(unsafe.Add(v1, 16))), unsafe.Add(v1, -srcBack)
-		v5, v6 := (*(*vf4)(v4)), (*(*vf4)(unsafe.Add(v4, 16)))
-		v7, v8 := v3.Mul(v5), v2.Mul(v6)
-		v9, v10 := v7.Sub(v8), v3.Mul(v6)
-		v11, v12 := v2.MulAdd(v5, v10), v3.Mul(v3)
-		v13, v14 := v2.MulAdd(v2, v12), v6.Mul(v6)
-		v15, v16 := v5.MulAdd(v5, v14), unsafe.Add(src, -rows[i][1])
-		v17, v18, v19 := (*(*vf4)(v16)), (*(*vf4)(unsafe.Add(v16, 16))), unsafe.Add(v16, -srcBack)
-		v20, v21 := (*(*vf4)(v19)), (*(*vf4)(unsafe.Add(v19, 16)))
-		v22, v23 := v18.MulAdd(v20, v9), v17.Mul(v21)
-		v24, v25 := v22.Sub(v23), v18.MulAdd(v21, v11)
-		v26, v27 := v17.MulAdd(v20, v25), v18.MulAdd(v18, v13)
-		v28, v29 := v17.MulAdd(v17, v27), v21.MulAdd(v21, v15)
-		v30 := v20.MulAdd(v20, v29)
-		(*(*vf4)(dst)) = v28
-		v31 := unsafe.Add(dst, -dstBack)
-		(*(*vf4)(v31)) = v30
-		v32 := unsafe.Add(v31, -dstBack)
-		(*(*vf4)(v32)) = v26
-		v33 := unsafe.Add(v32, -dstBack)
-		(*(*vf4)(v33)) = v24
+		v1, v2, v3 := unsafe.Add(src, -rows[i][0]), (*(*vf4)(weights)), (*(*vf4)(unsafe.Add(weights, 16)))
+		v4, v5 := (*(*vf4)(v1)), (*(*vf4)(unsafe.Add(v1, 16)))
+		v6 := v2.Mul(v4)
+		v7, v8 := v3.MulAdd(v5, v6), unsafe.Add(v1, -srcBack)
+		v9, v10 := (*(*vf4)(v8)), (*(*vf4)(unsafe.Add(v8, 16)))
+		v11 := v2.Mul(v9)
+		v12, v13, v14 := v3.MulAdd(v10, v11), v5.Mul(v9), v4.Mul(v10)
+		v15, v16 := v13.Sub(v14), v5.Mul(v10)
+		v17, v18 := v4.MulAdd(v9, v16), v5.Mul(v5)
+		v19, v20 := v4.MulAdd(v4, v18), v10.Mul(v10)
+		v21, v22, v23, v24 := v9.MulAdd(v9, v20), unsafe.Add(src, -rows[i][1]), (*(*vf4)(unsafe.Add(weights, 32))), (*(*vf4)(unsafe.Add(weights, 48)))
+		v25, v26 := (*(*vf4)(v22)), (*(*vf4)(unsafe.Add(v22, 16)))
+		v27 := v23.MulAdd(v25, v7)
+		v28, v29 := v24.MulAdd(v26, v27), unsafe.Add(v22, -srcBack)
+		v30, v31 := (*(*vf4)(v29)), (*(*vf4)(unsafe.Add(v29, 16)))
+		v32 := v23.MulAdd(v30, v12)
+		v33, v34, v35 := v24.MulAdd(v31, v32), v26.MulAdd(v30, v15), v25.Mul(v31)
+		v36, v37 := v34.Sub(v35), v26.MulAdd(v31, v17)
+		v38, v39 := v25.MulAdd(v30, v37), v26.MulAdd(v26, v19)
+		v40, v41 := v25.MulAdd(v25, v39), v31.MulAdd(v31, v21)
+		v42 := v30.MulAdd(v30, v41)
+		(*(*vf4)(dst)) = v40
+		v43 := unsafe.Add(dst, -dstBack)
+		(*(*vf4)(v43)) = v42
+		v44 := unsafe.Add(v43, -dstBack)
+		(*(*vf4)(v44)) = v38
+		v45 := unsafe.Add(v44, -dstBack)
+		(*(*vf4)(v45)) = v36
+		v46 := check0.Add(v28)
+		check0 = v46
+		v47 := check1.Add(v33)
+		check1 = v47
 		dst = unsafe.Add(dst, 16)
+		weights = unsafe.Add(weights, 64)
 	}
+	(*(*vf4)(checks)) = check0
+	(*(*vf4)(unsafe.Add(checks, 16))) = check1
 }
 
 var constantsx4 = unsafe.Pointer(&fft.AlignedCopy([]uint32{

@@ -36,12 +36,12 @@ func pass8(p, twiddles unsafe.Pointer, back, spans int) {
 	pass8x1(p, twiddles, back, spans)
 }
 
-func fromInt8(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int, energy unsafe.Pointer) {
-	fromInt8x1(dst, w, back, src, srcBack, n, energy)
+func fromInt8(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int) {
+	fromInt8x1(dst, w, back, src, srcBack, n)
 }
 
-func fromFloat32(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int, energy unsafe.Pointer) {
-	fromFloat32x1(dst, w, back, src, srcBack, n, energy)
+func fromFloat32(dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int) {
+	fromFloat32x1(dst, w, back, src, srcBack, n)
 }
 
 func fromTiles(dst, w unsafe.Pointer, back int, pool unsafe.Pointer, tiles [][8]int) {
@@ -56,8 +56,8 @@ func squares(p unsafe.Pointer, rows []int) {
 	squaresx1(p, rows)
 }
 
-func tileSums(energies, sums, weights, pool unsafe.Pointer, tiles []int) {
-	tileSumsx1(energies, sums, weights, pool, tiles)
+func tileSums(sums, weights, pool unsafe.Pointer, tiles []int) {
+	tileSumsx1(sums, weights, pool, tiles)
 }
 
 func multiply1(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows []int, gains, lanes unsafe.Pointer, c *[5]float64) {
@@ -68,8 +68,8 @@ func multiplyAdd1(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack i
 	multiplyAdd1x1(dst, dstBack, src, srcBack, rows, gains, lanes, c)
 }
 
-func power1(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
-	power1x1(dst, dstBack, src, srcBack, rows)
+func power1(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
+	power1x1(dst, dstBack, src, srcBack, rows, weights, checks)
 }
 
 func multiply2(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows []int, gains, lanes unsafe.Pointer, c *[5]float64) {
@@ -80,10 +80,10 @@ func multiplyAdd2(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack i
 	multiplyAdd2x1(dst, dstBack, src, srcBack, rows, gains, lanes, c)
 }
 
-func power2(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
-	power2x1(dst, dstBack, src, srcBack, rows)
+func power2(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
+	power2x1(dst, dstBack, src, srcBack, rows, weights, checks)
 }
 
-func products(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int) {
-	productsx1(dst, dstBack, src, srcBack, rows)
+func products(dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer) {
+	productsx1(dst, dstBack, src, srcBack, rows, weights, checks)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 )
@@ -30,7 +31,7 @@ func address[T any](s []T) unsafe.Pointer { return unsafe.Pointer(unsafe.SliceDa
 
 // A line is a plan for forward transforms of one length, by decimation in frequency.
 //
-// The caller does the first pass, from wherever the numbers are. Further passes split its
+// The first pass reads from wherever the numbers are. Further passes split its
 // eighths until each is one row. The last step transforms rows across their lanes, a square
 // of them at a time, chosen so that each row ends with evenly spaced bins in order. The rows
 // themselves are never put in order.
@@ -131,6 +132,15 @@ func twiddles(radix, rows int) unsafe.Pointer {
 		}
 	}
 	return address(table)
+}
+
+// begin does the first pass from samples, which are complex and plain.
+func (l *line) begin(dst unsafe.Pointer, src []byte, c signal.Coding) {
+	kernel := fromInt8
+	if c.Bits == 32 {
+		kernel = fromFloat32
+	}
+	kernel(dst, l.first, -l.pitch, address(src[:c.Bytes(int64(l.length))]), -int(c.Bytes(int64(l.length/firstRadix))), l.length/lanes/firstRadix)
 }
 
 // finish does all but the first pass.

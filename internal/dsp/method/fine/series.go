@@ -1,16 +1,13 @@
 package fine
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"math/bits"
 	"slices"
 	"unsafe"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/detect"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
@@ -22,8 +19,9 @@ type source interface {
 	begin(channel int, from, to int64, waits []int)
 	// prepare makes a block ready to load.
 	prepare(ctx context.Context, block int64) error
-	// load does the first pass of the transform of a series, and returns the energy of its samples.
-	load(dst unsafe.Pointer, block int64, series, wait, pol int) float64
+	// load does the first pass of the transform of a series, and returns the sum of its
+	// numbers under the weights of the forward check. It refuses input that is not finite.
+	load(dst unsafe.Pointer, block int64, series, wait, pol int) (float64, error)
 	// release says that a block is done with the series before end.
 	release(ctx context.Context, block int64, end int) error
 }
@@ -42,22 +40,11 @@ func (s samples) prepare(ctx context.Context, block int64) error {
 	return s.input.advance(ctx, s.firstSample(block), s.bins())
 }
 
-func (s samples) load(dst unsafe.Pointer, block int64, _, _, pol int) (energy float64) {
-	const most = 64 // butterflies whose energy a float32 sums well
-	size, l, kernel := s.sampleBytes(), s.forward, fromInt8
-	src := s.input.samples(pol, s.firstSample(block))[:l.length*size]
-	if s.coding().Bits == 32 {
-		kernel = fromFloat32
-	}
-	for row, rows := 0, l.length/lanes/firstRadix; row < rows; row += most {
-		var energies [fft.Lanes]float32
-		twiddles := unsafe.Add(l.first, row*(firstRadix-1)*rowBytes)
-		kernel(unsafe.Add(dst, row*rowBytes), twiddles, -l.pitch, address(src[row*lanes*size:]), -len(src)/firstRadix, min(most, rows-row), address(energies[:]))
-		for _, e := range energies[:lanes] {
-			energy += float64(e)
-		}
-	}
-	return energy
+func (s samples) load(dst unsafe.Pointer, block int64, _, _, pol int) (float64, error) {
+	src := s.input.samples(pol, s.firstSample(block))[:s.forward.length*s.sampleBytes()]
+	sum, energy := s.forwardCheck.weigh(src, s.coding())
+	s.forward.begin(dst, src, s.coding())
+	return sum, proof.Finite(energy)
 }
 
 func (samples) release(context.Context, int64, int) error { return nil }
@@ -68,7 +55,16 @@ const tileBytes = bank.BatchVecs * fft.VecBytes
 // ringTiles returns a power of two of tiles that spans all the times at which tiles are held.
 func (g *grid) ringTiles() int { return 1 << bits.Len(uint(2*g.length()/bank.Batch+g.spread)) }
 
-func (g *grid) ringBytes() int { return g.ringTiles() * g.bands * (8 + 4*g.recipe.Input.NPol) }
+// ringPitch returns the entries from one series' ring to the next. A cache line more spreads them over the caches.
+func (g *grid) ringPitch() int { return g.ringTiles() + 4 }
+
+func (g *grid) ringBytes() int { return g.ringPitch() * g.bands * int(unsafe.Sizeof(entry{})) }
+
+// An entry says where a tile is, and has the weighted sum of each polarisation as it was made.
+type entry struct {
+	tile int
+	sums [2]float32
+}
 
 // subbands is the source that splits the input by a bank. Its times are in tiles.
 //
@@ -78,32 +74,36 @@ type subbands struct {
 	*tables
 	input    *input
 	splitter *bank.Splitter
+	check    proof.Split
 
 	// A tile is named by minus its offset in the pool.
 	pool  []byte
-	fresh int   // the first tile that has never been used
-	free  []int // the last freed is last
-	// These rings are indexed by time, then by polarisation if they have that, and by series.
-	tiles    []int
-	energies []float32
+	fresh int     // the first tile that has never been used
+	free  []int   // the last freed is last
+	rings []entry // by series, and then by time
+	mask  int     // of a time in a ring
+	pitch int
 
 	waits    []int
 	oldest   []int64 // by series: the first time that is still needed
 	now, end int64   // the times of the next batch, and after the last
 	released int     // series, of the current block
 
+	// These have the batch that is being made, by series.
+	tiles []int
 	batch [][]fft.Vec
-	sums  []float32 // of each tile of a batch
-	legs  [][firstRadix]int
+	sums  [2][]float32
+
+	legs [][firstRadix]int
 }
 
 func newSubbands(t *tables, in *input, env flow.Env) *subbands {
-	ring, slots := env.Scratch(t.ringBytes()), t.ringTiles()*t.bands
 	return &subbands{
-		tables: t, input: in, splitter: t.bank.NewSplitter(t.coding(), env.Scratch(t.bank.SplitterBytes())),
+		tables: t, input: in, splitter: t.bank.NewSplitter(t.coding(), env.Scratch(t.bank.SplitterBytes())), check: t.split,
 		pool:  env.Scratch(t.poolTiles() * len(in.buffers) * tileBytes),
-		tiles: unsafe.Slice((*int)(address(ring)), slots), energies: signal.As[float32](ring[8*slots:]),
-		oldest: make([]int64, t.bands), sums: make([]float32, t.bands), batch: make([][]fft.Vec, t.bands), legs: make([][firstRadix]int, t.length()/seriesUnit),
+		rings: unsafe.Slice((*entry)(address(env.Scratch(t.ringBytes()))), t.ringPitch()*t.bands), mask: t.ringTiles() - 1, pitch: t.ringPitch(),
+		oldest: make([]int64, t.bands), tiles: make([]int, t.bands), batch: make([][]fft.Vec, t.bands),
+		sums: [2][]float32{make([]float32, t.bands), make([]float32, t.bands)}, legs: make([][firstRadix]int, t.length()/seriesUnit),
 	}
 }
 
@@ -114,7 +114,9 @@ func (s *subbands) endOf(block int64) int64 { return s.timeOf(block) + int64(s.l
 
 func (s *subbands) sampleOf(time int64) int64 { return s.firstSample(0) + time*int64(s.tileSamples()) }
 
-func (s *subbands) slot(time int64) int { return int(time) & (len(s.tiles)/s.bands - 1) }
+func (s *subbands) entry(series int, time int64) *entry {
+	return &s.rings[series*s.pitch+int(time)&s.mask]
+}
 
 func (s *subbands) begin(channel int, from, to int64, waits []int) {
 	for i, wait := range waits {
@@ -140,8 +142,7 @@ func (s *subbands) split(ctx context.Context) error {
 	if err := s.input.advance(ctx, from, s.bank.Reach()); err != nil {
 		return err
 	}
-	slot := s.slot(s.now)
-	tiles := s.tiles[slot*s.bands:][:s.bands]
+	tiles := s.tiles
 	for i := range tiles {
 		if last := len(s.free) - 1; last >= 0 {
 			tiles[i], s.free = s.free[last], s.free[:last]
@@ -157,11 +158,15 @@ func (s *subbands) split(ctx context.Context) error {
 		src := s.input.samples(pol, from)[:s.bank.Reach()*s.sampleBytes()]
 		s.splitter.Split(s.batch, 0, src)
 		s.show("series", s.pool[pol*tileBytes-tiles[len(tiles)-1]:][:tileBytes])
-		if err := s.checkSplit(src, pool, tiles, s.energies[(slot*pols+pol)*s.bands:][:s.bands]); err != nil {
+		tileSums(address(s.sums[pol]), address(s.check.Frames), address(pool), tiles)
+		s.check.Samples(src)
+		s.check.Sums(s.sums[pol])
+		if err := s.check.Settle(); err != nil {
 			return err
 		}
 	}
 	for i, tile := range tiles {
+		*s.entry(i, s.now) = entry{tile, [2]float32{s.sums[0][i], s.sums[1][i]}}
 		if s.now < s.oldest[i] { // this series does not wait so long
 			s.free = append(s.free, tile)
 		}
@@ -170,26 +175,12 @@ func (s *subbands) split(ctx context.Context) error {
 	return nil
 }
 
-// checkSplit compares a batch of series with its samples, and notes the tiles' energies.
-func (s *subbands) checkSplit(src []byte, pool []fft.Vec, tiles []int, energies []float32) error {
-	tileSums(address(energies), address(s.sums), address(s.check.frames), address(pool), tiles)
-	want, energy := fft.Inner(s.check.samples, src, s.coding())
-	var got float64
-	for i, sum := range s.sums {
-		got += float64(sum * s.check.signs[i])
-	}
-	if scale := math.Sqrt(energy / float64(s.step())); !proof.Agree(complex(got, 0), complex(want, 0), 2*scale) {
-		return cmp.Or(detect.Finite(float64(float32(energy))), proof.Failed("samples and their sub-bands disagree"))
-	}
-	return nil
-}
-
-func (s *subbands) load(dst unsafe.Pointer, block int64, series, wait, pol int) (energy float64) {
-	time, pols, mask := int(s.timeOf(block))-wait, len(s.input.buffers), len(s.tiles)/s.bands-1
+func (s *subbands) load(dst unsafe.Pointer, block int64, series, wait, pol int) (sum float64, _ error) {
+	time, factors := s.timeOf(block)-int64(wait), s.forwardCheck.factors
 	for leg := range firstRadix {
 		for i := range s.legs {
-			s.legs[i][leg] = s.tiles[time&mask*s.bands+series]
-			energy += float64(s.energies[(time&mask*pols+pol)*s.bands+series])
+			e := s.entry(series, time)
+			s.legs[i][leg], sum = e.tile, sum+float64(e.sums[pol]*factors[leg*len(s.legs)+i])
 			time++
 		}
 	}
@@ -199,18 +190,19 @@ func (s *subbands) load(dst unsafe.Pointer, block int64, series, wait, pol int) 
 			bank.Fetch(unsafe.Add(pool, -tile), tileBytes)
 		}
 	}
+	s.show("waiting", s.pool[pol*tileBytes-s.legs[0][0]:][:tileBytes])
 	fromTiles(dst, s.forward.first, -s.forward.pitch, pool, s.legs)
-	return energy
+	return sum, nil
 }
 
 func (s *subbands) release(ctx context.Context, block int64, end int) (err error) {
 	if s.endOf(block) == s.end {
 		return nil
 	}
-	for mask := len(s.tiles)/s.bands - 1; s.released < end; s.released++ {
+	for ; s.released < end; s.released++ {
 		oldest := &s.oldest[s.released]
 		for needed := s.timeOf(block+1) - int64(s.waits[s.released]); *oldest < needed; *oldest++ {
-			s.free = append(s.free, s.tiles[int(*oldest)&mask*s.bands+s.released])
+			s.free = append(s.free, s.entry(s.released, *oldest).tile)
 		}
 	}
 	for len(s.free) >= s.bands && s.now < s.endOf(block+1) && err == nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -16,8 +17,10 @@ import (
 type tables struct {
 	*grid
 	bank             *bank.Bank // nil if there is one band
-	check            *splitCheck
+	split            proof.Split
 	forward, inverse *line
+	// These check the two transforms.
+	forwardCheck, inverseCheck transformCheck
 	// rows has the place of each row of a series' spectrum, twice over so that runs need not wrap.
 	rows []int
 	// samples has the places of the two samples of each row of frames.
@@ -37,16 +40,24 @@ type tables struct {
 
 func newTables(g *grid, seed uint64) *tables {
 	t := &tables{grid: g, shapes: map[int]func() [][]float32{}, numbers: fft.Aligned[float64](lanes)}
+	if g.bands > 1 {
+		t.bank = bank.New(bank.Channels, g.bands)
+	}
 	var group sync.WaitGroup // the node's other tasks are waiting, so their processors are free
 	group.Go(func() {
+		if t.bank != nil {
+			t.split = proof.NewSplit(t.bank, g.coding(), seed)
+		}
 		t.forward = newLine(g.length(), 1)
 		t.rows = append(t.forward.places, t.forward.places...) //nolint:gocritic // The line keeps its own.
+		t.forwardCheck = t.newForwardCheck(proof.Rand(seed, -1))
 	})
 	group.Go(func() {
 		t.inverse = newLine(2*g.frames, 2)
 		for i := range len(t.inverse.places) / 2 {
 			t.samples = append(t.samples, [2]int(t.inverse.places[2*i:]))
 		}
+		t.inverseCheck = t.newInverseCheck(proof.Rand(seed, -2))
 	})
 	group.Go(func() {
 		unit := recipe.Window{Passband: recipe.Passband{High: 1}, LowTaper: 0.25, HighTaper: 0.25}
@@ -56,8 +67,6 @@ func newTables(g *grid, seed uint64) *tables {
 		t.numbers[fft.Float64Place(lane)] = float64(lane)
 	}
 	if band := g.bins() / g.bands; g.bands > 1 {
-		t.bank = bank.New(bank.Channels, g.bands)
-		group.Go(func() { t.check = newSplitCheck(t.bank, g.coding(), seed) })
 		length := float64(g.length())
 		t.flat = tabulate(band*5/4, func(i float64) float64 { return 1 / (length * t.bank.Gain((i-float64(band*5/8))/length)) })
 		if g.joins() {

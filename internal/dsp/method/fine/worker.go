@@ -39,12 +39,13 @@ type worker struct {
 	spectrum, bins, voltages []byte
 	planes                   detect.Planes
 
-	// held names the block of a series that is in spectrum, and has the energy that it should have.
+	// held names the block of a series that is in spectrum, and has the weighted sum of each polarisation.
 	held struct {
 		series, wait int
-		energy       float64
+		sums         [2]float64
 	}
-	terms [5]float64
+	terms  [5]float64
+	checks [2 * fft.Lanes]float32
 }
 
 func newWorker(p *program, task flow.Task, env flow.Env) *worker {
@@ -56,11 +57,10 @@ func newWorker(p *program, task flow.Task, env flow.Env) *worker {
 		planes:   detect.Planes{Frames: t.frames, Products: p.Products, Values: signal.As[float32](env.Scratch(p.Products * planeBytes(t.frames)))},
 	}
 	w.firstFine, w.endFine = p.Fines(p.Share(task))
-	// Their padding counts in their energies.
+	// Its padding counts in its energy.
 	for pitch, end := t.forward.pitch, t.forward.pitch; end <= len(w.spectrum); end += pitch {
 		clear(w.spectrum[end-pitch+t.forward.length : end])
 	}
-	clear(w.bins)
 	w.slip = p.slip(p.Share(task))
 	if in := newInput(t.grid, env, w.slip*int64(p.channels)); t.bands == 1 {
 		w.source = samples{t, in}
@@ -152,23 +152,33 @@ func (w *worker) transform(p *part, block int64) error {
 	if err := w.checkSpectrum(); err != nil {
 		return err
 	}
-	w.held.series, w.held.wait, w.held.energy = p.series, p.wait, 0
+	w.held.series, w.held.wait = p.series, p.wait
 	for pol := range w.pols {
-		dst := address(w.spectrum[pol*len(w.spectrum)/w.pols:])
-		w.held.energy += w.source.load(dst, block, p.series, p.wait, pol)
-		w.forward.finish(dst)
+		dst := w.spectrumOf(pol)
+		sum, err := w.source.load(address(dst), block, p.series, p.wait, pol)
+		if err != nil {
+			return err
+		}
+		w.held.sums[pol] = sum
+		w.show("first pass", dst)
+		w.forward.finish(address(dst))
 	}
 	w.show("spectrum", w.spectrum)
-	return detect.Finite(w.held.energy)
+	return nil
+}
+
+func (w *worker) spectrumOf(pol int) []byte {
+	size := lineBytes(w.forward.length)
+	return w.spectrum[pol*size:][:size]
 }
 
 // checkSpectrum checks the spectrum once it has been used, so as to guard it all the while.
 func (w *worker) checkSpectrum() error {
-	if w.held.series < 0 {
-		return nil
-	}
-	if got := fft.Energy(fft.Vecs(w.spectrum)) / float64(w.length()); !detect.Agree(got, w.held.energy, w.held.energy) {
-		return proof.Failed("a block with an energy of %g had %g after its transform", w.held.energy, got)
+	for pol := 0; pol < w.pols && w.held.series >= 0; pol++ {
+		sum, energy := fft.Inner(w.forwardCheck.output, w.spectrumOf(pol), signal.Float32)
+		if !sumsAgree(w.held.sums[pol], sum, energy/float64(w.forward.length)) {
+			return proof.Failed("a block with a weighted sum of %g had %g after its transform", w.held.sums[pol], sum)
+		}
 	}
 	return nil
 }
@@ -201,7 +211,6 @@ func (w *worker) filter(ch *channel, block int64, probe bool) error {
 		}
 	}
 	w.clearBins(written-low, high-low)
-	w.show("bins", w.bins)
 	if !probe {
 		return nil
 	}
@@ -244,27 +253,44 @@ func (w *worker) product(ch *channel, part, bin int) (y complex128, size float64
 
 // detect inverts the bins, and adds frames [from, to) of the block to the sums. The first is a frame of the result.
 func (w *worker) detect(ch *channel, input int, frame int64, from, to int) error {
-	size, l := lineBytes(w.inverse.length), w.inverse
+	var before, energies [2]float64
 	for pol := range w.pols {
-		dst := address(w.voltages[pol*size:])
-		fromBins(dst, l.first, -l.pitch, address(w.bins[pol*binsBytes(w.frames):]), -l.length)
-		l.finish(dst)
+		bins := w.bins[pol*binsBytes(w.frames):][:8*w.frames*5/4]
+		before[pol], energies[pol] = w.inverseCheck.weigh(bins, signal.Float32)
+		w.show("bins", bins)
+		w.invert(address(w.voltages[pol*lineBytes(w.inverse.length):]), address(bins))
 	}
 	w.show("voltages", w.voltages)
+	after := w.fillPlanes()
+	w.show("planes", signal.As[byte](w.planes.Values))
+	power := w.sums.Add(ch.result, input*w.layout.channels+ch.fine, frame, &w.planes, from, to)
+	want := (energies[0] + energies[1]) * float64(w.inverse.length)
+	if detect.Agree(power, want, want) && sumsAgree(before[0], after[0], energies[0]) && sumsAgree(before[1], after[1], energies[1]) {
+		return nil
+	}
+	if err := detect.Finite(power + float64(float32(want))); err != nil {
+		return err
+	}
+	return proof.Failed("a block of a channel had an energy of %g and weighted sums of %g, but then %g and %g", want, before, power, after)
+}
+
+// fillPlanes detects the voltages, and returns each polarisation's sum under the weights of the inverse check.
+func (w *worker) fillPlanes() (sums [2]float64) {
+	const most = 256 // pairs of rows that a float32 sums well
 	kernel := power1
 	if w.planes.Products == 4 {
 		kernel = products
 	} else if w.pols == 2 {
 		kernel = power2
 	}
-	kernel(address(w.planes.Values), -planeBytes(w.frames), address(w.voltages), -size, w.samples)
-	w.show("planes", signal.As[byte](w.planes.Values))
-	power := w.sums.Add(ch.result, input*w.layout.channels+ch.fine, frame, &w.planes, from, to)
-	if want := fft.Energy(fft.Vecs(w.bins)) * float64(l.length); !detect.Agree(power, want, want) {
-		if err := detect.Finite(power + float64(float32(want))); err != nil {
-			return err
+	for row := 0; row < len(w.samples); row += most {
+		kernel(address(w.planes.Values[row*lanes:]), -planeBytes(w.frames), address(w.voltages), -lineBytes(w.inverse.length),
+			w.samples[row:min(row+most, len(w.samples))], address(w.inverseCheck.output[4*row*lanes:]), address(w.checks[:]))
+		var first, second float64
+		for lane := range lanes {
+			first, second = first+float64(w.checks[lane]), second+float64(w.checks[lanes+lane])
 		}
-		return proof.Failed("a block of a channel with an energy of %g had a power of %g", want, power)
+		sums[0], sums[1] = sums[0]+first, sums[1]+second
 	}
-	return nil
+	return sums
 }

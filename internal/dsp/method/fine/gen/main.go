@@ -85,22 +85,14 @@ func (g gen) first(input func(k int) emit.Cx) {
 	g.Step((firstRadix-1)*g.rowBytes(), "w")
 }
 
-// fromSamples emits n butterflies of a first pass that reads samples. Each lane of energy gets a part of theirs.
+// fromSamples emits n butterflies of a first pass that reads samples.
 func (g gen) fromSamples(name string, bytes int, load func(p string) emit.Cx) {
-	g.Kernel(name, "dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int, energy unsafe.Pointer", func() {
-		g.Line("var total Vf")
+	g.Kernel(name, "dst, w unsafe.Pointer, back int, src unsafe.Pointer, srcBack, n int", func() {
 		g.Block("for ; n > 0; n--", func() {
-			leg, sum := g.Legs("src", "srcBack"), ""
-			g.first(func(k int) emit.Cx {
-				x := load(leg(k))
-				if sum = g.addPower(sum, x); k == firstRadix-1 {
-					g.Line("total = %s", g.Op("Add", "total", sum))
-				}
-				return x
-			})
+			leg := g.Legs("src", "srcBack")
+			g.first(func(k int) emit.Cx { return load(leg(k)) })
 			g.Step(bytes, "src")
 		})
-		g.Line("%s = total", emit.Mem("Vf", "energy", 0))
 	})
 }
 
@@ -189,26 +181,22 @@ func (g gen) squares() {
 	})
 }
 
-// tileSums emits a kernel that sets two float32s for each of some tiles, a multiple of 16: its
-// energy, and the sum of its numbers times a tile of weights.
+// tileSums emits a kernel that sets a float32 for each of some tiles, a multiple of 16: the sum of
+// its values times a tile of weights.
 func (g gen) tileSums() {
-	g.Kernel("tileSums", "energies, sums, weights, pool unsafe.Pointer, tiles []int", func() {
-		g.Line("var lanes [2][%d]Vf", g.Lanes)
+	g.Kernel("tileSums", "sums, weights, pool unsafe.Pointer, tiles []int", func() {
+		g.Line("var lanes [%d]Vf", g.Lanes)
 		g.Block(fmt.Sprintf("for ; len(tiles) >= %d; tiles = tiles[%[1]d:]", g.Lanes), func() {
-			g.Block("for i := range lanes[0]", func() {
+			g.Block("for i := range lanes", func() {
 				tile := g.Let("unsafe.Add(pool, -tiles[i])")
-				var energy, sum string
+				var sums [2]string
 				for v := range 2 * tileFrames / g.Lanes {
-					x := g.Let("%s", emit.Mem("Vf", tile, v*g.Bytes()))
-					sum = g.addTimes(sum, g.Let("%s", emit.Mem("Vf", "weights", v*g.Bytes())), x)
-					energy = g.addTimes(energy, x, x)
+					sums[v%2] = g.addTimes(sums[v%2], g.Let("%s", emit.Mem("Vf", tile, v*g.Bytes())), g.Let("%s", emit.Mem("Vf", "weights", v*g.Bytes())))
 				}
-				g.Line("lanes[0][i], lanes[1][i] = %s, %s", energy, sum)
+				g.Line("lanes[i] = %s", g.Op("Add", sums[0], sums[1]))
 			})
-			for j, dst := range []string{"energies", "sums"} {
-				g.Line("%s = %s", emit.Mem("Vf", dst, 0), g.Reduce("Add", func(i int) string { return g.Let("lanes[%d][%d]", j, i) }))
-				g.Step(g.Bytes(), dst)
-			}
+			g.Line("%s = %s", emit.Mem("Vf", "sums", 0), g.Reduce("Add", func(i int) string { return g.Let("lanes[%d]", i) }))
+			g.Step(g.Bytes(), "sums")
 		})
 	})
 }
@@ -253,15 +241,21 @@ func (g gen) multiply(pols int, add bool) {
 }
 
 // detector emits a kernel that makes a vector of frames from each pair of rows, whose parts are
-// swapped. add adds a sample of each polarisation to the sums, which go to planes of dst.
+// swapped. add adds a sample of each polarisation to the sums, which go to planes of dst. A vector of
+// checks, for each polarisation, gets parts of the sum of its rows times those of weights.
 func (g gen) detector(name string, pols int, add func(sums []string, x []emit.Cx) []string) {
-	g.Kernel(name, "dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int", func() {
+	g.Kernel(name, "dst unsafe.Pointer, dstBack int, src unsafe.Pointer, srcBack int, rows [][2]int, weights, checks unsafe.Pointer", func() {
+		for pol := range pols {
+			g.Line("var check%d Vf", pol)
+		}
 		g.Block("for i := range rows", func() {
-			sums := make([]string, 4)
+			sums, weighed := make([]string, 4), make([]string, pols)
 			for sample := range 2 {
 				from, x := g.Legs(g.Let("unsafe.Add(src, -rows[i][%d])", sample), "srcBack"), make([]emit.Cx, pols)
+				w := g.Load(g.Row("weights", sample))
 				for pol := range x {
-					x[pol] = g.Load(g.Row(from(pol), 0)).Swapped()
+					row := g.Load(g.Row(from(pol), 0))
+					x[pol], weighed[pol] = row.Swapped(), g.addTimes(g.addTimes(weighed[pol], w.Re, row.Re), w.Im, row.Im)
 				}
 				sums = add(sums, x)
 			}
@@ -269,8 +263,15 @@ func (g gen) detector(name string, pols int, add func(sums []string, x []emit.Cx
 			for i, sum := range sums {
 				g.Line("%s = %s", emit.Mem("Vf", plane(i), 0), sum)
 			}
+			for pol, sum := range weighed {
+				g.Line("check%d = %s", pol, g.Op("Add", fmt.Sprint("check", pol), sum))
+			}
 			g.Step(g.Bytes(), "dst")
+			g.Step(2*g.rowBytes(), "weights")
 		})
+		for pol := range pols {
+			g.Line("%s = check%d", emit.Mem("Vf", "checks", pol*g.Bytes()), pol)
+		}
 	})
 }
 
