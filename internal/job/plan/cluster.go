@@ -23,7 +23,6 @@ type node struct {
 	cores   float64
 	slots   float64 // how many tasks it runs at once
 	pool    int     // index into cluster.pools, or -1
-	room    int     // 0 or 1
 	compute float64 // core-seconds for one second of a stage's model
 	handle  float64 // core-seconds a byte
 	wire    float64
@@ -43,7 +42,9 @@ type cluster struct {
 	pools []float64 // processors in each set that several nodes share
 
 	oneMachine bool
-	trunk      float64 // bytes a second each way between two rooms, or 0 if there is one room
+	// trunk is the bytes a second between two rooms, or 0 if there is only one. across
+	// is the part of all traffic that takes it, in each direction.
+	trunk, across float64
 
 	slowDisks []int // ids
 	typical   load.Rates
@@ -105,10 +106,7 @@ func newCluster(r Request) *cluster {
 		n.read, n.write = 1/(rates.Read*disk), 1/(rates.Write*disk)
 		n.budget, n.disk = float64(p.MemoryBudget), float64(p.DiskFree)
 		if !c.oneMachine {
-			n.wire = 1 / rates.Wire
-			if p.Tasks == 0 { // or else the traffic is that of jobs, and counted as queue
-				n.wire /= wireShare(p, trust)
-			}
+			n.wire = 1 / (rates.Wire * wireShare(p, trust))
 		}
 	}
 	c.findPools(r.Nodes)

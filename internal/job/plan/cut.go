@@ -115,7 +115,7 @@ func (s *Planner) outdone(w way, plan layoutPlan, coarsest cut) bool {
 	}
 	plan.stages = coarsest.stages
 	least := s.price(plan)
-	seconds := (least.work - least.serving) / float64(len(plan.nodes))
+	seconds := min(least.Seconds, (least.work-least.serving)/float64(len(plan.nodes)))
 	return slices.ContainsFunc(s.found, func(c candidate) bool {
 		return c.method != w.method && !c.overflow && len(c.nodes) <= len(plan.nodes) &&
 			c.work+c.move.work <= least.work && c.Seconds+c.move.Seconds <= seconds

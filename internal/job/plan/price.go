@@ -9,16 +9,14 @@ import (
 // Overheads that do not grow with bytes. They are what limits a job's width
 // and its number of tasks.
 const (
-	jobSeconds     = 20e-3    // to plan, queue and commit
+	jobSeconds     = 23e-3    // to plan, queue, sync and commit
 	stageSeconds   = 2e-3     // a barrier, and the first round trips after it
 	enlistSeconds  = 100e-6   // of the driver, for each node in each stage
 	handOutSeconds = 60e-6    // of the driver's core, for each task
-	taskSeconds    = 200e-6   // of arithmetic, for each task
 	requestBytes   = 16 << 10 // what a request costs the wire, as if it were bytes
 	tilePass       = 2 << 10  // what a tile costs a core at each end, as if it were bytes through a socket
 	meetingBytes   = 1 << 20  // what a new connection costs a core at each end, in the same terms
 	fileSeconds    = 0.5e-3   // of a disk, for each copy of a task's rows
-	syncSeconds    = 3e-3     // until the last file of a stage is durable
 
 	// familiar is how many others a node has recently worked with, and so has connections to.
 	familiar = 64
@@ -90,6 +88,8 @@ func (p *pricer) price(plan layoutPlan) priced {
 	work[linkIn] = 0 // each byte is counted where it is sent
 	out.work = slices.Max(work[:])
 	out.serving = serving[slices.Index(work[:], out.work)]
+	// All nodes share a trunk, so a second of it is a second of each.
+	out.work = max(out.work, p.crossing(float64(out.WireBytes))*float64(len(p.nodes)))
 	return out
 }
 

@@ -53,22 +53,14 @@ func (c *cluster) findRooms(reports []load.Report) {
 	if 2*agreeing[0] <= members[0] || 2*agreeing[1] <= members[1] {
 		return
 	}
-	c.trunk = max(rate[0], rate[1])
-	for i := range side {
-		c.nodes[i].room = room(i)
-	}
+	c.trunk, c.across = max(rate[0], rate[1]), members[0]*members[1]/float64(len(side)*len(side))
 }
 
-// crossing returns the seconds that the stage in hand needs of the trunk, in its
-// busier direction. Each node's bytes are taken to go to all others alike.
-func (p *pricer) crossing() float64 {
-	if p.trunk == 0 || p.oneMachine {
+// crossing returns the seconds that some traffic needs of the trunk, in each direction.
+// Nodes are granted with no regard to rooms, so any two are as likely to talk as any others.
+func (c *cluster) crossing(bytes float64) float64 {
+	if c.trunk == 0 || c.oneMachine {
 		return 0
 	}
-	var in, out [2]float64
-	for _, i := range p.active {
-		n, u := &p.nodes[i], p.burdens[i].serving.plus(p.share[i], p.burdens[i].own)
-		in[n.room], out[n.room] = in[n.room]+u[linkIn]/n.wire, out[n.room]+u[linkOut]/n.wire
-	}
-	return max(out[0]*in[1], out[1]*in[0]) / (in[0] + in[1] + nothing) / p.trunk
+	return bytes * c.across / c.trunk
 }

@@ -165,7 +165,7 @@ func (s *sim) task(a *schedule.Attempt) *simTask {
 			put = append(put, s.disk(at, bytes+fileSeconds*s.nodes[at].Rates.Write, s.nodes[at].Rates.Write), s.cpu(at, 0, load.DiskPass*bytes))
 		}
 	}
-	compute := s.cpu(node, taskSeconds+st.Seconds/float64(st.Tasks)/s.nodes[node].Rates.Compute, 0)
+	compute := s.cpu(node, st.Seconds/float64(st.Tasks)/s.nodes[node].Rates.Compute, load.RequestPass)
 	return &simTask{attempt: a, steps: [][]demand{get, {compute}, put}}
 }
 

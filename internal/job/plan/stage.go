@@ -37,7 +37,7 @@ func (p *pricer) usage(i int, w *work) usage {
 func (p *pricer) own(t *traffic, i int) work {
 	far, spill := t.farTiles(i), p.spill[i]/t.even
 	w := work{
-		arithmetic: t.arithmetic + t.tasks*taskSeconds, overhead: t.tiles * tilePass, files: t.files,
+		arithmetic: t.arithmetic, overhead: t.tasks*load.RequestPass + t.tiles*tilePass, files: t.files,
 		received: (1-p.near[i])*t.read + far*t.fetch, asked: far * t.requests, sent: t.mirrored,
 		read: p.near[i]*t.read + spill, written: t.written + spill,
 	}
@@ -181,7 +181,6 @@ func (p *pricer) stage(plan *layoutPlan, s int) Stage {
 		p.met[i] = greater(p.met[i], p.peers[i])
 		p.diskUsed[i] += p.share[i]*t.written + p.nodes[i].mirror*t.mirrored
 	}
-	c.Network = max(c.Network, p.crossing())
 	// The first four are means over the tasks.
 	var alone, hidden, latency, perByte, slowest, cores, spilled float64
 	for _, i := range nodes {
@@ -194,7 +193,7 @@ func (p *pricer) stage(plan *layoutPlan, s int) Stage {
 		}
 	}
 	wire += t.mirrored + t.beyond*t.fetch
-	c.WireBytes, c.SpillBytes = int64(wire), int64(spilled)
+	c.WireBytes, c.SpillBytes, c.Network = int64(wire), int64(spilled), max(c.Network, p.crossing(wire))
 
 	// A link is driven by the processors, so as both near their limits they hold each other up.
 	busy := max(math.Sqrt(math.Hypot(c.CPU*c.CPU, c.Network*c.Network)), c.Disk)
@@ -206,9 +205,6 @@ func (p *pricer) stage(plan *layoutPlan, s int) Stage {
 	last, move := min(slowest, secondAttempt*latency), t.stolen()*perByte/t.tasks
 	busy = max(busy+(last/2+move)*(1-1/t.tasks), last)
 	c.Seconds = stageSeconds + float64(len(nodes))*enlistSeconds + math.Hypot(busy, t.tasks*handOutSeconds/p.typical.Compute)
-	if out.StoreBytes > 0 {
-		c.Seconds += syncSeconds
-	}
 	out.Advice = schedule.Advice{Move: time.Duration(move * 1e9), Work: time.Duration(alone / t.tasks * 1e9)}
 	return out
 }
