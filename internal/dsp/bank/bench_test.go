@@ -87,7 +87,8 @@ func BenchmarkFilter(b *testing.B) {
 		}
 		run("pack", func() { Pack(packed, src) })
 		run("unpack", func() { Unpack(dst, packed) })
-		run("multipliers", func() { shape.multipliers(h, 0, phase) })
+		chirp := newChirp(phase)
+		run("multipliers", func() { shape.multipliers(h, 0, &chirp) })
 		run("dechirp", func() { c.Dechirp(dst, src, work, shape, phase) })
 		run("plan", func() { NewConvolver(n) })
 		run("shape", func() { c.NewShape(0.2, Weight) })

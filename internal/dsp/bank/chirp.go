@@ -2,6 +2,7 @@ package bank
 
 import (
 	"math"
+	"unsafe"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 )
@@ -64,16 +65,26 @@ func (p Phase) Delay(f float64) float64 {
 // fixedPoint, added to some turns, leaves their fraction in the low 32 bits.
 const fixedPoint = 3 << 19
 
-// multipliers fills h with the multipliers for a shape and a phase, from Vec number at on.
-func (s *Shape) multipliers(h []fft.Vec, at int, p Phase) {
-	chirp, terms := chirpBySeries, [7]float64{p.Constant - math.Round(p.Constant) + fixedPoint, p.Slope, p.Curve}
-	for i := 3; i < len(terms); i++ {
-		terms[i] = -p.Skew * terms[i-1]
+// A chirp is a Phase as a kernel takes it.
+type chirp struct {
+	kernel func(h, f, gains unsafe.Pointer, n int, terms *[7]float64)
+	terms  [7]float64
+}
+
+func newChirp(p Phase) chirp {
+	c := chirp{chirpBySeries, [7]float64{p.Constant - math.Round(p.Constant) + fixedPoint, p.Slope, p.Curve}}
+	for i := 3; i < len(c.terms); i++ {
+		c.terms[i] = -p.Skew * c.terms[i-1]
 	}
 	// Division is slow on older processors, and is needed only if the first term left out, at f = 1/2, is too large.
-	if math.Abs(terms[6]*p.Skew)/(1<<7) > 2e-9 {
-		chirp, terms[3] = chirpByDivision, p.Skew
+	if math.Abs(c.terms[6]*p.Skew)/(1<<7) > 2e-9 {
+		c.kernel, c.terms[3] = chirpByDivision, p.Skew
 	}
+	return c
+}
+
+// multipliers fills h with the multipliers for a shape and a chirp, from Vec number at on.
+func (s *Shape) multipliers(h []fft.Vec, at int, c *chirp) {
 	gains := front(s.gains[at*fft.Lanes:], len(h)*fft.Lanes)
-	chirp(address(h), address(s.frequencies[at*fft.Lanes:]), address(gains), len(h), &terms)
+	c.kernel(address(h), address(s.frequencies[at*fft.Lanes:]), address(gains), len(h), &c.terms)
 }

@@ -70,7 +70,7 @@ func (c *Convolver) Dechirp(dst, src, work []fft.Vec, s *Shape, p Phase) Sums {
 	}
 	r := runs.Get().(*run)
 	defer runs.Put(r)
-	r.shape, r.phase, r.sums = s, p, Sums{}
+	r.shape, r.chirp, r.sums = s, newChirp(p), Sums{}
 	n, length := c.Vecs(), float64(c.length)
 	r.walk(c.levels, address(front(dst, n)), address(front(src, n)), address(front(work, n)), 0)
 	r.flush()
@@ -94,7 +94,7 @@ var (
 // A run is one convolution.
 type run struct {
 	shape *Shape
-	phase Phase
+	chirp chirp
 
 	leaf    []fft.Vec // the shape's multipliers for the Vecs in hand
 	partial []fft.Vec // the core kernel's three sums, since they were last moved to sums
@@ -121,7 +121,7 @@ func (r *run) walk(levels []level, dst, src, work unsafe.Pointer, at int) {
 }
 
 func (r *run) multiply(p unsafe.Pointer, at, cores int) {
-	r.shape.multipliers(r.leaf[:cores*coreVecs], at, r.phase)
+	r.shape.multipliers(r.leaf[:cores*coreVecs], at, &r.chirp)
 	core(p, address(r.leaf), address(r.shape.gains[at*fft.Lanes:]), address(r.partial), cores)
 	if r.cores += cores; r.cores >= 64 { // longer sums would lose digits
 		r.flush()

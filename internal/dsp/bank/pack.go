@@ -15,9 +15,8 @@ func Pack(dst []byte, src []fft.Vec) {
 	eachRun(dst, src, true)
 }
 
-// Unpack fills dst, which is whole batches, from a packed series.
+// Unpack fills dst, which is whole batches, from a packed series. That should be in cache, as it is once its seal has been opened.
 func Unpack(dst []fft.Vec, src []byte) {
-	Fetch(address(src), min(len(src), len(dst)/BatchVecs*PackedBytes))
 	eachRun(src, dst, false)
 }
 

@@ -48,8 +48,11 @@ func (s *splitter) samples(stream int, frame int64) []byte {
 }
 
 // seriesBytes returns the distance between the series in a split task's tile. An odd number
-// of granules puts them in different sets of the caches.
-func (c *cut) seriesBytes() int { return int(c.splitFrames/granule|1) * granuleBytes }
+// of cache lines puts them in different sets of the caches.
+func (c *cut) seriesBytes() int {
+	const line = 64
+	return (fft.CeilDiv(int(c.splitFrames/granule)*granuleBytes, line) | 1) * line
+}
 
 // runSplit keeps one tile for each polarisation. It holds each series in turn, packed.
 func (p *program) runSplit(ctx context.Context, task int, env flow.Env) error {
