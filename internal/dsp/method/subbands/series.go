@@ -138,7 +138,6 @@ func (f *fetched) frames(room []fft.Vec, series int, from, n int64) ([]fft.Vec, 
 				return nil, err
 			}
 			bank.Unpack(room[(at-first)/fft.Lanes:][:granuleVecs], packed)
-			coarsen(room[(at-first)/fft.Lanes:][:granuleVecs])
 		}
 	}
 	return room[(from-first)/fft.Lanes:], nil
