@@ -55,7 +55,7 @@ func (w *world) request(log2 int) plan.Request {
 		}, nil
 	}}
 	for k := range int(n >> 22) {
-		r.Pieces = append(r.Pieces, plan.Piece{Bytes: 8 << 20, Nodes: [2]int{k % nodes, (k + nodes/2) % nodes}, Home: k % nodes})
+		r.Pieces = append(r.Pieces, plan.Piece{Bytes: 8 << 20, Nodes: [2]int{k % nodes, (k + nodes/2) % nodes}, Homes: [2]int{k % nodes, k % nodes}})
 	}
 	return r
 }

@@ -115,8 +115,8 @@ func (l *layout) whole(st *flow.Stage, nodes int) float64 {
 func (c *cluster) cachedLayout(pieces []Piece) (*layout, error) {
 	pieces = slices.Clone(pieces)
 	for i := range pieces {
-		if _, up := c.index[pieces[i].Home]; up {
-			pieces[i].Nodes = [2]int{pieces[i].Home, pieces[i].Home}
+		if _, up := c.index[pieces[i].Homes[0]]; up {
+			pieces[i].Nodes = pieces[i].Homes
 		}
 	}
 	return newLayout(c, pieces, false)
@@ -136,6 +136,9 @@ func (l *layout) holding(nodes []int) (holders int) {
 func (c *cluster) evenLayout(order []int, pieces int, bytes float64) *layout {
 	l := &layout{bytes: bytes, pieces: pieces, runs: pieces, held: make([]float64, len(c.nodes)), supply: make([]float64, len(c.nodes))}
 	l.holders, l.local = order[:min(len(order), pieces)], l.supply
+	if pieces >= 2*len(l.holders) { // it is then stored in runs
+		l.runs = len(l.holders)
+	}
 	for _, i := range l.holders {
 		l.supply[i] = 1 / float64(len(l.holders))
 		l.held[i] = min(1, 2*l.supply[i])

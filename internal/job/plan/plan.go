@@ -28,7 +28,7 @@ const (
 type Piece struct {
 	Bytes int64
 	Nodes [2]int // of the first and second copy; a node with no report is down
-	Home  int    // the node that would cache it
+	Homes [2]int // the nodes that would cache it
 }
 
 // Request is all that the planner knows.

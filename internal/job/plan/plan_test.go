@@ -260,7 +260,7 @@ func TestACacheIsFilledOnlyWhereThatPays(t *testing.T) {
 	} {
 		r := c.job.on(machines(75), Blocks)
 		for k := range r.Pieces {
-			r.Pieces[k].Home = k % 75
+			r.Pieces[k].Homes = [2]int{k % 75, (k + 1) % 75}
 		}
 		r.Cacheable, r.Fixed, r.Uses, r.Hot = true, true, c.uses, true
 		if got, e, _ := best(r); got.Placement == Cache != c.want {

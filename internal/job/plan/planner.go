@@ -213,12 +213,10 @@ func (s *Planner) spreads(to *layout) bool {
 
 // priceMove prices what must be done before a job, under a placement that leaves its input so.
 func (s *Planner) priceMove(placement string, to *layout) priced {
-	move := flow.Stage{Tasks: s.input.pieces, ReadBytes: int64(to.bytes)}
-	if placement == Rebalance {
-		move.StoreBytes = move.ReadBytes
-	} else if placement != Cache || s.request.Cached {
+	if placement != Rebalance && (placement != Cache || s.request.Cached) {
 		return priced{}
 	}
+	move := flow.Stage{Tasks: s.input.pieces, ReadBytes: int64(to.bytes), StoreBytes: int64(to.bytes)}
 	return s.price(layoutPlan{stages: []flow.Stage{move}, nodes: to.holders, input: s.input, dealt: true})
 }
 

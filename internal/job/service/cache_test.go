@@ -28,6 +28,7 @@ func TestAnotherUsersJobCachesAPlacedSignalAndLeavesItThere(t *testing.T) {
 	})
 	request := c.request()
 	request.Method, request.Placement, request.DMs = "subbands", plan.Cache, []float64{1}
+	request.Width = 1 // more nodes might each read only their own caches
 	before, err := s.Explain(ctx, bob, request)
 	c.must(err)
 	job, err := s.Submit(ctx, bob, request)

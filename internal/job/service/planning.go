@@ -21,7 +21,7 @@ import (
 func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Problem) plan.Request {
 	ask := plan.Request{
 		Method: r.Request.Method, Placement: r.Request.Placement, Width: r.Request.Width, Seed: rand.Uint64(),
-		SecondCopy: r.Request.SecondCopy, Racks: s.Store.Files.Roster().HasRacks(), Pieces: pieces(problem, s.homes()),
+		SecondCopy: r.Request.SecondCopy, Racks: s.Store.Files.Roster().HasRacks(), Pieces: pieces(problem, s.homes(problem)),
 		Stages: func(method string, shape flow.Shape) ([]flow.Stage, error) {
 			program, err := problem.Program(method, shape)
 			if err != nil {
@@ -52,7 +52,7 @@ func pieces(problem *worker.Problem, homes replica.Homes) []plan.Piece {
 			nodes := problem.Sources(stored)
 			piece := plan.Piece{Bytes: int64(listed.Scale * float64(input.Coding.BoxBytes(stored.Box))), Nodes: [2]int{nodes[0], nodes[len(nodes)-1]}}
 			if len(homes) > 0 {
-				piece.Home = homes.Of(stored)
+				piece.Homes[0], piece.Homes[1] = homes.Of(stored)
 			}
 			all = append(all, piece)
 		}
@@ -108,7 +108,7 @@ func (d *driver) replan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.setPlan(d.withHomes(choice), d.problem)
+	r.setPlan(d.withHomes(choice, d.problem), d.problem)
 	r.nextRun()
 	if err := d.save(ctx, &r); err != nil {
 		return err

@@ -155,7 +155,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if err != nil {
 		return nil, err
 	}
-	d.setPlan(s.withHomes(choice), problem)
+	d.setPlan(s.withHomes(choice, problem), problem)
 	d.Length, d.Due, d.PlanSeconds = d.Tender.Length(), v.Due, s.Clock.Since(now).Seconds()
 	if why == toExplain {
 		d.explanation = planner.Explain(choice, v.Prices)

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
@@ -61,24 +62,29 @@ func (d *driver) noteCached() {
 
 // homes lists the nodes that cache pieces. Those that are down keep their places, so
 // that the other pieces keep their homes.
-func (s *Service) homes() (homes replica.Homes) {
+func (s *Service) homes(problem *worker.Problem) replica.Homes {
+	var nodes []int
 	spared := s.spared()
 	for _, node := range s.Members.Nodes() {
 		if node.State != member.Removed && !slices.Contains(spared, node.ID) {
-			homes = append(homes, node.ID)
+			nodes = append(nodes, node.ID)
 		}
 	}
-	return homes
+	batch := int64(1)
+	for _, piece := range problem.Listed[0].Pieces {
+		batch = max(batch, piece.Box.Len())
+	}
+	return replica.InRuns(nodes, (problem.Inputs[0].Samples+batch-1)/batch)
 }
 
-func (s *Service) withHomes(c plan.Choice) plan.Choice {
+func (s *Service) withHomes(c plan.Choice, problem *worker.Problem) plan.Choice {
 	if c.Placement == plan.Cache {
-		c.Homes = s.homes()
+		c.Homes = s.homes(problem)
 	}
 	return c
 }
 
-// cacheable reports whether the nodes' caches could hold all of a job's input at once.
+// cacheable reports whether the nodes' caches could hold all of a job's input at once, at both homes.
 func cacheable(ask plan.Request) bool {
 	var bytes, free int64
 	for _, piece := range ask.Pieces {
@@ -87,5 +93,5 @@ func cacheable(ask plan.Request) bool {
 	for i := range ask.Nodes {
 		free += ask.Nodes[i].DiskFree
 	}
-	return float64(bytes) < replica.CacheShare*float64(free) && len(ask.Pieces) < replica.MostCached*len(ask.Nodes)
+	return float64(2*bytes) < replica.CacheShare*float64(free) && 2*len(ask.Pieces) < replica.MostCached*len(ask.Nodes)
 }

@@ -107,7 +107,8 @@ func (p *Problem) gapsOf(ctx context.Context, result int, box signal.Box) ([]sig
 // Sources lists the nodes from which the job reads a piece.
 func (p *Problem) Sources(piece *replica.Piece) (nodes []int) {
 	if len(p.Homes) > 0 {
-		return []int{p.Homes.Of(piece)}
+		first, second := p.Homes.Of(piece)
+		return slices.Compact([]int{first, second})
 	}
 	for _, c := range piece.Copies {
 		nodes = append(nodes, c.Node)

@@ -14,9 +14,9 @@ import (
 )
 
 func TestReadsThroughAHomeAskTheHoldersOnceAndSurviveItsFaults(t *testing.T) {
-	c := newCluster(t, 4)
+	c := newCluster(t, 5)
 	const home, samples = 2, 300_007
-	c.stores[home].cache.dirs = []string{t.TempDir()}
+	c.stores[home].cache.dirs, c.stores[home+1].cache.dirs = []string{t.TempDir()}, []string{t.TempDir()}
 	data := noise(2 * samples)
 	p := c.written(data)
 	p.Box.To = samples
@@ -31,8 +31,8 @@ func TestReadsThroughAHomeAskTheHoldersOnceAndSurviveItsFaults(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				from := random.Int64N(samples)
 				box := signal.Box{Streams: 1, From: from, To: from + 1 + random.Int64N(samples-from)}
-				got, reader := make([]byte, 2*box.Len()), c.stores[home+seed%2]
-				_, err := reader.ReadBox(Through(c.ctx, Homes{home}), segment.Job, signal.Ref{}, signal.ComplexInt8, []Piece{p}, box, got)
+				got, reader := make([]byte, 2*box.Len()), c.stores[home+seed%3]
+				_, err := reader.ReadBox(Through(c.ctx, Homes{home, home + 1}), segment.Job, signal.Ref{}, signal.ComplexInt8, []Piece{p}, box, got)
 				if err != nil || !bytes.Equal(got, data[2*box.From:2*box.To]) {
 					t.Errorf("%v was misread: %v", box, err)
 				}
@@ -42,6 +42,10 @@ func TestReadsThroughAHomeAskTheHoldersOnceAndSurviveItsFaults(t *testing.T) {
 	}
 	if readAll(); asked.Load() != 1 {
 		t.Errorf("the holders were asked %d times", asked.Load())
+	}
+
+	if len(c.stores[home+1].cache.pieces) != 1 {
+		t.Error("the second home keeps no copy")
 	}
 
 	cache := &c.stores[home].cache

@@ -12,17 +12,40 @@ import (
 // fetch it from a holder that all the other homes are asking too.
 const homePatience = 10 * time.Second
 
-// Homes lists the nodes among which a signal's pieces are cached. A piece's home follows
-// from its place in the signal, so readers need no directory, and later jobs find it there.
+// mostLap bounds the length of Homes, which every worker of a job is sent.
+const mostLap = 4096
+
+// Homes lists the nodes among which a signal's pieces are cached, one for each batch of a lap. A piece's
+// homes follow from its place in the signal, so readers need no directory, and later jobs find it there.
 type Homes []int
 
-// Of returns a piece's home. There must be some homes.
-func (h Homes) Of(p *Piece) int {
+// InRuns deals a signal of so many batches to some nodes in unbroken runs, so that
+// a job finds the rows of its stretches at hand, as on a signal that is stored evenly.
+func InRuns(nodes []int, batches int64) Homes {
+	if len(nodes) == 0 {
+		return nil
+	}
+	homes := make(Homes, max(len(nodes), int(min(batches, mostLap))))
+	for i := range homes {
+		homes[i] = nodes[i*len(nodes)/len(homes)]
+	}
+	return homes
+}
+
+// Of returns a piece's two homes. There must be some. The second is the next run's first,
+// and caches the piece only if it reads it, as it does when a job computes both copies.
+func (h Homes) Of(p *Piece) (first, second int) {
 	turn := p.Sum
-	if p.Box.Stride == 0 { // batches are dealt in turn, as ingest deals them
+	if p.Box.Stride == 0 {
 		turn = uint64(p.Box.From/max(1, p.Box.Len())) + uint64(p.Box.Stream/max(1, p.Box.Streams))
 	}
-	return h[turn%uint64(len(h))]
+	at := int(turn % uint64(len(h)))
+	for _, node := range h[at:] {
+		if node != h[at] {
+			return h[at], node
+		}
+	}
+	return h[at], h[0]
 }
 
 type homesKey struct{}
@@ -38,11 +61,14 @@ func (s *Store) cachedCopy(ctx context.Context, p *Piece) (_ Copy, cached *Piece
 	if len(homes) == 0 || OnNode(p.Copies, s.self) {
 		return Copy{}, nil
 	}
-	home := homes.Of(p)
+	home, second := homes.Of(p)
+	if second == s.self {
+		home = second
+	}
 	if OnNode(p.Copies, home) || !s.Reachable(s.Roster(), home) {
 		return Copy{}, nil
 	}
-	return Copy{Site: Site{Node: home}}, &Piece{Size: p.Size, Sum: p.Sum, Copies: p.Copies}
+	return Copy{Site: Site{Node: home}}, &Piece{Box: p.Box, Size: p.Size, Sum: p.Sum, Copies: p.Copies}
 }
 
 // fetchThrough is fetch by way of the piece's home, if it has one.
@@ -57,10 +83,16 @@ func (s *Store) fetchThrough(ctx context.Context, class segment.Class, p *Piece,
 	return s.fetch(ctx, class, p.Copies, sel, parts)
 }
 
-// getCached answers a request to a piece's home.
+// getCached answers a request to a piece's home. A second home is asked only by
+// itself, and fills from the first, so that the holders still send the piece once.
 func (s *Store) getCached(ctx context.Context, r getRequest, w io.Writer) error {
 	whole := byteRange(*r.Cached, segment.Span{To: r.Cached.Size})
 	return s.cache.read(ctx, r.Cached, r.spans(), w, func(ctx context.Context, dst []byte) error {
+		if homes, _ := ctx.Value(homesKey{}).(Homes); len(homes) > 0 {
+			if first, _ := homes.Of(r.Cached); first != s.self {
+				return s.fetchThrough(Through(ctx, Homes{first}), r.Class, r.Cached, whole, [][]byte{dst})
+			}
+		}
 		return s.fetch(ctx, r.Class, r.Cached.Copies, whole, [][]byte{dst})
 	})
 }
