@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -62,7 +63,10 @@ type Client struct {
 // Open reads the credentials in a user's directory, or the administrator's in a
 // cluster's directory. It makes no call. If some nodes are named, the client
 // talks only to those, except to ask which nodes have been withdrawn.
-func Open(dir string, only ...int) (*Client, error) {
+func Open(dir string, only ...int) (*Client, error) { return OpenOver(nil, dir, only...) }
+
+// OpenOver is Open for a client whose connections dial makes, as through a tunnel. Nil means TCP.
+func OpenOver(dial func(ctx context.Context, hostPort string) (net.Conn, error), dir string, only ...int) (*Client, error) {
 	credential, err := config.OpenCredential(dir)
 	if err != nil {
 		return nil, err
@@ -82,6 +86,7 @@ func Open(dir string, only ...int) (*Client, error) {
 	c.refreshed.Store(new(time.Now()))
 	c.home.Store(int64(nodes[rand.IntN(len(nodes))]))
 	c.peers = newVettedPeers(credential, func() []string { return *c.addresses.Load() })
+	c.peers.Over(dial)
 	return c, nil
 }
 

@@ -107,7 +107,7 @@ func (c *Catalog) dial(addr string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+addr,
 		grpc.WithTransportCredentials(creds),
 		grpc.WithAuthority(c.authority(addr)),
-		grpc.WithNoProxy(),
+		grpc.WithNoProxy(), grpc.WithContextDialer(c.cfg.Dial),
 		grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(Window),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30)),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: t.Claim}),

@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,8 @@ type Config struct {
 	Relay Relay
 	// TLS is nil only in tests.
 	TLS *tls.Config
+	// Dial connects to a member. Nil means TCP.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
 }
 
 // Catalog is one node's client. It is safe for concurrent use.

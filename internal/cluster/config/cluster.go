@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
@@ -37,6 +38,8 @@ type Cluster struct {
 	Adding *Node `json:"adding,omitempty"`
 
 	Dir string `json:"-"`
+	// Dial connects to the nodes. Nil means TCP.
+	Dial rpc.Dial `json:"-"`
 }
 
 // Open reads a cluster's directory. If there is none, the error is errs.NotFound.

@@ -57,7 +57,7 @@ func (c *Cluster) Lock(ctx context.Context) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	*c = Cluster{Dir: c.Dir}
+	*c = Cluster{Dir: c.Dir, Dial: c.Dial}
 	if err := readSettings(filepath.Join(c.Dir, clusterFile), c); err != nil {
 		lock.Close()
 		return nil, err

@@ -58,7 +58,7 @@ func (c *Cluster) newProbe() (*rpc.Peers, error) {
 	if err != nil {
 		return nil, err
 	}
-	return rpc.NewPeers(nobody, id, func(node int) string { return string(c.Nodes[node].Address) }), nil
+	return rpc.NewPeers(nobody, id, func(node int) string { return string(c.Nodes[node].Address) }).Over(c.Dial), nil
 }
 
 func (c *Cluster) ask(ctx context.Context, probe *rpc.Peers, nodes []Node) []Status {

@@ -70,9 +70,6 @@ const stopGrace = time.Second
 // Process is a member, run as a child of the node. etcd answers a full disk, a rotten
 // file or a peer that knows better by ending its process, and the node's segments must outlive that.
 type Process struct {
-	// Timeouts are those that it was started with.
-	Timeouts timeouts.Table
-
 	cmd     *exec.Cmd
 	done    chan struct{}
 	applied chan recovery.Roster
@@ -109,7 +106,7 @@ func Start(spec Spec, lock *os.File, changed func()) (*Process, error) {
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
-	p := &Process{Timeouts: spec.Timeouts, cmd: cmd, done: make(chan struct{}), applied: make(chan recovery.Roster, 1)}
+	p := &Process{cmd: cmd, done: make(chan struct{}), applied: make(chan recovery.Roster, 1)}
 	p.mu.orders, p.mu.state.Leaderless = json.NewEncoder(stdin), time.Now()
 	p.send(spec)
 	go func() {

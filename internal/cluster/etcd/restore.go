@@ -82,7 +82,7 @@ func (c *child) rebuild(dir string, from iter.Seq2[catalog.Entry, error]) (*draf
 		tx.UnsafeSeqPut(schema.Key, mvcc.RevToBytes(mvcc.Revision{Main: rev}, mvcc.NewRevBytes()), record)
 		return err
 	}
-	for e, err := range member.Amend(user.Sift(from, c.Restore.Users), c.Known, recovery.Replica{ID: c.ID}.Node()) {
+	for e, err := range c.Restored(from) {
 		if err == nil {
 			err = put(e.Key, e.Value)
 		}
@@ -90,7 +90,21 @@ func (c *child) rebuild(dir string, from iter.Seq2[catalog.Entry, error]) (*draf
 			return nil, err
 		}
 	}
-	roster, err := json.Marshal(c.Roster)
-	incarnation := fmt.Append(nil, c.Incarnation)
-	return d, errors.Join(err, put(catalog.RosterKey, roster), put(catalog.IncarnationKey, incarnation), put(catalog.RestoredKey, incarnation))
+	return d, nil
+}
+
+// Restored returns the entries that a restore starts with, given those of a backup or a log.
+func (s Spec) Restored(from iter.Seq2[catalog.Entry, error]) iter.Seq2[catalog.Entry, error] {
+	return func(yield func(catalog.Entry, error) bool) {
+		for e, err := range member.Amend(user.Sift(from, s.Restore.Users), s.Known, recovery.Replica{ID: s.ID}.Node()) {
+			if !yield(e, err) {
+				return
+			}
+		}
+		roster, err := json.Marshal(s.Roster)
+		incarnation := fmt.Append(nil, s.Incarnation)
+		_ = yield(catalog.Entry{Key: catalog.RosterKey, Value: roster}, err) &&
+			yield(catalog.Entry{Key: catalog.IncarnationKey, Value: incarnation}, nil) &&
+			yield(catalog.Entry{Key: catalog.RestoredKey, Value: incarnation}, nil)
+	}
 }

@@ -30,7 +30,7 @@ type disks struct {
 	current atomic.Int32
 	// lock is held by the node and by its member, so a later node process waits for both to end.
 	lock    *os.File
-	process atomic.Pointer[etcd.Process]
+	process atomic.Pointer[runningMember]
 
 	// promise is the last one saved in the home promisedAt.
 	promise    uint64
@@ -85,7 +85,7 @@ func (d *disks) Load() (s recovery.Stored) {
 	}
 	var sound []storedLog
 	for _, h := range d.homes {
-		c, err := within(h, d.limit(), h.read)
+		c, err := within(h, d.limit(), func() (contents, error) { return h.read(d.host.cfg.Members) })
 		if err != nil {
 			slog.Warn("reading the catalog's files", "error", err)
 			d.leave(h, err)
@@ -158,19 +158,20 @@ func (d *disks) start(spec etcd.Spec) (recovery.Member, error) {
 	cfg, h := d.host.cfg, d.promisedAt
 	spec.Credentials, spec.Listen, spec.Timeouts = cfg.credentials(), cfg.Listen, d.host.catalog.Timeouts()
 	spec.Dir, spec.Withdrawn = filepath.Join(h.dir, fmt.Sprintf(logName, spec.Incarnation, spec.ID)), d.host.Roster().Withdrawn
-	p, err := etcd.Start(spec, d.lock, d.host.memberChanged)
+	p, err := cfg.Members.Start(spec, d.lock, d.host.memberChanged)
 	if err != nil {
 		return nil, err
 	}
-	d.process.Store(p)
+	running := &runningMember{p, d, h, spec.Timeouts.Election}
+	d.process.Store(running)
 	p.Withdraw(d.host.Roster().Withdrawn) // it may just have grown
 	d.running = spec.Dir
 	go d.watch(p, h)
-	return runningMember{p, d, h}, nil
+	return running, nil
 }
 
 // watch ends a member whose disk fails or hangs. etcd would wait on a hung disk for ever.
-func (d *disks) watch(p *etcd.Process, h *home) {
+func (d *disks) watch(p Process, h *home) {
 	for {
 		select {
 		case <-p.Done():
@@ -187,9 +188,11 @@ func (d *disks) watch(p *etcd.Process, h *home) {
 
 // runningMember is a process, and the home that it runs in.
 type runningMember struct {
-	*etcd.Process
+	Process
 	disks *disks
 	home  *home
+	// election is the timeout that it was started with.
+	election time.Duration
 }
 
 // Stop also gives up a home in which the member failed, as it does when the disk is full.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/etcd"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
@@ -122,7 +121,7 @@ type contents struct {
 	logs      []storedLog
 }
 
-func (h *home) read() (c contents, err error) {
+func (h *home) read(members Members) (c contents, err error) {
 	readSealed(filepath.Join(h.dir, promiseFile), &c.promise)
 	var witness struct {
 		Format uint32
@@ -132,7 +131,7 @@ func (h *home) read() (c contents, err error) {
 	c.witnessed = witness.Mark
 	c.logs, err = h.logs()
 	for i, l := range c.logs {
-		log, err := etcd.ReadLog(l.dir)
+		log, err := members.ReadLog(l.dir)
 		c.logs[i].end.Term, c.logs[i].end.Index, c.logs[i].err = log.Term, log.Index, err
 	}
 	return c, err

@@ -3,6 +3,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -46,6 +47,10 @@ type Config struct {
 	CertFile, KeyFile, CAFile string
 	// Identity is made of those files. The host tells it which certificates have been withdrawn.
 	Identity *trust.Identity
+	// Dial connects to other nodes. Nil means TCP.
+	Dial rpc.Dial
+	// Members runs the node's members. Nil means etcd, in child processes.
+	Members Members
 }
 
 func (c Config) credentials() etcd.Credentials {
@@ -98,6 +103,7 @@ func Open(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
+	cfg.Members = cmp.Or[Members](cfg.Members, children{})
 	h := &Host{cfg: cfg, refused: make(chan error, 1), unsaved: make(chan struct{}, 1), turn: make(chan struct{}, 1)}
 	r, id := cfg.readRoster(), cfg.Identity
 	id.Withdraw(r.Withdrawn.With(withdrawn(cfg.Nodes)))
@@ -111,7 +117,7 @@ func Open(cfg Config) (*Host, error) {
 		}
 	}
 	h.catalog, err = catalog.New(catalog.Config{
-		Node: cfg.Node, Nodes: member.Size(cfg.known()), Members: membersOf(r.All()), Relay: h.relay(), TLS: id.Client(trust.AnyNode),
+		Node: cfg.Node, Nodes: member.Size(cfg.known()), Members: membersOf(r.All()), Relay: h.relay(), TLS: id.Client(trust.AnyNode), Dial: cfg.Dial,
 	})
 	if err != nil {
 		return nil, errors.Join(err, h.disks.lock.Close())

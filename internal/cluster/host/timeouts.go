@@ -11,12 +11,12 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
-// Advise has peers follow the cluster's size, and report the nodes that refuse connections.
+// Advise has peers use the node's network, follow the cluster's size, and report the nodes that refuse connections.
 func (h *Host) Advise(peers *rpc.Peers) {
-	peers.Among(h.catalog.Timeouts)
+	peers.Over(h.cfg.Dial).Among(h.catalog.Timeouts)
 	peers.OnRefusal(func(node int) {
 		if view := h.view.Load(); view != nil {
-			view.Evict(h.life, node)
+			view.Evict(h.life, node, peers.Dial)
 		}
 	})
 }
@@ -36,7 +36,7 @@ func (h *Host) retime(ctx context.Context, view *member.View) {
 			}
 			slog.Info("restarting the catalog member, since the cluster's size calls for other timeouts")
 			old := h.disks.process.Load()
-			old.Stop()
+			old.Process.Stop()
 			for (h.disks.process.Load() == old || !h.node.Settled()) && h.Home() != "" && ctx.Err() == nil {
 				sleep.For(ctx, retryAfter)
 			}
@@ -47,7 +47,7 @@ func (h *Host) retime(ctx context.Context, view *member.View) {
 
 func (h *Host) mistimed() bool {
 	p := h.disks.process.Load()
-	return p != nil && !p.State().Ended && p.Timeouts.Election != h.catalog.Timeouts().Election
+	return p != nil && !p.State().Ended && p.election != h.catalog.Timeouts().Election
 }
 
 // allVote reports whether every seat's node is up and has a vote, so that one can be spared.

@@ -20,7 +20,7 @@ type space struct {
 }
 
 // readSpace returns the zero space for a disk that is lost. Finding a pool is slow, so it is kept from last.
-func readSpace(dir string, last space) space {
+func (kernel) readSpace(dir string, last space) space {
 	var file unix.Stat_t
 	free, _, err := disk.Space(dir)
 	if err != nil || unix.Stat(dir, &file) != nil {
@@ -46,8 +46,8 @@ type disks struct {
 	asked map[string]time.Time // of the readings under way
 }
 
-func newDisks(dirs []string) *disks {
-	d := &disks{dirs: dirs, read: readSpace, last: map[string]space{}, asked: map[string]time.Time{}}
+func newDisks(dirs []string, m Machine) *disks {
+	d := &disks{dirs: dirs, read: m.readSpace, last: map[string]space{}, asked: map[string]time.Time{}}
 	d.refresh(disk.HangLimit)
 	return d
 }

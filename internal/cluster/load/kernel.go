@@ -13,6 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// kernel is the Machine that the process runs on.
+type kernel struct{}
+
 // counters is one reading of the kernel's running totals. Times are seconds.
 type counters struct {
 	at       time.Time
@@ -30,7 +33,7 @@ type counters struct {
 }
 
 // readCounters returns what it could read, with an error for the rest.
-func readCounters(devices map[uint64]bool) (counters, error) {
+func (k kernel) readCounters(devices map[uint64]bool) (counters, error) {
 	c := counters{at: time.Now(), busy: map[int64]float64{}}
 	fs, errFS := procfs.NewDefaultFS()
 	block, errBlock := blockdevice.NewDefaultFS()
@@ -58,11 +61,11 @@ func readCounters(devices map[uint64]bool) (counters, error) {
 			c.diskBytes += float64(d.ReadSectors+d.WriteSectors) * 512
 		}
 	}
-	return c, errors.Join(errStat, errStatus, errOwn, errIO, errDisks, c.readLink())
+	return c, errors.Join(errStat, errStatus, errOwn, errIO, errDisks, k.readLink(&c))
 }
 
 // readLink takes the busiest link, since a bond or a bridge repeats its members' bytes.
-func (c *counters) readLink() error {
+func (kernel) readLink(c *counters) error {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
 		return err
@@ -76,10 +79,10 @@ func (c *counters) readLink() error {
 	return err
 }
 
-// machineID is the same for processes that share a kernel and a network.
+// id is the same for processes that share a kernel and a network.
 // Machines cloned from one image can have the same name, but not the same
 // addresses.
-func machineID() uint64 {
+func (kernel) id() uint64 {
 	name, _ := os.Hostname()         // either is enough
 	addrs, _ := net.InterfaceAddrs() // without the other
 	return xxh3.HashString(fmt.Sprint(name, addrs))

@@ -32,6 +32,8 @@ type Config struct {
 	// Cores is how many tasks the node computes at once, or 0 for GOMAXPROCS.
 	Cores   int
 	Kernels string // see Report
+	// Machine is where readings come from. Nil means this one.
+	Machine Machine
 }
 
 // Transfer is a kind of work that moves bytes.
@@ -72,9 +74,10 @@ type Monitor struct {
 
 // NewMonitor returns a monitor, which should then be Run.
 func NewMonitor(c Config) *Monitor {
+	c.Machine = cmp.Or[Machine](c.Machine, kernel{})
 	m := &Monitor{
-		config: c, machine: machineID(), usage: func() Usage { return Usage{} },
-		speeds: newSpeeds(), disks: newDisks(c.Dirs),
+		config: c, machine: c.Machine.id(), usage: func() Usage { return Usage{} },
+		speeds: newSpeeds(), disks: newDisks(c.Dirs, c.Machine),
 		report: Report{Node: c.Node, Kernels: c.Kernels, CPU: 1, Disk: 1, Network: 1},
 	}
 	m.refresh()
@@ -125,9 +128,9 @@ func (m *Monitor) confirm() {
 		return
 	}
 	from := counters{at: time.Now()}
-	err := from.readLink()
+	err := m.config.Machine.readLink(&from)
 	time.Sleep(glance)
-	if to := (counters{at: time.Now()}); err == nil && to.readLink() == nil {
+	if to := (counters{at: time.Now()}); err == nil && m.config.Machine.readLink(&to) == nil {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.report.Network = m.network.share(to.at, m.linkShare(linkRate(&from, &to)), false)
@@ -188,7 +191,7 @@ func (m *Monitor) refresh() {
 	}
 	m.disks.refresh(diskPatience)
 	devices, free := m.disks.total()
-	now, err := readCounters(devices)
+	now, err := m.config.Machine.readCounters(devices)
 	if err != nil {
 		m.warn.Do(func() { slog.Warn("some of this machine's load is hidden from the planner", "error", err) })
 	}

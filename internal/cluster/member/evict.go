@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"syscall"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
 // Evict has a node counted as down at once if its process has gone, and so frees whatever it led.
@@ -13,7 +14,7 @@ import (
 //
 // A process keeps its port for as long as it has claims, so a refusal shows that whoever held them before
 // it is dead. But a firewall may refuse too. The node then claims again, and is not evicted by this one twice.
-func (v *View) Evict(ctx context.Context, id int) {
+func (v *View) Evict(ctx context.Context, id int, dial rpc.Dial) {
 	boot := v.Boot(id)
 	if boot == "" || id == v.self {
 		return
@@ -28,7 +29,7 @@ func (v *View) Evict(ctx context.Context, id int) {
 	if err != nil || entries[0].Rev == 0 || entries[1].Decode(&n) != nil {
 		return
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", n.Addr)
+	conn, err := dial(ctx, n.Addr)
 	if err == nil {
 		conn.Close() // it has started again
 	} else if errors.Is(err, syscall.ECONNREFUSED) && v.catalog.Revoke(ctx, entries[0]) == nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog/catalogtest"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
 // Node 1 goes on renewing its claim here, as it would behind a firewall, so only an eviction can end that.
@@ -32,7 +33,7 @@ func TestOnlyANodeThatRefusesConnectionsIsEvictedAndOnlyOnce(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		before := claimed()
-		views[by].Evict(ctx, 1)
+		views[by].Evict(ctx, 1, rpc.DialTCP)
 		return claimed() != before
 	}
 	if evicts(0) {

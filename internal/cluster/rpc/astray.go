@@ -25,6 +25,9 @@ const (
 	maxAsked = 256
 )
 
+// CallID returns what a request shares with those that resend it, and with no other.
+func CallID(r *http.Request) string { return r.Header.Get(callHeader) }
+
 var errAstray = errors.New("the call went astray")
 
 // inHand counts a server's running handlers by their calls' IDs. A call that a
@@ -37,7 +40,7 @@ type inHand struct {
 func newInHand() *inHand { return &inHand{handlers: map[string]int{}} }
 
 func (h *inHand) track(r *http.Request) (done func()) {
-	id := r.Header.Get(callHeader)
+	id := CallID(r)
 	h.add(id, 1)
 	return func() { h.add(id, -1) }
 }

@@ -38,8 +38,8 @@ func keepAlive(tick time.Duration) net.KeepAliveConfig {
 // socket is the layer under TLS.
 type socket struct {
 	net.Conn
-	raw   syscall.RawConn
-	heard *atomic.Bool // set whenever bytes arrive
+	raw   syscall.RawConn // nil if the connection is not the kernel's
+	heard *atomic.Bool    // set whenever bytes arrive
 
 	in     *[batchRoom]byte // TLS reads one at a time
 	unread []byte
@@ -51,8 +51,13 @@ type socket struct {
 	}
 }
 
-func newSocket(c net.Conn, heard *atomic.Bool) (*socket, error) {
-	raw, err := c.(syscall.Conn).SyscallConn()
+func newSocket(c net.Conn, tick time.Duration, heard *atomic.Bool) (*socket, error) {
+	tcp, ok := c.(*net.TCPConn)
+	if !ok {
+		return &socket{Conn: c, heard: heard}, nil
+	}
+	_ = tcp.SetKeepAliveConfig(keepAlive(tick)) // fails only if already closed, which the first read reports
+	raw, err := tcp.SyscallConn()
 	if err != nil {
 		c.Close()
 		return nil, err
@@ -61,6 +66,11 @@ func newSocket(c net.Conn, heard *atomic.Bool) (*socket, error) {
 }
 
 func (s *socket) Read(p []byte) (int, error) {
+	if s.raw == nil {
+		n, err := s.Conn.Read(p)
+		s.heard.CompareAndSwap(false, n > 0)
+		return n, err
+	}
 	if len(s.unread) == 0 {
 		if err := s.fill(); err != nil {
 			return 0, err
@@ -217,26 +227,34 @@ func (c *conn) writeLent(lender memory.Lender, size int64) (sent int64, err erro
 	return sent, err
 }
 
-func dial(ctx context.Context, addr string, id *trust.Identity, node int, tick time.Duration, heard *atomic.Bool) (net.Conn, error) {
+// Dial connects to a host:port.
+type Dial = func(ctx context.Context, addr string) (net.Conn, error)
+
+// DialTCP is the Dial of a real network.
+func DialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+}
+
+func (p *Peers) connect(ctx context.Context, addr string, node int, heard *atomic.Bool) (net.Conn, error) {
 	// net/http lets a dial outlive the call that started it.
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	tcp, err := (&net.Dialer{KeepAliveConfig: keepAlive(tick)}).DialContext(ctx, "tcp", addr)
+	tcp, err := p.dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
-	s, err := newSocket(tcp, heard)
+	s, err := newSocket(tcp, p.timeouts().Tick, heard)
 	if err != nil {
 		return nil, err
 	}
-	c := newConn(tls.Client(s, id.Client(trust.NodeName(node))), s)
+	c := newConn(tls.Client(s, p.id.Client(trust.NodeName(node))), s)
 	c.dialled = true
 	if err := c.tls.HandshakeContext(ctx); err != nil {
 		tcp.Close()
 		return nil, err
 	}
 	peer := trust.PeerOf(new(c.tls.ConnectionState()))
-	c.admit = func() error { return id.Admit(peer) }
+	c.admit = func() error { return p.id.Admit(peer) }
 	return c, nil
 }
 
@@ -250,8 +268,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	_ = tcp.(*net.TCPConn).SetKeepAliveConfig(keepAlive(timeouts.LongestTick)) // fails only if already closed, which the first read reports
-	s, err := newSocket(tcp, new(atomic.Bool))
+	s, err := newSocket(tcp, timeouts.LongestTick, new(atomic.Bool))
 	if err != nil {
 		return nil, err
 	}

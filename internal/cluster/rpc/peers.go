@@ -32,6 +32,7 @@ const IdleTimeout = 5 * time.Minute
 // Peers makes calls to the other nodes, and to this one.
 type Peers struct {
 	timeouts func() timeouts.Table
+	dial     Dial
 	refused  func(node int)
 	replied  atomic.Pointer[func(node int, bytes int64, took time.Duration)]
 	self     int
@@ -46,10 +47,21 @@ type Peers struct {
 // NewPeers returns node self's way to the others. addr gives a node's present
 // host:port, or "" if there is no such node.
 func NewPeers(self int, id *trust.Identity, addr func(node int) string) *Peers {
-	p := &Peers{timeouts: func() timeouts.Table { return timeouts.For(0) }, self: self, id: id, addr: addr}
+	p := &Peers{timeouts: func() timeouts.Table { return timeouts.For(0) }, dial: DialTCP, self: self, id: id, addr: addr}
 	p.closing, p.close = context.WithCancel(context.Background())
 	return p
 }
+
+// Over has connections made by dial, unless that is nil. Call it before any call.
+func (p *Peers) Over(dial Dial) *Peers {
+	if dial != nil {
+		p.dial = dial
+	}
+	return p
+}
+
+// Dial makes a bare connection, on the network that calls use.
+func (p *Peers) Dial(ctx context.Context, addr string) (net.Conn, error) { return p.dial(ctx, addr) }
 
 // Among has the pace of watching follow the cluster's size. Call it before any call.
 func (p *Peers) Among(present func() timeouts.Table) { p.timeouts = present }

@@ -86,7 +86,7 @@ func newPeer(from *Peers, node int) *peer {
 	to := &peer{from: from, node: node}
 	to.mu.calls = map[*call]struct{}{}
 	connect := func(ctx context.Context, _, addr string) (net.Conn, error) {
-		conn, err := dial(ctx, addr, from.id, node, from.timeouts().Tick, &to.heard)
+		conn, err := from.connect(ctx, addr, node, &to.heard)
 		if errors.Is(err, syscall.ECONNREFUSED) && from.refused != nil {
 			go from.refused(node)
 		}

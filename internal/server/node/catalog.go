@@ -15,7 +15,7 @@ import (
 )
 
 func (c Config) hostConfig() host.Config {
-	config := host.Config{Node: c.ID, Dir: c.CatalogDir(c.DataDir), Listen: c.Listen.Catalog(), Identity: c.Identity}
+	config := host.Config{Node: c.ID, Dir: c.CatalogDir(c.DataDir), Listen: c.Listen.Catalog(), Identity: c.Identity, Dial: c.Env.Dial, Members: c.Env.Members}
 	// The member's files go on a segment's disk, so that they outlive the system's, unless they were given one of their own.
 	if c.DataDir != "" || len(c.SegmentDirs) == 0 {
 		config.Homes = []string{config.Dir}

@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"sync/atomic"
@@ -54,6 +53,7 @@ type Config struct {
 	// RepairAfter is how long a node may be down before its copies are rebuilt.
 	// All the work in the background keeps pace with it.
 	RepairAfter time.Duration
+	Env         Env
 
 	disks *config.Disks // set by Run
 }
@@ -88,7 +88,7 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	defer lock.Close()
-	toSelf := rpc.NewPeers(c.ID, c.Identity, func(int) string { return string(c.Self().Address) })
+	toSelf := rpc.NewPeers(c.ID, c.Identity, func(int) string { return string(c.Self().Address) }).Over(c.Env.Dial)
 	defer toSelf.Close()
 	if err := c.refuseClone(ctx, toSelf); err != nil {
 		return err
@@ -103,7 +103,7 @@ func Run(ctx context.Context, c Config) error {
 		}
 		defer lock.Close()
 	}
-	listener, err := net.Listen("tcp", string(c.Listen))
+	listener, err := c.Env.listen(string(c.Listen))
 	if err != nil {
 		return errs.Unavailable.Errorf("%w: free the port, or give the node another with `chirpdb cluster replace`", err)
 	}
@@ -124,7 +124,7 @@ func Run(ctx context.Context, c Config) error {
 	// The port outlives the rest, since a recovery of the catalog may need this node until it has left.
 	open, closePort := context.WithCancel(context.WithoutCancel(ctx))
 	group, working := errgroup.WithContext(ctx)
-	group.Go(func() error { return rpc.Serve(open, listener, c.Identity, early) })
+	group.Go(func() error { return rpc.Serve(open, listener, c.Identity, c.Env.intercept(early)) })
 	group.Go(func() error {
 		defer closePort()
 		defer n.host.Close()
@@ -187,11 +187,11 @@ func (n *node) work(ctx context.Context) (err error) {
 	}
 	const ticksToRepair = 30
 	s.store = store.New(store.Config{Clock: s.clock, Config: replica.Config{
-		Node: n.ID, Dirs: n.disks.Dirs, Duplicates: n.disks.Duplicates, Rack: n.Rack, CatalogHome: n.host.Home,
+		Node: n.ID, Dirs: n.disks.Dirs, Duplicates: n.disks.Duplicates, Rack: n.Rack, CatalogHome: n.host.Home, Disk: n.Env.Disk,
 		Catalog: cat, Members: s.members, Peers: s.peers, Pace: n.RepairAfter / ticksToRepair,
 	}})
 	disks := n.disks.Paths()
-	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels()})
+	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels(), Machine: n.Env.Machine})
 	picture := load.NewPicture(s.monitor, s.peers)
 	s.jobs = service.New(service.Config{
 		Catalog: cat, Members: s.members, Peers: s.peers, Clock: s.clock, Store: s.store, Monitor: s.monitor, Picture: picture,

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"net"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -26,7 +25,7 @@ func (s *services) openSQL() (run func(context.Context) error) {
 	})
 	server := pgwire.New(pgwire.Config{Identity: s.Identity, Users: s.users, Service: service, Peers: s.peers, Live: s.members.Live})
 	server.Routes(s.routes)
-	listener, err := net.Listen("tcp", s.Listen.SQL())
+	listener, err := s.Env.listen(s.Listen.SQL())
 	return func(ctx context.Context) error {
 		if err != nil {
 			return errs.Unavailable.Errorf("%w: free the SQL port, or give the node others with `chirpdb cluster replace`", err)
