@@ -169,6 +169,17 @@ func TestPictureDoesNotWaitForASilentNode(t *testing.T) {
 	}
 }
 
+func TestACallerThatLeftDoesNotKeepThePictureFromTheNext(t *testing.T) {
+	nodes := rpctest.New(t, 2)
+	gatherer, p := NewPicture(NewMonitor(Config{}), nodes[0].Peers), NewPicture(NewMonitor(Config{Node: 1}), nodes[1].Peers)
+	gatherer.Routes(nodes[0].Mux)
+	left, leave := context.WithCancel(t.Context())
+	leave()
+	if p.Copy(left, 0); !p.copied.IsZero() {
+		t.Error("the picture counts as fresh")
+	}
+}
+
 func TestPictureAsksALargeClusterInTurn(t *testing.T) {
 	p, asked := &Picture{nodes: map[int]*entry{}}, map[int]bool{}
 	for range 1000/mostAsked + 1 {

@@ -145,9 +145,9 @@ func (p *Picture) Copy(ctx context.Context, from int) {
 	if fresh || from == p.peers.Self() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, copyPatience)
+	asking, cancel := context.WithTimeout(ctx, copyPatience)
 	defer cancel()
-	if reply, err := p.peers.Do(ctx, from, http.MethodGet, picturePath); err == nil {
+	if reply, err := p.peers.Do(asking, from, http.MethodGet, picturePath); err == nil {
 		defer reply.Close()
 		var reports []Report
 		if text, err := io.ReadAll(reply); err == nil && gob.NewDecoder(bytes.NewReader(text)).Decode(&reports) == nil {
@@ -156,7 +156,9 @@ func (p *Picture) Copy(ctx context.Context, from int) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.copied = time.Now()
+	if ctx.Err() == nil { // a caller that has left must not keep the picture from the next
+		p.copied = time.Now()
+	}
 }
 
 // Cached returns one report for each node of up, in order, without asking any.

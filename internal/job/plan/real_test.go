@@ -54,6 +54,21 @@ func (d dedispersion) on(t testing.TB, nodes []load.Report) Request {
 	return r
 }
 
+// Nearly all the time and memory of planning goes on building programs.
+func TestPlanningBuildsFewPrograms(t *testing.T) {
+	for _, d := range []dedispersion{{36, 1, 1, 71, signal.Voltage, even}, {30, 1, 64, 10, signal.Profile, even}} {
+		r, built := d.on(t, rentedMachines(75)), map[string]int{}
+		stages := r.Stages
+		r.Stages = func(method string, shape flow.Shape) ([]flow.Stage, error) {
+			built[method]++
+			return stages(method, shape)
+		}
+		if choose(t, r); built[Transpose] > 4 || built[Blocks] > 16 {
+			t.Errorf("2^%d samples at %d DMs: it built %v", d.log2, d.dms, built)
+		}
+	}
+}
+
 func BenchmarkRealJobs(b *testing.B) {
 	for _, c := range [][4]int{{1000, 28, 1, 1}, {1000, 33, 1, 1}, {75, 30, 1, 16}, {75, 30, 1, 64}, {75, 30, 4096, 1}, {75, 30, 4096, 16}, {75, 30, 4096, 64}} {
 		for _, output := range []signal.Kind{signal.Voltage, signal.Profile} {

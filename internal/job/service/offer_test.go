@@ -10,7 +10,10 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
+	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
 
@@ -65,5 +68,26 @@ func TestTheAdmitterPicksReplacements(t *testing.T) {
 	got := a.replace(t.Context(), vacancy{"other", admit.Vacancy{Kept: []int{0}, Lost: 1, Candidates: []int{1, 2}}})
 	if !slices.Equal(got, []int{0, 2}) {
 		t.Errorf("the job now has %v", got)
+	}
+}
+
+func TestBetweenAdmittersAJobDoesNotQueueBehindItself(t *testing.T) {
+	c := newCluster(t, 2, smallMemory)
+	s := c.nodes[0]
+	c.on(offerPath, func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		httperr.Write(w, s.notAdmitting())
+	})
+	d, err := s.draft(t.Context(), alice, c.request(), toExplain)
+	c.must(err)
+	d.Due = d.Submitted
+	d.start(d.Submitted)
+	for _, stop := range c.stops { // or it would be run
+		stop()
+	}
+	_, err = s.Catalog.Commit(t.Context(), nil, catalog.PutJSON(activePrefix+d.ID, d.record))
+	c.must(err)
+	v, err := s.offer(t.Context(), d.record, toExplain)
+	if c.must(err); slices.ContainsFunc(v.Prices, func(p plan.Price) bool { return p.Wait > 0 }) {
+		t.Errorf("its prices are %v", v.Prices)
 	}
 }
