@@ -48,9 +48,9 @@ type Config struct {
 	// Identity is made of those files. The host tells it which certificates have been withdrawn.
 	Identity *trust.Identity
 	// Dial connects to other nodes. Nil means TCP.
-	Dial rpc.Dial
+	Dial rpc.Dial `json:"-"`
 	// Members runs the node's members. Nil means etcd, in child processes.
-	Members Members
+	Members Members `json:"-"`
 }
 
 func (c Config) credentials() etcd.Credentials {
