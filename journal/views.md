@@ -24,4 +24,4 @@ Three local nodes on 8 cores of a busy machine, with 2^28 samples of 400 MHz (0.
 | The same from a recording of only 56 ms, which is that and its sweep | 0.24 |
 | 0.5 ms of it at 1,024 DMs, to 16 channels (one run) | 5.0 |
 
-An hour was only resolved, not run: its 50 ms at DM 71 reads under 57 million samples.
+An hour's 50 ms at DM 71 reads under 57 million samples. [With a manifest of true size](long-jobs.md#a-burst-out-of-an-hour) it takes as long as from a short recording.

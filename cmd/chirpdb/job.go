@@ -85,6 +85,9 @@ func await(ctx context.Context, c *client.Client, job client.Job) (client.Job, e
 func summarise(w io.Writer, j client.Job) {
 	if j.State != api.Done {
 		fmt.Fprintf(w, "job %s (%s %s, by %s): %s, %d of %d tasks done\n", j.ID, j.Request.Op, j.Request.Input, j.User, j.State, j.TasksDone, j.Tasks)
+		if j.TasksSaved > 0 && !j.State.Ended() {
+			fmt.Fprintf(w, "%d are saved, and would outlast a restart\n", j.TasksSaved)
+		}
 		if j.Error != nil {
 			fmt.Fprintln(w, j.Error)
 		}

@@ -87,8 +87,9 @@ type driver struct {
 	resigned  error           // why another node should drive; set before done is closed
 	calls     chan func(*run) // from workers
 	tracker   tracker
-	slowDisks atomic.Pointer[[]int] // as the admitter last gave them
-	phase     atomic.Int32          // set by the driver's goroutine
+	slowDisks atomic.Pointer[[]int]     // as the admitter last gave them
+	confirmed atomic.Pointer[time.Time] // when the job was last known to be this driver's
+	phase     atomic.Int32              // set by the driver's goroutine
 
 	// The rest belongs to the driver's goroutine.
 	record  *record
@@ -152,6 +153,7 @@ func (s *Service) driverFor(r *record) *driver {
 		d.enter(running)
 	}
 	d.tracker.open(r.Job)
+	d.confirmed.Store(new(time.Now()))
 	s.mu.drivers[r.ID] = d
 	go d.watchFence(ctx)
 	go func() {
@@ -181,10 +183,12 @@ func (s *Service) driverOf(id string) *driver {
 	return s.mu.drivers[id]
 }
 
-// stop tells a driver at once what watchFence would soon find.
+// stop tells the driver of a job that has ended what watchFence would soon find, and has its workers free their tiles.
 func (s *Service) stop(_ context.Context, id string) (any, error) {
 	if d := s.driverOf(id); d != nil {
 		d.cancel()
+		<-d.done
+		d.dismiss()
 	}
 	return nil, nil
 }
@@ -193,10 +197,18 @@ func (s *Service) stop(_ context.Context, id string) (any, error) {
 // is committing, which may itself have ended the job, and whose transaction is fenced.
 func (d *driver) watchFence(ctx context.Context) {
 	for sleep.For(ctx, fenceEvery) {
-		if _, err := d.own(ctx); errors.Is(err, errs.Conflict) && !d.in(committing) {
+		if _, err := d.own(ctx); err == nil {
+			d.confirmed.Store(new(time.Now()))
+		} else if errors.Is(err, errs.Conflict) && !d.in(committing) {
 			d.cancel()
 		}
 	}
+}
+
+// drives reports whether this node has a job's driver, and has lately seen that no other has taken its place.
+func (s *Service) drives(id string) bool {
+	d := s.driverOf(id)
+	return d != nil && time.Since(*d.confirmed.Load()) < 2*fenceEvery
 }
 
 // own returns the job's record, or errs.Conflict if the job has ended or has

@@ -1,12 +1,14 @@
 package service
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"reflect"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
@@ -77,5 +79,44 @@ func TestADriverTakesUpAPlanThatItDidNotKnowWasSaved(t *testing.T) {
 	c.verify(0, job)
 	if job.Method != method.Transpose || job.TasksDone != next.Tasks {
 		t.Errorf("%d tasks of %s were done, where the plan had %d of %s", job.TasksDone, job.Method, next.Tasks, next.Method)
+	}
+}
+
+// Its client would otherwise hear that the job is running for as long as the node is cut off.
+func TestADriverWithoutTheCatalogStopsAnsweringForItsJob(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, smallMemory)
+	job, release := c.holdLastStage()
+	c.members.Stop(job.Driver)
+	release()
+	c.awaitAndVerify((job.Driver+1)%4, job)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*fenceEvery)
+	defer cancel()
+	last := job
+	for err := error(nil); err == nil && !last.State.Ended(); {
+		if last, err = c.nodes[job.Driver].Wait(ctx, job.ID, 100*time.Millisecond); last.State == api.Running && ctx.Err() != nil {
+			t.Fatal("the old driver still says that the job is running")
+		}
+	}
+}
+
+// Its tiles would otherwise keep other jobs from the memory until the workers' sweep.
+func TestWorkersAreToldOfACancelledJob(t *testing.T) {
+	c := newCluster(t, 3, smallMemory)
+	job, release := c.holdLastStage()
+	defer release()
+	told := make(chan int, len(c.nodes))
+	c.on(worker.ForgetPath, func(node int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		next.ServeHTTP(w, r)
+		told <- node
+	})
+	_, err := c.nodes[0].Cancel(t.Context(), alice, job.ID)
+	c.must(err)
+	for range c.nodes {
+		select {
+		case <-told:
+		case <-time.After(20 * time.Second):
+			t.Fatal("a worker was not told")
+		}
 	}
 }

@@ -42,7 +42,7 @@ func (s *Service) Wait(ctx context.Context, id string, maxWait time.Duration) (a
 		if live, err := s.progress(ctx, inquiry{ID: id, Wait: time.Until(deadline)}); err == nil && maxWait > 0 {
 			if live.Job.State.Ended() {
 				return live.Job, nil
-			} else if s.driverOf(id) != nil {
+			} else if s.drives(id) {
 				live.Job.Seconds = s.Clock.Since(live.Job.Submitted).Seconds()
 				return live.Job, ctx.Err()
 			}

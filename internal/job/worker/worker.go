@@ -1,8 +1,8 @@
 // Package worker runs the tasks that jobs' drivers send to a node.
 //
 // A worker keeps each finished task's report until the job ends, and its tiles until
-// the driver frees them. That is all the state a job has outside the catalog, so a new driver
-// recovers it by asking.
+// the driver frees them. That is all the state a job has outside the catalog and its
+// checkpoints, so a new driver recovers it by asking.
 package worker
 
 import (

@@ -135,6 +135,7 @@ var runColumns = columns[api.Job]{
 	integer("wire_bytes", func(j api.Job) int64 { return j.WireBytes }),
 	integer("tasks", func(j api.Job) int { return j.Tasks }),
 	integer("tasks_redone", func(j api.Job) int { return j.TasksRedone }),
+	integer("tasks_saved", func(j api.Job) int { return j.TasksSaved }),
 }
 
 func jobColumns() columns[api.Job] {

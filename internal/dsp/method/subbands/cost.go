@@ -120,11 +120,16 @@ func (c *cut) sliverBytes(streams, rows int64) int64 {
 	return 8 * (streams*fft.CeilDiv(c.Input.Samples, c.recorded*c.factor) + rows*(fft.Taps+2))
 }
 
-func (c *cut) decimateMemory() int64 {
-	memory := 8 * (c.largestPiece/(c.recorded*c.factor) + int64(c.Input.Streams())*(fft.Taps+3))
-	if c.stored == nil { // rows from other nodes arrive all at once
-		memory += c.coding.Bytes(c.largestPiece)
+// decimateAhead returns the room for a piece whose rows come from other nodes, all at once.
+func (c *cut) decimateAhead() int64 {
+	if c.stored != nil {
+		return 0
 	}
+	return c.coding.Bytes(c.largestPiece)
+}
+
+func (c *cut) decimateMemory() int64 {
+	memory := 8*(c.largestPiece/(c.recorded*c.factor)+int64(c.Input.Streams())*(fft.Taps+3)) + c.decimateAhead()
 	return memory + int64(c.bands())*proof.SealBytes + c.decimateBytes() + 8*c.decimateWork()
 }
 
@@ -154,7 +159,7 @@ func (c *cut) outline() []flow.Stage {
 	}
 
 	decimate := flow.Stage{
-		Name: "decimate", Tasks: c.pieces, AtData: c.stored != nil, Memory: c.decimateMemory(), ReadBytes: c.inputBytes(),
+		Name: "decimate", Tasks: c.pieces, AtData: c.stored != nil, Memory: c.decimateMemory(), Ahead: c.decimateAhead(), ReadBytes: c.inputBytes(),
 		KeepBytes: c.sliverBytes(streams, c.pieceRows) + int64(c.pieces*c.bands())*proof.SealBytes,
 		Seconds:   float64(streams*c.Input.Samples/c.recorded)*decimateSeconds + float64(c.pieceRows)*rowSeconds,
 	}
