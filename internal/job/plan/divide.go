@@ -29,6 +29,8 @@ type burden struct {
 	// own is the whole stage's tasks, were they all to run here. serving is what the
 	// node does for others' tasks: sending rows and tiles, and taking second copies.
 	own, serving usage
+	// later is the same as own for the next stage, if that will have the same shares.
+	later usage
 	// starved is the least time of own, given the node's part of what the holders can send.
 	starved float64
 }
@@ -38,8 +40,10 @@ type burden struct {
 func (b *burden) capacity(seconds float64) (share, slope float64) {
 	slope = 1 / (b.starved + nothing)
 	share = seconds * slope
-	for r, own := range b.own {
-		if left := seconds - b.serving[r]; left < share*own {
+	for r := range resourceCount {
+		// The second test picks the lesser slope where the two meet, as all do at the start.
+		own, left := b.own[r]+b.later[r], seconds-b.serving[r]
+		if left < share*own || left == share*own && own*slope > 1 {
 			share, slope = left/own, 1/own
 		}
 	}

@@ -261,7 +261,7 @@ func (s *Planner) Fit(t *Tender, bid int, ids []int) (Choice, error) {
 	c.move = s.priceMove(b.Placement, plan.input)
 	c.priced = s.price(plan)
 	out := Choice{
-		Method: m.Name, Placement: b.Placement, Shape: c.shape, Nodes: s.ids(plan.nodes), Stages: c.predicted, Shares: s.shares(&c.priced),
+		Method: m.Name, Placement: b.Placement, Shape: c.shape, Nodes: s.ids(plan.nodes), Stages: c.predicted, Shares: s.shares(&plan),
 		SlowDisks: s.slowDisks, Seconds: jobSeconds + c.move.Seconds + c.Seconds, MoveSeconds: c.move.Seconds,
 		Memory: s.memory(&c), Disk: s.disk(&c),
 	}

@@ -103,3 +103,23 @@ func TestSharesEndTogether(t *testing.T) {
 		}
 	}
 }
+
+// A node that waits for rows splits few, and so has few series to join.
+func TestAStretchIsSplitAndJoinedByOneNode(t *testing.T) {
+	nodes := rentedMachines(12)
+	for i := range nodes {
+		nodes[i].Rates.Wire = 10e6
+	}
+	r := voltages(30, 45, func(k, _ int, _ *rand.Rand) [2]int { return paired(k/32, 0, nil) }).on(t, nodes)
+	r.SecondCopy, r.Width = Computed, 12
+	c := choose(t, r)
+	if holder, other := c.Speed(0), c.Speed(11); holder < 2*other {
+		t.Errorf("a holder gets %.2f of a usual share, and another %.2f", holder, other)
+	}
+	split, join := c.Stages[2].Predicted, c.Stages[3].Predicted
+	r.Width, r.Placement = 0, Stay
+	stay := choose(t, r).Stages
+	if a, b := split.CPU/stay[2].Predicted.CPU, join.CPU/stay[3].Predicted.CPU; b < 0.8*a {
+		t.Errorf("six more nodes leave the holders %.2f of the splits, but %.2f of the joins", a, b)
+	}
+}

@@ -111,33 +111,42 @@ func (p *pricer) assign(plan *layoutPlan, s int, t *traffic, nodes []int) (serve
 		p.near[i] = t.nearRows(i)
 		askers += 1 - p.near[i]
 	}
-	// What the nodes must serve depends on their shares, so those are first found without it.
-	total := 0.0
+	inherited := sameStretches(plan.stages, s-1, len(nodes))
 	for _, i := range nodes {
 		b, own := &p.burdens[i], p.own(t, i)
 		b.own, b.starved = p.usage(i, &own), (1-p.near[i])*t.read*t.input.sending*askers
 		switch {
 		case t.AtData:
 			p.share[i] = t.input.local[i]
-		case plan.dealt:
-			p.share[i] = 1
+		case inherited:
+			p.share[i] = p.keepers[s-1][i]
 		default:
-			p.share[i] = 1 / greater(b.own.most(), b.starved)
+			p.share[i] = t.even
 		}
-		total += p.share[i]
 	}
-	for _, i := range nodes {
-		p.share[i] /= total
-	}
-	if !t.AtData && !plan.dealt {
-		_, longest := p.serve(t, nodes)
-		p.divide(nodes, longest)
+	if !t.AtData && !inherited && !plan.dealt {
+		p.pull(plan, s, t, nodes)
 	}
 	if t.Twins {
 		keepTwinsApart(p.share, nodes)
 	}
 	served, _ = p.serve(t, nodes)
 	return served
+}
+
+// pull finds the shares of nodes that take tasks as they become free.
+func (p *pricer) pull(plan *layoutPlan, s int, t *traffic, nodes []int) {
+	if sameStretches(plan.stages, s, len(nodes)) {
+		next := p.traffic(plan, s+1, len(nodes))
+		for _, i := range nodes {
+			own := p.own(&next, i)
+			p.burdens[i].later = p.usage(i, &own)
+		}
+	}
+	// What the nodes must serve depends on their shares, so those are first found without it.
+	p.divide(nodes, 0)
+	_, longest := p.serve(t, nodes)
+	p.divide(nodes, longest)
 }
 
 // serve sets what each node must serve, given the shares. It returns the bytes that
@@ -182,13 +191,13 @@ func (p *pricer) stage(plan *layoutPlan, s int) Stage {
 		p.diskUsed[i] += p.share[i]*t.written + p.nodes[i].mirror*t.mirrored
 	}
 	// The first four are means over the tasks.
-	var alone, hidden, latency, perByte, slowest, cores, spilled float64
+	var alone, hidden, latency, perByte, slowest, cores, slots, spilled float64
 	for _, i := range nodes {
 		own, share, task := p.burdens[i].own, p.share[i], p.latency(&t, i)
 		u := p.burdens[i].serving.plus(share, own)
 		alone, latency, perByte = alone+share*own.most(), latency+share*task, perByte+share*p.nodes[i].wire
 		hidden += share * (u[processors] + u[disks] + u.link() - u.most())
-		if cores, spilled = cores+p.cores[i], spilled+p.spill[i]; share > nothing {
+		if cores, slots, spilled = cores+p.cores[i], slots+p.nodes[i].slots, spilled+p.spill[i]; share > nothing {
 			slowest = greater(slowest, task)
 		}
 	}
@@ -200,10 +209,12 @@ func (p *pricer) stage(plan *layoutPlan, s int) Stage {
 	// A task's steps follow one another, so the lesser resources hide behind
 	// the busiest only as far as there are other tasks to overlap with.
 	busy += hidden / max(1, t.tasks/cores)
-	// Whole tasks do not divide evenly. The stage lasts at least one, and ends about half
-	// of one later than a fluid would. The last ones are stolen, so their data must move first.
+	// Whole tasks do not divide evenly. The stage lasts at least one, and ends about half of one later
+	// than a fluid would. But tasks that start together take turns and end together, so among those an
+	// extra one is spread over its node's cores. The last ones are stolen, so their data must move first.
 	last, move := min(slowest, secondAttempt*latency), t.stolen()*perByte/t.tasks
-	busy = max(busy+(last/2+move)*(1-1/t.tasks), last)
+	together := min(1, slots/t.tasks) * max(0, 1-float64(len(nodes))/min(cores, t.tasks)) * c.CPU / busy
+	busy = max(busy+(last/2*(1-together)+move)*(1-1/t.tasks), last)
 	c.Seconds = stageSeconds + float64(len(nodes))*enlistSeconds + math.Hypot(busy, t.tasks*handOutSeconds/p.typical.Compute)
 	out.Advice = schedule.Advice{Move: time.Duration(move * 1e9), Work: time.Duration(alone / t.tasks * 1e9)}
 	return out

@@ -10,6 +10,11 @@ func streams(stages []flow.Stage, s int) bool {
 	return s >= 0 && s+1 < len(stages) && stages[s].Along && stages[s+1].Along && source(stages, s+1) == s
 }
 
+// sameStretches reports whether a stage and the next give each of so many nodes the same share.
+func sameStretches(stages []flow.Stage, s, nodes int) bool {
+	return streams(stages, s) && min(stages[s].Tasks, stages[s+1].Tasks) >= nodes && !stages[s].AtData
+}
+
 // farFraction returns how much of what a stretch fetches comes from other stretches.
 // It is the mean part of a task's reach that lies beyond the stretch's ends.
 func farFraction(reach, stretch float64) float64 {
@@ -41,26 +46,21 @@ func overlap(before, after *Stage) float64 {
 	return saved * max(0, 1-after.Reach/stretchOf(&after.Stage, 1/float64(after.Nodes)))
 }
 
-// shares returns the part of the stretches that each of a plan's nodes should take, or nil if
-// there are none. All stages that run along the signal have the same stretches, so a node's
-// speed is that for all of them together. The plan must be the last one priced.
-func (p *pricer) shares(plan *priced) map[int]float32 {
-	speeds, total := map[int]float64{}, 0.0
-	for _, i := range plan.nodes {
-		seconds := 0.0
-		for s, st := range plan.stages {
-			if c := plan.predicted[s].Predicted; st.Along && !st.AtData && st.Tasks >= len(plan.nodes) {
-				seconds += max(c.CPU, c.Disk, c.Network) / max(p.keepers[s][i], leastShare/float64(len(plan.nodes)))
-			}
+// shares returns the part that each of a plan's nodes should take of its longest stage
+// that is dealt in stretches, or nil if there is none. The plan must be the last one priced.
+func (p *pricer) shares(plan *layoutPlan) map[int]float32 {
+	longest := -1
+	for s, st := range plan.stages {
+		if st.Along && !st.AtData && (longest < 0 || st.Seconds > plan.stages[longest].Seconds) {
+			longest = s
 		}
-		if seconds == 0 {
-			return nil
-		}
-		speeds[p.nodes[i].id], total = 1/seconds, total+1/seconds
 	}
-	shares := make(map[int]float32, len(speeds))
-	for id, speed := range speeds {
-		shares[id] = float32(speed / total)
+	if longest < 0 || plan.stages[longest].Tasks < len(plan.nodes) {
+		return nil
+	}
+	shares := map[int]float32{}
+	for _, i := range plan.nodes { // with none, a node would be taken for a usual one
+		shares[p.nodes[i].id] = float32(max(p.keepers[longest][i], leastShare/float64(len(plan.nodes))))
 	}
 	return shares
 }
