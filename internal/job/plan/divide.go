@@ -3,26 +3,18 @@ package plan
 // nothing is the largest fraction that is only rounding.
 const nothing = 1e-12
 
-// A node's resources. The two directions of its link are independent.
-const (
-	processors = iota
-	disks
-	linkIn
-	linkOut
-	resourceCount
-)
-
-// usage is seconds of each of a node's resources.
-type usage [resourceCount]float64
+// usage is seconds of each of a node's resources. The two directions of its link are
+// independent. It is not an array, which the compiler would keep out of registers.
+type usage struct{ processors, disks, in, out float64 }
 
 // plus returns u + times × o.
 func (u usage) plus(times float64, o usage) usage {
-	return usage{u[0] + times*o[0], u[1] + times*o[1], u[2] + times*o[2], u[3] + times*o[3]}
+	return usage{u.processors + times*o.processors, u.disks + times*o.disks, u.in + times*o.in, u.out + times*o.out}
 }
 
-func (u *usage) link() float64 { return greater(u[linkIn], u[linkOut]) }
+func (u usage) link() float64 { return greater(u.in, u.out) }
 
-func (u *usage) most() float64 { return greater(greater(u[processors], u[disks]), u.link()) }
+func (u usage) most() float64 { return greater(greater(u.processors, u.disks), u.link()) }
 
 // burden is what a stage asks of one node: serving + share × own.
 type burden struct {
@@ -40,13 +32,18 @@ type burden struct {
 func (b *burden) capacity(seconds float64) (share, slope float64) {
 	slope = 1 / (b.starved + nothing)
 	share = seconds * slope
-	for r := range resourceCount {
+	limit := func(own, serving float64) {
 		// The second test picks the lesser slope where the two meet, as all do at the start.
-		own, left := b.own[r]+b.later[r], seconds-b.serving[r]
-		if left < share*own || left == share*own && own*slope > 1 {
-			share, slope = left/own, 1/own
+		if left := seconds - serving; left < share*own || left == share*own && own*slope > 1 {
+			slope = 1 / own
+			share = left * slope
 		}
 	}
+	own := b.own.plus(1, b.later)
+	limit(own.processors, b.serving.processors)
+	limit(own.disks, b.serving.disks)
+	limit(own.in, b.serving.in)
+	limit(own.out, b.serving.out)
 	return share, slope
 }
 
@@ -60,7 +57,7 @@ func (p *pricer) divide(nodes []int, seconds float64) {
 			share, slope := p.burdens[i].capacity(seconds)
 			p.share[i], total, slopes = share, total+share, slopes+slope
 		}
-		if total > 0.999 || step > len(nodes)*resourceCount { // a step passes a corner, or ends
+		if total > 0.999 || step > 4*len(nodes) { // each step passes a corner, and a node has four
 			for _, i := range nodes {
 				p.share[i] /= total
 			}

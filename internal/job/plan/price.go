@@ -1,8 +1,6 @@
 package plan
 
 import (
-	"slices"
-
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
@@ -85,9 +83,15 @@ func (p *pricer) price(plan layoutPlan) priced {
 			out.overflow = true
 		}
 	}
-	work[linkIn] = 0 // each byte is counted where it is sent
-	out.work = slices.Max(work[:])
-	out.serving = serving[slices.Index(work[:], out.work)]
+	// Each byte of the wire is counted where it is sent.
+	switch out.work = max(work.processors, work.disks, work.out); out.work {
+	case work.processors:
+		out.serving = serving.processors
+	case work.disks:
+		out.serving = serving.disks
+	default:
+		out.serving = serving.out
+	}
 	// All nodes share a trunk, so a second of it is a second of each.
 	out.work = max(out.work, p.crossing(float64(out.WireBytes))*float64(len(p.nodes)))
 	return out

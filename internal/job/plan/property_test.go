@@ -86,9 +86,10 @@ func TestSharesEndTogether(t *testing.T) {
 	for range 200 {
 		p, nodes, longest := &pricer{burdens: make([]burden, 20), share: make([]float64, 20)}, random.Perm(20)[:1+random.IntN(20)], 0.0
 		for _, i := range nodes {
-			for r := range resourceCount {
-				p.burdens[i].own[r], p.burdens[i].serving[r] = 100*random.Float64(), random.ExpFloat64()
+			draw := func(mean float64) usage {
+				return usage{}.plus(mean, usage{random.ExpFloat64(), random.ExpFloat64(), random.ExpFloat64(), random.ExpFloat64()})
 			}
+			p.burdens[i].own, p.burdens[i].serving = draw(50), draw(1)
 			longest = max(longest, p.burdens[i].serving.most())
 		}
 		p.divide(nodes, longest)

@@ -28,8 +28,8 @@ func (p *pricer) usage(i int, w *work) usage {
 	return usage{
 		processors: (w.arithmetic*n.compute + handled*n.handle) / p.cores[i],
 		disks:      w.read*n.read + w.written*n.write + w.files*fileSeconds,
-		linkIn:     (w.received + w.asked*requestBytes) * n.wire,
-		linkOut:    (w.sent + w.answered*requestBytes) * n.wire,
+		in:         (w.received + w.asked*requestBytes) * n.wire,
+		out:        (w.sent + w.answered*requestBytes) * n.wire,
 	}
 }
 
@@ -47,17 +47,16 @@ func (p *pricer) own(t *traffic, i int) work {
 	return w
 }
 
-// serving returns what a node does for others' tasks, when those read so many bytes from afar.
-func (p *pricer) serving(t *traffic, i int, farRead float64) work {
+// serving sets w to what a node does for others' tasks, when those read so many bytes from afar.
+func (p *pricer) serving(w *work, t *traffic, i int, farRead float64) {
 	rows, copies := farRead*t.input.supply[i], p.nodes[i].mirror*t.mirrored
-	w := work{read: rows, sent: rows, received: copies, written: copies, files: p.nodes[i].mirror * lesser(t.files, t.mirrored)}
+	w.read, w.sent, w.received, w.written, w.files = rows, rows, copies, copies, p.nodes[i].mirror*lesser(t.files, t.mirrored)
 	if t.from != nil && !t.streamed {
 		answered := t.from[i] * (1 - p.share[i])
 		w.sent, w.answered, w.overhead = w.sent+answered*t.fetch, answered*t.requests, t.from[i]*t.tiles*tilePass
 	}
 	p.peers[i] = t.peers(i, p.share[i], farRead)
 	w.overhead += greater(0, p.peers[i]-p.met[i]) * greater(0, 1-familiar/float64(len(p.nodes))) * meetingBytes
-	return w
 }
 
 // team returns the nodes that run a stage, and sets the cores that each node can give it.
@@ -157,7 +156,8 @@ func (p *pricer) serve(t *traffic, nodes []int) (sent, longest float64) {
 		farRead += p.share[i] * (1 - p.near[i]) * t.read
 	}
 	for _, i := range p.active {
-		w := p.serving(t, i, farRead)
+		var w work
+		p.serving(&w, t, i, farRead)
 		p.burdens[i].serving, sent = p.usage(i, &w), sent+w.sent
 		longest = greater(longest, p.burdens[i].serving.most())
 	}
@@ -168,8 +168,8 @@ func (p *pricer) serve(t *traffic, nodes []int) (sent, longest float64) {
 // the disks and the link with the node's other running tasks.
 func (p *pricer) latency(t *traffic, i int) float64 {
 	b, running := &p.burdens[i], lesser(p.nodes[i].slots, greater(1, t.tasks*t.even))
-	steps := b.own[processors]*p.cores[i] + b.own[disks] + greater(b.own.link(), b.starved)
-	return greater(steps, running*greater(b.own[disks], b.own.link())) / t.tasks
+	steps := b.own.processors*p.cores[i] + b.own.disks + greater(b.own.link(), b.starved)
+	return greater(steps, running*greater(b.own.disks, b.own.link())) / t.tasks
 }
 
 // stage prices one stage: the time of its busiest resource, plus what cannot overlap with that.
@@ -185,7 +185,7 @@ func (p *pricer) stage(plan *layoutPlan, s int) Stage {
 	c := &out.Predicted
 	for _, i := range p.active {
 		u := p.burdens[i].serving.plus(p.share[i], p.burdens[i].own)
-		c.CPU, c.Disk, c.Network = greater(c.CPU, u[processors]), greater(c.Disk, u[disks]), greater(c.Network, u.link())
+		c.CPU, c.Disk, c.Network = greater(c.CPU, u.processors), greater(c.Disk, u.disks), greater(c.Network, u.link())
 		p.work[i], p.keepers[s][i] = p.work[i].plus(1, u), p.share[i]
 		p.met[i] = greater(p.met[i], p.peers[i])
 		p.diskUsed[i] += p.share[i]*t.written + p.nodes[i].mirror*t.mirrored
@@ -196,7 +196,7 @@ func (p *pricer) stage(plan *layoutPlan, s int) Stage {
 		own, share, task := p.burdens[i].own, p.share[i], p.latency(&t, i)
 		u := p.burdens[i].serving.plus(share, own)
 		alone, latency, perByte = alone+share*own.most(), latency+share*task, perByte+share*p.nodes[i].wire
-		hidden += share * (u[processors] + u[disks] + u.link() - u.most())
+		hidden += share * (u.processors + u.disks + u.link() - u.most())
 		if cores, slots, spilled = cores+p.cores[i], slots+p.nodes[i].slots, spilled+p.spill[i]; share > nothing {
 			slowest = greater(slowest, task)
 		}
