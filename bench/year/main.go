@@ -1,8 +1,10 @@
 // Command year measures storage on a local cluster of real processes, which it makes in a directory.
 //
-//	go run ./bench/year bin/chirpdb DIR sizes [SCALE...]   commands and restarts; scale 100 is a year's metadata, and needs 12 GB of disk
+//	go run ./bench/year bin/chirpdb DIR sizes [SCALE...]   commands and restarts, where scale 100 is a year's metadata
 //	go run ./bench/year bin/chirpdb DIR slow               ingest and reads beside slow clients
 //	go run ./bench/year bin/chirpdb DIR rebuild            the rates of a rebuild and of a scrub
+//
+// Scale 100 needs about 25 GB of disk. SCALE/N keeps the versions to N, and 100/320000 needs 10 GB.
 package main
 
 import (

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -44,8 +45,10 @@ func sizes(s *site, scales []string) {
 	both := pair{newFiller(empty), newFiller(s)}
 	for _, text := range scales {
 		fmt.Println("scale", text)
-		both[0].grow(0)
-		both[1].grow(must(strconv.Atoi(text)))
+		text, fewer, _ := strings.Cut(text, "/")
+		scale := must(strconv.Atoi(text))
+		both[0].grow(0, 100)
+		both[1].grow(scale, must(strconv.Atoi(cmp.Or(fewer, strconv.Itoa(scale*versionsPerScale)))))
 		both.each(func(f *filler) { f.run("cluster", "stop") })
 		both.compare("cluster|start", 1)
 		both.each((*filler).awaitIdle)
@@ -65,7 +68,7 @@ func sizes(s *site, scales []string) {
 	}
 }
 
-func (f *filler) grow(scale int) {
+func (f *filler) grow(scale, versions int) {
 	pieces, last := max(64, scale*piecesPerScale), f.scale
 	f.scale, f.open = scale, fmt.Sprint("open", time.Now().UnixMilli())
 	f.addRecording(f.open, pieces, 8<<20, true)
@@ -74,7 +77,7 @@ func (f *filler) grow(scale int) {
 	}
 	var filling sync.WaitGroup
 	filling.Go(func() { f.addJobs(max(1, scale*jobsPerScale)) })
-	f.addVersions(max(100, scale*versionsPerScale), (scale-last)*filesPerScale*len(f.Nodes)/2)
+	f.addVersions(versions, (scale-last)*filesPerScale*len(f.Nodes)/2)
 	filling.Wait()
 	f.addRecording(f.named("PIPED"), pieces, 8<<20, false)
 	f.addRecording(f.named("HOUR"), pieces/8, 64<<20, false)
