@@ -6,6 +6,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"iter"
 	"slices"
@@ -106,6 +107,9 @@ func (a Archive) Latest(ctx context.Context, rev int64, user string) iter.Seq2[a
 
 // linesOf returns a user's lines, or everyone's, in the page that has a summary.
 func (a Archive) linesOf(ctx context.Context, of catalog.Entry, rev int64, user string) ([]line, error) {
+	if !bytes.Contains(of.Value, []byte(user)) { // which spares parsing most summaries for a user with few jobs
+		return nil, nil
+	}
 	var s summary
 	if err := of.Decode(&s); err != nil || user != "" && !slices.Contains(s.Users, user) {
 		return nil, err
