@@ -16,7 +16,6 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -24,7 +23,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -145,15 +143,15 @@ type diskWatch struct {
 	// Every start needs that, because a disk that was rolled back looks perfectly healthy from here.
 	announce bool
 	empty    bool // a segment had no files when it was mounted
-	looked   bool
+	looked   bool // at every segment, once its index was ready
 }
 
 func (w *diskWatch) step(ctx context.Context) error {
 	returned, err := w.files.WatchDisks(ctx)
 	if returned || !w.looked {
-		w.empty = w.empty || slices.ContainsFunc(w.files.Segments(), func(s api.SegmentStatus) bool { return s.Files == 0 })
+		w.look()
 	}
-	if w.looked, w.announce = true, w.announce || returned; err != nil || !w.announce {
+	if w.announce = w.announce || returned || w.empty; err != nil || !w.announce {
 		return err
 	}
 	ops := AskAudit(w.versions.Node)
@@ -164,6 +162,16 @@ func (w *diskWatch) step(ctx context.Context) error {
 		w.announce, w.empty = false, false
 	}
 	return err
+}
+
+// look notes whether a segment is empty. One whose index is not ready counts no files yet. If it
+// were taken for empty, a restart of two nodes with many files would start a census.
+func (w *diskWatch) look() {
+	w.looked = true
+	for _, seg := range w.files.Local() {
+		status := seg.Status()
+		w.looked, w.empty = w.looked && !status.Indexing, w.empty || !status.Indexing && status.Files == 0
+	}
 }
 
 // stamp sets a node's key under a prefix to the time.

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -289,4 +290,35 @@ func TestADrainThatIsCalledOffAndBegunAgainEnds(t *testing.T) {
 	view := c.members.Views[0]
 	c.must(errors.Join(view.Drain(c.ctx, 1), view.Activate(c.ctx, 1), view.Drain(c.ctx, 1)))
 	c.eventually(func() error { return errors.Join(second(c.safe(1)), c.settled()) })
+}
+
+func TestASegmentThatIsSlowToIndexIsNotTakenForEmpty(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.ingest("x", small(1), api.Distribution{OnSegments: []int{0, 1}})
+	listable := make(chan struct{})
+	c.open = func(id int) segment.Disk { return slowToList{c.disks[id], listable} }
+	c.boot(0)
+	c.run(0).soon(func() error {
+		if e, err := c.stores[1].Catalog.Get(c.ctx, "table/audit/0"); e.Rev == 0 {
+			return errors.Join(err, errors.New("no audit is asked for"))
+		}
+		return nil
+	})
+	close(listable)
+	c.run(1, 2).soon(c.healthy)
+	if e, err := c.stores[1].Catalog.Get(c.ctx, "table/empty/0"); err != nil || e.Rev != 0 {
+		t.Errorf("node 0 said that it had an empty segment, or %v", err)
+	}
+}
+
+// slowToList holds up the making of an index that has no file of its own.
+type slowToList struct {
+	segment.Disk
+	listable chan struct{}
+}
+
+func (d slowToList) Walk(dir string, visit func(string)) error {
+	<-d.listable
+	return d.Disk.Walk(dir, visit)
 }
