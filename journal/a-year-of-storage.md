@@ -27,6 +27,21 @@ and each figure is a mean of 3 or 20 runs, so trust only the orders of magnitude
 
 Those versions share one version's files, so the audit's figure shows that it reads no version, and not what 2,400 groups a node cost.
 
+## On real processes
+
+`bench/year` gave [the table in the manual](../docs/storage.md#at-a-years-size). Its first form timed each size alone, and a load average of 60 to 150 drowned the differences, so it now
+alternates with an empty cluster. A million versions on three members did not fit in the 12 GB of disk allowed. At 845,000, without the long recordings, eight commands took 0.7 to 1.5
+times an empty cluster's time, and a member held 1.7 GB just after the filling. The benchmarks in one process had missed all of these:
+
+| Found | Cause | Now |
+|---|---|---|
+| A restart of all nodes walked all versions, for minutes | A segment counts no files until its index is read, so each node said that it had an empty disk | Emptiness is judged once the index is ready |
+| Labelling ran at 330 files a second | Every use of the index cloned a map that had once held 20,000 changes | About 2,500 a second |
+| One node of five took 70% of a rebuild | Every node began its choice of first copies at segment 0 | Each begins at random; 40%, with only ten groups to deal out |
+| `SELECT * FROM signals LIMIT 1` took 640 ms, against 98 | It parsed ten versions each of 1,000 names | Pages start at 16 names, and earlier versions are not parsed: 1.1 times empty |
+
+`list --trash` also read every version's record, and has an index now. Starting the whole cluster copies the catalog, and still takes time in proportion to it.
+
 ## Pages that are never rewritten
 
 The first sketch was a B-tree in which an append or a fold copies one path. Each copy leaves dead pages under an owner that is still live, which
