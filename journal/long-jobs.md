@@ -67,7 +67,7 @@ more of the series on each side: about 1.1 GB for each polarisation at 2^42, and
 ## What running it found
 
 - **Every long fold with one channel was refused on small nodes,** for want of 2 to 69 TiB of disk. The planner reserved all the bytes that would ever pass through a spill, and not those there at once.
-- **`--explain` took 19 s at 2^42,** and planning took a node's heap to 600 or 700 MiB. Leaving transposes unpriced on such inputs brought that to 4 s and 383 MiB.
+- **`--explain` of voltages took 19 s at 2^42,** and planning a fold took a node's heap to 600 or 700 MiB. Leaving transposes unpriced on such inputs brought those to 1 s and 383 MiB.
 - **Saved progress was useless after a real power cut.** The catalog is back when a few machines are, and a job failed 45 s later. One with a checkpoint now waits 30 minutes.
 - **One flipped bit cost the whole job,** and three failed it, though a long job is exposed a hundred times as long. Now it costs the section, unless that fails twice.
 - **Rows that were read ahead,** up to 256 MiB a task, were outside the budget unless the method had counted them. They are now borrowed from it, or not read ahead.

@@ -23,10 +23,16 @@ const (
 	numberBytes    = 8
 )
 
+// SavedFile describes a file of saved tiles.
+type SavedFile struct {
+	signal.Box
+	Size int64
+}
+
 // SavedReader reads what earlier sections saved.
 type SavedReader struct {
-	// Files has their boxes, in order of stream and then of samples.
-	Files []signal.Box
+	// Files is in order of stream and then of samples.
+	Files []SavedFile
 	// At fills dst from one of those.
 	At func(ctx context.Context, file int, offset int64, dst []byte) error
 }
@@ -119,7 +125,7 @@ func (r SavedReader) fetch(ctx context.Context, env Env, parts []Part) ([][]byte
 }
 
 func (r SavedReader) locate(ctx context.Context, part Part) (extent, error) {
-	file, found := slices.BinarySearchFunc(r.Files, part.Task, func(box signal.Box, t Task) int {
+	file, found := slices.BinarySearchFunc(r.Files, part.Task, func(box SavedFile, t Task) int {
 		switch index := int64(t.Index); {
 		case box.Stream != t.Stage:
 			return box.Stream - t.Stage
@@ -143,7 +149,7 @@ func (r SavedReader) locate(ctx context.Context, part Part) (extent, error) {
 			return extent{}, err
 		}
 		start, end := int(binary.LittleEndian.Uint64(numbers[numberBytes:])), int(binary.LittleEndian.Uint64(numbers[2*numberBytes:]))
-		if from, to, ok := part.Within(end - start); ok {
+		if from, to, ok := part.Within(end - start); ok && 0 <= start && start <= end && int64(end) <= box.Size {
 			return extent{file, start + from, to - from}, nil
 		}
 	}

@@ -117,7 +117,7 @@ func newSavedReader(store *replica.Store, files []replica.Piece) (r flow.SavedRe
 	chunks, _ := lru.New[chunk, []byte](mostChunks) // only a size below 1 is refused
 	r.At = (&savedFiles{store: store, files: files, chunks: chunks}).readAt
 	for _, file := range files {
-		r.Files = append(r.Files, file.Box)
+		r.Files = append(r.Files, flow.SavedFile{Box: file.Box, Size: file.Size})
 	}
 	return r
 }

@@ -39,16 +39,16 @@ func RunSections(whole flow.Program, shape flow.Shape, inputs []Signal, results 
 }
 
 func (r *run) savedFor(section *flow.Section) (reader flow.SavedReader) {
-	for box := range r.saved {
+	for box, data := range r.saved {
 		if section.Takes(box) {
-			reader.Files = append(reader.Files, box)
+			reader.Files = append(reader.Files, flow.SavedFile{Box: box, Size: int64(len(data))})
 		}
 	}
-	slices.SortFunc(reader.Files, func(a, b signal.Box) int { return cmp.Or(a.Stream-b.Stream, cmp.Compare(a.From, b.From)) })
+	slices.SortFunc(reader.Files, func(a, b flow.SavedFile) int { return cmp.Or(a.Stream-b.Stream, cmp.Compare(a.From, b.From)) })
 	reader.At = func(_ context.Context, file int, offset int64, dst []byte) error {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		copy(dst, r.saved[reader.Files[file]][offset:][:len(dst)])
+		copy(dst, r.saved[reader.Files[file].Box][offset:][:len(dst)])
 		return nil
 	}
 	return reader
