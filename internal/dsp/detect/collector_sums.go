@@ -162,7 +162,12 @@ func (s *Sums) Add(result, output int, first int64, p *Planes, from, to int) (po
 		if at.each(samples, ch.samples.from); c.wide {
 			addFrames(s.wide[(ch.origin+ch.samples.from)*int64(c.width):], c.width, samples, p, from)
 		} else {
-			addFrames(s.narrow[(ch.origin+ch.samples.from)*int64(c.width):], c.width, samples, p, from)
+			cells, done := s.narrow[(ch.origin+ch.samples.from)*int64(c.width):], 0
+			if p.Products == 4 {
+				done = p.addProducts(cells, c.width, samples, from)
+				countFrames(cells, c.width, samples[:done])
+			}
+			addFrames(cells, c.width, samples[done:], p, from+done)
 		}
 	}
 	return power
@@ -187,6 +192,13 @@ func addRuns[T float32 | float64](all []T, form cellForm, cells []int, frames []
 		if form.width > form.streams {
 			to[form.streams] += T(frames[i])
 		}
+	}
+}
+
+// countFrames adds 1 to the weight of some cells of four products, if they have weights.
+func countFrames(all []float32, width int, cells []int32) {
+	for i := 0; i < len(cells) && width > 4; i++ {
+		all[int(cells[i])*width+4]++
 	}
 }
 

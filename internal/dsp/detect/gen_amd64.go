@@ -32,6 +32,17 @@ func sumRuns4(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from i
 	}
 }
 
+func addProducts(all, values unsafe.Pointer, back, size int, cells []int32) {
+	switch fft.Width() {
+	case 16:
+		addProductsx16(all, values, back, size, cells)
+	case 8:
+		addProductsx8(all, values, back, size, cells)
+	default:
+		addProductsx1(all, values, back, size, cells)
+	}
+}
+
 func countStates(counts, values unsafe.Pointer, n int, between uint32) {
 	switch fft.Width() {
 	case 16:
@@ -134,6 +145,78 @@ func sumRuns4x16(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, fro
 		v34 := v32.Add(v33)
 		(*(*archsimd.Float32x4)(dst)) = v34
 		dst, from = unsafe.Add(dst, 16), int(to)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func addProductsx16(all, values unsafe.Pointer, back, size int, cells []int32) {
+	for ; len(cells) >= 16; cells = cells[16:] {
+		v1, v2 := (*(*vf16)(values)), unsafe.Add(values, -back)
+		v3, v4 := (*(*vf16)(v2)), unsafe.Add(v2, -back)
+		v5, v6 := (*(*vf16)(v4)), unsafe.Add(v4, -back)
+		v7, v8, v9 := (*(*vf16)(v6)), v1.ToBits().InterleaveLoGrouped(v5.ToBits()).BitsToFloat32(), v1.ToBits().InterleaveHiGrouped(v5.ToBits()).BitsToFloat32()
+		v10, v11 := v3.ToBits().InterleaveLoGrouped(v7.ToBits()).BitsToFloat32(), v3.ToBits().InterleaveHiGrouped(v7.ToBits()).BitsToFloat32()
+		v12, v13 := v8.ToBits().InterleaveLoGrouped(v10.ToBits()).BitsToFloat32(), v8.ToBits().InterleaveHiGrouped(v10.ToBits()).BitsToFloat32()
+		v14, v15 := v9.ToBits().InterleaveLoGrouped(v11.ToBits()).BitsToFloat32(), v9.ToBits().InterleaveHiGrouped(v11.ToBits()).BitsToFloat32()
+		v16, v17 := unsafe.Add(all, size*int(cells[0])), v12.GetLo()
+		v18 := v17.GetLo()
+		v19 := v18.Add((*(*archsimd.Float32x4)(v16)))
+		(*(*archsimd.Float32x4)(v16)) = v19
+		v20, v21 := unsafe.Add(all, size*int(cells[1])), v13.GetLo()
+		v22 := v21.GetLo()
+		v23 := v22.Add((*(*archsimd.Float32x4)(v20)))
+		(*(*archsimd.Float32x4)(v20)) = v23
+		v24, v25 := unsafe.Add(all, size*int(cells[2])), v14.GetLo()
+		v26 := v25.GetLo()
+		v27 := v26.Add((*(*archsimd.Float32x4)(v24)))
+		(*(*archsimd.Float32x4)(v24)) = v27
+		v28, v29 := unsafe.Add(all, size*int(cells[3])), v15.GetLo()
+		v30 := v29.GetLo()
+		v31 := v30.Add((*(*archsimd.Float32x4)(v28)))
+		(*(*archsimd.Float32x4)(v28)) = v31
+		v32, v33 := unsafe.Add(all, size*int(cells[4])), v17.GetHi()
+		v34 := v33.Add((*(*archsimd.Float32x4)(v32)))
+		(*(*archsimd.Float32x4)(v32)) = v34
+		v35, v36 := unsafe.Add(all, size*int(cells[5])), v21.GetHi()
+		v37 := v36.Add((*(*archsimd.Float32x4)(v35)))
+		(*(*archsimd.Float32x4)(v35)) = v37
+		v38, v39 := unsafe.Add(all, size*int(cells[6])), v25.GetHi()
+		v40 := v39.Add((*(*archsimd.Float32x4)(v38)))
+		(*(*archsimd.Float32x4)(v38)) = v40
+		v41, v42 := unsafe.Add(all, size*int(cells[7])), v29.GetHi()
+		v43 := v42.Add((*(*archsimd.Float32x4)(v41)))
+		(*(*archsimd.Float32x4)(v41)) = v43
+		v44, v45 := unsafe.Add(all, size*int(cells[8])), v12.GetHi()
+		v46 := v45.GetLo()
+		v47 := v46.Add((*(*archsimd.Float32x4)(v44)))
+		(*(*archsimd.Float32x4)(v44)) = v47
+		v48, v49 := unsafe.Add(all, size*int(cells[9])), v13.GetHi()
+		v50 := v49.GetLo()
+		v51 := v50.Add((*(*archsimd.Float32x4)(v48)))
+		(*(*archsimd.Float32x4)(v48)) = v51
+		v52, v53 := unsafe.Add(all, size*int(cells[10])), v14.GetHi()
+		v54 := v53.GetLo()
+		v55 := v54.Add((*(*archsimd.Float32x4)(v52)))
+		(*(*archsimd.Float32x4)(v52)) = v55
+		v56, v57 := unsafe.Add(all, size*int(cells[11])), v15.GetHi()
+		v58 := v57.GetLo()
+		v59 := v58.Add((*(*archsimd.Float32x4)(v56)))
+		(*(*archsimd.Float32x4)(v56)) = v59
+		v60, v61 := unsafe.Add(all, size*int(cells[12])), v45.GetHi()
+		v62 := v61.Add((*(*archsimd.Float32x4)(v60)))
+		(*(*archsimd.Float32x4)(v60)) = v62
+		v63, v64 := unsafe.Add(all, size*int(cells[13])), v49.GetHi()
+		v65 := v64.Add((*(*archsimd.Float32x4)(v63)))
+		(*(*archsimd.Float32x4)(v63)) = v65
+		v66, v67 := unsafe.Add(all, size*int(cells[14])), v53.GetHi()
+		v68 := v67.Add((*(*archsimd.Float32x4)(v66)))
+		(*(*archsimd.Float32x4)(v66)) = v68
+		v69, v70 := unsafe.Add(all, size*int(cells[15])), v57.GetHi()
+		v71 := v70.Add((*(*archsimd.Float32x4)(v69)))
+		(*(*archsimd.Float32x4)(v69)) = v71
+		values = unsafe.Add(values, 64)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -265,6 +348,46 @@ func sumRuns4x8(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from
 		v31 := v29.Add(v30)
 		(*(*archsimd.Float32x4)(dst)) = v31
 		dst, from = unsafe.Add(dst, 16), int(to)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func addProductsx8(all, values unsafe.Pointer, back, size int, cells []int32) {
+	for ; len(cells) >= 8; cells = cells[8:] {
+		v1, v2 := (*(*vf8)(values)), unsafe.Add(values, -back)
+		v3, v4 := (*(*vf8)(v2)), unsafe.Add(v2, -back)
+		v5, v6 := (*(*vf8)(v4)), unsafe.Add(v4, -back)
+		v7, v8, v9 := (*(*vf8)(v6)), v1.ToBits().InterleaveLoGrouped(v5.ToBits()).BitsToFloat32(), v1.ToBits().InterleaveHiGrouped(v5.ToBits()).BitsToFloat32()
+		v10, v11 := v3.ToBits().InterleaveLoGrouped(v7.ToBits()).BitsToFloat32(), v3.ToBits().InterleaveHiGrouped(v7.ToBits()).BitsToFloat32()
+		v12, v13 := v8.ToBits().InterleaveLoGrouped(v10.ToBits()).BitsToFloat32(), v8.ToBits().InterleaveHiGrouped(v10.ToBits()).BitsToFloat32()
+		v14, v15 := v9.ToBits().InterleaveLoGrouped(v11.ToBits()).BitsToFloat32(), v9.ToBits().InterleaveHiGrouped(v11.ToBits()).BitsToFloat32()
+		v16, v17 := unsafe.Add(all, size*int(cells[0])), v12.GetLo()
+		v18 := v17.Add((*(*archsimd.Float32x4)(v16)))
+		(*(*archsimd.Float32x4)(v16)) = v18
+		v19, v20 := unsafe.Add(all, size*int(cells[1])), v13.GetLo()
+		v21 := v20.Add((*(*archsimd.Float32x4)(v19)))
+		(*(*archsimd.Float32x4)(v19)) = v21
+		v22, v23 := unsafe.Add(all, size*int(cells[2])), v14.GetLo()
+		v24 := v23.Add((*(*archsimd.Float32x4)(v22)))
+		(*(*archsimd.Float32x4)(v22)) = v24
+		v25, v26 := unsafe.Add(all, size*int(cells[3])), v15.GetLo()
+		v27 := v26.Add((*(*archsimd.Float32x4)(v25)))
+		(*(*archsimd.Float32x4)(v25)) = v27
+		v28, v29 := unsafe.Add(all, size*int(cells[4])), v12.GetHi()
+		v30 := v29.Add((*(*archsimd.Float32x4)(v28)))
+		(*(*archsimd.Float32x4)(v28)) = v30
+		v31, v32 := unsafe.Add(all, size*int(cells[5])), v13.GetHi()
+		v33 := v32.Add((*(*archsimd.Float32x4)(v31)))
+		(*(*archsimd.Float32x4)(v31)) = v33
+		v34, v35 := unsafe.Add(all, size*int(cells[6])), v14.GetHi()
+		v36 := v35.Add((*(*archsimd.Float32x4)(v34)))
+		(*(*archsimd.Float32x4)(v34)) = v36
+		v37, v38 := unsafe.Add(all, size*int(cells[7])), v15.GetHi()
+		v39 := v38.Add((*(*archsimd.Float32x4)(v37)))
+		(*(*archsimd.Float32x4)(v37)) = v39
+		values = unsafe.Add(values, 32)
 	}
 	archsimd.ClearAVXUpperBits()
 }

@@ -18,6 +18,10 @@ func sumRuns4(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from i
 	sumRuns4x4(dst, values, back, masks, from, ends)
 }
 
+func addProducts(all, values unsafe.Pointer, back, size int, cells []int32) {
+	addProductsx4(all, values, back, size, cells)
+}
+
 func countStates(counts, values unsafe.Pointer, n int, between uint32) {
 	countStatesx4(counts, values, n, between)
 }
@@ -96,6 +100,33 @@ func sumRuns4x4(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from
 		v28 := v26.Add(v27)
 		(*(*archsimd.Float32x4)(dst)) = v28
 		dst, from = unsafe.Add(dst, 16), int(to)
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func addProductsx4(all, values unsafe.Pointer, back, size int, cells []int32) {
+	for ; len(cells) >= 4; cells = cells[4:] {
+		v1, v2 := (*(*vf4)(values)), unsafe.Add(values, -back)
+		v3, v4 := (*(*vf4)(v2)), unsafe.Add(v2, -back)
+		v5, v6 := (*(*vf4)(v4)), unsafe.Add(v4, -back)
+		v7, v8, v9 := (*(*vf4)(v6)), v1.ToBits().InterleaveLo(v5.ToBits()).BitsToFloat32(), v1.ToBits().InterleaveHi(v5.ToBits()).BitsToFloat32()
+		v10, v11 := v3.ToBits().InterleaveLo(v7.ToBits()).BitsToFloat32(), v3.ToBits().InterleaveHi(v7.ToBits()).BitsToFloat32()
+		v12, v13 := v8.ToBits().InterleaveLo(v10.ToBits()).BitsToFloat32(), v8.ToBits().InterleaveHi(v10.ToBits()).BitsToFloat32()
+		v14, v15 := v9.ToBits().InterleaveLo(v11.ToBits()).BitsToFloat32(), v9.ToBits().InterleaveHi(v11.ToBits()).BitsToFloat32()
+		v16 := unsafe.Add(all, size*int(cells[0]))
+		v17 := v12.Add((*(*archsimd.Float32x4)(v16)))
+		(*(*archsimd.Float32x4)(v16)) = v17
+		v18 := unsafe.Add(all, size*int(cells[1]))
+		v19 := v13.Add((*(*archsimd.Float32x4)(v18)))
+		(*(*archsimd.Float32x4)(v18)) = v19
+		v20 := unsafe.Add(all, size*int(cells[2]))
+		v21 := v14.Add((*(*archsimd.Float32x4)(v20)))
+		(*(*archsimd.Float32x4)(v20)) = v21
+		v22 := unsafe.Add(all, size*int(cells[3]))
+		v23 := v15.Add((*(*archsimd.Float32x4)(v22)))
+		(*(*archsimd.Float32x4)(v22)) = v23
+		values = unsafe.Add(values, 16)
 	}
 }
 

@@ -16,6 +16,10 @@ func sumRuns4(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from i
 	sumRuns4x1(dst, values, back, masks, from, ends)
 }
 
+func addProducts(all, values unsafe.Pointer, back, size int, cells []int32) {
+	addProductsx1(all, values, back, size, cells)
+}
+
 func countStates(counts, values unsafe.Pointer, n int, between uint32) {
 	countStatesx1(counts, values, n, between)
 }

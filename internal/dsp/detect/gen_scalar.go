@@ -75,6 +75,22 @@ func sumRuns4x1(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from
 
 //go:norace
 //go:nocheckptr
+func addProductsx1(all, values unsafe.Pointer, back, size int, cells []int32) {
+	for ; len(cells) >= 1; cells = cells[1:] {
+		v1, v2 := (*(*vf1)(values)), unsafe.Add(values, -back)
+		v3, v4 := (*(*vf1)(v2)), unsafe.Add(v2, -back)
+		v5, v6 := (*(*vf1)(v4)), unsafe.Add(v4, -back)
+		v7, v8 := (*(*vf1)(v6)), unsafe.Add(all, size*int(cells[0]))
+		(*(*vf1)(v8)) += v1
+		(*(*vf1)(unsafe.Add(v8, 4))) += v3
+		(*(*vf1)(unsafe.Add(v8, 8))) += v5
+		(*(*vf1)(unsafe.Add(v8, 12))) += v7
+		values = unsafe.Add(values, 4)
+	}
+}
+
+//go:norace
+//go:nocheckptr
 func countStatesx1(counts, values unsafe.Pointer, n int, between uint32) {
 	constants := constantsx1
 	v1 := vu1(between)

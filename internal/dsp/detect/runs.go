@@ -28,6 +28,14 @@ func (p *Planes) plane(product int) []float32 {
 	return p.Values[product*PlaneLength(p.Frames):][:p.Frames]
 }
 
+// addProducts adds frames of four products, from one on, to the first values of a cell each. It
+// returns how many it has added, which leaves fewer than 16. The cells must lie within all.
+func (p *Planes) addProducts(all []float32, width int, cells []int32, from int) int {
+	n := len(cells) / fft.Lanes * fft.Lanes
+	addProducts(unsafe.Pointer(&all[0]), unsafe.Pointer(&p.plane(0)[from:][:len(cells)][0]), -4*PlaneLength(p.Frames), 4*width, cells[:n])
+	return n
+}
+
 // sumRuns sets dst[i] to the sums of the products, from the end before up to ends[i]. The first
 // run starts at from, and the ends are in order.
 func (p *Planes) sumRuns(dst [][4]float32, from int, ends []int32) {

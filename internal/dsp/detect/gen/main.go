@@ -12,6 +12,7 @@ func main() {
 	emit.Main("detect", func(e *emit.Emitter) {
 		sumRuns(e, 1)
 		sumRuns(e, 4)
+		addProducts(e)
 		countStates(e)
 		scaleStates(e)
 	})
@@ -87,6 +88,41 @@ func sumRuns(e *emit.Emitter, planes int) {
 			})
 			storeTotals(e, sums, planes)
 			e.Line("dst, from = unsafe.Add(dst, 16), int(to)")
+		})
+	})
+}
+
+// addProducts emits a kernel that adds each frame of four planes, -back bytes apart, to the first four
+// of the float32s in its cell, which has size bytes. The number of frames is a multiple of 16.
+func addProducts(e *emit.Emitter) {
+	e.Kernel("addProducts", "all, values unsafe.Pointer, back, size int, cells []int32", func() {
+		e.Block(fmt.Sprintf("for ; len(cells) >= %d; cells = cells[%[1]d:]", e.Lanes), func() {
+			plane, x := e.Legs("values", "back"), make([]string, 4)
+			for i := range x {
+				x[i] = e.Let("%s", emit.Mem("Vf", plane(i), 0))
+			}
+			if e.Lanes > 1 { // transpose each four lanes, so that x[i] has frames i, i+4 and so on
+				x[0], x[2] = e.Exchange(x[0], x[2], 2)
+				x[1], x[3] = e.Exchange(x[1], x[3], 2)
+				x[0], x[1] = e.Exchange(x[0], x[1], 1)
+				x[2], x[3] = e.Exchange(x[2], x[3], 1)
+			}
+			for frame := range e.Lanes {
+				cell := e.Let("unsafe.Add(all, size*int(cells[%d]))", frame)
+				if e.Lanes == 1 {
+					for i, product := range x {
+						e.Line("%s += %s", emit.Mem("Vf", cell, 4*i), product)
+					}
+				} else {
+					products := x[frame%4]
+					for half := e.Lanes / 2; half >= 4; half /= 2 {
+						products = e.Once("%s.%s()", products, [2]string{"GetLo", "GetHi"}[frame/half%2])
+					}
+					sums := emit.Mem("archsimd.Float32x4", cell, 0)
+					e.Line("%s = %s", sums, e.Op("Add", products, sums))
+				}
+			}
+			e.Step(e.Bytes(), "values")
 		})
 	})
 }

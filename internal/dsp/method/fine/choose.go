@@ -177,7 +177,7 @@ func (g *grid) poolTiles() int {
 // workBytes bounds the memory of a task, apart from its sums.
 func (g *grid) workBytes() int64 {
 	pols := g.recipe.Input.NPol
-	bytes := int64(g.inputBytes() + pols*(lineBytes(g.length())+binsBytes(g.frames)+lineBytes(2*g.frames)) + 4*planeBytes(g.frames))
+	bytes := int64(g.inputBytes() + pols*(lineBytes(g.length())+binsBytes(g.frames)+lineBytes(2*g.frames)) + planesBytes)
 	if g.bands > 1 {
 		bytes += int64(g.poolTiles()*pols*tileBytes + g.ringBytes() + g.bands*5/2*tileBytes + 32<<10) // the last two bound the splitter's
 	}
@@ -206,11 +206,12 @@ const (
 	nsPerCall     = 150  // for each channel or series of a block
 	nsPerChannel  = 1500 // to plan it, in each task
 	nsPerTable    = 5    // made once on each node
-	nsPerByte     = 0.12 // of a task's memory, which starts in no cache
+	nsPerTask     = 4e6  // its first read, its tiles of sums and its report
+	nsPerByte     = 0.3  // of a task's memory, which starts in no cache
 )
 
-// transformNs returns the time of a transform. Its buffers, of some bytes in all, fall out
-// of one cache after another.
+// transformNs returns the time of a transform. Its buffers, twiddles and weights, of some bytes in
+// all, fall out of one cache after another.
 func transformNs(length, bytes int) float64 {
 	missed := math.Log2(float64(bytes) / (512 << 10))
 	return float64(length) * (nsPerLevel*math.Log2(float64(length)) + 0.45*min(max(missed, 0), 6) + 0.7*min(max(missed-3, 0), 3))
@@ -224,7 +225,7 @@ func (c *cut) seconds() float64 {
 	// A channel may have frames in only some of the blocks.
 	used := min(all, float64(r.Results[0].Samples)/float64(c.channels*c.hop)+1)
 
-	forward := transformNs(c.length(), 8*pols*c.length()) + nsPerCall
+	forward := transformNs(c.length(), (8*pols+15)*c.length()) + nsPerCall
 	bins := 1.25 * float64(c.frames)
 	var ns float64
 	switch {
@@ -242,9 +243,9 @@ func (c *cut) seconds() float64 {
 		perFrame := transformNs(c.bands, (1+pols)*tileBytes*c.bands) + nsPerTile/2*float64(c.bands)
 		ns += groups * c.readSamples() * (nsPerSplit + perFrame/float64(c.step()))
 	}
-	inverse := bins*nsPerBin + transformNs(2*c.frames, (16+10+8)*pols*c.frames) + 2*nsPerDetected*float64(c.frames) + nsPerCall
+	inverse := bins*nsPerBin + transformNs(2*c.frames, ((16+10)*pols+30)*c.frames) + 2*nsPerDetected*float64(c.frames) + nsPerCall
 	ns += float64(len(r.Results)*c.channels) * used * inverse
-	setUp := nsPerByte*float64(c.workBytes()) + nsPerChannel*float64(c.results*c.inputs*c.channels)
+	setUp := nsPerTask + nsPerByte*float64(c.workBytes()) + nsPerChannel*float64(c.results*c.inputs*c.channels)
 	return 1e-9 * (ns*float64(r.Input.Streams()) + float64(c.tasks())*setUp)
 }
 

@@ -60,9 +60,12 @@ func newProgram(c cut, shape flow.Shape) *program {
 	samples := int64(min(c.readSamples(), float64(c.stretches*c.shares)*float64(c.recipe.Length))) * c.valuesEach()
 	first.ReadBytes = in.Coding.Bytes(samples) * int64(in.Streams()*fft.CeilDiv(len(c.recipe.Results), c.results))
 	first.Seconds += c.seconds()
-	first.Memory += c.workBytes()
+	first.Memory += c.workBytes() + c.groupBytes()
 	if !shape.Frugal {
-		first.Ahead = c.readBytes() // a worker may read remote rows all at once
+		// A worker may read remote rows all at once. That is not worth shorter tasks, which repeat more.
+		if first.Ahead = c.readBytes(); shape.TaskMemory > 0 {
+			first.Ahead = min(first.Ahead, max(0, shape.TaskMemory-first.Memory))
+		}
 		first.Memory += first.Ahead
 	}
 
@@ -110,7 +113,7 @@ func (p *program) Run(ctx context.Context, task flow.Task, env flow.Env) (flow.P
 	if task.Stage > 0 {
 		return p.Collector.Run(ctx, task, env)
 	}
-	w, share := newWorker(p, task, detect.Input(p.recipe, env)), p.Share(task)
+	w, share := newWorker(p, task, detect.Input(p.recipe, p.inGroups(env, p.Reads(task)))), p.Share(task)
 	for input := share.Channels[0]; input < share.Channels[1]; input++ {
 		if err := w.run(ctx, input, share.Results); err != nil {
 			return nil, err

@@ -18,8 +18,12 @@ import (
 // binsBytes returns the size of a channel's bins, for a block of some frames.
 func binsBytes(frames int) int { return 8*frames*5/4 + fft.VecBytes }
 
-// planeBytes returns the size of one product of a block's frames.
-func planeBytes(frames int) int { return 4 * detect.PlaneLength(frames) }
+// planeFrames is how many frames are detected at a time. Their products stay in the level-1
+// cache, and a float32 holds their weighted sum well.
+const planeFrames = 1024
+
+// planesBytes is the size of four products of those frames.
+var planesBytes = 4 * 4 * detect.PlaneLength(planeFrames)
 
 // A worker does one task of the first stage.
 type worker struct {
@@ -54,7 +58,7 @@ func newWorker(p *program, task flow.Task, env flow.Env) *worker {
 		tables: t, sums: p.Begin(task, env), random: proof.Rand(p.seed, task.Index), pols: pols, waits: make([]int, t.bands),
 		spectrum: env.Scratch(pols * lineBytes(t.length())), bins: env.Scratch(pols * binsBytes(t.frames)),
 		voltages: env.Scratch(pols * lineBytes(2*t.frames)),
-		planes:   detect.Planes{Frames: t.frames, Products: p.Products, Values: signal.As[float32](env.Scratch(p.Products * planeBytes(t.frames)))},
+		planes:   detect.Planes{Products: p.Products, Values: signal.As[float32](env.Scratch(planesBytes))},
 	}
 	w.firstFine, w.endFine = p.Fines(p.Share(task))
 	// Its padding counts in its energy.
@@ -253,7 +257,7 @@ func (w *worker) product(ch *channel, part, bin int) (y complex128, size float64
 
 // detect inverts the bins, and adds frames [from, to) of the block to the sums. The first is a frame of the result.
 func (w *worker) detect(ch *channel, input int, frame int64, from, to int) error {
-	var before, energies [2]float64
+	var before, after, energies [2]float64
 	for pol := range w.pols {
 		bins := w.bins[pol*binsBytes(w.frames):][:8*w.frames*5/4]
 		before[pol], energies[pol] = w.inverseCheck.weigh(bins, signal.Float32)
@@ -261,9 +265,13 @@ func (w *worker) detect(ch *channel, input int, frame int64, from, to int) error
 		w.invert(address(w.voltages[pol*lineBytes(w.inverse.length):]), address(bins))
 	}
 	w.show("voltages", w.voltages)
-	after := w.fillPlanes()
-	w.show("planes", signal.As[byte](w.planes.Values))
-	power := w.sums.Add(ch.result, input*w.layout.channels+ch.fine, frame, &w.planes, from, to)
+	var power float64
+	for at := 0; at < w.frames; at += planeFrames {
+		w.fillPlanes(at, &after)
+		w.show("planes", signal.As[byte](w.planes.Values))
+		first, end := min(max(from-at, 0), w.planes.Frames), min(max(to-at, 0), w.planes.Frames)
+		power += w.sums.Add(ch.result, input*w.layout.channels+ch.fine, frame+int64(at+first-from), &w.planes, first, end)
+	}
 	want := (energies[0] + energies[1]) * float64(w.inverse.length)
 	if detect.Agree(power, want, want) && sumsAgree(before[0], after[0], energies[0]) && sumsAgree(before[1], after[1], energies[1]) {
 		return nil
@@ -274,23 +282,20 @@ func (w *worker) detect(ch *channel, input int, frame int64, from, to int) error
 	return proof.Failed("a block of a channel had an energy of %g and weighted sums of %g, but then %g and %g", want, before, power, after)
 }
 
-// fillPlanes detects the voltages, and returns each polarisation's sum under the weights of the inverse check.
-func (w *worker) fillPlanes() (sums [2]float64) {
-	const most = 256 // pairs of rows that a float32 sums well
+// fillPlanes detects the voltages from a frame on, and adds to each polarisation's sum under the weights of the inverse check.
+func (w *worker) fillPlanes(frame int, sums *[2]float64) {
 	kernel := power1
 	if w.planes.Products == 4 {
 		kernel = products
 	} else if w.pols == 2 {
 		kernel = power2
 	}
-	for row := 0; row < len(w.samples); row += most {
-		kernel(address(w.planes.Values[row*lanes:]), -planeBytes(w.frames), address(w.voltages), -lineBytes(w.inverse.length),
-			w.samples[row:min(row+most, len(w.samples))], address(w.inverseCheck.output[4*row*lanes:]), address(w.checks[:]))
-		var first, second float64
-		for lane := range lanes {
-			first, second = first+float64(w.checks[lane]), second+float64(w.checks[lanes+lane])
-		}
-		sums[0], sums[1] = sums[0]+first, sums[1]+second
+	w.planes.Frames = min(planeFrames, w.frames-frame)
+	kernel(address(w.planes.Values), -4*detect.PlaneLength(w.planes.Frames), address(w.voltages), -lineBytes(w.inverse.length),
+		w.samples[frame/lanes:][:w.planes.Frames/lanes], address(w.inverseCheck.output[4*frame:]), address(w.checks[:]))
+	var first, second float64
+	for lane := range lanes {
+		first, second = first+float64(w.checks[lane]), second+float64(w.checks[lanes+lane])
 	}
-	return sums
+	sums[0], sums[1] = sums[0]+first, sums[1]+second
 }
