@@ -23,6 +23,8 @@ const (
 	firstRadix = 8
 	// cachedBytes is the most that several passes work on within a level-1 cache.
 	cachedBytes = 24 << 10
+	// largeBytes is the size from which a buffer does not stay in the level-2 cache.
+	largeBytes = 512 << 10
 )
 
 var passes = [...]func(p, twiddles unsafe.Pointer, back, spans int){2: pass2, 3: pass3, 4: pass4, 5: pass5, 6: pass6, 8: pass8}
@@ -166,6 +168,20 @@ func split(levels []level, p unsafe.Pointer, spans int) {
 			}
 			return
 		}
+	}
+}
+
+// fetchRows brings scattered rows into the cache, far more at a time than a kernel would.
+func fetchRows(buffer []byte, places []int) {
+	if rowBytes < fft.VecBytes {
+		for _, place := range places {
+			bank.FetchLine(unsafe.Add(address(buffer), -place))
+		}
+		return
+	}
+	for _, place := range places {
+		bank.FetchLine(unsafe.Add(address(buffer), -place))
+		bank.FetchLine(unsafe.Add(address(buffer), fft.VecBytes/2-place))
 	}
 }
 

@@ -242,6 +242,9 @@ func (w *worker) multiply(p *part, low, from, to int, kernel func(unsafe.Pointer
 	}
 	w.terms = [5]float64{p.terms[0], p.terms[1], p.terms[2], p.terms[3], float64(from - (p.from+p.to)/2)}
 	rows := w.rows[w.rowOf(from):][:(to-from)/lanes]
+	for pol := 0; pol < w.pols && len(w.spectrum) > largeBytes; pol++ {
+		fetchRows(w.spectrumOf(pol), rows)
+	}
 	kernel(address(w.bins[8*(from-low):8*(to-low)]), -binsBytes(w.frames), address(w.spectrum), -lineBytes(w.forward.length),
 		rows, address(p.shape[from-p.from:to-p.from]), address(w.numbers), &w.terms)
 }
