@@ -12,7 +12,7 @@ const page = 8 << 10
 
 // readSize returns about how many bytes of a stream are read at a time. Each read wakes other
 // threads, which costs more than its bytes' leaving the cache. So reads are long, unless blocks are short.
-func (g *grid) readSize() int { return min(max(4*g.bins()*g.sampleBytes(), 128<<10), 2<<20) }
+func (g *grid) readSize() int { return min(max(4*g.bins()*g.sampleBytes(), 128<<10), 1<<20) }
 
 // valuesEach returns how many of the input's samples stand for one complex sample.
 func (g *grid) valuesEach() int64 {

@@ -8,8 +8,8 @@ import (
 )
 
 // secondsPerMoved is a core's time for a byte that goes to another node. It lies between
-// that on one machine and that on a slow link.
-const secondsPerMoved = 2e-9
+// the 1 ns on one machine and the 14 of two cores that share a slow link.
+const secondsPerMoved = 4e-9
 
 // usualPiece returns a stored box that is like most others, or an empty one.
 func usualPiece(shape flow.Shape) signal.Box {
