@@ -62,8 +62,7 @@ ROWS = {
     "shape-one-polarisation": Row(71, 512, 512, Recording(npol=1)),
     "shape-octave": Row(10, 512, recording=Recording(freq=600)),
     "shape-polyco": Row(71, 512, 512, polyco=True),
-    # DSPSR's 2018 snapshot aborts near the end of this file, which ends the run, so it is last.
-    "two-bit-real": Row(71, 512, recording=Recording(npol=1, two_bit=True)),
+    "shape-two-bit-real": Row(71, 512, recording=Recording(npol=1, two_bit=True)),
 }
 
 
@@ -81,7 +80,8 @@ def write_vdif(path, recording, samples):
     noise = bytes(rng.choices(range(256), odds, k=1 << 22))
     per_second = int(2e6 * recording.bw) // (4 * size)
     with path.open("wb") as file:
-        for frame in range(2 * samples // (4 * size)):
+        # DSPSR aborts unless the file is whole runs of 512 samples, which an even number of frames is.
+        for frame in range(2 * samples // (8 * size) * 2):
             second, number = divmod(frame, per_second)
             at = rng.randrange(len(noise) - size)
             file.write(struct.pack("<4I16x", second, 46 << 24 | number, (size + 32) // 8, 1 << 26) + noise[at:][:size])

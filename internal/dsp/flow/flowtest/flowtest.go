@@ -173,11 +173,12 @@ func (r *run) task(task flow.Task) error {
 	used.FetchBytes += e.used.FetchBytes
 	used.KeepBytes += e.used.KeepBytes
 	used.StoreBytes += e.used.StoreBytes
-	used.Memory = max(used.Memory, e.used.Memory+e.used.FetchBytes+e.used.KeepBytes)
+	used.Memory = max(used.Memory, e.peak, e.held())
 	return nil
 }
 
 type env struct {
+	peak, freed int64 // at the last Free: the most memory so far, and the bytes fetched
 	*run
 	task    flow.Task
 	needs   []flow.Need
@@ -221,8 +222,12 @@ func (e *env) Scratch(n int) []byte {
 	return e.scratch[len(e.scratch)-1]
 }
 
+// held bounds the task's memory. It counts all the scratch that there has been.
+func (e *env) held() int64 { return e.used.Memory + e.used.FetchBytes - e.freed + e.used.KeepBytes }
+
 // Free spoils the scratch, as another task would.
 func (e *env) Free() {
+	e.peak, e.freed = max(e.peak, e.held()), e.used.FetchBytes
 	for _, room := range e.scratch {
 		spoil(room)
 	}

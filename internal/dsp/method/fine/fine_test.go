@@ -108,7 +108,7 @@ func TestTasksShareTheChannelsIfMemoryIsShort(t *testing.T) {
 func TestTheMostChannelsFitASmallTask(t *testing.T) {
 	for _, log2 := range []int{18, 30, 33} {
 		j := job{args: filterbank(recipe.MaxChannels, 1, 1, 10), input: record(signal.ComplexInt8, 0, 1, 2, nil)}
-		j.input.Meta.Samples, j.shape = 1<<log2, flow.Shape{Tasks: 256, TaskMemory: 96 << 20, Frugal: true}
+		j.input.Meta.Samples, j.shape = 1<<log2, flow.Shape{Tasks: 256, TaskMemory: 64 << 20, Frugal: true}
 		j.mustBuild(t)
 	}
 }

@@ -58,7 +58,9 @@ func (g *grid) ringTiles() int { return 1 << bits.Len(uint(2*g.length()/bank.Bat
 // ringPitch returns the entries from one series' ring to the next. A cache line more spreads them over the caches.
 func (g *grid) ringPitch() int { return g.ringTiles() + 4 }
 
-func (g *grid) ringBytes() int { return g.ringPitch() * g.bands * int(unsafe.Sizeof(entry{})) }
+func (g *grid) ringBytes() int {
+	return g.ringPitch() * g.bands / g.shares * int(unsafe.Sizeof(entry{}))
+}
 
 // An entry says where a tile is, and has the weighted sum of each polarisation as it was made.
 type entry struct {
@@ -80,7 +82,8 @@ type subbands struct {
 	pool  []byte
 	fresh int     // the first tile that has never been used
 	free  []int   // the last freed is last
-	rings []entry // by series, and then by time
+	rings []entry // by series of the task's own, and then by time
+	own   int     // how many those are: a power of two
 	mask  int     // of a time in a ring
 	pitch int
 
@@ -101,7 +104,8 @@ func newSubbands(t *tables, in *input, env flow.Env) *subbands {
 	return &subbands{
 		tables: t, input: in, splitter: t.bank.NewSplitter(t.coding(), env.Scratch(t.bank.SplitterBytes())), check: t.split,
 		pool:  env.Scratch(t.poolTiles() * len(in.buffers) * tileBytes),
-		rings: unsafe.Slice((*entry)(address(env.Scratch(t.ringBytes()))), t.ringPitch()*t.bands), mask: t.ringTiles() - 1, pitch: t.ringPitch(),
+		rings: unsafe.Slice((*entry)(address(env.Scratch(t.ringBytes()))), t.ringPitch()*t.bands/t.shares), own: t.bands / t.shares,
+		mask: t.ringTiles() - 1, pitch: t.ringPitch(),
 		oldest: make([]int64, t.bands), tiles: make([]int, t.bands), batch: make([][]fft.Vec, t.bands),
 		sums: [2][]float32{make([]float32, t.bands), make([]float32, t.bands)}, legs: make([][firstRadix]int, t.length()/seriesUnit),
 	}
@@ -115,7 +119,7 @@ func (s *subbands) endOf(block int64) int64 { return s.timeOf(block) + int64(s.l
 func (s *subbands) sampleOf(time int64) int64 { return s.firstSample(0) + time*int64(s.tileSamples()) }
 
 func (s *subbands) entry(series int, time int64) *entry {
-	return &s.rings[series*s.pitch+int(time)&s.mask]
+	return &s.rings[series&(s.own-1)*s.pitch+int(time)&s.mask]
 }
 
 func (s *subbands) begin(channel int, from, to int64, waits []int) {
@@ -166,9 +170,10 @@ func (s *subbands) split(ctx context.Context) error {
 		}
 	}
 	for i, tile := range tiles {
-		*s.entry(i, s.now) = entry{tile, [2]float32{s.sums[0][i], s.sums[1][i]}}
-		if s.now < s.oldest[i] { // this series does not wait so long
+		if s.now < s.oldest[i] { // this series does not wait so long, or is another task's
 			s.free = append(s.free, tile)
+		} else {
+			*s.entry(i, s.now) = entry{tile, [2]float32{s.sums[0][i], s.sums[1][i]}}
 		}
 	}
 	s.now++

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
@@ -21,7 +22,9 @@ import (
 // have fewer stages than others, their last is still in the last.
 type channeller struct {
 	*program
-	first    int // stage
+	first int // stage
+	// frugal says that a task fetches voltages a little at a time as it reads them, and not all at first.
+	frugal   bool
 	programs []flow.Program
 	stages   []flow.Stage
 	before   [][]int // by stage: the tasks before each program's, and then all
@@ -37,7 +40,7 @@ func (p *program) withChannels(shape flow.Shape) (flow.Program, error) {
 	if !p.channelled() {
 		return p, nil
 	}
-	c := &channeller{program: p, first: len(p.stages)}
+	c := &channeller{program: p, first: len(p.stages), frugal: shape.Frugal}
 	whole, _ := p.recipe.Whole()
 	shape.Stored, shape.Tasks = nil, fft.CeilDiv(max(1, shape.Tasks), len(whole.Results))
 	for result := range whole.Results {
@@ -73,7 +76,9 @@ func (p *program) withChannels(shape flow.Shape) (flow.Program, error) {
 func (c *channeller) fit(r *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
 	const mostTasks = 1 << 24
 	memory := shape.TaskMemory
-	shape.Tasks = max(shape.Tasks, int(8*r.Length*int64(r.Input.Streams())/(memory/8+1)))
+	if !c.frugal {
+		shape.Tasks = max(shape.Tasks, int(8*r.Length*int64(r.Input.Streams())/(memory/8+1)))
+	}
 	for ; ; shape.TaskMemory, shape.Tasks = shape.TaskMemory/4*3, min(2*shape.Tasks, mostTasks) {
 		program, err := fine.New(r, shape)
 		if err != nil {
@@ -93,13 +98,24 @@ func (c *channeller) firstStage(program flow.Program) flow.Stage {
 	for index, count := range representatives(s.Tasks, 16) {
 		var bytes int64
 		for _, read := range program.Reads(flow.Task{Index: index}) {
-			blocks := min(read.Box.Len()/keptBlock+2*int64(c.stripes.parts()), c.recipe.Length/keptBlock+int64(c.stripes.parts()))
-			bytes += int64(read.Box.Streams) * keptBytes(blocks*keptBlock)
+			bytes += int64(read.Box.Streams) * c.fetchedBytes(read.Box.Len())
 		}
 		s.FetchBytes, most = s.FetchBytes+bytes*int64(count), max(most, bytes)
 	}
+	if c.frugal {
+		most = min(most, c.fetchedBytes(frugalSamples))
+	}
 	s.Memory += most
 	return s
+}
+
+// frugalSamples is the most that a frugal task fetches at a time.
+const frugalSamples = 1 << 17
+
+// fetchedBytes bounds the blocks that hold some consecutive samples of a stream.
+func (c *channeller) fetchedBytes(samples int64) int64 {
+	parts := int64(c.stripes.parts())
+	return keptBytes(min(samples/keptBlock+2*parts, c.recipe.Length/keptBlock+parts) * keptBlock)
 }
 
 // together describes a stage that has the tasks of two.
@@ -151,6 +167,11 @@ func (c *channeller) needs(id flow.Task) []flow.Need {
 
 func (c *channeller) run(ctx context.Context, id flow.Task, env flow.Env) (flow.Proof, error) {
 	result, task := c.inner(id)
+	if c.frugal && task.Stage == 0 {
+		frugal := &frugalEnv{channelEnv: channelEnv{env, c, result, nil}}
+		defer frugal.Free()
+		return c.programs[result].Run(ctx, task, frugal)
+	}
 	voltages, err := c.fetchKept(ctx, env, result, c.programs[result].Reads(task))
 	if err != nil {
 		return nil, err
@@ -182,6 +203,41 @@ type channelEnv struct {
 
 func (e channelEnv) Read(_ context.Context, read flow.Read, dst []byte) error {
 	return e.voltages.read(read.Box, dst)
+}
+
+// frugalEnv frees the voltages after each fetch. That frees the outer task's scratch too, so it has its own.
+type frugalEnv struct {
+	channelEnv
+	scratch []*memory.Buffer
+}
+
+func (e *frugalEnv) Scratch(bytes int) []byte {
+	e.scratch = append(e.scratch, memory.Get(bytes))
+	return e.scratch[len(e.scratch)-1].Bytes
+}
+
+func (e *frugalEnv) Free() {
+	for _, buffer := range e.scratch {
+		buffer.Release()
+	}
+}
+
+func (e *frugalEnv) Read(ctx context.Context, read flow.Read, dst []byte) error {
+	for stream := range read.Box.Streams {
+		for from := read.Box.From; from < read.Box.To; from += frugalSamples {
+			box := signal.Box{Stream: read.Box.Stream + stream, Streams: 1, From: from, To: min(from+frugalSamples, read.Box.To)}
+			voltages, err := e.channeller.fetchKept(ctx, e.Env, e.result, []flow.Read{{Box: box}})
+			if err != nil {
+				return err
+			}
+			if err := voltages.read(box, dst); err != nil {
+				return err
+			}
+			e.Env.Free()
+			dst = dst[8*box.Len():]
+		}
+	}
+	return nil
 }
 
 func (e channelEnv) Fetch(ctx context.Context, parts []flow.Part) ([][]byte, error) {

@@ -209,16 +209,24 @@ func TestLargeJobsAreCutAsAsked(t *testing.T) {
 func TestLargeFilterbanksFitTaskMemory(t *testing.T) {
 	for _, c := range []struct {
 		log2, channels int
-		leastMiB       int64 // a task fetches a block of 256 frames of every channel
-	}{{18, 1 << 16, 64}, {30, 1 << 16, 512}, {33, 4096, 64}, {33, 1 << 16, 512}} {
+		unsharedMiB    int64 // a task then fetches a block of 256 frames of every channel
+	}{{18, 1 << 16, 512}, {30, 1 << 16, 1024}, {33, 4096, 256}, {33, 1 << 16, 1024}} {
 		args := dedisperse(recipe.Trim, 10)
 		args.Output, args.Channels, args.Average = signal.Filterbank, c.channels, 1
-		for _, shape := range []flow.Shape{{Tasks: 256, TaskMemory: c.leastMiB << 20, Frugal: true}, {Tasks: 256, TaskMemory: max(256, 2*c.leastMiB, int64(c.channels)>>7) << 20}} {
+		for _, shape := range []flow.Shape{{Tasks: 256, TaskMemory: 64 << 20, Frugal: true}, {Tasks: 256, TaskMemory: 256 << 20, Frugal: true}, {Tasks: 256, TaskMemory: c.unsharedMiB << 20}} {
 			if p := plan(t, args, signal.ComplexInt8, 1<<c.log2, 1, shape); p.memory() > shape.TaskMemory {
 				t.Errorf("%+v: a task holds %d bytes, and may hold %d", c, p.memory(), shape.TaskMemory)
 			}
 		}
 	}
+}
+
+func TestFrugalTasksFetchVoltagesAsTheyReadThem(t *testing.T) {
+	args := dedisperse(recipe.Trim, 10)
+	args.Output, args.Channels, args.Average = signal.Filterbank, 1024, 3
+	j := newJob(args, 2, record(signal.ComplexInt8, 3<<17, 1, 2, noise(1, 20)))
+	j.shape.TaskMemory, j.shape.Frugal = 8<<20, true
+	j.verify(t)
 }
 
 func TestTheLongestFilterbankIsRefusedIfNoTaskFits(t *testing.T) {
