@@ -4,9 +4,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io/fs"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -270,15 +269,19 @@ func TestInfoOfANameGoesOnToTheEarlierVersionIfTheLatestIsDropped(t *testing.T) 
 	c.commit(version.Register("one"), version.Register("two"))
 	c.must(second(c.publish("one", c.result("one", "x", tiny(1), 0))))
 	c.must(second(c.publish("two", c.result("two", "x", tiny(2), 0))))
-	c.chores()
+	latest, err := c.stores[0].Resolve(c.ctx, "x")
+	c.must(err)
 	c.boot(0) // so that no page is cached
-	var dropped atomic.Bool
+	drop := sync.OnceValue(func() error {
+		for _, page := range latest.Root.File.Copies {
+			c.remove(page)
+		}
+		return errors.Join(second(c.stores[1].Drop(c.ctx, ann, "x@2", 0)), c.stores[1].Tidy(c.ctx))
+	})
 	for _, disk := range c.disks {
-		disk.Intercept(func(op string) error { // the first read of the page is after the record's
-			if op == "open" && dropped.CompareAndSwap(false, true) {
-				c.must(second(c.stores[1].Drop(c.ctx, ann, "x@2", 0)))
-				c.chores()
-				return fs.ErrNotExist
+		disk.Intercept(func(op string) error { // the page is opened after the record is read
+			if op == "open" {
+				return drop()
 			}
 			return nil
 		})
