@@ -62,6 +62,38 @@ the trunk's share, predicted 4.3 to 7.2 for 8.1 to 10.5. But the new one then mo
 
 The admitter doesn't keep a narrow job within a room. Pricing as if it did gave 1.3 s to a plan that cost 2.1 on the nodes granted, so the price now assumes nodes from anywhere.
 
+## Packed signals
+
+`bench/planner/packed.sh` on 12 nodes in namespaces, with 2^26 samples. Each row is one run on a machine with a load average of 50 to 120. All but the first had
+a trial build of the scheduler that keeps stretches at their rows, and links of 150 Mbit/s where the first had 300.
+
+| Build | One move and 20 even jobs | 20 packed jobs | Ratio | The first to use a cache |
+|---|---|---|---|---|
+| The fluid model | 47.4 s | 90.1 s | 1.90 | the 6th, and only 5 in all |
+| Stretches at their rows | 43.7 s | 68.0 s | 1.56 | none |
+| Caches in runs, with two homes | 54.2 s | 65.3 s | 1.20 | the 8th |
+| Splits and joins solved together | 51.2 s | 63.6 s | 1.24 | the 3rd |
+
+Homes had been dealt in turn, so a stretch fetched nearly all its rows from them at every job, and a cache was hardly worth having. In runs, and with the next run's node as a second home, a cached job moves 45 to 130 MB,
+where an even one moves 45 and a spread one 200 or more. Keeping rows wherever a job happened to read them was not built, since neither the planner nor the scheduler would know where they were.
+No job moved the signal, which was another user's. On 75 machines, a first job of 2^33 samples on a packed signal filled the caches, and took 22.2 s against 22.4 predicted.
+
+## Against forced plans
+
+`bench grid` with the last of those builds, five jobs a plan, 2^26 samples. The same plan, forced, differed from itself by up to 26%, so only larger figures mean anything.
+
+| Case | The choice | Over the best forced plan |
+|---|---|---|
+| Even, voltages | stay | 1.26, and that plan is the same |
+| Even, fold | stay | 0.99 |
+| Packed, voltages | stay, then spread twice, then cache | 1.22 |
+| Packed, fold | stay | 0.95 |
+| Even, voltages, two of 8 nodes hogged in mid-job | stay | 1.05 |
+| Packed, the same | a rebalance | **1.90** |
+
+The last is a real loss. Staying on four holders took 2.1 s, and jobs on eight nodes 3.3 or more, even on an even signal, where the prediction was half that. The model has no price for the bytes that thefts
+move after a node slows down, which is the likely cause. It was not mended.
+
 ## The time to plan
 
 Nearly all of it was building programs. Two things spare most of those. A cut is not built again when memory has already made it finer than was asked.
