@@ -30,6 +30,9 @@ const (
 	spareThreads = 4
 )
 
+// nodeEnv is the real world, except in the fault harness's build.
+var nodeEnv node.Env
+
 func nodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "node --dir D",
@@ -73,6 +76,7 @@ func nodeCommand() *cobra.Command {
 		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", c.ID))
 		grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(slog.Default().Handler(), slog.LevelError).Writer()))
 		global.logging = true
+		c.Env = nodeEnv
 		return node.Run(cmd.Context(), c)
 	}
 	return cmd

@@ -58,11 +58,22 @@ func (c *checker) good(kinds ...Kind) []Op {
 
 // Violations returns every way in which a record breaks the promises.
 func Violations(ops []Op) []Violation {
-	c := &checker{ops: ops}
+	c := &checker{ops: remembered(ops)}
 	for _, rule := range []func(){c.deadlines, c.batches, c.descriptions, c.reads, c.jobs, c.versions, c.errors} {
 		rule()
 	}
 	return c.found
+}
+
+// remembered leaves out what restores have given up, and the replies that may have shown it.
+func remembered(ops []Op) []Op {
+	kept := slices.Clone(ops)
+	for _, restore := range ops {
+		if restore.Kind == Rewound {
+			kept = slices.DeleteFunc(kept, func(op Op) bool { return op.Kind != Missed && op.Return > restore.Call && op.Call < restore.Return })
+		}
+	}
+	return kept
 }
 
 func (c *checker) deadlines() {

@@ -38,6 +38,7 @@ const (
 	Check Kind = "check" // every row of Ref was read from disk
 	Read  Kind = "read"  // samples [From, To) of Ref had Digest
 
+	Rewound Kind = "rewound" // a restore gave up all that was done since this Op's call
 	Fault   Kind = "fault"   // the Note was done to the cluster
 	Missed  Kind = "missed"  // the Note, due under Promise, did not happen in time
 	Settled Kind = "settled" // the outcome of every change is in the record

@@ -14,7 +14,7 @@ import (
 )
 
 // lookups are the calls whose NotFound says that their Ref does not exist.
-var lookups = []Kind{Info, Check, Read, Submit}
+var lookups = []Kind{Info, Check, Read, Submit, Move}
 
 const searchLimit = 2 * time.Minute
 

@@ -14,11 +14,12 @@ import (
 	"github.com/kestrel-ridge/chirpdb/faults/workload"
 
 	// Without these, go test would keep a cached pass after the server changed.
+	"github.com/kestrel-ridge/chirpdb/faults/defect"
 	_ "github.com/kestrel-ridge/chirpdb/faults/disk"
 	_ "github.com/kestrel-ridge/chirpdb/internal/server/node"
 )
 
-func run(t *testing.T, defect rig.Defect, c nemesis.Config) []history.Violation {
+func run(t *testing.T, d defect.Defect, c nemesis.Config) []history.Violation {
 	t.Helper()
 	dir, err := os.MkdirTemp("", "faults-test-")
 	if err != nil {
@@ -33,7 +34,7 @@ func run(t *testing.T, defect rig.Defect, c nemesis.Config) []history.Violation 
 	})
 	c.Config = workload.Config{Dir: dir, Seed: 1, Users: 2, Samples: 1 << 19, Think: 200 * time.Millisecond, Patience: 90 * time.Second}
 	c.Hold = time.Second
-	if c.Program, err = rig.Build(t.Context(), dir, defect); err != nil {
+	if c.Program, err = rig.Build(t.Context(), dir, d); err != nil {
 		t.Fatal(err)
 	}
 	ops, err := nemesis.Run(t.Context(), c)
@@ -46,7 +47,7 @@ func run(t *testing.T, defect rig.Defect, c nemesis.Config) []history.Violation 
 
 func TestPromisesHoldThroughEveryFault(t *testing.T) {
 	t.Parallel()
-	for _, v := range run(t, rig.Sound, nemesis.Config{Nodes: 6, Faults: nemesis.Faults(), Rounds: 1}) {
+	for _, v := range run(t, defect.None, nemesis.Config{Nodes: 6, Faults: nemesis.Faults(), Rounds: 1}) {
 		t.Error(v)
 	}
 }
@@ -54,22 +55,19 @@ func TestPromisesHoldThroughEveryFault(t *testing.T) {
 // Four members are the fewest that outlast a crash at any moment, and three the fewest of all.
 func TestPromisesHoldAsNodesChange(t *testing.T) {
 	t.Parallel()
-	for _, v := range run(t, rig.Sound, nemesis.Config{From: 3, Nodes: 4, Faults: nemesis.Changes(), Rounds: 1}) {
+	for _, v := range run(t, defect.None, nemesis.Config{From: 3, Nodes: 4, Faults: nemesis.Changes(), Rounds: 1}) {
 		t.Error(v)
 	}
 }
 
+// This shows that the rig's power cuts lose what was not synced. The simulation tries the checker with other defects.
 // A run ends at the first loss, so the later rounds seldom happen.
-func TestBrokenBuildsAreCaught(t *testing.T) {
+func TestABrokenBuildIsCaught(t *testing.T) {
 	t.Parallel()
-	for defect, fault := range map[rig.Defect]string{rig.OneCopy: "swap-disk", rig.NoSync: "blackout", rig.EarlyPublish: "blackout"} {
-		t.Run(string(defect), func(t *testing.T) {
-			found := run(t, defect, nemesis.Config{Nodes: 4, Faults: []string{fault}, Rounds: 30})
-			i := slices.IndexFunc(found, func(v history.Violation) bool { return v.Promise == history.Saved })
-			if i < 0 {
-				t.Fatalf("no loss was found, only %v", found)
-			}
-			t.Log(found[i])
-		})
+	found := run(t, defect.NoSync, nemesis.Config{Nodes: 4, Faults: []string{"blackout"}, Rounds: 30})
+	i := slices.IndexFunc(found, func(v history.Violation) bool { return v.Promise == history.Saved })
+	if i < 0 {
+		t.Fatalf("no loss was found, only %v", found)
 	}
+	t.Log(found[i])
 }

@@ -117,6 +117,12 @@ func (w *Workload) AwaitRepair() bool {
 	})
 }
 
+// Stop lets each client finish its step, and take no other.
+func (w *Workload) Stop() { w.stop() }
+
+// Abort cuts the run short.
+func (w *Workload) Abort() { w.abort() }
+
 // Aborted reports whether the run has been cut short.
 func (w *Workload) Aborted() bool { return w.life.Err() != nil }
 
@@ -179,6 +185,7 @@ func (w *Workload) countFiles() (files int, err error) {
 	if err != nil {
 		return 0, err
 	}
+	cluster.Dial = w.Dial
 	nodes, err := cluster.Status(ctx)
 	for _, n := range nodes {
 		if !n.Up {

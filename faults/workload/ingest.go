@@ -48,7 +48,7 @@ func (r *recorder) step(a *actor) {
 	case n == 0 || n < maxVersions && a.oneIn(2):
 		it.start(a, name)
 	case a.oneIn(2):
-		a.move(pick(a, it.versions...).Ref)
+		a.move(pick(a, it.versions...).Ref, a.distribution())
 	case a.oneIn(3):
 		a.dropAndUndrop(pick(a, it.versions...).Ref)
 	case a.oneIn(2):
@@ -63,6 +63,13 @@ func (r *recorder) step(a *actor) {
 
 // start makes a new recording or appends to one, and may break off part of the way.
 func (it *recording) start(a *actor, name string) {
+	if s := it.plan(a, name); s.pipe || !a.oneIn(3) || !it.breakOff(a) {
+		it.finish(a)
+	}
+}
+
+// plan draws the next ingest of a recording.
+func (it *recording) plan(a *actor, name string) *scan {
 	s := &scan{ref: client.Ref{Name: name}, fingerprint: fmt.Sprint(a.Uint64()), pipe: a.oneIn(4), began: a.log.Now()}
 	s.options.Distribution = a.distribution()
 	if n := len(it.versions); n > 0 {
@@ -73,14 +80,17 @@ func (it *recording) start(a *actor, name string) {
 	s.to = s.from + (a.Samples/4+a.Int64N(a.Samples*3/4))/int64(s.noise.NChan*s.noise.NPol)
 	it.open = s
 	a.stock.addFamily(history.Family(name))
-	if !s.pipe && a.oneIn(3) {
-		_ = s.send(a, (s.to-s.from)*2/3, a.upTo(a.Think)) // the record has any error
-		if s.ref.Version != 0 {
-			a.inspect(client.Ref{Name: name})
-			return
-		}
+	return s
+}
+
+// breakOff sends part of the ingest, and reports whether it is known to have opened.
+func (it *recording) breakOff(a *actor) bool {
+	s := it.open
+	_ = s.send(a, (s.to-s.from)*2/3, a.upTo(a.Think)) // the record has any error
+	if s.ref.Version != 0 {
+		a.inspect(client.Ref{Name: s.ref.Name})
 	}
-	it.finish(a)
+	return s.ref.Version != 0
 }
 
 // finish sends what is missing, sometimes from two places at once, so that

@@ -36,12 +36,11 @@ func (s *submitter) step(a *actor) {
 		request.Placement, request.SecondCopy = history.Rebalance, ""
 	}
 	request.Into, request.Key = s.family+"result", fmt.Sprint(a.name, " job ", s.count)
-	a.stock.orders.Store(request.Key, order{request.Args, input})
-	for _, ref := range a.run(input.Ref, request) {
+	for _, ref := range a.run(input, request, func() bool { return a.oneIn(6) }) {
 		s.kept = append(s.kept, ref)
 		a.stock.add(item{Ref: ref})
 		if a.oneIn(6) {
-			a.move(ref)
+			a.move(ref, a.distribution())
 		}
 		_ = a.readBack(ref, a.once) // the record has the error
 	}
@@ -81,10 +80,11 @@ func (a *actor) request(input item) client.JobRequest {
 
 // run submits a job, perhaps twice at once and perhaps to cancel it. Its end is
 // asked for separately, as after --detach. It returns the job's results.
-func (a *actor) run(input client.Ref, request client.JobRequest) []client.Ref {
+func (a *actor) run(input item, request client.JobRequest, cancels func() bool) []client.Ref {
+	a.stock.orders.Store(request.Key, order{request.Args, input})
 	began := a.log.Now()
 	submit := func() (id string) {
-		_ = a.settle(history.Op{Kind: history.Submit, Ref: input, Key: request.Key, Request: &request}, func(op *history.Op) error { // the record has the error
+		_ = a.settle(history.Op{Kind: history.Submit, Ref: input.Ref, Key: request.Key, Request: &request}, func(op *history.Op) error { // the record has the error
 			job, err := a.c.Submit(a.life, request)
 			op.Job, id = job.ID, job.ID
 			return err
@@ -103,7 +103,7 @@ func (a *actor) run(input client.Ref, request client.JobRequest) []client.Ref {
 	if id == "" {
 		return nil
 	}
-	if a.oneIn(6) {
+	if cancels() {
 		sleep.For(a.life, a.upTo(a.Think/2))
 		_ = a.settle(history.Op{Kind: history.Cancel, Key: request.Key}, func(op *history.Op) error { // the record has the error
 			job, err := a.c.Cancel(a.life, id)

@@ -25,6 +25,9 @@ func (a *actor) glance() { _, _ = a.latest() }
 
 func (a *actor) latest() (client.Signal, error) {
 	_, families := a.stock.all()
+	if len(families) == 0 {
+		return client.Signal{}, errs.NotFound
+	}
 	seen, err := a.list(pick(a, families...), a.once)
 	if err != nil || len(seen) == 0 {
 		return client.Signal{}, errs.NotFound

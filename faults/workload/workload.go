@@ -18,12 +18,15 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
 // Config describes a workload.
 type Config struct {
 	// Dir is the cluster's directory, with the keys that make users.
-	Dir  string
+	Dir string
+	// Dial connects to the nodes. Nil means TCP.
+	Dial rpc.Dial
 	Seed uint64
 	// Users each have a recorder, two submitters of jobs and a reader.
 	Users int
@@ -85,25 +88,14 @@ func Start(ctx context.Context, cfg Config, log *history.Log) (_ *Workload, err 
 		return nil, err
 	}
 	w.nodes.Store(new(w.cluster.Members()))
-	if w.admin, err = client.Open(w.Dir); err != nil {
+	if w.admin, err = client.OpenOver(w.Dial, w.Dir); err != nil {
 		return nil, err
 	}
 	if w.files, err = w.countFiles(); err != nil {
 		return nil, err
 	}
 	for i := range w.Users {
-		user := fmt.Sprint(w.prefix, "-", i)
-		dir, results, err := w.addUser(api.Caller{Name: user})
-		if err != nil {
-			return nil, err
-		}
-		recorder := &recorder{user: user}
-		err = errors.Join(
-			w.hire(dir, user+" recorder", recorder.step),
-			w.hire(dir, user+" submitter 0", (&submitter{family: results}).step),
-			w.hire(dir, user+" submitter 1", (&submitter{family: results}).step),
-			w.hire(dir, user+" reader", (*actor).browse))
-		if err != nil {
+		if err := w.AddUser(i); err != nil {
 			return nil, err
 		}
 	}
@@ -123,6 +115,21 @@ func Start(ctx context.Context, cfg Config, log *history.Log) (_ *Workload, err 
 		return nil, err
 	}
 	return w, nil
+}
+
+// AddUser sets to work one more user, who has a number that no other has.
+func (w *Workload) AddUser(number int) error {
+	user := fmt.Sprint(w.prefix, "-", number)
+	dir, results, err := w.addUser(api.Caller{Name: user})
+	if err != nil {
+		return err
+	}
+	recorder := &recorder{user: user}
+	return errors.Join(
+		w.hire(dir, user+" recorder", recorder.step),
+		w.hire(dir, user+" submitter 0", (&submitter{family: results}).step),
+		w.hire(dir, user+" submitter 1", (&submitter{family: results}).step),
+		w.hire(dir, user+" reader", (*actor).browse))
 }
 
 // UseNodes tells the clients whose segments they may ask for, from their next steps on. It ties
@@ -148,13 +155,22 @@ func (w *Workload) addUser(user api.Caller) (dir, results string, err error) {
 	return w.cluster.UserDir(user.Name), results, err
 }
 
-func (w *Workload) hire(dir, name string, step func(*actor), only ...int) error {
-	c, err := client.Open(dir, only...)
+func (w *Workload) newActor(dir, name string, only ...int) (*actor, error) {
+	c, err := client.OpenOver(w.Dial, dir, only...)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	a := &actor{Workload: w, Rand: rand.New(rand.NewPCG(w.Seed, uint64(len(w.actors)))), name: name, c: c, tied: only != nil}
 	w.actors = append(w.actors, a)
+	return a, nil
+}
+
+// hire sets a client to repeat a step.
+func (w *Workload) hire(dir, name string, step func(*actor), only ...int) error {
+	a, err := w.newActor(dir, name, only...)
+	if err != nil {
+		return err
+	}
 	w.running.Go(func() {
 		for sleep.For(w.working, a.upTo(w.Think)) {
 			step(a)
@@ -221,8 +237,8 @@ func (a *actor) distribution() client.Distribution {
 }
 
 // move redistributes a version, while another goroutine keeps reading it.
-func (a *actor) move(ref client.Ref) {
-	request := client.RedistributeRequest{Signal: ref.String(), Distribution: a.distribution()}
+func (a *actor) move(ref client.Ref, to client.Distribution) {
+	request := client.RedistributeRequest{Signal: ref.String(), Distribution: to}
 	moving, moved := context.WithCancel(a.life)
 	var mover sync.WaitGroup
 	mover.Go(func() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-ridge/chirpdb/faults/defect"
 	"github.com/kestrel-ridge/chirpdb/faults/loss"
 	"github.com/kestrel-ridge/chirpdb/faults/rig"
 )
@@ -31,7 +32,7 @@ func init() {
 			return err
 		}
 		defer os.RemoveAll(cluster.Dir)
-		if cluster.Program, err = rig.Build(cmd.Context(), cluster.Dir, rig.Sound); err != nil {
+		if cluster.Program, err = rig.Build(cmd.Context(), cluster.Dir, defect.None); err != nil {
 			return err
 		}
 		r, err := rig.Start(cmd.Context(), cluster)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-ridge/chirpdb/faults/defect"
 	"github.com/kestrel-ridge/chirpdb/faults/nemesis"
 	"github.com/kestrel-ridge/chirpdb/faults/rig"
 )
@@ -27,14 +28,14 @@ func init() {
 	f.StringSliceVar(&c.Faults, "faults", append(nemesis.Faults(), nemesis.Changes()...), "the faults to do")
 	f.IntVar(&c.Rounds, "rounds", 1, "how many times to do each")
 	f.DurationVar(&c.Hold, "hold", 4*time.Second, "the longest that a fault lasts, once work is seen to go on")
-	defect := f.String("defect", "", fmt.Sprintf("build with a flaw that must be caught: %s, %s or %s", rig.OneCopy, rig.NoSync, rig.EarlyPublish))
+	flaw := f.String("defect", "", fmt.Sprintf("build with a flaw that must be caught: %s or %s", defect.OneCopy, defect.NoSync))
 	keep := f.Bool("keep", false, "keep the record and the logs even if the run passes")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if c.Dir, err = os.MkdirTemp("", fmt.Sprintf("faults-%d-", c.Seed)); err != nil {
 			return err
 		}
 		fmt.Println("The record and the nodes' logs are in", c.Dir, "and stay if the run fails.")
-		if c.Program, err = rig.Build(cmd.Context(), c.Dir, rig.Defect(*defect)); err != nil {
+		if c.Program, err = rig.Build(cmd.Context(), c.Dir, defect.Defect(*flaw)); err != nil {
 			return err
 		}
 		if err := judge(nemesis.Run(cmd.Context(), c)); err != nil || *keep {

@@ -77,5 +77,8 @@ func (h *hold) end(now time.Time) {
 func (h *hold) left(now time.Time) (time.Duration, <-chan struct{}) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.inHand == 0 {
+		return 0, nil
+	}
 	return h.until.Sub(now), h.idle
 }

@@ -49,16 +49,16 @@ type Segment struct {
 	mending sync.Map // the names that mendSoon has in hand
 
 	names struct {
-		sync.Mutex              // held during a sync of the directory
-		begun      atomic.Int64 // syncs
-		done       int64        // the last that succeeded
-		failures   atomic.Int64
+		ioLock                // held during a sync of the directory
+		begun    atomic.Int64 // syncs
+		done     int64        // the last that succeeded
+		failures atomic.Int64
 	}
 
 	indexing struct {
-		sync.Mutex           // held during each use of the index, and taken before mu
-		db         *database // nil if closed
-		due        atomic.Bool
+		ioLock           // held during each use of the index, and taken before mu
+		db     *database // nil if closed
+		due    atomic.Bool
 	}
 
 	mu        sync.Mutex
@@ -75,10 +75,17 @@ type Segment struct {
 	sorting   *sorting // nil until Unsorted has looked at this mount
 }
 
+// ioLock is a lock that is held while a disk works. Waiting for a sync.Mutex would stop a simulated clock.
+type ioLock chan struct{}
+
+func (l ioLock) Lock()   { l <- struct{}{} }
+func (l ioLock) Unlock() { <-l }
+
 // Open mounts a disk, in a time that does not depend on what it holds. A disk that can't be
 // used gives a failed segment, so that the node's other segments work on. damaged must not block.
 func Open(id int, disk Disk, damaged func(Name)) *Segment {
 	s := &Segment{ID: id, disk: disk, damaged: damaged, totals: newTotals(), changed: map[Name]int64{}, rotten: map[Name]bool{}}
+	s.names.ioLock, s.indexing.ioLock = make(ioLock, 1), make(ioLock, 1)
 	s.awake, s.hang = context.WithCancelCause(context.Background())
 	s.failure = errors.New("it is not mounted")
 	s.Probe()

@@ -1,4 +1,4 @@
-// Package catalogtest gives tests a real catalog of one member, inside the test's process.
+// Package catalogtest gives tests a real catalog of one member inside the test's process, or one in memory.
 package catalogtest
 
 import (

@@ -3,6 +3,7 @@ package segmenttest
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"io/fs"
 	"maps"
@@ -29,7 +30,7 @@ type file struct {
 }
 
 // NewDisk returns an empty disk.
-func NewDisk() *Disk { return &Disk{files: map[string]*file{}} }
+func NewDisk() *Disk { return &Disk{files: map[string]*file{}, durable: map[string]*file{}} }
 
 // Intercept calls hook before each operation: "create", "write", "sync",
 // "syncdir", "remove", "open", "read" or "stat". The hook may block, and its
@@ -43,13 +44,29 @@ func (d *Disk) Intercept(hook func(op string) error) {
 // Crashed returns the disk as a power cut would leave it now, with nothing
 // that was not synced. The original goes on.
 func (d *Disk) Crashed() *Disk {
+	clone := d.Clone()
+	for _, f := range clone.durable {
+		f.data = f.data[:f.synced]
+	}
+	clone.files = maps.Clone(clone.durable)
+	return clone
+}
+
+// Clone returns the disk as the end of a process would leave it now, synced or not. The original goes on.
+func (d *Disk) Clone() *Disk {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	clone := NewDisk()
-	for name, f := range d.durable {
-		clone.files[name] = &file{clone, bytes.Clone(f.data[:f.synced]), f.synced}
+	clone, copies := NewDisk(), map[*file]*file{}
+	fill := func(to, from map[string]*file) {
+		for name, f := range from {
+			if copies[f] == nil {
+				copies[f] = &file{clone, bytes.Clone(f.data), f.synced}
+			}
+			to[name] = copies[f]
+		}
 	}
-	clone.durable = maps.Clone(clone.files)
+	fill(clone.files, d.files)
+	fill(clone.durable, d.durable)
 	return clone
 }
 
@@ -81,13 +98,16 @@ func (d *Disk) do(op string, act func() error) error {
 	return act()
 }
 
-// with runs act on an existing file.
+// find returns a file, which may be in lost+found, or nil.
+func (d *Disk) find(name string) *file { return cmp.Or(d.files[name], d.files["lost+found/"+name]) }
+
+// with runs act on an existing file. Only its own name can be removed.
 func (d *Disk) with(op, name string, act func(*file)) error {
 	return d.do(op, func() error {
-		if d.files[name] == nil {
+		if d.find(name) == nil || op == "remove" && d.files[name] == nil {
 			return fs.ErrNotExist
 		}
-		act(d.files[name])
+		act(d.find(name))
 		return nil
 	})
 }
@@ -128,17 +148,17 @@ func (d *Disk) Patch(name string, size int64, data []byte, at int64) error {
 func (d *Disk) Link(from, to string) error {
 	return d.do("create", func() error {
 		switch {
-		case d.files[from] == nil:
+		case d.find(from) == nil:
 			return fs.ErrNotExist
 		case d.files[to] != nil:
 			return fs.ErrExist
 		}
-		d.files[to] = d.files[from]
+		d.files[to] = d.find(from)
 		return nil
 	})
 }
 
-// Move implements segment.Disk, except that the file no longer opens by its old name.
+// Move implements segment.Disk.
 func (d *Disk) Move(from, to string) error {
 	return d.with("remove", from, func(f *file) { d.files[to] = f; delete(d.files, from) })
 }

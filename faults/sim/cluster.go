@@ -1,0 +1,257 @@
+package sim
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/faults/history"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
+	"github.com/kestrel-ridge/chirpdb/internal/server/node"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
+)
+
+// repairAfter is such that about half the outages outlast it.
+const repairAfter = 6 * time.Second
+
+// cluster is the machines of one case. Their settings are real files, and all else is in memory.
+type cluster struct {
+	Case
+	dir     *config.Cluster
+	log     *history.Log
+	network *network
+	raft    raft
+	faults  *injector
+	life    context.Context
+	end     context.CancelFunc
+	tasks   sync.WaitGroup
+
+	mu       sync.Mutex
+	machines []*machine
+	crashed  bool // whether any process has been ended
+}
+
+// machine is what outlives a node's processes. The lock is the cluster's.
+type machine struct {
+	disks   map[string]*segmenttest.Disk // by directory
+	process *process                     // the latest
+	// downs counts the reasons for which no process may run.
+	downs int
+	// leaving is set if the node is being removed, and so may end by itself.
+	leaving bool
+}
+
+// process is one run of a node. Once its life has ended, nothing that it does has any effect.
+type process struct {
+	*cluster
+	node     int
+	identity *trust.Identity
+	sockets  *sockets
+	life     context.Context
+	kill     context.CancelFunc
+	ended    chan struct{}
+}
+
+func newCluster(c Case, dir string, nodes int, log *history.Log) (_ *cluster, err error) {
+	k := &cluster{Case: c, log: log, network: newNetwork(c.Seed), raft: raft{groups: map[uint64]*group{}, logs: map[string]raftLog{}}}
+	k.faults = &injector{cluster: k, random: rand.New(rand.NewPCG(c.Seed, c.hash())), first: make(chan struct{}), counts: map[string]int{}, failing: map[string]time.Time{}}
+	var hosts []string
+	for n := range nodes {
+		hosts = append(hosts, hostOf(n))
+	}
+	if k.dir, err = config.Init(dir, hosts, 1, nil); err != nil {
+		return nil, err
+	}
+	k.dir.Dial = (&sockets{network: k.network, machine: outside}).dial
+	k.life, k.end = context.WithCancel(context.Background())
+	k.tasks.Go(func() {
+		for sleep.For(k.life, heartbeat) {
+			k.raft.tick()
+		}
+	})
+	for range nodes {
+		k.addMachine()
+	}
+	return k, nil
+}
+
+func (c *cluster) close() {
+	c.down(false, c.running()...)
+	c.end()
+	c.faults.pending.Wait()
+	c.tasks.Wait()
+	time.Sleep(time.Minute) // for whatever waits on a timer
+}
+
+// addMachine starts the next node, which must have its directory.
+func (c *cluster) addMachine() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.machines = append(c.machines, &machine{disks: map[string]*segmenttest.Disk{}})
+	c.boot(len(c.machines) - 1)
+}
+
+// running returns the nodes that are meant to be running.
+func (c *cluster) running() (nodes []int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for n, m := range c.machines {
+		if m.downs == 0 {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// boot needs the lock.
+func (c *cluster) boot(n int) {
+	m := c.machines[n]
+	last, p := m.process, &process{cluster: c, node: n, sockets: &sockets{network: c.network, machine: n}, ended: make(chan struct{})}
+	p.life, p.kill = context.WithCancel(c.life)
+	m.process = p
+	c.tasks.Go(func() {
+		defer close(p.ended)
+		if last != nil {
+			<-last.ended // it holds locks on the node's real files
+		}
+		switch err := p.run(); {
+		case p.life.Err() != nil:
+		case strings.Contains(err.Error(), "start the node again"):
+			c.interrupt(time.Second, false, n)
+		case c.isLeaving(n):
+			c.down(false, n)
+		default:
+			c.log.Miss(history.Finishes, "node %d ended by itself: %v", n, err)
+			c.interrupt(time.Second, false, n)
+		}
+	})
+}
+
+func (p *process) config() (c node.Config, err error) {
+	if c.NodeDir, err = config.OpenNode(p.dir.NodeDir(p.node)); err != nil {
+		return c, err
+	}
+	c.Listen, c.Memory, c.Cores, c.RepairAfter = c.Self().Address, 64<<20, 2, repairAfter
+	return c, nil
+}
+
+func (p *process) run() error {
+	c, err := p.config()
+	if err != nil || p.life.Err() != nil {
+		return err
+	}
+	p.identity = c.Identity
+	c.Env = p.Defect.In(node.Env{
+		Dial: p.sockets.dial, Listen: p.sockets.listen, Intercept: p.intercept, Disk: p.openDisk, Members: p,
+		Machine: load.Idle{ID: uint64(p.node + 1), Cores: c.Cores, Free: 1 << 40},
+	}, p.faults.isArmed)
+	return node.Run(p.life, c)
+}
+
+func (p *process) openDisk(dir string) segment.Disk {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	disks := p.machines[p.node].disks
+	if p.life.Err() != nil {
+		return segmenttest.NewDisk()
+	} else if disks[dir] == nil {
+		disks[dir] = segmenttest.NewDisk()
+	}
+	disks[dir].Intercept(p.beforeDisk)
+	return disks[dir]
+}
+
+// down ends some nodes' processes at once, and keeps them down until up is called. A machine that loses
+// power falls silent, and loses what it had not synced. Otherwise its connections close, and its files stay.
+func (c *cluster) down(power bool, nodes ...int) (up func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var heals []func()
+	for _, n := range nodes {
+		m, keep := c.machines[n], (*segmenttest.Disk).Clone
+		if power {
+			heals, keep = append(heals, c.network.cut(n)), (*segmenttest.Disk).Crashed
+		}
+		m.downs++
+		c.crashed = true
+		m.process.sockets.end()
+		for dir, disk := range m.disks {
+			m.disks[dir] = keep(disk)
+		}
+		m.process.kill()
+	}
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for _, heal := range heals {
+			heal()
+		}
+		for _, n := range nodes {
+			if c.machines[n].downs--; c.machines[n].downs == 0 && c.life.Err() == nil {
+				c.boot(n)
+			}
+		}
+	}
+}
+
+// interrupt has some nodes down for a while.
+func (c *cluster) interrupt(d time.Duration, power bool, nodes ...int) {
+	up := c.down(power, nodes...)
+	c.faults.pending.Go(func() {
+		sleep.For(c.life, d)
+		up()
+	})
+}
+
+// stopped returns the last process of a node that is down, once that has let go of its files.
+func (c *cluster) stopped(n int) *process {
+	c.mu.Lock()
+	p := c.machines[n].process
+	c.mu.Unlock()
+	<-p.ended
+	return p
+}
+
+// disks returns a node's, by directory.
+func (c *cluster) disks(n int) []*segmenttest.Disk {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Collect(maps.Values(c.machines[n].disks))
+}
+
+// wipeSegments gives a node that is down empty disks.
+func (c *cluster) wipeSegments(n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	clear(c.machines[n].disks)
+}
+
+// wipeCatalog takes from a node that is down all that it has of the catalog.
+func (c *cluster) wipeCatalog(n int) error {
+	config, err := c.stopped(n).config()
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(config.CatalogDir(""))
+}
+
+func (c *cluster) isLeaving(n int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.machines[n].leaving
+}
+
+func (c *cluster) setLeaving(n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.machines[n].leaving = true
+}

@@ -1,0 +1,229 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/faults/history"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
+)
+
+// Fault is what may happen at a step.
+type Fault string
+
+// The faults. A node that crashes or is cut off comes back by itself.
+const (
+	Fail        Fault = "fail"         // the step is not done, and its caller is told of a failure
+	Lose        Fault = "lose"         // it is done, and its caller is told of a failure
+	Repeat      Fault = "repeat"       // it is done, and done again later
+	Late        Fault = "late"         // its caller is told of a failure, and it is done later
+	Stall       Fault = "stall"        // it is done, and its caller hears some seconds later
+	Full        Fault = "full"         // the disk has no room for it
+	Crash       Fault = "crash"        // the node that has done it crashes before it replies
+	CrashCaller Fault = "crash-caller" // the node that asked for it crashes before it hears
+	CutCaller   Fault = "cut-caller"   // that node is cut off before it hears, for long enough to count as down
+	Blackout    Fault = "blackout"     // every node loses power once it is done
+)
+
+// faultsAt returns those that differ at some kind of step.
+func faultsAt(name string) []Fault {
+	switch kind, what, _ := strings.Cut(name, ":"); {
+	case kind == "disk" && slices.Contains([]string{"stat", "open", "read"}, what):
+		return []Fault{Fail, Stall}
+	case kind == "disk":
+		return []Fault{Fail, Full, Stall, Crash, Blackout}
+	case kind == "read":
+		return []Fault{Fail, Stall, CutCaller}
+	case kind == "commit":
+		return []Fault{Fail, Lose, Late, Stall, CrashCaller, CutCaller, Blackout}
+	case kind == "get":
+		return []Fault{Fail, Stall, Crash}
+	case kind == "post" || kind == "put" || kind == "delete": // a client's
+		return []Fault{Fail, Lose, Repeat, Late, Crash, Blackout}
+	}
+	return []Fault{Fail, Lose, Repeat, Late, Stall, Crash, CrashCaller, CutCaller, Blackout}
+}
+
+// A step is a call to a node or to the catalog, or an operation of a disk.
+type step struct {
+	// name is the same for steps of one kind.
+	name   string
+	caller int
+	callee *process
+	// id, if set, returns what a call shares with its resends. They share its failure, or it would go unnoticed.
+	id func() string
+}
+
+// resendsFor outlasts the catalog client's attempts.
+const resendsFor = 9 * time.Second
+
+// injector counts the steps of a case, and chooses their faults.
+type injector struct {
+	cluster *cluster
+	pending sync.WaitGroup // what faults have yet to do or undo
+
+	mu      sync.Mutex
+	random  *rand.Rand
+	armed   bool
+	counts  map[string]int
+	failing map[string]time.Time // by id, until when
+	struck  int
+	first   chan struct{} // closed at the first fault
+	calm    time.Time     // no fault is drawn before this
+}
+
+func (in *injector) arm(on bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.armed = on
+}
+
+func (in *injector) isArmed() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.armed
+}
+
+// meet returns a step's fault, if it has one, and a fraction from which to take that fault's timing.
+// That is 0 only for a resend.
+func (in *injector) meet(s step) (f Fault, draw float64) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	now, c := time.Now(), in.cluster.Case
+	maps.DeleteFunc(in.failing, func(_ string, until time.Time) bool { return now.After(until) })
+	if len(in.failing) > 0 && s.id != nil && !in.failing[s.id()].IsZero() {
+		return Fail, 0
+	}
+	if !in.armed || s.callee.life.Err() != nil {
+		return "", 0
+	}
+	in.counts[s.name]++
+	switch n := in.counts[s.name]; {
+	case s.name == c.Step && n == c.Nth:
+		f = c.Fault
+	case in.struck < c.Drawn && now.After(in.calm) && in.random.IntN(drawnOdds*n) == 0: // so rare kinds get their share
+		all := faultsAt(s.name)
+		f, in.calm = all[in.random.IntN(len(all))], now.Add(time.Duration(in.random.Int64N(int64(time.Second))))
+	default:
+		return "", 0
+	}
+	if in.struck++; in.struck == 1 {
+		close(in.first)
+	}
+	if s.id != nil && (f == Fail || f == Lose || f == Late) {
+		in.failing[s.id()] = now.Add(resendsFor)
+	}
+	note := fmt.Sprintf("%s at %s #%d, from machine %d to node %d", f, s.name, in.counts[s.name], s.caller, s.callee.node)
+	in.cluster.log.Add(history.Op{Kind: history.Fault, Call: in.cluster.log.Now(), State: string(f), Note: note}, nil)
+	in.pending.Add(1) // until inflict returns
+	return f, 1 - in.random.Float64()
+}
+
+// drawnOdds is one over the chance of a drawn fault at the first step of some kind.
+const drawnOdds = 20
+
+// perform does a step. If ok is false, its caller is to be told of a failure.
+func perform[T any](ctx context.Context, in *injector, s step, do func(context.Context) T) (result T, ok bool) {
+	f, draw := in.meet(s)
+	return inflict(ctx, in, s, f, draw, do)
+}
+
+func inflict[T any](ctx context.Context, in *injector, s step, f Fault, draw float64, do func(context.Context) T) (result T, ok bool) {
+	if draw > 0 {
+		defer in.pending.Done()
+	}
+	if f != Fail && f != Full && f != Late {
+		result = do(ctx)
+	}
+	// From a millisecond to 20 s, evenly in its logarithm, or else longer than a node may be silent.
+	later, outage := time.Duration(math.Pow(20000, math.Sqrt(draw))*float64(time.Millisecond)), time.Duration((3.5+8*draw)*float64(time.Second))
+	switch c := in.cluster; f {
+	case Repeat, Late:
+		in.pending.Go(func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), later+resendsFor)
+			defer cancel()
+			defer context.AfterFunc(s.callee.life, cancel)()
+			if sleep.For(ctx, later) {
+				do(ctx)
+			}
+		})
+	case Stall:
+		sleep.For(s.callee.life, outage)
+	case Crash:
+		c.interrupt(later, draw < 0.7, s.callee.node)
+	case CrashCaller:
+		c.interrupt(later, draw < 0.7, s.caller)
+	case Blackout:
+		c.interrupt(later, true, c.running()...)
+	case CutCaller:
+		heal := c.network.cut(s.caller)
+		in.pending.Go(func() { time.Sleep(outage); heal() })
+	}
+	return result, !slices.Contains([]Fault{Fail, Full, Lose, Late}, f)
+}
+
+// intercept makes steps of the calls that a process is sent.
+func (p *process) intercept(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s := step{name: "call:" + kindOf(strings.TrimPrefix(r.URL.Path, rpc.Prefix)), caller: machineAt(r.RemoteAddr), callee: p}
+		if path, public := strings.CutPrefix(r.URL.Path, "/v1/"); public {
+			s.name = strings.ToLower(r.Method) + ":" + kindOf(path)
+		} else if s.caller == outside { // the harness is looking
+			next.ServeHTTP(w, r)
+			return
+		}
+		s.id = func() string { return rpc.CallID(r) }
+		f, draw := p.faults.meet(s)
+		if f == "" {
+			next.ServeHTTP(w, r)
+			return
+		}
+		body, err := io.ReadAll(r.Body)
+		if err != nil {
+			f = Fail
+		}
+		reply, ok := inflict(r.Context(), p.faults, s, f, draw, func(ctx context.Context) (reply *httptest.ResponseRecorder) {
+			defer func() { // a handler may break off its reply
+				if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // it is thrown bare
+					panic(cause)
+				}
+			}()
+			again, recorder := r.Clone(ctx), httptest.NewRecorder()
+			again.Body = io.NopCloser(bytes.NewReader(body))
+			next.ServeHTTP(recorder, again)
+			return recorder
+		})
+		if !ok || reply == nil {
+			panic(http.ErrAbortHandler)
+		}
+		maps.Copy(w.Header(), reply.Header())
+		w.WriteHeader(reply.Code)
+		_, _ = reply.Body.WriteTo(w) // the caller has gone if this fails
+	})
+}
+
+// beforeDisk makes a step of a disk's operation. A crash or a stall comes before the operation, and so after the last.
+func (p *process) beforeDisk(op string) error {
+	s := step{name: "disk:" + op, caller: p.node, callee: p}
+	f, draw := p.faults.meet(s)
+	switch _, ok := inflict(p.life, p.faults, s, f, draw, func(context.Context) any { return nil }); {
+	case f == Full:
+		return syscall.ENOSPC
+	case !ok || p.life.Err() != nil:
+		return syscall.EIO
+	}
+	return nil
+}

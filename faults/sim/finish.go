@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/kestrel-ridge/chirpdb/faults/history"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// slowest is the longest that a client may wait for anything. No fault lasts more than 20 s.
+const slowest = 45 * time.Second
+
+// finish ends a case once its faults are over. Beyond what the workload requires of any cluster, it
+// looks inside this one. buffers is the memory that was in use before the case.
+func (s *stage) finish(buffers int64) {
+	s.work.Await(history.Finishes, s.serving)
+	s.awaitRepair()
+	s.ExpectTwoCopies()
+	if s.work.Finish(); s.missed() {
+		return
+	}
+	var left []string
+	for deadline := time.Now().Add(slowest); time.Now().Before(deadline); time.Sleep(time.Second / 2) {
+		if left = s.leftovers(buffers); len(left) == 0 {
+			break
+		}
+	}
+	if len(left) > 0 {
+		s.log.Miss(history.Collected, "with everything dropped, these are left: %s", strings.Join(left, ", "))
+	}
+	ops, _ := s.log.Ops()
+	for _, op := range ops {
+		if op.Return-op.Call > slowest*time.Duration(1+s.Drawn) && op.Kind != history.Fault {
+			s.log.Miss(history.Finishes, "this took too long: %s", op)
+			return
+		}
+	}
+}
+
+func (s *stage) missed() bool {
+	ops, _ := s.log.Ops()
+	return slices.ContainsFunc(ops, func(op history.Op) bool { return op.Kind == history.Missed })
+}
+
+// lasting lists the kinds of key that a cluster with no versions and no running jobs may have.
+var lasting = []string{
+	"catalog", "member", "user", "job.ended", "job.key", "job.timeline", "job.uses",
+	"table.name", "table.epoch", "table.empty", "table.uncompared", "table.sweep", "table.group", "table.spent",
+}
+
+// leftovers names the files, keys and memory that nothing needs.
+func (s *stage) leftovers(buffers int64) (left []string) {
+	for _, n := range s.running() {
+		for _, disk := range s.disks(n) {
+			names, _ := disk.List() // it never fails
+			for _, name := range names {
+				if new(segment.Name).UnmarshalText([]byte(name)) == nil {
+					left = append(left, fmt.Sprint("file ", name, " on node ", n))
+				}
+			}
+		}
+	}
+	s.raft.mu.Lock()
+	store := s.raft.groups[slices.Max(slices.Collect(maps.Keys(s.raft.groups)))].store
+	s.raft.mu.Unlock()
+	all, _ := store.Range(s.life, &pb.RangeRequest{RangeEnd: []byte{0}}) // the present can always be read
+	for _, kv := range all.Kvs {
+		if !slices.ContainsFunc(lasting, func(kind string) bool { return strings.HasPrefix(kindOf(kv.Key), kind) }) {
+			left = append(left, fmt.Sprintf("key %s", kv.Key))
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if held := memory.InUse() - buffers; held > 0 && !s.crashed { // a process that has ended need not have freed its own
+		left = append(left, fmt.Sprint(held, " bytes of buffers"))
+	}
+	return left
+}

@@ -1,0 +1,288 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// outside is the machine of the clients, which nothing cuts off.
+const outside = -1
+
+// network carries streams of bytes between machines, which are numbered as their nodes are. Each write
+// arrives after a delay of its own, so most things happen at different instants, in an order that the seed chooses.
+type network struct {
+	mu        sync.Mutex
+	random    *rand.Rand
+	listeners map[string]*listener
+	conns     map[*conn]bool
+	cuts      map[int]int // how many reasons each machine has to be out of reach
+	healed    chan struct{}
+}
+
+func newNetwork(seed uint64) *network {
+	return &network{
+		random: rand.New(rand.NewPCG(seed, 1)), listeners: map[string]*listener{}, conns: map[*conn]bool{},
+		cuts: map[int]int{}, healed: make(chan struct{}),
+	}
+}
+
+// delay needs the lock. Now and then it is long enough for a whole exchange to overtake.
+func (n *network) delay() time.Duration {
+	longest := 300 * time.Microsecond
+	if n.random.IntN(40) == 0 {
+		longest *= 30
+	}
+	return time.Duration(1 + n.random.Int64N(int64(longest)))
+}
+
+// cut holds back all that a machine sends to others or is sent, until heal is called.
+func (n *network) cut(machine int) (heal func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cuts[machine]++
+	return func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.cuts[machine]--
+		close(n.healed)
+		n.healed = make(chan struct{})
+		for c := range n.conns {
+			c.wake.Broadcast()
+		}
+	}
+}
+
+func (n *network) isCut(machine int) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.cuts[machine] > 0
+}
+
+func (n *network) apart(a, b int) bool { return a != b && n.cuts[a]+n.cuts[b] > 0 }
+
+// sockets is the connections and ports of one process.
+type sockets struct {
+	*network
+	machine int
+	ended   bool
+}
+
+// end closes them all, and refuses the process any more.
+func (s *sockets) end() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ended = true
+	for c := range s.conns {
+		if c.owner == s {
+			c.close()
+		}
+	}
+	for _, l := range s.listeners {
+		if l.owner == s {
+			l.close()
+		}
+	}
+}
+
+func (s *sockets) dial(ctx context.Context, addr string) (net.Conn, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for !s.ended && s.apart(s.machine, machineAt(addr)) {
+		healed := s.healed
+		s.mu.Unlock()
+		select {
+		case <-healed:
+		case <-ctx.Done():
+		}
+		if s.mu.Lock(); ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+	l := s.listeners[addr]
+	if s.ended || l == nil {
+		wait := s.delay()
+		s.mu.Unlock()
+		time.Sleep(wait) // or a caller that tries again at once would stop the clock
+		s.mu.Lock()
+		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: syscall.ECONNREFUSED}
+	}
+	near, far := &conn{owner: s, wake: sync.NewCond(&s.mu)}, &conn{owner: l.owner, wake: sync.NewCond(&s.mu)}
+	near.peer, far.peer, s.conns[near], s.conns[far] = far, near, true, true
+	l.waiting = append(l.waiting, far)
+	l.wake.Broadcast()
+	return near, nil
+}
+
+func (s *sockets) listen(addr string) (net.Listener, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ended || s.listeners[addr] != nil {
+		return nil, &net.OpError{Op: "listen", Net: "tcp", Err: syscall.EADDRINUSE}
+	}
+	s.listeners[addr] = &listener{owner: s, addr: addr, wake: sync.NewCond(&s.mu)}
+	return s.listeners[addr], nil
+}
+
+type listener struct {
+	owner   *sockets
+	addr    string
+	wake    *sync.Cond
+	waiting []*conn
+	closed  bool
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	l.owner.mu.Lock()
+	defer l.owner.mu.Unlock()
+	for len(l.waiting) == 0 && !l.closed {
+		l.wake.Wait()
+	}
+	if l.closed {
+		return nil, net.ErrClosed
+	}
+	c := l.waiting[0]
+	l.waiting = l.waiting[1:]
+	return c, nil
+}
+
+func (l *listener) Close() error {
+	l.owner.mu.Lock()
+	defer l.owner.mu.Unlock()
+	l.close()
+	return nil
+}
+
+func (l *listener) close() {
+	if !l.closed {
+		l.closed = true
+		delete(l.owner.listeners, l.addr)
+		for _, c := range l.waiting {
+			c.close()
+		}
+		l.wake.Broadcast()
+	}
+}
+
+func (l *listener) Addr() net.Addr { return address(l.owner.machine) }
+
+// address is a machine's, as a net.Addr.
+type address int
+
+func (address) Network() string  { return "tcp" }
+func (a address) String() string { return hostOf(int(a)) + ":0" }
+
+// conn is one end of a stream. A write never waits.
+type conn struct {
+	owner    *sockets
+	peer     *conn
+	wake     *sync.Cond
+	inbound  []packet
+	deadline time.Time
+	timer    *time.Timer
+	closed   bool
+}
+
+// A packet with no data ends the stream.
+type packet struct {
+	arrives time.Time
+	data    []byte
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	c.owner.mu.Lock()
+	defer c.owner.mu.Unlock()
+	for ; ; c.wake.Wait() {
+		switch now := time.Now(); {
+		case c.closed:
+			return 0, net.ErrClosed
+		case !c.deadline.IsZero() && !now.Before(c.deadline):
+			return 0, os.ErrDeadlineExceeded
+		case len(c.inbound) == 0 || now.Before(c.inbound[0].arrives) || c.owner.apart(c.owner.machine, c.peer.owner.machine):
+		case len(c.inbound[0].data) == 0:
+			return 0, io.EOF
+		default:
+			first := &c.inbound[0]
+			n := copy(p, first.data)
+			if first.data = first.data[n:]; len(first.data) == 0 {
+				c.inbound = slices.Delete(c.inbound, 0, 1)
+			}
+			return n, nil
+		}
+	}
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	c.owner.mu.Lock()
+	defer c.owner.mu.Unlock()
+	if c.closed {
+		return 0, net.ErrClosed
+	}
+	if len(p) > 0 {
+		c.send(bytes.Clone(p))
+	}
+	return len(p), nil
+}
+
+func (c *conn) send(data []byte) {
+	if to, delay := c.peer, c.owner.delay(); !to.closed {
+		to.inbound = append(to.inbound, packet{time.Now().Add(delay), data})
+		time.AfterFunc(delay, to.rouse)
+	}
+}
+
+func (c *conn) rouse() {
+	c.owner.mu.Lock()
+	defer c.owner.mu.Unlock()
+	c.wake.Broadcast()
+}
+
+func (c *conn) Close() error {
+	c.owner.mu.Lock()
+	defer c.owner.mu.Unlock()
+	c.close()
+	return nil
+}
+
+func (c *conn) close() {
+	if !c.closed {
+		c.closed, c.inbound = true, nil
+		delete(c.owner.conns, c)
+		c.send(nil)
+		c.wake.Broadcast()
+	}
+}
+
+func (c *conn) SetReadDeadline(t time.Time) error {
+	c.owner.mu.Lock()
+	defer c.owner.mu.Unlock()
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	if c.deadline = t; !t.IsZero() {
+		c.timer = time.AfterFunc(time.Until(t), c.rouse)
+	}
+	return nil
+}
+
+func (c *conn) SetDeadline(t time.Time) error    { return c.SetReadDeadline(t) }
+func (c *conn) SetWriteDeadline(time.Time) error { return nil }
+func (c *conn) LocalAddr() net.Addr              { return address(c.owner.machine) }
+func (c *conn) RemoteAddr() net.Addr             { return address(c.peer.owner.machine) }
+
+// hostOf returns a machine's name, which no real one has.
+func hostOf(machine int) string { return fmt.Sprintf("m%d.invalid", machine) }
+
+// machineAt is the inverse of hostOf, given a host:port.
+func machineAt(addr string) (machine int) {
+	_, _ = fmt.Sscanf(addr, "m%d.invalid", &machine) // there are no other addresses
+	return machine
+}

@@ -1,0 +1,312 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/faults/history"
+	"github.com/kestrel-ridge/chirpdb/faults/workload"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
+	"github.com/kestrel-ridge/chirpdb/internal/server/node"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
+)
+
+// A scenario prepares a cluster, calls begin, and then does what is to meet faults. Meanwhile a client
+// tied to each node lists what it finds. Afterwards everything is read, checked and dropped, and its files must go.
+var scenarios = map[string]func(*stage){
+	"ingest": func(s *stage) {
+		s.begin()
+		s.Ingest("a")
+		s.BreakOff("b")
+		s.Rest()
+		s.Ingest("b")
+	},
+	"append": func(s *stage) {
+		first := s.Ingest("a")
+		s.begin()
+		s.Ingest("a")
+		s.BreakOff("a")
+		s.Purge(first)
+		s.Rest()
+		s.CutShort("a")
+	},
+	"drop": func(s *stage) {
+		a, b := s.Ingest("a"), s.Ingest("b")
+		s.begin()
+		s.TrashAndUndrop(a)
+		s.Trash(b)
+		s.Purge(s.BreakOff("b"))
+		s.Purge(client.Ref{Name: a.Name})
+		s.Ingest("a")
+	},
+	"move": func(s *stage) {
+		first, second := s.Ingest("a"), s.Ingest("a")
+		s.begin()
+		s.Move(second, client.Distribution{Key: api.ByStream, Mirrors: api.Paired})
+		s.Purge(first)
+		s.Move(second, client.Distribution{Key: api.ByBlock, OnSegments: []int{1}})
+	},
+	"transpose": func(s *stage) {
+		a := s.Ingest("a")
+		s.begin()
+		s.Job(a, dedisperse("transpose", "spread", "sent", 2))
+	},
+	"subbands": func(s *stage) {
+		a := s.Ingest("a")
+		s.begin()
+		s.Job(a, dedisperse("subbands", "spread", "computed", 1, 3))
+	},
+	"fold": func(s *stage) {
+		a, r := s.Ingest("a"), dedisperse("auto", history.Rebalance, "", 2)
+		r.Output, r.Period, r.Bins, r.Channels = client.Profile, 0.00157, 32, 16
+		s.begin()
+		s.Job(a, r)
+	},
+	"long-job": func(s *stage) {
+		s.Ingest("a")
+		a, r := s.Ingest("a"), dedisperse("subbands", "spread", "", 1)
+		r.Checkpoint = 0.001
+		s.begin()
+		s.Job(a, r)
+	},
+	"cancel": func(s *stage) {
+		a := s.Ingest("a")
+		s.begin()
+		s.Cancel(a, dedisperse("auto", "cache", "", 2))
+		for _, result := range s.Job(a, dedisperse("auto", "cache", "", 2)) {
+			s.Purge(result)
+		}
+	},
+	"drop-in-job": func(s *stage) {
+		a := s.Ingest("a")
+		defer s.atFault(func(rival *workload.Script) { rival.Purge(a) })()
+		s.Job(a, dedisperse("auto", "spread", "", 2))
+	},
+	"move-in-job": func(s *stage) {
+		a := s.Ingest("a")
+		defer s.atFault(func(rival *workload.Script) {
+			rival.Move(a, client.Distribution{Key: api.ByStream, OnSegments: []int{2}})
+		})()
+		s.Job(a, dedisperse("transpose", "stay", "", 2))
+	},
+	"drop-in-move": func(s *stage) {
+		a := s.Ingest("a")
+		defer s.atFault(func(rival *workload.Script) { rival.TrashAndUndrop(a) })()
+		s.Move(a, client.Distribution{Key: api.ByStream, OnSegments: []int{2}})
+	},
+	"move-in-append": func(s *stage) {
+		a := s.Ingest("a")
+		defer s.atFault(func(rival *workload.Script) {
+			rival.Move(a, client.Distribution{Key: api.ByStream, OnSegments: []int{2}})
+		})()
+		s.Ingest("a")
+	},
+	"crowd": func(s *stage) {
+		s.must(s.work.AddUser(0))
+		s.begin()
+		time.Sleep(8 * time.Second)
+		s.work.Stop()
+	},
+	"empty-disk": func(s *stage) {
+		s.stock()
+		up := s.down(true, 1)
+		s.wipeSegments(1)
+		s.begin()
+		up()
+		s.awaitRepair()
+	},
+	"swap-disk": func(s *stage) { // so whatever a fault has left with one copy is lost
+		s.begin()
+		s.Job(s.Ingest("a"), dedisperse("auto", "spread", "", 2))
+		s.Ingest("b")
+		up := s.down(true, int(s.Seed%nodes))
+		s.wipeSegments(int(s.Seed % nodes))
+		up()
+	},
+	"lost-node": func(s *stage) {
+		s.stock()
+		up := s.down(true, 1)
+		s.begin()
+		time.Sleep(2 * repairAfter)
+		s.Ingest("open")
+		up()
+		s.awaitRepair()
+	},
+	"rot": func(s *stage) {
+		s.stock()
+		s.rot(1)
+		s.begin()
+		s.ReadEverything()
+		s.awaitRepair()
+	},
+	"add-node": func(s *stage) {
+		s.stock()
+		s.begin()
+		_, err := s.dir.AddNode(hostOf(nodes), 1, s.place)
+		s.must(errors.Join(err, s.dir.FinishAdding()))
+		s.addMachine()
+		s.Ingest("open")
+		s.awaitRepair()
+	},
+	"remove-node": func(s *stage) {
+		s.must(s.work.UseNodes(slices.Delete(s.dir.Members(), 1, 2)))
+		s.stock()
+		s.setLeaving(1)
+		s.begin()
+		s.Administer("removing a node", func(c *client.Client) error { _, err := c.RemoveNode(s.life, 1); return err })
+		s.down(true, 1)
+		s.dir.Nodes[1].Removed = true
+		s.must(s.dir.Save())
+	},
+	"replace-node": func(s *stage) {
+		s.stock()
+		up := s.down(true, 1)
+		s.wipeSegments(1)
+		s.must(s.wipeCatalog(1))
+		s.begin()
+		s.must(s.dir.ReplaceNode(1, "", s.place))
+		up()
+		s.awaitRepair()
+	},
+	"restore": func(s *stage) {
+		s.Ingest("before")
+		backup := s.BackUp()
+		s.stock()
+		up := s.down(true, s.running()...)
+		s.must(s.wipeCatalog(0))
+		s.restore(backup, false)
+		s.begin()
+		up()
+		s.Ingest("open")
+	},
+	"restore-with-loss": func(s *stage) {
+		kept := s.Ingest("kept")
+		backup, taken := s.BackUp(), s.log.Now()
+		lost := append(s.Job(kept, dedisperse("auto", "auto", "", 2)), s.Ingest("lost"), s.Ingest("kept"))
+		up := s.down(true, s.running()...)
+		for n := range nodes {
+			s.must(s.wipeCatalog(n))
+		}
+		s.restore(backup, true)
+		s.log.Add(history.Op{Kind: history.Rewound, Call: taken}, nil)
+		s.begin()
+		up()
+		s.BringBack(lost...)
+		if again := s.Ingest("lost"); again.Version <= lost[1].Version {
+			s.log.Miss(history.Latest, "%s has a number that was given before the restore", again)
+		}
+	},
+}
+
+func dedisperse(method, placement, secondCopy string, dms ...float64) (r client.JobRequest) {
+	r.Op, r.Method, r.Placement, r.SecondCopy, r.DMs = client.Dedisperse, method, placement, secondCopy, dms
+	return r
+}
+
+// stage is what a scenario acts on.
+type stage struct {
+	*cluster
+	*workload.Script
+	work *workload.Workload
+	err  error // the harness's own
+}
+
+func (s *stage) must(err error) { s.err = cmp.Or(s.err, err) }
+
+// begin lets faults be done.
+func (s *stage) begin() { s.faults.arm(true) }
+
+// atFault is begin, and has another user act when the first fault is done, or else when wait is called.
+// A stall so holds one step of the scenario while the whole of something else happens.
+func (s *stage) atFault(act func(rival *workload.Script)) (wait func()) {
+	rival, err := s.work.Script("rival")
+	s.must(err)
+	over := make(chan struct{})
+	var acting sync.WaitGroup
+	acting.Go(func() {
+		select {
+		case <-s.faults.first:
+		case <-over:
+		}
+		if err == nil {
+			act(rival)
+		}
+	})
+	s.begin()
+	return func() { close(over); acting.Wait() }
+}
+
+// stock stores an appended recording, a result and an open ingest.
+func (s *stage) stock() {
+	s.Job(s.Ingest("a"), dedisperse("auto", "auto", "", 2))
+	s.Ingest("a")
+	s.BreakOff("open")
+}
+
+func (s *stage) serving() error {
+	statuses, err := s.dir.Status(s.life)
+	for _, n := range statuses {
+		if !n.Up {
+			return fmt.Errorf("node %d is not serving: %s", n.Node, n.Problem)
+		}
+	}
+	return err
+}
+
+func (s *stage) awaitServing() (err error) {
+	for range 100 {
+		if time.Sleep(200 * time.Millisecond); s.serving() == nil {
+			return nil
+		}
+	}
+	return s.serving()
+}
+
+// awaitRepair first waits for the nodes themselves, since one that has only just started has not asked for its audit.
+func (s *stage) awaitRepair() {
+	s.work.Await(history.Finishes, s.serving)
+	time.Sleep(repairAfter / 10)
+	s.work.AwaitRepair()
+}
+
+func (s *stage) place(n config.Node) error {
+	s.Administer("placing a node", func(c *client.Client) error {
+		_, err := c.PlaceNode(s.life, n.ID, client.PlaceNode{Address: string(n.Address), Segments: len(n.Segments), Generation: n.Generation})
+		return err
+	})
+	return nil
+}
+
+// rot damages every piece on a node, and every other one beyond what its parity can mend.
+func (s *stage) rot(n int) {
+	for _, disk := range s.disks(n) {
+		names, err := disk.List()
+		s.must(err)
+		names = slices.DeleteFunc(names, func(name string) bool { return new(segment.Name).UnmarshalText([]byte(name)) != nil })
+		for i, name := range names {
+			disk.Edit(name, func(file []byte) {
+				if file[0]++; i%2 == 0 {
+					segmenttest.RuinParity(file)
+				}
+			})
+		}
+	}
+}
+
+// restore leaves a backup on the first node, while all are down.
+func (s *stage) restore(backup io.Reader, acceptLoss bool) {
+	c, err := s.stopped(0).config()
+	if err == nil {
+		_, err = node.RestoreCatalog(host.RestoreRequest{Backup: backup, Users: []string{"*"}, AcceptLoss: acceptLoss}, c)
+	}
+	s.must(err)
+}

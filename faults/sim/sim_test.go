@@ -1,0 +1,153 @@
+// A cluster's handshakes are a quarter of a case's work, and this key exchange is part of that.
+//
+//go:debug tlsmlkem=0
+
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/faults/defect"
+	"github.com/kestrel-ridge/chirpdb/faults/history"
+)
+
+var (
+	only  = flag.String("case", "", "run this `case` alone, and show its record and the nodes' log")
+	seed  = flag.Uint64("seed", 1, "the seed of the enumeration")
+	most  = flag.Int("most", 0, "enumerate faults at up to this many steps of each name, where 0 takes a sample")
+	drawn = flag.Int("drawn", 0, "with -most, also run this many seeds of each scenario with drawn faults")
+	shard = flag.String("shard", "0/1", "with -most, run only the `I/N`th share of the cases")
+)
+
+func TestMain(m *testing.M) {
+	runtime.GOMAXPROCS(1) // few things happen at one instant, and threads would only wait for each other
+	debug.SetGCPercent(400)
+	os.Exit(m.Run())
+}
+
+// transcript takes a case's record and its nodes' log.
+type transcript struct {
+	mu   sync.Mutex
+	text bytes.Buffer
+}
+
+func (t *transcript) Write(p []byte) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.text.Write(p)
+}
+
+// try runs a case, and returns what it did wrong.
+func try(t *testing.T, c Case, out io.Writer) (o Outcome, wrong []string) {
+	var log transcript
+	out = io.MultiWriter(out, &log)
+	slog.SetDefault(slog.New(slog.NewTextHandler(out, nil)))
+	// A loop that never waits stops the simulated clock, and so does a lock that is held across a wait.
+	defer time.AfterFunc(2*time.Minute, func() {
+		debug.SetTraceback("all")
+		panic(fmt.Sprintf("the clock has stopped in case %s", c))
+	}).Stop()
+	synctest.Test(t, func(t *testing.T) {
+		var err error
+		if o, err = Run(c, filepath.Join(t.TempDir(), "cluster"), out); err != nil {
+			wrong = append(wrong, err.Error())
+		}
+	})
+	for _, v := range history.Violations(o.Ops) {
+		wrong = append(wrong, v.String())
+	}
+	for line := range strings.Lines(log.text.String()) {
+		if strings.Contains(line, "panic") {
+			wrong = append(wrong, line)
+		}
+	}
+	return o, wrong
+}
+
+func run(t *testing.T, c Case) (o Outcome) {
+	t.Run(c.String(), func(t *testing.T) {
+		var log transcript
+		var wrong []string
+		if o, wrong = try(t, c, &log); len(wrong) > 0 {
+			saved, _ := os.CreateTemp("", "chirpdb-sim-*.log")
+			_, _ = log.text.WriteTo(saved)
+			saved.Close()
+			t.Errorf("%s\nThe record and the log are in %s. To run it again: go test ./faults/sim -run OneCase -count 10 -failfast -case %s",
+				strings.Join(wrong[:min(3, len(wrong))], "\n"), saved.Name(), c)
+		}
+	})
+	return o
+}
+
+func TestOneCase(t *testing.T) {
+	if *only == "" {
+		t.Skip("it needs -case")
+	}
+	c, err := ParseCase(*only)
+	if err != nil {
+		t.Fatal(err)
+	}
+	o := run(t, c)
+	t.Logf("%d faults were done, in %v. The steps were %v\n%s", o.Struck, o.Ops[len(o.Ops)-1].Return, o.Steps, history.Summary(o.Ops))
+}
+
+// sampled is how many of each scenario's cases are run without -most.
+const sampled = 3
+
+func TestScenarios(t *testing.T) {
+	var part, parts int
+	if _, err := fmt.Sscanf(*shard, "%d/%d", &part, &parts); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range Scenarios() {
+		t.Run(name, func(t *testing.T) {
+			quiet := Case{Scenario: name, Seed: *seed}
+			cases := Enumerate(quiet, run(t, quiet).Steps, max(1, *most))
+			if *most == 0 {
+				rand.New(rand.NewPCG(*seed, quiet.hash())).Shuffle(len(cases), func(i, j int) { cases[i], cases[j] = cases[j], cases[i] })
+				cases = append(cases[:min(sampled, len(cases))], Case{Scenario: name, Seed: *seed + 1, Drawn: 4})
+			}
+			for i := range uint64(*drawn) {
+				cases = append(cases, Case{Scenario: name, Seed: *seed<<16 + i, Drawn: 4})
+			}
+			ran, struck := 0, 0
+			for _, c := range cases {
+				if int(c.hash()%uint64(parts)) == part {
+					ran, struck = ran+1, struck+min(1, run(t, c).Struck)
+				}
+			}
+			t.Logf("%s: %d cases ran, and %d met a fault", name, ran, struck)
+		})
+	}
+}
+
+func TestDefectsAreCaught(t *testing.T) {
+	for what, c := range map[string]Case{
+		"a recording that was not synced": {Scenario: "ingest", Defect: defect.NoSync, Fault: Blackout, Step: "post:ingest.close", Nth: 1},
+		"a result that was not synced":    {Scenario: "transpose", Defect: defect.NoSync, Fault: Blackout, Step: "get:samples", Nth: 1},
+		"a copy that was not stored":      {Scenario: "swap-disk", Defect: defect.OneCopy},
+	} {
+		t.Run(what, func(t *testing.T) {
+			c.Seed = 2
+			_, wrong := try(t, c, io.Discard)
+			if !slices.ContainsFunc(wrong, func(text string) bool { return strings.HasPrefix(text, string(history.Saved)) }) {
+				t.Errorf("no loss was found, only %q", wrong)
+			}
+		})
+	}
+}

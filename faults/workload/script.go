@@ -1,0 +1,213 @@
+package workload
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/faults/history"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+)
+
+// Script is an administrator who takes the steps that a caller names, where the other clients draw
+// theirs. The seed still fixes each step's details. A step returns once its outcome is known, and is in the record.
+type Script struct {
+	a          *actor
+	user       string
+	results    string
+	recordings map[string]*recording
+	jobs       int
+}
+
+// Script adds such a user.
+func (w *Workload) Script(name string) (*Script, error) {
+	s := &Script{user: w.prefix + "-" + name + history.AdminSuffix, recordings: map[string]*recording{}}
+	dir, results, err := w.addUser(api.Caller{Name: s.user, Admin: true})
+	if err != nil {
+		return nil, err
+	}
+	s.results = results
+	s.a, err = w.newActor(dir, name)
+	return s, err
+}
+
+// Rest lets background work and late calls have a turn.
+func (s *Script) Rest() { sleep.For(s.a.life, s.a.upTo(s.a.Think)) }
+
+// begin plans the next ingest of a recording, or an append if it has a version.
+func (s *Script) begin(name string) *recording {
+	if s.recordings[name] == nil {
+		s.recordings[name] = &recording{}
+	}
+	it := s.recordings[name]
+	if it.open == nil {
+		it.plan(s.a, s.user+"."+name+"+raw")
+	}
+	return it
+}
+
+// Ingest makes a recording, appends to it, or resumes the ingest that was broken off. It returns the version.
+func (s *Script) Ingest(name string) client.Ref {
+	it := s.begin(name)
+	open := it.open
+	it.finish(s.a)
+	return open.ref
+}
+
+// BreakOff is Ingest, stopped part of the way.
+func (s *Script) BreakOff(name string) client.Ref {
+	it := s.begin(name)
+	open := it.open
+	open.pipe, open.to = false, open.from+s.a.Samples*9/8/int64(open.noise.NChan*open.noise.NPol) // so that it has several batches
+	for !it.breakOff(s.a) && !s.a.Aborted() {
+		time.Sleep(retryAfter)
+	}
+	return open.ref
+}
+
+// CutShort closes an ingest that was broken off, or else finishes it.
+func (s *Script) CutShort(name string) {
+	it := s.recordings[name]
+	if it.cutShort(s.a); it.open != nil {
+		it.finish(s.a)
+	}
+}
+
+// Job runs a job on a recording, and returns its results, having read them.
+func (s *Script) Job(input client.Ref, r client.JobRequest) []client.Ref {
+	return s.run(input, r, false)
+}
+
+// Cancel is Job, but asks for the job to be cancelled, which may come too late.
+func (s *Script) Cancel(input client.Ref, r client.JobRequest) []client.Ref {
+	return s.run(input, r, true)
+}
+
+func (s *Script) item(ref client.Ref) item {
+	items, _ := s.a.stock.all()
+	if i := slices.IndexFunc(items, func(it item) bool { return it.Ref == ref }); i >= 0 {
+		return items[i]
+	}
+	return item{Ref: ref} // the record shows why it was not made
+}
+
+func (s *Script) run(input client.Ref, r client.JobRequest, cancel bool) []client.Ref {
+	s.jobs++
+	r.Input, r.Into, r.Key = input.String(), s.results+"result", fmt.Sprint(s.a.name, " job ", s.jobs)
+	results := s.a.run(s.item(input), r, func() bool { return cancel })
+	for _, ref := range results {
+		_ = s.a.readBack(ref, s.a.once) // the record has the error
+	}
+	return results
+}
+
+// Move redistributes a version, and reads it meanwhile.
+func (s *Script) Move(ref client.Ref, to client.Distribution) { s.a.move(ref, to) }
+
+// Purge drops a version for good, or all of a name.
+func (s *Script) Purge(ref client.Ref) {
+	s.forget(ref)
+	s.a.drop(ref)
+}
+
+// Trash drops a recording, and purges it a while later.
+func (s *Script) Trash(ref client.Ref) {
+	s.forget(ref)
+	s.a.dropThroughTrash(ref)
+}
+
+// TrashAndUndrop drops a recording, and brings it back a while later.
+func (s *Script) TrashAndUndrop(ref client.Ref) { s.a.dropAndUndrop(ref) }
+
+func (s *Script) forget(ref client.Ref) {
+	gone := func(r client.Ref) bool { return r == ref || ref.Version == 0 && r.Name == ref.Name }
+	for _, it := range s.recordings {
+		it.versions = slices.DeleteFunc(it.versions, func(v item) bool { return gone(v.Ref) })
+		if it.open != nil && gone(it.open.ref) {
+			it.open = nil
+		}
+	}
+}
+
+// Administer repeats a call until it succeeds.
+func (s *Script) Administer(what string, call func(*client.Client) error) {
+	s.a.Await(history.Finishes, func() error {
+		if err := call(s.a.c); err != nil {
+			return fmt.Errorf("%s: %w", what, err)
+		}
+		return nil
+	})
+}
+
+// BackUp returns a backup of the catalog.
+func (s *Script) BackUp() io.Reader {
+	var backup []byte
+	s.Administer("backing up", func(c *client.Client) error {
+		return c.BackUpCatalog(s.a.life, func(r io.Reader) (err error) { backup, err = io.ReadAll(r); return err })
+	})
+	return bytes.NewReader(backup)
+}
+
+// BringBack follows a restore that lost some versions. Each must be in lost+found, whole. It is copied to a
+// new name, and the record then holds the copy to all that the version was.
+func (s *Script) BringBack(lost ...client.Ref) {
+	a := s.a
+	before, _ := a.log.Ops()
+	for i, ref := range lost {
+		var id string
+		a.Await(history.Saved, func() error {
+			found, err := a.c.Found(a.life)
+			for _, v := range found.Versions {
+				if v.Signal.Ref() == ref && v.MissingRows == 0 {
+					id = v.ID
+					return nil
+				}
+			}
+			return fmt.Errorf("%s is not whole in lost+found, which has %+v (error: %v)", ref, found, err) //nolint:errorlint // it may be nil
+		})
+		began, into := a.log.Now(), fmt.Sprintf("%s.found%d+copy", s.user, i)
+		a.stock.addFamily(history.Family(into))
+		s.Administer("bringing back "+ref.String(), func(c *client.Client) error {
+			made, err := c.BringBack(a.life, id, into)
+			if err != nil {
+				return err
+			}
+			for _, op := range before {
+				if op.Error == nil && op.Ref == ref && (op.Kind == history.Begin || op.Kind == history.Close) {
+					op.Call, op.Ref, op.Seen = began, made.Ref(), nil
+					a.log.Add(op, nil)
+				} else if op.Kind == history.Job && slices.Contains(op.Results, ref) {
+					op.Call, op.Results = began, []client.Ref{made.Ref()}
+					a.log.Add(op, nil)
+				}
+			}
+			return nil
+		})
+		s.forget(ref)
+		a.stock.remove(ref)
+	}
+}
+
+// ReadEverything reads and checks every version.
+func (s *Script) ReadEverything() {
+	for _, ref := range s.a.readEverything() {
+		_, _ = s.a.check(ref, s.a.settle) // the record has the error
+	}
+}
+
+// ExpectTwoCopies is called once repairs seem to be over. It checks each version just once, since a check also mends.
+func (s *Script) ExpectTwoCopies() {
+	_, families := s.a.stock.all()
+	for _, family := range families {
+		seen, _ := s.a.list(family, s.a.settle) // the record has the errors
+		for _, v := range seen {
+			if c, err := s.a.check(v.Ref, s.a.settle); err == nil && c.SingleRows > 0 {
+				s.a.log.Miss(history.Repaired, "%s has %d rows with one copy, and the cluster showed none at risk", v.Ref, c.SingleRows)
+			}
+		}
+	}
+}
