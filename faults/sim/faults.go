@@ -28,7 +28,7 @@ type Fault string
 const (
 	Fail        Fault = "fail"         // the step is not done, and its caller is told of a failure
 	Lose        Fault = "lose"         // it is done, and its caller is told of a failure
-	Repeat      Fault = "repeat"       // it is done, and done again later
+	Repeat      Fault = "repeat"       // it is done, and done again and again until the scenario ends
 	Late        Fault = "late"         // its caller is told of a failure, and it is done later
 	Stall       Fault = "stall"        // it is done, and its caller hears some seconds later
 	Full        Fault = "full"         // the disk has no room for it
@@ -153,11 +153,16 @@ func inflict[T any](ctx context.Context, in *injector, s step, f Fault, draw flo
 	switch c := in.cluster; f {
 	case Repeat, Late:
 		in.pending.Go(func() {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), later+resendsFor)
-			defer cancel()
-			defer context.AfterFunc(s.callee.life, cancel)()
-			if sleep.For(ctx, later) {
+			if f == Repeat {
+				later /= 1000
+			}
+			for again := true; again && sleep.For(s.callee.life, later); later = min(2*later, time.Second/2) {
+				again = f == Repeat && in.isArmed()
+				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), resendsFor)
+				stop := context.AfterFunc(s.callee.life, cancel)
 				do(ctx)
+				stop()
+				cancel()
 			}
 		})
 	case Stall:
