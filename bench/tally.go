@@ -24,6 +24,8 @@ type Phase struct {
 	Queued   Latency `json:"queued"`
 	Planning Latency `json:"planning"`
 	Commit   Latency `json:"commit"`
+	// Nodes is how many each job ran on.
+	Nodes Latency `json:"nodes"`
 	// JobsAnHour counts a job by the share of its life in which jobs were still arriving.
 	JobsAnHour float64 `json:"jobs_an_hour"`
 	FloodJobs  int     `json:"flood_jobs"`
@@ -72,6 +74,7 @@ func (p Phase) Print(to io.Writer) {
 	row("  queued", p.Queued)
 	row("  planning", p.Planning)
 	row("  commit", p.Commit)
+	row("  nodes, not seconds", p.Nodes)
 	row("reads", p.Reads)
 	row("lists", p.Lists)
 	row("acknowledgements", p.Acks)
@@ -80,10 +83,10 @@ func (p Phase) Print(to io.Writer) {
 
 // tally collects a phase's figures from many goroutines.
 type tally struct {
-	until                          time.Time
-	log                            io.Writer
-	jobs, queued, planning, commit waits
-	reads, lists, acks, burstAcks  waits
+	until                                 time.Time
+	log                                   io.Writer
+	jobs, queued, planning, commit, nodes waits
+	reads, lists, acks, burstAcks         waits
 
 	mu     sync.Mutex // guards the rest
 	counts Phase
@@ -111,6 +114,7 @@ func (t *tally) addJob(log2 int, alone float64, job client.Job) {
 	t.queued.add(job.QueuedSeconds)
 	t.planning.add(job.PlanSeconds)
 	t.commit.add(job.CommitSeconds)
+	t.nodes.add(float64(job.Nodes))
 	t.inTime += max(0, 1-max(0, time.Since(t.until).Seconds())/job.Seconds)
 	t.counts.TasksRedone += job.TasksRedone
 	t.counts.JobsWithRedone += min(1, job.TasksRedone)
@@ -147,7 +151,8 @@ func (t *tally) phase(name string, span time.Duration) Phase {
 	p := t.counts
 	p.Name, p.JobsAnHour, p.Down = name, t.inTime/span.Hours(), slices.Sorted(maps.Keys(t.down))
 	p.Jobs, p.Reads, p.Lists, p.Acks = t.jobs.summary(), t.reads.summary(), t.lists.summary(), t.acks.summary()
-	p.Queued, p.Planning, p.Commit, p.BurstAcks = t.queued.summary(), t.planning.summary(), t.commit.summary(), t.burstAcks.summary()
+	p.Queued, p.Planning, p.Commit, p.Nodes = t.queued.summary(), t.planning.summary(), t.commit.summary(), t.nodes.summary()
+	p.BurstAcks = t.burstAcks.summary()
 	for _, log2 := range slices.Sorted(maps.Keys(t.sizes)) {
 		s := t.sizes[log2]
 		p.Sizes = append(p.Sizes, Size{log2, s.loaded.summary(), s.alone.summary(), s.slowdown.summary()})
