@@ -71,7 +71,7 @@ func nodeCommand() *cobra.Command {
 			return errs.Invalid.Errorf("--repair-after must be at least 1s")
 		}
 		runtime.GOMAXPROCS(2*c.Cores + spareThreads)
-		priority.Raise()
+		priority.Raise(c.Cores)
 		memory.SetBudget(c.Memory)
 		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", c.ID))
 		grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(slog.Default().Handler(), slog.LevelError).Writer()))

@@ -1,7 +1,9 @@
 package priority
 
+import "time"
+
 // Raise does nothing here, where threads have no nice values of their own.
-func Raise() {}
+func Raise(int) {}
 
 // Compute does nothing either.
-func Compute() (end func()) { return func() {} }
+func Compute(time.Time) (end func()) { return func() {} }

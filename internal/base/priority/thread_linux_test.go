@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,10 +15,10 @@ func TestOnlyArithmeticStaysAtTheUsualPriority(t *testing.T) {
 		return w
 	}
 	before := weight()
-	Raise()
-	raised := before
-	if usual.Load() != nil { // or else there is no privilege, and nothing may change
-		raised = min(before+lift, 40)
+	Raise(1)
+	high := before
+	if raised.Load() != nil { // or else there is no privilege, and nothing may change
+		high = min(before+lift, 40)
 	}
 	const threads = 32 // most are started from those that are computing
 	var all, computing sync.WaitGroup
@@ -26,14 +27,28 @@ func TestOnlyArithmeticStaysAtTheUsualPriority(t *testing.T) {
 		all.Go(func() {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
-			first, end := weight(), Compute()
+			first, end := weight(), Compute(time.Time{})
 			computing.Done()
 			computing.Wait()
 			during := weight()
-			if end(); first != raised || during != before || weight() != raised {
+			if end(); first != high || during != before || weight() != high {
 				t.Errorf("a thread went from %d to %d and %d, in a process that began at %d", first, during, weight(), before)
 			}
 		})
 	}
 	all.Wait()
+
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	defer Compute(time.Unix(2, 0))()
+	late, during := unix.Gettid(), 0
+	all.Go(func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		defer Compute(time.Unix(1, 0))()
+		during, _ = unix.Getpriority(unix.PRIO_PROCESS, late) // it is waiting below
+	})
+	if all.Wait(); (during < before) != (raised.Load() != nil && before > 1) || weight() != before {
+		t.Errorf("a late task's weight was %d beside an early one, and %d after it, from %d", during, weight(), before)
+	}
 }

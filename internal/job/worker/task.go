@@ -88,7 +88,7 @@ func (t *task) leaveCore() {
 // apart from everything else that the node is doing.
 func (t *task) beginComputing() {
 	runtime.LockOSThread()
-	t.raise = priority.Compute()
+	t.raise = priority.Compute(t.order.Due)
 	t.computed -= threadTime()
 }
 
