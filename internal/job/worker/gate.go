@@ -14,6 +14,8 @@ import (
 //
 // A task can't be interrupted, so one that is due sooner starts beside those
 // inside, up to twice the slots in all. They are then not replaced as they leave.
+// It must have under half as long left as they do, or one user's many jobs would
+// pass each other and take that room too. A wrong clock changes only who starts beside whom.
 type gate struct {
 	slots  int
 	memory int64
@@ -88,7 +90,7 @@ func (g *gate) leave(t *ticket) {
 func (g *gate) fits(t *ticket) bool {
 	ahead := 0
 	for _, other := range g.mu.running {
-		if !other.due.After(t.due) {
+		if other.due.Sub(t.due) <= max(0, time.Until(other.due)/2) {
 			ahead++
 		}
 	}

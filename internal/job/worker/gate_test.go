@@ -83,3 +83,15 @@ func TestRowsAreReadAheadOnlyWithinTheBudget(t *testing.T) {
 		t.Errorf("%d bytes are in use once the loan is repaid", used)
 	}
 }
+
+func TestAFloodLeavesRoomForAnothersTask(t *testing.T) {
+	g := &gate{slots: 1}
+	due := func(seconds time.Duration) *ticket { return &ticket{due: time.Now().Add(seconds * time.Second)} }
+	g.mu.running = []*ticket{due(500)}
+	if g.fits(due(400)) {
+		t.Error("a task that is nearly as patient took the room")
+	}
+	if !g.fits(due(30)) {
+		t.Error("an urgent task had to wait")
+	}
+}
