@@ -60,7 +60,9 @@ func newView(job *Job, jobs []*Job, c Cluster) *view {
 		if other.Grant != nil {
 			v.enter(other, !other.Due.After(job.Due))
 		}
-		if other.Grant == nil || len(other.Work) > 0 { // or else it only has to commit
+		// A job that is due long after this one loses little by its work, and may be one of a flood.
+		soon := other.Due.Sub(job.Due).Seconds() <= Patience*job.Length
+		if soon && (other.Grant == nil || len(other.Work) > 0) { // or else it only has to commit
 			users[other.User] = true
 		}
 	}
