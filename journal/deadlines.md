@@ -77,7 +77,7 @@ Twenty jobs in turn by four users, of 2^26 samples, on 12 nodes in namespaces wi
 On the same 12 nodes, `bench mixed` at 0.8 jobs a second gave a p95 of 2.7 s against 4.1 before, and a median of 1.0 s in both. A job of 2^16 on four idle nodes had medians of 40, 50 and 33 ms, against 40, 51 and 47.
 
 With bursts of jobs and ingests, both builds held some jobs for 60 to 100 s, and then ran them all at one moment. Those were the jobs that wait for the admitter to see their records, so its watch of the catalog had probably stalled.
-It now reads the queue again when an offered job is overdue there. The cause has not been confirmed, nor the cure measured.
+It now reads the queue again when an offered job is overdue there. The cause has not been confirmed; [a busy catalog](busy-catalog.md) has what was found later.
 
 Planning 16 and 64 DMs of 4,096 channels takes 0.11 and 0.47 s for voltages, and 0.5 and 2.7 s for profiles, nearly all in building programs.
 Profiles of one channel are still worse than linear: 0.06 and 0.7 s.

@@ -7,6 +7,8 @@ All local figures are from three nodes pinned to two cores each, with storage in
 cores at a high priority. The machine was shared, at load averages of 50 to 100, and the same build's throughput moved
 by 20% between runs. Times are milliseconds.
 
+A later entry, [a busy catalog](busy-catalog.md#threads), found a safe way to use the kernel's priorities.
+
 ## Where the time went
 
 - **Arithmetic was a quarter of a loaded node's profile.** Writes to tmpfs were 18%, and reading and writing TLS 28%.
