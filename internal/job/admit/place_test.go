@@ -65,3 +65,17 @@ func TestLostNodesAreReplacedByTheLeastBusy(t *testing.T) {
 		t.Errorf("the jobs now have %v and %v", first, second)
 	}
 }
+
+func TestAPlanIsNarrowedOnlyForJobsThatAreDueSoon(t *testing.T) {
+	tender := &plan.Tender{Bids: []plan.Bid{
+		{Others: 4, Speed: 4, Seconds: 1, Work: 4},
+		{Others: 2, Speed: 2, Seconds: 1.2, Work: 2.4},
+	}}
+	job := &Job{User: "ann", Length: 1, Due: time.Unix(100, 0), Tender: tender}
+	for due, want := range map[int64]int{90: 2, 105: 2, 500: 4} {
+		other := &Job{User: "bob", Due: time.Unix(due, 0)}
+		if g, _ := Place(job, []*Job{other}, idle(4, 1)); len(g.Nodes) != want {
+			t.Errorf("beside a job that is due at %d, it takes %d nodes, not %d", due, len(g.Nodes), want)
+		}
+	}
+}
