@@ -85,7 +85,8 @@ Node processes on loopback. Calls are the whole cluster's to the catalog, apart 
 | 200 | 3,623 | 329 | 75 | 110 | 26 | 3,298; 239 |
 | 200, before | 4,719 | 491 | 65 | 513 | 25 | 3,349; 329 |
 
-A start moved 0.3 to 0.4 MiB for each node at every size, and no lease lapsed in the run of 200.
+A start moved 0.3 to 0.4 MiB for each node at every size, and no lease lapsed in the run of 200. A cluster of 320, which has the longer timeouts, served after 16 s. Under a stream of small jobs
+its busiest member, a relay and a plain node were then killed together. None of 232 jobs failed, their p99 was 2.1 s, and no other node was taken for dead.
 
 Three nodes still have a connection to every other: the leader, the admitter and the janitor. At 1,000 nodes the leader still takes 500 to 700 renewals a second.
 Gathering those at the relays was not built, since a node would then count as alive without being able to reach the catalog. Whether one core can lead 1,000 nodes is therefore still open.
