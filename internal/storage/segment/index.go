@@ -187,14 +187,15 @@ func (s *Segment) compare(db *database) error {
 	})
 }
 
-// discover notes a file that the index lacks, unless there is later news of it.
+// discover notes a file that the index lacks, unless there is later news of it. One that can't be
+// read gets size 0, as a torn one does: it is collected if it is not needed, and otherwise the scrubber reports it.
 func (s *Segment) discover(db *database, name Name) error {
 	size, err := s.dataSize(name.String())
 	if shortage(err) {
 		return err
 	}
 	s.mu.Lock()
-	if _, noted := s.changed[name]; !noted && err == nil {
+	if _, noted := s.changed[name]; !noted && !errors.Is(err, fs.ErrNotExist) {
 		s.changed[name] = size
 	}
 	few := len(s.changed) < changesTogether
@@ -216,7 +217,7 @@ func (s *Segment) applyChanges(db *database) error {
 		}
 		err := s.change(db, name, func(e *Entry, known bool) bool {
 			if statErr != nil {
-				return known && !errors.Is(statErr, fs.ErrNotExist)
+				return !errors.Is(statErr, fs.ErrNotExist) // as in discover
 			}
 			e.Size = size
 			return size != gone

@@ -233,3 +233,22 @@ func BenchmarkLargeSegment(b *testing.B) {
 		})
 	}
 }
+
+// Only what the index lists is ever collected, or offered to the other home of its group.
+func TestFileThatCannotBeReadIsStillListed(t *testing.T) {
+	disk, name := segmenttest.NewDisk(), segment.Name{Owner: 1, Serial: 1}
+	must(t, write(t, open(disk), name, noise(100)))
+	disk.Intercept(func(op string) error {
+		if op == "open" {
+			return syscall.EIO
+		}
+		return nil
+	})
+	s := open(disk)
+	if s.Link(name, 2) == nil {
+		t.Error("a link that can't be read was taken for sound")
+	}
+	if owners := slices.Sorted(slices.Values(s.Owners())); !slices.Equal(owners, []uint64{1, 2}) {
+		t.Errorf("the owners of a file and of its link are listed as %v", owners)
+	}
+}

@@ -35,6 +35,7 @@ func (s *Segment) link(from, to Name) error {
 	}
 	size, err := s.dataSize(to.String())
 	if err != nil {
+		s.doubt(to)
 		return s.readFailed(to, err)
 	}
 	s.mu.Lock()
