@@ -58,12 +58,15 @@ type process struct {
 	sockets  *sockets
 	life     context.Context
 	kill     context.CancelFunc
-	ended    chan struct{}
+	// asked ends when the node is asked to stop.
+	asked context.Context
+	stop  context.CancelFunc
+	ended chan struct{}
 }
 
 func newCluster(c Case, dir string, nodes int, log *history.Log) (_ *cluster, err error) {
 	k := &cluster{Case: c, log: log, network: newNetwork(c.Seed), raft: raft{groups: map[uint64]*group{}, logs: map[string]raftLog{}}}
-	k.faults = &injector{cluster: k, random: rand.New(rand.NewPCG(c.Seed, c.hash())), first: make(chan struct{}), counts: map[string]int{}, failing: map[string]time.Time{}}
+	k.faults = &injector{cluster: k, random: rand.New(rand.NewPCG(c.Seed, c.hash())), first: make(chan struct{}), over: make(chan struct{}), counts: map[string]int{}, failing: map[string]time.Time{}}
 	var hosts []string
 	for n := range nodes {
 		hosts = append(hosts, hostOf(n))
@@ -117,6 +120,7 @@ func (c *cluster) boot(n int) {
 	m := c.machines[n]
 	last, p := m.process, &process{cluster: c, node: n, sockets: &sockets{network: c.network, machine: n}, ended: make(chan struct{})}
 	p.life, p.kill = context.WithCancel(c.life)
+	p.asked, p.stop = context.WithCancel(p.life)
 	m.process = p
 	c.tasks.Go(func() {
 		defer close(p.ended)
@@ -124,7 +128,7 @@ func (c *cluster) boot(n int) {
 			<-last.ended // it holds locks on the node's real files
 		}
 		switch err := p.run(); {
-		case p.life.Err() != nil:
+		case p.asked.Err() != nil:
 		case strings.Contains(err.Error(), "start the node again"):
 			c.interrupt(time.Second, false, n)
 		case c.isLeaving(n):
@@ -146,7 +150,7 @@ func (p *process) config() (c node.Config, err error) {
 
 func (p *process) run() error {
 	c, err := p.config()
-	if err != nil || p.life.Err() != nil {
+	if err != nil || p.asked.Err() != nil {
 		return err
 	}
 	p.identity = c.Identity
@@ -154,7 +158,7 @@ func (p *process) run() error {
 		Dial: p.sockets.dial, Listen: p.sockets.listen, Intercept: p.intercept, Disk: p.openDisk, Members: p,
 		Machine: load.Idle{ID: uint64(p.node + 1), Cores: c.Cores, Free: 1 << 40},
 	}, p.faults.isArmed)
-	return node.Run(p.life, c)
+	return node.Run(p.asked, c)
 }
 
 func (p *process) openDisk(dir string) segment.Disk {
@@ -179,7 +183,7 @@ func (c *cluster) down(power bool, nodes ...int) (up func()) {
 	for _, n := range nodes {
 		m, keep := c.machines[n], (*segmenttest.Disk).Clone
 		if power {
-			heals, keep = append(heals, c.network.cut(n)), (*segmenttest.Disk).Crashed
+			heals, keep = append(heals, c.network.cut(cut{machine: n})), (*segmenttest.Disk).Crashed
 		}
 		m.downs++
 		c.crashed = true
@@ -212,6 +216,15 @@ func (c *cluster) interrupt(d time.Duration, power bool, nodes ...int) {
 	})
 }
 
+// restart has a node stop in good order, and be down for a while.
+func (c *cluster) restart(d time.Duration, p *process) {
+	p.stop()
+	c.faults.pending.Go(func() {
+		<-p.ended
+		c.interrupt(d, false, p.node)
+	})
+}
+
 // stopped returns the last process of a node that is down, once that has let go of its files.
 func (c *cluster) stopped(n int) *process {
 	c.mu.Lock()
@@ -226,6 +239,21 @@ func (c *cluster) disks(n int) []*segmenttest.Disk {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.Collect(maps.Values(c.machines[n].disks))
+}
+
+// image returns the function that puts a node's disks back as they are now, while it is down.
+func (c *cluster) image(n int) (rollBack func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	old := map[string]*segmenttest.Disk{}
+	for dir, disk := range c.machines[n].disks {
+		old[dir] = disk.Clone()
+	}
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.machines[n].disks = old
+	}
 }
 
 // wipeSegments gives a node that is down empty disks.

@@ -35,7 +35,12 @@ const (
 	Crash       Fault = "crash"        // the node that has done it crashes before it replies
 	CrashCaller Fault = "crash-caller" // the node that asked for it crashes before it hears
 	CutCaller   Fault = "cut-caller"   // that node is cut off before it hears, for long enough to count as down
+	Stop        Fault = "stop"         // the node that is to do it is asked to stop
 	Blackout    Fault = "blackout"     // every node loses power once it is done
+
+	// These outlast the scenario, which must go on without the node.
+	Die         Fault = "die"          // the node that has done it loses power
+	LoseCatalog Fault = "lose-catalog" // that node can no longer reach the catalog, but still answers
 )
 
 // faultsAt returns those that differ at some kind of step.
@@ -52,9 +57,17 @@ func faultsAt(name string) []Fault {
 	case kind == "get":
 		return []Fault{Fail, Stall, Crash}
 	case kind == "post" || kind == "put" || kind == "delete": // a client's
-		return []Fault{Fail, Lose, Repeat, Late, Crash, Blackout}
+		return []Fault{Fail, Lose, Repeat, Late, Crash, Stop, Blackout}
 	}
-	return []Fault{Fail, Lose, Repeat, Late, Stall, Crash, CrashCaller, CutCaller, Blackout}
+	return []Fault{Fail, Lose, Repeat, Late, Stall, Crash, CrashCaller, CutCaller, Stop, Blackout}
+}
+
+// lastingFaultsAt returns those that are never drawn, since two of them could rightly stop the work.
+func lastingFaultsAt(name string) []Fault {
+	if slices.ContainsFunc([]string{"call:job", "call:tiles", "post:jobs"}, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+		return []Fault{Die, LoseCatalog}
+	}
+	return nil
 }
 
 // A step is a call to a node or to the catalog, or an operation of a disk.
@@ -81,14 +94,35 @@ type injector struct {
 	counts  map[string]int
 	failing map[string]time.Time // by id, until when
 	struck  int
+	over    chan struct{} // closed when the scenario ends
 	first   chan struct{} // closed at the first fault
 	calm    time.Time     // no fault is drawn before this
 }
 
-func (in *injector) arm(on bool) {
+func (in *injector) arm() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.armed = on
+	in.armed = true
+}
+
+// end returns once every fault is over.
+func (in *injector) end() {
+	in.mu.Lock()
+	in.armed = false
+	in.mu.Unlock()
+	close(in.over)
+	in.pending.Wait()
+}
+
+// atEnd undoes a fault when the scenario ends, or has been held up for too long.
+func (in *injector) atEnd(undo func()) {
+	in.pending.Go(func() {
+		select {
+		case <-in.over:
+		case <-time.After(slowest + 5*time.Second):
+		}
+		undo()
+	})
 }
 
 func (in *injector) isArmed() bool {
@@ -145,11 +179,18 @@ func inflict[T any](ctx context.Context, in *injector, s step, f Fault, draw flo
 	if draw > 0 {
 		defer in.pending.Done()
 	}
+	// From a millisecond to 20 s, evenly in its logarithm, or else longer than a node may be silent.
+	later, outage := time.Duration(math.Pow(20000, math.Sqrt(draw))*float64(time.Millisecond)), time.Duration((3.5+8*draw)*float64(time.Second))
+	switch c := in.cluster; f {
+	case Stop:
+		c.restart(later, s.callee)
+	case LoseCatalog:
+		in.atEnd(c.network.cut(cut{s.callee.node, true}))
+	default:
+	}
 	if f != Fail && f != Full && f != Late {
 		result = do(ctx)
 	}
-	// From a millisecond to 20 s, evenly in its logarithm, or else longer than a node may be silent.
-	later, outage := time.Duration(math.Pow(20000, math.Sqrt(draw))*float64(time.Millisecond)), time.Duration((3.5+8*draw)*float64(time.Second))
 	switch c := in.cluster; f {
 	case Repeat, Late:
 		in.pending.Go(func() {
@@ -171,10 +212,12 @@ func inflict[T any](ctx context.Context, in *injector, s step, f Fault, draw flo
 		c.interrupt(later, draw < 0.7, s.callee.node)
 	case CrashCaller:
 		c.interrupt(later, draw < 0.7, s.caller)
+	case Die:
+		in.atEnd(c.down(true, s.callee.node))
 	case Blackout:
 		c.interrupt(later, true, c.running()...)
 	case CutCaller:
-		heal := c.network.cut(s.caller)
+		heal := c.network.cut(cut{machine: s.caller})
 		in.pending.Go(func() { time.Sleep(outage); heal() })
 	}
 	return result, !slices.Contains([]Fault{Fail, Full, Lose, Late}, f)

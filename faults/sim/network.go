@@ -12,6 +12,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 // outside is the machine of the clients, which nothing cuts off.
@@ -24,14 +26,14 @@ type network struct {
 	random    *rand.Rand
 	listeners map[string]*listener
 	conns     map[*conn]bool
-	cuts      map[int]int // how many reasons each machine has to be out of reach
+	cuts      map[cut]int // how many reasons there are for each
 	healed    chan struct{}
 }
 
 func newNetwork(seed uint64) *network {
 	return &network{
 		random: rand.New(rand.NewPCG(seed, 1)), listeners: map[string]*listener{}, conns: map[*conn]bool{},
-		cuts: map[int]int{}, healed: make(chan struct{}),
+		cuts: map[cut]int{}, healed: make(chan struct{}),
 	}
 }
 
@@ -44,15 +46,27 @@ func (n *network) delay() time.Duration {
 	return time.Duration(1 + n.random.Int64N(int64(longest)))
 }
 
-// cut holds back all that a machine sends to others or is sent, until heal is called.
-func (n *network) cut(machine int) (heal func()) {
+// A cut holds back all that a machine sends to others or is sent, or else only its calls to the catalog.
+type cut struct {
+	machine     int
+	fromCatalog bool
+}
+
+// route is who has dialled whom.
+type route struct {
+	from, to  int
+	toCatalog bool
+}
+
+// cut lasts until heal is called.
+func (n *network) cut(what cut) (heal func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.cuts[machine]++
+	n.cuts[what]++
 	return func() {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.cuts[machine]--
+		n.cuts[what]--
 		close(n.healed)
 		n.healed = make(chan struct{})
 		for c := range n.conns {
@@ -64,10 +78,12 @@ func (n *network) cut(machine int) (heal func()) {
 func (n *network) isCut(machine int) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.cuts[machine] > 0
+	return n.cuts[cut{machine, false}] > 0
 }
 
-func (n *network) apart(a, b int) bool { return a != b && n.cuts[a]+n.cuts[b] > 0 }
+func (n *network) blocks(r route) bool {
+	return r.from != r.to && n.cuts[cut{r.from, false}]+n.cuts[cut{r.to, false}] > 0 || r.toCatalog && n.cuts[cut{r.from, true}] > 0
+}
 
 // sockets is the connections and ports of one process.
 type sockets struct {
@@ -96,7 +112,9 @@ func (s *sockets) end() {
 func (s *sockets) dial(ctx context.Context, addr string) (net.Conn, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for !s.ended && s.apart(s.machine, machineAt(addr)) {
+	to := machineAt(addr)
+	r := route{s.machine, to, addr == config.Address(fmt.Sprint(hostOf(to), ":", config.DefaultPort)).Catalog()}
+	for !s.ended && s.blocks(r) {
 		healed := s.healed
 		s.mu.Unlock()
 		select {
@@ -115,7 +133,7 @@ func (s *sockets) dial(ctx context.Context, addr string) (net.Conn, error) {
 		s.mu.Lock()
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: syscall.ECONNREFUSED}
 	}
-	near, far := &conn{owner: s, wake: sync.NewCond(&s.mu)}, &conn{owner: l.owner, wake: sync.NewCond(&s.mu)}
+	near, far := &conn{owner: s, route: r, wake: sync.NewCond(&s.mu)}, &conn{owner: l.owner, route: r, wake: sync.NewCond(&s.mu)}
 	near.peer, far.peer, s.conns[near], s.conns[far] = far, near, true, true
 	l.waiting = append(l.waiting, far)
 	l.wake.Broadcast()
@@ -184,6 +202,7 @@ func (a address) String() string { return hostOf(int(a)) + ":0" }
 type conn struct {
 	owner    *sockets
 	peer     *conn
+	route    route
 	wake     *sync.Cond
 	inbound  []packet
 	deadline time.Time
@@ -206,7 +225,7 @@ func (c *conn) Read(p []byte) (int, error) {
 			return 0, net.ErrClosed
 		case !c.deadline.IsZero() && !now.Before(c.deadline):
 			return 0, os.ErrDeadlineExceeded
-		case len(c.inbound) == 0 || now.Before(c.inbound[0].arrives) || c.owner.apart(c.owner.machine, c.peer.owner.machine):
+		case len(c.inbound) == 0 || now.Before(c.inbound[0].arrives) || c.owner.blocks(c.route):
 		case len(c.inbound[0].data) == 0:
 			return 0, io.EOF
 		default:

@@ -23,6 +23,10 @@ import (
 // A scenario prepares a cluster, calls begin, and then does what is to meet faults. Meanwhile a client
 // tied to each node lists what it finds. Afterwards everything is read, checked and dropped, and its files must go.
 var scenarios = map[string]func(*stage){
+	"idle": func(s *stage) {
+		s.begin()
+		time.Sleep(2 * time.Second)
+	},
 	"ingest": func(s *stage) {
 		s.begin()
 		s.Ingest("a")
@@ -132,6 +136,26 @@ var scenarios = map[string]func(*stage){
 		s.wipeSegments(int(s.Seed % nodes))
 		up()
 	},
+	"old-disk": func(s *stage) {
+		s.Ingest("a")
+		open := s.BreakOff("b")
+		rollBack := s.image(1)
+		s.Ingest("b")
+		s.Move(open, client.Distribution{Key: api.ByStream, OnSegments: []int{1}})
+		s.Job(s.Ingest("a"), dedisperse("auto", "spread", "", 2))
+		up := s.down(true, 1)
+		rollBack()
+		s.begin()
+		up()
+		s.awaitRepair()
+	},
+	"users": func(s *stage) {
+		s.begin()
+		for range 2 {
+			s.AddUser("guest")
+			s.RemoveUser("guest")
+		}
+	},
 	"lost-node": func(s *stage) {
 		s.stock()
 		up := s.down(true, 1)
@@ -223,7 +247,7 @@ type stage struct {
 func (s *stage) must(err error) { s.err = cmp.Or(s.err, err) }
 
 // begin lets faults be done.
-func (s *stage) begin() { s.faults.arm(true) }
+func (s *stage) begin() { s.faults.arm() }
 
 // atFault is begin, and has another user act when the first fault is done, or else when wait is called.
 // A stall so holds one step of the scenario while the whole of something else happens.

@@ -76,7 +76,7 @@ type Outcome struct {
 func Enumerate(quiet Case, steps map[string]int, most int) (cases []Case) {
 	for _, name := range slices.Sorted(maps.Keys(steps)) {
 		n, taken := steps[name], min(steps[name], most)
-		for i, f := range faultsAt(name) {
+		for i, f := range append(faultsAt(name), lastingFaultsAt(name)...) {
 			for k := range taken {
 				// Each fault has its own offset within the stride, so that together they reach more steps.
 				c, offset := quiet, (int(quiet.Seed)+i)*7%n
@@ -120,8 +120,7 @@ func Run(c Case, dir string, out io.Writer) (o Outcome, err error) {
 	})
 	scenarios[c.Scenario](s)
 	s.Rest()
-	k.faults.arm(false)
-	k.faults.pending.Wait()
+	k.faults.end()
 	if overdue.Stop(); s.err != nil {
 		return o, s.err
 	}

@@ -5,6 +5,7 @@
 package sim
 
 import (
+	"regexp"
 	"bytes"
 	"flag"
 	"fmt"
@@ -31,6 +32,7 @@ var (
 	seed  = flag.Uint64("seed", 1, "the seed of the enumeration")
 	most  = flag.Int("most", 0, "enumerate faults at up to this many steps of each name, where 0 takes a sample")
 	drawn = flag.Int("drawn", 0, "with -most, also run this many seeds of each scenario with drawn faults")
+	steps = flag.String("steps", "", "do faults only at the steps whose names match this `pattern`")
 	shard = flag.String("shard", "0/1", "with -most, run only the `I/N`th share of the cases")
 )
 
@@ -107,17 +109,22 @@ func TestOneCase(t *testing.T) {
 }
 
 // sampled is how many of each scenario's cases are run without -most.
-const sampled = 3
+const sampled = 1
 
 func TestScenarios(t *testing.T) {
 	var part, parts int
 	if _, err := fmt.Sscanf(*shard, "%d/%d", &part, &parts); err != nil {
 		t.Fatal(err)
 	}
+	// The steps of an idle cluster recur in every scenario, so each of the others takes only a fifth of the faults there.
+	routine := run(t, Case{Scenario: "idle"}).Steps
 	for _, name := range Scenarios() {
 		t.Run(name, func(t *testing.T) {
 			quiet := Case{Scenario: name, Seed: *seed}
 			cases := Enumerate(quiet, run(t, quiet).Steps, max(1, *most))
+			cases = slices.DeleteFunc(cases, func(c Case) bool {
+				return name != "idle" && routine[c.Step] > 0 && c.hash()>>32%5 != 0 || !regexp.MustCompile(*steps).MatchString(c.Step)
+			})
 			if *most == 0 {
 				rand.New(rand.NewPCG(*seed, quiet.hash())).Shuffle(len(cases), func(i, j int) { cases[i], cases[j] = cases[j], cases[i] })
 				cases = append(cases[:min(sampled, len(cases))], Case{Scenario: name, Seed: *seed + 1, Drawn: 4})

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
@@ -210,4 +212,37 @@ func (s *Script) ExpectTwoCopies() {
 			}
 		}
 	}
+}
+
+// AddUser adds a user, who must still be there a while later.
+func (s *Script) AddUser(name string) {
+	s.Administer("adding a user", func(c *client.Client) error {
+		return s.a.cluster.AddUser(api.Caller{Name: name}, func(a api.Account) error { return c.AddUser(s.a.life, a) })
+	})
+	s.expectUser(name, true)
+}
+
+// RemoveUser removes a user, who must still be gone a while later.
+func (s *Script) RemoveUser(name string) {
+	unsure := false
+	s.Administer("removing a user", func(c *client.Client) error {
+		err := c.RemoveUser(s.a.life, name)
+		if unsure && errors.Is(err, errs.NotFound) {
+			return nil
+		}
+		unsure = unsure || passing(err)
+		return err
+	})
+	s.expectUser(name, false)
+}
+
+func (s *Script) expectUser(name string, want bool) {
+	sleep.For(s.a.life, s.a.Think)
+	s.Administer("listing the users", func(c *client.Client) error {
+		users, err := c.Users(s.a.life)
+		if err == nil && slices.ContainsFunc(users, func(u client.User) bool { return u.Name == name }) != want {
+			s.a.log.Miss(history.Latest, "the last change to user %s has been undone", name)
+		}
+		return err
+	})
 }
