@@ -74,7 +74,8 @@ func (in *Ingester) canReplace(ctx context.Context, caller api.Caller, v *versio
 	if v.Open || r.Append || !caller.Owns(v.Owner) || !oneSource || !alike {
 		return false, nil
 	}
-	return in.versions.LacksPage(ctx, v.All(), v.Groups)
+	copies, err := in.versions.LostPage(ctx, v.All(), v.Groups)
+	return copies != nil, err
 }
 
 // scansLike returns the first samples of the finished scans that have a source's length and start time.

@@ -34,10 +34,11 @@ func (r *Reader) Check(ctx context.Context, ref string) (api.Check, error) {
 
 func (snap *Snapshot) check(ctx context.Context, at *layout) (api.Check, error) {
 	check := api.Check{Ref: snap.Ref(), Samples: snap.Samples, Open: snap.Open}
-	if lacks, err := snap.store.LacksPage(ctx, at.page, at.groups); err != nil {
+	if copies, err := snap.store.LostPage(ctx, at.page, at.groups); err != nil {
 		return api.Check{}, fmt.Errorf("%s: %w", snap.Ref(), err)
-	} else if lacks {
-		return api.Check{}, errs.Unavailable.Errorf("the list of the rows of %s is lost or damaged: %w", snap.Ref(), replica.ErrNoCopy)
+	} else if copies != nil {
+		return api.Check{}, errs.Unavailable.Errorf("the list of the rows of %s is unavailable: %w: those on segment %d of node %d and segment %d of node %d are lost or damaged",
+			snap.Ref(), replica.ErrNoCopy, copies[0].Segment, copies[0].Node, copies[1].Segment, copies[1].Node)
 	}
 	var sum uint64
 	var unavailable int64

@@ -97,23 +97,26 @@ func (s *Store) NewBuilder(ctx context.Context, owner uint64, groups *placement.
 	}}
 }
 
-// LacksPage reports whether a page of a tree is lost in both copies, even if this node still has it in memory.
-func (s *Store) LacksPage(ctx context.Context, tree *manifest.Page, groups *placement.Groups) (bool, error) {
+// LostPage returns the copies of a page of a tree that is lost in both, even if this node still has it in memory, or else nil.
+func (s *Store) LostPage(ctx context.Context, tree *manifest.Page, groups *placement.Groups) ([]replica.Copy, error) {
 	for _, child := range tree.Children {
 		found, err := s.Files.Survey(ctx, []replica.Piece{groups.Anywhere(child.File)}, replica.ByReread, replica.EveryNode)
-		if err != nil || replica.AllGone(found[0]) {
-			return err == nil, err
+		if err != nil {
+			return nil, err
+		}
+		if replica.AllGone(found[0]) {
+			return groups.Locate(child.File).Copies, nil
 		}
 		if child.Level == 0 {
 			continue
 		}
 		below, err := s.Opener(ctx, segment.Interactive, groups)(child.File)
 		if err != nil {
-			return false, err
+			return nil, err
 		}
-		if lacks, err := s.LacksPage(ctx, below, groups); lacks || err != nil {
-			return lacks, err
+		if lost, err := s.LostPage(ctx, below, groups); lost != nil || err != nil {
+			return lost, err
 		}
 	}
-	return false, nil
+	return nil, nil
 }
