@@ -50,7 +50,7 @@ kernel has no TLS. So the large saving left is not to send: a second copy that i
 
 ## Three bytes a number: not kept
 
-"Try storing results at three bytes a number" packs each step as the sub-band series are packed, in place of the producer's copy.
+[Later it was built whole, and kept.](three-byte-results.md) "Try storing results at three bytes a number" packs each step as the sub-band series are packed, in place of the producer's copy.
 
 | ns | One copy | Two copies |
 |---|---|---|
