@@ -28,8 +28,8 @@ func Suits(result signal.Meta) bool { return result.Kind == signal.Voltage && re
 // RowBytes returns the size of a row of n samples.
 func RowBytes(n int64) int64 { return n/Block*blockBytes + n%Block*8 }
 
-// MostRowBytes bounds the size of a row of up to n samples. One that stops short of a block is larger than the block.
-func MostRowBytes(n int64) int64 { return RowBytes(n | (Block - 1)) }
+// MostRowBytes returns the greatest size of a row of up to n samples. One that stops short of a block is larger than the block.
+func MostRowBytes(n int64) int64 { return max(RowBytes(n), RowBytes(max(0, n-n%Block-1))) }
 
 // BoxBytes returns the size of all the rows of a box.
 func BoxBytes(b signal.Box) int64 { return int64(b.Streams) * RowBytes(b.Len()) }

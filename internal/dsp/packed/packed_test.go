@@ -96,6 +96,15 @@ func TestTheWorstBlockKeepsTheBoundAtAnyScale(t *testing.T) {
 	}
 }
 
+func TestMostRowBytesIsTheGreatestSoFar(t *testing.T) {
+	var most int64
+	for n := range int64(5 * Block) {
+		if most = max(most, RowBytes(n)); MostRowBytes(n) != most {
+			t.Fatalf("up to %d samples take at most %d bytes, not %d", n, most, MostRowBytes(n))
+		}
+	}
+}
+
 func TestZerosStayZero(t *testing.T) {
 	samples, got := make([]complex64, 2*Block), make([]complex64, 2*Block)
 	samples[3] = 1e9
