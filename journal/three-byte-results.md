@@ -21,7 +21,7 @@ Sweep 2^25. Each row adds to the one above. The rows ran in order and then in re
 
 The first run of the first row was that machine's first, and probably met cold pages. The planner also cut the later rows into 445 tasks, not 309, which is part of their lower memory.
 
-**Three bytes** is the one clear gain in time, about a tenth, and it saves a quarter of the disk. The earlier objections were weighed again.
+**Three bytes** is the one clear gain in time, about a tenth, and it saves a quarter of the disk. Other changes to the planner came with it, so not all of that tenth need be its own. The earlier objections were weighed again.
 
 - *The error stays for good.* It is 1.1e-7 for noise and under 7e-7 for any block. The worst whole job that we could build, a pulse beside samples of half a step, has 7.6e-7 against a
   tolerance of 2e-6, and is now a test. Spectra and power are not packed: a weak bin beside a tone is wanted for itself, and so is a faint channel.
@@ -39,7 +39,8 @@ Such a flip is then mended from parity, as a test shows. It sends 1.7% more, and
 cores compute, out of more than twice as many. That gains nothing on warm pages. It matters where a virtual machine must first fault them in, which took about 6 ns a byte on the separate machines.
 Reading that code showed that a task's declared memory left out the piece that it streams, which is 6 bytes a sample. The tests' environment now counts it.
 
-**Two more**, found by profile. The chirp's terms were allocated for every leaf of a block's transform, 95% of a job's allocations. ALLOC
+**Two more**, found by profile. The chirp's terms were allocated for every leaf of a block's transform, 95% of a job's allocations. Making them once showed no gain above the noise: 63 and 62 ns, against 62 and 57 without it.
+It stays as the plainer code.
 And each kept series was padded by a whole granule, to spread the caches' sets: an eighth more pages at long sweeps, where memory is shortest. It is now padded by cache lines.
 
 ## Fewer bits for series: not kept
@@ -72,9 +73,9 @@ A profile of the quiet machine at a sweep of 2^25, before those last two changes
 | The kernel's copies, and zeroing pages for files | 5.3 |
 | Waking threads, and interrupts | 4.5 |
 | Allocation and collection | 1.0 |
-| Symbols of under 0.2 each | about 17 |
+| Everything else, nearly all in symbols of under 0.2 | about 17 |
 
-No kernel is over 2.1. The copies beneath TLS can go only with a record layer of our own, and the cipher only with one of our own, so both stay. Counted, and not built, at 0.2 to 0.5 ns each:
+No kernel of ours is over 2.1. The copies beneath TLS can go only with a record layer of our own, and the cipher only with one of our own, so both stay. Counted, and not built, at 0.2 to 0.5 ns each:
 a shorter polynomial for the chirp, four taps in the edge's first pass, seals on 128 frames, and hashing rows without the library's copy.
 
 ## Tried without gain
@@ -86,7 +87,15 @@ a shorter polynomial for the chirp, four taps in the edge's first pass, seals on
 | Tasks may be twice as long | 1.01 | 56 |
 | A step of 512 and blocks of 2,048, for a smaller working space | 1.05 | 57 |
 
-CUTS
+| Other cuts, in two rounds on another machine | Seconds | ns | Resident MiB |
+|---|---|---|---|
+| Sweep 2^20, as chosen: tasks split for themselves | 1.20, 1.04 | 64, 57 | 2,215, 2,262 |
+| With a split stage | 1.06, 1.02 | 58, 55 | 1,378, 1,326 |
+| Sweep 2^29, as chosen | 1.47, 1.25 | 78, 66 | 5,167, 5,001 |
+| With a step of 1,024 and blocks of 5,120, for less overlap | 1.48, 1.25 | 79, 68 | 5,101, 5,098 |
+
+A split stage at 2^20 is no slower and takes less memory, so the cost model may flatter rings. But the times' ranges overlap, and it has 751 tasks for 267, so the model was left alone.
+A sweep longer than the signal sends three quarters of the series from each of four nodes, whatever the cut, and those 5 more wire bytes a sample are why it takes 1.3 to 1.4 times as long.
 
 ## The transposes
 
