@@ -1,10 +1,8 @@
 package worker
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
@@ -79,26 +77,10 @@ func (t *task) roomAhead(size int64) bool {
 	return true
 }
 
-// turnLength is how long a task keeps its core through quick local reads. Lending it empties
-// the core's caches, but tasks that take turns end together, and leave no core idle at the end.
-const turnLength = 40 * time.Millisecond
-
-// transferOnCore is transfer, but does not lend the core.
-func (t *task) transferOnCore(ctx context.Context, move func() error) error {
-	t.endComputing()
-	defer t.beginComputing()
-	return cmp.Or(move(), ctx.Err())
-}
-
 func (t *task) read(ctx context.Context, r flow.Read, local bool, dst []byte) error {
-	transfer := t.transfer
-	if local && !t.slow && time.Since(t.turn) < turnLength {
-		transfer = t.transferOnCore
-	}
-	return transfer(ctx, func() error {
+	return t.transfer(ctx, func() error {
 		input, homes := t.run.problem.Inputs[r.Input], t.run.problem.Homes
-		bytes, began := input.Coding.BoxBytes(r.Box), time.Now()
-		defer func() { t.slow = time.Since(began) > time.Millisecond+time.Duration(bytes) }() // under 1 GB/s
+		bytes := input.Coding.BoxBytes(r.Box)
 		if !local {
 			end, before := t.worker.Monitor.Begin(load.Fetch), t.wire.Load()
 			defer func() { end(min(bytes, t.wire.Load()-before)) }() // some of the rows may be here

@@ -36,10 +36,8 @@ type task struct {
 	release  []func() // of scratch and fetched tiles
 	streams  []*replica.Writer
 	wire     atomic.Int64
-	offCore  func()    // nil unless the task has a core
-	turn     time.Time // when it last waited for one
-	slow     bool      // its last read was
-	raise    func()    // gives its thread back the priority of the rest
+	offCore  func() // nil unless the task has a core
+	raise    func() // gives its thread back the priority of the rest
 	computed time.Duration
 }
 
@@ -67,35 +65,25 @@ func (t *task) execute(ctx context.Context) (err error) {
 	return err
 }
 
-// takeCore waits for a core.
+// takeCore waits for a core. The task keeps to one thread meanwhile, whose clock
+// then shows its arithmetic apart from everything else that the node is doing.
 func (t *task) takeCore(ctx context.Context) (err error) {
 	if t.offCore, err = t.worker.cores.enter(ctx, t.order.Due, 0, false); err == nil {
-		t.turn = time.Now()
-		t.beginComputing()
+		runtime.LockOSThread()
+		t.raise = priority.Compute(t.order.Due)
+		t.computed -= threadTime()
 	}
 	return err
 }
 
 func (t *task) leaveCore() {
 	if t.offCore != nil {
-		t.endComputing()
+		t.computed += threadTime()
+		t.raise()
+		runtime.UnlockOSThread()
 		t.offCore()
 		t.offCore = nil
 	}
-}
-
-// beginComputing keeps the task to one thread, whose clock then shows its arithmetic
-// apart from everything else that the node is doing.
-func (t *task) beginComputing() {
-	runtime.LockOSThread()
-	t.raise = priority.Compute(t.order.Due)
-	t.computed -= threadTime()
-}
-
-func (t *task) endComputing() {
-	t.computed += threadTime()
-	t.raise()
-	runtime.UnlockOSThread()
 }
 
 func threadTime() time.Duration {
