@@ -162,5 +162,4 @@ Builds from before and after, which also differ by other work of the same hour, 
 My wrong guess was that fewer, longer, local tasks would bring a job down to its time in memory. With 16 tasks on 8 cores, what
 the wire saved was lost at the tail. Only nodes' first copies form runs, so a task that is taken over still reads half its rows from afar.
 
-**Damage that keeps the energy is still missed.** A tone as the weights of a spectrum tests only one input sample, and so only the
-last pass. Random weights on both sides would catch it, but need two more tables as large as a block, in steps that already wait for memory.
+Damage that keeps the energy was still missed then. [Folds in a whole job](folds-in-a-job.md) mends that, and goes on with the tuning.
