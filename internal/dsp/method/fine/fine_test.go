@@ -1,6 +1,7 @@
 package fine
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -119,6 +120,36 @@ func TestLongSumsStayExact(t *testing.T) {
 		j := job{args: args, input: record(signal.Complex64, 1<<20, 1, 1, tone(1.1, 0.25)), shape: flow.Shape{Tasks: 1}}
 		j.verify(t, j.mustBuild(t))
 	}
+}
+
+// readCounter counts a task's reads.
+type readCounter struct {
+	flow.Env
+	reads int
+}
+
+func (e *readCounter) Read(context.Context, flow.Read, []byte) error {
+	e.reads++
+	return nil
+}
+
+func (*readCounter) Scratch(n int) []byte { return make([]byte, n) }
+
+func TestShortRowsOfManyChannelsAreReadTogether(t *testing.T) {
+	j := job{args: filterbank(256, 4, 1, 5), input: record(signal.ComplexInt8, 1<<13, 64, 2, noise(7, 20)), shape: flow.Shape{Tasks: 1}}
+	p, counter := j.mustBuild(t), &readCounter{}
+	reads := []flow.Read{{Box: j.input.Meta.Range(0, 1<<13)}}
+	env := p.inGroups(counter, reads)
+	for stream := range 128 {
+		if err := env.Read(t.Context(), flow.Read{Box: signal.Box{Stream: stream, Streams: 1, From: 10, To: 20}}, make([]byte, 20)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if counter.reads != 1 {
+		t.Errorf("128 short rows took %d reads", counter.reads)
+	}
+	j.shape.Tasks = 3 // only some stretches lie within the signal, and are one box
+	j.verify(t, j.mustBuild(t))
 }
 
 func TestMergingAndRegions(t *testing.T) {

@@ -80,12 +80,13 @@ type subbands struct {
 
 	// A tile is named by minus its offset in the pool.
 	pool  []byte
-	fresh int     // the first tile that has never been used
-	free  []int   // the last freed is last
-	rings []entry // by series of the task's own, and then by time
-	own   int     // how many those are: a power of two
-	mask  int     // of a time in a ring
-	pitch int
+	fresh int   // the first tile that has never been used
+	free  []int // the last freed is last
+
+	// Each of the task's own series has a ring of entries by time, pitch entries from the last.
+	// The number of those series and the length of a ring are powers of two.
+	rings                       []entry
+	pitch, seriesMask, timeMask int
 
 	waits    []int
 	oldest   []int64 // by series: the first time that is still needed
@@ -104,8 +105,8 @@ func newSubbands(t *tables, in *input, env flow.Env) *subbands {
 	return &subbands{
 		tables: t, input: in, splitter: t.bank.NewSplitter(t.coding(), env.Scratch(t.bank.SplitterBytes())), check: t.split,
 		pool:  env.Scratch(t.poolTiles() * len(in.buffers) * tileBytes),
-		rings: unsafe.Slice((*entry)(address(env.Scratch(t.ringBytes()))), t.ringPitch()*t.bands/t.shares), own: t.bands / t.shares,
-		mask: t.ringTiles() - 1, pitch: t.ringPitch(),
+		rings: unsafe.Slice((*entry)(address(env.Scratch(t.ringBytes()))), t.ringPitch()*t.bands/t.shares),
+		pitch: t.ringPitch(), seriesMask: t.bands/t.shares - 1, timeMask: t.ringTiles() - 1,
 		oldest: make([]int64, t.bands), tiles: make([]int, t.bands), batch: make([][]fft.Vec, t.bands),
 		sums: [2][]float32{make([]float32, t.bands), make([]float32, t.bands)}, legs: make([][firstRadix]int, t.length()/seriesUnit),
 	}
@@ -119,7 +120,7 @@ func (s *subbands) endOf(block int64) int64 { return s.timeOf(block) + int64(s.l
 func (s *subbands) sampleOf(time int64) int64 { return s.firstSample(0) + time*int64(s.tileSamples()) }
 
 func (s *subbands) entry(series int, time int64) *entry {
-	return &s.rings[series&(s.own-1)*s.pitch+int(time)&s.mask]
+	return &s.rings[(series&s.seriesMask)*s.pitch+int(time)&s.timeMask]
 }
 
 func (s *subbands) begin(channel int, from, to int64, waits []int) {
