@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/faults/history"
+	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
@@ -155,10 +156,10 @@ func (p *process) run() error {
 	}
 	p.identity = c.Identity
 	c.Env = p.Defect.In(node.Env{
-		Dial: p.sockets.dial, Listen: p.sockets.listen, Intercept: p.intercept, Disk: p.openDisk, Members: p,
+		Dial: p.sockets.dial, Listen: p.sockets.listen, Intercept: p.intercept, Disk: p.openDisk, Scratch: p.scratch, Members: p,
 		Machine: load.Idle{ID: uint64(p.node + 1), Cores: c.Cores, Free: 1 << 40},
 	}, p.faults.isArmed)
-	return node.Run(p.asked, c)
+	return node.Run(priority.Apart(p.asked), c)
 }
 
 func (p *process) openDisk(dir string) segment.Disk {

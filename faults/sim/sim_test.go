@@ -5,7 +5,6 @@
 package sim
 
 import (
-	"regexp"
 	"bytes"
 	"flag"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"slices"

@@ -30,29 +30,27 @@ const (
 	quantum = 2 << 20
 )
 
-var outward link
-
 // Sender returns a writer for a job's bytes on their way to another node. It lets reads and
 // ingest go first, and then jobs that are due earlier. Other work's writer is returned as it is.
 func Sender(ctx context.Context, w io.Writer) io.Writer {
 	if due := Due(ctx); !due.IsZero() {
-		return sender{w, due, &outward}
+		return sender{w, due, machineOf(ctx)}
 	}
 	return w
 }
 
 type sender struct {
-	to   io.Writer
-	due  time.Time
-	link *link
+	to  io.Writer
+	due time.Time
+	*machine
 }
 
 func (s sender) Write(p []byte) (written int, err error) {
 	for part := range slices.Chunk(p, quantum) {
-		Yield()
-		s.link.enter(s.due)
+		s.yield()
+		s.outward.enter(s.due)
 		n, err := s.to.Write(part)
-		s.link.leave(s.due)
+		s.outward.leave(s.due)
 		if written += n; err != nil {
 			return written, err
 		}

@@ -6,6 +6,7 @@
 package priority
 
 import (
+	"context"
 	"sync"
 	"time"
 )
@@ -18,18 +19,41 @@ const (
 	burst = 250 * time.Millisecond
 )
 
-var process hold
+// machine is what work takes turns at.
+type machine struct {
+	hold
+	outward link
+}
+
+var process machine
+
+type machineKey struct{}
+
+// Apart returns a context whose work neither waits for the rest of the process nor holds it up, as if on a machine of its own.
+func Apart(ctx context.Context) context.Context {
+	return context.WithValue(ctx, machineKey{}, new(machine))
+}
+
+func machineOf(ctx context.Context) *machine {
+	if m, ok := ctx.Value(machineKey{}).(*machine); ok {
+		return m
+	}
+	return &process
+}
 
 // Begin marks a request that a user is waiting for, until end is called.
-func Begin() (end func()) {
-	process.begin(time.Now())
-	return func() { process.end(time.Now()) }
+func Begin(ctx context.Context) (end func()) {
+	m := machineOf(ctx)
+	m.begin(time.Now())
+	return func() { m.end(time.Now()) }
 }
 
 // Yield waits while such requests are in hand, for 30 ms at most.
 // However many there are, it lets work through for half of the time.
-func Yield() {
-	if wait, idle := process.left(time.Now()); wait > 0 {
+func Yield(ctx context.Context) { machineOf(ctx).yield() }
+
+func (h *hold) yield() {
+	if wait, idle := h.left(time.Now()); wait > 0 {
 		select {
 		case <-idle:
 		case <-time.After(wait):

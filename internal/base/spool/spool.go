@@ -9,13 +9,13 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 )
@@ -30,18 +30,19 @@ const (
 
 // Budget is memory that transfers share.
 type Budget struct {
-	size   int64
-	dirs   []string
-	room   *semaphore.Weighted
-	demand atomic.Int64 // bytes held or waited for
+	size    int64
+	dirs    []string
+	scratch disk.Scratch
+	room    *semaphore.Weighted
+	demand  atomic.Int64 // bytes held or waited for
 }
 
 // NewBudget returns one of size bytes, whose files go in some directories, or in the system's temporary one.
-func NewBudget(size int64, dirs []string) *Budget {
+func NewBudget(size int64, dirs []string, scratch disk.Scratch) *Budget {
 	if len(dirs) == 0 {
 		dirs = []string{""}
 	}
-	return &Budget{size: size, dirs: dirs, room: semaphore.NewWeighted(size)}
+	return &Budget{size: size, dirs: dirs, scratch: scratch, room: semaphore.NewWeighted(size)}
 }
 
 // With runs use with size bytes, once they fit. It is for work that waits on no client.
@@ -116,7 +117,7 @@ type transfer struct {
 
 	mu     sync.Mutex // guards the rest while run runs
 	buffer *memory.Buffer
-	file   *os.File
+	file   disk.ScratchFile
 	done   int64 // bytes moved
 }
 
@@ -198,13 +199,13 @@ func (t *transfer) watch(ended <-chan struct{}) {
 }
 
 func (t *transfer) spill() error {
-	f, err := os.CreateTemp(t.budget.dirs[rand.IntN(len(t.budget.dirs))], "spool-")
+	f, err := t.budget.scratch.Create(t.budget.dirs[rand.IntN(len(t.budget.dirs))])
 	if err != nil {
 		return err
 	}
-	if err = os.Remove(f.Name()); err == nil && t.receiving {
+	if t.receiving {
 		_, err = f.Write(t.buffer.Bytes[:t.done])
-	} else if err == nil {
+	} else {
 		_, err = f.WriteAt(t.buffer.Bytes[t.done:], t.done)
 	}
 	if err != nil {

@@ -17,7 +17,7 @@ func TestStalledClientsHoldNoBudgetAndLoseNothing(t *testing.T) {
 	const size, clients = 3*step + 5, 8
 	dir, data := t.TempDir(), make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	b, resume := NewBudget(2*size, []string{dir}), make(chan struct{})
+	b, resume := NewBudget(2*size, []string{dir}, nil), make(chan struct{})
 	var stalled, all sync.WaitGroup
 	stalled.Add(2 * clients)
 	stall := func() { stalled.Done(); <-resume }
@@ -62,7 +62,7 @@ func TestStalledClientsHoldNoBudgetAndLoseNothing(t *testing.T) {
 
 func TestWrongLengthsAreRefused(t *testing.T) {
 	for _, n := range []int{0, step, step + 2} {
-		err := NewBudget(10, nil).Receive(t.Context(), "it", step+1, bytes.NewReader(make([]byte, n)), nil)
+		err := NewBudget(10, nil, nil).Receive(t.Context(), "it", step+1, bytes.NewReader(make([]byte, n)), nil)
 		if !errors.Is(err, errs.Invalid) {
 			t.Errorf("%d bytes gave %v", n, err)
 		}

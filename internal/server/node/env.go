@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
@@ -19,6 +20,8 @@ type Env struct {
 	Intercept func(http.Handler) http.Handler
 	// Disk opens a segment's directory.
 	Disk func(dir string) segment.Disk
+	// Scratch makes the files that end with the process.
+	Scratch disk.Scratch
 	// Members runs the node's member of the catalog.
 	Members host.Members
 	// Machine gives the readings of load.

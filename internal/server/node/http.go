@@ -173,7 +173,7 @@ func withBody[In, Out any](handle func(context.Context, api.Caller, In) (Out, er
 // urgently has jobs give way to a handler.
 func urgently(h handler) handler {
 	return func(c *call) (any, error) {
-		defer priority.Begin()()
+		defer priority.Begin(c.ctx)()
 		return h(c)
 	}
 }

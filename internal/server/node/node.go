@@ -165,7 +165,7 @@ func addrsOf(a config.Address) member.Addrs {
 // work joins the cluster, and runs the node's services until ctx ends.
 func (n *node) work(ctx context.Context) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
-	s := &services{Config: n.Config, host: n.host, routes: http.NewServeMux(), readRoom: spool.NewBudget(readMemory, n.disks.Paths())}
+	s := &services{Config: n.Config, host: n.host, routes: http.NewServeMux(), readRoom: spool.NewBudget(readMemory, n.disks.Paths(), n.Env.Scratch)}
 	cat := n.host.Catalog()
 	if s.members, err = n.host.Join(ctx); err != nil {
 		return err
@@ -187,7 +187,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	}
 	const ticksToRepair = 30
 	s.store = store.New(store.Config{Clock: s.clock, Config: replica.Config{
-		Node: n.ID, Dirs: n.disks.Dirs, Duplicates: n.disks.Duplicates, Rack: n.Rack, CatalogHome: n.host.Home, Disk: n.Env.Disk,
+		Node: n.ID, Dirs: n.disks.Dirs, Duplicates: n.disks.Duplicates, Rack: n.Rack, CatalogHome: n.host.Home, Disk: n.Env.Disk, Scratch: n.Env.Scratch,
 		Catalog: cat, Members: s.members, Peers: s.peers, Pace: n.RepairAfter / ticksToRepair,
 	}})
 	disks := n.disks.Paths()

@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -35,7 +34,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // cache keeps copies of other nodes' pieces, in files that have no name and so end with
 // the process. They count as no copy: any failure here sends the reader to the real ones.
 type cache struct {
-	dirs []string
+	dirs    []string
+	scratch disk.Scratch
 
 	mu     sync.Mutex
 	pieces map[cacheKey]*cached
@@ -55,7 +55,7 @@ type cached struct {
 
 	// The rest is set before filled is closed.
 	filled chan struct{}
-	file   *os.File
+	file   disk.ScratchFile
 	sums   []uint32 // by page
 	err    error
 }
@@ -117,10 +117,7 @@ func (c *cache) fill(ctx context.Context, e *cached, fetch func(context.Context,
 	for page := range slices.Chunk(data.Bytes, cachePage) {
 		e.sums = append(e.sums, crc32.Checksum(page, castagnoli))
 	}
-	if e.file, err = os.CreateTemp(dir, "cache"); err != nil {
-		return err
-	}
-	if err := os.Remove(e.file.Name()); err != nil {
+	if e.file, err = c.scratch.Create(dir); err != nil {
 		return err
 	}
 	_, err = e.file.Write(data.Bytes)
@@ -159,8 +156,9 @@ func (c *cache) remove(key cacheKey, e *cached) {
 	c.bytes -= e.size
 	e.expiry.Stop()
 	go func() {
-		<-e.filled
-		_ = e.file.Close() // it has no name, or was never made
+		if <-e.filled; e.file != nil {
+			_ = e.file.Close() // it has no name
+		}
 	}()
 }
 

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/spool"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -59,6 +60,8 @@ type Config struct {
 	Pace time.Duration
 	// Disk opens a segment's directory. It is segment.Dir if nil.
 	Disk func(dir string) segment.Disk
+	// Scratch makes the files of the cache, and of slow batches.
+	Scratch disk.Scratch
 }
 
 // Store is one node's access to the cluster's files.
@@ -98,8 +101,8 @@ func New(c Config) *Store {
 	s := &Store{
 		self: c.Node, pace: cmp.Or(c.Pace, defaultPace), catalog: c.Catalog, members: c.Members, peers: c.Peers,
 		segments: map[int]*segment.Segment{}, reads: newSpeeds(c.Node), writes: newSpeeds(c.Node),
-		batchRoom: spool.NewBudget(bufferBudget, dirs), copyRoom: spool.NewBudget(bufferBudget, nil),
-		rack: c.Rack, catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, pieces: map[cacheKey]*cached{}},
+		batchRoom: spool.NewBudget(bufferBudget, dirs, c.Scratch), copyRoom: spool.NewBudget(bufferBudget, nil, c.Scratch),
+		rack: c.Rack, catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, scratch: c.Scratch, pieces: map[cacheKey]*cached{}},
 	}
 	for role := range s.turns.next { // or in a rebuild every node would begin with the same segment
 		s.turns.next[role] = rand.IntN(1 << 20)

@@ -110,7 +110,7 @@ func (s *Store) putLocal(ctx context.Context, to putting, size int64, r io.Reade
 		return err
 	}
 	if to.class == segment.Interactive {
-		defer priority.Begin()()
+		defer priority.Begin(ctx)()
 	}
 	switch {
 	case to.imageOf > 0:
@@ -239,7 +239,7 @@ func (s *Store) get(ctx context.Context, parts [][]byte, requests ...getRequest)
 
 func (s *Store) getLocal(ctx context.Context, requests []getRequest, w io.Writer) error {
 	if slices.ContainsFunc(requests, func(r getRequest) bool { return r.Class == segment.Interactive }) {
-		defer priority.Begin()()
+		defer priority.Begin(ctx)()
 	}
 	for _, r := range requests {
 		if r.Cached != nil {

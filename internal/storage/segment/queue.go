@@ -47,7 +47,7 @@ func (q *queue) do(ctx context.Context, c Class, op func() error) error {
 		return err
 	}
 	if c != Interactive {
-		priority.Yield() // which soon stills the transfer that feeds op, too
+		priority.Yield(ctx) // which soon stills the transfer that feeds op, too
 	}
 	turn, due := make(chan struct{}), priority.Due(ctx)
 	q.mu.Lock()
