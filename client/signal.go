@@ -7,6 +7,7 @@ import (
 	"iter"
 	"net/url"
 	"strconv"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -77,8 +78,29 @@ func (c *Client) drop(ctx context.Context, name string, purge bool) (Dropped, er
 		return Dropped{}, errs.NotFound.Errorf("there is no signal %s to drop", name)
 	}
 	dropped := Dropped{Name: ref.Name}
-	err = c.destroy(ctx, named("/v1/signal", name)+fmt.Sprintf("&through=%d&purge=%t", through, purge), &dropped)
+	path := named("/v1/signal", name) + fmt.Sprintf("&through=%d&purge=%t", through, purge)
+	if purge { // which nothing undoes
+		err = c.destroy(ctx, path, &dropped)
+	} else {
+		err = c.asOfNow(ctx, name, path, func(path string) error { return c.destroy(ctx, path, &dropped) })
+	}
 	return dropped, err
+}
+
+// asOfNow adds the catalog's revision to the path of a drop or an undrop, so that a copy of the
+// request which arrives late can't undo its opposite. It tries again if the signal changes meanwhile.
+func (c *Client) asOfNow(ctx context.Context, name, path string, send func(path string) error) error {
+	const tries = 5
+	name, _, _ = strings.Cut(name, "@")
+	for try := 1; ; try++ {
+		page, err := call[api.SignalList](ctx, c, brief, get(named("/v1/signals", name)+"&limit=1"))
+		if err != nil {
+			return err
+		}
+		if err = send(fmt.Sprint(path, "&revision=", page.Revision)); !errors.Is(err, errs.Conflict) || try == tries {
+			return err
+		}
+	}
 }
 
 // newest returns the highest version that ref covers, outside the trash or in it, or 0.
@@ -102,9 +124,11 @@ func (c *Client) newest(ctx context.Context, ref Ref, trash bool) (version int64
 // lists no versions if the node that did so failed before it could answer.
 func (c *Client) Undrop(ctx context.Context, name string) (back Dropped, err error) {
 	attempts := 0
-	err = c.retry(ctx, brief, anyNode, func(node int) error {
-		attempts++
-		return c.send(ctx, node, post(named("/v1/undrop", name), nil), &back)
+	err = c.asOfNow(ctx, name, named("/v1/undrop", name), func(path string) error {
+		return c.retry(ctx, brief, anyNode, func(node int) error {
+			attempts++
+			return c.send(ctx, node, post(path, nil), &back)
+		})
 	})
 	if attempts > 1 && errors.Is(err, errs.NotFound) {
 		info, err := c.Info(ctx, name)

@@ -48,6 +48,8 @@ var scenarios = map[string]func(*stage){
 		s.begin()
 		s.TrashAndUndrop(a)
 		s.Trash(b)
+		s.Trash(a)
+		s.Ingest("a")
 		s.Purge(s.BreakOff("b"))
 		s.Purge(client.Ref{Name: a.Name})
 		s.Ingest("a")

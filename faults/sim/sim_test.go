@@ -28,7 +28,7 @@ import (
 )
 
 var (
-	only  = flag.String("case", "", "run this `case` alone, and show its record and the nodes' log")
+	only  = flag.String("case", "", "run this `case` alone; -v shows its record and the nodes' log")
 	seed  = flag.Uint64("seed", 1, "the seed of the enumeration")
 	most  = flag.Int("most", 0, "enumerate faults at up to this many steps of each name, where 0 takes a sample")
 	drawn = flag.Int("drawn", 0, "with -most, also run this many seeds of each scenario with drawn faults")
@@ -85,7 +85,11 @@ func run(t *testing.T, c Case) (o Outcome) {
 	t.Run(c.String(), func(t *testing.T) {
 		var log transcript
 		var wrong []string
-		if o, wrong = try(t, c, &log); len(wrong) > 0 {
+		var out io.Writer = &log
+		if *only != "" && testing.Verbose() {
+			out = io.MultiWriter(out, os.Stdout)
+		}
+		if o, wrong = try(t, c, out); len(wrong) > 0 {
 			saved, _ := os.CreateTemp("", "chirpdb-sim-*.log")
 			_, _ = log.text.WriteTo(saved)
 			saved.Close()
@@ -140,6 +144,22 @@ func TestScenarios(t *testing.T) {
 			}
 			t.Logf("%s: %d cases ran, and %d met a fault", name, ran, struck)
 		})
+	}
+}
+
+// Each of these once broke a promise.
+func TestPastFailures(t *testing.T) {
+	for _, text := range []string{
+		"drop,3,0,repeat,delete:signal,1", // a late drop undid an undrop
+		"drop,3,0,repeat,post:undrop,1",   // and a late undrop a drop
+	} {
+		c, err := ParseCase(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if run(t, c).Struck == 0 {
+			t.Errorf("%s no longer meets its fault", c)
+		}
 	}
 }
 

@@ -96,6 +96,8 @@ type ListRequest struct {
 type SignalList struct {
 	Signals []Signal `json:"signals"`
 	Next    string   `json:"next,omitempty"`
+	// Revision is the catalog's, for a drop or an undrop that follows.
+	Revision int64 `json:"revision,omitempty"`
 }
 
 // Check is the outcome of reading both copies of every row from disk.

@@ -41,18 +41,25 @@ func (s *services) checkSignal(c *call) (any, error) {
 	return s.store.Check(c.ctx, c.query.Get("name"))
 }
 func (s *services) dropSignal(c *call) (any, error) {
-	through, drop := c.number("through", 0), s.store.Drop
-	if c.flag("purge") {
-		drop = s.store.Purge
-	}
-	if c.bad != nil {
+	through, seen, purge := c.number("through", 0), c.number("revision", 0), c.flag("purge")
+	switch {
+	case c.bad != nil:
 		return nil, c.bad
+	case purge:
+		return s.store.Purge(c.ctx, c.caller, c.query.Get("name"), through)
 	}
-	return drop(c.ctx, c.caller, c.query.Get("name"), through)
+	return s.store.DropSeen(c.ctx, c.caller, c.query.Get("name"), through, seen)
 }
 
 func (s *services) undropSignal(c *call) (any, error) {
-	return s.store.Undrop(c.ctx, c.caller, c.query.Get("name"), c.query.Get("into"))
+	seen, into := c.number("revision", 0), c.query.Get("into")
+	switch {
+	case c.bad != nil:
+		return nil, c.bad
+	case into != "":
+		return s.store.CopyFromTrash(c.ctx, c.caller, c.query.Get("name"), into)
+	}
+	return s.store.UndropSeen(c.ctx, c.caller, c.query.Get("name"), seen)
 }
 
 func (s *services) acceptLoss(c *call) (any, error) {

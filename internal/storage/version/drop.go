@@ -23,6 +23,13 @@ type Doomed struct {
 	Through int64
 	// Purge passes over the trash, and also takes the versions that are there already.
 	Purge bool
+	// Seen is as for UndropSeen.
+	Seen int64
+}
+
+// errChanged refuses a request that may have been overtaken by its opposite. A client that is still there asks again.
+func errChanged(ref signal.Ref) error {
+	return errs.Conflict.Errorf("%s has changed since this request was made: make it again", ref)
 }
 
 func (d Doomed) covers(version int64) bool {
@@ -33,7 +40,12 @@ func (d Doomed) covers(version int64) bool {
 // at once, but their files stay until the readers and jobs that have them open are done.
 // Recordings go to the trash.
 func (s *Store) Drop(ctx context.Context, caller api.Caller, text string, through int64) (api.Dropped, error) {
-	return s.drop(ctx, caller, text, Doomed{Through: through})
+	return s.DropSeen(ctx, caller, text, through, 0)
+}
+
+// DropSeen is Drop for a request that may arrive late, as UndropSeen describes.
+func (s *Store) DropSeen(ctx context.Context, caller api.Caller, text string, through, seen int64) (api.Dropped, error) {
+	return s.drop(ctx, caller, text, Doomed{Through: through, Seen: seen})
 }
 
 // Purge is Drop without the trash.
@@ -147,6 +159,8 @@ func (t *dropping) add(ctx context.Context, s *Store, caller api.Caller, doomed 
 			continue
 		case !v.InTrash && !caller.Owns(h.Owner):
 			return MustOwn(caller, h.Owner, name)
+		case slices.ContainsFunc(doomed, func(d Doomed) bool { return d.Seen != 0 && e.Rev > d.Seen }):
+			return errChanged(v.Ref())
 		}
 		if t.full = t.size > dropBytes || len(t.ops) > catalog.MaxOps/2; t.full {
 			break

@@ -88,6 +88,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 		list.Signals = list.Signals[:r.Limit]
 		list.Next = list.Signals[r.Limit-1].Ref().String()
 	}
+	list.Revision = page.Rev
 	return list, s.countOpen(ctx, list.Signals, open, page.Rev)
 }
 

@@ -24,6 +24,12 @@ var errFreeing = errs.Unavailable.Errorf("the disks are full, and the oldest rec
 
 // Undrop brings a version back from the trash, or with no number all those of a name that can be.
 func (s *Store) Undrop(ctx context.Context, caller api.Caller, text string) (api.Dropped, error) {
+	return s.UndropSeen(ctx, caller, text, 0)
+}
+
+// UndropSeen is Undrop for a request that may arrive late. Unless seen is 0, it refuses a version whose record
+// has changed since that revision of the catalog. So a late undrop can't undo a drop, nor a late drop an undrop.
+func (s *Store) UndropSeen(ctx context.Context, caller api.Caller, text string, seen int64) (api.Dropped, error) {
 	ref, err := signal.ParseRef(text)
 	if err != nil {
 		return api.Dropped{}, err
@@ -39,7 +45,7 @@ func (s *Store) Undrop(ctx context.Context, caller api.Caller, text string) (api
 		if !(Doomed{Ref: ref}).covers(at.Version) {
 			continue
 		}
-		switch err := UntilSettled(ctx, func() error { return s.undrop(ctx, caller, at) }); {
+		switch err := UntilSettled(ctx, func() error { return s.undrop(ctx, caller, at, seen) }); {
 		case err == nil:
 			back.Versions = append([]int64{at.Version}, back.Versions...)
 		case errors.Is(err, errs.Denied), errors.Is(err, errs.Exists):
@@ -59,7 +65,7 @@ func NotInTrash(ref signal.Ref) error {
 	return errs.NotFound.Errorf("the trash holds no %s: `chirpdb list --trash` shows what it holds", ref)
 }
 
-func (s *Store) undrop(ctx context.Context, caller api.Caller, ref signal.Ref) error {
+func (s *Store) undrop(ctx context.Context, caller api.Caller, ref signal.Ref, seen int64) error {
 	l, err := s.record(ctx, ref)
 	if err != nil {
 		return err
@@ -69,6 +75,9 @@ func (s *Store) undrop(ctx context.Context, caller api.Caller, ref signal.Ref) e
 	}
 	if err := MustOwn(caller, l.Owner, ref.String()); err != nil {
 		return err
+	}
+	if seen != 0 && l.Same.Rev > seen {
+		return errChanged(ref)
 	}
 	h, err := s.Head(ctx, ref.Name)
 	if err != nil {

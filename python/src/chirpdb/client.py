@@ -96,7 +96,11 @@ class Client:
             versions.append(self.info(ref)["version"])
         if not numbered:
             versions += [info["version"] for info in self._pages(name=name, versions=True)]
-        self._once("DELETE", with_query("/v1/signal", {"name": ref, "through": max(versions), "purge": purge}))
+        query = {"name": ref, "through": max(versions), "purge": purge}
+        if purge:  # which nothing undoes
+            self._once("DELETE", with_query("/v1/signal", query))
+        else:
+            self._as_of_now("DELETE", "/v1/signal", query)
 
     def undrop(self, signal: str | Signal, *, into: str | None = None) -> Signal:
         """Bring every version of NAME back from the trash, or the one that NAME@VERSION or a Signal means.
@@ -104,8 +108,18 @@ class Client:
         With `into`, copy the newest of them to that new name instead.
         """
         ref = reference_to(signal)
-        self._once("POST", with_query("/v1/undrop", {"name": ref, "into": into}))
+        self._as_of_now("POST", "/v1/undrop", {"name": ref, "into": into})
         return self[into or ref]
+
+    def _as_of_now(self, method: str, path: str, query: dict[str, Any]) -> None:
+        """Drop or undrop as of the catalog's revision, so that a copy which arrives late can't undo its opposite."""
+        for tries_left in reversed(range(5)):
+            page = self._cluster.call("GET", "/v1/signals", name=query["name"].partition("@")[0], limit=1)
+            try:
+                return self._once(method, with_query(path, {**query, "revision": page["revision"]}))
+            except errors.Conflict:  # the signal changed meanwhile
+                if not tries_left:
+                    raise
 
     def _once(self, method: str, path: str) -> None:
         """Make a call that, once it has succeeded, finds nothing to do."""
