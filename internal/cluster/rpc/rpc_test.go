@@ -54,8 +54,16 @@ func TestAHandlersPanicIsLogged(t *testing.T) {
 	defer func() { slog.SetDefault(usual); log.SetOutput(os.Stderr) }()
 	nodes := rpctest.New(t, 2)
 	nodes[1].Mux.HandleFunc("POST /node/bug", func(http.ResponseWriter, *http.Request) { panic("a bug") })
-	if err := nodes[0].Call(t.Context(), 1, "/node/bug", 0, nil); err == nil || len(logged) == 0 || !strings.Contains(<-logged, "a bug") {
-		t.Errorf("the call gave %v, and the panic was not logged", err)
+	if err := nodes[0].Call(t.Context(), 1, "/node/bug", 0, nil); err == nil {
+		t.Error("the call succeeded")
+	}
+	select { // the server resets the stream before it logs
+	case line := <-logged:
+		if !strings.Contains(line, "a bug") {
+			t.Errorf("logged %q", line)
+		}
+	case <-time.After(10 * time.Second):
+		t.Error("the panic was not logged")
 	}
 }
 
