@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
@@ -21,6 +22,7 @@ import (
 // within a bound on their memory. A long source has larger batches, and so gets up to 2 GiB.
 const (
 	parallelBatches = 32
+	parallelRuns    = 8
 	ingestMemory    = 256 << 20
 	sourceShare     = 128 // the bound is at least the source's size over this
 )
@@ -206,7 +208,10 @@ func (in *ingest) sendAll(ctx context.Context) (int64, error) {
 
 func (in *ingest) sendMissing(ctx context.Context, group *errgroup.Group) error {
 	length := in.source.Meta.Samples
-	for index := int64(0); index*in.BatchSamples < length && ctx.Err() == nil; index++ {
+	for index := range inTurn(in.Route, (length+in.BatchSamples-1)/in.BatchSamples) {
+		if ctx.Err() != nil {
+			break
+		}
 		samples := min(in.BatchSamples, length-index*in.BatchSamples)
 		if _, earlier := slices.BinarySearch(in.Saved, index); earlier {
 			continue
@@ -224,6 +229,31 @@ func (in *ingest) sendMissing(ctx context.Context, group *errgroup.Group) error 
 		})
 	}
 	return ctx.Err()
+}
+
+// inTurn yields the numbers of some batches. Where the route has runs of them for one node,
+// it takes from several runs in turn, so that no one node's link or disks set the pace.
+func inTurn(route []int, batches int64) iter.Seq[int64] {
+	node := func(index int64) int { return route[index%int64(len(route))] }
+	return func(yield func(int64) bool) {
+		var runs [][2]int64 // what is left of each: from, to
+		for next := int64(0); next < batches || len(runs) > 0; {
+			for len(runs) < parallelRuns && next < batches {
+				from := next
+				for next++; next < batches && next-from < parallelBatches && node(next) == node(from); {
+					next++
+				}
+				runs = append(runs, [2]int64{from, next})
+			}
+			run := runs[0]
+			if runs = runs[1:]; run[0]+1 < run[1] {
+				runs = append(runs, [2]int64{run[0] + 1, run[1]})
+			}
+			if !yield(run[0]) {
+				return
+			}
+		}
+	}
 }
 
 func (in *ingest) sendInOrder(ctx context.Context, group *errgroup.Group) (length int64, err error) {

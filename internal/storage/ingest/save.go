@@ -131,8 +131,10 @@ func (in *Ingester) write(ctx context.Context, v *version.Version, b *saving) (e
 		return errs.Invalid.Errorf("split by stream, batch %d has %d gaps, and at most %d can be kept: drop %s, ingest it by block, and then redistribute it", b.Index, gaps, maxSplitGaps, b.Ref)
 	}
 	anywhere := v.Key == api.ByBlock && len(v.OnSegments) == 0 && v.Mirrors == api.Scattered
-	if want := parts[0].Want[0]; anywhere && want != nil && files.Shunned(want.Segment) {
-		parts[0].Want[0] = nil // nobody asked for that segment, so don't wait for it again
+	for role, want := range parts[0].Want {
+		if anywhere && want != nil && files.Shunned(want.Segment) {
+			parts[0].Want[role] = nil // nobody asked for that segment, so don't wait for it again
+		}
 	}
 	b.under = v
 	b.pieces, err = in.writeParts(ctx, owner, parts, b.rows)

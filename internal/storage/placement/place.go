@@ -46,14 +46,9 @@ type Placer struct {
 	primaries []replica.Site
 	first     int
 	streams   int
-	nodes     int                  // that have primaries
-	run       int                  // pieces in a row that go to one node
+	runs      *runs                // nil if each piece goes to the next node
 	pairs     map[int]replica.Site // by primary segment, for paired mirrors
 }
-
-// A job reads a run of pieces where it is, so longer runs spare the wire. But a client's batches
-// in flight should reach every node, and each node should have several runs.
-const mostRun, batchesInFlight, leastRuns = 8, 32, 4
 
 // New returns the placer of a signal's pieces. About so many are to be placed, or 0 if that is unknown.
 func New(r *replica.Roster, sig api.Signal, pieces int64) *Placer {
@@ -67,13 +62,8 @@ func New(r *replica.Roster, sig api.Signal, pieces int64) *Placer {
 	if len(p.primaries) == 0 {
 		p.primaries, p.first = r.Sites, int(xxh3.HashString(sig.Name)>>40)
 	}
-	nodes := map[int]bool{}
-	for _, site := range p.primaries {
-		nodes[site.Node] = true
-	}
-	p.nodes, p.run = max(1, len(nodes)), 1
-	for p.run < mostRun && int64(2*p.run*p.nodes) <= min(batchesInFlight, pieces/leastRuns) {
-		p.run *= 2
+	if p.Key != api.ByScan && p.Key != api.ByStream {
+		p.runs = newRuns(r, p.primaries, pieces, xxh3.HashString(sig.Name))
 	}
 	if p.Mirrors == api.Paired {
 		p.pair(r, packed)
@@ -135,11 +125,15 @@ func (p *Placer) Place(piece replica.Piece, ordinal int) []Placed {
 			}
 		}
 		return parts
-	default: // primaries go round the nodes, so those of a run are a round apart
-		lap := p.nodes * p.run
-		ordinal = ordinal/lap*lap + ordinal%p.run*p.nodes + ordinal%lap/p.run
 	}
-	return []Placed{{piece.Part(first, end), p.target(ordinal)}}
+	to := p.target(ordinal)
+	if p.runs != nil {
+		primary, next := p.runs.sites(ordinal)
+		if to.Want[0], to.Want[1] = primary, p.mirror(primary.Segment); p.Mirrors != api.Paired && len(p.OnSegments) == 0 {
+			to.Want[1] = next
+		}
+	}
+	return []Placed{{piece.Part(first, end), to}}
 }
 
 func (p *Placer) target(key int) replica.Target {
@@ -162,8 +156,8 @@ func (p *Placer) mirror(primary int) *replica.Site {
 // Route lists the best node for each batch of a scan, as a cycle.
 func (p *Placer) Route(scan, firstOrdinal int) []int {
 	cycle := len(p.primaries)
-	if p.run > 1 {
-		cycle *= p.nodes * p.run
+	if p.runs != nil {
+		cycle = p.runs.lap
 	}
 	nodes := make([]int, cycle)
 	for i := range nodes {

@@ -1,40 +1,77 @@
 package placement
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
-func TestRunsShareANodeAndKeepSegmentsEven(t *testing.T) {
+func evenRoster(nodes int, racks ...string) *replica.Roster {
 	const segmentsEach = 4
-	for _, c := range []struct{ nodes, pieces, run int }{
-		{4, 0, 1}, {4, 16, 1}, {4, 32, 2}, {4, 128, 8}, {4, 4096, 8}, {3, 96, 8}, {8, 4096, 4}, {75, 4200, 1},
+	roster := &replica.Roster{}
+	for i := range nodes * segmentsEach {
+		roster.Sites = append(roster.Sites, replica.Site{Segment: i, Node: i % nodes})
+	}
+	for i := 0; i < nodes && len(racks) > 0; i++ {
+		roster.Nodes = append(roster.Nodes, member.Node{Rack: racks[i*len(racks)/nodes]})
+	}
+	return roster
+}
+
+func placerOf(roster *replica.Roster, name string, pieces int) (*Placer, func(ordinal int) [2]*replica.Site) {
+	p := New(roster, api.Signal{Name: name, Meta: signal.Meta{NChan: 1, NPol: 1}}, int64(pieces))
+	return p, func(ordinal int) [2]*replica.Site {
+		return p.Place(replica.Piece{Box: signal.Box{Streams: 1}}, ordinal)[0].Want
+	}
+}
+
+func TestRunsShareANodeAndKeepSegmentsEven(t *testing.T) {
+	for _, c := range []struct{ nodes, pieces, runs int }{
+		{4, 0, 0}, {4, 7, 7}, {4, 16, 4}, {4, 128, 4}, {4, 4096, 128}, {3, 96, 3}, {8, 4096, 128}, {75, 2048, 75}, {75, 4200, 150},
 	} {
-		roster := &replica.Roster{}
-		for i := range c.nodes * segmentsEach {
-			roster.Sites = append(roster.Sites, replica.Site{Segment: i, Node: i % c.nodes})
-		}
-		p, held := New(roster, api.Signal{Meta: signal.Meta{NChan: 1, NPol: 1}}, int64(c.pieces)), map[int]int{}
-		site := func(ordinal int) replica.Site {
-			return *p.Place(replica.Piece{Box: signal.Box{Streams: 1}}, ordinal)[0].Want[0]
-		}
-		route := p.Route(0, 0)
+		p, want := placerOf(evenRoster(c.nodes), "x", c.pieces)
+		route, held, runs := p.Route(0, 0), map[int]int{}, 0
 		for i := range c.pieces {
-			held[site(i).Segment]++
-			if i > 0 && (site(i).Node == site(i-1).Node) != (i%c.run > 0) {
-				t.Fatalf("%+v: pieces %d and %d are on nodes %d and %d", c, i-1, i, site(i-1).Node, site(i).Node)
+			site := want(i)[0]
+			if held[site.Segment]++; i == 0 || site.Node != want(i - 1)[0].Node {
+				if runs++; i > 0 && c.runs < c.pieces && want(i - 1)[1].Node != site.Node {
+					t.Fatalf("%+v: piece %d is not mirrored on the next run's node", c, i-1)
+				}
 			}
-			if route[i%len(route)] != site(i).Node {
+			if route[i%len(route)] != site.Node {
 				t.Fatalf("%+v: batch %d is sent to a node that won't store it", c, i)
 			}
 		}
+		if runs != c.runs {
+			t.Errorf("%+v: %d runs", c, runs)
+		}
 		for segment, n := range held {
-			if n != c.pieces/len(roster.Sites) {
+			if sites := 4 * c.nodes; n < c.pieces/sites || n > (c.pieces+sites-1)/sites {
 				t.Errorf("%+v: segment %d has %d pieces", c, segment, n)
 			}
 		}
+	}
+}
+
+func TestANodesMirrorsDifferBySignalAndAreInOtherRacks(t *testing.T) {
+	const nodes, pieces = 12, 48
+	roster, partners := evenRoster(nodes, "a", "b", "c"), map[int]bool{}
+	for name := range 'Z' {
+		_, want := placerOf(roster, string(name), pieces)
+		for i := range pieces {
+			if w := want(i); w[1] != nil && roster.SameRack(w[0].Node, w[1].Node) {
+				t.Fatalf("piece %d has both copies in one rack", i)
+			} else if w[1] != nil && w[0].Node == 0 {
+				partners[w[1].Node] = true
+			}
+		}
+	}
+	if len(partners) != nodes*2/3 {
+		t.Errorf("node 0's mirrors are only on %v", slices.Sorted(maps.Keys(partners)))
 	}
 }

@@ -52,8 +52,8 @@ type Ingest struct {
 	Writer uint64 `json:"writer,omitempty"`
 }
 
-// Batches returns how many whole batches were promised.
-func (in *Ingest) Batches() int64 { return in.Total / max(1, in.BatchSamples) }
+// Batches returns how many batches were promised.
+func (in *Ingest) Batches() int64 { return (in.Total + in.BatchSamples - 1) / max(1, in.BatchSamples) }
 
 // Put saves the record.
 func (r *Record) Put() catalog.Op {

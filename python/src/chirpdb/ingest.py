@@ -1,9 +1,10 @@
 """Sends a numpy array in parallel batches, holding only those in flight."""
 
 import hashlib
+import itertools
 import json
 import warnings
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from datetime import UTC, datetime
 from typing import Any, Literal, TypedDict
 
@@ -219,6 +220,13 @@ def _send_lost(cluster: Cluster, source: Source, version: dict[str, Any], begun:
     in_parallel(send, (stretch for stretch in begun.get("stored", ()) if stretch.get("resend")), 2)
 
 
+def _in_turn(route: list[int], batches: int) -> Iterator[int]:
+    """Number the batches, taking from several nodes' runs in turn so that no one node sets the pace."""
+    runs = (list(run) for _, run in itertools.groupby(range(batches), lambda index: route[index % len(route)]))
+    while some := list(itertools.islice(runs, PARALLEL)):
+        yield from (index for turn in itertools.zip_longest(*some) for index in turn if index is not None)
+
+
 def _send_missing(
     cluster: Cluster, source: Source, version: dict[str, Any], begun: dict[str, Any], report: Report
 ) -> None:
@@ -235,4 +243,4 @@ def _send_missing(
 
     report(len(saved), batches)
     width = max(2, min(PARALLEL, MEMORY // (size * source.step_bytes)))
-    in_parallel(send, (index for index in range(batches) if index not in saved), width, done)
+    in_parallel(send, (index for index in _in_turn(route, batches) if index not in saved), width, done)
