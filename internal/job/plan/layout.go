@@ -100,12 +100,13 @@ func balance(copies [][2]int, parts, cost []float64) []float64 {
 func (l *layout) run() int { return (l.pieces + l.runs/2) / l.runs }
 
 // whole is the part of a task's rows that can be sure to be on its node.
-// Neighbouring runs are on different nodes, so a long task, or a stretch, finds only one.
+// Neighbouring runs are on different nodes, so a long task finds only one. So does a
+// stretch, unless the runs are long enough to be stretches themselves.
 func (l *layout) whole(st *flow.Stage, nodes int) float64 {
 	if st.AtData {
 		return 1
 	}
-	if st.Along {
+	if st.Along && l.run() == 1 {
 		return min(1, float64(nodes)/float64(l.runs))
 	}
 	return min(1, float64(st.Tasks)/float64(l.runs))

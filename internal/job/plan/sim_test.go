@@ -56,6 +56,11 @@ func simulate(c Choice, pieces []Piece, nodes []load.Report) float64 {
 		stages[k] = c.Stages[k].Stage
 	}
 	graph := schedule.Graph{Stages: stages, Needs: s.needs, Near: s.near, Deal: c.Placement == Naive}
+	holders := map[int]bool{}
+	for _, piece := range pieces {
+		holders[piece.Nodes[0]], holders[piece.Nodes[1]] = true, true
+	}
+	graph.Sources = len(holders)
 	if !*greedy {
 		graph.Advice = func(k int) schedule.Advice { return s.choice.Stages[k].Advice }
 	}

@@ -68,6 +68,10 @@ func (p *pricer) traffic(plan *layoutPlan, s, workers int) traffic {
 		asked := lesser(float64(workers-1), st.Reach/stretchOf(st, t.even))
 		t.sources, t.tiles = min(t.sources, 1+2*int(math.Ceil(asked/2))), t.tasks*asked
 		t.beyond = lesser(1-t.even, farFraction(st.Reach, stretchOf(st, t.even)))
+		// Where stretches follow the rows, those of holders that are left out are shared in shorter ones.
+		if out := 1 - float64(workers)/float64(len(in.holders)); in.run() > 1 && out > 0 {
+			t.beyond = lesser(1-t.even, t.beyond+out*(farFraction(st.Reach, out*stretchOf(st, t.even))-t.beyond))
+		}
 		t.requests = t.tiles / (t.beyond + nothing)
 		return t
 	}

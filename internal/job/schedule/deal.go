@@ -49,7 +49,13 @@ func (s *Schedule) deal(l *lane) {
 	}
 	if len(along) > 0 && len(takers) > 0 {
 		slices.SortFunc(along, func(a, b placed) int { return cmp.Or(cmp.Compare(a.at, b.at), a.Stage-b.Stage) })
-		s.cut(along, s.arrange(along, takers))
+		shares := s.shares(along, takers)
+		if rest := s.keepAtRows(l, along, shares); len(rest) > 0 {
+			for _, t := range rest {
+				s.task(t.Task).away = 2*len(rest) < s.wantedIn(l)
+			}
+			s.cut(rest, s.arrange(rest, takers), shares)
+		}
 	}
 }
 
@@ -63,7 +69,7 @@ func (s *Schedule) near(t flow.Task) (near []*worker) {
 	}
 	for _, node := range nodes {
 		if w := s.workers[node]; w != nil && w.accuses == Nobody && (w.Chosen || st.AtData) {
-			near = append(near, w)
+			near, w.holds = append(near, w), true
 		}
 	}
 	return near
@@ -106,9 +112,9 @@ func (s *Schedule) arrange(tasks []placed, nodes []*worker) []*worker {
 	return arranged
 }
 
-// cut gives each node in turn one stretch of some tasks, in proportion to its speed.
-func (s *Schedule) cut(tasks []placed, nodes []*worker) {
-	speeds, speed, work := make([]float64, len(nodes)), 0.0, 0.0
+// shares returns how many usual seconds of some tasks each node should take, by its speed.
+func (s *Schedule) shares(tasks []placed, nodes []*worker) map[*worker]float64 {
+	speeds, speed := make([]float64, len(nodes)), 0.0
 	for i, w := range nodes {
 		if speeds[i] = 1; !s.graph.Deal {
 			speeds[i] /= s.slowness(w)
@@ -119,16 +125,45 @@ func (s *Schedule) cut(tasks []placed, nodes []*worker) {
 	if most := slices.Max(speeds); s.stages[tasks[0].Stage].Twins && len(nodes) > 1 && 2*most > speed {
 		speeds[slices.Index(speeds, most)], speed = speed-most, 2*(speed-most)
 	}
-	for _, t := range tasks {
-		work += s.stages[t.Stage].usual
+	shares, work := map[*worker]float64{}, s.usualSeconds(tasks)
+	for i, w := range nodes {
+		shares[w] = speeds[i] / speed * work
 	}
-	i, dealt, end := 0, 0.0, speeds[0]/speed*work
+	return shares
+}
+
+func (s *Schedule) wantedIn(l *lane) (tasks int) {
+	for _, i := range l.stages {
+		tasks += s.stages[i].wanted
+	}
+	return tasks
+}
+
+func (s *Schedule) usualSeconds(tasks []placed) (seconds float64) {
+	for _, t := range tasks {
+		seconds += s.stages[t.Stage].usual
+	}
+	return seconds
+}
+
+// cut gives each node in turn one stretch of some tasks, in proportion to what is left of its share.
+func (s *Schedule) cut(tasks []placed, nodes []*worker, shares map[*worker]float64) {
+	left := 0.0
+	for _, w := range nodes {
+		left += max(0, shares[w])
+	}
+	scale := s.usualSeconds(tasks) / max(left, leastUsual)
+	i, dealt, end := 0, 0.0, max(0, shares[nodes[0]])*scale
 	for _, t := range tasks {
 		usual := s.stages[t.Stage].usual
 		for dealt+usual/2 > end && i < len(nodes)-1 {
 			i++
-			end += speeds[i] / speed * work
+			end += max(0, shares[nodes[i]]) * scale
 		}
-		s.task(t.Task).owner, dealt = int32(nodes[i].Node), dealt+usual
+		w := nodes[i]
+		if next := nodes[(i+1)%len(nodes)]; s.hasTwin(w, t.Task) && !s.graph.Deal {
+			w = next
+		}
+		s.task(t.Task).owner, dealt = int32(w.Node), dealt+usual
 	}
 }

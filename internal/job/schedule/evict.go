@@ -6,9 +6,10 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
-// stallFactor times as long as an attempt should have lasted is more than any queue
-// at a busy holder explains.
-const stallFactor = 4
+// These are how many times as long as an attempt should have lasted it must wait for a holder. If
+// most of the job waits too, the other links are idle. If not, dropping the holder would cost more
+// than it saves, unless it has all but stopped: its neighbours often wait long for a busy node.
+const idleFactor, stallFactor = 3, 12
 
 // standOut times the others' mean number of complaints singles a holder out.
 const standOut = 4
@@ -39,14 +40,19 @@ func (s *Schedule) Laggard(now time.Duration) int {
 		return Nobody
 	}
 	accusers := map[int]int{} // the first of each holder
-	against, all := s.complaints()
+	against, nodes, all := s.complaints()
 	for _, w := range s.order {
 		for _, a := range w.running {
 			st := &s.stages[a.Stage]
 			for _, c := range a.complaints {
 				expected := max((c.at - a.Start).Seconds(), float64(w.Slots)*max(st.usual, st.advice.Work.Seconds()))
 				standsOut := against[c.holder]*(len(s.order)-1) >= standOut*(all-against[c.holder])
-				if (now-a.Start).Seconds() < stallFactor*expected || !s.Has(c.holder) {
+				if 2*against[c.holder] >= len(s.attempts) && 3*nodes[c.holder] >= len(s.order) {
+					expected *= idleFactor
+				} else {
+					expected *= stallFactor
+				}
+				if (now-a.Start).Seconds() < expected || !s.Has(c.holder) {
 					continue
 				}
 				if first, accused := accusers[c.holder]; accused && first != w.Node && standsOut {
@@ -60,16 +66,18 @@ func (s *Schedule) Laggard(now time.Duration) int {
 	return Nobody
 }
 
-// complaints counts those of running attempts, against each holder and in all.
-func (s *Schedule) complaints() (against map[int]int, all int) {
-	against = map[int]int{}
+// complaints counts those of running attempts against each holder, the nodes that make them, and all of them.
+func (s *Schedule) complaints() (against, nodes map[int]int, all int) {
+	against, nodes = map[int]int{}, map[int]int{}
+	last := map[int]*worker{}
 	for _, w := range s.order {
 		for _, a := range w.running {
 			for _, c := range a.complaints {
-				against[c.holder]++
-				all++
+				if against[c.holder], all = against[c.holder]+1, all+1; last[c.holder] != w {
+					nodes[c.holder], last[c.holder] = nodes[c.holder]+1, w
+				}
 			}
 		}
 	}
-	return against, all
+	return against, nodes, all
 }

@@ -13,9 +13,11 @@ func TestOnlyAHolderThatIdlesTheRestIsEvicted(t *testing.T) {
 		long  time.Duration // after a second of fetching
 		want  []int
 	}{
-		"two slow holders":          {func(_ *Attempt, holder int) bool { return holder == 3 || holder == 9 }, 4 * time.Second, []int{3}},
+		"two slow holders":          {func(_ *Attempt, holder int) bool { return holder == 3 || holder == 9 }, 2 * time.Second, []int{3}},
 		"the last to answer":        {func(_ *Attempt, holder int) bool { return holder == 3 }, time.Second / 2, nil},
-		"the bottleneck, by little": {func(_ *Attempt, holder int) bool { return holder == 3 }, 2 * time.Second, nil},
+		"the bottleneck, by little": {func(a *Attempt, holder int) bool { return holder == 3 && a.Index/nodes == 0 }, 10 * time.Second, nil},
+		"a busy neighbour":          {func(a *Attempt, holder int) bool { return holder == 3 && (a.Node == 2 || a.Node == 4) }, 10 * time.Second, nil},
+		"a stalled neighbour":       {func(a *Attempt, holder int) bool { return holder == 3 && (a.Node == 2 || a.Node == 4) }, 12 * time.Second, []int{3}},
 		"a congested network":       {func(a *Attempt, holder int) bool { return (a.Index+holder)%4 > 0 }, time.Minute, nil},
 		"one slow reader":           {func(a *Attempt, _ int) bool { return a.Node == 3 }, time.Minute, nil},
 	} {

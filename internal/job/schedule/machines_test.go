@@ -205,12 +205,13 @@ func (c *cluster) advance(jobs []*job) {
 // packed stores a signal on three pairs of nodes.
 func packed(i int) []int { return []int{i % 3, 3 + i%3} }
 
-// The best time has every holder's link busy from the edge pass to the end, with each copy's rows.
+// The best time has every holder's link and cores busy from the edge pass to the end.
 func TestAPackedSignalLeavesItsHoldersAtTheirLinksPace(t *testing.T) {
 	for _, link := range []float64{25e6, 200e6} {
 		for _, believed := range []float64{link, 2e9} {
 			c := newCluster(75, link).stretches(packed).advise(believed).run(1)
-			best := (1 << 30) * (3e-9/machineCores + 4/link) / 6
+			rate := link/2 + (machineCores-link*coreSeconds)/22e-9 // samples a second, of one holder
+			best := (1 << 30) * (3e-9/machineCores + 2/rate) / 6
 			t.Logf("%3.0f MB/s, believed %4.0f: %.2f s, best %.2f, %.2f bytes a sample, %d attempts wasted", link/1e6, believed/1e6, c.seconds, best, c.moved/(1<<30), c.wasted)
 			if c.seconds > 1.2*best {
 				t.Errorf("that is %.2f times the best", c.seconds/best)

@@ -17,6 +17,7 @@ type task struct {
 
 	finished               bool // so its proof and rows are known
 	wanted, ready, running bool
+	away                   bool // it is not part of its owner's main stretch
 }
 
 // link names a task in a list. The zero value ends the list.
@@ -97,7 +98,7 @@ func (s *Schedule) await(t flow.Task, known *verdict) {
 		}
 	}
 	task.ready = true
-	s.queueOf(t).addReady(int32(t.Index))
+	s.addReady(t)
 	if task.owner == Nobody {
 		s.surveyDue = true
 	} else if w := s.workers[int(task.owner)]; len(s.changed) == 0 || s.changed[len(s.changed)-1] != w {

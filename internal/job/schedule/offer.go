@@ -28,7 +28,9 @@ func (s *Schedule) Offer(now time.Duration) (started []*Attempt) {
 		return s.serve(changed)
 	}
 	s.takeSurvey()
-	return append(s.serve(s.quickestFirst()), s.stealRunning()...)
+	started = s.stealRunning(true)
+	started = append(started, s.serve(s.quickestFirst())...)
+	return append(started, s.stealRunning(false)...)
 }
 
 // quickestFirst returns the workers with room, by how soon they would end another task.
@@ -69,7 +71,13 @@ func (s *Schedule) pick(w *worker) (flow.Task, bool) {
 		if t, ok := s.pickShared(w, l); ok {
 			return t, true
 		}
-		if s.steal(w, l) {
+		switch {
+		case s.graph.Deal || !w.takesTasks():
+		case s.lends(l):
+			if t, ok := s.borrow(w, l); ok {
+				return t, true
+			}
+		case s.steal(w, l):
 			if t, ok := s.pickOwn(w, l); ok {
 				return t, true
 			}

@@ -156,12 +156,24 @@ func (s *Schedule) takeSurvey() {
 	if slices.Sort(timed); len(timed) > 0 {
 		s.median = timed[(len(timed)-1)/2]
 	}
-	// The few holders of a packed signal are slowed by sending, and none can be spared.
-	if packed := s.graph.Sources > 0 && 2*s.graph.Sources < len(s.order); packed || s.graph.Deal {
+	if s.graph.Deal {
 		return
 	}
+	// The few holders of a packed signal are all slowed by sending, so they are set against each other.
+	usual := s.median
+	if s.packed() {
+		timed = timed[:0]
+		for _, w := range s.order {
+			if w.holds {
+				timed = append(timed, w.rank)
+			}
+		}
+		if slices.Sort(timed); len(timed) > 0 {
+			usual = max(usual, timed[(len(timed)-1)/2])
+		}
+	}
 	for _, w := range s.order {
-		if w.rank > slowFactor*s.median && 5*len(s.slow) < len(s.order) {
+		if w.rank > slowFactor*usual && 5*len(s.slow) < len(s.order) {
 			s.slow = append(s.slow, w.Node)
 		}
 	}

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
@@ -10,18 +11,30 @@ import (
 // as tasks start or are stolen, so they are checked as they are taken.
 type queue struct {
 	all, ready []int32 // ascending
-	idle       int     // the entries of all that are not out of date
+	// away has the ready tasks outside the owner's main stretch. They go first, since other
+	// nodes wait for them and their bytes must cross the wire.
+	away []int32
+	idle int // the entries of all that are not out of date
 	// helps has other nodes' tasks whose rows this one stores too.
 	helps []int32
 }
 
-func (q *queue) addReady(index int32) { q.ready = insert(q.ready, index) }
+// addReady enters a ready task in its owner's queue.
+func (s *Schedule) addReady(t flow.Task) {
+	q := s.queueOf(t)
+	if q.ready = insert(q.ready, int32(t.Index)); s.task(t).away {
+		q.away = insert(q.away, int32(t.Index))
+	}
+}
 
 func insert(sorted []int32, index int32) []int32 {
 	if len(sorted) == 0 || sorted[len(sorted)-1] < index {
 		return append(sorted, index)
 	}
-	at, _ := slices.BinarySearch(sorted, index)
+	at, found := slices.BinarySearch(sorted, index)
+	if found { // it was stolen, and has come back
+		return sorted
+	}
 	return slices.Insert(sorted, at, index)
 }
 
@@ -54,9 +67,11 @@ func (s *Schedule) waitsFor(node, stage int, index int32) bool {
 
 // firstReady returns the first ready task of a node's queue for a stage.
 func (s *Schedule) firstReady(q *queue, node, stage int) (flow.Task, bool) {
-	for ; len(q.ready) > 0; q.ready = q.ready[1:] {
-		if s.waitsFor(node, stage, q.ready[0]) {
-			return flow.Task{Stage: stage, Index: int(q.ready[0])}, true
+	for _, list := range [...]*[]int32{&q.away, &q.ready} {
+		for ; len(*list) > 0; *list = (*list)[1:] {
+			if s.waitsFor(node, stage, (*list)[0]) {
+				return flow.Task{Stage: stage, Index: int((*list)[0])}, true
+			}
 		}
 	}
 	return flow.Task{}, false
@@ -70,19 +85,38 @@ func (s *Schedule) hasReady(w *worker, l *lane) bool {
 	})
 }
 
-// farEnd returns the last idle task that a node owns in a lane, ready or not.
-func (s *Schedule) farEnd(w *worker, l *lane) (last flow.Task, ok bool) {
-	for _, stage := range l.stages {
-		q := &w.queues[stage]
-		for len(q.all) > 0 && !s.waitsFor(w.Node, stage, q.all[len(q.all)-1]) {
-			q.all = q.all[:len(q.all)-1]
+// farEnd yields the idle tasks that a node owns in a lane, ready or not, from the last back.
+func (s *Schedule) farEnd(w *worker, l *lane) iter.Seq[flow.Task] {
+	return func(yield func(flow.Task) bool) {
+		left := make([][]int32, len(l.stages))
+		for i, stage := range l.stages {
+			q := &w.queues[stage]
+			q.all = s.trim(q.all, w.Node, stage)
+			left[i] = q.all
 		}
-		if len(q.all) == 0 {
-			continue
-		}
-		if t := (flow.Task{Stage: stage, Index: int(q.all[len(q.all)-1])}); !ok || s.position(t) >= s.position(last) {
-			last, ok = t, true
+		for {
+			var last flow.Task
+			from := -1
+			for i, stage := range l.stages {
+				if left[i] = s.trim(left[i], w.Node, stage); len(left[i]) == 0 {
+					continue
+				}
+				if t := (flow.Task{Stage: stage, Index: int(left[i][len(left[i])-1])}); from < 0 || s.position(t) >= s.position(last) {
+					last, from = t, i
+				}
+			}
+			if from < 0 || !yield(last) {
+				return
+			}
+			left[from] = left[from][:len(left[from])-1]
 		}
 	}
-	return last, ok
+}
+
+// trim drops the entries at the end of a node's list that are out of date.
+func (s *Schedule) trim(indexes []int32, node, stage int) []int32 {
+	for len(indexes) > 0 && !s.waitsFor(node, stage, indexes[len(indexes)-1]) {
+		indexes = indexes[:len(indexes)-1]
+	}
+	return indexes
 }

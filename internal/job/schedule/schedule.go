@@ -77,8 +77,11 @@ type Attempt struct {
 	Spare bool
 	// Free lists tasks whose tiles the node should free first.
 	Free []flow.Task
+	// Avoid has the busier holder of the task's rows, if it should read them from the other.
+	Avoid []int
 
 	worker     *worker
+	lender     *worker // its task's owner, if that is another
 	began      float64 // on the worker's clock
 	complaints []complaint
 }
@@ -95,6 +98,9 @@ type worker struct {
 	streamed int64
 	free     []flow.Task   // for its next attempt
 	lent     time.Duration // when its link will have sent what thieves need
+	holds    bool          // it is known to store some of the input
+	loans    int           // its tasks that others are running
+	rested   time.Duration // until when it steals nothing
 	declined time.Duration // until when it gets no spare attempts
 	rank     float64       // scratch for sorting
 }
@@ -218,6 +224,13 @@ func (s *Schedule) start(t flow.Task, w *worker) *Attempt {
 	if !task.running {
 		s.queueOf(t).idle--
 	}
+	if owner := s.workers[int(task.owner)]; owner != nil && owner != w {
+		a.lender = owner
+		owner.loans++
+	}
+	if task.away {
+		a.Avoid = s.busierHolder(t)
+	}
 	task.running, s.attempts[t] = true, append(s.attempts[t], a)
 	w.running, w.free = append(w.running, a), nil
 	w.streamed += s.stages[t.Stage].streamedBytes()
@@ -231,7 +244,9 @@ func (s *Schedule) end(a *Attempt) bool {
 	if i < 0 {
 		return false
 	}
-	w.advance(s.now)
+	if w.advance(s.now); a.lender != nil {
+		a.lender.loans--
+	}
 	w.running, s.changed = slices.Delete(w.running, i, i+1), append(s.changed, w)
 	w.streamed -= s.stages[a.Stage].streamedBytes()
 	if s.attempts[a.Task] = slices.DeleteFunc(s.attempts[a.Task], func(b *Attempt) bool { return a == b }); len(s.attempts[a.Task]) == 0 {

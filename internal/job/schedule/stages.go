@@ -85,6 +85,9 @@ func (s *Schedule) layOut() {
 			s.lanes = append(s.lanes, &lane{})
 			s.stages[i].lane = s.lanes[len(s.lanes)-1]
 		}
+		// Tasks that pass nothing to their neighbours need no stretches, and go where their rows are.
+		st := &s.stages[i]
+		st.Along = st.streamed || st.drains
 		l := s.stages[first[i]].lane
 		s.stages[i].lane, l.stages = l, append(l.stages, i)
 	}
@@ -95,4 +98,17 @@ func (s *Schedule) position(t flow.Task) float64 {
 		return st.Position(t.Index)
 	}
 	return float64(t.Index)
+}
+
+// reach returns the longest sweep in a lane, as a length on the axis.
+func (s *Schedule) reach(l *lane) (longest float64) {
+	for _, i := range l.stages {
+		longest = max(longest, s.stages[i].Reach)
+	}
+	return longest
+}
+
+// sweeps returns that in usual stretches.
+func (s *Schedule) sweeps(l *lane) float64 {
+	return s.reach(l) * float64(len(s.order)) / float64(s.stages[l.stages[0]].Copies())
 }

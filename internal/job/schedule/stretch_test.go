@@ -17,7 +17,7 @@ func subbands(nodes, tasks, sweep int, twice bool) Graph {
 	stages := []flow.Stage{
 		{Tasks: (tasks + 3) / 4, AtData: true, ReadBytes: 1, Seconds: 0.005 * n},
 		{Tasks: 1, Seconds: 0.05},
-		{Tasks: tasks, Along: true, ReadBytes: 1, KeepBytes: int64(tasks), Seconds: 0.06 * n},
+		{Tasks: tasks, Along: true, ReadBytes: int64(tasks+3) / 4, KeepBytes: int64(tasks), Seconds: 0.06 * n},
 		{Tasks: tasks, Along: true, Reach: float64(sweep) / n, StoreBytes: 1, Seconds: 0.1 * n},
 	}
 	if twice {
