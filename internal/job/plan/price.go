@@ -10,7 +10,7 @@ const (
 	jobSeconds     = 23e-3    // to plan, queue, sync and commit
 	stageSeconds   = 2e-3     // a barrier, and the first round trips after it
 	enlistSeconds  = 100e-6   // of the driver, for each node in each stage
-	handOutSeconds = 60e-6    // of the driver's core, for each task
+	handOutSeconds = 120e-6   // of the driver's core, for each task
 	requestBytes   = 16 << 10 // what a request costs the wire, as if it were bytes
 	tilePass       = 2 << 10  // what a tile costs a core at each end, as if it were bytes through a socket
 	meetingBytes   = 1 << 20  // what a new connection costs a core at each end, in the same terms

@@ -24,8 +24,6 @@ const (
 	backlog = 256
 	// maxFailures is how many nodes may fail at one task before the run stops.
 	maxFailures = 3
-	// mostHolders bounds the bytes that an order spends on the holders of one Need.
-	mostHolders = 256
 )
 
 // run connects a schedule to real workers. One goroutine owns it: calls are
@@ -78,9 +76,7 @@ func (d *driver) runTasks(ctx context.Context, w work) (*reports, error) {
 	defer look.Stop()
 	for !r.done() {
 		r.tend()
-		for _, attempt := range r.schedule.Offer(r.clock()) {
-			r.launch(attempt)
-		}
+		r.launch(r.schedule.Offer(r.clock()))
 		if len(r.attempts) == 0 && !r.copying && len(r.joining) == 0 && r.schedule.Stuck() {
 			return nil, r.stuck()
 		}
@@ -142,24 +138,6 @@ func (r *run) near(task flow.Task) []int {
 		return int(a.Box.Len()*int64(a.Box.Streams) - b.Box.Len()*int64(b.Box.Streams))
 	})
 	return r.work.Problem.Near(largest)
-}
-
-func (r *run) launch(a *schedule.Attempt) {
-	r.serial++
-	order := worker.Order{
-		Run: r.record.run(), Epoch: r.epoch, Task: a.Task, Due: r.due(a.Stage), Spare: a.Spare, Avoid: r.avoided(),
-		Serial: r.serial, Version: r.versions + int64(r.schedule.Version()), Free: a.Free,
-	}
-	for _, need := range r.program.Needs(a.Task) {
-		order.Holders = append(order.Holders, worker.ListHolders(need, r.schedule.Holder, mostHolders))
-	}
-	ctx, cancel := context.WithCancel(r.ctx)
-	r.attempts[a] = cancel
-	go func() {
-		var outcome worker.Outcome
-		err := r.Peers.Call(ctx, a.Node, worker.RunPath, order, &outcome)
-		r.post(func() error { return r.ended(a, outcome, err) })
-	}()
 }
 
 // retire stops an attempt if it still runs, and enters it in the timeline.

@@ -18,6 +18,8 @@ const (
 	// joinGrace is how long a new run waits for its last nodes to join. The
 	// first to join would otherwise take the tasks whose data is on the others.
 	joinGrace = 300 * time.Millisecond
+	// drivenByACore is about how many nodes' orders take as much of the driver's node as a core's tasks do.
+	drivenByACore = 45
 	// mostCanvassed is the largest cluster on which a new driver asks every node
 	// what it holds. On a larger one the handshakes would silence the driver, and
 	// then its successor, so work that was done outside the plan is done again.
@@ -32,6 +34,7 @@ type workers struct {
 	reported time.Time // to the admitter
 	joining  map[int]bool
 	joined   map[int]time.Duration // when each last did
+	slots    map[int]int
 	dropped  map[int]bool
 	shunned  map[int]bool // too slow to have back, or with other kernels
 	unlike   bool         // some node was left out for its kernels
@@ -43,7 +46,7 @@ func (r *run) gatherWorkers() error {
 	r.enter(running)
 	r.workers = workers{
 		choice: r.work.plan, reported: time.Now(),
-		joining: map[int]bool{}, joined: map[int]time.Duration{}, dropped: map[int]bool{}, shunned: map[int]bool{},
+		joining: map[int]bool{}, joined: map[int]time.Duration{}, slots: map[int]int{}, dropped: map[int]bool{}, shunned: map[int]bool{},
 	}
 	needed := r.choice.Nodes
 	if slices.ContainsFunc(r.stages, func(stage flow.Stage) bool { return stage.AtData }) {
@@ -116,10 +119,14 @@ func (r *run) welcome(node int, reply worker.Joined, held map[int][]worker.Repor
 			}
 		}
 	}
-	r.joined[node] = r.clock()
+	r.joined[node], r.slots[node] = r.clock(), reply.Slots
 	delete(r.dropped, node)
+	speed := r.choice.Speed(node)
+	if node == r.Peers.Self() {
+		speed /= 1 + float64(len(r.choice.Nodes))/float64(drivenByACore*max(1, reply.Load.Cores))
+	}
 	r.schedule.Join(schedule.Worker{
-		Node: node, Cores: reply.Load.Cores, Slots: reply.Slots, Speed: r.choice.Speed(node), Memory: reply.Memory,
+		Node: node, Cores: reply.Load.Cores, Slots: reply.Slots, Speed: speed, Memory: reply.Memory,
 		Chosen: slices.Contains(r.choice.Nodes, node),
 	}, tasks)
 	return nil

@@ -27,6 +27,9 @@ const align = 64
 // being sent soon are; past this, going over the budget beats waiting for a stalled peer.
 const sendGrace = 100 * time.Millisecond
 
+// ampleRoom is more than a node's tiles grow by while one task runs.
+const ampleRoom = 512 << 20
+
 func aligned(n int) int { return (n + align - 1) &^ (align - 1) }
 
 // Set is all the tiles of one task, in one buffer or one spill file.
@@ -86,7 +89,7 @@ type Store struct {
 		resident list.List // of *Set, oldest first
 		bytes    int64
 		spills   int
-		// crowded is set if the last Shrink found more than half of its budget used.
+		// crowded is set if the last Shrink found more than half of its budget used, and no ample room.
 		crowded bool
 	}
 }
@@ -177,7 +180,7 @@ func (s *Store) Resident() int64 {
 func (s *Store) Shrink(budget int64) (spilled int64, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.mu.crowded = s.mu.bytes > budget/2
+	s.mu.crowded = budget-s.mu.bytes < min(budget/2, ampleRoom)
 	var written []*Set
 	for s.mu.bytes > max(0, budget) {
 		set := s.mu.resident.Front().Value.(*Set)

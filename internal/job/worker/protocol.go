@@ -77,6 +77,8 @@ type Order struct {
 	Spare bool `json:"spare,omitempty"`
 	// Avoid lists nodes that the task should neither read from nor store on, given a choice.
 	Avoid []int `json:"avoid,omitempty"`
+	// With has more orders of the same run, which are answered together with this one.
+	With []Order `json:"with,omitempty"`
 }
 
 // Outcome is how a task ended. An error of the call itself is about the worker,
@@ -86,6 +88,8 @@ type Outcome struct {
 	Error  *errs.Error `json:"error,omitempty"`
 	// Holder is the node whose tiles could not be had, if that was the error.
 	Holder *int `json:"holder,omitempty"`
+	// With has the outcomes of the order's With.
+	With []Outcome `json:"with,omitempty"`
 }
 
 // Report is all that must be remembered of a finished task.

@@ -27,8 +27,8 @@ import (
 const (
 	// sweepEvery is how often a worker looks for runs that it was never told to forget.
 	sweepEvery = 5 * time.Second
-	// aheadShare divides the budget, to give what one run may fill with tiles that cannot be used yet.
-	aheadShare = 4
+	// aheadShare is the part of the budget that one run may fill with tiles that cannot be used yet.
+	aheadShare = 0.35
 )
 
 // Config is what a worker is made of.
@@ -147,7 +147,7 @@ func (w *Worker) join(ctx context.Context, j Join) (Joined, error) {
 	if err != nil {
 		return Joined{}, err
 	}
-	joined := Joined{Slots: w.gate.slots, Memory: w.Memory / aheadShare, Load: w.Monitor.Report()}
+	joined := Joined{Slots: w.gate.slots, Memory: int64(float64(w.Memory) * aheadShare), Load: w.Monitor.Report()}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if j.Epoch >= r.epoch {
@@ -203,15 +203,27 @@ func (w *Worker) runTask(ctx context.Context, order Order) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
+	var others sync.WaitGroup
+	with := make([]Outcome, len(order.With))
+	for i, other := range order.With {
+		others.Go(func() { with[i] = w.obey(ctx, r, other) })
+	}
+	outcome := w.obey(ctx, r, order)
+	others.Wait()
+	outcome.With = with
+	return outcome, nil
+}
+
+func (w *Worker) obey(ctx context.Context, r *run, order Order) (outcome Outcome) {
 	w.tiles.Free(r.String(), order.Free, order.Serial)
-	var outcome Outcome
+	var err error
 	if outcome.Report, err = w.do(ctx, r, order); err != nil {
 		outcome.Error = errs.From(err)
 		if blame, ok := errors.AsType[*tile.HolderError](err); ok {
 			outcome.Holder = &blame.Holder
 		}
 	}
-	return outcome, nil
+	return outcome
 }
 
 func (w *Worker) do(ctx context.Context, r *run, order Order) (Report, error) {

@@ -15,7 +15,7 @@ const (
 
 	// The most samples that a task should make, over its streams and results, so that it is soon
 	// taken over or done again. One that splits for itself pays more for its ends, and may be longer.
-	mostExchanged, mostOwn = 1 << 22, 1 << 23
+	mostExchanged, mostOwn = 1 << 23, 1 << 23
 )
 
 // Rough prices for what is not arithmetic. They only rank the cuts of one job;

@@ -1,0 +1,34 @@
+package service
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
+)
+
+func TestAWideJobsShortTasksShareCalls(t *testing.T) {
+	const nodes = 10
+	c := newCluster(t, nodes, smallMemory)
+	request := c.request()
+	request.Method, request.Width = method.Transpose, nodes
+	var shared atomic.Int64
+	c.on(worker.RunPath, func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		var order worker.Order
+		body, _ := io.ReadAll(r.Body)
+		if json.Unmarshal(body, &order) == nil {
+			shared.Add(int64(len(order.With)))
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		next.ServeHTTP(w, r)
+	})
+	job := c.wait(0, c.submit(request).ID)
+	if c.verify(0, job); shared.Load() == 0 {
+		t.Errorf("each of %d tasks had a call of its own", job.Tasks)
+	}
+}
