@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -43,8 +42,8 @@ type cluster struct {
 
 // machine is what outlives a node's processes. The lock is the cluster's.
 type machine struct {
-	disks   map[string]*segmenttest.Disk // by directory
-	process *process                     // the latest
+	disk    *segmenttest.Disk // that of its one segment
+	process *process          // the latest
 	// downs counts the reasons for which no process may run.
 	downs int
 	// leaving is set if the node is being removed, and so may end by itself.
@@ -100,7 +99,7 @@ func (c *cluster) close() {
 func (c *cluster) addMachine() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.machines = append(c.machines, &machine{disks: map[string]*segmenttest.Disk{}})
+	c.machines = append(c.machines, &machine{disk: segmenttest.NewDisk()})
 	c.boot(len(c.machines) - 1)
 }
 
@@ -162,17 +161,15 @@ func (p *process) run() error {
 	return node.Run(priority.Apart(p.asked), c)
 }
 
-func (p *process) openDisk(dir string) segment.Disk {
+func (p *process) openDisk(string) segment.Disk {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	disks := p.machines[p.node].disks
 	if p.life.Err() != nil {
 		return segmenttest.NewDisk()
-	} else if disks[dir] == nil {
-		disks[dir] = segmenttest.NewDisk()
 	}
-	disks[dir].Intercept(p.beforeDisk)
-	return disks[dir]
+	disk := p.machines[p.node].disk
+	disk.Intercept(p.beforeDisk)
+	return disk
 }
 
 // down ends some nodes' processes at once, and keeps them down until up is called. A machine that loses
@@ -189,9 +186,7 @@ func (c *cluster) down(power bool, nodes ...int) (up func()) {
 		m.downs++
 		c.crashed = true
 		m.process.sockets.end()
-		for dir, disk := range m.disks {
-			m.disks[dir] = keep(disk)
-		}
+		m.disk = keep(m.disk)
 		m.process.kill()
 	}
 	return func() {
@@ -235,33 +230,23 @@ func (c *cluster) stopped(n int) *process {
 	return p
 }
 
-// disks returns a node's, by directory.
-func (c *cluster) disks(n int) []*segmenttest.Disk {
+func (c *cluster) disk(n int) *segmenttest.Disk {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.Collect(maps.Values(c.machines[n].disks))
+	return c.machines[n].disk
 }
 
-// image returns the function that puts a node's disks back as they are now, while it is down.
-func (c *cluster) image(n int) (rollBack func()) {
+// setDisk gives another disk to a node that is down.
+func (c *cluster) setDisk(n int, disk *segmenttest.Disk) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	old := map[string]*segmenttest.Disk{}
-	for dir, disk := range c.machines[n].disks {
-		old[dir] = disk.Clone()
-	}
-	return func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.machines[n].disks = old
-	}
+	c.machines[n].disk = disk
 }
 
-// wipeSegments gives a node that is down empty disks.
-func (c *cluster) wipeSegments(n int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	clear(c.machines[n].disks)
+// files returns the names of the pieces and pages on a node's disk, outside lost+found.
+func (c *cluster) files(n int) []string {
+	names, _ := c.disk(n).List() // it never fails
+	return slices.DeleteFunc(names, func(name string) bool { return new(segment.Name).UnmarshalText([]byte(name)) != nil })
 }
 
 // wipeCatalog takes from a node that is down all that it has of the catalog.

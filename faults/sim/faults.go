@@ -108,9 +108,11 @@ func (in *injector) arm() {
 // end returns once every fault is over.
 func (in *injector) end() {
 	in.mu.Lock()
+	if in.armed {
+		close(in.over)
+	}
 	in.armed = false
 	in.mu.Unlock()
-	close(in.over)
 	in.pending.Wait()
 }
 

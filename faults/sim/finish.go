@@ -11,7 +11,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 // slowest is the longest that a client may wait for anything. No fault lasts more than 20 s.
@@ -58,13 +57,8 @@ var lasting = []string{
 // leftovers names the files, keys and memory that nothing needs.
 func (s *stage) leftovers(buffers int64) (left []string) {
 	for _, n := range s.running() {
-		for _, disk := range s.disks(n) {
-			names, _ := disk.List() // it never fails
-			for _, name := range names {
-				if new(segment.Name).UnmarshalText([]byte(name)) == nil {
-					left = append(left, fmt.Sprint("file ", name, " on node ", n))
-				}
-			}
+		for _, name := range s.files(n) {
+			left = append(left, fmt.Sprint("file ", name, " on node ", n))
 		}
 	}
 	s.raft.mu.Lock()

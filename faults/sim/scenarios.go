@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
 	"github.com/kestrel-ridge/chirpdb/internal/server/node"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 )
 
@@ -123,9 +122,9 @@ var scenarios = map[string]func(*stage){
 		s.work.Stop()
 	},
 	"empty-disk": func(s *stage) {
-		s.stock()
-		up := s.down(true, 1)
-		s.wipeSegments(1)
+		victim := s.stock()
+		up := s.down(true, victim)
+		s.setDisk(victim, segmenttest.NewDisk())
 		s.begin()
 		up()
 		s.awaitRepair()
@@ -134,19 +133,20 @@ var scenarios = map[string]func(*stage){
 		s.begin()
 		s.Job(s.Ingest("a"), dedisperse("auto", "spread", "", 2))
 		s.Ingest("b")
-		up := s.down(true, int(s.Seed%nodes))
-		s.wipeSegments(int(s.Seed % nodes))
+		victim := s.fullest()
+		up := s.down(true, victim)
+		s.setDisk(victim, segmenttest.NewDisk())
 		up()
 	},
 	"old-disk": func(s *stage) {
 		s.Ingest("a")
 		open := s.BreakOff("b")
-		rollBack := s.image(1)
+		old := s.disk(1).Clone()
 		s.Ingest("b")
 		s.Move(open, client.Distribution{Key: api.ByStream, OnSegments: []int{1}})
 		s.Job(s.Ingest("a"), dedisperse("auto", "spread", "", 2))
 		up := s.down(true, 1)
-		rollBack()
+		s.setDisk(1, old)
 		s.begin()
 		up()
 		s.awaitRepair()
@@ -159,8 +159,8 @@ var scenarios = map[string]func(*stage){
 		}
 	},
 	"lost-node": func(s *stage) {
-		s.stock()
-		up := s.down(true, 1)
+		victim := s.stock()
+		up := s.down(true, victim)
 		s.begin()
 		time.Sleep(2 * repairAfter)
 		s.Ingest("open")
@@ -168,11 +168,14 @@ var scenarios = map[string]func(*stage){
 		s.awaitRepair()
 	},
 	"rot": func(s *stage) {
-		s.stock()
-		s.rot(1)
+		victim := s.stock()
+		s.rot(victim)
 		s.begin()
 		s.ReadEverything()
 		s.awaitRepair()
+		s.faults.end()
+		s.awaitRepair()
+		s.ReadEverything() // a node that crashes forgets what it has found, until the next check or scrub
 	},
 	"add-node": func(s *stage) {
 		s.stock()
@@ -184,22 +187,21 @@ var scenarios = map[string]func(*stage){
 		s.awaitRepair()
 	},
 	"remove-node": func(s *stage) {
-		s.must(s.work.UseNodes(slices.Delete(s.dir.Members(), 1, 2)))
-		s.stock()
-		s.setLeaving(1)
+		victim := s.stock()
+		s.setLeaving(victim)
 		s.begin()
-		s.Administer("removing a node", func(c *client.Client) error { _, err := c.RemoveNode(s.life, 1); return err })
-		s.down(true, 1)
-		s.dir.Nodes[1].Removed = true
+		s.Administer("removing a node", func(c *client.Client) error { _, err := c.RemoveNode(s.life, victim); return err })
+		s.down(true, victim)
+		s.dir.Nodes[victim].Removed = true
 		s.must(s.dir.Save())
 	},
 	"replace-node": func(s *stage) {
-		s.stock()
-		up := s.down(true, 1)
-		s.wipeSegments(1)
-		s.must(s.wipeCatalog(1))
+		victim := s.stock()
+		up := s.down(true, victim)
+		s.setDisk(victim, segmenttest.NewDisk())
+		s.must(s.wipeCatalog(victim))
 		s.begin()
-		s.must(s.dir.ReplaceNode(1, "", s.place))
+		s.must(s.dir.ReplaceNode(victim, "", s.place))
 		up()
 		s.awaitRepair()
 	},
@@ -271,11 +273,16 @@ func (s *stage) atFault(act func(rival *workload.Script)) (wait func()) {
 	return func() { close(over); acting.Wait() }
 }
 
-// stock stores an appended recording, a result and an open ingest.
-func (s *stage) stock() {
+// stock stores an appended recording, a result and an open ingest. It returns the node with the most files.
+func (s *stage) stock() (fullest int) {
 	s.Job(s.Ingest("a"), dedisperse("auto", "auto", "", 2))
 	s.Ingest("a")
 	s.BreakOff("open")
+	return s.fullest()
+}
+
+func (s *stage) fullest() int {
+	return slices.MaxFunc(s.running(), func(a, b int) int { return len(s.files(a)) - len(s.files(b)) })
 }
 
 func (s *stage) serving() error {
@@ -314,17 +321,12 @@ func (s *stage) place(n config.Node) error {
 
 // rot damages every piece on a node, and every other one beyond what its parity can mend.
 func (s *stage) rot(n int) {
-	for _, disk := range s.disks(n) {
-		names, err := disk.List()
-		s.must(err)
-		names = slices.DeleteFunc(names, func(name string) bool { return new(segment.Name).UnmarshalText([]byte(name)) != nil })
-		for i, name := range names {
-			disk.Edit(name, func(file []byte) {
-				if file[0]++; i%2 == 0 {
-					segmenttest.RuinParity(file)
-				}
-			})
-		}
+	for i, name := range s.files(n) {
+		s.disk(n).Edit(name, func(file []byte) {
+			if file[0]++; i%2 == 0 {
+				segmenttest.RuinParity(file)
+			}
+		})
 	}
 }
 

@@ -112,9 +112,7 @@ func TestOneCase(t *testing.T) {
 	t.Logf("%d faults were done, in %v. The steps were %v\n%s", o.Struck, o.Ops[len(o.Ops)-1].Return, o.Steps, history.Summary(o.Ops))
 }
 
-// sampled is how many of each scenario's cases are run without -most.
-const sampled = 1
-
+// TestScenarios
 func TestScenarios(t *testing.T) {
 	var part, parts int
 	if _, err := fmt.Sscanf(*shard, "%d/%d", &part, &parts); err != nil {
@@ -125,13 +123,17 @@ func TestScenarios(t *testing.T) {
 	for _, name := range Scenarios() {
 		t.Run(name, func(t *testing.T) {
 			quiet := Case{Scenario: name, Seed: *seed}
-			cases := Enumerate(quiet, run(t, quiet).Steps, max(1, *most))
+			first := quiet
+			if *most == 0 { // a sample has no time for a run without faults
+				first.Drawn = 3
+			}
+			cases := Enumerate(quiet, run(t, first).Steps, max(1, *most))
 			cases = slices.DeleteFunc(cases, func(c Case) bool {
 				return name != "idle" && routine[c.Step] > 0 && c.hash()>>32%5 != 0 || !regexp.MustCompile(*steps).MatchString(c.Step)
 			})
 			if *most == 0 {
 				rand.New(rand.NewPCG(*seed, quiet.hash())).Shuffle(len(cases), func(i, j int) { cases[i], cases[j] = cases[j], cases[i] })
-				cases = append(cases[:min(sampled, len(cases))], Case{Scenario: name, Seed: *seed + 1, Drawn: 4})
+				cases = cases[:min(1, len(cases))]
 			}
 			for i := range uint64(*drawn) {
 				cases = append(cases, Case{Scenario: name, Seed: *seed<<16 + i, Drawn: 4})
@@ -151,7 +153,8 @@ func TestScenarios(t *testing.T) {
 func TestPastFailures(t *testing.T) {
 	for _, text := range []string{
 		"drop,3,0,repeat,delete:signal,1", // a late drop undid an undrop
-		"drop,3,0,repeat,post:undrop,1",   // and a late undrop a drop
+		"drop-in-move,3,0,late,delete:signal,1",
+		"drop,3,0,repeat,post:undrop,1", // and a late undrop a drop
 	} {
 		c, err := ParseCase(text)
 		if err != nil {

@@ -47,7 +47,7 @@ func (s *Script) begin(name string) *recording {
 	}
 	it := s.recordings[name]
 	if it.open == nil {
-		it.plan(s.a, s.user+"."+name+"+raw")
+		it.plan(s.a, s.user+"."+name+"+raw").options.OnSegments = nil // or most nodes would hold nothing
 	}
 	return it
 }
