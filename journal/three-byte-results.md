@@ -25,7 +25,7 @@ The first run of the first row was that machine's first, and probably met cold p
 
 - *The error stays for good.* It is 1.1e-7 for noise and under 7e-7 for any block. The worst whole job that we could build, a pulse beside samples of half a step, has 7.6e-7 against a
   tolerance of 2e-6, and is now a test. Spectra and power are not packed: a weak bin beside a tone is wanted for itself, and so is a faint channel.
-- *Reads must decode.* They now pass through a buffer, as 2-bit recordings do, and fetch a quarter less. Their speed was not timed.
+- *Reads must decode.* They now pass through a buffer, as 2-bit recordings do, and fetch a quarter less. Exporting 2^25 samples on a busy machine cost the nodes 21 to 23 ns, against 24 to 26 before (three runs each).
 - *A new format.* A piece's size already tells its form, and repair, moves and checksums take rows as plain bytes. So only the writer, the reader and one test at commit changed.
   Samples after a row's last whole block stay complex64, so a short row is exact, and no row is padded.
 
