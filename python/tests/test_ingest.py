@@ -44,7 +44,7 @@ def test_start_times_are_utc(db, start):
 
 
 def test_only_the_same_array_resumes(db, name, noise):
-    data = noise(1 << 20)
+    data = noise(1 << 22)  # more batches than are sent at once
     with pytest.raises(KeyboardInterrupt):
         db.ingest(name, data, progress=interrupt)
     assert db[name].open
