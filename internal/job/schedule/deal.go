@@ -72,6 +72,9 @@ func (s *Schedule) near(t flow.Task) (near []*worker) {
 			near, w.holds = append(near, w), true
 		}
 	}
+	if !st.Along && len(near) > 1 {
+		near = slices.DeleteFunc(near, func(w *worker) bool { return w.Burdened })
+	}
 	return near
 }
 

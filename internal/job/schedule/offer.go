@@ -68,6 +68,9 @@ func (s *Schedule) pick(w *worker) (flow.Task, bool) {
 		if t, ok := s.pickOwn(w, l); ok {
 			return t, true
 		}
+		if w.Burdened && len(s.attempts) > 0 {
+			continue
+		}
 		if t, ok := s.pickShared(w, l); ok {
 			return t, true
 		}

@@ -57,6 +57,9 @@ type Worker struct {
 	Memory int64
 	// Chosen is false for a node that only serves its tiles and runs AtData tasks.
 	Chosen bool
+	// Burdened marks a node whose cores have other work that comes first, such as driving a wide job.
+	// It runs nothing outside its stretch that another could, since the rest may be waiting for that.
+	Burdened bool
 }
 
 // Slots returns how many tasks a node should take at once, so that some fetch while others compute.

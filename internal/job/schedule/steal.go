@@ -183,7 +183,7 @@ func (s *Schedule) stealRunning(ahead bool) (started []*Attempt) {
 		return nil
 	}
 	takesSpares := func(w *worker) bool {
-		return w.takesTasks() && w.declined <= s.now && w.hasRoom() && (ahead || len(w.running) <= w.Cores)
+		return w.takesTasks() && !w.Burdened && w.declined <= s.now && w.hasRoom() && (ahead || len(w.running) <= w.Cores)
 	}
 	free := slices.DeleteFunc(s.quickestFirst(), func(w *worker) bool { return !takesSpares(w) })
 	if len(free) == 0 {

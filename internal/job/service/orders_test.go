@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
@@ -16,7 +17,8 @@ func TestAWideJobsShortTasksShareCalls(t *testing.T) {
 	const nodes = 10
 	c := newCluster(t, nodes, smallMemory)
 	request := c.request()
-	request.Method, request.Width = method.Transpose, nodes
+	request.Method, request.Width, request.DMs = method.Subbands, nodes, []float64{0.1}
+	request.Output, request.Channels = signal.Filterbank, 4
 	var shared atomic.Int64
 	c.on(worker.RunPath, func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
 		var order worker.Order

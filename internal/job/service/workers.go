@@ -121,13 +121,13 @@ func (r *run) welcome(node int, reply worker.Joined, held map[int][]worker.Repor
 	}
 	r.joined[node], r.slots[node] = r.clock(), reply.Slots
 	delete(r.dropped, node)
-	speed := r.choice.Speed(node)
+	var driving float64 // its burden beside that of the tasks
 	if node == r.Peers.Self() {
-		speed /= 1 + float64(len(r.choice.Nodes))/float64(drivenByACore*max(1, reply.Load.Cores))
+		driving = float64(len(r.choice.Nodes))/float64(drivenByACore*max(1, reply.Load.Cores))
 	}
 	r.schedule.Join(schedule.Worker{
-		Node: node, Cores: reply.Load.Cores, Slots: reply.Slots, Speed: speed, Memory: reply.Memory,
-		Chosen: slices.Contains(r.choice.Nodes, node),
+		Node: node, Cores: reply.Load.Cores, Slots: reply.Slots, Speed: r.choice.Speed(node) / (1 + driving), Memory: reply.Memory,
+		Chosen: slices.Contains(r.choice.Nodes, node), Burdened: driving > 0.5,
 	}, tasks)
 	return nil
 }
