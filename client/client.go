@@ -24,8 +24,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
-// patience is how long a call goes on after its first failure.
-type patience struct {
+// retryLimits is how long a call goes on after its first failure.
+type retryLimits struct {
 	// answering applies while some node answers, and silent while none does.
 	answering, silent time.Duration
 	// busy is how long Overloaded is waited out, for work that has already begun.
@@ -37,15 +37,15 @@ const leastAttempts = 3
 
 var (
 	// prompt takes any node's first answer, good or bad.
-	prompt = patience{silent: 2 * time.Second}
+	prompt = retryLimits{silent: 2 * time.Second}
 	// brief outlasts an election in the catalog, but is quick to say that no
 	// cluster is running.
-	brief = patience{answering: 10 * time.Second, silent: 2 * time.Second}
+	brief = retryLimits{answering: 10 * time.Second, silent: 2 * time.Second}
 	// reading is brief, except that a busy node is not a reason to stop.
-	reading = patience{answering: 15 * time.Second, silent: 5 * time.Second, busy: 15 * time.Second}
+	reading = retryLimits{answering: 15 * time.Second, silent: 5 * time.Second, busy: 15 * time.Second}
 	// lasting outlasts a restart of the whole cluster. Full disks need a person,
 	// so it waits only until every node has learnt which of them still have room.
-	lasting = patience{answering: 2 * time.Minute, silent: 2 * time.Minute, busy: 3 * time.Second}
+	lasting = retryLimits{answering: 2 * time.Minute, silent: 2 * time.Minute, busy: 3 * time.Second}
 )
 
 // Client is one user's way to a cluster. It is safe for concurrent use.
@@ -146,7 +146,7 @@ func (c *Client) choose(preferred int, tried map[int]bool) int {
 }
 
 // retry makes attempts on one node after another until one gets an answer.
-func (c *Client) retry(ctx context.Context, p patience, preferred int, attempt func(node int) error) error {
+func (c *Client) retry(ctx context.Context, p retryLimits, preferred int, attempt func(node int) error) error {
 	tried := map[int]bool{}
 	var since, busySince time.Time
 	var answer error // the last failure that a node reported itself
@@ -202,7 +202,7 @@ func post(path string, body any) request { return request{http.MethodPost, path,
 func remove(path string) request         { return request{http.MethodDelete, path, nil} }
 
 // call makes a request of any node.
-func call[Out any](ctx context.Context, c *Client, p patience, r request) (out Out, err error) {
+func call[Out any](ctx context.Context, c *Client, p retryLimits, r request) (out Out, err error) {
 	err = c.retry(ctx, p, anyNode, func(node int) error { return c.send(ctx, node, r, &out) })
 	return out, err
 }

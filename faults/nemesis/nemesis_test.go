@@ -32,7 +32,7 @@ func run(t *testing.T, d defect.Defect, c nemesis.Config) []history.Violation {
 			os.RemoveAll(dir)
 		}
 	})
-	c.Config = workload.Config{Dir: dir, Seed: 1, Users: 2, Samples: 1 << 19, Think: 200 * time.Millisecond, Patience: 90 * time.Second}
+	c.Config = workload.Config{Dir: dir, Seed: 1, Users: 2, Samples: 1 << 19, Think: 200 * time.Millisecond, Timeout: 90 * time.Second}
 	c.Hold = time.Second
 	if c.Program, err = rig.Build(t.Context(), dir, d); err != nil {
 		t.Fatal(err)

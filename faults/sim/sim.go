@@ -106,7 +106,7 @@ func Run(c Case, dir string, out io.Writer) (o Outcome, err error) {
 	if err := s.awaitServing(); err != nil {
 		return o, err
 	}
-	s.work, err = workload.Start(k.life, workload.Config{Dir: dir, Dial: k.dir.Dial, Seed: c.Seed, Samples: 1 << 19, Think: time.Second, Patience: 90 * time.Second}, log)
+	s.work, err = workload.Start(k.life, workload.Config{Dir: dir, Dial: k.dir.Dial, Seed: c.Seed, Samples: 1 << 19, Think: time.Second, Timeout: 90 * time.Second}, log)
 	if err != nil {
 		return o, err
 	}

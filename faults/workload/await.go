@@ -20,16 +20,16 @@ const (
 	lossPeriod = 5 * time.Second
 )
 
-// Await asks until there is no complaint. If patience runs out first, it records
+// Await asks until there is no complaint. If the timeout passes first, it records
 // the last one as a broken promise.
 func (w *Workload) Await(p history.Promise, complaint func() error) bool {
-	for deadline := time.Now().Add(w.Patience); ; {
+	for deadline := time.Now().Add(w.Timeout); ; {
 		err := complaint()
 		if err == nil || !sleep.For(w.life, pollPeriod) {
 			return err == nil
 		}
 		if time.Now().After(deadline) {
-			w.log.Miss(p, "%v, after %v", err, w.Patience)
+			w.log.Miss(p, "%v, after %v", err, w.Timeout)
 			return false
 		}
 	}
@@ -67,7 +67,7 @@ func (w *Workload) AwaitProgress(during string) bool {
 
 // AwaitJob returns while a job is under way, so that a fault can strike it.
 func (w *Workload) AwaitJob() {
-	for deadline := time.Now().Add(w.Patience); w.jobsInHand.Load() == 0 && time.Now().Before(deadline) && !w.Aborted(); {
+	for deadline := time.Now().Add(w.Timeout); w.jobsInHand.Load() == 0 && time.Now().Before(deadline) && !w.Aborted(); {
 		time.Sleep(time.Millisecond)
 	}
 }
@@ -132,8 +132,8 @@ func (w *Workload) Finish() {
 	defer w.Close()
 	w.stop()
 	w.AwaitRepair()
-	overdue := time.AfterFunc(2*w.Patience, func() {
-		w.log.Miss(history.Finishes, "%s in %v", history.Unsettled, 2*w.Patience)
+	overdue := time.AfterFunc(2*w.Timeout, func() {
+		w.log.Miss(history.Finishes, "%s in %v", history.Unsettled, 2*w.Timeout)
 		w.abort()
 	})
 	w.running.Wait()
@@ -179,7 +179,7 @@ func (a *actor) readEverything() (versions []client.Ref) {
 }
 
 func (w *Workload) countFiles() (files int, err error) {
-	ctx, cancel := context.WithTimeout(w.life, w.Patience)
+	ctx, cancel := context.WithTimeout(w.life, w.Timeout)
 	defer cancel()
 	cluster, err := config.Open(w.Dir) // the nodes may have changed
 	if err != nil {

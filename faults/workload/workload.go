@@ -36,8 +36,8 @@ type Config struct {
 	Samples int64
 	// Think is the longest rest between two steps of a client.
 	Think time.Duration
-	// Patience bounds each wait for something that is promised to happen.
-	Patience time.Duration
+	// Timeout bounds each wait for something that is promised to happen.
+	Timeout time.Duration
 }
 
 // Workload is a running workload.

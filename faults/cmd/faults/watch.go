@@ -19,7 +19,7 @@ func workloadFlags(f *pflag.FlagSet, c *workload.Config) {
 	f.BoolVar(&c.Rebalancer, "rebalancer", false, "add an administrator, who forces a rebalance of anyone's recording in every job")
 	f.Int64Var(&c.Samples, "samples", 1<<20, "the most samples in one ingest: at least 524288")
 	f.DurationVar(&c.Think, "think", 100*time.Millisecond, "the longest rest between a client's steps")
-	f.DurationVar(&c.Patience, "patience", 90*time.Second, "the longest wait for progress, repair or collection")
+	f.DurationVar(&c.Timeout, "timeout", 90*time.Second, "the longest wait for progress, repair or collection")
 }
 
 func init() {
@@ -30,7 +30,7 @@ func init() {
 
 Every node must be up at the start, and again at the end. Nothing else may add signals meanwhile,
 since files are counted. Those of an interrupted move go after ten times the nodes' --repair-after,
-so --patience must be longer than that. The users that it adds are left in the cluster.`,
+so --timeout must be longer than that. The users that it adds are left in the cluster.`,
 		Args: cobra.NoArgs,
 	}
 	var c workload.Config

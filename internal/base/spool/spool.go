@@ -23,9 +23,9 @@ import (
 const (
 	// step is the size of the private buffer with which a transfer waits on its client.
 	step = 256 << 10
-	// A transfer is slow if, at its rate over the last period, it needs more than patience to finish.
-	period   = 25 * time.Millisecond
-	patience = 500 * time.Millisecond
+	// A transfer is slow if, at its rate over the last period, it needs more than slowAfter to finish.
+	period    = 25 * time.Millisecond
+	slowAfter = 500 * time.Millisecond
 )
 
 // Budget is memory that transfers share.
@@ -188,9 +188,9 @@ func (t *transfer) watch(ended <-chan struct{}) {
 		case <-time.After(wait):
 		}
 		t.mu.Lock()
-		if (t.done-before)*int64(patience/period) <= t.size-t.done && t.budget.demand.Load() > t.budget.size/2 {
+		if (t.done-before)*int64(slowAfter/period) <= t.size-t.done && t.budget.demand.Load() > t.budget.size/2 {
 			if wait = 0; t.spill() != nil {
-				wait = patience // and then another disk, perhaps
+				wait = slowAfter // and then another disk, perhaps
 			}
 		}
 		before = t.done

@@ -53,7 +53,7 @@ func init() {
 // child is the member's process, from the inside.
 type child struct {
 	Spec
-	door *door
+	conns *connTable
 	// opened is closed when a founder may open.
 	opened chan struct{}
 	// These are set once the member has its port.
@@ -70,8 +70,8 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	if err != nil {
 		return exitInnocent, err
 	}
-	c.door = newDoor(id, c.Timeouts.Dial)
-	c.door.withdraw(c.Withdrawn)
+	c.conns = newConnTable(id, c.Timeouts.Dial)
+	c.conns.withdraw(c.Withdrawn)
 	go c.obey(stdin)
 
 	var server *etcdserver.EtcdServer
@@ -93,11 +93,11 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	}
 	c.server.Store(server)
 	callers := watchCallers(server, id.Self(), c.Timeouts.Claim)
-	clients, peers := c.door.split(c.port)
+	clients, peers := c.conns.split(c.port)
 	failed := make(chan error)
 	go func() { failed <- Clients(server, quota).Serve(callers.on(clients)) }()
 	// etcd's calls have no timeout, so a connection that it kept from before a cut would hold one up long after.
-	raft := &http.Server{Handler: peerHandler(server), IdleTimeout: time.Second, ReadHeaderTimeout: c.door.handshake}
+	raft := &http.Server{Handler: peerHandler(server), IdleTimeout: time.Second, ReadHeaderTimeout: c.conns.handshake}
 	go func() { failed <- raft.Serve(callers.on(peers)) }()
 	go skipBacklogs(server)
 	go defragment(server)
@@ -114,7 +114,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 // obey carries out the node's orders. It never waits for the disk, which may hang.
 func (c *child) obey(stdin *json.Decoder) {
 	for o := (order{}); stdin.Decode(&o) == nil; o = (order{}) {
-		c.door.withdraw(o.Withdraw)
+		c.conns.withdraw(o.Withdraw)
 		if o.Open {
 			close(c.opened)
 		}

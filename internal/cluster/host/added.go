@@ -32,7 +32,7 @@ func (h *Host) noteAdded(ctx context.Context, view *member.View) {
 	same := func(a, b member.Node) bool {
 		return a.Addrs == b.Addrs && a.State == b.State && a.Generation == b.Generation
 	}
-	for noted := []member.Node(nil); sleep.For(ctx, stewardTick); {
+	for noted := []member.Node(nil); sleep.For(ctx, reconcileTick); {
 		nodes := view.Nodes()
 		if nodes = nodes[min(len(nodes), len(h.cfg.Nodes)):]; slices.EqualFunc(nodes, noted, same) {
 			continue

@@ -195,7 +195,7 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	h.view.Store(view)
 	h.tasks.Go(func() { h.retime(h.life, view) })
 	h.tasks.Go(func() { h.noteAdded(h.life, view) })
-	h.tasks.Go(func() { view.Lead(h.life, "catalog", h.steward) })
+	h.tasks.Go(func() { view.Lead(h.life, "catalog", h.reconcileMembers) })
 	// Whoever restarts nodes in turn takes this one's serving as leave to stop the next. A large catalog takes too long to wait for.
 	for began := time.Now(); !h.node.Settled() && time.Since(began) < h.timing().Rejoin(); {
 		if !sleep.For(ctx, retryAfter/10) {

@@ -24,7 +24,7 @@ func (h *Host) Advise(peers *rpc.Peers) {
 // retime restarts this node's member when the cluster has outgrown its election timeout, or shrunk
 // below it. Raft cannot change that while it runs. The members take turns.
 func (h *Host) retime(ctx context.Context, view *member.View) {
-	for sleep.For(ctx, stewardTick) {
+	for sleep.For(ctx, reconcileTick) {
 		if !h.mistimed() {
 			continue
 		}

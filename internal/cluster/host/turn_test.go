@@ -15,8 +15,8 @@ func TestARelayLetsOneNodeJoinAtATime(t *testing.T) {
 	c.Stop(2)
 	h := &Host{catalog: c.Catalogs[0], turn: make(chan struct{}, 1)}
 	h.view.Store(c.Views[0])
-	ask := func(node int, patience time.Duration) error {
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ask := func(node int, timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
 		_, err := h.serveTurn(ctx, node)
 		return err

@@ -9,8 +9,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 )
 
-// diskPatience is how long a report waits for a disk before it uses the last reading.
-const diskPatience = 10 * time.Millisecond
+// diskTimeout is how long a report waits for a disk before it uses the last reading.
+const diskTimeout = 10 * time.Millisecond
 
 // space is one reading of a directory's file system.
 type space struct {
@@ -53,7 +53,7 @@ func newDisks(dirs []string, m Machine) *disks {
 }
 
 // refresh starts a reading of each directory that has none under way, and waits a while for those.
-func (d *disks) refresh(patience time.Duration) {
+func (d *disks) refresh(timeout time.Duration) {
 	done, begun := make(chan struct{}, len(d.dirs)), 0
 	d.mu.Lock()
 	for _, dir := range d.dirs {
@@ -72,7 +72,7 @@ func (d *disks) refresh(patience time.Duration) {
 		}(d.last[dir])
 	}
 	d.mu.Unlock()
-	for limit := time.After(patience); begun > 0; begun-- {
+	for limit := time.After(timeout); begun > 0; begun-- {
 		select {
 		case <-done:
 		case <-limit:

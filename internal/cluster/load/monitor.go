@@ -189,7 +189,7 @@ func (m *Monitor) refresh() {
 	if time.Since(from.at) < window {
 		return
 	}
-	m.disks.refresh(diskPatience)
+	m.disks.refresh(diskTimeout)
 	devices, free := m.disks.total()
 	now, err := m.config.Machine.readCounters(devices)
 	if err != nil {

@@ -19,8 +19,8 @@ const (
 	picturePath = rpc.Prefix + "load/picture"
 	// mostAsked is how many nodes are asked for their reports in each tick.
 	mostAsked = 80
-	// copyPatience is how long planning waits for a copy of the picture.
-	copyPatience = 250 * time.Millisecond
+	// copyTimeout is how long planning waits for a copy of the picture.
+	copyTimeout = 250 * time.Millisecond
 	// unknownAge is the Age of the stand-in for a node that has never answered.
 	unknownAge = 3600
 )
@@ -145,7 +145,7 @@ func (p *Picture) Copy(ctx context.Context, from int) {
 	if fresh || from == p.peers.Self() {
 		return
 	}
-	asking, cancel := context.WithTimeout(ctx, copyPatience)
+	asking, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
 	if reply, err := p.peers.Do(asking, from, http.MethodGet, picturePath); err == nil {
 		defer reply.Close()

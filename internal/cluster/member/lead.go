@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// stagger spaces the live nodes' bids for a vacancy, so that a thousand do not all bid at once.
+	// stagger spaces the live nodes' claims for a vacancy, so that a thousand do not all claim it at once.
 	stagger = 50 * time.Millisecond
 	// The first nodes are likely to keep the catalog. If there are enough others, each name has its home among the next few.
 	firstHome, homes = recovery.MaxSeats, 6
@@ -66,13 +66,13 @@ func (v *View) Leader(name string) (node int, ok bool) {
 }
 
 // mayTake reports whether this node is a name's home, or the name is free, or in this node's
-// name without its knowing: left by an earlier process, or by a bid whose outcome was unknown.
+// name without its knowing: left by an earlier process, or by a claim whose outcome was unknown.
 func (v *View) mayTake(held catalog.Entry, home int) bool {
 	holder := v.self
 	return held.Decode(&holder) == nil && (holder == v.self || home == v.self) && v.Node(v.self).State != Removed
 }
 
-// rank counts the live nodes that bid before this one, going round from the first.
+// rank counts the live nodes that claim a vacancy before this one, going round from the first.
 func (v *View) rank(first int) (rank int) {
 	for id, nodes := first, len(v.Nodes()); id != v.self; id = (id + 1) % nodes {
 		if v.Live(id) {

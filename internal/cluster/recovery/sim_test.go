@@ -487,21 +487,21 @@ func (r simRaft) Remove(_ context.Context, id uint64) error {
 	return r.change(id, func(replica *Replica) { replica.ID = 0 })
 }
 
-// tend does what a client and the steward would: it commits, tells the nodes of the roster, and moves that towards some seats.
+// tend does what a client and the reconciler of members would: it commits, tells the nodes of the roster, and moves that towards some seats.
 // It reports whether the catalog serves with those seats, each running its node's only replica.
 func (w *world) tend(want []Seat) (whole bool) {
-	var steward *process
+	var leader *process
 	w.do(func() {
 		for _, m := range w.machines {
 			if m.process != nil && !m.cut {
-				steward = m.process
+				leader = m.process
 			}
 		}
 	})
-	if steward == nil {
+	if leader == nil {
 		return false
 	}
-	ctx, raft := context.Background(), simRaft{steward}
+	ctx, raft := context.Background(), simRaft{leader}
 	r, errRoster := raft.Roster(ctx)
 	c, errCluster := raft.Cluster(ctx)
 	if errRoster != nil || errCluster != nil {
@@ -517,7 +517,7 @@ func (w *world) tend(want []Seat) (whole bool) {
 	if r.Version == 0 || !next.sameQuorums(r) {
 		next.Version++
 	}
-	err := steward.step(func() error {
+	err := leader.step(func() error {
 		return raft.on(func(c *simCluster) { w.commit(c, func() { c.log.roster = next }) })
 	})
 	var running []*process

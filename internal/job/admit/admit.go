@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// Patience is how many times its length on an idle cluster a job is given until it is due.
-	Patience = 8
+	// DeadlineFactor is how many times its length on an idle cluster a job is given until it is due.
+	DeadlineFactor = 8
 	// horizon is the seconds of earlier work below which a node is ready for another job. It
 	// must outlast the time between reports. Jobs that started sooner would only hold memory.
 	horizon = 1
@@ -29,8 +29,8 @@ type Job struct {
 	ID, User string
 	Length   float64 // its seconds on an idle cluster
 	Due      time.Time
-	// Tender has the ways to run it. It is needed until the job starts.
-	Tender *plan.Tender
+	// Alternatives has the ways to run it. It is needed until the job starts.
+	Alternatives *plan.Alternatives
 	// Grant is nil until then.
 	Grant *Grant
 	// Work has the seconds that it still needs of each node.
@@ -39,7 +39,7 @@ type Job struct {
 
 // Grant is what a job is given.
 type Grant struct {
-	Bid   int   `json:"bid"` // in its tender
+	Plan  int   `json:"plan"` // among its alternatives
 	Nodes []int `json:"nodes"`
 	// Memory is reserved on each of the nodes, and Disk on all of them together.
 	Memory int64 `json:"memory"`
@@ -65,7 +65,7 @@ func ClusterOf(reports []load.Report) Cluster {
 	return c
 }
 
-// Deadline returns when a new job is due: Patience times as long after its submission as it
+// Deadline returns when a new job is due: DeadlineFactor times as long after its submission as it
 // would take if it shared an idle cluster equally with its user's other jobs.
 //
 // So small jobs go first, and a user's many jobs delay mostly each other. None starves,
@@ -77,7 +77,7 @@ func Deadline(job *Job, submitted time.Time, jobs []*Job) time.Time {
 			seconds += min(job.Length, other.Length)
 		}
 	}
-	return submitted.Add(time.Duration(Patience * seconds * float64(time.Second)))
+	return submitted.Add(time.Duration(DeadlineFactor * seconds * float64(time.Second)))
 }
 
 // Start gives grants to queued jobs in the order of their deadlines, until one must wait.
@@ -104,22 +104,22 @@ func Start(jobs []*Job, c Cluster) (started []*Job) {
 }
 
 // Place returns the grant that a job would get if it started now, and the price of each
-// of its bids. The grant has no nodes if none that a bid needs is up.
+// of its plans. The grant has no nodes if none that a plan needs is up.
 func Place(job *Job, jobs []*Job, c Cluster) (*Grant, []plan.Price) {
 	return newView(job, jobs, c).cheapest()
 }
 
-// Take starts a job. Until its driver reports, its work is taken to be as it was bid.
+// Take starts a job. Until its driver reports, its work is taken to be as it was priced.
 func (j *Job) Take(g *Grant) {
 	if j.Grant, j.Work = g, make(map[int]float64, len(g.Nodes)); len(g.Nodes) == 0 {
 		return
 	}
-	bid := &j.Tender.Bids[g.Bid]
-	for _, node := range j.Tender.Holders {
-		j.Work[node] = bid.Serving / float64(max(1, len(j.Tender.Holders)-bid.Holders))
+	alt := &j.Alternatives.Plans[g.Plan]
+	for _, node := range j.Alternatives.Holders {
+		j.Work[node] = alt.Serving / float64(max(1, len(j.Alternatives.Holders)-alt.Holders))
 	}
 	for _, node := range g.Nodes {
-		j.Work[node] = (bid.Work - bid.Serving) / float64(len(g.Nodes))
+		j.Work[node] = (alt.Work - alt.Serving) / float64(len(g.Nodes))
 	}
 }
 

@@ -42,11 +42,11 @@ func TestSmallJobsThatOverloadTheClusterDoNotStarveALargeOne(t *testing.T) {
 	w := newWorld(t, 8)
 	large := &arrival{user: "large", log2: 30, at: 2}
 	all := []*arrival{large}
-	small, length := w.tender(28).Length(), w.tender(30).Length()
-	for at := 0.0; at < 4*Patience*length; at += 0.7 * small {
+	small, length := w.alternatives(28).Length(), w.alternatives(30).Length()
+	for at := 0.0; at < 4*DeadlineFactor*length; at += 0.7 * small {
 		all = append(all, &arrival{user: fmt.Sprint(at), log2: 28, at: at})
 	}
-	if w.run(all); large.took > 2*Patience*length {
+	if w.run(all); large.took > 2*DeadlineFactor*length {
 		t.Errorf("a job of %.1f s took %.1f s", length, large.took)
 	}
 }
@@ -73,15 +73,15 @@ func TestTwentyJobsOnAPackedSignalCostLittleMoreThanOneMove(t *testing.T) {
 	r.Cacheable, r.Fixed = true, true
 	move, seconds := float64(len(r.Pieces))*(8<<20)/6/w.reports[0].Rates.Wire, 0.0
 	for r.Uses = range 20 {
-		job := &Job{Tender: w.price(r)}
+		job := &Job{Alternatives: w.price(r)}
 		grant, _ := Place(job, nil, ClusterOf(w.reports))
-		bid := job.Tender.Bids[grant.Bid]
-		if seconds += bid.Seconds; bid.Placement == plan.Cache && !r.Cached { // its bid has only its share of the move
+		alt := job.Alternatives.Plans[grant.Plan]
+		if seconds += alt.Seconds; alt.Placement == plan.Cache && !r.Cached { // its plan has only its share of the move
 			seconds += move * float64(r.Uses) / float64(1+r.Uses)
 		}
-		r.Hot, r.Cached = true, r.Cached || bid.Placement == plan.Cache
+		r.Hot, r.Cached = true, r.Cached || alt.Placement == plan.Cache
 	}
-	if ideal := move + 20*w.tender(32).Length(); seconds > 1.3*ideal {
+	if ideal := move + 20*w.alternatives(32).Length(); seconds > 1.3*ideal {
 		t.Errorf("they take %.1f s, against %.1f s", seconds, ideal)
 	}
 }
@@ -95,17 +95,17 @@ func TestAnyQueueDrainsInOrderAndWithinMemory(t *testing.T) {
 		}
 		var jobs []*Job
 		for i := range rapid.IntRange(1, 30).Draw(t, "jobs") {
-			tender := &plan.Tender{Holders: []int{0, 1}}
-			for range rapid.IntRange(1, 3).Draw(t, "bids") {
-				b := plan.Bid{
+			alternatives := &plan.Alternatives{Holders: []int{0, 1}}
+			for range rapid.IntRange(1, 3).Draw(t, "plans") {
+				b := plan.Alternative{
 					Holders: rapid.IntRange(1, 2).Draw(t, "holders"), Others: rapid.IntRange(0, 4).Draw(t, "others"), Work: rapid.Float64Range(0.01, 9).Draw(t, "work"),
 					Memory: rapid.Int64Range(0, 2*budget).Draw(t, "memory"), Disk: rapid.Int64Range(0, 1200).Draw(t, "disk"),
 				}
 				b.Speed = float64(b.Holders + b.Others)
 				b.Seconds = b.Work / b.Speed
-				tender.Bids = append(tender.Bids, b)
+				alternatives.Plans = append(alternatives.Plans, b)
 			}
-			job := &Job{ID: fmt.Sprint(i), User: fmt.Sprint(rapid.IntRange(0, 3).Draw(t, "user")), Length: tender.Length(), Tender: tender}
+			job := &Job{ID: fmt.Sprint(i), User: fmt.Sprint(rapid.IntRange(0, 3).Draw(t, "user")), Length: alternatives.Length(), Alternatives: alternatives}
 			job.Due = Deadline(job, epoch.Add(time.Duration(i)*time.Second), jobs)
 			jobs = append(jobs, job)
 		}
@@ -136,8 +136,8 @@ func TestJobsStartedAtOneMomentPart(t *testing.T) {
 	r.Width = 8
 	var jobs []*Job
 	for i := range 4 {
-		tender := w.price(r)
-		jobs = append(jobs, &Job{ID: fmt.Sprint(i), Length: tender.Length(), Tender: tender, Due: epoch.Add(-time.Duration(i))})
+		alternatives := w.price(r)
+		jobs = append(jobs, &Job{ID: fmt.Sprint(i), Length: alternatives.Length(), Alternatives: alternatives, Due: epoch.Add(-time.Duration(i))})
 	}
 	used := map[int]bool{}
 	for _, job := range Start(jobs, ClusterOf(w.reports)) {
@@ -176,7 +176,9 @@ func TestAFullQueueRefusesOnlyItsHeaviestUsers(t *testing.T) {
 
 func TestAMachinesDiskCountsOnce(t *testing.T) {
 	c := ClusterOf([]load.Report{{Node: 0, Machine: 7, DiskFree: 100}, {Node: 1, Machine: 7, DiskFree: 100}, {Node: 2, DiskFree: 10}, {Node: 3, DiskFree: 10}})
-	writing := func(bytes int64) *plan.Tender { return &plan.Tender{Bids: []plan.Bid{{Disk: bytes}}} }
+	writing := func(bytes int64) *plan.Alternatives {
+		return &plan.Alternatives{Plans: []plan.Alternative{{Disk: bytes}}}
+	}
 	if CheckDisk(writing(120), c) != nil || !errors.Is(CheckDisk(writing(121), c), errs.Overloaded) {
 		t.Errorf("%d bytes are free", c.Disk)
 	}
@@ -204,10 +206,10 @@ func BenchmarkPlace(b *testing.B) {
 	c := ClusterOf(w.reports)
 	var jobs []*Job
 	for i := range 100 {
-		jobs = append(jobs, &Job{ID: fmt.Sprint(i), User: fmt.Sprint(i), Length: 1, Tender: w.tender(28)})
+		jobs = append(jobs, &Job{ID: fmt.Sprint(i), User: fmt.Sprint(i), Length: 1, Alternatives: w.alternatives(28)})
 	}
 	Start(jobs, c)
 	for b.Loop() {
-		Place(&Job{Length: 1, Tender: w.tender(33)}, jobs, c)
+		Place(&Job{Length: 1, Alternatives: w.alternatives(33)}, jobs, c)
 	}
 }

@@ -15,7 +15,7 @@ const (
 	// mostMemory is the largest part of a node's memory that one job reserves. A job that
 	// needs more uses what is free, and spills the rest.
 	mostMemory = 0.45
-	// unplaceable is the price of a bid whose nodes are all down, or that cannot fit the disks. JSON has no infinity.
+	// unplaceable is the price of a plan whose nodes are all down, or that cannot fit the disks. JSON has no infinity.
 	unplaceable = math.MaxFloat64
 )
 
@@ -30,8 +30,8 @@ type node struct {
 
 // view is the cluster as one job finds it.
 type view struct {
-	tender *plan.Tender
-	nodes  map[int]*node
+	alternatives *plan.Alternatives
+	nodes        map[int]*node
 	// holders and others have the nodes that the job may use, in the order in which they
 	// would end a usual share of it.
 	holders, others []*node
@@ -40,13 +40,13 @@ type view struct {
 }
 
 func newView(job *Job, jobs []*Job, c Cluster) *view {
-	v := &view{tender: cmp.Or(job.Tender, new(plan.Tender)), nodes: make(map[int]*node, len(c.Memory)), disk: c.Disk, allDisk: c.Disk}
+	v := &view{alternatives: cmp.Or(job.Alternatives, new(plan.Alternatives)), nodes: make(map[int]*node, len(c.Memory)), disk: c.Disk, allDisk: c.Disk}
 	for id, budget := range c.Memory {
-		n := &node{id: id, speed: v.tender.Speed(id), budget: budget, free: budget}
-		if v.nodes[id] = n; slices.Contains(v.tender.Spared, id) {
+		n := &node{id: id, speed: v.alternatives.Speed(id), budget: budget, free: budget}
+		if v.nodes[id] = n; slices.Contains(v.alternatives.Spared, id) {
 			continue
 		}
-		if _, holds := slices.BinarySearch(v.tender.Holders, id); holds {
+		if _, holds := slices.BinarySearch(v.alternatives.Holders, id); holds {
 			v.holders = append(v.holders, n)
 		} else {
 			v.others = append(v.others, n)
@@ -61,7 +61,7 @@ func newView(job *Job, jobs []*Job, c Cluster) *view {
 			v.enter(other, !other.Due.After(job.Due))
 		}
 		// A job that is due long after this one loses little by its work, and may be one of a flood.
-		soon := other.Due.Sub(job.Due).Seconds() <= Patience*job.Length
+		soon := other.Due.Sub(job.Due).Seconds() <= DeadlineFactor*job.Length
 		if soon && (other.Grant == nil || len(other.Work) > 0) { // or else it only has to commit
 			users[other.User] = true
 		}
@@ -103,8 +103,8 @@ func (n *node) reservation(memory int64) int64 {
 // fits reports whether a node has a job's memory. A job may take half of what is free, so that a smaller one still fits.
 func (n *node) fits(memory int64) bool { return 2*n.reservation(memory) <= n.free }
 
-// team returns the best nodes for a bid. Those that have its memory come first.
-func (v *view) team(b *plan.Bid) []*node {
+// team returns the best nodes for a plan. Those that have its memory come first.
+func (v *view) team(b *plan.Alternative) []*node {
 	team := make([]*node, 0, b.Holders+b.Others)
 	take := func(nodes []*node, count int) {
 		for _, fits := range []bool{true, false} {
@@ -125,7 +125,7 @@ func (v *view) team(b *plan.Bid) []*node {
 //	wait + seconds + thrift × users × work / nodes
 //
 // A job's work, spread over the whole cluster, is what it delays each other user by.
-func (v *view) price(b *plan.Bid) plan.Price {
+func (v *view) price(b *plan.Alternative) plan.Price {
 	var speed, wait, longest, room float64
 	for _, n := range v.team(b) {
 		speed, wait, longest = speed+n.speed, wait+n.speed*n.wait, max(longest, n.wait)
@@ -143,27 +143,27 @@ func (v *view) price(b *plan.Bid) plan.Price {
 	return plan.Price{Wait: wait, Total: wait + b.Seconds*b.Speed/speed + thrift*float64(v.users)*b.Work/float64(len(v.nodes))}
 }
 
-// cheapest prices every bid, and returns the grant for the best.
+// cheapest prices every plan, and returns the grant for the best.
 func (v *view) cheapest() (*Grant, []plan.Price) {
-	g, prices := new(Grant), make([]plan.Price, len(v.tender.Bids))
+	g, prices := new(Grant), make([]plan.Price, len(v.alternatives.Plans))
 	if len(prices) == 0 {
 		return g, nil
 	}
-	mostDisk := max(v.allDisk, v.tender.LeastDisk())
+	mostDisk := max(v.allDisk, v.alternatives.LeastDisk())
 	for k := range prices {
-		if prices[k] = v.price(&v.tender.Bids[k]); v.tender.Bids[k].Disk > mostDisk {
+		if prices[k] = v.price(&v.alternatives.Plans[k]); v.alternatives.Plans[k].Disk > mostDisk {
 			prices[k].Total = unplaceable
 		}
-		if prices[k].Total < prices[g.Bid].Total {
-			g.Bid = k
+		if prices[k].Total < prices[g.Plan].Total {
+			g.Plan = k
 		}
 	}
-	bid := &v.tender.Bids[g.Bid]
-	for _, n := range v.team(bid) {
+	alt := &v.alternatives.Plans[g.Plan]
+	for _, n := range v.team(alt) {
 		g.Nodes = append(g.Nodes, n.id)
 	}
 	slices.Sort(g.Nodes)
-	g.Memory, g.Disk = bid.Memory, bid.Disk
+	g.Memory, g.Disk = alt.Memory, alt.Disk
 	return g, prices
 }
 

@@ -18,27 +18,27 @@ func idle(nodes int, disk int64) Cluster {
 
 // It would otherwise hold up the whole queue until the cluster was empty, and then fail.
 func TestAPlanThatNoWaitMakesRoomForIsPassedOver(t *testing.T) {
-	tender := &plan.Tender{Bids: []plan.Bid{
+	alternatives := &plan.Alternatives{Plans: []plan.Alternative{
 		{Others: 2, Speed: 2, Seconds: 1, Work: 2, Disk: 300},
 		{Others: 2, Speed: 2, Seconds: 2, Work: 4, Disk: 100},
 	}}
 	c := idle(4, 200)
-	if tender.Trim(); CheckDisk(tender, c) != nil {
+	if alternatives.Trim(); CheckDisk(alternatives, c) != nil {
 		t.Fatal("the plan that fits was dropped")
 	}
-	if g, _ := Place(&Job{Tender: tender}, nil, c); g.Disk > c.Disk {
+	if g, _ := Place(&Job{Alternatives: alternatives}, nil, c); g.Disk > c.Disk {
 		t.Errorf("it is granted %d bytes of %d", g.Disk, c.Disk)
 	}
 }
 
 func TestAPlanThatNeedNotWaitForItsBusiestNodeIsKept(t *testing.T) {
-	tender := &plan.Tender{Bids: []plan.Bid{
+	alternatives := &plan.Alternatives{Plans: []plan.Alternative{
 		{Others: 4, Speed: 4, Seconds: 1, Work: 4, AllToAll: true},
 		{Others: 4, Speed: 4, Seconds: 1.1, Work: 4.4},
 	}}
-	tender.Trim()
+	alternatives.Trim()
 	busy := &Job{Grant: &Grant{Nodes: []int{0}}, Work: map[int]float64{0: 10}}
-	if g, _ := Place(&Job{Tender: tender}, []*Job{busy}, idle(4, 0)); tender.Bids[g.Bid].AllToAll {
+	if g, _ := Place(&Job{Alternatives: alternatives}, []*Job{busy}, idle(4, 0)); alternatives.Plans[g.Plan].AllToAll {
 		t.Error("it waits for the one busy node")
 	}
 }
@@ -48,7 +48,7 @@ func TestAJobGoesWhereItsMemoryIsFree(t *testing.T) {
 	now := time.Now()
 	long := &Job{Due: now.Add(time.Hour), Grant: &Grant{Nodes: []int{2, 3}, Memory: 1 << 30}, Work: map[int]float64{2: 900, 3: 900}}
 	short := &Job{Due: now, Grant: &Grant{Nodes: []int{0, 1}}, Work: map[int]float64{0: 0.1, 1: 0.1}}
-	job := &Job{Due: now.Add(time.Second), Length: 1, Tender: &plan.Tender{Bids: []plan.Bid{{Others: 2, Speed: 2, Seconds: 1, Work: 2, Memory: 1 << 30}}}}
+	job := &Job{Due: now.Add(time.Second), Length: 1, Alternatives: &plan.Alternatives{Plans: []plan.Alternative{{Others: 2, Speed: 2, Seconds: 1, Work: 2, Memory: 1 << 30}}}}
 	if Start([]*Job{long, short, job}, idle(4, 0)); job.Grant == nil {
 		t.Error("it waits for the long job's memory, though other nodes have room")
 	}
@@ -67,11 +67,11 @@ func TestLostNodesAreReplacedByTheLeastBusy(t *testing.T) {
 }
 
 func TestAPlanIsNarrowedOnlyForJobsThatAreDueSoon(t *testing.T) {
-	tender := &plan.Tender{Bids: []plan.Bid{
+	alternatives := &plan.Alternatives{Plans: []plan.Alternative{
 		{Others: 4, Speed: 4, Seconds: 1, Work: 4},
 		{Others: 2, Speed: 2, Seconds: 1.2, Work: 2.4},
 	}}
-	job := &Job{User: "ann", Length: 1, Due: time.Unix(100, 0), Tender: tender}
+	job := &Job{User: "ann", Length: 1, Due: time.Unix(100, 0), Alternatives: alternatives}
 	for due, want := range map[int64]int{90: 2, 105: 2, 500: 4} {
 		other := &Job{User: "bob", Due: time.Unix(due, 0)}
 		if g, _ := Place(job, []*Job{other}, idle(4, 1)); len(g.Nodes) != want {

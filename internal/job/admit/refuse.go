@@ -18,7 +18,7 @@ const (
 )
 
 // CheckDisk refuses, as errs.Overloaded, a job that no wait would make room for.
-func CheckDisk(t *plan.Tender, c Cluster) error {
+func CheckDisk(t *plan.Alternatives, c Cluster) error {
 	bytes := t.LeastDisk()
 	if bytes > c.Disk {
 		return errs.Overloaded.Errorf("the job needs %s of disk for two copies of its result and its spill, and the cluster has %s free; drop signals or add nodes",

@@ -17,7 +17,7 @@ import (
 )
 
 // This file runs traffic through the real planner and admitter, on nodes that do the work
-// that was bid, earliest deadline first. A job's own nodes steal from each other at no cost.
+// that was predicted, earliest deadline first. A job's own nodes steal from each other at no cost.
 
 const (
 	step        = 0.02 // seconds
@@ -30,11 +30,11 @@ var epoch = time.Unix(1e9, 0)
 type world struct {
 	t       testing.TB
 	reports []load.Report
-	tenders map[int]*plan.Tender
+	priced  map[int]*plan.Alternatives
 }
 
 func newWorld(t testing.TB, nodes int) *world {
-	w := &world{t: t, tenders: map[int]*plan.Tender{}}
+	w := &world{t: t, priced: map[int]*plan.Alternatives{}}
 	for i := range nodes {
 		w.reports = append(w.reports, load.Report{
 			Node: i, Cores: 2, CPU: 1, Disk: 1, Network: 1, Usage: load.Usage{MemoryBudget: 5 << 30}, DiskFree: 1 << 40, Worked: 1000,
@@ -60,24 +60,24 @@ func (w *world) request(log2 int) plan.Request {
 	return r
 }
 
-func (w *world) price(r plan.Request) *plan.Tender {
+func (w *world) price(r plan.Request) *plan.Alternatives {
 	planner, err := plan.New(r)
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	tender, err := planner.Tender(w.t.Context())
+	alternatives, err := planner.Alternatives(w.t.Context())
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	tender.Trim()
-	return tender
+	alternatives.Trim()
+	return alternatives
 }
 
-func (w *world) tender(log2 int) *plan.Tender {
-	if w.tenders[log2] == nil {
-		w.tenders[log2] = w.price(w.request(log2))
+func (w *world) alternatives(log2 int) *plan.Alternatives {
+	if w.priced[log2] == nil {
+		w.priced[log2] = w.price(w.request(log2))
 	}
-	return w.tenders[log2]
+	return w.priced[log2]
 }
 
 // arrival is a job of a simulation. Times are seconds from its start.
@@ -116,8 +116,8 @@ func (w *world) run(all []*arrival) (now float64) {
 	var jobs []*Job
 	for steps, changed := 0, false; len(coming)+len(active) > 0; steps, now = steps+1, now+step {
 		for ; len(coming) > 0 && coming[0].at <= now; coming, changed = coming[1:], true {
-			a, tender := coming[0], w.tender(coming[0].log2)
-			a.job, a.left = &Job{ID: fmt.Sprint(len(coming)), User: a.user, Length: tender.Length(), Tender: tender}, nil
+			a, alternatives := coming[0], w.alternatives(coming[0].log2)
+			a.job, a.left = &Job{ID: fmt.Sprint(len(coming)), User: a.user, Length: alternatives.Length(), Alternatives: alternatives}, nil
 			a.job.Due = Deadline(a.job, epoch.Add(time.Duration(a.at*1e9)), jobs)
 			active, jobs = append(active, a), append(jobs, a.job)
 			slices.SortStableFunc(active, func(a, b *arrival) int { return a.job.Due.Compare(b.job.Due) })
@@ -142,9 +142,9 @@ func (w *world) run(all []*arrival) (now float64) {
 
 // advance gives a running job what earlier ones have left of a step, and reports whether it has ended.
 func (a *arrival) advance(used []float64, report bool) bool {
-	nodes, bid := a.job.Grant.Nodes, &a.job.Tender.Bids[a.job.Grant.Bid]
+	nodes, alt := a.job.Grant.Nodes, &a.job.Alternatives.Plans[a.job.Grant.Plan]
 	if a.left == nil {
-		a.left, a.tail = maps.Clone(a.job.Work), max(0, bid.Seconds-a.job.Work[nodes[0]])
+		a.left, a.tail = maps.Clone(a.job.Work), max(0, alt.Seconds-a.job.Work[nodes[0]])
 	}
 	var own, most float64
 	for _, node := range slices.Sorted(maps.Keys(a.left)) {

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 )
 
-// Price is what a bid comes to beside the other jobs, in seconds.
+// Price is what a plan comes to beside the other jobs, in seconds.
 type Price struct {
 	// Wait is the work that is due earlier on its nodes.
 	Wait float64 `json:"wait"`
@@ -15,7 +15,7 @@ type Price struct {
 	Total float64 `json:"total"`
 }
 
-// Explain shows a choice beside the other plans. It takes a price for each of Tender's bids.
+// Explain shows a choice beside the other plans. It takes a price for each of the alternatives.
 func (s *Planner) Explain(choice Choice, prices []Price) api.Explanation {
 	e := api.Explanation{
 		Method: choice.Method, Placement: choice.Placement, SecondCopy: SecondCopy(choice.Shape), Nodes: len(choice.Nodes), Refused: s.refused,

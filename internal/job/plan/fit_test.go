@@ -13,11 +13,11 @@ func TestAGrantOfNodesOutOfSightSaysToTryAgain(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	tender, err := s.Tender(t.Context())
+	alternatives, err := s.Alternatives(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := s.Fit(tender, 0, []int{99}); !errors.Is(err, errs.Unavailable) {
+	if _, err := s.Fit(alternatives, 0, []int{99}); !errors.Is(err, errs.Unavailable) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -229,7 +229,7 @@ func TestPlanningStopsWhenItsClientLeaves(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := s.Tender(ctx); !errors.Is(err, context.Canceled) || built > 1 {
+	if _, err := s.Alternatives(ctx); !errors.Is(err, context.Canceled) || built > 1 {
 		t.Errorf("it built %d programs, and returned %v", built, err)
 	}
 }

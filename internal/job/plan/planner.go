@@ -25,9 +25,9 @@ type Planner struct {
 	budget, mostCores float64 // the least memory and the most cores of any node
 	cuts              map[cutKey]cut
 
-	// order has the nodes that the job may use, the quickest first. Tender sets it and the rest.
+	// order has the nodes that the job may use, the quickest first. Alternatives sets it and the rest.
 	order   []int
-	found   []candidate // one for each bid
+	found   []candidate // one for each plan
 	refused []api.Refusal
 }
 
@@ -89,9 +89,9 @@ func (r *Request) normalise() error {
 	return nil
 }
 
-// Tender prices the plans that the request allows. Call it once at most.
-func (s *Planner) Tender(ctx context.Context) (*Tender, error) {
-	t := &Tender{Holders: s.ids(s.input.holders)}
+// Alternatives prices the plans that the request allows. Call it once at most.
+func (s *Planner) Alternatives(ctx context.Context) (*Alternatives, error) {
+	t := &Alternatives{Holders: s.ids(s.input.holders)}
 	var reasons []string
 	for i := range method.All {
 		m := &method.All[i]
@@ -127,7 +127,7 @@ func (s *Planner) Tender(ctx context.Context) (*Tender, error) {
 		s.found = slices.DeleteFunc(s.found, func(c candidate) bool { return c.overflow })
 	}
 	for i := range s.found {
-		t.Bids = append(t.Bids, s.bid(t, &s.found[i]))
+		t.Plans = append(t.Plans, s.summarize(t, &s.found[i]))
 	}
 	return t, nil
 }
@@ -234,10 +234,10 @@ func (s *Planner) widths(nodes int) (list []int) {
 	return append(list, nodes)
 }
 
-// Fit returns the plan for a bid on some nodes. The tender may be that of an earlier
+// Fit returns the plan for an alternative on some nodes. The alternatives may be those of an earlier
 // planner, and the error is errs.Conflict if the cluster has changed too much since.
-func (s *Planner) Fit(t *Tender, bid int, ids []int) (Choice, error) {
-	b := &t.Bids[bid]
+func (s *Planner) Fit(t *Alternatives, alt int, ids []int) (Choice, error) {
+	b := &t.Plans[alt]
 	m, err := method.Named(b.Method)
 	if err != nil {
 		return Choice{}, err
@@ -254,7 +254,7 @@ func (s *Planner) Fit(t *Tender, bid int, ids []int) (Choice, error) {
 	}
 	c := candidate{method: m, placement: b.Placement, shape: cut.shape}
 	if plan.stages = cut.stages; b.Placement == Rebalance {
-		plan.input = s.evenLayout(s.rank(new(Tender), cut.stages, s.input), s.input.pieces, s.input.bytes)
+		plan.input = s.evenLayout(s.rank(new(Alternatives), cut.stages, s.input), s.input.pieces, s.input.bytes)
 	} else if b.Placement == Cache {
 		plan.input = s.cached
 	}

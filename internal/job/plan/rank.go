@@ -12,9 +12,9 @@ import (
 // Within a grade differences are noise, and must not move a job off warm nodes.
 const gradeStep = 1.4
 
-// rank enters in a tender which nodes are slow at some stages, and which are spared. It
+// rank enters in t which nodes are slow at some stages, and which are spared. It
 // returns the rest, the quickest first, and of equals those that hold the input.
-func (c *cluster) rank(t *Tender, stages []flow.Stage, in *layout) (order []int) {
+func (c *cluster) rank(t *Alternatives, stages []flow.Stage, in *layout) (order []int) {
 	var seconds, moved, stored float64
 	for s := range stages {
 		st := &stages[s]

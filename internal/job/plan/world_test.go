@@ -95,16 +95,16 @@ func best(r Request) (Choice, api.Explanation, error) {
 	if err != nil {
 		return Choice{}, api.Explanation{}, err
 	}
-	tender, err := s.Tender(context.Background())
+	alternatives, err := s.Alternatives(context.Background())
 	if err != nil {
 		return Choice{}, api.Explanation{}, err
 	}
 	var prices []Price
-	for _, b := range tender.Bids {
+	for _, b := range alternatives.Plans {
 		prices = append(prices, Price{Total: b.Seconds})
 	}
-	bid := slices.Index(prices, Price{Total: tender.Length()})
-	c, err := s.Fit(tender, bid, s.ids(s.found[bid].nodes))
+	alt := slices.Index(prices, Price{Total: alternatives.Length()})
+	c, err := s.Fit(alternatives, alt, s.ids(s.found[alt].nodes))
 	return c, s.Explain(c, prices), err
 }
 

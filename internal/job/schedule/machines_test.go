@@ -35,10 +35,10 @@ const (
 
 type job struct {
 	*Attempt
-	phase phase
-	from  int
-	left  float64
-	luck  float64 // its weight in the fabric
+	phase  phase
+	from   int
+	left   float64
+	weight float64 // in the sharing of the fabric
 }
 
 // cluster is a job on such machines.
@@ -117,7 +117,7 @@ func (c *cluster) run(seed uint64) *cluster {
 			c.change = nil
 		}
 		for _, a := range s.Offer(duration(c.seconds)) {
-			j := &job{Attempt: a, from: Nobody, left: c.work[a.Stage].fetch, luck: math.Exp(0.5 * random.NormFloat64())}
+			j := &job{Attempt: a, from: Nobody, left: c.work[a.Stage].fetch, weight: math.Exp(0.5 * random.NormFloat64())}
 			if near := c.graph.Near(a.Task); len(near) > 0 && !slices.Contains(near, a.Node) {
 				k := random.IntN(2)
 				if slices.Contains(s.Slow(), near[k]) {
@@ -160,10 +160,10 @@ func (c *cluster) advance(jobs []*job) {
 			uses[j.from].sending++
 		}
 	}
-	rates, luck := make([]float64, len(jobs)), 0.0
+	rates, weight := make([]float64, len(jobs)), 0.0
 	for _, j := range jobs {
 		if j.phase == receiving {
-			luck += j.luck
+			weight += j.weight
 		}
 	}
 	for i, j := range jobs {
@@ -175,7 +175,7 @@ func (c *cluster) advance(jobs []*job) {
 			rates[i] = m.disk / u.phases[writing]
 		case j.phase == receiving:
 			if rates[i] = m.link / u.phases[receiving]; c.fabric > 0 {
-				rates[i] = min(rates[i], c.fabric*j.luck/luck)
+				rates[i] = min(rates[i], c.fabric*j.weight/weight)
 			}
 			if j.from != Nobody {
 				rates[i] = min(rates[i], c.machines[j.from].link/uses[j.from].sending)

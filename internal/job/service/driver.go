@@ -21,12 +21,12 @@ import (
 )
 
 const (
-	// patience is how long a job waits, without progress, for something that is
+	// stallLimit is how long a job waits, without progress, for something that is
 	// unavailable. It spans a restart of the nodes that hold both copies of a row.
-	patience = 45 * time.Second
-	// savedPatience is that of a job with a checkpoint. It has more to lose, and
+	stallLimit = 45 * time.Second
+	// savedStallLimit is that of a job with a checkpoint. It has more to lose, and
 	// after a power cut the machines may come back minutes apart.
-	savedPatience = 30 * time.Minute
+	savedStallLimit = 30 * time.Minute
 	// longestPause bounds the wait between tries.
 	longestPause = 5 * time.Second
 	// resignAfter is how long a driver waits for nodes that it alone may be unable
@@ -262,7 +262,7 @@ func (d *driver) finish(ctx context.Context) {
 		case kind == errs.Unavailable && waited > resignAfter && d.epoch < maxDrivers && d.cutOff():
 			d.resigned = err
 			return
-		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && waited < r.patience():
+		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && waited < r.stallLimit():
 			sleep.For(ctx, min(retryPause+waited/10, longestPause))
 		default:
 			if d.abort(ctx, r, d.tracker.status(), api.Failed, err) == nil {
@@ -274,11 +274,11 @@ func (d *driver) finish(ctx context.Context) {
 	}
 }
 
-func (r *record) patience() time.Duration {
+func (r *record) stallLimit() time.Duration {
 	if r.Checkpoint != nil {
-		return savedPatience
+		return savedStallLimit
 	}
-	return patience
+	return stallLimit
 }
 
 // cutOff reports whether this node can't reach some node that the catalog can.

@@ -17,18 +17,18 @@ import (
 const (
 	// promiseLasts is how long room is kept for a job that has not appeared in the catalog.
 	promiseLasts = 2 * time.Second
-	// offerPatience bounds the wait for an answer. The queue is always there instead.
-	offerPatience = 500 * time.Millisecond
+	// offerTimeout bounds the wait for an answer. The queue is always there instead.
+	offerTimeout = 500 * time.Millisecond
 )
 
 // offer asks the admitter about a job.
 type offer struct {
-	ID        string       `json:"id"`
-	User      string       `json:"user"`
-	Submitted time.Time    `json:"submitted"`
-	Tender    *plan.Tender `json:"tender"`
-	Driver    int          `json:"driver"` // the node that asks
-	Purpose   purpose      `json:"purpose"`
+	ID           string             `json:"id"`
+	User         string             `json:"user"`
+	Submitted    time.Time          `json:"submitted"`
+	Alternatives *plan.Alternatives `json:"alternatives"`
+	Driver       int                `json:"driver"` // the node that asks
+	Purpose      purpose            `json:"purpose"`
 }
 
 type purpose int
@@ -53,8 +53,8 @@ type verdict struct {
 
 // offer asks the admitter. Between admitters it answers from the catalog, and starts nothing.
 func (s *Service) offer(ctx context.Context, r *record, why purpose) (v verdict, err error) {
-	o := offer{r.ID, r.User, r.Submitted, r.Tender, s.Peers.Self(), why}
-	asking, cancel := context.WithTimeout(ctx, offerPatience)
+	o := offer{r.ID, r.User, r.Submitted, r.Alternatives, s.Peers.Self(), why}
+	asking, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()
 	if s.askAdmitter(asking, offerPath, o, &v) == nil {
 		return v, nil
@@ -74,7 +74,7 @@ func (s *Service) offer(ctx context.Context, r *record, why purpose) (v verdict,
 
 // demand returns an offered job, with its deadline.
 func (o *offer) demand(others []*admit.Job) *admit.Job {
-	job := &admit.Job{ID: o.ID, User: o.User, Length: o.Tender.Length(), Tender: o.Tender}
+	job := &admit.Job{ID: o.ID, User: o.User, Length: o.Alternatives.Length(), Alternatives: o.Alternatives}
 	job.Due = admit.Deadline(job, o.Submitted, others)
 	return job
 }
@@ -103,7 +103,7 @@ func (s *Service) serveOffer(_ context.Context, o offer) (verdict, error) {
 		e = &entry{Job: o.demand(a.jobs()), offered: time.Now()}
 	}
 	if o.Purpose == toReplan {
-		e.Tender = o.Tender
+		e.Alternatives = o.Alternatives
 	}
 	c := a.cluster()
 	v := o.consider(e.Job, a.jobs(), c)
@@ -166,7 +166,7 @@ type vacancy struct {
 
 // replace returns a job's nodes with its vacancy filled. Between admitters it takes the first candidates.
 func (s *Service) replace(ctx context.Context, v vacancy) (nodes []int) {
-	ctx, cancel := context.WithTimeout(ctx, offerPatience)
+	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()
 	if s.askAdmitter(ctx, vacancyPath, v, &nodes) != nil {
 		return admit.Replace(new(admit.Job), nil, admit.Cluster{}, v.Vacancy)

@@ -69,19 +69,19 @@ func holders(pieces []plan.Piece) []int {
 	return slices.Sorted(maps.Keys(nodes))
 }
 
-// price makes the tender with which a job is offered to the admitter.
+// price makes the alternatives with which a job is offered to the admitter.
 func (r *record) price(ctx context.Context, ask plan.Request, why purpose) (planner *plan.Planner, err error) {
 	if planner, err = plan.New(ask); err != nil {
 		return nil, err
 	}
-	if r.Tender, err = planner.Tender(ctx); err != nil {
+	if r.Alternatives, err = planner.Alternatives(ctx); err != nil {
 		return nil, err
 	}
 	if why != toExplain {
-		r.Tender.Trim()
+		r.Alternatives.Trim()
 	}
 	if why == toQueue {
-		if err := admit.CheckDisk(r.Tender, admit.ClusterOf(ask.Nodes)); err != nil {
+		if err := admit.CheckDisk(r.Alternatives, admit.ClusterOf(ask.Nodes)); err != nil {
 			return nil, err
 		}
 	}
@@ -118,17 +118,17 @@ func (d *driver) replan(ctx context.Context) error {
 }
 
 // nextRun makes the record's plan the one to run.
-func (r *record) nextRun() { r.Run, r.Tender, r.Grant = r.Run+1, nil, nil }
+func (r *record) nextRun() { r.Run, r.Alternatives, r.Grant = r.Run+1, nil, nil }
 
 // choose returns the plan that the job was granted. If it has no grant, or its rows have
-// moved since it was priced, it bids again.
+// moved since it was priced, it is priced again.
 func (d *driver) choose(ctx context.Context, r *record, ask plan.Request) (plan.Choice, error) {
-	if r.Tender != nil && r.Grant != nil {
+	if r.Alternatives != nil && r.Grant != nil {
 		planner, err := plan.New(ask)
 		if err != nil {
 			return plan.Choice{}, err
 		}
-		if choice, err := planner.Fit(r.Tender, r.Grant.Bid, r.Grant.Nodes); err == nil {
+		if choice, err := planner.Fit(r.Alternatives, r.Grant.Plan, r.Grant.Nodes); err == nil {
 			return choice, nil
 		}
 	}
@@ -140,7 +140,7 @@ func (d *driver) choose(ctx context.Context, r *record, ask plan.Request) (plan.
 	if err != nil {
 		return plan.Choice{}, err
 	}
-	return planner.Fit(r.Tender, v.Grant.Bid, v.Grant.Nodes)
+	return planner.Fit(r.Alternatives, v.Grant.Plan, v.Grant.Nodes)
 }
 
 // reopen takes the inputs as they lie now, for a run that is about to be planned.

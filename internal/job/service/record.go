@@ -55,10 +55,10 @@ type record struct {
 	Length  float64   `json:"length"`
 	Due     time.Time `json:"due"`
 	Started time.Time `json:"started,omitzero"`
-	// Tender has the ways to run it, and Grant the one that the admitter picked. They
+	// Alternatives has the ways to run it, and Grant the one that the admitter picked. They
 	// are kept until its first run is planned.
-	Tender *plan.Tender `json:"tender,omitempty"`
-	Grant  *admit.Grant `json:"grant,omitempty"`
+	Alternatives *plan.Alternatives `json:"alternatives,omitempty"`
+	Grant        *admit.Grant       `json:"grant,omitempty"`
 	// Epoch counts the job's drivers.
 	Epoch int `json:"epoch"`
 	// Run numbers the plan. Runs are numbered from 1, and 0 means that Plan is
@@ -186,7 +186,7 @@ func (r *record) start(at time.Time) {
 // demand returns the job as admission sees it. If it is running, it is taken to be
 // half done until its driver reports.
 func (r *record) demand() *admit.Job {
-	job := &admit.Job{ID: r.ID, User: r.User, Length: r.Length, Due: r.Due, Tender: r.Tender}
+	job := &admit.Job{ID: r.ID, User: r.User, Length: r.Length, Due: r.Due, Alternatives: r.Alternatives}
 	if r.State == api.Running {
 		job.Grant, job.Work = cmp.Or(r.Grant, &admit.Grant{Nodes: r.Plan.Nodes, Memory: r.Plan.Memory, Disk: r.Plan.Disk}), map[int]float64{}
 		for _, node := range job.Grant.Nodes {

@@ -151,12 +151,12 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if v.Full != nil {
 		return nil, v.Full
 	}
-	choice, err := planner.Fit(d.Tender, v.Grant.Bid, v.Grant.Nodes)
+	choice, err := planner.Fit(d.Alternatives, v.Grant.Plan, v.Grant.Nodes)
 	if err != nil {
 		return nil, err
 	}
 	d.setPlan(s.withHomes(choice, problem), problem)
-	d.Length, d.Due, d.PlanSeconds = d.Tender.Length(), v.Due, s.Clock.Since(now).Seconds()
+	d.Length, d.Due, d.PlanSeconds = d.Alternatives.Length(), v.Due, s.Clock.Since(now).Seconds()
 	if why == toExplain {
 		d.explanation = planner.Explain(choice, v.Prices)
 		return d, nil

@@ -23,14 +23,14 @@ func (r *run) tend() {
 		r.choice.SlowDisks = *slow
 	}
 	stretches := slices.ContainsFunc(r.stages, func(stage flow.Stage) bool { return stage.Along })
-	if stage := r.schedule.Stage(); stage > r.mustered && stage < len(r.stages) && (r.mustered < 0 || !stretches) {
-		r.mustered = stage
-		r.muster()
+	if stage := r.schedule.Stage(); stage > r.reviewed && stage < len(r.stages) && (r.reviewed < 0 || !stretches) {
+		r.reviewed = stage
+		r.reviewNodes()
 	}
 }
 
-// muster gives the nodes that were dropped another chance, and has the admitter replace those that are down or were tried in vain.
-func (r *run) muster() {
+// reviewNodes gives the nodes that were dropped another chance, and has the admitter replace those that are down or were tried in vain.
+func (r *run) reviewNodes() {
 	unfit := func(node int) bool { return r.shunned[node] || !r.reachable(node) || slices.Contains(r.tried, node) }
 	nodes := slices.DeleteFunc(slices.Clone(r.choice.Nodes), unfit)
 	if lost := len(r.choice.Nodes) - len(nodes); lost > 0 {
@@ -50,7 +50,7 @@ func (r *run) muster() {
 	}
 	if len(nodes) == 0 && len(r.tried) > 0 { // all have had their turn
 		r.tried = nil
-		r.muster()
+		r.reviewNodes()
 		return
 	}
 	r.schedule.Choose(nodes)
@@ -68,7 +68,7 @@ func (r *run) muster() {
 func (r *run) due(stage int) time.Time {
 	due := r.record.Due
 	if r.stages[stage].AtData {
-		seconds := admit.Patience * r.choice.Stages[stage].Predicted.Seconds
+		seconds := admit.DeadlineFactor * r.choice.Stages[stage].Predicted.Seconds
 		if own := r.record.Started.Add(time.Duration(seconds * float64(time.Second))); own.Before(due) {
 			due = own
 		}

@@ -29,8 +29,8 @@ const (
 // workers is which nodes work on a run.
 type workers struct {
 	choice plan.Choice
-	// mustered is the last stage at which the nodes were looked at.
-	mustered int
+	// reviewed is the last stage at which the nodes were looked at.
+	reviewed int
 	reported time.Time // to the admitter
 	joining  map[int]bool
 	joined   map[int]time.Duration // when each last did
@@ -70,7 +70,7 @@ func (r *run) gatherWorkers() error {
 		r.tracker.adopt(held)
 	}
 	if resumed || r.record.Section > 0 {
-		r.mustered = -1
+		r.reviewed = -1
 	}
 	return nil
 }

@@ -11,9 +11,9 @@ import (
 
 const (
 	// A task is given to its other holder too once it has taken lateFactor times
-	// as long as the typical one, and at least leastPatience.
-	lateFactor    = 3
-	leastPatience = 50 * time.Millisecond
+	// as long as the typical one, and at least leastHedgeDelay.
+	lateFactor      = 3
+	leastHedgeDelay = 50 * time.Millisecond
 	// maxInFlight bounds the tasks that one scan has on one node.
 	maxInFlight = 8
 )
@@ -71,7 +71,7 @@ func (d *dispatch) next(node int, tasks []task) int {
 	}
 	for i := range d.flying {
 		p := d.states[i]
-		late := p.running == 0 || time.Since(p.began) > max(leastPatience, lateFactor*d.typical)
+		late := p.running == 0 || time.Since(p.began) > max(leastHedgeDelay, lateFactor*d.typical)
 		if late && slices.Contains(tasks[i].holders, node) && !slices.Contains(p.tried, node) {
 			return i
 		}
@@ -135,7 +135,7 @@ func (s *Scanner) run(ctx context.Context, snap *read.Snapshot, tasks []task, co
 		}
 	}
 	fillAll()
-	tick := time.NewTicker(leastPatience / 4)
+	tick := time.NewTicker(leastHedgeDelay / 4)
 	defer tick.Stop()
 	for combined := 0; combined < len(tasks); {
 		select {

@@ -187,7 +187,7 @@ func AskAudit(node int) []catalog.Op {
 
 // askAll makes a call on every node within reach, and returns the replies by node, and the nodes that gave none. It leaves out removed nodes.
 func askAll[Reply any](ctx context.Context, k *Keeper, path string, request any) (replies map[int]Reply, silent []int) {
-	const width, patience = 32, 10 * time.Second
+	const width, timeout = 32, 10 * time.Second
 	roster := k.files.Roster()
 	var mu sync.Mutex
 	var calls errgroup.Group
@@ -198,7 +198,7 @@ func askAll[Reply any](ctx context.Context, k *Keeper, path string, request any)
 			continue
 		}
 		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, patience)
+			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			var reply Reply
 			answered := k.files.Reachable(roster, node) && k.peers.Call(ctx, node, path, request, &reply) == nil

@@ -15,12 +15,12 @@ import (
 )
 
 const (
-	// leastReadPatience is the least that a read waits for one copy.
-	leastReadPatience = 200 * time.Millisecond
-	// leastLastPatience is the same for the last copy within reach, which is then asked again.
-	leastLastPatience = 2 * time.Second
+	// leastReadTimeout is the least that a read waits for one copy.
+	leastReadTimeout = 200 * time.Millisecond
+	// leastLastTimeout is the same for the last copy within reach, which is then asked again.
+	leastLastTimeout = 2 * time.Second
 	// hung is how long a transfer with no alternative is waited for, beyond its
-	// usual patience.
+	// usual timeout.
 	hung = time.Minute
 )
 
@@ -33,17 +33,17 @@ var ErrNoCopy = errors.New("no copy can be read")
 // is asked again too, since the fault may lie in one connection.
 func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel selection, parts [][]byte) error {
 	turns := s.byPromise(ctx, held)
-	patience := s.reads.patience(totalLen(parts), leastReadPatience)
-	deadline := time.Now().Add(patience + hung)
+	timeout := s.reads.timeout(totalLen(parts), leastReadTimeout)
+	deadline := time.Now().Add(timeout + hung)
 	var failures []string
 	var stuck []Copy // those that failed at the present byte
 	for len(turns) > 0 {
 		from := turns[0]
 		turns = turns[1:]
 		if !slices.ContainsFunc(turns, func(c Copy) bool { return s.Reachable(s.Roster(), c.Node) }) {
-			patience = max(patience, leastLastPatience)
+			timeout = max(timeout, leastLastTimeout)
 		}
-		attempt, cancel := context.WithTimeout(ctx, min(patience, max(time.Until(deadline), leastLastPatience)))
+		attempt, cancel := context.WithTimeout(ctx, min(timeout, max(time.Until(deadline), leastLastTimeout)))
 		request := getRequest{sel, from, class, totalLen(parts), nil}
 		end := s.reads.begin(from.Site, request.Left)
 		var err error
@@ -61,7 +61,7 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 			return ctx.Err()
 		case slow && time.Now().Before(deadline):
 			s.reads.shun(from.Segment)
-			turns, patience = append(turns, from), 2*patience
+			turns, timeout = append(turns, from), 2*timeout
 		case totalLen(parts) < request.Left: // the other copy may get past a bad page
 			turns = append(turns, from)
 		default:

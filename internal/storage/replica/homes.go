@@ -8,9 +8,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
-// homePatience is how long a read waits for a piece's home, which may first have to
+// homeTimeout is how long a read waits for a piece's home, which may first have to
 // fetch it from a holder that all the other homes are asking too.
-const homePatience = 10 * time.Second
+const homeTimeout = 10 * time.Second
 
 // mostLap bounds the length of Homes, which every worker of a job is sent.
 const mostLap = 4096
@@ -74,7 +74,7 @@ func (s *Store) cachedCopy(ctx context.Context, p *Piece) (_ Copy, cached *Piece
 // fetchThrough is fetch by way of the piece's home, if it has one.
 func (s *Store) fetchThrough(ctx context.Context, class segment.Class, p *Piece, sel selection, parts [][]byte) (err error) {
 	if home, cached := s.cachedCopy(ctx, p); cached != nil {
-		attempt, cancel := context.WithTimeout(ctx, homePatience)
+		attempt, cancel := context.WithTimeout(ctx, homeTimeout)
 		defer cancel()
 		if parts, err = s.get(attempt, parts, getRequest{sel, home, class, totalLen(parts), cached}); err == nil {
 			return nil

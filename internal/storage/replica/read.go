@@ -199,7 +199,7 @@ func (r *reading) readSlivers(ctx context.Context, slivers []sliver) error {
 		arrivals[i], parts = in, append(parts, in.parts...)
 		requests = append(requests, getRequest{in.selection, p.from, r.class, totalLen(in.parts), p.cached})
 	}
-	attempt, cancel := context.WithTimeout(ctx, r.reads.patience(totalLen(parts), leastReadPatience))
+	attempt, cancel := context.WithTimeout(ctx, r.reads.timeout(totalLen(parts), leastReadTimeout))
 	defer cancel()
 	if _, err := r.get(attempt, parts, requests...); err == nil {
 		for _, in := range arrivals {

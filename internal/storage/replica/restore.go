@@ -19,7 +19,7 @@ func (s *Store) Restore(ctx context.Context, class segment.Class, p Piece, to Co
 
 // Overwrite makes a copy on any node, in place of any file of its name.
 func (s *Store) Overwrite(ctx context.Context, to Copy, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, s.writes.patience(int64(len(data)), leastWritePatience)+hung)
+	ctx, cancel := context.WithTimeout(ctx, s.writes.timeout(int64(len(data)), leastWriteTimeout)+hung)
 	defer cancel()
 	return s.put(ctx, segment.Interactive, to, true, &source{feed: ready(data)})
 }

@@ -65,7 +65,7 @@ func (s *speeds) begin(site Site, bytes int64) (end func(ok bool, idle time.Dura
 		if !ok && cost < s.typical { // a transfer cut short gives only a lower bound
 			return
 		}
-		// One that was given up on took as long as patience allowed, and must not add to it.
+		// One that was given up on took as long as its timeout allowed, and must not add to it.
 		if ok && site.Node != s.self {
 			s.timed++
 			s.typical += (cost - s.typical) / float64(min(s.timed, 16))
@@ -102,8 +102,8 @@ func (s *speeds) state(segment int) (slow bool, busy int) {
 	return false, 0
 }
 
-// patience returns how long to give a transfer before trying elsewhere.
-func (s *speeds) patience(bytes int64, least time.Duration) time.Duration {
+// timeout returns how long to give a transfer before trying elsewhere.
+func (s *speeds) timeout(bytes int64, least time.Duration) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return max(least, time.Duration(stallFactor*math.Exp(s.typical)*float64(bytes+overhead)*float64(time.Second)))

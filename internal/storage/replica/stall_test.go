@@ -16,18 +16,18 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
 )
 
-func TestGivingUpOnASilentNodeDoesNotLengthenPatience(t *testing.T) {
+func TestGivingUpOnASilentNodeDoesNotLengthenTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSpeeds(0)
 		s.begin(Site{Segment: 1, Node: 1}, 1<<20)(true, 0)
-		before := s.patience(1<<20, leastReadPatience)
+		before := s.timeout(1<<20, leastReadTimeout)
 		for range 50 {
 			end := s.begin(Site{Segment: 2, Node: 2}, 1<<20)
-			time.Sleep(s.patience(1<<20, leastReadPatience))
+			time.Sleep(s.timeout(1<<20, leastReadTimeout))
 			end(false, 0)
 		}
-		if after := s.patience(1<<20, leastReadPatience); after != before {
-			t.Errorf("patience went from %v to %v", before, after)
+		if after := s.timeout(1<<20, leastReadTimeout); after != before {
+			t.Errorf("timeout went from %v to %v", before, after)
 		}
 	})
 }
@@ -53,8 +53,8 @@ func TestASlowCopyIsNotLeftForOneThatIsOutOfReach(t *testing.T) {
 	p, reader := c.written(noise(1<<17)), c.stores[2]
 	c.members.Stop(1)
 	var asked [2]atomic.Bool
-	patience := reader.reads.patience(p.Size, leastReadPatience)
-	c.onGet(0, func(*http.Request) { asked[0].Store(true); time.Sleep(patience + leastReadPatience) })
+	timeout := reader.reads.timeout(p.Size, leastReadTimeout)
+	c.onGet(0, func(*http.Request) { asked[0].Store(true); time.Sleep(timeout + leastReadTimeout) })
 	c.onGet(1, func(*http.Request) { asked[1].Store(true) })
 	for changed := reader.members.Changed(); reader.members.Live(1); changed = reader.members.Changed() {
 		<-changed

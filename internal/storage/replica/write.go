@@ -19,8 +19,8 @@ import (
 // The least that a write waits for a copy before starting another elsewhere.
 // A placement that somebody asked for is given up less readily.
 const (
-	leastWritePatience  = 500 * time.Millisecond
-	leastPlacedPatience = 3 * time.Second
+	leastWriteTimeout  = 500 * time.Millisecond
+	leastPlacedTimeout = 3 * time.Second
 )
 
 // maxAttempts bounds the segments that one write tries.
@@ -134,9 +134,9 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 	}
 	start()
 
-	patience := s.writes.patience(p.Size, leastWritePatience)
+	timeout := s.writes.timeout(p.Size, leastWriteTimeout)
 	if to.Want != [Copies]*Site{} {
-		patience = max(patience, leastPlacedPatience)
+		timeout = max(timeout, leastPlacedTimeout)
 	}
 	var stall <-chan time.Time // both are set once all the data has come
 	var deadline time.Time
@@ -150,7 +150,7 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 		select {
 		case <-complete:
 			p.Sum, complete = sum(), nil
-			stall, deadline = time.After(patience), time.Now().Add(2*patience+hung)
+			stall, deadline = time.After(timeout), time.Now().Add(2*timeout+hung)
 		case o := <-outcomes:
 			if o.done, o.err = o.failure == nil, o.failure; o.err != nil {
 				s.writes.shun(o.Segment)
@@ -162,8 +162,8 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 					s.writes.shun(a.Segment)
 				}
 			}
-			patience *= 2
-			stall = time.After(patience)
+			timeout *= 2
+			stall = time.After(timeout)
 		case <-ctx.Done():
 			return Piece{}, ctx.Err()
 		}

@@ -25,8 +25,8 @@ const (
 // classes are kept shallow.
 var depth = [classes]int{Interactive: 32, Job: 6, Background: 2}
 
-// patience is how many times the head of a class's line may be overtaken.
-const patience = 8
+// maxOvertakes is how many times the head of a class's line may be overtaken.
+const maxOvertakes = 8
 
 // queue admits disk operations by class, and within a class by deadline and then in order.
 type queue struct {
@@ -80,7 +80,7 @@ func (q *queue) leave(c Class, turn chan struct{}) {
 
 func (q *queue) admit() {
 	for c := range classes {
-		for len(q.waiting[c]) > 0 && (q.running < depth[c] || q.overtaken[c] >= patience) {
+		for len(q.waiting[c]) > 0 && (q.running < depth[c] || q.overtaken[c] >= maxOvertakes) {
 			close(q.waiting[c][0].turn)
 			q.waiting[c] = q.waiting[c][1:]
 			q.running++

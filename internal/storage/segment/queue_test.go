@@ -42,7 +42,7 @@ func TestUrgentWorkGoesFirstAndTheRestDoesNotStarve(t *testing.T) {
 			t.Errorf("giving up in the queue returned %v", err)
 		}
 		all.Wait()
-		if at := slices.Index(order, Background); at < patience || at > 3*patience || q.length() != 0 {
+		if at := slices.Index(order, Background); at < maxOvertakes || at > 3*maxOvertakes || q.length() != 0 {
 			t.Errorf("background work went %dth, and %d are left", at, q.length())
 		}
 	})

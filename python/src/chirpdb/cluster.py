@@ -22,7 +22,7 @@ from .withdrawals import Withdrawals
 T = TypeVar("T")
 
 
-class Patience(NamedTuple):
+class RetryLimits(NamedTuple):
     """How many seconds a call goes on after its first failure."""
 
     answering: float  # while some node answers
@@ -30,9 +30,11 @@ class Patience(NamedTuple):
     busy: float  # while the answer is Overloaded, for work that has already begun
 
 
-BRIEF = Patience(10, 2, busy=0)  # outlasts an election, but is quick to say that no cluster is running
-READING = Patience(15, 5, busy=15)
-LASTING = Patience(120, 120, busy=3)  # outlasts a restart of the whole cluster, but is quick to say that disks are full
+BRIEF = RetryLimits(10, 2, busy=0)  # outlasts an election, but is quick to say that no cluster is running
+READING = RetryLimits(15, 5, busy=15)
+LASTING = RetryLimits(
+    120, 120, busy=3
+)  # outlasts a restart of the whole cluster, but is quick to say that disks are full
 
 # A node that gave no answer is tried last for this many seconds.
 SUSPICION = 10.0
@@ -80,15 +82,15 @@ class Cluster:
     def nodes(self) -> list[int]:
         return list(self._addresses)
 
-    def call(self, method: str, path: str, body: object = None, patience: Patience = BRIEF, **query: object) -> Any:
+    def call(self, method: str, path: str, body: object = None, limits: RetryLimits = BRIEF, **query: object) -> Any:
         """Make a JSON call of any node. Query values of None are left out."""
-        return self.retry(patience, None, lambda address: self.send(address, method, with_query(path, query), body))
+        return self.retry(limits, None, lambda address: self.send(address, method, with_query(path, query), body))
 
     def send(self, address: str, method: str, path: str, body: object = None, *samples: memoryview) -> Any:
         """Make one attempt. Samples, if any, follow the body on the next line."""
         return self.connections.call(address, method, path, [] if body is None else [_line(body), *samples])
 
-    def retry(self, patience: Patience, preferred: int | None, attempt: Callable[[str], T]) -> T:
+    def retry(self, limits: RetryLimits, preferred: int | None, attempt: Callable[[str], T]) -> T:
         """Make attempts on one node's address after another, until one gets an answer."""
         abandoned: Event = getattr(_thread, "abandoned", None) or Event()
         tried: set[int] = set()
@@ -105,7 +107,7 @@ class Cluster:
             except (errors.Unavailable, errors.Overloaded) as error:
                 if isinstance(error, errors.Overloaded):
                     busy_since = busy_since or time.monotonic()
-                    if time.monotonic() - busy_since >= patience.busy:
+                    if time.monotonic() - busy_since >= limits.busy:
                         raise
                 answer = error
             else:
@@ -117,7 +119,7 @@ class Cluster:
             since = since or time.monotonic()
             waited = time.monotonic() - since
             if attempts > 2 and len(tried) >= min(len(self._addresses), LEAST_NODES):
-                if waited > (patience.answering if answer else patience.silent):
+                if waited > (limits.answering if answer else limits.silent):
                     break
             if abandoned.wait(min(0.025 * (attempts - 1), 0.5)):
                 break

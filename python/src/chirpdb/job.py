@@ -150,7 +150,7 @@ class Job:
             try:
                 while not self.ended:
                     report(self.info["tasks_done"], self.info["tasks"])
-                    self.info = self._cluster.call("GET", job_path(self.id), patience=LASTING, wait=WAIT_SECONDS)
+                    self.info = self._cluster.call("GET", job_path(self.id), limits=LASTING, wait=WAIT_SECONDS)
             except BaseException as error:
                 error.add_note(f"the job goes on: use job({self.id!r}).wait() or .cancel()")
                 raise

@@ -5,10 +5,10 @@ import (
 	"slices"
 )
 
-// Tender lists the ways to run a job, each with its cost on idle nodes. It is all that the
+// Alternatives lists the ways to run a job, each with its cost on idle nodes. It is all that the
 // admitter needs to pick one, and the nodes for it, however long the job has waited.
-type Tender struct {
-	Bids []Bid `json:"bids"`
+type Alternatives struct {
+	Plans []Alternative `json:"plans"`
 	// Holders lists, in order, the nodes that store any of the input.
 	Holders []int `json:"holders"`
 	// Slowness has a node's time for this job over a usual node's, where that is not 1.
@@ -17,8 +17,8 @@ type Tender struct {
 	Spared []int `json:"spared,omitempty"`
 }
 
-// Bid is one way to run a job on some number of nodes.
-type Bid struct {
+// Alternative is one way to run a job on some number of nodes.
+type Alternative struct {
 	Method    string `json:"method"`
 	Placement string `json:"placement"`
 	Twice     bool   `json:"twice,omitempty"`
@@ -43,7 +43,7 @@ type Bid struct {
 	Disk   int64 `json:"disk"`
 }
 
-func (s *Planner) bid(t *Tender, c *candidate) Bid {
+func (s *Planner) summarize(t *Alternatives, c *candidate) Alternative {
 	jobs, holders := float64(1+max(0, s.request.Uses)), s.input.holding(c.nodes)
 	serving := c.serving
 	if c.placement == Cache {
@@ -52,7 +52,7 @@ func (s *Planner) bid(t *Tender, c *candidate) Bid {
 		}
 		serving = c.move.serving / jobs // the homes that serve it are not the holders
 	}
-	b := Bid{
+	b := Alternative{
 		Method: c.method.Name, Placement: c.placement, Twice: c.shape.Twice, Relay: c.shape.Relay, Tasks: c.shape.Tasks,
 		Holders: holders, Others: len(c.nodes) - holders, AllToAll: c.method.AllToAll,
 		Seconds: jobSeconds + c.Seconds + c.move.Seconds/jobs, Work: c.work + c.move.work/jobs, Serving: serving,
@@ -65,30 +65,30 @@ func (s *Planner) bid(t *Tender, c *candidate) Bid {
 }
 
 // Speed returns how quick a node is at this job, where a usual one is 1.
-func (t *Tender) Speed(node int) float64 { return 1 / cmp.Or(t.Slowness[node], 1) }
+func (t *Alternatives) Speed(node int) float64 { return 1 / cmp.Or(t.Slowness[node], 1) }
 
 // Length returns the job's time on an idle cluster.
-func (t *Tender) Length() float64 {
-	return slices.MinFunc(t.Bids, func(a, b Bid) int { return cmp.Compare(a.Seconds, b.Seconds) }).Seconds
+func (t *Alternatives) Length() float64 {
+	return slices.MinFunc(t.Plans, func(a, b Alternative) int { return cmp.Compare(a.Seconds, b.Seconds) }).Seconds
 }
 
 // LeastDisk returns the bytes that the job must write, whichever way it runs.
-func (t *Tender) LeastDisk() int64 {
-	return slices.MinFunc(t.Bids, func(a, b Bid) int { return cmp.Compare(a.Disk, b.Disk) }).Disk
+func (t *Alternatives) LeastDisk() int64 {
+	return slices.MinFunc(t.Plans, func(a, b Alternative) int { return cmp.Compare(a.Disk, b.Disk) }).Disk
 }
 
-// Trim drops each bid that cannot win, because another is no slower, and needs no more
+// Trim drops each plan that cannot win, because another is no slower, and needs no more
 // work, disk or nodes of either kind, nor waits longer for them.
-func (t *Tender) Trim() {
-	slices.SortStableFunc(t.Bids, func(a, b Bid) int { return cmp.Compare(a.Seconds, b.Seconds) })
-	var kept []Bid
-	for _, b := range t.Bids {
-		better := func(a Bid) bool {
+func (t *Alternatives) Trim() {
+	slices.SortStableFunc(t.Plans, func(a, b Alternative) int { return cmp.Compare(a.Seconds, b.Seconds) })
+	var kept []Alternative
+	for _, b := range t.Plans {
+		better := func(a Alternative) bool {
 			return a.Work <= b.Work && a.Disk <= b.Disk && a.Holders <= b.Holders && a.Others <= b.Others && (!a.AllToAll || b.AllToAll)
 		}
 		if !slices.ContainsFunc(kept, better) {
 			kept = append(kept, b)
 		}
 	}
-	t.Bids = kept
+	t.Plans = kept
 }

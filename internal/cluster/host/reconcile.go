@@ -15,13 +15,13 @@ import (
 const (
 	// lostAfter is how long a seat's node may be down before another takes its place. It outlasts a reboot.
 	lostAfter       = 10 * time.Minute
-	stewardTick     = time.Second
+	reconcileTick   = time.Second
 	callBackPerNode = 60 * time.Millisecond
 )
 
-// steward runs on one node at a time. It moves seats off nodes that are leaving or
+// reconcileMembers runs on one node at a time. It moves seats off nodes that are leaving or
 // lost, and adds seats as the cluster grows.
-func (h *Host) steward(ctx context.Context, fence catalog.Cond) {
+func (h *Host) reconcileMembers(ctx context.Context, fence catalog.Cond) {
 	view := h.view.Load()
 	h.tasks.Go(func() { h.callBack(ctx, view) })
 	for joining := map[int]time.Time{}; ctx.Err() == nil; {
@@ -32,7 +32,7 @@ func (h *Host) steward(ctx context.Context, fence catalog.Cond) {
 		if busy && err == nil {
 			sleep.For(ctx, retryAfter)
 		} else {
-			sleep.For(ctx, stewardTick)
+			sleep.For(ctx, reconcileTick)
 		}
 	}
 }
@@ -49,7 +49,7 @@ func (h *Host) callBack(ctx context.Context, view *member.View) {
 			}
 		}
 		h.greetAll(ctx, absent)
-		if !sleep.For(ctx, stewardTick) {
+		if !sleep.For(ctx, reconcileTick) {
 			return
 		}
 	}
