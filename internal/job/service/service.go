@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -64,6 +65,7 @@ type Config struct {
 	// it go to unnamed files in SpillDirs.
 	Memory    int64
 	SpillDirs []string
+	Scratch   disk.Scratch
 }
 
 // Service is one node's part in jobs: front desk, driver, worker, and candidate
@@ -89,7 +91,7 @@ func New(c Config) *Service {
 	s.life, s.end = context.WithCancel(context.Background())
 	s.mu.drivers = map[string]*driver{}
 	s.worker = worker.New(worker.Config{
-		Peers: c.Peers, Store: c.Store, Monitor: c.Monitor, Memory: c.Memory, SpillDirs: c.SpillDirs, Current: s.current,
+		Peers: c.Peers, Store: c.Store, Monitor: c.Monitor, Memory: c.Memory, SpillDirs: c.SpillDirs, Scratch: c.Scratch, Current: s.current,
 	})
 	return s
 }

@@ -2,8 +2,8 @@ package tile
 
 import (
 	"fmt"
-	"os"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
@@ -32,7 +32,7 @@ func (t *Tiles) Release() {
 // its buffer if that is nil.
 type pinned struct {
 	set      *Set
-	file     *os.File
+	file     disk.ScratchFile
 	from, to int
 }
 

@@ -9,11 +9,11 @@ package tile
 import (
 	"container/list"
 	"errors"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
@@ -41,7 +41,7 @@ type Set struct {
 
 	// The rest is guarded by the store's lock.
 	buffer *memory.Buffer
-	file   *os.File
+	file   disk.ScratchFile
 	// Readers of the buffer and of the file are counted apart. A stage's tasks
 	// overlap and each reads every set, so a set is never without readers.
 	readers, fileReaders int
@@ -80,6 +80,9 @@ func (s *Set) bounds(i int) (from, to int) {
 // Store holds one node's sets. Past its budget the oldest go to disk: they are
 // the likeliest to have been used already, and to be kept only for recovery.
 type Store struct {
+	// Scratch makes the files of spilled sets. Set it before any use, or leave it nil.
+	Scratch disk.Scratch
+
 	dirs    []string
 	monitor *load.Monitor
 
@@ -214,7 +217,7 @@ func (s *Store) Shrink(budget int64) (spilled int64, err error) {
 
 // spill writes to the first directory that works. The file has no name, so a
 // crash leaves nothing behind.
-func (s *Store) spill(first int, data []byte) (*os.File, error) {
+func (s *Store) spill(first int, data []byte) (disk.ScratchFile, error) {
 	failures := errs.Unavailable.Errorf("no disk can take spilled tiles")
 	for i := range s.dirs {
 		dir := s.dirs[(first+i)%len(s.dirs)]
@@ -222,12 +225,9 @@ func (s *Store) spill(first int, data []byte) (*os.File, error) {
 			failures = errors.Join(failures, errs.Unavailable.Errorf("%s does not answer", dir))
 			continue
 		}
-		file, err := os.CreateTemp(dir, "spill")
+		file, err := s.Scratch.Create(dir)
 		if err == nil {
-			if err = os.Remove(file.Name()); err == nil {
-				_, err = file.Write(data)
-			}
-			if err == nil {
+			if _, err = file.Write(data); err == nil {
 				return file, nil
 			}
 			file.Close()

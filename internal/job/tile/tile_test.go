@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -165,7 +166,7 @@ func TestAnUnreadableSpillIsReportedLost(t *testing.T) {
 	if _, err := store.Shrink(0); err != nil {
 		t.Fatal(err)
 	}
-	if err := set.file.Truncate(500_000); err != nil {
+	if err := set.file.(*os.File).Truncate(500_000); err != nil {
 		t.Fatal(err)
 	}
 	for _, want := range []error{errs.Unavailable, errs.NotFound} {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
@@ -39,6 +40,7 @@ type Config struct {
 	// Memory is the budget for running tasks and kept tiles together.
 	Memory    int64
 	SpillDirs []string
+	Scratch   disk.Scratch
 	// Current reports whether a run may still commit.
 	Current func(context.Context, Run) (bool, error)
 }
@@ -81,6 +83,7 @@ func (r Run) String() string { return fmt.Sprintf("%s/%d/%d", r.Job, r.Number, r
 func New(c Config) *Worker {
 	cores := c.Monitor.Report().Cores
 	w := &Worker{Config: c, tiles: tile.NewStore(c.SpillDirs, c.Monitor)}
+	w.tiles.Scratch = c.Scratch
 	w.cores.slots, w.gate.slots, w.gate.memory = cores, schedule.Slots(cores), c.Memory/2
 	w.mu.runs = map[Run]*run{}
 	c.Monitor.SetUsage(func() load.Usage {
