@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"math/rand/v2"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
 // recoverIfDue is given a poll that found no leader for this node to follow.
@@ -34,6 +36,9 @@ func (l *loop) recoverIfDue(ctx context.Context, got answers) error {
 	if time.Since(l.due) < time.Duration(len(lower)+min(len(missing), 1))*t.stagger() || time.Now().Before(l.resume) {
 		return l.Trouble()
 	}
+	if len(missing) > 0 && l.overtaken(ctx, got, time.Duration(len(lower))*t.stagger()+rand.N(t.stagger()/2)) {
+		return l.Trouble()
+	}
 	l.due = time.Time{}
 	l.locked(func() { l.mu.coordinating = true })
 	defer l.locked(func() { l.mu.coordinating = false })
@@ -42,6 +47,18 @@ func (l *loop) recoverIfDue(ctx context.Context, got answers) error {
 	}
 	l.backOff() // even after a success, since its members may all fail
 	return err
+}
+
+// overtaken waits a turn, and reports whether another node has begun a recovery since a poll. A poll that
+// waits for a silent node outlasts every node's turn, and so alone would have them all begin at once.
+func (l *loop) overtaken(ctx context.Context, got answers, turn time.Duration) bool {
+	if !sleep.For(ctx, turn) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, l.cfg.Timing().call())
+	defer cancel()
+	begun := func(s Status) bool { return s.Coordinating || s.Promise != got[s.From.Node].Promise }
+	return gather(slices.Collect(maps.Keys(got)), begun, func(node int) (Status, error) { return l.Call(ctx, node) }).any(begun)
 }
 
 // stuck reports whether only a recovery can give a node with some promise a leader. One crash or pause never makes it so.
