@@ -223,6 +223,9 @@ func (v *View) Live(id int) bool { return v.Boot(id) != "" }
 // same after a pause or a cut. It is "" for a node that is down.
 func (v *View) Boot(id int) string { return at(v.state.Load().boots, id) }
 
+// OwnBoot is what Boot gives for this process while it is live.
+func (v *View) OwnBoot() string { return v.boot }
+
 // DownSince returns when this process first saw a node down, or the zero time if it is live.
 func (v *View) DownSince(id int) time.Time { return at(v.state.Load().downSince, id) }
 

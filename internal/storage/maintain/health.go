@@ -38,15 +38,12 @@ func (k *Keeper) Health(ctx context.Context) (api.StorageHealth, error) {
 	health := api.StorageHealth{
 		AtRisk: []api.AtRisk{}, FailedSegments: slices.Sorted(maps.Keys(roster.Failed)), FullSegments: slices.Sorted(maps.Keys(roster.Full)),
 	}
-	asked, _, err1 := k.versions.Catalog.List(ctx, auditPrefix, catalog.ListOptions{KeysOnly: true})
+	auditing, err1 := k.auditing(ctx)
 	hurt, _, err2 := k.versions.Catalog.List(ctx, version.HurtPrefix, catalog.ListOptions{KeysOnly: true, Limit: maxAssessed + 1})
 	if err := cmp.Or(err1, err2); err != nil {
 		return health, err
 	}
-	for _, e := range asked {
-		health.Auditing = append(health.Auditing, version.NumberIn(e.Key))
-	}
-	slices.Sort(health.Auditing)
+	health.Auditing = auditing
 	refs := map[signal.Ref]bool{}
 	for _, e := range hurt {
 		refs[version.RefIn(e.Key)] = true
@@ -80,6 +77,25 @@ func (k *Keeper) Health(ctx context.Context) (api.StorageHealth, error) {
 	health.Partial = partial || len(refs) > maxAssessed || cut.Load()
 	health.AtRisk = append(health.AtRisk, slices.DeleteFunc(risks, func(r api.AtRisk) bool { return len(r.Nodes) == 0 })...)
 	return health, err
+}
+
+// auditing returns the nodes whose audits have not ended. That includes one that has started
+// and has yet to ask for its audit, which takes as long as its disks or the catalog do.
+func (k *Keeper) auditing(ctx context.Context) (nodes []int, _ error) {
+	lists, err := k.versions.Catalog.ListMany(ctx, auditPrefix, askedPrefix)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range lists[0] {
+		nodes = append(nodes, version.NumberIn(e.Key))
+	}
+	for _, e := range lists[1] {
+		if node := version.NumberIn(e.Key); k.versions.Members.Live(node) && k.versions.Members.Boot(node) != string(e.Value) {
+			nodes = append(nodes, node)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes), nil
 }
 
 // addExposed adds the versions that may have a copy on a node that is down or being audited, or on a failed segment.

@@ -48,6 +48,8 @@ const (
 	startPrefix = version.EpochKey + "/"
 	auditPrefix = "table/audit/" // some of its groups have yet to be compared since
 	emptyPrefix = "table/empty/" // it lately started with an empty segment; the value is when
+	// askedPrefix holds the boot of the last of its processes to have asked for an audit.
+	askedPrefix = "table/asked/"
 	// uncomparedPrefix is like emptyPrefix, for a node whose audit ended while others were out. If it is on an old disk, they could not say what it lacks.
 	uncomparedPrefix = "table/uncompared/"
 )
@@ -154,9 +156,10 @@ func (w *diskWatch) step(ctx context.Context) error {
 	if w.announce = w.announce || returned || w.empty; err != nil || !w.announce {
 		return err
 	}
-	ops := AskAudit(w.versions.Node)
+	self := w.versions.Node
+	ops := append(AskAudit(self), catalog.Put(askedPrefix+strconv.Itoa(self), []byte(w.versions.Members.OwnBoot())))
 	if w.empty {
-		ops = append(ops, w.stamp(emptyPrefix, w.versions.Node))
+		ops = append(ops, w.stamp(emptyPrefix, self))
 	}
 	if err = w.versions.Commit(ctx, nil, ops...); err == nil {
 		w.announce, w.empty = false, false
