@@ -20,7 +20,7 @@ KERNELS := ./internal/dsp/fft/... ./internal/dsp/bank/...
 UNOPTIMISED := -gcflags='all=-N -l -dwarf=false'
 QUICK := $(UNOPTIMISED) -gcflags='./...=-dwarf=false'
 
-.PHONY: build install demo test lint lint-python model model-long race race-compile portable stored dist dist-python
+.PHONY: build install demo test sim lint lint-python model model-long race race-compile portable stored dist dist-python
 
 build:
 	$(GO) build -o bin/chirpdb ./cmd/chirpdb
@@ -39,6 +39,16 @@ ifdef CHIRPDB_PYTHON
 	$(PYTHON) -m pytest -q python
 endif
 	$(GO) test -vet=off -timeout 10m ./faults/nemesis
+
+# Every fault at one step of each name in every scenario, and then drawn faults, in SHARDS processes.
+# MOST takes more steps of each name, and SEED other clients, delays and steps.
+SHARDS ?= $(shell getconf _NPROCESSORS_ONLN)
+MOST ?= 1
+SEED ?= 1
+sim:
+	$(GO) test -vet=off -c -o bin/sim.test ./faults/sim
+	seq 0 $$(($(SHARDS) - 1)) | xargs -P$(SHARDS) -I{} \
+		bin/sim.test -test.run TestScenarios -most $(MOST) -seed $(SEED) -drawn 20 -shard {}/$(SHARDS)
 
 # The linter includes go vet.
 lint: $(LINT)

@@ -37,7 +37,8 @@ type cluster struct {
 
 	mu       sync.Mutex
 	machines []*machine
-	crashed  bool // whether any process has been ended
+	memory   int64 // the budget of a node that starts
+	crashed  bool  // whether any process has been ended
 }
 
 // machine is what outlives a node's processes. The lock is the cluster's.
@@ -65,7 +66,7 @@ type process struct {
 }
 
 func newCluster(c Case, dir string, nodes int, log *history.Log) (_ *cluster, err error) {
-	k := &cluster{Case: c, log: log, network: newNetwork(c.Seed), raft: raft{groups: map[uint64]*group{}, logs: map[string]raftLog{}}}
+	k := &cluster{Case: c, memory: 64 << 20, log: log, network: newNetwork(c.Seed), raft: raft{groups: map[uint64]*group{}, logs: map[string]raftLog{}}}
 	k.faults = &injector{cluster: k, random: rand.New(rand.NewPCG(c.Seed, c.hash())), first: make(chan struct{}), over: make(chan struct{}), counts: map[string]int{}, failing: map[string]time.Time{}}
 	var hosts []string
 	for n := range nodes {
@@ -144,7 +145,9 @@ func (p *process) config() (c node.Config, err error) {
 	if c.NodeDir, err = config.OpenNode(p.dir.NodeDir(p.node)); err != nil {
 		return c, err
 	}
-	c.Listen, c.Memory, c.Cores, c.RepairAfter = c.Self().Address, 64<<20, 2, repairAfter
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c.Listen, c.Memory, c.Cores, c.RepairAfter = c.Self().Address, p.memory, 2, repairAfter
 	return c, nil
 }
 

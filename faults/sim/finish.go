@@ -51,7 +51,7 @@ func (s *stage) missed() bool {
 // lasting lists the kinds of key that a cluster with no versions and no running jobs may have.
 var lasting = []string{
 	"catalog", "member", "user", "job.ended", "job.key", "job.timeline", "job.uses",
-	"table.name", "table.epoch", "table.empty", "table.uncompared", "table.sweep", "table.group", "table.spent",
+	"table.name", "table.epoch", "table.asked", "table.empty", "table.uncompared", "table.sweep", "table.group", "table.spent",
 }
 
 // leftovers names the files, keys and memory that nothing needs.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 
@@ -61,6 +60,15 @@ var scenarios = map[string]func(*stage){
 		s.Move(second, client.Distribution{Key: api.ByBlock, OnSegments: []int{1}})
 	},
 	"transpose": func(s *stage) {
+		a := s.Ingest("a")
+		s.begin()
+		s.Job(a, dedisperse("transpose", "spread", "sent", 2))
+	},
+	"spill": func(s *stage) {
+		up := s.down(false, s.running()...)
+		s.memory = 1 << 20
+		up()
+		s.Ingest("a")
 		a := s.Ingest("a")
 		s.begin()
 		s.Job(a, dedisperse("transpose", "spread", "sent", 2))
@@ -132,8 +140,9 @@ var scenarios = map[string]func(*stage){
 	"swap-disk": func(s *stage) { // so whatever a fault has left with one copy is lost
 		s.begin()
 		s.Job(s.Ingest("a"), dedisperse("auto", "spread", "", 2))
+		before := s.fileCounts()
 		s.Ingest("b")
-		victim := s.fullest()
+		victim := s.fullest(before)
 		up := s.down(true, victim)
 		s.setDisk(victim, segmenttest.NewDisk())
 		up()
@@ -166,6 +175,15 @@ var scenarios = map[string]func(*stage){
 		s.Ingest("open")
 		up()
 		s.awaitRepair()
+	},
+	"power-cut": func(s *stage) { // after which one machine stays off
+		s.Ingest("a")
+		late := s.down(true, int(s.Seed%nodes))
+		up := s.down(true, s.running()...)
+		s.begin()
+		up()
+		s.Ingest("b")
+		late()
 	},
 	"rot": func(s *stage) {
 		victim := s.stock()
@@ -278,11 +296,26 @@ func (s *stage) stock() (fullest int) {
 	s.Job(s.Ingest("a"), dedisperse("auto", "auto", "", 2))
 	s.Ingest("a")
 	s.BreakOff("open")
-	return s.fullest()
+	return s.fullest(nil)
 }
 
-func (s *stage) fullest() int {
-	return slices.MaxFunc(s.running(), func(a, b int) int { return len(s.files(a)) - len(s.files(b)) })
+func (s *stage) fileCounts() map[int]int {
+	counts := map[int]int{}
+	for n := range nodes {
+		counts[n] = len(s.files(n))
+	}
+	return counts
+}
+
+// fullest returns the node that has gained the most files.
+func (s *stage) fullest(before map[int]int) (most int) {
+	now := s.fileCounts()
+	for n := range nodes {
+		if now[n]-before[n] > now[most]-before[most] {
+			most = n
+		}
+	}
+	return most
 }
 
 func (s *stage) serving() error {
@@ -304,10 +337,10 @@ func (s *stage) awaitServing() (err error) {
 	return s.serving()
 }
 
-// awaitRepair first waits for the nodes themselves, since one that has only just started has not asked for its audit.
+// awaitRepair first waits for the nodes themselves, since one that has only just died still counts as up.
 func (s *stage) awaitRepair() {
 	s.work.Await(history.Finishes, s.serving)
-	time.Sleep(repairAfter / 10)
+	time.Sleep(time.Second / 10) // for every view to show them
 	s.work.AwaitRepair()
 }
 

@@ -154,7 +154,8 @@ func TestPastFailures(t *testing.T) {
 	for _, text := range []string{
 		"drop,3,0,repeat,delete:signal,1", // a late drop undid an undrop
 		"drop-in-move,3,0,late,delete:signal,1",
-		"drop,3,0,repeat,post:undrop,1", // and a late undrop a drop
+		"old-disk,3,0,fail,commit:table.asked+table.audit+table.epoch,1", // a node was shown as sound before it had asked for its audit
+		"drop,3,0,repeat,post:undrop,1",                                  // and a late undrop a drop
 	} {
 		c, err := ParseCase(text)
 		if err != nil {
@@ -166,6 +167,21 @@ func TestPastFailures(t *testing.T) {
 	}
 }
 
+// A silent node holds up everyone's poll for equally long. They then all led a recovery at once, and spoilt each other's.
+func TestNodesThatStartTogetherRecoverWithoutASilentOne(t *testing.T) {
+	clashes := 0
+	for seed := range uint64(3) {
+		var log transcript
+		_, wrong := try(t, Case{Scenario: "power-cut", Seed: seed}, &log)
+		if clashes += min(1, strings.Count(log.text.String(), "a recovery of the catalog failed")); wrong != nil {
+			t.Error(wrong)
+		}
+	}
+	if clashes > 1 { // two may still begin within one call's time, by chance
+		t.Errorf("recoveries clashed in %d runs of 3", clashes)
+	}
+}
+
 func TestDefectsAreCaught(t *testing.T) {
 	for what, c := range map[string]Case{
 		"a recording that was not synced": {Scenario: "ingest", Defect: defect.NoSync, Fault: Blackout, Step: "post:ingest.close", Nth: 1},
@@ -173,11 +189,13 @@ func TestDefectsAreCaught(t *testing.T) {
 		"a copy that was not stored":      {Scenario: "swap-disk", Defect: defect.OneCopy},
 	} {
 		t.Run(what, func(t *testing.T) {
-			c.Seed = 2
-			_, wrong := try(t, c, io.Discard)
-			if !slices.ContainsFunc(wrong, func(text string) bool { return strings.HasPrefix(text, string(history.Saved)) }) {
-				t.Errorf("no loss was found, only %q", wrong)
+			for c.Seed = 1; c.Seed <= 8; c.Seed++ { // a check that comes first mends the loss
+				_, wrong := try(t, c, io.Discard)
+				if slices.ContainsFunc(wrong, func(text string) bool { return strings.HasPrefix(text, string(history.Saved)) }) {
+					return
+				}
 			}
+			t.Error("no loss was found")
 		})
 	}
 }
