@@ -62,6 +62,11 @@ variant at random for **each block**, and compare neighbouring blocks on one thr
 | A task keeps its core through quick local reads, for 40 ms | switching threads fell from 356 ms to 285 of 7,000, and tasks ended further apart |
 | Other layouts | the model's best 7 to 12 in seven cases: the quickest was 0 to 9% quicker than its first, but for 22% at DM 500 and 64 channels, where the new prices favour shorter blocks |
 
+**Whole jobs did not show these gains.** The folds' mean lead on DSPSR went from 2.0 to 2.1, in separate runs. Later the builds from before and after ran in turn, the second
+with the stronger check and that hour's changes to the planner, scheduler and storage. Medians of three, before and after, were 1.32 and 1.39 s (DM 10, 512 channels), 1.26 and 1.35 (71, 512),
+and 1.40 and 1.56 (10, 64). The ranges overlap, but **all three are 5 to 11% slower**, and the cause was not traced. The clear gains were at DM 500 with 64 channels, and with 64
+recorded channels, where version 0.2.0 in turn took 2.49 s for 1.08. Next, time both builds on a quiet machine with the number of tasks fixed.
+
 **Two tasks a core is best, and the planner still takes four.** At DM 10, the first stage took 0.90, 1.00 and 1.28 s with 16, 32 and 64 tasks, and at DM 71 0.88, 0.97 and 1.2.
 Finer tasks draw thefts, which moved 200 to 300 MB. The planner prices neither those, nor how closely a node's tasks end when they take turns.
 
