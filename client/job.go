@@ -46,7 +46,8 @@ func finite(r JobRequest) error {
 // Submit queues a job, which then outlives the client. A request without a key
 // is given a random one, so that repeating the call cannot make two jobs.
 func (c *Client) Submit(ctx context.Context, r JobRequest) (Job, error) {
-	if err := finite(r); err != nil {
+	r, err := c.prepare(ctx, r)
+	if err != nil {
 		return Job{}, err
 	}
 	if r.Key == "" {
@@ -85,7 +86,8 @@ func (c *Client) Run(ctx context.Context, r JobRequest, progress func(Job)) (Job
 
 // Explain prices a job's plans without running it.
 func (c *Client) Explain(ctx context.Context, r JobRequest) (Explanation, error) {
-	if err := finite(r); err != nil {
+	r, err := c.prepare(ctx, r)
+	if err != nil {
 		return Explanation{}, err
 	}
 	return call[Explanation](ctx, c, brief, post("/v1/explain", r))

@@ -19,10 +19,12 @@ type Provenance struct {
 	Request JobRequest `json:"request"`
 	Result  int        `json:"result"` // which of Request's results
 
-	Input            signal.Ref `json:"input"`
-	InputChecksum    string     `json:"input_checksum,omitempty"`
-	Response         signal.Ref `json:"response,omitzero"`
-	ResponseChecksum string     `json:"response_checksum,omitempty"`
+	Input         signal.Ref `json:"input"`
+	InputChecksum string     `json:"input_checksum,omitempty"`
+	// InputStart is the time of phase 0, in a profile folded at a constant period.
+	InputStart       *signal.Time `json:"input_start,omitempty"`
+	Response         signal.Ref   `json:"response,omitzero"`
+	ResponseChecksum string       `json:"response_checksum,omitempty"`
 
 	Release string `json:"release,omitempty"`
 	Method  string `json:"method,omitempty"` // the one that ran

@@ -22,9 +22,9 @@ func ForPulsar(blocks []Block, name string, label bool) ([]Block, error) {
 	}
 	switch {
 	case chosen == nil:
-		return nil, errs.Invalid.Errorf("the polyco is for %s, and not for %.40q: give that pulsar's polyco, or fold by this one with --pulsar %.40s", list(blocks, pulsar), name, blocks[0].Pulsar)
+		return nil, errs.Invalid.Errorf("the %s is for %s, and not for %.40q: give that pulsar's, or fold by this one with --pulsar %.40s", blocks[0].Kind(), list(blocks, pulsar), name, blocks[0].Pulsar)
 	case slices.ContainsFunc(chosen, func(b Block) bool { return b.Pulsar != chosen[0].Pulsar }):
-		return nil, errs.Invalid.Errorf("the polyco is for several pulsars, %s: choose one with --pulsar", list(chosen, pulsar))
+		return nil, errs.Invalid.Errorf("the %s is for several pulsars, %s: choose one with --pulsar", blocks[0].Kind(), list(chosen, pulsar))
 	}
 	return chosen, nil
 }
@@ -43,9 +43,9 @@ func ForSite(blocks []Block, name string, label bool) ([]Block, error) {
 	}
 	switch {
 	case chosen == nil:
-		return nil, errs.Invalid.Errorf("the polyco predicts arrivals at the site %s, and the signal's is %.40q: make one for that telescope, or if the signal's times are that site's, give --site %.40s", list(blocks, site), name, blocks[0].Site)
+		return nil, errs.Invalid.Errorf("the %s predicts arrivals at the site %s, and the signal's is %.40q: make one for that telescope, or if the signal's times are that site's, give --site %.40s", blocks[0].Kind(), list(blocks, site), name, blocks[0].Site)
 	case slices.ContainsFunc(chosen, func(b Block) bool { return site(b) != site(chosen[0]) }):
-		return nil, errs.Invalid.Errorf("the polyco is for several sites, %s: choose one with --site", list(chosen, site))
+		return nil, errs.Invalid.Errorf("the %s is for several sites, %s: choose one with --site", blocks[0].Kind(), list(chosen, site))
 	}
 	return chosen, nil
 }

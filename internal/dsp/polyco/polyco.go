@@ -1,5 +1,6 @@
-// Package polyco reads TEMPO polyco files, which predict a pulsar's phase at
-// one observatory with a polynomial for each hour or so.
+// Package polyco reads TEMPO's polycos and tempo2's predictors, which give a
+// pulsar's phase at one observatory with a polynomial for each hour or so, and
+// the ephemerides from which they are made.
 package polyco
 
 import (
@@ -22,7 +23,8 @@ const (
 
 // Block predicts the phase within Span/2 of Mid.
 type Block struct {
-	Text         string // the block's own lines, which are a polyco by themselves
+	Text         string // the block's own lines
+	Chebyshev    bool   // it is a predictor's segment, taken at FreqMHz
 	Pulsar, Site string // as the file writes them
 	// Doppler is the speed at which the site recedes from the pulsar, over that of light.
 	Doppler float64
@@ -52,12 +54,47 @@ func (b *Block) Phase(seconds float64) (whole int64, fraction float64) {
 	return b.whole + int64(turns), math.Mod(sum-turns, 1)
 }
 
+// NearestTurn returns the time nearest to some seconds after Mid at which the
+// phase is whole, and the apparent period then.
+func (b *Block) NearestTurn(seconds float64) (at, period float64) {
+	for range 3 { // steps of Newton's method
+		var slope float64
+		for i := len(b.coefficients) - 1; i > 0; i-- {
+			slope = slope*(seconds/60) + float64(i)*b.coefficients[i]
+		}
+		_, fraction := b.Phase(seconds)
+		period = 1 / (b.F0 + slope/60)
+		seconds -= math.Remainder(fraction, 1) * period
+	}
+	return seconds, period
+}
+
+// Coefficients returns those of the powers of the minutes since Mid.
+func (b *Block) Coefficients() []float64 { return b.coefficients }
+
+// Kind names the block's file in messages.
+func (b *Block) Kind() string {
+	if b.Chebyshev {
+		return "predictor"
+	}
+	return "polyco"
+}
+
+// Text joins the lines of some blocks. Those of a polyco are a polyco.
+func Text(blocks []Block) string {
+	var text strings.Builder
+	for _, b := range blocks {
+		text.WriteString(b.Text)
+	}
+	return text.String()
+}
+
 // Parse reads the text of a polyco file. It returns at least one block.
 func Parse(text string) ([]Block, error) {
-	if len(text) > MaxBytes {
-		return nil, errs.Invalid.Errorf("the polyco has %d bytes and the limit is %d: keep only the blocks that cover the observation", len(text), MaxBytes)
+	p, err := newParser(text, "polyco", "a TEMPO polyco, as written by tempo2 -tempo1 -polyco")
+	if err != nil {
+		return nil, err
 	}
-	p := parser{lines: strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n")}
 	var blocks []Block
 	for title := p.next(); title != nil && p.err == nil; title = p.next() {
 		blocks = append(blocks, p.block(title))
@@ -73,14 +110,22 @@ func Parse(text string) ([]Block, error) {
 
 // parser remembers its first error, and returns zeros after it.
 type parser struct {
-	lines []string
-	read  int
-	err   error
+	kind, wanted string // the file's name in errors, and how to make one
+	lines        []string
+	read         int
+	err          error
+}
+
+func newParser(text, kind, wanted string) (*parser, error) {
+	if len(text) > MaxBytes {
+		return nil, errs.Invalid.Errorf("the %s has %d bytes and the limit is %d: keep only what covers the observation", kind, len(text), MaxBytes)
+	}
+	return &parser{kind: kind, wanted: wanted, lines: strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n")}, nil
 }
 
 func (p *parser) fail(cause string) {
 	if p.err == nil {
-		p.err = errs.Invalid.Errorf("polyco line %d: %s; give a TEMPO polyco, as written by tempo2 -tempo1 -polyco", p.read, cause)
+		p.err = errs.Invalid.Errorf("%s line %d: %s; give %s", p.kind, p.read, cause, p.wanted)
 	}
 }
 
@@ -108,11 +153,7 @@ func (p *parser) block(title []string) (b Block) {
 		p.fail("expected a name, date, time and MJD")
 		return b
 	}
-	day, part := p.split(title[3])
-	if day < 0 || day > 1e6 {
-		p.fail("the MJD is out of range")
-	}
-	b.Mid = signal.FromMJD(day, part*86400)
+	b.Mid = p.mjd(title[3])
 
 	if b.Pulsar = title[0]; len(title) > 5 {
 		b.Doppler = 1e-4 * p.number(dopplerAndResidual.ReplaceAllString(title[5], "$1"))
@@ -134,10 +175,7 @@ func (p *parser) block(title []string) (b Block) {
 	b.Site = fields[2]
 	b.whole, b.fraction = p.split(fields[0])
 	b.F0, b.Span, b.FreqMHz = p.number(fields[1]), 60*p.number(fields[3]), p.number(fields[5])
-	count, err := strconv.Atoi(fields[4])
-	if err != nil || count < 1 || count > maxCoefficients {
-		p.fail("the coefficient count must be from 1 to " + strconv.Itoa(maxCoefficients))
-	}
+	count := p.count(fields[4], maxCoefficients)
 	if b.F0 <= 0 || b.Span <= 0 || b.FreqMHz < 0 {
 		p.fail("the spin frequency and span must be positive, and the sky frequency not negative")
 	}
@@ -181,6 +219,14 @@ func (p *parser) number(field string) float64 {
 		return 0
 	}
 	return v
+}
+
+func (p *parser) mjd(field string) signal.Time {
+	day, part := p.split(field)
+	if day < 0 || day > 1e6 {
+		p.fail("the MJD is out of range")
+	}
+	return signal.FromMJD(day, part*86400)
 }
 
 // split reads a plain decimal that has more digits than a float64 holds.

@@ -36,6 +36,9 @@ func (a Args) settle() (_ Args, err error) {
 	if a.Definition, err = a.settleDefinition(); err != nil {
 		return a, err
 	}
+	if a, err = a.settleEphemeris(); err != nil {
+		return a, err
+	}
 	if a, err = a.settleDMs(); err != nil {
 		return a, err
 	}
@@ -101,10 +104,10 @@ func (a Args) settleOutput() (Args, error) {
 		return a, errs.Invalid.Errorf("--channels and --products describe detected power: add --output filterbank or --output profile")
 	case a.Output != signal.Filterbank && a.Average != 0:
 		return a, errs.Invalid.Errorf("--average describes a filterbank: use --output filterbank, or leave it out")
-	case a.Output != signal.Profile && (a.Bins != 0 || a.Period != 0 || a.Polyco != "" || a.Subint != 0):
-		return a, errs.Invalid.Errorf("--bins, --period, --polyco and --subint describe a folded profile: use --output profile, or leave them out")
-	case a.Polyco == "" && (a.Pulsar != "" || a.Site != ""):
-		return a, errs.Invalid.Errorf("--pulsar and --site choose among a polyco's blocks: give --polyco, or leave them out")
+	case a.Output != signal.Profile && (a.Bins != 0 || a.Period != 0 || a.predicted() || a.Par != "" || a.Subint != 0):
+		return a, errs.Invalid.Errorf("--bins, --period, --polyco, --predictor, --par and --subint describe a folded profile: use --output profile, or leave them out")
+	case !a.predicted() && a.Par == "" && (a.Pulsar != "" || a.Site != ""):
+		return a, errs.Invalid.Errorf("--pulsar and --site choose among predictions of the phase: give --par, --predictor or --polyco, or leave them out")
 	}
 	return a, nil
 }

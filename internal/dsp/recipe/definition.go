@@ -2,9 +2,9 @@ package recipe
 
 import (
 	"cmp"
-	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 )
 
 // A definition is a numbered set of rules that turn a request into a result. A
@@ -35,11 +35,9 @@ func (r *Recipe) ArgsOf(i int) Args {
 		a.DMs = []float64{a.DMs[i]}
 	}
 	if a.Polyco != "" {
-		var used strings.Builder
-		for _, b := range r.Results[i].Detection.Fold.blocks {
-			used.WriteString(b.Text)
-		}
-		a.Polyco = used.String()
+		a.Polyco = polyco.Text(plainBlocks(r.Results[i].Detection.Fold.blocks))
+	} else if a.Predictor != "" {
+		a.Predictor = polyco.Predictor(plainBlocks(r.Results[i].Detection.Fold.blocks))
 	}
 	return a
 }

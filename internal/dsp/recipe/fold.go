@@ -33,7 +33,7 @@ type Fold struct {
 
 	phase, step uint64 // for a constant period: of frame 0, and between frames
 
-	blocks  []foldBlock // of a polyco, in time order
+	blocks  []foldBlock // of a polyco or predictor, in time order
 	seconds float64     // between frames
 }
 
@@ -74,14 +74,18 @@ func fixed(turns wide) uint64 {
 // fold finishes profiles, whose Meta so far counts frames.
 func (r *Recipe) fold() error {
 	a := &r.Args
-	if (a.Period != 0) == (a.Polyco != "") {
-		return errs.Invalid.Errorf("a profile needs the pulsar's phase: give either --period or --polyco")
+	if a.NeedsPredictor() {
+		request, err := r.tempo2Request()
+		return cmp.Or(err, errs.Invalid.Errorf("nodes don't run tempo2, so an ephemeris needs its predictor too: use the command or Python, which make it, or give as predictor the t2pred.dat of tempo2 -f FILE -pred %q", request))
+	}
+	if (a.Period != 0) == a.predicted() || a.Period != 0 && a.Par != "" || a.Polyco != "" && a.Predictor != "" {
+		return errs.Invalid.Errorf("a profile needs the pulsar's phase from one source: give --par, --predictor, or either --period or --polyco")
 	}
 	period, rate := a.Period, r.Results[0].Meta.Rate
 	var blocks []polyco.Block
-	if a.Polyco != "" {
+	if a.predicted() {
 		var err error
-		if blocks, err = r.polycoBlocks(); err != nil {
+		if blocks, err = a.phaseBlocks(r.Input); err != nil {
 			return err
 		}
 		period = 1 / blocks[0].F0
@@ -117,7 +121,7 @@ func (r *Recipe) foldResult(result *Result, blocks []polyco.Block) error {
 		turn := exact(r.rate()).mul(exact(r.Args.Period))
 		f.phase = fixed(exact(float64(r.cutOff()+result.First)+middle).div(turn)) + nudge
 		f.step = fixed(exact(frame).div(turn))
-	} else if err := f.follow(blocks, *m, middle/r.rate(), r.Input.FreqMHz); err != nil {
+	} else if err := f.follow(blocks, *m, middle/r.rate()); err != nil {
 		return err
 	}
 	subints := (m.Samples + f.Subint - 1) / f.Subint

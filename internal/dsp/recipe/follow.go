@@ -10,59 +10,134 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 )
 
-// polycoBlocks returns the blocks for the input's pulsar and site, in time order.
-func (r *Recipe) polycoBlocks() ([]polyco.Block, error) {
-	a, header := r.Args, r.Input.Header
-	blocks, err := polyco.Parse(a.Polyco)
+// predicted reports whether the phase comes from a polyco or a predictor.
+func (a Args) predicted() bool { return a.Polyco != "" || a.Predictor != "" }
+
+// settleEphemeris fills in what an ephemeris or a predictor implies.
+func (a Args) settleEphemeris() (Args, error) {
+	if a.Par != "" || a.Predictor != "" {
+		a.Output = cmp.Or(a.Output, signal.Profile)
+	}
+	if a.Par == "" {
+		return a, nil
+	}
+	ephemeris, err := polyco.ParseEphemeris(a.Par)
+	if err != nil || len(a.DMs) > 0 || a.DMRange != "" {
+		return a, err
+	}
+	dm, err := ephemeris.DM()
+	if err == nil {
+		a.DMs = []float64{dm}
+	}
+	return a, err
+}
+
+// NeedsPredictor reports whether a client must run tempo2 before it submits the job. Nodes run no other programs.
+func (a Args) NeedsPredictor() bool { return a.Par != "" && !a.predicted() && a.Period == 0 }
+
+// Tempo2Request returns the argument of tempo2 -pred that makes the predictor for a job.
+func Tempo2Request(args Args, input signal.Meta) (string, error) {
+	r, err := resolveEdges(args, input, nil)
+	if err != nil {
+		return "", err
+	}
+	return r.tempo2Request()
+}
+
+func (r *Recipe) tempo2Request() (string, error) {
+	// Times are seconds after the input's start, at the band's centre.
+	in, first, last := r.Input, math.Inf(1), math.Inf(-1)
+	for _, result := range r.Results {
+		start := float64(result.First)/r.rate() + delayTo(result.Meta, in.FreqMHz)
+		first, last = min(first, start), max(last, start+float64(result.Samples)/r.rate())
+	}
+	half := math.Abs(in.BWMHz) / 2
+	return polyco.Request(cmp.Or(r.Args.Site, in.Header["TELESCOPE"]),
+		in.Start.AddSamples(int64(first), 1), in.Start.AddSamples(int64(last), 1), in.FreqMHz-half, in.FreqMHz+half)
+}
+
+// phaseBlocks returns the polyco's or predictor's blocks for a signal's pulsar and site, in time order.
+func (a Args) phaseBlocks(m signal.Meta) (blocks []polyco.Block, err error) {
+	if a.Predictor != "" {
+		blocks, err = polyco.ParsePredictor(a.Predictor, m.FreqMHz)
+	} else {
+		blocks, err = polyco.Parse(a.Polyco)
+	}
 	if err != nil {
 		return nil, err
 	}
 	slices.SortStableFunc(blocks, func(a, b polyco.Block) int { return cmp.Compare(a.Mid.Sub(b.Mid), 0) })
-	if a.Definition == FirstDefinition {
+	if a.Definition == FirstDefinition && a.Predictor == "" {
 		// It counted no leap seconds, so each block moves by those between it and the input.
 		leaps := func(t signal.Time) int64 { return t.Elapsed() - t.Unix }
 		for i, b := range blocks {
-			blocks[i].Doppler, blocks[i].Mid = 0, b.Mid.AddSamples(leaps(r.Input.Start)-leaps(b.Mid), 1)
+			blocks[i].Doppler, blocks[i].Mid = 0, b.Mid.AddSamples(leaps(m.Start)-leaps(b.Mid), 1)
 		}
 		return blocks, nil
 	}
-	if blocks, err = polyco.ForPulsar(blocks, cmp.Or(a.Pulsar, header["SOURCE"]), a.Pulsar == ""); err != nil {
+	if blocks, err = polyco.ForPulsar(blocks, cmp.Or(a.Pulsar, m.Header["SOURCE"]), a.Pulsar == ""); err != nil {
 		return nil, err
 	}
-	return polyco.ForSite(blocks, cmp.Or(a.Site, header["TELESCOPE"]), a.Site == "")
+	return polyco.ForSite(blocks, cmp.Or(a.Site, m.Header["TELESCOPE"]), a.Site == "")
 }
 
-// follow gives each frame of m to the nearest block, which must cover it.
-// Frame 0 is some seconds after m.Start.
-func (f *Fold) follow(blocks []polyco.Block, m signal.Meta, seconds, centreMHz float64) error {
-	// Neighbouring blocks meet only to the digits of their MJDs.
-	const slackSeconds = 1
+// delayTo returns how much later, by its DM, a pulse arrives at some frequency than a result shows it.
+func delayTo(m signal.Meta, mhz float64) float64 {
+	d := m.Dedispersed
+	if d == nil {
+		return 0
+	}
+	reference := cmp.Or(d.ReferenceMHz, m.FreqMHz)
+	return d.Constant * d.DM * (1/(mhz*mhz) - 1/(reference*reference))
+}
+
+// schedule gives each of m's samples to the nearest block that covers it. Sample 0 is some seconds after m.Start.
+func schedule(blocks []polyco.Block, m signal.Meta, seconds float64) (used []foldBlock) {
 	var done int64
 	for i, b := range blocks {
-		offset := m.Start.Sub(b.Mid) + seconds
-		if d := m.Dedispersed; d != nil {
-			// The result shows arrivals at its reference frequency, and the
-			// polyco predicts them at its own. In the barycentre's frame both
-			// frequencies are 1 + Doppler times as high, and the delay between them
-			// is as many times as long once it is back at the site.
-			reference := cmp.Or(d.ReferenceMHz, centreMHz)
-			offset += d.Constant * d.DM * (1/(b.FreqMHz*b.FreqMHz) - 1/(reference*reference)) / (1 + b.Doppler)
-		}
+		// The result shows arrivals at its reference frequency, and the block
+		// predicts them at its own. In the barycentre's frame both frequencies are
+		// 1 + Doppler times as high, and the delay between them is as many times
+		// as long once it is back at the site.
+		offset := m.Start.Sub(b.Mid) + seconds + delayTo(m, b.FreqMHz)/(1+b.Doppler)
 		end := m.Samples
 		if i+1 < len(blocks) {
-			halfway := blocks[i+1].Mid.Sub(b.Mid) / 2
-			end = int64(max(0, min(math.Ceil((halfway-offset)/f.seconds), float64(end))))
+			apart := blocks[i+1].Mid.Sub(b.Mid)
+			change := apart / 2
+			if next := apart - blocks[i+1].Span/2; next <= b.Span/2 {
+				change = max(next, min(change, b.Span/2)) // they overlap, and one may be much the shorter
+			}
+			end = int64(max(0, min(math.Ceil((change-offset)/(1/m.Rate)), float64(end))))
 		}
-		if end <= done {
-			continue
+		if end > done {
+			used, done = append(used, foldBlock{b, offset, end}), end
 		}
-		for _, frame := range []int64{done, end - 1} {
-			if !(math.Abs(offset+float64(float64(frame)*f.seconds)) <= b.Span/2+slackSeconds) {
-				return errs.Invalid.Errorf("the polyco doesn't cover %s: its nearest block spans %g minutes around %s; make one for the time of this observation",
-					m.Start.AddSamples(frame, m.Rate), b.Span/60, b.Mid)
+	}
+	return used
+}
+
+// follow schedules the frames of m, and checks that the blocks cover them.
+func (f *Fold) follow(blocks []polyco.Block, m signal.Meta, seconds float64) error {
+	// Neighbouring blocks meet only to the digits of their MJDs.
+	const slackSeconds = 1
+	f.blocks = schedule(blocks, m, seconds)
+	var first int64
+	for _, b := range f.blocks {
+		for _, frame := range []int64{first, b.end - 1} {
+			if !(math.Abs(b.offset+float64(float64(frame)*f.seconds)) <= b.Span/2+slackSeconds) {
+				return errs.Invalid.Errorf("the %s doesn't cover %s: its nearest block spans %.4g minutes around %s; make one for the time of this observation",
+					b.Kind(), m.Start.AddSamples(frame, m.Rate), b.Span/60, b.Mid)
 			}
 		}
-		f.blocks, done = append(f.blocks, foldBlock{b, offset, end}), end
+		first = b.end
 	}
 	return nil
+}
+
+// plainBlocks returns the blocks of a schedule.
+func plainBlocks(scheduled []foldBlock) (blocks []polyco.Block) {
+	for _, b := range scheduled {
+		blocks = append(blocks, b.Block)
+	}
+	return blocks
 }

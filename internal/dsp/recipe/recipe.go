@@ -32,12 +32,14 @@ type Args struct {
 	Average  int         `json:"average,omitempty" for:"dedisperse filter" help:"spectra averaged into each sample of a filterbank"`
 	Products int         `json:"products,omitempty" for:"dedisperse filter" help:"1 for total power (the default), or 4 for all polarisation products"`
 
-	Bins   int     `json:"bins,omitempty" for:"dedisperse filter" help:"phase bins of a profile"`
-	Period float64 `json:"period,omitempty" for:"dedisperse filter" help:"fold at this period in [seconds]"`
-	Polyco string  `json:"polyco,omitempty" for:"dedisperse filter" as:"file" help:"fold by this polyco [file]"`
-	Pulsar string  `json:"pulsar,omitempty" for:"dedisperse filter" help:"use the polyco's blocks for the pulsar of this [name] (default: the signal's SOURCE)"`
-	Site   string  `json:"site,omitempty" for:"dedisperse filter" help:"use the polyco's blocks for the site of this [code] (default: the signal's TELESCOPE)"`
-	Subint float64 `json:"subint,omitempty" for:"dedisperse filter" help:"[seconds] in each sub-integration (default: one in all)"`
+	Bins      int     `json:"bins,omitempty" for:"dedisperse filter" help:"phase bins of a profile"`
+	Period    float64 `json:"period,omitempty" for:"dedisperse filter" help:"fold at this period in [seconds]"`
+	Polyco    string  `json:"polyco,omitempty" for:"dedisperse filter" as:"file" help:"fold by this polyco [file]"`
+	Predictor string  `json:"predictor,omitempty" for:"dedisperse filter" as:"file" help:"fold by this tempo2 predictor [file]"`
+	Par       string  `json:"par,omitempty" for:"dedisperse filter" as:"file" help:"fold by this ephemeris [file], using tempo2; its DM is the default"`
+	Pulsar    string  `json:"pulsar,omitempty" for:"dedisperse filter" help:"fold by the predictions for the pulsar of this [name] (default: the signal's SOURCE)"`
+	Site      string  `json:"site,omitempty" for:"dedisperse filter" help:"fold by the predictions for the site of this [code] (default: the signal's TELESCOPE)"`
+	Subint    float64 `json:"subint,omitempty" for:"dedisperse filter" help:"[seconds] in each sub-integration (default: one in all)"`
 
 	AxisDMs    []float64 `json:"axis_dm,omitempty" for:"dedisperse filter" help:"give all results the one time axis that a range over these [DMs] would"`
 	Length     int64     `json:"transform_length,omitempty" for:"dedisperse filter" help:"transform this many [samples] (default: the fewest that serve)"`

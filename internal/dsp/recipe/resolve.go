@@ -16,12 +16,25 @@ import (
 // Resolve gives the same recipe on every machine, and the same again when
 // given the recipe's own Args.
 func Resolve(args Args, input signal.Meta, response *signal.Meta) (*Recipe, error) {
+	r, err := resolveEdges(args, input, response)
+	if err != nil {
+		return nil, err
+	}
+	return r.complete(r.checkResponse, r.detect)
+}
+
+// resolveEdges goes as far as to say which times each result covers.
+func resolveEdges(args Args, input signal.Meta, response *signal.Meta) (*Recipe, error) {
 	args, err := args.settle()
 	if err != nil {
 		return nil, err
 	}
 	r := &Recipe{Args: args, Input: input, Response: response}
-	for _, step := range []func() error{r.selectBand, r.checkInput, r.checkDetection, r.selectTime, r.makeResults, r.fitEdges, r.checkResponse, r.detect} {
+	return r.complete(r.selectBand, r.checkInput, r.checkDetection, r.selectTime, r.makeResults, r.fitEdges)
+}
+
+func (r *Recipe) complete(steps ...func() error) (*Recipe, error) {
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, err
 		}

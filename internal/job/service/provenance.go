@@ -35,6 +35,10 @@ func (r *record) provenance(problem *worker.Problem, i int) api.Provenance {
 			Method: r.Request.Method, Key: r.Request.Key,
 		},
 	}
+	if made.Request.Period != 0 {
+		start := problem.Inputs[0].Start
+		made.InputStart = &start
+	}
 	if len(r.Refs) > 1 {
 		made.Response, made.ResponseChecksum = r.Refs[1], problem.Inputs[1].Checksum
 		made.Request.Response = made.Response.String()

@@ -47,6 +47,7 @@ func (s *services) publicRoutes() {
 
 	s.forUsers("POST /v1/jobs", withBody(s.jobs.Submit))
 	s.forUsers("POST /v1/explain", withBody(s.jobs.Explain))
+	s.forUsers("POST /v1/tempo2", withBody(s.jobs.Tempo2Request))
 	s.forUsers("GET /v1/jobs", s.listJobs)
 	s.forUsers("GET /v1/jobs/{id}", s.getJob)
 	s.forUsers("DELETE /v1/jobs/{id}", s.cancelJob)

@@ -17,14 +17,21 @@ const leastCommon = 64 << 10
 // common is the large parts that the results of one job repeat. It belongs to a holding with no
 // files, which is the parent of theirs. Their top pages have their records whole.
 type common struct {
-	Polycos []string          `json:"polycos,omitempty"` // each result has only the blocks that it uses, so there may be several
-	Header  map[string]string `json:"header,omitempty"`  // the entries that all have
+	Phases []phaseFiles      `json:"phases,omitempty"` // each result has only the blocks that it uses, so there may be several
+	Header map[string]string `json:"header,omitempty"` // the entries that all have
 }
+
+// phaseFiles is the text of a request's polyco, predictor and ephemeris.
+type phaseFiles [3]string
+
+func phaseFilesOf(r *api.JobRequest) phaseFiles { return phaseFiles{r.Polyco, r.Predictor, r.Par} }
+
+func (f phaseFiles) set(r *api.JobRequest) { r.Polyco, r.Predictor, r.Par = f[0], f[1], f[2] }
 
 // CommonRef says where the rest of a record is.
 type CommonRef struct {
 	Holding HoldingID `json:"holding"`
-	Polyco  int       `json:"polyco"`
+	Phase   int       `json:"phase"`
 
 	parts *common // nil until the record has been made whole
 }
@@ -37,10 +44,10 @@ func commonOf(results []Result) *common {
 	c, repeated := &common{Header: maps.Clone(results[0].Meta.Header)}, 0
 	for _, r := range results {
 		maps.DeleteFunc(c.Header, func(key, value string) bool { own, ok := r.Meta.Header[key]; return !ok || own != value })
-		if polyco := r.Made.Request.Polyco; slices.Contains(c.Polycos, polyco) {
-			repeated += len(polyco)
+		if files := phaseFilesOf(&r.Made.Request); slices.Contains(c.Phases, files) {
+			repeated += len(files[0]) + len(files[1]) + len(files[2])
 		} else {
-			c.Polycos = append(c.Polycos, polyco)
+			c.Phases = append(c.Phases, files)
 		}
 	}
 	for key, value := range c.Header {
@@ -64,7 +71,7 @@ func (c *common) put(owner uint64, results int) (HoldingID, []catalog.Op) {
 // share has a whole record be saved without its common parts.
 func (r *Record) share(c *common, id HoldingID) {
 	if c != nil {
-		r.Common = &CommonRef{id, slices.Index(c.Polycos, r.Made.Request.Polyco), c}
+		r.Common = &CommonRef{id, slices.Index(c.Phases, phaseFilesOf(&r.Made.Request)), c}
 	}
 }
 
@@ -74,7 +81,8 @@ func (r *Record) abridged() *Record {
 		return r
 	}
 	short, made := *r, *r.Made
-	made.Request.Polyco, short.Made, short.Header = "", &made, maps.Clone(r.Header)
+	phaseFiles{}.set(&made.Request)
+	short.Made, short.Header = &made, maps.Clone(r.Header)
 	maps.DeleteFunc(short.Header, func(key, _ string) bool { _, shared := r.Common.parts.Header[key]; return shared })
 	return &short
 }
@@ -96,7 +104,8 @@ func (s *Store) complete(ctx context.Context, r *Record, rev int64, known map[Ho
 		}
 	}
 	c := known[id]
-	r.Common.parts, r.Made.Request.Polyco = c, c.Polycos[r.Common.Polyco]
+	r.Common.parts = c
+	c.Phases[r.Common.Phase].set(&r.Made.Request)
 	if r.Header == nil {
 		r.Header = maps.Clone(c.Header)
 	}

@@ -16,6 +16,7 @@ from .ingest import IngestOptions, Source, description, gaps_of_copy, ingest, re
 from .job import DMs, Job, JobOptions, Op, job_path, job_request, reference_to
 from .progress import Progress, reporter
 from .signal import Signal, origin
+from .tempo2 import with_predictor
 
 
 def connect(directory: str | os.PathLike[str] | None = None, *, via: Sequence[int] | None = None) -> "Client":
@@ -218,7 +219,7 @@ class Client:
         **options: Unpack[JobOptions],
     ) -> Job:
         """Queue a job, and return without waiting for it."""
-        request = job_request(op, signal, dm, response, options)
+        request = with_predictor(self._cluster, job_request(op, signal, dm, response, options))
         request["key"] = request.get("key") or secrets.token_hex(16)  # so that a retry cannot make two jobs
         return Job(self._cluster, self._cluster.call("POST", "/v1/jobs", request))
 
@@ -232,10 +233,11 @@ class Client:
         **options: Unpack[JobOptions],
     ) -> dict[str, Any]:
         """Return the plans for a job, their prices and why one would be chosen, without running it."""
-        return dict(self._cluster.call("POST", "/v1/explain", job_request(op, signal, dm, response, options)))
+        request = with_predictor(self._cluster, job_request(op, signal, dm, response, options))
+        return dict(self._cluster.call("POST", "/v1/explain", request))
 
     def dedisperse(
-        self, signal: str | Signal, dm: DMs, *, progress: Progress = None, **options: Unpack[JobOptions]
+        self, signal: str | Signal, dm: DMs | None = None, *, progress: Progress = None, **options: Unpack[JobOptions]
     ) -> Job:
         """Remove dispersion coherently at one DM or several, and wait for the commit."""
         return self.submit("dedisperse", signal, dm=dm, **options).wait(progress)

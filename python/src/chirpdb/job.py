@@ -43,6 +43,10 @@ class JobOptions(TypedDict, total=False):
     period: float
     polyco: str | os.PathLike[str]
     """A polyco file, or its text."""
+    predictor: str | os.PathLike[str]
+    """A tempo2 predictor file, or its text."""
+    par: str | os.PathLike[str]
+    """An ephemeris file, or its text. Its DM is the default, and tempo2 on this machine makes its predictor."""
     pulsar: str
     site: str
     subint: float
@@ -101,8 +105,9 @@ def job_request(
         request["band"] = ":".join(repr(float(mhz)) for mhz in request["band"])
     if (keep := request.pop("keep", None)) is not None:
         request["keep_seconds"] = _seconds(keep)
-    if "polyco" in request and "\n" not in str(request["polyco"]):
-        request["polyco"] = Path(request["polyco"]).read_bytes().decode()  # line ends kept, as the command does
+    for file in request.keys() & {"polyco", "predictor", "par"}:
+        if "\n" not in str(request[file]):  # line ends are kept, and stray bytes replaced, as the command does
+            request[file] = Path(request[file]).read_bytes().decode(errors="replace")
     for count in (name for name in request if JobOptions.__annotations__.get(name) is int):
         if request[count] != int(request[count]):
             raise errors.Invalid(f"{count} is {request[count]!r}: give a whole number")

@@ -1,0 +1,42 @@
+package client
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/astro/tempo2"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// prepare checks a request and, if it folds by an ephemeris alone, has tempo2 make its predictor.
+func (c *Client) prepare(ctx context.Context, r JobRequest) (JobRequest, error) {
+	if err := finite(r); err != nil || !r.NeedsPredictor() {
+		return r, err
+	}
+	needed, err := call[api.Tempo2Request](ctx, c, brief, post("/v1/tempo2", r))
+	if err == nil {
+		r.Predictor, err = tempo2.Predict(ctx, r.Par, needed.Pred)
+	}
+	return r, err
+}
+
+// Timing ties a profile's phase bins to the time of day.
+type Timing = recipe.Timing
+
+// Timing returns the timing of a profile that a job folded.
+func (c *Client) Timing(ctx context.Context, s Signal) (*Timing, error) {
+	if s.Made == nil || s.Made.Request.Output != s.Kind || s.Bins == 0 {
+		return nil, errs.Invalid.Errorf("%s is not a profile that a job folded, so it has no phases with known times: use the result of dedisperse --output profile", s.Ref())
+	}
+	start := s.Made.InputStart
+	if start == nil && s.Made.Request.Period != 0 {
+		input, err := c.Info(ctx, s.Made.Input.String())
+		if err != nil {
+			return nil, errs.Invalid.Errorf("the phase of %s counts from the start of %s, which release 0.2.0 did not record with it: %v", s.Ref(), s.Made.Input, err)
+		}
+		start = &input.Start
+	}
+	return recipe.NewTiming(s.Made.Args(), s.Meta, *cmp.Or(start, &s.Start))
+}

@@ -1,0 +1,60 @@
+// Package tempo2 runs the program of that name, to turn a pulsar's ephemeris into a predictor.
+package tempo2
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+// tempo2 lengthens its clock tables a row at a time. With glibc's default
+// threshold each row is a system call, and they take most of a run.
+const mallocSetting = "MALLOC_MMAP_THRESHOLD_=33554432"
+
+// Predict returns the predictor for the text of a par file. The request is polyco.Request's.
+func Predict(ctx context.Context, par, request string) (string, error) {
+	dir, err := os.MkdirTemp("", "chirpdb-tempo2-") // it writes files of fixed names
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(dir)
+	if err := os.WriteFile(filepath.Join(dir, "pulsar.par"), []byte(par), 0o600); err != nil {
+		return "", err
+	}
+	cmd := exec.CommandContext(ctx, "tempo2", "-npsr", "1", "-f", "pulsar.par", "-pred", request)
+	cmd.Dir, cmd.Env = dir, append(os.Environ(), mallocSetting)
+	said, err := cmd.CombinedOutput()
+	predictor, readErr := os.ReadFile(filepath.Join(dir, "t2pred.dat"))
+	switch {
+	case ctx.Err() != nil:
+		return "", ctx.Err()
+	case errors.Is(err, exec.ErrNotFound):
+		return "", errs.Invalid.Errorf("--par needs the program tempo2, which is not on this machine's PATH: install it (conda-forge has it), or give --predictor or --polyco as well")
+	case err != nil || readErr != nil:
+		return "", errs.Invalid.Errorf("tempo2 made no predictor for %q: %s; check the ephemeris and the site", request, complaints(string(said), err))
+	}
+	return string(predictor), nil
+}
+
+// complaints returns the last lines of tempo2's output, without its banner and warnings.
+func complaints(said string, failure error) string {
+	const most = 4
+	var lines []string
+	if failure != nil {
+		lines = append(lines, failure.Error())
+	}
+	for line := range strings.Lines(said) {
+		if line = strings.TrimSpace(line); line != "" && !noise.MatchString(line) {
+			lines = append(lines, line)
+		}
+	}
+	return strings.Join(lines[max(0, len(lines)-most):], "; ")
+}
+
+var noise = regexp.MustCompile(`(?i)warning|warranty|free software|GPL`)

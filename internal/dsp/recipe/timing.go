@@ -1,0 +1,58 @@
+package recipe
+
+import (
+	"math"
+	"sort"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
+)
+
+// Timing ties the phase bins of a stored profile to the time of day.
+type Timing struct {
+	Args Args // that folded it
+
+	profile   signal.Meta
+	phaseZero signal.Time // for a constant period
+	blocks    []foldBlock // which count the profile's samples
+}
+
+// NewTiming returns the timing of a whole profile, given the arguments in its record. A constant period
+// also needs the start of the job's input.
+func NewTiming(args Args, profile signal.Meta, inputStart signal.Time) (*Timing, error) {
+	t := &Timing{Args: args, profile: profile, phaseZero: inputStart}
+	if profile.Kind != signal.Profile || args.Output != signal.Profile {
+		return nil, errs.Invalid.Errorf("only a profile that a job folded has phases with known times")
+	}
+	if !args.predicted() {
+		return t, nil
+	}
+	blocks, err := args.phaseBlocks(profile)
+	t.blocks = schedule(blocks, profile, 0)
+	return t, err
+}
+
+// Blocks returns those of the polyco or predictor that folded the profile, or none for a constant period.
+func (t *Timing) Blocks() []polyco.Block { return plainBlocks(t.blocks) }
+
+// Epoch returns the instant at which bin 0 begins, in the turn that is nearest to the middle of a
+// sub-integration, and the apparent period then. The instant is that at a sky frequency, if the
+// channels are aligned. Otherwise it is the same in all of them.
+func (t *Timing) Epoch(subint int64, mhz float64) (epoch signal.Time, period float64) {
+	m := t.profile
+	seconds := (m.SecondsBefore(subint*int64(m.Bins)) + m.SecondsBefore((subint+1)*int64(m.Bins))) / 2
+	if t.blocks == nil {
+		since := m.Start.Sub(t.phaseZero)
+		period = t.Args.Period
+		seconds = math.Round((since+seconds)/period)*period - since
+	} else {
+		b := t.blocks[sort.Search(len(t.blocks)-1, func(i int) bool { return float64(t.blocks[i].end) > seconds*m.Rate })]
+		seconds, period = b.NearestTurn(b.offset + seconds)
+		seconds -= b.offset
+	}
+	if d := m.Dedispersed; d != nil && d.ReferenceMHz != 0 {
+		seconds += delayTo(m, mhz)
+	}
+	return m.Start.AddSamples(int64(math.Round(seconds*1e12)), 1e12), period
+}

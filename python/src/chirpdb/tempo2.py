@@ -1,0 +1,45 @@
+"""Running tempo2, to turn a pulsar's ephemeris into a predictor."""
+
+import os
+import re
+import subprocess
+import tempfile
+from pathlib import Path
+from typing import Any
+
+from . import errors
+from .cluster import Cluster
+
+# tempo2 lengthens its clock tables a row at a time. With glibc's default threshold each row is a system call.
+MALLOC_SETTING = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20)}
+NOISE = re.compile("warning|warranty|free software|GPL", re.IGNORECASE)
+
+
+def with_predictor(cluster: Cluster, request: dict[str, Any]) -> dict[str, Any]:
+    """Complete a job's request if it folds by an ephemeris alone."""
+    if "par" not in request or request.keys() & {"predictor", "polyco", "period"}:
+        return request
+    pred = cluster.call("POST", "/v1/tempo2", request)["pred"]
+    with tempfile.TemporaryDirectory(prefix="chirpdb-tempo2-") as directory:  # it writes files of fixed names
+        Path(directory, "pulsar.par").write_bytes(request["par"].encode())
+        try:
+            ran = subprocess.run(
+                ["tempo2", "-npsr", "1", "-f", "pulsar.par", "-pred", pred],
+                cwd=directory,
+                env=os.environ | MALLOC_SETTING,
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.STDOUT,
+                errors="replace",
+                check=False,
+            )
+        except FileNotFoundError:
+            raise errors.Invalid(
+                "par needs the program tempo2, which is not on this machine's PATH: "
+                "install it (conda-forge has it), or give predictor or polyco as well"
+            ) from None
+        made = Path(directory, "t2pred.dat")
+        if ran.returncode or not made.exists():
+            said = "; ".join([line for line in ran.stdout.splitlines() if line.strip() and not NOISE.search(line)][-4:])
+            raise errors.Invalid(f"tempo2 made no predictor for {pred!r}: {said}; check the ephemeris and the site")
+        return request | {"predictor": made.read_text()}
