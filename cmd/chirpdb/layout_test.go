@@ -20,7 +20,7 @@ func layers(t *testing.T, tree fs.FS) (order []string) {
 	}
 	_, table, _ := strings.Cut(string(text), "| Folder |")
 	table, _, _ = strings.Cut(table, "\n\n")
-	word := regexp.MustCompile("[a-z]+")
+	word := regexp.MustCompile("[a-z][a-z0-9]*")
 	for _, line := range strings.Split(table, "\n")[2:] {
 		cells := strings.Split(line, "|")
 		folder, packages := word.FindString(cells[1]), word.FindAllString(cells[2], -1)
