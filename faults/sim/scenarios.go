@@ -52,6 +52,18 @@ var scenarios = map[string]func(*stage){
 		s.Purge(client.Ref{Name: a.Name})
 		s.Ingest("a")
 	},
+	"undrop-into": func(s *stage) {
+		s.Ingest("a")
+		a := s.Ingest("a")
+		s.begin()
+		s.UndropInto(a)
+	},
+	"heal": func(s *stage) {
+		s.Ingest("a")
+		s.loseLargestPiece()
+		s.begin()
+		s.Heal()
+	},
 	"move": func(s *stage) {
 		first, second := s.Ingest("a"), s.Ingest("a")
 		s.begin()
@@ -236,8 +248,9 @@ var scenarios = map[string]func(*stage){
 	},
 	"restore-with-loss": func(s *stage) {
 		kept := s.Ingest("kept")
+		s.BreakOff("open")
 		backup, taken := s.BackUp(), s.log.Now()
-		lost := append(s.Job(kept, dedisperse("auto", "auto", "", 2)), s.Ingest("lost"), s.Ingest("kept"))
+		lost := append(s.Job(kept, dedisperse("auto", "auto", "", 2)), s.Ingest("lost"), s.Ingest("kept"), s.Ingest("open"))
 		up := s.down(true, s.running()...)
 		for n := range nodes {
 			s.must(s.wipeCatalog(n))
@@ -360,6 +373,22 @@ func (s *stage) rot(n int) {
 				segmenttest.RuinParity(file)
 			}
 		})
+	}
+}
+
+// loseLargestPiece removes both copies of some rows, and nothing that lists them.
+func (s *stage) loseLargestPiece() {
+	var largest string
+	var most int64
+	for n := range nodes {
+		for _, name := range s.files(n) {
+			if size, _ := s.disk(n).Size(name); size > most { // the name has just been listed
+				largest, most = name, size
+			}
+		}
+	}
+	for n := range nodes {
+		_ = s.disk(n).Remove(largest) // most do not have it
 	}
 }
 

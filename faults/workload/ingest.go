@@ -154,12 +154,8 @@ type scan struct {
 
 var errBrokenOff = errs.Unavailable.Errorf("the recorder broke off on purpose")
 
-// send makes one attempt, which breaks off at the first batch past limit. Batches
-// are held back for up to delay, so that they arrive out of order.
-func (s *scan) send(a *actor, limit int64, delay time.Duration) error {
-	s.mu.Lock()
-	call, name := a.log.Now(), s.ref.Name
-	s.mu.Unlock()
+// source breaks off at the first batch past limit. Batches are held back for up to delay, so that they arrive out of order.
+func (s *scan) source(a *actor, limit int64, delay time.Duration) client.Source {
 	source := client.Source{Meta: s.noise.Meta(s.to - s.from), Fingerprint: s.fingerprint}
 	if s.pipe {
 		source.Meta.Samples = 0
@@ -177,13 +173,21 @@ func (s *scan) send(a *actor, limit int64, delay time.Duration) error {
 		}
 		return to - from, gaps, s.noise.Read(a.life, box, dst)
 	}
+	return source
+}
+
+// send makes one attempt, from such a source.
+func (s *scan) send(a *actor, limit int64, delay time.Duration) error {
+	s.mu.Lock()
+	call, name := a.log.Now(), s.ref.Name
+	s.mu.Unlock()
 	options := s.options
 	options.Saved = func(b client.Batch) {
 		s.learn(a, b.Ref)
 		// A pipe has no way to skip what was saved, so it says nothing by resending.
 		a.log.Add(history.Op{Kind: history.Batch, Client: a.name, Call: call, Ref: b.Ref, From: s.from + b.From, To: s.from + b.To, Earlier: b.Earlier || s.pipe}, nil)
 	}
-	info, err := a.c.Ingest(a.life, name, source, options)
+	info, err := a.c.Ingest(a.life, name, s.source(a, limit, delay), options)
 	if errors.Is(err, errBrokenOff) || a.life.Err() != nil {
 		return err
 	}

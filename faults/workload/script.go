@@ -18,11 +18,12 @@ import (
 // Script is an administrator who takes the steps that a caller names, where the other clients draw
 // theirs. The seed still fixes each step's details. A step returns once its outcome is known, and is in the record.
 type Script struct {
-	a          *actor
-	user       string
-	results    string
-	recordings map[string]*recording
-	jobs       int
+	a            *actor
+	user         string
+	results      string
+	recordings   map[string]*recording
+	last         *scan
+	jobs, copies int
 }
 
 // Script adds such a user.
@@ -55,9 +56,9 @@ func (s *Script) begin(name string) *recording {
 // Ingest makes a recording, appends to it, or resumes the ingest that was broken off. It returns the version.
 func (s *Script) Ingest(name string) client.Ref {
 	it := s.begin(name)
-	open := it.open
+	s.last = it.open
 	it.finish(s.a)
-	return open.ref
+	return s.last.ref
 }
 
 // BreakOff is Ingest, stopped part of the way.
@@ -154,12 +155,10 @@ func (s *Script) BackUp() io.Reader {
 	return bytes.NewReader(backup)
 }
 
-// BringBack follows a restore that lost some versions. Each must be in lost+found, whole. It is copied to a
-// new name, and the record then holds the copy to all that the version was.
+// BringBack follows a restore that lost some versions. Each must be in lost+found, whole, and is copied to a new name.
 func (s *Script) BringBack(lost ...client.Ref) {
 	a := s.a
-	before, _ := a.log.Ops()
-	for i, ref := range lost {
+	for _, ref := range lost {
 		var id string
 		a.Await(history.Saved, func() error {
 			found, err := a.c.Found(a.life)
@@ -171,27 +170,59 @@ func (s *Script) BringBack(lost ...client.Ref) {
 			}
 			return fmt.Errorf("%s is not whole in lost+found, which has %+v (error: %v)", ref, found, err) //nolint:errorlint // it may be nil
 		})
-		began, into := a.log.Now(), fmt.Sprintf("%s.found%d+copy", s.user, i)
-		a.stock.addFamily(history.Family(into))
-		s.Administer("bringing back "+ref.String(), func(c *client.Client) error {
+		s.copy(ref, func(c *client.Client, into string) (client.Ref, error) {
 			made, err := c.BringBack(a.life, id, into)
-			if err != nil {
-				return err
-			}
-			for _, op := range before {
-				if op.Error == nil && op.Ref == ref && (op.Kind == history.Begin || op.Kind == history.Close) {
-					op.Call, op.Ref, op.Seen = began, made.Ref(), nil
-					a.log.Add(op, nil)
-				} else if op.Kind == history.Job && slices.Contains(op.Results, ref) {
-					op.Call, op.Results = began, []client.Ref{made.Ref()}
-					a.log.Add(op, nil)
-				}
-			}
-			return nil
+			return made.Ref(), err
 		})
 		s.forget(ref)
 		a.stock.remove(ref)
 	}
+}
+
+// UndropInto drops a recording, copies it from the trash to a new name, and purges it.
+func (s *Script) UndropInto(ref client.Ref) {
+	s.forget(ref)
+	s.a.stock.remove(ref)
+	s.a.trash(ref)
+	s.copy(ref, func(c *client.Client, into string) (client.Ref, error) {
+		_, err := c.UndropInto(s.a.life, ref.String(), into)
+		return client.Ref{Name: into, Version: 1}, err
+	})
+	s.a.shift(history.Purge, ref, s.a.c.Purge)
+}
+
+// copy has a call give a version a new name. The record then holds the copy to all that the version was.
+func (s *Script) copy(ref client.Ref, call func(c *client.Client, into string) (client.Ref, error)) {
+	a := s.a
+	s.copies++
+	began, into := a.log.Now(), fmt.Sprintf("%s.copy%d+raw", s.user, s.copies)
+	a.stock.addFamily(history.Family(into))
+	s.Administer("copying "+ref.String(), func(c *client.Client) error {
+		made, err := call(c, into)
+		if err != nil {
+			return err
+		}
+		before, _ := a.log.Ops()
+		for _, op := range before {
+			if op.Error == nil && op.Ref == ref && (op.Kind == history.Begin || op.Kind == history.Close) {
+				op.Call, op.Ref, op.Seen = began, made, nil
+				a.log.Add(op, nil)
+			} else if op.Kind == history.Job && slices.Contains(op.Results, ref) {
+				op.Call, op.Results = began, []client.Ref{made}
+				a.log.Add(op, nil)
+			}
+		}
+		return nil
+	})
+}
+
+// Heal sends the last ingest again, which must replace any of its rows that have been lost.
+func (s *Script) Heal() {
+	last := s.last
+	s.Administer("healing "+last.ref.String(), func(c *client.Client) error {
+		_, err := c.Ingest(s.a.life, last.ref.Name, last.source(s.a, last.to, 0), last.options)
+		return err
+	})
 }
 
 // ReadEverything reads and checks every version.
