@@ -72,6 +72,10 @@ func FromBytes(meta Meta, data []byte) Source {
 // IngestOptions may be left zero.
 type IngestOptions struct {
 	Distribution
+	// Access keeps the samples private. An append keeps the signal's.
+	Access
+	// Owner is the caller unless an administrator names another.
+	Owner string
 	// Append makes a new version with these samples after the latest one's, and a
 	// gap between them if they start later than it ends. The signal must exist.
 	Append bool
@@ -101,6 +105,7 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 		var err error
 		begun, err = call[api.Ingest](ctx, c, brief, post("/v1/ingest", api.IngestRequest{
 			Name: name, Meta: source.Meta, Source: source.Fingerprint, Append: o.Append, Last: new(begun.Last), Distribution: o.Distribution,
+			Owner: o.Owner, Access: o.Access,
 		}))
 		if err != nil {
 			return SignalInfo{}, err

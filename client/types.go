@@ -23,6 +23,11 @@ type (
 	Overrides = format.Overrides
 	Recording = format.Recording
 
+	Access              = api.Access
+	Date                = api.Date
+	Embargo             = api.Embargo
+	SetRequest          = api.SetRequest
+	Terms               = api.Terms
 	Check               = api.Check
 	Closed              = api.Closed
 	Distribution        = api.Distribution
@@ -41,11 +46,14 @@ type (
 	Report      = reference.Report
 	Span        = api.Span
 
-	Account   = api.Account
-	Health    = api.Health
-	Node      = api.Node
-	PlaceNode = api.PlaceNode
-	User      = api.User
+	Account       = api.Account
+	Health        = api.Health
+	Node          = api.Node
+	PlaceNode     = api.PlaceNode
+	Project       = api.Project
+	ProjectChange = api.ProjectChange
+	Usage         = api.Usage
+	User          = api.User
 
 	Error = errs.Error
 )

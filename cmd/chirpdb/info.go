@@ -33,6 +33,7 @@ func describe(w io.Writer, s client.SignalInfo) {
 		fmt.Fprintf(w, "open\tstill being ingested; this is its unbroken beginning\n")
 	}
 	fmt.Fprintf(w, "owner\t%s, since %s\n", s.Owner, timeText(s.Created))
+	describeAccess(w, s.Embargoes)
 	if !s.Expires.IsZero() {
 		fmt.Fprintf(w, "expires\t%s\n", timeText(s.Expires))
 	}

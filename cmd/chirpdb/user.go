@@ -21,8 +21,10 @@ func init() {
 		Args:  cobra.ExactArgs(1),
 	}
 	admin := add.Flags().Bool("admin", false, "let the user manage users and nodes, and drop or cancel anything")
+	monitor := add.Flags().Bool("monitor", false, "make a credential that can read only metrics and health")
+	add.MarkFlagsMutuallyExclusive("admin", "monitor")
 	add.RunE = administering(func(ctx context.Context, dir *config.Cluster, c *client.Client, args []string) error {
-		who := api.Caller{Name: args[0], Admin: *admin}
+		who := api.Caller{Name: args[0], Admin: *admin, Monitor: *monitor}
 		if err := dir.AddUser(who, func(a api.Account) error { return c.AddUser(ctx, a) }); err != nil {
 			return err
 		}
@@ -30,7 +32,7 @@ func init() {
 	})
 	dirFlag(add.Flags())
 
-	root.AddCommand(group("user", "Add, renew, remove and list users, and set their quotas", add, renewCommand(), quotaCommand(), &cobra.Command{
+	root.AddCommand(group("user", "Add, renew, remove and list users, set their quotas, and show their usage", add, renewCommand(), quotaCommand(), usageCommand(), &cobra.Command{
 		Use:   "remove NAME",
 		Short: "End a user's access on every node; their signals stay",
 		Args:  cobra.ExactArgs(1),
@@ -50,9 +52,9 @@ func init() {
 				return err
 			}
 			return report(api.UserList{Users: users}, func(w io.Writer) {
-				fmt.Fprintln(w, "NAME\tADMIN\tSINCE")
+				fmt.Fprintln(w, "NAME\tADMIN\tSINCE\tMONITOR")
 				for _, u := range users {
-					fmt.Fprintf(w, "%s\t%t\t%s\n", u.Name, u.Admin, timeText(u.Created))
+					fmt.Fprintf(w, "%s\t%t\t%s\t%t\n", u.Name, u.Admin, timeText(u.Created), u.Monitor)
 				}
 			})
 		}),
@@ -61,7 +63,7 @@ func init() {
 
 func reportUser(done string, dir *config.Cluster, who api.Caller) error {
 	home := dir.UserDir(who.Name)
-	return report(map[string]any{"name": who.Name, "admin": who.Admin, "dir": home}, func(w io.Writer) {
+	return report(map[string]any{"name": who.Name, "admin": who.Admin, "monitor": who.Monitor, "dir": home}, func(w io.Writer) {
 		fmt.Fprintf(w, "%s %s. Give them a private copy of %s, to name with --cluster or CHIRPDB_CLUSTER.\n", done, who.Name, home)
 	})
 }
@@ -92,6 +94,27 @@ func quotaCommand() *cobra.Command {
 					limit = "a quota of " + humanize.IBytes(uint64(*q.Bytes))
 				}
 				fmt.Fprintf(w, "%s has %s of results, and %s\n", q.Name, humanize.IBytes(uint64(q.Used)), limit)
+			})
+		}),
+	}
+}
+
+func usageCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "usage",
+		Short: "Show the disk space and the job time that each user takes",
+		Args:  cobra.NoArgs,
+		RunE: connected(func(ctx context.Context, c *client.Client, _ []string) error {
+			users, err := c.Usage(ctx)
+			if err != nil {
+				return err
+			}
+			return report(api.UsageList{Users: users}, func(w io.Writer) {
+				fmt.Fprintln(w, "NAME\tRECORDINGS\tRESULTS\tON DISK\tJOBS\tJOB SECONDS\tNODE SECONDS")
+				for _, u := range users {
+					fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%.1f\t%.1f\n", u.Name,
+						sizeText(u.RecordingBytes), sizeText(u.ResultBytes), sizeText(u.DiskBytes), u.Jobs, u.JobSeconds, u.NodeSeconds)
+				}
 			})
 		}),
 	}

@@ -17,6 +17,10 @@ type IngestRequest struct {
 	// name has ever had. So a request that is acted on late opens nothing. Start with 0.
 	Last *int64 `json:"last,omitempty"`
 	Distribution
+	// Owner, if it is not the caller, needs an administrator. An append or a resumed
+	// ingest keeps the signal's owner and access, and is refused if it names others.
+	Owner string `json:"owner,omitempty"`
+	Access
 }
 
 // Ingest tells a client what to send. Batch i is samples [i*BatchSamples,

@@ -28,6 +28,10 @@ type Signal struct {
 	Name    string `json:"name"`
 	Version int64  `json:"version"`
 	Owner   string `json:"owner"`
+	// Embargoes are the signal's own, and those of all that it was made from. A reader must
+	// be let in by each. Access is that of the one which lasts longest.
+	Access
+	Embargoes []Embargo `json:"embargoes,omitempty"`
 	signal.Meta
 	Distribution
 	Rows     int64  `json:"rows"`

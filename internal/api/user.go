@@ -58,6 +58,8 @@ func CheckUserName(name string) error {
 type Caller struct {
 	Name  string `json:"name"`
 	Admin bool   `json:"admin"`
+	// Monitor marks a credential that can read only metrics and health.
+	Monitor bool `json:"monitor,omitempty"`
 }
 
 // Owns reports whether the caller may drop, replace or cancel what owner made.
@@ -67,6 +69,14 @@ func (c Caller) Owns(owner string) bool { return c.Admin || c.Name == owner }
 func (c Caller) MustBeAdmin() error {
 	if !c.Admin {
 		return errs.Denied.Errorf("only an administrator may do this, and %s is not one", c.Name)
+	}
+	return nil
+}
+
+// MustNotBeMonitor refuses a credential that is only for monitoring.
+func (c Caller) MustNotBeMonitor() error {
+	if c.Monitor {
+		return errs.Denied.Errorf("%s is a credential for monitoring, and can read only metrics and health", c.Name)
 	}
 	return nil
 }

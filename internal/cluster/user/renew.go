@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 )
 
 // Renew gives an existing user the credential in a, and returns once no node accepts
@@ -35,7 +36,8 @@ func (r *Registry) Renew(ctx context.Context, a api.Account) (api.User, error) {
 			return api.User{}, errs.Conflict.Errorf("this credential of user %s has been withdrawn meanwhile: renew it again", a.Name)
 		}
 		a.User = stored.User
-		_, err = r.catalog.Commit(ctx, []catalog.Cond{entry.Same()}, catalog.PutJSON(entry.Key, a), catalog.Put(withdrawnKey(stored.Serial), nil))
+		_, err = r.catalog.Commit(ctx, []catalog.Cond{entry.Same()}, catalog.PutJSON(entry.Key, a), catalog.Put(withdrawnKey(stored.Serial), nil),
+			event.Of(ctx, "renew", event.User, a.Name, "with the cluster's keys"))
 		if err != nil && !errors.Is(err, errs.Conflict) {
 			return api.User{}, err
 		}

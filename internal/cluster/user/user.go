@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 )
 
 const (
@@ -59,8 +60,11 @@ func New(ctx context.Context, c *catalog.Catalog, first api.Account) (*Registry,
 
 // Account returns a user's account, or errs.NotFound.
 func (r *Registry) Account(ctx context.Context, name string) (api.Account, error) {
-	var a api.Account
-	entry, err := r.catalog.Get(ctx, prefix+name)
+	return readAccount(ctx, r.catalog, name)
+}
+
+func readAccount(ctx context.Context, c *catalog.Catalog, name string) (a api.Account, _ error) {
+	entry, err := c.Get(ctx, prefix+name)
 	if err != nil {
 		return a, err
 	}
@@ -102,9 +106,18 @@ func (r *Registry) Add(ctx context.Context, a api.Account) error {
 	if a.Serial == "" {
 		return errs.Invalid.Errorf("the account has no serial number: make it with `chirpdb user add`")
 	}
+	role := ""
+	switch {
+	case a.Admin && a.Monitor:
+		return errs.Invalid.Errorf("a credential for monitoring can't be an administrator's")
+	case a.Admin:
+		role = "administrator"
+	case a.Monitor:
+		role = "monitor"
+	}
 	absent := []catalog.Cond{{Key: prefix + a.Name}, {Key: withdrawnKey(a.Serial)}}
 	for {
-		if _, err := r.catalog.Commit(ctx, absent, catalog.PutJSON(prefix+a.Name, a)); !errors.Is(err, errs.Conflict) {
+		if _, err := r.catalog.Commit(ctx, absent, catalog.PutJSON(prefix+a.Name, a), event.Of(ctx, "add", event.User, a.Name, role)); !errors.Is(err, errs.Conflict) {
 			return err
 		}
 		switch stored, err := r.Account(ctx, a.Name); {
@@ -141,8 +154,13 @@ func (r *Registry) Remove(ctx context.Context, name string, created time.Time) e
 		case other < 0:
 			return errs.Invalid.Errorf("%s is the only administrator: add another with `chirpdb user add NAME --admin` first", name)
 		}
-		conds := []catalog.Cond{catalog.Unchanged(prefix, rev), catalog.Exists(prefix + users[other].Name)}
-		if _, err := r.catalog.Commit(ctx, conds, catalog.Delete(prefix+name), catalog.Put(withdrawnKey(users[i].Serial), nil)); err == nil {
+		conds, ops, err := r.leaveProjects(ctx, name)
+		if err != nil {
+			return err
+		}
+		conds = append(conds, catalog.Unchanged(prefix, rev), catalog.Exists(prefix+name), catalog.Exists(prefix+users[other].Name))
+		ops = append(ops, catalog.Delete(prefix+name), catalog.Put(withdrawnKey(users[i].Serial), nil), event.Of(ctx, "remove", event.User, name, ""))
+		if _, err := r.catalog.Commit(ctx, conds, ops...); err == nil {
 			sleep.For(ctx, trustFor)
 			return ctx.Err()
 		} else if !errors.Is(err, errs.Conflict) {

@@ -11,14 +11,13 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // commit checks the job's proofs, then publishes its results and ends it in one
 // transaction.
 func (d *driver) commit(ctx context.Context, gather gatherer) error {
 	began, r := time.Now(), d.record
-	results := d.results()
+	results := r.results(d.problem)
 	if err := gather(results); err != nil {
 		return err
 	}
@@ -70,17 +69,4 @@ func (d *driver) checkCommit(ctx context.Context) {
 	if entry, err := d.Catalog.Get(ctx, endedPrefix+d.id); err == nil && entry.Decode(&job) == nil && job.State == api.Done && job.Seconds == d.offered {
 		d.conclude(job)
 	}
-}
-
-// results describes the job's results, still without their pieces.
-func (d *driver) results() []version.Result {
-	r := d.record
-	results := make([]version.Result, len(r.Results))
-	for i, result := range r.Results {
-		results[i] = version.Result{
-			Name: result.Signal, Caller: r.Caller, Meta: d.problem.Recipe.Results[i].Meta, Made: r.provenance(d.problem, i),
-			Keep: time.Duration(r.Request.Keep * float64(time.Second)),
-		}
-	}
-	return results
 }

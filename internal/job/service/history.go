@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/job/archive"
 )
 
@@ -52,11 +53,14 @@ func (s *Service) keptTimeline(ctx context.Context, id string) (spans []api.Span
 	return spans, err
 }
 
-// pruneHistory keeps the catalog's record of past jobs bounded.
+// pruneHistory keeps the catalog's record of past jobs and events bounded.
 func (s *Service) pruneHistory(ctx context.Context) {
 	for sleep.For(ctx, pruneEvery) {
 		if err := s.pruneNow(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("pruning the jobs' history", "cause", err)
+		}
+		if err := (event.Log{Catalog: s.Catalog}).Archive(ctx, event.Budget); err != nil && ctx.Err() == nil {
+			slog.Warn("archiving events", "cause", err)
 		}
 	}
 }

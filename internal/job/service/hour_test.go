@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
@@ -41,7 +42,7 @@ func TestAJobOnAnHourKeepsLittleInMind(t *testing.T) {
 
 	burst := request
 	burst.From, burst.Duration = "1000", 0.05
-	problem, err := c.nodes[0].openProblem(ctx, burst)
+	problem, err := c.nodes[0].openProblem(ctx, api.Caller{}, burst)
 	c.must(err)
 	if job := c.wait(0, c.submit(burst).ID); job.Err() != nil || job.TasksSaved > 0 || len(problem.Listed[0].Pieces) > 8 {
 		t.Errorf("a burst lists %d pieces, and saves %d tasks: %v", len(problem.Listed[0].Pieces), job.TasksSaved, job.Err())
@@ -54,7 +55,7 @@ func TestAJobOnAnHourKeepsLittleInMind(t *testing.T) {
 	} {
 		request.Args = output
 		request.Op, request.DMs = recipe.Dedisperse, []float64{500}
-		problem, err := c.nodes[0].openProblem(ctx, request)
+		problem, err := c.nodes[0].openProblem(ctx, api.Caller{}, request)
 		c.must(err)
 		listed := problem.Listed[0]
 		if all := listed.Scale * float64(len(listed.Pieces)); len(listed.Pieces) > most || all < 0.99*pieces || all > 1.01*pieces {

@@ -1,6 +1,9 @@
 package service
 
 import (
+	"slices"
+	"time"
+
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -14,15 +17,28 @@ const maxDescribed = catalog.MaxBytes * 7 / 8
 
 // checkDescriptions refuses, before any work, a job whose commit would be too large.
 func (r *record) checkDescriptions(problem *worker.Problem) error {
-	results := make([]version.Result, len(problem.Recipe.Results))
-	for i, result := range problem.Recipe.Results {
-		results[i] = version.Result{Name: r.Results[i].Signal, Meta: result.Meta, Made: r.provenance(problem, i)}
+	results := r.results(problem)
+	if err := results[0].CheckSources(); err != nil {
+		return err
 	}
 	size, err := version.CommitBytes(results)
 	if size > maxDescribed {
 		return errs.Invalid.Errorf("the records of the job's results would take %d bytes, and may take %d: give at most %d DMs to a job", size, maxDescribed, len(results)*maxDescribed/size)
 	}
 	return err
+}
+
+// results describes the job's results, still without their pieces.
+func (r *record) results(problem *worker.Problem) []version.Result {
+	all := version.Result{Caller: r.Caller, Keep: time.Duration(r.Request.Keep * float64(time.Second))}
+	for _, input := range problem.Inputs {
+		all.Inherit(input.Signal, input.Lineages)
+	}
+	results := slices.Repeat([]version.Result{all}, len(r.Results))
+	for i, result := range r.Results {
+		results[i].Name, results[i].Meta, results[i].Made = result.Signal, problem.Recipe.Results[i].Meta, r.provenance(problem, i)
+	}
+	return results
 }
 
 // provenance returns the record that result i keeps. Options that only say

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
@@ -157,6 +158,10 @@ func (r *record) setPlan(c plan.Choice, problem *worker.Problem) {
 // ending returns the changes that put a job into history as it now is.
 func (r *record) ending(job api.Job) []catalog.Op {
 	ops := []catalog.Op{catalog.Delete(activePrefix + r.ID), catalog.PutJSON(endedPrefix+r.ID, job)}
+	if !r.Started.IsZero() {
+		ran := max(0, job.Seconds-job.QueuedSeconds)
+		ops = append(ops, version.Tally(r.User, api.Usage{Jobs: 1, JobSeconds: ran, NodeSeconds: ran * float64(job.Nodes)}))
+	}
 	for _, ref := range r.held() {
 		ops = append(ops, version.Unhold(r.ID, ref))
 	}
@@ -174,7 +179,11 @@ func (r *record) held() []signal.Ref {
 // abort ends a job without a result.
 func (s *Service) abort(ctx context.Context, r *record, job api.Job, state api.JobState, cause error, conds ...catalog.Cond) error {
 	job.State, job.Error, job.Seconds = state, errs.From(cause), s.Clock.Since(r.Submitted).Seconds()
-	_, err := s.Catalog.Commit(ctx, append(conds, r.unchanged()), append(r.ending(job), version.Release(r.ID))...)
+	ops := append(r.ending(job), version.Release(r.ID))
+	if state == api.Cancelled {
+		ops = append(ops, event.Of(ctx, "cancel", event.Job, r.ID, "owner "+r.User))
+	}
+	_, err := s.Catalog.Commit(ctx, append(conds, r.unchanged()), ops...)
 	return err
 }
 

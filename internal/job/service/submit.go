@@ -101,7 +101,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	d := &draft{record: &record{Caller: caller, Job: api.Job{
 		ID: newID(now), User: caller.Name, State: api.Queued, Request: request, Submitted: now, Driver: s.Peers.Self(),
 	}}}
-	problem, err := s.openProblem(ctx, request)
+	problem, err := s.openProblem(ctx, caller, request)
 	if err != nil {
 		return nil, err
 	}
@@ -170,7 +170,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	return d, nil
 }
 
-func (s *Service) openProblem(ctx context.Context, request api.JobRequest) (*worker.Problem, error) {
+func (s *Service) openProblem(ctx context.Context, caller api.Caller, request api.JobRequest) (*worker.Problem, error) {
 	if len(request.Key) > maxKey {
 		return nil, errs.Invalid.Errorf("a key may have at most %d bytes", maxKey)
 	}
@@ -187,6 +187,9 @@ func (s *Service) openProblem(ctx context.Context, request api.JobRequest) (*wor
 	var inputs []*read.Snapshot
 	for _, name := range names {
 		input, err := s.Store.Peek(ctx, name)
+		if err == nil {
+			err = s.Store.MayRead(ctx, caller, input.Signal)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 )
 
@@ -27,7 +28,7 @@ func (s *services) addUser(ctx context.Context, by api.Caller, a api.Account) (a
 
 // renewUser is called by whoever has the cluster's keys, under a node's certificate.
 func (s *services) renewUser(ctx context.Context, a api.Account) (api.User, error) {
-	renewed, err := s.users.Renew(ctx, a)
+	renewed, err := s.users.Renew(event.By(ctx, event.Actor{Via: "http", Now: s.clock.Now}), a)
 	if err == nil {
 		slog.Info("user's credential renewed", "name", a.Name)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
@@ -59,15 +60,17 @@ func (s *services) publicRoutes() {
 	s.forUsers("GET /v1/quota", func(c *call) (any, error) { return s.quota(c.ctx, c.query.Get("name")) })
 	s.forAdmins("POST /v1/quota", withBody(s.setQuota))
 
-	s.forUsers("GET /v1/health", s.nodeHealth)
-	s.forUsers("GET /v1/cluster", s.clusterHealth)
-	s.forUsers("GET /v1/nodes", func(*call) (any, error) { return s.nodeList(), nil })
+	s.accessRoutes()
+
+	s.forMonitors("GET /v1/health", s.nodeHealth)
+	s.forMonitors("GET /v1/cluster", s.clusterHealth)
+	s.forMonitors("GET /v1/nodes", func(*call) (any, error) { return s.nodeList(), nil })
 	s.forAdmins("PUT /v1/nodes/{id}", s.onNode(s.placeNode))
 	s.forAdmins("DELETE /v1/nodes/{id}", s.onNode(s.removeNode))
 	s.forAdmins("POST /v1/nodes/{id}/drain", s.onNode(func(c *call, id int) error { return s.members.Drain(c.ctx, id) }))
 	s.forAdmins("DELETE /v1/nodes/{id}/drain", s.onNode(func(c *call, id int) error { return s.members.Activate(c.ctx, id) }))
 
-	s.forUsers("GET /v1/catalog", s.catalogSeats)
+	s.forMonitors("GET /v1/catalog", s.catalogSeats)
 	s.forAdmins("GET /v1/catalog/backup", s.backUpCatalog)
 	s.forAdmins("GET /v1/catalog/found", s.listFound)
 	s.forAdmins("POST /v1/catalog/found", withBody(s.store.BringBack))
@@ -105,6 +108,16 @@ func (s *services) forAdmins(pattern string, h handler) {
 }
 
 func (s *services) forUsers(pattern string, h handler) {
+	s.forMonitors(pattern, func(c *call) (any, error) {
+		if err := c.caller.MustNotBeMonitor(); err != nil {
+			return nil, err
+		}
+		return h(c)
+	})
+}
+
+// forMonitors adds a route for every credential, even one that is only for monitoring.
+func (s *services) forMonitors(pattern string, h handler) {
 	s.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		began, peer := time.Now(), trust.PeerOf(r.TLS)
 		err := s.answer(w, r, peer, h)
@@ -138,8 +151,9 @@ func (s *services) answer(w http.ResponseWriter, r *http.Request, peer trust.Pee
 	if c.query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
 		return errs.Invalid.Errorf("reading the query: %w", err)
 	}
+	c.r = r.WithContext(event.By(r.Context(), event.Actor{User: peer.Name, Via: "http", Now: s.clock.Now}))
 	var stop func()
-	c.ctx, stop = s.users.Guard(r.Context(), peer.Name, peer.Serial)
+	c.ctx, stop = s.users.Guard(c.r.Context(), peer.Name, peer.Serial)
 	defer stop()
 	reply, err := h(c)
 	if err != nil && c.ctx.Err() != nil {

@@ -38,8 +38,14 @@ func (s *services) listSignals(c *call) (any, error) {
 
 func (s *services) signalInfo(c *call) (any, error) { return s.store.Info(c.ctx, c.query.Get("name")) }
 func (s *services) checkSignal(c *call) (any, error) {
-	return s.store.Check(c.ctx, c.query.Get("name"))
+	snapshot, err := s.store.OpenFor(c.ctx, c.caller, c.query.Get("name"))
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	return snapshot.Check(c.ctx)
 }
+
 func (s *services) dropSignal(c *call) (any, error) {
 	through, seen, purge := c.number("through", 0), c.number("revision", 0), c.flag("purge")
 	switch {
@@ -68,7 +74,7 @@ func (s *services) acceptLoss(c *call) (any, error) {
 
 // holdSignal keeps a version readable until the caller hangs up. The reply's one byte never comes.
 func (s *services) holdSignal(c *call) (any, error) {
-	snapshot, err := s.store.Open(c.ctx, c.query.Get("name"))
+	snapshot, err := s.store.OpenFor(c.ctx, c.caller, c.query.Get("name"))
 	if err != nil {
 		return nil, err
 	}
@@ -103,12 +109,17 @@ func (s *services) putBatch(c *call) (any, error) {
 	return struct{}{}, nil
 }
 
-// peek returns the version that a call names, which its caller may hold.
+// peek returns the version that a call names, and that its caller may be holding, if the caller may read it.
 func (s *services) peek(c *call) (*read.Snapshot, error) {
+	peek := s.store.Peek
 	if c.flag("held") {
-		return s.store.PeekHeld(c.ctx, c.query.Get("name"))
+		peek = s.store.PeekHeld
 	}
-	return s.store.Peek(c.ctx, c.query.Get("name"))
+	snapshot, err := peek(c.ctx, c.query.Get("name"))
+	if err != nil {
+		return nil, err
+	}
+	return snapshot, s.store.MayRead(c.ctx, c.caller, snapshot.Signal)
 }
 
 func (s *services) listGaps(c *call) (any, error) {

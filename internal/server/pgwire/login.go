@@ -78,6 +78,9 @@ func (c *conn) login(ctx context.Context) error {
 	if err := c.authenticate(ctx, name); err != nil {
 		return err
 	}
+	if err := c.account.MustNotBeMonitor(); err != nil {
+		return err
+	}
 	c.backend.Send(&pgproto3.AuthenticationOk{})
 	// Clients that are given no database send their user's name.
 	if database := startup.Parameters["database"]; database != "" && database != name && database != sql.Database {

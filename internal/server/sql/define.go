@@ -22,7 +22,10 @@ func (p *parser) alter() *Statement {
 	} else if p.Accept("accept", "loss") {
 		return p.change("ALTER SIGNAL", func(ctx context.Context, params []any) (string, error) { return p.acceptLoss(ctx, name(params)) })
 	}
-	p.Expect("set", "distributed", "by", "(")
+	if p.Expect("set"); p.Sees("(") {
+		return p.setTerms(name)
+	}
+	p.Expect("distributed", "by", "(")
 	key := p.term(pg.Text)
 	p.Expect(")")
 	fields := func(d *api.Distribution) options { return options{"on_segments": &d.OnSegments, "mirrors": &d.Mirrors} }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
@@ -32,6 +33,12 @@ func (p *parser) statement() *Statement {
 		return p.explain()
 	case p.Accept("alter", "user"):
 		return p.alterUser()
+	case p.Accept("create", "project"):
+		return p.createProject()
+	case p.Accept("alter", "project"):
+		return p.alterProject()
+	case p.Accept("drop", "project"):
+		return p.dropProject()
 	case p.Accept("alter"):
 		return p.alter()
 	case p.Accept("drop"):
@@ -154,19 +161,25 @@ type options map[string]any
 // with takes an optional WITH (name = value, ...), and returns the function that
 // sets the fields of a request's options. model shows which there are.
 func (p *parser) with(model options) func(params []any, fields options) {
-	given := map[string][]term{}
-	if p.Accept("with") {
-		p.Expect("(")
-		p.List(func() {
-			name := p.Peek(0).Text
-			if model[name] == nil || given[name] != nil {
-				p.Fail(pg.Syntax, "expected one of these options, each at most once: %s", strings.Join(slices.Sorted(maps.Keys(model)), ", "))
-			}
-			p.Name()
-			given[name] = p.optionValues(model[name])
-		})
-		p.Expect(")")
+	if !p.Accept("with") {
+		return func([]any, options) {}
 	}
+	return p.optionList(model)
+}
+
+// optionList is with for a list that has no WITH before it, and can't be left out.
+func (p *parser) optionList(model options) func(params []any, fields options) {
+	given := map[string][]term{}
+	p.Expect("(")
+	p.List(func() {
+		name := p.Peek(0).Text
+		if model[name] == nil || given[name] != nil {
+			p.Fail(pg.Syntax, "expected one of these options, each at most once: %s", strings.Join(slices.Sorted(maps.Keys(model)), ", "))
+		}
+		p.Name()
+		given[name] = p.optionValues(model[name])
+	})
+	p.Expect(")")
 	return func(params []any, fields options) {
 		for name, terms := range given {
 			for _, value := range terms {
@@ -187,6 +200,8 @@ func (p *parser) optionValues(field any) (terms []term) {
 		natural = pg.Int8
 	case *float64:
 		natural = pg.Float8
+	case *[]string:
+		many = true
 	case *[]int:
 		natural, many = pg.Int8, true
 	case *[]float64, listOrRange:
@@ -214,6 +229,17 @@ func assign(field any, text string) {
 	switch field := field.(type) {
 	case *string:
 		*field = text
+	case **string:
+		*field = &text
+	case **api.Date:
+		*field = new(api.Date)
+		if err := (*field).Set(text); err != nil {
+			pg.BadParameter.Raise("%s", err)
+		}
+	case *[]string:
+		if *field = append([]string{}, *field...); text != "" {
+			assignEach(field, text)
+		}
 	case *bool:
 		*field = pg.Bool.Parse(text).(bool)
 	case *int:

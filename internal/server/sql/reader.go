@@ -30,7 +30,8 @@ func newView[T any](t query.Table, cs columns[T], read func(r *reader, request q
 
 func views() []*view {
 	return []*view{
-		signalsView(), versionsView(), trashView(), skewView(), segmentsView(), nodesView(), jobsView(), queueView(), quotasView(), foundView(), columnsView(),
+		signalsView(), versionsView(), trashView(), skewView(), segmentsView(), nodesView(), jobsView(), queueView(), quotasView(), foundView(),
+		projectsView(), usageView(), eventsView(), columnsView(),
 		rowsFunction(), samplesFunction(), statsFunction(), powerFunction(), gapsFunction(), subintsFunction(),
 	}
 }
@@ -106,7 +107,7 @@ func (r *reader) snapshot(text string) (*read.Snapshot, error) {
 	if len(r.open) >= maxOpen {
 		return nil, pg.LimitExceeded.Errorf("a statement reads the rows of at most %d signals", maxOpen/2)
 	}
-	snap, err := r.Store.Open(r.ctx, asked.String())
+	snap, err := r.Store.OpenFor(r.ctx, r.session.caller, asked.String())
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -93,7 +94,7 @@ func (s *Session) commit(ctx context.Context) error {
 	if s.block = (block{state: idle}); len(drops) == 0 {
 		return nil
 	}
-	return doubted(ctx, s.Store.DropTogether(ctx, s.caller, drops), "its drops may or may not have been made: look in the view versions")
+	return doubted(ctx, s.Store.DropTogether(s.acting(ctx), s.caller, drops), "its drops may or may not have been made: look in the view versions")
 }
 
 // doubted keeps a change that was broken off from being called cancelled, which would mean that it was not made.
@@ -132,7 +133,12 @@ func (s *Session) Run(ctx context.Context, statement *Statement, params []any) q
 	if refusal != nil {
 		return produce(func(emitter) error { return refusal })
 	}
-	return statement.run(ctx, params)
+	return statement.run(s.acting(ctx), params)
+}
+
+// acting returns a context whose changes are recorded as this session's.
+func (s *Session) acting(ctx context.Context) context.Context {
+	return event.By(ctx, event.Actor{User: s.caller.Name, Via: "sql", Now: s.Now})
 }
 
 // command makes a statement that takes no parameters and returns no rows.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 	"github.com/kestrel-ridge/chirpdb/internal/job/service"
 	"github.com/kestrel-ridge/chirpdb/internal/server/scan"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
@@ -20,12 +21,14 @@ const maxQueryTime = 10 * time.Minute
 
 // Config is what statements act on.
 type Config struct {
-	Store   *store.Store
-	Jobs    *service.Service
-	Scanner *scan.Scanner
-	Nodes   func() []api.Node
-	Now     func() time.Time
-	Users   func(context.Context) ([]api.User, error)
+	Store    *store.Store
+	Jobs     *service.Service
+	Scanner  *scan.Scanner
+	Nodes    func() []api.Node
+	Now      func() time.Time
+	Users    func(context.Context) ([]api.User, error)
+	Accounts *user.Registry
+	Usage    func(context.Context) ([]api.Usage, error)
 	// SetQuota refuses a user who does not exist.
 	SetQuota func(context.Context, api.Caller, api.Quota) (api.Quota, error)
 	// Status asks a node about itself.

@@ -43,6 +43,8 @@ func signalColumns() columns[api.Signal] {
 		boolean("open", func(s s) bool { return s.Open }),
 		timestamp("created", func(s s) time.Time { return s.Created }),
 		timestamp("expires", func(s s) time.Time { return s.Expires }),
+		text("project", func(s s) string { return s.Project }),
+		timestamp("public_from", func(s s) time.Time { return s.PublicFrom.Time }),
 	}
 }
 

@@ -2,10 +2,12 @@ package ingest
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -102,11 +104,16 @@ func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.
 	held, owner := v.Held, v.Ingest.Writer
 	held.Tree, held.Open, held.Trimmed = []manifest.Child{v.Root}, false, len(batches) < len(v.Tail)
 	v.Held, v.Tail = nil, nil
-	ops := []catalog.Op{v.Put(), h.Put(), held.Put(), catalog.DeletePrefix(version.TailOf(owner)), catalog.Delete(live.Key)}
+	same, ops, err := s.Grow(ctx, &v.Record, v.Bytes)
+	if err != nil {
+		return err
+	}
+	ops = append(ops, v.Put(), h.Put(), held.Put(), catalog.DeletePrefix(version.TailOf(owner)), catalog.Delete(live.Key),
+		event.OfSignal(ctx, "close", v.Ref(), fmt.Sprintf("%d samples, checksum %s", v.Samples, v.Checksum)))
 	if held.Trimmed {
 		ops = append(ops, version.SweepNotice([]uint64{owner}))
 	}
-	return s.Commit(ctx, conds, ops...)
+	return s.Commit(ctx, append(conds, same), ops...)
 }
 
 // cutShort is the error for samples that come after an ingest was closed at its prefix.

@@ -27,7 +27,7 @@ func (in *Ingester) fold(ctx context.Context, ref signal.Ref) error {
 		return err
 	}
 	batches, _ := v.Unbroken()
-	if batches = batches[:min(len(batches), catalog.MaxOps-1)]; len(batches) == 0 {
+	if batches = batches[:min(len(batches), catalog.MaxOps/2)]; len(batches) == 0 {
 		return nil
 	}
 	b, err := in.build(ctx, v, batches)
@@ -38,11 +38,14 @@ func (in *Ingester) fold(ctx context.Context, ref signal.Ref) error {
 		return err
 	}
 	v.Held.Folded += int64(len(batches))
-	ops := []catalog.Op{v.Held.Put()}
+	same, ops, err := in.versions.Grow(ctx, &v.Record, b.Totals().Bytes)
+	if err != nil {
+		return err
+	}
 	for _, batch := range batches {
 		ops = append(ops, catalog.Delete(version.BatchKey(v.Ingest.Writer, batch.Index)))
 	}
-	return in.versions.Commit(ctx, writing(v), ops...)
+	return in.versions.Commit(ctx, append(writing(v), same), append(ops, v.Held.Put())...)
 }
 
 // build returns a builder that has an open ingest's tree, and then some of its batches.

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -20,6 +21,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -87,13 +89,19 @@ func checkIngest(r api.IngestRequest) error {
 	case header > maxHeaderBytes:
 		return errs.Invalid.Errorf("the header has %d bytes, and at most %d can be kept", header, maxHeaderBytes)
 	}
-	return signal.CheckName(r.Name)
+	return cmp.Or(signal.CheckName(r.Name), r.Check())
 }
 
 // BeginIngest opens a version for batches, or finds the one that the same source
 // opened before.
 func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.IngestRequest) (api.Ingest, error) {
 	if err := cmp.Or(checkIngest(r), format.TakeDedispersion(&r.Meta)); err != nil {
+		return api.Ingest{}, err
+	}
+	if r.Owner != "" && !caller.Owns(r.Owner) {
+		return api.Ingest{}, errs.Denied.Errorf("only an administrator may store a signal as %.40s's, and %s is not one", r.Owner, caller.Name)
+	}
+	if err := in.versions.CheckTerms(ctx, r.Owner, r.Project); err != nil {
 		return api.Ingest{}, err
 	}
 	var v *version.Version
@@ -147,15 +155,19 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 		} else if err != nil {
 			return nil, err
 		}
+		v.Continue(&base.Record)
 		if lost, err := in.canReplace(ctx, caller, base, r); err != nil {
 			return nil, err
 		} else if lost {
+			if err := sameTerms(base.Signal, r); err != nil {
+				return nil, err
+			}
 			v.Ingest.BatchSamples, v.Ingest.Checksum, base = base.Ingest.BatchSamples, base.Checksum, nil
 		}
 	}
 	if base != nil {
 		if was := base.Ingest; was != nil && was.Source == r.Source && caller.Owns(h.Owner) && (r.Append || was.Scan == 0) {
-			return base, resumableAs(&base.Record, r)
+			return base, cmp.Or(resumableAs(&base.Record, r), sameTerms(base.Signal, r))
 		}
 		if !r.Append {
 			return nil, errs.Exists.Errorf("signal %s exists: choose another name, drop it, or add to it with --append", r.Name)
@@ -163,7 +175,7 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 		if _, err := h.Next(caller); err != nil {
 			return nil, err
 		}
-		if err := follow(&v.Record, &base.Record, r, s.Files.Roster()); err != nil {
+		if err := cmp.Or(follow(&v.Record, &base.Record, r, s.Files.Roster()), sameTerms(base.Signal, r)); err != nil {
 			return nil, err
 		}
 	}
@@ -176,18 +188,36 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 	if v.Distribution, err = placement.Settle(s.Files.Roster(), v.Distribution); err != nil {
 		return nil, err
 	}
+	first := h.Latest == 0
 	if h, err = h.Next(caller); err != nil {
 		return nil, err
+	}
+	if first {
+		h.Owner = cmp.Or(r.Owner, h.Owner)
+		v.Begin(h, r.Access)
 	}
 	h.Open, v.Ingest.Asked = true, v.Distribution
 	v.Name, v.Version, v.Owner, v.Open, v.Created = r.Name, h.Latest, h.Owner, true, s.Clock.Now()
 	return v, in.open(ctx, v, base, h)
 }
 
+// sameTerms refuses to go on with a signal under another owner or access than it has, which its caller would take to have been set.
+func sameTerms(sig api.Signal, r api.IngestRequest) error {
+	if cmp.Or(r.Owner, sig.Owner) != sig.Owner || cmp.Or(r.Project, sig.Project) != sig.Project || cmp.Or(r.PublicFrom, sig.PublicFrom) != sig.PublicFrom {
+		return errs.Exists.Errorf("%s belongs to %s and is %s, and an ingest changes neither: use `chirpdb set` for that", sig.Name, sig.Owner, sig.Access)
+	}
+	return nil
+}
+
 // open commits a new ingest, which continues base if that is not nil.
 func (in *Ingester) open(ctx context.Context, v, base *version.Version, h version.Head) error {
 	s := in.versions
-	conds, ops := []catalog.Cond{h.Same}, []catalog.Op{h.Put().IfRoom()}
+	action := "ingest"
+	if base != nil {
+		action = "append"
+	}
+	conds := []catalog.Cond{h.Same}
+	ops := []catalog.Op{h.Put().IfRoom(), event.OfSignal(ctx, action, v.Ref(), fmt.Sprintf("owner %s, %s", v.Owner, v.Access))}
 	v.Held = v.NewHolding()
 	if base != nil {
 		parent, err := s.Holding(ctx, base.Holding)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -65,12 +67,12 @@ func (k *Keeper) CopyFromTrash(ctx context.Context, caller api.Caller, text, int
 	if src.Signal, src.page = v.Visible(); src.Rows == 0 {
 		return api.Dropped{}, errs.Invalid.Errorf("%s has no samples to bring back", ref)
 	}
-	made, err := k.copyAs(ctx, src, into)
+	made, err := k.copyAs(ctx, src, into, "the trash")
 	return api.Dropped{Name: into, Versions: []int64{made.Version}}, err
 }
 
 // copyAs gives a source's rows new files, and commits them as the only version of a name.
-func (k *Keeper) copyAs(ctx context.Context, src *source, name string) (made api.Signal, err error) {
+func (k *Keeper) copyAs(ctx context.Context, src *source, name, from string) (made api.Signal, err error) {
 	s := k.versions
 	err = version.UntilSettled(ctx, func() error {
 		h, err := s.Head(ctx, name)
@@ -88,13 +90,16 @@ func (k *Keeper) copyAs(ctx context.Context, src *source, name string) (made api
 			return err
 		}
 		v := src.Record
+		v.Continue(&src.Record)
+		h.Lineage = v.Lineage
 		v.Name, v.Version, v.Expires, v.Open, v.Dropped, v.InTrash = name, h.Latest, time.Time{}, false, false, false
 		v.Distribution = api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}
 		err = s.AsMover(ctx, func(w *version.Mover) error {
 			if err := k.copyRows(ctx, w, src); err != nil {
 				return err
 			}
-			return w.Publish(ctx, &v, []catalog.Cond{h.Same}, h.Put().IfRoom())
+			return w.Publish(ctx, &v, []catalog.Cond{h.Same}, h.Put().IfRoom(),
+				event.OfSignal(ctx, "undrop", v.Ref(), fmt.Sprintf("a copy of %s from %s", src.Ref(), from)))
 		})
 		made = v.Signal
 		return err

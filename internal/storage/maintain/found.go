@@ -225,7 +225,7 @@ func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackReq
 	if found.MissingRows > 0 || m.Open {
 		return api.Signal{}, errs.NotFound.Errorf("%s is not whole, lacking %d of its %d rows: start any node that is down", r.ID, found.MissingRows, found.Signal.Rows)
 	}
-	return k.copyAs(ctx, m, r.Into)
+	return k.copyAs(ctx, m, r.Into, "lost+found")
 }
 
 // hasWhole reports whether the catalog lists this very version, and all its rows are within reach.

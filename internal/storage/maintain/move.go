@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -39,6 +41,7 @@ func (k *Keeper) Redistribute(ctx context.Context, caller api.Caller, r api.Redi
 // Rebalance spreads a numbered version evenly on behalf of a job, and returns
 // the bytes written. Cancelling ctx abandons the move.
 func (k *Keeper) Rebalance(ctx context.Context, caller api.Caller, ref signal.Ref) (moved int64, err error) {
+	ctx = event.By(ctx, event.Actor{User: caller.Name, Via: "job", Now: k.versions.Clock.Now})
 	return k.move(ctx, segment.Job, ref, api.Distribution{}, func(sig api.Signal) error { return version.MayRebalance(caller, sig, false) })
 }
 
@@ -69,7 +72,8 @@ func (k *Keeper) move(ctx context.Context, class segment.Class, ref signal.Ref, 
 			if err != nil {
 				return err
 			}
-			return w.Publish(ctx, &next, []catalog.Cond{old.Same, held.Same}, held.Release()...)
+			detail := fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, moved)
+			return w.Publish(ctx, &next, []catalog.Cond{old.Same, held.Same}, append(held.Release(), event.OfSignal(ctx, "move", ref, detail))...)
 		})
 	})
 	return moved, err

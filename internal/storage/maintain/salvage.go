@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -45,7 +46,7 @@ func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string)
 			in.Source = "" // no source has these gaps
 			v.Version, v.Ingest, v.Created = next.Latest, &in, s.Clock.Now()
 			made = v.Ref()
-			return w.Publish(ctx, &v, []catalog.Cond{old.Same, h.Same}, next.Put())
+			return w.Publish(ctx, &v, []catalog.Cond{old.Same, h.Same}, next.Put(), event.OfSignal(ctx, "accept-loss", made, ""))
 		})
 	})
 	if err != nil {

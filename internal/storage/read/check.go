@@ -20,6 +20,11 @@ func (r *Reader) Check(ctx context.Context, ref string) (api.Check, error) {
 		return api.Check{}, err
 	}
 	defer snap.Close()
+	return snap.Check(ctx)
+}
+
+// Check is Reader.Check for a version that is open.
+func (snap *Snapshot) Check(ctx context.Context) (api.Check, error) {
 	for first := true; ; first = false {
 		at := snap.current.Load()
 		check, err := snap.check(ctx, at)

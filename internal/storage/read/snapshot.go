@@ -33,6 +33,8 @@ type Snapshot struct {
 	api.Signal
 	// Count is how many pieces there were when it was opened. A move can split them.
 	Count int64
+	// Lineages are those whose embargoes bind the version, and any result of it.
+	Lineages []string
 
 	store   *version.Store
 	class   segment.Class
@@ -54,16 +56,25 @@ type layout struct {
 // Of returns a snapshot of a version that has been loaded. It takes no pin.
 func (r *Reader) Of(v *version.Version, class segment.Class) *Snapshot {
 	sig, page := v.Visible()
-	snap := &Snapshot{Signal: sig, store: r.versions, class: class, totals: page.Totals(), unpin: func() {}}
+	snap := &Snapshot{Signal: sig, Lineages: v.Lineages(), store: r.versions, class: class, totals: page.Totals(), unpin: func() {}}
 	snap.Count, snap.handle = snap.totals.Pieces, Handle{v.Ref(), v.Root, v.Groups.Epoch}
 	snap.current.Store(&layout{page: page, groups: v.Groups, holding: v.Holding})
 	return snap
 }
 
 // Open returns a version that stays readable until Close, even if it is dropped.
-func (r *Reader) Open(ctx context.Context, ref string) (snap *Snapshot, err error) {
+// It asks nobody's permission: use OpenFor on a user's behalf.
+func (r *Reader) Open(ctx context.Context, ref string) (*Snapshot, error) {
+	return r.OpenFor(ctx, api.Caller{Admin: true}, ref)
+}
+
+// OpenFor is Open if the caller may read the version.
+func (r *Reader) OpenFor(ctx context.Context, caller api.Caller, ref string) (snap *Snapshot, err error) {
 	err = version.UntilSettled(ctx, func() error {
 		if snap, err = r.Peek(ctx, ref); err != nil {
+			return err
+		}
+		if err := r.versions.MayRead(ctx, caller, snap.Signal); err != nil {
 			return err
 		}
 		unpin, err := r.versions.Pin(ctx, snap.Ref())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/clock"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/ingest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
@@ -56,6 +57,7 @@ func (s *Store) Routes(mux *http.ServeMux) {
 
 // Run does the node's background work until ctx ends.
 func (s *Store) Run(ctx context.Context) error {
+	ctx = event.By(ctx, event.Actor{Now: s.Clock.Now})
 	s.Keeper.Run(ctx, map[string]func(context.Context) error{"converting versions of an earlier release": s.upgrader.Step})
 	return nil
 }

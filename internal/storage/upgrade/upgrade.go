@@ -6,6 +6,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -144,7 +145,11 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 	v := &version.Version{Record: o.Record}
 	v.Format, v.OldRecord, v.Holding = version.Format, version.OldRecord{}, version.HoldingID{Owner: w.Owner}
 	ops := []catalog.Op{catalog.Delete(version.LiveKey(w.Owner)), catalog.DeletePrefix(version.OldBatchesOf(v.Ref()))}
-	if !v.Open {
+	same, grown, err := u.versions.Grow(ctx, &v.Record, v.Bytes)
+	if err := cmp.Or(err, u.versions.TraceSources(ctx, &v.Record)); err != nil {
+		return err
+	}
+	if ops = append(ops, grown...); !v.Open {
 		if err := v.Finish(w.Builder); err != nil {
 			return err
 		}
@@ -157,7 +162,6 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 		in := *v.Ingest
 		ops = append(ops, catalog.Delete(version.LiveKey(in.Writer)))
 		in.Writer = w.Owner
-		var err error
 		if held.Tree, err = w.Flush(); err != nil {
 			return err
 		}
@@ -174,7 +178,7 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 		ops = append(ops, catalog.Put(version.RefKey(version.HurtPrefix, v.Ref()), nil))
 	}
 	keep := u.versions.KeepOldNames(&o.Record, held)
-	return w.Commit(ctx, v.All(), []catalog.Cond{o.Same}, append(ops, keep, v.Put(), held.Put())...)
+	return w.Commit(ctx, v.All(), []catalog.Cond{o.Same, same}, append(ops, keep, v.Put(), held.Put())...)
 }
 
 // adopt links pieces' copies. A piece that was lost before stays lost, under new names, and clears whole.

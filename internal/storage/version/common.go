@@ -116,11 +116,11 @@ func (s *Store) complete(ctx context.Context, r *Record, rev int64, known map[Ho
 // CommitBytes returns at most how many bytes of a transaction Publish takes for some results, which need no pieces yet.
 func CommitBytes(results []Result) (int, error) {
 	// A result's head, holding, keys and conditions, and the rest of its record.
-	const perResult, namesPerResult = 2000, 8
+	const perResult, namesPerResult = 2000, 10
 	c, size := commonOf(results), 0
 	parts := []any{c}
 	for _, result := range results {
-		r := &Record{Signal: api.Signal{Meta: result.Meta, Made: &result.Made}}
+		r := &Record{Sources: result.Sources, Signal: api.Signal{Meta: result.Meta, Made: &result.Made, Embargoes: result.Embargoes}}
 		r.share(c, HoldingID{})
 		parts, size = append(parts, r.abridged()), size+perResult+namesPerResult*len(result.Name)
 	}

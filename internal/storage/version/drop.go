@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 )
 
 // dropBytes bounds the records that one transaction of a drop rewrites.
@@ -25,6 +26,8 @@ type Doomed struct {
 	Purge bool
 	// Seen is as for UndropSeen.
 	Seen int64
+
+	expired bool
 }
 
 // errChanged refuses a request that may have been overtaken by its opposite. A client that is still there asks again.
@@ -166,11 +169,18 @@ func (t *dropping) add(ctx context.Context, s *Store, caller api.Caller, doomed 
 			break
 		}
 		t.versions, t.conds, t.size = append(t.versions, v.Version), append(t.conds, e.Same()), t.size+len(e.Value)
+		action := "drop"
+		if doomed[0].expired {
+			action = "expire"
+		} else if purged {
+			action = "purge"
+		}
 		if purged || v.Ingest == nil {
 			t.ops = append(t.ops, v.condemn()...)
 		} else if err := t.trash(ctx, s, v); err != nil {
 			return err
 		}
+		t.ops = append(t.ops, event.OfSignal(ctx, action, v.Ref(), "owner "+v.Owner))
 		if v.Open {
 			t.ops = append(t.ops, catalog.Delete(LiveKey(v.Ingest.Writer)))
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
@@ -17,6 +18,8 @@ type Head struct {
 	Latest int64  `json:"latest,omitempty"` // 0 when the name is free
 	Last   int64  `json:"last"`             // the highest number ever given
 	Open   bool   `json:"open,omitempty"`   // Latest is an open ingest
+	// Lineage is that of the last signal to take the name.
+	Lineage string `json:"lineage,omitempty"`
 	// Same holds while the head is as it was read.
 	Same catalog.Cond `json:"-"`
 
@@ -60,6 +63,9 @@ func (h Head) Next(caller api.Caller) (Head, error) {
 	// After a restore with loss, any number below the clock may have been given in the lost
 	// history, since a version takes over a millisecond to make.
 	h.Last = max(h.Last, time.UnixMicro(h.restored).Sub(numberEpoch).Milliseconds()) + 1
+	if h.Latest == 0 {
+		h.Lineage = signal.Ref{Name: h.name, Version: h.Last}.String()
+	}
 	h.Latest = h.Last
 	return h, nil
 }

@@ -14,28 +14,31 @@ import (
 // The catalog's keys. REF is a name, a space and a zero-padded version, so that keys sort by name
 // and then by version. OWNER is 16 hexadecimal digits, and HOLDING is OWNER/INDEX.
 const (
-	headPrefix    = "table/name/"        // NAME: a Head, kept for ever
-	RecordPrefix  = "table/version/"     // REF: a Record
-	holdingPrefix = "table/holding/"     // HOLDING: a Holding
-	commonPrefix  = "table/common/"      // HOLDING: what the records of a job's results repeat
-	tailPrefix    = "table/tail/"        // OWNER/INDEX: the pieces of a batch that is in no leaf yet
-	pinPrefix     = "table/pin/"         // REF/WHO: a reader or a job needs this version
-	dropPrefix    = "table/drop/"        // REF: dropped, and to be purged once unpinned
-	freePrefix    = "table/free/"        // HOLDING: nothing refers to it, and it is to be deleted
-	expiryPrefix  = "table/expiry/"      // TIME/REF: to be dropped then
-	trashPrefix   = "table/trash/"       // TIME/REF: a dropped recording, to be purged then
-	trashedPrefix = "table/trashed/"     // REF: the same recordings, in order of name
-	freeingKey    = "table/freeing"      // the trash has just given up space, which is not yet free
-	livePrefix    = "table/live/"        // OWNER: a writer that may yet publish files
-	unusedPrefix  = "table/unused/"      // TIME/RANDOM: owners some of whose files are now unused
-	SweepPrefix   = "table/sweep/"       // TIME/RANDOM: those of one tick together, which every node follows
-	HurtPrefix    = "table/hurt/"        // REF: known to lack a copy
-	groupPrefix   = "table/group/"       // GROUP: a placement.Place
-	quotaPrefix   = "table/quota/"       // USER: the most bytes that their results may take
-	spentPrefix   = "table/spent/"       // USER/RANDOM: bytes that their results have taken, or given back
-	waitingPrefix = "table/waiting/"     // RANDOM: a transaction keeps losing to new epochs
-	EpochKey      = "table/epoch"        // rewritten with any place, and when a disk may have lost files
-	PlacesKey     = EpochKey + "-places" // rewritten with any place, and so seen by a follower of the epoch
+	headPrefix     = "table/name/"        // NAME: a Head, kept for ever
+	RecordPrefix   = "table/version/"     // REF: a Record
+	holdingPrefix  = "table/holding/"     // HOLDING: a Holding
+	commonPrefix   = "table/common/"      // HOLDING: what the records of a job's results repeat
+	tailPrefix     = "table/tail/"        // OWNER/INDEX: the pieces of a batch that is in no leaf yet
+	pinPrefix      = "table/pin/"         // REF/WHO: a reader or a job needs this version
+	dropPrefix     = "table/drop/"        // REF: dropped, and to be purged once unpinned
+	freePrefix     = "table/free/"        // HOLDING: nothing refers to it, and it is to be deleted
+	expiryPrefix   = "table/expiry/"      // TIME/REF: to be dropped then
+	trashPrefix    = "table/trash/"       // TIME/REF: a dropped recording, to be purged then
+	trashedPrefix  = "table/trashed/"     // REF: the same recordings, in order of name
+	freeingKey     = "table/freeing"      // the trash has just given up space, which is not yet free
+	livePrefix     = "table/live/"        // OWNER: a writer that may yet publish files
+	unusedPrefix   = "table/unused/"      // TIME/RANDOM: owners some of whose files are now unused
+	SweepPrefix    = "table/sweep/"       // TIME/RANDOM: those of one tick together, which every node follows
+	HurtPrefix     = "table/hurt/"        // REF: known to lack a copy
+	groupPrefix    = "table/group/"       // GROUP: a placement.Place
+	quotaPrefix    = "table/quota/"       // USER: the most bytes that their results may take
+	spentPrefix    = "table/spent/"       // USER/RANDOM: bytes that their results have taken, or given back
+	extentPrefix   = "table/extent/"      // NAME LINEAGE: a recording's largest version
+	embargoPrefix  = "table/embargo/"     // NUMBER: the last change to one lineage's embargo
+	lastEmbargoKey = "table/embargo-last" // the highest such number
+	waitingPrefix  = "table/waiting/"     // RANDOM: a transaction keeps losing to new epochs
+	EpochKey       = "table/epoch"        // rewritten with any place, and when a disk may have lost files
+	PlacesKey      = EpochKey + "-places" // rewritten with any place, and so seen by a follower of the epoch
 )
 
 // RefKey returns a version's key under a prefix.

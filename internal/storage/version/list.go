@@ -44,6 +44,13 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			page.After = versionsOf(after.Name) + "~"
 		}
 	}
+	end, err := s.Catalog.Get(ctx, lastEmbargoKey)
+	if err == nil {
+		_, err = s.catchUp(ctx, end)
+	}
+	if err != nil {
+		return list, err
+	}
 	known, open := map[HoldingID]*common{}, map[signal.Ref]*Record{}
 	for more := true; more && len(list.Signals) <= r.Limit; page.Limit = min(4*page.Limit, maxPage+1) {
 		entries, rev, err := s.Catalog.List(ctx, prefix, page)
@@ -72,7 +79,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			if err != nil {
 				return list, err
 			}
-			if v.Open {
+			if s.embargoes.apply(v); v.Open {
 				open[v.Ref()] = v
 			}
 			switch last := len(list.Signals) - 1; {

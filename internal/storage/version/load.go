@@ -18,7 +18,7 @@ func NotFound(ref signal.Ref) error {
 
 // record reads only the record of a numbered version, dropped or not, and of either format.
 func (s *Store) record(ctx context.Context, ref signal.Ref) (*Version, error) {
-	entries, err := s.Catalog.GetMany(ctx, RefKey(RecordPrefix, ref), EpochKey)
+	entries, err := s.Catalog.GetMany(ctx, RefKey(RecordPrefix, ref), EpochKey, lastEmbargoKey)
 	if err != nil {
 		return nil, err
 	}
@@ -29,9 +29,13 @@ func (s *Store) record(ctx context.Context, ref signal.Ref) (*Version, error) {
 	if err == nil {
 		err = s.complete(ctx, r, 0, map[HoldingID]*common{})
 	}
+	if err == nil {
+		_, err = s.catchUp(ctx, entries[2])
+	}
 	if err != nil {
 		return nil, err
 	}
+	s.embargoes.apply(r)
 	groups, err := s.GroupsSince(ctx, entries[1].Rev)
 	return &Version{Record: *r, Same: entries[0].Same(), Groups: groups}, err
 }

@@ -146,7 +146,12 @@ func (w *Mover) Publish(ctx context.Context, v *Record, conds []catalog.Cond, op
 	if err := v.Finish(w.Builder); err != nil {
 		return err
 	}
+	same, grown, err := w.store.Grow(ctx, v, v.Bytes)
+	if err != nil {
+		return err
+	}
 	held := v.NewHolding()
+	conds, ops = append(conds, same), append(ops, grown...)
 	return w.Commit(ctx, &manifest.Page{Children: held.Tree}, conds, append(ops, v.Put(), held.Put(), catalog.Delete(LiveKey(w.Owner)))...)
 }
 

@@ -28,6 +28,9 @@ type Result struct {
 	Pieces []replica.Piece
 	Made   api.Provenance
 	Keep   time.Duration // 0 means until dropped
+	// Sources and Embargoes are set by Inherit.
+	Sources   []string
+	Embargoes []api.Embargo
 }
 
 // ResultBytes returns what a result counts against a quota: one copy of its samples.
@@ -190,10 +193,11 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, gr
 	if r.Pieces, err = s.Files.Secure(ctx, segment.Job, id.Owner, r.Pieces, audited); err != nil {
 		return nil, nil, err
 	}
-	v := &Record{Holding: id, Charge: Charge{r.Caller.Name, ResultBytes(r.Meta)}, Signal: api.Signal{
+	v := &Record{Holding: id, Lineage: h.Lineage, Sources: r.Sources, Charge: Charge{r.Caller.Name, ResultBytes(r.Meta)}, Signal: api.Signal{
 		Name: r.Name, Version: h.Latest, Owner: h.Owner, Meta: r.Meta, Created: s.Clock.Now(), Made: &r.Made,
-		Distribution: api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered},
+		Distribution: api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}, Embargoes: r.Embargoes,
 	}}
+	s.embargoes.apply(v)
 	changes := []catalog.Op{h.Put()}
 	if r.Keep > 0 {
 		_, now, err := s.Clock.Bounds(ctx)

@@ -2,18 +2,17 @@ package version
 
 import (
 	"context"
-	"crypto/rand"
-	"path"
+	"fmt"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 )
 
-// What a user's results take is the sum of some entries, one for each result that is committed or dropped,
-// which the janitor adds up. With one counter, all of a user's jobs would race to commit.
+// What a user's results take is kept in a ledger, with an entry for each result that is committed or dropped.
 
 // Charge is what a result counts against the quota of the user who made it.
 type Charge struct {
@@ -23,30 +22,19 @@ type Charge struct {
 
 func spentBy(user string) string { return spentPrefix + user + "/" }
 
-func spend(user string, bytes int64) catalog.Op {
-	return catalog.PutJSON(spentBy(user)+rand.Text(), bytes)
-}
+func spend(user string, bytes int64) catalog.Op { return newEntry(spentPrefix, user, bytes) }
 
-func sumOf(entries []catalog.Entry) (sum int64, err error) {
-	for _, e := range entries {
-		var bytes int64
-		if err := e.Decode(&bytes); err != nil {
-			return 0, err
-		}
-		sum += bytes
-	}
-	return sum, nil
-}
+func addBytes(a, b int64) int64 { return a + b }
 
 // SetQuota sets the most bytes that a user's results may take, or with nil removes the limit. It drops nothing.
 func (s *Store) SetQuota(ctx context.Context, user string, bytes *int64) error {
 	if bytes == nil {
-		return s.Commit(ctx, nil, catalog.Delete(quotaPrefix+user))
+		return s.Commit(ctx, nil, catalog.Delete(quotaPrefix+user), event.Of(ctx, "quota", event.User, user, "none"))
 	}
 	if *bytes < 0 {
 		return errs.Invalid.Errorf("a quota can't be negative")
 	}
-	return s.Commit(ctx, nil, catalog.PutJSON(quotaPrefix+user, *bytes))
+	return s.Commit(ctx, nil, catalog.PutJSON(quotaPrefix+user, *bytes), event.Of(ctx, "quota", event.User, user, fmt.Sprint(*bytes, " bytes")))
 }
 
 // Quota returns a user's limit, and what their results take.
@@ -74,7 +62,7 @@ func (s *Store) quota(ctx context.Context, user string, limit catalog.Entry) (q 
 	for _, e := range lists[0] {
 		last = max(last, e.Rev)
 	}
-	q.Used, err = sumOf(lists[0])
+	q.Used, err = sumOf(lists[0], addBytes)
 	return q, catalog.Unchanged(spentBy(user), last), err
 }
 
@@ -98,38 +86,4 @@ func (s *Store) afford(ctx context.Context, user string, limit catalog.Entry, by
 			humanize.IBytes(uint64(bytes)), user, humanize.IBytes(uint64(q.Used)), humanize.IBytes(uint64(*q.Bytes)))
 	}
 	return []catalog.Cond{unspent}, err
-}
-
-// addUpSpending replaces each user's entries with one.
-func (s *Store) addUpSpending(ctx context.Context) error {
-	byUser := map[string][]catalog.Entry{}
-	for e, err := range s.Catalog.All(ctx, spentPrefix, catalog.ListOptions{}) {
-		if err != nil {
-			return err
-		}
-		if user := path.Base(path.Dir(e.Key)); len(byUser[user]) < catalog.MaxOps/2 {
-			byUser[user] = append(byUser[user], e)
-		}
-	}
-	for user, entries := range byUser {
-		sum, err := sumOf(entries)
-		if err != nil {
-			return err
-		}
-		if len(entries) == 1 {
-			continue
-		}
-		var conds []catalog.Cond
-		var ops []catalog.Op
-		for _, e := range entries {
-			conds, ops = append(conds, e.Same()), append(ops, catalog.Delete(e.Key))
-		}
-		if sum != 0 {
-			ops = append(ops, spend(user, sum))
-		}
-		if err := s.Commit(ctx, conds, ops...); err != nil {
-			return err
-		}
-	}
-	return nil
 }

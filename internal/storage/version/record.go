@@ -21,6 +21,9 @@ type Record struct {
 	Format int `json:"format"`
 	// In an open ingest the counts are those before its first batch.
 	api.Signal
+	// Lineage is the version's own, and is empty if that began in format 1. Sources are those that it was made from.
+	Lineage string    `json:"lineage,omitempty"`
+	Sources []string  `json:"sources,omitempty"`
 	Holding HoldingID `json:"holding,omitzero"`
 	// Root is the top page. An open ingest has none: its holding has its pages.
 	Root    manifest.Child `json:"root,omitzero"`

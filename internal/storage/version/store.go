@@ -57,13 +57,16 @@ type Store struct {
 	// Upgrade converts a version of format 1. It must be set before the first use.
 	Upgrade func(context.Context, signal.Ref) error
 
-	groups atomic.Pointer[placement.Groups]
-	pages  pageCache
-	pins   pins
+	groups    atomic.Pointer[placement.Groups]
+	pages     pageCache
+	pins      pins
+	embargoes embargoLog
+	// reached is a time that two nodes' clocks have passed.
+	reached atomic.Pointer[time.Time]
 }
 
 // New returns a Store without asking the catalog.
 func New(c Config) *Store {
 	c.Leaf = cmp.Or(c.Leaf, defaultLeaf)
-	return &Store{Config: c}
+	return &Store{Config: c, embargoes: embargoLog{loading: make(chan struct{}, 1)}}
 }

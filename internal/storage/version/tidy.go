@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
-// Tidy is the janitor's round. Idle, it is eight short reads.
+// Tidy is the janitor's round. Idle, it is nine short reads.
 func (s *Store) Tidy(ctx context.Context) error {
 	now := s.Clock.Now()
 	return errors.Join(
@@ -19,7 +19,8 @@ func (s *Store) Tidy(ctx context.Context) error {
 		s.EachKey(ctx, dropPrefix, "", s.purge),
 		s.EachKey(ctx, freePrefix, "", s.free),
 		s.announce(ctx),
-		s.addUpSpending(ctx),
+		addUp(ctx, s, spentPrefix, addBytes),
+		addUp(ctx, s, usagePrefix, addUsage),
 		s.tendWriters(ctx),
 		s.EachKey(ctx, SweepPrefix, timeKey(SweepPrefix, now.Add(-TermPaces*s.Pace)), func(ctx context.Context, e catalog.Entry) error {
 			return s.Commit(ctx, nil, catalog.Delete(e.Key))
@@ -40,6 +41,15 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 	}
 	conds := []catalog.Cond{v.Same, catalog.Empty(pinsOf(ref))}
 	ops := []catalog.Op{catalog.Delete(e.Key), catalog.Delete(v.Same.Key), catalog.Delete(RefKey(HurtPrefix, ref))}
+	if v.Ingest != nil {
+		same, shrunk, err := s.shrink(ctx, &v.Record)
+		if err != nil {
+			return err
+		}
+		if shrunk != nil { // or the versions of one recording would race to be purged
+			conds, ops = append(conds, same), append(ops, shrunk...)
+		}
+	}
 	if v.Format != Format {
 		ops = append(append(ops, oldNames{ref, v.Owners}.forget()...), catalog.DeletePrefix(OldBatchesOf(ref)))
 		return s.Commit(ctx, conds, ops...)
@@ -59,7 +69,7 @@ func (s *Store) expire(ctx context.Context, e catalog.Entry) error {
 	if err != nil || e.Key >= timeKey(expiryPrefix, now) {
 		return err
 	}
-	_, _, err = s.dropSome(ctx, api.Caller{Admin: true}, Doomed{Ref: RefIn(e.Key)})
+	_, _, err = s.dropSome(ctx, api.Caller{Admin: true}, Doomed{Ref: RefIn(e.Key), expired: true})
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 )
 
 // trashTime is how long a dropped recording can be brought back.
@@ -93,11 +94,12 @@ func (s *Store) undrop(ctx context.Context, caller api.Caller, ref signal.Ref, s
 		return errs.Exists.Errorf("%s can't come back while %s@%d, which belongs to %s, has its name: give it another with --into", ref, ref.Name, h.Latest, h.Owner)
 	}
 	if newest {
-		h.Owner, h.Latest, h.Open = l.Owner, ref.Version, l.Open
+		h.Owner, h.Latest, h.Open, h.Lineage = l.Owner, ref.Version, l.Open, l.Lineage
 	}
 	leave := catalog.Delete(trashKey(&l.Record))
 	l.Dropped, l.InTrash, l.Expires = false, false, time.Time{}
-	return s.Commit(ctx, []catalog.Cond{l.Same, h.Same}, leave, catalog.Delete(RefKey(trashedPrefix, ref)), l.Put(), h.Put())
+	return s.Commit(ctx, []catalog.Cond{l.Same, h.Same}, leave, catalog.Delete(RefKey(trashedPrefix, ref)), l.Put(), h.Put(),
+		event.OfSignal(ctx, "undrop", ref, ""))
 }
 
 // holdsRecording reports whether a name's latest version was ingested.
@@ -113,7 +115,7 @@ func (s *Store) holdsRecording(ctx context.Context, h Head) (bool, error) {
 }
 
 // evict purges the version that a key of the trash names, unless it has left the trash since.
-func (s *Store) evict(ctx context.Context, e catalog.Entry) (bytes int64, err error) {
+func (s *Store) evict(ctx context.Context, e catalog.Entry, why string) (bytes int64, err error) {
 	l, err := s.record(ctx, RefIn(e.Key))
 	if errors.Is(err, errs.NotFound) {
 		return 0, ErrRaced
@@ -123,7 +125,8 @@ func (s *Store) evict(ctx context.Context, e catalog.Entry) (bytes int64, err er
 	if bytes = l.Bytes; l.Open && s.loadOpen(ctx, l) == nil {
 		bytes = l.All().Totals().Bytes
 	}
-	if err := s.Commit(ctx, []catalog.Cond{e.Same(), l.Same}, l.condemn()...); err != nil {
+	ops := append(l.condemn(), event.OfSignal(ctx, "expire", l.Ref(), "owner "+l.Owner+"; "+why))
+	if err := s.Commit(ctx, []catalog.Cond{e.Same(), l.Same}, ops...); err != nil {
 		return 0, err
 	}
 	slog.Info("deleted a recording from the trash", "signal", l.Ref(), "owner", l.Owner)
@@ -134,7 +137,7 @@ func (s *Store) evict(ctx context.Context, e catalog.Entry) (bytes int64, err er
 func (s *Store) expireTrash(ctx context.Context, e catalog.Entry) error {
 	now, _, err := s.Clock.Bounds(ctx)
 	if err == nil && e.Key < timeKey(trashPrefix, now) {
-		_, err = s.evict(ctx, e)
+		_, err = s.evict(ctx, e, "its time in the trash was up")
 	}
 	return err
 }
@@ -162,7 +165,7 @@ func (s *Store) MakeRoom(ctx context.Context, outcome error, bytes int64) error 
 	defer time.AfterFunc(wait, func() { s.deleteSoon(catalog.Delete(freeingKey)) }) // even if the commit's outcome is unknown
 	for i := 0; err == nil && i < len(oldest) && bytes > 0; i++ {
 		var freed int64
-		freed, err = s.evict(ctx, oldest[i])
+		freed, err = s.evict(ctx, oldest[i], "an ingest needed its room in the trash")
 		bytes -= freed
 	}
 	return errFreeing

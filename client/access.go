@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+)
+
+// Set changes a signal's owner, project or date. It needs the owner or an administrator.
+func (c *Client) Set(ctx context.Context, r SetRequest) (Terms, error) {
+	return call[Terms](ctx, c, lasting, post("/v1/set", r))
+}
+
+// Usage returns what each user's signals and jobs take.
+func (c *Client) Usage(ctx context.Context) ([]Usage, error) {
+	list, err := call[api.UsageList](ctx, c, brief, get("/v1/usage"))
+	return list.Users, err
+}
+
+// Projects lists the projects.
+func (c *Client) Projects(ctx context.Context) ([]Project, error) {
+	list, err := call[api.ProjectList](ctx, c, brief, get("/v1/projects"))
+	return list.Projects, err
+}
+
+// AddProject makes a project. It needs an administrator, as do the calls below.
+func (c *Client) AddProject(ctx context.Context, name string, members ...string) (Project, error) {
+	return call[Project](ctx, c, brief, post("/v1/projects", Project{Name: name, Members: members}))
+}
+
+// ChangeProject changes a project's members.
+func (c *Client) ChangeProject(ctx context.Context, change ProjectChange) (Project, error) {
+	return call[Project](ctx, c, brief, request{http.MethodPut, "/v1/projects", change})
+}
+
+// RemoveProject deletes a project. Its signals stay private, to their owners and administrators.
+func (c *Client) RemoveProject(ctx context.Context, name string) error {
+	return c.destroy(ctx, named("/v1/projects", name), &struct{}{})
+}

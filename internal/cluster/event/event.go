@@ -1,0 +1,133 @@
+// Package event keeps the record of who changed what, and when.
+//
+// An event is committed with its change, under a key of its own, so that changes never race to write one.
+// Archive later moves it into compressed pages, of which the oldest go once all exceed a budget.
+package event
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"iter"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/pages"
+)
+
+const (
+	loosePrefix = "event/new/" // ID: an api.Event
+	pagesPrefix = "event/archive/"
+	// Budget is a thirty-second of the catalog.
+	Budget = 256 << 20
+	// leastArchived is the fewest events that are worth rewriting the newest page for.
+	leastArchived = 256
+	maxDetail     = 1000
+)
+
+// The kinds of thing that change.
+const (
+	Signal  = "signal"
+	User    = "user"
+	Project = "project"
+	Node    = "node"
+	Job     = "job"
+)
+
+// Actor is who makes some changes.
+type Actor struct {
+	// User and Via are as in api.Event.
+	User, Via string
+	// Now gives the cluster's time.
+	Now func() time.Time
+}
+
+type actorKey struct{}
+
+// By returns a context whose changes are an actor's. Those of any other are nobody's, at this machine's time.
+func By(ctx context.Context, a Actor) context.Context { return context.WithValue(ctx, actorKey{}, a) }
+
+// Of returns the change that records an action on a user, project, node or job. Commit it with the action.
+func Of(ctx context.Context, action, kind string, name any, detail string) catalog.Op {
+	return put(ctx, api.Event{Action: action, Kind: kind, Name: fmt.Sprint(name), Detail: detail})
+}
+
+// OfSignal is Of for a version, or with no number for a whole signal.
+func OfSignal(ctx context.Context, action string, ref signal.Ref, detail string) catalog.Op {
+	return put(ctx, api.Event{Action: action, Kind: Signal, Name: ref.Name, Version: ref.Version, Detail: detail})
+}
+
+func put(ctx context.Context, e api.Event) catalog.Op {
+	by, ok := ctx.Value(actorKey{}).(Actor)
+	if !ok {
+		by.Now = time.Now
+	}
+	e.Time, e.User, e.Via, e.Detail = by.Now().UTC().Truncate(time.Microsecond), by.User, by.Via, fmt.Sprintf("%.*s", maxDetail, e.Detail)
+	e.ID = fmt.Sprintf("%012s", strconv.FormatInt(max(0, e.Time.UnixMicro()), 36)) + strings.ToLower(rand.Text()[:6])
+	return catalog.PutJSON(loosePrefix+e.ID, e)
+}
+
+// Log is one node's access to the events.
+type Log struct{ Catalog *catalog.Catalog }
+
+func (l Log) book() pages.Book { return pages.Book{Catalog: l.Catalog, Prefix: pagesPrefix} }
+
+// Latest yields a user's events, or with "" everyone's, from the newest. It ends at the first error.
+func (l Log) Latest(ctx context.Context, user string) iter.Seq2[api.Event, error] {
+	return func(yield func(api.Event, error) bool) {
+		loose, rev, err := l.Catalog.List(ctx, loosePrefix, catalog.ListOptions{})
+		if err != nil {
+			yield(api.Event{}, err)
+			return
+		}
+		seen := map[string]bool{} // an event is in a page before its own key goes
+		for _, entry := range slices.Backward(loose) {
+			var e api.Event
+			err := entry.Decode(&e)
+			if seen[e.ID] = true; err == nil && user != "" && e.User != user {
+				continue
+			}
+			if !yield(e, err) || err != nil {
+				return
+			}
+		}
+		for e, err := range pages.Latest[api.Event](ctx, l.book(), rev, user) {
+			if (err != nil || !seen[e.ID]) && !yield(e, err) {
+				return
+			}
+		}
+	}
+}
+
+// Archive moves events into pages, and deletes the oldest pages beyond a budget of bytes.
+func (l Log) Archive(ctx context.Context, budget int64) error {
+	const atOnce = 2048
+	for {
+		loose, _, err := l.Catalog.List(ctx, loosePrefix, catalog.ListOptions{Limit: atOnce})
+		if err != nil {
+			return err
+		} else if len(loose) < leastArchived {
+			return l.book().Trim(ctx, "", budget)
+		}
+		var lines []pages.Line
+		var ops []catalog.Op
+		for _, entry := range loose {
+			var e api.Event
+			if err := entry.Decode(&e); err != nil {
+				return err
+			}
+			lines, ops = append(lines, pages.Line{ID: e.ID, User: e.User, Record: string(entry.Value)}), append(ops, catalog.Delete(entry.Key))
+		}
+		if err := l.book().Add(ctx, lines); err != nil {
+			return err
+		}
+		if _, err := l.Catalog.Commit(ctx, nil, ops...); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package sql
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
+)
+
+// setTerms takes the options of ALTER SIGNAL NAME SET (...).
+func (p *parser) setTerms(name term) *Statement {
+	fields := func(r *api.SetRequest) options {
+		return options{"owner": &r.Owner, "project": &r.Project, "public_from": &r.PublicFrom}
+	}
+	set := p.optionList(fields(new(api.SetRequest)))
+	return p.change("ALTER SIGNAL", func(ctx context.Context, params []any) (string, error) {
+		request := api.SetRequest{Signal: name(params)}
+		set(params, fields(&request))
+		terms, err := p.Store.Set(ctx, p.caller, request)
+		return fmt.Sprintf("%s belongs to %s, and is %s", terms.Name, terms.Owner, terms.Access), err
+	})
+}
+
+// changeProject makes a statement about the project that is named next. parse takes the rest of it.
+func (p *parser) changeProject(tag string, parse func() func(context.Context, string, []any) error) *Statement {
+	name, do := p.term(pg.Text), parse()
+	return writing(p.action(tag, nil, func(ctx context.Context, params []any, _ emitter) error {
+		err := do(ctx, name(params), params)
+		p.block.wrote = p.block.wrote || err == nil
+		return doubted(ctx, err, "the change may or may not have been made: look in the view projects")
+	}))
+}
+
+// createProject takes NAME [WITH (members = (USER, ...))].
+func (p *parser) createProject() *Statement {
+	return p.changeProject("CREATE PROJECT", func() func(context.Context, string, []any) error {
+		set := p.with(options{"members": new([]string)})
+		return func(ctx context.Context, name string, params []any) error {
+			project := api.Project{Name: name}
+			set(params, options{"members": &project.Members})
+			_, err := p.Accounts.AddProject(ctx, p.caller, project)
+			return err
+		}
+	})
+}
+
+// alterProject takes NAME SET (...), with any of members, add and remove.
+func (p *parser) alterProject() *Statement {
+	fields := func(c *api.ProjectChange) options {
+		return options{"members": &c.Members, "add": &c.Add, "remove": &c.Remove}
+	}
+	return p.changeProject("ALTER PROJECT", func() func(context.Context, string, []any) error {
+		p.Expect("set")
+		set := p.optionList(fields(new(api.ProjectChange)))
+		return func(ctx context.Context, name string, params []any) error {
+			change := api.ProjectChange{Name: name}
+			set(params, fields(&change))
+			_, err := p.Accounts.ChangeProject(ctx, p.caller, change)
+			return err
+		}
+	})
+}
+
+func (p *parser) dropProject() *Statement {
+	return p.changeProject("DROP PROJECT", func() func(context.Context, string, []any) error {
+		return func(ctx context.Context, name string, _ []any) error {
+			return p.Accounts.RemoveProject(ctx, p.caller, name)
+		}
+	})
+}
+
+// listView makes a view of a short list.
+func listView[T any](name string, cs columns[T], list func(*reader) ([]T, error)) *view {
+	return newView(query.Table{Name: name}, cs, func(r *reader, _ query.Request, each func(T) bool) error {
+		items, err := list(r)
+		for _, item := range items {
+			if err != nil || !each(item) {
+				break
+			}
+		}
+		return err
+	})
+}
+
+func projectsView() *view {
+	return listView("projects", columns[api.Project]{
+		text("name", func(p api.Project) string { return p.Name }),
+		text("members", func(p api.Project) string { return strings.Join(p.Members, ",") }),
+	}, func(r *reader) ([]api.Project, error) { return r.Accounts.Projects(r.ctx) })
+}
+
+func usageView() *view {
+	type u = api.Usage
+	return listView("usage", columns[u]{
+		text("name", func(u u) string { return u.Name }),
+		integer("recording_bytes", func(u u) int64 { return u.RecordingBytes }),
+		integer("result_bytes", func(u u) int64 { return u.ResultBytes }),
+		integer("disk_bytes", func(u u) int64 { return u.DiskBytes }),
+		integer("jobs", func(u u) int64 { return u.Jobs }),
+		float("job_seconds", func(u u) float64 { return u.JobSeconds }),
+		float("node_seconds", func(u u) float64 { return u.NodeSeconds }),
+	}, func(r *reader) ([]u, error) { return r.Usage(r.ctx) })
+}
+
+func eventsView() *view {
+	type e = api.Event
+	return newView(query.Table{Name: "events", Keys: []string{"user_name"}}, columns[e]{
+		timestamp("time", func(e e) time.Time { return e.Time }),
+		text("user_name", func(e e) string { return e.User }),
+		text("via", func(e e) string { return e.Via }),
+		text("action", func(e e) string { return e.Action }),
+		text("kind", func(e e) string { return e.Kind }),
+		text("name", func(e e) string { return e.Name }),
+		integer("version", func(e e) int64 { return e.Version }).unless(func(e e) bool { return e.Version == 0 }),
+		text("detail", func(e e) string { return e.Detail }),
+	}, func(r *reader, request query.Request, each func(e) bool) error {
+		user, keyed := request.Args[0].(string)
+		if keyed && user == "" {
+			return nil
+		}
+		for e, err := range (event.Log{Catalog: r.Store.Catalog}).Latest(r.ctx, user) {
+			if err != nil || !each(e) {
+				return err
+			}
+		}
+		return nil
+	})
+}

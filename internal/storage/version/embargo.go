@@ -1,0 +1,220 @@
+package version
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
+)
+
+// A lineage is one signal through time: a recording with its appends and the copies that are brought back from the
+// trash or lost+found, or the results that one name holds. It is named after its first version, and has at most one embargo.
+//
+// A record names its own lineage and all those that it was made from, and repeats their embargoes as they were when it was written.
+// Set alone changes an embargo, and logs the new one in the catalog. Each node keeps that log in memory, and
+// learns whether it is behind in the same call that reads a record. So for each lineage, the later of the record's
+// embargo and the log's is the present one, and finding it takes no further call.
+
+// maxSources bounds a record, which would otherwise grow with a chain of jobs.
+const maxSources = 1000
+
+// lineage returns the record's own.
+func (r *Record) lineage() string { return cmp.Or(r.Lineage, r.Name) }
+
+// Lineages returns those whose embargoes bind the version, its own first.
+func (r *Record) Lineages() []string { return append([]string{r.lineage()}, r.Sources...) }
+
+// Continue puts a record in the lineage of another.
+func (r *Record) Continue(base *Record) {
+	r.Lineage, r.Access, r.Embargoes = base.lineage(), base.Access, base.Embargoes
+}
+
+// Begin makes a record the first of the lineage that a head has just begun.
+func (r *Record) Begin(h Head, access api.Access) {
+	if r.Lineage, r.Access = h.Lineage, access; access.Project != "" {
+		r.Embargoes = []api.Embargo{{Signal: h.Lineage, Owner: h.Owner, Access: access}}
+	}
+}
+
+// Inherit binds a result by the embargoes of one of its inputs, and by later changes to them.
+func (r *Result) Inherit(input api.Signal, lineages []string) {
+	r.Sources = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Sources, lineages))))
+	r.Embargoes = slices.Concat(r.Embargoes, input.Embargoes)
+}
+
+// CheckSources refuses a result that has inherited from too many signals.
+func (r *Result) CheckSources() error {
+	if len(r.Sources) > maxSources {
+		return errs.Invalid.Errorf("a result can be made from at most %d signals, counting those that its inputs were made from: give the steps of a long chain one name, with --into", maxSources)
+	}
+	return nil
+}
+
+// TraceSources gives a result of format 1, which named only its inputs, the lineages of those and of all that still exist behind them.
+func (s *Store) TraceSources(ctx context.Context, r *Record) error {
+	seen := map[signal.Ref]bool{{}: true}
+	for todo := []*api.Provenance{r.Made}; len(todo) > 0; todo = todo[1:] {
+		if todo[0] == nil {
+			continue
+		}
+		for _, ref := range []signal.Ref{todo[0].Input, todo[0].Response} {
+			if seen[ref] {
+				continue
+			}
+			seen[ref], r.Sources = true, append(r.Sources, ref.Name)
+			if input, err := s.record(ctx, ref); err == nil {
+				r.Sources, todo = append(r.Sources, input.Sources...), append(todo, input.Made)
+			} else if !errors.Is(err, errs.NotFound) {
+				return err
+			}
+		}
+	}
+	r.Sources = slices.Compact(slices.Sorted(slices.Values(r.Sources)))
+	return nil
+}
+
+// embargoLog is a node's copy of the embargoes that Set has changed.
+type embargoLog struct {
+	// loading has room for the one goroutine that reads the catalog.
+	loading chan struct{}
+	// last is the number of an entry up to which the copy has every change.
+	last atomic.Int64
+	// byLineage maps a lineage to its loggedEmbargo.
+	byLineage sync.Map
+}
+
+type loggedEmbargo struct {
+	api.Embargo
+	number int64
+}
+
+func embargoKey(number int64) string { return fmt.Sprintf("%s%012d", embargoPrefix, number) }
+
+// catchUp reads the log as far as an entry of lastEmbargoKey says that it goes, and returns that number.
+func (s *Store) catchUp(ctx context.Context, end catalog.Entry) (last int64, _ error) {
+	log := &s.embargoes
+	if err := end.Decode(&last); err != nil || last <= log.last.Load() {
+		return last, err
+	}
+	select {
+	case log.loading <- struct{}{}:
+		defer func() { <-log.loading }()
+	case <-ctx.Done():
+		return 0, context.Cause(ctx)
+	}
+	known := log.last.Load()
+	if last <= known {
+		return last, nil
+	}
+	for e, err := range s.Catalog.All(ctx, embargoPrefix, catalog.ListOptions{After: embargoKey(known)}) {
+		if err != nil {
+			return 0, err
+		}
+		entry := loggedEmbargo{number: int64(NumberIn(e.Key))}
+		if err := e.Decode(&entry.Embargo); err != nil {
+			return 0, err
+		}
+		log.byLineage.Store(entry.Signal, entry)
+		known = entry.number
+	}
+	log.last.Store(known) // only now, since an entry that a later one replaced was not listed
+	return last, nil
+}
+
+// present returns the latest embargo of a lineage, among the log's and some others. Its Project is empty if there is none.
+func (log *embargoLog) present(lineage string, others []api.Embargo) api.Embargo {
+	latest := api.Embargo{Signal: lineage}
+	if logged, ok := log.byLineage.Load(lineage); ok {
+		latest = logged.(loggedEmbargo).Embargo
+	}
+	for _, e := range others {
+		if e.Signal == lineage && (latest.Changed.IsZero() || e.Changed.After(latest.Changed)) {
+			latest = e
+		}
+	}
+	return latest
+}
+
+// apply brings a record's embargoes up to date, and sets its Access to the one that lasts longest.
+func (log *embargoLog) apply(r *Record) {
+	if r.Embargoes == nil && log.last.Load() == 0 {
+		return
+	}
+	written := r.Embargoes
+	r.Access, r.Embargoes = api.Access{}, nil
+	for _, lineage := range r.Lineages() {
+		e := log.present(lineage, written)
+		if e.Project != "" && !slices.Contains(r.Embargoes, e) {
+			r.Embargoes = append(r.Embargoes, e)
+		}
+		if e.Outlasts(r.Access) {
+			r.Access = e.Access
+		}
+	}
+}
+
+// MayRead refuses a caller who may not have a version's samples, or anything computed from them.
+// sig must have just been read from the catalog.
+func (s *Store) MayRead(ctx context.Context, caller api.Caller, sig api.Signal) error {
+	for _, e := range sig.Embargoes {
+		if caller.Owns(e.Owner) || sig.Made == nil && caller.Owns(sig.Owner) || s.knownPast(e.PublicFrom) {
+			continue
+		}
+		project, err := user.FindProject(ctx, s.Catalog, e.Project)
+		if err != nil && !errors.Is(err, errs.NotFound) {
+			return err
+		} else if slices.Contains(project.Members, caller.Name) {
+			continue
+		}
+		if past, err := s.past(ctx, e.PublicFrom); err != nil {
+			return err
+		} else if past {
+			continue
+		}
+		what := sig.Ref().String()
+		if name, _, _ := strings.Cut(e.Signal, "@"); sig.Made != nil && name != sig.Name {
+			what += " was made from " + name + ", which"
+		}
+		return errs.Denied.Errorf("%s is %s: only %s, the project's members and administrators may read it", what, e.Access, e.Owner)
+	}
+	return nil
+}
+
+func (s *Store) knownPast(d api.Date) bool {
+	reached := s.reached.Load()
+	return !d.IsZero() && reached != nil && !d.After(*reached)
+}
+
+// past reports whether two nodes' clocks agree that a date has come.
+func (s *Store) past(ctx context.Context, d api.Date) (bool, error) {
+	if d.IsZero() || d.After(s.Clock.Now()) {
+		return false, nil
+	}
+	earliest, _, err := s.Clock.Bounds(ctx)
+	if err != nil {
+		return false, err
+	}
+	s.reached.Store(&earliest)
+	return !d.After(earliest), nil
+}
+
+// CheckTerms refuses an owner or a project that does not exist. Either may be empty.
+func (s *Store) CheckTerms(ctx context.Context, owner, project string) (err error) {
+	if owner != "" {
+		err = user.MustExist(ctx, s.Catalog, owner)
+	}
+	if err == nil && project != "" {
+		_, err = user.FindProject(ctx, s.Catalog, project)
+	}
+	return err
+}

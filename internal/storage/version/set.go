@@ -1,0 +1,254 @@
+package version
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+)
+
+// Set changes the owner, project or date of a signal, in all its versions. The signal is the one that has the name, or else had
+// it last; NAME@VERSION picks out an earlier one. It may be in the trash, or have gone, since its results still follow it.
+//
+// A change of project or date is one transaction. A change of owner rewrites each version's record, and so may take
+// several. The name changes hands in the last, so that the same caller can finish it after an interruption.
+func (s *Store) Set(ctx context.Context, caller api.Caller, r api.SetRequest) (terms api.Terms, _ error) {
+	ref, err := signal.ParseRef(r.Signal)
+	if err != nil {
+		return terms, err
+	}
+	if r.Owner == "" && r.Project == nil && r.PublicFrom == nil {
+		return terms, errs.Invalid.Errorf("nothing is to change: give an owner, a project or a date")
+	}
+	if r.Project != nil && *r.Project == api.NoProject {
+		r.Project = new("")
+	}
+	if err := s.CheckTerms(ctx, r.Owner, *cmp.Or(r.Project, new(""))); err != nil {
+		return terms, err
+	}
+	for more := true; more && err == nil; {
+		err = UntilSettled(ctx, func() (err error) {
+			t := &setting{Store: s, caller: caller, ref: ref, request: r}
+			terms, err = t.commit(ctx)
+			more = t.full
+			return err
+		})
+	}
+	return terms, err
+}
+
+// setting is one transaction of Set.
+type setting struct {
+	*Store
+	caller  api.Caller
+	ref     signal.Ref
+	request api.SetRequest
+
+	head Head
+	// versions are the name's, live or in the trash, and newest has the newest of them in each lineage that changes.
+	versions []*Version
+	newest   map[string]*Record
+	subject  *Record // the newest of all that change
+	conds    []catalog.Cond
+	ops      []catalog.Op
+	full     bool // some records did not fit
+}
+
+func (t *setting) commit(ctx context.Context) (terms api.Terms, err error) {
+	end, err := t.Catalog.Get(ctx, lastEmbargoKey)
+	if err != nil {
+		return terms, err
+	}
+	last, err := t.catchUp(ctx, end)
+	if err != nil {
+		return terms, err
+	}
+	if err := t.choose(ctx); err != nil {
+		return terms, err
+	}
+	was := t.subject.Owner
+	owner := cmp.Or(t.request.Owner, was)
+	before, after, err := t.changeEmbargoes(owner, last)
+	if err == nil && t.request.Owner != "" {
+		err = t.changeOwner(ctx, owner)
+	}
+	if err != nil {
+		return terms, err
+	}
+	if len(t.ops) > 0 {
+		detail := fmt.Sprintf("owner %s, %s; was owner %s, %s", owner, after.Access, was, before.Access)
+		ops := append(t.ops, event.OfSignal(ctx, "set", t.ref, detail))
+		if err := t.Commit(ctx, append(t.conds, end.Same(), t.head.Same), ops...); err != nil {
+			return terms, err
+		}
+	}
+	t.subject.Embargoes = append(t.subject.Embargoes, after)
+	t.embargoes.apply(t.subject)
+	return api.Terms{Name: t.ref.Name, Owner: owner, Access: t.subject.Access, Embargoes: t.subject.Embargoes}, nil
+}
+
+// choose finds the lineages that the request means, and checks that the caller may change them.
+func (t *setting) choose(ctx context.Context) (err error) {
+	if t.head, err = t.Head(ctx, t.ref.Name); err != nil {
+		return err
+	}
+	t.newest = map[string]*Record{}
+	for e, err := range t.Catalog.All(ctx, versionsOf(t.ref.Name), catalog.ListOptions{}) {
+		if err != nil {
+			return err
+		}
+		r, err := decode(e)
+		if err != nil {
+			return err
+		}
+		if r.Format != Format { // a conversion would overwrite the change
+			return cmp.Or(t.upgrade(ctx, r.Ref()), ErrRaced)
+		}
+		if !r.Dropped || r.InTrash {
+			t.versions = append(t.versions, &Version{Record: *r, Same: e.Same()})
+		}
+		meant := r.Version == t.ref.Version
+		if t.ref.Version == 0 {
+			meant = !r.Dropped || t.head.Latest == 0 && r.lineage() == cmp.Or(t.head.Lineage, r.Name)
+		}
+		if meant {
+			t.newest[r.lineage()], t.subject = r, r
+		}
+	}
+	if t.subject == nil {
+		return t.chooseGone()
+	}
+	if t.changesName() {
+		t.subject.Owner = t.head.Owner
+	}
+	return MustOwn(t.caller, t.subject.Owner, t.ref.String())
+}
+
+// changesName reports whether the subject's lineage has the name now, or had it last.
+func (t *setting) changesName() bool {
+	return t.head.Latest == 0 && t.subject.lineage() == cmp.Or(t.head.Lineage, t.ref.Name) ||
+		slices.ContainsFunc(t.versions, func(v *Version) bool { return !v.Dropped && v.lineage() == t.subject.lineage() })
+}
+
+// chooseGone is choose when no record is left of the version that was named. Only a lineage's first version still names it then.
+func (t *setting) chooseGone() error {
+	if t.head.Last < max(1, t.ref.Version) {
+		return NotFound(t.ref)
+	}
+	lineage := t.ref.String()
+	if t.ref.Version == 0 {
+		lineage = cmp.Or(t.head.Lineage, lineage)
+	}
+	logged := t.embargoes.present(lineage, nil)
+	t.subject = &Record{Lineage: lineage, Signal: api.Signal{Owner: logged.Owner}}
+	if i := slices.IndexFunc(t.versions, func(v *Version) bool { return v.lineage() == lineage }); i >= 0 {
+		t.subject = new(t.versions[i].Record)
+	} else if logged.Changed.IsZero() && t.request.Project == nil {
+		return errs.NotFound.Errorf("there is no signal %s: to change the results of one that has been deleted, give their project too", t.ref)
+	}
+	if t.newest[lineage] = t.subject; t.changesName() {
+		t.subject.Owner = t.head.Owner
+	}
+	if t.subject.Owner == "" { // the name has been taken since, and its former owner is forgotten
+		t.subject.Owner = t.caller.Name
+		return t.caller.MustBeAdmin()
+	}
+	return MustOwn(t.caller, t.subject.Owner, t.ref.String())
+}
+
+// changeEmbargoes logs the new embargo of each lineage after entry last, and returns the subject's.
+func (t *setting) changeEmbargoes(owner string, last int64) (before, after api.Embargo, _ error) {
+	first := last
+	for lineage, r := range t.newest {
+		was := t.embargoes.present(lineage, r.Embargoes)
+		e := was
+		if p := t.request.Project; p != nil && *p == "" {
+			e.Access = api.Access{}
+		} else if p != nil {
+			e.Project = *p
+		}
+		e.Owner, e.PublicFrom = owner, *cmp.Or(t.request.PublicFrom, &e.PublicFrom)
+		if e.Check() != nil {
+			return was, e, errs.Invalid.Errorf("%s has no project of its own for a date to apply to: give one too, or change the signal that it was made from", t.ref)
+		}
+		// If no record is left, results may have an embargo that the log lacks.
+		if e.Access != was.Access || e.Project != "" && e.Owner != was.Owner || r.Version == 0 && was.Changed.IsZero() {
+			e.Changed = slices.MaxFunc([]time.Time{t.Clock.Now().Round(0), was.Changed.Add(1)}, time.Time.Compare)
+			last++
+			t.ops = append(t.ops, catalog.PutJSON(embargoKey(last), e))
+			if logged, ok := t.embargoes.byLineage.Load(lineage); ok {
+				t.ops = append(t.ops, catalog.Delete(embargoKey(logged.(loggedEmbargo).number)))
+			}
+		}
+		if r == t.subject {
+			before, after = was, e
+		}
+	}
+	if last > first {
+		t.ops = append(t.ops, catalog.PutJSON(lastEmbargoKey, last))
+	}
+	return before, after, nil
+}
+
+// changeOwner gives the lineages' versions to a user, with what they count against quotas.
+func (t *setting) changeOwner(ctx context.Context, owner string) error {
+	name := t.changesName()
+	if name && t.head.Open && t.head.Owner != owner {
+		return errs.Conflict.Errorf("%s is still being ingested: change its owner when that has finished", t.ref.Name)
+	}
+	size, spent := 0, map[string]int64{}
+	for _, v := range t.versions {
+		changes := t.newest[v.lineage()] != nil
+		if name && !changes && !v.Dropped {
+			return errs.Invalid.Errorf("all the versions of %s have one owner: name it without a version", t.ref.Name)
+		} else if !changes || v.Owner == owner {
+			continue
+		}
+		if t.full = size > dropBytes || len(t.ops) > catalog.MaxOps/2; t.full {
+			break
+		}
+		if v.Owner = owner; v.Charge.Bytes > 0 {
+			spent[v.Charge.User] -= v.Charge.Bytes
+			spent[owner], v.Charge.User = spent[owner]+v.Charge.Bytes, owner
+		}
+		text, err := json.Marshal(&v.Record)
+		if err != nil {
+			return err
+		}
+		t.conds, t.ops, size = append(t.conds, v.Same), append(t.ops, catalog.Put(v.Same.Key, text)), size+len(text)
+	}
+	if spent[owner] > 0 && !t.caller.Admin {
+		if err := t.CanAfford(ctx, owner, spent[owner]); err != nil {
+			return err
+		}
+	}
+	for user, bytes := range spent {
+		t.ops = append(t.ops, spend(user, bytes))
+	}
+	if t.full {
+		return nil
+	}
+	if name && t.head.Owner != owner {
+		t.head.Owner = owner
+		t.ops = append(t.ops, t.head.Put())
+	}
+	for lineage := range t.newest {
+		same, ops, err := t.resize(ctx, t.ref.Name, lineage, func(was extent) (extent, error) {
+			was.User = owner
+			return was, nil
+		})
+		if err != nil {
+			return err
+		}
+		t.conds, t.ops = append(t.conds, same), append(t.ops, ops...)
+	}
+	return nil
+}
