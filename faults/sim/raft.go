@@ -102,7 +102,7 @@ func (m *member) Applied(ctx context.Context) (roster recovery.Roster, err error
 			return roster, err
 		}
 	}
-	for e := range entries(ctx, m.draft, catalog.RosterKey, "") {
+	for e := range entries(ctx, m.draft, catalog.RosterKey, "") { //nolint:errcheck // these entries have none
 		return roster, json.Unmarshal(e.Value, &roster)
 	}
 	text, err := json.Marshal(m.spec.Roster)

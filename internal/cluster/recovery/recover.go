@@ -1,11 +1,11 @@
 package recovery
 
 import (
-	"math/rand/v2"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"

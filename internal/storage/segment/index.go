@@ -215,7 +215,7 @@ func (s *Segment) applyChanges(db *database) error {
 		if noted == doubted {
 			size, statErr = s.dataSize(name.String())
 		}
-		err := s.change(db, name, func(e *Entry, known bool) bool {
+		err := s.change(db, name, func(e *Entry, _ bool) bool {
 			if statErr != nil {
 				return !errors.Is(statErr, fs.ErrNotExist) // as in discover
 			}
