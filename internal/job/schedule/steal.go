@@ -25,6 +25,8 @@ const (
 	hogged = 3
 	// restFor is how long a node that found no stretch worth stealing from does not look again.
 	restFor = 50 * time.Millisecond
+	// sliver is how many times smaller than its rows a task's tiles must be for it to stay with them.
+	sliver = 8
 	// trust is how many spare attempts are counted as won and as lost before any is.
 	trust = 16
 	// maxAttempts bounds the attempts at one task that run together.
@@ -99,6 +101,9 @@ func (s *Schedule) takeFarEnd(thief, from *worker, l *lane) bool {
 		st := &s.stages[t.Stage]
 		// Rows are worth moving, or a twin's worth copying, only to relieve a slow node.
 		if twin := s.hasTwin(thief, t); (st.AtData || twin) && slow < slowFactor*quick || twin && !st.Along {
+			break
+		}
+		if s.staysAtRows(t, thief) {
 			break
 		}
 		move := s.move(t, from, thief)
@@ -196,7 +201,12 @@ func (s *Schedule) stealRunning(ahead bool) (started []*Attempt) {
 		if ahead && !s.holdsUpStretches(l.Stage) {
 			continue
 		}
-		for i, w := range free[:min(len(free), mostVictims)] {
+		for i, w := range free {
+			if s.staysAtRows(l.Task, w) {
+				continue
+			} else if i >= mostVictims && !s.shrinksRows(l.Stage) {
+				break
+			}
 			move := s.move(l.Task, l.worker, w)
 			if st := &s.stages[l.Stage]; st.streamed {
 				move += s.seriesMove(l.Task, 0)
@@ -218,6 +228,22 @@ func (s *Schedule) stealRunning(ahead bool) (started []*Attempt) {
 		}
 	}
 	return started
+}
+
+// shrinksRows reports whether a stage runs where the rows are, and keeps only a sliver of them.
+func (s *Schedule) shrinksRows(stage int) bool {
+	st := &s.stages[stage]
+	return st.AtData && st.KeepBytes > 0 && sliver*st.KeepBytes < st.ReadBytes
+}
+
+// staysAtRows reports whether a node must leave such a task to the holders of its rows, of which
+// there are two at work. Sending the rows would take them longer than running it.
+func (s *Schedule) staysAtRows(t flow.Task, w *worker) bool {
+	if !s.shrinksRows(t.Stage) {
+		return false
+	}
+	near := s.graph.Near(t)
+	return len(near) > 1 && s.Has(near[0]) && s.Has(near[1]) && !slices.Contains(near, w.Node)
 }
 
 // holdsUpStretches reports whether a stage is near its end, and comes before some that are Along.
