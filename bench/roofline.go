@@ -46,13 +46,13 @@ func (r Roofline) String() string {
 // The input is taken to be in the page cache.
 func (w Work) Roofline(rates probe.Rates) Roofline {
 	price := func(computed, sent float64) Roofline {
-		// A node holds 2/Nodes of the rows. Voltages need unbroken stretches, but power can be made where rows lie.
-		raw, arithmetic := w.InputBytes*computed*max(0, 1-2/w.Nodes), rates.Voltages
+		// Stretches are cut where the rows lie, so only nodes that hold none fetch any.
+		away := w.InputBytes * (1 - w.Holders/w.Nodes)
+		raw, arithmetic := away*computed, rates.Voltages
 		stretch := w.Samples * computed / w.Nodes
 		series := w.Samples * computed * w.DMs * seriesBytes * min(1-1/w.Nodes, w.Sweep/(4*stretch))
-		away := w.InputBytes * (1 - w.Holders/w.Nodes) // what the holders must send at least once
 		if w.Detected {
-			raw, series, arithmetic = away*computed, 0, rates.Power
+			series, arithmetic = 0, rates.Power
 		}
 		bytes := raw + series + sent*w.ResultBytes
 		return Roofline{

@@ -15,7 +15,7 @@ func TestRooflineOfSeventyFiveSlowLinks(t *testing.T) {
 	for name, c := range map[string]struct {
 		Work
 		seconds, bytes float64
-	}{"even": {even, 3.5, 4.4}, "long": {long, 6.6, 8.3}, "packed": {packed, 18.3, 10.5}, "profile": {profile, 0.46, 0}} {
+	}{"even": {even, 1.42, 0.55}, "long": {long, 3.49, 4.4}, "packed": {packed, 18.3, 10.4}, "profile": {profile, 0.46, 0}} {
 		got := c.Roofline(rates)
 		if math.Abs(got.Seconds()/c.seconds-1) > 0.02 || math.Abs(got.WireBytes-c.bytes) > 0.1 {
 			t.Errorf("%s: %v, want %g s and %g bytes a sample", name, got, c.seconds, c.bytes)
