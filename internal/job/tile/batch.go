@@ -25,16 +25,12 @@ type Fetcher struct {
 	peers    *rpc.Peers
 	run      string
 	mostOpen int
-	// mostFull bounds the full batches that are open to one holder. Any more would share its
-	// link and all arrive together, so that tasks would not compute while others fetch.
-	mostFull int
 
 	mu struct {
 		sync.Mutex
 		waiting  []*batch       // oldest first
 		joinable map[int]*batch // by holder: the newest that is waiting
 		open     int
-		full     map[int]int // by holder
 	}
 }
 
@@ -67,8 +63,8 @@ type want struct {
 // NewFetcher returns a fetcher for a node that runs this many tasks at once.
 func NewFetcher(store *Store, peers *rpc.Peers, run string, slots int) *Fetcher {
 	// A silent holder may take a request from each task, and must leave some.
-	f := &Fetcher{store: store, peers: peers, run: run, mostOpen: slots + 10, mostFull: max(2, slots/4)}
-	f.mu.joinable, f.mu.full = map[int]*batch{}, map[int]int{}
+	f := &Fetcher{store: store, peers: peers, run: run, mostOpen: slots + 10}
+	f.mu.joinable = map[int]*batch{}
 	return f
 }
 
@@ -89,13 +85,9 @@ func (f *Fetcher) enqueue(wants []*want, due time.Time, bytesAPart int64) {
 
 // dispatch begins batches while few enough are open. The lock is held.
 func (f *Fetcher) dispatch() {
-	for i := 0; f.mu.open < f.mostOpen && i < len(f.mu.waiting); {
-		b := f.mu.waiting[i]
-		if b.bytes >= fullBatch && f.mu.full[b.holder] >= f.mostFull {
-			i++
-			continue
-		}
-		if f.mu.waiting = slices.Delete(f.mu.waiting, i, i+1); f.mu.joinable[b.holder] == b {
+	for f.mu.open < f.mostOpen && len(f.mu.waiting) > 0 {
+		b := f.mu.waiting[0]
+		if f.mu.waiting = f.mu.waiting[1:]; f.mu.joinable[b.holder] == b {
 			delete(f.mu.joinable, b.holder)
 		}
 		if b.wants = slices.DeleteFunc(b.wants, func(w *want) bool { return w.abandoned }); len(b.wants) == 0 {
@@ -103,9 +95,7 @@ func (f *Fetcher) dispatch() {
 		}
 		ctx, cancel := context.WithCancel(priority.WithDue(context.Background(), b.due))
 		b.began, b.cancel = time.Now(), cancel
-		if f.mu.open++; b.bytes >= fullBatch {
-			f.mu.full[b.holder]++
-		}
+		f.mu.open++
 		go f.send(ctx, b)
 	}
 }
@@ -122,9 +112,7 @@ func (f *Fetcher) send(ctx context.Context, b *batch) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.mu.open--; b.bytes >= fullBatch {
-		f.mu.full[b.holder]--
-	}
+	f.mu.open--
 	f.dispatch()
 }
 
