@@ -63,3 +63,4 @@ followed their rows could have reached 2.4 and 3.8 s. Longer runs of a recording
 Each task is still one call from the driver. That has not been measured at 1,000 machines, where orders may need batching.
 
 [On 75 machines](sub-bands-on-75-machines.md), folds were given tasks that follow their rows, and thefts proved much dearer than in simulation.
+[Stretches at the rows](stretches-at-the-rows.md) won back what was given up.

@@ -1,7 +1,7 @@
 # Sub-bands on 75 machines
 
-The first run of the sub-bands and [stretches](stretches.md) on separate machines: two cores each, 2^33 8-bit samples. The figures that stand
-are in [performance](../docs/performance.md). The targets for speed were missed or left untested. This says why, as far as it was found.
+The first run of the sub-bands and [stretches](stretches.md) on separate machines: two cores each, 2^33 8-bit samples. [Stretches at the rows](stretches-at-the-rows.md)
+came next. Here the targets for speed were missed or left untested. This says why, as far as it was found.
 
 ## Folds: a task for each stored piece
 
