@@ -117,6 +117,17 @@ func (c *Client) DrainNode(ctx context.Context, node int, drain bool) (Node, err
 	return call[Node](ctx, c, brief, remove(nodePath(node)+"/drain"))
 }
 
+// MaintainNode has nothing rebuilt while a node is away, for so long from now, or for 30 minutes if that is 0.
+// It fails with ErrConflict if stopping the node would put any row or the catalog out of reach.
+func (c *Client) MaintainNode(ctx context.Context, node int, d time.Duration) (Node, error) {
+	return call[Node](ctx, c, brief, post(nodePath(node)+"/maintain", api.Maintenance{Seconds: d.Seconds()}))
+}
+
+// EndMaintenance ends a node's, if it has any.
+func (c *Client) EndMaintenance(ctx context.Context, node int) (Node, error) {
+	return call[Node](ctx, c, brief, remove(nodePath(node)+"/maintain"))
+}
+
 // RemoveNode drains a node and retires it for good. It fails with ErrConflict
 // while any row still needs the node: call it again later.
 func (c *Client) RemoveNode(ctx context.Context, node int) (Node, error) {

@@ -31,7 +31,7 @@ func main() {
 		nodes   int
 		options []string
 		measure func(*site, []string)
-	}{"sizes": {3, nil, sizes}, "slow": {3, nil, slow}, "rebuild": {6, []string{"--repair-after=6s"}, rebuild}}
+	}{"sizes": {3, nil, sizes}, "slow": {3, nil, slow}, "rebuild": {6, []string{"--repair-after=6s", "--tick=200ms"}, rebuild}}
 	if len(os.Args) < 4 || modes[os.Args[3]].nodes == 0 {
 		log.Fatal("usage: year PROGRAM DIR sizes|slow|rebuild")
 	}

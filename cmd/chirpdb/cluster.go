@@ -81,7 +81,7 @@ func startCommand() *cobra.Command {
 	var local config.Local
 	f.Var((*sizeFlag)(&local.Memory), "memory", "each node's budget for jobs (default: an equal share of half the machine's)")
 	f.BoolVar(&local.Pin, "pin", false, "keep each node on its own cores")
-	repairFlag(f, &local.RepairAfter)
+	repairFlags(f, &local.RepairAfter, &local.Tick)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		path, err := clusterDir()
 		if err != nil {
@@ -137,6 +137,9 @@ func applyStartFlags(f *pflag.FlagSet, dir *config.Cluster, local config.Local) 
 	}
 	if f.Changed("repair-after") {
 		dir.Local.RepairAfter = local.RepairAfter
+	}
+	if f.Changed("tick") {
+		dir.Local.Tick = local.Tick
 	}
 	return dir.Save()
 }

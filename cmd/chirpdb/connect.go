@@ -80,6 +80,18 @@ func withCluster(run administration) func(*cobra.Command, []string) error {
 	}
 }
 
+// asAdministrator makes the RunE of a command under `cluster` that needs only a credential, and not the cluster's keys.
+func asAdministrator(run func(ctx context.Context, c *client.Client, args []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		if global.dir == "" {
+			return connected(run)(cmd, args)
+		}
+		return withCluster(func(ctx context.Context, _ *config.Cluster, c *client.Client, args []string) error {
+			return run(ctx, c, args)
+		})(cmd, args)
+	}
+}
+
 // administering makes the RunE of an administration that runs alone.
 func administering(run administration) func(*cobra.Command, []string) error {
 	return withCluster(func(ctx context.Context, dir *config.Cluster, c *client.Client, args []string) error {

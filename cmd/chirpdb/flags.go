@@ -54,8 +54,10 @@ func distributionFlags(f *pflag.FlagSet, d *api.Distribution) {
 	f.StringVar(&d.Mirrors, "mirrors", "", "the `kind` of second copies: scattered or paired")
 }
 
-func repairFlag(f *pflag.FlagSet, d *time.Duration) {
-	f.DurationVar(d, "repair-after", time.Minute, "rebuild a node's copies once it has been down this long")
+func repairFlags(f *pflag.FlagSet, after, tick *time.Duration) {
+	f.DurationVar(after, "repair-after", time.Minute, "rebuild a node's copies once it has been down this long")
+	f.DurationVar(tick, "tick", 0, "for tests: the pace of all work in the background (default 2s)")
+	f.Lookup("tick").Hidden = true
 }
 
 func outputFlag(cmd *cobra.Command, path *string, usage string) {

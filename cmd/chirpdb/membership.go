@@ -22,10 +22,18 @@ func init() {
 	clusterCommand.AddCommand(addCommand(), drainCommand(), removeCommand(), replaceCommand())
 }
 
-func nodeArg(dir *config.Cluster, text string) (config.Node, error) {
+func nodeNumber(text string) (int, error) {
 	id, err := strconv.Atoi(text)
 	if err != nil {
-		return config.Node{}, errs.Invalid.Errorf("%q is not a node's number: `chirpdb cluster status` lists them", text)
+		return 0, errs.Invalid.Errorf("%q is not a node's number: `chirpdb cluster status` lists them", text)
+	}
+	return id, nil
+}
+
+func nodeArg(dir *config.Cluster, text string) (config.Node, error) {
+	id, err := nodeNumber(text)
+	if err != nil {
+		return config.Node{}, err
 	}
 	n, err := dir.Member(id)
 	if err != nil {

@@ -50,7 +50,7 @@ func nodeCommand() *cobra.Command {
 	f.StringVar(&c.Rack, "rack", "", "the `name` of the node's rack, so that copies go to different ones")
 	f.Var((*sizeFlag)(&c.Memory), "memory", "the budget for jobs (default: half the machine's, divided between its nodes)")
 	f.IntVar(&c.Cores, "cores", 0, "cores to compute on (default: the machine's, divided between its nodes)")
-	repairFlag(f, &c.RepairAfter)
+	repairFlags(f, &c.RepairAfter, &c.Tick)
 	f.TextVar(&level, "log-level", level, "the least `level` to log: debug, info, warn or error")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if c.NodeDir, err = config.OpenNode(*dir); err != nil {
@@ -69,6 +69,9 @@ func nodeCommand() *cobra.Command {
 		}
 		if c.RepairAfter < time.Second {
 			return errs.Invalid.Errorf("--repair-after must be at least 1s")
+		}
+		if c.Tick < 0 {
+			return errs.Invalid.Errorf("--tick must be positive")
 		}
 		runtime.GOMAXPROCS(2*c.Cores + spareThreads)
 		priority.Raise(c.Cores)

@@ -194,7 +194,7 @@ func storeCluster(t *testing.T) {
 	if _, err := os.Stat(archive); err == nil {
 		t.Fatalf("%s exists: set a new release's number first", archive)
 	}
-	made, err := config.InitLocal(t.TempDir(), 3, 2, storedPort, config.Local{Memory: clustertest.Memory, RepairAfter: clustertest.RepairAfter})
+	made, err := config.InitLocal(t.TempDir(), 3, 2, storedPort, config.Local{Memory: clustertest.Memory, RepairAfter: clustertest.RepairAfter, Tick: clustertest.Tick})
 	succeed(t, err)
 	c := clustertest.Run(t, made)
 	fill(t, c.User(storedUser))

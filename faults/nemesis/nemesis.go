@@ -93,7 +93,7 @@ func Run(ctx context.Context, c Config) ([]history.Op, error) {
 	}
 	n.rig, err = rig.Start(ctx, rig.Config{
 		Dir: c.Dir, Program: c.Program, Nodes: first,
-		Args: []string{"--memory", "256MiB", "--cores", "2", "--repair-after", repairAfter.String()},
+		Args: []string{"--memory", "256MiB", "--cores", "2", "--repair-after", repairAfter.String(), "--tick", (repairAfter / 30).String()},
 		Died: func(node int, how error) { n.log.Miss(history.Finishes, "node %d ended by itself: %v", node, how) },
 	})
 	if err != nil {

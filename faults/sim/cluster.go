@@ -147,7 +147,7 @@ func (p *process) config() (c node.Config, err error) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	c.Listen, c.Memory, c.Cores, c.RepairAfter = c.Self().Address, p.memory, 2, repairAfter
+	c.Listen, c.Memory, c.Cores, c.RepairAfter, c.Tick = c.Self().Address, p.memory, 2, repairAfter, repairAfter/30
 	return c, nil
 }
 

@@ -1,6 +1,10 @@
 package api
 
-import "github.com/kestrel-ridge/chirpdb/internal/base/signal"
+import (
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
 
 // MinNodes is the least with which a majority of the catalog outlives any one node.
 const MinNodes = 3
@@ -15,6 +19,34 @@ type Node struct {
 	Up       bool   `json:"up"`
 	// Generation is how often the node has been replaced.
 	Generation int `json:"generation,omitempty"`
+	// MaintainedUntil is set while it is under maintenance.
+	MaintainedUntil time.Time `json:"maintained_until,omitzero"`
+}
+
+// Maintenance asks that nothing be rebuilt while a node is away.
+type Maintenance struct {
+	// Seconds is how long it lasts, or 0 for DefaultMaintenance.
+	Seconds float64 `json:"seconds,omitempty"`
+}
+
+// The usual and the longest maintenance. All that time, the node's rows may have one copy.
+const (
+	DefaultMaintenance = 30 * time.Minute
+	LongestMaintenance = 7 * 24 * time.Hour
+)
+
+// Rebalancing is how far the latest rebalance has come. Before the first, it is zero.
+type Rebalancing struct {
+	Started time.Time `json:"started,omitzero"`
+	Running bool      `json:"running"`
+	// Cancelled says that it was stopped before its end.
+	Cancelled  bool  `json:"cancelled,omitempty"`
+	MovedBytes int64 `json:"moved_bytes"`
+	LeftBytes  int64 `json:"left_bytes"`
+	// Waiting says what holds it up, if anything.
+	Waiting string `json:"waiting,omitempty"`
+	// Spread is set at the end. It is how much fuller the fullest node is than the emptiest, as a share of the mean.
+	Spread float64 `json:"spread"`
 }
 
 // NodeList is every node that has ever joined, in order.

@@ -29,7 +29,7 @@ func init() {
 		Long: `Run the workload on an existing cluster, while somebody else causes the faults.
 
 Every node must be up at the start, and again at the end. Nothing else may add signals meanwhile,
-since files are counted. Those of an interrupted move go after ten times the nodes' --repair-after,
+since files are counted. Those of an interrupted move go after ten minutes,
 so --timeout must be longer than that. The users that it adds are left in the cluster.`,
 		Args: cobra.NoArgs,
 	}

@@ -39,6 +39,8 @@ type Local struct {
 	// RepairAfter is how long a node may be down before its copies are rebuilt,
 	// or 0 for the default.
 	RepairAfter time.Duration `json:"repair_after_ns,omitempty"`
+	// Tick is the pace of work in the background, or 0 for the default. Tests shorten it.
+	Tick time.Duration `json:"tick_ns,omitempty"`
 }
 
 // InitLocal makes the directory of a cluster on loopback. Its ports follow on
@@ -169,6 +171,9 @@ func (c *Cluster) spawn(program string, node int, exits chan<- error) error {
 	}
 	if c.Local.RepairAfter != 0 {
 		cmd.Args = append(cmd.Args, "--repair-after", c.Local.RepairAfter.String())
+	}
+	if c.Local.Tick != 0 {
+		cmd.Args = append(cmd.Args, "--tick", c.Local.Tick.String())
 	}
 	cmd.Stdout, cmd.Stderr, cmd.Dir = log, log, "/"
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -56,6 +57,13 @@ type Node struct {
 	Rack string `json:"rack,omitempty"`
 	// Failed is those of its segments whose disks cannot be used.
 	Failed []int `json:"failed,omitempty"`
+	// MaintainedUntil is when its maintenance ends, or ended.
+	MaintainedUntil time.Time `json:"maintained_until,omitzero"`
+}
+
+// Maintained reports whether the node is under maintenance.
+func (n Node) Maintained(now func() time.Time) bool {
+	return !n.MaintainedUntil.IsZero() && n.State != Removed && now().Before(n.MaintainedUntil)
 }
 
 // Size returns how many of the nodes have not been removed.
@@ -184,6 +192,20 @@ func (v *View) setState(ctx context.Context, id int, state State) error {
 	return err
 }
 
+// Maintain sets when a node's maintenance ends, if check passes the registry. No record changes between
+// the check and the commit, so of two who ask at once, one checks with the other's node marked.
+func (v *View) Maintain(ctx context.Context, id int, until time.Time, check func([]Node) error) error {
+	_, err := v.edit(ctx, func(nodes []Node) (Node, error) {
+		n, err := present(nodes, id)
+		if err != nil {
+			return n, err
+		}
+		n.MaintainedUntil = until
+		return n, check(nodes)
+	})
+	return err
+}
+
 // Replace hands the numbers of a node that is down to a new machine.
 func (v *View) Replace(ctx context.Context, id int, addrs Addrs, generation int) (Node, error) {
 	return v.edit(ctx, func(nodes []Node) (Node, error) {
@@ -198,7 +220,7 @@ func (v *View) Replace(ctx context.Context, id int, addrs Addrs, generation int)
 		if err == nil && generation < n.Generation {
 			err = errs.Conflict.Errorf("node %d has been replaced since this cluster directory was written: use the newest copy", id)
 		}
-		n.Addrs, n.State, n.Generation = addrs, Active, generation
+		n.Addrs, n.State, n.Generation, n.MaintainedUntil = addrs, Active, generation, time.Time{}
 		return n, err
 	})
 }

@@ -4,6 +4,7 @@ package clustertest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -33,6 +34,7 @@ import (
 const (
 	Memory      = 256 << 20
 	RepairAfter = 6 * time.Second
+	Tick        = RepairAfter / 30
 )
 
 // The binary is kept in the repository's bin directory, so that packages which
@@ -85,7 +87,7 @@ type Cluster struct {
 // Start runs a new cluster, as Run does.
 func Start(t testing.TB, nodes, segmentsPerNode int) *Cluster {
 	t.Helper()
-	dir, err := config.InitLocal(filepath.Join(t.TempDir(), "cluster"), nodes, segmentsPerNode, reservePorts(t, nodes*config.PortsPerNode), config.Local{Memory: Memory, RepairAfter: RepairAfter})
+	dir, err := config.InitLocal(filepath.Join(t.TempDir(), "cluster"), nodes, segmentsPerNode, reservePorts(t, nodes*config.PortsPerNode), config.Local{Memory: Memory, RepairAfter: RepairAfter, Tick: Tick})
 	must(t, err)
 	return Run(t, dir)
 }
@@ -129,6 +131,7 @@ func reservePorts(t testing.TB, n int) int {
 func Run(t testing.TB, dir *config.Cluster) *Cluster {
 	t.Helper()
 	c := &Cluster{dir, t}
+	dir.Local.Tick = cmp.Or(dir.Local.Tick, dir.Local.RepairAfter/30) // one that an earlier release made has none
 
 	// The nodes are stopped when this pipe closes, so also if the test's process dies.
 	stopper := exec.Command("sh", "-c", `read -r _; exec "$0" cluster stop --dir "$1"`, Binary(t), c.Dir)

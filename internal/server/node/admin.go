@@ -71,7 +71,11 @@ func (s *services) clusterHealth(c *call) (any, error) {
 }
 
 func (s *services) describe(n member.Node) api.Node {
-	return api.Node{ID: n.ID, Address: n.Addr, SQL: n.SQLAddr, Segments: n.Segments, State: string(n.State), Up: s.members.Live(n.ID), Generation: n.Generation}
+	described := api.Node{ID: n.ID, Address: n.Addr, SQL: n.SQLAddr, Segments: n.Segments, State: string(n.State), Up: s.members.Live(n.ID), Generation: n.Generation}
+	if n.Maintained(s.clock.Now) {
+		described.MaintainedUntil = n.MaintainedUntil
+	}
+	return described
 }
 
 func (s *services) nodeList() (list api.NodeList) {

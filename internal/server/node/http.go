@@ -69,6 +69,8 @@ func (s *services) publicRoutes() {
 	s.forAdmins("DELETE /v1/nodes/{id}", s.onNode(s.removeNode))
 	s.forAdmins("POST /v1/nodes/{id}/drain", s.onNode(func(c *call, id int) error { return s.members.Drain(c.ctx, id) }))
 	s.forAdmins("DELETE /v1/nodes/{id}/drain", s.onNode(func(c *call, id int) error { return s.members.Activate(c.ctx, id) }))
+	s.forAdmins("POST /v1/nodes/{id}/maintain", s.onNode(s.serveMaintain))
+	s.forAdmins("DELETE /v1/nodes/{id}/maintain", s.onNode(func(c *call, id int) error { return s.EndMaintenance(c.ctx, id) }))
 
 	s.forMonitors("GET /v1/catalog", s.catalogSeats)
 	s.forAdmins("GET /v1/catalog/backup", s.backUpCatalog)

@@ -51,9 +51,10 @@ type Config struct {
 	// Cores is how many tasks compute at once.
 	Cores int
 	// RepairAfter is how long a node may be down before its copies are rebuilt.
-	// All the work in the background keeps pace with it.
 	RepairAfter time.Duration
-	Env         Env
+	// Tick is the pace of all work in the background, or 0 for the usual one. Tests shorten it.
+	Tick time.Duration
+	Env  Env
 
 	disks *config.Disks // set by Run
 }
@@ -185,10 +186,9 @@ func (n *node) work(ctx context.Context) (err error) {
 	if err := s.registerDisks(ctx); err != nil {
 		return err
 	}
-	const ticksToRepair = 30
 	s.store = store.New(store.Config{Clock: s.clock, Config: replica.Config{
 		Node: n.ID, Dirs: n.disks.Dirs, Duplicates: n.disks.Duplicates, Rack: n.Rack, CatalogHome: n.host.Home, Disk: n.Env.Disk, Scratch: n.Env.Scratch,
-		Catalog: cat, Members: s.members, Peers: s.peers, Pace: n.RepairAfter / ticksToRepair,
+		Catalog: cat, Members: s.members, Peers: s.peers, Pace: n.Tick, RepairAfter: n.RepairAfter,
 	}})
 	disks := n.disks.Paths()
 	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels(), Machine: n.Env.Machine})

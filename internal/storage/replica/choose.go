@@ -20,6 +20,7 @@ const (
 	slow
 	misplaced // against the distribution
 	sameRack  // as another copy
+	stopping  // its node is under maintenance, and so is that of another copy
 	stalled   // its node has stalled on this very piece
 	unreachable
 	barred
@@ -74,6 +75,9 @@ func (c *choice) unfit(site Site) (d drawback) {
 	for _, a := range c.attempts {
 		switch {
 		case a.Node != site.Node:
+			if a.promising() && c.Maintained(c.roster, a.Node) && c.Maintained(c.roster, site.Node) {
+				d |= stopping
+			}
 		case a.Segment == site.Segment || a.promising() || errors.Is(a.err, rpc.ErrUnreachable):
 			return barred
 		case a.stalled:

@@ -125,6 +125,9 @@ func (s *Store) Secure(ctx context.Context, class segment.Class, owner uint64, p
 				found[i][j] = max(found[i][j], Away)
 			}
 		}
+		if AllSound(found[i]) && s.Maintained(roster, p.Copies[0].Node) && s.Maintained(roster, p.Copies[1].Node) {
+			found[i][1] = Leaving
+		}
 	}
 	var orders []Recopy
 	var at []int

@@ -135,11 +135,16 @@ func (s *Store) Lost(r *Roster, node int) bool {
 	if r.Is(node, member.Removed) {
 		return true
 	}
-	if r.IsLive(node) {
+	if r.IsLive(node) || s.Maintained(r, node) {
 		return false
 	}
 	since := s.members.DownSince(node)
-	return !since.IsZero() && time.Since(since) > lostPaces*s.pace
+	return !since.IsZero() && time.Since(since) > s.repairAfter
+}
+
+// Maintained reports whether a node is under maintenance: it may be stopped at any moment, and is expected back.
+func (s *Store) Maintained(r *Roster, node int) bool {
+	return node < len(r.Nodes) && r.Nodes[node].Maintained(s.now)
 }
 
 // Workers returns the reachable active nodes.

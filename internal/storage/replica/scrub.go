@@ -13,6 +13,9 @@ import (
 // scrubPaces is the time allowed for a round of a segment with many files: six days, which leaves one to spare in a week.
 const scrubPaces = 6 * 24 * 60 * 60 / 2
 
+// restPaces is the pause before each round.
+const restPaces = 30
+
 // Scrub reads every file again and again until ctx ends, so that rot is found while it can be mended.
 // Each segment reads a file a tick, or faster to go round in a week. After an owner's
 // files on a segment it calls passed, perhaps from several goroutines at once.
@@ -20,7 +23,7 @@ func (s *Store) Scrub(ctx context.Context, passed func(owner uint64)) {
 	var segments sync.WaitGroup
 	for _, seg := range s.segments {
 		segments.Go(func() {
-			for sleep.For(ctx, lostPaces*s.pace) {
+			for sleep.For(ctx, restPaces*s.pace) {
 				s.scrubRound(ctx, seg, passed)
 			}
 		})

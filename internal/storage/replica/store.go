@@ -36,7 +36,7 @@ import (
 // Background intervals are multiples of Config.Pace.
 const (
 	defaultPace = 2 * time.Second
-	lostPaces   = 30 // a node that is down this long has its copies rebuilt
+	lostPaces   = 30 // the default of Config.RepairAfter
 )
 
 // bufferBudget bounds the memory of batches in hand, and again of pieces being copied.
@@ -55,9 +55,12 @@ type Config struct {
 	Rack string
 	// CatalogHome, if set, returns the directory in which this node's member of the catalog runs, or "".
 	CatalogHome func() string
-	// Pace is the tick of background work, 2 s if zero. A node that is down for
-	// 30 ticks counts as lost.
+	// Pace is the tick of background work, 2 s if zero.
 	Pace time.Duration
+	// RepairAfter is how long a node may be down before it counts as lost, 30 ticks if zero.
+	RepairAfter time.Duration
+	// Now gives the cluster's time of day, by which maintenance ends.
+	Now func() time.Time
 	// Disk opens a segment's directory. It is segment.Dir if nil.
 	Disk func(dir string) segment.Disk
 	// Scratch makes the files of the cache, and of slow batches.
@@ -68,6 +71,8 @@ type Config struct {
 type Store struct {
 	self        int
 	pace        time.Duration
+	repairAfter time.Duration
+	now         func() time.Time
 	catalog     *catalog.Catalog
 	members     *member.View
 	peers       *rpc.Peers
@@ -104,6 +109,7 @@ func New(c Config) *Store {
 		batchRoom: spool.NewBudget(bufferBudget, dirs, c.Scratch), copyRoom: spool.NewBudget(bufferBudget, nil, c.Scratch),
 		rack: c.Rack, catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, scratch: c.Scratch, pieces: map[cacheKey]*cached{}},
 	}
+	s.repairAfter, s.now = cmp.Or(c.RepairAfter, lostPaces*s.pace), c.Now
 	for role := range s.turns.next { // or in a rebuild every node would begin with the same segment
 		s.turns.next[role] = rand.IntN(1 << 20)
 	}

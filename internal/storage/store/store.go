@@ -42,7 +42,7 @@ type Store struct {
 
 // New opens the node's segments. One whose disk doesn't work starts as failed.
 func New(c Config) *Store {
-	c.Pace = cmp.Or(c.Pace, defaultPace)
+	c.Pace, c.Now = cmp.Or(c.Pace, defaultPace), c.Clock.Now
 	versions := version.New(version.Config{
 		Node: c.Node, Catalog: c.Catalog, Members: c.Members, Clock: c.Clock, Files: replica.New(c.Config), Pace: c.Pace, Leaf: c.Leaf,
 	})

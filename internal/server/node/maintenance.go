@@ -1,0 +1,110 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// catchUpLimit is how long a request for maintenance waits for nodes that have just started.
+const catchUpLimit = time.Minute
+
+func (s *services) serveMaintain(c *call, id int) error {
+	var m api.Maintenance
+	if err := c.decode(&m); err != nil {
+		return err
+	}
+	return s.Maintain(c.ctx, id, m)
+}
+
+// Maintain puts a node under maintenance, if it is safe to stop.
+func (s *services) Maintain(ctx context.Context, id int, m api.Maintenance) error {
+	if m.Seconds < 0 || m.Seconds > api.LongestMaintenance.Seconds() {
+		return errs.Invalid.Errorf("maintenance lasts for up to 7 days: to do without a node for longer, drain it")
+	}
+	length := api.DefaultMaintenance
+	if m.Seconds > 0 {
+		length = time.Duration(m.Seconds * float64(time.Second))
+	}
+	for began := time.Now(); ; {
+		err := s.tryMaintain(ctx, id, s.clock.Now().Add(length))
+		if err == nil {
+			slog.Info("a node is under maintenance", "maintained", id, "seconds", length.Seconds())
+		}
+		if !errors.Is(err, maintain.ErrCatchingUp) || time.Since(began) > catchUpLimit || !sleep.For(ctx, time.Second/4) {
+			return err
+		}
+	}
+}
+
+func (s *services) tryMaintain(ctx context.Context, id int, until time.Time) error {
+	var before time.Time
+	var others []int
+	err := s.members.Maintain(ctx, id, until, func(nodes []member.Node) error {
+		before, others = nodes[id].MaintainedUntil, nil
+		for _, n := range nodes {
+			if n.ID != id && n.Maintained(s.clock.Now) {
+				others = append(others, n.ID)
+			}
+		}
+		return s.safeToStop(ctx, id, others)
+	})
+	if err != nil || len(others) == 0 {
+		return err
+	}
+	// Rows may have been committed to this node and one of the others since the check. After a new epoch no more are.
+	if err = s.store.Commit(ctx, nil, version.NewEpoch()); err == nil {
+		err = s.store.Spare(ctx, id, others)
+	}
+	if err != nil {
+		return errors.Join(err, s.members.Maintain(context.WithoutCancel(ctx), id, before, unchecked))
+	}
+	return nil
+}
+
+// EndMaintenance ends a node's, if it has any.
+func (s *services) EndMaintenance(ctx context.Context, id int) error {
+	return s.members.Maintain(ctx, id, time.Time{}, unchecked)
+}
+
+func unchecked([]member.Node) error { return nil }
+
+// safeToStop says what would be out of reach without a node, and the others that are under maintenance.
+func (s *services) safeToStop(ctx context.Context, id int, maintained []int) error {
+	raft, err := s.host.Raft().Cluster(ctx)
+	if err != nil {
+		return err
+	}
+	roster, files := s.host.Roster(), s.store.Files
+	for _, seats := range [][]recovery.Seat{roster.Seats, roster.Next} {
+		var away, joining []int
+		for _, seat := range seats {
+			switch {
+			case seat.Node == id:
+			case slices.Contains(maintained, seat.Node) || !files.Reachable(files.Roster(), seat.Node):
+				away = append(away, seat.Node)
+			case !raft.Votes(seat.Node):
+				joining = append(joining, seat.Node)
+			}
+		}
+		spare := len(seats) - recovery.Majority(len(seats)) - len(away)
+		switch {
+		case !slices.ContainsFunc(seats, func(seat recovery.Seat) bool { return seat.Node == id }):
+		case spare < 1:
+			return errs.Conflict.Errorf("node %d is not safe to stop: the catalog would lose its majority, as nodes %v are down or under maintenance. %s", id, away, maintain.BringThemBack)
+		case spare-len(joining) < 1:
+			return errs.Conflict.Errorf("node %d is not yet safe to stop: the catalog needs nodes %v, %w", id, joining, maintain.ErrCatchingUp)
+		}
+	}
+	return s.store.Spare(ctx, id, maintained)
+}
