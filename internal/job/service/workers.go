@@ -123,7 +123,7 @@ func (r *run) welcome(node int, reply worker.Joined, held map[int][]worker.Repor
 	delete(r.dropped, node)
 	var driving float64 // its burden beside that of the tasks
 	if node == r.Peers.Self() {
-		driving = float64(len(r.choice.Nodes))/float64(drivenByACore*max(1, reply.Load.Cores))
+		driving = float64(len(r.choice.Nodes)) / float64(drivenByACore*max(1, reply.Load.Cores))
 	}
 	r.schedule.Join(schedule.Worker{
 		Node: node, Cores: reply.Load.Cores, Slots: reply.Slots, Speed: r.choice.Speed(node) / (1 + driving), Memory: reply.Memory,

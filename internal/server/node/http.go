@@ -71,6 +71,9 @@ func (s *services) publicRoutes() {
 	s.forAdmins("DELETE /v1/nodes/{id}/drain", s.onNode(func(c *call, id int) error { return s.members.Activate(c.ctx, id) }))
 	s.forAdmins("POST /v1/nodes/{id}/maintain", s.onNode(s.serveMaintain))
 	s.forAdmins("DELETE /v1/nodes/{id}/maintain", s.onNode(func(c *call, id int) error { return s.EndMaintenance(c.ctx, id) }))
+	s.forUsers("GET /v1/rebalance", func(c *call) (any, error) { return s.store.Rebalancing(c.ctx) })
+	s.forAdmins("POST /v1/rebalance", func(c *call) (any, error) { return s.store.SetRebalancing(c.ctx, true) })
+	s.forAdmins("DELETE /v1/rebalance", func(c *call) (any, error) { return s.store.SetRebalancing(c.ctx, false) })
 
 	s.forMonitors("GET /v1/catalog", s.catalogSeats)
 	s.forAdmins("GET /v1/catalog/backup", s.backUpCatalog)

@@ -101,7 +101,7 @@ func TestAPI(t *testing.T) {
 	t.Run("roles", func(t *testing.T) {
 		for _, line := range []string{
 			"POST /v1/users", "DELETE /v1/users?name=bob", "PUT /v1/nodes/2", "DELETE /v1/nodes/1", "POST /v1/nodes/1/drain",
-			"POST /v1/nodes/1/maintain", "DELETE /v1/nodes/1/maintain",
+			"POST /v1/nodes/1/maintain", "DELETE /v1/nodes/1/maintain", "POST /v1/rebalance", "DELETE /v1/rebalance",
 			"DELETE /v1/nodes/1/drain", "GET /debug/pprof/heap", "GET /debug/pprof/profile", "POST /node/status", "POST /v1/../node/status",
 		} {
 			ann.expect(t, line, "{}", 403, "denied")

@@ -130,7 +130,7 @@ func (in *Ingester) write(ctx context.Context, v *version.Version, b *saving) (e
 	if gaps > maxSplitGaps {
 		return errs.Invalid.Errorf("split by stream, batch %d has %d gaps, and at most %d can be kept: drop %s, ingest it by block, and then redistribute it", b.Index, gaps, maxSplitGaps, b.Ref)
 	}
-	anywhere := v.Key == api.ByBlock && len(v.OnSegments) == 0 && v.Mirrors == api.Scattered
+	anywhere := placement.Anywhere(v.Distribution)
 	for role, want := range parts[0].Want {
 		if anywhere && want != nil && files.Shunned(want.Segment) {
 			parts[0].Want[role] = nil // nobody asked for that segment, so don't wait for it again

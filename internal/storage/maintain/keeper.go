@@ -90,6 +90,7 @@ func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+offerPath, rpc.JSON(k.take))
 	mux.Handle("POST "+pendingPath, rpc.JSON(k.repairer.pending))
 	mux.Handle("POST "+exposedPath, rpc.JSON(k.exposedHere))
+	mux.Handle("POST "+weighPath, rpc.JSON(k.weighHere))
 	mux.Handle("POST "+lostPath, rpc.JSON(k.lostHere))
 }
 
@@ -111,7 +112,9 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 	tasks.Go(func() { k.files.Scrub(ctx, k.doubted.add) })
 	s.Members.Lead(ctx, "table", func(ctx context.Context, _ catalog.Cond) {
 		j := &janitor{Keeper: k, lastCensus: time.Now()}
-		all := map[string]func(context.Context) error{"tidying the catalog": s.Tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census}
+		all := map[string]func(context.Context) error{
+			"tidying the catalog": s.Tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,
+		}
 		maps.Copy(all, duties)
 		var leading sync.WaitGroup
 		for what, step := range all {

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
+	"slices"
+	"sync/atomic"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -45,10 +48,10 @@ func (k *Keeper) Rebalance(ctx context.Context, caller api.Caller, ref signal.Re
 	return k.move(ctx, segment.Job, ref, api.Distribution{}, func(sig api.Signal) error { return version.MayRebalance(caller, sig, false) })
 }
 
-func (k *Keeper) move(ctx context.Context, class segment.Class, ref signal.Ref, to api.Distribution, allowed func(api.Signal) error) (moved int64, err error) {
-	s := k.versions
-	err = version.UntilSettled(ctx, func() error {
-		old, err := s.Load(ctx, ref)
+func (k *Keeper) move(ctx context.Context, class segment.Class, ref signal.Ref, to api.Distribution, allowed func(api.Signal) error) (int64, error) {
+	var moved atomic.Int64
+	err := version.UntilSettled(ctx, func() error {
+		old, err := k.versions.Load(ctx, ref)
 		if err != nil {
 			return err
 		}
@@ -58,14 +61,70 @@ func (k *Keeper) move(ctx context.Context, class segment.Class, ref signal.Ref, 
 		if old.Open {
 			return errs.Conflict.Errorf("%s is still being ingested: move it when that has finished", ref)
 		}
-		next := old.Record
+		next := old.Signal
 		next.Distribution, next.Mirrors = to, cmp.Or(to.Mirrors, old.Mirrors)
 		if next.Distribution, err = placement.Settle(k.files.Roster(), next.Distribution); err != nil {
 			return err
 		}
-		return k.rewriting(ctx, old, func(w *version.Mover) error {
-			err := k.moveRows(ctx, w, class, old, next.Signal)
-			if moved = w.Copied; err != nil {
+		place := layout(placement.New(k.files.Roster(), next, old.Root.Pieces).Place)
+		if placement.Anywhere(old.Distribution) && placement.Anywhere(next.Distribution) {
+			pairs, err := k.pairsOf(ctx, class, old)
+			if err != nil {
+				return err
+			}
+			placement.Spread(k.files.Roster(), pairs)
+			place = toPairs(pairs, nil)
+		}
+		return k.rewrite(ctx, class, old, next.Distribution, place, &moved)
+	})
+	return moved.Load(), err
+}
+
+// layout says where the parts of a version's ordinal-th piece are to go.
+type layout func(p replica.Piece, ordinal int) []placement.Placed
+
+// toPairs sends each piece whole to a pair of its own.
+func toPairs(pairs []placement.Pair, within []int) layout {
+	return func(p replica.Piece, ordinal int) []placement.Placed {
+		p.Gen = placement.FirstGen(within)
+		to := replica.Target{Want: [replica.Copies]*replica.Site{&pairs[ordinal][0], &pairs[ordinal][1]}, Within: within}
+		return []placement.Placed{{Piece: p.Part(p.Box.Stream, p.Box.Stream+p.Box.Streams), Target: to}}
+	}
+}
+
+// pairsOf returns where each of a version's pieces is.
+func (k *Keeper) pairsOf(ctx context.Context, class segment.Class, v *version.Version) (pairs []placement.Pair, _ error) {
+	for p, err := range v.All().All(k.versions.Opener(ctx, class, v.Groups)) {
+		if err != nil {
+			return nil, k.racedOr(ctx, v, err)
+		}
+		pairs = append(pairs, v.Groups.Of(placement.GroupOf(p)).Homes)
+	}
+	return pairs, nil
+}
+
+// rewrite moves a version's pieces, and adds the bytes that it copies to moved. The versions that it was appended to would
+// keep the old files, so they move first, each by its own transaction, and each later one then shares the files of the one before.
+func (k *Keeper) rewrite(ctx context.Context, class segment.Class, last *version.Version, to api.Distribution, place layout, moved *atomic.Int64) error {
+	s := k.versions
+	chain, err := k.basesOf(ctx, last)
+	if err != nil {
+		return err
+	}
+	var base *version.Record
+	rows := rowMover{Keeper: k, class: class, place: place, moved: moved}
+	for _, old := range append(chain, last) {
+		next := old.Record
+		next.Distribution, rows.sameMirrors = to, to.Mirrors == old.Mirrors
+		err := k.rewriting(ctx, old, func(w *version.Mover) error {
+			var from int64
+			if base != nil {
+				if err := w.Extend(ctx, base.Holding); err != nil {
+					return err
+				}
+				from = base.Samples
+			}
+			if err := rows.move(ctx, w, old, from); err != nil {
 				return err
 			}
 			held, err := s.Holding(ctx, old.Holding)
@@ -75,13 +134,46 @@ func (k *Keeper) move(ctx context.Context, class segment.Class, ref signal.Ref, 
 			detail := fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, moved)
 			return w.Publish(ctx, &next, []catalog.Cond{old.Same, held.Same}, append(held.Release(), event.OfSignal(ctx, "move", ref, detail))...)
 		})
-	})
-	return moved, err
+		if err != nil {
+			return err
+		}
+		base = &next
+	}
+	return nil
+}
+
+// basesOf returns the versions that are still kept and whose pieces begin a version's, the oldest first.
+// One that an interrupted move has already given other files is among them.
+func (k *Keeper) basesOf(ctx context.Context, v *version.Version) (bases []*version.Version, _ error) {
+	for id := v.Holding; v.Ingest != nil && id != (version.HoldingID{}); {
+		held, err := k.versions.Holding(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		if id = held.Parent; held.ID == v.Holding {
+			continue
+		}
+		base, err := k.versions.Load(ctx, held.Ref)
+		if errors.Is(err, errs.NotFound) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if shared := (&manifest.Page{Children: held.Tree}).Totals(); (!base.Dropped || base.InTrash) && base.Root.Pieces == shared.Pieces && base.Root.Sum == shared.Sum {
+			bases = append(bases, base)
+		}
+	}
+	slices.Reverse(bases)
+	return bases, nil
 }
 
 // rewriting runs a mover that reads the files of old. If it fails as those have been moved, it returns ErrRaced.
 func (k *Keeper) rewriting(ctx context.Context, old *version.Version, work func(*version.Mover) error) error {
-	err := k.versions.AsMover(ctx, work)
+	return k.racedOr(ctx, old, k.versions.AsMover(ctx, work))
+}
+
+// racedOr returns ErrRaced in place of an error that may have come from the moving of a version's files.
+func (k *Keeper) racedOr(ctx context.Context, old *version.Version, err error) error {
 	if err != nil && ctx.Err() == nil {
 		now, unread := k.versions.Load(ctx, old.Ref())
 		if errors.Is(unread, errs.NotFound) || unread == nil && (now.Holding != old.Holding || errors.Is(err, replica.ErrNoCopy) && now.Groups.Epoch != old.Groups.Epoch) {
@@ -114,19 +206,36 @@ func (k *Keeper) survey(ctx context.Context, groups *placement.Groups, pieces it
 	return nil
 }
 
-func (k *Keeper) moveRows(ctx context.Context, w *version.Mover, class segment.Class, old *version.Version, next api.Signal) error {
-	placer, ordinal := placement.New(k.files.Roster(), next, old.All().Totals().Pieces), 0
-	err := k.survey(ctx, w.Groups, old.All().All(k.versions.Opener(ctx, class, w.Groups)), replica.ByName, func(chunk surveyed) error {
+// rowMover moves the pieces of a version, or of several that continue each other.
+type rowMover struct {
+	*Keeper
+	class       segment.Class
+	place       layout
+	moved       *atomic.Int64
+	sameMirrors bool
+	ordinal     int // of the next piece
+}
+
+// move has w adopt a version's pieces from some sample on. It must have been given those before.
+func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Version, from int64) error {
+	open := m.versions.Opener(ctx, m.class, w.Groups)
+	pieces := old.All().All(open)
+	if from > 0 {
+		pieces = old.All().During(open, from, math.MaxInt64)
+	}
+	err := m.survey(ctx, w.Groups, pieces, replica.ByName, func(chunk surveyed) error {
 		var orders []replica.Recopy
 		for i, p := range chunk.pieces {
-			for _, part := range placer.Place(p, ordinal) {
+			for _, part := range m.place(p, m.ordinal) {
 				if part.Size == p.Size {
-					keep(&part.Target, p.Copies, chunk.found[i], old.Mirrors == next.Mirrors)
+					keep(&part.Target, p.Copies, chunk.found[i], m.sameMirrors)
 				}
-				orders = append(orders, replica.Recopy{From: p, Part: part.Piece, To: part.Target, Class: class})
+				orders = append(orders, replica.Recopy{From: p, Part: part.Piece, To: part.Target, Class: m.class})
 			}
-			ordinal++
+			m.ordinal++
 		}
+		before := w.Copied
+		defer func() { m.moved.Add(w.Copied - before) }()
 		return w.AdoptAll(ctx, orders)
 	})
 	if t := w.Totals(); err == nil && (t.Rows != old.Root.Rows || t.Sum != old.Root.Sum) {

@@ -3,6 +3,7 @@ package placement
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -37,6 +38,11 @@ func Settle(r *replica.Roster, d api.Distribution) (api.Distribution, error) {
 		return d, errs.Unavailable.Errorf("every row is stored on two nodes, and this cluster has fewer: add a node")
 	}
 	return d, nil
+}
+
+// Anywhere reports whether a distribution asks only that rows be spread, and not for any one segment.
+func Anywhere(d api.Distribution) bool {
+	return d.Key == api.ByBlock && len(d.OnSegments) == 0 && d.Mirrors == api.Scattered
 }
 
 // Placer turns a distribution into sites. It ignores which nodes are up, so
@@ -127,11 +133,16 @@ func (p *Placer) Place(piece replica.Piece, ordinal int) []Placed {
 		return parts
 	}
 	to := p.target(ordinal)
+	along := rand.New(rand.NewPCG(uint64(p.first), uint64(ordinal))).Float64()
 	if p.runs != nil {
-		primary, next := p.runs.sites(ordinal)
+		var primary, next *replica.Site
+		primary, next, along = p.runs.sites(ordinal)
 		if to.Want[0], to.Want[1] = primary, p.mirror(primary.Segment); p.Mirrors != api.Paired && len(p.OnSegments) == 0 {
 			to.Want[1] = next
 		}
+	}
+	if Anywhere(p.Distribution) { // a disk that is short of room keeps the start of its own run, and the end of the one before
+		to.Rank = [replica.Copies]float64{along, 1 - along}
 	}
 	return []Placed{{piece.Part(first, end), to}}
 }

@@ -51,16 +51,18 @@ func newRuns(r *replica.Roster, sites []replica.Site, pieces int64, seed uint64)
 }
 
 // sites returns a piece's site, and one on the next run's node, or nil if that is in the same rack.
-func (r *runs) sites(ordinal int) (own, next *replica.Site) {
+// along is how far through its run the piece is, between 0 and 1.
+func (r *runs) sites(ordinal int) (own, next *replica.Site, along float64) {
 	place := r.slots[ordinal%r.lap*len(r.slots)/r.lap]
 	// A node's pieces take its sites in turn, from one lap to the next too.
 	first, _ := slices.BinarySearch(r.slots, place)
 	start := func(slot int) int { return (slot*r.lap + len(r.slots) - 1) / len(r.slots) }
-	turn := ordinal/r.lap*(start(first+len(r.ring[place]))-start(first)) + ordinal%r.lap - start(first)
+	length, at := start(first+len(r.ring[place]))-start(first), ordinal%r.lap-start(first)
+	turn := ordinal/r.lap*length + at
 
 	sites, following := r.ring[place], r.ring[(place+1)%len(r.ring)]
 	if own = &sites[turn%len(sites)]; !r.roster.SameRack(own.Node, following[0].Node) {
 		next = &following[turn%len(following)]
 	}
-	return own, next
+	return own, next, (float64(at) + 0.5) / float64(length)
 }

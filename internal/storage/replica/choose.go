@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
@@ -15,8 +16,10 @@ const (
 	besideCatalog drawback = 1 << iota // writes there delay the catalog's commits
 	inUse                              // this node is writing to it already
 	stranger                           // outside the neighbourhood that takes this node's second copies
+	tight                              // short of room, but still better than a trip to another node
 	sluggish                           // slow, but still quicker than a trip to another node
-	remote                             // a first copy could save a trip by staying here
+	remote                             // a copy could stay on the node that was wanted, or a first copy here
+	crowded                            // short of room
 	slow
 	misplaced // against the distribution
 	sameRack  // as another copy
@@ -33,6 +36,7 @@ type choice struct {
 	roster   *Roster
 	role     int
 	attempts []*attempt
+	rank     float64 // see Target.Rank
 	// packed holds the nodes of a signal that is confined to half the cluster or
 	// less. Its mirrors keep off them: they are busy enough, and its primaries
 	// have nowhere else to go.
@@ -46,8 +50,10 @@ func (s *Store) Choose(to Target, role int) (Site, bool) { return s.choose(to, r
 // one. Among equals it takes turns, so that copies spread evenly.
 func (s *Store) choose(to Target, role int, attempts []*attempt) (best Site, ok bool) {
 	c := choice{Store: s, Target: to, roster: s.Roster(), role: role, attempts: attempts, packed: map[int]bool{}}
-	if want := to.Want[role]; want != nil && c.unfit(*want) == 0 {
-		return *want, true
+	if c.rank = to.Rank[role]; to.Want[role] == nil {
+		c.rank = rand.Float64()
+	} else if want := *to.Want[role]; c.unfit(want) == 0 && c.rank <= c.roster.Share(want.Segment) {
+		return want, true
 	}
 	for _, segment := range to.Within {
 		c.packed[s.members.NodeOf(segment)] = true
@@ -97,6 +103,15 @@ func (c *choice) unsuited(site Site) (d drawback) {
 	}
 	if slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.promising() && c.roster.SameRack(a.Node, site.Node) }) {
 		d |= sameRack
+	}
+	if short := c.rank > c.roster.Share(site.Segment); short && c.result && c.role == 0 {
+		d |= tight
+	} else if short {
+		d |= crowded
+	}
+	// If only room speaks against the wanted site, another on its node keeps the run together.
+	if want := c.Want[c.role]; want != nil && c.rank > c.roster.Share(want.Segment) && site.Node != want.Node {
+		d |= remote
 	}
 	isSlow, busy := c.writes.state(site.Segment)
 	if busy > 0 {

@@ -41,6 +41,9 @@ func (s *Store) openSegments(c Config) {
 // noticePrefix and a segment's number are a key in the catalog while its disk has a notice.
 const noticePrefix = "table/full/"
 
+// freePrefix and a segment's number hold its free bytes. Every node hears of each change, so one of under an eighth is not written.
+const freePrefix = noticePrefix + "free/"
+
 // notice is why a working disk should be given fewer pieces.
 type notice string
 
@@ -67,7 +70,7 @@ func (s *Store) hostsCatalog(id int) bool {
 	return s.catalogHome != nil && filepath.Dir(s.catalogHome()) == filepath.Clean(s.dirs[id]) && s.dirs[id] != ""
 }
 
-// WatchDisks probes this node's disks, and tells the cluster its rack and which disks have failed or filled.
+// WatchDisks probes this node's disks, and tells the cluster its rack and which disks have failed, and how full they are.
 // Even with an error, it reports whether a failed disk has returned. Call it at each tick, one call at a time.
 func (s *Store) WatchDisks(ctx context.Context) (returned bool, err error) {
 	var probes sync.WaitGroup
@@ -103,6 +106,10 @@ func (s *Store) reportDisks(ctx context.Context) error {
 			if err := s.members.SetFailed(ctx, id, failed); err != nil {
 				return err
 			}
+		}
+		free := status.Free / s.sharing[id]
+		if told, ok := roster.free[id]; status.Failure == nil && (!ok || max(free, told)-min(free, told) > max(free, told)/8) {
+			ops = append(ops, catalog.PutJSON(freePrefix+strconv.Itoa(id), free))
 		}
 		key, now := noticePrefix+strconv.Itoa(id), noticeOf(status, s.hostsCatalog(id))
 		if now == roster.notice(id) {

@@ -26,6 +26,9 @@ type Roster struct {
 	notices map[int]notice
 	// Promised is the bytes that each segment keeps for the ingests under way.
 	Promised int64
+	// free is about the free bytes of each segment, and ample is how many give a segment a whole share of new pieces.
+	free  map[int]int64
+	ample int64
 
 	membersChanged, noticesChanged <-chan struct{}
 	following                      *catalog.Follower
@@ -42,12 +45,17 @@ func (s *Store) Roster() *Roster {
 			return r
 		}
 	}
-	r := &Roster{membersChanged: s.members.Changed(), following: following, Failed: map[int]bool{}, Full: map[int]bool{}, notices: map[int]notice{}}
+	r := &Roster{membersChanged: s.members.Changed(), following: following, Failed: map[int]bool{}, Full: map[int]bool{}, notices: map[int]notice{}, free: map[int]int64{}}
 	if following != nil {
 		r.noticesChanged = following.Changed()
 		for _, e := range following.Entries() {
 			if e.Key == PromiseKey {
 				_ = e.Decode(&r.Promised) // the janitor replaces one that is unreadable
+				continue
+			}
+			if number, ok := strings.CutPrefix(e.Key, freePrefix); ok {
+				segment, _ := strconv.Atoi(number) // WatchDisks wrote both
+				r.free[segment], _ = strconv.ParseInt(string(e.Value), 10, 64)
 				continue
 			}
 			segment, _ := strconv.Atoi(strings.TrimPrefix(e.Key, noticePrefix)) // WatchDisks wrote it
@@ -72,8 +80,33 @@ func (s *Store) Roster() *Roster {
 			}
 		}
 	}
+	r.ample = r.ampleRoom()
 	s.lastRoster.Store(r)
 	return r
+}
+
+// ampleRoom is three quarters of the median disk's free space. Disks with more all take the same share of new pieces,
+// since a job is quickest on rows that lie evenly. Those with less take less, so that all are full at about the same time.
+func (r *Roster) ampleRoom() int64 {
+	var free []int64
+	for _, site := range r.Sites {
+		if bytes, ok := r.free[site.Segment]; ok && r.TakesWrites(site) {
+			free = append(free, bytes)
+		}
+	}
+	if len(free) == 0 {
+		return 0
+	}
+	slices.Sort(free)
+	return free[len(free)/2] / 4 * 3
+}
+
+// Share returns how much of an equal share of new pieces a segment should take, up to 1.
+func (r *Roster) Share(segment int) float64 {
+	if free, ok := r.free[segment]; ok && free < r.ample {
+		return float64(free) / float64(r.ample)
+	}
+	return 1
 }
 
 // Is reports whether a node exists and is in some state.

@@ -51,8 +51,18 @@ func (s *Store) Groups(ctx context.Context) (*placement.Groups, error) {
 
 // SetPlace changes a group's place, if its record is still at place.Rev.
 func (s *Store) SetPlace(ctx context.Context, g placement.Group, place placement.Place) error {
-	key := groupPrefix + g.String()
-	return s.Commit(ctx, []catalog.Cond{{Key: key, Rev: place.Rev}}, catalog.PutJSON(key, place), NewEpoch(), catalog.Put(PlacesKey, nil))
+	return s.SetPlaces(ctx, map[placement.Group]placement.Place{g: place})
+}
+
+// SetPlaces is SetPlace for several groups, in one transaction.
+func (s *Store) SetPlaces(ctx context.Context, places map[placement.Group]placement.Place) error {
+	var conds []catalog.Cond
+	var ops []catalog.Op
+	for g, place := range places {
+		key := groupPrefix + g.String()
+		conds, ops = append(conds, catalog.Cond{Key: key, Rev: place.Rev}), append(ops, catalog.PutJSON(key, place))
+	}
+	return s.Commit(ctx, conds, append(ops, NewEpoch(), catalog.Put(PlacesKey, nil))...)
 }
 
 // Unfit reports whether a site should hold no copies: its disk has failed, or its node is lost or is being drained.

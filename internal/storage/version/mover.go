@@ -27,7 +27,8 @@ type Mover struct {
 	Copied int64
 
 	store      *Store
-	registered int64 // the revision of its live key
+	registered int64    // the revision of its live key
+	base       *Holding // see Extend
 }
 
 // AsMover registers a mover for as long as work runs.
@@ -43,6 +44,17 @@ func (s *Store) AsMover(ctx context.Context, work func(*Mover) error) (err error
 	}
 	w.Builder = s.NewBuilder(ctx, w.Owner, w.Groups)
 	return work(w)
+}
+
+// Extend begins the mover's list with all the pieces of a closed version, whose files it then shares as an append does.
+func (w *Mover) Extend(ctx context.Context, base HoldingID) (err error) {
+	if w.base, err = w.store.Holding(ctx, base); err != nil {
+		return err
+	}
+	if w.base.Refs == 0 {
+		return ErrRaced
+	}
+	return w.Continue(w.base.Tree)
 }
 
 // Adopt carries out orders, and returns each one's piece or its error. It links the copies that
@@ -152,6 +164,10 @@ func (w *Mover) Publish(ctx context.Context, v *Record, conds []catalog.Cond, op
 	}
 	held := v.NewHolding()
 	conds, ops = append(conds, same), append(ops, grown...)
+	if base := w.base; base != nil {
+		held.Parent, base.Refs, base.Appended = base.ID, base.Refs+1, true
+		conds, ops = append(slices.Clip(conds), base.Same), append(slices.Clip(ops), base.Put())
+	}
 	return w.Commit(ctx, &manifest.Page{Children: held.Tree}, conds, append(ops, v.Put(), held.Put(), catalog.Delete(LiveKey(w.Owner)))...)
 }
 

@@ -1,0 +1,271 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// rebalanceKey holds an api.Rebalancing. It has no plan: whoever is the janitor makes one from what the disks hold.
+const rebalanceKey = "table/rebalance"
+
+const (
+	// A segment is given no further move while it has this many bytes in moves, so that a repair never queues behind much.
+	segmentBacklog = 1 << 30
+	// movesTogether is the most moves that one transaction begins.
+	movesTogether = 500
+	// mostSplit is how many of the largest versions may have single pieces moved.
+	mostSplit = 1024
+	// waitPaces is the pause before a rebalance that was held up tries again.
+	waitPaces = 3
+)
+
+// Rebalancing says how far the latest rebalance has come.
+func (k *Keeper) Rebalancing(ctx context.Context) (state api.Rebalancing, _ error) {
+	e, err := k.versions.Catalog.Get(ctx, rebalanceKey)
+	return state, cmp.Or(err, e.Decode(&state))
+}
+
+// SetRebalancing has the janitor even out the disks, unless it is at that already, or has it stop.
+func (k *Keeper) SetRebalancing(ctx context.Context, run bool) (api.Rebalancing, error) {
+	err := catalog.Update(ctx, k.versions.Catalog, rebalanceKey, func(state *api.Rebalancing, _ bool) error {
+		if run && !state.Running {
+			*state = api.Rebalancing{Started: k.versions.Clock.Now(), Running: true}
+		} else if !run && state.Running {
+			state.Running, state.Cancelled, state.Waiting = false, true, ""
+		}
+		return nil
+	})
+	if err != nil {
+		return api.Rebalancing{}, err
+	}
+	return k.Rebalancing(ctx)
+}
+
+// rebalance works on a rebalance that has been asked for, until that ends, is cancelled or is held up. It records the progress at each tick.
+func (j *janitor) rebalance(ctx context.Context) error {
+	began, err := j.Rebalancing(ctx)
+	if err != nil || !began.Running {
+		return err
+	}
+	r := &rebalancer{Keeper: j.Keeper}
+	r.moved.Store(began.MovedBytes)
+	r.total.Store(began.MovedBytes + began.LeftBytes)
+	working, stop := context.WithCancel(ctx)
+	defer stop()
+	ended := make(chan error, 1)
+	go func() { ended <- r.run(working) }()
+	for {
+		select {
+		case <-time.After(j.versions.Pace):
+			if err := r.record(ctx, began, func(state *api.Rebalancing) { state.Waiting = "" }); errors.Is(err, errs.Cancelled) {
+				stop()
+				<-ended
+				return nil
+			}
+		case obstacle := <-ended:
+			if obstacle != nil {
+				defer sleep.For(ctx, waitPaces*j.versions.Pace)
+				return r.record(ctx, began, func(state *api.Rebalancing) { state.Waiting = obstacle.Error() })
+			}
+			slog.Info("the disks have been evened out", "moved_bytes", r.moved.Load(), "spread", r.spread)
+			return r.record(ctx, began, func(state *api.Rebalancing) {
+				state.Running, state.Waiting, state.LeftBytes, state.Spread = false, "", 0, r.spread
+			})
+		}
+	}
+}
+
+// rebalancer is one try at evening out the disks.
+type rebalancer struct {
+	*Keeper
+	moved, total atomic.Int64 // bytes
+	spread       float64      // at the end
+}
+
+// record saves the progress, and what edit adds. It returns errs.Cancelled if this rebalance is no longer wanted.
+func (r *rebalancer) record(ctx context.Context, began api.Rebalancing, edit func(*api.Rebalancing)) error {
+	return catalog.Update(ctx, r.versions.Catalog, rebalanceKey, func(state *api.Rebalancing, _ bool) error {
+		if !state.Running || !state.Started.Equal(began.Started) {
+			return errs.Cancelled.Errorf("the rebalance has been cancelled")
+		}
+		state.MovedBytes = r.moved.Load()
+		state.LeftBytes = max(0, r.total.Load()-state.MovedBytes)
+		edit(state)
+		return nil
+	})
+}
+
+// run first moves whole groups, which changes no version. Where they are too few or too large for that to be enough, single pieces follow.
+func (r *rebalancer) run(ctx context.Context) error {
+	w, err := r.weigh(ctx)
+	if err != nil {
+		return err
+	}
+	total, planned := r.moved.Load(), []placement.Move(nil)
+	for _, m := range w.moving {
+		total += m.Copied()
+	}
+	if !w.even() {
+		total += int64(w.Excess())
+		planned = w.Regroup(r.files.Roster(), w.staying)
+	}
+	r.total.Store(total)
+	if err := r.moveGroups(ctx, planned, w.moving); err != nil {
+		return err
+	}
+	if w, err = r.weighAtRest(ctx); err == nil && !w.even() {
+		if err = r.movePieces(ctx, w); err == nil {
+			w, err = r.weighAtRest(ctx)
+		}
+	}
+	if err == nil {
+		r.spread, _ = w.Spread()
+	}
+	return err
+}
+
+// weighAtRest gives the segments that groups have left some time to delete them.
+func (r *rebalancer) weighAtRest(ctx context.Context) (weights, error) {
+	for tries := 0; ; tries++ {
+		if w, err := r.weigh(ctx); err != nil || !w.leaving || tries == retryPaces || !sleep.For(ctx, r.versions.Pace) {
+			return w, cmp.Or(err, ctx.Err())
+		}
+	}
+}
+
+// moveGroups begins the planned moves a few at a time. The groups' homes carry them out, as they do a repair.
+func (r *rebalancer) moveGroups(ctx context.Context, planned, moving []placement.Move) error {
+	s, troubles := r.versions, fmt.Sprint(r.troubled())
+	for len(planned)+len(moving) > 0 {
+		groups, err := s.Groups(ctx)
+		if err != nil {
+			return err
+		}
+		moving = slices.DeleteFunc(moving, func(m placement.Move) bool {
+			ended := groups.Of(m.Group).Next == nil
+			if ended {
+				r.moved.Add(m.Copied())
+			}
+			return ended
+		})
+		if err := r.steady(r.files.Roster()); err != nil {
+			return err
+		} else if now := fmt.Sprint(r.troubled()); now != troubles {
+			return errs.Unavailable.Errorf("a disk or a node has failed, returned or begun to drain")
+		}
+		backlog, places := map[replica.Site]int64{}, map[placement.Group]placement.Place{}
+		load := func(m placement.Move) {
+			for _, site := range slices.Concat(m.From[:], m.To[:]) {
+				backlog[site] += m.Bytes
+			}
+		}
+		for _, m := range moving {
+			load(m)
+		}
+		planned = slices.DeleteFunc(planned, func(m placement.Move) bool {
+			place := groups.Of(m.Group)
+			if place.Next != nil || place.Homes != m.From {
+				return true // a repair has moved it
+			}
+			busy := func(site replica.Site) bool { return backlog[site] >= segmentBacklog }
+			if len(places) == movesTogether || slices.ContainsFunc(m.From[:], busy) || slices.ContainsFunc(m.To[:], busy) {
+				return false
+			}
+			load(m)
+			place.Next = &m.To
+			places[m.Group], moving = place, append(moving, m)
+			return true
+		})
+		if len(places) > 0 {
+			if err := s.SetPlaces(ctx, places); err != nil {
+				return err
+			}
+		}
+		if len(moving) > 0 && !sleep.For(ctx, s.Pace) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// movePieces moves single pieces of the largest versions, until the disks are even or no piece is small enough to help.
+func (r *rebalancer) movePieces(ctx context.Context, w weights) error {
+	r.total.Store(r.moved.Load() + int64(w.Excess()))
+	largest, err := r.largestVersions(ctx)
+	if err != nil {
+		return err
+	}
+	for _, v := range largest {
+		size := float64(v.Root.Bytes) / float64(v.Root.Pieces)
+		if w.even() {
+			break
+		} else if !w.Uneven(size) {
+			continue
+		}
+		if err := r.steady(r.files.Roster()); err != nil {
+			return err
+		}
+		if err := r.shed(ctx, w, v, size); err != nil && !errors.Is(err, errs.NotFound) && !errors.Is(err, replica.ErrNoCopy) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *rebalancer) shed(ctx context.Context, w weights, v *version.Record, size float64) error {
+	old, err := r.versions.Load(ctx, v.Ref())
+	if err != nil {
+		return err
+	}
+	// If an append shares the files, they would stay where they are for its sake. They move with the later version.
+	if held, err := r.versions.Holding(ctx, old.Holding); err != nil || held.Refs > 1 {
+		return err
+	}
+	pairs, err := r.pairsOf(ctx, segment.Background, old)
+	if err != nil {
+		return err
+	}
+	roles := []int{0, 1}
+	if len(old.OnSegments) > 0 || old.Key != api.ByBlock {
+		roles = []int{1}
+	}
+	if w.Shed(r.files.Roster(), pairs, size, roles...) == 0 {
+		return nil
+	}
+	return r.rewrite(ctx, segment.Background, old, old.Distribution, toPairs(pairs, old.OnSegments), &r.moved)
+}
+
+// largestVersions returns those whose pieces may be moved one by one, the largest first.
+func (k *Keeper) largestVersions(ctx context.Context) (largest []*version.Record, _ error) {
+	trim := func() {
+		slices.SortStableFunc(largest, func(a, b *version.Record) int { return cmp.Compare(b.Root.Bytes, a.Root.Bytes) })
+		largest = largest[:min(len(largest), mostSplit)]
+	}
+	for v, err := range k.versions.Records(ctx, "") {
+		if err != nil {
+			return nil, err
+		}
+		if v.Root.Pieces > 0 && !v.Open && (!v.Dropped || v.InTrash) && v.Mirrors != api.Paired {
+			if largest = append(largest, v); len(largest) == 2*mostSplit {
+				trim()
+			}
+		}
+	}
+	trim()
+	return largest, nil
+}

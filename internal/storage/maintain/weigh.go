@@ -1,0 +1,136 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+const weighPath = "/node/maintain/weigh"
+
+// contents is what a node's disks hold.
+type contents struct {
+	Segments []api.SegmentStatus `json:"segments"`
+	// Groups has the bytes of each group, by name.
+	Groups map[string]int64 `json:"groups"`
+	// Leaving says that some files have yet to be handed over to their groups' homes.
+	Leaving bool `json:"leaving,omitempty"`
+}
+
+// weighHere first deletes the files that are known to be unused, and labels the new ones.
+func (k *Keeper) weighHere(ctx context.Context, _ struct{}) (c contents, _ error) {
+	notices, _, err := k.versions.Catalog.List(ctx, version.SweepPrefix, catalog.ListOptions{})
+	if err != nil {
+		return c, err
+	}
+	owners := k.unlabelled()
+	for _, e := range notices {
+		var some []uint64
+		_ = e.Decode(&some) // the scrubber finds what an unreadable notice named
+		owners = append(owners, some...)
+	}
+	_, _ = k.settle(ctx, owners, true) // files that it can't judge only make the weights less exact
+	groups, err := k.versions.Groups(ctx)
+	if err != nil {
+		return c, err
+	}
+	c.Groups = map[string]int64{}
+	for sh, digest := range k.shares() {
+		if place, site := groups.Of(sh.group), k.site(sh.segment); place.Homes.Has(site) {
+			c.Groups[sh.group.String()] = digest.Bytes
+		} else if place.Next == nil {
+			c.Leaving = true
+		}
+	}
+	c.Segments = k.files.Segments()
+	return c, nil
+}
+
+// weights is what all the disks hold, or will once the moves under way have ended.
+type weights struct {
+	*placement.Scales
+	staying, moving []placement.Move
+	leaving         bool
+}
+
+// steady says why no group should begin to move now, if there is a reason.
+func (k *Keeper) steady(roster *replica.Roster) error {
+	for node, n := range roster.Nodes {
+		if k.files.Maintained(roster, node) {
+			return errs.Unavailable.Errorf("node %d is under maintenance", node)
+		}
+		if n.State != member.Removed && !k.files.Reachable(roster, node) && !k.files.Lost(roster, node) {
+			return errs.Unavailable.Errorf("node %d is down", node)
+		}
+	}
+	return nil
+}
+
+// weigh asks every node what it holds. It fails while copies are being rebuilt, which matters more, and changes the answer.
+func (k *Keeper) weigh(ctx context.Context) (w weights, _ error) {
+	s, roster := k.versions, k.files.Roster()
+	if err := k.steady(roster); err != nil {
+		return w, err
+	}
+	if done, err := s.Upgraded(ctx); !done {
+		return w, cmp.Or(err, errs.Unavailable.Errorf("versions of an earlier release are being converted"))
+	}
+	if err := s.Tidy(ctx); err != nil { // so that the nodes hear of the files that a move has just left
+		return w, err
+	}
+	replies, silent := askAll[contents](ctx, k, weighPath, struct{}{})
+	if i := slices.IndexFunc(silent, func(node int) bool { return !k.files.Lost(roster, node) }); i >= 0 {
+		return w, errs.Unavailable.Errorf("node %d does not say what it holds", silent[i])
+	}
+	var disks []placement.Disk
+	sizes := map[string]int64{}
+	for _, node := range slices.Sorted(maps.Keys(replies)) {
+		for _, seg := range replies[node].Segments {
+			if site := (replica.Site{Segment: seg.Segment, Node: node}); seg.Failure == "" && !s.Unfit(roster, site) {
+				disks = append(disks, placement.Disk{Site: site, Capacity: float64(max(1, seg.Bytes+seg.FreeBytes))})
+			}
+		}
+		for name, bytes := range replies[node].Groups {
+			sizes[name] = max(sizes[name], bytes)
+		}
+		w.leaving = w.leaving || replies[node].Leaving
+	}
+	groups, err := s.Groups(ctx)
+	if err != nil || len(disks) == 0 {
+		return w, cmp.Or(err, errs.Unavailable.Errorf("no disk is working"))
+	}
+	w.Scales = placement.NewScales(disks)
+	for name, bytes := range sizes {
+		g, _ := placement.ParseGroup(name) // a node's shares are all of groups
+		place := groups.Of(g)
+		m := placement.Move{Group: g, Bytes: bytes, From: place.Homes, To: place.Goal()}
+		for role, site := range m.To {
+			if s.Unfit(roster, m.From[role]) {
+				return w, errs.Unavailable.Errorf("the copies on segment %d of node %d are being rebuilt", m.From[role].Segment, m.From[role].Node)
+			}
+			w.Add(site, float64(bytes))
+		}
+		if place.Next == nil {
+			w.staying = append(w.staying, m)
+		} else {
+			w.moving = append(w.moving, m)
+		}
+	}
+	return w, nil
+}
+
+// even reports whether the disks are so nearly even that no move is worth its cost.
+func (w weights) even() bool {
+	const nodesWithin, disksWithin = 0.04, 0.08
+	nodes, disks := w.Spread()
+	return nodes <= nodesWithin && disks <= disksWithin
+}

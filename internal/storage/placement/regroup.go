@@ -1,0 +1,84 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+// Move is a group, with its size, that is to go from one pair to another.
+type Move struct {
+	Group    Group
+	Bytes    int64
+	From, To Pair
+}
+
+// Copied returns the bytes that the move writes.
+func (m Move) Copied() (bytes int64) {
+	for _, site := range m.To {
+		if !m.From.Has(site) {
+			bytes += m.Bytes
+		}
+	}
+	return bytes
+}
+
+// Regroup brings the scales nearer to even by moving whole groups. It is given each group as a move to where it is, and returns those that go elsewhere.
+//
+// No disk gives more than it has too much, or takes more than it lacks, so no byte moves needlessly. The groups that two nodes
+// share go to one node together, since a recording's run is dealt over those groups. The first copies of a confined group stay.
+func (s *Scales) Regroup(r *replica.Roster, groups []Move) []Move {
+	type candidate struct {
+		Move
+		bundle uint64
+	}
+	all := make([]candidate, len(groups))
+	for i, g := range groups {
+		all[i] = candidate{g, xxh3.HashString(fmt.Sprint(g.From[0].Node, g.From[1].Node))}
+	}
+	slices.SortFunc(all, func(a, b candidate) int {
+		if order := cmp.Or(cmp.Compare(a.bundle, b.bundle), cmp.Compare(b.Bytes, a.Bytes)); order != 0 {
+			return order
+		}
+		return cmp.Compare(a.Group.String(), b.Group.String())
+	})
+	level, apart := s.level(), apartIn(r)
+	for pass := range uint64(replica.Copies) {
+		var last *pan
+		for i := range all {
+			g := &all[i]
+			if i > 0 && g.bundle != all[i-1].bundle {
+				last = nil
+			}
+			role, size := (g.bundle+pass)%replica.Copies, float64(g.Bytes)
+			if from := s.disks[g.To[role]]; from == nil || from.fill(-size) < level || role == 0 && !g.Group.ConfinedTo(nil) {
+				continue
+			}
+			fits := func(p *pan) bool {
+				to := emptiest(p.disks, size)
+				return to.fill(size) <= level && r.TakesWrites(to.Site) && apart(to.Node, g.To[1-role].Node)
+			}
+			if last == nil || !fits(last) {
+				roomy := slices.DeleteFunc(slices.Clone(s.nodes), func(p *pan) bool { return !fits(p) })
+				if len(roomy) == 0 {
+					continue
+				}
+				last = emptiest(roomy, 0)
+			}
+			s.Add(g.To[role], -size)
+			g.To[role] = emptiest(last.disks, size).Site
+			s.Add(g.To[role], size)
+		}
+	}
+	var moves []Move
+	for _, g := range all {
+		if g.To != g.From {
+			moves = append(moves, g.Move)
+		}
+	}
+	return moves
+}

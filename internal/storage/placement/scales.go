@@ -1,0 +1,149 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+// Disk is how much a segment holds, and how much it could, in any one unit.
+type Disk struct {
+	replica.Site
+	Used, Capacity float64
+}
+
+// fill returns the share of the disk that would be used if it took more.
+func (d Disk) fill(more float64) float64 { return (d.Used + more) / d.Capacity }
+
+// Scales weighs some disks against each other. They are even when all are used to the same share of their capacity.
+type Scales struct {
+	nodes []*pan
+	disks map[replica.Site]*Disk
+	pans  map[int]*pan // by node
+}
+
+// pan is a node's disks, and their totals.
+type pan struct {
+	Disk
+	disks []*Disk
+}
+
+// NewScales weighs some disks, whose capacities must be positive.
+func NewScales(disks []Disk) *Scales {
+	s := &Scales{disks: map[replica.Site]*Disk{}, pans: map[int]*pan{}}
+	for _, d := range disks {
+		if s.pans[d.Node] == nil {
+			s.pans[d.Node] = &pan{}
+			s.nodes = append(s.nodes, s.pans[d.Node])
+		}
+		p := s.pans[d.Node]
+		p.Used, p.Capacity, p.disks, s.disks[d.Site] = p.Used+d.Used, p.Capacity+d.Capacity, append(p.disks, &d), &d
+	}
+	return s
+}
+
+func (s *Scales) clone() *Scales {
+	var disks []Disk
+	for _, p := range s.nodes {
+		for _, d := range p.disks {
+			disks = append(disks, *d)
+		}
+	}
+	return NewScales(disks)
+}
+
+// Add puts an amount on a site, if that is one of the disks.
+func (s *Scales) Add(site replica.Site, amount float64) {
+	if d := s.disks[site]; d != nil {
+		d.Used += amount
+		s.pans[site.Node].Used += amount
+	}
+}
+
+// level returns the fill of every disk, were they even.
+func (s *Scales) level() float64 {
+	var all Disk
+	for _, p := range s.nodes {
+		all.Used, all.Capacity = all.Used+p.Used, all.Capacity+p.Capacity
+	}
+	return all.fill(0)
+}
+
+// Excess returns the least that must move for the disks to be even.
+func (s *Scales) Excess() (excess float64) {
+	level := s.level()
+	for _, d := range s.disks {
+		excess += max(0, d.Used-level*d.Capacity)
+	}
+	return excess
+}
+
+// Spread returns how much fuller the fullest node is than the emptiest, and the same of any one node's disks, as shares of the mean.
+func (s *Scales) Spread() (nodes, disks float64) {
+	level := s.level()
+	if !(level > 0) {
+		return 0, 0
+	}
+	for _, p := range s.nodes {
+		disks = max(disks, fullest(p.disks, 0).fill(0)-emptiest(p.disks, 0).fill(0))
+	}
+	return (fullest(s.nodes, 0).fill(0) - emptiest(s.nodes, 0).fill(0)) / level, disks / level
+}
+
+type filler interface{ fill(more float64) float64 }
+
+func fullest[T filler](all []T, more float64) T {
+	return slices.MaxFunc(all, func(a, b T) int { return cmp.Compare(a.fill(more), b.fill(more)) })
+}
+
+func emptiest[T filler](all []T, more float64) T {
+	return slices.MinFunc(all, func(a, b T) int { return cmp.Compare(a.fill(more), b.fill(more)) })
+}
+
+// Deltas is how many pieces each site is to gain, or if negative to give up.
+type Deltas map[replica.Site]int
+
+// Deltas returns the fewest moves of pieces of one size that leave the nodes as even as they can be, and then, if disksToo,
+// each node's disks. held has the pieces that each site can give. A site that is not on the scales gives them all.
+func (s *Scales) Deltas(size float64, held map[replica.Site]int, disksToo bool) Deltas {
+	s, deltas := s.clone(), Deltas{}
+	half := 0.51 * size // so that disks a piece apart do not trade places for a small difference in capacity
+	move := func(from, to replica.Site) {
+		s.Add(from, -size)
+		s.Add(to, size)
+		deltas[from]--
+		deltas[to]++
+	}
+	givers := func(p *pan) []*Disk {
+		return slices.DeleteFunc(slices.Clone(p.disks), func(d *Disk) bool { return held[d.Site]+deltas[d.Site] <= 0 })
+	}
+	for site, n := range held {
+		for ; n > 0 && s.disks[site] == nil; n-- {
+			move(site, emptiest(emptiest(s.nodes, half).disks, half).Site)
+		}
+	}
+	for giving := slices.Clone(s.nodes); len(giving) > 0; {
+		from, to := fullest(giving, -half), emptiest(s.nodes, half)
+		if from.fill(-half) <= to.fill(half) {
+			break
+		}
+		if disks := givers(from); len(disks) > 0 {
+			move(fullest(disks, -half).Site, emptiest(to.disks, half).Site)
+		} else {
+			giving = slices.DeleteFunc(giving, func(p *pan) bool { return p == from })
+		}
+	}
+	for _, p := range s.nodes {
+		for disks := givers(p); disksToo && len(disks) > 0; disks = givers(p) {
+			from, to := fullest(disks, -half), emptiest(p.disks, half)
+			if from.fill(-half) <= to.fill(half) {
+				break
+			}
+			move(from.Site, to.Site)
+		}
+	}
+	maps.DeleteFunc(deltas, func(_ replica.Site, n int) bool { return n == 0 })
+	return deltas
+}

@@ -1,0 +1,152 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+)
+
+// Spread changes as few of the pairs of a version's pieces as will put its first copies evenly on all segments, and its second on all nodes.
+func Spread(r *replica.Roster, pairs []Pair) {
+	var disks []Disk
+	for _, site := range r.Sites {
+		if !r.Failed[site.Segment] {
+			disks = append(disks, Disk{Site: site, Capacity: 1})
+		}
+	}
+	for role := 0; role < replica.Copies && len(disks) > 0; role++ {
+		s, held := NewScales(disks), count(pairs, role)
+		for site, n := range held {
+			s.Add(site, float64(n))
+		}
+		shift(r, pairs, role, s.Deltas(1, held, role == 0))
+	}
+}
+
+// Shed changes the pairs of a version's pieces, which have about the same size, so that the scales come nearer to even.
+// It moves only the copies of some roles, and returns how many.
+func (s *Scales) Shed(r *replica.Roster, pairs []Pair, size float64, roles ...int) (moved int) {
+	before := count(pairs, roles...)
+	held := maps.Clone(before)
+	maps.DeleteFunc(held, func(site replica.Site, _ int) bool { return s.disks[site] == nil })
+	deltas, half := s.Deltas(size, held, true), Deltas{}
+	for site, n := range deltas {
+		half[site], deltas[site] = n/2, n-n/2
+	}
+	moved = shift(r, pairs, roles[0], half) // each role gives half, if it can
+	for site, n := range half {
+		deltas[site] += n
+	}
+	for _, role := range slices.Backward(roles) {
+		moved += shift(r, pairs, role, deltas)
+	}
+	for site, n := range before {
+		s.Add(site, -size*float64(n))
+	}
+	for site, n := range count(pairs, roles...) {
+		s.Add(site, size*float64(n))
+	}
+	return moved
+}
+
+// Uneven reports whether any move of a piece of some size could make the scales more even.
+func (s *Scales) Uneven(size float64) bool {
+	one := map[replica.Site]int{}
+	for site := range s.disks {
+		one[site] = 1
+	}
+	return len(s.Deltas(size, one, true)) > 0
+}
+
+func count(pairs []Pair, roles ...int) map[replica.Site]int {
+	held := map[replica.Site]int{}
+	for _, pair := range pairs {
+		for _, role := range roles {
+			held[pair[role]]++
+		}
+	}
+	return held
+}
+
+// shift moves the copies of one role as deltas say, and leaves in deltas what it could not do. It returns how many it moved.
+//
+// Every run gives its share, so that no stretch of the signal ends up on few nodes. A run gives the end of its first copies and the
+// start of its second. So a node still has one unbroken part of each lap, and what it gave lies unbroken on another.
+func shift(r *replica.Roster, pairs []Pair, role int, deltas Deltas) (moved int) {
+	at := func(i int) *Pair {
+		if role == 0 {
+			return &pairs[len(pairs)-1-i]
+		}
+		return &pairs[i]
+	}
+	takers := newTakers(r, deltas)
+	give := func(pair *Pair) bool {
+		to, ok := takers.take(pair[1-role].Node)
+		if ok {
+			deltas[pair[role]]++
+			pair[role] = to
+			moved++
+		}
+		return ok
+	}
+	held, asked, seen := count(pairs, role), maps.Clone(deltas), map[replica.Site]int{}
+	for from, to := 0, 0; from < len(pairs); from = to {
+		for ; to < len(pairs) && at(to)[role].Node == at(from)[role].Node; to++ {
+			seen[at(to)[role]]++
+		}
+		for i := from; i < to; i++ {
+			site := at(i)[role]
+			if due := (-asked[site]*seen[site] + held[site]/2) / held[site]; deltas[site] < 0 && deltas[site]-asked[site] < due {
+				give(at(i))
+			}
+		}
+	}
+	for i := range pairs { // whatever the other copy's place ruled out above
+		if deltas[at(i)[role]] < 0 {
+			give(at(i))
+		}
+	}
+	return moved
+}
+
+// takers hands out the sites that are to gain pieces.
+type takers struct {
+	deltas Deltas
+	apart  func(a, b int) bool
+	nodes  [][]replica.Site // the one that took the last piece first
+}
+
+func newTakers(r *replica.Roster, deltas Deltas) *takers {
+	t, places := &takers{deltas: deltas, apart: apartIn(r)}, map[int]int{}
+	for _, site := range r.Sites {
+		if deltas[site] <= 0 {
+			continue
+		}
+		if _, seen := places[site.Node]; !seen {
+			places[site.Node], t.nodes = len(t.nodes), append(t.nodes, nil)
+		}
+		t.nodes[places[site.Node]] = append(t.nodes[places[site.Node]], site)
+	}
+	return t
+}
+
+// take returns a site that will do beside a copy on some node. It keeps to one node for as long as it can, and takes its sites in turn.
+func (t *takers) take(beside int) (replica.Site, bool) {
+	for i, sites := range t.nodes {
+		site := slices.MaxFunc(sites, func(a, b replica.Site) int { return cmp.Compare(t.deltas[a], t.deltas[b]) })
+		if t.deltas[site] > 0 && t.apart(site.Node, beside) {
+			t.deltas[site]--
+			t.nodes[0], t.nodes[i] = sites, t.nodes[0]
+			return site, true
+		}
+	}
+	return replica.Site{}, false
+}
+
+// apartIn returns r.Apart, without its cost at each call.
+func apartIn(r *replica.Roster) func(a, b int) bool {
+	racks := r.HasRacks()
+	return func(a, b int) bool { return a != b && !(racks && r.SameRack(a, b)) }
+}
