@@ -23,3 +23,15 @@ def test_nothing_is_found_without_a_restore(db, name):
     assert not db.found()["versions"]
     with pytest.raises(chirpdb.NotFound):
         db.bring_back("0" * 16, into=name)
+
+
+def test_maintenance_and_rebalance(db):
+    try:
+        assert "maintained_until" in db.maintain(1, "5m")
+        assert db.rebalance(detach=True)["running"]
+        assert db.rebalance(cancel=True)["cancelled"]
+    finally:
+        assert "maintained_until" not in db.maintain(1, cancel=True)
+    with pytest.raises(chirpdb.Invalid, match="7 days"):
+        db.maintain(1, "8d")
+    assert not db.rebalance()["running"]

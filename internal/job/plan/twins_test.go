@@ -34,3 +34,20 @@ func TestTheSecondCopyIsComputedOnlyWhereThatPays(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSecondCopyIsSentWhereRacksAreNamedUnlessTheJobSaysOtherwise(t *testing.T) {
+	nodes := machines(16)
+	for i := range nodes {
+		nodes[i].Rates = load.Rates{Compute: 0.44, Handle: 4.4e8, Wire: 1.8e8, Read: 1e9, Write: 1e9}
+	}
+	for _, c := range []struct {
+		racks       bool
+		asked, want string
+	}{{false, "", Computed}, {true, "", Sent}, {true, Computed, Computed}} {
+		r := evenJob.on(nodes, Blocks)
+		r.Racks, r.SecondCopy = c.racks, c.asked
+		if _, e, err := best(r); err != nil || e.SecondCopy != c.want {
+			t.Errorf("%+v: got %v\n%s", c, err, e.Text())
+		}
+	}
+}

@@ -18,7 +18,8 @@ func (s *services) openSQL() (run func(context.Context) error) {
 	service := sql.New(sql.Config{
 		Store: s.store, Jobs: s.jobs, Scanner: scanner, Now: s.clock.Now, Users: s.users.List, SetQuota: s.setQuota,
 		Accounts: s.users, Usage: s.usage,
-		Nodes: func() []api.Node { return s.nodeList().Nodes },
+		Nodes:    func() []api.Node { return s.nodeList().Nodes },
+		Maintain: s.Maintain, EndMaintenance: s.EndMaintenance,
 		Status: func(ctx context.Context, node int) (status api.NodeStatus, err error) {
 			err = s.peers.Call(ctx, node, config.StatusPath, struct{}{}, &status)
 			return status, err

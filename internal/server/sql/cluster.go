@@ -3,6 +3,7 @@ package sql
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
@@ -43,6 +44,7 @@ func nodesView() *view {
 		text("state", func(m m) string { return m.State }),
 		boolean("up", func(m m) bool { return m.Up }),
 		integer("segments", func(m m) int { return len(m.Segments) }),
+		timestamp("maintained_until", func(m m) time.Time { return m.MaintainedUntil }),
 	}.and(columns[m]{
 		integer("cores", func(m m) int { return m.status.Cores }),
 		integer("memory_bytes", func(m m) int64 { return m.status.Memory }),

@@ -39,6 +39,10 @@ func (p *parser) statement() *Statement {
 		return p.alterProject()
 	case p.Accept("drop", "project"):
 		return p.dropProject()
+	case p.Accept("alter", "node"):
+		return p.alterNode()
+	case p.Accept("alter", "cluster"):
+		return p.alterCluster()
 	case p.Accept("alter"):
 		return p.alter()
 	case p.Accept("drop"):

@@ -31,7 +31,7 @@ func newView[T any](t query.Table, cs columns[T], read func(r *reader, request q
 func views() []*view {
 	return []*view{
 		signalsView(), versionsView(), trashView(), skewView(), segmentsView(), nodesView(), jobsView(), queueView(), quotasView(), foundView(),
-		projectsView(), usageView(), eventsView(), columnsView(),
+		rebalanceView(), projectsView(), usageView(), eventsView(), columnsView(),
 		rowsFunction(), samplesFunction(), statsFunction(), powerFunction(), gapsFunction(), subintsFunction(),
 	}
 }

@@ -31,6 +31,9 @@ type Config struct {
 	Usage    func(context.Context) ([]api.Usage, error)
 	// SetQuota refuses a user who does not exist.
 	SetQuota func(context.Context, api.Caller, api.Quota) (api.Quota, error)
+	// Maintain puts a node under maintenance, and EndMaintenance ends that.
+	Maintain       func(ctx context.Context, node int, m api.Maintenance) error
+	EndMaintenance func(ctx context.Context, node int) error
 	// Status asks a node about itself.
 	Status func(ctx context.Context, node int) (api.NodeStatus, error)
 }

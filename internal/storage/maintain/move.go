@@ -68,7 +68,7 @@ func (k *Keeper) move(ctx context.Context, class segment.Class, ref signal.Ref, 
 		}
 		place := layout(placement.New(k.files.Roster(), next, old.Root.Pieces).Place)
 		if placement.Anywhere(old.Distribution) && placement.Anywhere(next.Distribution) {
-			pairs, err := k.pairsOf(ctx, class, old)
+			pairs, _, err := k.pairsOf(ctx, class, old)
 			if err != nil {
 				return err
 			}
@@ -92,15 +92,15 @@ func toPairs(pairs []placement.Pair, within []int) layout {
 	}
 }
 
-// pairsOf returns where each of a version's pieces is.
-func (k *Keeper) pairsOf(ctx context.Context, class segment.Class, v *version.Version) (pairs []placement.Pair, _ error) {
+// pairsOf returns where each of a version's pieces is, and its size.
+func (k *Keeper) pairsOf(ctx context.Context, class segment.Class, v *version.Version) (pairs []placement.Pair, sizes []int64, _ error) {
 	for p, err := range v.All().All(k.versions.Opener(ctx, class, v.Groups)) {
 		if err != nil {
-			return nil, k.racedOr(ctx, v, err)
+			return nil, nil, k.racedOr(ctx, v, err)
 		}
-		pairs = append(pairs, v.Groups.Of(placement.GroupOf(p)).Homes)
+		pairs, sizes = append(pairs, v.Groups.Of(placement.GroupOf(p)).Homes), append(sizes, p.Size)
 	}
-	return pairs, nil
+	return pairs, sizes, nil
 }
 
 // rewrite moves a version's pieces, and adds the bytes that it copies to moved. The versions that it was appended to would

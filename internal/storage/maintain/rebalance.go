@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -110,12 +111,24 @@ func (r *rebalancer) record(ctx context.Context, began api.Rebalancing, edit fun
 	})
 }
 
-// run first moves whole groups, which changes no version. Where they are too few or too large for that to be enough, single pieces follow.
+// run goes on until the disks are even, or a round finds nothing to move. Users' writes could keep it going for ever, so the rounds are few.
 func (r *rebalancer) run(ctx context.Context) error {
+	const mostRounds = 4
 	w, err := r.weigh(ctx)
-	if err != nil {
-		return err
+	for round := 0; err == nil && round < mostRounds && (len(w.moving) > 0 || !w.even()); round++ {
+		before := r.moved.Load()
+		if w, err = r.round(ctx, w); r.moved.Load() == before {
+			break
+		}
 	}
+	if err == nil {
+		r.spread, _ = w.Spread()
+	}
+	return err
+}
+
+// round first moves whole groups, which changes no version. Where they are too few or too large for that to be enough, single pieces follow.
+func (r *rebalancer) round(ctx context.Context, w weights) (_ weights, err error) {
 	total, planned := r.moved.Load(), []placement.Move(nil)
 	for _, m := range w.moving {
 		total += m.Copied()
@@ -126,17 +139,15 @@ func (r *rebalancer) run(ctx context.Context) error {
 	}
 	r.total.Store(total)
 	if err := r.moveGroups(ctx, planned, w.moving); err != nil {
-		return err
+		return w, err
 	}
-	if w, err = r.weighAtRest(ctx); err == nil && !w.even() {
-		if err = r.movePieces(ctx, w); err == nil {
-			w, err = r.weighAtRest(ctx)
-		}
+	if w, err = r.weighAtRest(ctx); err != nil || w.even() {
+		return w, err
 	}
-	if err == nil {
-		r.spread, _ = w.Spread()
+	if err := r.movePieces(ctx, w); err != nil {
+		return w, err
 	}
-	return err
+	return r.weighAtRest(ctx)
 }
 
 // weighAtRest gives the segments that groups have left some time to delete them.
@@ -210,25 +221,24 @@ func (r *rebalancer) movePieces(ctx context.Context, w weights) error {
 	if err != nil {
 		return err
 	}
-	for _, v := range largest {
-		size := float64(v.Root.Bytes) / float64(v.Root.Pieces)
-		if w.even() {
-			break
-		} else if !w.Uneven(size) {
-			continue
-		}
-		if err := r.steady(r.files.Roster()); err != nil {
-			return err
-		}
-		if err := r.shed(ctx, w, v, size); err != nil && !errors.Is(err, errs.NotFound) && !errors.Is(err, replica.ErrNoCopy) {
-			return err
+	for _, aim := range []placement.Aim{placement.NoOvershoot, placement.EvenDisks} {
+		for _, v := range largest {
+			if w.even() || !w.Uneven(float64(v.Root.Bytes)/float64(v.Root.Pieces), aim) {
+				continue
+			}
+			if err := r.steady(r.files.Roster()); err != nil {
+				return err
+			}
+			if err := r.shed(ctx, w, v.Ref(), aim); err != nil && !errors.Is(err, errs.NotFound) && !errors.Is(err, replica.ErrNoCopy) {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (r *rebalancer) shed(ctx context.Context, w weights, v *version.Record, size float64) error {
-	old, err := r.versions.Load(ctx, v.Ref())
+func (r *rebalancer) shed(ctx context.Context, w weights, ref signal.Ref, aim placement.Aim) error {
+	old, err := r.versions.Load(ctx, ref)
 	if err != nil {
 		return err
 	}
@@ -236,7 +246,7 @@ func (r *rebalancer) shed(ctx context.Context, w weights, v *version.Record, siz
 	if held, err := r.versions.Holding(ctx, old.Holding); err != nil || held.Refs > 1 {
 		return err
 	}
-	pairs, err := r.pairsOf(ctx, segment.Background, old)
+	pairs, sizes, err := r.pairsOf(ctx, segment.Background, old)
 	if err != nil {
 		return err
 	}
@@ -244,7 +254,7 @@ func (r *rebalancer) shed(ctx context.Context, w weights, v *version.Record, siz
 	if len(old.OnSegments) > 0 || old.Key != api.ByBlock {
 		roles = []int{1}
 	}
-	if w.Shed(r.files.Roster(), pairs, size, roles...) == 0 {
+	if w.Shed(r.files.Roster(), pairs, sizes, aim, roles...) == 0 {
 		return nil
 	}
 	return r.rewrite(ctx, segment.Background, old, old.Distribution, toPairs(pairs, old.OnSegments), &r.moved)

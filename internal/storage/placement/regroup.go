@@ -29,7 +29,7 @@ func (m Move) Copied() (bytes int64) {
 
 // Regroup brings the scales nearer to even by moving whole groups. It is given each group as a move to where it is, and returns those that go elsewhere.
 //
-// No disk gives more than it has too much, or takes more than it lacks, so no byte moves needlessly. The groups that two nodes
+// No disk or node gives more than it has too much, or takes more than it lacks, so no byte moves needlessly. The groups that two nodes
 // share go to one node together, since a recording's run is dealt over those groups. The first copies of a confined group stay.
 func (s *Scales) Regroup(r *replica.Roster, groups []Move) []Move {
 	type candidate struct {
@@ -55,10 +55,14 @@ func (s *Scales) Regroup(r *replica.Roster, groups []Move) []Move {
 				last = nil
 			}
 			role, size := (g.bundle+pass)%replica.Copies, float64(g.Bytes)
-			if from := s.disks[g.To[role]]; from == nil || from.fill(-size) < level || role == 0 && !g.Group.ConfinedTo(nil) {
+			from, node := s.disks[g.To[role]], s.pans[g.To[role].Node]
+			if from == nil || from.fill(-size) < level || role == 0 && !g.Group.ConfinedTo(nil) {
 				continue
 			}
 			fits := func(p *pan) bool {
+				if p != node && (node.fill(-size) < level || p.fill(size) > level) {
+					return false
+				}
 				to := emptiest(p.disks, size)
 				return to.fill(size) <= level && r.TakesWrites(to.Site) && apart(to.Node, g.To[1-role].Node)
 			}

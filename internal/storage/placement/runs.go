@@ -11,6 +11,9 @@ import (
 // a part of a recording, and the rebuilding of a lost node, to very few nodes.
 const mostRun = 32
 
+// leastRun is the fewest pieces for each node with which a signal is stored in runs.
+const leastRun = 2
+
 // runs deals a signal of known length in laps round a ring of nodes, each taking one unbroken
 // run. If a run's mirror is on the next run's node, then each node holds two runs that touch.
 // A job that computes both copies of its result can so give each node one stretch, and move no rows.
@@ -34,7 +37,7 @@ func newRuns(r *replica.Roster, sites []replica.Site, pieces int64, seed uint64)
 		ring[places[site.Node]] = append(ring[places[site.Node]], site)
 	}
 	nodes := int64(len(ring))
-	if nodes < 2 || pieces < 2*nodes {
+	if nodes < 2 || pieces < leastRun*nodes {
 		return nil
 	}
 	rand.New(rand.NewPCG(seed, 0)).Shuffle(len(ring), func(i, j int) { ring[i], ring[j] = ring[j], ring[i] })

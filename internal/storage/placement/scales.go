@@ -105,11 +105,27 @@ func emptiest[T filler](all []T, more float64) T {
 // Deltas is how many pieces each site is to gain, or if negative to give up.
 type Deltas map[replica.Site]int
 
-// Deltas returns the fewest moves of pieces of one size that leave the nodes as even as they can be, and then, if disksToo,
-// each node's disks. held has the pieces that each site can give. A site that is not on the scales gives them all.
-func (s *Scales) Deltas(size float64, held map[replica.Site]int, disksToo bool) Deltas {
-	s, deltas := s.clone(), Deltas{}
+// Aim says which moves of pieces are wanted.
+type Aim int
+
+// The aims.
+const (
+	// EvenDisks leaves the nodes as even as they can be, and then each node's disks.
+	EvenDisks Aim = iota
+	// EvenNodes stops after the nodes.
+	EvenNodes
+	// NoOvershoot is EvenDisks without the moves that take either side past even, which smaller pieces might have to undo.
+	NoOvershoot
+)
+
+// deltas returns the fewest moves of pieces of one size that meet an aim. held has the pieces
+// that each site can give. A site that is not on the scales gives them all.
+func (s *Scales) deltas(size float64, held map[replica.Site]int, aim Aim) Deltas {
+	s, deltas, level := s.clone(), Deltas{}, s.level()
 	half := 0.51 * size // so that disks a piece apart do not trade places for a small difference in capacity
+	helps := func(from, to filler) bool {
+		return from.fill(-half) > to.fill(half) && (aim != NoOvershoot || from.fill(-size) >= level && to.fill(size) <= level)
+	}
 	move := func(from, to replica.Site) {
 		s.Add(from, -size)
 		s.Add(to, size)
@@ -126,7 +142,7 @@ func (s *Scales) Deltas(size float64, held map[replica.Site]int, disksToo bool) 
 	}
 	for giving := slices.Clone(s.nodes); len(giving) > 0; {
 		from, to := fullest(giving, -half), emptiest(s.nodes, half)
-		if from.fill(-half) <= to.fill(half) {
+		if !helps(from, to) {
 			break
 		}
 		if disks := givers(from); len(disks) > 0 {
@@ -136,9 +152,9 @@ func (s *Scales) Deltas(size float64, held map[replica.Site]int, disksToo bool) 
 		}
 	}
 	for _, p := range s.nodes {
-		for disks := givers(p); disksToo && len(disks) > 0; disks = givers(p) {
+		for disks := givers(p); aim != EvenNodes && len(disks) > 0; disks = givers(p) {
 			from, to := fullest(disks, -half), emptiest(p.disks, half)
-			if from.fill(-half) <= to.fill(half) {
+			if !helps(from, to) {
 				break
 			}
 			move(from.Site, to.Site)

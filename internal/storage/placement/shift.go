@@ -3,12 +3,14 @@ package placement
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 // Spread changes as few of the pairs of a version's pieces as will put its first copies evenly on all segments, and its second on all nodes.
+// With too few pieces for runs, second copies may lie anywhere, as they may when they are written.
 func Spread(r *replica.Roster, pairs []Pair) {
 	var disks []Disk
 	for _, site := range r.Sites {
@@ -18,20 +20,45 @@ func Spread(r *replica.Roster, pairs []Pair) {
 	}
 	for role := 0; role < replica.Copies && len(disks) > 0; role++ {
 		s, held := NewScales(disks), count(pairs, role)
+		if role > 0 && len(pairs) < leastRun*len(s.nodes) {
+			return
+		}
 		for site, n := range held {
 			s.Add(site, float64(n))
 		}
-		shift(r, pairs, role, s.Deltas(1, held, role == 0))
+		shift(r, pairs, role, s.deltas(1, held, []Aim{EvenDisks, EvenNodes}[role]))
 	}
 }
 
-// Shed changes the pairs of a version's pieces, which have about the same size, so that the scales come nearer to even.
+// Shed changes the pairs of a version's pieces, which have some sizes, so that the scales come nearer to even.
 // It moves only the copies of some roles, and returns how many.
-func (s *Scales) Shed(r *replica.Roster, pairs []Pair, size float64, roles ...int) (moved int) {
+func (s *Scales) Shed(r *replica.Roster, pairs []Pair, sizes []int64, aim Aim, roles ...int) (moved int) {
+	const classesPerDoubling = 8
+	classes := map[int][]int{}
+	for i, size := range sizes {
+		class := int(classesPerDoubling * math.Log2(float64(max(1, size))))
+		classes[class] = append(classes[class], i)
+	}
+	for _, class := range slices.Backward(slices.Sorted(maps.Keys(classes))) {
+		var alike []Pair
+		var bytes float64
+		for _, i := range classes[class] {
+			alike, bytes = append(alike, pairs[i]), bytes+float64(sizes[i])
+		}
+		moved += s.shedAlike(r, alike, bytes/float64(len(alike)), aim, roles)
+		for k, i := range classes[class] {
+			pairs[i] = alike[k]
+		}
+	}
+	return moved
+}
+
+// shedAlike is Shed for pieces of about one size.
+func (s *Scales) shedAlike(r *replica.Roster, pairs []Pair, size float64, aim Aim, roles []int) (moved int) {
 	before := count(pairs, roles...)
 	held := maps.Clone(before)
 	maps.DeleteFunc(held, func(site replica.Site, _ int) bool { return s.disks[site] == nil })
-	deltas, half := s.Deltas(size, held, true), Deltas{}
+	deltas, half := s.deltas(size, held, aim), Deltas{}
 	for site, n := range deltas {
 		half[site], deltas[site] = n/2, n-n/2
 	}
@@ -52,12 +79,12 @@ func (s *Scales) Shed(r *replica.Roster, pairs []Pair, size float64, roles ...in
 }
 
 // Uneven reports whether any move of a piece of some size could make the scales more even.
-func (s *Scales) Uneven(size float64) bool {
+func (s *Scales) Uneven(size float64, aim Aim) bool {
 	one := map[replica.Site]int{}
 	for site := range s.disks {
 		one[site] = 1
 	}
-	return len(s.Deltas(size, one, true)) > 0
+	return len(s.deltas(size, one, aim)) > 0
 }
 
 func count(pairs []Pair, roles ...int) map[replica.Site]int {

@@ -1,10 +1,13 @@
 """A user's way to a cluster."""
 
 import builtins
+import operator
 import os
 import secrets
+import time
 import warnings
 from collections.abc import Iterator, Sequence
+from datetime import timedelta
 from pathlib import Path
 from typing import Any, Self, Unpack
 
@@ -13,7 +16,7 @@ from numpy.typing import ArrayLike
 from . import errors
 from .cluster import BRIEF, LASTING, Cluster, with_query
 from .ingest import IngestOptions, Source, description, gaps_of_copy, ingest, request_for
-from .job import DMs, Job, JobOptions, Op, job_path, job_request, reference_to
+from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
 from .progress import Progress, reporter
 from .signal import Signal, origin
 from .tempo2 import with_predictor
@@ -156,6 +159,31 @@ class Client:
     def set_quota(self, user: str, size: int | None) -> dict[str, Any]:
         """Set the most bytes that a user's results may take, or with None remove the limit. It needs an admin."""
         return dict(self._cluster.call("POST", "/v1/quota", {"name": user, "bytes": size}))
+
+    def maintain(self, node: int, duration: float | str | timedelta = "30m", *, cancel: bool = False) -> dict[str, Any]:
+        """Rebuild nothing while a node is away, or with `cancel` end that. It needs an admin.
+
+        It raises `Conflict` if stopping the node would put any row or the catalog out of reach.
+        """
+        path = f"/v1/nodes/{operator.index(node)}/maintain"
+        if cancel:
+            return dict(self._cluster.call("DELETE", path))
+        return dict(self._cluster.call("POST", path, {"seconds": seconds_of("duration", duration)}))
+
+    def rebalance(self, *, detach: bool = False, cancel: bool = False, progress: Progress = None) -> dict[str, Any]:
+        """Even out every disk, and return what `chirpdb cluster rebalance --json` prints. It needs an admin.
+
+        The cluster goes on with it if this call is interrupted, or with `detach` does not wait.
+        """
+        state = self._cluster.call("DELETE" if cancel else "POST", "/v1/rebalance")
+        with reporter("rebalance", progress) as report:
+            while state["running"] and not detach:
+                time.sleep(WAIT_SECONDS)
+                state = self._cluster.call("GET", "/v1/rebalance", limits=LASTING)
+                report(state["moved_bytes"], state["moved_bytes"] + state["left_bytes"])
+        if state.get("cancelled") and not cancel:
+            raise errors.Cancelled("the rebalance has been cancelled")
+        return dict(state)
 
     def found(self) -> dict[str, Any]:
         """Return what `chirpdb catalog found --json` prints: the versions in lost+found. It needs an admin."""

@@ -70,12 +70,12 @@ def reference_to(signal: str | Signal) -> str:
     return signal.ref if isinstance(signal, Signal) else signal
 
 
-def _seconds(keep: float | str | timedelta) -> float:
-    if not isinstance(keep, str):
-        return keep.total_seconds() if isinstance(keep, timedelta) else keep
-    if not re.fullmatch(r"\d+(\.\d+)?[smhd]", keep):
-        raise errors.Invalid(f"keep is {keep!r}: write a duration such as 90s, 30m, 12h or 7d")
-    return float(keep[:-1]) * {"s": 1, "m": 60, "h": 3600, "d": 86400}[keep[-1]]
+def seconds_of(option: str, span: float | str | timedelta) -> float:
+    if not isinstance(span, str):
+        return span.total_seconds() if isinstance(span, timedelta) else span
+    if not re.fullmatch(r"\d+(\.\d+)?[smhd]", span):
+        raise errors.Invalid(f"{option} is {span!r}: write a duration such as 90s, 30m, 12h or 7d")
+    return float(span[:-1]) * {"s": 1, "m": 60, "h": 3600, "d": 86400}[span[-1]]
 
 
 def _time_text(time: float | str | datetime) -> str:
@@ -104,7 +104,7 @@ def job_request(
     if not isinstance(request.get("band", ""), str):
         request["band"] = ":".join(repr(float(mhz)) for mhz in request["band"])
     if (keep := request.pop("keep", None)) is not None:
-        request["keep_seconds"] = _seconds(keep)
+        request["keep_seconds"] = seconds_of("keep", keep)
     for file in request.keys() & {"polyco", "predictor", "par"}:
         if "\n" not in str(request[file]):  # line ends are kept, and stray bytes replaced, as the command does
             request[file] = Path(request[file]).read_bytes().decode(errors="replace")

@@ -1,0 +1,247 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// smallBatch is the size of a batch in a source of 8 to 64 of them. Shorter sources have shorter ones.
+const smallBatch = 1 << 20
+
+// growing returns a cluster of which only the first nodes take rows, until grow is called.
+func growing(t *testing.T, first, nodes int) (c *cluster, grow func()) {
+	c = newCluster(t, nodes)
+	c.useLeaf(0)
+	for node := first; node < nodes; node++ {
+		c.drain(node)
+	}
+	return c, func() {
+		for node := first; node < nodes; node++ {
+			c.must(c.members.Views[0].Activate(c.ctx, node))
+			c.heard(node, member.Active)
+		}
+	}
+}
+
+// ingestSmall stores so many small batches.
+func (c *cluster) ingestSmall(name string, batches int64, d api.Distribution) *source {
+	src := newSource(uint64(len(name))+uint64(batches)<<8, signal.Int8, 1, batches*smallBatch)
+	c.ingest(name, src, d)
+	return src
+}
+
+// stored returns the bytes of samples on each node, and where each copy is, by the name that it was written under.
+func (c *cluster) stored() (bytes []int64, copies map[replica.Copy]int64) {
+	bytes, copies = make([]int64, len(c.stores)), map[replica.Copy]int64{}
+	for file := range c.onDisk() {
+		size, _ := c.disks[file.Segment].Size(file.File.String())
+		if file.File = file.File.First(); copies[file] == 0 && size > smallBatch/8 {
+			copies[file], bytes[file.Node] = size, bytes[file.Node]+size
+		}
+	}
+	return bytes, copies
+}
+
+func (c *cluster) rebalance() (state api.Rebalancing) {
+	c.t.Helper()
+	c.must(second(c.stores[1].SetRebalancing(c.ctx, true)))
+	c.eventually(func() (err error) {
+		if state, err = c.stores[0].Rebalancing(c.ctx); err == nil && state.Running {
+			return fmt.Errorf("the rebalance is at %+v", state)
+		}
+		return err
+	})
+	return state
+}
+
+func TestFromEightNodesToTenLittleMoreThanTheLeastMoves(t *testing.T) {
+	t.Parallel()
+	for name, lengths := range map[string][]int64{
+		"one long recording": {64},
+		"some recordings":    {40, 17, 9, 5, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, grow := growing(t, 8, 10)
+			sources := map[string]*source{}
+			for i, batches := range lengths {
+				sources[fmt.Sprint("s", i)] = c.ingestSmall(fmt.Sprint("s", i), batches, api.Distribution{})
+			}
+			if len(lengths) == 1 {
+				sources["s0"] = c.appendTo("s0", sources["s0"], 2)
+			}
+			grow()
+			before, old := c.stored()
+			var total, least, moved int64
+			for _, bytes := range before {
+				total += bytes
+			}
+			for _, bytes := range before {
+				least += max(0, bytes-total/10)
+			}
+			state := c.run().rebalance()
+			after, copies := c.stored()
+			for file, size := range copies {
+				if old[file] == 0 {
+					moved += size
+				}
+			}
+			spread := float64(slices.Max(after)) / float64(slices.Min(after))
+			t.Logf("moved %.3f times the least, and the fullest node has %.3f times the emptiest", float64(moved)/float64(least), spread)
+			if len(copies) != len(old) || float64(max(moved, state.MovedBytes)) > 1.2*float64(least) || spread > 1.1 {
+				t.Errorf("from %v to %v, moving %d where %d would do, and reporting %+v", before, after, moved, least, state)
+			}
+			for name, src := range sources {
+				c.must(c.reads(name, src))
+			}
+			c.eventually(c.settled)
+			if again := c.rebalance(); again.MovedBytes >= smallBatch {
+				t.Errorf("a second rebalance moved %d bytes", again.MovedBytes)
+			}
+		})
+	}
+}
+
+// appendTo appends so many batches to a signal, and again for each further number, and returns the whole.
+func (c *cluster) appendTo(name string, whole *source, lengths ...int64) *source {
+	for i, batches := range lengths {
+		more := newSource(uint64(100+i), signal.Int8, 1, batches*smallBatch)
+		r := more.request(name, api.Distribution{})
+		r.Append = true
+		c.send(more, r)
+		whole = &source{meta: whole.meta, raw: slices.Concat(whole.raw, more.raw)}
+		whole.meta.Samples += more.meta.Samples
+	}
+	return whole
+}
+
+func TestARebalanceWaitsForANodeAndOutlivesItsJanitor(t *testing.T) {
+	t.Parallel()
+	c, grow := growing(t, 3, 4)
+	src := c.ingestSmall("x", 12, api.Distribution{})
+	packed := c.ingestSmall("packed", 3, api.Distribution{OnSegments: []int{0}})
+	grow()
+	var writes atomic.Int64
+	begun, resume := make(chan struct{}), make(chan struct{})
+	for _, disk := range c.disks[3*perNode:] {
+		disk.Intercept(func(op string) error {
+			if op == "create" && writes.Add(1) == 2 {
+				close(begun)
+				<-resume
+			}
+			return nil
+		})
+	}
+	c.run(1) // the only janitor
+	c.maintain(2, time.Hour)
+	c.must(second(c.stores[0].SetRebalancing(c.ctx, true)))
+	c.eventually(func() error {
+		if state, err := c.stores[0].Rebalancing(c.ctx); err != nil || state.Waiting != "node 2 is under maintenance" {
+			return fmt.Errorf("%+v, %w", state, err)
+		}
+		return nil
+	})
+	if writes.Load() > 0 {
+		t.Error("rows moved during maintenance")
+	}
+	c.maintain(2, 0)
+	c.run(0, 2, 3)
+	<-begun
+	var halting sync.WaitGroup
+	halting.Go(func() { c.halt(1) })
+	close(resume)
+	halting.Wait()
+	c.stop(1)
+	c.start(1)
+	state := c.run(1).rebalance()
+	c.eventually(c.settled)
+	if after, _ := c.stored(); slices.Max(after)-slices.Min(after) > smallBatch*11/10 {
+		t.Errorf("the nodes hold %v, after %+v", after, state)
+	}
+	for _, p := range c.pieces("packed") {
+		if p.Copies[0].Segment != 0 {
+			t.Errorf("a first copy has left its list for %v", p.Copies[0].Site)
+		}
+	}
+	c.must(errors.Join(c.reads("x", src), c.reads("packed", packed)))
+}
+
+func TestRedistributeMovesAFifthToAFifthNodeAndTakesEarlierVersionsAlong(t *testing.T) {
+	t.Parallel()
+	c, grow := growing(t, 4, 5)
+	first := c.ingestSmall("x", 24, api.Distribution{})
+	whole := c.appendTo("x", first, 8, 8)
+	c.must(second(c.stores[0].Drop(c.ctx, ann, "x@2", 0)))
+	grow()
+	_, before := c.stored()
+	for _, most := range []int64{18, 0} { // of 80 copies
+		done, err := c.stores[0].Redistribute(c.ctx, ann, api.RedistributeRequest{Signal: "x"})
+		c.must(err)
+		if done.MovedBytes > most*smallBatch || len(done.Segments) != 10 || slices.ContainsFunc(done.Segments, func(s api.SegmentRows) bool { return s.Rows != 4 }) {
+			t.Errorf("moved %d copies, and first ones are on %v", done.MovedBytes/smallBatch, done.Segments)
+		}
+		c.chores()
+		c.must(errors.Join(c.settled(), c.reads("x@1", first), c.reads("x", whole)))
+		if _, after := c.stored(); len(after) != len(before) {
+			t.Errorf("there were %d copies, and are %d", len(before), len(after))
+		}
+	}
+	for _, ref := range []string{"x@1", "x@2"} { // the last version needs the files that it shares with these
+		c.must(second(c.stores[0].Purge(c.ctx, ann, ref, 0)))
+	}
+	c.chores()
+	c.must(errors.Join(c.settled(), c.reads("x", whole)))
+}
+
+// sized is a disk with a fixed amount free.
+type sized struct {
+	segment.Disk
+	free int64
+}
+
+func (d sized) Space() (free, total int64, err error) { return d.free, 1 << 40, nil }
+
+func TestAnIngestGivesADiskThatIsShortOfRoomLess(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	short := map[int]bool{0: true, 1: true, 2: true} // all of node 0, and half of node 1
+	c.open = func(id int) segment.Disk {
+		if short[id] {
+			return sized{c.disks[id], 3 << 36} // a quarter of what would be ample
+		}
+		return c.disks[id]
+	}
+	c.useLeaf(0)
+	c.run().eventually(func() error {
+		for _, s := range c.stores {
+			for id := range maps.Keys(short) {
+				if share := s.Files.Roster().Share(id); share != 0.25 {
+					return fmt.Errorf("segment %d has a share of %v", id, share)
+				}
+			}
+		}
+		return nil
+	})
+	src, held := c.ingestSmall("x", 32, api.Distribution{}), map[int]int{}
+	for _, p := range c.pieces("x") {
+		held[p.Copies[0].Segment]++
+		held[p.Copies[1].Segment]++
+	}
+	for id := range c.disks { // an equal share is 8
+		if short[id] && (held[id] < 1 || held[id] > 3) || !short[id] && held[id] < 7 {
+			t.Errorf("segment %d is short of room: %t; the segments hold %v", id, short[id], held)
+		}
+	}
+	c.must(c.reads("x", src))
+}
