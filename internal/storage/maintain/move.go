@@ -131,8 +131,8 @@ func (k *Keeper) rewrite(ctx context.Context, class segment.Class, last *version
 			if err != nil {
 				return err
 			}
-			detail := fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, moved)
-			return w.Publish(ctx, &next, []catalog.Cond{old.Same, held.Same}, append(held.Release(), event.OfSignal(ctx, "move", ref, detail))...)
+			detail := fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, w.Copied)
+			return w.Publish(ctx, &next, []catalog.Cond{old.Same, held.Same}, append(held.Release(), event.OfSignal(ctx, "move", old.Ref(), detail))...)
 		})
 		if err != nil {
 			return err

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -38,23 +39,27 @@ const (
 // Rebalancing says how far the latest rebalance has come.
 func (k *Keeper) Rebalancing(ctx context.Context) (state api.Rebalancing, _ error) {
 	e, err := k.versions.Catalog.Get(ctx, rebalanceKey)
-	return state, cmp.Or(err, e.Decode(&state))
+	err = cmp.Or(err, e.Decode(&state))
+	return state, err
 }
 
 // SetRebalancing has the janitor even out the disks, unless it is at that already, or has it stop.
-func (k *Keeper) SetRebalancing(ctx context.Context, run bool) (api.Rebalancing, error) {
-	err := catalog.Update(ctx, k.versions.Catalog, rebalanceKey, func(state *api.Rebalancing, _ bool) error {
-		if run && !state.Running {
-			*state = api.Rebalancing{Started: k.versions.Clock.Now(), Running: true}
-		} else if !run && state.Running {
-			state.Running, state.Cancelled, state.Waiting = false, true, ""
+func (k *Keeper) SetRebalancing(ctx context.Context, run bool) (state api.Rebalancing, _ error) {
+	err := version.UntilSettled(ctx, func() error {
+		e, err := k.versions.Catalog.Get(ctx, rebalanceKey)
+		state = api.Rebalancing{}
+		if err := cmp.Or(err, e.Decode(&state)); err != nil || state.Running == run {
+			return err
 		}
-		return nil
+		action := "rebalance"
+		if run {
+			state = api.Rebalancing{Started: k.versions.Clock.Now(), Running: true}
+		} else {
+			action, state.Running, state.Cancelled, state.Waiting = "cancel rebalance", false, true, ""
+		}
+		return k.versions.Commit(ctx, []catalog.Cond{e.Same()}, catalog.PutJSON(rebalanceKey, state), event.Of(ctx, action, event.Node, "all", ""))
 	})
-	if err != nil {
-		return api.Rebalancing{}, err
-	}
-	return k.Rebalancing(ctx)
+	return state, err
 }
 
 // rebalance works on a rebalance that has been asked for, until that ends, is cancelled or is held up. It records the progress at each tick.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -48,17 +47,11 @@ func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
 			return unsafeToStop(err, node, ref, "segments %v, which have failed: wait until `chirpdb cluster status` shows two copies of every row", failed)
 		}
 	}
-	audits, _, err := k.versions.Catalog.List(ctx, auditPrefix, catalog.ListOptions{KeysOnly: true})
+	starting, err := k.auditing(ctx)
 	if err != nil {
 		return err
 	}
-	var starting []int
-	for _, e := range audits {
-		if other := version.NumberIn(e.Key); other != node && !slices.Contains(away, other) {
-			starting = append(starting, other)
-		}
-	}
-	if len(starting) > 0 {
+	if starting = slices.DeleteFunc(starting, func(other int) bool { return other == node || slices.Contains(away, other) }); len(starting) > 0 {
 		if ref, err := k.shared(ctx, node, exposure{Nodes: starting}); err != nil || ref != nil {
 			return unsafeToStop(err, node, ref, "nodes %v, %w", starting, ErrCatchingUp)
 		}
