@@ -117,7 +117,7 @@ func (c *Collector) reduce(ctx context.Context, task flow.Task, env flow.Env, su
 			return nil, err
 		}
 		weigh(&t, c.form(), mark(c.seed, p.result, int(outputs.from)+i, -1), samples.from, sums)
-		means(&c.Detection, values[i*c.Products*n:], weights[min(i*n, len(weights)):], sums, c.width, 1)
+		means(c.recipe.Results[p.result].Detection, values[i*c.Products*n:], weights[min(i*n, len(weights)):], sums, c.width, 1)
 	}
 	return t.encode(), store(ctx, env, p.result, c.recipe.Results[p.result].Meta, box, out)
 }

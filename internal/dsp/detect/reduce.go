@@ -86,7 +86,7 @@ func (d *Detector) Run(ctx context.Context, reducer int, env flow.Env) (flow.Pro
 	for i := range int(cells.groups.len()) {
 		group := sums[int64(i)*row:][:row]
 		weigh(&t, d.form(), mark(d.seed, result, int(cells.groups.from)+i, -1), cells.samples.from, group)
-		means(&d.Detection, out[i*d.Products*samples:], out[values+i*perGroup:][:perGroup], group, d.width, d.Group)
+		means(d.recipe.Results[result].Detection, out[i*d.Products*samples:], out[values+i*perGroup:][:perGroup], group, d.width, d.Group)
 	}
 	return t.encode(), store(ctx, env, result, m, box, out)
 }
@@ -151,11 +151,11 @@ func means(d *recipe.Detection, out, weights []float32, cells []float64, width, 
 	if d.Conjugate {
 		sign = -1
 	}
-	scale, weight := 1/whole, 1.0
+	scale, weight, least := 1/whole, 1.0, d.LeastWeight()*whole
 	for i := range n {
 		cell := cells[i*width:][:width]
 		if width > d.Products {
-			if sum := cell[width-1]; sum < recipe.MinWeight*whole {
+			if sum := cell[width-1]; sum < least {
 				scale, weight = 0, 0
 			} else {
 				scale, weight = 1/sum, sum/whole

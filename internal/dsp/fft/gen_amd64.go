@@ -163,6 +163,17 @@ func innerFloat32(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	}
 }
 
+func addPowers(sums, p []Vec) {
+	switch Width() {
+	case 16:
+		addPowersx16(sums, p)
+	case 8:
+		addPowersx8(sums, p)
+	default:
+		addPowersx1(sums, p)
+	}
+}
+
 func weighBlocks(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights) {
 	switch Width() {
 	case 16:
@@ -904,6 +915,22 @@ func innerFloat32x16(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	v17, v18, v19, v20 := total0Re.Add(total1Re), total0Im.Add(total1Im), total2Re.Add(total3Re), total2Im.Add(total3Im)
 	v21, v22 := v17.Add(v19), v18.Add(v20)
 	(*(*vf16)(unsafe.Pointer(sums))), (*(*vf16)(unsafe.Add(unsafe.Pointer(sums), 64))) = v21, v22
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func addPowersx16(sums, p []Vec) {
+	row, to := address(p), address(sums)
+	for range sums {
+		v1, v2, v3, v4 := (*(*vf16)(to)), (*(*vf16)(unsafe.Add(to, 64))), (*(*vf16)(row)), (*(*vf16)(unsafe.Add(row, 64)))
+		v5 := v4.Mul(v4)
+		v6 := v3.MulAdd(v3, v5)
+		v7, v8 := v1.Add(v6), v6.MulAdd(v6, v2)
+		(*(*vf16)(to)), (*(*vf16)(unsafe.Add(to, 64))) = v7, v8
+		row = unsafe.Add(row, 128)
+		to = unsafe.Add(to, 128)
+	}
 	archsimd.ClearAVXUpperBits()
 }
 
@@ -2234,6 +2261,26 @@ func innerFloat32x8(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	v17, v18, v19, v20 := total0Re.Add(total1Re), total0Im.Add(total1Im), total2Re.Add(total3Re), total2Im.Add(total3Im)
 	v21, v22 := v17.Add(v19), v18.Add(v20)
 	(*(*vf8)(unsafe.Pointer(sums))), (*(*vf8)(unsafe.Add(unsafe.Pointer(sums), 64))) = v21, v22
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func addPowersx8(sums, p []Vec) {
+	row, to := address(p), address(sums)
+	for range sums {
+		for left, row, to := 2, row, to; left > 0; left-- {
+			v1, v2, v3, v4 := (*(*vf8)(to)), (*(*vf8)(unsafe.Add(to, 64))), (*(*vf8)(row)), (*(*vf8)(unsafe.Add(row, 64)))
+			v5 := v4.Mul(v4)
+			v6 := v3.MulAdd(v3, v5)
+			v7, v8 := v1.Add(v6), v6.MulAdd(v6, v2)
+			(*(*vf8)(to)), (*(*vf8)(unsafe.Add(to, 64))) = v7, v8
+			row = unsafe.Add(row, 32)
+			to = unsafe.Add(to, 32)
+		}
+		row = unsafe.Add(row, 128)
+		to = unsafe.Add(to, 128)
+	}
 	archsimd.ClearAVXUpperBits()
 }
 

@@ -65,6 +65,10 @@ func innerFloat32(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	innerFloat32x4(sums, w, x, n, periods)
 }
 
+func addPowers(sums, p []Vec) {
+	addPowersx4(sums, p)
+}
+
 func weighBlocks(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights) {
 	weighBlocksx4(sum, powers, z, outer, w)
 }
@@ -765,6 +769,25 @@ func innerFloat32x4(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	v17, v18, v19, v20 := total0Re.Add(total1Re), total0Im.Add(total1Im), total2Re.Add(total3Re), total2Im.Add(total3Im)
 	v21, v22 := v17.Add(v19), v18.Add(v20)
 	(*(*vf4)(unsafe.Pointer(sums))), (*(*vf4)(unsafe.Add(unsafe.Pointer(sums), 64))) = v21, v22
+}
+
+//go:norace
+//go:nocheckptr
+func addPowersx4(sums, p []Vec) {
+	row, to := address(p), address(sums)
+	for range sums {
+		for left, row, to := 4, row, to; left > 0; left-- {
+			v1, v2, v3, v4 := (*(*vf4)(to)), (*(*vf4)(unsafe.Add(to, 64))), (*(*vf4)(row)), (*(*vf4)(unsafe.Add(row, 64)))
+			v5 := v4.Mul(v4)
+			v6 := v3.MulAdd(v3, v5)
+			v7, v8 := v1.Add(v6), v6.MulAdd(v6, v2)
+			(*(*vf4)(to)), (*(*vf4)(unsafe.Add(to, 64))) = v7, v8
+			row = unsafe.Add(row, 16)
+			to = unsafe.Add(to, 16)
+		}
+		row = unsafe.Add(row, 128)
+		to = unsafe.Add(to, 128)
+	}
 }
 
 //go:norace

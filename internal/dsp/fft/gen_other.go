@@ -64,6 +64,10 @@ func innerFloat32(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 	innerFloat32x1(sums, w, x, n, periods)
 }
 
+func addPowers(sums, p []Vec) {
+	addPowersx1(sums, p)
+}
+
 func weighBlocks(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights) {
 	weighBlocksx1(sum, powers, z, outer, w)
 }

@@ -637,6 +637,25 @@ func innerFloat32x1(sums *Vec, w, x unsafe.Pointer, n, periods int) {
 
 //go:norace
 //go:nocheckptr
+func addPowersx1(sums, p []Vec) {
+	row, to := address(p), address(sums)
+	for range sums {
+		for left, row, to := 16, row, to; left > 0; left-- {
+			v1, v2, v3, v4 := (*(*vf1)(to)), (*(*vf1)(unsafe.Add(to, 64))), (*(*vf1)(row)), (*(*vf1)(unsafe.Add(row, 64)))
+			v5 := v4 * v4
+			v6 := v3*v3 + v5
+			v7, v8 := v1+v6, v6*v6+v2
+			(*(*vf1)(to)), (*(*vf1)(unsafe.Add(to, 64))) = v7, v8
+			row = unsafe.Add(row, 4)
+			to = unsafe.Add(to, 4)
+		}
+		row = unsafe.Add(row, 128)
+		to = unsafe.Add(to, 128)
+	}
+}
+
+//go:norace
+//go:nocheckptr
 func weighBlocksx1(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights) {
 	var totalRe, totalIm vf1
 	var energy vf1

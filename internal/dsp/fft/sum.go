@@ -39,6 +39,9 @@ func Energy(p []Vec) (sum float64) {
 	return sum
 }
 
+// AddPowers adds the squared magnitude of each number of p to the real part of its sum, and the square of that to the imaginary part.
+func AddPowers(sums, p []Vec) { addPowers(sums, front(p, len(sums))) }
+
 func numbers(p []Vec) []float32 { return unsafe.Slice(&p[0].Re[0], 2*Lanes*len(p)) }
 
 // Inner returns the sum of x[i] * w[i%len(w)] over the real values x of some samples in a plain

@@ -30,6 +30,8 @@ const (
 type Fold struct {
 	Bins   int
 	Subint int64 // frames in a sub-integration; the last may have fewer
+	// LeastWeight, if it is above MinWeight, stands for that.
+	LeastWeight float64
 
 	phase, step uint64 // for a constant period: of frame 0, and between frames
 

@@ -17,7 +17,7 @@ const maxLaps = 64
 // SetGaps tells the recipe that the stored signal has gaps, and how to find them.
 func (r *Recipe) SetGaps(gaps signal.GapReader) (err error) {
 	if r.Response != nil && r.Response.Coding.Complex && r.StoresWeights() {
-		return errs.Invalid.Errorf("the signal has gaps, and a complex response can move them in time, so the weights of a %s can't be known: give a real response, with any dispersion as --dm", r.Args.Output)
+		return errs.Invalid.Errorf("the signal has gaps or parts to leave out, and a complex response can move them in time, so the weights of a %s can't be known: give a real response, with any dispersion as --dm", r.Args.Output)
 	}
 	if r.Gaps = gaps; r.View != nil {
 		r.Gaps = r.View.Gaps(gaps)
@@ -31,7 +31,7 @@ func (r *Recipe) SetGaps(gaps signal.GapReader) (err error) {
 			}
 		}
 		if head, tail := result.Reach(); r.Args.Edges == Wrap && head+tail > maxLaps*r.Length {
-			return errs.Invalid.Errorf("the signal has gaps, and a sweep of %d samples wraps around it more than %d times: use a longer recording, a smaller DM, or a reference in the band", head+tail, maxLaps)
+			return errs.Invalid.Errorf("the signal has gaps or parts to leave out, and a sweep of %d samples wraps around it more than %d times: use a longer recording, a smaller DM, or a reference in the band", head+tail, maxLaps)
 		}
 	}
 	return nil

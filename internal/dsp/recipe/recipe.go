@@ -2,7 +2,11 @@
 // request and its input's description into a Recipe.
 package recipe
 
-import "github.com/kestrel-ridge/chirpdb/internal/base/signal"
+import (
+	"context"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
 
 // Op is the kind of a job.
 type Op string
@@ -26,6 +30,7 @@ type Args struct {
 	Reference string `json:"reference,omitempty" for:"dedisperse filter" help:"the [frequency] that is not delayed: band (the default), channel, or MHz"`
 
 	Selection
+	Interference
 
 	Output   signal.Kind `json:"output,omitempty" for:"dedisperse filter" help:"[what] to store: voltage (the default), filterbank or profile"`
 	Channels int         `json:"channels,omitempty" for:"dedisperse filter" help:"channels of a filterbank or profile, over the whole band"`
@@ -68,6 +73,10 @@ type Recipe struct {
 	Results  []Result // one for each DM
 	// Gaps finds the gaps of the input. It is nil if there are none: see SetGaps.
 	Gaps signal.GapReader
+	// Zap is nil unless interference is to be left out. What that turns out to be is known only
+	// while a job runs, when package zap adds it to Gaps, and sets Notches to find those within a box.
+	Zap     *Zap
+	Notches func(context.Context, signal.Box) ([]Notch, error)
 
 	stretch [2]int64 // of y, outside which nothing is kept
 	// whole is the recipe of which this is one step, if it is: see Whole.

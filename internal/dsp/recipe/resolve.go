@@ -20,7 +20,7 @@ func Resolve(args Args, input signal.Meta, response *signal.Meta) (*Recipe, erro
 	if err != nil {
 		return nil, err
 	}
-	return r.complete(r.checkResponse, r.detect)
+	return r.complete(r.checkResponse, r.detect, r.zap)
 }
 
 // resolveEdges goes as far as to say which times each result covers.
@@ -42,8 +42,8 @@ func (r *Recipe) complete(steps ...func() error) (*Recipe, error) {
 	return r, nil
 }
 
-// step returns how many of the input's samples make one of those that a recipe counts.
-func (r *Recipe) step() int64 {
+// Step returns how many of the input's samples make one of those that a recipe counts.
+func (r *Recipe) Step() int64 {
 	if r.Halved() {
 		return 2
 	}
@@ -51,10 +51,10 @@ func (r *Recipe) step() int64 {
 }
 
 // samples returns the input's length in those.
-func (r *Recipe) samples() int64 { return (r.Input.Samples + r.step() - 1) / r.step() }
+func (r *Recipe) samples() int64 { return (r.Input.Samples + r.Step() - 1) / r.Step() }
 
 // rate returns how many of them there are in a second.
-func (r *Recipe) rate() float64 { return r.Input.Rate / float64(r.step()) }
+func (r *Recipe) rate() float64 { return r.Input.Rate / float64(r.Step()) }
 
 func positive(v float64) bool { return v > 0 && !math.IsInf(v, 1) }
 
@@ -220,7 +220,7 @@ func (r *Recipe) setLength(usual, least, most int64) error {
 }
 
 func (r *Recipe) sweepError(result int, sweep int64, remedy string) error {
-	sweep *= r.step() // the user counts recorded samples
+	sweep *= r.Step() // the user counts recorded samples
 	dm := r.Args.DMs[result]
 	if axis := r.Args.AxisDMs; len(axis) > 0 {
 		dm = slices.MaxFunc(axis, func(a, b float64) int { return cmp.Compare(math.Abs(a), math.Abs(b)) })

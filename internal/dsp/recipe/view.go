@@ -221,7 +221,7 @@ func (r *Recipe) selectTime() error {
 	}
 	// Real samples are cut at multiples of 4, so that centring the band gives the
 	// cut-out the phase that it gives the whole.
-	step, unit := r.step(), int64(1)
+	step, unit := r.Step(), int64(1)
 	if r.Halved() {
 		unit = 4
 	}
@@ -238,5 +238,5 @@ func (r *Recipe) cutOff() int64 {
 	if r.View == nil {
 		return 0
 	}
-	return r.View.First / r.step()
+	return r.View.First / r.Step()
 }

@@ -204,7 +204,7 @@ func (j *job) settleWeights(ctx context.Context, box signal.Box, totals []*chann
 				got = float64(stored[c*n+i])
 			}
 			// Rounding may put a weight on either side of the least.
-			if borderline := math.Abs(want/recipe.MinWeight-1) < 1e-5; borderline && got == 0 || !borderline && want < recipe.MinWeight {
+			if borderline := math.Abs(want/d.LeastWeight()-1) < 1e-5; borderline && got == 0 || !borderline && want < d.LeastWeight() {
 				sums[i], want = 0, 0
 			}
 			wrong, norm = wrong+(got-want)*(got-want), norm+want*want

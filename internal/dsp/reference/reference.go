@@ -4,7 +4,8 @@
 // It shares no arithmetic with the methods that it checks. Its short
 // transforms are gonum's, and it works out the dispersion from frequencies and
 // DMs, never from the recipe's Chirps. From the recipe it takes only lengths,
-// the samples and frames to keep, the phase bin of each frame and the passband of each channel.
+// the samples and frames to keep, the phase bin of each frame the passband of each channel,
+// and the cells and listed ranges of what is left out.
 package reference
 
 import (
@@ -57,6 +58,7 @@ type job struct {
 	input, response Reader
 	stored          Reader       // nil unless a result is being compared
 	gaps            []signal.Gap // of the input, if they have weights
+	leftOut         []leftOut    // by input channel, if the recipe has a Zap
 
 	mu           sync.Mutex // guards the rest
 	inputEnergy  float64
@@ -97,6 +99,9 @@ func (j *job) run(ctx context.Context, out sink) error {
 	// A long stream fills the cores by itself. Short ones run side by side.
 	const samplesInFlight = 1 << 24
 	together := int(max(1, min(samplesInFlight/j.recipe.Length, int64(runtime.GOMAXPROCS(0)))))
+	if err := j.findInterference(ctx); err != nil {
+		return err
+	}
 	if d := j.result.Detection; d != nil {
 		if err := j.loadGaps(ctx); err != nil {
 			return err

@@ -16,12 +16,14 @@ func (j *job) inputSource(stream int) source {
 	if j.recipe.FollowsPower() {
 		samples = followingPower(samples, j.recipe.Input)
 	}
-	samples = j.blanked(samples, stream)
+	samples = j.blanked(j.cleaned(samples, stream), stream)
 	return func(ctx context.Context, from int64, dst []complex128) error {
 		if err := samples(ctx, from, dst); err != nil {
 			return fmt.Errorf("reading the input: %w", err)
 		}
-		j.addEnergy(&j.inputEnergy, dst)
+		if j.recipe.Zap == nil {
+			j.addEnergy(&j.inputEnergy, dst)
+		}
 		return nil
 	}
 }

@@ -69,17 +69,33 @@ func union(all []stretch) (out []stretch) {
 func (j *job) loseGaps(channel, fine int, weights []float64) {
 	r, npol := j.recipe, j.recipe.Input.NPol
 	plain := append(j.counted(j.gapsOf(channel*npol, npol, false)), stretch{-far, 0}, stretch{r.InputSamples(), far})
+	if r.Zap != nil {
+		plain = append(plain, j.counted(slices.Clone(j.leftOut[channel].blanks))...)
+	}
 	plain, input := union(plain), j.arrivals(channel, fine, r.Input.Dedispersed)
+	band := j.result.Detection.Passband(fine)
+	var valid []stretch
 	for i, g := range plain {
 		if r.Args.Edges == recipe.Wrap {
 			g = stretch{max(g.from, 0), min(g.to, r.Length)}
 		}
-		j.lose(channel, fine, 1, weights, seen{g, input}, seen{g, input})
-		for pol := 0; pol < npol && i > 0; pol++ {
-			valid := seen{stretch{plain[i-1].to, plain[i].from}, input}
-			for _, swept := range union(j.counted(j.gapsOf(channel*npol+pol, 1, true))) {
-				j.lose(channel, fine, 1/float64(npol), weights, valid, seen{swept, j.arrivals(channel, fine, nil)})
-			}
+		j.lose(channel, fine, band, 1, weights, seen{g, input}, seen{g, input})
+		if i > 0 {
+			valid = append(valid, stretch{plain[i-1].to, plain[i].from})
+			j.loseSwept(channel, fine, band, 1, weights, seen{valid[i-1], input})
+		}
+	}
+	if r.Zap != nil {
+		j.loseNotches(channel, fine, valid, weights)
+	}
+}
+
+// loseSwept takes from the weights of a channel a share of what its swept gaps have of a valid stretch, within a band.
+func (j *job) loseSwept(channel, fine int, band recipe.Passband, share float64, weights []float64, valid seen) {
+	npol := j.recipe.Input.NPol
+	for pol := 0; pol < npol && j.recipe.Input.Dedispersed != nil; pol++ {
+		for _, swept := range union(j.counted(j.gapsOf(channel*npol+pol, 1, true))) {
+			j.lose(channel, fine, band, share/float64(npol), weights, valid, seen{swept, j.arrivals(channel, fine, nil)})
 		}
 	}
 }
@@ -136,10 +152,10 @@ type seen struct {
 	arrivals
 }
 
-// lose takes from the weights of a channel a share of what arrived within both of two stretches.
-func (j *job) lose(channel, fine int, share float64, weights []float64, p, q seen) {
+// lose takes from the weights of a channel a share of what arrived in a band within both of two stretches.
+func (j *job) lose(channel, fine int, band recipe.Passband, share float64, weights []float64, p, q seen) {
 	r, d := j.recipe, j.result.Detection
-	frame, band := int64(d.Frame), d.Passband(fine)
+	frame := int64(d.Frame)
 	var laps int64
 	if r.Args.Edges == recipe.Wrap {
 		laps = 1 + int64(math.Abs(float64(p.whole))+max(math.Abs(p.lag(-0.5)), math.Abs(p.lag(0.5))))/r.Length
@@ -153,8 +169,13 @@ func (j *job) lose(channel, fine int, share float64, weights []float64, p, q see
 			end = min(end, origin-s.whole+s.to-int64(math.Floor(min(low, high))))
 		}
 		samples := sampler{Detection: d}
-		for at := first / frame * frame; at < end; at += frame {
-			weights[samples.of(at/frame)] -= share * overlap(band, float64(frame), p.after(at-origin), q.after(at-origin))
+		for at := first / frame * frame; at < end; {
+			sample, next := samples.of(at/frame), at+frame
+			for next < end && samples.of(next/frame) == sample {
+				next += frame
+			}
+			weights[sample] -= share * overlap(band, float64(next-at), p.after(at-origin), q.after(at-origin))
+			at = next
 		}
 	}
 }

@@ -32,10 +32,7 @@ func origins(r *recipe.Recipe, box signal.Box) iter.Seq[int64] {
 
 // lapGaps returns the gaps within a box of the transform's samples, of an input that begins at an origin.
 func lapGaps(ctx context.Context, r *recipe.Recipe, box signal.Box, origin int64) ([]signal.Gap, error) {
-	step := int64(1)
-	if r.Halved() {
-		step = 2
-	}
+	step := r.Step()
 	box.From, box.To = step*(box.From-origin), step*(box.To-origin)
 	gaps, err := r.Gaps(ctx, signal.Box{Stream: box.Stream, Streams: box.Streams, From: box.From, To: box.To})
 	for i := range gaps {
@@ -68,12 +65,14 @@ type Invalid struct {
 	result *recipe.Result
 	plain  []signal.Gap // the gaps that are not swept, and the times beyond the ends
 	laps   []lap
+	bites  map[biteKey]bite // nil unless there can be notches
 }
 
 // lap is one pass through the input, with its swept gaps. They may reach beyond it, and count only within it.
 type lap struct {
 	from, to int64
 	swept    []signal.Gap
+	notches  notches
 }
 
 // Find returns the gaps, and the times beyond the input's ends, that can touch a
@@ -84,6 +83,9 @@ func Find(ctx context.Context, r *recipe.Recipe, result int, box signal.Box) (In
 	head, tail := res.Reach()
 	box.From, box.To = res.First+box.From-head, res.First+box.To+tail
 	v := Invalid{recipe: r, result: res}
+	if r.Notches != nil {
+		v.bites = map[biteKey]bite{}
+	}
 	if r.Args.Edges != recipe.Wrap {
 		v.plain = signal.ClipGaps(nil, []signal.Gap{
 			{Streams: r.Input.Streams(), From: math.MinInt64, To: 0},
@@ -96,6 +98,9 @@ func Find(ctx context.Context, r *recipe.Recipe, result int, box signal.Box) (In
 			return Invalid{}, err
 		}
 		l := lap{from: origin - res.First, to: origin + r.InputSamples() - res.First}
+		if l.notches, err = findNotches(ctx, r, box, origin, res.First); err != nil {
+			return Invalid{}, err
+		}
 		for _, g := range gaps {
 			switch {
 			case !g.Swept:
@@ -124,7 +129,7 @@ func Blanked(g signal.Gap, npol int) signal.Gap {
 }
 
 // Losses yields what the channels [first, end) of those made from one input channel lose,
-// each with its number from first. A channel's losses are apart, so they add up.
+// each with its number from first. A channel's losses add up: a negative one undoes what is counted twice.
 func (v Invalid) Losses(channel, first, end int) iter.Seq2[int, Loss] {
 	npol, d := v.recipe.Input.NPol, v.result.Detection
 	plain := ofStream(v.plain, channel*npol) // they are in every polarisation
@@ -135,6 +140,9 @@ func (v Invalid) Losses(channel, first, end int) iter.Seq2[int, Loss] {
 					return
 				}
 			}
+		}
+		if v.bites != nil && !v.notchLosses(channel, first, end, plain, yield) {
+			return
 		}
 		for gap, valid := range v.swept(channel, plain) {
 			for fine := first; fine < end; fine++ {

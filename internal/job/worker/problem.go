@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/view"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/zap"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/store"
@@ -88,11 +88,13 @@ func (p *Problem) Program(name string, shape flow.Shape) (flow.Program, error) {
 		return nil, err
 	}
 	return view.Program(p.Recipe.View, shape, func(shape flow.Shape) (flow.Program, error) {
-		program, err := m.New(p.Recipe, shape)
-		if err != nil {
-			return nil, err
-		}
-		return proof.WithAmplitudes(program, p.Recipe), nil
+		return zap.Program(p.Recipe, shape, func(cleaned *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
+			program, err := m.New(cleaned, shape)
+			if err != nil {
+				return nil, err
+			}
+			return proof.WithAmplitudes(program, p.Recipe), nil
+		})
 	})
 }
 
@@ -101,7 +103,7 @@ func (p *Problem) gapsOf(ctx context.Context, result int, box signal.Box) ([]sig
 	if result == flow.Saved {
 		return nil, nil
 	}
-	return weight.Inherited(ctx, p.Recipe, result, box)
+	return zap.Inherited(ctx, p.Recipe, result, box)
 }
 
 // Sources lists the nodes from which the job reads a piece.

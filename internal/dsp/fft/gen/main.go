@@ -20,6 +20,7 @@ func main() {
 		g.chirpPhases()
 		g.dot()
 		g.inner()
+		g.addPowers()
 		g.weighBlocks()
 		g.filterTaps()
 		g.grids()

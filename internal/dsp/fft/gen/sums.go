@@ -40,6 +40,20 @@ func (g gen) dot() {
 	})
 }
 
+// addPowers emits AddPowers.
+func (g gen) addPowers() {
+	g.Kernel("addPowers", "sums, p []Vec", func() {
+		g.Line("row, to := address(p), address(sums)")
+		g.Block("for range sums", func() {
+			g.EachVector(func() {
+				sum, power := g.load("to"), g.Power(g.load("row"))
+				g.store("to", emit.Cx{Re: g.Op("Add", sum.Re, power), Im: g.Op("MulAdd", power, power, sum.Im)})
+			}, "row", "to")
+			g.Step(vecBytes, "row", "to")
+		})
+	})
+}
+
 // inner emits kernels that sum w[i] x[i] and x[i]^2 over some periods of n values, a multiple of 64,
 // each with the same weights. They leave parts of those in the real and imaginary parts of
 // as many lanes as a vector has.

@@ -1,0 +1,217 @@
+package recipe
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+// Interference asks that some of the input be left out, before it is dedispersed.
+type Interference struct {
+	ZapBand string `json:"zap_band,omitempty" for:"dedisperse filter" help:"leave out the sky frequencies [LO:HI,...], in MHz"`
+	ZapTime string `json:"zap_time,omitempty" for:"dedisperse filter" help:"leave out the recording's times [FROM:TO,...]: seconds from its first sample, UTC, or mjd:NUMBER"`
+	SK      bool   `json:"sk,omitempty" for:"dedisperse filter" help:"leave out impulses, and the frequencies that spectral kurtosis condemns"`
+}
+
+const (
+	// MaxZapRanges bounds each list of Interference.
+	MaxZapRanges = 4096
+	// CellBlocks is the number of blocks in a cell. The last cell also takes what is left over.
+	CellBlocks = 1024
+	// LeastBlocks is the fewest blocks from which a cell's statistics are taken.
+	LeastBlocks = 32
+	// leastFolded is the share of a full sub-integration's frames that a bin must keep.
+	leastFolded = 0.02
+)
+
+// Zap says what a job leaves out of its Input. Time is cut into blocks, and those into cells.
+// In each cell a channel has its own stop bands. It is filtered by those, and then blanked.
+type Zap struct {
+	// Block is the length of a block in recorded samples. A stop band's tapers lie outside it,
+	// and are 1/Block cycles a sample wide.
+	Block int64
+	// Times and Bands are those that were listed, in order and apart. They are in the Input's samples, and in MHz.
+	Times []Range[int64]
+	Bands []Range[float64]
+}
+
+// Range is the numbers [From, To).
+type Range[T int64 | float64] struct{ From, To T }
+
+// Joined sorts ranges in place, and joins those that are no more than some distance apart.
+func Joined[T int64 | float64](all []Range[T], apart T) []Range[T] {
+	slices.SortFunc(all, func(a, b Range[T]) int { return cmp.Compare(a.From, b.From) })
+	kept := all[:0]
+	for _, r := range all {
+		if last := len(kept) - 1; last >= 0 && r.From <= kept[last].To+apart {
+			kept[last].To = max(kept[last].To, r.To)
+		} else {
+			kept = append(kept, r)
+		}
+	}
+	return kept
+}
+
+// Notch is a stop band of one channel, in cycles a recorded sample, for the Input's samples [From, To).
+type Notch struct {
+	Channel  int
+	From, To int64
+	Stop     Passband
+}
+
+// NotchGain returns the amplitude response at u of one stop band with its tapers.
+func NotchGain(stop Passband, taper, u float64) float64 {
+	return Ramp(0.5 - max(stop.Low-u, u-stop.High)/taper)
+}
+
+// LeftOut says how much of its input a job left out, in shares of the input's time and band.
+type LeftOut struct {
+	Share float64 `json:"share"` // the sum of the next four
+	// Listed is for --zap-band and --zap-time. The rest are for --sk.
+	Listed   float64 `json:"listed"`
+	Impulses float64 `json:"impulses"`
+	// Steady and Bursts are the frequencies whose kurtosis was too low, and too high.
+	Steady float64 `json:"steady"`
+	Bursts float64 `json:"bursts"`
+	// Warning is set if what --sk took looks like a pulsar.
+	Warning string `json:"warning,omitempty"`
+}
+
+// Cells returns the number of cells.
+func (r *Recipe) Cells() int64 { return max(1, r.Input.Samples/(CellBlocks*r.Zap.Block)) }
+
+// Cell returns the Input's samples in a cell.
+func (r *Recipe) Cell(i int64) (from, to int64) {
+	if from = i * CellBlocks * r.Zap.Block; i == r.Cells()-1 {
+		return from, r.Input.Samples
+	}
+	return from, from + CellBlocks*r.Zap.Block
+}
+
+// ListedBands returns a channel's listed bands in cycles a recorded sample, or reports that one covers it.
+// Those of real samples have positive frequencies.
+func (r *Recipe) ListedBands(channel int) (bands []Range[float64], whole bool) {
+	in := r.Input
+	centre, half := in.ChannelFreq(channel), math.Abs(in.ChannelBW())/2
+	slack, middle, lowest := 1e-6*half, 0.0, -0.5
+	if !in.Coding.Complex {
+		middle, lowest = 0.25, 0
+	}
+	cycles := func(mhz float64) float64 {
+		return max(lowest, min(middle+float64((mhz-centre)*1e6)/math.Copysign(in.Rate, in.BWMHz), 0.5))
+	}
+	for _, b := range r.Zap.Bands {
+		low, high := min(cycles(b.From), cycles(b.To)), max(cycles(b.From), cycles(b.To))
+		switch {
+		case b.From <= centre-half+slack && b.To >= centre+half-slack:
+			return nil, true
+		case b.From < centre+half-slack && b.To > centre-half+slack && low < high:
+			bands = append(bands, Range[float64]{low, high})
+		}
+	}
+	return bands, false
+}
+
+// zap reads the lists, and lets the result have weights.
+func (r *Recipe) zap() (err error) {
+	a, in := r.Args, r.Input
+	if a.Interference == (Interference{}) {
+		return nil
+	}
+	r.Zap = &Zap{Block: 256}
+	if !in.Coding.Complex || in.Coding.Bits == 2 {
+		r.Zap.Block = LevelBlock
+	}
+	switch {
+	case a.Op == FFT || a.Op == IFFT:
+		return errs.Invalid.Errorf("%s transforms the whole signal as it is: leave out --zap-band, --zap-time and --sk", a.Op)
+	case a.Definition == FirstDefinition:
+		return errs.Invalid.Errorf("definition 1 has no weights, so nothing can be left out: use the latest definition")
+	case in.Kind != signal.Voltage || in.FromDetected() || !positive(in.Rate):
+		return errs.Invalid.Errorf("--zap-band, --zap-time and --sk need voltages against time, with a sample rate: use the recording")
+	case a.ZapBand != "" && (in.BWMHz == 0 || in.Mirrored()):
+		return errs.Invalid.Errorf("--zap-band needs a signal whose bandwidth fits its sample rate: use the recording, ingested with --freq and --bw")
+	case a.SK && in.Samples < LeastBlocks*r.Zap.Block:
+		return errs.Invalid.Errorf("--sk needs %d samples in a stream, and the job has %d: take a longer stretch, or use --zap-band and --zap-time", LeastBlocks*r.Zap.Block, in.Samples)
+	}
+	r.Zap.Bands, err = parseRanges("--zap-band", a.ZapBand, "the lower and the higher frequency in MHz, as in 1379:1381,1420:1421",
+		func(text string) (float64, error) { return strconv.ParseFloat(text, 64) })
+	if err != nil {
+		return err
+	}
+	if err := r.listTimes(); err != nil {
+		return err
+	}
+	for _, result := range r.Results {
+		if d := result.Detection; d != nil && d.Fold != nil {
+			// A channel at the edge of a stop band keeps a sliver of every frame, which what leaks in can outweigh.
+			frames := min(d.Fold.Subint, r.samples()/int64(d.Frame))
+			d.Fold.LeastWeight = leastFolded * float64(frames) / float64(d.Fold.Bins)
+		}
+	}
+	return r.SetGaps(func(context.Context, signal.Box) ([]signal.Gap, error) { return nil, nil })
+}
+
+func (r *Recipe) listTimes() error {
+	start, first := r.Input.Start, int64(0)
+	if r.View != nil {
+		start, first = r.View.Stored.Start, r.View.First
+	}
+	seconds, err := parseRanges("--zap-time", r.Args.ZapTime, "an earlier and a later time, as in 1.5:1.6,20:21. Each is seconds from the first sample, a UTC time, or mjd:NUMBER",
+		func(text string) (float64, error) { return secondsAfter(start, text) })
+	sample := func(seconds float64) int64 {
+		return int64(max(0, min(math.Round(seconds*r.Input.Rate)-float64(first), float64(r.Input.Samples))))
+	}
+	for _, s := range seconds {
+		if from, to := sample(s.From), sample(s.To); from < to {
+			r.Zap.Times = append(r.Zap.Times, Range[int64]{from, to})
+		}
+	}
+	r.Zap.Times = Joined(r.Zap.Times, 0)
+	return err
+}
+
+// parseRanges reads a list like A:B,C:D, whose ends may have colons of their own.
+func parseRanges(option, list, form string, parse func(string) (float64, error)) (ranges []Range[float64], _ error) {
+	const longest = 100
+	if list == "" {
+		return nil, nil
+	}
+	if n := strings.Count(list, ",") + 1; n > MaxZapRanges {
+		return nil, errs.Invalid.Errorf("%s has %d ranges, and may have %d: join some", option, n, MaxZapRanges)
+	}
+	end := func(text string) float64 {
+		text = strings.TrimSpace(text)
+		if v, err := parse(text); err == nil && text != "" {
+			return v
+		}
+		return math.NaN()
+	}
+	for text := range strings.SplitSeq(list, ",") {
+		var r Range[float64]
+		for i := 0; i < len(text) && len(text) <= longest && !(r.From < r.To); i++ {
+			if text[i] == ':' {
+				r = Range[float64]{end(text[:i]), end(text[i+1:])}
+			}
+		}
+		if !(r.From < r.To) {
+			return nil, errs.Invalid.Errorf("%s has %.*q: give %s", option, longest, text, form)
+		}
+		ranges = append(ranges, r)
+	}
+	return Joined(ranges, 0), nil
+}
+
+// LeastWeight returns the least weight that a value of the result may have.
+func (d *Detection) LeastWeight() float64 {
+	if d.Fold == nil {
+		return MinWeight
+	}
+	return max(MinWeight, d.Fold.LeastWeight)
+}

@@ -1,0 +1,106 @@
+package zap
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"unsafe"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// A mark is a notch or, if it has no stop band, a blank. A survey's tile is its marks, by channel.
+// Those of a channel that have the same times are together, and its notches are in order of time.
+type mark = recipe.Notch
+
+const markBytes = int(unsafe.Sizeof(mark{}))
+
+func isBlank(m mark) bool { return m.Stop == recipe.Passband{} }
+
+func bytesOf(all []mark) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(all))), len(all)*markBytes)
+}
+
+// marks finds what the survey has marked, for one task. A recipe is shared by all
+// tasks, so its Gaps and Notches get this from the context.
+type marks struct {
+	*program
+	env   flow.Env
+	tiles map[int][]mark // by the survey's task
+}
+
+type marksKey struct{}
+
+func marksOf(ctx context.Context) *marks { return ctx.Value(marksKey{}).(*marks) }
+
+// within returns the blanks, or the notches, that touch a box, and clips them to it.
+func (m *marks) within(ctx context.Context, box signal.Box, blanks bool) (found []mark, _ error) {
+	in := m.recipe.Input
+	from, to := max(box.From, 0), min(box.To, in.Samples)
+	if from >= to {
+		return nil, nil
+	}
+	first, end := box.Stream/in.NPol, fft.CeilDiv(box.Stream+box.Streams, in.NPol)
+	tasks := m.survey.tasksOf(first, end, from, to)
+	if err := m.fetch(ctx, tasks); err != nil {
+		return nil, err
+	}
+	for _, task := range tasks {
+		tile := m.tiles[task]
+		for i := sort.Search(len(tile), func(i int) bool { return tile[i].Channel >= first }); i < len(tile) && tile[i].Channel < end; i++ {
+			one := tile[i]
+			if one.From, one.To = max(one.From, from), min(one.To, to); one.From < one.To && isBlank(one) == blanks {
+				found = append(found, one)
+			}
+		}
+	}
+	return found, nil
+}
+
+func (m *marks) fetch(ctx context.Context, tasks []int) error {
+	var parts []flow.Part
+	for _, task := range tasks {
+		if m.tiles[task] == nil {
+			parts = append(parts, flow.Part{Task: flow.Task{Index: task}, Bytes: flow.Rest})
+		}
+	}
+	if len(parts) == 0 {
+		return nil
+	}
+	tiles, err := m.env.Fetch(ctx, parts)
+	for i := 0; err == nil && i < len(tiles); i++ {
+		var data []byte
+		data, err = proof.Open(tiles[i], m.survey.labels(parts[i].Index)...)
+		m.tiles[parts[i].Index] = make([]mark, len(data)/markBytes)
+		copy(bytesOf(m.tiles[parts[i].Index]), data)
+	}
+	return err
+}
+
+func (m *marks) notches(ctx context.Context, box signal.Box) ([]recipe.Notch, error) {
+	return m.within(ctx, box, false)
+}
+
+// blanks returns those of a box, as gaps.
+func (m *marks) blanks(ctx context.Context, box signal.Box) (gaps []signal.Gap, _ error) {
+	found, err := m.within(ctx, box, true)
+	npol := m.recipe.Input.NPol
+	for _, b := range found {
+		gaps = append(gaps, signal.Gap{Stream: b.Channel * npol, Streams: npol, From: b.From, To: b.To})
+	}
+	return signal.ClipGaps(gaps[:0], gaps, box), err
+}
+
+// gaps is the signal.GapReader of the cleaned input.
+func (m *marks) gaps(ctx context.Context, box signal.Box) ([]signal.Gap, error) {
+	stored, err := m.recipe.Gaps(ctx, box)
+	if err != nil {
+		return nil, err
+	}
+	blanks, err := m.blanks(ctx, box)
+	return signal.MergeGaps(slices.Concat(stored, blanks)), err
+}

@@ -1,0 +1,160 @@
+// Package zap leaves interference out of a job, so that methods need know nothing of
+// --zap-band, --zap-time and --sk.
+//
+// It puts a stage before a method's own. Its tasks survey the input (survey.go, cell.go), and keep
+// as tiles what is to be left out: blanks in time, and notches in frequency (marks.go). The method's
+// tasks then read the input filtered and blanked (read.go), and find blanks among its gaps.
+package zap
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
+)
+
+// program is the survey, and then the stages of the inner program.
+type program struct {
+	inner   flow.Program
+	recipe  *recipe.Recipe
+	cleaned *recipe.Recipe // the inner program's
+	survey  *survey
+	filter  *filter // nil if there can be no notch
+	stages  []flow.Stage
+}
+
+// Program builds a program for the cleaned input as if that were stored, and returns one
+// that reads the recipe's own. If nothing is to be left out, it only builds the program.
+func Program(r *recipe.Recipe, shape flow.Shape, build func(*recipe.Recipe, flow.Shape) (flow.Program, error)) (flow.Program, error) {
+	if r.Zap == nil {
+		return build(r, shape)
+	}
+	cleaned := *r
+	p := &program{recipe: r, cleaned: &cleaned, survey: newSurvey(r, shape)}
+	cleaned.Gaps = func(ctx context.Context, box signal.Box) ([]signal.Gap, error) { return marksOf(ctx).gaps(ctx, box) }
+	if canNotch(r) {
+		p.filter = newFilter(r, shape.Seed)
+		cleaned.Input.Coding = signal.Coding{Bits: 32, Complex: r.Input.Coding.Complex}
+		cleaned.Notches = func(ctx context.Context, box signal.Box) ([]recipe.Notch, error) {
+			return marksOf(ctx).notches(ctx, box)
+		}
+		if len(shape.Stored) > 0 {
+			shape.Stored = slices.Clone(shape.Stored)
+			shape.Stored[0] = p.filter.boxes(shape.Stored[0])
+		}
+	}
+	first := p.survey.stage()
+	if least := max(first.Memory, 2*p.filter.memory()); shape.TaskMemory > 0 {
+		if least > shape.TaskMemory {
+			return nil, errs.Invalid.Errorf("leaving out interference takes %d MiB, and a task may have %d MiB: give the nodes more memory", least>>20+1, shape.TaskMemory>>20)
+		}
+		shape.TaskMemory -= p.filter.memory()
+	}
+	var err error
+	if p.inner, err = build(p.cleaned, shape); err != nil {
+		return nil, err
+	}
+	p.stages = append([]flow.Stage{first}, p.inner.Stages()...)
+	for i := 1; i < len(p.stages) && p.filter != nil; i++ {
+		p.filter.charge(&p.stages[i])
+	}
+	return p, nil
+}
+
+func canNotch(r *recipe.Recipe) bool {
+	for channel := 0; channel < r.Input.NChan && !r.Args.SK; channel++ {
+		if bands, _ := r.ListedBands(channel); len(bands) > 0 {
+			return true
+		}
+	}
+	return r.Args.SK
+}
+
+func (p *program) Stages() []flow.Stage { return p.stages }
+
+// Needs has every task wait for the whole survey, since only the method knows which times
+// lie behind a task's weights. Each fetches just the tiles that it turns out to need.
+func (p *program) Needs(t flow.Task) []flow.Need {
+	if t.Stage == 0 {
+		return nil
+	}
+	needs := []flow.Need{{To: p.stages[0].Tasks}}
+	for _, need := range p.inner.Needs(flow.Task{Stage: t.Stage - 1, Index: t.Index}) {
+		need.Stage++
+		needs = append(needs, need)
+	}
+	return needs
+}
+
+func (p *program) Reads(t flow.Task) []flow.Read {
+	if t.Stage == 0 {
+		return p.survey.reads(t.Index)
+	}
+	reads := slices.Clone(p.inner.Reads(flow.Task{Stage: t.Stage - 1, Index: t.Index}))
+	for i, read := range reads {
+		if read.Input == 0 && p.filter != nil {
+			reads[i].Box = p.filter.source(read.Box)
+		}
+	}
+	return reads
+}
+
+func (p *program) Run(ctx context.Context, t flow.Task, outer flow.Env) (flow.Proof, error) {
+	if t.Stage == 0 {
+		return p.survey.run(ctx, t.Index, outer)
+	}
+	m := &marks{program: p, env: outer, tiles: map[int][]mark{}}
+	return p.inner.Run(context.WithValue(ctx, marksKey{}, m), flow.Task{Stage: t.Stage - 1, Index: t.Index}, env{outer, m, &reader{filter: p.filter}})
+}
+
+func (p *program) Check(proofs [][]flow.Proof) error {
+	if slices.ContainsFunc(proofs[0], func(p flow.Proof) bool { return len(p) != binary.Size(tally{}) }) {
+		return proof.Failed("a task's proof is cut short")
+	}
+	return p.inner.Check(proofs[1:])
+}
+
+// env is the world of one of the inner program's tasks.
+type env struct {
+	flow.Env
+	marks  *marks
+	reader *reader
+}
+
+func (e env) Fetch(ctx context.Context, parts []flow.Part) ([][]byte, error) {
+	parts = slices.Clone(parts)
+	for i := range parts {
+		parts[i].Stage++
+	}
+	return e.Env.Fetch(ctx, parts)
+}
+
+// Stream and Store fetch the marks that Inherited will need, since a task can't fetch while it stores.
+func (e env) Stream(ctx context.Context, result int, box signal.Box) (flow.Writer, error) {
+	if _, err := Inherited(ctx, e.marks.recipe, result, box); err != nil {
+		return nil, err
+	}
+	return e.Env.Stream(ctx, result, box)
+}
+
+func (e env) Store(ctx context.Context, result int, box signal.Box, data []byte) error {
+	if _, err := Inherited(ctx, e.marks.recipe, result, box); err != nil {
+		return err
+	}
+	return e.Env.Store(ctx, result, box, data)
+}
+
+// Inherited is weight.Inherited, given the context with which a task stores a box. Voltages keep
+// the blanks as gaps. A filterbank or profile has no need to, since it stores its weights.
+func Inherited(ctx context.Context, r *recipe.Recipe, result int, box signal.Box) ([]signal.Gap, error) {
+	if r.Zap != nil && !r.StoresWeights() {
+		r = marksOf(ctx).cleaned
+	}
+	return weight.Inherited(ctx, r, result, box)
+}

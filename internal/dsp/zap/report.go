@@ -1,0 +1,103 @@
+package zap
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+const (
+	phaseBins = 32
+	// A pulsar is suspected if pulseBins in a row have most of the impulses and bursts, and lose leastInStep
+	// of their time and band; or if those take mostFleeting of everything, as a pulse with a long sweep would.
+	pulseBins    = 4
+	leastInStep  = 1e-3
+	mostFleeting = 0.05
+)
+
+// tally is the proof of a survey's task: what it leaves out, in whole channels' samples.
+type tally struct {
+	Listed, Impulses, Steady, Bursts float32
+	// Phases has the impulses and bursts again, by their place in the first result, if that is a profile.
+	Phases [phaseBins]float32
+}
+
+// bandShare returns the share of noise that some stop bands take.
+func bandShare(stops []band, taper float64) (share float64) {
+	const perTaper = 0.5936 // the mean of 1 - NotchGain^2 over a taper
+	for _, b := range stops {
+		share += max(0, min(b.To+perTaper*taper, 0.5)-max(b.From-perTaper*taper, -0.5))
+	}
+	return share
+}
+
+func (t *tally) addPhases(r *recipe.Recipe, c *cell, found verdict) {
+	const times = 16 // at which a burst is counted
+	result := &r.Results[0]
+	if r.Args.Output != signal.Profile {
+		return
+	}
+	d, step := result.Detection, r.Step()
+	add := func(sample int64, u, amount float64) {
+		chirp := result.ChirpOf(c.channel, min(int((u+0.5)*float64(d.Frame)), d.Frame-1))
+		if at := sample/step - chirp.Shift - int64(chirp.Lag(u)) - result.First; 0 <= at && at < result.Samples {
+			phase, _, _ := d.Fold.Piece(at / int64(d.Frame))
+			t.Phases[phase/(1<<64/phaseBins)] += float32(amount)
+		}
+	}
+	for _, s := range found.impulses {
+		add((s.From+s.To)/2, 0, float64(s.To-s.From))
+	}
+	for _, b := range found.bursts {
+		u := (b.From + b.To) / 2
+		if r.Halved() {
+			u = 2*u - 0.5
+		}
+		for i := range int64(times) {
+			add(c.From+(2*i+1)*(c.To-c.From)/(2*times), u, float64(step)*(b.To-b.From)*float64(c.To-c.From)/times)
+		}
+	}
+}
+
+// Report says how much a job left out, given proofs that have passed its Check. It is nil if the job asked for nothing of the kind.
+func Report(r *recipe.Recipe, proofs [][]flow.Proof) *recipe.LeftOut {
+	if r.Zap == nil {
+		return nil
+	}
+	var l recipe.LeftOut
+	var phases [phaseBins]float64
+	var folded float64
+	each := 1 / (float64(r.Input.Samples) * float64(r.Input.NChan))
+	for _, p := range proofs[0] {
+		var t tally
+		_, _ = binary.Decode(p, binary.LittleEndian, &t) // Check has seen its length
+		l.Listed, l.Impulses = l.Listed+each*float64(t.Listed), l.Impulses+each*float64(t.Impulses)
+		l.Steady, l.Bursts = l.Steady+each*float64(t.Steady), l.Bursts+each*float64(t.Bursts)
+		for i, amount := range t.Phases {
+			phases[i], folded = phases[i]+each*float64(amount), folded+each*float64(amount)
+		}
+	}
+	l.Share = l.Listed + l.Impulses + l.Steady + l.Bursts
+
+	var most, middle float64
+	for first := range phases {
+		var sum, moment float64
+		for i := first; i < first+pulseBins; i++ {
+			sum, moment = sum+phases[i%phaseBins], moment+(float64(i)+0.5)*phases[i%phaseBins]
+		}
+		if sum > most {
+			most, middle = sum, moment/sum/phaseBins
+		}
+	}
+	const remedy = "compare with a job without --sk, and if it is the pulsar, use --zap-band and --zap-time instead"
+	switch fleeting := l.Impulses + l.Bursts; {
+	case most > folded/2 && most*phaseBins/pulseBins > leastInStep:
+		l.Warning = fmt.Sprintf("--sk may have taken the pulsar for interference, since %.0f%% of the impulses and bursts are near phase %.2f: %s", 100*most/folded, middle-float64(int(middle)), remedy)
+	case fleeting > mostFleeting:
+		l.Warning = fmt.Sprintf("--sk left out %.0f%% as impulses and bursts, which is also how a bright pulsar looks: %s", 100*fleeting, remedy)
+	}
+	return &l
+}

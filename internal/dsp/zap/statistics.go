@@ -1,0 +1,247 @@
+package zap
+
+import (
+	"math"
+	"math/cmplx"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// docs/numerics.md defines the two tests, and journal/interference.md says why these numbers.
+const (
+	impulseSigmas = 6
+	quartile      = 0.6744897501960817 // of a unit Gaussian
+	leastSigma    = 1.0 / 1024         // over the median
+
+	mostFrames                = 128
+	steadySigmas, burstSigmas = 4, 6 // of the logarithm of the kurtosis
+	// leastBin is the least share of the power that a bin must have to be tested. A noiseless tone leaves the rest only rounding.
+	leastBin = 1e-9
+
+	// Statistics are taken in float32, whose rounding differs between processors. One that comes within
+	// this share of its limit is taken again in float64, so that all decide alike.
+	doubt = 2e-5
+)
+
+// verdict is what the tests find in a cell.
+type verdict struct {
+	impulses       []span
+	steady, bursts []band
+}
+
+// spectra has the tables for the spectrum of a block.
+type spectra struct {
+	row    *fft.Row
+	hann   []float64
+	places [][2]int     // of each bin: its Vec and lane
+	turns  []complex128 // exp(-2 pi i k / block)
+	ones   []float32
+}
+
+func newSpectra(block int) *spectra {
+	s := &spectra{row: fft.NewRow(block), ones: fft.AlignedCopy(slices.Repeat([]float32{1}, 2*block))}
+	for k := range block {
+		vec, lane := s.row.Locate(k)
+		s.hann = append(s.hann, math.Pow(math.Sin(math.Pi*float64(k)/float64(block)), 2))
+		s.places, s.turns = append(s.places, [2]int{vec, lane}), append(s.turns, cmplx.Rect(1, -2*math.Pi*float64(k)/float64(block)))
+	}
+	return s
+}
+
+// tester tests cells on one goroutine.
+type tester struct {
+	*spectra
+	coding signal.Coding
+	npol   int
+
+	powers, sorted []float64 // by block
+	frame          []complex64
+	window, work   []fft.Vec
+	spectrum       []fft.Vec
+	sums           []fft.Vec // of each bin's power in Re, and of its square in Im
+}
+
+func newTester(s *spectra, in signal.Meta) *tester {
+	vecs := len(s.hann) / fft.Lanes
+	return &tester{
+		spectra: s, coding: in.Coding.Plain(), npol: in.NPol, frame: fft.Aligned[complex64](len(s.hann)),
+		window: fft.Aligned[fft.Vec](vecs), work: fft.Aligned[fft.Vec](vecs), sums: fft.Aligned[fft.Vec](vecs), spectrum: fft.Aligned[fft.Vec](s.row.Size()),
+	}
+}
+
+// block returns the samples of one polarisation in a block of a cell.
+func (t *tester) block(c *cell, pol, i int) []byte {
+	row, size := len(c.samples)/t.npol, int(t.coding.Bytes(int64(len(t.hann))))
+	return c.samples[pol*row:][i*size : min((i+1)*size, row)]
+}
+
+// test looks for impulses, and then at the kurtosis of the blocks that have none. The cell's blanks are the listed ones.
+func (t *tester) test(c *cell) (v verdict, _ error) {
+	block := int64(len(t.hann))
+	blocks := int(fft.CeilDiv(c.To-c.From, block))
+	spoilt := make([]bool, blocks)
+	spoilt[blocks-1] = (c.To-c.From)%block != 0
+	for _, g := range slices.Concat(c.gaps, c.blanks) {
+		for i := max(0, g.From-c.From) / block; i < int64(blocks) && c.From+i*block < g.To && g.From < c.To; i++ {
+			spoilt[i] = true
+		}
+	}
+	var clean []int
+	for i, bad := range spoilt {
+		if !bad {
+			clean = append(clean, i)
+		}
+	}
+	if len(clean) < recipe.LeastBlocks {
+		return v, nil
+	}
+
+	limit := t.limit(c, blocks, clean, func(src []byte) float64 { _, energy := fft.Inner(t.ones, src, t.coding); return energy })
+	if slices.ContainsFunc(t.powers, func(p float64) bool { return math.Abs(p-limit) < doubt*limit }) {
+		limit = t.limit(c, blocks, clean, t.exactEnergy)
+	}
+	for i, p := range t.powers {
+		if err := proof.Finite(p); err != nil && !spoilt[i] {
+			return v, err
+		}
+		if from := c.From + int64(i)*block; p > limit {
+			v.impulses = append(v.impulses, span{From: from, To: from + block})
+		}
+	}
+
+	if clean = slices.DeleteFunc(clean, func(i int) bool { return t.powers[i] > limit }); len(clean) < recipe.LeastBlocks {
+		return v, nil
+	}
+	frames := make([]int, min(mostFrames, len(clean)))
+	for i := range frames {
+		frames[i] = clean[i*len(clean)/len(frames)]
+	}
+	for pol := range t.npol {
+		if err := t.testBins(&v, c, pol, frames); err != nil {
+			return v, err
+		}
+	}
+	return v, nil
+}
+
+// limit sets each block's power, and returns the most that it may be. The lower quartile
+// gives the spread, since interference only adds power.
+func (t *tester) limit(c *cell, blocks int, clean []int, energy func([]byte) float64) float64 {
+	t.powers, t.sorted = append(t.powers[:0], make([]float64, blocks)...), t.sorted[:0]
+	for pol := range t.npol {
+		for i := range t.powers {
+			t.powers[i] += energy(t.block(c, pol, i))
+		}
+	}
+	for _, i := range clean {
+		t.sorted = append(t.sorted, t.powers[i])
+	}
+	slices.Sort(t.sorted)
+	median, lower := t.sorted[len(clean)/2], t.sorted[len(clean)/4]
+	return median + impulseSigmas*max((median-lower)/quartile, leastSigma*median)
+}
+
+// values returns those of a block, until the next call.
+func (t *tester) values(src []byte) []float32 {
+	values := signal.As[float32](t.frame)[:len(src)*8/t.coding.Bits]
+	t.coding.Decode(values, src, 0)
+	return values
+}
+
+func (t *tester) exactEnergy(src []byte) (sum float64) {
+	for _, v := range t.values(src) {
+		sum += float64(v) * float64(v)
+	}
+	return sum
+}
+
+// testBins adds to a verdict the bins of one polarisation whose kurtosis is not that of noise.
+func (t *tester) testBins(v *verdict, c *cell, pol int, frames []int) error {
+	var energy float64
+	for _, i := range frames {
+		_, e := fft.Inner(t.ones, t.block(c, pol, i), t.coding)
+		energy += e
+	}
+	if energy < 1e-70 { // too small for float32, as is the job
+		return nil
+	}
+	gain := 1 / math.Sqrt(energy) // which keeps fourth powers in range
+	total, err := t.sumPowers(c, pol, frames, gain)
+	if err != nil || total == 0 {
+		return err
+	}
+	m, n := float64(len(frames)), len(t.hann)
+	sigma := 2 * m / math.Sqrt((m-1)*(m+2)*(m+3))
+	low, high := math.Exp(-steadySigmas*sigma), math.Exp(burstSigmas*sigma)
+	kurtosis := func(sum, squares float64) float64 { return (m + 1) / (m - 1) * (m*squares/(sum*sum) - 1) }
+	for k, at := range t.places {
+		sum, squares := float64(t.sums[at[0]].Re[at[1]]), float64(t.sums[at[0]].Im[at[1]])
+		if sum < leastBin*total/2 || !t.coding.Complex && k > n/2 {
+			continue
+		}
+		// A bin's rounding is in proportion to the whole spectrum.
+		sk, margin := kurtosis(sum, squares), doubt+1e-6*math.Sqrt(total/sum)
+		if min(math.Abs(sk/low-1), math.Abs(sk/high-1), math.Abs(sum/total/leastBin-1)) < margin {
+			sum, squares = t.exactPowers(c, pol, frames, k, gain)
+			sk = kurtosis(sum, squares)
+		}
+		bin := band{From: (float64(k) - 0.5) / float64(n), To: (float64(k) + 0.5) / float64(n)}
+		if k > n/2 {
+			bin.From, bin.To = bin.From-1, bin.To-1
+		}
+		switch {
+		case sum < leastBin*total:
+		case sk < low:
+			v.steady = append(v.steady, bin)
+		case sk > high && (t.coding.Complex || k%(n/2) != 0): // those two bins are real, and their noise has twice the kurtosis
+			v.bursts = append(v.bursts, bin)
+		}
+	}
+	return nil
+}
+
+// sumPowers sets the sums from some frames, and returns the power of all bins.
+func (t *tester) sumPowers(c *cell, pol int, frames []int, gain float64) (total float64, _ error) {
+	for i, w := range t.hann {
+		t.window[i/fft.Lanes].Re[i%fft.Lanes] = float32(w * gain)
+	}
+	clear(t.sums)
+	var want float64
+	for _, i := range frames {
+		fft.Load(t.work, t.block(c, pol, i), t.coding, fft.Lanes, fft.Lanes)
+		fft.Piece{Data: t.work}.Times(t.work, t.window)
+		want += fft.Energy(t.work) * float64(len(t.frame))
+		fft.Store(t.frame, t.work, fft.Lanes, fft.Lanes)
+		t.row.Forward(t.spectrum, signal.As[byte](t.frame), signal.Complex64, nil)
+		fft.AddPowers(t.sums, t.spectrum)
+	}
+	for _, at := range t.places {
+		total += float64(t.sums[at[0]].Re[at[1]])
+	}
+	if !proof.Agree(complex(total, 0), complex(want, 0), 4*want) {
+		return 0, proof.Failed("some blocks with an energy of %g had %g in their spectra", want, total)
+	}
+	return total, nil
+}
+
+// exactPowers returns one bin's two sums, in float64.
+func (t *tester) exactPowers(c *cell, pol int, frames []int, bin int, gain float64) (sum, squares float64) {
+	for _, i := range frames {
+		var x complex128
+		values := t.values(t.block(c, pol, i))
+		for k, w := range t.hann {
+			sample := complex(float64(values[k]), 0)
+			if t.coding.Complex {
+				sample = complex(float64(values[2*k]), float64(values[2*k+1]))
+			}
+			x += sample * complex(w*gain, 0) * t.turns[k*bin%len(t.turns)]
+		}
+		power := real(x)*real(x) + imag(x)*imag(x)
+		sum, squares = sum+power, squares+power*power
+	}
+	return sum, squares
+}
