@@ -31,6 +31,9 @@ func init() {
 	f.IntVar(&config.NChan, "nchan", 0, "`channels` (default 1)")
 	f.Float64Var(&config.Period, "period", 0, "`seconds` between pulses (default: up to 8 pulses in the file)")
 	f.Uint64Var(&config.Seed, "seed", 0, "the same `seed` gives the same samples")
+	f.Float64Var(&config.Brightness, "brightness", 0, "make the pulses fainter, by this `factor` in power (default 1)")
+	f.Float64Var(&config.Carrier, "carrier", 0, "add a steady tone of this `power`, over a channel's noise")
+	f.Float64Var(&config.Mains, "mains", 0, "add 100 impulses a second, each 100 µs long and of this `power` over the noise")
 	f.BoolVar(&config.Float, "float", false, "make 32-bit floats, not 8-bit integers")
 	root.AddCommand(cmd)
 }

@@ -55,6 +55,9 @@ func describe(w io.Writer, s client.SignalInfo) {
 	}
 	if s.Made != nil {
 		fmt.Fprintf(w, "made by\t%s\n", madeText(s.Made))
+		if s.Made.LeftOut != nil {
+			fmt.Fprintf(w, "left out\t%s\n", s.Made.LeftOut)
+		}
 	}
 	fmt.Fprintf(w, "gaps\t%s\n", gapsText(s))
 	describeGaps(w, s)

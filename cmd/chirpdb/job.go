@@ -96,6 +96,9 @@ func summarise(w io.Writer, j client.Job) {
 	for _, r := range j.Results {
 		fmt.Fprintf(w, "%s@%d: %d samples, from input sample %d\n", r.Signal, r.Version, r.Samples, r.FirstSample)
 	}
+	if j.LeftOut != nil {
+		fmt.Fprintf(w, "left out %s\n", j.LeftOut)
+	}
 	fmt.Fprintf(w, "job %s: %.2f s (%.2f predicted, %.2f queued); %s, %s on %d nodes; %s on the wire; %d tasks, %d redone\n",
 		j.ID, j.Seconds, j.PredictedSeconds, j.QueuedSeconds, j.Method, j.Placement, j.Nodes, sizeText(j.WireBytes), j.Tasks, j.TasksRedone)
 }

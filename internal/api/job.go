@@ -55,6 +55,8 @@ type Job struct {
 	JobResult
 	Results         []JobResult `json:"results"`
 	TransformLength int64       `json:"transform_length"`
+	// LeftOut is set by the commit, if the request asks to leave out interference.
+	LeftOut *recipe.LeftOut `json:"left_out,omitempty"`
 
 	Method           string  `json:"method"`
 	Placement        string  `json:"placement"`

@@ -28,6 +28,9 @@ type Provenance struct {
 
 	Release string `json:"release,omitempty"`
 	Method  string `json:"method,omitempty"` // the one that ran
+
+	// LeftOut is nil unless the request asks to leave out interference.
+	LeftOut *recipe.LeftOut `json:"left_out,omitempty"`
 }
 
 // Args returns the request's arguments, with the definition that made the version.

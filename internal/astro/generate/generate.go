@@ -49,6 +49,10 @@ type Config struct {
 	Period float64
 	Seed   uint64
 	Float  bool // complex64 samples, not complex int8
+	// Brightness multiplies the power of the pulses, and is at most 1, the default.
+	Brightness float64
+	// Carrier and Mains are the powers, over a channel's noise, of a steady tone and of 100 impulses a second.
+	Carrier, Mains float64
 }
 
 // Pulsar is a recording. It is safe for concurrent use.
@@ -57,6 +61,8 @@ type Pulsar struct {
 	seed     uint64
 	period   float64 // samples
 	channels []sweep
+
+	carrier, mains tone // their amplitudes
 }
 
 // New checks a Config and returns its recording.
@@ -79,7 +85,7 @@ func New(c Config) (*Pulsar, error) {
 		seconds := max(samples, 2*minPeriodSamples) / m.Rate
 		c.Period, _ = strconv.ParseFloat(strconv.FormatFloat(seconds, 'e', 2, 64), 64) // three digits are easy to type
 	}
-	p := &Pulsar{meta: m, seed: c.Seed, period: c.Period * m.Rate}
+	p := &Pulsar{meta: m, seed: c.Seed, period: c.Period * m.Rate, carrier: amplitudeOf(c.Carrier), mains: amplitudeOf(c.Mains)}
 	if !(p.period >= minPeriodSamples && p.period < 1<<53) {
 		return nil, errs.Invalid.Errorf("the period is %g s: give one from %g s (%d samples) to %.3g s", c.Period, minPeriodSamples/m.Rate, minPeriodSamples, (1<<53)/m.Rate)
 	}
@@ -88,7 +94,7 @@ func New(c Config) (*Pulsar, error) {
 		if length := s.end - s.start; length > maxOverlap*p.period {
 			return nil, errs.Invalid.Errorf("at DM %g a pulse takes %.3g s to cross a channel, over %d periods of %g s: use a longer --period or a smaller --dm", c.DM, length/m.Rate, maxOverlap, c.Period)
 		}
-		s.setAmplitude(p.period)
+		s.setAmplitude(p.period, cmp.Or(c.Brightness, 1))
 		p.channels = append(p.channels, s)
 	}
 	p.meta.Header = map[string]string{
@@ -109,6 +115,10 @@ func (c Config) check() error {
 		return errs.Invalid.Errorf("--npol is %d: ask for 1 or 2", c.NPol)
 	case !(math.Abs(c.DM) <= recipe.MaxDM):
 		return errs.Invalid.Errorf("--dm is %g: give a finite number from %g to %g", c.DM, -recipe.MaxDM, recipe.MaxDM)
+	case !(c.Brightness >= 0 && c.Brightness <= 1):
+		return errs.Invalid.Errorf("--brightness is %g: give a share of the usual power, up to 1", c.Brightness)
+	case !(min(c.Carrier, c.Mains) >= 0 && max(c.Carrier, c.Mains) <= maxInterference):
+		return errs.Invalid.Errorf("--carrier is %g and --mains is %g: give from 0 to %d times the noise's power", c.Carrier, c.Mains, maxInterference)
 	case !(width >= minMHz && c.FreqMHz-width/2 >= minMHz && c.FreqMHz+width/2 <= maxMHz):
 		return errs.Invalid.Errorf("a band of %g MHz centred on %g MHz is impossible: choose --freq and --bw so that it lies between %g and %g MHz, and is at least %[3]g MHz wide", c.BWMHz, c.FreqMHz, minMHz, maxMHz)
 	}
@@ -153,7 +163,7 @@ func (p *Pulsar) fill(dst []byte, stream int, from int64, work *workspace) {
 	n := int64(len(dst)) / p.meta.Coding.Bytes(1)
 	tones, s := work.tones[:n], &p.channels[stream/p.meta.NPol]
 	clear(tones)
-	quiet := true
+	quiet := !p.interfere(tones, stream, from)
 	for k := int64(math.Floor((float64(from)-s.end-2)/p.period - pulsePhase)); float64(p.Pulse(k))+s.start < float64(from+n); k++ {
 		if s.add(tones, from-p.Pulse(k), stream%p.meta.NPol) {
 			quiet = false

@@ -65,11 +65,11 @@ func newSweep(m signal.Meta, dm, centre, width float64) sweep {
 // setAmplitude makes the pulses about as strong as the noise while they pass. A
 // short sweep is made stronger, as far as an int8 allows, so that it still stands
 // out once it is gathered into one sample.
-func (s *sweep) setAmplitude(period float64) {
+func (s *sweep) setAmplitude(period, brightness float64) {
 	const noisePower, leastPeak, loudest = 2 * sigma * sigma, 1e4, 90
 	length := max(1, s.end-s.start)
 	power := min(noisePower*max(1, leastPeak/length), loudest*loudest) / max(1, length/period)
-	s.amplitude = tone(math.Sqrt(power) * (1 << amplitudeBits))
+	s.amplitude = tone(math.Sqrt(brightness*power) * (1 << amplitudeBits))
 }
 
 // add adds the pulse to tones, which start at time from, and reports whether any

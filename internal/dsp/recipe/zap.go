@@ -3,6 +3,7 @@ package recipe
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -81,6 +82,15 @@ type LeftOut struct {
 	Bursts float64 `json:"bursts"`
 	// Warning is set if what --sk took looks like a pulsar.
 	Warning string `json:"warning,omitempty"`
+}
+
+func (l LeftOut) String() string {
+	text := fmt.Sprintf("%.3g%% of the input: %.3g%% as listed, %.3g%% as impulses, %.3g%% as steady tones and %.3g%% as bursts",
+		100*l.Share, 100*l.Listed, 100*l.Impulses, 100*l.Steady, 100*l.Bursts)
+	if l.Warning != "" {
+		text += ". Warning: " + l.Warning
+	}
+	return text
 }
 
 // Cells returns the number of cells.

@@ -16,6 +16,8 @@ const (
 	pulseBins    = 4
 	leastInStep  = 1e-3
 	mostFleeting = 0.05
+	// Fewer events than this, unless the turns are few too, can share a phase by chance.
+	leastEvents = 8
 )
 
 // tally is the proof of a survey's task: what it leaves out, in whole channels' samples.
@@ -23,6 +25,8 @@ type tally struct {
 	Listed, Impulses, Steady, Bursts float32
 	// Phases has the impulses and bursts again, by their place in the first result, if that is a profile.
 	Phases [phaseBins]float32
+	// Events counts those, for each channel, and Turns the pulsar's in the first channel.
+	Events, Turns float32
 }
 
 // bandShare returns the share of noise that some stop bands take.
@@ -41,6 +45,12 @@ func (t *tally) addPhases(r *recipe.Recipe, c *cell, found verdict) {
 		return
 	}
 	d, step := result.Detection, r.Step()
+	if c.channel == 0 {
+		_, turns, _ := d.Fold.Piece(0)
+		t.Turns += float32(float64(turns) / (1 << 64) * float64(c.To-c.From) / float64(step*int64(d.Frame)))
+	}
+	found.impulses = recipe.Joined(found.impulses, 0)
+	t.Events += float32(len(found.impulses)+min(len(found.bursts), 1)) / float32(r.Input.NChan)
 	add := func(sample int64, u, amount float64) {
 		chirp := result.ChirpOf(c.channel, min(int((u+0.5)*float64(d.Frame)), d.Frame-1))
 		if at := sample/step - chirp.Shift - int64(chirp.Lag(u)) - result.First; 0 <= at && at < result.Samples {
@@ -69,13 +79,14 @@ func Report(r *recipe.Recipe, proofs [][]flow.Proof) *recipe.LeftOut {
 	}
 	var l recipe.LeftOut
 	var phases [phaseBins]float64
-	var folded float64
+	var folded, events, turns float64
 	each := 1 / (float64(r.Input.Samples) * float64(r.Input.NChan))
 	for _, p := range proofs[0] {
 		var t tally
 		_, _ = binary.Decode(p, binary.LittleEndian, &t) // Check has seen its length
 		l.Listed, l.Impulses = l.Listed+each*float64(t.Listed), l.Impulses+each*float64(t.Impulses)
 		l.Steady, l.Bursts = l.Steady+each*float64(t.Steady), l.Bursts+each*float64(t.Bursts)
+		events, turns = events+float64(t.Events), turns+float64(t.Turns)
 		for i, amount := range t.Phases {
 			phases[i], folded = phases[i]+each*float64(amount), folded+each*float64(amount)
 		}
@@ -94,7 +105,7 @@ func Report(r *recipe.Recipe, proofs [][]flow.Proof) *recipe.LeftOut {
 	}
 	const remedy = "compare with a job without --sk, and if it is the pulsar, use --zap-band and --zap-time instead"
 	switch fleeting := l.Impulses + l.Bursts; {
-	case most > folded/2 && most*phaseBins/pulseBins > leastInStep:
+	case most > folded/2 && most*phaseBins/pulseBins > leastInStep && events >= min(leastEvents, turns/2):
 		l.Warning = fmt.Sprintf("--sk may have taken the pulsar for interference, since %.0f%% of the impulses and bursts are near phase %.2f: %s", 100*most/folded, middle-float64(int(middle)), remedy)
 	case fleeting > mostFleeting:
 		l.Warning = fmt.Sprintf("--sk left out %.0f%% as impulses and bursts, which is also how a bright pulsar looks: %s", 100*fleeting, remedy)

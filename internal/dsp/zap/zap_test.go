@@ -144,7 +144,6 @@ func TestJobsMatchTheReference(t *testing.T) {
 					if left.Share == 0 || math.Abs(left.Share-first.Share) > 1e-6 {
 						t.Errorf("it left out %+v, and another method %+v", left, first)
 					}
-					t.Log(report.RelL2, *left)
 				})
 			}
 		}

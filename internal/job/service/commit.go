@@ -24,6 +24,7 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 
 	job := d.tracker.status()
 	job.State, job.Error, job.Results = api.Done, nil, slices.Clone(job.Results)
+	job.LeftOut = results[0].Made.LeftOut
 	stopClock := func() {
 		job.Seconds, job.CommitSeconds = time.Since(d.submitted).Seconds(), time.Since(began).Seconds()
 	}

@@ -345,7 +345,7 @@ func (d *driver) runWhole(ctx context.Context, program flow.Program) (gatherer, 
 		return nil, err
 	}
 	reports, err := d.runTasks(ctx, w)
-	return func(results []version.Result) error { return w.Program.Check(reports.gather(results)) }, err
+	return func(results []version.Result) error { return d.check(w.Program, reports.gather(results), results) }, err
 }
 
 // dismiss lets the workers free the present run's tiles.

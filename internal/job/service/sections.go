@@ -231,5 +231,5 @@ func (d *driver) gatherSections(ctx context.Context, whole flow.Program, results
 	if err != nil {
 		return err
 	}
-	return whole.Check(proofs)
+	return d.check(whole, proofs, results)
 }

@@ -2,6 +2,7 @@
 
 import os
 import re
+import warnings
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -35,6 +36,12 @@ class JobOptions(TypedDict, total=False):
     duration: float
     band: str | tuple[float, float]
     """Sky frequencies in MHz: a pair, or "LO:HI"."""
+    zap_band: str | Sequence[tuple[float, float]]
+    """Sky frequencies to leave out, in MHz: pairs, or "LO:HI,..."."""
+    zap_time: str | Sequence[tuple[float | str | datetime, float | str | datetime]]
+    """Times of the recording to leave out: pairs of what `from_` takes, or "FROM:TO,..."."""
+    sk: bool
+    """Leave out impulses, and what spectral kurtosis condemns. `Job.info["left_out"]` says how much."""
     output: Literal["voltage", "filterbank", "profile"]
     channels: int
     average: int
@@ -84,6 +91,13 @@ def _time_text(time: float | str | datetime) -> str:
     return str(time)
 
 
+def _ranges_text(name: str, pairs: Any) -> str:
+    try:
+        return ",".join(f"{_time_text(low)}:{_time_text(high)}" for low, high in pairs)
+    except (TypeError, ValueError):
+        raise errors.Invalid(f"{name} is {pairs!r}: give a list of pairs, as in [(1.5, 2), (7, 8)]") from None
+
+
 def job_request(
     op: Op, signal: str | Signal, dm: DMs | None, response: str | Signal | None, options: JobOptions
 ) -> dict[str, Any]:
@@ -103,6 +117,9 @@ def job_request(
         request["from"] = _time_text(start)
     if not isinstance(request.get("band", ""), str):
         request["band"] = ":".join(repr(float(mhz)) for mhz in request["band"])
+    for name in ("zap_band", "zap_time"):
+        if not isinstance(request.get(name, ""), str):
+            request[name] = _ranges_text(name, request[name])
     if (keep := request.pop("keep", None)) is not None:
         request["keep_seconds"] = seconds_of("keep", keep)
     for file in request.keys() & {"polyco", "predictor", "par"}:
@@ -163,6 +180,8 @@ class Job:
                 failure = self.info.get("failure")
                 raise errors.from_reply(failure) if failure else errors.Cancelled(f"job {self.id} was {self.state}")
             report(self.info["tasks"], self.info["tasks"])
+        if warning := self.info.get("left_out", {}).get("warning"):
+            warnings.warn(warning, stacklevel=2)
         return self
 
     @property

@@ -1,0 +1,111 @@
+package zap_test
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"gonum.org/v1/gonum/stat"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+const bins = 80 // of which the pulse has 38 to 41
+
+// fold returns a profile's values and weights, by channel and bin.
+func fold(in flowtest.Signal, channels int, dm float64, leave recipe.Interference) (values, weights []float32, _ *recipe.LeftOut) {
+	args := recipe.Args{Op: recipe.Dedisperse, DMs: []float64{dm}, Output: signal.Profile, Period: period, Bins: bins, Channels: channels, Interference: leave}
+	r := must(recipe.Resolve(args, in.Meta, nil))
+	result, left := run(program(method.All[0], r, in, 2), r, in)
+	all := signal.As[float32](result.Data)
+	return all[:channels*bins], all[channels*bins:], left
+}
+
+// signalToNoise adds up a profile's channels, each over its own mean and by its weight.
+func signalToNoise(values, weights []float32, _ *recipe.LeftOut) float64 {
+	var sum, weight [bins]float64
+	for at := 0; at < len(values); at += bins {
+		var power, all float64
+		for i := range bins {
+			power, all = power+float64(weights[at+i]*values[at+i]), all+float64(weights[at+i])
+		}
+		for i := 0; i < bins && all > 0; i++ {
+			sum[i], weight[i] = sum[i]+float64(weights[at+i]*values[at+i])/(power/all), weight[i]+float64(weights[at+i])
+		}
+	}
+	var on, off []float64
+	for i := range bins {
+		if i >= 38 && i <= 41 {
+			on = append(on, sum[i]/weight[i])
+		} else if i < 36 || i > 43 {
+			off = append(off, sum[i]/weight[i])
+		}
+	}
+	mean, deviation := stat.MeanStdDev(off, nil)
+	return (stat.Mean(on, nil) - mean) / deviation * math.Sqrt(float64(len(on)))
+}
+
+func TestKurtosisRecoversThePulsar(t *testing.T) {
+	sk := recipe.Interference{SK: true}
+	for _, coding := range []signal.Coding{complex8, real8, twoBit, realTwo} {
+		t.Run(fmt.Sprint(coding.Bits, coding.Complex), func(t *testing.T) {
+			s := sky{coding: coding, bw: 8, nchan: 1, npol: 1, samples: 1 << 22 / coding.Values(), pulse: 0.1}
+			clean := s.record()
+			values, weights, left := fold(clean, 1, 0, sk)
+			want, kept := signalToNoise(fold(clean, 1, 0, recipe.Interference{})), signalToNoise(values, weights, left)
+			s.carrier, s.impulses = 1, 50
+			dirty := s.record()
+			spoilt, mended := signalToNoise(fold(dirty, 1, 0, recipe.Interference{})), signalToNoise(fold(dirty, 1, 0, sk))
+			t.Logf("clean %.1f, with --sk %.1f (%v); dirty %.1f, with --sk %.1f", want, kept, left, spoilt, mended)
+			if kept < 0.97*want || left.Share > 0.005 || left.Warning != "" || spoilt > 0.5*want || mended < 0.8*want {
+				t.Fail()
+			}
+		})
+	}
+}
+
+func TestEveryChannelKeepsItsLevel(t *testing.T) {
+	const channels, level = 64, 2*64 + 2.0/12
+	in := sky{coding: complex8, bw: 8, nchan: 1, npol: 1, samples: 1 << 22, carrier: 2, impulses: 20}.record()
+	values, weights, left := fold(in, channels, 100, recipe.Interference{SK: true, ZapBand: "1397.03:1398.21", ZapTime: "0.1:0.2"})
+	var total float64
+	for channel := range channels {
+		var power, weight, squares float64
+		for i := channel * bins; i < (channel+1)*bins; i++ {
+			v, w := float64(values[i])/level, float64(weights[i])
+			power, weight, squares = power+w*v, weight+w, squares+w*(v-1)*(v-1)
+		}
+		switch total += weight; {
+		case channel >= 9 && channel <= 16:
+			if weight != 0 {
+				t.Errorf("channel %d is in the listed band, and has a weight of %g", channel, weight)
+			}
+		case weight > 0 && (math.Abs(power/weight-1) > 4/math.Sqrt(weight) || squares > 1.6*bins):
+			t.Errorf("channel %d has a level of %g with a weight of %g, and its bins a chi-squared of %g", channel, power/weight, weight, squares)
+		}
+	}
+	_, whole, _ := fold(in, channels, 100, recipe.Interference{})
+	var all float64
+	for _, w := range whole {
+		all += float64(w)
+	}
+	if lost := 1 - total/all; math.Abs(lost-left.Share) > 0.005 {
+		t.Errorf("the weights fell by %g, and the job reports %v", lost, left)
+	}
+}
+
+func TestBrightPulsarIsNotLostUnseen(t *testing.T) {
+	in := sky{coding: complex8, bw: 8, nchan: 1, npol: 1, samples: 1 << 19, pulse: 3}.record()
+	_, weights, left := fold(in, 1, 0, recipe.Interference{SK: true})
+	if !strings.Contains(left.Warning, "near phase 0.50") || weights[40] > weights[0]/10 {
+		t.Errorf("the pulse has a weight of %g against %g, and the job reports %v", weights[40], weights[0], left)
+	}
+	in = sky{coding: complex8, bw: 2, nchan: 1, npol: 1, samples: 1 << 19, impulses: 50}.record()
+	if _, _, left := fold(in, 1, 0, recipe.Interference{SK: true}); left.Warning != "" || left.Impulses == 0 {
+		t.Errorf("of mains impulses the job reports %v", left)
+	}
+}

@@ -1,0 +1,19 @@
+package service
+
+import (
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/zap"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// check makes the last step of the self-check, and records in the results what the proofs say was left out.
+func (d *driver) check(whole flow.Program, proofs [][]flow.Proof, results []version.Result) error {
+	if err := whole.Check(proofs); err != nil {
+		return err
+	}
+	leftOut := zap.Report(d.problem.Recipe, proofs)
+	for i := range results {
+		results[i].Made.LeftOut = leftOut
+	}
+	return nil
+}
