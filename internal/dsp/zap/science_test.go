@@ -60,8 +60,14 @@ func TestKurtosisRecoversThePulsar(t *testing.T) {
 			s.carrier, s.impulses = 1, 50
 			dirty := s.record()
 			spoilt, mended := signalToNoise(fold(dirty, 1, 0, recipe.Interference{})), signalToNoise(fold(dirty, 1, 0, sk))
+			best := want
+			if coding.Bits == 2 { // a carrier adds to the digitiser's noise, which nothing can take away
+				s.impulses = 0
+				band := map[bool]string{true: "1400.94:1401.04", false: "1397.92:1398.02"}[coding.Complex]
+				best = signalToNoise(fold(s.record(), 1, 0, recipe.Interference{ZapBand: band}))
+			}
 			t.Logf("clean %.1f, with --sk %.1f (%v); dirty %.1f, with --sk %.1f", want, kept, left, spoilt, mended)
-			if kept < 0.97*want || left.Share > 0.005 || left.Warning != "" || spoilt > 0.5*want || mended < 0.8*want {
+			if kept < 0.97*want || left.Share > 0.005 || left.Warning != "" || spoilt > 0.5*want || mended < 0.9*best {
 				t.Fail()
 			}
 		})
