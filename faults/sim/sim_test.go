@@ -155,7 +155,9 @@ func TestPastFailures(t *testing.T) {
 		"drop,3,0,repeat,delete:signal,1", // a late drop undid an undrop
 		"drop-in-move,3,0,late,delete:signal,1",
 		"old-disk,3,0,fail,commit:table.asked+table.audit+table.epoch,1", // a node was shown as sound before it had asked for its audit
-		"drop,3,0,repeat,post:undrop,1",                                  // and a late undrop a drop
+		"heal,3,0,stop,post:ingest,1",                                    // with one home down, lost rows were taken for saved
+		"heal,3,0,crash,disk:sync,1",
+		"drop,3,0,repeat,post:undrop,1", // and a late undrop a drop
 	} {
 		c, err := ParseCase(text)
 		if err != nil {

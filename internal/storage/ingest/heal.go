@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -16,7 +17,7 @@ import (
 )
 
 // stretches groups the pieces that start in [base, end) by their first sample, counted
-// from base, and marks for resending those with a piece that has no copy left.
+// from base, and marks for resending those with a piece that has no copy to be read.
 func (in *Ingester) stretches(ctx context.Context, v *version.Version, base, end int64, d replica.Depth) (all []api.Stretch, _ error) {
 	var sum uint64
 	for listed, err := range manifest.Chunks(v.All().During(in.versions.Opener(ctx, segment.Interactive, v.Groups), base, end), version.Chunk) {
@@ -31,9 +32,15 @@ func (in *Ingester) stretches(ctx context.Context, v *version.Version, base, end
 			if from := p.Box.From - base; len(all) == 0 || all[len(all)-1].From != from {
 				all, sum = append(all, api.Stretch{From: from, To: p.Box.To - base}), 0
 			}
+			// With one copy gone and the other out of reach, nothing shows that the rows are safe, and the source may soon be deleted.
+			unread := replica.ReadableCopies(found[i]) == 0
+			doubted := unread && slices.Contains(found[i], replica.Gone)
+			if unread && !doubted && d == replica.ByReread {
+				return nil, replica.UnavailableRows(v.Ref(), p, errs.Unavailable.Errorf("neither copy is within reach, so they can't be compared with the source"))
+			}
 			last := &all[len(all)-1]
 			sum += p.Sum
-			last.Checksum, last.Resend = fmt.Sprintf("%016x", sum), last.Resend || replica.AllGone(found[i])
+			last.Checksum, last.Resend = fmt.Sprintf("%016x", sum), last.Resend || doubted
 		}
 	}
 	return all, nil
@@ -144,7 +151,7 @@ func (in *Ingester) healVersion(ctx context.Context, v *version.Version, b *savi
 		}
 		seen[name] = true
 		found, err := in.versions.Files.Survey(ctx, []replica.Piece{v.Groups.Locate(p)}, replica.ByReread, replica.EveryNode)
-		if err == nil && replica.AllGone(found[0]) {
+		if err == nil && replica.ReadableCopies(found[0]) == 0 {
 			err = version.UntilSettled(ctx, func() error { return in.rewrite(ctx, v, p, b.rows(p)) })
 		}
 		if err != nil {
