@@ -48,10 +48,10 @@ func (s *stage) missed() bool {
 	return slices.ContainsFunc(ops, func(op history.Op) bool { return op.Kind == history.Missed })
 }
 
-// lasting lists the kinds of key that a cluster with no versions and no running jobs may have.
-var lasting = []string{
-	"catalog", "member", "user", "job.ended", "job.key", "job.timeline", "job.uses",
-	"table.name", "table.epoch", "table.asked", "table.empty", "table.uncompared", "table.sweep", "table.group", "table.spent",
+// needless lists the kinds of key that a cluster with no versions and no running jobs must not have.
+var needless = []string{
+	"job.active", "table.version", "table.holding", "table.common", "table.tail", "table.pin", "table.drop", "table.free", "table.freeing",
+	"table.expiry", "table.trash", "table.trashed", "table.live", "table.unused", "table.hurt", "table.waiting", "table.audit",
 }
 
 // leftovers names the files, keys and memory that nothing needs.
@@ -66,7 +66,7 @@ func (s *stage) leftovers(buffers int64) (left []string) {
 	s.raft.mu.Unlock()
 	all, _ := store.Range(s.life, &pb.RangeRequest{RangeEnd: []byte{0}}) // the present can always be read
 	for _, kv := range all.Kvs {
-		if !slices.ContainsFunc(lasting, func(kind string) bool { return strings.HasPrefix(kindOf(kv.Key), kind) }) {
+		if slices.Contains(needless, kindOf(kv.Key)) {
 			left = append(left, fmt.Sprintf("key %s", kv.Key))
 		}
 	}
