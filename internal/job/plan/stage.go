@@ -211,10 +211,11 @@ func (p *pricer) stage(plan *layoutPlan, s int) Stage {
 	busy += hidden / max(1, t.tasks/cores)
 	// Whole tasks do not divide evenly. The stage lasts at least one, and ends about half of one later
 	// than a fluid would. But tasks that start together take turns and end together, so among those an
-	// extra one is spread over its node's cores. The last ones are stolen, so their data must move first.
+	// extra one is spread over its node's cores. Of those that start later, the last are stolen, so their data must move first.
 	last, move := min(slowest, secondAttempt*latency), t.stolen()*perByte/t.tasks
-	together := min(1, slots/t.tasks) * max(0, 1-float64(len(nodes))/min(cores, t.tasks)) * c.CPU / busy
-	busy = max(busy+(last/2*(1-together)+move)*(1-1/t.tasks), last)
+	atOnce := min(1, slots/t.tasks)
+	together := atOnce * max(0, 1-float64(len(nodes))/min(cores, t.tasks)) * c.CPU / busy
+	busy = max(busy+(last/2*(1-together)+move*(1-atOnce))*(1-1/t.tasks), last)
 	c.Seconds = stageSeconds + float64(len(nodes))*enlistSeconds + math.Hypot(busy, t.tasks*handOutSeconds/p.typical.Compute)
 	out.Advice = schedule.Advice{Move: time.Duration(move * 1e9), Work: time.Duration(alone / t.tasks * 1e9)}
 	return out
