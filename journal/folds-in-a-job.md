@@ -70,6 +70,20 @@ recorded channels, where version 0.2.0 in turn took 2.49 s for 1.08. Next, time 
 **Two tasks a core is best, and the planner still takes four.** At DM 10, the first stage took 0.90, 1.00 and 1.28 s with 16, 32 and 64 tasks, and at DM 71 0.88, 0.97 and 1.2.
 Finer tasks draw thefts, which moved 200 to 300 MB. The planner prices neither those, nor how closely a node's tasks end when they take turns.
 
+Forced counts, in turn, five jobs each (median seconds by the command, and the first stage's predicted time):
+
+| Tasks | DM 10, 512 channels | 71, 512 | 500, 512 | 10, 64 |
+|---|---|---|---|---|
+| 8 | 1.01 (1.24) | 1.16 (1.30) | 1.32 (1.57) | 1.26 (1.49) |
+| 16 | 1.14 (0.99) | 1.12 (1.06) | 1.48 (1.32) | 1.22 (1.22) |
+| 32 | 1.32 (0.92) | 1.20 (0.98) | 1.59 (1.27) | 1.33 (1.12) |
+
+Charging for thefts only where some tasks start late left the choice at 32, and so did tripling the price of a task's memory, which was not kept. What is
+wrong is the tail: the model expects half a task's rounding even where equal tasks divide evenly among equal nodes. Mending that is worth about a tenth here,
+but few tasks leave nothing to steal from a node that slows down, and that side was not measured.
+
+Run in turn again, the later build was no slower than the earlier: 1.13 s against 1.20, 1.26 against 1.24, and 1.52 against 1.50, in the three rows above.
+
 **Not mended.** At 4,096 channels each turn of the pulsar still sends a whole profile of sums, and the last stage takes 0.25 s. With 64 channels at
 DM 500, the bank's batch and the inverse both outgrow the level-2 cache, and a sample takes 23 ns or more.
 
