@@ -44,6 +44,7 @@ and not 8 before the second, and the machines are noisy, so differences under 15
 | 75 | The same with no thefts, and no run shortened | 6.0, 7.3, 7.9, 7.4; 0.8 | 11.1, 11.2; 4.7 |
 | 75 | Thefts need a margin that grows with the sweep | 7.6, 8.2, 5.6, 7.3, 6.4; 0.9 | 11.9, 12.1, 12.3; 4.7 |
 | 75 | The driver's node runs nothing that all wait for | 6.5, 6.3, 7.3, 6.5, 6.9; 0.9 | |
+| 75 | The edge's first pass stays with its rows | 6.6 (5.5-9.4) of ten; 0.8 | 13.1; 4.9 |
 
 **The driver was the limit on 75 machines.** It made about 3,500 calls a second, and the job had 17,000 tasks. Every node's tasks of 10 ms took 100.
 
@@ -51,7 +52,7 @@ and not 8 before the second, and the machines are noisy, so differences under 15
 Now most of the job must be waiting, from a third of the nodes, or else the wait must be twelve times too long. No later job on the even signal redid a task without a fault.
 
 **The edge's first pass** ended at 1.4 to 1.7 s, though nine tenths of it was done by 0.5. Nodes stole its last tasks, all read the rows from one slow holder, and took a second each.
-Leaving those tasks to the two holders made it 0.85 s in three jobs of four. The whole job's gain was lost in the noise.
+Leaving those tasks to the two holders made it 0.5 to 0.9 s in nine jobs of ten. The whole job's gain was lost in the noise.
 
 **A packed signal's holders lend** tasks one at a time, and only as many as keep a link busy. That needs no belief about the link's rate. In simulation, 2^30 samples on three pairs
 take 4.4 s at 25 MB/s and 2.5 s at 200, against 27.9 and 3.75 in stretches. Thefts of many tasks at once took 14 s with the right rate, and 28 with a wrong one.
@@ -75,4 +76,6 @@ The rest is the tail: the slowest machine has half the median's speed, and relie
 - **Walking every second stretch backwards** was not built. The slowest node is never idle, and would send the same bytes.
 - **One split for both copies** would save 4 ns a sample, and send half the series.
 - **Fresh pages** cost these machines about 3.5 core-seconds a GB. A job after two idle minutes takes 10 to 13 s at DM 71, and 23 at DM 500. Nothing was done about it.
-- **A tenth of the nodes at triple load** takes 1.6 times as long as quiet. Their rows have only two holders, so the runs made this case dearer to balance.
+- **A tenth of the nodes at triple load** takes 1.6 times as long as quiet. Their rows have only two holders, which must send whatever others take.
+- **Leaving holders out.** At DM 500 the planner sometimes took 64 of the 75, and those jobs took 18 to 21 s. Its model let the other nodes' stretches grow, whereas each really gains
+  a second, short one. With that mended the model gives each node 1.5 times the series to fetch, which is about what the times showed. The choice has not been run again since.

@@ -68,9 +68,10 @@ func (p *pricer) traffic(plan *layoutPlan, s, workers int) traffic {
 		asked := lesser(float64(workers-1), st.Reach/stretchOf(st, t.even))
 		t.sources, t.tiles = min(t.sources, 1+2*int(math.Ceil(asked/2))), t.tasks*asked
 		t.beyond = lesser(1-t.even, farFraction(st.Reach, stretchOf(st, t.even)))
-		// Where stretches follow the rows, those of holders that are left out are shared in shorter ones.
+		// Where stretches follow the rows, leaving holders out lengthens none. It gives each node a second, shorter one.
 		if out := 1 - float64(workers)/float64(len(in.holders)); in.run() > 1 && out > 0 {
-			t.beyond = lesser(1-t.even, t.beyond+out*(farFraction(st.Reach, out*stretchOf(st, t.even))-t.beyond))
+			far := func(part float64) float64 { return part * farFraction(st.Reach, part*stretchOf(st, t.even)) }
+			t.beyond = lesser(1-t.even, far(1-out)+far(out))
 		}
 		t.requests = t.tiles / (t.beyond + nothing)
 		return t
