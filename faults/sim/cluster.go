@@ -65,11 +65,11 @@ type process struct {
 	ended chan struct{}
 }
 
-func newCluster(c Case, dir string, nodes int, log *history.Log) (_ *cluster, err error) {
+func newCluster(c Case, dir string, log *history.Log) (_ *cluster, err error) {
 	k := &cluster{Case: c, memory: 64 << 20, log: log, network: newNetwork(c.Seed), raft: raft{groups: map[uint64]*group{}, logs: map[string]raftLog{}}}
 	k.faults = &injector{cluster: k, random: rand.New(rand.NewPCG(c.Seed, c.hash())), first: make(chan struct{}), over: make(chan struct{}), counts: map[string]int{}, failing: map[string]time.Time{}}
 	var hosts []string
-	for n := range nodes {
+	for n := range c.nodes() {
 		hosts = append(hosts, hostOf(n))
 	}
 	if k.dir, err = config.Init(dir, hosts, 1, nil); err != nil {
@@ -82,7 +82,7 @@ func newCluster(c Case, dir string, nodes int, log *history.Log) (_ *cluster, er
 			k.raft.tick()
 		}
 	})
-	for range nodes {
+	for range c.nodes() {
 		k.addMachine()
 	}
 	return k, nil

@@ -190,7 +190,7 @@ var scenarios = map[string]func(*stage){
 	},
 	"power-cut": func(s *stage) { // after which one machine stays off
 		s.Ingest("a")
-		late := s.down(true, int(s.Seed%nodes))
+		late := s.down(true, int(s.Seed)%s.nodes())
 		up := s.down(true, s.running()...)
 		s.begin()
 		up()
@@ -210,7 +210,7 @@ var scenarios = map[string]func(*stage){
 	"add-node": func(s *stage) {
 		s.stock()
 		s.begin()
-		_, err := s.dir.AddNode(hostOf(nodes), 1, s.place)
+		_, err := s.dir.AddNode(hostOf(s.nodes()), 1, s.place)
 		s.must(errors.Join(err, s.dir.FinishAdding()))
 		s.addMachine()
 		s.Ingest("open")
@@ -252,7 +252,7 @@ var scenarios = map[string]func(*stage){
 		backup, taken := s.BackUp(), s.log.Now()
 		lost := append(s.Job(kept, dedisperse("auto", "auto", "", 2)), s.Ingest("lost"), s.Ingest("kept"), s.Ingest("open"))
 		up := s.down(true, s.running()...)
-		for n := range nodes {
+		for n := range s.nodes() {
 			s.must(s.wipeCatalog(n))
 		}
 		s.restore(backup, true)
@@ -314,7 +314,7 @@ func (s *stage) stock() (fullest int) {
 
 func (s *stage) fileCounts() map[int]int {
 	counts := map[int]int{}
-	for n := range nodes {
+	for n := range s.nodes() {
 		counts[n] = len(s.files(n))
 	}
 	return counts
@@ -323,7 +323,7 @@ func (s *stage) fileCounts() map[int]int {
 // fullest returns the node that has gained the most files.
 func (s *stage) fullest(before map[int]int) (most int) {
 	now := s.fileCounts()
-	for n := range nodes {
+	for n := range s.nodes() {
 		if now[n]-before[n] > now[most]-before[most] {
 			most = n
 		}
@@ -380,14 +380,14 @@ func (s *stage) rot(n int) {
 func (s *stage) loseLargestPiece() {
 	var largest string
 	var most int64
-	for n := range nodes {
+	for n := range s.nodes() {
 		for _, name := range s.files(n) {
 			if size, _ := s.disk(n).Size(name); size > most { // the name has just been listed
 				largest, most = name, size
 			}
 		}
 	}
-	for n := range nodes {
+	for n := range s.nodes() {
 		_ = s.disk(n).Remove(largest) // most do not have it
 	}
 }

@@ -88,7 +88,8 @@ func Enumerate(quiet Case, steps map[string]int, most int) (cases []Case) {
 	return cases
 }
 
-const nodes = 4
+// nodes returns the size of a case's cluster, which is 4 for the first seeds, and then 5 or 6.
+func (c Case) nodes() int { return 4 + int(c.Seed/4%3) }
 
 // epoch is when a case begins. A bubble's clock starts in 2000, before the dates from which the product counts.
 var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -97,7 +98,7 @@ var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 func Run(c Case, dir string, out io.Writer) (o Outcome, err error) {
 	time.Sleep(time.Until(epoch))
 	log, buffers := history.NewLog(out), memory.InUse()
-	k, err := newCluster(c, dir, nodes, log)
+	k, err := newCluster(c, dir, log)
 	if err != nil {
 		return o, err
 	}

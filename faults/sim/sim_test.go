@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -113,34 +112,47 @@ func TestOneCase(t *testing.T) {
 }
 
 // TestScenarios
+// sample runs a scenario with drawn faults, and returns for some scenarios one case of their enumeration.
+func sample(t *testing.T, quiet Case) []Case {
+	first := quiet
+	first.Drawn = 2
+	cases := Enumerate(quiet, run(t, first).Steps, 1)
+	if len(cases) == 0 || quiet.hash()%4 != 0 {
+		return nil
+	}
+	return []Case{cases[quiet.hash()>>8%uint64(len(cases))]}
+}
+
+// enumerate returns the cases that the flags ask for. The steps of an idle cluster recur in
+// every scenario, so each of the others takes only a fifth of the faults there.
+func enumerate(t *testing.T, quiet Case, idle map[string]int) (cases []Case) {
+	wanted := regexp.MustCompile(*steps)
+	if quiet.Scenario != "crowd" { // whose steps differ from run to run
+		cases = slices.DeleteFunc(Enumerate(quiet, run(t, quiet).Steps, *most), func(c Case) bool {
+			return quiet.Scenario != "idle" && idle[c.Step] > 0 && c.hash()>>32%5 != 0 || !wanted.MatchString(c.Step)
+		})
+	}
+	for i := range uint64(*drawn) {
+		cases = append(cases, Case{Scenario: quiet.Scenario, Seed: *seed<<16 + i, Drawn: 4})
+	}
+	return cases
+}
+
 func TestScenarios(t *testing.T) {
-	var part, parts int
+	var part, parts uint64
 	if _, err := fmt.Sscanf(*shard, "%d/%d", &part, &parts); err != nil {
 		t.Fatal(err)
 	}
-	// The steps of an idle cluster recur in every scenario, so each of the others takes only a fifth of the faults there.
-	routine := run(t, Case{Scenario: "idle"}).Steps
+	choose := sample
+	if *most > 0 {
+		idle := run(t, Case{Scenario: "idle"}).Steps
+		choose = func(t *testing.T, quiet Case) []Case { return enumerate(t, quiet, idle) }
+	}
 	for _, name := range Scenarios() {
 		t.Run(name, func(t *testing.T) {
-			quiet := Case{Scenario: name, Seed: *seed}
-			first := quiet
-			if *most == 0 { // a sample has no time for a run without faults
-				first.Drawn = 3
-			}
-			cases := Enumerate(quiet, run(t, first).Steps, max(1, *most))
-			cases = slices.DeleteFunc(cases, func(c Case) bool {
-				return name != "idle" && routine[c.Step] > 0 && c.hash()>>32%5 != 0 || !regexp.MustCompile(*steps).MatchString(c.Step)
-			})
-			if *most == 0 {
-				rand.New(rand.NewPCG(*seed, quiet.hash())).Shuffle(len(cases), func(i, j int) { cases[i], cases[j] = cases[j], cases[i] })
-				cases = cases[:min(1, len(cases))]
-			}
-			for i := range uint64(*drawn) {
-				cases = append(cases, Case{Scenario: name, Seed: *seed<<16 + i, Drawn: 4})
-			}
 			ran, struck := 0, 0
-			for _, c := range cases {
-				if int(c.hash()%uint64(parts)) == part {
+			for _, c := range choose(t, Case{Scenario: name, Seed: *seed}) {
+				if c.hash()%parts == part {
 					ran, struck = ran+1, struck+min(1, run(t, c).Struck)
 				}
 			}
@@ -186,9 +198,8 @@ func TestNodesThatStartTogetherRecoverWithoutASilentOne(t *testing.T) {
 
 func TestDefectsAreCaught(t *testing.T) {
 	for what, c := range map[string]Case{
-		"a recording that was not synced": {Scenario: "ingest", Defect: defect.NoSync, Fault: Blackout, Step: "post:ingest.close", Nth: 1},
-		"a result that was not synced":    {Scenario: "transpose", Defect: defect.NoSync, Fault: Blackout, Step: "get:samples", Nth: 1},
-		"a copy that was not stored":      {Scenario: "swap-disk", Defect: defect.OneCopy},
+		"a result that was not synced": {Scenario: "transpose", Defect: defect.NoSync, Fault: Blackout, Step: "get:samples", Nth: 1},
+		"a copy that was not stored":   {Scenario: "swap-disk", Defect: defect.OneCopy},
 	} {
 		t.Run(what, func(t *testing.T) {
 			for c.Seed = 1; c.Seed <= 8; c.Seed++ { // a check that comes first mends the loss

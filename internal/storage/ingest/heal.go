@@ -112,7 +112,7 @@ func (in *Ingester) scansLike(ctx context.Context, v *version.Version, m signal.
 	return bases, nil
 }
 
-// heal compares samples with what a version holds there, and stores again any piece that has no copy left.
+// heal compares samples with what a version holds there, and stores again any piece that may have no copy left.
 // The files keep their names, so that mends every version that shares them. Other versions of the name
 // may have the same rows in files of their own, and are mended too.
 func (in *Ingester) heal(ctx context.Context, b *saving) error {
