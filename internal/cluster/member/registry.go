@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 )
 
 const (
@@ -257,6 +258,7 @@ func (v *View) edit(ctx context.Context, change func([]Node) (Node, error)) (Nod
 		if err != nil {
 			return Node{}, err
 		}
+		was := slices.Clone(nodes)
 		n, err := change(nodes)
 		if err != nil {
 			return Node{}, err
@@ -266,7 +268,11 @@ func (v *View) edit(ctx context.Context, change func([]Node) (Node, error)) (Nod
 				return Node{}, errs.Exists.Errorf("node %d already has the address %s", other.ID, n.Addr)
 			}
 		}
-		rev, err = v.catalog.Commit(ctx, []catalog.Cond{catalog.Unchanged(nodePrefix, rev)}, catalog.PutJSON(nodeKey(n.ID), n))
+		ops := []catalog.Op{catalog.PutJSON(nodeKey(n.ID), n)}
+		if action, detail := describeChange(was, n); action != "" {
+			ops = append(ops, event.Of(ctx, action, event.Node, n.ID, detail))
+		}
+		rev, err = v.catalog.Commit(ctx, []catalog.Cond{catalog.Unchanged(nodePrefix, rev)}, ops...)
 		if err == nil {
 			return n, v.reach(ctx, rev)
 		}
@@ -274,6 +280,25 @@ func (v *View) edit(ctx context.Context, change func([]Node) (Node, error)) (Nod
 			return Node{}, err
 		}
 	}
+}
+
+// describeChange words the event of a node's new record, or returns "" if nothing has changed.
+func describeChange(before []Node, n Node) (action, detail string) {
+	switch was := at(before, n.ID); {
+	case n.ID >= len(before):
+		return "add", n.Addr
+	case n.Generation != was.Generation || n.Addrs != was.Addrs:
+		return "replace", n.Addr
+	case n.State != was.State:
+		return map[State]string{Active: "cancel drain", Draining: "drain", Removed: "remove"}[n.State], ""
+	case len(n.Segments) != len(was.Segments):
+		return "add disk", fmt.Sprint("segments ", n.Segments)
+	case n.MaintainedUntil.Equal(was.MaintainedUntil):
+		return "", ""
+	case n.MaintainedUntil.IsZero():
+		return "cancel maintenance", ""
+	}
+	return "maintain", "until " + n.MaintainedUntil.UTC().Format(time.RFC3339)
 }
 
 // SetFailed records whether the disk of one of this node's segments is unusable.

@@ -87,14 +87,14 @@ type Cluster struct {
 // Start runs a new cluster, as Run does.
 func Start(t testing.TB, nodes, segmentsPerNode int) *Cluster {
 	t.Helper()
-	dir, err := config.InitLocal(filepath.Join(t.TempDir(), "cluster"), nodes, segmentsPerNode, reservePorts(t, nodes*config.PortsPerNode), config.Local{Memory: Memory, RepairAfter: RepairAfter, Tick: Tick})
+	dir, err := config.InitLocal(filepath.Join(t.TempDir(), "cluster"), nodes, segmentsPerNode, ReservePorts(t, nodes*config.PortsPerNode), config.Local{Memory: Memory, RepairAfter: RepairAfter, Tick: Tick})
 	must(t, err)
 	return Run(t, dir)
 }
 
-// reservePorts returns the first of n free ports that no other test will take,
+// ReservePorts returns the first of n free ports that no other test will take,
 // even while nothing listens on them. The port before them is held as a lock.
-func reservePorts(t testing.TB, n int) int {
+func ReservePorts(t testing.TB, n int) int {
 	t.Helper()
 	// These lie between the ports that `cluster start` draws and those of outgoing connections.
 	const first, block, blocks = 18000, 100, 140

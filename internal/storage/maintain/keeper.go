@@ -72,13 +72,14 @@ type Keeper struct {
 	// copied has the names of the files that were lately restored here, by their first names.
 	copied   *lru.Cache[replica.Copy, segment.Name]
 	repairer repairer
-	restored sync.Map // of replica.Copy: the files that are being restored here
-	leaving  sync.Map // of share: those that are being handed over
+	restored sync.Map      // of replica.Copy: the files that are being restored here
+	leaving  sync.Map      // of share: those that are being handed over
+	tidying  chan struct{} // full during a round
 }
 
 // New returns a Keeper, which does no background work until Run.
 func New(versions *version.Store, peers *rpc.Peers, decodeOld OldDecoder) *Keeper {
-	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeOld: decodeOld}
+	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeOld: decodeOld, tidying: make(chan struct{}, 1)}
 	k.repairer.Keeper = k
 	k.hopeless, _ = lru.New[segment.Name, time.Time](1 << 16) // only a size below 1 is refused
 	k.copied, _ = lru.New[replica.Copy, segment.Name](1 << 16)
@@ -113,7 +114,7 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 	s.Members.Lead(ctx, "table", func(ctx context.Context, _ catalog.Cond) {
 		j := &janitor{Keeper: k, lastCensus: time.Now()}
 		all := map[string]func(context.Context) error{
-			"tidying the catalog": s.Tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,
+			"tidying the catalog": k.tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,
 		}
 		maps.Copy(all, duties)
 		var leading sync.WaitGroup
@@ -124,6 +125,13 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 	})
 	tasks.Wait()
 	k.repairer.tasks.Wait()
+}
+
+// tidy does the janitor's round, after any that is under way.
+func (k *Keeper) tidy(ctx context.Context) error {
+	k.tidying <- struct{}{}
+	defer func() { <-k.tidying }()
+	return k.versions.Tidy(ctx)
 }
 
 // repeat runs step again and again. An error that repeats is logged once.

@@ -84,7 +84,7 @@ func (k *Keeper) weigh(ctx context.Context) (w weights, _ error) {
 	if done, err := s.Upgraded(ctx); !done {
 		return w, cmp.Or(err, errs.Unavailable.Errorf("versions of an earlier release are being converted"))
 	}
-	if err := s.Tidy(ctx); err != nil { // so that the nodes hear of the files that a move has just left
+	if err := k.tidy(ctx); err != nil { // so that the nodes hear of the files that a move has just left
 		return w, err
 	}
 	replies, silent := askAll[contents](ctx, k, weighPath, struct{}{})
