@@ -207,9 +207,9 @@ func call[Out any](ctx context.Context, c *Client, p retryLimits, r request) (ou
 	return out, err
 }
 
-// send makes one attempt. Samples, if any, follow the body on the next line.
+// send makes one attempt. Samples, if any, follow any body on the next line.
 func (c *Client) send(ctx context.Context, node int, r request, out any, samples ...[]byte) error {
-	var body [][]byte
+	body := samples
 	if r.body != nil {
 		text, err := json.Marshal(r.body)
 		if err != nil {

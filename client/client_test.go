@@ -78,6 +78,8 @@ func TestOnOneCluster(t *testing.T) {
 		"a source of unknown length":         aSourceOfUnknownLength,
 		"a striped result reads back":        aStripedResultReadsBack,
 		"a key names one job":                aKeyNamesOneJob,
+		"a dump comes back":                  aDumpComesBack,
+		"a loaded signal is as private":      aLoadedSignalIsAsPrivate,
 		"a reader sees whole versions":       aReaderSeesWholeVersions,
 		"the synthetic pulses":               theSyntheticPulses,
 		"a real recording":                   aRealRecording,

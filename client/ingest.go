@@ -111,10 +111,8 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 			return SignalInfo{}, err
 		}
 	}
-	if c.only == nil && slices.ContainsFunc(begun.Route, func(node int) bool { return c.address(node) == "" }) {
-		if _, err := c.Nodes(ctx); err != nil {
-			return SignalInfo{}, err
-		}
+	if err := c.learnRoute(ctx, begun.Route); err != nil {
+		return SignalInfo{}, err
 	}
 	in := &ingest{Client: c, Ingest: begun, source: source, saved: o.Saved}
 	if err := in.compareStored(ctx); err != nil {
@@ -128,6 +126,14 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 		return SignalInfo{}, fmt.Errorf("%s is left open with the batches saved so far (ingest it again to resume, close it, or drop it): %w", begun.Ref, err)
 	}
 	return call[SignalInfo](ctx, c, lasting, post("/v1/ingest/close", api.CloseIngest{Ref: begun.Ref, Samples: samples}))
+}
+
+// learnRoute asks for the addresses of the nodes, if a route has any that the client does not know.
+func (c *Client) learnRoute(ctx context.Context, route []int) (err error) {
+	if c.only == nil && slices.ContainsFunc(route, func(node int) bool { return c.address(node) == "" }) {
+		_, err = c.Nodes(ctx)
+	}
+	return err
 }
 
 // ingest is an ingest under way.

@@ -33,6 +33,7 @@ type (
 	Distribution        = api.Distribution
 	Dropped             = api.Dropped
 	ListRequest         = api.ListRequest
+	LoadOptions         = api.LoadOptions
 	Redistributed       = api.Redistributed
 	RedistributeRequest = api.RedistributeRequest
 	Signal              = api.Signal

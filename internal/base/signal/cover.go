@@ -9,28 +9,51 @@ import (
 
 // Tiles returns an error unless the boxes hold each sample of whole exactly
 // once, and nothing else.
+func Tiles(boxes []Box, whole Box) error {
+	t := NewTiling(whole)
+	for _, b := range boxes {
+		if err := t.Add(b); err != nil {
+			return err
+		}
+	}
+	return t.Check()
+}
+
+// Tiling is Tiles for boxes that come one at a time.
 //
 // Comparing boxes in pairs is quadratic, and walking their runs takes millions
 // of steps. So each sample (s, i) stands for the term y^s x^i, at a random x
 // and y modulo a prime. A box is then a few geometric series, and the boxes
 // must sum to the whole. A wrong cover passes with a chance of about
 // samples / 2^61.
-func Tiles(boxes []Box, whole Box) error {
-	x, y := 2+rand.Uint64N(prime-2), 2+rand.Uint64N(prime-2)
-	var sum uint64
-	var samples int64
-	for _, b := range boxes {
-		if b.From < whole.From || b.To > whole.To || b.To < b.From || b.Streams < 0 ||
-			b.Stream < whole.Stream || b.Stream+b.Streams > whole.Stream+whole.Streams {
-			return fmt.Errorf("box %+v lies outside %+v", b, whole)
-		}
-		samples += int64(b.Streams) * b.Len()
-		sum = (sum + b.terms(x, y)) % prime
+type Tiling struct {
+	whole     Box
+	x, y, sum uint64
+	samples   int64
+}
+
+// NewTiling returns a tiling of whole, with no boxes yet.
+func NewTiling(whole Box) *Tiling {
+	return &Tiling{whole: whole, x: 2 + rand.Uint64N(prime-2), y: 2 + rand.Uint64N(prime-2)}
+}
+
+// Add refuses a box that lies outside the whole.
+func (t *Tiling) Add(b Box) error {
+	if b.From < t.whole.From || b.To > t.whole.To || b.To < b.From || b.Streams < 0 ||
+		b.Stream < t.whole.Stream || b.Stream+b.Streams > t.whole.Stream+t.whole.Streams {
+		return fmt.Errorf("box %+v lies outside %+v", b, t.whole)
 	}
-	if want := int64(whole.Streams) * whole.Len(); samples != want {
-		return fmt.Errorf("the boxes hold %d samples, not %d", samples, want)
+	t.samples += int64(b.Streams) * b.Len()
+	t.sum = (t.sum + b.terms(t.x, t.y)) % prime
+	return nil
+}
+
+// Check returns an error unless the boxes hold each sample exactly once.
+func (t *Tiling) Check() error {
+	if want := int64(t.whole.Streams) * t.whole.Len(); t.samples != want {
+		return fmt.Errorf("the boxes hold %d samples, not %d", t.samples, want)
 	}
-	if sum != whole.terms(x, y) {
+	if t.sum != t.whole.terms(t.x, t.y) {
 		return errors.New("the boxes overlap and leave a hole")
 	}
 	return nil

@@ -45,6 +45,12 @@ func (s *services) publicRoutes() {
 	s.forUsers("POST /v1/ingest", urgently(withBody(s.store.BeginIngest)))
 	s.forUsers("POST /v1/ingest/batch", urgently(s.putBatch))
 	s.forUsers("POST /v1/ingest/close", withBody(s.store.CloseIngest))
+	s.forUsers("GET /v1/dump", s.listDump)
+	s.forUsers("GET /v1/dump/part", urgently(s.sendDumpPart))
+	s.forUsers("POST /v1/load", s.beginLoad)
+	s.forUsers("POST /v1/load/piece", urgently(s.loadPiece))
+	s.forUsers("POST /v1/load/finish", s.finishLoad)
+	s.forUsers("DELETE /v1/load", s.abandonLoad)
 
 	s.forUsers("POST /v1/jobs", withBody(s.jobs.Submit))
 	s.forUsers("POST /v1/explain", withBody(s.jobs.Explain))

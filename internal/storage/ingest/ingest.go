@@ -33,12 +33,14 @@ type Ingester struct {
 	versions *version.Store
 	reader   *read.Reader
 	states   *lru.Cache[signal.Ref, *version.Version] // without their tails
+	loads    *lru.Cache[uint64, *version.Loading]
 }
 
 // New returns a node's Ingester.
 func New(versions *version.Store) *Ingester {
 	states, _ := lru.New[signal.Ref, *version.Version](256) // only a size below 1 is refused
-	return &Ingester{versions, read.New(versions), states}
+	loads, _ := lru.New[uint64, *version.Loading](64)
+	return &Ingester{versions, read.New(versions), states, loads}
 }
 
 // Limits on what is ingested.

@@ -122,7 +122,7 @@ func (in *Ingester) write(ctx context.Context, v *version.Version, b *saving) (e
 			return nil
 		}
 	}
-	parts := placement.New(files.Roster(), v.Signal, v.Ingest.Batches()).Place(b.whole, v.Ingest.Blocks+int(b.Index))
+	parts := in.place(v.Signal, v.Ingest.Batches(), b.whole, v.Ingest.Blocks+int(b.Index))
 	gaps := 0
 	for _, part := range parts {
 		gaps += len(part.Gaps)
@@ -130,15 +130,22 @@ func (in *Ingester) write(ctx context.Context, v *version.Version, b *saving) (e
 	if gaps > maxSplitGaps {
 		return errs.Invalid.Errorf("split by stream, batch %d has %d gaps, and at most %d can be kept: drop %s, ingest it by block, and then redistribute it", b.Index, gaps, maxSplitGaps, b.Ref)
 	}
+	b.under = v
+	b.pieces, err = in.writeParts(ctx, owner, parts, b.rows)
+	return err
+}
+
+// place says where the ordinal-th of about so many pieces goes.
+func (in *Ingester) place(v api.Signal, pieces int64, whole replica.Piece, ordinal int) []placement.Placed {
+	files := in.versions.Files
+	parts := placement.New(files.Roster(), v, pieces).Place(whole, ordinal)
 	anywhere := placement.Anywhere(v.Distribution)
 	for role, want := range parts[0].Want {
 		if anywhere && want != nil && files.Shunned(want.Segment) {
 			parts[0].Want[role] = nil // nobody asked for that segment, so don't wait for it again
 		}
 	}
-	b.under = v
-	b.pieces, err = in.writeParts(ctx, owner, parts, b.rows)
-	return err
+	return parts
 }
 
 func (b *saving) rows(part replica.Piece) []byte {

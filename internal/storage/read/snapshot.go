@@ -35,6 +35,8 @@ type Snapshot struct {
 	Count int64
 	// Lineages are those whose embargoes bind the version, and any result of it.
 	Lineages []string
+	// Ingest is nil for a result.
+	Ingest *version.Ingest
 
 	store   *version.Store
 	class   segment.Class
@@ -56,7 +58,7 @@ type layout struct {
 // Of returns a snapshot of a version that has been loaded. It takes no pin.
 func (r *Reader) Of(v *version.Version, class segment.Class) *Snapshot {
 	sig, page := v.Visible()
-	snap := &Snapshot{Signal: sig, Lineages: v.Lineages(), store: r.versions, class: class, totals: page.Totals(), unpin: func() {}}
+	snap := &Snapshot{Signal: sig, Lineages: v.Lineages(), Ingest: v.Ingest, store: r.versions, class: class, totals: page.Totals(), unpin: func() {}}
 	snap.Count, snap.handle = snap.totals.Pieces, Handle{v.Ref(), v.Root, v.Groups.Epoch}
 	snap.current.Store(&layout{page: page, groups: v.Groups, holding: v.Holding})
 	return snap

@@ -19,6 +19,7 @@ const (
 	holdingPrefix  = "table/holding/"     // HOLDING: a Holding
 	commonPrefix   = "table/common/"      // HOLDING: what the records of a job's results repeat
 	tailPrefix     = "table/tail/"        // OWNER/INDEX: the pieces of a batch that is in no leaf yet
+	loadPrefix     = "table/load/"        // OWNER/...: what a load is to make, and the pieces that it has so far
 	pinPrefix      = "table/pin/"         // REF/WHO: a reader or a job needs this version
 	dropPrefix     = "table/drop/"        // REF: dropped, and to be purged once unpinned
 	freePrefix     = "table/free/"        // HOLDING: nothing refers to it, and it is to be deleted

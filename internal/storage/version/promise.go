@@ -30,11 +30,11 @@ func (s *Store) tendWriters(ctx context.Context) error {
 		if err := e.Decode(&w); err != nil || w.Until.IsZero() {
 			return err
 		}
-		idle := s.Clock.Now().Sub(w.Until) + TermPaces*s.Pace
-		if idle > promisePaces*s.Pace {
-			return s.releaseIdle(ctx, e, w)
-		}
 		owner, _ := strconv.ParseUint(strings.TrimPrefix(e.Key, livePrefix), 16, 64) // LiveKey wrote it
+		idle := s.Clock.Now().Sub(w.Until) + TermPaces*s.Pace
+		if w.Load || idle > promisePaces*s.Pace {
+			return s.releaseIdle(ctx, e, owner, w)
+		}
 		due, err := s.bytesDue(ctx, owner)
 		each.Add(int64(min(replica.Copies*due/float64(max(1, len(roster.Sites))), math.MaxInt64>>20)))
 		return err

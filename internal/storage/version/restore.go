@@ -12,7 +12,7 @@ import (
 // ReleaseWriters ends every writer, if guard holds. One that a restore with loss
 // has brought back to life must not have its later files taken for its own rubbish.
 func (s *Store) ReleaseWriters(ctx context.Context, guard catalog.Cond) error {
-	_, err := s.Catalog.Commit(ctx, []catalog.Cond{guard}, catalog.DeletePrefix(livePrefix))
+	_, err := s.Catalog.Commit(ctx, []catalog.Cond{guard}, catalog.DeletePrefix(livePrefix), catalog.DeletePrefix(loadPrefix))
 	return err
 }
 

@@ -12,6 +12,8 @@ import (
 type writer struct {
 	// Until is when the janitor may release the writer. Zero means never.
 	Until time.Time `json:"until,omitzero"`
+	// Load marks a load, which can't go on once it is released.
+	Load bool `json:"load,omitempty"`
 }
 
 // Register makes owner a writer, whose files are kept until it is released. It
@@ -26,14 +28,14 @@ func Release(owner string) catalog.Op { return catalog.Delete(LiveKey(replica.Ow
 // Renew registers an ingest's writer for another term. The janitor releases one that has been
 // idle that long, so that the files of failed batches can go.
 func (s *Store) Renew(owner uint64) catalog.Op {
-	return catalog.PutJSON(LiveKey(owner), writer{s.Clock.Now().Add(TermPaces * s.Pace)})
+	return catalog.PutJSON(LiveKey(owner), writer{Until: s.Clock.Now().Add(TermPaces * s.Pace)})
 }
 
 // releaseIdle ends a writer whose term is over. A wrong clock can only cost a
 // batch a second try, since batches are fenced by the live key.
-func (s *Store) releaseIdle(ctx context.Context, e catalog.Entry, w writer) error {
+func (s *Store) releaseIdle(ctx context.Context, e catalog.Entry, owner uint64, w writer) error {
 	if s.Clock.Now().Before(w.Until) {
 		return nil
 	}
-	return s.Commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key))
+	return s.Commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key), catalog.DeletePrefix(loadOf(owner)))
 }

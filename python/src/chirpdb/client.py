@@ -15,6 +15,7 @@ from numpy.typing import ArrayLike
 
 from . import errors
 from .cluster import BRIEF, LASTING, Cluster, with_query
+from .dump import File, LoadOptions, dump, load
 from .ingest import IngestOptions, Source, description, gaps_of_copy, ingest, request_for
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
 from .progress import Progress, reporter
@@ -236,6 +237,22 @@ class Client:
         with reporter(f"ingest {name}", progress) as report:
             request = request_for(name, source, described, options) | {"append": append}
             return Signal(self._cluster, ingest(self._cluster, request, source, report))
+
+    def dump(self, signal: str | Signal, file: File, *, progress: Progress = None) -> None:
+        """Write a version bit for bit, to a path or a binary file. A new path appears whole or not at all."""
+        info = self.info(signal)
+        with reporter(f"dump {info['name']}", progress) as report:
+            dump(self._cluster, info, file, report)
+
+    def load(
+        self, file: File, name: str | None = None, *, progress: Progress = None, **options: Unpack[LoadOptions]
+    ) -> Signal:
+        """Store a dump, whole or not at all, under `name` or else the one that it had. It is as private as it was.
+
+        It keeps its owner if an administrator loads it, and is otherwise the caller's.
+        """
+        with reporter(f"load {name or ''}", progress) as report:
+            return Signal(self._cluster, load(self._cluster, file, name, options, report))
 
     def submit(
         self,

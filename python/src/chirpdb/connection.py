@@ -137,6 +137,15 @@ class Connections:
             with turn:
                 stream.fill(into[len(head) :])
 
+    def download(self, address: str, path: str) -> bytearray:
+        """Return a reply's body, of whatever length it has."""
+        with self._request(address, "GET", path, ()) as (reply, stream):
+            body = bytearray(reply.length or 0)
+            head = reply.read(len(reply.peek()))  # all that was buffered with the headers
+            body[: len(head)] = head
+            stream.fill(memoryview(body)[len(head) :])
+            return body
+
     def hold(self, address: str, path: str) -> closing[socket.socket]:
         """Begin a call that lasts until its connection is closed."""
         with self._request(address, "GET", path, (), keep=False) as (_, stream):

@@ -1,0 +1,41 @@
+package format
+
+import (
+	"errors"
+	"io"
+	"os"
+)
+
+// WriteStream has write fill a file from start to end. The file appears whole or not at all,
+// unless it is a pipe or a device, which is written as it is.
+func WriteStream(path string, write func(io.Writer) error) error {
+	if old, err := os.Stat(path); err == nil && !old.Mode().IsRegular() && !old.IsDir() {
+		device, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(write(device), device.Close())
+	}
+	file, err := newPending(path)
+	if err != nil {
+		return err
+	}
+	defer file.discard()
+	if err := write(&appender{pending: file}); err != nil {
+		return err
+	}
+	return file.finish()
+}
+
+type appender struct {
+	*pending
+	end int64
+}
+
+func (a *appender) Write(data []byte) (int, error) {
+	if err := a.writeAt(data, a.end); err != nil {
+		return 0, err
+	}
+	a.end += int64(len(data))
+	return len(data), nil
+}

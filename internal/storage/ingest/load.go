@@ -1,0 +1,181 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"strconv"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// checkHead refuses a description that no cluster could have written.
+func checkHead(h dump.Head, name string) error {
+	sig, in := h.Signal, cmp.Or(h.Recording, &dump.Recording{Source: "result", BatchSamples: 1})
+	if err := checkIngest(api.IngestRequest{Name: name, Meta: sig.Meta, Source: in.Source, Access: sig.Access}); err != nil {
+		return err
+	}
+	within := func(n int64) bool { return n >= 0 && n <= sig.Samples }
+	if sig.Samples < 1 || sig.Bins < 0 || h.Pieces < 1 || h.Pieces > maxSamples || (h.Recording == nil) == (sig.Made == nil) ||
+		!within(int64(in.Scan)) || !within(in.Base) || in.Blocks < 0 || in.Total < 0 || in.BatchSamples < 1 || in.BatchSamples > maxSamples {
+		return dump.Damaged("its description contradicts itself")
+	}
+	return nil
+}
+
+// BeginLoad reads the first two lines of a dump, and opens a load for its pieces. cluster is this one's ID.
+func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.LoadOptions, cluster string, body io.Reader) (api.Load, error) {
+	s := in.versions
+	h, _, err := dump.NewReader(body).Head()
+	if err != nil {
+		return api.Load{}, err
+	}
+	v := version.Record{Format: version.Format, Signal: h.Signal}
+	v.Name, v.Open, v.Expires = cmp.Or(o.Name, v.Name), false, time.Time{}
+	if err := checkHead(h, v.Name); err != nil {
+		return api.Load{}, err
+	}
+	holder := ""
+	if !caller.Admin {
+		holder = caller.Name
+	}
+	if v.Owner = cmp.Or(o.Owner, holder, v.Owner, caller.Name); !caller.Owns(v.Owner) {
+		return api.Load{}, errs.Denied.Errorf("only an administrator may store a signal as %.40s's, and %s is not one", v.Owner, caller.Name)
+	}
+	if err := s.CheckTerms(ctx, v.Owner, ""); errors.Is(err, errs.NotFound) {
+		return api.Load{}, errs.NotFound.Errorf("there is no user %.40q to own %s: add them, or name another with --owner", v.Owner, v.Name)
+	} else if err != nil {
+		return api.Load{}, err
+	}
+	o.Key, o.Mirrors = cmp.Or(o.Key, v.Key), cmp.Or(o.Mirrors, v.Mirrors)
+	if v.Distribution, err = placement.Settle(s.Files.Roster(), o.Distribution); err != nil {
+		return api.Load{}, err
+	}
+	if r := h.Recording; r != nil {
+		v.Ingest = &version.Ingest{Source: r.Source, Asked: v.Distribution, Scan: r.Scan, Base: r.Base, Blocks: r.Blocks, Total: r.Total, BatchSamples: r.BatchSamples}
+	}
+	if h.Cluster != cluster {
+		h.Lineages = nil
+	}
+	if err := s.KeepPrivate(ctx, &v, h.Lineages, holder); err != nil {
+		return api.Load{}, err
+	}
+	l := &version.Loading{User: caller.Name, Record: v, Pieces: h.Pieces, Origin: fmt.Sprintf("from a dump of %.220s, checksum %.16s", h.Signal.Ref(), v.Checksum)}
+	if err := s.RegisterLoad(ctx, l); err != nil {
+		return api.Load{}, err
+	}
+	return api.Load{ID: fmt.Sprintf("%016x", l.Writer), Route: placement.New(s.Files.Roster(), v.Signal, l.Pieces).Route(0, 0)}, nil
+}
+
+// loading returns one of the caller's loads, which may have ended since this node first read it.
+func (in *Ingester) loading(ctx context.Context, caller api.Caller, id string) (*version.Loading, error) {
+	writer, err := strconv.ParseUint(id, 16, 64)
+	if err != nil {
+		return nil, errs.Invalid.Errorf("%.40q is not the ID of a load", id)
+	}
+	l, ok := in.loads.Get(writer)
+	if !ok {
+		if l, err = in.versions.Loading(ctx, writer); err != nil {
+			return nil, err
+		}
+		in.loads.Add(writer, l)
+	}
+	return l, version.MustOwn(caller, l.User, "the load")
+}
+
+// ended returns the error for a load that a transaction found to have ended.
+func (in *Ingester) ended(ctx context.Context, l *version.Loading) error {
+	in.loads.Remove(l.Writer)
+	_, err := in.versions.Loading(ctx, l.Writer)
+	return cmp.Or(err, version.ErrRaced)
+}
+
+// LoadPiece stores the index-th piece of a dump, whose line and samples are the whole of body. It returns their size, and is safe to repeat.
+func (in *Ingester) LoadPiece(ctx context.Context, caller api.Caller, id string, index int64, body io.Reader) (int64, error) {
+	s, r := in.versions, dump.NewReader(body)
+	l, err := in.loading(ctx, caller, id)
+	if err != nil {
+		return 0, err
+	}
+	p, _, err := r.Piece()
+	if err != nil {
+		return 0, err
+	} else if index < 0 || index > maxSamples {
+		return 0, errs.Invalid.Errorf("a dump has no piece %d", index)
+	} else if err := p.Check(l.Record.Signal); err != nil {
+		return 0, err
+	}
+	b := &saving{whole: replica.Piece{Box: p.Box, Size: p.Size, Gaps: p.Gaps, Scan: p.Scan}}
+	var parts []replica.Piece
+	err = s.Files.ReceiveBatch(ctx, fmt.Sprint("piece ", index), p.Size, r, func(data []byte) (err error) {
+		b.data = data
+		parts, err = in.writeParts(ctx, l.Writer, in.place(l.Record.Signal, l.Pieces, b.whole, int(index)), b.rows)
+		return s.MakeRoom(ctx, err, p.Size*max(1, min(l.Pieces-index, l.Record.Bytes/p.Size)))
+	})
+	if err != nil {
+		return 0, err
+	}
+	var sum uint64
+	for _, part := range parts {
+		sum += part.Sum
+	}
+	if dump.Checksum(sum) != p.Checksum {
+		return 0, dump.Damaged("samples %d to %d do not match their checksum", p.Box.From, p.Box.To)
+	}
+	if err := s.SaveLoaded(ctx, l, index, parts); errors.Is(err, version.ErrRaced) {
+		return 0, in.ended(ctx, l)
+	} else if err != nil {
+		return 0, err
+	}
+	if every := max(1, s.Leaf/2/len(parts)); (index+1)%int64(every) == 0 {
+		if err := s.FoldLoaded(ctx, l); err != nil && !errors.Is(err, version.ErrRaced) && ctx.Err() == nil {
+			slog.Warn("a load's pieces could not be put in pages yet", "signal", l.Record.Name, "error", err)
+		}
+	}
+	return p.Size, nil
+}
+
+// FinishLoad makes the version, if every piece has been stored. It is safe to repeat.
+func (in *Ingester) FinishLoad(ctx context.Context, caller api.Caller, id string) (api.SignalInfo, error) {
+	s := in.versions
+	l, err := in.loading(ctx, caller, id)
+	if err == nil {
+		if err = s.CommitLoad(ctx, l); errors.Is(err, version.ErrNotWhole) {
+			return api.SignalInfo{}, dump.Damaged("%s", err.Error())
+		} else if errors.Is(err, version.ErrRaced) {
+			err = in.ended(ctx, l)
+		}
+	}
+	writer, unparsed := strconv.ParseUint(id, 16, 64)
+	if unparsed != nil {
+		return api.SignalInfo{}, err
+	}
+	// The version tells whether this call, or an earlier one, has made it.
+	held, unread := s.Holding(ctx, version.HoldingID{Owner: writer})
+	if errors.Is(unread, version.ErrRaced) {
+		return api.SignalInfo{}, s.MakeRoom(ctx, cmp.Or(err, unread), 1)
+	} else if unread != nil {
+		return api.SignalInfo{}, unread
+	}
+	in.loads.Remove(writer)
+	return in.reader.Info(ctx, held.Ref.String())
+}
+
+// AbandonLoad ends a load that has not been finished, and so deletes its files.
+func (in *Ingester) AbandonLoad(ctx context.Context, caller api.Caller, id string) error {
+	l, err := in.loading(ctx, caller, id)
+	if err != nil {
+		return err
+	}
+	in.loads.Remove(l.Writer)
+	return in.versions.ReleaseLoad(ctx, l)
+}

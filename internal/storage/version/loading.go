@@ -1,0 +1,288 @@
+package version
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+// A load is a writer that has no version until its last transaction, so one that never ends leaves nothing:
+// its files go when it is released, as a failed job's do. Any node can take any step.
+
+// loadPaces is the life of an idle load, an hour at the usual pace. A person may have to change a tape.
+const loadPaces = 6 * TermPaces
+
+// Loading is a load under way. It does not change.
+type Loading struct {
+	Writer uint64 `json:"writer"`
+	User   string `json:"user"`
+	// Record is the version to be, with the counts that its pieces must reach.
+	Record Record `json:"record"`
+	Pieces int64  `json:"pieces"` // about
+	// Origin says, for the events, where the version came from.
+	Origin string `json:"origin"`
+
+	began int64 // the revision
+}
+
+// loaded is the pieces that a load has so far: the first Count in pages, and then those in the catalog that no missing one comes before.
+type loaded struct {
+	Tree  []manifest.Child `json:"tree"`
+	Count int64            `json:"count"`
+
+	same   catalog.Cond
+	pieces []replica.Piece
+}
+
+func loadOf(owner uint64) string { return fmt.Sprintf("%s%016x/", loadPrefix, owner) }
+
+func (l *Loading) key(part string) string { return loadOf(l.Writer) + part }
+
+func (l *Loading) pieceKey(index int64) string { return l.key(fmt.Sprintf("piece/%016d", index)) }
+
+func (s *Store) renewLoad(l *Loading) catalog.Op {
+	return catalog.PutJSON(LiveKey(l.Writer), writer{Until: s.Clock.Now().Add(loadPaces * s.Pace), Load: true})
+}
+
+func endLoad(owner uint64) []catalog.Op {
+	return []catalog.Op{catalog.Delete(LiveKey(owner)), catalog.DeletePrefix(loadOf(owner))}
+}
+
+// RegisterLoad refuses at once what could not be committed in the end, and otherwise gives a load its writer.
+func (s *Store) RegisterLoad(ctx context.Context, l *Loading) error {
+	if _, _, _, err := s.prepareLoad(ctx, l); err != nil {
+		return err
+	}
+	l.Writer = rand.Uint64()
+	return s.Commit(ctx, nil, catalog.PutJSON(l.key("about"), l).IfRoom(), s.renewLoad(l))
+}
+
+// Loading returns a load that is under way.
+func (s *Store) Loading(ctx context.Context, owner uint64) (*Loading, error) {
+	l := &Loading{Writer: owner}
+	e, err := s.Catalog.Get(ctx, l.key("about"))
+	if err != nil {
+		return nil, err
+	} else if e.Rev == 0 {
+		return nil, errs.NotFound.Errorf("the load has ended, or was idle for too long: load the dump again")
+	}
+	l.began = e.Rev
+	return l, e.Decode(l)
+}
+
+// ReleaseLoad ends a load, and so deletes its files.
+func (s *Store) ReleaseLoad(ctx context.Context, l *Loading) error {
+	return s.Commit(ctx, nil, endLoad(l.Writer)...)
+}
+
+// SaveLoaded enters the files of a load's index-th piece. It returns ErrRaced if the load has ended.
+func (s *Store) SaveLoaded(ctx context.Context, l *Loading, index int64, parts []replica.Piece) error {
+	return s.Commit(ctx, []catalog.Cond{catalog.Exists(LiveKey(l.Writer))}, catalog.PutJSON(l.pieceKey(index), parts).IfRoom(), s.renewLoad(l))
+}
+
+// loadedSoFar also returns how many of the dump's pieces those in the catalog are. It reads at most limit of them.
+func (s *Store) loadedSoFar(ctx context.Context, l *Loading, limit int) (have loaded, unfolded int64, _ error) {
+	e, err := s.Catalog.Get(ctx, l.key("tree"))
+	if err := cmp.Or(err, e.Decode(&have)); err != nil {
+		return have, 0, err
+	}
+	have.same = e.Same()
+	entries, _, err := s.Catalog.List(ctx, l.key("piece/"), catalog.ListOptions{After: l.pieceKey(have.Count - 1), Limit: limit})
+	for _, e := range entries {
+		if e.Key != l.pieceKey(have.Count+unfolded) {
+			break
+		}
+		var parts []replica.Piece
+		if err := e.Decode(&parts); err != nil {
+			return have, 0, err
+		}
+		have.pieces, unfolded = append(have.pieces, parts...), unfolded+1
+	}
+	return have, unfolded, err
+}
+
+// foldLimit is the most pieces of a dump that one transaction takes out of the catalog.
+const foldLimit = catalog.MaxOps - 1
+
+// FoldLoaded moves a load's pieces from the catalog into pages, so that the catalog holds only the recent ones.
+func (s *Store) FoldLoaded(ctx context.Context, l *Loading) error {
+	have, unfolded, err := s.loadedSoFar(ctx, l, foldLimit)
+	if err != nil || unfolded == 0 {
+		return err
+	}
+	groups, err := s.Groups(ctx)
+	if err != nil {
+		return err
+	}
+	b := s.NewBuilder(ctx, l.Writer, groups)
+	if err := cmp.Or(b.Continue(have.Tree), b.Add(have.pieces...)); err != nil {
+		return err
+	}
+	if have.Tree, err = b.Flush(); err != nil {
+		return err
+	}
+	var ops []catalog.Op
+	for range unfolded {
+		ops, have.Count = append(ops, catalog.Delete(l.pieceKey(have.Count))), have.Count+1
+	}
+	return s.Commit(ctx, []catalog.Cond{catalog.Exists(LiveKey(l.Writer)), have.same}, append(ops, catalog.PutJSON(have.same.Key, have))...)
+}
+
+// prepareLoad returns the record that a load would commit now, and the rest of that transaction.
+func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog.Cond, []catalog.Op, error) {
+	v := l.Record
+	h, err := s.Head(ctx, v.Name)
+	if err != nil {
+		return nil, nil, nil, err
+	} else if h.Latest != 0 {
+		return nil, nil, nil, errs.Exists.Errorf("signal %s exists: load the dump under another name, or drop that first", v.Name)
+	}
+	if h, err = h.Next(api.Caller{Name: v.Owner}); err != nil {
+		return nil, nil, nil, err
+	}
+	inherited := v.Embargoes
+	v.Version, v.Holding, v.Embargoes = h.Latest, HoldingID{Owner: l.Writer}, nil
+	v.Begin(h, v.Access)
+	v.Embargoes = append(v.Embargoes, inherited...)
+	s.embargoes.apply(&v)
+	conds, ops := []catalog.Cond{h.Same}, []catalog.Op{h.Put().IfRoom()}
+	if v.Made == nil {
+		same, grown, err := s.Grow(ctx, &v, v.Bytes)
+		return &v, append(conds, same), append(ops, grown...), err
+	}
+	limit, err := s.Catalog.Get(ctx, quotaPrefix+v.Owner)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	v.Charge = Charge{v.Owner, ResultBytes(v.Meta)}
+	fits, err := s.afford(ctx, v.Owner, limit, v.Charge.Bytes)
+	return &v, slices.Concat(conds, fits, []catalog.Cond{limit.Same()}), append(ops, spend(v.Owner, v.Charge.Bytes)), err
+}
+
+// ErrNotWhole says that a load's pieces are not the version that it was begun for.
+var ErrNotWhole = errors.New("its pieces are not the whole of the version that it describes")
+
+// CommitLoad makes the version, and ends the load. It returns ErrRaced if the load has ended already.
+func (s *Store) CommitLoad(ctx context.Context, l *Loading) error {
+	var ended error
+	err := s.UntilCommitted(ctx, func() error {
+		if live, err := s.Catalog.Get(ctx, LiveKey(l.Writer)); err != nil || live.Rev == 0 {
+			ended = ErrRaced
+			return err
+		}
+		have, unfolded, err := s.loadedSoFar(ctx, l, foldLimit)
+		if err != nil {
+			return err
+		} else if unfolded == foldLimit {
+			return cmp.Or(s.FoldLoaded(ctx, l), ErrRaced)
+		}
+		groups, err := s.Groups(ctx)
+		if err != nil {
+			return err
+		}
+		// No repair has looked after the pieces, so they are listed afresh, with new copies for those that lack one.
+		b, cover, from := s.NewBuilder(ctx, l.Writer, groups), signal.NewTiling(l.Record.Range(0, l.Record.Samples)), int64(0)
+		all := &manifest.Page{Children: have.Tree, Pieces: have.pieces}
+		for pieces, err := range manifest.Chunks(all.All(b.Open), Chunk) {
+			if err == nil {
+				pieces, err = s.Files.Secure(ctx, segment.Interactive, l.Writer, pieces, groups.Epoch > l.began)
+			}
+			if _, lost := errors.AsType[*replica.LostError](err); lost {
+				return errs.Conflict.Errorf("some rows lost both their copies during the load: see `chirpdb cluster status`, and load the dump again")
+			} else if err != nil {
+				return err
+			}
+			for _, p := range pieces {
+				if samples := l.Record.SamplesIn(p.Box); p.Box.From < from || samples.Streams > 0 && cover.Add(samples) != nil {
+					return ErrNotWhole
+				}
+				from = p.Box.From
+			}
+			groups.Enter(pieces)
+			if err := b.Add(pieces...); err != nil {
+				return err
+			}
+		}
+		v, conds, ops, err := s.prepareLoad(ctx, l)
+		if err == nil {
+			err = v.Finish(b)
+		}
+		if err != nil {
+			return err
+		} else if want := l.Record; v.Rows != want.Rows || v.Bytes != want.Bytes || v.Checksum != want.Checksum || cover.Check() != nil {
+			return ErrNotWhole
+		}
+		ops = append(ops, v.Put(), v.NewHolding().Put(), event.OfSignal(ctx, "load", v.Ref(), fmt.Sprintf("owner %s, %s; %s", v.Owner, v.Access, l.Origin)))
+		return s.Commit(ctx, append(conds, catalog.Exists(LiveKey(l.Writer)), have.same, InEpoch(groups)), append(ops, endLoad(l.Writer)...)...)
+	})
+	return cmp.Or(err, ended)
+}
+
+// KeepPrivate binds a record that is to be loaded by the embargoes of its dump, which are in the record, and which anyone could
+// have written. So the record gets a lineage of its own, and no embargo is taken on trust under the name of another's.
+//
+// lineages are the dump's, if it came from this cluster. An embargo that has been tightened since the dump then binds it too.
+// A holder of the dump who is named can read what they load.
+func (s *Store) KeepPrivate(ctx context.Context, r *Record, lineages []string, holder string) error {
+	end, err := s.Catalog.Get(ctx, lastEmbargoKey)
+	if err == nil {
+		_, err = s.catchUp(ctx, end)
+	}
+	if err != nil {
+		return err
+	}
+	dumped := r.Embargoes
+	r.Embargoes = nil
+	if r.Made == nil {
+		for _, lineage := range lineages {
+			if now := s.embargoes.present(lineage, nil); !r.Outlasts(now.Access) {
+				r.Access = now.Access
+			}
+		}
+		return nil
+	}
+	r.Access, r.Sources = api.Access{}, slices.Clone(lineages)
+	for _, e := range dumped {
+		var present []api.Embargo
+		known := false
+		if slices.Contains(lineages, e.Signal) {
+			if present, known, err = s.embargoOf(ctx, e.Signal); err != nil {
+				return err
+			}
+		}
+		if !known {
+			e.Signal, e.Owner = fmt.Sprintf("%s, dumped (%08x)", e.Signal, rand.Uint32()), cmp.Or(holder, e.Owner)
+			present, r.Sources = []api.Embargo{e}, append(r.Sources, e.Signal)
+		}
+		r.Embargoes = append(r.Embargoes, present...)
+	}
+	return (&Result{Sources: r.Sources}).CheckSources()
+}
+
+// embargoOf returns the present embargo of a lineage, if it has one. It is not known once the signal has gone, unless Set has changed it.
+func (s *Store) embargoOf(ctx context.Context, lineage string) (present []api.Embargo, known bool, _ error) {
+	if e := s.embargoes.present(lineage, nil); !e.Changed.IsZero() {
+		return []api.Embargo{e}, true, nil
+	}
+	first, _ := signal.ParseRef(lineage) // what is no name has no records
+	for r, err := range s.Records(ctx, cmp.Or(first.Name, "@")) {
+		if err != nil {
+			return nil, false, err
+		} else if r.lineage() == lineage {
+			return slices.DeleteFunc(r.Embargoes, func(e api.Embargo) bool { return e.Signal != lineage }), true, nil
+		}
+	}
+	return nil, false, nil
+}

@@ -1,0 +1,194 @@
+"""Carries a dump between a file and the cluster, which makes it and checks it. docs/dumps.md defines the stream."""
+
+import itertools
+import json
+import os
+import secrets
+import zlib
+from collections import deque
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager, nullcontext, suppress
+from pathlib import Path
+from typing import Any, BinaryIO, TypedDict
+
+from . import errors
+from .cluster import BRIEF, LASTING, READING, Cluster, in_parallel, with_query
+from .progress import Report
+
+File = str | os.PathLike[str] | BinaryIO
+
+MAGIC = b"CHIRPDB DUMP "
+FORMAT = b"1"
+MAX_LINE = 16 << 20
+MAX_PIECE = 1 << 30
+# As many parts or pieces are in flight as fit in MEMORY, but at least two.
+MEMORY = 256 << 20
+MOST_READS, MOST_WRITES = 8, 32
+
+
+class LoadOptions(TypedDict, total=False):
+    owner: str  # another than the caller needs an administrator
+    distributed_by: str
+    on_segments: Sequence[int]
+    mirrors: str
+
+
+def _width(size: int, most: int) -> int:
+    return max(2, min(most, MEMORY // max(1, size)))
+
+
+@contextmanager
+def _writing(file: File) -> Iterator[BinaryIO]:
+    if not isinstance(file, str | os.PathLike):
+        yield file
+        return
+    path = Path(file)
+    if path.exists() and not path.is_file():  # a pipe or a device
+        with path.open("wb") as device:
+            yield device
+        return
+    path = path.resolve()
+    pending = path.with_name(f".{path.name}.{secrets.token_hex(4)}")
+    try:
+        with pending.open("xb") as out:
+            yield out
+            out.flush()
+            os.fsync(out.fileno())
+        pending.replace(path)
+    finally:
+        pending.unlink(missing_ok=True)
+    with suppress(OSError):  # a network share may refuse, and the file is whole
+        directory = os.open(path.parent, os.O_RDONLY)
+        try:
+            os.fsync(directory)
+        finally:
+            os.close(directory)
+
+
+def _write(out: BinaryIO, data: bytes | bytearray) -> None:
+    """An unbuffered file may take only a part at a time."""
+    rest = memoryview(data)
+    while rest:
+        rest = rest[out.write(rest) :]
+
+
+def dump(cluster: Cluster, info: dict[str, Any], file: File, report: Report) -> None:
+    ref = f"{info['name']}@{info['version']}"
+    nodes = itertools.cycle(cluster.nodes)
+    coming: deque[tuple[int, Future[bytearray]]] = deque()
+
+    def fetch(node: int, start: int, end: int) -> bytearray:
+        path = with_query("/v1/dump/part", {"name": ref, "held": "true", "from": start, "to": end})
+        return cluster.retry(READING, node, lambda address: cluster.connections.download(address, path))
+
+    def write_until(out: BinaryIO, left: int) -> None:
+        while len(coming) > left:
+            end, part = coming.popleft()
+            _write(out, part.result())
+            report(end, info["bytes"])
+
+    hold = with_query("/v1/hold", {"name": ref})
+    with (
+        cluster.retry(READING, None, lambda address: cluster.connections.hold(address, hold)),
+        _writing(file) as out,
+        ThreadPoolExecutor(MOST_READS) as pool,
+    ):
+        start = 0
+        while start == 0 or start < info["bytes"]:
+            page = cluster.call(
+                "GET", with_query("/v1/dump", {"name": ref, "held": "true", "from": start}), None, READING
+            )
+            _write(out, page.get("head", "").encode())
+            info = info | {"bytes": page["bytes"]}  # an ingest may have ended since
+            for end in page["ends"]:
+                write_until(out, _width(end - start, MOST_READS) - 1)
+                coming.append((end, pool.submit(fetch, next(nodes), start, end)))
+                start = end
+        write_until(out, 0)
+        out.flush()
+
+
+def _refusal(what: str) -> errors.Invalid:
+    return errors.Invalid(f"the dump is {what}, so none of it is stored: load another copy")
+
+
+def _line(source: BinaryIO, *keys: str) -> tuple[bytes, Any]:
+    """Return a line, and the number that some keys lead to in its JSON."""
+    line = source.readline(MAX_LINE)
+    if not line.endswith(b"\n"):
+        raise _refusal("cut short" if len(line) < MAX_LINE else "damaged (a line has no end)")
+    checksum, _, text = line[:-1].partition(b" ")
+    if checksum != b"%08x" % zlib.crc32(text):
+        raise _refusal("damaged (a line does not match its checksum)")
+    with suppress(ValueError, LookupError, TypeError):
+        value = json.loads(text)
+        for key in keys:
+            value = value[key]
+        if isinstance(value, int) and value > 0:
+            return line, value
+    raise _refusal(f"damaged (a line gives no {keys[-1]})")
+
+
+def _pieces(source: BinaryIO, left: int) -> Iterator[list[bytes]]:
+    """Yield each piece's line and samples."""
+    while left > 0:
+        line, size = _line(source, "size")
+        if size > MAX_PIECE:
+            raise _refusal(f"damaged (a piece has {size} bytes)")
+        piece, left = [line], left - size
+        while size:
+            piece.append(source.read(size))
+            if not piece[-1]:
+                raise _refusal("cut short")
+            size -= len(piece[-1])
+        yield piece
+    while padding := source.read(1 << 16):
+        if padding.strip(b"\0"):
+            raise _refusal("followed by something else")
+
+
+def load(cluster: Cluster, file: File, name: str | None, options: LoadOptions, report: Report) -> dict[str, Any]:
+    if unknown := options.keys() - LoadOptions.__annotations__.keys():
+        raise TypeError(f"load() takes no {', '.join(sorted(unknown))}")
+    query = {**options, "name": name, "on_segments": ",".join(map(str, options.get("on_segments", ())))}
+    with open(file, "rb") if isinstance(file, str | os.PathLike) else nullcontext(file) as source:
+        first = source.readline(64)
+        if not first.startswith(MAGIC):
+            raise errors.Invalid(f"this is not a dump, which starts with {MAGIC.decode().strip()!r}")
+        if first != MAGIC + FORMAT + b"\n":
+            raise errors.Invalid(f"the dump starts with {first!r}, and this client reads format 1: upgrade it")
+        head, total = _line(source, "signal", "bytes")
+        path = with_query("/v1/load", query)
+        begun = cluster.retry(
+            BRIEF, None, lambda address: cluster.connections.call(address, "POST", path, [first, head])
+        )
+        try:
+            _send(cluster, begun, _pieces(source, total), total, report)
+            return dict(cluster.call("POST", "/v1/load/finish", None, LASTING, load=begun["load"]))
+        except BaseException:
+            with suppress(errors.Error):  # the cluster gives up an idle load by itself
+                cluster.call("DELETE", "/v1/load", load=begun["load"])
+            raise
+
+
+def _send(cluster: Cluster, begun: dict[str, Any], pieces: Iterator[list[bytes]], total: int, report: Report) -> None:
+    sent = 0
+
+    def send(item: tuple[int, list[bytes]]) -> None:
+        index, piece = item
+        path = with_query("/v1/load/piece", {"load": begun["load"], "index": index})
+        node = begun["route"][index % len(begun["route"])]
+        cluster.retry(LASTING, node, lambda address: cluster.connections.call(address, "POST", path, piece))
+
+    def done(item: tuple[int, list[bytes]]) -> None:
+        nonlocal sent
+        sent += sum(map(len, item[1][1:]))
+        report(sent, total)
+
+    # Each run of pieces of about one size has as many in flight as suits that size.
+    def width(item: tuple[int, list[bytes]]) -> int:
+        return _width(1 << (sum(map(len, item[1][1:])) - 1).bit_length(), MOST_WRITES)
+
+    for fitting, run in itertools.groupby(enumerate(pieces), width):
+        in_parallel(send, run, fitting, done)

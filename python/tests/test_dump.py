@@ -1,0 +1,52 @@
+"""Dumps go between Python and the command, through files and pipes."""
+
+import io
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import chirpdb
+
+
+@pytest.fixture(scope="module")
+def stored(db, noise):
+    return db.ingest("to_dump", noise(700_001, 1, 2), freq_mhz=1400, bw_mhz=16)
+
+
+def test_a_dump_is_the_commands(cluster, db, stored, name, tmp_path):
+    db.dump(stored, tmp_path / "python.dump")
+    cluster.run("dump", "to_dump", "-o", tmp_path / "command.dump")
+    assert (tmp_path / "python.dump").read_bytes() == (tmp_path / "command.dump").read_bytes()
+    assert len(list(tmp_path.iterdir())) == 2
+    back = db.load(tmp_path / "command.dump", name, on_segments=[1, 2])
+    assert back.info["checksum"] == stored.info["checksum"]
+    assert [s["segment"] for s in back.info["segments"]] == [1, 2]
+    assert np.array_equal(back, stored)
+
+
+def test_a_dump_goes_through_a_pipe(db, stored, name):
+    reading, writing = os.pipe()
+
+    def write():
+        with open(writing, "wb", buffering=0) as pipe:
+            db.dump(stored, pipe)
+
+    with ThreadPoolExecutor() as pool, open(reading, "rb", buffering=0) as pipe:
+        written = pool.submit(write)
+        assert db.load(pipe, name).info["checksum"] == stored.info["checksum"]
+        written.result()
+
+
+def test_a_spoilt_dump_stores_nothing(db, stored, name):
+    out = io.BytesIO()
+    db.dump(stored, out)
+    whole = out.getvalue()
+    spoilt = [b"", whole + b"x"]
+    for at in (13, 30, len(whole) // 2, len(whole) - 1):
+        spoilt += [whole[:at], whole[:at] + bytes([whole[at] ^ 1]) + whole[at + 1 :]]
+    for dump in spoilt:
+        with pytest.raises(chirpdb.Invalid):
+            db.load(io.BytesIO(dump), name)
+    assert name not in db
