@@ -57,8 +57,10 @@ type Op struct {
 	From    int64      `json:"from,omitempty"`
 	To      int64      `json:"to,omitempty"`
 	Earlier bool       `json:"earlier,omitempty"`
-	Seen    []Seen     `json:"seen,omitempty"`
-	Digest  uint64     `json:"digest,omitempty"`
+	// Again says that the cluster had the batch on record, and asked for it as it could read no copy.
+	Again  bool   `json:"again,omitempty"`
+	Seen   []Seen `json:"seen,omitempty"`
+	Digest uint64 `json:"digest,omitempty"`
 	// Against compares a result that was read with the reference for Key.
 	Against *client.Report `json:"against,omitempty"`
 

@@ -38,7 +38,9 @@ type cluster struct {
 	mu       sync.Mutex
 	machines []*machine
 	memory   int64 // the budget of a node that starts
-	crashed  bool  // whether any process has been ended
+	// twoOut is set once two nodes have been down or cut off together.
+	twoOut  bool
+	crashed bool // whether any process has been ended
 }
 
 // machine is what outlives a node's processes. The lock is the cluster's.
@@ -80,6 +82,7 @@ func newCluster(c Case, dir string, log *history.Log) (_ *cluster, err error) {
 	k.tasks.Go(func() {
 		for sleep.For(k.life, heartbeat) {
 			k.raft.tick()
+			k.countOut()
 		}
 	})
 	for range c.nodes() {
@@ -114,6 +117,20 @@ func (c *cluster) running() (nodes []int) {
 		}
 	}
 	return nodes
+}
+
+func (c *cluster) countOut() {
+	in := slices.DeleteFunc(c.running(), c.network.isCut)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.twoOut = c.twoOut || len(c.machines)-len(in) >= 2
+}
+
+// excuse allows for a batch that was asked for again while both its copies may have been out of reach.
+func (c *cluster) excuse(ops []history.Op) []history.Op {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(ops), func(op history.Op) bool { return op.Again && c.twoOut })
 }
 
 // boot needs the lock.

@@ -129,6 +129,7 @@ func Run(c Case, dir string, out io.Writer) (o Outcome, err error) {
 		s.finish(buffers)
 	}
 	o.Steps, o.Struck = k.faults.counts, k.faults.struck
-	o.Ops, err = log.Ops()
+	ops, err := log.Ops()
+	o.Ops = k.excuse(ops)
 	return o, err
 }

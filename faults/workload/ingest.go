@@ -185,7 +185,7 @@ func (s *scan) send(a *actor, limit int64, delay time.Duration) error {
 	options.Saved = func(b client.Batch) {
 		s.learn(a, b.Ref)
 		// A pipe has no way to skip what was saved, so it says nothing by resending.
-		a.log.Add(history.Op{Kind: history.Batch, Client: a.name, Call: call, Ref: b.Ref, From: s.from + b.From, To: s.from + b.To, Earlier: b.Earlier || s.pipe}, nil)
+		a.log.Add(history.Op{Kind: history.Batch, Client: a.name, Call: call, Ref: b.Ref, From: s.from + b.From, To: s.from + b.To, Earlier: b.Earlier || s.pipe, Again: b.Again}, nil)
 	}
 	info, err := a.c.Ingest(a.life, name, s.source(a, limit, delay), options)
 	if errors.Is(err, errBrokenOff) || a.life.Err() != nil {
