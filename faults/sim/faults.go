@@ -112,6 +112,7 @@ func (in *injector) end() {
 		close(in.over)
 	}
 	in.armed = false
+	clear(in.failing)
 	in.mu.Unlock()
 	in.pending.Wait()
 }

@@ -36,6 +36,7 @@ var scenarios = map[string]func(*stage){
 		first := s.Ingest("a")
 		s.begin()
 		s.Ingest("a")
+		s.IngestAgain()
 		s.BreakOff("a")
 		s.Purge(first)
 		s.Rest()
@@ -62,7 +63,7 @@ var scenarios = map[string]func(*stage){
 		s.Ingest("a")
 		s.loseLargestPiece()
 		s.begin()
-		s.Heal()
+		s.IngestAgain()
 	},
 	"move": func(s *stage) {
 		first, second := s.Ingest("a"), s.Ingest("a")

@@ -216,10 +216,10 @@ func (s *Script) copy(ref client.Ref, call func(c *client.Client, into string) (
 	})
 }
 
-// Heal sends the last ingest again, which must replace any of its rows that have been lost.
-func (s *Script) Heal() {
+// IngestAgain repeats the last ingest, which must add nothing, and replace any of its rows that have been lost.
+func (s *Script) IngestAgain() {
 	last := s.last
-	s.Administer("healing "+last.ref.String(), func(c *client.Client) error {
+	s.Administer("repeating "+last.ref.String(), func(c *client.Client) error {
 		_, err := c.Ingest(s.a.life, last.ref.Name, last.source(s.a, last.to, 0), last.options)
 		return err
 	})
