@@ -78,10 +78,19 @@ type Sums struct {
 type channelSums struct {
 	frames, samples span
 	origin          int64 // the cell of sample 0
+	dropped         []weight.Frames
 }
 
 // Begin starts a task of the first stage. Finish will call env.Keep, so the task must not.
-func (c *Collector) Begin(task flow.Task, env flow.Env) *Sums {
+func (c *Collector) Begin(ctx context.Context, task flow.Task, env flow.Env) (*Sums, error) {
+	s := c.newSums(task, env)
+	if c.recipe.DropsFrames() {
+		return s, s.findDropped(ctx)
+	}
+	return s, nil
+}
+
+func (c *Collector) newSums(task flow.Task, env flow.Env) *Sums {
 	s := &Sums{c: c, task: task, share: c.Share(task), env: env, byFrame: c.run() < leastRun}
 	outputs, width, cells := c.outputs(s.share), int64(c.width), int64(1)
 	s.channels = make([]channelSums, 0, int(outputs.len())*c.cut.Results)
@@ -93,7 +102,7 @@ func (c *Collector) Begin(task flow.Task, env flow.Env) *Sums {
 			if all := c.touched(room[:], result, frames, c.bound(result, frames)); len(all) > 0 {
 				samples = span{all[0].from, all[len(all)-1].to}
 			}
-			s.channels, cells = append(s.channels, channelSums{frames, samples, cells - samples.from}), cells+samples.len()
+			s.channels, cells = append(s.channels, channelSums{frames: frames, samples: samples, origin: cells - samples.from}), cells+samples.len()
 		}
 	}
 	if c.wide {
@@ -122,11 +131,18 @@ func (s *Sums) Frames(result, output int) (from, to int64) {
 }
 
 // Add takes frames [from, to) of some planes, of which the first is a frame of an output channel.
-// It returns the power in all the planes' frames, for the caller to check. Sums depend, by
+// It returns the power in all the planes' frames, for the caller to check, and may spoil them. Sums depend, by
 // rounding, on the order of calls, so a task makes them in a fixed one.
 func (s *Sums) Add(result, output int, first int64, p *Planes, from, to int) (power float64) {
 	c, ch := s.c, s.channel(result, int64(output))
 	s.tally.covered += mark(c.seed, result, output, first+int64(to-from)) - mark(c.seed, result, output, first)
+	if len(ch.dropped) > 0 {
+		for run, dropped := range ch.runs(span{first, first + int64(to-from)}) {
+			if dropped {
+				power += p.drop(from+int(run.from-first), from+int(run.to-first))
+			}
+		}
+	}
 	at := cursor{frame: first, average: int64(c.Average), fold: c.fold(result)}
 	for done, r := 0, &s.runs; done < p.Frames; {
 		begun, start := r.count, done
@@ -278,18 +294,28 @@ func (s *Sums) leaveOutGaps(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
+			lose := func(fine int64, frames span, of func(from, to int64) float64) {
+				origin := fine*bound - s.channel(result, first+fine).samples.from
+				for at := (cursor{frame: frames.from, average: int64(c.Average), fold: c.fold(result)}); at.frame < frames.to; {
+					sample, n := at.next(frames.to - at.frame)
+					lost[origin+sample] += of((at.frame-n)*frame, at.frame*frame) / float64(frame)
+					some[fine] = true
+				}
+			}
 			for fine, loss := range invalid.Losses(channel, firstFine, endFine) {
 				ch := s.channel(result, first+int64(fine))
 				from, to := loss.Span()
-				frames := span{max(from, 0), max(to, 0)}.cover(frame).clip(ch.frames)
-				for at := (cursor{frame: frames.from, average: int64(c.Average), fold: c.fold(result)}); at.frame < frames.to; {
-					sample, n := at.next(frames.to - at.frame)
-					lost[int64(fine)*bound+sample-ch.samples.from] += loss.Of((at.frame-n)*frame, at.frame*frame) / float64(frame)
-					some[fine] = true
+				for run, dropped := range ch.runs(span{max(from, 0), max(to, 0)}.cover(frame).clip(ch.frames)) {
+					if !dropped {
+						lose(int64(fine), run, loss.Of)
+					}
 				}
 			}
 			for fine := range fines {
 				ch := s.channel(result, first+fine)
+				for _, run := range ch.dropped {
+					lose(fine, span{run.From, run.To}, func(from, to int64) float64 { return float64(to - from) })
+				}
 				if at, lost := (ch.origin+ch.samples.from)*int64(c.width), lost[fine*bound:][:ch.samples.len()]; some[fine] && c.wide {
 					takeLosses(s.wide[at:], c.width, lost)
 				} else if some[fine] {

@@ -74,7 +74,8 @@ type Recipe struct {
 	// Gaps finds the gaps of the input. It is nil if there are none: see SetGaps.
 	Gaps signal.GapReader
 	// Zap is nil unless interference is to be left out. What that turns out to be is known only
-	// while a job runs, when package zap adds it to Gaps, and sets Notches to find those within a box.
+	// while a job runs, when package zap sets Notches to find those within a box. Blanks are among
+	// them if frames are dropped, and otherwise among the Gaps.
 	Zap     *Zap
 	Notches func(context.Context, signal.Box) ([]Notch, error)
 

@@ -18,6 +18,7 @@ type Interference struct {
 	ZapBand string `json:"zap_band,omitempty" for:"dedisperse filter" help:"leave out the sky frequencies [LO:HI,...], in MHz"`
 	ZapTime string `json:"zap_time,omitempty" for:"dedisperse filter" help:"leave out the recording's times [FROM:TO,...]: seconds from its first sample, UTC, or mjd:NUMBER"`
 	SK      bool   `json:"sk,omitempty" for:"dedisperse filter" help:"leave out impulses, and the frequencies that spectral kurtosis condemns"`
+	ZapBy   string `json:"zap_by,omitempty" for:"dedisperse filter" help:"[how] to leave those out: filter the input, or drop frames of fine channels (default: frames, where that loses little)"`
 }
 
 const (
@@ -32,7 +33,7 @@ const (
 )
 
 // Zap says what a job leaves out of its Input. Time is cut into blocks, and those into cells.
-// In each cell a channel has its own stop bands. It is filtered by those, and then blanked.
+// In each cell a channel has its own stop bands, and some of its time is blanked. Args.ZapBy says how.
 type Zap struct {
 	// Block is the length of a block in recorded samples. A stop band's tapers lie outside it,
 	// and are 1/Block cycles a sample wide.
@@ -65,6 +66,9 @@ type Notch struct {
 	From, To int64
 	Stop     Passband
 }
+
+// IsBlank reports whether the notch has no stop band. It then stands for a blank, which takes the whole channel.
+func (n Notch) IsBlank() bool { return n.Stop == Passband{} }
 
 // NotchGain returns the amplitude response at u of one stop band with its tapers.
 func NotchGain(stop Passband, taper, u float64) float64 {
@@ -139,6 +143,8 @@ func (r *Recipe) zap() (err error) {
 		r.Zap.Block = LevelBlock
 	}
 	switch {
+	case a.Interference == Interference{ZapBy: a.ZapBy}:
+		return errs.Invalid.Errorf("--zap-by means nothing without --zap-band, --zap-time or --sk: give one, or leave it out")
 	case a.Op == FFT || a.Op == IFFT:
 		return errs.Invalid.Errorf("%s transforms the whole signal as it is: leave out --zap-band, --zap-time and --sk", a.Op)
 	case a.Definition == FirstDefinition:
@@ -155,11 +161,11 @@ func (r *Recipe) zap() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := r.listTimes(); err != nil {
+	if err := cmp.Or(r.listTimes(), r.chooseZapBy()); err != nil {
 		return err
 	}
 	for _, result := range r.Results {
-		if d := result.Detection; d != nil && d.Fold != nil {
+		if d := result.Detection; d != nil && d.Fold != nil && !r.DropsFrames() {
 			// A channel at the edge of a stop band keeps a sliver of every frame, which what leaks in can outweigh.
 			frames := min(d.Fold.Subint, r.samples()/int64(d.Frame))
 			d.Fold.LeastWeight = leastFolded * float64(frames) / float64(d.Fold.Bins)

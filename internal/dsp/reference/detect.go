@@ -17,6 +17,11 @@ type channelSums struct {
 	mu      sync.Mutex // guards the rest while frames are added
 	powers  []float64  // by product, then sample
 	weights []float64  // by sample
+	dropped []stretch  // frames, in order
+}
+
+func (s *channelSums) drops(frame int64) bool {
+	return len(s.dropped) > 0 && len(touching(s.dropped, frame, frame+1)) > 0
 }
 
 func (j *job) newChannelSums() *channelSums { return j.newSums(0, j.result.Meta.Samples) }
@@ -92,9 +97,12 @@ func (j *job) withPols(channel int, of func(stream int) (*series, error), use fu
 // channel. Their voltages begin at element start of series that repeat.
 func (j *job) addFrames(ctx context.Context, channel, fine int, pols []*series, start int64, total *channelSums) error {
 	first, end := j.result.Frames(channel, fine)
+	if j.recipe.DropsFrames() {
+		total.dropped = j.dropped(channel, fine)
+	}
 	err := j.sumFrames(ctx, first, end, pols, start, total)
 	if err == nil && j.recipe.Weighted() {
-		j.loseGaps(channel, fine, total.weights)
+		j.loseGaps(channel, fine, total)
 	}
 	return err
 }
@@ -116,8 +124,9 @@ func (j *job) sumFrames(ctx context.Context, first, end int64, pols []*series, s
 		defer total.mu.Unlock()
 		frames, share := sampler{Detection: d}, 1/float64(each)
 		for i := range p {
-			at := frames.of(first+(from+int64(i))/each) - total.from
-			if at < 0 || at >= samples {
+			frame := first + (from+int64(i))/each
+			at := frames.of(frame) - total.from
+			if at < 0 || at >= samples || total.drops(frame) {
 				continue
 			}
 			total.weights[at] += share

@@ -198,10 +198,46 @@ func (j *job) joined(bands []stopBand) (out []stopBand) {
 	return out
 }
 
+// filters reports whether the input is filtered and blanked.
+func (j *job) filters() bool { return j.recipe.Zap != nil && !j.recipe.DropsFrames() }
+
+// dropped returns the frames of a fine channel that are near a blank, or a stop band within its window.
+func (j *job) dropped(channel, fine int) (frames []stretch) {
+	r, l := j.recipe, &j.leftOut[channel]
+	low, high := tapers(fine, j.result.Detection.Frame)
+	slack, times := 1e-6/float64(j.result.Detection.Frame), slices.Clone(l.blanks)
+	for cell, stops := range l.cells {
+		if slices.ContainsFunc(stops, func(b stopBand) bool { b = j.turned(b); return b.low < high.zero-slack && b.high > low.zero+slack }) {
+			from, to := r.Cell(int64(cell))
+			times = append(times, stretch{from, to})
+		}
+	}
+	near, laps := j.result.FramesNear(channel, fine), int64(0)
+	if r.Args.Edges == recipe.Wrap {
+		head, tail := j.result.Reach()
+		laps = 1 + (head+tail+recipe.RingingFrames*int64(j.result.Detection.Frame))/r.Length
+	}
+	for _, t := range j.counted(times) {
+		for lap := -laps; lap <= laps; lap++ {
+			f := near(t.from+lap*r.Length, t.to+lap*r.Length)
+			frames = append(frames, stretch{f.From, f.To})
+		}
+	}
+	return union(frames)
+}
+
+// turned returns a stop band in cycles a sample of the transform.
+func (j *job) turned(b stopBand) stopBand {
+	if j.recipe.Halved() {
+		return stopBand{2*b.low - 0.5, 2*b.high - 0.5}
+	}
+	return b
+}
+
 // cleaned returns a stream with its interference left out. Its transforms have more to spare at each end than the methods'.
 func (j *job) cleaned(x source, stream int) source {
 	r := j.recipe
-	if r.Zap == nil {
+	if !j.filters() {
 		return x
 	}
 	l, block := &j.leftOut[stream/r.Input.NPol], r.Zap.Block
@@ -254,9 +290,7 @@ func (j *job) cleaned(x source, stream int) source {
 func (j *job) bite(fine int, b stopBand) (part recipe.Passband, share float64) {
 	d, step := j.result.Detection, float64(j.step())
 	band, width := d.Passband(fine), step/float64(j.recipe.Zap.Block)
-	if j.recipe.Halved() {
-		b = stopBand{2*b.low - 0.5, 2*b.high - 0.5}
-	}
+	b = j.turned(b)
 	low, high := taper{-0.5, -0.5}, taper{0.5, 0.5}
 	noise := func(float64) float64 { return 1 }
 	if d.Frame > 1 {
@@ -289,7 +323,7 @@ func (j *job) bite(fine int, b stopBand) (part recipe.Passband, share float64) {
 }
 
 // loseNotches takes from the weights of a channel's frames what its stop bands take of the valid stretches.
-func (j *job) loseNotches(channel, fine int, valid []stretch, weights []float64) {
+func (j *job) loseNotches(channel, fine int, valid []stretch, total *channelSums) {
 	r, d := j.recipe, j.result.Detection
 	type taken struct {
 		part  recipe.Passband
@@ -310,8 +344,8 @@ func (j *job) loseNotches(channel, fine int, valid []stretch, weights []float64)
 			}
 			for _, s := range touching(valid, time.from, time.to) {
 				s, depth := seen{stretch{max(s.from, time.from), min(s.to, time.to)}, input}, t.share/(t.part.High-t.part.Low)/float64(d.Frame)
-				j.lose(channel, fine, t.part, depth, weights, s, s)
-				j.loseSwept(channel, fine, t.part, -depth, weights, s)
+				j.lose(channel, fine, t.part, depth, total, s, s)
+				j.loseSwept(channel, fine, t.part, -depth, total, s)
 			}
 		}
 	}

@@ -21,7 +21,7 @@ func (j *job) inputSource(stream int) source {
 		if err := samples(ctx, from, dst); err != nil {
 			return fmt.Errorf("reading the input: %w", err)
 		}
-		if j.recipe.Zap == nil {
+		if !j.filters() {
 			j.addEnergy(&j.inputEnergy, dst)
 		}
 		return nil

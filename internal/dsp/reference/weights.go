@@ -66,10 +66,10 @@ func union(all []stretch) (out []stretch) {
 
 // loseGaps takes from the weights of a channel's frames what arrived in a gap or
 // beyond the ends. A swept gap takes only what those have left.
-func (j *job) loseGaps(channel, fine int, weights []float64) {
+func (j *job) loseGaps(channel, fine int, total *channelSums) {
 	r, npol := j.recipe, j.recipe.Input.NPol
 	plain := append(j.counted(j.gapsOf(channel*npol, npol, false)), stretch{-far, 0}, stretch{r.InputSamples(), far})
-	if r.Zap != nil {
+	if j.filters() {
 		plain = append(plain, j.counted(slices.Clone(j.leftOut[channel].blanks))...)
 	}
 	plain, input := union(plain), j.arrivals(channel, fine, r.Input.Dedispersed)
@@ -79,23 +79,23 @@ func (j *job) loseGaps(channel, fine int, weights []float64) {
 		if r.Args.Edges == recipe.Wrap {
 			g = stretch{max(g.from, 0), min(g.to, r.Length)}
 		}
-		j.lose(channel, fine, band, 1, weights, seen{g, input}, seen{g, input})
+		j.lose(channel, fine, band, 1, total, seen{g, input}, seen{g, input})
 		if i > 0 {
 			valid = append(valid, stretch{plain[i-1].to, plain[i].from})
-			j.loseSwept(channel, fine, band, 1, weights, seen{valid[i-1], input})
+			j.loseSwept(channel, fine, band, 1, total, seen{valid[i-1], input})
 		}
 	}
-	if r.Zap != nil {
-		j.loseNotches(channel, fine, valid, weights)
+	if j.filters() {
+		j.loseNotches(channel, fine, valid, total)
 	}
 }
 
 // loseSwept takes from the weights of a channel a share of what its swept gaps have of a valid stretch, within a band.
-func (j *job) loseSwept(channel, fine int, band recipe.Passband, share float64, weights []float64, valid seen) {
+func (j *job) loseSwept(channel, fine int, band recipe.Passband, share float64, total *channelSums, valid seen) {
 	npol := j.recipe.Input.NPol
 	for pol := 0; pol < npol && j.recipe.Input.Dedispersed != nil; pol++ {
 		for _, swept := range union(j.counted(j.gapsOf(channel*npol+pol, 1, true))) {
-			j.lose(channel, fine, band, share/float64(npol), weights, valid, seen{swept, j.arrivals(channel, fine, nil)})
+			j.lose(channel, fine, band, share/float64(npol), total, valid, seen{swept, j.arrivals(channel, fine, nil)})
 		}
 	}
 }
@@ -153,7 +153,7 @@ type seen struct {
 }
 
 // lose takes from the weights of a channel a share of what arrived in a band within both of two stretches.
-func (j *job) lose(channel, fine int, band recipe.Passband, share float64, weights []float64, p, q seen) {
+func (j *job) lose(channel, fine int, band recipe.Passband, share float64, total *channelSums, p, q seen) {
 	r, d := j.recipe, j.result.Detection
 	frame := int64(d.Frame)
 	var laps int64
@@ -171,10 +171,14 @@ func (j *job) lose(channel, fine int, band recipe.Passband, share float64, weigh
 		samples := sampler{Detection: d}
 		for at := first / frame * frame; at < end; {
 			sample, next := samples.of(at/frame), at+frame
-			for next < end && samples.of(next/frame) == sample {
+			if total.drops(at / frame) {
+				at = next
+				continue
+			}
+			for next < end && samples.of(next/frame) == sample && !total.drops(next/frame) {
 				next += frame
 			}
-			weights[sample] -= share * overlap(band, float64(next-at), p.after(at-origin), q.after(at-origin))
+			total.weights[sample] -= share * overlap(band, float64(next-at), p.after(at-origin), q.after(at-origin))
 			at = next
 		}
 	}

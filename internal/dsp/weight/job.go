@@ -83,7 +83,7 @@ func Find(ctx context.Context, r *recipe.Recipe, result int, box signal.Box) (In
 	head, tail := res.Reach()
 	box.From, box.To = res.First+box.From-head, res.First+box.To+tail
 	v := Invalid{recipe: r, result: res}
-	if r.Notches != nil {
+	if r.Notches != nil && !r.DropsFrames() {
 		v.bites = map[biteKey]bite{}
 	}
 	if r.Args.Edges != recipe.Wrap {

@@ -17,7 +17,7 @@ type notches map[int][]recipe.Notch
 
 // findNotches returns the notches within a box of the transform's samples, of an input that begins at an origin.
 func findNotches(ctx context.Context, r *recipe.Recipe, box signal.Box, origin, first int64) (notches, error) {
-	if r.Notches == nil {
+	if r.Notches == nil || r.DropsFrames() {
 		return notches{}, nil
 	}
 	step := r.Step()

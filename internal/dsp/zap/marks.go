@@ -19,8 +19,6 @@ type mark = recipe.Notch
 
 const markBytes = int(unsafe.Sizeof(mark{}))
 
-func isBlank(m mark) bool { return m.Stop == recipe.Passband{} }
-
 func bytesOf(all []mark) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(all))), len(all)*markBytes)
 }
@@ -37,8 +35,8 @@ type marksKey struct{}
 
 func marksOf(ctx context.Context) *marks { return ctx.Value(marksKey{}).(*marks) }
 
-// within returns the blanks, or the notches, that touch a box, and clips them to it.
-func (m *marks) within(ctx context.Context, box signal.Box, blanks bool) (found []mark, _ error) {
+// within returns the marks of some kind that touch a box, and clips them to it.
+func (m *marks) within(ctx context.Context, box signal.Box, wanted func(mark) bool) (found []mark, _ error) {
 	in := m.recipe.Input
 	from, to := max(box.From, 0), min(box.To, in.Samples)
 	if from >= to {
@@ -53,7 +51,7 @@ func (m *marks) within(ctx context.Context, box signal.Box, blanks bool) (found 
 		tile := m.tiles[task]
 		for i := sort.Search(len(tile), func(i int) bool { return tile[i].Channel >= first }); i < len(tile) && tile[i].Channel < end; i++ {
 			one := tile[i]
-			if one.From, one.To = max(one.From, from), min(one.To, to); one.From < one.To && isBlank(one) == blanks {
+			if one.From, one.To = max(one.From, from), min(one.To, to); one.From < one.To && wanted(one) {
 				found = append(found, one)
 			}
 		}
@@ -81,13 +79,14 @@ func (m *marks) fetch(ctx context.Context, tasks []int) error {
 	return err
 }
 
+// notches is the cleaned recipe's Notches.
 func (m *marks) notches(ctx context.Context, box signal.Box) ([]recipe.Notch, error) {
-	return m.within(ctx, box, false)
+	return m.within(ctx, box, func(one mark) bool { return m.recipe.DropsFrames() || !one.IsBlank() })
 }
 
 // blanks returns those of a box, as gaps.
 func (m *marks) blanks(ctx context.Context, box signal.Box) (gaps []signal.Gap, _ error) {
-	found, err := m.within(ctx, box, true)
+	found, err := m.within(ctx, box, mark.IsBlank)
 	npol := m.recipe.Input.NPol
 	for _, b := range found {
 		gaps = append(gaps, signal.Gap{Stream: b.Channel * npol, Streams: npol, From: b.From, To: b.To})

@@ -3,7 +3,8 @@
 //
 // It puts a stage before a method's own. Its tasks survey the input (survey.go, cell.go), and keep
 // as tiles what is to be left out: blanks in time, and notches in frequency (marks.go). The method's
-// tasks then read the input filtered and blanked (read.go), and find blanks among its gaps.
+// tasks then read the input filtered and blanked (read.go), and find blanks among its gaps. Or, if the
+// recipe drops frames, they read it as it is, and package detect drops those near the marks.
 package zap
 
 import (
@@ -37,13 +38,15 @@ func Program(r *recipe.Recipe, shape flow.Shape, build func(*recipe.Recipe, flow
 	}
 	cleaned := *r
 	p := &program{recipe: r, cleaned: &cleaned, survey: newSurvey(r, shape)}
-	cleaned.Gaps = func(ctx context.Context, box signal.Box) ([]signal.Gap, error) { return marksOf(ctx).gaps(ctx, box) }
-	if canNotch(r) {
+	cleaned.Notches = func(ctx context.Context, box signal.Box) ([]recipe.Notch, error) {
+		return marksOf(ctx).notches(ctx, box)
+	}
+	if !r.DropsFrames() {
+		cleaned.Gaps = func(ctx context.Context, box signal.Box) ([]signal.Gap, error) { return marksOf(ctx).gaps(ctx, box) }
+	}
+	if !r.DropsFrames() && canNotch(r) {
 		p.filter = newFilter(r, shape.Seed)
 		cleaned.Input.Coding = signal.Coding{Bits: 32, Complex: r.Input.Coding.Complex}
-		cleaned.Notches = func(ctx context.Context, box signal.Box) ([]recipe.Notch, error) {
-			return marksOf(ctx).notches(ctx, box)
-		}
 		if len(shape.Stored) > 0 {
 			shape.Stored = slices.Clone(shape.Stored)
 			shape.Stored[0] = p.filter.boxes(shape.Stored[0])

@@ -3,6 +3,9 @@ package zap
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
+
+	"gonum.org/v1/gonum/integrate/quad"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
@@ -29,11 +32,21 @@ type tally struct {
 	Events, Turns float32
 }
 
+// taperLoss is the share of noise that a taper takes.
+var taperLoss = quad.Fixed(func(x float64) float64 { return 1 - math.Pow(recipe.Ramp(x), 2) }, -0.5, 0.5, 32, nil, 0)
+
 // bandShare returns the share of noise that some stop bands take.
-func bandShare(stops []band, taper float64) (share float64) {
-	const perTaper = 0.5936 // the mean of 1 - NotchGain^2 over a taper
+func bandShare(r *recipe.Recipe, stops []band) (share float64) {
+	done := 0
 	for _, b := range stops {
-		share += max(0, min(b.To+perTaper*taper, 0.5)-max(b.From-perTaper*taper, -0.5))
+		if r.DropsFrames() {
+			first, end := r.FinesWithin(recipe.Passband{Low: b.From, High: b.To})
+			share += float64(max(0, end-max(first, done))) / float64(r.Results[0].Detection.Frame)
+			done = max(done, end)
+			continue
+		}
+		beyond := taperLoss / float64(r.Zap.Block)
+		share += max(0, min(b.To+beyond, 0.5)-max(b.From-beyond, -0.5))
 	}
 	return share
 }
@@ -106,7 +119,7 @@ func Report(r *recipe.Recipe, proofs [][]flow.Proof) *recipe.LeftOut {
 	const remedy = "compare with a job without --sk, and if it is the pulsar, use --zap-band and --zap-time instead"
 	switch fleeting := l.Impulses + l.Bursts; {
 	case most > folded/2 && most*phaseBins/pulseBins > leastInStep && events >= min(leastEvents, turns/2):
-		l.Warning = fmt.Sprintf("--sk may have taken the pulsar for interference, since %.0f%% of the impulses and bursts are near phase %.2f: %s", 100*most/folded, middle-float64(int(middle)), remedy)
+		l.Warning = fmt.Sprintf("--sk may have taken the pulsar for interference, since %.0f%% of the impulses and bursts are near phase %.2f: %s", 100*most/folded, math.Mod(middle, 1), remedy)
 	case fleeting > mostFleeting:
 		l.Warning = fmt.Sprintf("--sk left out %.0f%% as impulses and bursts, which is also how a bright pulsar looks: %s", 100*fleeting, remedy)
 	}

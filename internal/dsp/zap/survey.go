@@ -35,6 +35,7 @@ type survey struct {
 	channels        int   // in a task
 	groups          int   // tasks for each time
 	longestCellSize int64 // in bytes, for one channel
+	spread          int64 // the samples that a blank costs beyond its own
 	tables          func() *spectra
 }
 
@@ -43,6 +44,9 @@ func newSurvey(r *recipe.Recipe, shape flow.Shape) *survey {
 	from, to := r.Cell(r.Cells() - 1)
 	s := &survey{recipe: r, seed: shape.Seed, channels: min(in.NChan, mostCells), longestCellSize: in.Coding.Plain().Bytes(to-from) * int64(in.NPol)}
 	s.tables = sync.OnceValue(func() *spectra { return newSpectra(int(r.Zap.Block)) })
+	if r.DropsFrames() {
+		s.spread = r.Results[0].DropSpread() * r.Step()
+	}
 	s.cells = int64(mostCells / s.channels)
 	if r.Args.SK {
 		s.channels = int(max(1, min(min(surveyBytes, cmp.Or(shape.TaskMemory/2, surveyBytes))/s.longestCellSize, int64(in.NChan))))
@@ -138,7 +142,7 @@ func (s *survey) run(ctx context.Context, task int, env flow.Env) (flow.Proof, e
 			return nil, err
 		}
 		for k := range blanks {
-			c := cell{span: span{From: box.From, To: box.To}, channel: all.Stream/in.NPol + k}
+			c := cell{span: span{From: box.From, To: box.To}, channel: all.Stream/in.NPol + k, spread: s.spread}
 			if r.Args.SK {
 				c.samples = room[int64(k)*size:][:size]
 			}
@@ -172,6 +176,7 @@ type cell struct {
 	channel int
 	samples []byte // of each polarisation in turn, for --sk
 	gaps    []span // in it, or near it
+	spread  int64  // as the survey's
 
 	// These are what judge finds.
 	blanks []span
@@ -208,9 +213,13 @@ func (c *cell) blank(more []span) float64 {
 	return c.blanked() - before
 }
 
+// blanked returns how many samples the blanks cost.
 func (c *cell) blanked() (samples float64) {
+	end := c.From
 	for _, b := range c.blanks {
-		samples += float64(b.To - b.From)
+		from := max(end, b.From-c.spread/2)
+		end = min(b.To+c.spread/2, c.To)
+		samples += float64(end - from)
 	}
 	return samples
 }
@@ -247,7 +256,7 @@ func (w *surveyor) judge(c *cell) (err error) {
 		if len(cause.bands) > 0 {
 			bands = append(bands, cause.bands...)
 			c.stops = stopBands(bands, r)
-			guarded, lost := c.blank(guards), bandShare(c.stops, 1/float64(block))
+			guarded, lost := c.blank(guards), bandShare(r, c.stops)
 			*cause.total += float32(guarded + (lost-before)*(float64(c.To-c.From)-c.blanked()))
 			before = lost
 		}

@@ -1,6 +1,7 @@
 package zap_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -120,10 +121,12 @@ func TestJobsMatchTheReference(t *testing.T) {
 		for k, output := range []recipe.Args{
 			{}, {Output: signal.Filterbank, Channels: 1, Average: 100}, {Output: signal.Filterbank, Channels: 1024, Average: 1},
 			{Output: signal.Profile, Period: period, Bins: 16, Channels: 32},
+			{Output: signal.Profile, Period: period, Bins: 16, Channels: 128, Interference: recipe.Interference{ZapBy: recipe.ByFrames}},
 		} {
 			args := c.args
 			args.Op, args.DMs = recipe.Dedisperse, []float64{3}
 			args.Output, args.Channels, args.Average, args.Period, args.Bins = output.Output, output.Channels, output.Average, output.Period, output.Bins
+			args.ZapBy = cmp.Or(output.ZapBy, recipe.ByFilter)
 			r := must(recipe.Resolve(args, in.Meta, nil))
 			if err := r.SetGaps(func(_ context.Context, box signal.Box) ([]signal.Gap, error) {
 				return signal.ClipGaps(nil, []signal.Gap{c.gap}, box), nil

@@ -42,6 +42,7 @@ class JobOptions(TypedDict, total=False):
     """Times of the recording to leave out: pairs of what `from_` takes, or "FROM:TO,..."."""
     sk: bool
     """Leave out impulses, and what spectral kurtosis condemns. `Job.info["left_out"]` says how much."""
+    zap_by: Literal["filter", "frames"]
     output: Literal["voltage", "filterbank", "profile"]
     channels: int
     average: int

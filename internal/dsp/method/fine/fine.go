@@ -113,7 +113,11 @@ func (p *program) Run(ctx context.Context, task flow.Task, env flow.Env) (flow.P
 	if task.Stage > 0 {
 		return p.Collector.Run(ctx, task, env)
 	}
-	w, share := newWorker(p, task, detect.Input(p.recipe, p.inGroups(env, p.Reads(task)))), p.Share(task)
+	sums, err := p.Begin(ctx, task, env)
+	if err != nil {
+		return nil, err
+	}
+	w, share := newWorker(p, task, sums, detect.Input(p.recipe, p.inGroups(env, p.Reads(task)))), p.Share(task)
 	for input := share.Channels[0]; input < share.Channels[1]; input++ {
 		if err := w.run(ctx, input, share.Results); err != nil {
 			return nil, err

@@ -52,10 +52,10 @@ type worker struct {
 	checks [2 * fft.Lanes]float32
 }
 
-func newWorker(p *program, task flow.Task, env flow.Env) *worker {
+func newWorker(p *program, task flow.Task, sums *detect.Sums, env flow.Env) *worker {
 	t, pols := p.tables(), p.recipe.Input.NPol
 	w := &worker{
-		tables: t, sums: p.Begin(task, env), random: proof.Rand(p.seed, task.Index), pols: pols, waits: make([]int, t.bands),
+		tables: t, sums: sums, random: proof.Rand(p.seed, task.Index), pols: pols, waits: make([]int, t.bands),
 		spectrum: env.Scratch(pols * lineBytes(t.length())), bins: env.Scratch(pols * binsBytes(t.frames)),
 		voltages: env.Scratch(pols * lineBytes(2*t.frames)),
 		planes:   detect.Planes{Products: p.Products, Values: signal.As[float32](env.Scratch(planesBytes))},

@@ -1,0 +1,73 @@
+package recipe
+
+import "github.com/kestrel-ridge/chirpdb/internal/base/errs"
+
+// The values of Interference.ZapBy.
+const (
+	// ByFilter filters and blanks the input. It serves every job, and loses the least.
+	ByFilter = "filter"
+	// ByFrames drops the frames of fine channels that would hold interference. It leaves the
+	// input as it is, which takes about half the time: see journal/interference.md.
+	ByFrames = "frames"
+)
+
+const (
+	// RingingFrames is how many frames on each side hold all but 1e-4 of an impulse's energy.
+	RingingFrames = 8
+	// Frames are dropped by default if an input channel makes at least leastFrame channels,
+	// and an impulse costs none of them more than longestDrop seconds.
+	leastFrame  = 64
+	longestDrop = 0.5e-3
+)
+
+// DropsFrames reports whether interference is left out ByFrames.
+func (r *Recipe) DropsFrames() bool { return r.Args.ZapBy == ByFrames }
+
+// chooseZapBy checks Args.ZapBy, or fills it in.
+func (r *Recipe) chooseZapBy() error {
+	switch by, frame := &r.Args.ZapBy, r.Results[0].frame(); *by {
+	case "":
+		*by = ByFrames
+		for i := range r.Results {
+			if frame < leastFrame || float64(r.Results[i].DropSpread()) > longestDrop*r.rate() {
+				*by = ByFilter
+			}
+		}
+	case ByFilter:
+	case ByFrames:
+		if frame == 1 {
+			return errs.Invalid.Errorf("--zap-by frames needs more --channels than the signal's %d: ask for those, or use --zap-by filter", r.Input.NChan)
+		}
+	default:
+		return errs.Invalid.Errorf("unknown --zap-by %q: use filter or frames", *by)
+	}
+	return nil
+}
+
+// DropSpread bounds how many samples more than its own an impulse takes from a channel, if frames are dropped.
+func (r *Result) DropSpread() int64 { return r.ends().sweep + (2*RingingFrames+1)*int64(r.frame()) }
+
+// FramesNear returns a function that gives the frames of a fine channel whose sweep, with RingingFrames
+// on each side, meets the transform's samples [from, to). They may lie beyond the result.
+func (r *Result) FramesNear(channel, fine int) func(from, to int64) Range[int64] {
+	head, tail := r.reachOf(channel, fine)
+	frame := int64(r.frame()) // a power of two
+	return func(from, to int64) Range[int64] {
+		return Range[int64]{(from-tail-r.First)&-frame/frame - RingingFrames, (to+head-r.First+frame-1)&-frame/frame + RingingFrames}
+	}
+}
+
+// FinesWithin returns the channels [first, end), of those made from an input channel, whose windows meet a stop band.
+func (r *Recipe) FinesWithin(stop Passband) (first, end int) {
+	if r.Halved() {
+		stop = Passband{2*stop.Low - 0.5, 2*stop.High - 0.5}
+	}
+	// A window reaches an eighth of a channel beyond its cuts, but not beyond the input channel.
+	const overlap, slack = 1.0 / 8, 1e-6
+	frame := float64(r.Results[0].frame())
+	low, high := max((stop.Low+0.5)*frame, 0), min((stop.High+0.5)*frame, frame)
+	if low >= high {
+		return 0, 0
+	}
+	return int(max(low-overlap+slack, 0)), min(int(high+overlap-slack)+1, int(frame))
+}
