@@ -18,6 +18,7 @@ import (
 const (
 	// surveyBytes is about how much of the input a task reads at a time.
 	surveyBytes = 8 << 20
+	mostPieces  = 4 // in a task
 	// mostCells bounds the cells of all a task's channels, and so the size of its tile.
 	mostCells = 256
 	// secondsPerSurveyed is what --sk takes for each real value, from this package's benchmark.
@@ -50,12 +51,15 @@ func newSurvey(r *recipe.Recipe, shape flow.Shape) *survey {
 	s.cells = int64(mostCells / s.channels)
 	if r.Args.SK {
 		s.channels = int(max(1, min(min(surveyBytes, cmp.Or(shape.TaskMemory/2, surveyBytes))/s.longestCellSize, int64(in.NChan))))
-		var piece int64 // a task that reads no more than one can run where that is
+		// A task has little to do for each byte, so it takes several pieces, if those are on one node.
+		var piece int64
 		if len(shape.Stored) > 0 && len(shape.Stored[0]) > 0 {
 			middle := shape.Stored[0][len(shape.Stored[0])/3]
 			piece = middle.To - middle.From
 		}
-		s.cells = max(1, min(piece/(recipe.CellBlocks*r.Zap.Block), int64(mostCells/s.channels), r.Cells()/int64(max(1, shape.Tasks))))
+		each := max(1, piece/(recipe.CellBlocks*r.Zap.Block))
+		pieces := max(1, min(int64(shape.Run), mostPieces, r.Cells()/each/int64(max(1, shape.Tasks/2))))
+		s.cells = min(pieces*each, int64(max(1, mostCells/s.channels)))
 	}
 	s.groups = fft.CeilDiv(in.NChan, s.channels)
 	return s
