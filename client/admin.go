@@ -129,7 +129,12 @@ func (c *Client) EndMaintenance(ctx context.Context, node int) (Node, error) {
 }
 
 // RemoveNode drains a node and retires it for good. It fails with ErrConflict
-// while any row still needs the node: call it again later.
+// while any row still needs the node: call it again later, or FinishRemoval.
 func (c *Client) RemoveNode(ctx context.Context, node int) (Node, error) {
 	return call[Node](ctx, c, brief, remove(nodePath(node)))
+}
+
+// FinishRemoval is RemoveNode, but fails with ErrInvalid if the drain has been called off meanwhile.
+func (c *Client) FinishRemoval(ctx context.Context, node int) (Node, error) {
+	return call[Node](ctx, c, brief, remove(nodePath(node)+"?again=true"))
 }

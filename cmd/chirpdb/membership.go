@@ -177,10 +177,7 @@ func awaitRemoval(ctx context.Context, c *client.Client, node int) (client.Node,
 			said = err.Error()
 			fmt.Fprintln(os.Stderr, "waiting:", said)
 		}
-		if nodes, err := c.Nodes(ctx); err == nil && node < len(nodes) && nodes[node].State == "active" {
-			return removed, errs.Conflict.Errorf("node %d has been put back in use, and so was not removed", node)
-		}
-		removed, err = c.RemoveNode(ctx, node)
+		removed, err = c.FinishRemoval(ctx, node)
 	}
 	return removed, err
 }

@@ -163,6 +163,15 @@ func (v *View) Grow(ctx context.Context, held []int, spare int) ([]int, error) {
 // Drain asks that a node's rows and duties move to the others.
 func (v *View) Drain(ctx context.Context, id int) error { return v.setState(ctx, id, Draining) }
 
+// StillDraining returns an error if the catalog says that a node's drain has been called off.
+func (v *View) StillDraining(ctx context.Context, id int) error {
+	nodes, _, err := readNodes(ctx, v.catalog)
+	if err == nil && at(nodes, id).State == Active {
+		return errs.Invalid.Errorf("node %d has been put back in use, and so was not removed", id)
+	}
+	return err
+}
+
 // Activate calls off a drain.
 func (v *View) Activate(ctx context.Context, id int) error { return v.setState(ctx, id, Active) }
 

@@ -140,7 +140,11 @@ func (s *services) removeNode(c *call, id int) error {
 	if s.members.Node(id).State == member.Removed {
 		return s.host.AwaitWithdrawals(c.ctx)
 	}
-	if err := s.members.Drain(c.ctx, id); err != nil {
+	drain := s.members.Drain
+	if c.flag("again") {
+		drain = s.members.StillDraining
+	}
+	if err := drain(c.ctx, id); err != nil {
 		return err
 	}
 	if drained, err := s.store.Drained(c.ctx, id); err != nil {
