@@ -142,7 +142,8 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 	known := s.files(false) // a repair may replace these
 
 	s.ingest("grown", 5, client.IngestOptions{Append: true})
-	s.ingest("later", 6, plain)
+	s.run(true, "project", "add", "P")
+	s.ingest("later", 6, client.IngestOptions{Access: client.Access{Project: "P"}})
 	_, err := s.admin.Ingest(ctx, "piped", piped, plain)
 	succeed(t, err)
 	s.run(true, "redistribute", "moved")
@@ -174,7 +175,8 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 	if _, err := s.admin.Info(ctx, "later"); !errors.Is(err, errs.NotFound) {
 		t.Errorf("a commit was inferred from files: %v", err)
 	}
-	if _, err := s.User("eve").Found(ctx); !errors.Is(err, errs.Denied) {
+	eve := s.User("eve")
+	if _, err := eve.Found(ctx); !errors.Is(err, errs.Denied) {
 		t.Errorf("an ordinary user looked in lost+found: %v", err)
 	}
 	job, err := s.admin.Run(ctx, request, nil)
