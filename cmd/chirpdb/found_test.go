@@ -216,6 +216,9 @@ func TestAcceptedLossDeletesNothing(t *testing.T) {
 			if !bytes.Equal(s.read("by_sql"), lost[was]) {
 				t.Errorf("SQL brought back other samples for %s", was)
 			}
+			if _, err := eve.Check(ctx, "by_sql"); !errors.Is(err, errs.Denied) {
+				t.Errorf("a private recording came back public: %v", err)
+			}
 		}
 		if first, again := s.run(true, "catalog", "found", v.ID, "--into", into), s.run(true, "catalog", "found", v.ID, "--into", into); first != again {
 			t.Errorf("a repeat gave %s after %s", again, first)

@@ -97,6 +97,9 @@ func checkIngest(r api.IngestRequest) error {
 // BeginIngest opens a version for batches, or finds the one that the same source
 // opened before.
 func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.IngestRequest) (api.Ingest, error) {
+	if r.Project == api.NoProject {
+		r.Project = ""
+	}
 	if err := cmp.Or(checkIngest(r), format.TakeDedispersion(&r.Meta)); err != nil {
 		return api.Ingest{}, err
 	}

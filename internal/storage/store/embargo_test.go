@@ -235,7 +235,7 @@ func TestOneWrongClockPublishesNothing(t *testing.T) {
 			continue
 		}
 		c.skew[2] = c.skew[1]
-		if !c.mayRead(1, eve, "raw") {
+		if c.boot(1); !c.mayRead(1, eve, "raw") {
 			t.Error("two clocks have passed the date, and it is still private")
 		}
 	}
@@ -295,4 +295,39 @@ func TestAChangeOfOwnerMovesEveryVersionAndItsCharge(t *testing.T) {
 	}
 	c.refused(errs.Denied, second(c.stores[0].Drop(c.ctx, ann, "x", 0)))
 	c.must(second(c.stores[0].Drop(c.ctx, bob, "x", 0)))
+}
+
+// BenchmarkEmbargoes opens signals as a read does, with some lineages changed by Set.
+func BenchmarkEmbargoes(b *testing.B) {
+	c, src := newCluster(b, 2).withProjects(), tiny(1)
+	c.ingest("public", src, api.Distribution{})
+	r := src.request("private", api.Distribution{})
+	r.Project = "bob"
+	c.send(src, r)
+	open := func(who api.Caller, name string) { c.mayRead(1, who, name) }
+	logged := 0
+	for _, size := range []int{0, 100_000} {
+		for logged < size {
+			var ops []catalog.Op
+			for range 2000 {
+				logged++
+				e := api.Embargo{Signal: fmt.Sprintf("B1937+21.%d@1", logged), Owner: "ann", Access: api.Access{Project: "bob", PublicFrom: inDays(1)}, Changed: time.Now()}
+				ops = append(ops, catalog.PutJSON(fmt.Sprintf("table/embargo/%012d", logged), e))
+			}
+			c.commit(append(ops, catalog.PutJSON("table/embargo-last", logged))...)
+		}
+		for _, way := range []struct {
+			name string
+			do   func()
+		}{
+			{"first", func() { c.boot(1); open(eve, "public") }}, {"public", func() { open(eve, "public") }},
+			{"owner", func() { open(ann, "private") }}, {"member", func() { open(bob, "private") }},
+		} {
+			b.Run(fmt.Sprint(size, "/", way.name), func(b *testing.B) {
+				for b.Loop() {
+					way.do()
+				}
+			})
+		}
+	}
 }

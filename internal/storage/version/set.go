@@ -138,14 +138,15 @@ func (t *setting) changesName() bool {
 		slices.ContainsFunc(t.versions, func(v *Version) bool { return !v.Dropped && v.lineage() == t.subject.lineage() })
 }
 
-// chooseGone is choose when no record is left of the version that was named. Only a lineage's first version still names it then.
+// chooseGone is choose when no record is left of the version that was named.
 func (t *setting) chooseGone() error {
 	if t.head.Last < max(1, t.ref.Version) {
 		return NotFound(t.ref)
 	}
-	lineage := t.ref.String()
-	if t.ref.Version == 0 {
-		lineage = cmp.Or(t.head.Lineage, lineage)
+	// Unless the version is of the name's last lineage, it can only be taken for the first of its own.
+	lineage := cmp.Or(t.head.Lineage, t.ref.Name)
+	if first, _ := signal.ParseRef(lineage); t.ref.Version != 0 && (first.Name != t.ref.Name || t.ref.Version < first.Version) {
+		lineage = t.ref.String()
 	}
 	logged := t.embargoes.present(lineage, nil)
 	t.subject = &Record{Lineage: lineage, Signal: api.Signal{Owner: logged.Owner}}
@@ -204,14 +205,22 @@ func (t *setting) changeOwner(ctx context.Context, owner string) error {
 	if name && t.head.Open && t.head.Owner != owner {
 		return errs.Conflict.Errorf("%s is still being ingested: change its owner when that has finished", t.ref.Name)
 	}
-	size, spent := 0, map[string]int64{}
+	var moving []*Version
+	var charged int64
 	for _, v := range t.versions {
-		changes := t.newest[v.lineage()] != nil
-		if name && !changes && !v.Dropped {
+		if changes := t.newest[v.lineage()] != nil; name && !changes && !v.Dropped {
 			return errs.Invalid.Errorf("all the versions of %s have one owner: name it without a version", t.ref.Name)
-		} else if !changes || v.Owner == owner {
-			continue
+		} else if changes && v.Owner != owner {
+			moving, charged = append(moving, v), charged+v.Charge.Bytes
 		}
+	}
+	if charged > 0 && !t.caller.Admin {
+		if err := t.CanAfford(ctx, owner, charged); err != nil {
+			return err
+		}
+	}
+	size, spent := 0, map[string]int64{}
+	for _, v := range moving {
 		if t.full = size > dropBytes || len(t.ops) > catalog.MaxOps/2; t.full {
 			break
 		}
@@ -224,11 +233,6 @@ func (t *setting) changeOwner(ctx context.Context, owner string) error {
 			return err
 		}
 		t.conds, t.ops, size = append(t.conds, v.Same), append(t.ops, catalog.Put(v.Same.Key, text)), size+len(text)
-	}
-	if spent[owner] > 0 && !t.caller.Admin {
-		if err := t.CanAfford(ctx, owner, spent[owner]); err != nil {
-			return err
-		}
 	}
 	for user, bytes := range spent {
 		t.ops = append(t.ops, spend(user, bytes))

@@ -7,7 +7,7 @@ import secrets
 import time
 import warnings
 from collections.abc import Iterator, Sequence
-from datetime import timedelta
+from datetime import date, timedelta
 from pathlib import Path
 from typing import Any, Self, Unpack
 
@@ -16,7 +16,7 @@ from numpy.typing import ArrayLike
 from . import errors
 from .cluster import BRIEF, LASTING, Cluster, with_query
 from .dump import File, LoadOptions, dump, load
-from .ingest import IngestOptions, Source, description, gaps_of_copy, ingest, request_for
+from .ingest import IngestOptions, Source, date_text, description, gaps_of_copy, ingest, request_for
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
 from .progress import Progress, reporter
 from .signal import Signal, origin
@@ -32,6 +32,10 @@ def connect(directory: str | os.PathLike[str] | None = None, *, via: Sequence[in
     if not directory:
         raise errors.Invalid("no cluster was named: give its directory, or set CHIRPDB_CLUSTER")
     return Client(Cluster(Path(directory).expanduser().absolute(), via))
+
+
+def _names(users: Sequence[str]) -> list[str]:
+    return [users] if isinstance(users, str) else list(users)
 
 
 class Client:
@@ -186,6 +190,48 @@ class Client:
             raise errors.Cancelled("the rebalance has been cancelled")
         return dict(state)
 
+    def usage(self) -> builtins.list[dict[str, Any]]:
+        """Return the disk space and the job time that each user takes, as `chirpdb user usage --json` lists them."""
+        return list(self._cluster.call("GET", "/v1/usage")["users"])
+
+    def set(
+        self,
+        signal: str | Signal,
+        *,
+        owner: str | None = None,
+        project: str | None = None,
+        public_from: str | date | None = None,
+    ) -> dict[str, Any]:
+        """Change the owner, project or date of all of a signal's versions. Its results follow the change.
+
+        The project "none" makes it public, and the date "never" keeps it private for good.
+        """
+        request = {"signal": reference_to(signal), "owner": owner, "project": project}
+        request["public_from"] = None if public_from is None else date_text(public_from)
+        return dict(self._cluster.call("POST", "/v1/set", request, LASTING))
+
+    def projects(self) -> dict[str, builtins.list[str]]:
+        """Return the members of each project."""
+        return {
+            project["name"]: project["members"] for project in self._cluster.call("GET", "/v1/projects")["projects"]
+        }
+
+    def add_project(self, name: str, members: Sequence[str] = ()) -> None:
+        """Add a project, whose members may read its private signals. It needs an admin."""
+        self._cluster.call("POST", "/v1/projects", {"name": name, "members": _names(members)})
+
+    def set_project(
+        self, name: str, *, members: Sequence[str] | None = None, add: Sequence[str] = (), remove: Sequence[str] = ()
+    ) -> builtins.list[str]:
+        """Replace a project's members, or add or remove some, and return them all. It needs an admin."""
+        change = {"name": name, "members": None if members is None else _names(members)}
+        change |= {"add": _names(add), "remove": _names(remove)}
+        return list(self._cluster.call("PUT", "/v1/projects", change)["members"])
+
+    def remove_project(self, name: str) -> None:
+        """Remove a project. Its signals stay private, to their owners and administrators. It needs an admin."""
+        self._once("DELETE", with_query("/v1/projects", {"name": name}))
+
     def found(self) -> dict[str, Any]:
         """Return what `chirpdb catalog found --json` prints: the versions in lost+found. It needs an admin."""
         return dict(self._cluster.call("GET", "/v1/catalog/found"))
@@ -212,7 +258,8 @@ class Client:
         samples follow those of the latest version, in a new one.
 
         The kind, band, rate, start, header, DM and gaps are by default those of `like`, or of `data` if that is a
-        Signal or the array fetched from one. A part of such an array keeps only the DM.
+        Signal or the array fetched from one. A part of such an array keeps only the DM. Any part of a private signal
+        keeps its project and date, unless a `project` is given.
         """
         fetched_from, whole = origin(data)
         # An appended array follows the signal's end, whenever it was recorded.
@@ -226,6 +273,9 @@ class Client:
             described = description(model.info, whole=True)
         elif fetched_from is not None and "dedispersed" in fetched_from.info:
             described["dedispersed"] = fetched_from.info["dedispersed"]
+        if fetched_from is not None and not append and options.get("project") is None:
+            options["project"] = fetched_from.project or "none"
+            options.setdefault("public_from", fetched_from.public_from or "never")
         source = Source(data)
         if model is None and whole:
             model = fetched_from

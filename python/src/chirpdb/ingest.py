@@ -5,7 +5,7 @@ import itertools
 import json
 import warnings
 from collections.abc import Iterator, Mapping, Sequence
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime
 from typing import Any, Literal, TypedDict
 
 import numpy as np
@@ -39,6 +39,12 @@ class IngestOptions(TypedDict, total=False):
     distributed_by: Literal["block", "stream", "scan"]
     on_segments: Sequence[int]
     mirrors: Literal["scattered", "paired"]
+    project: str
+    """Only the owner, this project's members and administrators may read the samples. "none" makes them public."""
+    public_from: str | date
+    """When everyone may read a project's samples, in UTC."""
+    owner: str
+    """Only an administrator may name another user."""
 
 
 class Source:
@@ -181,7 +187,10 @@ def _request(name: str, source: Source, described: dict[str, Any], options: Inge
     given: dict[str, Any] = {key: value for key, value in options.items() if value is not None}
     if unknown := given.keys() - IngestOptions.__optional_keys__:
         raise TypeError(f"ingest has no option {min(unknown)!r}: use {sorted(IngestOptions.__optional_keys__)}")
-    request = {key: given.pop(key) for key in ("distributed_by", "on_segments", "mirrors") if key in given}
+    keys = ("distributed_by", "on_segments", "mirrors", "project", "public_from", "owner")
+    request = {key: given.pop(key) for key in keys if key in given}
+    if "public_from" in request:
+        request["public_from"] = date_text(request["public_from"])
     if "on_segments" in request:
         request["on_segments"] = list(request["on_segments"])
     meta: dict[str, Any] = {"kind": "voltage"} | described
@@ -195,6 +204,11 @@ def _request(name: str, source: Source, described: dict[str, Any], options: Inge
     if "header" in meta:
         meta["header"] = {key: str(value) for key, value in meta["header"].items()}
     return request | {"name": name, "meta": meta}
+
+
+def date_text(day: str | date) -> str:
+    """Spell a date, or a datetime, which is taken as UTC if it has no time zone."""
+    return day.isoformat() if isinstance(day, date) else day
 
 
 def _utc(start: str | datetime | np.datetime64) -> str:

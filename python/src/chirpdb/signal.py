@@ -52,6 +52,10 @@ class Signal:
             key: str(info["dedispersed"][field]) for field, key in DEDISPERSED_KEYS.items() if "dedispersed" in info
         }
         """Descriptive keys. Those of a dedispersion are among them, so that an ingest with this header keeps it."""
+        self.owner: str = info["owner"]
+        self.project: str | None = info.get("project")
+        """None if it is public. A result has that of the embargo which lasts longest, of those in info["embargoes"]."""
+        self.public_from: str | None = info.get("public_from")
         self.open: bool = info["open"]
         """Whether this is an unfinished ingest, of which the unbroken prefix can be read."""
 
