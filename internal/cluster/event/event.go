@@ -5,6 +5,7 @@
 package event
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -27,6 +28,7 @@ const (
 	Budget = 256 << 20
 	// leastArchived is the fewest events that are worth rewriting the newest page for.
 	leastArchived = 256
+	atOnce        = 2048
 	maxDetail     = 1000
 )
 
@@ -80,7 +82,7 @@ func (l Log) book() pages.Book { return pages.Book{Catalog: l.Catalog, Prefix: p
 // Latest yields a user's events, or with "" everyone's, from the newest. It ends at the first error.
 func (l Log) Latest(ctx context.Context, user string) iter.Seq2[api.Event, error] {
 	return func(yield func(api.Event, error) bool) {
-		loose, rev, err := l.Catalog.List(ctx, loosePrefix, catalog.ListOptions{})
+		loose, rev, err := l.loose(ctx)
 		if err != nil {
 			yield(api.Event{}, err)
 			return
@@ -104,9 +106,19 @@ func (l Log) Latest(ctx context.Context, user string) iter.Seq2[api.Event, error
 	}
 }
 
+// loose returns the events that have keys of their own, and the revision at which they did.
+func (l Log) loose(ctx context.Context) (all []catalog.Entry, rev int64, err error) {
+	for page := (catalog.ListOptions{Limit: atOnce}); ; page.After, page.Rev = all[len(all)-1].Key, cmp.Or(page.Rev, rev) {
+		var some []catalog.Entry
+		some, rev, err = l.Catalog.List(ctx, loosePrefix, page)
+		if all = append(all, some...); len(some) < atOnce {
+			return all, cmp.Or(page.Rev, rev), err
+		}
+	}
+}
+
 // Archive moves events into pages, and deletes the oldest pages beyond a budget of bytes.
 func (l Log) Archive(ctx context.Context, budget int64) error {
-	const atOnce = 2048
 	for {
 		loose, _, err := l.Catalog.List(ctx, loosePrefix, catalog.ListOptions{Limit: atOnce})
 		if err != nil {

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -94,7 +95,11 @@ func (s *Session) commit(ctx context.Context) error {
 	if s.block = (block{state: idle}); len(drops) == 0 {
 		return nil
 	}
-	return doubted(ctx, s.Store.DropTogether(s.acting(ctx), s.caller, drops), "its drops may or may not have been made: look in the view versions")
+	err := s.Store.DropTogether(s.acting(ctx), s.caller, drops)
+	for i := 0; err == nil && i < len(drops); i++ {
+		slog.Info("signal dropped by SQL", "user", s.caller.Name, "signal", drops[i].String(), "purge", drops[i].Purge)
+	}
+	return doubted(ctx, err, "its drops may or may not have been made: look in the view versions")
 }
 
 // doubted keeps a change that was broken off from being called cancelled, which would mean that it was not made.

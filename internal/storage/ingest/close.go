@@ -113,7 +113,7 @@ func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.
 	if held.Trimmed {
 		ops = append(ops, version.SweepNotice([]uint64{owner}))
 	}
-	return s.Commit(ctx, append(conds, same), ops...)
+	return s.Commit(ctx, append(conds, same...), ops...)
 }
 
 // cutShort is the error for samples that come after an ingest was closed at its prefix.

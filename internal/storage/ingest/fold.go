@@ -45,7 +45,7 @@ func (in *Ingester) fold(ctx context.Context, ref signal.Ref) error {
 	for _, batch := range batches {
 		ops = append(ops, catalog.Delete(version.BatchKey(v.Ingest.Writer, batch.Index)))
 	}
-	return in.versions.Commit(ctx, append(writing(v), same), append(ops, v.Held.Put())...)
+	return in.versions.Commit(ctx, append(writing(v), same...), append(ops, v.Held.Put())...)
 }
 
 // build returns a builder that has an open ingest's tree, and then some of its batches.

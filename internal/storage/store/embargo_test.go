@@ -202,6 +202,10 @@ func TestEmbargoesOutliveNamesAndVersions(t *testing.T) {
 	expect("result", true)
 	c.must(c.set(ann, api.SetRequest{Signal: "copy", PublicFrom: new(api.Date{})}))
 
+	c.must(c.set(ann, api.SetRequest{Signal: "copy", Owner: "bob"}))
+	c.refused(errs.Denied, c.set(ann, show)) // by way of the original, which is still hers
+	c.must(c.set(bob, api.SetRequest{Signal: "copy", Owner: "ann"}))
+
 	// Another signal under the same name is not.
 	c.must(second(c.stores[0].Purge(c.ctx, ann, "raw", 0)))
 	c.chores()
@@ -259,7 +263,8 @@ func TestResultsOfAnEarlierReleaseFollowTheirInputs(t *testing.T) {
 			t.Errorf("%s has embargoes %+v", name, c.peek(name).Embargoes)
 		}
 	}
-	if usage, err := c.stores[0].Usage(c.ctx, nil); err != nil || len(usage) != 1 || usage[0].RecordingBytes != 1000 {
+	c.must(second(c.stores[0].Drop(c.ctx, ann, "second", 0)))
+	if usage, err := c.stores[0].Usage(c.ctx, nil); err != nil || len(usage) != 1 || usage[0].RecordingBytes != 1000 || usage[0].ResultBytes != 1000 {
 		t.Errorf("the usage is %+v, %v", usage, err)
 	}
 }

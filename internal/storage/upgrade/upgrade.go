@@ -178,7 +178,7 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 		ops = append(ops, catalog.Put(version.RefKey(version.HurtPrefix, v.Ref()), nil))
 	}
 	keep := u.versions.KeepOldNames(&o.Record, held)
-	return w.Commit(ctx, v.All(), []catalog.Cond{o.Same, same}, append(ops, keep, v.Put(), held.Put())...)
+	return w.Commit(ctx, v.All(), append(same, o.Same), append(ops, keep, v.Put(), held.Put())...)
 }
 
 // adopt links pieces' copies. A piece that was lost before stays lost, under new names, and clears whole.

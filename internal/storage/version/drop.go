@@ -208,7 +208,7 @@ func (v *Record) condemn() []catalog.Op {
 	v.Dropped, v.InTrash = true, false
 	ops := []catalog.Op{catalog.Put(RefKey(dropPrefix, v.Ref()), nil), catalog.Delete(timer), catalog.Delete(RefKey(trashedPrefix, v.Ref()))}
 	if v.Charge.Bytes > 0 {
-		ops, v.Charge = append(ops, spend(v.Charge.User, -v.Charge.Bytes)), Charge{}
+		ops, v.Charge = append(ops, v.Charge.enter(-v.Charge.Bytes)), Charge{}
 	}
 	return append(ops, v.Put())
 }

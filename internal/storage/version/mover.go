@@ -163,7 +163,7 @@ func (w *Mover) Publish(ctx context.Context, v *Record, conds []catalog.Cond, op
 		return err
 	}
 	held := v.NewHolding()
-	conds, ops = append(conds, same), append(ops, grown...)
+	conds, ops = append(conds, same...), append(ops, grown...)
 	if base := w.base; base != nil {
 		held.Parent, base.Refs, base.Appended = base.ID, base.Refs+1, true
 		conds, ops = append(slices.Clip(conds), base.Same), append(slices.Clip(ops), base.Put())

@@ -71,7 +71,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 	id := replica.OwnerID(owner)
 	var charge Charge
 	for _, r := range results {
-		charge = Charge{r.Caller.Name, charge.Bytes + ResultBytes(r.Meta)}
+		charge = Charge{User: r.Caller.Name, Bytes: charge.Bytes + ResultBytes(r.Meta)}
 	}
 	keys := []string{LiveKey(id), EpochKey, catalog.RestoredKey, quotaPrefix + charge.User}
 	results = slices.Clone(results)
@@ -145,7 +145,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 			return err
 		}
 		verified, refused = epoch.Rev, ours
-		all := append(slices.Concat(append(changes, sharing)...), Release(owner), spend(charge.User, charge.Bytes))
+		all := append(slices.Concat(append(changes, sharing)...), Release(owner), charge.enter(charge.Bytes))
 		if ops != nil {
 			all = append(all, ops(versions)...)
 		}
@@ -193,7 +193,7 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, gr
 	if r.Pieces, err = s.Files.Secure(ctx, segment.Job, id.Owner, r.Pieces, audited); err != nil {
 		return nil, nil, err
 	}
-	v := &Record{Holding: id, Lineage: h.Lineage, Sources: r.Sources, Charge: Charge{r.Caller.Name, ResultBytes(r.Meta)}, Signal: api.Signal{
+	v := &Record{Holding: id, Lineage: h.Lineage, Sources: r.Sources, Charge: Charge{User: r.Caller.Name, Bytes: ResultBytes(r.Meta)}, Signal: api.Signal{
 		Name: r.Name, Version: h.Latest, Owner: h.Owner, Meta: r.Meta, Created: s.Clock.Now(), Made: &r.Made,
 		Distribution: api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}, Embargoes: r.Embargoes,
 	}}

@@ -18,11 +18,19 @@ import (
 type Charge struct {
 	User  string `json:"user"`
 	Bytes int64  `json:"bytes"`
+	// Exempt marks a result of format 1 or from lost+found, which counts in usage but against no quota.
+	Exempt bool `json:"exempt,omitempty"`
+}
+
+// enter returns the change that adds some bytes, or takes them away, where the charge counts.
+func (c Charge) enter(bytes int64) catalog.Op {
+	if c.Exempt {
+		return Tally(c.User, api.Usage{ResultBytes: bytes})
+	}
+	return newEntry(spentPrefix, c.User, bytes)
 }
 
 func spentBy(user string) string { return spentPrefix + user + "/" }
-
-func spend(user string, bytes int64) catalog.Op { return newEntry(spentPrefix, user, bytes) }
 
 func addBytes(a, b int64) int64 { return a + b }
 

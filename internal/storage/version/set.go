@@ -182,6 +182,9 @@ func (t *setting) changeEmbargoes(owner string, last int64) (before, after api.E
 		}
 		// If no record is left, results may have an embargo that the log lacks.
 		if e.Access != was.Access || e.Project != "" && e.Owner != was.Owner || r.Version == 0 && was.Changed.IsZero() {
+			if was.Project != "" && !t.caller.Owns(was.Owner) { // as when a copy of it has been given away
+				return was, e, errs.Denied.Errorf("%s has the embargo of %s's %s, and only they or an admin may change that", t.ref, was.Owner, lineage)
+			}
 			e.Changed = slices.MaxFunc([]time.Time{t.Clock.Now().Round(0), was.Changed.Add(1)}, time.Time.Compare)
 			last++
 			t.ops = append(t.ops, catalog.PutJSON(embargoKey(last), e))
@@ -211,7 +214,9 @@ func (t *setting) changeOwner(ctx context.Context, owner string) error {
 		if changes := t.newest[v.lineage()] != nil; name && !changes && !v.Dropped {
 			return errs.Invalid.Errorf("all the versions of %s have one owner: name it without a version", t.ref.Name)
 		} else if changes && v.Owner != owner {
-			moving, charged = append(moving, v), charged+v.Charge.Bytes
+			if moving = append(moving, v); !v.Charge.Exempt {
+				charged += v.Charge.Bytes
+			}
 		}
 	}
 	if charged > 0 && !t.caller.Admin {
@@ -219,23 +224,21 @@ func (t *setting) changeOwner(ctx context.Context, owner string) error {
 			return err
 		}
 	}
-	size, spent := 0, map[string]int64{}
+	size := 0
 	for _, v := range moving {
 		if t.full = size > dropBytes || len(t.ops) > catalog.MaxOps/2; t.full {
 			break
 		}
 		if v.Owner = owner; v.Charge.Bytes > 0 {
-			spent[v.Charge.User] -= v.Charge.Bytes
-			spent[owner], v.Charge.User = spent[owner]+v.Charge.Bytes, owner
+			refund := v.Charge.enter(-v.Charge.Bytes)
+			v.Charge.User = owner
+			t.ops = append(t.ops, refund, v.Charge.enter(v.Charge.Bytes))
 		}
 		text, err := json.Marshal(&v.Record)
 		if err != nil {
 			return err
 		}
 		t.conds, t.ops, size = append(t.conds, v.Same), append(t.ops, catalog.Put(v.Same.Key, text)), size+len(text)
-	}
-	for user, bytes := range spent {
-		t.ops = append(t.ops, spend(user, bytes))
 	}
 	if t.full {
 		return nil
@@ -252,7 +255,7 @@ func (t *setting) changeOwner(ctx context.Context, owner string) error {
 		if err != nil {
 			return err
 		}
-		t.conds, t.ops = append(t.conds, same), append(t.ops, ops...)
+		t.conds, t.ops = append(t.conds, same...), append(t.ops, ops...)
 	}
 	return nil
 }

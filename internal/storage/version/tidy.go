@@ -47,7 +47,7 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 			return err
 		}
 		if shrunk != nil { // or the versions of one recording would race to be purged
-			conds, ops = append(conds, same), append(ops, shrunk...)
+			conds, ops = append(conds, same...), append(ops, shrunk...)
 		}
 	}
 	if v.Format != Format {

@@ -29,21 +29,22 @@ func Tally(user string, u api.Usage) catalog.Op { return newEntry(usagePrefix, u
 
 func addUsage(a, b api.Usage) api.Usage {
 	return api.Usage{
-		RecordingBytes: a.RecordingBytes + b.RecordingBytes, Jobs: a.Jobs + b.Jobs,
+		RecordingBytes: a.RecordingBytes + b.RecordingBytes, ResultBytes: a.ResultBytes + b.ResultBytes, Jobs: a.Jobs + b.Jobs,
 		JobSeconds: a.JobSeconds + b.JobSeconds, NodeSeconds: a.NodeSeconds + b.NodeSeconds,
 	}
 }
 
 // resize returns the transaction that changes a recording's extent, and its users' usage.
-func (s *Store) resize(ctx context.Context, name, lineage string, change func(extent) (extent, error)) (same catalog.Cond, ops []catalog.Op, err error) {
+func (s *Store) resize(ctx context.Context, name, lineage string, change func(extent) (extent, error)) (same []catalog.Cond, ops []catalog.Op, err error) {
 	var was extent
 	e, err := s.Catalog.Get(ctx, extentPrefix+name+" "+lineage)
 	if err := cmp.Or(err, e.Decode(&was)); err != nil {
 		return same, nil, err
 	}
+	same = []catalog.Cond{e.Same()}
 	now, err := change(was)
 	if err != nil || now == was || now.Version == 0 && was.Version == 0 {
-		return e.Same(), nil, err
+		return same, nil, err
 	}
 	ops = []catalog.Op{catalog.PutJSON(e.Key, now)}
 	if now.Version == 0 {
@@ -56,13 +57,21 @@ func (s *Store) resize(ctx context.Context, name, lineage string, change func(ex
 			ops = append(ops, Tally(user, api.Usage{RecordingBytes: bytes}))
 		}
 	}
-	return e.Same(), ops, nil
+	return same, ops, nil
 }
 
-// Grow returns the transaction that counts a version of so many bytes in its owner's usage, if it is a recording's largest.
-func (s *Store) Grow(ctx context.Context, r *Record, bytes int64) (catalog.Cond, []catalog.Op, error) {
+// Grow returns the transaction that counts a version of so many bytes in its owner's usage: a recording's if it is
+// the largest, and a result's if it has no Charge, which it is then given. Save the record after the call.
+func (s *Store) Grow(ctx context.Context, r *Record, bytes int64) ([]catalog.Cond, []catalog.Op, error) {
+	if r.Ingest == nil {
+		if r.Dropped || r.Charge.Bytes > 0 {
+			return nil, nil, nil
+		}
+		r.Charge = Charge{User: r.Owner, Bytes: bytes, Exempt: true}
+		return nil, []catalog.Op{r.Charge.enter(bytes)}, nil
+	}
 	return s.resize(ctx, r.Name, r.lineage(), func(was extent) (extent, error) {
-		if r.Ingest == nil || bytes < was.Bytes && r.Version != was.Version {
+		if bytes < was.Bytes && r.Version != was.Version {
 			return was, nil
 		}
 		return extent{r.Owner, r.Version, bytes}, nil
@@ -70,7 +79,7 @@ func (s *Store) Grow(ctx context.Context, r *Record, bytes int64) (catalog.Cond,
 }
 
 // shrink returns the transaction that leaves a version out of its owner's usage.
-func (s *Store) shrink(ctx context.Context, r *Record) (catalog.Cond, []catalog.Op, error) {
+func (s *Store) shrink(ctx context.Context, r *Record) ([]catalog.Cond, []catalog.Op, error) {
 	return s.resize(ctx, r.Name, r.lineage(), func(was extent) (extent, error) {
 		if was.Version != r.Version {
 			return was, nil
@@ -108,9 +117,11 @@ func (s *Store) Usage(ctx context.Context, users []api.User) ([]api.Usage, error
 		if err != nil {
 			return nil, err
 		}
-		if u.ResultBytes, err = sumOf(spent[name], addBytes); err != nil {
+		charged, err := sumOf(spent[name], addBytes)
+		if err != nil {
 			return nil, err
 		}
+		u.ResultBytes += charged
 		u.Name, u.DiskBytes = name, replica.Copies*(u.RecordingBytes+u.ResultBytes)
 		all = append(all, u)
 	}
