@@ -178,7 +178,10 @@ func newPerson(t *testing.T, c *clustertest.Cluster, name string, rank audience,
 
 // request returns whether a request was denied, and otherwise its error or its reply.
 func (p person) request(t *testing.T, method, path, body string) (denied bool, reply string, err error) {
-	got := must(p.http.Do(must(http.NewRequestWithContext(t.Context(), method, "https://"+string(p.http.address)+path, strings.NewReader(body)))))
+	got, err := p.http.Do(must(http.NewRequestWithContext(t.Context(), method, "https://"+string(p.http.address)+path, strings.NewReader(body))))
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer got.Body.Close()
 	if got.StatusCode == http.StatusOK && strings.HasPrefix(path, "/v1/hold") {
 		return false, "", nil // its body never comes
