@@ -10,7 +10,8 @@ and a read of that must not get slower.
 
 Not a version: an append shares the samples of the version before it, and results of a dropped version must follow the later ones.
 Not a name: after a drop another user may take it, and must not be able to publish the old results. So it belongs to a lineage, which begins when
-a free name is taken, and is carried by appends, `accept-loss`, and copies from the trash or `lost+found`.
+a free name is taken, and is carried by appends, `accept-loss`, and copies from the trash or `lost+found`. Disks fill sooner than embargoes end, so it also survives a trip to tape.
+Anyone can write a dump, so that holds only if the catalog shows that the name last had this lineage and this owner.
 
 A result lists every lineage behind it, flat. Pointers to parents would keep records small, but the middle of a chain is often dropped, and
 its record would have to be kept and counted. The price is a limit of 1,000 lineages, which a chain that reuses one name does not approach.

@@ -47,6 +47,7 @@ const privateMeta = `{"kind":"voltage","coding":{"bits":8,"complex":true},"sampl
 
 // routeAudiences has every route, with a request of it. In those, SIGNAL is a private recording and then a result of
 // that, JOB is the job that made the result, and the recording called trashed is private and in the trash.
+// HEAD begins the recording's dump, and LOAD is its owner's load of that.
 var routeAudiences = map[string]struct {
 	audience
 	path, body string
@@ -69,13 +70,15 @@ var routeAudiences = map[string]struct {
 	"GET /v1/projects":           {users, "", ""},
 	"GET /v1/usage":              {users, "", ""},
 
-	"GET /v1/samples":  {readers, "?name=SIGNAL&held=true", ""},
-	"GET /v1/weights":  {readers, "?name=SIGNAL", ""},
-	"GET /v1/gaps":     {readers, "?name=SIGNAL", ""},
-	"GET /v1/hold":     {readers, "?name=SIGNAL", ""},
-	"POST /v1/check":   {readers, "?name=SIGNAL", ""},
-	"POST /v1/jobs":    {readers, "", `{"op":"fft","input":"SIGNAL"}`},
-	"POST /v1/explain": {readers, "", `{"op":"filter","input":"public","response":"SIGNAL"}`},
+	"GET /v1/samples":   {readers, "?name=SIGNAL&held=true", ""},
+	"GET /v1/dump":      {readers, "?name=SIGNAL", ""},
+	"GET /v1/dump/part": {readers, "?name=private&to=16", ""},
+	"GET /v1/weights":   {readers, "?name=SIGNAL", ""},
+	"GET /v1/gaps":      {readers, "?name=SIGNAL", ""},
+	"GET /v1/hold":      {readers, "?name=SIGNAL", ""},
+	"POST /v1/check":    {readers, "?name=SIGNAL", ""},
+	"POST /v1/jobs":     {readers, "", `{"op":"fft","input":"SIGNAL"}`},
+	"POST /v1/explain":  {readers, "", `{"op":"filter","input":"public","response":"SIGNAL"}`},
 
 	"DELETE /v1/signal":     {owners, "?name=SIGNAL", ""},
 	"POST /v1/undrop":       {owners, "?name=trashed&into=copy", ""},
@@ -85,6 +88,10 @@ var routeAudiences = map[string]struct {
 	"POST /v1/ingest":       {owners, "", `{"name":"SIGNAL","source":"x","append":true,"meta":` + privateMeta + `}`},
 	"POST /v1/ingest/batch": {owners, "", `{"name":"private","version":1,"samples":4,"again":{}}` + "\n" + privateSamples},
 	"POST /v1/ingest/close": {owners, "", `{"name":"private","version":1,"samples":4}`},
+	"POST /v1/load":         {owners, "?name=loaded&owner=ann", "HEAD"},
+	"POST /v1/load/piece":   {owners, "?load=LOAD&index=0", ""},
+	"POST /v1/load/finish":  {owners, "?load=LOAD", ""},
+	"DELETE /v1/load":       {owners, "?load=LOAD", ""},
 	"DELETE /v1/jobs/{id}":  {owners, "", ""},
 
 	"POST /v1/users":                 {admins, "", "{}"},
@@ -222,11 +229,19 @@ func TestPrivateSignal(t *testing.T) {
 		newPerson(t, c, "prometheus", monitors, 0), newPerson(t, c, "eve", users, 1), newPerson(t, c, "bob", readers, 2), newPerson(t, c, "ann", owners, 0),
 	}
 
+	var dump api.DumpParts
+	var load api.Load
+	owner := people[len(people)-1]
+	_, reply, err := owner.request(t, "GET", "/v1/dump?name=private", "")
+	must(0, errors.Join(err, json.Unmarshal([]byte(reply), &dump)))
+	_, reply, err = owner.request(t, "POST", "/v1/load?name=loaded", dump.Head)
+	must(0, errors.Join(err, json.Unmarshal([]byte(reply), &load)))
+
 	// Those outside an audience are denied. Those inside are not, unless trying would change the signal.
 	try := func(what string, allowed audience, do func(p person, fill *strings.Replacer) (bool, string, error)) {
 		for _, name := range []string{"private", "result"} {
 			fill := strings.NewReplacer("SIGNAL SIGNAL", "SIGNAL "+name, "SIGNAL private", "SIGNAL private", "SIGNAL trashed", "SIGNAL trashed", "SIGNAL", name,
-				"jobs/{id}", "jobs/"+job.ID, "{id}", "2")
+				"jobs/{id}", "jobs/"+job.ID, "{id}", "2", "HEAD", dump.Head, "LOAD", load.ID)
 			for _, p := range people {
 				if p.rank >= allowed && allowed >= owners || p.sql == nil && !strings.Contains(what, "/") {
 					continue

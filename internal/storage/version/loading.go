@@ -149,8 +149,12 @@ func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog
 	} else if h.Latest != 0 {
 		return nil, nil, nil, errs.Exists.Errorf("signal %s exists: load the dump under another name, or drop that first", v.Name)
 	}
+	// A signal that returns to its own name and owner is the same signal, which its results go on following.
+	returns := h.Owner == v.Owner && cmp.Or(h.Lineage, v.Name) == v.Lineage
 	if h, err = h.Next(api.Caller{Name: v.Owner}); err != nil {
 		return nil, nil, nil, err
+	} else if returns {
+		h.Lineage = v.Lineage
 	}
 	inherited := v.Embargoes
 	v.Version, v.Holding, v.Embargoes = h.Latest, HoldingID{Owner: l.Writer}, nil
@@ -160,15 +164,15 @@ func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog
 	conds, ops := []catalog.Cond{h.Same}, []catalog.Op{h.Put().IfRoom()}
 	if v.Made == nil {
 		same, grown, err := s.Grow(ctx, &v, v.Bytes)
-		return &v, append(conds, same), append(ops, grown...), err
+		return &v, append(conds, same...), append(ops, grown...), err
 	}
 	limit, err := s.Catalog.Get(ctx, quotaPrefix+v.Owner)
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	v.Charge = Charge{v.Owner, ResultBytes(v.Meta)}
+	v.Charge = Charge{User: v.Owner, Bytes: ResultBytes(v.Meta)}
 	fits, err := s.afford(ctx, v.Owner, limit, v.Charge.Bytes)
-	return &v, slices.Concat(conds, fits, []catalog.Cond{limit.Same()}), append(ops, spend(v.Owner, v.Charge.Bytes)), err
+	return &v, slices.Concat(conds, fits, []catalog.Cond{limit.Same()}), append(ops, v.Charge.enter(v.Charge.Bytes)), err
 }
 
 // ErrNotWhole says that a load's pieces are not the version that it was begun for.
@@ -231,7 +235,7 @@ func (s *Store) CommitLoad(ctx context.Context, l *Loading) error {
 }
 
 // KeepPrivate binds a record that is to be loaded by the embargoes of its dump, which are in the record, and which anyone could
-// have written. So the record gets a lineage of its own, and no embargo is taken on trust under the name of another's.
+// have written. So the record gets a lineage of its own unless the catalog vouches for the dump's, and no embargo is taken on trust under the name of another's.
 //
 // lineages are the dump's, if it came from this cluster. An embargo that has been tightened since the dump then binds it too.
 // A holder of the dump who is named can read what they load.
@@ -242,6 +246,9 @@ func (s *Store) KeepPrivate(ctx context.Context, r *Record, lineages []string, h
 	}
 	if err != nil {
 		return err
+	}
+	if len(lineages) > 0 {
+		r.Lineage = lineages[0]
 	}
 	dumped := r.Embargoes
 	r.Embargoes = nil
