@@ -37,7 +37,8 @@ func (r Report) Err() error {
 
 func (j *job) verify(ctx context.Context, stored Reader) (Report, error) {
 	j.stored = stored
-	if err := j.run(ctx, j.compareWith(stored)); err != nil {
+	j.readInGroups()
+	if err := j.run(ctx, j.compareWith(j.stored)); err != nil {
 		return Report{}, err
 	}
 	if err := j.measureChannel(ctx); err != nil {

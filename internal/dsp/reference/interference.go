@@ -49,7 +49,7 @@ func (j *job) findInterference(ctx context.Context) error {
 		lost[channel], j.leftOut[channel].cells = union(lost[channel]), make([][]stopBand, r.Cells())
 	}
 	err = parallel(ctx, r.Input.NChan*int(r.Cells()), runtime.GOMAXPROCS(0), func(ctx context.Context, i int) error {
-		channel, cell := i%r.Input.NChan, i/r.Input.NChan
+		channel, cell := i/int(r.Cells()), i%int(r.Cells())
 		blanks, stops, err := j.examine(ctx, channel, int64(cell), lost[channel])
 		j.mu.Lock()
 		defer j.mu.Unlock()

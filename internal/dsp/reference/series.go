@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -138,6 +139,9 @@ func (s *series) move(d direction, position int64, values []complex128) (err err
 // moveColumns copies whole columns between the matrix and values, which holds
 // them one after another.
 func (s *series) moveColumns(d direction, column int64, values []complex128) error {
+	if s.rows == 1 {
+		return s.move(d, column, values)
+	}
 	// Several rows at a time, so that whole cache lines of values are used.
 	const band = 8
 	width := int64(len(values)) / s.rows
@@ -165,8 +169,17 @@ func (s *series) moveColumns(d direction, column int64, values []complex128) err
 
 // read is the series as a source.
 func (s *series) read(_ context.Context, from int64, dst []complex128) error {
-	if !s.transposed {
+	if !s.transposed || s.rows == 1 {
 		return s.move(get, from, dst)
+	}
+	if s.file == nil && int64(len(dst)) < 8*s.rows { // too few columns to fill a cache line
+		for i, row, column := 0, from%s.rows, from/s.rows; i < len(dst); i++ {
+			dst[i] = s.memory[row*s.cols+column]
+			if row++; row == s.rows {
+				row, column = 0, column+1
+			}
+		}
+		return nil
 	}
 	skip := from % s.rows
 	columns, release := s.w.buffer((skip + int64(len(dst)) + s.rows - 1) / s.rows * s.rows)
@@ -203,6 +216,9 @@ func (w *workspace) chunks(ctx context.Context, n, unit int64, do source) error 
 
 // parallel calls do for 0 to n-1, at most limit at a time, until one fails.
 func parallel(ctx context.Context, n, limit int, do func(context.Context, int) error) error {
+	if n == 1 { // as for each step of a short stream
+		return cmp.Or(ctx.Err(), do(ctx, 0))
+	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(limit)
 	for i := 0; i < n && groupCtx.Err() == nil; i++ {

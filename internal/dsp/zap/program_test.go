@@ -25,7 +25,7 @@ func withSK(in flowtest.Signal, args recipe.Args) *recipe.Recipe {
 
 func TestSectionsAndTwinsGiveTheSameBytes(t *testing.T) {
 	in := sky{complex8, 16, 1, 1, 1 << 20, 0, 5, 50, 0.2}.record()
-	for _, args := range []recipe.Args{{}, {Output: signal.Filterbank}, {Output: signal.Profile, Period: period, Bins: 16, Channels: 32}} {
+	for _, args := range []recipe.Args{{}, {Output: signal.Filterbank}, {Output: signal.Profile, Period: period, Bins: 16, Channels: 64}} {
 		r := withSK(in, args)
 		p := program(method.All[0], r, in, 8)
 		want, left := run(p, r, in)
@@ -118,12 +118,16 @@ func BenchmarkFold(b *testing.B) {
 	for _, c := range []struct {
 		name    string
 		carrier float64
-		sk      bool
-	}{{"plain", 0, false}, {"clean", 0, true}, {"carrier", 5, true}} {
+		leave   recipe.Interference
+	}{
+		{"plain", 5, recipe.Interference{}},
+		{"frames", 5, recipe.Interference{SK: true}},
+		{"filter", 5, recipe.Interference{SK: true, ZapBy: recipe.ByFilter}},
+	} {
 		b.Run(c.name, func(b *testing.B) {
 			in := sky{coding: complex8, bw: 64, nchan: 1, npol: 2, samples: 1 << 23, carrier: c.carrier, impulses: 10 * c.carrier}.record()
 			r := must(recipe.Resolve(recipe.Args{
-				Op: recipe.Dedisperse, DMs: []float64{10}, Output: signal.Profile, Period: 0.01, Channels: 256, Interference: recipe.Interference{SK: c.sk},
+				Op: recipe.Dedisperse, DMs: []float64{10}, Output: signal.Profile, Period: 0.01, Channels: 256, Interference: c.leave,
 			}, in.Meta, nil))
 			p := program(method.All[0], r, in, 2)
 			for b.Loop() {

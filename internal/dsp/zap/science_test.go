@@ -53,21 +53,22 @@ func TestKurtosisRecoversThePulsar(t *testing.T) {
 	sk := recipe.Interference{SK: true}
 	for _, coding := range []signal.Coding{complex8, real8, twoBit, realTwo} {
 		t.Run(fmt.Sprint(coding.Bits, coding.Complex), func(t *testing.T) {
-			s := sky{coding: coding, bw: 8, nchan: 1, npol: 1, samples: 1 << 22 / coding.Values(), pulse: 0.1}
+			s := sky{coding: coding, bw: 8, nchan: 1, npol: 1, samples: 1 << 21 / coding.Values(), pulse: 0.15}
 			clean := s.record()
 			values, weights, left := fold(clean, 1, 0, sk)
 			want, kept := signalToNoise(fold(clean, 1, 0, recipe.Interference{})), signalToNoise(values, weights, left)
 			s.carrier, s.impulses = 1, 50
 			dirty := s.record()
 			spoilt, mended := signalToNoise(fold(dirty, 1, 0, recipe.Interference{})), signalToNoise(fold(dirty, 1, 0, sk))
+			dropped := signalToNoise(fold(dirty, 64, 0, sk))
 			best := want
 			if coding.Bits == 2 { // a carrier adds to the digitiser's noise, which nothing can take away
 				s.impulses = 0
 				band := map[bool]string{true: "1400.94:1401.04", false: "1397.92:1398.02"}[coding.Complex]
 				best = signalToNoise(fold(s.record(), 1, 0, recipe.Interference{ZapBand: band}))
 			}
-			t.Logf("clean %.1f, with --sk %.1f (%v); dirty %.1f, with --sk %.1f", want, kept, left, spoilt, mended)
-			if kept < 0.97*want || left.Share > 0.005 || left.Warning != "" || spoilt > 0.5*want || mended < 0.9*best {
+			t.Logf("clean %.1f, with --sk %.1f (%v); dirty %.1f, filtered %.1f, by frames %.1f", want, kept, left, spoilt, mended, dropped)
+			if kept < 0.97*want || left.Share > 0.005 || left.Warning != "" || spoilt > 0.5*want || mended < 0.9*best || dropped < 0.85*best {
 				t.Fail()
 			}
 		})
@@ -75,9 +76,16 @@ func TestKurtosisRecoversThePulsar(t *testing.T) {
 }
 
 func TestEveryChannelKeepsItsLevel(t *testing.T) {
+	in := sky{coding: complex8, bw: 8, nchan: 1, npol: 1, samples: 1 << 21, carrier: 2, impulses: 20}.record()
+	for _, by := range []string{recipe.ByFilter, recipe.ByFrames} {
+		t.Run(by, func(t *testing.T) { checkLevels(t, in, by) })
+	}
+}
+
+func checkLevels(t *testing.T, in flowtest.Signal, by string) {
+	t.Helper()
 	const channels, level = 64, 2*64 + 2.0/12
-	in := sky{coding: complex8, bw: 8, nchan: 1, npol: 1, samples: 1 << 22, carrier: 2, impulses: 20}.record()
-	values, weights, left := fold(in, channels, 100, recipe.Interference{SK: true, ZapBand: "1397.03:1398.21", ZapTime: "0.1:0.2"})
+	values, weights, left := fold(in, channels, 100, recipe.Interference{SK: true, ZapBand: "1397.03:1398.21", ZapTime: "0.1:0.15", ZapBy: by})
 	var total float64
 	for channel := range channels {
 		var power, weight, squares float64

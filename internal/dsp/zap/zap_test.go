@@ -99,6 +99,31 @@ func run(p flow.Program, r *recipe.Recipe, in flowtest.Signal) (flowtest.Signal,
 	return out.Results[0], zap.Report(r, out.Proofs)
 }
 
+func TestDedispersedInputWithGapsMatchesTheReference(t *testing.T) {
+	in := sky{signal.Complex64, 16, 1, 2, 1 << 15, 0, 5, 0, 0}.record()
+	in.Meta.Dedispersed = &signal.Dedispersion{DM: 5, ReferenceMHz: 1400, Constant: recipe.DispersionConstant}
+	gaps := []signal.Gap{{Streams: 2, From: 9000, To: 12000, Inherited: true, Swept: true}, {Streams: 1, From: 11000, To: 11100}}
+	for _, by := range []string{recipe.ByFilter, recipe.ByFrames} {
+		r := must(recipe.Resolve(recipe.Args{
+			Op: recipe.Dedisperse, DMs: []float64{1, 9}, Edges: recipe.Wrap, Output: signal.Filterbank, Channels: 8, Products: 4, Average: 4,
+			Interference: recipe.Interference{SK: true, ZapBand: "1396:1397.5", ZapTime: "0:1e-4", ZapBy: by},
+		}, in.Meta, nil))
+		if err := r.SetGaps(func(_ context.Context, box signal.Box) ([]signal.Gap, error) {
+			return signal.ClipGaps(nil, gaps, box), nil
+		}); err != nil {
+			t.Fatal(err)
+		}
+		for _, m := range method.All {
+			out := must(flowtest.Run(program(m, r, in, 2), []flowtest.Signal{in}, []signal.Meta{r.Results[0].Meta, r.Results[1].Meta}, flowtest.Tamper{}))
+			for i, result := range out.Results {
+				if err := must(reference.Verify(t.Context(), r, i, in.Read, nil, result.Read)).Err(); err != nil {
+					t.Errorf("DM %d by %s and %s: %v", i, by, m.Name, err)
+				}
+			}
+		}
+	}
+}
+
 func TestJobsMatchTheReference(t *testing.T) {
 	sk, all := recipe.Interference{SK: true}, recipe.Interference{SK: true, ZapBand: "1391:1392.3,1402:1404,1406.1:1406.2", ZapTime: "0.001:0.0011,0.0163:0.0165"}
 	lists := all
@@ -108,7 +133,7 @@ func TestJobsMatchTheReference(t *testing.T) {
 		args recipe.Args
 		gap  signal.Gap
 	}{
-		{sky{complex8, 16, 1, 2, 600_000, 0, 5, 50, 0.2}, recipe.Args{Interference: all}, signal.Gap{Stream: 1, Streams: 1, From: 262_000, To: 262_100}},
+		{sky{complex8, 16, 1, 2, 530_000, 0, 5, 50, 0.2}, recipe.Args{Interference: all}, signal.Gap{Stream: 1, Streams: 1, From: 262_000, To: 262_100}},
 		{sky{real8, -16, 1, 1, 200_001, 0, 5, 50, 0.2}, recipe.Args{Interference: all, Edges: recipe.Pad}, signal.Gap{Streams: 1, From: 70_001, To: 71_000}},
 		{sky{twoBit, -16, 8, 1, 1 << 15, 0, 1, 50, 0}, recipe.Args{Interference: all, Edges: recipe.Wrap}, signal.Gap{}},
 		{sky{signal.Complex64, 16, 2, 1, 1 << 16, 0, 1e4, 1e5, 10}, recipe.Args{Interference: sk, Reference: recipe.Channel}, signal.Gap{}},
