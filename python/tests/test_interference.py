@@ -19,7 +19,7 @@ def spoilt(cluster, tmp_path_factory):
 @pytest.mark.parametrize("method", ["subbands", "transpose"])
 def test_profile_is_flat_again(cluster, db, spoilt, name, method):
     job = db.dedisperse(spoilt, dm=30, output="profile", period=0.015, bins=64, sk=True, method=method, into=name)
-    assert job.info["left_out"]["impulses"] == pytest.approx(0.016, abs=0.004)
+    assert job.info["left_out"]["impulses"] == pytest.approx(0.042, abs=0.004)
     assert job.result[...].max() < 1.05 * 288
     cluster.run("verify", name)
 

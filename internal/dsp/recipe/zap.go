@@ -24,8 +24,11 @@ type Interference struct {
 const (
 	// MaxZapRanges bounds each list of Interference.
 	MaxZapRanges = 4096
-	// CellBlocks is the number of blocks in a cell. The last cell also takes what is left over.
-	CellBlocks = 1024
+	// An impulse is found only if it fills under half of its cell. So a cell has up to
+	// four times the usual number of blocks, until it lasts leastCell seconds.
+	cellBlocks, leastCell = 1024, 2.5e-3
+	// An impulse takes up to mostMargin blocks on each side, as far as they last no more than longestMargin seconds.
+	mostMargin, longestMargin = 2, 260e-6
 	// LeastBlocks is the fewest blocks from which a cell's statistics are taken.
 	LeastBlocks = 32
 	// leastFolded is the share of a full sub-integration's frames that a bin must keep.
@@ -38,6 +41,10 @@ type Zap struct {
 	// Block is the length of a block in recorded samples. A stop band's tapers lie outside it,
 	// and are 1/Block cycles a sample wide.
 	Block int64
+	// Cell is the length of a cell. The last also takes what is left over.
+	Cell int64
+	// Margin is the samples on each side of an impulse that go with it. They hold its weak edges, and what rings through a notch.
+	Margin int64
 	// Times and Bands are those that were listed, in order and apart. They are in the Input's samples, and in MHz.
 	Times []Range[int64]
 	Bands []Range[float64]
@@ -98,14 +105,14 @@ func (l LeftOut) String() string {
 }
 
 // Cells returns the number of cells.
-func (r *Recipe) Cells() int64 { return max(1, r.Input.Samples/(CellBlocks*r.Zap.Block)) }
+func (r *Recipe) Cells() int64 { return max(1, r.Input.Samples/r.Zap.Cell) }
 
 // Cell returns the Input's samples in a cell.
 func (r *Recipe) Cell(i int64) (from, to int64) {
-	if from = i * CellBlocks * r.Zap.Block; i == r.Cells()-1 {
+	if from = i * r.Zap.Cell; i == r.Cells()-1 {
 		return from, r.Input.Samples
 	}
-	return from, from + CellBlocks*r.Zap.Block
+	return from, from + r.Zap.Cell
 }
 
 // ListedBands returns a channel's listed bands in cycles a recorded sample, or reports that one covers it.
@@ -156,7 +163,12 @@ func (r *Recipe) zap() (err error) {
 	case a.SK && in.Samples < LeastBlocks*r.Zap.Block:
 		return errs.Invalid.Errorf("--sk needs %d samples in a stream, and the job has %d: take a longer stretch, or use --zap-band and --zap-time", LeastBlocks*r.Zap.Block, in.Samples)
 	}
-	r.Zap.Bands, err = parseRanges("--zap-band", a.ZapBand, "the lower and the higher frequency in MHz, as in 1379:1381,1420:1421",
+	z := r.Zap
+	for z.Cell = cellBlocks * z.Block; z.Cell < 4*cellBlocks*z.Block && float64(z.Cell) < leastCell*in.Rate; {
+		z.Cell *= 2
+	}
+	z.Margin = z.Block * int64(min(mostMargin, longestMargin*in.Rate/float64(z.Block)))
+	z.Bands, err = parseRanges("--zap-band", a.ZapBand, "the lower and the higher frequency in MHz, as in 1379:1381,1420:1421",
 		func(text string) (float64, error) { return strconv.ParseFloat(text, 64) })
 	if err != nil {
 		return err

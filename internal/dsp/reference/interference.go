@@ -102,11 +102,11 @@ func (j *job) examine(ctx context.Context, channel int, cell int64, gaps []stret
 				clean = append(clean, (at-from)/block)
 			}
 		}
-		loud := impulses(pols, block, clean)
-		for _, i := range loud {
-			blanks = append(blanks, stretch{from + i*block, min(from+(i+1)*block, to)})
+		for _, i := range impulses(pols, block, clean) {
+			blanks = append(blanks, stretch{max(from+i*block-r.Zap.Margin, 0), min(from+(i+1)*block+r.Zap.Margin, r.Input.Samples)})
 		}
-		clean = slices.DeleteFunc(clean, func(i int64) bool { _, found := slices.BinarySearch(loud, i); return found })
+		blanks = union(blanks)
+		clean = slices.DeleteFunc(clean, func(i int64) bool { return len(touching(blanks, from+i*block, from+(i+1)*block)) > 0 })
 		for _, x := range pols {
 			stops = append(stops, j.condemned(x, clean)...)
 		}
@@ -264,7 +264,7 @@ func (j *job) cleaned(x source, stream int) source {
 	}
 	return func(ctx context.Context, from int64, dst []complex128) error {
 		for at, rest := from, dst; len(rest) > 0; {
-			cell := min(at/(recipe.CellBlocks*block), r.Cells()-1)
+			cell := min(at/r.Zap.Cell, r.Cells()-1)
 			_, end := r.Cell(cell)
 			part := rest[:min(int64(len(rest)), end-at, n-2*spare)]
 			if err := x(ctx, at, part); err != nil {

@@ -43,7 +43,8 @@ func (m *marks) within(ctx context.Context, box signal.Box, wanted func(mark) bo
 		return nil, nil
 	}
 	first, end := box.Stream/in.NPol, fft.CeilDiv(box.Stream+box.Streams, in.NPol)
-	tasks := m.survey.tasksOf(first, end, from, to)
+	margin := m.recipe.Zap.Margin
+	tasks := m.survey.tasksOf(first, end, max(from-margin, 0), to+margin)
 	if err := m.fetch(ctx, tasks); err != nil {
 		return nil, err
 	}

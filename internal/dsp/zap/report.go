@@ -26,6 +26,8 @@ const (
 // tally is the proof of a survey's task: what it leaves out, in whole channels' samples.
 type tally struct {
 	Listed, Impulses, Steady, Bursts float32
+	// Loud is the impulses without their margins.
+	Loud float32
 	// Phases has the impulses and bursts again, by their place in the first result, if that is a profile.
 	Phases [phaseBins]float32
 	// Events counts those, for each channel, and Turns the pulsar's in the first channel.
@@ -51,8 +53,12 @@ func bandShare(r *recipe.Recipe, stops []band) (share float64) {
 	return share
 }
 
-func (t *tally) addPhases(r *recipe.Recipe, c *cell, found verdict) {
+// addFleeting enters a cell's impulses and bursts, which could be a pulsar's.
+func (t *tally) addFleeting(r *recipe.Recipe, c *cell, found verdict) {
 	const times = 16 // at which a burst is counted
+	for _, s := range found.impulses {
+		t.Loud += float32(s.To - s.From - 2*r.Zap.Margin)
+	}
 	result := &r.Results[0]
 	if r.Args.Output != signal.Profile {
 		return
@@ -62,7 +68,6 @@ func (t *tally) addPhases(r *recipe.Recipe, c *cell, found verdict) {
 		_, turns, _ := d.Fold.Piece(0)
 		t.Turns += float32(float64(turns) / (1 << 64) * float64(c.To-c.From) / float64(step*int64(d.Frame)))
 	}
-	found.impulses = recipe.Joined(found.impulses, 0)
 	t.Events += float32(len(found.impulses)+min(len(found.bursts), 1)) / float32(r.Input.NChan)
 	add := func(sample int64, u, amount float64) {
 		chirp := result.ChirpOf(c.channel, min(int((u+0.5)*float64(d.Frame)), d.Frame-1))
@@ -72,7 +77,9 @@ func (t *tally) addPhases(r *recipe.Recipe, c *cell, found verdict) {
 		}
 	}
 	for _, s := range found.impulses {
-		add((s.From+s.To)/2, 0, float64(s.To-s.From))
+		for at := s.From + r.Zap.Margin; at < s.To-r.Zap.Margin; at += r.Zap.Block {
+			add(at+r.Zap.Block/2, 0, float64(r.Zap.Block))
+		}
 	}
 	for _, b := range found.bursts {
 		u := (b.From + b.To) / 2
@@ -92,14 +99,14 @@ func Report(r *recipe.Recipe, proofs [][]flow.Proof) *recipe.LeftOut {
 	}
 	var l recipe.LeftOut
 	var phases [phaseBins]float64
-	var folded, events, turns float64
+	var loud, folded, events, turns float64
 	each := 1 / (float64(r.Input.Samples) * float64(r.Input.NChan))
 	for _, p := range proofs[0] {
 		var t tally
 		_, _ = binary.Decode(p, binary.LittleEndian, &t) // Check has seen its length
 		l.Listed, l.Impulses = l.Listed+each*float64(t.Listed), l.Impulses+each*float64(t.Impulses)
 		l.Steady, l.Bursts = l.Steady+each*float64(t.Steady), l.Bursts+each*float64(t.Bursts)
-		events, turns = events+float64(t.Events), turns+float64(t.Turns)
+		loud, events, turns = loud+each*float64(t.Loud), events+float64(t.Events), turns+float64(t.Turns)
 		for i, amount := range t.Phases {
 			phases[i], folded = phases[i]+each*float64(amount), folded+each*float64(amount)
 		}
@@ -117,11 +124,11 @@ func Report(r *recipe.Recipe, proofs [][]flow.Proof) *recipe.LeftOut {
 		}
 	}
 	const remedy = "compare with a job without --sk, and if it is the pulsar, use --zap-band and --zap-time instead"
-	switch fleeting := l.Impulses + l.Bursts; {
+	switch {
 	case most > folded/2 && most*phaseBins/pulseBins > leastInStep && events >= min(leastEvents, turns/2):
 		l.Warning = fmt.Sprintf("--sk may have taken the pulsar for interference, since %.0f%% of the impulses and bursts are near phase %.2f: %s", 100*most/folded, math.Mod(middle, 1), remedy)
-	case fleeting > mostFleeting:
-		l.Warning = fmt.Sprintf("--sk left out %.0f%% as impulses and bursts, which is also how a bright pulsar looks: %s", 100*fleeting, remedy)
+	case loud+l.Bursts > mostFleeting:
+		l.Warning = fmt.Sprintf("--sk left out %.0f%% as impulses and bursts, which is also how a bright pulsar looks: %s", 100*(l.Impulses+l.Bursts), remedy)
 	}
 	return &l
 }

@@ -1,6 +1,7 @@
 package zap
 
 import (
+	"cmp"
 	"math"
 	"math/cmplx"
 	"slices"
@@ -80,22 +81,9 @@ func (t *tester) block(c *cell, pol, i int) []byte {
 }
 
 // test looks for impulses, and then at the kurtosis of the blocks that have none. The cell's blanks are the listed ones.
-func (t *tester) test(c *cell) (v verdict, _ error) {
+func (t *tester) test(c *cell, margin int64) (v verdict, _ error) {
 	block := int64(len(t.hann))
-	blocks := int(fft.CeilDiv(c.To-c.From, block))
-	spoilt := make([]bool, blocks)
-	spoilt[blocks-1] = (c.To-c.From)%block != 0
-	for _, g := range slices.Concat(c.gaps, c.blanks) {
-		for i := max(0, g.From-c.From) / block; i < int64(blocks) && c.From+i*block < g.To && g.From < c.To; i++ {
-			spoilt[i] = true
-		}
-	}
-	var clean []int
-	for i, bad := range spoilt {
-		if !bad {
-			clean = append(clean, i)
-		}
-	}
+	blocks, clean := int(fft.CeilDiv(c.To-c.From, block)), cleanBlocks(c, block, slices.Concat(c.gaps, c.blanks))
 	if len(clean) < recipe.LeastBlocks {
 		return v, nil
 	}
@@ -104,16 +92,17 @@ func (t *tester) test(c *cell) (v verdict, _ error) {
 	if slices.ContainsFunc(t.powers, func(p float64) bool { return math.Abs(p-limit) < doubt*limit }) {
 		limit = t.limit(c, blocks, clean, t.exactEnergy)
 	}
+	if err := cmp.Or(proof.Finite(t.sorted[0]), proof.Finite(t.sorted[len(clean)-1])); err != nil { // NaNs sort first
+		return v, err
+	}
 	for i, p := range t.powers {
-		if err := proof.Finite(p); err != nil && !spoilt[i] {
-			return v, err
-		}
 		if from := c.From + int64(i)*block; p > limit {
-			v.impulses = append(v.impulses, span{From: from, To: from + block})
+			v.impulses = append(v.impulses, span{From: from - margin, To: from + block + margin})
 		}
 	}
+	v.impulses = recipe.Joined(v.impulses, 0)
 
-	if clean = slices.DeleteFunc(clean, func(i int) bool { return t.powers[i] > limit }); len(clean) < recipe.LeastBlocks {
+	if clean = cleanBlocks(c, block, slices.Concat(c.gaps, c.blanks, v.impulses)); len(clean) < recipe.LeastBlocks {
 		return v, nil
 	}
 	frames := make([]int, min(mostFrames, len(clean)))
@@ -126,6 +115,22 @@ func (t *tester) test(c *cell) (v verdict, _ error) {
 		}
 	}
 	return v, nil
+}
+
+// cleanBlocks returns the whole blocks of a cell that meet none of some times.
+func cleanBlocks(c *cell, block int64, spoilt []span) []int {
+	spoilt = recipe.Joined(spoilt, 0)
+	clean := make([]int, 0, (c.To-c.From)/block)
+	for i := range cap(clean) {
+		from := c.From + int64(i)*block
+		for len(spoilt) > 0 && spoilt[0].To <= from {
+			spoilt = spoilt[1:]
+		}
+		if len(spoilt) == 0 || spoilt[0].From >= from+block {
+			clean = append(clean, i)
+		}
+	}
+	return clean
 }
 
 // limit sets each block's power, and returns the most that it may be. The lower quartile

@@ -57,7 +57,7 @@ func newSurvey(r *recipe.Recipe, shape flow.Shape) *survey {
 			middle := shape.Stored[0][len(shape.Stored[0])/3]
 			piece = middle.To - middle.From
 		}
-		each := max(1, piece/(recipe.CellBlocks*r.Zap.Block))
+		each := max(1, piece/r.Zap.Cell)
 		pieces := max(1, min(int64(shape.Run), mostPieces, r.Cells()/each/int64(max(1, shape.Tasks/2))))
 		s.cells = min(pieces*each, int64(max(1, mostCells/s.channels)))
 	}
@@ -84,7 +84,7 @@ func (s *survey) stage() flow.Stage {
 // tasksOf lists, in order, the tasks that have some samples of the channels [first, end).
 func (s *survey) tasksOf(first, end int, from, to int64) (tasks []int) {
 	timeOf := func(sample int64) int {
-		return int(min(sample/(recipe.CellBlocks*s.recipe.Zap.Block), s.recipe.Cells()-1) / s.cells)
+		return int(min(sample/s.recipe.Zap.Cell, s.recipe.Cells()-1) / s.cells)
 	}
 	for time := timeOf(from); time <= timeOf(to-1); time++ {
 		for group := first / s.channels; group <= (end-1)/s.channels; group++ {
@@ -158,7 +158,7 @@ func (s *survey) run(ctx context.Context, task int, env flow.Env) (flow.Proof, e
 			if err := w.judge(&c); err != nil {
 				return nil, err
 			}
-			blanks[k], notches[k] = append(blanks[k], c.blanks...), c.addNotches(notches[k])
+			blanks[k], notches[k] = append(append(blanks[k], c.blanks...), c.impulses...), c.addNotches(notches[k])
 		}
 	}
 	var found []mark
@@ -183,8 +183,9 @@ type cell struct {
 	spread  int64  // as the survey's
 
 	// These are what judge finds.
-	blanks []span
-	stops  []band
+	blanks   []span
+	impulses []span // which are among the blanks, but whose margins may reach beyond the cell
+	stops    []band
 }
 
 // band is the frequencies from From to To, in cycles a recorded sample.
@@ -240,10 +241,11 @@ func (w *surveyor) judge(c *cell) (err error) {
 	t.Listed += float32(c.blank(times[:sort.Search(len(times), func(i int) bool { return times[i].From >= c.To })]))
 	var found verdict
 	if w.tester != nil {
-		if found, err = w.test(c); err != nil {
+		if found, err = w.test(c, r.Zap.Margin); err != nil {
 			return err
 		}
 		t.Impulses += float32(c.blank(found.impulses))
+		c.impulses = found.impulses
 	}
 
 	// A carrier that starts or stops at once spreads beyond its notch. So there, the blocks around gaps and ends go too.
@@ -265,7 +267,7 @@ func (w *surveyor) judge(c *cell) (err error) {
 			before = lost
 		}
 	}
-	t.addPhases(r, c, found)
+	t.addFleeting(r, c, found)
 	return nil
 }
 

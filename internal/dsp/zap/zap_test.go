@@ -61,7 +61,7 @@ func (s sky) record() flowtest.Signal {
 			if math.Abs(math.Mod(t/period, 1)-0.5) < 0.025 {
 				power += s.pulse
 			}
-			if math.Mod(t+0.004, 0.01) < 30e-6 {
+			if math.Mod(t+0.00363, 0.01) < 30e-6 {
 				power += s.impulses
 			}
 			x := complex(random.NormFloat64(), random.NormFloat64()) * complex(math.Sqrt(power), 0)
@@ -144,7 +144,7 @@ func TestJobsMatchTheReference(t *testing.T) {
 		in := c.sky.record()
 		c.gap.Clear(in.Data, in.Meta.Range(0, in.Meta.Samples), in.Meta.Coding.Plain().Bytes(1))
 		for k, output := range []recipe.Args{
-			{}, {Output: signal.Filterbank, Channels: 1, Average: 100}, {Output: signal.Filterbank, Channels: 1024, Average: 1},
+			{}, {Output: signal.Filterbank, Channels: 1, Average: 1000}, {Output: signal.Filterbank, Channels: 1024, Average: 4},
 			{Output: signal.Profile, Period: period, Bins: 16, Channels: 32},
 			{Output: signal.Profile, Period: period, Bins: 16, Channels: 128, Interference: recipe.Interference{ZapBy: recipe.ByFrames}},
 		} {
