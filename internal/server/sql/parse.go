@@ -240,7 +240,8 @@ func assign(field any, text string) {
 		if err := (*field).Set(text); err != nil {
 			pg.BadParameter.Raise("%s", err)
 		}
-	case *[]string:
+	case *[]string: // of users' names, which need no quotes. psycopg sends a list as the text of an array
+		text = strings.NewReplacer("{", "", "}", "", `"`, "", " ", "").Replace(text)
 		if *field = append([]string{}, *field...); text != "" {
 			assignEach(field, text)
 		}

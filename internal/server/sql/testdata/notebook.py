@@ -52,6 +52,12 @@ with psycopg.connect(sys.argv[1], channel_binding="require") as db:
     assert db.execute(query, ["jobs", "r"]).fetchall() == [("jobs",)]
     assert TypeInfo.fetch(db, "bigint").array_oid == 1016
 
+    db.execute("CREATE PROJECT %s WITH (members = %s)", ["NB", ["admin"]])
+    db.execute("ALTER SIGNAL nb SET (project = %s, public_from = %s)", ["NB", datetime.date(2999, 1, 2)])
+    query = "SELECT members, public_from FROM signals s JOIN projects p ON p.name = s.project WHERE s.name = 'nb'"
+    assert db.execute(query).fetchall() == [("admin", datetime.datetime(2999, 1, 2, tzinfo=datetime.UTC))]
+    db.execute('DROP PROJECT "NB"')
+
     db.execute("DROP SIGNAL nb")
     db.commit()
     assert db.execute("SELECT 1 FROM signals WHERE name = 'nb'").fetchall() == []
