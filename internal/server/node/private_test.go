@@ -81,7 +81,7 @@ var routeAudiences = map[string]struct {
 	"POST /v1/explain":  {readers, "", `{"op":"filter","input":"public","response":"SIGNAL"}`},
 
 	"DELETE /v1/signal":     {owners, "?name=SIGNAL", ""},
-	"POST /v1/undrop":       {owners, "?name=trashed&into=copy", ""},
+	"POST /v1/undrop":       {owners, "?name=trashed", ""},
 	"POST /v1/accept-loss":  {owners, "?name=SIGNAL", ""},
 	"POST /v1/redistribute": {owners, "", `{"signal":"SIGNAL"}`},
 	"POST /v1/set":          {owners, "", `{"signal":"SIGNAL","project":"none"}`},
@@ -133,7 +133,7 @@ var statementAudiences = map[string]audience{
 
 	"ALTER SIGNAL SIGNAL SET (project = none)": owners, "ALTER SIGNAL SIGNAL SET (owner = eve)": owners,
 	"ALTER SIGNAL SIGNAL SET DISTRIBUTED BY (scan)": owners, "ALTER SIGNAL SIGNAL ACCEPT LOSS": owners, "ALTER SIGNAL private CLOSE": owners,
-	"DROP SIGNAL SIGNAL": owners, "UNDROP SIGNAL trashed INTO copy": owners,
+	"DROP SIGNAL SIGNAL": owners, "UNDROP SIGNAL trashed": owners,
 
 	`CREATE PROJECT p2`: admins, `ALTER PROJECT "P1" SET (add = eve)`: admins, `DROP PROJECT "P1"`: admins, "UNDROP FOUND '0' INTO copy": admins,
 }

@@ -173,7 +173,6 @@ func (s *Store) MakeRoom(ctx context.Context, outcome error, bytes int64) error 
 
 // NewestInTrash returns the caller's newest version in the trash that ref covers.
 func (s *Store) NewestInTrash(ctx context.Context, caller api.Caller, ref signal.Ref) (signal.Ref, error) {
-	refusal := NotInTrash(ref)
 	for e, err := range s.Catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{Descending: true}) {
 		if err != nil {
 			return ref, err
@@ -182,11 +181,9 @@ func (s *Store) NewestInTrash(ctx context.Context, caller api.Caller, ref signal
 		if err != nil {
 			return ref, err
 		}
-		if v.InTrash && (Doomed{Ref: ref}).covers(v.Version) {
-			if refusal = MustOwn(caller, v.Owner, v.Ref().String()); refusal == nil {
-				return v.Ref(), nil
-			}
+		if v.InTrash && caller.Owns(v.Owner) && (Doomed{Ref: ref}).covers(v.Version) {
+			return v.Ref(), nil
 		}
 	}
-	return ref, refusal
+	return ref, NotInTrash(ref)
 }
