@@ -138,3 +138,8 @@ func (c *Client) RemoveNode(ctx context.Context, node int) (Node, error) {
 func (c *Client) FinishRemoval(ctx context.Context, node int) (Node, error) {
 	return call[Node](ctx, c, brief, remove(nodePath(node)+"?again=true"))
 }
+
+// Status returns every node's free space and load, what lacks copies, and the length of the queue.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return call[Status](ctx, c, brief, get("/v1/status"))
+}

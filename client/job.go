@@ -56,6 +56,12 @@ func (c *Client) Submit(ctx context.Context, r JobRequest) (Job, error) {
 	return call[Job](ctx, c, brief, post("/v1/jobs", r))
 }
 
+// SubmitAll queues jobs under one label, and waits whenever the queue is full, of which it tells
+// waiting. A request that is refused does not stop the others. With an error, it returns the jobs so far.
+func (c *Client) SubmitAll(ctx context.Context, requests []JobRequest, waiting func(submitted int)) ([]Job, Failures, error) {
+	return api.Queue{Submit: c.Submit, Get: c.Job, Waiting: waiting}.SubmitAll(ctx, requests)
+}
+
 // Wait returns a job once it has ended, with its error if it failed or was
 // cancelled. progress, unless nil, is shown the job from time to time.
 func (c *Client) Wait(ctx context.Context, id string, progress func(Job)) (Job, error) {
@@ -100,7 +106,7 @@ func (c *Client) Job(ctx context.Context, id string) (Job, error) {
 
 // Jobs lists jobs, the newest first.
 func (c *Client) Jobs(ctx context.Context, f JobFilter) ([]Job, error) {
-	query := url.Values{"user": {f.User}, "active": {strconv.FormatBool(f.Active)}, "limit": {strconv.Itoa(f.Limit)}}
+	query := url.Values{"user": {f.User}, "label": {f.Label}, "active": {strconv.FormatBool(f.Active)}, "limit": {strconv.Itoa(f.Limit)}}
 	list, err := call[api.JobList](ctx, c, brief, get("/v1/jobs?"+query.Encode()))
 	return list.Jobs, err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"net/url"
 	"strconv"
 	"strings"
@@ -21,7 +22,7 @@ func (c *Client) Info(ctx context.Context, name string) (SignalInfo, error) {
 	return call[SignalInfo](ctx, c, brief, get(named("/v1/signal", name)))
 }
 
-// List yields signals in order of name, fetching r.Limit of them at a time. It
+// List yields signals in order of name, looking at r.Limit of them at a time. It
 // ends after an error.
 func (c *Client) List(ctx context.Context, r ListRequest) iter.Seq2[Signal, error] {
 	return func(yield func(Signal, error) bool) {
@@ -30,6 +31,7 @@ func (c *Client) List(ctx context.Context, r ListRequest) iter.Seq2[Signal, erro
 				"name": {r.Name}, "prefix": {r.Prefix}, "after": {after},
 				"trash": {strconv.FormatBool(r.Trash)}, "versions": {strconv.FormatBool(r.Versions)}, "limit": {strconv.Itoa(r.Limit)},
 			}
+			maps.Copy(query, r.Query())
 			page, err := call[api.SignalList](ctx, c, brief, get("/v1/signals?"+query.Encode()))
 			if err != nil {
 				yield(Signal{}, err)

@@ -38,9 +38,11 @@ type (
 	RedistributeRequest = api.RedistributeRequest
 	Signal              = api.Signal
 	SignalInfo          = api.SignalInfo
+	Where               = api.Where
 
 	Args        = recipe.Args
 	Explanation = api.Explanation
+	Failures    = api.Failures
 	Job         = api.Job
 	JobFilter   = api.JobFilter
 	JobRequest  = api.JobRequest
@@ -50,6 +52,7 @@ type (
 	Account       = api.Account
 	Health        = api.Health
 	Node          = api.Node
+	Status        = api.Status
 	PlaceNode     = api.PlaceNode
 	Project       = api.Project
 	ProjectChange = api.ProjectChange

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,18 +10,28 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
 func init() {
 	var purge bool
+	var label string
 	cmd := &cobra.Command{
-		Use:   "drop NAME",
+		Use:   "drop {NAME | --label LABEL}",
 		Short: "Remove a signal, or with NAME@VERSION one version of it",
 		Long: `Remove a signal, or with NAME@VERSION one version of it.
 A recording goes to the trash for 7 days, or until an ingest needs its space,
 and undrop brings it back. A job's result is deleted at once.`,
-		Args: cobra.ExactArgs(1),
+		Args: func(cmd *cobra.Command, args []string) error {
+			if label != "" {
+				return cobra.ExactArgs(0)(cmd, args)
+			}
+			return cobra.ExactArgs(1)(cmd, args)
+		},
 		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
+			if label != "" {
+				return dropLabel(ctx, c, label)
+			}
 			drop := c.Drop
 			if purge {
 				drop = c.Purge
@@ -38,5 +49,28 @@ and undrop brings it back. A job's result is deleted at once.`,
 		}),
 	}
 	cmd.Flags().BoolVar(&purge, "purge", false, "delete it for good, with any of its versions that are in the trash")
+	cmd.Flags().StringVar(&label, "label", "", "remove the results of all your jobs with this `label`")
 	root.AddCommand(cmd)
+}
+
+// dropLabel removes the user's versions that have a label. Those are results, and never recordings.
+func dropLabel(ctx context.Context, c *client.Client, label string) error {
+	active, err := c.Jobs(ctx, client.JobFilter{User: c.User(), Label: label, Active: true})
+	if err != nil {
+		return err
+	} else if len(active) > 0 {
+		return errs.Conflict.Errorf("%d jobs with this label have not ended, so nothing is dropped: %s", len(active), seeLabel(active[0]))
+	}
+	results, err := listAll(ctx, c, client.ListRequest{Versions: true, Where: client.Where{Label: label, Owner: c.User()}})
+	if err != nil || len(results) == 0 {
+		return cmp.Or(err, errs.NotFound.Errorf("%s has no results with the label %q", c.User(), label))
+	}
+	var refs []client.Ref
+	for _, result := range results {
+		if _, err := c.Drop(ctx, result.Ref().String()); err != nil {
+			return fmt.Errorf("dropped %d of %d results: %w", len(refs), len(results), err)
+		}
+		refs = append(refs, result.Ref())
+	}
+	return report(map[string]any{"dropped": refs}, func(w io.Writer) { fmt.Fprintf(w, "dropped %d results\n", len(refs)) })
 }

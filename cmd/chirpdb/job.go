@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 )
 
-func init() { root.AddCommand(jobCommand(), jobsCommand()) }
+func init() { root.AddCommand(jobCommand()) }
 
 func jobCommand() *cobra.Command {
 	var wait, cancel bool
@@ -39,32 +39,6 @@ func jobCommand() *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait for the job to end, and fail if it does")
 	cmd.Flags().BoolVar(&cancel, "cancel", false, "stop the job, unless it has committed")
-	return cmd
-}
-
-func jobsCommand() *cobra.Command {
-	var filter client.JobFilter
-	cmd := &cobra.Command{
-		Use:   "jobs",
-		Short: "List jobs, the newest first",
-		Args:  cobra.NoArgs,
-		RunE: connected(func(ctx context.Context, c *client.Client, _ []string) error {
-			jobs, err := c.Jobs(ctx, filter)
-			if err != nil {
-				return err
-			}
-			return report(api.JobList{Jobs: jobs}, func(w io.Writer) {
-				fmt.Fprintln(w, "JOB\tUSER\tSUBMITTED\tSTATE\tTASKS\tSECONDS\tWHAT")
-				for _, j := range jobs {
-					fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d/%d\t%.2f\t%s %s\n",
-						j.ID, j.User, timeText(j.Submitted), j.State, j.TasksDone, j.Tasks, j.Seconds, j.Request.Op, j.Request.Input)
-				}
-			})
-		}),
-	}
-	cmd.Flags().StringVar(&filter.User, "user", "", "only this user's")
-	cmd.Flags().BoolVar(&filter.Active, "active", false, "only those queued or running")
-	cmd.Flags().IntVar(&filter.Limit, "limit", 0, "the most to list (default: every unfinished job, and 100 ended ones)")
 	return cmd
 }
 

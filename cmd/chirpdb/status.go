@@ -1,28 +1,34 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 )
 
 func init() {
 	clusterCommand.AddCommand(&cobra.Command{
-		Use:   "status --dir D",
-		Short: "Show which nodes are up, and what has only one copy",
+		Use:   "status [--dir D]",
+		Short: "Show which nodes are up, their free space and load, and what has only one copy",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			var s clusterStatus
 			dir, err := openCluster()
-			if err != nil {
-				return err
+			if errors.Is(err, errs.NotFound) { // it may be a user's directory
+				s, err = statusForUser(cmd.Context())
+			} else if err == nil {
+				s, err = statusOf(cmd.Context(), dir)
 			}
-			s, err := statusOf(cmd.Context(), dir)
 			if err != nil {
 				return err
 			}
@@ -36,11 +42,30 @@ type clusterStatus struct {
 	// Storage is nil, and Problem says why, if the catalog could not be asked.
 	Storage *api.StorageHealth `json:"storage,omitempty"`
 	Problem string             `json:"problem,omitempty"`
+	api.JobCounts
 }
 
 type nodeStatus struct {
 	config.Status
 	State string `json:"state,omitempty"` // in the catalog
+	// MaintainedUntil is set while the node is under maintenance.
+	MaintainedUntil time.Time `json:"maintained_until,omitzero"`
+}
+
+// statusForUser has one node ask the others, since only the cluster's directory has the keys to ask them directly.
+func statusForUser(ctx context.Context) (clusterStatus, error) {
+	c, err := client.Open(cmp.Or(global.dir, global.cluster), global.via...)
+	if err != nil {
+		return clusterStatus{}, err
+	}
+	defer c.Close()
+	status, err := c.Status(ctx)
+	s := clusterStatus{Storage: &status.Storage, JobCounts: status.JobCounts}
+	for _, m := range status.Nodes {
+		own := config.Status{Node: m.ID, Address: config.Address(m.Address), Up: m.Up, NodeStatus: m.Status}
+		s.Nodes = append(s.Nodes, nodeStatus{own, m.State, m.MaintainedUntil})
+	}
+	return s, err
 }
 
 func statusOf(ctx context.Context, dir *config.Cluster) (clusterStatus, error) {
@@ -59,7 +84,7 @@ func statusOf(ctx context.Context, dir *config.Cluster) (clusterStatus, error) {
 		s.Problem = "no node is serving; `chirpdb cluster start` starts a local cluster"
 		return s, nil
 	}
-	health, err := askHealth(ctx, dir, up)
+	health, err := askHealth(ctx, dir, up, &s.JobCounts)
 	if err != nil {
 		s.Problem = err.Error()
 		return s, nil
@@ -70,7 +95,7 @@ func statusOf(ctx context.Context, dir *config.Cluster) (clusterStatus, error) {
 	s.Storage = &health.StorageHealth
 	for i, n := range s.Nodes {
 		if n.Node < len(health.Nodes) {
-			s.Nodes[i].State = health.Nodes[n.Node].State
+			s.Nodes[i].State, s.Nodes[i].MaintainedUntil = health.Nodes[n.Node].State, health.Nodes[n.Node].MaintainedUntil
 			if n.Up && !health.Nodes[n.Node].Up {
 				s.Nodes[i].Up, s.Nodes[i].Problem = false, "it answers, but the catalog counts it as down. "
 			}
@@ -79,34 +104,46 @@ func statusOf(ctx context.Context, dir *config.Cluster) (clusterStatus, error) {
 	return s, nil
 }
 
-func askHealth(ctx context.Context, dir *config.Cluster, via []int) (client.Health, error) {
+func askHealth(ctx context.Context, dir *config.Cluster, via []int, counts *api.JobCounts) (client.Health, error) {
 	c, err := connectTo(dir, via)
 	if err != nil {
 		return client.Health{}, err
 	}
 	defer c.Close()
+	jobs, err := c.Jobs(ctx, client.JobFilter{Active: true})
+	if err != nil {
+		return client.Health{}, err
+	}
+	*counts = api.CountJobs(jobs)
 	return c.Health(ctx)
 }
 
 func (s clusterStatus) print(w io.Writer) {
-	fmt.Fprintln(w, "NODE\tADDRESS\tUP\tSTATE\tPID\tSTORED\tNOTE")
+	fmt.Fprintln(w, "NODE\tADDRESS\tUP\tSTATE\tPID\tSTORED\tFREE\tTASKS\tMEMORY\tOTHER LOAD\tNOTE")
 	for _, n := range s.Nodes {
-		var stored int64
 		for _, segment := range n.Segments {
-			stored += segment.Bytes
 			if segment.Failure != "" {
 				n.Problem += fmt.Sprintf("segment %d has failed: %s. ", segment.Segment, segment.Failure)
 			} else if segment.Full {
 				n.Problem += fmt.Sprintf("segment %d is full. ", segment.Segment)
 			}
 		}
-		fmt.Fprintf(w, "%d\t%s\t%t\t%s\t%d\t%s\t%s\n", n.Node, n.Address, n.Up, n.State, n.PID, sizeText(stored), n.Problem)
+		if !n.MaintainedUntil.IsZero() {
+			n.Problem += fmt.Sprintf("under maintenance until %s. ", timeText(n.MaintainedUntil))
+		}
+		stored, free := n.Space()
+		busy := "\t\t\t"
+		if n.Up {
+			busy = fmt.Sprintf("%s\t%d\t%s of %s\t%.0f%%", sizeText(free), n.Tasks, sizeText(n.MemoryUsed), sizeText(n.Memory), 100*(1-n.CPUShare))
+		}
+		fmt.Fprintf(w, "%d\t%s\t%t\t%s\t%d\t%s\t%s\t%s\n", n.Node, n.Address, n.Up, n.State, n.PID, sizeText(stored), busy, n.Problem)
 	}
 	fmt.Fprintln(w)
 	if s.Storage == nil {
 		fmt.Fprintln(w, "The number of copies is unknown:", s.Problem)
 		return
 	}
+	fmt.Fprintf(w, "Jobs: %d running, %d queued.\n", s.Running, s.Queued)
 	for _, r := range s.Storage.AtRisk {
 		fmt.Fprintf(w, "%s has %d rows with only one copy and %d with none within reach; they lack nodes %v.\n", r.Ref, r.SingleRows, r.UnavailableRows, r.Nodes)
 	}

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -19,10 +21,10 @@ import (
 
 func init() {
 	root.AddCommand(
-		transformCommand(recipe.Dedisperse, "dedisperse NAME --dm X[,X...]", "Remove dispersion coherently"),
-		transformCommand(recipe.Filter, "filter NAME --response SIGNAL", "Multiply a signal's spectrum by a stored frequency response"),
-		transformCommand(recipe.FFT, "fft NAME", "Transform each stream: unscaled, in natural order"),
-		transformCommand(recipe.IFFT, "ifft NAME", "Transform each stream back, with the 1/N"),
+		transformCommand(recipe.Dedisperse, "dedisperse NAME... --dm X[,X...]", "Remove dispersion coherently"),
+		transformCommand(recipe.Filter, "filter NAME... --response SIGNAL", "Multiply a signal's spectrum by a stored frequency response"),
+		transformCommand(recipe.FFT, "fft NAME...", "Transform each stream: unscaled, in natural order"),
+		transformCommand(recipe.IFFT, "ifft NAME...", "Transform each stream back, with the 1/N"),
 	)
 }
 
@@ -30,12 +32,18 @@ func init() {
 type submission struct {
 	client.JobRequest
 	explain, detach bool
+	// find picks the recordings to work on, in place of names.
+	find client.ListRequest
 }
 
 func transformCommand(op recipe.Op, use, short string) *cobra.Command {
 	var s submission
 	s.Op = op
-	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(1), RunE: connected(s.run)}
+	cmd := &cobra.Command{Use: use, Short: short, Args: s.checkInputs, RunE: connected(s.run)}
+	cmd.Long = short + `.
+
+Several NAMEs make a job each, and so does every recording that conditions such as --source find.
+These jobs share a --label, and their submission waits whenever the queue is full.`
 	f := cmd.Flags()
 	f.SortFlags = false
 	for _, o := range s.Options() {
@@ -47,8 +55,20 @@ func transformCommand(op recipe.Op, use, short string) *cobra.Command {
 		require(cmd, "response")
 	}
 	f.BoolVar(&s.explain, "explain", false, "show the plans and their prices, and run nothing")
-	f.BoolVar(&s.detach, "detach", false, "print the job's ID, and don't wait")
+	f.BoolVar(&s.detach, "detach", false, "print the job's ID, or the label of several, and don't wait")
+	f.StringVar(&s.find.Prefix, "prefix", "", "in place of names, every recording whose name starts with this `text`")
+	whereFlags(f, &s.find.Where, "kind", "label")
 	return cmd
+}
+
+func (s *submission) checkInputs(_ *cobra.Command, names []string) error {
+	if finds := s.find.Prefix != "" || len(s.find.Query()) > 0; finds == (len(names) > 0) {
+		return errs.Invalid.Errorf("give either the inputs' names, or conditions such as --source or --prefix that find them")
+	}
+	if s.explain && len(names) != 1 {
+		return errs.Invalid.Errorf("--explain takes one input, by name")
+	}
+	return nil
 }
 
 // listOrRange is a list of numbers that also takes LO:HI:STEP.
@@ -97,7 +117,6 @@ func addOption(f *pflag.FlagSet, o api.Option) {
 }
 
 func (s *submission) run(ctx context.Context, c *client.Client, args []string) (err error) {
-	s.Input = args[0]
 	for _, o := range s.Options() {
 		if text, _ := o.Field.(*string); o.As == api.AsFile && *text != "" {
 			if *text, err = readOptionFile(*text); err != nil {
@@ -105,7 +124,10 @@ func (s *submission) run(ctx context.Context, c *client.Client, args []string) (
 			}
 		}
 	}
-	if s.explain {
+	if len(args) != 1 {
+		return s.runAll(ctx, c, args)
+	}
+	if s.Input = args[0]; s.explain {
 		explanation, err := c.Explain(ctx, s.JobRequest)
 		if err != nil {
 			return err
@@ -123,6 +145,35 @@ func (s *submission) run(ctx context.Context, c *client.Client, args []string) (
 		return err
 	}
 	return report(job, func(w io.Writer) { summarise(w, job) })
+}
+
+// runAll makes a job of each name or, if there are none, of each recording that is found.
+func (s *submission) runAll(ctx context.Context, c *client.Client, names []string) error {
+	if len(names) == 0 {
+		s.find.Kind = api.Recording
+		found, err := listAll(ctx, c, s.find)
+		if err != nil || len(found) == 0 {
+			return cmp.Or(err, errs.NotFound.Errorf("no recording meets these conditions: try them with `chirpdb list`"))
+		}
+		for _, recording := range found {
+			names = append(names, recording.Name)
+		}
+	}
+	requests := slices.Repeat([]client.JobRequest{s.JobRequest}, len(names))
+	for i, name := range names {
+		requests[i].Input = name
+	}
+	bar := newProgress("waiting for room in the queue")
+	jobs, refused, err := c.SubmitAll(ctx, requests, func(submitted int) { bar.Set(int64(submitted), int64(len(names))) })
+	switch bar.Close(); {
+	case len(jobs) == 0:
+		return cmp.Or(err, refused.Of(len(names)))
+	case err != nil:
+		return fmt.Errorf("stopped after submitting %d of %d jobs (%w): %s", len(jobs), len(names), err, seeLabel(jobs[0]))
+	case s.detach:
+		return cmp.Or(report(api.JobList{Jobs: jobs}, func(w io.Writer) { fmt.Fprintln(w, jobs[0].Request.Label) }), refused.Of(len(names)))
+	}
+	return awaitAll(ctx, c, jobs, refused)
 }
 
 func readOptionFile(path string) (string, error) {

@@ -64,6 +64,53 @@ type NodeStatus struct {
 	Cores    int             `json:"cores"`
 	Memory   int64           `json:"memory"` // the budget for jobs, in bytes
 	Segments []SegmentStatus `json:"segments"`
+	NodeLoad
+}
+
+// Space returns the bytes that the node's segments hold, and those for which they have room.
+func (s NodeStatus) Space() (stored, free int64) {
+	for _, segment := range s.Segments {
+		stored, free = stored+segment.Bytes, free+segment.FreeBytes
+	}
+	return stored, free
+}
+
+// NodeLoad is how busy a node is.
+type NodeLoad struct {
+	Tasks      int   `json:"tasks"`       // running, or waiting to
+	MemoryUsed int64 `json:"memory_used"` // of the budget for jobs
+	// The shares, from 0 to 1, that new work would get beside other programs.
+	CPUShare     float64 `json:"cpu_share"`
+	DiskShare    float64 `json:"disk_share"`
+	NetworkShare float64 `json:"network_share"`
+}
+
+// Machine is a node with what it says of itself, which is nothing unless it is Up.
+type Machine struct {
+	Node
+	Status NodeStatus `json:"status"`
+}
+
+// Status is what any user may see of the whole cluster.
+type Status struct {
+	Nodes   []Machine     `json:"nodes"`
+	Storage StorageHealth `json:"storage"`
+	JobCounts
+}
+
+// JobCounts counts the unfinished jobs.
+type JobCounts struct {
+	Running int `json:"jobs_running"`
+	Queued  int `json:"jobs_queued"`
+}
+
+// CountJobs counts those of some jobs that are unfinished.
+func CountJobs(jobs []Job) JobCounts {
+	in := map[JobState]int{}
+	for _, job := range jobs {
+		in[job.State]++
+	}
+	return JobCounts{Running: in[Running], Queued: in[Queued]}
 }
 
 // PlaceNode adds a node, or gives one that is down a new address. It is safe to

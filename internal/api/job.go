@@ -15,7 +15,7 @@ type JobRequest struct {
 	Input    string `json:"input"` // NAME or NAME@VERSION
 	Response string `json:"response,omitempty" for:"filter" help:"the [signal] that holds the response, in natural order"`
 
-	Into      string  `json:"into,omitempty" help:"the [signal] to add the result to (default: named after the input, the job and you)"`
+	Into      string  `json:"into,omitempty" help:"the [signal] to add the result to, where {} stands for the input's name (default: named after the input, the job and you)"`
 	Keep      float64 `json:"keep_seconds,omitempty" option:"keep" as:"duration" help:"drop the result after this long, such as 12h or 7d (default: never)"`
 	Placement string  `json:"placement,omitempty" help:"[where] to compute: auto (the default), stay, spread, cache or rebalance"`
 	Method    string  `json:"method,omitempty" help:"[how] to compute: auto (the default), subbands or transpose"`
@@ -24,6 +24,8 @@ type JobRequest struct {
 	Checkpoint float64 `json:"checkpoint,omitempty" help:"save a long job's progress about every so many [seconds] (default 30)"`
 	// Key makes a submission safe to repeat: one user's key names one job.
 	Key string `json:"key,omitempty" help:"submitting the same [key] twice makes one job"`
+	// Label names a set of one user's jobs, and stays with their results.
+	Label string `json:"label,omitempty" help:"a [name] by which to wait for, cancel and drop jobs together"`
 	// SecondCopy forces the result's second copy to be sent or computed. It is for benchmarks.
 	SecondCopy string `json:"second_copy,omitempty"`
 }
@@ -123,8 +125,9 @@ type Span struct {
 // JobFilter narrows a list of jobs.
 type JobFilter struct {
 	User   string // empty for everyone's
+	Label  string // empty for any
 	Active bool   // only those queued or running
-	Limit  int    // 0 for every unfinished job and 100 ended ones
+	Limit  int    // 0 for every unfinished job and 100 ended ones, or all that have the Label
 }
 
 // JobList is some jobs, the newest first.

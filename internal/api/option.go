@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -72,4 +73,16 @@ func (r JobRequest) Same(other JobRequest) bool {
 		return r
 	}
 	return reflect.DeepEqual(canonical(r), canonical(other))
+}
+
+// DMText returns a job's DMs, if it has any, as --dm takes them.
+func (r JobRequest) DMText() string {
+	if r.DMRange != "" {
+		return r.DMRange
+	}
+	var texts []string
+	for _, dm := range r.Canonical().DMs { // which reads an ephemeris's
+		texts = append(texts, fmt.Sprint(dm))
+	}
+	return strings.Join(texts, ",")
 }

@@ -22,7 +22,10 @@ type Provenance struct {
 	Input         signal.Ref `json:"input"`
 	InputChecksum string     `json:"input_checksum,omitempty"`
 	// InputStart is the time of phase 0, in a profile folded at a constant period.
-	InputStart       *signal.Time `json:"input_start,omitempty"`
+	InputStart *signal.Time `json:"input_start,omitempty"`
+	// RecordingStart is the start of the ingested signal from which the input came, by any
+	// number of jobs. It is nil if one of those jobs was release 0.2.0's.
+	RecordingStart   *signal.Time `json:"recording_start,omitempty"`
 	Response         signal.Ref   `json:"response,omitzero"`
 	ResponseChecksum string       `json:"response_checksum,omitempty"`
 
@@ -38,4 +41,12 @@ func (p *Provenance) Args() recipe.Args {
 	args := p.Request.Args
 	args.Definition = cmp.Or(args.Definition, recipe.FirstDefinition)
 	return args
+}
+
+// RecordingStart returns the start of the recording that a version is or was made from, if that was kept.
+func (s *Signal) RecordingStart() *signal.Time {
+	if s.Made == nil {
+		return new(s.Start)
+	}
+	return s.Made.RecordingStart
 }

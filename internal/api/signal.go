@@ -94,6 +94,8 @@ type ListRequest struct {
 	Trash    bool   `json:"trash,omitempty"`    // every version in the trash, and no others
 	After    string `json:"after,omitempty"`    // Next of the page before
 	Limit    int    `json:"limit,omitempty"`    // 1,000 at most, and by default
+	// Where picks from the Limit signals of a page, which may thus be empty and not the last.
+	Where
 }
 
 // SignalList is a page of signals. Next is empty on the last page.

@@ -43,6 +43,15 @@ func (t Time) AddSamples(n int64, rate float64) Time {
 	return t.AddPicos(new(big.Int).Div(picos.Num(), picos.Denom()))
 }
 
+// AddSeconds returns t moved by some seconds, as exactly as they are given.
+func (t Time) AddSeconds(seconds float64) Time {
+	whole := math.Floor(seconds)
+	picos := t.Picos + int64(math.Round((seconds-whole)*picosPerSecond))
+	t = FromElapsed(t.Elapsed() + int64(whole) + picos/picosPerSecond)
+	t.Picos = picos % picosPerSecond
+	return t
+}
+
 // Sub returns t - u in seconds.
 func (t Time) Sub(u Time) float64 {
 	return float64(t.Elapsed()-u.Elapsed()) + float64(t.Picos-u.Picos)/picosPerSecond
@@ -57,9 +66,22 @@ func (t Time) MJD() (day int64, seconds float64) {
 
 // FromMJD returns the instant some seconds after the start of a day.
 func FromMJD(day int64, seconds float64) Time {
-	whole, fraction := math.Modf(seconds)
-	t := FromElapsed(Time{Unix: (day - unixEpochMJD) * secondsPerDay}.Elapsed() + int64(whole))
-	return t.AddPicos(big.NewInt(int64(math.Round(fraction * picosPerSecond))))
+	return Time{Unix: (day - unixEpochMJD) * secondsPerDay}.AddSeconds(seconds)
+}
+
+// ParseTime reads a UTC time as UnmarshalText does, or mjd:NUMBER.
+func ParseTime(text string) (t Time, ok bool) {
+	if mjd, ok := strings.CutPrefix(strings.ToLower(text), "mjd:"); ok {
+		// The day is read by itself, since one float64 would be good only to a microsecond.
+		whole, digits, _ := strings.Cut(mjd, ".")
+		day, dayErr := strconv.ParseUint(whole, 10, 20)
+		fraction, err := strconv.ParseFloat("0."+digits, 64)
+		if dayErr == nil && err == nil && strings.Trim(digits, "0123456789") == "" {
+			return FromMJD(int64(day), secondsPerDay*fraction), true
+		}
+	}
+	err := t.UnmarshalText([]byte(strings.TrimSuffix(text, "+00:00")))
+	return t, err == nil
 }
 
 // UTC returns t to the nanosecond. A time.Time has no leap seconds, so one is

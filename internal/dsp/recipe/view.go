@@ -55,17 +55,8 @@ func secondsAfter(start signal.Time, text string) (float64, error) {
 	if seconds, err := strconv.ParseFloat(text, 64); err == nil && math.Abs(seconds) < math.MaxFloat64 {
 		return seconds, nil
 	}
-	if mjd, ok := strings.CutPrefix(strings.ToLower(text), "mjd:"); ok {
-		// The day is read by itself, since one float64 would be good only to a microsecond.
-		whole, digits, _ := strings.Cut(mjd, ".")
-		day, dayErr := strconv.ParseUint(whole, 10, 20)
-		fraction, err := strconv.ParseFloat("0."+digits, 64)
-		if dayErr == nil && err == nil && strings.Trim(digits, "0123456789") == "" {
-			return signal.FromMJD(int64(day), 86400*fraction).Sub(start), nil
-		}
-	}
-	var at signal.Time
-	if err := at.UnmarshalText([]byte(strings.TrimSuffix(text, "+00:00"))); err != nil {
+	at, ok := signal.ParseTime(text)
+	if !ok {
 		return 0, errs.Invalid.Errorf("--from is %q: give seconds from the first sample, a UTC time like 2013-07-02T01:39:20.25Z, or one like mjd:56475.069", text)
 	}
 	return at.Sub(start), nil

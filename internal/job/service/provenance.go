@@ -48,8 +48,9 @@ func (r *record) provenance(problem *worker.Problem, i int) api.Provenance {
 		Job: r.ID, Input: r.Refs[0], InputChecksum: problem.Inputs[0].Checksum, Release: api.Release, Method: r.Method,
 		Request: api.JobRequest{
 			Args: problem.Recipe.ArgsOf(i), Input: r.Refs[0].String(), Into: r.Results[i].Signal,
-			Method: r.Request.Method, Key: r.Request.Key,
+			Method: r.Request.Method, Key: r.Request.Key, Label: r.Request.Label,
 		},
+		RecordingStart: problem.Inputs[0].RecordingStart(),
 	}
 	if made.Request.Period != 0 {
 		start := problem.Inputs[0].Start

@@ -13,9 +13,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 )
 
-// maxListed bounds the ended jobs in one listing.
-const maxListed = 10_000
-
 // Get returns a job as the catalog has it, without live progress.
 func (s *Service) Get(ctx context.Context, id string) (job api.Job, err error) {
 	entries, err := s.Catalog.GetMany(ctx, endedPrefix+id, activePrefix+id)
@@ -117,15 +114,22 @@ func (s *Service) Timeline(ctx context.Context, id string) ([]api.Span, error) {
 // List returns the unfinished jobs and the latest ended ones, newest first.
 func (s *Service) List(ctx context.Context, filter api.JobFilter) ([]api.Job, error) {
 	var jobs []api.Job
-	ended, read := min(cmp.Or(filter.Limit, 100), maxListed), math.MaxInt
+	usual := 100
+	if filter.Label != "" {
+		usual = api.MaxTogether
+	}
+	ended, read := min(cmp.Or(filter.Limit, usual), api.MaxTogether), math.MaxInt
 	if filter.Active {
 		read = 0
-	} else if filter.User == "" {
+	} else if filter.User == "" && filter.Label == "" {
 		read = ended
 	}
 	for job, err := range s.latest(ctx, read, filter.User) {
 		if err != nil {
 			return nil, err
+		}
+		if filter.Label != "" && job.Request.Label != filter.Label {
+			continue
 		}
 		if jobs = append(jobs, job); job.State.Ended() {
 			if ended--; ended <= 0 {

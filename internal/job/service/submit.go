@@ -6,7 +6,9 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"golang.org/x/sync/errgroup"
 
@@ -174,6 +176,9 @@ func (s *Service) openProblem(ctx context.Context, caller api.Caller, request ap
 	if len(request.Key) > maxKey {
 		return nil, errs.Invalid.Errorf("a key may have at most %d bytes", maxKey)
 	}
+	if len(request.Label) > maxKey || strings.ContainsFunc(request.Label, unicode.IsControl) {
+		return nil, errs.Invalid.Errorf("a label is one line of at most %d bytes", maxKey)
+	}
 	if !(request.Keep >= 0 && request.Keep <= maxKeep.Seconds()) {
 		return nil, errs.Invalid.Errorf("--keep must be between 0 (until dropped) and 100 years")
 	}
@@ -207,7 +212,7 @@ func (r *record) nameResults(rec *recipe.Recipe) error {
 		if result.Meta.Kind.Detected() {
 			args.Output = result.Meta.Kind // as when a filterbank's spectrum is transformed back
 		}
-		name := recipe.Target(r.Request.Into, r.Refs[0].Name, args, i, r.User)
+		name := recipe.Target(strings.ReplaceAll(r.Request.Into, api.InputName, r.Refs[0].Name), r.Refs[0].Name, args, i, r.User)
 		if err := signal.CheckName(name); err != nil {
 			return errs.Invalid.Errorf("the result needs another name, given with --into: %w", err)
 		}

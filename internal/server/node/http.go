@@ -70,6 +70,7 @@ func (s *services) publicRoutes() {
 
 	s.forMonitors("GET /v1/health", s.nodeHealth)
 	s.forMonitors("GET /v1/cluster", s.clusterHealth)
+	s.forMonitors("GET /v1/status", s.clusterStatus)
 	s.forMonitors("GET /v1/nodes", func(*call) (any, error) { return s.nodeList(), nil })
 	s.forAdmins("PUT /v1/nodes/{id}", s.onNode(s.placeNode))
 	s.forAdmins("DELETE /v1/nodes/{id}", s.onNode(s.removeNode))

@@ -10,7 +10,7 @@ import (
 const maxWait = time.Minute
 
 func (s *services) listJobs(c *call) (any, error) {
-	filter := api.JobFilter{User: c.query.Get("user"), Active: c.flag("active"), Limit: int(c.number("limit", 0))}
+	filter := api.JobFilter{User: c.query.Get("user"), Label: c.query.Get("label"), Active: c.flag("active"), Limit: int(c.number("limit", 0))}
 	if c.bad != nil {
 		return nil, c.bad
 	}

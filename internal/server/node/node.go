@@ -249,6 +249,8 @@ func (c Config) status() api.NodeStatus {
 func (s *services) status() api.NodeStatus {
 	status := s.Config.status()
 	status.Serving, status.Segments = true, s.store.Files.Segments()
+	busy := s.monitor.Report()
+	status.NodeLoad = api.NodeLoad{Tasks: busy.Tasks, MemoryUsed: busy.MemoryUsed, CPUShare: busy.CPU, DiskShare: busy.Disk, NetworkShare: busy.Network}
 	for _, other := range s.members.Nodes() {
 		if s.members.Live(other.ID) && !s.peers.Suspect(other.ID) {
 			status.Sees++

@@ -55,6 +55,7 @@ var routeAudiences = map[string]struct {
 	"GET /metrics":    {monitors, "", ""},
 	"GET /v1/health":  {monitors, "", ""},
 	"GET /v1/cluster": {monitors, "", ""},
+	"GET /v1/status":  {monitors, "", ""},
 	"GET /v1/nodes":   {monitors, "", ""},
 	"GET /v1/catalog": {monitors, "", ""},
 
@@ -119,21 +120,21 @@ var routeAudiences = map[string]struct {
 // tableAudiences has every view and table function of SQL. Each is called with its arguments in tableArguments, or else with the signal.
 var tableAudiences = map[string]audience{
 	"signals": users, "versions": users, "trash": users, "skew": users, "segments": users, "nodes": users, "jobs": users, "queue": users,
-	"quotas": users, "projects": users, "usage": users, "events": users, "columns": users, "rebalance": users,
+	"quotas": users, "projects": users, "usage": users, "events": users, "columns": users, "rebalance": users, "headers": users, "near": users,
 	"signal_rows": readers, "samples": readers, "stats": readers, "power": readers, "gaps": readers, "subints": readers,
 	"lost_and_found": admins,
 }
 
-var tableArguments = map[string]string{"power": "('SIGNAL', 1)"}
+var tableArguments = map[string]string{"power": "('SIGNAL', 1)", "near": "('0,0', 180)"}
 
 // statementAudiences has the statements that name a signal or a project.
 var statementAudiences = map[string]audience{
 	"FFT SIGNAL": readers, "IFFT SIGNAL": readers, "DEDISPERSE SIGNAL WITH (dm = 0)": readers, "EXPLAIN FFT SIGNAL": readers,
-	"FILTER public WITH (response = SIGNAL)": readers,
+	"FILTER public WITH (response = SIGNAL)": readers, "FFT (SELECT 'SIGNAL')": readers,
 
 	"ALTER SIGNAL SIGNAL SET (project = none)": owners, "ALTER SIGNAL SIGNAL SET (owner = eve)": owners,
 	"ALTER SIGNAL SIGNAL SET DISTRIBUTED BY (scan)": owners, "ALTER SIGNAL SIGNAL ACCEPT LOSS": owners, "ALTER SIGNAL private CLOSE": owners,
-	"DROP SIGNAL SIGNAL": owners, "UNDROP SIGNAL trashed": owners,
+	"DROP SIGNAL SIGNAL": owners, "DROP SIGNAL (SELECT 'SIGNAL')": owners, "UNDROP SIGNAL trashed": owners,
 
 	`CREATE PROJECT p2`: admins, `ALTER PROJECT "P1" SET (add = eve)`: admins, `DROP PROJECT "P1"`: admins, "UNDROP FOUND '0' INTO copy": admins,
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -30,10 +31,13 @@ func (s *services) listSignals(c *call) (any, error) {
 		Name: c.query.Get("name"), Prefix: c.query.Get("prefix"), After: c.query.Get("after"),
 		Versions: c.flag("versions"), Trash: c.flag("trash"), Limit: int(c.number("limit", 0)),
 	}
-	if c.bad != nil {
-		return nil, c.bad
+	wanted, err := api.WhereIn(c.query).Compile()
+	if err := cmp.Or(c.bad, err); err != nil {
+		return nil, err
 	}
-	return s.store.List(c.ctx, r)
+	page, err := s.store.List(c.ctx, r)
+	page.Signals = slices.DeleteFunc(page.Signals, func(sig api.Signal) bool { return !wanted(&sig) })
+	return page, err
 }
 
 func (s *services) signalInfo(c *call) (any, error) { return s.store.Info(c.ctx, c.query.Get("name")) }

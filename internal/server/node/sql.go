@@ -5,7 +5,6 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/server/pgwire"
 	"github.com/kestrel-ridge/chirpdb/internal/server/scan"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql"
@@ -19,11 +18,7 @@ func (s *services) openSQL() (run func(context.Context) error) {
 		Store: s.store, Jobs: s.jobs, Scanner: scanner, Now: s.clock.Now, Users: s.users.List, SetQuota: s.setQuota,
 		Accounts: s.users, Usage: s.usage,
 		Nodes:    func() []api.Node { return s.nodeList().Nodes },
-		Maintain: s.Maintain, EndMaintenance: s.EndMaintenance,
-		Status: func(ctx context.Context, node int) (status api.NodeStatus, err error) {
-			err = s.peers.Call(ctx, node, config.StatusPath, struct{}{}, &status)
-			return status, err
-		},
+		Maintain: s.Maintain, EndMaintenance: s.EndMaintenance, Machines: s.machines,
 	})
 	server := pgwire.New(pgwire.Config{Identity: s.Identity, Users: s.users, Service: service, Peers: s.peers, Live: s.members.Live})
 	server.Routes(s.routes)

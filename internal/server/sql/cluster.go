@@ -2,7 +2,6 @@ package sql
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -13,30 +12,8 @@ func (r *reader) currentNodes() []api.Node {
 	return slices.DeleteFunc(r.Nodes(), func(n api.Node) bool { return n.State == "removed" })
 }
 
-// machine is a node with what it says of itself, which is nothing unless it is Up.
-type machine struct {
-	api.Node
-	status api.NodeStatus
-}
-
-func (r *reader) machines() []machine {
-	nodes := r.currentNodes()
-	machines := make([]machine, len(nodes))
-	var asking sync.WaitGroup
-	for i, node := range nodes {
-		if machines[i].Node = node; node.Up {
-			asking.Go(func() {
-				status, err := r.Status(r.ctx, node.ID)
-				machines[i].status, machines[i].Up = status, err == nil && status.Serving
-			})
-		}
-	}
-	asking.Wait()
-	return machines
-}
-
 func nodesView() *view {
-	type m = machine
+	type m = api.Machine
 	return newView(query.Table{Name: "nodes"}, columns[m]{
 		integer("node_id", func(m m) int { return m.ID }),
 		text("address", func(m m) string { return m.Address }),
@@ -46,11 +23,18 @@ func nodesView() *view {
 		integer("segments", func(m m) int { return len(m.Segments) }),
 		timestamp("maintained_until", func(m m) time.Time { return m.MaintainedUntil }),
 	}.and(columns[m]{
-		integer("cores", func(m m) int { return m.status.Cores }),
-		integer("memory_bytes", func(m m) int64 { return m.status.Memory }),
-		text("kernels", func(m m) string { return m.status.Kernels }),
+		integer("cores", func(m m) int { return m.Status.Cores }),
+		integer("memory_bytes", func(m m) int64 { return m.Status.Memory }),
+		text("kernels", func(m m) string { return m.Status.Kernels }),
+		integer("stored_bytes", func(m m) int64 { stored, _ := m.Status.Space(); return stored }),
+		integer("free_bytes", func(m m) int64 { _, free := m.Status.Space(); return free }),
+		integer("tasks", func(m m) int { return m.Status.Tasks }),
+		integer("memory_used_bytes", func(m m) int64 { return m.Status.MemoryUsed }),
+		float("cpu_share", func(m m) float64 { return m.Status.CPUShare }),
+		float("disk_share", func(m m) float64 { return m.Status.DiskShare }),
+		float("network_share", func(m m) float64 { return m.Status.NetworkShare }),
 	}.unless(func(m m) bool { return !m.Up })...), func(r *reader, _ query.Request, each func(m) bool) error {
-		for _, machine := range r.machines() {
+		for _, machine := range r.Machines(r.ctx) {
 			each(machine)
 		}
 		return nil
@@ -74,10 +58,10 @@ func segmentsView() *view {
 		boolean("is_full", func(s s) bool { return s.Full }),
 		text("failure", func(s s) string { return s.Failure }),
 	}.unless(func(s s) bool { return !s.answered })...), func(r *reader, _ query.Request, each func(s) bool) error {
-		for _, m := range r.machines() {
+		for _, m := range r.Machines(r.ctx) {
 			for _, id := range m.Segments {
-				if i := slices.IndexFunc(m.status.Segments, func(own api.SegmentStatus) bool { return own.Segment == id }); i >= 0 {
-					each(s{m.status.Segments[i], true})
+				if i := slices.IndexFunc(m.Status.Segments, func(own api.SegmentStatus) bool { return own.Segment == id }); i >= 0 {
+					each(s{m.Status.Segments[i], true})
 				} else {
 					each(s{SegmentStatus: api.SegmentStatus{Segment: id, Node: m.ID}})
 				}

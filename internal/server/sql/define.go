@@ -45,21 +45,28 @@ func (p *parser) alter() *Statement {
 func (p *parser) drop() *Statement {
 	p.Expect("signal")
 	ifExists := p.Accept("if", "exists")
-	name := p.signalName()
+	names := p.namesOnly(p.subject(p.signalName))
 	purge := p.Accept("purge")
 	return writing(p.action(dropTag, nil, func(ctx context.Context, params []any, _ emitter) error {
-		ref := name(params)
-		doomed, err := p.Store.CanDrop(ctx, p.caller, ref, purge)
-		if ifExists && errors.Is(err, errs.NotFound) {
-			p.client.Notify(pg.Success, fmt.Sprintf("signal %s does not exist, skipping", ref))
-			return nil
-		} else if err != nil {
-			return err
+		rows, err := p.rowsOf(ctx, names, params)
+		for i := 0; err == nil && i < len(rows); i++ {
+			err = p.dropAtCommit(ctx, rows[i].name, ifExists, purge)
 		}
-		p.block.drops = append(p.block.drops, doomed)
-		if p.block.state == inBlock {
-			p.client.Notify(pg.Success, ref+" will be dropped at COMMIT")
-		}
-		return nil
+		return err
 	}))
+}
+
+func (s *Session) dropAtCommit(ctx context.Context, ref string, ifExists, purge bool) error {
+	doomed, err := s.Store.CanDrop(ctx, s.caller, ref, purge)
+	if ifExists && errors.Is(err, errs.NotFound) {
+		s.client.Notify(pg.Success, fmt.Sprintf("signal %s does not exist, skipping", ref))
+		return nil
+	} else if err != nil {
+		return err
+	}
+	s.block.drops = append(s.block.drops, doomed)
+	if s.block.state == inBlock {
+		s.client.Notify(pg.Success, ref+" will be dropped at COMMIT")
+	}
+	return nil
 }

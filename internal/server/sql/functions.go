@@ -16,7 +16,7 @@ var signalArg = pg.Column{Name: "signal", Type: pg.Text}
 
 // extent is the samples [from, to) of a version.
 type extent struct {
-	*read.Snapshot
+	*timed
 	from, to int64
 }
 
@@ -26,7 +26,7 @@ func rangeFunction[T any](name string, args []pg.Column, cs columns[T], read fun
 	t := query.Table{Name: name, Args: append([]pg.Column{signalArg}, args...), Required: 1 + len(args)}
 	t.Args = append(t.Args, pg.Column{Name: "start", Type: pg.Int8}, pg.Column{Name: "count", Type: pg.Int8})
 	return newView(t, cs, func(r *reader, request query.Request, each func(T) bool) error {
-		snap, err := r.snapshot(request.Args[0].(string))
+		snap, err := r.timed(request.Args[0].(string))
 		if err != nil {
 			return err
 		}
@@ -96,7 +96,7 @@ const samplesAtOnce = 1 << 16
 
 func samplesFunction() *view {
 	type sample struct {
-		snap   *read.Snapshot
+		snap   *timed
 		index  int64
 		stream int
 		re, im float64
@@ -106,14 +106,14 @@ func samplesFunction() *view {
 	return rangeFunction("samples", nil, columns[sample]{
 		integer("sample", func(s sample) int64 { return s.index }),
 		float("time", func(s sample) float64 { return float64(s.index) / s.snap.Rate }).unless(isBin),
-	}.and(streamColumns(func(s sample) (*read.Snapshot, int) { return s.snap, s.stream })...).and(
+	}.and(streamColumns(func(s sample) (*read.Snapshot, int) { return s.snap.Snapshot, s.stream })...).and(
 		float("re", func(s sample) float64 { return s.re }),
 		float("im", func(s sample) float64 { return s.im }),
 		float("power", func(s sample) float64 { return scan.Power(s.snap.Meta, s.re, s.im) }).unless(func(s sample) bool { return !scan.Valid(s.weight) }),
 		float("freq_mhz", func(s sample) float64 { return s.snap.SkyMHz(s.stream/s.snap.NPol, s.index) }).unless(func(s sample) bool { return s.snap.FreqMHz == 0 }),
 		float("freq_hz", func(s sample) float64 { return s.snap.BinHz(s.index) }).unless(func(s sample) bool { return !isBin(s) }),
 		float("weight", func(s sample) float64 { return float64(s.weight) }),
-	), func(r *reader, e extent, _ []any, each func(sample) bool) error {
+	).and(clockColumns("", func(s sample) (*timed, int64) { return s.snap, s.index })...), func(r *reader, e extent, _ []any, each func(sample) bool) error {
 		step, per := max(8, samplesAtOnce/int64(e.Streams())), e.Coding.Values()
 		for from := e.from; from < e.to; from += step {
 			box := e.Range(from, min(from+step, e.to))
@@ -129,7 +129,7 @@ func samplesFunction() *view {
 			for i := range box.Len() {
 				for stream := range box.Streams {
 					at := (int64(stream)*box.Len() + i) * per
-					s := sample{e.Snapshot, from + i, stream, float64(values[at]), 0, weights[at/per]}
+					s := sample{e.timed, from + i, stream, float64(values[at]), 0, weights[at/per]}
 					if e.Coding.Complex {
 						s.im = float64(values[at+1])
 					}
@@ -145,11 +145,11 @@ func samplesFunction() *view {
 
 func statsFunction() *view {
 	type stats struct {
-		snap   *read.Snapshot
+		snap   *timed
 		stream int
 		scan.Stats
 	}
-	return rangeFunction("stats", nil, streamColumns(func(s stats) (*read.Snapshot, int) { return s.snap, s.stream }).and(
+	return rangeFunction("stats", nil, streamColumns(func(s stats) (*read.Snapshot, int) { return s.snap.Snapshot, s.stream }).and(
 		float("freq_mhz", func(s stats) float64 { return s.snap.ChannelFreq(s.stream / s.snap.NPol) }),
 		integer("samples", func(s stats) int64 { return s.Samples }),
 	).and(columns[stats]{
@@ -163,13 +163,13 @@ func statsFunction() *view {
 		integer("peak_sample", func(s stats) int64 { return s.PeakSample }),
 	}.unless(func(s stats) bool { return s.Samples == 0 })...).and(
 		float("weight", func(s stats) float64 { return s.Weight }),
-	), func(r *reader, e extent, _ []any, each func(stats) bool) error {
+	).and(clockColumns("peak_", func(s stats) (*timed, int64) { return s.snap, s.PeakSample }).unless(func(s stats) bool { return s.Samples == 0 })...), func(r *reader, e extent, _ []any, each func(stats) bool) error {
 		all, err := r.Scanner.Stats(r.ctx, e.Snapshot, e.from, e.to)
 		if err != nil {
 			return err
 		}
 		for stream, s := range all {
-			each(stats{e.Snapshot, stream, s})
+			each(stats{e.timed, stream, s})
 		}
 		return nil
 	})
@@ -177,9 +177,9 @@ func statsFunction() *view {
 
 func powerFunction() *view {
 	type cell struct {
-		snap         *read.Snapshot
+		snap         *timed
 		bin, channel int
-		scan.Bin
+		*scan.Bin
 	}
 	return rangeFunction("power", []pg.Column{{Name: "seconds", Type: pg.Float8}}, columns[cell]{
 		integer("bin", func(c cell) int { return c.bin }),
@@ -190,7 +190,7 @@ func powerFunction() *view {
 		float("freq_mhz", func(c cell) float64 { return c.snap.ChannelFreq(c.channel) }),
 		float("power", func(c cell) float64 { return c.Power[c.channel] }).unless(func(c cell) bool { return c.Weight[c.channel] == 0 }),
 		float("weight", func(c cell) float64 { return c.Weight[c.channel] }),
-	}, func(r *reader, e extent, args []any, each func(cell) bool) error {
+	}.and(clockColumns("", func(c cell) (*timed, int64) { return c.snap, c.From })...), func(r *reader, e extent, args []any, each func(cell) bool) error {
 		seconds := args[0].(float64)
 		width := math.Round(seconds * e.Rate)
 		if e.Kind == signal.Spectrum {
@@ -198,12 +198,12 @@ func powerFunction() *view {
 		} else if !(width >= 1) {
 			return errs.Invalid.Errorf("a bin of %g s holds no sample of %s: give at least %g", seconds, e.Ref(), 1/e.Rate)
 		}
-		c := cell{snap: e.Snapshot}
+		c := cell{snap: e.timed, Bin: new(scan.Bin)}
 		for bin, err := range r.Scanner.Bins(r.ctx, e.Snapshot, e.from, e.to, int64(min(width, float64(e.to-e.from)))) {
 			if err != nil {
 				return err
 			}
-			for c.Bin, c.channel = bin, 0; c.channel < e.NChan; c.channel++ {
+			for *c.Bin, c.channel = bin, 0; c.channel < e.NChan; c.channel++ {
 				if !each(c) {
 					return nil
 				}

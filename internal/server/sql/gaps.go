@@ -11,20 +11,20 @@ import (
 func gapsFunction() *view {
 	type gap struct {
 		signal.Gap
-		snap   *read.Snapshot
+		snap   *timed
 		stream int
 	}
-	return rangeFunction("gaps", nil, streamColumns(func(g gap) (*read.Snapshot, int) { return g.snap, g.stream }).and(
+	return rangeFunction("gaps", nil, streamColumns(func(g gap) (*read.Snapshot, int) { return g.snap.Snapshot, g.stream }).and(
 		integer("sample", func(g gap) int64 { return g.From }),
 		integer("samples", func(g gap) int64 { return g.To - g.From }),
 		float("time", func(g gap) float64 { return g.snap.SecondsBefore(g.From) }),
 		float("seconds", func(g gap) float64 { return g.snap.SecondsBefore(g.To) - g.snap.SecondsBefore(g.From) }),
 		boolean("swept", func(g gap) bool { return g.Swept }),
-	), func(r *reader, e extent, _ []any, each func(gap) bool) error {
+	).and(clockColumns("", func(g gap) (*timed, int64) { return g.snap, g.From })...), func(r *reader, e extent, _ []any, each func(gap) bool) error {
 		gaps, err := e.Gaps(r.ctx, e.Range(e.from, e.to))
 		for _, g := range gaps {
 			for i := range g.Streams {
-				if !each(gap{g, e.Snapshot, g.Stream + i}) {
+				if !each(gap{g, e.timed, g.Stream + i}) {
 					return nil
 				}
 			}
@@ -35,7 +35,7 @@ func gapsFunction() *view {
 
 func subintsFunction() *view {
 	type subint struct {
-		signal.Meta
+		*timed
 		first int64
 	}
 	return newView(query.Table{Name: "subints", Args: []pg.Column{signalArg}, Required: 1}, columns[subint]{
@@ -43,8 +43,8 @@ func subintsFunction() *view {
 		integer("sample", func(s subint) int64 { return s.first }),
 		float("time", func(s subint) float64 { return s.SecondsBefore(s.first) }),
 		float("seconds", func(s subint) float64 { return s.SecondsBefore(s.first+int64(s.Bins)) - s.SecondsBefore(s.first) }),
-	}, func(r *reader, request query.Request, each func(subint) bool) error {
-		snap, err := r.snapshot(request.Args[0].(string))
+	}.and(clockColumns("", func(s subint) (*timed, int64) { return s.timed, s.first })...), func(r *reader, request query.Request, each func(subint) bool) error {
+		snap, err := r.timed(request.Args[0].(string))
 		if err != nil {
 			return err
 		}
@@ -52,7 +52,7 @@ func subintsFunction() *view {
 			return errs.Invalid.Errorf("%s is a %s, and only a profile has sub-integrations", snap.Ref(), snap.Kind)
 		}
 		for first := int64(0); first < snap.Samples; first += int64(snap.Bins) {
-			if !each(subint{snap.Meta, first}) {
+			if !each(subint{snap, first}) {
 				break
 			}
 		}

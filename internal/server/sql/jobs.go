@@ -44,9 +44,8 @@ func (s *submission) options() options {
 	return all
 }
 
-// submission takes NAME [WITH (...)] [INTO NAME], or the last two the other way round.
-func (p *parser) submission(op string) func(params []any) submission {
-	input := p.signalName()
+// submission takes what follows the input: [WITH (...)] [INTO NAME], or the other way round.
+func (p *parser) submission(op string, input term) func(params []any) submission {
 	var into term
 	if p.Accept("into") {
 		into = p.signalName()
@@ -79,37 +78,48 @@ var resultColumns = columns[result]{
 	integer("first_sample", func(r result) int64 { return r.FirstSample }),
 }.and(within(runColumns, func(r result) api.Job { return r.Job })...)
 
-func emitResults(job api.Job, emit emitter) {
-	for _, r := range job.Results {
-		emit(resultColumns.row(result{job, r})...)
+func emitResults(emit emitter, jobs ...api.Job) {
+	for _, job := range jobs {
+		for _, r := range job.Results {
+			emit(resultColumns.row(result{job, r})...)
+		}
 	}
 }
 
 func (p *parser) job(op string) *Statement {
-	build := p.submission(op)
+	inputs := p.subject(p.signalName)
+	if inputs.query != nil {
+		return p.jobs(op, inputs)
+	}
+	build := p.submission(op, inputs.one)
 	return writing(p.action(strings.ToUpper(op), resultColumns.describe(), func(ctx context.Context, params []any, emit emitter) error {
 		job, err := p.runJob(ctx, build(params))
 		if err == nil {
-			emitResults(job, emit)
+			emitResults(emit, job)
 		}
 		return err
 	}))
 }
 
+// submit goes on when its statement is cancelled, so as to learn which job to cancel.
+func (s *Session) submit(ctx context.Context, request api.JobRequest) (api.Job, error) {
+	lasting, stop := context.WithTimeout(context.WithoutCancel(ctx), tidyLimit)
+	defer stop()
+	job, err := s.Jobs.Submit(lasting, s.caller, request)
+	if err == nil {
+		s.block.wrote = true
+	} else if ctx.Err() != nil && errs.From(err).Kind == errs.Unavailable {
+		err = pg.InDoubt.Errorf("the job may have been submitted, and is not cancelled (%v): look for it in the view jobs", err)
+	}
+	return job, err
+}
+
 // runJob cancels its job if the statement is cancelled. If the client merely
 // goes away, the job goes on.
 func (s *Session) runJob(ctx context.Context, request submission) (api.Job, error) {
-	lasting, stop := context.WithTimeout(context.WithoutCancel(ctx), tidyLimit) // so as to learn which job to cancel
-	defer stop()
-	job, err := s.Jobs.Submit(lasting, s.caller, request.JobRequest)
-	if err != nil {
-		if ctx.Err() != nil && errs.From(err).Kind == errs.Unavailable {
-			err = pg.InDoubt.Errorf("the job may have been submitted, and is not cancelled (%v): look for it in the view jobs", err)
-		}
+	job, err := s.submit(ctx, request.JobRequest)
+	if err != nil || request.detach {
 		return job, err
-	}
-	if s.block.wrote = true; request.detach {
-		return job, nil
 	}
 	s.client.Notify(pg.Success, fmt.Sprintf("job %s submitted", job.ID))
 	ended, err := s.await(ctx, job.ID)
@@ -148,13 +158,30 @@ func (s *Session) await(ctx context.Context, id string) (api.Job, error) {
 	}
 }
 
+// jobIDs takes a job's ID or a query for several, and returns the function that gives jobs with only those.
+func (p *parser) jobIDs() func(ctx context.Context, params []any) ([]api.Job, error) {
+	ids := p.namesOnly(p.subject(func() term { return p.term(pg.Text) }))
+	return func(ctx context.Context, params []any) (jobs []api.Job, _ error) {
+		rows, err := p.rowsOf(ctx, ids, params)
+		for _, row := range rows {
+			jobs = append(jobs, api.Job{ID: row.name})
+		}
+		return jobs, err
+	}
+}
+
 func (p *parser) wait() *Statement {
 	p.Expect("for", "job")
-	id := p.term(pg.Text)
+	chosen := p.jobIDs()
 	return p.action("WAIT", resultColumns.describe(), func(ctx context.Context, params []any, emit emitter) error {
-		job, err := p.await(ctx, id(params))
+		jobs, err := chosen(ctx, params)
+		if len(jobs) == 1 {
+			jobs[0], err = p.await(ctx, jobs[0].ID)
+		} else if err == nil {
+			err = p.awaitAll(ctx, jobs, nil)
+		}
 		if err == nil {
-			emitResults(job, emit)
+			emitResults(emit, jobs...)
 		}
 		return err
 	})
@@ -162,14 +189,19 @@ func (p *parser) wait() *Statement {
 
 func (p *parser) cancel() *Statement {
 	p.Expect("job")
-	id := p.term(pg.Text)
+	chosen := p.jobIDs()
 	return writing(p.action("CANCEL JOB", resultColumns[:2].describe(), func(ctx context.Context, params []any, emit emitter) error {
-		job, err := p.Jobs.Cancel(ctx, p.caller, id(params))
-		if err == nil {
-			p.block.wrote = true
+		jobs, err := chosen(ctx, params)
+		if err != nil {
+			return err
+		}
+		if err := p.cancelAll(ctx, jobs); err != nil {
+			return doubted(ctx, err, "the job may or may not be cancelled: look in the view jobs")
+		}
+		for _, job := range jobs {
 			emit(resultColumns[:2].row(result{Job: job})...)
 		}
-		return doubted(ctx, err, "the job may or may not be cancelled: look in the view jobs")
+		return nil
 	}))
 }
 
@@ -179,7 +211,7 @@ func (p *parser) explain() *Statement {
 	if op == "" {
 		p.Fail(pg.Unsupported, "EXPLAIN takes DEDISPERSE, FILTER, FFT or IFFT")
 	}
-	build := p.submission(op)
+	build := p.submission(op, p.signalName())
 	statement := p.action("EXPLAIN", []pg.Column{{Name: "QUERY PLAN", Type: pg.Text}}, func(ctx context.Context, params []any, emit emitter) error {
 		request := build(params)
 		explanation, err := p.Jobs.Explain(ctx, p.caller, request.JobRequest)

@@ -24,15 +24,27 @@ type view struct {
 func newView[T any](t query.Table, cs columns[T], read func(r *reader, request query.Request, each func(T) bool) error) *view {
 	t.Columns = cs.describe()
 	return &view{t, func(r *reader, request query.Request, emit emitter) error {
-		return read(r, request, func(item T) bool { return emit(cs.row(item)...) })
+		var needed []int
+		for i := range cs {
+			if request.Needs(i) {
+				needed = append(needed, i)
+			}
+		}
+		row := make([]any, len(cs))
+		return read(r, request, func(item T) bool {
+			for _, i := range needed {
+				row[i] = cs[i].get(item)
+			}
+			return emit(row...)
+		})
 	}}
 }
 
 func views() []*view {
 	return []*view{
-		signalsView(), versionsView(), trashView(), skewView(), segmentsView(), nodesView(), jobsView(), queueView(), quotasView(), foundView(),
+		signalsView(), versionsView(), headersView(), trashView(), skewView(), segmentsView(), nodesView(), jobsView(), queueView(), quotasView(), foundView(),
 		rebalanceView(), projectsView(), usageView(), eventsView(), columnsView(),
-		rowsFunction(), samplesFunction(), statsFunction(), powerFunction(), gapsFunction(), subintsFunction(),
+		nearFunction(), rowsFunction(), samplesFunction(), statsFunction(), powerFunction(), gapsFunction(), subintsFunction(),
 	}
 }
 

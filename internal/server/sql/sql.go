@@ -34,8 +34,8 @@ type Config struct {
 	// Maintain puts a node under maintenance, and EndMaintenance ends that.
 	Maintain       func(ctx context.Context, node int, m api.Maintenance) error
 	EndMaintenance func(ctx context.Context, node int) error
-	// Status asks a node about itself.
-	Status func(ctx context.Context, node int) (api.NodeStatus, error)
+	// Machines asks the nodes about themselves.
+	Machines func(context.Context) []api.Machine
 }
 
 // Service is SQL on one node.
@@ -79,34 +79,40 @@ func (s *Session) Prepare(tokens *pg.Tokens, params []pg.Type) (_ *Statement, er
 	return statement, nil
 }
 
-func (s *Session) prepareSelect(tokens *pg.Tokens, params []pg.Type) (*Statement, error) {
-	q, err := query.Compile(tokens, params, query.Schema{Tables: tables(), Now: s.Now, Constants: map[string]string{
+func (s *Session) schema() query.Schema {
+	return query.Schema{Tables: tables(), Now: s.Now, Constants: map[string]string{
 		"version":      "PostgreSQL " + serverVersion + " (ChirpDB)",
 		"current_user": s.caller.Name, "session_user": s.caller.Name, "user": s.caller.Name,
 		"current_schema": "public", "current_database": Database,
 		"pg_advisory_unlock_all": "", // asyncpg's pool calls it; there are no locks to give up
-	}})
+	}}
+}
+
+func (s *Session) prepareSelect(tokens *pg.Tokens, params []pg.Type) (*Statement, error) {
+	q, err := query.Compile(tokens, params, s.schema())
 	if err != nil {
 		return nil, err
 	}
-	run := func(ctx context.Context, params []any) query.Rows {
-		return produce(func(emit emitter) error {
-			done, err := s.takeTurn(ctx)
-			if err != nil {
+	run := func(ctx context.Context, params []any) query.Rows { return s.selectRows(ctx, q, params) }
+	return &Statement{Params: q.Params, Columns: q.Columns, Tag: "SELECT", run: run}, nil
+}
+
+func (s *Session) selectRows(ctx context.Context, q *query.Query, params []any) query.Rows {
+	return produce(func(emit emitter) error {
+		done, err := s.takeTurn(ctx)
+		if err != nil {
+			return err
+		}
+		defer done()
+		r := newReader(ctx, s, len(q.Tables) > 1)
+		defer r.close()
+		for row, err := range q.Run(ctx, params, r.rows) {
+			if err != nil || !emit(row...) {
 				return err
 			}
-			defer done()
-			r := newReader(ctx, s, len(q.Tables) > 1)
-			defer r.close()
-			for row, err := range q.Run(ctx, params, r.rows) {
-				if err != nil || !emit(row...) {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	return &Statement{Params: q.Params, Columns: q.Columns, Tag: "SELECT", run: run}, nil
+		}
+		return nil
+	})
 }
 
 // emitter takes a row, and reports whether more are wanted.

@@ -49,7 +49,7 @@ func signalColumns() columns[api.Signal] {
 }
 
 func signalsView() *view {
-	return newView(query.Table{Name: "signals", Keys: []string{"name"}}, signalColumns(), (*reader).signals)
+	return newView(query.Table{Name: "signals", Keys: []string{"name"}}, signalColumns().and(observationColumns()...), (*reader).signals)
 }
 
 func requestText(r api.JobRequest) string {
@@ -72,7 +72,7 @@ func versionsView() *view {
 		}
 		return string(s.Made.Request.Op)
 	})
-	return newView(query.Table{Name: "versions", Keys: []string{"name", "version"}}, signalColumns().and(op).and(made...), (*reader).versions)
+	return newView(query.Table{Name: "versions", Keys: []string{"name", "version"}}, signalColumns().and(op).and(made...).and(observationColumns()...), (*reader).versions)
 }
 
 // skew says how evenly a signal's first copies are spread.
@@ -158,6 +158,9 @@ func jobColumns() columns[api.Job] {
 	}.and(runColumns...).and(
 		text("error", func(j j) string { return j.Error.Message }).unless(func(j j) bool { return j.Error == nil }),
 		text("request", func(j j) string { return requestText(j.Request) }),
+		text("dm", func(j j) string { return j.Request.DMText() }),
+		text("output", func(j j) string { return string(j.Request.Canonical().Output) }),
+		text("label", func(j j) string { return j.Request.Label }),
 	)
 }
 

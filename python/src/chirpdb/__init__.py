@@ -20,6 +20,7 @@ from .errors import (
     Unavailable,
 )
 from .job import Job
+from .many import Jobs
 from .signal import Signal
 
 __version__ = "0.3.0.dev0"
@@ -35,6 +36,7 @@ __all__ = [
     "Internal",
     "Invalid",
     "Job",
+    "Jobs",
     "NotFound",
     "Overloaded",
     "Signal",

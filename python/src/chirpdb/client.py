@@ -6,7 +6,7 @@ import os
 import secrets
 import time
 import warnings
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import date, timedelta
 from pathlib import Path
 from typing import Any, Self, Unpack
@@ -16,8 +16,10 @@ from numpy.typing import ArrayLike
 from . import errors
 from .cluster import BRIEF, LASTING, Cluster, with_query
 from .dump import File, LoadOptions, dump, load
+from .find import Where, where_query
 from .ingest import IngestOptions, Source, date_text, description, gaps_of_copy, ingest, request_for
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
+from .many import Jobs, submit_all
 from .progress import Progress, reporter
 from .signal import Signal, origin
 from .tempo2 import with_predictor
@@ -73,12 +75,13 @@ class Client:
             return False
         return True
 
-    def list(self, prefix: str = "", *, versions: bool = False, trash: bool = False) -> builtins.list[Signal]:
-        """Return the signals whose names have a prefix, in order: the latest version of each, or all.
+    def list(self, prefix: str = "", *, versions: bool = False, trash: bool = False, **where: Unpack[Where]) -> builtins.list[Signal]:
+        """Return the signals that have a prefix and meet some conditions: the latest version of each, or all.
 
         With `trash`, return the dropped recordings that `undrop` can bring back.
         """
-        return [Signal(self._cluster, info) for info in self._pages(prefix=prefix, versions=versions, trash=trash)]
+        pages = self._pages(prefix=prefix, versions=versions, trash=trash, **where_query(where))
+        return [Signal(self._cluster, info) for info in pages]
 
     def _pages(self, **query: Any) -> Iterator[dict[str, Any]]:
         after = None
@@ -110,6 +113,17 @@ class Client:
             self._once("DELETE", with_query("/v1/signal", query))
         else:
             self._as_of_now("DELETE", "/v1/signal", query)
+
+    def drop_label(self, label: str) -> int:
+        """Remove the results of all your jobs that have a label, and return how many they were."""
+        if not label:
+            raise errors.Invalid("the label is empty: give that of the jobs whose results are to go")
+        if active := self.jobs(label=label, active=True):
+            raise errors.Conflict(f"{len(active)} jobs with this label have not ended: wait for them or cancel them")
+        results = self.list(versions=True, label=label, owner=self.user)
+        for result in results:
+            self.drop(result)
+        return len(results)
 
     def undrop(self, signal: str | Signal, *, into: str | None = None) -> Signal:
         """Bring every version of NAME back from the trash, or the one that NAME@VERSION or a Signal means.
@@ -156,6 +170,10 @@ class Client:
     def accept_loss(self, signal: str | Signal) -> Signal:
         """Make a new version of a recording, in which whatever is lost in both copies is a gap."""
         return Signal(self._cluster, self._cluster.call("POST", "/v1/accept-loss", name=reference_to(signal)))
+
+    def status(self) -> dict[str, Any]:
+        """Return each node's free space and load, what lacks copies, and how many jobs are running and queued."""
+        return dict(self._cluster.call("GET", "/v1/status"))
 
     def quota(self, user: str | None = None) -> dict[str, Any]:
         """Return what `chirpdb user quota --json` prints, by default for this user."""
@@ -314,7 +332,30 @@ class Client:
         **options: Unpack[JobOptions],
     ) -> Job:
         """Queue a job, and return without waiting for it."""
-        request = with_predictor(self._cluster, job_request(op, signal, dm, response, options))
+        return self._submit(job_request(op, signal, dm, response, options))
+
+    def submit_all(
+        self,
+        op: Op,
+        signals: Iterable[str | Signal],
+        *,
+        dm: DMs | None = None,
+        response: str | Signal | None = None,
+        progress: Progress = None,
+        **options: Unpack[JobOptions],
+    ) -> Jobs:
+        """Queue a job for each signal, under one label. It waits whenever the queue is full, but not for the jobs.
+
+        In `into`, {} stands for the input's name. An input that is refused does not stop the others: see `Jobs`.
+        """
+        if isinstance(signals, str | Signal):
+            raise TypeError("give a list of signals, or use submit for one")
+        requests = [job_request(op, signal, dm, response, options) for signal in signals]
+        with reporter(f"submit {op}", progress) as report:
+            return submit_all(self._submit, requests, report)
+
+    def _submit(self, request: dict[str, Any]) -> Job:
+        request = with_predictor(self._cluster, request)
         request["key"] = request.get("key") or secrets.token_hex(16)  # so that a retry cannot make two jobs
         return Job(self._cluster, self._cluster.call("POST", "/v1/jobs", request))
 
@@ -360,7 +401,12 @@ class Client:
     def job(self, job_id: str) -> Job:
         return Job(self._cluster, self._cluster.call("GET", job_path(job_id)))
 
-    def jobs(self, *, user: str | None = None, active: bool = False, limit: int | None = None) -> builtins.list[Job]:
-        """Return jobs, the newest first."""
-        reply = self._cluster.call("GET", "/v1/jobs", user=user, active=active, limit=limit)
-        return [Job(self._cluster, info) for info in reply["jobs"]]
+    def jobs(
+        self, *, user: str | None = None, label: str | None = None, active: bool = False, limit: int | None = None
+    ) -> Jobs:
+        """Return jobs, the newest first. Those of a label are your own, unless a user is named."""
+        if label == "":
+            raise errors.Invalid("the label is empty: leave it out for all jobs")
+        user = user or (self.user if label else None)
+        reply = self._cluster.call("GET", "/v1/jobs", user=user, label=label, active=active, limit=limit)
+        return Jobs((Job(self._cluster, info) for info in reply["jobs"]), label)

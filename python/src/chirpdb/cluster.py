@@ -153,7 +153,7 @@ class Cluster:
 
 def with_query(path: str, query: dict[str, Any]) -> str:
     given = {key: value for key, value in query.items() if value is not None}
-    return f"{path}?{urlencode(given)}" if given else path
+    return f"{path}?{urlencode(given, doseq=True)}" if given else path
 
 
 def _line(body: object) -> bytes:

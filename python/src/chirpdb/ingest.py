@@ -5,13 +5,13 @@ import itertools
 import json
 import warnings
 from collections.abc import Iterator, Mapping, Sequence
-from datetime import UTC, date, datetime
+from datetime import date
 from typing import Any, Literal, TypedDict
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import errors
+from . import errors, units
 from .cluster import LASTING, Cluster, in_parallel
 from .progress import Report
 from .signal import FAR, Signal
@@ -25,13 +25,13 @@ CHUNK_BYTES, TILE_BYTES = 8 << 20, 512 << 10
 class IngestOptions(TypedDict, total=False):
     """What an array does not say of itself. An append takes the band, rate, kind and DM from the signal."""
 
-    freq_mhz: float
+    freq_mhz: float | units.Quantity
     """The centre of the whole band. Dedispersion needs it, and `bw_mhz`."""
-    bw_mhz: float
+    bw_mhz: float | units.Quantity
     """The whole band, negative for lower sideband."""
-    sample_rate_hz: float
+    sample_rate_hz: float | units.Quantity
     """By default what the bandwidth implies, or else 1."""
-    start: str | datetime | np.datetime64
+    start: units.Instant
     """The UTC time of sample 0. A datetime without a time zone is taken as UTC."""
     kind: Literal["voltage", "spectrum", "filterbank"]
     header: Mapping[str, str]
@@ -184,7 +184,7 @@ def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Re
 
 
 def _request(name: str, source: Source, described: dict[str, Any], options: IngestOptions) -> dict[str, Any]:
-    given: dict[str, Any] = {key: value for key, value in options.items() if value is not None}
+    given = units.given(options)
     if unknown := given.keys() - IngestOptions.__optional_keys__:
         raise TypeError(f"ingest has no option {min(unknown)!r}: use {sorted(IngestOptions.__optional_keys__)}")
     keys = ("distributed_by", "on_segments", "mirrors", "project", "public_from", "owner")
@@ -200,7 +200,7 @@ def _request(name: str, source: Source, described: dict[str, Any], options: Inge
     critical = abs(meta.get("bw_mhz", 0)) * 1e6 / source.nchan * (1 if source.coding["complex"] else 2)
     meta.setdefault("sample_rate_hz", critical or 1)
     if "start" in meta:
-        meta["start"] = _utc(meta["start"])
+        meta["start"] = units.utc_text(meta["start"])
     if "header" in meta:
         meta["header"] = {key: str(value) for key, value in meta["header"].items()}
     return request | {"name": name, "meta": meta}
@@ -210,18 +210,6 @@ def date_text(day: str | date) -> str:
     """Spell a date, or a datetime, which is taken as UTC if it has no time zone."""
     return day.isoformat() if isinstance(day, date) else day
 
-
-def _utc(start: str | datetime | np.datetime64) -> str:
-    if isinstance(start, datetime):
-        return (start.astimezone(UTC).replace(tzinfo=None) if start.tzinfo else start).isoformat()
-    if isinstance(start, np.datetime64):
-        return str(start + np.timedelta64(0, "s"))  # which spells out the seconds of a coarser unit
-    return start
-
-
-def _put(cluster: Cluster, node: int, batch: dict[str, Any], source: Source, start: int, stop: int) -> None:
-    batch, rows = batch | {"samples": stop - start, "gaps": source.gaps_in(start, stop)}, source.rows(start, stop)
-    cluster.retry(LASTING, node, lambda address: cluster.send(address, "POST", "/v1/ingest/batch", batch, rows))
 
 
 def _send_lost(cluster: Cluster, source: Source, version: dict[str, Any], begun: dict[str, Any]) -> None:

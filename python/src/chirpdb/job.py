@@ -4,7 +4,7 @@ import os
 import re
 import warnings
 from collections.abc import Sequence
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 from pathlib import Path
 from typing import Any, Literal, Self, TypedDict
 from urllib.parse import quote
@@ -16,12 +16,13 @@ from . import errors
 from .cluster import LASTING, Cluster
 from .progress import Progress, reporter
 from .signal import Signal
+from .units import Instant, Quantity, given, plain, utc_text
 
 # A node answers a wait as soon as the job ends, and otherwise after this many seconds: few enough to move a bar.
 WAIT_SECONDS = 0.25
 
 Op = Literal["dedisperse", "filter", "fft", "ifft"]
-DMs = float | Sequence[float] | NDArray[Any] | str
+DMs = float | Sequence[float] | NDArray[Any] | Quantity | str
 """One DM, several, or a range written as "LO:HI:STEP"."""
 
 
@@ -30,15 +31,15 @@ class JobOptions(TypedDict, total=False):
 
     into: str
     edges: Literal["trim", "pad", "wrap"]
-    reference: Literal["band", "channel"] | float
-    from_: float | str | datetime
+    reference: Literal["band", "channel"] | float | Quantity
+    from_: float | Quantity | Instant
     """Seconds from the first sample, a UTC time, or "mjd:NUMBER"."""
-    duration: float
-    band: str | tuple[float, float]
+    duration: float | Quantity
+    band: str | Sequence[float | Quantity] | Quantity
     """Sky frequencies in MHz: a pair, or "LO:HI"."""
-    zap_band: str | Sequence[tuple[float, float]]
+    zap_band: str | Sequence[Sequence[float | Quantity]] | Quantity
     """Sky frequencies to leave out, in MHz: pairs, or "LO:HI,..."."""
-    zap_time: str | Sequence[tuple[float | str | datetime, float | str | datetime]]
+    zap_time: str | Sequence[Sequence[float | Quantity | Instant]] | Quantity
     """Times of the recording to leave out: pairs of what `from_` takes, or "FROM:TO,..."."""
     sk: bool
     """Leave out impulses, and what spectral kurtosis condemns. `Job.info["left_out"]` says how much."""
@@ -48,7 +49,7 @@ class JobOptions(TypedDict, total=False):
     average: int
     products: int
     bins: int
-    period: float
+    period: float | Quantity
     polyco: str | os.PathLike[str]
     """A polyco file, or its text."""
     predictor: str | os.PathLike[str]
@@ -57,18 +58,20 @@ class JobOptions(TypedDict, total=False):
     """An ephemeris file, or its text. Its DM is the default, and tempo2 on this machine makes its predictor."""
     pulsar: str
     site: str
-    subint: float
-    axis_dm: Sequence[float]
+    subint: float | Quantity
+    axis_dm: Sequence[float] | Quantity
     transform_length: int
     definition: int
     placement: Literal["auto", "stay", "spread", "cache", "rebalance"]
     method: Literal["auto", "subbands", "transpose", "blocks"]
     width: int
-    checkpoint: float
+    checkpoint: float | Quantity
     """Seconds between the saves of a long job's progress."""
     key: str
     """Submitting the same key again gives the first job, and makes no second version."""
-    keep: float | str | timedelta
+    label: str
+    """A name by which to wait for, cancel and drop jobs together."""
+    keep: float | str | timedelta | Quantity
     """How long the results live: seconds, or as in "7d". By default, until they are dropped."""
 
 
@@ -78,23 +81,17 @@ def reference_to(signal: str | Signal) -> str:
     return signal.ref if isinstance(signal, Signal) else signal
 
 
-def seconds_of(option: str, span: float | str | timedelta) -> float:
+def seconds_of(option: str, span: float | str | timedelta | Quantity) -> float:
     if not isinstance(span, str):
-        return span.total_seconds() if isinstance(span, timedelta) else span
+        return span.total_seconds() if isinstance(span, timedelta) else float(plain("duration", span))
     if not re.fullmatch(r"\d+(\.\d+)?[smhd]", span):
         raise errors.Invalid(f"{option} is {span!r}: write a duration such as 90s, 30m, 12h or 7d")
     return float(span[:-1]) * {"s": 1, "m": 60, "h": 3600, "d": 86400}[span[-1]]
 
 
-def _time_text(time: float | str | datetime) -> str:
-    if isinstance(time, datetime):  # one with no zone is UTC already
-        return (time.astimezone(UTC) if time.tzinfo else time).isoformat()
-    return str(time)
-
-
 def _ranges_text(name: str, pairs: Any) -> str:
     try:
-        return ",".join(f"{_time_text(low)}:{_time_text(high)}" for low, high in pairs)
+        return ",".join(f"{utc_text(low)}:{utc_text(high)}" for low, high in pairs)
     except (TypeError, ValueError):
         raise errors.Invalid(f"{name} is {pairs!r}: give a list of pairs, as in [(1.5, 2), (7, 8)]") from None
 
@@ -102,20 +99,19 @@ def _ranges_text(name: str, pairs: Any) -> str:
 def job_request(
     op: Op, signal: str | Signal, dm: DMs | None, response: str | Signal | None, options: JobOptions
 ) -> dict[str, Any]:
-    request: dict[str, Any] = {key: value for key, value in options.items() if value is not None}
-    if unknown := request.keys() - JobOptions.__optional_keys__:
+    if unknown := {key for key, value in options.items() if value is not None} - JobOptions.__optional_keys__:
         raise TypeError(f"{op} has no option {min(unknown)!r}: use {sorted(JobOptions.__optional_keys__)}")
-    request |= {"op": op, "input": reference_to(signal)}
+    request = given(options) | {"op": op, "input": reference_to(signal)}
     if isinstance(dm, str) and ":" in dm:
         request["dm_range"] = dm
     elif dm is not None:
-        request["dm"] = np.asarray(dm, np.float64).ravel()
+        request["dm"] = np.asarray(plain("dm", dm), np.float64).ravel()
     if response is not None:
         request["response"] = reference_to(response)
     if "reference" in request:
         request["reference"] = str(request["reference"])
     if (start := request.pop("from_", None)) is not None:
-        request["from"] = _time_text(start)
+        request["from"] = utc_text(start)
     if not isinstance(request.get("band", ""), str):
         request["band"] = ":".join(repr(float(mhz)) for mhz in request["band"])
     for name in ("zap_band", "zap_time"):

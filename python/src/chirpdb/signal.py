@@ -8,6 +8,7 @@ from typing import Any, SupportsIndex
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from . import lazy
 from .cluster import Cluster
 from .read import Read
 
@@ -32,6 +33,8 @@ class Signal:
 
     It reads the version that it was opened at, whatever is added to the signal later.
     """
+
+    ndim = 3
 
     def __init__(self, cluster: Cluster, info: dict[str, Any], path: str = "/v1/samples") -> None:
         self._cluster, self._path = cluster, path
@@ -95,6 +98,17 @@ class Signal:
             raise ValueError(f"{self.ref} is a {self.kind}, and only a profile has sub-integrations")
         ends = np.arange(0, len(self) + 1, self.info["bins"]) / self.sample_rate_hz
         return np.diff(np.minimum(ends, self.info.get("folded_seconds", np.inf)))
+
+    def to_dask(self, chunks: Any = None) -> Any:
+        """Return a dask array, which fetches a chunk only when it is computed. By default a chunk has all streams."""
+        return lazy.to_dask(self, chunks)
+
+    def to_xarray(self, chunks: Any = None) -> Any:
+        """Return `to_dask` as an xarray DataArray, with times in seconds and sky frequencies as coordinates."""
+        return lazy.to_xarray(self, chunks)
+
+    def __dask_tokenize__(self) -> object:
+        return self.ref, self.info["created"], self.info["checksum"], self._path
 
     def __repr__(self) -> str:
         return f"<Signal {self.ref}: {self.kind} {self.shape} {self.dtype}{', open' if self.open else ''}>"

@@ -43,7 +43,12 @@ type Request struct {
 	Args []any
 	// Prefix likewise starts the first key of every row that is needed.
 	Prefix string
+	// unused has a bit for each of the first 63 columns that the query does not read.
+	unused uint64
 }
+
+// Needs reports whether the query reads a column. The others may be left nil.
+func (r Request) Needs(column int) bool { return r.unused>>column&1 == 0 }
 
 // Schema is what a query may name.
 type Schema struct {
@@ -99,19 +104,26 @@ type translator struct {
 // declared; those that are missing or Unknown are inferred.
 func Compile(tokens *pg.Tokens, params []pg.Type, schema Schema) (_ *Query, err error) {
 	defer pg.Catch(&err)
+	q := CompileWithin(tokens, params, schema)
+	tokens.ExpectEnd()
+	for i, param := range q.Params {
+		if param == pg.Unknown {
+			q.Params[i] = pg.Text
+		}
+	}
+	return q, nil
+}
+
+// CompileWithin compiles a query that is a part of another statement, and stops at
+// its end. It raises its errors, and leaves Unknown the parameters that it can't infer.
+func CompileWithin(tokens *pg.Tokens, params []pg.Type, schema Schema) *Query {
 	t := &translator{Tokens: tokens, Query: &Query{Params: slices.Clone(params), described: schema.Tables, now: schema.Now}, schema: schema, slotOf: map[any]int{}}
 	result := t.settled(t.query(nil))
-	t.ExpectEnd()
 	t.sql = result.sql
 	for _, c := range result.columns {
 		t.Columns = append(t.Columns, pg.Column{Name: c.name, Type: c.typ})
 	}
-	for i, param := range t.Params {
-		if param == pg.Unknown {
-			t.Params[i] = pg.Text
-		}
-	}
-	return t.Query, nil
+	return t.Query
 }
 
 // nest counts one level of recursion until the function returned is called.

@@ -46,7 +46,7 @@ func (v virtual) input(i int) (column int, typ pg.Type) {
 const byPrefix = '%'
 
 // BestIndex makes a plan with a character for each value that Filter will get:
-// the digit of one of a Request's Args, or byPrefix.
+// the digit of one of a Request's Args, or byPrefix. After a space come the unused columns.
 func (v virtual) BestIndex(info *sqlite3.IndexInfo) error {
 	use := func(column int, op sqlite3.IndexConstraintOp, mark string) bool {
 		i := slices.Index(info.Constraint, sqlite3.IndexConstraint{Column: column, Op: op, Usable: true})
@@ -76,6 +76,12 @@ func (v virtual) BestIndex(info *sqlite3.IndexInfo) error {
 		break // a key is of use only after those before it
 	}
 	info.EstimatedCost = float64(info.EstimatedRows)
+	unused := ^info.ColumnsUsed &^ (1 << 63) // the last bit stands for all further columns
+	for i := range v.Keys {                      // RowID reads these
+		column, _ := v.input(i)
+		unused &^= 1 << column
+	}
+	info.IdxStr += " " + strconv.FormatUint(unused, 16)
 	return nil
 }
 
@@ -98,6 +104,7 @@ func (c *cursor) Filter(_ int, plan string, values ...sqlite3.Value) error {
 	c.stop()
 	c.row, c.number = nil, 0
 	request := Request{Table: c.Table, Args: make([]any, len(c.Args)+len(c.Keys))}
+	request.unused, _ = strconv.ParseUint(plan[len(values)+1:], 16, 64) // BestIndex wrote it
 	for i, value := range values {
 		if plan[i] == byPrefix {
 			pattern := value.Text()
@@ -178,6 +185,7 @@ func (r *run) rows(request Request) Rows {
 	if len(r.Tables) == 1 {
 		return r.source(request)
 	}
+	request.unused = 0 // other uses of the table may read other columns, and must see the same rows
 	return func(yield func([]any, error) bool) {
 		key := fmt.Sprintf("%s %#v %q", request.Table.Name, request.Args, request.Prefix)
 		rows, known := r.memo.rows[key]

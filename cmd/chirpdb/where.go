@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"slices"
+
+	"github.com/spf13/pflag"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+)
+
+// whereFlags adds the conditions by which signals are found, but for some whose names the command has other uses for.
+func whereFlags(f *pflag.FlagSet, w *client.Where, except ...string) {
+	fields := w.Fields()
+	for _, flag := range [][2]string{
+		{"source", "only signals whose source matches this `pattern`, such as 'J19*'"},
+		{"observer", "only those whose observer matches this `pattern`"},
+		{"project", "only those of this `project`"},
+		{"owner", "only this `user`'s"},
+		{"kind", "only this `kind`: recording (whatever was ingested), voltage, spectrum, filterbank or profile"},
+		{"label", "only the results of the jobs with this `label`"},
+		{"near", "only those that point near `RA,DEC`: 19:39:38.6,+21:34:59, or in degrees"},
+		{"radius", "the `degrees` that count as near (default 0.1)"},
+		{"since", "only those that start at or after this `time`: a UTC date or time, or mjd:NUMBER"},
+		{"until", "only those that start before this `time`"},
+	} {
+		if !slices.Contains(except, flag[0]) {
+			f.StringVar(fields[flag[0]], flag[0], "", flag[1])
+		}
+	}
+	f.StringArrayVar(&w.Header, "header", nil, "only those whose header has `KEY=PATTERN`, or KEY at all; may be repeated")
+}
+
+// listAll returns every page of a listing.
+func listAll(ctx context.Context, c *client.Client, request client.ListRequest) ([]client.Signal, error) {
+	signals := []client.Signal{}
+	for s, err := range c.List(ctx, request) {
+		if err != nil {
+			return nil, err
+		}
+		signals = append(signals, s)
+	}
+	return signals, nil
+}

@@ -1,0 +1,119 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+)
+
+const (
+	// MaxTogether is the most jobs that are submitted, or listed, together.
+	MaxTogether = 10_000
+	// InputName, in a request's Into, stands for the name of its input.
+	InputName = "{}"
+)
+
+// together makes one set of some requests. Those with no label share one, which is their
+// key or else is made up. A key becomes KEY/INPUT, so that the whole set is safe to repeat.
+func together(requests []JobRequest) error {
+	if len(requests) > MaxTogether {
+		return errs.Invalid.Errorf("at most %d jobs are submitted together, and these are %d", MaxTogether, len(requests))
+	}
+	label, inputOf := strings.ToLower(rand.Text()[:8]), map[string]string{}
+	for i := range requests {
+		r := &requests[i]
+		if r.Into != "" && !strings.Contains(r.Into, InputName) {
+			if other, taken := inputOf[r.Into]; taken {
+				return errs.Invalid.Errorf("the results of %s and %s would both be called %s: put %s in that name to stand for the input's", other, r.Input, r.Into, InputName)
+			}
+			inputOf[r.Into] = r.Input
+		}
+		if r.Label = cmp.Or(r.Label, r.Key, label); r.Key != "" {
+			r.Key += "/" + r.Input
+		}
+	}
+	return nil
+}
+
+// Queue is where jobs are submitted, by a client or on a node.
+type Queue struct {
+	Submit func(context.Context, JobRequest) (Job, error)
+	Get    func(ctx context.Context, id string) (Job, error)
+	// Waiting, unless nil, is told how many jobs have been submitted whenever the queue is found full.
+	Waiting func(submitted int)
+}
+
+// SubmitAll submits requests as one set, in order, and waits whenever the queue is full. One that is
+// refused is noted in refused, and the others go on. It stops with an error if the cluster
+// can't be reached, or if the newest of its jobs is cancelled while it waits.
+func (q Queue) SubmitAll(ctx context.Context, requests []JobRequest) (jobs []Job, refused Failures, _ error) {
+	requests = slices.Clone(requests)
+	if err := together(requests); err != nil {
+		return nil, nil, err
+	}
+	for len(requests) > 0 {
+		if ctx.Err() != nil {
+			return jobs, refused, context.Cause(ctx)
+		}
+		job, err := q.Submit(ctx, requests[0])
+		switch {
+		case err == nil:
+			jobs = append(jobs, job)
+		case ctx.Err() != nil || errors.Is(err, errs.Unavailable):
+			return jobs, refused, err
+		case errs.From(err).RetryAfter > 0:
+			if err := q.pause(ctx, jobs, errs.From(err).RetryAfter); err != nil {
+				return jobs, refused, err
+			}
+			continue
+		default:
+			refused = append(refused, fmt.Errorf("%s: %w", requests[0].Input, err))
+		}
+		requests = requests[1:]
+	}
+	return jobs, refused, nil
+}
+
+func (q Queue) pause(ctx context.Context, submitted []Job, seconds float64) error {
+	if q.Waiting != nil {
+		q.Waiting(len(submitted))
+	}
+	if !sleep.For(ctx, time.Duration(seconds*float64(time.Second))) {
+		return context.Cause(ctx)
+	}
+	if len(submitted) == 0 {
+		return nil
+	}
+	newest, err := q.Get(ctx, submitted[len(submitted)-1].ID)
+	if err == nil && newest.State == Cancelled {
+		return errs.Cancelled.Errorf("job %s has been cancelled, so those after it are not submitted", newest.ID)
+	}
+	return err
+}
+
+// Failures are those of some jobs of a set.
+type Failures []error
+
+// Of returns nil if there are none, or an error of the first one's kind that lists the first few.
+func (f Failures) Of(jobs int) error {
+	const listed = 5
+	if len(f) == 0 {
+		return nil
+	}
+	rest := ""
+	for _, err := range f[1:min(len(f), listed)] {
+		rest += "\n  " + err.Error()
+	}
+	if len(f) > listed {
+		rest += fmt.Sprintf("\n  and %d more", len(f)-listed)
+	}
+	return fmt.Errorf("%d of %d jobs did not succeed:\n  %w%s", len(f), jobs, f[0], rest)
+}

@@ -1,0 +1,58 @@
+package sql
+
+import (
+	"errors"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
+)
+
+// timed is a version whose place in its recording is known, if it can be.
+type timed struct {
+	*read.Snapshot
+	// recorded is the start of the recording, or nil.
+	recorded *signal.Time
+}
+
+// timed returns the version that NAME or NAME@VERSION means in this statement.
+func (r *reader) timed(text string) (*timed, error) {
+	snap, err := r.snapshot(text)
+	if err != nil {
+		return nil, err
+	}
+	recorded, err := r.recordingStart(snap.Signal)
+	return &timed{snap, recorded}, err
+}
+
+// recordingStart follows the inputs of results that did not keep it, for as long as those exist.
+func (r *reader) recordingStart(sig api.Signal) (_ *signal.Time, err error) {
+	for sig.RecordingStart() == nil {
+		if sig, err = r.Store.Describe(r.ctx, sig.Made.Input); errors.Is(err, errs.NotFound) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return sig.RecordingStart(), nil
+}
+
+// clockColumns give the time of a row's sample in ways that trimming does not change.
+func clockColumns[T any](prefix string, at func(T) (*timed, int64)) columns[T] {
+	return columns[T]{
+		newColumn(prefix+"utc", pg.Timestamp, func(item T) any {
+			if t, sample := at(item); t.Kind != signal.Spectrum {
+				return t.Start.AddSeconds(t.SecondsBefore(sample)).UTC().UnixMicro()
+			}
+			return nil
+		}),
+		newColumn(prefix+"recording_time", pg.Float8, func(item T) any {
+			if t, sample := at(item); t.Kind != signal.Spectrum && t.recorded != nil {
+				return t.Start.Sub(*t.recorded) + t.SecondsBefore(sample)
+			}
+			return nil
+		}),
+	}
+}

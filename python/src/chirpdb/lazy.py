@@ -1,0 +1,42 @@
+"""A signal as a dask array or an xarray DataArray. Both packages are optional, so they are imported when used."""
+
+import math
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+if TYPE_CHECKING:
+    from .signal import Signal
+
+# Large enough that a request's cost does not count, and small enough for a chunk on each of many threads.
+CHUNK_BYTES = 64 << 20
+
+
+def to_dask(signal: "Signal", chunks: Any) -> Any:
+    import dask.array
+
+    if chunks is None:  # all streams, and whole sub-integrations
+        bins = signal.info.get("bins", 1)
+        row = math.prod(signal.shape[1:]) * signal.dtype.itemsize
+        chunks = (max(1, CHUNK_BYTES // (row * bins)) * bins, -1, -1)
+    # With these, dask fetches nothing to learn the type, and applies lists and masks itself.
+    return dask.array.from_array(signal, chunks, meta=np.empty((0, 0, 0), signal.dtype), fancy=False)
+
+
+def to_xarray(signal: "Signal", chunks: Any) -> Any:
+    import dask.array
+    import xarray
+
+    data = to_dask(signal, chunks)
+    attrs = signal.header | {"ref": signal.ref, "start": signal.start, "sample_rate_hz": signal.sample_rate_hz}
+    coords: dict[str, Any] = {"freq_mhz": ("channel", signal.frequencies_mhz)}
+    if signal.kind == "profile":
+        bins = signal.info["bins"]
+        data, dims = data.reshape(-1, bins, *signal.shape[1:]), ["subint", "phase"]
+        coords |= {"phase": np.arange(bins) / bins, "time": ("subint", np.arange(len(data)) * bins / signal.sample_rate_hz)}
+    elif signal.kind == "spectrum":
+        dims = ["bin"]
+    else:  # a lazy coordinate, since there may be billions of samples
+        dims = ["sample"]
+        coords["time"] = ("sample", dask.array.arange(len(signal), chunks=data.chunks[:1]) / signal.sample_rate_hz)
+    return xarray.DataArray(data, coords, [*dims, "channel", "pol"], signal.name, attrs)

@@ -1,0 +1,93 @@
+"""Jobs that are submitted, waited for, cancelled and dropped together."""
+
+import secrets
+import time
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, Self
+
+from . import errors
+from .job import Job
+from .progress import Progress, Report, reporter
+from .signal import Signal
+
+# How many failures an error lists.
+LISTED = 5
+
+
+class Jobs(list[Job]):
+    """A list of jobs, as `Client.submit_all` and `Client.jobs` give."""
+
+    def __init__(self, jobs: Iterable[Job] = (), label: str | None = None) -> None:
+        super().__init__(jobs)
+        self.label = label
+        """By which `Client.jobs` finds them again, and `Client.drop_label` removes their results."""
+        self.refused: list[tuple[str, errors.Error]] = []
+        """The inputs for which no job could be submitted, and why."""
+
+    def wait(self, progress: Progress = None) -> Self:
+        """Return once all are done. If any was refused, failed or was cancelled, raise when the rest have ended."""
+        failures = list(self.refused)
+        with reporter(f"{len(self)} jobs", progress) as report:
+            for done, job in enumerate(self):
+                report(done, len(self))
+                try:
+                    job.wait(False)
+                except errors.Error as error:
+                    if not job.ended:
+                        raise
+                    failures.append((job.info["request"]["input"], error))
+            report(len(self), len(self))
+        _raise_any(failures, len(self) + len(self.refused))
+        return self
+
+    def cancel(self) -> Self:
+        """Stop those that have not ended: the newest first, so that none starts in the place of another."""
+        for job in sorted(self, key=lambda job: job.id, reverse=True):
+            if not job.ended:
+                job.cancel()
+        return self
+
+    @property
+    def results(self) -> list[Signal]:
+        """Every version that the jobs make. It waits for them."""
+        return [result for job in self.wait(False) for result in job.results]
+
+
+def _raise_any(failures: list[tuple[str, errors.Error]], jobs: int) -> None:
+    if failures:
+        lines = "".join(f"\n  {name}: {error}" for name, error in failures[:LISTED])
+        raise type(failures[0][1])(f"{len(failures)} of {jobs} jobs did not succeed:{lines}")
+
+
+def submit_all(submit: Callable[[dict[str, Any]], Job], requests: Sequence[dict[str, Any]], report: Report) -> Jobs:
+    """Submit requests that differ only in their inputs, waiting whenever the queue is full."""
+    shared = requests[0] if requests else {}
+    if len(requests) > 1 and "{}" not in shared.get("into", "{}"):
+        raise errors.Invalid(f"every result would be called {shared['into']}: put {{}} in it for the input's name")
+    jobs = Jobs(label=shared.get("label") or shared.get("key") or secrets.token_hex(4))
+    try:
+        for done, request in enumerate(requests):
+            report(done, len(requests))
+            key = request.get("key") and f"{request['key']}/{request['input']}"
+            _submit_one(jobs, submit, request | {"label": jobs.label, "key": key})
+    except BaseException as error:
+        error.add_note(f"the {len(jobs)} jobs submitted go on: use jobs(label={jobs.label!r}).wait() or .cancel()")
+        raise
+    report(len(requests), len(requests))
+    if not jobs:
+        _raise_any(jobs.refused, len(requests))
+    return jobs
+
+
+def _submit_one(jobs: Jobs, submit: Callable[[dict[str, Any]], Job], request: dict[str, Any]) -> None:
+    while True:
+        try:
+            return jobs.append(submit(request))
+        except errors.Unavailable:
+            raise
+        except errors.Error as error:
+            if not isinstance(error, errors.Overloaded) or not error.retry_after:
+                return jobs.refused.append((request["input"], error))
+            time.sleep(error.retry_after)
+        if jobs and jobs[-1].refresh().state == "cancelled":
+            raise errors.Cancelled(f"job {jobs[-1].id} has been cancelled, so those after it are not submitted")

@@ -1,0 +1,79 @@
+"""Takes astropy's times, quantities and positions wherever plain ones are wanted, without importing astropy."""
+
+import sys
+from collections.abc import Mapping
+from datetime import UTC, datetime
+from typing import Any, Protocol
+
+import numpy as np
+
+from . import errors
+
+# The unit in which each option is sent.
+UNITS = (
+    dict.fromkeys(["freq_mhz", "bw_mhz", "band", "reference", "zap_band"], "MHz")
+    | dict.fromkeys(["from_", "duration", "period", "subint", "checkpoint", "keep", "zap_time"], "s")
+    | dict.fromkeys(["dm", "axis_dm"], "pc / cm3")
+    | {"sample_rate_hz": "Hz", "radius": "deg"}
+)
+
+
+class Quantity(Protocol):
+    """An astropy Quantity or TimeDelta."""
+
+    def to_value(self, unit: Any, /) -> Any: ...
+
+
+class Time(Protocol):
+    """An astropy Time."""
+
+    @property
+    def utc(self) -> Any: ...
+
+
+Instant = str | datetime | np.datetime64 | Time
+
+
+def _is(value: object, module: str, name: str) -> bool:
+    """Whoever has an instance of the class has imported its module."""
+    return isinstance(value, getattr(sys.modules.get(module), name, ()))
+
+
+def plain(option: str, value: Any) -> Any:
+    """Return an option's value with numbers in place of quantities, and text in place of astropy's times."""
+    if isinstance(value, list | tuple):
+        items = [plain(option, item) for item in value]
+        return items if isinstance(value, list) else tuple(items)
+    if _is(value, "astropy.time", "Time"):
+        return utc_text(value) if value.isscalar else [utc_text(item) for item in value]
+    if not _is(value, "astropy.units", "Quantity") and not _is(value, "astropy.time", "TimeDelta"):
+        return value
+    try:
+        return np.asarray(value.to_value(UNITS.get(option, ""))).tolist()
+    except ValueError as cause:
+        raise errors.Invalid(f"{option} is {value}: give it in {UNITS.get(option, 'no unit')}") from cause
+
+
+def given(options: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the plain values of the options that are not None."""
+    return {option: plain(option, value) for option, value in options.items() if value is not None}
+
+
+def utc_text(time: Any) -> str:
+    """Return a time in ISO 8601. A datetime with no zone is UTC already."""
+    if isinstance(time, datetime):
+        return (time.astimezone(UTC).replace(tzinfo=None) if time.tzinfo else time).isoformat()
+    if isinstance(time, np.datetime64):
+        return str(time + np.timedelta64(0, "s"))  # which spells out the seconds of a coarser unit
+    if _is(time, "astropy.time", "Time"):
+        utc = time.utc.replicate()
+        utc.precision = 9  # the most that astropy prints
+        return str(utc.isot)
+    return str(time)
+
+
+def position_text(position: Any) -> str:
+    """Return RA,DEC from that text, a pair in degrees or of angles, or a SkyCoord."""
+    if _is(position, "astropy.coordinates", "SkyCoord"):
+        position = position.icrs.ra, position.icrs.dec
+    return position if isinstance(position, str) else ",".join(map(str, plain("radius", position)))
