@@ -124,7 +124,7 @@ func TestAnArchivedJobIsListedAndKeepsItsKey(t *testing.T) {
 		}
 	}
 	c.must(s.archive().Add(ctx, []api.Job{first})) // as by a pruner that then died
-	listed(api.JobFilter{Limit: maxListed}, len(later)+1)
+	listed(api.JobFilter{Limit: api.MaxTogether}, len(later)+1)
 
 	for loose := []catalog.Entry(nil); len(loose) != keptLoose; { // the driver may still be writing the first job's record
 		if err := s.pruneNow(ctx); !errors.Is(err, errs.Conflict) {
@@ -133,7 +133,7 @@ func TestAnArchivedJobIsListedAndKeepsItsKey(t *testing.T) {
 		loose, _, err = s.Catalog.List(ctx, endedPrefix, catalog.ListOptions{KeysOnly: true})
 		c.must(err)
 	}
-	listed(api.JobFilter{Limit: maxListed}, len(later)+1)
+	listed(api.JobFilter{Limit: api.MaxTogether}, len(later)+1)
 	listed(api.JobFilter{User: alice.Name}, 1)
 	if again, err := c.nodes[1].Submit(ctx, alice, request); err != nil || again.ID != first.ID || again.Version != first.Version {
 		t.Errorf("the key of %s gave %+v, %v", first.ID, again, err)

@@ -241,7 +241,7 @@ func TestPrivateSignal(t *testing.T) {
 	// Those outside an audience are denied. Those inside are not, unless trying would change the signal.
 	try := func(what string, allowed audience, do func(p person, fill *strings.Replacer) (bool, string, error)) {
 		for _, name := range []string{"private", "result"} {
-			fill := strings.NewReplacer("SIGNAL SIGNAL", "SIGNAL "+name, "SIGNAL private", "SIGNAL private", "SIGNAL trashed", "SIGNAL trashed", "SIGNAL", name,
+			fill := strings.NewReplacer("SIGNAL SIGNAL", "SIGNAL "+name, "SIGNAL (", "SIGNAL (", "SIGNAL private", "SIGNAL private", "SIGNAL trashed", "SIGNAL trashed", "SIGNAL", name,
 				"jobs/{id}", "jobs/"+job.ID, "{id}", "2", "HEAD", dump.Head, "LOAD", load.ID)
 			for _, p := range people {
 				if p.rank >= allowed && allowed >= owners || p.sql == nil && !strings.Contains(what, "/") {

@@ -75,7 +75,9 @@ class Client:
             return False
         return True
 
-    def list(self, prefix: str = "", *, versions: bool = False, trash: bool = False, **where: Unpack[Where]) -> builtins.list[Signal]:
+    def list(
+        self, prefix: str = "", *, versions: bool = False, trash: bool = False, **where: Unpack[Where]
+    ) -> builtins.list[Signal]:
         """Return the signals that have a prefix and meet some conditions: the latest version of each, or all.
 
         With `trash`, return the dropped recordings that `undrop` can bring back.

@@ -211,6 +211,10 @@ def date_text(day: str | date) -> str:
     return day.isoformat() if isinstance(day, date) else day
 
 
+def _put(cluster: Cluster, node: int, batch: dict[str, Any], source: Source, start: int, stop: int) -> None:
+    batch, rows = batch | {"samples": stop - start, "gaps": source.gaps_in(start, stop)}, source.rows(start, stop)
+    cluster.retry(LASTING, node, lambda address: cluster.send(address, "POST", "/v1/ingest/batch", batch, rows))
+
 
 def _send_lost(cluster: Cluster, source: Source, version: dict[str, Any], begun: dict[str, Any]) -> None:
     """Send again what the cluster asks for. The fingerprint covers every sample, so the rest needs no comparing."""

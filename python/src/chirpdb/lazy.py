@@ -33,7 +33,10 @@ def to_xarray(signal: "Signal", chunks: Any) -> Any:
     if signal.kind == "profile":
         bins = signal.info["bins"]
         data, dims = data.reshape(-1, bins, *signal.shape[1:]), ["subint", "phase"]
-        coords |= {"phase": np.arange(bins) / bins, "time": ("subint", np.arange(len(data)) * bins / signal.sample_rate_hz)}
+        coords |= {
+            "phase": np.arange(bins) / bins,
+            "time": ("subint", np.arange(len(data)) * bins / signal.sample_rate_hz),
+        }
     elif signal.kind == "spectrum":
         dims = ["bin"]
     else:  # a lazy coordinate, since there may be billions of samples

@@ -77,7 +77,7 @@ func (v virtual) BestIndex(info *sqlite3.IndexInfo) error {
 	}
 	info.EstimatedCost = float64(info.EstimatedRows)
 	unused := ^info.ColumnsUsed &^ (1 << 63) // the last bit stands for all further columns
-	for i := range v.Keys {                      // RowID reads these
+	for i := range v.Keys {                  // RowID reads these
 		column, _ := v.input(i)
 		unused &^= 1 << column
 	}

@@ -1,0 +1,69 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+func TestASetWaitsAtAFullQueueUnlessItIsCancelled(t *testing.T) {
+	for state, want := range map[JobState]string{Queued: "[a c] 1 <nil>", Cancelled: "[a] 1 cancelled"} {
+		answers := []error{nil, errs.NotFound, errs.Retry(time.Millisecond, "full"), errs.Retry(time.Millisecond, "full"), nil}
+		jobs, refused, err := Queue{
+			Submit: func(_ context.Context, r JobRequest) (job Job, err error) {
+				if r.Label != "k" || r.Key != "k/"+r.Input {
+					t.Errorf("got %+v", r)
+				}
+				err, answers = answers[0], answers[1:]
+				return Job{ID: r.Input}, err
+			},
+			Get: func(context.Context, string) (Job, error) { return Job{State: state}, nil },
+		}.SubmitAll(t.Context(), []JobRequest{{Input: "a", Key: "k"}, {Input: "b", Key: "k"}, {Input: "c", Key: "k"}})
+		var ids []string
+		for _, job := range jobs {
+			ids = append(ids, job.ID)
+		}
+		if errors.Is(err, errs.Cancelled) {
+			err = errors.New("cancelled")
+		}
+		if got := fmt.Sprint(ids, len(refused), err); got != want || !errors.Is(refused.Of(3), errs.NotFound) {
+			t.Errorf("with the newest job %s: got %s, want %s", state, got, want)
+		}
+	}
+}
+
+func TestPositionsAreReadAndCompared(t *testing.T) {
+	for pair, want := range map[[2]string]float64{
+		{"23:59:00,0", "00:01:00,0"}: 0.5, {"0,-00:30:00", "0,+0.5"}: 1, {"10,89", "190,89"}: 2, {"6:00,0", "270,0"}: 180,
+	} {
+		p, okP := signal.ParsePosition(pair[0])
+		q, okQ := signal.ParsePosition(pair[1])
+		if got := p.Separation(q); !okP || !okQ || math.Abs(got-want) > 1e-9 {
+			t.Errorf("%v are %g degrees apart, want %g", pair, got, want)
+		}
+	}
+	for _, bad := range []string{"", "12", "25:00:00,0", "1,91", "1:61,0", "NaN,0", "1,--2", "1,2,3"} {
+		if _, ok := signal.ParsePosition(bad); ok {
+			t.Errorf("%q was taken for a position", bad)
+		}
+	}
+}
+
+func FuzzWhere(f *testing.F) {
+	f.Add("J19*", "PID=P4?6", "19:39:38.6,+21:34:59", "0.5", "2024-05-01T18:30")
+	f.Add("(\\", "\xff=\xff", "1e400,0", "-1", "mjd:60431.5")
+	f.Fuzz(func(t *testing.T, source, header, near, radius, since string) {
+		w := Where{Source: source, Header: []string{header}, Near: near, Radius: radius, Since: since}
+		if meets, err := WhereIn(w.Query()).Compile(); err != nil && !errors.Is(err, errs.Invalid) {
+			t.Fatal(err)
+		} else if err == nil && source+header+near != "" && meets(&Signal{}) {
+			t.Fatalf("a signal with no header meets %+v", w)
+		}
+	})
+}

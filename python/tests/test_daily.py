@@ -1,0 +1,84 @@
+"""Finding observations, a night's jobs together, and the cluster's status."""
+
+from datetime import date, datetime
+
+import pytest
+
+import chirpdb
+
+BAND = {"freq_mhz": 1400, "bw_mhz": 1}
+
+
+def test_observations_are_found(db, noise, name):
+    headers = [
+        {"SOURCE": "B1937+21", "RA": "19:39:38.56", "DEC": "+21:34:59.1", "OBSERVER": "Ann", "PID": "P456"},
+        {"SOURCE": "J0437-4715", "RA": "04:37:15.9", "DEC": "-47:15:09", "PID": "P456", "NOTE": "a&b=c"},
+        {},
+    ]
+    for i, header in enumerate(headers):
+        db.ingest(f"{name}{i}", noise(64), header=header, start=f"2024-05-0{i + 1}T12:00:00", **BAND)
+    for where, want in [
+        ({"source": "b1937+*"}, "0"),
+        ({"observer": "ann"}, "0"),
+        ({"header": {"PID": "P456"}}, "01"),
+        ({"header": {"pid": "P456", "NOTE": "a&b=c"}}, "1"),
+        ({"near": (69.3, -47.25)}, "1"),
+        ({"near": "19:39:38,+22:00:00", "radius": 0.5}, "0"),
+        ({"since": date(2024, 5, 2)}, "12"),
+        ({"since": "mjd:60431.5", "until": datetime(2024, 5, 2, 12)}, "0"),
+        ({"kind": "profile"}, ""),
+    ]:
+        assert "".join(signal.name[-1] for signal in db.list(name, **where)) == want, where
+    with pytest.raises(chirpdb.Invalid, match="not a position"):
+        db.list(near="12:00:00")
+
+
+def test_jobs_are_submitted_awaited_and_dropped_together(db, noise, name):
+    scans = [db.ingest(f"{name}{i}", noise(4096, seed=i), **BAND) for i in range(3)]
+    options = {"dm": 1, "into": "{}.clean", "key": name}
+    jobs = db.submit_all("dedisperse", [*scans, "missing"], **options)
+    with pytest.raises(chirpdb.NotFound, match="1 of 4 jobs did not succeed:\n  missing"):
+        jobs.wait()
+    again = db.submit_all("dedisperse", scans, **options)
+    assert [job.id for job in again] == [job.id for job in jobs]
+    assert {result.ref for result in db.jobs(label=jobs.label).results} == {f"{s.name}.clean@1" for s in scans}
+    assert db.drop_label(jobs.label) == 3
+    assert len(db.list(name)) == 3
+    with pytest.raises(chirpdb.Invalid, match="put {} in it"):
+        db.submit_all("fft", scans, into="one")
+
+
+@pytest.mark.parametrize("cancelled", [False, True])
+def test_a_full_queue_is_waited_for_until_the_jobs_are_cancelled(db, noise, name, monkeypatch, cancelled):
+    scan, submit, calls = db.ingest(name, noise(64), **BAND), db._submit, []
+
+    def full_at_times(request):
+        calls.append(request)
+        if len(calls) in (2, 3):
+            raise chirpdb.errors.from_reply({"kind": "overloaded", "error": "full", "retry_after": 0.01})
+        return submit(request)
+
+    monkeypatch.setattr(db, "_submit", full_at_times)
+    if cancelled:
+        monkeypatch.setattr(chirpdb.Job, "state", "cancelled")
+        with pytest.raises(chirpdb.Cancelled, match="those after it are not submitted"):
+            db.submit_all("fft", [scan] * 3)
+    else:
+        assert len(db.submit_all("fft", [scan] * 3).wait().cancel().results) == 3
+    assert len(calls) == (2 if cancelled else 5)
+
+
+def test_status_has_free_space_and_load(db):
+    nodes = db.status()["nodes"]
+    assert len(nodes) == 3
+    for node in nodes:
+        assert node["up"] and 0 < node["status"]["cpu_share"] <= 1 and node["status"]["segments"][0]["free_bytes"] > 0
+
+
+def test_a_checkpoint_is_taken_from_python_and_sql(cluster, db, noise, name):
+    scan = db.ingest(name, noise(1 << 16), **BAND)
+    job = db.dedisperse(scan, 1, checkpoint=0.001)
+    (row,) = cluster.run("sql", f"DEDISPERSE {name} WITH (dm = 1, checkpoint = 0.001)")
+    for each in job, db.job(row["job"]):
+        assert each.info["request"]["checkpoint"] == 0.001
+        assert cluster.run("verify", each.result.ref)["rel_l2"] < 2e-6
