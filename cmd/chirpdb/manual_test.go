@@ -125,13 +125,13 @@ func (o *observatory) install(node int) {
 	o.start(node)
 }
 
-// start runs a node until a pipe closes, so that it also ends if the test's process dies.
+// start runs a node until a pipe closes, so that it also ends if the test's process dies. It has the address space that a shared machine allows.
 func (o *observatory) start(node int) {
 	var dirs []string
 	for disk := range o.disks[node] {
 		dirs = append(dirs, fmt.Sprintf("%s/m%d/data%d", o.home, node, disk))
 	}
-	service := o.command(fmt.Sprintf("chirpdb node --dir m%[1]d/node --segment-dirs %s --memory 128MiB --cores 1 --repair-after %s --tick %s 2>>m%[1]d.log & read -r _ || kill $!; wait $!",
+	service := o.command(fmt.Sprintf("ulimit -v 8000000; chirpdb node --dir m%[1]d/node --segment-dirs %s --memory 128MiB --cores 1 --repair-after %s --tick %s 2>>m%[1]d.log & read -r _ || kill $!; wait $!",
 		node, strings.Join(dirs, ","), manualRepairAfter, clustertest.Tick))
 	pipe, err := service.StdinPipe()
 	o.check(err)

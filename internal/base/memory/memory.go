@@ -85,7 +85,7 @@ func Get(n int) *Buffer {
 	pool.peak = max(pool.peak, pool.inUse)
 	for i := 0; ; i++ {
 		if i == len(pool.arenas) {
-			pool.arenas = append(pool.arenas, newArena(max((size+chunk-1)/chunk*chunk, arenaSize)))
+			pool.arenas = append(pool.arenas, newArena(max((size+chunk-1)/chunk*chunk, int(min(arenaSize, AddressSpace()/8/chunk*chunk)))))
 		}
 		a := pool.arenas[i]
 		if s, ok := a.take(size); ok {

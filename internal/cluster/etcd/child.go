@@ -39,6 +39,7 @@ const (
 const wasted = 256 << 20
 
 func init() {
+	sizeFiles() // not in an init of its own, since a member never returns from this one
 	if os.Args[0] != processName {
 		return
 	}

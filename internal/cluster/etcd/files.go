@@ -20,12 +20,18 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
-// etcd sets aside two files of this size for each log, and every start of a member makes a new log.
-func init() { wal.SegmentSizeBytes = 8 << 20 }
+// sizeFiles sets etcd's global sizes.
+func sizeFiles() {
+	// It sets aside two files of this size for each log, and every start of a member makes a new log.
+	wal.SegmentSizeBytes = 8 << 20
+	// It maps 10 GiB of each database at once, so that it never pauses to map more. Under `ulimit -v` it must begin with less.
+	backend.InitialMmapSize = min(backend.InitialMmapSize, memory.AddressSpace()/8)
+}
 
 // A draft is the files of a member that has yet to start.
 type draft struct {

@@ -59,6 +59,13 @@ type Config struct {
 	disks *config.Disks // set by Run
 }
 
+// buffers returns the memory for samples on their way to clients. Ingest and repair each have as much again.
+// They are apart from the budget for jobs, so that neither can starve the other, but follow its size.
+func (c Config) buffers() int64 {
+	const least = 64 << 20
+	return min(max(c.Memory/4, least), replica.MostBuffers)
+}
+
 // services is a node that has joined its cluster.
 type services struct {
 	Config
@@ -166,7 +173,7 @@ func addrsOf(a config.Address) member.Addrs {
 // work joins the cluster, and runs the node's services until ctx ends.
 func (n *node) work(ctx context.Context) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
-	s := &services{Config: n.Config, host: n.host, routes: http.NewServeMux(), readRoom: spool.NewBudget(readMemory, n.disks.Paths(), n.Env.Scratch)}
+	s := &services{Config: n.Config, host: n.host, routes: http.NewServeMux(), readRoom: spool.NewBudget(n.buffers(), n.disks.Paths(), n.Env.Scratch)}
 	cat := n.host.Catalog()
 	if s.members, err = n.host.Join(ctx); err != nil {
 		return err
@@ -188,7 +195,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	}
 	s.store = store.New(store.Config{Clock: s.clock, Config: replica.Config{
 		Node: n.ID, Dirs: n.disks.Dirs, Duplicates: n.disks.Duplicates, Rack: n.Rack, CatalogHome: n.host.Home, Disk: n.Env.Disk, Scratch: n.Env.Scratch,
-		Catalog: cat, Members: s.members, Peers: s.peers, Pace: n.Tick, RepairAfter: n.RepairAfter,
+		Catalog: cat, Members: s.members, Peers: s.peers, Buffers: n.buffers(), Pace: n.Tick, RepairAfter: n.RepairAfter,
 	}})
 	disks := n.disks.Paths()
 	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels(), Machine: n.Env.Machine})

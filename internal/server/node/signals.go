@@ -19,9 +19,6 @@ import (
 )
 
 const (
-	// readMemory bounds the samples on their way to clients. It is apart from
-	// the budget for jobs, which therefore never hold up a read.
-	readMemory = 16 * api.PartBytes
 	// maxBatchLine bounds a batch's description, which is long only if it has gaps.
 	maxBatchLine = 16 << 20
 )

@@ -39,8 +39,8 @@ const (
 	lostPaces   = 30 // the default of Config.RepairAfter
 )
 
-// bufferBudget bounds the memory of batches in hand, and again of pieces being copied.
-const bufferBudget = 256 << 20
+// MostBuffers is the default of Config.Buffers. More would not make a node quicker.
+const MostBuffers = 256 << 20
 
 // Config is what a node gives its Store.
 type Config struct {
@@ -61,6 +61,8 @@ type Config struct {
 	RepairAfter time.Duration
 	// Now gives the cluster's time of day, by which maintenance ends.
 	Now func() time.Time
+	// Buffers bounds the bytes of batches in hand, and again of pieces being copied.
+	Buffers int64
 	// Disk opens a segment's directory. It is segment.Dir if nil.
 	Disk func(dir string) segment.Disk
 	// Scratch makes the files of the cache, and of slow batches.
@@ -103,10 +105,11 @@ type Store struct {
 // New opens the node's segments. One whose disk doesn't work starts as failed.
 func New(c Config) *Store {
 	dirs := slices.DeleteFunc(slices.Collect(maps.Values(c.Dirs)), func(dir string) bool { return dir == "" })
+	buffers := cmp.Or(c.Buffers, MostBuffers)
 	s := &Store{
 		self: c.Node, pace: cmp.Or(c.Pace, defaultPace), catalog: c.Catalog, members: c.Members, peers: c.Peers,
 		segments: map[int]*segment.Segment{}, reads: newSpeeds(c.Node), writes: newSpeeds(c.Node),
-		batchRoom: spool.NewBudget(bufferBudget, dirs, c.Scratch), copyRoom: spool.NewBudget(bufferBudget, nil, c.Scratch),
+		batchRoom: spool.NewBudget(buffers, dirs, c.Scratch), copyRoom: spool.NewBudget(buffers, nil, c.Scratch),
 		rack: c.Rack, catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, scratch: c.Scratch, pieces: map[cacheKey]*cached{}},
 	}
 	s.repairAfter, s.now = cmp.Or(c.RepairAfter, lostPaces*s.pace), c.Now
