@@ -310,6 +310,10 @@ func TestAnAdministratorCanFollowTheManual(t *testing.T) {
 	o.await(o.address(all-1), "chirpdb cluster status")
 	o.awaitTwoCopies()
 
+	step("dump and load")
+	o.run("chirpdb dump raw -o - | cat > tape; chirpdb drop raw --purge; cat tape | chirpdb load -")
+	o.await("ann", `chirpdb sql "SELECT owner FROM signals WHERE name = 'raw'"`)
+
 	rest()
 	working.Wait()
 	if now := o.checksum("raw"); now != checksum {

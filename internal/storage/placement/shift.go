@@ -101,7 +101,7 @@ func count(pairs []Pair, roles ...int) map[replica.Site]int {
 //
 // Every run gives its share, so that no stretch of the signal ends up on few nodes. A run gives the end of its first copies and the
 // start of its second. So a node still has one unbroken part of each lap, and what it gave lies unbroken on another.
-func shift(r *replica.Roster, pairs []Pair, role int, deltas Deltas) (moved int) {
+func shift(r *replica.Roster, pairs []Pair, role int, deltas Deltas) int {
 	at := func(i int) *Pair {
 		if role == 0 {
 			return &pairs[len(pairs)-1-i]
@@ -109,14 +109,12 @@ func shift(r *replica.Roster, pairs []Pair, role int, deltas Deltas) (moved int)
 		return &pairs[i]
 	}
 	takers := newTakers(r, deltas)
-	give := func(pair *Pair) bool {
-		to, ok := takers.take(pair[1-role].Node)
-		if ok {
+	var given []*Pair
+	give := func(pair *Pair) {
+		if to, ok := takers.take(pair[1-role].Node); ok {
 			deltas[pair[role]]++
-			pair[role] = to
-			moved++
+			pair[role], given = to, append(given, pair)
 		}
-		return ok
 	}
 	held, asked, seen := count(pairs, role), maps.Clone(deltas), map[replica.Site]int{}
 	for from, to := 0, 0; from < len(pairs); from = to {
@@ -135,7 +133,20 @@ func shift(r *replica.Roster, pairs []Pair, role int, deltas Deltas) (moved int)
 			give(at(i))
 		}
 	}
-	return moved
+	// The last sites with room may be beside the other copy of all that is left. A copy that has gone elsewhere can change places.
+	for i, earlier := 0, given; i < len(pairs); i++ {
+		for pair := at(i); deltas[pair[role]] < 0 && len(earlier) > 0; earlier = earlier[1:] {
+			other := earlier[0]
+			if !takers.apart(other[role].Node, pair[1-role].Node) {
+				continue
+			}
+			if to, ok := takers.take(other[1-role].Node); ok {
+				deltas[pair[role]]++
+				pair[role], other[role], given = other[role], to, append(given, pair)
+			}
+		}
+	}
+	return len(given)
 }
 
 // takers hands out the sites that are to gain pieces.
