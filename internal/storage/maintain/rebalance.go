@@ -167,7 +167,7 @@ func (r *rebalancer) weighAtRest(ctx context.Context) (weights, error) {
 // moveGroups begins the planned moves a few at a time. The groups' homes carry them out, as they do a repair.
 func (r *rebalancer) moveGroups(ctx context.Context, planned, moving []placement.Move) error {
 	s, troubles := r.versions, fmt.Sprint(r.troubled())
-	for len(planned)+len(moving) > 0 {
+	for ticks := 1; len(planned)+len(moving) > 0; ticks++ {
 		groups, err := s.Groups(ctx)
 		if err != nil {
 			return err
@@ -184,10 +184,13 @@ func (r *rebalancer) moveGroups(ctx context.Context, planned, moving []placement
 		} else if now := fmt.Sprint(r.troubled()); now != troubles {
 			return errs.Unavailable.Errorf("a disk or a node has failed, returned or begun to drain")
 		}
-		backlog, places := map[replica.Site]int64{}, map[placement.Group]placement.Place{}
+		queued, places := map[replica.Site]int64{}, map[placement.Group]placement.Place{}
+		if ticks%retryPaces == 0 {
+			moving = r.callOffStuck(ctx, groups, moving, places)
+		}
 		load := func(m placement.Move) {
 			for _, site := range slices.Concat(m.From[:], m.To[:]) {
-				backlog[site] += m.Bytes
+				queued[site] += m.Bytes
 			}
 		}
 		for _, m := range moving {
@@ -198,8 +201,8 @@ func (r *rebalancer) moveGroups(ctx context.Context, planned, moving []placement
 			if place.Next != nil || place.Homes != m.From {
 				return true // a repair has moved it
 			}
-			busy := func(site replica.Site) bool { return backlog[site] >= segmentBacklog }
-			if len(places) == movesTogether || slices.ContainsFunc(m.From[:], busy) || slices.ContainsFunc(m.To[:], busy) {
+			busy := func(site replica.Site) bool { return queued[site] >= segmentBacklog }
+			if len(places) >= movesTogether || slices.ContainsFunc(m.From[:], busy) || slices.ContainsFunc(m.To[:], busy) {
 				return false
 			}
 			load(m)
@@ -219,6 +222,19 @@ func (r *rebalancer) moveGroups(ctx context.Context, planned, moving []placement
 	return nil
 }
 
+// callOffStuck returns moving without the moves that keep failing, as when no file of a group can be read. It adds their groups' old places to places.
+func (r *rebalancer) callOffStuck(ctx context.Context, groups *placement.Groups, moving []placement.Move, places map[placement.Group]placement.Place) []placement.Move {
+	backlogs, _ := askAll[backlog](ctx, r.Keeper, pendingPath, struct{}{})
+	return slices.DeleteFunc(moving, func(m placement.Move) bool {
+		stuck := slices.Contains(backlogs[m.From[0].Node].Stuck, m.Group) || slices.Contains(backlogs[m.From[1].Node].Stuck, m.Group)
+		if place := groups.Of(m.Group); stuck {
+			place.Next = nil
+			places[m.Group] = place
+		}
+		return stuck
+	})
+}
+
 // movePieces moves single pieces of the largest versions, until the disks are even or no piece is small enough to help.
 func (r *rebalancer) movePieces(ctx context.Context, w weights) error {
 	r.total.Store(r.moved.Load() + int64(w.Excess()))
@@ -234,8 +250,12 @@ func (r *rebalancer) movePieces(ctx context.Context, w weights) error {
 			if err := r.steady(r.files.Roster()); err != nil {
 				return err
 			}
-			if err := r.shed(ctx, w, v.Ref(), aim); err != nil && !errors.Is(err, errs.NotFound) && !errors.Is(err, replica.ErrNoCopy) {
-				return err
+			before := w.Clone()
+			if err := r.shed(ctx, w, v.Ref(), aim); ctx.Err() != nil {
+				return ctx.Err()
+			} else if err != nil { // it may have been dropped, or have lost rows
+				slog.Info("a rebalance is passing over a version", "signal", v.Ref(), "cause", err)
+				w.Scales = before
 			}
 		}
 	}

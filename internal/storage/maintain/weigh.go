@@ -130,7 +130,7 @@ func (k *Keeper) weigh(ctx context.Context) (w weights, _ error) {
 
 // even reports whether the disks are so nearly even that no move is worth its cost.
 func (w weights) even() bool {
-	const nodesWithin, disksWithin = 0.04, 0.08
+	const nodesWithin, disksWithin = 0.04, 0.1
 	nodes, disks := w.Spread()
 	return nodes <= nodesWithin && disks <= disksWithin
 }

@@ -44,7 +44,8 @@ func NewScales(disks []Disk) *Scales {
 	return s
 }
 
-func (s *Scales) clone() *Scales {
+// Clone returns a copy that later changes leave alone.
+func (s *Scales) Clone() *Scales {
 	var disks []Disk
 	for _, p := range s.nodes {
 		for _, d := range p.disks {
@@ -121,7 +122,7 @@ const (
 // deltas returns the fewest moves of pieces of one size that meet an aim. held has the pieces
 // that each site can give. A site that is not on the scales gives them all.
 func (s *Scales) deltas(size float64, held map[replica.Site]int, aim Aim) Deltas {
-	s, deltas, level := s.clone(), Deltas{}, s.level()
+	s, deltas, level := s.Clone(), Deltas{}, s.level()
 	half := 0.51 * size // so that disks a piece apart do not trade places for a small difference in capacity
 	helps := func(from, to filler) bool {
 		return from.fill(-half) > to.fill(half) && (aim != NoOvershoot || from.fill(-size) >= level && to.fill(size) <= level)

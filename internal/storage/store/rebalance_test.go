@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -177,6 +179,23 @@ func TestARebalanceWaitsForANodeAndOutlivesItsJanitor(t *testing.T) {
 	c.must(errors.Join(c.reads("x", src), c.reads("packed", packed)))
 }
 
+func TestARebalanceEndsThoughSomeRowsCannotBeRead(t *testing.T) {
+	t.Parallel()
+	c, grow := growing(t, 3, 4)
+	for i := range 6 {
+		c.ingestSmall(fmt.Sprint("rotten", i), 1, api.Distribution{})
+	}
+	for file := range c.onDisk() {
+		if size, _ := c.disks[file.Segment].Size(file.File.String()); size > smallBatch/8 {
+			c.rot(file, 5)
+		}
+	}
+	grow()
+	if state := c.run().rebalance(); state.Spread < 0.5 {
+		t.Errorf("it claims %+v", state)
+	}
+}
+
 func TestRedistributeMovesAFifthToAFifthNodeAndTakesEarlierVersionsAlong(t *testing.T) {
 	t.Parallel()
 	c, grow := growing(t, 4, 5)
@@ -244,4 +263,43 @@ func TestAnIngestGivesADiskThatIsShortOfRoomLess(t *testing.T) {
 		}
 	}
 	c.must(c.reads("x", src))
+}
+
+// Moves of a chain of appends race with each other, with purges along the chain, and with a rebalance that moves their groups.
+func TestChurnOfAChainOfVersions(t *testing.T) {
+	t.Parallel()
+	const versions, scan = 8, 3000
+	c, grow := growing(t, 3, 5)
+	whole := newSource(1, signal.Int8, 1, versions*scan)
+	for i := range int64(versions) {
+		part := whole.part(i*scan, (i+1)*scan)
+		r := part.request("x", api.Distribution{})
+		r.Append = i > 0
+		c.send(part, r)
+	}
+	grow()
+	c.run()
+	var group errgroup.Group
+	for mover := range 2 {
+		group.Go(func() (err error) {
+			for i := 0; i < 4 && err == nil; i++ {
+				to := []api.Distribution{{OnSegments: []int{i + mover}}, {}}[i%2]
+				_, err = c.stores[mover].Redistribute(c.ctx, ann, api.RedistributeRequest{Signal: "x", Distribution: to})
+				err = errors.Join(err, second(c.stores[2].SetRebalancing(c.ctx, true)), c.reads("x", whole))
+			}
+			return err
+		})
+	}
+	for _, purged := range []string{"x@3", "x@1", "x@7", "x@4"} {
+		time.Sleep(2 * testPace)
+		c.must(second(c.stores[3].Purge(c.ctx, ann, purged, 0)))
+	}
+	c.must(group.Wait())
+	c.rebalance()
+	c.eventually(c.settled)
+	for _, kept := range []int64{2, 5, 6, 8} {
+		c.must(c.reads(fmt.Sprint("x@", kept), whole.part(0, kept*scan)))
+	}
+	c.must(second(c.stores[0].Purge(c.ctx, ann, "x", 0)))
+	c.eventually(func() error { return errIf(len(c.onDisk()) > 0) })
 }
