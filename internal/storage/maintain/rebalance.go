@@ -25,6 +25,8 @@ import (
 // rebalanceKey holds an api.Rebalancing. It has no plan: whoever is the janitor makes one from what the disks hold.
 const rebalanceKey = "table/rebalance"
 
+const movablePath = "/node/maintain/movable"
+
 const (
 	// A segment is given no further move while it has this many bytes in moves, so that a repair never queues behind much.
 	segmentBacklog = 1 << 30
@@ -34,6 +36,8 @@ const (
 	mostSplit = 1024
 	// waitPaces is the pause before a rebalance that was held up tries again.
 	waitPaces = 3
+	// checkPaces is the time between looks for moves that will never end.
+	checkPaces = 5
 )
 
 // Rebalancing says how far the latest rebalance has come.
@@ -185,7 +189,7 @@ func (r *rebalancer) moveGroups(ctx context.Context, planned, moving []placement
 			return errs.Unavailable.Errorf("a disk or a node has failed, returned or begun to drain")
 		}
 		queued, places := map[replica.Site]int64{}, map[placement.Group]placement.Place{}
-		if ticks%retryPaces == 0 {
+		if ticks%checkPaces == 0 {
 			moving = r.callOffStuck(ctx, groups, moving, places)
 		}
 		load := func(m placement.Move) {
@@ -222,17 +226,40 @@ func (r *rebalancer) moveGroups(ctx context.Context, planned, moving []placement
 	return nil
 }
 
-// callOffStuck returns moving without the moves that keep failing, as when no file of a group can be read. It adds their groups' old places to places.
+// callOffStuck returns moving without the moves that no home will finish: the group's files have
+// all been deleted, or copying them keeps failing. It adds those groups' old places to places.
 func (r *rebalancer) callOffStuck(ctx context.Context, groups *placement.Groups, moving []placement.Move, places map[placement.Group]placement.Place) []placement.Move {
-	backlogs, _ := askAll[backlog](ctx, r.Keeper, pendingPath, struct{}{})
-	return slices.DeleteFunc(moving, func(m placement.Move) bool {
-		stuck := slices.Contains(backlogs[m.From[0].Node].Stuck, m.Group) || slices.Contains(backlogs[m.From[1].Node].Stuck, m.Group)
-		if place := groups.Of(m.Group); stuck {
+	asked := make([]placement.Group, len(moving))
+	for i, m := range moving {
+		asked[i] = m.Group
+	}
+	replies, _ := askAll[[]bool](ctx, r.Keeper, movablePath, asked)
+	var going []placement.Move
+	for i, m := range moving {
+		able := func(home replica.Site) bool { return len(replies[home.Node]) != len(asked) || replies[home.Node][i] }
+		if place := groups.Of(m.Group); slices.ContainsFunc(m.From[:], able) {
+			going = append(going, m)
+		} else {
 			place.Next = nil
 			places[m.Group] = place
 		}
-		return stuck
-	})
+	}
+	return going
+}
+
+// movable says of each of some groups whether this node has files of it, and has not kept failing to copy them.
+func (r *repairer) movable(_ context.Context, groups []placement.Group) ([]bool, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	able := make([]bool, len(groups))
+	for i, g := range groups {
+		able[i] = !r.begun
+		for id := range r.files.Local() {
+			state := r.states[share{id, g}]
+			able[i] = able[i] || state != nil && state.failures < 3
+		}
+	}
+	return able, nil
 }
 
 // movePieces moves single pieces of the largest versions, until the disks are even or no piece is small enough to help.

@@ -306,8 +306,6 @@ type backlog struct {
 	// Seen is the revision up to which it has taken up starts.
 	Seen  int64 `json:"seen"`
 	Nodes []int `json:"nodes"`
-	// Stuck lists the groups that it keeps failing to move.
-	Stuck []placement.Group `json:"stuck,omitempty"`
 }
 
 // pending returns the homes of the shares that are in doubt and could be compared now.
@@ -316,16 +314,12 @@ func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	roster, nodes := r.files.Roster(), map[int]bool{}
-	var stuck []placement.Group
 	for sh, state := range r.states {
-		if state.place.Next != nil && state.failures >= 3 {
-			stuck = append(stuck, sh.group)
-		}
 		if state.compared != state.doubts && (state.failures < 3 || state.noRoom) && r.needsWork(roster, sh, state) {
 			nodes[state.place.Homes[0].Node], nodes[state.place.Homes[1].Node] = true, true
 		}
 	}
-	return backlog{r.seen, slices.Collect(maps.Keys(nodes)), stuck}, nil
+	return backlog{r.seen, slices.Collect(maps.Keys(nodes))}, nil
 }
 
 // Repair takes every share on this node through its steps now, as the background work does when they are due.
