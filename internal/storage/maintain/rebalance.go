@@ -84,7 +84,7 @@ func (j *janitor) rebalance(ctx context.Context) error {
 		case <-time.After(j.versions.Pace):
 			if err := r.record(ctx, began, func(state *api.Rebalancing) { state.Waiting = "" }); errors.Is(err, errs.Cancelled) {
 				stop()
-				<-ended
+				<-ended //nolint:errcheck // it was cancelled
 				return nil
 			}
 		case obstacle := <-ended:

@@ -186,5 +186,5 @@ func (t *takers) take(beside int) (replica.Site, bool) {
 // apartIn returns r.Apart, without its cost at each call.
 func apartIn(r *replica.Roster) func(a, b int) bool {
 	racks := r.HasRacks()
-	return func(a, b int) bool { return a != b && !(racks && r.SameRack(a, b)) }
+	return func(a, b int) bool { return a != b && (!racks || !r.SameRack(a, b)) }
 }
