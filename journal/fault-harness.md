@@ -43,7 +43,7 @@ dialled from the socket's inode.
 synced. After SIGKILL the harness tears or removes just those files, and brings back unsynced removals.
 
 **Broken builds by overlay**, so the product has no switch. They patch source text, and fail loudly when it changes,
-which happened once within twenty minutes.
+which happened once within twenty minutes. [The simulation](simulation.md) has since given a node an environment, and both the notes and the defects now come from that.
 
 | Build | Fault | Reported |
 |---|---|---|
