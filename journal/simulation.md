@@ -48,6 +48,7 @@ the nodes' word for how many files they have. A case now also requires two copie
 | **A late drop undid an undrop.** A late undrop could undo a drop. | a repeated or late drop | Both carry the catalog's revision, and are refused if the record is newer |
 | **With one node silent, all the others led a recovery at once,** round after round. Every poll waited 2 s for that node, which outlasts their turns. One recovery took 41 s. | a crash beside a lost node | A node waits its turn after the poll, and looks again. Recoveries clashed in 16 runs of 20 before, 3 with the turn, and none with a random part added |
 | A node on an old disk was shown as sound until it had asked for its audit, which a slow catalog delays. | a failed commit after a start | It counts as being audited from its start |
+| One failed call to a node that had just started ended its audit, so its old disk was shown as sound. | a lost reply; 4 runs of 8, and now none of 12 | An audit waits for every live node, even a suspect |
 | A file whose size could not be read once stayed out of the index, and so was neither collected nor offered to its other home. | a failed stat or open | It is listed with size 0, as a torn one is |
 
 It found no wrong result, no double commit and no loss of acknowledged rows.
@@ -56,8 +57,9 @@ It found no wrong result, no double commit and no loss of acknowledged rows.
 |---|---|---|---|
 | Every fault at one step of each kind, 29 scenarios, seed 3 | 8,405 | 7,935 | 9,574 |
 | Up to four drawn faults, 30 scenarios, 4 to 6 nodes | 900 | 898 | 1,683 |
-@MORE@
-The first row ran as the flaws were being fixed, so its later scenarios had later code. The others came after the fixes.
+| Two steps of each kind among commits, requests and the calls of jobs and repairs, other seeds | 2,103 | not counted | not counted |
+
+The first row ran as the flaws were being fixed, so its later scenarios had later code. The others came after five of the fixes, and the last row found the sixth.
 A case misses its fault when a poll or a repeated task has changed the count of its step.
 
 ## Flaws put back
@@ -95,7 +97,7 @@ segment, and the node that then lost its disk held nothing.
 ## Left
 
 - No pauses, one-way cuts or slow tasks, no real etcd, and no SQL or Python. A node's settings and its members' promises are real files, which lose nothing in a crash.
-- By reading: a failed disk that works again is shown as sound for one commit before it asks for its audit. A late drain can undo its cancellation, and a late quota a newer one.
+- By reading: three failed tries at a group end an audit, whatever their cause. A failed disk that works again is shown as sound for one commit before it asks for its audit. A late drain can undo its cancellation, and a late quota a newer one.
 - The tests of the storage and of jobs still use `rpctest` and `membertest`, on loopback and real time, since they reach into a node.
   Giving them `Memory` in place of etcd was built. It took the storage's from 47 to 38 processor-seconds, but nodes then stopped so soon that one test of jobs
   raced with the removal of its directory, 4 times in 150 against none. That was not worth 9 s.

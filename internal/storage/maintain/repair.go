@@ -315,7 +315,9 @@ func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
 	defer r.mu.Unlock()
 	roster, nodes := r.files.Roster(), map[int]bool{}
 	for sh, state := range r.states {
-		if state.compared != state.doubts && (state.failures < 3 || state.noRoom) && r.needsWork(roster, sh, state) {
+		// One failed call makes a live node a suspect for a moment, which must not end its audit.
+		live := roster.IsLive(state.place.Homes[0].Node) && roster.IsLive(state.place.Homes[1].Node) && !roster.Failed[sh.segment]
+		if state.compared != state.doubts && (state.failures < 3 || state.noRoom) && (live || r.needsWork(roster, sh, state)) {
 			nodes[state.place.Homes[0].Node], nodes[state.place.Homes[1].Node] = true, true
 		}
 	}
