@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/plot"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -18,6 +21,7 @@ import (
 
 type plotOptions struct {
 	path, job, kind string
+	unzoomed        bool
 	part            partFlags
 }
 
@@ -32,18 +36,17 @@ func init() {
   waterfall  power against frequency and time (other voltages, filterbanks)
   profile    power against pulse phase (folded results)
   spectrum   power against frequency (results of fft)
+  dm         signal-to-noise against DM and time, from the results of --job ID, or those called NAME.dm*
 
-A panel fetches 2^26 samples at most. Its caption says what was left out.`,
+A figure fetches a bounded number of samples. Its caption says what was left out.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: connected(o.run),
 	}
 	outputFlag(cmd, &o.path, "the `file` to write: .png or .svg")
-	cmd.Flags().StringVar(&o.job, "job", "", "draw the timeline of the job with this `ID`")
-	cmd.Flags().StringVar(&o.kind, "kind", "", "the `kind` of plot: pulse, waterfall, profile or spectrum")
+	cmd.Flags().StringVar(&o.job, "job", "", "draw the job with this `ID`: its timeline, or with --kind dm its results")
+	cmd.Flags().StringVar(&o.kind, "kind", "", "the `kind` of plot: pulse, waterfall, profile, spectrum or dm")
+	cmd.Flags().BoolVar(&o.unzoomed, "no-zoom", false, "show a profile's whole turn, or a dedispersed pulse over its whole sweep")
 	o.part.add(cmd)
-	for _, other := range []string{"kind", "start", "samples", "from", "duration", "band"} {
-		cmd.MarkFlagsMutuallyExclusive("job", other)
-	}
 	root.AddCommand(cmd)
 }
 
@@ -53,12 +56,16 @@ func (o *plotOptions) run(ctx context.Context, c *client.Client, args []string) 
 	}
 	var figure *plot.Figure
 	switch {
-	case len(args) == 1 && o.job == "":
-		figure, err = o.drawSignal(ctx, c, args[0])
-	case len(args) == 0 && o.job != "":
-		figure, err = drawJob(ctx, c, o.job)
-	default:
+	case (len(args) == 1) == (o.job != ""):
 		err = errs.Invalid.Errorf("say what to draw: give either a signal's NAME or --job ID")
+	case o.kind == "dm":
+		figure, err = o.drawSearch(ctx, c, args)
+	case o.job == "":
+		figure, err = o.drawSignal(ctx, c, args[0])
+	case slices.ContainsFunc([]string{"kind", "no-zoom", "start", "samples", "from", "duration", "band"}, o.part.set.Changed):
+		err = errs.Invalid.Errorf("a job's timeline takes no other options: leave them out, or give --kind dm")
+	default:
+		figure, err = drawJob(ctx, c, o.job)
 	}
 	if err != nil {
 		return err
@@ -83,6 +90,48 @@ func drawJob(ctx context.Context, c *client.Client, id string) (*plot.Figure, er
 	return plot.Timeline(job, spans)
 }
 
+// trials returns the results of the job, or else the signals that a job at several DMs would make of a name.
+func (o *plotOptions) trials(ctx context.Context, c *client.Client, args []string) (title string, refs []client.Ref, _ error) {
+	if o.job == "" {
+		found, err := listAll(ctx, c, client.ListRequest{Prefix: args[0] + ".dm"})
+		for _, s := range found {
+			refs = append(refs, s.Ref())
+		}
+		return args[0], refs, err
+	}
+	job, err := c.Job(ctx, o.job)
+	if err == nil && job.State != api.Done {
+		err = errs.Invalid.Errorf("job %s is %s, and so has no results to draw", job.ID, job.State)
+	}
+	for _, result := range job.Results {
+		refs = append(refs, client.Ref{Name: result.Signal, Version: result.Version})
+	}
+	return job.Request.Input, refs, err
+}
+
+func (o *plotOptions) drawSearch(ctx context.Context, c *client.Client, args []string) (*plot.Figure, error) {
+	title, refs, err := o.trials(ctx, c, args)
+	if err != nil {
+		return nil, err
+	}
+	signals := make([]plot.Signal, len(refs))
+	var describing errgroup.Group
+	describing.SetLimit(8)
+	for i, ref := range refs {
+		describing.Go(func() error {
+			info, err := c.Info(ctx, ref.String())
+			if err == nil {
+				signals[i], err = o.part.of(c, info)
+			}
+			return err
+		})
+	}
+	if err := describing.Wait(); err != nil {
+		return nil, err
+	}
+	return plot.Search(ctx, title, signals)
+}
+
 func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name string) (*plot.Figure, error) {
 	info, err := c.Info(ctx, name)
 	if err != nil {
@@ -97,6 +146,7 @@ func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name str
 	if err != nil {
 		return nil, err
 	}
+	s.Unzoomed = o.unzoomed
 	usual := map[signal.Kind]string{client.Profile: "profile", client.Spectrum: "spectrum"}[s.Kind]
 	madeByDedispersion := info.Made != nil && len(info.Made.Request.DMs) > 0
 	if s.Kind == client.Voltage && madeByDedispersion {
@@ -126,5 +176,5 @@ func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name str
 		}
 		return plot.Pulse(ctx, before, s)
 	}
-	return nil, errs.Invalid.Errorf("there is no plot %q; give --kind pulse, waterfall, profile or spectrum", o.kind)
+	return nil, errs.Invalid.Errorf("there is no plot %q; give --kind pulse, waterfall, profile, spectrum or dm", o.kind)
 }

@@ -40,6 +40,13 @@ func around(values ...[]float64) span {
 
 // addCurve draws values that evenly fill a range of x.
 func addCurve(p *plot.Plot, values []float64, x span) {
+	addLine(p, values, x, color.Black)
+	x.set(&p.X)
+	around(values).set(&p.Y)
+}
+
+// addLine is addCurve in a colour, and leaves the axes to its caller.
+func addLine(p *plot.Plot, values []float64, x span, colour color.Color) {
 	points := make(plotter.XYs, len(values))
 	for i, v := range values {
 		points[i] = plotter.XY{X: x.at((float64(i) + 0.5) / float64(len(values))), Y: v}
@@ -54,14 +61,12 @@ func addCurve(p *plot.Plot, values []float64, x span) {
 			at += piece
 		}
 		line := &plotter.Line{XYs: part, LineStyle: plotter.DefaultLineStyle}
-		if line.Width = 0.6; len(part) == 1 {
-			p.Add(&plotter.Scatter{XYs: part, GlyphStyle: draw.GlyphStyle{Color: color.Black, Radius: 0.5, Shape: draw.CircleGlyph{}}})
+		if line.Width, line.Color = 0.6, colour; len(part) == 1 {
+			p.Add(&plotter.Scatter{XYs: part, GlyphStyle: draw.GlyphStyle{Color: colour, Radius: 0.5, Shape: draw.CircleGlyph{}}})
 		} else if len(part) > 1 {
 			p.Add(line)
 		}
 	}
-	x.set(&p.X)
-	around(values).set(&p.Y)
 }
 
 // shades returns a colour scale for some images. It ignores their few most
@@ -77,6 +82,11 @@ func shades(images ...[][]float64) palette.ColorMap {
 	if s.low == s.high {
 		s = around(all)
 	}
+	return scale(s)
+}
+
+// scale returns the colours of a range of values.
+func scale(s span) palette.ColorMap {
 	colours := moreland.ExtendedBlackBody()
 	colours.SetMin(s.low)
 	colours.SetMax(s.high)

@@ -31,6 +31,8 @@ type Signal struct {
 	signal.Meta
 	Name     string
 	From, To int64
+	// Unzoomed asks for a profile's whole turn, or the whole sweep around a dedispersed pulse.
+	Unzoomed bool
 	// Read fills dst with a box in the plain coding. It is called concurrently.
 	Read func(ctx context.Context, box signal.Box, dst []byte) error
 	// Weights and Gaps are nil if the signal has none.
@@ -41,11 +43,15 @@ type Signal struct {
 // allowance returns how many samples of each stream one panel may fetch.
 func (s Signal) allowance() int64 { return max(fetchValues/int64(s.Streams()), 1) }
 
-func (s Signal) title() string {
-	title := s.Name
-	if source := s.Header["SOURCE"]; source != "" {
-		title = source + " (" + title + ")"
+func titleOf(name string, m signal.Meta) string {
+	if source := m.Header["SOURCE"]; source != "" {
+		return source + " (" + name + ")"
 	}
+	return name
+}
+
+func (s Signal) title() string {
+	title := titleOf(s.Name, s.Meta)
 	if s.Dedispersed != nil {
 		title += fmt.Sprintf(", DM %g pc/cm³", s.Dedispersed.DM)
 	}

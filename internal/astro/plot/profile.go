@@ -3,6 +3,7 @@ package plot
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"gonum.org/v1/plot/vg"
@@ -11,17 +12,23 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
-// fold returns a profile's power against phase for each band, and for each of as
-// many sub-integrations, evenly spread, as may be fetched.
-func (s Signal) fold(ctx context.Context) (byBand, byTime [][]float64, err error) {
+// subints returns the first samples of as many sub-integrations, evenly spread, as may be fetched.
+func (s Signal) subints() (firsts []int64) {
 	bins := int64(s.Bins)
-	first, subints := s.From, (s.To-s.From)/bins
+	subints := (s.To - s.From) / bins
 	used := max(min(subints, s.allowance()/bins, imageRows), 1)
-	var total cells
 	for i := range used {
-		s.From = first + i*subints/used*bins
-		s.To = s.From + bins
-		sums, err := s.sums(ctx, s.newGrid(4096, 1, imageRows))
+		firsts = append(firsts, s.From+i*subints/used*bins)
+	}
+	return firsts
+}
+
+// fold returns a profile's power against phase for each band, and for each of its subints.
+func (s Signal) fold(ctx context.Context) (byBand, byTime [][]float64, err error) {
+	var total cells
+	for i, first := range s.subints() {
+		s.From, s.To = first, first+int64(s.Bins)
+		sums, err := s.sums(ctx, s.newGrid(s.phaseColumns(), 1, imageRows))
 		if err != nil {
 			return nil, nil, err
 		}
@@ -34,8 +41,19 @@ func (s Signal) fold(ctx context.Context) (byBand, byTime [][]float64, err error
 	return total.means(), byTime, nil
 }
 
-// Profile draws a folded profile, above its parts in frequency and in time if it
-// has them.
+// phaseColumns returns the most columns, up to 4,096, that divide a turn's bins evenly.
+// With a large prime number of bins, that is all of them.
+func (s Signal) phaseColumns() int {
+	for columns := min(s.Bins, 4096); columns > 512; columns-- {
+		if s.Bins%columns == 0 {
+			return columns
+		}
+	}
+	return s.Bins
+}
+
+// Profile draws a folded profile about its pulse, with its polarisation if it has four
+// products, above its parts in frequency and in time if it has them.
 func Profile(ctx context.Context, s Signal) (*Figure, error) {
 	if s.Kind != signal.Profile {
 		return nil, errs.Invalid.Errorf("%s is not folded; make a profile with chirpdb dedisperse --output profile --period SECONDS", s.Name)
@@ -53,6 +71,15 @@ func Profile(ctx context.Context, s Signal) (*Figure, error) {
 		f.Caption += fmt.Sprintf("; from %d of %d sub-integrations, evenly spread", len(byTime), subints)
 	}
 	total := flatten([][]float64{columnMeans(byBand)})[0]
+	pulse := findPulse(total)
+	first, count := pulse.window(total, !s.Unzoomed)
+	cut := func(values []float64) []float64 { return turned(values, first, count) }
+	turns := func(bins float64) float64 { return bins / float64(pulse.bins) }
+	if pulse.snr >= significant {
+		f.Caption = fmt.Sprintf("S/N %.1f at phase %.4g, %.2g of a turn wide; %s", pulse.snr, math.Mod(turns(pulse.middle()), 1), turns(float64(pulse.count)), f.Caption)
+	} else if pulse.snr > 0 {
+		f.Caption = fmt.Sprintf("No pulse (S/N %.1f); %s", pulse.snr, f.Caption)
+	}
 
 	type part struct {
 		rows     [][]float64
@@ -65,14 +92,26 @@ func Profile(ctx context.Context, s Signal) (*Figure, error) {
 	band, bandLabel := s.band(grid{fine: 1})
 	parts := slices.DeleteFunc([]part{{byTime, times, span{0, seconds * perSecond}, "Time (" + unit + ")"}, {byBand, band, band, bandLabel}},
 		func(p part) bool { return len(p.rows) == 1 })
-	y, phase, xLabel := vg.Length(bottom), span{0, 1}, "Pulse phase"
+	y, phase, xLabel := vg.Length(bottom), span{turns(float64(first)), turns(float64(first + count))}, "Pulse phase"
 	for _, p := range parts {
-		colours := shades(flatten(p.rows))
+		for i, row := range flatten(p.rows) {
+			p.rows[i] = cut(row)
+		}
+		colours := shades(p.rows)
 		addImage(f.add(left, y, right, y+130, xLabel, p.label), cropped(p.rows, p.y, p.shown), phase, p.shown, colours)
 		f.addColourBar(colours, y, y+130, relativePower)
 		y, xLabel = y+140, ""
 	}
-	addCurve(f.add(left, y, right, max(y+110, 250), xLabel, relativePower), total, phase)
+	top := max(y+110, 250)
+	if s.NPol != 4 {
+		addCurve(f.add(left, y, right, top, xLabel, relativePower), cut(total), phase)
+		return f, nil
+	}
+	p, err := s.polarisation(ctx, pulse)
+	if err != nil {
+		return nil, err
+	}
+	p.draw(f.add(left, y, right, top, xLabel, "Intensity / peak"), f.add(left, top+6, right, top+62, "", "Angle (°)"), cut, phase)
 	return f, nil
 }
 
@@ -83,7 +122,7 @@ func cropped(rows [][]float64, y, shown span) (out [][]float64) {
 	}
 	const fine = 1024
 	for i := range fine {
-		out = append(out, rows[int(shown.at((float64(i)+0.5)/fine)/y.high*float64(len(rows)))])
+		out = append(out, rows[int((shown.at((float64(i)+0.5)/fine)-y.low)/(y.high-y.low)*float64(len(rows)))])
 	}
 	return out
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"gonum.org/v1/plot"
+	"gonum.org/v1/plot/vg"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -16,41 +17,29 @@ import (
 // searchColumns is how many time steps one round of a search compares.
 const searchColumns = 1 << 16
 
+// widestPulse returns the most steps of a series that a single pulse may fill.
+func widestPulse(steps int) int { return steps / 16 }
+
 // brightest returns the sample at the peak of the most significant pulse in s's
-// range, and that pulse's width.
-func (s Signal) brightest(ctx context.Context) (peak, width int64, err error) {
+// range, and that pulse's width and signal-to-noise.
+func (s Signal) brightest(ctx context.Context) (peak, width int64, snr float64, err error) {
 	for {
 		g := s.newGrid(searchColumns, 1, 1)
 		rows, err := s.power(ctx, g)
 		if err != nil {
-			return 0, 0, err
+			return 0, 0, 0, err
 		}
-		rows[0] = levelled(rows[0])
-		first, count := bestBoxcar(rows[0])
-		width = cmp.Or(width, int64(count)*g.width)
+		b := bestBoxcar(rows[0], widestPulse(g.columns))
+		if width == 0 {
+			width, snr = int64(b.count)*g.width, noiseOf(rows[0]).series(rows[0]).snr(b.first, b.count)
+		}
 		// A search of a narrower range follows, down to single samples.
-		s.From = g.from + int64(first+slices.Index(rows[0][first:], slices.Max(rows[0][first:][:count])))*g.width
+		within := levelled(rows[0])[b.first:][:b.count]
+		s.From = g.from + int64(b.first+slices.Index(within, slices.Max(within)))*g.width
 		if s.To = s.From + g.width; g.width == 1 {
-			return s.From, width, nil
+			return s.From, width, snr, nil
 		}
 	}
-}
-
-// bestBoxcar returns the run of values that stands highest above white noise.
-func bestBoxcar(values []float64) (first, count int) {
-	level, sums := mean(values), make([]float64, len(values)+1)
-	for i, v := range values {
-		sums[i+1] = sums[i] + v - level
-	}
-	best := math.Inf(-1)
-	for n := 1; n <= max(len(values)/16, 1); n *= 2 {
-		for i := range len(values) - n + 1 {
-			if score := (sums[i+n] - sums[i]) / math.Sqrt(float64(n)); score > best {
-				best, first, count = score, i, n
-			}
-		}
-	}
-	return first, count
 }
 
 // sweep returns the seconds, about a pulse in after, that it occupied in before.
@@ -78,20 +67,25 @@ func Pulse(ctx context.Context, before, after Signal) (*Figure, error) {
 	}
 	searched := after
 	searched.To = min(after.To, after.From+after.allowance())
-	peak, width, err := searched.brightest(ctx)
+	peak, width, snr, err := searched.brightest(ctx)
 	if err != nil {
 		return nil, err
 	}
 	zero, seconds := after.Start.AddSamples(peak, after.Rate), sweep(before.Meta, after.Meta)
-	margin := max(0.12*(seconds.high-seconds.low), 4*float64(width)/after.Rate, 128/after.Rate)
+	reach := max(4*float64(width), 128) / after.Rate
+	margin := max(0.12*(seconds.high-seconds.low), reach)
 	seconds = span{seconds.low - margin, seconds.high + margin}
+	shown := [2]span{seconds, {-reach, reach}}
+	if after.Unzoomed {
+		shown[1] = seconds
+	}
 
 	var sides [2]waterfall
 	for i, s := range []Signal{before, after} {
 		sample := func(t float64) int64 {
 			return int64(max(0, min(math.Round((zero.Sub(s.Start)+t)*s.Rate), float64(s.Samples))))
 		}
-		if s.From, s.To = sample(seconds.low), sample(seconds.high); s.From == s.To {
+		if s.From, s.To = sample(shown[i].low), sample(shown[i].high); s.From == s.To {
 			return nil, errs.Invalid.Errorf("%s does not cover the time of the pulse; give --kind waterfall", s.Name)
 		}
 		// The pulse goes in the middle of a column, which is never skipped.
@@ -104,24 +98,25 @@ func Pulse(ctx context.Context, before, after Signal) (*Figure, error) {
 		}
 	}
 
-	f := &Figure{Title: after.title(), Caption: fmt.Sprintf("Brightest pulse in samples %d to %d: sample %d, at %v%s",
-		searched.From, searched.To, peak, zero, sides[1].grid.coverage())}
-	unit, perSecond := timeUnit(seconds.high - seconds.low)
-	colours, label := shades(sides[0].rows, sides[1].rows), "Time from the pulse ("+unit+")"
-	const middle = (left + right) / 2
-	curve0, image0 := sides[0].draw(f, left, middle-6, zero, perSecond, label, colours)
-	curve1, image1 := sides[1].draw(f, middle+6, right, zero, perSecond, label, colours)
-	curve0.Title.Text, curve1.Title.Text = "Before dedispersion", "After dedispersion"
-	times := span{min(image0.X.Min, image1.X.Min), max(image0.X.Max, image1.X.Max)}
-	for _, p := range []*plot.Plot{curve0, curve1, image0, image1} {
-		times.set(&p.X)
+	f := &Figure{Title: after.title(), Caption: fmt.Sprintf("Brightest pulse in samples %d to %d: sample %d, at %v, S/N %.1f in %s%s",
+		searched.From, searched.To, peak, zero, snr, duration(float64(width)/after.Rate), sides[1].grid.coverage())}
+	// Channels of different widths put the band's edges in slightly different places.
+	if both := (span{max(sides[0].shown.low, sides[1].shown.low), min(sides[0].shown.high, sides[1].shown.high)}); both.low < both.high {
+		sides[0].shown, sides[1].shown = both, both
 	}
+	colours := shades(sides[0].rows, sides[1].rows)
+	side := func(i int, x0, x1 vg.Length, title string) *plot.Plot {
+		unit, perSecond := timeUnit(shown[i].high - shown[i].low)
+		curve := sides[i].draw(f, x0, x1, zero, perSecond, "Time from the pulse ("+unit+")", colours)
+		curve.Title.Text = title
+		return curve
+	}
+	const middle = (left + right) / 2
+	curve0 := side(0, left, middle-6, "Before dedispersion")
+	curve1 := side(1, middle+6, right, "After dedispersion")
 	heights := around(sides[0].sum, sides[1].sum)
 	heights.set(&curve0.Y)
 	heights.set(&curve1.Y)
-	band := span{min(image0.Y.Min, image1.Y.Min), max(image0.Y.Max, image1.Y.Max)}
-	band.set(&image0.Y)
-	band.set(&image1.Y)
 	f.addColourBar(colours, bottom, imageTop, relativePower)
 	return f, nil
 }

@@ -24,6 +24,8 @@ type waterfall struct {
 	grid grid
 	rows [][]float64
 	sum  []float64 // over frequency
+	// shown is the part of the band that is drawn.
+	shown span
 }
 
 // newGridForImage splits channels no finer than leaves as many columns as rows.
@@ -37,12 +39,13 @@ func (s Signal) waterfall(ctx context.Context, g grid) (waterfall, error) {
 		return waterfall{}, err
 	}
 	sum := flatten([][]float64{columnMeans(rows)})[0]
-	return waterfall{s, g, flatten(rows), sum}, nil
+	band, _ := s.band(g)
+	return waterfall{s, g, flatten(rows), sum, band}, nil
 }
 
-// draw adds the image and its sum between x0 and x1. Time counts from zero, in a
+// draw adds the image and its sum between x0 and x1, and returns the sum's panel. Time counts from zero, in a
 // unit of which perSecond make a second.
-func (w waterfall) draw(f *Figure, x0, x1 vg.Length, zero signal.Time, perSecond float64, xLabel string, colours palette.ColorMap) (curve, image *plot.Plot) {
+func (w waterfall) draw(f *Figure, x0, x1 vg.Length, zero signal.Time, perSecond float64, xLabel string, colours palette.ColorMap) *plot.Plot {
 	at := func(sample int64) float64 { return (w.Start.Sub(zero) + float64(sample)/w.Rate) * perSecond }
 	times := span{at(w.grid.from), at(w.grid.to())}
 	band, yLabel := w.band(w.grid)
@@ -50,10 +53,10 @@ func (w waterfall) draw(f *Figure, x0, x1 vg.Length, zero signal.Time, perSecond
 	if x0 != left {
 		yLabel, sumLabel = "", ""
 	}
-	image, curve = f.add(x0, bottom, x1, imageTop, xLabel, yLabel), f.add(x0, imageTop+6, x1, curveTop, "", sumLabel)
-	addImage(image, w.rows, times, band, colours)
+	image, curve := f.add(x0, bottom, x1, imageTop, xLabel, yLabel), f.add(x0, imageTop+6, x1, curveTop, "", sumLabel)
+	addImage(image, cropped(w.rows, band, w.shown), times, w.shown, colours)
 	addCurve(curve, w.sum, times)
-	return curve, image
+	return curve
 }
 
 // Waterfall draws the power of voltages or of a filterbank against frequency and

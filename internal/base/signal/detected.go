@@ -1,5 +1,10 @@
 package signal
 
+import (
+	"cmp"
+	"strings"
+)
+
 // DetectedKey marks, in its header, a complex signal that was made from detected
 // power, so that it is never mistaken for voltages. Its value is the Kind that an
 // inverse transform would give back, or "1" if there is none.
@@ -26,4 +31,9 @@ func (m Meta) PowerPols() int {
 		return 1
 	}
 	return min(m.NPol, 2)
+}
+
+// CircularFeeds reports whether the header says that the two polarisations are circular ones.
+func (m Meta) CircularFeeds() bool {
+	return strings.HasPrefix(strings.ToUpper(cmp.Or(m.Header["FD_POLN"], m.Header["BASIS"])), "CIRC")
 }
