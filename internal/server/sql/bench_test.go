@@ -54,6 +54,8 @@ func BenchmarkMillionVersions(b *testing.B) {
 		{"versions WHERE name = 'long' AND version = 250000", 1},
 		{"versions WHERE name IN ('s00001', 's20000', 's49999')", 30},
 		{"signals WHERE name LIKE 's3133%'", 10},
+		{"signals", 50_001},
+		{"signals WHERE kind = 'voltage'", 50_001},
 		{"versions", 1_000_000},
 	} {
 		b.Run(strings.ReplaceAll(query.text, "'", ""), func(b *testing.B) {

@@ -2,6 +2,7 @@ package sql_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -46,6 +47,12 @@ func (s site) night(t *testing.T) {
 	db.expect("22004", `DROP SIGNAL (SELECT name, NULL::int AS version `+scans+`)`)
 	db.rows(`DROP SIGNAL (SELECT name, version FROM versions WHERE label = 'night')`)
 	db.expect("3", `SELECT count(*) FROM signals WHERE name LIKE 'scan%'`)
+
+	// A query that wants only names and versions is answered without the records.
+	db.rows(`FFT (VALUES ('scan0'), ('scan1'), ('scan2')) INTO '{}.f'`)
+	db.rows(`FFT scan0 INTO "scan0.f"`)
+	db.rows(`DROP SIGNAL (VALUES ('scan0.f@2'), ('scan1.f'))`)
+	db.expect(strings.Trim(fmt.Sprint(db.rows(`SELECT name, version FROM signals WHERE bytes >= 0`)), "[]"), `SELECT name, version FROM signals`)
 
 	db.expect("", `FFT (SELECT name FROM signals WHERE false)`)
 	db.expect("42601", `FFT (SELECT name, owner `+scans+`)`)

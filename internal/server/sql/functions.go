@@ -91,8 +91,9 @@ func rowsFunction() *view {
 	})
 }
 
-// samplesAtOnce is how many samples, over all streams, are fetched together.
-const samplesAtOnce = 1 << 16
+// How many samples, over all streams, are fetched together: few at first, since a LIMIT may
+// want no more, and then enough that each of many streams' rows is not read again and again.
+const firstSamples, mostSamples = 1 << 16, 1 << 21
 
 func samplesFunction() *view {
 	type sample struct {
@@ -114,9 +115,10 @@ func samplesFunction() *view {
 		float("freq_hz", func(s sample) float64 { return s.snap.BinHz(s.index) }).unless(func(s sample) bool { return !isBin(s) }),
 		float("weight", func(s sample) float64 { return float64(s.weight) }),
 	).and(clockColumns("", func(s sample) (*timed, int64) { return s.snap, s.index })...), func(r *reader, e extent, _ []any, each func(sample) bool) error {
-		step, per := max(8, samplesAtOnce/int64(e.Streams())), e.Coding.Values()
-		for from := e.from; from < e.to; from += step {
-			box := e.Range(from, min(from+step, e.to))
+		per := e.Coding.Values()
+		for from, together := e.from, int64(firstSamples); from < e.to; together = min(4*together, mostSamples) {
+			box := e.Range(from, min(from+max(8, together/int64(e.Streams())), e.to))
+			from = box.To
 			data, values := make([]byte, e.BoxBytes(box)), make([]float32, box.Len()*int64(box.Streams)*per)
 			if err := e.Read(r.ctx, box, data); err != nil {
 				return err
@@ -129,7 +131,7 @@ func samplesFunction() *view {
 			for i := range box.Len() {
 				for stream := range box.Streams {
 					at := (int64(stream)*box.Len() + i) * per
-					s := sample{e.timed, from + i, stream, float64(values[at]), 0, weights[at/per]}
+					s := sample{e.timed, box.From + i, stream, float64(values[at]), 0, weights[at/per]}
 					if e.Coding.Complex {
 						s.im = float64(values[at+1])
 					}

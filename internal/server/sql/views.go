@@ -49,7 +49,18 @@ func signalColumns() columns[api.Signal] {
 }
 
 func signalsView() *view {
-	return newView(query.Table{Name: "signals", Keys: []string{"name"}}, signalColumns().and(observationColumns()...), (*reader).signals)
+	const refColumns = 2 // name and version
+	return newView(query.Table{Name: "signals", Keys: []string{"name"}}, signalColumns().and(observationColumns()...), func(r *reader, request query.Request, each func(api.Signal) bool) error {
+		if request.Args[0] != nil || r.latest != nil || !request.NeedsOnlyFirst(refColumns) {
+			return r.signals(request, each)
+		}
+		for ref, err := range r.Store.Latest(r.ctx, request.Prefix) {
+			if err != nil || !each(api.Signal{Name: ref.Name, Version: ref.Version}) {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 func requestText(r api.JobRequest) string {

@@ -2,9 +2,12 @@ package version
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -97,6 +100,23 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 	}
 	list.Revision = page.Rev
 	return list, s.countOpen(ctx, list.Signals, open, page.Rev)
+}
+
+// Latest yields the latest version's number for each name with a prefix, in order and at one
+// revision. It reads only the names' heads, which are far smaller than their records.
+func (s *Store) Latest(ctx context.Context, prefix string) iter.Seq2[signal.Ref, error] {
+	return func(yield func(signal.Ref, error) bool) {
+		for e, err := range s.Catalog.All(ctx, headPrefix+prefix, catalog.ListOptions{}) {
+			var h Head
+			if err = cmp.Or(err, e.Decode(&h)); err != nil {
+				yield(signal.Ref{}, err)
+				return
+			}
+			if h.Latest != 0 && !yield(signal.Ref{Name: strings.TrimPrefix(e.Key, headPrefix), Version: h.Latest}, nil) {
+				return
+			}
+		}
+	}
 }
 
 // supersedes reports whether a record is of the same name as the one before it, and has surely not been dropped.

@@ -3,7 +3,9 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
@@ -195,9 +197,34 @@ func (t *translator) namedSource() source {
 	if uses == len(t.scope.uses) {
 		// It depends on no neighbour. OFFSET keeps it a subquery, which a join runs
 		// once and indexes, instead of calling it for each outer row.
-		sql = "(SELECT * FROM " + sql + " LIMIT -1 OFFSET 0)"
+		sql = fmt.Sprintf("(SELECT <%s %d> FROM %s LIMIT -1 OFFSET 0)", t.nextName(), len(columns), sql)
 	}
 	return t.newSource(name, sql, columns)
+}
+
+var (
+	columnUse     = regexp.MustCompile(`\bt\d+\.c\d+`)
+	pendingSelect = regexp.MustCompile(`<t\d+ \d+>`)
+)
+
+// fillSelects replaces each <TABLE COLUMNS> with a select list that has NULL for the columns
+// which the query never reads. The engine would copy all of a subquery's, for every row.
+func fillSelects(sql string) string {
+	used := map[string]bool{}
+	for _, column := range columnUse.FindAllString(sql, -1) {
+		used[column] = true
+	}
+	return pendingSelect.ReplaceAllStringFunc(sql, func(pending string) string {
+		table, count, _ := strings.Cut(strings.Trim(pending, "<>"), " ")
+		columns, _ := strconv.Atoi(count) // it matched digits
+		list := make([]string, columns)
+		for i := range list {
+			if list[i] = fmt.Sprint("c", i); !used[table+"."+list[i]] {
+				list[i] = "NULL AS " + list[i]
+			}
+		}
+		return strings.Join(list, ", ")
+	})
 }
 
 func listing(tables []*Table) string {

@@ -50,6 +50,16 @@ type Request struct {
 // Needs reports whether the query reads a column. The others may be left nil.
 func (r Request) Needs(column int) bool { return r.unused>>column&1 == 0 }
 
+// NeedsOnlyFirst reports whether the query reads none but the first few columns.
+func (r Request) NeedsOnlyFirst(columns int) bool {
+	for ; columns < len(r.Table.Columns); columns++ {
+		if r.Needs(columns) {
+			return false
+		}
+	}
+	return true
+}
+
 // Schema is what a query may name.
 type Schema struct {
 	Tables []*Table
@@ -119,7 +129,7 @@ func Compile(tokens *pg.Tokens, params []pg.Type, schema Schema) (_ *Query, err 
 func CompileWithin(tokens *pg.Tokens, params []pg.Type, schema Schema) *Query {
 	t := &translator{Tokens: tokens, Query: &Query{Params: slices.Clone(params), described: schema.Tables, now: schema.Now}, schema: schema, slotOf: map[any]int{}}
 	result := t.settled(t.query(nil))
-	t.sql = result.sql
+	t.sql = fillSelects(result.sql)
 	for _, c := range result.columns {
 		t.Columns = append(t.Columns, pg.Column{Name: c.name, Type: c.typ})
 	}
@@ -144,9 +154,13 @@ func (t *translator) spend(sql string) string {
 
 // fresh makes up a name for a table.
 func (t *translator) fresh() string {
+	name := t.nextName()
 	t.names++
-	return fmt.Sprint("t", t.names)
+	return name
 }
+
+// nextName returns what fresh will.
+func (t *translator) nextName() string { return fmt.Sprint("t", t.names+1) }
 
 // bind returns the engine's parameter for a slot. Equal slots share one, so
 // equal expressions have equal text.
