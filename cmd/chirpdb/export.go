@@ -13,12 +13,12 @@ import (
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/format"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 )
 
 func init() {
 	var path string
 	var part partFlags
+	var export format.Export
 	cmd := &cobra.Command{
 		Use:   "export NAME -o FILE",
 		Short: "Write a signal, or a part of it, to a file",
@@ -26,10 +26,12 @@ func init() {
 
   .npy   any signal, decoded, with shape (time, channel, polarisation)
   .dada  voltages, as PSRDADA
-  .fil   a filterbank's total power, for SIGPROC
+  .ar    a profile, as a PSRFITS fold archive, for PSRCHIVE
+  .sf    a filterbank, as PSRFITS search mode
+  .fil   a filterbank, for SIGPROC
   .dat   a filterbank summed over the band, with an .inf, for PRESTO
 
-In .fil and .dat, gaps are filled with the local mean. The weights of a filterbank
+In .sf, .fil and .dat, gaps are filled with the local mean. The weights of a filterbank
 or profile go beside its .npy, in NAME.weights.npy. The file appears whole or not at all.`,
 		Args: cobra.ExactArgs(1),
 		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
@@ -49,22 +51,28 @@ or profile go beside its .npy, in NAME.weights.npy. The file appears whole or no
 				return err
 			}
 			defer release()
-			return writeFile(ctx, path, s.Meta, s.From, s.To, s.Read, s.Gaps, s.Weights)
+			export.Meta, export.From, export.To, export.Read, export.Gaps, export.Weights = s.Meta, s.From, s.To, s.Read, s.Gaps, s.Weights
+			export.Timing = func(ctx context.Context) (*client.Timing, error) { return c.Timing(ctx, info.Signal) }
+			return writeFile(ctx, path, export)
 		}),
 	}
 	outputFlag(cmd, &path, "the `file` to write")
 	part.add(cmd)
+	cmd.Flags().IntVar(&export.Bits, "bits", 0, "`bits` of a value in .fil or .sf: 32 (the default) or 8")
+	cmd.Flags().IntVar(&export.Products, "products", 0, "1 for total power, or 4 (default: all the `products`, but total power in a 32-bit .fil)")
 	root.AddCommand(cmd)
 }
 
 // writeFile exports with a progress bar, and reports what it wrote.
-func writeFile(ctx context.Context, path string, m signal.Meta, from, to int64, read format.Source, gaps signal.GapReader, weights weight.Reader) error {
+func writeFile(ctx context.Context, path string, export format.Export) error {
 	bar := newProgress("writing " + path)
 	var done atomic.Int64
-	note, err := format.ExportValid(ctx, path, m, from, to, func(ctx context.Context, box signal.Box, dst []byte) error {
-		defer func() { bar.Set(min(done.Add(box.Len()), to-from), to-from) }()
+	read, total := export.Read, (export.To-export.From)*int64(export.Meta.Streams())
+	export.Read = func(ctx context.Context, box signal.Box, dst []byte) error {
+		defer func() { bar.Set(min(done.Add(box.Len()*int64(box.Streams)), total), total) }()
 		return read(ctx, box, dst)
-	}, gaps, weights)
+	}
+	note, err := export.Write(ctx, path)
 	if bar.Close(); errors.Is(err, context.Canceled) {
 		return fmt.Errorf("%s was not written: %w", path, err)
 	} else if err != nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-ridge/chirpdb/internal/astro/format"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/generate"
 )
 
@@ -18,7 +19,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			return writeFile(cmd.Context(), path, pulsar.Meta(), 0, pulsar.Meta().Samples, pulsar.Read, nil, nil)
+			return writeFile(cmd.Context(), path, format.Export{Meta: pulsar.Meta(), To: pulsar.Meta().Samples, Read: pulsar.Read})
 		},
 	}
 	outputFlag(cmd, &path, "the `file` to write: .dada or .npy")

@@ -110,7 +110,7 @@ func BenchmarkExport(b *testing.B) {
 			m.Samples, m.FreqMHz, m.BWMHz, m.Rate = 4*benchBytes/m.Coding.Bytes(int64(m.Streams())), 1400, 64, 1e6
 			b.SetBytes(4 * benchBytes)
 			for b.Loop() {
-				if err := Export(b.Context(), path, m, 0, m.Samples, func(_ context.Context, _ signal.Box, dst []byte) error {
+				if err := writeExport(b.Context(), path, m, 0, m.Samples, func(_ context.Context, _ signal.Box, dst []byte) error {
 					copy(dst, data)
 					return nil
 				}); err != nil {

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,9 +14,10 @@ import (
 )
 
 // dadaOutput writes voltages as 8-bit or float DADA.
-func dadaOutput(m signal.Meta, _ string) (output, error) {
+func dadaOutput(_ context.Context, e *exporting) (output, error) {
+	m := e.Meta
 	if m.Kind != signal.Voltage {
-		return output{}, errs.Invalid.Errorf("DADA holds voltages, and this signal is a %s; export it to .npy, or a filterbank to .fil or .dat", m.Kind)
+		return output{}, errs.Invalid.Errorf("DADA holds voltages, and this signal is a %s; export it to .npy, a filterbank to .fil, .sf or .dat, or a profile to .ar", m.Kind)
 	}
 	if m.FreqMHz == 0 || m.BWMHz == 0 {
 		return output{}, errs.Invalid.Errorf("DADA needs a frequency and a bandwidth, and this signal has none; export it to .npy")
@@ -27,7 +29,13 @@ func dadaOutput(m signal.Meta, _ string) (output, error) {
 		m.FreqMHz, m.BWMHz = m.FreqMHz-m.BWMHz/2, 2*m.BWMHz // complex samples are centred on frequency 0
 	}
 	var text strings.Builder
+	if e.InSeries {
+		m.Start = e.whole.Start
+	}
 	keys := dadaKeys(m)
+	if e.InSeries {
+		keys["OBS_OFFSET"] = fmt.Sprint(m.Coding.Bytes(e.From * int64(m.Streams())))
+	}
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		fmt.Fprintf(&text, "%-12s %s\n", key, keys[key])
 	}

@@ -1,7 +1,10 @@
 package format
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"iter"
 	"maps"
 	"os"
 	"path/filepath"
@@ -13,6 +16,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 )
 
 // Source fills dst with a box of a signal in its plain coding. It is called
@@ -26,67 +31,145 @@ const (
 	exportBoxBytes = 64 << 20
 )
 
+// Export is samples [From, To) of a signal, and how to write them.
+type Export struct {
+	Meta     signal.Meta
+	From, To int64
+	Read     Source
+	// Gaps and Weights are nil if all samples are valid.
+	Gaps    signal.GapReader
+	Weights weight.Reader
+	// Timing is called for a format that ties a profile's phases to times.
+	Timing func(context.Context) (*recipe.Timing, error)
+
+	// Bits is 8 or 32, and Products is 1 for the total power or else all. 0 is the format's default.
+	Bits, Products int
+	// InSeries makes a DADA file one of a series, which has the whole signal's start and an offset.
+	InSeries bool
+}
+
+// exporting is an Export under way. Its Meta describes just the exported range, in the plain coding.
+type exporting struct {
+	Export
+	path   string
+	whole  signal.Meta
+	filled filling
+	// unfilled is Read as it was before its gaps were filled.
+	unfilled Source
+	notes    []string
+}
+
+func (e *exporting) note(format string, args ...any) {
+	e.notes = append(e.notes, fmt.Sprintf(format, args...))
+}
+
+// read and weights count samples from the first that is exported.
+func (e *exporting) read(ctx context.Context, box signal.Box, dst []byte) error {
+	return e.Read(ctx, box.Moved(0, e.From), dst)
+}
+
+func (e *exporting) weights(ctx context.Context, box signal.Box, dst []float32) error {
+	if e.Weights == nil {
+		signal.FillOnes(dst)
+		return nil
+	}
+	return e.Weights(ctx, box.Moved(0, e.From), dst)
+}
+
+func (e *exporting) products(usual int) int { return cmp.Or(e.Products, usual) }
+
 // output is a file format applied to one signal: a header, then the same number
-// of bytes for each time step.
+// of bytes for each step in time.
 type output struct {
-	header    []byte
-	samples   int64
-	stepBytes int64
-	// encode turns n time steps into the file's bytes. Their rows start stride
-	// bytes apart in src.
-	encode func(dst, src []byte, n, stride int64)
+	header  []byte
+	samples int64
+	// A step is one sample, unless stepSamples is set. Then the last may be short of samples.
+	stepSamples, stepBytes int64
+	// encode turns whole steps into the file's bytes.
+	encode func(dst []byte, src rowsOf)
+	// write, if set, writes all the steps in place of encode.
+	write func(context.Context, *pending) error
 	// trailer, if set, returns what follows the samples.
-	trailer func(*filling) ([]byte, error)
+	trailer func() ([]byte, error)
 	// sidecar, if set, returns the content of a second file at sidecarPath.
-	sidecar     func(*filling) []byte
+	sidecar     func() []byte
 	sidecarPath string
 }
 
-// outputs holds the writers by extension. The Meta that one is given covers just
-// the exported range, in the plain coding.
-var outputs = map[string]func(m signal.Meta, path string) (output, error){
-	".dada": dadaOutput,
-	".npy":  npyOutput,
-	".fil":  filterbankOutput,
-	".dat":  prestoOutput,
+// writer is a format to export.
+type writer struct {
+	prepare        func(context.Context, *exporting) (output, error)
+	bits, products bool // it takes those options
 }
 
-// Export writes samples [from, to) of a signal to path, in the format that its
-// extension names. The file appears whole or not at all.
-func Export(ctx context.Context, path string, m signal.Meta, from, to int64, read Source) error {
-	return exportFilled(ctx, path, m, from, to, read, &filling{})
+// outputs holds the writers by extension.
+var outputs = map[string]writer{
+	".dada": {prepare: dadaOutput},
+	".npy":  {prepare: npyOutput},
+	".fil":  {prepare: filterbankOutput, bits: true, products: true},
+	".sf":   {prepare: searchOutput, bits: true, products: true},
+	".dat":  {prepare: prestoOutput},
+	".ar":   {prepare: archiveOutput, products: true},
 }
 
-func exportFilled(ctx context.Context, path string, m signal.Meta, from, to int64, read Source, filled *filling) error {
-	prepare, ok := outputs[strings.ToLower(filepath.Ext(path))]
-	if !ok {
-		return errs.Invalid.Errorf("cannot tell a format from the name %q; end it in one of %s", path, strings.Join(slices.Sorted(maps.Keys(outputs)), ", "))
+// Write writes the file at path, in the format that its extension names. The file appears
+// whole or not at all. The note says what was done about values that it can't hold.
+func (x Export) Write(ctx context.Context, path string) (note string, err error) {
+	extension := strings.ToLower(filepath.Ext(path))
+	w, ok := outputs[extension]
+	switch m := x.Meta; {
+	case !ok:
+		return "", errs.Invalid.Errorf("cannot tell a format from the name %q; end it in one of %s", path, strings.Join(slices.Sorted(maps.Keys(outputs)), ", "))
+	case x.From < 0 || x.To <= x.From || x.To > m.Samples:
+		return "", errs.Invalid.Errorf("samples %d to %d are not within the signal's %d; change --start or --samples", x.From, x.To, m.Samples)
+	case x.Bits != 0 && !w.bits || x.Products != 0 && !w.products:
+		return "", errs.Invalid.Errorf("--bits is for .fil and .sf, and --products for those and .ar; leave it out for %s", extension)
+	case x.Bits != 0 && x.Bits != 8 && x.Bits != 32:
+		return "", errs.Invalid.Errorf("--bits is %d; give 8 or 32", x.Bits)
+	case x.Products != 0 && x.Products != 1 && x.Products != m.NPol:
+		return "", errs.Invalid.Errorf("--products is %d; give 1 for the total power, or the signal's own %d", x.Products, m.NPol)
 	}
-	if from < 0 || to <= from || to > m.Samples {
-		return errs.Invalid.Errorf("samples %d to %d are not within the signal's %d; change --start or --samples", from, to, m.Samples)
+	e := &exporting{Export: x, path: path, whole: x.Meta, unfilled: x.Read, filled: filling{first: x.From}}
+	m := &e.Meta
+	if m.Folded > 0 {
+		m.Folded = m.SecondsBefore(x.To) - m.SecondsBefore(x.From)
 	}
-	m.Samples, m.Coding = to-from, m.Coding.Plain()
-	if from > 0 && m.Kind != signal.Spectrum {
-		m.Start = m.Start.AddSamples(from, m.Rate)
+	m.Samples, m.Coding = x.To-x.From, m.Coding.Plain()
+	if x.From > 0 && m.Kind != signal.Spectrum {
+		m.Start = m.Start.AddSamples(x.From, m.Rate)
 	}
-	out, err := prepare(m, path)
+	if extension == ".npy" {
+		err = e.writeNPY(ctx, w)
+	} else {
+		err = e.writeFilled(ctx, w)
+	}
+	return strings.Join(e.notes, "; "), err
+}
+
+func (e *exporting) write(ctx context.Context, w writer) error {
+	out, err := w.prepare(ctx, e)
 	if err != nil {
 		return err
 	}
-	file, err := newPending(path)
+	file, err := newPending(e.path)
 	if err != nil {
 		return err
 	}
 	defer file.discard()
-	if err := out.writeSamples(ctx, file, m, from, read); err != nil {
+	if out.stepSamples = max(1, out.stepSamples); out.write != nil {
+		err = out.write(ctx, file)
+	} else {
+		err = out.writeSamples(ctx, file, e)
+	}
+	if err != nil {
 		return err
 	}
 	if out.trailer != nil {
-		trailer, err := out.trailer(filled)
+		trailer, err := out.trailer()
 		if err != nil {
 			return err
 		}
-		if err := file.writeAt(trailer, int64(len(out.header))+out.samples*out.stepBytes); err != nil {
+		if err := file.writeAt(trailer, int64(len(out.header))+out.bytesOf(out.samples)); err != nil {
 			return err
 		}
 	}
@@ -105,73 +188,63 @@ func exportFilled(ctx context.Context, path string, m signal.Meta, from, to int6
 	if err := file.finish(); err != nil {
 		return err
 	}
-	return WriteFile(out.sidecarPath, out.sidecar(filled))
+	return WriteFile(out.sidecarPath, out.sidecar())
 }
 
-func (out output) writeSamples(ctx context.Context, file *pending, m signal.Meta, from int64, read Source) error {
+// bytesOf returns the size of the steps that hold some samples.
+func (out output) bytesOf(samples int64) int64 {
+	return (samples + out.stepSamples - 1) / out.stepSamples * out.stepBytes
+}
+
+func (out output) writeSamples(ctx context.Context, file *pending, e *exporting) error {
+	m := e.Meta
 	size := m.Coding.Bytes(1)
-	length := max(exportBoxBytes/(size*int64(m.Streams())), 64)
-	piece := max(4*pieceBytes/max(out.stepBytes, size*int64(m.Streams())), 64)
-	group, running := errgroup.WithContext(ctx)
-	group.SetLimit(exportWorkers)
-	for at := int64(0); at < out.samples && running.Err() == nil; at += length {
-		group.Go(func() error {
-			n := min(length, out.samples-at)
-			rows, encoded := memory.Get(int(n*size)*m.Streams()), memory.Get(int(piece*out.stepBytes))
-			defer rows.Release()
-			defer encoded.Release()
-			if err := read(running, m.Range(from+at, from+at+n), rows.Bytes); err != nil {
+	// samplesIn returns how many samples, in whole steps, take about some bytes as read or as written.
+	samplesIn := func(bytes int64) int64 {
+		samples := max(bytes/max(out.stepBytes/out.stepSamples, size*int64(m.Streams())), 64)
+		return max(1, samples/out.stepSamples) * out.stepSamples
+	}
+	piece := samplesIn(4 * pieceBytes)
+	return inParallel(ctx, boxesOf(m.Range(0, 0), out.samples, samplesIn(exportBoxBytes)), func(ctx context.Context, box signal.Box) error {
+		n := box.Len()
+		rows, encoded := memory.Get(int(n*size)*m.Streams()), memory.Get(int(out.bytesOf(piece)))
+		defer rows.Release()
+		defer encoded.Release()
+		if err := e.read(ctx, box, rows.Bytes); err != nil {
+			return err
+		}
+		for i := int64(0); i < n; i += piece {
+			src := rowsOf{rows.Bytes, box.From, n, n * size}.part(i, piece, size)
+			data := encoded.Bytes[:out.bytesOf(src.n)]
+			out.encode(data, src)
+			if err := file.writeAt(data, int64(len(out.header))+out.bytesOf(src.first)); err != nil {
 				return err
 			}
-			for i := int64(0); i < n; i += piece {
-				steps := min(piece, n-i)
-				data := encoded.Bytes[:steps*out.stepBytes]
-				out.encode(data, rows.Bytes[i*size:], steps, n*size)
-				if err := file.writeAt(data, int64(len(out.header))+(at+i)*out.stepBytes); err != nil {
-					return err
-				}
+		}
+		return nil
+	})
+}
+
+// boxesOf cuts the first samples of a box's streams into boxes of some length.
+func boxesOf(streams signal.Box, samples, length int64) iter.Seq[signal.Box] {
+	return func(yield func(signal.Box) bool) {
+		for streams.From = 0; streams.From < samples; streams.From += length {
+			if streams.To = min(streams.From+length, samples); !yield(streams) {
+				return
 			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
-}
-
-// interleaved returns the output whose samples are in time, channel,
-// polarisation order, in m's own coding or as floats.
-func interleaved(m signal.Meta, header []byte, coding signal.Coding) output {
-	streams, bits := int64(m.Streams()), m.Coding.SampleBits()
-	weave := func(dst, src []byte, n, stride int64) {
-		transpose(grid{data: dst, row: streams * bits, column: bits}, grid{data: src, row: 8 * stride, column: bits}, streams, n, bits)
-	}
-	out := output{header: header, samples: m.Samples, stepBytes: streams * coding.Bytes(1), encode: weave}
-	if coding.Bits != m.Coding.Bits {
-		out.encode = func(dst, src []byte, n, stride int64) {
-			codes := memory.Get(int(streams * m.Coding.Bytes(n)))
-			defer codes.Release()
-			weave(codes.Bytes, src, n, stride)
-			m.Coding.Decode(signal.As[float32](dst), codes.Bytes, 0)
 		}
 	}
-	return out
 }
 
-func requireFilterbank(m signal.Meta, extension string) error {
-	if m.Kind != signal.Filterbank {
-		return errs.Invalid.Errorf("%s holds detected power against time, and this signal is a %s; export the result of dedisperse --output filterbank, or export to .npy", extension, m.Kind)
-	}
-	return nil
-}
-
-// addIntensity adds a channel's total power to sum. Its rows start stride bytes
-// apart in src.
-func addIntensity(sum []float32, m signal.Meta, channel int, src []byte, stride int64) {
-	for product := range m.PowerPols() {
-		for i, v := range signal.As[float32](src[int64(channel*m.NPol+product)*stride:])[:len(sum)] {
-			sum[i] += v
+// inParallel works on exportWorkers boxes at a time, until one fails.
+func inParallel(ctx context.Context, boxes iter.Seq[signal.Box], work func(context.Context, signal.Box) error) error {
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(exportWorkers)
+	for box := range boxes {
+		if running.Err() != nil {
+			break
 		}
+		group.Go(func() error { return work(running, box) })
 	}
+	return cmp.Or(group.Wait(), ctx.Err())
 }

@@ -3,7 +3,6 @@ package format
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,56 +13,52 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
 )
 
-// ExportValid is Export for a signal whose samples may not all be valid. The gaps
-// and weights are nil if they all are. It returns a note of what it did about them.
-//
-// Files for searches can't mark a gap, and a drop to zero would swamp every
-// pulse, so they get the local mean. That of voltages is the zero that they hold.
-func ExportValid(ctx context.Context, path string, m signal.Meta, from, to int64, read Source, gaps signal.GapReader, weights weight.Reader) (note string, err error) {
+// writeFilled writes a format that can't mark a gap. In a search a drop to zero would swamp
+// every pulse, so a filterbank gets the local mean. That of voltages is the zero that they hold.
+func (e *exporting) writeFilled(ctx context.Context, w writer) error {
 	switch {
-	case strings.EqualFold(filepath.Ext(path), ".npy"):
-		return exportNPY(ctx, path, m, from, to, read, gaps, weights)
-	case weights == nil:
-		return "", Export(ctx, path, m, from, to, read)
-	case m.Kind != signal.Filterbank:
-		return "the signal has gaps, which the file can't mark: what was lost is zero, the mean of voltages; `chirpdb info` gives their places", Export(ctx, path, m, from, to, read)
+	case e.Weights == nil || e.Meta.Kind == signal.Profile:
+	case e.Meta.Kind == signal.Filterbank:
+		e.unfilled, e.Read = e.Read, weight.Filler{Meta: e.whole, Samples: e.Read, Weights: e.Weights, Filled: e.filled.add}.Read
+	default:
+		e.note("the signal has gaps, which the file can't mark: what was lost is zero, the mean of voltages; `chirpdb info` gives their places")
 	}
-	filled := &filling{first: from}
-	if err := exportFilled(ctx, path, m, from, to, weight.Filler{Meta: m, Samples: read, Weights: weights, Filled: filled.add}.Read, filled); err != nil || filled.values == 0 {
-		return "", err
+	err := e.write(ctx, w)
+	if n := e.filled.values; n > 0 {
+		e.note("%.3g%% of the values fell in gaps, and were filled with their channel's local mean", 100*float64(n)/float64(e.To-e.From)/float64(e.Meta.Streams()))
 	}
-	return fmt.Sprintf("%.3g%% of the values fell in gaps, and were filled with their channel's local mean", 100*float64(filled.values)/float64(to-from)/float64(m.Streams())), nil
+	return err
 }
 
-// exportNPY lists the gaps after the array. It writes the weights of detected power to
+// writeNPY lists the gaps after the array. It writes the weights of detected power to
 // a file of their own, in the samples' shape.
-func exportNPY(ctx context.Context, path string, m signal.Meta, from, to int64, read Source, gaps signal.GapReader, weights weight.Reader) (note string, err error) {
-	var lost filling
-	if lost.gaps, err = weight.GapsOfCopy(ctx, m, from, to, gaps, weights); err != nil {
-		return "", err
+func (e *exporting) writeNPY(ctx context.Context, w writer) (err error) {
+	if e.filled.gaps, err = weight.GapsOfCopy(ctx, e.whole, e.From, e.To, e.Gaps, e.Weights); err != nil {
+		return err
 	}
-	if err := exportFilled(ctx, path, m, from, to, read, &lost); err != nil {
-		return "", err
+	if err := e.write(ctx, w); err != nil {
+		return err
 	}
-	if !m.Kind.Detected() {
-		if len(lost.gaps) > 0 {
-			note = "the signal has gaps, which the array can't mark: what was lost is zero, the mean of voltages; `chirpdb info` gives their places, and `chirpdb ingest` of this file keeps them"
+	if !e.Meta.Kind.Detected() {
+		if len(e.filled.gaps) > 0 {
+			e.note("the signal has gaps, which the array can't mark: what was lost is zero, the mean of voltages; `chirpdb info` gives their places, and `chirpdb ingest` of this file keeps them")
 		}
-		return note, nil
+		return nil
 	}
-	weightsPath := strings.TrimSuffix(path, filepath.Ext(path)) + ".weights" + filepath.Ext(path)
+	e.path = strings.TrimSuffix(e.path, filepath.Ext(e.path)) + ".weights" + filepath.Ext(e.path)
 	// The old weights don't go with the new samples.
-	if err := os.Remove(followLinks(weightsPath)); err != nil && !os.IsNotExist(err) {
-		return "", fileError(err)
+	if err := os.Remove(followLinks(e.path)); err != nil && !os.IsNotExist(err) {
+		return fileError(err)
 	}
-	if weights == nil {
-		return "", nil
+	if e.Weights == nil {
+		return nil
 	}
-	m.Coding = signal.Float32
-	err = Export(ctx, weightsPath, m, from, to, func(ctx context.Context, box signal.Box, dst []byte) error {
-		return weights(ctx, box, signal.As[float32](dst))
-	})
-	return fmt.Sprintf("each value's weight is in %s; a weight of 0 marks a gap, or a bin that got no data", weightsPath), err
+	e.note("each value's weight is in %s; a weight of 0 marks a gap, or a bin that got no data", e.path)
+	e.Meta.Coding, e.filled.gaps = signal.Float32, nil
+	e.Read = func(ctx context.Context, box signal.Box, dst []byte) error {
+		return e.Weights(ctx, box, signal.As[float32](dst))
+	}
+	return e.write(ctx, w)
 }
 
 // filling records what an export lacks, and what it has filled in.

@@ -2,6 +2,7 @@ package format
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"math/big"
 	"strconv"
@@ -63,6 +64,10 @@ func parseSexagesimal(text string) sexagesimal {
 	}
 	angle.whole, angle.minutes, angle.seconds = int(whole), int(minutes), seconds
 	return angle
+}
+
+func (a sexagesimal) String() string {
+	return fmt.Sprintf("%s%02d:%02d:%07.4f", map[float64]string{-1: "-"}[a.sign], a.whole, a.minutes, a.seconds)
 }
 
 // packed returns the angle as the one number hhmmss.s.

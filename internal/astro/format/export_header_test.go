@@ -42,7 +42,7 @@ func TestRangedExportsCountALeapSecond(t *testing.T) {
 	m.Kind = signal.Filterbank
 	wantInFile(t, strings.TrimSuffix(export(t, "x.dat", m, 6, 12, c.source), "dat")+"inf", "57754.000000000000000")
 	for _, name := range []string{"x.fil", "x.dat"} {
-		if err := Export(t.Context(), filepath.Join(t.TempDir(), name), m, 5, 12, c.source); !errors.Is(err, errs.Invalid) {
+		if err := writeExport(t.Context(), filepath.Join(t.TempDir(), name), m, 5, 12, c.source); !errors.Is(err, errs.Invalid) {
 			t.Errorf("%s began within the leap second: %v", name, err)
 		}
 	}

@@ -40,10 +40,15 @@ func (c codes) meta(kind signal.Kind, bw float64) signal.Meta {
 	return m
 }
 
+func writeExport(ctx context.Context, path string, m signal.Meta, from, to int64, read Source) error {
+	_, err := Export{Meta: m, From: from, To: to, Read: read}.Write(ctx, path)
+	return err
+}
+
 func export(t *testing.T, name string, m signal.Meta, from, to int, read Source) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), name)
-	if err := Export(t.Context(), path, m, int64(from), int64(to), read); err != nil {
+	if err := writeExport(t.Context(), path, m, int64(from), int64(to), read); err != nil {
 		t.Fatal(err)
 	}
 	return path
@@ -157,7 +162,7 @@ func TestPRESTOSeriesIsEvenAndTimedAtTheHighestChannel(t *testing.T) {
 		}
 	}
 	m.Dedispersed.ReferenceMHz = 0
-	if err := Export(t.Context(), path, m, 0, 51, c.source); err == nil || !strings.Contains(err.Error(), "out of step") {
+	if err := writeExport(t.Context(), path, m, 0, 51, c.source); err == nil || !strings.Contains(err.Error(), "out of step") {
 		t.Errorf("adding channels that are not aligned gave %v", err)
 	}
 }
@@ -170,14 +175,14 @@ func TestAFailedExportLeavesTheOldFileAndNoOther(t *testing.T) {
 	old, _ := os.ReadFile(path)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	if err := Export(ctx, path, m, 0, 4, func(context.Context, signal.Box, []byte) error { cancel(); return nil }); !errors.Is(err, context.Canceled) {
+	if err := writeExport(ctx, path, m, 0, 4, func(context.Context, signal.Box, []byte) error { cancel(); return nil }); !errors.Is(err, context.Canceled) {
 		t.Errorf("a cancelled export gave %v", err)
 	}
-	if err := Export(t.Context(), path, m, 0, 4, func(context.Context, signal.Box, []byte) error { return errs.Corrupt }); !errors.Is(err, errs.Corrupt) {
+	if err := writeExport(t.Context(), path, m, 0, 4, func(context.Context, signal.Box, []byte) error { return errs.Corrupt }); !errors.Is(err, errs.Corrupt) {
 		t.Errorf("a failed read gave %v", err)
 	}
 	for name, to := range map[string]int64{"x.dada": 9, "x.fil": 8, "x.dat": 8, "x.csv": 8} {
-		if err := Export(t.Context(), filepath.Join(dir, name), m, 0, to, c.source); !errors.Is(err, errs.Invalid) {
+		if err := writeExport(t.Context(), filepath.Join(dir, name), m, 0, to, c.source); !errors.Is(err, errs.Invalid) {
 			t.Errorf("exporting %d samples to %s gave %v", to, name, err)
 		}
 	}

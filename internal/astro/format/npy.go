@@ -3,6 +3,7 @@ package format
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"regexp"
@@ -213,7 +214,8 @@ func (n *npyReader) readCoded(dst []byte, offset int64) error {
 }
 
 // npyOutput writes decoded samples with shape (time, channel, polarisation).
-func npyOutput(m signal.Meta, _ string) (output, error) {
+func npyOutput(_ context.Context, e *exporting) (output, error) {
+	m := e.Meta
 	descr := "<f4"
 	if m.Coding.Complex {
 		descr = "<c8"
@@ -227,6 +229,6 @@ func npyOutput(m signal.Meta, _ string) (output, error) {
 	text += strings.Repeat(" ", 63-(10+len(text))%64) + "\n"
 	header := binary.LittleEndian.AppendUint16([]byte(npyMagic+"\x01\x00"), uint16(len(text)))
 	out := interleaved(m, append(header, text...), signal.Coding{Bits: 32, Complex: m.Coding.Complex})
-	out.trailer = listGaps
+	out.trailer = func() ([]byte, error) { return listGaps(&e.filled) }
 	return out, nil
 }

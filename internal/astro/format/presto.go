@@ -2,6 +2,7 @@ package format
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"path/filepath"
@@ -13,7 +14,8 @@ import (
 
 // prestoOutput writes total power over the band as a PRESTO .dat, with its .inf.
 // The length is made even, which PRESTO's FFT needs.
-func prestoOutput(m signal.Meta, path string) (output, error) {
+func prestoOutput(_ context.Context, e *exporting) (output, error) {
+	m, path := e.Meta, e.path
 	if err := requireFilterbank(m, ".dat"); err != nil {
 		return output{}, err
 	}
@@ -27,12 +29,15 @@ func prestoOutput(m signal.Meta, path string) (output, error) {
 	if err := requireMJD(prestoEpoch(m), m.Rate); err != nil {
 		return output{}, err
 	}
-	info := func(filled *filling) []byte { return prestoInfo(m, filepath.Base(base), filled) }
+	info := func() []byte { return prestoInfo(m, filepath.Base(base), &e.filled) }
 	return output{samples: m.Samples, stepBytes: 4, sidecar: info, sidecarPath: base + ".inf",
-		encode: func(dst, src []byte, _, stride int64) {
-			clear(dst)
+		encode: func(dst []byte, src rowsOf) {
+			sum, total := signal.As[float32](dst), make([]float32, src.n)
+			clear(sum)
 			for channel := range m.NChan {
-				addIntensity(signal.As[float32](dst), m, channel, src, stride)
+				for i, v := range src.product(m, channel, 0, 1, total) {
+					sum[i] += v
+				}
 			}
 		}}, nil
 }
@@ -47,20 +52,12 @@ func prestoInfo(m signal.Meta, name string, filled *filling) []byte {
 		}
 		text = fmt.Appendf(text, " %-39s=  %v\n", label, value)
 	}
-	angle := func(key string) string {
-		a := parseSexagesimal(m.Header[key])
-		return fmt.Sprintf("%s%02d:%02d:%07.4f", map[float64]string{-1: "-"}[a.sign], a.whole, a.minutes, a.seconds)
-	}
-	var dm float64
-	if m.Dedispersed != nil {
-		dm = m.Dedispersed.DM
-	}
 	line("Data file name without suffix", name)
 	line("Telescope used", clip(telescopeOf(m).name, 39))
 	line("Instrument used", m.Header["INSTRUMENT"])
 	line("Object being observed", m.Header["SOURCE"])
-	line("J2000 Right Ascension (hh:mm:ss.ssss)", angle("RA"))
-	line("J2000 Declination     (dd:mm:ss.ssss)", angle("DEC"))
+	line("J2000 Right Ascension (hh:mm:ss.ssss)", parseSexagesimal(m.Header["RA"]))
+	line("J2000 Declination     (dd:mm:ss.ssss)", parseSexagesimal(m.Header["DEC"]))
 	line("Data observed by", m.Header["OBSERVER"])
 	line("Epoch of observation (MJD)", mjdText(prestoEpoch(m), 86400, 15))
 	line("Barycentered?           (1 yes, 0 no)", 0)
@@ -73,7 +70,7 @@ func prestoInfo(m signal.Meta, name string, filled *filling) []byte {
 	}
 	line("Type of observation (EM band)", "Radio")
 	line("Beam diameter (arcsec)", 0)
-	line("Dispersion measure (cm-3 pc)", dm)
+	line("Dispersion measure (cm-3 pc)", dmOf(m))
 	line("Central freq of low channel (MHz)", min(m.ChannelFreq(0), m.ChannelFreq(m.NChan-1)))
 	line("Total bandwidth (MHz)", math.Abs(m.BWMHz))
 	line("Number of channels", m.NChan)

@@ -2,23 +2,37 @@ package format
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"math"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
-// filterbankOutput writes total power as a SIGPROC filterbank. It keeps to what
-// every reader takes: one polarisation, the highest channel first, and no refdm.
-func filterbankOutput(m signal.Meta, _ string) (output, error) {
+// filterbankOutput writes a SIGPROC filterbank. It keeps to what every reader takes: the
+// highest channel first, and no refdm. Floats are of total power, unless more is asked for.
+func filterbankOutput(ctx context.Context, e *exporting) (_ output, err error) {
+	m := e.Meta
 	if err := requireFilterbank(m, ".fil"); err != nil {
 		return output{}, err
 	}
 	if err := requireMJD(m.Start, m.Rate); err != nil {
 		return output{}, err
+	}
+	bits, products := int64(32), e.products(1)
+	var levels []level
+	if e.Bits == 8 {
+		bits, products = 8, e.products(m.NPol)
+		if levels, err = measureLevels(ctx, e, products); err != nil {
+			return output{}, err
+		}
+	}
+	if products > 1 {
+		e.note("the file has %d products, and PRESTO misreads such a .fil: for PRESTO add --products 1, or export to .sf", products)
 	}
 	var header []byte
 	put := func(items ...any) {
@@ -39,21 +53,35 @@ func filterbankOutput(m signal.Meta, _ string) (output, error) {
 		"az_start", 0.0, "za_start", 0.0, "barycentric", int32(0), "nbeams", int32(1), "ibeam", int32(1),
 		"tstart", float64(day)+seconds/86400, "tsamp", 1/m.Rate,
 		"fch1", max(m.ChannelFreq(0), m.ChannelFreq(m.NChan-1)), "foff", -math.Abs(m.ChannelBW()),
-		"nchans", int32(m.NChan), "nifs", int32(1), "nbits", int32(32),
+		"nchans", int32(m.NChan), "nifs", int32(products), "nbits", int32(bits),
 		"HEADER_END")
 
-	channels := int64(m.NChan)
-	return output{header: header, samples: m.Samples, stepBytes: 4 * channels, encode: func(dst, src []byte, n, stride int64) {
-		power := memory.Get(len(dst))
-		defer power.Release()
-		clear(power.Bytes)
-		for place := range channels {
-			channel := place
+	var clipped atomic.Int64
+	streams := int64(m.NChan * products)
+	out := output{header: header, samples: m.Samples, stepBytes: streams * bits / 8}
+	out.encode = func(dst []byte, src rowsOf) {
+		codes, total, size := memory.Get(len(dst)), make([]float32, src.n), src.n*bits/8
+		defer codes.Release()
+		var lost int64
+		for stream := range int(streams) {
+			channel, product := stream%m.NChan, stream/m.NChan
 			if m.BWMHz > 0 {
-				channel = channels - 1 - place
+				channel = m.NChan - 1 - channel
 			}
-			addIntensity(signal.As[float32](power.Bytes)[place*n:][:n], m, int(channel), src, stride)
+			if values, row := src.product(m, channel, product, products, total), codes.Bytes[int64(stream)*size:]; bits == 8 {
+				lost += levels[channel*products+product].apply(row, values)
+			} else {
+				copy(row, signal.As[byte](values))
+			}
 		}
-		transpose(grid{data: dst, row: 32 * channels, column: 32}, grid{data: power.Bytes, row: 32 * n, column: 32}, channels, n, 32)
-	}}, nil
+		clipped.Add(lost)
+		toSpectra(dst, codes.Bytes, streams, src.n, bits)
+	}
+	out.trailer = func() ([]byte, error) {
+		if n := clipped.Load(); n > 0 {
+			e.note("%.3g%% of the values were too far from their channel's median for 8 bits, and were clipped, as they would not be in .sf", 100*float64(n)/float64(streams)/float64(m.Samples))
+		}
+		return nil, nil
+	}
+	return out, nil
 }

@@ -73,6 +73,12 @@ func siteNamed(name string) (usual string, known bool) {
 	return o.usual, known
 }
 
+// KnownSite reports whether a name is that of an observatory in the table.
+func KnownSite(name string) bool {
+	_, known := observatoryNamed(name)
+	return known
+}
+
 // Tempo2Site returns the name by which tempo2 and PSRCHIVE know a site: the same, where that will do.
 func Tempo2Site(name string) string {
 	o, known := observatoryNamed(name)

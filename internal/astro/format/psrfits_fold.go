@@ -1,0 +1,247 @@
+package format
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// archive is a profile on its way into a PSRFITS fold archive.
+type archive struct {
+	*exporting
+	timing *recipe.Timing
+	table  subintTable
+	at     int64        // of the table's first row in the file
+	empty  atomic.Int64 // bins that were filled
+}
+
+// archiveOutput writes a profile as PSRFITS fold mode. Aligned channels are referred to the band's centre,
+// whatever the job's reference. The job's DM knows no Doppler shift, so only there do they give true times.
+func archiveOutput(ctx context.Context, e *exporting) (output, error) {
+	m, bins := e.Meta, int64(e.Meta.Bins)
+	switch {
+	case m.Kind != signal.Profile || e.Timing == nil:
+		return output{}, errs.Invalid.Errorf(".ar holds folded profiles, and this signal is a %s; export the result of dedisperse --output profile, or a filterbank to .sf", m.Kind)
+	case e.From%bins != 0 || m.Samples%bins != 0:
+		return output{}, errs.Invalid.Errorf(".ar holds whole sub-integrations; use --from and --duration, or multiples of %d for --start and --samples", bins)
+	}
+	if err := requireMJD(m.Start, m.Rate); err != nil {
+		return output{}, err
+	}
+	timing, err := e.Timing(ctx)
+	if err != nil {
+		return output{}, err
+	}
+	a := &archive{exporting: e, timing: timing, table: subintTable{int64(m.NChan), int64(e.products(m.NPol)), bins, 'I', true}}
+	header, rows := a.header(), m.Samples/bins
+	a.at = int64(len(header))
+	return output{
+		header: header, samples: m.Samples, stepSamples: bins, stepBytes: a.table.rowBytes(), write: a.write,
+		trailer: func() ([]byte, error) { return fitsPadding(rows * a.table.rowBytes()), nil },
+	}, nil
+}
+
+// described returns the profile's description, with what only its ephemeris or predictor says.
+func (a *archive) described() signal.Meta {
+	m, args := a.Meta, a.timing.Args
+	var block polyco.Block
+	if blocks := a.timing.Blocks(); len(blocks) > 0 {
+		block = blocks[0]
+	}
+	par, _ := polyco.ParseEphemeris(args.Par) // nil if there is none
+	h := make(map[string]string)
+	maps.Copy(h, m.Header)
+	h["SOURCE"], h["TELESCOPE"] = cmp.Or(args.Pulsar, h["SOURCE"], block.Pulsar), cmp.Or(args.Site, h["TELESCOPE"])
+	if !polyco.KnownSite(h["TELESCOPE"]) {
+		h["TELESCOPE"] = cmp.Or(block.Site, h["TELESCOPE"])
+	}
+	if parseSexagesimal(h["RA"]).packed() == 0 && parseSexagesimal(h["DEC"]).packed() == 0 {
+		h["RA"], h["DEC"] = par["RAJ"], par["DECJ"]
+	}
+	m.Header = h
+	return m
+}
+
+// header returns all that comes before the first sub-integration.
+func (a *archive) header() []byte {
+	m, t, args := a.described(), a.table, a.timing.Args
+	rows, aligned := m.Samples/t.length, int16(0)
+	if m.Dedispersed != nil && m.Dedispersed.ReferenceMHz != 0 {
+		aligned = 1
+	}
+	_, period := a.timing.Epoch(a.From/t.length, m.FreqMHz)
+	parts := [][]byte{psrfitsPrimary(m, "PSR"), fitsTable("HISTORY", []any{
+		"DATE_PRO", "UNSET", "PROC_CMD", "chirpdb " + string(args.Op), "SCALE", "FluxDen", "POL_TYPE", fmt.Sprintf("%-8s", polType(m, int(t.products))),
+		"NSUB", int32(rows), "NPOL", int16(t.products), "NBIN", int32(t.length), "NBIN_PRD", int32(t.length), "TBIN", period / float64(t.length),
+		"CTR_FREQ", m.FreqMHz, "NCHAN", int32(m.NChan), "CHAN_BW", m.ChannelBW(), "REF_FREQ", m.FreqMHz, "DM", dmOf(m), "RM", 0.0,
+		"PR_CORR", int16(0), "FD_CORR", int16(0), "BE_CORR", int16(0), "RM_CORR", int16(0), "DEDISP", aligned,
+		"DDS_MTHD", "coherent", "SC_MTHD", "NONE", "CAL_MTHD", "NONE", "CAL_FILE", "NONE", "RFI_MTHD", "NONE",
+		"RM_MODEL", "NONE", "AUX_RM_C", int16(0), "DM_MODEL", "NONE", "AUX_DM_C", int16(0),
+	})}
+	if args.Par != "" {
+		parts = append(parts, fitsTextTable("PSRPARAM", "PARAM", args.Par))
+	}
+	switch {
+	case args.Predictor != "":
+		parts = append(parts, fitsTextTable("T2PREDICT", "PREDICT", polyco.Predictor(a.timing.Blocks())))
+	case args.Polyco != "":
+		parts = append(parts, polycoTable(a.timing.Blocks()))
+	}
+	return slices.Concat(append(parts, t.header(m, rows, "EPOCHS", "VALID", "REFFREQ", m.FreqMHz, "TBIN", period/float64(t.length),
+		"NBIN", t.length, "NBIN_PRD", t.length, "PHS_OFFS", 0.0, "NBITS", 1, "NSBLK", 1))...)
+}
+
+// polycoTable counts phase from the first block, since a float64 can't hold all of it.
+func polycoTable(blocks []polyco.Block) []byte {
+	var rows [][]any
+	firstTurn, _ := blocks[0].Phase(0)
+	for _, b := range blocks {
+		// PSRCHIVE rounds the MJD to ten decimals, so the reference phase is that of the rounded time.
+		day, seconds := b.Mid.MJD()
+		part := math.Round(seconds/86400*1e10) / 1e10
+		whole, fraction := b.Phase(part*86400 - seconds)
+		mhz := b.FreqMHz
+		if math.IsInf(mhz, 1) {
+			mhz = 0
+		}
+		rows = append(rows, []any{
+			"DATE_PRO", "UNSET", "POLYVER", "UNSET", "NSPAN", int32(math.Ceil(b.Span / 60)), "NCOEF", int16(len(b.Coefficients())), "NPBLK", int16(len(blocks)),
+			"NSITE", fmt.Sprintf("%-8s", polyco.TempoCode(b.Site)), "REF_FREQ", mhz, "PRED_PHS", 0.0, "REF_MJD", float64(day) + part,
+			"REF_PHS", float64(whole-firstTurn) + fraction - b.Coefficients()[0], "REF_F0", b.F0, "LGFITERR", 0.0, "COEFF", b.Coefficients(),
+		})
+	}
+	return fitsTable("POLYCO", rows...)
+}
+
+// write takes boxes of whole rows or, where one row is too large for that, of some of a row's channels.
+func (a *archive) write(ctx context.Context, file *pending) error {
+	m, bins := a.Meta, a.table.length
+	channelBytes := 4 * bins * int64(m.NPol)
+	channels := int(max(1, min(archiveBoxBytes/channelBytes, int64(m.NChan))))
+	length := bins * max(1, archiveBoxBytes/(channelBytes*int64(m.NChan)))
+	err := inParallel(ctx, func(yield func(signal.Box) bool) {
+		for from := int64(0); from < m.Samples; from += length {
+			for first := 0; first < m.NChan; first += channels {
+				if !yield(signal.Box{Stream: first * m.NPol, Streams: min(channels, m.NChan-first) * m.NPol, From: from, To: min(from+length, m.Samples)}) {
+					return
+				}
+			}
+		}
+	}, func(ctx context.Context, box signal.Box) error { return a.writeBox(ctx, file, box) })
+	if n := a.empty.Load(); n > 0 {
+		a.note("%.3g%% of the bins got no data, and were filled with the mean of their channel's other bins", 100*float64(n)/float64(m.Samples)/float64(m.NChan))
+	}
+	return err
+}
+
+// archiveBoxBytes leaves room for a box's weights.
+const archiveBoxBytes = exportBoxBytes / 2
+
+func (a *archive) writeBox(ctx context.Context, file *pending, box signal.Box) error {
+	m, t, n := a.Meta, a.table, box.Len()
+	t.channels = int64(box.Streams / m.NPol)
+	rowBytes := t.rowBytes()
+	values, weights, encoded := memory.Get(4*int(n)*box.Streams), memory.Get(4*int(n)*box.Streams), memory.Get(int(n/t.length*rowBytes))
+	defer values.Release()
+	defer weights.Release()
+	defer encoded.Release()
+	if err := cmp.Or(a.read(ctx, box, values.Bytes), a.weights(ctx, box, signal.As[float32](weights.Bytes))); err != nil {
+		return err
+	}
+	src, hits := rowsOf{values.Bytes, box.From, n, 4 * n}, rowsOf{weights.Bytes, box.From, n, 4 * n}
+	for i := range n / t.length {
+		a.encode(t, t.row(encoded.Bytes[i*rowBytes:]), box.Stream/m.NPol, src.part(i*t.length, t.length, 4), hits.part(i*t.length, t.length, 4))
+	}
+	at := a.at + box.From/t.length*a.table.rowBytes()
+	if t == a.table {
+		return file.writeAt(encoded.Bytes, at)
+	}
+	// Each column, and each product of those that have several, has a run of these channels.
+	row, first := t.row(encoded.Bytes), int64(box.Stream/m.NPol)
+	err := file.writeAt(row.head, at)
+	at += subintHeadBytes
+	for i, column := range [][]byte{row.frequencies, row.weights, row.offsets, row.scales, row.data} {
+		runBytes := len(column)
+		if i >= 2 {
+			runBytes /= int(t.products)
+		}
+		for run := range slices.Chunk(column, runBytes) {
+			channelBytes := int64(runBytes) / t.channels
+			err = cmp.Or(err, file.writeAt(run, at+first*channelBytes))
+			at += a.table.channels * channelBytes
+		}
+	}
+	return err
+}
+
+// encode fills a row for the channels from first on. A channel's weight is the mean number of valid spectra in its bins.
+func (a *archive) encode(t subintTable, row subintRow, first int, src, hits rowsOf) {
+	m := a.Meta
+	epoch, period := a.timing.Epoch((a.From+src.first)/t.length, m.FreqMHz)
+	seconds := m.SecondsBefore(src.first+t.length) - m.SecondsBefore(src.first)
+	putFloat64(row.head, subintSeconds, seconds)
+	// Readers add the offset in days of 86400 s.
+	putFloat64(row.head, subintOffset, float64(epoch.Unix-m.Start.Unix)+float64(epoch.Picos-m.Start.Picos)/1e12)
+	putFloat64(row.head, subintPeriod, period)
+	total := make([]float32, t.length)
+	for channel := range t.channels {
+		counts := hits.stream(int(channel) * m.NPol)
+		weight, empty := meanOf(counts), 0
+		if a.Weights == nil { // release 0.2.0 stored none
+			weight = float32(seconds * m.Rate / float64(t.length))
+		}
+		putFloat64(row.frequencies, channel, m.ChannelFreq(first+int(channel)))
+		putFloat32(row.weights, channel, weight)
+		partial := weight > 0 && slices.Contains(counts, 0)
+		for product := range t.products {
+			values, stream := src.product(m, int(channel), int(product), int(t.products), total), product*t.channels+channel
+			if partial {
+				empty = fillEmptyBins(values, counts)
+			}
+			offset, scale := toInt16s(row.data[2*stream*t.length:], values)
+			putFloat32(row.offsets, stream, offset)
+			putFloat32(row.scales, stream, scale)
+		}
+		a.empty.Add(int64(empty))
+	}
+}
+
+// fillEmptyBins gives bins with no data the mean of the rest, since an archive has no weights for bins.
+func fillEmptyBins(values, counts []float32) (filled int) {
+	var sum, weight float64
+	for i, count := range counts {
+		sum, weight = sum+float64(count)*float64(values[i]), weight+float64(count)
+	}
+	for i, count := range counts {
+		if count == 0 {
+			values[i], filled = float32(sum/weight), filled+1
+		}
+	}
+	return filled
+}
+
+// toInt16s spreads some values over big-endian codes from -32767 to 32767.
+func toInt16s(codes []byte, values []float32) (offset, scale float32) {
+	low, high := rangeOf(values)
+	offset = low/2 + high/2
+	if scale = max(high-offset, offset-low) / math.MaxInt16; scale < 1e-37 {
+		scale = 1
+	}
+	gain := 1 / scale
+	for i, v := range values {
+		code := int32((v-offset)*gain+(1<<15+0.5)) - 1<<15
+		binary.BigEndian.PutUint16(codes[2*i:], uint16(code))
+	}
+	return offset, scale
+}

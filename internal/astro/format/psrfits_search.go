@@ -1,0 +1,117 @@
+package format
+
+import (
+	"context"
+	"math"
+	"math/bits"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+// Limits on the samples in a row. PRESTO dedisperses only across less than a row.
+const (
+	mostInRow   = 4096
+	fewestInRow = 16
+)
+
+// searchOutput writes a filterbank as PSRFITS search mode.
+func searchOutput(_ context.Context, e *exporting) (output, error) {
+	m := e.Meta
+	if err := requireFilterbank(m, ".sf"); err != nil {
+		return output{}, err
+	}
+	if err := requireMJD(m.Start, m.Rate); err != nil {
+		return output{}, err
+	}
+	// Every row is full, so rows are short enough that little of the file is padding.
+	length := max(fewestInRow, min(mostInRow, m.Samples/8, exportBoxBytes/4/int64(m.Streams())))
+	t := subintTable{channels: int64(m.NChan), products: int64(e.products(m.NPol)), length: 1 << (bits.Len64(uint64(length)) - 1), form: 'E'}
+	width := 32
+	if e.Bits == 8 {
+		t.form, width = 'B', 8
+	}
+	keys := []any{"TBIN", 1 / m.Rate, "NBIN", 1, "NBITS", width, "NSBLK", t.length, "NSTOT", m.Samples}
+	if d := m.Dedispersed; d != nil && d.ReferenceMHz != 0 {
+		keys = append(keys, "REFFREQ", d.ReferenceMHz)
+	}
+	rows, rowBytes := (m.Samples+t.length-1)/t.length, t.rowBytes()
+	return output{
+		header:  append(psrfitsPrimary(m, "SEARCH"), t.header(m, rows, keys...)...),
+		samples: m.Samples, stepSamples: t.length, stepBytes: rowBytes,
+		encode: func(dst []byte, src rowsOf) {
+			for i := int64(0); i < src.n; i, dst = i+t.length, dst[rowBytes:] {
+				t.encodeSearch(t.row(dst), m, src.part(i, t.length, 4), int64(width))
+			}
+		},
+		trailer: func() ([]byte, error) { return fitsPadding(rows * rowBytes), nil },
+	}, nil
+}
+
+// encodeSearch fills a row. Samples beyond the signal's end get each stream's mean.
+func (t subintTable) encodeSearch(row subintRow, m signal.Meta, src rowsOf, width int64) {
+	seconds, streams := float64(t.length)/m.Rate, t.channels*t.products
+	putFloat64(row.head, subintSeconds, seconds)
+	putFloat64(row.head, subintOffset, float64(src.first)/m.Rate+seconds/2)
+	putFloat64(row.head, subintPeriod, 0)
+	for channel := range t.channels {
+		putFloat64(row.frequencies, channel, m.ChannelFreq(int(channel)))
+		putFloat32(row.weights, channel, 1)
+	}
+	codes, padded := memory.Get(len(row.data)), make([]float32, t.length)
+	defer codes.Release()
+	for stream := range streams {
+		values := src.product(m, int(stream%t.channels), int(stream/t.channels), int(t.products), padded)
+		if src.n < t.length {
+			mean := meanOf(values)
+			for i := copy(padded, values); i < len(padded); i++ {
+				padded[i] = mean
+			}
+			values = padded
+		}
+		offset, scale := float32(0), float32(1)
+		if width == 8 {
+			offset, scale = toBytes(codes.Bytes[stream*t.length:][:t.length], values)
+		} else {
+			out := signal.As[uint32](codes.Bytes)[stream*t.length:][:len(values)]
+			for i, v := range values {
+				out[i] = bits.ReverseBytes32(math.Float32bits(v))
+			}
+		}
+		putFloat32(row.offsets, stream, offset)
+		putFloat32(row.scales, stream, scale)
+	}
+	toSpectra(row.data, codes.Bytes, streams, t.length, width)
+}
+
+func meanOf(values []float32) float32 {
+	var sum float64
+	for _, v := range values {
+		sum += float64(v)
+	}
+	return float32(sum / float64(len(values)))
+}
+
+// toBytes spreads some values over 256 codes, so that none is clipped.
+func toBytes(codes []byte, values []float32) (offset, scale float32) {
+	low, high := rangeOf(values)
+	if low == 0 && high == 0 {
+		low, high = -2, 508 // PRESTO ignores all rows' offsets if the first row's are 0
+	}
+	if scale = (high - low) / 255; scale < 1e-37 {
+		clear(codes)
+		return low, 0
+	}
+	gain := 1 / scale
+	var lost float32
+	for i, v := range values {
+		exact := (v - low) * gain
+		code := int32(exact + 0.5)
+		codes[i], lost = byte(code), lost+exact-float32(code)
+	}
+	// Beside a giant pulse a step is wider than the noise, which is then all rounded the same way.
+	if bias := lost / float32(len(values)); bias*bias*float32(len(values)) > 4 {
+		low += bias * scale
+	}
+	return low, scale
+}

@@ -1,0 +1,143 @@
+package format
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+// An 8-bit SIGPROC file has no scales, so each channel keeps one gain throughout, which gives its
+// noise the same deviation as every other's. That loses under 0.1% of the signal-to-noise, and
+// leaves room for pulses of 24 deviations in each channel.
+const (
+	powerCode  = 64  // of the median
+	crossCode  = 128 // of the median of a product that has either sign
+	noiseCodes = 8   // in a deviation
+
+	// The noise is measured in some stretches of samples, spread over the export.
+	levelStretches, levelStretch = 8, 128
+)
+
+// level turns the values of a channel's product into codes.
+type level struct{ centre, gain, code float32 }
+
+// apply returns how many values were clipped.
+func (l level) apply(codes []byte, values []float32) (clipped int64) {
+	codes = codes[:len(values)]
+	for i, v := range values {
+		code := (v-l.centre)*l.gain + (l.code + 0.5)
+		if !(code >= 0 && code < 256) {
+			code, clipped = max(0, min(code, 255)), clipped+1
+		}
+		codes[i] = byte(int32(code))
+	}
+	return clipped
+}
+
+// levelling finds a level for each product of each channel. A channel's products share their gain.
+type levelling struct {
+	*exporting
+	products int
+	of       []level
+}
+
+func measureLevels(ctx context.Context, e *exporting, products int) ([]level, error) {
+	m := e.Meta
+	l := levelling{e, products, make([]level, m.NChan*products)}
+	const streams = 4096 // in a box, at most
+	err := inParallel(ctx, func(yield func(signal.Box) bool) {
+		width := min((m.NChan+exportWorkers-1)/exportWorkers, streams/m.NPol) * m.NPol
+		for first := 0; first < m.Streams() && yield(signal.Box{Stream: first, Streams: min(width, m.Streams()-first)}); first += width {
+		}
+	}, l.fitNoise)
+	// Channels that showed no noise are read whole, a run at a time.
+	flat := func(channel int) bool { return channel < m.NChan && l.of[channel*products].gain == 0 }
+	for first, end := 0, 0; first < m.NChan && err == nil; first = end + 1 {
+		for end = first; flat(end); end++ {
+		}
+		if end > first {
+			err = l.fitRange(ctx, signal.Box{Stream: first * m.NPol, Streams: (end - first) * m.NPol})
+		}
+	}
+	return l.of, err
+}
+
+// fitNoise sets the levels of a box's streams by quantiles, which pulses hardly move.
+func (l levelling) fitNoise(ctx context.Context, box signal.Box) error {
+	m := l.Meta
+	stretches, n := int64(levelStretches), int64(levelStretch)
+	if m.Samples <= 4*stretches*n {
+		stretches, n = 1, m.Samples
+	}
+	samples := make([][]float32, box.Streams/m.NPol*l.products)
+	values, weights, total := make([]float32, n*int64(box.Streams)), make([]float32, n*int64(box.Streams)), make([]float32, n)
+	for i := range stretches {
+		box.From = (m.Samples - n) * (2*i + 1) / (2 * stretches)
+		box.To = box.From + n
+		if err := cmp.Or(l.unfilled(ctx, box.Moved(0, l.From), signal.As[byte](values)), l.weights(ctx, box, weights)); err != nil {
+			return err
+		}
+		for s := range samples {
+			channel := s / l.products
+			for j, v := range (rowsOf{signal.As[byte](values), box.From, n, 4 * n}).product(m, channel, s%l.products, l.products, total) {
+				if weights[channel*m.NPol*int(n)+j] >= 0.5 {
+					samples[s] = append(samples[s], v)
+				}
+			}
+		}
+	}
+	for i := 0; i < len(samples); i += l.products {
+		channel, deviation := l.of[box.Stream/m.NPol*l.products+i:][:l.products], float32(0)
+		for product, sample := range samples[i:][:l.products] {
+			if channel[product].code = crossCode; product < m.PowerPols() {
+				channel[product].code = powerCode
+			}
+			if slices.Sort(sample); len(sample) > 0 {
+				quantile := func(percent int) float32 { return sample[len(sample)*percent/100] }
+				channel[product].centre, deviation = quantile(50), max(deviation, (quantile(84)-quantile(16))/2)
+			}
+		}
+		setGain(channel, deviation/noiseCodes)
+	}
+	return nil
+}
+
+func setGain(channel []level, step float32) {
+	for i := range channel {
+		if step > 1e-37 {
+			channel[i].gain = 1 / step
+		}
+	}
+}
+
+// fitRange sets the gains of a box's streams so that nothing is clipped.
+func (l levelling) fitRange(ctx context.Context, box signal.Box) error {
+	m := l.Meta
+	of := l.of[box.Stream/m.NPol*l.products:]
+	var mu sync.Mutex // guards steps
+	steps := make([]float32, box.Streams/m.NPol)
+	err := inParallel(ctx, boxesOf(box, m.Samples, max(64, exportBoxBytes/4/int64(box.Streams))), func(ctx context.Context, box signal.Box) error {
+		n := box.Len()
+		values, total := memory.Get(4*int(n)*box.Streams), make([]float32, n)
+		defer values.Release()
+		if err := l.unfilled(ctx, box.Moved(0, l.From), values.Bytes); err != nil {
+			return err
+		}
+		for s, level := range of[:len(steps)*l.products] {
+			low, high := rangeOf(rowsOf{values.Bytes, box.From, n, 4 * n}.product(m, s/l.products, s%l.products, l.products, total))
+			mu.Lock()
+			steps[s/l.products] = max(steps[s/l.products], (high-level.centre)/(math.MaxUint8-level.code), (level.centre-low)/level.code)
+			mu.Unlock()
+		}
+		return nil
+	})
+	for i, step := range steps {
+		setGain(of[i*l.products:][:l.products], step)
+	}
+	return err
+}
