@@ -70,6 +70,10 @@ func (a sexagesimal) String() string {
 	return fmt.Sprintf("%s%02d:%02d:%07.4f", map[float64]string{-1: "-"}[a.sign], a.whole, a.minutes, a.seconds)
 }
 
+func (a sexagesimal) decimal() float64 {
+	return a.sign * (float64(a.whole) + float64(a.minutes)/60 + a.seconds/3600)
+}
+
 // packed returns the angle as the one number hhmmss.s.
 func (a sexagesimal) packed() float64 {
 	return a.sign * (float64(a.whole*10000+a.minutes*100) + a.seconds)

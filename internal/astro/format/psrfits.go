@@ -72,15 +72,22 @@ type subintTable struct {
 	length             int64 // bins, or samples in a row
 	form               byte  // of DATA
 	fold               bool
+	ra, dec            float64 // degrees
 }
 
-// Where TSUBINT, OFFS_SUB and PERIOD are among a row's float64s, and the bytes that they take.
-const (
-	subintSeconds = iota
-	subintOffset
-	subintPeriod
-	subintHeadBytes = 8 * iota
-)
+func newSubintTable(m signal.Meta, products int, length int64, form byte) subintTable {
+	return subintTable{int64(m.NChan), int64(products), length, form, m.Kind == signal.Profile,
+		15 * parseSexagesimal(m.Header["RA"]).decimal(), parseSexagesimal(m.Header["DEC"]).decimal()}
+}
+
+// subintHeadBytes is the size of the columns that have one value, which putHead fills.
+const subintHeadBytes = 5 * 8
+
+func (t subintTable) putHead(row subintRow, seconds, offset, period float64) {
+	for i, v := range []float64{seconds, offset, period, t.ra, t.dec} {
+		putFloat64(row.head, int64(i), v)
+	}
+}
 
 func (t subintTable) columns() []fitsColumn {
 	streams, shape := t.channels*t.products, fmt.Sprintf("(1,%d,%d,%d)", t.channels, t.products, t.length)
@@ -89,6 +96,7 @@ func (t subintTable) columns() []fitsColumn {
 	}
 	return []fitsColumn{
 		{"TSUBINT", 1, 'D', "s", ""}, {"OFFS_SUB", 1, 'D', "s", ""}, {"PERIOD", 1, 'D', "s", ""},
+		{"RA_SUB", 1, 'D', "deg", ""}, {"DEC_SUB", 1, 'D', "deg", ""},
 		{"DAT_FREQ", t.channels, 'D', "MHz", ""}, {"DAT_WTS", t.channels, 'E', "", ""},
 		{"DAT_OFFS", streams, 'E', "", ""}, {"DAT_SCL", streams, 'E', "", ""}, {"DATA", streams * t.length, t.form, "", shape},
 	}

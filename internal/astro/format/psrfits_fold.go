@@ -43,7 +43,8 @@ func archiveOutput(ctx context.Context, e *exporting) (output, error) {
 	if err != nil {
 		return output{}, err
 	}
-	a := &archive{exporting: e, timing: timing, table: subintTable{int64(m.NChan), int64(e.products(m.NPol)), bins, 'I', true}}
+	e.Meta.Header = foldedHeader(m.Header, timing)
+	a := &archive{exporting: e, timing: timing, table: newSubintTable(e.Meta, e.products(m.NPol), bins, 'I')}
 	header, rows := a.header(), m.Samples/bins
 	a.at = int64(len(header))
 	return output{
@@ -52,16 +53,16 @@ func archiveOutput(ctx context.Context, e *exporting) (output, error) {
 	}, nil
 }
 
-// described returns the profile's description, with what only its ephemeris or predictor says.
-func (a *archive) described() signal.Meta {
-	m, args := a.Meta, a.timing.Args
+// foldedHeader returns a profile's header, with what only its ephemeris or predictor says.
+func foldedHeader(header map[string]string, timing *recipe.Timing) map[string]string {
+	args := timing.Args
 	var block polyco.Block
-	if blocks := a.timing.Blocks(); len(blocks) > 0 {
+	if blocks := timing.Blocks(); len(blocks) > 0 {
 		block = blocks[0]
 	}
 	par, _ := polyco.ParseEphemeris(args.Par) // nil if there is none
 	h := make(map[string]string)
-	maps.Copy(h, m.Header)
+	maps.Copy(h, header)
 	h["SOURCE"], h["TELESCOPE"] = cmp.Or(args.Pulsar, h["SOURCE"], block.Pulsar), cmp.Or(args.Site, h["TELESCOPE"])
 	if !polyco.KnownSite(h["TELESCOPE"]) {
 		h["TELESCOPE"] = cmp.Or(block.Site, h["TELESCOPE"])
@@ -69,13 +70,12 @@ func (a *archive) described() signal.Meta {
 	if parseSexagesimal(h["RA"]).packed() == 0 && parseSexagesimal(h["DEC"]).packed() == 0 {
 		h["RA"], h["DEC"] = par["RAJ"], par["DECJ"]
 	}
-	m.Header = h
-	return m
+	return h
 }
 
 // header returns all that comes before the first sub-integration.
 func (a *archive) header() []byte {
-	m, t, args := a.described(), a.table, a.timing.Args
+	m, t, args := a.Meta, a.table, a.timing.Args
 	rows, aligned := m.Samples/t.length, int16(0)
 	if m.Dedispersed != nil && m.Dedispersed.ReferenceMHz != 0 {
 		aligned = 1
@@ -190,10 +190,8 @@ func (a *archive) encode(t subintTable, row subintRow, first int, src, hits rows
 	m := a.Meta
 	epoch, period := a.timing.Epoch((a.From+src.first)/t.length, m.FreqMHz)
 	seconds := m.SecondsBefore(src.first+t.length) - m.SecondsBefore(src.first)
-	putFloat64(row.head, subintSeconds, seconds)
 	// Readers add the offset in days of 86400 s.
-	putFloat64(row.head, subintOffset, float64(epoch.Unix-m.Start.Unix)+float64(epoch.Picos-m.Start.Picos)/1e12)
-	putFloat64(row.head, subintPeriod, period)
+	t.putHead(row, seconds, float64(epoch.Unix-m.Start.Unix)+float64(epoch.Picos-m.Start.Picos)/1e12, period)
 	total := make([]float32, t.length)
 	for channel := range t.channels {
 		counts := hits.stream(int(channel) * m.NPol)

@@ -26,7 +26,7 @@ func searchOutput(_ context.Context, e *exporting) (output, error) {
 	}
 	// Every row is full, so rows are short enough that little of the file is padding.
 	length := max(fewestInRow, min(mostInRow, m.Samples/8, exportBoxBytes/4/int64(m.Streams())))
-	t := subintTable{channels: int64(m.NChan), products: int64(e.products(m.NPol)), length: 1 << (bits.Len64(uint64(length)) - 1), form: 'E'}
+	t := newSubintTable(m, e.products(m.NPol), 1<<(bits.Len64(uint64(length))-1), 'E')
 	width := 32
 	if e.Bits == 8 {
 		t.form, width = 'B', 8
@@ -51,9 +51,7 @@ func searchOutput(_ context.Context, e *exporting) (output, error) {
 // encodeSearch fills a row. Samples beyond the signal's end get each stream's mean.
 func (t subintTable) encodeSearch(row subintRow, m signal.Meta, src rowsOf, width int64) {
 	seconds, streams := float64(t.length)/m.Rate, t.channels*t.products
-	putFloat64(row.head, subintSeconds, seconds)
-	putFloat64(row.head, subintOffset, float64(src.first)/m.Rate+seconds/2)
-	putFloat64(row.head, subintPeriod, 0)
+	t.putHead(row, seconds, float64(src.first)/m.Rate+seconds/2, 0)
 	for channel := range t.channels {
 		putFloat64(row.frequencies, channel, m.ChannelFreq(int(channel)))
 		putFloat32(row.weights, channel, 1)

@@ -48,7 +48,12 @@ type Config struct {
 	// if they would overlap.
 	Period float64
 	Seed   uint64
-	Float  bool // complex64 samples, not complex int8
+	Float  bool // 32-bit floats, not int8
+	Real   bool // real samples at twice the rate, not complex ones
+	// Width is the deviation, in seconds, of a Gaussian pulse. If it is 0, a pulse is an impulse.
+	Width     float64
+	Start     signal.Time // MJD 60000 by default
+	Telescope string
 	// Brightness multiplies the power of the pulses, and is at most 1, the default.
 	Brightness float64
 	// Carrier and Mains are the powers, over a channel's noise, of a steady tone and of 100 impulses a second.
@@ -59,25 +64,37 @@ type Config struct {
 type Pulsar struct {
 	meta     signal.Meta
 	seed     uint64
-	period   float64 // samples
+	spin     spin
 	channels []sweep
 
 	carrier, mains tone // their amplitudes
 }
 
-// New checks a Config and returns its recording.
-func New(c Config) (*Pulsar, error) {
+// describe fills in defaults, checks the Config, and describes its recording.
+func (c *Config) describe() (signal.Meta, error) {
 	c.NChan, c.NPol = cmp.Or(c.NChan, 1), cmp.Or(c.NPol, 1)
 	c.FreqMHz, c.BWMHz = cmp.Or(c.FreqMHz, 1400), cmp.Or(c.BWMHz, 64)
 	if err := c.check(); err != nil {
-		return nil, err
+		return signal.Meta{}, err
 	}
 	m := signal.Meta{
 		Kind: signal.Voltage, Coding: signal.ComplexInt8, Samples: c.Samples, NChan: c.NChan, NPol: c.NPol,
-		FreqMHz: c.FreqMHz, BWMHz: c.BWMHz, Rate: math.Abs(c.BWMHz) * 1e6 / float64(c.NChan), Start: signal.FromMJD(startMJD, 0),
+		FreqMHz: c.FreqMHz, BWMHz: c.BWMHz, Rate: math.Abs(c.BWMHz) * 1e6 / float64(c.NChan), Start: cmp.Or(c.Start, signal.FromMJD(startMJD, 0)),
 	}
 	if c.Float {
 		m.Coding = signal.Complex64
+	}
+	if c.Real {
+		m.Coding.Complex, m.Rate = false, 2*m.Rate
+	}
+	return m, nil
+}
+
+// New checks a Config and returns its recording.
+func New(c Config) (*Pulsar, error) {
+	m, err := c.describe()
+	if err != nil {
+		return nil, err
 	}
 	if c.Period == 0 {
 		whole := newSweep(m, c.DM, c.FreqMHz, c.BWMHz)
@@ -85,16 +102,23 @@ func New(c Config) (*Pulsar, error) {
 		seconds := max(samples, 2*minPeriodSamples) / m.Rate
 		c.Period, _ = strconv.ParseFloat(strconv.FormatFloat(seconds, 'e', 2, 64), 64) // three digits are easy to type
 	}
-	p := &Pulsar{meta: m, seed: c.Seed, period: c.Period * m.Rate, carrier: amplitudeOf(c.Carrier), mains: amplitudeOf(c.Mains)}
-	if !(p.period >= minPeriodSamples && p.period < 1<<53) {
+	period := c.Period * m.Rate
+	p := &Pulsar{meta: m, seed: c.Seed, spin: steady(period), carrier: amplitudeOf(c.Carrier), mains: amplitudeOf(c.Mains)}
+	if !(period >= minPeriodSamples && period < 1<<53) {
 		return nil, errs.Invalid.Errorf("the period is %g s: give one from %g s (%d samples) to %.3g s", c.Period, minPeriodSamples/m.Rate, minPeriodSamples, (1<<53)/m.Rate)
 	}
 	for channel := range c.NChan {
 		s := newSweep(m, c.DM, m.ChannelFreq(channel), m.ChannelBW())
-		if length := s.end - s.start; length > maxOverlap*p.period {
+		if length := s.end - s.start; length > maxOverlap*period {
 			return nil, errs.Invalid.Errorf("at DM %g a pulse takes %.3g s to cross a channel, over %d periods of %g s: use a longer --period or a smaller --dm", c.DM, length/m.Rate, maxOverlap, c.Period)
 		}
-		s.setAmplitude(p.period, cmp.Or(c.Brightness, 1))
+		s.setAmplitude(period, cmp.Or(c.Brightness, 1))
+		if c.Width != 0 {
+			if widest := (s.end - s.start) / m.Rate / leastSweep; !(c.Width > 0 && c.Width <= widest) {
+				return nil, errs.Invalid.Errorf("a pulse's width is %.3g s, and may be at most 1/%d of its sweep across a channel: give a --width up to %.3g, a larger --dm or a smaller --nchan", c.Width, leastSweep, widest)
+			}
+			s.setWidth(c.Width, m.Rate, cmp.Or(c.Brightness, 1))
+		}
 		p.channels = append(p.channels, s)
 	}
 	p.meta.Header = map[string]string{
@@ -102,10 +126,13 @@ func New(c Config) (*Pulsar, error) {
 		"DM":     strconv.FormatFloat(c.DM, 'g', -1, 64),
 		"PERIOD": strconv.FormatFloat(c.Period, 'g', -1, 64),
 	}
+	if c.Telescope != "" {
+		p.meta.Header["TELESCOPE"] = c.Telescope
+	}
 	return p, nil
 }
 
-func (c Config) check() error {
+func (c *Config) check() error {
 	switch width := math.Abs(c.BWMHz); {
 	case c.Samples < 1 || c.Samples > recipe.MaxLength:
 		return errs.Invalid.Errorf("--samples is %d: ask for 1 to %d", c.Samples, int64(recipe.MaxLength))
@@ -131,7 +158,7 @@ func (p *Pulsar) Meta() signal.Meta { return p.meta }
 // Pulse returns the sample at which pulse k reaches the centre of the band.
 // Dedispersion to that frequency gathers all its power there, in every stream.
 // Pulse 0 is the first after the start.
-func (p *Pulsar) Pulse(k int64) int64 { return int64(math.Round((float64(k) + pulsePhase) * p.period)) }
+func (p *Pulsar) Pulse(k int64) int64 { return int64(math.Round(p.spin.arrival(k))) }
 
 // Read fills dst with the samples of a box.
 func (p *Pulsar) Read(ctx context.Context, box signal.Box, dst []byte) error {
@@ -155,6 +182,7 @@ func (p *Pulsar) Read(ctx context.Context, box signal.Box, dst []byte) error {
 
 type workspace struct {
 	noise [2 * segment]byte
+	pairs [segment]complex64 // of which a real recording keeps the first part
 	tones [segment]tone
 }
 
@@ -164,14 +192,40 @@ func (p *Pulsar) fill(dst []byte, stream int, from int64, work *workspace) {
 	tones, s := work.tones[:n], &p.channels[stream/p.meta.NPol]
 	clear(tones)
 	quiet := !p.interfere(tones, stream, from)
-	for k := int64(math.Floor((float64(from)-s.end-2)/p.period - pulsePhase)); float64(p.Pulse(k))+s.start < float64(from+n); k++ {
-		if s.add(tones, from-p.Pulse(k), stream%p.meta.NPol) {
+	first, last := p.spin.turns(float64(from)-s.end-2), p.spin.turns(float64(from+n)-s.start+2)
+	for k := int64(math.Ceil(first)); float64(k) <= last; k++ {
+		whole, late := math.Modf(p.spin.arrival(k))
+		if s.add(tones, from-int64(whole), pulse{late, stream % p.meta.NPol, random(random(p.seed) + uint64(k)*stateStep)}) {
 			quiet = false
 		}
 	}
+	if !quiet && s.wideAmplitude != 0 && p.meta.Coding.Bits == 8 {
+		dither(tones, p.seed, stream, from)
+	}
+	if p.meta.Coding.Complex {
+		p.addNoise(dst, tones, quiet, stream, from, work)
+		return
+	}
+	pairs := signal.As[byte](work.pairs[:])[:2*len(dst)]
+	p.addNoise(pairs, tones, quiet, stream, from, work)
+	if p.meta.Coding.Bits == 8 {
+		firstParts(dst, pairs)
+	} else {
+		firstParts(signal.As[float32](dst), signal.As[float32](pairs))
+	}
+}
+
+func firstParts[T any](dst, pairs []T) {
+	for i := range dst {
+		dst[i] = pairs[2*i]
+	}
+}
+
+// addNoise makes complex samples from some tones, which are all 0 if quiet.
+func (p *Pulsar) addNoise(dst []byte, tones []tone, quiet bool, stream int, from int64, work *workspace) {
 	codes := dst
 	if p.meta.Coding.Bits == 32 {
-		codes = work.noise[:2*n]
+		codes = work.noise[:2*len(tones)]
 	}
 	noise(codes, p.seed, stream, from)
 	pairs := signal.As[int8](codes)

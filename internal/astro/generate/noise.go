@@ -34,6 +34,17 @@ func random(state uint64) uint64 {
 
 const stateStep = 0xa0761d6478bd642f
 
+// dither adds up to half a code either way to each part of some tones. The noise
+// is whole codes already, so without this a faint tone would be rounded away.
+func dither(tones []tone, seed uint64, stream int, from int64) {
+	const parts, halves = (toneUnit - 1) * (1<<32 + 1), toneUnit / 2 * (1<<32 + 1)
+	state := random(random(^seed)+uint64(stream+1)*stateStep) + uint64(from)*stateStep
+	for i := range tones {
+		tones[i] += tone(random(state)&parts) - halves
+		state += stateStep
+	}
+}
+
 // noise fills dst with the complex int8 noise of a stream, from a sample on. Each
 // random word picks four samples.
 func noise(dst []byte, seed uint64, stream int, from int64) {

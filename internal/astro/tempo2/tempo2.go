@@ -13,9 +13,9 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
-// tempo2 lengthens its clock tables a row at a time. With glibc's default
-// threshold each row is a system call, and they take most of a run.
-const mallocSetting = "MALLOC_MMAP_THRESHOLD_=33554432"
+// tempo2 lengthens its clock tables a row at a time. With glibc's defaults
+// each row is a system call, and those take most of a run.
+var mallocSettings = []string{"MALLOC_MMAP_MAX_=0", "MALLOC_TOP_PAD_=67108864"}
 
 // Predict returns the predictor for the text of a par file. The request is polyco.Request's.
 func Predict(ctx context.Context, par, request string) (string, error) {
@@ -28,7 +28,7 @@ func Predict(ctx context.Context, par, request string) (string, error) {
 		return "", err
 	}
 	cmd := exec.CommandContext(ctx, "tempo2", "-npsr", "1", "-f", "pulsar.par", "-pred", request)
-	cmd.Dir, cmd.Env = dir, append(os.Environ(), mallocSetting)
+	cmd.Dir, cmd.Env = dir, append(os.Environ(), mallocSettings...)
 	said, err := cmd.CombinedOutput()
 	predictor, readErr := os.ReadFile(filepath.Join(dir, "t2pred.dat"))
 	switch {

@@ -8,8 +8,11 @@ import (
 )
 
 // Tempo2Request says what a client must ask of tempo2, for a job that folds by an ephemeris.
-func (s *Service) Tempo2Request(ctx context.Context, _ api.Caller, request api.JobRequest) (needed api.Tempo2Request, err error) {
+func (s *Service) Tempo2Request(ctx context.Context, caller api.Caller, request api.JobRequest) (needed api.Tempo2Request, err error) {
 	input, err := s.Store.Peek(ctx, request.Input)
+	if err == nil {
+		err = s.Store.MayRead(ctx, caller, input.Signal)
+	}
 	if err == nil {
 		needed.Pred, err = recipe.Tempo2Request(request.Args, input.Meta)
 	}

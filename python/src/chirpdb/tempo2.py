@@ -10,8 +10,8 @@ from typing import Any
 from . import errors
 from .cluster import Cluster
 
-# tempo2 lengthens its clock tables a row at a time. With glibc's default threshold each row is a system call.
-MALLOC_SETTING = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20)}
+# tempo2 lengthens its clock tables a row at a time. With glibc's defaults each row is a system call.
+MALLOC_SETTINGS = {"MALLOC_MMAP_MAX_": "0", "MALLOC_TOP_PAD_": str(64 << 20)}
 NOISE = re.compile("warning|warranty|free software|GPL", re.IGNORECASE)
 
 
@@ -26,7 +26,7 @@ def with_predictor(cluster: Cluster, request: dict[str, Any]) -> dict[str, Any]:
             ran = subprocess.run(
                 ["tempo2", "-npsr", "1", "-f", "pulsar.par", "-pred", pred],
                 cwd=directory,
-                env=os.environ | MALLOC_SETTING,
+                env=os.environ | MALLOC_SETTINGS,
                 stdin=subprocess.DEVNULL,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.STDOUT,
