@@ -9,11 +9,20 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
-// Limits on the samples in a row. PRESTO dedisperses only across less than a row.
-const (
-	mostInRow   = 4096
-	fewestInRow = 16
-)
+// rowLength returns the samples in a row. Rows are long, since PRESTO dedisperses only within one, and a multiple
+// of what it may downsample by. The last is padded, and a search takes long padding for pulses, so they fit the signal closely.
+func rowLength(m signal.Meta) int64 {
+	const unit, longest = 16, 4096
+	most := max(unit, min(longest, m.Samples/8, exportBoxBytes/4/int64(m.Streams()))/unit*unit)
+	padding := func(length int64) int64 { return (length - m.Samples%length) % length }
+	best := most
+	for length := most - unit; length > most/2; length -= unit {
+		if padding(length) < padding(best) {
+			best = length
+		}
+	}
+	return best
+}
 
 // searchOutput writes a filterbank as PSRFITS search mode.
 func searchOutput(_ context.Context, e *exporting) (output, error) {
@@ -24,9 +33,7 @@ func searchOutput(_ context.Context, e *exporting) (output, error) {
 	if err := requireMJD(m.Start, m.Rate); err != nil {
 		return output{}, err
 	}
-	// Every row is full, so rows are short enough that little of the file is padding.
-	length := max(fewestInRow, min(mostInRow, m.Samples/8, exportBoxBytes/4/int64(m.Streams())))
-	t := newSubintTable(m, e.products(m.NPol), 1<<(bits.Len64(uint64(length))-1), 'E')
+	t := newSubintTable(m, e.products(m.NPol), rowLength(m), 'E')
 	width := 32
 	if e.Bits == 8 {
 		t.form, width = 'B', 8

@@ -3,6 +3,7 @@ package recipe
 import (
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -42,5 +43,14 @@ func TestPolycoPhase(t *testing.T) {
 				t.Fatalf("%s: frame %d is off by %g turns, and its piece ends at %d", reference, frame, off, end)
 			}
 		}
+	}
+}
+
+// SQL has no client to run tempo2, so the refusal says what to run.
+func TestAnEphemerisAloneNamesItsPredictor(t *testing.T) {
+	m := signal.Meta{Kind: signal.Voltage, Coding: signal.Complex64, Samples: 1e6, NChan: 1, NPol: 1, FreqMHz: 1400, BWMHz: -1, Rate: 1e6, Start: signal.FromMJD(60000, 0)}
+	_, err := Resolve(Args{Op: Dedisperse, Par: "F0 10\nDM 5\n", Site: "pks"}, m, nil)
+	if err == nil || !strings.Contains(err.Error(), `-pred "pks 59999.998611 60000.001389 1399.5 1400.5 12 2 1200"`) {
+		t.Error(err)
 	}
 }

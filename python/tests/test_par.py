@@ -1,0 +1,38 @@
+"""Folding by an ephemeris."""
+
+import shutil
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import chirpdb
+
+PAR = "PSRJ J0900-4500\nRAJ 09:00:30\nDECJ -45:00:30\nF0 640.1\nPEPOCH 59000\nDM 1.25\n"
+
+
+@pytest.fixture
+def scan(db: chirpdb.Client) -> chirpdb.Signal:
+    if "par.scan" in db:
+        return db["par.scan"]
+    return db.ingest("par.scan", np.ones(20_000, np.complex64), freq_mhz=1400, bw_mhz=1, start="2020-06-01T09:00:00Z")
+
+
+def test_a_missing_tempo2_is_named(
+    db: chirpdb.Client, scan: chirpdb.Signal, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    monkeypatch.setenv("PATH", str(tmp_path))
+    with pytest.raises(chirpdb.Invalid, match="needs the program tempo2"):
+        db.dedisperse(scan, par=PAR, site="pks")
+    with pytest.raises(chirpdb.Invalid, match="--site"):
+        db.dedisperse(scan, par=PAR)
+
+
+@pytest.mark.skipif(not shutil.which("tempo2"), reason="needs tempo2")
+def test_an_ephemeris_gives_the_dm_and_the_phase(db: chirpdb.Client, scan: chirpdb.Signal) -> None:
+    db.dedisperse(scan, par=PAR, site="Murriyang", into="par.profile")
+    made = db.info("par.profile")["made_by"]["request"]
+    assert (made["dm"], made["output"], made["par"]) == ([1.25], "profile", PAR)
+    assert made["predictor"].startswith("ChebyModelSet 1 ")
+    with pytest.raises(chirpdb.Invalid, match="nowhere"):
+        db.dedisperse(scan, par=PAR, site="nowhere")
