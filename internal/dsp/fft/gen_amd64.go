@@ -174,6 +174,28 @@ func addPowers(sums, p []Vec) {
 	}
 }
 
+func runSquaresInt8(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+	switch Width() {
+	case 16:
+		runSquaresInt8x16(sums, x, n)
+	case 8:
+		runSquaresInt8x8(sums, x, n)
+	default:
+		runSquaresInt8x1(sums, x, n)
+	}
+}
+
+func runSquaresFloat32(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+	switch Width() {
+	case 16:
+		runSquaresFloat32x16(sums, x, n)
+	case 8:
+		runSquaresFloat32x8(sums, x, n)
+	default:
+		runSquaresFloat32x1(sums, x, n)
+	}
+}
+
 func weighBlocks(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights) {
 	switch Width() {
 	case 16:
@@ -930,6 +952,73 @@ func addPowersx16(sums, p []Vec) {
 		(*(*vf16)(to)), (*(*vf16)(unsafe.Add(to, 64))) = v7, v8
 		row = unsafe.Add(row, 128)
 		to = unsafe.Add(to, 128)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func runSquaresInt8x16(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+	constants := constantsx16
+	for i := range sums {
+		var sum0, sum1, sum2, sum3 vf16
+		for n := n; n > 0; n -= 64 {
+			v2, v3 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 0)))), *(*vu16)(unsafe.Add(constants, 1600))
+			v4, v5 := v2.Permute(v3), *(*vu16)(unsafe.Add(constants, 1664))
+			v6 := v4.ShiftLeft(v5)
+			v7 := v6.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v8 := v7.MulAdd(v7, sum0)
+			sum0 = v8
+			v10 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 16))))
+			v11 := v10.Permute(v3)
+			v12 := v11.ShiftLeft(v5)
+			v13 := v12.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v14 := v13.MulAdd(v13, sum1)
+			sum1 = v14
+			v16 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 32))))
+			v17 := v16.Permute(v3)
+			v18 := v17.ShiftLeft(v5)
+			v19 := v18.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v20 := v19.MulAdd(v19, sum2)
+			sum2 = v20
+			v22 := vu16{}.SetLo(archsimd.Uint32x8{}.SetLo(*(*archsimd.Uint32x4)(unsafe.Add(x, 48))))
+			v23 := v22.Permute(v3)
+			v24 := v23.ShiftLeft(v5)
+			v25 := v24.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v26 := v25.MulAdd(v25, sum3)
+			sum3 = v26
+			x = unsafe.Add(x, 64)
+		}
+		v27, v28 := sum0.Add(sum1), sum2.Add(sum3)
+		v29 := v27.Add(v28)
+		(*(*vf16)(unsafe.Pointer(&sums[i]))) = v29
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func runSquaresFloat32x16(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+	for i := range sums {
+		var sum0, sum1, sum2, sum3 vf16
+		for n := n; n > 0; n -= 64 {
+			v1 := (*(*vf16)(x))
+			v2 := v1.MulAdd(v1, sum0)
+			sum0 = v2
+			v3 := (*(*vf16)(unsafe.Add(x, 64)))
+			v4 := v3.MulAdd(v3, sum1)
+			sum1 = v4
+			v5 := (*(*vf16)(unsafe.Add(x, 128)))
+			v6 := v5.MulAdd(v5, sum2)
+			sum2 = v6
+			v7 := (*(*vf16)(unsafe.Add(x, 192)))
+			v8 := v7.MulAdd(v7, sum3)
+			sum3 = v8
+			x = unsafe.Add(x, 256)
+		}
+		v9, v10 := sum0.Add(sum1), sum2.Add(sum3)
+		v11 := v9.Add(v10)
+		(*(*vf16)(unsafe.Pointer(&sums[i]))) = v11
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -2280,6 +2369,73 @@ func addPowersx8(sums, p []Vec) {
 		}
 		row = unsafe.Add(row, 128)
 		to = unsafe.Add(to, 128)
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func runSquaresInt8x8(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+	constants := constantsx8
+	for i := range sums {
+		var sum0, sum1, sum2, sum3 vf8
+		for n := n; n > 0; n -= 32 {
+			v2, v3 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 0))).ReshapeToUint32s(), *(*vu8)(unsafe.Add(constants, 800))
+			v4, v5 := v2.Permute(v3), *(*vu8)(unsafe.Add(constants, 832))
+			v6 := v4.ShiftLeft(v5)
+			v7 := v6.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v8 := v7.MulAdd(v7, sum0)
+			sum0 = v8
+			v10 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 8))).ReshapeToUint32s()
+			v11 := v10.Permute(v3)
+			v12 := v11.ShiftLeft(v5)
+			v13 := v12.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v14 := v13.MulAdd(v13, sum1)
+			sum1 = v14
+			v16 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 16))).ReshapeToUint32s()
+			v17 := v16.Permute(v3)
+			v18 := v17.ShiftLeft(v5)
+			v19 := v18.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v20 := v19.MulAdd(v19, sum2)
+			sum2 = v20
+			v22 := archsimd.BroadcastUint64x4(*(*uint64)(unsafe.Add(x, 24))).ReshapeToUint32s()
+			v23 := v22.Permute(v3)
+			v24 := v23.ShiftLeft(v5)
+			v25 := v24.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v26 := v25.MulAdd(v25, sum3)
+			sum3 = v26
+			x = unsafe.Add(x, 32)
+		}
+		v27, v28 := sum0.Add(sum1), sum2.Add(sum3)
+		v29 := v27.Add(v28)
+		(*(*vf8)(unsafe.Pointer(&sums[i]))) = v29
+	}
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
+func runSquaresFloat32x8(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+	for i := range sums {
+		var sum0, sum1, sum2, sum3 vf8
+		for n := n; n > 0; n -= 32 {
+			v1 := (*(*vf8)(x))
+			v2 := v1.MulAdd(v1, sum0)
+			sum0 = v2
+			v3 := (*(*vf8)(unsafe.Add(x, 32)))
+			v4 := v3.MulAdd(v3, sum1)
+			sum1 = v4
+			v5 := (*(*vf8)(unsafe.Add(x, 64)))
+			v6 := v5.MulAdd(v5, sum2)
+			sum2 = v6
+			v7 := (*(*vf8)(unsafe.Add(x, 96)))
+			v8 := v7.MulAdd(v7, sum3)
+			sum3 = v8
+			x = unsafe.Add(x, 128)
+		}
+		v9, v10 := sum0.Add(sum1), sum2.Add(sum3)
+		v11 := v9.Add(v10)
+		(*(*vf8)(unsafe.Pointer(&sums[i]))) = v11
 	}
 	archsimd.ClearAVXUpperBits()
 }

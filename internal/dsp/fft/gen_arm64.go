@@ -69,6 +69,14 @@ func addPowers(sums, p []Vec) {
 	addPowersx4(sums, p)
 }
 
+func runSquaresInt8(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+	runSquaresInt8x4(sums, x, n)
+}
+
+func runSquaresFloat32(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+	runSquaresFloat32x4(sums, x, n)
+}
+
 func weighBlocks(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights) {
 	weighBlocksx4(sum, powers, z, outer, w)
 }
@@ -787,6 +795,67 @@ func addPowersx4(sums, p []Vec) {
 		}
 		row = unsafe.Add(row, 128)
 		to = unsafe.Add(to, 128)
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func runSquaresInt8x4(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+	constants := constantsx4
+	for i := range sums {
+		var sum0, sum1, sum2, sum3 vf4
+		for n := n; n > 0; n -= 16 {
+			v2, v3 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 0))), *(*vu4)(unsafe.Add(constants, 400))
+			v4 := v2.Mul(v3)
+			v5 := v4.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v6 := v5.MulAdd(v5, sum0)
+			sum0 = v6
+			v8 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 4)))
+			v9 := v8.Mul(v3)
+			v10 := v9.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v11 := v10.MulAdd(v10, sum1)
+			sum1 = v11
+			v13 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 8)))
+			v14 := v13.Mul(v3)
+			v15 := v14.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v16 := v15.MulAdd(v15, sum2)
+			sum2 = v16
+			v18 := archsimd.BroadcastUint32x4(*(*uint32)(unsafe.Add(x, 12)))
+			v19 := v18.Mul(v3)
+			v20 := v19.BitsToInt32().ShiftAllRight(24).ConvertToFloat32()
+			v21 := v20.MulAdd(v20, sum3)
+			sum3 = v21
+			x = unsafe.Add(x, 16)
+		}
+		v22, v23 := sum0.Add(sum1), sum2.Add(sum3)
+		v24 := v22.Add(v23)
+		(*(*vf4)(unsafe.Pointer(&sums[i]))) = v24
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func runSquaresFloat32x4(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+	for i := range sums {
+		var sum0, sum1, sum2, sum3 vf4
+		for n := n; n > 0; n -= 16 {
+			v1 := (*(*vf4)(x))
+			v2 := v1.MulAdd(v1, sum0)
+			sum0 = v2
+			v3 := (*(*vf4)(unsafe.Add(x, 16)))
+			v4 := v3.MulAdd(v3, sum1)
+			sum1 = v4
+			v5 := (*(*vf4)(unsafe.Add(x, 32)))
+			v6 := v5.MulAdd(v5, sum2)
+			sum2 = v6
+			v7 := (*(*vf4)(unsafe.Add(x, 48)))
+			v8 := v7.MulAdd(v7, sum3)
+			sum3 = v8
+			x = unsafe.Add(x, 64)
+		}
+		v9, v10 := sum0.Add(sum1), sum2.Add(sum3)
+		v11 := v9.Add(v10)
+		(*(*vf4)(unsafe.Pointer(&sums[i]))) = v11
 	}
 }
 

@@ -68,6 +68,14 @@ func addPowers(sums, p []Vec) {
 	addPowersx1(sums, p)
 }
 
+func runSquaresInt8(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+	runSquaresInt8x1(sums, x, n)
+}
+
+func runSquaresFloat32(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+	runSquaresFloat32x1(sums, x, n)
+}
+
 func weighBlocks(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights) {
 	weighBlocksx1(sum, powers, z, outer, w)
 }

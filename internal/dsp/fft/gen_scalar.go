@@ -656,6 +656,58 @@ func addPowersx1(sums, p []Vec) {
 
 //go:norace
 //go:nocheckptr
+func runSquaresInt8x1(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+	for i := range sums {
+		var sum0, sum1, sum2, sum3 vf1
+		for n := n; n > 0; n -= 4 {
+			v2 := vf1((*[1]int8)(unsafe.Add(x, 0))[0])
+			v3 := v2*v2 + sum0
+			sum0 = v3
+			v5 := vf1((*[1]int8)(unsafe.Add(x, 1))[0])
+			v6 := v5*v5 + sum1
+			sum1 = v6
+			v8 := vf1((*[1]int8)(unsafe.Add(x, 2))[0])
+			v9 := v8*v8 + sum2
+			sum2 = v9
+			v11 := vf1((*[1]int8)(unsafe.Add(x, 3))[0])
+			v12 := v11*v11 + sum3
+			sum3 = v12
+			x = unsafe.Add(x, 4)
+		}
+		v13, v14 := sum0+sum1, sum2+sum3
+		v15 := v13 + v14
+		(*(*vf1)(unsafe.Pointer(&sums[i]))) = v15
+	}
+}
+
+//go:norace
+//go:nocheckptr
+func runSquaresFloat32x1(sums [][Lanes]float32, x unsafe.Pointer, n int) {
+	for i := range sums {
+		var sum0, sum1, sum2, sum3 vf1
+		for n := n; n > 0; n -= 4 {
+			v1 := (*(*vf1)(x))
+			v2 := v1*v1 + sum0
+			sum0 = v2
+			v3 := (*(*vf1)(unsafe.Add(x, 4)))
+			v4 := v3*v3 + sum1
+			sum1 = v4
+			v5 := (*(*vf1)(unsafe.Add(x, 8)))
+			v6 := v5*v5 + sum2
+			sum2 = v6
+			v7 := (*(*vf1)(unsafe.Add(x, 12)))
+			v8 := v7*v7 + sum3
+			sum3 = v8
+			x = unsafe.Add(x, 16)
+		}
+		v9, v10 := sum0+sum1, sum2+sum3
+		v11 := v9 + v10
+		(*(*vf1)(unsafe.Pointer(&sums[i]))) = v11
+	}
+}
+
+//go:norace
+//go:nocheckptr
 func weighBlocksx1(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []complex64, w *Weights) {
 	var totalRe, totalIm vf1
 	var energy vf1

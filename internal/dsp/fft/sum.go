@@ -39,6 +39,28 @@ func Energy(p []Vec) (sum float64) {
 	return sum
 }
 
+// AddEnergies adds to each of sums the squares of the next n real values of src, whose coding is plain.
+// n is a multiple of 64, and at most 2,048.
+func AddEnergies(sums []float64, src []byte, c signal.Coding, n int) {
+	var parts [batch][Lanes]float32
+	size := n * c.Bits / 8
+	for some := range slices.Chunk(sums, batch) {
+		run, values := front(src, len(some)*size), []float32(nil) // the squares of int8s stay in range
+		if c.Bits == 8 {
+			runSquaresInt8(parts[:len(some)], address(run), n)
+		} else {
+			runSquaresFloat32(parts[:len(some)], address(run), n)
+		}
+		for i := range some {
+			if c.Bits != 8 {
+				values = signal.As[float32](run[i*size:][:size])
+			}
+			some[i] += totalPower(&parts[i], values)
+		}
+		src = src[len(run):]
+	}
+}
+
 // AddPowers adds the squared magnitude of each number of p to the real part of its sum, and the square of that to the imaginary part.
 func AddPowers(sums, p []Vec) { addPowers(sums, front(p, len(sums))) }
 

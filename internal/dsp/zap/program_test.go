@@ -114,6 +114,30 @@ func TestAnHourStaysSmall(t *testing.T) {
 	}
 }
 
+func TestSamplesThatAreNotFiniteAreRefused(t *testing.T) {
+	in := sky{coding: signal.Complex64, bw: 16, nchan: 1, npol: 1, samples: 1 << 14}.record()
+	signal.As[float32](in.Data)[1<<14] = float32(math.NaN())
+	r := withSK(in, recipe.Args{})
+	if _, err := flowtest.Run(program(method.All[0], r, in, 1), []flowtest.Signal{in}, []signal.Meta{r.Results[0].Meta}, flowtest.Tamper{}); !errors.Is(err, errs.Invalid) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func BenchmarkSurvey(b *testing.B) {
+	in := sky{coding: complex8, bw: 64, nchan: 1, npol: 2, samples: 1 << 21, carrier: 5, impulses: 50}.record()
+	p := surveyOnly{program(method.All[0], withSK(in, recipe.Args{}), in, 1)}
+	for b.Loop() {
+		must(flowtest.Run(p, []flowtest.Signal{in}, nil, flowtest.Tamper{}))
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/(1<<22), "ns/sample")
+}
+
+type surveyOnly struct{ flow.Program }
+
+func (p surveyOnly) Stages() []flow.Stage { return p.Program.Stages()[:1] }
+
+func (surveyOnly) Check([][]flow.Proof) error { return nil }
+
 func BenchmarkFold(b *testing.B) {
 	for _, c := range []struct {
 		name    string

@@ -1,10 +1,11 @@
 package zap
 
 import (
-	"cmp"
 	"math"
 	"math/cmplx"
 	"slices"
+
+	"gonum.org/v1/gonum/floats"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
@@ -40,11 +41,10 @@ type spectra struct {
 	hann   []float64
 	places [][2]int     // of each bin: its Vec and lane
 	turns  []complex128 // exp(-2 pi i k / block)
-	ones   []float32
 }
 
 func newSpectra(block int) *spectra {
-	s := &spectra{row: fft.NewRow(block), ones: fft.AlignedCopy(slices.Repeat([]float32{1}, 2*block))}
+	s := &spectra{row: fft.NewRow(block)}
 	for k := range block {
 		vec, lane := s.row.Locate(k)
 		s.hann = append(s.hann, math.Pow(math.Sin(math.Pi*float64(k)/float64(block)), 2))
@@ -59,11 +59,12 @@ type tester struct {
 	coding signal.Coding
 	npol   int
 
-	powers, sorted []float64 // by block
-	frame          []complex64
-	window, work   []fft.Vec
-	spectrum       []fft.Vec
-	sums           []fft.Vec // of each bin's power in Re, and of its square in Im
+	powers       []float64 // by block
+	usual        []float64 // those of the clean blocks
+	frame        []complex64
+	window, work []fft.Vec
+	spectrum     []fft.Vec
+	sums         []fft.Vec // of each bin's power in Re, and of its square in Im
 }
 
 func newTester(s *spectra, in signal.Meta) *tester {
@@ -88,11 +89,11 @@ func (t *tester) test(c *cell, margin int64) (v verdict, _ error) {
 		return v, nil
 	}
 
-	limit := t.limit(c, blocks, clean, func(src []byte) float64 { _, energy := fft.Inner(t.ones, src, t.coding); return energy })
+	limit := t.limit(c, blocks, clean, int((c.To-c.From)/block))
 	if slices.ContainsFunc(t.powers, func(p float64) bool { return math.Abs(p-limit) < doubt*limit }) {
-		limit = t.limit(c, blocks, clean, t.exactEnergy)
+		limit = t.limit(c, blocks, clean, 0)
 	}
-	if err := cmp.Or(proof.Finite(t.sorted[0]), proof.Finite(t.sorted[len(clean)-1])); err != nil { // NaNs sort first
+	if err := proof.Finite(floats.Sum(t.usual)); err != nil {
 		return v, err
 	}
 	for i, p := range t.powers {
@@ -134,20 +135,48 @@ func cleanBlocks(c *cell, block int64, spoilt []span) []int {
 }
 
 // limit sets each block's power, and returns the most that it may be. The lower quartile
-// gives the spread, since interference only adds power.
-func (t *tester) limit(c *cell, blocks int, clean []int, energy func([]byte) float64) float64 {
-	t.powers, t.sorted = append(t.powers[:0], make([]float64, blocks)...), t.sorted[:0]
+// gives the spread, since interference only adds power. The first few blocks are summed quickly, in float32.
+func (t *tester) limit(c *cell, blocks int, clean []int, quick int) float64 {
+	t.powers, t.usual = append(t.powers[:0], make([]float64, blocks)...), t.usual[:0]
 	for pol := range t.npol {
-		for i := range t.powers {
-			t.powers[i] += energy(t.block(c, pol, i))
+		fft.AddEnergies(t.powers[:quick], c.samples[pol*len(c.samples)/t.npol:], t.coding, len(t.hann)*int(t.coding.Values()))
+		for i := quick; i < blocks; i++ {
+			t.powers[i] += t.exactEnergy(t.block(c, pol, i))
 		}
 	}
 	for _, i := range clean {
-		t.sorted = append(t.sorted, t.powers[i])
+		t.usual = append(t.usual, t.powers[i])
 	}
-	slices.Sort(t.sorted)
-	median, lower := t.sorted[len(clean)/2], t.sorted[len(clean)/4]
+	median := nth(t.usual, len(clean)/2)
+	lower := nth(t.usual[:len(clean)/2], len(clean)/4)
 	return median + impulseSigmas*max((median-lower)/quartile, leastSigma*median)
+}
+
+// nth returns the value that would be number n if all were sorted, and moves the lesser ones before it. This is
+// Hoare's selection. A sort would take a quarter of the survey's time.
+func nth(all []float64, n int) float64 {
+	for low, high := 0, len(all)-1; low < high; {
+		i, j, pivot := low, high, all[n]
+		for i <= j {
+			for all[i] < pivot {
+				i++
+			}
+			for pivot < all[j] {
+				j--
+			}
+			if i <= j {
+				all[i], all[j] = all[j], all[i]
+				i, j = i+1, j-1
+			}
+		}
+		if j < n {
+			low = i
+		}
+		if n < i {
+			high = j
+		}
+	}
+	return all[n]
 }
 
 // values returns those of a block, until the next call.
@@ -166,11 +195,11 @@ func (t *tester) exactEnergy(src []byte) (sum float64) {
 
 // testBins adds to a verdict the bins of one polarisation whose kurtosis is not that of noise.
 func (t *tester) testBins(v *verdict, c *cell, pol int, frames []int) error {
-	var energy float64
+	var sum [1]float64
 	for _, i := range frames {
-		_, e := fft.Inner(t.ones, t.block(c, pol, i), t.coding)
-		energy += e
+		fft.AddEnergies(sum[:], t.block(c, pol, i), t.coding, len(t.hann)*int(t.coding.Values()))
 	}
+	energy := sum[0]
 	if energy < 1e-70 { // too small for float32, as is the job
 		return nil
 	}

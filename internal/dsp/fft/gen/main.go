@@ -21,6 +21,7 @@ func main() {
 		g.dot()
 		g.inner()
 		g.addPowers()
+		g.runSquares()
 		g.weighBlocks()
 		g.filterTaps()
 		g.grids()

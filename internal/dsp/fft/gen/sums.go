@@ -54,6 +54,29 @@ func (g gen) addPowers() {
 	})
 }
 
+// runSquares emits kernels that sum the squares of each run of n values, a multiple of 64.
+// They leave parts of each sum in as many lanes as a vector has.
+func (g gen) runSquares() {
+	for _, size := range []int{1, 4} {
+		g.Kernel(map[int]string{1: "runSquaresInt8", 4: "runSquaresFloat32"}[size], "sums [][Lanes]float32, x unsafe.Pointer, n int", func() {
+			g.Block("for i := range sums", func() {
+				g.Line("var sum0, sum1, sum2, sum3 Vf")
+				g.Block(fmt.Sprint("for n := n; n > 0; n -= ", 4*g.Lanes), func() {
+					for i := range 4 {
+						x := g.floats("x", i*g.Bytes())
+						if size == 1 {
+							x = g.LoadInt8("x", i*g.Lanes, 1)[0]
+						}
+						g.Line("sum%d = %s", i, g.Op("MulAdd", x, x, fmt.Sprint("sum", i)))
+					}
+					g.Step(4*g.Lanes*size, "x")
+				})
+				g.Line("%s = %s", emit.Mem("Vf", "unsafe.Pointer(&sums[i])", 0), g.Op("Add", g.Op("Add", "sum0", "sum1"), g.Op("Add", "sum2", "sum3")))
+			})
+		})
+	}
+}
+
 // inner emits kernels that sum w[i] x[i] and x[i]^2 over some periods of n values, a multiple of 64,
 // each with the same weights. They leave parts of those in the real and imaginary parts of
 // as many lanes as a vector has.
