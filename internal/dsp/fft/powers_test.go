@@ -1,7 +1,6 @@
 package fft
 
 import (
-	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -31,7 +30,7 @@ func TestAddPowers(t *testing.T) {
 	AddPowers(sums, p)
 	AddPowers(sums, p)
 	for i := range 3 * Lanes {
-		if got, power := sums[i/Lanes].At(i%Lanes), float64(i*i+1); got != complex64(complex(2*power, 2*math.Pow(power, 2))) {
+		if got, power := sums[i/Lanes].At(i%Lanes), float64(i*i+1); got != complex64(complex(2*power, 2*power*power)) {
 			t.Fatalf("number %d has the sums %g", i, got)
 		}
 	}

@@ -28,6 +28,7 @@ func bytesOf(all []mark) []byte {
 type marks struct {
 	*program
 	env   flow.Env
+	needs []flow.Need
 	tiles map[int][]mark // by the survey's task
 }
 
@@ -43,8 +44,10 @@ func (m *marks) within(ctx context.Context, box signal.Box, wanted func(mark) bo
 		return nil, nil
 	}
 	first, end := box.Stream/in.NPol, fft.CeilDiv(box.Stream+box.Streams, in.NPol)
-	margin := m.recipe.Zap.Margin
-	tasks := m.survey.tasksOf(first, end, max(from-margin, 0), to+margin)
+	// Weights are sought within the whole band's sweep, which is further than a task's own channels reach.
+	tasks := slices.DeleteFunc(m.survey.tasksOf(first, end, from, to), func(task int) bool {
+		return !slices.ContainsFunc(m.needs, func(need flow.Need) bool { return need.Has(flow.Task{Index: task}) })
+	})
 	if err := m.fetch(ctx, tasks); err != nil {
 		return nil, err
 	}

@@ -81,13 +81,26 @@ func canNotch(r *recipe.Recipe) bool {
 
 func (p *program) Stages() []flow.Stage { return p.stages }
 
-// Needs has every task wait for the whole survey, since only the method knows which times
-// lie behind a task's weights. Each fetches just the tiles that it turns out to need.
+// surveyed returns the survey's tasks whose marks a later task can depend on. It fetches just those that it
+// turns out to need. One that reads the input and only keeps tiles depends on no time that it doesn't read. Of
+// any other, only the method knows which times lie behind its weights and gaps, so it waits for them all.
+func (p *program) surveyed(t flow.Task) (needs []flow.Need) {
+	if stage := &p.stages[t.Stage]; stage.ReadBytes == 0 || stage.StoreBytes > 0 {
+		return []flow.Need{{To: p.stages[0].Tasks}}
+	}
+	for _, read := range p.Reads(t) {
+		if read.Input == 0 {
+			needs = append(needs, p.survey.during(read.Box.From, read.Box.To))
+		}
+	}
+	return needs
+}
+
 func (p *program) Needs(t flow.Task) []flow.Need {
 	if t.Stage == 0 {
 		return nil
 	}
-	needs := []flow.Need{{To: p.stages[0].Tasks}}
+	needs := p.surveyed(t)
 	for _, need := range p.inner.Needs(flow.Task{Stage: t.Stage - 1, Index: t.Index}) {
 		need.Stage++
 		needs = append(needs, need)
@@ -112,7 +125,7 @@ func (p *program) Run(ctx context.Context, t flow.Task, outer flow.Env) (flow.Pr
 	if t.Stage == 0 {
 		return p.survey.run(ctx, t.Index, outer)
 	}
-	m := &marks{program: p, env: outer, tiles: map[int][]mark{}}
+	m := &marks{program: p, env: outer, needs: p.surveyed(t), tiles: map[int][]mark{}}
 	return p.inner.Run(context.WithValue(ctx, marksKey{}, m), flow.Task{Stage: t.Stage - 1, Index: t.Index}, env{outer, m, &reader{filter: p.filter}})
 }
 

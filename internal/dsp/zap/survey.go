@@ -81,14 +81,18 @@ func (s *survey) stage() flow.Stage {
 	return stage
 }
 
-// tasksOf lists, in order, the tasks that have some samples of the channels [first, end).
+// during returns the tasks that can have marks among the samples [from, to).
+func (s *survey) during(from, to int64) flow.Need {
+	z := s.recipe.Zap
+	timeOf := func(sample int64) int { return int(min(max(sample, 0)/z.Cell, s.recipe.Cells()-1) / s.cells) }
+	return flow.Need{From: timeOf(from-z.Margin) * s.groups, To: (timeOf(to-1+z.Margin) + 1) * s.groups}
+}
+
+// tasksOf lists, in order, those of them that have any of the channels [first, end).
 func (s *survey) tasksOf(first, end int, from, to int64) (tasks []int) {
-	timeOf := func(sample int64) int {
-		return int(min(sample/s.recipe.Zap.Cell, s.recipe.Cells()-1) / s.cells)
-	}
-	for time := timeOf(from); time <= timeOf(to-1); time++ {
+	for all := s.during(from, to); all.From < all.To; all.From += s.groups {
 		for group := first / s.channels; group <= (end-1)/s.channels; group++ {
-			tasks = append(tasks, time*s.groups+group)
+			tasks = append(tasks, all.From+group)
 		}
 	}
 	return tasks

@@ -124,6 +124,20 @@ func TestDedispersedInputWithGapsMatchesTheReference(t *testing.T) {
 	}
 }
 
+func TestLongSweepsMatchTheReference(t *testing.T) {
+	in := sky{complex8, 2, 1, 1, 1 << 20, 0, 5, 50, 0}.record()
+	for _, args := range []recipe.Args{
+		{Channels: 1}, {Channels: 256, Interference: recipe.Interference{ZapBy: recipe.ByFrames}}, {Channels: 256, Edges: recipe.Wrap, Reference: "1403"},
+	} {
+		args.Op, args.DMs, args.SK, args.Output, args.Average = recipe.Dedisperse, []float64{25000}, true, signal.Filterbank, 1<<14/args.Channels
+		r := must(recipe.Resolve(args, in.Meta, nil))
+		result, _ := run(program(method.All[0], r, in, 16), r, in)
+		if err := must(reference.Verify(t.Context(), r, 0, in.Read, nil, result.Read)).Err(); err != nil {
+			t.Errorf("%+v: %v", r.Args, err)
+		}
+	}
+}
+
 func TestJobsMatchTheReference(t *testing.T) {
 	sk, all := recipe.Interference{SK: true}, recipe.Interference{SK: true, ZapBand: "1391:1392.3,1402:1404,1406.1:1406.2", ZapTime: "0.001:0.0011,0.0163:0.0165"}
 	lists := all
