@@ -46,6 +46,8 @@ on 32 cores, so differences under a quarter mean nothing. The gapped input lacks
 
 A profile of one product doubles in size, since it always has counts. So does a filterbank, over the stretch that has gaps.
 
+Interference lowers weights by the same means: see [its entry](interference.md).
+
 ## Exports
 
 At first only values of no weight were filled. The sample beside a gap then had a small weight, and came out at 2.5 against a level of 18:

@@ -44,3 +44,11 @@ def test_bad_lists_are_refused(db, spoilt):
     for options in ({"zap_band": (1, 2)}, {"zap_band": "2:1"}, {"zap_time": [("now", 2)]}):
         with pytest.raises(chirpdb.Invalid):
             db.dedisperse(spoilt, dm=30, **options)
+
+
+def test_sql_says_what_was_left_out(cluster, spoilt, name):
+    options = "dm = 30, output = profile, period = 0.015, bins = 64, channels = 64, sk = true, zap_band = '1398:1399'"
+    (row,) = cluster.run("sql", f"DEDISPERSE {spoilt} WITH ({options}) INTO {name}")
+    assert 0.3 < float(row["left_out"]) < 0.4
+    assert not row["warning"]
+    cluster.run("verify", name)
