@@ -40,7 +40,7 @@ undid what large ones had overshot, and with a short append it left the nodes 11
 and holds groups to each node's excess as well as each disk's. Those three went in together, with larger pieces in the test, so I have no figure for each. In 60 runs of `TestFromEightNodesToTen`
 the most was 1.155. The excess is evening a node's two disks, which the least there leaves out.
 
-No plan is stored. Whoever is the janitor weighs the disks, counting a group that is moving at its goal, so resuming is starting again.
+No plan is stored. Whoever is the janitor measures the disks, counting a group that is moving at its goal, so resuming is starting again.
 
 Two hangs were found by tests. A group whose files are all rotten fails to move for ever. One whose files are dropped in mid-move has no node left that knows of it. The janitor now asks the
 homes whether they can still finish, and calls the move off if neither can.

@@ -245,6 +245,7 @@ func TestAnAdministratorCanFollowTheManual(t *testing.T) {
 			o.refused("not safe to stop", fmt.Sprint("chirpdb cluster maintain ", (node+1)%first))
 			if node%2 == 0 {
 				time.Sleep(manualRepairAfter + 4*clustertest.Tick)
+				o.run("chirpdb cluster maintain %d --for 1h", node)
 			}
 		})
 	}

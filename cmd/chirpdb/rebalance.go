@@ -38,6 +38,10 @@ The cluster goes on with it if this command or any node stops. Run it again to w
 		}
 		return report(state, func(w io.Writer) {
 			switch moved := sizeText(state.MovedBytes); {
+			case state.Waiting != "":
+				fmt.Fprintf(w, "rebalancing: %s moved, and waiting, as %s\n", moved, state.Waiting)
+			case state.Running && state.MovedBytes+state.LeftBytes == 0:
+				fmt.Fprintln(w, "rebalancing: the moves are being planned")
 			case state.Running:
 				fmt.Fprintf(w, "rebalancing: %s moved and %s to go\n", moved, sizeText(state.LeftBytes))
 			case *cancel:

@@ -52,6 +52,9 @@ func (s *services) tryMaintain(ctx context.Context, id int, until time.Time) err
 	var others []int
 	err := s.members.Maintain(ctx, id, until, func(nodes []member.Node) error {
 		before, others = nodes[id].MaintainedUntil, nil
+		if nodes[id].Maintained(s.clock.Now) && !s.members.Live(id) {
+			return nil // it has been stopped already, and only the time changes
+		}
 		for _, n := range nodes {
 			if n.ID != id && n.Maintained(s.clock.Now) {
 				others = append(others, n.ID)

@@ -92,7 +92,7 @@ func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+pendingPath, rpc.JSON(k.repairer.pending))
 	mux.Handle("POST "+exposedPath, rpc.JSON(k.exposedHere))
 	mux.Handle("POST "+movablePath, rpc.JSON(k.repairer.movable))
-	mux.Handle("POST "+weighPath, rpc.JSON(k.weighHere))
+	mux.Handle("POST "+measurePath, rpc.JSON(k.measureHere))
 	mux.Handle("POST "+lostPath, rpc.JSON(k.lostHere))
 }
 

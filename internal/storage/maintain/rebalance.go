@@ -123,7 +123,7 @@ func (r *rebalancer) record(ctx context.Context, began api.Rebalancing, edit fun
 // run goes on until the disks are even, or a round finds nothing to move. Users' writes could keep it going for ever, so the rounds are few.
 func (r *rebalancer) run(ctx context.Context) error {
 	const mostRounds = 4
-	w, err := r.weigh(ctx)
+	w, err := r.measure(ctx)
 	for round := 0; err == nil && round < mostRounds && (len(w.moving) > 0 || !w.even()); round++ {
 		before := r.moved.Load()
 		if w, err = r.round(ctx, w); r.moved.Load() == before {
@@ -137,7 +137,7 @@ func (r *rebalancer) run(ctx context.Context) error {
 }
 
 // round first moves whole groups, which changes no version. Where they are too few or too large for that to be enough, single pieces follow.
-func (r *rebalancer) round(ctx context.Context, w weights) (_ weights, err error) {
+func (r *rebalancer) round(ctx context.Context, w measurement) (_ measurement, err error) {
 	total, planned := r.moved.Load(), []placement.Move(nil)
 	for _, m := range w.moving {
 		total += m.Copied()
@@ -150,19 +150,19 @@ func (r *rebalancer) round(ctx context.Context, w weights) (_ weights, err error
 	if err := r.moveGroups(ctx, planned, w.moving); err != nil {
 		return w, err
 	}
-	if w, err = r.weighAtRest(ctx); err != nil || w.even() {
+	if w, err = r.measureAtRest(ctx); err != nil || w.even() {
 		return w, err
 	}
 	if err := r.movePieces(ctx, w); err != nil {
 		return w, err
 	}
-	return r.weighAtRest(ctx)
+	return r.measureAtRest(ctx)
 }
 
-// weighAtRest gives the segments that groups have left some time to delete them.
-func (r *rebalancer) weighAtRest(ctx context.Context) (weights, error) {
+// measureAtRest gives the segments that groups have left some time to delete them.
+func (r *rebalancer) measureAtRest(ctx context.Context) (measurement, error) {
 	for tries := 0; ; tries++ {
-		if w, err := r.weigh(ctx); err != nil || !w.leaving || tries == retryPaces || !sleep.For(ctx, r.versions.Pace) {
+		if w, err := r.measure(ctx); err != nil || !w.leaving || tries == retryPaces || !sleep.For(ctx, r.versions.Pace) {
 			return w, cmp.Or(err, ctx.Err())
 		}
 	}
@@ -263,7 +263,7 @@ func (r *repairer) movable(_ context.Context, groups []placement.Group) ([]bool,
 }
 
 // movePieces moves single pieces of the largest versions, until the disks are even or no piece is small enough to help.
-func (r *rebalancer) movePieces(ctx context.Context, w weights) error {
+func (r *rebalancer) movePieces(ctx context.Context, w measurement) error {
 	r.total.Store(r.moved.Load() + int64(w.Excess()))
 	largest, err := r.largestVersions(ctx)
 	if err != nil {
@@ -282,14 +282,14 @@ func (r *rebalancer) movePieces(ctx context.Context, w weights) error {
 				return ctx.Err()
 			} else if err != nil { // it may have been dropped, or have lost rows
 				slog.Info("a rebalance is passing over a version", "signal", v.Ref(), "cause", err)
-				w.Scales = before
+				w.Usage = before
 			}
 		}
 	}
 	return nil
 }
 
-func (r *rebalancer) shed(ctx context.Context, w weights, ref signal.Ref, aim placement.Aim) error {
+func (r *rebalancer) shed(ctx context.Context, w measurement, ref signal.Ref, aim placement.Aim) error {
 	old, err := r.versions.Load(ctx, ref)
 	if err != nil {
 		return err

@@ -91,12 +91,12 @@ func TestSpreadKeepsCopiesApartAndEvensTheFirst(t *testing.T) {
 }
 
 // regrouped stores recordings on the first nodes of a roster, and moves groups to even out disks of some capacities.
-func regrouped(r *replica.Roster, first, racks, recordings int, capacity func(replica.Site) float64) (s *Scales, moves []Move, least float64) {
+func regrouped(r *replica.Roster, first, racks, recordings int, capacity func(replica.Site) float64) (s *Usage, moves []Move, least float64) {
 	var disks []Disk
 	for _, site := range r.Sites {
 		disks = append(disks, Disk{Site: site, Capacity: capacity(site)})
 	}
-	s, sizes := NewScales(disks), map[Pair]int64{}
+	s, sizes := NewUsage(disks), map[Pair]int64{}
 	for i := range recordings {
 		for _, pair := range recording(rosterOf(first, racks), fmt.Sprint(i), 2*first+i*37%(30*first)) {
 			sizes[pair]++

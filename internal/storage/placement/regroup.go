@@ -27,11 +27,11 @@ func (m Move) Copied() (bytes int64) {
 	return bytes
 }
 
-// Regroup brings the scales nearer to even by moving whole groups. It is given each group as a move to where it is, and returns those that go elsewhere.
+// Regroup brings the disks nearer to even by moving whole groups. It is given each group as a move to where it is, and returns those that go elsewhere.
 //
 // No disk or node gives more than it has too much, or takes more than it lacks, so no byte moves needlessly. The groups that two nodes
 // share go to one node together, since a recording's run is dealt over those groups. The first copies of a confined group stay.
-func (s *Scales) Regroup(r *replica.Roster, groups []Move) []Move {
+func (s *Usage) Regroup(r *replica.Roster, groups []Move) []Move {
 	type candidate struct {
 		Move
 		bundle uint64
@@ -48,18 +48,18 @@ func (s *Scales) Regroup(r *replica.Roster, groups []Move) []Move {
 	})
 	level, apart := s.level(), apartIn(r)
 	for pass := range uint64(replica.Copies) {
-		var last *pan
+		var last *nodeUsage
 		for i := range all {
 			g := &all[i]
 			if i > 0 && g.bundle != all[i-1].bundle {
 				last = nil
 			}
 			role, size := (g.bundle+pass)%replica.Copies, float64(g.Bytes)
-			from, node := s.disks[g.To[role]], s.pans[g.To[role].Node]
+			from, node := s.disks[g.To[role]], s.byID[g.To[role].Node]
 			if from == nil || from.fill(-size) < level || role == 0 && !g.Group.ConfinedTo(nil) {
 				continue
 			}
-			fits := func(p *pan) bool {
+			fits := func(p *nodeUsage) bool {
 				if p != node && (node.fill(-size) < level || p.fill(size) > level) {
 					return false
 				}
@@ -67,7 +67,7 @@ func (s *Scales) Regroup(r *replica.Roster, groups []Move) []Move {
 				return to.fill(size) <= level && r.TakesWrites(to.Site) && apart(to.Node, g.To[1-role].Node)
 			}
 			if last == nil || !fits(last) {
-				roomy := slices.DeleteFunc(slices.Clone(s.nodes), func(p *pan) bool { return !fits(p) })
+				roomy := slices.DeleteFunc(slices.Clone(s.nodes), func(p *nodeUsage) bool { return !fits(p) })
 				if len(roomy) == 0 {
 					continue
 				}

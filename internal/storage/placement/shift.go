@@ -19,7 +19,7 @@ func Spread(r *replica.Roster, pairs []Pair) {
 		}
 	}
 	for role := 0; role < replica.Copies && len(disks) > 0; role++ {
-		s, held := NewScales(disks), count(pairs, role)
+		s, held := NewUsage(disks), count(pairs, role)
 		if role > 0 && len(pairs) < leastRun*len(s.nodes) {
 			return
 		}
@@ -30,9 +30,9 @@ func Spread(r *replica.Roster, pairs []Pair) {
 	}
 }
 
-// Shed changes the pairs of a version's pieces, which have some sizes, so that the scales come nearer to even.
+// Shed changes the pairs of a version's pieces, which have some sizes, so that the disks come nearer to even.
 // It moves only the copies of some roles, and returns how many.
-func (s *Scales) Shed(r *replica.Roster, pairs []Pair, sizes []int64, aim Aim, roles ...int) (moved int) {
+func (s *Usage) Shed(r *replica.Roster, pairs []Pair, sizes []int64, aim Aim, roles ...int) (moved int) {
 	const classesPerDoubling = 8
 	classes := map[int][]int{}
 	for i, size := range sizes {
@@ -54,7 +54,7 @@ func (s *Scales) Shed(r *replica.Roster, pairs []Pair, sizes []int64, aim Aim, r
 }
 
 // shedAlike is Shed for pieces of about one size.
-func (s *Scales) shedAlike(r *replica.Roster, pairs []Pair, size float64, aim Aim, roles []int) (moved int) {
+func (s *Usage) shedAlike(r *replica.Roster, pairs []Pair, size float64, aim Aim, roles []int) (moved int) {
 	before := count(pairs, roles...)
 	held := maps.Clone(before)
 	maps.DeleteFunc(held, func(site replica.Site, _ int) bool { return s.disks[site] == nil })
@@ -78,8 +78,8 @@ func (s *Scales) shedAlike(r *replica.Roster, pairs []Pair, size float64, aim Ai
 	return moved
 }
 
-// Uneven reports whether any move of a piece of some size could make the scales more even.
-func (s *Scales) Uneven(size float64, aim Aim) bool {
+// Uneven reports whether any move of a piece of some size could make the disks more even.
+func (s *Usage) Uneven(size float64, aim Aim) bool {
 	one := map[replica.Site]int{}
 	for site := range s.disks {
 		one[site] = 1

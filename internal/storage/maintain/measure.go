@@ -15,7 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-const weighPath = "/node/maintain/weigh"
+const measurePath = "/node/maintain/measure"
 
 // contents is what a node's disks hold.
 type contents struct {
@@ -26,8 +26,8 @@ type contents struct {
 	Leaving bool `json:"leaving,omitempty"`
 }
 
-// weighHere first deletes the files that are known to be unused, and labels the new ones.
-func (k *Keeper) weighHere(ctx context.Context, _ struct{}) (c contents, _ error) {
+// measureHere first deletes the files that are known to be unused, and labels the new ones.
+func (k *Keeper) measureHere(ctx context.Context, _ struct{}) (c contents, _ error) {
 	notices, _, err := k.versions.Catalog.List(ctx, version.SweepPrefix, catalog.ListOptions{})
 	if err != nil {
 		return c, err
@@ -38,7 +38,7 @@ func (k *Keeper) weighHere(ctx context.Context, _ struct{}) (c contents, _ error
 		_ = e.Decode(&some) // the scrubber finds what an unreadable notice named
 		owners = append(owners, some...)
 	}
-	_, _ = k.settle(ctx, owners, true) // files that it can't judge only make the weights less exact
+	_, _ = k.settle(ctx, owners, true) // files that it can't judge only make the sizes less exact
 	groups, err := k.versions.Groups(ctx)
 	if err != nil {
 		return c, err
@@ -55,9 +55,9 @@ func (k *Keeper) weighHere(ctx context.Context, _ struct{}) (c contents, _ error
 	return c, nil
 }
 
-// weights is what all the disks hold, or will once the moves under way have ended.
-type weights struct {
-	*placement.Scales
+// measurement is what all the disks hold, or will once the moves under way have ended.
+type measurement struct {
+	*placement.Usage
 	staying, moving []placement.Move
 	leaving         bool
 }
@@ -75,8 +75,8 @@ func (k *Keeper) steady(roster *replica.Roster) error {
 	return nil
 }
 
-// weigh asks every node what it holds. It fails while copies are being rebuilt, which matters more, and changes the answer.
-func (k *Keeper) weigh(ctx context.Context) (w weights, _ error) {
+// measure asks every node what it holds. It fails while copies are being rebuilt, which matters more, and changes the answer.
+func (k *Keeper) measure(ctx context.Context) (w measurement, _ error) {
 	s, roster := k.versions, k.files.Roster()
 	if err := k.steady(roster); err != nil {
 		return w, err
@@ -87,7 +87,7 @@ func (k *Keeper) weigh(ctx context.Context) (w weights, _ error) {
 	if err := k.tidy(ctx); err != nil { // so that the nodes hear of the files that a move has just left
 		return w, err
 	}
-	replies, silent := askAll[contents](ctx, k, weighPath, struct{}{})
+	replies, silent := askAll[contents](ctx, k, measurePath, struct{}{})
 	if i := slices.IndexFunc(silent, func(node int) bool { return !k.files.Lost(roster, node) }); i >= 0 {
 		return w, errs.Unavailable.Errorf("node %d does not say what it holds", silent[i])
 	}
@@ -108,7 +108,7 @@ func (k *Keeper) weigh(ctx context.Context) (w weights, _ error) {
 	if err != nil || len(disks) == 0 {
 		return w, cmp.Or(err, errs.Unavailable.Errorf("no disk is working"))
 	}
-	w.Scales = placement.NewScales(disks)
+	w.Usage = placement.NewUsage(disks)
 	for name, bytes := range sizes {
 		g, _ := placement.ParseGroup(name) // a node's shares are all of groups
 		place := groups.Of(g)
@@ -129,7 +129,7 @@ func (k *Keeper) weigh(ctx context.Context) (w weights, _ error) {
 }
 
 // even reports whether the disks are so nearly even that no move is worth its cost.
-func (w weights) even() bool {
+func (w measurement) even() bool {
 	const nodesWithin, disksWithin = 0.04, 0.1
 	nodes, disks := w.Spread()
 	return nodes <= nodesWithin && disks <= disksWithin

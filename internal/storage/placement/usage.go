@@ -17,54 +17,54 @@ type Disk struct {
 // fill returns the share of the disk that would be used if it took more.
 func (d Disk) fill(more float64) float64 { return (d.Used + more) / d.Capacity }
 
-// Scales weighs some disks against each other. They are even when all are used to the same share of their capacity.
-type Scales struct {
-	nodes []*pan
+// Usage is how full some disks are. They are even when all are used to the same share of their capacity.
+type Usage struct {
+	nodes []*nodeUsage
 	disks map[replica.Site]*Disk
-	pans  map[int]*pan // by node
+	byID  map[int]*nodeUsage
 }
 
-// pan is a node's disks, and their totals.
-type pan struct {
+// nodeUsage is a node's disks, and their totals.
+type nodeUsage struct {
 	Disk
 	disks []*Disk
 }
 
-// NewScales weighs some disks, whose capacities must be positive.
-func NewScales(disks []Disk) *Scales {
-	s := &Scales{disks: map[replica.Site]*Disk{}, pans: map[int]*pan{}}
+// NewUsage takes some disks, whose capacities must be positive.
+func NewUsage(disks []Disk) *Usage {
+	s := &Usage{disks: map[replica.Site]*Disk{}, byID: map[int]*nodeUsage{}}
 	for _, d := range disks {
-		if s.pans[d.Node] == nil {
-			s.pans[d.Node] = &pan{}
-			s.nodes = append(s.nodes, s.pans[d.Node])
+		if s.byID[d.Node] == nil {
+			s.byID[d.Node] = &nodeUsage{}
+			s.nodes = append(s.nodes, s.byID[d.Node])
 		}
-		p := s.pans[d.Node]
+		p := s.byID[d.Node]
 		p.Used, p.Capacity, p.disks, s.disks[d.Site] = p.Used+d.Used, p.Capacity+d.Capacity, append(p.disks, &d), &d
 	}
 	return s
 }
 
 // Clone returns a copy that later changes leave alone.
-func (s *Scales) Clone() *Scales {
+func (s *Usage) Clone() *Usage {
 	var disks []Disk
 	for _, p := range s.nodes {
 		for _, d := range p.disks {
 			disks = append(disks, *d)
 		}
 	}
-	return NewScales(disks)
+	return NewUsage(disks)
 }
 
 // Add puts an amount on a site, if that is one of the disks.
-func (s *Scales) Add(site replica.Site, amount float64) {
+func (s *Usage) Add(site replica.Site, amount float64) {
 	if d := s.disks[site]; d != nil {
 		d.Used += amount
-		s.pans[site.Node].Used += amount
+		s.byID[site.Node].Used += amount
 	}
 }
 
 // level returns the fill of every disk, were they even.
-func (s *Scales) level() float64 {
+func (s *Usage) level() float64 {
 	var all Disk
 	for _, p := range s.nodes {
 		all.Used, all.Capacity = all.Used+p.Used, all.Capacity+p.Capacity
@@ -73,7 +73,7 @@ func (s *Scales) level() float64 {
 }
 
 // Excess returns the least that must move for the disks to be even.
-func (s *Scales) Excess() (excess float64) {
+func (s *Usage) Excess() (excess float64) {
 	level := s.level()
 	for _, d := range s.disks {
 		excess += max(0, d.Used-level*d.Capacity)
@@ -82,7 +82,7 @@ func (s *Scales) Excess() (excess float64) {
 }
 
 // Spread returns how much fuller the fullest node is than the emptiest, and the same of any one node's disks, as shares of the mean.
-func (s *Scales) Spread() (nodes, disks float64) {
+func (s *Usage) Spread() (nodes, disks float64) {
 	level := s.level()
 	if !(level > 0) {
 		return 0, 0
@@ -120,8 +120,8 @@ const (
 )
 
 // deltas returns the fewest moves of pieces of one size that meet an aim. held has the pieces
-// that each site can give. A site that is not on the scales gives them all.
-func (s *Scales) deltas(size float64, held map[replica.Site]int, aim Aim) Deltas {
+// that each site can give. A site that is not one of the disks gives them all.
+func (s *Usage) deltas(size float64, held map[replica.Site]int, aim Aim) Deltas {
 	s, deltas, level := s.Clone(), Deltas{}, s.level()
 	half := 0.51 * size // so that disks a piece apart do not trade places for a small difference in capacity
 	helps := func(from, to filler) bool {
@@ -133,7 +133,7 @@ func (s *Scales) deltas(size float64, held map[replica.Site]int, aim Aim) Deltas
 		deltas[from]--
 		deltas[to]++
 	}
-	givers := func(p *pan) []*Disk {
+	givers := func(p *nodeUsage) []*Disk {
 		return slices.DeleteFunc(slices.Clone(p.disks), func(d *Disk) bool { return held[d.Site]+deltas[d.Site] <= 0 })
 	}
 	for site, n := range held {
@@ -149,7 +149,7 @@ func (s *Scales) deltas(size float64, held map[replica.Site]int, aim Aim) Deltas
 		if disks := givers(from); len(disks) > 0 {
 			move(fullest(disks, -half).Site, emptiest(to.disks, half).Site)
 		} else {
-			giving = slices.DeleteFunc(giving, func(p *pan) bool { return p == from })
+			giving = slices.DeleteFunc(giving, func(p *nodeUsage) bool { return p == from })
 		}
 	}
 	for _, p := range s.nodes {
