@@ -98,7 +98,7 @@ dist-%: NAME = chirpdb-$(RELEASE)-linux-$*
 dist-%:
 	rm -rf dist/$(NAME)
 	GOOS=linux GOARCH=$* $(GO) build -trimpath -ldflags=-s -o dist/$(NAME)/chirpdb ./cmd/chirpdb
-	cp -r LICENSE $(wildcard README.md CHANGELOG.md) docs dist/$(NAME)
+	cp -r LICENSE $(wildcard README.md CHANGELOG.md) docs monitoring dist/$(NAME)
 	tar -C dist --owner=0 --group=0 --remove-files -czf dist/$(NAME).tar.gz $(NAME)
 
 dist-python:

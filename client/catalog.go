@@ -29,9 +29,9 @@ func (c *Client) CatalogStatus(ctx context.Context) (CatalogStatus, error) {
 }
 
 // BackUpCatalog gives save a backup of the catalog, and a new one each time that
-// save fails with errs.Unavailable. It needs an administrator.
+// save fails with errs.Unavailable. It needs an administrator. Once save has succeeded, the cluster notes the time for its metrics.
 func (c *Client) BackUpCatalog(ctx context.Context, save func(io.Reader) error) error {
-	return c.retry(ctx, brief, anyNode, func(node int) error {
+	err := c.retry(ctx, brief, anyNode, func(node int) error {
 		reply, err := c.peers.Do(ctx, node, http.MethodGet, "/v1/catalog/backup")
 		if err != nil {
 			return err
@@ -39,4 +39,8 @@ func (c *Client) BackUpCatalog(ctx context.Context, save func(io.Reader) error) 
 		defer reply.Close()
 		return save(reply)
 	})
+	if err == nil {
+		_, _ = call[struct{}](ctx, c, brief, post("/v1/catalog/backup", nil)) // the backup is good even so, and at worst an alert asks for another
+	}
+	return err
 }

@@ -78,6 +78,9 @@ func summarise(w io.Writer, j client.Job) {
 }
 
 func listStages(w io.Writer, j client.Job) {
+	if j.Holdup != nil {
+		fmt.Fprintln(w, "held up by", j.Holdup)
+	}
 	if len(j.Stages) > 0 {
 		fmt.Fprintln(w, "\nSTAGE\tTASKS\tNODES\tSECONDS\tPREDICTED\tWIRE")
 	}

@@ -32,7 +32,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			return report(s, s.print)
+			return cmp.Or(report(s, s.print), s.verdict())
 		},
 	})
 }
@@ -155,4 +155,20 @@ func (s clusterStatus) print(w io.Writer) {
 	case len(s.Storage.AtRisk) == 0:
 		fmt.Fprintln(w, "Every row has two copies.")
 	}
+}
+
+// verdict fails unless every row is known to have a copy within reach.
+func (s clusterStatus) verdict() error {
+	if s.Storage == nil {
+		return errs.Unavailable.Errorf("the catalog can't be reached: start a majority of its members")
+	}
+	for _, r := range s.Storage.AtRisk {
+		if r.UnavailableRows > 0 {
+			return errs.Unavailable.Errorf("some rows have no copy within reach, as in %s: bring back their nodes or disks, or else ingest the original again or see `chirpdb accept-loss`", r.Ref)
+		}
+	}
+	if s.Storage.MayBeUnavailable {
+		return errs.Unavailable.Errorf("some rows may have no copy within reach, and there were too many to look at them all: bring back the nodes or disks that are out")
+	}
+	return nil
 }

@@ -133,6 +133,8 @@ type StorageHealth struct {
 	AtRisk []AtRisk `json:"at_risk"`
 	// Partial says that there were too many versions to look at them all.
 	Partial bool `json:"partial,omitempty"`
+	// MayBeUnavailable says that some of the rows that were not looked at may have no copy within reach.
+	MayBeUnavailable bool `json:"may_be_unavailable,omitempty"`
 	// Auditing lists nodes whose files are being compared with the catalog.
 	Auditing       []int `json:"auditing,omitempty"`
 	FailedSegments []int `json:"failed_segments,omitempty"`

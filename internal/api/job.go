@@ -78,6 +78,9 @@ type Job struct {
 	// TasksSaved counts the finished tasks that a restart of the whole cluster would not repeat.
 	TasksSaved int `json:"tasks_saved,omitempty"`
 
+	// Holdup is set if something is seen to slow the job.
+	Holdup *Holdup `json:"held_up_by,omitempty"`
+
 	Stages []JobStage `json:"stages,omitempty"`
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 )
 
 // WriteStream has write fill a file from start to end. The file appears whole or not at all,
@@ -33,9 +34,11 @@ type appender struct {
 }
 
 func (a *appender) Write(data []byte) (int, error) {
-	if err := a.writeAt(data, a.end); err != nil {
-		return 0, err
+	for part := range slices.Chunk(data, 4*pieceBytes) { // longer writes take fresh huge pages, which can be slow to get
+		if err := a.writeAt(part, a.end); err != nil {
+			return 0, err
+		}
+		a.end += int64(len(part))
 	}
-	a.end += int64(len(data))
 	return len(data), nil
 }

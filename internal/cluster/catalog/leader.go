@@ -1,15 +1,11 @@
 package catalog
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 )
 
 // seekEvery is the mean time between tries at a leader that is out of reach.
@@ -48,11 +44,6 @@ func (c *Catalog) seekLeader() {
 
 // leader asks one member which node leads. It gives -1 if none does.
 func (c *Catalog) leader(to route) (node int, err error) {
-	ctx, cancel := context.WithTimeout(c.life, c.Timeouts().Hedge)
-	defer cancel()
-	status, err := pb.NewMaintenanceClient(to.conn).Status(ctx, &pb.StatusRequest{})
-	if status.GetLeader() == 0 {
-		return -1, err
-	}
-	return recovery.Replica{ID: status.Leader}.Node(), nil
+	status, err := c.statusAt(c.life, to)
+	return status.Leader, err
 }

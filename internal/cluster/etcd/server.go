@@ -28,9 +28,8 @@ import (
 )
 
 const (
-	// quota is the most bytes in use at which commits that begin new work are accepted.
 	// etcd's own quota is off, because once reached it also refuses the commits that drop things.
-	quota = 8 << 30
+	quota = catalog.Quota
 	// history is how long old revisions stay readable.
 	history = 5 * time.Minute
 	// tick is Raft's, and the time between a leader's heartbeats.

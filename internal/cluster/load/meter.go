@@ -23,6 +23,7 @@ const (
 type meter struct {
 	active  int
 	last    time.Time
+	total   time.Duration // with any in flight
 	busy    time.Duration // since the last sample
 	pending time.Duration // the sum of the transfers' own times in busy
 	ended   time.Duration // the same, of the transfers that have ended
@@ -34,6 +35,7 @@ type meter struct {
 func (m *meter) advance(now time.Time) {
 	if m.active > 0 {
 		m.busy += now.Sub(m.last)
+		m.total += now.Sub(m.last)
 		m.pending += time.Duration(m.active) * now.Sub(m.last)
 	}
 	m.last = now

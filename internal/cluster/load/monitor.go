@@ -34,6 +34,8 @@ type Config struct {
 	Kernels string // see Report
 	// Machine is where readings come from. Nil means this one.
 	Machine Machine
+	// DisksBusy, if set, gives how long each segment has had reads or writes under way.
+	DisksBusy func() map[int]time.Duration
 }
 
 // Transfer is a kind of work that moves bytes.
@@ -68,6 +70,8 @@ type Monitor struct {
 	link      peak // bytes a second
 	distances distances
 	carrier   carrier
+	totals    totals   // of work and starved only
+	history   []totals // at each tick
 
 	cpu, disk, network lasting
 }
@@ -96,6 +100,7 @@ func (m *Monitor) Run(ctx context.Context) error {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for {
+		m.keepTotals()
 		select {
 		case <-ctx.Done():
 			return nil

@@ -23,6 +23,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/reference"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/store"
 )
 
@@ -36,6 +37,8 @@ type testCluster struct {
 	nodes   []*Service
 	stops   []context.CancelFunc
 	input   flowtest.Signal
+	// diskDelays slow each node's disk.
+	diskDelays []atomic.Int64
 	// intercept, if set, stands between the wire and a node's job and storage handlers.
 	intercept atomic.Pointer[interceptor]
 }
@@ -45,7 +48,7 @@ type interceptor func(node int, w http.ResponseWriter, r *http.Request, next htt
 // newCluster takes how far the first nodes' clocks are out, if any are.
 func newCluster(t *testing.T, nodes int, memory int64, skews ...time.Duration) *testCluster {
 	skews = append(skews, make([]time.Duration, nodes)...)
-	c := &testCluster{t: t, members: membertest.New(t, nodes, 1), links: rpctest.New(t, nodes)}
+	c := &testCluster{t: t, members: membertest.New(t, nodes, 1), links: rpctest.New(t, nodes), diskDelays: make([]atomic.Int64, nodes)}
 	var running sync.WaitGroup
 	for id, link := range c.links {
 		dir := t.TempDir()
@@ -54,8 +57,9 @@ func newCluster(t *testing.T, nodes int, memory int64, skews ...time.Duration) *
 		clock.Routes(link.Mux, wall)
 		store := store.New(store.Config{Clock: agreed, Config: replica.Config{
 			Node: id, Dirs: map[int]string{id: dir}, Catalog: c.members.Catalogs[id], Members: c.members.Views[id], Peers: link.Peers,
+			Disk: func(dir string) segment.Disk { return slowDisk{segment.Dir(dir), &c.diskDelays[id]} },
 		}})
-		monitor := load.NewMonitor(load.Config{Node: id, Dirs: []string{dir}})
+		monitor := load.NewMonitor(load.Config{Node: id, Dirs: []string{dir}, DisksBusy: store.Files.Busy})
 		picture := load.NewPicture(monitor, link.Peers)
 		s := New(Config{
 			Catalog: c.members.Catalogs[id], Members: c.members.Views[id], Peers: link.Peers, Store: store, Monitor: monitor, Picture: picture,

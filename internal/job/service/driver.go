@@ -89,6 +89,7 @@ type driver struct {
 	tracker   tracker
 	slowDisks atomic.Pointer[[]int]     // as the admitter last gave them
 	confirmed atomic.Pointer[time.Time] // when the job was last known to be this driver's
+	involved  sync.Map                  // see involve
 	phase     atomic.Int32              // set by the driver's goroutine
 
 	// The rest belongs to the driver's goroutine.
@@ -156,6 +157,7 @@ func (s *Service) driverFor(r *record) *driver {
 	d.confirmed.Store(new(time.Now()))
 	s.mu.drivers[r.ID] = d
 	go d.watchFence(ctx)
+	go d.watchStrain(ctx, s.Clock.Local(r.Started), r.Length)
 	go func() {
 		d.finish(ctx)
 		cancel()

@@ -184,6 +184,9 @@ func (s *Service) abort(ctx context.Context, r *record, job api.Job, state api.J
 		ops = append(ops, event.Of(ctx, "cancel", event.Job, r.ID, "owner "+r.User))
 	}
 	_, err := s.Catalog.Commit(ctx, append(conds, r.unchanged()), ops...)
+	if err == nil && state == api.Failed {
+		s.failed.Add(1)
+	}
 	return err
 }
 

@@ -69,6 +69,7 @@ func (d *driver) runTasks(ctx context.Context, w work) (*reports, error) {
 		Advice:  func(stage int) schedule.Advice { return r.choice.Stages[stage].Advice },
 		Near:    r.near,
 	})
+	d.involve(slices.Concat(holders(r.pieces), d.record.Plan.Nodes)...)
 	if err := r.gatherWorkers(); err != nil {
 		return nil, err
 	}
@@ -164,6 +165,11 @@ func (r *run) ended(a *schedule.Attempt, outcome worker.Outcome, err error) erro
 	r.retire(a, &outcome.Report)
 	for _, other := range beaten {
 		r.retire(other, nil)
+	}
+	for _, stored := range outcome.Report.Stored {
+		for _, c := range stored.Piece.Copies {
+			r.involve(c.Node)
+		}
 	}
 	return r.reports.add(&outcome.Report)
 }

@@ -78,6 +78,7 @@ type Service struct {
 	end  context.CancelFunc
 	// admitter is set while this node has that role.
 	admitter atomic.Pointer[admitter]
+	failed   atomic.Int64 // see Failures
 
 	mu struct {
 		sync.Mutex
@@ -105,6 +106,8 @@ func (s *Service) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+vacancyPath, rpc.JSON(s.serveVacancy))
 	mux.Handle("POST "+offerPath, rpc.JSON(s.serveOffer))
 	mux.Handle("POST "+startPath, rpc.JSON(s.awaitStart))
+	mux.Handle("POST "+queuePath, rpc.JSON(s.serveQueue))
+	mux.Handle("POST "+strainPath, rpc.JSON(s.serveStrain))
 	mux.Handle("POST "+stopPath, rpc.JSON(s.stop))
 	mux.Handle("POST "+worker.ComplainPath, rpc.JSON(s.complain))
 	mux.Handle("POST "+worker.HoldersPath, rpc.JSON(s.locate))

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -51,7 +52,7 @@ func (p *tracker) open(job api.Job) {
 	defer p.mu.Unlock()
 	if !job.State.Ended() {
 		job.TasksRedone = max(job.TasksRedone, p.job.TasksRedone+p.job.TasksDone-job.TasksDone)
-		job.WireBytes = max(job.WireBytes, p.job.WireBytes)
+		job.WireBytes, job.Holdup = max(job.WireBytes, p.job.WireBytes), cmp.Or(p.job.Holdup, job.Holdup)
 	}
 	p.job, p.finished, p.nodes, p.began = job, nil, nil, nil
 	p.job.Stages = slices.Clone(job.Stages)

@@ -39,6 +39,9 @@ type task struct {
 	offCore  func() // nil unless the task has a core
 	raise    func() // gives its thread back the priority of the rest
 	computed time.Duration
+	// tookCore is when it last got a core, by the wall and by its thread's clock.
+	tookCore   time.Time
+	tookCoreAt time.Duration
 }
 
 // execute runs the task. A panic in a program fails one job, not the node.
@@ -71,14 +74,16 @@ func (t *task) takeCore(ctx context.Context) (err error) {
 	if t.offCore, err = t.worker.cores.enter(ctx, t.order.Due, 0, false); err == nil {
 		runtime.LockOSThread()
 		t.raise = priority.Compute(t.order.Due)
-		t.computed -= threadTime()
+		t.tookCore, t.tookCoreAt = time.Now(), threadTime()
 	}
 	return err
 }
 
 func (t *task) leaveCore() {
 	if t.offCore != nil {
-		t.computed += threadTime()
+		got := threadTime() - t.tookCoreAt
+		t.computed += got
+		t.worker.Monitor.Computed(time.Since(t.tookCore), got)
 		t.raise()
 		runtime.UnlockOSThread()
 		t.offCore()

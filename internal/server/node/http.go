@@ -84,6 +84,7 @@ func (s *services) publicRoutes() {
 
 	s.forMonitors("GET /v1/catalog", s.catalogSeats)
 	s.forAdmins("GET /v1/catalog/backup", s.backUpCatalog)
+	s.forAdmins("POST /v1/catalog/backup", s.noteBackup)
 	s.forAdmins("GET /v1/catalog/found", s.listFound)
 	s.forAdmins("POST /v1/catalog/found", withBody(s.store.BringBack))
 

@@ -198,7 +198,7 @@ func (n *node) work(ctx context.Context) (err error) {
 		Catalog: cat, Members: s.members, Peers: s.peers, Buffers: n.buffers(), Pace: n.Tick, RepairAfter: n.RepairAfter,
 	}})
 	disks := n.disks.Paths()
-	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels(), Machine: n.Env.Machine})
+	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels(), Machine: n.Env.Machine, DisksBusy: s.store.Files.Busy})
 	picture := load.NewPicture(s.monitor, s.peers)
 	s.jobs = service.New(service.Config{
 		Catalog: cat, Members: s.members, Peers: s.peers, Clock: s.clock, Store: s.store, Monitor: s.monitor, Picture: picture,
@@ -213,6 +213,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	picture.Routes(s.routes)
 	s.jobs.Routes(s.routes)
 	s.routes.Handle("POST "+config.RenewPath, rpc.JSON(s.renewUser))
+	s.routes.Handle("POST "+surveyPath, rpc.JSON((&surveyor{take: s.takeSurvey}).latest))
 	s.publicRoutes()
 
 	// Each of these runs until ctx ends, and ends the node if it fails.

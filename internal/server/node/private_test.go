@@ -110,6 +110,7 @@ var routeAudiences = map[string]struct {
 	"POST /v1/rebalance":             {admins, "", ""},
 	"DELETE /v1/rebalance":           {admins, "", ""},
 	"GET /v1/catalog/backup":         {admins, "", ""},
+	"POST /v1/catalog/backup":        {admins, "", ""},
 	"GET /v1/catalog/found":          {admins, "", ""},
 	"POST /v1/catalog/found":         {admins, "", "{}"},
 	"GET /debug/pprof/":              {admins, "", ""},

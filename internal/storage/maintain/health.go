@@ -45,24 +45,29 @@ func (k *Keeper) Health(ctx context.Context) (api.StorageHealth, error) {
 	}
 	health.Auditing = auditing
 	refs := map[signal.Ref]bool{}
+	var sorted []signal.Ref // the hurt ones first, since only they can have lost both copies to one node's trouble
 	for _, e := range hurt {
-		refs[version.RefIn(e.Key)] = true
+		refs[version.RefIn(e.Key)], sorted = true, append(sorted, version.RefIn(e.Key))
 	}
 	partial, err := k.addExposed(ctx, refs, health.Auditing)
 	if err != nil {
 		return health, err
 	}
-	sorted := slices.SortedFunc(maps.Keys(refs), func(a, b signal.Ref) int {
+	for _, ref := range sorted {
+		delete(refs, ref)
+	}
+	sorted = append(sorted, slices.SortedFunc(maps.Keys(refs), func(a, b signal.Ref) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Version, b.Version))
-	})
+	})...)
 	risks := make([]api.AtRisk, min(len(sorted), maxAssessed))
 	var surveyed atomic.Int64
-	var cut atomic.Bool
+	var cut, hurtCut atomic.Bool
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(16)
 	for i := range risks {
 		if surveyed.Load() > maxSurveyed {
 			cut.Store(true)
+			hurtCut.CompareAndSwap(false, i < len(hurt))
 			break
 		}
 		group.Go(func() (err error) {
@@ -70,11 +75,13 @@ func (k *Keeper) Health(ctx context.Context) (api.StorageHealth, error) {
 			risks[i], files, err = k.riskOf(ctx, sorted[i], maxFiles, false)
 			surveyed.Add(int64(files))
 			cut.CompareAndSwap(false, files >= maxFiles)
+			hurtCut.CompareAndSwap(false, files >= maxFiles && i < len(hurt))
 			return err
 		})
 	}
 	err = group.Wait()
-	health.Partial = partial || len(refs) > maxAssessed || cut.Load()
+	health.Partial = partial || len(sorted) > maxAssessed || cut.Load()
+	health.MayBeUnavailable = health.Partial && nodesOut(roster) >= replica.Copies || hurtCut.Load() || len(hurt) > maxAssessed
 	health.AtRisk = append(health.AtRisk, slices.DeleteFunc(risks, func(r api.AtRisk) bool { return len(r.Nodes) == 0 })...)
 	return health, err
 }
@@ -102,16 +109,9 @@ func (k *Keeper) auditing(ctx context.Context) (nodes []int, _ error) {
 func (k *Keeper) addExposed(ctx context.Context, refs map[signal.Ref]bool, auditing []int) (partial bool, _ error) {
 	roster := k.files.Roster()
 	question := exposure{Nodes: slices.Clone(auditing), Segments: slices.Collect(maps.Keys(roster.Failed))}
-	out := 0 // the nodes that can't say what they hold
 	for node, n := range roster.Nodes {
-		if n.State == member.Removed {
-			continue
-		}
-		if !roster.IsLive(node) {
+		if n.State != member.Removed && !roster.IsLive(node) {
 			question.Nodes = append(question.Nodes, node)
-		}
-		if !roster.IsLive(node) || len(n.Failed) > 0 {
-			out++
 		}
 	}
 	if len(question.Nodes)+len(question.Segments) == 0 {
@@ -142,7 +142,7 @@ func (k *Keeper) addExposed(ctx context.Context, refs map[signal.Ref]bool, audit
 			refs[ref] = true
 		}
 	}
-	if out < replica.Copies {
+	if nodesOut(roster) < replica.Copies {
 		return partial, nil
 	}
 	for r, err := range k.versions.Records(ctx, "") { // no node knows of a group with both homes out
@@ -152,6 +152,16 @@ func (k *Keeper) addExposed(ctx context.Context, refs map[signal.Ref]bool, audit
 		refs[r.Ref()] = true
 	}
 	return partial, nil
+}
+
+// nodesOut counts the nodes that can't say all that they hold.
+func nodesOut(roster *replica.Roster) (out int) {
+	for node, n := range roster.Nodes {
+		if n.State != member.Removed && (!roster.IsLive(node) || len(n.Failed) > 0) {
+			out++
+		}
+	}
+	return out
 }
 
 // exposure asks which of a node's files have a home on some nodes or segments.

@@ -26,6 +26,12 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
+// janitorName is the name that the janitor holds.
+const janitorName = "table"
+
+// Janitor returns the node that was last seen to be the janitor.
+func (k *Keeper) Janitor() (node int, ok bool) { return k.versions.Members.Leader(janitorName) }
+
 // janitor has the duties that no node can do for its own files.
 type janitor struct {
 	*Keeper

@@ -112,7 +112,7 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 	tasks.Go(func() { k.repeat(ctx, rare, "repairing", k.repairer.step) })
 	tasks.Go(func() { k.repeat(ctx, rare, "collecting files", (&collector{Keeper: k}).step) })
 	tasks.Go(func() { k.files.Scrub(ctx, k.doubted.add) })
-	s.Members.Lead(ctx, "table", func(ctx context.Context, _ catalog.Cond) {
+	s.Members.Lead(ctx, janitorName, func(ctx context.Context, _ catalog.Cond) {
 		j := &janitor{Keeper: k, lastCensus: time.Now()}
 		all := map[string]func(context.Context) error{
 			"tidying the catalog": k.tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,

@@ -136,6 +136,15 @@ func (s *Store) Routes(mux *http.ServeMux) {
 // Local returns this node's segments by number. The map must not be changed.
 func (s *Store) Local() map[int]*segment.Segment { return s.segments }
 
+// Busy returns how long each of this node's segments has had reads or writes under way.
+func (s *Store) Busy() map[int]time.Duration {
+	busy := map[int]time.Duration{}
+	for id, local := range s.segments {
+		busy[id] = local.Busy()
+	}
+	return busy
+}
+
 // Shunned reports whether a write to a segment has lately failed or stalled.
 func (s *Store) Shunned(segment int) bool { return s.writes.shunned(segment) }
 

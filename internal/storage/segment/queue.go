@@ -30,8 +30,11 @@ const maxOvertakes = 8
 
 // queue admits disk operations by class, and within a class by deadline and then in order.
 type queue struct {
-	mu        sync.Mutex
-	running   int
+	mu      sync.Mutex
+	running int
+	// busy is how long running was above 0, until changed.
+	busy      time.Duration
+	changed   time.Time
 	waiting   [classes][]waiter
 	overtaken [classes]int
 }
@@ -74,7 +77,7 @@ func (q *queue) leave(c Class, turn chan struct{}) {
 		q.waiting[c] = slices.Delete(q.waiting[c], i, i+1)
 		return
 	}
-	q.running--
+	q.addRunning(-1)
 	q.admit()
 }
 
@@ -83,7 +86,7 @@ func (q *queue) admit() {
 		for len(q.waiting[c]) > 0 && (q.running < depth[c] || q.overtaken[c] >= maxOvertakes) {
 			close(q.waiting[c][0].turn)
 			q.waiting[c] = q.waiting[c][1:]
-			q.running++
+			q.addRunning(1)
 			q.overtaken[c] = 0
 			for lower := c + 1; lower < classes; lower++ {
 				if len(q.waiting[lower]) > 0 {
@@ -92,6 +95,22 @@ func (q *queue) admit() {
 			}
 		}
 	}
+}
+
+func (q *queue) addRunning(n int) {
+	now := time.Now()
+	if q.running > 0 {
+		q.busy += now.Sub(q.changed)
+	}
+	q.running, q.changed = q.running+n, now
+}
+
+// Busy returns how long the segment has had reads or writes under way.
+func (s *Segment) Busy() time.Duration {
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	s.queue.addRunning(0)
+	return s.queue.busy
 }
 
 func (q *queue) length() int {

@@ -1,0 +1,104 @@
+# Prometheus alert rules for ChirpDB. They expect the nodes of a cluster under the job name chirpdb.
+groups:
+  - name: chirpdb
+    rules:
+      - alert: ChirpDBRowsUnavailable
+        expr: max by (job) (chirpdb_rows_unavailable) > 0 or max by (job) (chirpdb_survey_may_be_unavailable) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some rows have no copy within reach."
+          description: "`chirpdb cluster status` names the versions and nodes. Bring those back, or else ingest the original again."
+
+      - alert: ChirpDBCatalogDown
+        expr: max by (job) (chirpdb_catalog_up) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node can reach the catalog, so nothing can be read or written."
+          description: "Start a majority of its members."
+
+      - alert: ChirpDBRowsAtRisk
+        expr: |
+          max by (job) (chirpdb_rows_at_risk) > 0
+          unless max by (job) (chirpdb_nodes{state="maintenance"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some rows have only one copy within reach."
+          description: "A large rebuild takes hours. If the number does not fall, look for full disks."
+
+      - alert: ChirpDBNodeDown
+        expr: max by (job) (chirpdb_nodes{state="down"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The catalog counts a node as down, and it is not under maintenance."
+          description: "`chirpdb cluster status` names it."
+
+      - alert: ChirpDBNodeNotScraped
+        expr: |
+          up{job="chirpdb"} == 0
+          unless on (job) (
+            max by (job) (chirpdb_nodes{state="maintenance"}) > 0 and max by (job) (chirpdb_nodes{state="down"}) == 0
+          )
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gives no metrics."
+          description: "The node is down or waits for the catalog, or Prometheus's credential has been withdrawn."
+
+      - alert: ChirpDBSurveyMissing
+        expr: max by (job) (chirpdb_catalog_up) unless max by (job) (chirpdb_survey_age_seconds < 900)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "No node knows how many copies there are, so a loss would go unseen."
+          description: "Run `chirpdb cluster status`."
+
+      - alert: ChirpDBDiskFailed
+        expr: chirpdb_segment_failed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Segment {{ $labels.segment }} on {{ $labels.instance }} has failed."
+          description: "Its copies are being rebuilt on others. Replace the disk."
+
+      - alert: ChirpDBDiskNearlyFull
+        expr: chirpdb_segment_bytes / chirpdb_segment_capacity_bytes > 0.85 unless chirpdb_segment_failed == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Segment {{ $labels.segment }} on {{ $labels.instance }} is over 85% full."
+          description: "Dump and drop old recordings, or add disks and run `chirpdb cluster rebalance`."
+
+      - alert: ChirpDBQueueSlow
+        expr: max by (job) (chirpdb_queue_oldest_wait_seconds) > 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A job has been queued for over an hour."
+          description: "`chirpdb jobs --active` shows what it waits behind."
+
+      - alert: ChirpDBJobsFailing
+        expr: sum by (job) (increase(chirpdb_jobs_failed_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A job has failed in the last 15 minutes."
+          description: "`chirpdb jobs` lists it, and `chirpdb job ID` says why."
+
+      - alert: ChirpDBBackupOld
+        expr: time() - max by (job) (chirpdb_catalog_backup_timestamp_seconds) > 26 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The catalog has not been backed up for over a day."
+          description: "Run `chirpdb catalog backup FILE` daily."
+
+      - alert: ChirpDBCatalogNearlyFull
+        expr: max by (job) (chirpdb_catalog_bytes / chirpdb_catalog_limit_bytes) > 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The catalog is over 80% full, and at 100% refuses new work."
+          description: "Drop versions that are no longer needed."
