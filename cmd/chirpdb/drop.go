@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -65,12 +66,26 @@ func dropLabel(ctx context.Context, c *client.Client, label string) error {
 	if err != nil || len(results) == 0 {
 		return cmp.Or(err, errs.NotFound.Errorf("%s has no results with the label %q", c.User(), label))
 	}
-	var refs []client.Ref
-	for _, result := range results {
-		if _, err := c.Drop(ctx, result.Ref().String()); err != nil {
-			return fmt.Errorf("dropped %d of %d results: %w", len(refs), len(results), err)
-		}
-		refs = append(refs, result.Ref())
+	const atOnce = 8 // each drop mostly waits for the catalog's disks
+	refs := make([]client.Ref, len(results))
+	byName := map[string][]client.Ref{} // drops of one name would conflict
+	for i, result := range results {
+		refs[i], byName[result.Name] = result.Ref(), append(byName[result.Name], result.Ref())
+	}
+	drops, ctx := errgroup.WithContext(ctx)
+	drops.SetLimit(atOnce)
+	for _, versions := range byName {
+		drops.Go(func() error {
+			for _, ref := range versions {
+				if _, err := c.Drop(ctx, ref.String()); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err := drops.Wait(); err != nil {
+		return fmt.Errorf("some of the results remain: %w", err)
 	}
 	return report(map[string]any{"dropped": refs}, func(w io.Writer) { fmt.Fprintf(w, "dropped %d results\n", len(refs)) })
 }

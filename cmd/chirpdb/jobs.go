@@ -35,13 +35,9 @@ func init() {
 				return errs.NotFound.Errorf("%s has no jobs with the label %q", filter.User, filter.Label)
 			case wait:
 				return awaitAll(ctx, c, jobs, nil)
-			case cancel: // from the newest, so that none starts in the place of one that was stopped
-				for i, job := range jobs {
-					if !job.State.Ended() {
-						if jobs[i], err = c.Cancel(ctx, job.ID); err != nil {
-							return err
-						}
-					}
+			case cancel:
+				if jobs, err = cancelAll(ctx, c, filter, jobs); err != nil {
+					return err
 				}
 			}
 			return reportJobs(jobs)
@@ -56,6 +52,22 @@ func init() {
 	f.BoolVar(&cancel, "cancel", false, "stop those of a label's jobs that have not committed")
 	cmd.MarkFlagsMutuallyExclusive("wait", "cancel")
 	root.AddCommand(cmd)
+}
+
+// cancelAll starts with the newest job, so that none starts in the place of one that was stopped.
+// It looks again until there are none, since their submission may have been going on.
+func cancelAll(ctx context.Context, c *client.Client, filter client.JobFilter, jobs []client.Job) (_ []client.Job, err error) {
+	for err == nil && api.CountJobs(jobs) != (api.JobCounts{}) {
+		for _, job := range jobs {
+			if !job.State.Ended() {
+				if _, err := c.Cancel(ctx, job.ID); err != nil {
+					return nil, err
+				}
+			}
+		}
+		jobs, err = c.Jobs(ctx, filter)
+	}
+	return jobs, err
 }
 
 // awaitAll waits for jobs of one label, and lists them. It fails if any did, or if others were refused.

@@ -53,26 +53,30 @@ type Queue struct {
 
 // SubmitAll submits requests as one set, in order, and waits whenever the queue is full. One that is
 // refused is noted in refused, and the others go on. It stops with an error if the cluster
-// can't be reached, or if the newest of its jobs is cancelled while it waits.
+// can't be reached, or if it finds one of its jobs cancelled.
 func (q Queue) SubmitAll(ctx context.Context, requests []JobRequest) (jobs []Job, refused Failures, _ error) {
 	requests = slices.Clone(requests)
 	if err := together(requests); err != nil {
 		return nil, nil, err
 	}
+	var unfinished []string
 	for len(requests) > 0 {
-		if ctx.Err() != nil {
-			return jobs, refused, context.Cause(ctx)
+		if err := cmp.Or(context.Cause(ctx), q.checkOldest(ctx, &unfinished)); err != nil {
+			return jobs, refused, err
 		}
 		job, err := q.Submit(ctx, requests[0])
 		switch {
 		case err == nil:
-			jobs = append(jobs, job)
+			if jobs = append(jobs, job); !job.State.Ended() {
+				unfinished = append(unfinished, job.ID)
+			}
 		case ctx.Err() != nil || errors.Is(err, errs.Unavailable):
 			return jobs, refused, err
 		case errs.From(err).RetryAfter > 0:
-			if err := q.pause(ctx, jobs, errs.From(err).RetryAfter); err != nil {
-				return jobs, refused, err
+			if q.Waiting != nil {
+				q.Waiting(len(jobs))
 			}
+			sleep.For(ctx, time.Duration(errs.From(err).RetryAfter*float64(time.Second)))
 			continue
 		default:
 			refused = append(refused, fmt.Errorf("%s: %w", requests[0].Input, err))
@@ -82,21 +86,18 @@ func (q Queue) SubmitAll(ctx context.Context, requests []JobRequest) (jobs []Job
 	return jobs, refused, nil
 }
 
-func (q Queue) pause(ctx context.Context, submitted []Job, seconds float64) error {
-	if q.Waiting != nil {
-		q.Waiting(len(submitted))
+// checkOldest removes the jobs that have ended from the front of a list, and fails at one that was
+// cancelled. Whoever cancels a whole label reaches the oldest, but may never catch up with the newest.
+func (q Queue) checkOldest(ctx context.Context, ids *[]string) error {
+	for ; len(*ids) > 0; *ids = (*ids)[1:] {
+		job, err := q.Get(ctx, (*ids)[0])
+		if err != nil || !job.State.Ended() {
+			return err
+		} else if job.State == Cancelled {
+			return errs.Cancelled.Errorf("job %s has been cancelled, so no more are submitted", job.ID)
+		}
 	}
-	if !sleep.For(ctx, time.Duration(seconds*float64(time.Second))) {
-		return context.Cause(ctx)
-	}
-	if len(submitted) == 0 {
-		return nil
-	}
-	newest, err := q.Get(ctx, submitted[len(submitted)-1].ID)
-	if err == nil && newest.State == Cancelled {
-		return errs.Cancelled.Errorf("job %s has been cancelled, so those after it are not submitted", newest.ID)
-	}
-	return err
+	return nil
 }
 
 // Failures are those of some jobs of a set.

@@ -13,7 +13,7 @@ import (
 )
 
 func TestASetWaitsAtAFullQueueUnlessItIsCancelled(t *testing.T) {
-	for state, want := range map[JobState]string{Queued: "[a c] 1 <nil>", Cancelled: "[a] 1 cancelled"} {
+	for state, want := range map[JobState]string{Queued: "[a c] 1 <nil>", Done: "[a c] 1 <nil>", Cancelled: "[a] 0 cancelled"} {
 		answers := []error{nil, errs.NotFound, errs.Retry(time.Millisecond, "full"), errs.Retry(time.Millisecond, "full"), nil}
 		jobs, refused, err := Queue{
 			Submit: func(_ context.Context, r JobRequest) (job Job, err error) {
@@ -21,7 +21,7 @@ func TestASetWaitsAtAFullQueueUnlessItIsCancelled(t *testing.T) {
 					t.Errorf("got %+v", r)
 				}
 				err, answers = answers[0], answers[1:]
-				return Job{ID: r.Input}, err
+				return Job{ID: r.Input, State: Queued}, err
 			},
 			Get: func(context.Context, string) (Job, error) { return Job{State: state}, nil },
 		}.SubmitAll(t.Context(), []JobRequest{{Input: "a", Key: "k"}, {Input: "b", Key: "k"}, {Input: "c", Key: "k"}})
@@ -32,8 +32,8 @@ func TestASetWaitsAtAFullQueueUnlessItIsCancelled(t *testing.T) {
 		if errors.Is(err, errs.Cancelled) {
 			err = errors.New("cancelled")
 		}
-		if got := fmt.Sprint(ids, len(refused), err); got != want || !errors.Is(refused.Of(3), errs.NotFound) {
-			t.Errorf("with the newest job %s: got %s, want %s", state, got, want)
+		if got := fmt.Sprint(ids, len(refused), err); got != want || len(refused) > 0 && !errors.Is(refused.Of(3), errs.NotFound) {
+			t.Errorf("with the oldest job %s: got %s, want %s", state, got, want)
 		}
 	}
 }

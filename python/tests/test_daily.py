@@ -60,8 +60,8 @@ def test_a_full_queue_is_waited_for_until_the_jobs_are_cancelled(db, noise, name
 
     monkeypatch.setattr(db, "_submit", full_at_times)
     if cancelled:
-        monkeypatch.setattr(chirpdb.Job, "state", "cancelled")
-        with pytest.raises(chirpdb.Cancelled, match="those after it are not submitted"):
+        monkeypatch.setattr(chirpdb.Job, "state", property(lambda _: "cancelled" if len(calls) > 1 else "queued"))
+        with pytest.raises(chirpdb.Cancelled, match="no more are submitted"):
             db.submit_all("fft", [scan] * 3)
     else:
         assert len(db.submit_all("fft", [scan] * 3).wait().cancel().results) == 3

@@ -1,6 +1,7 @@
 """A user's way to a cluster."""
 
 import builtins
+import itertools
 import operator
 import os
 import secrets
@@ -14,7 +15,7 @@ from typing import Any, Self, Unpack
 from numpy.typing import ArrayLike
 
 from . import errors
-from .cluster import BRIEF, LASTING, Cluster, with_query
+from .cluster import BRIEF, LASTING, Cluster, in_parallel, with_query
 from .dump import File, LoadOptions, dump, load
 from .find import Where, where_query
 from .ingest import IngestOptions, Source, date_text, description, gaps_of_copy, ingest, request_for
@@ -123,8 +124,9 @@ class Client:
         if active := self.jobs(label=label, active=True):
             raise errors.Conflict(f"{len(active)} jobs with this label have not ended: wait for them or cancel them")
         results = self.list(versions=True, label=label, owner=self.user)
-        for result in results:
-            self.drop(result)
+        # Drops of one name would conflict, and others mostly wait for the catalog's disks.
+        by_name = (builtins.list(group) for _, group in itertools.groupby(results, lambda result: result.name))
+        in_parallel(lambda versions: [self.drop(version) for version in versions], by_name, 8)
         return len(results)
 
     def undrop(self, signal: str | Signal, *, into: str | None = None) -> Signal:

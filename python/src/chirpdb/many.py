@@ -2,6 +2,7 @@
 
 import secrets
 import time
+from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, Self
 
@@ -65,11 +66,12 @@ def submit_all(submit: Callable[[dict[str, Any]], Job], requests: Sequence[dict[
     if len(requests) > 1 and "{}" not in shared.get("into", "{}"):
         raise errors.Invalid(f"every result would be called {shared['into']}: put {{}} in it for the input's name")
     jobs = Jobs(label=shared.get("label") or shared.get("key") or secrets.token_hex(4))
+    unfinished: deque[Job] = deque()
     try:
         for done, request in enumerate(requests):
             report(done, len(requests))
             key = request.get("key") and f"{request['key']}/{request['input']}"
-            _submit_one(jobs, submit, request | {"label": jobs.label, "key": key})
+            _submit_one(jobs, unfinished, submit, request | {"label": jobs.label, "key": key})
     except BaseException as error:
         error.add_note(f"the {len(jobs)} jobs submitted go on: use jobs(label={jobs.label!r}).wait() or .cancel()")
         raise
@@ -79,15 +81,20 @@ def submit_all(submit: Callable[[dict[str, Any]], Job], requests: Sequence[dict[
     return jobs
 
 
-def _submit_one(jobs: Jobs, submit: Callable[[dict[str, Any]], Job], request: dict[str, Any]) -> None:
+def _submit_one(
+    jobs: Jobs, unfinished: deque[Job], submit: Callable[[dict[str, Any]], Job], request: dict[str, Any]
+) -> None:
     while True:
+        # Whoever cancels a whole label reaches its oldest job, but may never catch up with the newest.
+        while unfinished and unfinished[0].refresh().ended:
+            if (oldest := unfinished.popleft()).state == "cancelled":
+                raise errors.Cancelled(f"job {oldest.id} has been cancelled, so no more are submitted")
         try:
-            return jobs.append(submit(request))
+            jobs.append(job := submit(request))
+            return None if job.ended else unfinished.append(job)
         except errors.Unavailable:
             raise
         except errors.Error as error:
             if not isinstance(error, errors.Overloaded) or not error.retry_after:
                 return jobs.refused.append((request["input"], error))
             time.sleep(error.retry_after)
-        if jobs and jobs[-1].refresh().state == "cancelled":
-            raise errors.Cancelled(f"job {jobs[-1].id} has been cancelled, so those after it are not submitted")
