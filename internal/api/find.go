@@ -35,7 +35,7 @@ type Where struct {
 	Until string `json:"until,omitempty"`
 }
 
-// Recording, as a Where's Kind, is whatever was ingested and not made by a job.
+// Recording is the Kind, in a Where, of whatever was ingested and not made by a job.
 const Recording = "recording"
 
 // Fields returns all but Header, by the names that they have in a URL's query and as flags.

@@ -17,7 +17,7 @@ import (
 const (
 	// MaxTogether is the most jobs that are submitted, or listed, together.
 	MaxTogether = 10_000
-	// InputName, in a request's Into, stands for the name of its input.
+	// InputName stands for the name of a request's input in its Into.
 	InputName = "{}"
 )
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"strconv"
-	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
@@ -29,7 +28,7 @@ func psrfitsPrimary(m signal.Meta, mode string) []byte {
 		return fallback
 	}
 	basis := "LIN"
-	if strings.HasPrefix(strings.ToUpper(text("", "FD_POLN", "BASIS")), "CIRC") {
+	if m.CircularFeeds() {
 		basis = "CIRC"
 	}
 	ra, dec := parseSexagesimal(m.Header["RA"]).String(), parseSexagesimal(m.Header["DEC"]).String()

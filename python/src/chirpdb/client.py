@@ -124,9 +124,14 @@ class Client:
         if active := self.jobs(label=label, active=True):
             raise errors.Conflict(f"{len(active)} jobs with this label have not ended: wait for them or cancel them")
         results = self.list(versions=True, label=label, owner=self.user)
+
+        def drop_each(versions: Iterable[Signal]) -> None:
+            for version in versions:
+                self.drop(version)
+
         # Drops of one name would conflict, and others mostly wait for the catalog's disks.
         by_name = (builtins.list(group) for _, group in itertools.groupby(results, lambda result: result.name))
-        in_parallel(lambda versions: [self.drop(version) for version in versions], by_name, 8)
+        in_parallel(drop_each, by_name, 8)
         return len(results)
 
     def undrop(self, signal: str | Signal, *, into: str | None = None) -> Signal:
