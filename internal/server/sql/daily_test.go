@@ -42,7 +42,7 @@ func (s site) night(t *testing.T) {
 	const scans, night = `FROM signals WHERE name LIKE 'scan_'`, `FROM jobs WHERE label = 'night'`
 	db.rows(`DEDISPERSE (SELECT name, version, right(name, 1)::int + 1 AS dm `+scans+` AND nchan = $1) WITH (dm = 9, label = $2, detach) INTO '{}.c'`, 1, "night")
 	contains(t, fmt.Sprint(db.rows(`WAIT FOR JOB (SELECT job `+night+`)`)), "done scan0.c 1", "done scan2.c 1")
-	db.expect("1 2 3 voltage", `SELECT string_agg(dm, ' '), min(output) FROM (SELECT * `+night+` ORDER BY input) j`)
+	db.expect("1 2 3 voltage", `SELECT string_agg(dms, ' '), min(output) FROM (SELECT * `+night+` ORDER BY input) j`)
 	contains(t, fmt.Sprint(db.rows(`CANCEL JOB (SELECT job `+night+`)`)), "done")
 	db.expect("22004", `DROP SIGNAL (SELECT name, NULL::int AS version `+scans+`)`)
 	db.rows(`DROP SIGNAL (SELECT name, version FROM versions WHERE label = 'night')`)

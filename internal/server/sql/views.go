@@ -169,7 +169,7 @@ func jobColumns() columns[api.Job] {
 	}.and(runColumns...).and(
 		text("error", func(j j) string { return j.Error.Message }).unless(func(j j) bool { return j.Error == nil }),
 		text("request", func(j j) string { return requestText(j.Request) }),
-		text("dm", func(j j) string { return j.Request.DMText() }),
+		text("dms", func(j j) string { return j.Request.DMText() }),
 		text("output", func(j j) string { return string(j.Request.Canonical().Output) }),
 		text("label", func(j j) string { return j.Request.Label }),
 	)
