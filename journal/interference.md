@@ -56,7 +56,7 @@ Medians of alternating runs.
 | Voltages of 0.5 s, filter | 3 | 0.65, 2.95 | 0.86, 3.50 | 1.04, 4.61 |
 
 So the quarter is met only by a fine profile's processor time. Its wall time is 27 to 41% longer, of which the survey's 0.21 s is most. That is 512 MiB read while the cores have little to do.
-Letting each task wait only for its own part of the survey should overlap the two, but the scheduler finishes an earlier stage first: at a load average of 130, which says little, it was 19 to 25%. The next step is to stream the survey into the stage after it.
+Letting each task wait only for its own part of the survey should overlap the two, but the scheduler finishes an earlier stage first: later runs, at load averages of 70 to 130, gave 25 to 45%. Reading several cells at once shortened the survey from 0.40 to 0.31 s and left the job as long, so it was not kept. The next step is to stream the survey into the stage after it.
 With the filter, floats also make sub-bands take a separate split stage, and the input is filtered for that and for the edge series.
 
 One kernel for all a cell's block powers, and selection in place of a sort, together took the survey from 1.2 to 0.6 ns a sample.

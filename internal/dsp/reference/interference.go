@@ -48,7 +48,8 @@ func (j *job) findInterference(ctx context.Context) error {
 	for channel := range lost {
 		lost[channel], j.leftOut[channel].cells = union(lost[channel]), make([][]stopBand, r.Cells())
 	}
-	err = parallel(ctx, r.Input.NChan*int(r.Cells()), runtime.GOMAXPROCS(0), func(ctx context.Context, i int) error {
+	together := max(1, min(runtime.GOMAXPROCS(0), int(j.free.Load()/(4*valueBytes*r.Zap.Cell*int64(r.Input.NPol)))))
+	err = parallel(ctx, r.Input.NChan*int(r.Cells()), together, func(ctx context.Context, i int) error {
 		channel, cell := i/int(r.Cells()), i%int(r.Cells())
 		blanks, stops, err := j.examine(ctx, channel, int64(cell), lost[channel])
 		j.mu.Lock()
