@@ -42,7 +42,7 @@ type janitor struct {
 	lastCensus time.Time
 }
 
-// endAudits ends a node's audit once every node within reach has compared the groups that the two share.
+// endAudits ends a node's audit once every live node has compared the groups that the two share.
 func (j *janitor) endAudits(ctx context.Context) error {
 	asked, _, err := j.versions.Catalog.List(ctx, auditPrefix, catalog.ListOptions{KeysOnly: true})
 	if err != nil || len(asked) == 0 {
@@ -50,7 +50,7 @@ func (j *janitor) endAudits(ctx context.Context) error {
 	}
 	backlogs, silent := askAll[backlog](ctx, j.Keeper, pendingPath, struct{}{})
 	roster := j.files.Roster()
-	if slices.ContainsFunc(silent, func(node int) bool { return j.files.Reachable(roster, node) }) {
+	if slices.ContainsFunc(silent, roster.IsLive) {
 		return nil
 	}
 	for _, e := range asked {
