@@ -79,6 +79,7 @@ func TestOnOneCluster(t *testing.T) {
 		"a striped result reads back":        aStripedResultReadsBack,
 		"a key names one job":                aKeyNamesOneJob,
 		"a dump comes back":                  aDumpComesBack,
+		"dumps at the limits load":           dumpsAtTheLimitsLoad,
 		"a loaded signal is as private":      aLoadedSignalIsAsPrivate,
 		"a reader sees whole versions":       aReaderSeesWholeVersions,
 		"the synthetic pulses":               theSyntheticPulses,

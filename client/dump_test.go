@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/server/clustertest"
@@ -99,6 +101,34 @@ func aDumpComesBack(t *testing.T, cluster *clustertest.Cluster) {
 	if info := load(t, c, append(dump, make([]byte, 100_000)...), client.LoadOptions{Name: "spoilt"}, nil); info.Version != 1 {
 		t.Errorf("the refused dumps used up versions: this one is %s", info.Ref())
 	}
+}
+
+// A job adds keys to its input's header, and one of its pieces has the gaps of many batches.
+func dumpsAtTheLimitsLoad(t *testing.T, cluster *clustertest.Cluster) {
+	c, n := cluster.Client(), newNoise(1<<18, 45)
+	n.Header = map[string]string{"NOTE": strings.Repeat("x", 64<<10-len("NOTE"))}
+	n.ingest(t, c, "wordy")
+	folded, voltages := dedisperse("wordy", 0.1, "wordy.folded"), dedisperse("wordy", 0.1, "wordy.clean")
+	folded.Output, folded.Period, folded.Bins = signal.Profile, 0.001, 32
+	for _, r := range []client.JobRequest{folded, voltages} {
+		_, err := c.Run(t.Context(), r, nil)
+		expect(t, err, nil)
+	}
+
+	whole := dumpOf(t, c, "wordy.clean")
+	pieces := piecesOf(whole)
+	first, line, err := dump.NewReader(bytes.NewReader(pieces)).Piece()
+	expect(t, err, nil)
+	for i := range int64(100_000) {
+		first.Gaps = append(first.Gaps, client.Gap{Streams: 1, From: 2 * i, To: 2*i + 1, Inherited: true, Swept: true})
+	}
+	gappy, err := first.Encode()
+	expect(t, err, nil)
+	load(t, c, slices.Concat(whole[:len(whole)-len(pieces)], gappy, pieces[len(line):]), client.LoadOptions{Name: "wordy.gappy"}, nil)
+	if !bytes.HasPrefix(piecesOf(dumpOf(t, c, "wordy.gappy")), gappy) {
+		t.Error("a piece came back with other gaps")
+	}
+	load(t, c, dumpOf(t, c, "wordy.folded"), client.LoadOptions{Name: "wordy.back"}, nil)
 }
 
 func aLoadedSignalIsAsPrivate(t *testing.T, cluster *clustertest.Cluster) {

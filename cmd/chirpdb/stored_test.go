@@ -128,7 +128,15 @@ func openStored(t *testing.T, archive string) {
 	if job.Version < 1e9 { // numbers jump to the clock after such a restore
 		t.Errorf("a new result is version %d", job.Version)
 	}
-	readContents(t, c.Client())
+	for i, v := range readContents(t, c.Client()).Versions {
+		var dump bytes.Buffer
+		_, err := c.Client().Dump(t.Context(), v.Signal.Ref().String(), &dump, nil)
+		succeed(t, err)
+		back, err := c.Client().Load(t.Context(), &dump, client.LoadOptions{Name: fmt.Sprint("loaded", i)}, nil)
+		if err != nil || fmt.Sprintf("%x", sha256.Sum256(values(t, c.Client(), back.Signal))) != v.Values {
+			t.Errorf("%s did not come back from its dump: %v", v.Signal.Ref(), err)
+		}
+	}
 }
 
 // expect allows for jobs being forgotten after 30 days.

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/ingest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
@@ -31,6 +32,11 @@ func (s *services) dumped(c *call) (*read.Snapshot, int64, error) {
 	return snapshot, from, err
 }
 
+// unloadable fails a dump that a load would refuse, since its signal may be dropped once it has succeeded.
+func unloadable(snapshot *read.Snapshot, cause error) error {
+	return errs.Internal.Errorf("a dump of %s could not be loaded again: %s", snapshot.Ref(), cause.Error())
+}
+
 // listDump gives the head of a dump, and says where to cut the rest.
 func (s *services) listDump(c *call) (any, error) {
 	snapshot, at, err := s.dumped(c)
@@ -42,6 +48,9 @@ func (s *services) listDump(c *call) (any, error) {
 		head := dump.Head{Signal: snapshot.Signal, Pieces: snapshot.Count, Lineages: snapshot.Lineages, Cluster: s.Cluster, Release: api.Release}
 		if in := snapshot.Ingest; in != nil {
 			head.Recording = &dump.Recording{Source: in.Source, Scan: in.Scan, Base: in.Base, Blocks: in.Blocks, Total: in.Total, BatchSamples: in.BatchSamples}
+		}
+		if err := ingest.CheckHead(head, snapshot.Name); err != nil {
+			return nil, unloadable(snapshot, err)
 		}
 		text, err := head.Encode()
 		if page.Head = string(text); err != nil {
@@ -80,7 +89,7 @@ func (s *services) sendDumpPart(c *call) (any, error) {
 	for i, p := range pieces {
 		about := dump.Piece{Box: p.Box, Size: p.Size, Checksum: dump.Checksum(p.Sum), Gaps: p.Gaps, Scan: p.Scan}
 		if err := about.Check(snapshot.Signal); err != nil {
-			return nil, errs.Internal.Errorf("a dump of %s could not be loaded again: %s", snapshot.Ref(), err.Error())
+			return nil, unloadable(snapshot, err)
 		}
 		if lines[i], err = about.Encode(); err != nil {
 			return nil, err

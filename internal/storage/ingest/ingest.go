@@ -66,7 +66,7 @@ func batchSamples(m signal.Meta) int64 {
 	return 8 << (bits.Len64(uint64(max(1, size/perEight))) - 1)
 }
 
-func checkIngest(r api.IngestRequest) error {
+func checkIngest(r api.IngestRequest, headerRoom int) error {
 	m, c := r.Meta, r.Meta.Coding
 	header := 0
 	for key, value := range m.Header {
@@ -88,8 +88,8 @@ func checkIngest(r api.IngestRequest) error {
 		return errs.Invalid.Errorf("%d levels don't suit values of %d bits", len(c.Levels), c.Bits)
 	case !finite(m.FreqMHz) || !finite(m.BWMHz) || !finite(m.Rate) || m.Rate <= 0:
 		return errs.Invalid.Errorf("the frequency (%g MHz) and bandwidth (%g MHz) must be finite, and the sample rate (%g Hz) positive", m.FreqMHz, m.BWMHz, m.Rate)
-	case header > maxHeaderBytes:
-		return errs.Invalid.Errorf("the header has %d bytes, and at most %d can be kept", header, maxHeaderBytes)
+	case header > headerRoom:
+		return errs.Invalid.Errorf("the header has %d bytes, and at most %d can be kept", header, headerRoom)
 	}
 	return cmp.Or(signal.CheckName(r.Name), r.Check())
 }
@@ -100,7 +100,7 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 	if r.Project == api.NoProject {
 		r.Project = ""
 	}
-	if err := cmp.Or(checkIngest(r), format.TakeDedispersion(&r.Meta)); err != nil {
+	if err := cmp.Or(checkIngest(r, maxHeaderBytes), format.TakeDedispersion(&r.Meta)); err != nil {
 		return api.Ingest{}, err
 	}
 	if r.Owner != "" && !caller.Owns(r.Owner) {

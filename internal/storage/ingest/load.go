@@ -18,10 +18,13 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// checkHead refuses a description that no cluster could have written.
-func checkHead(h dump.Head, name string) error {
+// maxAddedHeaderBytes is room for the keys that jobs add to their input's header.
+const maxAddedHeaderBytes = 1 << 10
+
+// CheckHead refuses a description that no cluster could have written.
+func CheckHead(h dump.Head, name string) error {
 	sig, in := h.Signal, cmp.Or(h.Recording, &dump.Recording{Source: "result", BatchSamples: 1})
-	if err := checkIngest(api.IngestRequest{Name: name, Meta: sig.Meta, Source: in.Source, Access: sig.Access}); err != nil {
+	if err := checkIngest(api.IngestRequest{Name: name, Meta: sig.Meta, Source: in.Source, Access: sig.Access}, maxHeaderBytes+maxAddedHeaderBytes); err != nil {
 		return err
 	}
 	within := func(n int64) bool { return n >= 0 && n <= sig.Samples }
@@ -41,7 +44,7 @@ func (in *Ingester) BeginLoad(ctx context.Context, caller api.Caller, o api.Load
 	}
 	v := version.Record{Format: version.Format, Signal: h.Signal}
 	v.Name, v.Open, v.Expires = cmp.Or(o.Name, v.Name), false, time.Time{}
-	if err := checkHead(h, v.Name); err != nil {
+	if err := CheckHead(h, v.Name); err != nil {
 		return api.Load{}, err
 	}
 	holder := ""

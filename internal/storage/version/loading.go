@@ -89,7 +89,8 @@ func (s *Store) ReleaseLoad(ctx context.Context, l *Loading) error {
 
 // SaveLoaded enters the files of a load's index-th piece. It returns ErrRaced if the load has ended.
 func (s *Store) SaveLoaded(ctx context.Context, l *Loading, index int64, parts []replica.Piece) error {
-	return s.Commit(ctx, []catalog.Cond{catalog.Exists(LiveKey(l.Writer))}, catalog.PutJSON(l.pieceKey(index), parts).IfRoom(), s.renewLoad(l))
+	page := &manifest.Page{Pieces: parts} // as JSON, a result's gaps might not fit a transaction
+	return s.Commit(ctx, []catalog.Cond{catalog.Exists(LiveKey(l.Writer))}, catalog.Put(l.pieceKey(index), page.Encode()).IfRoom(), s.renewLoad(l))
 }
 
 // loadedSoFar also returns how many of the dump's pieces those in the catalog are. It reads at most limit of them.
@@ -104,11 +105,11 @@ func (s *Store) loadedSoFar(ctx context.Context, l *Loading, limit int) (have lo
 		if e.Key != l.pieceKey(have.Count+unfolded) {
 			break
 		}
-		var parts []replica.Piece
-		if err := e.Decode(&parts); err != nil {
+		page, err := manifest.Decode(e.Value)
+		if err != nil {
 			return have, 0, err
 		}
-		have.pieces, unfolded = append(have.pieces, parts...), unfolded+1
+		have.pieces, unfolded = append(have.pieces, page.Pieces...), unfolded+1
 	}
 	return have, unfolded, err
 }
