@@ -16,7 +16,7 @@ func TestTwinsCommitOnTwoNodes(t *testing.T) {
 	request := c.request()
 	request.Method, request.SecondCopy, request.DMs = method.Subbands, plan.Computed, []float64{1}
 	// A node whose own disk was slow for a moment would read the input from the other.
-	c.on("/table/get", func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+	c.on("/replica/get", func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
 		httperr.Write(w, errs.NotFound.Errorf("read your own copy"))
 	})
 	job := c.wait(0, c.submit(request).ID)
