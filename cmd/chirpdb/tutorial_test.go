@@ -55,6 +55,9 @@ func TestTheTutorial(t *testing.T) {
 	t.Run("gives a sharp profile", func(t *testing.T) {
 		s.follow(t, folding)
 		checkSharpProfile(t, s)
+		if said := s.run(t, `printf 'F0 62.5\nDM 30\n' > slow.par; PATH=/nowhere; chirpdb dedisperse scan1 --par slow.par --site pks 2>&1 || true`); !strings.Contains(said, "needs the program tempo2") {
+			t.Errorf("without tempo2, --par says %s", said)
+		}
 	})
 	t.Run("gives true arrival times", func(t *testing.T) {
 		needPrograms(t, "tempo2", "pam", "paas", "pat", "pdv", "fitsverify")

@@ -36,8 +36,9 @@ func (r rowsOf) product(m signal.Meta, channel, product, products int, total []f
 }
 
 // toSpectra turns n samples of each of some streams, one after another, into the streams' values at each time.
-func toSpectra(dst, src []byte, streams, n, bits int64) {
-	transpose(grid{data: dst, row: bits * streams, column: bits}, grid{data: src, row: bits * n, column: bits}, streams, n, bits)
+// The spectra in dst have room for all streams.
+func toSpectra(dst []byte, all int64, src []byte, streams, n, bits int64) {
+	transpose(grid{data: dst, row: bits * all, column: bits}, grid{data: src, row: bits * n, column: bits}, streams, n, bits)
 }
 
 // interleaved returns the output whose samples are in time, channel,

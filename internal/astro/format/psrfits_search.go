@@ -63,7 +63,8 @@ func (t subintTable) encodeSearch(row subintRow, m signal.Meta, src rowsOf, widt
 		putFloat64(row.frequencies, channel, m.ChannelFreq(int(channel)))
 		putFloat32(row.weights, channel, 1)
 	}
-	codes, padded := memory.Get(len(row.data)), make([]float32, t.length)
+	// Streams are turned a tile at a time, while they are in the cache.
+	codes, padded := memory.Get(int(tileSide*t.length*width/8)), make([]float32, t.length)
 	defer codes.Release()
 	for stream := range streams {
 		values := src.product(m, int(stream%t.channels), int(stream/t.channels), int(t.products), padded)
@@ -74,19 +75,21 @@ func (t subintTable) encodeSearch(row subintRow, m signal.Meta, src rowsOf, widt
 			}
 			values = padded
 		}
-		offset, scale := float32(0), float32(1)
+		offset, scale, inTile := float32(0), float32(1), stream%tileSide
 		if width == 8 {
-			offset, scale = toBytes(codes.Bytes[stream*t.length:][:t.length], values)
+			offset, scale = toBytes(codes.Bytes[inTile*t.length:][:t.length], values)
 		} else {
-			out := signal.As[uint32](codes.Bytes)[stream*t.length:][:len(values)]
+			out := signal.As[uint32](codes.Bytes)[inTile*t.length:][:len(values)]
 			for i, v := range values {
 				out[i] = bits.ReverseBytes32(math.Float32bits(v))
 			}
 		}
 		putFloat32(row.offsets, stream, offset)
 		putFloat32(row.scales, stream, scale)
+		if inTile == tileSide-1 || stream == streams-1 {
+			toSpectra(row.data[(stream-inTile)*width/8:], streams, codes.Bytes, inTile+1, t.length, width)
+		}
 	}
-	toSpectra(row.data, codes.Bytes, streams, t.length, width)
 }
 
 func meanOf(values []float32) float32 {

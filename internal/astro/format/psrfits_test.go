@@ -61,7 +61,7 @@ func float64At(b []byte, i int) float64 {
 }
 
 func TestSearchModeKeepsEveryProductAndTheLastSamples(t *testing.T) {
-	const channels, length = 5, 32
+	const channels, length = 19, 32
 	for bits, form := range map[int]byte{8: 'B', 32: 'E'} {
 		e := detected(signal.Filterbank, channels, 9*length+20)
 		e.Bits, e.From = bits, 10
@@ -145,5 +145,20 @@ func TestArchivesHaveTrueEpochsLengthsAndWeights(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestEightBitSIGPROCKeepsAPulseThatHasNoNoise(t *testing.T) {
+	e := detected(signal.Filterbank, 2, 9000)
+	e.Bits, e.Products, e.Read = 8, 1, func(_ context.Context, box signal.Box, dst []byte) error {
+		clear(dst)
+		for i := 0; box.From == 0 && i < box.Streams; i++ {
+			signal.As[float32](dst)[int64(i)*box.Len()] = 1e-9
+		}
+		return nil
+	}
+	file, note := written(t, e, "x.fil")
+	if _, data, _ := bytes.Cut(file, []byte("HEADER_END")); !bytes.HasPrefix(data, []byte{255, 255, 64, 64}) || note != "" {
+		t.Errorf("the codes begin %v, and the note is %q", data[:4], note)
 	}
 }

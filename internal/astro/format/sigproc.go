@@ -75,7 +75,7 @@ func filterbankOutput(ctx context.Context, e *exporting) (_ output, err error) {
 			}
 		}
 		clipped.Add(lost)
-		toSpectra(dst, codes.Bytes, streams, src.n, bits)
+		toSpectra(dst, streams, codes.Bytes, streams, src.n, bits)
 	}
 	out.trailer = func() ([]byte, error) {
 		if n := clipped.Load(); n > 0 {

@@ -52,13 +52,18 @@ func measureLevels(ctx context.Context, e *exporting, products int) ([]level, er
 	const streams = 4096 // in a box, at most
 	err := inParallel(ctx, func(yield func(signal.Box) bool) {
 		width := min((m.NChan+exportWorkers-1)/exportWorkers, streams/m.NPol) * m.NPol
-		for first := 0; first < m.Streams() && yield(signal.Box{Stream: first, Streams: min(width, m.Streams()-first)}); first += width {
+		for first := 0; first < m.Streams(); first += width {
+			if !yield(signal.Box{Stream: first, Streams: min(width, m.Streams()-first)}) {
+				return
+			}
 		}
 	}, l.fitNoise)
 	// Channels that showed no noise are read whole, a run at a time.
 	flat := func(channel int) bool { return channel < m.NChan && l.of[channel*products].gain == 0 }
 	for first, end := 0, 0; first < m.NChan && err == nil; first = end + 1 {
-		for end = first; flat(end); end++ {
+		end = first
+		for flat(end) {
+			end++
 		}
 		if end > first {
 			err = l.fitRange(ctx, signal.Box{Stream: first * m.NPol, Streams: (end - first) * m.NPol})
@@ -83,6 +88,7 @@ func (l levelling) fitNoise(ctx context.Context, box signal.Box) error {
 			return err
 		}
 		for s := range samples {
+			samples[s] = slices.Grow(samples[s], int((stretches-i)*n))
 			channel := s / l.products
 			for j, v := range (rowsOf{signal.As[byte](values), box.From, n, 4 * n}).product(m, channel, s%l.products, l.products, total) {
 				if weights[channel*m.NPol*int(n)+j] >= 0.5 {

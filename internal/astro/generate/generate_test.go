@@ -81,7 +81,7 @@ func TestDedispersionGathersEachPulse(t *testing.T) {
 
 func TestSamplesDoNotDependOnTheBox(t *testing.T) {
 	rng := rand.New(rand.NewPCG(3, 4))
-	for _, c := range []Config{{DM: 0.5}, {DM: 3, Period: 1e-4, Float: true}, {DM: 0}} {
+	for _, c := range []Config{{DM: 0.5}, {DM: 3, Period: 1e-4, Float: true}, {DM: 0}, {DM: 3, Width: 1e-7}, {DM: 3, Real: true, Width: 1e-7, Float: true}} {
 		c.Samples, c.NChan, c.NPol = 30000, 2, 2
 		p := mustNew(t, c)
 		all := p.Meta().Range(0, c.Samples)
@@ -145,5 +145,26 @@ func BenchmarkRead(b *testing.B) {
 				_ = p.Read(b.Context(), p.Meta().Range(1<<28, 1<<28+1<<22), dst)
 			}
 		})
+	}
+}
+
+func TestWidePulsesHaveTheirStatedPlaceAndEnergy(t *testing.T) {
+	const period, width = 2000, 40 // complex samples
+	for _, c := range []Config{{BWMHz: 16}, {BWMHz: -16, Real: true}} {
+		c.Samples, c.DM, c.Period, c.Width = 1<<19, 2, period/16e6, width/16e6
+		result, y := compute(t, mustNew(t, c), recipe.Args{Op: recipe.Dedisperse, DMs: []float64{c.DM}})
+		var on, off, nOn, nOff float64
+		for i, v := range y {
+			power := real(v)*real(v) + imag(v)*imag(v)
+			if from := math.Abs(float64((result.First+int64(i))%period) - pulsePhase*period); from < width {
+				on, nOn = on+power, nOn+1
+			} else if from > 5*width {
+				off, nOff = off+power, nOff+1
+			}
+		}
+		// A Gaussian's mean within one deviation is 0.856 of its peak.
+		if got := on/nOn/(off/nOff) - 1; math.Abs(got-0.856*widePeak) > 0.04 {
+			t.Errorf("%+v: the pulse is %.3f of the noise", c, got)
+		}
 	}
 }
