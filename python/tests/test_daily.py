@@ -76,9 +76,9 @@ def test_status_has_free_space_and_load(db):
 
 
 def test_a_checkpoint_is_taken_from_python_and_sql(cluster, db, noise, name):
-    scan = db.ingest(name, noise(1 << 22), **BAND)
-    job = db.dedisperse(scan, 1, checkpoint=0.001)
-    (row,) = cluster.run("sql", f"DEDISPERSE {name} WITH (dm = 1, checkpoint = 0.001)")
+    scan = db.ingest(name, noise(1 << 20), **BAND)
+    job = db.dedisperse(scan, 1, checkpoint=0.001, method="subbands")  # a transpose takes none
+    (row,) = cluster.run("sql", f"DEDISPERSE {name} WITH (dm = 1, checkpoint = 0.001, method = subbands)")
     for each in job, db.job(row["job"]):
         assert each.info["tasks_saved"] > 0
         assert cluster.run("verify", each.result.ref)["rel_l2"] < 2e-6
