@@ -64,7 +64,7 @@ var routeAudiences = map[string]struct {
 	"GET /v1/jobs":               {users, "", ""},
 	"GET /v1/jobs/{id}":          {users, "", ""},
 	"GET /v1/jobs/{id}/timeline": {users, "", ""},
-	"POST /v1/tempo2":            {users, "", `{"op":"dedisperse","input":"SIGNAL"}`},
+	"POST /v1/tempo2":            {readers, "", `{"op":"dedisperse","input":"SIGNAL"}`},
 	"GET /v1/rebalance":          {users, "", ""},
 	"GET /v1/users":              {users, "", ""},
 	"GET /v1/quota":              {users, "?name=ann", ""},
