@@ -65,6 +65,10 @@ func TestTheTutorial(t *testing.T) {
 		checkResiduals(t, s)
 		checkStokesV(t, s)
 		checkOtherFolds(t, s)
+		setting := `sed s/09:00/12:00/ pulsar.par > set.par; chirpdb generate -o x.dada --samples 99999 --par set.par --telescope pks --start 2021-05-10T02:00:00Z 2>&1 || true`
+		if said := s.run(t, setting); !strings.Contains(said, "misses the ephemeris") {
+			t.Errorf("for a pulsar at the horizon: %s", said)
+		}
 		s.run(t, "fitsverify -q *.ar search.sf")
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -39,7 +40,25 @@ func Predict(ctx context.Context, par, request string) (string, error) {
 	case err != nil || readErr != nil:
 		return "", errs.Invalid.Errorf("tempo2 made no predictor for %q: %s; check the ephemeris and the site", request, complaints(string(said), err))
 	}
+	if turns := numberIn(misfit, string(said)) * numberIn(spin, par); turns > worstMisfit {
+		return "", errs.Invalid.Errorf("tempo2's predictor for %q misses the ephemeris by %.2g turns, which would smear the pulse: check the site and the time, since this happens at the horizon, or give a --predictor of your own", request, turns)
+	}
 	return string(predictor), nil
+}
+
+const worstMisfit = 0.01 // turns, as a root mean square
+
+var (
+	misfit = regexp.MustCompile(`RMS error = (\S+) s`)
+	spin   = regexp.MustCompile(`(?m)^\s*F0\s+([\d.]+(?:[eE][+-]?\d+)?)`)
+)
+
+// numberIn returns the number that a pattern finds, or 0.
+func numberIn(pattern *regexp.Regexp, text string) (v float64) {
+	if match := pattern.FindStringSubmatch(text); match != nil {
+		v, _ = strconv.ParseFloat(match[1], 64)
+	}
+	return v
 }
 
 // complaints returns the last lines of tempo2's output, without its banner and warnings.

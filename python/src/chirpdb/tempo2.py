@@ -13,6 +13,9 @@ from .cluster import Cluster
 # tempo2 lengthens its clock tables a row at a time. With glibc's defaults each row is a system call.
 MALLOC_SETTINGS = {"MALLOC_MMAP_MAX_": "0", "MALLOC_TOP_PAD_": str(64 << 20)}
 NOISE = re.compile("warning|warranty|free software|GPL", re.IGNORECASE)
+MISFIT = re.compile(r"RMS error = (\S+) s")
+SPIN = re.compile(r"^\s*F0\s+(\d+\.?\d*(?:[eE][+-]?\d+)?)", re.MULTILINE)
+WORST_MISFIT = 0.01  # turns, as a root mean square
 
 
 def with_predictor(cluster: Cluster, request: dict[str, Any]) -> dict[str, Any]:
@@ -42,4 +45,10 @@ def with_predictor(cluster: Cluster, request: dict[str, Any]) -> dict[str, Any]:
         if ran.returncode or not made.exists():
             said = "; ".join([line for line in ran.stdout.splitlines() if line.strip() and not NOISE.search(line)][-4:])
             raise errors.Invalid(f"tempo2 made no predictor for {pred!r}: {said}; check the ephemeris and the site")
+        misfit, spin = MISFIT.search(ran.stdout), SPIN.search(request["par"])
+        if misfit and spin and (turns := float(misfit[1]) * float(spin[1])) > WORST_MISFIT:
+            raise errors.Invalid(
+                f"tempo2's predictor for {pred!r} misses the ephemeris by {turns:.2g} turns, which would smear "
+                "the pulse: check the site and the time, since this happens at the horizon, or give a predictor"
+            )
         return request | {"predictor": made.read_text()}
