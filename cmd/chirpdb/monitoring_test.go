@@ -2,7 +2,9 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -97,7 +99,7 @@ func (p *scraper) query(expr string) (series []map[string]string, _ error) {
 		}
 	}
 	if err := json.NewDecoder(reply.Body).Decode(&answer); err != nil || answer.Status != "success" {
-		return nil, fmt.Errorf("%s: %s %v", expr, answer.Error, err)
+		return nil, fmt.Errorf("%s: %w", expr, cmp.Or(err, errors.New(answer.Error)))
 	}
 	for _, r := range answer.Data.Result {
 		series = append(series, r.Metric)

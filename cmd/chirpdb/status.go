@@ -129,7 +129,7 @@ func (s clusterStatus) print(w io.Writer) {
 			}
 		}
 		if !n.MaintainedUntil.IsZero() {
-			n.Problem += fmt.Sprintf("under maintenance until %s. ", timeText(n.MaintainedUntil))
+			n.Problem = fmt.Sprintf("under maintenance until %s. ", timeText(n.MaintainedUntil)) + n.Problem
 		}
 		stored, free := n.Space()
 		busy := "\t\t\t"

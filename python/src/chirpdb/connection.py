@@ -137,13 +137,14 @@ class Connections:
             with turn:
                 stream.fill(into[len(head) :])
 
-    def download(self, address: str, path: str) -> bytearray:
+    def download(self, address: str, path: str, turn: Semaphore) -> bytearray:
         """Return a reply's body, of whatever length it has."""
         with self._request(address, "GET", path, ()) as (reply, stream):
             body = bytearray(reply.length or 0)
             head = reply.read(len(reply.peek()))  # all that was buffered with the headers
             body[: len(head)] = head
-            stream.fill(memoryview(body)[len(head) :])
+            with turn:
+                stream.fill(memoryview(body)[len(head) :])
             return body
 
     def hold(self, address: str, path: str) -> closing[socket.socket]:

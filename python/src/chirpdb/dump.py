@@ -10,6 +10,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
+from threading import Semaphore
 from typing import Any, BinaryIO, TypedDict
 
 from . import errors
@@ -67,20 +68,21 @@ def _writing(file: File) -> Iterator[BinaryIO]:
 
 
 def _write(out: BinaryIO, data: bytes | bytearray) -> None:
-    """An unbuffered file may take only a part at a time."""
+    """An unbuffered file may take only a part. Long writes take fresh huge pages, which can be slow to get."""
     rest = memoryview(data)
     while rest:
-        rest = rest[out.write(rest) :]
+        rest = rest[out.write(rest[: 1 << 20]) :]
 
 
 def dump(cluster: Cluster, info: dict[str, Any], file: File, report: Report) -> None:
     ref = f"{info['name']}@{info['version']}"
     nodes = itertools.cycle(cluster.nodes)
+    turn = Semaphore()  # more receivers at once would only fight over the interpreter's lock
     coming: deque[tuple[int, Future[bytearray]]] = deque()
 
     def fetch(node: int, start: int, end: int) -> bytearray:
         path = with_query("/v1/dump/part", {"name": ref, "held": "true", "from": start, "to": end})
-        return cluster.retry(READING, node, lambda address: cluster.connections.download(address, path))
+        return cluster.retry(READING, node, lambda address: cluster.connections.download(address, path, turn))
 
     def write_until(out: BinaryIO, left: int) -> None:
         while len(coming) > left:
