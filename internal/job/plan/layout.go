@@ -13,6 +13,8 @@ type layout struct {
 	bytes  float64
 	pieces int
 	runs   int // of neighbouring pieces with their first copies on one node
+	// mostFirst is the most first copies on one node.
+	mostFirst int
 	// held counts either copy, and so sums to 2 when all nodes are up. supply
 	// is what each node provides when reads by others are balanced between the
 	// copies, and local the same when each node reads for itself.
@@ -25,7 +27,7 @@ type layout struct {
 // newLayout balances the pieces over their copies, or reads only first copies.
 func newLayout(c *cluster, pieces []Piece, firstOnly bool) (*layout, error) {
 	l := &layout{pieces: len(pieces), held: make([]float64, len(c.nodes))}
-	copies := make([][2]int, len(pieces))
+	copies, firsts := make([][2]int, len(pieces)), map[int]int{}
 	for k, p := range pieces {
 		a, upA := c.index[p.Nodes[0]]
 		b, upB := c.index[p.Nodes[1]]
@@ -37,7 +39,8 @@ func newLayout(c *cluster, pieces []Piece, firstOnly bool) (*layout, error) {
 		case !upB || firstOnly:
 			b = a
 		}
-		copies[k] = [2]int{a, b}
+		firsts[p.Nodes[0]]++
+		copies[k], l.mostFirst = [2]int{a, b}, max(l.mostFirst, firsts[p.Nodes[0]])
 		if l.bytes += float64(p.Bytes); k == 0 || p.Nodes[0] != pieces[k-1].Nodes[0] {
 			l.runs++
 		}
@@ -137,6 +140,7 @@ func (l *layout) holding(nodes []int) (holders int) {
 func (c *cluster) evenLayout(order []int, pieces int, bytes float64) *layout {
 	l := &layout{bytes: bytes, pieces: pieces, runs: pieces, held: make([]float64, len(c.nodes)), supply: make([]float64, len(c.nodes))}
 	l.holders, l.local = order[:min(len(order), pieces)], l.supply
+	l.mostFirst = (pieces + len(l.holders) - 1) / len(l.holders)
 	if pieces >= 2*len(l.holders) { // it is then stored in runs
 		l.runs = len(l.holders)
 	}

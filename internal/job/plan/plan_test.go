@@ -37,6 +37,30 @@ func TestAFewScatteredPiecesDoNotMakeASignalEven(t *testing.T) {
 	}
 }
 
+func TestAShortEvenSignalIsNeverMoved(t *testing.T) {
+	for _, n := range []int{20, 40, 75} {
+		nodes := machines(n)
+		for i := range nodes {
+			nodes[i].Rates.Wire *= 1 + float64(i%3)
+		}
+		for log2 := 26; log2 <= 28; log2++ {
+			r := job{log2, 2, 8, false, even}.on(nodes, "")
+			r.Uses = 100
+			s, err := New(r)
+			if err != nil {
+				t.Fatal(err)
+			}
+			all, err := s.Alternatives(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			if slices.ContainsFunc(all.Plans, func(a Alternative) bool { return a.Placement == Rebalance }) {
+				t.Errorf("2^%d samples on %d nodes might be moved", log2, n)
+			}
+		}
+	}
+}
+
 func TestEachPlacementWins(t *testing.T) {
 	popular := job{30, 8, 8, false, paired}.on(machines(75), Transpose)
 	popular.Uses = 5

@@ -206,9 +206,11 @@ func (s *Planner) tryWay(ctx context.Context, w way, first cut) {
 }
 
 // spreads reports whether the input would lie on clearly more nodes in another layout. It is
-// packed only if its busiest holder both has and must supply about twice an even share.
+// packed only if its busiest holder both has and must supply about twice an even share. First copies
+// must be as uneven, since a short signal's second copies lie at random, and a move would leave them so.
 func (s *Planner) spreads(to *layout) bool {
-	return min(slices.Max(s.input.supply), slices.Max(s.input.held)/2)*float64(len(to.holders)) > 1.9
+	share := min(slices.Max(s.input.supply), slices.Max(s.input.held)/2) * float64(len(to.holders))
+	return min(share, float64(s.input.mostFirst)/float64(to.mostFirst)) > 1.9
 }
 
 // priceMove prices what must be done before a job, under a placement that leaves its input so.
