@@ -12,6 +12,8 @@ const (
 	scatter = 1.5
 	// misjudged times the planner's word is as much as a usual node may take.
 	misjudged = 8
+	// believed is the part of a node's backlog that what was expected of it counts for, in a forecast.
+	believed = 0.25
 	// leastUsual keeps a task's expected seconds above zero.
 	leastUsual = 1e-6
 )
@@ -22,17 +24,29 @@ type pace struct {
 	// shared it equally. On it, an attempt's cost does not depend on the queue's length.
 	clock float64
 	at    time.Duration // when the clock was set
-	// Of late it has been fully used for spent seconds, and has finished what would take a
-	// usual node earned seconds. unit is the usual seconds of its last finished task.
-	spent, earned, unit float64
+	// recent covers its last few tasks, and long about as much work as it has left.
+	recent, long record
+	unit         float64 // the usual seconds of its last finished task
 	// expected is its slowness beside the other nodes, by its own word.
 	expected float64
+}
+
+// record says that a node was fully used for spent seconds, and finished what would take a usual node earned seconds.
+type record struct{ spent, earned float64 }
+
+// earn enters a finished task, and forgets all but the latest seconds of work.
+func (r *record) earn(usual, latest float64) {
+	r.earned += usual
+	if keep := latest / r.earned; keep < 1 {
+		r.spent, r.earned = keep*r.spent, latest
+	}
 }
 
 // advance sets the clock and returns it. Call it before the running attempts change.
 func (w *worker) advance(now time.Duration) float64 {
 	share := (now - w.at).Seconds() / w.sharers()
-	w.clock, w.spent, w.at = w.clock+share, w.spent+share*float64(len(w.running)), now
+	spent := share * float64(len(w.running))
+	w.clock, w.at, w.recent.spent, w.long.spent = w.clock+share, now, w.recent.spent+spent, w.long.spent+spent
 	return w.clock
 }
 
@@ -69,16 +83,27 @@ func (s *Schedule) time(a *Attempt) {
 	w, st := a.worker, &s.stages[a.Stage]
 	st.results++
 	st.usual += (max(s.cost(a), leastUsual) - st.usual) / float64(min(st.results, 2*w.Slots*len(s.order)))
-	w.earned, w.unit = w.earned+st.usual, st.usual
-	if keep := float64(w.Slots) * st.usual / w.earned; keep < 1 {
-		w.spent, w.earned = keep*w.spent, keep*w.earned
+	w.unit = st.usual
+	latest, left := float64(w.Slots)*st.usual, 0.0
+	for _, l := range s.lanes {
+		left += s.backlog(w, l)
 	}
+	w.recent.earn(st.usual, latest)
+	w.long.earn(st.usual, max(latest, left))
 }
 
-// slowness returns a node's recent time for a task over the usual one. It grows while
-// results are overdue. What was expected counts as one more task for each core, and the
-// running tasks as half done.
-func (s *Schedule) slowness(w *worker) float64 {
+// slowness returns a node's recent time for a task over the usual one. It grows while results are overdue.
+func (s *Schedule) slowness(w *worker) float64 { return s.slownessBy(w, &w.recent, 0) }
+
+// forecast returns the same for the rest of its stretch. A node that stalls or spurts for a
+// moment seems very slow or quick by its last tasks, and a theft cannot cheaply be undone.
+func (s *Schedule) forecast(w *worker, l *lane) float64 {
+	return s.slownessBy(w, &w.long, believed*s.backlog(w, l))
+}
+
+// slownessBy reads one of a node's records. What was expected counts as prior seconds of
+// work, or one task for each core if that is more, and the running tasks as half done.
+func (s *Schedule) slownessBy(w *worker, r *record, prior float64) float64 {
 	w.advance(s.now)
 	expected, unit := w.expected*s.median, w.unit
 	if len(w.running) > 0 {
@@ -93,8 +118,8 @@ func (s *Schedule) slowness(w *worker) float64 {
 	if unit == 0 {
 		return expected
 	}
-	prior := float64(w.Cores) * unit
-	return (w.spent + expected*prior) / (w.earned + prior + float64(min(len(w.running), w.Cores))*unit/2)
+	prior = max(prior, float64(w.Cores)*unit)
+	return (r.spent + expected*prior) / (r.earned + prior + float64(min(len(w.running), w.Cores))*unit/2)
 }
 
 // next returns how soon a node would end one more task, in usual tasks.
@@ -119,12 +144,15 @@ func (s *Schedule) backlog(w *worker, l *lane) (seconds float64) {
 }
 
 // endOf returns how soon a node would end its running tasks, and its own in a lane.
-func (s *Schedule) endOf(w *worker, l *lane) float64 {
+func (s *Schedule) endOf(w *worker, l *lane) float64 { return s.load(w, l) * s.slowness(w) }
+
+// load returns a usual node's seconds for those.
+func (s *Schedule) load(w *worker, l *lane) float64 {
 	seconds := s.backlog(w, l)
 	for _, a := range w.running {
 		seconds += s.stages[a.Stage].usual
 	}
-	return seconds * s.slowness(w)
+	return seconds
 }
 
 // survey is what was found at the last look at every node.
@@ -149,7 +177,7 @@ func (s *Schedule) takeSurvey() {
 		if w.rank = s.slowness(w); w.takesTasks() {
 			s.speed += 1 / w.rank
 		}
-		if w.earned > 0 {
+		if w.recent.earned > 0 {
 			timed = append(timed, w.rank)
 		}
 	}

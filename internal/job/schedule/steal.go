@@ -81,11 +81,14 @@ func (s *Schedule) steal(thief *worker, l *lane) bool {
 // since its first tasks may move many bytes and its later ones none.
 func (s *Schedule) takeFarEnd(thief, from *worker, l *lane) bool {
 	quick, slow := s.slowness(thief), s.slowness(from)
+	if len(l.stages) > 1 {
+		quick, slow = s.forecast(thief, l), s.forecast(from, l)
+	}
 	// A thief whose own tasks will soon be ready would only break up the stretches.
 	if 2*s.backlog(thief, l)*quick > s.backlog(from, l)*slow {
 		return false
 	}
-	mine, theirs, sending := s.endOf(thief, l), s.endOf(from, l), max(0, from.lent-s.now).Seconds()
+	mine, theirs, sending := s.load(thief, l)*quick, s.load(from, l)*slow, max(0, from.lent-s.now).Seconds()
 	soonest, lent, count := theirs, sending, 0
 	caution, most := 1.0, math.Inf(1)
 	if len(l.stages) > 1 {

@@ -104,6 +104,25 @@ func TestSlowNodesLoseTheFarEndsOfTheirStretches(t *testing.T) {
 	}
 }
 
+// A slow node has the shortest stretch, so it is the first to be idle while all wait for the edge.
+func TestASlowNodeStealsOnlyFromOneThatHasLongBeenSlower(t *testing.T) {
+	const nodes, each, slow, stalled = 20, 24, 7, 3
+	for long, want := range map[record]bool{{spent: 3, earned: 2}: false, {spent: 60, earned: 2}: true} {
+		s := New(chained(subbands(nodes, nodes*each, 4, true), nodes, 1))
+		for node := range nodes {
+			s.Join(Worker{Node: node, Cores: 1, Slots: 3, Speed: 1, Chosen: true}, nil)
+		}
+		thief, victim := s.workers[slow], s.workers[stalled]
+		thief.Speed = 0.25
+		s.review()
+		thief.unit, thief.recent, thief.long = 0.06, record{0.2, 0.2}, record{3, 1}
+		victim.unit, victim.recent, victim.long = 0.06, record{2, 0.2}, long
+		if got := s.takeFarEnd(thief, victim, s.stages[splitStage].lane); got != want {
+			t.Errorf("with a record of %+v, a theft was %t", long, got)
+		}
+	}
+}
+
 func TestALostStretchIsSharedByAll(t *testing.T) {
 	const nodes, each, sweep, lost = 75, 48, 8, 5
 	graph := subbands(nodes, nodes*each/2, sweep, true)
