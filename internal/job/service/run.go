@@ -55,7 +55,7 @@ func (d *driver) runTasks(ctx context.Context, w work) (*reports, error) {
 	program := w.Program
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer d.report(nil)
+	defer d.report(w.withLater(map[int]float64{}))
 	r := &run{
 		driver: d, work: w, ctx: ctx, program: program, stages: program.Stages(), events: make(chan func() error, backlog),
 		attempts: map[*schedule.Attempt]context.CancelFunc{}, failures: map[flow.Task]int{},

@@ -115,6 +115,31 @@ type work struct {
 	worker.Work
 	plan  plan.Choice     // with the stages of Program
 	saved []replica.Piece // the files that it reads, in order
+	later float64         // the node-seconds of the sections after it
+}
+
+// withLater adds each node's part of the later sections to the seconds that are left of this one.
+func (w *work) withLater(left map[int]float64) map[int]float64 {
+	if w.later > 0 {
+		for _, node := range w.plan.Nodes {
+			left[node] += w.later / float64(len(w.plan.Nodes))
+		}
+	}
+	return left
+}
+
+// workAfter returns the planned node-seconds of the tasks that come after one section's shares.
+func workAfter(stages []plan.Stage, shares []flow.Need) (seconds float64) {
+	for i, stage := range stages {
+		left := 1.0
+		if k := slices.IndexFunc(shares, func(share flow.Need) bool { return share.Stage == i }); k >= 0 {
+			left -= float64(shares[k].To*stage.Copies()) / float64(stage.Tasks)
+		} else if i < shares[0].Stage { // of an earlier pass
+			continue
+		}
+		seconds += left * float64(stage.Tasks) * stage.Advice.Work.Seconds()
+	}
+	return seconds
 }
 
 // prepare returns the work that the job's record has reached, given all the files that have been saved.
@@ -126,7 +151,7 @@ func (d *driver) prepare(ctx context.Context, whole flow.Program, saved []replic
 	if d.tracker.follow(w.Work); w.Section == nil {
 		return w, nil
 	}
-	w.plan.Stages = nil
+	w.plan.Stages, w.later = nil, workAfter(w.plan.Stages, w.Section.Shares())
 	for i := range w.Section.Stages() {
 		w.plan.Stages = append(w.plan.Stages, d.record.Plan.Stages[w.Section.WholeStage(i)])
 	}

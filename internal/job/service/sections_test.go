@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -180,4 +181,22 @@ func orderIn(r *http.Request) (order worker.Order) {
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	_ = json.Unmarshal(body, &order)
 	return order
+}
+
+func TestTheAdmitterHearsOfLaterSections(t *testing.T) {
+	stages := make([]plan.Stage, 3) // the first is a pass by itself, and the last has twins
+	for i := range stages {
+		stages[i].Tasks, stages[i].Advice.Work = 100, time.Second
+	}
+	stages[2].Twins = true
+	for want, shares := range map[float64][]flow.Need{
+		275: {{Stage: 0, To: 25}},
+		100: {{Stage: 2, From: 0, To: 25}, {Stage: 1, From: 0, To: 50}},
+		0:   {{Stage: 2, From: 25, To: 50}, {Stage: 1, From: 50, To: 100}},
+	} {
+		w := work{plan: plan.Choice{Nodes: []int{3, 4}}, later: workAfter(stages, shares)}
+		if left := w.withLater(map[int]float64{3: 1}); left[3] != 1+want/2 || left[4] != want/2 {
+			t.Errorf("after %v, %v s are left of %v", shares, left, want)
+		}
+	}
 }

@@ -17,7 +17,7 @@ import (
 func (r *run) tend() {
 	if time.Since(r.reported) >= reportEvery {
 		r.reported = time.Now()
-		r.report(r.schedule.Left())
+		r.report(r.work.withLater(r.schedule.Left()))
 	}
 	if slow := r.slowDisks.Swap(nil); slow != nil {
 		r.choice.SlowDisks = *slow
