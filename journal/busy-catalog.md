@@ -3,7 +3,7 @@
 **Problem.** On 75 machines, bursts of jobs and ingests took `list` to a p99 of 17 s, reads to 2.1 and acknowledgements to 4.3. On 12 local nodes,
 queued jobs had stalled for a minute. And [a thousand one-core machines did not start](thousand-machines.md).
 
-All figures here are single runs on one machine that other work kept at load averages of 40 to 170. Counts are sound, and times are rough. **None of it has run on separate machines.**
+All figures here are single runs on one machine that other work kept at load averages of 40 to 170. Counts are sound, and times are rough. [Separate machines came later](sixty-users-on-machines.md).
 
 ## The catalog in a burst
 

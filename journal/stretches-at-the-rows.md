@@ -78,4 +78,4 @@ The rest is the tail: the slowest machine has half the median's speed, and relie
 - **Fresh pages** cost these machines about 3.5 core-seconds a GB. A job after two idle minutes takes 10 to 13 s at DM 71, and 23 at DM 500. Nothing was done about it.
 - **A tenth of the nodes at triple load** takes 1.6 times as long as quiet. Their rows have only two holders, which must send whatever others take.
 - **Leaving holders out.** At DM 500 the planner sometimes took 64 of the 75, and those jobs took 18 to 21 s. Its model let the other nodes' stretches grow, whereas each really gains
-  a second, short one. With that mended the model gives each node 1.5 times the series to fetch, which is about what the times showed. The choice has not been run again since.
+  a second, short one. With that mended the model gives each node 1.5 times the series to fetch, which is about what the times showed. [Three later jobs](sixty-users-on-machines.md) all took 75.
