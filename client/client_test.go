@@ -75,6 +75,7 @@ func TestOnOneCluster(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *clustertest.Cluster){
 		"any box reads back":                 anyBoxReadsBack,
 		"an ingest resumes":                  anIngestResumes,
+		"a damaged source is stored so far":  aDamagedSourceIsStoredUpToTheDamage,
 		"a source of unknown length":         aSourceOfUnknownLength,
 		"a striped result reads back":        aStripedResultReadsBack,
 		"a key names one job":                aKeyNamesOneJob,
@@ -109,6 +110,27 @@ func anyBoxReadsBack(t *testing.T, cluster *clustertest.Cluster) {
 	}
 	expect(t, c.Read(t.Context(), s, s.Range(0, s.Samples+1), nil), client.ErrInvalid)
 	expect(t, c.Read(t.Context(), s, s.Range(0, 10), make([]byte, 39)), client.ErrInvalid)
+}
+
+// Batches are not sent in order, and closing keeps only an unbroken prefix.
+func aDamagedSourceIsStoredUpToTheDamage(t *testing.T, cluster *clustertest.Cluster) {
+	const sound = 1 << 22 // samples
+	c, n, damage := cluster.Client(), newNoise(3<<21, 46), errors.New("a bad block")
+	source := n.source()
+	whole := source.Read
+	source.Read = func(dst []byte, from, to int64) (int64, []client.Gap, error) {
+		if from <= sound && sound < to {
+			return 0, nil, damage
+		}
+		return whole(dst, from, to)
+	}
+	_, err := c.Ingest(t.Context(), "damaged", source, client.IngestOptions{})
+	expect(t, err, damage)
+	info, err := c.Info(t.Context(), "damaged")
+	if expect(t, err, nil); !info.Open || info.Samples != sound {
+		t.Fatalf("%d samples of the %d sound ones can be kept", info.Samples, sound)
+	}
+	n.matches(t, c, info.Signal, info.Range(0, sound))
 }
 
 func anIngestResumes(t *testing.T, cluster *clustertest.Cluster) {

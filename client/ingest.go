@@ -217,29 +217,57 @@ func (in *ingest) sendAll(ctx context.Context) (int64, error) {
 	return length, err
 }
 
+// sendMissing goes on with the batches before one that can't be read, so that closing the ingest keeps all of those.
 func (in *ingest) sendMissing(ctx context.Context, group *errgroup.Group) error {
 	length := in.source.Meta.Samples
+	var unreadable firstFailure
 	for index := range inTurn(in.Route, (length+in.BatchSamples-1)/in.BatchSamples) {
 		if ctx.Err() != nil {
 			break
 		}
 		samples := min(in.BatchSamples, length-index*in.BatchSamples)
-		if _, earlier := slices.BinarySearch(in.Saved, index); earlier {
+		if _, earlier := slices.BinarySearch(in.Saved, index); earlier || unreadable.before(index) {
 			continue
 		}
 		group.Go(func() error {
 			b, err := in.read(index*in.BatchSamples, samples)
-			if err != nil {
-				return err
-			}
-			if b.Samples != samples {
+			if err == nil && b.Samples != samples {
 				b.buffer.Release()
-				return errs.Invalid.Errorf("the source ended after %d of its %d samples", index*in.BatchSamples+b.Samples, length)
+				err = errs.Invalid.Errorf("the source ended after %d of its %d samples", index*in.BatchSamples+b.Samples, length)
+			}
+			if err != nil {
+				unreadable.note(index, err)
+				return nil
 			}
 			return in.put(ctx, b)
 		})
 	}
-	return ctx.Err()
+	stopped := ctx.Err() // which Wait sets in any case
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return cmp.Or(unreadable.err, stopped)
+}
+
+// firstFailure is the error of the lowest batch that has had one.
+type firstFailure struct {
+	mu    sync.Mutex
+	index int64
+	err   error
+}
+
+func (f *firstFailure) note(index int64, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.err == nil || index < f.index {
+		f.index, f.err = index, err
+	}
+}
+
+func (f *firstFailure) before(index int64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.err != nil && f.index < index
 }
 
 // inTurn yields the numbers of some batches. Where the route has runs of them for one node,
