@@ -18,6 +18,7 @@ func TestOnlyAHolderThatIdlesTheRestIsEvicted(t *testing.T) {
 		"the bottleneck, by little": {func(a *Attempt, holder int) bool { return holder == 3 && a.Index/nodes == 0 }, 10 * time.Second, nil},
 		"a busy neighbour":          {func(a *Attempt, holder int) bool { return holder == 3 && (a.Node == 2 || a.Node == 4) }, 10 * time.Second, nil},
 		"a stalled neighbour":       {func(a *Attempt, holder int) bool { return holder == 3 && (a.Node == 2 || a.Node == 4) }, 12 * time.Second, []int{3}},
+		"the bottleneck, briefly":   {func(_ *Attempt, holder int) bool { return holder == 3 }, 1900 * time.Millisecond, nil},
 		"a congested network":       {func(a *Attempt, holder int) bool { return (a.Index+holder)%4 > 0 }, time.Minute, nil},
 		"one slow reader":           {func(a *Attempt, _ int) bool { return a.Node == 3 }, time.Minute, nil},
 	} {

@@ -28,12 +28,15 @@ func TestAnotherUsersJobCachesAPlacedSignalAndLeavesItThere(t *testing.T) {
 	})
 	request := c.request()
 	request.Method, request.Placement, request.DMs = "subbands", plan.Cache, []float64{1}
-	request.Width = 1 // more nodes might each read only their own caches
 	before, err := s.Explain(ctx, bob, request)
 	c.must(err)
-	job, err := s.Submit(ctx, bob, request)
-	c.must(err)
-	c.verify(0, c.wait(0, job.ID))
+	narrow := request
+	narrow.Into, narrow.Width = "narrow", 1 // more nodes might each read only their own caches
+	for _, request := range []api.JobRequest{request, narrow} {
+		job, err := s.Submit(ctx, bob, request)
+		c.must(err)
+		c.verify(0, c.wait(0, job.ID))
+	}
 	if raw, err := s.Store.Peek(ctx, "raw"); err != nil || len(raw.OnSegments) != 1 || cached.Load() == 0 {
 		t.Errorf("after %d reads of caches the signal is %+v, %v", cached.Load(), raw, err)
 	}

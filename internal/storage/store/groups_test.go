@@ -167,6 +167,10 @@ func TestNoRecordGrowsWithAppends(t *testing.T) {
 	}
 	c.must(second(c.stores[0].Purge(c.ctx, ann, "x", appends-1)))
 	c.chores()
+	usage, _, err := c.stores[0].Catalog.List(c.ctx, "usage/", catalog.ListOptions{})
+	if c.must(err); len(usage) != 1 {
+		t.Errorf("one user's usage is left in %d entries", len(usage))
+	}
 	c.must(errors.Join(c.reads("x", whole), c.settled()))
 	c.must(second(c.stores[0].Purge(c.ctx, ann, "x", 0)))
 	if c.chores(); len(c.onDisk()) > 0 {

@@ -123,6 +123,7 @@ func newRun(inputs []Signal, results []signal.Meta, tamper Tamper) *run {
 // all runs a program's tasks, and forgets those of any before.
 func (r *run) all(program flow.Program) error {
 	r.program, r.tiles, r.Proofs, r.Used = program, nil, nil, nil
+	clear(r.first) // a box that an earlier section stored is no twin of this one's
 	for s, stage := range program.Stages() {
 		r.tiles = append(r.tiles, make([][][]byte, stage.Tasks))
 		r.Proofs = append(r.Proofs, make([]flow.Proof, stage.Tasks))
@@ -186,16 +187,21 @@ type env struct {
 	scratch [][]byte
 	fetched [][]byte
 	hashes  []uint64 // of fetched, as it was given
+	wrote   bool     // to something fetched
 	open    int      // writers
 	used    flow.Stage
 }
 
+func (e *env) checkFetched() {
+	for i, data := range e.fetched {
+		e.wrote = e.wrote || xxh3.Hash(data) != e.hashes[i]
+	}
+}
+
 // tidy checks what a task has left behind.
 func (e *env) tidy() error {
-	for i, data := range e.fetched {
-		if xxh3.Hash(data) != e.hashes[i] {
-			return errors.New("it wrote to what it fetched")
-		}
+	if e.checkFetched(); e.wrote {
+		return errors.New("it wrote to what it fetched")
 	}
 	if e.open > 0 {
 		return errors.New("it left a writer open")
@@ -225,13 +231,14 @@ func (e *env) Scratch(n int) []byte {
 // held bounds the task's memory. It counts all the scratch that there has been.
 func (e *env) held() int64 { return e.used.Memory + e.used.FetchBytes - e.freed + e.used.KeepBytes }
 
-// Free spoils the scratch, as another task would.
+// Free spoils the scratch and what was fetched, as another task would.
 func (e *env) Free() {
 	e.peak, e.freed = max(e.peak, e.held()), e.used.FetchBytes
-	for _, room := range e.scratch {
+	e.checkFetched()
+	for _, room := range slices.Concat(e.scratch, e.fetched) {
 		spoil(room)
 	}
-	e.scratch = nil
+	e.scratch, e.fetched, e.hashes = nil, nil, nil
 }
 
 func (e *env) Read(ctx context.Context, r flow.Read, dst []byte) error {
@@ -253,9 +260,9 @@ func (e *env) Fetch(_ context.Context, parts []flow.Part) ([][]byte, error) {
 		if !ok {
 			return nil, errs.Corrupt.Errorf("fetch of %+v, from a tile of %d bytes", part, len(kept[part.Tile]))
 		}
-		if data[i] = kept[part.Tile][from:to:to]; e.tamper.Fetched != nil {
-			data[i] = slices.Clone(data[i])
-		}
+		// It is a copy, so that Free can spoil it, and is aligned as it was in its tile.
+		data[i] = append(make([]byte, from%8, max(64, from%8+to-from)), kept[part.Tile][from:to]...)[from%8:]
+		data[i] = slices.Clip(data[i])
 		e.used.FetchBytes += int64(to - from)
 	}
 	if e.tamper.Fetched != nil {
