@@ -1,10 +1,14 @@
 package service
 
 import (
+	"cmp"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
@@ -22,10 +26,39 @@ func TestTwinsCommitOnTwoNodes(t *testing.T) {
 	job := c.wait(0, c.submit(request).ID)
 	c.intercept.Store(nil)
 	c.verify(0, job)
-	// Both nodes have all the input, so the stage has only the edge series to move.
-	if last := job.Stages[len(job.Stages)-1]; job.SecondCopy != plan.Computed || last.WireBytes > job.Samples {
-		t.Errorf("the second copy was %s, in a stage of %+v", job.SecondCopy, last)
+	// Both nodes have all the input, so the stage has only the edge series to move, and those of
+	// any task that was stolen. One node may rightly relieve the other, if that is slow for a while.
+	// With its overlaps, a task takes about 32 bytes of series for each of its samples.
+	stolen := c.stolenSamples(job)
+	if last := job.Stages[len(job.Stages)-1]; job.SecondCopy != plan.Computed || last.WireBytes > job.Samples/16+48*stolen {
+		t.Errorf("the second copy was %s, in a stage of %+v, after the theft of %d samples", job.SecondCopy, last, stolen)
 	}
+}
+
+// stolenSamples checks that each of two nodes began one copy of a sub-band job's splitting
+// and joining, and returns the samples of the tasks that the other then took, or tried to.
+func (c *testCluster) stolenSamples(job api.Job) (samples int64) {
+	var spans []api.Span
+	for began := time.Now(); len(spans) == 0 && time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
+		spans, _ = c.nodes[0].Timeline(c.t.Context(), job.ID) // which is kept after the commit
+	}
+	slices.SortFunc(spans, func(a, b api.Span) int { return cmp.Compare(a.Start, b.Start) })
+	owners := map[int]int{} // by copy
+	for _, s := range spans {
+		if s.Stage < len(job.Stages)-2 {
+			continue
+		}
+		each := job.Stages[s.Stage].Tasks / 2
+		if owner, begun := owners[s.Task/each]; !begun {
+			owners[s.Task/each] = s.Node
+		} else if s.Node != owner {
+			samples += job.Samples / int64(each)
+		}
+	}
+	if len(owners) != 2 || owners[0] == owners[1] {
+		c.t.Errorf("the copies were begun by nodes %v", owners)
+	}
+	return samples
 }
 
 func TestTwinsOnOneNodeAreCopied(t *testing.T) {
