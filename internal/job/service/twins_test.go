@@ -35,8 +35,8 @@ func TestTwinsCommitOnTwoNodes(t *testing.T) {
 	}
 }
 
-// stolenSamples checks that each of two nodes began one copy of a sub-band job's splitting
-// and joining, and returns the samples of the tasks that the other then took, or tried to.
+// stolenSamples checks that each of two nodes began one copy of a sub-band job's last
+// stage, and returns the samples of the tasks that the other then took, or tried to.
 func (c *testCluster) stolenSamples(job api.Job) (samples int64) {
 	var spans []api.Span
 	for began := time.Now(); len(spans) == 0 && time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
@@ -45,7 +45,7 @@ func (c *testCluster) stolenSamples(job api.Job) (samples int64) {
 	slices.SortFunc(spans, func(a, b api.Span) int { return cmp.Compare(a.Start, b.Start) })
 	owners := map[int]int{} // by copy
 	for _, s := range spans {
-		if s.Stage < len(job.Stages)-2 {
+		if s.Stage != len(job.Stages)-1 {
 			continue
 		}
 		each := job.Stages[s.Stage].Tasks / 2
