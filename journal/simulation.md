@@ -37,6 +37,10 @@ One with drawn faults did not fail again in 3 tries.
 **What stayed global.** The pool of buffers is the process's, and so is the log. The hold that reads put on jobs can now be a node's own.
 Two of a segment's locks were held while the disk worked. They are now channels, because waiting for a mutex stops the simulated clock.
 
+**The seams cost nothing that can be measured.** On a quiet 32-core machine, `chirpdb bench --pin --repeats 5` ran alternately on the commit that gave a node
+its environment and on its parent. The medians were 0.86, 0.86, 0.81 and 0.70 s after, and 0.87, 0.77, 0.81 and 0.78 before, with processor time within 1%.
+The seam for scratch files came later, and was not timed by itself.
+
 ## What it found
 
 The first 955 cases found nothing, with only the checks of the real harness. Those let a check mend what it finds before anyone counts copies, and take
