@@ -47,6 +47,12 @@ type interceptor func(node int, w http.ResponseWriter, r *http.Request, next htt
 
 // newCluster takes how far the first nodes' clocks are out, if any are.
 func newCluster(t *testing.T, nodes int, memory int64, skews ...time.Duration) *testCluster {
+	return newClusterOn(t, make([]load.Config, nodes), memory, skews...)
+}
+
+// newClusterOn has a node for each machine, of which the zero value is this one.
+func newClusterOn(t *testing.T, machines []load.Config, memory int64, skews ...time.Duration) *testCluster {
+	nodes := len(machines)
 	skews = append(skews, make([]time.Duration, nodes)...)
 	c := &testCluster{t: t, members: membertest.New(t, nodes, 1), links: rpctest.New(t, nodes), diskDelays: make([]atomic.Int64, nodes)}
 	var running sync.WaitGroup
@@ -59,7 +65,7 @@ func newCluster(t *testing.T, nodes int, memory int64, skews ...time.Duration) *
 			Node: id, Dirs: map[int]string{id: dir}, Catalog: c.members.Catalogs[id], Members: c.members.Views[id], Peers: link.Peers,
 			Disk: func(dir string) segment.Disk { return slowDisk{segment.Dir(dir), &c.diskDelays[id]} },
 		}})
-		monitor := load.NewMonitor(load.Config{Node: id, Dirs: []string{dir}, DisksBusy: store.Files.Busy})
+		monitor := load.NewMonitor(load.Config{Node: id, Dirs: []string{dir}, Cores: machines[id].Cores, Machine: machines[id].Machine, DisksBusy: store.Files.Busy})
 		picture := load.NewPicture(monitor, link.Peers)
 		s := New(Config{
 			Catalog: c.members.Catalogs[id], Members: c.members.Views[id], Peers: link.Peers, Store: store, Monitor: monitor, Picture: picture,

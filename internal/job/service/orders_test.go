@@ -9,13 +9,19 @@ import (
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 )
 
 func TestAWideJobsShortTasksShareCalls(t *testing.T) {
 	const nodes = 10
-	c := newCluster(t, nodes, smallMemory)
+	// Few cores would get a task each, and busy ones long tasks. Both rightly go alone.
+	machines := make([]load.Config, nodes)
+	for i := range machines {
+		machines[i] = load.Config{Cores: 16, Machine: load.Idle{ID: uint64(i + 1), Cores: 16, Free: 1 << 40}}
+	}
+	c := newClusterOn(t, machines, smallMemory)
 	request := c.request()
 	request.Method, request.Width, request.DMs = method.Subbands, nodes, []float64{0.1}
 	request.Output, request.Channels = signal.Filterbank, 4
