@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,16 +56,21 @@ func TestPublishIsAllOrNothingAndOnce(t *testing.T) {
 	c.must(errors.Join(c.reads("a", s), c.reads("b", s), c.settled()))
 }
 
-func TestRacingJobsEachGetAVersion(t *testing.T) {
+// A job loses once before it joins the line, and after that only to one that wins without joining.
+func TestRacingJobsEachGetAVersionInAFewTries(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3)
+	const racing = 24
+	c, start := newCluster(t, 3), make(chan struct{})
 	var jobs sync.WaitGroup
-	for i := range 6 {
+	var tries atomic.Int64
+	count := func([]int64) []catalog.Op { tries.Add(1); return nil }
+	for i := range racing {
 		job, src := fmt.Sprint(i), tiny(uint64(i))
 		c.commit(version.Register(job))
 		r := c.result(job, "x", src, i%3)
 		jobs.Go(func() {
-			v, err := c.stores[i%3].Publish(c.ctx, job, []version.Result{r}, nil, nil)
+			<-start
+			v, err := c.stores[i%3].Publish(c.ctx, job, []version.Result{r}, nil, count)
 			if err == nil {
 				err = c.reads(fmt.Sprint("x@", v[0]), src)
 			}
@@ -73,7 +79,14 @@ func TestRacingJobsEachGetAVersion(t *testing.T) {
 			}
 		})
 	}
-	jobs.Wait()
+	close(start)
+	if jobs.Wait(); tries.Load() > 3*racing {
+		t.Errorf("%d jobs took %d tries", racing, tries.Load())
+	}
+	left, _, err := c.stores[0].Catalog.List(c.ctx, "table/turn/", catalog.ListOptions{})
+	if err != nil || len(left) > 0 {
+		t.Errorf("%d are still in line: %v", len(left), err)
+	}
 }
 
 func TestPublishReplacesCopiesLostSinceTheyWereWritten(t *testing.T) {

@@ -89,7 +89,13 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 	var versions []int64
 	var refused []catalog.Cond // our own conditions in the last try
 	var verified int64         // the epoch in which the copies were last known good
+	turn := s.turnOf(charge.User)
 	err := s.UntilCommitted(ctx, func() error {
+		if refused != nil {
+			if err := turn.await(ctx); err != nil {
+				return err
+			}
+		}
 		entries, err := s.Catalog.GetMany(ctx, keys...)
 		if err != nil {
 			return err
@@ -145,13 +151,16 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 			return err
 		}
 		verified, refused = epoch.Rev, ours
-		all := append(slices.Concat(append(changes, sharing)...), Release(owner), charge.enter(charge.Bytes))
+		all := append(slices.Concat(append(changes, sharing, turn.ending())...), Release(owner), charge.enter(charge.Bytes))
 		if ops != nil {
 			all = append(all, ops(versions)...)
 		}
 		return s.Commit(ctx, slices.Concat(ours, conds), all...)
 	})
 	if err != nil {
+		for _, op := range turn.ending() {
+			s.deleteSoon(op)
+		}
 		return nil, err
 	}
 	return versions, nil
