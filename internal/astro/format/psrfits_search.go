@@ -1,6 +1,7 @@
 package format
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/bits"
@@ -103,8 +104,9 @@ func meanOf(values []float32) float32 {
 // toBytes spreads some values over 256 codes, so that none is clipped.
 func toBytes(codes []byte, values []float32) (offset, scale float32) {
 	low, high := rangeOf(values)
-	if low == 0 && high == 0 {
-		low, high = -2, 508 // PRESTO ignores all rows' offsets if the first row's are 0
+	if low == 0 { // PRESTO ignores all rows' offsets if the first row's are 0, so that value gets code 1
+		high = cmp.Or(high, 508)
+		low = -high / 254
 	}
 	if scale = (high - low) / 255; scale < 1e-37 {
 		clear(codes)

@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
@@ -79,6 +80,35 @@ func TestSearchModeKeepsEveryProductAndTheLastSamples(t *testing.T) {
 			if want := powerAt(stream%channels*4+stream/channels, int64(10+9*length+i/(4*channels))); math.Abs(float64(got-want)) > 0.007 {
 				t.Fatalf("%d bits: value %d is %g, want %g", bits, i, got, want)
 			}
+		}
+	}
+}
+
+// PRESTO ignores every row's offsets if the first row's are all 0, as the least values are if a recording begins with silence.
+func TestEightBitSearchModeNeverHasAnOffsetOfZero(t *testing.T) {
+	for _, values := range [][]float32{{0, 0, 0, 0}, {0, 0, 7, 9}} {
+		codes := make([]byte, len(values))
+		offset, scale := toBytes(codes, values)
+		for i, code := range codes {
+			if got := float32(code)*scale + offset; offset == 0 || math.Abs(float64(got-values[i])) > 0.02 {
+				t.Errorf("%g of %g became %g, with an offset of %g", values[i], values, got, offset)
+			}
+		}
+	}
+}
+
+func TestPRESTOCanOpenOnlyASIGPROCFileThatItReadsRightly(t *testing.T) {
+	for _, c := range []struct {
+		bits, asked, products int
+		advice                string
+	}{{0, 0, 1, "--products 4"}, {0, 4, 4, "--products 1"}, {8, 0, 4, "--products 1"}, {8, 1, 1, ""}} {
+		e := detected(signal.Filterbank, 3, 100)
+		e.Bits, e.Products = c.bits, c.asked
+		file, note := written(t, e, "x.fil")
+		header, data, _ := bytes.Cut(file, []byte("HEADER_END"))
+		refused := bytes.Contains(header, []byte("\x06\x00\x00\x00period"))
+		if len(data) != 300*c.products*cmp.Or(c.bits, 32)/8 || refused != (c.products > 1) || !strings.Contains(note, c.advice) || c.advice == "" && note != "" {
+			t.Errorf("%+v has %d bytes, the header %q and the note %q", c, len(data), header, note)
 		}
 	}
 }

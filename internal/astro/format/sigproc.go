@@ -32,7 +32,9 @@ func filterbankOutput(ctx context.Context, e *exporting) (_ output, err error) {
 		}
 	}
 	if products > 1 {
-		e.note("the file has %d products, and PRESTO misreads such a .fil: for PRESTO add --products 1, or export to .sf", products)
+		e.note("the file has %d products, so PRESTO will refuse it, with \"unknown parameter: period\": for PRESTO add --products 1, or export to .sf", products)
+	} else if m.NPol > 1 && e.Products == 0 {
+		e.note("the file has the total power, as PRESTO needs: --products %d keeps all the products", m.NPol)
 	}
 	var header []byte
 	put := func(items ...any) {
@@ -53,8 +55,12 @@ func filterbankOutput(ctx context.Context, e *exporting) (_ output, err error) {
 		"az_start", 0.0, "za_start", 0.0, "barycentric", int32(0), "nbeams", int32(1), "ibeam", int32(1),
 		"tstart", float64(day)+seconds/86400, "tsamp", 1/m.Rate,
 		"fch1", max(m.ChannelFreq(0), m.ChannelFreq(m.NChan-1)), "foff", -math.Abs(m.ChannelBW()),
-		"nchans", int32(m.NChan), "nifs", int32(products), "nbits", int32(bits),
-		"HEADER_END")
+		"nchans", int32(m.NChan), "nifs", int32(products), "nbits", int32(bits))
+	if products > 1 {
+		// PRESTO would take the products for successive spectra, and say nothing. It stops at this key, which SIGPROC defines.
+		put("period", 0.0)
+	}
+	put("HEADER_END")
 
 	var clipped atomic.Int64
 	streams := int64(m.NChan * products)
