@@ -103,13 +103,31 @@ func (j *job) examine(ctx context.Context, channel int, cell int64, gaps []stret
 				clean = append(clean, (at-from)/block)
 			}
 		}
-		for _, i := range impulses(pols, block, clean) {
-			blanks = append(blanks, stretch{max(from+i*block-r.Zap.Margin, 0), min(from+(i+1)*block+r.Zap.Margin, r.Input.Samples)})
+		condemn := func(loud []int64) (k kurtosis) {
+			for _, i := range loud {
+				blanks = append(blanks, stretch{max(from+i*block-r.Zap.Margin, 0), min(from+(i+1)*block+r.Zap.Margin, r.Input.Samples)})
+			}
+			blanks = union(blanks)
+			clean = slices.DeleteFunc(clean, func(i int64) bool { return len(touching(blanks, from+i*block, from+(i+1)*block)) > 0 })
+			k.steady = make([]bool, block)
+			for _, x := range pols {
+				j.condemn(&k, x, clean)
+			}
+			return k
 		}
-		blanks = union(blanks)
-		clean = slices.DeleteFunc(clean, func(i int64) bool { return len(touching(blanks, from+i*block, from+(i+1)*block)) > 0 })
-		for _, x := range pols {
-			stops = append(stops, j.condemned(x, clean)...)
+		k := condemn(impulses(pols, block, clean))
+		if k.carrier {
+			k = condemn(j.impulsesBeside(pols, k.steady, clean))
+		}
+		stops = append(stops, k.stops...)
+		if len(clean) < leastBlocks && r.Cells() > 1 {
+			at := from
+			for _, g := range append(slices.Clone(touching(gaps, from, to)), stretch{to, to}) {
+				if at < g.from {
+					blanks = append(blanks, stretch{at, g.from})
+				}
+				at = g.to
+			}
 		}
 	}
 	for at := from; at < to && len(stops) > 0; at += block {
@@ -137,30 +155,80 @@ func impulses(pols [][]complex128, block int64, clean []int64) (loud []int64) {
 	for _, i := range clean {
 		usual = append(usual, powers[i])
 	}
-	slices.Sort(usual)
-	median := usual[len(usual)/2]
-	deviation := max((usual[len(usual)/4]-median)/distuv.UnitNormal.Quantile(0.25), median/1024)
+	limit := loudest(usual)
 	for i, p := range powers {
-		if p > median+6*deviation {
+		if p > limit {
 			loud = append(loud, int64(i))
 		}
 	}
 	return loud
 }
 
-// condemned returns the bins of a cell's samples whose kurtosis, over some of its clean blocks, is out of bounds.
-func (j *job) condemned(x []complex128, clean []int64) (bins []stopBand) {
+// loudest returns the most power that is no impulse, given the usual ones.
+func loudest(usual []float64) float64 {
+	slices.Sort(usual)
+	median := usual[len(usual)/2]
+	return median + 6*max((usual[len(usual)/4]-median)/distuv.UnitNormal.Quantile(0.25), median/1024)
+}
+
+// impulsesBeside returns the clean blocks that are under a window with too much power outside the steady bins.
+func (j *job) impulsesBeside(pols [][]complex128, steady []bool, clean []int64) (loud []int64) {
+	n := j.recipe.Zap.Block
+	frame, powers := make([]complex128, n), map[int64]float64{} // by half block
+	var usual []float64
+	var total float64
+	for _, i := range clean {
+		halves := []int64{2 * i}
+		if _, next := slices.BinarySearch(clean, i+1); next {
+			halves = append(halves, 2*i+1)
+		}
+		for _, half := range halves {
+			powers[half] = 0
+			for _, x := range pols {
+				j.hannSpectrum(frame, x[half*n/2:])
+				for k, v := range frame {
+					if total += power(v); !steady[k] {
+						powers[half] += power(v)
+					}
+				}
+			}
+		}
+		usual = append(usual, powers[2*i])
+	}
+	limit := max(loudest(usual), 1e-9*total/float64(len(powers)))
+	for half, p := range powers {
+		if p > limit {
+			loud = append(loud, half/2, (half+1)/2)
+		}
+	}
+	return loud
+}
+
+// hannSpectrum fills frame with the transform of the first samples of x, through the window.
+func (j *job) hannSpectrum(frame, x []complex128) {
+	for k := range frame {
+		frame[k] = x[k] * complex(0.5-0.5*math.Cos(2*math.Pi*float64(k)/float64(len(frame))), 0)
+	}
+	j.short(frame, int64(len(frame)), forward)
+}
+
+// kurtosis is what that test finds in a cell.
+type kurtosis struct {
+	stops   []stopBand
+	steady  []bool // by bin
+	carrier bool   // those have over 4/5 of some polarisation's power
+}
+
+// condemn adds the bins of a cell's samples whose kurtosis, over some of its clean blocks, is out of bounds.
+func (j *job) condemn(found *kurtosis, x []complex128, clean []int64) {
 	if len(clean) < leastBlocks {
-		return nil
+		return
 	}
 	n, count := j.recipe.Zap.Block, min(len(clean), 128)
 	frame, sums, squares := make([]complex128, n), make([]float64, n), make([]float64, n)
-	var total float64
+	var total, steady float64
 	for i := range count {
-		for k, v := range x[clean[i*len(clean)/count]*n:][:n] {
-			frame[k] = v * complex(0.5-0.5*math.Cos(2*math.Pi*float64(k)/float64(n)), 0)
-		}
-		j.short(frame, n, forward)
+		j.hannSpectrum(frame, x[clean[i*len(clean)/count]*n:])
 		for k, v := range frame {
 			sums[k], squares[k], total = sums[k]+power(v), squares[k]+power(v)*power(v), total+power(v)
 		}
@@ -171,10 +239,13 @@ func (j *job) condemned(x []complex128, clean []int64) (bins []stopBand) {
 		sum, isReal := sums[modulo(k, n)], !j.recipe.Input.Coding.Complex && k%(n/2) == 0
 		sigmas := math.Log(max(0, (m+1)/(m-1)*(m*squares[modulo(k, n)]/(sum*sum)-1))) / deviation
 		if sum >= 1e-9*total && (sigmas < -4 || sigmas > 6 && !isReal) {
-			bins = append(bins, stopBand{(float64(k) - 0.5) / float64(n), (float64(k) + 0.5) / float64(n)})
+			found.stops = append(found.stops, stopBand{(float64(k) - 0.5) / float64(n), (float64(k) + 0.5) / float64(n)})
+			if sigmas < 0 {
+				found.steady[modulo(k, n)], steady = true, steady+sum
+			}
 		}
 	}
-	return bins
+	found.carrier = found.carrier || steady > 0.8*total
 }
 
 // joined returns stop bands over three cycles a sample, in order, with room between them for their tapers.

@@ -67,11 +67,15 @@ func TestDecisionsOnTheirLimits(t *testing.T) {
 		"impulse": func(i int) complex128 { return complex(float64(max(0, 1-(i/256-9)*(i/256-9))*(i*i%7-3)), 0) },
 		"steady":  func(i int) complex128 { return cmplx.Rect(0.3, 2*math.Pi*float64(i)/8) },
 		"burst":   func(i int) complex128 { return cmplx.Rect(float64(max(0, 1-i/256)), 2*math.Pi*float64(i)/8) },
+		"impulse beside a carrier": func(i int) complex128 {
+			return complex(float64(max(0, 1-(i/32-79)*(i/32-79))*(i*i%7-3)), 0)
+		},
 	} {
+		carrier := map[string]float64{"impulse beside a carrier": 100}[name]
 		shares := func(scale float64, verify bool) float64 {
 			in := flowtest.Signal{Meta: base.Meta, Data: slices.Clone(base.Data)}
 			for i, x := range signal.As[complex64](in.Data) {
-				signal.As[complex64](in.Data)[i] = complex64(complex128(x) + complex(scale, 0)*add(i))
+				signal.As[complex64](in.Data)[i] = complex64(complex128(x) + complex(scale, 0)*add(i) + cmplx.Rect(carrier, 0.77*float64(i)))
 			}
 			r := must(recipe.Resolve(recipe.Args{Op: recipe.Dedisperse, DMs: []float64{0}, Interference: recipe.Interference{SK: true}}, in.Meta, nil))
 			result, left := run(program(method.All[0], r, in, 1), r, in)
@@ -83,11 +87,12 @@ func TestDecisionsOnTheirLimits(t *testing.T) {
 			return left.Share
 		}
 		low, high := 0.0, 4.0
-		if shares(low, false) != 0 || shares(high, false) == 0 {
+		quiet := shares(low, false)
+		if quiet != 0 && carrier == 0 || shares(high, false) == quiet {
 			t.Fatalf("the %s crosses no limit", name)
 		}
 		for step := range 32 {
-			if middle := (low + high) / 2; shares(middle, step > 20) == 0 {
+			if middle := (low + high) / 2; shares(middle, step > 20) == quiet {
 				low = middle
 			} else {
 				high = middle

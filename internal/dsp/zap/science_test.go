@@ -1,8 +1,10 @@
 package zap_test
 
 import (
+	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow/flowtest"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/reference"
 )
 
 const bins = 80 // of which the pulse has 38 to 41
@@ -72,6 +75,45 @@ func TestKurtosisRecoversThePulsar(t *testing.T) {
 				t.Fail()
 			}
 		})
+	}
+}
+
+func TestStrongCarrierHidesNoImpulse(t *testing.T) {
+	for _, c := range []struct {
+		coding  signal.Coding
+		carrier float64
+	}{{signal.Complex64, 1000}, {signal.Float32, 1e5}} {
+		s := sky{coding: c.coding, bw: 8, nchan: 1, npol: 1, samples: 1 << 21 / c.coding.Values(), pulse: 0.15}
+		want := signalToNoise(fold(s.record(), 1, 0, recipe.Interference{}))
+		s.carrier, s.impulses = c.carrier, 10
+		if got := signalToNoise(fold(s.record(), 1, 0, recipe.Interference{SK: true})); got < 0.8*want {
+			t.Errorf("under a carrier of %g the signal-to-noise is %.1f, and without it %.1f", c.carrier, got, want)
+		}
+	}
+}
+
+// A gap leaves the first cell 20 blocks, and the last none.
+func TestNoCarrierPassesInACellThatCannotBeTested(t *testing.T) {
+	const cell = 1 << 18
+	in := sky{coding: signal.Complex64, bw: 8, nchan: 1, npol: 1, samples: 3 * cell, carrier: 100}.record()
+	gaps := []signal.Gap{{Streams: 1, From: 20*256 + 7, To: cell + 100}, {Streams: 1, From: 2 * cell, To: 3 * cell}}
+	for _, g := range gaps {
+		g.Clear(in.Data, in.Meta.Range(0, in.Meta.Samples), 8)
+	}
+	for _, channels := range []int{1, 64} {
+		r := withSK(in, recipe.Args{Output: signal.Filterbank, Channels: channels, Average: 4096 / channels})
+		if err := r.SetGaps(func(_ context.Context, box signal.Box) ([]signal.Gap, error) {
+			return signal.ClipGaps(nil, gaps, box), nil
+		}); err != nil {
+			t.Fatal(err)
+		}
+		result, left := run(program(method.All[0], r, in, 2), r, in)
+		if err := must(reference.Verify(t.Context(), r, 0, in.Read, nil, result.Read)).Err(); err != nil {
+			t.Error(err)
+		}
+		if most := slices.Max(signal.As[float32](result.Data)); most > 10 || left.Share > 0.05 {
+			t.Errorf("in %d channels noise of 2 reaches %g, and the job reports %v", channels, most, left)
+		}
 	}
 }
 

@@ -33,6 +33,8 @@ const (
 type verdict struct {
 	impulses       []span
 	steady, bursts []band
+	tested         bool // the cell has enough clean blocks
+	carrier        bool // the steady bins have over strongCarrier of some polarisation's power
 }
 
 // spectra has the tables for the spectrum of a block.
@@ -76,9 +78,12 @@ func newTester(s *spectra, in signal.Meta) *tester {
 }
 
 // block returns the samples of one polarisation in a block of a cell.
-func (t *tester) block(c *cell, pol, i int) []byte {
-	row, size := len(c.samples)/t.npol, int(t.coding.Bytes(int64(len(t.hann))))
-	return c.samples[pol*row:][i*size : min((i+1)*size, row)]
+func (t *tester) block(c *cell, pol, i int) []byte { return t.samplesAt(c, pol, int64(i*len(t.hann))) }
+
+// samplesAt returns a block's worth of them, from any sample of the cell on.
+func (t *tester) samplesAt(c *cell, pol int, from int64) []byte {
+	row := int64(len(c.samples) / t.npol)
+	return c.samples[int64(pol)*row:][t.coding.Bytes(from):min(t.coding.Bytes(from+int64(len(t.hann))), row)]
 }
 
 // test looks for impulses, and then at the kurtosis of the blocks that have none. The cell's blanks are the listed ones.
@@ -101,21 +106,34 @@ func (t *tester) test(c *cell, margin int64) (v verdict, _ error) {
 			v.impulses = append(v.impulses, span{From: from - margin, To: from + block + margin})
 		}
 	}
-	v.impulses = recipe.Joined(v.impulses, 0)
-
-	if clean = cleanBlocks(c, block, slices.Concat(c.gaps, c.blanks, v.impulses)); len(clean) < recipe.LeastBlocks {
-		return v, nil
+	v, clean, err := t.testKurtosis(c, v.impulses)
+	if err != nil || !v.carrier {
+		return v, err
 	}
+	more, err := t.impulsesBeside(c, v.steady, clean, margin)
+	if len(more) > 0 {
+		v, _, err = t.testKurtosis(c, append(v.impulses, more...))
+	}
+	return v, err
+}
+
+// testKurtosis returns the verdict on a cell that has some impulses, and the blocks that those leave clean.
+func (t *tester) testKurtosis(c *cell, impulses []span) (v verdict, clean []int, _ error) {
+	v.impulses = recipe.Joined(impulses, 0)
+	if clean = cleanBlocks(c, int64(len(t.hann)), slices.Concat(c.gaps, c.blanks, v.impulses)); len(clean) < recipe.LeastBlocks {
+		return v, clean, nil
+	}
+	v.tested = true
 	frames := make([]int, min(mostFrames, len(clean)))
 	for i := range frames {
 		frames[i] = clean[i*len(clean)/len(frames)]
 	}
 	for pol := range t.npol {
 		if err := t.testBins(&v, c, pol, frames); err != nil {
-			return v, err
+			return v, clean, err
 		}
 	}
-	return v, nil
+	return v, clean, nil
 }
 
 // cleanBlocks returns the whole blocks of a cell that meet none of some times.
@@ -134,16 +152,22 @@ func cleanBlocks(c *cell, block int64, spoilt []span) []int {
 	return clean
 }
 
-// limit sets each block's power, and returns the most that it may be. The lower quartile
-// gives the spread, since interference only adds power. The first few blocks are summed quickly, in float32.
+// limit sets each block's power, and returns the most that it may be. The first few blocks are summed quickly, in float32.
 func (t *tester) limit(c *cell, blocks int, clean []int, quick int) float64 {
-	t.powers, t.usual = append(t.powers[:0], make([]float64, blocks)...), t.usual[:0]
+	t.powers = append(t.powers[:0], make([]float64, blocks)...)
 	for pol := range t.npol {
 		fft.AddEnergies(t.powers[:quick], c.samples[pol*len(c.samples)/t.npol:], t.coding, len(t.hann)*int(t.coding.Values()))
 		for i := quick; i < blocks; i++ {
 			t.powers[i] += t.exactEnergy(t.block(c, pol, i))
 		}
 	}
+	return t.limitOf(clean)
+}
+
+// limitOf returns the most that a power may be, judged by some clean ones. The lower quartile
+// gives the spread, since interference only adds power.
+func (t *tester) limitOf(clean []int) float64 {
+	t.usual = t.usual[:0]
 	for _, i := range clean {
 		t.usual = append(t.usual, t.powers[i])
 	}
@@ -212,6 +236,8 @@ func (t *tester) testBins(v *verdict, c *cell, pol int, frames []int) error {
 	sigma := 2 * m / math.Sqrt((m-1)*(m+2)*(m+3))
 	low, high := math.Exp(-steadySigmas*sigma), math.Exp(burstSigmas*sigma)
 	kurtosis := func(sum, squares float64) float64 { return (m + 1) / (m - 1) * (m*squares/(sum*sum) - 1) }
+	var steady float64
+	var steadyBins []int
 	for k, at := range t.places {
 		sum, squares := float64(t.sums[at[0]].Re[at[1]]), float64(t.sums[at[0]].Im[at[1]])
 		if sum < leastBin*total/2 || !t.coding.Complex && k > n/2 {
@@ -230,51 +256,87 @@ func (t *tester) testBins(v *verdict, c *cell, pol int, frames []int) error {
 		switch {
 		case sum < leastBin*total:
 		case sk < low:
-			v.steady = append(v.steady, bin)
+			v.steady, steadyBins, steady = append(v.steady, bin), append(steadyBins, k), steady+t.copiesOf(k)*sum
 		case sk > high && (t.coding.Complex || k%(n/2) != 0): // those two bins are real, and their noise has twice the kurtosis
 			v.bursts = append(v.bursts, bin)
 		}
 	}
+	share := steady / total
+	if math.Abs(share/strongCarrier-1) < doubt {
+		share = t.exactShare(c, pol, frames, steadyBins)
+	}
+	v.carrier = v.carrier || share > strongCarrier
 	return nil
+}
+
+// copiesOf returns how many bins one stands for: two if samples are real, unless it is its own mirror image.
+func (t *tester) copiesOf(bin int) float64 {
+	if t.coding.Complex || bin%(len(t.hann)/2) == 0 {
+		return 1
+	}
+	return 2
+}
+
+// exactShare returns the share of some frames' power that some bins have, in float64.
+func (t *tester) exactShare(c *cell, pol int, frames, bins []int) float64 {
+	var part, all float64
+	for k := range t.hann {
+		sum, _ := t.exactPowers(c, pol, frames, k, 1)
+		if all += sum; slices.Contains(bins, k) {
+			part += t.copiesOf(k) * sum
+		}
+	}
+	return part / all
+}
+
+func (t *tester) setWindow(gain float64) {
+	for i, w := range t.hann {
+		t.window[i/fft.Lanes].Re[i%fft.Lanes] = float32(w * gain)
+	}
+}
+
+// transform sets the spectrum from a block of samples through the window, and returns the energy that it should have.
+func (t *tester) transform(src []byte) float64 {
+	fft.Load(t.work, src, t.coding, fft.Lanes, fft.Lanes)
+	fft.Piece{Data: t.work}.Times(t.work, t.window)
+	fft.Store(t.frame, t.work, fft.Lanes, fft.Lanes)
+	t.row.Forward(t.spectrum, signal.As[byte](t.frame), signal.Complex64, nil)
+	return fft.Energy(t.work) * float64(len(t.frame))
 }
 
 // sumPowers sets the sums from some frames, and returns the power of all bins.
 func (t *tester) sumPowers(c *cell, pol int, frames []int, gain float64) (total float64, _ error) {
-	for i, w := range t.hann {
-		t.window[i/fft.Lanes].Re[i%fft.Lanes] = float32(w * gain)
-	}
+	t.setWindow(gain)
 	clear(t.sums)
 	var want float64
 	for _, i := range frames {
-		fft.Load(t.work, t.block(c, pol, i), t.coding, fft.Lanes, fft.Lanes)
-		fft.Piece{Data: t.work}.Times(t.work, t.window)
-		want += fft.Energy(t.work) * float64(len(t.frame))
-		fft.Store(t.frame, t.work, fft.Lanes, fft.Lanes)
-		t.row.Forward(t.spectrum, signal.As[byte](t.frame), signal.Complex64, nil)
+		want += t.transform(t.block(c, pol, i))
 		fft.AddPowers(t.sums, t.spectrum)
 	}
 	for _, at := range t.places {
 		total += float64(t.sums[at[0]].Re[at[1]])
 	}
-	if !proof.Agree(complex(total, 0), complex(want, 0), 4*want) {
-		return 0, proof.Failed("some blocks with an energy of %g had %g in their spectra", want, total)
+	return total, checkEnergy(total, want)
+}
+
+// checkEnergy compares the energy of some spectra with that of their blocks.
+func checkEnergy(got, want float64) error {
+	if !proof.Agree(complex(got, 0), complex(want, 0), 4*want) {
+		return proof.Failed("some blocks with an energy of %g had %g in their spectra", want, got)
 	}
-	return total, nil
+	return nil
 }
 
 // exactPowers returns one bin's two sums, in float64.
 func (t *tester) exactPowers(c *cell, pol int, frames []int, bin int, gain float64) (sum, squares float64) {
+	samples := make([]complex128, len(t.hann))
 	for _, i := range frames {
 		var x complex128
-		values := t.values(t.block(c, pol, i))
-		for k, w := range t.hann {
-			sample := complex(float64(values[k]), 0)
-			if t.coding.Complex {
-				sample = complex(float64(values[2*k]), float64(values[2*k+1]))
-			}
-			x += sample * complex(w*gain, 0) * t.turns[k*bin%len(t.turns)]
+		t.windowed(samples, t.block(c, pol, i))
+		for k, sample := range samples {
+			x += sample * t.turns[k*bin%len(t.turns)]
 		}
-		power := real(x)*real(x) + imag(x)*imag(x)
+		power := (real(x)*real(x) + imag(x)*imag(x)) * gain * gain
 		sum, squares = sum+power, squares+power*power
 	}
 	return sum, squares

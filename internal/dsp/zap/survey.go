@@ -222,6 +222,15 @@ func (c *cell) blank(more []span) float64 {
 	return c.blanked() - before
 }
 
+// outsideGaps returns the cell's times that are in no gap. Some of the spans may be empty.
+func (c *cell) outsideGaps() (valid []span) {
+	from := c.From
+	for _, g := range recipe.Joined(slices.Clone(c.gaps), 0) {
+		valid, from = append(valid, span{From: from, To: g.From}), g.To
+	}
+	return append(valid, span{From: from, To: c.To})
+}
+
 // blanked returns how many samples the blanks cost.
 func (c *cell) blanked() (samples float64) {
 	end := c.From
@@ -250,6 +259,10 @@ func (w *surveyor) judge(c *cell) (err error) {
 		}
 		t.Impulses += float32(c.blank(found.impulses))
 		c.impulses = found.impulses
+		// What little a gap leaves of a cell could hold a carrier at full strength.
+		if !found.tested && r.Cells() > 1 {
+			t.Impulses += float32(c.blank(c.outsideGaps()))
+		}
 	}
 
 	// A carrier that starts or stops at once spreads beyond its notch. So there, the blocks around gaps and ends go too.

@@ -151,6 +151,7 @@ func TestJobsMatchTheReference(t *testing.T) {
 		{sky{real8, -16, 1, 1, 200_001, 0, 5, 50, 0.2}, recipe.Args{Interference: all, Edges: recipe.Pad}, signal.Gap{Streams: 1, From: 70_001, To: 71_000}},
 		{sky{twoBit, -16, 8, 1, 1 << 15, 0, 1, 50, 0}, recipe.Args{Interference: all, Edges: recipe.Wrap}, signal.Gap{}},
 		{sky{signal.Complex64, 16, 2, 1, 1 << 16, 0, 1e4, 1e5, 10}, recipe.Args{Interference: sk, Reference: recipe.Channel}, signal.Gap{}},
+		{sky{signal.Float32, 16, 1, 2, 1 << 16, 0, 1000, 5, 0}, recipe.Args{Interference: sk}, signal.Gap{Streams: 1, From: 30_001, To: 31_000}},
 		{sky{realTwo, 16, 1, 1, 1 << 17, 0, 0, 0, 0}, recipe.Args{Interference: lists, Selection: recipe.Selection{From: "0.0005"}}, signal.Gap{}},
 		{sky{complex8, 16, 8, 2, 1 << 13, 0, 0, 0, 0}, recipe.Args{Interference: recipe.Interference{ZapBand: "1402:1404", ZapTime: "0.001:0.0011"}}, signal.Gap{}},
 		{sky{complex8, 16, 1, 1, 1 << 17, 0, 5, 50, 0}, recipe.Args{Interference: all, Selection: recipe.Selection{Band: "1399:1407"}}, signal.Gap{}},
