@@ -26,7 +26,7 @@ type program struct {
 	recipe  *recipe.Recipe
 	cleaned *recipe.Recipe // the inner program's
 	survey  *survey
-	filter  *filter // nil if there can be no notch
+	filter  *filter // nil if the input is at most blanked
 	stages  []flow.Stage
 }
 
@@ -44,7 +44,8 @@ func Program(r *recipe.Recipe, shape flow.Shape, build func(*recipe.Recipe, flow
 	if !r.DropsFrames() {
 		cleaned.Gaps = func(ctx context.Context, box signal.Box) ([]signal.Gap, error) { return marksOf(ctx).gaps(ctx, box) }
 	}
-	if !r.DropsFrames() && canNotch(r) {
+	// The filter also sets 2-bit levels, which must not depend on the blanks.
+	if !r.DropsFrames() && (canNotch(r) || r.FollowsPower()) {
 		p.filter = newFilter(r, shape.Seed)
 		cleaned.Input.Coding = signal.Coding{Bits: 32, Complex: r.Input.Coding.Complex}
 		if len(shape.Stored) > 0 {

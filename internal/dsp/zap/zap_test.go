@@ -124,6 +124,19 @@ func TestDedispersedInputWithGapsMatchesTheReference(t *testing.T) {
 	}
 }
 
+func TestTwoBitLevelsAreSetBeforeListedTimesAreBlanked(t *testing.T) {
+	in := sky{coding: twoBit, bw: 16, nchan: 1, npol: 1, samples: 1 << 14}.record()
+	r := must(recipe.Resolve(recipe.Args{
+		Op: recipe.Dedisperse, DMs: []float64{1}, Output: signal.Filterbank, Average: 16, Interference: recipe.Interference{ZapTime: "0.0003:0.0004"},
+	}, in.Meta, nil))
+	for _, m := range method.All {
+		result, _ := run(program(m, r, in, 2), r, in)
+		if err := must(reference.Verify(t.Context(), r, 0, in.Read, nil, result.Read)).Err(); err != nil {
+			t.Errorf("%s: %v", m.Name, err)
+		}
+	}
+}
+
 func TestLongSweepsMatchTheReference(t *testing.T) {
 	in := sky{complex8, 2, 1, 1, 1 << 20, 0, 5, 50, 0}.record()
 	for _, args := range []recipe.Args{
