@@ -22,3 +22,9 @@ func (c *Client) Found(ctx context.Context) (Found, error) {
 func (c *Client) BringBack(ctx context.Context, id, into string) (Signal, error) {
 	return call[Signal](ctx, c, brief, post("/v1/catalog/found", api.BringBackRequest{ID: id, Into: into}))
 }
+
+// Reopen lets users read each other's signals again after a restore with loss. It needs an administrator.
+func (c *Client) Reopen(ctx context.Context) error {
+	_, err := call[struct{}](ctx, c, brief, post("/v1/catalog/reopen", struct{}{}))
+	return err
+}

@@ -29,7 +29,7 @@ Only the last was built. The others were rejected by reasoning.
 
 The log has one entry for each lineage that `set` has changed. A private ingest adds none. Between a record's embargo and the log's, the later
 change wins. That also serves `lost+found`, since a manifest's top page repeats the record: a private recording that the catalog has lost
-comes back private, with no code of its own. A `set` that the restore lost is gone, as any other commit is.
+comes back private, with no code of its own. A `set` that the restore lost is gone, so the restore [closes the cluster](reading-cluster.md).
 
 `BenchmarkEmbargoes` opens a version and checks the caller, with the catalog in the same process. The machine was busy, so allocations say more than
 times. Each figure is the range of two runs.

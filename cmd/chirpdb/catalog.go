@@ -140,7 +140,7 @@ with the --dir, --data-dir and --segment-dirs that the node runs with.`,
 			}
 			fmt.Fprintln(w, "Now start the cluster. If enough logs survive, the catalog recovers from them and loses nothing.")
 			if req.AcceptLoss {
-				fmt.Fprintln(w, "If not, it starts from the latest log or backup, and forgets later commits.")
+				fmt.Fprintln(w, "If not, it starts from the latest log or backup, and forgets later commits. Users can then read only their own signals, until `chirpdb catalog reopen`.")
 			} else {
 				fmt.Fprintln(w, "If not, it waits until this command is given --accept-loss.")
 			}

@@ -13,7 +13,17 @@ import (
 
 func init() {
 	group, _, _ := root.Find([]string{"catalog"}) // catalog.go sorts first, and has added it
-	group.AddCommand(foundCommand())
+	group.AddCommand(foundCommand(), &cobra.Command{
+		Use:   "reopen",
+		Short: "Let users read each other's signals again, once projects and embargoes are right after a restore with --accept-loss",
+		Args:  cobra.NoArgs,
+		RunE: connected(func(ctx context.Context, c *client.Client, _ []string) error {
+			if err := c.Reopen(ctx); err != nil {
+				return err
+			}
+			return report(struct{}{}, func(w io.Writer) { fmt.Fprintln(w, "Projects and embargoes now decide who may read what.") })
+		}),
+	})
 }
 
 func foundCommand() *cobra.Command {

@@ -366,3 +366,71 @@ func TestNoJobRunsAgainAfterAcceptedLoss(t *testing.T) {
 		t.Errorf("%d jobs that the backup had as unfinished have not failed", unfinished)
 	}
 }
+
+// A restore can't know what was made private after its backup, nor who left a project.
+func TestAcceptedLossMakesNothingPublic(t *testing.T) {
+	t.Parallel()
+	s, ctx := newSite(t, 3), t.Context()
+	ann, eve := s.User("ann"), s.User("eve")
+	s.User("gone")
+	ingest := func(name string, access client.Access) {
+		source, _ := recording(1, 4096)
+		_, err := ann.Ingest(ctx, name, source, client.IngestOptions{Access: access})
+		succeed(t, err)
+	}
+	transform := func(c *client.Client, input, into string) {
+		_, err := c.Run(ctx, client.JobRequest{Args: client.Args{Op: client.FFT}, Input: input, Into: into}, nil)
+		succeed(t, err)
+	}
+	expect := func(c *client.Client, want error, names ...string) {
+		t.Helper()
+		for _, name := range names {
+			if _, err := c.Check(ctx, name); !errors.Is(err, want) {
+				t.Errorf("reading %s gave %v, not %v", name, err, want)
+			}
+		}
+	}
+	s.run(true, "project", "add", "P", "--members", "eve,gone")
+	ingest("public", client.Access{})
+	ingest("hidden", client.Access{})
+	ingest("shared", client.Access{Project: "P"})
+	transform(eve, "hidden", "eves")
+	s.run(true, "catalog", "backup", "backup.gz")
+
+	ingest("later", client.Access{})
+	s.run(true, "project", "set", "P", "--remove", "eve")
+	s.run(true, "set", "hidden", "--project", "P")
+	s.run(true, "set", "later", "--project", "P")
+	s.loseEveryLog()
+	s.run(true, "catalog", "restore", "backup.gz", "--users", "admin,ann,eve", "--accept-loss")
+	s.Restart()
+
+	expect(eve, errs.Denied, "hidden", "shared", "eves", "public")
+	transform(ann, "hidden", "anns")
+	expect(ann, nil, "hidden", "anns")
+	if err := eve.Reopen(ctx); !errors.Is(err, errs.Denied) {
+		t.Errorf("an ordinary user reopened the cluster: %v", err)
+	}
+	if out := s.run(true, "project", "list"); strings.Contains(out, "gone") {
+		t.Errorf("a user who was not restored has left their name in a project:\n%s", out)
+	}
+	s.run(true, "project", "set", "P", "--remove", "eve")
+	s.run(true, "set", "hidden", "--project", "P")
+	s.run(true, "catalog", "reopen")
+	expect(eve, errs.Denied, "hidden", "shared", "eves", "anns")
+	expect(eve, nil, "public")
+
+	s.eventually(func() error {
+		for _, v := range s.found().Versions {
+			if v.Signal.Name == "later" {
+				_, err := s.admin.BringBack(ctx, v.ID, "later")
+				return err
+			}
+		}
+		return errors.New("later is not found")
+	})
+	expect(eve, errs.Denied, "later")
+	expect(ann, nil, "later")
+	s.run(true, "set", "later", "--project", "none")
+	expect(eve, nil, "later")
+}

@@ -158,6 +158,7 @@ func (s *Script) BackUp() io.Reader {
 // BringBack follows a restore that lost some versions. Each must be in lost+found, whole, and is copied to a new name.
 func (s *Script) BringBack(lost ...client.Ref) {
 	a := s.a
+	s.Administer("reopening", func(c *client.Client) error { return c.Reopen(a.life) })
 	for _, ref := range lost {
 		var id string
 		a.Await(history.Saved, func() error {

@@ -18,6 +18,8 @@ const (
 	OwnPrefix = "catalog/"
 	// RestoredKey holds the time of the last restore with loss, in microseconds. Every later revision is greater.
 	RestoredKey = OwnPrefix + "restored"
+	// ClosedKey has the same time, from that restore until an administrator lets users read each other's signals again.
+	ClosedKey = OwnPrefix + "closed"
 	// IncarnationKey holds the incarnation. It is absent until the first restore.
 	IncarnationKey = OwnPrefix + "incarnation"
 )

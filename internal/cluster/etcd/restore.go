@@ -105,6 +105,7 @@ func (s Spec) Restored(from iter.Seq2[catalog.Entry, error]) iter.Seq2[catalog.E
 		incarnation := fmt.Append(nil, s.Incarnation)
 		_ = yield(catalog.Entry{Key: catalog.RosterKey, Value: roster}, err) &&
 			yield(catalog.Entry{Key: catalog.IncarnationKey, Value: incarnation}, nil) &&
+			yield(catalog.Entry{Key: catalog.ClosedKey, Value: incarnation}, nil) &&
 			yield(catalog.Entry{Key: catalog.RestoredKey, Value: incarnation}, nil)
 	}
 }

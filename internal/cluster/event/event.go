@@ -39,6 +39,7 @@ const (
 	Project = "project"
 	Node    = "node"
 	Job     = "job"
+	Catalog = "catalog"
 )
 
 // Actor is who makes some changes.

@@ -19,16 +19,18 @@ const Everyone = "*"
 func Sift(backup iter.Seq2[catalog.Entry, error], keep []string) iter.Seq2[catalog.Entry, error] {
 	return func(yield func(catalog.Entry, error) bool) {
 		var names []string
-		admin := false
+		admin, everyone := false, slices.Contains(keep, Everyone)
 		for e, err := range backup {
 			if err == nil && strings.HasPrefix(e.Key, prefix) {
 				var a api.Account
 				err = json.Unmarshal(e.Value, &a)
 				names = append(names, a.Name)
-				if err == nil && !slices.Contains(keep, a.Name) && !slices.Contains(keep, Everyone) {
+				if err == nil && !slices.Contains(keep, a.Name) && !everyone {
 					continue
 				}
 				admin = admin || a.Admin
+			} else if err == nil && strings.HasPrefix(e.Key, projectPrefix) && !everyone {
+				e.Value, err = siftMembers(e.Value, keep)
 			}
 			if !yield(e, err) || err != nil {
 				return
@@ -40,4 +42,14 @@ func Sift(backup iter.Seq2[catalog.Entry, error], keep []string) iter.Seq2[catal
 				"withdrawn since, an administrator among them, or give --users '%s' for all", strings.Join(names, ","), Everyone))
 		}
 	}
+}
+
+// siftMembers takes the others out of a project, so that whoever is later given one of their names is not a member.
+func siftMembers(project []byte, keep []string) ([]byte, error) {
+	var p api.Project
+	if err := json.Unmarshal(project, &p); err != nil {
+		return nil, err
+	}
+	p.Members = slices.DeleteFunc(p.Members, func(name string) bool { return !slices.Contains(keep, name) })
+	return json.Marshal(p)
 }

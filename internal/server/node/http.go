@@ -88,6 +88,7 @@ func (s *services) publicRoutes() {
 	s.forAdmins("GET /v1/catalog/found", s.listFound)
 	s.forAdmins("POST /v1/catalog/found", withBody(s.store.BringBack))
 
+	s.forAdmins("POST /v1/catalog/reopen", func(c *call) (any, error) { return struct{}{}, s.store.Reopen(c.ctx) })
 	s.routes.HandleFunc("GET /metrics", s.serveMetrics)
 	s.forAdmins("GET /debug/pprof/", plain(pprof.Index))
 	s.forAdmins("GET /debug/pprof/profile", plain(pprof.Profile))

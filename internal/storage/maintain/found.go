@@ -225,6 +225,9 @@ func (k *Keeper) BringBack(ctx context.Context, _ api.Caller, r api.BringBackReq
 	if found.MissingRows > 0 || m.Open {
 		return api.Signal{}, errs.NotFound.Errorf("%s is not whole, lacking %d of its %d rows: start any node that is down", r.ID, found.MissingRows, found.Signal.Rows)
 	}
+	if err := k.versions.Withhold(ctx, &m.Record); err != nil {
+		return api.Signal{}, err
+	}
 	return k.copyAs(ctx, m, r.Into, "lost+found")
 }
 

@@ -166,6 +166,9 @@ func (log *embargoLog) apply(r *Record) {
 // MayRead refuses a caller who may not have a version's samples, or anything computed from them.
 // sig must have just been read from the catalog.
 func (s *Store) MayRead(ctx context.Context, caller api.Caller, sig api.Signal) error {
+	if err := s.checkOpen(ctx, caller, sig); err != nil {
+		return err
+	}
 	for _, e := range sig.Embargoes {
 		if caller.Owns(e.Owner) || sig.Made == nil && caller.Owns(sig.Owner) || s.knownPast(e.PublicFrom) {
 			continue

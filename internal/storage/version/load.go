@@ -18,9 +18,12 @@ func NotFound(ref signal.Ref) error {
 
 // record reads only the record of a numbered version, dropped or not, and of either format.
 func (s *Store) record(ctx context.Context, ref signal.Ref) (*Version, error) {
-	entries, err := s.Catalog.GetMany(ctx, RefKey(RecordPrefix, ref), EpochKey, lastEmbargoKey)
+	entries, err := s.Catalog.GetMany(ctx, RefKey(RecordPrefix, ref), EpochKey, lastEmbargoKey, catalog.ClosedKey)
 	if err != nil {
 		return nil, err
+	}
+	if entries[3].Rev != 0 {
+		s.mayBeClosed.Store(true)
 	}
 	if entries[0].Rev == 0 {
 		return nil, NotFound(ref)

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -185,7 +184,7 @@ func (t *setting) changeEmbargoes(owner string, last int64) (before, after api.E
 			if was.Project != "" && !t.caller.Owns(was.Owner) { // as when a copy of it has been given away
 				return was, e, errs.Denied.Errorf("%s has the embargo of %s's %s, and only they or an admin may change that", t.ref, was.Owner, lineage)
 			}
-			e.Changed = slices.MaxFunc([]time.Time{t.Clock.Now().Round(0), was.Changed.Add(1)}, time.Time.Compare)
+			e.Changed = t.after(was.Changed)
 			last++
 			t.ops = append(t.ops, catalog.PutJSON(embargoKey(last), e))
 			if logged, ok := t.embargoes.byLineage.Load(lineage); ok {

@@ -61,6 +61,8 @@ type Store struct {
 	pages     pageCache
 	pins      pins
 	embargoes embargoLog
+	// mayBeClosed is set by whoever reads a record and finds catalog.ClosedKey.
+	mayBeClosed atomic.Bool
 	// reached is a time that two nodes' clocks have passed.
 	reached atomic.Pointer[time.Time]
 }

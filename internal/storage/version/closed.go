@@ -1,0 +1,69 @@
+package version
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+)
+
+// A restore with loss may have forgotten that a signal was made private, or that a user left a project, and nothing
+// shows which. So it leaves the cluster closed: nobody reads another's samples until an administrator reopens it.
+
+// foundProject keeps private a version from lost+found that was written public. It need not exist.
+const foundProject = "lost+found"
+
+// checkOpen refuses, while the cluster is closed, all but a caller's own recordings and the results that they have made since.
+func (s *Store) checkOpen(ctx context.Context, caller api.Caller, sig api.Signal) error {
+	if caller.Admin || !s.mayBeClosed.Load() {
+		return nil
+	}
+	closed, err := s.Catalog.Get(ctx, catalog.ClosedKey)
+	if err != nil {
+		return err
+	} else if closed.Rev == 0 {
+		s.mayBeClosed.Store(false)
+		return nil
+	} else if caller.Owns(sig.Owner) && (sig.Made == nil || sig.Created.UnixMicro() > catalog.LastRestore(closed)) {
+		return nil
+	}
+	return errs.Denied.Errorf("the catalog was restored with loss, so who may read %s is in doubt: an administrator must check the projects and embargoes, "+
+		"and then run `chirpdb catalog reopen`", sig.Ref())
+}
+
+// Reopen lets embargoes alone decide who may read what.
+func (s *Store) Reopen(ctx context.Context) error {
+	_, err := s.Catalog.Commit(ctx, []catalog.Cond{catalog.Exists(catalog.ClosedKey)}, catalog.Delete(catalog.ClosedKey), event.Of(ctx, "reopen", event.Catalog, "", ""))
+	if errors.Is(err, errs.Conflict) {
+		return nil
+	}
+	return err
+}
+
+// Withhold makes a record from lost+found private with no date, until the next Set. Its files have only the embargo that it was written with.
+func (s *Store) Withhold(ctx context.Context, r *Record) error {
+	end, err := s.Catalog.Get(ctx, lastEmbargoKey)
+	if err == nil {
+		_, err = s.catchUp(ctx, end)
+	}
+	if err != nil {
+		return err
+	}
+	e := s.embargoes.present(r.lineage(), r.Embargoes)
+	e.Owner, e.Access = cmp.Or(e.Owner, r.Owner), api.Access{Project: cmp.Or(e.Project, foundProject)}
+	e.Changed = s.after(e.Changed)
+	r.Embargoes = append(slices.Clip(r.Embargoes), e)
+	s.embargoes.apply(r)
+	return nil
+}
+
+// after returns the time of a change to an embargo, which is later than its last whatever the clock says.
+func (s *Store) after(last time.Time) time.Time {
+	return slices.MaxFunc([]time.Time{s.Clock.Now().Round(0), last.Add(1)}, time.Time.Compare)
+}
