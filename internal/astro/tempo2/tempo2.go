@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 )
 
 // tempo2 lengthens its clock tables a row at a time. With glibc's defaults
@@ -20,6 +21,10 @@ var mallocSettings = []string{"MALLOC_MMAP_MAX_=0", "MALLOC_TOP_PAD_=67108864"}
 
 // Predict returns the predictor for the text of a par file. The request is polyco.Request's.
 func Predict(ctx context.Context, par, request string) (string, error) {
+	ephemeris, err := polyco.ParseEphemeris(par)
+	if err != nil {
+		return "", err
+	}
 	dir, err := os.MkdirTemp("", "chirpdb-tempo2-") // it writes files of fixed names
 	if err != nil {
 		return "", err
@@ -40,7 +45,7 @@ func Predict(ctx context.Context, par, request string) (string, error) {
 	case err != nil || readErr != nil:
 		return "", errs.Invalid.Errorf("tempo2 made no predictor for %q: %s; check the ephemeris and the site", request, complaints(string(said), err))
 	}
-	if turns := numberIn(misfit, string(said)) * numberIn(spin, par); turns > worstMisfit {
+	if turns := misfitIn(string(said)) * ephemeris.SpinHz(); turns > worstMisfit {
 		return "", errs.Invalid.Errorf("tempo2's predictor for %q misses the ephemeris by %.2g turns, which would smear the pulse: check the site and the time, since this happens at the horizon, or give a --predictor of your own", request, turns)
 	}
 	return string(predictor), nil
@@ -48,17 +53,14 @@ func Predict(ctx context.Context, par, request string) (string, error) {
 
 const worstMisfit = 0.01 // turns, as a root mean square
 
-var (
-	misfit = regexp.MustCompile(`RMS error = (\S+) s`)
-	spin   = regexp.MustCompile(`(?m)^\s*F0\s+([\d.]+(?:[eE][+-]?\d+)?)`)
-)
+var misfit = regexp.MustCompile(`RMS error = (\S+) s`)
 
-// numberIn returns the number that a pattern finds, or 0.
-func numberIn(pattern *regexp.Regexp, text string) (v float64) {
-	if match := pattern.FindStringSubmatch(text); match != nil {
-		v, _ = strconv.ParseFloat(match[1], 64)
+// misfitIn returns the seconds by which tempo2 says that its fit is out, or 0.
+func misfitIn(said string) (seconds float64) {
+	if match := misfit.FindStringSubmatch(said); match != nil {
+		seconds, _ = strconv.ParseFloat(match[1], 64)
 	}
-	return v
+	return seconds
 }
 
 // complaints returns the last lines of tempo2's output, without its banner and warnings.

@@ -1,6 +1,7 @@
 package polyco
 
 import (
+	"cmp"
 	"math"
 	"strconv"
 	"strings"
@@ -44,4 +45,13 @@ func (e Ephemeris) DM() (float64, error) {
 		return math.NaN(), errs.Invalid.Errorf("the ephemeris has no DM: add one, or give --dm")
 	}
 	return dm, nil
+}
+
+// SpinHz returns the turns in a second, whether the file gives those or the period. It is 0 if that is no number.
+func (e Ephemeris) SpinHz() float64 {
+	spin, _ := strconv.ParseFloat(fortranExponent.Replace(cmp.Or(e["F0"], e["F"])), 64)
+	if period, _ := strconv.ParseFloat(fortranExponent.Replace(cmp.Or(e["P0"], e["P"])), 64); spin == 0 && period > 0 {
+		return 1 / period
+	}
+	return spin
 }

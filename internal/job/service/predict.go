@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -16,5 +17,10 @@ func (s *Service) Tempo2Request(ctx context.Context, caller api.Caller, request 
 	if err == nil {
 		needed.Pred, err = recipe.Tempo2Request(request.Args, input.Meta)
 	}
+	if err != nil {
+		return needed, err
+	}
+	ephemeris, err := polyco.ParseEphemeris(request.Par)
+	needed.SpinHz = ephemeris.SpinHz()
 	return needed, err
 }

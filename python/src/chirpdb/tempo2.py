@@ -14,7 +14,6 @@ from .cluster import Cluster
 MALLOC_SETTINGS = {"MALLOC_MMAP_MAX_": "0", "MALLOC_TOP_PAD_": str(64 << 20)}
 NOISE = re.compile("warning|warranty|free software|GPL", re.IGNORECASE)
 MISFIT = re.compile(r"RMS error = (\S+) s")
-SPIN = re.compile(r"^\s*F0\s+(\d+\.?\d*(?:[eE][+-]?\d+)?)", re.MULTILINE)
 WORST_MISFIT = 0.01  # turns, as a root mean square
 
 
@@ -22,7 +21,8 @@ def with_predictor(cluster: Cluster, request: dict[str, Any]) -> dict[str, Any]:
     """Complete a job's request if it folds by an ephemeris alone."""
     if "par" not in request or request.keys() & {"predictor", "polyco", "period"}:
         return request
-    pred = cluster.call("POST", "/v1/tempo2", request)["pred"]
+    needed = cluster.call("POST", "/v1/tempo2", request)
+    pred = needed["pred"]
     with tempfile.TemporaryDirectory(prefix="chirpdb-tempo2-") as directory:  # it writes files of fixed names
         Path(directory, "pulsar.par").write_bytes(request["par"].encode())
         try:
@@ -45,8 +45,8 @@ def with_predictor(cluster: Cluster, request: dict[str, Any]) -> dict[str, Any]:
         if ran.returncode or not made.exists():
             said = "; ".join([line for line in ran.stdout.splitlines() if line.strip() and not NOISE.search(line)][-4:])
             raise errors.Invalid(f"tempo2 made no predictor for {pred!r}: {said}; check the ephemeris and the site")
-        misfit, spin = MISFIT.search(ran.stdout), SPIN.search(request["par"])
-        if misfit and spin and (turns := float(misfit[1]) * float(spin[1])) > WORST_MISFIT:
+        misfit = MISFIT.search(ran.stdout)
+        if misfit and (turns := float(misfit[1]) * needed["spin_hz"]) > WORST_MISFIT:
             raise errors.Invalid(
                 f"tempo2's predictor for {pred!r} misses the ephemeris by {turns:.2g} turns, which would smear "
                 "the pulse: check the site and the time, since this happens at the horizon, or give a predictor"
