@@ -18,7 +18,7 @@ func (p *parser) setTerms(name term) *Statement {
 		return options{"owner": &r.Owner, "project": &r.Project, "public_from": &r.PublicFrom}
 	}
 	set := p.optionList(fields(new(api.SetRequest)))
-	return p.change("ALTER SIGNAL", func(ctx context.Context, params []any) (string, error) {
+	return p.change("ALTER SIGNAL", "versions", func(ctx context.Context, params []any) (string, error) {
 		request := api.SetRequest{Signal: name(params)}
 		set(params, fields(&request))
 		terms, err := p.Store.Set(ctx, p.caller, request)
@@ -29,11 +29,7 @@ func (p *parser) setTerms(name term) *Statement {
 // changeProject makes a statement about the project that is named next. parse takes the rest of it.
 func (p *parser) changeProject(tag string, parse func() func(context.Context, string, []any) error) *Statement {
 	name, do := p.term(pg.Text), parse()
-	return writing(p.action(tag, nil, func(ctx context.Context, params []any, _ emitter) error {
-		err := do(ctx, name(params), params)
-		p.block.wrote = p.block.wrote || err == nil
-		return doubted(ctx, err, "the change may or may not have been made: look in the view projects")
-	}))
+	return p.administer(tag, "projects", func(ctx context.Context, params []any) error { return do(ctx, name(params), params) })
 }
 
 // createProject takes NAME [WITH (members = (USER, ...))].

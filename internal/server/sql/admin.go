@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -18,12 +19,9 @@ func (p *parser) alterUser() *Statement {
 	name := p.term(pg.Text)
 	p.Expect("set", "quota")
 	size := p.term(pg.Text)
-	return writing(p.action("ALTER USER", nil, func(ctx context.Context, params []any, _ emitter) error {
-		if err := p.caller.MustBeAdmin(); err != nil {
-			return err
-		}
+	return p.administer("ALTER USER", "quotas", func(ctx context.Context, params []any) error {
 		quota := api.Quota{Name: name(params)}
-		if text := size(params); text != "none" {
+		if text := size(params); !strings.EqualFold(text, "none") {
 			bytes, err := humanize.ParseBytes(text)
 			if err != nil || bytes > math.MaxInt64 {
 				return errs.Invalid.Errorf("%.40q is not a quota: write a size such as '500GiB' or '2TB', or NONE", text)
@@ -31,9 +29,8 @@ func (p *parser) alterUser() *Statement {
 			quota.Bytes = new(int64(bytes))
 		}
 		_, err := p.SetQuota(ctx, p.caller, quota)
-		p.block.wrote = p.block.wrote || err == nil
-		return doubted(ctx, err, "the quota may or may not be set: look in the view quotas")
-	}))
+		return err
+	})
 }
 
 func quotasView() *view {
@@ -59,7 +56,7 @@ func (p *parser) bringBack() *Statement {
 	id := p.term(pg.Text)
 	p.Expect("into")
 	into := p.signalName()
-	return p.change("UNDROP FOUND", func(ctx context.Context, params []any) (string, error) {
+	return p.change("UNDROP FOUND", "versions", func(ctx context.Context, params []any) (string, error) {
 		if err := p.caller.MustBeAdmin(); err != nil {
 			return "", err
 		}

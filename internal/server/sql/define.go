@@ -18,9 +18,9 @@ func (p *parser) alter() *Statement {
 	p.Expect("signal")
 	name := p.signalName()
 	if p.Accept("close") {
-		return p.change("ALTER SIGNAL", func(ctx context.Context, params []any) (string, error) { return p.closeIngest(ctx, name(params)) })
+		return p.change("ALTER SIGNAL", "versions", func(ctx context.Context, params []any) (string, error) { return p.closeIngest(ctx, name(params)) })
 	} else if p.Accept("accept", "loss") {
-		return p.change("ALTER SIGNAL", func(ctx context.Context, params []any) (string, error) { return p.acceptLoss(ctx, name(params)) })
+		return p.change("ALTER SIGNAL", "versions", func(ctx context.Context, params []any) (string, error) { return p.acceptLoss(ctx, name(params)) })
 	}
 	if p.Expect("set"); p.Sees("(") {
 		return p.setTerms(name)
@@ -30,16 +30,12 @@ func (p *parser) alter() *Statement {
 	p.Expect(")")
 	fields := func(d *api.Distribution) options { return options{"on_segments": &d.OnSegments, "mirrors": &d.Mirrors} }
 	set := p.with(fields(new(api.Distribution)))
-	return writing(p.action("ALTER SIGNAL", nil, func(ctx context.Context, params []any, _ emitter) error {
+	return p.change("ALTER SIGNAL", "skew", func(ctx context.Context, params []any) (string, error) {
 		request := api.RedistributeRequest{Signal: name(params), Distribution: api.Distribution{Key: key(params)}}
 		set(params, fields(&request.Distribution))
 		done, err := p.Store.Redistribute(ctx, p.caller, request)
-		if err == nil {
-			p.block.wrote = true
-			p.client.Notify(pg.Success, fmt.Sprintf("%s: moved %s", done.Ref(), humanize.IBytes(uint64(done.MovedBytes))))
-		}
-		return doubted(ctx, err, "the signal may or may not have moved: it is whole either way")
-	}))
+		return fmt.Sprintf("%s: moved %s", done.Ref(), humanize.IBytes(uint64(done.MovedBytes))), err
+	})
 }
 
 func (p *parser) drop() *Statement {

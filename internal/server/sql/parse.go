@@ -106,6 +106,31 @@ func (p *parser) action(tag string, columns []pg.Column, do func(ctx context.Con
 	}}
 }
 
+// change makes a statement that commits by itself, and whose outcome a view shows. do may return a notice of that.
+func (p *parser) change(tag, view string, do func(ctx context.Context, params []any) (notice string, err error)) *Statement {
+	return writing(p.action(tag, nil, func(ctx context.Context, params []any, _ emitter) error {
+		notice, err := do(ctx, params)
+		if err != nil {
+			return doubted(ctx, err, "the change may or may not have been made: look in the view "+view)
+		}
+		p.block.wrote = true
+		if notice != "" {
+			p.client.Notify(pg.Success, notice)
+		}
+		return nil
+	}))
+}
+
+// administer is change for administrators.
+func (p *parser) administer(tag, view string, do func(ctx context.Context, params []any) error) *Statement {
+	return p.change(tag, view, func(ctx context.Context, params []any) (string, error) {
+		if err := p.caller.MustBeAdmin(); err != nil {
+			return "", err
+		}
+		return "", do(ctx, params)
+	})
+}
+
 func writing(s *Statement) *Statement {
 	s.writes = true
 	return s

@@ -6,21 +6,8 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
 )
-
-// change makes a statement that changes one signal at once, and gives a notice of the outcome.
-func (p *parser) change(tag string, do func(ctx context.Context, params []any) (notice string, err error)) *Statement {
-	return writing(p.action(tag, nil, func(ctx context.Context, params []any, _ emitter) error {
-		notice, err := do(ctx, params)
-		if err == nil {
-			p.block.wrote = true
-			p.client.Notify(pg.Success, notice)
-		}
-		return doubted(ctx, err, "the change may or may not have been made: look in the view versions")
-	}))
-}
 
 func (p *parser) undrop() *Statement {
 	p.Expect("signal")
@@ -28,7 +15,7 @@ func (p *parser) undrop() *Statement {
 	if p.Accept("into") {
 		into = p.signalName()
 	}
-	return p.change("UNDROP SIGNAL", func(ctx context.Context, params []any) (string, error) {
+	return p.change("UNDROP SIGNAL", "versions", func(ctx context.Context, params []any) (string, error) {
 		back, err := p.Store.Undrop(ctx, p.caller, name(params), into(params))
 		return fmt.Sprintf("versions %v of %s are back", back.Versions, back.Name), err
 	})

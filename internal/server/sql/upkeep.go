@@ -11,18 +11,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
 )
 
-// administer makes a statement for administrators, whose outcome a view shows.
-func (p *parser) administer(tag, view string, do func(ctx context.Context, params []any) error) *Statement {
-	return writing(p.action(tag, nil, func(ctx context.Context, params []any, _ emitter) error {
-		if err := p.caller.MustBeAdmin(); err != nil {
-			return err
-		}
-		err := do(ctx, params)
-		p.block.wrote = p.block.wrote || err == nil
-		return doubted(ctx, err, "the change may or may not have been made: look in the view "+view)
-	}))
-}
-
 func (p *parser) alterNode() *Statement {
 	number, length := p.term(pg.Text), term(nil)
 	cancel := p.Accept("cancel", "maintenance")
