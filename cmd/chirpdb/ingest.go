@@ -46,7 +46,7 @@ restores any of its rows that the cluster has lost.`,
 	}
 	overrides.Flags(cmd.Flags())
 	distributionFlags(cmd.Flags(), &options.Distribution)
-	cmd.Flags().StringVar(&options.Project, "project", "", "let only the owner, this `project`'s members and administrators read the samples")
+	cmd.Flags().Var((*nonEmpty)(&options.Project), "project", "let only the owner, this `project`'s members and administrators read the samples")
 	dateFlag(cmd.Flags(), &options.PublicFrom)
 	cmd.Flags().StringVar(&options.Owner, "owner", "", "store it as this `user`'s; only an administrator may")
 	cmd.Flags().BoolVar(&options.Append, "append", false, "make a new version, with these samples after the latest one's, and a gap if they start later")

@@ -45,7 +45,7 @@ func init() {
 	}
 	f := cmd.Flags()
 	f.StringVar(&filter.User, "user", "", "only this user's")
-	f.StringVar(&filter.Label, "label", "", "only those with this `label`, which are your own unless --user is given")
+	f.Var((*nonEmpty)(&filter.Label), "label", "only those with this `label`, which are your own unless --user is given")
 	f.BoolVar(&filter.Active, "active", false, "only those queued or running")
 	f.IntVar(&filter.Limit, "limit", 0, "the most to list (default: every unfinished job, and 100 ended ones or all of a label)")
 	f.BoolVar(&wait, "wait", false, "wait for a label's jobs to end, and fail if any does")

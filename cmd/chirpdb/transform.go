@@ -56,7 +56,7 @@ These jobs share a --label, and their submission waits whenever the queue is ful
 	}
 	f.BoolVar(&s.explain, "explain", false, "show the plans and their prices, and run nothing")
 	f.BoolVar(&s.detach, "detach", false, "print the job's ID, or the label of several, and don't wait")
-	f.StringVar(&s.find.Prefix, "prefix", "", "in place of names, every recording whose name starts with this `text`")
+	f.Var((*nonEmpty)(&s.find.Prefix), "prefix", "in place of names, every recording whose name starts with this `text`")
 	whereFlags(f, &s.find.Where, "kind", "label")
 	return cmd
 }

@@ -59,15 +59,29 @@ func TestTheTutorial(t *testing.T) {
 			t.Errorf("without tempo2, --par says %s", said)
 		}
 	})
+	t.Run("takes no unset variable for a project or a condition", func(t *testing.T) {
+		s.run(t, "chirpdb project add p; chirpdb generate -o own.dada --samples 4096 --dm 0; chirpdb ingest own own.dada --project p")
+		for _, line := range []string{
+			`set own --project ""`, `ingest copy own.dada --project ""`, `list --label ""`, `fft --prefix own --source ""`,
+			`sql "ALTER SIGNAL own SET (project = '')"`,
+		} {
+			if said := s.run(t, "chirpdb "+line+" 2>&1 || true"); !strings.Contains(said, "is empty") {
+				t.Errorf("%s: %s", line, said)
+			}
+		}
+	})
 	t.Run("gives true arrival times", func(t *testing.T) {
 		needPrograms(t, "tempo2", "pam", "paas", "pat", "pdv", "fitsverify")
 		s.follow(t, timing)
 		checkResiduals(t, s)
 		checkStokesV(t, s)
 		checkOtherFolds(t, s)
-		setting := `sed s/09:00/12:00/ pulsar.par > set.par; chirpdb generate -o x.dada --samples 99999 --par set.par --telescope pks --start 2021-05-10T02:00:00Z 2>&1 || true`
-		if said := s.run(t, setting); !strings.Contains(said, "misses the ephemeris") {
-			t.Errorf("for a pulsar at the horizon: %s", said)
+		for _, spin := range []string{"F0 640.123456789", "P0 0.0015622"} {
+			setting := `sed 's/09:00/12:00/; s/^F0.*/` + spin + `/' pulsar.par > set.par
+				chirpdb generate -o x.dada --samples 99999 --par set.par --telescope pks --start 2021-05-10T02:00:00Z 2>&1 || true`
+			if said := s.run(t, setting); !strings.Contains(said, "misses the ephemeris") {
+				t.Errorf("for a pulsar at the horizon, with %s: %s", spin, said)
+			}
 		}
 		s.run(t, "fitsverify -q *.ar search.sf")
 	})

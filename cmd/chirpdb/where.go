@@ -2,12 +2,27 @@ package main
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/spf13/pflag"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 )
+
+// nonEmpty is a flag whose absence means everything or everyone. A shell's unset variable must not pass for that.
+type nonEmpty string
+
+func (s *nonEmpty) String() string { return string(*s) }
+func (s *nonEmpty) Type() string   { return "string" }
+
+func (s *nonEmpty) Set(text string) error {
+	if text == "" {
+		return errors.New("it is empty: give a value, or leave the option out")
+	}
+	*s = nonEmpty(text)
+	return nil
+}
 
 // whereFlags adds the conditions by which signals are found, but for some whose names the command has other uses for.
 func whereFlags(f *pflag.FlagSet, w *client.Where, except ...string) {
@@ -25,7 +40,7 @@ func whereFlags(f *pflag.FlagSet, w *client.Where, except ...string) {
 		{"until", "only those that start before this `time`"},
 	} {
 		if !slices.Contains(except, flag[0]) {
-			f.StringVar(fields[flag[0]], flag[0], "", flag[1])
+			f.Var((*nonEmpty)(fields[flag[0]]), flag[0], flag[1])
 		}
 	}
 	f.StringArrayVar(&w.Header, "header", nil, "only those whose header has `KEY=PATTERN`, or KEY at all; may be repeated")

@@ -56,7 +56,7 @@ type Embargo struct {
 type SetRequest struct {
 	Signal     string  `json:"signal"`
 	Owner      string  `json:"owner,omitempty"`
-	Project    *string `json:"project,omitempty"`     // "" or NoProject makes it public
+	Project    *string `json:"project,omitempty"`     // NoProject makes it public
 	PublicFrom *Date   `json:"public_from,omitempty"` // the zero Date is never
 }
 

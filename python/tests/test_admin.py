@@ -2,6 +2,7 @@
 
 from datetime import UTC, date, datetime
 
+import numpy as np
 import pytest
 
 import chirpdb
@@ -60,3 +61,37 @@ def test_a_project_keeps_samples_private(cluster, db, name, noise):
     guest.fft(name)
     used = next(user for user in db.usage() if user["name"] == "guest")
     assert (used["recording_bytes"], used["jobs"]) == (8 * 4096, 1)
+
+
+def test_an_array_stays_as_private_as_its_sources(db, name, noise):
+    db.add_project("Q1")
+    db.add_project("Q2")
+    soon = db.ingest(f"{name}.soon", noise(64), project="Q1", public_from=np.datetime64("2998-01-01"))
+    late = db.ingest(f"{name}.late", noise(64), project="Q1", public_from="2999-01-01")
+    other = db.ingest(f"{name}.other", noise(64), project="Q2")
+    public = db.ingest(f"{name}.public", noise(64))
+
+    scaled = db.ingest(f"{name}.scaled", 2 * soon[:], like=soon)
+    assert (scaled.project, scaled.public_from) == ("Q1", "2998-01-01T00:00:00Z")
+    assert db.ingest(f"{name}.both", soon[:], like=late).public_from == late.public_from
+    assert db.ingest(soon.name, soon[:8], append=True).project == "Q1"
+    with pytest.raises(chirpdb.Exists, match="is public"):
+        db.ingest(public.name, soon[:8], append=True)
+    with pytest.raises(chirpdb.Invalid, match="Q1 and Q2"):
+        db.ingest(f"{name}.shared", db.filter(soon, other).result)
+    assert len(db[public.name]) == 64
+    assert f"{name}.shared" not in db
+
+
+def test_an_empty_name_neither_publishes_nor_matches_everything(db, name, noise):
+    db.add_project("R1")
+    signal = db.ingest(name, noise(64), project="R1")
+    for call in (
+        lambda: db.set(signal, project=""),
+        lambda: db.ingest(f"{name}.copy", signal, project=""),
+        lambda: db.list(label=""),
+        lambda: db.list(source=""),
+    ):
+        with pytest.raises(chirpdb.Invalid, match="is empty"):
+            call()
+    assert db[name].project == "R1"

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -137,7 +138,7 @@ func TestAccessAndUsageFollowAModel(t *testing.T) {
 			m.owner = to
 		default:
 			m.access = anyAccess()
-			r := api.SetRequest{Signal: name, Project: &m.access.Project, PublicFrom: &m.access.PublicFrom}
+			r := api.SetRequest{Signal: name, Project: new(cmp.Or(m.access.Project, api.NoProject)), PublicFrom: &m.access.PublicFrom}
 			c.refused(errs.Denied, c.set(api.Caller{Name: people[(slices.Index(people, m.owner)+1)%3]}, r))
 			c.must(c.set(api.Caller{Name: m.owner}, r))
 		}

@@ -27,6 +27,9 @@ func (s *Store) Set(ctx context.Context, caller api.Caller, r api.SetRequest) (t
 	if r.Owner == "" && r.Project == nil && r.PublicFrom == nil {
 		return terms, errs.Invalid.Errorf("nothing is to change: give an owner, a project or a date")
 	}
+	if r.Project != nil && *r.Project == "" {
+		return terms, errs.Invalid.Errorf("the project is empty: name one, or give %s to make the signal public", api.NoProject)
+	}
 	if r.Project != nil && *r.Project == api.NoProject {
 		r.Project = new("")
 	}

@@ -18,12 +18,13 @@ from . import errors
 from .cluster import BRIEF, LASTING, Cluster, in_parallel, with_query
 from .dump import File, LoadOptions, dump, load
 from .find import Where, where_query
-from .ingest import IngestOptions, Source, date_text, description, gaps_of_copy, ingest, request_for
+from .ingest import IngestOptions, Source, access_of_copy, description, gaps_of_copy, ingest, request_for
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
 from .many import Jobs, submit_all
 from .progress import Progress, reporter
 from .signal import Signal, origin
 from .tempo2 import with_predictor
+from .units import Instant, utc_text
 
 
 def connect(directory: str | os.PathLike[str] | None = None, *, via: Sequence[int] | None = None) -> "Client":
@@ -227,14 +228,14 @@ class Client:
         *,
         owner: str | None = None,
         project: str | None = None,
-        public_from: str | date | None = None,
+        public_from: Instant | date | None = None,
     ) -> dict[str, Any]:
         """Change the owner, project or date of all of a signal's versions. Its results follow the change.
 
         The project "none" makes it public, and the date "never" keeps it private for good.
         """
         request = {"signal": reference_to(signal), "owner": owner, "project": project}
-        request["public_from"] = None if public_from is None else date_text(public_from)
+        request["public_from"] = None if public_from is None else utc_text(public_from)
         return dict(self._cluster.call("POST", "/v1/set", request, LASTING))
 
     def projects(self) -> dict[str, builtins.list[str]]:
@@ -285,8 +286,8 @@ class Client:
         samples follow those of the latest version, in a new one.
 
         The kind, band, rate, start, header, DM and gaps are by default those of `like`, or of `data` if that is a
-        Signal or the array fetched from one. A part of such an array keeps only the DM. Any part of a private signal
-        keeps its project and date, unless a `project` is given.
+        Signal or the array fetched from one. A part of such an array keeps only the DM. Any part of a private signal,
+        or an array `like` one, keeps its project and date, unless a `project` is given.
         """
         fetched_from, whole = origin(data)
         # An appended array follows the signal's end, whenever it was recorded.
@@ -300,9 +301,9 @@ class Client:
             described = description(model.info, whole=True)
         elif fetched_from is not None and "dedispersed" in fetched_from.info:
             described["dedispersed"] = fetched_from.info["dedispersed"]
-        if fetched_from is not None and not append and options.get("project") is None:
-            options["project"] = fetched_from.project or "none"
-            options.setdefault("public_from", fetched_from.public_from or "never")
+        if options.get("project") is None:
+            options.pop("project", None)
+            options = access_of_copy([signal for signal in (fetched_from, model) if signal is not None]) | options
         source = Source(data)
         if model is None and whole:
             model = fetched_from

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from datetime import date
 from typing import Any, Literal, TypedDict
 
+from . import errors
 from .units import Instant, Quantity, given, position_text, utc_text
 
 
@@ -31,6 +32,8 @@ def where_query(where: Where) -> dict[str, Any]:
     if unknown := where.keys() - Where.__optional_keys__:
         raise TypeError(f"list has no condition {min(unknown)!r}: use {sorted(Where.__optional_keys__)}")
     query = given({key: value for key, value in where.items() if key != "near"})
+    if empty := [key for key, value in query.items() if isinstance(value, str) and not value]:
+        raise errors.Invalid(f"{empty[0]} is empty: give a value, or leave the condition out")
     if where.get("near") is not None:
         query["near"] = position_text(where["near"])
     if "header" in query:

@@ -5,7 +5,7 @@ import itertools
 import json
 import warnings
 from collections.abc import Iterator, Mapping, Sequence
-from datetime import date
+from datetime import date, datetime
 from typing import Any, Literal, TypedDict
 
 import numpy as np
@@ -41,7 +41,7 @@ class IngestOptions(TypedDict, total=False):
     mirrors: Literal["scattered", "paired"]
     project: str
     """Only the owner, this project's members and administrators may read the samples. "none" makes them public."""
-    public_from: str | date
+    public_from: units.Instant | date
     """When everyone may read a project's samples, in UTC."""
     owner: str
     """Only an administrator may name another user."""
@@ -133,6 +133,19 @@ def description(info: dict[str, Any], whole: bool) -> dict[str, Any]:
     return {key: info[key] for key in shared + ["start", "header"] * whole if key in info}
 
 
+def access_of_copy(sources: Sequence[Signal]) -> IngestOptions:
+    """Return the project and date that keep an array as private as the signals that it came from."""
+    embargoes = [embargo for source in sources for embargo in source.info.get("embargoes", ())]
+    projects = sorted({embargo["project"] for embargo in embargoes})
+    if not projects:
+        return {}
+    if len(projects) > 1:
+        raise errors.Invalid(f"the samples are private to {' and '.join(projects)}: give the one project to keep them")
+    dates = [embargo.get("public_from", "never") for embargo in embargoes]
+    latest = "never" if "never" in dates else max(dates, key=datetime.fromisoformat)
+    return {"project": projects[0], "public_from": latest}
+
+
 def gaps_of_copy(signal: Signal) -> list[dict[str, Any]]:
     """Return the gaps to store with a signal's samples. They are marked as inherited, which keeps the values in them.
 
@@ -189,8 +202,10 @@ def _request(name: str, source: Source, described: dict[str, Any], options: Inge
         raise TypeError(f"ingest has no option {min(unknown)!r}: use {sorted(IngestOptions.__optional_keys__)}")
     keys = ("distributed_by", "on_segments", "mirrors", "project", "public_from", "owner")
     request = {key: given.pop(key) for key in keys if key in given}
+    if request.get("project") == "":
+        raise errors.Invalid('the project is empty: name one, or give "none" to make the samples public')
     if "public_from" in request:
-        request["public_from"] = date_text(request["public_from"])
+        request["public_from"] = units.utc_text(request["public_from"])
     if "on_segments" in request:
         request["on_segments"] = list(request["on_segments"])
     meta: dict[str, Any] = {"kind": "voltage"} | described
@@ -204,11 +219,6 @@ def _request(name: str, source: Source, described: dict[str, Any], options: Inge
     if "header" in meta:
         meta["header"] = {key: str(value) for key, value in meta["header"].items()}
     return request | {"name": name, "meta": meta}
-
-
-def date_text(day: str | date) -> str:
-    """Spell a date, or a datetime, which is taken as UTC if it has no time zone."""
-    return day.isoformat() if isinstance(day, date) else day
 
 
 def _put(cluster: Cluster, node: int, batch: dict[str, Any], source: Source, start: int, stop: int) -> None:
