@@ -82,13 +82,11 @@ func New(recipe *recipe.Recipe, shape flow.Shape, stage, tasks int, part func(ta
 		d.width++
 	}
 	var samples int64
-	for i := range recipe.Results {
-		kept := make([]span, recipe.Input.NChan)
-		for channel := range kept {
-			kept[channel].from, kept[channel].to = recipe.Results[i].Frames(channel, 0)
-			samples += kept[channel].len() * int64(recipe.Input.NPol)
+	d.kept = keptFrames(recipe)
+	for _, result := range d.kept {
+		for _, kept := range result {
+			samples += kept.len() * int64(recipe.Input.NPol)
 		}
-		d.kept = append(d.kept, kept)
 	}
 
 	d.bounds = make([][]region, len(recipe.Results))
@@ -125,6 +123,21 @@ func New(recipe *recipe.Recipe, shape flow.Shape, stage, tasks int, part func(ta
 	d.reduce.Seconds = float64(values+stored/4) * secondsPerValue
 	d.reduce.Memory = reduceMemory(stored, 4*values)/int64(d.reducers()) + fixed
 	return d
+}
+
+// keptFrames returns Result.Frames for each result and channel.
+func keptFrames(r *recipe.Recipe) [][]span {
+	type key struct{}
+	return recipe.Derived(r, key{}, func() (all [][]span) {
+		for i := range r.Results {
+			kept := make([]span, r.Input.NChan)
+			for channel := range kept {
+				kept[channel].from, kept[channel].to = r.Results[i].Frames(channel, 0)
+			}
+			all = append(all, kept)
+		}
+		return all
+	})
 }
 
 // reduceMemory returns what the tasks of the last stage hold between them:

@@ -19,6 +19,7 @@ func (r *Recipe) SetGaps(gaps signal.GapReader) (err error) {
 	if r.Response != nil && r.Response.Coding.Complex && r.StoresWeights() {
 		return errs.Invalid.Errorf("the signal has gaps or parts to leave out, and a complex response can move them in time, so the weights of a %s can't be known: give a real response, with any dispersion as --dm", r.Args.Output)
 	}
+	r.remembering() // afresh
 	if r.Gaps = gaps; r.View != nil {
 		r.Gaps = r.View.Gaps(gaps)
 	}

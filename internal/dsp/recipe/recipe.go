@@ -83,6 +83,7 @@ type Recipe struct {
 	// whole is the recipe of which this is one step, if it is: see Whole.
 	whole       *Recipe
 	firstResult int
+	derived     *derived
 }
 
 // Halved reports whether the input is real and is to be dedispersed.

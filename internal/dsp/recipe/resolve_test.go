@@ -177,13 +177,13 @@ func TestResolveAnything(t *testing.T) {
 				t.Fatalf("%+v on %+v gave %+v", args, in, result)
 			}
 		}
+		if again := mustResolve(t, r.Args, in); !reflect.DeepEqual(again, r) {
+			t.Fatalf("%+v on %+v resolves differently the second time", args, in)
+		}
 		for _, result := range r.Voltages().Results {
 			if m := result.Meta; result.First < 0 || result.Samples < 1 || result.First+result.Samples > r.Length || m.Samples < 1 || !positive(m.Rate) {
 				t.Fatalf("%+v on %+v gave %+v", args, in, result)
 			}
-		}
-		if again := mustResolve(t, r.Args, in); !reflect.DeepEqual(again, r) {
-			t.Fatalf("%+v on %+v resolves differently the second time", args, in)
 		}
 	}
 	if accepted < 2000 {

@@ -15,6 +15,11 @@ func (r *Recipe) Voltages() *Recipe {
 	if first := &r.Results[0]; r.whole != nil || first.frame() == 1 && first.ragged == 0 {
 		return r
 	}
+	type key struct{}
+	return Derived(r, key{}, r.voltages)
+}
+
+func (r *Recipe) voltages() *Recipe {
 	v := *r
 	v.whole, v.Results = r, nil
 	for i := range r.Results {
@@ -28,7 +33,7 @@ func (r *Recipe) Voltages() *Recipe {
 		m.Samples, m.Rate, m.Bins = r.Length, r.rate(), 0
 		v.Results = append(v.Results, Result{Meta: m, Samples: r.Length, Chirps: result.Chirps})
 	}
-	return &v
+	return v.remembering()
 }
 
 // staggered returns the result with each channel moved to begin at its own first frame.

@@ -127,9 +127,11 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if request.Key != "" && why == toQueue {
 		reads.Go(func() (err error) { d.keyIsNew, err = s.keyNotArchived(ctx, d.User, request.Key); return err })
 	}
+	var names []string
 	for _, result := range d.Results {
-		reads.Go(func() error { return s.Store.CanPublish(ctx, caller, result.Signal) })
+		names = append(names, result.Signal)
 	}
+	reads.Go(func() error { return s.Store.CanPublish(ctx, caller, names...) })
 	var bytes int64
 	for _, result := range problem.Recipe.Results {
 		bytes += version.ResultBytes(result.Meta)

@@ -36,17 +36,32 @@ type Result struct {
 // ResultBytes returns what a result counts against a quota: one copy of its samples.
 func ResultBytes(m signal.Meta) int64 { return packed.StoredBytes(m, m.Range(0, m.Samples)) }
 
-// CanPublish returns the error that publishing under a name would now meet.
-func (s *Store) CanPublish(ctx context.Context, caller api.Caller, name string) error {
-	if err := signal.CheckName(name); err != nil {
-		return err
+// CanPublish returns an error that publishing under some names would now meet.
+func (s *Store) CanPublish(ctx context.Context, caller api.Caller, names ...string) error {
+	keys := []string{catalog.RestoredKey}
+	for _, name := range names {
+		if err := signal.CheckName(name); err != nil {
+			return err
+		}
+		keys = append(keys, headPrefix+name)
 	}
 	return UntilSettled(ctx, func() error {
-		h, err := s.Head(ctx, name)
+		entries, err := s.Catalog.GetMany(ctx, keys...)
 		if err != nil {
 			return err
 		}
-		return s.takesResult(ctx, caller, h)
+		group, each := errgroup.WithContext(ctx)
+		group.SetLimit(publishWidth)
+		for _, e := range entries[1:] {
+			group.Go(func() error {
+				h, err := decodeHead(e, entries[0])
+				if err != nil {
+					return err
+				}
+				return s.takesResult(each, caller, h)
+			})
+		}
+		return group.Wait()
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 // group is some neighbouring channels, which share their tasks.
@@ -32,6 +33,11 @@ func (j *job) lag(g *group, result, channel int) int64 {
 }
 
 func (j *job) group(channels int) *grouping {
+	type key int
+	return recipe.Derived(j.Recipe, key(channels), func() *grouping { return j.newGrouping(channels) })
+}
+
+func (j *job) newGrouping(channels int) *grouping {
 	count := int(fft.CeilDiv(int64(j.Input.NChan), int64(channels)))
 	all, origins := &grouping{groups: make([]group, count)}, make([]int64, count*len(j.Results))
 	for i := range all.groups {
