@@ -1,7 +1,9 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -9,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -172,10 +175,18 @@ func (in *Ingester) rewrite(ctx context.Context, v *version.Version, p replica.P
 	if err := s.Resettle(ctx, g, groups.Of(g), v.OnSegments); err != nil {
 		return err
 	}
+	var failures []error
 	for _, c := range groups.Locate(p).Copies {
 		if err := s.Files.Overwrite(ctx, c, data); err != nil {
-			return err
+			failures = append(failures, err)
 		}
 	}
-	return nil
+	if len(failures) == 0 || len(failures) == replica.Copies {
+		return cmp.Or(failures...)
+	}
+	// A home may be out of reach, and not yet lost. The rows are then as safe as any others that it has, once the janitor knows of them.
+	if err := s.Commit(ctx, nil, version.MarkHurt(v.Ref())); err != nil || errors.Is(failures[0], rpc.ErrUnreachable) {
+		return err
+	}
+	return failures[0]
 }

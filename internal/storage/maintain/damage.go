@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -86,15 +85,11 @@ func (k *Keeper) markHurt(ctx context.Context, holdings []*version.Holding) erro
 		}
 		ops := make([]catalog.Op, len(refs))
 		for i, ref := range refs {
-			ops[i] = markHurt(ref)
+			ops[i] = version.MarkHurt(ref)
 		}
 		if err := k.versions.Commit(ctx, nil, ops...); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func markHurt(ref signal.Ref) catalog.Op {
-	return catalog.Put(version.RefKey(version.HurtPrefix, ref), nil)
 }

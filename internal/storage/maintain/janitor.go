@@ -199,7 +199,7 @@ func (j *janitor) markLosses(ctx context.Context) error {
 			if err != nil || risk.UnavailableRows == 0 {
 				return err
 			}
-			return j.versions.Commit(ctx, nil, markHurt(r.Ref()))
+			return j.versions.Commit(ctx, nil, version.MarkHurt(r.Ref()))
 		})
 	}
 	return surveys.Wait()

@@ -110,7 +110,9 @@ func (c *choice) unsuited(site Site) (d drawback) {
 		d |= crowded
 	}
 	// If only room speaks against the wanted site, another on its node keeps the run together.
-	if want := c.Want[c.role]; want != nil && c.rank > c.roster.Share(want.Segment) && site.Node != want.Node {
+	want := c.Want[c.role]
+	forRoom := want != nil && c.rank > c.roster.Share(want.Segment)
+	if forRoom && site.Node != want.Node {
 		d |= remote
 	}
 	isSlow, busy := c.writes.state(site.Segment)
@@ -119,7 +121,9 @@ func (c *choice) unsuited(site Site) (d drawback) {
 	}
 	if avoided := slices.Contains(c.hints.Avoid, site.Node); isSlow || avoided {
 		// A busy node's own writes look slow, and sending them away would make it busier.
-		if (c.hints.Alone || c.result && !avoided) && site.Node == c.self && !c.writes.shunned(site.Segment) {
+		// A wanted site is used even if it is slow, and so is one that stands in for lack of room.
+		own := (c.hints.Alone || c.result && !avoided) && site.Node == c.self
+		if (own || forRoom) && !c.writes.shunned(site.Segment) {
 			d |= sluggish
 		} else {
 			d |= slow

@@ -82,3 +82,17 @@ func TestNodesDoNotAllRebuildOnTheSameSegment(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskThatIsShortOfRoomPassesCopiesOnThoughTheOthersSeemSlow(t *testing.T) {
+	t.Parallel()
+	s := newCluster(t, 3).stores[0]
+	roster := s.Roster()
+	roster.ample, roster.free[0], roster.free[1] = 100, 25, 25
+	for id := perNode; id < 3*perNode; id++ {
+		s.writes.of(id).slowUntil = time.Now().Add(time.Hour)
+	}
+	c := choice{Store: s, Target: Target{Want: [Copies]*Site{{0, 0}}}, roster: roster, rank: 0.9}
+	if short, roomy := c.unsuited(Site{1, 0}), c.unsuited(Site{2, 1}); short <= roomy {
+		t.Errorf("the disk that is short has drawbacks %b, and the one with room %b", short, roomy)
+	}
+}

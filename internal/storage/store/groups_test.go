@@ -8,6 +8,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -139,6 +140,21 @@ func TestLosingBothHomesIsNoticedAndHealed(t *testing.T) {
 			c.must(errors.Join(c.reads("x", src), second(c.safe())))
 			c.eventually(c.healthy)
 		})
+	}
+}
+
+func TestRowsAreHealedWhileOneHomeIsAwayAndTheOtherHasLostThem(t *testing.T) {
+	t.Parallel()
+	for _, away := range []int{1, 3} {
+		c, src := newCluster(t, 4), newSource(1, signal.Int8, 1, 1000)
+		in := c.paired("x", src)
+		c.remove(c.pieces("x")[0].Copies...)
+		c.maintain(away, time.Hour)
+		routes := c.routes[away].Swap(nil)
+		c.must(c.stores[0].PutBatch(c.ctx, ann, api.Batch{Ref: in.Ref, Samples: 1000, Again: &api.Again{}}, bytes.NewReader(src.raw)))
+		c.must(c.reads("x", src))
+		c.routes[away].Store(routes)
+		c.run(0).soon(func() error { return second(c.safe()) })
 	}
 }
 

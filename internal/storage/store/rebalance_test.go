@@ -83,6 +83,7 @@ func TestFromEightNodesToTenLittleMoreThanTheLeastMoves(t *testing.T) {
 			if len(lengths) == 1 {
 				sources["s0"] = c.appendTo("s0", sources["s0"], 2)
 			}
+			c.eventually(func() error { c.chores(); return c.settled() }) // a write that stalls leaves a third file
 			grow()
 			before, old := c.stored()
 			var total, least, moved int64

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -62,6 +63,9 @@ func (in *Ingest) Batches() int64 { return (in.Total + in.BatchSamples - 1) / ma
 func (r *Record) Put() catalog.Op {
 	return catalog.PutJSON(RefKey(RecordPrefix, r.Ref()), r.abridged())
 }
+
+// MarkHurt has the janitor look for the copies that a version lacks, until it has them all.
+func MarkHurt(ref signal.Ref) catalog.Op { return catalog.Put(RefKey(HurtPrefix, ref), nil) }
 
 // Count sets a signal's counts from the totals of its pieces.
 func Count(sig *api.Signal, t manifest.Totals) {
