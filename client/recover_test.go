@@ -99,7 +99,7 @@ func closingAtThePrefix(t *testing.T, c *client.Client) {
 	}
 	expect(t, second(c.Ingest(ctx, "cut", holed, client.IngestOptions{Saved: func(client.Batch) { others.Done() }})), broken)
 	expect(t, errors.Join(second(c.Drop(ctx, "cut")), second(c.Undrop(ctx, "cut"))), nil)
-	closed, err := c.CloseIngest(ctx, "cut")
+	closed, err := c.CloseIngestAtPrefix(ctx, "cut")
 	if err != nil || closed.Open || closed.Samples != 2*batch || closed.Discarded != batch {
 		t.Fatalf("got %+v, %v", closed, err)
 	}

@@ -11,25 +11,34 @@ import (
 )
 
 func init() {
+	var prefix bool
 	cmd := &cobra.Command{
 		Use:   "close NAME",
 		Short: "End an interrupted ingest, so that jobs can use what was saved",
-		Long: `End an open ingest at its unbroken prefix, so that jobs can use it.
-Batches that were saved beyond a missing one are discarded. If the source
-is a file, running the same ingest again keeps everything.`,
+		Long: `End an open ingest after its last saved batch, so that jobs can use it.
+Batches that are missing before that become gaps. If you still have the
+source, run the same ingest again instead: a closed one takes no more.`,
 		Args: cobra.ExactArgs(1),
 		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
-			closed, err := c.CloseIngest(ctx, args[0])
+			end := c.CloseIngest
+			if prefix {
+				end = c.CloseIngestAtPrefix
+			}
+			closed, err := end(ctx, args[0])
 			if err != nil {
 				return err
 			}
 			return report(closed, func(w io.Writer) {
 				fmt.Fprintf(w, "%s is closed: %s, %s\n", closed.Ref(), shapeText(closed.Meta), sizeText(closed.Bytes))
+				if closed.Missing > 0 {
+					fmt.Fprintf(w, "%d of the samples never came, and are gaps.\n", closed.Missing)
+				}
 				if closed.Discarded > 0 {
 					fmt.Fprintf(w, "%d samples beyond a missing batch were discarded.\n", closed.Discarded)
 				}
 			})
 		}),
 	}
+	cmd.Flags().BoolVar(&prefix, "prefix", false, "end at the first missing batch, and discard those saved beyond it")
 	root.AddCommand(cmd)
 }

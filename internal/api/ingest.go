@@ -77,13 +77,17 @@ type Batch struct {
 type CloseIngest struct {
 	signal.Ref
 	Samples int64 `json:"samples"` // sent, in each stream
-	// Prefix, in place of Samples, ends the ingest where its first batch is missing.
+	// Saved, in place of Samples, ends the ingest after its last saved batch. Missing ones become gaps.
+	Saved bool `json:"saved,omitempty"`
+	// Prefix instead ends it where its first batch is missing, and discards those beyond.
 	Prefix bool `json:"prefix,omitempty"`
 }
 
 // Closed is a version whose ingest has ended.
 type Closed struct {
 	SignalInfo
+	// Missing counts the samples of each stream that never came, and are now gaps.
+	Missing int64 `json:"missing_samples,omitempty"`
 	// Discarded counts the samples of each stream that were saved beyond the prefix.
 	Discarded int64 `json:"discarded_samples,omitempty"`
 }

@@ -18,7 +18,10 @@ func (p *parser) alter() *Statement {
 	p.Expect("signal")
 	name := p.signalName()
 	if p.Accept("close") {
-		return p.change("ALTER SIGNAL", "versions", func(ctx context.Context, params []any) (string, error) { return p.closeIngest(ctx, name(params)) })
+		prefix := p.Accept("prefix")
+		return p.change("ALTER SIGNAL", "versions", func(ctx context.Context, params []any) (string, error) {
+			return p.closeIngest(ctx, name(params), prefix)
+		})
 	} else if p.Accept("accept", "loss") {
 		return p.change("ALTER SIGNAL", "versions", func(ctx context.Context, params []any) (string, error) { return p.acceptLoss(ctx, name(params)) })
 	}

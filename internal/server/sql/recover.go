@@ -21,13 +21,13 @@ func (p *parser) undrop() *Statement {
 	})
 }
 
-func (p *parser) closeIngest(ctx context.Context, name string) (string, error) {
+func (p *parser) closeIngest(ctx context.Context, name string, prefix bool) (string, error) {
 	ref, err := signal.ParseRef(name)
 	if err != nil {
 		return "", err
 	}
-	closed, err := p.Store.CloseIngest(ctx, p.caller, api.CloseIngest{Ref: ref, Prefix: true})
-	return fmt.Sprintf("%s is closed with %d samples; %d beyond a missing batch were discarded", closed.Ref(), closed.Samples, closed.Discarded), err
+	closed, err := p.Store.CloseIngest(ctx, p.caller, api.CloseIngest{Ref: ref, Saved: !prefix, Prefix: prefix})
+	return fmt.Sprintf("%s is closed with %d samples, of which %d never came and are gaps; %d were discarded", closed.Ref(), closed.Samples, closed.Missing, closed.Discarded), err
 }
 
 func (p *parser) acceptLoss(ctx context.Context, name string) (string, error) {

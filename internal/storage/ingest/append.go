@@ -37,7 +37,7 @@ func resumableAs(v *version.Record, r api.IngestRequest) error {
 	if differs != "" {
 		return errs.Exists.Errorf("%s has this source already, with another %s: drop it, or choose another name", v.Ref(), differs)
 	}
-	if !v.Open && v.Samples-in.Base < in.Total {
+	if !v.Open && v.Samples-in.Base < in.Total || in.Missing > 0 {
 		return cutShort(v)
 	}
 	return nil
@@ -108,6 +108,12 @@ func follow(v, base *version.Record, r api.IngestRequest, roster *replica.Roster
 	return nil
 }
 
+// gapPiece describes a piece of an ingest that is all gap.
+func gapPiece(v *version.Record, from, to int64) replica.Piece {
+	gap := signal.Gap{Streams: v.Streams(), From: from, To: to}
+	return replica.Piece{Box: gap.Box(), Size: int64(v.Streams()) * v.Coding.Bytes(to-from), Gaps: []signal.Gap{gap}, Scan: v.Ingest.Scan}
+}
+
 // bridge fills the gap before an append's first sample, and returns the tree with that. The gap counts as a scan of its own.
 func (in *Ingester) bridge(ctx context.Context, w *version.Mover, v *version.Record, tree []manifest.Child) ([]manifest.Child, error) {
 	const writesAtOnce = 16
@@ -120,9 +126,8 @@ func (in *Ingester) bridge(ctx context.Context, w *version.Mover, v *version.Rec
 	for v.Samples < scan.Base {
 		var parts []placement.Placed
 		for ; v.Samples < scan.Base && len(parts) < writesAtOnce; scan.Blocks++ {
-			gap := signal.Gap{Streams: v.Streams(), From: v.Samples, To: min(v.Samples+step, scan.Base)}
-			whole := replica.Piece{Box: gap.Box(), Size: int64(v.Streams()) * v.Coding.Bytes(gap.To-gap.From), Gaps: []signal.Gap{gap}, Scan: scan.Scan}
-			parts, v.Samples = append(parts, placer.Place(whole, scan.Blocks)...), gap.To
+			whole := gapPiece(v, v.Samples, min(v.Samples+step, scan.Base))
+			parts, v.Samples = append(parts, placer.Place(whole, scan.Blocks)...), whole.Box.To
 		}
 		pieces, err := in.writeParts(ctx, w.Owner, parts, func(part replica.Piece) []byte { return zeros[:part.Size] })
 		if err == nil {

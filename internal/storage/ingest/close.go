@@ -14,7 +14,7 @@ import (
 )
 
 // CloseIngest turns an open ingest whose batches are all saved into a version,
-// or with r.Prefix one whose first batches are.
+// or with r.Saved or r.Prefix one that was interrupted.
 func (in *Ingester) CloseIngest(ctx context.Context, caller api.Caller, r api.CloseIngest) (info api.Closed, err error) {
 	s := in.versions
 	if r.Version == 0 {
@@ -25,6 +25,7 @@ func (in *Ingester) CloseIngest(ctx context.Context, caller api.Caller, r api.Cl
 		r.Ref = latest.Ref()
 	}
 	var v *version.Version
+	gaps := holes{}
 	defer in.states.Remove(r.Ref)
 	err = s.UntilCommitted(ctx, func() error {
 		state, err := in.state(ctx, caller, r.Ref, false)
@@ -43,6 +44,11 @@ func (in *Ingester) CloseIngest(ctx context.Context, caller api.Caller, r api.Cl
 			in.states.Remove(r.Ref)
 			return version.ErrRaced
 		}
+		if v.Open && r.Saved && !r.Prefix {
+			if err := gaps.fill(ctx, in, v); err != nil {
+				return err
+			}
+		}
 		if info.Discarded, err = canClose(v, r); err != nil || !v.Open {
 			return err
 		}
@@ -51,6 +57,7 @@ func (in *Ingester) CloseIngest(ctx context.Context, caller api.Caller, r api.Cl
 	if err != nil {
 		return info, s.MakeRoom(ctx, err, 1)
 	}
+	info.Missing = v.Ingest.Missing
 	info.SignalInfo, err = in.reader.Of(v, segment.Interactive).Info(ctx)
 	return info, err
 }
@@ -63,15 +70,15 @@ func canClose(v *version.Version, r api.CloseIngest) (discarded int64, err error
 	}
 	saved := end - v.Ingest.Base
 	switch {
-	case r.Prefix && saved == 0:
+	case (r.Saved || r.Prefix) && saved == 0:
 		return 0, errs.Invalid.Errorf("the first batch of %s was never saved, so there is nothing to keep: run the same ingest again, or drop it", v.Ref())
-	case r.Prefix:
+	case r.Saved || r.Prefix:
 		return discarded, nil
 	case r.Samples <= 0:
 		return 0, errs.Invalid.Errorf("no samples were sent for %s: send some, or drop it", v.Ref())
 	case v.Ingest.Total > 0 && r.Samples != v.Ingest.Total:
 		return 0, errs.Invalid.Errorf("%s was begun with %d samples, and can't be closed with %d", v.Ref(), v.Ingest.Total, r.Samples)
-	case saved < r.Samples && !v.Open:
+	case saved < r.Samples && !v.Open, v.Ingest.Missing > 0:
 		return 0, cutShort(&v.Record)
 	case saved < r.Samples:
 		return 0, errs.Invalid.Errorf("only the first %d of %d samples of %s are saved: run the same ingest again to send the rest", saved, r.Samples, v.Ref())
@@ -116,7 +123,7 @@ func (in *Ingester) close(ctx context.Context, v *version.Version, live catalog.
 	return s.Commit(ctx, append(conds, same...), ops...)
 }
 
-// cutShort is the error for samples that come after an ingest was closed at its prefix.
+// cutShort is the error for samples that come after an ingest was closed without them.
 func cutShort(v *version.Record) error {
-	return errs.Exists.Errorf("%s was closed after %d samples of this source, and takes no more: ingest it under another name, or drop that version first", v.Ref(), v.Samples-v.Ingest.Base)
+	return errs.Exists.Errorf("%s was closed with %d samples of this source, and takes no more: ingest it under another name, or drop that version first", v.Ref(), v.Samples-v.Ingest.Base-v.Ingest.Missing)
 }

@@ -122,6 +122,7 @@ func (in *Ingester) write(ctx context.Context, v *version.Version, b *saving) (e
 			return nil
 		}
 	}
+	b.under = nil
 	parts := in.place(v.Signal, v.Ingest.Batches(), b.whole, v.Ingest.Blocks+int(b.Index))
 	gaps := 0
 	for _, part := range parts {
@@ -130,8 +131,9 @@ func (in *Ingester) write(ctx context.Context, v *version.Version, b *saving) (e
 	if gaps > maxSplitGaps {
 		return errs.Invalid.Errorf("split by stream, batch %d has %d gaps, and at most %d can be kept: drop %s, ingest it by block, and then redistribute it", b.Index, gaps, maxSplitGaps, b.Ref)
 	}
-	b.under = v
-	b.pieces, err = in.writeParts(ctx, owner, parts, b.rows)
+	if b.pieces, err = in.writeParts(ctx, owner, parts, b.rows); err == nil {
+		b.under = v
+	}
 	return err
 }
 

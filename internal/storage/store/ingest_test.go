@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -261,4 +262,41 @@ func TestGapsThatEveryPieceRepeatsAreRefusedBeforeAnyIsWritten(t *testing.T) {
 	c.ingest("whole", src, api.Distribution{})
 	c.must(second(c.stores[0].Redistribute(c.ctx, ann, api.RedistributeRequest{Signal: "whole", Distribution: api.Distribution{Key: api.ByStream}})))
 	c.must(c.reads("whole", src))
+}
+
+func TestClosingKeepsEverySavedBatchAndMakesGapsOfTheRest(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	for _, key := range []string{api.ByBlock, api.ByStream} {
+		src, s := newSource(1, signal.ComplexInt8, 2, 6<<16+1001), c.stores[0]
+		r := src.request(key, api.Distribution{Key: key})
+		in, err := s.BeginIngest(c.ctx, ann, r)
+		c.must(err)
+		for _, i := range []int64{1, 2, 5, 6} {
+			c.must(src.put(c.ctx, s, in, i))
+		}
+		n := in.BatchSamples
+		gaps := []signal.Gap{{Streams: 2, To: n}, {Streams: 2, From: 3 * n, To: 5 * n}}
+		for range 2 {
+			closed, err := c.stores[1].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Saved: true})
+			if c.must(err); closed.Open || closed.Missing != 3*n || closed.Discarded != 0 || closed.GapSamples != 2*3*n {
+				t.Errorf("it closed as %+v", closed)
+			}
+		}
+		// Nothing may tell the sender that its whole source is stored.
+		c.refused(errs.Exists, src.put(c.ctx, s, in, 3))
+		c.refused(errs.Exists, second(s.CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Samples: src.meta.Samples})))
+		c.refused(errs.Exists, second(s.BeginIngest(c.ctx, ann, r)))
+		src.gaps = gaps
+		c.chores()
+		c.must(errors.Join(c.reads(key, src), c.settled()))
+	}
+
+	pipe := newSource(2, signal.Int8, 1, 10)
+	r := pipe.request("pipe", api.Distribution{})
+	r.Meta.Samples = 0
+	in, err := c.stores[0].BeginIngest(c.ctx, ann, r)
+	c.must(err)
+	c.must(c.stores[0].PutBatch(c.ctx, ann, api.Batch{Ref: in.Ref, Index: 1 << 20, Samples: 10}, bytes.NewReader(pipe.raw)))
+	c.refused(errs.Invalid, second(c.stores[0].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Saved: true})))
 }

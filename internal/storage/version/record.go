@@ -50,6 +50,8 @@ type Ingest struct {
 	// Total is the samples promised, or 0 if unknown.
 	Total        int64 `json:"total,omitempty"`
 	BatchSamples int64 `json:"batch_samples"`
+	// Missing counts the samples that never came, and that closing the ingest made gaps.
+	Missing int64 `json:"missing,omitempty"`
 	// Checksum, if set, is that of a lost version which this one must equal.
 	Checksum string `json:"checksum,omitempty"`
 	// Writer owns the files of the batches.

@@ -169,11 +169,14 @@ class Client:
 
         self._cluster.retry(BRIEF, None, attempt)
 
-    def close_ingest(self, signal: str | Signal) -> Signal:
-        """End an open ingest at its unbroken prefix, so that jobs can use it."""
+    def close_ingest(self, signal: str | Signal, *, prefix: bool = False) -> Signal:
+        """End an open ingest, so that jobs can use it. Missing batches become gaps.
+
+        With `prefix` it ends at the first missing batch, and those saved beyond are discarded.
+        """
         info = self.info(signal)
         if info["open"]:
-            request = {"name": info["name"], "version": info["version"], "prefix": True}
+            request = {"name": info["name"], "version": info["version"], "prefix" if prefix else "saved": True}
             info = self._cluster.call("POST", "/v1/ingest/close", request, LASTING)
         return Signal(self._cluster, info)
 
