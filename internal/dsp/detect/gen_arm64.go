@@ -44,16 +44,21 @@ func sumRuns1x4(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from
 		v2 := v1.And((*(*vu4)(last)))
 		v3 := v2.BitsToFloat32()
 		sum0 := v3
-		for p := unsafe.Add(values, 4*from); p != last; p = unsafe.Add(p, 16) {
-			v4 := sum0.Add((*(*vf4)(p)))
-			sum0 = v4
+		for p := unsafe.Add(values, 4*from); p != last; {
+			var part0 vf4
+			for n := 32; n > 0 && p != last; n, p = n-1, unsafe.Add(p, 16) {
+				v4 := part0.Add((*(*vf4)(p)))
+				part0 = v4
+			}
+			v5 := sum0.Add(part0)
+			sum0 = v5
 		}
-		v5, v6 := sum0.ToBits().InterleaveLo(vf4{}.ToBits()).BitsToFloat32(), sum0.ToBits().InterleaveHi(vf4{}.ToBits()).BitsToFloat32()
-		v7, v8, v9 := v5.Add(v6), vf4{}.ToBits().InterleaveLo(vf4{}.ToBits()).BitsToFloat32(), vf4{}.ToBits().InterleaveHi(vf4{}.ToBits()).BitsToFloat32()
-		v10 := v8.Add(v9)
-		v11, v12 := v7.ToBits().InterleaveLo(v10.ToBits()).BitsToFloat32(), v7.ToBits().InterleaveHi(v10.ToBits()).BitsToFloat32()
-		v13 := v11.Add(v12)
-		(*(*archsimd.Float32x4)(dst)) = v13
+		v6, v7 := sum0.ToBits().InterleaveLo(vf4{}.ToBits()).BitsToFloat32(), sum0.ToBits().InterleaveHi(vf4{}.ToBits()).BitsToFloat32()
+		v8, v9, v10 := v6.Add(v7), vf4{}.ToBits().InterleaveLo(vf4{}.ToBits()).BitsToFloat32(), vf4{}.ToBits().InterleaveHi(vf4{}.ToBits()).BitsToFloat32()
+		v11 := v9.Add(v10)
+		v12, v13 := v8.ToBits().InterleaveLo(v11.ToBits()).BitsToFloat32(), v8.ToBits().InterleaveHi(v11.ToBits()).BitsToFloat32()
+		v14 := v12.Add(v13)
+		(*(*archsimd.Float32x4)(dst)) = v14
 		dst, from = unsafe.Add(dst, 16), int(to)
 	}
 }
@@ -80,25 +85,36 @@ func sumRuns4x4(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from
 		v11 := v1.And((*(*vu4)(v10)))
 		v12 := v11.BitsToFloat32()
 		sum3 := v12
-		for p := unsafe.Add(values, 4*from); p != last; p = unsafe.Add(p, 16) {
-			v13 := sum0.Add((*(*vf4)(p)))
-			sum0 = v13
-			v14 := unsafe.Add(p, -back)
-			v15 := sum1.Add((*(*vf4)(v14)))
-			sum1 = v15
-			v16 := unsafe.Add(v14, -back)
-			v17 := sum2.Add((*(*vf4)(v16)))
-			sum2 = v17
-			v18 := unsafe.Add(v16, -back)
-			v19 := sum3.Add((*(*vf4)(v18)))
-			sum3 = v19
+		for p := unsafe.Add(values, 4*from); p != last; {
+			var part0, part1, part2, part3 vf4
+			for n := 32; n > 0 && p != last; n, p = n-1, unsafe.Add(p, 16) {
+				v13 := part0.Add((*(*vf4)(p)))
+				part0 = v13
+				v14 := unsafe.Add(p, -back)
+				v15 := part1.Add((*(*vf4)(v14)))
+				part1 = v15
+				v16 := unsafe.Add(v14, -back)
+				v17 := part2.Add((*(*vf4)(v16)))
+				part2 = v17
+				v18 := unsafe.Add(v16, -back)
+				v19 := part3.Add((*(*vf4)(v18)))
+				part3 = v19
+			}
+			v20 := sum0.Add(part0)
+			sum0 = v20
+			v21 := sum1.Add(part1)
+			sum1 = v21
+			v22 := sum2.Add(part2)
+			sum2 = v22
+			v23 := sum3.Add(part3)
+			sum3 = v23
 		}
-		v20, v21 := sum0.ToBits().InterleaveLo(sum2.ToBits()).BitsToFloat32(), sum0.ToBits().InterleaveHi(sum2.ToBits()).BitsToFloat32()
-		v22, v23, v24 := v20.Add(v21), sum1.ToBits().InterleaveLo(sum3.ToBits()).BitsToFloat32(), sum1.ToBits().InterleaveHi(sum3.ToBits()).BitsToFloat32()
-		v25 := v23.Add(v24)
-		v26, v27 := v22.ToBits().InterleaveLo(v25.ToBits()).BitsToFloat32(), v22.ToBits().InterleaveHi(v25.ToBits()).BitsToFloat32()
-		v28 := v26.Add(v27)
-		(*(*archsimd.Float32x4)(dst)) = v28
+		v24, v25 := sum0.ToBits().InterleaveLo(sum2.ToBits()).BitsToFloat32(), sum0.ToBits().InterleaveHi(sum2.ToBits()).BitsToFloat32()
+		v26, v27, v28 := v24.Add(v25), sum1.ToBits().InterleaveLo(sum3.ToBits()).BitsToFloat32(), sum1.ToBits().InterleaveHi(sum3.ToBits()).BitsToFloat32()
+		v29 := v27.Add(v28)
+		v30, v31 := v26.ToBits().InterleaveLo(v29.ToBits()).BitsToFloat32(), v26.ToBits().InterleaveHi(v29.ToBits()).BitsToFloat32()
+		v32 := v30.Add(v31)
+		(*(*archsimd.Float32x4)(dst)) = v32
 		dst, from = unsafe.Add(dst, 16), int(to)
 	}
 }

@@ -24,9 +24,14 @@ func sumRuns1x1(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from
 		v2 := v1 & (*(*vu1)(last))
 		v3 := v2.BitsToFloat32()
 		sum0 := v3
-		for p := unsafe.Add(values, 4*from); p != last; p = unsafe.Add(p, 4) {
-			v4 := sum0 + (*(*vf1)(p))
-			sum0 = v4
+		for p := unsafe.Add(values, 4*from); p != last; {
+			var part0 vf1
+			for n := 32; n > 0 && p != last; n, p = n-1, unsafe.Add(p, 4) {
+				v4 := part0 + (*(*vf1)(p))
+				part0 = v4
+			}
+			v5 := sum0 + part0
+			sum0 = v5
 		}
 		*(*[4]vf1)(dst) = [4]vf1{sum0}
 		dst, from = unsafe.Add(dst, 16), int(to)
@@ -55,18 +60,29 @@ func sumRuns4x1(dst, values unsafe.Pointer, back int, masks unsafe.Pointer, from
 		v11 := v1 & (*(*vu1)(v10))
 		v12 := v11.BitsToFloat32()
 		sum3 := v12
-		for p := unsafe.Add(values, 4*from); p != last; p = unsafe.Add(p, 4) {
-			v13 := sum0 + (*(*vf1)(p))
-			sum0 = v13
-			v14 := unsafe.Add(p, -back)
-			v15 := sum1 + (*(*vf1)(v14))
-			sum1 = v15
-			v16 := unsafe.Add(v14, -back)
-			v17 := sum2 + (*(*vf1)(v16))
-			sum2 = v17
-			v18 := unsafe.Add(v16, -back)
-			v19 := sum3 + (*(*vf1)(v18))
-			sum3 = v19
+		for p := unsafe.Add(values, 4*from); p != last; {
+			var part0, part1, part2, part3 vf1
+			for n := 32; n > 0 && p != last; n, p = n-1, unsafe.Add(p, 4) {
+				v13 := part0 + (*(*vf1)(p))
+				part0 = v13
+				v14 := unsafe.Add(p, -back)
+				v15 := part1 + (*(*vf1)(v14))
+				part1 = v15
+				v16 := unsafe.Add(v14, -back)
+				v17 := part2 + (*(*vf1)(v16))
+				part2 = v17
+				v18 := unsafe.Add(v16, -back)
+				v19 := part3 + (*(*vf1)(v18))
+				part3 = v19
+			}
+			v20 := sum0 + part0
+			sum0 = v20
+			v21 := sum1 + part1
+			sum1 = v21
+			v22 := sum2 + part2
+			sum2 = v22
+			v23 := sum3 + part3
+			sum3 = v23
 		}
 		*(*[4]vf1)(dst) = [4]vf1{sum0, sum1, sum2, sum3}
 		dst, from = unsafe.Add(dst, 16), int(to)

@@ -10,7 +10,7 @@ import (
 
 //go:generate go run ./gen
 
-// mostRun is the most values whose sum a kernel gives to within 1e-6.
+// mostRun is the most values whose sum a kernel gives to within 2e-6.
 const mostRun = 1024
 
 var runMasks = append(slices.Repeat([]uint32{math.MaxUint32}, fft.Lanes), make([]uint32, fft.Lanes)...)

@@ -80,15 +80,35 @@ func sumRuns(e *emit.Emitter, planes int) {
 				sums[i] = fmt.Sprint("sum", i)
 				e.Line("%s := %s", sums[i], e.Op("BitsToFloat32", e.Op("And", mask, emit.Mem("Vu", plane(i), 0))))
 			}
-			e.Block(fmt.Sprintf("for p := unsafe.Add(values, 4*from); p != last; p = unsafe.Add(p, %d)", e.Bytes()), func() {
-				plane := e.Legs("p", "back")
-				for i, sum := range sums[:planes] {
-					e.Line("%s = %s", sum, e.Op("Add", sum, emit.Mem("Vf", plane(i), 0)))
-				}
-			})
+			addRun(e, sums[:planes])
 			storeTotals(e, sums, planes)
 			e.Line("dst, from = unsafe.Add(dst, 16), int(to)")
 		})
+	})
+}
+
+// addRun adds to each plane's sum its whole vectors, from value number from up to last. Equal
+// terms round the same way, so with few lanes they are added in parts.
+func addRun(e *emit.Emitter, sums []string) {
+	addVectors := func(loop string, sums []string) {
+		e.Block(loop, func() {
+			plane := e.Legs("p", "back")
+			for i, sum := range sums {
+				e.Line("%s = %s", sum, e.Op("Add", sum, emit.Mem("Vf", plane(i), 0)))
+			}
+		})
+	}
+	if e.Lanes >= 8 {
+		addVectors(fmt.Sprintf("for p := unsafe.Add(values, 4*from); p != last; p = unsafe.Add(p, %d)", e.Bytes()), sums)
+		return
+	}
+	e.Block("for p := unsafe.Add(values, 4*from); p != last; ", func() {
+		parts := []string{"part0", "part1", "part2", "part3"}[:len(sums)]
+		e.Line("var %s Vf", strings.Join(parts, ", "))
+		addVectors(fmt.Sprintf("for n := 32; n > 0 && p != last; n, p = n-1, unsafe.Add(p, %d)", e.Bytes()), parts)
+		for i, sum := range sums {
+			e.Line("%s = %s", sum, e.Op("Add", sum, parts[i]))
+		}
 	})
 }
 
