@@ -222,7 +222,9 @@ func newGrid(r *recipe.Recipe, l layout, reach reach, probes []probe) grid {
 		for ; len(probes) > 0 && probes[0].result == result; probes = probes[1:] {
 			p := &probes[0]
 			delay, slack := l.delay(p.chirp, p.window), 2*frame
-			if r.Input.Dedispersed != nil { // two delays, which each run one way, may not do so together
+			// Two delays, which each run one way, may not do so together. And a channel's frames end
+			// with the input or with a selected stretch, so an inner channel's may end last.
+			if r.Input.Dedispersed != nil || r.Args.Timed() {
 				early, late := lags(p.chirp, p.window.Support())
 				slack += int64(late - early)
 			}
