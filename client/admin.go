@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -69,6 +70,23 @@ func (c *Client) Users(ctx context.Context) ([]User, error) {
 // Quota is how much a user's results may take, and do take.
 type Quota = api.Quota
 
+// setting makes a request that has an opposite. Each attempt has the catalog's
+// revision, so that one which was given up on can't undo a later request.
+func setting[Out any](ctx context.Context, c *Client, r request) (out Out, err error) {
+	joint := "?"
+	if strings.Contains(r.path, joint) {
+		joint = "&"
+	}
+	err = c.retry(ctx, brief, anyNode, func(node int) error {
+		var page api.SignalList
+		if err := c.send(ctx, node, get("/v1/signals?name=_&limit=1"), &page); err != nil {
+			return err
+		}
+		return c.send(ctx, node, request{r.method, fmt.Sprint(r.path, joint, "revision=", page.Revision), r.body}, &out)
+	})
+	return out, err
+}
+
 // Quota returns a user's.
 func (c *Client) Quota(ctx context.Context, name string) (Quota, error) {
 	return call[Quota](ctx, c, brief, get(named("/v1/quota", name)))
@@ -76,7 +94,7 @@ func (c *Client) Quota(ctx context.Context, name string) (Quota, error) {
 
 // SetQuota sets the most bytes that a user's results may take, or with nil removes the limit. It needs an administrator.
 func (c *Client) SetQuota(ctx context.Context, name string, bytes *int64) (Quota, error) {
-	return call[Quota](ctx, c, brief, post("/v1/quota", Quota{Name: name, Bytes: bytes}))
+	return setting[Quota](ctx, c, post(named("/v1/quota", name), Quota{Name: name, Bytes: bytes}))
 }
 
 // AddUser lets in the holder of a new credential. It needs an administrator, as
@@ -112,31 +130,31 @@ func (c *Client) PlaceNode(ctx context.Context, node int, p PlaceNode) (Node, er
 // calls that off.
 func (c *Client) DrainNode(ctx context.Context, node int, drain bool) (Node, error) {
 	if drain {
-		return call[Node](ctx, c, brief, post(nodePath(node)+"/drain", nil))
+		return setting[Node](ctx, c, post(nodePath(node)+"/drain", nil))
 	}
-	return call[Node](ctx, c, brief, remove(nodePath(node)+"/drain"))
+	return setting[Node](ctx, c, remove(nodePath(node)+"/drain"))
 }
 
 // MaintainNode has nothing rebuilt while a node is away, for so long from now, or for 30 minutes if that is 0.
 // It fails with ErrConflict if stopping the node would put any row or the catalog out of reach.
 func (c *Client) MaintainNode(ctx context.Context, node int, d time.Duration) (Node, error) {
-	return call[Node](ctx, c, brief, post(nodePath(node)+"/maintain", api.Maintenance{Seconds: d.Seconds()}))
+	return setting[Node](ctx, c, post(nodePath(node)+"/maintain", api.Maintenance{Seconds: d.Seconds()}))
 }
 
 // EndMaintenance ends a node's, if it has any.
 func (c *Client) EndMaintenance(ctx context.Context, node int) (Node, error) {
-	return call[Node](ctx, c, brief, remove(nodePath(node)+"/maintain"))
+	return setting[Node](ctx, c, remove(nodePath(node)+"/maintain"))
 }
 
 // RemoveNode drains a node and retires it for good. It fails with ErrConflict
 // while any row still needs the node: call it again later, or FinishRemoval.
 func (c *Client) RemoveNode(ctx context.Context, node int) (Node, error) {
-	return call[Node](ctx, c, brief, remove(nodePath(node)))
+	return setting[Node](ctx, c, remove(nodePath(node)))
 }
 
 // FinishRemoval is RemoveNode, but fails with ErrInvalid if the drain has been called off meanwhile.
 func (c *Client) FinishRemoval(ctx context.Context, node int) (Node, error) {
-	return call[Node](ctx, c, brief, remove(nodePath(node)+"?again=true"))
+	return setting[Node](ctx, c, remove(nodePath(node)+"?again=true"))
 }
 
 // Status returns every node's free space and load, what lacks copies, and the length of the queue.

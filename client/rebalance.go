@@ -16,12 +16,12 @@ type Rebalancing = api.Rebalancing
 
 // StartRebalance has the cluster even out its disks, unless it is doing so. That goes on without the caller. It needs an administrator.
 func (c *Client) StartRebalance(ctx context.Context) (Rebalancing, error) {
-	return call[Rebalancing](ctx, c, brief, post(rebalancePath, nil))
+	return setting[Rebalancing](ctx, c, post(rebalancePath, nil))
 }
 
 // CancelRebalance has no further move begun. It needs an administrator.
 func (c *Client) CancelRebalance(ctx context.Context) (Rebalancing, error) {
-	return call[Rebalancing](ctx, c, brief, remove(rebalancePath))
+	return setting[Rebalancing](ctx, c, remove(rebalancePath))
 }
 
 // AwaitRebalance returns once no rebalance is running, and tells progress, if that is not nil, how it goes meanwhile.

@@ -101,7 +101,6 @@ segment, and the node that then lost its disk held nothing.
 ## Left
 
 - No pauses, one-way cuts or slow tasks, no real etcd, and no SQL or Python. A node's settings and its members' promises are real files, which lose nothing in a crash.
-- By reading: three failed tries at a group end an audit, whatever their cause. A failed disk that works again is shown as sound for one commit before it asks for its audit. A late drain can undo its cancellation, and a late quota a newer one.
 - The tests of the storage and of jobs still use `rpctest` and `membertest`, on loopback and real time, since they reach into a node.
   Giving them `Memory` in place of etcd was built. It took the storage's from 47 to 38 processor-seconds, but nodes then stopped so soon that one test of jobs
   raced with the removal of its directory, 4 times in 150 against none. That was not worth 9 s.

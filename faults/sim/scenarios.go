@@ -217,6 +217,71 @@ var scenarios = map[string]func(*stage){
 		s.Ingest("open")
 		s.awaitRepair()
 	},
+	"rebalance": func(s *stage) {
+		s.stock()
+		s.Ingest("b")
+		_, err := s.dir.AddNode(hostOf(s.nodes()), 1, s.place)
+		s.must(errors.Join(err, s.dir.FinishAdding()))
+		s.addMachine()
+		s.awaitRepair()
+		s.begin()
+		s.Administer("starting a rebalance", func(c *client.Client) error { _, err := c.StartRebalance(s.life); return err })
+		s.Ingest("open")
+		s.Administer("rebalancing", func(c *client.Client) error { _, err := c.AwaitRebalance(s.life, nil); return err })
+	},
+	"maintenance": func(s *stage) {
+		victim := s.stock()
+		s.begin()
+		s.Administer("starting maintenance", func(c *client.Client) error { _, err := c.MaintainNode(s.life, victim, 0); return err })
+		s.faults.end() // with a node stopped, another fault would be a second
+		up := s.down(true, victim)
+		time.Sleep(2 * repairAfter)
+		s.Ingest("open")
+		up()
+		s.Administer("ending maintenance", func(c *client.Client) error { _, err := c.EndMaintenance(s.life, victim); return err })
+		s.awaitRepair()
+	},
+	"end-maintenance": func(s *stage) {
+		victim := s.stock()
+		s.Administer("starting maintenance", func(c *client.Client) error { _, err := c.MaintainNode(s.life, victim, 0); return err })
+		up := s.down(true, victim)
+		time.Sleep(2 * repairAfter)
+		s.Ingest("open")
+		s.begin()
+		up()
+		s.Administer("ending maintenance", func(c *client.Client) error { _, err := c.EndMaintenance(s.life, victim); return err })
+		s.awaitRepair()
+	},
+	"second-thoughts": func(s *stage) { // no request may come back and undo the one after it
+		s.Ingest("a")
+		s.begin()
+		user := s.User()
+		for _, bytes := range []*int64{new(int64(1)), nil} {
+			s.Administer("setting a quota", func(c *client.Client) error { _, err := c.SetQuota(s.life, user, bytes); return err })
+		}
+		s.Administer("draining", func(c *client.Client) error { _, err := c.DrainNode(s.life, 1, true); return err })
+		s.Administer("ending a drain", func(c *client.Client) error { _, err := c.DrainNode(s.life, 1, false); return err })
+		s.Administer("starting maintenance", func(c *client.Client) error { _, err := c.MaintainNode(s.life, 2, 0); return err })
+		s.Administer("ending maintenance", func(c *client.Client) error { _, err := c.EndMaintenance(s.life, 2); return err })
+		time.Sleep(slowest / 2)
+		s.Administer("looking", func(c *client.Client) error {
+			quota, err1 := c.Quota(s.life, user)
+			nodes, err2 := c.Nodes(s.life)
+			if err := cmp.Or(err1, err2); err != nil {
+				return err
+			}
+			if quota.Bytes != nil || nodes[1].State != "active" || !nodes[2].MaintainedUntil.IsZero() {
+				s.log.Miss(history.Latest, "a request has been undone: the quota is %+v, and the nodes are %+v", quota, nodes)
+			}
+			return nil
+		})
+	},
+	"move-earlier": func(s *stage) {
+		first := s.Ingest("a")
+		s.Ingest("a")
+		s.begin()
+		s.Move(first, client.Distribution{Key: api.ByStream, OnSegments: []int{1}})
+	},
 	"remove-node": func(s *stage) {
 		victim := s.stock()
 		s.setLeaving(victim)

@@ -171,6 +171,7 @@ func TestPastFailures(t *testing.T) {
 		"heal,3,0,crash,disk:sync,1",
 		"old-disk,6,0,lose,call:maintain.offer,5", // one failed call ended an audit
 		"drop,3,0,repeat,post:undrop,1",           // and a late undrop a drop
+		"second-thoughts,1,0,repeat,post:nodes,1", // a late drain undid its cancellation
 	} {
 		c, err := ParseCase(text)
 		if err != nil {

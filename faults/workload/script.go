@@ -38,6 +38,9 @@ func (w *Workload) Script(name string) (*Script, error) {
 	return s, err
 }
 
+// User returns the name of the script's user.
+func (s *Script) User() string { return s.user }
+
 // Rest lets background work and late calls have a turn.
 func (s *Script) Rest() { sleep.For(s.a.life, s.a.upTo(s.a.Think)) }
 

@@ -98,7 +98,7 @@ func (c *Catalog) Commit(ctx context.Context, conds []Cond, ops ...Op) (int64, e
 		}
 		ops[i].lease = lease.id
 	}
-	rev, err := c.commit(ctx, conds, ops)
+	rev, err := c.commitInTurn(ctx, conds, ops)
 	if lease != nil && errors.Is(err, errSessionLost) {
 		lease.end()
 	}

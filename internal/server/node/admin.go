@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"strconv"
 	"time"
@@ -96,6 +97,23 @@ func (s *services) onNode(change func(c *call, id int) error) handler {
 			return nil, err
 		}
 		return s.describe(s.members.Node(id)), nil
+	}
+}
+
+// inTurn keeps a request that sets something from undoing a newer one. All about one node, or one name, are taken in order.
+func (s *services) inTurn(h handler) handler {
+	return func(c *call) (_ any, err error) {
+		subject, seen := fmt.Sprintf("%s %.200s", c.r.URL.Path, c.query.Get("name")), c.number("revision", 0)
+		if id, err := strconv.Atoi(c.r.PathValue("id")); err == nil {
+			subject = fmt.Sprint("node ", id)
+		}
+		if c.bad != nil {
+			return nil, c.bad
+		}
+		if c.ctx, err = s.store.Catalog.TakeTurn(c.ctx, subject, seen); err != nil {
+			return nil, err
+		}
+		return h(c)
 	}
 }
 

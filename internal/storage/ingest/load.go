@@ -23,8 +23,9 @@ const maxAddedHeaderBytes = 1 << 10
 
 // CheckHead refuses a description that no cluster could have written.
 func CheckHead(h dump.Head, name string) error {
-	sig, in := h.Signal, cmp.Or(h.Recording, &dump.Recording{Source: "result", BatchSamples: 1})
-	if err := checkIngest(api.IngestRequest{Name: name, Meta: sig.Meta, Source: in.Source, Access: sig.Access}, maxHeaderBytes+maxAddedHeaderBytes); err != nil {
+	sig, in := h.Signal, cmp.Or(h.Recording, &dump.Recording{BatchSamples: 1})
+	source := cmp.Or(in.Source, "none") // a result has none, and nor has a recording whose loss was accepted
+	if err := checkIngest(api.IngestRequest{Name: name, Meta: sig.Meta, Source: source, Access: sig.Access}, maxHeaderBytes+maxAddedHeaderBytes); err != nil {
 		return err
 	}
 	within := func(n int64) bool { return n >= 0 && n <= sig.Samples }

@@ -156,25 +156,36 @@ type diskWatch struct {
 	// announce is set while the node's partners have yet to be asked to compare their groups with it.
 	// Every start needs that, because a disk that was rolled back looks perfectly healthy from here.
 	announce bool
+	returned bool // a failed disk works again, and has yet to be audited
 	empty    bool // a segment had no files when it was mounted
 	looked   bool // at every segment, once its index was ready
 }
 
 func (w *diskWatch) step(ctx context.Context) error {
-	returned, err := w.files.WatchDisks(ctx)
-	if returned || !w.looked {
-		w.look()
-	}
-	if w.announce = w.announce || returned || w.empty; err != nil || !w.announce {
+	err := w.files.WatchDisks(ctx, func(returned bool) error {
+		if returned || !w.looked {
+			w.look()
+		}
+		if w.returned = w.returned || returned; !w.returned {
+			return nil
+		}
+		return w.askAudit(ctx) // before the disk is shown as sound, since it may lack files
+	})
+	if err != nil || !w.announce && !w.empty {
 		return err
 	}
+	return w.askAudit(ctx)
+}
+
+func (w *diskWatch) askAudit(ctx context.Context) error {
 	self := w.versions.Node
 	ops := append(AskAudit(self), catalog.Put(askedPrefix+strconv.Itoa(self), []byte(w.versions.Members.OwnBoot())))
 	if w.empty {
 		ops = append(ops, w.stamp(emptyPrefix, self))
 	}
-	if err = w.versions.Commit(ctx, nil, ops...); err == nil {
-		w.announce, w.empty = false, false
+	err := w.versions.Commit(ctx, nil, ops...)
+	if err == nil {
+		w.announce, w.returned, w.empty = false, false, false
 	}
 	return err
 }

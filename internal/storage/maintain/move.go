@@ -106,65 +106,49 @@ func (k *Keeper) pairsOf(ctx context.Context, class segment.Class, v *version.Ve
 // rewrite moves a version's pieces, and adds the bytes that it copies to moved. The versions that it was appended to would
 // keep the old files, so they move first, each by its own transaction, and each later one then shares the files of the one before.
 func (k *Keeper) rewrite(ctx context.Context, class segment.Class, last *version.Version, to api.Distribution, place layout, moved *atomic.Int64) error {
-	s := k.versions
-	chain, err := k.basesOf(ctx, last)
-	if err != nil {
-		return err
+	chain := []*version.Version{last}
+	for base, err := range k.ancestors(ctx, last) {
+		if err != nil {
+			return err
+		}
+		if base.Root.Pieces == base.sharedTotals().Pieces { // place counts the pieces of last
+			chain = append(chain, base.Version)
+		}
 	}
+	slices.Reverse(chain)
 	var base *version.Record
 	rows := rowMover{Keeper: k, class: class, place: place, moved: moved}
-	for _, old := range append(chain, last) {
+	for _, old := range chain {
 		next := old.Record
 		next.Distribution, rows.sameMirrors = to, to.Mirrors == old.Mirrors
-		err := k.rewriting(ctx, old, func(w *version.Mover) error {
-			var from int64
-			if base != nil {
-				if err := w.Extend(ctx, base.Holding); err != nil {
-					return err
-				}
-				from = base.Samples
-			}
-			if err := rows.move(ctx, w, old, from); err != nil {
-				return err
-			}
-			held, err := s.Holding(ctx, old.Holding)
-			if err != nil {
-				return err
-			}
-			detail := fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, w.Copied)
-			return w.Publish(ctx, &next, []catalog.Cond{old.Same, held.Same}, append(held.Release(), event.OfSignal(ctx, "move", old.Ref(), detail))...)
-		})
-		if err != nil {
+		if err := rows.replace(ctx, old, &next, base); err != nil {
 			return err
 		}
 		base = &next
 	}
-	return nil
+	return k.follow(ctx, class, chain, moved)
 }
 
-// basesOf returns the versions that are still kept and whose pieces begin a version's, the oldest first.
-// One that an interrupted move has already given other files is among them.
-func (k *Keeper) basesOf(ctx context.Context, v *version.Version) (bases []*version.Version, _ error) {
-	for id := v.Holding; v.Ingest != nil && id != (version.HoldingID{}); {
-		held, err := k.versions.Holding(ctx, id)
+// replace commits next in place of old. It shares the files of base, unless that is nil, and has new ones for the other rows.
+func (m *rowMover) replace(ctx context.Context, old *version.Version, next, base *version.Record) error {
+	return m.rewriting(ctx, old, func(w *version.Mover) error {
+		var from int64
+		if base != nil {
+			if err := w.Extend(ctx, base.Holding); err != nil {
+				return err
+			}
+			from = base.Samples
+		}
+		if err := m.move(ctx, w, old, from); err != nil {
+			return err
+		}
+		held, err := m.versions.Holding(ctx, old.Holding)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if id = held.Parent; held.ID == v.Holding {
-			continue
-		}
-		base, err := k.versions.Load(ctx, held.Ref)
-		if errors.Is(err, errs.NotFound) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		if shared := (&manifest.Page{Children: held.Tree}).Totals(); (!base.Dropped || base.InTrash) && base.Root.Pieces == shared.Pieces && base.Root.Sum == shared.Sum {
-			bases = append(bases, base)
-		}
-	}
-	slices.Reverse(bases)
-	return bases, nil
+		detail := fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, w.Copied)
+		return w.Publish(ctx, next, []catalog.Cond{old.Same, held.Same}, append(held.Release(), event.OfSignal(ctx, "move", old.Ref(), detail))...)
+	})
 }
 
 // rewriting runs a mover that reads the files of old. If it fails as those have been moved, it returns ErrRaced.

@@ -53,7 +53,7 @@ type shareState struct {
 	digest   segment.Digest
 	busy     bool
 	failures int
-	noRoom   bool // the last try failed for that
+	marked   bool // the last try failed only for files that can't be read, whose versions are now marked as hurt
 	due      time.Time
 }
 
@@ -175,7 +175,7 @@ func (r *repairer) work(ctx context.Context, sh share) {
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	state.busy, state.noRoom = false, errors.Is(err, errs.Overloaded)
+	state.busy, state.marked = false, errors.Is(err, errUnreadable)
 	if err == nil {
 		state.compared, state.failures = doubts, 0
 		return
@@ -253,7 +253,7 @@ func (k *Keeper) finishMove(ctx context.Context, sh share, place placement.Place
 		return err
 	}
 	if result.taken == 0 && result.unreadable > 0 {
-		return errs.Unavailable.Errorf("none of its %d files can be read", result.unreadable)
+		return result.err()
 	}
 	return k.versions.SetPlace(ctx, sh.group, placement.Place{Homes: *place.Next, Former: &place.Homes, Rev: place.Rev})
 }
@@ -294,9 +294,11 @@ func (k *Keeper) handOver(ctx context.Context, sh share) error {
 	return cmp.Or(err, result.err())
 }
 
+var errUnreadable = errors.New("can't be read")
+
 func (o outcome) err() error {
 	if o.unreadable > 0 {
-		return errs.Unavailable.Errorf("%d of its files can't be read", o.unreadable)
+		return errs.Unavailable.Errorf("%d of its files %w", o.unreadable, errUnreadable)
 	}
 	return nil
 }
@@ -309,7 +311,7 @@ type backlog struct {
 }
 
 // pending returns the homes of the shares that are in doubt and could be compared now.
-// Those that lack room stay in doubt, since nothing else would show that their files have one copy.
+// One that keeps failing stays in doubt, unless a mark or a home that is out shows that its files may have one copy.
 func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -317,7 +319,8 @@ func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
 	for sh, state := range r.states {
 		// One failed call makes a live node a suspect for a moment, which must not end its audit.
 		live := roster.IsLive(state.place.Homes[0].Node) && roster.IsLive(state.place.Homes[1].Node) && !roster.Failed[sh.segment]
-		if state.compared != state.doubts && (state.failures < 3 || state.noRoom) && (live || r.needsWork(roster, sh, state)) {
+		shown := state.failures >= 3 && (state.marked || !live)
+		if state.compared != state.doubts && !shown && (live || r.needsWork(roster, sh, state)) {
 			nodes[state.place.Homes[0].Node], nodes[state.place.Homes[1].Node] = true, true
 		}
 	}

@@ -8,8 +8,7 @@ import (
 // publish has every node report its disks, and waits until node 0 has heard.
 func (c *cluster) publish(heard func(*Roster) bool) {
 	for _, s := range c.stores {
-		_, err := s.WatchDisks(c.ctx)
-		c.must(err)
+		c.must(s.WatchDisks(c.ctx, nil))
 	}
 	for deadline := time.Now().Add(time.Minute); !heard(c.stores[0].Roster()); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {

@@ -71,8 +71,9 @@ func (s *Store) hostsCatalog(id int) bool {
 }
 
 // WatchDisks probes this node's disks, and tells the cluster its rack and which disks have failed, and how full they are.
-// Even with an error, it reports whether a failed disk has returned. Call it at each tick, one call at a time.
-func (s *Store) WatchDisks(ctx context.Context) (returned bool, err error) {
+// Between the two it calls probed, unless that is nil, with whether a failed disk has returned. If that fails, the cluster is told nothing.
+// Call it at each tick, one call at a time.
+func (s *Store) WatchDisks(ctx context.Context, probed func(returned bool) error) error {
 	var probes sync.WaitGroup
 	var back atomic.Bool
 	for id, seg := range s.segments {
@@ -81,7 +82,12 @@ func (s *Store) WatchDisks(ctx context.Context) (returned bool, err error) {
 		probes.Go(func() { back.CompareAndSwap(false, seg.Probe()) })
 	}
 	probes.Wait()
-	return back.Load(), s.reportDisks(ctx)
+	if probed != nil {
+		if err := probed(back.Load()); err != nil {
+			return err
+		}
+	}
+	return s.reportDisks(ctx)
 }
 
 func (s *Store) reportDisks(ctx context.Context) error {

@@ -19,7 +19,7 @@ import (
 // dump returns a version's head, and each of its pieces after its line.
 func (c *cluster) dump(ref string) (head dump.Head, pieces [][]byte) {
 	snap := c.peek(ref)
-	head = dump.Head{Signal: snap.Signal, Pieces: snap.Count, Recording: &dump.Recording{Source: "x", BatchSamples: snap.Ingest.BatchSamples}}
+	head = dump.Head{Signal: snap.Signal, Pieces: snap.Count, Recording: &dump.Recording{Source: snap.Ingest.Source, BatchSamples: snap.Ingest.BatchSamples}}
 	for from := int64(0); from < snap.Bytes; {
 		c.must(snap.StoredFrom(c.ctx, from, func(p replica.Piece) bool {
 			line, err := dump.Piece{Box: p.Box, Size: p.Size, Checksum: dump.Checksum(p.Sum), Gaps: p.Gaps}.Encode()
@@ -110,4 +110,17 @@ func TestALoadThatIsNotWholeLeavesNothing(t *testing.T) {
 		return c.settled()
 	})
 	c.refused(errs.NotFound, second(c.stores[0].Peek(c.ctx, "back")))
+}
+
+func TestARecordingWhoseLossWasAcceptedCanBeLoaded(t *testing.T) {
+	t.Parallel()
+	c, _, _, _ := newLoadCluster(t)
+	c.remove(c.pieces("raw")[3].Copies...)
+	c.must(second(c.stores[0].AcceptLoss(c.ctx, ann, "raw")))
+	head, pieces := c.dump("raw@2")
+	id := c.beginLoad(head, "back")
+	c.loadPieces(id, 0, pieces)
+	if info, err := c.stores[0].FinishLoad(c.ctx, ann, id); err != nil || info.Checksum != head.Signal.Checksum || !info.HasGaps {
+		t.Fatal(info, err)
+	}
 }

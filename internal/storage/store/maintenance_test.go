@@ -4,15 +4,20 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -110,4 +115,63 @@ func TestNoPieceIsCommittedOnlyToNodesUnderMaintenance(t *testing.T) {
 			t.Errorf("a piece is on %v", p.Copies)
 		}
 	}
+}
+
+func TestARepairDoesNotWaitForAGoalThatIsStoppedForMaintenance(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 5), small(1)
+	c.paired("x", src)
+	p := c.pieces("x")[0]
+	homes := placement.Pair{p.Copies[0].Site, p.Copies[1].Site}
+	goal := placement.Pair{{Segment: 8, Node: 4}, homes[1]}
+	c.must(c.stores[0].SetPlace(c.ctx, placement.GroupOf(p), placement.Place{Homes: homes, Next: &goal}))
+	c.maintain(4, time.Hour)
+	c.stop(4)
+	c.stop(homes[0].Node)
+	c.run(0, 2, 3).soon(func() error { return second(c.safe(4, homes[0].Node)) })
+}
+
+func TestAnAuditLastsUntilItsGroupsHaveBeenCompared(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 4), small(1)
+	c.paired("x", src)
+	c.wipe(3)
+	var refused atomic.Int64
+	sound, refusing := c.routes[3].Load(), http.NewServeMux()
+	refusing.Handle("/", sound)
+	refusing.HandleFunc("/node/maintain/offer", func(w http.ResponseWriter, _ *http.Request) {
+		refused.Add(1)
+		httperr.Write(w, errs.Unavailable.Errorf("not now"))
+	})
+	c.routes[3].Store(refusing)
+	c.run().eventually(func() error { return errIf(refused.Load() < 8) })
+	if c.healthy() == nil {
+		t.Error("the rows have one copy, and the cluster is said to be healthy")
+	}
+	c.routes[3].Store(sound)
+	c.eventually(func() error { return errors.Join(c.healthy(), second(c.safe())) })
+}
+
+func TestADiskThatReturnsAsksForItsAuditBeforeItIsShownAsSound(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.disks[2].Intercept(failing(syscall.EROFS, "create", "write", "remove"))
+	c.boot(1)
+	s := c.run().stores[0]
+	started := func() int64 {
+		e, err := s.Catalog.Get(c.ctx, version.EpochKey+"/1")
+		c.must(err)
+		return e.Rev
+	}
+	c.eventually(func() error { return errIf(!s.Files.Roster().Failed[2] || started() == 0) })
+	before := started()
+	c.commit(catalog.Put("table/waiting/test", nil)) // which puts off a new epoch, and so the audit
+	c.disks[2].Intercept(nil)
+	c.eventually(func() error { return c.stores[1].Files.Local()[2].Status().Failure })
+	time.Sleep(10 * testPace)
+	if !s.Files.Roster().Failed[2] && started() == before {
+		t.Error("the disk is shown as sound, with no audit asked for")
+	}
+	c.commit(catalog.Delete("table/waiting/test"))
+	c.eventually(func() error { return errIf(s.Files.Roster().Failed[2] || started() == before) })
 }

@@ -60,7 +60,7 @@ func TestResultsLeaveTheRoomThatAnIngestHasYetToFill(t *testing.T) {
 		c.soon(func() error {
 			c.must(c.stores[0].Tidy(c.ctx))
 			for _, s := range c.stores {
-				c.must(second(s.Files.WatchDisks(c.ctx)))
+				c.must(s.Files.WatchDisks(c.ctx, nil))
 			}
 			if err := write(); errors.Is(err, errs.Overloaded) != promised || err != nil && !promised {
 				return fmt.Errorf("a result's write gave %w", err)

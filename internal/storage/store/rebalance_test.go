@@ -304,3 +304,33 @@ func TestChurnOfAChainOfVersions(t *testing.T) {
 	c.must(second(c.stores[0].Purge(c.ctx, ann, "x", 0)))
 	c.eventually(func() error { return errIf(len(c.onDisk()) > 0) })
 }
+
+func TestMovingAnEarlierVersionStoresNoRowTwice(t *testing.T) {
+	t.Parallel()
+	const scan = 3000
+	c, whole := newCluster(t, 4), newSource(1, signal.Int8, 1, 4*scan)
+	send := func(i int64) {
+		part := whole.part(i*scan, (i+1)*scan)
+		r := part.request("x", api.Distribution{OnSegments: []int{0}})
+		r.Append = i > 0
+		c.send(part, r)
+	}
+	for i := range int64(3) {
+		send(i)
+	}
+	c.must(second(c.stores[0].Drop(c.ctx, ann, "x@3", 0)))
+	send(2) // x@4 and x@3, which is in the trash, both continue x@2
+	send(3)
+	c.must(second(c.stores[0].Purge(c.ctx, ann, "x@4", 0)))
+	for to, ref := range []string{"x@1", "x@5", "x@2"} {
+		c.must(second(c.stores[0].Redistribute(c.ctx, ann, api.RedistributeRequest{Signal: ref, Distribution: api.Distribution{OnSegments: []int{2 + 2*to}}})))
+		c.chores()
+		c.must(errors.Join(c.settled(), c.reads("x", whole), c.reads("x@2", whole.part(0, 2*scan))))
+		kept, err := c.kept()
+		if kept = slices.DeleteFunc(kept, func(p replica.Piece) bool { return p.Box.Len() != scan }); err != nil || len(kept) != 5 {
+			t.Errorf("after a move of %s, five pieces are kept as %d: %v", ref, len(kept), err)
+		}
+	}
+	c.must(second(c.stores[0].Undrop(c.ctx, ann, "x@3", "")))
+	c.must(c.reads("x@3", whole.part(0, 3*scan)))
+}

@@ -70,13 +70,14 @@ func (s *Store) Unfit(r *replica.Roster, site replica.Site) bool {
 	return r.Failed[site.Segment] || r.Is(site.Node, member.Draining) || s.Files.Lost(r, site.Node)
 }
 
-// Rehouse returns goal with another site in place of each that is unfit, or that is full and not yet
-// among a group's homes. The first stays within a list if it can. ok is false if there are too few nodes for that.
+// Rehouse returns goal with another site in place of each that is unfit, or that is not yet among a group's homes and
+// can't be filled: it is full, or stopped for maintenance. The first stays within a list if it can. ok is false if there are too few nodes for that.
 func (s *Store) Rehouse(homes, goal placement.Pair, within []int) (_ placement.Pair, ok bool) {
 	r, ok := s.Files.Roster(), true
 	to := replica.Target{Within: within}
 	for role, site := range goal {
-		if !s.Unfit(r, site) && (!r.Full[site.Segment] || homes.Has(site)) {
+		stopped := !r.IsLive(site.Node) && s.Files.Maintained(r, site.Node)
+		if !s.Unfit(r, site) && (!r.Full[site.Segment] && !stopped || homes.Has(site)) {
 			to.Kept[role] = &replica.Copy{Site: site}
 		}
 	}

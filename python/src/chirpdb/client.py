@@ -154,6 +154,15 @@ class Client:
                 if not tries_left:
                     raise
 
+    def _setting(self, method: str, path: str, body: object = None, **query: Any) -> Any:
+        """Give each attempt the catalog's revision, so that one which was given up on can't undo a later request."""
+
+        def attempt(address: str) -> Any:
+            revision = self._cluster.send(address, "GET", "/v1/signals?name=_&limit=1").get("revision")
+            return self._cluster.send(address, method, with_query(path, {**query, "revision": revision}), body)
+
+        return self._cluster.retry(BRIEF, None, attempt)
+
     def _once(self, method: str, path: str) -> None:
         """Make a call that, once it has succeeded, finds nothing to do."""
         attempts = 0
@@ -194,7 +203,7 @@ class Client:
 
     def set_quota(self, user: str, size: int | None) -> dict[str, Any]:
         """Set the most bytes that a user's results may take, or with None remove the limit. It needs an admin."""
-        return dict(self._cluster.call("POST", "/v1/quota", {"name": user, "bytes": size}))
+        return dict(self._setting("POST", "/v1/quota", {"name": user, "bytes": size}, name=user))
 
     def maintain(self, node: int, duration: float | str | timedelta = "30m", *, cancel: bool = False) -> dict[str, Any]:
         """Rebuild nothing while a node is away, or with `cancel` end that. It needs an admin.
@@ -203,15 +212,15 @@ class Client:
         """
         path = f"/v1/nodes/{operator.index(node)}/maintain"
         if cancel:
-            return dict(self._cluster.call("DELETE", path))
-        return dict(self._cluster.call("POST", path, {"seconds": seconds_of("duration", duration)}))
+            return dict(self._setting("DELETE", path))
+        return dict(self._setting("POST", path, {"seconds": seconds_of("duration", duration)}))
 
     def rebalance(self, *, detach: bool = False, cancel: bool = False, progress: Progress = None) -> dict[str, Any]:
         """Even out every disk, and return what `chirpdb cluster rebalance --json` prints. It needs an admin.
 
         The cluster goes on with it if this call is interrupted, or with `detach` does not wait.
         """
-        state = self._cluster.call("DELETE" if cancel else "POST", "/v1/rebalance")
+        state = self._setting("DELETE" if cancel else "POST", "/v1/rebalance")
         with reporter("rebalance", progress) as report:
             while state["running"] and not detach:
                 time.sleep(WAIT_SECONDS)

@@ -1,0 +1,50 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+)
+
+// turnPrefix, a subject and a slash are a key that each request about that subject rewrites as it begins.
+const turnPrefix = "turn/"
+
+// errOvertaken has a client that is still there send its request again.
+var errOvertaken = errs.Unavailable.Errorf("a later request about the same thing has overtaken this one: make it again")
+
+type turnKey struct{}
+
+// TakeTurn orders the requests about a subject, so that one which arrives late, or pauses, can't undo a newer one.
+// It fails if another has begun since the revision that the client has seen, unless that is 0.
+// Commits under the context that it returns fail once the next has begun.
+func (c *Catalog) TakeTurn(ctx context.Context, subject string, seen int64) (context.Context, error) {
+	key := turnPrefix + subject + "/"
+	var conds []Cond
+	if seen != 0 {
+		conds = []Cond{Unchanged(key, seen)}
+	}
+	rev, err := c.Commit(ctx, conds, Put(key, nil))
+	if errors.Is(err, errs.Conflict) {
+		err = errOvertaken
+	}
+	return context.WithValue(ctx, turnKey{}, Cond{Key: key, Rev: rev}), err
+}
+
+// commitInTurn is commit, under the turn that ctx has, if any.
+func (c *Catalog) commitInTurn(ctx context.Context, conds []Cond, ops []Op) (int64, error) {
+	turn, ok := ctx.Value(turnKey{}).(Cond)
+	if !ok {
+		return c.commit(ctx, conds, ops)
+	}
+	rev, err := c.commit(ctx, append(slices.Clip(conds), turn), ops)
+	if errors.Is(err, errs.Conflict) {
+		if now, unread := c.Get(ctx, turn.Key); unread != nil {
+			return 0, unread
+		} else if now.Rev != turn.Rev {
+			return 0, errOvertaken
+		}
+	}
+	return rev, err
+}

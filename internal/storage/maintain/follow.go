@@ -1,0 +1,94 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync/atomic"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// follow has the versions that were appended to some that have moved share their new files, or the old ones would be kept as well.
+// It goes by what the catalog holds, so it also finishes an earlier move that was interrupted.
+func (k *Keeper) follow(ctx context.Context, class segment.Class, chain []*version.Version, moved *atomic.Int64) error {
+	if chain[0].Ingest == nil {
+		return nil
+	}
+	for r, err := range k.versions.Records(ctx, chain[0].Name) {
+		if err != nil {
+			return err
+		}
+		done := slices.ContainsFunc(chain, func(v *version.Version) bool { return v.Version == r.Version })
+		if done || r.Version < chain[0].Version || r.Ingest == nil || r.Ingest.Scan == 0 {
+			continue
+		}
+		if err := version.UntilSettled(ctx, func() error { return k.rebase(ctx, class, r.Ref(), moved) }); err != nil {
+			return fmt.Errorf("the rows have moved, but %s still keeps their old copies: %w", r.Ref(), err)
+		}
+	}
+	return nil
+}
+
+// rebase gives a version the present files of the nearest kept version that it continues. Its other rows stay where they are.
+func (k *Keeper) rebase(ctx context.Context, class segment.Class, ref signal.Ref, moved *atomic.Int64) error {
+	old, err := k.versions.Load(ctx, ref)
+	if errors.Is(err, errs.NotFound) || err == nil && (old.Open || old.Dropped && !old.InTrash) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for base, err := range k.ancestors(ctx, old) {
+		if err != nil || base.Holding == base.shared.ID {
+			return err
+		}
+		stay := func(p replica.Piece, _ int) []placement.Placed {
+			return toPairs([]placement.Pair{{p.Copies[0].Site, p.Copies[1].Site}}, old.OnSegments)(p, 0)
+		}
+		next := old.Record
+		return (&rowMover{Keeper: k, class: class, place: stay, moved: moved, sameMirrors: true}).replace(ctx, old, &next, &base.Record)
+	}
+	return nil
+}
+
+// ancestor is a version whose rows begin another's, with the holding through which that one has them.
+// If the version has moved since, that is no longer its own.
+type ancestor struct {
+	*version.Version
+	shared *version.Holding
+}
+
+func (a ancestor) sharedTotals() manifest.Totals {
+	return (&manifest.Page{Children: a.shared.Tree}).Totals()
+}
+
+// ancestors yields those of a version that are still kept, the newest first.
+func (k *Keeper) ancestors(ctx context.Context, v *version.Version) iter.Seq2[ancestor, error] {
+	return func(yield func(ancestor, error) bool) {
+		for id := v.Holding; v.Ingest != nil && id != (version.HoldingID{}); {
+			held, err := k.versions.Holding(ctx, id)
+			if err != nil {
+				yield(ancestor{}, err)
+				return
+			}
+			if id = held.Parent; held.ID == v.Holding {
+				continue
+			}
+			a := ancestor{shared: held}
+			if a.Version, err = k.versions.Load(ctx, held.Ref); errors.Is(err, errs.NotFound) {
+				continue
+			}
+			if (err != nil || (!a.Dropped || a.InTrash) && a.Root.Sum == a.sharedTotals().Sum) && !yield(a, err) {
+				return
+			}
+		}
+	}
+}
