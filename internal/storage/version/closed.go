@@ -48,11 +48,7 @@ func (s *Store) Reopen(ctx context.Context) error {
 
 // Withhold makes a record from lost+found private with no date, until the next Set. Its files have only the embargo that it was written with.
 func (s *Store) Withhold(ctx context.Context, r *Record) error {
-	end, err := s.Catalog.Get(ctx, lastEmbargoKey)
-	if err == nil {
-		_, err = s.catchUp(ctx, end)
-	}
-	if err != nil {
+	if err := s.catchUpNow(ctx); err != nil {
 		return err
 	}
 	e := s.embargoes.present(r.lineage(), r.Embargoes)

@@ -100,6 +100,15 @@ type loggedEmbargo struct {
 
 func embargoKey(number int64) string { return fmt.Sprintf("%s%012d", embargoPrefix, number) }
 
+// catchUpNow reads the log to its present end.
+func (s *Store) catchUpNow(ctx context.Context) error {
+	end, err := s.Catalog.Get(ctx, lastEmbargoKey)
+	if err == nil {
+		_, err = s.catchUp(ctx, end)
+	}
+	return err
+}
+
 // catchUp reads the log as far as an entry of lastEmbargoKey says that it goes, and returns that number.
 func (s *Store) catchUp(ctx context.Context, end catalog.Entry) (last int64, _ error) {
 	log := &s.embargoes

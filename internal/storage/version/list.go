@@ -47,11 +47,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			page.After = versionsOf(after.Name) + "~"
 		}
 	}
-	end, err := s.Catalog.Get(ctx, lastEmbargoKey)
-	if err == nil {
-		_, err = s.catchUp(ctx, end)
-	}
-	if err != nil {
+	if err := s.catchUpNow(ctx); err != nil {
 		return list, err
 	}
 	known, open := map[HoldingID]*common{}, map[signal.Ref]*Record{}

@@ -240,12 +240,8 @@ func (s *Store) CommitLoad(ctx context.Context, l *Loading) error {
 //
 // lineages are the dump's, if it came from this cluster. An embargo that has been tightened since the dump then binds it too.
 // A holder of the dump who is named can read what they load.
-func (s *Store) KeepPrivate(ctx context.Context, r *Record, lineages []string, holder string) error {
-	end, err := s.Catalog.Get(ctx, lastEmbargoKey)
-	if err == nil {
-		_, err = s.catchUp(ctx, end)
-	}
-	if err != nil {
+func (s *Store) KeepPrivate(ctx context.Context, r *Record, lineages []string, holder string) (err error) {
+	if err = s.catchUpNow(ctx); err != nil {
 		return err
 	}
 	if len(lineages) > 0 {
