@@ -154,6 +154,12 @@ func (s site) owners(t *testing.T) {
 	for _, statement := range []string{"DROP SIGNAL x", "FFT x INTO clean", "ALTER SIGNAL x SET DISTRIBUTED BY (scan)"} {
 		db.expect("42501", statement)
 	}
+	admin := connect(t, s.admin)
+	db.expect("42501", "ALTER USER ada SET QUOTA NONE")
+	admin.rows("ALTER USER ada SET QUOTA '10B'")
+	db.expect("10", "SELECT quota_bytes FROM quotas WHERE name = 'ada'")
+	db.expect("42501", "FFT x INTO mine")
+	admin.rows("ALTER USER ada SET QUOTA $1", "NONE")
 	db.rows("FFT x INTO mine")
 	db.rows("DROP SIGNAL mine")
 
