@@ -1,8 +1,8 @@
 # Figures of version 0.2.0
 
 These stood in `docs/performance.md` until the check before 0.3.0. They were measured before the sub-bands replaced blocks and the scheduler,
-storage and catalog changed, so they are a baseline and no claim about the present build. Only the accuracy was measured again:
-the machine's load average was over 200, at which times mean little.
+storage and catalog changed, so they are a baseline and no claim about the present build. Accuracy, memory and the scans were measured again.
+The row step and recovery were not, since the machine's load average was 60 to 220.
 
 Both machines are AMD EPYC with 32 virtual cores and 125 GiB. The **quiet** one had 256-bit kernels and no other work. The **busy** one had 512-bit kernels, and load averages up to 370.
 
