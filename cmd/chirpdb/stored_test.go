@@ -110,6 +110,7 @@ func openStored(t *testing.T, archive string) {
 	}
 	execute(t, clustertest.Binary(t), "catalog", "restore", filepath.Join(dir, backupFile), "--dir", dir, "--users", "*", "--accept-loss")
 	c.Restart()
+	succeed(t, c.Client().Reopen(t.Context()))
 	want.expect(t, readContents(t, c.Client()))
 
 	// Work goes on from where the old release left it.
