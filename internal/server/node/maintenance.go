@@ -5,11 +5,14 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
@@ -37,14 +40,44 @@ func (s *services) Maintain(ctx context.Context, id int, m api.Maintenance) erro
 		length = time.Duration(m.Seconds * float64(time.Second))
 	}
 	for began := time.Now(); ; {
+		missed := s.missed()
 		err := s.tryMaintain(ctx, id, s.clock.Now().Add(length))
 		if err == nil {
 			slog.Info("a node is under maintenance", "maintained", id, "seconds", length.Seconds())
 		}
-		if !errors.Is(err, maintain.ErrCatchingUp) || time.Since(began) > catchUpLimit || !sleep.For(ctx, time.Second/4) {
+		passing := errors.Is(err, maintain.ErrCatchingUp) || errors.Is(err, errs.Conflict) && s.anyAnswers(ctx, append(missed, s.missed()...))
+		if !passing || time.Since(began) > catchUpLimit || !sleep.For(ctx, time.Second/4) {
 			return err
 		}
 	}
+}
+
+// missed lists the nodes that this one takes to be down, and that are not meant to be.
+func (s *services) missed() (nodes []int) {
+	files := s.store.Files
+	roster := files.Roster()
+	for _, n := range s.members.Nodes() {
+		if n.State != member.Removed && !n.Maintained(s.clock.Now) && !files.Reachable(roster, n.ID) {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	return nodes
+}
+
+// anyAnswers reports whether any of some nodes is running. One that is back answers before its claim
+// is renewed, and up to five ticks before this node stops suspecting it.
+func (s *services) anyAnswers(ctx context.Context, nodes []int) bool {
+	var answered atomic.Bool
+	var asking sync.WaitGroup
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
+		asking.Go(func() {
+			if s.peers.Call(ctx, node, config.StatusPath, struct{}{}, nil) == nil {
+				answered.Store(true)
+			}
+		})
+	}
+	asking.Wait()
+	return answered.Load()
 }
 
 func (s *services) tryMaintain(ctx context.Context, id int, until time.Time) error {
