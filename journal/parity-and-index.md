@@ -77,4 +77,4 @@ the slow clients over the median without, from three alternating rounds. Quiet, 
 
 Afterwards the largest node held 614 MiB, since both of its sets of buffers had been full, at 256 MiB each whatever its budget.
 They now take a quarter of the budget each, within 64 to 256 MiB. With a budget of 256 MiB, one run of each gave a peak of 730 MiB before and 286 MiB after, and the ratios above were then 0.65 to 1.14.
-A node with a budget of 1 GiB or more keeps the old sizes, and so can still pass its budget by more than 300 MiB when jobs fill that at the same time.
+That left a node of 1 GiB or more with the old sizes on top of its budget, until they were [taken out of it](reading-cluster.md).

@@ -48,7 +48,7 @@ func nodeCommand() *cobra.Command {
 	f.StringVar(&c.DataDir, "data-dir", "", "keep the catalog and segments under this `directory` (default: the node's)")
 	f.StringSliceVar(&c.SegmentDirs, "segment-dirs", nil, "keep the segments in these `directories`, one on each disk, in any order")
 	f.StringVar(&c.Rack, "rack", "", "the `name` of the node's rack, so that copies go to different ones")
-	f.Var((*sizeFlag)(&c.Memory), "memory", "the budget for jobs (default: half the machine's, divided between its nodes)")
+	f.Var((*sizeFlag)(&c.Memory), "memory", "the budget for jobs and transfers (default: half the machine's, divided between its nodes)")
 	f.IntVar(&c.Cores, "cores", 0, "cores to compute on (default: the machine's, divided between its nodes)")
 	repairFlags(f, &c.RepairAfter, &c.Tick)
 	f.TextVar(&level, "log-level", level, "the least `level` to log: debug, info, warn or error")

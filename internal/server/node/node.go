@@ -46,7 +46,7 @@ type Config struct {
 	SegmentDirs []string
 	// Rack names what the node may fail together with, if anything.
 	Rack string
-	// Memory is the budget for jobs, in bytes.
+	// Memory is the budget, in bytes.
 	Memory int64
 	// Cores is how many tasks compute at once.
 	Cores int
@@ -57,13 +57,6 @@ type Config struct {
 	Env  Env
 
 	disks *config.Disks // set by Run
-}
-
-// buffers returns the memory for samples on their way to clients. Ingest and repair each have as much again.
-// They are apart from the budget for jobs, so that neither can starve the other, but follow its size.
-func (c Config) buffers() int64 {
-	const least = 64 << 20
-	return min(max(c.Memory/4, least), replica.MostBuffers)
 }
 
 // services is a node that has joined its cluster.
@@ -202,7 +195,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	picture := load.NewPicture(s.monitor, s.peers)
 	s.jobs = service.New(service.Config{
 		Catalog: cat, Members: s.members, Peers: s.peers, Clock: s.clock, Store: s.store, Monitor: s.monitor, Picture: picture,
-		Seats: func() []int { return n.host.Roster().Nodes() }, Memory: n.Memory, SpillDirs: disks, Scratch: n.Env.Scratch,
+		Seats: func() []int { return n.host.Roster().Nodes() }, Memory: n.jobMemory(), SpillDirs: disks, Scratch: n.Env.Scratch,
 	})
 	if err := member.Persist(ctx, "settling a restore", func() error { return s.settleRestore(ctx) }); err != nil {
 		return err

@@ -35,3 +35,11 @@ func TestANodeWithSegmentsNeverFoundsACatalog(t *testing.T) {
 		}
 	}
 }
+
+func TestJobsAndBuffersTogetherKeepNearTheBudget(t *testing.T) {
+	for c := (Config{Memory: 16 << 20}); c.Memory < 1<<40; c.Memory += c.Memory / 3 {
+		if over := c.jobMemory() + 3*c.buffers() - c.Memory; over > 192<<20 || over > 0 && c.Memory >= 1<<30 || c.jobMemory() < c.Memory*8/10 {
+			t.Errorf("with a budget of %d MiB, jobs have %d, and buffers take it %d over", c.Memory>>20, c.jobMemory()>>20, over>>20)
+		}
+	}
+}
