@@ -82,7 +82,7 @@ func (s *Service) prune(ctx context.Context, now time.Time) error {
 	// Each key's turn comes within hours, and its job's page outlasts that.
 	turn := byte(now.Unix() / int64(pruneEvery.Seconds()))
 	return errors.Join(s.archive().FreeKeys(ctx, turn, expired),
-		s.archive().Trim(ctx, idTime(now.AddDate(0, 0, -historyDays-1)), archive.Budget), s.pruneNotes(ctx, now))
+		s.archive().Trim(ctx, idTime(now.AddDate(0, 0, -historyDays-1)), archive.Budget), s.pruneTimelines(ctx), s.pruneUses(ctx, now))
 }
 
 func (s *Service) archive() archive.Archive { return archive.Archive{Catalog: s.Catalog} }
@@ -150,23 +150,40 @@ func (s *Service) jobWithKey(ctx context.Context, user, key string) (id string, 
 	return id, err
 }
 
-// pruneNotes deletes old timelines, and the counts of uses that have died away.
-func (s *Service) pruneNotes(ctx context.Context, now time.Time) error {
-	var ops []catalog.Op
-	timelines, _, err := s.Catalog.List(ctx, timelinePrefix, catalog.ListOptions{KeysOnly: true, Limit: keptTimelines + pruneBatch})
-	for _, entry := range timelines[:max(0, len(timelines)-keptTimelines)] {
-		ops = append(ops, catalog.Delete(entry.Key))
+// pruneTimelines deletes all but the latest.
+func (s *Service) pruneTimelines(ctx context.Context) error {
+	for {
+		oldest, _, err := s.Catalog.List(ctx, timelinePrefix, catalog.ListOptions{KeysOnly: true, Limit: keptTimelines + pruneBatch})
+		if err != nil || len(oldest) <= keptTimelines {
+			return err
+		}
+		var ops []catalog.Op
+		for _, entry := range oldest[:len(oldest)-keptTimelines] {
+			ops = append(ops, catalog.Delete(entry.Key))
+		}
+		if _, err := s.Catalog.Commit(ctx, nil, ops...); err != nil || len(ops) < pruneBatch {
+			return err
+		}
 	}
-	counts, _, usesErr := s.Catalog.List(ctx, usesPrefix, catalog.ListOptions{Limit: 4 * pruneBatch})
+}
+
+// pruneUses deletes the counts that have died away among the next few thousand, and so goes round them all.
+func (s *Service) pruneUses(ctx context.Context, now time.Time) error {
+	const atOnce = 4 * pruneBatch
+	after, _ := s.usesPruned.Swap("").(string)
+	counts, _, err := s.Catalog.List(ctx, usesPrefix, catalog.ListOptions{After: after, Limit: atOnce})
+	if len(counts) == atOnce {
+		s.usesPruned.Store(counts[atOnce-1].Key)
+	}
+	var ops []catalog.Op
 	for _, entry := range counts {
 		var u uses
 		if entry.Decode(&u) != nil || u.recent(now) == 0 {
 			ops = append(ops, catalog.Delete(entry.Key))
 		}
 	}
-	if err := errors.Join(err, usesErr); err != nil || len(ops) == 0 {
-		return err
+	if len(ops) > 0 {
+		_, err = s.Catalog.Commit(ctx, nil, ops...)
 	}
-	_, err = s.Catalog.Commit(ctx, nil, ops...)
 	return err
 }

@@ -149,3 +149,26 @@ func TestAnArchivedJobIsListedAndKeepsItsKey(t *testing.T) {
 		t.Errorf("after %d days the key gave %+v, %v", historyDays, again, err)
 	}
 }
+
+func TestNotesArePrunedHoweverManyThereAre(t *testing.T) {
+	ctx, now, must := t.Context(), time.Now(), (&testCluster{t: t}).must
+	s := &Service{Config: Config{Catalog: catalogtest.Client(t, 0, catalogtest.Start(t))}}
+	const inUse = 4500
+	ops := []catalog.Op{catalog.PutJSON(usesPrefix+"z@1", uses{Count: 1, Last: now.Add(-2 * usesSpan)})}
+	for i := range inUse {
+		ops = append(ops, catalog.PutJSON(fmt.Sprint(usesPrefix, "a@", i), uses{Count: 1, Last: now}))
+	}
+	for i := range 3000 {
+		ops = append(ops, catalog.Put(fmt.Sprint(timelinePrefix, i), nil))
+	}
+	_, err := s.Catalog.Commit(ctx, nil, ops...)
+	must(err)
+	for range 2 {
+		must(s.prune(ctx, now))
+	}
+	for prefix, want := range map[string]int{usesPrefix: inUse, timelinePrefix: keptTimelines} {
+		if left, _, err := s.Catalog.List(ctx, prefix, catalog.ListOptions{KeysOnly: true}); err != nil || len(left) != want {
+			t.Errorf("%d keys are left under %s, not %d: %v", len(left), prefix, want, err)
+		}
+	}
+}

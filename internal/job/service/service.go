@@ -79,6 +79,8 @@ type Service struct {
 	// admitter is set while this node has that role.
 	admitter atomic.Pointer[admitter]
 	failed   atomic.Int64 // see Failures
+	// usesPruned is the key after which pruneUses goes on.
+	usesPruned atomic.Value
 
 	mu struct {
 		sync.Mutex
