@@ -61,6 +61,8 @@ type Stage struct {
 	FetchBytes int64 `json:"fetch_bytes"` // tiles fetched
 	KeepBytes  int64 `json:"keep_bytes"`  // tiles kept
 	StoreBytes int64 `json:"store_bytes"` // result rows, one copy
+	// Tiles is about how many are kept, if each task has one for each of the next stage's.
+	Tiles int64 `json:"tiles,omitempty"`
 	// Seconds is the arithmetic, on one core with 512-bit vectors. Nodes learn
 	// their own ratio to it.
 	Seconds float64 `json:"seconds"`
@@ -227,3 +229,6 @@ type Shape struct {
 	// Passes, if set, cut a long job into sections. Methods ignore them.
 	Passes []Pass `json:"passes,omitempty"`
 }
+
+// TileEntryBytes is the memory that a kept tile takes even once it has been spilled.
+const TileEntryBytes = 8

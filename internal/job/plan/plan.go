@@ -47,6 +47,8 @@ type Request struct {
 	Hot bool
 	// Fixed says that the job's user may not move the input for good.
 	Fixed bool
+	// Checkpoints says that the user has asked for progress to be saved.
+	Checkpoints bool
 	// Racks says that copies must part by rack. Twins are dealt without regard to racks, so many would be copied as well.
 	Racks bool
 

@@ -104,9 +104,9 @@ func (s *Planner) Alternatives(ctx context.Context) (*Alternatives, error) {
 		}
 		tasks := s.tasksFor(s.input.holders[:min(4, len(s.input.holders))], usualTasks)
 		first := s.cut(way{method: m}, tasks)
-		if first.err != nil {
-			s.refused = append(s.refused, api.Refusal{Method: m.Name, Reason: first.err.Error()})
-			reasons = append(reasons, fmt.Sprintf("the %s method cannot do this job: %v", m.Name, first.err))
+		if err := s.unfit(m, first, s.widest()); err != nil {
+			s.refused = append(s.refused, api.Refusal{Method: m.Name, Reason: err.Error()})
+			reasons = append(reasons, fmt.Sprintf("the %s method cannot do this job: %v", m.Name, err))
 			continue
 		}
 		if s.order == nil {
@@ -126,6 +126,7 @@ func (s *Planner) Alternatives(ctx context.Context) (*Alternatives, error) {
 	if slices.ContainsFunc(s.found, func(c candidate) bool { return !c.overflow }) {
 		s.found = slices.DeleteFunc(s.found, func(c candidate) bool { return c.overflow })
 	}
+	s.dropLongTransposes()
 	for i := range s.found {
 		t.Plans = append(t.Plans, s.summarize(t, &s.found[i]))
 	}

@@ -30,6 +30,7 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 			return program.Stages(), nil
 		},
 	}
+	ask.Checkpoints = r.Request.Checkpoint > 0
 	ask.Fixed = version.MayRebalance(r.Caller, problem.Inputs[0].Signal, false) != nil
 	if admitter, ok := s.Members.Leader(admission); ok && s.reachable(admitter) {
 		s.Picture.Copy(ctx, admitter)

@@ -26,12 +26,8 @@ import (
 // the job's, like the rows of its results. So they last while the job does, and the
 // collector deletes them when it ends, however it ends.
 
-const (
-	// usualCheckpoint is the seconds between checkpoints, unless the request says.
-	usualCheckpoint = 30
-	// mostSections bounds the checkpoints that are asked for, since a new driver reads them all.
-	mostSections = 1 << 12
-)
+// mostSections bounds the checkpoints that are asked for, since a new driver reads them all.
+const mostSections = 1 << 12
 
 // checkpoint is what one section leaves.
 type checkpoint struct {
@@ -55,7 +51,7 @@ type shareProofs struct {
 // cutSections returns the passes of a plan that is long enough to have any. A transpose has
 // none, since it would have to save the whole signal after each stage.
 func cutSections(c plan.Choice, problem *worker.Problem, every float64) []flow.Pass {
-	sections, tasks := int(min((c.Seconds-c.MoveSeconds)/cmp.Or(every, usualCheckpoint), mostSections)), 0
+	sections, tasks := int(min((c.Seconds-c.MoveSeconds)/cmp.Or(every, plan.UsualCheckpoint), mostSections)), 0
 	for _, stage := range c.Stages {
 		tasks += stage.Tasks / stage.Copies()
 	}

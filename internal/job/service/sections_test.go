@@ -3,8 +3,11 @@ package service
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +18,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -198,5 +202,33 @@ func TestTheAdmitterHearsOfLaterSections(t *testing.T) {
 		if left := w.withLater(map[int]float64{3: 1}); left[3] != 1+want/2 || left[4] != want/2 {
 			t.Errorf("after %v, %v s are left of %v", shares, left, want)
 		}
+	}
+}
+
+func TestACheckpointIsNeverIgnored(t *testing.T) {
+	c := newCluster(t, 2, smallMemory)
+	forced, spectrum, free := c.request(), c.request(), c.request()
+	spectrum.Method, spectrum.Args, free.Method = "", recipe.Args{Op: recipe.FFT}, ""
+	for _, request := range []api.JobRequest{forced, spectrum} {
+		request.Checkpoint = 10
+		if _, err := c.nodes[0].Submit(t.Context(), alice, request); !errors.Is(err, errs.Invalid) || !strings.Contains(err.Error(), "--checkpoint") {
+			t.Errorf("%s by transposes, with checkpoints: %v", request.Op, err)
+		}
+	}
+	free.Checkpoint = 10
+	d, err := c.nodes[0].draft(t.Context(), alice, free, toExplain)
+	c.must(err)
+	if slices.ContainsFunc(d.Alternatives.Plans, func(b plan.Alternative) bool { return b.AllToAll }) {
+		t.Error("a job that asks for checkpoints may be given a transpose")
+	}
+}
+
+func TestATransposeOfTooManyTilesIsRefused(t *testing.T) {
+	c := newCluster(t, 2, 128<<20)
+	c.repeatRaw("long", 1<<15)
+	request := c.request()
+	request.Input = "long"
+	if _, err := c.nodes[0].Explain(t.Context(), alice, request); !errors.Is(err, errs.Invalid) || !strings.Contains(err.Error(), "list of its tiles") {
+		t.Errorf("got %v", err)
 	}
 }

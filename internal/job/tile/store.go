@@ -70,6 +70,9 @@ func NewSet(sizes []int) (*Set, [][]byte) {
 // Discard frees a set that was never given to a store.
 func (s *Set) Discard() { s.buffer.Release() }
 
+// entries returns the bytes of the set's list of tiles, which stays in memory when they are spilled.
+func (s *Set) entries() int64 { return flow.TileEntryBytes * int64(len(s.ends)) }
+
 func (s *Set) bounds(i int) (from, to int) {
 	if i > 0 {
 		from = aligned(s.ends[i-1])
@@ -91,6 +94,7 @@ type Store struct {
 		runs     map[string]map[flow.Task]*Set
 		resident list.List // of *Set, oldest first
 		bytes    int64
+		listed   int64 // see Set.entries
 		spills   int
 		// crowded is set if the last Shrink found more than half of its budget used, and no ample room.
 		crowded bool
@@ -129,6 +133,7 @@ func (s *Store) Put(run string, task flow.Task, serial int64, set *Set) {
 	}
 	sets[task], set.serial, set.resident = set, serial, s.mu.resident.PushBack(set)
 	s.mu.bytes += int64(len(set.buffer.Bytes))
+	s.mu.listed += set.entries()
 }
 
 // Free frees the tiles of some tasks, unless an attempt from some serial number on made
@@ -178,11 +183,12 @@ func (s *Store) Resident() int64 {
 	return s.mu.bytes
 }
 
-// Shrink spills sets until at most budget bytes are in memory, and returns how
+// Shrink spills sets until at most budget bytes are in memory, with the lists of all sets, and returns how
 // many it wrote.
 func (s *Store) Shrink(budget int64) (spilled int64, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	budget -= s.mu.listed
 	s.mu.crowded = budget-s.mu.bytes < min(budget/2, ampleRoom)
 	var written []*Set
 	for s.mu.bytes > max(0, budget) {
@@ -247,7 +253,7 @@ func (s *Store) unlist(set *Set) {
 
 func (s *Store) remove(set *Set) {
 	s.unlist(set)
-	set.removed = true
+	set.removed, s.mu.listed = true, s.mu.listed-set.entries()
 	s.tidy(set)
 }
 

@@ -77,6 +77,7 @@ func (g *gather) stage(relay bool) flow.Stage {
 		if tasks := int64(in.tasks.To - in.tasks.From); tasks > 0 {
 			seals := int64(in.cut.tiles()) * proof.SealBytes
 			stage.KeepBytes += tasks * seals
+			stage.Tiles += tasks * int64(in.cut.tiles())
 			stage.Memory = max(stage.Memory, 2*g.largest+seals)
 		}
 	}

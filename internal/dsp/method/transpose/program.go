@@ -120,6 +120,9 @@ func (p *program) finish(shape flow.Shape) {
 	p.stages = []flow.Stage{p.gather.stage(shape.Relay)}
 	for i, ph := range p.phases {
 		stage := flow.Stage{Name: ph.name, Tasks: p.groups.parts() * ph.parts}
+		if i+1 < len(p.phases) {
+			stage.Tiles = int64(stage.Tasks) * int64(p.phases[i+1].parts)
+		}
 		for group, groups := range representatives(p.groups.parts(), 1) {
 			for part, parts := range representatives(ph.parts, 6) {
 				t, _ := p.prepare(context.Background(), flow.Task{Stage: i + 1, Index: group*ph.parts + part}, nil)
