@@ -47,6 +47,7 @@ func together(requests []JobRequest) error {
 type Queue struct {
 	Submit func(context.Context, JobRequest) (Job, error)
 	Get    func(ctx context.Context, id string) (Job, error)
+	Cancel func(ctx context.Context, id string) (Job, error)
 	// Waiting, unless nil, is told how many jobs have been submitted whenever the queue is found full.
 	Waiting func(submitted int)
 }
@@ -61,13 +62,28 @@ func (q Queue) SubmitAll(ctx context.Context, requests []JobRequest) (jobs []Job
 	}
 	var unfinished []string
 	for len(requests) > 0 {
-		if err := cmp.Or(context.Cause(ctx), q.checkOldest(ctx, &unfinished)); err != nil {
+		if err := context.Cause(ctx); err != nil {
 			return jobs, refused, err
 		}
 		job, err := q.Submit(ctx, requests[0])
+		if err == nil {
+			jobs = append(jobs, job)
+		}
+		// The check follows the submission, so either it sees a cancellation or the canceller's last look sees the job.
+		if stop := q.checkOldest(ctx, &unfinished); stop != nil {
+			if err == nil && errors.Is(stop, errs.Cancelled) {
+				if job, err = q.Cancel(ctx, job.ID); err == nil {
+					jobs[len(jobs)-1] = job
+				}
+			}
+			if err != nil && (ctx.Err() != nil || errors.Is(err, errs.Unavailable)) {
+				stop = err // which leaves a job in doubt
+			}
+			return jobs, refused, stop
+		}
 		switch {
 		case err == nil:
-			if jobs = append(jobs, job); !job.State.Ended() {
+			if !job.State.Ended() {
 				unfinished = append(unfinished, job.ID)
 			}
 		case ctx.Err() != nil || errors.Is(err, errs.Unavailable):
@@ -98,6 +114,32 @@ func (q Queue) checkOldest(ctx context.Context, ids *[]string) error {
 		}
 	}
 	return nil
+}
+
+// Latecomers returns the jobs that a cancellation may have missed because their submission was still going on, given
+// those that were unfinished before it and are now. It has cancelled others of their label, and spared none that it could see.
+func Latecomers(before, cancelled, now []Job) (late []Job) {
+	type set struct{ user, label string }
+	stopped, old := map[set]bool{}, map[string]bool{}
+	for _, job := range cancelled {
+		if job.State == Cancelled && job.Request.Label != "" {
+			stopped[set{job.User, job.Request.Label}] = true
+		}
+	}
+	for _, job := range before {
+		old[job.ID] = true
+	}
+	for _, job := range now {
+		if old[job.ID] {
+			delete(stopped, set{job.User, job.Request.Label})
+		}
+	}
+	for _, job := range now {
+		if stopped[set{job.User, job.Request.Label}] {
+			late = append(late, job)
+		}
+	}
+	return late
 }
 
 // Failures are those of some jobs of a set.

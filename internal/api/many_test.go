@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,6 +36,37 @@ func TestASetWaitsAtAFullQueueUnlessItIsCancelled(t *testing.T) {
 		if got := fmt.Sprint(ids, len(refused), err); got != want || len(refused) > 0 && !errors.Is(refused.Of(3), errs.NotFound) {
 			t.Errorf("with the oldest job %s: got %s, want %s", state, got, want)
 		}
+	}
+}
+
+func TestAJobSubmittedDuringACancellationIsCancelled(t *testing.T) {
+	states := map[string]JobState{}
+	get := func(_ context.Context, id string) (Job, error) { return Job{ID: id, State: states[id]}, nil }
+	_, _, err := Queue{
+		Submit: func(ctx context.Context, r JobRequest) (Job, error) {
+			if states[r.Input] = Queued; r.Input == "last" {
+				states["first"] = Cancelled // by one whose last look was too early for this job
+			}
+			return get(ctx, r.Input)
+		},
+		Get:    get,
+		Cancel: func(ctx context.Context, id string) (Job, error) { states[id] = Cancelled; return get(ctx, id) },
+	}.SubmitAll(t.Context(), []JobRequest{{Input: "first"}, {Input: "last"}})
+	if !errors.Is(err, errs.Cancelled) || states["last"] != Cancelled {
+		t.Errorf("the jobs are %v, with the error %v", states, err)
+	}
+}
+
+func TestLatecomersAreOnlyOfLabelsThatWereWhollyCancelled(t *testing.T) {
+	jobs := func(state JobState, ids ...string) (all []Job) { // an ID begins with its user and its label
+		for _, id := range ids {
+			all = append(all, Job{ID: id, User: id[:1], State: state, Request: JobRequest{Label: strings.Trim(id[1:2], "-")}})
+		}
+		return all
+	}
+	before, cancelled := jobs(Queued, "ax1", "ay1", "ay2", "a-1"), jobs(Cancelled, "ax1", "ay1", "a-1")
+	if late := Latecomers(before, cancelled, jobs(Queued, "ax2", "bx2", "ay2", "ay3", "a-2", "az1")); len(late) != 1 || late[0].ID != "ax2" {
+		t.Errorf("got %+v", late)
 	}
 }
 

@@ -68,6 +68,17 @@ def test_a_full_queue_is_waited_for_until_the_jobs_are_cancelled(db, noise, name
     assert len(calls) == (2 if cancelled else 5)
 
 
+def test_cancelling_a_label_reaches_jobs_submitted_since_it_was_listed(db, noise, name, monkeypatch):
+    scan = db.ingest(name, noise(64), **BAND)
+    first = db.submit_all("fft", [scan], label=name)
+    listed, latest = db.jobs(label=name), db.jobs(label=name, limit=1)
+    second, jobs = db.submit_all("fft", [scan], label=name), db.jobs
+    # They are too quick to be found running.
+    monkeypatch.setattr(db, "jobs", lambda **only: jobs(**only | {"active": False}))
+    assert {job.id for job in listed.cancel() if job.ended} == {first[0].id, second[0].id}
+    assert [job.id for job in latest.cancel()] == [first[0].id]
+
+
 def test_status_has_free_space_and_load(db):
     nodes = db.status()["nodes"]
     assert len(nodes) == 3
@@ -77,8 +88,8 @@ def test_status_has_free_space_and_load(db):
 
 def test_a_checkpoint_is_taken_from_python_and_sql(cluster, db, noise, name):
     scan = db.ingest(name, noise(1 << 20), **BAND)
-    job = db.dedisperse(scan, 1, checkpoint=0.001, method="subbands")  # a transpose takes none
-    (row,) = cluster.run("sql", f"DEDISPERSE {name} WITH (dm = 1, checkpoint = 0.001, method = subbands)")
+    job = db.dedisperse(scan, 1, checkpoint=0.001)
+    (row,) = cluster.run("sql", f"DEDISPERSE {name} WITH (dm = 1, checkpoint = 0.001)")
     for each in job, db.job(row["job"]):
         assert each.info["tasks_saved"] > 0
         assert cluster.run("verify", each.result.ref)["rel_l2"] < 2e-6

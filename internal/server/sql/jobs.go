@@ -191,12 +191,9 @@ func (p *parser) cancel() *Statement {
 	p.Expect("job")
 	chosen := p.jobIDs()
 	return writing(p.action("CANCEL JOB", resultColumns[:2].describe(), func(ctx context.Context, params []any, emit emitter) error {
-		jobs, err := chosen(ctx, params)
+		jobs, err := p.cancelChosen(ctx, func() ([]api.Job, error) { return chosen(ctx, params) })
 		if err != nil {
 			return err
-		}
-		if err := p.cancelAll(ctx, jobs); err != nil {
-			return doubted(ctx, err, "the job may or may not be cancelled: look in the view jobs")
 		}
 		for _, job := range jobs {
 			emit(resultColumns[:2].row(result{Job: job})...)

@@ -141,7 +141,7 @@ func replace(field any, text string) {
 // runJobs is runJob for many.
 func (s *Session) runJobs(ctx context.Context, requests []api.JobRequest, detach bool) ([]api.Job, error) {
 	told := -1
-	jobs, refused, err := api.Queue{Submit: s.submit, Get: s.Jobs.Get, Waiting: func(submitted int) {
+	jobs, refused, err := api.Queue{Submit: s.submit, Get: s.Jobs.Get, Cancel: s.cancelJob, Waiting: func(submitted int) {
 		if submitted != told {
 			s.client.Notify(pg.Success, fmt.Sprintf("%d of %d jobs submitted: waiting for room in the queue", submitted, len(requests)))
 		}
@@ -191,10 +191,47 @@ func (s *Session) awaitAll(ctx context.Context, jobs []api.Job, refused api.Fail
 func (s *Session) cancelAll(ctx context.Context, jobs []api.Job) (err error) {
 	slices.SortFunc(jobs, func(a, b api.Job) int { return cmp.Compare(b.ID, a.ID) })
 	for i, job := range jobs {
-		if jobs[i], err = s.Jobs.Cancel(ctx, s.caller, job.ID); err != nil {
+		if jobs[i], err = s.cancelJob(ctx, job.ID); err != nil {
 			return err
 		}
 		s.block.wrote = true
 	}
 	return nil
 }
+
+func (s *Session) cancelJob(ctx context.Context, id string) (api.Job, error) {
+	return s.Jobs.Cancel(ctx, s.caller, id)
+}
+
+// cancelChosen cancels the jobs that choose gives, and then any of the same submission that came meanwhile.
+func (s *Session) cancelChosen(ctx context.Context, choose func() ([]api.Job, error)) (ended []api.Job, _ error) {
+	unfinished := api.JobFilter{Active: true}
+	before, err := s.Jobs.List(ctx, unfinished)
+	if err != nil {
+		return nil, doubted(ctx, err, cancelInDoubt)
+	}
+	jobs, err := choose()
+	if err != nil {
+		return nil, err
+	}
+	for len(jobs) > 0 {
+		var now []api.Job
+		if err = s.cancelAll(ctx, jobs); err == nil {
+			now, err = s.Jobs.List(ctx, unfinished)
+		}
+		ended = append(ended, jobs...)
+		if jobs = api.Latecomers(before, ended, now); err == nil && len(jobs) > 0 {
+			var again []api.Job
+			again, err = choose()
+			jobs = slices.DeleteFunc(jobs, func(late api.Job) bool {
+				return !slices.ContainsFunc(again, func(job api.Job) bool { return job.ID == late.ID })
+			})
+		}
+		if err != nil {
+			return nil, doubted(ctx, err, cancelInDoubt)
+		}
+	}
+	return ended, nil
+}
+
+const cancelInDoubt = "the job may or may not be cancelled: look in the view jobs"

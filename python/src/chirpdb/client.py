@@ -431,4 +431,7 @@ class Client:
             raise errors.Invalid("the label is empty: leave it out for all jobs")
         user = user or (self.user if label else None)
         reply = self._cluster.call("GET", "/v1/jobs", user=user, label=label, active=active, limit=limit)
-        return Jobs((Job(self._cluster, info) for info in reply["jobs"]), label)
+        jobs = (Job(self._cluster, info) for info in reply["jobs"])
+        if label is None or limit:
+            return Jobs(jobs, label)
+        return Jobs(jobs, label, lambda: self.jobs(user=user, label=label, active=True))

@@ -18,8 +18,11 @@ LISTED = 5
 class Jobs(list[Job]):
     """A list of jobs, as `Client.submit_all` and `Client.jobs` give."""
 
-    def __init__(self, jobs: Iterable[Job] = (), label: str | None = None) -> None:
+    def __init__(
+        self, jobs: Iterable[Job] = (), label: str | None = None, unfinished: Callable[[], Iterable[Job]] = tuple
+    ) -> None:
         super().__init__(jobs)
+        self._unfinished, self._listed = unfinished, len(self)
         self.label = label
         """By which `Client.jobs` finds them again, and `Client.drop_label` removes their results."""
         self.refused: list[tuple[str, errors.Error]] = []
@@ -42,11 +45,19 @@ class Jobs(list[Job]):
         return self
 
     def cancel(self) -> Self:
-        """Stop those that have not ended: the newest first, so that none starts in the place of another."""
-        for job in sorted(self, key=lambda job: job.id, reverse=True):
-            if not job.ended:
-                job.cancel()
-        return self
+        """Stop those that have not ended: the newest first, so that none starts in the place of another.
+
+        If these are all the jobs of a label, those that have been submitted since are added, and stopped too.
+        """
+        whole = len(self) == self._listed
+        while True:
+            for job in sorted(self, key=lambda job: job.id, reverse=True):
+                if not job.ended:
+                    job.cancel()
+            known = {job.id for job in self}
+            if not (late := [job for job in (self._unfinished() if whole else ()) if job.id not in known]):
+                return self
+            self[:0] = late
 
     @property
     def results(self) -> list[Signal]:
@@ -85,16 +96,27 @@ def _submit_one(
     jobs: Jobs, unfinished: deque[Job], submit: Callable[[dict[str, Any]], Job], request: dict[str, Any]
 ) -> None:
     while True:
-        # Whoever cancels a whole label reaches its oldest job, but may never catch up with the newest.
-        while unfinished and unfinished[0].refresh().ended:
-            if (oldest := unfinished.popleft()).state == "cancelled":
-                raise errors.Cancelled(f"job {oldest.id} has been cancelled, so no more are submitted")
         try:
             jobs.append(job := submit(request))
-            return None if job.ended else unfinished.append(job)
         except errors.Unavailable:
             raise
         except errors.Error as error:
+            _check_oldest(unfinished)
             if not isinstance(error, errors.Overloaded) or not error.retry_after:
                 return jobs.refused.append((request["input"], error))
             time.sleep(error.retry_after)
+            continue
+        # The check follows the submission, so either it sees a cancellation or the canceller's last look sees the job.
+        try:
+            _check_oldest(unfinished)
+        except errors.Cancelled:
+            job.cancel()
+            raise
+        return None if job.ended else unfinished.append(job)
+
+
+def _check_oldest(unfinished: deque[Job]) -> None:
+    """Whoever cancels a whole label reaches its oldest job, but may never catch up with the newest."""
+    while unfinished and unfinished[0].refresh().ended:
+        if (oldest := unfinished.popleft()).state == "cancelled":
+            raise errors.Cancelled(f"job {oldest.id} has been cancelled, so no more are submitted")
