@@ -15,7 +15,7 @@ func TestMaintenanceWaitsForWordOfANodeThatIsBack(t *testing.T) {
 	asked, returning := c.Client(0), c.Client(1)
 	c.Signal(1, syscall.SIGSTOP)
 	defer c.Signal(1, syscall.SIGCONT)
-	for must(asked.Status(ctx)).Nodes[1].Node.Up {
+	for must(asked.Status(ctx)).Nodes[1].Up {
 		time.Sleep(50 * time.Millisecond)
 	}
 	if _, err := asked.MaintainNode(ctx, 2, time.Minute); err == nil {
