@@ -82,7 +82,9 @@ func (j *job) examine(ctx context.Context, channel int, cell int64, gaps []stret
 	for _, b := range listed {
 		stops = append(stops, stopBand{b.From, b.To})
 	}
+	var times []stretch
 	for _, t := range r.Zap.Times {
+		times = append(times, stretch{t.From, t.To})
 		if t.From < to && t.To > from {
 			blanks = append(blanks, stretch{max(t.From, from), min(t.To, to)})
 		}
@@ -131,7 +133,7 @@ func (j *job) examine(ctx context.Context, channel int, cell int64, gaps []stret
 		}
 	}
 	for at := from; at < to && len(stops) > 0; at += block {
-		if at == 0 || at+2*block > r.Input.Samples || len(touching(gaps, at-block, at+2*block)) > 0 {
+		if at == 0 || at+2*block > r.Input.Samples || len(touching(gaps, at-block, at+2*block))+len(touching(times, at-block, at+2*block)) > 0 {
 			blanks = append(blanks, stretch{at, min(at+block, to)})
 		}
 	}

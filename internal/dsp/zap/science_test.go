@@ -117,6 +117,26 @@ func TestNoCarrierPassesInACellThatCannotBeTested(t *testing.T) {
 	}
 }
 
+// The listed time fits the impulse closely, and ends where a cell does.
+func TestAListedImpulseDoesNotRingThroughANotch(t *testing.T) {
+	const cell = 1 << 18
+	in := sky{coding: signal.Complex64, bw: 8, nchan: 1, npol: 1, samples: 2 * cell}.record()
+	for i := cell - 250; i < cell; i++ {
+		signal.As[complex64](in.Data)[i] *= 100
+	}
+	r := must(recipe.Resolve(recipe.Args{
+		Op: recipe.Dedisperse, DMs: []float64{0}, Output: signal.Filterbank, Average: 256,
+		Interference: recipe.Interference{ZapBand: "1401:1401.1", ZapTime: fmt.Sprint((cell-256)/8e6, ":", cell/8e6)},
+	}, in.Meta, nil))
+	result, _ := run(program(method.All[0], r, in, 2), r, in)
+	if err := must(reference.Verify(t.Context(), r, 0, in.Read, nil, result.Read)).Err(); err != nil {
+		t.Error(err)
+	}
+	if most := slices.Max(signal.As[float32](result.Data)); most > 4 {
+		t.Errorf("noise of 2 reaches %g", most)
+	}
+}
+
 func TestEveryChannelKeepsItsLevel(t *testing.T) {
 	in := sky{coding: complex8, bw: 8, nchan: 1, npol: 1, samples: 1 << 21, carrier: 2, impulses: 20}.record()
 	for _, by := range []string{recipe.ByFilter, recipe.ByFrames} {

@@ -250,8 +250,9 @@ func (w *surveyor) judge(c *cell) (err error) {
 		t.Listed += float32(c.blank([]span{c.span}))
 		return nil
 	}
-	times := r.Zap.Times[sort.Search(len(r.Zap.Times), func(i int) bool { return r.Zap.Times[i].To > c.From }):]
-	t.Listed += float32(c.blank(times[:sort.Search(len(times), func(i int) bool { return times[i].From >= c.To })]))
+	times := r.Zap.Times[sort.Search(len(r.Zap.Times), func(i int) bool { return r.Zap.Times[i].To > c.From-block }):]
+	times = times[:sort.Search(len(times), func(i int) bool { return times[i].From >= c.To+2*block })]
+	t.Listed += float32(c.blank(times))
 	var found verdict
 	if w.tester != nil {
 		if found, err = w.test(c, r.Zap.Margin); err != nil {
@@ -265,9 +266,10 @@ func (w *surveyor) judge(c *cell) (err error) {
 		}
 	}
 
-	// A carrier that starts or stops at once spreads beyond its notch. So there, the blocks around gaps and ends go too.
+	// A carrier that starts or stops at once spreads beyond its notch, and what a listed time holds
+	// rings through one. So there, the blocks around gaps, listed times and ends go too.
 	var guards []span
-	for _, g := range append(c.gaps, span{From: -1}, span{From: r.Input.Samples, To: r.Input.Samples + 1}) {
+	for _, g := range slices.Concat(c.gaps, times, []span{{From: -1}, {From: r.Input.Samples, To: r.Input.Samples + 1}}) {
 		guards = append(guards, span{From: (max(g.From, 0)/block - 1) * block, To: (fft.CeilDiv(g.To, block) + 1) * block})
 	}
 	var bands []band
