@@ -39,10 +39,11 @@ Signal-to-noise of a pulse of 8% of the noise, in 2^23 complex samples of 8 MHz 
 | 2-bit real | 1 | 50 | 46.2 | 46.2 | 2.1 | 36.6 | 35.3 |
 | 8-bit complex | 0.01 | 1 | 53.7 | 53.7 | 32.2 | 50.9 | 50.6 |
 | float | 2 | 1e5 | 53.2 | 53.2 | 0.0 | 50.6 | 50.4 |
-| float | 1,000 | 50 | 53.2 | 53.2 | 0.0 | 5.2 | 4.9 |
 
-The 2-bit rows stop at 76 to 79% because the carrier adds to the digitiser's noise. With the carrier alone, and listed, they reach 37.4 and 37.6.
-The last row fails. The likely cause is that the carrier's beat hides a part of the impulses; testing power after the notch should mend it, at the price of transforming every block.
+The 2-bit rows' 76 to 79% were partly chance: they come from 72 bins, and quantising changes a row's noise. With 2^26 values, and the noise from over 2,700 bins, the filter recovers 85% of complex samples' signal-to-noise and 91% of real ones'.
+Frames recover 82 and 88%. With a carrier of 2, complex samples recover 78 and 74%.
+The rest is lost in the digitiser, whose noise grows with the carrier. A numpy model of real samples with a perfect notch keeps 88% under a carrier of 1, and 76% under 2. Fixed levels would keep 94 and 91%, but flatten bright pulses.
+The Fisher information allows 96 and 91%, to one who knows the carrier's phase at every sample.
 
 Time, in seconds from submit to commit and of the nodes' processors. Three local nodes of two cores, on a disk, at a load average of 36 to 46. The input is 2^27 samples in two polarisations of 64 MHz, at DM 30.
 Medians of alternating runs.
@@ -60,6 +61,23 @@ Letting each task wait only for its own part of the survey should overlap the tw
 With the filter, floats also make sub-bands take a separate split stage, and the input is filtered for that and for the edge series.
 
 One kernel for all a cell's block powers, and selection in place of a sort, together took the survey from 1.2 to 0.6 ns a sample.
+
+## A strong carrier
+
+A carrier of C times the noise beats with the noise, which raises the limit of a block's power by `sqrt(1 + 2 C)`. It also beats with an impulse, so that some blocks with one fall under the limit. One that is missed spoils the kurtosis too.
+So where the steady bins have over 4/5 of the power, every half block is transformed and the power outside them is tested. Whole blocks alone would not do, since the window hides their ends.
+
+The share of the clean signal-to-noise that the filter recovers, from 2^26 values before and 2^25 after:
+
+| Samples | Carrier | Impulses | Before | After |
+|---|---|---|---|---|
+| 8-bit complex | 20 | 10 | 98% | 98% |
+| complex float | 100 | 5 | 29% | 98% |
+| complex float | 1,000 | 50 | 11% | 98% |
+| real float | 1,000 | 50 | 6% | 97% |
+| complex float | 1e6 | 50 | 2% | 93% |
+
+Such a cell's survey takes 5.5 to 9.8 ns a sample, against 0.7 to 1.3 before, in three alternating runs at a load average of 105. With no carrier, or one of 2, it took 0.5 to 1.3 ns, and 0.6 to 1.3 before.
 
 ## Filter first, then blank
 

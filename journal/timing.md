@@ -46,7 +46,7 @@ four products and in 8-bit `.fil` of total power, for both sidebands. The median
 
 - PRESTO searches only whole stretches of 8,000 samples, and drops a `.fil`'s last part-block of 2,400. Pulses that seemed lost lay there.
 - Rows of a power of two left 1,500 samples of flat padding, and PRESTO reported 3 or 4 false pulses. Rows now take the multiple of 16 that pads least, and it reports none.
-- PRESTO reads a `.fil` of four products as if it had one, and found none of the pulses. So the float `.fil` stays total power, and the 8-bit one says so in a note.
+- PRESTO reads a `.fil` of four products as if it had one, and found none of the pulses. So the float `.fil` stays total power, and one of four products has a key that [makes PRESTO refuse it](reading-numerics.md#four-products-in-a-fil).
 
 ## Speed
 

@@ -36,7 +36,7 @@ func (t *tester) impulsesBeside(c *cell, steady []band, clean []int, margin int6
 	}
 	limit := t.limitOf(whole)
 	// Rounding is in proportion to the carrier, and a noiseless one leaves nothing else.
-	near := doubt*limit + 1e-6*math.Sqrt(all*limit/float64(block))
+	near := doubt * (limit + math.Sqrt(all*limit/float64(block)))
 	if !(limit > leastBin*all) || slices.ContainsFunc(t.powers, func(p float64) bool { return !(math.Abs(p-limit) > near) }) {
 		all = t.exactPowersIn(c, starts, bins)
 		limit = max(t.limitOf(whole), leastBin*all)
