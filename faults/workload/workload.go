@@ -32,6 +32,8 @@ type Config struct {
 	Users int
 	// Rebalancer adds an administrator, who forces a rebalance of anyone's recording in every job.
 	Rebalancer bool
+	// Leaving are the nodes that somebody else will drain or remove. No client asks for their segments.
+	Leaving []int
 	// Samples is about the most in one ingest, over all its streams.
 	Samples int64
 	// Think is the longest rest between two steps of a client.
@@ -87,7 +89,8 @@ func Start(ctx context.Context, cfg Config, log *history.Log) (_ *Workload, err 
 	if w.cluster, err = config.Open(w.Dir); err != nil {
 		return nil, err
 	}
-	w.nodes.Store(new(w.cluster.Members()))
+	staying := slices.DeleteFunc(w.cluster.Members(), func(n config.Node) bool { return slices.Contains(w.Leaving, n.ID) })
+	w.nodes.Store(&staying)
 	if w.admin, err = client.OpenOver(w.Dial, w.Dir); err != nil {
 		return nil, err
 	}
@@ -99,7 +102,7 @@ func Start(ctx context.Context, cfg Config, log *history.Log) (_ *Workload, err 
 			return nil, err
 		}
 	}
-	if err := w.UseNodes(w.cluster.Members()); err != nil {
+	if err := w.UseNodes(staying); err != nil {
 		return nil, err
 	}
 	if !w.Rebalancer {

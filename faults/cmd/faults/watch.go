@@ -37,6 +37,7 @@ so --timeout must be longer than that. The users that it adds are left in the cl
 	workloadFlags(cmd.Flags(), &c)
 	cmd.Flags().StringVar(&c.Dir, "dir", "", "the cluster's `directory`, with its authority")
 	length := cmd.Flags().Duration("for", time.Minute, "how long the clients work")
+	cmd.Flags().IntSliceVar(&c.Leaving, "leaving", nil, "the `nodes` that will be drained or removed, whose segments no client asks for")
 	record := cmd.Flags().String("record", "record.jsonl", "the `file` for all that was sent and got")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		out, err := os.Create(*record)
