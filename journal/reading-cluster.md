@@ -18,6 +18,9 @@ A restore can't know what it has lost. One test showed four ways: a forgotten `s
 While it is closed, users read their own recordings, and results made since. Not older results: one may have come from a recording that was then made private.
 `lost+found` outlasts the reopening, so a version from there comes back private by itself. The price is a `set` for each that was public.
 
+**A restore could wait for ever.** `--users` is checked against the backup, but a later log is restored if one survives. If that lacked a user who was named,
+having been removed since, its founder refused the name as misspelt, again and again. A name that the backup has vouched for is now passed over.
+
 ## Transposes save no progress
 
 `--checkpoint` was ignored by a transpose, and the planner took one at any length under 256 GiB: in the test, for a job of 1,763 s. Now the option rules
@@ -59,4 +62,5 @@ Counts of uses were pruned only among the first 4,000 keys, so with that many ve
 
 ## Not read
 
-`cluster/load`, `trust`, most of `rpc`, and `job/schedule`, `admit` and `plan`, which were being changed; the worker's `task.go`, `read.go` and `section.go`; and the tiles' `fetch.go` and `batch.go`.
+In `cluster`: `load`, `trust`, most of `rpc`, the catalog's `replicas.go` and `leader.go`, and etcd's `server.go`, `watches.go`, `port.go` and `log.go`.
+In `job`: `schedule`, and most of `admit` and `plan`, which were being changed, and the service's `holdup.go` and `backlog.go`.

@@ -93,7 +93,7 @@ func keepBackup(cfg Config, cluster string, req RestoreRequest) (catalog.BackupI
 	if info.Cluster != cluster {
 		return info, errs.Invalid.Errorf("the backup is of cluster %s, and this node belongs to cluster %s", info.Cluster, cluster)
 	}
-	for _, err := range member.Amend(user.Sift(entries, req.Users), cfg.known(), cfg.Node) {
+	for _, err := range member.Amend(user.Sift(entries, req.Users, false), cfg.known(), cfg.Node) {
 		if err != nil {
 			return info, err
 		}

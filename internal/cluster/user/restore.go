@@ -15,8 +15,9 @@ import (
 const Everyone = "*"
 
 // Sift leaves out of a backup the accounts that are not named. A backup cannot know whose
-// credential has been withdrawn since, so somebody must say.
-func Sift(backup iter.Seq2[catalog.Entry, error], keep []string) iter.Seq2[catalog.Entry, error] {
+// credential has been withdrawn since, so somebody must say. A name that it lacks is refused as misspelt, unless
+// the names have been checked against another backup: that user has then been removed since.
+func Sift(backup iter.Seq2[catalog.Entry, error], keep []string, checked bool) iter.Seq2[catalog.Entry, error] {
 	return func(yield func(catalog.Entry, error) bool) {
 		var names []string
 		admin, everyone := false, slices.Contains(keep, Everyone)
@@ -37,7 +38,7 @@ func Sift(backup iter.Seq2[catalog.Entry, error], keep []string) iter.Seq2[catal
 			}
 		}
 		unknown := slices.ContainsFunc(keep, func(name string) bool { return name != Everyone && !slices.Contains(names, name) })
-		if !admin || unknown {
+		if !admin || unknown && !checked {
 			yield(catalog.Entry{}, errs.Invalid.Errorf("the backup's users are %s: name with --users those whose credentials have not been "+
 				"withdrawn since, an administrator among them, or give --users '%s' for all", strings.Join(names, ","), Everyone))
 		}

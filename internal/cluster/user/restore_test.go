@@ -15,7 +15,7 @@ func TestEvenALoneAccountIsRestoredOnlyIfNamed(t *testing.T) {
 	}
 	for want, keep := range map[error][]string{errs.Invalid: nil, nil: {"admin"}} {
 		var err error
-		for _, refusal := range user.Sift(backup, keep) {
+		for _, refusal := range user.Sift(backup, keep, false) {
 			err = refusal
 		}
 		if !errors.Is(err, want) {
