@@ -48,6 +48,7 @@ Jobs now have 81% of a budget of 1 to 4 GiB, and 95% of 16 GiB. Under 4 GiB the 
 A canceller's list is out of date as soon as it is made. Only the command looked again, and even it could miss the job that was in flight.
 Now SQL and Python look again, and the submitter checks its oldest job after each submission instead of before. So either the canceller sees the new job, or the submitter
 sees the cancellation and cancels it. Simply repeating SQL's query would make `LIMIT 1` cancel everything. It takes only new jobs, of a label of which it spared none.
+On three nodes, one `CANCEL JOB` in mid-submission left 10, 9, 7 and 9 jobs running before, and none in four tries after.
 If every job so far has finished, there is nothing to cancel, and the submission goes on.
 
 ## Maintenance refused for a node that was back
