@@ -11,7 +11,7 @@ So one who had written none of it read the kernels, the methods and the exports,
 |---|---|---|---|
 | A strong carrier hid impulses from `--sk` | Under a carrier of 100 times the noise, 30% of the signal-to-noise came back | A known failure, at 1,000 times | [A third test](interference.md#a-strong-carrier), outside the steady bins |
 | A cell that a gap left fewer than 32 blocks was not tested | Its carrier passed whole, and nothing was reported. That is 3% of the ends of long gaps | Reading. The reference did the same | Blank it |
-| What `--zap-time` covered rang through a stop band | An impulse of 10,000 times the noise left 9 times the noise outside a closely fitting range | numpy: arrival phases were out by up to 0.35 turn. The reference did the same | The blocks around it go, as around a gap |
+| What `--zap-time` covered rang through a stop band | An impulse of 10,000 times the noise left 9 times the noise outside a closely fitting range | numpy: arrival phases were out by up to 0.35 turn. The reference did the same | The blocks around it go, as around a gap. That left 0.02 turn at worst |
 | With `--zap-time` alone, 2-bit levels were set after the blanks | Errors up to 8e-3, so `verify` failed | Random jobs | Set them first, as with a stop band |
 | A profile of fine channels over `--from` could miss an inner channel's last frames | The self-check failed, at every attempt | Random jobs | Widen the grid by a channel's sweep |
 | Without vectors, 1,024 powers went into one float32 | A steady tone was out by 1.5e-5, or failed the self-check | Random jobs | Add in parts of 32 with 1 or 4 lanes |
