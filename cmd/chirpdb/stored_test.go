@@ -88,6 +88,12 @@ func openStored(t *testing.T, archive string) {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	succeed(t, decoder.Decode(&want))
+	for i, v := range want.Versions {
+		// Release 0.2.0 did not record this, and the upgrade works it out: fill's 8,192 samples, less the sweep's head and tail.
+		if v.Signal.Kind == client.Profile && v.Signal.Folded == 0 {
+			want.Versions[i].Signal.Folded = (8192 - 39 - 40) / 16e6
+		}
+	}
 	opened, err := config.Open(dir)
 	succeed(t, err)
 

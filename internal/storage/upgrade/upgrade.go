@@ -146,7 +146,7 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 	v.Format, v.OldRecord, v.Holding = version.Format, version.OldRecord{}, version.HoldingID{Owner: w.Owner}
 	ops := []catalog.Op{catalog.Delete(version.LiveKey(w.Owner)), catalog.DeletePrefix(version.OldBatchesOf(v.Ref()))}
 	same, grown, err := u.versions.Grow(ctx, &v.Record, v.Bytes)
-	if err := cmp.Or(err, u.versions.TraceSources(ctx, &v.Record)); err != nil {
+	if err := cmp.Or(err, u.versions.TraceSources(ctx, &v.Record), u.measureProfile(ctx, &v.Record)); err != nil {
 		return err
 	}
 	if ops = append(ops, grown...); !v.Open {
