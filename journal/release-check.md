@@ -45,6 +45,7 @@ from the wheel, the source archive and a `git+file:` URL. All results passed `ve
 | Two pages of the manual had a merge's conflict markers, and the glossary defined a row wrongly | nothing read them | a test checks markers and links |
 
 Left as they are: an array computed in Python without `like`, or an exported file, is public when ingested, since nothing shows where it came from.
+A profile of 0.2.0 counted its last sub-integration at full length: the upgrade now works the true one out from its input.
 A `duration` of 0 means to the end. Python's retries, polling of withdrawals and call of tempo2 repeat Go's, as a second client must.
 
 The pruning of unread columns in SQL looked the likeliest place for a wrong answer. Twenty-five joins, set operations and subqueries over the views and scans
