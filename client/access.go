@@ -8,8 +8,9 @@ import (
 )
 
 // Set changes a signal's owner, project or date. It needs the owner or an administrator.
-func (c *Client) Set(ctx context.Context, r SetRequest) (Terms, error) {
-	return call[Terms](ctx, c, lasting, post("/v1/set", r))
+func (c *Client) Set(ctx context.Context, r SetRequest) (terms Terms, err error) {
+	err = c.retry(ctx, lasting, anyNode, func(node int) error { return c.sendInTurn(ctx, node, post("/v1/set", r), &terms) })
+	return terms, err
 }
 
 // Usage returns what each user's signals and jobs take.
@@ -26,15 +27,15 @@ func (c *Client) Projects(ctx context.Context) ([]Project, error) {
 
 // AddProject makes a project. It needs an administrator, as do the calls below.
 func (c *Client) AddProject(ctx context.Context, name string, members ...string) (Project, error) {
-	return call[Project](ctx, c, brief, post("/v1/projects", Project{Name: name, Members: members}))
+	return setting[Project](ctx, c, post("/v1/projects", Project{Name: name, Members: members}))
 }
 
 // ChangeProject changes a project's members.
 func (c *Client) ChangeProject(ctx context.Context, change ProjectChange) (Project, error) {
-	return call[Project](ctx, c, brief, request{http.MethodPut, "/v1/projects", change})
+	return setting[Project](ctx, c, request{http.MethodPut, "/v1/projects", change})
 }
 
 // RemoveProject deletes a project. Its signals stay private, to their owners and administrators.
 func (c *Client) RemoveProject(ctx context.Context, name string) error {
-	return c.destroy(ctx, named("/v1/projects", name), &struct{}{})
+	return c.destroyBy(ctx, func(node int) error { return c.sendInTurn(ctx, node, remove(named("/v1/projects", name)), &struct{}{}) })
 }

@@ -73,18 +73,21 @@ type Quota = api.Quota
 // setting makes a request that has an opposite. Each attempt has the catalog's
 // revision, so that one which was given up on can't undo a later request.
 func setting[Out any](ctx context.Context, c *Client, r request) (out Out, err error) {
+	err = c.retry(ctx, brief, anyNode, func(node int) error { return c.sendInTurn(ctx, node, r, &out) })
+	return out, err
+}
+
+// sendInTurn makes one such attempt.
+func (c *Client) sendInTurn(ctx context.Context, node int, r request, out any) error {
 	joint := "?"
 	if strings.Contains(r.path, joint) {
 		joint = "&"
 	}
-	err = c.retry(ctx, brief, anyNode, func(node int) error {
-		var page api.SignalList
-		if err := c.send(ctx, node, get("/v1/signals?name=_&limit=1"), &page); err != nil {
-			return err
-		}
-		return c.send(ctx, node, request{r.method, fmt.Sprint(r.path, joint, "revision=", page.Revision), r.body}, &out)
-	})
-	return out, err
+	var page api.SignalList
+	if err := c.send(ctx, node, get("/v1/signals?name=_&limit=1"), &page); err != nil {
+		return err
+	}
+	return c.send(ctx, node, request{r.method, fmt.Sprint(r.path, joint, "revision=", page.Revision), r.body}, out)
 }
 
 // Quota returns a user's.

@@ -232,9 +232,13 @@ func (c *Client) send(ctx context.Context, node int, r request, out any, samples
 // destroy makes a request that deletes something which the caller has seen. If
 // it has gone after an attempt whose outcome is unknown, that attempt did it.
 func (c *Client) destroy(ctx context.Context, path string, out any) error {
+	return c.destroyBy(ctx, func(node int) error { return c.send(ctx, node, remove(path), out) })
+}
+
+func (c *Client) destroyBy(ctx context.Context, attempt func(node int) error) error {
 	unsure := false
 	return c.retry(ctx, brief, anyNode, func(node int) error {
-		err := c.send(ctx, node, remove(path), out)
+		err := attempt(node)
 		if unsure && errors.Is(err, errs.NotFound) {
 			return nil
 		}

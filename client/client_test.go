@@ -88,6 +88,7 @@ func TestOnOneCluster(t *testing.T) {
 		"a dropped version is never another": aDroppedVersionIsNeverAnother,
 		"what never was is not removed":      whatNeverWasIsNotRemoved,
 		"a repeated removal spares another":  aRepeatedRemovalSparesAnother,
+		"a late request lets nobody in":      aLateRequestLetsNobodyIn,
 		"equal samples may follow on":        equalSamplesMayFollowOn,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, cluster) })

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -25,6 +27,11 @@ import (
 // losingADelete returns an administrator's client whose first DELETE ends in doubt.
 // lost is given a function that delivers that request all the same.
 func losingADelete(t *testing.T, c *clustertest.Cluster, lost func(deliver func())) *client.Client {
+	return losing(t, c, http.MethodDelete, lost)
+}
+
+// losing is losingADelete for any method. The request may be delivered at any later time.
+func losing(t *testing.T, c *clustertest.Cluster, method string, lost func(deliver func())) *client.Client {
 	credential, err := config.OpenCredential(c.Dir)
 	expect(t, err, nil)
 	node, err := config.OpenNode(c.NodeDir(0))
@@ -38,11 +45,17 @@ func losingADelete(t *testing.T, c *clustertest.Cluster, lost func(deliver func(
 	var met atomic.Bool
 	routes := http.NewServeMux()
 	routes.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		if r.Method != http.MethodDelete || met.Swap(true) {
+		if r.Method != method || met.Swap(true) {
 			proxy.ServeHTTP(w, r)
 			return
 		}
-		lost(func() { proxy.ServeHTTP(httptest.NewRecorder(), r) })
+		body, err := io.ReadAll(r.Body)
+		if err != nil {
+			t.Error(err)
+		}
+		kept := r.Clone(t.Context())
+		kept.Body = io.NopCloser(bytes.NewReader(body))
+		lost(func() { proxy.ServeHTTP(httptest.NewRecorder(), kept) })
 		httperr.Write(w, errs.Unavailable.Errorf("the reply was lost"))
 	})
 	go rpc.Serve(t.Context(), listener, node.Identity, routes) //nolint:errcheck // the client's calls would fail
@@ -93,6 +106,32 @@ func aRepeatedRemovalSparesAnother(t *testing.T, cluster *clustertest.Cluster) {
 	close(added)
 	expect(t, <-outcome, nil)
 	_, err := renewed.Users(t.Context())
+	expect(t, err, nil)
+}
+
+func aLateRequestLetsNobodyIn(t *testing.T, cluster *clustertest.Cluster) {
+	ctx, admin, outsider := t.Context(), cluster.Client(), cluster.User("outsider")
+	_, err := admin.AddProject(ctx, "late")
+	expect(t, err, nil)
+	newNoise(100, 16).ingest(t, admin, "embargoed")
+	setProject := func(c *client.Client, project string) {
+		_, err := c.Set(ctx, client.SetRequest{Signal: "embargoed", Project: &project})
+		expect(t, err, nil)
+	}
+	late := make(chan func(), 2)
+	keep := func(deliver func()) { late <- deliver }
+	setProject(losing(t, cluster, http.MethodPost, keep), "none")
+	setProject(admin, "late")
+	_, err = losing(t, cluster, http.MethodPut, keep).ChangeProject(ctx, client.ProjectChange{Name: "late", Add: []string{"outsider"}})
+	expect(t, err, nil)
+	_, err = admin.ChangeProject(ctx, client.ProjectChange{Name: "late", Remove: []string{"outsider"}})
+	expect(t, err, nil)
+	for range cap(late) {
+		(<-late)()
+		_, err = outsider.Check(ctx, "embargoed")
+		expect(t, err, client.ErrDenied)
+	}
+	_, err = admin.Purge(ctx, "embargoed")
 	expect(t, err, nil)
 }
 

@@ -81,6 +81,6 @@ clients work restore.jsonl --seconds 20 --backup "$out/backup.gz" || failed=1
 all kill lose-catalog
 admin catalog restore "$out/backup.gz" --dir "$CHIRPDB_CLUSTER/nodes/0" --data-dir "$out/disk0/data" --users '*' --accept-loss
 all start
-admin list && repaired
+admin catalog reopen
 judge restore.jsonl
 exit $failed

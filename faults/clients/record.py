@@ -148,7 +148,7 @@ class User(Caller):
         if cancel:
             self._change("cancel", lambda: self.db.job(job).cancel(), "CANCEL JOB %s", job)
         outcome = self.settle("python", "job", lambda: self._outcome(job, into), call, key=key, cancelled=cancel)
-        struck = outcome.get("tasks_redone") or outcome["end"] - call > 4
+        struck = outcome.get("tasks_redone") or time.monotonic() - call > 4
         if "ref" in outcome and (struck or not skim or self.random.random() < 0.1):
             self.settle("python", "compare", lambda: self._compare(made, dm, outcome))
         return "ref" in outcome
@@ -292,6 +292,8 @@ def audit(args):
     kept = [
         op for op in good(ops, "ingest", "load", "job") if last.get("version of " + op.get("ref", "").split("@")[0])
     ]
+    while db.found().get("unsearched_nodes"):
+        time.sleep(1)
     found = {described(each["signal"])["ref"]: each["id"] for each in db.found()["versions"]}
     rows = auditor.sql("SELECT name, version FROM events WHERE action IN ('ingest', 'append')")
     events = Counter(f"{row['name']}@{row['version']}" for row in rows)

@@ -95,3 +95,27 @@ def test_an_empty_name_neither_publishes_nor_matches_everything(db, name, noise)
         with pytest.raises(chirpdb.Invalid, match="is empty"):
             call()
     assert db[name].project == "R1"
+
+
+def test_a_late_request_does_not_undo_a_later_one(db, name, noise, monkeypatch):
+    """A node that was given up on may still carry out the request that it was sent."""
+    db.add_project(name)
+    db.ingest(name, noise(16), project=name)
+    connections, sent = db._cluster.connections, []
+    send = connections.call
+    monkeypatch.setattr(connections, "call", lambda *request: sent.append(request) or send(*request))
+    for first, second in (
+        (lambda: db.set(name, project="none"), lambda: db.set(name, project=name)),
+        (lambda: db.set(name, project="none"), lambda: db.drop(name) or db.ingest(name, noise(8), project=name)),
+        (lambda: db.set_project(name, add=db.user), lambda: db.set_project(name, remove=db.user)),
+        (lambda: db.remove_project(name), lambda: db.add_project(name)),
+        (lambda: db.add_project(name + "2", db.user), lambda: db.remove_project(name + "2")),
+        (lambda: db.set_quota(db.user, 10), lambda: db.set_quota(db.user, None)),
+        (lambda: db.maintain(1), lambda: db.maintain(1, cancel=True)),
+    ):
+        first()
+        late = [request for request in sent if request[1] != "GET"][-1]
+        second()
+        with pytest.raises(chirpdb.Unavailable, match="overtaken"):
+            send(*late)
+    assert db[name].project == name

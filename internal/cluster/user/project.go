@@ -83,7 +83,8 @@ func sortedSet(names []string) []string {
 
 // saveProject gives a project the members that change returns. absent is nil if the project exists.
 func (r *Registry) saveProject(ctx context.Context, by api.Caller, action, name string, change func(was api.Project, absent error) ([]string, error)) (api.Project, error) {
-	if err := by.MustBeAdmin(); err != nil {
+	ctx, err := r.takeTurn(ctx, by, name)
+	if err != nil {
 		return api.Project{}, err
 	}
 	for {
@@ -112,6 +113,14 @@ func (r *Registry) saveProject(ctx context.Context, by api.Caller, action, name 
 	}
 }
 
+// takeTurn begins an administrator's change to a project, so that a late one can't let anybody back in.
+func (r *Registry) takeTurn(ctx context.Context, by api.Caller, name string) (context.Context, error) {
+	if err := cmp.Or(by.MustBeAdmin(), api.CheckProjectName(name)); err != nil {
+		return nil, err
+	}
+	return r.catalog.TakeTurn(ctx, "project "+name)
+}
+
 func putProject(ctx context.Context, action string, p api.Project) []catalog.Op {
 	return []catalog.Op{
 		catalog.PutJSON(projectPrefix+p.Name, p),
@@ -121,7 +130,8 @@ func putProject(ctx context.Context, action string, p api.Project) []catalog.Op 
 
 // RemoveProject deletes a project. Its signals stay private, to their owners and administrators.
 func (r *Registry) RemoveProject(ctx context.Context, by api.Caller, name string) error {
-	if err := by.MustBeAdmin(); err != nil {
+	ctx, err := r.takeTurn(ctx, by, name)
+	if err != nil {
 		return err
 	}
 	for {

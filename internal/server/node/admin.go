@@ -103,14 +103,11 @@ func (s *services) onNode(change func(c *call, id int) error) handler {
 // inTurn keeps a request that sets something from undoing a newer one. All about one node, or one name, are taken in order.
 func (s *services) inTurn(h handler) handler {
 	return func(c *call) (_ any, err error) {
-		subject, seen := fmt.Sprintf("%s %.200s", c.r.URL.Path, c.query.Get("name")), c.number("revision", 0)
+		subject := fmt.Sprintf("%s %.200s", c.r.URL.Path, c.query.Get("name"))
 		if id, err := strconv.Atoi(c.r.PathValue("id")); err == nil {
 			subject = fmt.Sprint("node ", id)
 		}
-		if c.bad != nil {
-			return nil, c.bad
-		}
-		if c.ctx, err = s.store.Catalog.TakeTurn(c.ctx, subject, seen); err != nil {
+		if c.ctx, err = s.store.Catalog.TakeTurn(c.ctx, subject); err != nil {
 			return nil, err
 		}
 		return h(c)

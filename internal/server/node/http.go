@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
@@ -165,7 +166,11 @@ func (s *services) answer(w http.ResponseWriter, r *http.Request, peer trust.Pee
 	if c.query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
 		return errs.Invalid.Errorf("reading the query: %w", err)
 	}
-	c.r = r.WithContext(event.By(r.Context(), event.Actor{User: peer.Name, Via: "http", Now: s.clock.Now}))
+	ctx := catalog.AsOf(r.Context(), c.number("revision", 0))
+	if c.bad != nil {
+		return c.bad
+	}
+	c.r = r.WithContext(event.By(ctx, event.Actor{User: peer.Name, Via: "http", Now: s.clock.Now}))
 	var stop func()
 	c.ctx, stop = s.users.Guard(c.r.Context(), peer.Name, peer.Serial)
 	defer stop()

@@ -36,9 +36,29 @@ func (s *Store) Set(ctx context.Context, caller api.Caller, r api.SetRequest) (t
 	if err := s.CheckTerms(ctx, r.Owner, *cmp.Or(r.Project, new(""))); err != nil {
 		return terms, err
 	}
+	// Only those who may change the signal take turns at it.
+	var first *setting
+	if err := UntilSettled(ctx, func() error {
+		first = &setting{Store: s, caller: caller, ref: ref, request: r}
+		return first.read(ctx)
+	}); err != nil {
+		return terms, err
+	}
+	if seen := catalog.Seen(ctx); seen != 0 && first.head.Same.Rev > seen { // the name may be another signal's by now
+		return terms, catalog.ErrOvertaken
+	}
+	if ctx, err = s.Catalog.TakeTurn(ctx, "signal "+ref.Name); err != nil {
+		return terms, err
+	}
 	for more := true; more && err == nil; {
 		err = UntilSettled(ctx, func() (err error) {
 			t := &setting{Store: s, caller: caller, ref: ref, request: r}
+			if err := t.read(ctx); err != nil {
+				return err
+			}
+			if t.head.Lineage != first.head.Lineage {
+				return catalog.ErrOvertaken
+			}
 			terms, err = t.commit(ctx)
 			more = t.full
 			return err
@@ -54,6 +74,8 @@ type setting struct {
 	ref     signal.Ref
 	request api.SetRequest
 
+	end  catalog.Entry // of the log of embargoes
+	last int64         // the number that it holds
 	head Head
 	// versions are the name's, live or in the trash, and newest has the newest of them in each lineage that changes.
 	versions []*Version
@@ -64,21 +86,20 @@ type setting struct {
 	full     bool // some records did not fit
 }
 
+func (t *setting) read(ctx context.Context) (err error) {
+	if t.end, err = t.Catalog.Get(ctx, lastEmbargoKey); err != nil {
+		return err
+	}
+	if t.last, err = t.catchUp(ctx, t.end); err != nil {
+		return err
+	}
+	return t.choose(ctx)
+}
+
 func (t *setting) commit(ctx context.Context) (terms api.Terms, err error) {
-	end, err := t.Catalog.Get(ctx, lastEmbargoKey)
-	if err != nil {
-		return terms, err
-	}
-	last, err := t.catchUp(ctx, end)
-	if err != nil {
-		return terms, err
-	}
-	if err := t.choose(ctx); err != nil {
-		return terms, err
-	}
 	was := t.subject.Owner
 	owner := cmp.Or(t.request.Owner, was)
-	before, after, err := t.changeEmbargoes(owner, last)
+	before, after, err := t.changeEmbargoes(owner, t.last)
 	if err == nil && t.request.Owner != "" {
 		err = t.changeOwner(ctx, owner)
 	}
@@ -88,7 +109,7 @@ func (t *setting) commit(ctx context.Context) (terms api.Terms, err error) {
 	if len(t.ops) > 0 {
 		detail := fmt.Sprintf("owner %s, %s; was owner %s, %s", owner, after.Access, was, before.Access)
 		ops := append(t.ops, event.OfSignal(ctx, "set", t.ref, detail))
-		if err := t.Commit(ctx, append(t.conds, end.Same(), t.head.Same), ops...); err != nil {
+		if err := t.Commit(ctx, append(t.conds, t.end.Same(), t.head.Same), ops...); err != nil {
 			return terms, err
 		}
 	}

@@ -1,13 +1,14 @@
 """A user's way to a cluster."""
 
 import builtins
+import functools
 import itertools
 import operator
 import os
 import secrets
 import time
 import warnings
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import date, timedelta
 from pathlib import Path
 from typing import Any, Self, Unpack
@@ -15,7 +16,7 @@ from typing import Any, Self, Unpack
 from numpy.typing import ArrayLike
 
 from . import errors
-from .cluster import BRIEF, LASTING, Cluster, in_parallel, with_query
+from .cluster import BRIEF, LASTING, Cluster, RetryLimits, in_parallel, with_query
 from .dump import File, LoadOptions, dump, load
 from .find import Where, where_query
 from .ingest import IngestOptions, Source, access_of_copy, description, gaps_of_copy, ingest, request_for
@@ -114,7 +115,7 @@ class Client:
             versions += [info["version"] for info in self._pages(name=name, versions=True)]
         query = {"name": ref, "through": max(versions), "purge": purge}
         if purge:  # which nothing undoes
-            self._once("DELETE", with_query("/v1/signal", query))
+            self._once(lambda address: self._cluster.send(address, "DELETE", with_query("/v1/signal", query)))
         else:
             self._as_of_now("DELETE", "/v1/signal", query)
 
@@ -149,21 +150,21 @@ class Client:
         for tries_left in reversed(range(5)):
             page = self._cluster.call("GET", "/v1/signals", name=query["name"].partition("@")[0], limit=1)
             try:
-                return self._once(method, with_query(path, {**query, "revision": page["revision"]}))
+                as_of = with_query(path, {**query, "revision": page["revision"]})
+                return self._once(functools.partial(self._cluster.send, method=method, path=as_of))
             except errors.Conflict:  # the signal changed meanwhile
                 if not tries_left:
                     raise
 
-    def _setting(self, method: str, path: str, body: object = None, **query: Any) -> Any:
-        """Give each attempt the catalog's revision, so that one which was given up on can't undo a later request."""
+    def _setting(self, method: str, path: str, body: object = None, limits: RetryLimits = BRIEF, **query: Any) -> Any:
+        return self._cluster.retry(limits, None, lambda address: self._in_turn(address, method, path, body, **query))
 
-        def attempt(address: str) -> Any:
-            revision = self._cluster.send(address, "GET", "/v1/signals?name=_&limit=1").get("revision")
-            return self._cluster.send(address, method, with_query(path, {**query, "revision": revision}), body)
+    def _in_turn(self, address: str, method: str, path: str, body: object = None, **query: Any) -> Any:
+        """Give an attempt the catalog's revision, so that one which was given up on can't undo a later request."""
+        revision = self._cluster.send(address, "GET", "/v1/signals?name=_&limit=1").get("revision")
+        return self._cluster.send(address, method, with_query(path, {**query, "revision": revision}), body)
 
-        return self._cluster.retry(BRIEF, None, attempt)
-
-    def _once(self, method: str, path: str) -> None:
+    def _once(self, send: Callable[[str], object]) -> None:
         """Make a call that, once it has succeeded, finds nothing to do."""
         attempts = 0
 
@@ -171,7 +172,7 @@ class Client:
             nonlocal attempts
             attempts += 1
             try:
-                self._cluster.send(address, method, path)
+                send(address)
             except errors.NotFound:
                 if attempts == 1:  # otherwise an attempt whose outcome was unknown did it
                     raise
@@ -248,7 +249,7 @@ class Client:
         """
         request = {"signal": reference_to(signal), "owner": owner, "project": project}
         request["public_from"] = None if public_from is None else utc_text(public_from)
-        return dict(self._cluster.call("POST", "/v1/set", request, LASTING))
+        return dict(self._setting("POST", "/v1/set", request, LASTING))
 
     def projects(self) -> dict[str, builtins.list[str]]:
         """Return the members of each project."""
@@ -258,7 +259,7 @@ class Client:
 
     def add_project(self, name: str, members: Sequence[str] = ()) -> None:
         """Add a project, whose members may read its private signals. It needs an admin."""
-        self._cluster.call("POST", "/v1/projects", {"name": name, "members": _names(members)})
+        self._setting("POST", "/v1/projects", {"name": name, "members": _names(members)})
 
     def set_project(
         self, name: str, *, members: Sequence[str] | None = None, add: Sequence[str] = (), remove: Sequence[str] = ()
@@ -266,11 +267,11 @@ class Client:
         """Replace a project's members, or add or remove some, and return them all. It needs an admin."""
         change = {"name": name, "members": None if members is None else _names(members)}
         change |= {"add": _names(add), "remove": _names(remove)}
-        return list(self._cluster.call("PUT", "/v1/projects", change)["members"])
+        return list(self._setting("PUT", "/v1/projects", change)["members"])
 
     def remove_project(self, name: str) -> None:
         """Remove a project. Its signals stay private, to their owners and administrators. It needs an admin."""
-        self._once("DELETE", with_query("/v1/projects", {"name": name}))
+        self._once(lambda address: self._in_turn(address, "DELETE", "/v1/projects", name=name))
 
     def found(self) -> dict[str, Any]:
         """Return what `chirpdb catalog found --json` prints: the versions in lost+found. It needs an admin."""
