@@ -59,6 +59,12 @@ var scenarios = map[string]func(*stage){
 		s.begin()
 		s.UndropInto(a)
 	},
+	"load": func(s *stage) {
+		s.Ingest("a")
+		a := s.Ingest("a")
+		s.begin()
+		s.DumpAndLoad(a)
+	},
 	"heal": func(s *stage) {
 		s.Ingest("a")
 		s.loseLargestPiece()

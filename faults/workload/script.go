@@ -281,3 +281,20 @@ func (s *Script) expectUser(name string, want bool) {
 		return err
 	})
 }
+
+// DumpAndLoad dumps a version, and loads it under a new name.
+func (s *Script) DumpAndLoad(ref client.Ref) {
+	var dump bytes.Buffer
+	s.Administer("dumping "+ref.String(), func(c *client.Client) error {
+		dump.Reset()
+		_, err := c.Dump(s.a.life, ref.String(), &dump, nil)
+		return err
+	})
+	s.copy(ref, func(c *client.Client, into string) (client.Ref, error) {
+		made, err := c.Load(s.a.life, bytes.NewReader(dump.Bytes()), client.LoadOptions{Name: into}, nil)
+		if errors.Is(err, errs.Exists) { // an earlier try made it
+			made, err = c.Info(s.a.life, into)
+		}
+		return made.Ref(), err
+	})
+}

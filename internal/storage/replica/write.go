@@ -219,19 +219,30 @@ func finished(attempts []*attempt) (held []Copy) {
 
 func (s *Store) cannotWrite(attempts []*attempt) error {
 	kind, remedy := errs.Unavailable, "start more nodes, or see `chirpdb cluster status`"
-	const makeRoom = "disks are full, so drop some signals or add nodes"
-	short := func(n notice) bool { return n != shared }
-	if slices.ContainsFunc(slices.Collect(maps.Values(s.Roster().notices)), short) && !slices.ContainsFunc(attempts, func(a *attempt) bool { return !a.done }) {
-		kind, remedy = errs.Overloaded, makeRoom
+	if s.lacksRoom(attempts) {
+		kind, remedy = errs.Overloaded, "disks are full, so drop some signals or add nodes"
 	}
 	reasons := []string{fmt.Sprintf("%d of them succeeded", len(finished(attempts)))}
 	for _, a := range attempts {
-		if errors.Is(a.err, errs.Overloaded) {
-			kind, remedy = errs.Overloaded, makeRoom
-		}
 		if !a.done && len(reasons) <= 4 {
 			reasons = append(reasons, fmt.Sprintf("node %d: %v", a.Node, cmp.Or(a.err, errors.New("its disk has stalled"))))
 		}
 	}
 	return kind.Errorf("rows must be written on %d different nodes, and only %s: %s", Copies, strings.Join(reasons, "; "), remedy)
+}
+
+// lacksRoom reports whether full disks are why a write has failed. An ingest then deletes from the trash, so they
+// are not to blame while enough live nodes have room, and have only stalled or been out of reach.
+func (s *Store) lacksRoom(attempts []*attempt) bool {
+	roster, roomy, refused := s.Roster(), map[int]bool{}, false
+	for _, a := range attempts {
+		if errors.Is(a.err, errs.Overloaded) {
+			refused = true
+		} else if roster.IsLive(a.Node) {
+			roomy[a.Node] = true
+		}
+	}
+	short := slices.ContainsFunc(slices.Collect(maps.Values(roster.notices)), func(n notice) bool { return n != shared })
+	allDone := !slices.ContainsFunc(attempts, func(a *attempt) bool { return !a.done })
+	return len(roomy) < Copies && (refused || short && allDone)
 }

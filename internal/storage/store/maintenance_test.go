@@ -70,6 +70,10 @@ func TestANodeCanBeSparedOnlyIfItsRowsHaveAnotherCopyWithinReach(t *testing.T) {
 	c.commit(maintain.AskAudit(mirror)...)
 	unsafe("catching up", holder)
 	c.run().eventually(func() error { return s.Spare(c.ctx, holder, nil) })
+	c.eventually(func() error { // the audit of any node would never end once all have halted
+		asked, _, err := s.Catalog.List(c.ctx, "table/asked/", catalog.ListOptions{})
+		return errors.Join(err, errIf(len(asked) < len(c.stores)), c.healthy())
+	})
 	for node := range c.stores {
 		c.halt(node)
 	}

@@ -169,7 +169,13 @@ func TestARebalanceWaitsForANodeAndOutlivesItsJanitor(t *testing.T) {
 	c.start(1)
 	state := c.run(1).rebalance()
 	c.eventually(c.settled)
-	if after, _ := c.stored(); slices.Max(after)-slices.Min(after) > smallBatch*11/10 {
+	after := make([]int64, len(c.stores)) // bytes of samples, since parity is a larger part of a small file
+	for _, p := range slices.Concat(c.pieces("x"), c.pieces("packed")) {
+		for _, held := range p.Copies {
+			after[held.Node] += p.Size
+		}
+	}
+	if slices.Max(after)-slices.Min(after) > smallBatch {
 		t.Errorf("the nodes hold %v, after %+v", after, state)
 	}
 	for _, p := range c.pieces("packed") {

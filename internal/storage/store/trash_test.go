@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -126,4 +127,32 @@ func TestListingsPassOverEarlierVersionsAndThoseOutsideTheTrash(t *testing.T) {
 			t.Errorf("got %s, want %s", got, want)
 		}
 	}
+}
+
+func TestTheTrashGivesUpNothingWhileNodesWithRoomAreOnlyOutOfReach(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), small(1)
+	c.ingest("x", src, api.Distribution{})
+	c.must(second(c.stores[0].Drop(c.ctx, ann, "x", 0)))
+	in, err := c.stores[0].BeginIngest(c.ctx, ann, src.request("y", api.Distribution{OnSegments: []int{0}}))
+	c.must(err)
+	c.disks[0].Intercept(failing(syscall.ENOSPC, "write"))
+	c.routes[1].Store(nil)
+	c.routes[2].Store(nil)
+	c.refused(errs.Unavailable, src.put(c.ctx, c.stores[0], in, 0))
+	c.must(c.trashHolds("x"))
+}
+
+func TestTheTrashGivesUpNothingForTheLoadOfAResult(t *testing.T) {
+	t.Parallel()
+	c, _, head, pieces := newLoadCluster(t)
+	c.must(second(c.stores[0].Drop(c.ctx, ann, "raw", 0)))
+	head.Recording, head.Signal.Made = nil, &api.Provenance{Job: "job"}
+	id := c.beginLoad(head, "result")
+	for _, disk := range c.disks {
+		disk.Intercept(failing(syscall.ENOSPC, "write"))
+	}
+	_, err := c.stores[0].LoadPiece(c.ctx, ann, id, 0, bytes.NewReader(pieces[0]))
+	c.must(c.trashHolds("raw"))
+	c.refused(errs.Overloaded, err)
 }
