@@ -54,6 +54,8 @@ func faultsAt(name string) []Fault {
 		return []Fault{Fail, Stall, CutCaller}
 	case kind == "commit":
 		return []Fault{Fail, Lose, Late, Stall, CrashCaller, CutCaller, Blackout}
+	case name == "get:hold": // the other faults come after a reply has ended, and this one's does not
+		return []Fault{Fail}
 	case kind == "get":
 		return []Fault{Fail, Stall, Crash}
 	case kind == "post" || kind == "put" || kind == "delete": // a client's

@@ -66,7 +66,9 @@ func (s *stage) leftovers(buffers int64) (left []string) {
 	s.raft.mu.Unlock()
 	all, _ := store.Range(s.life, &pb.RangeRequest{RangeEnd: []byte{0}}) // the present can always be read
 	for _, kv := range all.Kvs {
-		if slices.Contains(needless, kindOf(kv.Key)) {
+		// A load whose beginning was repeated is given up only after its hour. It has no files.
+		idleLoad := kindOf(kv.Key) == "table.live" && strings.Contains(string(kv.Value), `"load":true`)
+		if slices.Contains(needless, kindOf(kv.Key)) && !idleLoad {
 			left = append(left, fmt.Sprintf("key %s", kv.Key))
 		}
 	}

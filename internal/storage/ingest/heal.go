@@ -184,7 +184,7 @@ func (in *Ingester) rewrite(ctx context.Context, v *version.Version, p replica.P
 	if len(failures) == 0 || len(failures) == replica.Copies {
 		return cmp.Or(failures...)
 	}
-	// A home may be out of reach, and not yet lost. The rows are then as safe as any others that it has, once the janitor knows of them.
+	// A home may be out of reach, and not yet seen to be down. The rows are then as safe as any others that it has, once the janitor knows of them.
 	if err := s.Commit(ctx, nil, version.MarkHurt(v.Ref())); err != nil || errors.Is(failures[0], rpc.ErrUnreachable) {
 		return err
 	}

@@ -158,6 +158,29 @@ func TestRowsAreHealedWhileOneHomeIsAwayAndTheOtherHasLostThem(t *testing.T) {
 	}
 }
 
+func TestHealedRowsGetTwoCopiesThoughAHomeIsDownAndNotYetLost(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 4), small(1)
+	in := c.paired("x", src)
+	pieces := c.pieces("x")
+	c.remove(pieces[3].Copies...)
+	c.remove(pieces[0].Copies[0]) // so the node that is down has the only copy of these rows
+	c.maintain(3, time.Hour)
+	c.stop(3)
+	var last []byte
+	for row := range slices.Chunk(src.raw, len(src.raw)/2) {
+		last = append(last, row[src.meta.Coding.Bytes(pieces[3].Box.From):]...)
+	}
+	again := api.Batch{Ref: in.Ref, Samples: pieces[3].Box.Len(), Again: &api.Again{From: pieces[3].Box.From}}
+	c.must(c.stores[0].PutBatch(c.ctx, ann, again, bytes.NewReader(last)))
+	found, err := c.stores[0].Files.Survey(c.ctx, c.pieces("x")[3:], replica.ByReread, replica.EveryNode)
+	if c.must(err); !replica.AllSound(found[0]) {
+		t.Errorf("the copies are %v", found)
+	}
+	c.start(3)
+	c.run().soon(func() error { return errors.Join(c.reads("x", src), c.settled()) })
+}
+
 func (c *cluster) largestRecord() (size int) {
 	for _, e := range c.backup() {
 		size = max(size, len(e.Value))

@@ -73,11 +73,18 @@ func (s *Store) Unfit(r *replica.Roster, site replica.Site) bool {
 // Rehouse returns goal with another site in place of each that is unfit, or that is not yet among a group's homes and
 // can't be filled: it is full, or stopped for maintenance. The first stays within a list if it can. ok is false if there are too few nodes for that.
 func (s *Store) Rehouse(homes, goal placement.Pair, within []int) (_ placement.Pair, ok bool) {
-	r, ok := s.Files.Roster(), true
-	to := replica.Target{Within: within}
-	for role, site := range goal {
+	r := s.Files.Roster()
+	return s.replaceSites(r, goal, within, func(site replica.Site) bool {
 		stopped := !r.IsLive(site.Node) && s.Files.Maintained(r, site.Node)
-		if !s.Unfit(r, site) && (!r.Full[site.Segment] && !stopped || homes.Has(site)) {
+		return !homes.Has(site) && (r.Full[site.Segment] || stopped)
+	})
+}
+
+// replaceSites returns goal with another site in place of each that is unfit or unwanted.
+func (s *Store) replaceSites(r *replica.Roster, goal placement.Pair, within []int, unwanted func(replica.Site) bool) (_ placement.Pair, ok bool) {
+	to, ok := replica.Target{Within: within}, true
+	for role, site := range goal {
+		if !s.Unfit(r, site) && !unwanted(site) {
 			to.Kept[role] = &replica.Copy{Site: site}
 		}
 	}
@@ -95,10 +102,11 @@ func (s *Store) Rehouse(homes, goal placement.Pair, within []int) (_ placement.P
 	return goal, ok
 }
 
-// Resettle replaces a group's unfit homes at once, with nothing copied, for a caller that has the files from elsewhere.
+// Resettle replaces a group's homes that are unfit or down at once, with nothing copied, for a caller that has the files from elsewhere.
 // It returns nil if they are fit, and ErrRaced once the place has changed.
 func (s *Store) Resettle(ctx context.Context, g placement.Group, place placement.Place, within []int) error {
-	homes, ok := s.Rehouse(place.Homes, place.Homes, within)
+	r := s.Files.Roster()
+	homes, ok := s.replaceSites(r, place.Homes, within, func(site replica.Site) bool { return !r.IsLive(site.Node) })
 	if !ok {
 		return errs.Unavailable.Errorf("there are not two nodes to store the lost rows on: start more nodes")
 	}

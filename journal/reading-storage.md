@@ -1,0 +1,75 @@
+# A second reading of the storage
+
+## The problem
+
+Maintenance, rebalancing, the trash, parity, caches and loads came after [the first reading](close-reading.md), and the simulation had no scenario for
+maintenance, a rebalance or a load. Three of the storage's tests had also failed on a loaded machine. So one who had written none of it read it against the manual.
+
+## What was found
+
+Each has a test that failed before its fix. The worst come first.
+
+| Flaw | Found by | Fix |
+|---|---|---|
+| `close` discarded acknowledged batches beyond a missing one: up to 256, now that they are sent in runs | known | Missing batches become gaps |
+| A recording whose loss had been accepted could not be dumped, since it has no fingerprint | reading | A dump needs none |
+| One full disk, with the other nodes out of reach for a moment, deleted recordings from the trash | reading | Full disks are blamed only if fewer than two live nodes had room |
+| So did the load of a result | reading | Only recordings take the trash's room |
+| A group on its way to a node that was then stopped for maintenance could not be repaired until that ended, for up to 7 days | reading | It goes elsewhere |
+| Three failed tries at a group ended an audit, and the cluster was shown as healthy with one copy | known | Only a mark of hurt, or a home that is out, lets it end |
+| A disk that came back was shown as sound before it had asked for its audit: for up to 30 s, while a commit held off new epochs | known | It asks first |
+| Lost rows were asked for again, and then refused, while one home was down and not yet lost | a test under load | That home is replaced at once |
+| A late drain undid its cancellation. Quotas, maintenance and rebalancing were as open to that | known; the drain is shown by `second-thoughts` | Turns, below |
+| Moving an earlier version stored its rows twice, and so did moving one with a sibling in the trash: 9 pieces for 5 after three moves | known, and reading | Later versions take up the new files |
+| A disk that was short of room kept its copies whenever the others seemed slow | a test under load | Slowness no longer counts against a stand-in, as it does not against the wanted site |
+
+Three tests were themselves wrong, each rarely. One counted the third file of a stalled write as a copy. One compared files' sizes with a bound on samples, though parity
+adds 14% to a file of 256 KiB and 4% to one of 1 MiB. One halted the nodes before their audits had ended. A fourth, of `info` racing a drop, had been mended already, and passed 1,000 times under load.
+
+## Choices
+
+**Closing.** Refusing to close over a hole loses nothing, but leaves the owner of a dead pipe a choice between no jobs and discarding. Gaps keep
+everything, and jobs already allow for them. Their cost is zeros on disk, and a recording that is mostly gap if it was broken off early, so `--prefix` remains.
+Sending the zeros as ordinary batches would have been less code, but a close that failed half way would then stop the ingest from being resumed. So they enter with the close's own
+transaction, and are kept across its lost races.
+
+**Healing.** The first fix wrote to whichever home answered, and left the other to the janitor. The test under load then failed again, in one run of six, on its next line: it wants two
+copies when the call returns. It is right, since the owner may then delete the original. That path now serves only a home that is silent but still live.
+
+**Turns.** Comparing the revision that a client saw with the record's, as a drop does, does not work here: a rebalance rewrites its record at every tick, and a quota that is removed has none.
+So each such request first rewrites one key for its subject, if that is unchanged since the client looked, and its commits hold only while it is the last to have done so.
+That costs these rare requests a read and a commit.
+
+## In simulation
+
+Every fault was done at one step of each kind, beside some drawn ones. None of these broke a promise.
+
+| Scenario | Cases | Met a fault |
+|---|---|---|
+| `rebalance`, after a node is added | 469 | 404 |
+| `maintenance`, as it begins | 82 | 64 |
+| `end-maintenance`, as the node returns | 359 | 347 |
+| `second-thoughts`: a quota, a drain and maintenance, each called off | 235 | 228 |
+| `move-earlier` | 235 | 227 |
+| `load`, with its dump | 217 | 204 |
+
+Six cases of `load` failed at first. Two were the harness's, which waited for the end of a hold's endless reply. In four a repeated beginning left a load with no files, whose keys go after
+an hour, and the check for leftovers now allows that. No fault is done while a node is stopped for maintenance, since that would be a second.
+
+## Left
+
+By reasoning.
+
+- Usage counts a recording as its largest version, so it is too low while versions have diverged. An exact count needs their ancestry, which only holdings have, and moves rewrite those.
+- A job's commit lists every piece, and the census walks all versions.
+- SQL's `ALTER NODE`, `ALTER CLUSTER` and quotas take no turn, so a late request from another client can still undo them.
+- An append that is open when its base moves keeps the old files until the next move.
+- A rebalance passes over a version whose move fails, even for a passing cause, and may then end with the disks uneven. It reports its spread.
+- A request for maintenance that fails after marking its node, and then can't reach the catalog, leaves the mark until it runs out.
+- Cached pieces are not given up when the disks fill, before the trash is. They take at most a tenth of what was free.
+- The fault harness closes ingests only with `--prefix`.
+
+## Not read
+
+`version/{publish,list,old}.go` and half of `set.go`; `manifest/encode.go`; `read/weights.go`; `replica/{read,stream,feed,second,link,piece}.go` and half of `transfer.go`;
+`segment/{database,disk,label,name,queue,union}.go` and its direct I/O; most of the client's `load`, and Python's `dump` and `load`.
