@@ -1,9 +1,7 @@
 package service
 
 import (
-	"cmp"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,28 +33,31 @@ func TestTwinsCommitOnTwoNodes(t *testing.T) {
 	}
 }
 
-// stolenSamples checks that each of two nodes began one copy of a sub-band job's last
-// stage, and returns the samples of the tasks that the other then took, or tried to.
+// stolenSamples returns the samples of the tasks that one node ran, or tried to, as well as their twins.
+// It checks that some twins of each stage were on two nodes.
 func (c *testCluster) stolenSamples(job api.Job) (samples int64) {
 	var spans []api.Span
 	for began := time.Now(); len(spans) == 0 && time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
 		spans, _ = c.nodes[0].Timeline(c.t.Context(), job.ID) // which is kept after the commit
 	}
-	slices.SortFunc(spans, func(a, b api.Span) int { return cmp.Compare(a.Start, b.Start) })
-	owners := map[int]int{} // by copy
+	type attempt struct{ stage, task, node int }
+	ran := map[attempt]bool{}
 	for _, s := range spans {
-		if s.Stage != len(job.Stages)-1 {
+		ran[attempt{s.Stage, s.Task, s.Node}] = true
+	}
+	for i, stage := range job.Stages {
+		if stage.Name != "split" && stage.Name != "join" {
 			continue
 		}
-		each := job.Stages[s.Stage].Tasks / 2
-		if owner, begun := owners[s.Task/each]; !begun {
-			owners[s.Task/each] = s.Node
-		} else if s.Node != owner {
-			samples += job.Samples / int64(each)
+		each, stolen := stage.Tasks/2, 0
+		for a := range ran {
+			if a.stage == i && a.task < each && ran[attempt{i, a.task + each, a.node}] {
+				stolen++
+			}
 		}
-	}
-	if len(owners) != 2 || owners[0] == owners[1] {
-		c.t.Errorf("the copies were begun by nodes %v", owners)
+		if samples += job.Samples * int64(stolen) / int64(each); stolen >= each {
+			c.t.Errorf("every task of stage %s shared a node with its twin", stage.Name)
+		}
 	}
 	return samples
 }
