@@ -108,6 +108,13 @@ func (g *gate) admit() {
 	}
 }
 
+// waitsBefore reports whether a task that is due before some time is waiting.
+func (g *gate) waitsBefore(due time.Time) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.mu.waiting) > 0 && g.mu.waiting[0].due.Before(due)
+}
+
 // usage returns the tasks inside or waiting, and the memory of those inside.
 func (g *gate) usage() (tasks int, memory int64) {
 	g.mu.Lock()

@@ -78,9 +78,9 @@ func (t *task) roomAhead(size int64) bool {
 }
 
 func (t *task) read(ctx context.Context, r flow.Read, local bool, dst []byte) error {
-	return t.transfer(ctx, func() error {
-		input, homes := t.run.problem.Inputs[r.Input], t.run.problem.Homes
-		bytes := input.Coding.BoxBytes(r.Box)
+	input, homes := t.run.problem.Inputs[r.Input], t.run.problem.Homes
+	bytes := input.Coding.BoxBytes(r.Box)
+	read := func() error {
 		if !local {
 			end, before := t.worker.Monitor.Begin(load.Fetch), t.wire.Load()
 			defer func() { end(min(bytes, t.wire.Load()-before)) }() // some of the rows may be here
@@ -88,5 +88,9 @@ func (t *task) read(ctx context.Context, r flow.Read, local bool, dst []byte) er
 			defer t.worker.Monitor.Begin(load.Read)(bytes)
 		}
 		return input.Read(replica.Through(replica.Avoiding(ctx, t.order.Avoid), homes), r.Box, dst)
-	})
+	}
+	if local {
+		return t.readLocally(ctx, len(dst), read)
+	}
+	return t.transfer(ctx, read)
 }

@@ -1,20 +1,15 @@
 package worker
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
-	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
@@ -36,7 +31,8 @@ type task struct {
 	release  []func() // of scratch and fetched tiles
 	streams  []*replica.Writer
 	wire     atomic.Int64
-	offCore  func() // nil unless the task has a core
+	offCore  func() // nil unless the task is computing
+	slowRead bool   // its last local read was not quick
 	raise    func() // gives its thread back the priority of the rest
 	computed time.Duration
 	// tookCore is when it last got a core, by the wall and by its thread's clock.
@@ -66,44 +62,6 @@ func (t *task) execute(ctx context.Context) (err error) {
 	t.report.Proof, err = t.run.program.Run(rpc.Metered(ctx, &t.wire), t.order.Task, t)
 	t.report.Wire = t.wire.Load()
 	return err
-}
-
-// takeCore waits for a core. The task keeps to one thread meanwhile, whose clock
-// then shows its arithmetic apart from everything else that the node is doing.
-func (t *task) takeCore(ctx context.Context) (err error) {
-	if t.offCore, err = t.worker.cores.enter(ctx, t.order.Due, 0, false); err == nil {
-		runtime.LockOSThread()
-		t.raise = priority.Compute(t.order.Due)
-		t.tookCore, t.tookCoreAt = time.Now(), threadTime()
-	}
-	return err
-}
-
-func (t *task) leaveCore() {
-	if t.offCore != nil {
-		got := threadTime() - t.tookCoreAt
-		t.computed += got
-		t.worker.Monitor.Computed(time.Since(t.tookCore), got)
-		t.raise()
-		runtime.UnlockOSThread()
-		t.offCore()
-		t.offCore = nil
-	}
-}
-
-func threadTime() time.Duration {
-	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // the clock always exists
-	return time.Duration(t.Nano())
-}
-
-// transfer lends the task's core to another while move waits for bytes.
-func (t *task) transfer(ctx context.Context, move func() error) error {
-	t.leaveCore()
-	if err := move(); err != nil {
-		return err
-	}
-	return cmp.Or(t.takeCore(ctx), ctx.Err())
 }
 
 // Scratch implements flow.Env.
