@@ -111,18 +111,32 @@ func (c Coding) decodePacked(dst []float32, src []byte, first int64) {
 		oneByOne(dst, src, first)
 		return
 	}
-	var table [256][8]float32
-	for code := range table {
-		oneByOne(table[code][:perByte], []byte{byte(code)}, 0)
+	codes, table := make([]byte, 256), make([]float32, 256*perByte)
+	for code := range codes {
+		codes[code] = byte(code)
 	}
-	done := -first & (perByte - 1)
-	oneByOne(dst[:done], src, first)
-	// Each copy runs past its byte's values, and the next overwrites the excess.
-	for _, code := range src[(first+done)/perByte:][:(int64(len(dst))-done-8)/perByte] {
-		*(*[8]float32)(dst[done:]) = table[code]
-		done += perByte
+	oneByOne(table, codes, 0)
+	head := -first & (perByte - 1)
+	whole := src[(first+head)/perByte:][:(int64(len(dst))-head)/perByte]
+	tail := head + int64(len(whole))*perByte
+	oneByOne(dst[:head], src, first)
+	switch c.Bits {
+	case 1:
+		lookUp[[8]float32](dst[head:tail], whole, table)
+	case 2:
+		lookUp[[4]float32](dst[head:tail], whole, table)
+	default:
+		lookUp[[2]float32](dst[head:tail], whole, table)
 	}
-	oneByOne(dst[done:], src, first+done)
+	oneByOne(dst[tail:], src, first+tail)
+}
+
+// lookUp sets dst to the values of each byte. dst and table have a Group for each byte and each code.
+func lookUp[Group [2]float32 | [4]float32 | [8]float32](dst []float32, src []byte, table []float32) {
+	groups, byCode := unsafe.Slice((*Group)(unsafe.Pointer(&dst[0])), len(src)), (*[256]Group)(unsafe.Pointer(&table[0]))
+	for i, code := range src {
+		groups[i] = byCode[code]
+	}
 }
 
 // Number is a type whose slices As can reinterpret.
