@@ -54,33 +54,26 @@ func mark(seed uint64, result, channel int, at int64) uint64 {
 	return h
 }
 
-// cellForm counts the values in a cell. It starts with those of its output streams,
-// and they start with powers. The other streams are cross terms.
-type cellForm struct{ width, streams, powers int }
+// cellForm counts the values in a cell. It starts with those of its output streams:
+// one power, or two and then two cross terms.
+type cellForm struct{ width, streams int }
 
-func (d *Detector) form() cellForm { return cellForm{d.width, d.Products, min(d.Products, 2)} }
+func (d *Detector) form() cellForm { return cellForm{d.width, d.Products} }
 
 // weigh adds consecutive cells of a row, from a sample on, to a tally.
 func weigh[T float32 | float64](t *tally, form cellForm, row uint64, sample int64, cells []T) {
 	draw := row + uint64(sample)*golden
 	var allPower, weighed float64
 	for ; len(cells) > 0; cells, draw = cells[form.width:], draw+golden {
-		power := total(cells[:form.powers])
+		power, cross := float64(cells[0]), 0.0
+		if form.streams == 4 {
+			cell := (*[4]T)(cells)
+			power, cross = power+float64(cell[1]), float64(cell[2])+float64(cell[3])
+		}
 		allPower += power
-		weighed += float64(int64(draw>>11)) / (1 << 53) * (power + total(cells[form.powers:form.streams]))
+		weighed += float64(int64(draw>>11)) / (1 << 53) * (power + cross)
 	}
 	t.power, t.weighed = t.power+allPower, t.weighed+weighed
-}
-
-func total[T float32 | float64](values []T) float64 {
-	var a, b float64
-	for ; len(values) >= 4; values = values[4:] {
-		a, b = a+float64(values[0]+values[1]), b+float64(values[2]+values[3])
-	}
-	for _, v := range values {
-		a += float64(v)
-	}
-	return a + b
 }
 
 // Check takes the proofs of every Accumulator, by task, and those of the last

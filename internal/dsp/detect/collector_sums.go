@@ -3,8 +3,10 @@ package detect
 import (
 	"context"
 	"math"
+	"unsafe"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
@@ -67,7 +69,7 @@ type Sums struct {
 	// Runs wait here, so that the processor can fetch many of their cells at once.
 	runs struct {
 		count  int
-		cells  [batch]int
+		cells  [batch]int64
 		frames [batch]int32
 		sums   [batch][4]float32
 	}
@@ -146,19 +148,23 @@ func (s *Sums) Add(result, output int, first int64, p *Planes, from, to int) (po
 	at := cursor{frame: first, average: int64(c.Average), fold: c.fold(result)}
 	for done, r := 0, &s.runs; done < p.Frames; {
 		begun, start := r.count, done
-		for ; done < p.Frames && r.count < batch; r.count++ {
-			cell, frames := 0, min(p.Frames-done, mostRun)
-			switch {
-			case done < from:
-				frames = min(frames, from-done)
-			case done < to && s.byFrame:
-				frames = min(frames, to-done)
-			case done < to:
-				sample, n := at.next(int64(min(frames, to-done)))
-				cell, frames = int(ch.origin+sample), int(n)
+		for done < p.Frames && r.count < batch {
+			end := min(p.Frames, done+mostRun)
+			if done < to {
+				end = min(end, to)
 			}
-			done += frames
-			r.cells[r.count], r.frames[r.count], s.ends[r.count] = cell, int32(frames), int32(done)
+			if done < from {
+				end = min(end, from)
+			}
+			n, origin := 1, int64(0)
+			if r.cells[r.count], r.frames[r.count] = 0, int32(end-done); done >= from && done < to && !s.byFrame {
+				n, origin = at.runs(r.cells[r.count:], r.frames[r.count:], int64(end-done)), ch.origin
+			}
+			for i := r.count; i < r.count+n; i++ {
+				done += int(r.frames[i])
+				r.cells[i], s.ends[i] = r.cells[i]+origin, int32(done)
+			}
+			r.count += n
 		}
 		ends := s.ends[begun:r.count]
 		p.sumRuns(r.sums[begun:], start, ends)
@@ -199,10 +205,14 @@ func (s *Sums) addRuns() {
 	s.runs.count = 0
 }
 
-func addRuns[T float32 | float64](all []T, form cellForm, cells []int, frames []int32, sums [][4]float32) {
+func addRuns[T float32 | float64](all []T, form cellForm, cells []int64, frames []int32, sums [][4]float32) {
+	for _, cell := range cells {
+		bank.FetchLine(unsafe.Pointer(&all[int(cell)*form.width]))
+	}
 	for i, cell := range cells {
-		to, sum := all[cell*form.width:][:form.width], &sums[i]
+		to, sum := all[int(cell)*form.width:], &sums[i]
 		if to[0] += T(sum[0]); form.streams == 4 {
+			to := (*[4]T)(to)
 			to[1], to[2], to[3] = to[1]+T(sum[1]), to[2]+T(sum[2]), to[3]+T(sum[3])
 		}
 		if form.width > form.streams {
@@ -260,9 +270,7 @@ func (s *Sums) Finish(ctx context.Context) (flow.Proof, error) {
 	return s.tally.encode(), err
 }
 
-func (c *Collector) form() cellForm {
-	return cellForm{width: c.width, streams: c.Products, powers: min(c.Products, 2)}
-}
+func (c *Collector) form() cellForm { return cellForm{c.width, c.Products} }
 
 // narrow fills dst with the first of some sums.
 func narrow(dst []float32, sums []float64) {

@@ -2,6 +2,7 @@ package detect
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -179,6 +180,38 @@ func (c *cursor) next(most int64) (sample, frames int64) {
 	}
 	c.frame, c.phase = c.frame+frames, c.phase+uint64(frames)*c.step
 	return c.first + int64(bin), frames
+}
+
+// runs is next for as many runs as samples has room for, within some frames. It sets the sample of
+// each and its frames, and returns how many it has set.
+func (c *cursor) runs(samples []int64, frames []int32, most int64) (n int) {
+	for n < len(samples) && most > 0 {
+		sample, first := c.next(most)
+		samples[n], frames[n], n, most = sample, int32(first), n+1, most-first
+		if c.fold == nil {
+			continue
+		}
+		// Within a piece, each further bin has one of two numbers of frames, and needs no division.
+		bins := uint64(c.fold.Bins)
+		bin, within := bits.Mul64(c.phase, bins)
+		whole, step := bits.Mul64(c.step, bins)
+		if whole > 0 || within >= step {
+			continue
+		}
+		fewer, room := math.MaxUint64/step, uint64(max(0, min(most, c.end-c.frame)))
+		left, limit := room, fewer*step
+		for ; n < len(samples) && fewer < left; n++ {
+			_, short := bits.Sub64(^within, limit, 0)
+			run := fewer + 1 - short
+			samples[n], frames[n], within, left = c.first+int64(bin), int32(run), within+run*step, left-run
+			if bin++; bin == bins {
+				bin = 0
+			}
+		}
+		taken := room - left
+		c.frame, c.phase, most = c.frame+int64(taken), c.phase+taken*c.step, most-int64(taken)
+	}
+	return n
 }
 
 // follow moves on to the next piece of a profile's phase, if the last has ended.
