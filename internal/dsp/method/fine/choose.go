@@ -50,7 +50,7 @@ func choose(r *recipe.Recipe, shape flow.Shape, layouts []layout) (*program, err
 			g = newGrid(r, l, reach, all)
 			grids[kind] = g
 		}
-		g.layout, g.reach = l, reach
+		g.layout, g.reach, g.readLimit = l, reach, readLimit(shape)
 		if shape.TaskMemory == 0 || g.workBytes() < shape.TaskMemory {
 			cuts = append(cuts, newCut(g, shape.Tasks))
 			if c, ok := cutByPieces(g, shape); ok {

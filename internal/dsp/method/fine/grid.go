@@ -205,7 +205,8 @@ type grid struct {
 	start  int64
 	span   int64 // frames, from start, within which all are made
 	// delays bounds those of each result's channels.
-	delays [][2]int64
+	delays    [][2]int64
+	readLimit int // in bytes
 }
 
 // newGrid finds the times at which frames are made. It leaves hop for the caller to choose.

@@ -10,9 +10,21 @@ import (
 // Reads end on multiples of page samples, so that no stored page is checked twice.
 const page = 8 << 10
 
-// readSize returns about how many bytes of a stream are read at a time. Each read wakes other
-// threads, which costs more than its bytes' leaving the cache. So reads are long, unless blocks are short.
-func (g *grid) readSize() int { return min(max(4*g.bins()*g.sampleBytes(), 128<<10), 1<<20) }
+// A read stops the task and wakes other threads, which costs about a millisecond: more than its bytes' leaving the cache.
+const shortestRead, longestRead = 128 << 10, 8 << 20
+
+// readLimit returns the most bytes of a stream that a task reads at a time.
+func readLimit(shape flow.Shape) int {
+	if shape.TaskMemory == 0 {
+		return longestRead
+	}
+	return int(min(max(shape.TaskMemory/32, shortestRead), longestRead))
+}
+
+// readSize returns about how many bytes of a stream are read at a time. It is the limit, unless blocks are short.
+func (g *grid) readSize() int {
+	return min(max(16*g.bins()*g.sampleBytes(), shortestRead), g.readLimit)
+}
 
 // valuesEach returns how many of the input's samples stand for one complex sample.
 func (g *grid) valuesEach() int64 {
