@@ -46,6 +46,8 @@ from the wheel, the source archive and a `git+file:` URL. All results passed `ve
 
 Left as they are: an array computed in Python without `like`, or an exported file, is public when ingested, since nothing shows where it came from.
 A profile of 0.2.0 counted its last sub-integration at full length: the upgrade now works the true one out from its input.
+One machine listed under two names could hold both copies of a row. Its second node now refuses to start, by an abstract socket. Looking names up would miss a second address,
+and a default rack would need a machine ID, which clones share, or a boot ID, which every start would have to publish.
 A `duration` of 0 means to the end. Python's retries, polling of withdrawals and call of tempo2 repeat Go's, as a second client must.
 
 The pruning of unread columns in SQL looked the likeliest place for a wrong answer. Twenty-five joins, set operations and subqueries over the views and scans

@@ -73,6 +73,11 @@ func nodeCommand() *cobra.Command {
 		if c.Tick < 0 {
 			return errs.Invalid.Errorf("--tick must be positive")
 		}
+		release, err := c.ClaimMachine()
+		if err != nil {
+			return err
+		}
+		defer func() { _ = release() }()
 		runtime.GOMAXPROCS(2*c.Cores + spareThreads)
 		priority.Raise(c.Cores)
 		memory.SetBudget(c.Memory)
