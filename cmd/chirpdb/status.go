@@ -160,7 +160,7 @@ func (s clusterStatus) print(w io.Writer) {
 // verdict fails unless every row is known to have a copy within reach.
 func (s clusterStatus) verdict() error {
 	if s.Storage == nil {
-		return errs.Unavailable.Errorf("the catalog can't be reached: start a majority of its members")
+		return errs.Unavailable.Errorf("the number of copies is unknown: %s", s.Problem)
 	}
 	for _, r := range s.Storage.AtRisk {
 		if r.UnavailableRows > 0 {

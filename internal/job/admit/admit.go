@@ -3,8 +3,8 @@
 // A job owns no nodes. Its tasks pass those that are due later, wherever they meet, so
 // only the work that is due earlier stands in its way.
 //
-// The package keeps no state and reads no clock. Every decision is a function of the
-// list of unfinished jobs, so a node that takes over admission has nothing to rebuild.
+// The package reads no clock. Every decision is a function of the list of unfinished jobs and
+// of what is known to be cached, so a node that takes over admission has nothing to rebuild.
 package admit
 
 import (
@@ -41,6 +41,8 @@ type Job struct {
 type Grant struct {
 	Plan  int   `json:"plan"` // among its alternatives
 	Nodes []int `json:"nodes"`
+	// Cached lists the nodes whose caches the plan finds the input in. It includes any that are down.
+	Cached []int `json:"cached,omitempty"`
 	// Memory is reserved on each of the nodes, and Disk on all of them together.
 	Memory int64 `json:"memory"`
 	Disk   int64 `json:"disk"`
@@ -50,6 +52,7 @@ type Grant struct {
 type Cluster struct {
 	Memory map[int]int64 // each one's budget, whether used or not
 	Disk   int64         // free on all
+	Caches *Caches
 }
 
 // ClusterOf reads the nodes' reports. Nodes on one machine are taken to share its free disk.
@@ -98,6 +101,7 @@ func Start(jobs []*Job, c Cluster) (started []*Job) {
 			break
 		}
 		job.Take(grant)
+		c.Caches.Note(job)
 		started = append(started, job)
 	}
 	return started
@@ -114,7 +118,10 @@ func (j *Job) Take(g *Grant) {
 	if j.Grant, j.Work = g, make(map[int]float64, len(g.Nodes)); len(g.Nodes) == 0 {
 		return
 	}
-	alt := &j.Alternatives.Plans[g.Plan]
+	alt := j.Alternatives.Plans[g.Plan]
+	if g.Cached == nil {
+		alt = alt.Filling(1)
+	}
 	for _, node := range j.Alternatives.Holders {
 		j.Work[node] = alt.Serving / float64(max(1, len(j.Alternatives.Holders)-alt.Holders))
 	}

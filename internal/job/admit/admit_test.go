@@ -70,16 +70,18 @@ func TestTwentyJobsOnAPackedSignalCostLittleMoreThanOneMove(t *testing.T) {
 	for k := range r.Pieces {
 		r.Pieces[k].Nodes = [2]int{k % 3, 3 + k%3}
 	}
-	r.Cacheable, r.Fixed = true, true
+	r.LeastHomes, r.Fixed = 1, true
+	c := ClusterOf(w.reports)
+	c.Caches = NewCaches(time.Hour)
 	move, seconds := float64(len(r.Pieces))*(8<<20)/6/w.reports[0].Rates.Wire, 0.0
 	for r.Uses = range 20 {
 		job := &Job{Alternatives: w.price(r)}
-		grant, _ := Place(job, nil, ClusterOf(w.reports))
-		alt := job.Alternatives.Plans[grant.Plan]
-		if seconds += alt.Seconds; alt.Placement == plan.Cache && !r.Cached { // its plan has only its share of the move
-			seconds += move * float64(r.Uses) / float64(1+r.Uses)
+		Start([]*Job{job}, c)
+		alt := job.Alternatives.Plans[job.Grant.Plan]
+		if seconds += alt.Seconds; alt.Placement == plan.Cache && job.Grant.Cached == nil {
+			seconds += max(move, alt.Fill.Seconds)
 		}
-		r.Hot, r.Cached = true, r.Cached || alt.Placement == plan.Cache
+		r.Hot = true
 	}
 	if ideal := move + 20*w.alternatives(32).Length(); seconds > 1.3*ideal {
 		t.Errorf("they take %.1f s, against %.1f s", seconds, ideal)

@@ -24,6 +24,7 @@ type node struct {
 	id        int
 	speed     float64 // at this job
 	wait, all float64 // seconds of the work that is due before this job, and of all work
+	sending   float64 // the part of wait that is rows for jobs on other nodes
 	budget    int64
 	free      int64 // memory that is not reserved
 }
@@ -35,12 +36,14 @@ type view struct {
 	// holders and others have the nodes that the job may use, in the order in which they
 	// would end a usual share of it.
 	holders, others []*node
-	users, running  int   // those with other jobs, and the other jobs that have started
-	disk, allDisk   int64 // that is free and not reserved, and that is free
+	caches          [][]int // the sets of nodes that have the input cached
+	sending         float64 // the holders' mean
+	users, running  int     // those with other jobs, and the other jobs that have started
+	disk, allDisk   int64   // that is free and not reserved, and that is free
 }
 
 func newView(job *Job, jobs []*Job, c Cluster) *view {
-	v := &view{alternatives: cmp.Or(job.Alternatives, new(plan.Alternatives)), nodes: make(map[int]*node, len(c.Memory)), disk: c.Disk, allDisk: c.Disk}
+	v := &view{alternatives: cmp.Or(job.Alternatives, new(plan.Alternatives)), nodes: make(map[int]*node, len(c.Memory)), disk: c.Disk, allDisk: c.Disk, caches: c.Caches.of(job)}
 	for id, budget := range c.Memory {
 		n := &node{id: id, speed: v.alternatives.Speed(id), budget: budget, free: budget}
 		if v.nodes[id] = n; slices.Contains(v.alternatives.Spared, id) {
@@ -67,6 +70,9 @@ func newView(job *Job, jobs []*Job, c Cluster) *view {
 		}
 	}
 	v.users = len(users)
+	for _, n := range v.holders {
+		v.sending += n.sending / float64(len(v.holders))
+	}
 	// Of equals, the last are taken: away from the catalog, and warm from the job before.
 	soonest := func(a, b *node) int { return cmp.Or(compareNodes(a, b, job.Length), b.id-a.id) }
 	slices.SortFunc(v.holders, soonest)
@@ -86,6 +92,9 @@ func (v *view) enter(job *Job, earlier bool) {
 		if n := v.nodes[id]; n != nil {
 			if n.all += seconds; earlier {
 				n.wait += seconds
+				if _, own := slices.BinarySearch(job.Grant.Nodes, id); !own {
+					n.sending += seconds
+				}
 			}
 		}
 	}
@@ -103,13 +112,13 @@ func (n *node) reservation(memory int64) int64 {
 // fits reports whether a node has a job's memory. A job may take half of what is free, so that a smaller one still fits.
 func (n *node) fits(memory int64) bool { return 2*n.reservation(memory) <= n.free }
 
-// team returns the best nodes for a plan. Those that have its memory come first.
-func (v *view) team(b *plan.Alternative) []*node {
+// team returns the best nodes for a plan, but for some. Those that have its memory come first.
+func (v *view) team(b *plan.Alternative, but map[int]bool) []*node {
 	team := make([]*node, 0, b.Holders+b.Others)
 	take := func(nodes []*node, count int) {
 		for _, fits := range []bool{true, false} {
 			for k := 0; k < len(nodes) && count > 0; k++ {
-				if nodes[k].fits(b.Memory) == fits {
+				if nodes[k].fits(b.Memory) == fits && !but[nodes[k].id] {
 					team, count = append(team, nodes[k]), count-1
 				}
 			}
@@ -125,9 +134,9 @@ func (v *view) team(b *plan.Alternative) []*node {
 //	wait + seconds + thrift × users × work / nodes
 //
 // A job's work, spread over the whole cluster, is what it delays each other user by.
-func (v *view) price(b *plan.Alternative) plan.Price {
+func (v *view) price(b *plan.Alternative, team []*node) plan.Price {
 	var speed, wait, longest, room float64
-	for _, n := range v.team(b) {
+	for _, n := range team {
 		speed, wait, longest = speed+n.speed, wait+n.speed*n.wait, max(longest, n.wait)
 		if !n.fits(b.Memory) { // until its jobs have ended, whenever they are due
 			room = max(room, n.all)
@@ -139,8 +148,60 @@ func (v *view) price(b *plan.Alternative) plan.Price {
 	if wait /= speed; b.AllToAll { // otherwise the nodes that are free first steal from the rest
 		wait = longest
 	}
-	wait = max(wait, room)
+	if wait = max(wait, room); b.Serving > 0 {
+		wait = max(wait, v.sending)
+	}
 	return plan.Price{Wait: wait, Total: wait + b.Seconds*b.Speed/speed + thrift*float64(v.users)*b.Work/float64(len(v.nodes))}
+}
+
+// posting is a plan on some nodes.
+type posting struct {
+	plan.Price
+	team   []*node
+	cached []int // see Grant
+}
+
+// post returns the cheapest nodes for a plan. One that reads through caches takes a set of its width
+// that has the input, or fills another. Those sets never overlap, so a hot input gains only as many as fit the cluster.
+func (v *view) post(b *plan.Alternative) posting {
+	best, width := posting{Price: plan.Price{Total: unplaceable}}, b.Holders+b.Others
+	var taken map[int]bool
+	for _, set := range v.caches {
+		if b.Placement != plan.Cache {
+			break
+		}
+		team := v.usable(set)
+		if len(set) != width && len(team) != width {
+			continue
+		}
+		if taken == nil {
+			taken = map[int]bool{}
+		}
+		for _, id := range set {
+			taken[id] = true
+		}
+		if price := v.price(b, team); price.Total < best.Total {
+			price.Cached, best = true, posting{team: team, cached: set}
+			best.Price = price
+		}
+	}
+	if team := v.team(b, taken); taken == nil || len(team) == width {
+		filling := b.Filling(v.alternatives.FillShare(len(v.caches)))
+		if price := v.price(&filling, team); price.Total < best.Total {
+			best = posting{Price: price, team: team}
+		}
+	}
+	return best
+}
+
+// usable returns those of some nodes that are up and not spared.
+func (v *view) usable(ids []int) (nodes []*node) {
+	for _, id := range ids {
+		if n := v.nodes[id]; n != nil && !slices.Contains(v.alternatives.Spared, id) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
 }
 
 // cheapest prices every plan, and returns the grant for the best.
@@ -150,16 +211,18 @@ func (v *view) cheapest() (*Grant, []plan.Price) {
 		return g, nil
 	}
 	mostDisk := max(v.allDisk, v.alternatives.LeastDisk())
+	var best posting
 	for k := range prices {
-		if prices[k] = v.price(&v.alternatives.Plans[k]); v.alternatives.Plans[k].Disk > mostDisk {
-			prices[k].Total = unplaceable
+		p := v.post(&v.alternatives.Plans[k])
+		if v.alternatives.Plans[k].Disk > mostDisk {
+			p.Total = unplaceable
 		}
-		if prices[k].Total < prices[g.Plan].Total {
-			g.Plan = k
+		if prices[k] = p.Price; k == 0 || p.Total < best.Total {
+			g.Plan, g.Cached, best = k, p.cached, p
 		}
 	}
 	alt := &v.alternatives.Plans[g.Plan]
-	for _, n := range v.team(alt) {
+	for _, n := range best.team {
 		g.Nodes = append(g.Nodes, n.id)
 	}
 	slices.Sort(g.Nodes)

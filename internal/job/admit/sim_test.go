@@ -55,9 +55,19 @@ func (w *world) request(log2 int) plan.Request {
 		}, nil
 	}}
 	for k := range int(n >> 22) {
-		r.Pieces = append(r.Pieces, plan.Piece{Bytes: 8 << 20, Nodes: [2]int{k % nodes, (k + nodes/2) % nodes}, Homes: [2]int{k % nodes, k % nodes}})
+		r.Pieces = append(r.Pieces, plan.Piece{Bytes: 8 << 20, Nodes: [2]int{k % nodes, (k + nodes/2) % nodes}})
 	}
+	r.LeastHomes, r.Homes = nodes+1, func(ids []int) [][2]int { return inRuns(ids, len(r.Pieces)) }
 	return r
+}
+
+// inRuns deals some pieces to nodes, each run with its second copy on the next run's.
+func inRuns(ids []int, pieces int) (pairs [][2]int) {
+	for k := range pieces {
+		run := k * len(ids) / pieces
+		pairs = append(pairs, [2]int{ids[run], ids[(run+1)%len(ids)]})
+	}
+	return pairs
 }
 
 func (w *world) price(r plan.Request) *plan.Alternatives {

@@ -13,6 +13,8 @@ type Price struct {
 	Wait float64 `json:"wait"`
 	// Total adds its own time, and the delay that it causes to others. The least wins.
 	Total float64 `json:"total"`
+	// Cached says that it is on nodes whose caches already have the input.
+	Cached bool `json:"cached,omitempty"`
 }
 
 // Explain shows a choice beside the other plans. It takes a price for each of the alternatives.
@@ -26,7 +28,10 @@ func (s *Planner) Explain(choice Choice, prices []Price) api.Explanation {
 	}
 	plans := make([]api.Plan, len(s.found))
 	for k := range s.found {
-		c, p := &s.found[k], &plans[k]
+		c, p := s.found[k], &plans[k]
+		if prices[k].Cached {
+			c.move = priced{}
+		}
 		*p = api.Plan{
 			Method: c.method.Name, Placement: c.placement, SecondCopy: SecondCopy(c.shape), Nodes: len(c.nodes), Cost: c.Cost,
 			Apart: c.placement == Spread && s.input.holding(c.nodes) == 0, Price: prices[k].Total, MoveSeconds: c.move.Seconds,

@@ -115,15 +115,16 @@ func (l *layout) whole(st *flow.Stage, nodes int) float64 {
 	return min(1, float64(st.Tasks)/float64(l.runs))
 }
 
-// cachedLayout is the input as it is read through its homes. Where one is down, the real copies serve.
-func (c *cluster) cachedLayout(pieces []Piece) (*layout, error) {
-	pieces = slices.Clone(pieces)
-	for i := range pieces {
-		if _, up := c.index[pieces[i].Homes[0]]; up {
-			pieces[i].Nodes = pieces[i].Homes
+// cachedLayout is the input as it is read through some nodes' caches. Where one is down, the real copies serve.
+func (s *Planner) cachedLayout(ids []int) *layout {
+	pieces := slices.Clone(s.request.Pieces)
+	for i, homes := range s.request.Homes(ids) {
+		if _, up := s.index[homes[0]]; up {
+			pieces[i].Nodes = homes
 		}
 	}
-	return newLayout(c, pieces, false)
+	l, _ := newLayout(s.cluster, pieces, false) // New has found a copy of each that is up
+	return l
 }
 
 // holding counts those of some nodes that have any of the input.
@@ -140,8 +141,8 @@ func (l *layout) holding(nodes []int) (holders int) {
 func (c *cluster) evenLayout(order []int, pieces int, bytes float64) *layout {
 	l := &layout{bytes: bytes, pieces: pieces, runs: pieces, held: make([]float64, len(c.nodes)), supply: make([]float64, len(c.nodes))}
 	l.holders, l.local = order[:min(len(order), pieces)], l.supply
-	l.mostFirst = (pieces + len(l.holders) - 1) / len(l.holders)
-	if pieces >= 2*len(l.holders) { // it is then stored in runs
+	l.mostFirst = max(2, (pieces+len(l.holders)-1)/len(l.holders)) // a new signal's runs are no shorter
+	if pieces >= 2*len(l.holders) {                                // it is then stored in runs
 		l.runs = len(l.holders)
 	}
 	for _, i := range l.holders {

@@ -17,7 +17,7 @@ const (
 
 	Stay      = api.Stay      // compute on the nodes that hold either copy of the rows
 	Spread    = api.Spread    // move rows to chosen nodes for this job alone
-	Cache     = api.Cache     // leave a cached copy of each piece on some node, for this job and later ones
+	Cache     = api.Cache     // leave cached copies of the pieces on the job's nodes, for this job and later ones
 	Rebalance = api.Rebalance // move the rows for good, then compute
 	// Naive deals equal shares to the holders of first copies. It is a
 	// yardstick for benchmarks, and is never chosen unless forced.
@@ -28,7 +28,6 @@ const (
 type Piece struct {
 	Bytes int64
 	Nodes [2]int // of the first and second copy; a node with no report is down
-	Homes [2]int // the nodes that would cache it
 }
 
 // Request is all that the planner knows.
@@ -40,8 +39,9 @@ type Request struct {
 	// Uses counts recent jobs on the input. As many again are expected, and
 	// share the price of a rebalance.
 	Uses int
-	// Cacheable says that the pieces have homes with room for them, and Cached that they are there.
-	Cacheable, Cached bool
+	// Homes returns where each piece would be cached, among some nodes. LeastHomes is how many have room for all.
+	Homes      func(nodes []int) [][2]int
+	LeastHomes int
 	// Hot says that the last use was too recent for a cache to have forgotten it. Only
 	// then do the jobs that are expected share the price of filling one.
 	Hot bool
@@ -90,7 +90,7 @@ type Choice struct {
 	Shares map[int]float32 `json:"shares,omitempty"`
 	// Kernels is what all the job's workers must have, if it computes both copies.
 	Kernels string `json:"kernels,omitempty"`
-	// Homes are the nodes that cache the input, if that is the placement. The caller sets them.
+	// Homes are the nodes that cache the input, if that is the placement. The caller deals them into runs.
 	Homes []int `json:"homes,omitempty"`
 	// SlowDisks lists the nodes that should get no second copies of the result.
 	SlowDisks []int `json:"slow_disks,omitempty"`

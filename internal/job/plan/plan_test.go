@@ -283,10 +283,7 @@ func TestACacheIsFilledOnlyWhereThatPays(t *testing.T) {
 		"packed, and often too": {packedJob, 3, true},
 	} {
 		r := c.job.on(machines(75), Blocks)
-		for k := range r.Pieces {
-			r.Pieces[k].Homes = [2]int{k % 75, (k + 1) % 75}
-		}
-		r.Cacheable, r.Fixed, r.Uses, r.Hot = true, true, c.uses, true
+		r.LeastHomes, r.Fixed, r.Uses, r.Hot = 1, true, c.uses, true
 		if got, e, _ := best(r); got.Placement == Cache != c.want {
 			t.Errorf("%s:\n%s", name, e.Text())
 		}

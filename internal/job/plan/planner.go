@@ -21,8 +21,9 @@ const longInput = 256 << 30
 type Planner struct {
 	*pricer
 	request           Request
-	input, cached     *layout // the second is nil if the input cannot be cached
-	budget, mostCores float64 // the least memory and the most cores of any node
+	input             *layout
+	cached            map[int]*layout // by width
+	budget, mostCores float64         // the least memory and the most cores of any node
 	cuts              map[cutKey]cut
 
 	// order has the nodes that the job may use, the quickest first. Alternatives sets it and the rest.
@@ -46,13 +47,11 @@ func New(r Request) (*Planner, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Planner{pricer: newPricer(newCluster(r)), request: r, cuts: map[cutKey]cut{}, budget: math.Inf(1)}
+	s := &Planner{pricer: newPricer(newCluster(r)), request: r, cuts: map[cutKey]cut{}, cached: map[int]*layout{}, budget: math.Inf(1)}
 	for i := range s.nodes {
 		s.budget, s.mostCores = min(s.budget, s.nodes[i].budget), max(s.mostCores, s.nodes[i].cores)
 	}
-	if s.input, err = newLayout(s.cluster, r.Pieces, r.Placement == Naive); err == nil && (r.Cacheable || r.Placement == Cache) {
-		s.cached, err = s.cachedLayout(r.Pieces)
-	}
+	s.input, err = newLayout(s.cluster, r.Pieces, r.Placement == Naive)
 	return s, err
 }
 
@@ -92,6 +91,9 @@ func (r *Request) normalise() error {
 // Alternatives prices the plans that the request allows. Call it once at most.
 func (s *Planner) Alternatives(ctx context.Context) (*Alternatives, error) {
 	t := &Alternatives{Holders: s.ids(s.input.holders)}
+	if s.request.Hot {
+		t.Reuses = max(0, s.request.Uses)
+	}
 	var reasons []string
 	for i := range method.All {
 		m := &method.All[i]
@@ -152,7 +154,7 @@ func (s *Planner) tryWay(ctx context.Context, w way, first cut) {
 			return
 		}
 		c.method, c.placement, c.move = w.method, placement, move
-		if (placement == Spread || placement == Cache) && r.Width == 0 { // more nodes than tasks would only stand by
+		if placement == Spread && r.Width == 0 { // more nodes than tasks would only stand by
 			most := slices.MaxFunc(c.stages, func(a, b flow.Stage) int { return a.Tasks - b.Tasks })
 			c.nodes = nodes[:max(1, min(len(nodes), most.Tasks))]
 		}
@@ -190,16 +192,27 @@ func (s *Planner) tryWay(ctx context.Context, w way, first cut) {
 			}
 		}
 	}
-	if cached := s.cached; r.Placement == Cache || allowed(Cache) && cached != nil && s.spreads(cached) {
-		move = s.priceMove(Cache, cached)
-		for _, width := range s.widths(len(s.order)) { // the holders last, since they have to send
-			try(Cache, slices.Concat(others, holders)[:width], cached)
+	// Caches widen a packed signal, and let jobs on a short one run on the nodes that it leaves idle.
+	even := s.evenLayout(s.order, len(r.Pieces), input.bytes)
+	if most := len(s.order); allowed(Cache) && (r.Placement == Cache || s.spreads(even) || r.Hot) {
+		if r.Placement != Cache && !s.spreads(even) {
+			most = len(others)
+		}
+		for _, width := range s.widths(min(most, max(r.Width, len(r.Pieces)))) {
+			if width < r.LeastHomes && r.Placement != Cache {
+				continue
+			}
+			nodes := slices.Concat(others, holders)[:width] // the holders last, since they have to send
+			if s.cached[width] == nil {
+				s.cached[width] = s.cachedLayout(s.ids(nodes))
+			}
+			move = s.priceMove(s.cached[width])
+			try(Cache, nodes, s.cached[width])
 		}
 	}
 	// One job never moves a user's rows.
-	even := s.evenLayout(s.order, len(r.Pieces), input.bytes)
 	if r.Placement == Rebalance || allowed(Rebalance) && s.spreads(even) && !r.Fixed && r.Uses > 0 {
-		move = s.priceMove(Rebalance, even)
+		move = s.priceMove(even)
 		for _, width := range s.widths(len(s.order)) {
 			try(Rebalance, s.order[:width], even)
 		}
@@ -214,11 +227,8 @@ func (s *Planner) spreads(to *layout) bool {
 	return min(share, float64(s.input.mostFirst)/float64(to.mostFirst)) > 1.9
 }
 
-// priceMove prices what must be done before a job, under a placement that leaves its input so.
-func (s *Planner) priceMove(placement string, to *layout) priced {
-	if placement != Rebalance && (placement != Cache || s.request.Cached) {
-		return priced{}
-	}
+// priceMove prices a rebalance, or the filling of caches, that leaves the input so.
+func (s *Planner) priceMove(to *layout) priced {
 	move := flow.Stage{Tasks: s.input.pieces, ReadBytes: int64(to.bytes), StoreBytes: int64(to.bytes)}
 	return s.price(layoutPlan{stages: []flow.Stage{move}, nodes: to.holders, input: s.input, dealt: true})
 }
@@ -239,7 +249,8 @@ func (s *Planner) widths(nodes int) (list []int) {
 
 // Fit returns the plan for an alternative on some nodes. The alternatives may be those of an earlier
 // planner, and the error is errs.Conflict if the cluster has changed too much since.
-func (s *Planner) Fit(t *Alternatives, alt int, ids []int) (Choice, error) {
+// cached lists the nodes whose caches already have the input, if the plan is to use them.
+func (s *Planner) Fit(t *Alternatives, alt int, ids, cached []int) (Choice, error) {
 	b := &t.Plans[alt]
 	m, err := method.Named(b.Method)
 	if err != nil {
@@ -252,21 +263,25 @@ func (s *Planner) Fit(t *Alternatives, alt int, ids []int) (Choice, error) {
 		}
 	}
 	cut := s.cut(way{m, b.Twice, b.Relay}, b.Tasks)
-	if len(plan.nodes) == 0 || cut.err != nil || b.Placement == Cache && s.cached == nil || !slices.Equal(t.Holders, s.ids(s.input.holders)) {
+	if len(plan.nodes) == 0 || cut.err != nil || !slices.Equal(t.Holders, s.ids(s.input.holders)) {
 		return Choice{}, errs.Unavailable.Errorf("the job's rows or nodes have changed since it was priced: try again")
 	}
 	c := candidate{method: m, placement: b.Placement, shape: cut.shape}
 	if plan.stages = cut.stages; b.Placement == Rebalance {
 		plan.input = s.evenLayout(s.rank(new(Alternatives), cut.stages, s.input), s.input.pieces, s.input.bytes)
+		c.move = s.priceMove(plan.input)
+	} else if len(cached) > 0 {
+		plan.input = s.cachedLayout(cached)
 	} else if b.Placement == Cache {
-		plan.input = s.cached
+		cached = s.ids(plan.nodes)
+		plan.input = s.cachedLayout(cached)
+		c.move = s.priceMove(plan.input)
 	}
-	c.move = s.priceMove(b.Placement, plan.input)
 	c.priced = s.price(plan)
 	out := Choice{
 		Method: m.Name, Placement: b.Placement, Shape: c.shape, Nodes: s.ids(plan.nodes), Stages: c.predicted, Shares: s.shares(&plan),
 		SlowDisks: s.slowDisks, Seconds: jobSeconds + c.move.Seconds + c.Seconds, MoveSeconds: c.move.Seconds,
-		Memory: s.memory(&c), Disk: s.disk(&c),
+		Memory: s.memory(&c), Disk: s.disk(&c), Homes: cached,
 	}
 	if c.shape.Twice {
 		out.Kernels, out.Nodes = s.alike(out.Nodes)

@@ -86,6 +86,13 @@ func (j job) on(nodes []load.Report, method string) Request {
 	for k := range j.pieces() {
 		r.Pieces = append(r.Pieces, Piece{Bytes: j.samples() * j.width / int64(j.pieces()), Nodes: j.place(k, len(nodes), random)})
 	}
+	r.Homes = func(ids []int) (homes [][2]int) {
+		for k := range j.pieces() {
+			homes = append(homes, [2]int{ids[k%len(ids)], ids[(k+1)%len(ids)]})
+		}
+		return homes
+	}
+	r.LeastHomes = len(nodes) + 1
 	return r
 }
 
@@ -101,10 +108,10 @@ func best(r Request) (Choice, api.Explanation, error) {
 	}
 	var prices []Price
 	for _, b := range alternatives.Plans {
-		prices = append(prices, Price{Total: b.Seconds})
+		prices = append(prices, Price{Total: b.Filling(alternatives.FillShare(0)).Seconds})
 	}
 	alt := slices.Index(prices, Price{Total: alternatives.Length()})
-	c, err := s.Fit(alternatives, alt, s.ids(s.found[alt].nodes))
+	c, err := s.Fit(alternatives, alt, s.ids(s.found[alt].nodes), nil)
 	return c, s.Explain(c, prices), err
 }
 

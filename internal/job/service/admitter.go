@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 	"github.com/kestrel-ridge/chirpdb/internal/job/admit"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
 // retryPause spaces the tries at something that was unavailable.
@@ -29,7 +30,8 @@ type admitter struct {
 
 	mu struct {
 		sync.Mutex
-		jobs map[string]*entry
+		jobs   map[string]*entry
+		caches *admit.Caches
 		// slowDisks is plan.SlowDisks, as it was when surveyed.
 		slowDisks []int
 		surveyed  time.Time
@@ -55,7 +57,7 @@ func (s *Service) admit(ctx context.Context, fence catalog.Cond) {
 	tasks.Go(func() { s.Picture.Gather(ctx, s.up) })
 	tasks.Go(func() { s.pruneHistory(ctx) })
 	a := &admitter{Service: s, fence: fence, nudged: make(chan struct{}, 1)}
-	a.mu.jobs = map[string]*entry{}
+	a.mu.jobs, a.mu.caches = map[string]*entry{}, admit.NewCaches(replica.CacheLasts)
 	defer a.retire()
 	for ctx.Err() == nil {
 		if a.follow(ctx, func(r record) { tasks.Go(func() { a.supervise(ctx, r) }) }) != nil {
@@ -200,6 +202,13 @@ func (a *admitter) start(c admit.Cluster) {
 
 func (s *Service) cluster() admit.Cluster { return admit.ClusterOf(s.Picture.Cached(s.up())) }
 
+// cluster adds what only the admitter knows. The lock must be held while it is used.
+func (a *admitter) cluster() admit.Cluster {
+	c := a.Service.cluster()
+	c.Caches = a.mu.caches
+	return c
+}
+
 // supervise starts a job, then keeps a call open to its driver until the job
 // ends. The call's failure is how a lost driver is noticed.
 func (a *admitter) supervise(ctx context.Context, first record) {
@@ -250,7 +259,7 @@ func (a *admitter) appoint(ctx context.Context, r *record, lost int) error {
 // pickDriver prefers the node that took the submission, since it has the manifest and the
 // waiting client. But not this one: losing both roles at once would add an election to the takeover.
 func (a *admitter) pickDriver(asker, lost int) int {
-	barred := slices.Concat([]int{lost, a.Peers.Self()}, a.spared())
+	barred := slices.Concat([]int{lost, a.Peers.Self()}, a.Spared())
 	unfit := func(node int) bool { return slices.Contains(barred, node) || !a.reachable(node) }
 	if !unfit(asker) {
 		return asker

@@ -46,7 +46,7 @@ func (s *Service) serveReport(_ context.Context, left workLeft) (slowDisks []int
 		a.nudge()
 	}
 	if time.Since(a.mu.surveyed) > time.Second {
-		a.mu.slowDisks, a.mu.surveyed = plan.SlowDisks(a.Picture.Cached(a.up()), a.spared()), time.Now()
+		a.mu.slowDisks, a.mu.surveyed = plan.SlowDisks(a.Picture.Cached(a.up()), a.Spared()), time.Now()
 	}
 	return a.mu.slowDisks, nil
 }

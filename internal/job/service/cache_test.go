@@ -6,10 +6,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
@@ -39,10 +37,6 @@ func TestAnotherUsersJobCachesAPlacedSignalAndLeavesItThere(t *testing.T) {
 	}
 	if raw, err := s.Store.Peek(ctx, "raw"); err != nil || len(raw.OnSegments) != 1 || cached.Load() == 0 {
 		t.Errorf("after %d reads of caches the signal is %+v, %v", cached.Load(), raw, err)
-	}
-	for u := (uses{}); u.cached.IsZero(); time.Sleep(time.Millisecond) {
-		u, err = s.usesOf(ctx, signal.Ref{Name: "raw", Version: 1})
-		c.must(err)
 	}
 	after, err := s.Explain(ctx, bob, request)
 	c.must(err)

@@ -332,7 +332,6 @@ func (d *driver) try(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	d.noteCached()
 	d.enter(committing)
 	return d.commit(ctx, made)
 }

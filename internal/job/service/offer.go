@@ -110,6 +110,7 @@ func (s *Service) serveOffer(_ context.Context, o offer) (verdict, error) {
 	switch {
 	case o.Purpose == toReplan:
 		e.Take(v.Grant)
+		c.Caches.Note(e.Job)
 		a.mu.jobs[o.ID], e.heard = e, time.Now()
 	case o.Purpose == toQueue && (known || v.Full == nil):
 		a.mu.jobs[o.ID], v.Full = e, nil

@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -21,7 +20,8 @@ import (
 func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Problem) plan.Request {
 	ask := plan.Request{
 		Method: r.Request.Method, Placement: r.Request.Placement, Width: r.Request.Width, Seed: rand.Uint64(),
-		SecondCopy: r.Request.SecondCopy, Racks: s.Store.Files.Roster().HasRacks(), Pieces: pieces(problem, s.homes(problem)),
+		SecondCopy: r.Request.SecondCopy, Racks: s.Store.Files.Roster().HasRacks(), Pieces: pieces(problem),
+		Homes: func(nodes []int) [][2]int { return homesOfPieces(problem, nodes) },
 		Stages: func(method string, shape flow.Shape) ([]flow.Stage, error) {
 			program, err := problem.Program(method, shape)
 			if err != nil {
@@ -35,16 +35,16 @@ func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Pr
 	if admitter, ok := s.Members.Leader(admission); ok && s.reachable(admitter) {
 		s.Picture.Copy(ctx, admitter)
 	}
-	ask.Nodes, ask.Spared = s.Picture.Cached(s.up()), s.spared()
-	ask.Cacheable = cacheable(ask)
+	ask.Nodes, ask.Spared = s.Picture.Cached(s.up()), s.Spared()
+	ask.LeastHomes = leastHomes(ask)
 	if ask.Width <= len(s.Members.Nodes()) { // a node that is down costs time, and not the job
 		ask.Width = min(ask.Width, len(ask.Nodes))
 	}
 	return ask
 }
 
-// pieces lists what a job reads, each with its home if there are any.
-func pieces(problem *worker.Problem, homes replica.Homes) []plan.Piece {
+// pieces lists what a job reads.
+func pieces(problem *worker.Problem) []plan.Piece {
 	var all []plan.Piece
 	for i, input := range problem.Inputs {
 		listed := &problem.Listed[i]
@@ -52,9 +52,6 @@ func pieces(problem *worker.Problem, homes replica.Homes) []plan.Piece {
 			stored := &listed.Pieces[k]
 			nodes := problem.Sources(stored)
 			piece := plan.Piece{Bytes: int64(listed.Scale * float64(input.Coding.BoxBytes(stored.Box))), Nodes: [2]int{nodes[0], nodes[len(nodes)-1]}}
-			if len(homes) > 0 {
-				piece.Homes[0], piece.Homes[1] = homes.Of(stored)
-			}
 			all = append(all, piece)
 		}
 	}
@@ -78,7 +75,7 @@ func (r *record) price(ctx context.Context, ask plan.Request, why purpose) (plan
 	if r.Alternatives, err = planner.Alternatives(ctx); err != nil {
 		return nil, err
 	}
-	if why != toExplain {
+	if r.Alternatives.Input = r.Refs[0].String(); why != toExplain {
 		r.Alternatives.Trim()
 	}
 	if why == toQueue {
@@ -109,7 +106,7 @@ func (d *driver) replan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.setPlan(d.withHomes(choice, d.problem), d.problem)
+	r.setPlan(choice, d.problem)
 	r.nextRun()
 	if err := d.save(ctx, &r); err != nil {
 		return err
@@ -129,7 +126,7 @@ func (d *driver) choose(ctx context.Context, r *record, ask plan.Request) (plan.
 		if err != nil {
 			return plan.Choice{}, err
 		}
-		if choice, err := planner.Fit(r.Alternatives, r.Grant.Plan, r.Grant.Nodes); err == nil {
+		if choice, err := planner.Fit(r.Alternatives, r.Grant.Plan, r.Grant.Nodes, r.Grant.Cached); err == nil {
 			return choice, nil
 		}
 	}
@@ -141,7 +138,7 @@ func (d *driver) choose(ctx context.Context, r *record, ask plan.Request) (plan.
 	if err != nil {
 		return plan.Choice{}, err
 	}
-	return planner.Fit(r.Alternatives, v.Grant.Plan, v.Grant.Nodes)
+	return planner.Fit(r.Alternatives, v.Grant.Plan, v.Grant.Nodes, v.Grant.Cached)
 }
 
 // reopen takes the inputs as they lie now, for a run that is about to be planned.

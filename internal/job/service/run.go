@@ -59,7 +59,7 @@ func (d *driver) runTasks(ctx context.Context, w work) (*reports, error) {
 	r := &run{
 		driver: d, work: w, ctx: ctx, program: program, stages: program.Stages(), events: make(chan func() error, backlog),
 		attempts: map[*schedule.Attempt]context.CancelFunc{}, failures: map[flow.Task]int{},
-		trouble: errors.New("none is up"), pieces: pieces(d.problem, nil),
+		trouble: errors.New("none is up"), pieces: pieces(d.problem),
 	}
 	d.serial += 1 << 24
 	r.reports, r.versions = newReports(r.stages, d.Store.Files.Roster().Apart), d.serial

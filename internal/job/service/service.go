@@ -142,8 +142,8 @@ func (s *Service) up() []int {
 	return nodes
 }
 
-// spared lists the nodes that should neither drive jobs nor work on them.
-func (s *Service) spared() []int {
+// Spared lists the nodes that should neither drive jobs nor work on them.
+func (s *Service) Spared() []int {
 	dutiful := s.Seats()
 	if node, ok := s.Members.Leader(admission); ok && !slices.Contains(dutiful, node) {
 		dutiful = append(slices.Clip(dutiful), node)

@@ -155,11 +155,11 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if v.Full != nil {
 		return nil, v.Full
 	}
-	choice, err := planner.Fit(d.Alternatives, v.Grant.Plan, v.Grant.Nodes)
+	choice, err := planner.Fit(d.Alternatives, v.Grant.Plan, v.Grant.Nodes, v.Grant.Cached)
 	if err != nil {
 		return nil, err
 	}
-	d.setPlan(s.withHomes(choice, problem), problem)
+	d.setPlan(choice, problem)
 	d.Length, d.Due, d.PlanSeconds = d.Alternatives.Length(), v.Due, s.Clock.Since(now).Seconds()
 	if why == toExplain {
 		d.explanation = planner.Explain(choice, v.Prices)

@@ -34,7 +34,7 @@ func (r *run) reviewNodes() {
 	unfit := func(node int) bool { return r.shunned[node] || !r.reachable(node) || slices.Contains(r.tried, node) }
 	nodes := slices.DeleteFunc(slices.Clone(r.choice.Nodes), unfit)
 	if lost := len(r.choice.Nodes) - len(nodes); lost > 0 {
-		spare, spared := r.up(), r.spared()
+		spare, spared := r.up(), r.Spared()
 		if r.choice.Placement == plan.Stay || r.choice.Placement == plan.Naive {
 			spare, spared = holders(r.pieces), nil
 		}

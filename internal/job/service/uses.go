@@ -2,12 +2,9 @@ package service
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -20,12 +17,9 @@ const usesSpan = 24 * time.Hour
 type uses struct {
 	Count int       `json:"count"`
 	Last  time.Time `json:"last"`
-	// cached is when a job last read the version through caches. It has its own key.
-	cached time.Time
 }
 
-func usesKey(ref signal.Ref) string   { return usesPrefix + ref.String() }
-func cachedKey(ref signal.Ref) string { return usesKey(ref) + "/cached" }
+func usesKey(ref signal.Ref) string { return usesPrefix + ref.String() }
 
 func (u uses) recent(now time.Time) int {
 	if now.Sub(u.Last) > usesSpan {
@@ -35,40 +29,22 @@ func (u uses) recent(now time.Time) int {
 }
 
 func (u uses) tell(ask *plan.Request, now time.Time) {
-	ask.Uses, ask.Hot, ask.Cached = max(0, u.recent(now)), now.Sub(u.Last) < replica.CacheLasts, now.Sub(u.cached) < replica.CacheLasts
+	ask.Uses, ask.Hot = max(0, u.recent(now)), now.Sub(u.Last) < replica.CacheLasts
 }
 
 func (s *Service) usesOf(ctx context.Context, ref signal.Ref) (u uses, _ error) {
-	entries, err := s.Catalog.GetMany(ctx, usesKey(ref), cachedKey(ref))
+	entries, err := s.Catalog.GetMany(ctx, usesKey(ref))
 	if err != nil {
 		return u, err
 	}
-	var cached uses
-	if err := entries[1].Decode(&cached); err != nil {
-		return u, err
-	}
-	u.cached = cached.Last
 	err = entries[0].Decode(&u)
 	return u, err
 }
 
-// noteCached tells later jobs that this one has left its input in caches.
-func (d *driver) noteCached() {
-	if len(d.record.Plan.Homes) > 0 {
-		note := catalog.PutJSON(cachedKey(d.record.Refs[0]), uses{Count: 1, Last: d.Clock.Now()})
-		go func() { _, _ = d.Catalog.Commit(d.life, nil, note) }() // or they are priced too high
-	}
-}
-
-// homes lists the nodes that cache pieces. Those that are down keep their places, so
-// that the other pieces keep their homes.
-func (s *Service) homes(problem *worker.Problem) replica.Homes {
-	var nodes []int
-	spared := s.spared()
-	for _, node := range s.Members.Nodes() {
-		if node.State != member.Removed && !slices.Contains(spared, node.ID) {
-			nodes = append(nodes, node.ID)
-		}
+// homes deals an input's pieces to some nodes' caches.
+func homes(problem *worker.Problem, nodes []int) replica.Homes {
+	if len(nodes) == 0 {
+		return nil
 	}
 	batch := int64(1)
 	for _, piece := range problem.Listed[0].Pieces {
@@ -77,21 +53,26 @@ func (s *Service) homes(problem *worker.Problem) replica.Homes {
 	return replica.InRuns(nodes, (problem.Inputs[0].Samples+batch-1)/batch)
 }
 
-func (s *Service) withHomes(c plan.Choice, problem *worker.Problem) plan.Choice {
-	if c.Placement == plan.Cache {
-		c.Homes = s.homes(problem)
+// homesOfPieces returns the homes, among some nodes, of all that a job reads.
+func homesOfPieces(problem *worker.Problem, nodes []int) (all [][2]int) {
+	among := homes(problem, nodes)
+	for i := range problem.Listed {
+		for k := range problem.Listed[i].Pieces {
+			first, second := among.Of(&problem.Listed[i].Pieces[k])
+			all = append(all, [2]int{first, second})
+		}
 	}
-	return c
+	return all
 }
 
-// cacheable reports whether the nodes' caches could hold all of a job's input at once, at both homes.
-func cacheable(ask plan.Request) bool {
-	var bytes, free int64
+// leastHomes returns how many usual nodes' caches could hold all of a job's input at once, at both homes.
+func leastHomes(ask plan.Request) int {
+	var bytes, free float64
 	for _, piece := range ask.Pieces {
-		bytes += piece.Bytes
+		bytes += float64(piece.Bytes)
 	}
 	for i := range ask.Nodes {
-		free += ask.Nodes[i].DiskFree
+		free += float64(ask.Nodes[i].DiskFree) / float64(len(ask.Nodes))
 	}
-	return float64(2*bytes) < replica.CacheShare*float64(free) && 2*len(ask.Pieces) < replica.MostCached*len(ask.Nodes)
+	return 1 + max(int(2*bytes/max(1, replica.CacheShare*free)), 2*len(ask.Pieces)/replica.MostCached)
 }

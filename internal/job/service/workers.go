@@ -50,7 +50,8 @@ func (r *run) gatherWorkers() error {
 	}
 	needed := r.choice.Nodes
 	if slices.ContainsFunc(r.stages, func(stage flow.Stage) bool { return stage.AtData }) {
-		needed = slices.Concat(needed, holders(r.pieces))
+		spared := r.Spared()
+		needed = slices.Concat(needed, slices.DeleteFunc(holders(r.pieces), func(node int) bool { return slices.Contains(spared, node) }))
 	}
 	held := map[int][]worker.Report{}
 	up := r.up()

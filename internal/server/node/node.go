@@ -189,6 +189,7 @@ func (n *node) work(ctx context.Context) (err error) {
 	s.store = store.New(store.Config{Clock: s.clock, Config: replica.Config{
 		Node: n.ID, Dirs: n.disks.Dirs, Duplicates: n.disks.Duplicates, Rack: n.Rack, CatalogHome: n.host.Home, Disk: n.Env.Disk, Scratch: n.Env.Scratch,
 		Catalog: cat, Members: s.members, Peers: s.peers, Buffers: n.buffers(), Pace: n.Tick, RepairAfter: n.RepairAfter,
+		Spared: func() []int { return s.jobs.Spared() },
 	}})
 	disks := n.disks.Paths()
 	s.monitor = load.NewMonitor(load.Config{Node: n.ID, Dirs: disks, Cores: n.Cores, Kernels: fft.Kernels(), Machine: n.Env.Machine, DisksBusy: s.store.Files.Busy})

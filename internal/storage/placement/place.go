@@ -69,7 +69,7 @@ func New(r *replica.Roster, sig api.Signal, pieces int64) *Placer {
 		p.primaries, p.first = r.Sites, int(xxh3.HashString(sig.Name)>>40)
 	}
 	if p.Key != api.ByScan && p.Key != api.ByStream {
-		p.runs = newRuns(r, p.primaries, pieces, xxh3.HashString(sig.Name))
+		p.runs = newRuns(r, p.primaries, len(packed) > 0, pieces, xxh3.HashString(sig.Name))
 	}
 	if p.Mirrors == api.Paired {
 		p.pair(r, packed)

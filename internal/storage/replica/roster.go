@@ -27,8 +27,9 @@ type Roster struct {
 	// Promised is the bytes that each segment keeps for the ingests under way.
 	Promised int64
 	// free is about the free bytes of each segment, and ample is how many give a segment a whole share of new pieces.
-	free  map[int]int64
-	ample int64
+	free   map[int]int64
+	ample  int64
+	spared func() []int
 
 	membersChanged, noticesChanged <-chan struct{}
 	following                      *catalog.Follower
@@ -45,7 +46,7 @@ func (s *Store) Roster() *Roster {
 			return r
 		}
 	}
-	r := &Roster{membersChanged: s.members.Changed(), following: following, Failed: map[int]bool{}, Full: map[int]bool{}, notices: map[int]notice{}, free: map[int]int64{}}
+	r := &Roster{spared: s.spared, membersChanged: s.members.Changed(), following: following, Failed: map[int]bool{}, Full: map[int]bool{}, notices: map[int]notice{}, free: map[int]int64{}}
 	if following != nil {
 		r.noticesChanged = following.Changed()
 		for _, e := range following.Entries() {
@@ -107,6 +108,14 @@ func (r *Roster) Share(segment int) float64 {
 		return float64(free) / float64(r.ample)
 	}
 	return 1
+}
+
+// Spared lists the nodes that jobs keep off.
+func (r *Roster) Spared() []int {
+	if r.spared == nil {
+		return nil
+	}
+	return r.spared()
 }
 
 // Is reports whether a node exists and is in some state.

@@ -55,6 +55,8 @@ type Config struct {
 	Rack string
 	// CatalogHome, if set, returns the directory in which this node's member of the catalog runs, or "".
 	CatalogHome func() string
+	// Spared, if set, lists the nodes that jobs keep off.
+	Spared func() []int
 	// Pace is the tick of background work, 2 s if zero.
 	Pace time.Duration
 	// RepairAfter is how long a node may be down before it counts as lost, 30 ticks if zero.
@@ -82,6 +84,7 @@ type Store struct {
 	dirs        map[int]string
 	rack        string
 	catalogHome func() string
+	spared      func() []int
 	sharing     map[int]int64 // by segment: how many of them draw on its free space
 
 	notices    atomic.Pointer[catalog.Follower] // nil until WatchDisks has reached the catalog
@@ -107,7 +110,7 @@ func New(c Config) *Store {
 	dirs := slices.DeleteFunc(slices.Collect(maps.Values(c.Dirs)), func(dir string) bool { return dir == "" })
 	buffers := cmp.Or(c.Buffers, MostBuffers)
 	s := &Store{
-		self: c.Node, pace: cmp.Or(c.Pace, defaultPace), catalog: c.Catalog, members: c.Members, peers: c.Peers,
+		spared: c.Spared, self: c.Node, pace: cmp.Or(c.Pace, defaultPace), catalog: c.Catalog, members: c.Members, peers: c.Peers,
 		segments: map[int]*segment.Segment{}, reads: newSpeeds(c.Node), writes: newSpeeds(c.Node),
 		batchRoom: spool.NewBudget(buffers, dirs, c.Scratch), copyRoom: spool.NewBudget(buffers, nil, c.Scratch),
 		rack: c.Rack, catalogHome: c.CatalogHome, dirs: c.Dirs, cache: cache{dirs: dirs, scratch: c.Scratch, pieces: map[cacheKey]*cached{}},
