@@ -43,6 +43,8 @@ type Grant struct {
 	Nodes []int `json:"nodes"`
 	// Cached lists the nodes whose caches the plan finds the input in. It includes any that are down.
 	Cached []int `json:"cached,omitempty"`
+	// Crowding is the delay to other users, as it is priced, from a second's work on each of the nodes.
+	Crowding float64 `json:"crowding,omitempty"`
 	// Memory is reserved on each of the nodes, and Disk on all of them together.
 	Memory int64 `json:"memory"`
 	Disk   int64 `json:"disk"`

@@ -151,7 +151,12 @@ func (v *view) price(b *plan.Alternative, team []*node) plan.Price {
 	if wait = max(wait, room); b.Serving > 0 {
 		wait = max(wait, v.sending)
 	}
-	return plan.Price{Wait: wait, Total: wait + b.Seconds*b.Speed/speed + thrift*float64(v.users)*b.Work/float64(len(v.nodes))}
+	return plan.Price{Wait: wait, Total: wait + b.Seconds*b.Speed/speed + v.delay(b.Work)}
+}
+
+// delay returns the price of some node-seconds of work, to the other users.
+func (v *view) delay(work float64) float64 {
+	return thrift * float64(v.users) * work / float64(max(1, len(v.nodes)))
 }
 
 // posting is a plan on some nodes.
@@ -226,6 +231,7 @@ func (v *view) cheapest() (*Grant, []plan.Price) {
 		g.Nodes = append(g.Nodes, n.id)
 	}
 	slices.Sort(g.Nodes)
+	g.Crowding = v.delay(float64(len(g.Nodes)))
 	g.Memory, g.Disk = alt.Memory, alt.Disk
 	return g, prices
 }

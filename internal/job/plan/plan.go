@@ -5,6 +5,8 @@
 package plan
 
 import (
+	"time"
+
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
@@ -92,6 +94,8 @@ type Choice struct {
 	Kernels string `json:"kernels,omitempty"`
 	// Homes are the nodes that cache the input, if that is the placement. The caller deals them into runs.
 	Homes []int `json:"homes,omitempty"`
+	// Crowding is that of the job's grant. The caller sets it.
+	Crowding float64 `json:"crowding,omitempty"`
 	// SlowDisks lists the nodes that should get no second copies of the result.
 	SlowDisks []int `json:"slow_disks,omitempty"`
 
@@ -101,6 +105,14 @@ type Choice struct {
 	// Memory is what the job holds on each of its nodes, and Disk what it writes on all.
 	Memory int64 `json:"memory"`
 	Disk   int64 `json:"disk"`
+}
+
+// Advice returns a stage's advice to the scheduler. Where other users wait, a node that has run out of
+// this job's tasks is not idle, so moving a task to it also costs what that delays them by.
+func (c *Choice) Advice(stage int) schedule.Advice {
+	advice := c.Stages[stage].Advice
+	advice.Move = time.Duration(float64(advice.Move) * (1 + c.Crowding))
+	return advice
 }
 
 // Speed returns how quick a node is expected to be, where the mean of the job's nodes is 1.

@@ -126,7 +126,7 @@ func (d *driver) choose(ctx context.Context, r *record, ask plan.Request) (plan.
 		if err != nil {
 			return plan.Choice{}, err
 		}
-		if choice, err := planner.Fit(r.Alternatives, r.Grant.Plan, r.Grant.Nodes, r.Grant.Cached); err == nil {
+		if choice, err := r.fit(planner, r.Grant); err == nil {
 			return choice, nil
 		}
 	}
@@ -138,7 +138,14 @@ func (d *driver) choose(ctx context.Context, r *record, ask plan.Request) (plan.
 	if err != nil {
 		return plan.Choice{}, err
 	}
-	return planner.Fit(r.Alternatives, v.Grant.Plan, v.Grant.Nodes, v.Grant.Cached)
+	return r.fit(planner, v.Grant)
+}
+
+// fit returns the plan that a grant names.
+func (r *record) fit(planner *plan.Planner, g *admit.Grant) (plan.Choice, error) {
+	choice, err := planner.Fit(r.Alternatives, g.Plan, g.Nodes, g.Cached)
+	choice.Crowding = g.Crowding
+	return choice, err
 }
 
 // reopen takes the inputs as they lie now, for a run that is about to be planned.

@@ -66,7 +66,7 @@ func (d *driver) runTasks(ctx context.Context, w work) (*reports, error) {
 	r.schedule = schedule.New(schedule.Graph{
 		Stages: r.stages, Needs: program.Needs, Deal: d.record.Plan.Placement == plan.Naive,
 		Sources: len(holders(r.pieces)),
-		Advice:  func(stage int) schedule.Advice { return r.choice.Stages[stage].Advice },
+		Advice:  func(stage int) schedule.Advice { return r.choice.Advice(stage) },
 		Near:    r.near,
 	})
 	d.involve(slices.Concat(holders(r.pieces), d.record.Plan.Nodes)...)

@@ -155,7 +155,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if v.Full != nil {
 		return nil, v.Full
 	}
-	choice, err := planner.Fit(d.Alternatives, v.Grant.Plan, v.Grant.Nodes, v.Grant.Cached)
+	choice, err := d.fit(planner, v.Grant)
 	if err != nil {
 		return nil, err
 	}
