@@ -1,5 +1,7 @@
 package plan
 
+import "math"
+
 // nothing is the largest fraction that is only rounding.
 const nothing = 1e-12
 
@@ -15,6 +17,10 @@ func (u usage) plus(times float64, o usage) usage {
 func (u usage) link() float64 { return greater(u.in, u.out) }
 
 func (u usage) most() float64 { return greater(greater(u.processors, u.disks), u.link()) }
+
+// joint returns the node-seconds that a usage takes from other jobs. On a busy cluster both processors and links
+// are scarce, so neither hides wholly behind the other (journal/three-hundred-machines.md).
+func (u usage) joint() float64 { return greater(math.Hypot(u.processors, u.out), u.disks) }
 
 // burden is what a stage asks of one node: serving + share × own.
 type burden struct {

@@ -37,7 +37,7 @@ type priced struct {
 	layoutPlan
 	Cost
 	predicted []Stage
-	// work is the node-seconds of the resource that it needs most, and serving the part of
+	// work is its node-seconds, by usage.joint, and serving the part of
 	// that which falls on holders of the input that are not among the plan's nodes.
 	work, serving float64
 	overflow      bool // some node would run out of disk
@@ -84,14 +84,8 @@ func (p *pricer) price(plan layoutPlan) priced {
 		}
 	}
 	// Each byte of the wire is counted where it is sent.
-	switch out.work = max(work.processors, work.disks, work.out); out.work {
-	case work.processors:
-		out.serving = serving.processors
-	case work.disks:
-		out.serving = serving.disks
-	default:
-		out.serving = serving.out
-	}
+	out.work = work.joint()
+	out.serving = out.work * serving.joint() / (serving.joint() + work.plus(-1, serving).joint() + nothing)
 	// All nodes share a trunk, so a second of it is a second of each.
 	out.work = max(out.work, p.crossing(float64(out.WireBytes))*float64(len(p.nodes)))
 	return out

@@ -108,9 +108,10 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 	every("mending damaged files", k.mendDamage)
 	every("sorting files after a restore", (&sorter{Keeper: k}).step)
 	// Every busy node may ask the catalog at each step of these, so on a large cluster they are rarer.
-	rare := s.Pace * time.Duration(s.Catalog.Timeouts().Slack)
-	tasks.Go(func() { k.repeat(ctx, rare, "repairing", k.repairer.step) })
-	tasks.Go(func() { k.repeat(ctx, rare, "collecting files", (&collector{Keeper: k}).step) })
+	// Every node of every job collects, so together they then ask no more often on 1,000 nodes than on 75.
+	slack := time.Duration(s.Catalog.Timeouts().Slack)
+	tasks.Go(func() { k.repeat(ctx, s.Pace*slack, "repairing", k.repairer.step) })
+	tasks.Go(func() { k.repeat(ctx, s.Pace*slack*slack, "collecting files", (&collector{Keeper: k}).step) })
 	tasks.Go(func() { k.files.Scrub(ctx, k.doubted.add) })
 	s.Members.Lead(ctx, janitorName, func(ctx context.Context, _ catalog.Cond) {
 		j := &janitor{Keeper: k, lastCensus: time.Now()}
