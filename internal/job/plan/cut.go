@@ -78,9 +78,10 @@ func (s *Planner) tasksFor(nodes []int, perCore float64) int {
 	return 1 << int(math.Round(math.Log2(cores*perCore)))
 }
 
-// bestCut prices a plan with ever more tasks, until that makes it clearly dearer. A price may
+// bestCuts prices a plan with ever more tasks, until that makes it clearly dearer. A price may
 // stand still over a doubling and then fall, as when tasks become as short as stored pieces.
-func (s *Planner) bestCut(ctx context.Context, w way, plan layoutPlan, fallback cut) candidate {
+// It returns the quickest cut, and also the one with the least work if that is clearly less, for a busy cluster.
+func (s *Planner) bestCuts(ctx context.Context, w way, plan layoutPlan, fallback cut) []candidate {
 	var tried []candidate
 	least, margin := math.Inf(1), 0.0
 	if w.method.AllToAll {
@@ -100,10 +101,14 @@ func (s *Planner) bestCut(ctx context.Context, w way, plan layoutPlan, fallback 
 		tried, least = append(tried, candidate{priced: next, shape: c.shape}), min(least, next.Seconds)
 	}
 	if k := slices.IndexFunc(tried, func(c candidate) bool { return c.Seconds <= least*(1+margin) }); k >= 0 {
-		return tried[k]
+		lean := slices.MinFunc(tried, func(a, b candidate) int { return cmp.Compare(a.work, b.work) })
+		if lean.work*(1+finerMargin) < tried[k].work {
+			return []candidate{tried[k], lean}
+		}
+		return tried[k : k+1]
 	}
 	plan.stages = fallback.stages
-	return candidate{priced: s.price(plan), shape: fallback.shape}
+	return []candidate{{priced: s.price(plan), shape: fallback.shape}}
 }
 
 // outdone reports whether no cut of a plan could win, because another method is quicker and does less

@@ -137,14 +137,11 @@ func (l *layout) holding(nodes []int) (holders int) {
 	return holders
 }
 
-// evenLayout is the input after a rebalance, on as many nodes as it has pieces.
+// evenLayout is the input after a rebalance: in runs of at least two pieces, on as many nodes as that allows.
 func (c *cluster) evenLayout(order []int, pieces int, bytes float64) *layout {
-	l := &layout{bytes: bytes, pieces: pieces, runs: pieces, held: make([]float64, len(c.nodes)), supply: make([]float64, len(c.nodes))}
-	l.holders, l.local = order[:min(len(order), pieces)], l.supply
-	l.mostFirst = max(2, (pieces+len(l.holders)-1)/len(l.holders)) // a new signal's runs are no shorter
-	if pieces >= 2*len(l.holders) {                                // it is then stored in runs
-		l.runs = len(l.holders)
-	}
+	l := &layout{bytes: bytes, pieces: pieces, held: make([]float64, len(c.nodes)), supply: make([]float64, len(c.nodes))}
+	l.runs = min(len(order), pieces, max(2, pieces/2))
+	l.holders, l.local, l.mostFirst = order[:l.runs], l.supply, (pieces+l.runs-1)/l.runs
 	for _, i := range l.holders {
 		l.supply[i] = 1 / float64(len(l.holders))
 		l.held[i] = min(1, 2*l.supply[i])

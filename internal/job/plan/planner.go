@@ -145,20 +145,20 @@ func (s *Planner) tryWay(ctx context.Context, w way, first cut) {
 	var move priced // of the placement in hand
 	tryOne := func(w way, placement string, nodes []int, in *layout) {
 		plan := layoutPlan{nodes: nodes, input: in, dealt: placement == Naive}
-		var c candidate
+		var cuts []candidate
 		if !s.outdone(w, plan, first) {
-			c = s.bestCut(ctx, w, plan, first)
+			cuts = s.bestCuts(ctx, w, plan, first)
 		} else if len(nodes) == len(s.order) && !w.relay { // to show how far behind it is
-			c = s.oneCut(w, plan, first)
-		} else {
-			return
+			cuts = append(cuts, s.oneCut(w, plan, first))
 		}
-		c.method, c.placement, c.move = w.method, placement, move
-		if placement == Spread && r.Width == 0 { // more nodes than tasks would only stand by
-			most := slices.MaxFunc(c.stages, func(a, b flow.Stage) int { return a.Tasks - b.Tasks })
-			c.nodes = nodes[:max(1, min(len(nodes), most.Tasks))]
+		for _, c := range cuts {
+			c.method, c.placement, c.move = w.method, placement, move
+			if placement == Spread && r.Width == 0 { // more nodes than tasks would only stand by
+				most := slices.MaxFunc(c.stages, func(a, b flow.Stage) int { return a.Tasks - b.Tasks })
+				c.nodes = nodes[:max(1, min(len(nodes), most.Tasks))]
+			}
+			s.found = append(s.found, c)
 		}
-		s.found = append(s.found, c)
 	}
 	try := func(placement string, nodes []int, in *layout) {
 		if ctx.Err() != nil {

@@ -3,6 +3,7 @@ package placement
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -32,7 +33,7 @@ func placerOf(roster *replica.Roster, name string, pieces int) (*Placer, func(or
 
 func TestRunsShareANodeAndKeepSegmentsEven(t *testing.T) {
 	for _, c := range []struct{ nodes, pieces, runs int }{
-		{4, 0, 0}, {4, 7, 7}, {4, 16, 4}, {4, 128, 4}, {4, 4096, 128}, {3, 96, 3}, {8, 4096, 128}, {75, 2048, 75}, {75, 4200, 150},
+		{4, 0, 0}, {4, 3, 3}, {4, 7, 3}, {300, 64, 32}, {4, 16, 4}, {4, 128, 4}, {4, 4096, 128}, {3, 96, 3}, {8, 4096, 128}, {75, 2048, 75}, {75, 4200, 150},
 	} {
 		p, want := placerOf(evenRoster(c.nodes), "x", c.pieces)
 		route, held, runs := p.Route(0, 0), map[int]int{}, 0
@@ -53,6 +54,49 @@ func TestRunsShareANodeAndKeepSegmentsEven(t *testing.T) {
 		for segment, n := range held {
 			if sites := 4 * c.nodes; n < c.pieces/sites || n > (c.pieces+sites-1)/sites {
 				t.Errorf("%+v: segment %d has %d pieces", c, segment, n)
+			}
+		}
+	}
+}
+
+func TestShortSignalsLieOnNeighboursAndShareAllTheNodes(t *testing.T) {
+	const nodes, pieces, signals = 300, 64, 600
+	roster, held := evenRoster(nodes), make([]int, nodes)
+	for name := range signals {
+		_, want := placerOf(roster, strconv.Itoa(name), pieces)
+		on, pairs := map[int]bool{}, make([]Pair, pieces)
+		for i := range pairs {
+			pairs[i] = Pair{*want(i)[0], *want(i)[1]}
+			on[pairs[i][0].Node], on[pairs[i][1].Node] = true, true
+		}
+		ends := 0
+		for node := range on {
+			if held[node]++; !on[(node+1)%nodes] {
+				ends++
+			}
+		}
+		if len(on) != pieces/2 || ends != 1 {
+			t.Fatalf("signal %d lies on %v", name, slices.Sorted(maps.Keys(on)))
+		}
+		before := slices.Clone(pairs)
+		if Spread(roster, pairs); !slices.Equal(before, pairs) {
+			t.Fatalf("signal %d would be moved", name)
+		}
+	}
+	if slices.Max(held) > 2*slices.Min(held) {
+		t.Errorf("nodes have from %d to %d of the signals", slices.Min(held), slices.Max(held))
+	}
+}
+
+func TestShortSignalsKeepOffSparedNodes(t *testing.T) {
+	var ring [][]replica.Site
+	for node := range 64 {
+		ring = append(ring, []replica.Site{{Node: node}})
+	}
+	for seed := range uint64(64) {
+		for _, sites := range neighbours(ring, 32, []int{0, 1, 2, 3, 4, 5, 6}, seed)[:32] {
+			if sites[0].Node < 7 {
+				t.Fatalf("seed %d takes node %d", seed, sites[0].Node)
 			}
 		}
 	}

@@ -10,8 +10,11 @@ import (
 )
 
 // Spread changes as few of the pairs of a version's pieces as will put its first copies evenly on all segments, and its second on all nodes.
-// With too few pieces for runs, second copies may lie anywhere, as they may when they are written.
+// With too few pieces for a run on every node, second copies may lie anywhere, and nothing moves if the runs are already as short as any.
 func Spread(r *replica.Roster, pairs []Pair) {
+	if shortestRuns(pairs) {
+		return
+	}
 	var disks []Disk
 	for _, site := range r.Sites {
 		if !r.Failed[site.Segment] {
@@ -28,6 +31,16 @@ func Spread(r *replica.Roster, pairs []Pair) {
 		}
 		shift(r, pairs, role, s.deltas(1, held, []Aim{EvenDisks, EvenNodes}[role]))
 	}
+}
+
+// shortestRuns reports whether some pieces' first copies lie as a new signal's would on any larger cluster.
+func shortestRuns(pairs []Pair) bool {
+	held := map[int]int{}
+	for _, pair := range pairs {
+		held[pair[0].Node]++
+	}
+	runs := len(pairs) / leastRun
+	return runs > 1 && slices.Max(slices.Collect(maps.Values(held))) <= (len(pairs)+runs-1)/runs && len(held) == runs
 }
 
 // Shed changes the pairs of a version's pieces, which have some sizes, so that the disks come nearer to even.
