@@ -84,6 +84,11 @@ func TestSpreadKeepsCopiesApartAndEvensTheFirst(t *testing.T) {
 		if to <= from { // the one node that is short may have the second copies of all that the fullest could give
 			within = 2
 		}
+		if slices.Max(held) <= leastRun+1 { // a signal that is short for its cluster keeps its runs, on fewer nodes
+			if held = slices.DeleteFunc(held, func(n int) bool { return n == 0 }); len(held) < min(len(r.Nodes), len(pairs)/leastRun) {
+				t.Fatalf("only %d nodes have first copies of %d pieces", len(held), len(pairs))
+			}
+		}
 		if racks == 0 && slices.Max(held)-slices.Min(held) > within {
 			t.Fatalf("the nodes have %v first copies", held)
 		}
