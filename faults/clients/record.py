@@ -41,6 +41,7 @@ class User(Caller):
     """Each public method is one step of a role. A name has one writer, and all that exist are in `stock`."""
 
     stock: list[str] = []
+    width = 1  # of a wide job
 
     def __init__(self, args, prefix, name, user="member", tied=False):
         self.args, self.prefix, self.count = args, prefix, itertools.count()
@@ -179,7 +180,8 @@ class User(Caller):
     def wide(self):
         """Run a job on many nodes."""
         into, method = self._new_name(), self.random.choice(("subbands", "transpose"))
-        if self._run(self._input, 10.0, into, skim=True, method=method, placement="spread", width=32):
+        options = {"method": method, "placement": "spread", "width": self.width}
+        if self._run(self._input, 10.0, into, skim=True, **options):
             self._drop(into, purge=False)
 
     def flood(self):
@@ -260,6 +262,7 @@ def work(args):
     operator = User(args, prefix, "operator", "admin")
     for project in "closed", "ajar":
         operator.db.add_project(f"{prefix}_{project}", [f"{prefix}_member"])
+    User.width = len(operator.db.status()["nodes"]) * 3 // 4
     operator.once("python", "begin", dict, prefix=prefix, utc=time.time())
     steps = [User(args, prefix, "long").long, User(args, prefix, "keeper", "admin").keeper]
     steps += [User(args, prefix, "flood", "flooder").flood, User(args, prefix, "wide").wide]
