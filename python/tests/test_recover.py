@@ -44,6 +44,20 @@ def test_the_trash(db, name):
         db.undrop(name)
 
 
+def test_a_version_whose_list_of_rows_is_lost_can_be_dropped(db, name, monkeypatch):
+    def info(signal):
+        raise chirpdb.Unavailable(f"{signal}: the list of its rows is unavailable")
+
+    for append in range(4):
+        db.ingest(name, [append, 1], append=append > 0)
+    monkeypatch.setattr(db, "info", info)
+    db.drop(name + "@4")
+    db.drop(name + "@2", purge=True)
+    assert [s.version for s in db.list(name, versions=True)] == [1, 3]
+    db.drop(name, purge=True)
+    assert not db.list(name) + db.list(name, trash=True)
+
+
 def test_an_interrupted_ingest_closes(db, name, noise, monkeypatch):
     def interrupt(done, total):
         if done:

@@ -88,8 +88,7 @@ class Client:
         pages = self._pages(prefix=prefix, versions=versions, trash=trash, **where_query(where))
         return [Signal(self._cluster, info) for info in pages]
 
-    def _pages(self, **query: Any) -> Iterator[dict[str, Any]]:
-        after = None
+    def _pages(self, after: str | None = None, **query: Any) -> Iterator[dict[str, Any]]:
         while after != "":
             page = self._cluster.call("GET", "/v1/signals", after=after, **query)
             yield from page["signals"] or ()
@@ -105,14 +104,16 @@ class Client:
         A recording goes to the trash for 7 days. `purge` deletes it for good, even if it is there already.
         """
         ref = reference_to(signal)
-        name, numbered, _ = ref.partition("@")
+        name, numbered, number = ref.partition("@")
         # The request names the last version it means. Repeated, it then spares whatever has taken the name since.
-        trashed = self._pages(name=name, trash=True) if purge else ()
-        versions = [info["version"] for info in trashed if ref in (name, f"{name}@{info['version']}")]
-        if not versions:
-            versions.append(self.info(ref)["version"])
-        if not numbered:
-            versions += [info["version"] for info in self._pages(name=name, versions=True)]
+        # Listings tell that even of a version that has lost its list of rows, which `info` needs.
+        after = f"{name}@{int(number) - 1}" if number.isdecimal() and int(number) > 1 else None
+        versions = []
+        for trash in {False, purge}:
+            listed = self._pages(after, name=name, versions=True, trash=trash, limit=1 if numbered else None)
+            meant = itertools.islice(listed, 1) if numbered else listed
+            versions += [info["version"] for info in meant if ref in (name, f"{name}@{info['version']}")]
+        versions = versions or [self.info(ref)["version"]]  # which says why there is none
         query = {"name": ref, "through": max(versions), "purge": purge}
         if purge:  # which nothing undoes
             self._once(lambda address: self._cluster.send(address, "DELETE", with_query("/v1/signal", query)))
