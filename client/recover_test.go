@@ -99,13 +99,21 @@ func closingAtThePrefix(t *testing.T, c *client.Client) {
 	}
 	expect(t, second(c.Ingest(ctx, "cut", holed, client.IngestOptions{Saved: func(client.Batch) { others.Done() }})), broken)
 	expect(t, errors.Join(second(c.Drop(ctx, "cut")), second(c.Undrop(ctx, "cut"))), nil)
-	closed, err := c.CloseIngestAtPrefix(ctx, "cut")
+	closed, err := c.CloseIngest(ctx, "cut")
 	if err != nil || closed.Open || closed.Samples != 2*batch || closed.Discarded != batch {
 		t.Fatalf("got %+v, %v", closed, err)
 	}
 	n.matches(t, c, closed.Signal, closed.Range(0, 2*batch))
 	expect(t, second(c.Submit(ctx, dedisperse("cut", 1, "cut.clean"))), nil)
 	expect(t, second(c.Ingest(ctx, "cut", n.source(), client.IngestOptions{})), client.ErrExists) // not all of it is saved
+
+	others.Add(3)
+	expect(t, second(c.Ingest(ctx, "holed", holed, client.IngestOptions{Saved: func(client.Batch) { others.Done() }})), broken)
+	closed, err = c.CloseIngestWithGaps(ctx, "holed")
+	if err != nil || closed.Open || closed.Samples != 4*batch || closed.Missing != batch || closed.Discarded != 0 {
+		t.Fatalf("with gaps, got %+v, %v", closed, err)
+	}
+	n.matches(t, c, closed.Signal, closed.Range(3*batch, 4*batch))
 }
 
 func aChangedSource(t *testing.T, c *client.Client) {

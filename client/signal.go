@@ -147,22 +147,22 @@ func (c *Client) UndropInto(ctx context.Context, name, into string) (Dropped, er
 	return call[Dropped](ctx, c, brief, post(named("/v1/undrop", name)+"&into="+url.QueryEscape(into), nil))
 }
 
-// CloseIngest ends an open ingest, so that jobs can use it. Every saved batch is kept, and those missing before the last become gaps.
+// CloseIngest ends an open ingest at its unbroken prefix, so that jobs can use it. Batches that were saved beyond it are discarded.
 func (c *Client) CloseIngest(ctx context.Context, name string) (Closed, error) {
 	return c.closeIngest(ctx, name, false)
 }
 
-// CloseIngestAtPrefix ends an open ingest at its first missing batch, and discards those that were saved beyond it.
-func (c *Client) CloseIngestAtPrefix(ctx context.Context, name string) (Closed, error) {
+// CloseIngestWithGaps keeps every saved batch instead, and makes gaps of those that are missing before the last.
+func (c *Client) CloseIngestWithGaps(ctx context.Context, name string) (Closed, error) {
 	return c.closeIngest(ctx, name, true)
 }
 
-func (c *Client) closeIngest(ctx context.Context, name string, prefix bool) (Closed, error) {
+func (c *Client) closeIngest(ctx context.Context, name string, gaps bool) (Closed, error) {
 	info, err := c.Info(ctx, name)
 	if err != nil || !info.Open {
 		return Closed{SignalInfo: info}, err
 	}
-	return call[Closed](ctx, c, lasting, post("/v1/ingest/close", api.CloseIngest{Ref: info.Ref(), Saved: !prefix, Prefix: prefix}))
+	return call[Closed](ctx, c, lasting, post("/v1/ingest/close", api.CloseIngest{Ref: info.Ref(), Saved: gaps, Prefix: !gaps}))
 }
 
 // AcceptLoss makes a new version of a recording, in which whatever is lost

@@ -11,7 +11,7 @@ Each has a test that failed before its fix. The worst come first.
 
 | Flaw | Found by | Fix |
 |---|---|---|
-| `close` discarded acknowledged batches beyond a missing one: up to 256, now that they are sent in runs | known | Missing batches become gaps |
+| `close` discarded acknowledged batches beyond a missing one: up to 256, now that they are sent in runs | known | `close --gaps` keeps them |
 | A recording whose loss had been accepted could not be dumped, since it has no fingerprint | reading | A dump needs none |
 | One full disk, with the other nodes out of reach for a moment, deleted recordings from the trash | reading | Full disks are blamed only if fewer than two live nodes had room |
 | So did the load of a result | reading | Only recordings take the trash's room |
@@ -29,7 +29,8 @@ adds 14% to a file of 256 KiB and 4% to one of 1 MiB. One halted the nodes befor
 ## Choices
 
 **Closing.** Refusing to close over a hole loses nothing, but leaves the owner of a dead pipe a choice between no jobs and discarding. Gaps keep
-everything, and jobs already allow for them. Their cost is zeros on disk, and a recording that is mostly gap if it was broken off early, so `--prefix` remains.
+everything, and jobs already allow for them. Their cost is zeros on disk, and a recording that is mostly gap if it was broken off early, so the prefix remains.
+Gaps were the default at first. But the interface defines `close` as ending at the unbroken prefix, and a pipe, whose source can't be read again, sends its batches in order. So they are an option.
 Sending the zeros as ordinary batches would have been less code, but a close that failed half way would then stop the ingest from being resumed. So they enter with the close's own
 transaction, and are kept across its lost races.
 
@@ -67,7 +68,7 @@ By reasoning.
 - A rebalance passes over a version whose move fails, even for a passing cause, and may then end with the disks uneven. It reports its spread.
 - A request for maintenance that fails after marking its node, and then can't reach the catalog, leaves the mark until it runs out.
 - Cached pieces are not given up when the disks fill, before the trash is. They take at most a tenth of what was free.
-- The fault harness closes ingests only with `--prefix`.
+- The fault harness closes ingests only at their prefix.
 
 ## Not read
 

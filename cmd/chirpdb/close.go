@@ -11,18 +11,18 @@ import (
 )
 
 func init() {
-	var prefix bool
+	var gaps bool
 	cmd := &cobra.Command{
 		Use:   "close NAME",
 		Short: "End an interrupted ingest, so that jobs can use what was saved",
-		Long: `End an open ingest after its last saved batch, so that jobs can use it.
-Batches that are missing before that become gaps. If you still have the
-source, run the same ingest again instead: a closed one takes no more.`,
+		Long: `End an open ingest at its unbroken prefix, so that jobs can use it. Batches
+that were saved beyond a missing one are discarded, unless you add --gaps. If you
+still have the source, run the same ingest again instead: a closed one takes no more.`,
 		Args: cobra.ExactArgs(1),
 		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
 			end := c.CloseIngest
-			if prefix {
-				end = c.CloseIngestAtPrefix
+			if gaps {
+				end = c.CloseIngestWithGaps
 			}
 			closed, err := end(ctx, args[0])
 			if err != nil {
@@ -39,6 +39,6 @@ source, run the same ingest again instead: a closed one takes no more.`,
 			})
 		}),
 	}
-	cmd.Flags().BoolVar(&prefix, "prefix", false, "end at the first missing batch, and discard those saved beyond it")
+	cmd.Flags().BoolVar(&gaps, "gaps", false, "keep every saved batch, and make gaps of those missing between")
 	root.AddCommand(cmd)
 }

@@ -67,7 +67,7 @@ def test_an_interrupted_ingest_closes(db, name, noise, monkeypatch):
     monkeypatch.setattr(chirpdb.ingest, "PARALLEL", 2)
     with pytest.raises(KeyboardInterrupt):
         db.ingest(name, data, progress=interrupt)
-    closed = db.close_ingest(name, prefix=True)
+    closed = db.close_ingest(name)
     assert not closed.open
     assert_array_equal(closed[:, 0, 0], data[: len(closed)])
 

@@ -18,9 +18,9 @@ func (p *parser) alter() *Statement {
 	p.Expect("signal")
 	name := p.signalName()
 	if p.Accept("close") {
-		prefix := p.Accept("prefix")
+		gaps := p.Accept("with", "gaps")
 		return p.change("ALTER SIGNAL", "versions", func(ctx context.Context, params []any) (string, error) {
-			return p.closeIngest(ctx, name(params), prefix)
+			return p.closeIngest(ctx, name(params), gaps)
 		})
 	} else if p.Accept("accept", "loss") {
 		return p.change("ALTER SIGNAL", "versions", func(ctx context.Context, params []any) (string, error) { return p.acceptLoss(ctx, name(params)) })

@@ -180,14 +180,14 @@ class Client:
 
         self._cluster.retry(BRIEF, None, attempt)
 
-    def close_ingest(self, signal: str | Signal, *, prefix: bool = False) -> Signal:
-        """End an open ingest, so that jobs can use it. Missing batches become gaps.
+    def close_ingest(self, signal: str | Signal, *, gaps: bool = False) -> Signal:
+        """End an open ingest at its unbroken prefix, so that jobs can use it. Batches beyond are discarded.
 
-        With `prefix` it ends at the first missing batch, and those saved beyond are discarded.
+        With `gaps` every saved batch is kept, and those missing between become gaps.
         """
         info = self.info(signal)
         if info["open"]:
-            request = {"name": info["name"], "version": info["version"], "prefix" if prefix else "saved": True}
+            request = {"name": info["name"], "version": info["version"], "saved" if gaps else "prefix": True}
             info = self._cluster.call("POST", "/v1/ingest/close", request, LASTING)
         return Signal(self._cluster, info)
 
