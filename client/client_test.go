@@ -113,7 +113,7 @@ func anyBoxReadsBack(t *testing.T, cluster *clustertest.Cluster) {
 	expect(t, c.Read(t.Context(), s, s.Range(0, 10), make([]byte, 39)), client.ErrInvalid)
 }
 
-// Batches are not sent in order, and closing keeps only an unbroken prefix.
+// Batches are not sent in order, so one that fails must not stop those before it.
 func aDamagedSourceIsStoredUpToTheDamage(t *testing.T, cluster *clustertest.Cluster) {
 	const sound = 1 << 22 // samples
 	c, n, damage := cluster.Client(), newNoise(3<<21, 46), errors.New("a bad block")

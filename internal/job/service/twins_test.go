@@ -17,19 +17,24 @@ func TestTwinsCommitOnTwoNodes(t *testing.T) {
 	c := newCluster(t, 2, smallMemory)
 	request := c.request()
 	request.Method, request.SecondCopy, request.DMs = method.Subbands, plan.Computed, []float64{1}
-	// A node whose own disk was slow for a moment would read the input from the other.
-	c.on("/replica/get", func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
-		httperr.Write(w, errs.NotFound.Errorf("read your own copy"))
-	})
-	job := c.wait(0, c.submit(request).ID)
-	c.intercept.Store(nil)
-	c.verify(0, job)
-	// Both nodes have all the input, so the stage has only the edge series to move, and those of
-	// any task that was stolen. One node may rightly relieve the other, if that is slow for a while.
-	// With its overlaps, a task takes about 32 bytes of series for each of its samples.
-	stolen := c.stolenSamples(job)
-	if last := job.Stages[len(job.Stages)-1]; job.SecondCopy != plan.Computed || last.WireBytes > job.Samples/16+48*stolen {
-		t.Errorf("the second copy was %s, in a stage of %+v, after the theft of %d samples", job.SecondCopy, last, stolen)
+	// One node may rightly relieve the other, if that is slow for a while, but not in every job.
+	for jobs, stolen := 0, int64(1); stolen > 0; jobs++ {
+		if jobs == 16 {
+			t.Fatal("in every job, some twins shared a node")
+		}
+		// A node whose own disk was slow for a moment would read the input from the other.
+		c.on("/replica/get", func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			httperr.Write(w, errs.NotFound.Errorf("read your own copy"))
+		})
+		job := c.wait(0, c.submit(request).ID)
+		c.intercept.Store(nil)
+		c.verify(0, job)
+		// Both nodes have all the input, so the stage has only the edge series to move, and those of any task
+		// that was stolen. With its overlaps, a task takes about 32 bytes of series for each of its samples.
+		stolen = c.stolenSamples(job)
+		if last := job.Stages[len(job.Stages)-1]; job.SecondCopy != plan.Computed || last.WireBytes > job.Samples/16+48*stolen {
+			t.Errorf("the second copy was %s, in a stage of %+v, after the theft of %d samples", job.SecondCopy, last, stolen)
+		}
 	}
 }
 
