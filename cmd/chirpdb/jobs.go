@@ -55,11 +55,13 @@ func init() {
 }
 
 // cancelAll starts with the newest job, so that none starts in the place of one that was stopped.
-// It looks again until there are none, since their submission may have been going on.
+// It looks again until there are none, since their submission may have been going on. That stops
+// only when it finds a job cancelled, so the newest is cancelled even if it has ended.
 func cancelAll(ctx context.Context, c *client.Client, filter client.JobFilter, jobs []client.Job) (_ []client.Job, err error) {
-	for err == nil && api.CountJobs(jobs) != (api.JobCounts{}) {
+	for told := ""; err == nil && len(jobs) > 0 && (jobs[0].ID != told || api.CountJobs(jobs) != (api.JobCounts{})); {
+		told = jobs[0].ID
 		for _, job := range jobs {
-			if !job.State.Ended() {
+			if !job.State.Ended() || job.ID == told {
 				if _, err := c.Cancel(ctx, job.ID); err != nil {
 					return nil, err
 				}

@@ -53,6 +53,8 @@ type Job struct {
 	Request   JobRequest  `json:"request"`
 	Submitted time.Time   `json:"submitted"`
 	Error     *errs.Error `json:"failure,omitempty"`
+	// CancelledLate says that it had ended when it was cancelled, which still stops a submission that it is part of. Lists leave it out.
+	CancelledLate bool `json:"cancelled_late,omitempty"`
 
 	JobResult
 	Results         []JobResult `json:"results"`

@@ -83,7 +83,7 @@ func (q Queue) SubmitAll(ctx context.Context, requests []JobRequest) (jobs []Job
 		}
 		switch {
 		case err == nil:
-			if !job.State.Ended() {
+			if !job.WasCancelled() { // or else it is an earlier submission's, found by its key
 				unfinished = append(unfinished, job.ID)
 			}
 		case ctx.Err() != nil || errors.Is(err, errs.Unavailable):
@@ -102,6 +102,9 @@ func (q Queue) SubmitAll(ctx context.Context, requests []JobRequest) (jobs []Job
 	return jobs, refused, nil
 }
 
+// WasCancelled reports whether anyone has cancelled the job, in time or not.
+func (j Job) WasCancelled() bool { return j.State == Cancelled || j.CancelledLate }
+
 // checkOldest removes the jobs that have ended from the front of a list, and fails at one that was
 // cancelled. Whoever cancels a whole label reaches the oldest, but may never catch up with the newest.
 func (q Queue) checkOldest(ctx context.Context, ids *[]string) error {
@@ -109,7 +112,7 @@ func (q Queue) checkOldest(ctx context.Context, ids *[]string) error {
 		job, err := q.Get(ctx, (*ids)[0])
 		if err != nil || !job.State.Ended() {
 			return err
-		} else if job.State == Cancelled {
+		} else if job.WasCancelled() {
 			return errs.Cancelled.Errorf("job %s has been cancelled, so no more are submitted", job.ID)
 		}
 	}

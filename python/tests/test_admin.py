@@ -24,6 +24,7 @@ def test_a_quota_bounds_results(db, name, noise):
 
 def test_nothing_is_found_without_a_restore(db, name):
     assert not db.found()["versions"]
+    db.reopen()  # which then has nothing to do
     with pytest.raises(chirpdb.NotFound):
         db.bring_back("0" * 16, into=name)
 

@@ -68,15 +68,26 @@ def test_a_full_queue_is_waited_for_until_the_jobs_are_cancelled(db, noise, name
     assert len(calls) == (2 if cancelled else 5)
 
 
-def test_cancelling_a_label_reaches_jobs_submitted_since_it_was_listed(db, noise, name, monkeypatch):
+def test_cancelling_a_label_reaches_jobs_submitted_since_it_was_listed(db, noise, name):
     scan = db.ingest(name, noise(64), **BAND)
     first = db.submit_all("fft", [scan], label=name)
     listed, latest = db.jobs(label=name), db.jobs(label=name, limit=1)
-    second, jobs = db.submit_all("fft", [scan], label=name), db.jobs
-    # They are too quick to be found running.
-    monkeypatch.setattr(db, "jobs", lambda **only: jobs(**only | {"active": False}))
+    second = db.submit_all("fft", [scan], label=name)
     assert {job.id for job in listed.cancel() if job.ended} == {first[0].id, second[0].id}
     assert [job.id for job in latest.cancel()] == [first[0].id]
+
+
+def test_a_submission_is_cancelled_though_its_jobs_have_finished(db, noise, name, monkeypatch):
+    scan, submit = db.ingest(name, noise(64), **BAND), db._submit
+
+    def after_a_cancellation(request):
+        db.jobs(label=name).cancel()
+        return submit(request).wait()
+
+    monkeypatch.setattr(db, "_submit", after_a_cancellation)
+    with pytest.raises(chirpdb.Cancelled, match="no more are submitted"):
+        db.submit_all("fft", [scan] * 4, label=name)
+    assert len(db.jobs(label=name)) == 2
 
 
 def test_status_has_free_space_and_load(db):

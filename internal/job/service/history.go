@@ -82,7 +82,8 @@ func (s *Service) prune(ctx context.Context, now time.Time) error {
 	// Each key's turn comes within hours, and its job's page outlasts that.
 	turn := byte(now.Unix() / int64(pruneEvery.Seconds()))
 	return errors.Join(s.archive().FreeKeys(ctx, turn, expired),
-		s.archive().Trim(ctx, idTime(now.AddDate(0, 0, -historyDays-1)), archive.Budget), s.pruneTimelines(ctx), s.pruneUses(ctx, now))
+		s.archive().Trim(ctx, idTime(now.AddDate(0, 0, -historyDays-1)), archive.Budget),
+		s.keepLatest(ctx, timelinePrefix), s.keepLatest(ctx, latePrefix), s.pruneUses(ctx, now))
 }
 
 func (s *Service) archive() archive.Archive { return archive.Archive{Catalog: s.Catalog} }
@@ -150,10 +151,10 @@ func (s *Service) jobWithKey(ctx context.Context, user, key string) (id string, 
 	return id, err
 }
 
-// pruneTimelines deletes all but the latest.
-func (s *Service) pruneTimelines(ctx context.Context) error {
+// keepLatest deletes one kind of note about all but the latest jobs.
+func (s *Service) keepLatest(ctx context.Context, prefix string) error {
 	for {
-		oldest, _, err := s.Catalog.List(ctx, timelinePrefix, catalog.ListOptions{KeysOnly: true, Limit: keptTimelines + pruneBatch})
+		oldest, _, err := s.Catalog.List(ctx, prefix, catalog.ListOptions{KeysOnly: true, Limit: keptTimelines + pruneBatch})
 		if err != nil || len(oldest) <= keptTimelines {
 			return err
 		}

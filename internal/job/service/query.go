@@ -11,15 +11,17 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
 // Get returns a job as the catalog has it, without live progress.
 func (s *Service) Get(ctx context.Context, id string) (job api.Job, err error) {
-	entries, err := s.Catalog.GetMany(ctx, endedPrefix+id, activePrefix+id)
+	entries, err := s.Catalog.GetMany(ctx, endedPrefix+id, activePrefix+id, latePrefix+id)
 	if err != nil {
 		return job, err
 	}
-	for _, entry := range entries {
+	defer func() { job.CancelledLate = entries[2].Rev != 0 }()
+	for _, entry := range entries[:2] {
 		if entry.Rev != 0 {
 			err = entry.Decode(&job)
 			return job, err
@@ -152,7 +154,14 @@ func (s *Service) Cancel(ctx context.Context, caller api.Caller, id string) (api
 		if err == nil && !caller.Owns(job.User) {
 			return api.Job{}, errs.Denied.Errorf("job %s belongs to %s: only they or an admin can cancel it", id, job.User)
 		}
-		if err != nil || job.State.Ended() {
+		if err != nil || job.WasCancelled() {
+			return job, err
+		}
+		if job.State.Ended() {
+			if job.Request.Label != "" { // only those that are submitted together have to know
+				_, err = s.Catalog.Commit(ctx, nil, catalog.Put(latePrefix+id, nil))
+				job.CancelledLate = err == nil
+			}
 			return job, err
 		}
 		r, err := s.active(ctx, id)

@@ -29,6 +29,7 @@ const (
 	activePrefix   = "job/active/"   // ID: record
 	endedPrefix    = "job/ended/"    // ID: api.Job
 	timelinePrefix = "job/timeline/" // ID: compressed spans
+	latePrefix     = "job/late/"     // ID: it was cancelled after it had ended
 	keyPrefix      = "job/key/"      // user/key: ID
 	usesPrefix     = "job/uses/"     // NAME@VERSION: uses
 )

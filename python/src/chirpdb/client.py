@@ -283,6 +283,10 @@ class Client:
         made = self._cluster.call("POST", "/v1/catalog/found", {"id": found_id, "into": into})
         return self[f"{made['name']}@{made['version']}"]
 
+    def reopen(self) -> None:
+        """Let users read each other's signals again, after a restore with loss. It needs an admin."""
+        self._cluster.call("POST", "/v1/catalog/reopen")
+
     def ingest(
         self,
         name: str,
@@ -436,4 +440,4 @@ class Client:
         jobs = (Job(self._cluster, info) for info in reply["jobs"])
         if label is None or limit:
             return Jobs(jobs, label)
-        return Jobs(jobs, label, lambda: self.jobs(user=user, label=label, active=True))
+        return Jobs(jobs, label, lambda: self.jobs(user=user, label=label))

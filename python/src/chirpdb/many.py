@@ -19,10 +19,10 @@ class Jobs(list[Job]):
     """A list of jobs, as `Client.submit_all` and `Client.jobs` give."""
 
     def __init__(
-        self, jobs: Iterable[Job] = (), label: str | None = None, unfinished: Callable[[], Iterable[Job]] = tuple
+        self, jobs: Iterable[Job] = (), label: str | None = None, list_again: Callable[[], Iterable[Job]] = tuple
     ) -> None:
         super().__init__(jobs)
-        self._unfinished, self._listed = unfinished, len(self)
+        self._list_again, self._listed = list_again, len(self)
         self.label = label
         """By which `Client.jobs` finds them again, and `Client.drop_label` removes their results."""
         self.refused: list[tuple[str, errors.Error]] = []
@@ -51,11 +51,10 @@ class Jobs(list[Job]):
         """
         whole = len(self) == self._listed
         while True:
-            for job in sorted(self, key=lambda job: job.id, reverse=True):
-                if not job.ended:
-                    job.cancel()
+            for job in _to_cancel(self):
+                job.cancel()
             known = {job.id for job in self}
-            if not (late := [job for job in (self._unfinished() if whole else ()) if job.id not in known]):
+            if not (late := [job for job in _to_cancel(self._list_again() if whole else ()) if job.id not in known]):
                 return self
             self[:0] = late
 
@@ -63,6 +62,12 @@ class Jobs(list[Job]):
     def results(self) -> list[Signal]:
         """Every version that the jobs make. It waits for them."""
         return [result for job in self.wait(False) for result in job.results]
+
+
+def _to_cancel(jobs: Iterable[Job]) -> list[Job]:
+    """Return the newest, since a submission stops only when it finds a job cancelled, and then the unfinished."""
+    ordered = sorted(jobs, key=lambda job: job.id, reverse=True)
+    return ordered[:1] + [job for job in ordered[1:] if not job.ended]
 
 
 def _raise_any(failures: list[tuple[str, errors.Error]], jobs: int) -> None:
@@ -112,11 +117,15 @@ def _submit_one(
         except errors.Cancelled:
             job.cancel()
             raise
-        return None if job.ended else unfinished.append(job)
+        return None if _was_cancelled(job) else unfinished.append(job)  # or it is an earlier submission's
+
+
+def _was_cancelled(job: Job) -> bool:
+    return job.state == "cancelled" or "cancelled_late" in job.info
 
 
 def _check_oldest(unfinished: deque[Job]) -> None:
     """Whoever cancels a whole label reaches its oldest job, but may never catch up with the newest."""
     while unfinished and unfinished[0].refresh().ended:
-        if (oldest := unfinished.popleft()).state == "cancelled":
+        if _was_cancelled(oldest := unfinished.popleft()):
             raise errors.Cancelled(f"job {oldest.id} has been cancelled, so no more are submitted")
