@@ -97,7 +97,7 @@ func (c *Client) Quota(ctx context.Context, name string) (Quota, error) {
 
 // SetQuota sets the most bytes that a user's results may take, or with nil removes the limit. It needs an administrator.
 func (c *Client) SetQuota(ctx context.Context, name string, bytes *int64) (Quota, error) {
-	return setting[Quota](ctx, c, post(named("/v1/quota", name), Quota{Name: name, Bytes: bytes}))
+	return setting[Quota](ctx, c, post("/v1/quota", Quota{Name: name, Bytes: bytes}))
 }
 
 // AddUser lets in the holder of a new credential. It needs an administrator, as

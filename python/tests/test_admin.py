@@ -98,7 +98,7 @@ def test_an_empty_name_neither_publishes_nor_matches_everything(db, name, noise)
     assert db[name].project == "R1"
 
 
-def test_a_late_request_does_not_undo_a_later_one(db, name, noise, monkeypatch):
+def test_a_late_request_does_not_undo_a_later_one(cluster, db, name, noise, monkeypatch):
     """A node that was given up on may still carry out the request that it was sent."""
     db.add_project(name)
     db.ingest(name, noise(16), project=name)
@@ -119,4 +119,15 @@ def test_a_late_request_does_not_undo_a_later_one(db, name, noise, monkeypatch):
         second()
         with pytest.raises(chirpdb.Unavailable, match="overtaken"):
             send(*late)
+    for first, statement in (
+        (lambda: db.set_quota(db.user, 10), f"ALTER USER {db.user} SET QUOTA NONE"),
+        (lambda: db.maintain(1), "ALTER NODE 1 CANCEL MAINTENANCE"),
+        (lambda: db.rebalance(detach=True), "ALTER CLUSTER CANCEL REBALANCE"),
+    ):
+        monkeypatch.setattr(connections, "call", lambda *r: send(*r) if r[1] == "GET" else sent.append(r) or 1 / 0)
+        with pytest.raises(ZeroDivisionError):  # it is held up on its way
+            first()
+        cluster.run("sql", statement)
+        with pytest.raises(chirpdb.Unavailable, match="overtaken"):
+            send(*sent[-1])
     assert db[name].project == name

@@ -57,6 +57,10 @@ func (s *services) setQuota(ctx context.Context, _ api.Caller, q api.Quota) (api
 	if _, err := s.users.Account(ctx, q.Name); err != nil {
 		return q, err
 	}
+	ctx, err := s.store.Catalog.TakeTurn(ctx, "quota "+q.Name)
+	if err != nil {
+		return q, err
+	}
 	if err := s.store.SetQuota(ctx, q.Name, q.Bytes); err != nil {
 		return q, err
 	}
@@ -100,18 +104,19 @@ func (s *services) onNode(change func(c *call, id int) error) handler {
 	}
 }
 
-// inTurn keeps a request that sets something from undoing a newer one. All about one node, or one name, are taken in order.
-func (s *services) inTurn(h handler) handler {
-	return func(c *call) (_ any, err error) {
-		subject := fmt.Sprintf("%s %.200s", c.r.URL.Path, c.query.Get("name"))
-		if id, err := strconv.Atoi(c.r.PathValue("id")); err == nil {
-			subject = fmt.Sprint("node ", id)
+// turnAt orders the changes to a node, so that one which is late can't undo a newer one.
+func (s *services) turnAt(ctx context.Context, id int) (context.Context, error) {
+	return s.store.Catalog.TakeTurn(ctx, fmt.Sprint("node ", id))
+}
+
+// inTurn is onNode for a change that has an opposite.
+func (s *services) inTurn(change func(c *call, id int) error) handler {
+	return s.onNode(func(c *call, id int) (err error) {
+		if c.ctx, err = s.turnAt(c.ctx, id); err != nil {
+			return err
 		}
-		if c.ctx, err = s.store.Catalog.TakeTurn(c.ctx, subject); err != nil {
-			return nil, err
-		}
-		return h(c)
-	}
+		return change(c, id)
+	})
 }
 
 func (s *services) placeNode(c *call, id int) error {

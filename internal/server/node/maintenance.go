@@ -39,6 +39,10 @@ func (s *services) Maintain(ctx context.Context, id int, m api.Maintenance) erro
 	if m.Seconds > 0 {
 		length = time.Duration(m.Seconds * float64(time.Second))
 	}
+	ctx, err := s.turnAt(ctx, id)
+	if err != nil {
+		return err
+	}
 	for began := time.Now(); ; {
 		missed := s.missed()
 		err := s.tryMaintain(ctx, id, s.clock.Now().Add(length))
@@ -110,6 +114,10 @@ func (s *services) tryMaintain(ctx context.Context, id int, until time.Time) err
 
 // EndMaintenance ends a node's, if it has any.
 func (s *services) EndMaintenance(ctx context.Context, id int) error {
+	ctx, err := s.turnAt(ctx, id)
+	if err != nil {
+		return err
+	}
 	return s.members.Maintain(ctx, id, time.Time{}, unchecked)
 }
 

@@ -49,7 +49,11 @@ func (k *Keeper) Rebalancing(ctx context.Context) (state api.Rebalancing, _ erro
 
 // SetRebalancing has the janitor even out the disks, unless it is at that already, or has it stop.
 func (k *Keeper) SetRebalancing(ctx context.Context, run bool) (state api.Rebalancing, _ error) {
-	err := version.UntilSettled(ctx, func() error {
+	ctx, err := k.versions.Catalog.TakeTurn(ctx, "rebalance")
+	if err != nil {
+		return state, err
+	}
+	err = version.UntilSettled(ctx, func() error {
 		e, err := k.versions.Catalog.Get(ctx, rebalanceKey)
 		state = api.Rebalancing{}
 		if err := cmp.Or(err, e.Decode(&state)); err != nil || state.Running == run {

@@ -205,7 +205,7 @@ class Client:
 
     def set_quota(self, user: str, size: int | None) -> dict[str, Any]:
         """Set the most bytes that a user's results may take, or with None remove the limit. It needs an admin."""
-        return dict(self._setting("POST", "/v1/quota", {"name": user, "bytes": size}, name=user))
+        return dict(self._setting("POST", "/v1/quota", {"name": user, "bytes": size}))
 
     def maintain(self, node: int, duration: float | str | timedelta = "30m", *, cancel: bool = False) -> dict[str, Any]:
         """Rebuild nothing while a node is away, or with `cancel` end that. It needs an admin.
