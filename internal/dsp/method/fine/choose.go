@@ -214,7 +214,7 @@ const (
 // all, fall out of one cache after another.
 func transformNs(length, bytes int) float64 {
 	missed := math.Log2(float64(bytes) / (512 << 10))
-	return float64(length) * (nsPerLevel*math.Log2(float64(length)) + 0.45*min(max(missed, 0), 6) + 1.2*min(max(missed-2, 0), 3))
+	return float64(length) * (nsPerLevel*math.Log2(float64(length)) + 0.45*min(max(missed, 0), 6) + 1.2*min(max(missed-4, 0), 3))
 }
 
 // seconds returns the time of all the first stage's arithmetic, apart from its sums.
