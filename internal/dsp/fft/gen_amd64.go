@@ -1063,84 +1063,44 @@ func weighBlocksx16(sum *Vec, powers *[Lanes]float32, z unsafe.Pointer, outer []
 //go:norace
 //go:nocheckptr
 func filterTapsx16(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32) {
-	for tap := 0; tap < Taps; tap += 8 {
+	for tap := 0; tap < Taps; tap += 4 {
 		row, w, base := address(p), unsafe.Add(address(weights[:len(p)]), tap*half), unsafe.Pointer(ring)
 		var sum0Re, sum0Im vf16
 		var sum1Re, sum1Im vf16
 		var sum2Re, sum2Im vf16
 		var sum3Re, sum3Im vf16
-		var sum4Re, sum4Im vf16
-		var sum5Re, sum5Im vf16
-		var sum6Re, sum6Im vf16
-		var sum7Re, sum7Im vf16
 		for n, row, w := len(p), row, w; n > 0; n-- {
 			v1, v2, v3 := (*(*vf16)(row)), (*(*vf16)(unsafe.Add(row, 64))), (*(*vf16)(w))
-			v4, v5 := v1.Mul(v3), v2.Mul(v3)
-			v6, v7 := sum0Re.Add(v4), sum0Im.Add(v5)
-			sum0Re, sum0Im = v6, v7
-			v8 := (*(*vf16)(unsafe.Add(w, 64)))
-			v9, v10 := v1.Mul(v8), v2.Mul(v8)
-			v11, v12 := sum1Re.Add(v9), sum1Im.Add(v10)
-			sum1Re, sum1Im = v11, v12
-			v13 := (*(*vf16)(unsafe.Add(w, 128)))
-			v14, v15 := v1.Mul(v13), v2.Mul(v13)
-			v16, v17 := sum2Re.Add(v14), sum2Im.Add(v15)
-			sum2Re, sum2Im = v16, v17
-			v18 := (*(*vf16)(unsafe.Add(w, 192)))
-			v19, v20 := v1.Mul(v18), v2.Mul(v18)
-			v21, v22 := sum3Re.Add(v19), sum3Im.Add(v20)
-			sum3Re, sum3Im = v21, v22
-			v23 := (*(*vf16)(unsafe.Add(w, 256)))
-			v24, v25 := v1.Mul(v23), v2.Mul(v23)
-			v26, v27 := sum4Re.Add(v24), sum4Im.Add(v25)
-			sum4Re, sum4Im = v26, v27
-			v28 := (*(*vf16)(unsafe.Add(w, 320)))
-			v29, v30 := v1.Mul(v28), v2.Mul(v28)
-			v31, v32 := sum5Re.Add(v29), sum5Im.Add(v30)
-			sum5Re, sum5Im = v31, v32
-			v33 := (*(*vf16)(unsafe.Add(w, 384)))
-			v34, v35 := v1.Mul(v33), v2.Mul(v33)
-			v36, v37 := sum6Re.Add(v34), sum6Im.Add(v35)
-			sum6Re, sum6Im = v36, v37
-			v38 := (*(*vf16)(unsafe.Add(w, 448)))
-			v39, v40 := v1.Mul(v38), v2.Mul(v38)
-			v41, v42 := sum7Re.Add(v39), sum7Im.Add(v40)
-			sum7Re, sum7Im = v41, v42
+			v4, v5 := v3.Add(vf16{}).MulAdd(v1, sum0Re), v3.MulAdd(v2, sum0Im)
+			sum0Re, sum0Im = v4, v5
+			v6 := (*(*vf16)(unsafe.Add(w, 64)))
+			v7, v8 := v6.Add(vf16{}).MulAdd(v1, sum1Re), v6.MulAdd(v2, sum1Im)
+			sum1Re, sum1Im = v7, v8
+			v9 := (*(*vf16)(unsafe.Add(w, 128)))
+			v10, v11 := v9.Add(vf16{}).MulAdd(v1, sum2Re), v9.MulAdd(v2, sum2Im)
+			sum2Re, sum2Im = v10, v11
+			v12 := (*(*vf16)(unsafe.Add(w, 192)))
+			v13, v14 := v1.MulAdd(v12, sum3Re), v12.MulAdd(v2, sum3Im)
+			sum3Re, sum3Im = v13, v14
 			row = unsafe.Add(row, 128)
 			w = unsafe.Add(w, 512)
 		}
-		v43 := unsafe.Add(base, (first+tap+0)&(Taps-1)*VecBytes)
-		v44, v45 := (*(*vf16)(v43)), (*(*vf16)(unsafe.Add(v43, 64)))
-		v46, v47 := sum0Re.Add(v44), sum0Im.Add(v45)
-		(*(*vf16)(v43)), (*(*vf16)(unsafe.Add(v43, 64))) = v46, v47
-		v48 := unsafe.Add(base, (first+tap+1)&(Taps-1)*VecBytes)
-		v49, v50 := (*(*vf16)(v48)), (*(*vf16)(unsafe.Add(v48, 64)))
-		v51, v52 := sum1Re.Add(v49), sum1Im.Add(v50)
-		(*(*vf16)(v48)), (*(*vf16)(unsafe.Add(v48, 64))) = v51, v52
-		v53 := unsafe.Add(base, (first+tap+2)&(Taps-1)*VecBytes)
-		v54, v55 := (*(*vf16)(v53)), (*(*vf16)(unsafe.Add(v53, 64)))
-		v56, v57 := sum2Re.Add(v54), sum2Im.Add(v55)
-		(*(*vf16)(v53)), (*(*vf16)(unsafe.Add(v53, 64))) = v56, v57
-		v58 := unsafe.Add(base, (first+tap+3)&(Taps-1)*VecBytes)
-		v59, v60 := (*(*vf16)(v58)), (*(*vf16)(unsafe.Add(v58, 64)))
-		v61, v62 := sum3Re.Add(v59), sum3Im.Add(v60)
-		(*(*vf16)(v58)), (*(*vf16)(unsafe.Add(v58, 64))) = v61, v62
-		v63 := unsafe.Add(base, (first+tap+4)&(Taps-1)*VecBytes)
-		v64, v65 := (*(*vf16)(v63)), (*(*vf16)(unsafe.Add(v63, 64)))
-		v66, v67 := sum4Re.Add(v64), sum4Im.Add(v65)
-		(*(*vf16)(v63)), (*(*vf16)(unsafe.Add(v63, 64))) = v66, v67
-		v68 := unsafe.Add(base, (first+tap+5)&(Taps-1)*VecBytes)
-		v69, v70 := (*(*vf16)(v68)), (*(*vf16)(unsafe.Add(v68, 64)))
-		v71, v72 := sum5Re.Add(v69), sum5Im.Add(v70)
-		(*(*vf16)(v68)), (*(*vf16)(unsafe.Add(v68, 64))) = v71, v72
-		v73 := unsafe.Add(base, (first+tap+6)&(Taps-1)*VecBytes)
-		v74, v75 := (*(*vf16)(v73)), (*(*vf16)(unsafe.Add(v73, 64)))
-		v76, v77 := sum6Re.Add(v74), sum6Im.Add(v75)
-		(*(*vf16)(v73)), (*(*vf16)(unsafe.Add(v73, 64))) = v76, v77
-		v78 := unsafe.Add(base, (first+tap+7)&(Taps-1)*VecBytes)
-		v79, v80 := (*(*vf16)(v78)), (*(*vf16)(unsafe.Add(v78, 64)))
-		v81, v82 := sum7Re.Add(v79), sum7Im.Add(v80)
-		(*(*vf16)(v78)), (*(*vf16)(unsafe.Add(v78, 64))) = v81, v82
+		v15 := unsafe.Add(base, (first+tap+0)&(Taps-1)*VecBytes)
+		v16, v17 := (*(*vf16)(v15)), (*(*vf16)(unsafe.Add(v15, 64)))
+		v18, v19 := sum0Re.Add(v16), sum0Im.Add(v17)
+		(*(*vf16)(v15)), (*(*vf16)(unsafe.Add(v15, 64))) = v18, v19
+		v20 := unsafe.Add(base, (first+tap+1)&(Taps-1)*VecBytes)
+		v21, v22 := (*(*vf16)(v20)), (*(*vf16)(unsafe.Add(v20, 64)))
+		v23, v24 := sum1Re.Add(v21), sum1Im.Add(v22)
+		(*(*vf16)(v20)), (*(*vf16)(unsafe.Add(v20, 64))) = v23, v24
+		v25 := unsafe.Add(base, (first+tap+2)&(Taps-1)*VecBytes)
+		v26, v27 := (*(*vf16)(v25)), (*(*vf16)(unsafe.Add(v25, 64)))
+		v28, v29 := sum2Re.Add(v26), sum2Im.Add(v27)
+		(*(*vf16)(v25)), (*(*vf16)(unsafe.Add(v25, 64))) = v28, v29
+		v30 := unsafe.Add(base, (first+tap+3)&(Taps-1)*VecBytes)
+		v31, v32 := (*(*vf16)(v30)), (*(*vf16)(unsafe.Add(v30, 64)))
+		v33, v34 := sum3Re.Add(v31), sum3Im.Add(v32)
+		(*(*vf16)(v30)), (*(*vf16)(unsafe.Add(v30, 64))) = v33, v34
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -2489,40 +2449,36 @@ func filterTapsx8(ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]fl
 			var sum3Re, sum3Im vf8
 			for n, row, w := len(p), row, w; n > 0; n-- {
 				v1, v2, v3 := (*(*vf8)(row)), (*(*vf8)(unsafe.Add(row, 64))), (*(*vf8)(w))
-				v4, v5 := v1.Mul(v3), v2.Mul(v3)
-				v6, v7 := sum0Re.Add(v4), sum0Im.Add(v5)
-				sum0Re, sum0Im = v6, v7
-				v8 := (*(*vf8)(unsafe.Add(w, 64)))
-				v9, v10 := v1.Mul(v8), v2.Mul(v8)
-				v11, v12 := sum1Re.Add(v9), sum1Im.Add(v10)
-				sum1Re, sum1Im = v11, v12
-				v13 := (*(*vf8)(unsafe.Add(w, 128)))
-				v14, v15 := v1.Mul(v13), v2.Mul(v13)
-				v16, v17 := sum2Re.Add(v14), sum2Im.Add(v15)
-				sum2Re, sum2Im = v16, v17
-				v18 := (*(*vf8)(unsafe.Add(w, 192)))
-				v19, v20 := v1.Mul(v18), v2.Mul(v18)
-				v21, v22 := sum3Re.Add(v19), sum3Im.Add(v20)
-				sum3Re, sum3Im = v21, v22
+				v4, v5 := v3.MulAdd(v1, sum0Re), v3.MulAdd(v2, sum0Im)
+				sum0Re, sum0Im = v4, v5
+				v6 := (*(*vf8)(unsafe.Add(w, 64)))
+				v7, v8 := v6.MulAdd(v1, sum1Re), v6.MulAdd(v2, sum1Im)
+				sum1Re, sum1Im = v7, v8
+				v9 := (*(*vf8)(unsafe.Add(w, 128)))
+				v10, v11 := v9.MulAdd(v1, sum2Re), v9.MulAdd(v2, sum2Im)
+				sum2Re, sum2Im = v10, v11
+				v12 := (*(*vf8)(unsafe.Add(w, 192)))
+				v13, v14 := v1.MulAdd(v12, sum3Re), v12.MulAdd(v2, sum3Im)
+				sum3Re, sum3Im = v13, v14
 				row = unsafe.Add(row, 128)
 				w = unsafe.Add(w, 512)
 			}
-			v23 := unsafe.Add(base, (first+tap+0)&(Taps-1)*VecBytes)
-			v24, v25 := (*(*vf8)(v23)), (*(*vf8)(unsafe.Add(v23, 64)))
-			v26, v27 := sum0Re.Add(v24), sum0Im.Add(v25)
-			(*(*vf8)(v23)), (*(*vf8)(unsafe.Add(v23, 64))) = v26, v27
-			v28 := unsafe.Add(base, (first+tap+1)&(Taps-1)*VecBytes)
-			v29, v30 := (*(*vf8)(v28)), (*(*vf8)(unsafe.Add(v28, 64)))
-			v31, v32 := sum1Re.Add(v29), sum1Im.Add(v30)
-			(*(*vf8)(v28)), (*(*vf8)(unsafe.Add(v28, 64))) = v31, v32
-			v33 := unsafe.Add(base, (first+tap+2)&(Taps-1)*VecBytes)
-			v34, v35 := (*(*vf8)(v33)), (*(*vf8)(unsafe.Add(v33, 64)))
-			v36, v37 := sum2Re.Add(v34), sum2Im.Add(v35)
-			(*(*vf8)(v33)), (*(*vf8)(unsafe.Add(v33, 64))) = v36, v37
-			v38 := unsafe.Add(base, (first+tap+3)&(Taps-1)*VecBytes)
-			v39, v40 := (*(*vf8)(v38)), (*(*vf8)(unsafe.Add(v38, 64)))
-			v41, v42 := sum3Re.Add(v39), sum3Im.Add(v40)
-			(*(*vf8)(v38)), (*(*vf8)(unsafe.Add(v38, 64))) = v41, v42
+			v15 := unsafe.Add(base, (first+tap+0)&(Taps-1)*VecBytes)
+			v16, v17 := (*(*vf8)(v15)), (*(*vf8)(unsafe.Add(v15, 64)))
+			v18, v19 := sum0Re.Add(v16), sum0Im.Add(v17)
+			(*(*vf8)(v15)), (*(*vf8)(unsafe.Add(v15, 64))) = v18, v19
+			v20 := unsafe.Add(base, (first+tap+1)&(Taps-1)*VecBytes)
+			v21, v22 := (*(*vf8)(v20)), (*(*vf8)(unsafe.Add(v20, 64)))
+			v23, v24 := sum1Re.Add(v21), sum1Im.Add(v22)
+			(*(*vf8)(v20)), (*(*vf8)(unsafe.Add(v20, 64))) = v23, v24
+			v25 := unsafe.Add(base, (first+tap+2)&(Taps-1)*VecBytes)
+			v26, v27 := (*(*vf8)(v25)), (*(*vf8)(unsafe.Add(v25, 64)))
+			v28, v29 := sum2Re.Add(v26), sum2Im.Add(v27)
+			(*(*vf8)(v25)), (*(*vf8)(unsafe.Add(v25, 64))) = v28, v29
+			v30 := unsafe.Add(base, (first+tap+3)&(Taps-1)*VecBytes)
+			v31, v32 := (*(*vf8)(v30)), (*(*vf8)(unsafe.Add(v30, 64)))
+			v33, v34 := sum3Re.Add(v31), sum3Im.Add(v32)
+			(*(*vf8)(v30)), (*(*vf8)(unsafe.Add(v30, 64))) = v33, v34
 			row = unsafe.Add(row, 32)
 			w = unsafe.Add(w, 32)
 			base = unsafe.Add(base, 32)

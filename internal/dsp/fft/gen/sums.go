@@ -135,10 +135,10 @@ func (g gen) weighBlocks() {
 }
 
 // filterTaps emits: ring[(first+tap)%Taps] += the sum of p[i] * weights[i][tap]. It takes as
-// many taps at a time as the registers hold.
+// many taps at a time as the first 15 registers hold, since the compiler spills sums that are in the others.
 func (g gen) filterTaps() {
 	const taps = 8
-	sums := make([]emit.Cx, max(4, g.Lanes/2))
+	sums := make([]emit.Cx, 4)
 	g.Kernel("filterTaps", "ring *[Taps]Vec, first int, p []Vec, weights [][Taps][Lanes]float32", func() {
 		g.Block(fmt.Sprint("for tap := 0; tap < Taps; tap += ", len(sums)), func() {
 			g.Line("row, w, base := address(p), unsafe.Add(address(weights[:len(p)]), tap*half), unsafe.Pointer(ring)")
@@ -149,7 +149,8 @@ func (g gen) filterTaps() {
 				g.Block("for n, row, w := len(p), row, w; n > 0; n--", func() {
 					x := g.load("row")
 					for i, sum := range sums {
-						g.set(sum, g.Add(sum, g.Scale(x, g.floats("w", i*half))))
+						weight := g.floats("w", i*half)
+						g.set(sum, emit.Cx{Re: g.Op("MulAdd", weight, x.Re, sum.Re), Im: g.Op("MulAdd", weight, x.Im, sum.Im)})
 					}
 					g.Step(vecBytes, "row")
 					g.Step(taps*half, "w")
