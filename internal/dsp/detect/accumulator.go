@@ -3,6 +3,7 @@ package detect
 import (
 	"context"
 	"sort"
+	"unsafe"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
@@ -89,6 +90,9 @@ func (a *Accumulator) Add(result, channel int, at int64, p, q []complex64) {
 	}
 }
 
+// termsInALane is how many products are added in float32. Equal terms round alike, so more would cost a tone its accuracy.
+const termsInALane = 16
+
 // addSamples adds the products of some samples, and returns their total power.
 func addSamples(cell []float64, p, q []complex64) float64 {
 	if len(cell) == 1 {
@@ -97,6 +101,13 @@ func addSamples(cell []float64, p, q []complex64) float64 {
 		return total
 	}
 	var pp, qq, re, im float64
+	for len(q) >= fft.Lanes {
+		var sums [4]float32
+		n := min(len(q)/fft.Lanes*fft.Lanes, termsInALane*fft.Width())
+		sumProducts(unsafe.Pointer(&sums), unsafe.Pointer(&p[:n][0]), unsafe.Pointer(&q[0]), n)
+		pp, qq, re, im = pp+float64(sums[0]), qq+float64(sums[1]), re+float64(sums[2]), im+float64(sums[3])
+		p, q = p[n:], q[n:]
+	}
 	for i, v := range p[:len(q)] {
 		pr, pi, qr, qi := real(v), imag(v), real(q[i]), imag(q[i])
 		pp += float64(pr*pr + pi*pi)

@@ -43,6 +43,17 @@ func addProducts(all, values unsafe.Pointer, back, size int, cells []int32) {
 	}
 }
 
+func sumProducts(dst, p, q unsafe.Pointer, n int) {
+	switch fft.Width() {
+	case 16:
+		sumProductsx16(dst, p, q, n)
+	case 8:
+		sumProductsx8(dst, p, q, n)
+	default:
+		sumProductsx1(dst, p, q, n)
+	}
+}
+
 func countStates(counts, values unsafe.Pointer, n int, between uint32) {
 	switch fft.Width() {
 	case 16:
@@ -223,16 +234,54 @@ func addProductsx16(all, values unsafe.Pointer, back, size int, cells []int32) {
 
 //go:norace
 //go:nocheckptr
+func sumProductsx16(dst, p, q unsafe.Pointer, n int) {
+	constants := constantsx16
+	var pp, qq, re, im vf16
+	for ; n > 0; n -= 16 {
+		v1, v2, v3 := (*(*vf16)(p)), (*(*vf16)(unsafe.Add(p, 64))), (*(*vu16)(constants))
+		v4, v5 := v1.ConcatPermute(v2, v3), (*(*vu16)(unsafe.Add(constants, 64)))
+		v6, v7, v8, v9 := v1.ConcatPermute(v2, v5), (*(*vf16)(q)), (*(*vf16)(unsafe.Add(q, 64))), (*(*vu16)(unsafe.Add(constants, 128)))
+		v10, v11 := v7.ConcatPermute(v8, v9), (*(*vu16)(unsafe.Add(constants, 192)))
+		v12, v13 := v7.ConcatPermute(v8, v11), *(*vf16)(unsafe.Add(constants, 256))
+		v14, v15 := v13.Sub(v6), v4.Mul(v10)
+		v16 := v14.Mul(v12)
+		v17, v18 := v15.Sub(v16), v14.Mul(v10)
+		v19, v20 := v4.Add(vf16{}).MulAdd(v12, v18), v6.Mul(v6)
+		v21 := v4.MulAdd(v4, v20)
+		v22, v23 := pp.Add(v21), v12.Mul(v12)
+		v24 := v10.MulAdd(v10, v23)
+		v25 := qq.Add(v24)
+		pp, qq = v22, v25
+		v26, v27 := re.Add(v17), im.Add(v19)
+		re, im = v26, v27
+		p = unsafe.Add(p, 128)
+		q = unsafe.Add(q, 128)
+	}
+	v28, v29 := pp.ToBits().InterleaveLoGrouped(re.ToBits()).BitsToFloat32(), pp.ToBits().InterleaveHiGrouped(re.ToBits()).BitsToFloat32()
+	v30, v31, v32 := v28.Add(v29), qq.ToBits().InterleaveLoGrouped(im.ToBits()).BitsToFloat32(), qq.ToBits().InterleaveHiGrouped(im.ToBits()).BitsToFloat32()
+	v33 := v31.Add(v32)
+	v34, v35 := v30.ToBits().InterleaveLoGrouped(v33.ToBits()).BitsToFloat32(), v30.ToBits().InterleaveHiGrouped(v33.ToBits()).BitsToFloat32()
+	v36 := v34.Add(v35)
+	v37, v38 := v36.GetLo(), v36.GetHi()
+	v39 := v37.Add(v38)
+	v40, v41 := v39.GetLo(), v39.GetHi()
+	v42 := v40.Add(v41)
+	(*(*archsimd.Float32x4)(dst)) = v42
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
 func countStatesx16(counts, values unsafe.Pointer, n int, between uint32) {
 	constants := constantsx16
 	v1 := archsimd.BroadcastUint32x16(between)
 	var count0 vu16
 	for ; n > 0; n-- {
-		v2 := *(*vu16)(unsafe.Add(constants, 0))
+		v2 := *(*vu16)(unsafe.Add(constants, 320))
 		v3 := v2.And((*(*vu16)(values)))
 		v4 := v1.Sub(v3)
 		v5 := v4.ShiftAllRight(31)
-		v6, v7 := v5.ShiftAllLeft(16), *(*vu16)(unsafe.Add(constants, 64))
+		v6, v7 := v5.ShiftAllLeft(16), *(*vu16)(unsafe.Add(constants, 256))
 		v8 := v7.Sub(v3)
 		v9 := v8.ShiftAllRight(31)
 		v10 := v6.Or(v9)
@@ -250,7 +299,7 @@ func scaleStatesx16(scales, values unsafe.Pointer, n int, between uint32) {
 	constants := constantsx16
 	v1 := archsimd.BroadcastUint32x16(between)
 	for ; n > 0; n-- {
-		v2 := *(*vu16)(unsafe.Add(constants, 0))
+		v2 := *(*vu16)(unsafe.Add(constants, 320))
 		v3 := v2.And((*(*vu16)(values)))
 		v4 := v1.Sub(v3)
 		v5 := v4.BitsToInt32()
@@ -268,8 +317,12 @@ func scaleStatesx16(scales, values unsafe.Pointer, n int, between uint32) {
 }
 
 var constantsx16 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
-	0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff,
+	0x0, 0x2, 0x4, 0x6, 0x8, 0xa, 0xc, 0xe, 0x10, 0x12, 0x14, 0x16, 0x18, 0x1a, 0x1c, 0x1e,
+	0x1, 0x3, 0x5, 0x7, 0x9, 0xb, 0xd, 0xf, 0x11, 0x13, 0x15, 0x17, 0x19, 0x1b, 0x1d, 0x1f,
+	0x0, 0x2, 0x4, 0x6, 0x8, 0xa, 0xc, 0xe, 0x10, 0x12, 0x14, 0x16, 0x18, 0x1a, 0x1c, 0x1e,
+	0x1, 0x3, 0x5, 0x7, 0x9, 0xb, 0xd, 0xf, 0x11, 0x13, 0x15, 0x17, 0x19, 0x1b, 0x1d, 0x1f,
 	0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0,
+	0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff,
 })[0])
 
 type vu8 = archsimd.Uint32x8
@@ -394,17 +447,53 @@ func addProductsx8(all, values unsafe.Pointer, back, size int, cells []int32) {
 
 //go:norace
 //go:nocheckptr
+func sumProductsx8(dst, p, q unsafe.Pointer, n int) {
+	constants := constantsx8
+	var pp, qq, re, im vf8
+	for ; n > 0; n -= 8 {
+		v1, v2 := (*(*vf8)(p)), (*(*vf8)(unsafe.Add(p, 32)))
+		v3, v4 := v1.ConcatPermute128Scalars(0, 2, v2), v1.ConcatPermute128Scalars(1, 3, v2)
+		v5, v6, v7, v8 := v3.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v4), v3.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v4), (*(*vf8)(q)), (*(*vf8)(unsafe.Add(q, 32)))
+		v9, v10 := v7.ConcatPermute128Scalars(0, 2, v8), v7.ConcatPermute128Scalars(1, 3, v8)
+		v11, v12, v13 := v9.ConcatPermuteScalarsGrouped(0, 2, 4, 6, v10), v9.ConcatPermuteScalarsGrouped(1, 3, 5, 7, v10), *(*vf8)(unsafe.Add(constants, 0))
+		v14, v15 := v13.Sub(v6), v5.Mul(v11)
+		v16 := v14.Mul(v12)
+		v17, v18 := v15.Sub(v16), v14.Mul(v11)
+		v19, v20 := v5.MulAdd(v12, v18), v6.Mul(v6)
+		v21 := v5.MulAdd(v5, v20)
+		v22, v23 := pp.Add(v21), v12.Mul(v12)
+		v24 := v11.MulAdd(v11, v23)
+		v25 := qq.Add(v24)
+		pp, qq = v22, v25
+		v26, v27 := re.Add(v17), im.Add(v19)
+		re, im = v26, v27
+		p = unsafe.Add(p, 64)
+		q = unsafe.Add(q, 64)
+	}
+	v28, v29 := pp.ToBits().InterleaveLoGrouped(re.ToBits()).BitsToFloat32(), pp.ToBits().InterleaveHiGrouped(re.ToBits()).BitsToFloat32()
+	v30, v31, v32 := v28.Add(v29), qq.ToBits().InterleaveLoGrouped(im.ToBits()).BitsToFloat32(), qq.ToBits().InterleaveHiGrouped(im.ToBits()).BitsToFloat32()
+	v33 := v31.Add(v32)
+	v34, v35 := v30.ToBits().InterleaveLoGrouped(v33.ToBits()).BitsToFloat32(), v30.ToBits().InterleaveHiGrouped(v33.ToBits()).BitsToFloat32()
+	v36 := v34.Add(v35)
+	v37, v38 := v36.GetLo(), v36.GetHi()
+	v39 := v37.Add(v38)
+	(*(*archsimd.Float32x4)(dst)) = v39
+	archsimd.ClearAVXUpperBits()
+}
+
+//go:norace
+//go:nocheckptr
 func countStatesx8(counts, values unsafe.Pointer, n int, between uint32) {
 	constants := constantsx8
 	v1 := archsimd.BroadcastUint32x8(between)
 	var count0 vu8
 	var count1 vu8
 	for ; n > 0; n-- {
-		v2 := *(*vu8)(unsafe.Add(constants, 0))
+		v2 := *(*vu8)(unsafe.Add(constants, 32))
 		v3 := v2.And((*(*vu8)(values)))
 		v4 := v1.Sub(v3)
 		v5 := v4.ShiftAllRight(31)
-		v6, v7 := v5.ShiftAllLeft(16), *(*vu8)(unsafe.Add(constants, 32))
+		v6, v7 := v5.ShiftAllLeft(16), *(*vu8)(unsafe.Add(constants, 0))
 		v8 := v7.Sub(v3)
 		v9 := v8.ShiftAllRight(31)
 		v10 := v6.Or(v9)
@@ -431,7 +520,7 @@ func scaleStatesx8(scales, values unsafe.Pointer, n int, between uint32) {
 	constants := constantsx8
 	v1 := archsimd.BroadcastUint32x8(between)
 	for ; n > 0; n-- {
-		v2 := *(*vu8)(unsafe.Add(constants, 0))
+		v2 := *(*vu8)(unsafe.Add(constants, 32))
 		v3 := v2.And((*(*vu8)(values)))
 		v4 := v1.Sub(v3)
 		v5 := v4.BitsToInt32()
@@ -460,5 +549,5 @@ func scaleStatesx8(scales, values unsafe.Pointer, n int, between uint32) {
 }
 
 var constantsx8 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
-	0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0,
+	0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x0, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff,
 })[0])

@@ -22,6 +22,10 @@ func addProducts(all, values unsafe.Pointer, back, size int, cells []int32) {
 	addProductsx4(all, values, back, size, cells)
 }
 
+func sumProducts(dst, p, q unsafe.Pointer, n int) {
+	sumProductsx4(dst, p, q, n)
+}
+
 func countStates(counts, values unsafe.Pointer, n int, between uint32) {
 	countStatesx4(counts, values, n, between)
 }
@@ -148,6 +152,38 @@ func addProductsx4(all, values unsafe.Pointer, back, size int, cells []int32) {
 
 //go:norace
 //go:nocheckptr
+func sumProductsx4(dst, p, q unsafe.Pointer, n int) {
+	constants := constantsx4
+	var pp, qq, re, im vf4
+	for ; n > 0; n -= 4 {
+		v1, v2 := (*(*vf4)(p)), (*(*vf4)(unsafe.Add(p, 16)))
+		v3, v4, v5 := v1.ToBits().ConcatEven(v2.ToBits()).BitsToFloat32(), v1.ToBits().ConcatOdd(v2.ToBits()).BitsToFloat32(), (*(*vf4)(q))
+		v6 := (*(*vf4)(unsafe.Add(q, 16)))
+		v7, v8, v9 := v5.ToBits().ConcatEven(v6.ToBits()).BitsToFloat32(), v5.ToBits().ConcatOdd(v6.ToBits()).BitsToFloat32(), *(*vf4)(unsafe.Add(constants, 0))
+		v10, v11 := v9.Sub(v4), v3.Mul(v7)
+		v12 := v10.Mul(v8)
+		v13, v14 := v11.Sub(v12), v10.Mul(v7)
+		v15, v16 := v3.MulAdd(v8, v14), v4.Mul(v4)
+		v17 := v3.MulAdd(v3, v16)
+		v18, v19 := pp.Add(v17), v8.Mul(v8)
+		v20 := v7.MulAdd(v7, v19)
+		v21 := qq.Add(v20)
+		pp, qq = v18, v21
+		v22, v23 := re.Add(v13), im.Add(v15)
+		re, im = v22, v23
+		p = unsafe.Add(p, 32)
+		q = unsafe.Add(q, 32)
+	}
+	v24, v25 := pp.ToBits().InterleaveLo(re.ToBits()).BitsToFloat32(), pp.ToBits().InterleaveHi(re.ToBits()).BitsToFloat32()
+	v26, v27, v28 := v24.Add(v25), qq.ToBits().InterleaveLo(im.ToBits()).BitsToFloat32(), qq.ToBits().InterleaveHi(im.ToBits()).BitsToFloat32()
+	v29 := v27.Add(v28)
+	v30, v31 := v26.ToBits().InterleaveLo(v29.ToBits()).BitsToFloat32(), v26.ToBits().InterleaveHi(v29.ToBits()).BitsToFloat32()
+	v32 := v30.Add(v31)
+	(*(*archsimd.Float32x4)(dst)) = v32
+}
+
+//go:norace
+//go:nocheckptr
 func countStatesx4(counts, values unsafe.Pointer, n int, between uint32) {
 	constants := constantsx4
 	v1 := archsimd.BroadcastUint32x4(between)
@@ -156,11 +192,11 @@ func countStatesx4(counts, values unsafe.Pointer, n int, between uint32) {
 	var count2 vu4
 	var count3 vu4
 	for ; n > 0; n-- {
-		v2 := *(*vu4)(unsafe.Add(constants, 0))
+		v2 := *(*vu4)(unsafe.Add(constants, 16))
 		v3 := v2.And((*(*vu4)(values)))
 		v4 := v1.Sub(v3)
 		v5 := v4.ShiftAllRight(31)
-		v6, v7 := v5.ShiftAllLeft(16), *(*vu4)(unsafe.Add(constants, 16))
+		v6, v7 := v5.ShiftAllLeft(16), *(*vu4)(unsafe.Add(constants, 0))
 		v8 := v7.Sub(v3)
 		v9 := v8.ShiftAllRight(31)
 		v10 := v6.Or(v9)
@@ -204,7 +240,7 @@ func scaleStatesx4(scales, values unsafe.Pointer, n int, between uint32) {
 	constants := constantsx4
 	v1 := archsimd.BroadcastUint32x4(between)
 	for ; n > 0; n-- {
-		v2 := *(*vu4)(unsafe.Add(constants, 0))
+		v2 := *(*vu4)(unsafe.Add(constants, 16))
 		v3 := v2.And((*(*vu4)(values)))
 		v4 := v1.Sub(v3)
 		v5 := v4.BitsToInt32()
@@ -254,5 +290,5 @@ func scaleStatesx4(scales, values unsafe.Pointer, n int, between uint32) {
 }
 
 var constantsx4 = unsafe.Pointer(&fft.AlignedCopy([]uint32{
-	0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x0, 0x0, 0x0, 0x0,
+	0x0, 0x0, 0x0, 0x0, 0x7fffffff, 0x7fffffff, 0x7fffffff, 0x7fffffff,
 })[0])

@@ -20,6 +20,10 @@ func addProducts(all, values unsafe.Pointer, back, size int, cells []int32) {
 	addProductsx1(all, values, back, size, cells)
 }
 
+func sumProducts(dst, p, q unsafe.Pointer, n int) {
+	sumProductsx1(dst, p, q, n)
+}
+
 func countStates(counts, values unsafe.Pointer, n int, between uint32) {
 	countStatesx1(counts, values, n, between)
 }

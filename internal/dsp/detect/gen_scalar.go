@@ -107,6 +107,29 @@ func addProductsx1(all, values unsafe.Pointer, back, size int, cells []int32) {
 
 //go:norace
 //go:nocheckptr
+func sumProductsx1(dst, p, q unsafe.Pointer, n int) {
+	var pp, qq, re, im vf1
+	for ; n > 0; n -= 1 {
+		v1, v2, v3, v4, v5 := (*(*vf1)(p)), (*(*vf1)(unsafe.Add(p, 4))), (*(*vf1)(q)), (*(*vf1)(unsafe.Add(q, 4))), vf1(0)
+		v6, v7 := v5-v2, v1*v3
+		v8 := v6 * v4
+		v9, v10 := v7-v8, v6*v3
+		v11, v12 := v1*v4+v10, v2*v2
+		v13 := v1*v1 + v12
+		v14, v15 := pp+v13, v4*v4
+		v16 := v3*v3 + v15
+		v17 := qq + v16
+		pp, qq = v14, v17
+		v18, v19 := re+v9, im+v11
+		re, im = v18, v19
+		p = unsafe.Add(p, 8)
+		q = unsafe.Add(q, 8)
+	}
+	*(*[4]vf1)(dst) = [4]vf1{pp, qq, re, im}
+}
+
+//go:norace
+//go:nocheckptr
 func countStatesx1(counts, values unsafe.Pointer, n int, between uint32) {
 	constants := constantsx1
 	v1 := vu1(between)

@@ -13,6 +13,7 @@ func main() {
 		sumRuns(e, 1)
 		sumRuns(e, 4)
 		addProducts(e)
+		sumProducts(e)
 		countStates(e)
 		scaleStates(e)
 	})
@@ -144,6 +145,22 @@ func addProducts(e *emit.Emitter) {
 			}
 			e.Step(e.Bytes(), "values")
 		})
+	})
+}
+
+// sumProducts emits a kernel that sets four float32s at dst to the sums of |p|^2, |q|^2, and Re and Im
+// of conj(p) q, over n complex64s of each. n is a multiple of 16.
+func sumProducts(e *emit.Emitter) {
+	e.Kernel("sumProducts", "dst, p, q unsafe.Pointer, n int", func() {
+		e.Line("var pp, qq, re, im Vf")
+		e.Block(fmt.Sprint("for ; n > 0; n -= ", e.Lanes), func() {
+			x, y := e.LoadComplex64("p", 0), e.LoadComplex64("q", 0)
+			cross := e.Times(emit.Cx{Re: x.Re, Im: e.Op("Sub", e.Splat(0), x.Im)}, y)
+			e.Line("pp, qq = %s, %s", e.Op("Add", "pp", e.Power(x)), e.Op("Add", "qq", e.Power(y)))
+			e.Line("re, im = %s, %s", e.Op("Add", "re", cross.Re), e.Op("Add", "im", cross.Im))
+			e.Step(2*e.Bytes(), "p", "q")
+		})
+		storeTotals(e, [4]string{"pp", "qq", "re", "im"}, 4)
 	})
 }
 
