@@ -22,6 +22,9 @@ const (
 	// horizon is the seconds of earlier work below which a node is ready for another job. It
 	// must outlast the time between reports. Jobs that started sooner would only hold memory.
 	horizon = 1
+	// ownHorizon is the same for the work of a job's own user, on the nodes that it would get, unless half of its
+	// own time is more. More of one user's jobs at once end no sooner, and slow everyone's calls (journal/floods.md).
+	ownHorizon = 0.25
 )
 
 // Job is an unfinished job as admission sees it.
@@ -86,14 +89,19 @@ func Deadline(job *Job, submitted time.Time, jobs []*Job) time.Time {
 }
 
 // Start gives grants to queued jobs in the order of their deadlines, until one must wait.
-// None passes that one, or it might never find its memory free.
+// None passes that one, or it might never find its memory free. But one that waits only for
+// its own user's jobs holds up only that user.
 //
 // Whenever nothing runs it starts something. So a job whose disk was taken while it waited
 // gets its turn, and fails, rather than waiting for ever.
 func Start(jobs []*Job, c Cluster) (started []*Job) {
 	queue := slices.DeleteFunc(slices.Clone(jobs), func(j *Job) bool { return j.Grant != nil })
 	slices.SortFunc(queue, func(a, b *Job) int { return cmp.Or(a.Due.Compare(b.Due), cmp.Compare(a.ID, b.ID)) })
+	heldUp := map[string]bool{}
 	for _, job := range queue {
+		if heldUp[job.User] {
+			continue
+		}
 		v := newView(job, jobs, c)
 		if v.running > 0 && !v.hasTime() {
 			break
@@ -102,11 +110,24 @@ func Start(jobs []*Job, c Cluster) (started []*Job) {
 		if v.running > 0 && !v.hasRoom(grant) {
 			break
 		}
+		if heldUp[job.User] = waitsForOwn(job, grant, jobs, c); heldUp[job.User] {
+			continue
+		}
 		job.Take(grant)
 		c.Caches.Note(job)
 		started = append(started, job)
 	}
 	return started
+}
+
+// waitsForOwn reports whether a user's running jobs would keep the nodes of a grant busy for well past the job's start.
+func waitsForOwn(job *Job, g *Grant, jobs []*Job, c Cluster) bool {
+	own := slices.DeleteFunc(slices.Clone(jobs), func(other *Job) bool { return other.User != job.User || other.Grant == nil })
+	if len(own) == 0 || len(g.Nodes) == 0 {
+		return false
+	}
+	v, alt := newView(job, own, c), &job.Alternatives.Plans[g.Plan]
+	return v.price(alt, v.usable(g.Nodes)).Wait >= max(ownHorizon, alt.Seconds/2)
 }
 
 // Place returns the grant that a job would get if it started now, and the price of each

@@ -38,6 +38,18 @@ func TestAFloodLeavesOthersAlone(t *testing.T) {
 	}
 }
 
+// A node that none of them would use is always free, and must not let them all in.
+func TestOnlyAFewOfAFloodRunAtOnce(t *testing.T) {
+	alternatives := &plan.Alternatives{Holders: []int{0, 1, 2}, Plans: []plan.Alternative{{Holders: 3, Speed: 3, Seconds: 0.5, Work: 0.6}}}
+	var jobs []*Job
+	for i, user := range append(slices.Repeat([]string{"flood"}, 70), "other") {
+		jobs = append(jobs, &Job{ID: fmt.Sprint(i), User: user, Length: 0.5, Alternatives: alternatives, Due: epoch.Add(time.Duration(i))})
+	}
+	if started := Start(jobs, idle(4, 0)); len(started) != 3 || started[2].User != "other" {
+		t.Errorf("%d jobs start, where two of the flood's and the other user's should", len(started))
+	}
+}
+
 func TestSmallJobsThatOverloadTheClusterDoNotStarveALargeOne(t *testing.T) {
 	w := newWorld(t, 8)
 	large := &arrival{user: "large", log2: 30, at: 2}
@@ -113,7 +125,12 @@ func TestAnyQueueDrainsInOrderAndWithinMemory(t *testing.T) {
 		}
 		for len(jobs) > 0 {
 			for _, started := range Start(jobs, c) {
-				if slices.ContainsFunc(jobs, func(j *Job) bool { return j.Grant == nil && j.Due.Before(started.Due) }) {
+				mayBePassed := func(j *Job) bool { // by another user, while it waits for its own
+					return j.User != started.User && slices.ContainsFunc(jobs, func(own *Job) bool {
+						return own.User == j.User && own.Grant != nil && !own.Due.After(j.Due)
+					})
+				}
+				if slices.ContainsFunc(jobs, func(j *Job) bool { return j.Grant == nil && j.Due.Before(started.Due) && !mayBePassed(j) }) {
 					t.Fatalf("job %s passed one that is due earlier", started.ID)
 				}
 			}
@@ -200,6 +217,9 @@ func BenchmarkTraffic(b *testing.B) {
 		}
 		all := traffic(1, 300, 100, 1)
 		b.ReportMetric(3600*float64(len(all))/w.run(all), "jobs/h")
+		for _, log2 := range []int{26, 30, 33} {
+			b.ReportMetric(3600*40/w.run(flood(40, log2, 0)), fmt.Sprintf("jobs/h/flood%d", log2))
+		}
 	}
 }
 

@@ -9,14 +9,24 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 )
 
-func TestTasksAtTheDataPassAnOlderJob(t *testing.T) {
-	startedAt := func(at time.Time) *run {
-		r := &record{Plan: plan.Choice{Stages: []plan.Stage{{PlanStage: api.PlanStage{Predicted: plan.Cost{Seconds: 0.1}}}, {}}}}
-		r.Started, r.Due = at, at.Add(40*time.Second)
-		return &run{driver: &driver{record: r}, workers: workers{choice: r.Plan}, stages: []flow.Stage{{AtData: true}, {}}}
-	}
+// startedAt returns a run of 5 s, of which 0.1 s is at the data, by a user with so many such jobs.
+func startedAt(at time.Time, jobs time.Duration) *run {
+	r := &record{Length: 5, Plan: plan.Choice{Stages: []plan.Stage{{PlanStage: api.PlanStage{Predicted: plan.Cost{Seconds: 0.1}}}, {}}}}
+	r.Submitted, r.Started, r.Due = at, at, at.Add(jobs*40*time.Second)
+	return &run{driver: &driver{record: r}, workers: workers{choice: r.Plan}, stages: []flow.Stage{{AtData: true}, {}}}
+}
+
+func TestAFloodsTasksAtTheDataPassOnlyTheFlood(t *testing.T) {
 	now := time.Now()
-	older, newer := startedAt(now), startedAt(now.Add(4*time.Second))
+	other, earlier, flood := startedAt(now, 1), startedAt(now, 69), startedAt(now, 70)
+	if !other.due(1).Before(flood.due(0)) || !flood.due(0).Before(earlier.due(1)) {
+		t.Errorf("they are due at %v, the other user's job at %v and the flood's last at %v", flood.due(0), other.due(1), earlier.due(1))
+	}
+}
+
+func TestTasksAtTheDataPassAnOlderJob(t *testing.T) {
+	now := time.Now()
+	older, newer := startedAt(now, 1), startedAt(now.Add(4*time.Second), 1)
 	if !newer.due(0).Before(older.due(1)) || !older.due(1).Before(newer.due(1)) {
 		t.Errorf("the newer job is due at %v and %v, and the older at %v", newer.due(0), newer.due(1), older.due(1))
 	}

@@ -62,13 +62,15 @@ func (r *run) reviewNodes() {
 }
 
 // due places a stage's tasks among those of other jobs: by the job's deadline, with two
-// exceptions. Tasks that must run where their rows are count only their own stage's length,
-// since they are short, and would otherwise wait for the jobs of every holder. And the
+// exceptions. Tasks that must run where their rows are get only their own stage's share of the
+// job's time, since they are short, and would otherwise wait for the jobs of every holder. And the
 // job's stretches wait for its other stages, so they let those pass.
 func (r *run) due(stage int) time.Time {
 	due := r.record.Due
 	if r.stages[stage].AtData {
-		seconds := admit.DeadlineFactor * r.choice.Stages[stage].Predicted.Seconds
+		// The factor is greater for a job whose user has many, so a flood's first stages pass only the flood.
+		factor := max(admit.DeadlineFactor, due.Sub(r.record.Submitted).Seconds()/max(r.record.Length, leastTask.Seconds()))
+		seconds := factor * r.choice.Stages[stage].Predicted.Seconds
 		if own := r.record.Started.Add(time.Duration(seconds * float64(time.Second))); own.Before(due) {
 			due = own
 		}

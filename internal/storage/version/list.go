@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -47,13 +49,12 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			page.After = versionsOf(after.Name) + "~"
 		}
 	}
-	if err := s.catchUpNow(ctx); err != nil {
-		return list, err
-	}
+	var embargoes errgroup.Group // are read beside the first page
+	embargoes.Go(func() error { return s.catchUpNow(ctx) })
 	known, open := map[HoldingID]*common{}, map[signal.Ref]*Record{}
 	for more := true; more && len(list.Signals) <= r.Limit; page.Limit = min(4*page.Limit, maxPage+1) {
 		entries, rev, err := s.Catalog.List(ctx, prefix, page)
-		if err != nil {
+		if err := cmp.Or(embargoes.Wait(), err); err != nil {
 			return list, err
 		}
 		if more, page.Rev = len(entries) == page.Limit, rev; more {
