@@ -187,6 +187,26 @@ func TestARestoreLosesNothingUntilItIsTold(t *testing.T) {
 	})
 }
 
+// With every copy of the roster lost, the nodes know only of the first members.
+func TestARestoreDoesNotWaitForANodeThatWasRemoved(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.write(5)
+	check(c.view.Remove(t.Context(), 2))
+	c.awaitMembers(0, 1, 3)
+	backup := c.backUp()
+	c.kill(0, 1, 2)
+	c.leave()
+	for node := range 4 {
+		c.wipe(node)
+	}
+	check(c.restore("ours", host.RestoreRequest{Backup: backup, AcceptLoss: true}))
+	c.start(0, 1)
+	c.Host = open(t.Context(), c.config(3))
+	t.Cleanup(c.Close)
+	c.verify()
+}
+
 func TestARestorePrefersALaterBackupAndGivesUpNodes(t *testing.T) {
 	t.Parallel()
 	c, ctx := newCluster(t, 4), t.Context()

@@ -61,7 +61,7 @@ func Restore(cfg Config, cluster string, req RestoreRequest) (info catalog.Backu
 		}
 	}
 	if req.Backup != nil {
-		info, err = keepBackup(cfg, cluster, req)
+		info, err = keepBackup(cfg, cluster, req, &order)
 	} else if len(req.Users) == 0 {
 		err = errs.Invalid.Errorf("name with --users those whose credentials are still good, or give --users '%s' for all", user.Everyone)
 	}
@@ -80,7 +80,8 @@ func Restore(cfg Config, cluster string, req RestoreRequest) (info catalog.Backu
 }
 
 // keepBackup copies the backup into the node's directory, if a restore could use all of it.
-func keepBackup(cfg Config, cluster string, req RestoreRequest) (catalog.BackupInfo, error) {
+// The order gives up the nodes that have been removed, which an old roster may still list.
+func keepBackup(cfg Config, cluster string, req RestoreRequest, order *recovery.Restore) (catalog.BackupInfo, error) {
 	file, err := renameio.NewPendingFile(filepath.Join(cfg.Dir, backupFile), renameio.WithStaticPermissions(0o600))
 	if err != nil {
 		return catalog.BackupInfo{}, err
@@ -93,9 +94,12 @@ func keepBackup(cfg Config, cluster string, req RestoreRequest) (catalog.BackupI
 	if info.Cluster != cluster {
 		return info, errs.Invalid.Errorf("the backup is of cluster %s, and this node belongs to cluster %s", info.Cluster, cluster)
 	}
-	for _, err := range member.Amend(user.Sift(entries, req.Users, false), cfg.known(), cfg.Node) {
+	for e, err := range member.Amend(user.Sift(entries, req.Users, false), cfg.known(), cfg.Node) {
 		if err != nil {
 			return info, err
+		}
+		if n, ok := member.RemovedIn(e); ok {
+			order.Without[n.ID] = max(order.Without[n.ID], n.Generation+1)
 		}
 	}
 	return info, errors.Join(file.CloseAtomicallyReplace(), disk.SyncDir(cfg.Dir))

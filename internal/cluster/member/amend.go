@@ -44,6 +44,12 @@ func Amend(backup iter.Seq2[catalog.Entry, error], settings []Node, self int) it
 	}
 }
 
+// RemovedIn returns the node whose record an entry is, if that has been removed.
+func RemovedIn(e catalog.Entry) (n Node, ok bool) {
+	ok = strings.HasPrefix(e.Key, nodePrefix) && json.Unmarshal(e.Value, &n) == nil && n.State == Removed
+	return n, ok
+}
+
 // merge returns the nodes with whatever in known can only be newer.
 func merge(nodes, known []Node) []Node {
 	nodes = slices.Clone(nodes)
