@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
@@ -232,6 +233,9 @@ func callHedged[T any](ctx context.Context, c *Catalog, hedge time.Duration, try
 
 	next, began, failed := 0, time.Now(), false
 	launch := func() {
+		for 0 < next && next < len(order) && order[next].conn.GetState() == connectivity.Idle && !c.dials.Allow() {
+			next++
+		}
 		if next == len(order) {
 			order, _ = c.routes.order()
 			next = 0

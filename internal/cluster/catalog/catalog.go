@@ -74,8 +74,8 @@ type Catalog struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	nodes   atomic.Int64
-	repeats *rate.Limiter
+	nodes          atomic.Int64
+	repeats, dials *rate.Limiter
 
 	routes routes
 	slots  slots
@@ -91,11 +91,12 @@ type Catalog struct {
 // New returns a client without waiting for the members to answer.
 func New(cfg Config) (*Catalog, error) {
 	c := &Catalog{
-		cfg: cfg, repeats: rate.NewLimiter(repeatShare(cfg.Nodes), repeatsAtOnce),
+		cfg: cfg, repeats: rate.NewLimiter(repeatsPerSecond, repeatsAtOnce), dials: rate.NewLimiter(dialsPerSecond, repeatsAtOnce),
 		pins:   newSession(func(t timeouts.Table) time.Duration { return t.Pin }),
 		claims: newSession(func(t timeouts.Table) time.Duration { return t.Claim }),
 	}
 	c.nodes.Store(int64(cfg.Nodes))
+	c.shareBudgets(cfg.Nodes)
 	c.life, c.stop = context.WithCancel(context.Background())
 	c.slots.init(cfg.Node)
 	if err := c.SetMembers(cfg.Members); err != nil {

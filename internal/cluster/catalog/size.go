@@ -13,6 +13,9 @@ const (
 	repeatsPerSecond = 3000
 	// repeatsAtOnce lets a call try every member.
 	repeatsAtOnce = 5
+	// dialsPerSecond is the same for the connections that those repeats open. When the leader is slow,
+	// every node would otherwise shake hands with every member, and starve them all.
+	dialsPerSecond = 100
 )
 
 // Timeouts returns those for the cluster's present size.
@@ -25,7 +28,7 @@ func (c *Catalog) Timeouts() timeouts.Table { return timeouts.For(int(c.nodes.Lo
 func (c *Catalog) Resize(nodes int) {
 	old := c.Timeouts()
 	c.nodes.Store(int64(nodes))
-	c.repeats.SetLimit(repeatShare(nodes))
+	c.shareBudgets(nodes)
 	if c.Timeouts().Slack == old.Slack {
 		return
 	}
@@ -35,4 +38,10 @@ func (c *Catalog) Resize(nodes int) {
 	}
 }
 
-func repeatShare(nodes int) rate.Limit { return repeatsPerSecond / rate.Limit(max(1, nodes)) }
+// shareBudgets sets this node's parts of the cluster's repeats and dials.
+func (c *Catalog) shareBudgets(nodes int) {
+	nodes = max(1, nodes)
+	c.repeats.SetLimit(repeatsPerSecond / rate.Limit(nodes))
+	c.dials.SetLimit(dialsPerSecond / rate.Limit(nodes))
+	c.dials.SetBurst(min(repeatsAtOnce, 1+2*dialsPerSecond/nodes))
+}

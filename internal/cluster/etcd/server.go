@@ -92,7 +92,8 @@ func Clients(s *etcdserver.EtcdServer, quota int64) *grpc.Server {
 		}
 		return resp, err
 	}
-	return v3rpc.Server(s, nil, intercept, grpc.ChainStreamInterceptor(batchWatches()),
+	who := leadership{func() bool { return leads(s) }, s.LeaderChanged}
+	return v3rpc.Server(s, nil, intercept, grpc.ChainStreamInterceptor(batchWatches(), queueRenewals(who)),
 		grpc.StaticStreamWindowSize(catalog.Window), grpc.StaticConnWindowSize(catalog.Window),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))
 }

@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -208,33 +209,81 @@ func BenchmarkBusyNode(b *testing.B) {
 	}
 }
 
-// BenchmarkThousandNodes joins a thousand views in this process, and measures them and the members at rest.
-func BenchmarkThousandNodes(b *testing.B) {
-	const nodes = 1000
-	c, ctx := newCluster(b, 4), b.Context()
+// enrol adds nodes to the registry until it has so many.
+func (c *cluster) enrol(ctx context.Context, nodes int) {
 	must(c.Catalog().Commit(ctx, nil, catalog.DeletePrefix("member/node/")))
 	addrs := make([]member.Addrs, nodes)
 	for _, n := range c.nodes {
 		addrs[n.ID] = n.Addrs
 	}
 	check(member.Seed(ctx, c.Catalog(), member.Layout(addrs, 4)))
+}
+
+// crowd joins those nodes as views in this process, and returns how long they took.
+func (c *cluster) crowd(ctx context.Context, nodes int) time.Duration {
 	var joins sync.WaitGroup
-	took := timed(func() {
-		for node := 4; node < nodes; node++ {
+	return timed(func() {
+		for node := len(c.nodes); node < nodes; node++ {
 			client := c.client(node)
 			joins.Go(func() { must(member.Join(ctx, client, node)) })
 		}
 		joins.Wait()
 	})
-	b.ReportMetric(took.Seconds(), "join-s")
-	cpu := func() (clients, members float64) {
-		for _, p := range must(procfs.AllProcs()) {
-			stat, _ := p.Stat()
-			for _, node := range c.processes {
-				if stat.PPID == node.Process.Pid {
-					members += stat.CPUTime()
-				}
+}
+
+// members returns the processes of the catalog's members, by node.
+func (c *cluster) members() map[int]procfs.Proc {
+	members := map[int]procfs.Proc{}
+	for _, p := range must(procfs.AllProcs()) {
+		stat, _ := p.Stat()
+		for id, node := range c.processes {
+			if stat.PPID == node.Process.Pid {
+				members[id] = p
 			}
+		}
+	}
+	return members
+}
+
+// BenchmarkSlowLeader gives the leader of 300 nodes a twentieth of the time for some seconds, and counts
+// the connections that are then made to it and to the others. Each is a handshake that slows them more.
+func BenchmarkSlowLeader(b *testing.B) {
+	const leader = 0
+	c := newCluster(b, 6)
+	c.enrol(b.Context(), 300)
+	time.Sleep(20 * time.Second) // while the members restart with longer timeouts
+	c.awaitWhole()
+	c.lead(leader)
+	c.crowd(b.Context(), 300)
+	time.Sleep(10 * time.Second) // while they find the leader
+	members := c.members()
+	sockets := func(sign float64, counts map[bool]float64) {
+		for node, p := range members {
+			counts[node == leader] += sign * float64(must(p.FileDescriptorsLen()))
+		}
+	}
+	added := map[bool]float64{}
+	sockets(-1, added)
+	for range 4 {
+		check(syscall.Kill(members[leader].PID, syscall.SIGSTOP))
+		time.Sleep(950 * time.Millisecond)
+		check(syscall.Kill(members[leader].PID, syscall.SIGCONT))
+		time.Sleep(50 * time.Millisecond)
+	}
+	sockets(1, added)
+	b.ReportMetric(added[true], "to-leader")
+	b.ReportMetric(added[false], "to-others")
+}
+
+// BenchmarkThousandNodes joins a thousand views in this process, and measures them and the members at rest.
+func BenchmarkThousandNodes(b *testing.B) {
+	const nodes = 1000
+	c := newCluster(b, 4)
+	c.enrol(b.Context(), nodes)
+	b.ReportMetric(c.crowd(b.Context(), nodes).Seconds(), "join-s")
+	cpu := func() (clients, members float64) {
+		for _, p := range c.members() {
+			members += must(p.Stat()).CPUTime()
 		}
 		return must(must(procfs.Self()).Stat()).CPUTime(), members
 	}
