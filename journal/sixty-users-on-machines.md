@@ -71,6 +71,8 @@ At an MTU of 1,500 no node was evicted or taken for dead, but acknowledgements i
 
 ## Three hundred one-core machines
 
+[A second try](three-hundred-machines.md) found the causes of what follows.
+
 They started by themselves in 28 s. Four streams of 2^28 jobs then ran, with 37 users. The base on 16 such machines was 124 jobs an hour for each core.
 
 | Signals | Jobs an hour for each core | Seconds, p50 and p95 | What happened |

@@ -115,7 +115,18 @@ func askHealth(ctx context.Context, dir *config.Cluster, via []int, counts *api.
 		return client.Health{}, err
 	}
 	*counts = api.CountJobs(jobs)
-	return c.Health(ctx)
+	return persistently(func() (client.Health, error) { return c.Health(ctx) })
+}
+
+// persistently asks again if a node finds the catalog unavailable. It has just listed the jobs, so it is more likely slow than lost.
+func persistently(ask func() (client.Health, error)) (health client.Health, err error) {
+	const tries, pause = 4, time.Second
+	for try := 1; ; try++ {
+		if health, err = ask(); try == tries || !errors.Is(err, errs.Unavailable) {
+			return health, err
+		}
+		time.Sleep(pause)
+	}
 }
 
 func (s clusterStatus) print(w io.Writer) {

@@ -245,7 +245,7 @@ func (c *cluster) members() map[int]procfs.Proc {
 	return members
 }
 
-// BenchmarkSlowLeader gives the leader of 300 nodes a twentieth of the time for some seconds, and counts
+// BenchmarkSlowLeader gives the leader of 300 nodes a millisecond in each half second, for six seconds, and counts
 // the connections that are then made to it and to the others. Each is a handshake that slows them more.
 func BenchmarkSlowLeader(b *testing.B) {
 	const leader = 0
@@ -264,11 +264,11 @@ func BenchmarkSlowLeader(b *testing.B) {
 	}
 	added := map[bool]float64{}
 	sockets(-1, added)
-	for range 4 {
+	for range 12 {
 		check(syscall.Kill(members[leader].PID, syscall.SIGSTOP))
-		time.Sleep(950 * time.Millisecond)
+		time.Sleep(500 * time.Millisecond)
 		check(syscall.Kill(members[leader].PID, syscall.SIGCONT))
-		time.Sleep(50 * time.Millisecond)
+		time.Sleep(time.Millisecond)
 	}
 	sockets(1, added)
 	b.ReportMetric(added[true], "to-leader")

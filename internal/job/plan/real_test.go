@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -79,6 +80,16 @@ func BenchmarkRealJobs(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// BenchmarkPopularSignal plans a job on a short signal as it is stored on a thousand nodes, with caches on offer.
+func BenchmarkPopularSignal(b *testing.B) {
+	inRuns := func(k, _ int, _ *rand.Rand) [2]int { return [2]int{k / 2, (k/2 + 1) % 32} }
+	r := dedispersion{28, 1, 1, 2, signal.Voltage, inRuns}.on(b, rentedMachines(1000))
+	r.LeastHomes, r.Uses, r.Hot = 1, 100, true
+	for b.Loop() {
+		choose(b, r)
 	}
 }
 
