@@ -39,8 +39,9 @@ A theft's transfer is now priced with the same delay to others as the plan was. 
 The cost is that a hogged node on a busy cluster is relieved later. That was not measured.
 
 **Sending was underpriced.** Work was the most of processors, disks and links, by which a sent copy tied with a computed one. Forcing the computed one gave 40% more jobs. Work is now the root of the sum of the squares of processors and links. That form is a guess which leans the right way.
+`BenchmarkTraffic` takes the predicted work for the real one, so by that change alone its jobs an hour went from 5,630 to 4,640. Its figures before and after cannot be compared.
 
-**The cut was chosen for an idle cluster.** The runs at 74 to 81 had 1,433 tasks and kept 4 GB of series, and the one at 109 happened to have 209 tasks and none. The model has the first 11% quicker, for 6% more work, and the admitter never saw the second.
+**The cut was chosen for an idle cluster.** The runs at 74 to 81 had 1,433 tasks and kept 4 GB of series, and the one at 109 happened to have 209 tasks and none, mostly on 64 nodes and not 32. The model has the first 11% quicker, for 6% more work, and the admitter never saw the second.
 The real difference in work is nearer 35%, so series and tasks are still underpriced.
 
 ## The catalog is now the limit
@@ -60,7 +61,7 @@ Sending reads to the followers was not built. Each would start its own rounds of
 
 ## The stall
 
-It came back in part. A shell command ran on the busy leader's machine, and within 2 s every member had 600 to 800 more connections. Commits took up to 8 s, and the load moved to another member. No lease lapsed this time.
+It came back in part. A shell command ran on the busy leader's machine, which is the likely cause, and within 2 s every member had 600 to 800 more connections. Commits took up to 8 s, and the load moved to another member. No lease lapsed this time.
 
 Once the leader is half a second late, every node repeats its calls at the other members, and dials each. etcd passes every renewal on to the leader over a connection of its own, and closes that if the client has given up.
 So a slow leader is sent hundreds of handshakes, just as its followers are. The budget on repeats did not cover dials. In the first stall the members could also hold pieces that every job read, which is a likely start for the same thing.
@@ -69,16 +70,20 @@ So a slow leader is sent hundreds of handshakes, just as its followers are. The 
 - A repeat that needs a new connection draws on a budget of 100 a second for the whole cluster.
 - A short signal is not stored on the spared nodes, and they run no task at their rows.
 
-`BenchmarkSlowLeader` stops the leader of 300 clients for 95% of four seconds. These are the new connections in three runs:
+`BenchmarkSlowLeader` lets the leader of 300 clients run for a millisecond in each half second. These are the new connections after six seconds, in three runs on a busy machine:
 
-@SLOW@
+| | To the leader | To four followers |
+|---|---|---|
+| Before | 235, 375, 160 | 1,380, 1,269, 521 |
+| Renewals queued | 63, 51, 54 | 657, 375, 984 |
+| And dials budgeted | 38, 31, 41 | 272, 183, 428 |
 
 The first two changes came after the machines had gone, so **they have not been run on them**. Without them, the leader was killed under load, no other node was taken for dead, and jobs were committing again at the usual rate within about 15 s.
 
 ## `cluster status`
 
 It asked one node for the cluster's health, took its first answer, and called any failure a lost catalog. A node whose catalog is only slow refuses after 5 s, and then at once. It now asks up to four times, and gives the real cause.
-That is from reading the code: about 50 calls around kills on 64 and 300 machines all succeeded. With a node down they took 3 to 14 s, since every node then labels its files, which takes a call to the catalog.
+That is from reading the code: about 30 calls after kills on 64 and 300 machines all succeeded. With a node down they took 3 to 14 s, since every node then labels its files, which takes a call to the catalog.
 
 ## Transposes
 
@@ -96,4 +101,6 @@ One core cannot lead them: like jobs would be 30 a second. Give the first six ma
     chirpdb --cluster D bench stream --log2 28 --users 125 --signals 30 --warmup 30s --for 35s
 
 Run the same first on 16 of the machines, with two users and one signal. In a third stream, kill a node that has tasks, and then the catalog's leader, and run `cluster status` meanwhile.
-Watch the leader's idle time and its count of sockets. The admitter took a seventh of a core at 9 jobs a second on 300, and its work for each job grows with the nodes. @PLAN@
+Watch the leader's idle time and its count of sockets. The admitter took a seventh of a core at 9 jobs a second on 300, and its work for each job grows with the nodes.
+
+At 1,000 nodes the planner took 32 to 43 ms of a core for 2^28 samples. It now stops widening a plan once that has made it slower, and takes about 20. For 2^33 it takes 25 to 50 either way, and the admitter 2.4 ms (`BenchmarkRealJobs`, `BenchmarkPlace`).

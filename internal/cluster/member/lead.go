@@ -74,7 +74,7 @@ func (v *View) mayTake(held catalog.Entry, home int) bool {
 
 // rank counts the live nodes that claim a vacancy before this one, going round from the first.
 func (v *View) rank(first int) (rank int) {
-	for id, nodes := first, len(v.Nodes()); id != v.self; id = (id + 1) % nodes {
+	for id, nodes := first, max(len(v.Nodes()), v.self+1); id != v.self; id = (id + 1) % nodes {
 		if v.Live(id) {
 			rank++
 		}

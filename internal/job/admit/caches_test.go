@@ -67,3 +67,17 @@ func TestALoneJobAfterAnotherFillsNoMoreCaches(t *testing.T) {
 		t.Errorf("%d sets of nodes cache the signal", len(sets))
 	}
 }
+
+func TestOtherUsersMakeTheftsDearer(t *testing.T) {
+	w := newWorld(t, 32)
+	c, alternatives := ClusterOf(w.reports), w.alternatives(28)
+	move := func(others []*Job) time.Duration {
+		grant, _ := Place(&Job{Length: alternatives.Length(), Alternatives: alternatives}, others, c)
+		choice := plan.Choice{Stages: make([]plan.Stage, 1), Crowding: grant.Crowding}
+		choice.Stages[0].Advice.Move = time.Second
+		return choice.Advice(0).Move
+	}
+	if idle, busy := move(nil), move([]*Job{{User: "a"}, {User: "b"}}); idle != time.Second || busy < 2*time.Second {
+		t.Errorf("a second's move is priced at %v when idle, and %v beside two users", idle, busy)
+	}
+}

@@ -1,8 +1,10 @@
 package plan
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -181,12 +183,12 @@ func (s *Planner) tryWay(ctx context.Context, w way, first cut) {
 		try(Stay, holders, input)
 	}
 	if allowed(Spread) {
-		for _, width := range s.widths(len(s.order)) {
+		for width := range s.widening(len(s.order)) {
 			if nodes := s.order[:width]; !allowed(Stay) || !stays(nodes) {
 				try(Spread, nodes, input)
 			}
 		}
-		for _, width := range s.widths(len(others)) {
+		for width := range s.widening(len(others)) {
 			if s.input.holding(s.order[:width]) > 0 {
 				try(Spread, others[:width], input)
 			}
@@ -245,6 +247,27 @@ func (s *Planner) widths(nodes int) (list []int) {
 		list = append(list, w)
 	}
 	return append(list, nodes)
+}
+
+// widening yields those widths until the plans that are found at one are clearly slower than at a narrower one.
+// Wider still, they would only do more work too, and pricing them is most of planning on a large cluster.
+// Among few nodes it goes on, since two can be slower than one that needs no wire.
+func (s *Planner) widening(nodes int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		least := math.Inf(1)
+		for _, width := range s.widths(nodes) {
+			before := len(s.found)
+			if !yield(width) {
+				return
+			}
+			if added := s.found[before:]; len(added) > 0 {
+				seconds := slices.MinFunc(added, func(a, b candidate) int { return cmp.Compare(a.Seconds, b.Seconds) }).Seconds
+				if least = min(least, seconds); seconds > least*(1+finerMargin) && width >= familiar {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Fit returns the plan for an alternative on some nodes. The alternatives may be those of an earlier
