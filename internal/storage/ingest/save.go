@@ -63,9 +63,10 @@ type saving struct {
 	api.Batch
 	whole replica.Piece
 	data  []byte
-	// pieces were written while the ingest was as in under.
+	// pieces is nil until they are written. They were last known good in one term of the ingest's writer, and one epoch.
 	pieces []replica.Piece
-	under  *version.Version
+	term   int
+	epoch  int64
 }
 
 func (in *Ingester) save(ctx context.Context, caller api.Caller, b *saving) error {
@@ -114,15 +115,19 @@ func (in *Ingester) save(ctx context.Context, caller api.Caller, b *saving) erro
 // write gives a batch its files, unless those of an earlier try will serve.
 func (in *Ingester) write(ctx context.Context, v *version.Version, b *saving) (err error) {
 	files, owner := in.versions.Files, v.Ingest.Writer
-	if was := b.under; was != nil && was.Held.Term == v.Held.Term {
-		if b.under = v; was.Groups.Epoch == v.Groups.Epoch {
+	defer func() {
+		if b.term, b.epoch = v.Held.Term, v.Groups.Epoch; err != nil {
+			b.pieces = nil
+		}
+	}()
+	if b.pieces != nil && b.term == v.Held.Term {
+		if b.epoch == v.Groups.Epoch {
 			return nil
 		}
 		if b.pieces, err = files.Secure(ctx, segment.Interactive, owner, b.pieces, true); err == nil {
 			return nil
 		}
 	}
-	b.under = nil
 	parts := in.place(v.Signal, v.Ingest.Batches(), b.whole, v.Ingest.Blocks+int(b.Index))
 	gaps := 0
 	for _, part := range parts {
@@ -131,9 +136,7 @@ func (in *Ingester) write(ctx context.Context, v *version.Version, b *saving) (e
 	if gaps > maxSplitGaps {
 		return errs.Invalid.Errorf("split by stream, batch %d has %d gaps, and at most %d can be kept: drop %s, ingest it by block, and then redistribute it", b.Index, gaps, maxSplitGaps, b.Ref)
 	}
-	if b.pieces, err = in.writeParts(ctx, owner, parts, b.rows); err == nil {
-		b.under = v
-	}
+	b.pieces, err = in.writeParts(ctx, owner, parts, b.rows)
 	return err
 }
 
