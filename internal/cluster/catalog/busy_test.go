@@ -7,13 +7,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog/catalogtest"
 )
 
 // reader is a member whose keys are all absent. It never gets to the end of reading a stuck one.
@@ -33,18 +34,28 @@ func (m *reader) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, er
 	return &pb.TxnResponse{Responses: []*pb.ResponseOp{{}}}, nil
 }
 
-func (m *reader) serve(t *testing.T, node int) catalog.Member {
-	port, server := must(net.Listen("tcp", "127.0.0.1:0")), grpc.NewServer()
+func (m *reader) serve(t *testing.T) *bufconn.Listener {
+	port, server := bufconn.Listen(1<<16), grpc.NewServer()
 	pb.RegisterKVServer(server, m)
 	go server.Serve(port) //nolint:errcheck // it ends with the test
 	t.Cleanup(server.Stop)
-	return catalog.Member{Node: node, Addr: port.Addr().String()}
+	return port
 }
 
+// The clock is simulated, since a member that the test's machine stalls is silent, and is rightly left.
 func TestCallsStayWithAMemberThatIsOnlyBusy(t *testing.T) {
 	t.Parallel()
-	busy, other := &reader{stuck: "slow"}, &reader{stuck: "none"}
-	c, ctx := catalogtest.Client(t, 0, busy.serve(t, 0), other.serve(t, 1)), t.Context()
+	synctest.Test(t, callsStayWithABusyMember)
+}
+
+func callsStayWithABusyMember(t *testing.T) {
+	ctx, busy, other := t.Context(), &reader{stuck: "slow"}, &reader{stuck: "none"}
+	ports := map[string]*bufconn.Listener{"busy:1": busy.serve(t), "other:1": other.serve(t)}
+	c := must(catalog.New(catalog.Config{
+		Members: []catalog.Member{{Node: 0, Addr: "busy:1"}, {Node: 1, Addr: "other:1"}},
+		Dial:    func(ctx context.Context, addr string) (net.Conn, error) { return ports[addr].DialContext(ctx) },
+	}))
+	defer c.Close()
 	var slow sync.WaitGroup
 	var done atomic.Bool
 	slow.Go(func() {
