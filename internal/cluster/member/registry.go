@@ -202,16 +202,16 @@ func (v *View) setState(ctx context.Context, id int, state State) error {
 	return err
 }
 
-// Maintain sets when a node's maintenance ends, if check passes the registry. No record changes between
+// Maintain sets when a node's maintenance ends, to the time that check gives if it passes the registry. No record changes between
 // the check and the commit, so of two who ask at once, one checks with the other's node marked.
-func (v *View) Maintain(ctx context.Context, id int, until time.Time, check func([]Node) error) error {
+func (v *View) Maintain(ctx context.Context, id int, check func([]Node) (until time.Time, _ error)) error {
 	_, err := v.edit(ctx, func(nodes []Node) (Node, error) {
 		n, err := present(nodes, id)
 		if err != nil {
 			return n, err
 		}
-		n.MaintainedUntil = until
-		return n, check(nodes)
+		n.MaintainedUntil, err = check(nodes)
+		return n, err
 	})
 	return err
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // catchUpLimit is how long a request for maintenance waits for nodes that have just started.
@@ -45,7 +44,7 @@ func (s *services) Maintain(ctx context.Context, id int, m api.Maintenance) erro
 	}
 	for began := time.Now(); ; {
 		missed := s.missed()
-		err := s.tryMaintain(ctx, id, s.clock.Now().Add(length))
+		err := s.store.BeginMaintenance(ctx, id, s.clock.Now().Add(length), func(others []int) error { return s.catalogCanSpare(ctx, id, others) })
 		if err == nil {
 			slog.Info("a node is under maintenance", "maintained", id, "seconds", length.Seconds())
 		}
@@ -84,47 +83,17 @@ func (s *services) anyAnswers(ctx context.Context, nodes []int) bool {
 	return answered.Load()
 }
 
-func (s *services) tryMaintain(ctx context.Context, id int, until time.Time) error {
-	var before time.Time
-	var others []int
-	err := s.members.Maintain(ctx, id, until, func(nodes []member.Node) error {
-		before, others = nodes[id].MaintainedUntil, nil
-		if nodes[id].Maintained(s.clock.Now) && !s.members.Live(id) {
-			return nil // it has been stopped already, and only the time changes
-		}
-		for _, n := range nodes {
-			if n.ID != id && n.Maintained(s.clock.Now) {
-				others = append(others, n.ID)
-			}
-		}
-		return s.safeToStop(ctx, id, others)
-	})
-	if err != nil || len(others) == 0 {
-		return err
-	}
-	// Rows may have been committed to this node and one of the others since the check. After a new epoch no more are.
-	if err = s.store.Commit(ctx, nil, version.NewEpoch()); err == nil {
-		err = s.store.Spare(ctx, id, others)
-	}
-	if err != nil {
-		return errors.Join(err, s.members.Maintain(context.WithoutCancel(ctx), id, before, unchecked))
-	}
-	return nil
-}
-
 // EndMaintenance ends a node's, if it has any.
 func (s *services) EndMaintenance(ctx context.Context, id int) error {
 	ctx, err := s.turnAt(ctx, id)
 	if err != nil {
 		return err
 	}
-	return s.members.Maintain(ctx, id, time.Time{}, unchecked)
+	return s.store.EndMaintenance(ctx, id)
 }
 
-func unchecked([]member.Node) error { return nil }
-
-// safeToStop says what would be out of reach without a node, and the others that are under maintenance.
-func (s *services) safeToStop(ctx context.Context, id int, maintained []int) error {
+// catalogCanSpare returns nil if the catalog would keep its majority without a node, and the others that are under maintenance.
+func (s *services) catalogCanSpare(ctx context.Context, id int, maintained []int) error {
 	raft, err := s.host.Raft().Cluster(ctx)
 	if err != nil {
 		return err
@@ -150,5 +119,5 @@ func (s *services) safeToStop(ctx context.Context, id int, maintained []int) err
 			return errs.Conflict.Errorf("node %d is not yet safe to stop: the catalog needs nodes %v, %w", id, joining, maintain.ErrCatchingUp)
 		}
 	}
-	return s.store.Spare(ctx, id, maintained)
+	return nil
 }

@@ -25,7 +25,7 @@ import (
 // maintain sets how long a node's maintenance lasts, and returns once every node has heard.
 func (c *cluster) maintain(node int, length time.Duration) {
 	until := time.Now().Add(length)
-	c.must(c.members.Views[0].Maintain(c.ctx, node, until, func([]member.Node) error { return nil }))
+	c.must(c.members.Views[0].Maintain(c.ctx, node, func([]member.Node) (time.Time, error) { return until, nil }))
 	c.eventually(func() error {
 		for other, view := range c.members.Views {
 			if c.members.Views[0].Live(other) && !view.Node(node).MaintainedUntil.Equal(until) {
@@ -94,6 +94,34 @@ func TestANodeCanBeSparedOnlyIfItsRowsHaveAnotherCopyWithinReach(t *testing.T) {
 	unsafe("down", holder)
 	unsafe("under maintenance", mirror, holder)
 	c.must(s.Spare(c.ctx, mirror, nil))
+}
+
+func TestARequestForMaintenanceThatIsCutOffLeavesNoLastingMark(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	s, until := c.stores[0], time.Now().Add(time.Hour)
+	c.maintain(3, time.Hour)
+	ctx, err := s.Catalog.TakeTurn(c.ctx, "node 1")
+	c.must(err)
+	var asked atomic.Int64
+	sound, cutting := c.routes[1].Load(), http.NewServeMux()
+	cutting.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/exposed") && asked.Add(1) == 2 { // the node is marked, and the request can commit no more
+			httperr.Write(w, errors.Join(errs.Unavailable.Errorf("not now"), second(s.Catalog.TakeTurn(c.ctx, "node 1"))))
+			return
+		}
+		sound.ServeHTTP(w, r)
+	})
+	c.routes[1].Store(cutting)
+	allow := func([]int) error { return nil }
+	c.refused(errs.Unavailable, s.BeginMaintenance(ctx, 1, until, allow))
+	if left := time.Until(s.Members.Node(1).MaintainedUntil); left > time.Minute {
+		t.Errorf("the mark lasts for %v", left)
+	}
+	c.must(s.BeginMaintenance(c.ctx, 1, until, allow))
+	if got := s.Members.Node(1).MaintainedUntil; !got.Equal(until) {
+		t.Errorf("the mark lasts until %v, want %v", got, until)
+	}
 }
 
 func errIf(notYet bool) error {

@@ -1,0 +1,72 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// trialTime is how long a mark lasts while it has yet to be confirmed.
+const trialTime = time.Minute
+
+// BeginMaintenance marks a node as under maintenance, if Spare and check allow that beside the others that are marked.
+//
+// Rows may be committed to this node and one of those others until the mark is in force and a new epoch has begun, so Spare
+// is then asked again. Until it agrees the mark is only a trial, which lapses by itself if this call is cut off.
+func (k *Keeper) BeginMaintenance(ctx context.Context, id int, until time.Time, check func(others []int) error) error {
+	s := k.versions
+	var before, marked time.Time
+	var others []int
+	err := s.Members.Maintain(ctx, id, func(nodes []member.Node) (time.Time, error) {
+		before, marked, others = nodes[id].MaintainedUntil, until, nil
+		if nodes[id].Maintained(s.Clock.Now) && !s.Members.Live(id) {
+			return until, nil // it has been stopped already, and only the time changes
+		}
+		for _, n := range nodes {
+			if n.ID != id && n.Maintained(s.Clock.Now) {
+				others = append(others, n.ID)
+			}
+		}
+		if err := check(others); err != nil {
+			return before, err
+		}
+		err := k.Spare(ctx, id, others)
+		if len(others) > 0 {
+			if marked = s.Clock.Now().Add(trialTime); before.After(marked) {
+				marked = before
+			}
+		}
+		return marked, err
+	})
+	if err != nil || len(others) == 0 {
+		return err
+	}
+	if err = s.Commit(ctx, nil, version.NewEpoch()); err == nil {
+		err = k.Spare(ctx, id, others)
+	}
+	if err == nil {
+		err = s.Members.Maintain(ctx, id, func(nodes []member.Node) (time.Time, error) {
+			if n := nodes[id]; !n.MaintainedUntil.Equal(marked) || !n.Maintained(s.Clock.Now) {
+				return marked, errs.Unavailable.Errorf("it took too long to check that node %d is safe to stop: try again", id)
+			}
+			return until, nil
+		})
+	}
+	if err != nil {
+		return errors.Join(err, k.setMaintenance(context.WithoutCancel(ctx), id, before))
+	}
+	return nil
+}
+
+// EndMaintenance ends a node's, if it has any.
+func (k *Keeper) EndMaintenance(ctx context.Context, id int) error {
+	return k.setMaintenance(ctx, id, time.Time{})
+}
+
+func (k *Keeper) setMaintenance(ctx context.Context, id int, until time.Time) error {
+	return k.versions.Members.Maintain(ctx, id, func([]member.Node) (time.Time, error) { return until, nil })
+}
