@@ -24,7 +24,7 @@ Quotas already kept a sum for each user as entries that the janitor adds up, and
 | Ask the segments' indexes | They know each file's writer, and finding its user means reading every holding. |
 | **The size of its largest version** | Right for appends and links, with one small record for each recording. |
 
-It counts too little where versions really differ: after one of several is redistributed, or the latest is dropped to the trash and another appended.
+That counted too little once the latest had been dropped to the trash and another appended, so the record now has [a length for each branch](reading-storage.md#mended-afterwards).
 
 At first every purge was conditional on that record. The versions of one recording then raced, one went in each of the janitor's rounds, and the
-power-cut test found files outlasting their versions. Now only the largest version's purge touches it.
+power-cut test found files outlasting their versions. Now only the purge of a version that ends a branch touches it, and tries again at once if it loses.

@@ -41,6 +41,19 @@ copies when the call returns. It is right, since the owner may then delete the o
 So each such request first rewrites one key for its subject, if that is unchanged since the client looked, and its commits hold only while it is the last to have done so.
 That costs these rare requests a read and a commit.
 
+## Mended afterwards
+
+The reading left these. Each has a test that failed before its fix.
+
+| Flaw | Fix | Why not otherwise |
+|---|---|---|
+| The trash was deleted from while caches held room | A refused ingest first asks every node to empty its cache, which then stays shut for 10 minutes. A node says "wait" for a few ticks after it gave anything | Emptying when a node sees its own disk full is a tick late, and the trash goes at once. If only the first to ask were told to wait, the next batch of the burst would take the trash |
+| A rebalance passed over a version after any error, and ended with a spread of 133% | It passes over one only if both copies of the file that failed are found gone when reread. Otherwise it waits, and says why | The error's kind can't tell: rotten and unreachable copies both give `unavailable`. A count of tries would still give up on a long fault, and rereading the whole version at each try could take hours |
+| SQL's settings took no turn: all six late requests that were tried undid one | The turn is taken in the functions that HTTP and SQL share, and a quota's is named from its body | |
+| A request for maintenance that was cut off, or overtaken, between its two checks left its mark for up to 7 days | The mark lasts a minute until the second check has passed | Retrying the undoing fails if the node dies. The cost is one more commit and event, only when another node is under maintenance |
+| Usage counted a recording as its largest version: 224 bytes for 282 in a random history | A record lists where its ancestry forked, and the extent has a length for each branch. A fork is noted only if a later version still exists, so plain appends add nothing | Counting holdings would be simpler, but versions converted from format 1 share files by hard links, and would each count whole |
+| An append that was open during a move kept the old files | The move marks it, and the janitor rebases it once it has closed | Marking every append as it closes cost a key and several reads each, which a test of the catalog's size refused |
+
 ## In simulation
 
 Every fault was done at one step of each kind, beside some drawn ones. None of these broke a promise.
@@ -61,13 +74,10 @@ an hour, and the check for leftovers now allows that. No fault is done while a n
 
 By reasoning.
 
-- Usage counts a recording as its largest version, so it is too low while versions have diverged. An exact count needs their ancestry, which only holdings have, and moves rewrite those.
 - A job's commit lists every piece, and the census walks all versions.
-- SQL's `ALTER NODE`, `ALTER CLUSTER` and quotas take no turn, so a late request from another client can still undo them.
-- An append that is open when its base moves keeps the old files until the next move.
-- A rebalance passes over a version whose move fails, even for a passing cause, and may then end with the disks uneven. It reports its spread.
-- A request for maintenance that fails after marking its node, and then can't reach the catalog, leaves the mark until it runs out.
-- Cached pieces are not given up when the disks fill, before the trash is. They take at most a tenth of what was free.
+- A request for maintenance whose last commit has an unknown outcome may have marked its node, as any write may have happened. The node was safe to stop.
+- Usage counts rows, not files: branches whose common version has been purged are stored apart once one of them moves, and their common rows still count once.
+- Only an ingest, or the load of a recording, empties the caches. A job's result can be refused for room that they hold.
 - The fault harness closes ingests only at their prefix.
 
 ## Not read

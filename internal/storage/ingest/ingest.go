@@ -168,6 +168,7 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 				return nil, err
 			}
 			v.Ingest.BatchSamples, v.Ingest.Checksum, base = base.Ingest.BatchSamples, base.Checksum, nil
+			v.StandApart()
 		}
 	}
 	if base != nil {
@@ -180,7 +181,7 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 		if _, err := h.Next(caller); err != nil {
 			return nil, err
 		}
-		if err := cmp.Or(follow(&v.Record, &base.Record, r, s.Files.Roster()), sameTerms(base.Signal, r)); err != nil {
+		if err := cmp.Or(follow(&v.Record, &base.Record, r, s.Files.Roster()), sameTerms(base.Signal, r), s.ShareFiles(ctx, h, &v.Record, &base.Record)); err != nil {
 			return nil, err
 		}
 	}

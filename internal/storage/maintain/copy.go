@@ -91,6 +91,7 @@ func (k *Keeper) copyAs(ctx context.Context, src *source, name, from string) (ma
 		}
 		v := src.Record
 		v.Continue(&src.Record)
+		v.StandApart()
 		h.Lineage = v.Lineage
 		v.Name, v.Version, v.Expires, v.Open, v.Dropped, v.InTrash = name, h.Latest, time.Time{}, false, false, false
 		v.Distribution = api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}

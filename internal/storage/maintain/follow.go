@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -31,8 +32,37 @@ func (k *Keeper) follow(ctx context.Context, class segment.Class, chain []*versi
 		if done || r.Version < chain[0].Version || r.Ingest == nil || r.Ingest.Scan == 0 {
 			continue
 		}
-		if err := version.UntilSettled(ctx, func() error { return k.rebase(ctx, class, r.Ref(), moved) }); err != nil {
+		if err := k.rebaseOrMark(ctx, class, r.Ref(), moved); err != nil {
 			return fmt.Errorf("the rows have moved, but %s still keeps their old copies: %w", r.Ref(), err)
+		}
+	}
+	return nil
+}
+
+// errOpen says that an append needs rebasing, which must wait until it has closed.
+var errOpen = errors.New("it is still being ingested")
+
+// rebaseOrMark rebases a version, or if it is open leaves that to the janitor.
+func (k *Keeper) rebaseOrMark(ctx context.Context, class segment.Class, ref signal.Ref, moved *atomic.Int64) error {
+	err := version.UntilSettled(ctx, func() error { return k.rebase(ctx, class, ref, moved) })
+	if errors.Is(err, errOpen) {
+		return k.versions.Commit(ctx, nil, catalog.Put(version.RefKey(version.BehindPrefix, ref), nil))
+	}
+	return err
+}
+
+// catchUp rebases an append that was marked so, and then those that have been made since.
+func (k *Keeper) catchUp(ctx context.Context, ref signal.Ref) error {
+	var moved atomic.Int64
+	if err := k.rebase(ctx, segment.Background, ref, &moved); err != nil {
+		return err
+	}
+	for later, err := range k.versions.After(ctx, ref) {
+		if err == nil {
+			err = k.rebaseOrMark(ctx, segment.Background, later, &moved)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -41,7 +71,7 @@ func (k *Keeper) follow(ctx context.Context, class segment.Class, chain []*versi
 // rebase gives a version the present files of the nearest kept version that it continues. Its other rows stay where they are.
 func (k *Keeper) rebase(ctx context.Context, class segment.Class, ref signal.Ref, moved *atomic.Int64) error {
 	old, err := k.versions.Load(ctx, ref)
-	if errors.Is(err, errs.NotFound) || err == nil && (old.Open || old.Dropped && !old.InTrash) {
+	if errors.Is(err, errs.NotFound) || err == nil && old.Dropped && !old.InTrash {
 		return nil
 	} else if err != nil {
 		return err
@@ -49,6 +79,9 @@ func (k *Keeper) rebase(ctx context.Context, class segment.Class, ref signal.Ref
 	for base, err := range k.ancestors(ctx, old) {
 		if err != nil || base.Holding == base.shared.ID {
 			return err
+		}
+		if old.Open {
+			return errOpen
 		}
 		stay := func(p replica.Piece, _ int) []placement.Placed {
 			return toPairs([]placement.Pair{{p.Copies[0].Site, p.Copies[1].Site}}, old.OnSegments)(p, 0)

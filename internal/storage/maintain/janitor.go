@@ -35,7 +35,7 @@ func (k *Keeper) Janitor() (node int, ok bool) { return k.versions.Members.Leade
 // janitor has the duties that no node can do for its own files.
 type janitor struct {
 	*Keeper
-	// tried holds when each hurt version last could not be mended.
+	// tried holds when the work for each mark last failed.
 	tried sync.Map
 	// counted is the nodes that were in trouble at the last census.
 	counted    string
@@ -76,16 +76,26 @@ func (j *janitor) endAudits(ctx context.Context) error {
 	return nil
 }
 
-// mendHurt tries each hurt version, unless that has just been done.
+// mendHurt tries each hurt version.
 func (j *janitor) mendHurt(ctx context.Context) error {
-	return j.versions.EachKey(ctx, version.HurtPrefix, "", func(ctx context.Context, e catalog.Entry) error {
+	return j.eachMarked(ctx, version.HurtPrefix, "a version lacks copies and can't be mended yet", j.mend)
+}
+
+// followAppends has each append that has closed take up the files of any move that it missed.
+func (j *janitor) followAppends(ctx context.Context) error {
+	return j.eachMarked(ctx, version.BehindPrefix, "an append can't yet share the files of a version that has moved", j.catchUp)
+}
+
+// eachMarked works on the versions that have a key under a prefix, unless that has just failed, and deletes the keys of those that are done.
+func (j *janitor) eachMarked(ctx context.Context, prefix, warning string, work func(context.Context, signal.Ref) error) error {
+	return j.versions.EachKey(ctx, prefix, "", func(ctx context.Context, e catalog.Entry) error {
 		last, failedBefore := j.tried.Load(e.Key)
 		if failedBefore && time.Since(last.(time.Time)) < retryPaces*j.versions.Pace {
 			return nil
 		}
-		if err := version.UntilSettled(ctx, func() error { return j.mend(ctx, version.RefIn(e.Key)) }); err != nil {
-			if j.tried.Store(e.Key, time.Now()); !failedBefore {
-				slog.Warn("a version lacks copies and can't be mended yet", "signal", version.RefIn(e.Key), "error", err)
+		if err := version.UntilSettled(ctx, func() error { return work(ctx, version.RefIn(e.Key)) }); err != nil {
+			if j.tried.Store(e.Key, time.Now()); !failedBefore && !errors.Is(err, errOpen) {
+				slog.Warn(warning, "signal", version.RefIn(e.Key), "error", err)
 			}
 			return nil
 		}

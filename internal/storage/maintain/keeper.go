@@ -117,6 +117,7 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 		j := &janitor{Keeper: k, lastCensus: time.Now()}
 		all := map[string]func(context.Context) error{
 			"tidying the catalog": k.tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,
+			"following appends": j.followAppends,
 		}
 		maps.Copy(all, duties)
 		var leading sync.WaitGroup

@@ -94,7 +94,7 @@ func toPairs(pairs []placement.Pair, within []int) layout {
 
 // pairsOf returns where each of a version's pieces is, and its size.
 func (k *Keeper) pairsOf(ctx context.Context, class segment.Class, v *version.Version) (pairs []placement.Pair, sizes []int64, _ error) {
-	for p, err := range v.All().All(k.versions.Opener(ctx, class, v.Groups)) {
+	for p, err := range v.All().All(k.opener(ctx, class, v.Groups)) {
 		if err != nil {
 			return nil, nil, k.racedOr(ctx, v, err)
 		}
@@ -167,6 +167,29 @@ func (k *Keeper) racedOr(ctx context.Context, old *version.Version, err error) e
 	return err
 }
 
+// errLost is in the chain of a move's error if trying again would not help.
+var errLost = errors.New("both its copies are lost or damaged")
+
+// lostOr adds errLost to the error of reading a file, unless that may pass.
+func (k *Keeper) lostOr(ctx context.Context, file replica.Piece, err error) error {
+	if found, unread := k.files.Survey(ctx, []replica.Piece{file}, replica.ByReread, replica.EveryNode); unread == nil && replica.AllGone(found[0]) {
+		return fmt.Errorf("%w: %w", err, errLost)
+	}
+	return err
+}
+
+// opener reads the pages of a version that is to move.
+func (k *Keeper) opener(ctx context.Context, class segment.Class, groups *placement.Groups) manifest.Opener {
+	open := k.versions.Opener(ctx, class, groups)
+	return func(file replica.Piece) (*manifest.Page, error) {
+		page, err := open(file)
+		if err != nil {
+			return nil, k.lostOr(ctx, groups.Locate(file), err)
+		}
+		return page, nil
+	}
+}
+
 // surveyed is some pieces of a version with their copies located, and the condition of each copy.
 type surveyed struct {
 	listed, pieces []replica.Piece
@@ -202,7 +225,7 @@ type rowMover struct {
 
 // move has w adopt a version's pieces from some sample on. It must have been given those before.
 func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Version, from int64) error {
-	open := m.versions.Opener(ctx, m.class, w.Groups)
+	open := m.opener(ctx, m.class, w.Groups)
 	pieces := old.All().All(open)
 	if from > 0 {
 		pieces = old.All().During(open, from, math.MaxInt64)
@@ -220,7 +243,13 @@ func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Vers
 		}
 		before := w.Copied
 		defer func() { m.moved.Add(w.Copied - before) }()
-		return w.AdoptAll(ctx, orders)
+		made, failures := w.Adopt(ctx, orders)
+		for i, err := range failures {
+			if err != nil {
+				return m.lostOr(ctx, orders[i].From, err)
+			}
+		}
+		return w.Add(made...)
 	})
 	if t := w.Totals(); err == nil && (t.Rows != old.Root.Rows || t.Sum != old.Root.Sum) {
 		return errs.Corrupt.Errorf("the rows of %s changed as they were copied, so they stay where they were", old.Ref())

@@ -267,12 +267,14 @@ func (r *repairer) movable(_ context.Context, groups []placement.Group) ([]bool,
 }
 
 // movePieces moves single pieces of the largest versions, until the disks are even or no piece is small enough to help.
+// It returns an error if they are still uneven, and another try might move more.
 func (r *rebalancer) movePieces(ctx context.Context, w measurement) error {
 	r.total.Store(r.moved.Load() + int64(w.Excess()))
 	largest, err := r.largestVersions(ctx)
 	if err != nil {
 		return err
 	}
+	var passing error
 	for _, aim := range []placement.Aim{placement.NoOvershoot, placement.EvenDisks} {
 		for _, v := range largest {
 			if w.even() || !w.Uneven(float64(v.Root.Bytes)/float64(v.Root.Pieces), aim) {
@@ -282,15 +284,23 @@ func (r *rebalancer) movePieces(ctx context.Context, w measurement) error {
 				return err
 			}
 			before := w.Clone()
-			if err := r.shed(ctx, w, v.Ref(), aim); ctx.Err() != nil {
+			switch err := r.shed(ctx, w, v.Ref(), aim); {
+			case ctx.Err() != nil:
 				return ctx.Err()
-			} else if err != nil { // it may have been dropped, or have lost rows
+			case err == nil:
+				continue
+			case errors.Is(err, errLost), errors.Is(err, errs.Corrupt), errors.Is(err, errs.NotFound):
 				slog.Info("a rebalance is passing over a version", "signal", v.Ref(), "cause", err)
-				w.Usage = before
+			default:
+				passing = fmt.Errorf("%s can't be moved yet: %w", v.Ref(), err)
 			}
+			w.Usage = before
 		}
 	}
-	return nil
+	if w.even() {
+		return nil
+	}
+	return passing
 }
 
 func (r *rebalancer) shed(ctx context.Context, w measurement, ref signal.Ref, aim placement.Aim) error {

@@ -45,6 +45,9 @@ func (k *Keeper) AcceptLoss(ctx context.Context, caller api.Caller, text string)
 			v, in := old.Record, *old.Ingest
 			in.Source = "" // no source has these gaps
 			v.Version, v.Ingest, v.Created = next.Latest, &in, s.Clock.Now()
+			if err := s.ShareFiles(ctx, h, &v, &old.Record); err != nil {
+				return err
+			}
 			made = v.Ref()
 			return w.Publish(ctx, &v, []catalog.Cond{old.Same, h.Same}, next.Put(), event.OfSignal(ctx, "accept-loss", made, ""))
 		})

@@ -25,9 +25,14 @@ const (
 	// MostCached bounds the pieces in a node's cache, each of which is an open file.
 	MostCached = 4096
 
+	// cacheShutFor is how long a cache stays empty for an ingest, or jobs would take the room before it could.
+	cacheShutFor = 10 * time.Minute
+
 	cachePage  = 16 << 10 // bytes under one checksum
 	cacheChunk = 16 * cachePage
 )
+
+var errNoCacheRoom = errs.Overloaded.Errorf("the node has no room for a cached piece")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -40,6 +45,8 @@ type cache struct {
 	mu     sync.Mutex
 	pieces map[cacheKey]*cached
 	bytes  int64
+	// shut is when an ingest last asked for its room, and emptied when it last had some to give.
+	shut, emptied time.Time
 }
 
 // cacheKey names a piece's contents, which never change.
@@ -66,6 +73,10 @@ func (c *cache) read(ctx context.Context, p *Piece, spans []segment.Span, w io.W
 	key := cacheKey{p.Copies[0].File, p.Sum}
 	c.mu.Lock()
 	e := c.pieces[key]
+	if e == nil && time.Since(c.shut) < cacheShutFor {
+		c.mu.Unlock()
+		return errNoCacheRoom
+	}
 	if e == nil {
 		e = &cached{size: p.Size, filled: make(chan struct{})}
 		e.expiry = time.AfterFunc(CacheLasts, func() { c.evict(key, e) })
@@ -107,7 +118,7 @@ func (c *cache) fill(ctx context.Context, e *cached, fetch func(context.Context,
 		return err
 	}
 	if !c.makeRoom(e, free) {
-		return errs.Overloaded.Errorf("the node has no room for a cached piece")
+		return errNoCacheRoom
 	}
 	data := memory.Get(int(e.size))
 	defer data.Release()
@@ -140,6 +151,18 @@ func (c *cache) makeRoom(added *cached, free int64) bool {
 		c.remove(key, oldest)
 	}
 	return added.size <= most
+}
+
+// empty gives up every piece, and returns when it last had any to give.
+func (c *cache) empty() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.shut = time.Now()
+	for key, e := range c.pieces {
+		c.remove(key, e)
+		c.emptied = c.shut
+	}
+	return c.emptied
 }
 
 func (c *cache) evict(key cacheKey, e *cached) {

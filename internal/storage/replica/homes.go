@@ -3,8 +3,11 @@ package replica
 import (
 	"context"
 	"io"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
@@ -95,4 +98,36 @@ func (s *Store) getCached(ctx context.Context, r getRequest, w io.Writer) error 
 		}
 		return s.fetch(ctx, r.Class, r.Cached.Copies, whole, [][]byte{dst})
 	})
+}
+
+const emptyCachePath = "/node/replica/empty-cache"
+
+// emptiedPaces is how long the room of a cache may take to be known: its disks are probed, and their notices withdrawn.
+const emptiedPaces = 3
+
+// EmptyCaches has every node that takes writes give up its cache. It reports whether room may yet come of that,
+// because one has lately done so, or has not answered.
+func (s *Store) EmptyCaches(ctx context.Context) (freeing bool) {
+	ctx, cancel := context.WithTimeout(ctx, homeTimeout)
+	defer cancel()
+	roster := s.Roster()
+	var some atomic.Bool
+	var calls sync.WaitGroup
+	for node := range roster.Nodes {
+		if !roster.Is(node, member.Active) || !s.Reachable(roster, node) {
+			continue
+		}
+		calls.Go(func() {
+			var lately bool
+			if s.peers.Call(ctx, node, emptyCachePath, struct{}{}, &lately) != nil || lately {
+				some.Store(true)
+			}
+		})
+	}
+	calls.Wait()
+	return some.Load()
+}
+
+func (s *Store) emptyCacheHere(context.Context, struct{}) (lately bool, _ error) {
+	return time.Since(s.cache.empty()) < s.pace*time.Duration(emptiedPaces+s.catalog.Timeouts().Slack), nil
 }

@@ -133,6 +133,7 @@ func (s *Store) Routes(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+getPath, s.serveGet)
 	mux.Handle("POST "+inspectPath, rpc.JSON(s.inspectHere))
 	mux.Handle("POST "+recopyPath, rpc.JSON(s.recopyHere))
+	mux.Handle("POST "+emptyCachePath, rpc.JSON(s.emptyCacheHere))
 	mux.Handle("POST "+linkPath, rpc.JSON(s.linkHere))
 }
 

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -61,6 +63,9 @@ type cluster struct {
 	stores  []*Store
 	routes  []atomic.Pointer[http.ServeMux]
 	halts   []func()
+
+	root      string       // of the segments' directories, which only a cache needs
+	scratches atomic.Int64 // the nameless files that are open
 }
 
 // newCluster returns nodes that do no background work until run is called.
@@ -95,18 +100,34 @@ func newCluster(t testing.TB, nodes int) *cluster {
 func (c *cluster) boot(node int) {
 	dirs := map[int]string{}
 	for id := node * perNode; id < (node+1)*perNode; id++ {
-		dirs[id] = strconv.Itoa(id)
+		dirs[id] = filepath.Join(c.root, strconv.Itoa(id))
 	}
 	wall := func() time.Time { return time.Now().Add(c.skew[node]) }
 	s := New(Config{Clock: clock.New(wall, c.nets[node].Peers, c.members.Views[node]), Leaf: c.leaf, Config: replica.Config{
 		Node: node, Dirs: dirs, Catalog: c.members.Catalogs[node], Members: c.members.Views[node], Peers: c.nets[node].Peers,
-		Pace: testPace, Disk: func(dir string) segment.Disk { return c.open(version.NumberIn(dir)) },
+		Pace: testPace, Scratch: c.scratch, Disk: func(dir string) segment.Disk { return c.open(version.NumberIn(dir)) },
 	}})
 	mux := http.NewServeMux()
 	s.Routes(mux)
 	clock.Routes(mux, wall)
 	c.stores[node] = s
 	c.routes[node].Store(mux)
+}
+
+type countedFile struct {
+	disk.ScratchFile
+	open *atomic.Int64
+}
+
+func (f countedFile) Close() error {
+	f.open.Add(-1)
+	return f.ScratchFile.Close()
+}
+
+func (c *cluster) scratch(string) (disk.ScratchFile, error) {
+	f, err := disk.Scratch(nil).Create("")
+	c.scratches.Add(1)
+	return countedFile{f, &c.scratches}, err
 }
 
 // run starts the background work of some nodes, or of all.

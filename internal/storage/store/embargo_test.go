@@ -337,3 +337,55 @@ func BenchmarkEmbargoes(b *testing.B) {
 		}
 	}
 }
+
+func TestUsageCountsEachRowOfVersionsThatHaveDivergedOnce(t *testing.T) {
+	t.Parallel()
+	c, random := newCluster(t, 2), rand.New(rand.NewPCG(2, 26))
+	s := c.stores[0]
+	parent, own, trashed := map[int64]int64{}, map[int64]int64{}, map[int64]bool{} // by version
+	var kept []int64
+	latest := func() (v int64) {
+		for _, other := range kept {
+			if !trashed[other] {
+				v = other
+			}
+		}
+		return v
+	}
+	for step := range uint64(120) {
+		v, choice := int64(0), random.IntN(9)
+		if len(kept) > 0 {
+			v = kept[random.IntN(len(kept))]
+		}
+		switch ref := fmt.Sprint("x@", v); {
+		case v == 0 || choice < 3:
+			src := newSource(step, signal.Int8, 1, 16+random.Int64N(100))
+			r := src.request("x", api.Distribution{})
+			r.Append = latest() != 0
+			made := c.send(src, r).Version
+			parent[made], own[made], kept = latest(), src.meta.Samples, append(kept, made)
+		case choice < 5 && latest() != 0:
+			c.must(second(s.Drop(c.ctx, ann, fmt.Sprint("x@", latest()), 0)))
+			trashed[latest()] = true
+		case choice < 7:
+			c.must(second(s.Purge(c.ctx, ann, ref, 0)))
+			kept = slices.DeleteFunc(kept, func(other int64) bool { return other == v })
+		case trashed[v]:
+			c.must(second(s.Undrop(c.ctx, ann, ref, "")))
+			trashed[v] = false
+		default:
+			c.must(second(s.Redistribute(c.ctx, ann, api.RedistributeRequest{Signal: ref})))
+		}
+		c.must(s.Tidy(c.ctx))
+		want, counted := int64(0), map[int64]bool{0: true}
+		for _, v := range kept {
+			for ; !counted[v]; v = parent[v] {
+				want, counted[v] = want+own[v], true
+			}
+		}
+		usage, err := s.Usage(c.ctx, []api.User{{Caller: ann}})
+		if err != nil || usage[0].RecordingBytes != want {
+			t.Fatalf("after step %d the usage is %+v, want %d bytes: %v", step, usage, want, err)
+		}
+	}
+}

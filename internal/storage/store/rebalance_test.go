@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs/httperr"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -76,6 +80,7 @@ func TestFromEightNodesToTenLittleMoreThanTheLeastMoves(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, grow := growing(t, 8, 10)
+			c.useLeaf(0)
 			sources := map[string]*source{}
 			for i, batches := range lengths {
 				sources[fmt.Sprint("s", i)] = c.ingestSmall(fmt.Sprint("s", i), batches, api.Distribution{})
@@ -184,6 +189,40 @@ func TestARebalanceWaitsForANodeAndOutlivesItsJanitor(t *testing.T) {
 		}
 	}
 	c.must(errors.Join(c.reads("x", src), c.reads("packed", packed)))
+}
+
+func TestARebalanceWaitsOutAFailureToMoveAVersion(t *testing.T) {
+	t.Parallel()
+	c, grow := growing(t, 3, 4)
+	src := c.ingestSmall("x", 12, api.Distribution{})
+	grow()
+	var refusing atomic.Bool
+	refusing.Store(true)
+	for node := range c.routes { // only the moves of single pieces are refused
+		sound, mux := c.routes[node].Load(), http.NewServeMux()
+		mux.Handle("/", sound)
+		mux.HandleFunc("/node/replica/recopy", func(w http.ResponseWriter, r *http.Request) {
+			if refusing.Load() {
+				httperr.Write(w, errs.Unavailable.Errorf("not now"))
+			} else {
+				sound.ServeHTTP(w, r)
+			}
+		})
+		c.routes[node].Store(mux)
+	}
+	c.must(second(c.run().stores[0].SetRebalancing(c.ctx, true)))
+	c.eventually(func() error {
+		state, err := c.stores[0].Rebalancing(c.ctx)
+		if err == nil && !state.Running {
+			t.Fatalf("it has ended, at %+v", state)
+		}
+		return errors.Join(err, errIf(!strings.Contains(state.Waiting, "x@1")))
+	})
+	refusing.Store(false)
+	if state := c.rebalance(); state.Spread > 0.04 {
+		t.Errorf("it has ended at %+v", state)
+	}
+	c.must(c.reads("x", src))
 }
 
 func TestARebalanceEndsThoughSomeRowsCannotBeRead(t *testing.T) {
@@ -339,4 +378,29 @@ func TestMovingAnEarlierVersionStoresNoRowTwice(t *testing.T) {
 	}
 	c.must(second(c.stores[0].Undrop(c.ctx, ann, "x@3", "")))
 	c.must(c.reads("x@3", whole.part(0, 3*scan)))
+}
+
+func TestAnAppendThatIsOpenDuringAMoveTakesUpTheNewFilesWhenItCloses(t *testing.T) {
+	t.Parallel()
+	const scan = 3000
+	c, whole := newCluster(t, 4), newSource(1, signal.Int8, 1, 3*scan)
+	c.ingest("x", whole.part(0, scan), api.Distribution{OnSegments: []int{0}})
+	for i := int64(1); i < 3; i++ { // the last is appended before the janitor has seen to the one before
+		part := whole.part(i*scan, (i+1)*scan)
+		r := part.request("x", api.Distribution{})
+		r.Append = true
+		c.must(second(c.stores[0].BeginIngest(c.ctx, ann, r)))
+		if i == 1 {
+			c.must(second(c.stores[0].Redistribute(c.ctx, ann, api.RedistributeRequest{Signal: "x@1", Distribution: api.Distribution{OnSegments: []int{4}}})))
+		}
+		c.send(part, r)
+	}
+	c.run().soon(func() error {
+		kept, err := c.kept()
+		if kept = slices.DeleteFunc(kept, func(p replica.Piece) bool { return p.Box.Len() != scan }); len(kept) != 3 {
+			return fmt.Errorf("three pieces are kept as %d", len(kept))
+		}
+		return errors.Join(err, c.settled())
+	})
+	c.must(errors.Join(c.reads("x", whole), c.reads("x@2", whole.part(0, 2*scan))))
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -141,6 +144,45 @@ func TestTheTrashGivesUpNothingWhileNodesWithRoomAreOnlyOutOfReach(t *testing.T)
 	c.routes[2].Store(nil)
 	c.refused(errs.Unavailable, src.put(c.ctx, c.stores[0], in, 0))
 	c.must(c.trashHolds("x"))
+}
+
+func TestCachedCopiesGoBeforeTheTrashDoes(t *testing.T) {
+	t.Parallel()
+	const home = 0
+	c, src := newCluster(t, 4), small(1)
+	c.root = t.TempDir()
+	for id := range c.disks {
+		c.must(os.Mkdir(filepath.Join(c.root, fmt.Sprint(id)), 0o700))
+	}
+	c.paired("hot", src)
+	c.ingest("x", src, api.Distribution{})
+	c.must(second(c.stores[0].Drop(c.ctx, ann, "x", 0)))
+	holders := c.pieces("hot")[0].Copies
+	if replica.OnNode(holders, home) {
+		t.Fatalf("the home is one of the holders, %v", holders)
+	}
+	read := func() {
+		snap, err := c.stores[home].Peek(c.ctx, "hot")
+		c.must(err)
+		c.must(matches(replica.Through(c.ctx, replica.Homes{home}), snap, src, snap.Range(0, snap.Samples)))
+	}
+	if read(); c.scratches.Load() == 0 {
+		t.Fatal("nothing was cached")
+	}
+	in, err := c.stores[0].BeginIngest(c.ctx, ann, src.request("y", api.Distribution{}))
+	c.must(err)
+	for _, disk := range c.disks {
+		disk.Intercept(failing(syscall.ENOSPC, "write"))
+	}
+	c.refused(errs.Unavailable, src.put(c.ctx, c.stores[0], in, 0))
+	c.must(c.trashHolds("x"))
+	read() // which must not take the room again
+	c.soon(func() error { return errIf(c.scratches.Load() > 0) })
+	c.soon(func() error { // the disks are full all the same
+		read()
+		_ = src.put(c.ctx, c.stores[0], in, 0)
+		return c.trashHolds()
+	})
 }
 
 func TestTheTrashGivesUpNothingForTheLoadOfAResult(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -159,4 +160,15 @@ func (s *Store) Users(ctx context.Context, h *Holding, limit int) ([]signal.Ref,
 		refs = append(refs, RefIn(e.Key))
 	}
 	return refs, err
+}
+
+// After yields a name's later versions, dropped or not, in order.
+func (s *Store) After(ctx context.Context, ref signal.Ref) iter.Seq2[signal.Ref, error] {
+	return func(yield func(signal.Ref, error) bool) {
+		for e, err := range s.Catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{After: RefKey(RecordPrefix, ref), KeysOnly: true}) {
+			if !yield(RefIn(e.Key), err) {
+				return
+			}
+		}
+	}
 }

@@ -31,10 +31,11 @@ const (
 	unusedPrefix   = "table/unused/"      // TIME/RANDOM: owners some of whose files are now unused
 	SweepPrefix    = "table/sweep/"       // TIME/RANDOM: those of one tick together, which every node follows
 	HurtPrefix     = "table/hurt/"        // REF: known to lack a copy
+	BehindPrefix   = "table/behind/"      // REF: the version that it continues has moved while it was open
 	groupPrefix    = "table/group/"       // GROUP: a placement.Place
 	quotaPrefix    = "table/quota/"       // USER: the most bytes that their results may take
 	spentPrefix    = "table/spent/"       // USER/RANDOM: bytes that their results have taken, or given back
-	extentPrefix   = "table/extent/"      // NAME LINEAGE: a recording's largest version
+	extentPrefix   = "table/extent/"      // NAME LINEAGE: the bytes of a recording's versions together
 	embargoPrefix  = "table/embargo/"     // NUMBER: the last change to one lineage's embargo
 	lastEmbargoKey = "table/embargo-last" // the highest such number
 	waitingPrefix  = "table/waiting/"     // RANDOM: a transaction keeps losing to new epochs

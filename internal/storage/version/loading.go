@@ -156,6 +156,7 @@ func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog
 		return nil, nil, nil, err
 	} else if returns {
 		h.Lineage = v.Lineage
+		v.StandApart()
 	}
 	inherited := v.Embargoes
 	v.Version, v.Holding, v.Embargoes = h.Latest, HoldingID{Owner: l.Writer}, nil

@@ -26,6 +26,8 @@ type Record struct {
 	Lineage string    `json:"lineage,omitempty"`
 	Sources []string  `json:"sources,omitempty"`
 	Holding HoldingID `json:"holding,omitzero"`
+	// Forks are where a recording's version, or those that it continues, parted from others of its lineage.
+	Forks []Fork `json:"forks,omitempty"`
 	// Root is the top page. An open ingest has none: its holding has its pages.
 	Root    manifest.Child `json:"root,omitzero"`
 	Ingest  *Ingest        `json:"ingest,omitempty"`

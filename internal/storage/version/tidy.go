@@ -16,7 +16,9 @@ func (s *Store) Tidy(ctx context.Context) error {
 		s.EachKey(ctx, expiryPrefix, timeKey(expiryPrefix, now), s.expire),
 		s.EachKey(ctx, trashPrefix, timeKey(trashPrefix, now), s.expireTrash),
 		s.EachKey(ctx, oldPrefix, timeKey(oldPrefix, now), s.expireOldNames),
-		s.EachKey(ctx, dropPrefix, "", s.purge),
+		s.EachKey(ctx, dropPrefix, "", func(ctx context.Context, e catalog.Entry) error {
+			return UntilSettled(ctx, func() error { return s.purge(ctx, e) }) // the branches of a recording share its extent
+		}),
 		s.EachKey(ctx, freePrefix, "", s.free),
 		s.announce(ctx),
 		addUp(ctx, s, spentPrefix, addBytes),
@@ -35,7 +37,7 @@ func (s *Store) purge(ctx context.Context, e catalog.Entry) error {
 	}
 	v, err := s.record(ctx, ref)
 	if errors.Is(err, errs.NotFound) {
-		return ErrRaced
+		return nil
 	} else if err != nil {
 		return err
 	}

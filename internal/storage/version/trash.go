@@ -23,6 +23,8 @@ const freeingPaces = 6
 // errFreeing has a client send its batch again, as it would after any passing fault.
 var errFreeing = errs.Unavailable.Errorf("the disks are full, and the oldest recordings in the trash are being deleted to make room: try again")
 
+var errUncaching = errs.Unavailable.Errorf("the disks are full, and cached copies are being deleted to make room: try again")
+
 // Undrop brings a version back from the trash, or with no number all those of a name that can be.
 func (s *Store) Undrop(ctx context.Context, caller api.Caller, text string) (api.Dropped, error) {
 	return s.UndropSeen(ctx, caller, text, 0)
@@ -142,7 +144,7 @@ func (s *Store) expireTrash(ctx context.Context, e catalog.Entry) error {
 	return err
 }
 
-// MakeRoom takes the outcome of an ingest's write. If the disks were full, it evicts about
+// MakeRoom takes the outcome of an ingest's write. If the disks were full, it empties the caches, or if they are empty evicts about
 // so many bytes from the trash, oldest first, and returns errFreeing. The whole cluster does
 // that once and then waits for the space, so that a burst of refused batches can't empty the trash.
 func (s *Store) MakeRoom(ctx context.Context, outcome error, bytes int64) error {
@@ -152,6 +154,9 @@ func (s *Store) MakeRoom(ctx context.Context, outcome error, bytes int64) error 
 	found, err := s.Catalog.Get(ctx, freeingKey)
 	if err != nil || found.Rev != 0 {
 		return errFreeing
+	}
+	if s.Files.EmptyCaches(ctx) {
+		return errUncaching
 	}
 	oldest, _, err := s.Catalog.List(ctx, trashPrefix, catalog.ListOptions{Limit: maxPage})
 	if err != nil || len(oldest) == 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -11,17 +12,63 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 )
 
-// A user's usage is a sum of entries, as their quota's is. A recording's versions share their files,
-// so it counts once, as its largest version.
+// A user's usage is a sum of entries, as their quota's is. A recording's versions share their files. They form a tree,
+// since an append may continue a version whose successor is in the trash, and each branch counts as far as any version reaches.
 
 // usagePrefix is followed by USER/RANDOM, and holds an api.Usage to add to theirs. Jobs write there too.
 const usagePrefix = "usage/"
 
-// extent is the largest version of a recording, live or in the trash, and whose usage counts it.
+// Fork is the start of a branch, after so many bytes of the one before. The trunk is branch 0.
+type Fork struct {
+	Branch uint64 `json:"branch"`
+	From   int64  `json:"from,omitempty"`
+}
+
+// StandApart marks a record as sharing no files with the rest of its lineage.
+func (r *Record) StandApart() { r.Forks = []Fork{{Branch: rand.Uint64()}} }
+
+// ShareFiles marks a name's next record as beginning with the files of base. Commit it while h is the same.
+func (s *Store) ShareFiles(ctx context.Context, h Head, r, base *Record) error {
+	if r.Forks = base.Forks; base.Version == h.Last {
+		return nil
+	}
+	for _, err := range s.After(ctx, base.Ref()) {
+		r.Forks = append(slices.Clip(r.Forks), Fork{rand.Uint64(), base.Bytes})
+		return err
+	}
+	return nil
+}
+
+// lastFork is the start of the branch on which a version ends.
+func (r *Record) lastFork() Fork {
+	if len(r.Forks) == 0 {
+		return Fork{}
+	}
+	return r.Forks[len(r.Forks)-1]
+}
+
+// extent is the bytes on each branch of a recording, live or in the trash, and whose usage counts them.
 type extent struct {
-	User    string `json:"user"`
-	Version int64  `json:"version"`
-	Bytes   int64  `json:"bytes"`
+	User     string           `json:"user"`
+	Branches map[uint64]int64 `json:"branches"`
+}
+
+// cover extends the branches to hold a version of so many bytes.
+func (e extent) cover(r *Record, bytes int64) {
+	var at Fork
+	for _, next := range append(slices.Clip(r.Forks), Fork{From: bytes}) {
+		if length := next.From - at.From; length > e.Branches[at.Branch] {
+			e.Branches[at.Branch] = length
+		}
+		at = next
+	}
+}
+
+func (e extent) bytes() (sum int64) {
+	for _, length := range e.Branches {
+		sum += length
+	}
+	return sum
 }
 
 // Tally returns the change that adds to a user's usage.
@@ -36,22 +83,22 @@ func addUsage(a, b api.Usage) api.Usage {
 
 // resize returns the transaction that changes a recording's extent, and its users' usage.
 func (s *Store) resize(ctx context.Context, name, lineage string, change func(extent) (extent, error)) (same []catalog.Cond, ops []catalog.Op, err error) {
-	var was extent
+	was := extent{Branches: map[uint64]int64{}}
 	e, err := s.Catalog.Get(ctx, extentPrefix+name+" "+lineage)
 	if err := cmp.Or(err, e.Decode(&was)); err != nil {
 		return same, nil, err
 	}
 	same = []catalog.Cond{e.Same()}
 	now, err := change(was)
-	if err != nil || now == was || now.Version == 0 && was.Version == 0 {
+	if err != nil || maps.Equal(now.Branches, was.Branches) && (now.User == was.User || len(now.Branches) == 0) {
 		return same, nil, err
 	}
 	ops = []catalog.Op{catalog.PutJSON(e.Key, now)}
-	if now.Version == 0 {
+	if len(now.Branches) == 0 {
 		ops[0] = catalog.Delete(e.Key)
 	}
-	changes := map[string]int64{was.User: -was.Bytes}
-	changes[now.User] += now.Bytes
+	changes := map[string]int64{was.User: -was.bytes()}
+	changes[now.User] += now.bytes()
 	for user, bytes := range changes {
 		if bytes != 0 {
 			ops = append(ops, Tally(user, api.Usage{RecordingBytes: bytes}))
@@ -60,8 +107,8 @@ func (s *Store) resize(ctx context.Context, name, lineage string, change func(ex
 	return same, ops, nil
 }
 
-// Grow returns the transaction that counts a version of so many bytes in its owner's usage: a recording's if it is
-// the largest, and a result's if it has no Charge, which it is then given. Save the record after the call.
+// Grow returns the transaction that counts a version of so many bytes in its owner's usage: a recording's where no other
+// reaches, and a result's if it has no Charge, which it is then given. Save the record after the call.
 func (s *Store) Grow(ctx context.Context, r *Record, bytes int64) ([]catalog.Cond, []catalog.Op, error) {
 	if r.Ingest == nil {
 		if r.Dropped || r.Charge.Bytes > 0 {
@@ -71,30 +118,34 @@ func (s *Store) Grow(ctx context.Context, r *Record, bytes int64) ([]catalog.Con
 		return nil, []catalog.Op{r.Charge.enter(bytes)}, nil
 	}
 	return s.resize(ctx, r.Name, r.lineage(), func(was extent) (extent, error) {
-		if bytes < was.Bytes && r.Version != was.Version {
-			return was, nil
-		}
-		return extent{r.Owner, r.Version, bytes}, nil
+		now := extent{r.Owner, maps.Clone(was.Branches)}
+		now.cover(r, bytes)
+		return now, nil
 	})
 }
 
 // shrink returns the transaction that leaves a version out of its owner's usage.
 func (s *Store) shrink(ctx context.Context, r *Record) ([]catalog.Cond, []catalog.Op, error) {
 	return s.resize(ctx, r.Name, r.lineage(), func(was extent) (extent, error) {
-		if was.Version != r.Version {
-			return was, nil
+		if end := r.lastFork(); !r.Open && end.From+was.Branches[end.Branch] != r.Bytes {
+			return was, nil // another reaches further, or this one has been left out already
 		}
-		// Versions that are on their way out are passed over, so none of them can be chosen just as it goes.
-		largest := extent{User: was.User}
+		// Versions that are on their way out are passed over, so none of them can be counted just as it goes.
+		now := extent{was.User, map[uint64]int64{}}
 		for other, err := range s.Records(ctx, r.Name) {
 			if err != nil {
 				return was, err
 			}
-			if other.lineage() == r.lineage() && (!other.Dropped || other.InTrash) && other.Bytes >= largest.Bytes {
-				largest.Version, largest.Bytes = other.Version, other.Bytes
+			if other.lineage() != r.lineage() || other.Dropped && !other.InTrash {
+				continue
 			}
+			bytes := other.Bytes
+			if end := other.lastFork(); other.Open { // its record lacks its batches, and it ends its branch
+				bytes = max(bytes, end.From+was.Branches[end.Branch])
+			}
+			now.cover(other, bytes)
 		}
-		return largest, nil
+		return now, nil
 	})
 }
 
