@@ -70,8 +70,9 @@ model:
 model-long:
 	grep '^[a-z]' $(MODEL)/long.txt | COMPACT=1 xargs -L1 -P2 $(MODEL)/search.sh
 
+# Under the detector, dozens of clusters in one process stall each other for longer than nodes wait for a peer.
 race:
-	CGO_ENABLED=1 $(GO) test -race -vet=off -timeout 10m $(CONCURRENT)
+	CGO_ENABLED=1 $(GO) test -race -vet=off -parallel 8 -timeout 10m $(CONCURRENT)
 
 # Compiles those tests, but neither links nor runs them.
 race-compile:
