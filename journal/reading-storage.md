@@ -54,6 +54,16 @@ The reading left these. Each has a test that failed before its fix.
 | Usage counted a recording as its largest version: 224 bytes for 282 in a random history | A record lists where its ancestry forked, and the extent has a length for each branch. A fork is noted only if a later version still exists, so plain appends add nothing | Counting holdings would be simpler, but versions converted from format 1 share files by hard links, and would each count whole |
 | An append that was open during a move kept the old files | The move marks it, and the janitor rebases it once it has closed | Marking every append as it closes cost a key and several reads each, which a test of the catalog's size refused |
 
+The test of 8 nodes to 10 was the slowest under the race detector, whose time goes on each byte copied. Processor seconds, on a loaded machine:
+
+| Change | Seconds |
+|---|---|
+| None | 108 to 149 |
+| A tick 5 times as long, since twenty scrubbers read a file at each | 85 |
+| That, disks that allocate a file once, and the same pieces at a quarter of the size | 36 to 45 |
+
+It now counts samples and not files' sizes, since parity is a third of the smallest files. Its limits are the same.
+
 ## In simulation
 
 Every fault was done at one step of each kind, beside some drawn ones. None of these broke a promise.

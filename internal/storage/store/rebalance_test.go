@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/bits"
 	"net/http"
 	"slices"
 	"strings"
@@ -43,9 +44,25 @@ func growing(t *testing.T, first, nodes int) (c *cluster, grow func()) {
 
 // ingestSmall stores so many small batches.
 func (c *cluster) ingestSmall(name string, batches int64, d api.Distribution) *source {
-	src := newSource(uint64(len(name))+uint64(batches)<<8, signal.Int8, 1, batches*smallBatch)
-	c.ingest(name, src, d)
+	src := newSource(uint64(len(name))+uint64(batches)<<8, signal.Int8, 1, batches*smallBatch/c.shrink)
+	c.sendShrunk(src, src.request(name, d))
 	return src
+}
+
+// sendShrunk cuts a source into the batches that one c.shrink times as long would have.
+func (c *cluster) sendShrunk(src *source, r api.IngestRequest) {
+	c.t.Helper()
+	if c.shrink > 1 {
+		long := r
+		long.Meta.Samples *= c.shrink
+		in, err := c.stores[0].BeginIngest(c.ctx, ann, long)
+		c.must(err)
+		v, err := c.stores[0].Load(c.ctx, in.Ref)
+		c.must(err)
+		v.Ingest.Total, v.Ingest.BatchSamples = r.Meta.Samples, in.BatchSamples/c.shrink
+		c.commit(v.Put())
+	}
+	c.send(src, r)
 }
 
 // stored returns the bytes of samples on each node, and where each copy is, by the name that it was written under.
@@ -53,7 +70,8 @@ func (c *cluster) stored() (bytes []int64, copies map[replica.Copy]int64) {
 	bytes, copies = make([]int64, len(c.stores)), map[replica.Copy]int64{}
 	for file := range c.onDisk() {
 		size, _ := c.disks[file.Segment].Size(file.File.String())
-		if file.File = file.File.First(); copies[file] == 0 && size > smallBatch/8 {
+		if file.File = file.File.First(); copies[file] == 0 && size > smallBatch/4/c.shrink {
+			size = 1 << (bits.Len64(uint64(size)) - 1) // a batch is a power of two, and the rest is parity
 			copies[file], bytes[file.Node] = size, bytes[file.Node]+size
 		}
 	}
@@ -79,7 +97,10 @@ func TestFromEightNodesToTenLittleMoreThanTheLeastMoves(t *testing.T) {
 		"some recordings":    {40, 17, 9, 5, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c, grow := growing(t, 8, 10)
+			c.pace, c.shrink = 5*testPace, 4 // the scrubbers read a file a tick
+			c.useLeaf(0)
 			c.useLeaf(0)
 			sources := map[string]*source{}
 			for i, batches := range lengths {
@@ -94,6 +115,13 @@ func TestFromEightNodesToTenLittleMoreThanTheLeastMoves(t *testing.T) {
 			var total, least, moved int64
 			for _, bytes := range before {
 				total += bytes
+			}
+			var samples int64
+			for _, src := range sources {
+				samples += src.meta.Samples
+			}
+			if total != replica.Copies*samples {
+				t.Fatalf("%d samples are counted as %d bytes", samples, total)
 			}
 			for _, bytes := range before {
 				least += max(0, bytes-total/10)
@@ -114,7 +142,7 @@ func TestFromEightNodesToTenLittleMoreThanTheLeastMoves(t *testing.T) {
 				c.must(c.reads(name, src))
 			}
 			c.eventually(c.settled)
-			if again := c.rebalance(); again.MovedBytes >= smallBatch {
+			if again := c.rebalance(); again.MovedBytes >= smallBatch/c.shrink {
 				t.Errorf("a second rebalance moved %d bytes", again.MovedBytes)
 			}
 		})
@@ -124,10 +152,10 @@ func TestFromEightNodesToTenLittleMoreThanTheLeastMoves(t *testing.T) {
 // appendTo appends so many batches to a signal, and again for each further number, and returns the whole.
 func (c *cluster) appendTo(name string, whole *source, lengths ...int64) *source {
 	for i, batches := range lengths {
-		more := newSource(uint64(100+i), signal.Int8, 1, batches*smallBatch)
+		more := newSource(uint64(100+i), signal.Int8, 1, batches*smallBatch/c.shrink)
 		r := more.request(name, api.Distribution{})
 		r.Append = true
-		c.send(more, r)
+		c.sendShrunk(more, r)
 		whole = &source{meta: whole.meta, raw: slices.Concat(whole.raw, more.raw)}
 		whole.meta.Samples += more.meta.Samples
 	}

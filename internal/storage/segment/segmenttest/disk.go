@@ -113,8 +113,8 @@ func (d *Disk) with(op, name string, act func(*file)) error {
 }
 
 // Create implements segment.Disk.
-func (d *Disk) Create(name string, _ int64) (segment.File, error) {
-	f := &file{disk: d}
+func (d *Disk) Create(name string, size int64) (segment.File, error) {
+	f := &file{disk: d, data: make([]byte, 0, size)}
 	return f, d.do("create", func() error {
 		if d.files[name] != nil {
 			return fs.ErrExist
