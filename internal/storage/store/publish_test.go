@@ -59,11 +59,28 @@ func TestPublishIsAllOrNothingAndOnce(t *testing.T) {
 // A job loses once before it joins the line, and after that only to one that wins without joining.
 func TestRacingJobsEachGetAVersionInAFewTries(t *testing.T) {
 	t.Parallel()
+	t.Run("alone", func(t *testing.T) { race(t, false) })
+	t.Run("behind one that has stalled", func(t *testing.T) { race(t, true) })
+}
+
+func race(t *testing.T, stalled bool) {
+	t.Parallel()
 	const racing = 24
 	c, start := newCluster(t, 3), make(chan struct{})
 	var jobs sync.WaitGroup
+	if stalled {
+		_, err := c.stores[0].Catalog.Commit(c.ctx, nil, catalog.Put("table/turn/"+ann.Name+"/stalled", nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
 	var tries atomic.Int64
-	count := func([]int64) []catalog.Op { tries.Add(1); return nil }
+	count := func([]int64) []catalog.Op {
+		if tries.Add(1); stalled {
+			time.Sleep(100 * time.Millisecond) // so that tries which are made together overlap
+		}
+		return nil
+	}
 	for i := range racing {
 		job, src := fmt.Sprint(i), tiny(uint64(i))
 		c.commit(version.Register(job))

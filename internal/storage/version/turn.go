@@ -1,8 +1,10 @@
 package version
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
@@ -10,7 +12,7 @@ import (
 )
 
 const (
-	// turnLasts is how long a line may stand still before those in it try anyway.
+	// turnLasts is how long each place may hold up those behind it.
 	turnLasts = 3 * time.Second
 	// leastTurn is about the least that a turn takes.
 	leastTurn = 5 * time.Millisecond
@@ -20,41 +22,52 @@ const (
 // Each try writes a manifest, so n that all kept trying would write n²/2. Nothing's safety depends on the line.
 type turn struct {
 	store     *Store
-	line, key string // key is empty while it has no place
+	line, key string // key is empty until it first joins
+	joined    int64  // the revision at which it took its place, or 0
 }
 
 func (s *Store) turnOf(user string) *turn { return &turn{store: s, line: turnPrefix + user + "/"} }
 
-// await joins the line, and returns when none is ahead. It does nothing if it has a place already.
-func (t *turn) await(ctx context.Context) error {
-	if t.key != "" {
-		return nil
-	}
-	t.key = t.line + rand.Text()
-	joined, err := t.store.Catalog.Commit(ctx, nil, catalog.Put(t.key, nil).InSession())
-	if err != nil {
-		return err
-	}
-	for before, moved := 0, time.Now(); time.Since(moved) < turnLasts; {
-		asked, ahead := time.Now(), 0
-		line, _, err := t.store.Catalog.List(ctx, t.line, catalog.ListOptions{KeysOnly: true})
-		for _, e := range line {
-			if e.Rev < joined {
-				ahead++
-			}
-		}
-		if err != nil || ahead == 0 {
+// await joins the line, unless it has a place already, and returns when none is ahead.
+//
+// If the line stands still, those at its head lose their places. The nearest behind them is the first to see to
+// that, and the rest go on waiting: were all to try at once, each try would be slower and only one would win.
+func (t *turn) await(ctx context.Context) (err error) {
+	if t.joined == 0 {
+		t.key = cmp.Or(t.key, t.line+rand.Text())
+		if t.joined, err = t.store.Catalog.Commit(ctx, nil, catalog.Put(t.key, nil).InSession()); err != nil {
 			return err
 		}
-		if ahead != before {
-			before, moved = ahead, time.Now()
+	}
+	for before, moved := 0, time.Now(); ; {
+		asked := time.Now()
+		line, _, err := t.store.Catalog.List(ctx, t.line, catalog.ListOptions{KeysOnly: true})
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(line, func(e catalog.Entry) bool { return e.Key == t.key }) {
+			t.joined = 0 // it has lost its place, and goes to the back
+			return t.await(ctx)
+		}
+		ahead := slices.DeleteFunc(line, func(e catalog.Entry) bool { return e.Rev >= t.joined })
+		if len(ahead) == 0 {
+			return nil
+		}
+		if len(ahead) != before {
+			before, moved = len(ahead), time.Now()
+		} else if time.Since(moved) > turnLasts*time.Duration(len(ahead)) {
+			var passed []catalog.Op
+			for _, e := range ahead[:min(len(ahead), catalog.MaxOps/2)] {
+				passed = append(passed, catalog.Delete(e.Key))
+			}
+			_, err := t.store.Catalog.Commit(ctx, nil, passed...)
+			return err
 		}
 		// Each of those needs at least a call like this one.
-		if !sleep.For(ctx, min(turnLasts/2, time.Duration(ahead)*max(leastTurn, time.Since(asked)))) {
+		if !sleep.For(ctx, min(turnLasts, time.Duration(len(ahead))*max(leastTurn, time.Since(asked)))) {
 			return ctx.Err()
 		}
 	}
-	return nil
 }
 
 // ending returns the changes that give up the place.
