@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
@@ -75,7 +76,7 @@ func (k *Keeper) move(ctx context.Context, class segment.Class, ref signal.Ref, 
 			placement.Spread(k.files.Roster(), pairs)
 			place = toPairs(pairs, nil)
 		}
-		return k.rewrite(ctx, class, old, next.Distribution, place, &moved)
+		return (&rowMover{Keeper: k, class: class, place: place, moved: &moved}).rewrite(ctx, old, next.Distribution)
 	})
 	return moved.Load(), err
 }
@@ -103,11 +104,11 @@ func (k *Keeper) pairsOf(ctx context.Context, class segment.Class, v *version.Ve
 	return pairs, sizes, nil
 }
 
-// rewrite moves a version's pieces, and adds the bytes that it copies to moved. The versions that it was appended to would
+// rewrite moves a version's pieces. The versions that it was appended to would
 // keep the old files, so they move first, each by its own transaction, and each later one then shares the files of the one before.
-func (k *Keeper) rewrite(ctx context.Context, class segment.Class, last *version.Version, to api.Distribution, place layout, moved *atomic.Int64) error {
+func (m *rowMover) rewrite(ctx context.Context, last *version.Version, to api.Distribution) error {
 	chain := []*version.Version{last}
-	for base, err := range k.ancestors(ctx, last) {
+	for base, err := range m.ancestors(ctx, last) {
 		if err != nil {
 			return err
 		}
@@ -117,16 +118,15 @@ func (k *Keeper) rewrite(ctx context.Context, class segment.Class, last *version
 	}
 	slices.Reverse(chain)
 	var base *version.Record
-	rows := rowMover{Keeper: k, class: class, place: place, moved: moved}
 	for _, old := range chain {
 		next := old.Record
-		next.Distribution, rows.sameMirrors = to, to.Mirrors == old.Mirrors
-		if err := rows.replace(ctx, old, &next, base); err != nil {
+		next.Distribution, m.sameMirrors = to, to.Mirrors == old.Mirrors
+		if err := m.replace(ctx, old, &next, base); err != nil {
 			return err
 		}
 		base = &next
 	}
-	return k.follow(ctx, class, chain, moved)
+	return m.follow(ctx, m.class, chain, m.moved)
 }
 
 // replace commits next in place of old. It shares the files of base, unless that is nil, and has new ones for the other rows.
@@ -216,9 +216,11 @@ func (k *Keeper) survey(ctx context.Context, groups *placement.Groups, pieces it
 // rowMover moves the pieces of a version, or of several that continue each other.
 type rowMover struct {
 	*Keeper
-	class       segment.Class
-	place       layout
-	moved       *atomic.Int64
+	class segment.Class
+	place layout
+	moved *atomic.Int64 // bytes copied
+	// patient has it wait for nodes that are slow or out of reach, and not make copies that would have to move again.
+	patient     bool
 	sameMirrors bool
 	ordinal     int // of the next piece
 }
@@ -231,30 +233,69 @@ func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Vers
 		pieces = old.All().During(open, from, math.MaxInt64)
 	}
 	err := m.survey(ctx, w.Groups, pieces, replica.ByName, func(chunk surveyed) error {
+		if err := m.awaitAnswers(ctx, &chunk); err != nil {
+			return err
+		}
 		var orders []replica.Recopy
 		for i, p := range chunk.pieces {
 			for _, part := range m.place(p, m.ordinal) {
 				if part.Size == p.Size {
 					keep(&part.Target, p.Copies, chunk.found[i], m.sameMirrors)
 				}
+				part.Exact = m.patient && replica.AllSound(chunk.found[i])
 				orders = append(orders, replica.Recopy{From: p, Part: part.Piece, To: part.Target, Class: m.class})
 			}
 			m.ordinal++
 		}
 		before := w.Copied
 		defer func() { m.moved.Add(w.Copied - before) }()
-		made, failures := w.Adopt(ctx, orders)
-		for i, err := range failures {
-			if err != nil {
-				return m.lostOr(ctx, orders[i].From, err)
-			}
-		}
-		return w.Add(made...)
+		return m.adopt(ctx, w, orders)
 	})
 	if t := w.Totals(); err == nil && (t.Rows != old.Root.Rows || t.Sum != old.Root.Sum) {
 		return errs.Corrupt.Errorf("the rows of %s changed as they were copied, so they stay where they were", old.Ref())
 	}
 	return err
+}
+
+// mayRetry pauses before another try, if the mover is patient and has tries left.
+func (m *rowMover) mayRetry(ctx context.Context, tries int) bool {
+	return m.patient && tries < retryPaces && sleep.For(ctx, m.versions.Pace)
+}
+
+// awaitAnswers has a patient mover survey a chunk again until no copy is out of reach.
+func (m *rowMover) awaitAnswers(ctx context.Context, chunk *surveyed) (err error) {
+	away := func(found []replica.Condition) bool { return slices.Contains(found, replica.Away) }
+	for tries := 0; err == nil && m.patient && slices.ContainsFunc(chunk.found, away); tries++ {
+		if !m.mayRetry(ctx, tries) {
+			return errs.Unavailable.Errorf("a node that has some of its rows does not answer")
+		}
+		chunk.found, err = m.files.Survey(ctx, chunk.pieces, replica.ByName, replica.EveryNode)
+	}
+	return err
+}
+
+// adopt carries out orders, and adds their pieces. A patient mover repeats those that fail, so that the rest are not wasted.
+func (m *rowMover) adopt(ctx context.Context, w *version.Mover, orders []replica.Recopy) error {
+	made, left := make([]replica.Piece, len(orders)), make([]int, len(orders))
+	for i := range left {
+		left[i] = i
+	}
+	for tries := 0; ; tries++ {
+		pieces, failures := w.Adopt(ctx, orders)
+		var again []replica.Recopy
+		var places []int
+		for i, err := range failures {
+			if made[left[i]] = pieces[i]; err != nil {
+				again, places = append(again, orders[i]), append(places, left[i])
+			}
+		}
+		if orders, left = again, places; len(orders) == 0 {
+			return w.Add(made...)
+		}
+		if err := m.lostOr(ctx, orders[0].From, cmp.Or(failures...)); errors.Is(err, errLost) || !m.mayRetry(ctx, tries) {
+			return err
+		}
+	}
 }
 
 // keep keeps the sound copies that are already where the target wants them. A

@@ -323,7 +323,8 @@ func (r *rebalancer) shed(ctx context.Context, w measurement, ref signal.Ref, ai
 	if w.Shed(r.files.Roster(), pairs, sizes, aim, roles...) == 0 {
 		return nil
 	}
-	return r.rewrite(ctx, segment.Background, old, old.Distribution, toPairs(pairs, old.OnSegments), &r.moved)
+	rows := rowMover{Keeper: r.Keeper, class: segment.Background, place: toPairs(pairs, old.OnSegments), moved: &r.moved, patient: true}
+	return rows.rewrite(ctx, old, old.Distribution)
 }
 
 // largestVersions returns those whose pieces may be moved one by one, the largest first.

@@ -219,6 +219,57 @@ func TestARebalanceWaitsForANodeAndOutlivesItsJanitor(t *testing.T) {
 	c.must(errors.Join(c.reads("x", src), c.reads("packed", packed)))
 }
 
+// refuse has a node fail the calls of one path for which when is true.
+func (c *cluster) refuse(node int, path string, when func() bool) {
+	sound, mux := c.routes[node].Load(), http.NewServeMux()
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == path && when() {
+			httperr.Write(w, errs.Unavailable.Errorf("not now"))
+		} else {
+			sound.ServeHTTP(w, r)
+		}
+	})
+	c.routes[node].Store(mux)
+}
+
+func TestARebalanceCopiesNoMoreForNodesThatAreSlow(t *testing.T) {
+	t.Parallel()
+	twice := func() func() bool {
+		var calls atomic.Int64
+		return func() bool { return calls.Add(1) <= 2 }
+	}
+	for name, slow := range map[string]func(*cluster){
+		"to answer": func(c *cluster) { c.refuse(0, "/node/replica/inspect", twice()) },
+		"to link":   func(c *cluster) { c.refuse(0, "/node/replica/link", twice()) },
+		"to write": func(c *cluster) {
+			wake := sync.OnceFunc(func() { time.Sleep(5 * time.Second) }) // a placed write stalls after 3 s
+			for _, disk := range c.disks[3*perNode:] {
+				disk.Intercept(func(op string) error {
+					if op == "create" {
+						wake()
+					}
+					return nil
+				})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, grow := growing(t, 3, 4)
+			src := c.ingestSmall("x", 12, api.Distribution{})
+			c.eventually(func() error { c.chores(); return c.settled() })
+			grow()
+			slow(c)
+			const least = 6 * smallBatch
+			if state := c.run().rebalance(); state.MovedBytes > least+smallBatch/2 || state.Spread > 0.04 {
+				t.Errorf("%d bytes would do, and it has ended at %+v", least, state)
+			}
+			c.must(c.reads("x", src))
+			c.eventually(c.settled)
+		})
+	}
+}
+
 func TestARebalanceWaitsOutAFailureToMoveAVersion(t *testing.T) {
 	t.Parallel()
 	c, grow := growing(t, 3, 4)
@@ -227,16 +278,7 @@ func TestARebalanceWaitsOutAFailureToMoveAVersion(t *testing.T) {
 	var refusing atomic.Bool
 	refusing.Store(true)
 	for node := range c.routes { // only the moves of single pieces are refused
-		sound, mux := c.routes[node].Load(), http.NewServeMux()
-		mux.Handle("/", sound)
-		mux.HandleFunc("/node/replica/recopy", func(w http.ResponseWriter, r *http.Request) {
-			if refusing.Load() {
-				httperr.Write(w, errs.Unavailable.Errorf("not now"))
-			} else {
-				sound.ServeHTTP(w, r)
-			}
-		})
-		c.routes[node].Store(mux)
+		c.refuse(node, "/node/replica/recopy", refusing.Load)
 	}
 	c.must(second(c.run().stores[0].SetRebalancing(c.ctx, true)))
 	c.eventually(func() error {

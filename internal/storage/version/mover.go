@@ -3,9 +3,11 @@ package version
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -58,7 +60,7 @@ func (w *Mover) Extend(ctx context.Context, base HoldingID) (err error) {
 }
 
 // Adopt carries out orders, and returns each one's piece or its error. It links the copies that
-// they keep, and makes the others. A copy that can't be linked is made anew.
+// they keep, and makes the others. A copy that can't be linked is made anew, unless the order is Exact and the copy may still be there.
 func (w *Mover) Adopt(ctx context.Context, orders []replica.Recopy) ([]replica.Piece, []error) {
 	var kept []replica.Copy
 	for _, o := range orders {
@@ -79,8 +81,13 @@ func (w *Mover) Adopt(ctx context.Context, orders []replica.Recopy) ([]replica.P
 			}
 			if o.To.Kept[role] = nil; unlinked[0] == nil {
 				o.To.Kept[role] = &replica.Copy{Site: c.Site, File: c.File.As(w.Owner)}
+			} else if o.To.Exact && !errors.Is(unlinked[0], errs.NotFound) {
+				failures[i] = unlinked[0]
 			}
 			unlinked = unlinked[1:]
+		}
+		if failures[i] != nil {
+			continue
 		}
 		if o.Owner = w.Owner; slices.Contains(o.To.Kept[:], nil) {
 			copying, at = append(copying, o), append(at, i)
