@@ -92,6 +92,7 @@ func (c *Catalog) connectLocked(members []Member) error {
 		_ = old.conn.Close() // calls on it are repeated on the new routes
 	}
 	r.all = all
+	c.dials.Store(c.dialBudget(len(all)))
 	if r.own = slices.IndexFunc(members, func(m Member) bool { return m.Node == c.cfg.Node }); r.own < 0 {
 		r.own = c.cfg.Node % len(all)
 	}
@@ -233,7 +234,7 @@ func callHedged[T any](ctx context.Context, c *Catalog, hedge time.Duration, try
 
 	next, began, failed := 0, time.Now(), false
 	launch := func() {
-		for 0 < next && next < len(order) && order[next].conn.GetState() == connectivity.Idle && !c.dials.Allow() {
+		for 0 < next && next < len(order) && order[next].conn.GetState() == connectivity.Idle && !c.dials.Load().Allow() {
 			next++
 		}
 		if next == len(order) {

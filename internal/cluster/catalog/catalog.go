@@ -74,8 +74,9 @@ type Catalog struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	nodes          atomic.Int64
-	repeats, dials *rate.Limiter
+	nodes   atomic.Int64
+	repeats *rate.Limiter
+	dials   atomic.Pointer[rate.Limiter] // replaced with the routes
 
 	routes routes
 	slots  slots
@@ -91,12 +92,11 @@ type Catalog struct {
 // New returns a client without waiting for the members to answer.
 func New(cfg Config) (*Catalog, error) {
 	c := &Catalog{
-		cfg: cfg, repeats: rate.NewLimiter(repeatsPerSecond, repeatsAtOnce), dials: rate.NewLimiter(dialsPerSecond, repeatsAtOnce),
+		cfg: cfg, repeats: rate.NewLimiter(share(repeatsPerSecond, cfg.Nodes), repeatsAtOnce),
 		pins:   newSession(func(t timeouts.Table) time.Duration { return t.Pin }),
 		claims: newSession(func(t timeouts.Table) time.Duration { return t.Claim }),
 	}
 	c.nodes.Store(int64(cfg.Nodes))
-	c.shareBudgets(cfg.Nodes)
 	c.life, c.stop = context.WithCancel(context.Background())
 	c.slots.init(cfg.Node)
 	if err := c.SetMembers(cfg.Members); err != nil {

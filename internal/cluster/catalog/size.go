@@ -28,7 +28,8 @@ func (c *Catalog) Timeouts() timeouts.Table { return timeouts.For(int(c.nodes.Lo
 func (c *Catalog) Resize(nodes int) {
 	old := c.Timeouts()
 	c.nodes.Store(int64(nodes))
-	c.shareBudgets(nodes)
+	c.repeats.SetLimit(share(repeatsPerSecond, nodes))
+	c.dials.Load().SetLimit(share(dialsPerSecond, nodes))
 	if c.Timeouts().Slack == old.Slack {
 		return
 	}
@@ -38,10 +39,11 @@ func (c *Catalog) Resize(nodes int) {
 	}
 }
 
-// shareBudgets sets this node's parts of the cluster's repeats and dials.
-func (c *Catalog) shareBudgets(nodes int) {
-	nodes = max(1, nodes)
-	c.repeats.SetLimit(repeatsPerSecond / rate.Limit(nodes))
-	c.dials.SetLimit(dialsPerSecond / rate.Limit(nodes))
-	c.dials.SetBurst(min(repeatsAtOnce, 1+2*dialsPerSecond/nodes))
+// share returns one node's part of a budget of the whole cluster's.
+func share(perSecond rate.Limit, nodes int) rate.Limit { return perSecond / rate.Limit(max(1, nodes)) }
+
+// dialBudget is for new routes to some members. It begins with enough to get past as many as may be lost,
+// since on a large cluster a claim would lapse before another dial was allowed.
+func (c *Catalog) dialBudget(members int) *rate.Limiter {
+	return rate.NewLimiter(share(dialsPerSecond, int(c.nodes.Load())), members/2)
 }
