@@ -49,7 +49,7 @@ A canceller's list is out of date as soon as it is made. Only the command looked
 Now SQL and Python look again, and the submitter checks its oldest job after each submission instead of before. So either the canceller sees the new job, or the submitter
 sees the cancellation and cancels it. Simply repeating SQL's query would make `LIMIT 1` cancel everything. It takes only new jobs, of a label of which it spared none.
 On three nodes, one `CANCEL JOB` in mid-submission left 10, 9, 7 and 9 jobs running before, and none in four tries after.
-If every job so far has finished, there is nothing to cancel, and the submission goes on.
+If every job so far had finished, there was nothing to cancel, and the submission went on: [that was mended later](reading-again.md).
 
 ## Maintenance refused for a node that was back
 
@@ -65,3 +65,4 @@ Counts of uses were pruned only among the first 4,000 keys, so with that many ve
 
 In `cluster`: `load`, `trust`, most of `rpc`, the catalog's `replicas.go` and `leader.go`, and etcd's `server.go`, `watches.go`, `port.go` and `log.go`.
 In `job`: `schedule`, and most of `admit` and `plan`, which were being changed, and the service's `holdup.go` and `backlog.go`.
+Nearly all of those [were read afterwards](reading-again.md).

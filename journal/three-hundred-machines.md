@@ -67,7 +67,7 @@ Once the leader is half a second late, every node repeats its calls at the other
 So a slow leader is sent hundreds of handshakes, just as its followers are. The budget on repeats did not cover dials. In the first stall the members could also hold pieces that every job read, which is a likely start for the same thing.
 
 - A follower now passes on eight renewals at a time, and sees them through.
-- A repeat that needs a new connection draws on a budget of 100 a second for the whole cluster.
+- A repeat that needs a new connection draws on a budget of 100 a second for the whole cluster. Its first dials [were later raised](reading-again.md).
 - A short signal is not stored on the spared nodes, and they run no task at their rows.
 
 `BenchmarkSlowLeader` lets the leader of 300 clients run for a millisecond in each half second. These are the new connections after six seconds, in three runs on a busy machine:
