@@ -2,6 +2,7 @@
 
 This follows [Computing fine channels](fine-channels-by-subbands.md). The figures that stand are in
 [performance](../docs/performance.md#folds-and-filterbanks-beside-dspsr). Jobs here fold 2^28 samples of two polarisations, on 8 cores and 4 nodes.
+[Keeping a core](keeping-a-core.md) later reversed what it says of reads, of one long transform and of the number of tasks.
 
 ## A check that sees more than energy
 

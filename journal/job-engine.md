@@ -13,7 +13,7 @@ engine against the interface. The first job on a real four-node cluster gave 2.6
 change to either side.
 
 The price is that the engine cannot overlap a task's own fetch with its arithmetic. It runs two tasks for each core
-instead, and a task gives up its core while it waits for bytes.
+instead, and a task gives up its core while it waits for bytes, unless [they come quickly](keeping-a-core.md).
 
 ## Decisions
 
