@@ -5,7 +5,7 @@ This follows [Folds in a whole job](folds-in-a-job.md). Jobs fold 2^28 samples o
 ## The problem
 
 A fold took 1.2 s where its kernels alone took 0.75, and its profile was flat. What showed the cause was the profile's samples counted in each 40 ms: in mid-job the nodes used 6 of
-the 8 cores, though every node had tasks waiting. At each read of 1 MiB, which is 5 ms of arithmetic, a task gave its core to another. So threads were
+the 8 cores, though every node had tasks waiting (it now shows about 7). At each read of 1 MiB, which is 5 ms of arithmetic, a task gave its core to another. So threads were
 always being woken, and 24 tasks shared the caches in place of 8.
 
 ## What each change gained
@@ -21,7 +21,7 @@ Variants ran in turn in one cluster, switched by a file that the nodes read. The
 | Keeping the core, and one transform of 2^18 in place of a split | 1.06 | | |
 
 **Keeping the core was tried twice before, and dropped,** since a node's tasks then end further apart. They still do, and the last 0.1 s of a stage is half idle. But those
-trials looked at the time spent switching threads, and at when tasks ended, and the larger loss was in neither.
+trials looked at the time spent switching threads, and at when tasks ended, and not at the cores' idle time.
 
 A task waits for a read for up to 2 ms and 2 ns a byte, and then lends its core. After a read that took a quarter of that, it lends at once, until one is quick again. It also
 lends to any task that is due sooner, so deadlines are served as before.
@@ -64,10 +64,10 @@ The lead on DSPSR rose less than these: from 2.1 to 2.2 in the folds' mean, and 
 | Idea | Result |
 |---|---|
 | Only giving cores to tasks that have begun before new ones | 1.17 against 1.23, where keeping the core gave 1.14 |
-| Not locking a task to its thread, or not lowering its priority | 1.22 each, against 1.18 |
+| Not locking a task to its thread, or not lowering its priority | 1.22 each, against 1.18, while another program had one of the cores |
 | Remembering slow reads for the node, not the task | 1.51 and 1.38 from a disk, against 1.39 and 1.33 |
 | That, with reads that start at 1 MiB and grow two or four times | from 4% quicker to 2% slower from a disk, and 6 to 9% quicker from tmpfs, in four jobs each. Worth more runs |
-| Fewer tasks than the planner's 32 | 8 tasks gained 1% at DM 71 with 512 channels, and lost 7% on the quiet machine. With 64 channels they gained 1 to 15%, and 17% at DM 500. The price of the tail is unchanged |
+| Fewer tasks than the planner's 32 | 8 tasks gained 1% at DM 71 with 512 channels, and lost 7% on the quiet machine. With 64 channels they gained 1 to 15%, and 17% at DM 500. The price of the tail is unchanged, and still supposes that tasks which start together end together |
 | Other layouts for voltages, from 256 x 2,048 to 1,024 x 4,096 | none was steadily quicker than the model's |
 
 ## What is left
