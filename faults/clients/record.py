@@ -295,9 +295,22 @@ def audit(args):
     kept = [
         op for op in good(ops, "ingest", "load", "job") if last.get("version of " + op.get("ref", "").split("@")[0])
     ]
-    while db.found().get("unsearched_nodes"):
-        time.sleep(1)
-    found = {described(each["signal"])["ref"]: each["id"] for each in db.found()["versions"]}
+    found = {}
+
+    def purge(name):
+        auditor.settle("python", "purge", lambda: db.drop(name, purge=True), done=GONE)
+
+    def search():
+        reply = db.found()
+        found.update({described(each["signal"])["ref"]: each["id"] for each in reply["versions"]})
+        if reply.get("unsearched_nodes"):
+            raise chirpdb.Unavailable(f"nodes {reply['unsearched_nodes']} have not been searched")
+
+    if good(ops, "backup"):
+        # What was dropped after the backup is listed again, without its files. Nodes sort theirs once it has gone.
+        for name in [signal.name for signal in db.list(prefix) if not last.get(f"version of {signal.name}")]:
+            purge(name)
+        auditor.settle("python", "search", search)
     rows = auditor.sql("SELECT name, version FROM events WHERE action IN ('ingest', 'append')")
     events = Counter(f"{row['name']}@{row['version']}" for row in rows)
     repaired_by = time.monotonic() + 90
@@ -319,10 +332,9 @@ def audit(args):
         if op.get("private") and "secret" not in ref:
             outsider.probe(now, "outsider may read a private recording")
 
-    for op in kept:
-        read_back(op)
-    for name in {signal.name for trash in (False, True) for signal in db.list(prefix, trash=trash)}:
-        auditor.settle("python", "purge", lambda name=name: db.drop(name, purge=True), done=GONE)
+    with ThreadPoolExecutor(8) as threads:
+        list(threads.map(read_back, kept))
+        list(threads.map(purge, {signal.name for trash in (False, True) for signal in db.list(prefix, trash=trash)}))
     for op in good(kept, "ingest")[-5:]:  # whose numbers a restore may have forgotten
         name = op["ref"].split("@")[0]
         auditor._ingest(name, [], 1000)
