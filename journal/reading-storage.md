@@ -49,7 +49,7 @@ The reading left these. Each has a test that failed before its fix.
 |---|---|---|
 | The trash was deleted from while caches held room | A refused ingest first asks every node to empty its cache, which then stays shut for 10 minutes. A node says "wait" for a few ticks after it gave anything | Emptying when a node sees its own disk full is a tick late, and the trash goes at once. If only the first to ask were told to wait, the next batch of the burst would take the trash |
 | A rebalance passed over a version after any error, and ended with a spread of 133% | It passes over one only if both copies of the file that failed are found gone when reread. Otherwise it waits, and says why | The error's kind can't tell: rotten and unreachable copies both give `unavailable`. A count of tries would still give up on a long fault, and rereading the whole version at each try could take hours |
-| On a loaded machine a rebalance once moved 1.83 times the least. One unanswered survey or link had all of that node's copies written anew where they already lay: 3 times the least in a test | A rebalance asks again, repeats only the orders that failed, and writes only to the planned sites. After 15 ticks it waits and says why | Failing at once would waste hours of a large version's copying. `redistribute` still goes round a silent node, since someone is waiting for it |
+| On a loaded machine a rebalance once moved 1.83 times the least. One unanswered survey or link had all of that node's copies written anew where they already lay: 3 times the least in a test. A stalled write, or an unanswered survey before the commit, made it about twice | A rebalance asks again, repeats only the orders that failed, and writes only to the planned sites. After 15 ticks it waits and says why | Failing at once would waste hours of a large version's copying. `redistribute` still goes round a silent node, since someone is waiting for it |
 | SQL's settings took no turn: all six late requests that were tried undid one | The turn is taken in the functions that HTTP and SQL share, and a quota's is named from its body | |
 | A request for maintenance that was cut off, or overtaken, between its two checks left its mark for up to 7 days | The mark lasts a minute until the second check has passed | Retrying the undoing fails if the node dies. The cost is one more commit and event, only when another node is under maintenance |
 | Usage counted a recording as its largest version: 224 bytes for 282 in a random history | A record lists where its ancestry forked, and the extent has a length for each branch. A fork is noted only if a later version still exists, so plain appends add nothing | Counting holdings would be simpler, but versions converted from format 1 share files by hard links, and would each count whole |

@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
@@ -132,6 +131,7 @@ func (m *rowMover) rewrite(ctx context.Context, last *version.Version, to api.Di
 // replace commits next in place of old. It shares the files of base, unless that is nil, and has new ones for the other rows.
 func (m *rowMover) replace(ctx context.Context, old *version.Version, next, base *version.Record) error {
 	return m.rewriting(ctx, old, func(w *version.Mover) error {
+		w.Patient = m.patient
 		var from int64
 		if base != nil {
 			if err := w.Extend(ctx, base.Holding); err != nil {
@@ -216,11 +216,10 @@ func (k *Keeper) survey(ctx context.Context, groups *placement.Groups, pieces it
 // rowMover moves the pieces of a version, or of several that continue each other.
 type rowMover struct {
 	*Keeper
-	class segment.Class
-	place layout
-	moved *atomic.Int64 // bytes copied
-	// patient has it wait for nodes that are slow or out of reach, and not make copies that would have to move again.
-	patient     bool
+	class       segment.Class
+	place       layout
+	moved       *atomic.Int64 // bytes copied
+	patient     bool          // see version.Mover
 	sameMirrors bool
 	ordinal     int // of the next piece
 }
@@ -233,7 +232,7 @@ func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Vers
 		pieces = old.All().During(open, from, math.MaxInt64)
 	}
 	err := m.survey(ctx, w.Groups, pieces, replica.ByName, func(chunk surveyed) error {
-		if err := m.awaitAnswers(ctx, &chunk); err != nil {
+		if err := w.AwaitAnswers(ctx, chunk.pieces, chunk.found); err != nil {
 			return err
 		}
 		var orders []replica.Recopy
@@ -257,23 +256,6 @@ func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Vers
 	return err
 }
 
-// mayRetry pauses before another try, if the mover is patient and has tries left.
-func (m *rowMover) mayRetry(ctx context.Context, tries int) bool {
-	return m.patient && tries < retryPaces && sleep.For(ctx, m.versions.Pace)
-}
-
-// awaitAnswers has a patient mover survey a chunk again until no copy is out of reach.
-func (m *rowMover) awaitAnswers(ctx context.Context, chunk *surveyed) (err error) {
-	away := func(found []replica.Condition) bool { return slices.Contains(found, replica.Away) }
-	for tries := 0; err == nil && m.patient && slices.ContainsFunc(chunk.found, away); tries++ {
-		if !m.mayRetry(ctx, tries) {
-			return errs.Unavailable.Errorf("a node that has some of its rows does not answer")
-		}
-		chunk.found, err = m.files.Survey(ctx, chunk.pieces, replica.ByName, replica.EveryNode)
-	}
-	return err
-}
-
 // adopt carries out orders, and adds their pieces. A patient mover repeats those that fail, so that the rest are not wasted.
 func (m *rowMover) adopt(ctx context.Context, w *version.Mover, orders []replica.Recopy) error {
 	made, left := make([]replica.Piece, len(orders)), make([]int, len(orders))
@@ -292,7 +274,7 @@ func (m *rowMover) adopt(ctx context.Context, w *version.Mover, orders []replica
 		if orders, left = again, places; len(orders) == 0 {
 			return w.Add(made...)
 		}
-		if err := m.lostOr(ctx, orders[0].From, cmp.Or(failures...)); errors.Is(err, errLost) || !m.mayRetry(ctx, tries) {
+		if err := m.lostOr(ctx, orders[0].From, cmp.Or(failures...)); errors.Is(err, errLost) || !w.MayRetry(ctx, tries) {
 			return err
 		}
 	}

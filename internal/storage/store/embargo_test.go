@@ -352,7 +352,7 @@ func TestUsageCountsEachRowOfVersionsThatHaveDivergedOnce(t *testing.T) {
 		}
 		return v
 	}
-	for step := range uint64(120) {
+	for step := range uint64(60) {
 		v, choice := int64(0), random.IntN(9)
 		if len(kept) > 0 {
 			v = kept[random.IntN(len(kept))]

@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 // smallBatch is the size of a batch in a source of 8 to 64 of them. Shorter sources have shorter ones.
@@ -241,6 +242,12 @@ func TestARebalanceCopiesNoMoreForNodesThatAreSlow(t *testing.T) {
 	for name, slow := range map[string]func(*cluster){
 		"to answer": func(c *cluster) { c.refuse(0, "/node/replica/inspect", twice()) },
 		"to link":   func(c *cluster) { c.refuse(0, "/node/replica/link", twice()) },
+		"to confirm": func(c *cluster) { // after a new epoch, the move looks at its copies again
+			var copied atomic.Bool
+			begin, unanswered := sync.OnceFunc(func() { copied.Store(second(c.stores[0].Catalog.Commit(c.ctx, nil, version.NewEpoch())) == nil) }), twice()
+			c.refuse(0, "/node/replica/link", func() bool { begin(); return false })
+			c.refuse(0, "/node/replica/inspect", func() bool { return copied.Load() && unanswered() })
+		},
 		"to write": func(c *cluster) {
 			wake := sync.OnceFunc(func() { time.Sleep(5 * time.Second) }) // a placed write stalls after 3 s
 			for _, disk := range c.disks[3*perNode:] {

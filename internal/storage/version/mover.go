@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
@@ -27,6 +28,8 @@ type Mover struct {
 	Groups *placement.Groups
 	// Copied counts the bytes of the new copies.
 	Copied int64
+	// Patient has it wait for nodes that are out of reach, and not make copies that would have to move again.
+	Patient bool
 
 	store      *Store
 	registered int64    // the revision of its live key
@@ -57,6 +60,28 @@ func (w *Mover) Extend(ctx context.Context, base HoldingID) (err error) {
 		return ErrRaced
 	}
 	return w.Continue(w.base.Tree)
+}
+
+// MayRetry pauses before another try, if the mover is patient and has tries left.
+func (w *Mover) MayRetry(ctx context.Context, tries int) bool {
+	const mostTries = 15
+	return w.Patient && tries < mostTries && sleep.For(ctx, w.store.Pace)
+}
+
+// AwaitAnswers has a patient mover survey some pieces again, and update found, until no copy is out of reach.
+func (w *Mover) AwaitAnswers(ctx context.Context, pieces []replica.Piece, found [][]replica.Condition) error {
+	away := func(copies []replica.Condition) bool { return slices.Contains(copies, replica.Away) }
+	for tries := 0; w.Patient && slices.ContainsFunc(found, away); tries++ {
+		if !w.MayRetry(ctx, tries) {
+			return errs.Unavailable.Errorf("a node that has some of its rows does not answer")
+		}
+		now, err := w.store.Files.Survey(ctx, pieces, replica.ByName, replica.EveryNode)
+		if err != nil {
+			return err
+		}
+		copy(found, now)
+	}
+	return nil
 }
 
 // Adopt carries out orders, and returns each one's piece or its error. It links the copies that
@@ -147,6 +172,9 @@ func (w *Mover) verify(ctx context.Context, page *manifest.Page, groups *placeme
 			return err
 		}
 		found, err := w.store.Files.Survey(ctx, pieces, replica.ByName, replica.EveryNode)
+		if err == nil {
+			err = w.AwaitAnswers(ctx, pieces, found)
+		}
 		if err != nil {
 			return err
 		}
