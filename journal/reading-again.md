@@ -42,11 +42,12 @@ A job that already has the mark when a key finds it is passed over, so a submiss
 
 ## Tests that had been changed
 
-One had been loosened. The test of twins excused the bytes of every pair that shared a node, and so would have passed with nearly all of them dealt together.
+Two had been loosened. The test of twins excused the bytes of every pair that shared a node, and so would have passed with nearly all of them dealt together.
 On two crowded cores, 7 of 36 jobs had a theft, of 3.5% of the samples at most. It now goes on until a job has none, and fails after 16.
 
-The rest follow their behaviour. Two are weaker than they could be. The test of a draining queue lets any job be passed whose user has an earlier one running, whether or not it waits for that.
-The test of 8 nodes to 10 now has manifests of one page, which saved no time under the race detector (38 and 47 s, against 38 and 48).
+The test of 8 nodes to 10 had been given manifests of one page, for speed. It has its trees again, which cost 2 s in 11 under the race detector.
+
+The rest follow their behaviour. The test of a draining queue is weaker than it could be: it lets any job be passed whose user has an earlier one running, whether or not it waits for that.
 
 ## Seen, and left
 

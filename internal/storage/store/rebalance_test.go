@@ -101,8 +101,7 @@ func TestFromEightNodesToTenLittleMoreThanTheLeastMoves(t *testing.T) {
 			t.Parallel()
 			c, grow := growing(t, 8, 10)
 			c.pace, c.shrink = 5*testPace, 4 // the scrubbers read a file a tick
-			c.useLeaf(0)
-			c.useLeaf(0)
+			c.useLeaf(c.leaf)                // which boots the nodes at that pace
 			sources := map[string]*source{}
 			for i, batches := range lengths {
 				sources[fmt.Sprint("s", i)] = c.ingestSmall(fmt.Sprint("s", i), batches, api.Distribution{})
