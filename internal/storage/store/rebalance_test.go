@@ -262,12 +262,13 @@ func TestARebalanceCopiesNoMoreForNodesThatAreSlow(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, grow := growing(t, 3, 4)
+			c.shrink = 4
 			src := c.ingestSmall("x", 12, api.Distribution{})
 			c.eventually(func() error { c.chores(); return c.settled() })
 			grow()
 			slow(c)
-			const least = 6 * smallBatch
-			if state := c.run().rebalance(); state.MovedBytes > least+smallBatch/2 || state.Spread > 0.04 {
+			least := 6 * smallBatch / c.shrink
+			if state := c.run().rebalance(); state.MovedBytes > least+least/12 || state.Spread > 0.04 {
 				t.Errorf("%d bytes would do, and it has ended at %+v", least, state)
 			}
 			c.must(c.reads("x", src))
@@ -279,6 +280,7 @@ func TestARebalanceCopiesNoMoreForNodesThatAreSlow(t *testing.T) {
 func TestARebalanceWaitsOutAFailureToMoveAVersion(t *testing.T) {
 	t.Parallel()
 	c, grow := growing(t, 3, 4)
+	c.shrink = 4
 	src := c.ingestSmall("x", 12, api.Distribution{})
 	grow()
 	var refusing atomic.Bool
