@@ -100,6 +100,12 @@ func race(t *testing.T, stalled bool) {
 	if jobs.Wait(); tries.Load() > 3*racing {
 		t.Errorf("%d jobs took %d tries", racing, tries.Load())
 	}
+	// One that fails, as when its driver has been replaced, leaves the line at once.
+	c.commit(version.Register("replaced"))
+	stale := []catalog.Cond{catalog.Exists("nothing")}
+	if _, err := c.stores[0].Publish(c.ctx, "replaced", []version.Result{c.result("replaced", "x", tiny(racing), 0)}, stale, nil); err == nil {
+		t.Error("a commit whose condition failed was made")
+	}
 	left, _, err := c.stores[0].Catalog.List(c.ctx, "table/turn/", catalog.ListOptions{})
 	if err != nil || len(left) > 0 {
 		t.Errorf("%d are still in line: %v", len(left), err)

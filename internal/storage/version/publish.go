@@ -173,9 +173,7 @@ func (s *Store) Publish(ctx context.Context, owner string, results []Result, con
 		return s.Commit(ctx, slices.Concat(ours, conds), all...)
 	})
 	if err != nil {
-		for _, op := range turn.ending() {
-			s.deleteSoon(op)
-		}
+		turn.leave(ctx)
 		return nil, err
 	}
 	return versions, nil

@@ -77,3 +77,12 @@ func (t *turn) ending() []catalog.Op {
 	}
 	return []catalog.Op{catalog.Delete(t.key)}
 }
+
+// leave gives up the place of a commit that has failed. Until it is gone, the whole line may be waiting for it.
+func (t *turn) leave(ctx context.Context) {
+	for _, op := range t.ending() {
+		if t.store.Commit(ctx, nil, op) != nil {
+			t.store.deleteSoon(op)
+		}
+	}
+}
