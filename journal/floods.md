@@ -35,11 +35,26 @@ In `BenchmarkTraffic` mixed traffic is unchanged, and one user alone with 40 job
 Tasks that must run where their rows are had a deadline from their own stage's length alone, so every first pass of a flood went before other users' jobs. They now get their stage's share of the job's whole allowance.
 That was on in all but the first two rows. This flood has no such stage, so it has only a unit test.
 
+On 75 machines, with the whole mix, one run each. The builds also differ in how short signals are stored and cached, and in the price of work, so only the table above says what admission gains alone.
+
+| | Target | Before | After |
+|---|---|---|---|
+| The others' p50 and p95 in a flood, s | | 3.1, 6.0 | 1.8, 3.7 |
+| That p95 over the steady one | 1.25 | 3.3 | **1.5** |
+| The steady p95, s | 1.9 | 1.8 | **2.4** |
+| Jobs an hour over version 0.2.0's | 3 | 2.4 | **2.8** |
+| p99 of reads, `list` and acknowledgements over quiet: steady | 3 | 2.7, 4.1, 2.4 | 3.0, **5.5**, 2.7 |
+| In bursts | 3 | 9.6, 15, 9.7 | **6.1, 7.0, 3.9** |
+| At full load | 3 | 27, 39, 22 | **13, 16, 6.8** |
+
+The steady p95 was worse, with the same median, and that flatters the ratio: over the earlier 1.8 s it is 2.0. An earlier run had given 2.2 s, so it may be noise.
+
 ## Commits to one name
 
 A result's top page holds its version's number, for lost+found, so a commit that loses the race for a name must write its manifest again. Reusing the manifest was therefore not possible.
 A loser now takes a place in its user's line in the catalog, which also covers races for a quota. Twenty-four commits to one name took 47 tries, against 127 to 135.
-The line is only advice: a newcomer tries once without it, and one that stands still for 3 s is ignored.
+The line is only advice: a newcomer tries once without it, and a place that holds it up for 3 s is lost.
+At first a standstill sent the whole line back to racing. With 130 in line on one-core machines, that starved the catalog for 50 s.
 
 ## Reads and `list`
 
@@ -80,4 +95,10 @@ The 7 to 11 s that had been seen for 1,000 DMs was not reproduced: on 16 channel
 ## Slow disks
 
 The guess was that the scheduler is slow to move a first pass to its rows' other holder. With disk reads added to the simulation of machines, 70 nodes and a tenth of the disks at 5 to 50 MB/s,
-that pass ended at 1.8 to 2.0 s against 1.2, and the job took 1.15 to 1.35 times as long. So the simulation does not show the 5 s that real machines took, and nothing was changed.
+that pass ended at 1.8 to 2.0 s against 1.2, and the job took 1.15 to 1.35 times as long. So that was wrong, and nothing was changed.
+
+Timelines of three jobs of 2^33 on 75 machines then showed two causes. Seven consecutive nodes had disks of 100 MiB/s, and the jobs took 16.0 to 16.5 s against 5.6. Neither is mended.
+
+- **Both holders of one run were slow.** The other nodes ended the first pass at 0.9 to 1.6 s, and those two at 3.2 to 5.7. No scheduler can read those rows sooner, but they also ran spare attempts at each other's tasks, and splits, on the same disks.
+- **Slow nodes keep their joins.** In the two jobs that stayed at the rows, the others ended at 9.9 and 10.5 s, and the slow nodes were still starting joins at 15 s. A join's series are on its node, so a thief must fetch them.
+  The likely fault is that `takeFarEnd` takes a slow node to be slow to send as well, up to three times, which a slow disk is not. Timing a task's writing apart from the rest would tell the two apart.

@@ -58,6 +58,8 @@ The admitter heard only of the present section, so every 30 s a long job seemed 
 
 ## Not mended
 
+The flood, the waits of reads and the slow disks were [looked into later](floods.md).
+
 - **The flood.** Others' jobs start at once, but every step is slower: planning and commit alone go from 0.1 s to 0.8, and reads from 0.04 to 0.23. Deadlines order tasks' arithmetic and sends.
   But in a profile at full load a node's process had only a third of its two cores, and on another node the tunnel and the system had 0.7 of a core to its 0.9. No deadline reaches that time, and the catalog's members wait behind it too.
   Admitting fewer of a flood's jobs at once is the next thing to try. Its jobs also all commit to one name, and lose races for up to 15 s each, which adds to the catalog's load.
