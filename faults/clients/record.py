@@ -228,9 +228,13 @@ class User(Caller):
         self.probe(f"{self.prefix}_secret" + self.random.choice(("", "_result")), "outsider may read the secret")
 
     def probe(self, ref, register):
+        def first_samples():
+            if not self.db[ref][:10].size:  # an ingest has only just begun, and its description is public
+                raise chirpdb.NotFound(f"{ref} has no samples yet")
+
         door, ask = self.random.choice(
             (
-                ("python", lambda: self.db[ref][:10].size),
+                ("python", first_samples),
                 ("python", lambda: self.db.dump(ref, io.BytesIO(), progress=False)),
                 ("python", lambda: self.db.explain("fft", ref)),
                 ("sql", lambda: self.sql("SELECT * FROM stats(%s)", ref)),
