@@ -99,7 +99,7 @@ func closingAtThePrefix(t *testing.T, c *client.Client) {
 	}
 	expect(t, second(c.Ingest(ctx, "cut", holed, client.IngestOptions{Saved: func(client.Batch) { others.Done() }})), broken)
 	expect(t, errors.Join(second(c.Drop(ctx, "cut")), second(c.Undrop(ctx, "cut"))), nil)
-	closed, err := c.CloseIngest(ctx, "cut")
+	closed, err := c.CloseIngestAndDiscard(ctx, "cut")
 	if err != nil || closed.Open || closed.Samples != 2*batch || closed.Discarded != batch {
 		t.Fatalf("got %+v, %v", closed, err)
 	}
@@ -109,9 +109,9 @@ func closingAtThePrefix(t *testing.T, c *client.Client) {
 
 	others.Add(3)
 	expect(t, second(c.Ingest(ctx, "holed", holed, client.IngestOptions{Saved: func(client.Batch) { others.Done() }})), broken)
-	closed, err = c.CloseIngestWithGaps(ctx, "holed")
+	closed, err = c.CloseIngest(ctx, "holed")
 	if err != nil || closed.Open || closed.Samples != 4*batch || closed.Missing != batch || closed.Discarded != 0 {
-		t.Fatalf("with gaps, got %+v, %v", closed, err)
+		t.Fatalf("by default, got %+v, %v", closed, err)
 	}
 	n.matches(t, c, closed.Signal, closed.Range(3*batch, 4*batch))
 }

@@ -147,22 +147,27 @@ func (c *Client) UndropInto(ctx context.Context, name, into string) (Dropped, er
 	return call[Dropped](ctx, c, brief, post(named("/v1/undrop", name)+"&into="+url.QueryEscape(into), nil))
 }
 
-// CloseIngest ends an open ingest at its unbroken prefix, so that jobs can use it. Batches that were saved beyond it are discarded.
+// CloseIngest ends an open ingest, so that jobs can use it. It keeps every saved batch, and makes gaps of those missing before the last.
 func (c *Client) CloseIngest(ctx context.Context, name string) (Closed, error) {
 	return c.closeIngest(ctx, name, false)
 }
 
-// CloseIngestWithGaps keeps every saved batch instead, and makes gaps of those that are missing before the last.
+// CloseIngestWithGaps is another name for CloseIngest.
 func (c *Client) CloseIngestWithGaps(ctx context.Context, name string) (Closed, error) {
+	return c.CloseIngest(ctx, name)
+}
+
+// CloseIngestAndDiscard ends an open ingest at its first missing batch. Those that were saved beyond it are deleted for good.
+func (c *Client) CloseIngestAndDiscard(ctx context.Context, name string) (Closed, error) {
 	return c.closeIngest(ctx, name, true)
 }
 
-func (c *Client) closeIngest(ctx context.Context, name string, gaps bool) (Closed, error) {
+func (c *Client) closeIngest(ctx context.Context, name string, discard bool) (Closed, error) {
 	info, err := c.Info(ctx, name)
 	if err != nil || !info.Open {
 		return Closed{SignalInfo: info}, err
 	}
-	return call[Closed](ctx, c, lasting, post("/v1/ingest/close", api.CloseIngest{Ref: info.Ref(), Saved: gaps, Prefix: !gaps}))
+	return call[Closed](ctx, c, lasting, post("/v1/ingest/close", api.CloseIngest{Ref: info.Ref(), Saved: !discard, Prefix: discard, Discard: discard}))
 }
 
 // AcceptLoss makes a new version of a recording, in which whatever is lost

@@ -11,18 +11,18 @@ import (
 )
 
 func init() {
-	var gaps bool
+	var discard bool
 	cmd := &cobra.Command{
 		Use:   "close NAME",
 		Short: "End an interrupted ingest, so that jobs can use what was saved",
-		Long: `End an open ingest at its unbroken prefix, so that jobs can use it. Batches
-that were saved beyond a missing one are discarded, unless you add --gaps. If you
-still have the source, run the same ingest again instead: a closed one takes no more.`,
+		Long: `End an open ingest, so that jobs can use it. Every saved batch is kept, and those
+that are missing between them become gaps. If you still have the source, run the
+same ingest again instead: a closed one takes no more.`,
 		Args: cobra.ExactArgs(1),
 		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
 			end := c.CloseIngest
-			if gaps {
-				end = c.CloseIngestWithGaps
+			if discard {
+				end = c.CloseIngestAndDiscard
 			}
 			closed, err := end(ctx, args[0])
 			if err != nil {
@@ -39,6 +39,8 @@ still have the source, run the same ingest again instead: a closed one takes no 
 			})
 		}),
 	}
-	cmd.Flags().BoolVar(&gaps, "gaps", false, "keep every saved batch, and make gaps of those missing between")
+	cmd.Flags().BoolVar(&discard, "discard", false, "end at the first missing batch, and delete for good those saved beyond it")
+	cmd.Flags().Bool("gaps", false, "keep every saved batch, which is the default")
+	cmd.MarkFlagsMutuallyExclusive("discard", "gaps")
 	root.AddCommand(cmd)
 }

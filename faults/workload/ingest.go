@@ -122,7 +122,7 @@ func (it *recording) cutShort(a *actor) {
 		return
 	}
 	_ = a.settle(history.Op{Kind: history.Close, Ref: s.ref}, func(op *history.Op) error { // the record has the error
-		closed, err := a.c.CloseIngest(a.life, s.ref.Name)
+		closed, err := a.c.CloseIngestAndDiscard(a.life, s.ref.Name)
 		if err == nil {
 			op.To, op.Seen = closed.Samples, []history.Seen{history.SeenOf(closed.Signal)}
 			it.keep(a, s, closed.Samples)

@@ -79,8 +79,10 @@ type CloseIngest struct {
 	Samples int64 `json:"samples"` // sent, in each stream
 	// Saved, in place of Samples, ends the ingest after its last saved batch. Missing ones become gaps.
 	Saved bool `json:"saved,omitempty"`
-	// Prefix instead ends it where its first batch is missing, and discards those beyond.
+	// Prefix instead ends it where its first batch is missing. It is refused if any is saved beyond that.
 	Prefix bool `json:"prefix,omitempty"`
+	// Discard lets Prefix delete those batches for good.
+	Discard bool `json:"discard,omitempty"`
 }
 
 // Closed is a version whose ingest has ended.

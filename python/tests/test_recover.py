@@ -67,9 +67,31 @@ def test_an_interrupted_ingest_closes(db, name, noise, monkeypatch):
     monkeypatch.setattr(chirpdb.ingest, "PARALLEL", 2)
     with pytest.raises(KeyboardInterrupt):
         db.ingest(name, data, progress=interrupt)
-    closed = db.close_ingest(name)
+    closed = db.close_ingest(name, discard=True)
     assert not closed.open
     assert_array_equal(closed[:, 0, 0], data[: len(closed)])
+
+
+@pytest.mark.parametrize("way", ["python", "command", "sql"])
+def test_closing_keeps_the_batches_beyond_a_missing_one(db, cluster, name, noise, monkeypatch, way):
+    def lose_second(cluster, node, batch, *rest):
+        if batch["index"] != 1:
+            put(cluster, node, batch, *rest)
+
+    data, put = noise(1 << 20), chirpdb.ingest._put
+    monkeypatch.setattr(chirpdb.ingest, "_put", lose_second)
+    with pytest.raises(chirpdb.Invalid):
+        db.ingest(name, data)
+    batch = len(db[name])
+    if way == "python":
+        db.close_ingest(name)
+    elif way == "command":
+        cluster.run("close", name)
+    else:
+        cluster.run("sql", f'ALTER SIGNAL "{name}" CLOSE')
+    data[batch : 2 * batch] = 0
+    assert not db[name].open
+    assert_array_equal(db[name][:, 0, 0], data)
 
 
 def test_a_signal_stored_again_keeps_its_description(db, cluster, name, noise, tmp_path):

@@ -18,9 +18,9 @@ func (p *parser) alter() *Statement {
 	p.Expect("signal")
 	name := p.signalName()
 	if p.Accept("close") {
-		gaps := p.Accept("with", "gaps")
+		discard := !p.Accept("with", "gaps") && p.Accept("discard")
 		return p.change("ALTER SIGNAL", "versions", func(ctx context.Context, params []any) (string, error) {
-			return p.closeIngest(ctx, name(params), gaps)
+			return p.closeIngest(ctx, name(params), discard)
 		})
 	} else if p.Accept("accept", "loss") {
 		return p.change("ALTER SIGNAL", "versions", func(ctx context.Context, params []any) (string, error) { return p.acceptLoss(ctx, name(params)) })

@@ -21,12 +21,12 @@ func (p *parser) undrop() *Statement {
 	})
 }
 
-func (p *parser) closeIngest(ctx context.Context, name string, gaps bool) (string, error) {
+func (p *parser) closeIngest(ctx context.Context, name string, discard bool) (string, error) {
 	ref, err := signal.ParseRef(name)
 	if err != nil {
 		return "", err
 	}
-	closed, err := p.Store.CloseIngest(ctx, p.caller, api.CloseIngest{Ref: ref, Saved: gaps, Prefix: !gaps})
+	closed, err := p.Store.CloseIngest(ctx, p.caller, api.CloseIngest{Ref: ref, Saved: !discard, Prefix: discard, Discard: discard})
 	return fmt.Sprintf("%s is closed with %d samples, of which %d never came and are gaps; %d were discarded", closed.Ref(), closed.Samples, closed.Missing, closed.Discarded), err
 }
 

@@ -72,6 +72,8 @@ func canClose(v *version.Version, r api.CloseIngest) (discarded int64, err error
 	switch {
 	case (r.Saved || r.Prefix) && saved == 0:
 		return 0, errs.Invalid.Errorf("the first batch of %s was never saved, so there is nothing to keep: run the same ingest again, or drop it", v.Ref())
+	case r.Prefix && discarded > 0 && !r.Discard:
+		return 0, errs.Invalid.Errorf("%s has %d saved samples beyond a missing batch: `chirpdb close` keeps them, and `chirpdb close --discard` deletes them", v.Ref(), discarded)
 	case r.Saved || r.Prefix:
 		return discarded, nil
 	case r.Samples <= 0:

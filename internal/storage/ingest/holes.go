@@ -26,7 +26,7 @@ func (h holes) fill(ctx context.Context, in *Ingester, v *version.Version) error
 		next := saved.Pieces[0].Box
 		for end < next.From {
 			if len(missing) > leastHoles+ratio*len(v.Tail) {
-				return errs.Invalid.Errorf("too many batches of %s are missing to be stored as gaps: run the same ingest again, or close it without --gaps", v.Ref())
+				return errs.Invalid.Errorf("too many batches of %s are missing to be stored as gaps: run the same ingest again, or close it with --discard, which deletes all beyond the first", v.Ref())
 			}
 			index := (end - scan.Base) / step
 			to := scan.Base + (index+1)*step

@@ -243,7 +243,8 @@ func TestALongOpenIngestKeepsFewRecordsAndResumes(t *testing.T) {
 	c.must(src.put(c.ctx, c.stores[1], in, 0))
 	c.refused(errs.Exists, newSource(2, signal.Int8, 1, 40<<20).put(c.ctx, c.stores[2], in, 1))
 	c.chores()
-	closed, err := s.CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Prefix: true})
+	c.refused(errs.Invalid, second(s.CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Prefix: true})))
+	closed, err := s.CloseIngest(c.ctx, ann, api.CloseIngest{Ref: in.Ref, Prefix: true, Discard: true})
 	if c.must(err); closed.Samples != 37<<20 || closed.Discarded != 2<<20 || !slices.Equal(closed.Gaps, src.gaps) {
 		t.Errorf("it closed as %+v", closed)
 	}

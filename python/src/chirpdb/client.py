@@ -180,14 +180,18 @@ class Client:
 
         self._cluster.retry(BRIEF, None, attempt)
 
-    def close_ingest(self, signal: str | Signal, *, gaps: bool = False) -> Signal:
-        """End an open ingest at its unbroken prefix, so that jobs can use it. Batches beyond are discarded.
+    def close_ingest(self, signal: str | Signal, *, discard: bool = False, gaps: bool = False) -> Signal:
+        """End an open ingest, so that jobs can use it. Every saved batch is kept, and missing ones become gaps.
 
-        With `gaps` every saved batch is kept, and those missing between become gaps.
+        With `discard` it ends at the first missing batch, and those beyond are deleted for good.
+        `gaps` only rules that out.
         """
+        if discard and gaps:
+            raise errors.Invalid("give either discard or gaps")
         info = self.info(signal)
         if info["open"]:
-            request = {"name": info["name"], "version": info["version"], "saved" if gaps else "prefix": True}
+            request = {"name": info["name"], "version": info["version"]}
+            request |= {"prefix": True, "discard": True} if discard else {"saved": True}
             info = self._cluster.call("POST", "/v1/ingest/close", request, LASTING)
         return Signal(self._cluster, info)
 
