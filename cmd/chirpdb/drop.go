@@ -21,8 +21,8 @@ func init() {
 		Use:   "drop {NAME | --label LABEL}",
 		Short: "Remove a signal, or with NAME@VERSION one version of it",
 		Long: `Remove a signal, or with NAME@VERSION one version of it.
-A recording goes to the trash for 7 days, or until an ingest needs its space,
-and undrop brings it back. A job's result is deleted at once.`,
+A recording goes to the trash for 7 days, and undrop brings it back.
+A job's result is deleted at once.`,
 		Args: func(cmd *cobra.Command, args []string) error {
 			if label != "" {
 				return cobra.ExactArgs(0)(cmd, args)
@@ -44,7 +44,7 @@ and undrop brings it back. A job's result is deleted at once.`,
 			return report(dropped, func(w io.Writer) {
 				fmt.Fprintf(w, "dropped %s\n", args[0])
 				if !dropped.TrashUntil.IsZero() {
-					fmt.Fprintf(w, "It is in the trash until %s, unless an ingest needs the space: `chirpdb undrop %s` brings it back.\n", dropped.TrashUntil.Format(time.DateOnly), args[0])
+					fmt.Fprintf(w, "It is in the trash until %s: `chirpdb undrop %s` brings it back.\n", dropped.TrashUntil.Format(time.DateOnly), args[0])
 				}
 			})
 		}),

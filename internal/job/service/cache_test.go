@@ -2,13 +2,19 @@ package service
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/load"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 func TestAnotherUsersJobCachesAPlacedSignalAndLeavesItThere(t *testing.T) {
@@ -42,5 +48,44 @@ func TestAnotherUsersJobCachesAPlacedSignalAndLeavesItThere(t *testing.T) {
 	c.must(err)
 	if before.Plans[0].MoveSeconds == 0 || after.Plans[0].MoveSeconds != 0 {
 		t.Errorf("filling the caches was priced at %v s, and then at %v s", before.Plans[0].MoveSeconds, after.Plans[0].MoveSeconds)
+	}
+}
+
+type fillingDisk struct {
+	segment.Disk
+	full *atomic.Bool
+}
+
+func (d fillingDisk) Create(name string, size int64) (segment.File, error) {
+	if d.full.Load() {
+		return nil, syscall.ENOSPC
+	}
+	return d.Disk.Create(name, size)
+}
+
+func TestAJobThatMeetsFullDisksGetsTheRoomOfTheCaches(t *testing.T) {
+	c := newCluster(t, 3, 64<<20)
+	c.disksFull.Store(true)
+	c.on("/replica/empty-cache", func(_ int, w http.ResponseWriter, r *http.Request, next http.Handler) {
+		c.disksFull.Store(false)
+		next.ServeHTTP(w, r)
+	})
+	job, err := c.nodes[0].Submit(t.Context(), alice, c.request())
+	c.must(err)
+	c.verify(0, c.wait(0, job.ID))
+}
+
+func TestAJobIsRefusedForRoomOnlyOnceTheCachesAreEmpty(t *testing.T) {
+	cramped := load.Config{Machine: load.Idle{Cores: 1, Free: 1 << 10}}
+	c := newClusterOn(t, []load.Config{cramped, cramped, cramped}, 64<<20)
+	var cached atomic.Bool
+	c.on("/replica/empty-cache", func(_ int, w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		_, _ = io.WriteString(w, strconv.FormatBool(cached.Load()))
+	})
+	for _, want := range []errs.Kind{errs.Unavailable, errs.Overloaded} {
+		cached.Store(want == errs.Unavailable)
+		if _, err := c.nodes[0].Submit(t.Context(), alice, c.request()); !errors.Is(err, want) {
+			t.Errorf("got %v, want %s", err, want)
+		}
 	}
 }

@@ -39,6 +39,8 @@ type testCluster struct {
 	input   flowtest.Signal
 	// diskDelays slow each node's disk.
 	diskDelays []atomic.Int64
+	// disksFull has every disk refuse new files.
+	disksFull atomic.Bool
 	// intercept, if set, stands between the wire and a node's job and storage handlers.
 	intercept atomic.Pointer[interceptor]
 }
@@ -63,7 +65,9 @@ func newClusterOn(t *testing.T, machines []load.Config, memory int64, skews ...t
 		clock.Routes(link.Mux, wall)
 		store := store.New(store.Config{Clock: agreed, Config: replica.Config{
 			Node: id, Dirs: map[int]string{id: dir}, Catalog: c.members.Catalogs[id], Members: c.members.Views[id], Peers: link.Peers,
-			Disk: func(dir string) segment.Disk { return slowDisk{segment.Dir(dir), &c.diskDelays[id]} },
+			Disk: func(dir string) segment.Disk {
+				return fillingDisk{slowDisk{segment.Dir(dir), &c.diskDelays[id]}, &c.disksFull}
+			},
 		}})
 		monitor := load.NewMonitor(load.Config{Node: id, Dirs: []string{dir}, Cores: machines[id].Cores, Machine: machines[id].Machine, DisksBusy: store.Files.Busy})
 		picture := load.NewPicture(monitor, link.Peers)

@@ -236,6 +236,9 @@ func (d *driver) finish(ctx context.Context) {
 		slog.Warn("a job was held up", "job", d.id, "cause", err)
 		d.tracker.heldUp(err)
 		stalled.note(d.tracker.status().TasksDone)
+		if errors.Is(err, errs.Overloaded) {
+			d.Store.Files.EmptyCaches(ctx)
+		}
 		asked := time.Now()
 		r, ok := d.reread(ctx)
 		if !ok {

@@ -144,6 +144,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	if err = counting.Wait(); err == nil {
 		d.uses.tell(&ask, now)
 		planner, err = d.price(checking, ask, why)
+		err = s.Store.MakeRoom(ctx, err)
 	}
 	if err := cmp.Or(reads.Wait(), err); err != nil {
 		return nil, err

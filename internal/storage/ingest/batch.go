@@ -73,18 +73,8 @@ func (in *Ingester) PutBatch(ctx context.Context, caller api.Caller, b api.Batch
 	return s.Files.ReceiveBatch(ctx, fmt.Sprint("batch ", b.Index), whole.Size, body, func(data []byte) error {
 		batch := &saving{Batch: b, whole: whole, data: data}
 		if b.Again != nil {
-			return s.MakeRoom(ctx, in.heal(ctx, batch), whole.Size)
+			return s.MakeRoom(ctx, in.heal(ctx, batch))
 		}
-		err := s.UntilCommitted(ctx, func() error { return in.save(ctx, caller, batch) })
-		return s.MakeRoom(ctx, err, whole.Size*batchesFrom(&state.Record, b.Index))
+		return s.MakeRoom(ctx, s.UntilCommitted(ctx, func() error { return in.save(ctx, caller, batch) }))
 	})
-}
-
-// batchesFrom returns how many batches are due from one on. Of a pipe's, it is a guess.
-func batchesFrom(v *version.Record, index int64) int64 {
-	const ofPipe = 128
-	if v.Ingest.Total == 0 {
-		return ofPipe
-	}
-	return (v.Ingest.Total-1)/v.Ingest.BatchSamples + 1 - index
 }

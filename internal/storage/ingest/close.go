@@ -55,7 +55,7 @@ func (in *Ingester) CloseIngest(ctx context.Context, caller api.Caller, r api.Cl
 		return in.close(ctx, v, live.Same())
 	})
 	if err != nil {
-		return info, s.MakeRoom(ctx, err, 1)
+		return info, s.MakeRoom(ctx, err)
 	}
 	info.Missing = v.Ingest.Missing
 	info.SignalInfo, err = in.reader.Of(v, segment.Interactive).Info(ctx)

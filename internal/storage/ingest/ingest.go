@@ -119,7 +119,7 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 	} else if errors.Is(err, errs.Exists) || errors.Is(err, errs.Invalid) {
 		return in.offerHealing(ctx, caller, r, err)
 	} else if err != nil {
-		return api.Ingest{}, in.versions.MakeRoom(ctx, err, 1)
+		return api.Ingest{}, in.versions.MakeRoom(ctx, err)
 	}
 	reply := api.Ingest{Base: v.Ingest.Base, Ref: v.Ref(), BatchSamples: v.Ingest.BatchSamples, Saved: []int64{}, Closed: !v.Open}
 	reply.Route = placement.New(in.versions.Files.Roster(), v.Signal, v.Ingest.Batches()).Route(v.Ingest.Scan, v.Ingest.Blocks)

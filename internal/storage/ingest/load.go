@@ -123,7 +123,7 @@ func (in *Ingester) LoadPiece(ctx context.Context, caller api.Caller, id string,
 	err = s.Files.ReceiveBatch(ctx, fmt.Sprint("piece ", index), p.Size, r, func(data []byte) (err error) {
 		b.data = data
 		parts, err = in.writeParts(ctx, l.Writer, in.place(l.Record.Signal, l.Pieces, b.whole, int(index)), b.rows)
-		return in.makeRoom(ctx, l, err, p.Size*max(1, min(l.Pieces-index, l.Record.Bytes/p.Size)))
+		return s.MakeRoom(ctx, err)
 	})
 	if err != nil {
 		return 0, err
@@ -148,14 +148,6 @@ func (in *Ingester) LoadPiece(ctx context.Context, caller api.Caller, id string,
 	return p.Size, nil
 }
 
-// makeRoom is MakeRoom for the load of a recording. A result can be made again, and so takes nothing from the trash.
-func (in *Ingester) makeRoom(ctx context.Context, l *version.Loading, outcome error, bytes int64) error {
-	if l == nil || l.Record.Made != nil {
-		return outcome
-	}
-	return in.versions.MakeRoom(ctx, outcome, bytes)
-}
-
 // FinishLoad makes the version, if every piece has been stored. It is safe to repeat.
 func (in *Ingester) FinishLoad(ctx context.Context, caller api.Caller, id string) (api.SignalInfo, error) {
 	s := in.versions
@@ -174,7 +166,7 @@ func (in *Ingester) FinishLoad(ctx context.Context, caller api.Caller, id string
 	// The version tells whether this call, or an earlier one, has made it.
 	held, unread := s.Holding(ctx, version.HoldingID{Owner: writer})
 	if errors.Is(unread, version.ErrRaced) {
-		return api.SignalInfo{}, in.makeRoom(ctx, l, cmp.Or(err, unread), 1)
+		return api.SignalInfo{}, s.MakeRoom(ctx, cmp.Or(err, unread))
 	} else if unread != nil {
 		return api.SignalInfo{}, unread
 	}

@@ -25,7 +25,7 @@ const (
 	// MostCached bounds the pieces in a node's cache, each of which is an open file.
 	MostCached = 4096
 
-	// cacheShutFor is how long a cache stays empty for an ingest, or jobs would take the room before it could.
+	// cacheShutFor is how long a cache stays empty for a writer, or readers would take the room before it could.
 	cacheShutFor = 10 * time.Minute
 
 	cachePage  = 16 << 10 // bytes under one checksum
@@ -45,7 +45,7 @@ type cache struct {
 	mu     sync.Mutex
 	pieces map[cacheKey]*cached
 	bytes  int64
-	// shut is when an ingest last asked for its room, and emptied when it last had some to give.
+	// shut is when a writer last asked for its room, and emptied when it last had some to give.
 	shut, emptied time.Time
 }
 

@@ -233,7 +233,7 @@ func (s *Store) cannotWrite(attempts []*attempt) error {
 	return kind.Errorf("rows must be written on %d different nodes, and only %s: %s", Copies, strings.Join(reasons, "; "), remedy)
 }
 
-// lacksRoom reports whether full disks are why a write has failed. An ingest then deletes from the trash, so they
+// lacksRoom reports whether full disks are why a write has failed. The request is then refused for good, so they
 // are not to blame while enough live nodes have room, and have only stalled or been out of reach.
 func (s *Store) lacksRoom(attempts []*attempt) bool {
 	roster, roomy, refused := s.Roster(), map[int]bool{}, false

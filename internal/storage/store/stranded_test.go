@@ -317,7 +317,7 @@ func TestAFullCatalogTakesNothingFromTheTrash(t *testing.T) {
 	c := newCluster(t, 2)
 	c.ingest("x", small(1), api.Distribution{})
 	c.must(second(c.stores[0].Drop(c.ctx, ann, "x", 0)))
-	c.refused(errs.Overloaded, c.stores[0].MakeRoom(c.ctx, catalog.ErrFull, 1))
+	c.refused(errs.Overloaded, c.stores[0].MakeRoom(c.ctx, catalog.ErrFull))
 	c.must(second(c.stores[0].Undrop(c.ctx, ann, "x", "")))
 }
 

@@ -7,9 +7,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -31,11 +34,12 @@ func (c *cluster) trashHolds(want ...string) error {
 	return err
 }
 
-func TestAnIngestTakesTheOldestTrashAndNoMore(t *testing.T) {
+func TestAnIngestOnFullDisksLeavesTheTrashAndSaysWhatItHolds(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 3), small(1)
+	var size int64
 	for _, name := range []string{"old", "recent"} {
-		c.ingest(name, src, api.Distribution{})
+		size += c.ingest(name, src, api.Distribution{}).Bytes
 		c.must(second(c.stores[0].Drop(c.ctx, ann, name, 0)))
 	}
 	short := newSource(2, src.meta.Coding, 2, 1000)
@@ -45,15 +49,19 @@ func TestAnIngestTakesTheOldestTrashAndNoMore(t *testing.T) {
 		disk.Intercept(failing(syscall.ENOSPC, "write"))
 	}
 	for _, s := range c.stores {
-		c.refused(errs.Unavailable, short.put(c.ctx, s, in, 0))
+		err := short.put(c.ctx, s, in, 0)
+		c.must(c.trashHolds("old", "recent"))
+		c.refused(errs.Overloaded, err)
+		if text := errs.From(err).Error(); !strings.Contains(text, "trash holds "+humanize.IBytes(uint64(size))) || !strings.Contains(text, "--purge") {
+			t.Errorf("with %d bytes in the trash, the error is: %s", size, text)
+		}
 	}
-	c.must(c.trashHolds("recent"))
 	for _, disk := range c.disks {
 		disk.Intercept(nil)
 	}
 	c.run().eventually(func() error { return short.put(c.ctx, c.stores[0], in, 0) })
-	c.must(second(c.stores[0].Undrop(c.ctx, ann, "recent", "")))
-	c.must(c.reads("recent", src))
+	c.must(second(c.stores[0].Undrop(c.ctx, ann, "old", "")))
+	c.must(c.reads("old", src))
 }
 
 func TestTheTrashIsEmptiedAfterSevenDaysByMoreThanOneClock(t *testing.T) {
@@ -146,7 +154,7 @@ func TestTheTrashGivesUpNothingWhileNodesWithRoomAreOnlyOutOfReach(t *testing.T)
 	c.must(c.trashHolds("x"))
 }
 
-func TestCachedCopiesGoBeforeTheTrashDoes(t *testing.T) {
+func TestCachedCopiesGoBeforeAnIngestIsRefused(t *testing.T) {
 	t.Parallel()
 	const home = 0
 	c, src := newCluster(t, 4), small(1)
@@ -180,9 +188,9 @@ func TestCachedCopiesGoBeforeTheTrashDoes(t *testing.T) {
 	c.soon(func() error { return errIf(c.scratches.Load() > 0) })
 	c.soon(func() error { // the disks are full all the same
 		read()
-		_ = src.put(c.ctx, c.stores[0], in, 0)
-		return c.trashHolds()
+		return errIf(!errors.Is(src.put(c.ctx, c.stores[0], in, 0), errs.Overloaded))
 	})
+	c.must(c.trashHolds("x"))
 }
 
 func TestTheTrashGivesUpNothingForTheLoadOfAResult(t *testing.T) {

@@ -26,7 +26,6 @@ const (
 	expiryPrefix   = "table/expiry/"      // TIME/REF: to be dropped then
 	trashPrefix    = "table/trash/"       // TIME/REF: a dropped recording, to be purged then
 	trashedPrefix  = "table/trashed/"     // REF: the same recordings, in order of name
-	freeingKey     = "table/freeing"      // the trash has just given up space, which is not yet free
 	livePrefix     = "table/live/"        // OWNER: a writer that may yet publish files
 	unusedPrefix   = "table/unused/"      // TIME/RANDOM: owners some of whose files are now unused
 	SweepPrefix    = "table/sweep/"       // TIME/RANDOM: those of one tick together, which every node follows

@@ -23,6 +23,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/clock"
@@ -61,6 +63,8 @@ type Store struct {
 	pages     pageCache
 	pins      pins
 	embargoes embargoLog
+	// sizingTrash shares one count of the trash between those who ask together.
+	sizingTrash singleflight.Group
 	// mayBeClosed is set by whoever reads a record and finds catalog.ClosedKey.
 	mayBeClosed atomic.Bool
 	// reached is a time that two nodes' clocks have passed.

@@ -16,15 +16,6 @@ import (
 // trashTime is how long a dropped recording can be brought back.
 const trashTime = 7 * 24 * time.Hour
 
-// freeingPaces is how long a purge may take to show as free space: the janitor forgets the
-// version and announces it, the nodes delete its files, and their disks are seen to have room.
-const freeingPaces = 6
-
-// errFreeing has a client send its batch again, as it would after any passing fault.
-var errFreeing = errs.Unavailable.Errorf("the disks are full, and the oldest recordings in the trash are being deleted to make room: try again")
-
-var errUncaching = errs.Unavailable.Errorf("the disks are full, and cached copies are being deleted to make room: try again")
-
 // Undrop brings a version back from the trash, or with no number all those of a name that can be.
 func (s *Store) Undrop(ctx context.Context, caller api.Caller, text string) (api.Dropped, error) {
 	return s.UndropSeen(ctx, caller, text, 0)
@@ -116,64 +107,24 @@ func (s *Store) holdsRecording(ctx context.Context, h Head) (bool, error) {
 	return err == nil && l.Ingest != nil, err
 }
 
-// evict purges the version that a key of the trash names, unless it has left the trash since.
-func (s *Store) evict(ctx context.Context, e catalog.Entry, why string) (bytes int64, err error) {
-	l, err := s.record(ctx, RefIn(e.Key))
-	if errors.Is(err, errs.NotFound) {
-		return 0, ErrRaced
-	} else if err != nil {
-		return 0, err
-	}
-	if bytes = l.Bytes; l.Open && s.loadOpen(ctx, l) == nil {
-		bytes = l.All().Totals().Bytes
-	}
-	ops := append(l.condemn(), event.OfSignal(ctx, "expire", l.Ref(), "owner "+l.Owner+"; "+why))
-	if err := s.Commit(ctx, []catalog.Cond{e.Same(), l.Same}, ops...); err != nil {
-		return 0, err
-	}
-	slog.Info("deleted a recording from the trash", "signal", l.Ref(), "owner", l.Owner)
-	return bytes, nil
-}
-
-// expireTrash evicts a version once two nodes' clocks agree that it is due.
+// expireTrash purges the version that a key of the trash names, once two nodes' clocks agree that it is due.
 func (s *Store) expireTrash(ctx context.Context, e catalog.Entry) error {
 	now, _, err := s.Clock.Bounds(ctx)
-	if err == nil && e.Key < timeKey(trashPrefix, now) {
-		_, err = s.evict(ctx, e, "its time in the trash was up")
+	if err != nil || e.Key >= timeKey(trashPrefix, now) {
+		return err
 	}
-	return err
-}
-
-// MakeRoom takes the outcome of an ingest's write. If the disks were full, it empties the caches, or if they are empty evicts about
-// so many bytes from the trash, oldest first, and returns errFreeing. The whole cluster does
-// that once and then waits for the space, so that a burst of refused batches can't empty the trash.
-func (s *Store) MakeRoom(ctx context.Context, outcome error, bytes int64) error {
-	if !errors.Is(outcome, errs.Overloaded) || errors.Is(outcome, catalog.ErrFull) {
-		return outcome
+	l, err := s.record(ctx, RefIn(e.Key))
+	if errors.Is(err, errs.NotFound) {
+		return ErrRaced
+	} else if err != nil {
+		return err
 	}
-	found, err := s.Catalog.Get(ctx, freeingKey)
-	if err != nil || found.Rev != 0 {
-		return errFreeing
+	ops := append(l.condemn(), event.OfSignal(ctx, "expire", l.Ref(), "owner "+l.Owner+"; its time in the trash was up"))
+	if err := s.Commit(ctx, []catalog.Cond{e.Same(), l.Same}, ops...); err != nil {
+		return err
 	}
-	if s.Files.EmptyCaches(ctx) {
-		return errUncaching
-	}
-	oldest, _, err := s.Catalog.List(ctx, trashPrefix, catalog.ListOptions{Limit: maxPage})
-	if err != nil || len(oldest) == 0 {
-		return outcome
-	}
-	err = s.Commit(ctx, []catalog.Cond{found.Same()}, catalog.Put(freeingKey, nil).InSession())
-	if errors.Is(err, ErrRaced) {
-		return errFreeing
-	}
-	wait := s.Pace * time.Duration(freeingPaces+s.Catalog.Timeouts().Slack)
-	defer time.AfterFunc(wait, func() { s.deleteSoon(catalog.Delete(freeingKey)) }) // even if the commit's outcome is unknown
-	for i := 0; err == nil && i < len(oldest) && bytes > 0; i++ {
-		var freed int64
-		freed, err = s.evict(ctx, oldest[i], "an ingest needed its room in the trash")
-		bytes -= freed
-	}
-	return errFreeing
+	slog.Info("deleted a recording from the trash", "signal", l.Ref(), "owner", l.Owner)
+	return nil
 }
 
 // NewestInTrash returns the caller's newest version in the trash that ref covers.

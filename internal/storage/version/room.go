@@ -1,0 +1,52 @@
+package version
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+)
+
+// errUncaching has a client send its request again, as it would after any passing fault.
+var errUncaching = errs.Unavailable.Errorf("the disks are full, and cached copies are being deleted to make room: try again")
+
+// MakeRoom takes the outcome of something that needs room on the disks. If they were full, it empties the caches, and returns
+// a passing error while room may come of that. After that the refusal stands, and says what the trash holds. Only its owners may give that up.
+func (s *Store) MakeRoom(ctx context.Context, outcome error) error {
+	if !errors.Is(outcome, errs.Overloaded) || errors.Is(outcome, catalog.ErrFull) {
+		return outcome
+	}
+	if s.Files.EmptyCaches(ctx) {
+		return errUncaching
+	}
+	// Many batches are refused together.
+	held, err, _ := s.sizingTrash.Do("", func() (any, error) { return s.trashBytes(ctx) })
+	if err != nil || held == int64(0) {
+		return outcome
+	}
+	return fmt.Errorf("%w. The trash holds %s of recordings: `chirpdb list --trash` shows them, and `chirpdb drop NAME@VERSION --purge` deletes one for good",
+		outcome, humanize.IBytes(uint64(held.(int64))))
+}
+
+// trashBytes returns the size of the recordings in the trash. A name counts as its largest version, since appends share rows.
+func (s *Store) trashBytes(ctx context.Context) (sum int64, err error) {
+	largest := map[string]int64{}
+	for request := (api.ListRequest{Trash: true}); ; {
+		page, err := s.List(ctx, request)
+		if err != nil {
+			return 0, err
+		}
+		for _, v := range page.Signals {
+			sum += max(0, v.Bytes-largest[v.Name])
+			largest[v.Name] = max(largest[v.Name], v.Bytes)
+		}
+		if request.After = page.Next; page.Next == "" {
+			return sum, nil
+		}
+	}
+}
