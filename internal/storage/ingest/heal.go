@@ -37,7 +37,7 @@ func (in *Ingester) stretches(ctx context.Context, v *version.Version, base, end
 			}
 			// With one copy gone and the other out of reach, nothing shows that the rows are safe, and the source may soon be deleted.
 			unread := replica.ReadableCopies(found[i]) == 0
-			doubted := unread && slices.Contains(found[i], replica.Gone)
+			doubted := unread && slices.Max(found[i]) >= replica.Stranded
 			if unread && !doubted && d == replica.ByReread {
 				return nil, replica.UnavailableRows(v.Ref(), p, errs.Unavailable.Errorf("neither copy is within reach, so they can't be compared with the source"))
 			}

@@ -22,7 +22,7 @@ func (s *Store) AddSecondCopies(ctx context.Context, owner string, lone []Piece)
 		}
 		// A node that is away takes its reports with it, and its tasks are run again. One that
 		// has only lost the file would offer the same piece to every later try.
-		if found, err := s.Survey(ctx, []Piece{p}, ByName, EveryNode); err == nil && found[0][0] == Gone {
+		if found, err := s.Survey(ctx, []Piece{p}, ByName, EveryNode); err == nil && AllGone(found[0]) {
 			return nil, 0, errs.Corrupt.Errorf("the only copy of some rows was lost before they were committed: %w", failures[i])
 		}
 	}

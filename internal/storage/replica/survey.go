@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -21,17 +23,18 @@ type Condition int
 
 // The conditions, best first.
 const (
-	Sound   Condition = iota
-	Leaving           // sound, on a node that is being drained
-	Away              // on a node that doesn't answer, but is not yet lost
-	Gone              // missing, rotten, on a failed disk or on a lost node
+	Sound    Condition = iota
+	Leaving            // sound, on a node that is being drained
+	Away               // its node can't say, as it doesn't answer or is short of descriptors, but is not yet lost
+	Stranded           // on a lost node or a failed disk: it no longer counts, but may yet come back
+	Gone               // its node has been removed, or has answered that a working disk lacks it or has it damaged
 )
 
 // Readable reports whether a read could use the copy.
 func (c Condition) Readable() bool { return c <= Leaving }
 
 func (c Condition) String() string {
-	return [...]string{"sound", "leaving", "out of reach", "lost or damaged"}[c]
+	return [...]string{"sound", "leaving", "out of reach", "on a lost node or a failed disk", "lost or damaged"}[c]
 }
 
 // Depth is how hard a survey looks.
@@ -91,13 +94,13 @@ func (s *Store) Survey(ctx context.Context, pieces []Piece, d Depth, ask func(no
 		calls.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, q.timeout())
 			defer cancel()
-			var whole []bool
-			err := s.peers.Call(ctx, node, inspectPath, q.inspection, &whole)
+			var seen []Condition
+			err := s.peers.Call(ctx, node, inspectPath, q.inspection, &seen)
 			for i, answer := range q.answers {
-				if err != nil || len(whole) != len(q.answers) {
+				if err != nil || len(seen) != len(q.answers) {
 					*answer = Away
-				} else if !whole[i] {
-					*answer = Gone
+				} else {
+					*answer = max(*answer, seen[i])
 				}
 			}
 		})
@@ -109,8 +112,10 @@ func (s *Store) Survey(ctx context.Context, pieces []Piece, d Depth, ask func(no
 // presume returns the best condition that a copy can be in, by the roster alone.
 func (s *Store) presume(r *Roster, c Copy, d Depth) Condition {
 	switch {
-	case s.Lost(r, c.Node), r.Failed[c.Segment] && d == ByName:
+	case r.Is(c.Node, member.Removed):
 		return Gone
+	case s.Lost(r, c.Node), r.Failed[c.Segment] && d == ByName:
+		return Stranded
 	case !r.IsLive(c.Node) && s.peers.Suspect(c.Node):
 		return Away
 	case r.Is(c.Node, member.Draining):
@@ -137,9 +142,9 @@ func AllSound(found []Condition) bool {
 	return len(found) == Copies && !slices.ContainsFunc(found, func(c Condition) bool { return c != Sound })
 }
 
-// inspectHere reports which of some copies on this node are whole.
-func (s *Store) inspectHere(ctx context.Context, in inspection) ([]bool, error) {
-	whole := make([]bool, len(in.Pieces))
+// inspectHere returns the conditions of some copies on this node.
+func (s *Store) inspectHere(ctx context.Context, in inspection) ([]Condition, error) {
+	seen := make([]Condition, len(in.Pieces))
 	var group errgroup.Group
 	group.SetLimit(4 * max(1, len(s.segments)))
 	for i, p := range in.Pieces {
@@ -147,17 +152,33 @@ func (s *Store) inspectHere(ctx context.Context, in inspection) ([]bool, error) 
 		seg := s.segments[c.Segment]
 		switch {
 		case seg == nil:
+			seen[i] = Gone
 		case in.Depth == ByName:
-			whole[i] = seg.Has(c.File, p.Size)
+			seen[i] = conditionAfter(seg, seg.Check(c.File, p.Size))
 		default:
 			group.Go(func() error {
 				rows := rowSummer{piece: p}
-				whole[i] = seg.Reread(ctx, segment.Job, c.File, p.Size, &rows) == nil && rows.sum == p.Sum
+				if seen[i] = conditionAfter(seg, seg.Reread(ctx, segment.Job, c.File, p.Size, &rows)); seen[i] == Sound && rows.sum != p.Sum {
+					seen[i] = Gone
+				}
 				return ctx.Err()
 			})
 		}
 	}
-	return whole, group.Wait()
+	return seen, group.Wait()
+}
+
+// conditionAfter returns what the outcome of a look at a file says about it.
+func conditionAfter(seg *segment.Segment, err error) Condition {
+	switch {
+	case err == nil:
+		return Sound
+	case !seg.Works():
+		return Stranded
+	case errors.Is(err, errs.NotFound), errors.Is(err, errs.Corrupt):
+		return Gone
+	}
+	return Away
 }
 
 // Assess counts the rows that a survey found short of copies.
@@ -180,7 +201,13 @@ func Assess(ref signal.Ref, pieces []Piece, found [][]Condition) api.AtRisk {
 	return risk
 }
 
-// AllGone reports whether no copy of a piece is left, not even on a node that may return.
+// AllGone reports whether no copy of a piece counts any more. One may still be Stranded, so that is no reason to give up its rows.
 func AllGone(found []Condition) bool {
+	return !slices.ContainsFunc(found, func(c Condition) bool { return c < Stranded })
+}
+
+// LostForGood reports whether each holder of a piece has answered that it has no whole copy, or has been removed.
+// Only then may its rows be called lost.
+func LostForGood(found []Condition) bool {
 	return !slices.ContainsFunc(found, func(c Condition) bool { return c != Gone })
 }

@@ -6,6 +6,7 @@
 package segment
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -223,7 +224,10 @@ func (s *Segment) readFailed(name Name, err error) error {
 
 // Has reports whether a file is present, whole and not known to be rotten, on a
 // disk that has not failed. It reads no data.
-func (s *Segment) Has(name Name, size int64) bool {
+func (s *Segment) Has(name Name, size int64) bool { return s.Check(name, size) == nil }
+
+// Check is Has, but says why not. The error is errs.NotFound or errs.Corrupt only if the fault is the file's.
+func (s *Segment) Check(name Name, size int64) error {
 	err := s.unlessHung(func() error {
 		stored, err := s.disk.Size(name.String())
 		if err == nil && stored != layout(size).storedSize() && stored != layout(size).version1Size() {
@@ -233,7 +237,24 @@ func (s *Segment) Has(name Name, size int64) bool {
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return err == nil && !s.rotten[name] && s.failure == nil
+	switch {
+	case s.failure != nil || shortage(err):
+		return errs.Unavailable.Errorf("segment %d can't look for file %s: %w", s.ID, name, cmp.Or(s.failure, err))
+	case errors.Is(err, fs.ErrNotExist):
+		return errs.NotFound.Errorf("segment %d lacks file %s", s.ID, name)
+	case err != nil || s.rotten[name]:
+		return errs.Corrupt.Errorf("file %s on segment %d is damaged", name, s.ID)
+	}
+	return nil
+}
+
+// Works reports whether the disk is in its place at this moment, so that a file which it lacks is really missing.
+func (s *Segment) Works() bool {
+	err := s.unlessHung(func() error {
+		_, err := s.disk.Size(s.probeName())
+		return err
+	})
+	return (err == nil || shortage(err)) && s.Status().Failure == nil
 }
 
 // dataSize finds how many bytes of data a file has.

@@ -19,7 +19,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -201,7 +200,7 @@ func (u *Upgrader) adopt(ctx context.Context, w *version.Mover, o *old, pieces [
 		if err == nil {
 			continue
 		}
-		if !u.lostForGood(pieces[i], found[i]) {
+		if !replica.LostForGood(found[i]) {
 			return nil, err
 		}
 		// What is left of a rotten file may yet be salvaged.
@@ -213,12 +212,4 @@ func (u *Upgrader) adopt(ctx context.Context, w *version.Mover, o *old, pieces [
 		}
 	}
 	return made, nil
-}
-
-// lostForGood reports whether both copies are gone, and not from a node or a disk that may return with them.
-func (u *Upgrader) lostForGood(p replica.Piece, found []replica.Condition) bool {
-	roster := u.versions.Files.Roster()
-	return replica.AllGone(found) && !slices.ContainsFunc(p.Copies, func(c replica.Copy) bool {
-		return !roster.Is(c.Node, member.Removed) && (!roster.IsLive(c.Node) || roster.Failed[c.Segment])
-	})
 }

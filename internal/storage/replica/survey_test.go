@@ -1,0 +1,35 @@
+package replica
+
+import (
+	"io/fs"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+func TestACopyIsGoneOnlyIfAWorkingDiskLacksIt(t *testing.T) {
+	t.Parallel()
+	c, data := newCluster(t, 2), noise(1000)
+	p, err := c.stores[0].Write(c.ctx, segment.Interactive, NewName(1), Blob(int64(len(data))), data, Target{})
+	c.must(err)
+	disk := c.disks[p.Copies[0].Segment]
+	c.must(c.disks[p.Copies[1].Segment].Remove(p.Copies[1].File.String()))
+	expect := func(fault string, want Condition) {
+		t.Helper()
+		for _, depth := range []Depth{ByName, ByReread} {
+			found, err := c.stores[1].Survey(c.ctx, []Piece{p}, depth, EveryNode)
+			if c.must(err); found[0][0] != want || LostForGood(found[0]) != (want == Gone) {
+				t.Errorf("with %s, at depth %d, the copies are %v, and the first should be %v", fault, depth, found[0], want)
+			}
+		}
+	}
+	disk.Intercept(func(string) error { return syscall.ENOMEM })
+	expect("the node short of memory", Away)
+	disk.Intercept(func(string) error { return fs.ErrNotExist })
+	expect("the disk unmounted", Stranded)
+	disk.Intercept(nil)
+	expect("no fault", Sound)
+	c.must(disk.Remove(p.Copies[0].File.String()))
+	expect("the file deleted", Gone)
+}
