@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -23,7 +24,7 @@ type ListOptions struct {
 	// Descending walks every key under the prefix on the member, so keep such prefixes narrow.
 	Descending bool
 	KeysOnly   bool
-	// Rev reads the catalog as of an earlier call, at most a few minutes old; 0 means now.
+	// Rev reads the catalog as of an earlier call, at most a few minutes old; 0 means ReadsAt.
 	Rev int64
 }
 
@@ -55,6 +56,10 @@ func (c *Catalog) GetMany(ctx context.Context, keys ...string) ([]Entry, error) 
 
 // read answers some ranges at one moment.
 func (c *Catalog) read(ctx context.Context, ranges []*pb.RequestOp) ([]*pb.ResponseOp, error) {
+	for _, op := range ranges {
+		r := op.GetRequestRange()
+		r.Revision = cmp.Or(r.Revision, ReadsAt(ctx))
+	}
 	resp, err := call(ctx, c, func(ctx context.Context, conn *grpc.ClientConn) (*pb.TxnResponse, error) {
 		return pb.NewKVClient(conn).Txn(ctx, &pb.TxnRequest{Success: ranges})
 	})
@@ -64,7 +69,7 @@ func (c *Catalog) read(ctx context.Context, ranges []*pb.RequestOp) ([]*pb.Respo
 // List returns the entries under prefix in key order, and the revision they were read at.
 func (c *Catalog) List(ctx context.Context, prefix string, o ListOptions) ([]Entry, int64, error) {
 	from, to := span(prefix)
-	req := &pb.RangeRequest{Key: from, RangeEnd: to, Limit: int64(o.Limit), KeysOnly: o.KeysOnly, Revision: o.Rev}
+	req := &pb.RangeRequest{Key: from, RangeEnd: to, Limit: int64(o.Limit), KeysOnly: o.KeysOnly, Revision: cmp.Or(o.Rev, ReadsAt(ctx))}
 	switch {
 	case o.Descending:
 		// A member loads the whole range to sort it, so ask for keys first and values afterwards.

@@ -87,7 +87,7 @@ func projectsView() *view {
 	return listView("projects", columns[api.Project]{
 		text("name", func(p api.Project) string { return p.Name }),
 		text("members", func(p api.Project) string { return strings.Join(p.Members, ",") }),
-	}, func(r *reader) ([]api.Project, error) { return r.Accounts.Projects(r.ctx) })
+	}, func(r *reader) ([]api.Project, error) { return r.Accounts.Projects(r.fixed) })
 }
 
 func usageView() *view {
@@ -100,12 +100,12 @@ func usageView() *view {
 		integer("jobs", func(u u) int64 { return u.Jobs }),
 		float("job_seconds", func(u u) float64 { return u.JobSeconds }),
 		float("node_seconds", func(u u) float64 { return u.NodeSeconds }),
-	}, func(r *reader) ([]u, error) { return r.Usage(r.ctx) })
+	}, func(r *reader) ([]u, error) { return r.Usage(r.fixed) })
 }
 
 func eventsView() *view {
 	type e = api.Event
-	return newView(query.Table{Name: "events", Keys: []string{"user_name"}}, columns[e]{
+	return newView(query.Table{Name: "events", Keys: []string{"user_name"}, KeysRepeat: true}, columns[e]{
 		timestamp("time", func(e e) time.Time { return e.Time }),
 		text("user_name", func(e e) string { return e.User }),
 		text("via", func(e e) string { return e.Via }),
@@ -119,7 +119,7 @@ func eventsView() *view {
 		if keyed && user == "" {
 			return nil
 		}
-		for e, err := range (event.Log{Catalog: r.Store.Catalog}).Latest(r.ctx, user) {
+		for e, err := range (event.Log{Catalog: r.Store.Catalog}).Latest(r.fixed, user) {
 			if err != nil || !each(e) {
 				return err
 			}

@@ -40,9 +40,9 @@ func quotasView() *view {
 		integer("quota_bytes", func(q q) int64 { return *q.Bytes }).unless(func(q q) bool { return q.Bytes == nil }),
 		integer("used_bytes", func(q q) int64 { return q.Used }),
 	}, func(r *reader, _ query.Request, each func(q) bool) error {
-		users, err := r.Users(r.ctx)
+		users, err := r.Users(r.fixed)
 		for _, user := range users {
-			quota, err := r.Store.Quota(r.ctx, user.Name)
+			quota, err := r.Store.Quota(r.fixed, user.Name)
 			if err != nil || !each(quota) {
 				return err
 			}
@@ -75,7 +75,7 @@ func foundView() *view {
 		if err := r.session.caller.MustBeAdmin(); err != nil {
 			return err
 		}
-		found, err := r.Store.Found(r.ctx)
+		found, err := r.Store.Found(r.live)
 		if len(found.Unsearched) > 0 {
 			r.session.client.Notify(pg.Warning, fmt.Sprintf("nodes %v may hold more: they are down, have a failed disk, or are still sorting their files", found.Unsearched))
 		}

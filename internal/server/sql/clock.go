@@ -30,7 +30,7 @@ func (r *reader) timed(text string) (*timed, error) {
 // recordingStart follows the inputs of results that did not keep it, for as long as those exist.
 func (r *reader) recordingStart(sig api.Signal) (_ *signal.Time, err error) {
 	for sig.RecordingStart() == nil {
-		if sig, err = r.Store.Describe(r.ctx, sig.Made.Input); errors.Is(err, errs.NotFound) {
+		if sig, err = r.Store.Describe(r.fixed, sig.Made.Input); errors.Is(err, errs.NotFound) {
 			return nil, nil
 		} else if err != nil {
 			return nil, err

@@ -14,7 +14,7 @@ func (r *reader) currentNodes() []api.Node {
 
 func nodesView() *view {
 	type m = api.Machine
-	return newView(query.Table{Name: "nodes"}, columns[m]{
+	return newLiveView(query.Table{Name: "nodes"}, columns[m]{
 		integer("node_id", func(m m) int { return m.ID }),
 		text("address", func(m m) string { return m.Address }),
 		text("sql_address", func(m m) string { return m.SQL }),
@@ -34,7 +34,7 @@ func nodesView() *view {
 		float("disk_share", func(m m) float64 { return m.Status.DiskShare }),
 		float("network_share", func(m m) float64 { return m.Status.NetworkShare }),
 	}.unless(func(m m) bool { return !m.Up })...), func(r *reader, _ query.Request, each func(m) bool) error {
-		for _, machine := range r.Machines(r.ctx) {
+		for _, machine := range r.Machines(r.live) {
 			each(machine)
 		}
 		return nil
@@ -46,7 +46,7 @@ func segmentsView() *view {
 		api.SegmentStatus
 		answered bool
 	}
-	return newView(query.Table{Name: "segments"}, columns[s]{
+	return newLiveView(query.Table{Name: "segments"}, columns[s]{
 		integer("segment_id", func(s s) int { return s.Segment }),
 		integer("node_id", func(s s) int { return s.Node }),
 		boolean("up", func(s s) bool { return s.answered && s.Failure == "" }),
@@ -58,7 +58,7 @@ func segmentsView() *view {
 		boolean("is_full", func(s s) bool { return s.Full }),
 		text("failure", func(s s) string { return s.Failure }),
 	}.unless(func(s s) bool { return !s.answered })...), func(r *reader, _ query.Request, each func(s) bool) error {
-		for _, m := range r.Machines(r.ctx) {
+		for _, m := range r.Machines(r.live) {
 			for _, id := range m.Segments {
 				if i := slices.IndexFunc(m.Status.Segments, func(own api.SegmentStatus) bool { return own.Segment == id }); i >= 0 {
 					each(s{m.Status.Segments[i], true})

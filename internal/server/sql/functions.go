@@ -77,7 +77,7 @@ func rowsFunction() *view {
 		if err != nil {
 			return err
 		}
-		for piece, err := range snap.Pieces(r.ctx, 0, snap.Samples) {
+		for piece, err := range snap.Pieces(r.live, 0, snap.Samples) {
 			if err != nil {
 				return err
 			}
@@ -120,11 +120,11 @@ func samplesFunction() *view {
 			box := e.Range(from, min(from+max(8, together/int64(e.Streams())), e.to))
 			from = box.To
 			data, values := make([]byte, e.BoxBytes(box)), make([]float32, box.Len()*int64(box.Streams)*per)
-			if err := e.Read(r.ctx, box, data); err != nil {
+			if err := e.Read(r.live, box, data); err != nil {
 				return err
 			}
 			weights := make([]float32, box.Len()*int64(box.Streams))
-			if err := e.ReadWeights(r.ctx, box, weights); err != nil {
+			if err := e.ReadWeights(r.live, box, weights); err != nil {
 				return err
 			}
 			e.Coding.Plain().Decode(values, data, 0)
@@ -166,7 +166,7 @@ func statsFunction() *view {
 	}.unless(func(s stats) bool { return s.Samples == 0 })...).and(
 		float("weight", func(s stats) float64 { return s.Weight }),
 	).and(clockColumns("peak_", func(s stats) (*timed, int64) { return s.snap, s.PeakSample }).unless(func(s stats) bool { return s.Samples == 0 })...), func(r *reader, e extent, _ []any, each func(stats) bool) error {
-		all, err := r.Scanner.Stats(r.ctx, e.Snapshot, e.from, e.to)
+		all, err := r.Scanner.Stats(r.live, e.Snapshot, e.from, e.to)
 		if err != nil {
 			return err
 		}
@@ -201,7 +201,7 @@ func powerFunction() *view {
 			return errs.Invalid.Errorf("a bin of %g s holds no sample of %s: give at least %g", seconds, e.Ref(), 1/e.Rate)
 		}
 		c := cell{snap: e.timed, Bin: new(scan.Bin)}
-		for bin, err := range r.Scanner.Bins(r.ctx, e.Snapshot, e.from, e.to, int64(min(width, float64(e.to-e.from)))) {
+		for bin, err := range r.Scanner.Bins(r.live, e.Snapshot, e.from, e.to, int64(min(width, float64(e.to-e.from)))) {
 			if err != nil {
 				return err
 			}

@@ -104,7 +104,7 @@ func (s *Session) selectRows(ctx context.Context, q *query.Query, params []any) 
 			return err
 		}
 		defer done()
-		r := newReader(ctx, s, len(q.Tables) > 1)
+		r := newReader(ctx, s)
 		defer r.close()
 		for row, err := range q.Run(ctx, params, r.rows) {
 			if err != nil || !emit(row...) {

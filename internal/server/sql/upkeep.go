@@ -57,7 +57,7 @@ func rebalanceView() *view {
 		text("waiting", func(s s) string { return s.Waiting }).unless(func(s s) bool { return s.Waiting == "" }),
 		float("spread", func(s s) float64 { return s.Spread }).unless(func(s s) bool { return s.Running || s.Cancelled }),
 	}, func(r *reader, _ query.Request, each func(s) bool) error {
-		state, err := r.Store.Rebalancing(r.ctx)
+		state, err := r.Store.Rebalancing(r.fixed)
 		if err == nil && !state.Started.IsZero() {
 			each(state)
 		}

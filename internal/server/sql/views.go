@@ -51,10 +51,10 @@ func signalColumns() columns[api.Signal] {
 func signalsView() *view {
 	const refColumns = 2 // name and version
 	return newView(query.Table{Name: "signals", Keys: []string{"name"}}, signalColumns().and(observationColumns()...), func(r *reader, request query.Request, each func(api.Signal) bool) error {
-		if request.Args[0] != nil || r.latest != nil || !request.NeedsOnlyFirst(refColumns) {
+		if request.Args[0] != nil || !request.NeedsOnlyFirst(refColumns) {
 			return r.signals(request, each)
 		}
-		for ref, err := range r.Store.Latest(r.ctx, request.Prefix) {
+		for ref, err := range r.Store.Latest(r.fixed, request.Prefix) {
 			if err != nil || !each(api.Signal{Name: ref.Name, Version: ref.Version}) {
 				return err
 			}
@@ -114,15 +114,23 @@ func skewView() *view {
 		}
 		var failure error
 		err := r.signals(request, func(sig api.Signal) bool {
-			info, err := r.Store.Info(r.ctx, sig.Ref().String())
-			if errors.Is(err, errs.NotFound) {
-				return true
-			}
-			failure = err
-			return err == nil && each(skewOf(info, all))
+			var info api.SignalInfo
+			info, failure = r.placementOf(sig.Ref())
+			return failure == nil && each(skewOf(info, all))
 		})
 		return errors.Join(err, failure)
 	})
+}
+
+// placementOf says where a version's rows lie. If it has been dropped since the statement began, its pages may yet be there.
+func (r *reader) placementOf(ref signal.Ref) (api.SignalInfo, error) {
+	info, err := r.Store.Info(r.live, ref.String())
+	if errors.Is(err, errs.NotFound) {
+		if info, err = r.Store.Info(r.fixed, ref.String()); err != nil {
+			err = errDropped(ref)
+		}
+	}
+	return info, err
 }
 
 func skewOf(info api.SignalInfo, all int) skew {
@@ -178,7 +186,7 @@ func jobColumns() columns[api.Job] {
 // withProgress passes on a job with what its driver knows, if it has not ended.
 func (r *reader) withProgress(job api.Job, each func(api.Job) bool) bool {
 	if !job.State.Ended() {
-		if live, err := r.Jobs.Wait(r.ctx, job.ID, 0); err == nil && live.State == job.State {
+		if live, err := r.Jobs.Wait(r.live, job.ID, 0); err == nil && live.State == job.State {
 			job = live
 		}
 	}
@@ -188,7 +196,7 @@ func (r *reader) withProgress(job api.Job, each func(api.Job) bool) bool {
 func jobsView() *view {
 	return newView(query.Table{Name: "jobs", Keys: []string{"job"}}, jobColumns(), func(r *reader, request query.Request, each func(api.Job) bool) error {
 		if id, keyed := request.Args[0].(string); keyed {
-			job, err := r.Jobs.Get(r.ctx, id)
+			job, err := r.Jobs.Get(r.fixed, id)
 			if err == nil {
 				r.withProgress(job, each)
 			} else if !errors.Is(err, errs.NotFound) {
@@ -196,7 +204,7 @@ func jobsView() *view {
 			}
 			return nil
 		}
-		for job, err := range r.Jobs.All(r.ctx) {
+		for job, err := range r.Jobs.All(r.fixed) {
 			if err != nil || !r.withProgress(job, each) {
 				return err
 			}
@@ -207,7 +215,7 @@ func jobsView() *view {
 
 func queueView() *view {
 	return newView(query.Table{Name: "queue"}, jobColumns(), func(r *reader, _ query.Request, each func(api.Job) bool) error {
-		jobs, err := r.Jobs.List(r.ctx, api.JobFilter{Active: true})
+		jobs, err := r.Jobs.List(r.fixed, api.JobFilter{Active: true})
 		for _, job := range slices.Backward(jobs) {
 			if !r.withProgress(job, each) {
 				break
@@ -223,7 +231,7 @@ func columnsView() *view {
 		table *query.Table
 		pg.Column
 	}
-	return newView(query.Table{Name: "columns"}, columns[entry]{
+	return newLiveView(query.Table{Name: "columns"}, columns[entry]{
 		text("table_name", func(e entry) string { return e.table.Signature() }),
 		text("column_name", func(e entry) string { return e.Name }),
 		text("data_type", func(e entry) string { return e.Type.String() }),

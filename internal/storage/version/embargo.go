@@ -102,11 +102,53 @@ func embargoKey(number int64) string { return fmt.Sprintf("%s%012d", embargoPref
 
 // catchUpNow reads the log to its present end.
 func (s *Store) catchUpNow(ctx context.Context) error {
-	end, err := s.Catalog.Get(ctx, lastEmbargoKey)
-	if err == nil {
-		_, err = s.catchUp(ctx, end)
-	}
+	_, err := s.embargoesNow(ctx)
 	return err
+}
+
+// embargoView applies the log as it was at the revision that a context reads.
+type embargoView struct {
+	store *Store
+	last  int64       // the number of the log's last entry then
+	past  *embargoLog // is read only if the node's own copy has a later change that matters
+}
+
+func (s *Store) embargoesNow(ctx context.Context) (*embargoView, error) {
+	end, err := s.Catalog.Get(ctx, lastEmbargoKey)
+	if err != nil {
+		return nil, err
+	}
+	return s.embargoesTo(ctx, end)
+}
+
+func (s *Store) embargoesTo(ctx context.Context, end catalog.Entry) (*embargoView, error) {
+	last, err := s.catchUp(ctx, end)
+	return &embargoView{store: s, last: last}, err
+}
+
+func (v *embargoView) apply(ctx context.Context, r *Record) error {
+	written, log := r.Embargoes, &v.store.embargoes
+	log.apply(r)
+	if catalog.ReadsAt(ctx) == 0 || !slices.ContainsFunc(r.Lineages(), func(lineage string) bool { return log.numberOf(lineage) > v.last }) {
+		return nil
+	}
+	if v.past == nil {
+		past := &embargoLog{}
+		if err := past.extend(ctx, v.store.Catalog); err != nil {
+			return err
+		}
+		v.past = past
+	}
+	r.Access, r.Embargoes = api.Access{}, written
+	v.past.apply(r)
+	return nil
+}
+
+// numberOf returns the number of a lineage's entry, or 0.
+func (log *embargoLog) numberOf(lineage string) int64 {
+	logged, _ := log.byLineage.Load(lineage)
+	entry, _ := logged.(loggedEmbargo)
+	return entry.number
 }
 
 // catchUp reads the log as far as an entry of lastEmbargoKey says that it goes, and returns that number.
@@ -121,23 +163,30 @@ func (s *Store) catchUp(ctx context.Context, end catalog.Entry) (last int64, _ e
 	case <-ctx.Done():
 		return 0, context.Cause(ctx)
 	}
-	known := log.last.Load()
-	if last <= known {
+	if last <= log.last.Load() {
 		return last, nil
 	}
-	for e, err := range s.Catalog.All(ctx, embargoPrefix, catalog.ListOptions{After: embargoKey(known)}) {
+	return last, log.extend(ctx, s.Catalog)
+}
+
+// extend reads the entries that the copy lacks.
+func (log *embargoLog) extend(ctx context.Context, c *catalog.Catalog) error {
+	known := log.last.Load()
+	for e, err := range c.All(ctx, embargoPrefix, catalog.ListOptions{After: embargoKey(known)}) {
 		if err != nil {
-			return 0, err
+			return err
 		}
 		entry := loggedEmbargo{number: int64(NumberIn(e.Key))}
 		if err := e.Decode(&entry.Embargo); err != nil {
-			return 0, err
+			return err
 		}
-		log.byLineage.Store(entry.Signal, entry)
+		if entry.number > log.numberOf(entry.Signal) { // a reading that broke off may have been of a later revision
+			log.byLineage.Store(entry.Signal, entry)
+		}
 		known = entry.number
 	}
 	log.last.Store(known) // only now, since an entry that a later one replaced was not listed
-	return last, nil
+	return nil
 }
 
 // present returns the latest embargo of a lineage, among the log's and some others. Its Project is empty if there is none.

@@ -49,12 +49,16 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			page.After = versionsOf(after.Name) + "~"
 		}
 	}
-	var embargoes errgroup.Group // are read beside the first page
-	embargoes.Go(func() error { return s.catchUpNow(ctx) })
+	var embargoes *embargoView
+	var beside errgroup.Group // the first page
+	beside.Go(func() (err error) {
+		embargoes, err = s.embargoesNow(ctx)
+		return err
+	})
 	known, open := map[HoldingID]*common{}, map[signal.Ref]*Record{}
 	for more := true; more && len(list.Signals) <= r.Limit; page.Limit = min(4*page.Limit, maxPage+1) {
 		entries, rev, err := s.Catalog.List(ctx, prefix, page)
-		if err := cmp.Or(embargoes.Wait(), err); err != nil {
+		if err := cmp.Or(beside.Wait(), err); err != nil {
 			return list, err
 		}
 		if more, page.Rev = len(entries) == page.Limit, rev; more {
@@ -76,10 +80,13 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			if err == nil {
 				err = s.complete(ctx, v, rev, known)
 			}
+			if err == nil {
+				err = embargoes.apply(ctx, v)
+			}
 			if err != nil {
 				return list, err
 			}
-			if s.embargoes.apply(v); v.Open {
+			if v.Open {
 				open[v.Ref()] = v
 			}
 			switch last := len(list.Signals) - 1; {

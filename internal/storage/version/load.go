@@ -32,13 +32,16 @@ func (s *Store) record(ctx context.Context, ref signal.Ref) (*Version, error) {
 	if err == nil {
 		err = s.complete(ctx, r, 0, map[HoldingID]*common{})
 	}
+	if err != nil {
+		return nil, err
+	}
+	embargoes, err := s.embargoesTo(ctx, entries[2])
 	if err == nil {
-		_, err = s.catchUp(ctx, entries[2])
+		err = embargoes.apply(ctx, r)
 	}
 	if err != nil {
 		return nil, err
 	}
-	s.embargoes.apply(r)
 	groups, err := s.GroupsSince(ctx, entries[1].Rev)
 	return &Version{Record: *r, Same: entries[0].Same(), Groups: groups}, err
 }
@@ -64,6 +67,7 @@ func (s *Store) load(ctx context.Context, ref signal.Ref, ifOpen func(context.Co
 		case err != nil:
 			return err
 		case v.Format != Format:
+			ctx = catalog.ReadingAt(ctx, 0) // no earlier revision has it converted
 			return cmp.Or(s.upgrade(ctx, ref), ErrRaced)
 		case v.Open:
 			return ifOpen(ctx, v)

@@ -192,6 +192,7 @@ func (t *translator) namedSource() source {
 	}
 	for i, arg := range table.Args {
 		args[i] = t.coerce(args[i], arg.Type, fmt.Sprintf("argument %s of %s", arg.Name, name))
+		args[i].sql = fmt.Sprintf(nullArgument, args[i].sql)
 	}
 	sql := fmt.Sprintf("%s(%s)", table.Name, commas(args))
 	if uses == len(t.scope.uses) {

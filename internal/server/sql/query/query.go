@@ -28,8 +28,9 @@ type Table struct {
 	Name    string
 	Columns []pg.Column
 	// Keys are the columns by which a view can find rows without a scan. No two
-	// of its rows have the same in all.
-	Keys []string
+	// of its rows have the same in all, unless KeysRepeat. Those that do always come in one order.
+	Keys       []string
+	KeysRepeat bool
 	// Args are a function's arguments, of which the first Required must be given.
 	Args     []pg.Column
 	Required int

@@ -33,6 +33,10 @@ func (r *run) declare(table *Table) error {
 	})
 }
 
+// nullArgument passes a function's argument as an empty blob if it is NULL. In a scan with over 16 conditions
+// the engine compares each argument with its hidden column, and NULL would equal nothing.
+const nullArgument = "coalesce(%s, x'')"
+
 // input returns the column and the type of one of a Request's Args.
 func (v virtual) input(i int) (column int, typ pg.Type) {
 	if v.Args != nil {
@@ -98,11 +102,16 @@ type cursor struct {
 	row    []any // nil at the end
 	number int64
 	args   []any
+	// repeats counts the rows so far with each key, if the table's KeysRepeat.
+	repeats map[string]int
 }
 
 func (c *cursor) Filter(_ int, plan string, values ...sqlite3.Value) error {
 	c.stop()
 	c.row, c.number = nil, 0
+	if c.KeysRepeat {
+		c.repeats = map[string]int{}
+	}
 	request := Request{Table: c.Table, Args: make([]any, len(c.Args)+len(c.Keys))}
 	request.unused, _ = strconv.ParseUint(plan[len(values)+1:], 16, 64) // BestIndex wrote it
 	for i, value := range values {
@@ -113,7 +122,10 @@ func (c *cursor) Filter(_ int, plan string, values ...sqlite3.Value) error {
 		}
 		arg := int(plan[i] - '0')
 		_, typ := c.input(arg)
-		if request.Args[arg] = load(value, typ); request.Args[arg] == nil && (c.Keys != nil || arg < c.Required) {
+		if value.Type() != sqlite3.BLOB { // which is how nullArgument passes NULL
+			request.Args[arg] = load(value, typ)
+		}
+		if request.Args[arg] == nil && (c.Keys != nil || arg < c.Required) {
 			return nil
 		}
 	}
@@ -124,16 +136,21 @@ func (c *cursor) Filter(_ int, plan string, values ...sqlite3.Value) error {
 
 func (c *cursor) Next() (err error) {
 	c.row, err, _ = c.next()
-	c.number++
+	if c.number++; c.KeysRepeat && c.row != nil {
+		c.repeats[c.key()]++
+	}
 	return c.run.fail(err)
 }
 
 func (c *cursor) EOF() bool { return c.row == nil }
 
 func (c *cursor) Column(result sqlite3.Context, i int) error {
-	if i < len(c.Columns) {
+	switch {
+	case i < len(c.Columns):
 		store(result, c.row[i])
-	} else {
+	case c.args[i-len(c.Columns)] == nil:
+		result.ResultZeroBlob(0)
+	default:
 		store(result, c.args[i-len(c.Columns)])
 	}
 	return nil
@@ -145,15 +162,20 @@ func (c *cursor) RowID() (int64, error) {
 	if c.Keys == nil {
 		return c.number, nil
 	}
-	key := ""
-	for i := range c.Keys {
-		column, _ := c.input(i)
-		key += fmt.Sprintf("%#v ", c.row[column])
-	}
+	key := c.key()
+	key += strconv.Itoa(c.repeats[key])
 	if c.ids[key] == 0 {
 		c.ids[key] = int64(len(c.ids) + 1)
 	}
 	return c.ids[key], nil
+}
+
+func (c *cursor) key() (key string) {
+	for i := range c.Keys {
+		column, _ := c.input(i)
+		key += fmt.Sprintf("%#v ", c.row[column])
+	}
+	return key
 }
 
 func (c *cursor) Close() error {
