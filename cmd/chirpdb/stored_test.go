@@ -103,6 +103,8 @@ func openStored(t *testing.T, archive string) {
 	defer user.Close()
 	want.expect(t, readContents(t, c.Client()))
 
+	expectEarlierReleasesShutOut(t, c.Cluster)
+
 	url, err := user.SQLURL(t.Context())
 	succeed(t, err)
 	session, err := pgx.Connect(t.Context(), url)
@@ -142,6 +144,21 @@ func openStored(t *testing.T, archive string) {
 		back, err := c.Client().Load(t.Context(), &dump, client.LoadOptions{Name: fmt.Sprint("loaded", i)}, nil)
 		if err != nil || fmt.Sprintf("%x", sha256.Sum256(values(t, c.Client(), back.Signal))) != v.Values {
 			t.Errorf("%s did not come back from its dump: %v", v.Signal.Ref(), err)
+		}
+	}
+}
+
+// expectEarlierReleasesShutOut looks for what 0.2.0 refuses: settings of any format but 1, and a segment with a second marker.
+func expectEarlierReleasesShutOut(t *testing.T, c *config.Cluster) {
+	for _, n := range c.Nodes {
+		dir, err := config.OpenNode(c.NodeDir(n.ID))
+		if succeed(t, err); dir.Format == 1 {
+			t.Errorf("0.2.0 could still run node %d, or restore a catalog on it", n.ID)
+		}
+		for _, segment := range n.Segments {
+			if markers, _ := filepath.Glob(fmt.Sprintf("%s/segment-%d/segment-*", dir.Dir, segment)); len(markers) < 2 {
+				t.Errorf("0.2.0 could still mount segment %d, and delete its files", segment)
+			}
 		}
 	}
 }

@@ -100,6 +100,9 @@ func (c *Catalog) connectLocked(members []Member) error {
 	return nil
 }
 
+// Protocol starts the user agent of every client. Raise its number when nodes of the last release can't safely work beside this one's.
+const Protocol = "chirpdb/3"
+
 func (c *Catalog) dial(addr string) (*grpc.ClientConn, error) {
 	creds := insecure.NewCredentials()
 	if c.cfg.TLS != nil {
@@ -108,7 +111,7 @@ func (c *Catalog) dial(addr string) (*grpc.ClientConn, error) {
 	t := c.Timeouts()
 	return grpc.NewClient("passthrough:///"+addr,
 		grpc.WithTransportCredentials(creds),
-		grpc.WithAuthority(c.authority(addr)),
+		grpc.WithAuthority(c.authority(addr)), grpc.WithUserAgent(Protocol),
 		grpc.WithNoProxy(), grpc.WithContextDialer(c.cfg.Dial),
 		grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(Window),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30)),

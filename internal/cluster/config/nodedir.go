@@ -96,6 +96,16 @@ func OpenNode(dir string) (*NodeDir, error) {
 	return d, nil
 }
 
+// ShutOutEarlierReleases marks the directory as this release's. Call it once the catalog has been converted, since until then they may return.
+func (d *NodeDir) ShutOutEarlierReleases() error {
+	if d.Format == joinedFormat {
+		return nil
+	}
+	marked := *d
+	marked.Format = joinedFormat
+	return writeSettings(filepath.Join(d.Dir, nodeFile), marked)
+}
+
 // Self returns the node's own entry.
 func (d *NodeDir) Self() Node { return d.Nodes[d.ID] }
 

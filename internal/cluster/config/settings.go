@@ -25,6 +25,10 @@ import (
 // format is the version of every settings file.
 const format = 1
 
+// joinedFormat is that of a node's settings once it has joined the cluster with this release. Only the number differs.
+// Earlier releases refuse it, and so can neither run the node nor restore a catalog on it. They would delete files that they don't understand.
+const joinedFormat = 2
+
 // DefaultPort is the first port on each host. It is below the ranges from
 // which systems pick the ports of outgoing connections.
 const DefaultPort = 7400
@@ -113,7 +117,7 @@ func readSettings(path string, v any) error {
 	}
 	text = []byte(strings.TrimPrefix(string(text), "\ufeff"))
 	var h header
-	if err := json.Unmarshal(text, &h); err == nil && h.Format != format {
+	if err := json.Unmarshal(text, &h); err == nil && h.Format != format && (h.Format != joinedFormat || filepath.Base(path) != nodeFile) {
 		return errs.Invalid.Errorf("%s has format %d, and this program reads format %d: use the release that wrote it", path, h.Format, format)
 	}
 	if err := json.Unmarshal(text, v); err != nil {

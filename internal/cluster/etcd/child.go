@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"google.golang.org/grpc"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -96,7 +97,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	callers := watchCallers(server, id.Self(), c.Timeouts.Claim)
 	clients, peers := c.conns.split(c.port)
 	failed := make(chan error)
-	go func() { failed <- Clients(server, quota).Serve(callers.on(clients)) }()
+	go func() { failed <- Clients(server, quota, grpc.InTapHandle(refuseOtherReleases)).Serve(callers.on(clients)) }()
 	// etcd's calls have no timeout, so a connection that it kept from before a cut would hold one up long after.
 	raft := &http.Server{Handler: peerHandler(server), IdleTimeout: time.Second, ReadHeaderTimeout: c.conns.handshake}
 	go func() { failed <- raft.Serve(callers.on(peers)) }()

@@ -81,7 +81,7 @@ func Settings(dir, name string, peers types.URLsMap, log *zap.Logger) config.Ser
 }
 
 // Clients returns the server for a member's clients. The catalog is full past quota bytes.
-func Clients(s *etcdserver.EtcdServer, quota int64) *grpc.Server {
+func Clients(s *etcdserver.EtcdServer, quota int64, more ...grpc.ServerOption) *grpc.Server {
 	intercept := func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		if len(metadata.ValueFromIncomingContext(ctx, catalog.GrowsHeader)) > 0 && s.Backend().SizeInUse() > quota {
 			return nil, rpctypes.ErrGRPCNoSpace
@@ -93,9 +93,9 @@ func Clients(s *etcdserver.EtcdServer, quota int64) *grpc.Server {
 		return resp, err
 	}
 	who := leadership{func() bool { return leads(s) }, s.LeaderChanged}
-	return v3rpc.Server(s, nil, intercept, grpc.ChainStreamInterceptor(batchWatches(), queueRenewals(who)),
+	return v3rpc.Server(s, nil, intercept, append(more, grpc.ChainStreamInterceptor(batchWatches(), queueRenewals(who)),
 		grpc.StaticStreamWindowSize(catalog.Window), grpc.StaticConnWindowSize(catalog.Window),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))...)
 }
 
 func leads(s *etcdserver.EtcdServer) bool { return s.Leader() == s.MemberID() }

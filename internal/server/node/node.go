@@ -171,6 +171,9 @@ func (n *node) work(ctx context.Context) (err error) {
 	if s.members, err = n.host.Join(ctx); err != nil {
 		return err
 	}
+	if err := n.ShutOutEarlierReleases(); err != nil { // a full disk must not keep the node down, and its segments are marked too
+		slog.Warn("the node's settings could not be marked as this release's", "error", err)
+	}
 	s.peers = rpc.NewPeers(n.ID, n.Identity, s.members.Addr)
 	n.host.Advise(s.peers)
 	defer s.peers.Close()

@@ -27,6 +27,8 @@ const (
 	// markerPrefix and the segment's number name a small file. Another's
 	// presence shows that disks have been mixed up.
 	markerPrefix = "segment-"
+	// fence is a second marker, which 0.2.0 takes for another segment's. It would otherwise mount the directory, and delete every file of format 2.
+	fence = markerPrefix + "of-a-later-release"
 	// probePrefix starts the name of one that each mount makes anew. Its absence shows that
 	// the directory has been emptied, unmounted or mounted over under a running node.
 	// That name also starts those of drafts, which are to replace other files.
@@ -102,7 +104,7 @@ func (s *Segment) mount() (probe string, err error) {
 		}
 		other := ""
 		err := d.Walk("", func(name string) {
-			if strings.HasPrefix(name, markerPrefix) && name != marker {
+			if strings.HasPrefix(name, markerPrefix) && name != marker && name != fence {
 				other = name[len(markerPrefix):]
 			}
 		})
@@ -114,6 +116,11 @@ func (s *Segment) mount() (probe string, err error) {
 		}
 		if err != nil && i == 0 {
 			return "", err
+		}
+	}
+	for _, d := range directories(s.disk) {
+		if _, err := d.Size(fence); err != nil {
+			_ = touch(d, fence) // a full disk must still be read, and the probe finds one that has failed
 		}
 	}
 	probe = probePrefix + "-" + rand.Text()

@@ -1,0 +1,23 @@
+package etcd
+
+import (
+	"context"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+)
+
+// refuseOtherReleases gives a node of another release neither a session nor a commit, so that it never joins the cluster.
+// It would count as up, fail its share of every job, and take files that it does not understand for garbage.
+func refuseOtherReleases(ctx context.Context, call *tap.Info) (context.Context, error) {
+	protocol, _, _ := strings.Cut(strings.Join(call.Header.Get("user-agent"), ""), " ")
+	if protocol != catalog.Protocol && (call.FullMethodName == pb.KV_Txn_FullMethodName || call.FullMethodName == pb.Lease_LeaseGrant_FullMethodName) {
+		return ctx, status.Error(codes.PermissionDenied, "the cluster runs another release of ChirpDB than this node: install the same one on both")
+	}
+	return ctx, nil
+}
