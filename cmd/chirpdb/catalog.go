@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-ridge/chirpdb/client"
@@ -61,23 +59,25 @@ func backUpCatalog(ctx context.Context, c *client.Client, args []string) error {
 	var info catalog.BackupInfo
 	var records int
 	err := c.BackUpCatalog(ctx, func(backup io.Reader) error {
-		file, err := renameio.NewPendingFile(args[0], renameio.WithStaticPermissions(0o600))
+		// It is checked before any of it goes out, since a pipe or a tape can't take it back.
+		file, err := disk.Scratch(nil).Create("")
 		if err != nil {
 			return err
 		}
-		defer file.Cleanup() //nolint:errcheck // it only removes a temporary file
-		if _, err := io.Copy(file, backup); err != nil {
+		defer file.Close()
+		size, err := io.Copy(file, backup)
+		if err != nil {
 			return err
 		}
-		if info, records, err = checkBackup(io.NewSectionReader(file, 0, 1<<62)); err != nil {
+		if info, records, err = checkBackup(io.NewSectionReader(file, 0, size)); err != nil {
 			return errs.Unavailable.Errorf("the node broke off the backup: try again")
 		}
-		if err := file.CloseAtomicallyReplace(); err != nil {
+		return writeOutput(args[0], 0o600, func(w io.Writer) error {
+			_, err := io.Copy(w, io.NewSectionReader(file, 0, size))
 			return err
-		}
-		return disk.SyncDir(filepath.Dir(args[0]))
+		})
 	})
-	if err != nil {
+	if err != nil || isStdout(args[0]) {
 		return err
 	}
 	return report(map[string]any{"file": args[0], "records": records, "revision": info.Revision}, func(w io.Writer) {

@@ -4,14 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/kestrel-ridge/chirpdb/client"
-	"github.com/kestrel-ridge/chirpdb/internal/astro/format"
-	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
 func init() {
@@ -24,9 +20,6 @@ FILE may be a pipe or a device, and - is standard output. A file appears whole o
 A dump is not encrypted: whoever can read it has the samples.`,
 		Args: cobra.ExactArgs(1),
 		RunE: connected(func(ctx context.Context, c *client.Client, args []string) error {
-			if path == "-" && term.IsTerminal(int(os.Stdout.Fd())) {
-				return errs.Invalid.Errorf("a dump is not text: send it to a pipe or a file")
-			}
 			var ref client.Ref
 			var out counter
 			write := func(w io.Writer) (err error) {
@@ -35,11 +28,7 @@ A dump is not encrypted: whoever can read it has the samples.`,
 				ref, err = c.Dump(ctx, args[0], io.MultiWriter(w, &out), bar.Set)
 				return err
 			}
-			if isStdout(path) {
-				global.reported = true // nothing else may go there, not even an error's JSON
-				return write(os.Stdout)
-			}
-			if err := format.WriteStream(path, write); err != nil {
+			if err := writeOutput(path, 0o666, write); err != nil || isStdout(path) {
 				return err
 			}
 			return report(map[string]any{"name": ref.Name, "version": ref.Version, "file": path, "bytes": out}, func(w io.Writer) {
@@ -49,13 +38,6 @@ A dump is not encrypted: whoever can read it has the samples.`,
 	}
 	outputFlag(cmd, &path, "the `file` to write, or - for standard output")
 	root.AddCommand(cmd)
-}
-
-// isStdout also knows standard output by its other names, such as /dev/stdout.
-func isStdout(path string) bool {
-	file, err1 := os.Stat(path)
-	stdout, err2 := os.Stdout.Stat()
-	return path == "-" || err1 == nil && err2 == nil && os.SameFile(file, stdout)
 }
 
 // counter counts the bytes that are written to it.

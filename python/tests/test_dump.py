@@ -1,5 +1,6 @@
 """Dumps go between Python and the command, through files and pipes."""
 
+import errno
 import io
 import os
 from concurrent.futures import ThreadPoolExecutor
@@ -50,3 +51,39 @@ def test_a_spoilt_dump_stores_nothing(db, stored, name):
         with pytest.raises(chirpdb.Invalid):
             db.load(io.BytesIO(dump), name)
     assert name not in db
+
+
+def test_a_dump_goes_to_a_writer_that_returns_nothing(db, stored):
+    whole = io.BytesIO()
+    db.dump(stored, whole)
+
+    class Plain:
+        data = b""
+
+        def write(self, data):
+            self.data += data
+            assert len(self.data) <= whole.tell()
+
+        def flush(self):
+            pass
+
+    db.dump(stored, plain := Plain())
+    assert plain.data == whole.getvalue()
+
+
+def test_a_dump_is_refused_by_a_pipe_that_does_not_wait(db, stored):
+    reading, writing = os.pipe2(os.O_NONBLOCK)
+    with open(reading, "rb"), open(writing, "wb", buffering=0) as pipe, pytest.raises(BlockingIOError):
+        db.dump(stored, pipe)
+
+
+def test_a_dump_fails_if_its_device_or_file_cannot_be_synced(db, stored, tmp_path, monkeypatch):
+    def fail(descriptor):
+        raise OSError(errno.EIO, "the device failed")
+
+    monkeypatch.setattr(os, "fsync", fail)
+    with open(tmp_path / "open.dump", "wb") as opened:
+        for file in os.devnull, opened, tmp_path / "named.dump":
+            with pytest.raises(OSError, match="the device failed"):
+                db.dump(stored, file)
+    assert not (tmp_path / "named.dump").exists()

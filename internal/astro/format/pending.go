@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -26,13 +27,15 @@ type pending struct {
 	writing sync.Mutex
 }
 
-func newPending(path string) (*pending, error) {
+func newPending(path string) (*pending, error) { return newPendingWith(path, 0o666) }
+
+func newPendingWith(path string, perm fs.FileMode) (*pending, error) {
 	if old, err := os.Stat(path); err == nil && !old.Mode().IsRegular() {
 		return nil, errs.Invalid.Errorf("cannot write %s, which is a directory, a pipe or a device; name a file", path)
 	}
 	p := &pending{path: path, target: followLinks(path)}
 	var err error
-	p.file, err = renameio.NewPendingFile(p.target, renameio.WithTempDir(filepath.Dir(p.target)), renameio.WithPermissions(0o666))
+	p.file, err = renameio.NewPendingFile(p.target, renameio.WithTempDir(filepath.Dir(p.target)), renameio.WithPermissions(perm))
 	return p, p.explain(err)
 }
 
@@ -79,9 +82,13 @@ func (p *pending) writeAt(data []byte, at int64) error {
 
 // finish syncs the name too, since the user may next drop the signal.
 func (p *pending) finish() error {
-	err := p.file.CloseAtomicallyReplace()
-	_ = disk.SyncDir(filepath.Dir(p.target)) // a drop box or a network share may refuse, and the file is whole
-	return p.explain(err)
+	if err := p.file.CloseAtomicallyReplace(); err != nil {
+		return p.explain(err)
+	}
+	if err := disk.SyncDir(filepath.Dir(p.target)); !errors.Is(err, fs.ErrPermission) { // a drop box can't be opened
+		return p.explain(err)
+	}
+	return nil
 }
 
 // discard removes an unfinished file. At worst a hidden file stays.

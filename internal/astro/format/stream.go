@@ -3,21 +3,24 @@ package format
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 )
 
 // WriteStream has write fill a file from start to end. The file appears whole or not at all,
-// unless it is a pipe or a device, which is written as it is.
-func WriteStream(path string, write func(io.Writer) error) error {
+// unless it is a pipe or a device, which is written as it is. Either way it is synced.
+func WriteStream(path string, perm fs.FileMode, write func(io.Writer) error) error {
 	if old, err := os.Stat(path); err == nil && !old.Mode().IsRegular() && !old.IsDir() {
 		device, err := os.OpenFile(path, os.O_WRONLY, 0)
 		if err != nil {
 			return err
 		}
-		return errors.Join(write(device), device.Close())
+		return errors.Join(write(device), syncDevice(device), device.Close())
 	}
-	file, err := newPending(path)
+	file, err := newPendingWith(path, perm)
 	if err != nil {
 		return err
 	}
@@ -27,6 +30,9 @@ func WriteStream(path string, write func(io.Writer) error) error {
 	}
 	return file.finish()
 }
+
+// syncDevice is replaced in a test.
+var syncDevice = disk.Sync
 
 type appender struct {
 	*pending

@@ -22,8 +22,13 @@ func SyncDir(path string) error {
 		return err
 	}
 	defer dir.Close()
-	// Some network and FUSE file systems can't sync a directory, and need not.
-	if err := dir.Sync(); !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
+	return Sync(dir)
+}
+
+// Sync waits for a file's writes, and reports any that failed. It passes what can't be synced and need
+// not be: a pipe, a tape, or a directory on some network and FUSE file systems.
+func Sync(file *os.File) error {
+	if err := file.Sync(); !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}
 	return nil

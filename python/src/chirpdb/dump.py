@@ -1,5 +1,7 @@
 """Carries a dump between a file and the cluster, which makes it and checks it. docs/dumps.md defines the stream."""
 
+import errno
+import io
 import itertools
 import json
 import os
@@ -39,6 +41,21 @@ def _width(size: int, most: int) -> int:
     return max(2, min(most, MEMORY // max(1, size)))
 
 
+def _sync(descriptor: int) -> None:
+    """Report writes that failed. A pipe, a tape or a network share's directory can't be synced, and need not be."""
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        if error.errno not in (errno.EINVAL, errno.ENOTSUP):
+            raise
+
+
+def _flush(out: BinaryIO) -> None:
+    out.flush()
+    with suppress(AttributeError, io.UnsupportedOperation):  # it is not a file of the system's
+        _sync(out.fileno())
+
+
 @contextmanager
 def _writing(file: File) -> Iterator[BinaryIO]:
     if not isinstance(file, str | os.PathLike):
@@ -54,15 +71,13 @@ def _writing(file: File) -> Iterator[BinaryIO]:
     try:
         with pending.open("xb") as out:
             yield out
-            out.flush()
-            os.fsync(out.fileno())
         pending.replace(path)
     finally:
         pending.unlink(missing_ok=True)
-    with suppress(OSError):  # a network share may refuse, and the file is whole
+    with suppress(PermissionError):  # a drop box can't be opened
         directory = os.open(path.parent, os.O_RDONLY)
         try:
-            os.fsync(directory)
+            _sync(directory)
         finally:
             os.close(directory)
 
@@ -70,8 +85,13 @@ def _writing(file: File) -> Iterator[BinaryIO]:
 def _write(out: BinaryIO, data: bytes | bytearray) -> None:
     """An unbuffered file may take only a part. Long writes take fresh huge pages, which can be slow to get."""
     rest = memoryview(data)
-    while rest:
-        rest = rest[out.write(rest[: 1 << 20]) :]
+    while part := rest[: 1 << 20]:
+        taken: int | None = out.write(part)
+        if taken is None and not isinstance(out, io.RawIOBase):  # a plain writer, which counts nothing
+            taken = len(part)
+        if not taken:
+            raise BlockingIOError(errno.EAGAIN, "the file took none of the dump: give one that waits for room")
+        rest = rest[taken:]
 
 
 def dump(cluster: Cluster, info: dict[str, Any], file: File, report: Report) -> None:
@@ -108,7 +128,7 @@ def dump(cluster: Cluster, info: dict[str, Any], file: File, report: Report) -> 
                 coming.append((end, pool.submit(fetch, next(nodes), start, end)))
                 start = end
         write_until(out, 0)
-        out.flush()
+        _flush(out)
 
 
 def _refusal(what: str) -> errors.Invalid:

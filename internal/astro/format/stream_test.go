@@ -1,0 +1,24 @@
+package format
+
+import (
+	"errors"
+	"io"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+)
+
+// A block device takes writes into the kernel's cache, and only a sync reports that they failed.
+func TestAStreamToADeviceFailsIfItCannotBeSynced(t *testing.T) {
+	write := func(w io.Writer) error { _, err := io.WriteString(w, "a dump"); return err }
+	if err := WriteStream(os.DevNull, 0o666, write); err != nil {
+		t.Errorf("a device that has nothing to sync gave %v", err)
+	}
+	syncDevice = func(*os.File) error { return syscall.EIO }
+	defer func() { syncDevice = disk.Sync }()
+	if err := WriteStream(os.DevNull, 0o666, write); !errors.Is(err, syscall.EIO) {
+		t.Errorf("a failed sync gave %v", err)
+	}
+}
