@@ -97,7 +97,9 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	callers := watchCallers(server, id.Self(), c.Timeouts.Claim)
 	clients, peers := c.conns.split(c.port)
 	failed := make(chan error)
-	go func() { failed <- Clients(server, quota, grpc.InTapHandle(refuseOtherReleases)).Serve(callers.on(clients)) }()
+	go func() {
+		failed <- Clients(server, quota, grpc.InTapHandle(refuseOtherReleases)).Serve(callers.on(clients))
+	}()
 	// etcd's calls have no timeout, so a connection that it kept from before a cut would hold one up long after.
 	raft := &http.Server{Handler: peerHandler(server), IdleTimeout: time.Second, ReadHeaderTimeout: c.conns.handshake}
 	go func() { failed <- raft.Serve(callers.on(peers)) }()
