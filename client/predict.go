@@ -17,7 +17,7 @@ func (c *Client) prepare(ctx context.Context, r JobRequest) (JobRequest, error) 
 	}
 	needed, err := call[api.Tempo2Request](ctx, c, brief, post("/v1/tempo2", r))
 	if err == nil {
-		r.Predictor, err = tempo2.Predict(ctx, r.Par, needed.Pred)
+		r.Predictor, err = tempo2.Predict(ctx, r.Par, needed.Pred, needed.AfterLeap)
 	}
 	return r, err
 }

@@ -36,3 +36,16 @@ def test_an_ephemeris_gives_the_dm_and_the_phase(db: chirpdb.Client, scan: chirp
     assert made["predictor"].startswith("ChebyModelSet 1 ")
     with pytest.raises(chirpdb.Invalid, match="nowhere"):
         db.dedisperse(scan, par=PAR, site="nowhere")
+
+
+@pytest.mark.skipif(not shutil.which("tempo2"), reason="needs tempo2")
+def test_an_ephemeris_is_followed_across_a_leap_second(db: chirpdb.Client) -> None:
+    """Four seconds hold the same number of turns each, so pulses at the first second's period stay in their bin."""
+    rate, par = 20_000, PAR.replace("640.1", "10.3")
+    time = np.arange(4 * rate) / rate
+    pulses = 100 * (time * 10.3 % 1 < 0.01).astype(np.complex64)
+    scan = db.ingest("par.leap", pulses, freq_mhz=1400, bw_mhz=rate / 1e6, start="2016-12-31T23:59:58.5Z")
+    profile = db.dedisperse(scan, 0, par=par, site="pks", bins=32, subint=0.5, into="par.leap.profile").result
+    peaks = np.asarray(profile).reshape(-1, 32).argmax(1)
+    assert len(peaks) == 8
+    assert len(set(peaks)) == 1

@@ -64,6 +64,9 @@ func dadaKeys(m signal.Meta) map[string]string {
 		}
 		keys[key] = fmt.Sprint(value)
 	}
+	if p, known := m.Pointing(); known && (!strings.Contains(keys["RA"], ":") || !strings.Contains(keys["DEC"], ":")) {
+		keys["RA"], keys["DEC"] = p.Sexagesimal() // readers take no other form
+	}
 	// INSTRUMENT selects a reader's unpacker, so the recorder's name cannot stay.
 	set("INSTRUMENT", map[int]string{8: "chirpdb", 32: "dspsr"}[m.Coding.Bits])
 	set("STATE", map[bool]string{false: "Nyquist", true: "Analytic"}[m.Coding.Complex])

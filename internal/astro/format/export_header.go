@@ -2,7 +2,6 @@ package format
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"math/big"
 	"strconv"
@@ -38,45 +37,16 @@ func telescopeOf(m signal.Meta) telescope {
 	return cmp.Or(telescopes[strings.ToLower(name)], telescope{unknownTelescope, cmp.Or(name, "Unknown")})
 }
 
-// sexagesimal is an angle in hours or degrees, minutes and seconds.
-type sexagesimal struct {
-	sign           float64
-	whole, minutes int
-	seconds        float64
+// pointing returns a signal's position, or 0, 0 if it has none.
+func pointing(m signal.Meta) signal.Position {
+	p, _ := m.Pointing()
+	return p
 }
 
-// parseSexagesimal reads a text such as -08:47:43.7, and gives 0 for any other.
-func parseSexagesimal(text string) sexagesimal {
-	angle := sexagesimal{sign: 1}
-	text, negative := strings.CutPrefix(text, "-")
-	parts := append(strings.Split(text, ":"), "0")
-	if len(parts) < 3 {
-		return angle
-	}
-	whole, err1 := strconv.ParseUint(strings.TrimPrefix(parts[0], "+"), 10, 8)
-	minutes, err2 := strconv.ParseUint(parts[1], 10, 6)
-	seconds, err3 := strconv.ParseFloat(parts[2], 64)
-	if cmp.Or(err1, err2, err3) != nil || !(seconds >= 0 && seconds <= 60) {
-		return angle
-	}
-	if negative {
-		angle.sign = -1
-	}
-	angle.whole, angle.minutes, angle.seconds = int(whole), int(minutes), seconds
-	return angle
-}
-
-func (a sexagesimal) String() string {
-	return fmt.Sprintf("%s%02d:%02d:%07.4f", map[float64]string{-1: "-"}[a.sign], a.whole, a.minutes, a.seconds)
-}
-
-func (a sexagesimal) decimal() float64 {
-	return a.sign * (float64(a.whole) + float64(a.minutes)/60 + a.seconds/3600)
-}
-
-// packed returns the angle as the one number hhmmss.s.
-func (a sexagesimal) packed() float64 {
-	return a.sign * (float64(a.whole*10000+a.minutes*100) + a.seconds)
+// packedAngle returns an angle such as -08:47:43.7 as the one number -84743.7.
+func packedAngle(sexagesimal string) float64 {
+	v, _ := strconv.ParseFloat(strings.ReplaceAll(sexagesimal, ":", ""), 64) // the text is Position's own
+	return v
 }
 
 // oneLine keeps a user's text from starting a new line or a comment in a header.

@@ -31,7 +31,7 @@ func psrfitsPrimary(m signal.Meta, mode string) []byte {
 	if m.CircularFeeds() {
 		basis = "CIRC"
 	}
-	ra, dec := parseSexagesimal(m.Header["RA"]).String(), parseSexagesimal(m.Header["DEC"]).String()
+	ra, dec := pointing(m).Sexagesimal()
 	day, seconds := signal.Time{Unix: m.Start.Unix}.MJD()
 	return fitsHeader("SIMPLE", true, "BITPIX", 8, "NAXIS", 0, "EXTEND", true, "HDRVER", "6.1", "FITSTYPE", "PSRFITS",
 		"OBSERVER", text("unknown", "OBSERVER"), "PROJID", text("unknown", "PROJID", "PID", "PROJECT"),
@@ -75,8 +75,7 @@ type subintTable struct {
 }
 
 func newSubintTable(m signal.Meta, products int, length int64, form byte) subintTable {
-	return subintTable{int64(m.NChan), int64(products), length, form, m.Kind == signal.Profile,
-		15 * parseSexagesimal(m.Header["RA"]).decimal(), parseSexagesimal(m.Header["DEC"]).decimal()}
+	return subintTable{int64(m.NChan), int64(products), length, form, m.Kind == signal.Profile, pointing(m).RA, pointing(m).Dec}
 }
 
 // subintHeadBytes is the size of the columns that have one value, which putHead fills.

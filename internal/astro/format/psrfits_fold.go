@@ -43,7 +43,7 @@ func archiveOutput(ctx context.Context, e *exporting) (output, error) {
 	if err != nil {
 		return output{}, err
 	}
-	e.Meta.Header = foldedHeader(m.Header, timing)
+	e.completeHeader(timing)
 	a := &archive{exporting: e, timing: timing, table: newSubintTable(e.Meta, e.products(m.NPol), bins, 'I')}
 	header, rows := a.header(), m.Samples/bins
 	a.at = int64(len(header))
@@ -53,24 +53,28 @@ func archiveOutput(ctx context.Context, e *exporting) (output, error) {
 	}, nil
 }
 
-// foldedHeader returns a profile's header, with what only its ephemeris or predictor says.
-func foldedHeader(header map[string]string, timing *recipe.Timing) map[string]string {
-	args := timing.Args
+// completeHeader adds to a profile's header what only its job, ephemeris or predictor says. The
+// telescope is where the pulses arrived, so a predictor's site stands in only if none is named.
+func (e *exporting) completeHeader(timing *recipe.Timing) {
+	m, args := e.Meta, timing.Args
 	var block polyco.Block
 	if blocks := timing.Blocks(); len(blocks) > 0 {
 		block = blocks[0]
 	}
-	par, _ := polyco.ParseEphemeris(args.Par) // nil if there is none
-	h := make(map[string]string)
-	maps.Copy(h, header)
-	h["SOURCE"], h["TELESCOPE"] = cmp.Or(args.Pulsar, h["SOURCE"], block.Pulsar), cmp.Or(args.Site, h["TELESCOPE"])
-	if !polyco.KnownSite(h["TELESCOPE"]) {
-		h["TELESCOPE"] = cmp.Or(block.Site, h["TELESCOPE"])
+	h, telescope := make(map[string]string), m.Stated("TELESCOPE")
+	maps.Copy(h, m.Header)
+	h["SOURCE"], h["TELESCOPE"] = cmp.Or(args.Pulsar, m.Stated("SOURCE"), block.Pulsar), cmp.Or(args.Site, telescope, block.Site)
+	if telescope != "" && !polyco.SameSite(telescope, h["TELESCOPE"]) {
+		e.note("arrival times from this archive will be taken as those at %s, the job's --site, and not at %s, the recording's TELESCOPE", args.Site, telescope)
 	}
-	if parseSexagesimal(h["RA"]).packed() == 0 && parseSexagesimal(h["DEC"]).packed() == 0 {
-		h["RA"], h["DEC"] = par["RAJ"], par["DECJ"]
+	if _, known := m.Pointing(); !known {
+		ephemeris, _ := polyco.ParseEphemeris(args.Par) // nil if there is none
+		position, known := ephemeris.Position()
+		if h["RA"], h["DEC"] = position.Sexagesimal(); !known {
+			e.note("neither the header nor an ephemeris gives a position, so the archive's is 0, 0: install an ephemeris with pam -E")
+		}
 	}
-	return h
+	e.Meta.Header = h
 }
 
 // header returns all that comes before the first sub-integration.
@@ -96,13 +100,14 @@ func (a *archive) header() []byte {
 	case args.Predictor != "":
 		parts = append(parts, fitsTextTable("T2PREDICT", "PREDICT", polyco.Predictor(a.timing.Blocks())))
 	case args.Polyco != "":
-		parts = append(parts, polycoTable(a.timing.Blocks()))
+		parts = append(parts, polycoTable(a.timing.BlocksAt(m.FreqMHz)))
 	}
 	return slices.Concat(append(parts, t.header(m, rows, "EPOCHS", "VALID", "REFFREQ", m.FreqMHz, "TBIN", period/float64(t.length),
 		"NBIN", t.length, "NBIN_PRD", t.length, "PHS_OFFS", 0.0, "NBITS", 1, "NSBLK", 1))...)
 }
 
-// polycoTable counts phase from the first block, since a float64 can't hold all of it.
+// polycoTable takes blocks for the frequency of the epochs, since PSRCHIVE takes them at those
+// as they are. It counts phase from the first block, since a float64 can't hold all of it.
 func polycoTable(blocks []polyco.Block) []byte {
 	var rows [][]any
 	firstTurn, _ := blocks[0].Phase(0)
@@ -111,13 +116,9 @@ func polycoTable(blocks []polyco.Block) []byte {
 		day, seconds := b.Mid.MJD()
 		part := math.Round(seconds/86400*1e10) / 1e10
 		whole, fraction := b.Phase(part*86400 - seconds)
-		mhz := b.FreqMHz
-		if math.IsInf(mhz, 1) {
-			mhz = 0
-		}
 		rows = append(rows, []any{
 			"DATE_PRO", "UNSET", "POLYVER", "UNSET", "NSPAN", int32(math.Ceil(b.Span / 60)), "NCOEF", int16(len(b.Coefficients())), "NPBLK", int16(len(blocks)),
-			"NSITE", fmt.Sprintf("%-8s", polyco.TempoCode(b.Site)), "REF_FREQ", mhz, "PRED_PHS", 0.0, "REF_MJD", float64(day) + part,
+			"NSITE", fmt.Sprintf("%-8s", polyco.TempoCode(b.Site)), "REF_FREQ", b.FreqMHz, "PRED_PHS", 0.0, "REF_MJD", float64(day) + part,
 			"REF_PHS", float64(whole-firstTurn) + fraction - b.Coefficients()[0], "REF_F0", b.F0, "LGFITERR", 0.0, "COEFF", b.Coefficients(),
 		})
 	}

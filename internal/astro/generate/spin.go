@@ -79,11 +79,11 @@ func FromEphemeris(ctx context.Context, c Config, par string) (*Pulsar, error) {
 		return nil, err
 	}
 	half := math.Abs(m.BWMHz) / 2
-	request, err := polyco.Request(c.Telescope, m.Start, m.Start.AddSamples(m.Samples, m.Rate), m.FreqMHz-half, m.FreqMHz+half)
+	requests, err := polyco.Requests(c.Telescope, m.Start, m.Start.AddSamples(m.Samples, m.Rate), m.FreqMHz-half, m.FreqMHz+half)
 	if err != nil {
 		return nil, err
 	}
-	predictor, err := tempo2.Predict(ctx, par, request)
+	predictor, err := tempo2.Predict(ctx, par, requests...)
 	if err != nil {
 		return nil, err
 	}
@@ -101,10 +101,8 @@ func FromEphemeris(ctx context.Context, c Config, par string) (*Pulsar, error) {
 	s.first, _ = s.phase(0)
 	s.first++
 	p.spin, p.meta.Header["SOURCE"] = s, blocks[0].Pulsar
-	for key, parameter := range map[string]string{"RA": "RAJ", "DEC": "DECJ"} {
-		if value := ephemeris[parameter]; value != "" {
-			p.meta.Header[key] = value
-		}
+	if position, known := ephemeris.Position(); known {
+		p.meta.Header["RA"], p.meta.Header["DEC"] = position.Sexagesimal()
 	}
 	return p, nil
 }

@@ -19,8 +19,23 @@ import (
 // each row is a system call, and those take most of a run.
 var mallocSettings = []string{"MALLOC_MMAP_MAX_=0", "MALLOC_TOP_PAD_=67108864"}
 
-// Predict returns the predictor for the text of a par file. The request is polyco.Request's.
-func Predict(ctx context.Context, par, request string) (string, error) {
+// Predict returns the predictor for the text of a par file. The requests are those of polyco.Requests, or empty.
+func Predict(ctx context.Context, par string, requests ...string) (string, error) {
+	var all strings.Builder
+	for _, request := range requests {
+		if request == "" {
+			continue
+		}
+		predictor, err := run(ctx, par, request)
+		if err != nil {
+			return "", err
+		}
+		all.WriteString(predictor)
+	}
+	return all.String(), nil
+}
+
+func run(ctx context.Context, par, request string) (string, error) {
 	ephemeris, err := polyco.ParseEphemeris(par)
 	if err != nil {
 		return "", err

@@ -43,3 +43,16 @@ func FromElapsed(seconds int64) Time {
 // DaySeconds returns the length of a modified Julian day: 86401 s if it ends
 // with a leap second, and otherwise 86400.
 func DaySeconds(day int64) int64 { return FromMJD(day+1, 0).Elapsed() - FromMJD(day, 0).Elapsed() }
+
+// LeapsAround returns the midnight that ended the latest leap second before t, and the one that
+// ends the next, or the one that t is in. Each is the zero Time if there is none.
+func LeapsAround(t Time) (latest, next Time) {
+	i, _ := slices.BinarySearch(leapMidnights, t.Unix+1)
+	if i > 0 {
+		latest.Unix = leapMidnights[i-1]
+	}
+	if i < len(leapMidnights) {
+		next.Unix = leapMidnights[i]
+	}
+	return latest, next
+}

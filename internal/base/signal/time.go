@@ -106,9 +106,9 @@ func (t Time) String() string {
 func (t Time) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
 
 // UnmarshalText reads a UTC time such as 2013-07-02T01:39:20.25Z. The Z may be
-// left out, and digits past picoseconds are dropped.
+// left out, the decimal mark may be a comma, and digits past picoseconds are dropped.
 func (t *Time) UnmarshalText(text []byte) error {
-	whole, fraction, _ := strings.Cut(strings.TrimSuffix(string(text), "Z"), ".")
+	whole, fraction, _ := strings.Cut(strings.ReplaceAll(strings.TrimSuffix(string(text), "Z"), ",", "."), ".")
 	minute, leap := strings.CutSuffix(whole, ":60")
 	if leap {
 		whole = minute + ":59"

@@ -1,24 +1,33 @@
 package polyco
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
-// ForPulsar returns the blocks of one pulsar, under either of its names. If the
-// name is only a recording's label, and states no position, it is not held
-// against a file that has a single pulsar.
-func ForPulsar(blocks []Block, name string, label bool) ([]Block, error) {
-	pulsar := func(b Block) string { return b.Pulsar }
-	chosen := where(blocks, func(b Block) bool { return strings.EqualFold(b.Pulsar, name) })
+// ForPulsar returns the blocks of one pulsar: the one that is asked for, or else the recording's
+// SOURCE, under either of its names. A SOURCE that states no position, such as a scan's number, is
+// not held against a file that has a single pulsar, unless the telescope pointed elsewhere.
+func ForPulsar(blocks []Block, asked string, recording signal.Meta) ([]Block, error) {
+	pulsar, name := func(b Block) string { return b.Pulsar }, cmp.Or(asked, recording.Stated("SOURCE"))
+	chosen := where(blocks, func(b Block) bool { return b.Pulsar == name })
 	if chosen == nil {
-		chosen = where(blocks, func(b Block) bool { return samePulsar(b.Pulsar, name) })
+		chosen = where(blocks, func(b Block) bool { return predicts(b.Pulsar, name) })
 	}
-	if chosen == nil && label {
-		_, placed := positionOf(name)
-		chosen = where(blocks, func(b Block) bool { _, ok := positionOf(b.Pulsar); return !placed || !ok })
+	if _, placed := parseName(name); chosen == nil && asked == "" && !placed {
+		pointing, known := recording.Pointing()
+		chosen = where(blocks, func(b Block) bool {
+			n, placed := parseName(b.Pulsar)
+			return !known || !placed || !n.farFrom(pointing)
+		})
+		if known {
+			name = fmt.Sprintf("RA %s, DEC %s", recording.Header["RA"], recording.Header["DEC"])
+		}
 	}
 	switch {
 	case chosen == nil:
@@ -29,18 +38,11 @@ func ForPulsar(blocks []Block, name string, label bool) ([]Block, error) {
 	return chosen, nil
 }
 
-// ForSite returns the blocks made for one observatory. If the name is only a
-// recording's label, it rules out only the sites that are known to be elsewhere.
-func ForSite(blocks []Block, name string, label bool) ([]Block, error) {
-	site := func(b Block) string { usual, _ := siteNamed(b.Site); return usual }
-	want, placed := siteNamed(name)
-	chosen := where(blocks, func(b Block) bool { return site(b) == want })
-	if chosen == nil && label {
-		chosen = where(blocks, func(b Block) bool {
-			usual, known := siteNamed(b.Site)
-			return usual != barycentre && (!placed || !known)
-		})
-	}
+// ForSite returns the blocks made for one observatory: the one that is asked for, or else the
+// recording's TELESCOPE. A recording that names none may take those of any one site on Earth.
+func ForSite(blocks []Block, asked string, recording signal.Meta) ([]Block, error) {
+	site, name := func(b Block) string { return usualName(b.Site) }, cmp.Or(asked, recording.Stated("TELESCOPE"))
+	chosen := where(blocks, func(b Block) bool { return SameSite(b.Site, name) || name == "" && site(b) != barycentre })
 	switch {
 	case chosen == nil:
 		return nil, errs.Invalid.Errorf("the %s predicts arrivals at the site %s, and the signal's is %.40q: make one for that telescope, or if the signal's times are that site's, give --site %.40s", blocks[0].Kind(), list(blocks, site), name, blocks[0].Site)

@@ -3,15 +3,20 @@ package polyco
 import (
 	"cmp"
 	"math"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
 // Ephemeris is the parameters of a par file, by their names in upper case. Each has
 // the first word of its value. Only tempo2 computes phases from one.
 type Ephemeris map[string]string
+
+var decimalComma = regexp.MustCompile(`^[+-]?[\d:]+,\d+([DdEe][+-]?\d+)?$`)
 
 // ParseEphemeris reads a par file.
 func ParseEphemeris(text string) (Ephemeris, error) {
@@ -27,6 +32,9 @@ func ParseEphemeris(text string) (Ephemeris, error) {
 		name := strings.ToUpper(fields[0])
 		if e[name] = fields[1]; name == "DM" {
 			p.number(fields[1])
+		}
+		if name != "C" && name[0] != '#' && decimalComma.MatchString(fields[1]) {
+			p.fail(name + " has a decimal comma, at which tempo2 would stop reading it")
 		}
 	}
 	if e["F0"]+e["F"]+e["P0"]+e["P"] == "" {
@@ -54,4 +62,32 @@ func (e Ephemeris) SpinHz() float64 {
 		return 1 / period
 	}
 	return spin
+}
+
+// CheckPulsar refuses the ephemeris of another pulsar than the one that a block predicts.
+func (e Ephemeris) CheckPulsar(b Block) error {
+	vague := func(name string) bool { _, placed := parseName(name); return !placed }
+	names := slices.DeleteFunc([]string{e["PSRJ"], e["PSR"], e["PSRB"]}, vague)
+	if len(names) > 0 && !vague(b.Pulsar) && !slices.ContainsFunc(names, func(name string) bool { return predicts(b.Pulsar, name) }) {
+		return errs.Invalid.Errorf("the ephemeris is for %.40s, and the %s for %.40s: give both for one pulsar", names[0], b.Kind(), b.Pulsar)
+	}
+	return nil
+}
+
+// Position returns the pulsar's, whether the file gives it in equatorial or in ecliptic coordinates.
+func (e Ephemeris) Position() (signal.Position, bool) {
+	if p, ok := signal.ParsePosition(cmp.Or(e["RAJ"], e["RA"]) + "," + cmp.Or(e["DECJ"], e["DEC"])); ok {
+		return p, true
+	}
+	const radians, obliquity = math.Pi / 180, 84381.406 / 3600 // of J2000
+	longitude, errLong := strconv.ParseFloat(fortranExponent.Replace(cmp.Or(e["ELONG"], e["LAMBDA"])), 64)
+	latitude, errLat := strconv.ParseFloat(fortranExponent.Replace(cmp.Or(e["ELAT"], e["BETA"])), 64)
+	if errLong != nil || errLat != nil || !(math.Abs(longitude) <= 360 && math.Abs(latitude) <= 90) {
+		return signal.Position{}, false
+	}
+	sinLong, cosLong := math.Sincos(longitude * radians)
+	sinLat, cosLat := math.Sincos(latitude * radians)
+	sinTilt, cosTilt := math.Sincos(obliquity * radians)
+	x, y, z := cosLat*cosLong, cosLat*sinLong*cosTilt-sinLat*sinTilt, cosLat*sinLong*sinTilt+sinLat*cosTilt
+	return signal.Position{RA: math.Mod(math.Atan2(y, x)/radians+360, 360), Dec: math.Atan2(z, math.Hypot(x, y)) / radians}, true
 }

@@ -5,68 +5,92 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
 // A pulsar is named for its position, cut short: B1937+21 in the coordinates of
-// 1950, and J1939+2134 in those of 2000. Letters tell a cluster's pulsars apart.
+// 1950, and J1939+2134 in those of 2000. A third digit of declination tells two
+// B names apart, and letters a cluster's pulsars. TEMPO leaves out the B or J.
 // Recordings add prefixes and suffixes, as in PSR_J0835-4510_R.
-var namePattern = regexp.MustCompile(`(?:^|PSR|[^A-Z0-9])([BJ]?)(\d\d)(\d\d)([+-])(\d\d)(\d\d)?(?:([A-Z]{1,2})?(?:$|[^A-Z0-9]))?`)
+var namePattern = regexp.MustCompile(`(?i)(?:^|PSR|[^A-Z0-9])([BJ]?)(\d{4}[+-]\d{2,4})(?:([A-Z]{1,2})?(?:$|[^A-Z0-9]))?`)
 
-// position is the patch of sky that a name stands for.
-type position struct {
-	epoch   string  // B, J, or empty if it may be either
-	ra      float64 // of the middle, in minutes; the patch is one minute wide
-	dec     float64 // of the middle, in degrees
-	height  float64 // in degrees
-	letters string
+// tempoNameLength is how much of a name TEMPO has room for.
+const tempoNameLength = 10
+
+var nicknames = map[string]string{"CRAB": "B0531+21", "VELA": "B0833-45"}
+
+// pulsarName is the parts of a name.
+type pulsarName struct {
+	epoch   string // B, J, or empty if it may be either
+	digits  string // as in 1937+21
+	letters string // in upper case
+	// cut says that TEMPO has left off the second of two letters, as in 1748-2446a for J1748-2446ad.
+	cut bool
+	// suffixed says that more follows, as in the name of a scan of a noise source.
+	suffixed bool
 }
 
-func positionOf(name string) (p position, ok bool) {
-	match := namePattern.FindStringSubmatch(strings.ToUpper(name))
+func parseName(text string) (n pulsarName, ok bool) {
+	if name, known := nicknames[strings.ToUpper(text)]; known {
+		text = name
+	}
+	match := namePattern.FindStringSubmatch(text)
 	if match == nil {
-		return p, false
+		return n, false
 	}
-	number := func(i int) float64 {
-		n, _ := strconv.Atoi(match[i]) // digits, or none
-		return float64(n)
-	}
-	p = position{epoch: match[1], ra: 60*number(2) + number(3) + 0.5, height: 1, letters: match[7]}
-	if match[6] != "" {
-		p.height = 1.0 / 60
-	}
-	if p.dec = number(5) + number(6)/60 + p.height/2; match[4] == "-" {
-		p.dec = -p.dec
-	}
-	return p, true
+	digits, letters := match[2], match[3]
+	return pulsarName{
+		epoch: strings.ToUpper(match[1]), digits: digits, letters: strings.ToUpper(letters),
+		cut:      text == digits+letters && len(text) == tempoNameLength && len(letters) == 1 && letters != strings.ToUpper(letters),
+		suffixed: !strings.HasSuffix(text, digits+letters),
+	}, true
 }
 
-// precessed moves a position from 1950 to 2000, at the rates of 1950.
-func (p position) precessed() position {
-	const years = 50
-	sin, cos := math.Sincos(p.ra / (24 * 60) * 2 * math.Pi)
-	p.ra += years * (3.075 + 1.336*sin*math.Tan(p.dec*math.Pi/180)) / 60
-	p.dec += years * 20.04 * cos / 3600
-	return p
-}
-
-// near reports whether two patches overlap, once widened by some minutes and degrees.
-func (p position) near(q position, minutes, degrees float64) bool {
-	return math.Abs(math.Remainder(p.ra-q.ra, 24*60)) < 1+minutes && math.Abs(p.dec-q.dec) < (p.height+q.height)/2+degrees
-}
-
-// samePulsar reports whether two names can be those of one pulsar.
-func samePulsar(a, b string) bool {
-	p, placedP := positionOf(a)
-	q, placedQ := positionOf(b)
-	if !placedP || !placedQ {
-		return strings.EqualFold(a, b)
+// samePlace reports whether two names are the same but for their letters.
+func (n pulsarName) samePlace(o pulsarName) bool {
+	if n.digits == o.digits && (n.epoch == o.epoch || n.epoch == "" || o.epoch == "") {
+		return true
 	}
-	if p.letters != q.letters && p.letters != "" && q.letters != "" {
+	older := func(a, b pulsarName) bool {
+		provisional := a.epoch == "J" && len(a.digits) == len("1939+21") && len(b.digits) == len("1939+2134") && strings.HasPrefix(b.digits, a.digits)
+		return b.epoch != "B" && (provisional || a.epoch != "J" && renamed(a.digits, b.digits))
+	}
+	return older(n, o) || older(o, n)
+}
+
+// predicts reports whether a model that names one pulsar is for the pulsar of another name. A name
+// with no letter may be that of a whole cluster, but a model with none is for its first pulsar.
+func predicts(model, wanted string) bool {
+	m, placedModel := parseName(model)
+	w, placedWanted := parseName(wanted)
+	switch {
+	case !placedModel || !placedWanted:
+		return strings.EqualFold(model, wanted)
+	case !m.samePlace(w):
 		return false
+	case m.cut && w.letters != "":
+		return len(w.letters) == 2 && strings.HasPrefix(w.letters, m.letters) || w == m
 	}
-	// Old names came from rough positions, so they get some room.
-	older := func(p, q position) bool {
-		return p.epoch != "J" && q.epoch != "B" && p.height == 1 && p.precessed().near(q, 0.5, 0.1)
+	return w.letters == "" || w.letters == m.letters || w.letters == "A" && m.letters == ""
+}
+
+// SameSource reports whether two recordings' names for their source mean the same.
+func SameSource(a, b string) bool {
+	m, placedA := parseName(a)
+	n, placedB := parseName(b)
+	return strings.EqualFold(a, b) || placedA && placedB && !m.suffixed && !n.suffixed && m.letters == n.letters && m.samePlace(n)
+}
+
+// farFrom reports whether a name is surely not that of a pulsar at which a telescope pointed.
+func (n pulsarName) farFrom(pointing signal.Position) bool {
+	// A name may be a degree out, and the coordinates of 1950 most of another.
+	const degrees = 3
+	number := func(from, to int) float64 {
+		v, _ := strconv.ParseFloat(n.digits[from:to], 64) // the pattern has checked them
+		return v
 	}
-	return p.near(q, -0.5, -1e-6) || older(p, q) || older(q, p)
+	dec := number(4, 7)
+	middle := signal.Position{RA: 15*number(0, 2) + number(2, 4)/4, Dec: dec + math.Copysign(0.5, dec)}
+	return middle.Separation(pointing) > degrees
 }

@@ -142,13 +142,18 @@ func (p *parser) next() []string {
 
 // A value that fills its columns touches the one before it. In tempo2's files a
 // residual of -10 or less does, and so does a site's name of five letters or more.
+// In TEMPO's, the date touches a name of ten.
 var (
+	nameAndDate        = regexp.MustCompile(`^(\S+?)(\d\d-[A-Za-z]{3}-\d\d)$`)
 	dopplerAndResidual = regexp.MustCompile(`^(-?\d*\.\d+)-\d+\.\d+$`)
 	spinAndSite        = regexp.MustCompile(`^(\d+\.\d+)([A-Za-z]\w\S{3,})$`)
 )
 
 func (p *parser) block(title []string) (b Block) {
 	first := p.read - 1
+	if parts := nameAndDate.FindStringSubmatch(title[0]); parts != nil {
+		title = slices.Replace(title, 0, 1, parts[1:]...)
+	}
 	if len(title) < 4 {
 		p.fail("expected a name, date, time and MJD")
 		return b

@@ -49,7 +49,7 @@ func TestFieldsThatTouch(t *testing.T) {
 
 func TestTempo2SiteNames(t *testing.T) {
 	for name, want := range map[string]string{"c": "vla", "q": "jodrell", "JBODFB": "jodrell", "w": "nancay", "STL_BAT": barycentre, "NARRABRI": "atca"} {
-		if got, known := siteNamed(name); !known || got != want {
+		if got := usualName(name); got != want {
 			t.Errorf("%s is %s, want %s", name, got, want)
 		}
 	}

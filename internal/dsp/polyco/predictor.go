@@ -3,6 +3,7 @@ package polyco
 import (
 	"math"
 	"math/big"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -12,19 +13,19 @@ import (
 
 // ParsePredictor reads a tempo2 predictor, whose segments are Chebyshev series in
 // time and frequency. It returns each as a Block for arrivals at one sky frequency.
+// Several predictors may follow each other.
 func ParsePredictor(text string, mhz float64) ([]Block, error) {
 	p, err := newParser(text, "predictor", "a tempo2 predictor, as written by tempo2 -pred")
 	if err != nil {
 		return nil, err
 	}
 	var blocks []Block
-	for range p.count(p.keyed("ChebyModelSet", 1)[0], MaxBytes) {
-		if blocks = append(blocks, p.segment(mhz)); p.err != nil {
-			break
+	for more := true; more; more = p.err == nil && slices.ContainsFunc(p.lines[p.read:], func(line string) bool { return strings.TrimSpace(line) != "" }) {
+		for range p.count(p.keyed("ChebyModelSet", 1)[0], MaxBytes) {
+			if blocks = append(blocks, p.segment(mhz)); p.err != nil {
+				break
+			}
 		}
-	}
-	if p.err == nil && p.next() != nil {
-		p.fail("there are more segments than the first line says")
 	}
 	if p.err != nil {
 		return nil, p.err

@@ -2,6 +2,7 @@ package polyco
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"strings"
 	"testing"
@@ -70,7 +71,7 @@ func TestEphemerides(t *testing.T) {
 	if dm, err := e.DM(); dm != 67.9 {
 		t.Errorf("the DM is %g, %v", dm, err)
 	}
-	for _, text := range []string{"", example, predictor, "F0 1\nDM inf\n"} {
+	for _, text := range []string{"", example, predictor, "F0 1\nDM inf\n", "F0 641,92\nDM 1\n"} {
 		if _, err := ParseEphemeris(text); !errors.Is(err, errs.Invalid) {
 			t.Errorf("%.30q: %v", text, err)
 		}
@@ -80,9 +81,37 @@ func TestEphemerides(t *testing.T) {
 func TestRequestsNameOneSiteThatTempo2Knows(t *testing.T) {
 	at := signal.FromMJD(60000, 0)
 	for site, want := range map[string]string{"Murriyang": "parkes ", "jbroach": "jbroach ", "k": "fast ", "DE601": "DE601 ", "": "", "x 1 2": "", "-f": ""} {
-		if got, err := Request(site, at, at, 1368, 1432); !strings.HasPrefix(got, want) || (err != nil) != (want == "") {
+		if got, err := Requests(site, at, at, 1368, 1432); !strings.HasPrefix(strings.Join(got, ""), want) || (err != nil) != (want == "") {
 			t.Errorf("for %q: %q, %v", site, got, err)
 		}
+	}
+}
+
+func TestNoRequestSpansALeapSecond(t *testing.T) {
+	const midnight = 57754 // which the leap second of 2016 came before
+	for _, c := range []struct {
+		from, to float64 // seconds after that
+		runs     int
+	}{{60, 61, 1}, {0, 1, 1}, {-30, -5, 1}, {-5000, -100, 1}, {-3000, 3000, 2}, {-0.5, 0.5, 2}} {
+		from, to := signal.FromMJD(midnight, c.from), signal.FromMJD(midnight, c.to)
+		requests, err := Requests("gbt", from, to, 1368, 1432)
+		if err != nil || len(requests) != c.runs {
+			t.Fatalf("%+v: %q, %v", c, requests, err)
+		}
+		var days []float64
+		for _, request := range requests {
+			var first, last float64
+			if _, err := fmt.Sscanf(request, "gbt %f %f", &first, &last); err != nil || first < midnight && last >= midnight {
+				t.Errorf("%+v: %q spans the leap second (%v)", c, request, err)
+			}
+			days = append(days, first, last)
+		}
+		if days[0] > mjdOf(from) || days[len(days)-1] < mjdOf(to) {
+			t.Errorf("%+v: %q do not cover it", c, requests)
+		}
+	}
+	if blocks, err := ParsePredictor(predictor+predictor, 1400); len(blocks) != 2 {
+		t.Errorf("two predictors gave %d blocks, %v", len(blocks), err)
 	}
 }
 

@@ -16,7 +16,7 @@ const barycentre = "barycentre"
 // 6, k and y to different sites, and these are read as in TEMPO, whose format a polyco is.
 type observatory struct{ usual, tempo2, others string }
 
-var observatories = []observatory{
+var observatories = append(lofarStations(), []observatory{
 	{barycentre, "@ bat stl_bat", "ssb bary barycenter"},
 	{"geocentre", "coe", "0 geo geocenter"},
 	{"gbt", "gbt 1 gb", "greenbank"},
@@ -49,6 +49,27 @@ var observatories = []observatory{
 	{"ata", "ata", ""},
 	{"kat-7", "kat-7 k7", "kat7"},
 	{"ooty", "ooty", "ort"},
+	{"jodrell-mk2", "jb_mkii h jbmk2 jb_mkii_rch jbmk2roach jb_mkii_dfb jbmk2dfb", "j2"},
+	{"jodrell-mk3", "mkiii jbmk3", ""},
+	{"jodrell-42ft", "jb_42ft jb42", ""},
+	{"gb20", "nrao20 gb20", ""},
+	{"utr-2", "utr-2 utr2", ""},
+	{"warkworth", "warkworth_30m wark30m", ""},
+}...)
+
+// lofarStations returns the stations that observe by themselves. Each has a field of low-band antennas and one of high-band.
+func lofarStations() (stations []observatory) {
+	for name, code := range map[string]string{
+		"de601": "ef", "de602": "uw", "de603": "tb", "de604": "po", "de605": "ju", "fr606": "fr", "se607": "on", "uk608": "uk",
+		"de609": "nd", "fi609": "fi", "pl610": "bo", "pl611": "la", "pl612": "ba", "ie613": "ie", "lv614": "ir",
+	} {
+		o := observatory{usual: name}
+		for _, field := range []string{"", "hba", "lba", "lbh"} {
+			o.tempo2 += name + field + " " + code + "lfr" + field + " "
+		}
+		stations = append(stations, o)
+	}
+	return stations
 }
 
 func (o observatory) names() []string {
@@ -67,17 +88,13 @@ func observatoryNamed(name string) (_ observatory, known bool) {
 	return observatory{usual: name}, false
 }
 
-// siteNamed returns the usual name of an observatory.
-func siteNamed(name string) (usual string, known bool) {
-	o, known := observatoryNamed(name)
-	return o.usual, known
+func usualName(site string) string {
+	o, _ := observatoryNamed(site)
+	return o.usual
 }
 
-// KnownSite reports whether a name is that of an observatory in the table.
-func KnownSite(name string) bool {
-	_, known := observatoryNamed(name)
-	return known
-}
+// SameSite reports whether two names are those of one observatory.
+func SameSite(a, b string) bool { return usualName(a) == usualName(b) }
 
 // Tempo2Site returns the name by which tempo2 and PSRCHIVE know a site: the same, where that will do.
 func Tempo2Site(name string) string {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
@@ -77,8 +78,8 @@ func fixed(turns wide) uint64 {
 func (r *Recipe) fold() error {
 	a := &r.Args
 	if a.NeedsPredictor() {
-		request, err := r.tempo2Request()
-		return cmp.Or(err, errs.Invalid.Errorf("nodes don't run tempo2, so an ephemeris needs its predictor too: use the command or Python, which make it, or give as predictor the t2pred.dat of tempo2 -f FILE -pred %q", request))
+		requests, err := r.tempo2Request()
+		return cmp.Or(err, errs.Invalid.Errorf("nodes don't run tempo2, so an ephemeris needs its predictor too: use the command or Python, which make it, or give as predictor the t2pred.dat of tempo2 -f FILE -pred \"%s\"", strings.Join(requests, `" followed by that of -pred "`)))
 	}
 	if (a.Period != 0) == a.predicted() || a.Period != 0 && a.Par != "" || a.Polyco != "" && a.Predictor != "" {
 		return errs.Invalid.Errorf("a profile needs the pulsar's phase from one source: give --par, --predictor, or either --period or --polyco")

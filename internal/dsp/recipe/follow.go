@@ -35,16 +35,16 @@ func (a Args) settleEphemeris() (Args, error) {
 // NeedsPredictor reports whether a client must run tempo2 before it submits the job. Nodes run no other programs.
 func (a Args) NeedsPredictor() bool { return a.Par != "" && !a.predicted() && a.Period == 0 }
 
-// Tempo2Request returns the argument of tempo2 -pred that makes the predictor for a job.
-func Tempo2Request(args Args, input signal.Meta) (string, error) {
+// Tempo2Request returns the arguments of tempo2 -pred that make a job's predictor, one for each run.
+func Tempo2Request(args Args, input signal.Meta) ([]string, error) {
 	r, err := resolveEdges(args, input, nil)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	return r.tempo2Request()
 }
 
-func (r *Recipe) tempo2Request() (string, error) {
+func (r *Recipe) tempo2Request() ([]string, error) {
 	// Times are seconds after the input's start, at the band's centre.
 	in, first, last := r.Input, math.Inf(1), math.Inf(-1)
 	for _, result := range r.Results {
@@ -52,12 +52,28 @@ func (r *Recipe) tempo2Request() (string, error) {
 		first, last = min(first, start), max(last, start+float64(result.Samples)/r.rate())
 	}
 	half := math.Abs(in.BWMHz) / 2
-	return polyco.Request(cmp.Or(r.Args.Site, in.Header["TELESCOPE"]),
+	return polyco.Requests(cmp.Or(r.Args.Site, in.Header["TELESCOPE"]),
 		in.Start.AddSamples(int64(first), 1), in.Start.AddSamples(int64(last), 1), in.FreqMHz-half, in.FreqMHz+half)
 }
 
 // phaseBlocks returns the polyco's or predictor's blocks for a signal's pulsar and site, in time order.
-func (a Args) phaseBlocks(m signal.Meta) (blocks []polyco.Block, err error) {
+func (a Args) phaseBlocks(m signal.Meta) ([]polyco.Block, error) {
+	blocks, err := a.allBlocks(m)
+	if err != nil || a.Definition == FirstDefinition && a.Predictor == "" {
+		return blocks, err
+	}
+	if blocks, err = polyco.ForPulsar(blocks, a.Pulsar, m); err != nil {
+		return nil, err
+	}
+	ephemeris, _ := polyco.ParseEphemeris(a.Par) // nil if there is none
+	if err := ephemeris.CheckPulsar(blocks[0]); err != nil {
+		return nil, err
+	}
+	return polyco.ForSite(blocks, a.Site, m)
+}
+
+// allBlocks returns the polyco's or predictor's blocks, in time order.
+func (a Args) allBlocks(m signal.Meta) (blocks []polyco.Block, err error) {
 	if a.Predictor != "" {
 		blocks, err = polyco.ParsePredictor(a.Predictor, m.FreqMHz)
 	} else {
@@ -73,12 +89,8 @@ func (a Args) phaseBlocks(m signal.Meta) (blocks []polyco.Block, err error) {
 		for i, b := range blocks {
 			blocks[i].Doppler, blocks[i].Mid = 0, b.Mid.AddSamples(leaps(m.Start)-leaps(b.Mid), 1)
 		}
-		return blocks, nil
 	}
-	if blocks, err = polyco.ForPulsar(blocks, cmp.Or(a.Pulsar, m.Header["SOURCE"]), a.Pulsar == ""); err != nil {
-		return nil, err
-	}
-	return polyco.ForSite(blocks, cmp.Or(a.Site, m.Header["TELESCOPE"]), a.Site == "")
+	return blocks, nil
 }
 
 // delayTo returns how much later, by its DM, a pulse arrives at some frequency than a result shows it.
@@ -106,6 +118,8 @@ func schedule(blocks []polyco.Block, m signal.Meta, seconds float64) (used []fol
 			change := apart / 2
 			if next := apart - blocks[i+1].Span/2; next <= b.Span/2 {
 				change = max(next, min(change, b.Span/2)) // they overlap, and one may be much the shorter
+			} else {
+				change = (next + b.Span/2) / 2
 			}
 			end = int64(max(0, min(math.Ceil((change-offset)/(1/m.Rate)), float64(end))))
 		}

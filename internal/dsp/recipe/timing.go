@@ -28,13 +28,23 @@ func NewTiming(args Args, profile signal.Meta, inputStart signal.Time) (*Timing,
 	if !args.predicted() {
 		return t, nil
 	}
-	blocks, err := args.phaseBlocks(profile)
+	blocks, err := args.allBlocks(profile) // the record has only those that the job chose
 	t.blocks = schedule(blocks, profile, 0)
 	return t, err
 }
 
 // Blocks returns those of the polyco or predictor that folded the profile, or none for a constant period.
 func (t *Timing) Blocks() []polyco.Block { return plainBlocks(t.blocks) }
+
+// BlocksAt returns a polyco's blocks moved in time, so that they predict arrivals at a sky frequency as the job did.
+func (t *Timing) BlocksAt(mhz float64) []polyco.Block {
+	blocks := t.Blocks()
+	for i, b := range blocks {
+		later := delayTo(t.profile, mhz) - delayTo(t.profile, b.FreqMHz)/(1+b.Doppler)
+		blocks[i].Mid, blocks[i].FreqMHz = b.Mid.AddSeconds(later), mhz
+	}
+	return blocks
+}
 
 // Epoch returns the instant at which bin 0 begins, in the turn that is nearest to the middle of a
 // sub-integration, and the apparent period then. The instant is that at a sky frequency, if the

@@ -14,11 +14,15 @@ func (s *Service) Tempo2Request(ctx context.Context, caller api.Caller, request 
 	if err == nil {
 		err = s.Store.MayRead(ctx, caller, input.Signal)
 	}
-	if err == nil {
-		needed.Pred, err = recipe.Tempo2Request(request.Args, input.Meta)
-	}
 	if err != nil {
 		return needed, err
+	}
+	runs, err := recipe.Tempo2Request(request.Args, input.Meta)
+	if err != nil {
+		return needed, err
+	}
+	if needed.Pred = runs[0]; len(runs) > 1 {
+		needed.AfterLeap = runs[1]
 	}
 	ephemeris, err := polyco.ParseEphemeris(request.Par)
 	needed.SpinHz = ephemeris.SpinHz()

@@ -6,10 +6,12 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/polyco"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -62,6 +64,31 @@ func difference(a, b signal.Meta) string {
 	return ""
 }
 
+// otherOrigin names a header key by which new samples are not from a signal's source or receiver.
+// They take the signal's header, so they may lack a key, but may not add or change one.
+func otherOrigin(stored, added signal.Meta) (key string) {
+	for _, rule := range []struct {
+		key  string
+		same func(a, b string) bool
+	}{
+		{"SOURCE", polyco.SameSource}, {"TELESCOPE", polyco.SameSite},
+		{"STATE", strings.EqualFold}, {"FD_POLN", strings.EqualFold}, {"BASIS", strings.EqualFold}, {"FD_HAND", strings.EqualFold},
+	} {
+		if value := added.Stated(rule.key); value != "" && !rule.same(stored.Stated(rule.key), value) {
+			return rule.key
+		}
+	}
+	const wander = 1.0 / 60 // degrees, of a telescope that is tracking
+	was, _ := stored.Pointing()
+	if is, known := added.Pointing(); known && is.Separation(was) > wander {
+		if is.Separation(signal.Position{RA: is.RA, Dec: was.Dec}) > wander {
+			return "DEC"
+		}
+		return "RA"
+	}
+	return ""
+}
+
 // followsOn reports whether samples start within half a sample of end, or don't say when.
 func followsOn(m signal.Meta, end signal.Time) bool {
 	return m.Start == (signal.Time{}) || math.Abs(m.Start.Sub(end)) <= max(0.5/m.Rate, 1e-12)
@@ -71,19 +98,26 @@ func followsOn(m signal.Meta, end signal.Time) bool {
 func missingBefore(v *version.Record, m signal.Meta) (int64, error) {
 	// A gap is stored as zeros. One far longer than the recording is a wrong time, or another observation.
 	const leastBytes, ratio = 64 << 20, 10
-	end := v.Start.AddSamples(v.Samples, v.Rate)
-	if followsOn(m, end) {
+	// Clients give times to the nanosecond, and each of two may be rounded.
+	const rounding = 1.001e-9
+	if m.Start == (signal.Time{}) {
 		return 0, nil
 	}
+	end := v.Start.AddSamples(v.Samples, v.Rate)
 	late := m.Start.Sub(end)
 	most := float64(8*leastBytes/(v.Coding.SampleBits()*int64(v.Streams())) + ratio*(v.Samples+m.Samples))
 	switch {
-	case late < 0:
+	case late < 0 && !followsOn(m, end):
 		return 0, errs.Invalid.Errorf("%s ends at %s but the new samples start at %s, %g s earlier: if they are not stored already, ingest them under another name", v.Ref(), end, m.Start, -late)
 	case late*v.Rate > most:
 		return 0, errs.Invalid.Errorf("%s ends at %s but the new samples start at %s, %g s later, and a gap here may last %.3g s at most: ingest them under another name", v.Ref(), end, m.Start, late, most/v.Rate)
 	}
-	return int64(math.Round(late * v.Rate)), nil
+	missing := max(0, int64(math.Round(late*v.Rate)))
+	nearest := v.Start.AddSamples(v.Samples+missing, v.Rate)
+	if shift := nearest.Sub(m.Start); math.Abs(shift) > rounding {
+		return 0, errs.Invalid.Errorf("the new samples start at %s, between two samples of %s, and appending would move them by %.3g s: ingest them under another name, or if their time is only rounded, give --start %s", m.Start, v.Ref(), shift, nearest)
+	}
+	return missing, nil
 }
 
 // follow makes v the continuation of base. The two share base's files.
@@ -94,6 +128,9 @@ func follow(v, base *version.Record, r api.IngestRequest, roster *replica.Roster
 	}
 	if differs := difference(base.Meta, r.Meta); differs != "" {
 		return errs.Invalid.Errorf("the new samples have another %s than %s: ingest them under another name", differs, base.Ref())
+	}
+	if key := otherOrigin(base.Meta, r.Meta); key != "" {
+		return errs.Invalid.Errorf("the new samples have %s %.60q, but %s has %.60q: ingest them under another name, or if theirs is wrong, give --header %[1]s=%.60[4]q", key, r.Meta.Header[key], base.Ref(), base.Header[key])
 	}
 	missing, err := missingBefore(base, r.Meta)
 	if err != nil {

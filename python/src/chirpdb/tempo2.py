@@ -22,9 +22,13 @@ def with_predictor(cluster: Cluster, request: dict[str, Any]) -> dict[str, Any]:
     if "par" not in request or request.keys() & {"predictor", "polyco", "period"}:
         return request
     needed = cluster.call("POST", "/v1/tempo2", request)
-    pred = needed["pred"]
+    runs = [needed[key] for key in ("pred", "pred_after_leap") if key in needed]
+    return request | {"predictor": "".join(_predict(request["par"], pred, needed["spin_hz"]) for pred in runs)}
+
+
+def _predict(par: str, pred: str, spin_hz: float) -> str:
     with tempfile.TemporaryDirectory(prefix="chirpdb-tempo2-") as directory:  # it writes files of fixed names
-        Path(directory, "pulsar.par").write_bytes(request["par"].encode())
+        Path(directory, "pulsar.par").write_bytes(par.encode())
         try:
             ran = subprocess.run(
                 ["tempo2", "-npsr", "1", "-f", "pulsar.par", "-pred", pred],
@@ -46,9 +50,9 @@ def with_predictor(cluster: Cluster, request: dict[str, Any]) -> dict[str, Any]:
             said = "; ".join([line for line in ran.stdout.splitlines() if line.strip() and not NOISE.search(line)][-4:])
             raise errors.Invalid(f"tempo2 made no predictor for {pred!r}: {said}; check the ephemeris and the site")
         misfit = MISFIT.search(ran.stdout)
-        if misfit and (turns := float(misfit[1]) * needed["spin_hz"]) > WORST_MISFIT:
+        if misfit and (turns := float(misfit[1]) * spin_hz) > WORST_MISFIT:
             raise errors.Invalid(
                 f"tempo2's predictor for {pred!r} misses the ephemeris by {turns:.2g} turns, which would smear "
                 "the pulse: check the site and the time, since this happens at the horizon, or give a predictor"
             )
-        return request | {"predictor": made.read_text()}
+        return made.read_text()

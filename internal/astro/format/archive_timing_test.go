@@ -1,0 +1,108 @@
+package format
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// binaryPolyco is for a pulsar in a tight orbit, as seen from a site at some frequency.
+func binaryPolyco(site string, mhz float64) string {
+	return fmt.Sprintf("1937+21 1-Mar-24 120000.00 60370.50000000000 48.9 0.500 -7.000\n1000.25 44.0 %s 60 3 %g\n0.0 0.0 0.016\n", site, mhz)
+}
+
+// folded returns a profile of six sub-integrations of 100 s, at 430 MHz.
+func folded(t *testing.T, header map[string]string, args recipe.Args) (Export, *recipe.Timing) {
+	t.Helper()
+	e := detected(signal.Profile, 1, 6*16)
+	m := &e.Meta
+	m.Bins, m.Rate, m.Folded, m.FreqMHz, m.Start, m.Header = 16, 0.16, 600, 430, signal.FromMJD(60370, 43200), header
+	m.Dedispersed = &signal.Dedispersion{DM: 48.9, ReferenceMHz: 440, Constant: recipe.DispersionConstant}
+	args.Output, args.Definition = signal.Profile, recipe.Definition
+	timing, err := recipe.NewTiming(args, *m, m.Start)
+	if err != nil {
+		t.Fatal(err)
+	}
+	e.Timing = func(context.Context) (*recipe.Timing, error) { return timing, nil }
+	return e, timing
+}
+
+// card returns the value of a key in a FITS file's first header that has it.
+func card(file []byte, key string) string {
+	_, rest, _ := bytes.Cut(file, fmt.Appendf(nil, "%-8s=", key))
+	return cardValue(string(rest[:71]))
+}
+
+func TestAnArchiveNamesTheTelescopeThatRecordedIt(t *testing.T) {
+	for telescope, want := range map[string]string{"DE601": "DE601", "IAR1": "IAR1", "unknown": "lofar", "": "lofar"} {
+		e, _ := folded(t, map[string]string{"TELESCOPE": telescope}, recipe.Args{Polyco: binaryPolyco("lofar", 430)})
+		if file, _ := written(t, e, "x.ar"); card(file, "TELESCOP") != want {
+			t.Errorf("a recording from %q is said to be from %q", telescope, card(file, "TELESCOP"))
+		}
+	}
+}
+
+// PSRCHIVE adds sub-integrations by the polyco's phases at their epochs, whatever its frequency.
+func TestAnArchivesPolycoHasPhaseZeroAtEachEpoch(t *testing.T) {
+	for _, mhz := range []float64{430, 1400, 0} {
+		e, timing := folded(t, nil, recipe.Args{Polyco: binaryPolyco("1", mhz)})
+		e.Meta.FreqMHz = 425 // as when a part of the band is exported
+		file, _ := written(t, e, "x.ar")
+		// The table's row ends with REF_MJD, REF_PHS, REF_F0, LGFITERR and the three coefficients.
+		at := bytes.Index(file, []byte("POLYCO"))
+		table := file[at-at%fitsBlock:]
+		var rowBytes int
+		if _, err := fmt.Sscan(card(table, "NAXIS1"), &rowBytes); err != nil {
+			t.Fatal(err)
+		}
+		end := bytes.Index(table, fmt.Appendf(nil, "%-80s", "END"))
+		row := table[end-end%fitsBlock+fitsBlock:][rowBytes-7*8:]
+		mid := signal.FromMJD(60370, math.Round((float64At(row, 0)-60370)*1e10)/1e10*86400)
+		for subint := range int64(6) {
+			epoch, _ := timing.Epoch(subint, 425)
+			minutes := epoch.Sub(mid) / 60
+			phase := float64At(row, 1) + 60*minutes*float64At(row, 2) + float64At(row, 4) + minutes*(float64At(row, 5)+minutes*float64At(row, 6))
+			if out := math.Remainder(phase, 1) / 44; math.Abs(out) > 1e-9 {
+				t.Errorf("by a polyco for %g MHz, epoch %d is %.3g s from phase 0", mhz, subint, out)
+			}
+		}
+	}
+}
+
+func TestAnArchiveHasThePulsarsPosition(t *testing.T) {
+	for name, c := range map[string]struct {
+		header map[string]string
+		par    string
+	}{
+		"in degrees":   {map[string]string{"RA": "294.91067", "DEC": "21.58309"}, ""},
+		"equatorial":   {map[string]string{"RA": "00:00:00.0", "DEC": "00:00:00.0"}, "F0 44\nRAJ 19:39:38.56\nDECJ +21:34:59.12\n"},
+		"ecliptic":     {nil, "F0 44\nELONG 301.9732445\nELAT 42.2967523\n"},
+		"as TEMPO has": {nil, "F0 44\nLAMBDA 301.9732445\nBETA 42.2967523\n"},
+	} {
+		e, _ := folded(t, c.header, recipe.Args{Polyco: binaryPolyco("1", 430), Par: c.par})
+		file, note := written(t, e, "x.ar")
+		if ra, dec := card(file, "RA"), card(file, "DEC"); !strings.HasPrefix(ra, "19:39:38.5") || !strings.HasPrefix(dec, "21:34:59.") || note != "" {
+			t.Errorf("%s: the archive is at %s %s, with the note %q", name, ra, dec, note)
+		}
+	}
+	e, _ := folded(t, nil, recipe.Args{Period: 1})
+	if _, note := written(t, e, "x.ar"); !strings.Contains(note, "position") {
+		t.Errorf("an archive with no position has the note %q", note)
+	}
+}
+
+func TestFilesForSearchesTakeAPositionInDegrees(t *testing.T) {
+	c := randomCodes(1, 4, 1, 1, 1, 32)
+	m := c.meta(signal.Filterbank, 1)
+	m.Header["RA"], m.Header["DEC"] = "292.5", "-0.5"
+	wantInFile(t, export(t, "x.sf", m, 0, 4, c.source), "-00:30:00.0000")
+	wantInFile(t, strings.TrimSuffix(export(t, "x.dat", m, 0, 4, c.source), "dat")+"inf", "19:30:00.0000")
+	m.Kind = signal.Voltage
+	wantInFile(t, export(t, "x.dada", m, 0, 4, c.source), "19:30:00.0000")
+}
