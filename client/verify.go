@@ -61,5 +61,6 @@ func (c *Client) Verify(ctx context.Context, s Signal) (Report, error) {
 		}
 		defer release()
 	}
-	return reference.Verify(ctx, recipe, s.Made.Result, c.Reader(input.Signal), readResponse, c.Reader(s))
+	recipe.InputWeights = input.Made != nil && input.HoldsWeights()
+	return reference.VerifyWithGaps(ctx, recipe, s.Made.Result, c.Reader(input.Signal), readResponse, c.Reader(s), c.GapReader(s))
 }

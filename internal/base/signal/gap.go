@@ -53,6 +53,20 @@ func (m Meta) GapBounds(from, to int64) Box {
 	return m.Range(from, to)
 }
 
+// SweepsGaps reports whether the signal's swept gaps move with frequency within its channels.
+func (m Meta) SweepsGaps() bool {
+	return m.Dedispersed != nil && !m.FromDetected() && m.Coding.Complex && m.FreqMHz > 0 && m.BWMHz != 0
+}
+
+// Counted returns a stored gap as it counts in the signal, and whether any of it does. Voltages
+// that say nothing of a sweep have no swept gaps, and only a swept gap lies beyond a signal's ends.
+func (m Meta) Counted(g Gap) (Gap, bool) {
+	if g.Swept = g.Swept && (m.SweepsGaps() || m.FromDetected()); g.Swept {
+		return g, true
+	}
+	return g.Clip(m.Range(0, m.Samples))
+}
+
 // ClipGaps appends to dst the parts of some gaps that lie in a box.
 func ClipGaps(dst, gaps []Gap, box Box) []Gap {
 	for _, g := range gaps {

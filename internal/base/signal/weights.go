@@ -1,11 +1,17 @@
 package signal
 
 // A filterbank or profile stores its weights as further float32 streams, one for
-// each channel, after those of its samples. Where none are stored they are 1.
+// each channel, after those of its samples. Where none are stored they are 1. Its spectrum
+// keeps them for the way back, as complex streams that have each weight in both parts.
+
+// HoldsWeights reports whether the signal has those streams.
+func (m Meta) HoldsWeights() bool {
+	return m.Kind.Detected() || m.Kind == Spectrum && Kind(m.Header[DetectedKey]).Detected()
+}
 
 // StoredStreams returns the number of streams, those of stored weights included.
 func (m Meta) StoredStreams() int {
-	if m.Kind.Detected() {
+	if m.HoldsWeights() {
 		return m.Streams() + m.NChan
 	}
 	return m.Streams()

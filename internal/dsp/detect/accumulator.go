@@ -18,7 +18,7 @@ type Accumulator struct {
 	env     flow.Env
 	part    Part
 	groups  span
-	results []partial
+	results []partial // for each of the part's boxes
 	tally   tally
 }
 
@@ -51,7 +51,7 @@ func (p *partial) group(i int64, width int) []float64 {
 func (d *Detector) Begin(task int, env flow.Env) *Accumulator {
 	a := &Accumulator{d: d, task: task, env: env, part: d.part(task)}
 	a.groups = d.groupsOf(a.part)
-	for i := range a.part.Boxes {
+	for i := range a.part.All() {
 		box := d.covered(i, a.part)
 		p := partial{spans: d.touched(i, box, d.bound(i, box)), before: []int64{0}}
 		for j, s := range p.spans {
@@ -63,6 +63,8 @@ func (d *Detector) Begin(task int, env flow.Env) *Accumulator {
 	return a
 }
 
+func (a *Accumulator) sumsOf(result int) *partial { return &a.results[result-a.part.Result] }
+
 func zeros(env flow.Env, n int64) []float64 {
 	values := signal.As[float64](env.Scratch(int(8 * n)))
 	clear(values)
@@ -73,7 +75,7 @@ func zeros(env flow.Env, n int64) []float64 {
 // on. q is the second polarisation, or nil. Sums depend, by rounding, on the
 // order of calls, so a task makes them in a fixed one.
 func (a *Accumulator) Add(result, channel int, at int64, p, q []complex64) {
-	d, sums := a.d, &a.results[result]
+	d, sums := a.d, a.sumsOf(result)
 	frames := d.placed(result, channel, signal.Box{From: at, To: at + int64(len(p))})
 	a.tally.covered += mark(d.seed, result, channel, frames.To) - mark(d.seed, result, channel, frames.From)
 	cells := sums.group(int64(channel/d.Group)-a.groups.from, d.width)
@@ -130,8 +132,8 @@ func energy(x []complex64) (sum float64) {
 	return sum
 }
 
-// Finish keeps the sums as one tile for each task of the last stage, and
-// returns the proof to give to Check.
+// Finish keeps the sums as one tile for each task of the last stage that takes
+// any, and returns the proof to give to Check.
 func (a *Accumulator) Finish(ctx context.Context) (flow.Proof, error) {
 	d := a.d
 	if d.weighted {
@@ -140,17 +142,21 @@ func (a *Accumulator) Finish(ctx context.Context) (flow.Proof, error) {
 		}
 		a.settleWeights()
 	}
-	layouts, sizes := make([]layout, d.reducers()), make([]int, d.reducers())
-	for reducer := range layouts {
-		layouts[reducer] = d.layout(a.task, a.part, reducer)
-		sizes[reducer] = layouts[reducer].bytes(d.width)
+	each := d.routes().tiles
+	layouts, sizes := make([]layout, len(a.results)*each), make([]int, len(a.results)*each)
+	for result := range a.part.All() {
+		for number, reducer := range d.reducersOf(result, a.part) {
+			number += (result - a.part.Result) * each
+			layouts[number] = d.layout(a.part, reducer)
+			sizes[number] = layouts[number].bytes(d.width)
+		}
 	}
-	for reducer, tile := range a.env.Keep(sizes) {
+	for number, tile := range a.env.Keep(sizes) {
 		if len(tile) == 0 {
 			continue
 		}
-		l, out := layouts[reducer], signal.As[float32](tile[proof.SealBytes:])
-		p := &a.results[l.result]
+		l, out := layouts[number], signal.As[float32](tile[proof.SealBytes:])
+		p := a.sumsOf(l.result)
 		for group, s := range l.runs() {
 			sums := p.group(group-a.groups.from, d.width)[p.cell(s.from)*int64(d.width):][:s.len()*int64(d.width)]
 			for i, v := range sums {
@@ -159,7 +165,7 @@ func (a *Accumulator) Finish(ctx context.Context) (flow.Proof, error) {
 			weigh(&a.tally, d.form(), mark(d.seed, l.result, int(group), -1), s.from, out[:len(sums)])
 			out = out[len(sums):]
 		}
-		proof.Seal(tile, int(d.seed), d.stage, a.task, reducer)
+		proof.Seal(tile, int(d.seed), d.stage, a.task, l.reducer)
 	}
 	return a.tally.encode(), nil
 }

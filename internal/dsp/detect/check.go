@@ -81,8 +81,9 @@ func weigh[T float32 | float64](t *tally, form cellForm, row uint64, sample int6
 // all its power reached the results.
 func (d *Detector) Check(accumulated, reduced []flow.Proof) error {
 	var covered uint64
-	for i, channels := range d.kept {
-		for channel, frames := range channels {
+	for i := range d.recipe.Results {
+		for channel := range d.recipe.Input.NChan {
+			frames := d.kept(i, channel)
 			covered += mark(d.seed, i, channel, frames.to) - mark(d.seed, i, channel, frames.from)
 		}
 	}

@@ -12,6 +12,9 @@
 package detect
 
 import (
+	"iter"
+	"sync"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
@@ -31,9 +34,29 @@ const (
 // consecutive input channels. Over all tasks, parts cover each result once.
 type Part struct {
 	Channel, Channels int
-	// Boxes has one entry for each result, of which the streams are ignored. They
-	// count the samples of Recipe.Voltages, from its y[First] on.
-	Boxes []signal.Box
+	// Boxes has one entry for each of some results, from Result on. Their streams are
+	// ignored. They count the samples of Recipe.Voltages, from its y[First] on.
+	Result int
+	Boxes  []signal.Box
+}
+
+// All yields the part's results, with the box of each.
+func (p Part) All() iter.Seq2[int, signal.Box] {
+	return func(yield func(int, signal.Box) bool) {
+		for i, box := range p.Boxes {
+			if !yield(p.Result+i, box) {
+				return
+			}
+		}
+	}
+}
+
+// Box returns the part's box of a result. It is empty if the part has none.
+func (p Part) Box(result int) signal.Box {
+	if result < p.Result || result >= p.Result+len(p.Boxes) {
+		return signal.Box{}
+	}
+	return p.Boxes[result-p.Result]
 }
 
 // Detector is the part of a flow.Program that makes detected results.
@@ -53,10 +76,8 @@ type Detector struct {
 	// Each result is cut into groupCuts x sampleCuts regions, one for each
 	// task of the last stage.
 	groupCuts, sampleCuts int
-	bounds                [][]region // by result and task: where its cells lie
+	routes                func() routes
 	cost, reduce          flow.Stage
-
-	kept [][]span // by result and channel: Result.Frames
 }
 
 // region is a rectangle of cells.
@@ -81,23 +102,13 @@ func New(recipe *recipe.Recipe, shape flow.Shape, stage, tasks int, part func(ta
 	} else if d.Fold != nil {
 		d.width++
 	}
-	var samples int64
-	d.kept = keptFrames(recipe)
-	for _, result := range d.kept {
-		for _, kept := range result {
-			samples += kept.len() * int64(recipe.Input.NPol)
-		}
-	}
+	d.routes = sync.OnceValue(func() routes { return d.findRoutes(tasks) })
 
-	d.bounds = make([][]region, len(recipe.Results))
 	var cells, mostCells int64
 	for task := range tasks {
 		p, n := part(task), int64(0)
-		for i := range p.Boxes {
-			box := d.covered(i, p)
-			bound := region{d.groupsOf(p), d.bound(i, box)}
-			d.bounds[i] = append(d.bounds[i], bound)
-			n += bound.groups.len() * d.mostSamples(i, box)
+		for result := range p.All() {
+			n += d.groupsOf(p).len() * d.mostSamples(result, d.covered(result, p))
 		}
 		cells, mostCells = cells+n, max(mostCells, n)
 	}
@@ -115,7 +126,7 @@ func New(recipe *recipe.Recipe, shape flow.Shape, stage, tasks int, part func(ta
 	seals := int64(d.reducers()) * proof.SealBytes
 	d.cost = flow.Stage{
 		KeepBytes: 4 * values,
-		Seconds:   float64(samples)*secondsPerSample + float64(values)*secondsPerValue,
+		Seconds:   float64(d.keptSamples())*secondsPerSample + float64(values)*secondsPerValue,
 		Memory:    (8+4)*mostCells*int64(d.width) + seals,
 	}
 	d.reduce.Name, d.reduce.Tasks = "reduce", d.reducers()
@@ -125,18 +136,22 @@ func New(recipe *recipe.Recipe, shape flow.Shape, stage, tasks int, part func(ta
 	return d
 }
 
-// keptFrames returns Result.Frames for each result and channel.
-func keptFrames(r *recipe.Recipe) [][]span {
+// kept returns the frames that count in a channel of a result.
+func (d *Detector) kept(result, channel int) (s span) {
+	s.from, s.to = d.recipe.Results[result].Frames(channel, 0)
+	return s
+}
+
+// keptSamples counts the voltages in those, over all streams and results.
+func (d *Detector) keptSamples() int64 {
 	type key struct{}
-	return recipe.Derived(r, key{}, func() (all [][]span) {
-		for i := range r.Results {
-			kept := make([]span, r.Input.NChan)
-			for channel := range kept {
-				kept[channel].from, kept[channel].to = r.Results[i].Frames(channel, 0)
+	return recipe.Derived(d.recipe, key{}, func() (samples int64) {
+		for result := range d.recipe.Results {
+			for channel := range d.recipe.Input.NChan {
+				samples += d.kept(result, channel).len() * int64(d.recipe.Input.NPol)
 			}
-			all = append(all, kept)
 		}
-		return all
+		return samples
 	})
 }
 
@@ -172,14 +187,19 @@ func (d *Detector) groupsOf(p Part) span {
 	return span{int64(p.Channel / d.Group), fft.CeilDiv(int64(p.Channel+p.Channels), int64(d.Group))}
 }
 
-func (d *Detector) reducers() int { return len(d.recipe.Results) * d.groupCuts * d.sampleCuts }
+// regions returns how many tasks of the last stage each result has.
+func (d *Detector) regions() int { return d.groupCuts * d.sampleCuts }
+
+func (d *Detector) reducers() int { return len(d.recipe.Results) * d.regions() }
+
+// share returns one of some equal parts of [0, n).
+func share(n int64, i, parts int) span {
+	return span{n * int64(i) / int64(parts), n * int64(i+1) / int64(parts)}
+}
 
 // region returns the cells that a task of the last stage stores.
 func (d *Detector) region(reducer int) (result int, cells region) {
-	share := func(n int64, i, parts int) span {
-		return span{n * int64(i) / int64(parts), n * int64(i+1) / int64(parts)}
-	}
-	result = reducer / (d.groupCuts * d.sampleCuts)
+	result = reducer / d.regions()
 	return result, region{
 		share(d.groups(), reducer/d.sampleCuts%d.groupCuts, d.groupCuts),
 		share(d.recipe.Results[result].Meta.Samples, reducer%d.sampleCuts, d.sampleCuts),
@@ -191,19 +211,3 @@ func (d *Detector) Cost() flow.Stage { return d.cost }
 
 // Stage describes the last stage, whose tasks Needs and Run take by index.
 func (d *Detector) Stage() flow.Stage { return d.reduce }
-
-// Needs lists the tiles that a task of the last stage fetches. Its index is
-// also its tile's number.
-func (d *Detector) Needs(reducer int) []flow.Need {
-	result, cells := d.region(reducer)
-	need := flow.Need{Stage: d.stage, From: len(d.bounds[result]), Tile: reducer}
-	for task, bound := range d.bounds[result] {
-		if bound.clip(cells).cells() > 0 {
-			need.From, need.To = min(need.From, task), task+1
-		}
-	}
-	if need.To == 0 {
-		return nil
-	}
-	return []flow.Need{need}
-}

@@ -16,17 +16,17 @@ const mostFetched = 1 << 15
 // layout lists the cells in one tile. After its seal, the tile has their
 // values as float32, group by group.
 type layout struct {
-	result int
-	groups span
-	spans  []span
+	result, reducer int
+	groups          span
+	spans           []span
 }
 
-func (d *Detector) layout(task int, p Part, reducer int) layout {
+func (d *Detector) layout(p Part, reducer int) layout {
 	result, cells := d.region(reducer)
-	if cells = cells.clip(d.bounds[result][task]); cells.cells() == 0 {
+	if cells = cells.clip(d.cellsOf(result, p)); cells.cells() == 0 {
 		return layout{}
 	}
-	return layout{result, cells.groups, d.touched(result, d.covered(result, p), cells.samples)}
+	return layout{result, reducer, cells.groups, d.touched(result, d.covered(result, p), cells.samples)}
 }
 
 // runs yields the group and samples of each run of cells, in the tile's order.
@@ -61,14 +61,8 @@ func (d *Detector) Run(ctx context.Context, reducer int, env flow.Env) (flow.Pro
 	for _, need := range d.Needs(reducer) {
 		for end := need.To; need.From < end; need.From = need.To {
 			need.To = min(end, need.From+mostFetched)
-			tiles, err := flow.FetchTiles(ctx, env, need)
-			if err != nil {
+			if err := d.addTiles(ctx, env, sums, need, reducer); err != nil {
 				return nil, err
-			}
-			for i, tile := range tiles {
-				if err := d.addTile(sums, tile, need.From+i, reducer); err != nil {
-					return nil, err
-				}
 			}
 		}
 	}
@@ -108,9 +102,26 @@ func store(ctx context.Context, env flow.Env, result int, m signal.Meta, box sig
 	return proof.Store(ctx, env, result, box, signal.As[byte](out[:values]))
 }
 
-// addTile adds what a task kept to the sums of a reducer's region.
+// addTiles fetches what some tasks kept for a reducer, and adds it to the sums of its region.
+func (d *Detector) addTiles(ctx context.Context, env flow.Env, sums []float64, need flow.Need, reducer int) error {
+	var parts []flow.Part
+	for task := need.From; task < need.To; task++ {
+		if tile, ok := d.tileFor(d.part(task), reducer); ok {
+			parts = append(parts, flow.Part{Task: flow.Task{Stage: need.Stage, Index: task}, Tile: tile, Bytes: flow.Rest})
+		}
+	}
+	if len(parts) == 0 {
+		return nil
+	}
+	tiles, err := env.Fetch(ctx, parts)
+	for i := 0; err == nil && i < len(tiles); i++ {
+		err = d.addTile(sums, tiles[i], parts[i].Index, reducer)
+	}
+	return err
+}
+
 func (d *Detector) addTile(sums []float64, tile []byte, task, reducer int) error {
-	l := d.layout(task, d.part(task), reducer)
+	l := d.layout(d.part(task), reducer)
 	if want := l.bytes(d.width); len(tile) != want {
 		return proof.Failed("the power sums of task %d are %d bytes, not %d", task, len(tile), want)
 	}

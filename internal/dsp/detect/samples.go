@@ -25,15 +25,15 @@ func (s span) cover(unit int64) span { return span{s.from / unit, fft.CeilDiv(s.
 
 // placed returns the frames that some of a channel's voltages make.
 func (d *Detector) placed(result, channel int, voltages signal.Box) signal.Box {
-	kept := d.kept[result][channel]
+	kept := d.kept(result, channel)
 	return voltages.Moved(0, kept.from).Clip(kept.from, kept.to)
 }
 
 // covered returns a box that holds the frames of all a part's channels.
 func (d *Detector) covered(result int, p Part) signal.Box {
-	all := d.placed(result, p.Channel, p.Boxes[result])
+	all := d.placed(result, p.Channel, p.Box(result))
 	for channel := p.Channel + 1; channel < p.Channel+p.Channels && d.Fold != nil; channel++ {
-		switch box := d.placed(result, channel, p.Boxes[result]); {
+		switch box := d.placed(result, channel, p.Box(result)); {
 		case all.Len() == 0:
 			all = box
 		case box.Len() > 0:

@@ -10,7 +10,7 @@ import (
 // leaveOutGaps lowers the weights of the task's part by the input's gaps and ends.
 func (a *Accumulator) leaveOutGaps(ctx context.Context) error {
 	npol := a.d.recipe.Input.NPol
-	for result := range a.part.Boxes {
+	for result := range a.part.All() {
 		box := a.d.covered(result, a.part)
 		if box.Len() == 0 {
 			continue
@@ -34,9 +34,9 @@ func (a *Accumulator) leaveOutGaps(ctx context.Context) error {
 
 // lose takes a loss from the weights of an input channel, within the task's part.
 func (a *Accumulator) lose(result, channel int, loss weight.Loss) {
-	d, sums := a.d, &a.results[result]
+	d, sums := a.d, a.sumsOf(result)
 	cells := sums.group(int64(channel/d.Group)-a.groups.from, d.width)
-	for from, to := range d.placed(result, channel, a.part.Boxes[result]).Clip(loss.Span()).Runs() {
+	for from, to := range d.placed(result, channel, a.part.Box(result)).Clip(loss.Span()).Runs() {
 		c := cursor{frame: from, average: int64(d.Average), fold: d.fold(result)}
 		for from < to {
 			sample, n := c.next(to - from)

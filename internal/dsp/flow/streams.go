@@ -6,18 +6,19 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
-// Streams stores a task's voltages, which are a box of each result. It opens a Writer
+// Streams stores a task's voltages, which are a box of each of some results. It opens a Writer
 // only for its first samples, so that a task holds no memory or files while it fetches.
 type Streams struct {
 	open    func(result int) (Writer, error)
 	free    func()
-	writers []Writer // by result; nil until then
+	writers []Writer // nil until then
+	first   int      // the result of the first writer
 }
 
-// NewStreams returns the streams for some boxes, which may be empty.
-func NewStreams(ctx context.Context, env Env, boxes []signal.Box) *Streams {
-	open := func(result int) (Writer, error) { return env.Stream(ctx, result, boxes[result]) }
-	return &Streams{open, env.Free, make([]Writer, len(boxes))}
+// NewStreams returns the streams for a box of each result from the first on. A box may be empty.
+func NewStreams(ctx context.Context, env Env, first int, boxes []signal.Box) *Streams {
+	open := func(result int) (Writer, error) { return env.Stream(ctx, result, boxes[result-first]) }
+	return &Streams{open, env.Free, make([]Writer, len(boxes)), first}
 }
 
 // Write takes the next samples of a result's box.
@@ -25,12 +26,13 @@ func (s *Streams) Write(result int, samples []complex64) (err error) {
 	if len(samples) == 0 {
 		return nil
 	}
-	if s.writers[result] == nil {
-		if s.writers[result], err = s.open(result); err != nil {
+	w := &s.writers[result-s.first]
+	if *w == nil {
+		if *w, err = s.open(result); err != nil {
 			return err
 		}
 	}
-	return s.writers[result].Write(samples)
+	return (*w).Write(samples)
 }
 
 // Close ends the task's work. It calls Env.Free, and returns once all the rows are durable.

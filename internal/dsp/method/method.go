@@ -11,7 +11,11 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/fine"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/subbands"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method/transpose"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/view"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/weight"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/zap"
 )
 
 // The methods' names, as users give them.
@@ -36,6 +40,22 @@ type Method struct {
 var All = []Method{
 	{Name: Subbands, Alias: "blocks", New: newSubbands},
 	{Name: Transpose, AllToAll: true, New: transpose.New},
+}
+
+// Program returns the method's program for a recipe, with all that no method knows of: the view,
+// interference, the check of amplitudes and the input's weights.
+func (m *Method) Program(r *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
+	return weight.Carrying(r, shape, func(shape flow.Shape) (flow.Program, error) {
+		return view.Program(r.View, shape, func(shape flow.Shape) (flow.Program, error) {
+			return zap.Program(r, shape, func(cleaned *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
+				program, err := m.New(cleaned, shape)
+				if err != nil {
+					return nil, err
+				}
+				return proof.WithAmplitudes(program, r), nil
+			})
+		})
+	})
 }
 
 // newSubbands picks between the programs for voltages and for finer channels.

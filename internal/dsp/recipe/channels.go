@@ -1,44 +1,38 @@
 package recipe
 
-import (
-	"math"
-	"slices"
-)
+import "math"
 
 // ChirpOf returns the chirp of one of the channels that are made from an input
 // channel. It is the input channel's, unless each channel of the result keeps its
 // own delay: then its Phase, Delay and Shift differ. With no DM it does nothing.
 func (r *Result) ChirpOf(channel, fine int) Chirp {
-	c := r.chirpOf(r.Chirps, r.filter, channel, fine)
+	c := r.chirpOf(r.Chirps, channel, fine)
 	if !r.filtered || r.Chirps == nil {
 		return c
 	}
-	done := r.Chirps[channel]
+	done := r.Chirps.At(channel)
 	whole := math.Round(c.Delay - done.Delay)
 	return Chirp{Shift: c.Shift - done.Shift + int64(whole), Delay: c.Delay - done.Delay - whole}
 }
 
 // SweepOf is to Sweeps what ChirpOf is to Chirps.
 func (r *Result) SweepOf(channel, fine int) Chirp {
-	return r.chirpOf(r.Sweeps, r.sweep, channel, fine)
+	return r.chirpOf(r.Sweeps, channel, fine)
 }
 
-func (r *Result) chirpOf(chirps []Chirp, d *dedispersion, channel, fine int) Chirp {
+func (r *Result) chirpOf(chirps *Chirps, channel, fine int) Chirp {
 	switch {
 	case chirps == nil:
 		return Chirp{}
 	case !r.ownDelays():
-		return chirps[channel]
+		return chirps.At(channel)
 	}
-	frame := r.Detection.Frame
-	// The limits were checked for the input channel, within which this reference lies.
-	c, _ := d.chirp(channel, d.centre(channel*frame+fine, len(chirps)*frame))
-	return c
+	return chirps.toOwn(channel, fine, r.Detection.Frame)
 }
 
 // ownDelays reports whether the result has fine channels that each keep their own delay.
 func (r *Result) ownDelays() bool {
-	return r.frame() > 1 && r.filter != nil && r.filter.want.ReferenceMHz == 0
+	return r.frame() > 1 && r.Chirps != nil && r.Chirps.referenceMHz == 0
 }
 
 // frame returns how many channels are made from each input channel.
@@ -60,7 +54,7 @@ func (r *Result) group() int {
 // reachOf returns how many samples before and after its own a sample of one
 // channel depends on, apart from ringing. One of them may be negative.
 func (r *Result) reachOf(channel, fine int) (head, tail int64) {
-	c, band := r.chirpOf(r.Chirps, r.filter, channel, fine), WholeBand
+	c, band := r.chirpOf(r.Chirps, channel, fine), WholeBand
 	if r.Detection != nil {
 		band = r.Detection.Window(fine).Support()
 	}
@@ -76,9 +70,26 @@ func (r *Result) Frames(channel, fine int) (from, to int64) {
 	if r.ragged == 0 {
 		return 0, r.Samples / frame
 	}
+	if r.kept != nil {
+		return r.kept[channel].From, r.kept[channel].To
+	}
 	head, tail := r.reachOf(channel, fine)
 	from = (max(0, min(head-r.First, r.Samples)) + frame - 1) / frame
 	return from, max(from, min(r.ragged-tail-r.First, r.Samples)/frame)
+}
+
+// tabulateFrames lists Frames for a trimmed profile with no finer channels. Planning asks for each many times.
+func (r *Recipe) tabulateFrames() error {
+	for i := range r.Results {
+		if result := &r.Results[i]; result.ragged != 0 && result.frame() == 1 {
+			kept := make([]Range[int64], r.Input.NChan)
+			for channel := range kept {
+				kept[channel].From, kept[channel].To = result.Frames(channel, 0)
+			}
+			result.kept = kept
+		}
+	}
+	return nil
 }
 
 // ends holds the extremes of reachOf over a result's channels.
@@ -112,7 +123,11 @@ func (r *Result) ends() ends {
 	// Delays run one way across an input channel, but its outer windows are narrower.
 	last := r.frame() - 1
 	fines := []int{0, last, 1, last - 1}[:min(4, last+1)]
-	for channel := range max(1, len(r.Chirps)) {
+	channels := 1
+	if r.Chirps != nil {
+		channels = len(r.Chirps.unit)
+	}
+	for channel := range channels {
 		for _, fine := range fines {
 			head, tail := r.reachOf(channel, fine)
 			e = e.with(ends{head, head, tail, tail, head + tail})
@@ -124,11 +139,13 @@ func (r *Result) ends() ends {
 // Reach bounds how many samples before and after its own a sample of the result,
 // or its weight, depends on in any channel. Neither is negative.
 func (r *Result) Reach() (head, tail int64) {
-	head, tail = Reach(slices.Concat(r.Chirps, r.Sweeps))
+	head, tail = r.Chirps.Reach()
+	before, after := r.Sweeps.Reach()
+	head, tail = max(head, before), max(tail, after)
 	if r.ownDelays() {
 		// A fine channel's reference lies within its input channel, so it moves the
 		// delays by less than the whole sweep across that.
-		sweep := r.filter.longestSweep()
+		sweep := r.Chirps.longestSweep()
 		head, tail = head+sweep, tail+sweep
 	}
 	return head, tail

@@ -38,7 +38,7 @@ func TestChirpCheckValues(t *testing.T) {
 	} {
 		length := int64(math.Abs(c.bw))
 		r := mustResolve(t, Args{Op: Dedisperse, DMs: []float64{c.dm}, Edges: Wrap}, voltages(c.freq, c.bw, 1, length))
-		if got := r.Results[0].Chirps[0].At((int64(c.nu)+length)%length, length); cmplx.Abs(got-c.want) > 2e-7 {
+		if got := r.Results[0].Chirps.At(0).At((int64(c.nu)+length)%length, length); cmplx.Abs(got-c.want) > 2e-7 {
 			t.Errorf("%+v: got %.7f", c, got)
 		}
 	}

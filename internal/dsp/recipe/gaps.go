@@ -16,18 +16,21 @@ const maxLaps = 64
 
 // SetGaps tells the recipe that the stored signal has gaps, and how to find them.
 func (r *Recipe) SetGaps(gaps signal.GapReader) (err error) {
-	if r.Response != nil && r.Response.Coding.Complex && r.StoresWeights() {
-		return errs.Invalid.Errorf("the signal has gaps or parts to leave out, and a complex response can move them in time, so the weights of a %s can't be known: give a real response, with any dispersion as --dm", r.Args.Output)
+	if err := r.checkUnmoved(); err != nil {
+		return err
 	}
 	r.remembering() // afresh
 	if r.Gaps = gaps; r.View != nil {
 		r.Gaps = r.View.Gaps(gaps)
 	}
+	var swept *alignment
+	if in, first := r.Input, &r.Results[0]; in.SweepsGaps() {
+		swept = newAlignment(in, r.rate(), nil, first.Meta.Dedispersed.ReferenceMHz, first.group(), 0, in.NChan)
+	}
 	for i := range r.Results {
 		result := &r.Results[i]
-		if sweeps(r.Input) {
-			result.sweep = &dedispersion{input: &r.Input, rate: r.rate(), want: *result.Meta.Dedispersed}
-			if result.Sweeps, err = result.sweep.chirps(result.group()); err != nil {
+		if swept != nil {
+			if result.Sweeps, err = swept.chirps(result.Meta.Dedispersed.DM); err != nil {
 				return err
 			}
 		}
@@ -38,18 +41,36 @@ func (r *Recipe) SetGaps(gaps signal.GapReader) (err error) {
 	return nil
 }
 
-// sweeps reports whether a signal's swept gaps move with frequency within its channels.
-func sweeps(m signal.Meta) bool {
-	return m.Dedispersed != nil && !m.FromDetected() && m.Coding.Complex && positive(m.FreqMHz) && m.BWMHz != 0
+// SetWeights tells the recipe that the stored signal stores weights.
+func (r *Recipe) SetWeights() error {
+	switch r.InputWeights = true; {
+	case !r.CarriesWeights():
+		return errs.Invalid.Errorf("the signal holds detected power with weights, which this job's result could not keep: filter a filterbank or profile, or take its fft and then the ifft of that, by the latest definition")
+	case r.Input.Kind == signal.Filterbank: // a profile's count its spectra, even if none was lost
+		return r.checkUnmoved()
+	}
+	return nil
 }
 
-// Sweeps returns, for each channel, the chirp of all the dispersion that has been
-// removed from a signal. Its swept gaps follow them. It is nil if they don't apply.
-func Sweeps(m signal.Meta) ([]Chirp, error) {
-	if !sweeps(m) {
+// CarriesWeights reports whether the result is to store the input's weights, unchanged.
+func (r *Recipe) CarriesWeights() bool { return r.InputWeights && r.Results[0].Meta.HoldsWeights() }
+
+// checkUnmoved refuses to weigh power through a response that may have delays of its own.
+func (r *Recipe) checkUnmoved() error {
+	if kind := r.Results[0].Meta.Kind; r.Response != nil && r.Response.Coding.Complex && kind.Detected() && r.Args.Definition > FirstDefinition {
+		return errs.Invalid.Errorf("the signal has gaps or parts to leave out, and a complex response can move them in time, so the weights of a %s can't be known: give a real response, with any dispersion as --dm", kind)
+	}
+	return nil
+}
+
+// Sweeps returns, for the channels of a box, the chirps of all the dispersion that has been
+// removed from a signal. Its swept gaps follow them. They are nil if they don't apply.
+func Sweeps(m signal.Meta, box signal.Box) (*Chirps, error) {
+	if !m.SweepsGaps() {
 		return nil, nil
 	}
-	return (&dedispersion{input: &m, rate: m.Rate, want: *m.Dedispersed}).chirps(1)
+	first, end := box.Stream/m.NPol, (box.Stream+box.Streams+m.NPol-1)/m.NPol
+	return newAlignment(m, m.Rate, nil, m.Dedispersed.ReferenceMHz, 1, first, end).chirps(m.Dedispersed.DM)
 }
 
 // Weighted reports whether the job detects power, and some of its frames may

@@ -71,15 +71,20 @@ type Recipe struct {
 	Response *signal.Meta // of Length samples, for Filter
 	Length   int64
 	Results  []Result // one for each DM
+	// Realigned says that the request had no DM, and Args has the input's: see keepReference.
+	Realigned bool
 	// Gaps finds the gaps of the input. It is nil if there are none: see SetGaps.
 	Gaps signal.GapReader
+	// InputWeights says that the input may store weights: see SetWeights.
+	InputWeights bool
 	// Zap is nil unless interference is to be left out. What that turns out to be is known only
 	// while a job runs, when package zap sets Notches to find those within a box. Blanks are among
 	// them if frames are dropped, and otherwise among the Gaps.
 	Zap     *Zap
 	Notches func(context.Context, signal.Box) ([]Notch, error)
 
-	stretch [2]int64 // of y, outside which nothing is kept
+	alignment *alignment // of every result's Chirps; nil until the first is made
+	stretch   [2]int64   // of y, outside which nothing is kept
 	// whole is the recipe of which this is one step, if it is: see Whole.
 	whole       *Recipe
 	firstResult int
@@ -103,19 +108,17 @@ type Result struct {
 	// In a trimmed profile, First may be negative and Samples more than Length.
 	// Each channel then uses only its own Frames, and methods take Recipe.Voltages.
 	First, Samples int64
-	// Chirps has one entry for each input channel, or is nil if there is no DM.
-	// Fine channels have their own: see ChirpOf.
-	Chirps []Chirp
+	// Chirps is nil if there is no DM. Fine channels have their own: see ChirpOf.
+	Chirps *Chirps
 	// Sweeps stands for Chirps in the weights of the input's swept gaps. It is nil
 	// unless the input is dedispersed, and has gaps.
-	Sweeps []Chirp
+	Sweeps *Chirps
 	// Detection is nil if y itself is stored.
 	Detection *Detection
 
-	// filter and sweep made Chirps and Sweeps.
-	filter, sweep *dedispersion
 	// ragged is the input's length if each channel keeps its own frames, and otherwise 0.
 	ragged int64
+	kept   []Range[int64] // see tabulateFrames
 	// filtered says that Chirps have been applied already: see Channelling.
 	filtered bool
 }

@@ -20,7 +20,7 @@ func Resolve(args Args, input signal.Meta, response *signal.Meta) (*Recipe, erro
 	if err != nil {
 		return nil, err
 	}
-	return r.remembering().complete(r.checkResponse, r.detect, r.zap)
+	return r.remembering().complete(r.checkResponse, r.detect, r.tabulateFrames, r.zap)
 }
 
 // resolveEdges goes as far as to say which times each result covers.
@@ -30,7 +30,7 @@ func resolveEdges(args Args, input signal.Meta, response *signal.Meta) (*Recipe,
 		return nil, err
 	}
 	r := &Recipe{Args: args, Input: input, Response: response}
-	return r.complete(r.selectBand, r.checkInput, r.checkDetection, r.selectTime, r.makeResults, r.fitEdges)
+	return r.complete(r.selectBand, r.checkInput, r.checkDetection, r.keepReference, r.checkChannels, r.selectTime, r.checkVolume, r.makeResults, r.fitEdges)
 }
 
 func (r *Recipe) complete(steps ...func() error) (*Recipe, error) {
@@ -107,6 +107,17 @@ func (r *Recipe) checkBand() error {
 	return nil
 }
 
+// keepReference dedisperses again, at the same DM, voltages that are referred to each channel's centre and are to make other
+// channels. Those have other centres, and no description could say that they kept the input's delays.
+func (r *Recipe) keepReference() error {
+	a, done := &r.Args, r.Input.Dedispersed
+	if len(a.DMs) > 0 || done == nil || done.ReferenceMHz != 0 || !a.Output.Detected() || a.Channels == r.Input.NChan || a.Definition == FirstDefinition {
+		return nil
+	}
+	a.DMs, a.Reference, r.Realigned = []float64{done.DM}, Channel, true
+	return r.checkBand()
+}
+
 // withKey returns a copy of a header with one key set.
 func withKey(header map[string]string, key, value string) map[string]string {
 	out := make(map[string]string, len(header)+1)
@@ -141,8 +152,10 @@ func (r *Recipe) resultAt(dm float64) (Result, error) {
 		return result, err
 	}
 	result.Meta.Dedispersed = &signal.Dedispersion{DM: dm, ReferenceMHz: reference, Constant: DispersionConstant}
-	result.filter = &dedispersion{input: &r.Input, rate: r.rate(), done: r.Input.Dedispersed, want: *result.Meta.Dedispersed}
-	result.Chirps, err = result.filter.chirps(result.group())
+	if r.alignment == nil {
+		r.alignment = newAlignment(r.Input, r.rate(), r.Input.Dedispersed, reference, result.group(), 0, r.Input.NChan)
+	}
+	result.Chirps, err = r.alignment.chirps(dm)
 	return result, err
 }
 

@@ -1,7 +1,7 @@
 package recipe
 
 import (
-	"slices"
+	"math"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
@@ -38,22 +38,19 @@ func (r *Recipe) voltages() *Recipe {
 
 // staggered returns the result with each channel moved to begin at its own first frame.
 func (r *Result) staggered() Result {
-	s := Result{Meta: r.Meta, Detection: r.Detection, Chirps: slices.Clone(r.Chirps)}
-	for channel := range s.Chirps {
-		from, to := r.Frames(channel, 0)
-		if s.Samples = max(s.Samples, to-from); from < to {
-			s.Chirps[channel].Shift += r.First + from
-		} else {
-			s.Chirps[channel].Shift = 0
+	chirps := *r.Chirps
+	s := Result{Meta: r.Meta, Detection: r.Detection, Chirps: &chirps, First: math.MaxInt64}
+	moved := func(channel int, own int64) int64 {
+		if kept := r.kept[channel]; kept.From < kept.To {
+			return own + r.First + kept.From
 		}
+		return 0
 	}
-	s.First = s.Chirps[0].Shift
-	for _, c := range s.Chirps {
-		s.First = min(s.First, c.Shift)
+	for channel, kept := range r.kept {
+		s.Samples, s.First = max(s.Samples, kept.To-kept.From), min(s.First, moved(channel, r.Chirps.Shift(channel)))
 	}
-	for channel := range s.Chirps {
-		s.Chirps[channel].Shift -= s.First
-	}
+	first := s.First
+	chirps.shift = func(channel int, own int64) int64 { return moved(channel, own) - first }
 	return s
 }
 

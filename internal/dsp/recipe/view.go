@@ -123,6 +123,9 @@ func (v *View) takeChannels(first, end int) {
 
 // cut keeps only some of the view's samples.
 func (v *View) cut(from, to int64) {
+	if v.Meta.Kind == signal.Profile && v.Meta.Folded > 0 {
+		v.Meta.Folded = v.Meta.SecondsBefore(to) - v.Meta.SecondsBefore(from)
+	}
 	v.First, v.Meta.Samples, v.Meta.Start = from, to-from, v.Meta.Start.AddSamples(from, v.Meta.Rate)
 }
 
@@ -172,13 +175,18 @@ func (v *View) Gaps(stored signal.GapReader) signal.GapReader {
 	}
 }
 
-// Reads returns the box of the stored signal outside which the job reads nothing.
-func (r *Recipe) Reads() signal.Box {
-	all := r.Input.Range(0, r.Input.Samples)
+// Stored describes the stored signal, and returns its samples from which a box of the Input is made.
+func (r *Recipe) Stored(box signal.Box) (signal.Meta, signal.Box) {
 	if r.View == nil {
-		return all
+		return r.Input, box
 	}
-	return r.View.Source(all)
+	return r.View.Stored, r.View.Source(box)
+}
+
+// Reads returns the box of the stored signal outside which the job reads no samples.
+func (r *Recipe) Reads() signal.Box {
+	_, box := r.Stored(r.Input.Range(0, r.Input.Samples))
+	return box
 }
 
 // selectBand makes the selected band the job's input.

@@ -41,8 +41,10 @@ func (j *job) verify(ctx context.Context, stored Reader) (Report, error) {
 	if err := j.run(ctx, j.compareWith(j.stored)); err != nil {
 		return Report{}, err
 	}
-	if err := j.measureChannel(ctx); err != nil {
-		return Report{}, err
+	for _, step := range []func(context.Context) error{j.measureChannel, j.compareCarried, j.compareGaps} {
+		if err := step(ctx); err != nil {
+			return Report{}, err
+		}
 	}
 	j.norm = j.scale()
 	return j.report()

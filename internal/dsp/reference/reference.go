@@ -42,10 +42,16 @@ func Compute(ctx context.Context, r *recipe.Recipe, result int, input, response 
 // It uses all cores, and 16 bytes for each sample of a stream. What doesn't
 // fit in half the available memory, or half of GOMEMLIMIT, goes to TMPDIR.
 func Verify(ctx context.Context, r *recipe.Recipe, result int, input, response, stored Reader) (Report, error) {
+	return VerifyWithGaps(ctx, r, result, input, response, stored, nil)
+}
+
+// VerifyWithGaps is Verify, and also compares the weights that the result's own gaps give it, unless their reader is nil.
+func VerifyWithGaps(ctx context.Context, r *recipe.Recipe, result int, input, response, stored Reader, gaps signal.GapReader) (Report, error) {
 	j, err := newJob(r, result, input, response)
 	if err != nil {
 		return Report{}, err
 	}
+	j.storedGaps = gaps
 	return j.verify(ctx, stored)
 }
 
@@ -56,9 +62,10 @@ type job struct {
 	index           int
 	result          recipe.Result
 	input, response Reader
-	stored          Reader       // nil unless a result is being compared
-	gaps            []signal.Gap // of the input, if they have weights
-	leftOut         []leftOut    // by input channel, if the recipe has a Zap
+	stored          Reader           // nil unless a result is being compared
+	storedGaps      signal.GapReader // likewise, and nil unless its gaps are too
+	gaps            []signal.Gap     // of the input, if they have weights
+	leftOut         []leftOut        // by input channel, if the recipe has a Zap
 
 	mu           sync.Mutex // guards the rest
 	inputEnergy  float64
@@ -67,7 +74,7 @@ type job struct {
 	compared     int64
 	// Of detected power, leaving out cross terms: the reference's sum, and its largest value.
 	powerSum, powerPeak float64
-	// As wrong and norm, for the weights of detected power.
+	// As wrong and norm, for the weights.
 	weightsWrong, weightsNorm float64
 }
 

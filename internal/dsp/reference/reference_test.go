@@ -108,7 +108,7 @@ func TestFilterAgreesWithChirps(t *testing.T) {
 		channel, from := rng.IntN(m.NChan), rng.Int64N(r.Length)
 		got := make([]complex128, min(5000, r.Length-from))
 		_ = newDispersion(r, 0, channel, 0, r.Length).read(t.Context(), from, got)
-		chirp := r.Results[0].Chirps[channel]
+		chirp := r.Results[0].Chirps.At(channel)
 		for i, h := range got {
 			if d := cmplx.Abs(h - chirp.At(from+int64(i), r.Length)); d > 1e-9+2e-15*math.Abs(chirp.A) {
 				t.Fatalf("%+v on %+v: channel %d, bin %d differs by %g", args, m, channel, from+int64(i), d)

@@ -26,11 +26,11 @@ func GapsOfCopy(ctx context.Context, m signal.Meta, from, to int64, read signal.
 
 // touching returns the gaps among some samples, and the swept ones within a sweep of them.
 func touching(ctx context.Context, m signal.Meta, from, to int64, read signal.GapReader) (gaps []signal.Gap, _ error) {
-	sweeps, err := recipe.Sweeps(m)
+	sweeps, err := recipe.Sweeps(m, m.Range(from, to))
 	if err != nil {
 		return nil, err
 	}
-	head, tail := recipe.Reach(sweeps)
+	head, tail := sweeps.Reach()
 	found, err := read(ctx, m.Range(from-head, to+tail))
 	for _, g := range found {
 		if inside, ok := g.Clip(m.Range(from, to)); g.Swept {

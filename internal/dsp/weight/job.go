@@ -4,7 +4,6 @@ import (
 	"context"
 	"iter"
 	"math"
-	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -39,23 +38,6 @@ func lapGaps(ctx context.Context, r *recipe.Recipe, box signal.Box, origin int64
 		gaps[i].From, gaps[i].To = origin+gaps[i].From/step, origin+(gaps[i].To+step-1)/step
 	}
 	return gaps, err
-}
-
-// inputGaps returns the input's gaps within a box of the transform's samples. If
-// the input wraps, so do they.
-func inputGaps(ctx context.Context, r *recipe.Recipe, box signal.Box) (all []signal.Gap, _ error) {
-	for origin := range origins(r, box) {
-		part := box
-		if origin != 0 { // the first lap keeps the swept gaps beyond its ends
-			part = box.Clip(origin, origin+r.Length)
-		}
-		gaps, err := lapGaps(ctx, r, part, origin)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, gaps...)
-	}
-	return all, nil
 }
 
 // Invalid is the invalid input behind some voltages of a result that is to be detected.
@@ -193,58 +175,4 @@ func outside(gaps []signal.Gap, from, to int64) (parts []stretch) {
 // ofStream returns one stream's gaps, with those that overlap joined.
 func ofStream(gaps []signal.Gap, stream int) []signal.Gap {
 	return signal.MergeGaps(signal.ClipGaps(nil, gaps, signal.Box{Stream: stream, Streams: 1, From: math.MinInt64, To: math.MaxInt64}))
-}
-
-// Inherited returns the gaps to keep with one stored box of a result. Over all
-// its boxes, each stream gets each of the input's gaps once.
-func Inherited(ctx context.Context, r *recipe.Recipe, result int, box signal.Box) ([]signal.Gap, error) {
-	res := &r.Results[result]
-	m := res.Meta
-	if box = m.SamplesIn(box); r.Gaps == nil || box.Streams == 0 {
-		return nil, nil
-	}
-	// One stored sample stands for so many voltages, and so many streams of the input make so many of the result.
-	voltages, from, made := int64(1), 1, 1
-	if d := res.Detection; d != nil {
-		voltages, from, made = int64(d.Frame)*int64(d.Average), d.Group*r.Input.NPol, d.Frame*d.Products
-		if d.Fold != nil {
-			voltages = int64(d.Frame) * d.Fold.Subint
-		}
-	}
-	bins := int64(max(1, m.Bins)) // a profile's samples divide the time of a sub-integration evenly
-	place := func(voltage int64) float64 { return float64(voltage-res.First) * float64(bins) / float64(voltages) }
-
-	head, tail := res.Reach()
-	near := signal.Box{Stream: box.Stream / made * from, From: res.First + box.From/bins*voltages - head, To: res.First + (box.To+bins-1)/bins*voltages + tail}
-	near.Streams = (box.Stream+box.Streams+made-1)/made*from - near.Stream
-	gaps, err := inputGaps(ctx, r, near)
-	if err != nil {
-		return nil, err
-	}
-	own := m.GapBounds(box.From, box.To)
-	own.Stream, own.Streams = box.Stream, box.Streams
-	var kept []signal.Gap
-	for _, g := range gaps {
-		switch {
-		case g.Swept || res.Chirps == nil:
-		case r.Input.Dedispersed == nil:
-			g.Swept = true
-		default:
-			// It arose after an earlier dedispersion, so the result's DM doesn't give its
-			// sweep. It grows to hold every sample that it touches.
-			head, tail := recipe.Reach(res.Chirps)
-			g.From, g.To = g.From-tail, g.To+head
-		}
-		g.Weighed = r.StoresWeights()
-		g.Inherited, g.From, g.To = true, int64(math.Floor(place(g.From))), int64(math.Ceil(place(g.To)))
-		g.Stream, g.Streams = g.Stream/from*made, ((g.Stream+g.Streams+from-1)/from-g.Stream/from)*made
-		if g, ok := g.Clip(own); ok {
-			kept = append(kept, g)
-		}
-	}
-	// Stripes share their range, so a gap goes to the one that holds its start.
-	return slices.DeleteFunc(signal.MergeGaps(kept), func(g signal.Gap) bool {
-		start := max(box.From, min(g.From, box.To-1))
-		return box.Clip(start, start+1).Len() == 0
-	}), nil
 }

@@ -15,7 +15,7 @@ type Reader = func(ctx context.Context, box signal.Box, dst []float32) error
 // Gaps is the gaps that lower the weights of some samples of a stored signal.
 type Gaps struct {
 	npol         int
-	sweeps       []recipe.Chirp
+	sweeps       *recipe.Chirps
 	plain, swept []signal.Gap
 }
 
@@ -25,11 +25,11 @@ func GapsOf(ctx context.Context, m signal.Meta, read signal.GapReader, box signa
 	if m.Kind == signal.Spectrum || read == nil {
 		return Gaps{}, nil
 	}
-	sweeps, err := recipe.Sweeps(m)
+	sweeps, err := recipe.Sweeps(m, box)
 	if err != nil {
 		return Gaps{}, err
 	}
-	head, tail := recipe.Reach(sweeps)
+	head, tail := sweeps.Reach()
 	box.From, box.To = box.From-head, box.To+tail
 	gaps, err := read(ctx, box)
 	found := Gaps{npol: m.NPol, sweeps: sweeps}
@@ -59,9 +59,10 @@ func (s Gaps) Losses(stream int, bands ...recipe.Passband) iter.Seq2[int, Loss] 
 		}
 		valid := outside(plain, -signal.Far, signal.Far)
 		for _, g := range ofStream(s.swept, stream) {
+			swept := stretch{g.From, g.To, s.sweeps.At(stream / s.npol)}
 			for _, rest := range valid {
 				for i, band := range bands {
-					for loss := range overlap(rest, stretch{g.From, g.To, s.sweeps[stream/s.npol]}, band, 1) {
+					for loss := range overlap(rest, swept, band, 1) {
 						if !yield(i, loss) {
 							return
 						}

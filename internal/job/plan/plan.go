@@ -34,6 +34,8 @@ type Piece struct {
 
 // Request is all that the planner knows.
 type Request struct {
+	// Tables is the memory that each of the job's nodes needs beside its tasks and tiles.
+	Tables int64
 	Nodes  []load.Report // one for every node that is up
 	Pieces []Piece
 	// Spared lists the nodes to keep off. See the function of that name.

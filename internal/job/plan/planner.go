@@ -312,7 +312,7 @@ func (s *Planner) Fit(t *Alternatives, alt int, ids, cached []int) (Choice, erro
 	return out, nil
 }
 
-// memory returns the bytes of tiles and of running tasks on each of a plan's nodes.
+// memory returns the bytes of tiles, running tasks and tables on each of a plan's nodes.
 func (s *Planner) memory(c *candidate) int64 {
 	var kept, working float64
 	nodes, slots := float64(len(c.nodes)), s.nodes[c.nodes[0]].slots
@@ -320,7 +320,7 @@ func (s *Planner) memory(c *candidate) int64 {
 		kept += heldFraction(c.stages, k, 1/nodes, slots) * float64(st.KeepBytes)
 		working = max(working, float64(st.Memory)*min(float64(st.Tasks)/nodes, s.mostCores))
 	}
-	return int64(kept + working)
+	return int64(kept+working) + s.request.Tables
 }
 
 // disk returns the room that a plan needs on all nodes together. Spilled tiles take none once they are freed.

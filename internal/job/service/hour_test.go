@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -42,7 +43,9 @@ func TestAJobOnAnHourKeepsLittleInMind(t *testing.T) {
 
 	burst := request
 	burst.From, burst.Duration = "1000", 0.05
-	problem, err := c.nodes[0].openProblem(ctx, api.Caller{}, burst)
+	inputs, err := c.nodes[0].openInputs(ctx, api.Caller{}, request)
+	c.must(err)
+	problem, err := worker.NewProblem(ctx, burst.Args, inputs)
 	c.must(err)
 	if job := c.wait(0, c.submit(burst).ID); job.Err() != nil || job.TasksSaved > 0 || len(problem.Listed[0].Pieces) > 8 {
 		t.Errorf("a burst lists %d pieces, and saves %d tasks: %v", len(problem.Listed[0].Pieces), job.TasksSaved, job.Err())
@@ -55,7 +58,7 @@ func TestAJobOnAnHourKeepsLittleInMind(t *testing.T) {
 	} {
 		request.Args = output
 		request.Op, request.DMs = recipe.Dedisperse, []float64{500}
-		problem, err := c.nodes[0].openProblem(ctx, api.Caller{}, request)
+		problem, err := worker.NewProblem(ctx, request.Args, inputs)
 		c.must(err)
 		listed := problem.Listed[0]
 		if all := listed.Scale * float64(len(listed.Pieces)); len(listed.Pieces) > most || all < 0.99*pieces || all > 1.01*pieces {

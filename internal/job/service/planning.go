@@ -20,7 +20,7 @@ import (
 func (s *Service) planRequest(ctx context.Context, r *record, problem *worker.Problem) plan.Request {
 	ask := plan.Request{
 		Method: r.Request.Method, Placement: r.Request.Placement, Width: r.Request.Width, Seed: rand.Uint64(),
-		SecondCopy: r.Request.SecondCopy, Racks: s.Store.Files.Roster().HasRacks(), Pieces: pieces(problem),
+		SecondCopy: r.Request.SecondCopy, Racks: s.Store.Files.Roster().HasRacks(), Pieces: pieces(problem), Tables: problem.Recipe.TableBytes(),
 		Homes: func(nodes []int) [][2]int { return homesOfPieces(problem, nodes) },
 		Stages: func(method string, shape flow.Shape) ([]flow.Stage, error) {
 			program, err := problem.Program(method, shape)

@@ -24,6 +24,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
@@ -78,7 +80,8 @@ type Service struct {
 	end  context.CancelFunc
 	// admitter is set while this node has that role.
 	admitter atomic.Pointer[admitter]
-	failed   atomic.Int64 // see Failures
+	failed   atomic.Int64        // see Failures
+	planning *semaphore.Weighted // see planningTurns
 	// usesPruned is the key after which pruneUses goes on.
 	usesPruned atomic.Value
 
@@ -90,7 +93,7 @@ type Service struct {
 
 // New returns a service, which should then be given Routes and be Run.
 func New(c Config) *Service {
-	s := &Service{Config: c}
+	s := &Service{Config: c, planning: semaphore.NewWeighted(planningTurns)}
 	s.life, s.end = context.WithCancel(context.Background())
 	s.mu.drivers = map[string]*driver{}
 	s.worker = worker.New(worker.Config{

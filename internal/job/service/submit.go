@@ -103,7 +103,16 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	d := &draft{record: &record{Caller: caller, Job: api.Job{
 		ID: newID(now), User: caller.Name, State: api.Queued, Request: request, Submitted: now, Driver: s.Peers.Self(),
 	}}}
-	problem, err := s.openProblem(ctx, caller, request)
+	inputs, err := s.openInputs(ctx, caller, request)
+	if err != nil {
+		return nil, err
+	}
+	planned, err := s.awaitPlanning(ctx, request.Args, inputs[0].Meta)
+	if err != nil {
+		return nil, err
+	}
+	defer planned()
+	problem, err := worker.NewProblem(ctx, request.Args, inputs)
 	if err != nil {
 		return nil, err
 	}
@@ -175,7 +184,7 @@ func (s *Service) draft(ctx context.Context, caller api.Caller, request api.JobR
 	return d, nil
 }
 
-func (s *Service) openProblem(ctx context.Context, caller api.Caller, request api.JobRequest) (*worker.Problem, error) {
+func (s *Service) openInputs(ctx context.Context, caller api.Caller, request api.JobRequest) ([]*read.Snapshot, error) {
 	if len(request.Key) > maxKey {
 		return nil, errs.Invalid.Errorf("a key may have at most %d bytes", maxKey)
 	}
@@ -206,12 +215,15 @@ func (s *Service) openProblem(ctx context.Context, caller api.Caller, request ap
 		}
 		inputs = append(inputs, input)
 	}
-	return worker.NewProblem(ctx, request.Args, inputs)
+	return inputs, nil
 }
 
 func (r *record) nameResults(rec *recipe.Recipe) error {
 	for i, result := range rec.Results {
 		args := rec.Args
+		if rec.Realigned {
+			args.DMs = nil
+		}
 		if result.Meta.Kind.Detected() {
 			args.Output = result.Meta.Kind // as when a filterbank's spectrum is transformed back
 		}

@@ -9,9 +9,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/proof"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
-	"github.com/kestrel-ridge/chirpdb/internal/dsp/view"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/zap"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
@@ -43,6 +41,11 @@ func NewProblem(ctx context.Context, args recipe.Args, inputs []*read.Snapshot) 
 	}
 	if inputs[0].HasGaps() {
 		if err := recipe.SetGaps(inputs[0].Gaps); err != nil {
+			return nil, err
+		}
+	}
+	if inputs[0].StoresWeights() {
+		if err := recipe.SetWeights(); err != nil {
 			return nil, err
 		}
 	}
@@ -87,15 +90,7 @@ func (p *Problem) Program(name string, shape flow.Shape) (flow.Program, error) {
 	if err != nil {
 		return nil, err
 	}
-	return view.Program(p.Recipe.View, shape, func(shape flow.Shape) (flow.Program, error) {
-		return zap.Program(p.Recipe, shape, func(cleaned *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
-			program, err := m.New(cleaned, shape)
-			if err != nil {
-				return nil, err
-			}
-			return proof.WithAmplitudes(program, p.Recipe), nil
-		})
-	})
+	return m.Program(p.Recipe, shape)
 }
 
 // gapsOf returns the gaps of a box that a task stores.

@@ -16,7 +16,7 @@ func (snap *Snapshot) ReadWeights(ctx context.Context, box signal.Box, dst []flo
 	}
 	n := box.Len()
 	dst = dst[:int64(box.Streams)*n]
-	if !snap.storesWeights() {
+	if !snap.StoresWeights() || snap.Kind == signal.Spectrum {
 		signal.FillOnes(dst)
 	} else {
 		// Each channel's row is read to the front, and then copied to its products from the last back.
@@ -39,10 +39,11 @@ func (snap *Snapshot) HasGaps() bool { return snap.totals.Gapped }
 
 // Weighted reports whether any sample may have a weight other than 1.
 func (snap *Snapshot) Weighted() bool {
-	return snap.storesWeights() || snap.HasGaps() && snap.Kind != signal.Spectrum
+	return (snap.StoresWeights() || snap.HasGaps()) && snap.Kind != signal.Spectrum
 }
 
-func (snap *Snapshot) storesWeights() bool { return snap.totals.Streams > snap.Streams() }
+// StoresWeights reports whether any rows of weights are stored.
+func (snap *Snapshot) StoresWeights() bool { return snap.totals.Streams > snap.Streams() }
 
 // Gaps is the version's signal.GapReader. The pieces at the ends hold any gaps that lie beyond them.
 func (snap *Snapshot) Gaps(ctx context.Context, box signal.Box) (gaps []signal.Gap, _ error) {
@@ -52,7 +53,11 @@ func (snap *Snapshot) Gaps(ctx context.Context, box signal.Box) (gaps []signal.G
 			return nil, err
 		}
 		own := snap.GapBounds(p.Box.From, p.Box.To) // which shrink if the signal is appended to
-		gaps = signal.ClipGaps(gaps, p.Gaps, box.Clip(own.From, own.To))
+		for _, g := range signal.ClipGaps(nil, p.Gaps, box.Clip(own.From, own.To)) {
+			if g, ok := snap.Counted(g); ok {
+				gaps = append(gaps, g)
+			}
+		}
 	}
 	return signal.MergeGaps(gaps), nil
 }

@@ -106,3 +106,23 @@ func TestDecimationChecksItself(t *testing.T) {
 		}
 	}
 }
+
+// An offset is a tone at the edge of the band of real samples, and a long sweep takes a large factor.
+func TestDecimationPassesOffsetsAndCarriers(t *testing.T) {
+	const n = 1 << 16
+	for _, factor := range []int64{1 << 10, 1 << 15, 1 << 18, 1 << 22} {
+		for _, coding := range []signal.Coding{signal.Complex64, signal.ComplexInt8} {
+			for recorded, edge := range map[int64]float64{1: 0, 2: -0.5} {
+				c := &cut{job: &job{coding: coding, recorded: recorded}, factor: factor}
+				s, work := c.newSliver(), make([]complex64, n)
+				for _, distance := range []float64{0, 0.1 / float64(factor), 1 / float64(factor), 1.0 / 512} {
+					for _, amplitude := range []float64{2, 1e6} {
+						if _, _, err := s.decimate(work, record(band(n, 1, 1, coding), amplitude, edge+distance).Data, factor/3); err != nil {
+							t.Errorf("factor %d, %d bits, a tone of %g at %g from the edge: %v", factor, coding.Bits, amplitude, distance, err)
+						}
+					}
+				}
+			}
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/bank"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 )
 
 // The range of cuts that are tried.
@@ -34,12 +35,15 @@ const (
 // bestCut returns the quickest cut whose tasks fit in memory, leaving out what detection needs.
 func (j *job) bestCut(memory int64) (*cut, error) {
 	var best cut
-	quickest := math.Inf(1)
+	quickest, tooMany := math.Inf(1), false
 	try := func(c cut, exchanged bool) {
-		if c.fit(exchanged, memory) {
-			if seconds := c.seconds(); seconds < quickest {
-				best, quickest = c, seconds
-			}
+		if !c.fit(exchanged, memory) {
+			return
+		}
+		if c.voltageTasks() > c.mostTasks(exchanged) {
+			tooMany = true
+		} else if seconds := c.seconds(); seconds < quickest {
+			best, quickest = c, seconds
 		}
 	}
 	for channels := 1; channels < 2*j.Input.NChan; channels *= 2 {
@@ -59,10 +63,21 @@ func (j *job) bestCut(memory int64) (*cut, error) {
 			}
 		}
 	}
+	if best.job == nil && tooMany {
+		return nil, flow.ErrSearchTooLarge
+	}
 	if best.job == nil {
 		return nil, refuse("with a sweep of %d samples in a stream of %d, no block fits a task's %d MiB", j.head+j.tail, j.Length, j.TaskMemory>>20)
 	}
 	return &best, nil
+}
+
+// mostTasks bounds the tasks that make voltages.
+func (j *job) mostTasks(exchanged bool) int {
+	if exchanged {
+		return flow.MostTasks(len(j.Results), 1)
+	}
+	return flow.MostTasks(len(j.Results), len(j.Results))
 }
 
 // fit sizes the tasks of a cut whose step and block are settled, and reports whether any size fits.
@@ -80,6 +95,7 @@ func (c *cut) fit(exchanged bool, memory int64) bool {
 	}
 	// A task that reads many channels can't be short, since it reads their spread too.
 	most = max(most/c.streams(), 4*c.spread) / round
+	most = max(most, fft.CeilDiv(all, max(1, min(all, int64(c.mostTasks(exchanged))/groups))))
 	for c.rounds = max(1, min(all, all*groups/int64(c.Tasks), most)); ; c.rounds = c.rounds * 2 / 3 {
 		if c.rounds == 0 {
 			return false

@@ -52,11 +52,8 @@ func newJob(recipe *recipe.Recipe, shape flow.Shape) *job {
 		j.recorded = 2
 	}
 	for _, result := range recipe.Results {
-		for _, c := range result.Chirps {
-			j.head, j.tail = max(j.head, c.Head), max(j.tail, c.Tail)
-			lowest := 1 - math.Abs(c.B)/2
-			j.spreading = max(j.spreading, 2*math.Abs(c.A)/(lowest*lowest*lowest))
-		}
+		c := result.Chirps
+		j.head, j.tail, j.spreading = max(j.head, c.Head), max(j.tail, c.Tail), max(j.spreading, c.Spreading)
 	}
 	// Strided boxes are too finely cut to be filtered one by one.
 	if len(shape.Stored) > 0 && len(shape.Stored[0]) > 0 && len(shape.Stored[0]) <= mostPieces &&
@@ -149,13 +146,13 @@ func (c *cut) bandStreams(band int) signal.Box {
 	return signal.Box{Stream: band * each, Streams: min(each, c.Input.Streams()-band*each)}
 }
 
-// part is the work of one task that makes voltages. Its Boxes are what it makes of each result.
+// part is the work of one task that makes voltages.
 type part struct {
 	detect.Part
 	*group
 	band            int
 	stream, streams int
-	starts          []int64 // by result: the sample, perhaps negative, at which the first round begins
+	starts          []int64 // for each box: the sample, perhaps negative, at which the first round begins
 	from, to        int64   // the times of the middle channel that it makes; equal if there are none
 }
 
@@ -170,29 +167,26 @@ func (c *cut) voltageTasks() int {
 // part returns a task's work. Tasks that read the input lie in order of time, as the stored
 // rows do. Those that fetch series lie channel by channel, each beside its splits.
 func (c *cut) part(task int) part {
-	index, segment, only := task%len(c.groups), task/len(c.groups), -1
+	index, segment, first, results := task%len(c.groups), task/len(c.groups), 0, len(c.Results)
 	if c.exchanged() {
-		task, only = task/len(c.Results), task%len(c.Results)
+		task, first, results = task/len(c.Results), task%len(c.Results), 1
 		index, segment = task/c.segments, task%c.segments
 	}
 	g := &c.groups[index]
 	p := part{
-		Part:  detect.Part{Channel: g.channel, Channels: g.channels, Boxes: make([]signal.Box, len(c.Results))},
-		group: g, stream: g.channel * c.Input.NPol, streams: g.channels * c.Input.NPol, starts: make([]int64, len(c.Results)),
+		Part:  detect.Part{Channel: g.channel, Channels: g.channels, Result: first, Boxes: make([]signal.Box, results)},
+		group: g, stream: g.channel * c.Input.NPol, streams: g.channels * c.Input.NPol, starts: make([]int64, results),
 	}
 	from, to := int64(math.MaxInt64), int64(math.MinInt64)
-	for r := range c.Results {
-		box := signal.Box{Stream: p.stream, Streams: p.streams, To: c.Results[r].Samples}
-		if only >= 0 && r != only {
-			box.To = 0
-		}
+	for i := range results {
+		box, origin := signal.Box{Stream: p.stream, Streams: p.streams, To: c.Results[first+i].Samples}, c.middle(g, first+i)
 		if !c.whole() {
 			p.band = index / c.groupsPerBand
-			p.starts[r] = ceilTo(g.from+int64(segment)*c.segment()-g.origins[r], batch*c.step)
-			box.From, box.To = min(max(p.starts[r], 0), box.To), min(max(p.starts[r]+c.segment(), 0), box.To)
+			p.starts[i] = ceilTo(g.from+int64(segment)*c.segment()-origin, batch*c.step)
+			box.From, box.To = min(max(p.starts[i], 0), box.To), min(max(p.starts[i]+c.segment(), 0), box.To)
 		}
-		if p.Boxes[r] = box; box.Len() > 0 {
-			from, to = min(from, box.From+g.origins[r]), max(to, box.To+g.origins[r])
+		if p.Boxes[i] = box; box.Len() > 0 {
+			from, to = min(from, box.From+origin), max(to, box.To+origin)
 		}
 	}
 	if from < to {
@@ -263,8 +257,7 @@ func (c *cut) joinNeeds(p part) (needs []flow.Need) {
 	if !c.exchanged() {
 		return []flow.Need{edges}
 	}
-	r := slices.IndexFunc(p.Boxes, func(b signal.Box) bool { return b.Len() > 0 })
-	edges.From, edges.To = edges.From+r, edges.From+r+1
+	edges.From, edges.To = edges.From+p.Result, edges.From+p.Result+1
 
 	// splits returns the tasks that have the frames from one time to another.
 	origin := c.splitOrigin(p.group) * c.step
@@ -274,7 +267,7 @@ func (c *cut) joinNeeds(p part) (needs []flow.Need) {
 		}
 		return flow.Need{Stage: splitStage, From: index(from), To: index(to) + 1}
 	}
-	chirp := c.Results[r].Chirps[p.channel]
+	chirp := c.Results[p.Result].Chirps.At(p.channel)
 	from, to := p.from-chirp.Head-c.halo(), p.to+chirp.Tail+c.halo()
 	early, late := c.lap(p.group, from), c.lap(p.group, p.from+chirp.Tail)
 	if early == late {

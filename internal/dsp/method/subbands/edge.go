@@ -190,7 +190,7 @@ func (p *program) runEdge(ctx context.Context, t flow.Task, env flow.Env) error 
 		terms, channel := p.terms(rows, stream), stream/p.Input.NPol
 		start := p.origin(&p.groups[channel/p.groups[0].channels], result, channel)
 		err := proof.Repeat(func() ([]byte, error) {
-			series, err := f.filter(w, terms, p.Results[result].Chirps[channel], start)
+			series, err := f.filter(w, terms, p.Results[result].Chirps.At(channel), start)
 			for run := range len(series) / edgeRun {
 				sealed := tile[run*edgeRunBytes:][:edgeRunBytes]
 				copy(signal.As[complex64](sealed[proof.SealBytes:]), series[run*edgeRun:])

@@ -11,10 +11,9 @@ import (
 // group is some neighbouring channels, which share their tasks.
 type group struct {
 	channel, channels int
-	// origins has, for each result, the time of sample 0 in the middle channel.
-	// Tasks are cut by that time, so that all results can share a split.
-	origins       []int64
-	before, after int64 // how much earlier or later any channel can be than that
+	// Tasks are cut by the time of the middle channel, so that all results can share a split.
+	origin        int64 // that time at the first result's sample 0
+	before, after int64 // how much earlier or later any channel can be than the middle one
 	from, to      int64 // the middle channel's times that any result needs
 }
 
@@ -26,10 +25,11 @@ type grouping struct {
 	drift  int64 // the most by which results differ in one channel's lag
 }
 
-// lag returns how much later a channel is than the middle one of its group.
-func (j *job) lag(g *group, result, channel int) int64 {
-	chirps := j.Results[result].Chirps
-	return chirps[channel].Shift - chirps[g.channel+g.channels/2].Shift
+// middle returns the time of a result's sample 0 in a group's middle channel. Of
+// its repeats, that is the one nearest to the first result's.
+func (j *job) middle(g *group, result int) int64 {
+	origin := j.Results[result].First + j.Results[result].Chirps.Shift(g.channel+g.channels/2)
+	return origin - floorTo(origin-g.origin+j.Length/2, j.Length)
 }
 
 func (j *job) group(channels int) *grouping {
@@ -39,22 +39,20 @@ func (j *job) group(channels int) *grouping {
 
 func (j *job) newGrouping(channels int) *grouping {
 	count := int(fft.CeilDiv(int64(j.Input.NChan), int64(channels)))
-	all, origins := &grouping{groups: make([]group, count)}, make([]int64, count*len(j.Results))
+	all := &grouping{groups: make([]group, count)}
 	for i := range all.groups {
 		g := &all.groups[i]
 		g.channel, g.channels = i*channels, min(channels, j.Input.NChan-i*channels)
-		g.origins, g.from, g.to = origins[i*len(j.Results):][:len(j.Results)], math.MaxInt64, math.MinInt64
+		g.origin, g.from, g.to = j.Results[0].First+j.Results[0].Chirps.Shift(g.channel+g.channels/2), math.MaxInt64, math.MinInt64
 	}
-	// Each result's chirps are walked in order, since those of many DMs do not fit in cache.
 	least, most := slices.Repeat([]int64{math.MaxInt64}, j.Input.NChan), slices.Repeat([]int64{math.MinInt64}, j.Input.NChan)
 	for r := range j.Results {
 		for i := range all.groups {
 			g, result := &all.groups[i], &j.Results[r]
-			g.origins[r] = result.First + result.Chirps[g.channel+g.channels/2].Shift
-			g.origins[r] -= floorTo(g.origins[r]-g.origins[0]+j.Length/2, j.Length) // the repeat nearest to the first result's
-			g.from, g.to = min(g.from, g.origins[r]), max(g.to, g.origins[r]+result.Samples)
+			origin, shift := j.middle(g, r), result.Chirps.Shift(g.channel+g.channels/2)
+			g.from, g.to = min(g.from, origin), max(g.to, origin+result.Samples)
 			for channel := g.channel; channel < g.channel+g.channels; channel++ {
-				lag := j.lag(g, r, channel)
+				lag := result.Chirps.Shift(channel) - shift
 				least[channel], most[channel] = min(least[channel], lag), max(most[channel], lag)
 			}
 		}
@@ -71,5 +69,6 @@ func (j *job) newGrouping(channels int) *grouping {
 
 // origin returns the time of a result's sample 0 in a channel.
 func (j *job) origin(g *group, result, channel int) int64 {
-	return g.origins[result] + j.lag(g, result, channel)
+	chirps := j.Results[result].Chirps
+	return j.middle(g, result) + chirps.Shift(channel) - chirps.Shift(g.channel+g.channels/2)
 }

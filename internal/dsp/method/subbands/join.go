@@ -56,8 +56,8 @@ func (p *program) runJoin(ctx context.Context, part part, env flow.Env, out *out
 			ring.begin(stream+pol, first)
 		}
 		for round := range p.rounds {
-			for r, box := range part.Boxes {
-				from := part.starts[r] + round*p.hop*p.step
+			for r, box := range part.All() {
+				from := part.starts[r-part.Result] + round*p.hop*p.step
 				box = box.Clip(from, from+p.hop*p.step)
 				for pol := 0; pol < p.together() && box.Len() > 0; pol++ {
 					if err := t.runRound(ctx, r, stream+pol, box); err != nil {
@@ -73,14 +73,14 @@ func (p *program) runJoin(ctx context.Context, part part, env flow.Env, out *out
 // plan makes a channel's plans, and returns the first frame that any needs.
 func (t *joinTask) plan(channel int) (first int64) {
 	first = math.MaxInt64
-	for r, box := range t.part.Boxes {
+	for r, box := range t.part.All() {
 		if box.Len() == 0 {
 			continue
 		}
 		if t.plans[r] == nil {
 			t.plans[r] = make([]subband, t.series()+1)
 		}
-		t.subbands(t.plans[r], t.part.group, t.Results[r].Chirps[channel], t.origin(t.part.group, r, channel)+box.From)
+		t.subbands(t.plans[r], t.part.group, t.Results[r].Chirps.At(channel), t.origin(t.part.group, r, channel)+box.From)
 		for i := range t.plans[r] {
 			first = min(first, t.plans[r][i].first)
 		}
@@ -91,7 +91,7 @@ func (t *joinTask) plan(channel int) (first int64) {
 // gather gets the task's parts of the edge series, and either its series or its samples.
 func (t *joinTask) gather(ctx context.Context, env flow.Env) error {
 	var parts []flow.Part
-	for r, box := range t.part.Boxes {
+	for r, box := range t.part.All() {
 		from, to := t.edgeRuns(box)
 		for i := 0; i < box.Streams && box.Len() > 0; i++ {
 			parts = append(parts, flow.Part{
@@ -107,7 +107,7 @@ func (t *joinTask) gather(ctx context.Context, env flow.Env) error {
 	if err != nil {
 		return err
 	}
-	for r, box := range t.part.Boxes {
+	for r, box := range t.part.All() {
 		if box.Len() > 0 {
 			t.edges[r], data = data[:box.Streams], data[box.Streams:]
 		}
@@ -132,7 +132,7 @@ func (t *joinTask) askForSeries(parts []flow.Part) []flow.Part {
 		for pol := 0; pol < t.part.streams && plan != nil; pol++ {
 			f := &fetched{stream: t.part.stream + pol, runs: make([][]stretch, t.series())}
 			ask := func(sub subband) {
-				parts = f.ask(t.cut, parts, t.part.group, sub.series, sub.first, sub.first+t.framesFor(sub, t.part.Boxes[r]))
+				parts = f.ask(t.cut, parts, t.part.group, sub.series, sub.first, sub.first+t.framesFor(sub, t.part.Box(r)))
 			}
 			ask(plan[t.series()])
 			for _, sub := range plan[:t.series()] {
@@ -161,7 +161,7 @@ func (t *joinTask) runRound(ctx context.Context, result, stream int, box signal.
 		from = t.rings[pol%t.together()]
 	}
 	batches := int(fft.CeilDiv(box.Len(), batch*t.step))
-	vecs, done := (1+batches)*bank.BatchVecs, (box.From-t.part.Boxes[result].From)/t.step
+	vecs, done := (1+batches)*bank.BatchVecs, (box.From-t.part.Box(result).From)/t.step
 
 	// Series 0 is the sum of the edge series and two halves.
 	if err := t.interpolateEdge(t.filtered[0][:vecs], result, stream, box); err != nil {
@@ -193,7 +193,7 @@ func (t *joinTask) runRound(ctx context.Context, result, stream int, box signal.
 
 // interpolateEdge fills dst with the edge series' part of a round, from its batch of history on.
 func (t *joinTask) interpolateEdge(dst []fft.Vec, result, stream int, box signal.Box) error {
-	first, _ := t.edgeRuns(t.part.Boxes[result])
+	first, _ := t.edgeRuns(t.part.Box(result))
 	from, to := t.edgeRuns(box)
 	runs := t.edges[result][stream-t.part.stream][(from-first)*edgeRunBytes : (to-first)*edgeRunBytes]
 	return proof.Repeat(func() ([]byte, error) {

@@ -139,22 +139,33 @@ func (s *sliver) decimate(work []complex64, src []byte, at int64) (first int64, 
 		s.filters[step].Decimate(series, from, coding, int(skip))
 		from, coding, first = signal.As[byte](series), signal.Complex64, (first-skip)/factor-early
 	}
+	gathering := s.gathering(int64(len(src)) / s.pairs.Bytes(1))
 	for _, w := range s.witnesses {
 		samples, energy := w.tone.Sum(src, s.pairs)
 		if err := proof.Finite(energy); err != nil {
 			return 0, nil, err
 		}
 		var sum complex128
+		var inSliver float64 // the series' energy, to which its own rounding is in proportion
 		weight, turn := w.step.Times(first*s.factor-at).Phasor()/complex(w.gain, 0), w.step.Times(s.factor).Phasor()
 		for _, x := range series {
 			sum += complex128(x) * weight
 			weight *= turn
+			inSliver += float64(real(x))*float64(real(x)) + float64(imag(x))*float64(imag(x))
 		}
-		if proof.Agree(samples, sum, math.Sqrt(energy)) {
+		if proof.Agree(samples, sum, math.Sqrt(energy)*gathering+math.Sqrt(inSliver)) {
 			return first, series, nil
 		}
 	}
 	return 0, nil, proof.Failed("samples and their edge series disagree")
+}
+
+// gathering returns how much further than those of noise the two sums over some samples may differ. An offset or a carrier rounds
+// alike from one sample to the next, so its errors add up over all the samples that one of the series is made from, at every witness.
+// That makes the check no weaker than a result needs: the series carries only one part in factor of the band.
+func (c *cut) gathering(samples int64) float64 {
+	const share = 1.0 / 16 // of proof.Tolerance, by which one sample's term can be out
+	return max(1, share*math.Sqrt(float64(min(samples, fft.Taps*c.factor))))
 }
 
 // decimateSamples returns how many recorded samples a decimate task reads at a time, to filter while in cache.

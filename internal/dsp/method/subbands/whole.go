@@ -51,7 +51,7 @@ func (p *program) runWhole(ctx context.Context, part part, env flow.Env, out *ou
 // wholeChirp returns a function that sets a piece to the same piece of a spectrum
 // times a channel's chirp, and the check of that product.
 func (p *program) wholeChirp(channel, result int) (func(piece fft.Piece, from []fft.Vec), *proof.Product) {
-	c, n := p.Results[result].Chirps[channel], p.Length
+	c, n := p.Results[result].Chirps.At(channel), p.Length
 	chirp := &fft.Chirp{A: c.A, B: c.B, Phase: c.Phase, Delay: c.Delay, Shift: c.Shift, Length: n, Stride: 1, Gain: float32(1 / float64(n))}
 	bin := proof.Rand(p.Seed, channel, result).Int64N(n)
 	product := p.wholeRow().NewProduct(int(bin), c.At(bin, n)/complex(float64(n), 0))

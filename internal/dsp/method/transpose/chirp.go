@@ -12,7 +12,7 @@ import (
 func (t *task) chirp(result, stream int) (c recipe.Chirp) {
 	r := &t.recipe.Results[result]
 	if r.Chirps != nil {
-		c = r.Chirps[t.stream(stream)/t.recipe.Input.NPol]
+		c = r.Chirps.At(t.stream(stream) / t.recipe.Input.NPol)
 	}
 	c.Shift += r.First
 	return c

@@ -109,7 +109,7 @@ func (t *task) streamVoltages(boxes []signal.Box, settledLater bool) sink {
 	if t.env == nil {
 		return nil
 	}
-	streams := flow.NewStreams(t.ctx, t.env, boxes)
+	streams := flow.NewStreams(t.ctx, t.env, 0, boxes)
 	t.last = func() (flow.Proof, error) { return nil, streams.Close() }
 	return func(result int, panels [][]complex64) (err error) {
 		for i := 0; i < len(panels) && err == nil; i++ {

@@ -71,6 +71,9 @@ func New(rec *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
 	fit := func(count int, lay func(*recipe.Recipe, int) layout, most int) bool {
 		for {
 			p = newProgram(rec, shape.Seed, *g, lay(rec, count))
+			if p.tooManyTasks() {
+				return false
+			}
 			p.finish(shape)
 			over := float64(p.memory()) / float64(shape.TaskMemory)
 			if over <= 1 || count >= most {
@@ -89,6 +92,9 @@ func New(rec *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
 	if fit(parts, splitLayout, mostParts(size)) {
 		return p.withChannels(shape)
 	}
+	if p.tooManyTasks() {
+		return nil, flow.ErrSearchTooLarge
+	}
 	return nil, errs.Invalid.Errorf("a task of this job needs %d MiB and may have %d MiB: give the nodes more memory, or ask for fewer DMs at once",
 		p.memory()>>20+1, shape.TaskMemory>>20)
 }
@@ -101,6 +107,11 @@ func newProgram(recipe *recipe.Recipe, seed uint64, g gather, l layout) *program
 		p.planBluestein()
 	}
 	return p
+}
+
+// tooManyTasks reports whether the last phase, each of whose tasks makes every result, is past the limits of a search.
+func (p *program) tooManyTasks() bool {
+	return p.groups.parts()*p.phases[len(p.phases)-1].parts > flow.MostTasks(len(p.recipe.Results), len(p.recipe.Results))
 }
 
 // add appends a step whose tasks each take one part of a split.

@@ -1,0 +1,48 @@
+package recipe
+
+import (
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+// Limits on the products of a request's sizes, which is what planning and driving a job take time and memory
+// for. They are constants, and not shares of a node's budget, since Resolve must agree on every node.
+const (
+	// MaxChirps bounds the channels, of the input or of a result, times the DMs.
+	MaxChirps = 1 << 23
+	// MaxFoldedChirps is that for a profile, which keeps a table of them.
+	MaxFoldedChirps = 1 << 22
+	// MaxSearched bounds the samples of all streams times the DMs, if there are several.
+	MaxSearched = 1 << 43
+)
+
+const splitRemedy = "split the search over several jobs, with --axis-dm"
+
+// checkChannels comes before anything is worked out for each channel and DM.
+func (r *Recipe) checkChannels() error {
+	channels, dms, most := max(r.Input.NChan, r.Args.Channels), len(r.Args.DMs), MaxChirps
+	if r.Args.Output == signal.Profile {
+		most = MaxFoldedChirps
+	}
+	if dms > 1 && channels > most/dms {
+		return errs.Invalid.Errorf("the job has %d channels at %d DMs, and the limit on channels times DMs is %d: give at most %d DMs, and %s", channels, dms, most, max(1, most/channels), splitRemedy)
+	}
+	return nil
+}
+
+func (r *Recipe) checkVolume() error {
+	samples, dms := float64(r.samples())*float64(r.Input.Streams()), len(r.Args.DMs)
+	if dms > 1 && samples*float64(dms) > MaxSearched {
+		return errs.Invalid.Errorf("the job has %.3g samples at %d DMs, and the limit on samples times DMs is %.3g: give at most %d DMs, and %s", samples, dms, float64(MaxSearched), max(1, int(MaxSearched/samples)), splitRemedy)
+	}
+	return nil
+}
+
+// TableBytes bounds what a node holds for a job's channels and DMs, beside its tasks.
+func (r *Recipe) TableBytes() (bytes int64) {
+	const perChannel, perFrames = 320, 16 // the alignments and a method's groups; an entry of Result.kept
+	for _, result := range r.Results {
+		bytes += perFrames * int64(len(result.kept))
+	}
+	return bytes + perChannel*int64(r.Input.NChan)
+}

@@ -1,0 +1,36 @@
+package service
+
+import (
+	"context"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+)
+
+// Planning is outside the budget for tasks, and that of many DMs or channels takes seconds and up to a few hundred MiB.
+// So a node has planningTurns for such requests, and the largest take them all. Other requests never wait.
+const (
+	planningTurns = 4
+	// A request needs a turn if it has more than either of these.
+	fewDMs, fewChirps = 16, 1 << 16
+	// It needs another for so many channels, or so many channels times DMs.
+	channelsPerTurn, chirpsPerTurn = 1 << 17, 1 << 20
+)
+
+func turnsToPlan(args recipe.Args, input signal.Meta) int64 {
+	dms := max(1, len(args.Canonical().DMs))
+	chirps := dms * input.NChan
+	if dms <= fewDMs && chirps <= fewChirps || chirps > recipe.MaxChirps { // the last is refused at once
+		return 0
+	}
+	return int64(min(1+max(input.NChan/channelsPerTurn, chirps/chirpsPerTurn), planningTurns))
+}
+
+// awaitPlanning waits until the node has room to plan a request.
+func (s *Service) awaitPlanning(ctx context.Context, args recipe.Args, input signal.Meta) (done func(), _ error) {
+	turns := turnsToPlan(args, input)
+	if turns == 0 {
+		return func() {}, nil
+	}
+	return func() { s.planning.Release(turns) }, s.planning.Acquire(ctx, turns)
+}
