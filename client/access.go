@@ -9,7 +9,8 @@ import (
 
 // Set changes a signal's owner, project or date. It needs the owner or an administrator.
 func (c *Client) Set(ctx context.Context, r SetRequest) (terms Terms, err error) {
-	err = c.retry(ctx, lasting, anyNode, func(node int) error { return c.sendInTurn(ctx, node, post("/v1/set", r), &terms) })
+	set := post("/v1/set", r).once()
+	err = c.retry(ctx, lasting, anyNode, func(node int) error { return c.sendInTurn(ctx, node, set, &terms) })
 	return terms, err
 }
 
@@ -37,5 +38,6 @@ func (c *Client) ChangeProject(ctx context.Context, change ProjectChange) (Proje
 
 // RemoveProject deletes a project. Its signals stay private, to their owners and administrators.
 func (c *Client) RemoveProject(ctx context.Context, name string) error {
-	return c.destroyBy(ctx, func(node int) error { return c.sendInTurn(ctx, node, remove(named("/v1/projects", name)), &struct{}{}) })
+	_, err := setting[struct{}](ctx, c, remove(named("/v1/projects", name)).once())
+	return err
 }

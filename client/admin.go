@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -79,15 +77,11 @@ func setting[Out any](ctx context.Context, c *Client, r request) (out Out, err e
 
 // sendInTurn makes one such attempt.
 func (c *Client) sendInTurn(ctx context.Context, node int, r request, out any) error {
-	joint := "?"
-	if strings.Contains(r.path, joint) {
-		joint = "&"
-	}
 	var page api.SignalList
-	if err := c.send(ctx, node, get("/v1/signals?name=_&limit=1"), &page); err != nil {
+	if err := c.send(ctx, node, getRevision, &page); err != nil {
 		return err
 	}
-	return c.send(ctx, node, request{r.method, fmt.Sprint(r.path, joint, "revision=", page.Revision), r.body}, out)
+	return c.send(ctx, node, r.with("revision", page.Revision), out)
 }
 
 // Quota returns a user's.
@@ -118,8 +112,9 @@ func (c *Client) RemoveUser(ctx context.Context, name string) error {
 		return errs.NotFound.Errorf("there is no user %.40q: `chirpdb user list` names them all", name)
 	}
 	// The request names the account it means, so a repeat spares one that has taken the name since.
-	created := url.QueryEscape(users[i].Created.Format(time.RFC3339Nano))
-	return c.destroy(ctx, named("/v1/users", name)+"&created="+created, &struct{}{})
+	r := remove(named("/v1/users", name)).with("created", users[i].Created.Format(time.RFC3339Nano))
+	_, err = call[struct{}](ctx, c, brief, r.once())
+	return err
 }
 
 func nodePath(node int) string { return fmt.Sprintf("/v1/nodes/%d", node) }

@@ -7,6 +7,7 @@ package client
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,10 +15,13 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
@@ -229,20 +233,28 @@ func (c *Client) send(ctx context.Context, node int, r request, out any, samples
 	return json.Unmarshal(text, out)
 }
 
-// destroy makes a request that deletes something which the caller has seen. If
-// it has gone after an attempt whose outcome is unknown, that attempt did it.
-func (c *Client) destroy(ctx context.Context, path string, out any) error {
-	return c.destroyBy(ctx, func(node int) error { return c.send(ctx, node, remove(path), out) })
+// with returns a request with one more parameter in its query.
+func (r request) with(name string, value any) request {
+	joint := "?"
+	if strings.Contains(r.path, joint) {
+		joint = "&"
+	}
+	r.path += joint + name + "=" + url.QueryEscape(fmt.Sprint(value))
+	return r
 }
 
-func (c *Client) destroyBy(ctx context.Context, attempt func(node int) error) error {
-	unsure := false
-	return c.retry(ctx, brief, anyNode, func(node int) error {
-		err := attempt(node)
-		if unsure && errors.Is(err, errs.NotFound) {
-			return nil
-		}
-		unsure = true
-		return err
-	})
+// once gives a request an ID, by which any node knows a repeat of it, and answers as the try that took effect did.
+func (r request) once() request { return r.with("request", cryptorand.Text()) }
+
+// getRevision is the cheapest request whose reply has the catalog's revision.
+var getRevision = get("/v1/signals?name=_&limit=1")
+
+// callAsOfNow is call for a change that must take nothing which is made, brought back or handed over from now on.
+// All its tries have one revision, so that none can undo a later request by arriving late.
+func callAsOfNow[Out any](ctx context.Context, c *Client, r request) (out Out, _ error) {
+	page, err := call[api.SignalList](ctx, c, brief, getRevision)
+	if err != nil {
+		return out, err
+	}
+	return call[Out](ctx, c, brief, r.with("revision", page.Revision).once())
 }

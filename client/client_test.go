@@ -90,6 +90,9 @@ func TestOnOneCluster(t *testing.T) {
 		"a repeated removal spares another":  aRepeatedRemovalSparesAnother,
 		"a late request lets nobody in":      aLateRequestLetsNobodyIn,
 		"equal samples may follow on":        equalSamplesMayFollowOn,
+		"equal samples need a start":         equalSamplesNeedAStart,
+		"a repeat has the first outcome":     aRepeatHasTheFirstOutcome,
+		"a label drops only one's own":       aLabelDropsOnlyOnesOwnResults,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, cluster) })
 	}

@@ -20,7 +20,7 @@ func (c *Client) Found(ctx context.Context) (Found, error) {
 
 // BringBack copies a whole version in lost+found to a name that is free. It needs an administrator.
 func (c *Client) BringBack(ctx context.Context, id, into string) (Signal, error) {
-	return call[Signal](ctx, c, brief, post("/v1/catalog/found", api.BringBackRequest{ID: id, Into: into}))
+	return callAsOfNow[Signal](ctx, c, post("/v1/catalog/found", api.BringBackRequest{ID: id, Into: into}))
 }
 
 // Reopen lets users read each other's signals again after a restore with loss. It needs an administrator.

@@ -39,16 +39,22 @@ type Source struct {
 	// Read puts samples [from, from+n) of every stream in dst, as rows of
 	// Meta.Coding.Bytes(n) bytes. n is to-from unless the source ends sooner.
 	Read func(dst []byte, from, to int64) (n int64, gaps []Gap, err error)
+
+	// hash is the Fingerprint that FromBytes gave, which other samples have too if they are equal.
+	hash string
 }
 
 // OpenRecording reads the headers of one observation's files.
 func OpenRecording(paths []string, o Overrides) (*Recording, error) { return format.Open(paths, o) }
 
 // FromRecording returns the samples of a recording.
-func FromRecording(r *Recording) Source { return Source{r.Meta, r.Fingerprint, r.Read} }
+func FromRecording(r *Recording) Source {
+	return Source{Meta: r.Meta, Fingerprint: r.Fingerprint, Read: r.Read}
+}
 
 // FromBytes returns samples that lie in memory, stream by stream. Equal samples
-// are the same source unless their start times differ.
+// are the same source unless their start times differ. So without a start, an append
+// of the very samples that a signal ends with fails with ErrExists.
 func FromBytes(meta Meta, data []byte) Source {
 	row := meta.Coding.Bytes(meta.Samples)
 	read := func(dst []byte, from, to int64) (int64, []Gap, error) {
@@ -66,14 +72,16 @@ func FromBytes(meta Meta, data []byte) Source {
 	if meta.Start != (Time{}) {
 		fingerprint += " " + meta.Start.String()
 	}
-	return Source{meta, fingerprint, read}
+	return Source{meta, fingerprint, read, fingerprint}
 }
 
 // IngestOptions may be left zero.
 type IngestOptions struct {
 	Distribution
-	// Access keeps the samples private. An append keeps the signal's.
+	// Access keeps the samples private. An append keeps the signal's, and is refused if it names another.
 	Access
+	// NeverPublic has a zero PublicFrom insist on no date, so that an append is refused if the signal has one.
+	NeverPublic bool
 	// Owner is the caller unless an administrator names another.
 	Owner string
 	// Append makes a new version with these samples after the latest one's, and a
@@ -100,14 +108,15 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 	if source.Fingerprint == "" {
 		source.Fingerprint = rand.Text()
 	}
+	r := api.IngestRequest{Name: name, Meta: source.Meta, Source: source.Fingerprint, Append: o.Append, Distribution: o.Distribution, Owner: o.Owner, Project: o.Project}
+	if o.NeverPublic || !o.PublicFrom.IsZero() {
+		r.PublicFrom = &o.PublicFrom
+	}
 	var begun api.Ingest
 	for begun.Version == 0 {
 		var err error
-		begun, err = call[api.Ingest](ctx, c, brief, post("/v1/ingest", api.IngestRequest{
-			Name: name, Meta: source.Meta, Source: source.Fingerprint, Append: o.Append, Last: new(begun.Last), Distribution: o.Distribution,
-			Owner: o.Owner, Access: o.Access,
-		}))
-		if err != nil {
+		r.Last = new(begun.Last)
+		if begun, err = call[api.Ingest](ctx, c, brief, post("/v1/ingest", r)); err != nil {
 			return SignalInfo{}, err
 		}
 	}
@@ -119,6 +128,10 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 		return SignalInfo{}, err
 	}
 	if begun.Closed {
+		restored := slices.ContainsFunc(begun.Stored, func(s api.Stretch) bool { return s.Resend })
+		if o.Append && source.Meta.Start == (Time{}) && source.Fingerprint == source.hash && !restored {
+			return SignalInfo{}, errs.Exists.Errorf("%s already ends with these very samples, so nothing is added: if they are new ones and no repeat, give them the start %s", name, begun.End)
+		}
 		return c.Info(ctx, begun.String())
 	}
 	samples, err := in.sendAll(ctx)

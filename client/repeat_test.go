@@ -150,3 +150,68 @@ func equalSamplesMayFollowOn(t *testing.T, cluster *clustertest.Cluster) {
 		}
 	}
 }
+
+func equalSamplesNeedAStart(t *testing.T, cluster *clustertest.Cluster) {
+	c, n := cluster.Client(), newNoise(1600, 17)
+	n.ingest(t, c, "unclocked")
+	clear(n.data)
+	add := func() error {
+		return second(c.Ingest(t.Context(), "unclocked", n.source(), client.IngestOptions{Append: true}))
+	}
+	expect(t, add(), nil)
+	expect(t, add(), client.ErrExists)
+}
+
+func aRepeatHasTheFirstOutcome(t *testing.T, cluster *clustertest.Cluster) {
+	ctx, admin := t.Context(), cluster.Client()
+	unheard := func(method string) *client.Client {
+		return losing(t, cluster, method, func(deliver func()) { deliver() })
+	}
+	newNoise(100, 18).ingest(t, admin, "twice")
+	expectVersion := func(reply client.Dropped, err error) {
+		t.Helper()
+		if err != nil || len(reply.Versions) != 1 {
+			t.Errorf("got %+v, %v; want one version", reply, err)
+		}
+	}
+	expectVersion(unheard(http.MethodDelete).Drop(ctx, "twice"))
+	expectVersion(unheard(http.MethodPost).UndropInto(ctx, "twice", "twice.copy"))
+	expectVersion(unheard(http.MethodPost).Undrop(ctx, "twice"))
+	expectVersion(unheard(http.MethodDelete).Purge(ctx, "twice"))
+
+	// The repeat of a gift undoes nothing that has been done since.
+	cluster.User("heir")
+	giving := losing(t, cluster, http.MethodPost, func(deliver func()) {
+		deliver()
+		expect(t, second(admin.Set(ctx, client.SetRequest{Signal: "twice.copy", Owner: "admin"})), nil)
+	})
+	terms, err := giving.Set(ctx, client.SetRequest{Signal: "twice.copy", Owner: "heir"})
+	expect(t, err, nil)
+	if info, err := admin.Info(ctx, "twice.copy"); err != nil || terms.Owner != "heir" || info.Owner != "admin" {
+		t.Errorf("it was given to %s, and belongs to %s: %v", terms.Owner, info.Owner, err)
+	}
+
+	expect(t, second(admin.AddProject(ctx, "twice")), nil)
+	expect(t, unheard(http.MethodDelete).RemoveProject(ctx, "twice"), nil)
+	expect(t, losingADelete(t, cluster, func(func()) {}).RemoveProject(ctx, "misspelt"), client.ErrNotFound)
+}
+
+func aLabelDropsOnlyOnesOwnResults(t *testing.T, cluster *clustertest.Cluster) {
+	ctx, dot, hal := t.Context(), cluster.User("dot"), cluster.User("hal")
+	newNoise(1<<16, 19).ingest(t, dot, "night")
+	for name, by := range map[string]*client.Client{"night.own": dot, "night.given": hal} {
+		job := dedisperse("night", 0.1, name)
+		job.Label = "may1"
+		expect(t, second(by.Run(ctx, job, nil)), nil)
+	}
+	expect(t, second(hal.Set(ctx, client.SetRequest{Signal: "night.given", Owner: "dot"})), nil)
+	var dump bytes.Buffer
+	expect(t, second(dot.Dump(ctx, "night.own", &dump, nil)), nil)
+	expect(t, second(dot.Load(ctx, &dump, client.LoadOptions{Name: "night.loaded"}, nil)), nil)
+	if dropped, err := dot.DropLabel(ctx, "may1"); err != nil || len(dropped) != 1 || dropped[0].Name != "night.own" {
+		t.Errorf("dropped %v: %v", dropped, err)
+	}
+	for name, want := range map[string]error{"night.own": client.ErrNotFound, "night.given": nil, "night.loaded": nil} {
+		expect(t, second(dot.Info(ctx, name)), want)
+	}
+}

@@ -3,12 +3,10 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"maps"
 	"net/url"
 	"strconv"
-	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -49,8 +47,8 @@ func (c *Client) List(ctx context.Context, r ListRequest) iter.Seq2[Signal, erro
 	}
 }
 
-// Drop removes NAME@VERSION, or every version of NAME. Recordings go to the trash. The
-// reply lists no versions if the node that dropped them failed before it could answer.
+// Drop removes NAME@VERSION, or every version of NAME. Recordings go to the trash. It
+// fails with ErrConflict, and drops nothing, if one of them is brought back or handed over meanwhile.
 func (c *Client) Drop(ctx context.Context, name string) (Dropped, error) {
 	return c.drop(ctx, name, false)
 }
@@ -65,78 +63,57 @@ func (c *Client) drop(ctx context.Context, name string, purge bool) (Dropped, er
 	if err != nil {
 		return Dropped{}, err
 	}
-	// The request names the last version it means. Repeated, or acted on late by
-	// a paused node, it then spares whatever has taken the name since.
-	through, err := c.newest(ctx, ref, false)
-	if err == nil && purge {
-		var trashed int64
-		trashed, err = c.newest(ctx, ref, true)
-		through = max(through, trashed)
-	}
-	if err != nil {
-		return Dropped{}, err
-	}
-	if through == 0 {
-		return Dropped{}, errs.NotFound.Errorf("there is no signal %s to drop", name)
-	}
-	dropped := Dropped{Name: ref.Name}
-	path := named("/v1/signal", name) + fmt.Sprintf("&through=%d&purge=%t", through, purge)
-	if purge { // which nothing undoes
-		err = c.destroy(ctx, path, &dropped)
-	} else {
-		err = c.asOfNow(ctx, name, path, func(path string) error { return c.destroy(ctx, path, &dropped) })
-	}
-	return dropped, err
-}
-
-// asOfNow adds the catalog's revision to the path of a drop or an undrop, so that a copy of the
-// request which arrives late can't undo its opposite. It tries again if the signal changes meanwhile.
-func (c *Client) asOfNow(ctx context.Context, name, path string, send func(path string) error) error {
 	const tries = 5
-	name, _, _ = strings.Cut(name, "@")
 	for try := 1; ; try++ {
-		page, err := call[api.SignalList](ctx, c, brief, get(named("/v1/signals", name)+"&limit=1"))
-		if err != nil {
-			return err
+		// The request names the last version it means. Repeated, or acted on late by
+		// a paused node, it then spares whatever has taken the name since.
+		last, err := c.newest(ctx, ref, false)
+		var trashed Signal
+		if err == nil && purge {
+			trashed, err = c.newest(ctx, ref, true)
 		}
-		if err = send(fmt.Sprint(path, "&revision=", page.Revision)); !errors.Is(err, errs.Conflict) || try == tries {
-			return err
+		if err != nil {
+			return Dropped{}, err
+		}
+		through := max(last.Version, trashed.Version)
+		if through == 0 {
+			return Dropped{}, errs.NotFound.Errorf("there is no signal %s to drop", name)
+		}
+		dropped, err := callAsOfNow[Dropped](ctx, c, remove(named("/v1/signal", name)).with("through", through).with("purge", purge))
+		// A recording that is still growing changes by itself. The trash keeps it, whatever else has happened.
+		if !errors.Is(err, errs.Conflict) || !last.Open || purge || try == tries {
+			return dropped, err
 		}
 	}
 }
 
-// newest returns the highest version that ref covers, outside the trash or in it, or 0.
-func (c *Client) newest(ctx context.Context, ref Ref, trash bool) (version int64, _ error) {
+// DropLabel removes the results that the user's jobs with a label have made, all or none, and returns them. It spares
+// those that were given away, received or loaded, and fails with ErrConflict while any of the jobs is unfinished.
+func (c *Client) DropLabel(ctx context.Context, label string) ([]Ref, error) {
+	reply, err := callAsOfNow[api.DroppedResults](ctx, c, remove("/v1/results").with("label", label))
+	return reply.Dropped, err
+}
+
+// newest returns the highest version that ref covers, outside the trash or in it. Its number is 0 if there is none.
+func (c *Client) newest(ctx context.Context, ref Ref, trash bool) (newest Signal, _ error) {
 	versions := ListRequest{Name: ref.Name, Versions: true, Trash: trash}
 	if ref.Version > 0 {
 		versions.After, versions.Limit = Ref{Name: ref.Name, Version: ref.Version - 1}.String(), 1
 	}
 	for s, err := range c.List(ctx, versions) {
 		if err != nil || ref.Version > 0 && s.Version != ref.Version {
-			return 0, err
+			return Signal{}, err
 		}
-		if version = s.Version; ref.Version > 0 {
+		if newest = s; ref.Version > 0 {
 			break
 		}
 	}
-	return version, nil
+	return newest, nil
 }
 
-// Undrop brings NAME@VERSION, or every version of NAME, back from the trash. The reply
-// lists no versions if the node that did so failed before it could answer.
-func (c *Client) Undrop(ctx context.Context, name string) (back Dropped, err error) {
-	attempts := 0
-	err = c.asOfNow(ctx, name, named("/v1/undrop", name), func(path string) error {
-		return c.retry(ctx, brief, anyNode, func(node int) error {
-			attempts++
-			return c.send(ctx, node, post(path, nil), &back)
-		})
-	})
-	if attempts > 1 && errors.Is(err, errs.NotFound) {
-		info, err := c.Info(ctx, name)
-		return Dropped{Name: info.Name}, err
-	}
-	return back, err
+// Undrop brings NAME@VERSION, or every version of NAME, back from the trash.
+func (c *Client) Undrop(ctx context.Context, name string) (Dropped, error) {
+	return callAsOfNow[Dropped](ctx, c, post(named("/v1/undrop", name), nil))
 }
 
 // UndropInto copies a version from the trash to a new name, for when its own has been taken.
@@ -144,7 +121,7 @@ func (c *Client) UndropInto(ctx context.Context, name, into string) (Dropped, er
 	if err := signal.CheckName(into); err != nil {
 		return Dropped{}, err
 	}
-	return call[Dropped](ctx, c, brief, post(named("/v1/undrop", name)+"&into="+url.QueryEscape(into), nil))
+	return callAsOfNow[Dropped](ctx, c, post(named("/v1/undrop", name), nil).with("into", into))
 }
 
 // CloseIngest ends an open ingest, so that jobs can use it. It keeps every saved batch, and makes gaps of those missing before the last.
@@ -183,5 +160,5 @@ func (c *Client) Check(ctx context.Context, name string) (Check, error) {
 
 // Redistribute moves a version's rows, and returns when they have moved.
 func (c *Client) Redistribute(ctx context.Context, r RedistributeRequest) (Redistributed, error) {
-	return call[Redistributed](ctx, c, brief, post("/v1/redistribute", r))
+	return setting[Redistributed](ctx, c, post("/v1/redistribute", r))
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/client"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -54,38 +53,10 @@ A job's result is deleted at once.`,
 	root.AddCommand(cmd)
 }
 
-// dropLabel removes the user's versions that have a label. Those are results, and never recordings.
 func dropLabel(ctx context.Context, c *client.Client, label string) error {
-	active, err := c.Jobs(ctx, client.JobFilter{User: c.User(), Label: label, Active: true})
-	if err != nil {
-		return err
-	} else if len(active) > 0 {
-		return errs.Conflict.Errorf("%d jobs with this label have not ended, so nothing is dropped: %s", len(active), seeLabel(active[0]))
-	}
-	results, err := listAll(ctx, c, client.ListRequest{Versions: true, Where: client.Where{Label: label, Owner: c.User()}})
-	if err != nil || len(results) == 0 {
-		return cmp.Or(err, errs.NotFound.Errorf("%s has no results with the label %q", c.User(), label))
-	}
-	const atOnce = 8 // each drop mostly waits for the catalog's disks
-	refs := make([]client.Ref, len(results))
-	byName := map[string][]client.Ref{} // drops of one name would conflict
-	for i, result := range results {
-		refs[i], byName[result.Name] = result.Ref(), append(byName[result.Name], result.Ref())
-	}
-	drops, ctx := errgroup.WithContext(ctx)
-	drops.SetLimit(atOnce)
-	for _, versions := range byName {
-		drops.Go(func() error {
-			for _, ref := range versions {
-				if _, err := c.Drop(ctx, ref.String()); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	if err := drops.Wait(); err != nil {
-		return fmt.Errorf("some of the results remain: %w", err)
+	refs, err := c.DropLabel(ctx, label)
+	if err != nil || len(refs) == 0 {
+		return cmp.Or(err, errs.NotFound.Errorf("%s has no results of their own jobs with the label %q", c.User(), label))
 	}
 	return report(map[string]any{"dropped": refs}, func(w io.Writer) { fmt.Fprintf(w, "dropped %d results\n", len(refs)) })
 }

@@ -21,7 +21,8 @@ func init() { root.AddCommand(ingestCommand()) }
 func ingestCommand() *cobra.Command {
 	var overrides client.Overrides
 	var options client.IngestOptions
-	cmd := &cobra.Command{
+	var cmd *cobra.Command
+	cmd = &cobra.Command{
 		Use:   "ingest NAME FILE...",
 		Short: "Store a recording as a signal",
 		Long: `Store the files of one observation, given in any order, as a signal.
@@ -41,6 +42,7 @@ restores any of its rows that the cluster has lost.`,
 				return err
 			}
 			defer recording.Close()
+			options.NeverPublic = cmd.Flags().Changed("public-from") && options.PublicFrom.IsZero()
 			return ingest(ctx, c, args[0], recording, options)
 		}),
 	}

@@ -20,7 +20,20 @@ type IngestRequest struct {
 	// Owner, if it is not the caller, needs an administrator. An append or a resumed
 	// ingest keeps the signal's owner and access, and is refused if it names others.
 	Owner string `json:"owner,omitempty"`
-	Access
+	// Project may be NoProject, and PublicFrom the zero Date, to insist on that.
+	Project    string `json:"project,omitempty"`
+	PublicFrom *Date  `json:"public_from,omitempty"`
+}
+
+// Access returns that of a new signal.
+func (r IngestRequest) Access() (a Access) {
+	if r.Project != NoProject {
+		a.Project = r.Project
+	}
+	if r.PublicFrom != nil {
+		a.PublicFrom = *r.PublicFrom
+	}
+	return a
 }
 
 // Ingest tells a client what to send. Batch i is samples [i*BatchSamples,
@@ -34,6 +47,8 @@ type Ingest struct {
 	Saved []int64 `json:"saved"`
 	// Closed says that this source has been ingested whole: no new batch is due.
 	Closed bool `json:"closed"`
+	// End is when a closed version ends, and so the start of any samples that follow on.
+	End signal.Time `json:"end,omitzero"`
 	// Route[i % len(Route)] is the best node for batch i. Any node accepts it.
 	Route []int `json:"route"`
 	// Base is the sample of the signal at which the source starts.

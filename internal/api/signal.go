@@ -45,6 +45,8 @@ type Signal struct {
 	Created time.Time   `json:"created"`
 	Expires time.Time   `json:"expires,omitzero"`
 	Made    *Provenance `json:"made_by,omitempty"` // nil for an ingest
+	// Maker is the user whose job made this very version. A copy that was loaded or brought back has none.
+	Maker string `json:"maker,omitempty"`
 }
 
 // Ref returns the name and number of the version.
@@ -102,7 +104,7 @@ type ListRequest struct {
 type SignalList struct {
 	Signals []Signal `json:"signals"`
 	Next    string   `json:"next,omitempty"`
-	// Revision is the catalog's, for a drop or an undrop that follows.
+	// Revision is the catalog's, for a change that follows.
 	Revision int64 `json:"revision,omitempty"`
 }
 
@@ -124,6 +126,11 @@ type Dropped struct {
 	Versions []int64 `json:"versions"`
 	// TrashUntil is set if some of them went to the trash.
 	TrashUntil time.Time `json:"trash_until,omitzero"`
+}
+
+// DroppedResults lists the results that went with a label.
+type DroppedResults struct {
+	Dropped []signal.Ref `json:"dropped"`
 }
 
 // RedistributeRequest moves a version's rows. Without Mirrors, the kind of

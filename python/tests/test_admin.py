@@ -117,8 +117,13 @@ def test_a_late_request_does_not_undo_a_later_one(cluster, db, name, noise, monk
         first()
         late = [request for request in sent if request[1] != "GET"][-1]
         second()
-        with pytest.raises(chirpdb.Unavailable, match="overtaken"):
+        address, method, path, body = late
+        with pytest.raises(chirpdb.Unavailable, match="overtaken"):  # as one that is not known for a repeat
+            send(address, method, path.replace("request=", "request=other"), body)
+        if "request=" in path:
+            before = db.projects(), db.info(name)
             send(*late)
+            assert (db.projects(), db.info(name)) == before
     for first, statement in (
         (lambda: db.set_quota(db.user, 10), f"ALTER USER {db.user} SET QUOTA NONE"),
         (lambda: db.maintain(1), "ALTER NODE 1 CANCEL MAINTENANCE"),

@@ -91,7 +91,7 @@ def test_an_append_that_closed_unheard_is_not_added_again(db, cluster, name, mon
     db.ingest(name, [1, 2])
     for data in [3, 4], [7], [3, 4]:
         append_unheard(data)
-        with chirpdb.connect(cluster.directory) as rerun, pytest.warns(UserWarning, match="already ends"):
+        with chirpdb.connect(cluster.directory) as rerun, pytest.raises(chirpdb.Exists, match="already ends"):
             rerun.ingest(name, data, append=True)
     append_unheard([5])
     assert_array_equal(db.ingest(name, [6], append=True)[:, 0, 0], [1, 2, 3, 4, 7, 3, 4, 5, 6])

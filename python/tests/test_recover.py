@@ -20,8 +20,9 @@ def test_an_append_needs_its_signal(db, name):
 
 def test_equal_samples_are_one_source_as_they_are_in_go(db, name):
     db.ingest(name, [1, 2], freq_mhz=1400, bw_mhz=16)
-    with pytest.warns(UserWarning, match="already ends"):
-        assert db.ingest(name, [1, 2], append=True).version == 1
+    with pytest.raises(chirpdb.Exists, match="already ends"):
+        db.ingest(name, [1, 2], append=True)
+    assert db[name].version == 1
     for other in {"bw_mhz": 32}, {"bw_mhz": 16, "header": {"SOURCE": "another"}}:
         with pytest.raises(chirpdb.Exists):
             db.ingest(name, [1, 2], freq_mhz=1400, **other)

@@ -63,7 +63,7 @@ def test_a_striped_result_slices_like_any_other(db, name, noise, cluster, tmp_pa
 def test_a_slice_fetches_little_more_than_it_selects(db, name, noise, monkeypatch):
     signal = db.ingest(name, noise(100_000, 4, 2))
     fetched, fetch = [], Connections.fetch
-    monkeypatch.setattr(Connections, "fetch", lambda *args: (fetched.append(len(args[3])), fetch(*args)))
+    monkeypatch.setattr(Connections, "fetch", lambda *args: fetched.append(len(args[3])) or fetch(*args))
     for key in [np.s_[500:600], np.s_[:, 2, 1], np.s_[::1000], np.s_[:, ::-3, 0]]:
         fetched.clear()
         assert signal[key].nbytes == sum(fetched), key

@@ -9,15 +9,10 @@ import (
 // ListMany returns the entries under each of up to MaxOps prefixes, in one call
 // and at one revision.
 func (c *Catalog) ListMany(ctx context.Context, prefixes ...string) ([][]Entry, error) {
-	return c.ListManyAt(ctx, 0, prefixes...)
-}
-
-// ListManyAt is ListMany as of an earlier call's revision, as with ListOptions.Rev.
-func (c *Catalog) ListManyAt(ctx context.Context, rev int64, prefixes ...string) ([][]Entry, error) {
 	var ranges []*pb.RequestOp
 	for _, prefix := range prefixes {
 		from, to := span(prefix)
-		ranges = append(ranges, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: from, RangeEnd: to, Revision: rev}}})
+		ranges = append(ranges, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: from, RangeEnd: to}}})
 	}
 	answers, err := c.read(ctx, ranges)
 	if err != nil {

@@ -4,12 +4,6 @@ import "context"
 
 type readsAtKey struct{}
 
-// Revision returns the catalog's present revision.
-func (c *Catalog) Revision(ctx context.Context) (int64, error) {
-	_, rev, err := c.List(ReadingAt(ctx, 0), RestoredKey, ListOptions{Limit: 1, KeysOnly: true})
-	return rev, err
-}
-
 // ReadingAt returns a context whose reads all see one revision, or with 0 the latest again.
 // They fail with errs.Conflict once that revision is some minutes old.
 func ReadingAt(ctx context.Context, rev int64) context.Context {

@@ -55,6 +55,14 @@ type actorKey struct{}
 // By returns a context whose changes are an actor's. Those of any other are nobody's, at this machine's time.
 func By(ctx context.Context, a Actor) context.Context { return context.WithValue(ctx, actorKey{}, a) }
 
+// ActorOf returns who makes a context's changes.
+func ActorOf(ctx context.Context) Actor {
+	if by, ok := ctx.Value(actorKey{}).(Actor); ok {
+		return by
+	}
+	return Actor{Now: time.Now}
+}
+
 // Of returns the change that records an action on a user, project, node or job. Commit it with the action.
 func Of(ctx context.Context, action, kind string, name any, detail string) catalog.Op {
 	return put(ctx, api.Event{Action: action, Kind: kind, Name: fmt.Sprint(name), Detail: detail})
@@ -66,10 +74,7 @@ func OfSignal(ctx context.Context, action string, ref signal.Ref, detail string)
 }
 
 func put(ctx context.Context, e api.Event) catalog.Op {
-	by, ok := ctx.Value(actorKey{}).(Actor)
-	if !ok {
-		by.Now = time.Now
-	}
+	by := ActorOf(ctx)
 	e.Time, e.User, e.Via, e.Detail = by.Now().UTC().Truncate(time.Microsecond), by.User, by.Via, fmt.Sprintf("%.*s", maxDetail, e.Detail)
 	e.ID = fmt.Sprintf("%012s", strconv.FormatInt(max(0, e.Time.UnixMicro()), 36)) + strings.ToLower(rand.Text()[:6])
 	return catalog.PutJSON(loosePrefix+e.ID, e)

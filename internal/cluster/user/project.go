@@ -137,7 +137,8 @@ func (r *Registry) RemoveProject(ctx context.Context, by api.Caller, name string
 	for {
 		_, same, err := readProject(ctx, r.catalog, name)
 		if err == nil {
-			_, err = r.catalog.Commit(ctx, []catalog.Cond{same}, catalog.Delete(same.Key), event.Of(ctx, "remove", event.Project, name, ""))
+			ops := append(catalog.Outcome(ctx, struct{}{}), catalog.Delete(same.Key), event.Of(ctx, "remove", event.Project, name, ""))
+			_, err = r.catalog.Commit(ctx, []catalog.Cond{same}, ops...)
 		}
 		if !errors.Is(err, errs.Conflict) {
 			return err

@@ -160,11 +160,16 @@ func (r *Registry) Remove(ctx context.Context, name string, created time.Time) e
 		}
 		conds = append(conds, catalog.Unchanged(prefix, rev), catalog.Exists(prefix+name), catalog.Exists(prefix+users[other].Name))
 		ops = append(ops, catalog.Delete(prefix+name), catalog.Put(withdrawnKey(users[i].Serial), nil), event.Of(ctx, "remove", event.User, name, ""))
-		if _, err := r.catalog.Commit(ctx, conds, ops...); err == nil {
-			sleep.For(ctx, trustFor)
-			return ctx.Err()
+		if _, err := r.catalog.Commit(ctx, conds, append(ops, catalog.Outcome(ctx, struct{}{})...)...); err == nil {
+			return AwaitDistrust(ctx)
 		} else if !errors.Is(err, errs.Conflict) {
 			return err
 		}
 	}
+}
+
+// AwaitDistrust returns when no node believes in an account that was withdrawn before the call.
+func AwaitDistrust(ctx context.Context) error {
+	sleep.For(ctx, trustFor)
+	return ctx.Err()
 }

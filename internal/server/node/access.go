@@ -8,13 +8,13 @@ import (
 
 // accessRoutes are those of projects, owners and usage.
 func (s *services) accessRoutes() {
-	s.forUsers("POST /v1/set", withBody(s.store.Set))
+	s.forUsers("POST /v1/set", s.once(withBody(s.store.Set)))
 	s.forUsers("GET /v1/projects", s.listProjects)
 	s.forAdmins("POST /v1/projects", withBody(s.users.AddProject))
 	s.forAdmins("PUT /v1/projects", withBody(s.users.ChangeProject))
-	s.forAdmins("DELETE /v1/projects", func(c *call) (any, error) {
+	s.forAdmins("DELETE /v1/projects", s.once(func(c *call) (any, error) {
 		return struct{}{}, s.users.RemoveProject(c.ctx, c.caller, c.query.Get("name"))
-	})
+	}))
 	s.forUsers("GET /v1/usage", func(c *call) (any, error) {
 		users, err := s.usage(c.ctx)
 		return api.UsageList{Users: users}, err

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 )
 
 func (s *services) listUsers(c *call) (any, error) {
@@ -43,7 +44,12 @@ func (s *services) removeUser(c *call) (any, error) {
 	if c.bad != nil {
 		return nil, c.bad
 	}
-	return struct{}{}, s.users.Remove(c.r.Context(), c.query.Get("name"), created)
+	c.ctx = c.r.Context()
+	reply, err := s.once(func(c *call) (any, error) { return struct{}{}, s.users.Remove(c.ctx, c.query.Get("name"), created) })(c)
+	if err == nil && c.repeated {
+		err = user.AwaitDistrust(c.ctx)
+	}
+	return reply, err
 }
 
 func (s *services) quota(ctx context.Context, name string) (api.Quota, error) {

@@ -34,12 +34,13 @@ const (
 func (s *services) publicRoutes() {
 	s.forUsers("GET /v1/signals", urgently(s.listSignals))
 	s.forUsers("GET /v1/signal", s.signalInfo)
-	s.forUsers("DELETE /v1/signal", s.dropSignal)
+	s.forUsers("DELETE /v1/signal", s.onceDropping(s.dropSignal))
+	s.forUsers("DELETE /v1/results", s.onceDropping(s.dropResults))
 	s.forUsers("GET /v1/samples", urgently(s.readSamples))
 	s.forUsers("GET /v1/weights", urgently(s.readWeights))
 	s.forUsers("GET /v1/gaps", s.listGaps)
 	s.forUsers("GET /v1/hold", s.holdSignal)
-	s.forUsers("POST /v1/undrop", s.undropSignal)
+	s.forUsers("POST /v1/undrop", s.once(s.undropSignal))
 	s.forUsers("POST /v1/accept-loss", s.acceptLoss)
 	s.forUsers("POST /v1/check", s.checkSignal)
 	s.forUsers("POST /v1/redistribute", withBody(s.store.Redistribute))
@@ -108,6 +109,8 @@ type call struct {
 	query  url.Values
 	// bad is the first error in the query's numbers and switches.
 	bad error
+	// repeated is set if the reply is that of an earlier try.
+	repeated bool
 }
 
 // handler returns a reply to be sent as JSON, or nil if it has sent its own.

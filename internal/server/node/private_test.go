@@ -61,6 +61,7 @@ var routeAudiences = map[string]struct {
 
 	"GET /v1/signals":            {users, "?versions=true", ""},
 	"GET /v1/signal":             {users, "?name=SIGNAL", ""},
+	"DELETE /v1/results":         {users, "?label=none", ""},
 	"GET /v1/jobs":               {users, "", ""},
 	"GET /v1/jobs/{id}":          {users, "", ""},
 	"GET /v1/jobs/{id}/timeline": {users, "", ""},

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"encoding/json"
 	"io"
 	"log/slog"
 	"math"
@@ -48,25 +49,18 @@ func (s *services) checkSignal(c *call) (any, error) {
 }
 
 func (s *services) dropSignal(c *call) (any, error) {
-	through, seen, purge := c.number("through", 0), c.number("revision", 0), c.flag("purge")
-	switch {
-	case c.bad != nil:
-		return nil, c.bad
-	case purge:
-		return s.store.Purge(c.ctx, c.caller, c.query.Get("name"), through)
+	through, drop := c.number("through", 0), s.store.Drop
+	if c.flag("purge") {
+		drop = s.store.Purge
 	}
-	return s.store.DropSeen(c.ctx, c.caller, c.query.Get("name"), through, seen)
+	if c.bad != nil {
+		return nil, c.bad
+	}
+	return drop(c.ctx, c.caller, c.query.Get("name"), through)
 }
 
 func (s *services) undropSignal(c *call) (any, error) {
-	seen, into := c.number("revision", 0), c.query.Get("into")
-	switch {
-	case c.bad != nil:
-		return nil, c.bad
-	case into != "":
-		return s.store.CopyFromTrash(c.ctx, c.caller, c.query.Get("name"), into)
-	}
-	return s.store.UndropSeen(c.ctx, c.caller, c.query.Get("name"), seen)
+	return s.store.Undrop(c.ctx, c.caller, c.query.Get("name"), c.query.Get("into"))
 }
 
 func (s *services) acceptLoss(c *call) (any, error) {
@@ -177,6 +171,9 @@ func (s *services) sendBox(c *call, weights bool) (any, error) {
 	c.w.Header().Set("Content-Type", "application/octet-stream")
 	c.w.Header().Set("Content-Length", strconv.FormatInt(sent.BoxBytes(box), 10))
 	c.w.Header().Set("Chirpdb-Version", strconv.FormatInt(snapshot.Version, 10))
+	if access, err := json.Marshal(snapshot.Access); err == nil && snapshot.Project != "" {
+		c.w.Header().Set("Chirpdb-Access", string(access))
+	}
 	started, read := false, snapshot.Read
 	if weights {
 		read = func(ctx context.Context, box signal.Box, dst []byte) error {

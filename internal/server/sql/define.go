@@ -47,21 +47,29 @@ func (p *parser) drop() *Statement {
 	names := p.namesOnly(p.subject(p.signalName))
 	purge := p.Accept("purge")
 	return writing(p.action(dropTag, nil, func(ctx context.Context, params []any, _ emitter) error {
+		// The names and what they stand for are of one moment, and the commit takes nothing that has changed since.
+		ctx, err := p.Store.ReadingNow(ctx)
+		if err != nil {
+			return err
+		}
 		rows, err := p.rowsOf(ctx, names, params)
 		for i := 0; err == nil && i < len(rows); i++ {
-			err = p.dropAtCommit(ctx, rows[i].name, ifExists, purge)
+			err = p.dropAtCommit(ctx, rows[i].name, ifExists, purge, names.reads("trash"))
 		}
 		return err
 	}))
 }
 
-func (s *Session) dropAtCommit(ctx context.Context, ref string, ifExists, purge bool) error {
-	doomed, err := s.Store.CanDrop(ctx, s.caller, ref, purge)
-	if ifExists && errors.Is(err, errs.NotFound) {
+func (s *Session) dropAtCommit(ctx context.Context, ref string, ifExists, purge, fromTrash bool) error {
+	doomed, mixed, err := s.Store.CanDrop(ctx, s.caller, ref, purge)
+	switch {
+	case ifExists && errors.Is(err, errs.NotFound):
 		s.client.Notify(pg.Success, fmt.Sprintf("signal %s does not exist, skipping", ref))
 		return nil
-	} else if err != nil {
+	case err != nil:
 		return err
+	case mixed && fromTrash:
+		return errs.Invalid.Errorf("%s has versions both in the trash and outside it, and its name alone means them all: select the version too", ref)
 	}
 	s.block.drops = append(s.block.drops, doomed)
 	if s.block.state == inBlock {

@@ -33,6 +33,11 @@ func (p *parser) subject(one func() term) subject {
 	return subject{query: q}
 }
 
+// reads reports whether a subject is a query that reads a view.
+func (s subject) reads(view string) bool {
+	return s.query != nil && slices.ContainsFunc(s.query.Tables, func(t *query.Table) bool { return t.Name == view })
+}
+
 // named is one row of a subject, as text. A column called version is a part of the name.
 type named struct {
 	name string

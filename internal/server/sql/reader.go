@@ -95,15 +95,9 @@ func newReader(ctx context.Context, s *Session) *reader {
 
 func (r *reader) fixRevision() (err error) {
 	if catalog.ReadsAt(r.fixed) == 0 {
-		r.fixed, err = r.readingNow(r.fixed)
+		r.fixed, err = r.Store.ReadingNow(r.fixed)
 	}
 	return err
-}
-
-// readingNow returns a context whose reads all see the catalog as it is now.
-func (s *Service) readingNow(ctx context.Context) (context.Context, error) {
-	rev, err := s.Store.Catalog.Revision(ctx)
-	return catalog.ReadingAt(ctx, rev), err
 }
 
 func (r *reader) close() {

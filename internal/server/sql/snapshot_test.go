@@ -107,3 +107,32 @@ func (s site) manyConditions(t *testing.T) {
 		}
 	}
 }
+
+// A drop takes nothing that was made or brought back after its statement looked.
+func (s site) dropsWhatItSaw(t *testing.T) {
+	db, other := connect(t, s.admin), connect(t, s.admin)
+	db.rows(`FFT x INTO "saw.a"`)
+	db.rows(`FFT x INTO "saw.b"`)
+	db.rows("BEGIN")
+	db.onNotice = func() { // the query has ended, and saw.a has been noted
+		db.onNotice = nil
+		other.rows(`FFT x INTO "saw.b"`)
+	}
+	db.rows(`DROP SIGNAL (SELECT name FROM signals, generate_series(1, 500) WHERE name LIKE 'saw.%' ORDER BY 1)`)
+	db.rows("COMMIT")
+	db.expect("saw.b 2", `SELECT name, version FROM versions WHERE name LIKE 'saw.%'`)
+
+	ingest(t, s.admin, "precious", shortScan, nil)
+	db.rows(`DROP SIGNAL precious`)
+	db.rows("BEGIN")
+	db.rows(`DROP SIGNAL (SELECT name, version FROM trash WHERE name = 'precious') PURGE`)
+	other.rows(`UNDROP SIGNAL precious`)
+	db.expect("55000", "COMMIT")
+	db.expect("1", `SELECT version FROM versions WHERE name = 'precious'`)
+
+	db.rows(`DROP SIGNAL precious`)
+	ingest(t, s.admin, "precious", shortScan, nil)
+	db.expect("22023", `DROP SIGNAL (SELECT name FROM trash WHERE name = 'precious') PURGE`)
+	db.expect("2", `SELECT version FROM versions WHERE name = 'precious'`)
+	db.rows(`DROP SIGNAL precious PURGE`)
+}

@@ -62,6 +62,9 @@ func pieceOf(v *version.Record, b api.Batch, base, from int64) (replica.Piece, e
 // Sending a batch again does nothing, unless it differs, which is refused.
 func (in *Ingester) PutBatch(ctx context.Context, caller api.Caller, b api.Batch, body io.Reader) error {
 	s := in.versions
+	if b.Again != nil {
+		in.states.Remove(b.Ref) // no transaction would show that the signal has changed hands
+	}
 	state, err := in.state(ctx, caller, b.Ref, true)
 	if err != nil {
 		return err

@@ -88,25 +88,24 @@ func checkIngest(r api.IngestRequest, headerRoom int) error {
 		return errs.Invalid.Errorf("%d levels don't suit values of %d bits", len(c.Levels), c.Bits)
 	case !finite(m.FreqMHz) || !finite(m.BWMHz) || !finite(m.Rate) || m.Rate <= 0:
 		return errs.Invalid.Errorf("the frequency (%g MHz) and bandwidth (%g MHz) must be finite, and the sample rate (%g Hz) positive", m.FreqMHz, m.BWMHz, m.Rate)
+	case m.Folded < 0:
+		return errs.Invalid.Errorf("a profile can't have %g s folded into it", m.Folded)
 	case header > headerRoom:
 		return errs.Invalid.Errorf("the header has %d bytes, and at most %d can be kept", header, headerRoom)
 	}
-	return cmp.Or(signal.CheckName(r.Name), r.Check())
+	return cmp.Or(signal.CheckName(r.Name), r.Access().Check())
 }
 
 // BeginIngest opens a version for batches, or finds the one that the same source
 // opened before.
 func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.IngestRequest) (api.Ingest, error) {
-	if r.Project == api.NoProject {
-		r.Project = ""
-	}
 	if err := cmp.Or(checkIngest(r, maxHeaderBytes), format.TakeDedispersion(&r.Meta)); err != nil {
 		return api.Ingest{}, err
 	}
 	if r.Owner != "" && !caller.Owns(r.Owner) {
 		return api.Ingest{}, errs.Denied.Errorf("only an administrator may store a signal as %.40s's, and %s is not one", r.Owner, caller.Name)
 	}
-	if err := in.versions.CheckTerms(ctx, r.Owner, r.Project); err != nil {
+	if err := in.versions.CheckTerms(ctx, r.Owner, r.Access().Project); err != nil {
 		return api.Ingest{}, err
 	}
 	var v *version.Version
@@ -123,6 +122,9 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 	}
 	reply := api.Ingest{Base: v.Ingest.Base, Ref: v.Ref(), BatchSamples: v.Ingest.BatchSamples, Saved: []int64{}, Closed: !v.Open}
 	reply.Route = placement.New(in.versions.Files.Roster(), v.Signal, v.Ingest.Batches()).Route(v.Ingest.Scan, v.Ingest.Blocks)
+	if !v.Open {
+		reply.End = v.Start.AddSamples(v.Samples, v.Rate)
+	}
 	look := replica.ByReread // a whole ingest comes again only if something is in doubt
 	if v.Open {
 		look = replica.ByName // a resumed one is in a hurry
@@ -164,7 +166,7 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 		if lost, err := in.canReplace(ctx, caller, base, r); err != nil {
 			return nil, err
 		} else if lost {
-			if err := sameTerms(base.Signal, r); err != nil {
+			if err := in.sameTerms(base.Signal, r); err != nil {
 				return nil, err
 			}
 			v.Ingest.BatchSamples, v.Ingest.Checksum, base = base.Ingest.BatchSamples, base.Checksum, nil
@@ -173,7 +175,7 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 	}
 	if base != nil {
 		if was := base.Ingest; was != nil && was.Source == r.Source && caller.Owns(h.Owner) && (r.Append || was.Scan == 0) {
-			return base, cmp.Or(resumableAs(&base.Record, r), sameTerms(base.Signal, r))
+			return base, cmp.Or(resumableAs(&base.Record, r), in.sameTerms(base.Signal, r))
 		}
 		if !r.Append {
 			return nil, errs.Exists.Errorf("signal %s exists: choose another name, drop it, or add to it with --append", r.Name)
@@ -181,9 +183,15 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 		if _, err := h.Next(caller); err != nil {
 			return nil, err
 		}
-		if err := cmp.Or(follow(&v.Record, &base.Record, r, s.Files.Roster()), sameTerms(base.Signal, r), s.ShareFiles(ctx, h, &v.Record, &base.Record)); err != nil {
+		if err := cmp.Or(follow(&v.Record, &base.Record, r, s.Files.Roster()), in.sameTerms(base.Signal, r), s.ShareFiles(ctx, h, &v.Record, &base.Record)); err != nil {
 			return nil, err
 		}
+	}
+	if base != nil && base.Folded != 0 {
+		if whole := float64(base.Samples) / base.Rate; base.Folded < whole*(1-1e-9) {
+			return nil, errs.Invalid.Errorf("%s ends in a short sub-integration, which nothing can follow: choose another name", base.Ref())
+		}
+		v.Folded = 0
 	}
 	if r.Last != nil && *r.Last != h.Last {
 		return nil, otherLast(h.Last)
@@ -200,7 +208,7 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 	}
 	if first {
 		h.Owner = cmp.Or(r.Owner, h.Owner)
-		v.Begin(h, r.Access)
+		v.Begin(h, r.Access())
 	}
 	h.Open, v.Ingest.Asked = true, v.Distribution
 	v.Name, v.Version, v.Owner, v.Open, v.Created = r.Name, h.Latest, h.Owner, true, s.Clock.Now()
@@ -208,9 +216,13 @@ func (in *Ingester) begin(ctx context.Context, caller api.Caller, r api.IngestRe
 }
 
 // sameTerms refuses to go on with a signal under another owner or access than it has, which its caller would take to have been set.
-func sameTerms(sig api.Signal, r api.IngestRequest) error {
-	if cmp.Or(r.Owner, sig.Owner) != sig.Owner || cmp.Or(r.Project, sig.Project) != sig.Project || cmp.Or(r.PublicFrom, sig.PublicFrom) != sig.PublicFrom {
+func (in *Ingester) sameTerms(sig api.Signal, r api.IngestRequest) error {
+	asked := r.Access()
+	if cmp.Or(r.Owner, sig.Owner) != sig.Owner || r.Project != "" && asked.Project != sig.Project || r.PublicFrom != nil && !asked.PublicFrom.Equal(sig.PublicFrom.Time) {
 		return errs.Exists.Errorf("%s belongs to %s and is %s, and an ingest changes neither: use `chirpdb set` for that", sig.Name, sig.Owner, sig.Access)
+	}
+	if ended := !sig.PublicFrom.IsZero() && sig.PublicFrom.Before(in.versions.Clock.Now()); ended && asked.Project != "" && r.PublicFrom == nil {
+		return errs.Exists.Errorf("%s has been public since %s, so these samples would not be private: choose another name, or give that date too", sig.Name, sig.PublicFrom)
 	}
 	return nil
 }

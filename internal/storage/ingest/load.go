@@ -25,7 +25,7 @@ const maxAddedHeaderBytes = 1 << 10
 func CheckHead(h dump.Head, name string) error {
 	sig, in := h.Signal, cmp.Or(h.Recording, &dump.Recording{BatchSamples: 1})
 	source := cmp.Or(in.Source, "none") // a result has none, and nor has a recording whose loss was accepted
-	if err := checkIngest(api.IngestRequest{Name: name, Meta: sig.Meta, Source: source, Access: sig.Access}, maxHeaderBytes+maxAddedHeaderBytes); err != nil {
+	if err := checkIngest(api.IngestRequest{Name: name, Meta: sig.Meta, Source: source, Project: sig.Project, PublicFrom: &sig.PublicFrom}, maxHeaderBytes+maxAddedHeaderBytes); err != nil {
 		return err
 	}
 	within := func(n int64) bool { return n >= 0 && n <= sig.Samples }

@@ -22,9 +22,10 @@ import (
 // then fails, and it is read again. Unless hopeful, it checks that the writer is still live. On
 // a large cluster most batches are their node's first, and only an idle ingest loses its writer.
 func (in *Ingester) state(ctx context.Context, caller api.Caller, ref signal.Ref, hopeful bool) (*version.Version, error) {
-	if v, ok := in.states.Get(ref); ok {
-		return v, version.MustOwn(caller, v.Owner, ref.Name)
+	if v, ok := in.states.Get(ref); ok && caller.Owns(v.Owner) {
+		return v, nil
 	}
+	in.states.Remove(ref) // the signal may have changed hands
 	if err := signal.CheckName(ref.Name); err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package maintain
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -48,64 +47,83 @@ func (k *Keeper) CopyFromTrash(ctx context.Context, caller api.Caller, text, int
 	if err := cmp.Or(err, signal.CheckName(into)); err != nil {
 		return api.Dropped{}, err
 	}
-	ref, err := s.NewestInTrash(ctx, caller, asked)
-	if err != nil {
-		return api.Dropped{}, err
-	}
-	unpin, err := s.Pin(ctx, ref)
-	if errors.Is(err, version.ErrRaced) {
-		return api.Dropped{}, version.NotInTrash(asked)
-	} else if err != nil {
-		return api.Dropped{}, err
-	}
-	defer unpin()
-	v, err := s.Load(ctx, ref)
-	if err != nil {
-		return api.Dropped{}, err
-	}
-	src := &source{Record: v.Record, groups: v.Groups}
-	if src.Signal, src.page = v.Visible(); src.Rows == 0 {
-		return api.Dropped{}, errs.Invalid.Errorf("%s has no samples to bring back", ref)
-	}
-	made, err := k.copyAs(ctx, src, into, "the trash")
-	return api.Dropped{Name: into, Versions: []int64{made.Version}}, err
+	var made api.Signal
+	err = version.UntilSettled(ctx, func() error {
+		ref, err := s.NewestInTrash(ctx, caller, asked)
+		if err != nil {
+			return err
+		}
+		unpin, err := s.Pin(ctx, ref)
+		if err != nil {
+			return err
+		}
+		defer unpin()
+		v, err := s.Load(ctx, ref)
+		if err != nil {
+			return err
+		} else if !v.InTrash || !caller.Owns(v.Owner) {
+			return version.ErrRaced
+		} else if err := v.UnchangedSince(catalog.Seen(ctx)); err != nil {
+			return err
+		}
+		src := &source{Record: v.Record, groups: v.Groups}
+		if src.Signal, src.page = v.Visible(); src.Rows == 0 {
+			return errs.Invalid.Errorf("%s has no samples to bring back", ref)
+		}
+		made, err = k.tryCopy(ctx, src, into, "the trash", []catalog.Cond{v.Same}, func(made api.Signal) any { return broughtBack(made) })
+		return err
+	})
+	return broughtBack(made), err
+}
+
+func broughtBack(made api.Signal) api.Dropped {
+	return api.Dropped{Name: made.Name, Versions: []int64{made.Version}}
 }
 
 // copyAs gives a source's rows new files, and commits them as the only version of a name.
 func (k *Keeper) copyAs(ctx context.Context, src *source, name, from string) (made api.Signal, err error) {
-	s := k.versions
 	err = version.UntilSettled(ctx, func() error {
-		h, err := s.Head(ctx, name)
-		if err != nil {
-			return err
-		}
-		if h.Latest != 0 {
-			made, err = s.Describe(ctx, signal.Ref{Name: name, Version: h.Latest})
-			if err == nil && made.Ref() != src.Ref() && made.Created.Equal(src.Created) && made.Checksum == src.Checksum {
-				return nil // a repeat of the request
-			}
-			return cmp.Or(err, errs.Exists.Errorf("signal %s exists: choose another name", name))
-		}
-		if h, err = h.Next(api.Caller{Name: src.Owner}); err != nil {
-			return err
-		}
-		v := src.Record
-		v.Continue(&src.Record)
-		v.StandApart()
-		h.Lineage = v.Lineage
-		v.Name, v.Version, v.Expires, v.Open, v.Dropped, v.InTrash = name, h.Latest, time.Time{}, false, false, false
-		v.Distribution = api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}
-		err = s.AsMover(ctx, func(w *version.Mover) error {
-			if err := k.copyRows(ctx, w, src); err != nil {
-				return err
-			}
-			return w.Publish(ctx, &v, []catalog.Cond{h.Same}, h.Put().IfRoom(),
-				event.OfSignal(ctx, "undrop", v.Ref(), fmt.Sprintf("a copy of %s from %s", src.Ref(), from)))
-		})
-		made = v.Signal
+		made, err = k.tryCopy(ctx, src, name, from, nil, nil)
 		return err
 	})
 	return made, err
+}
+
+// tryCopy is one try of copyAs, under some conditions. reply, unless it is nil, gives the request's outcome.
+func (k *Keeper) tryCopy(ctx context.Context, src *source, name, from string, conds []catalog.Cond, reply func(api.Signal) any) (api.Signal, error) {
+	s := k.versions
+	h, err := s.Head(ctx, name)
+	if err != nil {
+		return api.Signal{}, err
+	}
+	if h.Latest != 0 {
+		made, err := s.Describe(ctx, signal.Ref{Name: name, Version: h.Latest})
+		if err == nil && made.Ref() != src.Ref() && made.Created.Equal(src.Created) && made.Checksum == src.Checksum {
+			return made, nil // a repeat of the request
+		}
+		return made, cmp.Or(err, errs.Exists.Errorf("signal %s exists: choose another name", name))
+	}
+	if seen := catalog.Seen(ctx); seen != 0 && h.Same.Rev > seen {
+		return api.Signal{}, errs.Conflict.Errorf("a signal %s has been dropped since this request was made, so nothing is done: make it again", name)
+	}
+	if h, err = h.Next(api.Caller{Name: src.Owner}); err != nil {
+		return api.Signal{}, err
+	}
+	v := src.Record
+	v.CopyAs(&h)
+	v.Expires, v.Open, v.Dropped, v.InTrash = time.Time{}, false, false, false
+	v.Distribution = api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}
+	ops := []catalog.Op{h.Put().IfRoom()}
+	if reply != nil {
+		ops = append(ops, catalog.Outcome(ctx, reply(v.Signal))...)
+	}
+	err = s.AsMover(ctx, func(w *version.Mover) error {
+		if err := k.copyRows(ctx, w, src); err != nil {
+			return err
+		}
+		return w.Publish(ctx, &v, append(conds, h.Same), append(ops, event.OfSignal(ctx, "undrop", v.Ref(), fmt.Sprintf("a copy of %s from %s", src.Ref(), from)))...)
+	})
+	return v.Signal, err
 }
 
 func (k *Keeper) copyRows(ctx context.Context, w *version.Mover, src *source) error {

@@ -30,10 +30,12 @@ func (k *Keeper) Redistribute(ctx context.Context, caller api.Caller, r api.Redi
 	if err != nil {
 		return api.Redistributed{}, err
 	}
-	if err := version.MustOwn(caller, l.Owner, l.Name); err != nil {
-		return api.Redistributed{}, err
-	}
-	moved, err := k.move(ctx, segment.Background, l.Ref(), r.Distribution, func(api.Signal) error { return nil })
+	moved, err := k.move(ctx, segment.Background, l.Ref(), r.Distribution, func(v *version.Version) error {
+		if seen := catalog.Seen(ctx); seen != 0 && v.Same.Rev > seen { // a later move may be what this one would undo
+			return catalog.ErrOvertaken
+		}
+		return version.MustOwn(caller, v.Owner, v.Name)
+	})
 	if err != nil {
 		return api.Redistributed{}, err
 	}
@@ -45,17 +47,17 @@ func (k *Keeper) Redistribute(ctx context.Context, caller api.Caller, r api.Redi
 // the bytes written. Cancelling ctx abandons the move.
 func (k *Keeper) Rebalance(ctx context.Context, caller api.Caller, ref signal.Ref) (moved int64, err error) {
 	ctx = event.By(ctx, event.Actor{User: caller.Name, Via: "job", Now: k.versions.Clock.Now})
-	return k.move(ctx, segment.Job, ref, api.Distribution{}, func(sig api.Signal) error { return version.MayRebalance(caller, sig, false) })
+	return k.move(ctx, segment.Job, ref, api.Distribution{}, func(v *version.Version) error { return version.MayRebalance(caller, v.Signal, false) })
 }
 
-func (k *Keeper) move(ctx context.Context, class segment.Class, ref signal.Ref, to api.Distribution, allowed func(api.Signal) error) (int64, error) {
+func (k *Keeper) move(ctx context.Context, class segment.Class, ref signal.Ref, to api.Distribution, allowed func(*version.Version) error) (int64, error) {
 	var moved atomic.Int64
 	err := version.UntilSettled(ctx, func() error {
 		old, err := k.versions.Load(ctx, ref)
 		if err != nil {
 			return err
 		}
-		if err := allowed(old.Signal); err != nil {
+		if err := allowed(old); err != nil {
 			return err
 		}
 		if old.Open {
@@ -147,6 +149,7 @@ func (m *rowMover) replace(ctx context.Context, old *version.Version, next, base
 			return err
 		}
 		detail := fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, w.Copied)
+		next.OnlyMoved()
 		return w.Publish(ctx, next, []catalog.Cond{old.Same, held.Same}, append(held.Release(), event.OfSignal(ctx, "move", old.Ref(), detail))...)
 	})
 }

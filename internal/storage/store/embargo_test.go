@@ -109,7 +109,9 @@ func TestAccessAndUsageFollowAModel(t *testing.T) {
 		name, fresh, choice := nameOf(i), nameOf(len(model)), random.IntN(9)
 		if i == len(model) {
 			m := &modelSignal{owner: people[random.IntN(3)], access: anyAccess(), state: "live"}
-			send(fresh, m, func(r *api.IngestRequest) { r.Owner, r.Access = m.owner, m.access })
+			send(fresh, m, func(r *api.IngestRequest) {
+				r.Owner, r.Project, r.PublicFrom = m.owner, m.access.Project, &m.access.PublicFrom
+			})
 			model = append(model, m)
 			continue
 		}
@@ -203,9 +205,10 @@ func TestEmbargoesOutliveNamesAndVersions(t *testing.T) {
 	expect("result", true)
 	c.must(c.set(ann, api.SetRequest{Signal: "copy", PublicFrom: new(api.Date{})}))
 
-	c.must(c.set(ann, api.SetRequest{Signal: "copy", Owner: "bob"}))
-	c.refused(errs.Denied, c.set(ann, show)) // by way of the original, which is still hers
-	c.must(c.set(bob, api.SetRequest{Signal: "copy", Owner: "ann"}))
+	// Whoever has the original decides for its copies, and those can't decide for it.
+	c.must(c.set(ann, api.SetRequest{Signal: "raw", Owner: "bob"}))
+	c.refused(errs.Denied, c.set(ann, api.SetRequest{Signal: "copy", Project: show.Project}))
+	c.must(c.set(bob, api.SetRequest{Signal: "raw", Owner: "ann"}))
 
 	// Another signal under the same name is not.
 	c.must(second(c.stores[0].Purge(c.ctx, ann, "raw", 0)))
@@ -226,7 +229,7 @@ func TestOneWrongClockPublishesNothing(t *testing.T) {
 	for nodes := 2; nodes <= 3; nodes++ {
 		c, src := newCluster(t, nodes).withProjects(), tiny(1)
 		r := src.request("raw", api.Distribution{})
-		r.Access = api.Access{Project: "bob", PublicFrom: inDays(30)}
+		r.Project, r.PublicFrom = "bob", new(inDays(30))
 		c.send(src, r)
 		c.skew = map[int]time.Duration{1: 40 * 24 * time.Hour}
 		for node := range nodes {

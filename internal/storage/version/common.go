@@ -87,14 +87,14 @@ func (r *Record) abridged() *Record {
 	return &short
 }
 
-// complete makes whole a record that was read at a revision, or 0 for now. known saves reading the same parts again.
-func (s *Store) complete(ctx context.Context, r *Record, rev int64, known map[HoldingID]*common) error {
+// complete makes whole a record. known saves reading the same parts again.
+func (s *Store) complete(ctx context.Context, r *Record, known map[HoldingID]*common) error {
 	if r.Common == nil {
 		return nil
 	}
 	id := r.Common.Holding
 	if known[id] == nil {
-		found, _, err := s.Catalog.List(ctx, id.key(commonPrefix), catalog.ListOptions{Rev: rev})
+		found, _, err := s.Catalog.List(ctx, id.key(commonPrefix), catalog.ListOptions{})
 		if err != nil || len(found) == 0 {
 			return cmp.Or(err, ErrRaced)
 		}

@@ -3,11 +3,11 @@ package version
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
@@ -21,34 +21,36 @@ const dropBytes = 1 << 20
 // repeated or delayed can't drop what was made after it.
 type Doomed struct {
 	signal.Ref
-	Through int64
+	Through int64 `json:"through,omitempty"`
 	// Purge passes over the trash, and also takes the versions that are there already.
-	Purge bool
-	// Seen is as for UndropSeen.
-	Seen int64
+	Purge bool `json:"purge,omitempty"`
+	// Seen is the revision at which the caller looked, as for Record.UnchangedSince.
+	Seen int64 `json:"-"`
 
 	expired bool
-}
-
-// errChanged refuses a request that may have been overtaken by its opposite. A client that is still there asks again.
-func errChanged(ref signal.Ref) error {
-	return errs.Conflict.Errorf("%s has changed since this request was made: make it again", ref)
 }
 
 func (d Doomed) covers(version int64) bool {
 	return (d.Version == 0 || d.Version == version) && (d.Through == 0 || version <= d.Through)
 }
 
-// Drop removes a version, or every version of a name, as Doomed describes. They vanish
-// at once, but their files stay until the readers and jobs that have them open are done.
-// Recordings go to the trash.
-func (s *Store) Drop(ctx context.Context, caller api.Caller, text string, through int64) (api.Dropped, error) {
-	return s.DropSeen(ctx, caller, text, through, 0)
+// byName groups some drops, in order of name.
+func byName(all []Doomed) (groups [][]Doomed) {
+	names := map[string][]Doomed{}
+	for _, d := range all {
+		names[d.Name] = append(names[d.Name], d)
+	}
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		groups = append(groups, names[name])
+	}
+	return groups
 }
 
-// DropSeen is Drop for a request that may arrive late, as UndropSeen describes.
-func (s *Store) DropSeen(ctx context.Context, caller api.Caller, text string, through, seen int64) (api.Dropped, error) {
-	return s.drop(ctx, caller, text, Doomed{Through: through, Seen: seen})
+// Drop removes a version, or every version of a name, as Doomed describes. They vanish
+// at once, but their files stay until the readers and jobs that have them open are done.
+// Recordings go to the trash. It refuses to take what has changed since catalog.Seen.
+func (s *Store) Drop(ctx context.Context, caller api.Caller, text string, through int64) (api.Dropped, error) {
+	return s.drop(ctx, caller, text, Doomed{Through: through})
 }
 
 // Purge is Drop without the trash.
@@ -56,93 +58,88 @@ func (s *Store) Purge(ctx context.Context, caller api.Caller, text string, throu
 	return s.drop(ctx, caller, text, Doomed{Through: through, Purge: true})
 }
 
-func (s *Store) drop(ctx context.Context, caller api.Caller, text string, d Doomed) (api.Dropped, error) {
-	ref, err := signal.ParseRef(text)
-	d.Ref = ref
-	dropped := api.Dropped{Name: ref.Name}
-	for more := true; more && err == nil; {
-		err = UntilSettled(ctx, func() (err error) {
-			var some api.Dropped
-			if some, more, err = s.dropSome(ctx, caller, d); err == nil {
-				dropped.Versions = append(dropped.Versions, some.Versions...)
-				dropped.TrashUntil = cmp.Or(dropped.TrashUntil, some.TrashUntil)
-			}
-			return err
-		})
+func (s *Store) drop(ctx context.Context, caller api.Caller, text string, d Doomed) (dropped api.Dropped, err error) {
+	if d.Ref, err = signal.ParseRef(text); err != nil {
+		return dropped, err
 	}
-	if err == nil && len(dropped.Versions) == 0 {
-		err = NotFound(ref)
-	}
+	d.Seen = catalog.Seen(ctx)
+	err = s.dropAll(ctx, caller, []Doomed{d}, func(t *dropping) ([]catalog.Op, error) {
+		if dropped = (api.Dropped{Name: d.Name, Versions: t.versions, TrashUntil: t.until}); len(t.versions) == 0 {
+			return nil, NotFound(d.Ref)
+		}
+		return catalog.Outcome(ctx, dropped), nil
+	})
 	return dropped, err
 }
 
-// DropTogether makes several drops, all or none. What has already gone is passed over.
-// A lone drop may be of any size, as with Drop.
-func (s *Store) DropTogether(ctx context.Context, caller api.Caller, all []Doomed) error {
-	byName := map[string][]Doomed{}
-	for _, d := range all {
-		byName[d.Name] = append(byName[d.Name], d)
-	}
-	for more := true; more; {
-		err := UntilSettled(ctx, func() error {
-			var t dropping
-			for _, doomed := range byName {
-				if err := t.add(ctx, s, caller, doomed); err != nil {
-					return err
-				}
-			}
-			if more = t.full; more && len(all) > 1 {
-				return errs.Invalid.Errorf("these drops are more than the %d versions that fit in one transaction, so nothing is dropped: commit each by itself", len(t.versions))
-			}
-			return t.commit(ctx, s)
-		})
+// DropTogether makes any number of drops, all or none, and some other changes with them. What has already gone is passed over.
+func (s *Store) DropTogether(ctx context.Context, caller api.Caller, all []Doomed, with ...catalog.Op) error {
+	return s.dropAll(ctx, caller, all, func(*dropping) ([]catalog.Op, error) { return with, nil })
+}
+
+// dropAll plans some drops, and commits them with the changes that planned returns.
+func (s *Store) dropAll(ctx context.Context, caller api.Caller, all []Doomed, planned func(*dropping) ([]catalog.Op, error)) error {
+	names := byName(all)
+	return UntilSettled(ctx, func() error {
+		reprieve, err := s.Catalog.Get(ctx, reprieveKey)
 		if err != nil {
 			return err
 		}
-	}
-	return nil
+		t := &dropping{Store: s, caller: caller}
+		for _, doomed := range names {
+			if err := t.add(ctx, doomed); err != nil {
+				return err
+			}
+		}
+		with, err := planned(t)
+		switch {
+		case err != nil || len(t.versions) == 0:
+			return err
+		case t.full:
+			return t.commitInParts(ctx, reprieve.Same(), with)
+		}
+		return s.Commit(ctx, t.conds, append(t.ops, with...)...)
+	})
 }
 
-func (s *Store) dropSome(ctx context.Context, caller api.Caller, d Doomed) (_ api.Dropped, more bool, err error) {
-	var t dropping
-	if err := t.add(ctx, s, caller, []Doomed{d}); err != nil {
-		return api.Dropped{}, false, err
-	}
-	return api.Dropped{Versions: t.versions, TrashUntil: t.until}, t.full, t.commit(ctx, s)
-}
-
-// dropping is one transaction of drops.
+// dropping is a plan of drops, with a transaction for as many of them as fit in one.
 type dropping struct {
-	conds    []catalog.Cond
-	ops      []catalog.Op
-	size     int
-	versions []int64
-	until    time.Time // when its recordings leave the trash; zero if it puts none there
-	full     bool      // some versions did not fit
-}
+	*Store
+	caller api.Caller
 
-func (t *dropping) commit(ctx context.Context, s *Store) error {
-	if len(t.versions) == 0 {
-		return nil
-	}
-	return s.Commit(ctx, t.conds, t.ops...)
+	versions []int64
+	until    time.Time      // when its recordings leave the trash; zero if it puts none there
+	bounded  []Doomed       // the drops, each with a Through
+	open     []catalog.Cond // hold while those that are open ingests have not closed
+	live     bool           // some are not in the trash
+	trashed  bool           // some are
+
+	conds []catalog.Cond
+	ops   []catalog.Op
+	size  int
+	full  bool // some versions did not fit
 }
 
 // add takes all the drops of one name. It goes oldest first, so that the name never falls back to an old version.
-func (t *dropping) add(ctx context.Context, s *Store, caller api.Caller, doomed []Doomed) error {
+func (t *dropping) add(ctx context.Context, doomed []Doomed) error {
 	name := doomed[0].Name
-	h, err := s.Head(ctx, name)
-	if err != nil {
+	h, err := t.Head(ctx, name)
+	if err != nil || h.Last == 0 {
 		return err
 	}
-	before := len(t.versions)
-	var denied error // for a version in the trash, which may be a former owner's
+	byNumber := map[int64][]Doomed{}
+	for _, d := range doomed {
+		d.Through = min(cmp.Or(d.Through, h.Last), h.Last)
+		byNumber[d.Version], t.bounded = append(byNumber[d.Version], d), append(t.bounded, d)
+	}
 	prefix, lone := versionsOf(name), len(doomed) == 1 && doomed[0].Version != 0
 	if lone {
 		prefix = RefKey(RecordPrefix, doomed[0].Ref)
 	}
-	var spared int64 // the newest so far
-	for e, err := range s.Catalog.All(ctx, prefix, catalog.ListOptions{}) {
+	planned, written := len(t.versions), len(t.ops)
+	var denied error   // for a version in the trash, which may be a former owner's
+	var spared *Record // the newest so far
+	for e, err := range t.Catalog.All(ctx, prefix, catalog.ListOptions{}) {
 		if err != nil {
 			return err
 		}
@@ -150,52 +147,83 @@ func (t *dropping) add(ctx context.Context, s *Store, caller api.Caller, doomed 
 		if err != nil {
 			return err
 		}
-		purged := slices.ContainsFunc(doomed, func(d Doomed) bool { return d.Purge && d.covers(v.Version) })
+		covering := slices.DeleteFunc(slices.Concat(byNumber[0], byNumber[v.Version]), func(d Doomed) bool { return !d.covers(v.Version) })
+		purged := slices.ContainsFunc(covering, func(d Doomed) bool { return d.Purge })
 		switch {
 		case v.Dropped && (!v.InTrash || !purged):
 			continue
-		case v.InTrash && !caller.Owns(v.Owner):
-			denied = MustOwn(caller, v.Owner, v.Ref().String())
+		case v.InTrash && !t.caller.Owns(v.Owner):
+			denied = MustOwn(t.caller, v.Owner, v.Ref().String())
 			continue
-		case !slices.ContainsFunc(doomed, func(d Doomed) bool { return d.covers(v.Version) }):
-			spared = v.Version
+		case len(covering) == 0:
+			spared = v
 			continue
-		case !v.InTrash && !caller.Owns(h.Owner):
-			return MustOwn(caller, h.Owner, name)
-		case slices.ContainsFunc(doomed, func(d Doomed) bool { return d.Seen != 0 && e.Rev > d.Seen }):
-			return errChanged(v.Ref())
+		case !v.InTrash && !t.caller.Owns(h.Owner):
+			return MustOwn(t.caller, h.Owner, name)
 		}
-		if t.full = t.size > dropBytes || len(t.ops) > catalog.MaxOps/2; t.full {
-			break
-		}
-		t.versions, t.conds, t.size = append(t.versions, v.Version), append(t.conds, e.Same()), t.size+len(e.Value)
-		action := "drop"
-		if doomed[0].expired {
-			action = "expire"
-		} else if purged {
-			action = "purge"
-		}
-		if purged || v.Ingest == nil {
-			t.ops = append(t.ops, v.condemn()...)
-		} else if err := t.trash(ctx, s, v); err != nil {
-			return err
-		}
-		t.ops = append(t.ops, event.OfSignal(ctx, action, v.Ref(), "owner "+v.Owner))
-		if v.Open {
-			t.ops = append(t.ops, catalog.Delete(LiveKey(v.Ingest.Writer)))
-		}
-		if v.Version == h.Latest {
-			if h.Latest, h.Open = spared, false; lone {
-				if h.Latest, err = s.previous(ctx, v.Ref()); err != nil {
-					return err
-				}
+		for _, d := range covering {
+			if err := v.UnchangedSince(d.Seen); err != nil {
+				return err
 			}
 		}
+		if err := t.take(ctx, v, e, purged, doomed[0].expired); err != nil {
+			return err
+		}
+		if t.full || v.Version != h.Latest {
+			continue
+		}
+		if lone {
+			if spared, err = t.previous(ctx, v.Ref()); err != nil {
+				return err
+			}
+		}
+		h.Latest, h.Open = 0, false
+		if h.returnTo(cmp.Or(spared, v)); spared != nil {
+			h.Latest = spared.Version
+		}
 	}
-	if len(t.versions) == before {
+	if len(t.ops) > written {
+		t.conds, t.ops = append(t.conds, h.Same), append(t.ops, h.Put())
+	}
+	if len(t.versions) == planned {
 		return denied
 	}
-	t.conds, t.ops = append(t.conds, h.Same), append(t.ops, h.Put())
+	return nil
+}
+
+// take adds one version, which was read as e, to the plan.
+func (t *dropping) take(ctx context.Context, v *Record, e catalog.Entry, purged, expired bool) error {
+	toTrash := !purged && v.Ingest != nil
+	if toTrash && t.until.IsZero() {
+		_, now, err := t.Clock.Bounds(ctx)
+		if err != nil {
+			return err
+		}
+		t.until = now.UTC().Add(trashTime)
+	}
+	t.versions, t.live, t.trashed = append(t.versions, v.Version), t.live || !v.InTrash, t.trashed || v.InTrash
+	if v.Open {
+		t.open = append(t.open, e.Same())
+	}
+	if t.full = t.full || t.size > dropBytes || len(t.ops) > catalog.MaxOps/2; t.full {
+		return nil
+	}
+	t.conds, t.size = append(t.conds, e.Same()), t.size+len(e.Value)
+	if toTrash {
+		v.Dropped, v.InTrash, v.Expires = true, true, t.until
+		t.ops = append(t.ops, v.Put(), catalog.Put(trashKey(v), nil), catalog.Put(RefKey(trashedPrefix, v.Ref()), nil))
+	} else {
+		t.ops = append(t.ops, v.condemn()...)
+	}
+	action := "drop"
+	if expired {
+		action = "expire"
+	} else if purged {
+		action = "purge"
+	}
+	if t.ops = append(t.ops, event.OfSignal(ctx, action, v.Ref(), "owner "+v.Owner)); v.Open {
+		t.ops = append(t.ops, catalog.Delete(LiveKey(v.Ingest.Writer)))
+	}
 	return nil
 }
 
@@ -213,33 +241,16 @@ func (v *Record) condemn() []catalog.Op {
 	return append(ops, v.Put())
 }
 
-func (t *dropping) trash(ctx context.Context, s *Store, v *Record) error {
-	if t.until.IsZero() {
-		_, now, err := s.Clock.Bounds(ctx)
-		if err != nil {
-			return err
-		}
-		t.until = now.UTC().Add(trashTime)
-	}
-	v.Dropped, v.InTrash, v.Expires = true, true, t.until
-	t.ops = append(t.ops, v.Put(), catalog.Put(trashKey(v), nil), catalog.Put(RefKey(trashedPrefix, v.Ref()), nil))
-	return nil
-}
-
-// CanDrop returns what Drop or Purge would now remove, or its error.
-func (s *Store) CanDrop(ctx context.Context, caller api.Caller, text string, purge bool) (Doomed, error) {
+// CanDrop returns what Drop or Purge would remove at the revision that ctx reads, or its error.
+// mixed says that some of it is in the trash, and some is not.
+func (s *Store) CanDrop(ctx context.Context, caller api.Caller, text string, purge bool) (_ Doomed, mixed bool, _ error) {
 	ref, err := signal.ParseRef(text)
 	if err != nil {
-		return Doomed{}, err
+		return Doomed{}, false, err
 	}
-	h, err := s.Head(ctx, ref.Name)
-	if err != nil {
-		return Doomed{}, err
+	trial := dropping{Store: s, caller: caller}
+	if err := trial.add(ctx, []Doomed{{Ref: ref, Purge: purge, Seen: catalog.ReadsAt(ctx)}}); err != nil || len(trial.versions) == 0 {
+		return Doomed{}, false, cmp.Or(err, NotFound(ref))
 	}
-	d := Doomed{Ref: ref, Through: h.Last, Purge: purge}
-	var trial dropping
-	if err := trial.add(ctx, s, caller, []Doomed{d}); err != nil || len(trial.versions) == 0 || h.Last == 0 {
-		return Doomed{}, cmp.Or(err, NotFound(ref))
-	}
-	return d, nil
+	return trial.bounded[0], trial.live && trial.trashed, nil
 }

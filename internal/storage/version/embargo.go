@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -32,11 +31,13 @@ const maxSources = 1000
 func (r *Record) lineage() string { return cmp.Or(r.Lineage, r.Name) }
 
 // Lineages returns those whose embargoes bind the version, its own first.
-func (r *Record) Lineages() []string { return append([]string{r.lineage()}, r.Sources...) }
+func (r *Record) Lineages() []string {
+	return append(slices.Compact([]string{r.lineage(), cmp.Or(r.Copy, r.lineage())}), r.Sources...)
+}
 
 // Continue puts a record in the lineage of another.
 func (r *Record) Continue(base *Record) {
-	r.Lineage, r.Access, r.Embargoes = base.lineage(), base.Access, base.Embargoes
+	r.Lineage, r.Copy, r.Access, r.Embargoes = base.lineage(), base.Copy, base.Access, base.Embargoes
 }
 
 // Begin makes a record the first of the lineage that a head has just begun.
@@ -228,7 +229,10 @@ func (s *Store) MayRead(ctx context.Context, caller api.Caller, sig api.Signal) 
 		return err
 	}
 	for _, e := range sig.Embargoes {
-		if caller.Owns(e.Owner) || sig.Made == nil && caller.Owns(sig.Owner) || s.knownPast(e.PublicFrom) {
+		if sig.Made == nil { // the embargo's owner may have only a copy
+			e.Owner = sig.Owner
+		}
+		if caller.Owns(e.Owner) || s.knownPast(e.PublicFrom) {
 			continue
 		}
 		project, err := user.FindProject(ctx, s.Catalog, e.Project)
@@ -243,7 +247,7 @@ func (s *Store) MayRead(ctx context.Context, caller api.Caller, sig api.Signal) 
 			continue
 		}
 		what := sig.Ref().String()
-		if name, _, _ := strings.Cut(e.Signal, "@"); sig.Made != nil && name != sig.Name {
+		if name := nameOf(e.Signal); sig.Made != nil && name != sig.Name {
 			what += " was made from " + name + ", which"
 		}
 		return errs.Denied.Errorf("%s is %s: only %s, the project's members and administrators may read it", what, e.Access, e.Owner)

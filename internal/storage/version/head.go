@@ -20,6 +20,8 @@ type Head struct {
 	Open   bool   `json:"open,omitempty"`   // Latest is an open ingest
 	// Lineage is that of the last signal to take the name.
 	Lineage string `json:"lineage,omitempty"`
+	// Returned is Last as it was when an earlier lineage last came back to the name. Versions up to it may be of any.
+	Returned int64 `json:"returned,omitempty"`
 	// Same holds while the head is as it was read.
 	Same catalog.Cond `json:"-"`
 
@@ -68,6 +70,13 @@ func (h Head) Next(caller api.Caller) (Head, error) {
 	}
 	h.Latest = h.Last
 	return h, nil
+}
+
+// returnTo gives the name the lineage of a version that it has had before.
+func (h *Head) returnTo(r *Record) {
+	if r.lineage() != cmp.Or(h.Lineage, h.name) {
+		h.Lineage, h.Returned = r.Lineage, h.Last
+	}
 }
 
 // MustOwn refuses a caller who may not change a signal.

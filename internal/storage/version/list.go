@@ -49,6 +49,12 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			page.After = versionsOf(after.Name) + "~"
 		}
 	}
+	if catalog.ReadsAt(ctx) == 0 {
+		var err error
+		if ctx, err = s.ReadingNow(ctx); err != nil {
+			return list, err
+		}
+	}
 	var embargoes *embargoView
 	var beside errgroup.Group // the first page
 	beside.Go(func() (err error) {
@@ -57,17 +63,17 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 	})
 	known, open := map[HoldingID]*common{}, map[signal.Ref]*Record{}
 	for more := true; more && len(list.Signals) <= r.Limit; page.Limit = min(4*page.Limit, maxPage+1) {
-		entries, rev, err := s.Catalog.List(ctx, prefix, page)
+		entries, _, err := s.Catalog.List(ctx, prefix, page)
 		if err := cmp.Or(beside.Wait(), err); err != nil {
 			return list, err
 		}
-		if more, page.Rev = len(entries) == page.Limit, rev; more {
+		if more = len(entries) == page.Limit; more {
 			page.After = entries[len(entries)-1].Key
 		}
 		if r.Trash {
 			entries, err = s.recordsOf(ctx, entries)
 		} else if more && !r.Versions {
-			page.After, err = s.beforeLatest(ctx, page.After, rev)
+			page.After, err = s.beforeLatest(ctx, page.After)
 		}
 		if err != nil {
 			return list, err
@@ -78,7 +84,7 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 			}
 			v, err := decode(e)
 			if err == nil {
-				err = s.complete(ctx, v, rev, known)
+				err = s.complete(ctx, v, known)
 			}
 			if err == nil {
 				err = embargoes.apply(ctx, v)
@@ -102,8 +108,8 @@ func (s *Store) List(ctx context.Context, r api.ListRequest) (api.SignalList, er
 		list.Signals = list.Signals[:r.Limit]
 		list.Next = list.Signals[r.Limit-1].Ref().String()
 	}
-	list.Revision = page.Rev
-	return list, s.countOpen(ctx, list.Signals, open, page.Rev)
+	list.Revision = catalog.ReadsAt(ctx)
+	return list, s.countOpen(ctx, list.Signals, open)
 }
 
 // Latest yields the latest version's number for each name with a prefix, in order and at one
@@ -140,18 +146,18 @@ func (s *Store) recordsOf(ctx context.Context, named []catalog.Entry) ([]catalog
 }
 
 // beforeLatest returns where a listing that has reached a key can go on, if it wants only the latest version of that name.
-func (s *Store) beforeLatest(ctx context.Context, key string, rev int64) (string, error) {
+func (s *Store) beforeLatest(ctx context.Context, key string) (string, error) {
 	name := RefIn(key).Name
 	h, err := s.Head(ctx, name)
-	if err != nil || h.Same.Rev > rev { // it has changed since the listing began
+	if err != nil {
 		return key, err
 	}
 	return max(key, RefKey(RecordPrefix, signal.Ref{Name: name, Version: max(0, h.Latest-1)})), nil
 }
 
-// countOpen gives open ingests the counts of their unbroken prefixes, as of the revision at which their
-// records were read. It reads no page, so that a list works while segments are down.
-func (s *Store) countOpen(ctx context.Context, signals []api.Signal, records map[signal.Ref]*Record, rev int64) error {
+// countOpen gives open ingests the counts of their unbroken prefixes.
+// It reads no page, so that a list works while segments are down.
+func (s *Store) countOpen(ctx context.Context, signals []api.Signal, records map[signal.Ref]*Record) error {
 	var open []int
 	for i, sig := range signals {
 		if !sig.Open {
@@ -168,7 +174,7 @@ func (s *Store) countOpen(ctx context.Context, signals []api.Signal, records map
 		for _, i := range some {
 			prefixes = append(prefixes, records[signals[i].Ref()].openKeys()...)
 		}
-		found, err := s.Catalog.ListManyAt(ctx, rev, prefixes...)
+		found, err := s.Catalog.ListMany(ctx, prefixes...)
 		if err != nil {
 			return err
 		}

@@ -30,7 +30,7 @@ func (s *Store) record(ctx context.Context, ref signal.Ref) (*Version, error) {
 	}
 	r, err := decode(entries[0])
 	if err == nil {
-		err = s.complete(ctx, r, 0, map[HoldingID]*common{})
+		err = s.complete(ctx, r, map[HoldingID]*common{})
 	}
 	if err != nil {
 		return nil, err
@@ -143,6 +143,9 @@ func (s *Store) find(ctx context.Context, asked signal.Ref, read func(context.Co
 		}
 		return NotFound(asked)
 	})
+	if errors.Is(err, errs.NotFound) && catalog.ReadsAt(ctx) == 0 {
+		err = cmp.Or(s.AwaitDrops(ctx), err) // whoever has seen one version go finds the rest of that drop gone too
+	}
 	return v, err
 }
 
@@ -165,17 +168,15 @@ func (s *Store) Records(ctx context.Context, name string) iter.Seq2[*Record, err
 	}
 }
 
-// previous returns the newest version before ref that has not been dropped, or 0.
-func (s *Store) previous(ctx context.Context, ref signal.Ref) (int64, error) {
+// previous returns the newest version before ref that has not been dropped, or nil.
+func (s *Store) previous(ctx context.Context, ref signal.Ref) (*Record, error) {
 	for e, err := range s.Catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{After: RefKey(RecordPrefix, ref), Descending: true}) {
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		if r, err := decode(e); err != nil {
-			return 0, err
-		} else if !r.Dropped {
-			return r.Version, nil
+		if r, err := decode(e); err != nil || !r.Dropped {
+			return r, err
 		}
 	}
-	return 0, nil
+	return nil, nil
 }

@@ -159,6 +159,7 @@ func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog
 		v.StandApart()
 	}
 	inherited := v.Embargoes
+	v.Maker = ""
 	v.Version, v.Holding, v.Embargoes = h.Latest, HoldingID{Owner: l.Writer}, nil
 	v.Begin(h, v.Access)
 	v.Embargoes = append(v.Embargoes, inherited...)
@@ -168,13 +169,9 @@ func (s *Store) prepareLoad(ctx context.Context, l *Loading) (*Record, []catalog
 		same, grown, err := s.Grow(ctx, &v, v.Bytes)
 		return &v, append(conds, same...), append(ops, grown...), err
 	}
-	limit, err := s.Catalog.Get(ctx, quotaPrefix+v.Owner)
-	if err != nil {
-		return nil, nil, nil, err
-	}
 	v.Charge = Charge{User: v.Owner, Bytes: ResultBytes(v.Meta)}
-	fits, err := s.afford(ctx, v.Owner, limit, v.Charge.Bytes)
-	return &v, slices.Concat(conds, fits, []catalog.Cond{limit.Same()}), append(ops, v.Charge.enter(v.Charge.Bytes)), err
+	fits, err := s.affordNow(ctx, v.Owner, v.Charge.Bytes)
+	return &v, append(conds, fits...), append(ops, v.Charge.enter(v.Charge.Bytes)), err
 }
 
 // ErrNotWhole says that a load's pieces are not the version that it was begun for.

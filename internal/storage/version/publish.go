@@ -216,7 +216,7 @@ func (s *Store) prepare(ctx context.Context, id HoldingID, r *Result, h Head, gr
 		return nil, nil, err
 	}
 	v := &Record{Holding: id, Lineage: h.Lineage, Sources: r.Sources, Charge: Charge{User: r.Caller.Name, Bytes: ResultBytes(r.Meta)}, Signal: api.Signal{
-		Name: r.Name, Version: h.Latest, Owner: h.Owner, Meta: r.Meta, Created: s.Clock.Now(), Made: &r.Made,
+		Name: r.Name, Version: h.Latest, Owner: h.Owner, Maker: r.Caller.Name, Meta: r.Meta, Created: s.Clock.Now(), Made: &r.Made,
 		Distribution: api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}, Embargoes: r.Embargoes,
 	}}
 	s.embargoes.apply(v)

@@ -76,11 +76,18 @@ func (s *Store) quota(ctx context.Context, user string, limit catalog.Entry) (q 
 
 // CanAfford returns an error if results of some size would take a user past their quota.
 func (s *Store) CanAfford(ctx context.Context, user string, bytes int64) error {
-	limit, err := s.Catalog.Get(ctx, quotaPrefix+user)
-	if err == nil {
-		_, err = s.afford(ctx, user, limit, bytes)
-	}
+	_, err := s.affordNow(ctx, user, bytes)
 	return err
+}
+
+// affordNow is afford for the user's present limit.
+func (s *Store) affordNow(ctx context.Context, user string, bytes int64) ([]catalog.Cond, error) {
+	limit, err := s.Catalog.Get(ctx, quotaPrefix+user)
+	if err != nil {
+		return nil, err
+	}
+	fits, err := s.afford(ctx, user, limit, bytes)
+	return append(fits, limit.Same()), err
 }
 
 // afford returns the conditions under which some bytes fit in a user's limit.

@@ -23,8 +23,10 @@ type Record struct {
 	// In an open ingest the counts are those before its first batch.
 	api.Signal
 	// Lineage is the version's own, and is empty if that began in format 1. Sources are those that it was made from.
-	Lineage string    `json:"lineage,omitempty"`
-	Sources []string  `json:"sources,omitempty"`
+	Lineage string   `json:"lineage,omitempty"`
+	Sources []string `json:"sources,omitempty"`
+	// Copy is the lineage that a copy from the trash or lost+found has once it parts from its original.
+	Copy    string    `json:"copy,omitempty"`
 	Holding HoldingID `json:"holding,omitzero"`
 	// Forks are where a recording's version, or those that it continues, parted from others of its lineage.
 	Forks []Fork `json:"forks,omitempty"`
@@ -37,7 +39,24 @@ type Record struct {
 	Charge  Charge `json:"charge,omitzero"`
 	// Common is set if the record's polyco and header are kept once for all of a job's results.
 	Common *CommonRef `json:"common,omitempty"`
+	// Since is set only for saving, by OnlyMoved.
+	Since int64 `json:"since,omitempty"`
 	OldRecord
+
+	// changed is the last revision that did more to the version than move its rows.
+	changed int64
+}
+
+// OnlyMoved marks a record that is saved again for no other reason, so that UnchangedSince still holds.
+func (r *Record) OnlyMoved() { r.Since = r.changed }
+
+// UnchangedSince refuses a version that has been made, closed, dropped, brought back or handed over since the revision
+// at which a caller looked, unless that is 0. So no request takes what its caller never saw, or undoes a later one.
+func (r *Record) UnchangedSince(seen int64) error {
+	if seen != 0 && r.changed > seen {
+		return errs.Conflict.Errorf("%s has changed since this request was made, so nothing is done: look at it, and make the request again", r.Ref())
+	}
+	return nil
 }
 
 // Ingest is the part of a record that only ingested versions have.
@@ -106,6 +125,7 @@ func decode(e catalog.Entry) (*Record, error) {
 	if r.Format < 1 || r.Format > Format {
 		return nil, errs.Invalid.Errorf("%s is stored in format %d, and this program reads format %d: upgrade it", r.Ref(), r.Format, Format)
 	}
+	r.changed, r.Since = cmp.Or(r.Since, e.Rev), 0
 	return &r, nil
 }
 

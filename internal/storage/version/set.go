@@ -81,41 +81,59 @@ type setting struct {
 	versions []*Version
 	newest   map[string]*Record
 	subject  *Record // the newest of all that change
-	conds    []catalog.Cond
-	ops      []catalog.Op
-	full     bool // some records did not fit
+	// parting has the new lineage of each that is a copy's, and is to part from its original.
+	parting map[string]string
+	conds   []catalog.Cond
+	ops     []catalog.Op
+	full    bool // some records did not fit
 }
 
 func (t *setting) read(ctx context.Context) (err error) {
-	if t.end, err = t.Catalog.Get(ctx, lastEmbargoKey); err != nil {
+	if err := t.catchUpNow(ctx); err != nil {
 		return err
 	}
-	if t.last, err = t.catchUp(ctx, t.end); err != nil {
+	if err := t.choose(ctx); err != nil {
 		return err
 	}
-	return t.choose(ctx)
+	if err := t.findParting(ctx); err != nil {
+		return err
+	}
+	// This comes last, since the commit needs it unchanged, and a name with many versions is slow to read.
+	if t.end, err = t.Catalog.Get(ctx, lastEmbargoKey); err == nil {
+		t.last, err = t.catchUp(ctx, t.end)
+	}
+	return err
 }
 
 func (t *setting) commit(ctx context.Context) (terms api.Terms, err error) {
 	was := t.subject.Owner
 	owner := cmp.Or(t.request.Owner, was)
 	before, after, err := t.changeEmbargoes(owner, t.last)
-	if err == nil && t.request.Owner != "" {
-		err = t.changeOwner(ctx, owner)
-	}
 	if err != nil {
 		return terms, err
 	}
-	if len(t.ops) > 0 {
-		detail := fmt.Sprintf("owner %s, %s; was owner %s, %s", owner, after.Access, was, before.Access)
-		ops := append(t.ops, event.OfSignal(ctx, "set", t.ref, detail))
-		if err := t.Commit(ctx, append(t.conds, t.end.Same(), t.head.Same), ops...); err != nil {
+	// An embargo covers later versions by itself, so appends hold up only a change to the records.
+	commit := t.Commit
+	if t.request.Owner != "" || len(t.parting) > 0 {
+		if err := t.changeRecords(ctx, owner); err != nil {
 			return terms, err
 		}
+		commit, t.conds = t.commitReprieve, append(t.conds, t.head.Same)
+	}
+	if own, ok := t.parting[t.subject.lineage()]; ok {
+		t.subject.Part(own)
 	}
 	t.subject.Embargoes = append(t.subject.Embargoes, after)
 	t.embargoes.apply(t.subject)
-	return api.Terms{Name: t.ref.Name, Owner: owner, Access: t.subject.Access, Embargoes: t.subject.Embargoes}, nil
+	terms = api.Terms{Name: t.ref.Name, Owner: owner, Access: t.subject.Access, Embargoes: t.subject.Embargoes}
+	if len(t.ops) == 0 {
+		return terms, nil
+	}
+	detail := fmt.Sprintf("owner %s, %s; was owner %s, %s", owner, after.Access, was, before.Access)
+	if t.ops = append(t.ops, event.OfSignal(ctx, "set", t.ref, detail)); !t.full {
+		t.ops = append(t.ops, catalog.Outcome(ctx, terms)...)
+	}
+	return terms, commit(ctx, append(t.conds, t.end.Same()), t.ops...)
 }
 
 // choose finds the lineages that the request means, and checks that the caller may change them.
@@ -146,6 +164,9 @@ func (t *setting) choose(ctx context.Context) (err error) {
 			t.newest[r.lineage()], t.subject = r, r
 		}
 	}
+	if err := t.checkUnambiguous(); err != nil {
+		return err
+	}
 	if t.subject == nil {
 		return t.chooseGone()
 	}
@@ -153,6 +174,19 @@ func (t *setting) choose(ctx context.Context) (err error) {
 		t.subject.Owner = t.head.Owner
 	}
 	return MustOwn(t.caller, t.subject.Owner, t.ref.String())
+}
+
+// checkUnambiguous refuses a free name without a version if an undrop of it would bring back more than the request changes.
+func (t *setting) checkUnambiguous() error {
+	if t.ref.Version != 0 || t.head.Latest != 0 {
+		return nil
+	}
+	for _, v := range slices.Backward(t.versions) {
+		if last := cmp.Or(t.head.Lineage, v.Name); v.lineage() != last && t.caller.Owns(v.Owner) {
+			return errs.Invalid.Errorf("%s is in the trash, and the name has also been that of another signal, %s: give the one that you mean with its version", v.Ref(), last)
+		}
+	}
+	return nil
 }
 
 // changesName reports whether the subject's lineage has the name now, or had it last.
@@ -168,11 +202,11 @@ func (t *setting) chooseGone() error {
 	}
 	// Unless the version is of the name's last lineage, it can only be taken for the first of its own.
 	lineage := cmp.Or(t.head.Lineage, t.ref.Name)
-	if first, _ := signal.ParseRef(lineage); t.ref.Version != 0 && (first.Name != t.ref.Name || t.ref.Version < first.Version) {
+	if first, _ := signal.ParseRef(lineage); t.ref.Version != 0 && (first.Name != t.ref.Name || t.ref.Version < first.Version || t.ref.Version <= t.head.Returned) {
 		lineage = t.ref.String()
 	}
 	logged := t.embargoes.present(lineage, nil)
-	t.subject = &Record{Lineage: lineage, Signal: api.Signal{Owner: logged.Owner}}
+	t.subject = &Record{Lineage: lineage, Signal: api.Signal{Name: t.ref.Name, Owner: logged.Owner}}
 	if i := slices.IndexFunc(t.versions, func(v *Version) bool { return v.lineage() == lineage }); i >= 0 {
 		t.subject = new(t.versions[i].Record)
 	} else if logged.Changed.IsZero() && t.request.Project == nil {
@@ -203,16 +237,18 @@ func (t *setting) changeEmbargoes(owner string, last int64) (before, after api.E
 		if e.Check() != nil {
 			return was, e, errs.Invalid.Errorf("%s has no project of its own for a date to apply to: give one too, or change the signal that it was made from", t.ref)
 		}
+		own, parts := t.parting[lineage]
+		e.Signal = cmp.Or(own, lineage)
 		// If no record is left, results may have an embargo that the log lacks.
-		if e.Access != was.Access || e.Project != "" && e.Owner != was.Owner || r.Version == 0 && was.Changed.IsZero() {
-			if was.Project != "" && !t.caller.Owns(was.Owner) { // as when a copy of it has been given away
+		if parts || e.Access != was.Access || e.Project != "" && e.Owner != was.Owner || r.Version == 0 && was.Changed.IsZero() {
+			if (r.isCopy() || r.Version == 0) && was.Project != "" && !t.caller.Owns(was.Owner) { // as when its original has been given away
 				return was, e, errs.Denied.Errorf("%s has the embargo of %s's %s, and only they or an admin may change that", t.ref, was.Owner, lineage)
 			}
 			e.Changed = t.after(was.Changed)
 			last++
 			t.ops = append(t.ops, catalog.PutJSON(embargoKey(last), e))
-			if logged, ok := t.embargoes.byLineage.Load(lineage); ok {
-				t.ops = append(t.ops, catalog.Delete(embargoKey(logged.(loggedEmbargo).number)))
+			if replaced := t.embargoes.numberOf(e.Signal); replaced != 0 && replaced <= first {
+				t.ops = append(t.ops, catalog.Delete(embargoKey(replaced)))
 			}
 		}
 		if r == t.subject {
@@ -225,27 +261,29 @@ func (t *setting) changeEmbargoes(owner string, last int64) (before, after api.E
 	return before, after, nil
 }
 
-// changeOwner gives the lineages' versions to a user, with what they count against quotas.
-func (t *setting) changeOwner(ctx context.Context, owner string) error {
+// changeRecords gives the lineages' versions to a user, with what they count against quotas, and parts those that are to.
+func (t *setting) changeRecords(ctx context.Context, owner string) error {
 	name := t.changesName()
-	if name && t.head.Open && t.head.Owner != owner {
-		return errs.Conflict.Errorf("%s is still being ingested: change its owner when that has finished", t.ref.Name)
+	if name && t.head.Open && (t.head.Owner != owner || len(t.parting) > 0) {
+		return errs.Conflict.Errorf("%s is still being ingested: make this change when that has finished", t.ref.Name)
 	}
 	var moving []*Version
 	var charged int64
 	for _, v := range t.versions {
 		if changes := t.newest[v.lineage()] != nil; name && !changes && !v.Dropped {
 			return errs.Invalid.Errorf("all the versions of %s have one owner: name it without a version", t.ref.Name)
-		} else if changes && v.Owner != owner {
-			if moving = append(moving, v); !v.Charge.Exempt {
+		} else if changes && (v.Owner != owner || t.parting[v.lineage()] != "") {
+			if moving = append(moving, v); v.Owner != owner && !v.Charge.Exempt {
 				charged += v.Charge.Bytes
 			}
 		}
 	}
 	if charged > 0 && !t.caller.Admin {
-		if err := t.CanAfford(ctx, owner, charged); err != nil {
+		fits, err := t.affordNow(ctx, owner, charged)
+		if err != nil {
 			return err
 		}
+		t.conds = append(t.conds, fits...)
 	}
 	size := 0
 	for _, v := range moving {
@@ -257,6 +295,9 @@ func (t *setting) changeOwner(ctx context.Context, owner string) error {
 			v.Charge.User = owner
 			t.ops = append(t.ops, refund, v.Charge.enter(v.Charge.Bytes))
 		}
+		if own, ok := t.parting[v.lineage()]; ok {
+			v.Part(own)
+		}
 		text, err := json.Marshal(&v.Record)
 		if err != nil {
 			return err
@@ -266,19 +307,33 @@ func (t *setting) changeOwner(ctx context.Context, owner string) error {
 	if t.full {
 		return nil
 	}
-	if name && t.head.Owner != owner {
-		t.head.Owner = owner
+	if name && (t.head.Owner != owner || len(t.parting) > 0) {
+		t.head.Owner, t.head.Lineage = owner, cmp.Or(t.parting[t.head.Lineage], t.head.Lineage)
 		t.ops = append(t.ops, t.head.Put())
 	}
 	for lineage := range t.newest {
-		same, ops, err := t.resize(ctx, t.ref.Name, lineage, func(was extent) (extent, error) {
-			was.User = owner
-			return was, nil
-		})
-		if err != nil {
+		if err := t.moveExtent(ctx, lineage, owner); err != nil {
 			return err
 		}
-		t.conds, t.ops = append(t.conds, same...), append(t.ops, ops...)
 	}
 	return nil
+}
+
+// moveExtent counts a lineage's bytes in a user's usage, and under its new lineage if it parts.
+func (t *setting) moveExtent(ctx context.Context, lineage, owner string) error {
+	change := func(lineage string, to func(extent) extent) error {
+		same, ops, err := t.resize(ctx, t.ref.Name, lineage, func(was extent) (extent, error) { return to(was), nil })
+		t.conds, t.ops = append(t.conds, same...), append(t.ops, ops...)
+		return err
+	}
+	own, parts := t.parting[lineage]
+	if !parts {
+		return change(lineage, func(was extent) extent { return extent{owner, was.Branches} })
+	}
+	moved := extent{User: owner}
+	err := change(lineage, func(was extent) extent {
+		moved.Branches = was.Branches
+		return extent{}
+	})
+	return cmp.Or(err, change(own, func(extent) extent { return moved }))
 }

@@ -9,10 +9,12 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
-// Tidy is the janitor's round. Idle, it is nine short reads.
+// Tidy is the janitor's round. Idle, it is eleven short reads.
 func (s *Store) Tidy(ctx context.Context) error {
 	now := s.Clock.Now()
 	return errors.Join(
+		s.finishLargeDrop(ctx),
+		s.Catalog.ForgetOutcomes(ctx, now),
 		s.EachKey(ctx, expiryPrefix, timeKey(expiryPrefix, now), s.expire),
 		s.EachKey(ctx, trashPrefix, timeKey(trashPrefix, now), s.expireTrash),
 		s.EachKey(ctx, oldPrefix, timeKey(oldPrefix, now), s.expireOldNames),
@@ -71,8 +73,11 @@ func (s *Store) expire(ctx context.Context, e catalog.Entry) error {
 	if err != nil || e.Key >= timeKey(expiryPrefix, now) {
 		return err
 	}
-	_, _, err = s.dropSome(ctx, api.Caller{Admin: true}, Doomed{Ref: RefIn(e.Key), expired: true})
-	return err
+	t := dropping{Store: s, caller: api.Caller{Admin: true}}
+	if err := t.add(ctx, []Doomed{{Ref: RefIn(e.Key), expired: true}}); err != nil || len(t.ops) == 0 {
+		return err
+	}
+	return s.Commit(ctx, t.conds, t.ops...)
 }
 
 // announce gathers the notices since the last round into one. A notice that every

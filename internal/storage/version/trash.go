@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -17,41 +18,17 @@ import (
 const trashTime = 7 * 24 * time.Hour
 
 // Undrop brings a version back from the trash, or with no number all those of a name that can be.
+// It refuses one that has changed since catalog.Seen.
 func (s *Store) Undrop(ctx context.Context, caller api.Caller, text string) (api.Dropped, error) {
-	return s.UndropSeen(ctx, caller, text, 0)
-}
-
-// UndropSeen is Undrop for a request that may arrive late. Unless seen is 0, it refuses a version whose record
-// has changed since that revision of the catalog. So a late undrop can't undo a drop, nor a late drop an undrop.
-func (s *Store) UndropSeen(ctx context.Context, caller api.Caller, text string, seen int64) (api.Dropped, error) {
 	ref, err := signal.ParseRef(text)
-	if err != nil {
-		return api.Dropped{}, err
-	}
 	back := api.Dropped{Name: ref.Name}
-	refusal := NotInTrash(ref)
-	// The newest goes first, so that the name never stands for an old version on the way.
-	for e, err := range s.Catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{Descending: true}) {
-		if err != nil {
-			return back, err
-		}
-		at := RefIn(e.Key)
-		if !(Doomed{Ref: ref}).covers(at.Version) {
-			continue
-		}
-		switch err := UntilSettled(ctx, func() error { return s.undrop(ctx, caller, at, seen) }); {
-		case err == nil:
-			back.Versions = append([]int64{at.Version}, back.Versions...)
-		case errors.Is(err, errs.Denied), errors.Is(err, errs.Exists):
-			refusal = err
-		case !errors.Is(err, errs.NotFound):
-			return back, err
-		}
+	for more := true; more && err == nil; {
+		err = UntilSettled(ctx, func() (err error) {
+			more, err = s.undropSome(ctx, caller, ref, &back)
+			return err
+		})
 	}
-	if len(back.Versions) == 0 {
-		return back, refusal
-	}
-	return back, nil
+	return back, err
 }
 
 // NotInTrash is the error for a version that can't be brought back.
@@ -59,40 +36,61 @@ func NotInTrash(ref signal.Ref) error {
 	return errs.NotFound.Errorf("the trash holds no %s: `chirpdb list --trash` shows what it holds", ref)
 }
 
-func (s *Store) undrop(ctx context.Context, caller api.Caller, ref signal.Ref, seen int64) error {
-	l, err := s.record(ctx, ref)
-	if err != nil {
-		return err
-	}
-	if !l.InTrash {
-		return NotFound(ref)
-	}
-	if err := MustOwn(caller, l.Owner, ref.String()); err != nil {
-		return err
-	}
-	if seen != 0 && l.Same.Rev > seen {
-		return errChanged(ref)
-	}
+// undropSome brings back as many versions as fit in a transaction, and adds them to back.
+func (s *Store) undropSome(ctx context.Context, caller api.Caller, ref signal.Ref, back *api.Dropped) (more bool, _ error) {
 	h, err := s.Head(ctx, ref.Name)
 	if err != nil {
-		return err
+		return false, err
 	}
 	recording, err := s.holdsRecording(ctx, h)
 	if err != nil {
-		return err
+		return false, err
 	}
-	newest := ref.Version > h.Latest
-	// A name has one owner, never mixes results with recordings, and only its latest version may be open.
-	if h.Latest != 0 && (h.Owner != l.Owner || !recording || newest && h.Open || !newest && l.Open) {
-		return errs.Exists.Errorf("%s can't come back while %s@%d, which belongs to %s, has its name: give it another with --into", ref, ref.Name, h.Latest, h.Owner)
+	conds, refusal, reply, size := []catalog.Cond{h.Same}, NotInTrash(ref), api.Dropped{Name: ref.Name, Versions: slices.Clone(back.Versions)}, 0
+	var ops []catalog.Op
+	// The newest goes first, so that the name never stands for an old version on the way.
+	for e, err := range s.Catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{Descending: true}) {
+		if err != nil {
+			return false, err
+		}
+		v, err := decode(e)
+		if err != nil {
+			return false, err
+		} else if !v.InTrash || !(Doomed{Ref: ref}).covers(v.Version) {
+			continue
+		} else if denied := MustOwn(caller, v.Owner, v.Ref().String()); denied != nil {
+			refusal = denied
+			continue
+		} else if err := v.UnchangedSince(catalog.Seen(ctx)); err != nil {
+			return false, err
+		}
+		// A name has one owner, never mixes results with recordings, and only its latest version may be open.
+		newest := v.Version > h.Latest
+		if h.Latest != 0 && (h.Owner != v.Owner || !recording || newest && h.Open || !newest && v.Open) {
+			refusal = errs.Exists.Errorf("%s can't come back while %s@%d, which belongs to %s, has its name: give it another with --into", v.Ref(), ref.Name, h.Latest, h.Owner)
+			continue
+		}
+		if more = size > dropBytes || len(ops) > catalog.MaxOps/2; more {
+			break
+		}
+		if newest {
+			h.Owner, h.Latest, h.Open, recording = v.Owner, v.Version, v.Open, true
+			h.returnTo(v)
+		}
+		ops = append(ops, catalog.Delete(trashKey(v)), catalog.Delete(RefKey(trashedPrefix, v.Ref())), event.OfSignal(ctx, "undrop", v.Ref(), ""))
+		v.Dropped, v.InTrash, v.Expires = false, false, time.Time{}
+		conds, ops, size, reply.Versions = append(conds, e.Same()), append(ops, v.Put()), size+len(e.Value), append(reply.Versions, v.Version)
 	}
-	if newest {
-		h.Owner, h.Latest, h.Open, h.Lineage = l.Owner, ref.Version, l.Open, l.Lineage
+	if slices.Sort(reply.Versions); len(reply.Versions) == 0 {
+		return false, refusal
+	} else if !more {
+		ops = append(ops, catalog.Outcome(ctx, reply)...)
 	}
-	leave := catalog.Delete(trashKey(&l.Record))
-	l.Dropped, l.InTrash, l.Expires = false, false, time.Time{}
-	return s.Commit(ctx, []catalog.Cond{l.Same, h.Same}, leave, catalog.Delete(RefKey(trashedPrefix, ref)), l.Put(), h.Put(),
-		event.OfSignal(ctx, "undrop", ref, ""))
+	if err := s.commitReprieve(ctx, conds, append(ops, h.Put())...); err != nil {
+		return false, err
+	}
+	*back = reply
+	return more, nil
 }
 
 // holdsRecording reports whether a name's latest version was ingested.

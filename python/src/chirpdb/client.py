@@ -1,14 +1,13 @@
 """A user's way to a cluster."""
 
 import builtins
-import functools
 import itertools
 import operator
 import os
 import secrets
 import time
 import warnings
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import date, timedelta
 from pathlib import Path
 from typing import Any, Self, Unpack
@@ -16,7 +15,7 @@ from typing import Any, Self, Unpack
 from numpy.typing import ArrayLike
 
 from . import errors
-from .cluster import BRIEF, LASTING, Cluster, RetryLimits, in_parallel, with_query
+from .cluster import BRIEF, LASTING, Cluster, RetryLimits, with_query
 from .dump import File, LoadOptions, dump, load
 from .find import Where, where_query
 from .ingest import IngestOptions, Source, access_of_copy, description, gaps_of_copy, ingest, request_for
@@ -26,6 +25,9 @@ from .progress import Progress, reporter
 from .signal import Signal, origin
 from .tempo2 import with_predictor
 from .units import Instant, utc_text
+
+# The cheapest call whose reply has the catalog's revision.
+_REVISION = "/v1/signals?name=_&limit=1"
 
 
 def connect(directory: str | os.PathLike[str] | None = None, *, via: Sequence[int] | None = None) -> "Client":
@@ -37,6 +39,11 @@ def connect(directory: str | os.PathLike[str] | None = None, *, via: Sequence[in
     if not directory:
         raise errors.Invalid("no cluster was named: give its directory, or set CHIRPDB_CLUSTER")
     return Client(Cluster(Path(directory).expanduser().absolute(), via))
+
+
+def _request_id() -> str:
+    """Return an ID by which any node knows a repeat of a request, and answers as the try that took effect did."""
+    return secrets.token_hex(16)
 
 
 def _names(users: Sequence[str]) -> list[str]:
@@ -104,38 +111,32 @@ class Client:
         A recording goes to the trash for 7 days. `purge` deletes it for good, even if it is there already.
         """
         ref = reference_to(signal)
+        for tries_left in reversed(range(5)):
+            # The request names the last version it means. Repeated, it then spares whatever has taken the name since.
+            versions = self._versions(ref, trash=False) + (self._versions(ref, trash=True) if purge else [])
+            last = max(versions or [self.info(ref)], key=operator.itemgetter("version"))  # info says why there is none
+            try:
+                self._as_of_now("DELETE", "/v1/signal", name=ref, through=last["version"], purge=purge)
+                return
+            except errors.Conflict:
+                # A recording that is still growing changes by itself. The trash keeps it, whatever else has happened.
+                if purge or not last["open"] or not tries_left:
+                    raise
+
+    def _versions(self, ref: str, trash: bool) -> builtins.list[dict[str, Any]]:
+        """Return the versions that NAME or NAME@VERSION covers. Unlike `info`, it needs none of their files."""
         name, numbered, number = ref.partition("@")
-        # The request names the last version it means. Repeated, it then spares whatever has taken the name since.
-        # Listings tell that even of a version that has lost its list of rows, which `info` needs.
         after = f"{name}@{int(number) - 1}" if number.isdecimal() and int(number) > 1 else None
-        versions = []
-        for trash in {False, purge}:
-            listed = self._pages(after, name=name, versions=True, trash=trash, limit=1 if numbered else None)
-            meant = itertools.islice(listed, 1) if numbered else listed
-            versions += [info["version"] for info in meant if ref in (name, f"{name}@{info['version']}")]
-        versions = versions or [self.info(ref)["version"]]  # which says why there is none
-        query = {"name": ref, "through": max(versions), "purge": purge}
-        if purge:  # which nothing undoes
-            self._once(lambda address: self._cluster.send(address, "DELETE", with_query("/v1/signal", query)))
-        else:
-            self._as_of_now("DELETE", "/v1/signal", query)
+        listed = self._pages(after, name=name, versions=True, trash=trash, limit=1 if numbered else None)
+        meant = itertools.islice(listed, 1) if numbered else listed
+        return [info for info in meant if ref in (name, f"{name}@{info['version']}")]
 
     def drop_label(self, label: str) -> int:
-        """Remove the results of all your jobs that have a label, and return how many they were."""
-        if not label:
-            raise errors.Invalid("the label is empty: give that of the jobs whose results are to go")
-        if active := self.jobs(label=label, active=True):
-            raise errors.Conflict(f"{len(active)} jobs with this label have not ended: wait for them or cancel them")
-        results = self.list(versions=True, label=label, owner=self.user)
+        """Remove the results of all your jobs that have a label, and return how many they were.
 
-        def drop_each(versions: Iterable[Signal]) -> None:
-            for version in versions:
-                self.drop(version)
-
-        # Drops of one name would conflict, and others mostly wait for the catalog's disks.
-        by_name = (builtins.list(group) for _, group in itertools.groupby(results, lambda result: result.name))
-        in_parallel(drop_each, by_name, 8)
-        return len(results)
+        Results that you were given, or loaded from a dump, stay.
+        """
+        return len(self._as_of_now("DELETE", "/v1/results", label=label)["dropped"])
 
     def undrop(self, signal: str | Signal, *, into: str | None = None) -> Signal:
         """Bring every version of NAME back from the trash, or the one that NAME@VERSION or a Signal means.
@@ -143,42 +144,22 @@ class Client:
         With `into`, copy the newest of them to that new name instead.
         """
         ref = reference_to(signal)
-        self._as_of_now("POST", "/v1/undrop", {"name": ref, "into": into})
+        self._as_of_now("POST", "/v1/undrop", name=ref, into=into)
         return self[into or ref]
 
-    def _as_of_now(self, method: str, path: str, query: dict[str, Any]) -> None:
-        """Drop or undrop as of the catalog's revision, so that a copy which arrives late can't undo its opposite."""
-        for tries_left in reversed(range(5)):
-            page = self._cluster.call("GET", "/v1/signals", name=query["name"].partition("@")[0], limit=1)
-            try:
-                as_of = with_query(path, {**query, "revision": page["revision"]})
-                return self._once(functools.partial(self._cluster.send, method=method, path=as_of))
-            except errors.Conflict:  # the signal changed meanwhile
-                if not tries_left:
-                    raise
+    def _as_of_now(self, method: str, path: str, body: object = None, **query: Any) -> Any:
+        """Make a change that takes nothing which is made, brought back or handed over from now on."""
+        revision = self._cluster.call("GET", _REVISION)["revision"]
+        return self._cluster.call(method, path, body, revision=revision, request=_request_id(), **query)
 
     def _setting(self, method: str, path: str, body: object = None, limits: RetryLimits = BRIEF, **query: Any) -> Any:
-        return self._cluster.retry(limits, None, lambda address: self._in_turn(address, method, path, body, **query))
+        """Give each attempt the catalog's revision, so that one which was given up on can't undo a later request."""
 
-    def _in_turn(self, address: str, method: str, path: str, body: object = None, **query: Any) -> Any:
-        """Give an attempt the catalog's revision, so that one which was given up on can't undo a later request."""
-        revision = self._cluster.send(address, "GET", "/v1/signals?name=_&limit=1").get("revision")
-        return self._cluster.send(address, method, with_query(path, {**query, "revision": revision}), body)
+        def attempt(address: str) -> Any:
+            revision = self._cluster.send(address, "GET", _REVISION).get("revision")
+            return self._cluster.send(address, method, with_query(path, {**query, "revision": revision}), body)
 
-    def _once(self, send: Callable[[str], object]) -> None:
-        """Make a call that, once it has succeeded, finds nothing to do."""
-        attempts = 0
-
-        def attempt(address: str) -> None:
-            nonlocal attempts
-            attempts += 1
-            try:
-                send(address)
-            except errors.NotFound:
-                if attempts == 1:  # otherwise an attempt whose outcome was unknown did it
-                    raise
-
-        self._cluster.retry(BRIEF, None, attempt)
+        return self._cluster.retry(limits, None, attempt)
 
     def close_ingest(self, signal: str | Signal, *, discard: bool = False, gaps: bool = False) -> Signal:
         """End an open ingest, so that jobs can use it. Every saved batch is kept, and missing ones become gaps.
@@ -254,7 +235,7 @@ class Client:
         """
         request = {"signal": reference_to(signal), "owner": owner, "project": project}
         request["public_from"] = None if public_from is None else utc_text(public_from)
-        return dict(self._setting("POST", "/v1/set", request, LASTING))
+        return dict(self._setting("POST", "/v1/set", request, LASTING, request=_request_id()))
 
     def projects(self) -> dict[str, builtins.list[str]]:
         """Return the members of each project."""
@@ -276,7 +257,7 @@ class Client:
 
     def remove_project(self, name: str) -> None:
         """Remove a project. Its signals stay private, to their owners and administrators. It needs an admin."""
-        self._once(lambda address: self._in_turn(address, "DELETE", "/v1/projects", name=name))
+        self._setting("DELETE", "/v1/projects", name=name, request=_request_id())
 
     def found(self) -> dict[str, Any]:
         """Return what `chirpdb catalog found --json` prints: the versions in lost+found. It needs an admin."""
@@ -284,7 +265,7 @@ class Client:
 
     def bring_back(self, found_id: str, *, into: str) -> Signal:
         """Copy a whole version in lost+found to a name that is free. It needs an admin."""
-        made = self._cluster.call("POST", "/v1/catalog/found", {"id": found_id, "into": into})
+        made = self._as_of_now("POST", "/v1/catalog/found", {"id": found_id, "into": into})
         return self[f"{made['name']}@{made['version']}"]
 
     def reopen(self) -> None:
@@ -330,6 +311,8 @@ class Client:
         if model is None and whole:
             model = fetched_from
         if model is not None and model.shape == (source.samples, source.nchan, source.npol):
+            if "folded_seconds" in model.info and "bins" in described and not append:
+                described["folded_seconds"] = model.info["folded_seconds"]
             try:
                 source.gaps = gaps_of_copy(model)
             except errors.NotFound:

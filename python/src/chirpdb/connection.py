@@ -127,8 +127,8 @@ class Connections:
         with self._request(address, method, path, body) as (reply, _):
             return json.loads(reply.read())
 
-    def fetch(self, address: str, path: str, into: memoryview, turn: Semaphore) -> None:
-        """Fill a buffer with a reply's body. Only the receiving waits for a turn, not the node's preparing."""
+    def fetch(self, address: str, path: str, into: memoryview, turn: Semaphore) -> http.client.HTTPMessage:
+        """Fill a buffer with a reply's body, and return its headers. Only the receiving waits for a turn."""
         with self._request(address, "GET", path, ()) as (reply, stream):
             if reply.length != len(into):
                 raise errors.Conflict(f"{path} gives {reply.length} bytes, not {len(into)}: open the signal again")
@@ -136,6 +136,7 @@ class Connections:
             into[: len(head)] = head
             with turn:
                 stream.fill(into[len(head) :])
+            return reply.headers
 
     def download(self, address: str, path: str, turn: Semaphore) -> bytearray:
         """Return a reply's body, of whatever length it has."""

@@ -3,7 +3,6 @@
 import hashlib
 import itertools
 import json
-import warnings
 from collections.abc import Iterator, Mapping, Sequence
 from datetime import date, datetime
 from typing import Any, Literal, TypedDict
@@ -135,7 +134,7 @@ def description(info: dict[str, Any], whole: bool) -> dict[str, Any]:
 
 def access_of_copy(sources: Sequence[Signal]) -> IngestOptions:
     """Return the project and date that keep an array as private as the signals that it came from."""
-    embargoes = [embargo for source in sources for embargo in source.info.get("embargoes", ())]
+    embargoes = [embargo for source in dict.fromkeys(sources) for embargo in source._embargoes_now()]
     projects = sorted({embargo["project"] for embargo in embargoes})
     if not projects:
         return {}
@@ -151,9 +150,10 @@ def gaps_of_copy(signal: Signal) -> list[dict[str, Any]]:
 
     A copy stores no weights, so those of a filterbank or profile give it a gap wherever they are 0.
     """
+    info = signal._whole_info()
     if signal.kind not in ("filterbank", "profile"):
-        return [gap | {"inherited": True} for gap in signal.gaps()] if signal.info.get("has_gaps") else []
-    if not signal.info.get("weighted"):
+        return [gap | {"inherited": True} for gap in signal.gaps()] if info.get("has_gaps") else []
+    if not info.get("weighted"):
         return []
     lost = np.asarray(signal.weights).reshape(len(signal), -1).T == 0
     edges = np.argwhere(np.diff(lost, prepend=False, append=False)).reshape(-1, 4).tolist()
@@ -184,8 +184,12 @@ def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Re
     version = {"name": name, "version": begun["version"]}
     _send_lost(cluster, source, version, begun)
     if begun["closed"]:
-        if request["append"] and "start" not in request["meta"]:
-            warnings.warn(f"{name} already ends with these samples: to add them again, give their start", stacklevel=3)
+        restored = any(stretch.get("resend") for stretch in begun.get("stored", ()))
+        if request["append"] and "start" not in request["meta"] and not restored:
+            raise errors.Exists(
+                f"{name} already ends with these very samples, so nothing is added: "
+                f"if they are new ones and no repeat, give start={begun['end']!r}"
+            )
         return dict(cluster.call("GET", "/v1/signal", name=f"{name}@{begun['version']}"))
     try:
         _send_missing(cluster, source, version, begun, report)

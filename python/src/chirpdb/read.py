@@ -4,6 +4,7 @@ Nodes send samples stream by stream. The result is laid out in the same way, so 
 to their place.
 """
 
+import json
 import math
 import mmap
 import random
@@ -40,6 +41,8 @@ class Read:
     def __init__(
         self, cluster: Cluster, info: dict[str, Any], streams: NDArray[np.intp], times: range, path: str
     ) -> None:
+        self.access: dict[str, str] | None = None
+        """The signal's project and date, if any part was private when it was fetched."""
         self._path = path
         coding = info["coding"]
         self._cluster, self._ref = cluster, f"{info['name']}@{info['version']}"
@@ -119,7 +122,9 @@ class Read:
         # Take the page faults now, in parallel, and not during a turn at receiving.
         np.asarray(into)[:: mmap.PAGESIZE] = 0
         fetch = self._cluster.connections.fetch
-        self._cluster.retry(READING, node, lambda address: fetch(address, path, into, self._receiving))
+        headers = self._cluster.retry(READING, node, lambda address: fetch(address, path, into, self._receiving))
+        if access := headers["Chirpdb-Access"]:
+            self.access = json.loads(access)
         if direct:
             return
         if span > len(streams):

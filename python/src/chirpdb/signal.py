@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from . import lazy
-from .cluster import Cluster
+from .cluster import BRIEF, Cluster
 from .read import Read
 
 Index = SupportsIndex | slice | EllipsisType | None
@@ -39,7 +39,8 @@ class Signal:
     def __init__(self, cluster: Cluster, info: dict[str, Any], path: str = "/v1/samples") -> None:
         self._cluster, self._path = cluster, path
         self.info = info
-        """Everything that the node said of the version."""
+        """Everything that the node said of the version. A listing leaves out its gaps and its placement."""
+        self._access_when_read: dict[str, str] | None = None
         self.name: str = info["name"]
         self.version: int = info["version"]
         self.kind: str = info["kind"]
@@ -91,6 +92,20 @@ class Signal:
             if "next" not in page:
                 return gaps
 
+    def _embargoes_now(self) -> list[dict[str, Any]]:
+        """Return the embargoes that bind the version, or if it has gone, all that it is known to have had."""
+        after = f"{self.name}@{self.version - 1}" if self.version > 1 else None
+        for trash in False, True:
+            query = {"name": self.name, "versions": True, "trash": trash, "after": after, "limit": 1}
+            for info in self._cluster.call("GET", "/v1/signals", None, BRIEF, **query)["signals"]:
+                if info["version"] == self.version:
+                    return list(info.get("embargoes", ()))
+        return [*self.info.get("embargoes", ()), *filter(None, [self._access_when_read])]
+
+    def _whole_info(self) -> dict[str, Any]:
+        """Return `info` with what a listing leaves out."""
+        return self.info if "segments" in self.info else self._cluster.call("GET", "/v1/signal", name=self.ref)
+
     @property
     def subint_seconds(self) -> NDArray[np.float64]:
         """The true length of each sub-integration of a profile."""
@@ -126,7 +141,9 @@ class Signal:
             rows = np.empty(shape, self.dtype)
         else:
             streams = np.add.outer(np.array(channels) * self.shape[2], pols).ravel()
-            rows = Read(self._cluster, self.info, streams, times, self._path).run().reshape(shape)
+            read = Read(self._cluster, self.info, streams, times, self._path)
+            rows = read.run().reshape(shape)
+            self._access_when_read = read.access or self._access_when_read
         samples = rows.transpose(2, 0, 1)
         if self._path == "/v1/samples":
             owner = _owner(samples)

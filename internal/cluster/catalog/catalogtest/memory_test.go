@@ -52,7 +52,7 @@ func converse(t *testing.T, server catalog.Member, seed uint64) (answers []strin
 			entries, rev, err := c.List(ctx, prefix(), o)
 			note(fmt.Sprintf("list %+v", o), fmt.Sprint(show(entries...), rev), err)
 		case 1:
-			lists, err := c.ListManyAt(ctx, past, prefix(), prefix())
+			lists, err := c.ListMany(catalog.ReadingAt(ctx, past), prefix(), prefix())
 			note("lists", show(slices.Concat(lists...)...), err)
 		case 2: // a claim goes with its lease
 			other := Client(t, 1, server)

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"maps"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+)
+
+// once has a handler give every try of a request the reply of the try that made the change. The tries
+// share the parameter "request", and the handler commits catalog.Outcome with its change.
+func (s *services) once(h handler) handler {
+	return func(c *call) (any, error) {
+		if c.query.Get("request") == "" {
+			return h(c)
+		}
+		asked := maps.Clone(c.query)
+		asked.Del("revision") // each try may have its own
+		id := sha256.Sum256(fmt.Append(nil, c.caller.Name, " ", c.r.Pattern, "?", asked.Encode()))
+		c.ctx = catalog.ForRequest(c.ctx, fmt.Sprintf("%x", id[:16]), s.clock.Now)
+		if first, err := s.store.Catalog.KeptOutcome(c.ctx); err != nil || first != nil {
+			c.repeated = true
+			return first, err
+		}
+		reply, failure := h(c)
+		if failure == nil {
+			return reply, nil
+		}
+		// Another try may have been the cause.
+		if first, err := s.store.Catalog.KeptOutcome(c.ctx); err != nil || first != nil {
+			c.repeated = true
+			return first, err
+		}
+		return nil, failure
+	}
+}
+
+// onceDropping is once for drops, of which an earlier try may have committed more than it has yet made.
+func (s *services) onceDropping(h handler) handler {
+	return func(c *call) (any, error) {
+		reply, err := s.once(h)(c)
+		if err == nil && c.repeated {
+			err = s.store.AwaitDrops(c.ctx)
+		}
+		return reply, err
+	}
+}

@@ -1,0 +1,112 @@
+package version
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+)
+
+// Drops that don't fit in one transaction are all or none too.
+//
+//  1. They are all checked, and one commit then writes them under largeDropKey. It fails if anything was brought
+//     back or handed over during the check, since each such change rewrites reprieveKey.
+//  2. From then on they are certain. Their node makes them in parts, and so does the janitor, in case that node fails.
+//  3. Until the last part deletes the key, nothing is brought back or handed over, and listings wait.
+
+// largeDrop is the value of largeDropKey.
+type largeDrop struct {
+	Caller api.Caller `json:"caller"`
+	Via    string     `json:"via"`
+	Until  time.Time  `json:"until,omitzero"`
+	Doomed []Doomed   `json:"doomed"`
+}
+
+// largeDropWait bounds the wait for one, which takes seconds.
+const largeDropWait = time.Minute
+
+// commitInParts makes a plan that is full. unreprieved holds if reprieveKey is as it was before the plan was begun.
+func (t *dropping) commitInParts(ctx context.Context, unreprieved catalog.Cond, with []catalog.Op) error {
+	if err := t.AwaitDrops(ctx); err != nil {
+		return err
+	}
+	decided := catalog.PutJSON(largeDropKey, largeDrop{t.caller, event.ActorOf(ctx).Via, t.until, t.bounded})
+	if err := t.Commit(ctx, append(t.open, unreprieved, catalog.Cond{Key: largeDropKey}), append(with, decided)...); err != nil {
+		return err
+	}
+	if err := t.finishLargeDrop(ctx); err != nil {
+		return errs.Unavailable.Errorf("the drops are committed, and the cluster will finish them by itself: %s", err.Error())
+	}
+	return nil
+}
+
+// finishLargeDrop makes what is left of the one under way, if there is any.
+func (s *Store) finishLargeDrop(ctx context.Context) error {
+	var d largeDrop
+	e, err := s.Catalog.Get(ctx, largeDropKey)
+	if err := cmp.Or(err, e.Decode(&d)); err != nil {
+		return err
+	}
+	ctx = event.By(ctx, event.Actor{User: d.Caller.Name, Via: d.Via, Now: s.Clock.Now})
+	for names := byName(d.Doomed); err == nil && len(names) > 0; {
+		err = UntilSettled(ctx, func() (err error) {
+			if now, _, err := s.Catalog.List(ctx, largeDropKey, catalog.ListOptions{KeysOnly: true}); err != nil || len(now) == 0 || now[0].Rev != e.Rev {
+				names = nil // another node has finished it
+				return err
+			}
+			part, rest := &dropping{Store: s, caller: d.Caller, until: d.Until}, names
+			for len(rest) > 0 && !part.full {
+				// Once a name's last part is made, the trash may hold only a former owner's versions.
+				if err := part.add(ctx, rest[0]); err != nil && !errors.Is(err, errs.Denied) {
+					return err
+				} else if !part.full {
+					rest = rest[1:]
+				}
+			}
+			if len(rest) == 0 {
+				part.ops = append(part.ops, catalog.Delete(largeDropKey))
+			}
+			if err = s.Commit(ctx, append(part.conds, e.Same()), part.ops...); err == nil {
+				names = rest
+			}
+			return err
+		})
+	}
+	return err
+}
+
+// ReadingNow returns a context whose reads all see the catalog as it is now, with no drop half made.
+func (s *Store) ReadingNow(ctx context.Context) (context.Context, error) {
+	ctx = catalog.ReadingAt(ctx, 0)
+	for began := time.Now(); ; {
+		pending, rev, err := s.Catalog.List(ctx, largeDropKey, catalog.ListOptions{KeysOnly: true})
+		switch {
+		case err != nil || len(pending) == 0:
+			return catalog.ReadingAt(ctx, rev), err
+		case time.Since(began) > largeDropWait:
+			return ctx, errs.Unavailable.Errorf("a drop of many versions is still under way: try again")
+		case !sleep.For(ctx, s.Pace/20):
+			return ctx, context.Cause(ctx)
+		}
+	}
+}
+
+// AwaitDrops returns when no drop is half made.
+func (s *Store) AwaitDrops(ctx context.Context) error {
+	_, err := s.ReadingNow(ctx)
+	return err
+}
+
+// commitReprieve is Commit for a transaction that brings versions back or hands them over.
+func (s *Store) commitReprieve(ctx context.Context, conds []catalog.Cond, ops ...catalog.Op) error {
+	if err := s.AwaitDrops(ctx); err != nil {
+		return err
+	}
+	return s.Commit(ctx, append(conds, catalog.Cond{Key: largeDropKey}), append(ops, catalog.Put(reprieveKey, nil))...)
+}
