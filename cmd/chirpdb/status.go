@@ -156,14 +156,27 @@ func (s clusterStatus) print(w io.Writer) {
 	}
 	fmt.Fprintf(w, "Jobs: %d running, %d queued.\n", s.Running, s.Queued)
 	for _, r := range s.Storage.AtRisk {
-		fmt.Fprintf(w, "%s has %d rows with only one copy and %d with none within reach; they lack nodes %v.\n", r.Ref, r.SingleRows, r.UnavailableRows, r.Nodes)
+		name := r.String()
+		if r.InTrash {
+			name += ", in the trash,"
+		}
+		if r.Unconverted {
+			fmt.Fprintf(w, "%s is of an earlier release, and can't be converted or read yet; `chirpdb check %s` says why.\n", name, r.Ref)
+		} else {
+			fmt.Fprintf(w, "%s has %d rows with only one copy and %d with none within reach; they lack nodes %v.\n", name, r.SingleRows, r.UnavailableRows, r.Nodes)
+		}
+	}
+	for _, work := range s.Storage.Unfinished {
+		fmt.Fprintf(w, "Some rows that %s has saved have fewer than two copies within reach.\n", work)
 	}
 	switch {
 	case s.Storage.Partial:
 		fmt.Fprintln(w, "More versions may lack copies: there were too many to look at them all.")
 	case len(s.Storage.Auditing) > 0:
 		fmt.Fprintf(w, "The files of nodes %v are still being compared with the catalog.\n", s.Storage.Auditing)
-	case len(s.Storage.AtRisk) == 0:
+	case s.Storage.Converting:
+		fmt.Fprintln(w, "Versions of an earlier release are still being converted.")
+	case s.Storage.Clear():
 		fmt.Fprintln(w, "Every row has two copies.")
 	}
 }

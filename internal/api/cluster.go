@@ -135,10 +135,19 @@ type StorageHealth struct {
 	Partial bool `json:"partial,omitempty"`
 	// MayBeUnavailable says that some of the rows that were not looked at may have no copy within reach.
 	MayBeUnavailable bool `json:"may_be_unavailable,omitempty"`
+	// Unfinished names the loads and jobs that have saved rows with fewer than two copies within reach.
+	Unfinished []string `json:"unfinished,omitempty"`
+	// Converting says that versions of an earlier release have yet to be converted.
+	Converting bool `json:"converting,omitempty"`
 	// Auditing lists nodes whose files are being compared with the catalog.
 	Auditing       []int `json:"auditing,omitempty"`
 	FailedSegments []int `json:"failed_segments,omitempty"`
 	FullSegments   []int `json:"full_segments,omitempty"`
+}
+
+// Clear reports whether every row is known to have two copies within reach.
+func (h StorageHealth) Clear() bool {
+	return len(h.AtRisk)+len(h.Unfinished)+len(h.Auditing) == 0 && !h.Partial && !h.Converting
 }
 
 // AtRisk counts a version's rows that lack copies.
@@ -147,6 +156,9 @@ type AtRisk struct {
 	SingleRows      int64 `json:"rows_with_one_copy"`
 	UnavailableRows int64 `json:"rows_unavailable"`
 	Nodes           []int `json:"nodes"` // where the missing copies should be
+	InTrash         bool  `json:"in_trash,omitempty"`
+	// Unconverted says that the version is of an earlier release, and can't be read until it has been converted.
+	Unconverted bool `json:"unconverted,omitempty"`
 }
 
 // SegmentStatus is the state of one segment's disk.

@@ -45,7 +45,7 @@ func (s *services) takeSurvey(ctx context.Context) (v survey, _ error) {
 	if err != nil {
 		return v, err
 	}
-	v.Partial, v.Unsure = health.Partial, health.MayBeUnavailable
+	v.Partial, v.Unsure = health.Partial || len(health.AtRisk) == 0 && !health.Clear(), health.MayBeUnavailable
 	for _, r := range health.AtRisk {
 		v.AtRisk.add(r.SingleRows)
 		v.Unavailable.add(r.UnavailableRows)

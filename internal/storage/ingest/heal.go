@@ -27,7 +27,7 @@ func (in *Ingester) stretches(ctx context.Context, v *version.Version, base, end
 		if err != nil {
 			return nil, err
 		}
-		found, err := in.versions.Files.Survey(ctx, v.Groups.LocateAll(listed), d, replica.EveryNode)
+		_, found, err := in.versions.SurveyHomes(ctx, v.Groups, listed, d)
 		if err != nil {
 			return nil, err
 		}

@@ -72,10 +72,26 @@ func (k *Keeper) unlabelled() (owners []uint64) {
 	return owners
 }
 
-// labelAll labels every file here that has been committed, those of open ingests too.
-func (k *Keeper) labelAll(ctx context.Context) error {
-	_, err := k.settle(ctx, k.unlabelled(), true)
-	return err
+// labelAll labels every file here that has been committed, those of open ingests too. It returns the holdings of the
+// owners for which it can't, as when a page of a manifest is out of reach.
+func (k *Keeper) labelAll(ctx context.Context) (ungrouped []*version.Holding, _ error) {
+	failed, _ := k.settle(ctx, k.unlabelled(), true) // the collector reports why
+	for ids := range slices.Chunk(failed, ownersAtOnce) {
+		owners, err := k.versions.Owners(ctx, ids, false)
+		if err != nil {
+			return nil, err
+		}
+		for _, o := range owners {
+			ungrouped = slices.AppendSeq(ungrouped, maps.Values(o.Holdings))
+		}
+	}
+	return ungrouped, nil
+}
+
+// labelOrMark is labelAll before groups are copied. The files that stay unlabelled will miss that, so their versions are marked as hurt.
+func (k *Keeper) labelOrMark(ctx context.Context) (all bool, _ error) {
+	ungrouped, err := k.labelAll(ctx)
+	return err == nil && len(ungrouped) == 0, cmp.Or(err, k.markHurt(ctx, ungrouped))
 }
 
 // Collect looks at every file on this node now, as the background work does in its own time.

@@ -14,15 +14,11 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
-
-const exposedPath = "/node/maintain/exposed"
 
 // One health report surveys at most maxAssessed versions, maxFiles files of each, and about maxSurveyed in all.
 const (
@@ -31,26 +27,33 @@ const (
 	maxSurveyed = 128 * version.Chunk
 )
 
-// Health says which versions have rows with one copy within reach, or none. With
-// every node up and audited it reads no version at all.
-func (k *Keeper) Health(ctx context.Context) (api.StorageHealth, error) {
-	roster := k.files.Roster()
-	health := api.StorageHealth{
-		AtRisk: []api.AtRisk{}, FailedSegments: slices.Sorted(maps.Keys(roster.Failed)), FullSegments: slices.Sorted(maps.Keys(roster.Full)),
+// Health says which versions have rows with one copy within reach, or none. With nothing in doubt it reads no version at all.
+func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error) {
+	d, err := k.doubts(ctx)
+	if err != nil {
+		return health, err
 	}
-	auditing, err1 := k.auditing(ctx)
-	hurt, _, err2 := k.versions.Catalog.List(ctx, version.HurtPrefix, catalog.ListOptions{KeysOnly: true, Limit: maxAssessed + 1})
+	health = api.StorageHealth{AtRisk: []api.AtRisk{}, Auditing: d.unproven(), FailedSegments: d.failed, FullSegments: slices.Sorted(maps.Keys(d.roster.Full))}
+	hurt, _, err1 := k.versions.Catalog.List(ctx, version.HurtPrefix, catalog.ListOptions{KeysOnly: true, Limit: maxAssessed + 1})
+	upgraded, err2 := k.versions.Upgraded(ctx)
 	if err := cmp.Or(err1, err2); err != nil {
 		return health, err
 	}
-	health.Auditing = auditing
+	health.Converting = !upgraded
+	health.Unfinished, err = k.unfinishedWith(ctx, true, func(_ replica.Piece, found []replica.Condition) bool {
+		return replica.ReadableCopies(found) < replica.Copies
+	})
+	if err != nil {
+		return health, err
+	}
 	refs := map[signal.Ref]bool{}
 	var sorted []signal.Ref // the hurt ones first, since only they can have lost both copies to one node's trouble
 	for _, e := range hurt {
 		refs[version.RefIn(e.Key)], sorted = true, append(sorted, version.RefIn(e.Key))
 	}
-	partial, err := k.addExposed(ctx, refs, health.Auditing)
-	if err != nil {
+	partial, err1 := k.addExposed(ctx, d, refs)
+	unwalked, err2 := k.addUngrouped(ctx, refs, d.blind(), health.Converting)
+	if err := cmp.Or(err1, err2); err != nil {
 		return health, err
 	}
 	for _, ref := range sorted {
@@ -72,7 +75,7 @@ func (k *Keeper) Health(ctx context.Context) (api.StorageHealth, error) {
 		}
 		group.Go(func() (err error) {
 			var files int
-			risks[i], files, err = k.riskOf(ctx, sorted[i], maxFiles, false)
+			risks[i], files, err = k.riskOf(ctx, sorted[i], maxFiles)
 			surveyed.Add(int64(files))
 			cut.CompareAndSwap(false, files >= maxFiles)
 			hurtCut.CompareAndSwap(false, files >= maxFiles && i < len(hurt))
@@ -80,53 +83,17 @@ func (k *Keeper) Health(ctx context.Context) (api.StorageHealth, error) {
 		})
 	}
 	err = group.Wait()
-	health.Partial = partial || len(sorted) > maxAssessed || cut.Load()
-	health.MayBeUnavailable = health.Partial && nodesOut(roster) >= replica.Copies || hurtCut.Load() || len(hurt) > maxAssessed
-	health.AtRisk = append(health.AtRisk, slices.DeleteFunc(risks, func(r api.AtRisk) bool { return len(r.Nodes) == 0 })...)
+	health.Partial = partial || unwalked || len(sorted) > maxAssessed || cut.Load()
+	unknowable := d.blind() || health.Converting && len(d.out()) > 0
+	health.MayBeUnavailable = health.Partial && unknowable || hurtCut.Load() || len(hurt) > maxAssessed
+	health.AtRisk = append(health.AtRisk, slices.DeleteFunc(risks, func(r api.AtRisk) bool { return r.SingleRows+r.UnavailableRows == 0 })...)
 	return health, err
 }
 
-// auditing returns the nodes whose audits have not ended. That includes one that has started
-// and has yet to ask for its audit, which takes as long as its disks or the catalog do.
-func (k *Keeper) auditing(ctx context.Context) (nodes []int, _ error) {
-	lists, err := k.versions.Catalog.ListMany(ctx, auditPrefix, askedPrefix)
-	if err != nil {
-		return nil, err
-	}
-	for _, e := range lists[0] {
-		nodes = append(nodes, version.NumberIn(e.Key))
-	}
-	for _, e := range lists[1] {
-		if node := version.NumberIn(e.Key); k.versions.Members.Live(node) && k.versions.Members.Boot(node) != string(e.Value) {
-			nodes = append(nodes, node)
-		}
-	}
-	slices.Sort(nodes)
-	return slices.Compact(nodes), nil
-}
-
-// addExposed adds the versions that may have a copy on a node that is down or being audited, or on a failed segment.
-func (k *Keeper) addExposed(ctx context.Context, refs map[signal.Ref]bool, auditing []int) (partial bool, _ error) {
-	roster := k.files.Roster()
-	question := exposure{Nodes: slices.Clone(auditing), Segments: slices.Collect(maps.Keys(roster.Failed))}
-	for node, n := range roster.Nodes {
-		if n.State != member.Removed && !roster.IsLive(node) {
-			question.Nodes = append(question.Nodes, node)
-		}
-	}
-	if len(question.Nodes)+len(question.Segments) == 0 {
-		return false, nil
-	}
-	replies, _ := askAll[exposed](ctx, k, exposedPath, question)
-	ids := map[version.HoldingID]bool{}
-	for _, reply := range replies {
-		for _, id := range reply.Holdings {
-			if partial = partial || reply.Partial || len(ids) > maxAssessed; len(ids) <= maxAssessed {
-				ids[id] = true
-			}
-		}
-	}
-	holdings, err := k.versions.Holdings(ctx, slices.Collect(maps.Keys(ids)))
+// addExposed adds the versions that may have a copy on a node or a segment that is in doubt.
+func (k *Keeper) addExposed(ctx context.Context, d *doubts, refs map[signal.Ref]bool) (partial bool, _ error) {
+	found := k.exposedAnywhere(ctx, d, exposure{Nodes: union(d.down, d.removed, d.unproven()), Segments: d.failed})
+	holdings, err := k.versions.Holdings(ctx, found.Holdings)
 	if err != nil {
 		return false, err
 	}
@@ -142,85 +109,45 @@ func (k *Keeper) addExposed(ctx context.Context, refs map[signal.Ref]bool, audit
 			refs[ref] = true
 		}
 	}
-	if nodesOut(roster) < replica.Copies {
-		return partial, nil
+	return found.Partial, nil
+}
+
+// addUngrouped adds the versions that no node's groups would show: all of them, or those that have yet to be converted.
+func (k *Keeper) addUngrouped(ctx context.Context, refs map[signal.Ref]bool, all, unconverted bool) (partial bool, _ error) {
+	if !all && !unconverted {
+		return false, nil
 	}
-	for r, err := range k.versions.Records(ctx, "") { // no node knows of a group with both homes out
-		if err != nil || len(refs) > maxAssessed {
+	walked := 0
+	for r, err := range k.versions.Records(ctx, "") {
+		if walked++; err != nil || len(refs) > maxAssessed || walked > maxSurveyed {
 			return true, err
 		}
-		refs[r.Ref()] = true
-	}
-	return partial, nil
-}
-
-// nodesOut counts the nodes that can't say all that they hold.
-func nodesOut(roster *replica.Roster) (out int) {
-	for node, n := range roster.Nodes {
-		if n.State != member.Removed && (!roster.IsLive(node) || len(n.Failed) > 0) {
-			out++
+		if all || r.Format != version.Format {
+			refs[r.Ref()] = true
 		}
 	}
-	return out
-}
-
-// exposure asks which of a node's files have a home on some nodes or segments.
-type exposure struct {
-	Nodes    []int `json:"nodes"`
-	Segments []int `json:"segments,omitempty"`
-	// Any also counts the files that are on those nodes or on their way there, and allows no file to be unlabelled.
-	Any bool `json:"any,omitempty"`
-}
-
-type exposed struct {
-	Holdings []version.HoldingID `json:"holdings"`
-	Partial  bool                `json:"partial,omitempty"`
-}
-
-func (k *Keeper) exposedHere(ctx context.Context, q exposure) (reply exposed, _ error) {
-	groups, err := k.versions.Groups(ctx)
-	if err != nil {
-		return reply, err
-	}
-	if err := k.labelAll(ctx); err != nil && q.Any {
-		return reply, err
-	}
-	asked := func(site replica.Site) bool {
-		return slices.Contains(q.Nodes, site.Node) || slices.Contains(q.Segments, site.Segment)
-	}
-	ids, looked := map[version.HoldingID]bool{}, 0
-	for sh := range k.shares() {
-		place := groups.Of(sh.group)
-		sites := place.Homes[:]
-		if goal := place.Goal(); q.Any {
-			sites = append(append(goal[:], sites...), k.site(sh.segment))
-		}
-		if !slices.ContainsFunc(sites, asked) {
-			continue
-		}
-		if len(ids) > maxAssessed || looked >= maxFiles {
-			break
-		}
-		for _, e := range k.files.Local()[sh.segment].InGroup(sh.group.String(), segment.Name{}, maxFiles-looked) {
-			l, _ := parseLabel(e.Label)
-			ids[l.holding()], looked = true, looked+1
-		}
-	}
-	all := slices.Collect(maps.Keys(ids))
-	return exposed{all[:min(len(all), maxAssessed)], len(ids) > maxAssessed || looked >= maxFiles}, nil
+	return false, nil
 }
 
 var errEnough = errors.New("the survey has reached its limit")
 
 // riskOf surveys about limit files of a version, and returns how many. Its rows are only as safe as its pages.
-func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, trashToo bool) (risk api.AtRisk, files int, _ error) {
+func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int) (risk api.AtRisk, files int, _ error) {
 	v, err := k.versions.LoadIfUpgraded(ctx, ref)
-	if errors.Is(err, errs.NotFound) || err == nil && (v == nil || v.Dropped && (!trashToo || !v.InTrash)) {
+	converted := v != nil
+	if err == nil && !converted {
+		v, err = k.versions.LoadOld(ctx, ref)
+	}
+	if errors.Is(err, errs.NotFound) || err == nil && v.Dropped && !v.InTrash {
 		return risk, 0, nil
 	} else if err != nil {
 		return risk, 0, err
 	}
-	risk.Ref = ref
+	risk = api.AtRisk{Ref: ref, InTrash: v.InTrash, Unconverted: !converted, Nodes: []int{}}
+	if !converted { // so none of it can be read
+		risk.UnavailableRows = max(1, v.Rows)
+		return risk, 0, nil
+	}
 	add := func(pieces []replica.Piece, found [][]replica.Condition) api.AtRisk {
 		some := replica.Assess(ref, pieces, found)
 		risk.Nodes = slices.Compact(slices.Sorted(slices.Values(append(risk.Nodes, some.Nodes...))))
@@ -228,10 +155,11 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, trashToo
 	}
 	open := k.versions.Opener(ctx, segment.Background, v.Groups)
 	var underSingle int64 // the most rows under a page with one copy
+	var unsurveyed error
 	pages := func(c *manifest.Child) bool {
-		file := []replica.Piece{v.Groups.Locate(c.File)}
-		found, err := k.files.Survey(ctx, file, replica.ByName, replica.EveryNode)
+		file, found, err := k.versions.SurveyHomes(ctx, v.Groups, []replica.Piece{c.File}, replica.ByName)
 		if err != nil {
+			unsurveyed = err
 			return false
 		}
 		switch page := add(file, found); {
@@ -252,7 +180,7 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, trashToo
 		return nil
 	})
 	if err != nil && !errors.Is(err, errEnough) { // a page that is there but can't be read
-		if len(v.All().Children) == 0 { // there is no such page, so the survey itself failed
+		if len(v.All().Children) == 0 || errors.Is(err, errs.Unavailable) && !errors.Is(err, replica.ErrNoCopy) { // the survey itself failed
 			return risk, files, err
 		}
 		page := v.Groups.Locate(v.All().Children[0].File)
@@ -262,81 +190,5 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int, trashToo
 	if risk.SingleRows == 0 && risk.UnavailableRows == 0 {
 		risk.SingleRows = underSingle
 	}
-	return risk, files, ctx.Err()
-}
-
-// Drained reports whether no version has a copy on a node that is draining, so
-// that it can be removed without anything being left with one copy.
-func (k *Keeper) Drained(ctx context.Context, node int) (bool, error) {
-	// The first look spares commits in flight a new epoch at every poll.
-	if vacant, err := k.vacant(ctx, node); !vacant {
-		return false, err
-	}
-	if err := k.versions.Commit(ctx, nil, version.NewEpoch()); err != nil {
-		return false, err
-	}
-	return k.vacant(ctx, node)
-}
-
-func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
-	if done, err := k.versions.Upgraded(ctx); !done {
-		return false, err
-	}
-	replies, silent := askAll[exposed](ctx, k, exposedPath, exposure{Nodes: []int{node}, Any: true})
-	for _, reply := range replies {
-		if len(reply.Holdings) > 0 {
-			return false, nil
-		}
-	}
-	for id, n := range k.files.Roster().Nodes {
-		if len(n.Failed) > 0 && n.State != member.Removed {
-			silent = append(silent, id)
-		}
-	}
-	if !slices.Contains(silent, node) {
-		return true, nil
-	}
-	// The others can't report the files that they have lost themselves. Those versions are
-	// marked as hurt, unless the loss is too recent for that: then all must be looked at.
-	doubts, err := k.versions.Catalog.ListMany(ctx, auditPrefix, emptyPrefix, uncomparedPrefix)
-	if err != nil {
-		return false, err
-	}
-	for _, e := range slices.Concat(doubts...) {
-		silent = append(silent, version.NumberIn(e.Key))
-	}
-	prefix := version.HurtPrefix
-	if slices.ContainsFunc(silent, func(other int) bool { return other != node }) {
-		prefix = version.RecordPrefix
-	}
-	for e, err := range k.versions.Walk(ctx, prefix, maxAssessed, maxAssessed) {
-		if err != nil {
-			return false, err
-		}
-		if uses, err := k.uses(ctx, version.RefIn(e.Key), node); uses || err != nil {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
-// uses reports whether a version may have a copy on a node: as a home, or as a former one that has the last copy.
-func (k *Keeper) uses(ctx context.Context, ref signal.Ref, node int) (bool, error) {
-	v, err := k.versions.Load(ctx, ref)
-	if errors.Is(err, errs.NotFound) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	err = k.survey(ctx, v.Groups, k.filesOf(ctx, v), replica.ByName, func(chunk surveyed) error {
-		for i, p := range chunk.listed {
-			place := v.Groups.Of(placement.GroupOf(p))
-			last := replica.AllGone(chunk.found[i]) && replica.OnNode(v.Groups.Anywhere(p).Copies, node)
-			if last || place.Homes.HasNode(node) || place.Goal().HasNode(node) {
-				return errEnough
-			}
-		}
-		return nil
-	})
-	return err != nil, nil // a page that can't be read may list anything
+	return risk, files, cmp.Or(ctx.Err(), unsurveyed)
 }

@@ -4,16 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"log/slog"
-	"math"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -38,36 +33,45 @@ type janitor struct {
 	// tried holds when the work for each mark last failed.
 	tried sync.Map
 	// counted is the nodes that were in trouble at the last census.
-	counted    string
-	lastCensus time.Time
+	counted string
+	// loadsSecured is the epoch in which every load was last seen to have its copies.
+	loadsSecured int64
+	loadTicks    int
 }
 
-// endAudits ends a node's audit once every live node has compared the groups that the two share.
+// endAudits ends a node's audit once every live node has compared the groups that the two share. If some node
+// or disk is out, the node gets a stamp instead, which goes once that is true with nobody out.
 func (j *janitor) endAudits(ctx context.Context) error {
-	asked, _, err := j.versions.Catalog.List(ctx, auditPrefix, catalog.ListOptions{KeysOnly: true})
-	if err != nil || len(asked) == 0 {
+	lists, err := j.versions.Catalog.ListMany(ctx, version.AuditPrefix, uncomparedPrefix)
+	if err != nil || len(lists[0])+len(lists[1]) == 0 {
 		return err
 	}
-	backlogs, silent := askAll[backlog](ctx, j.Keeper, pendingPath, struct{}{})
 	roster := j.files.Roster()
+	backlogs, silent := askAll[backlog](ctx, j.Keeper, pendingPath, struct{}{})
 	if slices.ContainsFunc(silent, roster.IsLive) {
 		return nil
 	}
+	asked := lists[0]
+	out := len(silent) > 0 || slices.ContainsFunc(roster.Nodes, func(n member.Node) bool { return n.State != member.Removed && len(n.Failed) > 0 })
+	if !out {
+		asked = slices.Concat(lists...)
+	}
 	for _, e := range asked {
-		started, err := j.versions.Catalog.Get(ctx, startPrefix+strconv.Itoa(version.NumberIn(e.Key)))
+		node := version.NumberIn(e.Key)
+		started, err := j.versions.Catalog.Get(ctx, version.StartKey(node))
 		if err != nil {
 			return err
 		}
 		done := true
 		for _, b := range backlogs {
-			done = done && b.Seen >= started.Rev && !slices.Contains(b.Nodes, version.NumberIn(e.Key))
+			done = done && b.Seen >= started.Rev && !slices.Contains(b.Nodes, node)
 		}
 		if !done {
 			continue
 		}
 		ops := []catalog.Op{catalog.Delete(e.Key)}
-		if len(silent) > 0 || len(roster.Failed) > 0 {
-			ops = append(ops, j.stamp(uncomparedPrefix, version.NumberIn(e.Key)))
+		if out {
+			ops = append(ops, j.stamp(uncomparedPrefix, node))
 		}
 		if err := j.versions.Commit(ctx, []catalog.Cond{e.Same()}, ops...); err != nil && !errors.Is(err, version.ErrRaced) {
 			return err
@@ -158,59 +162,4 @@ func (k *Keeper) mendCopy(ctx context.Context, groups *placement.Groups, p repli
 	file := offered{labelOf(p, version.HoldingID{}), groups.Anywhere(p).Copies, true}
 	reply, err := k.send(ctx, offer{Group: placement.GroupOf(p), To: home, Role: role, Files: []offered{file}})
 	return err == nil && len(reply.Unreadable) == 0
-}
-
-// census marks as hurt the versions with a file that has no copy left. No node can know of a group that has lost both
-// its homes, so this is the one walk of all versions. It is made when two nodes have lost disks together,
-// or one has and another may have come back on an old disk, and once a week.
-func (j *janitor) census(ctx context.Context) error {
-	s := j.versions
-	stamps, err := s.Catalog.ListMany(ctx, emptyPrefix, uncomparedPrefix)
-	if err != nil {
-		return err
-	}
-	roster, bereft := j.files.Roster(), map[int]string{}
-	for node, n := range roster.Nodes {
-		if n.State != member.Removed && (len(n.Failed) > 0 || j.files.Lost(roster, node)) {
-			bereft[node] = fmt.Sprint(n.Failed, s.Members.DownSince(node))
-		}
-	}
-	suspects := stamps[0]
-	if len(bereft)+len(suspects) > 0 { // otherwise whoever was out will return, and compare
-		suspects = slices.Concat(stamps...)
-	}
-	for _, e := range suspects {
-		bereft[version.NumberIn(e.Key)] += fmt.Sprint(e.Rev)
-	}
-	if now := fmt.Sprint(bereft); len(bereft) >= replica.Copies && now != j.counted || time.Since(j.lastCensus) > censusPaces*s.Pace {
-		if err := j.markLosses(ctx); err != nil {
-			return err
-		}
-		j.counted, j.lastCensus = now, time.Now()
-	}
-	for _, e := range slices.Concat(stamps...) {
-		var at time.Time
-		if e.Decode(&at) != nil || s.Clock.Now().Sub(at) > version.TermPaces*s.Pace {
-			err = errors.Join(err, s.Commit(ctx, nil, catalog.Delete(e.Key)))
-		}
-	}
-	return err
-}
-
-func (j *janitor) markLosses(ctx context.Context) error {
-	var surveys errgroup.Group
-	surveys.SetLimit(4)
-	for r, err := range j.versions.Records(ctx, "") {
-		if err != nil {
-			return errors.Join(err, surveys.Wait())
-		}
-		surveys.Go(func() error {
-			risk, _, err := j.riskOf(ctx, r.Ref(), math.MaxInt, true)
-			if err != nil || risk.UnavailableRows == 0 {
-				return err
-			}
-			return j.versions.Commit(ctx, nil, version.MarkHurt(r.Ref()))
-		})
-	}
-	return surveys.Wait()
 }

@@ -7,6 +7,8 @@
 // A labelled file is deleted in only two cases: its holding has gone, which is for ever, or its
 // group has left this segment and both the group's homes have said that they have it.
 //
+// Whether it is safe to go on, to stop a node or to remove one is decided from one list of doubts (doubt).
+//
 // Work that needs doing once for the whole cluster falls to an elected janitor, whose transactions
 // are safe without the election.
 package maintain
@@ -44,13 +46,14 @@ const (
 
 // Keys of the catalog. Each ends with a node.
 const (
-	// startPrefix is rewritten when a node starts or a disk returns. It begins as the epoch's key does, so one follower sees both.
-	startPrefix = version.EpochKey + "/"
-	auditPrefix = "table/audit/" // some of its groups have yet to be compared since
-	emptyPrefix = "table/empty/" // it lately started with an empty segment; the value is when
 	// askedPrefix holds the boot of the last of its processes to have asked for an audit.
 	askedPrefix = "table/asked/"
-	// uncomparedPrefix is like emptyPrefix, for a node whose audit ended while others were out. If it is on an old disk, they could not say what it lacks.
+	// These two are stamps, whose value is when they were made.
+	//
+	// emptyPrefix says that it may lack files of which no node knows, as after a start with an empty segment. Only a census settles that.
+	emptyPrefix = "table/empty/"
+	// uncomparedPrefix says that its audit ended while others were out. If it is on an old disk, they could not say what it lacks.
+	// A census settles that too, and so does a comparison once nobody is out.
 	uncomparedPrefix = "table/uncompared/"
 )
 
@@ -64,6 +67,8 @@ type Keeper struct {
 	reader    *read.Reader
 	peers     *rpc.Peers
 	decodeOld OldDecoder
+	// unfinished lists the work whose files are in no group.
+	unfinished []Unfinished
 
 	doubted inbox[uint64]       // owners that may have files to delete here
 	damaged inbox[segment.Name] // files that have yet to be mended
@@ -74,6 +79,7 @@ type Keeper struct {
 	repairer repairer
 	restored sync.Map      // of replica.Copy: the files that are being restored here
 	leaving  sync.Map      // of share: those that are being handed over
+	gifts    sync.Map      // of share to gift: those that a move has no more need of
 	tidying  chan struct{} // full during a round
 }
 
@@ -81,6 +87,7 @@ type Keeper struct {
 func New(versions *version.Store, peers *rpc.Peers, decodeOld OldDecoder) *Keeper {
 	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeOld: decodeOld, tidying: make(chan struct{}, 1)}
 	k.repairer.Keeper = k
+	k.CountUnfinished(k.loads)
 	k.hopeless, _ = lru.New[segment.Name, time.Time](1 << 16) // only a size below 1 is refused
 	k.copied, _ = lru.New[replica.Copy, segment.Name](1 << 16)
 	return k
@@ -89,6 +96,8 @@ func New(versions *version.Store, peers *rpc.Peers, decodeOld OldDecoder) *Keepe
 // Routes adds the calls that other nodes make.
 func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+offerPath, rpc.JSON(k.take))
+	mux.Handle("POST "+givenPath, rpc.JSON(k.givenHere))
+	mux.Handle("POST "+rollCallPath, rpc.JSON(k.presenceHere))
 	mux.Handle("POST "+pendingPath, rpc.JSON(k.repairer.pending))
 	mux.Handle("POST "+exposedPath, rpc.JSON(k.exposedHere))
 	mux.Handle("POST "+movablePath, rpc.JSON(k.repairer.movable))
@@ -114,10 +123,10 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 	tasks.Go(func() { k.repeat(ctx, s.Pace*slack*slack, "collecting files", (&collector{Keeper: k}).step) })
 	tasks.Go(func() { k.files.Scrub(ctx, k.doubted.add) })
 	s.Members.Lead(ctx, janitorName, func(ctx context.Context, _ catalog.Cond) {
-		j := &janitor{Keeper: k, lastCensus: time.Now()}
+		j := &janitor{Keeper: k}
 		all := map[string]func(context.Context) error{
 			"tidying the catalog": k.tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,
-			"following appends": j.followAppends,
+			"following appends": j.followAppends, "keeping the copies of loads": j.tendLoads,
 		}
 		maps.Copy(all, duties)
 		var leading sync.WaitGroup
@@ -182,11 +191,14 @@ func (w *diskWatch) step(ctx context.Context) error {
 func (w *diskWatch) askAudit(ctx context.Context) error {
 	self := w.versions.Node
 	ops := append(AskAudit(self), catalog.Put(askedPrefix+strconv.Itoa(self), []byte(w.versions.Members.OwnBoot())))
-	if w.empty {
+	counted, err := w.versions.Catalog.Get(ctx, censusKey)
+	if err != nil {
+		return err
+	}
+	if w.empty || counted.Rev == 0 { // until the first census, nothing is known of files that both homes lack
 		ops = append(ops, w.stamp(emptyPrefix, self))
 	}
-	err := w.versions.Commit(ctx, nil, ops...)
-	if err == nil {
+	if err = w.versions.Commit(ctx, nil, ops...); err == nil {
 		w.announce, w.returned, w.empty = false, false, false
 	}
 	return err
@@ -208,10 +220,7 @@ func (k *Keeper) stamp(prefix string, node int) catalog.Op {
 }
 
 // AskAudit returns the changes that have every group with a home on a node compared.
-func AskAudit(node int) []catalog.Op {
-	id := strconv.Itoa(node)
-	return []catalog.Op{version.NewEpoch(), catalog.Put(startPrefix+id, nil), catalog.Put(auditPrefix+id, nil)}
-}
+func AskAudit(node int) []catalog.Op { return append(version.Audit(node), version.NewEpoch()) }
 
 // askAll makes a call on every node within reach, and returns the replies by node, and the nodes that gave none. It leaves out removed nodes.
 func askAll[Reply any](ctx context.Context, k *Keeper, path string, request any) (replies map[int]Reply, silent []int) {

@@ -44,7 +44,7 @@ type taken struct {
 	Unreadable []int `json:"unreadable,omitempty"`
 }
 
-// send makes an offer. If a home has no room for what it lacks, its group begins to leave it.
+// send makes an offer. If a site has no room for what it lacks, its group begins to leave it.
 func (k *Keeper) send(ctx context.Context, o offer) (reply taken, err error) {
 	if err = k.peers.Call(ctx, o.To.Node, offerPath, o, &reply); errors.Is(err, errs.Overloaded) {
 		within, unread := k.listOf(ctx, o.Group)
@@ -142,7 +142,10 @@ func (k *Keeper) restore(ctx context.Context, to replica.Copy, size int64, sourc
 }
 
 // outcome counts the files of a share that were offered.
-type outcome struct{ taken, unreadable int }
+type outcome struct {
+	unreadable int // those that could not be copied
+	unreached  int // those of them of which a copy may yet be read
+}
 
 // spread offers a share's files to some roles of a pair, and calls done with the files that all of those now have.
 func (k *Keeper) spread(ctx context.Context, sh share, homes, to placement.Pair, roles []int, done func([]held) error) (result outcome, _ error) {
@@ -157,27 +160,34 @@ func (k *Keeper) spread(ctx context.Context, sh share, homes, to placement.Pair,
 		if err != nil {
 			return result, err
 		}
-		unreadable := map[int]bool{}
+		var replies [replica.Copies]taken
+		var sending errgroup.Group
 		for _, role := range roles {
-			reply, err := k.send(ctx, offer{Group: sh.group, To: to[role], Role: role, Files: offers})
-			if err != nil {
-				return result, err
-			}
-			for _, i := range reply.Unreadable {
-				unreadable[i] = true
-			}
+			sending.Go(func() (err error) {
+				replies[role], err = k.send(ctx, offer{Group: sh.group, To: to[role], Role: role, Files: offers})
+				return err
+			})
 		}
+		if err := sending.Wait(); err != nil {
+			return result, err
+		}
+		unreadable := slices.Concat(replies[0].Unreadable, replies[1].Unreadable)
 		var safe []held
 		var hurt []*version.Holding
+		var missed []replica.Piece
 		for i, f := range files {
-			if unreadable[i] {
-				hurt = append(hurt, holdings[i])
+			if slices.Contains(unreadable, i) {
+				p := replica.Blob(offers[i].Size)
+				p.Copies = offers[i].Sources
+				hurt, missed = append(hurt, holdings[i]), append(missed, p)
 			} else {
 				safe = append(safe, f)
 			}
 		}
-		result.taken, result.unreadable = result.taken+len(safe), result.unreadable+len(hurt)
-		if err := cmp.Or(k.markHurt(ctx, hurt), done(safe)); err != nil {
+		found, err := k.files.Survey(ctx, missed, replica.ByName, replica.EveryNode)
+		result.unreadable += len(missed)
+		result.unreached += len(slices.DeleteFunc(found, replica.AllGone))
+		if err := cmp.Or(err, k.markHurt(ctx, hurt), done(safe)); err != nil {
 			return result, err
 		}
 	}

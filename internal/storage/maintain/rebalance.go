@@ -251,7 +251,7 @@ func (r *rebalancer) callOffStuck(ctx context.Context, groups *placement.Groups,
 	return going
 }
 
-// movable says of each of some groups whether this node has files of it, and has not kept failing to copy them.
+// movable says of each of some groups whether this node has files of it still to copy, and has not kept failing at that.
 func (r *repairer) movable(_ context.Context, groups []placement.Group) ([]bool, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -260,7 +260,7 @@ func (r *repairer) movable(_ context.Context, groups []placement.Group) ([]bool,
 		able[i] = !r.begun
 		for id := range r.files.Local() {
 			state := r.states[share{id, g}]
-			able[i] = able[i] || state != nil && state.failures < 3
+			able[i] = able[i] || state != nil && state.failures < 3 && !state.waiting
 		}
 	}
 	return able, nil

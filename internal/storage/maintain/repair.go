@@ -54,6 +54,8 @@ type shareState struct {
 	busy     bool
 	failures int
 	marked   bool // the last try failed only for files that can't be read, whose versions are now marked as hurt
+	waiting  bool // the last try ended in errWaiting
+	patience int  // the ticks from such a try to the next
 	due      time.Time
 }
 
@@ -66,7 +68,7 @@ func (r *repairer) step(ctx context.Context) (err error) {
 	}
 	started, seen := map[int]bool{}, r.seen
 	for _, e := range r.epochs.Entries() {
-		if e.Rev > r.seen && strings.HasPrefix(e.Key, startPrefix) {
+		if e.Rev > r.seen && strings.HasPrefix(e.Key, version.StartPrefix) {
 			started[version.NumberIn(e.Key)], seen = true, max(seen, e.Rev)
 		}
 	}
@@ -78,7 +80,8 @@ func (r *repairer) step(ctx context.Context) (err error) {
 	late := r.late
 	if troubles := fmt.Sprint(r.troubled()); len(started) > 0 || troubles != r.troubles || len(late) > 0 && r.ticks%retryPaces == 0 {
 		r.troubles, r.late = troubles, nil
-		if err = r.labelAll(ctx); err != nil {
+		var all bool
+		if all, err = r.labelOrMark(ctx); !all {
 			r.late = maps.Clone(started)
 			maps.Copy(r.late, late)
 		}
@@ -97,7 +100,7 @@ func (r *repairer) step(ctx context.Context) (err error) {
 		// A file that is labelled after its group has begun to move, or has been compared, may have missed the copying.
 		missed := place.Rev != 0 || late[place.Homes[0].Node] || late[place.Homes[1].Node]
 		changed := place.Rev != state.place.Rev || missed && digest != state.digest
-		if changed || started[place.Homes[0].Node] || started[place.Homes[1].Node] || r.ticks%reviewPaces == 0 {
+		if changed || slices.ContainsFunc(r.nodesOf(place), func(node int) bool { return started[node] }) || r.ticks%reviewPaces == 0 {
 			state.doubts, state.due = state.doubts+1, time.Time{}
 		}
 		state.place, state.digest, states[sh] = place, digest, state
@@ -107,9 +110,35 @@ func (r *repairer) step(ctx context.Context) (err error) {
 			states[sh] = state
 		}
 	}
+	for sh := range r.gifts.Range {
+		if place := groups.Of(sh.(share).group); place.Next == nil && place.Rev != 0 {
+			r.gifts.Delete(sh)
+		}
+	}
 	r.states, r.seen, r.begun = states, seen, true
 	r.startDue(ctx)
 	return err
+}
+
+// nodesOf returns the nodes that a share here has to do with: this one, its homes, and those that are to be.
+func (k *Keeper) nodesOf(place placement.Place) []int {
+	goal := place.Goal()
+	return []int{k.versions.Node, place.Homes[0].Node, place.Homes[1].Node, goal[0].Node, goal[1].Node}
+}
+
+// removedHomes returns the removed nodes that a share here had as a home at the last tick.
+func (r *repairer) removedHomes() (nodes []int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	roster := r.files.Roster()
+	for _, state := range r.states {
+		for _, home := range state.place.Homes {
+			if roster.Is(home.Node, member.Removed) && !slices.Contains(nodes, home.Node) {
+				nodes = append(nodes, home.Node)
+			}
+		}
+	}
+	return nodes
 }
 
 // troubled returns the nodes that are lost or draining, or have a failed segment.
@@ -175,7 +204,12 @@ func (r *repairer) work(ctx context.Context, sh share) {
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	state.busy, state.marked = false, errors.Is(err, errUnreadable)
+	state.busy, state.marked, state.waiting = false, errors.Is(err, errUnreadable), errors.Is(err, errWaiting)
+	if state.waiting { // the home that finishes last commits, so this is only for one that never does
+		state.patience = min(state.patience+1, retryPaces)
+		state.failures, state.due = 0, time.Now().Add(time.Duration(state.patience)*r.versions.Pace)
+		return
+	}
 	if err == nil {
 		state.compared, state.failures = doubts, 0
 		return
@@ -236,28 +270,6 @@ func (k *Keeper) listOf(ctx context.Context, g placement.Group) ([]int, error) {
 
 func ignore([]held) error { return nil }
 
-// finishMove fills a group's new sites, and makes them its homes. Each segment with files of the group does that, and the
-// first to finish commits. Whatever that one lacked follows when the others compare or hand over, and until then is read from them.
-func (k *Keeper) finishMove(ctx context.Context, sh share, place placement.Place) error {
-	if err := k.labelAll(ctx); err != nil {
-		slog.Warn("some files could not be labelled before a move, and will follow it", "group", sh.group.String(), "error", err)
-	}
-	var roles []int
-	for role, site := range place.Next {
-		if site != place.Homes[role] {
-			roles = append(roles, role)
-		}
-	}
-	result, err := k.spread(ctx, sh, place.Homes, *place.Next, roles, ignore)
-	if err != nil {
-		return err
-	}
-	if result.taken == 0 && result.unreadable > 0 {
-		return result.err()
-	}
-	return k.versions.SetPlace(ctx, sh.group, placement.Place{Homes: *place.Next, Former: &place.Homes, Rev: place.Rev})
-}
-
 // compare gives the other home of a group whatever it lacks of this one's files.
 func (k *Keeper) compare(ctx context.Context, sh share, homes placement.Pair, digest segment.Digest) error {
 	other := 1 - slices.Index(homes[:], k.site(sh.segment))
@@ -310,7 +322,7 @@ type backlog struct {
 	Nodes []int `json:"nodes"`
 }
 
-// pending returns the homes of the shares that are in doubt and could be compared now.
+// pending returns the nodes of the shares that are in doubt and could be compared now.
 // One that keeps failing stays in doubt, unless a mark or a home that is out shows that its files may have one copy.
 func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
 	r.mu.Lock()
@@ -319,9 +331,11 @@ func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
 	for sh, state := range r.states {
 		// One failed call makes a live node a suspect for a moment, which must not end its audit.
 		live := roster.IsLive(state.place.Homes[0].Node) && roster.IsLive(state.place.Homes[1].Node) && !roster.Failed[sh.segment]
-		shown := state.failures >= 3 && (state.marked || !live)
+		shown := state.failures >= 3 && state.marked || (state.failures >= 3 || state.waiting) && !live
 		if state.compared != state.doubts && !shown && (live || r.needsWork(roster, sh, state)) {
-			nodes[state.place.Homes[0].Node], nodes[state.place.Homes[1].Node] = true, true
+			for _, node := range r.nodesOf(state.place) {
+				nodes[node] = true
+			}
 		}
 	}
 	return backlog{r.seen, slices.Collect(maps.Keys(nodes))}, nil
@@ -330,7 +344,9 @@ func (r *repairer) pending(context.Context, struct{}) (backlog, error) {
 // Repair takes every share on this node through its steps now, as the background work does when they are due.
 func (k *Keeper) Repair(ctx context.Context) (failure error) {
 	for sh, digest := range k.shares() {
-		failure = errors.Join(failure, version.UntilSettled(ctx, func() error { return k.repair(ctx, sh, digest) }))
+		if err := version.UntilSettled(ctx, func() error { return k.repair(ctx, sh, digest) }); !errors.Is(err, errWaiting) {
+			failure = errors.Join(failure, err)
+		}
 	}
 	return failure
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
@@ -68,11 +69,11 @@ func (k *Keeper) salvageAll(ctx context.Context, w *version.Mover, v *version.Ve
 				orders = append(orders, version.InPlace(p, chunk.found[i], segment.Job))
 				continue
 			}
-			p, err := k.salvagePiece(ctx, w.Owner, v.Signal, chunk.listed[i])
+			p, lost, err := k.salvagePiece(ctx, w.Owner, v.Signal, chunk.listed[i])
 			if err != nil {
 				return err
 			}
-			salvaged, changed = append(salvaged, p), true
+			salvaged, changed = append(salvaged, p), changed || lost
 		}
 		pieces, failures := w.Adopt(ctx, orders)
 		if err := cmp.Or(failures...); err != nil {
@@ -83,42 +84,63 @@ func (k *Keeper) salvageAll(ctx context.Context, w *version.Mover, v *version.Ve
 	return changed, err
 }
 
-// salvagePiece writes what is left of a piece as a new one, with gaps for the rest.
-func (k *Keeper) salvagePiece(ctx context.Context, owner uint64, sig api.Signal, p replica.Piece) (made replica.Piece, err error) {
-	groups, err := k.versions.Groups(ctx)
+// salvagePiece writes what is left of a piece as a new one, with gaps for the rest. It reports whether there are any such.
+func (k *Keeper) salvagePiece(ctx context.Context, owner uint64, sig api.Signal, listed replica.Piece) (made replica.Piece, lost bool, _ error) {
+	p, err := k.remainsOf(ctx, sig.Ref(), listed)
 	if err != nil {
-		return made, err
-	}
-	p = groups.Anywhere(p) // a former home may have what the present ones lack
-	found, err := k.files.Survey(ctx, []replica.Piece{p}, replica.ByName, replica.EveryNode)
-	if err != nil {
-		return made, err
-	}
-	if slices.Contains(found[0], replica.Away) {
-		return made, errs.Conflict.Errorf("samples %d to %d of %s are on a node that is out of reach but may yet return: start it, or wait until it counts as lost", p.Box.From, p.Box.To, sig.Ref())
+		return made, false, err
 	}
 	p.Gaps = slices.Clone(p.Gaps)
-	p.Copies = slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return k.files.Lost(k.files.Roster(), c.Node) })
 	err = k.files.WithCopyBuffer(ctx, p.Size, func(data []byte) error {
 		holes, err := k.salvage(ctx, p, segment.Span{To: p.Size}, data)
-		if err != nil {
+		if errors.Is(err, replica.ErrNoCopy) {
+			return errs.Conflict.Errorf("samples %d to %d of %s may not be lost, as a node could not look at its copy: try again (%v)", p.Box.From, p.Box.To, sig.Ref(), err) //nolint:errorlint // its kind must not show through
+		} else if err != nil {
+			return err
+		}
+		if _, err := k.remainsOf(ctx, sig.Ref(), listed); err != nil { // a disk that has just gone seems to lack every file
 			return err
 		}
 		for _, hole := range holes {
 			p.Gaps = append(p.Gaps, gapsOf(p, hole, sig.Coding.SampleBits())...)
 		}
-		p.Gaps = disjoint(p.Gaps)
+		p.Gaps, lost = disjoint(p.Gaps), len(holes) > 0
 		made, err = k.files.Write(ctx, segment.Interactive, replica.NewName(owner), p, data, replica.Target{Within: sig.OnSegments})
 		return err
 	})
-	return made, err
+	return made, lost, err
+}
+
+// remainsOf returns a piece with every copy of which something may be read. It fails unless each node that may have one has answered, or been removed.
+func (k *Keeper) remainsOf(ctx context.Context, ref signal.Ref, listed replica.Piece) (p replica.Piece, _ error) {
+	groups, err := k.versions.Groups(ctx)
+	if err != nil {
+		return p, err
+	}
+	roster := k.files.Roster()
+	p, everywhere := groups.Anywhere(listed), groups.Everywhere(roster, listed)
+	found, err := k.files.Survey(ctx, []replica.Piece{everywhere}, replica.ByName, replica.EveryNode)
+	if err != nil {
+		return p, err
+	}
+	for i, c := range everywhere.Copies {
+		switch condition := found[0][i]; {
+		case condition == replica.Away || condition == replica.Stranded:
+			return p, errs.Conflict.Errorf("samples %d to %d of %s may still be on segment %d of node %d, which is out of reach: bring it back. If it is gone for good, "+
+				"replace the disk or the node, or retire the node with `chirpdb cluster remove %[5]d --accept-loss`", p.Box.From, p.Box.To, ref, c.Segment, c.Node)
+		case condition.Readable() && !slices.Contains(p.Copies, c):
+			p.Copies = append(p.Copies, c)
+		}
+	}
+	p.Copies = slices.DeleteFunc(p.Copies, func(c replica.Copy) bool { return roster.Is(c.Node, member.Removed) })
+	return p, nil
 }
 
 // salvage reads what it can of a span of a piece into its place in data, halving
 // the span down to single pages. It zeroes the rest, and returns where that is.
 func (k *Keeper) salvage(ctx context.Context, p replica.Piece, span segment.Span, data []byte) ([]segment.Span, error) {
 	err := k.files.FetchSpan(ctx, segment.Interactive, p, span, data[span.From:span.To])
-	if !errors.Is(err, replica.ErrNoCopy) {
+	if !errors.Is(err, replica.ErrEveryCopyBad) {
 		return nil, err
 	}
 	pages := (span.To - span.From + segment.PageSize - 1) / segment.PageSize
@@ -127,9 +149,12 @@ func (k *Keeper) salvage(ctx context.Context, p replica.Piece, span segment.Span
 		return []segment.Span{span}, nil
 	}
 	middle := span.From + pages/2*segment.PageSize
-	left, err1 := k.salvage(ctx, p, segment.Span{From: span.From, To: middle}, data)
-	right, err2 := k.salvage(ctx, p, segment.Span{From: middle, To: span.To}, data)
-	return append(left, right...), cmp.Or(err1, err2)
+	left, err := k.salvage(ctx, p, segment.Span{From: span.From, To: middle}, data)
+	if err != nil {
+		return nil, err
+	}
+	right, err := k.salvage(ctx, p, segment.Span{From: middle, To: span.To}, data)
+	return append(left, right...), err
 }
 
 // gapsOf returns the samples, of so many bits, that have any of a span's bytes.
@@ -144,9 +169,14 @@ func gapsOf(p replica.Piece, span segment.Span, bits int64) (gaps []signal.Gap) 
 }
 
 // disjoint returns the same samples as gaps of one stream each that neither overlap nor touch.
+// Inherited gaps only lower the weights of real samples, and follow the others as they are.
 func disjoint(gaps []signal.Gap) (merged []signal.Gap) {
-	var single []signal.Gap
+	var single, inherited []signal.Gap
 	for _, g := range gaps {
+		if g.Inherited {
+			inherited = append(inherited, g)
+			continue
+		}
 		for stream := range g.Streams {
 			single = append(single, signal.Gap{Stream: g.Stream + stream, Streams: 1, From: g.From, To: g.To})
 		}
@@ -159,5 +189,5 @@ func disjoint(gaps []signal.Gap) (merged []signal.Gap) {
 			merged = append(merged, g)
 		}
 	}
-	return merged
+	return append(merged, inherited...)
 }

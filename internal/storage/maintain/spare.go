@@ -3,13 +3,13 @@ package maintain
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -20,115 +20,135 @@ var ErrCatchingUp = errors.New("which are still catching up after a start: try a
 const BringThemBack = "Start those nodes, or end their maintenance with `chirpdb cluster maintain N --cancel`"
 
 // Spare returns nil if every row that is within reach would stay so without a node, and without some others that are under maintenance.
+// That holds both now and once the moves that are under way have ended.
 func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
-	roster := k.files.Roster()
-	away := slices.Clone(maintained)
-	for other, n := range roster.Nodes {
-		if other != node && n.State != member.Removed && !k.files.Reachable(roster, other) && !slices.Contains(away, other) {
-			away = append(away, other)
-		}
+	d, err := k.doubts(ctx)
+	if err != nil {
+		return err
 	}
-	slices.Sort(away)
-	if !k.files.Reachable(roster, node) {
-		return k.spareWhileDown(ctx, node, away)
-	}
+	away := func() []int { return without(union(maintained, d.down), node) }
 	if done, err := k.versions.Upgraded(ctx); err != nil {
 		return err
-	} else if !done && len(away) > 0 {
-		return errs.Conflict.Errorf("node %d may not be safe to stop: nodes %v are away, and versions of an earlier release have yet to be converted. %s", node, away, BringThemBack)
+	} else if !done && len(away()) > 0 {
+		return errs.Conflict.Errorf("node %d may not be safe to stop: nodes %v are away, and versions of an earlier release have yet to be converted. %s", node, away(), BringThemBack)
 	}
-	for _, other := range away {
-		if ref, err := k.shared(ctx, node, exposure{Nodes: []int{other}}); err != nil || ref != nil {
-			return unsafeToStop(err, node, ref, "node %d, which is down or under maintenance. %s", other, BringThemBack)
+	refuse := func(q exposure, why string, args ...any) error {
+		ref, err := k.anyExposed(ctx, d, q)
+		if err != nil || ref == nil {
+			return err
 		}
+		return errs.Conflict.Errorf("node %d is not safe to stop: rows of %s "+why, append([]any{node, ref}, args...)...)
 	}
-	if failed := slices.DeleteFunc(slices.Sorted(maps.Keys(roster.Failed)), func(id int) bool { return k.versions.Members.NodeOf(id) == node }); len(failed) > 0 {
-		if ref, err := k.shared(ctx, node, exposure{Segments: failed}); err != nil || ref != nil {
-			return unsafeToStop(err, node, ref, "segments %v, which have failed: wait until `chirpdb cluster status` shows two copies of every row", failed)
-		}
-	}
-	starting, err := k.auditing(ctx)
+	err = refuse(exposure{Nodes: union(away(), d.removed), Beside: &node},
+		"have their other copy on, or are moving to, one of nodes %v, which are down or under maintenance. %s", union(away(), d.removed), BringThemBack)
 	if err != nil {
 		return err
 	}
-	if starting = slices.DeleteFunc(starting, func(other int) bool { return other == node || slices.Contains(away, other) }); len(starting) > 0 {
-		if ref, err := k.shared(ctx, node, exposure{Nodes: starting}); err != nil || ref != nil {
-			return unsafeToStop(err, node, ref, "nodes %v, %w", starting, ErrCatchingUp)
-		}
+	if !d.roster.IsLive(node) {
+		return k.spareWhileDown(d, node)
 	}
-	return k.spareOfHurt(ctx, node, away)
-}
-
-// unsafeToStop returns err, or else says where the other copies of a version's rows are.
-func unsafeToStop(err error, node int, ref *signal.Ref, where string, args ...any) error {
+	err = refuse(exposure{Segments: d.failed, Beside: &node},
+		"have their other copy on segments %v, which have failed: wait until `chirpdb cluster status` shows two copies of every row", d.failed)
 	if err != nil {
 		return err
 	}
-	return errs.Conflict.Errorf("node %d is not safe to stop: rows of %s have their other copy on "+where, append([]any{node, ref}, args...)...)
+	starting := without(d.unproven(), away()...)
+	q := exposure{Nodes: starting, Beside: &node}
+	if slices.Contains(starting, node) { // any of its partners may lack what it has
+		q = exposure{Nodes: []int{node}}
+	}
+	if err := refuse(q, "have a copy on nodes %v, %w", starting, ErrCatchingUp); err != nil {
+		return err
+	}
+	if slices.Contains(d.down, node) {
+		return errs.Unavailable.Errorf("node %d does not say what it holds, though it counts as up: try again shortly", node)
+	}
+	return k.spareOfUngrouped(ctx, node, away())
 }
 
-// spareWhileDown is Spare for a node that can't say what it holds, so the others that are away must.
-func (k *Keeper) spareWhileDown(ctx context.Context, node int, away []int) error {
-	roster := k.files.Roster()
-	for _, other := range away {
-		if k.files.Lost(roster, other) {
-			continue
-		}
-		if !k.files.Reachable(roster, other) {
+// spareWhileDown is the rest of Spare for a node that can't say what it holds, so the others that are away must.
+func (k *Keeper) spareWhileDown(d *doubts, node int) error {
+	for _, other := range without(d.down, node) {
+		if !k.files.Lost(d.roster, other) {
 			return errs.Conflict.Errorf("nodes %d and %d are both down, and some rows may have no other copy: start one of them", node, other)
-		}
-		if ref, err := k.shared(ctx, other, exposure{Nodes: []int{node}}); err != nil || ref != nil {
-			return unsafeToStop(err, node, ref, "node %d, which is under maintenance. %s", other, BringThemBack)
 		}
 	}
 	return nil
 }
 
-// shared returns a version that has files on a node, and their other copies where q says, or nil if there is none.
-func (k *Keeper) shared(ctx context.Context, node int, q exposure) (*signal.Ref, error) {
-	var reply exposed
-	if err := k.peers.Call(ctx, node, exposedPath, q, &reply); err != nil || len(reply.Holdings) == 0 {
-		return nil, err
-	}
-	holdings, err := k.versions.Holdings(ctx, reply.Holdings)
+// anyExposed returns a version with files of which a question is true, or nil if there is none.
+func (k *Keeper) anyExposed(ctx context.Context, d *doubts, q exposure) (*signal.Ref, error) {
+	found := k.exposedAnywhere(ctx, d, q)
+	holdings, err := k.versions.Holdings(ctx, found.Holdings)
 	for _, h := range holdings {
 		if h.Refs > 0 {
 			return &h.Ref, nil
 		}
 	}
-	if err == nil && reply.Partial {
-		err = errs.Unavailable.Errorf("node %d is deleting many files: try again shortly", node)
+	if err == nil && found.Partial {
+		err = errs.Unavailable.Errorf("the nodes are deleting many files: try again shortly")
 	}
 	return nil, err
 }
 
-// spareOfHurt looks at the versions that are known to lack copies, which no node's groups would show.
-func (k *Keeper) spareOfHurt(ctx context.Context, node int, away []int) error {
+// spareOfUngrouped looks at what no node's groups would show: unfinished work, and the versions that are known to lack copies.
+func (k *Keeper) spareOfUngrouped(ctx context.Context, node int, away []int) error {
+	onlyOnNode := func(p replica.Piece, found []replica.Condition) (only bool) {
+		for i, c := range p.Copies {
+			if found[i].Readable() && c.Node != node && !slices.Contains(away, c.Node) {
+				return false
+			}
+			only = only || found[i].Readable() && c.Node == node
+		}
+		return only
+	}
+	if work, err := k.unfinishedWith(ctx, false, onlyOnNode); err != nil {
+		return err
+	} else if len(work) > 0 {
+		return errs.Conflict.Errorf("node %d is not safe to stop: it has the only copy within reach of rows that %s has saved. See `chirpdb cluster status`", node, work[0])
+	}
 	for e, err := range k.versions.Walk(ctx, version.HurtPrefix, maxAssessed, maxAssessed) {
 		if err != nil {
 			return err
 		}
-		v, err := k.versions.Load(ctx, version.RefIn(e.Key))
-		if errors.Is(err, errs.NotFound) {
-			continue
-		} else if err != nil {
+		if err := k.spareOfHurt(ctx, version.RefIn(e.Key), onlyOnNode); errors.Is(err, errEnough) {
+			return errs.Conflict.Errorf("node %d is not safe to stop: it has the only good copy of rows of %s. See `chirpdb cluster status`", node, version.RefIn(e.Key))
+		} else if err != nil && !errors.Is(err, errs.NotFound) {
 			return err
 		}
-		err = k.survey(ctx, v.Groups, k.filesOf(ctx, v), replica.ByName, func(chunk surveyed) error {
-			for i, p := range chunk.pieces {
-				for role, c := range p.Copies {
-					other := 1 - role
-					if c.Node == node && chunk.found[i][role].Readable() && (!chunk.found[i][other].Readable() || slices.Contains(away, p.Copies[other].Node)) {
-						return errEnough
-					}
-				}
-			}
-			return nil
-		})
-		if errors.Is(err, errEnough) {
-			return errs.Conflict.Errorf("node %d is not safe to stop: it has the only good copy of rows of %s. See `chirpdb cluster status`", node, v.Ref())
-		} else if err != nil && !errors.Is(err, replica.ErrNoCopy) { // the rows under a lost page are out of reach already
+	}
+	return nil
+}
+
+// spareOfHurt returns errEnough if a version has a file that is at stake.
+func (k *Keeper) spareOfHurt(ctx context.Context, ref signal.Ref, atStake func(replica.Piece, []replica.Condition) bool) error {
+	v, err := k.versions.Load(ctx, ref)
+	if err != nil {
+		return err
+	}
+	open := k.versions.Opener(ctx, segment.Background, v.Groups)
+	openOrSkip := func(file replica.Piece) (*manifest.Page, error) {
+		page, err := open(file)
+		if errors.Is(err, replica.ErrNoCopy) { // the rows under it are out of reach already
+			return &manifest.Page{}, nil
+		}
+		return page, err
+	}
+	for files, err := range manifest.Chunks(v.All().Files(openOrSkip, func(*manifest.Child) bool { return true }), version.Chunk) {
+		if err != nil {
 			return err
+		}
+		for i, p := range files {
+			files[i] = v.Groups.Anywhere(p)
+		}
+		found, err := k.files.Survey(ctx, files, replica.ByName, replica.EveryNode)
+		if err != nil {
+			return err
+		}
+		for i, p := range files {
+			if atStake(p, found[i]) {
+				return errEnough
+			}
 		}
 	}
 	return nil

@@ -131,6 +131,26 @@ func (gs *Groups) Anywhere(p replica.Piece) replica.Piece {
 	return p
 }
 
+// Everywhere is Anywhere for a search that must miss nothing. A place keeps only one earlier pair, so a group that has moved may have left files on any segment.
+func (gs *Groups) Everywhere(r *replica.Roster, p replica.Piece) replica.Piece {
+	all := gs.Anywhere(p)
+	if gs.Of(GroupOf(p)).Former == nil {
+		return all
+	}
+	known := len(all.Copies)
+	for node, n := range r.Nodes {
+		for _, segment := range n.Segments {
+			site := replica.Site{Segment: segment, Node: node}
+			for _, c := range slices.Compact(Pair{site, site}.copies(p)) {
+				if !slices.Contains(all.Copies[:known], c) {
+					all.Copies = append(all.Copies, c)
+				}
+			}
+		}
+	}
+	return all
+}
+
 // copies returns a piece's files on the pair. A copy keeps its name wherever it goes.
 func (p Pair) copies(piece replica.Piece) []replica.Copy {
 	return []replica.Copy{{Site: p[0], File: piece.Copies[0].File}, {Site: p[1], File: piece.Copies[1].File}}

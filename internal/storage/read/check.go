@@ -54,8 +54,7 @@ func (snap *Snapshot) check(ctx context.Context, at *layout) (api.Check, error) 
 		if err != nil {
 			return api.Check{}, fmt.Errorf("%s: %w", snap.Ref(), err)
 		}
-		pieces := at.groups.LocateAll(listed)
-		found, err := snap.store.Files.Survey(ctx, pieces, replica.ByReread, replica.EveryNode)
+		pieces, found, err := snap.store.SurveyHomes(ctx, at.groups, listed, replica.ByReread)
 		if err != nil {
 			return api.Check{}, err
 		}

@@ -27,6 +27,9 @@ const (
 // ErrNoCopy is in the chain of an error when no copy of a piece could be read.
 var ErrNoCopy = errors.New("no copy can be read")
 
+// ErrEveryCopyBad is in the chain too if the holder of each copy answered that it is missing or damaged.
+var ErrEveryCopyBad = fmt.Errorf("%w", ErrNoCopy)
+
 // fetch fills parts with a selection of a piece, from whichever copy serves.
 // When one is slow or breaks off, the other goes on from the same byte, so
 // changing copies costs no extra traffic and no extra memory. A slow last copy
@@ -36,6 +39,7 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 	timeout := s.reads.timeout(totalLen(parts), leastReadTimeout)
 	deadline := time.Now().Add(timeout + hung)
 	var failures []string
+	verdict := ErrEveryCopyBad
 	var stuck []Copy // those that failed at the present byte
 	for len(turns) > 0 {
 		from := turns[0]
@@ -52,7 +56,7 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 		cancel()
 		end(err == nil, 0)
 		if totalLen(parts) < request.Left { // they may be good from here on
-			turns, stuck, failures = append(turns, stuck...), nil, nil
+			turns, stuck, failures, verdict = append(turns, stuck...), nil, nil, ErrEveryCopyBad
 		}
 		switch {
 		case err == nil:
@@ -65,11 +69,14 @@ func (s *Store) fetch(ctx context.Context, class segment.Class, held []Copy, sel
 		case totalLen(parts) < request.Left: // the other copy may get past a bad page
 			turns = append(turns, from)
 		default:
+			if !errors.Is(err, errs.NotFound) && !errors.Is(err, errs.Corrupt) {
+				verdict = ErrNoCopy
+			}
 			stuck = append(stuck, from)
 			failures = append(failures, fmt.Sprintf("segment %d on node %d: %v", from.Segment, from.Node, err))
 		}
 	}
-	return errs.Unavailable.Errorf("%w (%s)", ErrNoCopy, strings.Join(failures, "; "))
+	return errs.Unavailable.Errorf("%w (%s)", verdict, strings.Join(failures, "; "))
 }
 
 // FetchRows reads the rows of a part of p as they are stored.

@@ -189,6 +189,11 @@ func (s *Store) Maintained(r *Roster, node int) bool {
 	return node < len(r.Nodes) && r.Nodes[node].Maintained(s.now)
 }
 
+// BothMaintained reports whether two nodes may be stopped together, and so must not be given a piece's only copies.
+func (s *Store) BothMaintained(r *Roster, a, b int) bool {
+	return s.Maintained(r, a) && s.Maintained(r, b)
+}
+
 // Workers returns the reachable active nodes.
 func (s *Store) Workers(r *Roster) (nodes []int) {
 	for node := range r.Nodes {

@@ -87,6 +87,12 @@ func (s *Segment) Groups() map[string]Digest {
 	return groups
 }
 
+// Digest returns that of one group.
+func (s *Segment) Digest(group string) Digest {
+	digest, _ := withIndex(s, func(*database) (Digest, error) { return s.totals.groups[group], nil })
+	return digest
+}
+
 // InGroup returns up to limit of a group's files, in order of name, from just after one. The zero Name starts the list.
 func (s *Segment) InGroup(group string, after Name, limit int) []Entry {
 	entries, _ := withIndex(s, func(db *database) (entries []Entry, err error) {

@@ -464,7 +464,7 @@ func (c *cluster) drain(node int) {
 
 func (c *cluster) heard(node int, state member.State) {
 	c.eventually(func() error {
-		if slices.ContainsFunc(c.stores, func(s *Store) bool { return !s.Files.Roster().Is(node, state) }) {
+		if slices.ContainsFunc(c.running(), func(s *Store) bool { return !s.Files.Roster().Is(node, state) }) {
 			return fmt.Errorf("node %d is not %s everywhere", node, state)
 		}
 		return nil

@@ -70,34 +70,12 @@ func TestARepairChangesNoVersionAndNewPiecesJoinANewGroup(t *testing.T) {
 	c.must(errors.Join(second(c.safe(0, 2)), c.settled(), c.reads("x", src), c.reads("y", src)))
 }
 
-// The home that stays has lost half its files, and finishes the move before the one that leaves has begun.
-func TestAMoveByAHomeThatLacksFilesLosesNone(t *testing.T) {
-	t.Parallel()
-	c, src := newCluster(t, 4), small(1)
-	c.paired("x", src)
-	for _, p := range c.pieces("x")[:2] {
-		c.must(c.disks[6].Remove(p.Copies[1].File.String()))
-	}
-	c.boot(3)
-	c.drain(1)
-	c.must(errors.Join(c.stores[3].Collect(c.ctx), c.stores[3].Repair(c.ctx)))
-	if held := c.pieces("x")[0].Copies; replica.OnNode(held, 1) {
-		t.Fatalf("the group is still on %v", held)
-	}
-	c.must(c.reads("x", src))
-	if drained, err := c.stores[0].Drained(c.ctx, 1); drained || err != nil {
-		t.Errorf("with the last copies on node 1, drained is %v, %v", drained, err)
-	}
-	c.chores()
-	c.must(errors.Join(second(c.safe(1)), c.settled(), c.reads("x", src)))
-}
-
 func TestOldCopiesStayUntilBothHomesHaveThem(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 4), small(1)
 	c.paired("x", src)
 	c.drain(1)
-	c.must(errors.Join(c.stores[3].Collect(c.ctx), c.stores[3].Repair(c.ctx), c.stores[1].Collect(c.ctx)))
+	c.repairAt(1, 3)
 	home := c.pieces("x")[0].Copies[0]
 	c.wipe(3)
 	c.wipe(home.Node)

@@ -54,7 +54,11 @@ func (c *cluster) loadKeys() int {
 }
 
 func newLoadCluster(t *testing.T) (*cluster, *source, dump.Head, [][]byte) {
-	c, src := newCluster(t, 4), newSource(7, signal.ComplexInt8, 2, 15<<16+1001)
+	return newLoadClusterOf(t, 4)
+}
+
+func newLoadClusterOf(t *testing.T, nodes int) (*cluster, *source, dump.Head, [][]byte) {
+	c, src := newCluster(t, nodes), newSource(7, signal.ComplexInt8, 2, 15<<16+1001)
 	c.must(second(user.New(c.ctx, c.stores[0].Catalog, api.Account{User: api.User{Caller: ann}, Serial: "1"})))
 	c.ingest("raw", src, api.Distribution{})
 	head, pieces := c.dump("raw")

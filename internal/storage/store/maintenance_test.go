@@ -40,6 +40,7 @@ func TestNothingIsRebuiltUntilMaintenanceEnds(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4).run()
 	c.ingest("x", small(1), api.Distribution{OnSegments: []int{2}})
+	c.eventually(c.settled) // a write that stalled leaves a spare file
 	before := c.onDisk()
 	c.maintain(1, time.Hour)
 	c.stop(1)

@@ -39,7 +39,7 @@ func (c *cluster) stock() (intact func() error) {
 
 func (c *cluster) healthy() error {
 	health, err := c.stores[0].Health(c.ctx)
-	if err == nil && len(health.AtRisk)+len(health.Auditing) > 0 {
+	if err == nil && !health.Clear() {
 		err = fmt.Errorf("health is %+v", health)
 	}
 	return err

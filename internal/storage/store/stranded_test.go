@@ -207,7 +207,8 @@ func TestANodeThatIsAwayWithLastCopiesIsNotDrained(t *testing.T) {
 	c.boot(3)
 	c.commit(maintain.AskAudit(3)...)
 	c.drain(1)
-	c.must(errors.Join(c.stores[3].Collect(c.ctx), c.stores[3].Repair(c.ctx)))
+	c.jump(4, 6)
+	c.repairAt(3)
 	c.stop(1)
 	if drained, err := c.stores[0].Drained(c.ctx, 1); drained || err != nil {
 		t.Errorf("drained is %v, %v", drained, err)
@@ -268,7 +269,7 @@ func TestNoLossIsAcceptedWhileAFormerHomeIsAway(t *testing.T) {
 	c.remove(c.pieces("x")[0].Copies[1])
 	c.boot(3)
 	c.drain(1)
-	c.must(errors.Join(c.stores[3].Collect(c.ctx), c.stores[3].Repair(c.ctx)))
+	c.jump(4, 6)
 	c.routes[1].Store(nil)
 	c.refused(errs.Conflict, second(c.stores[0].AcceptLoss(c.ctx, ann, "x")))
 }

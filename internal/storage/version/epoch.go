@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"strconv"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
@@ -20,6 +21,22 @@ func InEpoch(groups *placement.Groups) catalog.Cond {
 
 // NewEpoch rewrites the epoch.
 func NewEpoch() catalog.Op { return catalog.Put(EpochKey, nil) }
+
+// Keys of the catalog that end with a node.
+const (
+	// StartPrefix is rewritten when a node starts or a disk returns. It begins as the epoch's key does, so one follower sees both.
+	StartPrefix = EpochKey + "/"
+	// AuditPrefix says that some of the node's groups have yet to be compared since.
+	AuditPrefix = "table/audit/"
+)
+
+// StartKey returns a node's key under StartPrefix.
+func StartKey(node int) string { return StartPrefix + strconv.Itoa(node) }
+
+// Audit returns the changes that have every group with files on a node compared. They must be committed with a new epoch.
+func Audit(node int) []catalog.Op {
+	return []catalog.Op{catalog.Put(StartKey(node), nil), catalog.Put(AuditPrefix+strconv.Itoa(node), nil)}
+}
 
 // UntilCommitted is UntilSettled for a transaction that holds only InEpoch. Looking at copies can take longer than
 // an epoch lasts, so after a few lost races it asks that the epoch be left alone until it is done.

@@ -49,6 +49,36 @@ func (s *Store) Groups(ctx context.Context) (*placement.Groups, error) {
 	return s.GroupsSince(ctx, e.Rev)
 }
 
+// SurveyHomes returns a manifest's pieces with their copies located, and the condition of each copy. A piece
+// that seems to lack one is looked for again if its group has moved since groups was read.
+func (s *Store) SurveyHomes(ctx context.Context, groups *placement.Groups, listed []replica.Piece, d replica.Depth) ([]replica.Piece, [][]replica.Condition, error) {
+	pieces := groups.LocateAll(listed)
+	found, err := s.Files.Survey(ctx, pieces, d, replica.EveryNode)
+	short := func(copies []replica.Condition) bool { return replica.ReadableCopies(copies) < replica.Copies }
+	if err != nil || !slices.ContainsFunc(found, short) {
+		return pieces, found, err
+	}
+	now, err := s.Groups(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	var moved []replica.Piece
+	var at []int
+	for i, p := range listed {
+		if g := placement.GroupOf(p); short(found[i]) && now.Of(g).Rev != groups.Of(g).Rev {
+			moved, at = append(moved, p), append(at, i)
+		}
+	}
+	located, again, err := s.SurveyHomes(ctx, now, moved, d)
+	if err != nil {
+		return nil, nil, err
+	}
+	for k, i := range at {
+		pieces[i], found[i] = located[k], again[k]
+	}
+	return pieces, found, nil
+}
+
 // SetPlace changes a group's place, if its record is still at place.Rev.
 func (s *Store) SetPlace(ctx context.Context, g placement.Group, place placement.Place) error {
 	return s.SetPlaces(ctx, map[placement.Group]placement.Place{g: place})
@@ -56,13 +86,17 @@ func (s *Store) SetPlace(ctx context.Context, g placement.Group, place placement
 
 // SetPlaces is SetPlace for several groups, in one transaction.
 func (s *Store) SetPlaces(ctx context.Context, places map[placement.Group]placement.Place) error {
-	var conds []catalog.Cond
-	var ops []catalog.Op
+	conds, ops := PlaceChanges(places)
+	return s.Commit(ctx, conds, ops...)
+}
+
+// PlaceChanges returns the transaction of SetPlaces.
+func PlaceChanges(places map[placement.Group]placement.Place) (conds []catalog.Cond, ops []catalog.Op) {
 	for g, place := range places {
 		key := groupPrefix + g.String()
 		conds, ops = append(conds, catalog.Cond{Key: key, Rev: place.Rev}), append(ops, catalog.PutJSON(key, place))
 	}
-	return s.Commit(ctx, conds, append(ops, NewEpoch(), catalog.Put(PlacesKey, nil))...)
+	return conds, append(ops, NewEpoch(), catalog.Put(PlacesKey, nil))
 }
 
 // Unfit reports whether a site should hold no copies: its disk has failed, or its node is lost or is being drained.
@@ -71,12 +105,14 @@ func (s *Store) Unfit(r *replica.Roster, site replica.Site) bool {
 }
 
 // Rehouse returns goal with another site in place of each that is unfit, or that is not yet among a group's homes and
-// can't be filled: it is full, or stopped for maintenance. The first stays within a list if it can. ok is false if there are too few nodes for that.
+// can't be filled: it is full, stopped for maintenance, or under maintenance as the other is. The first stays within a list if it can.
+// ok is false if there are too few nodes for that.
 func (s *Store) Rehouse(homes, goal placement.Pair, within []int) (_ placement.Pair, ok bool) {
 	r := s.Files.Roster()
+	stopping := s.Files.BothMaintained(r, goal[0].Node, goal[1].Node)
 	return s.replaceSites(r, goal, within, func(site replica.Site) bool {
 		stopped := !r.IsLive(site.Node) && s.Files.Maintained(r, site.Node)
-		return !homes.Has(site) && (r.Full[site.Segment] || stopped)
+		return !homes.Has(site) && (r.Full[site.Segment] || stopped || stopping)
 	})
 }
 
@@ -103,7 +139,7 @@ func (s *Store) replaceSites(r *replica.Roster, goal placement.Pair, within []in
 }
 
 // Resettle replaces a group's homes that are unfit or down at once, with nothing copied, for a caller that has the files from elsewhere.
-// It returns nil if they are fit, and ErrRaced once the place has changed.
+// The new homes are audited, since they lack the group's other files. It returns nil if they are fit, and ErrRaced once the place has changed.
 func (s *Store) Resettle(ctx context.Context, g placement.Group, place placement.Place, within []int) error {
 	r := s.Files.Roster()
 	homes, ok := s.replaceSites(r, place.Homes, within, func(site replica.Site) bool { return !r.IsLive(site.Node) })
@@ -113,23 +149,23 @@ func (s *Store) Resettle(ctx context.Context, g placement.Group, place placement
 	if homes == place.Homes {
 		return nil
 	}
-	return cmp.Or(s.SetPlace(ctx, g, placement.Place{Homes: homes, Former: &place.Homes, Rev: place.Rev}), ErrRaced)
+	conds, ops := PlaceChanges(map[placement.Group]placement.Place{g: {Homes: homes, Former: &place.Homes, Rev: place.Rev}})
+	return cmp.Or(s.Commit(ctx, conds, slices.Concat(ops, Audit(homes[0].Node), Audit(homes[1].Node))...), ErrRaced)
 }
 
-// LeaveFull begins to move a group off a home, if that is full and another segment has room. It then returns ErrRaced.
+// LeaveFull begins to move a group off a site that has refused it for lack of room, if another segment has some. It then returns ErrRaced.
 func (s *Store) LeaveFull(ctx context.Context, g placement.Group, full replica.Site, within []int) error {
 	groups, err := s.Groups(ctx)
 	if err != nil {
 		return err
 	}
 	place := groups.Of(g)
-	role := slices.Index(place.Homes[:], full)
-	if role < 0 || place.Next != nil {
+	r := s.Files.Roster()
+	if !place.Goal().Has(full) || place.Homes.Has(full) && !r.Full[full.Segment] {
 		return nil
 	}
-	staying := place.Homes[1-role]
-	goal, ok := s.Rehouse(placement.Pair{staying, staying}, place.Homes, within)
-	if !ok || goal == place.Homes {
+	goal, ok := s.replaceSites(r, place.Goal(), within, func(site replica.Site) bool { return site == full })
+	if !ok || goal == place.Goal() {
 		return nil
 	}
 	place.Next = &goal

@@ -179,7 +179,8 @@ func (w *Mover) verify(ctx context.Context, page *manifest.Page, groups *placeme
 			return err
 		}
 		for i, p := range pieces {
-			if !replica.AllSound(found[i]) || groups.Of(placement.GroupOf(p)).Rev != 0 {
+			stopping := w.store.Files.BothMaintained(w.store.Files.Roster(), p.Copies[0].Node, p.Copies[1].Node)
+			if !replica.AllSound(found[i]) || stopping || groups.Of(placement.GroupOf(p)).Rev != 0 {
 				return ErrRaced
 			}
 		}

@@ -1,0 +1,127 @@
+package maintain
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+const rollCallPath = "/node/maintain/roll-call"
+
+// doubts is everything that can't be vouched for. Health, Spare, Drained and the census all start from it.
+//
+// Invariant: a committed file is on both homes of its group, unless a home is listed here or its version is marked as hurt.
+// A doubt ends only by evidence: the node answers, its groups are compared, or a census marks what is missing.
+// So the marks must be read after the doubts.
+type doubts struct {
+	roster *replica.Roster
+	// down is the nodes that have no lease or did not answer, and failed the segments whose disks don't work. Neither has any of a removed node.
+	down, failed []int
+	// removed is the removed nodes that some group still has as a home.
+	removed []int
+	// auditing is the nodes whose groups are being compared after a start, or are about to be.
+	auditing []int
+	// empty and uncompared are the stamps under emptyPrefix and uncomparedPrefix.
+	empty, uncompared []catalog.Entry
+}
+
+// presence is a node's answer to a roll call. It is newer than anything that the catalog says of the node.
+type presence struct {
+	Boot    string `json:"boot"`
+	Failed  []int  `json:"failed,omitempty"`
+	Removed []int  `json:"removed,omitempty"`
+}
+
+func (k *Keeper) presenceHere(context.Context, struct{}) (presence, error) {
+	p := presence{Boot: k.versions.Members.OwnBoot(), Removed: k.repairer.removedHomes()}
+	for id, seg := range k.files.Local() {
+		if seg.Status().Failure != nil {
+			p.Failed = append(p.Failed, id)
+		}
+	}
+	return p, nil
+}
+
+// doubts asks every node, and then the catalog.
+func (k *Keeper) doubts(ctx context.Context) (*doubts, error) {
+	roster := k.files.Roster()
+	present, silent := askAll[presence](ctx, k, rollCallPath, struct{}{})
+	d, err := k.recordedDoubts(ctx, roster, present)
+	if err == nil {
+		d.down = union(d.down, silent)
+	}
+	return d, err
+}
+
+// recordedDoubts goes by the catalog for the nodes that are not among those present.
+func (k *Keeper) recordedDoubts(ctx context.Context, roster *replica.Roster, present map[int]presence) (*doubts, error) {
+	lists, err := k.versions.Catalog.ListMany(ctx, version.AuditPrefix, askedPrefix, emptyPrefix, uncomparedPrefix)
+	if err != nil {
+		return nil, err
+	}
+	d := &doubts{roster: roster, auditing: nodesIn(lists[0]), empty: lists[2], uncompared: lists[3]}
+	for node, n := range roster.Nodes {
+		if n.State == member.Removed {
+			continue
+		}
+		d.failed, d.removed = slices.Concat(d.failed, n.Failed, present[node].Failed), append(d.removed, present[node].Removed...)
+		if !roster.IsLive(node) {
+			d.down = append(d.down, node)
+		}
+	}
+	for _, e := range lists[1] { // asking for an audit takes as long as a node's disks or the catalog do
+		node := version.NumberIn(e.Key)
+		boot := k.versions.Members.Boot(node)
+		if p, ok := present[node]; ok {
+			boot = p.Boot
+		}
+		if boot != "" && boot != string(e.Value) {
+			d.auditing = append(d.auditing, node)
+		}
+	}
+	d.failed, d.removed, d.auditing = union(d.failed), union(d.removed), union(d.auditing)
+	return d, nil
+}
+
+// out returns the nodes that can't say all that they hold.
+func (d *doubts) out() []int {
+	out := map[int]bool{}
+	for node, n := range d.roster.Nodes {
+		if slices.ContainsFunc(n.Segments, func(id int) bool { return slices.Contains(d.failed, id) }) {
+			out[node] = true
+		}
+	}
+	return union(d.down, slices.Collect(maps.Keys(out)))
+}
+
+// unproven returns the nodes that may lack files without knowing it.
+func (d *doubts) unproven() []int { return union(d.auditing, nodesIn(d.empty), nodesIn(d.uncompared)) }
+
+// blind reports whether some files may be known to no node that answers: one of their homes is out, and the other is too, or is unproven.
+// Only the manifests then tell of them.
+func (d *doubts) blind() bool {
+	return len(d.out()) > 0 && len(union(d.out(), d.unproven())) >= replica.Copies
+}
+
+// nodesIn returns the nodes that end some keys.
+func nodesIn(entries []catalog.Entry) (nodes []int) {
+	for _, e := range entries {
+		nodes = append(nodes, version.NumberIn(e.Key))
+	}
+	return nodes
+}
+
+// union returns the numbers in some lists, in order and once each.
+func union(lists ...[]int) []int {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+}
+
+// without returns a list less some of its numbers.
+func without(list []int, unwanted ...int) []int {
+	return slices.DeleteFunc(slices.Clone(list), func(n int) bool { return slices.Contains(unwanted, n) })
+}

@@ -1,0 +1,97 @@
+package maintain
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+const exposedPath = "/node/maintain/exposed"
+
+// exposure asks which of a node's files depend on some nodes or segments: those are their homes, or have yet to hand them over.
+type exposure struct {
+	Nodes    []int `json:"nodes"`
+	Segments []int `json:"segments,omitempty"`
+	// Coming also counts the files that are on their way there.
+	Coming bool `json:"coming,omitempty"`
+	// Beside narrows it to the files whose other copy is on this node, now or once their move has ended.
+	Beside *int `json:"beside,omitempty"`
+}
+
+type exposed struct {
+	Holdings []version.HoldingID `json:"holdings"`
+	Partial  bool                `json:"partial,omitempty"`
+}
+
+// covers reports whether the question is about a group's files on a site.
+func (q exposure) covers(place placement.Place, here replica.Site) bool {
+	asked := func(site replica.Site) bool {
+		return slices.Contains(q.Nodes, site.Node) || slices.Contains(q.Segments, site.Segment)
+	}
+	homes, goal := place.Homes, place.Goal()
+	if q.Beside == nil {
+		return asked(here) || slices.ContainsFunc(homes[:], asked) || q.Coming && slices.ContainsFunc(goal[:], asked)
+	}
+	pairs := []placement.Pair{homes, goal}
+	if !homes.Has(here) && !goal.Has(here) {
+		pairs = append(pairs, placement.Pair{here, homes[0]}, placement.Pair{here, homes[1]})
+	}
+	return slices.ContainsFunc(pairs, func(p placement.Pair) bool {
+		return p[0].Node == *q.Beside && asked(p[1]) || p[1].Node == *q.Beside && asked(p[0])
+	})
+}
+
+func (k *Keeper) exposedHere(ctx context.Context, q exposure) (reply exposed, _ error) {
+	groups, err := k.versions.Groups(ctx)
+	if err != nil {
+		return reply, err
+	}
+	ungrouped, err := k.labelAll(ctx)
+	if err != nil {
+		return reply, err
+	}
+	ids, looked := map[version.HoldingID]bool{}, 0
+	// Nothing says where the other copy of such a file is. For others' sakes it is enough that its version gets marked as hurt.
+	if self := k.versions.Node; slices.Contains(q.Nodes, self) || q.Beside != nil && *q.Beside == self {
+		for _, h := range ungrouped {
+			ids[h.ID] = true
+		}
+	}
+	for sh := range k.shares() {
+		if !q.covers(groups.Of(sh.group), k.site(sh.segment)) {
+			continue
+		}
+		if len(ids) > maxAssessed || looked >= maxFiles {
+			break
+		}
+		for _, e := range k.files.Local()[sh.segment].InGroup(sh.group.String(), segment.Name{}, maxFiles-looked) {
+			l, _ := parseLabel(e.Label)
+			ids[l.holding()], looked = true, looked+1
+		}
+	}
+	all := slices.Collect(maps.Keys(ids))
+	return exposed{all[:min(len(all), maxAssessed)], len(ids) > maxAssessed || looked >= maxFiles}, nil
+}
+
+// exposedAnywhere puts a question to every node, and returns up to maxAssessed holdings. It adds the nodes that don't answer to those that are down.
+func (k *Keeper) exposedAnywhere(ctx context.Context, d *doubts, q exposure) (all exposed) {
+	if len(q.Nodes)+len(q.Segments) == 0 {
+		return all
+	}
+	replies, silent := askAll[exposed](ctx, k, exposedPath, q)
+	d.down = union(d.down, silent)
+	ids := map[version.HoldingID]bool{}
+	for _, reply := range replies {
+		all.Partial = all.Partial || reply.Partial
+		for _, id := range reply.Holdings {
+			ids[id] = true
+		}
+	}
+	all.Holdings, all.Partial = slices.Collect(maps.Keys(ids))[:min(len(ids), maxAssessed)], all.Partial || len(ids) > maxAssessed
+	return all
+}

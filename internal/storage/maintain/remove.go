@@ -1,0 +1,92 @@
+package maintain
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// Drained reports whether nothing has a copy on a node that is draining, so
+// that it can be removed without anything being left with one copy.
+func (k *Keeper) Drained(ctx context.Context, node int) (bool, error) {
+	// The first look spares commits in flight a new epoch at every poll.
+	if vacant, err := k.vacant(ctx, node); !vacant {
+		return false, err
+	}
+	if err := k.versions.Commit(ctx, nil, version.NewEpoch()); err != nil {
+		return false, err
+	}
+	return k.vacant(ctx, node)
+}
+
+// GiveUp takes the place of Drained for a node that will never return. A census then shows what was lost with it.
+func (k *Keeper) GiveUp(ctx context.Context, node int) error {
+	if k.versions.Members.Live(node) {
+		return errs.Invalid.Errorf("node %d is running, so its rows can be copied: remove it without --accept-loss, or stop it first", node)
+	}
+	return k.versions.Commit(ctx, nil, version.NewEpoch(), k.stamp(emptyPrefix, node))
+}
+
+func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
+	if done, err := k.versions.Upgraded(ctx); !done {
+		return false, err
+	}
+	d, err := k.doubts(ctx)
+	if err != nil {
+		return false, err
+	}
+	if held := k.exposedAnywhere(ctx, d, exposure{Nodes: []int{node}, Coming: true}); len(held.Holdings) > 0 {
+		return false, nil
+	}
+	work, err := k.unfinishedWith(ctx, true, func(p replica.Piece, _ []replica.Condition) bool { return replica.OnNode(p.Copies, node) })
+	if err != nil || len(work) > 0 {
+		return false, err
+	}
+	if !slices.Contains(d.out(), node) {
+		return true, nil // it has said itself that it has nothing
+	}
+	// The others can't report the files that they lack. Those versions are marked as hurt, unless the loss is too recent for that.
+	prefix := version.HurtPrefix
+	if d.blind() {
+		prefix = version.RecordPrefix
+	}
+	for e, err := range k.versions.Walk(ctx, prefix, maxAssessed, maxAssessed) {
+		if err != nil {
+			return false, err
+		}
+		if uses, err := k.uses(ctx, version.RefIn(e.Key), node); uses || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// uses reports whether a version may need a copy on a node: as a home, or as an earlier one that has what the homes lack.
+func (k *Keeper) uses(ctx context.Context, ref signal.Ref, node int) (bool, error) {
+	v, err := k.versions.Load(ctx, ref)
+	if errors.Is(err, errs.NotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	roster := k.files.Roster()
+	err = k.survey(ctx, v.Groups, k.filesOf(ctx, v), replica.ByName, func(chunk surveyed) error {
+		for i, p := range chunk.listed {
+			place, found := v.Groups.Of(placement.GroupOf(p)), chunk.found[i]
+			home := place.Homes.HasNode(node) || place.Goal().HasNode(node)
+			spare := slices.Contains(found, replica.Gone) && replica.OnNode(v.Groups.Anywhere(p).Copies, node)
+			last := replica.ReadableCopies(found) == 0 && replica.OnNode(v.Groups.Everywhere(roster, p).Copies, node)
+			if home || spare || last {
+				return errEnough
+			}
+		}
+		return nil
+	})
+	return err != nil, nil // a page that can't be read may list anything
+}

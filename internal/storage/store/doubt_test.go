@@ -1,0 +1,225 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// These tests are of the answers to "is it safe?": health, maintenance and removal.
+
+// riskOf returns what health says of a name.
+func (c *cluster) riskOf(name string) api.AtRisk {
+	c.t.Helper()
+	health, err := c.stores[0].Health(c.ctx)
+	c.must(err)
+	if i := slices.IndexFunc(health.AtRisk, func(r api.AtRisk) bool { return r.Name == name }); i >= 0 {
+		return health.AtRisk[i]
+	}
+	return api.AtRisk{}
+}
+
+// running returns the stores of the nodes that are up.
+func (c *cluster) running() (stores []*Store) {
+	for node, s := range c.stores {
+		if c.routes[node].Load() != nil {
+			stores = append(stores, s)
+		}
+	}
+	return stores
+}
+
+func (c *cluster) awaitLost(node int) {
+	c.eventually(func() error {
+		return errIf(slices.ContainsFunc(c.running(), func(s *Store) bool { return !s.Files.Lost(s.Files.Roster(), node) }))
+	})
+}
+
+// awaitStarts returns once every node that is up has asked for its audit.
+func (c *cluster) awaitStarts() {
+	c.eventually(func() error {
+		for _, s := range c.running() {
+			if e, err := s.Catalog.Get(c.ctx, fmt.Sprint("table/asked/", s.Node)); err != nil || string(e.Value) != s.Members.OwnBoot() {
+				return errors.Join(err, errIf(true))
+			}
+		}
+		return nil
+	})
+}
+
+// retire removes a node that is draining, whatever it holds.
+func (c *cluster) retire(node int) {
+	c.t.Helper()
+	if c.routes[node].Load() != nil {
+		c.stop(node)
+	}
+	c.must(errors.Join(c.members.Views[0].Drain(c.ctx, node), c.members.Views[0].Remove(c.ctx, node)))
+	c.heard(node, member.Removed)
+}
+
+func TestHealthCountsTheTrash(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.paired("x", small(1))
+	c.must(second(c.stores[0].Drop(c.ctx, ann, "x", 0)))
+	c.stop(1)
+	if risk := c.riskOf("x"); risk.SingleRows != 8 || !risk.InTrash {
+		t.Errorf("with one holder down, the risk is %+v", risk)
+	}
+	c.stop(3)
+	if risk := c.riskOf("x"); risk.UnavailableRows != 8 {
+		t.Errorf("with both down, the risk is %+v", risk)
+	}
+}
+
+func TestANodeThatDoesNotAnswerIsADoubt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.paired("x", small(1))
+	c.routes[1].Store(nil) // it keeps its lease
+	if risk := c.riskOf("x"); risk.SingleRows != 8 {
+		t.Errorf("with one holder silent, the risk is %+v", risk)
+	}
+	c.refused(errs.Conflict, c.stores[0].Spare(c.ctx, 3, nil))
+	c.refused(errs.Unavailable, c.stores[0].Spare(c.ctx, 1, nil))
+	c.stop(1)
+	c.refuse(3, "/node/maintain/exposed", func() bool { return true })
+	if risk := c.riskOf("x"); risk.SingleRows != 8 {
+		t.Errorf("with one holder down and the other slow, the risk is %+v", risk)
+	}
+}
+
+func TestHealthCountsVersionsThatCannotBeConverted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	pieces := c.storeOld("old", newSource(1, signal.Int8, 1, 3000), 3)
+	c.stop(max(pieces[0].Copies[0].Node, pieces[0].Copies[1].Node))
+	if health, err := c.stores[0].Health(c.ctx); err != nil || health.Clear() || len(health.AtRisk) != 1 {
+		t.Errorf("health is %+v, %v", health, err)
+	}
+}
+
+func TestRowsBehindAnEmptyDiskAreShownHoweverLongTheMaintenanceLasts(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.paired("x", small(1))
+	c.run().awaitStarts()
+	c.eventually(c.healthy)
+	c.maintain(1, time.Hour)
+	c.stop(1)
+	c.stop(3)
+	c.start(3)
+	c.wipe(3)
+	c.run(3).awaitStarts()
+	if risk := c.riskOf("x"); risk.UnavailableRows != 8 {
+		t.Errorf("at first the risk is %+v", risk)
+	}
+	c.eventually(func() error {
+		lists, err := c.stores[0].Catalog.ListMany(c.ctx, version.AuditPrefix, "table/empty/", "table/uncompared/")
+		return errors.Join(err, errIf(len(slices.Concat(lists...)) > 0))
+	})
+	if risk := c.riskOf("x"); risk.UnavailableRows != 8 {
+		t.Errorf("once the start is forgotten, the risk is %+v", risk)
+	}
+	c.must(c.members.Views[0].Drain(c.ctx, 1))
+	if drained, err := c.stores[0].Drained(c.ctx, 1); drained || err != nil {
+		t.Errorf("with the last copies on node 1, drained is %v, %v", drained, err)
+	}
+}
+
+func TestRowsWhoseHomesWereBothRemovedAreShown(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.paired("x", small(1))
+	c.retire(1)
+	c.retire(3)
+	c.run(0, 2, 4).awaitStarts()
+	c.eventually(func() error {
+		if c.healthy() == nil {
+			t.Fatal("the cluster is said to be healthy")
+		}
+		return errIf(c.riskOf("x").UnavailableRows != 8)
+	})
+}
+
+func TestMaintenanceLooksAtWhereAGroupIsGoing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.paired("x", small(1))
+	c.beginMove(4, 6)
+	c.refused(errs.Conflict, c.stores[0].Spare(c.ctx, 2, []int{3}))
+	c.refused(errs.Conflict, c.stores[0].Spare(c.ctx, 3, []int{2}))
+	c.must(c.stores[0].Spare(c.ctx, 4, []int{3}))
+
+	c.maintain(2, time.Hour) // as if the move had begun just afterwards
+	c.maintain(3, time.Hour)
+	c.chores()
+	if _, place := c.place(); place.Homes == pairOf(4, 6) {
+		t.Error("the group has moved to two nodes that may both be stopped")
+	}
+}
+
+func TestARedistributionCommitsNothingToTwoNodesUnderMaintenance(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.useLeaf(0)
+	c.ingest("x", small(1), api.Distribution{OnSegments: []int{0}, Mirrors: api.Paired})
+	mark := sync.OnceFunc(func() {
+		c.maintain(1, time.Hour)
+		c.maintain(3, time.Hour)
+		c.commit(version.NewEpoch())
+	})
+	c.disks[6].Intercept(func(op string) error {
+		if op == "sync" {
+			mark()
+		}
+		return nil
+	})
+	c.must(second(c.stores[0].Redistribute(c.ctx, ann, api.RedistributeRequest{Signal: "x", Distribution: api.Distribution{OnSegments: []int{2}}})))
+	for _, p := range c.pieces("x") {
+		if replica.OnNode(p.Copies, 1) && replica.OnNode(p.Copies, 3) {
+			t.Errorf("a piece is on %v", p.Copies)
+		}
+	}
+}
+
+// Its partner's audit may have ended while it was down.
+func TestANodeIsNotSparedDuringItsOwnAudit(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.paired("x", small(1))
+	c.commit(maintain.AskAudit(1)...)
+	if err := c.stores[0].Spare(c.ctx, 1, nil); !errors.Is(err, maintain.ErrCatchingUp) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestALostPageHidesNoLastCopyFromMaintenance(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.useLeaf(2)
+	info := c.ingest("x", newSource(1, signal.ComplexInt8, 2, 7<<16), api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired})
+	c.chores()
+	v, err := c.stores[0].Load(c.ctx, info.Ref())
+	c.must(err)
+	top, err := c.stores[0].Opener(c.ctx, segment.Job, v.Groups)(v.Root.File)
+	c.must(err)
+	c.remove(c.pieces("x")[6].Copies[1])
+	c.remove(top.Children[0].File.Copies...)
+	c.commit(catalog.Put(version.RefKey(version.HurtPrefix, info.Ref()), nil))
+	c.boot(0) // so that no page is cached
+	c.refused(errs.Conflict, c.stores[0].Spare(c.ctx, 1, nil))
+}

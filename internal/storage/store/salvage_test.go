@@ -1,0 +1,53 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+func TestNoLossIsAcceptedUntilEveryHolderHasAnsweredOrBeenRemoved(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 4), small(1)
+	c.useLeaf(0)
+	c.ingest("x", src, api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired})
+	s, piece := c.stores[0], c.pieces("x")[0]
+	c.remove(piece.Copies[1])
+
+	c.disks[2].Intercept(failing(syscall.EMFILE, "open"))
+	c.refused(errs.Conflict, second(s.AcceptLoss(c.ctx, ann, "x")))
+	c.disks[2].Intercept(nil)
+	c.refused(errs.Invalid, s.GiveUp(c.ctx, 1))
+
+	c.stop(1)
+	c.awaitLost(1)
+	c.refused(errs.Conflict, second(s.AcceptLoss(c.ctx, ann, "x")))
+
+	c.must(s.GiveUp(c.ctx, 1))
+	c.retire(1)
+	c.must(second(s.AcceptLoss(c.ctx, ann, "x")))
+	src.gaps = []signal.Gap{{Streams: 2, To: piece.Box.To}}
+	c.must(c.reads("x@2", src))
+}
+
+func TestAcceptingALossLeavesInheritedGapsAsTheyAre(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 2), small(1)
+	inherited := signal.Gap{Streams: 2, From: 40_000, To: 41_000, Inherited: true}
+	src.gaps = []signal.Gap{inherited}
+	c.ingest("x", src, api.Distribution{})
+	for _, file := range c.pieces("x")[0].Copies {
+		c.rot(file, 0)
+	}
+	info, err := c.stores[0].AcceptLoss(c.ctx, ann, "x")
+	src.gaps = []signal.Gap{{Streams: 1, To: 8192}} // the first page
+	c.must(errors.Join(err, c.reads("x@2", src)))
+	if !slices.Contains(info.Gaps, inherited) {
+		t.Errorf("the gaps are %+v", info.Gaps)
+	}
+}
