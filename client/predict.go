@@ -26,17 +26,13 @@ func (c *Client) prepare(ctx context.Context, r JobRequest) (JobRequest, error) 
 type Timing = recipe.Timing
 
 // Timing returns the timing of a profile that a job folded.
-func (c *Client) Timing(ctx context.Context, s Signal) (*Timing, error) {
+func (c *Client) Timing(_ context.Context, s Signal) (*Timing, error) {
 	if s.Made == nil || s.Made.Request.Output != s.Kind || s.Bins == 0 {
 		return nil, errs.Invalid.Errorf("%s is not a profile that a job folded, so it has no phases with known times: use the result of dedisperse --output profile", s.Ref())
 	}
 	start := s.Made.InputStart
 	if start == nil && s.Made.Request.Period != 0 {
-		input, err := c.Info(ctx, s.Made.Input.String())
-		if err != nil {
-			return nil, errs.Invalid.Errorf("the phase of %s counts from the start of %s, which release 0.2.0 did not record with it: %v", s.Ref(), s.Made.Input, err)
-		}
-		start = &input.Start
+		return nil, errs.Invalid.Errorf("the phase of %s counts from the start of %s, which release 0.2.0 did not record with it, and which had gone by the upgrade: fold the recording again", s.Ref(), s.Made.Input)
 	}
 	return recipe.NewTiming(s.Made.Args(), s.Meta, *cmp.Or(start, &s.Start))
 }

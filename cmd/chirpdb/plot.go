@@ -164,6 +164,9 @@ func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name str
 			return nil, errs.Invalid.Errorf("%s was not made by dedispersion, so it has no before and after; give --kind waterfall", s.Name)
 		}
 		input, err := c.Info(ctx, info.Made.Input.String())
+		if err == nil && input.Checksum != info.Made.InputChecksum {
+			err = errs.NotFound.Errorf("%s is not the signal that %s was made from; give --kind waterfall", input.Ref(), info.Ref())
+		}
 		if errors.Is(err, errs.NotFound) && o.kind == "" {
 			fmt.Fprintf(os.Stderr, "the input %s has been dropped, so only the result is drawn\n", info.Made.Input)
 			return plot.Waterfall(ctx, s)

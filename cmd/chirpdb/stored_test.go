@@ -94,6 +94,7 @@ func openStored(t *testing.T, archive string) {
 			want.Versions[i].Signal.Folded = (8192 - 39 - 40) / 16e6
 		}
 	}
+	want.traceInputs()
 	opened, err := config.Open(dir)
 	succeed(t, err)
 
@@ -158,6 +159,19 @@ func expectEarlierReleasesShutOut(t *testing.T, c *config.Cluster) {
 		for _, segment := range n.Segments {
 			if markers, _ := filepath.Glob(fmt.Sprintf("%s/segment-%d/segment-*", dir.Dir, segment)); len(markers) < 2 {
 				t.Errorf("0.2.0 could still mount segment %d, and delete its files", segment)
+			}
+		}
+	}
+}
+
+// traceInputs adds what the upgrade notes in a result of 0.2.0, so that its times depend on no other signal.
+func (want contents) traceInputs() {
+	for _, v := range want.Versions {
+		for _, input := range want.Versions {
+			if made := v.Signal.Made; made != nil && made.Input == input.Signal.Ref() {
+				if made.InputChecksum, made.RecordingStart = input.Signal.Checksum, &input.Signal.Start; made.Request.Period != 0 {
+					made.InputStart = &input.Signal.Start
+				}
 			}
 		}
 	}

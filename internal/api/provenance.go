@@ -24,7 +24,7 @@ type Provenance struct {
 	// InputStart is the time of phase 0, in a profile folded at a constant period.
 	InputStart *signal.Time `json:"input_start,omitempty"`
 	// RecordingStart is the start of the ingested signal from which the input came, by any
-	// number of jobs. It is nil if one of those jobs was release 0.2.0's.
+	// number of jobs. It is nil if one of those jobs was release 0.2.0's, and its input had gone by the upgrade.
 	RecordingStart   *signal.Time `json:"recording_start,omitempty"`
 	Response         signal.Ref   `json:"response,omitzero"`
 	ResponseChecksum string       `json:"response_checksum,omitempty"`

@@ -1,10 +1,6 @@
 package sql
 
 import (
-	"errors"
-
-	"github.com/kestrel-ridge/chirpdb/internal/api"
-	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/read"
@@ -23,20 +19,7 @@ func (r *reader) timed(text string) (*timed, error) {
 	if err != nil {
 		return nil, err
 	}
-	recorded, err := r.recordingStart(snap.Signal)
-	return &timed{snap, recorded}, err
-}
-
-// recordingStart follows the inputs of results that did not keep it, for as long as those exist.
-func (r *reader) recordingStart(sig api.Signal) (_ *signal.Time, err error) {
-	for sig.RecordingStart() == nil {
-		if sig, err = r.Store.Describe(r.fixed, sig.Made.Input); errors.Is(err, errs.NotFound) {
-			return nil, nil
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	return sig.RecordingStart(), nil
+	return &timed{snap, snap.RecordingStart()}, nil
 }
 
 // clockColumns give the time of a row's sample in ways that trimming does not change.

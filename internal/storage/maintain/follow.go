@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
+	"reflect"
 	"slices"
 	"sync/atomic"
 
@@ -83,13 +85,63 @@ func (k *Keeper) rebase(ctx context.Context, class segment.Class, ref signal.Ref
 		if old.Open {
 			return errOpen
 		}
-		stay := func(p replica.Piece, _ int) []placement.Placed {
-			return toPairs([]placement.Pair{{p.Copies[0].Site, p.Copies[1].Site}}, old.OnSegments)(p, 0)
-		}
-		next := old.Record
-		return (&rowMover{Keeper: k, class: class, place: stay, moved: moved, sameMirrors: true}).replace(ctx, old, &next, &base.Record)
+		return k.share(ctx, class, old, &base.Record, moved)
 	}
-	return nil
+	if !old.IsOldAppend() {
+		return nil
+	}
+	base, err := k.formerBase(ctx, old)
+	if base == nil {
+		return err
+	}
+	return k.share(ctx, class, old, &base.Record, moved)
+}
+
+// share has a version begin with the files of base.
+func (k *Keeper) share(ctx context.Context, class segment.Class, old *version.Version, base *version.Record, moved *atomic.Int64) error {
+	stay := func(p replica.Piece, _ int) []placement.Placed {
+		return toPairs([]placement.Pair{{p.Copies[0].Site, p.Copies[1].Site}}, old.OnSegments)(p, 0)
+	}
+	next := old.Record
+	return (&rowMover{Keeper: k, class: class, place: stay, moved: moved, sameMirrors: true, keepsOldNames: true}).replace(ctx, old, &next, base)
+}
+
+// formerBase returns the kept version that an append of format 1 continues, if the two are placed alike. No holding
+// links them, so their rows' checksums must show it. The append is to give up its own copies, so those of the base must be sound.
+func (k *Keeper) formerBase(ctx context.Context, v *version.Version) (*version.Version, error) {
+	for ref, err := range k.versions.Before(ctx, v.Ref()) {
+		if err != nil {
+			return nil, err
+		}
+		base, err := k.versions.Load(ctx, ref)
+		if errors.Is(err, errs.NotFound) || err == nil && base.Dropped && !base.InTrash {
+			continue
+		} else if err != nil || base.Ingest == nil || base.Open || base.Samples > v.Ingest.Base || !reflect.DeepEqual(base.Distribution, v.Distribution) {
+			return nil, err
+		} else if v.Open {
+			return nil, errOpen
+		}
+		sum := base.Root.Sum
+		for p, err := range v.All().During(k.opener(ctx, segment.Background, v.Groups), base.Samples, math.MaxInt64) {
+			if sum += p.Sum; err != nil {
+				return nil, err
+			}
+		}
+		if sum != v.Root.Sum {
+			break
+		}
+		err = k.survey(ctx, base.Groups, k.filesOf(ctx, base), replica.ByName, func(chunk surveyed) error {
+			if slices.ContainsFunc(chunk.found, func(found []replica.Condition) bool { return replica.ReadableCopies(found) < replica.Copies }) {
+				return errs.Unavailable.Errorf("%s lacks copies", base.Ref())
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		return base, nil
+	}
+	return nil, nil //nolint:nilnil // it continues none
 }
 
 // ancestor is a version whose rows begin another's, with the holding through which that one has them.

@@ -148,6 +148,9 @@ func (m *rowMover) replace(ctx context.Context, old *version.Version, next, base
 		if err != nil {
 			return err
 		}
+		if m.keepsOldNames {
+			w.OldNames, held.OldNames = held.OldNames, ""
+		}
 		detail := fmt.Sprintf("by %s, %s mirrors, %d bytes copied", next.Key, next.Mirrors, w.Copied)
 		next.OnlyMoved()
 		return w.Publish(ctx, next, []catalog.Cond{old.Same, held.Same}, append(held.Release(), event.OfSignal(ctx, "move", old.Ref(), detail))...)
@@ -224,7 +227,9 @@ type rowMover struct {
 	moved       *atomic.Int64 // bytes copied
 	patient     bool          // see version.Mover
 	sameMirrors bool
-	ordinal     int // of the next piece
+	// keepsOldNames is for a move that frees no space, and so need not end the week in which a backup of format 1 serves.
+	keepsOldNames bool
+	ordinal       int // of the next piece
 }
 
 // move has w adopt a version's pieces from some sample on. It must have been given those before.

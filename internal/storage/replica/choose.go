@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc"
 )
 
@@ -77,7 +78,9 @@ func (s *Store) choose(to Target, role int, attempts []*attempt) (best Site, ok 
 
 // unfit returns the drawbacks that count even against a site that was asked for.
 func (c *choice) unfit(site Site) (d drawback) {
-	if !c.roster.TakesWrites(site) || c.result && c.roster.notice(site.Segment) == reserved {
+	if c.essential && c.roster.Is(site.Node, member.Active) && !c.roster.Failed[site.Segment] && c.roster.Full[site.Segment] {
+		d |= crowded
+	} else if !c.roster.TakesWrites(site) || c.result && c.roster.notice(site.Segment) == reserved {
 		return barred
 	}
 	for _, a := range c.attempts {

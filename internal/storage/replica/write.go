@@ -67,6 +67,8 @@ type Target struct {
 	Rank   [Copies]float64 `json:"rank,omitzero"`
 	hints  Hints
 	result bool // it may not use room that is reserved for ingest
+	// essential says that it may go on a disk that counts as full.
+	essential bool
 }
 
 // kept returns the kept copies as attempts that have succeeded.
@@ -101,7 +103,7 @@ func (s *Store) write(ctx context.Context, class segment.Class, name segment.Nam
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	to.result = class == segment.Job
+	to.result, to.essential = class == segment.Job, class == segment.Essential
 	wanted := Copies
 	if to.hints.Alone {
 		wanted = 1

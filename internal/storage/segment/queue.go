@@ -20,6 +20,9 @@ const (
 	classes
 )
 
+// Essential is Interactive for a small file without which stored rows can't be read. It may use the reserve of a full disk.
+const Essential Class = -1
+
 // depth is how many operations may be at the disk, of any class, when one of a
 // class starts. What is already in the kernel can't be overtaken, so the lower
 // classes are kept shallow.

@@ -63,7 +63,7 @@ func (s *Segment) roomFor(c Class, size int64) error {
 		room -= min(capacity/catalogShare, maxCatalogReserve)
 	}
 	s.space.free, s.space.full, s.space.reserved = free, room <= 0, room <= capacity/ingestShare+min(s.space.promised, capacity/2)
-	if s.space.full || size > room+reserve/2 {
+	if c != Essential && (s.space.full || size > room+reserve/2) {
 		return s.errFull()
 	}
 	if c == Job && s.space.reserved {

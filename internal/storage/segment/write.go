@@ -78,7 +78,7 @@ func (s *Segment) create(ctx context.Context, c Class, path string, name Name, i
 	}
 	named := make(chan error, 1) // the name becomes durable while the data is written
 	go func() { named <- s.syncNames(failures) }()
-	err = s.fill(ctx, c, f, name, in)
+	err = s.fill(ctx, max(c, Interactive), f, name, in)
 	if err = cmp.Or(err, <-named, s.writeFailed(f.Close())); err != nil {
 		_ = s.disk.Remove(path) // else it is collected after the next start
 		s.doubt(name)

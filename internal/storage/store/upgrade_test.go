@@ -20,42 +20,80 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// storeOld stores a source of one 8-bit stream as format 1 did, in pieces of 1,000 samples: some in a manifest, and then some as batches.
-func (c *cluster) storeOld(name string, src *source, listed int64, batches ...int64) (pieces []replica.Piece) {
-	files, owner := c.stores[0].Files, rand.Uint64()
-	write := func(p replica.Piece, data []byte) replica.Piece {
-		p, err := files.Write(c.ctx, segment.Interactive, replica.NewName(owner), p, data, replica.Target{})
-		c.must(err)
-		return p
+// oldWriter stores a source of one 8-bit stream as format 1 did, in pieces of 1,000 samples.
+type oldWriter struct {
+	*cluster
+	src   *source
+	owner uint64
+	on    [2]int // the nodes of the next files, unless both are 0
+}
+
+func (c *cluster) oldWriter(src *source) *oldWriter {
+	return &oldWriter{cluster: c, src: src, owner: rand.Uint64()}
+}
+
+func (w *oldWriter) write(p replica.Piece, data []byte) replica.Piece {
+	var to replica.Target
+	for role, node := range w.on {
+		if to.Exact = w.on != [2]int{}; to.Exact {
+			to.Want[role] = &replica.Site{Node: node, Segment: node * perNode}
+		}
 	}
-	piece := func(i int64) replica.Piece {
-		pieces = append(pieces, write(replica.Piece{Box: src.meta.Range(i*1000, (i+1)*1000), Size: 1000}, src.raw[i*1000:][:1000]))
-		return pieces[len(pieces)-1]
-	}
-	r := version.Record{Format: 1, Ingest: &version.Ingest{Source: "old", Base: listed * 1000, BatchSamples: 1000, Writer: owner}}
-	r.Signal = api.Signal{Name: name, Version: 1, Owner: ann.Name, Meta: src.meta, Open: len(batches) > 0}
-	r.Distribution, r.Samples, r.Owners = api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}, listed*1000, []uint64{owner}
-	for i := range listed {
-		piece(i)
+	p, err := w.stores[0].Files.Write(w.ctx, segment.Interactive, replica.NewName(w.owner), p, data, to)
+	w.must(err)
+	return p
+}
+
+func (w *oldWriter) piece(i int64) replica.Piece {
+	return w.write(replica.Piece{Box: w.src.meta.Range(i*1000, (i+1)*1000), Size: 1000}, w.src.raw[i*1000:][:1000])
+}
+
+// version returns the changes that make a name's latest version of some pieces. Its own ingest began at sample base.
+func (w *oldWriter) version(name string, number, base int64, pieces []replica.Piece, open bool) []catalog.Op {
+	r := version.Record{Format: 1, Ingest: &version.Ingest{Source: "old", Base: base, BatchSamples: 1000, Writer: w.owner}}
+	r.Signal = api.Signal{Name: name, Version: number, Owner: ann.Name, Meta: w.src.meta, Open: open}
+	r.Distribution, r.Samples, r.Owners = api.Distribution{Key: api.ByBlock, Mirrors: api.Scattered}, int64(len(pieces))*1000, []uint64{w.owner}
+	for _, p := range pieces {
+		if owner := p.Copies[0].File.Owner; !slices.Contains(r.Owners, owner) {
+			r.Owners = append(r.Owners, owner)
+		}
 	}
 	version.Count(&r.Signal, (&manifest.Page{Pieces: pieces}).Totals())
 	text, err := json.Marshal(map[string]any{"version": r, "pieces": pieces})
-	c.must(err)
-	r.Manifest = write(replica.Blob(int64(len(text))), text)
-	ops := []catalog.Op{
-		r.Put(), catalog.PutJSON("table/name/"+name, version.Head{Owner: ann.Name, Latest: 1, Last: 1, Open: r.Open}),
-		catalog.Put(version.RefKey(fmt.Sprintf("table/use/%016x/", owner), r.Ref()), nil),
+	w.must(err)
+	r.Manifest = w.write(replica.Blob(int64(len(text))), text)
+	ops := []catalog.Op{r.Put(), catalog.PutJSON("table/name/"+name, version.Head{Owner: ann.Name, Latest: number, Last: number, Open: open})}
+	for _, owner := range r.Owners {
+		ops = append(ops, catalog.Put(version.RefKey(fmt.Sprintf("table/use/%016x/", owner), r.Ref()), nil))
 	}
+	return ops
+}
+
+func (w *oldWriter) batch(name string, index int64, p replica.Piece) catalog.Op {
+	return catalog.PutJSON(fmt.Sprintf("%s%012d", version.OldBatchesOf(signal.Ref{Name: name, Version: 1}), index), []replica.Piece{p})
+}
+
+// storeOld stores some pieces in a manifest, and then some as batches.
+func (c *cluster) storeOld(name string, src *source, listed int64, batches ...int64) (pieces []replica.Piece) {
+	w := c.oldWriter(src)
+	for i := range listed {
+		pieces = append(pieces, w.piece(i))
+	}
+	ops := w.version(name, 1, listed*1000, pieces, len(batches) > 0)
 	for _, i := range batches {
-		ops = append(ops, catalog.PutJSON(fmt.Sprintf("%s%012d", version.OldBatchesOf(r.Ref()), i), []replica.Piece{piece(listed + i)}))
+		p := w.piece(listed + i)
+		pieces, ops = append(pieces, p), append(ops, w.batch(name, i, p))
 	}
 	c.commit(ops...)
 	return pieces
 }
 
-// aWeekLater does the chores as they would be once the old names have expired.
+// aWeek is the skew at which node 0 finds that the old names have expired.
+var aWeek = map[int]time.Duration{0: 8 * 24 * time.Hour}
+
+// aWeekLater does the chores as they would be then.
 func (c *cluster) aWeekLater() {
-	c.skew = map[int]time.Duration{0: 8 * 24 * time.Hour}
+	c.skew = aWeek
 	c.chores()
 	c.skew = nil
 }

@@ -40,14 +40,33 @@ func New(versions *version.Store) *Upgrader {
 	return u
 }
 
-// Step is the janitor's duty. It converts every version that is left, and does nothing once none is.
-func (u *Upgrader) Step(ctx context.Context) (err error) {
-	const width, retryPaces = 16, 15
+// Step is the janitor's duty. It converts every version that is left, and then completes them. After that it does nothing.
+func (u *Upgrader) Step(ctx context.Context) error {
+	const retryPaces = 15
 	s := u.versions
 	if u.done || time.Now().Before(u.due) {
 		return nil
 	}
-	if u.done, err = s.Upgraded(ctx); u.done || err != nil {
+	completed, err := s.Catalog.Get(ctx, completedKey)
+	if u.done = completed.Rev != 0; u.done || err != nil {
+		return err
+	}
+	// A version that can't be converted yet must not hold up the others.
+	if err := errors.Join(u.convertAll(ctx), u.completeAll(ctx)); err != nil {
+		u.due = time.Now().Add(retryPaces * s.Pace)
+		return err
+	}
+	if err := s.DeleteStrayTails(ctx); err != nil {
+		return err
+	}
+	return s.Commit(ctx, nil, catalog.Put(completedKey, nil))
+}
+
+func (u *Upgrader) convertAll(ctx context.Context) error {
+	const width = 16
+	s := u.versions
+	done, err := s.Upgraded(ctx)
+	if done || err != nil {
 		return err
 	}
 	var group errgroup.Group
@@ -58,7 +77,6 @@ func (u *Upgrader) Step(ctx context.Context) (err error) {
 		}
 	}
 	if err := errors.Join(err, group.Wait()); err != nil {
-		u.due = time.Now().Add(retryPaces * s.Pace)
 		return err
 	}
 	return s.Commit(ctx, nil, catalog.Put(version.UpgradedKey, nil))
@@ -89,7 +107,7 @@ func (u *Upgrader) read(ctx context.Context, v *version.Version) (*old, error) {
 	if file := v.Manifest; file.Size > 0 {
 		data := make([]byte, file.Size)
 		if err := u.versions.Files.FetchRows(ctx, segment.Job, file, file, data); err != nil {
-			return nil, fmt.Errorf("the list of the rows of %s is unavailable: %w", v.Ref(), err)
+			return nil, fmt.Errorf("the list of the rows of %s is unavailable, so start its nodes, or purge it and ingest the original: %w", v.Ref(), err)
 		}
 		_, page, err := Decode(data)
 		if err != nil {
@@ -126,6 +144,7 @@ func (u *Upgrader) convert(ctx context.Context, ref signal.Ref) error {
 }
 
 func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) error {
+	w.UseReserve(ctx) // until it is converted, nothing can be read or dumped to make room
 	// The unbroken batches of an open ingest go in its tree, and the rest in its tail.
 	inTree, folded, end := slices.Clip(o.listed), 0, o.Samples
 	for ; folded < len(o.batches) && o.batches[folded].Pieces[0].Box.From == end; folded++ {
@@ -145,7 +164,7 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 	v.Format, v.OldRecord, v.Holding = version.Format, version.OldRecord{}, version.HoldingID{Owner: w.Owner}
 	ops := []catalog.Op{catalog.Delete(version.LiveKey(w.Owner)), catalog.DeletePrefix(version.OldBatchesOf(v.Ref()))}
 	same, grown, err := u.versions.Grow(ctx, &v.Record, v.Bytes)
-	if err := cmp.Or(err, u.versions.TraceSources(ctx, &v.Record), u.measureProfile(ctx, &v.Record)); err != nil {
+	if err := cmp.Or(err, u.versions.TraceSources(ctx, &v.Record), u.measureProfile(ctx, &v.Record), u.traceInput(ctx, &v.Record)); err != nil {
 		return err
 	}
 	if ops = append(ops, grown...); !v.Open {
@@ -170,7 +189,10 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 				return err
 			}
 			w.Groups.Enter(b.Pieces)
-			v.Tail, ops = append(v.Tail, b), append(ops, catalog.PutJSON(version.BatchKey(w.Owner, b.Index), b.Pieces))
+			v.Tail = append(v.Tail, b)
+		}
+		if err := u.saveTail(ctx, w, o, v.Tail); err != nil {
+			return err
 		}
 	}
 	if !whole {
@@ -180,7 +202,8 @@ func (u *Upgrader) convertAs(ctx context.Context, w *version.Mover, o *old) erro
 	return w.Commit(ctx, v.All(), append(same, o.Same), append(ops, keep, v.Put(), held.Put())...)
 }
 
-// adopt links pieces' copies. A piece that was lost before stays lost, under new names, and clears whole.
+// adopt links pieces' copies, and replaces those that are lost. If a piece has none within reach, or the disks
+// have no room for its second, it is listed where it was and clears whole. Repair takes it from there.
 func (u *Upgrader) adopt(ctx context.Context, w *version.Mover, o *old, pieces []replica.Piece, whole *bool) ([]replica.Piece, error) {
 	found, err := u.versions.Files.Survey(ctx, pieces, replica.ByName, replica.EveryNode)
 	if err != nil {
@@ -200,16 +223,28 @@ func (u *Upgrader) adopt(ctx context.Context, w *version.Mover, o *old, pieces [
 		if err == nil {
 			continue
 		}
-		if !replica.LostForGood(found[i]) {
+		if !replica.AllGone(found[i]) && !errors.Is(err, errs.Overloaded) {
 			return nil, err
 		}
-		// What is left of a rotten file may yet be salvaged.
-		_ = u.versions.Files.Link(ctx, pieces[i].Copies, w.Owner)
-		made[i], *whole = pieces[i], false
-		made[i].Copies = slices.Clone(made[i].Copies)
-		for role, c := range made[i].Copies {
-			made[i].Copies[role].File = c.File.As(w.Owner)
+		if made[i], err = u.leave(ctx, w, orders[i].From, found[i]); err != nil {
+			return nil, err
 		}
+		*whole = false
 	}
 	return made, nil
+}
+
+// leave gives a piece's copies their new names, and links what it can of them: part of a rotten file may yet be salvaged.
+// A stranded copy gets its new name from repair if its disk returns, since a version that is hurt keeps its old names.
+func (u *Upgrader) leave(ctx context.Context, w *version.Mover, p replica.Piece, found []replica.Condition) (replica.Piece, error) {
+	p.Copies = slices.Clone(p.Copies)
+	for role, c := range p.Copies {
+		if found[role] != replica.Stranded {
+			if err := u.versions.Files.Link(ctx, []replica.Copy{c}, w.Owner)[0]; err != nil && found[role].Readable() {
+				return p, err
+			}
+		}
+		p.Copies[role].File = c.File.As(w.Owner)
+	}
+	return p, nil
 }

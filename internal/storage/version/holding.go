@@ -164,8 +164,17 @@ func (s *Store) Users(ctx context.Context, h *Holding, limit int) ([]signal.Ref,
 
 // After yields a name's later versions, dropped or not, in order.
 func (s *Store) After(ctx context.Context, ref signal.Ref) iter.Seq2[signal.Ref, error] {
+	return s.beyond(ctx, ref, false)
+}
+
+// Before yields its earlier ones, the newest first.
+func (s *Store) Before(ctx context.Context, ref signal.Ref) iter.Seq2[signal.Ref, error] {
+	return s.beyond(ctx, ref, true)
+}
+
+func (s *Store) beyond(ctx context.Context, ref signal.Ref, descending bool) iter.Seq2[signal.Ref, error] {
 	return func(yield func(signal.Ref, error) bool) {
-		for e, err := range s.Catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{After: RefKey(RecordPrefix, ref), KeysOnly: true}) {
+		for e, err := range s.Catalog.All(ctx, versionsOf(ref.Name), catalog.ListOptions{After: RefKey(RecordPrefix, ref), KeysOnly: true, Descending: descending}) {
 			if !yield(RefIn(e.Key), err) {
 				return
 			}

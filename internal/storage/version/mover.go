@@ -30,6 +30,8 @@ type Mover struct {
 	Copied int64
 	// Patient has it wait for nodes that are out of reach, and not make copies that would have to move again.
 	Patient bool
+	// OldNames is for the holding that Publish makes.
+	OldNames string
 
 	store      *Store
 	registered int64    // the revision of its live key
@@ -199,6 +201,7 @@ func (w *Mover) Publish(ctx context.Context, v *Record, conds []catalog.Cond, op
 		return err
 	}
 	held := v.NewHolding()
+	held.OldNames = w.OldNames
 	conds, ops = append(conds, same...), append(ops, grown...)
 	if base := w.base; base != nil {
 		held.Parent, base.Refs, base.Appended = base.ID, base.Refs+1, true

@@ -30,6 +30,9 @@ type OldRecord struct {
 	Owners   []uint64      `json:"owners,omitempty"`
 }
 
+// IsOldAppend reports whether a version was made by an append in format 1.
+func (r *Record) IsOldAppend() bool { return r.Lineage == "" && r.Ingest != nil && r.Ingest.Base > 0 }
+
 func oldUsesOf(owner uint64) string { return fmt.Sprintf("%s%016x/", oldUsePrefix, owner) }
 
 // OldBatchesOf is the prefix of the batches of an open ingest of format 1.
@@ -76,10 +79,18 @@ func (s *Store) forgetOldNames(ctx context.Context, key string) error {
 	if err != nil || e.Rev == 0 {
 		return err
 	}
-	return s.expireOldNames(ctx, e)
+	return s.deleteOldNames(ctx, e)
 }
 
+// expireOldNames spares a version that lacks copies. A disk that missed the conversion may have the last ones, under their old names alone.
 func (s *Store) expireOldNames(ctx context.Context, e catalog.Entry) error {
+	if hurt, err := s.Catalog.Get(ctx, RefKey(HurtPrefix, RefIn(e.Key))); err != nil || hurt.Rev != 0 {
+		return err
+	}
+	return s.deleteOldNames(ctx, e)
+}
+
+func (s *Store) deleteOldNames(ctx context.Context, e catalog.Entry) error {
 	var names oldNames
 	if err := e.Decode(&names); err != nil {
 		return err
@@ -94,6 +105,27 @@ func (s *Store) LoadIfUpgraded(ctx context.Context, ref signal.Ref) (*Version, e
 		return nil, nil //nolint:nilnil // the janitor's upgrade reports it
 	}
 	return v, err
+}
+
+// DeleteStrayTails deletes the batches that interrupted conversions have saved. Call it only once none can still succeed.
+func (s *Store) DeleteStrayTails(ctx context.Context) error {
+	for page := (catalog.ListOptions{Limit: 1, KeysOnly: true}); ; {
+		next, _, err := s.Catalog.List(ctx, tailPrefix, page)
+		if err != nil || len(next) == 0 {
+			return err
+		}
+		var owner uint64
+		if _, err := fmt.Sscanf(next[0].Key, tailPrefix+"%x/", &owner); err != nil {
+			return err
+		}
+		if _, err = s.Holding(ctx, HoldingID{Owner: owner}); errors.Is(err, ErrRaced) {
+			err = s.Commit(ctx, nil, catalog.DeletePrefix(TailOf(owner)))
+		}
+		if err != nil {
+			return err
+		}
+		page.After = TailOf(owner) + "~"
+	}
 }
 
 // UpgradedKey exists once no version of format 1 is left.

@@ -82,12 +82,21 @@ func (s *Store) Opener(ctx context.Context, class segment.Class, groups *placeme
 
 // NewBuilder returns a builder whose pages belong to a live owner, and enter groups.
 func (s *Store) NewBuilder(ctx context.Context, owner uint64, groups *placement.Groups) *manifest.Builder {
+	return s.newBuilder(ctx, segment.Interactive, owner, groups)
+}
+
+// UseReserve lets a mover that has added nothing yet write its pages on full disks.
+func (w *Mover) UseReserve(ctx context.Context) {
+	w.Builder = w.store.newBuilder(ctx, segment.Essential, w.Owner, w.Groups)
+}
+
+func (s *Store) newBuilder(ctx context.Context, class segment.Class, owner uint64, groups *placement.Groups) *manifest.Builder {
 	return &manifest.Builder{Leaf: s.Leaf, Open: s.Opener(ctx, segment.Interactive, groups), Write: func(data []byte, top bool) (replica.Piece, error) {
 		name := replica.NewName(owner)
 		if top {
 			name.Serial |= TopBit
 		}
-		file, err := s.Files.Write(ctx, segment.Interactive, name, replica.Blob(int64(len(data))), data, replica.Target{})
+		file, err := s.Files.Write(ctx, class, name, replica.Blob(int64(len(data))), data, replica.Target{})
 		if err != nil {
 			return file, err
 		}

@@ -1,0 +1,161 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+func TestAnOldVersionConvertsWithoutTwoLostNodesAndIsWholeWhenTheyReturn(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 5), newSource(1, signal.Int8, 1, 2000)
+	old := c.oldWriter(src)
+	old.on = [2]int{1, 2}
+	pieces := []replica.Piece{old.piece(0)}
+	old.on = [2]int{3, 4}
+	pieces = append(pieces, old.piece(1))
+	old.on = [2]int{1, 2}
+	c.commit(old.version("x", 1, 0, pieces, false)...)
+	c.stop(3)
+	c.stop(4)
+	c.eventually(func() error { return second(c.stores[0].Peek(c.ctx, "x")) })
+	snap := c.peek("x")
+	c.must(matches(c.ctx, snap, src, snap.Range(0, 1000)))
+
+	c.skew = aWeek
+	c.must(c.stores[0].Tidy(c.ctx))
+	c.skew = nil
+	for _, node := range []int{3, 4} {
+		c.start(node)
+		c.must(c.stores[node].Collect(c.ctx))
+	}
+	c.run().eventually(func() error { return errors.Join(c.reads("x", src), second(c.safe())) })
+}
+
+func TestAnOldOpenIngestConvertsThoughItsBatchesFillSeveralTransactions(t *testing.T) {
+	t.Parallel()
+	const batches = 8
+	c, src := newCluster(t, 2), newSource(1, signal.Int8, 1, 1000*batches)
+	old := c.oldWriter(src)
+	c.commit(old.version("x", 1, 0, nil, true)...)
+	for i := int64(1); i < batches; i++ {
+		p := old.piece(i)
+		p.Gaps = slices.Repeat([]signal.Gap{{Streams: 1, From: p.Box.From, To: p.Box.From + 1}}, catalog.MaxBytes/200)
+		c.commit(old.batch("x", i, p))
+	}
+	stray := version.BatchKey(1, 1) // as an interrupted conversion leaves
+	c.commit(catalog.PutJSON(stray, []replica.Piece{}))
+	c.must(c.stores[0].upgrader.Step(c.ctx))
+	if left, err := c.stores[0].Catalog.Get(c.ctx, stray); err != nil || left.Rev != 0 {
+		t.Errorf("a stray batch is left: %v", err)
+	}
+	closed, err := c.stores[1].CloseIngest(c.ctx, ann, api.CloseIngest{Ref: signal.Ref{Name: "x"}, Saved: true})
+	if c.must(err); closed.Samples != 1000*batches || closed.Missing != 1000 {
+		t.Errorf("it closed with %d samples, of which %d are missing", closed.Samples, closed.Missing)
+	}
+}
+
+// brimming is a disk that has only half of its reserve left once full is set.
+type brimming struct {
+	segment.Disk
+	full *bool
+}
+
+func (d brimming) Space() (free, total int64, err error) {
+	if *d.full {
+		return 10 << 20, 1 << 30, nil
+	}
+	return d.Disk.Space()
+}
+
+func TestOldVersionsConvertOnFullDisks(t *testing.T) {
+	t.Parallel()
+	c, src, full := newCluster(t, 3), newSource(1, signal.Int8, 1, 9000), false
+	pieces := c.storeOld("x", src, 9)
+	c.remove(pieces[1].Copies[0]) // there is no room to replace it
+	full = true
+	c.open = func(id int) segment.Disk { return brimming{c.disks[id], &full} }
+	for node := range c.stores {
+		c.boot(node)
+	}
+	c.run().eventually(func() error { return errIf(len(c.stores[0].Files.Roster().Full) < len(c.disks)) })
+	c.eventually(func() error { return c.reads("x", src) })
+	in, err := c.stores[0].BeginIngest(c.ctx, ann, src.request("new", api.Distribution{}))
+	c.must(err)
+	c.refused(errs.Overloaded, src.put(c.ctx, c.stores[0], in, 0))
+}
+
+func TestOldAppendsComeToShareTheirFiles(t *testing.T) {
+	t.Parallel()
+	const appends = 6
+	for _, converted := range []bool{false, true} {
+		t.Run(fmt.Sprint("converted by an earlier release=", converted), func(t *testing.T) {
+			t.Parallel()
+			c, src := newCluster(t, 3), newSource(1, signal.Int8, 1, 1000*appends)
+			var pieces []replica.Piece
+			for i := range int64(appends) {
+				old := c.oldWriter(src)
+				pieces = append(pieces, old.piece(i))
+				c.commit(old.version("x", i+1, 1000*i, pieces, false)...)
+			}
+			if converted {
+				for i := range appends {
+					c.peek(fmt.Sprint("x@", i+1))
+				}
+				c.commit(catalog.Put(version.UpgradedKey, nil))
+			}
+			links := func(p replica.Piece) (n int) {
+				for file := range c.onDisk() {
+					if file.File.First() == p.Copies[0].File {
+						n++
+					}
+				}
+				return n
+			}
+			c.run().eventually(func() error {
+				for _, p := range pieces {
+					if n := links(p); n != 2*replica.Copies {
+						return fmt.Errorf("a piece has %d names, where each copy should have its old one and a new one", n)
+					}
+				}
+				return errIf(c.pieces("x")[0].Copies[0] != c.pieces("x@1")[0].Copies[0])
+			})
+			for i := range int64(appends) {
+				c.must(c.reads(fmt.Sprint("x@", i+1), src.part(0, 1000*(i+1))))
+			}
+			c.must(second(c.stores[0].Purge(c.ctx, ann, "x", 0)))
+			c.eventually(func() error { return errIf(len(c.onDisk()) > 0) })
+		})
+	}
+}
+
+// An earlier release converted results without their inputs' starts, and may have loaded others from another cluster.
+func TestAConvertedProfileGetsTheStartOfItsOwnInputOnly(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	s, input := c.stores[0], c.ingest("psr", small(1), api.Distribution{})
+	for name, lineage := range map[string]string{"home": "", "loaded": "loaded@1"} {
+		c.ingest(name, small(2), api.Distribution{})
+		v, err := s.Resolve(c.ctx, name)
+		c.must(err)
+		v.Lineage, v.Ingest, v.Made = lineage, nil, &api.Provenance{Input: input.Ref()}
+		v.Made.Request.Period = 0.01
+		c.commit(v.Put())
+	}
+	c.must(s.upgrader.Step(c.ctx))
+	if made := c.peek("home").Made; made.InputStart == nil || *made.InputStart != input.Start || made.InputChecksum != input.Checksum {
+		t.Errorf("the profile that was made here has %+v", made)
+	}
+	if made := c.peek("loaded").Made; made.InputStart != nil || made.RecordingStart != nil {
+		t.Errorf("the loaded profile has %+v", made)
+	}
+}

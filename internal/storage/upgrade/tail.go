@@ -1,0 +1,31 @@
+package upgrade
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// saveTail saves an open ingest's batches ahead of the switch, since they may not fit in one transaction.
+// Nothing reads them until the mover has a holding. If it never gets one, DeleteStrayTails removes them.
+func (u *Upgrader) saveTail(ctx context.Context, w *version.Mover, o *old, tail []version.Batch) error {
+	for len(tail) > 0 {
+		var ops []catalog.Op
+		for size := 0; len(tail) > 0 && len(ops) < catalog.MaxOps/2; tail = tail[1:] {
+			value, err := json.Marshal(tail[0].Pieces)
+			if err != nil {
+				return err
+			}
+			if size += len(value); size > catalog.MaxBytes/2 && len(ops) > 0 {
+				break
+			}
+			ops = append(ops, catalog.Put(version.BatchKey(w.Owner, tail[0].Index), value))
+		}
+		if err := u.versions.Commit(ctx, []catalog.Cond{o.Same}, ops...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
