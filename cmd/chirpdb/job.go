@@ -68,7 +68,11 @@ func summarise(w io.Writer, j client.Job) {
 		return
 	}
 	for _, r := range j.Results {
-		fmt.Fprintf(w, "%s@%d: %d samples, from input sample %d\n", r.Signal, r.Version, r.Samples, r.FirstSample)
+		fmt.Fprintf(w, "%s@%d: %d samples, from input sample %d", r.Signal, r.Version, r.Samples, r.FirstSample)
+		if r.LeftOutShare != j.LeftOutShare {
+			fmt.Fprintf(w, ", with %.3g%% left out", 100*r.LeftOutShare)
+		}
+		fmt.Fprintln(w)
 	}
 	if j.LeftOut != nil {
 		fmt.Fprintf(w, "left out %s\n", j.LeftOut)

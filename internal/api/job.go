@@ -59,7 +59,7 @@ type Job struct {
 	JobResult
 	Results         []JobResult `json:"results"`
 	TransformLength int64       `json:"transform_length"`
-	// LeftOut is set by the commit, if the request asks to leave out interference.
+	// LeftOut is set by the commit, if the request asks to leave out interference. It is the first result's.
 	LeftOut *recipe.LeftOut `json:"left_out,omitempty"`
 
 	Method           string  `json:"method"`
@@ -103,6 +103,8 @@ type JobResult struct {
 	Version     int64  `json:"version"`
 	Samples     int64  `json:"samples"`
 	FirstSample int64  `json:"first_sample"`
+	// LeftOutShare is this result's own LeftOut.Share. Its record has the parts.
+	LeftOutShare float64 `json:"left_out_share,omitempty"`
 }
 
 // JobStage sets what the planner expected of a stage beside what happened.

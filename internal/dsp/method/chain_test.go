@@ -268,3 +268,24 @@ func TestVerifyFindsWrongGapsAndWeights(t *testing.T) {
 		}
 	}
 }
+
+func TestSamplesTooSmallForFloat32AreRefusedBehindABandOrANotch(t *testing.T) {
+	in := scan(1, 1<<14)
+	for i := range in.values() {
+		in.values()[i] *= 1e-44
+	}
+	for _, args := range []recipe.Args{{Selection: recipe.Selection{Band: "399.9:400"}}, {Interference: recipe.Interference{ZapBand: "400.1:400.2"}}} {
+		args.Op, args.DMs = recipe.Dedisperse, []float64{1}
+		s, err := in.resolve(args)
+		if err != nil {
+			t.Fatal(err)
+		}
+		program, err := method.All[0].Program(s.Recipe, flow.Shape{Tasks: 1, TaskMemory: 1 << 28})
+		if err == nil {
+			_, err = flowtest.Run(program, s.inputs, []signal.Meta{s.Results[0].Meta}, flowtest.Tamper{})
+		}
+		if !errors.Is(err, errs.Invalid) {
+			t.Errorf("%+v: got %v", args, err)
+		}
+	}
+}

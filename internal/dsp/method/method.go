@@ -46,15 +46,11 @@ var All = []Method{
 // interference, the check of amplitudes and the input's weights.
 func (m *Method) Program(r *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
 	return weight.Carrying(r, shape, func(shape flow.Shape) (flow.Program, error) {
-		return view.Program(r.View, shape, func(shape flow.Shape) (flow.Program, error) {
-			return zap.Program(r, shape, func(cleaned *recipe.Recipe, shape flow.Shape) (flow.Program, error) {
-				program, err := m.New(cleaned, shape)
-				if err != nil {
-					return nil, err
-				}
-				return proof.WithAmplitudes(program, r), nil
-			})
-		})
+		program, err := view.Program(r.View, shape, func(shape flow.Shape) (flow.Program, error) { return zap.Program(r, shape, m.New) })
+		if err != nil {
+			return nil, err
+		}
+		return proof.WithAmplitudes(program, r), nil
 	})
 }
 

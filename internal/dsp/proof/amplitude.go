@@ -32,9 +32,11 @@ type amplitudes struct {
 type level [2]struct{ Energy, Values float64 }
 
 // WithAmplitudes returns a program whose Check also fails, with errs.Invalid, if
-// the inputs are too small for float32 to give a result within the tolerance.
+// the inputs are too small for float32 to give a result within the tolerance. The program
+// must read the stored signal: what a view or a filter makes of samples that are too small may be all zeros.
 func WithAmplitudes(p flow.Program, r *recipe.Recipe) flow.Program {
-	floats := [2]bool{r.Input.Coding.Bits == 32, r.Response != nil && r.Response.Coding.Bits == 32}
+	stored, _ := r.Stored(r.Input.Range(0, 1))
+	floats := [2]bool{stored.Coding.Bits == 32, r.Response != nil && r.Response.Coding.Bits == 32}
 	if !floats[0] && !floats[1] {
 		return p // whole numbers are never too small
 	}

@@ -132,3 +132,12 @@ func TestGapsAreNotWeighedThroughAComplexResponse(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSpectrumOfRealSamplesIsNoResponseForComplexOnes(t *testing.T) {
+	in := voltages(1400, 16, 1, 1024)
+	response := in
+	response.Kind, response.Coding, response.Rate = signal.Spectrum, signal.Complex64, 2*in.Rate
+	if _, err := Resolve(Args{Op: Filter}, in, &response); !refused(err, "sampled alike") {
+		t.Errorf("got %v", err)
+	}
+}

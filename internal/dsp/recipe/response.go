@@ -23,7 +23,14 @@ func (r *Recipe) checkResponse() error {
 	case r.Args.Definition == FirstDefinition:
 		return nil
 	}
-	return checkResponseBand(*h, in)
+	if err := checkResponseBand(*h, in); err != nil {
+		return err
+	}
+	// Real samples and complex ones of the same band have spectra that are laid out differently.
+	if ratio := h.Rate / r.rate(); h.BWMHz != 0 && h.Coding.Complex && positive(ratio) && max(ratio, 1/ratio) > 1.9 {
+		return errs.Invalid.Errorf("the response is the spectrum of samples at %g Hz, and this transform is of samples at %g Hz: give the spectrum of a signal that is sampled alike, or ingest the response as a plain array, with no --freq or --bw", h.Rate, r.rate())
+	}
+	return nil
 }
 
 // checkResponseBand refuses a response that says what it is, and is not a

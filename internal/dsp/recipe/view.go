@@ -146,12 +146,12 @@ func (v *View) Source(box signal.Box) signal.Box {
 
 // Gaps returns a reader of the view's gaps, given one of the stored signal's.
 func (v *View) Gaps(stored signal.GapReader) signal.GapReader {
-	ratio := 1.0 // of stored samples to the view's
+	in, out := int64(1), int64(1) // so many stored samples make so many of the view's
 	if n := v.Narrowing; n != nil {
-		ratio = float64(n.In) / float64(n.Out)
+		in, out = n.In, n.Out
 	}
-	scaled := func(from, to int64, by float64) (int64, int64) {
-		return int64(max(-signal.Far, math.Floor(float64(from)*by))), int64(min(math.Ceil(float64(to)*by), signal.Far))
+	scaled := func(from, to, by, over int64) (int64, int64) {
+		return scaledDown(from, by, over), -scaledDown(-max(to, -signal.Far), by, over)
 	}
 	return func(ctx context.Context, box signal.Box) (gaps []signal.Gap, err error) {
 		// Only a swept gap can lie beyond a signal's ends and touch it.
@@ -160,10 +160,10 @@ func (v *View) Gaps(stored signal.GapReader) signal.GapReader {
 			box = inside
 		}
 		source := box.Moved(v.Stream, v.First)
-		source.From, source.To = scaled(source.From, source.To, ratio)
+		source.From, source.To = scaled(source.From, source.To, in, out)
 		found, err := stored(ctx, source)
 		for _, g := range found {
-			g.From, g.To = scaled(g.From, g.To, 1/ratio)
+			g.From, g.To = scaled(g.From, g.To, out, in)
 			g.Stream, g.From, g.To = g.Stream-v.Stream, g.From-v.First, g.To-v.First
 			if g.Swept {
 				gaps = signal.ClipGaps(gaps, []signal.Gap{g}, box)
@@ -173,6 +173,13 @@ func (v *View) Gaps(stored signal.GapReader) signal.GapReader {
 		}
 		return signal.MergeGaps(gaps), err
 	}
+}
+
+// scaledDown returns floor(sample * by / over), exactly, and no further off than signal.Far.
+func scaledDown(sample, by, over int64) int64 {
+	sample = max(-signal.Far, min(sample, signal.Far))
+	rest := (sample%over + over) % over
+	return max(-signal.Far, min((sample-rest)/over*by+rest*by/over, signal.Far))
 }
 
 // Stored describes the stored signal, and returns its samples from which a box of the Input is made.

@@ -124,6 +124,8 @@ func (r *Recipe) ListedBands(channel int) (bands []Range[float64], whole bool) {
 	if !in.Coding.Complex {
 		middle, lowest = 0.25, 0
 	}
+	// Oversampled channels overlap, and hold frequencies beyond their own width.
+	held := max(half, in.Rate*float64(in.Coding.Values())/4e6)
 	cycles := func(mhz float64) float64 {
 		return max(lowest, min(middle+float64((mhz-centre)*1e6)/math.Copysign(in.Rate, in.BWMHz), 0.5))
 	}
@@ -132,7 +134,7 @@ func (r *Recipe) ListedBands(channel int) (bands []Range[float64], whole bool) {
 		switch {
 		case b.From <= centre-half+slack && b.To >= centre+half-slack:
 			return nil, true
-		case b.From < centre+half-slack && b.To > centre-half+slack && low < high:
+		case b.From < centre+held-slack && b.To > centre-held+slack && low < high:
 			bands = append(bands, Range[float64]{low, high})
 		}
 	}
@@ -187,17 +189,20 @@ func (r *Recipe) zap() (err error) {
 }
 
 func (r *Recipe) listTimes() error {
-	start, first := r.Input.Start, int64(0)
-	if r.View != nil {
-		start, first = r.View.Stored.Start, r.View.First
+	stored, first, ringing := r.Input, 0.0, 0.0
+	if v := r.View; v != nil {
+		stored, first = v.Stored, float64(v.First)
+		if v.Narrowing != nil {
+			ringing = narrowRinging // what a listed time holds has spread so far by the time it is left out
+		}
 	}
 	seconds, err := parseRanges("--zap-time", r.Args.ZapTime, "an earlier and a later time, as in 1.5:1.6,20:21. Each is seconds from the first sample, a UTC time, or mjd:NUMBER",
-		func(text string) (float64, error) { return secondsAfter(start, text) })
-	sample := func(seconds float64) int64 {
-		return int64(max(0, min(math.Round(seconds*r.Input.Rate)-float64(first), float64(r.Input.Samples))))
+		func(text string) (float64, error) { return secondsAfter(stored.Start, text) })
+	sample := func(seconds, more float64) int64 {
+		return int64(max(0, min(math.Round(seconds*r.Input.Rate)+more-first, float64(r.Input.Samples))))
 	}
 	for _, s := range seconds {
-		if from, to := sample(s.From), sample(s.To); from < to {
+		if from, to := sample(s.From, -ringing), sample(s.To, ringing); from < to && s.To > 0 && s.From < stored.Seconds() {
 			r.Zap.Times = append(r.Zap.Times, Range[int64]{from, to})
 		}
 	}

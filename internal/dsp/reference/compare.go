@@ -53,25 +53,32 @@ func (j *job) verify(ctx context.Context, stored Reader) (Report, error) {
 // measureChannel raises the input's energy to that of the whole channel, if the job
 // takes a part of one. What lies outside the band is transformed too.
 func (j *job) measureChannel(ctx context.Context) error {
-	v, box := j.recipe.View, j.recipe.Reads()
-	if v == nil || v.Narrowing == nil {
-		return nil
+	in := j.recipe.Input
+	level, err := j.channelLevel(ctx, in.Range(0, in.Samples))
+	j.inputEnergy = max(j.inputEnergy, level*float64(in.Samples))
+	return err
+}
+
+// channelLevel returns the mean power of the whole channel behind a box of the input, summed
+// over its streams. It is 0 unless the job takes a part of one channel.
+func (j *job) channelLevel(ctx context.Context, box signal.Box) (float64, error) {
+	if v := j.recipe.View; v == nil || v.Narrowing == nil {
+		return 0, nil
 	}
+	stored, box := j.recipe.Stored(box)
 	var energy float64
 	for stream := box.Stream; stream < box.Stream+box.Streams; stream++ {
 		err := j.chunks(ctx, box.Len(), 1, func(ctx context.Context, from int64, values []complex128) error {
-			err := decode(ctx, j.input, v.Stored.Coding, streamBox(stream, box.From+from, values), values)
+			err := decode(ctx, j.input, stored.Coding, streamBox(stream, box.From+from, values), values)
 			j.addEnergy(&energy, values)
 			return err
 		})
 		if err != nil {
-			return fmt.Errorf("reading the input: %w", err)
+			return 0, fmt.Errorf("reading the input: %w", err)
 		}
 	}
 	// Noise keeps its level, so this is what a channel of noise would give the band.
-	level := energy / float64(box.Len()) * 2 / float64(v.Stored.Coding.Values())
-	j.inputEnergy = max(j.inputEnergy, level*float64(v.Meta.Samples))
-	return nil
+	return energy / float64(box.Len()) * 2 / float64(stored.Coding.Values()), nil
 }
 
 // scale returns the square of the norm against which the error is measured.

@@ -6,8 +6,6 @@ import (
 	"runtime"
 	"slices"
 
-	"gonum.org/v1/gonum/stat/distuv"
-
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
@@ -34,24 +32,23 @@ func (j *job) findInterference(ctx context.Context) error {
 	if r.Zap == nil {
 		return nil
 	}
-	gaps, err := r.Gaps(ctx, r.Input.Range(0, r.Input.Samples))
+	gaps, err := r.Gaps(ctx, r.Input.Range(-far, far))
 	if err != nil {
 		return err
 	}
-	lost := make([][]stretch, r.Input.NChan)
-	for _, g := range gaps {
-		for channel := g.Stream / r.Input.NPol; channel*r.Input.NPol < g.Stream+g.Streams && !g.Swept; channel++ {
-			lost[channel] = append(lost[channel], stretch{g.From, g.To})
-		}
+	streams := make([]lost, r.Input.Streams())
+	for stream := range streams {
+		l := lostIn(gaps, stream)
+		streams[stream] = lost{union(l.plain), union(l.swept)}
 	}
 	j.leftOut = make([]leftOut, r.Input.NChan)
-	for channel := range lost {
-		lost[channel], j.leftOut[channel].cells = union(lost[channel]), make([][]stopBand, r.Cells())
+	for channel := range j.leftOut {
+		j.leftOut[channel].cells = make([][]stopBand, r.Cells())
 	}
 	together := max(1, min(runtime.GOMAXPROCS(0), int(j.free.Load()/(4*valueBytes*r.Zap.Cell*int64(r.Input.NPol)))))
 	err = parallel(ctx, r.Input.NChan*int(r.Cells()), together, func(ctx context.Context, i int) error {
 		channel, cell := i/int(r.Cells()), i%int(r.Cells())
-		blanks, stops, err := j.examine(ctx, channel, int64(cell), lost[channel])
+		blanks, stops, err := j.examine(ctx, channel, int64(cell), streams[channel*r.Input.NPol:][:r.Input.NPol])
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		l := &j.leftOut[channel]
@@ -71,16 +68,34 @@ func touching(all []stretch, from, to int64) []stretch {
 	return all[first:max(first, end)]
 }
 
-// examine returns the blanks and stop bands of one cell.
-func (j *job) examine(ctx context.Context, channel int, cell int64, gaps []stretch) (blanks []stretch, stops []stopBand, _ error) {
+// listedBands returns the listed bands that a channel's samples hold, or reports that one covers the channel.
+func (j *job) listedBands(channel int) (stops []stopBand, whole bool) {
+	in := j.recipe.Input
+	centre, width := in.ChannelFreq(channel), math.Abs(in.ChannelBW())
+	lowest, slack := -0.5, 5e-7*width
+	if !in.Coding.Complex {
+		lowest = 0
+	}
+	cycles := func(mhz float64) float64 { return (lowest+0.5)/2 + (mhz-centre)*1e6/math.Copysign(in.Rate, in.BWMHz) }
+	for _, b := range j.recipe.Zap.Bands {
+		if b.From-slack <= centre-width/2 && b.To+slack >= centre+width/2 {
+			return nil, true
+		}
+		low, high := min(cycles(b.From), cycles(b.To)), max(cycles(b.From), cycles(b.To))
+		if sliver := slack * 1e6 / in.Rate; low < 0.5-sliver && high > lowest+sliver {
+			stops = append(stops, stopBand{max(low, lowest), min(high, 0.5)})
+		}
+	}
+	return stops, false
+}
+
+// examine returns the blanks and stop bands of one cell, given the gaps of each polarisation.
+func (j *job) examine(ctx context.Context, channel int, cell int64, gaps []lost) (blanks []stretch, _ []stopBand, _ error) {
 	r, block := j.recipe, j.recipe.Zap.Block
 	from, to := r.Cell(cell)
-	listed, whole := r.ListedBands(channel)
+	stops, whole := j.listedBands(channel)
 	if whole {
 		return []stretch{{from, to}}, nil, nil
-	}
-	for _, b := range listed {
-		stops = append(stops, stopBand{b.From, b.To})
 	}
 	var times []stretch
 	for _, t := range r.Zap.Times {
@@ -90,164 +105,31 @@ func (j *job) examine(ctx context.Context, channel int, cell int64, gaps []stret
 		}
 	}
 	if r.Args.SK {
-		var pols [][]complex128
-		for pol := range r.Input.NPol {
-			x, release := j.buffer(to - from)
-			defer release()
-			if err := j.viewSource(channel*r.Input.NPol+pol)(ctx, from, x); err != nil {
-				return nil, nil, err
-			}
-			pols = append(pols, x)
+		found, err := j.test(ctx, channel, stretch{from, to}, gaps, times)
+		if err != nil {
+			return nil, nil, err
 		}
-		var clean []int64
-		for at := from; at+block <= to; at += block {
-			if len(touching(gaps, at, at+block))+len(touching(blanks, at, at+block)) == 0 {
-				clean = append(clean, (at-from)/block)
-			}
-		}
-		condemn := func(loud []int64) (k kurtosis) {
-			for _, i := range loud {
-				blanks = append(blanks, stretch{max(from+i*block-r.Zap.Margin, 0), min(from+(i+1)*block+r.Zap.Margin, r.Input.Samples)})
-			}
-			blanks = union(blanks)
-			clean = slices.DeleteFunc(clean, func(i int64) bool { return len(touching(blanks, from+i*block, from+(i+1)*block)) > 0 })
-			k.steady = make([]bool, block)
-			for _, x := range pols {
-				j.condemn(&k, x, clean)
-			}
-			return k
-		}
-		k := condemn(impulses(pols, block, clean))
-		if k.carrier {
-			k = condemn(j.impulsesBeside(pols, k.steady, clean))
-		}
-		stops = append(stops, k.stops...)
-		if len(clean) < leastBlocks && r.Cells() > 1 {
-			at := from
-			for _, g := range append(slices.Clone(touching(gaps, from, to)), stretch{to, to}) {
-				if at < g.from {
-					blanks = append(blanks, stretch{at, g.from})
-				}
-				at = g.to
-			}
-		}
+		blanks, stops = append(blanks, found.blanks...), append(stops, found.stops...)
 	}
 	for at := from; at < to && len(stops) > 0; at += block {
-		if at == 0 || at+2*block > r.Input.Samples || len(touching(gaps, at-block, at+2*block))+len(touching(times, at-block, at+2*block)) > 0 {
+		if at == 0 || at+2*block > r.Input.Samples || nearGap(gaps, at-block, at+2*block) || len(touching(times, at-block, at+2*block)) > 0 {
 			blanks = append(blanks, stretch{at, min(at+block, to)})
 		}
 	}
 	return blanks, j.joined(stops), nil
 }
 
-const leastBlocks = 32
-
-// impulses returns the blocks that have too much power, judged by some clean ones.
-func impulses(pols [][]complex128, block int64, clean []int64) (loud []int64) {
-	if len(clean) < leastBlocks {
-		return nil
-	}
-	powers := make([]float64, (int64(len(pols[0]))+block-1)/block)
-	for _, x := range pols {
-		for i, v := range x {
-			powers[int64(i)/block] += power(v)
+// nearGap reports whether the samples [from, to) have the first or last of a gap, or lie in one in every polarisation.
+func nearGap(pols []lost, from, to int64) bool {
+	all := true
+	for _, p := range pols {
+		met := touching(p.plain, from, to)
+		if len(met) > 0 && (met[0].from >= from || met[0].to <= to) {
+			return true
 		}
+		all = all && len(met) > 0
 	}
-	var usual []float64
-	for _, i := range clean {
-		usual = append(usual, powers[i])
-	}
-	limit := loudest(usual)
-	for i, p := range powers {
-		if p > limit {
-			loud = append(loud, int64(i))
-		}
-	}
-	return loud
-}
-
-// loudest returns the most power that is no impulse, given the usual ones.
-func loudest(usual []float64) float64 {
-	slices.Sort(usual)
-	median := usual[len(usual)/2]
-	return median + 6*max((usual[len(usual)/4]-median)/distuv.UnitNormal.Quantile(0.25), median/1024)
-}
-
-// impulsesBeside returns the clean blocks that are under a window with too much power outside the steady bins.
-func (j *job) impulsesBeside(pols [][]complex128, steady []bool, clean []int64) (loud []int64) {
-	n := j.recipe.Zap.Block
-	frame, powers := make([]complex128, n), map[int64]float64{} // by half block
-	var usual []float64
-	var total float64
-	for _, i := range clean {
-		halves := []int64{2 * i}
-		if _, next := slices.BinarySearch(clean, i+1); next {
-			halves = append(halves, 2*i+1)
-		}
-		for _, half := range halves {
-			powers[half] = 0
-			for _, x := range pols {
-				j.hannSpectrum(frame, x[half*n/2:])
-				for k, v := range frame {
-					if total += power(v); !steady[k] {
-						powers[half] += power(v)
-					}
-				}
-			}
-		}
-		usual = append(usual, powers[2*i])
-	}
-	limit := max(loudest(usual), 1e-9*total/float64(len(powers)))
-	for half, p := range powers {
-		if p > limit {
-			loud = append(loud, half/2, (half+1)/2)
-		}
-	}
-	return loud
-}
-
-// hannSpectrum fills frame with the transform of the first samples of x, through the window.
-func (j *job) hannSpectrum(frame, x []complex128) {
-	for k := range frame {
-		frame[k] = x[k] * complex(0.5-0.5*math.Cos(2*math.Pi*float64(k)/float64(len(frame))), 0)
-	}
-	j.short(frame, int64(len(frame)), forward)
-}
-
-// kurtosis is what that test finds in a cell.
-type kurtosis struct {
-	stops   []stopBand
-	steady  []bool // by bin
-	carrier bool   // those have over 4/5 of some polarisation's power
-}
-
-// condemn adds the bins of a cell's samples whose kurtosis, over some of its clean blocks, is out of bounds.
-func (j *job) condemn(found *kurtosis, x []complex128, clean []int64) {
-	if len(clean) < leastBlocks {
-		return
-	}
-	n, count := j.recipe.Zap.Block, min(len(clean), 128)
-	frame, sums, squares := make([]complex128, n), make([]float64, n), make([]float64, n)
-	var total, steady float64
-	for i := range count {
-		j.hannSpectrum(frame, x[clean[i*len(clean)/count]*n:])
-		for k, v := range frame {
-			sums[k], squares[k], total = sums[k]+power(v), squares[k]+power(v)*power(v), total+power(v)
-		}
-	}
-	m := float64(count)
-	deviation := math.Sqrt(4 * m * m / ((m - 1) * (m + 2) * (m + 3)))
-	for k := -n / 2; k < n/2; k++ {
-		sum, isReal := sums[modulo(k, n)], !j.recipe.Input.Coding.Complex && k%(n/2) == 0
-		sigmas := math.Log(max(0, (m+1)/(m-1)*(m*squares[modulo(k, n)]/(sum*sum)-1))) / deviation
-		if sum >= 1e-9*total && (sigmas < -4 || sigmas > 6 && !isReal) {
-			found.stops = append(found.stops, stopBand{(float64(k) - 0.5) / float64(n), (float64(k) + 0.5) / float64(n)})
-			if sigmas < 0 {
-				found.steady[modulo(k, n)], steady = true, steady+sum
-			}
-		}
-	}
-	found.carrier = found.carrier || steady > 0.8*total
+	return all
 }
 
 // joined returns stop bands over three cycles a sample, in order, with room between them for their tapers.

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/zap"
 )
 
 // narrowPiece is about how many stored samples of a stream lie behind each box in
@@ -100,6 +101,8 @@ func (p program) Run(ctx context.Context, task flow.Task, outer flow.Env) (flow.
 	return p.Program.Run(ctx, task, env{outer, &reader{view: p.view, tables: p.tables, stored: stored, scratch: outer.Scratch}})
 }
 
+var _ zap.Narrowed = env{}
+
 type env struct {
 	flow.Env
 	reader *reader
@@ -110,4 +113,9 @@ func (e env) Read(ctx context.Context, read flow.Read, dst []byte) error {
 		return e.Env.Read(ctx, read, dst)
 	}
 	return e.reader.read(ctx, read.Box, dst)
+}
+
+// ChannelLevel implements zap.Narrowed.
+func (e env) ChannelLevel(ctx context.Context, box signal.Box) (float64, error) {
+	return e.reader.level(ctx, box)
 }

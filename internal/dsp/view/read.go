@@ -6,6 +6,7 @@ import (
 	"context"
 	"math"
 	"math/cmplx"
+	"slices"
 	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -140,4 +141,27 @@ func (r *reader) narrowBlock(ctx context.Context, stream int, index int64, dst [
 		dst.Re[b.toLane], dst.Im[b.toLane] = float32(real(value)), float32(imag(value))
 	}
 	return t.inverse.Inverse(dst, r.narrow, nil)
+}
+
+// level returns the mean power of the stored samples that lie behind a box of one stream of a
+// narrowed view, on the view's scale: what noise of that power would give its samples.
+func (r *reader) level(ctx context.Context, box signal.Box) (float64, error) {
+	const run = 2048 // real values that are summed together
+	if r.raw == nil {
+		r.allocate()
+	}
+	source, coding := r.view.Source(box), r.view.Stored.Coding.Plain()
+	sums, each := make([]float64, 1), run/coding.Values()
+	room := r.raw[:coding.Bytes(r.view.Narrowing.In/each*each)]
+	for from := source.From; from < source.To; from += int64(len(room)) / coding.Bytes(1) {
+		part := source.Clip(from, from+int64(len(room))/coding.Bytes(1))
+		clear(room[coding.BoxBytes(part):])
+		if err := r.stored(ctx, part, room[:coding.BoxBytes(part)]); err != nil {
+			return 0, err
+		}
+		for values := range slices.Chunk(room, int(coding.Bytes(each))) {
+			fft.AddEnergies(sums, values, coding, run)
+		}
+	}
+	return sums[0] / float64(source.Len()) * 2 / float64(coding.Values()), nil
 }

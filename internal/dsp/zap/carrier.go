@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/fft"
+	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
 )
 
 // A carrier beats with the noise and with an impulse, so under a strong one a block's power says little
@@ -18,9 +19,18 @@ import (
 const strongCarrier = 0.8
 
 // impulsesBeside returns the stretches that have too much power outside some bands, with their margins.
-// Windows begin every half block, since each hides its own ends, and lie within the clean blocks.
-func (t *tester) impulsesBeside(c *cell, steady []band, clean []int, margin int64) (found []span, _ error) {
+// Windows begin every half block, since each hides its own ends, and lie within the blocks that are clean in every tested polarisation.
+func (t *tester) impulsesBeside(c *cell, steady []band, margin int64) (found []span, _ error) {
 	block := int64(len(t.hann))
+	tested := slices.DeleteFunc(slices.Clone(c.pols), func(p polarisation) bool { return len(p.clean) < recipe.LeastBlocks })
+	clean := cleanInAll(tested)
+	if len(clean) < recipe.LeastBlocks {
+		return nil, nil
+	}
+	var channel float64
+	for _, p := range c.pols {
+		channel += t.windowPower(p.level)
+	}
 	var starts []int64
 	var whole []int // the windows that are blocks
 	for i, b := range clean {
@@ -34,12 +44,12 @@ func (t *tester) impulsesBeside(c *cell, steady []band, clean []int, margin int6
 	if err != nil {
 		return nil, err
 	}
-	limit := t.limitOf(whole)
+	limit := t.limitOf(t.powers, whole)
 	// Rounding is in proportion to the carrier, and a noiseless one leaves nothing else.
 	near := doubt * (limit + math.Sqrt(all*limit/float64(block)))
-	if !(limit > leastBin*all) || slices.ContainsFunc(t.powers, func(p float64) bool { return !(math.Abs(p-limit) > near) }) {
+	if !(limit > leastBin*max(all, channel)) || slices.ContainsFunc(t.powers, func(p float64) bool { return !(math.Abs(p-limit) > near) }) {
 		all = t.exactPowersIn(c, starts, bins)
-		limit = max(t.limitOf(whole), leastBin*all)
+		limit = max(t.limitOf(t.powers, whole), leastBin*max(all, channel))
 	}
 	for i, p := range t.powers {
 		if from := starts[i] / block * block; p > limit {

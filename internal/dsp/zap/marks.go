@@ -85,15 +85,25 @@ func (m *marks) fetch(ctx context.Context, tasks []int) error {
 
 // notches is the cleaned recipe's Notches.
 func (m *marks) notches(ctx context.Context, box signal.Box) ([]recipe.Notch, error) {
-	return m.within(ctx, box, func(one mark) bool { return m.recipe.DropsFrames() || !one.IsBlank() })
+	found, err := m.within(ctx, box, func(one mark) bool { return m.recipe.DropsFrames() || !one.IsBlank() })
+	npol := m.recipe.Input.NPol
+	for channel := box.Stream / npol; channel*npol < box.Stream+box.Streams && m.recipe.DropsFrames(); channel++ {
+		for _, t := range listedTimes(m.recipe, box.From, box.To) {
+			found = append(found, mark{Channel: channel, From: max(t.From, box.From), To: min(t.To, box.To)})
+		}
+	}
+	return found, err
 }
 
-// blanks returns those of a box, as gaps.
+// blanks returns those of a box, as gaps. A listed time is one gap for all its streams.
 func (m *marks) blanks(ctx context.Context, box signal.Box) (gaps []signal.Gap, _ error) {
 	found, err := m.within(ctx, box, mark.IsBlank)
 	npol := m.recipe.Input.NPol
 	for _, b := range found {
 		gaps = append(gaps, signal.Gap{Stream: b.Channel * npol, Streams: npol, From: b.From, To: b.To})
+	}
+	for _, t := range listedTimes(m.recipe, box.From, box.To) {
+		gaps = append(gaps, signal.Gap{Streams: m.recipe.Input.Streams(), From: t.From, To: t.To})
 	}
 	return signal.ClipGaps(gaps[:0], gaps, box), err
 }

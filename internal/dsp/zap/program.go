@@ -9,7 +9,6 @@ package zap
 
 import (
 	"context"
-	"encoding/binary"
 	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -131,7 +130,7 @@ func (p *program) Run(ctx context.Context, t flow.Task, outer flow.Env) (flow.Pr
 }
 
 func (p *program) Check(proofs [][]flow.Proof) error {
-	if slices.ContainsFunc(proofs[0], func(p flow.Proof) bool { return len(p) != binary.Size(tally{}) }) {
+	if slices.ContainsFunc(proofs[0], func(one flow.Proof) bool { return len(one) != tallyBytes(p.recipe) }) {
 		return proof.Failed("a task's proof is cut short")
 	}
 	return p.inner.Check(proofs[1:])

@@ -39,7 +39,7 @@ func TestSectionsAndTwinsGiveTheSameBytes(t *testing.T) {
 			}
 		}
 		cut := must(flowtest.RunSections(p, shape, []flowtest.Signal{in}, []signal.Meta{want.Meta}))
-		if !bytes.Equal(cut.Results[0].Data, want.Data) || *zap.Report(r, cut.Proofs) != *left {
+		if !bytes.Equal(cut.Results[0].Data, want.Data) || zap.Report(r, cut.Proofs)[0] != *left {
 			t.Errorf("sections change the %s", r.Args.Output)
 		}
 	}

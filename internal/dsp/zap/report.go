@@ -23,9 +23,61 @@ const (
 	leastEvents = 8
 )
 
-// tally is the proof of a survey's task: what it leaves out, in whole channels' samples.
+// cause is why something is left out.
+type cause int
+
+const (
+	listed cause = iota
+	impulses
+	steady
+	bursts
+	causes
+)
+
+// shares is what a result loses to each cause, in whole channels' samples.
+type shares [causes]float32
+
+// spreads returns how many samples a blank costs beyond its own, in each result. It returns one 0 for
+// all of them unless frames are dropped.
+func spreads(r *recipe.Recipe) []int64 {
+	if !r.DropsFrames() {
+		return []int64{0}
+	}
+	type key struct{}
+	return recipe.Derived(r, key{}, func() (all []int64) {
+		for i := range r.Results {
+			all = append(all, r.Results[i].DropSpread()*r.Step())
+		}
+		return all
+	})
+}
+
+// tally is the proof of a survey's task: what it leaves out.
 type tally struct {
-	Listed, Impulses, Steady, Bursts float32
+	shares []shares // for each of the spreads
+	fleeting
+}
+
+func tallyBytes(r *recipe.Recipe) int {
+	return len(spreads(r))*binary.Size(shares{}) + binary.Size(fleeting{})
+}
+
+func (t *tally) encode() (flow.Proof, error) {
+	proof, err := binary.Append(nil, binary.LittleEndian, t.shares)
+	if err != nil {
+		return nil, err
+	}
+	return binary.Append(proof, binary.LittleEndian, t.fleeting)
+}
+
+// decode reads a proof whose length has been checked.
+func (t *tally) decode(proof flow.Proof) {
+	n, _ := binary.Decode(proof, binary.LittleEndian, t.shares)
+	_, _ = binary.Decode(proof[n:], binary.LittleEndian, &t.fleeting)
+}
+
+// fleeting describes the impulses and bursts, to tell whether they are a pulsar's.
+type fleeting struct {
 	// Loud is the impulses without their margins.
 	Loud float32
 	// Phases has the impulses and bursts again, by their place in the first result, if that is a profile.
@@ -54,7 +106,7 @@ func bandShare(r *recipe.Recipe, stops []band) (share float64) {
 }
 
 // addFleeting enters a cell's impulses and bursts, which could be a pulsar's.
-func (t *tally) addFleeting(r *recipe.Recipe, c *cell, found verdict) {
+func (t *fleeting) addFleeting(r *recipe.Recipe, c *cell, found verdict) {
 	const times = 16 // at which a burst is counted
 	for _, s := range found.impulses {
 		t.Loud += float32(s.To - s.From - 2*r.Zap.Margin)
@@ -92,26 +144,27 @@ func (t *tally) addFleeting(r *recipe.Recipe, c *cell, found verdict) {
 	}
 }
 
-// Report says how much a job left out, given proofs that have passed its Check. It is nil if the job asked for nothing of the kind.
-func Report(r *recipe.Recipe, proofs [][]flow.Proof) *recipe.LeftOut {
+// Report says how much each result of a job left out, given proofs that have passed its Check. It is nil if the job asked for nothing of the kind.
+func Report(r *recipe.Recipe, proofs [][]flow.Proof) []recipe.LeftOut {
 	if r.Zap == nil {
 		return nil
 	}
-	var l recipe.LeftOut
+	t, all := tally{shares: make([]shares, len(spreads(r)))}, make([]recipe.LeftOut, len(r.Results))
 	var phases [phaseBins]float64
 	var loud, folded, events, turns float64
 	each := 1 / (float64(r.Input.Samples) * float64(r.Input.NChan))
 	for _, p := range proofs[0] {
-		var t tally
-		_, _ = binary.Decode(p, binary.LittleEndian, &t) // Check has seen its length
-		l.Listed, l.Impulses = l.Listed+each*float64(t.Listed), l.Impulses+each*float64(t.Impulses)
-		l.Steady, l.Bursts = l.Steady+each*float64(t.Steady), l.Bursts+each*float64(t.Bursts)
+		t.decode(p)
+		for i := range all {
+			l, s := &all[i], t.shares[i%len(t.shares)]
+			l.Listed, l.Impulses = l.Listed+each*float64(s[listed]), l.Impulses+each*float64(s[impulses])
+			l.Steady, l.Bursts = l.Steady+each*float64(s[steady]), l.Bursts+each*float64(s[bursts])
+		}
 		loud, events, turns = loud+each*float64(t.Loud), events+float64(t.Events), turns+float64(t.Turns)
 		for i, amount := range t.Phases {
 			phases[i], folded = phases[i]+each*float64(amount), folded+each*float64(amount)
 		}
 	}
-	l.Share = l.Listed + l.Impulses + l.Steady + l.Bursts
 
 	var most, middle float64
 	for first := range phases {
@@ -124,11 +177,15 @@ func Report(r *recipe.Recipe, proofs [][]flow.Proof) *recipe.LeftOut {
 		}
 	}
 	const remedy = "compare with a job without --sk, and if it is the pulsar, use --zap-band and --zap-time instead"
-	switch {
-	case most > folded/2 && most*phaseBins/pulseBins > leastInStep && events >= min(leastEvents, turns/2):
-		l.Warning = fmt.Sprintf("--sk may have taken the pulsar for interference, since %.0f%% of the impulses and bursts are near phase %.2f: %s", 100*most/folded, math.Mod(middle, 1), remedy)
-	case loud+l.Bursts > mostFleeting:
-		l.Warning = fmt.Sprintf("--sk left out %.0f%% as impulses and bursts, which is also how a bright pulsar looks: %s", 100*(l.Impulses+l.Bursts), remedy)
+	for i := range all {
+		l := &all[i]
+		l.Share = l.Listed + l.Impulses + l.Steady + l.Bursts
+		switch {
+		case most > folded/2 && most*phaseBins/pulseBins > leastInStep && events >= min(leastEvents, turns/2):
+			l.Warning = fmt.Sprintf("--sk may have taken the pulsar for interference, since %.0f%% of the impulses and bursts are near phase %.2f: %s", 100*most/folded, math.Mod(middle, 1), remedy)
+		case loud+l.Bursts > mostFleeting:
+			l.Warning = fmt.Sprintf("--sk left out %.0f%% as impulses and bursts, which is also how a bright pulsar looks: %s", 100*(l.Impulses+l.Bursts), remedy)
+		}
 	}
-	return &l
+	return all
 }

@@ -1,6 +1,7 @@
 package zap
 
 import (
+	"cmp"
 	"math"
 	"math/cmplx"
 	"slices"
@@ -33,7 +34,6 @@ const (
 type verdict struct {
 	impulses       []span
 	steady, bursts []band
-	tested         bool // the cell has enough clean blocks
 	carrier        bool // the steady bins have over strongCarrier of some polarisation's power
 }
 
@@ -61,7 +61,7 @@ type tester struct {
 	coding signal.Coding
 	npol   int
 
-	powers       []float64 // by block
+	powers       []float64 // by block: of all polarisations, and then of each
 	usual        []float64 // those of the clean blocks
 	frame        []complex64
 	window, work []fft.Vec
@@ -86,90 +86,92 @@ func (t *tester) samplesAt(c *cell, pol int, from int64) []byte {
 	return c.samples[int64(pol)*row:][t.coding.Bytes(from):min(t.coding.Bytes(from+int64(len(t.hann))), row)]
 }
 
-// test looks for impulses, and then at the kurtosis of the blocks that have none. The cell's blanks are the listed ones.
-func (t *tester) test(c *cell, margin int64) (v verdict, _ error) {
-	block := int64(len(t.hann))
-	blocks, clean := int(fft.CeilDiv(c.To-c.From, block)), cleanBlocks(c, block, slices.Concat(c.gaps, c.blanks))
-	if len(clean) < recipe.LeastBlocks {
-		return v, nil
+// test looks for impulses, and then at the kurtosis of the blocks that have none and meet no listed time.
+func (t *tester) test(c *cell, times []span, margin int64) (v verdict, _ error) {
+	loud, doubtful, err := t.loudBlocks(c, times, int((c.To-c.From)/int64(len(t.hann))))
+	if doubtful {
+		loud, _, err = t.loudBlocks(c, times, 0)
 	}
-
-	limit := t.limit(c, blocks, clean, int((c.To-c.From)/block))
-	if slices.ContainsFunc(t.powers, func(p float64) bool { return math.Abs(p-limit) < doubt*limit }) {
-		limit = t.limit(c, blocks, clean, 0)
-	}
-	if err := proof.Finite(floats.Sum(t.usual)); err != nil {
+	if err != nil {
 		return v, err
 	}
-	for i, p := range t.powers {
-		if from := c.From + int64(i)*block; p > limit {
-			v.impulses = append(v.impulses, span{From: from - margin, To: from + block + margin})
-		}
+	for _, i := range loud {
+		from := c.From + int64(i*len(t.hann))
+		v.impulses = append(v.impulses, span{From: from - margin, To: from + int64(len(t.hann)) + margin})
 	}
-	v, clean, err := t.testKurtosis(c, v.impulses)
-	if err != nil || !v.carrier {
+	if v, err = t.testKurtosis(c, v.impulses); err != nil || !v.carrier {
 		return v, err
 	}
-	more, err := t.impulsesBeside(c, v.steady, clean, margin)
+	more, err := t.impulsesBeside(c, v.steady, margin)
 	if len(more) > 0 {
-		v, _, err = t.testKurtosis(c, append(v.impulses, more...))
+		v, err = t.testKurtosis(c, append(v.impulses, more...))
 	}
 	return v, err
 }
 
-// testKurtosis returns the verdict on a cell that has some impulses, and the blocks that those leave clean.
-func (t *tester) testKurtosis(c *cell, impulses []span) (v verdict, clean []int, _ error) {
-	v.impulses = recipe.Joined(impulses, 0)
-	if clean = cleanBlocks(c, int64(len(t.hann)), slices.Concat(c.gaps, c.blanks, v.impulses)); len(clean) < recipe.LeastBlocks {
-		return v, clean, nil
-	}
-	v.tested = true
-	frames := make([]int, min(mostFrames, len(clean)))
-	for i := range frames {
-		frames[i] = clean[i*len(clean)/len(frames)]
-	}
-	for pol := range t.npol {
-		if err := t.testBins(&v, c, pol, frames); err != nil {
-			return v, clean, err
-		}
-	}
-	return v, clean, nil
-}
-
-// cleanBlocks returns the whole blocks of a cell that meet none of some times.
-func cleanBlocks(c *cell, block int64, spoilt []span) []int {
-	spoilt = recipe.Joined(spoilt, 0)
-	clean := make([]int, 0, (c.To-c.From)/block)
-	for i := range cap(clean) {
-		from := c.From + int64(i)*block
-		for len(spoilt) > 0 && spoilt[0].To <= from {
-			spoilt = spoilt[1:]
-		}
-		if len(spoilt) == 0 || spoilt[0].From >= from+block {
-			clean = append(clean, i)
-		}
-	}
-	return clean
-}
-
-// limit sets each block's power, and returns the most that it may be. The first few blocks are summed quickly, in float32.
-func (t *tester) limit(c *cell, blocks int, clean []int, quick int) float64 {
-	t.powers = append(t.powers[:0], make([]float64, blocks)...)
-	for pol := range t.npol {
-		fft.AddEnergies(t.powers[:quick], c.samples[pol*len(c.samples)/t.npol:], t.coding, len(t.hann)*int(t.coding.Values()))
+// loudBlocks finds each polarisation's clean blocks, and returns the blocks that have too much power. The
+// first few are summed quickly, in float32, and it reports whether any is then too near its limit to tell.
+func (t *tester) loudBlocks(c *cell, times []span, quick int) (loud []int, doubtful bool, err error) {
+	blocks := int(fft.CeilDiv(c.To-c.From, int64(len(t.hann))))
+	t.powers = append(t.powers[:0], make([]float64, (1+t.npol)*blocks)...)
+	total := t.powers[:blocks]
+	for pol := range c.pols {
+		p := &c.pols[pol]
+		p.powers = t.powers[(1+pol)*blocks:][:blocks]
+		fft.AddEnergies(p.powers[:quick], c.samples[pol*len(c.samples)/t.npol:], t.coding, len(t.hann)*int(t.coding.Values()))
 		for i := quick; i < blocks; i++ {
-			t.powers[i] += t.exactEnergy(t.block(c, pol, i))
+			p.powers[i] = t.exactEnergy(t.block(c, pol, i))
+		}
+		c.findClean(p, int64(len(t.hann)), times)
+		floats.Add(total, p.powers)
+	}
+	search := func(powers []float64, clean []int) {
+		if len(clean) < recipe.LeastBlocks {
+			return
+		}
+		limit := t.limitOf(powers, clean)
+		err = cmp.Or(err, proof.Finite(floats.Sum(t.usual)))
+		for i, p := range powers {
+			if doubtful = doubtful || math.Abs(p-limit) < doubt*limit; p > limit {
+				loud = append(loud, i)
+			}
 		}
 	}
-	return t.limitOf(clean)
+	common := cleanInAll(c.pols)
+	search(total, common)
+	for _, p := range c.pols {
+		if len(p.clean) > len(common) { // the sum says little where another has a gap
+			search(p.powers, p.clean)
+		}
+	}
+	return loud, doubtful, err
+}
+
+// testKurtosis returns the verdict on a cell that has some impulses, and takes those from its clean blocks.
+func (t *tester) testKurtosis(c *cell, impulses []span) (v verdict, _ error) {
+	v.impulses = recipe.Joined(impulses, 0)
+	for pol := range c.pols {
+		p := &c.pols[pol]
+		if p.clean = c.apartFrom(p.clean, int64(len(t.hann)), v.impulses); len(p.clean) < recipe.LeastBlocks {
+			continue
+		}
+		frames := make([]int, min(mostFrames, len(p.clean)))
+		for i := range frames {
+			frames[i] = p.clean[i*len(p.clean)/len(frames)]
+		}
+		if err := t.testBins(&v, c, pol, frames); err != nil {
+			return v, err
+		}
+	}
+	return v, nil
 }
 
 // limitOf returns the most that a power may be, judged by some clean ones. The lower quartile
 // gives the spread, since interference only adds power.
-func (t *tester) limitOf(clean []int) float64 {
+func (t *tester) limitOf(powers []float64, clean []int) float64 {
 	t.usual = t.usual[:0]
 	for _, i := range clean {
-		t.usual = append(t.usual, t.powers[i])
+		t.usual = append(t.usual, powers[i])
 	}
 	median := nth(t.usual, len(clean)/2)
 	lower := nth(t.usual[:len(clean)/2], len(clean)/4)
@@ -238,14 +240,15 @@ func (t *tester) testBins(v *verdict, c *cell, pol int, frames []int) error {
 	kurtosis := func(sum, squares float64) float64 { return (m + 1) / (m - 1) * (m*squares/(sum*sum) - 1) }
 	var steady float64
 	var steadyBins []int
+	least := leastBin * max(total, t.windowPower(c.pols[pol].level)*m*gain*gain)
 	for k, at := range t.places {
 		sum, squares := float64(t.sums[at[0]].Re[at[1]]), float64(t.sums[at[0]].Im[at[1]])
-		if sum < leastBin*total/2 || !t.coding.Complex && k > n/2 {
+		if sum < least/2 || !t.coding.Complex && k > n/2 || c.sweptAway(&c.pols[pol], n, frames, k) {
 			continue
 		}
 		// A bin's rounding is in proportion to the whole spectrum.
 		sk, margin := kurtosis(sum, squares), doubt+1e-6*math.Sqrt(total/sum)
-		if min(math.Abs(sk/low-1), math.Abs(sk/high-1), math.Abs(sum/total/leastBin-1)) < margin {
+		if min(math.Abs(sk/low-1), math.Abs(sk/high-1), math.Abs(sum/least-1)) < margin {
 			sum, squares = t.exactPowers(c, pol, frames, k, gain)
 			sk = kurtosis(sum, squares)
 		}
@@ -254,7 +257,7 @@ func (t *tester) testBins(v *verdict, c *cell, pol int, frames []int) error {
 			bin.From, bin.To = bin.From-1, bin.To-1
 		}
 		switch {
-		case sum < leastBin*total:
+		case sum < least:
 		case sk < low:
 			v.steady, steadyBins, steady = append(v.steady, bin), append(steadyBins, k), steady+t.copiesOf(k)*sum
 		case sk > high && (t.coding.Complex || k%(n/2) != 0): // those two bins are real, and their noise has twice the kurtosis
@@ -267,6 +270,11 @@ func (t *tester) testBins(v *verdict, c *cell, pol int, frames []int) error {
 	}
 	v.carrier = v.carrier || share > strongCarrier
 	return nil
+}
+
+// windowPower returns the power in all the bins of one block's spectrum, if its samples have some mean power.
+func (t *tester) windowPower(level float64) float64 {
+	return level * 3 / 8 * float64(len(t.hann)*len(t.hann))
 }
 
 // copiesOf returns how many bins one stands for: two if samples are real, unless it is its own mirror image.

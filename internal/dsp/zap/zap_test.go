@@ -96,7 +96,10 @@ func program(m method.Method, r *recipe.Recipe, in flowtest.Signal, tasks int) f
 
 func run(p flow.Program, r *recipe.Recipe, in flowtest.Signal) (flowtest.Signal, *recipe.LeftOut) {
 	out := must(flowtest.Run(p, []flowtest.Signal{in}, []signal.Meta{r.Results[0].Meta}, flowtest.Tamper{}))
-	return out.Results[0], zap.Report(r, out.Proofs)
+	if all := zap.Report(r, out.Proofs); all != nil {
+		return out.Results[0], &all[0]
+	}
+	return out.Results[0], nil
 }
 
 func TestDedispersedInputWithGapsMatchesTheReference(t *testing.T) {

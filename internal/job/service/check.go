@@ -11,9 +11,8 @@ func (d *driver) check(whole flow.Program, proofs [][]flow.Proof, results []vers
 	if err := whole.Check(proofs); err != nil {
 		return err
 	}
-	leftOut := zap.Report(d.problem.Recipe, proofs)
-	for i := range results {
-		results[i].Made.LeftOut = leftOut
+	for i, leftOut := range zap.Report(d.problem.Recipe, proofs) {
+		results[i].Made.LeftOut = &leftOut
 	}
 	return nil
 }

@@ -25,6 +25,9 @@ func (d *driver) commit(ctx context.Context, gather gatherer) error {
 	job := d.tracker.status()
 	job.State, job.Error, job.Results = api.Done, nil, slices.Clone(job.Results)
 	job.LeftOut = results[0].Made.LeftOut
+	for i := 0; i < len(results) && job.LeftOut != nil; i++ {
+		job.Results[i].LeftOutShare = results[i].Made.LeftOut.Share
+	}
 	stopClock := func() {
 		job.Seconds, job.CommitSeconds = time.Since(d.submitted).Seconds(), time.Since(began).Seconds()
 	}

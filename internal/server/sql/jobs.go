@@ -81,6 +81,9 @@ var resultColumns = columns[result]{
 func emitResults(emit emitter, jobs ...api.Job) {
 	for _, job := range jobs {
 		for _, r := range job.Results {
+			if r.LeftOutShare != 0 {
+				job.LeftOut = &recipe.LeftOut{Share: r.LeftOutShare, Warning: job.LeftOut.Warning}
+			}
 			emit(resultColumns.row(result{job, r})...)
 		}
 	}

@@ -1,0 +1,25 @@
+package recipe
+
+import (
+	"context"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+func TestANarrowBandsGapsAreExact(t *testing.T) {
+	v, err := Selection{Band: "392:406.4"}.ViewOf(voltages(400, 16, 1, 1<<40))
+	if err != nil {
+		t.Fatal(err)
+	}
+	stored := []signal.Gap{{Streams: 1, From: 90_000, To: 180_000}, {Streams: 1, From: 1e12 + 1, To: 1e12 + 9}}
+	read := v.Gaps(func(_ context.Context, box signal.Box) ([]signal.Gap, error) {
+		return signal.ClipGaps(nil, stored, box), nil
+	})
+	got, err := read(t.Context(), v.Meta.Range(math.MinInt64, math.MaxInt64))
+	if want := []signal.Gap{{Streams: 1, From: 81_000, To: 162_000}, {Streams: 1, From: 9e11, To: 9e11 + 9}}; err != nil || !slices.Equal(got, want) {
+		t.Errorf("at nine tenths of the rate the gaps are %+v: %v", got, err)
+	}
+}
