@@ -1,18 +1,22 @@
 // Package spool passes large buffers to and from clients within a budget of memory, which slow clients can't use up.
 //
 // A transfer begins in memory. If it proves slow while the budget is in demand, its
-// bytes move to a nameless file, and its share of the budget is free for others.
+// bytes move to a nameless file, and its share of the budget is free for others. Their checksums stay in memory.
 package spool
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
@@ -26,6 +30,8 @@ const (
 	// A transfer is slow if, at its rate over the last period, it needs more than slowAfter to finish.
 	period    = 25 * time.Millisecond
 	slowAfter = 500 * time.Millisecond
+	// shunTime is how long a directory that has spoiled a transfer gets no others.
+	shunTime = 10 * time.Minute
 )
 
 // Budget is memory that transfers share.
@@ -35,6 +41,7 @@ type Budget struct {
 	scratch disk.Scratch
 	room    *semaphore.Weighted
 	demand  atomic.Int64 // bytes held or waited for
+	spoiled sync.Map     // of directory to when it last spoiled a transfer
 }
 
 // NewBudget returns one of size bytes, whose files go in some directories, or in the system's temporary one.
@@ -78,8 +85,7 @@ func (b *Budget) Receive(ctx context.Context, what string, size int64, r io.Read
 	})
 	if err == nil && t.buffer == nil {
 		if err = t.acquire(ctx); err == nil {
-			_, err = t.file.ReadAt(t.buffer.Bytes, 0)
-			err = fileFailed(err)
+			err = t.readBack(t.buffer.Bytes, 0)
 		}
 	}
 	if err != nil {
@@ -118,7 +124,9 @@ type transfer struct {
 	mu     sync.Mutex // guards the rest while run runs
 	buffer *memory.Buffer
 	file   disk.ScratchFile
-	done   int64 // bytes moved
+	dir    string   // of the file
+	sums   []uint64 // of each step in the file
+	done   int64    // bytes moved
 }
 
 func (t *transfer) acquire(ctx context.Context) error {
@@ -171,12 +179,12 @@ func (t *transfer) move(chunk []byte) (err error) {
 	case t.buffer != nil:
 		copy(chunk, t.buffer.Bytes[t.done:])
 	case t.receiving:
-		_, err = t.file.WriteAt(chunk, t.done)
+		err = t.keep(t.file, chunk, t.done)
 	default:
-		_, err = t.file.ReadAt(chunk, t.done)
+		err = t.readBack(chunk, t.done)
 	}
 	t.done += int64(len(chunk))
-	return fileFailed(err)
+	return err
 }
 
 // watch spills the transfer if it is slow. It does so once half the budget is wanted, before anyone need wait.
@@ -199,14 +207,22 @@ func (t *transfer) watch(ended <-chan struct{}) {
 }
 
 func (t *transfer) spill() error {
-	f, err := t.budget.scratch.Create(t.budget.dirs[rand.IntN(len(t.budget.dirs))])
+	dirs := slices.DeleteFunc(slices.Clone(t.budget.dirs), func(dir string) bool {
+		at, ok := t.budget.spoiled.Load(dir)
+		return ok && time.Since(at.(time.Time)) < shunTime
+	})
+	if len(dirs) == 0 {
+		return errors.New("every directory has spoiled a transfer")
+	}
+	t.dir, t.sums = dirs[rand.IntN(len(dirs))], make([]uint64, (t.size+step-1)/step)
+	f, err := t.budget.scratch.Create(t.dir)
 	if err != nil {
 		return err
 	}
 	if t.receiving {
-		_, err = f.Write(t.buffer.Bytes[:t.done])
+		err = t.keep(f, t.buffer.Bytes[:t.done], 0)
 	} else {
-		_, err = f.WriteAt(t.buffer.Bytes[t.done:], t.done)
+		err = t.keep(f, t.buffer.Bytes[t.done:], t.done)
 	}
 	if err != nil {
 		return errors.Join(err, f.Close())
@@ -214,6 +230,30 @@ func (t *transfer) spill() error {
 	t.file = f
 	t.release()
 	return nil
+}
+
+// keep writes whole steps to a file, and notes their checksums.
+func (t *transfer) keep(f disk.ScratchFile, data []byte, at int64) error {
+	for i := 0; i < len(data); i += step {
+		t.sums[(at+int64(i))/step] = xxh3.Hash(data[i:min(i+step, len(data))])
+	}
+	_, err := f.WriteAt(data, at)
+	return fileFailed(err)
+}
+
+// readBack reads whole steps from the file, and checks that they are what it was given.
+func (t *transfer) readBack(data []byte, at int64) error {
+	_, err := t.file.ReadAt(data, at)
+	for i := 0; i < len(data) && err == nil; i += step {
+		if t.sums[(at+int64(i))/step] != xxh3.Hash(data[i:min(i+step, len(data))]) {
+			err = fmt.Errorf("the disk of %s gave back other bytes", t.dir)
+		}
+	}
+	if err != nil {
+		slog.Warn("a disk has spoiled a slow transfer, which must be repeated", "directory", t.dir, "error", err)
+		t.budget.spoiled.Store(t.dir, time.Now())
+	}
+	return fileFailed(err)
 }
 
 func fileFailed(err error) error {

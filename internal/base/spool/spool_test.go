@@ -6,10 +6,12 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
@@ -65,6 +67,54 @@ func TestWrongLengthsAreRefused(t *testing.T) {
 		err := NewBudget(10, nil, nil).Receive(t.Context(), "it", step+1, bytes.NewReader(make([]byte, n)), nil)
 		if !errors.Is(err, errs.Invalid) {
 			t.Errorf("%d bytes gave %v", n, err)
+		}
+	}
+}
+
+// rottingFile flips a bit of whatever is read from it. It calls written after each write.
+type rottingFile struct {
+	disk.ScratchFile
+	written func()
+}
+
+func (f rottingFile) WriteAt(p []byte, at int64) (int, error) {
+	defer f.written()
+	return f.ScratchFile.WriteAt(p, at)
+}
+
+func (f rottingFile) ReadAt(p []byte, at int64) (int, error) {
+	n, err := f.ScratchFile.ReadAt(p, at)
+	p[len(p)-1] ^= 1
+	return n, err
+}
+
+// stalled is a client that does nothing until its channel is closed.
+type stalled struct {
+	io.ReadWriter
+	until chan struct{}
+}
+
+func (s stalled) Read(p []byte) (int, error)  { <-s.until; return s.ReadWriter.Read(p) }
+func (s stalled) Write(p []byte) (int, error) { <-s.until; return s.ReadWriter.Write(p) }
+
+func TestBytesThatADiskSpoilsAreNeverPassedOn(t *testing.T) {
+	const size = 3*step + 5
+	for _, receiving := range []bool{true, false} {
+		var held bytes.Buffer
+		client := stalled{&held, make(chan struct{})}
+		b := NewBudget(size, []string{t.TempDir()}, func(dir string) (disk.ScratchFile, error) {
+			f, err := disk.Scratch(nil).Create(dir)
+			return rottingFile{f, sync.OnceFunc(func() { close(client.until) })}, err
+		})
+		var err error
+		if receiving {
+			held.Write(make([]byte, size))
+			err = b.Receive(t.Context(), "it", size, client, func([]byte) error { return nil })
+		} else {
+			_, err = b.Send(t.Context(), size, func(room []byte) error { clear(room); return nil }, client)
+		}
+		if !errors.Is(err, errs.Unavailable) || slices.Contains(held.Bytes(), 1) {
+			t.Errorf("receiving is %t, and the error is %v", receiving, err)
 		}
 	}
 }

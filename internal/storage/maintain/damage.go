@@ -13,12 +13,17 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// mendDamage restores the files that a read here found missing or rotten. One that has merely moved is needed by nothing.
-func (k *Keeper) mendDamage(ctx context.Context) (failure error) {
+// MendDamage restores the files that a read here found missing or rotten. One that has merely moved is needed by nothing.
+func (k *Keeper) MendDamage(ctx context.Context) (failure error) {
+	var fresh []segment.Name
 	for _, name := range k.files.TakeDamaged(ownersAtOnce) {
 		if at, ok := k.hopeless.Get(name); !ok || time.Since(at) > version.TermPaces*k.versions.Pace {
 			k.damaged.add(name)
+			fresh = append(fresh, name)
 		}
+	}
+	for _, seg := range k.files.Local() {
+		seg.ScrubLinks(ctx, fresh)
 	}
 	byOwner := map[uint64]map[segment.Name]bool{}
 	for _, name := range k.damaged.take(ownersAtOnce) {

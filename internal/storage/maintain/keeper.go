@@ -114,7 +114,7 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 	}
 	every("releasing pins", s.ReleasePins)
 	every("watching disks", (&diskWatch{Keeper: k, announce: true}).step)
-	every("mending damaged files", k.mendDamage)
+	every("mending damaged files", k.MendDamage)
 	every("sorting files after a restore", (&sorter{Keeper: k}).step)
 	// Every busy node may ask the catalog at each step of these, so on a large cluster they are rarer.
 	// Every node of every job collects, so together they then ask no more often on 1,000 nodes than on 75.

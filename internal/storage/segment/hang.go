@@ -8,10 +8,28 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
-// Probe notices a disk that has vanished, filled, emptied, hung or come back. On a
-// healthy disk it does no I/O. It reports whether a failed disk has returned,
-// perhaps without its files. It waits for a hung disk only once. Calls must not overlap.
+const (
+	// trialGap is the time between trial writes.
+	trialGap = 5 * time.Second
+	// writeHangLimit is how long a disk may sync nothing at all, with a trial under way, before it counts as hung.
+	writeHangLimit = 20 * time.Second
+)
+
+// trial is a small synced write. It finds a disk that takes no writes, while the kernel still answers for it from memory.
+type trial struct {
+	ended  chan struct{} // nil if none is under way
+	looked time.Time     // when it began, or was last looked at
+	syncs  int64         // those of the directory that had begun by then
+	waited time.Duration
+}
+
+// Probe notices a disk that has vanished, filled, emptied, hung or come back. It reports whether a
+// failed disk has returned, perhaps without its files. It waits for a hung disk only once. Calls must not overlap.
 func (s *Segment) Probe() (returned bool) {
+	if s.writesHang() {
+		s.setHung(true)
+		return false
+	}
 	if s.probing == nil {
 		done := make(chan bool, 1)
 		s.probing, s.probeDue = done, time.Now().Add(disk.HangLimit)
@@ -26,6 +44,51 @@ func (s *Segment) Probe() (returned bool) {
 	s.probing = nil
 	s.setHung(false)
 	return returned
+}
+
+// writesHang begins a trial if one is due, and reports whether the one under way is overdue. A disk that is only busy still ends others' syncs.
+func (s *Segment) writesHang() bool {
+	t, syncs := &s.trial, s.names.begun.Load()
+	select {
+	case <-t.ended:
+		t.ended = nil
+	default:
+	}
+	switch {
+	case t.ended == nil && time.Since(t.looked) > trialGap:
+		*t = trial{ended: make(chan struct{}), looked: time.Now(), syncs: syncs}
+		go s.tryWrite(t.ended)
+	case t.ended != nil && t.waited <= writeHangLimit:
+		t.waited += min(time.Since(t.looked), disk.HangLimit) // a longer step is a pause of this process
+		if syncs != t.syncs {
+			t.waited = 0
+		}
+		t.looked, t.syncs = time.Now(), syncs
+	}
+	return t.ended != nil && t.waited > writeHangLimit
+}
+
+// tryWrite rewrites a small file in each directory, in place, so that it needs no room.
+func (s *Segment) tryWrite(ended chan struct{}) {
+	defer close(ended)
+	if s.Status().Failure != nil {
+		return
+	}
+	rewrite := func(d Disk, name string) error { return d.Patch(name, int64(len(magic1)), []byte(magic1), 0) }
+	if err := rewrite(s.disk, s.probeName()); !noSpace(err) {
+		_ = s.writeFailed(err) // it shows in Status
+	}
+	for _, d := range s.olderDirs() {
+		_ = rewrite(d, s.marker()) // it takes no new files, and need only not hang
+	}
+}
+
+// Awake returns a context that also ends once the disk is found hung.
+func (s *Segment) Awake(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	awake := s.whileAwake()
+	stop := context.AfterFunc(awake, func() { cancel(context.Cause(awake)) })
+	return ctx, func() { stop(); cancel(nil) }
 }
 
 // setHung records whether a probe is overdue. A disk that wakes stays failed until it is mounted again.

@@ -88,3 +88,61 @@ func TestASegmentInTwoDirectoriesHasTheFilesOfBoth(t *testing.T) {
 		t.Errorf("%d files are left, or a segment with no directory works", left)
 	}
 }
+
+// frozenDisk blocks its writes in place as a hangingDisk does its other calls.
+type frozenDisk struct {
+	segment.Disk
+	gate *hangingDisk
+}
+
+func (d frozenDisk) Patch(name string, size int64, data []byte, at int64) error {
+	d.gate.wait()
+	return d.Disk.Patch(name, size, data, at)
+}
+
+func TestADiskWhoseWritesHangFailsButABusyOneDoesNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := &hangingDisk{wake: make(chan struct{})}
+		s := open(frozenDisk{segment.Dir(t.TempDir()), gate})
+		failsWithin := func(ticks int, each func(tick int)) bool {
+			for tick := range ticks {
+				time.Sleep(2 * time.Second)
+				if each(tick); s.Probe() || s.Status().Failure != nil {
+					return true
+				}
+			}
+			return false
+		}
+		gate.hung.Store(true)
+		if failsWithin(30, func(tick int) { _ = write(t, s, segment.Name{Serial: uint64(tick)}, noise(10)) }) {
+			t.Fatalf("while it ends other writes, it is %+v", s.Status())
+		}
+		repairing, cancel := s.Awake(t.Context())
+		defer cancel()
+		if !failsWithin(15, func(int) {}) {
+			t.Fatal("it has not failed")
+		}
+		<-repairing.Done()
+		close(gate.wake)
+		if synctest.Wait(); !s.Probe() || !s.Has(segment.Name{}, 10) {
+			t.Errorf("awake, it is %+v", s.Status())
+		}
+	})
+}
+
+func TestASegmentNoticesTheLossOfItsOlderDirectory(t *testing.T) {
+	newer, older := t.TempDir(), t.TempDir()
+	if err := write(t, open(segment.Dir(older)), segment.Name{Owner: 1}, noise(10)); err != nil {
+		t.Fatal(err)
+	}
+	s := open(segment.Union(segment.Dir(newer), segment.Dir(older)))
+	if len(s.Owners()) != 1 || s.Probe() {
+		t.Fatalf("at first it is %+v", s.Status())
+	}
+	if err := os.RemoveAll(older); err != nil {
+		t.Fatal(err)
+	}
+	if !s.Probe() || len(s.Owners()) != 0 || s.Probe() || s.Status().Failure != nil {
+		t.Errorf("it did not ask once for an audit, or is %+v", s.Status())
+	}
+}

@@ -29,10 +29,10 @@ const (
 
 // index notes a file that is whole and sound.
 func (s *Segment) index(name Name, size int64) {
+	s.clearRotten(name)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.changed[name] = size
-	delete(s.rotten, name)
 }
 
 // doubt has a file taken out of the index if it is not on the disk.
@@ -44,10 +44,10 @@ func (s *Segment) doubt(name Name) {
 
 // forget notes a file that is gone.
 func (s *Segment) forget(name Name) {
+	s.clearRotten(name)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.changed[name] = gone
-	delete(s.rotten, name)
 }
 
 // settle brings the index up to date.
@@ -165,6 +165,7 @@ func (s *Segment) compare(db *database) error {
 	walkErr := s.disk.Walk("", func(text string) {
 		var name Name
 		if name.UnmarshalText([]byte(text)) != nil {
+			s.recallRotten(text)
 			if strings.HasPrefix(text, probePrefix) && !strings.HasPrefix(text, s.probeName()) {
 				_ = s.disk.Remove(text) // the next mount tries again
 			}

@@ -39,9 +39,11 @@ func (s *Segment) link(from, to Name) error {
 		return s.readFailed(to, err)
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.changed[to] = size; s.rotten[from] {
-		s.rotten[to] = true
+	s.changed[to] = size
+	rotten := s.rotten[from]
+	s.mu.Unlock()
+	if rotten {
+		s.noteRotten(to)
 	}
 	return nil
 }

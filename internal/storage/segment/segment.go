@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -48,6 +49,7 @@ type Segment struct {
 	// probing has the outcome of the probe under way, if there is one.
 	probing  chan bool
 	probeDue time.Time
+	trial    trial
 
 	mending sync.Map // the names that mendSoon has in hand
 
@@ -66,6 +68,7 @@ type Segment struct {
 
 	mu        sync.Mutex
 	probe     string // the file that Probe looks for
+	older     []Disk // the other directories that worked at the last mount
 	indexed   bool   // the index has been, or is being, compared with the disk since the last mount
 	comparing bool
 	totals    totals         // changed only with both locks held
@@ -90,14 +93,14 @@ func Open(id int, disk Disk, damaged func(Name)) *Segment {
 	s := &Segment{ID: id, disk: disk, damaged: damaged, totals: newTotals(), changed: map[Name]int64{}, rotten: map[Name]bool{}}
 	s.names.ioLock, s.indexing.ioLock = make(ioLock, 1), make(ioLock, 1)
 	s.awake, s.hang = context.WithCancelCause(context.Background())
-	s.failure = errors.New("it is not mounted")
+	s.failure, s.trial.looked = errors.New("it is not mounted"), time.Now()
 	s.Probe()
 	return s
 }
 
 // mount proves that the disk is this segment's, and takes writes. It lists only a directory that is new to the segment.
 func (s *Segment) mount() (probe string, err error) {
-	marker := markerPrefix + strconv.Itoa(s.ID)
+	marker := s.marker()
 	for i, d := range directories(s.disk) {
 		if _, err := d.Size(marker); err == nil || i > 0 && !errors.Is(err, fs.ErrNotExist) {
 			continue
@@ -130,6 +133,22 @@ func (s *Segment) mount() (probe string, err error) {
 	return probe, err
 }
 
+func (s *Segment) marker() string { return markerPrefix + strconv.Itoa(s.ID) }
+
+// answering returns those of some of the segment's directories that are in their places.
+func (s *Segment) answering(dirs []Disk) []Disk {
+	return slices.DeleteFunc(slices.Clone(dirs), func(d Disk) bool {
+		_, err := d.Size(s.marker())
+		return err != nil && !shortage(err)
+	})
+}
+
+func (s *Segment) olderDirs() []Disk {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.older
+}
+
 func (s *Segment) probeName() string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -153,16 +172,19 @@ func touch(d Disk, name string) error {
 
 // examine is Probe without its time limit.
 func (s *Segment) examine() (returned bool) {
-	failed, probe := s.Status().Failure != nil, s.probeName()
+	probe, older := s.probeName(), s.olderDirs()
+	// Without one of its older directories the segment works on, but is mounted again, since it has lost their files.
+	failed := s.Status().Failure != nil || len(s.answering(older)) < len(older)
 	var err error
 	if failed {
 		probe, err = s.mount()
+		older = s.answering(directories(s.disk)[1:])
 	} else {
 		_, err = s.disk.Size(probe)
 	}
 	s.mu.Lock()
 	if failed || err != nil {
-		s.failure, s.sorting, s.probe, s.indexed = err, nil, probe, false
+		s.failure, s.sorting, s.probe, s.older, s.indexed = err, nil, probe, older, false
 	}
 	s.mu.Unlock()
 	if settled := s.settleSoon(); failed && err == nil {
@@ -222,10 +244,7 @@ func (s *Segment) readFailed(name Name, err error) error {
 		s.damaged(name)
 		return errs.NotFound.Errorf("segment %d lacks file %s", s.ID, name)
 	}
-	s.mu.Lock()
-	s.rotten[name] = true
-	s.mu.Unlock()
-	s.damaged(name)
+	s.noteRotten(name)
 	return errs.Corrupt.Errorf("file %s on segment %d is damaged: %w", name, s.ID, err)
 }
 
