@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -166,7 +165,7 @@ func (s *Segment) compare(db *database) error {
 		var name Name
 		if name.UnmarshalText([]byte(text)) != nil {
 			s.recallRotten(text)
-			if strings.HasPrefix(text, probePrefix) && !strings.HasPrefix(text, s.probeName()) {
+			if s.leftOver(text) {
 				_ = s.disk.Remove(text) // the next mount tries again
 			}
 		} else if i, ok := slices.BinarySearch(known, hash(name)); ok {

@@ -51,7 +51,9 @@ type Segment struct {
 	probeDue time.Time
 	trial    trial
 
-	mending sync.Map // the names that mendSoon has in hand
+	mending    sync.Map // the names that mendSoon has in hand
+	unfinished sync.Map // of path to *claim: the files that are being written
+	renaming   ioLock   // held while a path changes hands
 
 	names struct {
 		ioLock                // held during a sync of the directory
@@ -68,6 +70,7 @@ type Segment struct {
 
 	mu        sync.Mutex
 	probe     string // the file that Probe looks for
+	nextProbe string // that of the mount under way, or else of the last
 	older     []Disk // the other directories that worked at the last mount
 	indexed   bool   // the index has been, or is being, compared with the disk since the last mount
 	comparing bool
@@ -91,7 +94,7 @@ func (l ioLock) Unlock() { <-l }
 // used gives a failed segment, so that the node's other segments work on. damaged must not block.
 func Open(id int, disk Disk, damaged func(Name)) *Segment {
 	s := &Segment{ID: id, disk: disk, damaged: damaged, totals: newTotals(), changed: map[Name]int64{}, rotten: map[Name]bool{}}
-	s.names.ioLock, s.indexing.ioLock = make(ioLock, 1), make(ioLock, 1)
+	s.names.ioLock, s.indexing.ioLock, s.renaming = make(ioLock, 1), make(ioLock, 1), make(ioLock, 1)
 	s.awake, s.hang = context.WithCancelCause(context.Background())
 	s.failure, s.trial.looked = errors.New("it is not mounted"), time.Now()
 	s.Probe()
@@ -127,6 +130,9 @@ func (s *Segment) mount() (probe string, err error) {
 		}
 	}
 	probe = probePrefix + "-" + rand.Text()
+	s.mu.Lock()
+	s.nextProbe = probe
+	s.mu.Unlock()
 	if err = touch(s.disk, probe); noSpace(err) {
 		return marker, nil
 	}
@@ -153,6 +159,13 @@ func (s *Segment) probeName() string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.probe
+}
+
+// leftOver reports whether an entry of the directory is a probe or a draft of an earlier mount.
+func (s *Segment) leftOver(entry string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return strings.HasPrefix(entry, probePrefix) && !strings.HasPrefix(entry, s.probe) && entry != s.nextProbe
 }
 
 // touch makes a small file durably. Only its name matters if the disk is full.
@@ -256,6 +269,9 @@ func (s *Segment) Has(name Name, size int64) bool { return s.Check(name, size) =
 func (s *Segment) Check(name Name, size int64) error {
 	err := s.unlessHung(func() error {
 		stored, err := s.disk.Size(name.String())
+		if s.isUnfinished(name) {
+			return fs.ErrNotExist
+		}
 		if err == nil && stored != layout(size).storedSize() && stored != layout(size).version1Size() {
 			return io.ErrUnexpectedEOF
 		}
@@ -301,7 +317,10 @@ func (s *Segment) dataSize(path string) (int64, error) {
 // is collected again. It queues with jobs, so that it keeps up with them.
 func (s *Segment) Remove(ctx context.Context, name Name) error {
 	err := s.unlessHung(func() error {
-		return s.queue.do(ctx, Job, func() error { return s.disk.Remove(name.String()) })
+		return s.queue.do(ctx, Job, func() error {
+			s.unfinished.Delete(name.String())
+			return s.disk.Remove(name.String())
+		})
 	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

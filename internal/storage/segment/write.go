@@ -52,7 +52,7 @@ func (s *Segment) Replace(ctx context.Context, c Class, name Name, size int64, r
 	if err := s.create(ctx, c, draft, name, contents{r, layout(size), false}); err != nil {
 		return err
 	}
-	if err := s.disk.Move(draft, name.String()); err != nil {
+	if err := s.takePath(draft, name.String()); err != nil {
 		_ = s.disk.Remove(draft) // else the next mount does
 		return s.writeFailed(err)
 	}
@@ -76,11 +76,12 @@ func (s *Segment) create(ctx context.Context, c Class, path string, name Name, i
 	} else if err != nil {
 		return s.writeFailed(err)
 	}
+	claim := s.claimPath(path)
 	named := make(chan error, 1) // the name becomes durable while the data is written
 	go func() { named <- s.syncNames(failures) }()
 	err = s.fill(ctx, max(c, Interactive), f, name, in)
-	if err = cmp.Or(err, <-named, s.writeFailed(f.Close())); err != nil {
-		_ = s.disk.Remove(path) // else it is collected after the next start
+	err = cmp.Or(err, <-named, s.writeFailed(f.Close()))
+	if s.endClaim(claim, err != nil); err != nil {
 		s.doubt(name)
 	}
 	return err
