@@ -63,7 +63,7 @@ type member struct {
 	draft *catalogtest.Memory // a founder's
 	group *group              // nil until its port is open
 	state recovery.MemberState
-	// led ends when it loses its leader.
+	// led ends when it loses its leader, and is then nil.
 	led  context.Context
 	lose context.CancelFunc
 }
@@ -207,17 +207,22 @@ func (m *member) end() {
 }
 
 func (m *member) setLed(led bool) {
-	if led == m.state.Leaderless.IsZero() {
-		return
-	}
-	if led {
+	was, own := m.state, m.group.index(m.spec.ID)
+	m.state.Learner = own >= 0 && m.group.Replicas[own].Learner
+	switch {
+	case led && m.led == nil:
 		m.state.Leaderless, m.state.HasLog = time.Time{}, true
 		m.led, m.lose = context.WithCancel(m.life)
-	} else {
-		m.state.Leaderless = time.Now()
+	case !led && m.led != nil:
 		m.lose()
+		m.led = nil
 	}
-	go m.changed()
+	if !led && !m.state.Learner && m.state.Leaderless.IsZero() { // a learner has no election timer
+		m.state.Leaderless = time.Now()
+	}
+	if m.state != was {
+		go m.changed()
+	}
 }
 
 const heartbeat = 50 * time.Millisecond
@@ -271,7 +276,7 @@ func (r *raft) replicate(g *group) {
 func (m *member) whileLed(do func() error) error {
 	m.raft.mu.Lock()
 	defer m.raft.mu.Unlock()
-	if m.raft.replicate(m.group); m.state.Ended || !m.state.Leaderless.IsZero() {
+	if m.raft.replicate(m.group); m.state.Ended || m.led == nil {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	leader := m.group.leader

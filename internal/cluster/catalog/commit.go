@@ -147,7 +147,6 @@ func (c *Catalog) commit(ctx context.Context, conds []Cond, ops []Op) (int64, er
 	token := rand.Text()
 	applied, refused := "+"+token, "-"+token
 	inner := &pb.TxnRequest{
-		Success: []*pb.RequestOp{Put(slot.key, []byte(applied)).request()},
 		Failure: []*pb.RequestOp{Put(slot.key, []byte(refused)).request()},
 	}
 	for _, cond := range conds {
@@ -156,6 +155,8 @@ func (c *Catalog) commit(ctx context.Context, conds []Cond, ops []Op) (int64, er
 	for _, op := range ops {
 		inner.Success = append(inner.Success, op.request())
 	}
+	// The slot comes last, so a member's database that has it has the whole commit.
+	inner.Success = append(inner.Success, Put(slot.key, []byte(applied)).request())
 	marked := ctx
 	if slices.ContainsFunc(ops, func(op Op) bool { return op.ifRoom }) {
 		marked = metadata.AppendToOutgoingContext(marked, GrowsHeader, "1")

@@ -58,6 +58,9 @@ type child struct {
 	conns *connTable
 	// opened is closed when a founder may open.
 	opened chan struct{}
+	// hasLog is set once its files have been verified, and count.
+	hasLog atomic.Bool
+	guard  *guard
 	// These are set once the member has its port.
 	server atomic.Pointer[etcdserver.EtcdServer]
 	port   net.Listener
@@ -75,6 +78,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	c.conns = newConnTable(id, c.Timeouts.Dial)
 	c.conns.withdraw(c.Withdrawn)
 	go c.obey(stdin)
+	go c.keepReporting()
 
 	var server *etcdserver.EtcdServer
 	if c.Founder {
@@ -98,15 +102,25 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	clients, peers := c.conns.split(c.port)
 	failed := make(chan error)
 	go func() {
-		failed <- Clients(server, quota, grpc.InTapHandle(refuseOtherReleases)).Serve(callers.on(clients))
+		failed <- Clients(server, quota, append(c.guard.screen(), grpc.InTapHandle(refuseOtherReleases))...).Serve(callers.on(clients))
 	}()
 	// etcd's calls have no timeout, so a connection that it kept from before a cut would hold one up long after.
-	raft := &http.Server{Handler: peerHandler(server), IdleTimeout: time.Second, ReadHeaderTimeout: c.conns.handshake}
+	raft := &http.Server{Handler: peerHandler(server, c.guard), IdleTimeout: time.Second, ReadHeaderTimeout: c.conns.handshake}
 	go func() { failed <- raft.Serve(callers.on(peers)) }()
 	go skipBacklogs(server)
 	go defragment(server)
-	go keepScrubbing(server)
-	go reportOn(server)
+	go c.guard.keepTally()
+	go c.guard.keepScrubbing()
+	go func() {
+		others := newComparer(c.guard, id.Client(trust.AnyNode))
+		if !c.Founder {
+			others.awaitAgreement()
+			if err := c.prove(); err != nil {
+				failed <- err
+			}
+		}
+		others.keepComparing()
+	}()
 	select {
 	case err := <-failed:
 		return exitInnocent, err
@@ -133,16 +147,22 @@ func (c *child) obey(stdin *json.Decoder) {
 	os.Exit(0) // if the node has died, its member goes with it
 }
 
-// reportOn tells the node whenever the member gains or loses a leader, and when it has a log.
-func reportOn(s *etcdserver.EtcdServer) {
-	for last := (report{}); ; {
-		changed, wait := s.LeaderChanged(), tick
-		// An empty member has no cluster version until it has synced a snapshot, and read it.
-		if now := (report{HasLeader: s.Leader() != 0, HasLog: s.ClusterVersion() != nil}); now != last {
-			last = now
+// keepReporting tells the node how the member stands, and so that it lives. It never waits for the disk.
+func (c *child) keepReporting() {
+	var last report
+	for said := time.Now(); ; {
+		now, wait := report{HasLog: c.hasLog.Load()}, tick
+		var changed <-chan struct{}
+		if s := c.server.Load(); s != nil {
+			changed = s.LeaderChanged()
+			self := s.Cluster().Member(s.MemberID())
+			now.HasLeader, now.Learner = s.Leader() != 0, self == nil || self.IsLearner
+		}
+		if now != last || time.Since(said) > c.Timeouts.Election/2 {
+			last, said = now, time.Now()
 			say(now)
 		}
-		if !last.HasLog {
+		if !now.HasLog {
 			wait = tick / 10
 		}
 		select {

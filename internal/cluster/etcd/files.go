@@ -2,10 +2,10 @@ package etcd
 
 import (
 	"errors"
-	"io"
-	"os"
 	"path/filepath"
+	"slices"
 
+	"go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/recovery"
@@ -48,7 +49,7 @@ func newDraft(dir, database string) (*draft, error) {
 	}
 	path := datadir.ToBackendFileName(dir)
 	if database != "" {
-		if err := copyFile(database, path); err != nil {
+		if err := copyDatabase(database, path); err != nil {
 			return nil, err
 		}
 	}
@@ -57,19 +58,34 @@ func newDraft(dir, database string) (*draft, error) {
 	return d, nil
 }
 
-// copyFile leaves the syncing to the database's next commit.
-func copyFile(from, to string) error {
-	in, err := os.Open(from)
+// copyDatabase copies the records and not the pages, so that no rot in the file's structure is handed on.
+// It leaves the syncing to the database's next commit.
+func copyDatabase(from, to string) error {
+	const bytesPerCommit = 16 << 20
+	in, err := bbolt.Open(from, 0, &bbolt.Options{ReadOnly: true})
 	if err != nil {
 		return err
 	}
 	defer in.Close()
-	out, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err := in.View(checkTree); err != nil {
+		return err
+	}
+	out, err := bbolt.Open(to, 0o600, &bbolt.Options{NoSync: true, NoGrowSync: true, NoFreelistSync: true})
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(out, in)
-	return errors.Join(err, out.Close())
+	return errors.Join(bbolt.Compact(out, in, bytesPerCommit), out.Close())
+}
+
+// checkTree fails if rot has made a loop of the pages, in which a cursor would take all the memory. It may do so by overflowing the stack.
+func checkTree(tx *bbolt.Tx) error {
+	tx.Cursor().Bucket().Stats()
+	return tx.ForEach(func(name []byte, b *bbolt.Bucket) error {
+		if s := b.Stats(); s.BucketN != 1 || s.LeafPageN == 0 && s.InlineBucketInuse == 0 {
+			return errs.Corrupt.Errorf("bucket %.20q of the catalog's database is corrupt", name)
+		}
+		return nil
+	})
 }
 
 // finish writes the membership and the log. The incarnation is Raft's cluster id, so incarnations never mix.
@@ -109,7 +125,8 @@ func (d *draft) finish(c recovery.Cluster, self uint64, founder bool) (last uint
 	if err != nil {
 		return 0, err
 	}
-	if founder {
+	// The files of an empty voter count at once, since a commit may rest on them. Nothing rests on a learner's.
+	if founder || slices.ContainsFunc(c.Replicas, func(r recovery.Replica) bool { return r.ID == self && r.Learner }) {
 		if err := disk.WriteFile(filepath.Join(d.dir, unprovenFile), nil); err != nil {
 			return 0, err
 		}

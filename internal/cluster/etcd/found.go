@@ -10,8 +10,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
-	"go.etcd.io/etcd/server/v3/storage/schema"
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
@@ -29,7 +27,11 @@ func (c *child) join() (*etcdserver.EtcdServer, error) {
 	if _, err := d.finish(c.Cluster, c.ID, false); err != nil {
 		return nil, err
 	}
-	return c.start(c.Dir)
+	s, err := c.start(c.Dir)
+	if err == nil {
+		c.guard = newGuard(s)
+	}
+	return s, err
 }
 
 // found starts the first member of an incarnation, and returns once the node has agreed that its files count.
@@ -48,12 +50,20 @@ func (c *child) found() (*etcdserver.EtcdServer, error) {
 		return nil, err
 	}
 	roster, err := readRoster(s)
-	if err = errors.Join(err, scrub(s)); err != nil {
+	if err != nil {
 		return nil, err
 	}
+	c.guard = newGuard(s)
 	say(report{Applied: &roster})
 	<-c.opened
-	return s, errors.Join(os.Remove(filepath.Join(c.Dir, unprovenFile)), disk.SyncDir(c.Dir))
+	return s, c.prove()
+}
+
+// prove makes the member's files count.
+func (c *child) prove() error {
+	err := errors.Join(os.RemoveAll(filepath.Join(c.Dir, unprovenFile)), disk.SyncDir(c.Dir))
+	c.hasLog.Store(err == nil)
+	return err
 }
 
 // copyLog drafts a copy of the source, with every entry that its database lacks. Any of those may have been acknowledged.
@@ -67,23 +77,8 @@ func (c *child) copyLog(dir string) (d *draft, err error) {
 	if d, err = newDraft(dir, source.database); err != nil {
 		return nil, err
 	}
-	d.db.ForceCommit()
-	index, term := schema.ReadConsistentIndex(d.db.ReadTx())
-	if index < source.start {
-		return nil, errs.Corrupt.Errorf("the database in %s is older than the beginning of its log", c.Source)
-	}
-	for _, e := range source.entries {
-		// The database may have been synced before the log. Entries of an earlier term than it has were then being overwritten.
-		if e.GetIndex() <= index || e.GetTerm() < term || e.GetType() != raftpb.EntryNormal {
-			continue
-		}
-		var req pb.InternalRaftRequest
-		if err := proto.Unmarshal(e.Data, &req); err != nil {
-			return nil, err
-		}
-		if req.ClusterMemberAttrSet == nil { // that would be about a member that is gone
-			d.tail = append(d.tail, e.Data)
-		}
+	if d.tail, err = source.unapplied(d.db, c.Restore == nil); err != nil {
+		return nil, errs.Corrupt.Errorf("the database in %s is corrupt: %w", c.Source, errors.Join(err, d.db.Close()))
 	}
 	return d, d.putIfAbsent(catalog.RosterKey, c.Roster)
 }
@@ -120,7 +115,7 @@ func readRoster(s *etcdserver.EtcdServer) (r recovery.Roster, err error) {
 	if err != nil {
 		return r, err
 	}
-	if mustBeIntact(got.Kvs); len(got.Kvs) == 0 {
+	if len(got.Kvs) == 0 {
 		return r, errs.Corrupt.Errorf("the catalog has no roster")
 	}
 	return r, json.Unmarshal(catalog.Unseal(got.Kvs[0].Value), &r)

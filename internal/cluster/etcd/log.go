@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
-// unprovenFile is in a founder's directory until its files may count.
+// unprovenFile is in a founder's or a learner's directory until its files may count.
 const unprovenFile = "unproven"
 
 // Log is the Raft log of a member that has stopped.
@@ -23,9 +23,9 @@ type Log struct {
 	Term, Index uint64
 
 	// entries follow the snapshot at index start, which is in the file database.
-	start    uint64
-	entries  []*raftpb.Entry
-	database string
+	start, startTerm uint64
+	entries          []*raftpb.Entry
+	database         string
 }
 
 // ReadLog reads the log in dir. It returns fs.ErrNotExist if the files do not count as one.
@@ -50,7 +50,7 @@ func ReadLog(dir string) (Log, error) {
 		return Log{}, err
 	}
 	defer w.Close()
-	l := Log{Term: start.GetTerm(), Index: start.GetIndex(), start: start.GetIndex()}
+	l := Log{Term: start.GetTerm(), Index: start.GetIndex(), start: start.GetIndex(), startTerm: start.GetTerm()}
 	if _, _, l.entries, err = w.ReadAll(); err != nil {
 		return Log{}, err
 	}

@@ -12,13 +12,17 @@ import (
 
 // peerHandler serves Raft's calls. etcd answers 403 to a message for another id, at which the sender stops as if it had
 // been removed. But the sender may only be late to learn that this address has a new member, so it is told to try later.
-func peerHandler(s *etcdserver.EtcdServer) http.Handler {
+func peerHandler(s *etcdserver.EtcdServer, tallies http.Handler) http.Handler {
 	peers := etcdhttp.NewPeerHandler(s.Logger(), s)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == rafthttp.RaftPrefix || r.URL.Path == rafthttp.RaftSnapshotPrefix {
-			w = neverForbids{w}
+		switch r.URL.Path {
+		case tallyPath:
+			tallies.ServeHTTP(w, r)
+		case rafthttp.RaftPrefix, rafthttp.RaftSnapshotPrefix:
+			peers.ServeHTTP(neverForbids{w}, r)
+		default:
+			peers.ServeHTTP(w, r)
 		}
-		peers.ServeHTTP(w, r)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -57,9 +58,9 @@ type order struct {
 	Open, Stop bool
 }
 
-// report is a line on the process's standard output.
+// report is a line on the process's standard output. There is one at each change, and at least one in each election timeout.
 type report struct {
-	HasLeader, HasLog bool
+	HasLeader, Learner, HasLog bool
 	// Applied is set once, by a founder.
 	Applied *recovery.Roster
 }
@@ -73,6 +74,8 @@ type Process struct {
 	cmd     *exec.Cmd
 	done    chan struct{}
 	applied chan recovery.Roster
+	// silence counts the election timeouts since its last report.
+	silence atomic.Int64
 
 	mu struct {
 		sync.Mutex
@@ -109,18 +112,21 @@ func Start(spec Spec, lock *os.File, changed func()) (*Process, error) {
 	p := &Process{cmd: cmd, done: make(chan struct{}), applied: make(chan recovery.Roster, 1)}
 	p.mu.orders, p.mu.state.Leaderless = json.NewEncoder(stdin), time.Now()
 	p.send(spec)
+	go p.awaitSilence(spec.Timeouts.Election, changed)
 	go func() {
 		var logging sync.WaitGroup
-		logging.Go(func() { relog(stderr, slog.Default()) })
+		var full bool
+		logging.Go(func() { full = relog(stderr, slog.Default()) })
 		for reports, r := json.NewDecoder(stdout), (report{}); reports.Decode(&r) == nil; r = (report{}) {
-			p.note(r)
-			changed()
+			if p.silence.Store(0); p.note(r) {
+				changed()
+			}
 		}
 		logging.Wait()
 		_ = cmd.Wait()                        // its status is read next
 		status := cmd.ProcessState.ExitCode() // -1 if it was killed
 		p.mu.Lock()
-		p.mu.state.Ended, p.mu.state.Damaged = true, status > 0 && status < exitInnocent
+		p.mu.state.Ended, p.mu.state.Damaged, p.mu.state.Full = true, status > 0 && status < exitInnocent && !full, full
 		p.mu.Unlock()
 		close(p.done)
 		changed()
@@ -128,18 +134,44 @@ func Start(spec Spec, lock *os.File, changed func()) (*Process, error) {
 	return p, nil
 }
 
-func (p *Process) note(r report) {
+// awaitSilence stops believing a member that has stopped reporting, and in the end kills it, so that the node starts another.
+// It counts ticks, so that a pause of the whole node does not count.
+func (p *Process) awaitSilence(election time.Duration, changed func()) {
+	const doubted = 4
+	for ticks := time.Tick(election); ; {
+		select {
+		case <-p.done:
+			return
+		case <-ticks:
+		}
+		switch silence := p.silence.Add(1); {
+		case silence == doubted:
+			state := p.State()
+			p.note(report{Learner: state.Learner, HasLog: state.HasLog})
+			changed()
+		case time.Duration(silence)*election > recovery.Timing(election).Hung():
+			slog.Warn("ending the catalog member on this node, which has stopped reporting")
+			_ = p.cmd.Process.Kill() // it may have ended just now
+			return
+		}
+	}
+}
+
+// note takes in a report, and returns whether the member's state has changed.
+func (p *Process) note(r report) bool {
 	if r.Applied != nil {
 		p.applied <- *r.Applied
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.mu.state.HasLog = r.HasLog
+	was := p.mu.state
+	p.mu.state.Learner, p.mu.state.HasLog = r.Learner, r.HasLog
 	if r.HasLeader {
 		p.mu.state.Leaderless = time.Time{}
 	} else if p.mu.state.Leaderless.IsZero() {
 		p.mu.state.Leaderless = time.Now()
 	}
+	return p.mu.state != was
 }
 
 func (p *Process) send(v any) {
@@ -166,6 +198,9 @@ func (p *Process) Applied(ctx context.Context) (recovery.Roster, error) {
 	}
 	if p.cmd.ProcessState.ExitCode() == exitOlder {
 		return recovery.Roster{}, errs.NotFound.Errorf("%w", errOlder)
+	}
+	if p.State().Full {
+		return recovery.Roster{}, errs.Unavailable.Errorf("its disk has no room for a copy of the catalog: free some, or start it with --data-dir on another disk")
 	}
 	return recovery.Roster{}, errs.Unavailable.Errorf("its member ended with %s: see the node's log", p.cmd.ProcessState)
 }

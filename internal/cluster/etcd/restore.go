@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,7 +9,10 @@ import (
 	"os"
 	"path/filepath"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
@@ -60,6 +64,29 @@ func (c *child) restore(dir string) (*draft, error) {
 	})
 }
 
+// records reads a member's own copy of every record, checking each.
+func records(s *etcdserver.EtcdServer) iter.Seq2[*mvccpb.KeyValue, error] {
+	const pageSize = 4096
+	return func(yield func(*mvccpb.KeyValue, error) bool) {
+		for from := []byte{0}; ; {
+			page, _, err := txn.Range(context.Background(), s.Logger(), s.KV(), &pb.RangeRequest{Key: from, RangeEnd: []byte{0}, Limit: pageSize}, false)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, kv := range page.Kvs {
+				if mustBeSealed(kv); !yield(kv, nil) {
+					return
+				}
+			}
+			if !page.More {
+				return
+			}
+			from = append(page.Kvs[len(page.Kvs)-1].Key, 0)
+		}
+	}
+}
+
 // rebuild writes a database of the entries. Revisions start after the incarnation, so none read before a restore can match one after it.
 func (c *child) rebuild(dir string, from iter.Seq2[catalog.Entry, error]) (*draft, error) {
 	d, err := newDraft(dir, "")
@@ -79,7 +106,7 @@ func (c *child) rebuild(dir string, from iter.Seq2[catalog.Entry, error]) (*draf
 		})
 		tx.LockOutsideApply()
 		defer tx.Unlock()
-		tx.UnsafeSeqPut(schema.Key, mvcc.RevToBytes(mvcc.Revision{Main: rev}, mvcc.NewRevBytes()), record)
+		tx.UnsafeSeqPut(schema.Key, placeOf(rev, 0), record)
 		return err
 	}
 	for e, err := range c.Restored(from) {

@@ -88,7 +88,7 @@ func Clients(s *etcdserver.EtcdServer, quota int64, more ...grpc.ServerOption) *
 		}
 		resp, err := answer(ctx, s, req, handle)
 		if err == nil {
-			inspect(req, resp)
+			inspect(s.KV(), req, resp)
 		}
 		return resp, err
 	}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
@@ -25,15 +26,18 @@ func serverLog() *zap.Logger {
 
 // relog passes a member's standard error on to the node's log, a record for each line. Our own code,
 // etcd, gRPC and the runtime's panics all write there, each in its own way, and etcd repeats keys.
-func relog(stderr io.Reader, log *slog.Logger) {
+//
+// It reports whether the disk was full. etcd dies of that as it does of rot, and only these lines tell the two apart.
+func relog(stderr io.Reader, log *slog.Logger) (full bool) {
 	for lines := bufio.NewReader(stderr); ; {
 		line, err := lines.ReadString('\n')
 		if line = strings.TrimSpace(line); line != "" {
+			full = full || strings.Contains(line, syscall.ENOSPC.Error()) || strings.Contains(line, syscall.EDQUOT.Error())
 			level, message, details := parseLine(line)
 			log.LogAttrs(context.Background(), level, message, slog.String("process", "catalog"), slog.GroupAttrs("details", details...))
 		}
 		if err != nil {
-			return
+			return full
 		}
 	}
 }

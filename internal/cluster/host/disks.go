@@ -170,7 +170,7 @@ func (d *disks) start(spec etcd.Spec) (recovery.Member, error) {
 	return running, nil
 }
 
-// watch ends a member whose disk fails or hangs. etcd would wait on a hung disk for ever.
+// watch ends a member whose disk hangs, since etcd would wait for ever. If the node has another home, any failure is enough.
 func (d *disks) watch(p Process, h *home) {
 	for {
 		select {
@@ -178,7 +178,7 @@ func (d *disks) watch(p Process, h *home) {
 			return
 		case <-time.After(d.limit() / 4):
 		}
-		if err := h.do(d.limit(), func() error { return h.write(probeFile, nil) }); err != nil && len(d.homes) > 1 {
+		if err := h.do(d.limit(), func() error { return h.write(probeFile, nil) }); errors.Is(err, errHung) || err != nil && len(d.homes) > 1 {
 			d.leave(h, err)
 			p.Stop()
 			return
@@ -198,7 +198,7 @@ type runningMember struct {
 // Stop also gives up a home in which the member failed, as it does when the disk is full.
 func (m runningMember) Stop() {
 	m.Process.Stop()
-	if m.disks.promisedAt = nil; m.State().Damaged {
+	if m.disks.promisedAt = nil; m.State().Damaged || m.State().Full {
 		m.disks.leave(m.home, errors.New("it failed there"))
 	}
 }

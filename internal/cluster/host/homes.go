@@ -35,9 +35,11 @@ type home struct {
 	overdue atomic.Int32
 }
 
+var errHung = errors.New("does not answer")
+
 // within runs f, and gives up on it after a limit. f must share no variable with its caller.
 func within[T any](h *home, limit time.Duration, f func() (T, error)) (value T, err error) {
-	hung := fmt.Errorf("the disk of %s does not answer", h.dir)
+	hung := fmt.Errorf("the disk of %s %w", h.dir, errHung)
 	if h.overdue.Load() > 0 {
 		return value, hung
 	}

@@ -40,10 +40,12 @@ type Member interface {
 type MemberState struct {
 	// Leaderless is when it started or last knew a leader. It is zero while it knows one.
 	Leaderless time.Time
-	HasLog     bool
-	Ended      bool
-	// Damaged is set if it ended in a way that puts its files in doubt.
-	Damaged bool
+	// Learner is set until Raft lets it stand for election. A learner never forgets a leader, even one that has gone.
+	Learner bool
+	HasLog  bool
+	Ended   bool
+	// Damaged is set if it ended in a way that puts its files in doubt, and Full if it ended for lack of room.
+	Damaged, Full bool
 }
 
 // Network calls the methods of the same names on any node, this one included.

@@ -65,7 +65,9 @@ type Node struct {
 		found        Roster
 		foundAt      time.Time
 		coordinating bool
-		trouble      error
+		// failedAt is when the node last failed to found an incarnation.
+		failedAt time.Time
+		trouble  error
 
 		// These change only during a turn.
 		ready     bool
@@ -81,6 +83,7 @@ type Node struct {
 type running struct {
 	Member
 	id, incarnation uint64
+	started         time.Time
 	// These are guarded by Node.mu. A member is settled once it is its node's only replica, and the old files are gone.
 	votes, settled bool
 }
@@ -253,7 +256,7 @@ func (n *Node) start(c Cluster, launch func(id uint64) (Member, error)) (*runnin
 	if err != nil {
 		return nil, err
 	}
-	m := &running{Member: member, id: self.ID, incarnation: c.Incarnation, votes: !self.Learner}
+	m := &running{Member: member, id: self.ID, incarnation: c.Incarnation, started: time.Now(), votes: !self.Learner}
 	n.locked(func() { n.mu.member = m })
 	n.Wake()
 	return m, nil

@@ -85,6 +85,18 @@ func (a answers) latest(r Roster) (node int, ok bool) {
 	}), true
 }
 
+// founder returns the node whose log a recovery copies. One that is unfit is passed over if
+// another has the same log, or if the others would suffice had it not answered.
+func (a answers) founder(r Roster) int {
+	fit := maps.Clone(a)
+	maps.DeleteFunc(fit, func(_ int, s Status) bool { return s.Unfit })
+	latest, _ := a.latest(r)
+	if other, ok := fit.latest(r); ok && (*a[other].Log == *a[latest].Log || fit.suffice(r) == nil) {
+		return other
+	}
+	return latest
+}
+
 const acceptLoss = "If they are gone for good, see `chirpdb catalog restore --help`"
 
 // suffice returns nil if the latest log among the answers must hold every commit made under a roster.

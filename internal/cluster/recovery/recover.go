@@ -94,10 +94,9 @@ func (l *loop) recover(ctx context.Context, r Roster, up answers, restore *Resto
 		return l.cfg.Network.Promise(asking, node, incarnation)
 	})
 	f := Founding{Cluster: Cluster{Incarnation: incarnation}, Roster: r}
-	founder, hasLog := promises.latest(r)
 	switch err := promises.suffice(r); {
 	case err == nil:
-		return l.found(ctx, f, founder, promises)
+		return l.found(ctx, f, promises.founder(r), promises)
 	case restore == nil:
 		return err
 	}
@@ -108,7 +107,7 @@ func (l *loop) recover(ctx context.Context, r Roster, up answers, restore *Resto
 	for _, node := range slices.Sorted(maps.Keys(promises))[:min(len(promises), MaxSeats)] {
 		f.Roster.Seats = append(f.Roster.Seats, promises[node].From)
 	}
-	if hasLog && promises[founder].hasEntries() && *promises[founder].Log != l.older {
+	if founder, hasLog := promises.latest(r); hasLog && promises[founder].hasEntries() && *promises[founder].Log != l.older {
 		err := l.found(ctx, f, founder, promises)
 		if errors.Is(err, errs.NotFound) {
 			l.older = *promises[founder].Log
@@ -138,8 +137,9 @@ func (l *loop) found(ctx context.Context, f Founding, founder int, promises answ
 		f.Replicas = append(f.Replicas, replica)
 	}
 	f.ID = promises[founder].ID
-	result, err := l.cfg.Network.Found(ctx, founder, f)
+	result, err := l.callFounder(ctx, founder, f)
 	if err != nil {
+		l.cfg.Log.Warn("the chosen node could not found the catalog", "incarnation", f.Incarnation, "founder", founder, "error", err)
 		return fmt.Errorf("node %d could not found the catalog: %w", founder, err)
 	}
 	if !result.sameQuorums(f.Roster) {
@@ -158,4 +158,16 @@ func (l *loop) found(ctx context.Context, f Founding, founder int, promises answ
 	l.cfg.Log.Info("the catalog has a new incarnation", "incarnation", f.Incarnation, "founder", founder,
 		"nodes", slices.Sorted(maps.Keys(promises)), "with_loss", f.Restore != nil, "from_backup", f.FromBackup)
 	return nil
+}
+
+// callFounder gives up on a founder that takes too long. The next is given twice as long, so a catalog of any size recovers in the end.
+func (l *loop) callFounder(ctx context.Context, founder int, f Founding) (Roster, error) {
+	l.patience = max(l.patience, l.cfg.Timing().founding())
+	ctx, cancel := context.WithTimeout(ctx, l.patience)
+	defer cancel()
+	result, err := l.cfg.Network.Found(ctx, founder, f)
+	if ctx.Err() != nil {
+		l.patience *= 2
+	}
+	return result, err
 }

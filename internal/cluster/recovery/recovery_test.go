@@ -283,3 +283,56 @@ func TestAChangingRosterNeedsAReadQuorumOfEachSet(t *testing.T) {
 		}
 	}
 }
+
+func TestALearnerThatKeepsALostLeaderHoldsUpNoRecovery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _ := whole(t, 3)
+		crashed := false
+		w.do(func() {
+			w.crash(1)
+			w.start(1)
+			w.faultAt, w.fault = w.steps+1, func(int) {
+				if m := w.machines[1].process.member; m == nil || !m.leaderless.IsZero() {
+					w.faultAt++
+					return
+				}
+				w.crash(0)
+				w.start(0)
+				crashed = true
+			}
+		})
+		w.run(5*election, seats(0, 1, 2))
+		if w.await(seats(0, 1, 2)); !crashed || len(w.clusters) == 1 {
+			t.Error("the leader did not crash beside a learner")
+		}
+	})
+}
+
+// Node 0's log is the latest, or as late as any, at every try.
+func TestAFounderThatStallsIsPassedOver(t *testing.T) {
+	for size := 3; size <= 4; size++ {
+		synctest.Test(t, func(t *testing.T) {
+			w, _ := whole(t, size)
+			w.do(func() {
+				w.machines[0].stalling = true
+				w.crash(upTo(size)...)
+				w.start(upTo(size)...)
+			})
+			w.await(seats(upTo(size)...))
+		})
+	}
+}
+
+func TestAnUnfitNodeFoundsIfOnlyItMayHaveACommit(t *testing.T) {
+	at := func(index uint64) Status { return Status{Stored: Stored{Log: &Position{Term: 1, Index: index}}} }
+	unfit := at(9)
+	unfit.Unfit = true
+	got, r := answers{0: unfit, 1: at(8), 2: at(7)}, Roster{Format: Format, Seats: seats(0, 1, 2, 3)}
+	if founder := got.founder(r); founder != 0 {
+		t.Errorf("node %d founds, though it may be on an old disk", founder)
+	}
+	got[3] = at(7)
+	if founder := got.founder(r); founder != 1 {
+		t.Errorf("node %d founds, though three others suffice", founder)
+	}
+}

@@ -22,6 +22,8 @@ type Status struct {
 	ID uint64 `json:"id,omitempty"`
 	// Coordinating is set while the node leads a recovery.
 	Coordinating bool `json:"coordinating,omitempty"`
+	// Unfit is set if it has lately failed to found an incarnation.
+	Unfit bool `json:"unfit,omitempty"`
 
 	// The rest describes its member. Incarnation is 0 if it has none.
 	Incarnation uint64 `json:"incarnation,omitempty"`
@@ -38,6 +40,7 @@ func (n *Node) status() (Status, error) {
 		return Status{}, n.notReady()
 	}
 	s := Status{Greeting: Greeting{n.cfg.Self, n.mu.roster}, Stored: n.mu.stored, Coordinating: n.mu.coordinating}
+	s.Unfit = time.Since(n.mu.failedAt) < n.cfg.Timing().memory()
 	// Once the catalog has run, a node that seems new may only have been set up again.
 	if !s.hasEntries() && n.mu.roster.Version > 0 || time.Since(n.mu.damagedAt) < n.cfg.Timing().memory() {
 		s.Log = nil
@@ -46,6 +49,9 @@ func (n *Node) status() (Status, error) {
 		state := m.State()
 		if state.HasLog {
 			s.Log = &Position{Incarnation: m.incarnation}
+		}
+		if state.Learner {
+			state.Leaderless = m.started // the voters speak for their leader
 		}
 		if !state.Ended {
 			s.Incarnation, s.Votes, s.HasLeader = m.incarnation, m.votes, state.Leaderless.IsZero()
@@ -115,9 +121,15 @@ func (n *Node) Found(ctx context.Context, f Founding) (Roster, error) {
 			return result, nil
 		}
 	}
-	if m.State().Damaged && !f.FromBackup {
-		n.locked(func() { n.mu.damagedAt = time.Now() })
-	}
+	damaged := m.State().Damaged && !f.FromBackup
+	n.locked(func() {
+		if damaged {
+			n.mu.damagedAt = time.Now()
+		}
+		if err != nil && n.mu.member == m {
+			n.mu.failedAt = time.Now()
+		}
+	})
 	return result, errors.Join(err, n.stopIfRunning(context.WithoutCancel(ctx), m))
 }
 

@@ -78,6 +78,8 @@ type machine struct {
 	cut     bool
 	// failing has every member that joins end at once.
 	failing bool
+	// stalling has every founder wait for ever.
+	stalling bool
 }
 
 // process is one run of a node. Once it has crashed, nothing that it does has any effect.
@@ -231,11 +233,20 @@ func (w *world) heartbeat() {
 		if p := machine.process; p != nil && p.member != nil {
 			if m := p.member; led[m] {
 				m.state(time.Time{})
-			} else if m.leaderless.IsZero() {
+			} else if m.leaderless.IsZero() && !m.learner() {
 				m.state(time.Now())
 			}
 		}
 	}
+}
+
+// learner reports whether the member has no election timer, and so keeps a leader that has gone. An empty one is a learner too.
+func (m *simMember) learner() bool {
+	if _, hasLog := m.machines[m.number].kept[m.id]; !hasLog {
+		return m.draft == nil
+	}
+	own, _ := m.clusters[m.incarnation].find(m.id)
+	return own.Learner
 }
 
 func (m *simMember) state(leaderless time.Time) {
@@ -352,12 +363,17 @@ func (d simDisk) Found(f Founding) (Member, error) {
 func (m *simMember) State() (s MemberState) {
 	m.do(func() {
 		_, s.HasLog = m.machines[m.number].kept[m.id]
-		s.Leaderless, s.Ended = m.leaderless, m.failed
+		s.Leaderless, s.Learner, s.Ended = m.leaderless, m.learner(), m.failed
 	})
 	return s
 }
 
-func (m *simMember) Applied(context.Context) (r Roster, err error) {
+func (m *simMember) Applied(ctx context.Context) (r Roster, err error) {
+	var stalling bool
+	if m.do(func() { stalling = m.machines[m.number].stalling }); stalling {
+		<-ctx.Done()
+		return r, ctx.Err()
+	}
 	time.Sleep(election / 5)
 	return r, m.step(func() error { r = m.draft.log.roster; return nil })
 }

@@ -29,5 +29,8 @@ func (t Timing) longestRest() time.Duration { return 10 * time.Duration(t) }
 // Hung is how long a small write may take before its disk counts as failed.
 func (t Timing) Hung() time.Duration { return 40 * time.Duration(t) }
 
-// memory is how long a node acts on what a failed recovery showed: that its log is damaged, or that the roster has changed.
+// founding is how long the first founder of a recovery may take. It is ample for a million records.
+func (t Timing) founding() time.Duration { return 120 * time.Duration(t) }
+
+// memory is how long a node acts on what a failed recovery showed: that its log is damaged, that it is unfit to found, or that the roster has changed.
 func (t Timing) memory() time.Duration { return 120 * time.Duration(t) }

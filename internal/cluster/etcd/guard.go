@@ -1,0 +1,178 @@
+package etcd
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"google.golang.org/grpc"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+)
+
+const (
+	scrubEvery = time.Hour
+	// recentTallies is how many are kept, so that one near any revision that a peer asks about is at hand.
+	recentTallies = 64
+)
+
+// A guard keeps a running member's tally, and ends the member if its database is corrupt. etcd replaces
+// that database with a copy of the leader's when it joins or falls behind, and checks nothing.
+type guard struct {
+	server *etcdserver.EtcdServer
+	state  atomic.Pointer[verified]
+	doubts chan struct{}
+}
+
+// verified is a database that has passed verify, and its tallies since, the latest last.
+type verified struct {
+	db      backend.Backend
+	tallies []tally
+}
+
+func (v *verified) latest() tally { return v.tallies[len(v.tallies)-1] }
+
+// newGuard returns once the member's database has been verified.
+func newGuard(s *etcdserver.EtcdServer) *guard {
+	g := &guard{server: s, doubts: make(chan struct{}, 1)}
+	g.adopt()
+	return g
+}
+
+// current returns nil while the member's database has yet to be verified.
+func (g *guard) current() *verified {
+	if v := g.state.Load(); v.db == g.server.Backend() {
+		return v
+	}
+	return nil
+}
+
+func (g *guard) mustVerify() *verified {
+	db := g.server.Backend()
+	c, err := verify(db)
+	if err != nil {
+		dieOfRot(err)
+	}
+	return &verified{db, []tally{c.tally}}
+}
+
+func (g *guard) adopt() {
+	v := g.mustVerify()
+	v.latest().save(v.db)
+	g.state.Store(v)
+}
+
+// keepTally verifies each new database, and keeps its tally within a tick of its records.
+func (g *guard) keepTally() {
+	for ; ; time.Sleep(tick) {
+		// In this order, the revision is not that of a newer database.
+		rev, v := g.server.KV().Rev(), g.current()
+		if v == nil {
+			g.adopt()
+		} else if rev > v.latest().Rev {
+			g.advance(v, rev)
+		}
+	}
+}
+
+func (g *guard) advance(v *verified, rev int64) {
+	t, err := v.latest().at(rev, g.server.KV(), v.db)
+	if err != nil { // the process was paused for longer than history lasts, or has met rot
+		g.adopt()
+		return
+	}
+	t.save(v.db)
+	g.state.Store(&verified{v.db, slices.Concat(v.tallies[max(0, len(v.tallies)+1-recentTallies):], []tally{t})})
+}
+
+// tallyAt reports false unless the member has verified history of that revision.
+func (g *guard) tallyAt(rev int64) (tally, bool) {
+	now, v := g.server.KV().Rev(), g.current()
+	if v == nil || rev < 1 || rev > now {
+		return tally{}, false
+	}
+	distance := func(t tally) int64 { return max(t.Rev-rev, rev-t.Rev) }
+	nearest := slices.MinFunc(v.tallies, func(a, b tally) int { return cmp.Compare(distance(a), distance(b)) })
+	t, err := nearest.at(rev, g.server.KV(), v.db)
+	return t, err == nil
+}
+
+// doubt asks for a scrub.
+func (g *guard) doubt() {
+	select {
+	case g.doubts <- struct{}{}:
+	default: // one is enough
+	}
+}
+
+// keepScrubbing verifies the database now and then, and when there is a doubt. A leader also does so for each
+// learner, since one that is sent a corrupt copy dies, and the next would be sent the same.
+func (g *guard) keepScrubbing() {
+	taught := map[types.ID]bool{}
+	for due, looks := time.Tick(scrubEvery), time.Tick(g.server.Cfg.ElectionTimeout()/4); ; {
+		select {
+		case <-looks:
+			for _, m := range g.server.Cluster().Members() {
+				if m.IsLearner && !taught[m.ID] && leads(g.server) {
+					taught[m.ID] = true
+					g.doubt()
+				}
+			}
+			continue
+		case <-due:
+		case <-g.doubts:
+		}
+		began := time.Now()
+		g.mustVerify()
+		time.Sleep(3 * time.Since(began)) // doubts that never end must not take a whole core
+	}
+}
+
+// awaitVerified holds back what may have been read from a database that has yet to be verified.
+func (g *guard) awaitVerified(ctx context.Context) error {
+	for g.current() == nil {
+		if !sleep.For(ctx, tick/10) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// screen returns the options under which a server tells its clients only what has been verified.
+func (g *guard) screen() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(func(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+			resp, err := handle(ctx, req)
+			return resp, cmp.Or(err, g.awaitVerified(ctx))
+		}),
+		grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+			return handle(server, screenedStream{stream, g})
+		}),
+	}
+}
+
+type screenedStream struct {
+	grpc.ServerStream
+	guard *guard
+}
+
+func (s screenedStream) SendMsg(m any) error {
+	if changes, ok := m.(*pb.WatchResponse); ok {
+		if err := s.guard.awaitVerified(s.Context()); err != nil {
+			return err
+		}
+		for _, e := range changes.Events {
+			if e.Type == mvccpb.Event_PUT {
+				mustBeSealed(e.Kv)
+			}
+		}
+	}
+	return s.ServerStream.SendMsg(m)
+}
