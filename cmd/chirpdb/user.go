@@ -21,7 +21,7 @@ func init() {
 		Args:  cobra.ExactArgs(1),
 	}
 	admin := add.Flags().Bool("admin", false, "let the user manage users and nodes, and drop or cancel anything")
-	monitor := add.Flags().Bool("monitor", false, "make a credential that can read only metrics and health")
+	monitor := add.Flags().Bool("monitor", false, "make a credential that can read only metrics, health and the cluster's status")
 	add.MarkFlagsMutuallyExclusive("admin", "monitor")
 	add.RunE = administering(func(ctx context.Context, dir *config.Cluster, c *client.Client, args []string) error {
 		who := api.Caller{Name: args[0], Admin: *admin, Monitor: *monitor}

@@ -38,8 +38,8 @@ type cluster struct {
 	mu       sync.Mutex
 	machines []*machine
 	memory   int64 // the budget of a node that starts
-	// twoOut is set once two nodes have been down or cut off together.
-	twoOut  bool
+	// twoOut has the times of the record at which two nodes were down or cut off together.
+	twoOut  []time.Duration
 	crashed bool // whether any process has been ended
 }
 
@@ -123,14 +123,19 @@ func (c *cluster) countOut() {
 	in := slices.DeleteFunc(c.running(), c.network.isCut)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.twoOut = c.twoOut || len(c.machines)-len(in) >= 2
+	if len(c.machines)-len(in) >= 2 {
+		c.twoOut = append(c.twoOut, c.log.Now())
+	}
 }
 
 // excuse allows for a batch that was asked for again while both its copies may have been out of reach.
 func (c *cluster) excuse(ops []history.Op) []history.Op {
+	const rejoining = 10 * time.Second // for a node that has returned to serve again
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(ops), func(op history.Op) bool { return op.Again && c.twoOut })
+	return slices.DeleteFunc(slices.Clone(ops), func(op history.Op) bool {
+		return op.Again && slices.ContainsFunc(c.twoOut, func(at time.Duration) bool { return op.Call-rejoining <= at && at <= op.Return })
+	})
 }
 
 // boot needs the lock.
