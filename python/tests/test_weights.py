@@ -13,7 +13,7 @@ def lossy(cluster, tmp_path_factory):
     for part in (0, 2, 3):
         header = (
             "HDR_VERSION 1.0\nHDR_SIZE 4096\nFREQ 400\nBW 2\nTSAMP 1\nNBIT 8\nNDIM 2\nNPOL 2\nNCHAN 2\n"
-            f"UTC_START 2021-03-04-12:10:00\nOBS_OFFSET {part * SAMPLES * 8}\n"
+            f"ORDER TFP\nUTC_START 2021-03-04-12:10:00\nOBS_OFFSET {part * SAMPLES * 8}\n"
         )
         samples = rng.normal(0, 10, SAMPLES * 8).round().astype(np.int8)
         (folder / f"{part}.dada").write_bytes(header.encode().ljust(4096, b"\0") + samples.tobytes())

@@ -9,13 +9,15 @@ import (
 // files are holes. A file may end in the middle of a sample.
 type dadaReader struct {
 	*Recording
-	files          []dadaFile // by offset, which counts from the first file
-	weave          weave
-	offsetLayout   bool  // the layout says that the samples are offset binary
-	stepBits       int64 // one sample of every stream
-	origin         int64 // the first file's OBS_OFFSET
-	lost, recorded int64 // bytes between the files, and in them
-	searched       int64 // how far a pipe has been searched for headers
+	files        []dadaFile // by offset, which counts from the first file
+	weave        weave
+	offsetLayout bool        // the layout says that the samples are offset binary
+	survey       *codeSurvey // nil if the header leaves no doubt of the coding
+	stepBits     int64       // one sample of every stream
+	origin       int64       // the first file's OBS_OFFSET
+	lost         int64       // bytes between the files
+	searched     int64       // how far a pipe has been searched for headers
+	surveyed     int64       // the byte of the input up to which a pipe has been surveyed
 }
 
 func openDADA(r *Recording) (sampleReader, error) {
@@ -29,7 +31,7 @@ func openDADA(r *Recording) (sampleReader, error) {
 		if err != nil {
 			return nil, err
 		}
-		files, d.recorded = append(files, parts...), d.recorded+in.size
+		files = append(files, parts...)
 	}
 	slices.SortStableFunc(files, func(a, b dadaFile) int { return cmp.Compare(a.offset, b.offset) })
 	if err := d.describe(files[0]); err != nil {
@@ -41,7 +43,13 @@ func openDADA(r *Recording) (sampleReader, error) {
 			return nil, err
 		}
 	}
-	return d, d.checkEncoding(files[0])
+	if r.Pipe {
+		if err := d.splitPipe(min(files[0].length(), 8*surveyWindowBytes)); err != nil {
+			return nil, err
+		}
+	}
+	d.survey = d.newSurvey(files[0].header)
+	return d, d.checkCoding()
 }
 
 // describe sets the Meta and the sample order from the earliest file.
@@ -66,16 +74,13 @@ func (d *dadaReader) describe(first dadaFile) error {
 	if d.overrides.Start != "" {
 		return nil
 	}
-	epoch, disputed := dadaEpoch(f)
+	epoch := dadaEpoch(f)
 	skipped := 8 * first.offset / d.stepBits
 	if float64(skipped)/d.Meta.Rate > 1e9 {
 		f.failf("OBS_OFFSET %d is more than thirty years of data; give --start TIME", first.offset)
 	}
 	if f.err != nil {
 		return first.errorf("%w", f.err)
-	}
-	if disputed {
-		d.notef("UTC_START and MJD_START disagree, and UTC_START was used; --start overrides both")
 	}
 	d.Meta.Start = epoch.AddSamples(skipped, d.Meta.Rate)
 	return nil
@@ -95,6 +100,9 @@ func (d *dadaReader) ceil(bytes int64) int64 {
 func (d *dadaReader) reach(to int64) (int64, error) {
 	if d.Pipe {
 		if err := d.splitPipe((roundUp(to, d.weave.run)*d.stepBits + 7) / 8); err != nil {
+			return 0, err
+		}
+		if err := d.checkCoding(); err != nil {
 			return 0, err
 		}
 	}

@@ -77,7 +77,7 @@ func dadaKeys(m signal.Meta) map[string]string {
 	set("FREQ", m.FreqMHz)
 	set("BW", m.BWMHz)
 	// Trailing zeros stay, since ingest takes a short TSAMP for a rounded one.
-	set("TSAMP", fmt.Sprintf("%#.17g", 1e6/m.Rate))
+	set("TSAMP", fmt.Sprintf("%#.*g", dadaExportDigits, 1e6/m.Rate))
 	set("RESOLUTION", m.Coding.Bytes(int64(m.Streams())))
 	set("FILE_SIZE", m.Coding.Bytes(m.Samples*int64(m.Streams())))
 	set("FILE_NUMBER", 0)

@@ -4,6 +4,11 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"regexp"
+	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 )
 
 // This file finds the DADA files within an input, which may be several joined as
@@ -71,43 +76,74 @@ func splitDADA(in *input, o Overrides) (files []dadaFile, err error) {
 // nextHeader returns where the next file begins, or math.MaxInt64. The samples are
 // searched, and so read twice, only if FILE_SIZE does not say where they end.
 func (f dadaFile) nextHeader() (int64, error) {
-	at, err := f.promisedHeader()
-	if err != nil || at != math.MaxInt64 || f.asPromised() {
-		return at, err
+	promised := f.start + f.promised()
+	next, err := f.peek(promised, int64(len(f.opening)))
+	switch {
+	case err != nil || bytes.Equal(next, f.opening):
+		return promised, err
+	case f.asPromised():
+		return math.MaxInt64, nil
 	}
-	if at, err = f.findHeader(f.start, f.size); at == f.size {
+	at, err := f.findHeader(f.start, f.size)
+	if at == f.size {
 		at = math.MaxInt64
 	}
 	return at, err
 }
 
-// promisedHeader returns the place at which FILE_SIZE ends the file if a header
-// is there, and otherwise math.MaxInt64.
-func (f dadaFile) promisedHeader() (int64, error) {
-	at := f.start + f.promised()
-	next, err := f.peek(at, dadaHeaderSize)
-	switch {
-	case bytes.HasPrefix(next, f.opening):
-		return at, nil
-	case f.promised() > 0 && opensDADA(next):
-		return 0, f.strayHeader(at)
-	}
-	return math.MaxInt64, err
-}
-
-// findHeader searches samples for a header that begins as this file's does. One that
-// begins otherwise is refused, since only a key within it can be found, and not its start.
+// findHeader searches samples for a header that begins as this file's does, and otherwise returns to.
+// One that begins otherwise is refused, since only a key within it can be found, and not its start.
 func (f dadaFile) findHeader(from, to int64) (int64, error) {
-	at, err := f.find(f.opening, from, to)
+	beyond := to + dadaHeaderSize // a header that begins before to has its keys after it
+	at, err := f.find(f.opening, from, beyond)
 	if err != nil {
 		return 0, err
 	}
-	stray, err := f.find([]byte("HDR_SIZE"), from, min(at, to))
-	if err == nil && stray < min(at, to) {
-		err = f.strayHeader(stray)
+	const overlap = 256
+	scratch := memory.Get(pieceBytes + overlap)
+	defer scratch.Release()
+	for end := min(at, f.size); from < end; from += pieceBytes {
+		piece := scratch.Bytes[:min(pieceBytes+overlap, end-from)]
+		if err := f.read(piece, from); err != nil {
+			return 0, err
+		}
+		if i := findHeaderText(piece); i >= 0 {
+			return 0, f.strayHeader(from + int64(i))
+		}
+		if found := at < beyond && from+int64(len(piece)) == at; found && endsInLine.Match(piece[max(0, len(piece)-16):]) {
+			return 0, f.strayHeader(at) // it has lines before those that were found
+		}
 	}
-	return at, err
+	return min(at, to), nil
 }
+
+// findHeaderText returns where some samples have a stretch of text with a header's key in it, or -1.
+func findHeaderText(data []byte) int {
+	const stride, least = 16, 8 // any 23 bytes of text have 8 in a row at a multiple of 16
+	binary := func(b byte) bool { return b > '~' || b < ' ' && b != '\t' && b != '\n' && b != '\r' }
+	for at := 0; at+least <= len(data); at += stride {
+		if signal.As[uint64](data[at : at+least])[0]&0x8080808080808080 != 0 || slices.ContainsFunc(data[at:at+least], binary) {
+			continue
+		}
+		first, end := at, at
+		for first > 0 && !binary(data[first-1]) {
+			first--
+		}
+		for end < len(data) && !binary(data[end]) {
+			end++
+		}
+		if end-first >= stride+least-1 && hasDADAKey(data[first:end]) {
+			return first
+		}
+		at = end - end%stride
+	}
+	return -1
+}
+
+// hasDADAKey is quick on samples that happen to be text, since few of those have a line's end.
+func hasDADAKey(text []byte) bool { return bytes.ContainsAny(text, "\r\n") && dadaKey.Match(text) }
+
+var endsInLine = regexp.MustCompile(`[ -~]{8}\r?\n$`)
 
 func (f dadaFile) strayHeader(at int64) error {
 	return f.errorf("there is another header near byte %d, so files were run together; name them separately", at)
@@ -123,9 +159,6 @@ func (d *dadaReader) splitPipe(end int64) error {
 			return nil
 		}
 		at, err := last.findHeader(from, to)
-		if promised := last.start + last.promised(); err == nil && from <= promised && promised < min(at, to) {
-			_, err = last.promisedHeader() // one that begins otherwise is refused
-		}
 		if d.searched = min(at, to); err != nil || at >= to {
 			return err
 		}
@@ -157,7 +190,7 @@ func (d *dadaReader) checkFollows(before, file dadaFile) error {
 	if !file.header.has(epoch) && !before.header.has(epoch) {
 		epoch = "MJD_START"
 	}
-	if key, ok := file.header.differs(before.header, epoch, "PICOSECONDS", "SOURCE", "FREQ", "BW", "TSAMP",
+	if key, ok := file.header.differs(before.header, epoch, "PICOSECONDS", "SOURCE", "TELESCOPE", "FREQ", "BW", "TSAMP", "OS_FACTOR", "NANT", "NBEAM",
 		"NBIT", "NDIM", "NPOL", "NCHAN", "STATE", "INSTRUMENT", "ORDER", "ENCODING", "ENDIAN", "DSB", keyDM, keyReference); ok {
 		return file.errorf("%s is %q, but %q in %s; ingest different observations as separate signals",
 			key, file.header.values[key], before.header.values[key], before.label())
@@ -170,14 +203,7 @@ func (d *dadaReader) checkFollows(before, file dadaFile) error {
 		d.lost -= shared
 		d.notef("%d bytes are missing between %s and %s, and are a gap", -shared, before.label(), file.label())
 	}
-	recorded := d.recorded
-	if d.Pipe {
-		recorded = file.size
-	}
-	if tooMuchLost(float64(d.lost), float64(recorded)) {
-		return file.errorf("by OBS_OFFSET, %d bytes are missing between these files, far more than they hold; ingest them as separate signals", d.lost)
-	}
-	return nil
+	return d.checkLost(float64(d.lost), file.input, "by OBS_OFFSET, %d bytes are missing between these files, far more than they hold", d.lost)
 }
 
 // label names the file in a message.

@@ -2,9 +2,9 @@ package format
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"math"
-	"math/big"
 	"regexp"
 	"slices"
 	"strconv"
@@ -16,6 +16,7 @@ import (
 const (
 	dadaHeaderSize    = 4096
 	maxDADAHeaderSize = 1 << 20
+	dadaExportDigits  = 17 // of TSAMP
 )
 
 // Keys under which an exported file remembers its dedispersion. DM itself would
@@ -33,7 +34,7 @@ var dadaStructure = setOf(`HEADER HDR_VERSION HDR_SIZE DADA_VERSION FILE_NAME FI
 	RESOLUTION BYTES_PER_SECOND ENCODING ENDIAN ORDER ` + keyDM + " " + keyReference + " " + keyConstant)
 
 // dadaKey finds a key that every usable header has. The format has no magic.
-var dadaKey = regexp.MustCompile(`(?im)(^|\r|\x{feff})[ \t]*(HDR_SIZE|HDR_VERSION|HEADER|NBIT|UTC_START)[ \t=:]+\S`)
+var dadaKey = regexp.MustCompile(`(?im)(^|\r|\x{feff})[ \t]*(HDR_SIZE|HDR_VERSION|HEADER|NBIT|UTC_START|OBS_OFFSET)[ \t=:]+\S`)
 
 func isDADA(in *input) (bool, error) {
 	head, err := in.head(16 * dadaHeaderSize)
@@ -145,12 +146,44 @@ func dadaMeta(f *fields, o Overrides) signal.Meta {
 		m.Coding.Levels = twoBitLevels
 	}
 	if o.Rate == 0 {
-		m.Rate = f.rate("TSAMP", 1e6, criticalRate(m)*oversampling(f))
+		dadaRate(f, &m, o)
+	}
+	for _, key := range []string{"NANT", "NBEAM"} {
+		// A beam's header may count the antennas that were added, or the beams in other files.
+		if f.integer(key, 1, 0, math.MaxInt32) > 1 && !(math.Abs(byteRate(f, m)/cmp.Or(o.Rate, m.Rate)-1) < 0.01) {
+			f.failf("%s is %s, and a file of several antennas or beams cannot be read; split one out first, or if it holds only one, give --header %[1]s=1", key, f.values[key])
+		}
 	}
 	if f.has(keyDM) {
 		m.Dedispersed = &signal.Dedispersion{DM: f.number(keyDM), ReferenceMHz: f.number(keyReference), Constant: f.number(keyConstant)}
 	}
 	return m
+}
+
+// dadaRate sets m's rate.
+func dadaRate(f *fields, m *signal.Meta, o Overrides) {
+	interval := f.interval("TSAMP", 1e6)
+	if hz := byteRate(f, *m); interval == nil && hz > 0 {
+		r := newReading("BYTES_PER_SECOND", f.values["BYTES_PER_SECOND"], hz)
+		interval = &r
+	}
+	// An export gives every digit of its signal's rate, whatever the bandwidth.
+	instrument := f.values["INSTRUMENT"]
+	if exported := instrument == "chirpdb" || instrument == "dspsr"; exported && f.has("TSAMP") && interval != nil && interval.digits == dadaExportDigits {
+		m.Rate = 1e6 / f.number("TSAMP")
+		for _, usual := range []float64{criticalRate(*m) * oversampling(f), criticalRate(*m)} {
+			if math.Abs(usual/interval.hz-1) <= 1e-15 {
+				m.Rate = usual
+			}
+		}
+		return
+	}
+	f.settleRate(m, f.bandwidth("BW", *m, o), interval, oversampling(f))
+}
+
+// byteRate returns the sample rate that BYTES_PER_SECOND implies, or 0.
+func byteRate(f *fields, m signal.Meta) float64 {
+	return 8 * (&fields{values: f.values}).number("BYTES_PER_SECOND") / float64(m.Coding.SampleBits()*int64(m.Streams()))
 }
 
 // oversampling reads OS_FACTOR, a fraction such as 32/27.
@@ -162,35 +195,4 @@ func oversampling(f *fields) float64 {
 		return 1
 	}
 	return float64(a) / float64(b)
-}
-
-// dadaEpoch returns when the observation began, and whether MJD_START disagrees.
-func dadaEpoch(f *fields) (start signal.Time, disputed bool) {
-	if !f.has("UTC_START") {
-		if !f.has("MJD_START") {
-			f.failf("the header has no UTC_START; give --start TIME")
-			return start, false
-		}
-		return f.mjd("MJD_START", false), false
-	}
-	text := []byte(f.values["UTC_START"])
-	if date := len("2006-01-02"); len(text) > date && (text[date] == '-' || text[date] == ' ') {
-		text[date] = 'T'
-	}
-	if start.UnmarshalText(text) != nil {
-		f.failf("UTC_START is %q, not a time like 2013-07-02-01:37:40; give --start TIME", f.values["UTC_START"])
-	}
-	start = start.AddPicos(big.NewInt(f.integer("PICOSECONDS", 0, -1e15, 1e15)))
-
-	// MJD_START is only a second opinion, and often no better than a float64.
-	second := &fields{values: f.values}
-	mjd, stretched := second.mjd("MJD_START", false), second.mjd("MJD_START", true)
-	later := mjd.Sub(start)
-	switch {
-	case second.err != nil || min(math.Abs(later), math.Abs(stretched.Sub(start))) <= max(86400*precision(f.values["MJD_START"]), 2e-6):
-		return start, false
-	case start.Picos == 0 && later > 0 && later < 0.999999:
-		return mjd, false // it alone has the fraction of a second
-	}
-	return start, math.Abs(later) >= 0.999999
 }

@@ -66,7 +66,7 @@ func (d *dadaReader) chooseLayout(f *fields) string {
 	case blocks && m.NChan > 1:
 		f.failf("RESOLUTION %d says that samples come in blocks, and the header does not give their order; give --layout with one of %s", resolution, dadaLayoutNames())
 	case blocks || m.NChan > 1 && m.NPol > 1:
-		d.notef("the header does not give the sample order, which was assumed to be time, channel, polarisation; --layout chooses another")
+		f.failf("the header does not give the sample order; give --layout time-channel-pol if it is DSPSR's, time-pol-channel if it is the baseband package's, or another of %s", dadaLayoutNames())
 	}
 	return "time-channel-pol"
 }
@@ -128,43 +128,57 @@ func (l dadaLayout) runLength(f *fields, m signal.Meta) int64 {
 	return size / stepBytes
 }
 
-// checkEncoding refuses samples that look like offset binary or big-endian, if
-// nothing says what they are. Read in the usual way, they would be noise.
-func (d *dadaReader) checkEncoding(first dadaFile) error {
-	f, bits := first.header, d.Meta.Coding.Bits
-	if bits != 4 && bits != 8 && bits != 16 || d.offsetLayout {
+// newSurvey returns nil if the header or the layout says how the samples are coded.
+func (d *dadaReader) newSurvey(f *fields) *codeSurvey {
+	bits := d.Meta.Coding.Bits
+	if d.offsetLayout || (f.has("ENCODING") || bits == 32) && (f.has("ENDIAN") || bits <= 8) {
 		return nil
 	}
-	data, err := first.peek(first.start, min(first.length(), 1<<15))
-	if err != nil {
+	return &codeSurvey{bits: bits, bigEndian: bigEndian(f)}
+}
+
+// checkCoding refuses samples that anywhere look otherwise than usual, if nothing says what they are.
+// Read in the usual way, they would be noise. Of a pipe it takes what is known to be samples by now.
+func (d *dadaReader) checkCoding() error {
+	if d.survey == nil {
+		return nil
+	}
+	var extents []extent
+	for _, file := range d.files {
+		from, to := max(file.start, d.surveyed), file.start+file.length()
+		if d.Pipe {
+			to = min(to, d.searched)
+		}
+		if from += -(d.origin + file.offset + from - file.start) & 7; from < to {
+			extents = append(extents, extent{file.input, from, to})
+		}
+	}
+	if err := d.survey.take(extents); err != nil {
 		return err
 	}
-	top := quartersOf(data, bits)
-	if bits == 16 {
-		var bytes [2][]byte // each value's first, and its second
-		for i, b := range data {
-			bytes[i%2] = append(bytes[i%2], b)
-		}
-		leading := quartersOf(bytes[0], 8)
-		if top = quartersOf(bytes[1], 8); bigEndian(f) {
-			top = leading
-		} else if !f.has("ENDIAN") && top.even() && (leading.crowd(0, 3) || leading.crowd(1, 2)) {
-			return first.errorf("the samples look big-endian, and the header does not say; give --header ENDIAN=BIG, or ENDIAN=LITTLE")
-		}
-	}
-	if !f.has("ENCODING") && top.crowd(1, 2) {
+	d.surveyed = d.searched
+	first := d.files[0]
+	switch f, bits, look := first.header, d.Meta.Coding.Bits, d.survey.look(); {
+	case look.bigEndian && !f.has("ENDIAN"):
+		return first.errorf("the samples look big-endian, and the header does not say; give --header ENDIAN=BIG, or ENDIAN=LITTLE")
+	case f.has("ENCODING") || bits == 32:
+	case bits == 2 && look.twos:
+		return first.errorf("most 2-bit codes are 0 or 3, as in two's complement, which cannot be read; if they are offset binary, give --header ENCODING=OFFSETBINARY")
+	case bits > 2 && look.offset:
 		return first.errorf("the samples look like offset binary, and the header does not say; give --header ENCODING=OFFSETBINARY, or ENCODING=TWOSCOMPLEMENT")
 	}
 	return nil
 }
 
-func bigEndian(f *fields) bool { return strings.EqualFold(f.values["ENDIAN"], "BIG") }
+func bigEndian(f *fields) bool { return strings.HasPrefix(strings.ToUpper(f.values["ENDIAN"]), "BIG") }
 
 func dadaRecoding(f *fields, bits int) recoding {
 	encoding := strings.ToUpper(f.values["ENCODING"])
 	offset, twos := strings.HasPrefix(encoding, "OFFSET"), strings.HasPrefix(encoding, "TWOS")
 	big := bits > 8 && bigEndian(f)
 	switch {
+	case bits > 8 && f.has("ENDIAN") && !big && !strings.HasPrefix(strings.ToUpper(f.values["ENDIAN"]), "LITTLE"):
+		f.failf("ENDIAN %s is not known; give --header ENDIAN=BIG, or ENDIAN=LITTLE", f.values["ENDIAN"])
 	case bits == 32 && big:
 		return swapBytes32
 	case bits == 32:

@@ -123,7 +123,7 @@ func TestDADAStartAndRate(t *testing.T) {
 		{keys{"UTC_START": "soon"}, Overrides{Start: "2020-01-02T01:00:00"}, "01:00:00Z", 1e6},
 		{keys{"BW": -856, "TSAMP": "0.001168"}, Overrides{}, "03:04:05Z", 856e6},
 		{keys{"TSAMP": nil, "OS_FACTOR": "5/4"}, Overrides{}, "03:04:05Z", 1.25e6},
-		{keys{"TSAMP": "0.8"}, Overrides{}, "03:04:05Z", 1.25e6},
+		{keys{"TSAMP": "0.8", "OS_FACTOR": "5/4"}, Overrides{}, "03:04:05Z", 1.25e6},
 		{keys{"TSAMP": "x", "OBS_OFFSET": 8}, Overrides{Rate: 4}, "03:04:05.5Z", 4},
 	} {
 		got := readAll(t, save(t, dadaBytes(c.dadaKeys().with(test.keys), make([]byte, 32))), test.o, 8)
@@ -175,7 +175,7 @@ func TestDADARefusalsNameTheCause(t *testing.T) {
 		"NCHAN is":              {"NCHAN": 1 << 40},
 		"HDR_SIZE is":           {"HDR_SIZE": 1 << 40},
 		"ends within its":       {"HDR_SIZE": 8192},
-		"no whole samples":      {"NCHAN": 65536},
+		"no whole samples":      {"NCHAN": 65536, "BW": 65536},
 		"DSB 0":                 {"DSB": 0},
 		"--layout NAME":         {"INSTRUMENT": "PuMa2"},
 		`INSTRUMENT "CPSR2"`:    {"CPSR2_HEADER_VERSION": "0.2"},
@@ -183,6 +183,9 @@ func TestDADARefusalsNameTheCause(t *testing.T) {
 		"falls within":          {"OBS_OFFSET": 3},
 		"more than thirty year": {"OBS_OFFSET": 1 << 56},
 		"come in blocks":        {"ORDER": nil, "RESOLUTION": 64},
+		"NANT=1":                {"NANT": 2},
+		"NBEAM=1":               {"NBEAM": 4, "BYTES_PER_SECOND": 32e6},
+		"ENDIAN MIDDLE":         {"NBIT": 16, "ENDIAN": "MIDDLE"},
 		"twice":                 {"freq": 800},
 	} {
 		wantRefusal(t, save(t, dadaBytes(k.with(change), data)), Overrides{}, cause)

@@ -62,6 +62,31 @@ func TestJoinedDADAFilesKeepTheirGapsAndMustBeOneObservation(t *testing.T) {
 	}
 }
 
+func TestASecondDADAHeaderIsNeverTakenForSamples(t *testing.T) {
+	c := randomCodes(1, 1<<17, 1, 1, 2, 8)
+	k, data := c.dadaKeys().with(keys{"HDR_SIZE": nil, "FILE_SIZE": nil}), pack(c.values, 8, false)
+	for _, at := range []int{1000, pieceBytes - 4096 - 50, pieceBytes - 20} {
+		next := dadaText(k.with(keys{"OBS_OFFSET": at + 500}))
+		for _, texts := range [][2]string{
+			{"# first.dada\n" + dadaText(k), "# second.dada\n" + next},
+			{"# first.dada\n" + dadaText(k), strings.ToLower(next)},
+			{dadaText(k), "# copied from tape\n" + next},
+		} {
+			for _, paths := range fileAndPipe(t, slices.Concat(padded(texts[0], 4096, data[:at]), padded(texts[1], 4096, data[:64]))) {
+				wantRefusal(t, paths, Overrides{}, "another header")
+			}
+		}
+	}
+}
+
+func TestJoinedDADAFilesMayBeALittleLongerThanTheySay(t *testing.T) {
+	c := randomCodes(1, 64, 1, 1, 2, 8)
+	k, data := c.dadaKeys().with(keys{"FILE_SIZE": 60}), pack(c.values, 8, false)
+	for _, paths := range fileAndPipe(t, slices.Concat(dadaBytes(k, data[:64]), dadaBytes(k.with(keys{"OBS_OFFSET": 64}), data[64:]))) {
+		wantStreams(t, readAll(t, paths, Overrides{}, 8), c.streams(c.faceValue))
+	}
+}
+
 func TestDADABlocksOfAnyLength(t *testing.T) {
 	trials(t, 60, func(t *testing.T, r *rand.Rand) {
 		run, layout := oneOf(r, 2, 3, 32, 185, 384), oneOf(r, "channel-pol-time", "pol-channel-time", "channel-time-pol")
@@ -83,9 +108,9 @@ func TestDADABlocksOfAnyLength(t *testing.T) {
 
 func TestWhatADADAHeaderDoesNotSayIsNotGuessedSilently(t *testing.T) {
 	c := randomCodes(1, 64, 2, 2, 2, 8)
-	got := readAll(t, save(t, dadaBytes(c.dadaKeys().with(keys{"ORDER": nil}), pack(c.values, 8, false))), Overrides{}, 8)
-	wantNote(t, got, "assumed")
-	wantStreams(t, got, c.streams(c.faceValue))
+	unordered := save(t, dadaBytes(c.dadaKeys().with(keys{"ORDER": nil}), pack(c.values, 8, false)))
+	wantRefusal(t, unordered, Overrides{}, "--layout time-channel-pol")
+	wantStreams(t, readAll(t, unordered, Overrides{Layout: "time-channel-pol"}, 8), c.streams(c.faceValue))
 	for i := range c.values {
 		c.values[i] = 112 + c.values[i]%32
 	}
@@ -113,7 +138,7 @@ func TestGUPPIRiseIsToldFromTheBlocks(t *testing.T) {
 			file = append(file, c.guppiBlock(64*i, 64, 0, true, test.cards.with(keys{"PKTIDX": test.origin + i*test.rise}))...)
 		}
 		for _, paths := range fileAndPipe(t, file) {
-			got := readAll(t, paths, Overrides{}, 64)
+			got := readAll(t, paths, Overrides{Layout: "breakthrough"}, 64)
 			if len(got.streams[0]) != 64*test.blocks || got.gaps != nil || got.Start.String() != "2020-01-02T00:01:00.250064Z" {
 				t.Errorf("%s: %d samples from %v, with gaps %v", name, len(got.streams[0]), got.Start, got.gaps)
 			}

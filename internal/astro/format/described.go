@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io"
 	"maps"
+	"os"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -29,6 +30,20 @@ type description struct {
 func describeNPY(m signal.Meta) (string, error) {
 	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins})
 	return npyComment + string(text), err
+}
+
+// exportedNPY reports whether there is a file at path that an export wrote.
+func exportedNPY(path string) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	in, err := openInput(path)
+	if err != nil {
+		return false
+	}
+	defer in.close()
+	head, err := in.head(256)
+	return err == nil && bytes.HasPrefix(head, []byte(npyMagic)) && bytes.Contains(head, []byte(npyComment))
 }
 
 // readDescription takes what describeNPY put in a header, if anything.

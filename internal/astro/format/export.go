@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -52,6 +51,7 @@ type Export struct {
 type exporting struct {
 	Export
 	path   string
+	files  fileSet
 	whole  signal.Meta
 	filled filling
 	// unfilled is Read as it was before its gaps were filled.
@@ -112,8 +112,8 @@ var outputs = map[string]writer{
 	".ar":   {prepare: archiveOutput, products: true},
 }
 
-// Write writes the file at path, in the format that its extension names. The file appears
-// whole or not at all. The note says what was done about values that it can't hold.
+// Write writes the file at path, in the format that its extension names. It and any file
+// beside it appear whole or not at all. The note says what was done about values that it can't hold.
 func (x Export) Write(ctx context.Context, path string) (note string, err error) {
 	extension := strings.ToLower(filepath.Ext(path))
 	w, ok := outputs[extension]
@@ -138,24 +138,28 @@ func (x Export) Write(ctx context.Context, path string) (note string, err error)
 	if x.From > 0 && m.Kind != signal.Spectrum {
 		m.Start = m.Start.AddSamples(x.From, m.Rate)
 	}
+	defer e.files.discard()
 	if extension == ".npy" {
 		err = e.writeNPY(ctx, w)
 	} else {
 		err = e.writeFilled(ctx, w)
 	}
+	if err == nil {
+		err = e.files.publish()
+	}
 	return strings.Join(e.notes, "; "), err
 }
 
+// write makes the file at e.path, and any sidecar, under hidden names. They are then in e.files.
 func (e *exporting) write(ctx context.Context, w writer) error {
 	out, err := w.prepare(ctx, e)
 	if err != nil {
 		return err
 	}
-	file, err := newPending(e.path)
+	file, err := e.files.add(e.path)
 	if err != nil {
 		return err
 	}
-	defer file.discard()
 	if out.stepSamples = max(1, out.stepSamples); out.write != nil {
 		err = out.write(ctx, file)
 	} else {
@@ -179,16 +183,13 @@ func (e *exporting) write(ctx context.Context, w writer) error {
 		return err
 	}
 	if out.sidecar == nil {
-		return file.finish()
+		return nil
 	}
-	// The old sidecar must never be seen beside the new samples.
-	if err := os.Remove(followLinks(out.sidecarPath)); err != nil && !os.IsNotExist(err) {
-		return fileError(err)
-	}
-	if err := file.finish(); err != nil {
+	sidecar, err := e.files.add(out.sidecarPath)
+	if err != nil {
 		return err
 	}
-	return WriteFile(out.sidecarPath, out.sidecar())
+	return sidecar.writeAt(out.sidecar(), 0)
 }
 
 // bytesOf returns the size of the steps that hold some samples.

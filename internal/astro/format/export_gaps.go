@@ -3,7 +3,6 @@ package format
 import (
 	"cmp"
 	"context"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -39,18 +38,14 @@ func (e *exporting) writeNPY(ctx context.Context, w writer) (err error) {
 	if err := e.write(ctx, w); err != nil {
 		return err
 	}
-	if !e.Meta.Kind.Detected() {
-		if len(e.filled.gaps) > 0 {
-			e.note("the signal has gaps, which the array can't mark: what was lost is zero, the mean of voltages; `chirpdb info` gives their places, and `chirpdb ingest` of this file keeps them")
-		}
-		return nil
-	}
 	e.path = strings.TrimSuffix(e.path, filepath.Ext(e.path)) + ".weights" + filepath.Ext(e.path)
-	// The old weights don't go with the new samples.
-	if err := os.Remove(followLinks(e.path)); err != nil && !os.IsNotExist(err) {
-		return fileError(err)
+	if !e.Meta.Kind.Detected() && len(e.filled.gaps) > 0 {
+		e.note("the signal has gaps, which the array can't mark: what was lost is zero, the mean of voltages; `chirpdb info` gives their places, and `chirpdb ingest` of this file keeps them")
 	}
-	if e.Weights == nil {
+	if !e.Meta.Kind.Detected() || e.Weights == nil {
+		if e.Meta.Kind.Detected() || exportedNPY(e.path) { // an earlier export's weights don't go with these samples
+			e.files.stale = append(e.files.stale, followLinks(e.path))
+		}
 		return nil
 	}
 	e.note("each value's weight is in %s; a weight of 0 marks a gap, or a bin that got no data", e.path)

@@ -36,7 +36,7 @@ func (f *fields) number(key string) float64 {
 	if !f.has(key) {
 		return 0
 	}
-	v, err := strconv.ParseFloat(strings.Replace(f.values[key], "D", "E", 1), 64)
+	v, err := strconv.ParseFloat(decimalText(f.values[key]), 64)
 	if err != nil || math.IsNaN(v) || math.IsInf(v, 0) {
 		f.failf("%s is %q, which is not a number; correct it with --header %[1]s=VALUE", key, f.values[key])
 		return 0
@@ -74,28 +74,15 @@ func (f *fields) integer(key string, fallback, low, high int64) int64 {
 	return v
 }
 
+// decimalText returns a number's text with E before any exponent.
+func decimalText(text string) string { return strings.Replace(strings.ToUpper(text), "D", "E", 1) }
+
 // precision returns the place value of the last digit of a number's text.
 func precision(text string) float64 {
-	digits, exponent, _ := strings.Cut(strings.ToUpper(text), "E")
+	digits, exponent, _ := strings.Cut(decimalText(text), "E")
 	_, decimals, _ := strings.Cut(digits, ".")
 	power, _ := strconv.Atoi(exponent)
 	return math.Pow10(power - len(decimals))
-}
-
-// rate returns the sample rate for an interval given in units of 1/perSecond s.
-// Headers round the interval, which over 2^33 samples adds up to thousands; so
-// where exact agrees with it to the digits given, exact is used.
-func (f *fields) rate(key string, perSecond, exact float64) float64 {
-	interval := f.number(key)
-	tolerance := min(max(precision(f.values[key]), interval*1e-15), interval/100)
-	if !f.has(key) || math.Abs(perSecond/exact-interval) <= tolerance {
-		return exact
-	}
-	if interval <= 0 {
-		f.failf("%s is %s, but must be positive; give --sample-rate HZ", key, f.values[key])
-		return exact
-	}
-	return perSecond / interval
 }
 
 // mjd reads a modified Julian date without losing digits. Its fraction is of

@@ -6,6 +6,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -22,16 +23,21 @@ type placedBlock struct {
 // PKTIDX, so that lost ones leave gaps.
 type guppiReader struct {
 	*Recording
-	header     *fields // of the first block
-	opening    []byte  // the key of its first card, by which later headers are sought
-	recode     recoding
-	bits       int64 // in a recorded value, which for half floats is less than is stored
-	numbered   bool  // blocks have a PKTIDX
-	blockBytes int64
-	length     int64 // samples in a block
-	advance    int64 // samples from one block to the next: length less the overlap
-	packets    int64 // PKTIDX's rise from one block to the next, or 0 without PKTIDX
-	origin     int64 // the first block's PKTIDX
+	header       *fields // of the first block
+	opening      []byte  // the key of its first card, by which later headers are sought
+	recode       recoding
+	offsetBinary bool
+	survey       *codeSurvey // nil if the coding was stated
+	bits         int64       // in a recorded value, which for half floats is less than is stored
+	numbered     bool        // blocks have a PKTIDX
+	blockBytes   int64
+	length       int64 // samples in a block
+	advance      int64 // samples from one block to the next: length less the overlap
+	packets      int64 // PKTIDX's rise from one block to the next, or 0 without PKTIDX
+	origin       int64 // the first block's PKTIDX
+
+	lostFirst  *guppiBlock // a block that was cut short before the first whole one
+	leadingGap int64       // samples before the first whole block
 
 	blocks  []placedBlock // in order; a pipe drops those it is past
 	placed  int64
@@ -87,6 +93,11 @@ func (g *guppiReader) begin(blocks []guppiBlock) error {
 	if err != nil {
 		return err
 	}
+	if lost := g.lostFirst; lost != nil && g.packets > 0 && lost.packet < g.origin && (g.origin-lost.packet)%g.packets == 0 {
+		if _, differs := lost.header.differs(g.header, guppiConstants...); !differs {
+			g.origin, g.leadingGap = lost.packet, (g.origin-lost.packet)/g.packets*g.advance
+		}
+	}
 	if g.overrides.Start == "" {
 		g.setStart()
 	}
@@ -98,7 +109,12 @@ func (g *guppiReader) begin(blocks []guppiBlock) error {
 			return err
 		}
 	}
-	return nil
+	if !g.Pipe {
+		if _, err := g.reach(maxSamples); err != nil {
+			return err
+		}
+	}
+	return g.chooseCodes(first)
 }
 
 // sortFiles orders the files by their first PKTIDX, or else by name.
@@ -139,7 +155,7 @@ func (g *guppiReader) describe(first guppiBlock) error {
 		return err
 	}
 	if width := f.number("CHAN_BW"); width != 0 && g.overrides.BWMHz == 0 && math.Abs(width/g.Meta.ChannelBW()-1) > 1e-3 {
-		g.notef("CHAN_BW is %g MHz, but OBSBW/OBSNCHAN is %g; OBSBW was used, and --bw overrides it", width, g.Meta.ChannelBW())
+		g.notef("CHAN_BW is %g MHz, but OBSBW/OBSNCHAN is %g; OBSBW was used, as the sample rate bears it out, and --bw overrides it", width, g.Meta.ChannelBW())
 	}
 
 	g.bits = f.integer("NBITS", 8, 2, 32)
@@ -153,7 +169,7 @@ func (g *guppiReader) describe(first guppiBlock) error {
 	if f.err != nil {
 		return first.errorf("%w", f.err)
 	}
-	return g.chooseCodes(first)
+	return nil
 }
 
 // stepBits returns the recorded size of one sample of every stream.
@@ -161,10 +177,13 @@ func (g *guppiReader) stepBits() int64 {
 	return g.bits * g.Meta.Coding.Values() * int64(g.Meta.Streams())
 }
 
+// guppiConstants are the cards that all the blocks of one signal share.
+var guppiConstants = strings.Fields(`BLOCSIZE OVERLAP OBSFREQ OBSBW OBSNCHAN NPOL NBITS TBIN DATATYPE ENCODING PKTFMT PKTSIZE
+	STT_IMJD STT_SMJD STT_OFFS SRC_NAME TELESCOP`)
+
 // place gives a block its samples' numbers.
 func (g *guppiReader) place(b guppiBlock) error {
-	if key, ok := b.header.differs(g.header, "BLOCSIZE", "OVERLAP", "OBSFREQ", "OBSBW", "OBSNCHAN", "NPOL", "NBITS", "TBIN",
-		"DATATYPE", "PKTFMT", "PKTSIZE", "STT_IMJD", "STT_SMJD", "STT_OFFS"); ok {
+	if key, ok := b.header.differs(g.header, guppiConstants...); ok {
 		return b.errorf("%s is %q in the block at byte %d, but %q at first; ingest different observations, and different recorders' bands, as separate signals",
 			key, b.header.values[key], b.offset, g.header.values[key])
 	}
@@ -175,8 +194,8 @@ func (g *guppiReader) place(b guppiBlock) error {
 				b.packet, g.packets, g.origin)
 		}
 	}
-	if tooMuchLost(float64(index-g.placed)*float64(b.size), float64((g.placed+1)*b.size)) {
-		return b.errorf("PKTIDX jumps to %d, which would make the signal nearly all gap; ingest the parts as separate signals", b.packet)
+	if err := g.checkLost(float64(index-g.placed)*float64(b.size), b.input, "PKTIDX jumps to %d, which would make the signal nearly all gap", b.packet); err != nil {
+		return err
 	}
 	if g.placed > 0 {
 		if last := g.blocks[len(g.blocks)-1]; index <= last.start/g.advance {
@@ -193,8 +212,10 @@ func (g *guppiReader) place(b guppiBlock) error {
 	}
 	holed := dropped && g.bits >= 8 || g.header.values["PKTFMT"] == "VDIF" && g.bits != 4
 	g.blocks = append(g.blocks, placedBlock{b.input, b.offset, index * g.advance, holed})
-	g.placed++
-	return nil
+	if g.placed++; g.survey == nil {
+		return nil
+	}
+	return cmp.Or(g.surveyBlocks(g.blocks[len(g.blocks)-1:]), g.checkCodes())
 }
 
 // reach counts the last block's overlap, which no later block repeats.
@@ -230,6 +251,7 @@ func (g *guppiReader) fill(b *batch) error {
 		}
 		at = max(at, block.start+g.length)
 	}
+	b.lose(0, g.leadingGap)
 	for i := 1; i < len(blocks) && blocks[i-1].start < b.to; i++ {
 		b.lose(blocks[i-1].start+g.advance, blocks[i].start)
 	}

@@ -1,6 +1,7 @@
 package format
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"regexp"
@@ -19,7 +20,7 @@ const (
 var guppiOpening = regexp.MustCompile(`^[A-Z0-9_][A-Z0-9_ -]{7}=[ -~]{71}([A-Z0-9_][A-Z0-9_ -]{7}=|END )`)
 
 // guppiStructure holds the cards that are not kept with a signal.
-var guppiStructure = setOf(`OBSFREQ OBSBW OBSNCHAN CHAN_BW NPOL NBITS DATATYPE TBIN OVERLAP BLOCSIZE DIRECTIO PKTFMT PKTIDX
+var guppiStructure = setOf(`OBSFREQ OBSBW OBSNCHAN CHAN_BW NPOL NBITS DATATYPE ENCODING TBIN OVERLAP BLOCSIZE DIRECTIO PKTFMT PKTIDX
 	PKTSIZE PIPERBLK STT_IMJD STT_SMJD STT_OFFS NPKT NDROP DROPAVG DROPBLK DROPTOT CURBLOCK DAQPULSE SCANREM`)
 
 // guppiNames gives the DADA names of descriptive cards.
@@ -42,6 +43,7 @@ func readGUPPIHeader(in *input, offset int64, o Overrides) (*fields, int64, erro
 	}
 	f := &fields{values: map[string]string{}}
 	var cards []byte
+	var opening string // the first card's key
 	for size := int64(guppiCard); size <= maxGUPPIHeader; size += guppiCard {
 		if len(cards) == 0 {
 			var err error
@@ -61,9 +63,17 @@ func readGUPPIHeader(in *input, offset int64, o Overrides) (*fields, int64, erro
 			}
 			return f, size, nil
 		}
-		if card[8] == '=' {
-			f.values[strings.TrimSpace(card[:8])] = cardValue(card[9:])
+		if card[8] != '=' {
+			continue
 		}
+		key, value := strings.TrimSpace(card[:8]), cardValue(card[9:])
+		switch earlier, seen := f.values[key]; {
+		case key == opening: // the header was cut short, and this is the next
+			return nil, 0, nil
+		case seen && earlier != value && guppiStructure[key] && o.header()[key] == "":
+			f.failf("the header at byte %d gives %s twice, with different values; choose with --header %[2]s=VALUE", offset, key)
+		}
+		f.values[key], opening = value, cmp.Or(opening, key)
 	}
 	return nil, 0, nil
 }
@@ -114,16 +124,39 @@ func guppiMeta(f *fields, o Overrides) signal.Meta {
 	}
 	maps.Copy(m.Header, (&fields{values: o.header()}).descriptive(guppiStructure))
 
-	// Readers differ on whether one channel means real samples. The rate tells.
+	// Readers differ on whether one channel, or packets of VDIF, mean real samples. The rate tells.
+	var interval *reading
 	if m.Rate = o.Rate; m.Rate == 0 {
-		m.Rate = f.rate("TBIN", 1, criticalRate(m))
-	}
-	if f.values["PKTFMT"] == "VDIF" || m.NChan == 1 && math.Abs(m.Rate/criticalRate(m)-2) < 0.02 {
-		if m.Coding.Complex = false; o.Rate == 0 {
-			m.Rate = f.rate("TBIN", 1, criticalRate(m))
+		if interval = f.interval("TBIN", 1); interval != nil {
+			m.Rate = interval.hz
 		}
 	}
+	times := func(n float64) bool { return math.Abs(m.Rate/criticalRate(m)/n-1) < 0.01 }
+	m.Coding.Complex = f.values["PKTFMT"] == "VDIF" && times(1) || f.values["PKTFMT"] != "VDIF" && (m.NChan > 1 || !times(2))
+	if pols == 2 && m.Coding.Complex && bits < 32 && o.header()["NPOL"] == "" {
+		f.failf("NPOL 2 means one polarisation if the baseband package wrote the file, and two otherwise; give --header NPOL=1 for one, or --header NPOL=4 for two")
+	}
+	if width := guppiWidth(f, &m, o); o.Rate == 0 {
+		f.settleRate(&m, width, interval, 1)
+	}
 	return m
+}
+
+// guppiWidth returns the more exact of OBSBW and CHAN_BW, and gives it to m. If they disagree it returns OBSBW, which TBIN must bear out.
+func guppiWidth(f *fields, m *signal.Meta, o Overrides) reading {
+	whole, channels := f.bandwidth("OBSBW", *m, o), *m
+	if channels.BWMHz = f.number("CHAN_BW") * float64(m.NChan); o.BWMHz != 0 || m.BWMHz == 0 || channels.BWMHz == 0 {
+		return whole
+	}
+	exact, agree := exactOf(whole, f.bandwidth("CHAN_BW", channels, o))
+	switch {
+	case m.BWMHz*channels.BWMHz < 0 || !agree && !f.has("TBIN") && o.Rate == 0:
+		f.failf("OBSBW is %s MHz, but CHAN_BW makes it %g; give the right one with --bw MHZ", whole.text, channels.BWMHz)
+	case agree && exact != whole:
+		m.BWMHz = channels.BWMHz
+		return exact
+	}
+	return whole
 }
 
 // guppiEpoch returns when the observation began.
@@ -141,40 +174,4 @@ func guppiEpoch(f *fields) signal.Time {
 		return whole
 	}
 	return whole.AddSamples(int64(math.Round(fraction*1e12)), 1e12)
-}
-
-// chooseCodes settles what the codes mean. Under 8 bits two conventions exist,
-// and no card tells them apart.
-func (g *guppiReader) chooseCodes(first guppiBlock) error {
-	coding, layout := &g.Meta.Coding, strings.ToLower(g.overrides.Layout)
-	switch {
-	case layout != "" && layout != "dspsr" && layout != "breakthrough":
-		return first.errorf("there is no GUPPI layout %q; give --layout breakthrough or --layout dspsr", layout)
-	case layout != "":
-	case g.header.values["PKTFMT"] == "VDIF" || coding.Bits == 2 && !coding.Complex:
-		layout = "dspsr"
-	case coding.Bits < 8:
-		data, err := first.peek(first.offset, min(g.blockBytes, 1<<16))
-		if err != nil {
-			return err
-		}
-		layout = "breakthrough"
-		if q := quartersOf(data, 4); coding.Bits == 4 && q[1]+q[2] > 2.0/3 {
-			layout = "dspsr"
-		}
-		g.notef("%d-bit GUPPI has two conventions; this was read as --layout %s", coding.Bits, layout)
-	}
-	switch {
-	case layout == "dspsr" && coding.Bits == 2:
-		coding.Levels = twoBitLevels
-	case layout == "dspsr" && coding.Bits == 4:
-		g.recode = fromOffsetBinary(4)
-	case layout == "dspsr" && g.header.values["PKTFMT"] == "VDIF":
-		g.recode = fromOffsetKeepingZero(coding.Bits)
-	case coding.Bits == 2:
-		coding.Levels, g.recode = []float32{3.335875, 1, -1, -3.335875}, reversePairs
-	case coding.Bits == 4:
-		g.recode = swapNibbles
-	}
-	return nil
 }

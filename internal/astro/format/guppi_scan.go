@@ -45,7 +45,8 @@ func (g *guppiReader) takeBlock(in *input) (*guppiBlock, error) {
 		return nil, err
 	}
 	if b != nil && g.offset < b.offset+b.size {
-		b, used = nil, at // the next header cuts it short
+		g.cutShort(b) // by the next header
+		b, used = nil, at
 	}
 	if g.offset < in.size && !g.numbered {
 		return nil, in.errorf("the file is damaged at byte %d, and without PKTIDX the later blocks cannot be placed; ingest the part before it with head -c %[1]d FILE | chirpdb ingest NAME -", used)
@@ -67,9 +68,17 @@ func (g *guppiReader) readBlock(in *input, offset int64) (*guppiBlock, error) {
 		return nil, in.errorf("%w", header.err)
 	}
 	if end, err := in.reach(b.offset + b.size); err != nil || end < b.offset+b.size {
+		g.cutShort(b)
 		return nil, err
 	}
 	return b, nil
+}
+
+// cutShort remembers the earliest block that is not whole. If it comes before all others, the signal begins with its gap.
+func (g *guppiReader) cutShort(b *guppiBlock) {
+	if g.lostFirst == nil {
+		g.lostFirst = b
+	}
 }
 
 // paddedEnd returns where a block ends. Some recorders pad its data too.

@@ -23,10 +23,13 @@ func TestGUPPISeriesWithLostRepeatedAndCutOffBlocks(t *testing.T) {
 		case c.bits == 8 && variant == 0 && c.channels == 1:
 			c.dims = 1
 		}
+		if c.bits < 8 && c.dims == 2 && o.Layout == "" {
+			o.Layout = "breakthrough" // which random codes do not show
+		}
 		want, lost, files := c.streams(value), 0, [][]byte{nil}
 		var block []byte
 		for i := range blocks {
-			block = c.guppiBlock(i*advance, advance+overlap, overlap, o.Layout == "" && c.dims == 2, more)
+			block = c.guppiBlock(i*advance, advance+overlap, overlap, o.Layout != "dspsr" && c.dims == 2, more)
 			switch fate := r.IntN(6); {
 			case fate == 0 && i > 0 && i < blocks-1:
 				for s := range want {
@@ -77,7 +80,7 @@ func TestGUPPIRefusalsNameTheCause(t *testing.T) {
 		"BLOCSIZE is":    {"BLOCSIZE": "1e15"},
 		"no whole block": {"BLOCSIZE": "4e9"},
 		"OVERLAP is":     {"OVERLAP": 64},
-		"divide evenly":  {"OBSNCHAN": 3},
+		"divide evenly":  {"OBSNCHAN": 3, "OBSBW": 3},
 		"PIPERBLK":       {"PKTSIZE": 100},
 	} {
 		wantRefusal(t, save(t, c.guppiBlock(0, 64, 0, false, change)), Overrides{}, cause)

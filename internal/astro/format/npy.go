@@ -131,7 +131,7 @@ func (n *npyReader) parse() error {
 		limits[2] = 4 // products
 	}
 	for i, axis := range axes {
-		size, err := strconv.ParseInt(axis, 10, 64)
+		size, err := strconv.ParseInt(strings.TrimSuffix(axis, "L"), 10, 64) // Python 2 wrote 100L
 		if err != nil || i >= len(sizes) || size < 1 || size > limits[i] {
 			return n.errorf("the array's shape is (%s), but must be (time, channel, polarisation) or its first axes, with 1 to %d channels and 1 or 2 polarisations; transpose or reshape it",
 				shape[1], maxChannels)

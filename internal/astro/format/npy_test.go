@@ -50,6 +50,12 @@ func TestNPYRefusalsNameTheCause(t *testing.T) {
 	wantRefusal(t, save(t, npyBytes("<c8", "8,", false, data)), Overrides{FreqMHz: 1400}, "--bw")
 }
 
+func TestNPYAsPython2WroteIt(t *testing.T) {
+	if got := readAll(t, save(t, npyBytes("<f4", "8L, 2L", false, make([]byte, 64))), Overrides{}, 8); got.Samples != 8 || got.NChan != 2 {
+		t.Errorf("read as %+v", got.Meta)
+	}
+}
+
 func TestWhatFollowsAnArrayIsNoted(t *testing.T) {
 	one := npyBytes("<c8", "8,", false, make([]byte, 64))
 	for notes, file := range [][]byte{one, slices.Concat(one, one)} {

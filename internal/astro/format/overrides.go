@@ -2,6 +2,7 @@ package format
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -22,6 +23,8 @@ const (
 	maxLostBytes = 64 << 20
 	// maxLostRatio is how many lost bytes each recorded byte may add to that.
 	maxLostRatio = 10
+	// maxPipeLookAhead is how much of a pipe may be held, to see that enough follows a gap.
+	maxPipeLookAhead = 1 << 30
 )
 
 // Overrides supply what a recording lacks, or replace what it says. Zero values
@@ -46,7 +49,7 @@ func (o *Overrides) Flags(f *pflag.FlagSet) {
 	f.StringVar(&o.Start, "start", "", "UTC `time` of the first sample, as in 2013-07-02T01:39:20.25Z")
 	f.StringVar(&o.Layout, "layout", "", "sample order: for DADA "+dadaLayoutNames()+"; for GUPPI under 8 bits breakthrough or dspsr; for VDIF channel-pol")
 	f.IntVar(&o.NPol, "npol", 0, "VDIF: 2 if neighbouring threads, or a lone thread's channels, are two polarisations; 1 if all are sub-bands")
-	f.IntSliceVar(&o.Threads, "threads", nil, "VDIF: the thread `ids` to take, in order of sub-band and polarisation")
+	f.IntSliceVar(&o.Threads, "threads", nil, "VDIF: the thread `ids` to take, in order of sub-band and polarisation; one that was lost is a gap")
 	f.StringVar(&o.Kind, "kind", "", ".npy: voltage or spectrum")
 	f.StringToStringVar(&o.Header, "header", nil, "set header keys, as in SOURCE=B1937+21,TELESCOPE=GBT")
 }
@@ -99,9 +102,9 @@ func criticalRate(m signal.Meta) float64 {
 	return math.Abs(m.BWMHz) * 1e6 / float64(m.NChan) * 2 / float64(m.Coding.Values())
 }
 
-// requireBand names, all at once, the options that a telescope recording needs
+// requireValues names, all at once, the options that a telescope recording needs
 // and still lacks.
-func (r *Recording) requireBand() error {
+func (r *Recording) requireValues() error {
 	m := r.Meta
 	var lacks, options []string
 	need := func(value float64, what, option string) {
@@ -115,6 +118,15 @@ func (r *Recording) requireBand() error {
 	if lacks != nil {
 		return r.inputs[0].errorf("the file does not give its %s; give %s", strings.Join(lacks, " or "), strings.Join(options, " and "))
 	}
+	return nil
+}
+
+// requireBand is requireValues, with a note if the channels are not critically sampled.
+func (r *Recording) requireBand() error {
+	if err := r.requireValues(); err != nil {
+		return err
+	}
+	m := r.Meta
 	if critical := criticalRate(m); math.Abs(m.Rate/critical-1) > 1e-6 {
 		r.notef("the sample rate is %.10g Hz, but channels %.10g MHz wide imply %.10g Hz; if one is wrong, ingest again with --bw or --sample-rate",
 			m.Rate, math.Abs(m.ChannelBW()), critical)
@@ -122,6 +134,23 @@ func (r *Recording) requireBand() error {
 	return nil
 }
 
-// tooMuchLost reports whether gaps of some bytes are implausible beside the
-// bytes recorded.
-func tooMuchLost(lost, recorded float64) bool { return lost > maxLostBytes+maxLostRatio*recorded }
+// checkLost refuses gaps of some bytes that are implausible beside all the bytes recorded,
+// before them or after. A pipe is read ahead for those. The cause completes the refusal.
+func (r *Recording) checkLost(lost float64, in *input, cause string, args ...any) error {
+	needed, remedy := (lost-maxLostBytes)/maxLostRatio, "ingest the parts as separate signals"
+	if needed <= 0 {
+		return nil
+	}
+	if r.Pipe && needed > float64(in.size+maxPipeLookAhead) {
+		remedy += ", or if much more follows, save the pipe to a file and ingest that"
+	} else if _, err := in.reach(int64(min(math.Ceil(needed), 1<<62))); err != nil {
+		return err
+	}
+	for _, in := range r.inputs {
+		needed -= float64(in.size)
+	}
+	if needed > 0 {
+		return in.errorf("%s; %s", fmt.Sprintf(cause, args...), remedy)
+	}
+	return nil
+}

@@ -49,29 +49,6 @@ func fromOffsetKeepingZero(bits int) recoding {
 	return func(w uint64) uint64 { return w ^ (w&low+low|w)&^low }
 }
 
-// quarters holds the shares of some codes in each quarter of their range. Voltages
-// crowd round zero, which lies between quarters 1 and 2 in offset binary, and
-// between 3 and 0 in two's complement.
-type quarters [4]float64
-
-// quartersOf counts the low codes, of 4 or 8 bits, of some bytes. Too few to tell
-// give shares of 0.
-func quartersOf(data []byte, bits int) (q quarters) {
-	if len(data) < 256 {
-		return q
-	}
-	for _, b := range data {
-		q[b>>(bits-2)&3] += 1 / float64(len(data))
-	}
-	return q
-}
-
-// crowd reports whether two quarters share nearly all the codes.
-func (q quarters) crowd(a, b int) bool { return q[a]+q[b] > 0.9 && min(q[a], q[b]) > 0.2 }
-
-// even reports whether the codes crowd neither in the middle nor at the ends.
-func (q quarters) even() bool { return math.Abs(q[1]+q[2]-0.5) < 0.2 }
-
 // widenHalves turns IEEE half-precision floats into float32.
 func widenHalves(dst []float32, src []uint16) {
 	const exponent = 0x7c00

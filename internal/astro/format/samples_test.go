@@ -32,8 +32,8 @@ func TestRealRecordings(t *testing.T) {
 		{"dada/sample.dada", Overrides{}, [3]int{16000, 1, 2}, "2013-07-02T01:39:20Z", []complex128{-38 - 38i, -38 - 38i, -105 + 60i}, 623096},
 		{"dada/sample_mkbf.dada", Overrides{}, [3]int{256, 1024, 2}, "2023-07-19T15:27:16.197919789296Z", []complex128{-1 - 3i, -6 - 7i, -6 - 4i}, 227889624},
 		{"guppi/sample_puppi.raw", Overrides{}, [3]int{3904, 4, 2}, "2018-01-14T14:11:33Z", []complex128{-7 + 12i, 5 - 3i, 11 + 2i}, 12300887},
-		{"vdif/sample.vdif", Overrides{FreqMHz: 1400}, [3]int{40000, 8, 1}, "2014-06-16T05:56:07Z", []complex128{-1, -1, 3.316505}, 1418792.65},
-		{"vdif/sample_vlbi.vdif", Overrides{FreqMHz: 1400}, [3]int{40000, 8, 1}, "2014-06-16T05:56:07Z", []complex128{-1, -1, 3.316505}, 1418792.65},
+		{"vdif/sample.vdif", Overrides{FreqMHz: 1400, NPol: 1}, [3]int{40000, 8, 1}, "2014-06-16T05:56:07Z", []complex128{-1, -1, 3.316505}, 1418792.65},
+		{"vdif/sample_vlbi.vdif", Overrides{FreqMHz: 1400, NPol: 1, Start: "2014-06-16T05:56:07Z"}, [3]int{40000, 8, 1}, "2014-06-16T05:56:07Z", []complex128{-1, -1, 3.316505}, 1418792.65},
 		{"vdif/sample_arochime.vdif", Overrides{FreqMHz: 600, BWMHz: -400, Rate: 390625}, [3]int{5, 1024, 2}, "2016-04-22T08:45:31.78875",
 			[]complex128{-2.3729i, -2.3729i, -2.3729i}, 6168.917},
 	} {

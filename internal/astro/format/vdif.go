@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
@@ -26,15 +25,18 @@ type vdifReader struct {
 	threads     int
 	length      int64 // samples in a frame
 	perSecond   int64 // frames
-	origin      stamp
+	origin, end stamp // of the signal's first and last steps
+	last        stamp // of the latest valid frame
 
 	chunks   []vdifChunk // a pipe drops those it is past
 	complete bool        // the index covers all the input
 	tallying sync.Mutex
 	tally    vdifTally
 
-	scanned   int64 // bytes indexed
-	delivered stamp // how far a pipe has been read
+	unjudged  *vdifChunk // a pipe's latest chunk, whose last frame waits for the next
+	tail      stamp      // of the frame before that chunk
+	scanned   int64      // bytes indexed
+	delivered stamp      // how far a pipe has been read
 }
 
 func openVDIF(r *Recording) (sampleReader, error) {
@@ -42,7 +44,8 @@ func openVDIF(r *Recording) (sampleReader, error) {
 		return nil, err
 	}
 	slices.SortFunc(r.inputs, func(a, b *input) int { return cmp.Compare(a.name, b.name) })
-	v := &vdifReader{Recording: r}
+	v := &vdifReader{Recording: r, tail: noStamp}
+	v.tally.invalidTimes = map[int64]stampRange{}
 	if err := v.probe(); err != nil {
 		return nil, err
 	}
@@ -60,113 +63,32 @@ func openVDIF(r *Recording) (sampleReader, error) {
 		return nil, r.inputs[0].errorf("the VDIF frames' times are jumbled; the recording is corrupted")
 	}
 	v.origin = v.chunks[0].pending
-	v.delivered = v.origin
-	if err := v.arrangeThreads(); err != nil {
+	v.Meta.Kind, v.Meta.Header = signal.Voltage, v.overrides.header()
+	if err := v.arrange(); err != nil {
 		return nil, err
 	}
-	if err := v.describe(); err != nil {
+	if err := v.setStart(); err != nil {
 		return nil, err
 	}
-	return v, v.checkIndex()
+	return v, cmp.Or(v.checkIndex(), v.checkLostThreads())
 }
 
-// arrangeThreads decides which thread is which sub-band and polarisation.
-func (v *vdifReader) arrangeThreads() error {
-	in, o := v.inputs[0], v.overrides
-	var found []int
-	for thread, seen := range v.tally.threads {
-		if seen || slices.ContainsFunc(v.others, func(h vdifHeader) bool { return h.thread() == thread }) {
-			found = append(found, thread)
-		}
-	}
-	chosen := found
-	if len(o.Threads) > 0 {
-		chosen = o.Threads
-	}
-	for i, thread := range chosen {
-		if !slices.Contains(found, thread) || v.slots[thread] != 0 {
-			return in.errorf("--threads must name some of the file's threads %v, each once", found)
-		}
-		v.slots[thread] = i + 1
-	}
-	v.threads, v.band = len(chosen), v.tally.headers[chosen[0]]
-	for _, thread := range chosen {
-		if h := v.tally.headers[thread]; o.BWMHz == 0 && h.sideband()*h.channelMHz() != v.band.sideband()*v.band.channelMHz() {
-			return in.errorf("threads %d and %d differ in sideband or width; ingest them as separate signals with --threads, or give --bw if the headers are wrong", chosen[0], thread)
-		}
-	}
-	return v.arrangePols(chosen)
-}
-
-// arrangePols decides whether polarisations are threads or channels.
-func (v *vdifReader) arrangePols(threads []int) error {
-	in, o, channels := v.inputs[0], v.overrides, v.model.channels()
-	if o.Layout != "" && !strings.EqualFold(o.Layout, "channel-pol") {
-		return in.errorf("there is no VDIF layout %q; give --layout channel-pol if neighbouring channels are polarisations", o.Layout)
-	}
-	pols := 1
-	if v.threads == 2 || o.Layout != "" {
-		pols = 2
-	}
-	pols = cmp.Or(o.NPol, pols)
-	v.polChannels = pols == 2 && (o.Layout != "" || v.threads%2 != 0)
-	if pols != 1 && pols != 2 || v.polChannels && channels == 1 || pols == 1 && o.Layout != "" {
-		return in.errorf("--npol must be 1, or 2 with threads or channels to pair; there are %d threads of %d channels", v.threads, channels)
-	}
-	total := int64(v.threads) * channels / int64(pols)
-	if total > maxChannels {
-		return in.errorf("the file has %d channels, and the limit is %d; choose some with --threads", total, maxChannels)
-	}
-	v.Meta.NChan, v.Meta.NPol = int(total), pols
-	switch {
-	case o.NPol != 0 || o.Layout != "":
-	case v.threads > 1:
-		v.notef("VDIF does not say what its threads are: %v were taken as %s; --threads and --npol choose otherwise",
-			threads, map[int]string{1: "adjoining sub-bands of one polarisation", 2: "two polarisations"}[pols])
-	case channels == 2:
-		v.notef("VDIF does not say what its two channels are: they were taken as sub-bands; --npol 2 takes them as polarisations")
-	}
-	return nil
-}
-
-// describe sets the band, the rate and the start.
-func (v *vdifReader) describe() error {
-	in, m := v.inputs[0], &v.Meta
-	m.Kind, m.Header = signal.Voltage, v.overrides.header()
-	m.BWMHz = v.band.sideband() * v.band.channelMHz() * float64(m.NChan)
-	m.Rate = v.band.channelMHz() * 1e6 * 2 / float64(m.Coding.Values())
-	if err := v.overrides.apply(m); err != nil {
-		return in.errorf("%w", err)
-	}
-	if m.Rate == 0 && v.chunks[len(v.chunks)-1].reached.second() > v.origin.second() {
-		m.Rate = v.countRate()
-	}
-	if err := v.requireBand(); err != nil {
-		return err
-	}
+// setStart sets the length of a second in frames, and the time of the first.
+func (v *vdifReader) setStart() error {
+	m := &v.Meta
 	frames := m.Rate / float64(v.length)
 	if v.perSecond = int64(math.Round(frames)); v.perSecond > 1<<24 || math.Abs(frames/float64(v.perSecond)-1) > 1e-9 {
-		return in.errorf("at %.10g samples a second, a second is not a whole number of %d-sample frames; give the right --sample-rate", m.Rate, v.length)
+		return v.inputs[0].errorf("at %.10g samples a second, a second is not a whole number of %d-sample frames; give the right --sample-rate", m.Rate, v.length)
 	}
-	if v.overrides.Start == "" {
-		m.Start = signal.FromElapsed(v.origin.second()).AddSamples(v.origin.number()*v.length, m.Rate)
+	v.origin = v.withInvalid(v.origin, -1)
+	if v.delivered = v.origin; v.overrides.Start != "" {
+		return nil
 	}
-	return nil
+	m.Start = signal.FromElapsed(v.origin.second()).AddSamples(v.origin.number()*v.length, m.Rate)
+	return v.checkClocks()
 }
 
-// countRate returns the sample rate that the frames in a second show. The last
-// of them may have been lost, so a count that is short of what the bandwidth
-// implies, by under half, gives way to that.
-func (v *vdifReader) countRate() float64 {
-	counted, implied := float64(v.tally.topNumber+1), criticalRate(v.Meta)/float64(v.length)
-	if whole := math.Round(implied); math.Abs(implied-whole) <= 1e-9*whole && counted <= whole && whole < 2*counted {
-		return whole * float64(v.length)
-	}
-	v.notef("the sample rate, %.10g Hz, was counted from the frames in a second; --sample-rate overrides it", counted*float64(v.length))
-	return counted * float64(v.length)
-}
-
-// checkIndex refuses frames that do not fit what was decided about the signal.
+// checkIndex sets the signal's end, and refuses frames that do not fit what was decided about it.
 func (v *vdifReader) checkIndex() error {
 	in := v.inputs[0]
 	if v.tally.topNumber >= v.perSecond {
@@ -178,11 +100,12 @@ func (v *vdifReader) checkIndex() error {
 			return in.errorf("thread %d began after the pipe's streams were settled; record to a file and ingest that, or leave it out with --threads", thread)
 		}
 	}
-	size := float64(v.model.frameBytes())
-	if expected := float64(v.steps()) * float64(v.threads); tooMuchLost((expected-float64(v.tally.frames))*size, float64(v.tally.frames)*size) {
-		return in.errorf("the frames' times span %.0f frames but only %d are there; the recording is corrupted, or --sample-rate is too high", expected, v.tally.frames)
+	if v.end = v.last; v.complete {
+		v.end = v.withInvalid(v.last, 1)
 	}
-	return nil
+	expected := float64(v.steps()) * float64(v.threads)
+	return v.checkLost((expected-float64(v.tally.frames))*float64(v.model.frameBytes()), in,
+		"the frames' times span %.0f frames but only %d are there, so the recording is corrupted, has a long pause, or has a lower --sample-rate", expected, v.tally.frames)
 }
 
 func (v *vdifReader) step(s stamp) int64 {
@@ -195,7 +118,7 @@ func (v *vdifReader) stamp(step int64) stamp {
 }
 
 // steps returns how many steps the index covers.
-func (v *vdifReader) steps() int64 { return v.step(v.chunks[len(v.chunks)-1].reached) + 1 }
+func (v *vdifReader) steps() int64 { return v.step(v.end) + 1 }
 
 func (v *vdifReader) reach(to int64) (int64, error) {
 	end := v.stamp((to + v.length - 1) / v.length)
@@ -252,9 +175,9 @@ func (v *vdifReader) lineUp(lines []byte, first, steps int64) ([]bool, map[int64
 		if chunks[i].first >= to || chunks[i].last < from {
 			continue
 		}
-		err := v.withFrames(&chunks[i], func(frames []vdifFrame, _ int64) error {
-			for _, frame := range frames {
-				if v.slots[frame.thread] == 0 || frame.stamp < from || frame.stamp >= to {
+		err := v.withFrames(&chunks[i], func(found vdifFrames) error {
+			for index, frame := range found.valid {
+				if _, misdated := slices.BinarySearch(chunks[i].misdated, index); misdated || v.slots[frame.thread] == 0 || frame.stamp < from || frame.stamp >= to {
 					continue
 				}
 				at := int64(v.slots[frame.thread]-1)*steps + v.step(frame.stamp) - first

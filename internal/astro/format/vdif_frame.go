@@ -59,11 +59,16 @@ func (h vdifHeader) possible() bool {
 	return h.frameBytes() > h.size() && h.frameBytes() <= maxVDIFFrame
 }
 
+// sameRecorder reports whether two headers have one length, epoch and station.
+func (h vdifHeader) sameRecorder(o vdifHeader) bool {
+	const station = 0xffff
+	return h.legacy() == o.legacy() && h[1]>>24 == o[1]>>24 && h[3]&station == o[3]&station
+}
+
 // neighbours reports whether two headers are of different frames that one
 // station recorded at about one time.
 func (h vdifHeader) neighbours(o vdifHeader) bool {
-	const station = 0xffff
-	return h.legacy() == o.legacy() && h[1]>>24 == o[1]>>24 && h[1]>>30 == 0 && h[3]&station == o[3]&station &&
+	return h.sameRecorder(o) && h[1]>>30 == 0 &&
 		max(h.second()-o.second(), o.second()-h.second()) <= vdifFarSeconds &&
 		(h.thread() != o.thread() || h.shape() == o.shape() && (h.number() != o.number() || h.second() != o.second()))
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,6 +30,11 @@ type vdifChunk struct {
 	// the earliest in this or a later one. Both rise, so they can be searched.
 	reached, pending stamp
 	held             []byte // the bytes themselves and their margin, if they came on a pipe
+
+	head, tail stamp       // of the valid frames that lie first and last, or noStamp
+	lone       []loneFrame // until they are judged
+	misdated   []int       // the valid frames that are left out, by their index
+	lost       int64       // frames that are invalid or fill
 }
 
 // vdifTally is what a scan found in a chunk besides its times.
@@ -38,6 +44,11 @@ type vdifTally struct {
 	frames    int64
 	topNumber int64
 	framed    int64 // bytes
+	misdated  int64
+
+	invalid      [maxVDIFThreads]int64 // frames that are invalid or fill, by thread
+	invalidTimes map[int64]stampRange  // and by second
+	lostBetween  int64                 // as in vdifFrames
 }
 
 func (v *vdifReader) stampOf(h vdifHeader) stamp {
@@ -45,7 +56,7 @@ func (v *vdifReader) stampOf(h vdifHeader) stamp {
 }
 
 // withFrames calls use with a chunk's frames, which are valid only meanwhile.
-func (v *vdifReader) withFrames(c *vdifChunk, use func(frames []vdifFrame, framed int64) error) error {
+func (v *vdifReader) withFrames(c *vdifChunk, use func(vdifFrames) error) error {
 	data := c.held
 	if data == nil {
 		scratch := memory.Get(int(min(c.size+v.margin(), c.input.size-c.offset)))
@@ -59,34 +70,51 @@ func (v *vdifReader) withFrames(c *vdifChunk, use func(frames []vdifFrame, frame
 	return use(v.frames(data, c.size))
 }
 
-// scan finds a chunk's times, and adds the rest of what it finds to the tally.
+// scan finds a chunk's times, and adds the rest of what it finds to the tally. It leaves lone frames to be judged.
 func (v *vdifReader) scan(c *vdifChunk) error {
-	return v.withFrames(c, func(frames []vdifFrame, framed int64) error {
+	return v.withFrames(c, func(found vdifFrames) error {
+		c.first, c.last, c.head, c.tail, c.lost, c.lone = math.MaxInt64, math.MinInt64, noStamp, noStamp, found.lost, loneFrames(found.valid)
+		if n := len(found.valid); n > 0 {
+			c.head, c.tail = found.valid[0].stamp, found.valid[n-1].stamp
+		}
 		v.tallying.Lock()
 		defer v.tallying.Unlock()
-		c.first, c.last = math.MaxInt64, math.MinInt64
-		for _, frame := range frames {
-			c.first, c.last = min(c.first, frame.stamp), max(c.last, frame.stamp)
-			if h := &v.tally.headers[frame.thread]; !v.tally.threads[frame.thread] || frame.stamp < v.stampOf(*h) {
-				*h = parseVDIF(frame.header)
+		lone := c.lone
+		for i, frame := range found.valid {
+			if len(lone) > 0 && lone[0].index == i {
+				lone = lone[1:]
+				continue
 			}
-			v.tally.threads[frame.thread] = true
-			v.tally.topNumber = max(v.tally.topNumber, frame.stamp.number())
+			v.count(c, frame.stamp, frame.thread, func() vdifHeader { return parseVDIF(frame.header) })
 		}
-		v.tally.frames += int64(len(frames))
-		v.tally.framed += framed
+		for _, h := range found.invalid {
+			at := v.stampOf(h)
+			r := cmp.Or(v.tally.invalidTimes[at.second()], stampRange{first: at})
+			v.tally.invalidTimes[at.second()] = stampRange{min(r.first, at), max(r.last, at), r.frames + 1}
+			v.tally.invalid[h.thread()]++
+		}
+		v.tally.framed += found.framed
+		v.tally.lostBetween += found.lostBetween
 		return nil
 	})
+}
+
+// count adds a valid frame to its chunk's times, and to the tally.
+func (v *vdifReader) count(c *vdifChunk, at stamp, thread int, header func() vdifHeader) {
+	c.first, c.last = min(c.first, at), max(c.last, at)
+	if h := &v.tally.headers[thread]; !v.tally.threads[thread] || at < v.stampOf(*h) {
+		*h = header()
+	}
+	v.tally.threads[thread], v.tally.topNumber = true, max(v.tally.topNumber, at.number())
+	v.tally.frames++
 }
 
 func (c *vdifChunk) empty() bool { return c.first > c.last }
 
 // add puts a scanned chunk at the end of the index.
 func (v *vdifReader) add(c vdifChunk) {
-	c.reached, c.pending = c.last, c.first
-	if len(v.chunks) > 0 {
-		c.reached = max(c.last, v.chunks[len(v.chunks)-1].reached)
-	}
+	v.last = max(v.last, c.last)
+	c.reached, c.pending = v.last, c.first
 	for i := len(v.chunks) - 1; i >= 0 && v.chunks[i].pending > c.first; i-- {
 		v.chunks[i].pending = c.first
 	}
@@ -100,7 +128,7 @@ func (v *vdifReader) chunkBytes() int64 {
 // scanFiles indexes every file. It reads them whole, since any frame may be
 // anywhere.
 func (v *vdifReader) scanFiles() error {
-	var all []vdifChunk
+	var files [][]vdifChunk // the chunks that have valid frames
 	for _, in := range v.inputs {
 		var chunks []vdifChunk
 		for offset := int64(0); offset < in.size; offset += v.chunkBytes() {
@@ -114,18 +142,43 @@ func (v *vdifReader) scanFiles() error {
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		if chunks = slices.DeleteFunc(chunks, func(c vdifChunk) bool { return c.empty() }); len(chunks) == 0 && v.others == nil {
-			return in.errorf("no valid frame has the length, channels and bits of %s; ingest different recordings as separate signals", v.inputs[0].name)
+		if v.others == nil && !slices.ContainsFunc(chunks, func(c vdifChunk) bool { return c.head != noStamp || c.lost > 0 }) {
+			return in.errorf("no frame has the length, channels and bits of the other files'; ingest different recordings as separate signals")
 		}
-		all = append(all, chunks...)
+		files = append(files, slices.DeleteFunc(chunks, func(c vdifChunk) bool { return c.head == noStamp }))
 		v.scanned += in.size
 	}
+	for file := range files {
+		v.judgeFile(files, file)
+	}
+	all := slices.DeleteFunc(slices.Concat(files...), func(c vdifChunk) bool { return c.empty() })
 	slices.SortStableFunc(all, func(a, b vdifChunk) int { return cmp.Compare(a.first, b.first) })
 	for _, c := range all {
 		v.add(c)
 	}
 	v.finishScan()
 	return nil
+}
+
+// judgeFile judges the lone frames of one of the files.
+func (v *vdifReader) judgeFile(files [][]vdifChunk, file int) {
+	otherEnds := sync.OnceValue(func() (ends []stamp) {
+		for i, chunks := range files {
+			if i != file && len(chunks) > 0 {
+				ends = append(ends, chunks[0].head, chunks[len(chunks)-1].tail)
+			}
+		}
+		return ends
+	})
+	chunks, before := files[file], noStamp
+	for i := range chunks {
+		after := noStamp
+		if i+1 < len(chunks) {
+			after = chunks[i+1].head
+		}
+		v.judgeLone(&chunks[i], before, after, otherEnds)
+		before = chunks[i].tail
+	}
 }
 
 // scanPipe indexes a pipe's next chunk, and keeps it.
@@ -136,6 +189,7 @@ func (v *vdifReader) scanPipe() error {
 		return err
 	}
 	if len(data) == 0 {
+		v.addUnjudged(noStamp)
 		v.finishScan()
 		return nil
 	}
@@ -145,13 +199,27 @@ func (v *vdifReader) scanPipe() error {
 	if err := v.scan(&c); err != nil {
 		return err
 	}
-	if !c.empty() {
-		if c.first < v.delivered {
-			v.notef("some frames came too late on the pipe to be placed, and are left out")
-		}
-		v.add(c)
+	if c.head != noStamp {
+		v.addUnjudged(c.head)
+		v.unjudged = &c
 	}
 	return nil
+}
+
+// addUnjudged indexes the chunk that has waited for a pipe's next frame.
+func (v *vdifReader) addUnjudged(after stamp) {
+	c := v.unjudged
+	if c == nil {
+		return
+	}
+	v.judgeLone(c, v.tail, after, func() []stamp { return nil })
+	if v.unjudged, v.tail = nil, c.tail; c.empty() {
+		return
+	}
+	if c.first < v.delivered {
+		v.notef("some frames came too late on the pipe to be placed, and are left out")
+	}
+	v.add(*c)
 }
 
 func (v *vdifReader) finishScan() {
@@ -159,38 +227,7 @@ func (v *vdifReader) finishScan() {
 	if junk := v.scanned - v.tally.framed; junk > 0 {
 		v.notef("%d bytes are not whole frames of this recording, and are left out", junk)
 	}
-}
-
-// findClockErrors handles recorders that stamp some threads with the wrong
-// second. Frames with one number that lie together in a file were taken at one
-// time, so if most such pairs are far apart, the first frame's thread is believed.
-func (v *vdifReader) findClockErrors(headers []vdifHeader) {
-	type vote struct {
-		thread int
-		error  int64
-	}
-	var seen [maxVDIFThreads]int
-	votes := map[vote]int{}
-	for i, h := range headers {
-		seen[h.thread()]++
-		nearest := -1
-		for j, other := range headers {
-			if other.thread() == v.model.thread() && other.number() == h.number() && (nearest < 0 || max(i-j, j-i) < max(i-nearest, nearest-i)) {
-				nearest = j
-			}
-		}
-		if nearest >= 0 {
-			votes[vote{h.thread(), h.second() - headers[nearest].second()}]++
-		}
-	}
-	var wrong []int
-	for vote, count := range votes {
-		if 2*count > seen[vote.thread] && max(vote.error, -vote.error) > vdifFarSeconds {
-			v.clockError[vote.thread] = vote.error
-			wrong = append(wrong, vote.thread)
-		}
-	}
-	if slices.Sort(wrong); wrong != nil {
-		v.notef("threads %v carry other seconds than thread %d, whose clock was used; --start overrides it", wrong, v.model.thread())
+	if n := v.tally.misdated; n > 0 {
+		v.notef("%d frames are far in time from those on both sides, and are left out as misdated", n)
 	}
 }

@@ -3,6 +3,7 @@ package format
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
@@ -17,7 +18,11 @@ const vdifSerialBytes = 8
 
 func isVDIF(in *input) (bool, error) {
 	at, err := firstVDIFFrame(in)
-	return at >= 0, err
+	if at >= 0 || err != nil {
+		return at >= 0, err
+	}
+	fill, err := skipVDIFFill(in)
+	return fill > 0 && in.size-fill < int64(len(vdifFill)), err
 }
 
 // firstVDIFFrame returns the offset of a frame near the start, or -1. The format
@@ -87,12 +92,15 @@ func beginsFrames(data []byte, n int) bool {
 // firstVDIFHeaders returns the valid headers among an input's first frames.
 func firstVDIFHeaders(in *input) (headers []vdifHeader, err error) {
 	at, err := firstVDIFFrame(in)
-	if err != nil {
+	if err != nil || at < 0 {
 		return nil, err
 	}
-	limit := at + vdifPipeSlack*vdifChunkBytes
+	limit := int64(math.MaxInt64)
+	if in.pipe { // which keeps all that is searched
+		limit = at + maxLostBytes
+	}
 	var before vdifHeader
-	for len(headers) < 1024 && (at < limit || headers == nil && !in.pipe) {
+	for len(headers) < 1024 && at < limit {
 		data, err := in.peek(at, vdifHeaderSize)
 		if err != nil || len(data) < vdifHeaderSize/2 {
 			return headers, err
@@ -100,7 +108,9 @@ func firstVDIFHeaders(in *input) (headers []vdifHeader, err error) {
 		h := parseVDIF(data)
 		if h.possible() && (!before.possible() || h.frameBytes() == before.frameBytes() || h.neighbours(before)) {
 			if !h.invalid() {
-				headers = append(headers, h)
+				if headers = append(headers, h); len(headers) == 1 {
+					limit = at + vdifPipeSlack*vdifChunkBytes
+				}
 			}
 			before, at = h, at+h.frameBytes()
 		} else if at, err = in.find(before.mark(), at+vdifMarkOffset+1, at+vdifChunkBytes); err != nil {
@@ -133,7 +143,7 @@ func (v *vdifReader) probe() error {
 		}
 	}
 	if headers == nil {
-		return in.errorf("the VDIF frames at the start are all marked invalid; skip them with tail -c +BYTES FILE | chirpdb ingest NAME -")
+		return in.errorf("the VDIF frames at the start are all invalid; add files that have valid ones, or if this is a pipe, save it to a file and ingest that")
 	}
 	if err := v.chooseShape(headers); err != nil {
 		return err

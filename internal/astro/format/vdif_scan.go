@@ -18,32 +18,55 @@ type vdifFrame struct {
 // margin is how many bytes after a chunk are needed to judge its last frame.
 func (v *vdifReader) margin() int64 { return 2*v.model.frameBytes() + vdifHeaderSize }
 
-// frames returns the usable frames that begin in the first size bytes of data,
-// and how many bytes are in frames of the recording, usable or not.
-func (v *vdifReader) frames(data []byte, size int64) (frames []vdifFrame, framed int64) {
-	frames = make([]vdifFrame, 0, size/v.model.frameBytes()+1)
+// vdifFrames is what begins in a run of bytes.
+type vdifFrames struct {
+	valid []vdifFrame
+	// invalid holds the headers of frames that are marked so or hold fill, if they still give a thread and a time.
+	invalid []vdifHeader
+	// lost counts those frames, and any whose headers are lost too. lostBetween counts the ones between valid frames.
+	lost, lostBetween int64
+	framed            int64 // bytes in frames of the recording, valid or not
+}
+
+// frames returns the frames that begin in the first size bytes of data.
+func (v *vdifReader) frames(data []byte, size int64) (found vdifFrames) {
+	found.valid = make([]vdifFrame, 0, size/v.model.frameBytes()+1)
+	var lostFirst int64 // before any valid frame
 	for at := int64(0); at < size; {
 		rest := data[at:]
 		h := parseVDIF(rest[:min(len(rest), 16)])
 		length := h.frameBytes()
 		if !v.known(h) || length > int64(len(rest)) || !v.whole(rest, h) {
-			at += v.nextHeader(rest)
+			skipped := v.nextHeader(rest)
+			if bytes.HasPrefix(rest, vdifFill) {
+				found.lost += (min(skipped, size-at) + v.model.frameBytes() - 1) / v.model.frameBytes()
+			}
+			at += skipped
 			continue
 		}
 		payload := rest[h.size():length]
-		if h.sameShape(v.model) && !bytes.HasPrefix(payload, vdifFill) && !bytes.HasSuffix(payload, vdifFill) {
-			frames = append(frames, vdifFrame{h.thread(), v.stampOf(h), rest[:h.size()], payload})
+		filled := bytes.HasPrefix(payload, vdifFill) || bytes.HasSuffix(payload, vdifFill)
+		switch {
+		case h.sameShape(v.model) && !filled:
+			if found.valid = append(found.valid, vdifFrame{h.thread(), v.stampOf(h), rest[:h.size()], payload}); len(found.valid) == 1 {
+				lostFirst = found.lost
+			}
+			found.lostBetween = found.lost - lostFirst
+		case h.shape() == v.model.shape() && h.sameRecorder(v.model):
+			found.invalid = append(found.invalid, h)
+			found.lost++
+		case h.invalid() || filled:
+			found.lost++
 		}
-		at, framed = at+length, framed+length
+		at, found.framed = at+length, found.framed+length
 	}
-	kept := dropMisdated(frames)
-	return kept, framed - int64(len(frames)-len(kept))*v.model.frameBytes()
+	return found
 }
 
 // known reports whether h is a header of the recording, even if marked invalid
 // or of a thread with another shape.
 func (v *vdifReader) known(h vdifHeader) bool {
-	return h.shape() == v.model.shape() || h.invalid() && h[2] == v.model[2] && h.possible() ||
+	return h.shape() == v.model.shape() || h.invalid() && h.frameBytes() == v.model.frameBytes() && h.possible() ||
 		slices.ContainsFunc(v.others, func(o vdifHeader) bool { return h.shape() == o.shape() })
 }
 
@@ -84,24 +107,4 @@ func (v *vdifReader) whole(data []byte, h vdifHeader) bool {
 	few := at-length <= maxAdded
 	adjacent := to == from || to == from+1 || few && to == makeStamp(from.second()+1, 0)
 	return at > length && adjacent && (v.oneThread || few && next.thread() != h.thread())
-}
-
-// dropMisdated removes each frame that is far in time from both its neighbours.
-// Taking its damaged stamp at its word would stretch the signal by a long gap.
-func dropMisdated(frames []vdifFrame) []vdifFrame {
-	if len(frames) < 3 {
-		return frames
-	}
-	far := func(a, b stamp) bool { return max(a.second()-b.second(), b.second()-a.second()) > vdifFarSeconds }
-	kept, before := frames[:0], frames[2].stamp
-	for i, frame := range frames {
-		after := before
-		if i+1 < len(frames) {
-			after = frames[i+1].stamp
-		}
-		if !far(frame.stamp, before) || !far(frame.stamp, after) {
-			kept, before = append(kept, frame), frame.stamp
-		}
-	}
-	return kept
 }

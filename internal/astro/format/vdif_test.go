@@ -105,6 +105,7 @@ func TestVDIFRecorderFaults(t *testing.T) {
 	for i := 1; i < len(frames); i += 2 {
 		frames[i][2] = 0x40
 	}
+	o.Start = "2020-01-01T00:01:40.6Z"
 	wantStreams(t, readAll(t, save(t, slices.Concat(frames...)), o, 64), want) // one thread's clock is wrong
 
 	o.Rate, o.Threads = 0, []int{5, 4}
@@ -125,10 +126,10 @@ func TestVDIFRefusalsNameTheCause(t *testing.T) {
 	for cause, o := range map[string]Overrides{
 		"--freq MHZ and --bw MHZ": {},
 		"--sample-rate HZ":        {FreqMHz: 600, BWMHz: 1},
-		"whole number":            {FreqMHz: 600, BWMHz: 1, Rate: 170},
-		"make only 4 frames":      {FreqMHz: 600, BWMHz: 1, Rate: 128},
+		"whole number":            {FreqMHz: 600, BWMHz: 1, Rate: 170, NPol: 2},
+		"make only 4 frames":      {FreqMHz: 600, BWMHz: 1, Rate: 128, NPol: 2},
 		"threads [4 5]":           {Threads: []int{0}},
-		"--npol must be":          {NPol: 2, Threads: []int{4}},
+		"--npol must be":          {FreqMHz: 600, BWMHz: 1, Rate: 160, NPol: 2, Threads: []int{4}},
 	} {
 		wantRefusal(t, save(t, file), o, cause)
 	}
@@ -163,11 +164,14 @@ func TestVDIFSidebandIsThatOfTheChosenThreads(t *testing.T) {
 	readAll(t, save(t, file), Overrides{FreqMHz: 600, BWMHz: 0.016}, 64)
 }
 
-func TestAVDIFThreadOnGPSTimeIsKept(t *testing.T) {
+func TestAVDIFThreadOnGPSTimeIsKeptOnceTheStartIsGiven(t *testing.T) {
 	c := randomCodes(1, 20*32, 1, 2, 1, 2)
-	frames := c.vdifFrames(32, 0, 1)
+	frames, o := c.vdifFrames(32, 0, 1), c.vdifBand(32)
 	for i := 1; i < len(frames); i += 2 {
 		frames[i][0] += 18
 	}
-	wantStreams(t, readAll(t, save(t, slices.Concat(frames...)), c.vdifBand(32), 64), c.streams(c.vdifValue))
+	paths := save(t, slices.Concat(frames...))
+	wantRefusal(t, paths, o, "00:01:40.6Z by the clock of thread 4, but at 2020-01-01T00:01:58.6Z by that of thread 5; give the right time with --start")
+	o.Start = "2020-01-01T00:01:40.6Z"
+	wantStreams(t, readAll(t, paths, o, 64), c.streams(c.vdifValue))
 }

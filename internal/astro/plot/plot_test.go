@@ -73,6 +73,56 @@ func TestAToneIsDrawnAtItsSkyFrequency(t *testing.T) {
 	}
 }
 
+func TestAToneInAnyOfSeveralChannelsIsDrawnAtItsSkyFrequency(t *testing.T) {
+	const samples, channel = 1 << 16, 2
+	for _, bw := range []float64{16, -16} {
+		for _, c := range []struct {
+			name     string
+			coding   signal.Coding
+			rate     float64 // over the channel's width
+			fromEdge bool    // frequency 0 is the channel's edge, and not its centre
+		}{{"oversampled", signal.Complex64, 32.0 / 27, false}, {"real", signal.Float32, 2, true}, {"mirrored", signal.Complex64, 2, true}} {
+			m := voltages(samples, 4, bw)
+			m.Coding, m.Rate = c.coding, c.rate*m.Rate
+			const bin = 23001
+			want := m.ChannelFreq(channel) + m.ChannelBW()*c.rate*bin/samples
+			if c.fromEdge {
+				want -= m.ChannelBW() / 2
+			}
+			check := func(plot string, power []float64, x span, err error, within float64) {
+				t.Helper()
+				if err != nil {
+					t.Fatal(err)
+				}
+				if got := x.at((float64(slices.Index(power, slices.Max(power))) + 0.5) / float64(len(power))); !(math.Abs(got-want) <= within) {
+					t.Errorf("%s, %g MHz wide: the %s has the tone at %g MHz, want %g", c.name, bw, plot, got, want)
+				}
+			}
+			s := formula(m, func(stream int, i int64) complex128 {
+				return map[int]complex128{channel: cmplx.Rect(1, 2*math.Pi*bin*float64(i)/samples)}[stream]
+			})
+			power, x, _, err := s.averageSpectrum(t.Context(), &Figure{})
+			check("spectrum", power, x, err, 0.01)
+
+			g := s.newGridForImage()
+			rows, err := s.power(t.Context(), g)
+			x, _ = s.band(g)
+			power = nil
+			for _, row := range rows {
+				power = append(power, mean(row))
+			}
+			check("waterfall", power, x, err, 0.08)
+
+			m.Kind, m.Coding = signal.Spectrum, signal.Complex64
+			s = formula(m, func(stream int, i int64) complex128 {
+				return map[[2]int64]complex128{{channel, bin}: 1}[[2]int64{int64(stream), i}]
+			})
+			power, x, _, err = s.storedSpectrum(t.Context(), &Figure{})
+			check("transform", power, x, err, 0.01)
+		}
+	}
+}
+
 func TestOnlyTheTransformOfPowerIsDrawnOneSided(t *testing.T) {
 	for key, want := range map[string]bool{signal.DetectedKey: true, "STATE": false} {
 		m := voltages(64, 1, 16)

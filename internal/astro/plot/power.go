@@ -85,7 +85,35 @@ func (s Signal) newGrid(columns, fine, rows int) grid {
 	most := min(int64(columns), affordable)
 	width := (frames + most - 1) / most
 	count := frames / width
-	return grid{from: s.From, width: width * frame, taken: min(width, affordable/count) * frame, columns: int(count), fine: fine, rows: min(rows, s.NChan*fine)}
+	rows = min(rows, s.NChan*max(1, int(float64(fine)/max(1, s.oversampling()))))
+	return grid{from: s.From, width: width * frame, taken: min(width, affordable/count) * frame, columns: int(count), fine: fine, rows: rows}
+}
+
+// oversampling returns the width that a channel's samples cover, over the channel's own.
+func (s Signal) oversampling() float64 {
+	if s.FreqMHz == 0 || s.BWMHz == 0 || s.FromDetected() {
+		return 1
+	}
+	ratio := s.Rate / 1e6 / math.Abs(s.ChannelBW()) * 2 / float64(s.frame(2))
+	if math.Abs(ratio-1) < 1e-6 {
+		return 1
+	}
+	return ratio
+}
+
+// rowOf returns the row of bin k of a channel's transform. The bins of
+// an oversampled channel that lie beyond its edges have none.
+func (s Signal) rowOf(g grid, channel, k int, oversampling float64) (row int, inside bool) {
+	if g.fine == 1 || oversampling == 1 {
+		return (channel*g.fine + k) * g.rows / (s.NChan * g.fine), true
+	}
+	const nudge = 1e-9                                    // so that a bin on a row's edge is in that row
+	at := float64(k)/float64(g.fine)*oversampling + nudge // in channels, from the edge
+	if s.frame(g.fine) == int64(g.fine) {
+		at -= (oversampling - 1) / 2
+	}
+	row = int((float64(channel) + at) * float64(g.rows) / float64(s.NChan))
+	return min(row, g.rows-1), at >= 0 && at < 1
 }
 
 func (g grid) to() int64 { return g.from + int64(g.columns)*g.width }
@@ -120,7 +148,7 @@ func (s Signal) band(g grid) (span, string) {
 	default:
 		low, high, label = 0, s.Rate/2, "Frequency (Hz)"
 	}
-	if g.fine == 1 {
+	if g.fine == 1 || s.oversampling() != 1 {
 		return span{low, high}, label
 	}
 	// A transform's first bin is centred on the edge of its channel.
@@ -187,6 +215,7 @@ func (s Signal) addColumns(ctx context.Context, total cells, gaps weight.Gaps, g
 	fft := fourier.NewCmplxFFT(len(frame))
 	// Products add up in the same way once they have been transformed.
 	products := signal.Meta{Kind: signal.Filterbank, NPol: s.NPol, Header: s.Header}.PowerPols()
+	oversampling := s.oversampling()
 	for stream := range s.Streams() {
 		if stream%s.NPol >= products {
 			continue // cross terms, and their transforms, are no part of total power
@@ -216,8 +245,8 @@ func (s Signal) addColumns(ctx context.Context, total cells, gaps weight.Gaps, g
 				}
 			}
 			for k, sum := range sums {
-				if share := 1 - lost[c*g.fine+k]; share >= recipe.MinWeight {
-					row := (stream/s.NPol*g.fine + k) * g.rows / (s.NChan * g.fine)
+				row, inside := s.rowOf(g, stream/s.NPol, k, oversampling)
+				if share := 1 - lost[c*g.fine+k]; inside && share >= recipe.MinWeight {
 					total.power[row][first+c] += sum
 					total.weights[row][first+c] += share * frames / float64(products)
 				}

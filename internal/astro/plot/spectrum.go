@@ -84,29 +84,50 @@ func (s Signal) storedSpectrum(ctx context.Context, f *Figure) ([]float64, span,
 		step := s.Rate / float64(s.Samples)
 		return rows[0], span{(float64(g.from) - 0.5) * step, (float64(g.to()) - 0.5) * step}, "Frequency (Hz)", nil
 	}
-	// Each channel's negative frequencies come before its positive ones.
-	var halves [2][][]float64
-	for i, from := range []int64{half, 0} {
-		s.From, s.To = from, from+s.Samples/2
-		g := s.newGrid(spectrumPoints/2/s.NChan, 1, s.NChan)
-		var err error
-		if halves[i], err = s.power(ctx, g); err != nil {
+	// Each channel's negative frequencies come before its positive ones. Only those within its
+	// width are drawn, which for the transform of real samples are the positive ones.
+	bins := max(1, int64(float64(s.Samples/2)/max(1, s.oversampling())))
+	starts := []int64{s.Samples - bins, 0}
+	if s.FreqMHz != 0 && s.Mirrored() {
+		starts = []int64{0}
+	}
+	// Points hold equal numbers of bins, so a few bins at a channel's edges may be left over.
+	most := int64(spectrumPoints / len(starts) / s.NChan)
+	width := (bins + most - 1) / most
+	drawn := bins / width * width
+	channels := make([][]float64, s.NChan)
+	for _, from := range starts {
+		if from > 0 {
+			from += bins - drawn
+		}
+		s.From, s.To = from, from+drawn
+		g := s.newGrid(int(drawn/width), 1, s.NChan)
+		rows, err := s.power(ctx, g)
+		if err != nil {
 			return nil, span{}, "", err
+		}
+		for c, row := range rows {
+			channels[c] = append(channels[c], row...)
 		}
 		f.Caption = fmt.Sprintf("%d bins, %d to a point%s", s.Samples, g.width, g.coverage())
 	}
+	// Each point of the curve takes the nearest that was measured.
+	covered := float64(drawn) / float64(s.Samples) * 2 * s.oversampling() // of a channel's width
 	var power []float64
-	for channel := range s.NChan {
-		bins := slices.Concat(halves[0][channel], halves[1][channel])
-		if s.BWMHz < 0 {
-			slices.Reverse(bins)
+	for _, measured := range channels {
+		points := make([]float64, min(int(math.Round(float64(len(measured))/covered)), 2*spectrumPoints))
+		for i := range points {
+			at := (float64(i) + 0.5) / float64(len(points)) / covered
+			if len(starts) == 2 {
+				at -= (1/covered - 1) / 2
+			}
+			points[i] = measured[max(0, min(int(at*float64(len(measured))), len(measured)-1))]
 		}
-		power = append(power, bins...)
+		if s.BWMHz < 0 {
+			slices.Reverse(points)
+		}
+		power = append(power, points...)
 	}
-	x, label := s.band(grid{fine: int(s.Samples)})
-	if s.FreqMHz != 0 && s.Mirrored() {
-		// The transform of real samples covers the band twice over.
-		x, label = span{-s.Rate / 2e6, s.Rate / 2e6}, "Frequency from the band's edge (MHz)"
-	}
+	x, label := s.band(grid{fine: int(s.Samples) / (3 - len(starts))})
 	return power, x, label, nil
 }

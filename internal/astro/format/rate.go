@@ -1,0 +1,173 @@
+package format
+
+import (
+	"fmt"
+	"math"
+	"math/big"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+)
+
+// This file settles a sample rate that a header gives twice: as an interval, and as a bandwidth.
+// Either may be rounded, and an error in the sixth digit adds up to milliseconds in an hour.
+
+// reading is the sample rate that one number in a header implies.
+type reading struct {
+	key, text string
+	hz        float64
+	interval  bool // the rate falls as the number rises
+	digits    int  // significant ones, as written
+	// slack is the share by which the number may have been rounded.
+	slack float64
+	// oddPart is its digits without their factors of 2 and 5. Clocks are round numbers divided
+	// by powers of two, so it is small for an exact number, and large for nearly any rounded one.
+	oddPart float64
+}
+
+// floatNoise is how far apart two calculations of one number may end.
+const floatNoise = 1e-14
+
+func newReading(key, text string, hz float64) reading {
+	mantissa, _, _ := strings.Cut(decimalText(text), "E")
+	digits := strings.TrimLeft(strings.ReplaceAll(mantissa, ".", ""), "+-0")
+	r := reading{key: key, text: text, hz: hz, digits: len(digits), slack: floatNoise}
+	r.oddPart, _ = strconv.ParseFloat(digits, 64)
+	for _, factor := range []float64{2, 5} {
+		for r.oddPart > 0 && math.Mod(r.oddPart, factor) == 0 {
+			r.oddPart /= factor
+		}
+	}
+	value, _ := strconv.ParseFloat(decimalText(text), 64)
+	value, unit := math.Abs(value), precision(text)
+	if exact := r.oddPart < 10 || unit >= 1 && r.digits <= 4; !exact {
+		r.slack += min(0.501*unit/value, 0.01)
+	}
+	if r.digits >= 8 && r.oddPart > 1e4 && math.Abs(float64(float32(value))-value) <= unit { // it went through a float32
+		r.slack += 0x1p-24
+	}
+	return r
+}
+
+// mayBe reports whether the number may be a rounding of one that implies some rate.
+func (r reading) mayBe(hz float64) bool { return math.Abs(hz/r.hz-1) <= r.slack }
+
+// mayBeCutFrom is like mayBe, for a long number whose further digits were dropped.
+func (r reading) mayBeCutFrom(hz float64) bool {
+	dropped := hz/r.hz - 1
+	if r.interval {
+		dropped = r.hz/hz - 1
+	}
+	return r.digits >= 4 && dropped > 0 && dropped < 1.99*r.slack
+}
+
+// exactOf returns the reading of which the other is a rounding.
+func exactOf(a, b reading) (_ reading, ok bool) {
+	switch {
+	case math.Abs(a.hz/b.hz-1) <= floatNoise:
+		return a, true
+	case !a.mayBe(b.hz) && !b.mayBe(a.hz):
+		if a.mayBeCutFrom(b.hz) {
+			return b, !b.mayBeCutFrom(a.hz)
+		}
+		return a, b.mayBeCutFrom(a.hz)
+	case !a.mayBe(b.hz):
+		return a, true
+	case !b.mayBe(a.hz) || 10*b.oddPart < a.oddPart:
+		return b, true
+	}
+	return a, 10*a.oddPart < b.oddPart
+}
+
+// clockRate returns a rate that fits some readings, and is a number of three digits divided by a power of two; or 0.
+func clockRate(readings ...reading) float64 {
+	for divisor := 1.0; divisor <= 4096; divisor *= 2 {
+		clock, _ := strconv.ParseFloat(strconv.FormatFloat(readings[0].hz*divisor, 'e', 2, 64), 64)
+		if hz := clock / divisor; readings[0].mayBe(hz) && readings[len(readings)-1].mayBe(hz) {
+			return hz
+		}
+	}
+	return 0
+}
+
+// bandwidth returns the reading of the key that gave m its bandwidth, or of the option that replaced it.
+func (f *fields) bandwidth(key string, m signal.Meta, o Overrides) reading {
+	if o.BWMHz != 0 {
+		return newReading("--bw", strconv.FormatFloat(o.BWMHz, 'f', -1, 64), criticalRate(m))
+	}
+	return newReading(key, f.values[key], criticalRate(m))
+}
+
+// interval returns the reading of a sample interval in units of 1/perSecond s, or nil if there is none.
+func (f *fields) interval(key string, perSecond int64) *reading {
+	if !f.has(key) {
+		return nil
+	}
+	exact, ok := new(big.Rat), f.number(key) > 0
+	if ok {
+		_, ok = exact.SetString(decimalText(f.values[key]))
+	}
+	if !ok {
+		f.failf("%s is %s, but must be positive; give --sample-rate HZ", key, f.values[key])
+		return nil
+	}
+	hz, _ := exact.Quo(big.NewRat(perSecond, 1), exact).Float64()
+	r := newReading(key, f.values[key], hz)
+	r.interval = true
+	return &r
+}
+
+// usualOversampling holds the factors that telescopes' filterbanks have. No rate is one of them times another by chance.
+var usualOversampling = []float64{32.0 / 27, 4.0 / 3, 8.0 / 7, 32.0 / 25}
+
+// settleRate sets m's rate from its bandwidth and the header's interval, if there is one, for channels
+// that the header says are oversampled by some factor. A bandwidth that was rounded is mended.
+func (f *fields) settleRate(m *signal.Meta, width reading, interval *reading, oversampled float64) {
+	if f.err != nil || m.BWMHz == 0 {
+		if interval != nil {
+			m.Rate = interval.hz
+		}
+		return
+	}
+	factors := []float64{oversampled, 1}
+	if m.Coding.Complex {
+		factors = append(factors, usualOversampling...)
+	}
+	for _, factor := range factors {
+		scaled := width
+		scaled.hz *= factor
+		exact, other, ok := scaled, scaled, true
+		if interval != nil {
+			if exact, ok = exactOf(scaled, *interval); exact.key == width.key {
+				other = *interval
+			}
+		}
+		if ok {
+			if m.Rate = f.unrounded(exact, other); m.Rate != scaled.hz {
+				m.BWMHz = math.Copysign(m.Rate/factor*float64(m.NChan)*float64(m.Coding.Values())/2/1e6, m.BWMHz)
+			}
+			return
+		}
+	}
+	var both string
+	if hz := clockRate(width, *interval); hz != 0 {
+		both = fmt.Sprintf(", which is %.15g if both are rounded", hz)
+	}
+	f.failf("%s %s implies %.12g samples a second, but %s %s implies %.12g; correct the first with --bw MHZ, or give the true rate with --sample-rate HZ%s",
+		width.key, width.text, width.hz*oversampled, interval.key, interval.text, interval.hz, both)
+}
+
+// unrounded returns the rate of the better of two readings. That too may be rounded: with ten digits
+// it surely is, if a clock's rate fits them, and with six it probably is.
+func (f *fields) unrounded(better, other reading) float64 {
+	hz := clockRate(better, other)
+	switch {
+	case hz == 0 || better.digits < 6 || math.Abs(hz/better.hz-1) <= 1e-15:
+	case better.digits >= 10:
+		return hz
+	case better.key != "--bw" || other.key != "--bw":
+		f.failf("%s %s implies %.15g samples a second, but looks rounded from %.15g; give the true rate with --sample-rate HZ", better.key, better.text, better.hz, hz)
+	}
+	return better.hz
+}

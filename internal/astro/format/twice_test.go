@@ -1,0 +1,135 @@
+package format
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"testing"
+)
+
+// These tests are of headers that give one quantity twice.
+
+func TestTheExactOneOfAnIntervalAndABandwidthGivesTheRate(t *testing.T) {
+	c := randomCodes(1, 64, 1, 1, 2, 8)
+	const refused = 0
+	for _, test := range []struct {
+		mhz, microseconds string
+		hz                float64
+	}{
+		{"0.195312", "5.12", 195312.5}, {"-0.195313", "5.120000", 195312.5}, {"0.1953", "5.12", 195312.5}, {"0.195", "5.12", 195312.5},
+		{"2.929688", "0.341333333333333", 2929687.5}, {"2.9296875", "0.341333", 2929687.5}, {"0.8359375", "1.196261", 835937.5},
+		{"856", "0.001168", 856e6}, {"12.34", "0.081037", 12.34e6}, {"1", "0.84375", 32e6 / 27},
+		{"2.929688", "0.341333", refused}, {"0.835938", "1.196262", refused}, // both are rounded
+		{"16", "0.0626", refused}, {"16.01", "0.0625", refused}, {"16", "0.125", refused}, {"1", "0.8", refused}, {"0.195310", "5.12", refused},
+	} {
+		interval, _ := strconv.ParseFloat(test.microseconds, 64)
+		for _, file := range [][]byte{
+			dadaBytes(c.dadaKeys().with(keys{"BW": test.mhz, "TSAMP": test.microseconds}), pack(c.values, 8, false)),
+			c.guppiBlock(0, 64, 0, false, keys{"OBSBW": test.mhz, "TBIN": test.microseconds + "e-6"}),
+		} {
+			paths := save(t, file)
+			if test.hz == refused {
+				wantRefusal(t, paths, Overrides{}, "--sample-rate")
+				readAll(t, paths, Overrides{Rate: 1e6 / interval}, 64)
+			} else if got := readAll(t, paths, Overrides{}, 64); math.Abs(got.Rate/test.hz-1) > 1e-15 || got.BWMHz != 1 && math.Abs(math.Abs(got.BWMHz)*1e6/test.hz-1) > 1e-15 {
+				t.Errorf("%+v gave %v Hz and %v MHz", test, got.Rate, got.BWMHz)
+			}
+		}
+	}
+}
+
+// Each of many clocks is written to several precisions. Whichever number is rounded, the rate is right or the file is refused.
+func TestRoundingNeverGivesAWrongRate(t *testing.T) {
+	c, accepted := randomCodes(1, 8, 1, 1, 2, 8), 0
+	for _, clock := range []float64{100, 160, 200, 400, 544, 800, 856, 875, 1500, 3000} {
+		for divisor := 1.0; divisor <= 4096; divisor *= 2 {
+			mhz := clock / divisor
+			for _, formats := range [][2]string{{"%f", "%v"}, {"%v", "%f"}, {"%f", "%f"}, {"%.6g", "%.6g"}, {"%.4f", "%.15g"}, {"%.10g", "%.8f"}} {
+				k := keys{"BW": fmt.Sprintf(formats[0], mhz), "TSAMP": fmt.Sprintf(formats[1], 1/mhz)}
+				got, err := read(save(t, dadaBytes(c.dadaKeys().with(k), make([]byte, 16))), Overrides{}, 8)
+				if oneIsExact := formats[0] == "%v" || formats[1] == "%v"; err == nil && math.Abs(got.Rate/mhz/1e6-1) > 1e-15 || err != nil && oneIsExact {
+					t.Errorf("%v gave %v Hz, %v; want %v", k, got.Rate, err, mhz*1e6)
+				} else if err == nil {
+					accepted++
+				}
+			}
+		}
+	}
+	t.Logf("%d headers were read", accepted)
+}
+
+func TestOtherKeysThatGiveTheRate(t *testing.T) {
+	c := randomCodes(1, 64, 2, 1, 2, 8)
+	dada := func(k keys) []string {
+		return save(t, dadaBytes(c.dadaKeys().with(keys{"TSAMP": nil}).with(k), pack(c.values, 8, false)))
+	}
+	guppi := func(k keys) []string { return save(t, c.guppiBlock(0, 64, 0, false, k)) }
+	for _, paths := range [][]string{
+		dada(keys{"BW": "0.3906", "BYTES_PER_SECOND": 781250}),
+		dada(keys{"BW": "0.390625", "TSAMP": "5.119999885559082"}), // by way of a float32
+		guppi(keys{"OBSBW": "0.3906", "CHAN_BW": "0.1953125", "TBIN": nil}),
+	} {
+		if got := readAll(t, paths, Overrides{}, 64); got.Rate != 195312.5 || got.BWMHz != 0.390625 {
+			t.Errorf("%v Hz and %v MHz", got.Rate, got.BWMHz)
+		}
+	}
+	wantRefusal(t, dada(keys{"BW": "1.671875", "BYTES_PER_SECOND": 4e6}), Overrides{}, "--sample-rate")
+	wantRefusal(t, dada(keys{"BW": "5.85938"}), Overrides{}, "rounded from 2929687.5")
+	wantRefusal(t, guppi(keys{"CHAN_BW": 1}), Overrides{}, "--bw") // the sidebands differ
+	wantRefusal(t, guppi(keys{"CHAN_BW": -3, "TBIN": nil}), Overrides{}, "--bw")
+}
+
+func TestTheExactOneOfADADAHeadersStartsIsTaken(t *testing.T) {
+	c := randomCodes(1, 8, 1, 1, 2, 8)
+	const refused, day = "", "2020-01-02-"
+	for _, test := range []struct {
+		utc        string
+		mjd, picos any
+		want       string
+	}{
+		{"03:00:00.25", nil, 250000000000, "03:00:00.25Z"},
+		{"03:00:00.250", nil, 250123456789, "03:00:00.250123456789Z"},
+		{"03:00:00,25", nil, nil, "03:00:00.25Z"},
+		{"03:00:00.25", nil, 750000000000, refused},
+		{"03:00:00", "58850.125", 250000000000, "03:00:00.25Z"},
+		{"03:00:00", "58850.12500000001000000000", nil, "03:00:00.000000864Z"},
+		{"03:00:00.9", "58850.12501000000000", nil, "03:00:00.864Z"},
+		{"03:00:01", "58850.12501000000000", nil, "03:00:00.864Z"},
+		{"03:00:00.25", "58850.12501000000000", nil, refused},
+		{"03:00:00", "58850.12501000000000", 250000000000, refused},
+		{"03:00:37", "58850.12500000000000", nil, refused},
+		{"", "58850.12500000000000", 250000000000, "03:00:00.25Z"},
+		{"", "58850.12501000000000", 864000000000, "03:00:00.864Z"},
+	} {
+		k := keys{"UTC_START": day + test.utc, "MJD_START": test.mjd, "PICOSECONDS": test.picos}
+		if test.utc == "" {
+			k["UTC_START"] = nil
+		}
+		paths := save(t, dadaBytes(c.dadaKeys().with(k), make([]byte, 16)))
+		if test.want == refused {
+			wantRefusal(t, paths, Overrides{}, "--start")
+		} else if got := readAll(t, paths, Overrides{}, 8); got.Start.String() != "2020-01-02T"+test.want {
+			t.Errorf("%+v starts at %v", test, got.Start)
+		}
+	}
+}
+
+func TestAVDIFHeaderMayGiveTheRateOfRealSamples(t *testing.T) {
+	const length = 1600 // 8000 samples a second, in 4 kHz
+	c := randomCodes(1, 8*length, 1, 1, 1, 2)
+	o := Overrides{FreqMHz: 600, BWMHz: 0.004}
+	for _, kHz := range []byte{4, 8, 12} {
+		frames := c.vdifFrames(length, 0)
+		for _, frame := range frames {
+			copy(frame[16:], []byte{kHz, 0, 0, 1, 0xed, 0xfe, 0xab, 0xac})
+		}
+		for _, count := range []int{2, 8} { // the first two are within one second
+			paths := save(t, joined(frames[:count]))
+			if kHz == 12 {
+				wantRefusal(t, paths, o, "--sample-rate")
+			} else if got := readAll(t, paths, o, 64); got.Rate != 8000 || got.gaps != nil || got.Samples != int64(count*length) {
+				t.Errorf("%d frames that say %d kHz: %d samples at %v Hz, with gaps %v", count, kHz, got.Samples, got.Rate, got.gaps)
+			}
+		}
+	}
+}
