@@ -124,6 +124,7 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 		return SignalInfo{}, err
 	}
 	in := &ingest{Client: c, Ingest: begun, source: source, saved: o.Saved}
+	in.window = newWindow(in.bytes(in.BatchSamples))
 	if err := in.compareStored(ctx); err != nil {
 		return SignalInfo{}, err
 	}
@@ -154,6 +155,7 @@ type ingest struct {
 	*Client
 	api.Ingest
 	source Source
+	window window
 	mu     sync.Mutex // held while saved runs
 	saved  func(Batch)
 }
@@ -340,8 +342,10 @@ func (in *ingest) put(ctx context.Context, b batch) error {
 	if b.Again != nil {
 		best = in.Route[0] // each rewrites the version, and one node can take them in turn
 	}
-	err := in.retry(ctx, lasting, best, func(node int) error {
-		return in.send(ctx, node, post("/v1/ingest/batch", b.Batch), &struct{}{}, b.buffer.Bytes[:in.bytes(b.Samples)])
+	err := in.window.within(ctx, func() error {
+		return in.retry(ctx, lasting, best, func(node int) error {
+			return in.send(ctx, node, post("/v1/ingest/batch", b.Batch), &struct{}{}, b.buffer.Bytes[:in.bytes(b.Samples)])
+		})
 	})
 	if err == nil {
 		in.tell(b, false)

@@ -206,7 +206,7 @@ func acceptingALoss(t *testing.T, cluster *clustertest.Cluster) {
 func aHeldVersion(t *testing.T, c *client.Client) {
 	n := newNoise(100_000, 11)
 	s, got := n.ingest(t, c, "held"), make([]byte, len(n.data))
-	held, release, err := c.Hold(t.Context(), s.Ref())
+	held, release, err := c.Hold(t.Context(), client.Ref{Name: s.Name})
 	expect(t, errors.Join(err, second(c.Purge(held, "held"))), nil)
 	time.Sleep(clustertest.RepairAfter / 4) // long enough for unheld files to go
 	expect(t, c.Read(t.Context(), s, s.Range(0, s.Samples), got), client.ErrNotFound)

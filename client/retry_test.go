@@ -1,7 +1,10 @@
 package client
 
 import (
+	"context"
 	"errors"
+	"net"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,5 +45,22 @@ func TestAnIngestOutlastsARestartButNotFullDisks(t *testing.T) {
 				t.Errorf("%+v: %v after %v", test, err, took)
 			}
 		})
+	}
+}
+
+func TestSetSoonGivesUpOnAClusterThatIsDown(t *testing.T) {
+	dir, err := config.Init(t.TempDir(), []string{"127.0.0.1", "127.0.0.1", "127.0.0.1"}, 1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, err := OpenOver(func(context.Context, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }, dir.Dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), lasting.silent/2)
+	defer cancel()
+	if _, err := c.Set(ctx, SetRequest{Signal: "x", Owner: "bob"}); !errors.Is(err, errs.Unavailable) || ctx.Err() != nil {
+		t.Errorf("got %v", err)
 	}
 }

@@ -1,3 +1,5 @@
+import ctypes
+import itertools
 import json
 import multiprocessing
 import os
@@ -5,6 +7,8 @@ import pickle
 import shutil
 import signal
 import socket
+import struct
+import sys
 
 import pytest
 from numpy.testing import assert_array_equal
@@ -147,3 +151,44 @@ def test_a_client_in_use_outlives_the_nodes_that_it_began_with(cluster, tmp_path
         monkeypatch.setattr(connection.Connections, "call", as_if_gone)
         db.list()
         assert (db._cluster.nodes, bound._cluster.nodes) == ([0, 1, 2], [0])
+
+
+on_linux = pytest.mark.skipif(sys.platform != "linux", reason="it needs Linux's sockets")
+
+
+@on_linux
+def test_a_node_that_is_too_busy_to_read_is_waited_for(cluster, monkeypatch):
+    """A paused node stands for it: its machine acknowledges, and has no room. It wakes after 3 times the limit."""
+    monkeypatch.setattr(connection, "STALLED", 1)
+    monkeypatch.setattr(connection, "QUIET", 0.25)
+    with chirpdb.connect(cluster.directory, via=[2]) as tied:
+        nodes, pid, probes = tied._cluster, cluster.pid(2), itertools.count()
+        nodes.send(nodes._addresses[2], "GET", "/v1/health")
+        (idle,) = nodes.connections._idle[os.getpid(), nodes._addresses[2]]
+        assert not idle.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT)
+        idle.sock.lives = lambda: next(probes) < 12 or os.kill(pid, signal.SIGCONT) or True
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            with pytest.raises(chirpdb.Error) as answer:
+                nodes.send(nodes._addresses[2], "POST", "/v1/ingest/batch", {}, memoryview(bytes(32 << 20)))
+        finally:
+            os.kill(pid, signal.SIGCONT)
+            cluster.start()
+        assert next(probes) > 12, answer.value
+
+
+@on_linux
+def test_a_connection_that_acknowledges_nothing_is_given_up(cluster, monkeypatch):
+    """A filter on the socket drops all that comes, as a firewall that has forgotten it would. The node lives."""
+    monkeypatch.setattr(connection, "STALLED", 1)
+    with chirpdb.connect(cluster.directory, via=[0]) as tied:
+        nodes = tied._cluster
+        nodes.send(nodes._addresses[0], "GET", "/v1/health")
+        (idle,) = nodes.connections._idle[os.getpid(), nodes._addresses[0]]
+        attach_filter, keep_nothing = 26, ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
+        idle.sock.setsockopt(socket.SOL_SOCKET, attach_filter, struct.pack("HP", 1, ctypes.addressof(keep_nothing)))
+        probes = []
+        idle.sock.lives = lambda: probes.append(1) or len(probes) < 5
+        with pytest.raises(connection.Unreachable):
+            nodes.send(nodes._addresses[0], "GET", "/v1/health")
+        assert len(probes) < 5

@@ -1,5 +1,6 @@
 """What samples keep when they are fetched and stored again."""
 
+import pickle
 import re
 
 import numpy as np
@@ -62,3 +63,65 @@ def test_a_copied_profile_keeps_its_length(db, name, noise):
     assert copy.subint_seconds[-1] < 0.002
     with pytest.raises(chirpdb.Invalid, match="short sub-integration"):
         db.ingest(copy.name, 2 * profile[...], append=True)
+
+
+COPIES = {
+    "copy": lambda s: s[...].copy(),
+    "scaled": lambda s: 2 * s[:32],
+    "in_place": lambda s: s[...].copy().__imul__(2),
+    "joined": lambda s: np.concatenate([np.zeros((4, 1, 1)), s[:8]]),
+    "transformed": lambda s: np.fft.fft(s[:, 0, 0]),
+    "chosen": lambda s: np.asarray(s[...][[1, 5, 7]]),
+    "widened": lambda s: np.asarray(s, np.complex128),
+    "pickled": lambda s: pickle.loads(pickle.dumps(s[:8])),
+    "listed": lambda s: [s[0], s[1]],
+    "dask": lambda s: 2 * s.to_dask(16),
+    "computed": lambda s: s.to_dask(16).compute(),
+    "xarray": lambda s: s.to_xarray()[:8],
+    "loaded": lambda s: s.to_xarray().load(),
+}
+
+
+@pytest.mark.parametrize("way", COPIES)
+def test_what_is_made_of_private_samples_is_private(db, name, noise, project, way):
+    signal = db.ingest(name, noise(64), project=project, public_from="2999-01-01")
+    copy = db.ingest(f"{name}.copy", COPIES[way](signal))
+    assert (copy.project, copy.public_from) == (project, signal.public_from)
+
+
+def test_private_samples_compute_as_any_array_does(db, name, noise, project):
+    data = noise(64, 2, 2)
+    fetched = db.ingest(name, data, project=project)[...]
+    for compute in np.mean, np.std, np.argmax, np.shape, lambda x: np.divmod(x.real, 2), lambda x: x[:, 0].T @ x[:, 1]:
+        assert_allclose(compute(fetched), compute(data), rtol=1e-5)
+    assert type(fetched.sum()) is np.complex64
+
+
+def test_lazy_samples_keep_their_dm(db, name, noise):
+    clean = db.dedisperse(db.ingest(name, noise(16000), **BAND), 0.01).result
+    for way, lazy in ("dask", clean.to_dask()), ("xarray", clean.to_xarray()):
+        assert db.ingest(f"{name}.{way}", lazy).info["dedispersed"] == clean.info["dedispersed"]
+
+
+@pytest.mark.parametrize("kind", ["dada"])
+def test_an_exported_file_is_private_when_it_is_ingested(cluster, db, name, noise, project, kind, tmp_path):
+    signal = db.ingest(name, noise(4096), project=project, public_from="2999-01-01", **BAND)
+    cluster.run("export", name, "-o", file := tmp_path / f"file.{kind}")
+    copy = cluster.run("ingest", f"{name}.copy", file)
+    assert (copy["project"], copy["public_from"]) == (project, signal.public_from)
+    assert "CHIRPDB_PROJECT" not in copy.get("header", {})
+    assert "project" not in cluster.run("ingest", f"{name}.shown", file, "--project", "none")
+
+
+def test_fetched_samples_of_another_kind_are_not_appended(db, name, noise):
+    raw = db.ingest(name, noise(16000), **BAND)
+    other = db.ingest(f"{name}.other", noise(64), freq_mhz=400, bw_mhz=16)
+    clean = db.ingest(f"{name}.clean", db.dedisperse(raw, 0.01).result)
+    for signal, samples in (raw, other[...]), (clean, raw[...]), (clean, raw[:100]):
+        with pytest.raises(chirpdb.Invalid, match="another"):
+            db.ingest(signal.name, samples, append=True)
+
+
+def test_a_default_rate_is_not_rounded_to_float32(db, name, noise):
+    signal = db.ingest(name, noise(8, 3), freq_mhz=1400, bw_mhz=np.float32(16.1))
+    assert signal.sample_rate_hz == signal.bw_mhz * 1e6 / 3

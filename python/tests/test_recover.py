@@ -158,9 +158,15 @@ def test_a_long_read_outlasts_a_drop(db, name, noise, monkeypatch):
         signal[0]
 
 
-@pytest.mark.skipif(not hasattr(socket, "TCP_USER_TIMEOUT"), reason="it is Linux's")
-def test_the_kernel_watches_every_connection(db):
+def test_the_kernel_watches_every_idle_connection(db):
     db.list("none")
     sockets = [c.sock for idle in db._cluster.connections._idle.values() for c in idle if c.sock]
-    assert {s.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) for s in sockets} == {20_000}
+    assert sockets
     assert all(s.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE) for s in sockets)
+
+
+def test_undrop_returns_what_came_back(db, name):
+    db.ingest(name, [1, 2])
+    db.drop(name)
+    db.ingest(name, [3, 4])
+    assert db.undrop(name).version == 1

@@ -1,6 +1,9 @@
 """Times across the leap second that ended 2016, in Python and in SQL."""
 
+import numpy as np
 import pytest
+
+import chirpdb
 
 BAND = {"freq_mhz": 400, "bw_mhz": 0.001}  # 1000 samples a second
 
@@ -22,3 +25,23 @@ def test_a_leap_second_is_counted(cluster, db, noise, name, start, shown, later)
     assert row["start"] == f"2016-12-31 {shown}+00"
     (row,) = cluster.run("sql", f"SELECT time FROM samples('{name}', 1750, 1)")
     assert row["time"] == 1.75
+
+
+def test_a_timedelta64_has_its_own_unit(db, noise, name):
+    db.ingest(name, noise(4000), **BAND)
+    assert len(db.dedisperse(name, 0, duration=np.timedelta64(2_000_000_000, "ns")).result) == 2000
+    for options in (
+        {"keep": np.timedelta64(6, "M")},
+        {"keep": np.timedelta64(6)},
+        {"keep": True},
+        {"reference": np.timedelta64(1, "s")},
+    ):
+        with pytest.raises(chirpdb.Invalid):
+            db.dedisperse(name, 0, **options)
+    with pytest.raises(chirpdb.Invalid, match="masked"):
+        db.dedisperse(name, np.ma.array([1, 2], mask=[False, True]))
+
+
+def test_an_astropy_time_is_whole_however_it_prints(db, name):
+    time = pytest.importorskip("astropy.time").Time("2025-01-01T23:59:59.25", out_subfmt="date")
+    assert db.ingest(name, [1], start=time).start == "2025-01-01T23:59:59.25Z"

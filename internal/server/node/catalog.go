@@ -54,7 +54,7 @@ func (s *services) catalogSeats(c *call) (any, error) {
 // backUpCatalog streams a backup. One that fails part-way lacks its end, which the client checks for.
 func (s *services) backUpCatalog(c *call) (any, error) {
 	c.w.Header().Set("Content-Type", "application/gzip")
-	return nil, s.host.Catalog().Backup(c.ctx, s.Cluster, c.w)
+	return nil, s.host.Catalog().Backup(c.ctx, s.Cluster, c.reply())
 }
 
 // leaveIfRestored ends a node that ran through a restore. What it remembers of

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/astro/dump"
@@ -109,9 +108,8 @@ func (s *services) sendDumpPart(c *call) (any, error) {
 		started = true
 		c.w.Header().Set("Content-Type", "application/octet-stream")
 		c.w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
-		_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(stallLimit)) // fails only on a closed connection
 		return nil
-	}, c.w)
+	}, c.reply())
 	if s.metrics.read.Add(float64(n)); err != nil && started {
 		slog.Debug("dump broken off", "signal", snapshot.Ref(), "error", err)
 		panic(http.ErrAbortHandler)

@@ -22,13 +22,8 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
-const (
-	// maxRequest bounds a JSON request. The largest carry a polyco file.
-	maxRequest = 1 << 20
-	// stallLimit is how long a client may take over one request's body, or one
-	// part of a read, while the node holds memory for it.
-	stallLimit = 2 * time.Minute
-)
+// maxRequest bounds a JSON request. The largest carry a polyco file.
+const maxRequest = 1 << 20
 
 // publicRoutes is the whole of the HTTP API.
 func (s *services) publicRoutes() {
@@ -221,23 +216,6 @@ func plain(h http.HandlerFunc) handler {
 		return nil, nil
 	}
 }
-
-// body returns the request's body. A failure to read it is the network's, and
-// so is worth another attempt.
-func (c *call) body() io.Reader {
-	_ = http.NewResponseController(c.w).SetReadDeadline(time.Now().Add(stallLimit)) // fails only on a closed connection
-	return readerFunc(func(p []byte) (int, error) {
-		n, err := c.r.Body.Read(p)
-		if err != nil && err != io.EOF { //nolint:errorlint // io.Reader returns it bare
-			err = errs.Unavailable.Errorf("receiving the request: %s", err.Error())
-		}
-		return n, err
-	})
-}
-
-type readerFunc func([]byte) (int, error)
-
-func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
 
 func (c *call) decode(v any) error {
 	text, err := io.ReadAll(io.LimitReader(c.body(), maxRequest+1))

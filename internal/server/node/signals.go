@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -198,9 +197,8 @@ func (s *services) sendPart(c *call, read func(context.Context, signal.Box, []by
 			return err
 		}
 		*started = true
-		_ = http.NewResponseController(c.w).SetWriteDeadline(time.Now().Add(stallLimit)) // fails only on a closed connection
 		return nil
-	}, c.w)
+	}, c.reply())
 	s.metrics.read.Add(float64(n))
 	return err
 }

@@ -99,6 +99,9 @@ func checkIngest(r api.IngestRequest, headerRoom int) error {
 // BeginIngest opens a version for batches, or finds the one that the same source
 // opened before.
 func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.IngestRequest) (api.Ingest, error) {
+	if err := r.TakeAccess(in.versions.Clock.Now()); err != nil {
+		return api.Ingest{}, err
+	}
 	if err := cmp.Or(checkIngest(r, maxHeaderBytes), format.TakeDedispersion(&r.Meta)); err != nil {
 		return api.Ingest{}, err
 	}

@@ -12,6 +12,7 @@ from datetime import date, timedelta
 from pathlib import Path
 from typing import Any, Self, Unpack
 
+import numpy as np
 from numpy.typing import ArrayLike
 
 from . import errors
@@ -20,9 +21,11 @@ from .dump import File, LoadOptions, dump, load
 from .find import Where, where_query
 from .ingest import IngestOptions, Source, access_of_copy, description, gaps_of_copy, ingest, request_for
 from .job import WAIT_SECONDS, DMs, Job, JobOptions, Op, job_path, job_request, reference_to, seconds_of
+from .lazy import unwrapped
 from .many import Jobs, submit_all
+from .private import origins_of
 from .progress import Progress, reporter
-from .signal import Signal, origin
+from .signal import Signal, origin, signals_behind
 from .tempo2 import with_predictor
 from .units import Instant, utc_text
 
@@ -141,11 +144,10 @@ class Client:
     def undrop(self, signal: str | Signal, *, into: str | None = None) -> Signal:
         """Bring every version of NAME back from the trash, or the one that NAME@VERSION or a Signal means.
 
-        With `into`, copy the newest of them to that new name instead.
+        With `into`, copy the newest of them to that new name instead. It returns the newest that came back.
         """
-        ref = reference_to(signal)
-        self._as_of_now("POST", "/v1/undrop", name=ref, into=into)
-        return self[into or ref]
+        back = self._as_of_now("POST", "/v1/undrop", name=reference_to(signal), into=into)
+        return self[f"{back['name']}@{max(back['versions'])}"]
 
     def _as_of_now(self, method: str, path: str, body: object = None, **query: Any) -> Any:
         """Make a change that takes nothing which is made, brought back or handed over from now on."""
@@ -235,7 +237,9 @@ class Client:
         """
         request = {"signal": reference_to(signal), "owner": owner, "project": project}
         request["public_from"] = None if public_from is None else utc_text(public_from)
-        return dict(self._setting("POST", "/v1/set", request, LASTING, request=_request_id()))
+        return dict(
+            self._setting("POST", "/v1/set", request, LASTING._replace(silent=BRIEF.silent), request=_request_id())
+        )
 
     def projects(self) -> dict[str, builtins.list[str]]:
         """Return the members of each project."""
@@ -290,7 +294,8 @@ class Client:
 
         The kind, band, rate, start, header, DM and gaps are by default those of `like`, or of `data` if that is a
         Signal or the array fetched from one. A part of such an array keeps only the DM. Any part of a private signal,
-        or an array `like` one, keeps its project and date, unless a `project` is given.
+        an array that numpy or dask computes from one, or one `like` it, keeps its project and date, unless a `project`
+        is given.
         """
         fetched_from, whole = origin(data)
         # An appended array follows the signal's end, whenever it was recorded.
@@ -302,11 +307,15 @@ class Client:
             described = description(self.info(name), whole=False)
         if model is not None:
             described = description(model.info, whole=True)
-        elif fetched_from is not None and "dedispersed" in fetched_from.info:
-            described["dedispersed"] = fetched_from.info["dedispersed"]
+        elif fetched_from is not None and append and whole:  # so that it is refused if it differs from the signal
+            described = description(fetched_from.info, whole=False)
+        elif fetched_from is not None:
+            described["dedispersed"] = fetched_from.info.get("dedispersed")
         if options.get("project") is None:
             options.pop("project", None)
-            options = access_of_copy([signal for signal in (fetched_from, model) if signal is not None]) | options
+            known = [signal for signal in (fetched_from, model) if signal is not None]
+            parts = data if isinstance(data, list | tuple) and np.ndim(data[:1]) > 1 else [unwrapped(data)]
+            options = access_of_copy([*known, *signals_behind(data), *origins_of(parts)]) | options
         source = Source(data)
         if model is None and whole:
             model = fetched_from

@@ -5,11 +5,9 @@ import json
 import math
 import random
 import time
-from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
-from threading import Event, local
 from typing import Any, NamedTuple, TypeVar
 from urllib.parse import urlencode
 
@@ -17,6 +15,7 @@ import numpy as np
 
 from . import errors
 from .connection import Connections, Unreachable
+from .parallel import abandonment
 from .withdrawals import Withdrawals
 
 T = TypeVar("T")
@@ -43,9 +42,6 @@ LEAST_NODES = 6
 # A client goes by its list of nodes for this many seconds for each node in it. No cluster replaces its nodes faster,
 # so a client in use never outlives all that it knows.
 REFRESH_PER_NODE = 2.0
-
-# In a thread of `in_parallel`, `abandoned` is an Event that ends its retries.
-_thread = local()
 
 
 class Cluster:
@@ -92,7 +88,7 @@ class Cluster:
 
     def retry(self, limits: RetryLimits, preferred: int | None, attempt: Callable[[str], T]) -> T:
         """Make attempts on one node's address after another, until one gets an answer."""
-        abandoned: Event = getattr(_thread, "abandoned", None) or Event()
+        abandoned = abandonment()
         tried: set[int] = set()
         answer: errors.Error | None = None  # the last failure that a node reported itself
         since = busy_since = 0.0
@@ -167,32 +163,7 @@ def _from_numpy(value: object) -> object:
     if isinstance(value, np.generic | np.ndarray):
         if value.dtype.kind == "f":
             return value.astype(float).tolist()  # a longdouble's own tolist() gives longdoubles
-        if value.dtype.kind == "c":
+        if value.dtype.kind in "cmM":
             raise TypeError(f"{value!r} cannot be sent: give a real number")
         return value.tolist()
     raise TypeError(f"{value!r} cannot be sent: give a number or a string")
-
-
-def in_parallel(
-    work: Callable[[T], object], items: Iterable[T], width: int, done: Callable[[T], object] | None = None
-) -> None:
-    """Work on up to `width` items at once, and tell `done` of each in the caller's thread.
-
-    The first failure, or an interrupt, ends the others at their next retry.
-    """
-    abandoned = Event()
-    running: dict[Future[object], T] = {}
-    items = iter(items)
-    with ThreadPoolExecutor(width, initializer=setattr, initargs=(_thread, "abandoned", abandoned)) as pool:
-        try:
-            while True:
-                running |= {pool.submit(work, item): item for item in itertools.islice(items, width - len(running))}
-                if not running:
-                    return
-                for future in wait(running, return_when=FIRST_COMPLETED).done:
-                    future.result()
-                    item = running.pop(future)
-                    if done:
-                        done(item)
-        finally:
-            abandoned.set()

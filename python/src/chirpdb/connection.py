@@ -5,6 +5,8 @@ import json
 import os
 import socket
 import ssl
+import struct
+import sys
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
@@ -16,8 +18,8 @@ from . import errors
 
 # A node that has been silent this many seconds is asked, on another connection, whether it lives.
 QUIET = 2.0
-# The kernel ends a connection on which the node's machine has acknowledged nothing for this many seconds, as when a
-# firewall has forgotten it. A busy node still acknowledges.
+# A connection is dead once the node's machine has acknowledged nothing for this many seconds, as when a firewall has
+# forgotten it. TCP_USER_TIMEOUT won't do for that: it also ends one whose node is too busy to read.
 STALLED = 20
 # Every node's certificate has this name, whatever address it is reached by.
 SERVER_NAME = "node.chirpdb"
@@ -27,8 +29,9 @@ _STALL_OPTIONS = {
     "TCP_KEEPALIVE": STALLED // 4,  # macOS's name for the same
     "TCP_KEEPINTVL": STALLED // 4,
     "TCP_KEEPCNT": 3,
-    "TCP_USER_TIMEOUT": STALLED * 1000,
 }
+# Of Linux's tcp_info: the segments in flight, the milliseconds since an acknowledgement, and the receiver's window.
+_TCP_INFO = struct.Struct("24x I 28x I 168x I")
 
 # For a node's number, the first generation of its certificates that is still good.
 Withdrawn = dict[str, int]
@@ -39,19 +42,28 @@ class Unreachable(errors.Unavailable):
 
 
 class _PatientSocket(ssl.SSLSocket):
-    """A socket that outwaits its timeout for as long as the node lives: calls have no time limit.
-
-    A timeout with an errno is the kernel's: the connection itself is dead.
-    """
+    """A socket that outwaits its timeout for as long as the node lives: calls have no time limit."""
 
     lives: Callable[[], bool]
+
+    def _is_final(self, silence: TimeoutError) -> bool:
+        """A timeout with an errno is the kernel's, whose probes of an idle connection have gone unanswered."""
+        return bool(silence.errno) or self._unacknowledged() or not self.lives()
+
+    def _unacknowledged(self) -> bool:
+        """Report whether bytes for which the node had room have long gone unanswered."""
+        if sys.platform != "linux":
+            return False
+        info = self.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        in_flight, milliseconds, window = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\xff"))
+        return bool(in_flight and window and milliseconds > STALLED * 1000)
 
     def read(self, *args: Any) -> Any:
         while True:
             try:
                 return super().read(*args)
             except TimeoutError as silence:
-                if silence.errno or not self.lives():
+                if self._is_final(silence):
                     raise
 
     def fill(self, into: memoryview) -> None:
@@ -61,7 +73,7 @@ class _PatientSocket(ssl.SSLSocket):
             try:
                 count = read(size - at, into[at:])
             except TimeoutError as silence:
-                if silence.errno or not self.lives():
+                if self._is_final(silence):
                     raise
                 continue
             if not count:
@@ -73,7 +85,7 @@ class _PatientSocket(ssl.SSLSocket):
             try:
                 return super().send(*args)
             except TimeoutError as silence:
-                if silence.errno or not self.lives():
+                if self._is_final(silence):
                     raise
 
 

@@ -9,14 +9,16 @@ import secrets
 import zlib
 from collections import deque
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext, suppress
+from functools import partial
 from pathlib import Path
+from queue import SimpleQueue
 from threading import Semaphore
 from typing import Any, BinaryIO, TypedDict
 
 from . import errors
-from .cluster import BRIEF, LASTING, READING, Cluster, in_parallel, with_query
+from .cluster import BRIEF, LASTING, READING, Cluster, with_query
+from .parallel import Outcomes, Workers, in_parallel
 from .progress import Report
 
 File = str | os.PathLike[str] | BinaryIO
@@ -98,7 +100,7 @@ def dump(cluster: Cluster, info: dict[str, Any], file: File, report: Report) -> 
     ref = f"{info['name']}@{info['version']}"
     nodes = itertools.cycle(cluster.nodes)
     turn = Semaphore()  # more receivers at once would only fight over the interpreter's lock
-    coming: deque[tuple[int, Future[bytearray]]] = deque()
+    coming: deque[tuple[int, Outcomes[bytearray]]] = deque()
 
     def fetch(node: int, start: int, end: int) -> bytearray:
         path = with_query("/v1/dump/part", {"name": ref, "held": "true", "from": start, "to": end})
@@ -107,14 +109,14 @@ def dump(cluster: Cluster, info: dict[str, Any], file: File, report: Report) -> 
     def write_until(out: BinaryIO, left: int) -> None:
         while len(coming) > left:
             end, part = coming.popleft()
-            _write(out, part.result())
+            _write(out, part.get()())
             report(end, info["bytes"])
 
     hold = with_query("/v1/hold", {"name": ref})
     with (
         cluster.retry(READING, None, lambda address: cluster.connections.hold(address, hold)),
         _writing(file) as out,
-        ThreadPoolExecutor(MOST_READS) as pool,
+        Workers(MOST_READS) as workers,
     ):
         start = 0
         while start == 0 or start < info["bytes"]:
@@ -125,7 +127,8 @@ def dump(cluster: Cluster, info: dict[str, Any], file: File, report: Report) -> 
             info = info | {"bytes": page["bytes"]}  # an ingest may have ended since
             for end in page["ends"]:
                 write_until(out, _width(end - start, MOST_READS) - 1)
-                coming.append((end, pool.submit(fetch, next(nodes), start, end)))
+                coming.append((end, SimpleQueue()))
+                workers.submit(partial(fetch, next(nodes), start, end), coming[-1][1])
                 start = end
         write_until(out, 0)
         _flush(out)

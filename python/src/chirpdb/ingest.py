@@ -3,7 +3,7 @@
 import hashlib
 import itertools
 import json
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import date, datetime
 from typing import Any, Literal, TypedDict
 
@@ -11,7 +11,9 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from . import errors, units
-from .cluster import LASTING, Cluster, in_parallel
+from .cluster import LASTING, Cluster
+from .parallel import in_parallel
+from .private import Origin
 from .progress import Report
 from .signal import FAR, Signal
 
@@ -132,7 +134,7 @@ def description(info: dict[str, Any], whole: bool) -> dict[str, Any]:
     return {key: info[key] for key in shared + ["start", "header"] * whole if key in info}
 
 
-def access_of_copy(sources: Sequence[Signal]) -> IngestOptions:
+def access_of_copy(sources: Iterable[Origin]) -> IngestOptions:
     """Return the project and date that keep an array as private as the signals that it came from."""
     embargoes = [embargo for source in dict.fromkeys(sources) for embargo in source._embargoes_now()]
     projects = sorted({embargo["project"] for embargo in embargoes})

@@ -83,7 +83,7 @@ def reference_to(signal: str | Signal) -> str:
 
 def seconds_of(option: str, span: float | str | timedelta | Quantity) -> float:
     if not isinstance(span, str):
-        return span.total_seconds() if isinstance(span, timedelta) else float(plain("duration", span))
+        return float(plain("duration", span))
     if not re.fullmatch(r"\d+(\.\d+)?[smhd]", span):
         raise errors.Invalid(f"{option} is {span!r}: write a duration such as 90s, 30m, 12h or 7d")
     return float(span[:-1]) * {"s": 1, "m": 60, "h": 3600, "d": 86400}[span[-1]]

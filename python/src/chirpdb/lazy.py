@@ -1,6 +1,7 @@
 """A signal as a dask array or an xarray DataArray. Both packages are optional, so they are imported when used."""
 
 import math
+import sys
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -43,3 +44,20 @@ def to_xarray(signal: "Signal", chunks: Any) -> Any:
         dims = ["sample"]
         coords["time"] = ("sample", dask.array.arange(len(signal), chunks=data.chunks[:1]) / signal.sample_rate_hz)
     return xarray.DataArray(data, coords, [*dims, "channel", "pol"], signal.name, attrs)
+
+
+def unwrapped(data: Any) -> Any:
+    """Return the array in a DataArray, and anything else as it is."""
+    labelled: Any = getattr(sys.modules.get("xarray"), "DataArray", ())
+    return data.data if isinstance(data, labelled) else data
+
+
+def sources(data: Any) -> list[Any]:
+    """Return the objects from which a dask array or a DataArray reads."""
+    layers = getattr(getattr(unwrapped(data), "dask", None), "layers", {})
+    return [layer[name] for name, layer in layers.items() if name.startswith("original-")]
+
+
+def is_all_of(array: Any, signal: "Signal") -> bool:
+    """Report whether a dask array is a signal just as `to_dask` gave it."""
+    return bool(array.name == to_dask(signal, array.chunks).name) if array.shape == signal.shape else False

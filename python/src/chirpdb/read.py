@@ -15,7 +15,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from .cluster import READING, Cluster, in_parallel, with_query
+from .cluster import READING, Cluster, with_query
+from .parallel import in_parallel
 
 # Nodes prepare several parts at once, but few are received at once: each TLS record takes the interpreter's lock
 # again, and more threads only fight over it.

@@ -10,6 +10,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from . import lazy
 from .cluster import BRIEF, Cluster
+from .private import owner_of, private
 from .read import Read
 
 Index = SupportsIndex | slice | EllipsisType | None
@@ -100,6 +101,9 @@ class Signal:
             for info in self._cluster.call("GET", "/v1/signals", None, BRIEF, **query)["signals"]:
                 if info["version"] == self.version:
                     return list(info.get("embargoes", ()))
+        return self._embargoes_known()
+
+    def _embargoes_known(self) -> list[dict[str, Any]]:
         return [*self.info.get("embargoes", ()), *filter(None, [self._access_when_read])]
 
     def _whole_info(self) -> dict[str, Any]:
@@ -132,7 +136,18 @@ class Signal:
         return self.shape[0]
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
-        return np.asarray(self[...], dtype)
+        samples = self[...]
+        if dtype is None or dtype == samples.dtype:
+            return np.asarray(samples)
+        return np.asarray(self._remember(samples.astype(dtype, subok=False)))
+
+    def _remember(self, samples: NDArray[Any]) -> NDArray[Any]:
+        """Note that a new array, and so any view of it, is from this signal."""
+        if self._path == "/v1/samples":
+            owner = owner_of(samples)
+            _fetched[id(owner)] = self, _layout(samples) if samples.shape == self.shape else None
+            weakref.finalize(owner, _fetched.pop, id(owner), None)
+        return samples
 
     def __getitem__(self, key: Index | tuple[Index, ...]) -> Any:
         (times, channels, pols), rest = _select(key if isinstance(key, tuple) else (key,), self.shape)
@@ -144,28 +159,26 @@ class Signal:
             read = Read(self._cluster, self.info, streams, times, self._path)
             rows = read.run().reshape(shape)
             self._access_when_read = read.access or self._access_when_read
-        samples = rows.transpose(2, 0, 1)
-        if self._path == "/v1/samples":
-            owner = _owner(samples)
-            _fetched[id(owner)] = self, _layout(samples) if samples.shape == self.shape else None
-            weakref.finalize(owner, _fetched.pop, id(owner), None)
-        return samples[rest]
+        samples = self._remember(rows.transpose(2, 0, 1))[rest]
+        return (
+            private(samples, frozenset([self])) if self._access_when_read and self._path == "/v1/samples" else samples
+        )
 
 
 def origin(data: object) -> tuple[Signal | None, bool]:
     """Return the signal of which an array is a view, if any, and whether the array is all of it."""
     if isinstance(data, Signal):
         return data, True
+    data = lazy.unwrapped(data)
     if not isinstance(data, np.ndarray):
-        return None, False
-    signal, whole = _fetched.get(id(_owner(data)), (None, None))
+        return next(((signal, True) for signal in signals_behind(data) if lazy.is_all_of(data, signal)), (None, False))
+    signal, whole = _fetched.get(id(owner_of(data)), (None, None))
     return signal, _layout(data) == whole
 
 
-def _owner(array: NDArray[Any]) -> NDArray[Any]:
-    while isinstance(array.base, np.ndarray):
-        array = array.base
-    return array
+def signals_behind(data: object) -> list[Signal]:
+    """Return the signals whose samples a dask array or a DataArray would fetch."""
+    return [source for source in lazy.sources(data) if isinstance(source, Signal) and source._path == "/v1/samples"]
 
 
 def _layout(array: NDArray[Any]) -> object:

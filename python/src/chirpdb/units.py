@@ -2,7 +2,7 @@
 
 import sys
 from collections.abc import Mapping
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from typing import Any, Protocol
 
 import numpy as np
@@ -46,12 +46,32 @@ def plain(option: str, value: Any) -> Any:
         return items if isinstance(value, list) else tuple(items)
     if _is(value, "astropy.time", "Time"):
         return utc_text(value) if value.isscalar else [utc_text(item) for item in value]
+    if np.ma.is_masked(value):
+        raise errors.Invalid(f"{option} has masked values: leave them out, or say what they are")
+    if isinstance(value, timedelta) or isinstance(value, np.generic | np.ndarray) and value.dtype.kind == "m":
+        return _seconds(option, value)
+    if isinstance(value, bool | np.bool_) and option in UNITS:
+        raise errors.Invalid(f"{option} is {value}: give a number, in {UNITS[option]}")
+    if isinstance(value, np.floating):  # in whose own precision sums would otherwise be made
+        return float(value)
+    if _is(value, "astropy.table", "Column") and value.unit is not None:
+        value = value.quantity
     if not _is(value, "astropy.units", "Quantity") and not _is(value, "astropy.time", "TimeDelta"):
         return value
     try:
         return np.asarray(value.to_value(UNITS.get(option, ""))).tolist()
     except ValueError as cause:
         raise errors.Invalid(f"{option} is {value}: give it in {UNITS.get(option, 'no unit')}") from cause
+
+
+def _seconds(option: str, span: Any) -> Any:
+    if UNITS.get(option) != "s":
+        raise errors.Invalid(f"{option} is {span}: give it in {UNITS.get(option, 'no unit')}")
+    if isinstance(span, timedelta):
+        return span / timedelta(seconds=1)
+    if np.datetime_data(span.dtype)[0] in ("Y", "M", "generic") or np.isnat(span).any():
+        raise errors.Invalid(f"{option} is {span}, which has no fixed length: give it in days or a shorter unit")
+    return (span / np.timedelta64(1, "s")).tolist()
 
 
 def given(options: Mapping[str, Any]) -> dict[str, Any]:
@@ -67,7 +87,8 @@ def utc_text(time: Any) -> str:
         return str(time + np.timedelta64(0, "s"))  # which spells out the seconds of a coarser unit
     if _is(time, "astropy.time", "Time"):
         utc = time.utc.replicate()
-        utc.precision = 9  # the most that astropy prints
+        utc.format = "isot"
+        utc.precision, utc.out_subfmt = 9, "date_hms"  # the most that astropy prints
         return str(utc.isot)
     return str(time)
 
