@@ -150,6 +150,12 @@ func (c *Client) RemoveNode(ctx context.Context, node int) (Node, error) {
 	return setting[Node](ctx, c, remove(nodePath(node)))
 }
 
+// GiveUpNode is RemoveNode for a node that is down and will never return. It does not wait for the node's rows
+// to have other copies, so those whose last copy it had are lost.
+func (c *Client) GiveUpNode(ctx context.Context, node int) (Node, error) {
+	return setting[Node](ctx, c, remove(nodePath(node)+"?accept_loss=true"))
+}
+
 // FinishRemoval is RemoveNode, but fails with ErrInvalid if the drain has been called off meanwhile.
 func (c *Client) FinishRemoval(ctx context.Context, node int) (Node, error) {
 	return setting[Node](ctx, c, remove(nodePath(node)+"?again=true"))

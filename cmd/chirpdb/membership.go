@@ -125,16 +125,21 @@ func reportState(n client.Node) error {
 }
 
 func removeCommand() *cobra.Command {
-	return &cobra.Command{
+	var acceptLoss bool
+	cmd := &cobra.Command{
 		Use:   "remove NODE",
 		Short: "Drain a node, wait until every row has two copies elsewhere, and retire it for good",
 		Args:  cobra.ExactArgs(1),
-		RunE:  withCluster(removeNode),
+		RunE: withCluster(func(ctx context.Context, dir *config.Cluster, c *client.Client, args []string) error {
+			return removeNode(ctx, dir, c, args, acceptLoss)
+		}),
 	}
+	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "retire a node that is down and will never return, even if it has the last copy of some rows")
+	return cmd
 }
 
 // removeNode does not hold the directory while it waits, since another command may be what it waits for.
-func removeNode(ctx context.Context, dir *config.Cluster, c *client.Client, args []string) error {
+func removeNode(ctx context.Context, dir *config.Cluster, c *client.Client, args []string, acceptLoss bool) error {
 	var n config.Node
 	err := exclusively(ctx, dir, c, func() (err error) {
 		// A restored catalog may list a node that the directory knows was removed.
@@ -148,7 +153,7 @@ func removeNode(ctx context.Context, dir *config.Cluster, c *client.Client, args
 	if err != nil {
 		return err
 	}
-	removed, err := awaitRemoval(ctx, c, n.ID)
+	removed, err := awaitRemoval(ctx, c, n.ID, acceptLoss)
 	if err != nil {
 		return err
 	}
@@ -169,15 +174,19 @@ func removeNode(ctx context.Context, dir *config.Cluster, c *client.Client, args
 	return reportState(removed)
 }
 
-func awaitRemoval(ctx context.Context, c *client.Client, node int) (client.Node, error) {
+func awaitRemoval(ctx context.Context, c *client.Client, node int, acceptLoss bool) (client.Node, error) {
+	begin, again := c.RemoveNode, c.FinishRemoval
+	if acceptLoss {
+		begin, again = c.GiveUpNode, c.GiveUpNode
+	}
 	var said string
-	removed, err := c.RemoveNode(ctx, node)
+	removed, err := begin(ctx, node)
 	for errors.Is(err, errs.Conflict) && sleep.For(ctx, time.Second/2) {
 		if said != err.Error() {
 			said = err.Error()
 			fmt.Fprintln(os.Stderr, "waiting:", said)
 		}
-		removed, err = c.FinishRemoval(ctx, node)
+		removed, err = again(ctx, node)
 	}
 	return removed, err
 }

@@ -170,13 +170,21 @@ func (s *services) removeNode(c *call, id int) error {
 	if c.flag("again") {
 		drain = s.members.StillDraining
 	}
+	acceptLoss := c.flag("accept_loss")
+	if acceptLoss {
+		if err := s.store.GiveUp(c.ctx, id); err != nil {
+			return err
+		}
+	}
 	if err := drain(c.ctx, id); err != nil {
 		return err
 	}
-	if drained, err := s.store.Drained(c.ctx, id); err != nil {
-		return err
-	} else if !drained {
-		return errs.Conflict.Errorf("node %d is draining, and some of its rows do not yet have two copies elsewhere", id)
+	if !acceptLoss {
+		if drained, err := s.store.Drained(c.ctx, id); err != nil {
+			return err
+		} else if !drained {
+			return errs.Conflict.Errorf("node %d is draining, and some of its rows do not yet have two copies elsewhere", id)
+		}
 	}
 	if s.host.Roster().Holds(id) {
 		return errs.Conflict.Errorf("node %d still has duties in the catalog, which are being moved", id)

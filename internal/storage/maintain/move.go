@@ -208,8 +208,8 @@ func (k *Keeper) survey(ctx context.Context, groups *placement.Groups, pieces it
 		if err != nil {
 			return err
 		}
-		chunk := surveyed{listed: listed, pieces: groups.LocateAll(listed)}
-		if chunk.found, err = k.files.Survey(ctx, chunk.pieces, d, replica.EveryNode); err != nil {
+		chunk := surveyed{listed: listed}
+		if chunk.pieces, chunk.found, err = k.versions.SurveyHomes(ctx, groups, listed, d); err != nil {
 			return err
 		}
 		if err := each(chunk); err != nil {
