@@ -82,7 +82,7 @@ func (s *services) clusterHealth(c *call) (any, error) {
 }
 
 func (s *services) describe(n member.Node) api.Node {
-	described := api.Node{ID: n.ID, Address: n.Addr, SQL: n.SQLAddr, Segments: n.Segments, State: string(n.State), Up: s.members.Live(n.ID), Generation: n.Generation}
+	described := api.Node{ID: n.ID, Address: n.Addr, SQL: n.SQLAddr, Segments: n.Segments, State: string(n.State), Up: s.members.Live(n.ID) && !s.store.Files.Roster().CutOff(n.ID), Generation: n.Generation}
 	if n.Maintained(s.clock.Now) {
 		described.MaintainedUntil = n.MaintainedUntil
 	}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,26 +17,46 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// censusKey holds when the last census began.
+// censusKey holds a censusRecord.
 const censusKey = "table/census"
+
+// censusRecord is what the last census found, besides its marks.
+type censusRecord struct {
+	Began time.Time `json:"began"`
+	// Restore is catalog.LastRestore.
+	Restore int64 `json:"restore,omitempty"`
+	// Rebuilt has, by node, the losses of disks after which no file is short of a copy, but in versions that are marked as hurt.
+	Rebuilt map[int]loss `json:"rebuilt,omitempty"`
+}
+
+// loss is a node that is lost, or else some of its segments that have failed.
+type loss struct {
+	Lost   bool  `json:"lost,omitempty"`
+	Failed []int `json:"failed,omitempty"`
+	// Start is the revision of the node's last start.
+	Start int64 `json:"start"`
+}
+
+func censusIn(e catalog.Entry) (r censusRecord) {
+	_ = e.Decode(&r) // one that can't be read only brings on the next census
+	return r
+}
 
 // census marks as hurt the versions with a file that has no copy within reach. No node can know of a file that both its
 // homes lack, so this is the one walk of all versions. It is made when two nodes may have lost files together, to settle
-// a stamp, and once a week.
+// a stamp, when a rebuild has ended, and once a week.
 func (j *janitor) census(ctx context.Context) error {
 	s := j.versions
 	d, err := j.recordedDoubts(ctx, j.files.Roster(), nil)
 	if err != nil {
 		return err
 	}
-	last, err := s.Catalog.Get(ctx, censusKey)
-	if err != nil {
-		return err
-	}
-	bereft := map[int]string{}
+	losses, bereft := map[int]loss{}, map[int]string{}
 	for _, node := range d.out() {
-		if failed := d.roster.Nodes[node].Failed; len(failed) > 0 || j.files.Lost(d.roster, node) {
-			bereft[node] = fmt.Sprint(failed, s.Members.DownSince(node))
+		if l := (loss{j.files.Lost(d.roster, node), d.roster.Nodes[node].Failed, d.starts[node]}); l.Lost || len(l.Failed) > 0 {
+			if losses[node] = l; !d.isRebuilt(node) {
+				bereft[node] = fmt.Sprint(l.Failed, j.files.DownSince(d.roster, node))
+			}
 		}
 	}
 	// While a node's audit lasts, its stamp stays, since another node may yet lose what this one is to be given.
@@ -42,8 +64,12 @@ func (j *janitor) census(ctx context.Context) error {
 		return slices.DeleteFunc(slices.Clone(stamps), func(e catalog.Entry) bool { return slices.Contains(d.auditing, version.NumberIn(e.Key)) })
 	}
 	// Whoever was out usually returns and compares, as when all nodes start, and that settles such a stamp for less.
-	overdue := func(e catalog.Entry) bool { return len(bereft) > 0 || len(d.out()) > 0 && j.olderThan(e, retryPaces) }
-	due := len(audited(d.empty)) > 0 || slices.ContainsFunc(audited(d.uncompared), overdue) || j.olderThan(last, censusPaces)
+	overdue := func(e catalog.Entry) bool {
+		var at time.Time
+		return len(losses) > 0 || len(d.out()) > 0 && (e.Decode(&at) != nil || j.olderThan(at, retryPaces))
+	}
+	due := len(audited(d.empty)) > 0 || slices.ContainsFunc(audited(d.uncompared), overdue) || j.olderThan(d.census.Began, censusPaces) ||
+		j.rebuildHasEnded(ctx, d, bereft)
 	for _, e := range d.empty {
 		bereft[version.NumberIn(e.Key)] += fmt.Sprint(e.Rev)
 	}
@@ -51,7 +77,14 @@ func (j *janitor) census(ctx context.Context) error {
 	if !due && (len(bereft) < replica.Copies || troubles == j.counted) {
 		return nil
 	}
-	if err := j.markLosses(ctx); err != nil {
+	restored, err := s.Catalog.Get(ctx, catalog.RestoredKey)
+	if err != nil {
+		return err
+	}
+	if err := j.markLosses(ctx, losses); err != nil {
+		return err
+	}
+	if err := s.Commit(ctx, nil, catalog.PutJSON(censusKey, censusRecord{began, catalog.LastRestore(restored), losses})); err != nil {
 		return err
 	}
 	j.counted = troubles
@@ -60,31 +93,49 @@ func (j *janitor) census(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.Commit(ctx, nil, catalog.PutJSON(censusKey, began))
+	return nil
 }
 
-// olderThan reports whether the time in a key is more than some ticks ago, or is missing or can't be right.
-func (j *janitor) olderThan(e catalog.Entry, paces int) bool {
-	var at time.Time
-	return e.Decode(&at) != nil || j.versions.Clock.Now().Sub(at).Abs() > time.Duration(paces)*j.versions.Pace
+// rebuildHasEnded reports, once for each loss, that no node has a file left whose other home is among what is lost or has failed.
+func (j *janitor) rebuildHasEnded(ctx context.Context, d *doubts, bereft map[int]string) bool {
+	troubles := fmt.Sprint(bereft, d.starts)
+	if j.censusTicks++; len(bereft) == 0 || j.censusTicks%checkPaces != 0 || troubles == j.rebuilt {
+		return false
+	}
+	lost := slices.DeleteFunc(slices.Clone(d.down), func(node int) bool { return !j.files.Lost(d.roster, node) })
+	if left := j.exposedAnywhere(ctx, d, exposure{Nodes: lost, Segments: d.failed}); len(left.Holdings) > 0 || len(without(d.down, lost...)) > 0 {
+		return false
+	}
+	j.rebuilt = troubles
+	return true
 }
 
-func (j *janitor) markLosses(ctx context.Context) error {
+// olderThan reports whether a time is more than some ticks ago, or can't be right.
+func (j *janitor) olderThan(at time.Time, paces int) bool {
+	return j.versions.Clock.Now().Sub(at).Abs() > time.Duration(paces)*j.versions.Pace
+}
+
+// markLosses walks all versions. It deletes from losses the nodes for lack of which an unmarked version is short of a copy.
+func (j *janitor) markLosses(ctx context.Context, losses map[int]loss) error {
+	var mu sync.Mutex
 	var surveys errgroup.Group
 	surveys.SetLimit(4)
 	for r, err := range j.versions.Records(ctx, "") {
 		if err != nil {
 			return errors.Join(err, surveys.Wait())
 		}
-		if r.Format != version.Format {
-			continue // its conversion looks at every file
+		if r.Format != version.Format { // its conversion looks at every file
+			continue
 		}
 		surveys.Go(func() error {
 			risk, _, err := j.riskOf(ctx, r.Ref(), math.MaxInt)
-			if err != nil || risk.UnavailableRows == 0 {
-				return err
+			if err == nil && risk.UnavailableRows > 0 {
+				return j.versions.Commit(ctx, nil, version.MarkHurt(r.Ref()))
 			}
-			return j.versions.Commit(ctx, nil, version.MarkHurt(r.Ref()))
+			mu.Lock()
+			defer mu.Unlock()
+			maps.DeleteFunc(losses, func(node int, _ loss) bool { return slices.Contains(risk.Nodes, node) })
+			return err
 		})
 	}
 	return surveys.Wait()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -28,6 +29,13 @@ type doubts struct {
 	auditing []int
 	// empty and uncompared are the stamps under emptyPrefix and uncomparedPrefix.
 	empty, uncompared []catalog.Entry
+	// census is the last, and downThroughout the nodes that have been down since before it began.
+	census         censusRecord
+	downThroughout []int
+	// starts has the revision of each node's last start, or return of a disk.
+	starts map[int]int64
+	// maintained is the nodes under maintenance, no two of which share a file.
+	maintained []int
 }
 
 // presence is a node's answer to a roll call. It is newer than anything that the catalog says of the node.
@@ -60,7 +68,7 @@ func (k *Keeper) doubts(ctx context.Context) (*doubts, error) {
 
 // recordedDoubts goes by the catalog for the nodes that are not among those present.
 func (k *Keeper) recordedDoubts(ctx context.Context, roster *replica.Roster, present map[int]presence) (*doubts, error) {
-	lists, err := k.versions.Catalog.ListMany(ctx, version.AuditPrefix, askedPrefix, emptyPrefix, uncomparedPrefix)
+	lists, err := k.versions.Catalog.ListMany(ctx, version.AuditPrefix, askedPrefix, emptyPrefix, uncomparedPrefix, censusKey, version.StartPrefix)
 	if err != nil {
 		return nil, err
 	}
@@ -72,6 +80,9 @@ func (k *Keeper) recordedDoubts(ctx context.Context, roster *replica.Roster, pre
 		d.failed, d.removed = slices.Concat(d.failed, n.Failed, present[node].Failed), append(d.removed, present[node].Removed...)
 		if !roster.IsLive(node) {
 			d.down = append(d.down, node)
+		}
+		if k.files.Maintained(roster, node) {
+			d.maintained = append(d.maintained, node)
 		}
 	}
 	for _, e := range lists[1] { // asking for an audit takes as long as a node's disks or the catalog do
@@ -85,6 +96,18 @@ func (k *Keeper) recordedDoubts(ctx context.Context, roster *replica.Roster, pre
 		}
 	}
 	d.failed, d.removed, d.auditing = union(d.failed), union(d.removed), union(d.auditing)
+	for _, e := range lists[4] {
+		d.census = censusIn(e)
+	}
+	for _, node := range d.down {
+		if since := k.files.DownSince(roster, node); !since.IsZero() && time.Since(since) >= k.versions.Clock.Now().Sub(d.census.Began) {
+			d.downThroughout = append(d.downThroughout, node)
+		}
+	}
+	d.starts = map[int]int64{}
+	for _, e := range lists[5] {
+		d.starts[version.NumberIn(e.Key)] = e.Rev
+	}
 	return d, nil
 }
 
@@ -105,7 +128,26 @@ func (d *doubts) unproven() []int { return union(d.auditing, nodesIn(d.empty), n
 // blind reports whether some files may be known to no node that answers: one of their homes is out, and the other is too, or is unproven.
 // Only the manifests then tell of them.
 func (d *doubts) blind() bool {
-	return len(d.out()) > 0 && len(union(d.out(), d.unproven())) >= replica.Copies
+	out := slices.DeleteFunc(d.out(), d.isRebuilt)
+	doubted := union(out, d.unproven())
+	apart := len(without(doubted, d.maintained...))
+	if apart < len(doubted) {
+		apart++
+	}
+	return len(out) > 0 && apart >= replica.Copies
+}
+
+// isRebuilt reports whether the last census found that nothing depends on whatever of a node is out, and that has been out ever since.
+func (d *doubts) isRebuilt(node int) bool {
+	was, ok := d.census.Rebuilt[node]
+	if !ok || was.Start != d.starts[node] {
+		return false
+	}
+	if was.Lost {
+		return slices.Contains(d.downThroughout, node)
+	}
+	working := without(d.roster.Nodes[node].Segments, was.Failed...)
+	return !slices.Contains(d.down, node) && len(without(working, d.failed...)) == len(working)
 }
 
 // nodesIn returns the nodes that end some keys.

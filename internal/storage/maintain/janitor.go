@@ -34,9 +34,12 @@ type janitor struct {
 	tried sync.Map
 	// counted is the nodes that were in trouble at the last census.
 	counted string
+	// rebuilt is the losses whose rebuild was last seen to have ended.
+	rebuilt string
 	// loadsSecured is the epoch in which every load was last seen to have its copies.
 	loadsSecured int64
-	loadTicks    int
+	// These count the ticks of the duties that do their work only at some.
+	loadTicks, reachTicks, censusTicks int
 }
 
 // endAudits ends a node's audit once every live node has compared the groups that the two share. If some node

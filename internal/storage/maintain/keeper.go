@@ -98,6 +98,7 @@ func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+offerPath, rpc.JSON(k.take))
 	mux.Handle("POST "+givenPath, rpc.JSON(k.givenHere))
 	mux.Handle("POST "+rollCallPath, rpc.JSON(k.presenceHere))
+	mux.Handle("POST "+reachPath, rpc.JSON(k.reach))
 	mux.Handle("POST "+pendingPath, rpc.JSON(k.repairer.pending))
 	mux.Handle("POST "+exposedPath, rpc.JSON(k.exposedHere))
 	mux.Handle("POST "+movablePath, rpc.JSON(k.repairer.movable))
@@ -126,7 +127,7 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 		j := &janitor{Keeper: k}
 		all := map[string]func(context.Context) error{
 			"tidying the catalog": k.tidy, "ending audits": j.endAudits, "mending versions": j.mendHurt, "taking a census": j.census, "evening out the disks": j.rebalance,
-			"following appends": j.followAppends, "keeping the copies of loads": j.tendLoads,
+			"following appends": j.followAppends, "keeping the copies of loads": j.tendLoads, "finding nodes that are cut off": j.findCutOff,
 		}
 		maps.Copy(all, duties)
 		var leading sync.WaitGroup
@@ -191,11 +192,12 @@ func (w *diskWatch) step(ctx context.Context) error {
 func (w *diskWatch) askAudit(ctx context.Context) error {
 	self := w.versions.Node
 	ops := append(AskAudit(self), catalog.Put(askedPrefix+strconv.Itoa(self), []byte(w.versions.Members.OwnBoot())))
-	counted, err := w.versions.Catalog.Get(ctx, censusKey)
+	entries, err := w.versions.Catalog.GetMany(ctx, censusKey, catalog.RestoredKey)
 	if err != nil {
 		return err
 	}
-	if w.empty || counted.Rev == 0 { // until the first census, nothing is known of files that both homes lack
+	// Until the first census, and the first since a restore, nothing is known of files that both homes lack.
+	if w.empty || entries[0].Rev == 0 || censusIn(entries[0]).Restore != catalog.LastRestore(entries[1]) {
 		ops = append(ops, w.stamp(emptyPrefix, self))
 	}
 	if err = w.versions.Commit(ctx, nil, ops...); err == nil {

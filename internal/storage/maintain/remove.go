@@ -27,7 +27,7 @@ func (k *Keeper) Drained(ctx context.Context, node int) (bool, error) {
 
 // GiveUp takes the place of Drained for a node that will never return. A census then shows what was lost with it.
 func (k *Keeper) GiveUp(ctx context.Context, node int) error {
-	if k.versions.Members.Live(node) {
+	if k.files.Roster().IsLive(node) {
 		return errs.Invalid.Errorf("node %d is running, so its rows can be copied: remove it without --accept-loss, or stop it first", node)
 	}
 	return k.versions.Commit(ctx, nil, version.NewEpoch(), k.stamp(emptyPrefix, node))

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -14,6 +15,13 @@ import (
 // PromiseKey holds Roster.Promised. It is followed along with the disks' notices.
 const PromiseKey = noticePrefix + "promised"
 
+// cutOffPrefix and a node's number hold the boot of a process that has its lease, but can't be called.
+// It is followed along with the disks' notices.
+const cutOffPrefix = noticePrefix + "cut-off/"
+
+// CutOffKey returns a node's key under that prefix.
+func CutOffKey(node int) string { return cutOffPrefix + strconv.Itoa(node) }
+
 // Roster is the cluster's segments as this node last heard of them.
 type Roster struct {
 	// Sites are the segments of active nodes: the first of each node, then the
@@ -21,7 +29,8 @@ type Roster struct {
 	Sites   []Site
 	Nodes   []member.Node // by number
 	live    []bool
-	Failed  map[int]bool // by segment
+	cutOff  map[int]time.Time // by node: since when this one has known
+	Failed  map[int]bool      // by segment
 	Full    map[int]bool
 	notices map[int]notice
 	// Promised is the bytes that each segment keeps for the ingests under way.
@@ -47,11 +56,19 @@ func (s *Store) Roster() *Roster {
 		}
 	}
 	r := &Roster{spared: s.spared, membersChanged: s.members.Changed(), following: following, Failed: map[int]bool{}, Full: map[int]bool{}, notices: map[int]notice{}, free: map[int]int64{}}
+	r.cutOff = map[int]time.Time{}
 	if following != nil {
 		r.noticesChanged = following.Changed()
 		for _, e := range following.Entries() {
 			if e.Key == PromiseKey {
 				_ = e.Decode(&r.Promised) // the janitor replaces one that is unreadable
+				continue
+			}
+			if number, ok := strings.CutPrefix(e.Key, cutOffPrefix); ok {
+				node, _ := strconv.Atoi(number) // CutOffKey wrote it
+				if since, _ := s.cutOffSeen.LoadOrStore(e.Same(), time.Now()); s.members.Boot(node) == string(e.Value) {
+					r.cutOff[node] = since.(time.Time)
+				}
 				continue
 			}
 			if number, ok := strings.CutPrefix(e.Key, freePrefix); ok {
@@ -68,7 +85,7 @@ func (s *Store) Roster() *Roster {
 	r.Nodes = s.members.Nodes()
 	most := 0
 	for id, n := range r.Nodes {
-		r.live = append(r.live, s.members.Live(id))
+		r.live = append(r.live, s.members.Live(id) && !r.CutOff(id))
 		most = max(most, len(n.Segments))
 		for _, segment := range n.Failed {
 			r.Failed[segment] = true
@@ -123,7 +140,10 @@ func (r *Roster) Is(node int, state member.State) bool {
 	return node < len(r.Nodes) && r.Nodes[node].State == state
 }
 
-// IsLive reports whether a node holds its lease.
+// CutOff reports whether a node has been found to take no calls.
+func (r *Roster) CutOff(node int) bool { return !r.cutOff[node].IsZero() }
+
+// IsLive reports whether a node holds its lease, and is not cut off.
 func (r *Roster) IsLive(node int) bool { return node < len(r.live) && r.live[node] }
 
 // TakesWrites reports whether a site is on an active node, and neither failed nor full.
@@ -180,8 +200,13 @@ func (s *Store) Lost(r *Roster, node int) bool {
 	if r.IsLive(node) || s.Maintained(r, node) {
 		return false
 	}
-	since := s.members.DownSince(node)
+	since := s.DownSince(r, node)
 	return !since.IsZero() && time.Since(since) > s.repairAfter
+}
+
+// DownSince returns since when this node has known another not to be live, or zero if it is.
+func (s *Store) DownSince(r *Roster, node int) time.Time {
+	return cmp.Or(r.cutOff[node], s.members.DownSince(node))
 }
 
 // Maintained reports whether a node is under maintenance: it may be stopped at any moment, and is expected back.

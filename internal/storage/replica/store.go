@@ -89,6 +89,7 @@ type Store struct {
 
 	notices    atomic.Pointer[catalog.Follower] // nil until WatchDisks has reached the catalog
 	lastRoster atomic.Pointer[Roster]
+	cutOffSeen sync.Map // of each write of a CutOffKey, as a catalog.Cond, to when it was first seen
 
 	reads, writes *speeds
 	turns         struct {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -222,4 +223,47 @@ func TestALostPageHidesNoLastCopyFromMaintenance(t *testing.T) {
 	c.commit(catalog.Put(version.RefKey(version.HurtPrefix, info.Ref()), nil))
 	c.boot(0) // so that no page is cached
 	c.refused(errs.Conflict, c.stores[0].Spare(c.ctx, 1, nil))
+}
+
+func TestRowsOnANodeThatCannotBeCalledAreRebuilt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	c.paired("x", small(1))
+	c.run().awaitStarts()
+	routes := c.routes[1].Swap(nil) // it keeps its lease, and can call out
+	c.eventually(func() error { return errors.Join(second(c.safe(1)), c.healthy()) })
+	c.routes[1].Store(routes)
+	c.eventually(func() error { return errors.Join(errIf(!c.stores[0].Files.Roster().IsLive(1)), c.settled()) })
+}
+
+func TestDisksThatHaveBeenRebuiltAreNoDoubt(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 5), newSource(1, signal.ComplexInt8, 1, 8)
+	for i := range 502 { // more than one report looks at
+		c.ingest(fmt.Sprint("a", i), src, api.Distribution{})
+	}
+	c.run().awaitStarts()
+	c.disks[2].Intercept(func(string) error { return syscall.EIO })
+	c.eventually(func() error { return errors.Join(errIf(!c.stores[0].Files.Roster().Failed[2]), c.healthy()) })
+	c.stop(3)
+	c.awaitLost(3)
+	c.eventually(c.healthy)
+}
+
+func TestARestoreBringsOnACensus(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	for i := range 2 * perNode { // so that no segment is empty
+		c.ingest(fmt.Sprint("a", i), tiny(1), api.Distribution{OnSegments: []int{i}})
+	}
+	c.ingest("x", small(1), api.Distribution{})
+	c.run().awaitStarts()
+	c.eventually(c.healthy)
+	lost := c.pieces("x")[0].Copies
+	c.halt(0)
+	c.halt(1)
+	c.remove(lost...)
+	c.commit(catalog.Put(catalog.RestoredKey, []byte("1")))
+	c.useLeaf(c.leaf) // which starts every node again
+	c.run().eventually(func() error { return errIf(c.riskOf("x").UnavailableRows == 0) })
 }
