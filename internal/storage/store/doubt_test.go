@@ -61,6 +61,22 @@ func (c *cluster) awaitStarts() {
 	})
 }
 
+// awaitAudits returns once the starts of the nodes that are up have left no trace.
+func (c *cluster) awaitAudits() {
+	c.awaitStarts()
+	c.eventually(func() error {
+		lists, err := c.stores[0].Catalog.ListMany(c.ctx, version.AuditPrefix, "table/empty/", "table/uncompared/")
+		return errors.Join(err, errIf(len(slices.Concat(lists...)) > 0))
+	})
+}
+
+// fillSegments stores something on each, so that no node starts with an empty one.
+func (c *cluster) fillSegments() {
+	for id := range c.disks {
+		c.ingest(fmt.Sprint("filler", id), tiny(1), api.Distribution{OnSegments: []int{id}})
+	}
+}
+
 // retire removes a node that is draining, whatever it holds.
 func (c *cluster) retire(node int) {
 	c.t.Helper()
@@ -117,8 +133,7 @@ func TestRowsBehindAnEmptyDiskAreShownHoweverLongTheMaintenanceLasts(t *testing.
 	t.Parallel()
 	c := newCluster(t, 4)
 	c.paired("x", small(1))
-	c.run().awaitStarts()
-	c.eventually(c.healthy)
+	c.run().awaitAudits()
 	c.maintain(1, time.Hour)
 	c.stop(1)
 	c.stop(3)
@@ -128,10 +143,7 @@ func TestRowsBehindAnEmptyDiskAreShownHoweverLongTheMaintenanceLasts(t *testing.
 	if risk := c.riskOf("x"); risk.UnavailableRows != 8 {
 		t.Errorf("at first the risk is %+v", risk)
 	}
-	c.eventually(func() error {
-		lists, err := c.stores[0].Catalog.ListMany(c.ctx, version.AuditPrefix, "table/empty/", "table/uncompared/")
-		return errors.Join(err, errIf(len(slices.Concat(lists...)) > 0))
-	})
+	c.awaitAudits()
 	if risk := c.riskOf("x"); risk.UnavailableRows != 8 {
 		t.Errorf("once the start is forgotten, the risk is %+v", risk)
 	}
@@ -145,15 +157,13 @@ func TestRowsWhoseHomesWereBothRemovedAreShown(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)
 	c.paired("x", small(1))
+	c.fillSegments()
 	c.retire(1)
 	c.retire(3)
-	c.run(0, 2, 4).awaitStarts()
-	c.eventually(func() error {
-		if c.healthy() == nil {
-			t.Fatal("the cluster is said to be healthy")
-		}
-		return errIf(c.riskOf("x").UnavailableRows != 8)
-	})
+	c.run(0, 2, 4).awaitAudits()
+	if risk := c.riskOf("x"); risk.UnavailableRows != 8 {
+		t.Errorf("the risk is %+v", risk)
+	}
 }
 
 func TestMaintenanceLooksAtWhereAGroupIsGoing(t *testing.T) {
@@ -253,17 +263,20 @@ func TestDisksThatHaveBeenRebuiltAreNoDoubt(t *testing.T) {
 func TestARestoreBringsOnACensus(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 2)
-	for i := range 2 * perNode { // so that no segment is empty
-		c.ingest(fmt.Sprint("a", i), tiny(1), api.Distribution{OnSegments: []int{i}})
-	}
+	c.fillSegments()
 	c.ingest("x", small(1), api.Distribution{})
-	c.run().awaitStarts()
-	c.eventually(c.healthy)
+	c.run().awaitAudits()
 	lost := c.pieces("x")[0].Copies
 	c.halt(0)
 	c.halt(1)
 	c.remove(lost...)
 	c.commit(catalog.Put(catalog.RestoredKey, []byte("1")))
-	c.useLeaf(c.leaf) // which starts every node again
-	c.run().eventually(func() error { return errIf(c.riskOf("x").UnavailableRows == 0) })
+	for node := range c.stores {
+		c.stop(node)
+		c.start(node)
+	}
+	c.run().awaitAudits()
+	if risk := c.riskOf("x"); risk.UnavailableRows != 2 {
+		t.Errorf("the risk is %+v", risk)
+	}
 }

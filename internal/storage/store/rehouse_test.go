@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/maintain"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 )
 
 // These tests are of the moves of groups. Each has a signal x from paired, on segments 2 and 6.
@@ -27,6 +28,13 @@ func (c *cluster) place() (placement.Group, placement.Place) {
 	groups, err := c.stores[0].Groups(c.ctx)
 	c.must(err)
 	g := placement.Group{First: pairOf(2, 6), Gen: placement.FirstGen([]int{2})}
+	v, err := c.stores[0].Resolve(c.ctx, "x")
+	c.must(err)
+	for p, err := range v.All().All(c.stores[0].Opener(c.ctx, segment.Job, groups)) {
+		if c.must(err); placement.GroupOf(p) != g {
+			c.t.Fatalf("a piece of x is in group %s", placement.GroupOf(p))
+		}
+	}
 	return g, groups.Of(g)
 }
 
@@ -177,14 +185,15 @@ func TestNodesThatStopDuringTheirDrainsAreNotRemoved(t *testing.T) {
 
 func TestAGroupThatIsSentOnDuringAMoveCanBeRead(t *testing.T) {
 	t.Parallel()
-	c, src := newCluster(t, 6), small(1)
+	c, src := newCluster(t, 5), small(1)
 	c.paired("x", src)
 	c.beginMove(4, 8)
 	c.chores()
-	for _, goal := range [][2]int{{0, 10}, {1, 11}} {
+	for _, goal := range [][2]int{{0, 3}, {1, 7}} {
 		c.beginMove(goal[0], goal[1])
 		c.takeOnly(goal[0], 1)
-		c.repairAt(2, 4, 0, 5)
+		c.takeOnly(goal[1], 1)
+		c.repairAt(2, 4, 0)
 		c.must(c.reads("x", src))
 	}
 }
@@ -192,13 +201,13 @@ func TestAGroupThatIsSentOnDuringAMoveCanBeRead(t *testing.T) {
 // The record no longer lists the two segments that have the files.
 func TestAGroupThatAnEarlierReleaseLeftHalfMovedIsFinished(t *testing.T) {
 	t.Parallel()
-	c, src := newCluster(t, 6), small(1)
+	c, src := newCluster(t, 5), small(1)
 	c.useLeaf(0)
 	c.ingest("x", src, api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired})
 	c.beginMove(4, 8)
 	c.chores()
-	c.jump(0, 10)
-	c.jump(1, 11)
+	c.jump(0, 3)
+	c.jump(1, 7)
 	if info, err := c.stores[0].AcceptLoss(c.ctx, ann, "x"); err != nil || info.Version != 1 {
 		t.Errorf("accepting the loss of sound rows gave version %d, %v", info.Version, err)
 	}
