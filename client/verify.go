@@ -40,7 +40,7 @@ func (c *Client) Verify(ctx context.Context, s Signal) (Report, error) {
 		}
 		responseMeta, readResponse = &response.Meta, c.Reader(response.Signal)
 	}
-	recipe, err := recipe.Resolve(s.Made.Args(), input.Meta, responseMeta)
+	recipe, err := recipe.Resolve(s.Made.Args().AsFolded(s.Meta), input.Meta, responseMeta)
 	if err == nil && input.HasGaps {
 		err = recipe.SetGaps(c.GapReader(input.Signal))
 	}

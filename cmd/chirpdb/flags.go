@@ -2,12 +2,10 @@ package main
 
 import (
 	"errors"
-	"math"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -21,11 +19,40 @@ func (s *sizeFlag) Type() string   { return "size" }
 func (s *sizeFlag) String() string { return strconv.FormatInt(int64(*s), 10) }
 
 func (s *sizeFlag) Set(text string) error {
-	n, err := humanize.ParseBytes(text)
-	if err != nil || n > math.MaxInt64 {
-		return errors.New("write a size such as 512MiB or 8GiB")
+	n, ok := api.ParseSize(text)
+	if !ok {
+		return errors.New("write a size such as 512MiB or 1.5GB, with no comma")
 	}
 	*s = sizeFlag(n)
+	return nil
+}
+
+// listFlag is items with commas between. Each use of the flag adds some.
+type listFlag string
+
+func (l *listFlag) Type() string   { return "string" }
+func (l *listFlag) String() string { return string(*l) }
+
+func (l *listFlag) Set(text string) error {
+	if *l != "" && text != "" {
+		*l += ","
+	}
+	*l += listFlag(text)
+	return nil
+}
+
+// positiveFlag is a number above 0.
+type positiveFlag float64
+
+func (p *positiveFlag) Type() string   { return "float" }
+func (p *positiveFlag) String() string { return strconv.FormatFloat(float64(*p), 'g', -1, 64) }
+
+func (p *positiveFlag) Set(text string) error {
+	v, err := strconv.ParseFloat(text, 64)
+	if err != nil || !(v > 0) {
+		return errors.New("give a positive number, or leave the option out")
+	}
+	*p = positiveFlag(v)
 	return nil
 }
 

@@ -114,22 +114,53 @@ func (o *plotOptions) drawSearch(ctx context.Context, c *client.Client, args []s
 	if err != nil {
 		return nil, err
 	}
-	signals := make([]plot.Signal, len(refs))
-	var describing errgroup.Group
-	describing.SetLimit(8)
-	for i, ref := range refs {
-		describing.Go(func() error {
-			info, err := c.Info(ctx, ref.String())
-			if err == nil {
-				signals[i], err = o.part.of(c, info)
-			}
-			return err
-		})
-	}
-	if err := describing.Wait(); err != nil {
+	signals, release, err := o.holdAll(ctx, c, refs)
+	defer release()
+	if err != nil {
 		return nil, err
 	}
 	return plot.Search(ctx, title, signals)
+}
+
+// holdAll describes some versions, which stay readable until release is called.
+func (o *plotOptions) holdAll(ctx context.Context, c *client.Client, refs []client.Ref) (_ []plot.Signal, release func(), _ error) {
+	signals, releases := make([]plot.Signal, len(refs)), make([]func(), len(refs))
+	var holding errgroup.Group
+	holding.SetLimit(16)
+	for i, ref := range refs {
+		releases[i] = func() {}
+		holding.Go(func() error {
+			info, err := c.Info(ctx, ref.String())
+			if err != nil {
+				return err
+			}
+			var held context.Context
+			if held, releases[i], err = c.Hold(ctx, info.Ref()); err != nil {
+				return err
+			}
+			s, err := o.part.of(c, info)
+			signals[i] = readIn(held, s)
+			return err
+		})
+	}
+	return signals, func() {
+		for _, one := range releases {
+			one()
+		}
+	}, holding.Wait()
+}
+
+// readIn returns a signal that is always read in the context of its hold.
+func readIn(held context.Context, s plot.Signal) plot.Signal {
+	read, gaps, weights := s.Read, s.Gaps, s.Weights
+	s.Read = func(_ context.Context, box signal.Box, dst []byte) error { return read(held, box, dst) }
+	if gaps != nil {
+		s.Gaps = func(_ context.Context, box signal.Box) ([]signal.Gap, error) { return gaps(held, box) }
+	}
+	if weights != nil {
+		s.Weights = func(_ context.Context, box signal.Box, dst []float32) error { return weights(held, box, dst) }
+	}
+	return s
 }
 
 func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name string) (*plot.Figure, error) {
@@ -166,6 +197,12 @@ func (o *plotOptions) drawSignal(ctx context.Context, c *client.Client, name str
 		input, err := c.Info(ctx, info.Made.Input.String())
 		if err == nil && input.Checksum != info.Made.InputChecksum {
 			err = errs.NotFound.Errorf("%s is not the signal that %s was made from; give --kind waterfall", input.Ref(), info.Ref())
+		}
+		if err == nil {
+			var releaseInput func()
+			if ctx, releaseInput, err = c.Hold(ctx, input.Ref()); err == nil {
+				defer releaseInput()
+			}
 		}
 		if errors.Is(err, errs.NotFound) && o.kind == "" {
 			fmt.Fprintf(os.Stderr, "the input %s has been dropped, so only the result is drawn\n", info.Made.Input)

@@ -93,7 +93,11 @@ func addOption(f *pflag.FlagSet, o api.Option) {
 	name, help := strings.ReplaceAll(o.Name, "_", "-"), strings.NewReplacer("[", "`", "]", "`").Replace(o.Help)
 	switch field := o.Field.(type) {
 	case *string:
-		f.StringVar(field, name, "", help)
+		if o.As == api.AsList {
+			f.Var((*listFlag)(field), name, help)
+		} else {
+			f.StringVar(field, name, "", help)
+		}
 	case *bool:
 		f.BoolVar(field, name, false, help)
 	case *int:
@@ -106,9 +110,12 @@ func addOption(f *pflag.FlagSet, o api.Option) {
 			flag.Value, flag.DefValue = listOrRange{flag.Value, o.Range}, ""
 		}
 	case *float64:
-		if o.As == api.AsDuration {
+		switch o.As {
+		case api.AsDuration:
 			f.Var((*secondsFlag)(field), name, help)
-		} else {
+		case api.AsPositive:
+			f.Var((*positiveFlag)(field), name, help)
+		default:
 			f.Float64Var(field, name, 0, help)
 		}
 	default:

@@ -16,7 +16,7 @@ import (
 //	help    what it does, with a [word] in brackets to stand for its value
 //	option  its name, if that is not its JSON name
 //	for     the operations that take it, if not all do
-//	as      "file" or "duration", if users give one in place of the field's value
+//	as      one of the values of Option.As, if users give it otherwise than as the field's plain value
 //
 // The command's flags and SQL's WITH list are made from them, and a test holds
 // Python's JobOptions to them.
@@ -36,6 +36,8 @@ type Option struct {
 const (
 	AsFile     = "file"     // the field holds its text
 	AsDuration = "duration" // the field holds its seconds
+	AsList     = "list"     // the field holds its items with commas between, and a repeated flag adds to them
+	AsPositive = "positive" // 0 in the field means the default, and so users may not give it
 )
 
 // Takes reports whether the option means anything to an operation.

@@ -7,6 +7,6 @@
 - **Fix.** A recording that names a telescope takes only that site's blocks. The archive keeps that name, unless the job had `--site`, which
   the export then notes. The table has the LOFAR stations and a few more of tempo2's sites. An export no longer chooses among the record's
   blocks, so profiles that are already stored export under their true telescope.
-- **Cost.** A telescope under a private name needs `--site`.
+- **Cost.** A telescope under a private name needs `--site`. `verify` takes the blocks of a stored profile as they are (`Args.AsFolded`).
 - **Test.** `TestAnArchiveNamesTheTelescopeThatRecordedIt`, `TestChoosingBlocks`. One case in the latter asserted the bug, and now asserts
   the refusal.

@@ -72,6 +72,18 @@ func (a Args) phaseBlocks(m signal.Meta) ([]polyco.Block, error) {
 	return polyco.ForSite(blocks, a.Site, m)
 }
 
+// AsFolded returns the arguments in a profile's record, with the pulsar and site of the blocks that its job chose.
+// They resolve as they did for that job, however strictly its release matched names.
+func (a Args) AsFolded(profile signal.Meta) Args {
+	if !a.predicted() || a.Definition == FirstDefinition {
+		return a
+	}
+	if blocks, err := a.allBlocks(profile); err == nil {
+		a.Pulsar, a.Site, a.Par = blocks[0].Pulsar, blocks[0].Site, ""
+	}
+	return a
+}
+
 // allBlocks returns the polyco's or predictor's blocks, in time order.
 func (a Args) allBlocks(m signal.Meta) (blocks []polyco.Block, err error) {
 	if a.Predictor != "" {

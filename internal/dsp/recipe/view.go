@@ -14,7 +14,7 @@ import (
 // Selection asks for a stretch of time and a part of the band. Empty fields select all.
 type Selection struct {
 	From     string  `json:"from,omitempty" for:"dedisperse filter fft" help:"begin at this [time]: seconds from the first sample, ISO 8601 UTC, or mjd:NUMBER"`
-	Duration float64 `json:"duration,omitempty" for:"dedisperse filter fft" help:"take only so many [seconds] (default: to the end)"`
+	Duration float64 `json:"duration,omitempty" as:"positive" for:"dedisperse filter fft" help:"take only so many [seconds] (default: to the end)"`
 	Band     string  `json:"band,omitempty" help:"take only the sky frequencies [LO:HI], in MHz"`
 }
 

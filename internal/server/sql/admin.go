@@ -3,10 +3,7 @@ package sql
 import (
 	"context"
 	"fmt"
-	"math"
 	"strings"
-
-	"github.com/dustin/go-humanize"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -22,11 +19,11 @@ func (p *parser) alterUser() *Statement {
 	return p.administer("ALTER USER", "quotas", func(ctx context.Context, params []any) error {
 		quota := api.Quota{Name: name(params)}
 		if text := size(params); !strings.EqualFold(text, "none") {
-			bytes, err := humanize.ParseBytes(text)
-			if err != nil || bytes > math.MaxInt64 {
-				return errs.Invalid.Errorf("%.40q is not a quota: write a size such as '500GiB' or '2TB', or NONE", text)
+			bytes, ok := api.ParseSize(text)
+			if !ok {
+				return errs.Invalid.Errorf("%.40q is not a quota: write a size such as '500GiB' or '1.5TB', or NONE", text)
 			}
-			quota.Bytes = new(int64(bytes))
+			quota.Bytes = &bytes
 		}
 		_, err := p.SetQuota(ctx, p.caller, quota)
 		return err
