@@ -19,6 +19,7 @@ import (
 type Follower struct {
 	catalog *Catalog
 	prefix  string
+	large   bool // as ListOptions.Large
 
 	mu      sync.Mutex
 	entries map[string]Entry
@@ -32,13 +33,18 @@ type Follower struct {
 
 // Follow reads the keys under prefix, and keeps them up to date until ctx ends.
 func (c *Catalog) Follow(ctx context.Context, prefix string) (*Follower, error) {
-	return c.follow(ctx, prefix, nil)
+	return c.follow(ctx, prefix, false, nil)
+}
+
+// FollowLarge is Follow for a prefix whose values may be large.
+func (c *Catalog) FollowLarge(ctx context.Context, prefix string) (*Follower, error) {
+	return c.follow(ctx, prefix, true, nil)
 }
 
 // FollowShared is Follow for a prefix that every node follows. It goes by way of the node's relay, if it has
 // one, and the first state may then be a little old. While the relay fails, the catalog is asked.
 func (c *Catalog) FollowShared(ctx context.Context, prefix string) (*Follower, error) {
-	f, err := c.follow(ctx, prefix, c.cfg.Relay)
+	f, err := c.follow(ctx, prefix, false, c.cfg.Relay)
 	if err == nil {
 		c.shared.Store(prefix, f)
 		context.AfterFunc(ctx, func() { c.shared.CompareAndDelete(prefix, f) })
@@ -46,8 +52,8 @@ func (c *Catalog) FollowShared(ctx context.Context, prefix string) (*Follower, e
 	return f, err
 }
 
-func (c *Catalog) follow(ctx context.Context, prefix string, relay Relay) (*Follower, error) {
-	f := &Follower{catalog: c, prefix: prefix, changed: make(chan struct{})}
+func (c *Catalog) follow(ctx context.Context, prefix string, large bool, relay Relay) (*Follower, error) {
+	f := &Follower{catalog: c, prefix: prefix, large: large, changed: make(chan struct{})}
 	if relay == nil || f.pull(ctx, relay) != nil {
 		if err := f.load(ctx); err != nil {
 			return nil, err
@@ -120,11 +126,15 @@ func (f *Follower) Changed() <-chan struct{} {
 }
 
 func (f *Follower) load(ctx context.Context) error {
-	list, rev, err := f.catalog.List(ctx, f.prefix, ListOptions{})
-	if err == nil {
-		f.apply(Changes{Rev: rev, Whole: true, Entries: list})
+	all := Changes{Whole: true}
+	for page, err := range f.catalog.Pages(ctx, f.prefix, ListOptions{Large: f.large}) {
+		if err != nil {
+			return err
+		}
+		all.Rev, all.Entries = page.Rev, append(all.Entries, page.Entries...)
 	}
-	return err
+	f.apply(all)
+	return nil
 }
 
 // watch applies changes until the member fails, or calls have moved to another.

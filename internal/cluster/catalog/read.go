@@ -15,6 +15,10 @@ import (
 // pageSize is how many entries All fetches at a time.
 const pageSize = 4096
 
+// A page of large values has about largePageBytes, if they are like those before. It has
+// no more than mostLarge of them, since they may not be, and the first has firstLarge.
+const largePageBytes, firstLarge, mostLarge = 4 << 20, 16, 128
+
 // ListOptions narrows a listing.
 type ListOptions struct {
 	// After is a whole key. Only keys that follow it in the listing's order are given.
@@ -24,6 +28,8 @@ type ListOptions struct {
 	// Descending walks every key under the prefix on the member, so keep such prefixes narrow.
 	Descending bool
 	KeysOnly   bool
+	// Large says that values may be large, so that All sizes its pages by their bytes.
+	Large bool
 	// Rev reads the catalog as of an earlier call, at most a few minutes old; 0 means ReadsAt.
 	Rev int64
 }
@@ -93,25 +99,44 @@ func (c *Catalog) List(ctx context.Context, prefix string, o ListOptions) ([]Ent
 // All is List in pages, all at one revision. It ends at the first error.
 func (c *Catalog) All(ctx context.Context, prefix string, o ListOptions) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		for page, given := o, 0; o.Limit == 0 || given < o.Limit; {
-			page.Limit = pageSize
-			if o.Limit > 0 {
-				page.Limit = min(pageSize, o.Limit-given)
-			}
-			entries, rev, err := c.List(ctx, prefix, page)
+		for page, err := range c.Pages(ctx, prefix, o) {
 			if err != nil {
 				yield(Entry{}, err)
-				return
 			}
-			for _, e := range entries {
+			for _, e := range page.Entries {
 				if !yield(e, nil) {
 					return
 				}
 			}
-			if len(entries) < page.Limit {
+		}
+	}
+}
+
+// Page is some of a listing, and the revision of all of it.
+type Page struct {
+	Entries []Entry
+	Rev     int64
+}
+
+// Pages is All, a page at a time. It yields at least one, which may be empty, and ends at the first error.
+func (c *Catalog) Pages(ctx context.Context, prefix string, o ListOptions) iter.Seq2[Page, error] {
+	return func(yield func(Page, error) bool) {
+		size := pageSize
+		if o.Large {
+			size = firstLarge
+		}
+		for page, given := o, 0; o.Limit == 0 || given < o.Limit; {
+			if page.Limit = size; o.Limit > 0 {
+				page.Limit = min(size, o.Limit-given)
+			}
+			entries, rev, err := c.List(ctx, prefix, page)
+			if !yield(Page{entries, rev}, err) || err != nil || len(entries) < page.Limit {
 				return
 			}
-			given += len(entries)
+			if given += len(entries); o.Large {
+				largest := slices.MaxFunc(entries, func(a, b Entry) int { return len(a.Value) - len(b.Value) })
+				size = min(1+largePageBytes/(1+len(largest.Value)), mostLarge)
+			}
 			page.After, page.Rev = entries[len(entries)-1].Key, rev
 		}
 	}

@@ -88,7 +88,7 @@ func (f *Follower) since(after int64) (_ Changes, ok bool) {
 }
 
 func (f *Follower) rememberLocked(changes Changes) {
-	if changes.Whole {
+	if changes.Whole || f.large { // large values are not relayed, and would be kept long after they had gone
 		f.recent, f.recentAfter = nil, changes.Rev
 		return
 	}

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"hash/crc32"
+	"log/slog"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
@@ -16,6 +17,11 @@ const (
 	// The first nodes are likely to keep the catalog. If there are enough others, each name has its home among the next few.
 	firstHome, homes = recovery.MaxSeats, 6
 	noHome           = -1
+
+	// A node gives up a duty once it has been cut off for cutOffLimit. For holdOff after that it takes the duty from nobody, and
+	// takes a vacancy only after the others have had cutOffLimit to. Someone must lead even if every node is cut off.
+	cutOffLimit = 3 * time.Second
+	holdOff     = 30 * time.Second
 )
 
 // Lead is Hold for a duty that any node can do. The name has a home node, which takes it over whenever it is up.
@@ -39,19 +45,26 @@ func (v *View) Hold(ctx context.Context, name string, work func(ctx context.Cont
 
 func (v *View) compete(ctx context.Context, name string, home func() int, work func(context.Context, catalog.Cond)) {
 	key := leadPrefix + name
+	var gaveWay time.Time
 	for ctx.Err() == nil {
-		changed := v.follower.Changed()
-		if !v.mayTake(v.follower.Get(key), home()) {
+		changed, home, wait := v.follower.Changed(), home(), time.Duration(0)
+		var again <-chan time.Time
+		if time.Since(gaveWay) < holdOff || !gaveWay.IsZero() && v.cutOff() {
+			home, wait, again = noHome, cutOffLimit, time.After(holdOff)
+		}
+		if !v.mayTake(v.follower.Get(key), home) {
 			select {
 			case <-changed:
+			case <-again:
 			case <-ctx.Done():
 			}
 			continue
 		}
-		sleep.For(ctx, time.Duration(v.rank(max(0, home())))*stagger)
-		if held := v.follower.Get(key); v.mayTake(held, home()) {
-			if claim, err := v.catalog.Claim(ctx, []catalog.Cond{held.Same()}, key, v.self); err == nil {
-				v.serve(ctx, claim, work)
+		sleep.For(ctx, wait+time.Duration(v.rank(max(0, home)))*stagger)
+		if held := v.follower.Get(key); v.mayTake(held, home) {
+			if claim, err := v.catalog.Claim(ctx, []catalog.Cond{held.Same()}, key, v.self); err == nil && v.serve(ctx, claim, work) {
+				slog.Warn("this node reaches few of the others, and has given up a duty", "duty", name)
+				gaveWay = time.Now()
 			}
 			sleep.For(ctx, retryAfter)
 		}
@@ -82,16 +95,54 @@ func (v *View) rank(first int) (rank int) {
 	return rank
 }
 
-func (v *View) serve(ctx context.Context, claim *catalog.Claim, work func(context.Context, catalog.Cond)) {
+// GiveWayWhenCutOff has this node give up its duties while it suspects most of the other live nodes. A duty is held
+// by the catalog's lease alone, which says nothing of whether its holder can reach those that it works with.
+func (v *View) GiveWayWhenCutOff(suspect func(node int) bool) { v.suspect.Store(&suspect) }
+
+func (v *View) cutOff() bool {
+	suspect, balance := v.suspect.Load(), 0
+	for id := range v.Nodes() {
+		switch {
+		case suspect == nil || id == v.self || !v.Live(id):
+		case (*suspect)(id):
+			balance++
+		default:
+			balance--
+		}
+	}
+	return balance > 0
+}
+
+// awaitCutOff reports whether this node has been cut off for cutOffLimit before ctx ends.
+func (v *View) awaitCutOff(ctx context.Context) bool {
+	for reached := time.Now(); sleep.For(ctx, cutOffLimit/6); {
+		if !v.cutOff() {
+			reached = time.Now()
+		} else if time.Since(reached) >= cutOffLimit {
+			return true
+		}
+	}
+	return false
+}
+
+// serve does the work of a claim, and reports whether it gave way.
+func (v *View) serve(ctx context.Context, claim *catalog.Claim, work func(context.Context, catalog.Cond)) bool {
 	term, end := context.WithCancel(ctx)
 	defer end()
 	go func() {
 		defer end()
 		v.awaitLoss(term, claim)
 	}()
+	gaveWay := make(chan bool, 1)
+	go func() {
+		defer end()
+		gaveWay <- v.awaitCutOff(term)
+	}()
 	work(term, claim.Fence)
+	end()
 
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 	defer cancel()
 	_, _ = v.catalog.Commit(ctx, []catalog.Cond{claim.Fence}, catalog.Delete(claim.Fence.Key)) // or it goes with the node
+	return <-gaveWay
 }

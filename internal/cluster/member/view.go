@@ -26,7 +26,8 @@ type View struct {
 	self     int
 	boot     string
 	state    atomic.Pointer[state]
-	evicted  sync.Map // a node to the last of its boots that Evict looked into
+	suspect  atomic.Pointer[func(node int) bool] // see GiveWayWhenCutOff
+	evicted  sync.Map                            // a node to the last of its boots that Evict looked into
 }
 
 // state is immutable. Its slices are indexed by node, except hosts.

@@ -41,7 +41,10 @@ type admitter struct {
 // entry is an unfinished job.
 type entry struct {
 	*admit.Job
-	record  *record // nil from its offer until the catalog shows it
+	// record is nil from its offer until the catalog shows it. It lacks the request and the results, which are only in stored.
+	record  *record
+	stored  catalog.Entry
+	bulk    int
 	offered time.Time
 	heard   time.Time // when it was last started or reported on
 	// leaves is open while the catalog shows it as queued.
@@ -73,7 +76,7 @@ func (a *admitter) follow(ctx context.Context, supervise func(record)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	read := time.Now()
-	queue, err := a.Catalog.Follow(ctx, activePrefix)
+	queue, err := a.Catalog.FollowLarge(ctx, activePrefix)
 	if err != nil {
 		return err
 	}
@@ -132,6 +135,8 @@ func (a *admitter) step(active []catalog.Entry, read time.Time) (due []record, o
 		listed[id] = true
 		if e := a.mu.jobs[id]; e == nil || e.record == nil || e.record.rev != stored.Rev {
 			a.enter(stored)
+		} else {
+			e.stored = stored // lets go of an earlier reading's copy
 		}
 	}
 	for id, e := range a.mu.jobs {
@@ -151,9 +156,9 @@ func (a *admitter) step(active []catalog.Entry, read time.Time) (due []record, o
 	}
 	for _, e := range a.mu.jobs {
 		if e.record != nil && e.Grant != nil && !e.supervised {
-			r := *e.record
+			r, _ := decodeRecord(e.stored) // as enter has
 			r.Due, r.Grant = e.Due, e.Grant
-			e.supervised, due = true, append(due, r)
+			e.supervised, due = true, append(due, *r)
 		}
 	}
 	return due, overdue
@@ -174,6 +179,8 @@ func (a *admitter) enter(stored catalog.Entry) {
 		e = &entry{Job: r.demand(), heard: time.Now()}
 		a.mu.jobs[r.ID] = e
 	}
+	e.stored, e.bulk = stored, bulk(r.Job)
+	r.Request, r.Results = api.JobRequest{}, nil
 	if e.record = r; r.State != api.Queued {
 		e.wake()
 	} else if e.leaves == nil {
@@ -188,6 +195,17 @@ func (a *admitter) jobs() []*admit.Job {
 		jobs = append(jobs, e.Job)
 	}
 	return jobs
+}
+
+// queuedBulk sums the jobs that wait. The lock must be held.
+func (a *admitter) queuedBulk() queuedBulk {
+	queued := queuedBulk{}
+	for _, e := range a.mu.jobs {
+		if e.Grant == nil {
+			queued.add(e.User, e.bulk)
+		}
+	}
+	return queued
 }
 
 // start gives grants to the jobs whose turn has come. The lock must be held.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
@@ -26,13 +27,13 @@ func (s *Service) latest(ctx context.Context, ended int, user string) iter.Seq2[
 			}
 			return yield(job, err) && err == nil
 		}
-		active, rev, err := s.Catalog.List(ctx, activePrefix, catalog.ListOptions{})
-		if err != nil {
-			yield(api.Job{}, err)
-			return
-		}
-		for _, entry := range active {
-			if !pass(entry, nil) {
+		var rev int64
+		for page, err := range s.Catalog.Pages(ctx, activePrefix, catalog.ListOptions{Large: true}) {
+			if rev = page.Rev; err != nil {
+				yield(api.Job{}, err)
+				return
+			}
+			if slices.ContainsFunc(page.Entries, func(entry catalog.Entry) bool { return !pass(entry, nil) }) {
 				return
 			}
 		}
@@ -40,7 +41,7 @@ func (s *Service) latest(ctx context.Context, ended int, user string) iter.Seq2[
 			return
 		}
 		loose := map[string]bool{} // a job on its way to the archive is in both places
-		for entry, err := range s.Catalog.All(ctx, endedPrefix, catalog.ListOptions{Descending: true, Rev: rev, Limit: ended}) {
+		for entry, err := range s.Catalog.All(ctx, endedPrefix, catalog.ListOptions{Descending: true, Rev: rev, Limit: ended, Large: true}) {
 			if loose[entry.Key] = true; !pass(entry, err) {
 				return
 			}

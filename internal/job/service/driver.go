@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,25 +13,14 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
-	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
 const (
-	// stallLimit is how long a job waits, without progress, for something that is
-	// unavailable. It spans a restart of the nodes that hold both copies of a row.
-	stallLimit = 45 * time.Second
-	// savedStallLimit is that of a job with a checkpoint. It has more to lose, and
-	// after a power cut the machines may come back minutes apart.
-	savedStallLimit = 30 * time.Minute
 	// longestPause bounds the wait between tries.
 	longestPause = 5 * time.Second
-	// resignAfter is how long a driver waits for nodes that it alone may be unable
-	// to reach. The last of maxDrivers waits on, in case every node has that trouble.
-	resignAfter = 2 * time.Second
-	maxDrivers  = 8
 	// maxRuns bounds the fresh starts of a job whose checks keep failing.
 	maxRuns = 3
 	// fenceEvery is how often a driver looks whether the job is still its own.
@@ -64,37 +52,28 @@ const (
 	committing
 )
 
-// stall is how long a job has been held up since a task last finished.
-type stall struct {
-	tasksDone int
-	since     time.Time
-}
-
-func (s *stall) note(tasksDone int) {
-	if tasksDone > s.tasksDone || s.since.IsZero() {
-		*s = stall{tasksDone, time.Now()}
-	}
-}
-
 // driver takes one job to its end, under one epoch.
 type driver struct {
 	*Service
-	id        string
-	epoch     int
-	cancel    context.CancelFunc
-	done      chan struct{}
-	published chan struct{}   // closed once the job is committed, before its timeline is kept
-	resigned  error           // why another node should drive; set before done is closed
-	calls     chan func(*run) // from workers
-	tracker   tracker
-	slowDisks atomic.Pointer[[]int]     // as the admitter last gave them
-	confirmed atomic.Pointer[time.Time] // when the job was last known to be this driver's
-	involved  sync.Map                  // see involve
-	phase     atomic.Int32              // set by the driver's goroutine
+	id          string
+	epoch       int
+	cancel      context.CancelFunc
+	done        chan struct{}
+	published   chan struct{}   // closed once the job is committed, before its timeline is kept
+	resigned    error           // why another node should drive; set before done is closed
+	calls       chan func(*run) // from workers
+	tracker     tracker
+	slowDisks   atomic.Pointer[[]int]     // as the admitter last gave them
+	confirmed   atomic.Pointer[time.Time] // when the job was last known to be this driver's
+	confirmedAs atomic.Pointer[record]    // its record then; nil at first
+	involved    sync.Map                  // see involve
+	phase       atomic.Int32              // set by the driver's goroutine
 
 	// The rest belongs to the driver's goroutine.
 	record  *record
 	problem *worker.Problem
+	// takingOver is set until a driver that is not the job's first has been counted.
+	takingOver bool
 	// offered is the job's seconds in its last transaction, by which that is recognised.
 	offered float64
 	// serial counts orders and schedules, on from those of earlier drivers.
@@ -153,10 +132,12 @@ func (s *Service) driverFor(r *record) *driver {
 	default:
 		d.enter(running)
 	}
+	d.takingOver = r.Epoch > 1 || d.in(running)
 	d.tracker.open(r.Job)
 	d.confirmed.Store(new(time.Now()))
 	s.mu.drivers[r.ID] = d
 	go d.watchFence(ctx)
+	go d.tendSaved(ctx)
 	go d.watchStrain(ctx, s.Clock.Local(r.Started), r.Length)
 	go func() {
 		d.finish(ctx)
@@ -199,7 +180,8 @@ func (s *Service) stop(_ context.Context, id string) (any, error) {
 // is committing, which may itself have ended the job, and whose transaction is fenced.
 func (d *driver) watchFence(ctx context.Context) {
 	for sleep.For(ctx, fenceEvery) {
-		if _, err := d.own(ctx); err == nil {
+		if r, err := d.own(ctx); err == nil {
+			d.confirmedAs.Store(r)
 			d.confirmed.Store(new(time.Now()))
 		} else if errors.Is(err, errs.Conflict) && !d.in(committing) {
 			d.cancel()
@@ -260,15 +242,15 @@ func (d *driver) finish(ctx context.Context) {
 		switch kind, waited := errs.From(err).Kind, time.Since(stalled.since); {
 		case kind == errs.Corrupt && r.mayRepeatSection():
 			d.repeatSection(ctx)
-		case kind == errs.Corrupt && r.Run > 0 && r.Run-r.Repeats < maxRuns:
+		case kind == errs.Unavailable && waited > resignAfter && d.mayResign():
+			d.resign(ctx, err)
+			return
+		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && d.mayWait(&stalled):
+			sleep.For(ctx, min(retryPause+waited/10, longestPause))
+		case r.Run > 0 && r.Run-r.Repeats < maxRuns && (kind == errs.Corrupt || kind == errs.Unavailable && d.progressOutOfReach(ctx, r)):
 			d.dismiss()
 			d.enter(unplanned)
-			stalled.tasksDone = 0
-		case kind == errs.Unavailable && waited > resignAfter && d.epoch < maxDrivers && d.cutOff():
-			d.resigned = err
-			return
-		case (kind == errs.Unavailable || kind == errs.Overloaded || kind == errs.Conflict) && waited < r.stallLimit():
-			sleep.For(ctx, min(retryPause+waited/10, longestPause))
+			stalled = stall{}
 		default:
 			if d.abort(ctx, r, d.tracker.status(), api.Failed, err) == nil {
 				d.dismiss()
@@ -277,18 +259,6 @@ func (d *driver) finish(ctx context.Context) {
 			sleep.For(ctx, retryPause)
 		}
 	}
-}
-
-func (r *record) stallLimit() time.Duration {
-	if r.Checkpoint != nil {
-		return savedStallLimit
-	}
-	return stallLimit
-}
-
-// cutOff reports whether this node can't reach some node that the catalog can.
-func (d *driver) cutOff() bool {
-	return slices.ContainsFunc(d.Members.Nodes(), func(n member.Node) bool { return d.Members.Live(n.ID) && !d.reachable(n.ID) })
 }
 
 // reread waits for the catalog, and returns the record if the job is still ours.
@@ -310,6 +280,9 @@ func (d *driver) try(ctx context.Context) (err error) {
 			err = errs.Internal.Errorf("the job's driver panicked on node %d: %v", d.Peers.Self(), cause)
 		}
 	}()
+	if err := d.countTakeover(ctx); err != nil {
+		return err
+	}
 	if d.problem == nil {
 		if d.problem, err = worker.Attach(ctx, d.Store, d.record.args(), d.record.Inputs); err != nil {
 			return err

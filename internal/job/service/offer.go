@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -29,6 +30,7 @@ type offer struct {
 	Alternatives *plan.Alternatives `json:"alternatives"`
 	Driver       int                `json:"driver"` // the node that asks
 	Purpose      purpose            `json:"purpose"`
+	Bulk         int                `json:"bulk,omitempty"`
 }
 
 type purpose int
@@ -53,23 +55,26 @@ type verdict struct {
 
 // offer asks the admitter. Between admitters it answers from the catalog, and starts nothing.
 func (s *Service) offer(ctx context.Context, r *record, why purpose) (v verdict, err error) {
-	o := offer{r.ID, r.User, r.Submitted, r.Alternatives, s.Peers.Self(), why}
+	o := offer{r.ID, r.User, r.Submitted, r.Alternatives, s.Peers.Self(), why, bulk(r.Job)}
 	asking, cancel := context.WithTimeout(ctx, offerTimeout)
 	defer cancel()
 	if s.askAdmitter(asking, offerPath, o, &v) == nil {
 		return v, nil
 	}
-	records, err := s.allActive(ctx)
-	if err != nil {
-		return v, err
-	}
 	var jobs []*admit.Job
-	for _, other := range records {
+	queued := queuedBulk{}
+	for other, err := range s.allActive(ctx) {
+		if err != nil {
+			return v, err
+		}
 		if other.ID != r.ID { // as it is if the job is being planned again
 			jobs = append(jobs, other.demand())
 		}
+		if other.State == api.Queued {
+			queued.add(other.User, bulk(other.Job))
+		}
 	}
-	return o.consider(o.demand(jobs), jobs, s.cluster()), nil
+	return o.consider(o.demand(jobs), jobs, queued, s.cluster()), nil
 }
 
 // demand returns an offered job, with its deadline.
@@ -80,12 +85,12 @@ func (o *offer) demand(others []*admit.Job) *admit.Job {
 }
 
 // consider says what a job would get now.
-func (o *offer) consider(job *admit.Job, others []*admit.Job, c admit.Cluster) verdict {
+func (o *offer) consider(job *admit.Job, others []*admit.Job, queued queuedBulk, c admit.Cluster) verdict {
 	v := verdict{Due: job.Due}
 	if v.Grant, v.Prices = admit.Place(job, others, c); o.Purpose != toExplain {
 		v.Prices = nil
 	}
-	if err := admit.CheckQueue(others, o.User); err != nil && o.Purpose == toQueue {
+	if err := cmp.Or(admit.CheckQueue(others, o.User), queued.check(o.User, o.Bulk)); err != nil && o.Purpose == toQueue {
 		v.Full = errs.From(err)
 	}
 	return v
@@ -100,13 +105,13 @@ func (s *Service) serveOffer(_ context.Context, o offer) (verdict, error) {
 	defer a.mu.Unlock()
 	e, known := a.mu.jobs[o.ID] // as it is if the offer came twice
 	if !known {
-		e = &entry{Job: o.demand(a.jobs()), offered: time.Now()}
+		e = &entry{Job: o.demand(a.jobs()), offered: time.Now(), bulk: o.Bulk}
 	}
 	if o.Purpose == toReplan {
 		e.Alternatives = o.Alternatives
 	}
 	c := a.cluster()
-	v := o.consider(e.Job, a.jobs(), c)
+	v := o.consider(e.Job, a.jobs(), a.queuedBulk(), c)
 	switch {
 	case o.Purpose == toReplan:
 		e.Take(v.Grant)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -126,6 +127,8 @@ func (s *Service) List(ctx context.Context, filter api.JobFilter) ([]api.Job, er
 	} else if filter.User == "" && filter.Label == "" {
 		read = ended
 	}
+	var held int // the bytes of jobs
+	turn := sync.OnceValue(func() error { return s.takeLargeListing(ctx) })
 	for job, err := range s.latest(ctx, read, filter.User) {
 		if err != nil {
 			return nil, err
@@ -133,7 +136,16 @@ func (s *Service) List(ctx context.Context, filter api.JobFilter) ([]api.Job, er
 		if filter.Label != "" && job.Request.Label != filter.Label {
 			continue
 		}
-		if jobs = append(jobs, job); job.State.Ended() {
+		if jobs, held = append(jobs, job), held+bulk(job); filter.Limit > 0 && len(jobs) > filter.Limit && !job.State.Ended() {
+			held -= bulk(jobs[0])
+			jobs = slices.Delete(jobs, 0, 1) // the unfinished come first, from the oldest
+		}
+		if held > usualListing {
+			if err := turn(); err != nil {
+				return nil, err
+			}
+		}
+		if job.State.Ended() {
 			if ended--; ended <= 0 {
 				break
 			}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"iter"
 	"net/url"
 	"strconv"
 	"strings"
@@ -28,6 +29,7 @@ import (
 const (
 	activePrefix   = "job/active/"   // ID: record
 	endedPrefix    = "job/ended/"    // ID: api.Job
+	savedPrefix    = "job/saved/"    // ID: it has a checkpoint; the file of its mends, or null
 	timelinePrefix = "job/timeline/" // ID: compressed spans
 	latePrefix     = "job/late/"     // ID: it was cancelled after it had ended
 	keyPrefix      = "job/key/"      // user/key: ID
@@ -62,7 +64,8 @@ type record struct {
 	Alternatives *plan.Alternatives `json:"alternatives,omitempty"`
 	Grant        *admit.Grant       `json:"grant,omitempty"`
 	// Epoch counts the job's drivers.
-	Epoch int `json:"epoch"`
+	Epoch   int     `json:"epoch"`
+	Drivers drivers `json:"drivers,omitzero"`
 	// Run numbers the plan. Runs are numbered from 1, and 0 means that Plan is
 	// only an estimate.
 	Run  int         `json:"run"`
@@ -94,24 +97,16 @@ func (s *Service) active(ctx context.Context, id string) (*record, error) {
 	return decodeRecord(entry)
 }
 
-func decodeRecords(entries []catalog.Entry) ([]*record, error) {
-	records := make([]*record, len(entries))
-	for i, entry := range entries {
-		var err error
-		if records[i], err = decodeRecord(entry); err != nil {
-			return nil, err
+// allActive yields every unfinished job, oldest first. It ends at the first error.
+func (s *Service) allActive(ctx context.Context) iter.Seq2[*record, error] {
+	return func(yield func(*record, error) bool) {
+		for entry, err := range s.Catalog.All(ctx, activePrefix, catalog.ListOptions{Large: true}) {
+			r, undecoded := decodeRecord(entry)
+			if err = cmp.Or(err, undecoded); !yield(r, err) || err != nil {
+				return
+			}
 		}
 	}
-	return records, nil
-}
-
-// allActive returns every unfinished job, oldest first.
-func (s *Service) allActive(ctx context.Context) ([]*record, error) {
-	entries, _, err := s.Catalog.List(ctx, activePrefix, catalog.ListOptions{})
-	if err != nil {
-		return nil, err
-	}
-	return decodeRecords(entries)
 }
 
 func (r *record) unchanged() catalog.Cond { return catalog.Cond{Key: activePrefix + r.ID, Rev: r.rev} }
@@ -146,6 +141,7 @@ func (r *record) setPlan(c plan.Choice, problem *worker.Problem) {
 	c.Homes = homes(problem, c.Homes)
 	c.Shape.Passes = cutSections(c, problem, r.Request.Checkpoint)
 	r.Section, r.Checkpoint, r.Repeating, r.TasksDone, r.TasksSaved = 0, nil, false, 0, 0
+	r.Drivers.Reached = 0
 	r.Plan, r.Method, r.Placement, r.Nodes, r.PredictedSeconds = c, c.Method, c.Placement, len(c.Nodes), c.Seconds
 	r.SecondCopy, r.Tasks, r.Stages = plan.SecondCopy(c.Shape), 0, nil
 	for _, stage := range c.Stages {
@@ -159,7 +155,7 @@ func (r *record) setPlan(c plan.Choice, problem *worker.Problem) {
 
 // ending returns the changes that put a job into history as it now is.
 func (r *record) ending(job api.Job) []catalog.Op {
-	ops := []catalog.Op{catalog.Delete(activePrefix + r.ID), catalog.PutJSON(endedPrefix+r.ID, job)}
+	ops := []catalog.Op{catalog.Delete(activePrefix + r.ID), catalog.Delete(savedPrefix + r.ID), catalog.PutJSON(endedPrefix+r.ID, job)}
 	if !r.Started.IsZero() {
 		ran := max(0, job.Seconds-job.QueuedSeconds)
 		ops = append(ops, version.Tally(r.User, api.Usage{Jobs: 1, JobSeconds: ran, NodeSeconds: ran * float64(job.Nodes)}))

@@ -14,11 +14,13 @@ var errRestored = errs.Conflict.Errorf("the catalog was restored with loss, so w
 // FailUnfinished ends every queued or running job, while guard holds. After a restore
 // with loss, running one again could repeat a job that had finished or been cancelled.
 func (s *Service) FailUnfinished(ctx context.Context, guard catalog.Cond) error {
-	records, err := s.allActive(ctx)
-	for _, r := range records {
+	for r, err := range s.allActive(ctx) {
 		if err == nil {
 			err = s.abort(ctx, r, r.Job, api.Failed, errRestored, guard)
 		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }

@@ -73,6 +73,9 @@ func (d *driver) runTasks(ctx context.Context, w work) (*reports, error) {
 	if err := r.gatherWorkers(); err != nil {
 		return nil, err
 	}
+	if err := d.noteProgress(ctx); err != nil {
+		return nil, err
+	}
 	look := time.NewTicker(lookEvery)
 	defer look.Stop()
 	for !r.done() {

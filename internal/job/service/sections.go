@@ -3,21 +3,21 @@ package service
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/flow"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/method"
 	"github.com/kestrel-ridge/chirpdb/internal/job/plan"
 	"github.com/kestrel-ridge/chirpdb/internal/job/schedule"
 	"github.com/kestrel-ridge/chirpdb/internal/job/worker"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -39,7 +39,22 @@ type checkpoint struct {
 	Shares []shareProofs `json:"shares"`
 	// Stored has rows of the results, or else saved tiles.
 	Stored []worker.Stored `json:"stored"`
+
+	file replica.Piece // that holds it, as the next one lists it
 }
+
+// files returns the checkpoint's own and those that it lists, or none if it is nil.
+func (c *checkpoint) files() (all []replica.Piece) {
+	if c == nil {
+		return nil
+	}
+	for _, stored := range c.Stored {
+		all = append(all, stored.Piece)
+	}
+	return append(all, c.file)
+}
+
+var errOtherRelease = errs.Corrupt.Errorf("the job's progress was saved by another release")
 
 // shareProofs has the proofs of a stage's tasks from some index on.
 type shareProofs struct {
@@ -84,7 +99,7 @@ func (d *driver) runSections(ctx context.Context, whole flow.Program) (gatherer,
 			}
 		}
 	}
-	if err := d.eachCheckpoint(ctx, whole, keep); err != nil {
+	if err := d.eachCheckpoint(ctx, whole, func(c *checkpoint, _ *mends) { keep(c) }); err != nil {
 		return nil, err
 	}
 	for d.record.Section < flow.Sections(d.record.Plan.Shape.Passes) {
@@ -155,6 +170,13 @@ func (d *driver) prepare(ctx context.Context, whole flow.Program, saved []replic
 		w.plan.Stages[len(w.plan.Stages)-1].Advice = schedule.Advice{}
 	}
 	w.saved = slices.DeleteFunc(slices.Clone(saved), func(file replica.Piece) bool { return !w.Section.Takes(file.Box) })
+	if len(w.saved) > 0 {
+		m, err := d.mendsOf(ctx, d.record)
+		if err != nil {
+			return w, err
+		}
+		w.saved = m.locateAll(w.saved)
+	}
 	slices.SortFunc(w.saved, func(a, b replica.Piece) int { return byBox(worker.Stored{Piece: a}, worker.Stored{Piece: b}) })
 	return w, nil
 }
@@ -175,19 +197,19 @@ func newCheckpoint(section *flow.Section, reports *reports) *checkpoint {
 
 // saveCheckpoint ends the present section.
 func (d *driver) saveCheckpoint(ctx context.Context, c *checkpoint) error {
-	data, err := json.Marshal(c)
-	if err != nil {
-		return err
-	}
-	name := replica.NewName(replica.OwnerID(d.id))
-	file, err := d.Store.Files.Write(ctx, segment.Job, name, replica.Blob(int64(len(data))), data, replica.Target{})
+	file, err := d.writeSaved(ctx, d.id, c)
 	if err != nil {
 		return err
 	}
 	r := *d.record
 	r.Job, r.Section, r.Checkpoint = d.tracker.status(), r.Section+1, &file
 	r.TasksSaved, r.Error, r.Repeating = r.TasksDone, nil, false
-	if err := d.save(ctx, &r); err != nil {
+	r.Drivers = drivers{Reached: r.TasksDone}
+	ops := []catalog.Op{catalog.PutJSON(activePrefix+r.ID, &r)}
+	if c.Before == nil {
+		ops = append(ops, catalog.PutJSON(savedPrefix+r.ID, nil))
+	}
+	if r.rev, err = d.Catalog.Commit(ctx, []catalog.Cond{r.unchanged()}, ops...); err != nil {
 		return err
 	}
 	*d.record = r
@@ -215,19 +237,36 @@ func (d *driver) repeatSection(ctx context.Context) {
 	}
 }
 
-// eachCheckpoint visits the job's checkpoints, the latest first.
-func (d *driver) eachCheckpoint(ctx context.Context, whole flow.Program, visit func(*checkpoint)) error {
-	for file := d.record.Checkpoint; file != nil; {
-		data := make([]byte, file.Size)
-		if err := worker.ReadSaved(ctx, d.Store.Files, *file, 0, data); err != nil {
+// checkpoints yields a job's checkpoints, the latest first. It ends at the first error.
+func (s *Service) checkpoints(ctx context.Context, r *record, m *mends) iter.Seq2[*checkpoint, error] {
+	return func(yield func(*checkpoint, error) bool) {
+		for file := r.Checkpoint; file != nil; {
+			c := &checkpoint{file: *file}
+			if err := s.readSaved(ctx, m.locate(*file), c); err != nil {
+				yield(nil, err)
+				return
+			}
+			if file = c.Before; !yield(c, nil) {
+				return
+			}
+		}
+	}
+}
+
+// eachCheckpoint visits the job's checkpoints, if they are of this program.
+func (d *driver) eachCheckpoint(ctx context.Context, whole flow.Program, visit func(*checkpoint, *mends)) error {
+	m, err := d.mendsOf(ctx, d.record)
+	if err != nil {
+		return err
+	}
+	for c, err := range d.checkpoints(ctx, d.record, m) {
+		if err != nil {
 			return err
 		}
-		var c checkpoint
-		if json.Unmarshal(data, &c) != nil || c.Program != fingerprint(whole) {
-			return errs.Corrupt.Errorf("the job's progress was saved by another release")
+		if c.Program != fingerprint(whole) {
+			return errOtherRelease
 		}
-		visit(&c)
-		file = c.Before
+		visit(c, m)
 	}
 	return nil
 }
@@ -236,7 +275,7 @@ func (d *driver) eachCheckpoint(ctx context.Context, whole flow.Program, visit f
 func (d *driver) gatherSections(ctx context.Context, whole flow.Program, results []version.Result) error {
 	stages := whole.Stages()
 	proofs := make([][]flow.Proof, len(stages))
-	err := d.eachCheckpoint(ctx, whole, func(c *checkpoint) {
+	err := d.eachCheckpoint(ctx, whole, func(c *checkpoint, m *mends) {
 		for _, share := range c.Shares {
 			if proofs[share.Stage] == nil {
 				proofs[share.Stage] = make([]flow.Proof, stages[share.Stage].Tasks)
@@ -245,7 +284,7 @@ func (d *driver) gatherSections(ctx context.Context, whole flow.Program, results
 		}
 		for _, stored := range c.Stored {
 			if stored.Result != flow.Saved {
-				results[stored.Result].Pieces = append(results[stored.Result].Pieces, stored.Piece)
+				results[stored.Result].Pieces = append(results[stored.Result].Pieces, m.locate(stored.Piece))
 			}
 		}
 	})

@@ -82,6 +82,9 @@ type Service struct {
 	admitter atomic.Pointer[admitter]
 	failed   atomic.Int64        // see Failures
 	planning *semaphore.Weighted // see planningTurns
+	started  time.Time
+	// largeListing is full while a listing has that turn.
+	largeListing chan struct{}
 	// usesPruned is the key after which pruneUses goes on.
 	usesPruned atomic.Value
 
@@ -91,14 +94,16 @@ type Service struct {
 	}
 }
 
-// New returns a service, which should then be given Routes and be Run.
+// New returns a service, which should then be given Routes and be Run. The store must not be running yet.
 func New(c Config) *Service {
-	s := &Service{Config: c, planning: semaphore.NewWeighted(planningTurns)}
+	s := &Service{Config: c, started: time.Now(), largeListing: make(chan struct{}, 1), planning: semaphore.NewWeighted(planningTurns)}
 	s.life, s.end = context.WithCancel(context.Background())
 	s.mu.drivers = map[string]*driver{}
 	s.worker = worker.New(worker.Config{
 		Peers: c.Peers, Store: c.Store, Monitor: c.Monitor, Memory: c.Memory, SpillDirs: c.SpillDirs, Scratch: c.Scratch, Current: s.current,
 	})
+	c.Store.CountUnfinished(s.savedWork)
+	c.Members.GiveWayWhenCutOff(c.Peers.Suspect)
 	return s
 }
 

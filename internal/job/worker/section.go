@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -90,11 +91,11 @@ func (w *Worker) carryOn(ctx context.Context, j Join) (*Problem, flow.Program, e
 	return problem, whole, err
 }
 
-// ReadSaved reads from a file of a job's progress. If that is lost, the error is errs.Corrupt.
+// ReadSaved reads from a file of a job's progress. If that is lost for good, the error is errs.Corrupt.
 func ReadSaved(ctx context.Context, files *replica.Store, file replica.Piece, offset int64, dst []byte) error {
 	err := files.FetchSpan(ctx, segment.Job, file, segment.Span{From: offset, To: offset + int64(len(dst))}, dst)
 	if errors.Is(err, replica.ErrNoCopy) {
-		if found, unknown := files.Survey(ctx, []replica.Piece{file}, replica.ByReread, replica.EveryNode); unknown == nil && replica.AllGone(found[0]) {
+		if found, unknown := files.Survey(ctx, []replica.Piece{file}, replica.ByReread, replica.EveryNode); unknown == nil && replica.LostForGood(found[0]) {
 			return errs.Corrupt.Errorf("both copies of the job's saved progress are lost: %w", err)
 		}
 	}
@@ -104,7 +105,7 @@ func ReadSaved(ctx context.Context, files *replica.Store, file replica.Piece, of
 // savedFiles reads the tiles that earlier sections saved.
 type savedFiles struct {
 	store  *replica.Store
-	files  []replica.Piece
+	files  atomic.Pointer[[]replica.Piece] // each join says where their copies now are
 	chunks *lru.Cache[chunk, []byte]
 }
 
@@ -113,25 +114,32 @@ type chunk struct {
 	from int64
 }
 
-func newSavedReader(store *replica.Store, files []replica.Piece) (r flow.SavedReader) {
-	chunks, _ := lru.New[chunk, []byte](mostChunks) // only a size below 1 is refused
-	r.At = (&savedFiles{store: store, files: files, chunks: chunks}).readAt
-	for _, file := range files {
+func newSavedFiles(store *replica.Store, files []replica.Piece) *savedFiles {
+	s := &savedFiles{store: store}
+	s.chunks, _ = lru.New[chunk, []byte](mostChunks) // only a size below 1 is refused
+	s.files.Store(&files)
+	return s
+}
+
+func (s *savedFiles) reader() (r flow.SavedReader) {
+	r.At = s.readAt
+	for _, file := range *s.files.Load() {
 		r.Files = append(r.Files, flow.SavedFile{Box: file.Box, Size: file.Size})
 	}
 	return r
 }
 
 func (s *savedFiles) readAt(ctx context.Context, file int, offset int64, dst []byte) error {
-	if offset < 0 || offset+int64(len(dst)) > s.files[file].Size {
+	piece := (*s.files.Load())[file]
+	if offset < 0 || offset+int64(len(dst)) > piece.Size {
 		return errs.Corrupt.Errorf("a file of saved tiles has no %d bytes at %d", len(dst), offset)
 	}
 	for len(dst) > 0 {
 		c := chunk{file, offset - offset%chunkBytes}
 		data, ok := s.chunks.Get(c)
 		if !ok {
-			data = make([]byte, min(chunkBytes, s.files[file].Size-c.from))
-			if err := ReadSaved(ctx, s.store, s.files[file], c.from, data); err != nil {
+			data = make([]byte, min(chunkBytes, piece.Size-c.from))
+			if err := ReadSaved(ctx, s.store, piece, c.from, data); err != nil {
 				return err
 			}
 			s.chunks.Add(c, data)

@@ -70,6 +70,7 @@ type run struct {
 	opened    time.Time
 	fetcher   *tile.Fetcher
 	directory directory
+	saved     *savedFiles // nil unless it is a section
 
 	// Guarded by the worker's lock.
 	epoch, driver int
@@ -155,6 +156,9 @@ func (w *Worker) join(ctx context.Context, j Join) (Joined, error) {
 	defer w.mu.Unlock()
 	if j.Epoch >= r.epoch {
 		r.epoch, r.driver = j.Epoch, j.Driver
+		if r.saved != nil {
+			r.saved.files.Store(&j.Saved)
+		}
 	}
 	for task, report := range r.done {
 		report.Freed = !w.tiles.Has(r.String(), task)
@@ -172,10 +176,12 @@ func (w *Worker) open(ctx context.Context, j Join) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
+	var saved *savedFiles
 	if work.Section != nil {
-		work.Section.Read = newSavedReader(w.Store.Files, j.Saved)
+		saved = newSavedFiles(w.Store.Files, j.Saved)
+		work.Section.Read = saved.reader()
 	}
-	r := &run{Run: j.Run, whole: whole, problem: work.Problem, program: work.Program, stages: work.Program.Stages(), frugal: j.Shape.Frugal, heard: time.Now(), done: map[flow.Task]Report{}}
+	r := &run{Run: j.Run, whole: whole, saved: saved, problem: work.Problem, program: work.Program, stages: work.Program.Stages(), frugal: j.Shape.Frugal, heard: time.Now(), done: map[flow.Task]Report{}}
 	r.opened, r.fetcher = r.heard, tile.NewFetcher(w.tiles, w.Peers, r.String(), w.gate.slots)
 	w.mu.Lock()
 	defer w.mu.Unlock()

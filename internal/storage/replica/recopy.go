@@ -16,7 +16,7 @@ import (
 
 const recopyPath = "/node/replica/recopy"
 
-// LostError says that some pieces of a result lost every copy before they were committed.
+// LostError says that some pieces of a result are LostForGood, before they were committed.
 type LostError struct {
 	Result int
 	Boxes  []signal.Box
@@ -147,7 +147,7 @@ func (s *Store) Secure(ctx context.Context, class segment.Class, owner uint64, p
 		switch {
 		case failures[k] == nil:
 			pieces[i] = made[k]
-		case ctx.Err() == nil && ReadableCopies(found[i]) == 0:
+		case ctx.Err() == nil && LostForGood(found[i]):
 			lost.Boxes = append(lost.Boxes, pieces[i].Box)
 		default:
 			return nil, failures[k]

@@ -135,6 +135,26 @@ func TestPublishReplacesCopiesLostSinceTheyWereWritten(t *testing.T) {
 	c.refused(errs.Unavailable, err)
 }
 
+func TestPublishWaitsForRowsThatAreOutOfReach(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 5), tiny(1)
+	c.commit(version.Register("job"))
+	r := c.result("job", "x", src, 3)
+	piece := &r.Pieces[0]
+	for replica.OnNode(piece.Copies, 0) { // that node publishes
+		r = c.result("job", "x", src, 3)
+		piece = &r.Pieces[0]
+	}
+	for _, held := range piece.Copies {
+		c.stop(held.Node)
+	}
+	_, err := c.publish("job", r)
+	if _, lost := errors.AsType[*replica.LostError](err); lost {
+		t.Fatalf("with both nodes away: %v", err)
+	}
+	c.refused(errs.Unavailable, err)
+}
+
 func TestDroppedFilesStayWhileNeeded(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 3), small(1)
