@@ -2,7 +2,6 @@ package service
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -97,7 +96,7 @@ func TestACheckpointOnNodesThatAreLongDownIsNotTakenForLost(t *testing.T) {
 	s := c.nodes[slices.IndexFunc([]int{0, 1, 2}, func(node int) bool { return !replica.OnNode(r.Checkpoint.Copies, node) })]
 	// This store counts a node as lost as soon as it is down.
 	files := replica.New(replica.Config{Node: s.Peers.Self(), Catalog: s.Catalog, Members: s.Members, Peers: s.Peers, RepairAfter: time.Nanosecond})
-	if err := worker.ReadSaved(t.Context(), files, *r.Checkpoint, 0, make([]byte, 1)); !errors.Is(err, errs.Unavailable) || !s.progressOutOfReach(t.Context(), r) {
+	if err := worker.ReadSaved(t.Context(), files, *r.Checkpoint, 0, make([]byte, 1)); err == nil || errs.From(err).Kind != errs.Unavailable || !s.progressOutOfReach(t.Context(), r) {
 		t.Errorf("got %v", err)
 	}
 }

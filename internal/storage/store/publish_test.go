@@ -139,16 +139,14 @@ func TestPublishWaitsForRowsThatAreOutOfReach(t *testing.T) {
 	t.Parallel()
 	c, src := newCluster(t, 5), tiny(1)
 	c.commit(version.Register("job"))
-	r := c.result("job", "x", src, 3)
-	piece := &r.Pieces[0]
-	for replica.OnNode(piece.Copies, 0) { // that node publishes
-		r = c.result("job", "x", src, 3)
-		piece = &r.Pieces[0]
-	}
+	r, box := c.result("job", "x", src), src.meta.Range(0, src.meta.Samples)
+	piece, err := c.stores[3].Files.WritePiece(c.ctx, "job", box, src.plain(box), replica.Hints{Avoid: []int{0}}) // node 0 publishes
+	c.must(err)
+	r.Pieces = []replica.Piece{piece}
 	for _, held := range piece.Copies {
 		c.stop(held.Node)
 	}
-	_, err := c.publish("job", r)
+	_, err = c.publish("job", r)
 	if _, lost := errors.AsType[*replica.LostError](err); lost {
 		t.Fatalf("with both nodes away: %v", err)
 	}
