@@ -133,6 +133,9 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 		if o.Append && source.Meta.Start == (Time{}) && source.Fingerprint == source.hash && !restored {
 			return SignalInfo{}, errs.Exists.Errorf("%s already ends with these very samples, so nothing is added: if they are new ones and no repeat, give them the start %s", name, begun.End)
 		}
+		if err := in.checkEnded(); err != nil {
+			return SignalInfo{}, err
+		}
 		return c.Info(ctx, begun.String())
 	}
 	samples, err := in.sendAll(ctx)
@@ -205,6 +208,22 @@ func (in *ingest) compareStored(outer context.Context) error {
 		})
 	}
 	return cmp.Or(group.Wait(), outer.Err())
+}
+
+// checkEnded refuses a source of unknown length that goes on beyond a closed version, which has all been compared with it.
+func (in *ingest) checkEnded() error {
+	if in.source.Meta.Samples != 0 || len(in.Stored) == 0 {
+		return nil
+	}
+	end := in.Stored[len(in.Stored)-1].To
+	b, err := in.read(end, in.BatchSamples)
+	if err != nil {
+		return err
+	}
+	if b.buffer.Release(); b.Samples > 0 {
+		return errs.Exists.Errorf("%s was closed after %d samples of this source, which has more: drop it and ingest the source again, or choose another name", in.Ref, end)
+	}
+	return nil
 }
 
 func (in *ingest) checksum(b batch) string {

@@ -23,6 +23,7 @@ func TestNothingIsLostOrStranded(t *testing.T) {
 	c := cluster.Client()
 	t.Run("the trash", func(t *testing.T) { theTrash(t, cluster.User("ann"), cluster.User("bob")) })
 	t.Run("closing at the prefix", func(t *testing.T) { closingAtThePrefix(t, c) })
+	t.Run("a stream that was closed early", func(t *testing.T) { aStreamThatWasClosedEarly(t, c) })
 	t.Run("a changed source", func(t *testing.T) { aChangedSource(t, c) })
 	t.Run("a late append", func(t *testing.T) { aLateAppend(t, c) })
 	t.Run("healing", func(t *testing.T) { healing(t, cluster) })
@@ -109,11 +110,35 @@ func closingAtThePrefix(t *testing.T, c *client.Client) {
 
 	others.Add(3)
 	expect(t, second(c.Ingest(ctx, "holed", holed, client.IngestOptions{Saved: func(client.Batch) { others.Done() }})), broken)
+	expect(t, errors.Join(second(c.Drop(ctx, "holed")), second(c.UndropInto(ctx, "holed", "holed.copy")), second(c.Undrop(ctx, "holed"))), nil)
 	closed, err = c.CloseIngest(ctx, "holed")
 	if err != nil || closed.Open || closed.Samples != 4*batch || closed.Missing != batch || closed.Discarded != 0 {
 		t.Fatalf("by default, got %+v, %v", closed, err)
 	}
 	n.matches(t, c, closed.Signal, closed.Range(3*batch, 4*batch))
+	if copied, err := c.Info(ctx, "holed.copy"); err != nil || copied.Checksum != closed.Checksum || copied.GapSamples != closed.GapSamples {
+		t.Errorf("its copy from the trash has %d samples, and %d in gaps: %v", copied.Samples, copied.GapSamples, err)
+	}
+}
+
+func aStreamThatWasClosedEarly(t *testing.T, c *client.Client) {
+	ctx, n, broken := t.Context(), newNoise(severalBatches, 20), errors.New("the tape broke")
+	whole, saved := n.source(), make(chan struct{}, 1)
+	whole.Meta.Samples = 0
+	cut := whole
+	cut.Read = func(dst []byte, from, to int64) (int64, []client.Gap, error) {
+		if from > 0 {
+			<-saved
+			return 0, nil, broken
+		}
+		return whole.Read(dst, from, to)
+	}
+	expect(t, second(c.Ingest(ctx, "stream", cut, client.IngestOptions{Saved: func(client.Batch) { saved <- struct{}{} }})), broken)
+	expect(t, second(c.CloseIngest(ctx, "stream")), nil)
+	expect(t, second(c.Ingest(ctx, "stream", whole, client.IngestOptions{})), client.ErrExists)
+	for range 2 {
+		expect(t, second(c.Ingest(ctx, "stream.whole", whole, client.IngestOptions{})), nil)
+	}
 }
 
 func aChangedSource(t *testing.T, c *client.Client) {

@@ -38,6 +38,8 @@ func together(requests []JobRequest) error {
 		}
 		if r.Label = cmp.Or(r.Label, r.Key, label); r.Key != "" {
 			r.Key += "/" + r.Input
+		} else {
+			r.Key = rand.Text() // a try that was given up on may yet commit, while the next waits for room
 		}
 	}
 	return nil

@@ -99,3 +99,16 @@ func FuzzWhere(f *testing.F) {
 		}
 	})
 }
+
+func TestAJobKeepsItsKeyWhileItWaitsForRoom(t *testing.T) {
+	var keys []string
+	_, _, err := Queue{Submit: func(_ context.Context, r JobRequest) (Job, error) {
+		if keys = append(keys, r.Key); len(keys) == 1 {
+			return Job{}, errs.Retry(time.Millisecond, "full")
+		}
+		return Job{}, nil
+	}}.SubmitAll(t.Context(), []JobRequest{{Input: "a"}})
+	if err != nil || keys[0] == "" || keys[0] != keys[1] {
+		t.Errorf("the keys were %q: %v", keys, err)
+	}
+}

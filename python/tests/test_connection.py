@@ -86,7 +86,7 @@ def test_a_slow_answer_is_waited_for_while_the_node_lives(db, cluster, name, noi
     monkeypatch.setattr(connection.Connections, "_lives", lambda *_: probes.append(1) or True)
     with chirpdb.connect(cluster.directory, via=[0]) as hasty:
         hasty.info(stored)
-        for (idle,) in hasty._cluster.connections._idle.values():
+        for idle in itertools.chain(*hasty._cluster.connections._idle.values()):
             idle.sock.settimeout(0.001)
         assert hasty.check(stored)["samples"] == 1 << 21
     assert probes

@@ -1,5 +1,6 @@
 """What samples keep when they are fetched and stored again."""
 
+import io
 import pickle
 import re
 
@@ -103,7 +104,7 @@ def test_lazy_samples_keep_their_dm(db, name, noise):
         assert db.ingest(f"{name}.{way}", lazy).info["dedispersed"] == clean.info["dedispersed"]
 
 
-@pytest.mark.parametrize("kind", ["dada"])
+@pytest.mark.parametrize("kind", ["npy", "dada"])
 def test_an_exported_file_is_private_when_it_is_ingested(cluster, db, name, noise, project, kind, tmp_path):
     signal = db.ingest(name, noise(4096), project=project, public_from="2999-01-01", **BAND)
     cluster.run("export", name, "-o", file := tmp_path / f"file.{kind}")
@@ -113,10 +114,22 @@ def test_an_exported_file_is_private_when_it_is_ingested(cluster, db, name, nois
     assert "project" not in cluster.run("ingest", f"{name}.shown", file, "--project", "none")
 
 
+def test_an_exported_profile_keeps_its_length(cluster, db, name, noise, tmp_path):
+    db.ingest(name, noise(160_000), **BAND)
+    profile = db.dedisperse(name, 0.01, output="profile", period=1e-3, bins=8, subint=0.009).result
+    cluster.run("export", profile.ref, "-o", tmp_path / "profile.npy")
+    cluster.run("ingest", f"{name}.copy", tmp_path / "profile.npy")
+    assert_allclose(db[f"{name}.copy"].subint_seconds, profile.subint_seconds)
+
+
 def test_fetched_samples_of_another_kind_are_not_appended(db, name, noise):
     raw = db.ingest(name, noise(16000), **BAND)
     other = db.ingest(f"{name}.other", noise(64), freq_mhz=400, bw_mhz=16)
     clean = db.ingest(f"{name}.clean", db.dedisperse(raw, 0.01).result)
+    named = db.ingest(f"{name}.named", noise(64), header={"SOURCE": "B1937+21"}, **BAND)
+    stranger = db.ingest(f"{name}.stranger", noise(64, seed=2), header={"SOURCE": "B0329+54"}, **BAND)
+    with pytest.raises(chirpdb.Invalid, match="SOURCE"):
+        db.ingest(named.name, stranger[...], append=True)
     for signal, samples in (raw, other[...]), (clean, raw[...]), (clean, raw[:100]):
         with pytest.raises(chirpdb.Invalid, match="another"):
             db.ingest(signal.name, samples, append=True)
@@ -125,3 +138,14 @@ def test_fetched_samples_of_another_kind_are_not_appended(db, name, noise):
 def test_a_default_rate_is_not_rounded_to_float32(db, name, noise):
     signal = db.ingest(name, noise(8, 3), freq_mhz=1400, bw_mhz=np.float32(16.1))
     assert signal.sample_rate_hz == signal.bw_mhz * 1e6 / 3
+
+
+def test_an_array_does_not_pass_for_stored_where_a_loaded_signal_has_a_hole(db, name, noise, monkeypatch):
+    data, put = noise(1 << 18), chirpdb.ingest._put
+    with monkeypatch.context() as patch, pytest.raises(chirpdb.Invalid, match="are saved"):
+        patch.setattr(chirpdb.ingest, "_put", lambda *args: args[2]["index"] == 1 or put(*args))
+        db.ingest(name, data)
+    db.dump(db.close_ingest(name), dumped := io.BytesIO())
+    db.load(io.BytesIO(dumped.getvalue()), f"{name}.loaded")
+    with pytest.raises(chirpdb.Exists, match="gap"):
+        db.ingest(f"{name}.loaded", data)

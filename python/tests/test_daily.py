@@ -104,3 +104,19 @@ def test_a_checkpoint_is_taken_from_python_and_sql(cluster, db, noise, name):
     for each in job, db.job(row["job"]):
         assert each.info["tasks_saved"] > 0
         assert cluster.run("verify", each.result.ref)["rel_l2"] < 2e-6
+
+
+def test_a_job_keeps_its_key_while_it_waits_for_room(db, name, noise, monkeypatch):
+    signal, call, keys = db.ingest(name, noise(64)), db._cluster.call, []
+
+    def full_at_first(method, path, body=None, *args, **query):
+        if (method, path) == ("POST", "/v1/jobs"):
+            keys.append(body["key"])
+            if len(keys) == 1:
+                raise chirpdb.errors.from_reply({"kind": "overloaded", "error": "full", "retry_after": 0.01})
+        return call(method, path, body, *args, **query)
+
+    monkeypatch.setattr(db._cluster, "call", full_at_first)
+    monkeypatch.setattr("chirpdb.client.with_predictor", lambda _, request: dict(request))  # as with an ephemeris
+    db.submit_all("fft", [signal]).wait()
+    assert keys[0] == keys[1]

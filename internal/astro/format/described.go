@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/dsp/recipe"
@@ -25,10 +26,14 @@ type description struct {
 	Start       signal.Time          `json:"start"`
 	Dedispersed *signal.Dedispersion `json:"dedispersed,omitempty"`
 	Bins        int                  `json:"bins,omitempty"`
+	Folded      float64              `json:"folded_seconds,omitempty"`
+	// Project and PublicFrom are as in api.Signal's ExportedHeader.
+	Project    string `json:"project,omitempty"`
+	PublicFrom string `json:"public_from,omitempty"`
 }
 
 func describeNPY(m signal.Meta) (string, error) {
-	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins})
+	text, err := json.Marshal(description{m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins, m.Folded, m.Header[api.ProjectKey], m.Header[api.PublicFromKey]})
 	return npyComment + string(text), err
 }
 
@@ -55,6 +60,9 @@ func readDescription(header []byte, m *signal.Meta) error {
 	var d description
 	err := json.Unmarshal(text, &d)
 	m.Kind, m.FreqMHz, m.BWMHz, m.Rate, m.Start, m.Dedispersed, m.Bins = d.Kind, d.FreqMHz, d.BWMHz, d.Rate, d.Start, d.Dedispersed, d.Bins
+	if m.Folded = d.Folded; d.Project != "" {
+		m.Header = map[string]string{api.ProjectKey: d.Project, api.PublicFromKey: d.PublicFrom}
+	}
 	return err
 }
 

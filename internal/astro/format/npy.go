@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -83,7 +84,9 @@ func openNPY(r *Recording) (sampleReader, error) {
 	if err := n.parse(); err != nil {
 		return nil, err
 	}
-	m.Kind, m.Coding, m.Header = cmp.Or(signal.Kind(o.Kind), m.Kind, signal.Voltage), n.coding, o.header()
+	header := o.header()
+	maps.Copy(header, m.Header) // in which an export says that it is private
+	m.Kind, m.Coding, m.Header = cmp.Or(signal.Kind(o.Kind), m.Kind, signal.Voltage), n.coding, header
 	if o.Kind != "" && m.Kind != signal.Voltage && m.Kind != signal.Spectrum {
 		return nil, errs.Invalid.Errorf("--kind is %q, but must be voltage or spectrum", o.Kind)
 	}

@@ -145,12 +145,6 @@ func follow(v, base *version.Record, r api.IngestRequest, roster *replica.Roster
 	return nil
 }
 
-// gapPiece describes a piece of an ingest that is all gap.
-func gapPiece(v *version.Record, from, to int64) replica.Piece {
-	gap := signal.Gap{Streams: v.Streams(), From: from, To: to}
-	return replica.Piece{Box: gap.Box(), Size: int64(v.Streams()) * v.Coding.Bytes(to-from), Gaps: []signal.Gap{gap}, Scan: v.Ingest.Scan}
-}
-
 // bridge fills the gap before an append's first sample, and returns the tree with that. The gap counts as a scan of its own.
 func (in *Ingester) bridge(ctx context.Context, w *version.Mover, v *version.Record, tree []manifest.Child) ([]manifest.Child, error) {
 	const writesAtOnce = 16
@@ -163,7 +157,7 @@ func (in *Ingester) bridge(ctx context.Context, w *version.Mover, v *version.Rec
 	for v.Samples < scan.Base {
 		var parts []placement.Placed
 		for ; v.Samples < scan.Base && len(parts) < writesAtOnce; scan.Blocks++ {
-			whole := gapPiece(v, v.Samples, min(v.Samples+step, scan.Base))
+			whole := v.GapPiece(v.Samples, min(v.Samples+step, scan.Base))
 			parts, v.Samples = append(parts, placer.Place(whole, scan.Blocks)...), whole.Box.To
 		}
 		pieces, err := in.writeParts(ctx, w.Owner, parts, func(part replica.Piece) []byte { return zeros[:part.Size] })

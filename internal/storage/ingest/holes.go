@@ -16,8 +16,7 @@ type holes map[int64]*saving
 
 // fill completes an open ingest's tail up to its last saved batch, with a gap for each missing one. It commits nothing.
 func (h holes) fill(ctx context.Context, in *Ingester, v *version.Version) error {
-	// Clients have up to 256 batches under way. Far more missing than saved is a wrong batch number.
-	const leastHoles, ratio, writesAtOnce = 512, 10, 16
+	const writesAtOnce = 16
 	_, end := (&version.Version{Record: v.Record, Held: v.Held}).Unbroken()
 	step, scan := v.Ingest.BatchSamples, v.Ingest
 	var whole []version.Batch
@@ -25,13 +24,13 @@ func (h holes) fill(ctx context.Context, in *Ingester, v *version.Version) error
 	for _, saved := range v.Tail {
 		next := saved.Pieces[0].Box
 		for end < next.From {
-			if len(missing) > leastHoles+ratio*len(v.Tail) {
+			if len(missing) > version.MostHoles(len(v.Tail)) {
 				return errs.Invalid.Errorf("too many batches of %s are missing to be stored as gaps: run the same ingest again, or close it with --discard, which deletes all beyond the first", v.Ref())
 			}
 			index := (end - scan.Base) / step
 			to := scan.Base + (index+1)*step
 			if h[end] == nil {
-				h[end] = &saving{Batch: api.Batch{Ref: v.Ref(), Index: index}, whole: gapPiece(&v.Record, end, to)}
+				h[end] = &saving{Batch: api.Batch{Ref: v.Ref(), Index: index}, whole: v.GapPiece(end, to)}
 			}
 			missing[len(whole)], scan.Missing = h[end], scan.Missing+to-end
 			whole, end = append(whole, version.Batch{Index: index}), to

@@ -40,7 +40,8 @@ func (k *Keeper) piecesOf(ctx context.Context, src *source) iter.Seq2[replica.Pi
 	}
 }
 
-// CopyFromTrash copies to a new name the caller's newest version in the trash that text covers: of an open ingest, the unbroken prefix.
+// CopyFromTrash copies to a new name the caller's newest version in the trash that text covers.
+// The copy of an open ingest is closed, with gaps for its missing batches.
 func (k *Keeper) CopyFromTrash(ctx context.Context, caller api.Caller, text, into string) (api.Dropped, error) {
 	s := k.versions
 	asked, err := signal.ParseRef(text)
@@ -66,9 +67,11 @@ func (k *Keeper) CopyFromTrash(ctx context.Context, caller api.Caller, text, int
 		} else if err := v.UnchangedSince(catalog.Seen(ctx)); err != nil {
 			return err
 		}
-		src := &source{Record: v.Record, groups: v.Groups}
-		if src.Signal, src.page = v.Visible(); src.Rows == 0 {
-			return errs.Invalid.Errorf("%s has no samples to bring back", ref)
+		src := &source{Record: v.Record, page: v.All(), groups: v.Groups}
+		if v.Open {
+			if src, err = unfinished(v); err != nil {
+				return err
+			}
 		}
 		made, err = k.tryCopy(ctx, src, into, "the trash", []catalog.Cond{v.Same}, func(made api.Signal) any { return broughtBack(made) })
 		return err
@@ -98,7 +101,7 @@ func (k *Keeper) tryCopy(ctx context.Context, src *source, name, from string, co
 	}
 	if h.Latest != 0 {
 		made, err := s.Describe(ctx, signal.Ref{Name: name, Version: h.Latest})
-		if err == nil && made.Ref() != src.Ref() && made.Created.Equal(src.Created) && made.Checksum == src.Checksum {
+		if err == nil && made.Ref() != src.Ref() && made.Created.Equal(src.Created) && (made.Checksum == src.Checksum || src.Open) {
 			return made, nil // a repeat of the request
 		}
 		return made, cmp.Or(err, errs.Exists.Errorf("signal %s exists: choose another name", name))
@@ -118,7 +121,7 @@ func (k *Keeper) tryCopy(ctx context.Context, src *source, name, from string, co
 		ops = append(ops, catalog.Outcome(ctx, reply(v.Signal))...)
 	}
 	err = s.AsMover(ctx, func(w *version.Mover) error {
-		if err := k.copyRows(ctx, w, src); err != nil {
+		if err := k.copyRows(ctx, w, src, &v); err != nil {
 			return err
 		}
 		return w.Publish(ctx, &v, append(conds, h.Same), append(ops, event.OfSignal(ctx, "undrop", v.Ref(), fmt.Sprintf("a copy of %s from %s", src.Ref(), from)))...)
@@ -126,14 +129,22 @@ func (k *Keeper) tryCopy(ctx context.Context, src *source, name, from string, co
 	return v.Signal, err
 }
 
-func (k *Keeper) copyRows(ctx context.Context, w *version.Mover, src *source) error {
+// copyRows gives w the pieces of v, which is a copy of src.
+func (k *Keeper) copyRows(ctx context.Context, w *version.Mover, src *source, v *version.Record) error {
+	var end int64 // of the pieces so far
 	for pieces, err := range manifest.Chunks(k.piecesOf(ctx, src), version.Chunk) {
 		if err != nil {
 			return err
 		}
-		orders := make([]replica.Recopy, len(pieces))
-		for i, p := range pieces {
-			orders[i] = replica.Recopy{From: p, Part: p, Class: segment.Job}
+		var orders []replica.Recopy
+		for _, p := range pieces {
+			if src.Open && p.Box.From > end {
+				if err := cmp.Or(w.AdoptAll(ctx, orders), k.addHole(ctx, w, v, end, p.Box.From)); err != nil {
+					return err
+				}
+				orders = nil
+			}
+			orders, end = append(orders, replica.Recopy{From: p, Part: p, Class: segment.Job}), max(end, p.Box.To)
 		}
 		if err := w.AdoptAll(ctx, orders); err != nil {
 			return err

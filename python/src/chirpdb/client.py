@@ -308,7 +308,8 @@ class Client:
         if model is not None:
             described = description(model.info, whole=True)
         elif fetched_from is not None and append and whole:  # so that it is refused if it differs from the signal
-            described = description(fetched_from.info, whole=False)
+            described = description(fetched_from.info, whole=True)
+            del described["start"]
         elif fetched_from is not None:
             described["dedispersed"] = fetched_from.info.get("dedispersed")
         if options.get("project") is None:
@@ -379,8 +380,8 @@ class Client:
             return submit_all(self._submit, requests, report)
 
     def _submit(self, request: dict[str, Any]) -> Job:
+        request["key"] = request.get("key") or secrets.token_hex(16)  # so that no retry or later call makes two jobs
         request = with_predictor(self._cluster, request)
-        request["key"] = request.get("key") or secrets.token_hex(16)  # so that a retry cannot make two jobs
         return Job(self._cluster, self._cluster.call("POST", "/v1/jobs", request))
 
     def explain(

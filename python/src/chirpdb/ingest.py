@@ -192,7 +192,9 @@ def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Re
                 f"{name} already ends with these very samples, so nothing is added: "
                 f"if they are new ones and no repeat, give start={begun['end']!r}"
             )
-        return dict(cluster.call("GET", "/v1/signal", name=f"{name}@{begun['version']}"))
+        stored = Signal(cluster, cluster.call("GET", "/v1/signal", name=f"{name}@{begun['version']}"))
+        _check_no_holes(stored, begun.get("base", 0), source.samples)
+        return stored.info
     try:
         _send_missing(cluster, source, version, begun, report)
     except BaseException as error:
@@ -200,6 +202,16 @@ def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Re
         raise
     info: dict[str, Any] = cluster.call("POST", "/v1/ingest/close", version | {"samples": source.samples}, LASTING)
     return info
+
+
+def _check_no_holes(stored: Signal, base: int, samples: int) -> None:
+    """Refuse a signal that has a source's fingerprint, but was closed without some of its batches."""
+    for gap in stored.gaps() if stored.info.get("has_gaps") else ():
+        if not gap.get("inherited") and gap["from"] < base + samples and gap["to"] > base:  # an array's own all are
+            raise errors.Exists(
+                f"{stored.ref} was closed with a gap in place of samples {gap['from']} to {gap['to']}: "
+                "drop it and ingest the array again, or choose another name"
+            )
 
 
 def _request(name: str, source: Source, described: dict[str, Any], options: IngestOptions) -> dict[str, Any]:
