@@ -9,5 +9,6 @@
 - **Cost.** Threads whose ids are not consecutive need `--bw` or `--threads`. A recording that begins with invalid frames starts earlier
   than before, with a gap. A thread at the band's edge that left nothing at all in the file cannot be noticed without `--bw`.
 - **Test.** `TestAVDIFThreadThatIsLostIsAGap`, `TestALostVDIFPolarisationDoesNotVanish`.
-- **What was tried.** A counted rate gave way to a higher one that `--bw` implied. With three threads of four that is 4/3 too high, so it no
+- **What was tried.** The count of unnumbered frames at first refused a sound pipe with heavy loss, since one chunk was in the tally and not yet
+  in the span (`TestHeavyLossOnAPipeIsNotTakenForALostThread`). A counted rate gave way to a higher one that `--bw` implied. With three threads of four that is 4/3 too high, so it no
   longer gives way where whole threads would explain the difference.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 )
@@ -212,5 +213,27 @@ func TestAGUPPIBlockThatIsCutShortIsAGap(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestHeavyLossOnAPipeIsNotTakenForALostThread(t *testing.T) {
+	const threads, length = 8, 4096
+	c := randomCodes(1, length, 1, threads, 2, 8)
+	models, random := c.vdifFrames(length, 0, 1, 2, 3, 4, 5, 6, 7), rand.New(rand.NewPCG(1, 2))
+	var file []byte
+	var lost int
+	for step := 0; len(file) < (vdifPipeSlack+3)*vdifChunkBytes; step++ {
+		for _, model := range models {
+			frame := slices.Clone(model)
+			if frame[0], frame[4] = byte(100+step/5), byte(step%5); step > 0 && random.IntN(8) == 0 {
+				frame, lost = losses[0](frame), lost+length
+			}
+			file = append(file, frame...)
+		}
+	}
+	o := c.vdifBand(length)
+	o.BWMHz *= threads
+	if got := readAll(t, pipe(t, file), o, 1<<16); got.NChan != threads || gapSamples(got) != lost {
+		t.Errorf("%d channels with %d samples in gaps, want %d", got.NChan, gapSamples(got), lost)
 	}
 }

@@ -204,7 +204,11 @@ func (v *vdifReader) checkLostThreads() error {
 	if len(v.overrides.Threads) > 0 {
 		return nil
 	}
-	in, steps := v.inputs[0], v.step(v.last)-v.step(v.chunks[0].pending)+1
+	last := v.last
+	if v.unjudged != nil { // whose frames are in the tally too
+		last = max(last, v.unjudged.last)
+	}
+	in, steps := v.inputs[0], v.step(last)-v.step(v.chunks[0].pending)+1
 	for thread, invalid := range v.tally.invalid {
 		if invalid > 0 && !v.tally.threads[thread] && 2*invalid < steps {
 			return in.errorf("thread %d has only %d frames, all invalid, so it may be lost or never have been; name the recording's threads with --threads", thread, invalid)
