@@ -64,6 +64,7 @@ var pool struct {
 	peak     int64 // of inUse, since the last trim
 	resident int64 // the bytes of chunks that are not cold
 	budget   int64
+	setAside int64 // of the budget, for memory that is not the pool's
 	trimming bool
 }
 
@@ -74,6 +75,17 @@ func SetBudget(n int64) {
 	pool.Lock()
 	defer pool.Unlock()
 	pool.budget = n
+}
+
+// SetAside takes n bytes from the budget, and gives back the free pages that no longer fit. A negative n returns them.
+func SetAside(n int64) {
+	pool.Lock()
+	defer pool.Unlock()
+	pool.setAside += n
+	if left := pool.budget - pool.setAside; n > 0 && pool.budget > 0 {
+		pool.peak = max(pool.inUse, min(pool.peak, left))
+		shed(left, hot)
+	}
 }
 
 // Get returns a buffer of n bytes.
@@ -90,7 +102,7 @@ func Get(n int) *Buffer {
 		a := pool.arenas[i]
 		if s, ok := a.take(size); ok {
 			if a.touch(s) && pool.budget > 0 {
-				shed(max(pool.budget, pool.peak), hot)
+				shed(max(pool.budget-pool.setAside, pool.peak), hot)
 			}
 			return &Buffer{Bytes: a.bytes[s.from : s.from+n : s.from+n], arena: a, span: s}
 		}

@@ -65,3 +65,16 @@ func TestHolesAreKeptOnlyWithinTheBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestFreePagesMakeWayForWhatIsSetAside(t *testing.T) {
+	trim()
+	trim()
+	SetBudget(10 * chunk)
+	defer SetBudget(0)
+	Get(10 * chunk).Release()
+	SetAside(4 * chunk)
+	defer SetAside(-4 * chunk)
+	if got := pool.resident / chunk; got != 6 {
+		t.Errorf("%d chunks are resident, want 6", got)
+	}
+}

@@ -19,6 +19,7 @@ func (s *services) openSQL() (run func(context.Context) error) {
 		Accounts: s.users, Usage: s.usage,
 		Nodes:    func() []api.Node { return s.nodeList().Nodes },
 		Maintain: s.Maintain, EndMaintenance: s.EndMaintenance, Machines: s.machines,
+		Memory: s.jobMemory(), SetAside: s.jobs.SetAside,
 	})
 	server := pgwire.New(pgwire.Config{Identity: s.Identity, Users: s.users, Service: service, Peers: s.peers, Live: s.members.Live})
 	server.Routes(s.routes)

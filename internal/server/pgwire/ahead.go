@@ -11,13 +11,15 @@ import (
 type lookahead struct {
 	ctx     context.Context
 	changed *sync.Cond
+	starved func()
 	unread  bytes.Buffer // guarded by changed.L
 }
 
 // readAhead reads up to maxMessage bytes ahead of its caller, until ctx ends. So it sees the client close even
 // behind a Terminate, or other messages that wait for a statement. It then calls gone, which must end ctx.
-func readAhead(ctx context.Context, socket io.Reader, gone func()) io.Reader {
-	l := &lookahead{ctx: ctx, changed: sync.NewCond(new(sync.Mutex))}
+// A Read that has to wait for the client calls starved first.
+func readAhead(ctx context.Context, socket io.Reader, gone, starved func()) io.Reader {
+	l := &lookahead{ctx: ctx, starved: starved, changed: sync.NewCond(new(sync.Mutex))}
 	context.AfterFunc(ctx, func() {
 		l.changed.L.Lock()
 		defer l.changed.L.Unlock()
@@ -35,7 +37,12 @@ func (l *lookahead) Write(p []byte) (int, error) {
 }
 
 func (l *lookahead) Read(p []byte) (int, error) {
-	return l.when(func() bool { return l.unread.Len() > 0 }, l.unread.Read, p)
+	return l.when(func() bool {
+		if l.unread.Len() == 0 {
+			l.starved()
+		}
+		return l.unread.Len() > 0
+	}, l.unread.Read, p)
 }
 
 // when moves bytes once the buffer is ready for that.

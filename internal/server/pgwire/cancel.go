@@ -50,8 +50,8 @@ func (s *Server) cancelHere(request cancellation) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c := s.sessions[request.Session]; c != nil && subtle.ConstantTimeCompare(c.key, request.Key) == 1 {
-		if running := c.running.Load(); running != nil {
-			running.cancel(errCancelled)
+		if w := c.work.Load(); w != nil {
+			w.cancel(errCancelled)
 		}
 	}
 }

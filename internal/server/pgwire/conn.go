@@ -32,7 +32,7 @@ const (
 
 var errGone = errs.Unavailable.Errorf("the client has gone")
 
-// conn is one client's connection. Only running is used by other goroutines.
+// conn is one client's connection. Only work is used by other goroutines.
 type conn struct {
 	server  *Server
 	socket  net.Conn
@@ -49,7 +49,8 @@ type conn struct {
 
 	statements map[string]*prepared
 	portals    map[string]*portal
-	running    atomic.Pointer[execution]
+	running    *execution
+	work       atomic.Pointer[work] // nil while the session waits for its client
 	// skipping is set from an error in the extended protocol until the next Sync.
 	skipping bool
 }
@@ -95,14 +96,17 @@ func (c *conn) converse(ctx context.Context) (err error) {
 		return err
 	}
 	defer c.server.unregister(c)
-	defer c.closePortals()
+	defer func() {
+		c.closePortals()
+		_ = c.session.Keep(0) // less is never refused
+	}()
 	c.codec = pg.NewCodec()
 	c.backend.Send(key)
 	c.ready(ctx)
 
 	// Reading goes on during a statement, which thus ends if its client does.
 	_ = c.socket.SetReadDeadline(time.Time{})
-	in := readAhead(ctx, c.socket, func() { c.end(errGone) })
+	in := readAhead(ctx, c.socket, func() { c.end(errGone) }, c.rest)
 	c.attach(c.socket, in, maxMessage)
 	go c.watchAccount(ctx)
 
@@ -138,6 +142,7 @@ func (c *conn) watchAccount(ctx context.Context) {
 }
 
 func (c *conn) handle(ctx context.Context, message pgproto3.FrontendMessage) {
+	c.busy(ctx)
 	if _, ok := message.(*pgproto3.Sync); ok {
 		c.skipping = false
 		c.ready(ctx)
@@ -164,13 +169,17 @@ func (c *conn) dispatch(ctx context.Context, message pgproto3.FrontendMessage) (
 	case *pgproto3.Query:
 		return c.query(ctx, m.String)
 	case *pgproto3.Parse:
-		return c.parse(m)
+		return c.parse(ctx, m)
 	case *pgproto3.Bind:
-		c.bind(m)
+		return c.bind(m)
 	case *pgproto3.Describe:
 		c.describe(m)
 	case *pgproto3.Execute:
-		return c.execute(ctx, c.portal(m.Portal), int64(m.MaxRows))
+		reply, err := c.execute(ctx, c.portal(m.Portal), int64(m.MaxRows))
+		if err != nil {
+			return err
+		}
+		c.send(reply, 0)
 	case *pgproto3.Close:
 		if m.ObjectType == 'S' {
 			delete(c.statements, m.Name)
@@ -202,13 +211,23 @@ func (c *conn) flush() {
 	}
 }
 
+// commit makes the drops of the statements that were sent together, unless they are in a transaction block.
+func (c *conn) commit(ctx context.Context) (err error) {
+	if statement := c.session.Sync(); statement != nil {
+		_, err = c.execute(ctx, &portal{statement: statement}, 0)
+	}
+	return err
+}
+
 func (c *conn) ready(ctx context.Context) {
-	if err := c.session.Sync(ctx); err != nil {
+	if err := c.commit(ctx); err != nil {
 		c.sendError("ERROR", err)
 	}
 	if c.session.State() == 'I' {
 		c.closePortals()
 	}
+	_ = c.keep() // which is less than it was, and so is not refused
+	c.rest()
 	c.backend.Send(&pgproto3.ReadyForQuery{TxStatus: c.session.State()})
 	c.flush()
 }

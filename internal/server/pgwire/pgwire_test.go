@@ -9,6 +9,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/xdg-go/scram"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog/catalogtest"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
@@ -36,6 +38,10 @@ func must(t testing.TB, err error) {
 type ports struct {
 	servers [2]*Server
 	addrs   [2]string
+	member  catalog.Member
+	catalog *catalog.Catalog
+	// setAside is the memory that both have taken from jobs.
+	setAside atomic.Int64
 }
 
 func start(t testing.TB) *ports {
@@ -47,15 +53,16 @@ func start(t testing.TB) *ports {
 		User: api.User{Caller: api.Caller{Name: "ann"}}, Serial: "1",
 		Verifier: api.Verifier{Salt: []byte("salt"), Iterations: 4096, StoredKey: keys.StoredKey, ServerKey: keys.ServerKey},
 	}
-	p, catalog, ctx := &ports{}, catalogtest.New(t), t.Context()
+	p, ctx := &ports{member: catalogtest.Start(t)}, t.Context()
+	p.catalog = catalogtest.Client(t, 0, p.member)
 	var serving sync.WaitGroup
 	for i, link := range rpctest.New(t, len(p.servers)) {
-		users, err := user.New(ctx, catalog, ann)
+		users, err := user.New(ctx, p.catalog, ann)
 		must(t, err)
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		must(t, err)
 		live := func(node int) bool { return node < len(p.servers) }
-		s := New(Config{Identity: link.Identity, Users: users, Service: sql.New(sql.Config{Now: time.Now}), Peers: link.Peers, Live: live})
+		s := New(Config{Identity: link.Identity, Users: users, Service: sql.New(sql.Config{Now: time.Now, SetAside: func(bytes int64) { p.setAside.Add(bytes) }}), Peers: link.Peers, Live: live})
 		s.Routes(link.Mux)
 		p.servers[i], p.addrs[i] = s, l.Addr().String()
 		serving.Go(func() { s.Serve(ctx, l) })
@@ -82,7 +89,7 @@ func (p *ports) secure(t testing.TB, node int) net.Conn {
 	return tls.Client(socket, p.servers[node].Identity.Client("127.0.0.1"))
 }
 
-// await returns once so many statements are running on node 0, in so many sessions.
+// await returns once so many sessions are busy on node 0, of so many.
 func (p *ports) await(t *testing.T, statements, sessions int) {
 	t.Helper()
 	s := p.servers[0]
@@ -90,7 +97,7 @@ func (p *ports) await(t *testing.T, statements, sessions int) {
 		s.mu.Lock()
 		running, open := 0, len(s.sessions)
 		for _, c := range s.sessions {
-			if c.running.Load() != nil {
+			if c.work.Load() != nil {
 				running++
 			}
 		}
@@ -263,7 +270,7 @@ func TestReadingAheadIsBounded(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	near, far := net.Pipe()
 	gone := make(chan struct{})
-	readAhead(ctx, far, func() { close(gone) })
+	readAhead(ctx, far, func() { close(gone) }, func() {})
 	must(t, near.SetDeadline(time.Now().Add(200*time.Millisecond)))
 	if n, err := near.Write(make([]byte, 4*maxMessage)); err == nil || n > 2*maxMessage {
 		t.Errorf("%d bytes were taken", n)

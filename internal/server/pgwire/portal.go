@@ -19,6 +19,7 @@ type portal struct {
 	statement *sql.Statement
 	params    []any
 	formats   formats
+	size      int64      // of the statement, which may be closed first, and the parameters
 	execution *execution // nil until the first fetch
 }
 
@@ -60,7 +61,7 @@ func (c *conn) closePortals() {
 // CloseIdle implements sql.Client.
 func (c *conn) CloseIdle() {
 	for name, p := range c.portals {
-		if p.execution != c.running.Load() {
+		if p.execution != c.running {
 			c.closePortal(name)
 		}
 	}
@@ -84,50 +85,55 @@ func (c *conn) start(ctx context.Context, p *portal) *execution {
 	return e
 }
 
-// execute sends a portal's next rows: at most limit, unless that is 0.
-func (c *conn) execute(ctx context.Context, p *portal, limit int64) error {
+// execute sends a portal's next rows: at most limit, unless that is 0. It returns the message that must follow them.
+func (c *conn) execute(ctx context.Context, p *portal, limit int64) (pgproto3.BackendMessage, error) {
 	if p.statement == nil {
-		c.send(&pgproto3.EmptyQueryResponse{}, 0)
-		return nil
+		return &pgproto3.EmptyQueryResponse{}, nil
 	}
-	if _, err := c.server.Users.Await(ctx, c.account.Name, c.account.Serial); err != nil {
-		return err
+	work := c.busy(ctx)
+	if work.Err() != nil {
+		return nil, context.Cause(work)
 	}
 	if p.execution == nil {
 		p.execution = c.start(ctx, p)
 	} else if c.session.State() == 'E' {
-		return sql.ErrAborted
+		return nil, sql.ErrAborted
 	}
 	e := p.execution
-	c.running.Store(e)
-	defer c.running.Store(nil)
-	rows, err := c.fetch(p, limit)
+	defer context.AfterFunc(work, func() { e.cancel(context.Cause(work)) })()
+	c.running = e
+	defer func() { c.running = nil }()
+	var rows int64
+	var err error
+	if !e.ended {
+		if _, err = c.server.Users.Await(e.ctx, c.account.Name, c.account.Serial); err == nil {
+			rows, err = c.fetch(p, limit)
+		}
+	}
 	if err != nil && e.ctx.Err() != nil && pg.ErrorOf(err).Code != pg.InDoubt {
 		err = context.Cause(e.ctx)
 	}
 	if err == nil && !e.ended {
-		c.send(&pgproto3.PortalSuspended{}, 0)
-		return nil
+		return &pgproto3.PortalSuspended{}, nil
 	}
 	e.cancel(err)
 	slog.Debug("statement", "user", c.account.Name, "command", p.statement.Tag, "seconds", time.Since(e.began).Seconds(), "error", err)
-	if tag := p.statement.Tag; err == nil && tag == "SELECT" {
-		c.send(&pgproto3.CommandComplete{CommandTag: fmt.Append(nil, tag, " ", rows)}, 0)
-	} else if err == nil {
-		c.send(&pgproto3.CommandComplete{CommandTag: []byte(tag)}, 0)
+	tag := []byte(p.statement.Tag)
+	if p.statement.Tag == "SELECT" {
+		tag = fmt.Append(tag, " ", rows)
 	}
-	return err
+	return &pgproto3.CommandComplete{CommandTag: tag}, err
 }
 
 func (c *conn) fetch(p *portal, limit int64) (rows int64, err error) {
 	e := p.execution
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if !e.ended && e.ctx.Err() != nil { // its rows have been stopped, and have not ended
+	if e.ctx.Err() != nil { // its rows have been stopped, and have not ended
 		return 0, e.ctx.Err()
 	}
 	message, buffer := pgproto3.DataRow{Values: make([][]byte, len(p.statement.Columns))}, []byte{}
-	for ; !e.ended && (limit == 0 || rows < limit); rows++ {
+	for ; limit == 0 || rows < limit; rows++ {
 		row, err, ok := e.next()
 		if e.ended = !ok; e.ended || err != nil {
 			return rows, err

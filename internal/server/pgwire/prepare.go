@@ -8,82 +8,83 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
 )
 
 // What one session may hold.
 const (
-	maxStatements     = 1000
-	maxStatementBytes = 8 << 20
-	maxPortals        = 16
+	maxStatements = 1000
+	maxPortals    = 16
 )
 
 // prepared is a statement with the types in which its parameters are sent.
 type prepared struct {
 	*sql.Statement // nil for an empty one
 	oids           []uint32
-	size           int
+	size           int64
+}
+
+// keep tells the session how much memory its statements and portals have.
+func (c *conn) keep() error {
+	var size int64
+	for _, p := range c.statements {
+		size += p.size
+	}
+	for _, p := range c.portals {
+		size += p.size
+	}
+	return c.session.Keep(size)
 }
 
 // query runs a simple query, none of whose statements runs unless all parse.
 func (c *conn) query(ctx context.Context, text string) error {
-	all, err := pg.Split(text)
+	statements, err := c.session.Prepare(c.busy(ctx), text, nil)
 	if err != nil {
 		return err
-	}
-	if len(all) > maxStatements {
-		return pg.LimitExceeded.Errorf("a query has at most %d statements", maxStatements)
-	}
-	statements := make([]*sql.Statement, len(all))
-	for i, tokens := range all {
-		if statements[i], err = c.session.Prepare(tokens, nil); err != nil {
-			return err
-		} else if len(statements[i].Params) > 0 {
-			return pg.NoParameter.Errorf("a simple query has no parameters")
-		}
-	}
-	if len(all) == 0 {
+	} else if slices.ContainsFunc(statements, func(s *sql.Statement) bool { return len(s.Params) > 0 }) {
+		return pg.NoParameter.Errorf("a simple query has no parameters")
+	} else if len(statements) == 0 {
 		c.send(&pgproto3.EmptyQueryResponse{}, 0)
 	}
-	for _, statement := range statements {
+	for i, statement := range statements {
 		if statement.Columns != nil {
 			c.describeRows(statement, nil)
 		}
 		c.closePortal("")
 		c.portals[""] = &portal{statement: statement}
-		if err := c.execute(ctx, c.portals[""], 0); err != nil {
+		reply, err := c.execute(ctx, c.portals[""], 0)
+		if err == nil && i == len(statements)-1 { // so that a drop is not reported before it is made
+			err = c.commit(ctx)
+		}
+		if err != nil {
 			return err
 		}
+		c.send(reply, 0)
 	}
+	c.closePortal("")
 	return nil
 }
 
-func (c *conn) parse(m *pgproto3.Parse) error {
+func (c *conn) parse(ctx context.Context, m *pgproto3.Parse) error {
 	if m.Name != "" && c.statements[m.Name] != nil {
 		return pg.DuplicateStatement.Errorf("prepared statement %.40q already exists", m.Name)
 	}
-	delete(c.statements, m.Name)
-	p := &prepared{size: len(m.Query) + len(m.Name)}
-	held := p.size
-	for _, other := range c.statements {
-		held += other.size
-	}
-	if len(c.statements) >= maxStatements || held > maxStatementBytes {
-		return pg.LimitExceeded.Errorf("a session has at most %d prepared statements, of %d bytes in all: deallocate some", maxStatements, maxStatementBytes)
-	}
-	all, err := pg.Split(m.Query)
-	if err != nil {
-		return err
-	} else if len(all) > 1 {
-		return pg.Syntax.Errorf("cannot insert multiple commands into a prepared statement")
+	if delete(c.statements, m.Name); len(c.statements) >= maxStatements {
+		return pg.LimitExceeded.Errorf("a session has at most %d prepared statements: deallocate some", maxStatements)
 	}
 	var declared []pg.Type
 	for _, oid := range m.ParameterOIDs {
 		declared = append(declared, pg.TypeOf(oid))
 	}
+	all, err := c.session.Prepare(c.busy(ctx), m.Query, declared)
+	if err != nil {
+		return err
+	} else if len(all) > 1 {
+		return pg.Syntax.Errorf("cannot insert multiple commands into a prepared statement")
+	}
+	p := &prepared{size: int64(len(m.Query) + len(m.Name))}
 	if len(all) == 1 {
-		if p.Statement, err = c.session.Prepare(all[0], slices.Clone(declared)); err != nil {
-			return err
-		}
+		p.Statement, p.size = all[0], p.size+all[0].Size
 		for i, typ := range p.Params {
 			if p.oids = append(p.oids, uint32(typ)); i < len(declared) && declared[i] != pg.Unknown {
 				p.oids[i] = m.ParameterOIDs[i]
@@ -91,6 +92,10 @@ func (c *conn) parse(m *pgproto3.Parse) error {
 		}
 	}
 	c.statements[m.Name] = p
+	if err := c.keep(); err != nil {
+		delete(c.statements, m.Name)
+		return err
+	}
 	c.send(&pgproto3.ParseComplete{}, 0)
 	return nil
 }
@@ -130,7 +135,7 @@ func (f formats) check(values int) {
 	}
 }
 
-func (c *conn) bind(m *pgproto3.Bind) {
+func (c *conn) bind(m *pgproto3.Bind) error {
 	p := c.statement(m.PreparedStatement)
 	if len(m.Parameters) != len(p.oids) {
 		pg.ProtocolViolation.Raise("bind message supplies %d parameters, but the statement requires %d", len(m.Parameters), len(p.oids))
@@ -150,8 +155,14 @@ func (c *conn) bind(m *pgproto3.Bind) {
 	for i, raw := range m.Parameters {
 		bound.params = append(bound.params, c.codec.Decode(p.oids[i], raw, in.of(i)))
 	}
+	bound.size = p.size + int64(len(m.DestinationPortal)) + query.SizeOf(bound.params)
 	c.portals[m.DestinationPortal] = bound
+	if err := c.keep(); err != nil {
+		delete(c.portals, m.DestinationPortal)
+		return err
+	}
 	c.send(&pgproto3.BindComplete{}, 0)
+	return nil
 }
 
 func (c *conn) describe(m *pgproto3.Describe) {

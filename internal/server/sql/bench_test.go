@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member/membertest"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/rpc/rpctest"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql"
-	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/store"
 )
@@ -43,7 +42,7 @@ func BenchmarkMillionVersions(b *testing.B) {
 	}
 	add("long", 500_000)
 
-	session := sql.New(sql.Config{Store: signals}).Open(api.Caller{Name: "admin"}, nil)
+	session := sql.New(sql.Config{Store: signals, SetAside: func(int64) {}}).Open(api.Caller{Name: "admin"}, nil)
 	for _, query := range []struct {
 		text string
 		rows int64
@@ -60,11 +59,10 @@ func BenchmarkMillionVersions(b *testing.B) {
 	} {
 		b.Run(strings.ReplaceAll(query.text, "'", ""), func(b *testing.B) {
 			for b.Loop() {
-				tokens, err := pg.Split("SELECT count(*) FROM " + query.text)
+				must(b, session.Keep(0))
+				statements, err := session.Prepare(b.Context(), "SELECT count(*) FROM "+query.text, nil)
 				must(b, err)
-				statement, err := session.Prepare(tokens[0], nil)
-				must(b, err)
-				for row, err := range session.Run(b.Context(), statement, nil) {
+				for row, err := range session.Run(b.Context(), statements[0], nil) {
 					if must(b, err); row[0] != query.rows {
 						b.Fatalf("counted %v rows", row[0])
 					}

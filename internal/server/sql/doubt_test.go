@@ -1,6 +1,8 @@
 package sql_test
 
 import (
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -56,4 +58,48 @@ func TestWhatMayYetHappenIsNotCalledCancelled(t *testing.T) {
 			t.Errorf("%s was broken off: %v", statement, err)
 		}
 	}
+}
+
+func TestWhatLosesTheCatalogIsInDoubt(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 3, 1)
+	long := recording
+	long.Samples = 1 << 22
+	ingest(t, c.Client(), "raw", long, nil)
+	others := func(signal syscall.Signal) {
+		c.Signal(1, signal)
+		c.Signal(2, signal)
+	}
+	defer others(syscall.SIGCONT)
+
+	const slow = " WITH (dm = '1:20:1', output = filterbank, channels = 16, average = 1024)"
+	var submitted, ended sync.WaitGroup
+	for _, statement := range []string{"DEDISPERSE raw" + slow + " INTO one", "DEDISPERSE (SELECT 'raw')" + slow} {
+		db := connect(t, c.Client(0))
+		submitted.Add(1)
+		db.onNotice = sync.OnceFunc(submitted.Done)
+		ended.Go(func() {
+			db.expect("40003", statement)
+			db.onNotice() // in case there was none
+		})
+	}
+	submitted.Wait()
+	others(syscall.SIGSTOP)
+	ended.Wait()
+}
+
+// The first statement's notice comes just before its rows, so the cancel request finds it over, or a later one under way.
+func (s site) cancelledScript(t *testing.T) {
+	ingest(t, s.admin, "precious", recording, nil)
+	db := connect(t, s.admin)
+	db.onNotice = sync.OnceFunc(func() { must(t, db.PgConn().CancelRequest(t.Context())) })
+	const job = "FFT precious WITH (duration = 0.001, label = script, detach);"
+	script := "FFT (SELECT 'precious') WITH (duration = 0.001, label = script, detach);" + strings.Repeat(job, 998) + "DROP SIGNAL precious PURGE"
+	if _, err := db.PgConn().Exec(t.Context(), script).ReadAll(); codeOf(err) != "57014" {
+		t.Errorf("a script that was cancelled gave %v", err)
+	}
+	db.onNotice = nil
+	db.expect("1", "SELECT count(*) FROM versions WHERE name = 'precious'")
+	db.rows("CANCEL JOB (SELECT job FROM queue WHERE label = 'script')")
+	db.rows("DROP SIGNAL (SELECT name FROM signals WHERE name LIKE 'precious%') PURGE")
 }

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"math"
+	"unsafe"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -18,6 +19,8 @@ var signalArg = pg.Column{Name: "signal", Type: pg.Text}
 type extent struct {
 	*timed
 	from, to int64
+	// hold is the request's Hold.
+	hold func(bytes int64) (release func(), err error)
 }
 
 // rangeFunction makes NAME(signal, args..., [start], [count]). A range may reach
@@ -41,7 +44,7 @@ func rangeFunction[T any](name string, args []pg.Column, cs columns[T], read fun
 		if count <= 0 {
 			return nil
 		}
-		return read(r, extent{snap, start, start + count}, request.Args[1:], each)
+		return read(r, extent{snap, start, start + count, request.Hold}, request.Args[1:], each)
 	})
 }
 
@@ -116,6 +119,12 @@ func samplesFunction() *view {
 		float("weight", func(s sample) float64 { return float64(s.weight) }),
 	).and(clockColumns("", func(s sample) (*timed, int64) { return s.snap, s.index })...), func(r *reader, e extent, _ []any, each func(sample) bool) error {
 		per := e.Coding.Values()
+		most := min(e.to-e.from, max(8, mostSamples/int64(e.Streams()))) * int64(e.Streams())
+		release, err := e.hold(e.Coding.Bytes(most) + 4*most*(per+1))
+		defer release()
+		if err != nil {
+			return err
+		}
 		for from, together := e.from, int64(firstSamples); from < e.to; together = min(4*together, mostSamples) {
 			box := e.Range(from, min(from+max(8, together/int64(e.Streams())), e.to))
 			from = box.To
@@ -166,6 +175,11 @@ func statsFunction() *view {
 	}.unless(func(s stats) bool { return s.Samples == 0 })...).and(
 		float("weight", func(s stats) float64 { return s.Weight }),
 	).and(clockColumns("peak_", func(s stats) (*timed, int64) { return s.snap, s.PeakSample }).unless(func(s stats) bool { return s.Samples == 0 })...), func(r *reader, e extent, _ []any, each func(stats) bool) error {
+		release, err := e.hold(int64(e.Streams()) * int64(unsafe.Sizeof(scan.Stats{})))
+		defer release()
+		if err != nil {
+			return err
+		}
 		all, err := r.Scanner.Stats(r.live, e.Snapshot, e.from, e.to)
 		if err != nil {
 			return err

@@ -111,7 +111,7 @@ func (s *Session) submit(ctx context.Context, request api.JobRequest) (api.Job, 
 	job, err := s.Jobs.Submit(lasting, s.caller, request)
 	if err == nil {
 		s.block.wrote = true
-	} else if ctx.Err() != nil && errs.From(err).Kind == errs.Unavailable {
+	} else if errs.From(err).Kind == errs.Unavailable {
 		err = pg.InDoubt.Errorf("the job may have been submitted, and is not cancelled (%v): look for it in the view jobs", err)
 	}
 	return job, err
@@ -121,12 +121,12 @@ func (s *Session) submit(ctx context.Context, request api.JobRequest) (api.Job, 
 // goes away, the job goes on.
 func (s *Session) runJob(ctx context.Context, request submission) (api.Job, error) {
 	job, err := s.submit(ctx, request.JobRequest)
-	if err != nil || request.detach {
+	if err != nil || request.detach && cancellation(ctx) == nil {
 		return job, err
 	}
 	s.client.Notify(pg.Success, fmt.Sprintf("job %s submitted", job.ID))
 	ended, err := s.await(ctx, job.ID)
-	if cause := context.Cause(ctx); err != nil && cause != nil && pg.ErrorOf(cause).Code == pg.Cancelled {
+	if cause := cancellation(ctx); err != nil && cause != nil {
 		lasting, stop := context.WithTimeout(context.WithoutCancel(ctx), tidyLimit)
 		defer stop()
 		if ended, err = s.Jobs.Cancel(lasting, s.caller, job.ID); err != nil {
@@ -134,8 +134,18 @@ func (s *Session) runJob(ctx context.Context, request submission) (api.Job, erro
 		} else if ended.State != api.Done {
 			err = cause
 		}
+	} else if ended.State == "" || !ended.State.Ended() { // how it ends is not known
+		err = doubted(ctx, err, fmt.Sprintf("job %s may go on: try WAIT FOR JOB '%[1]s'", job.ID))
 	}
 	return ended, err
+}
+
+// cancellation returns the cause with which a statement's context has ended, if that is a cancel request or its time limit.
+func cancellation(ctx context.Context) error {
+	if cause := context.Cause(ctx); cause != nil && pg.ErrorOf(cause).Code == pg.Cancelled {
+		return cause
+	}
+	return nil
 }
 
 // await returns a job when it is done, or the error with which it ended.

@@ -25,11 +25,12 @@ func (p *parser) subject(one func() term) subject {
 		return subject{one: one()}
 	}
 	p.Expect("(")
-	q := query.CompileWithin(p.Tokens, p.params, p.schema())
+	q := query.CompileWithin(p.parsing, p.Tokens, p.params, p.schema())
 	if p.params = q.Params; q.Columns[0].Type != pg.Text {
 		p.Fail(pg.Syntax, "the first column of this query must be text: a signal's name, or a job's ID")
 	}
 	p.Expect(")")
+	p.querySize = q.Size()
 	return subject{query: q}
 }
 
@@ -55,7 +56,7 @@ func (s subject) others() (names []string) {
 	return slices.DeleteFunc(names, func(name string) bool { return name == "version" })
 }
 
-// rowsOf reads all of a subject before the statement changes anything.
+// rowsOf reads all of a subject before the statement changes anything. The session keeps the rows' memory until its next statement.
 func (s *Session) rowsOf(ctx context.Context, of subject, params []any) (all []named, _ error) {
 	if of.query == nil {
 		return []named{{name: of.one(params)}}, nil
@@ -70,6 +71,9 @@ func (s *Session) rowsOf(ctx context.Context, of subject, params []any) (all []n
 			return nil, pg.NullNotAllowed.Errorf("the query gave NULL for a name")
 		case len(all) == api.MaxTogether:
 			return nil, pg.LimitExceeded.Errorf("a statement acts on at most %d signals or jobs", api.MaxTogether)
+		}
+		if err := s.keep(s.kept.statements, s.kept.rows+query.SizeOf(row)); err != nil {
+			return nil, err
 		}
 		item := named{row[0].(string), map[string]string{}}
 		for i, c := range of.query.Columns[1:] {
@@ -117,15 +121,16 @@ func (p *parser) jobs(op string, inputs subject) *Statement {
 			return err
 		}
 		var requests []api.JobRequest
+		common := build(params) // whose lists the jobs share
 		for _, row := range rows {
-			s := build(params)
+			s := common
 			s.Input = row.name
 			for name, text := range row.others {
 				replace(s.rowOptions()[name], text)
 			}
 			requests = append(requests, s.JobRequest)
 		}
-		jobs, err := p.runJobs(ctx, requests, build(params).detach)
+		jobs, err := p.runJobs(ctx, requests, common.detach)
 		if err == nil {
 			emitResults(emit, jobs...)
 		}
@@ -161,9 +166,9 @@ func (s *Session) runJobs(ctx context.Context, requests []api.JobRequest, detach
 	} else if err == nil {
 		err = s.awaitAll(ctx, jobs, refused)
 	}
-	if cause := context.Cause(ctx); err != nil && cause != nil && pg.ErrorOf(cause).Code == pg.Cancelled {
+	if cause := cancellation(ctx); cause != nil && (err != nil || detach) {
 		var doubt error
-		if pg.ErrorOf(err).Code == pg.InDoubt { // of a submission
+		if err != nil && pg.ErrorOf(err).Code == pg.InDoubt { // of a submission
 			doubt = err
 		}
 		lasting, stop := context.WithTimeout(context.WithoutCancel(ctx), tidyLimit)
@@ -173,7 +178,10 @@ func (s *Session) runJobs(ctx context.Context, requests []api.JobRequest, detach
 		}
 		return nil, cmp.Or(doubt, cause)
 	}
-	return jobs, err
+	if !slices.ContainsFunc(jobs, func(job api.Job) bool { return !job.State.Ended() }) {
+		return jobs, err
+	}
+	return jobs, doubted(ctx, err, fmt.Sprintf("the jobs with the label '%s' may go on: look in the view jobs", jobs[0].Request.Label))
 }
 
 // awaitAll replaces each job with how it ended. It fails if any did, or if others were refused.

@@ -16,7 +16,11 @@ import (
 type parser struct {
 	*pg.Tokens
 	*Session
-	params []pg.Type
+	// parsing ends once the statement has been read. Each run of it has a context of its own.
+	parsing context.Context
+	params  []pg.Type
+	// querySize is the memory of the query in it, if it has one.
+	querySize int64
 }
 
 // Fail raises an error at the next token.

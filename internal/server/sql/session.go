@@ -1,13 +1,16 @@
 package sql
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
@@ -56,6 +59,8 @@ type Session struct {
 	block    block
 	// open counts the SELECTs that have begun and not ended. A result's time limit ends it on another goroutine.
 	open atomic.Int32
+	// kept is the memory of the statements, and of the rows that the latest has read to act on.
+	kept struct{ statements, rows int64 }
 }
 
 // block is the state of a transaction: a block, or statements sent together.
@@ -81,13 +86,17 @@ func (s *Session) Fail() {
 	s.block.drops = nil
 }
 
-// Sync commits the statements that the client has sent together, unless they
-// are in a transaction block.
-func (s *Session) Sync(ctx context.Context) error {
+// Sync ends the transaction of statements that the client has sent together, unless they are in a
+// transaction block. It returns the statement that commits their drops, if they made any, and else nil.
+func (s *Session) Sync() *Statement {
 	if s.block.state != idle {
 		return nil
 	}
-	return s.commit(ctx)
+	drops := s.block.drops
+	if s.block = (block{state: idle}); len(drops) == 0 {
+		return nil
+	}
+	return command("COMMIT", func(ctx context.Context) error { return s.drop(ctx, drops) })
 }
 
 func (s *Session) commit(ctx context.Context) error {
@@ -95,17 +104,21 @@ func (s *Session) commit(ctx context.Context) error {
 	if s.block = (block{state: idle}); len(drops) == 0 {
 		return nil
 	}
-	err := s.Store.DropTogether(s.acting(ctx), s.caller, drops)
+	return s.drop(ctx, drops)
+}
+
+func (s *Session) drop(ctx context.Context, drops []version.Doomed) error {
+	err := s.Store.DropTogether(ctx, s.caller, drops)
 	for i := 0; err == nil && i < len(drops); i++ {
 		slog.Info("signal dropped by SQL", "user", s.caller.Name, "signal", drops[i].String(), "purge", drops[i].Purge)
 	}
 	return doubted(ctx, err, "its drops may or may not have been made: look in the view versions")
 }
 
-// doubted keeps a change that was broken off from being called cancelled, which would mean that it was not made.
+// doubted gives the code InDoubt to a change that was broken off, or lost the catalog. Any other would mean that it was not made.
 func doubted(ctx context.Context, err error, doubt string) error {
-	if err != nil && ctx.Err() != nil {
-		return pg.InDoubt.Errorf("the statement was broken off (%v), so %s", context.Cause(ctx), doubt)
+	if err != nil && (ctx.Err() != nil || errors.Is(err, errs.Unavailable)) && pg.ErrorOf(err).Code != pg.InDoubt {
+		return pg.InDoubt.Errorf("the statement was broken off (%v), so %s", cmp.Or(context.Cause(ctx), err), doubt)
 	}
 	return err
 }
@@ -125,7 +138,7 @@ func (s *Session) Limit(ctx context.Context, statement *Statement) (context.Cont
 // Run yields a statement's rows. If ctx ends with a cause of code pg.Cancelled,
 // a job that the statement awaits is cancelled too.
 func (s *Session) Run(ctx context.Context, statement *Statement, params []any) query.Rows {
-	var refusal error
+	refusal := s.Keep(s.kept.statements)
 	switch b := s.block; {
 	case statement.ends:
 	case b.state == failed:

@@ -5,6 +5,7 @@ package sql
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -36,17 +37,27 @@ type Config struct {
 	EndMaintenance func(ctx context.Context, node int) error
 	// Machines asks the nodes about themselves.
 	Machines func(context.Context) []api.Machine
+	// Memory is the budget of the node's jobs, from which statements take theirs as they
+	// need it. SetAside takes bytes from the jobs, or gives them back if they are negative.
+	Memory   int64
+	SetAside func(bytes int64)
 }
 
 // Service is SQL on one node.
 type Service struct {
 	Config
-	queries, further *quota
+	queries, further, preparing, keeping *quota
+	room                                 *room
 }
 
 // New returns the service.
 func New(c Config) *Service {
-	return &Service{Config: c, queries: newQuota(maxQueries), further: newQuota(maxFurther)}
+	// Jobs can give up half of their budget at any time, by spilling tiles.
+	kept := max(c.Memory/8, leastKept)
+	return &Service{
+		Config: c, queries: newQuota(maxQueries), further: newQuota(maxFurther), preparing: newQuota(maxPreparing),
+		keeping: newQuota(kept), room: newRoom(c.Memory/2-kept, c.SetAside),
+	}
 }
 
 // Statement is a parsed statement of one session.
@@ -55,21 +66,54 @@ type Statement struct {
 	Columns []pg.Column // nil if it returns no rows
 	// Tag names the command to the client, once it has run.
 	Tag string
+	// Size is about how much memory it keeps, apart from its text.
+	Size int64
 
 	run func(ctx context.Context, params []any) query.Rows
 	// ends marks COMMIT and ROLLBACK, and writes whatever changes the cluster.
 	ends, writes bool
 }
 
-// Prepare parses a statement. params are the types that the client declares.
-func (s *Session) Prepare(tokens *pg.Tokens, params []pg.Type) (_ *Statement, err error) {
+// maxTogether bounds the statements in one text.
+const maxTogether = 1000
+
+// Prepare parses the statements in a text, and adds their Size to what the session keeps.
+// params are the types that the client declares.
+func (s *Session) Prepare(ctx context.Context, text string, params []pg.Type) (statements []*Statement, _ error) {
+	ctx, cancel := s.Limit(ctx, &Statement{Tag: "SELECT"})
+	defer cancel()
+	if err := s.preparing.await(ctx, s.caller.Name); err != nil {
+		return nil, err
+	}
+	defer s.preparing.give(s.caller.Name, 1)
+	all, err := pg.Split(text)
+	if err != nil {
+		return nil, err
+	} else if len(all) > maxTogether {
+		return nil, pg.LimitExceeded.Errorf("a query has at most %d statements", maxTogether)
+	}
+	for _, tokens := range all {
+		statement, err := s.prepare(ctx, tokens, slices.Clone(params))
+		if err != nil {
+			return nil, err
+		}
+		if err := s.Keep(s.kept.statements + statement.Size); err != nil {
+			return nil, err
+		}
+		statements = append(statements, statement)
+	}
+	return statements, nil
+}
+
+func (s *Session) prepare(ctx context.Context, tokens *pg.Tokens, params []pg.Type) (_ *Statement, err error) {
 	if query.Starts(tokens) {
-		return s.prepareSelect(tokens, params)
+		return s.prepareSelect(ctx, tokens, params)
 	}
 	defer pg.Catch(&err)
-	p := &parser{Tokens: tokens, Session: s, params: params}
+	p := &parser{Tokens: tokens, Session: s, parsing: ctx, params: params}
 	statement := p.statement()
 	p.ExpectEnd()
+	statement.Size = 3*tokens.Size() + p.querySize + 8*int64(len(p.params)) // a token may become a term
 	for _, typ := range p.params {
 		if typ == pg.Unknown {
 			typ = pg.Text
@@ -88,13 +132,13 @@ func (s *Session) schema() query.Schema {
 	}}
 }
 
-func (s *Session) prepareSelect(tokens *pg.Tokens, params []pg.Type) (*Statement, error) {
-	q, err := query.Compile(tokens, params, s.schema())
+func (s *Session) prepareSelect(ctx context.Context, tokens *pg.Tokens, params []pg.Type) (*Statement, error) {
+	q, err := query.Compile(ctx, tokens, params, s.schema())
 	if err != nil {
 		return nil, err
 	}
 	run := func(ctx context.Context, params []any) query.Rows { return s.selectRows(ctx, q, params) }
-	return &Statement{Params: q.Params, Columns: q.Columns, Tag: "SELECT", run: run}, nil
+	return &Statement{Params: q.Params, Columns: q.Columns, Tag: "SELECT", Size: q.Size(), run: run}, nil
 }
 
 func (s *Session) selectRows(ctx context.Context, q *query.Query, params []any) query.Rows {
@@ -104,9 +148,12 @@ func (s *Session) selectRows(ctx context.Context, q *query.Query, params []any) 
 			return err
 		}
 		defer done()
+		memory := &share{room: s.room}
+		defer memory.release()
+		grow := func(bytes int64) error { return memory.grow(ctx, bytes, s.open.Load() == 1) }
 		r := newReader(ctx, s)
 		defer r.close()
-		for row, err := range q.Run(ctx, params, r.rows) {
+		for row, err := range q.Run(ctx, params, r.rows, grow) {
 			if err != nil || !emit(row...) {
 				return err
 			}

@@ -39,7 +39,8 @@ func TestSQL(t *testing.T) {
 		{"values", s.values}, {"portals", s.portals}, {"cancel", s.cancel}, {"startup", s.startup}, {"logins", s.logins}, {"owners", s.owners},
 		{"scans", s.scans}, {"gaps", s.gaps}, {"one version", s.oneVersion}, {"psql", s.psql}, {"psycopg", s.psycopg}, {"command", s.command},
 		{"observations", s.observations}, {"night", s.night}, {"one revision", s.oneRevision}, {"outer joins", s.outerJoins},
-		{"many conditions", s.manyConditions}, {"drops what it saw", s.dropsWhatItSaw}, {"limits", s.limits}, {"mirrors", s.mirrors},
+		{"many conditions", s.manyConditions}, {"drops what it saw", s.dropsWhatItSaw}, {"cancelled script", s.cancelledScript},
+		{"limits", s.limits}, {"mirrors", s.mirrors},
 	} {
 		t.Run(part.name, part.run)
 	}

@@ -58,6 +58,9 @@ func (d Decimal) String() string {
 	return text
 }
 
+// Bytes returns the memory that the digits take.
+func (d Decimal) Bytes() int64 { return int64(d.digits.BitLen() / 8) }
+
 // align returns both numbers' digits at the greater of their scales.
 func align(a, b Decimal) (x, y *big.Int, scale int) {
 	scale = max(a.scale, b.scale)

@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
+	"unsafe"
 )
 
 // Tokens is one statement, and a parser's place in it.
@@ -14,6 +15,9 @@ type Tokens struct {
 	source string
 	list   []Token // the last is End
 }
+
+// Size returns about how much memory the statement's tokens keep.
+func (t *Tokens) Size() int64 { return int64(cap(t.list)) * int64(unsafe.Sizeof(Token{})) }
 
 // Peek returns a token without taking it: the next one for 0.
 func (t *Tokens) Peek(ahead int) Token { return t.list[max(0, min(t.At+ahead, len(t.list)-1))] }

@@ -22,6 +22,9 @@ type accumulator interface {
 	result() any
 }
 
+// bulky is an accumulator that may keep much memory.
+type bulky interface{ size() int64 }
+
 // aggregateName is the engine's name for one of a query's aggregates.
 func aggregateName(index int, sliding bool) string { return fmt.Sprintf("a%d_%t", index, sliding) }
 
@@ -180,6 +183,8 @@ func (j *joined) add(value any) {
 	j.text = append(j.text, text...)
 }
 
+func (j *joined) size() int64 { return 2 * int64(cap(j.text)) }
+
 func (j *joined) result() any {
 	if j.text == nil {
 		return nil
@@ -203,5 +208,7 @@ func (o *only) add(value any) {
 	}
 	o.value, o.seen = value, true
 }
+
+func (o *only) size() int64 { return SizeOf(o.value) }
 
 func (o *only) result() any { return o.value }

@@ -15,9 +15,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 )
 
-// MaxMemory is what the engine may take for one run, to sort, group and join.
-const MaxMemory = 256 << 20
-
 var wrappedAddress = regexp.MustCompile(`out of range \[:?42949\d{5}`)
 
 var errTooComplex = pg.TooComplex.Errorf("the query is too complex: split it, or write long lists as = ANY($1)")
@@ -36,21 +33,23 @@ type run struct {
 	failure error
 	cursors map[*cursor]bool
 	memo    memo
+	meter
+	// widest is the memory that is counted for the row on its way out.
+	widest int64
 }
 
 // Run yields the query's rows, with values of the types of its Columns. source
 // gives the rows of its tables.
-func (q *Query) Run(ctx context.Context, params []any, source func(Request) Rows) Rows {
+func (q *Query) Run(ctx context.Context, params []any, source func(Request) Rows, grow Grow) Rows {
 	return func(yield func([]any, error) bool) {
 		r := &run{Query: q, ctx: ctx, params: params, source: source, cursors: map[*cursor]bool{}, memo: memo{rows: map[string][][]any{}}}
+		r.meter = meter{grow: grow, granted: MemoryStep}
 		defer r.close()
 		err := r.guard(func() error { return r.prepare() })
 		for row, more := make([]any, len(q.Columns)), true; err == nil; {
 			err = r.guard(func() error {
 				if more = r.stmt.Step(); more {
-					for i, c := range q.Columns {
-						row[i] = load(r.stmt.ColumnValue(i), c.Type)
-					}
+					return r.fail(r.loadRow(row))
 				}
 				return r.stmt.Err()
 			})
@@ -62,6 +61,22 @@ func (q *Query) Run(ctx context.Context, params []any, source func(Request) Rows
 	}
 }
 
+// loadRow copies a row out of the engine, in which many columns may share one long value.
+func (r *run) loadRow(row []any) error {
+	const copies = 3 // this one, and the two that are made to send it
+	var size int64
+	for i, c := range r.Columns {
+		row[i] = load(r.stmt.ColumnValue(i), c.Type)
+		if size += copies * SizeOf(row[i]); size > r.widest {
+			if err := r.hold(size - r.widest); err != nil {
+				return err
+			}
+			r.widest = size
+		}
+	}
+	return nil
+}
+
 // guard makes a call into the engine, which panics when its memory runs out, and
 // when its stack grows down past address 0 and so wraps round to nearly 2^32.
 func (r *run) guard(call func() error) (err error) {
@@ -69,7 +84,7 @@ func (r *run) guard(call func() error) (err error) {
 		switch raised := recover(); {
 		case raised == nil:
 		case strings.Contains(fmt.Sprint(raised), "out of memory"):
-			err = pg.OutOfMemory.Errorf("the query needs over %d MiB to sort, group or join: narrow it, or add a LIMIT", MaxMemory>>20)
+			err = errOutOfMemory
 		case wrappedAddress.MatchString(fmt.Sprint(raised)):
 			err = errTooComplex
 		default:
@@ -100,15 +115,16 @@ func (r *run) close() {
 }
 
 func (r *run) prepare() (err error) {
-	if r.conn, err = sqlite3.OpenContext(sqlite3.WithMaxMemory(r.ctx, MaxMemory), ":memory:"); err != nil {
+	if r.conn, err = sqlite3.OpenContext(sqlite3.WithMaxMemory(r.ctx, maxEngineMemory), ":memory:"); err != nil {
 		return err
 	}
-	r.conn.SetInterrupt(r.ctx)
+	r.engine = heapOf(r.conn)
+	r.conn.SetInterrupt(interrupt{r.ctx, r})
 	r.conn.Limit(sqlite3.LIMIT_LENGTH, maxText)
 	r.conn.Limit(sqlite3.LIMIT_ATTACHED, 0)
 	err = errors.Join(
 		r.conn.Exec("PRAGMA temp_store = MEMORY; PRAGMA query_only = ON"),
-		r.conn.CreateCollation("decimal", compareDecimals),
+		r.conn.CreateCollation("decimal", r.compareDecimals),
 		r.define("like", like),
 	)
 	for i, o := range r.functions {
@@ -195,9 +211,10 @@ func load(v sqlite3.Value, typ pg.Type) any {
 	return v.Int64()
 }
 
-// compareDecimals may also be given two NaNs, as a collation follows casts.
-func compareDecimals(a, b []byte) int {
-	if bytes.Equal(a, b) {
+// compareDecimals may also be given two NaNs, as a collation follows casts. A sort is one
+// step to the engine, so it is hurried to its end if its outcome is no longer wanted.
+func (r *run) compareDecimals(a, b []byte) int {
+	if bytes.Equal(a, b) || r.ctx.Err() != nil {
 		return 0
 	}
 	return pg.ParseDecimal(string(a)).Compare(pg.ParseDecimal(string(b)))
@@ -211,7 +228,7 @@ func (r *run) fail(err error) error {
 
 // try runs a function's work, and hands the engine what it raises.
 func (r *run) try(c sqlite3.Context, work func()) {
-	err := r.ctx.Err() // the engine looks only every so many steps, however slow they are
+	err := r.check() // the engine looks only every so many steps, however slow they are
 	if err == nil {
 		func() {
 			defer pg.Catch(&err)
@@ -227,51 +244,17 @@ func (r *run) define(name string, o *overload) error {
 	values := make([]any, len(o.args))
 	return r.conn.CreateFunction(name, len(o.args), sqlite3.DETERMINISTIC, func(c sqlite3.Context, args ...sqlite3.Value) {
 		r.try(c, func() {
+			defer clear(values)
 			for i, arg := range args {
 				if values[i] = load(arg, o.args[i]); values[i] == nil {
 					return
 				}
 			}
-			store(c, o.do(values))
-		})
-	})
-}
-
-// frame is an aggregate under way. A sum of floats cannot be undone, so when rows
-// leave a sliding window those that remain are added up again.
-type frame struct {
-	run *run
-	*aggregate
-	sliding bool
-	rows    []any       // if sliding
-	total   accumulator // nil if it must be made again
-}
-
-func (f *frame) Step(c sqlite3.Context, args ...sqlite3.Value) {
-	f.run.try(c, func() {
-		value := load(args[0], f.args[0])
-		if len(args) == 2 {
-			value = []any{value, load(args[1], f.args[1])}
-		}
-		if f.sliding {
-			f.rows = append(f.rows, value)
-		}
-		if f.total != nil {
-			f.total.add(value)
-		}
-	})
-}
-
-func (f *frame) Inverse(sqlite3.Context, ...sqlite3.Value) { f.rows, f.total = f.rows[1:], nil }
-
-func (f *frame) Value(c sqlite3.Context) {
-	f.run.try(c, func() {
-		if f.total == nil {
-			f.total = f.start()
-			for _, value := range f.rows {
-				f.total.add(value)
+			result := o.do(values)
+			if work, ok := result.(lengthy); ok {
+				result = work(r.ctx)
 			}
-		}
-		store(c, f.total.result())
+			store(c, result)
+		})
 	})
 }

@@ -12,6 +12,7 @@
 package query
 
 import (
+	"context"
 	"fmt"
 	"iter"
 	"slices"
@@ -46,6 +47,12 @@ type Request struct {
 	Prefix string
 	// unused has a bit for each of the first 63 columns that the query does not read.
 	unused uint64
+	meter  *meter
+}
+
+// Hold counts the buffers with which a table is read towards the query's memory, until release is called.
+func (r Request) Hold(bytes int64) (release func(), err error) {
+	return func() { _ = r.meter.hold(-bytes) }, r.meter.hold(bytes) // giving back cannot fail
 }
 
 // Needs reports whether the query reads a column. The others may be left nil.
@@ -85,6 +92,16 @@ type Query struct {
 	aggregates []*aggregate
 }
 
+// Size returns about how much memory the compiled query keeps.
+func (q *Query) Size() int64 {
+	const item = 64
+	size := int64(len(q.sql) + item*(len(q.Params)+len(q.Columns)+len(q.Tables)+len(q.functions)+len(q.aggregates)))
+	for _, s := range q.slots {
+		size += SizeOf(s.constant)
+	}
+	return size
+}
+
 // slot is what is bound to one of the engine's parameters.
 type slot struct {
 	constant any
@@ -97,25 +114,32 @@ const (
 	maxDepth   = 100
 	maxWritten = 16 << 20
 	maxColumns = 1000
+	// maxWiths bounds the queries that WITH names. The engine can't be stopped while it looks one up among the others.
+	maxWiths = 1000
+	// maxWindows bounds the different OVER clauses, for each of which it rewrites the whole query.
+	maxWindows = 64
 )
 
 // translator parses, types and rewrites in one pass.
 type translator struct {
 	*pg.Tokens
 	*Query
+	ctx    context.Context
 	schema Schema
 	scope  *scope
 	ctes   []*cte
+	// windows has the text of each different OVER clause.
+	windows []string
 
-	slotOf                map[any]int
-	names, depth, written int
+	slotOf                       map[any]int
+	names, depth, written, withs int
 }
 
 // Compile compiles a whole statement. params are the types that the client has
 // declared; those that are missing or Unknown are inferred.
-func Compile(tokens *pg.Tokens, params []pg.Type, schema Schema) (_ *Query, err error) {
+func Compile(ctx context.Context, tokens *pg.Tokens, params []pg.Type, schema Schema) (_ *Query, err error) {
 	defer pg.Catch(&err)
-	q := CompileWithin(tokens, params, schema)
+	q := CompileWithin(ctx, tokens, params, schema)
 	tokens.ExpectEnd()
 	for i, param := range q.Params {
 		if param == pg.Unknown {
@@ -127,8 +151,8 @@ func Compile(tokens *pg.Tokens, params []pg.Type, schema Schema) (_ *Query, err 
 
 // CompileWithin compiles a query that is a part of another statement, and stops at
 // its end. It raises its errors, and leaves Unknown the parameters that it can't infer.
-func CompileWithin(tokens *pg.Tokens, params []pg.Type, schema Schema) *Query {
-	t := &translator{Tokens: tokens, Query: &Query{Params: slices.Clone(params), described: schema.Tables, now: schema.Now}, schema: schema, slotOf: map[any]int{}}
+func CompileWithin(ctx context.Context, tokens *pg.Tokens, params []pg.Type, schema Schema) *Query {
+	t := &translator{ctx: ctx, Tokens: tokens, Query: &Query{Params: slices.Clone(params), described: schema.Tables, now: schema.Now}, schema: schema, slotOf: map[any]int{}}
 	result := t.settled(t.query(nil))
 	t.sql = fillSelects(result.sql)
 	for _, c := range result.columns {
@@ -137,8 +161,11 @@ func CompileWithin(tokens *pg.Tokens, params []pg.Type, schema Schema) *Query {
 	return t.Query
 }
 
-// nest counts one level of recursion until the function returned is called.
+// nest counts one level of recursion until the function returned is called. It gives up if the context has ended.
 func (t *translator) nest() func() {
+	if t.ctx.Err() != nil {
+		panic(pg.ErrorOf(context.Cause(t.ctx)))
+	}
 	if t.depth++; t.depth > maxDepth {
 		t.Fail(pg.TooComplex, "the query is nested more than %d deep", maxDepth)
 	}

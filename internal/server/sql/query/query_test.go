@@ -23,8 +23,10 @@ func compile(text string, tables ...*Table) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Compile(statements[0], nil, Schema{Tables: tables, Now: time.Now})
+	return Compile(context.Background(), statements[0], nil, Schema{Tables: tables, Now: time.Now})
 }
+
+func freely(int64) error { return nil }
 
 // ours returns a query's columns and rows, or its SQLSTATE, on one line.
 func ours(ctx context.Context, text string) string {
@@ -33,7 +35,7 @@ func ours(ctx context.Context, text string) string {
 		return "error " + string(pg.ErrorOf(err).Code)
 	}
 	var rows [][][]byte
-	for row, err := range q.Run(ctx, nil, nil) {
+	for row, err := range q.Run(ctx, nil, nil, freely) {
 		if err != nil {
 			return "error " + string(pg.ErrorOf(err).Code)
 		}
@@ -206,7 +208,7 @@ func TestTablesAreAskedOnlyForWhatIsNeeded(t *testing.T) {
 		for _, err := range q.Run(t.Context(), nil, func(r Request) Rows {
 			asked += fmt.Sprint(r.Table.Name, r.Args, r.Prefix, ";")
 			return func(yield func([]any, error) bool) { yield([]any{"a", int64(2)}, nil) }
-		}) {
+		}, freely) {
 			if err != nil {
 				t.Fatal(query, err)
 			}
@@ -237,7 +239,7 @@ func TestRowsFoundByDifferentKeysStayDifferent(t *testing.T) {
 			t.Fatal(err)
 		}
 		got := ""
-		for row, err := range q.Run(t.Context(), nil, source) {
+		for row, err := range q.Run(t.Context(), nil, source, freely) {
 			if err != nil {
 				t.Fatal(err)
 			}

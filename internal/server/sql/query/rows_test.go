@@ -12,7 +12,7 @@ func BenchmarkRow(b *testing.B) {
 	for _, text := range []string{"SELECT count(*) FROM t", "SELECT max(x) FROM t", "SELECT avg(x) FROM t", "SELECT * FROM t ORDER BY x LIMIT 3"} {
 		b.Run(text, func(b *testing.B) {
 			tokens, _ := pg.Split(text)
-			q, err := Compile(tokens[0], nil, Schema{Tables: []*Table{table}})
+			q, err := Compile(b.Context(), tokens[0], nil, Schema{Tables: []*Table{table}})
 			if err != nil {
 				b.Fatal(err)
 			}
@@ -22,7 +22,7 @@ func BenchmarkRow(b *testing.B) {
 						row[1] = float64(i)
 					}
 				}
-			}) {
+			}, freely) {
 				if err != nil {
 					b.Fatal(err)
 				}

@@ -96,6 +96,9 @@ func (t *translator) with() string {
 	recursive := t.Accept("recursive")
 	var parts []string
 	t.List(func() {
+		if t.withs++; t.withs > maxWiths {
+			t.Fail(pg.TooComplex, "a statement names at most %d queries with WITH", maxWiths)
+		}
 		c := &cte{name: t.Name(), sql: t.fresh(), aliases: t.columnAliases()}
 		t.Expect("as")
 		_ = t.Accept("materialized") || t.Accept("not", "materialized")

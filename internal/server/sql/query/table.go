@@ -112,7 +112,7 @@ func (c *cursor) Filter(_ int, plan string, values ...sqlite3.Value) error {
 	if c.KeysRepeat {
 		c.repeats = map[string]int{}
 	}
-	request := Request{Table: c.Table, Args: make([]any, len(c.Args)+len(c.Keys))}
+	request := Request{Table: c.Table, Args: make([]any, len(c.Args)+len(c.Keys)), meter: &c.run.meter}
 	request.unused, _ = strconv.ParseUint(plan[len(values)+1:], 16, 64) // BestIndex wrote it
 	for i, value := range values {
 		if plan[i] == byPrefix {
@@ -135,11 +135,13 @@ func (c *cursor) Filter(_ int, plan string, values ...sqlite3.Value) error {
 }
 
 func (c *cursor) Next() (err error) {
-	c.row, err, _ = c.next()
+	if c.row, err, _ = c.next(); err != nil {
+		return c.run.fail(err)
+	}
 	if c.number++; c.KeysRepeat && c.row != nil {
 		c.repeats[c.key()]++
 	}
-	return c.run.fail(err)
+	return c.run.fail(c.run.hold(0)) // a few long rows can fill the engine between two of its own looks
 }
 
 func (c *cursor) EOF() bool { return c.row == nil }
@@ -165,6 +167,9 @@ func (c *cursor) RowID() (int64, error) {
 	key := c.key()
 	key += strconv.Itoa(c.repeats[key])
 	if c.ids[key] == 0 {
+		if err := c.run.hold(SizeOf(key)); err != nil {
+			return 0, c.run.fail(err)
+		}
 		c.ids[key] = int64(len(c.ids) + 1)
 	}
 	return c.ids[key], nil
@@ -184,14 +189,15 @@ func (c *cursor) Close() error {
 	return nil
 }
 
-// maxMemo is the most values that a run remembers.
-const maxMemo = 1 << 20
+// maxMemo bounds the memory of the rows that a run remembers.
+const maxMemo = 56 << 20
 
 // memo has the answers to earlier requests. A join or a subquery asks again for
 // each outer row, and should neither wait again nor be told something else.
 type memo struct {
-	rows   map[string][][]any
-	values int
+	rows map[string][][]any
+	// size includes the answers that are still coming.
+	size int64
 }
 
 func (r *run) rows(request Request) Rows {
@@ -219,17 +225,31 @@ func (r *run) rows(request Request) Rows {
 		if known {
 			return
 		}
-		size := len(key)
-		for row, err := range r.source(request) {
-			if size += len(row); r.memo.values+size <= maxMemo {
-				rows = append(rows, slices.Clone(row))
-			}
-			if !yield(row, err) || err != nil {
-				return
-			}
+		r.remember(key, r.source(request), yield)
+	}
+}
+
+// remember passes on the rows of an answer, and keeps them if they are all read and the memo has room.
+func (r *run) remember(key string, answer Rows, yield func([]any, error) bool) {
+	var rows [][]any
+	var size int64
+	count := func(bytes int64) error {
+		size, r.memo.size = size+bytes, r.memo.size+bytes
+		return r.hold(bytes)
+	}
+	defer func() { _ = count(-size) }() // giving back cannot fail
+	fits := true
+	for row, err := range answer {
+		if fits = fits && r.memo.size+SizeOf(row) <= maxMemo; fits && err == nil {
+			rows, err = append(rows, slices.Clone(row)), count(SizeOf(row))
+		} else if rows != nil {
+			rows, _ = nil, count(-size)
 		}
-		if r.memo.values+size <= maxMemo {
-			r.memo.rows[key], r.memo.values = rows, r.memo.values+size
+		if !yield(row, err) || err != nil {
+			return
 		}
+	}
+	if fits && r.memo.size+SizeOf(key) <= maxMemo && count(SizeOf(key)) == nil {
+		r.memo.rows[key], size = rows, 0
 	}
 }

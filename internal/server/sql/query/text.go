@@ -1,33 +1,27 @@
 package query
 
 import (
-	"regexp"
+	"slices"
 	"strings"
-	"sync"
 	"unicode/utf8"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/kestrel-ridge/chirpdb/internal/server/sql/pg"
 )
 
-const (
-	// maxText bounds one value, in bytes.
-	maxText = 1 << 20
-	// maxPattern bounds a pattern, and so the time that one match can take.
-	maxPattern = 1000
-)
+// maxText bounds one value, in bytes.
+const maxText = 1 << 20
 
 func textFunctions() (forms []*overload) {
 	const text, integer = pg.Text, pg.Int4
-	for name, trim := range map[string]func(s, cutset string) string{
-		"btrim": strings.Trim, "ltrim": strings.TrimLeft, "rtrim": strings.TrimRight,
+	for name, trimFunc := range map[string]func(string, func(rune) bool) string{
+		"btrim": strings.TrimFunc, "ltrim": strings.TrimLeftFunc, "rtrim": strings.TrimRightFunc,
 	} {
+		trim := func(s, cutset string) string { return trimFunc(s, oneOf(cutset)) }
 		forms = append(forms, binary(name, text, text, text, trim), unary(name, text, text, func(s string) string { return trim(s, " ") }))
 	}
 	for name, flags := range map[string]string{"~": "", "!~": "", "~*": "i", "!~*": "i"} {
-		forms = append(forms, binary(name, text, text, pg.Bool, func(s, pattern string) bool {
-			return compiled(flags, pattern, checkRegexp).MatchString(s) != (name[0] == '!')
+		forms = append(forms, binary(name, text, text, pg.Bool, func(s, pattern string) any {
+			return matches(compiled(flags, pattern, checkRegexp), s, name[0] != '!')
 		}))
 	}
 	for _, name := range []string{"substr", "substring"} {
@@ -65,6 +59,16 @@ func textFunctions() (forms []*overload) {
 		ternary("split_part", text, text, integer, text, splitPart),
 		binary("like_escape", text, text, text, likeEscape),
 	)
+}
+
+// oneOf returns a test for the characters of a text, which is quick however many they are.
+func oneOf(text string) func(rune) bool {
+	set := []rune(text)
+	slices.Sort(set)
+	return func(r rune) bool {
+		_, found := slices.BinarySearch(set, r)
+		return found
+	}
 }
 
 func checkLength(bytes int64) {
@@ -110,79 +114,4 @@ func splitPart(s, separator string, n int64) string {
 		return ""
 	}
 	return parts[n-1]
-}
-
-// like has its pattern first, as the engine calls it.
-var like = binary("like", pg.Text, pg.Text, pg.Bool, func(pattern, s string) bool {
-	return compiled(likeFlag, pattern, likeRegexp).MatchString(s)
-})
-
-type patternKey struct{ flags, pattern string }
-
-var patterns = sync.OnceValue(func() *lru.Cache[patternKey, *regexp.Regexp] {
-	cache, _ := lru.New[patternKey, *regexp.Regexp](32) // fails only for a size below 1
-	return cache
-})
-
-func compiled(flags, pattern string, translate func(string) string) *regexp.Regexp {
-	key := patternKey{flags, pattern}
-	if re, ok := patterns().Get(key); ok {
-		return re
-	}
-	if len(pattern) > maxPattern {
-		pg.LimitExceeded.Raise("a pattern has at most %d bytes", maxPattern)
-	}
-	re, err := regexp.Compile("(?s" + strings.TrimPrefix(flags, likeFlag) + ")" + translate(pattern))
-	if err != nil {
-		pg.BadRegexp.Raise("invalid regular expression: %v", err)
-	}
-	patterns().Add(key, re)
-	return re
-}
-
-// likeFlag tells LIKE's patterns from regular expressions in the cache.
-const likeFlag = "like"
-
-func likeRegexp(pattern string) string {
-	var re strings.Builder
-	escaped := false
-	for _, r := range pattern {
-		switch {
-		case escaped || r != '\\' && r != '%' && r != '_':
-			re.WriteString(regexp.QuoteMeta(string(r)))
-		case r == '%':
-			re.WriteString(".*")
-		case r == '_':
-			re.WriteString(".")
-		}
-		escaped = !escaped && r == '\\'
-	}
-	if escaped {
-		pg.BadEscape.Raise("LIKE pattern must not end with escape character")
-	}
-	return "^" + re.String() + "$"
-}
-
-// likeEscape rewrites a pattern so that its escape character is the backslash.
-func likeEscape(pattern, escape string) string {
-	switch {
-	case length(escape) > 1:
-		pg.BadEscape.Raise("the escape string must be empty or one character")
-	case escape == `\`:
-		return pattern
-	case escape == "":
-		return strings.ReplaceAll(pattern, `\`, `\\`)
-	}
-	return strings.NewReplacer(escape+escape, `\`+escape, escape+`\`, `\\`, escape, `\`, `\`, `\\`).Replace(pattern)
-}
-
-// foreignSyntax is what Go and PostgreSQL read differently, or as different
-// sets of characters.
-var foreignSyntax = regexp.MustCompile(`\\[0-9A-CE-Za-ce-z]|\(\?[^:]|\[[:.=]|\{([0-9]+,)?0[0-9]`)
-
-func checkRegexp(pattern string) string {
-	if found := foreignSyntax.FindString(pattern); found != "" {
-		pg.Unsupported.Raise("%s is not supported in a regular expression: list the characters in brackets, and write counts without leading zeros", found)
-	}
-	return pattern
 }

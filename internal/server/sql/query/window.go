@@ -62,6 +62,9 @@ func (t *translator) window() (sql string, sliding bool) {
 		}
 		sql, sliding = fmt.Sprintf("%s %s BETWEEN %s AND %s", sql, unit, first, last), first != "unbounded preceding"
 	}
+	if enlist(&t.windows, sql, func(other string) bool { return other == sql }) == maxWindows {
+		t.Fail(pg.TooComplex, "a statement has at most %d different windows", maxWindows)
+	}
 	t.Expect(")")
 	return " OVER (" + sql + ")", sliding
 }

@@ -1,0 +1,51 @@
+package sql
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"github.com/kestrel-ridge/chirpdb/internal/server/sql/query"
+)
+
+func TestQueriesWaitForMemoryAndAllFinish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = query.MaxMemory + leastShared
+		taken, finished := make(chan int64, 1), 0
+		taken <- 0
+		r := newRoom(size, func(bytes int64) {
+			now := <-taken + bytes
+			if taken <- now; now > size {
+				t.Errorf("%d MiB are in use", now>>20)
+			}
+		})
+		full := make(chan *share)
+		for range maxQueries {
+			go func() {
+				s := &share{room: r}
+				for s.bytes < query.MaxMemory {
+					if err := s.grow(t.Context(), query.MemoryStep, true); err != nil {
+						t.Error(err)
+					}
+				}
+				full <- s
+			}()
+		}
+		synctest.Wait()
+		if err := (&share{room: r}).grow(t.Context(), query.MemoryStep, false); !errors.Is(err, errNoRoom) {
+			t.Errorf("a query that must not wait got %v", err)
+		}
+		cancelled, cancel := context.WithCancel(t.Context())
+		cancel()
+		if err := (&share{room: r}).grow(cancelled, query.MemoryStep, true); !errors.Is(err, context.Canceled) {
+			t.Errorf("a cancelled query got %v", err)
+		}
+		for ; finished < maxQueries; finished++ {
+			(<-full).release()
+		}
+		if left := <-taken; left != 0 || r.mu.shared != leastShared || r.mu.reserved {
+			t.Errorf("%d bytes were not given back, and %d are free", left, r.mu.shared)
+		}
+	})
+}
