@@ -127,3 +127,9 @@ def test_a_stretch_of_a_band_at_a_range_of_dms(db, name, noise):
     results = db.dedisperse(signal, "0.1:0.3:0.1", from_=0.01, duration=0.02, band=(1400, 1400.25)).results
     assert [r.name.split(".dm")[1].split(".voltage")[0] for r in results] == ["0.1", "0.2", "0.3"]
     assert {(len(r), r.freq_mhz, r.bw_mhz) for r in results} == {(5000, 1400.125, 0.25)}
+
+
+def test_a_duration_of_zero_does_not_mean_all(db, name):
+    signal = db.ingest(name, np.ones(1024, np.complex64))
+    with pytest.raises(chirpdb.Invalid, match="duration is 0"):
+        db.fft(signal, duration=0)

@@ -117,6 +117,8 @@ def job_request(
     for name in ("zap_band", "zap_time"):
         if not isinstance(request.get(name, ""), str):
             request[name] = _ranges_text(name, request[name])
+    if request.get("duration") == 0:  # which a node would take for the default
+        raise errors.Invalid("duration is 0: give a positive number of seconds, or leave it out")
     if (keep := request.pop("keep", None)) is not None:
         request["keep_seconds"] = seconds_of("keep", keep)
     for file in request.keys() & {"polyco", "predictor", "par"}:
