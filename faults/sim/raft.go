@@ -97,6 +97,9 @@ func (m *member) Applied(ctx context.Context) (roster recovery.Roster, err error
 	if log, ok := m.raft.logs[m.spec.Source]; ok {
 		m.draft = log.store.At(log.rev)
 	}
+	if m.draft.Rev() < m.spec.Reached {
+		return roster, errs.NotFound.Errorf("the latest log is older than the backup")
+	}
 	if m.spec.Restore != nil {
 		if err := m.restore(ctx); err != nil {
 			return roster, err
@@ -120,8 +123,6 @@ func (m *member) restore(ctx context.Context) error {
 		if _, from, err = catalog.ReadBackup(file); err != nil {
 			return err
 		}
-	} else if m.draft.Rev() < m.spec.Restore.Revision {
-		return errs.NotFound.Errorf("the latest log is older than the backup")
 	}
 	m.draft = catalogtest.NewMemory(int64(m.spec.Incarnation))
 	for e, err := range m.spec.Restored(from) {

@@ -44,6 +44,7 @@ type Disks struct {
 	// Duplicates has the other directories of a segment that is on several disks.
 	Duplicates map[int][]string
 
+	hung   []string // the disks that did not answer
 	node   *NodeDir
 	record diskRecord
 	listed []*survey // the disks that may be given segments
@@ -96,6 +97,9 @@ func (d *NodeDir) FindDisks(dataDir string, segmentDirs []string) (*Disks, error
 		}
 		if i < max(1, len(segmentDirs)) {
 			ds.listed = append(ds.listed, s)
+		}
+		if errors.Is(s.problem, errHung) {
+			ds.hung = append(ds.hung, s.path)
 		}
 		if s.problem != nil {
 			slog.Warn("a disk cannot be used", "disk", s.path, "error", s.problem)
@@ -246,6 +250,20 @@ func (ds *Disks) Segments() []int { return slices.Sorted(maps.Keys(ds.Dirs)) }
 // Paths returns the segments' directories, in order.
 func (ds *Disks) Paths() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Values(ds.Dirs)), func(dir string) bool { return dir == "" })
+}
+
+// Places returns every directory under which the node may have kept the catalog, with any options that it has run with.
+func (ds *Disks) Places() []string {
+	places := append(ds.Paths(), ds.node.Dir)
+	for _, duplicates := range ds.Duplicates {
+		places = append(places, duplicates...)
+	}
+	for path := range ds.record.Mounts {
+		if !slices.Contains(ds.hung, path) {
+			places = append(places, ds.node.Under(path))
+		}
+	}
+	return places
 }
 
 // Spare returns how many of the segment directories are sound, and have no segment.

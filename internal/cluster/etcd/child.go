@@ -59,8 +59,9 @@ type child struct {
 	// opened is closed when a founder may open.
 	opened chan struct{}
 	// hasLog is set once its files have been verified, and count.
-	hasLog atomic.Bool
-	guard  *guard
+	hasLog  atomic.Bool
+	guard   *guard
+	copying transfers
 	// These are set once the member has its port.
 	server atomic.Pointer[etcdserver.EtcdServer]
 	port   net.Listener
@@ -97,6 +98,11 @@ func serve(stdin *json.Decoder) (status int, err error) {
 	if c.port, err = net.Listen("tcp", c.Listen); err != nil {
 		return exitInnocent, err
 	}
+	if c.Founder {
+		if err := c.prove(); err != nil {
+			return exitInnocent, err
+		}
+	}
 	c.server.Store(server)
 	callers := watchCallers(server, id.Self(), c.Timeouts.Claim)
 	clients, peers := c.conns.split(c.port)
@@ -105,7 +111,7 @@ func serve(stdin *json.Decoder) (status int, err error) {
 		failed <- Clients(server, quota, append(c.guard.screen(), grpc.InTapHandle(refuseOtherReleases))...).Serve(callers.on(clients))
 	}()
 	// etcd's calls have no timeout, so a connection that it kept from before a cut would hold one up long after.
-	raft := &http.Server{Handler: peerHandler(server, c.guard), IdleTimeout: time.Second, ReadHeaderTimeout: c.conns.handshake}
+	raft := &http.Server{Handler: peerHandler(server, c.guard, &c.copying), IdleTimeout: time.Second, ReadHeaderTimeout: c.conns.handshake}
 	go func() { failed <- raft.Serve(callers.on(peers)) }()
 	go skipBacklogs(server)
 	go defragment(server)
@@ -151,12 +157,13 @@ func (c *child) obey(stdin *json.Decoder) {
 func (c *child) keepReporting() {
 	var last report
 	for said := time.Now(); ; {
-		now, wait := report{HasLog: c.hasLog.Load()}, tick
+		now, wait := report{HasLog: c.hasLog.Load(), Copying: c.copying.within(recovery.Timing(c.Timeouts.Election).Hung())}, tick
 		var changed <-chan struct{}
 		if s := c.server.Load(); s != nil {
 			changed = s.LeaderChanged()
 			self := s.Cluster().Member(s.MemberID())
-			now.HasLeader, now.Learner = s.Leader() != 0, self == nil || self.IsLearner
+			// A founder that can't send its copy is elected, but commits nothing. Its first entries are of term 1.
+			now.HasLeader, now.Learner = s.Leader() != 0 && s.Term() > 1, self == nil || self.IsLearner
 		}
 		if now != last || time.Since(said) > c.Timeouts.Election/2 {
 			last, said = now, time.Now()

@@ -16,7 +16,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/disk"
@@ -53,7 +52,7 @@ func newDraft(dir, database string) (*draft, error) {
 			return nil, err
 		}
 	}
-	d := &draft{dir: dir, db: backend.NewDefaultBackend(zap.NewNop(), path)}
+	d := &draft{dir: dir, db: backend.NewDefaultBackend(serverLog(), path)}
 	schema.CreateMetaBucket(d.db.BatchTx())
 	return d, nil
 }
@@ -92,7 +91,7 @@ func checkTree(tx *bbolt.Tx) error {
 //
 // A founder's log begins with a snapshot, so that each other member gets all of it or nothing. last is where it ends.
 func (d *draft) finish(c recovery.Cluster, self uint64, founder bool) (last uint64, err error) {
-	members, conf := schema.NewMembershipBackend(zap.NewNop(), d.db), &raftpb.ConfState{}
+	members, conf := schema.NewMembershipBackend(serverLog(), d.db), &raftpb.ConfState{}
 	members.MustCreateBackendBuckets()
 	if founder {
 		members.MustSaveClusterVersionToBackend(&version.V3_7)
@@ -114,7 +113,7 @@ func (d *draft) finish(c recovery.Cluster, self uint64, founder bool) (last uint
 	schema.UnsafeSetStorageVersion(tx, &version.V3_7)
 	if founder {
 		schema.UnsafeUpdateConsistentIndexForce(tx, 1, 1)
-		schema.MustUnsafeSaveConfStateToBackend(zap.NewNop(), tx, conf)
+		schema.MustUnsafeSaveConfStateToBackend(serverLog(), tx, conf)
 	}
 	tx.Unlock()
 	if err := errors.Join(d.db.Close(), disk.SyncDir(datadir.ToSnapDir(d.dir))); err != nil {
@@ -131,7 +130,7 @@ func (d *draft) finish(c recovery.Cluster, self uint64, founder bool) (last uint
 			return 0, err
 		}
 	}
-	w, err := wal.Create(zap.NewNop(), datadir.ToWALDir(d.dir), header)
+	w, err := wal.Create(serverLog(), datadir.ToWALDir(d.dir), header)
 	if err != nil {
 		return 0, err
 	}

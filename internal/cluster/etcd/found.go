@@ -34,7 +34,7 @@ func (c *child) join() (*etcdserver.EtcdServer, error) {
 	return s, err
 }
 
-// found starts the first member of an incarnation, and returns once the node has agreed that its files count.
+// found starts the first member of an incarnation, and returns once the node has agreed that its files may count.
 // No other member runs until then, so it talks to nobody.
 func (c *child) found() (*etcdserver.EtcdServer, error) {
 	draft := c.copyLog
@@ -49,6 +49,9 @@ func (c *child) found() (*etcdserver.EtcdServer, error) {
 	if err != nil {
 		return nil, err
 	}
+	if s.KV().Rev() < c.Reached {
+		return nil, errOlder
+	}
 	roster, err := readRoster(s)
 	if err != nil {
 		return nil, err
@@ -56,7 +59,7 @@ func (c *child) found() (*etcdserver.EtcdServer, error) {
 	c.guard = newGuard(s)
 	say(report{Applied: &roster})
 	<-c.opened
-	return s, c.prove()
+	return s, nil
 }
 
 // prove makes the member's files count.

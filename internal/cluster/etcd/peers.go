@@ -1,7 +1,9 @@
 package etcd
 
 import (
+	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -12,18 +14,43 @@ import (
 
 // peerHandler serves Raft's calls. etcd answers 403 to a message for another id, at which the sender stops as if it had
 // been removed. But the sender may only be late to learn that this address has a new member, so it is told to try later.
-func peerHandler(s *etcdserver.EtcdServer, tallies http.Handler) http.Handler {
+func peerHandler(s *etcdserver.EtcdServer, tallies http.Handler, copying *transfers) http.Handler {
 	peers := etcdhttp.NewPeerHandler(s.Logger(), s)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case tallyPath:
 			tallies.ServeHTTP(w, r)
-		case rafthttp.RaftPrefix, rafthttp.RaftSnapshotPrefix:
+		case rafthttp.RaftSnapshotPrefix:
+			r.Body = timedBody{r.Body, copying}
+			defer copying.lastRead.Store(nil)
+			fallthrough
+		case rafthttp.RaftPrefix:
 			peers.ServeHTTP(neverForbids{w}, r)
 		default:
 			peers.ServeHTTP(w, r)
 		}
 	})
+}
+
+// transfers tells whether a copy of the catalog is arriving.
+type transfers struct {
+	lastRead atomic.Pointer[time.Time] // nil between copies
+}
+
+// within reports whether one is, and has made progress in some time.
+func (t *transfers) within(limit time.Duration) bool {
+	last := t.lastRead.Load()
+	return last != nil && time.Since(*last) < limit
+}
+
+type timedBody struct {
+	io.ReadCloser
+	transfers *transfers
+}
+
+func (b timedBody) Read(p []byte) (int, error) {
+	b.transfers.lastRead.Store(new(time.Now()))
+	return b.ReadCloser.Read(p)
 }
 
 type neverForbids struct{ http.ResponseWriter }

@@ -60,7 +60,7 @@ type order struct {
 
 // report is a line on the process's standard output. There is one at each change, and at least one in each election timeout.
 type report struct {
-	HasLeader, Learner, HasLog bool
+	HasLeader, Learner, Copying, HasLog bool
 	// Applied is set once, by a founder.
 	Applied *recovery.Roster
 }
@@ -164,6 +164,9 @@ func (p *Process) note(r report) bool {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if r.Copying {
+		p.mu.state.Copied = time.Now()
+	}
 	was := p.mu.state
 	p.mu.state.Learner, p.mu.state.HasLog = r.Learner, r.HasLog
 	if r.HasLeader {

@@ -51,7 +51,7 @@ func (c *child) restore(dir string) (*draft, error) {
 		return nil, err
 	}
 	defer s.HardStop()
-	if s.KV().Rev() < c.Restore.Revision {
+	if s.KV().Rev() < c.Reached {
 		return nil, errOlder
 	}
 	return c.rebuild(dir, func(yield func(catalog.Entry, error) bool) {
@@ -123,7 +123,7 @@ func (c *child) rebuild(dir string, from iter.Seq2[catalog.Entry, error]) (*draf
 // Restored returns the entries that a restore starts with, given those of a backup or a log.
 func (s Spec) Restored(from iter.Seq2[catalog.Entry, error]) iter.Seq2[catalog.Entry, error] {
 	return func(yield func(catalog.Entry, error) bool) {
-		for e, err := range member.Amend(user.Sift(from, s.Restore.Users, s.Restore.Revision > 0), s.Known, recovery.Replica{ID: s.ID}.Node()) {
+		for e, err := range member.Amend(user.Sift(user.WithAdmin(from, s.Restore.Admins), s.Restore.Users, s.Restore.Revision > 0), s.Known, recovery.Replica{ID: s.ID}.Node()) {
 			if !yield(e, err) {
 				return
 			}

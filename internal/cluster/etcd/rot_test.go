@@ -50,10 +50,10 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// foundAlone runs a catalog of one member, in this process.
-func foundAlone(dir, source string) *etcdserver.EtcdServer {
+// alone describes the founder of a catalog of one member.
+func alone(dir, source string) Spec {
 	check(os.MkdirAll(dir, 0o700))
-	c := &child{Spec: Spec{Source: source, Timeouts: timeouts.For(0)}}
+	c := Spec{Dir: dir, Founder: true, Source: source, Timeouts: timeouts.For(0)}
 	c.Credentials = Credentials{filepath.Join(dir, "cert"), filepath.Join(dir, "key"), filepath.Join(dir, "ca")}
 	authority := must(trust.NewAuthority("nodes"))
 	pair := must(authority.IssueNode(0, 0))
@@ -61,7 +61,12 @@ func foundAlone(dir, source string) *etcdserver.EtcdServer {
 		check(os.WriteFile(path, text, 0o600))
 	}
 	c.ID, c.Cluster = 1<<16, recovery.Cluster{Incarnation: 1, Replicas: []recovery.Replica{{ID: 1 << 16, Addr: "127.0.0.1:1"}}}
-	c.Dir = dir
+	return c
+}
+
+// foundAlone runs such a founder in this process.
+func foundAlone(dir, source string) *etcdserver.EtcdServer {
+	c := &child{Spec: alone(dir, source)}
 	s := must(c.apply(must(c.copyLog(dir))))
 	check(c.prove())
 	return s
@@ -203,5 +208,20 @@ func TestRotIsRefusedOrHarmless(t *testing.T) {
 				t.Errorf("with byte %d changed, it founded a catalog with other records: %.12s, and not %.12s", bits[what]/8, got, want)
 			}
 		})
+	}
+}
+
+// A restore would otherwise prefer its backup to the sound log.
+func TestAFullDiskIsNotTakenForRot(t *testing.T) {
+	if _, err := os.Stat("/dev/full"); err != nil {
+		t.Skip(err)
+	}
+	spec := alone(t.TempDir(), "")
+	check(os.MkdirAll(datadir.ToSnapDir(spec.Dir), 0o700))
+	check(os.Symlink("/dev/full", datadir.ToBackendFileName(spec.Dir)))
+	founder := must(Start(spec, os.Stdin, func() {}))
+	_, err := founder.Applied(t.Context())
+	if state := founder.State(); state.Damaged || !state.Full || !strings.Contains(fmt.Sprint(err), "no room") {
+		t.Errorf("it ended as %+v, with error %v", state, err)
 	}
 }

@@ -2,11 +2,9 @@ package host
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -37,7 +35,7 @@ func (h *Host) noteAdded(ctx context.Context, view *member.View) {
 		if nodes = nodes[min(len(nodes), len(h.cfg.Nodes)):]; slices.EqualFunc(nodes, noted, same) {
 			continue
 		}
-		text, err := json.Marshal(added{addedFormat, nodes})
+		text, err := checkedJSON(added{addedFormat, nodes})
 		if err == nil {
 			err = disk.WriteFile(filepath.Join(h.cfg.Dir, addedFile), text)
 		}
@@ -52,13 +50,10 @@ func (h *Host) noteAdded(ctx context.Context, view *member.View) {
 
 // known returns every node that this one has heard of.
 func (c Config) known() []member.Node {
-	text, err := os.ReadFile(filepath.Join(c.Dir, addedFile))
 	var a added
-	if err == nil {
-		err = json.Unmarshal(text, &a)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := readChecked(filepath.Join(c.Dir, addedFile), &a); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("ignoring an unreadable list of added nodes", "error", err)
+		a = added{}
 	}
 	nodes := slices.Clone(c.Nodes)
 	for _, n := range a.Nodes {

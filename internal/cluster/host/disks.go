@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -26,6 +27,10 @@ const lockFile = "member.lock"
 type disks struct {
 	host  *Host
 	homes []*home
+	// all has the former homes too.
+	all []*home
+	// fixed has floorFile.
+	fixed *home
 	// current is the index of the home in use. It moves on when that fails.
 	current atomic.Int32
 	// lock is held by the node and by its member, so a later node process waits for both to end.
@@ -44,6 +49,10 @@ func newDisks(h *Host) (*disks, error) {
 	d := &disks{host: h, lock: lock}
 	for _, dir := range h.cfg.homes() {
 		d.homes = append(d.homes, &home{dir: dir})
+	}
+	d.all, d.fixed = slices.Clone(d.homes), &home{dir: cmp.Or(h.cfg.Fixed, h.cfg.Dir)}
+	for _, dir := range h.cfg.formerHomes() {
+		d.all = append(d.all, &home{dir: dir})
 	}
 	return d, err
 }
@@ -71,7 +80,7 @@ func (d *disks) home() *home { return d.homes[d.current.Load()] }
 
 // leave moves on from a home, if it is still the one in use.
 func (d *disks) leave(h *home, why error) {
-	i := int32(slices.Index(d.homes, h))
+	i := int32(slices.Index(d.homes, h)) // -1 for a former one
 	if next := (i + 1) % int32(len(d.homes)); next != i && d.current.CompareAndSwap(i, next) {
 		slog.Warn("the catalog member on this node is moving to another directory", "from", h.dir, "to", d.homes[next].dir, "cause", why)
 	}
@@ -84,7 +93,7 @@ func (d *disks) Load() (s recovery.Stored) {
 		s.Log = &recovery.Position{}
 	}
 	var sound []storedLog
-	for _, h := range d.homes {
+	for _, h := range d.all {
 		c, err := within(h, d.limit(), func() (contents, error) { return h.read(d.host.cfg.Members) })
 		if err != nil {
 			slog.Warn("reading the catalog's files", "error", err)
@@ -101,7 +110,7 @@ func (d *disks) Load() (s recovery.Stored) {
 				d.discard(l)
 			case l.err != nil:
 				slog.Warn("ignoring a damaged log of the catalog", "dir", l.dir, "error", l.err)
-			default:
+			case !slices.ContainsFunc(sound, l.same):
 				sound = append(sound, l)
 			}
 		}
@@ -113,6 +122,12 @@ func (d *disks) Load() (s recovery.Stored) {
 			d.discard(l)
 		}
 	}
+	// A disk that was away when the logs were cleared has an old one. That must not stand in for a later one that is away now.
+	floor, _ := within(d.fixed, d.limit(), func() (floor recovery.Position, _ error) { // it is zero if it can't be read
+		readSealed(filepath.Join(d.fixed.dir, floorFile), &floor)
+		return floor, nil
+	})
+	s.Outdated = s.Log != nil && s.Log.Compare(floor) < 0
 	return s
 }
 
@@ -206,11 +221,31 @@ func (m runningMember) Stop() {
 // Prune only logs a failure. What stays is an old log, which a later one outranks.
 func (d *disks) Prune(restored uint64) {
 	keep := d.running
-	for _, h := range d.homes {
+	for _, h := range d.all {
 		if err := h.do(d.limit(), func() error { return h.prune(keep, restored) }); err != nil {
 			slog.Warn("clearing away the catalog's old logs", "error", err)
 		}
 	}
+	if keep == "" {
+		return
+	}
+	if err := d.raiseFloor(keep); err != nil {
+		slog.Warn("noting where the catalog's log ends", "error", err)
+	}
+}
+
+func (d *disks) raiseFloor(running string) error {
+	members := d.host.cfg.Members
+	floor, err := within(d.home(), d.limit(), func() (recovery.Position, error) {
+		incarnation, _ := parseLogName(filepath.Base(running))
+		log, err := members.ReadLog(running)
+		return recovery.Position{Incarnation: incarnation, Term: log.Term, Index: log.Index}, err
+	})
+	if err != nil {
+		return err
+	}
+	text, _ := binary.Append(nil, binary.LittleEndian, floor) // its size is fixed
+	return d.fixed.do(d.limit(), func() error { return d.fixed.write(floorFile, sealed(text)) })
 }
 
 func (d *disks) DropRestore() error { return dropRestore(d.host.cfg.Dir) }

@@ -19,7 +19,9 @@ import (
 const (
 	promiseFile = "promise"
 	probeFile   = "probe"
-	asideDir    = "lost+found"
+	// floorFile is only in Config.Fixed. It has where the node's log ended when it last cleared away the others.
+	floorFile = "floor"
+	asideDir  = "lost+found"
 	// logName takes the incarnation and the member's id.
 	logName = "log-%d-%x"
 	// These are release 0.2.0's.
@@ -100,14 +102,23 @@ type storedLog struct {
 	err error
 }
 
+// same reports whether o is this log in another home, by a copy or a link.
+func (l storedLog) same(o storedLog) bool {
+	return l.end == o.end && filepath.Base(l.dir) == filepath.Base(o.dir)
+}
+
+func parseLogName(name string) (incarnation uint64, ok bool) {
+	_, errNew := fmt.Sscanf(name, logName, &incarnation, new(uint64))
+	_, errOld := fmt.Sscanf(name, oldLogName, &incarnation)
+	return incarnation, errNew == nil || errOld == nil
+}
+
 // logs lists the home's members' directories, giving only the incarnation of each.
 func (h *home) logs() (logs []storedLog, err error) {
 	entries, err := os.ReadDir(h.dir)
 	for _, e := range entries {
-		l := storedLog{home: h, dir: filepath.Join(h.dir, e.Name())}
-		_, errNew := fmt.Sscanf(e.Name(), logName, &l.end.Incarnation, new(uint64))
-		if _, errOld := fmt.Sscanf(e.Name(), oldLogName, &l.end.Incarnation); errNew == nil || errOld == nil {
-			logs = append(logs, l)
+		if incarnation, ok := parseLogName(e.Name()); ok {
+			logs = append(logs, storedLog{home: h, dir: filepath.Join(h.dir, e.Name()), end: recovery.Position{Incarnation: incarnation}})
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) {
@@ -133,6 +144,11 @@ func (h *home) read(members Members) (c contents, err error) {
 	c.witnessed = witness.Mark
 	c.logs, err = h.logs()
 	for i, l := range c.logs {
+		// etcd sets aside room for the log's next file. On a full disk, the next member needs that.
+		spares, _ := fs.Glob(os.DirFS(l.dir), "member/wal/*.tmp") // the pattern is sound
+		for _, spare := range spares {
+			_ = os.Remove(filepath.Join(l.dir, spare)) // it only saves room
+		}
 		log, err := members.ReadLog(l.dir)
 		c.logs[i].end.Term, c.logs[i].end.Index, c.logs[i].err = log.Term, log.Index, err
 	}
@@ -144,14 +160,14 @@ func (h *home) prune(keep string, restored uint64) error {
 	logs, err := h.logs()
 	for _, l := range logs {
 		switch aside := filepath.Join(h.dir, asideDir); {
-		case l.dir == keep:
+		case filepath.Base(l.dir) == filepath.Base(keep): // two homes may be one, by a link
 		case l.end.Incarnation < restored:
 			err = errors.Join(err, disk.MkdirAll(aside, 0o700), os.Rename(l.dir, filepath.Join(aside, filepath.Base(l.dir))))
 		default:
 			err = errors.Join(err, os.RemoveAll(l.dir))
 		}
 	}
-	for _, name := range []string{founderFile, witnessFile, eraFile} {
+	for _, name := range []string{founderFile, witnessFile, eraFile, restoreFile, reachedFile} {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(h.dir, name)))
 	}
 	return err

@@ -39,6 +39,10 @@ type Config struct {
 	// Homes lists the directories in which a member may keep its files, best first. It moves to the next if one fails.
 	// Each is made only if its parent exists. Dir comes last, unless it is listed.
 	Homes []string
+	// Former lists directories in which a member may have kept its files under other options. Their logs are read and cleared away, but none is made there.
+	Former []string
+	// Fixed is a directory that the node has whatever its options. It is Dir if empty.
+	Fixed string
 	// Listen is where a member on this node listens.
 	Listen string
 	// Nodes is the cluster when this node's settings were written, indexed by number.
@@ -64,6 +68,10 @@ func (c Config) homes() []string {
 	return append(slices.Clip(c.Homes), c.Dir)
 }
 
+func (c Config) formerHomes() []string {
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(c.Former))), func(dir string) bool { return slices.Contains(c.homes(), dir) })
+}
+
 // Init marks a directory as that of a new cluster's node. Call it once, when the cluster is made.
 func Init(dir string) error {
 	if err := disk.MkdirAll(dir, 0o700); err != nil {
@@ -80,7 +88,7 @@ type Host struct {
 	disks   *disks
 	node    *recovery.Node
 	view    atomic.Pointer[member.View]
-	joined  uint64
+	joined  uint64 // Roster.Restored, as Join found it
 	refused chan error
 	unsaved chan struct{} // the roster has changed
 	turn    chan struct{} // full while a node that this one relays for is joining
@@ -99,7 +107,7 @@ func Open(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	restore, err := readRestore(cfg.Dir)
+	backup, restore, err := readRestore(cfg.Dir)
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +131,7 @@ func Open(cfg Config) (*Host, error) {
 		return nil, errors.Join(err, h.disks.lock.Close())
 	}
 	h.node = recovery.New(recovery.Config{
-		Self: seatOf(cfg.Nodes[cfg.Node]), Roster: r, Moved: moved, Others: founders(cfg.Nodes).Nodes(), Restore: restore, Timing: h.timing,
+		Self: seatOf(cfg.Nodes[cfg.Node]), Roster: r, Moved: moved, Others: founders(cfg.Nodes).Nodes(), Restore: restore, Backup: backup, Timing: h.timing,
 		Disk: h.disks, Network: network{h}, Raft: h.Raft(), Changed: h.rosterChanged, Log: slog.Default(),
 	})
 	h.rosterChanged(r, h.node.Seats())
@@ -177,16 +185,17 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 		if err := member.Recall(ctx, h.catalog, known); err != nil {
 			return err
 		}
+		confirmed, err := h.node.Confirm(ctx)
+		if err != nil {
+			return err
+		}
+		h.joined = confirmed.Restored
 		roster, err = h.catalog.Follow(ctx, catalog.RosterKey)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if _, err := h.adoptRecord(roster.Get(catalog.RosterKey)); err != nil {
-		return nil, err
-	}
-	h.joined = h.Roster().Restored
 	h.tasks.Go(func() { h.followRoster(h.life, roster) })
 	view, err := member.Join(ctx, h.catalog, h.cfg.Node)
 	if err != nil {
@@ -204,9 +213,6 @@ func (h *Host) Join(ctx context.Context) (*member.View, error) {
 	}
 	return view, nil
 }
-
-// Joined returns the last restore with loss that Join found, as Roster.Restored.
-func (h *Host) Joined() uint64 { return h.joined }
 
 // Close gives up the node's session, and then stops its member.
 func (h *Host) Close() {

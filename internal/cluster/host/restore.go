@@ -1,12 +1,12 @@
 package host
 
 import (
-	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 
@@ -21,7 +21,9 @@ import (
 
 // What a restore leaves in the node's directory.
 const (
-	backupFile  = "backup.gz"
+	backupFile = "backup.gz"
+	// reachedFile has the backup's revision, and restoreFile the leave to lose commits. Both go once the catalog runs.
+	reachedFile = "reached.json"
 	restoreFile = "restore.json"
 )
 
@@ -37,17 +39,15 @@ type RestoreRequest struct {
 	Without []int
 }
 
-// Restore leaves a backup on a stopped node, and with AcceptLoss the leave to use it. That is
-// used only if the catalog cannot recover from its logs. Nothing changes unless the whole request is sound.
+// reached is what reachedFile holds.
+type reached struct {
+	Revision int64 `json:"revision"`
+}
+
+// Restore leaves a backup on a stopped node, and with AcceptLoss the leave to use it. That is used only
+// if the catalog cannot recover from logs as late as the backup. Nothing changes unless the whole request is sound.
 func Restore(cfg Config, cluster string, req RestoreRequest) (info catalog.BackupInfo, err error) {
 	order := recovery.Restore{Users: req.Users, Without: map[int]int{}}
-	known, withdrawn := cfg.known(), cfg.readRoster().Withdrawn
-	for _, node := range req.Without {
-		if node < 0 || node >= len(known) || node == cfg.Node {
-			return info, errs.Invalid.Errorf("--without takes nodes from 0 to %d, other than node %d, on which this runs", len(known)-1, cfg.Node)
-		}
-		order.Without[node] = min(max(known[node].Generation, withdrawn[node])+1, trust.Forever)
-	}
 	if err := disk.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return info, err
 	}
@@ -60,27 +60,45 @@ func Restore(cfg Config, cluster string, req RestoreRequest) (info catalog.Backu
 			return info, err
 		}
 	}
-	if req.Backup != nil {
+	switch {
+	case req.Backup != nil:
 		info, err = keepBackup(cfg, cluster, req, &order)
-	} else if len(req.Users) == 0 {
+	case len(req.Users) == 0:
 		err = errs.Invalid.Errorf("name with --users those whose credentials are still good, or give --users '%s' for all", user.Everyone)
+	default:
+		err = giveUp(cfg, cfg.known(), req.Without, &order)
 	}
 	if err != nil {
 		return info, err
-	}
-	if !req.AcceptLoss {
-		return info, dropRestore(cfg.Dir)
 	}
 	order.Revision = info.Revision
-	text, err := json.Marshal(order)
-	if err != nil {
+	if err := errors.Join(dropRestore(cfg.Dir), writeChecked(cfg.Dir, reachedFile, reached{info.Revision})); err != nil || !req.AcceptLoss {
 		return info, err
 	}
-	return info, disk.WriteFile(filepath.Join(cfg.Dir, restoreFile), text)
+	return info, writeChecked(cfg.Dir, restoreFile, order)
 }
 
-// keepBackup copies the backup into the node's directory, if a restore could use all of it.
-// The order gives up the nodes that have been removed, which an old roster may still list.
+func writeChecked(dir, name string, v any) error {
+	text, err := checkedJSON(v)
+	if err != nil {
+		return err
+	}
+	return disk.WriteFile(filepath.Join(dir, name), text)
+}
+
+// giveUp has an order withdraw the certificates of some nodes.
+func giveUp(cfg Config, nodes []member.Node, without []int, order *recovery.Restore) error {
+	withdrawn := cfg.readRoster().Withdrawn
+	for _, node := range without {
+		if node < 0 || node >= len(nodes) || node == cfg.Node {
+			return errs.Invalid.Errorf("--without takes nodes from 0 to %d, other than node %d, on which this runs", len(nodes)-1, cfg.Node)
+		}
+		order.Without[node] = min(max(nodes[node].Generation, withdrawn[node]), trust.Forever-1) + 1
+	}
+	return nil
+}
+
+// keepBackup copies the backup into the node's directory, if a restore could use all of it. It fills in what the order takes from the backup.
 func keepBackup(cfg Config, cluster string, req RestoreRequest, order *recovery.Restore) (catalog.BackupInfo, error) {
 	file, err := renameio.NewPendingFile(filepath.Join(cfg.Dir, backupFile), renameio.WithStaticPermissions(0o600))
 	if err != nil {
@@ -94,31 +112,41 @@ func keepBackup(cfg Config, cluster string, req RestoreRequest, order *recovery.
 	if info.Cluster != cluster {
 		return info, errs.Invalid.Errorf("the backup is of cluster %s, and this node belongs to cluster %s", info.Cluster, cluster)
 	}
+	var nodes []member.Node
+	order.Admins = map[string][]byte{}
 	for e, err := range member.Amend(user.Sift(entries, req.Users, false), cfg.known(), cfg.Node) {
 		if err != nil {
 			return info, err
 		}
-		if n, ok := member.RemovedIn(e); ok {
-			order.Without[n.ID] = max(order.Without[n.ID], n.Generation+1)
+		if n, ok := member.NodeIn(e); ok {
+			if nodes = append(nodes, n); n.State == member.Removed { // an old roster may still list it
+				order.Without[n.ID] = n.Generation + 1
+			}
+		} else if user.IsAdmin(e) && !slices.Contains(req.Users, user.Everyone) {
+			order.Admins[e.Key] = e.Value
 		}
+	}
+	order.Seats = founders(nodes).Seats
+	if err := giveUp(cfg, nodes, req.Without, order); err != nil {
+		return info, err
 	}
 	return info, errors.Join(file.CloseAtomicallyReplace(), disk.SyncDir(cfg.Dir))
 }
 
-// readRestore returns the leave that Restore left, or nil.
-func readRestore(dir string) (order *recovery.Restore, err error) {
-	text, err := os.ReadFile(filepath.Join(dir, restoreFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err == nil {
-		err = json.Unmarshal(text, &order)
+// readRestore returns what Restore left: the backup's revision or 0, and the leave to lose commits or nil.
+func readRestore(dir string) (backup int64, order *recovery.Restore, _ error) {
+	var left reached
+	for name, v := range map[string]any{reachedFile: &left, restoreFile: &order} {
+		if err := readChecked(filepath.Join(dir, name), v); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return 0, nil, errs.Corrupt.Errorf("%s in %s is unreadable (%w): run `chirpdb catalog restore` again", name, dir, err)
+		}
 	}
-	if err != nil {
-		return nil, errs.Corrupt.Errorf("%s in %s is unreadable (%w): run `chirpdb catalog restore` again", restoreFile, dir, err)
+	if order != nil {
+		return order.Revision, order, nil
 	}
-	return order, nil
+	return left.Revision, nil, nil
 }
 
 func dropRestore(dir string) error {
-	return errors.Join(os.RemoveAll(filepath.Join(dir, restoreFile)), disk.SyncDir(dir))
+	return errors.Join(os.RemoveAll(filepath.Join(dir, restoreFile)), os.RemoveAll(filepath.Join(dir, reachedFile)), disk.SyncDir(dir))
 }

@@ -2,11 +2,9 @@ package host
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -43,13 +41,9 @@ func founders(nodes []member.Node) recovery.Roster {
 // readRoster returns the newest copy that the node has, or a guess from its settings. A lost copy can be had again from others.
 func (c Config) readRoster() recovery.Roster {
 	newest := founders(c.Nodes)
-	for _, dir := range c.homes() {
+	for _, dir := range slices.Concat(c.homes(), c.formerHomes()) {
 		r, err := within(&home{dir: dir}, disk.HangLimit, func() (r recovery.Roster, err error) {
-			text, err := os.ReadFile(filepath.Join(dir, rosterFile))
-			if err != nil {
-				return r, err
-			}
-			return r, json.Unmarshal(text, &r)
+			return r, readChecked(filepath.Join(dir, rosterFile), &r)
 		})
 		known := slices.Contains([]int{recovery.WitnessFormat, recovery.Format}, r.Format) && len(r.Seats) > 0
 		switch {
@@ -65,6 +59,15 @@ func (c Config) readRoster() recovery.Roster {
 
 // Roster returns the newest roster that this node knows.
 func (h *Host) Roster() recovery.Roster { return h.node.Roster() }
+
+// RanThroughRestore reports whether the catalog has been restored with loss since Join. It goes by the catalog's own word, and not by a greeting's.
+func (h *Host) RanThroughRestore(ctx context.Context) bool {
+	if h.Roster().Restored == h.joined {
+		return false
+	}
+	r, err := h.node.Confirm(ctx)
+	return err == nil && r.Restored != h.joined
+}
 
 // rosterChanged passes on a newer roster, or newer addresses.
 func (h *Host) rosterChanged(r recovery.Roster, seats []recovery.Seat) {
@@ -95,7 +98,7 @@ func (h *Host) saveRosters(ctx context.Context) {
 		if r.Format != recovery.Format { // until it is converted, release 0.2.0 can still use its files
 			continue
 		}
-		text, err := json.MarshalIndent(r, "", "  ")
+		text, err := checkedJSON(r)
 		if err == nil {
 			err = disk.WriteFile(filepath.Join(h.cfg.Dir, rosterFile), text)
 		}

@@ -44,9 +44,9 @@ func Amend(backup iter.Seq2[catalog.Entry, error], settings []Node, self int) it
 	}
 }
 
-// RemovedIn returns the node whose record an entry is, if that has been removed.
-func RemovedIn(e catalog.Entry) (n Node, ok bool) {
-	ok = strings.HasPrefix(e.Key, nodePrefix) && json.Unmarshal(e.Value, &n) == nil && n.State == Removed
+// NodeIn returns the node whose record an entry is, if it is one.
+func NodeIn(e catalog.Entry) (n Node, ok bool) {
+	ok = strings.HasPrefix(e.Key, nodePrefix) && json.Unmarshal(e.Value, &n) == nil
 	return n, ok
 }
 

@@ -28,7 +28,7 @@ type Disk interface {
 type Member interface {
 	State() MemberState
 	// Applied waits until a founder has applied its whole log, and returns the roster that results.
-	// In a restore it returns errs.NotFound if the log lacks the backup's revision.
+	// It returns errs.NotFound if the log ends before the founding's Reached.
 	Applied(context.Context) (Roster, error)
 	// Open has a founder make its files count, and then open its port.
 	Open()
@@ -38,12 +38,14 @@ type Member interface {
 
 // MemberState is how a member stands.
 type MemberState struct {
-	// Leaderless is when it started or last knew a leader. It is zero while it knows one.
+	// Leaderless is when it started or last knew a leader. It is zero while it knows one that has made a commit.
 	Leaderless time.Time
 	// Learner is set until Raft lets it stand for election. A learner never forgets a leader, even one that has gone.
 	Learner bool
-	HasLog  bool
-	Ended   bool
+	// Copied is when it was last seen receiving a copy of the catalog.
+	Copied time.Time
+	HasLog bool
+	Ended  bool
 	// Damaged is set if it ended in a way that puts its files in doubt, and Full if it ended for lack of room.
 	Damaged, Full bool
 }
@@ -114,6 +116,8 @@ type Founding struct {
 	ID uint64 `json:"id"`
 	// Roster is the one that the promises are a read quorum of. It becomes the record if there is none, and in a restore.
 	Roster Roster `json:"roster"`
+	// Reached is a revision that the catalog is known to have had. A log that ends before it is not used.
+	Reached int64 `json:"reached,omitempty"`
 	// Restore is set if commits may be lost.
 	Restore *Restore `json:"restore,omitempty"`
 	// FromBackup has a restore use the node's backup instead of its log.
@@ -124,10 +128,14 @@ type Founding struct {
 type Restore struct {
 	// Without gives, for each node that is given up, the first generation of its certificates that stays good.
 	Without map[int]int `json:"without,omitempty"`
-	// Revision is that of the backup, or 0 if there is none. A log that ends before it is not used.
+	// Revision is that of the backup, or 0 if there is none.
 	Revision int64 `json:"revision,omitempty"`
+	// Seats is those that the backup's nodes would have. The nodes may all have lost the roster.
+	Seats []Seat `json:"seats,omitempty"`
 	// Users names the accounts to keep.
 	Users []string `json:"users"`
+	// Admins has the backup's records of the administrators among them, by key, for a log that has none of those.
+	Admins map[string][]byte `json:"admins,omitempty"`
 }
 
 func (r Restore) givesUp(node int) bool { return r.Without[node] > 0 }

@@ -37,7 +37,9 @@ type Config struct {
 	Others []int
 	// Restore is set if a restore has been asked for on this node.
 	Restore *Restore
-	Timing  func() Timing
+	// Backup is the revision of a backup that has been left on this node since the catalog last ran, or 0.
+	Backup int64
+	Timing func() Timing
 
 	Disk    Disk
 	Network Network
@@ -61,6 +63,10 @@ type Node struct {
 		sync.Mutex
 		roster Roster
 		moved  map[int]Addrs
+		// overruled is a roster that the node had, and that the catalog has shown to be false.
+		overruled Roster
+		// backups has each node's Greeting.Backup, until the catalog runs.
+		backups map[int]int64
 		// found is the roster that a failed recovery found in the latest log. It may never have been committed.
 		found        Roster
 		foundAt      time.Time
@@ -84,6 +90,8 @@ type running struct {
 	Member
 	id, incarnation uint64
 	started         time.Time
+	// founded is set, during a turn, once it has opened as a founder.
+	founded bool
 	// These are guarded by Node.mu. A member is settled once it is its node's only replica, and the old files are gone.
 	votes, settled bool
 }
@@ -94,6 +102,7 @@ func New(cfg Config) *Node {
 	n.turn <- struct{}{}
 	n.mu.roster, n.mu.moved = cfg.Roster, map[int]Addrs{cfg.Self.Node: cfg.Self.Addrs}
 	maps.Insert(n.mu.moved, maps.All(cfg.Moved))
+	n.mu.backups = map[int]int64{cfg.Self.Node: cfg.Backup}
 	n.mu.unused = newID(cfg.Self.Node)
 	return n
 }
@@ -157,7 +166,11 @@ func (n *Node) Addr(node int) string {
 	if addrs, ok := n.mu.moved[node]; ok {
 		return addrs.Addr
 	}
-	for _, s := range slices.Concat(n.mu.roster.All(), n.mu.found.All()) {
+	seats := slices.Concat(n.mu.roster.All(), n.mu.found.All())
+	if n.cfg.Restore != nil {
+		seats = append(seats, n.cfg.Restore.Seats...)
+	}
+	for _, s := range seats {
 		if s.Node == node {
 			return s.Addr
 		}
@@ -166,15 +179,32 @@ func (n *Node) Addr(node int) string {
 }
 
 // Adopt takes a committed roster, if it is newer.
-func (n *Node) Adopt(r Roster) { n.learn(n.cfg.Self, r) }
+func (n *Node) Adopt(r Roster) { n.learn(n.cfg.Self, r, Roster.Before) }
 
-// learn takes in what a node says of itself and of the roster.
-func (n *Node) learn(from Seat, r Roster) {
+// Confirm reads the catalog's roster, and takes it. No true copy that the node had before the read can be newer, so it overrules one that claims to be.
+func (n *Node) Confirm(ctx context.Context) (Roster, error) {
+	had := n.Roster()
+	r, err := n.cfg.Raft.Roster(ctx)
+	if err != nil {
+		return r, err
+	}
+	n.learn(n.cfg.Self, r, func(own, r Roster) bool {
+		if r.Before(own) && reflect.DeepEqual(own, had) {
+			n.mu.overruled = own
+			return true
+		}
+		return own.Before(r)
+	})
+	return r, nil
+}
+
+// learn takes in a node's address, and a roster if the one that this node has yields to it. yields is called with mu held.
+func (n *Node) learn(from Seat, r Roster, yields func(own, r Roster) bool) {
 	n.adopting.Lock()
 	defer n.adopting.Unlock()
 	before, newer := n.Seats(), false
 	n.locked(func() {
-		if newer = n.mu.roster.Before(r); newer {
+		if newer = yields(n.mu.roster, r); newer {
 			for _, s := range r.All() {
 				if !slices.Contains(n.mu.roster.All(), s) {
 					delete(n.mu.moved, s.Node)
@@ -267,7 +297,12 @@ func (n *Node) stop() {
 	if m := n.mu.member; m != nil {
 		m.Stop()
 		n.load()
-		n.locked(func() { n.mu.member = nil })
+		n.locked(func() {
+			// If nobody could copy its log, that is still the latest, and would found the next incarnation too.
+			if n.mu.member = nil; m.founded && !m.settled {
+				n.mu.failedAt = time.Now()
+			}
+		})
 	}
 }
 

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 // Position is where a log ends. The zero Position is that of a new cluster's empty log.
@@ -27,6 +29,8 @@ type Stored struct {
 	Promise uint64 `json:"promise"`
 	// Log is the end of its latest log, or nil if it has none.
 	Log *Position `json:"log,omitempty"`
+	// Outdated is set if the node knows that it has had a later log. This one then counts for no quorum.
+	Outdated bool `json:"outdated,omitempty"`
 	// Witnessed is the last commit that it was told of under release 0.2.0.
 	Witnessed Position `json:"witnessed,omitzero"`
 }
@@ -85,6 +89,24 @@ func (a answers) latest(r Roster) (node int, ok bool) {
 	}), true
 }
 
+// reached returns the latest revision that any node knows the catalog to have had.
+func (a answers) reached() (revision int64) {
+	for _, s := range a {
+		revision = max(revision, s.Reached)
+	}
+	return revision
+}
+
+// now returns the time by the nodes' clocks, of which one may be wrong. Of two it takes the later.
+func (a answers) now() time.Time {
+	var clocks []time.Time
+	for _, s := range a {
+		clocks = append(clocks, s.Clock)
+	}
+	slices.SortFunc(clocks, time.Time.Compare)
+	return clocks[len(clocks)/2]
+}
+
 // founder returns the node whose log a recovery copies. One that is unfit is passed over if
 // another has the same log, or if the others would suffice had it not answered.
 func (a answers) founder(r Roster) int {
@@ -116,7 +138,7 @@ func (a answers) suffice(r Roster) error {
 			return errs.Unavailable.Errorf("the catalog needs %d of nodes %v to recover, and nodes %v do not answer: start them, even with empty disks. %s",
 				readQuorum(len(seats)), nodesOf(seats), missing, acceptLoss)
 		}
-		if logs, missing := a.split(seats, func(s Status) bool { return s.Log != nil }); len(logs) < logQuorum(len(seats)) {
+		if logs, missing := a.split(seats, func(s Status) bool { return s.Log != nil && !s.Outdated }); len(logs) < logQuorum(len(seats)) {
 			return errs.Unavailable.Errorf("the catalog needs the logs of %d of nodes %v to recover, and those of nodes %v are missing: bring back their disks. %s",
 				logQuorum(len(seats)), nodesOf(seats), missing, acceptLoss)
 		}
@@ -138,10 +160,15 @@ func (a answers) sufficeToConvert(r Roster) error {
 	return errs.Unavailable.Errorf("the catalog of release 0.2.0 cannot be converted yet, because %s. %s", problem, acceptLoss)
 }
 
-// sufficeToRestore returns nil once every node that a restore does not give up has answered.
+// sufficeToRestore returns nil once every node that may have a seat has answered, but for those that a restore gives up.
 func (a answers) sufficeToRestore(r Roster, restore Restore) error {
-	_, missing := a.split(r.All(), anyStatus)
-	if missing = slices.DeleteFunc(missing, restore.givesUp); len(missing) > 0 {
+	gone := func(s Seat) bool { return restore.givesUp(s.Node) || r.Withdrawn[s.Node] == trust.Forever }
+	seats := slices.DeleteFunc(slices.Clone(r.All()), gone)
+	// A roster that is only a guess, or is from before the cluster grew, may leave out the nodes whose logs would do for a recovery.
+	if likely := slices.DeleteFunc(slices.Clone(restore.Seats), gone); r.Version == 0 || len(seats) < len(likely) {
+		seats = append(seats, slices.DeleteFunc(likely, func(s Seat) bool { return r.Holds(s.Node) })...)
+	}
+	if _, missing := a.split(seats, anyStatus); missing != nil {
 		return errs.Unavailable.Errorf("the restore waits for nodes %v: start them, even with empty disks, or give them up with --without", missing)
 	}
 	return nil

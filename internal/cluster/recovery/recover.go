@@ -12,13 +12,14 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 // recoverIfDue is given a poll that found no leader for this node to follow.
 func (l *loop) recoverIfDue(ctx context.Context, got answers) error {
 	r, t, self := l.guess(), l.cfg.Timing(), l.cfg.Self.Node
 	var restore *Restore
-	err, stuck := got.suffice(r), got.stuck(r, got[self].Promise, t)
+	err, stuck := l.suffice(got, r), got.stuck(r, got[self].Promise, t)
 	if err != nil && l.restore != nil {
 		restore, err = l.restore, got.sufficeToRestore(r, *l.restore)
 		stuck = !got.any(func(s Status) bool { return s.Votes && s.Leaderless < t.leaderless() })
@@ -47,6 +48,19 @@ func (l *loop) recoverIfDue(ctx context.Context, got answers) error {
 	}
 	l.backOff() // even after a success, since its members may all fail
 	return err
+}
+
+// suffice is answers.suffice, unless a backup has shown the latest log to be old. Many disks have then been put back.
+func (l *loop) suffice(a answers, r Roster) error {
+	if err := a.suffice(r); err != nil || !l.provedOlder(a, r) {
+		return err
+	}
+	return errs.Unavailable.Errorf("the catalog's logs are older than the backup that `chirpdb catalog restore` was given: bring back the members' later disks, or repeat it with --accept-loss")
+}
+
+func (l *loop) provedOlder(a answers, r Roster) bool {
+	latest, ok := a.latest(r)
+	return ok && l.olderThan > 0 && l.olderThan <= a.reached() && *a[latest].Log == l.older
 }
 
 // overtaken waits a turn, and reports whether another node has begun a recovery since a poll. A poll that
@@ -84,8 +98,8 @@ func (l *loop) recover(ctx context.Context, r Roster, up answers, restore *Resto
 		incarnation = max(incarnation, s.Promise+1)
 	}
 	if restore != nil {
-		// It must exceed even the incarnations and revisions that every disk has forgotten: hence the clock.
-		incarnation = max(incarnation, uint64(time.Now().UnixMicro()), uint64(restore.Revision)+1)
+		// It must exceed even the incarnations and revisions that every disk has forgotten: hence the clocks.
+		incarnation = max(incarnation, uint64(max(up.now().UnixMicro(), 0)), uint64(restore.Revision)+1)
 		maps.DeleteFunc(up, func(node int, _ Status) bool { return restore.givesUp(node) })
 	}
 	asking, cancel := context.WithTimeout(ctx, l.cfg.Timing().Hung())
@@ -93,8 +107,8 @@ func (l *loop) recover(ctx context.Context, r Roster, up answers, restore *Resto
 	promises := gather(slices.Collect(maps.Keys(up)), func(Status) bool { return false }, func(node int) (Status, error) {
 		return l.cfg.Network.Promise(asking, node, incarnation)
 	})
-	f := Founding{Cluster: Cluster{Incarnation: incarnation}, Roster: r}
-	switch err := promises.suffice(r); {
+	f := Founding{Cluster: Cluster{Incarnation: incarnation}, Roster: r, Reached: promises.reached()}
+	switch err := l.suffice(promises, r); {
 	case err == nil:
 		return l.found(ctx, f, promises.founder(r), promises)
 	case restore == nil:
@@ -104,20 +118,19 @@ func (l *loop) recover(ctx context.Context, r Roster, up answers, restore *Resto
 		return err
 	}
 	f.Restore, f.Roster = restore, Roster{Format: Format, Restored: incarnation, Withdrawn: r.Withdrawn.With(restore.Without)}
+	for node := range restore.Without { // it may have been replaced since the backup
+		f.Roster.Withdrawn.Note(node, min(r.Withdrawn[node], trust.Forever-1)+1, false)
+	}
 	for _, node := range slices.Sorted(maps.Keys(promises))[:min(len(promises), MaxSeats)] {
 		f.Roster.Seats = append(f.Roster.Seats, promises[node].From)
 	}
-	if founder, hasLog := promises.latest(r); hasLog && promises[founder].hasEntries() && *promises[founder].Log != l.older {
-		err := l.found(ctx, f, founder, promises)
-		if errors.Is(err, errs.NotFound) {
-			l.older = *promises[founder].Log
-		}
-		return err
+	if founder, hasLog := promises.latest(r); hasLog && promises[founder].hasEntries() && !l.provedOlder(promises, r) {
+		return l.found(ctx, f, founder, promises)
 	}
 	if restore.Revision == 0 {
 		return errs.Unavailable.Errorf("no log of the catalog survives: give `chirpdb catalog restore` a backup")
 	}
-	f.FromBackup = true
+	f.FromBackup, f.Reached = true, 0
 	return l.found(ctx, f, l.cfg.Self.Node, promises)
 }
 
@@ -138,6 +151,9 @@ func (l *loop) found(ctx context.Context, f Founding, founder int, promises answ
 	}
 	f.ID = promises[founder].ID
 	result, err := l.callFounder(ctx, founder, f)
+	if latest, ok := promises.latest(f.Roster); ok && errors.Is(err, errs.NotFound) {
+		l.older, l.olderThan = *promises[latest].Log, f.Reached
+	}
 	if err != nil {
 		l.cfg.Log.Warn("the chosen node could not found the catalog", "incarnation", f.Incarnation, "founder", founder, "error", err)
 		return fmt.Errorf("node %d could not found the catalog: %w", founder, err)

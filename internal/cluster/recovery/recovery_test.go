@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/trust"
 )
 
 var thorough = flag.Bool("thorough", false, "try every fault in every story on five and six nodes too, and ten times the seeds")
@@ -334,5 +337,73 @@ func TestAnUnfitNodeFoundsIfOnlyItMayHaveACommit(t *testing.T) {
 	got[3] = at(7)
 	if founder := got.founder(r); founder != 1 {
 		t.Errorf("node %d founds, though three others suffice", founder)
+	}
+}
+
+// Each incarnation that it founds makes its log the latest, though nobody can copy that.
+func TestAFounderThatNobodyCanReachIsPassedOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _ := whole(t, 4)
+		w.do(func() {
+			w.machines[0].walled = true
+			w.crash(upTo(4)...)
+			w.start(upTo(4)...)
+		})
+		w.run(time.Minute, seats(upTo(4)...))
+		w.do(func() {
+			if w.serving() == nil {
+				t.Errorf("three sound nodes of four do not serve, after %d incarnations", len(w.clusters))
+			}
+		})
+	})
+}
+
+func TestAFalseRosterIsOverruledByTheCatalog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _ := whole(t, 3)
+		w.do(func() {
+			w.crash(1)
+			w.machines[1].roster.Version += 4
+			w.start(1, 3)
+		})
+		w.await(seats(0, 1, 2, 3))
+		w.do(func() {
+			for node, m := range w.machines {
+				if want := w.serving().log.roster; !reflect.DeepEqual(m.roster, want) {
+					t.Errorf("node %d has roster %+v, and the catalog %+v", node, m.roster, want)
+				}
+			}
+		})
+	})
+}
+
+func TestARestoreWaitsForTheNodesThatTheBackupWouldSeat(t *testing.T) {
+	got, restore := answers{0: {}, 1: {}, 2: {}}, Restore{Seats: seats(0, 1, 2, 3, 4, 5), Without: map[int]int{5: 1}}
+	for _, r := range []Roster{{Seats: seats(0, 1, 2)}, {Seats: seats(0, 1, 2), Version: 1}} {
+		r.Withdrawn = trust.Withdrawn{4: trust.Forever}
+		if err := got.sufficeToRestore(r, restore); !strings.Contains(fmt.Sprint(err), "waits for nodes [3]") {
+			t.Errorf("with roster %+v: %v", r, err)
+		}
+	}
+}
+
+func TestARestoreIsNotDatedByOneWrongClock(t *testing.T) {
+	for _, wrong := range []time.Duration{-1e6 * time.Hour, 1e6 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			w, _ := whole(t, 3)
+			began := time.Now().Add(time.Hour)
+			w.do(func() {
+				w.crash(0, 1, 2)
+				clear(w.machines[1].kept)
+				clear(w.machines[2].kept)
+				w.machines[0].restore = &Restore{}
+				w.machines[0].skew, w.machines[1].skew, w.machines[2].skew = wrong, time.Hour, time.Hour
+				w.start(0, 1, 2)
+			})
+			w.await(seats(0, 1, 2))
+			if at := time.UnixMicro(int64(w.machines[0].process.node.Roster().Restored)); at.Sub(began).Abs() > time.Minute {
+				t.Errorf("a restore at %v is dated %v", began, at)
+			}
+		})
 	}
 }

@@ -19,11 +19,10 @@ func (l *loop) rejoin(ctx context.Context) (busy bool, err error) {
 	if err != nil {
 		return true, err
 	}
-	r, err := raft.Roster(call)
+	r, err := l.Confirm(call)
 	if err != nil {
 		return true, err
 	}
-	l.Adopt(r)
 	if err := l.dropRestore(ctx); err != nil {
 		return true, err
 	}
@@ -117,12 +116,12 @@ func (l *loop) prune(ctx context.Context, m *running, r Roster) error {
 
 // dropRestore is called when the catalog has answered, so that leave to lose commits does not outlive its occasion.
 func (l *loop) dropRestore(ctx context.Context) error {
-	if l.restore == nil {
-		return nil
+	if l.restoring {
+		if err := l.inTurn(ctx, l.cfg.Disk.DropRestore); err != nil {
+			return err
+		}
 	}
-	err := l.inTurn(ctx, l.cfg.Disk.DropRestore)
-	if err == nil {
-		l.restore = nil
-	}
-	return err
+	l.restoring, l.restore = false, nil
+	l.locked(func() { l.mu.backups = map[int]int64{l.cfg.Self.Node: 0} })
+	return nil
 }

@@ -10,9 +10,12 @@ import (
 // loop is the state that only Run uses.
 type loop struct {
 	*Node
-	restore *Restore
-	// older is the end of a log that proved older than the backup.
-	older Position
+	// restoring is set if the node has been left a backup or a restore.
+	restoring bool
+	restore   *Restore
+	// older is the end of a log that proved to lack the revision olderThan, which a backup has.
+	older     Position
+	olderThan int64
 	// due is since when every poll has called for a recovery.
 	due time.Time
 	// Nothing is started before resume. rest doubles with each failure.
@@ -32,7 +35,7 @@ func (n *Node) Run(ctx context.Context) {
 	n.load()
 	n.locked(func() { n.mu.ready = true })
 	<-n.turn
-	for l := (&loop{Node: n, restore: n.cfg.Restore}); ctx.Err() == nil; {
+	for l := (&loop{Node: n, restoring: n.cfg.Restore != nil || n.cfg.Backup > 0, restore: n.cfg.Restore}); ctx.Err() == nil; {
 		t := n.cfg.Timing()
 		busy, err := l.step(ctx)
 		l.report(ctx, err)
@@ -89,7 +92,7 @@ func (l *loop) step(ctx context.Context) (busy bool, err error) {
 		return false, err
 	}
 	// A node off the roster has nothing to do, once it has cleared away its logs.
-	if m == nil && l.restore == nil && !own.hasEntries() && !l.guess().Holds(l.cfg.Self.Node) {
+	if m == nil && !l.restoring && !own.hasEntries() && !l.guess().Holds(l.cfg.Self.Node) {
 		return false, nil
 	}
 	if own.HasLeader && l.Settled() && r.Version == l.version && time.Since(l.checked) < l.cfg.Timing().memory() {
@@ -123,7 +126,7 @@ func (l *loop) poll(ctx context.Context, enough func(Status) bool) answers {
 	r := l.guess()
 	nodes := slices.Concat(r.Nodes(), l.Roster().Nodes(), []int{l.cfg.Self.Node})
 	if l.restore != nil {
-		nodes = append(nodes, l.cfg.Others...)
+		nodes = slices.Concat(nodes, l.cfg.Others, nodesOf(l.restore.Seats))
 	}
 	slices.Sort(nodes)
 	return gather(slices.Compact(nodes), enough, func(node int) (Status, error) { return l.Call(ctx, node) })

@@ -3,6 +3,9 @@ package recovery
 import (
 	"context"
 	"errors"
+	"maps"
+	"reflect"
+	"slices"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
@@ -12,6 +15,8 @@ import (
 type Greeting struct {
 	From   Seat   `json:"from"`
 	Roster Roster `json:"roster"`
+	// Backup is the revision of a backup that has been left on the node since the catalog last ran, or 0.
+	Backup int64 `json:"backup,omitempty"`
 }
 
 // Status is a node's answer to a greeting, or its promise. Stored.Log is exact only in a promise.
@@ -20,6 +25,9 @@ type Status struct {
 	Stored
 	// ID is set in a promise. The node keeps it only in memory, so no later process can use it.
 	ID uint64 `json:"id,omitempty"`
+	// Reached is the latest Backup that the node has heard of.
+	Reached int64     `json:"reached,omitempty"`
+	Clock   time.Time `json:"clock,omitzero"`
 	// Coordinating is set while the node leads a recovery.
 	Coordinating bool `json:"coordinating,omitempty"`
 	// Unfit is set if it has lately failed to found an incarnation.
@@ -39,7 +47,8 @@ func (n *Node) status() (Status, error) {
 	if !n.mu.ready {
 		return Status{}, n.notReady()
 	}
-	s := Status{Greeting: Greeting{n.cfg.Self, n.mu.roster}, Stored: n.mu.stored, Coordinating: n.mu.coordinating}
+	s := Status{Greeting: Greeting{n.cfg.Self, n.mu.roster, n.mu.backups[n.cfg.Self.Node]}, Stored: n.mu.stored, Coordinating: n.mu.coordinating, Clock: time.Now()}
+	s.Reached = slices.Max(slices.Collect(maps.Values(n.mu.backups)))
 	s.Unfit = time.Since(n.mu.failedAt) < n.cfg.Timing().memory()
 	// Once the catalog has run, a node that seems new may only have been set up again.
 	if !s.hasEntries() && n.mu.roster.Version > 0 || time.Since(n.mu.damagedAt) < n.cfg.Timing().memory() {
@@ -48,7 +57,7 @@ func (n *Node) status() (Status, error) {
 	if m := n.mu.member; m != nil {
 		state := m.State()
 		if state.HasLog {
-			s.Log = &Position{Incarnation: m.incarnation}
+			s.Log, s.Outdated = &Position{Incarnation: m.incarnation}, false
 		}
 		if state.Learner {
 			state.Leaderless = m.started // the voters speak for their leader
@@ -56,7 +65,7 @@ func (n *Node) status() (Status, error) {
 		if !state.Ended {
 			s.Incarnation, s.Votes, s.HasLeader = m.incarnation, m.votes, state.Leaderless.IsZero()
 			if !s.HasLeader {
-				s.Leaderless = time.Since(state.Leaderless)
+				s.Leaderless = min(time.Since(state.Leaderless), time.Since(state.Copied))
 			}
 		}
 	}
@@ -65,17 +74,32 @@ func (n *Node) status() (Status, error) {
 
 // Greet answers a greeting, without touching the member's disk.
 func (n *Node) Greet(_ context.Context, in Greeting) (Status, error) {
-	n.learn(in.From, in.Roster)
+	n.hear(in)
 	return n.status()
 }
 
 // Call greets another node.
 func (n *Node) Call(ctx context.Context, node int) (Status, error) {
-	s, err := n.cfg.Network.Greet(ctx, node, Greeting{n.cfg.Self, n.Roster()})
+	var own Greeting
+	n.locked(func() { own = Greeting{n.cfg.Self, n.mu.roster, n.mu.backups[n.cfg.Self.Node]} })
+	s, err := n.cfg.Network.Greet(ctx, node, own)
 	if err == nil {
-		n.learn(s.From, s.Roster)
+		n.hear(s.Greeting)
 	}
 	return s, err
+}
+
+// hear takes in what a node says, but for a roster that the catalog has overruled.
+func (n *Node) hear(g Greeting) {
+	n.locked(func() {
+		if g.From.Node != n.cfg.Self.Node {
+			n.mu.backups[g.From.Node] = g.Backup
+		}
+		if reflect.DeepEqual(g.Roster, n.mu.overruled) {
+			g.Roster = Roster{}
+		}
+	})
+	n.learn(g.From, g.Roster, Roster.Before)
 }
 
 // Promise stops the member for good, and returns the end of the node's log. Each incarnation is promised at most once.
@@ -115,6 +139,7 @@ func (n *Node) Found(ctx context.Context, f Founding) (Roster, error) {
 				return errs.Conflict.Errorf("node %d has promised a later incarnation", n.cfg.Self.Node)
 			}
 			m.Open()
+			m.founded = true
 			return nil
 		})
 		if err == nil {
@@ -126,7 +151,7 @@ func (n *Node) Found(ctx context.Context, f Founding) (Roster, error) {
 		if damaged {
 			n.mu.damagedAt = time.Now()
 		}
-		if err != nil && n.mu.member == m {
+		if err != nil && !errors.Is(err, errs.NotFound) && n.mu.member == m {
 			n.mu.failedAt = time.Now()
 		}
 	})

@@ -80,6 +80,10 @@ type machine struct {
 	failing bool
 	// stalling has every founder wait for ever.
 	stalling bool
+	// walled has its members reach no other, though its node does.
+	walled bool
+	// skew is added to the time that it tells others, and itself.
+	skew time.Duration
 }
 
 // process is one run of a node. Once it has crashed, nothing that it does has any effect.
@@ -192,7 +196,7 @@ func (w *world) quorum(c *simCluster) (members []*simMember, majority int) {
 			voters++
 		}
 		m := w.machines[r.Node()]
-		if m.process == nil || m.cut || m.process.member == nil || m.process.member.id != r.ID || m.process.member.draft != nil || r.Addr == "" {
+		if m.process == nil || m.cut || m.walled || m.process.member == nil || m.process.member.id != r.ID || m.process.member.draft != nil || r.Addr == "" {
 			continue
 		}
 		if r.Learner {
@@ -425,7 +429,9 @@ func (n simNetwork) Greet(ctx context.Context, node int, in Greeting) (Status, e
 		return Status{}, errDown
 	}
 	defer time.Sleep(latency) // not a step, since it changes no disk
-	return to.node.Greet(ctx, in)
+	s, err := to.node.Greet(ctx, in)
+	n.do(func() { s.Clock = s.Clock.Add(n.machines[node].skew) })
+	return s, err
 }
 
 func (n simNetwork) Promise(ctx context.Context, node int, incarnation uint64) (Status, error) {

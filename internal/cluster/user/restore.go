@@ -3,6 +3,7 @@ package user
 import (
 	"encoding/json"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -41,6 +42,30 @@ func Sift(backup iter.Seq2[catalog.Entry, error], keep []string, checked bool) i
 		if !admin || unknown && !checked {
 			yield(catalog.Entry{}, errs.Invalid.Errorf("the backup's users are %s: name with --users those whose credentials have not been "+
 				"withdrawn since, an administrator among them, or give --users '%s' for all", strings.Join(names, ","), Everyone))
+		}
+	}
+}
+
+// IsAdmin reports whether an entry is an administrator's account.
+func IsAdmin(e catalog.Entry) bool {
+	var a api.Account
+	return strings.HasPrefix(e.Key, prefix) && json.Unmarshal(e.Value, &a) == nil && a.Admin
+}
+
+// WithAdmin adds some administrators' records from a backup to those of a later log, if that has none of them.
+// Only the backup's can be named to Sift, and somebody must be left to run the cluster.
+func WithAdmin(log iter.Seq2[catalog.Entry, error], admins map[string][]byte) iter.Seq2[catalog.Entry, error] {
+	return func(yield func(catalog.Entry, error) bool) {
+		found := false
+		for e, err := range log {
+			if found = found || admins[e.Key] != nil && IsAdmin(e); !yield(e, err) {
+				return
+			}
+		}
+		for _, key := range slices.Sorted(maps.Keys(admins)) {
+			if found || !yield(catalog.Entry{Key: key, Value: admins[key]}, nil) {
+				return
+			}
 		}
 	}
 }

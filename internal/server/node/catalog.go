@@ -25,6 +25,10 @@ func (c Config) hostConfig() host.Config {
 			config.Homes = append(config.Homes, filepath.Join(segment, "catalog"))
 		}
 	}
+	config.Fixed = c.CatalogDir("")
+	for _, place := range c.disks.Places() {
+		config.Former = append(config.Former, filepath.Join(place, "catalog"))
+	}
 	config.CertFile, config.KeyFile, config.CAFile = c.TLSFiles()
 	for _, n := range c.Nodes {
 		state := member.Active
@@ -60,8 +64,8 @@ func (s *services) backUpCatalog(c *call) (any, error) {
 // leaveIfRestored ends a node that ran through a restore. What it remembers of
 // versions and jobs may be of a history that no longer happened.
 func (s *services) leaveIfRestored(ctx context.Context) error {
-	for joined := s.host.Joined(); sleep.For(ctx, time.Second/4); {
-		if s.host.Roster().Restored != joined {
+	for sleep.For(ctx, time.Second/4) {
+		if s.host.RanThroughRestore(ctx) {
 			return errs.Conflict.Errorf("the catalog was restored from a backup while node %d was running: start the node again", s.ID)
 		}
 	}

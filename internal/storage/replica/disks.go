@@ -30,7 +30,7 @@ func (s *Store) openSegments(c Config) {
 		}
 		pools[pool] = append(pools[pool], id)
 	}
-	s.sharing = map[int]int64{}
+	s.pools, s.sharing = pools, map[int]int64{}
 	for _, ids := range pools {
 		for _, id := range ids {
 			s.sharing[id] = int64(len(ids))
@@ -70,14 +70,37 @@ func (s *Store) hostsCatalog(id int) bool {
 	return s.catalogHome != nil && filepath.Dir(s.catalogHome()) == filepath.Clean(s.dirs[id]) && s.dirs[id] != ""
 }
 
+// keepRoomForCatalog has every segment on the catalog's disk leave it room, wherever on that disk its directory is.
+func (s *Store) keepRoomForCatalog() {
+	if s.catalogHome == nil {
+		return
+	}
+	if home := s.catalogHome(); home != s.catalogDisk.home {
+		// Its parent always exists. If that fails, so does the member, and it moves on.
+		s.catalogDisk.home, s.catalogDisk.pool = home, ""
+		if pool, err := disk.Pool(filepath.Dir(home)); home != "" && err == nil {
+			s.catalogDisk.pool = pool
+		}
+	}
+	for pool, ids := range s.pools {
+		var all int64
+		for _, id := range ids {
+			all += s.segments[id].Status().Bytes
+		}
+		for _, id := range ids {
+			s.segments[id].HostCatalog(pool == s.catalogDisk.pool || s.hostsCatalog(id), all-s.segments[id].Status().Bytes)
+		}
+	}
+}
+
 // WatchDisks probes this node's disks, and tells the cluster its rack and which disks have failed, and how full they are.
 // Between the two it calls probed, unless that is nil, with whether a failed disk has returned. If that fails, the cluster is told nothing.
 // Call it at each tick, one call at a time.
 func (s *Store) WatchDisks(ctx context.Context, probed func(returned bool) error) error {
 	var probes sync.WaitGroup
 	var back atomic.Bool
+	s.keepRoomForCatalog()
 	for id, seg := range s.segments {
-		seg.HostCatalog(s.hostsCatalog(id))
 		seg.Promise(s.Roster().Promised * s.sharing[id])
 		probes.Go(func() { back.CompareAndSwap(false, seg.Probe()) })
 	}

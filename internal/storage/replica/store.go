@@ -84,8 +84,10 @@ type Store struct {
 	dirs        map[int]string
 	rack        string
 	catalogHome func() string
+	catalogDisk struct{ home, pool string } // as WatchDisks last saw it
 	spared      func() []int
-	sharing     map[int]int64 // by segment: how many of them draw on its free space
+	pools       map[string][]int // the segments that draw on each disk's free space
+	sharing     map[int]int64    // by segment: how many of them draw on its free space
 
 	notices    atomic.Pointer[catalog.Follower] // nil until WatchDisks has reached the catalog
 	lastRoster atomic.Pointer[Roster]

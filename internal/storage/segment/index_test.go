@@ -189,7 +189,7 @@ func TestLastRoomGoesToIngestAndThenToTheCatalog(t *testing.T) {
 		job, ingests bool
 	}{{2 * reserve, true, true, true}, {reserve * 1.125, false, true, true}, {reserve * 1.125, true, false, true}, {reserve * 1.03125, false, false, true}, {reserve * 1.03125, true, false, false}} {
 		disk.free.Store(c.free)
-		s.HostCatalog(c.catalog)
+		s.HostCatalog(c.catalog, 0)
 		for class, want := range map[segment.Class]bool{segment.Job: c.job, segment.Interactive: c.ingests, segment.Background: c.ingests} {
 			err := s.Write(t.Context(), class, segment.Name{Owner: uint64(class), Serial: uint64(serial)}, 1, bytes.NewReader([]byte{1}))
 			if status := s.Status(); want && err != nil || !want && !errors.Is(err, errs.Overloaded) || status.Full == c.ingests || status.Reserved == c.job {

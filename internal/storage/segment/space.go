@@ -28,15 +28,17 @@ type space struct {
 	full, reserved bool
 	// refused says that the disk has refused a write for lack of room, whatever it claims to have, as under a quota.
 	refused  bool
-	catalog  bool  // see HostCatalog
+	catalog  bool // see HostCatalog
+	beside   int64
 	promised int64 // see Promise
 }
 
 // HostCatalog says whether the catalog's member keeps its files on this disk, and so needs room to be left for it.
-func (s *Segment) HostCatalog(hosts bool) {
+// That is a share of the whole disk's capacity, so beside is the bytes of the other segments on it.
+func (s *Segment) HostCatalog(hosts bool, beside int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.space.catalog = hosts
+	s.space.catalog, s.space.beside = hosts, beside
 }
 
 // Promise keeps more room from results, for ingests under way. At most half of the capacity is kept, so that no ingest can stop all jobs on empty disks.
@@ -60,7 +62,7 @@ func (s *Segment) roomFor(c Class, size int64) error {
 	capacity, reserve := min(free+s.totals.all.Bytes, total), min(total/reserveShare, maxReserve)
 	room := free - reserve
 	if s.space.catalog {
-		room -= min(capacity/catalogShare, maxCatalogReserve)
+		room -= min(min(capacity+s.space.beside, total)/catalogShare, maxCatalogReserve)
 	}
 	s.space.free, s.space.full, s.space.reserved = free, room <= 0, room <= capacity/ingestShare+min(s.space.promised, capacity/2)
 	if c != Essential && (s.space.full || size > room+reserve/2) {

@@ -1,0 +1,105 @@
+package host_test
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/host"
+)
+
+// stopAll stops a cluster of three, and returns a function that starts it again.
+func (c *cluster) stopAll() (startAll func()) {
+	c.kill(0, 1)
+	c.leave()
+	return func() {
+		c.start(0, 1)
+		serving, closePort := context.WithCancel(c.t.Context())
+		c.Host, c.closePort = open(serving, c.config(2)), closePort
+		c.t.Cleanup(c.Close)
+	}
+}
+
+// image returns a function that puts one directory of each node's back as it is now.
+func (c *cluster) image(dir string) (putBack func()) {
+	for node := range c.nodes {
+		check(exec.Command("cp", "-R", "--sparse=always", filepath.Join(c.path("disks", node), dir), c.path("image", node)).Run())
+	}
+	return func() {
+		for node := range c.nodes {
+			check(os.RemoveAll(filepath.Join(c.path("disks", node), dir)))
+			check(os.Rename(c.path("image", node), filepath.Join(c.path("disks", node), dir)))
+		}
+	}
+}
+
+func TestLogsThatTheNodesKnowToBeOldAreNotRecoveredFrom(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.write(5)
+	start := c.stopAll()
+	putBack := c.image("segment-0")
+	floor := func(node int) string { return filepath.Join(c.catalogDir(node), "floor") }
+	for node := range c.nodes {
+		check(os.RemoveAll(floor(node)))
+	}
+	start()
+	for node := range c.nodes {
+		c.await("the node to note its new log", func() bool { _, err := os.Stat(floor(node)); return err == nil })
+	}
+	start = c.stopAll()
+	putBack()
+	start()
+	c.refuses("those of nodes [0 1 2] are missing")
+}
+
+func TestLogsOlderThanTheBackupAreNotRecoveredFrom(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	start := c.stopAll()
+	putBack := c.image(".")
+	start()
+	c.verify()
+	c.write(50)
+	backup := c.backUp()
+	start = c.stopAll()
+	putBack()
+	check(c.restore("ours", host.RestoreRequest{Backup: backup}))
+	start()
+	c.refuses("older than the backup")
+	start = c.stopAll()
+	check(c.restore("ours", host.RestoreRequest{AcceptLoss: true}))
+	start()
+	c.verify()
+	if must(c.Catalog().Get(t.Context(), catalog.RestoredKey)).Rev == 0 {
+		t.Error("the catalog does not know that it has lost commits")
+	}
+}
+
+// Node 0's settings are from before node 3 was replaced. The log that is restored has another administrator than the backup.
+func TestARestoreGoesByTheBackupForCertificatesAndAnAdministrator(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, 3), t.Context()
+	replaced := must(c.view.Add(ctx, freeAddrs(), 1))
+	must(c.view.Replace(ctx, replaced.ID, freeAddrs(), 2))
+	backup := c.backUp()
+	must(c.Catalog().Commit(ctx, nil, catalog.Delete("user/admin"), catalog.PutJSON("user/chief", api.Caller{Name: "chief", Admin: true})))
+	c.write(5)
+	c.restart(1) // so that its log has every commit
+	start := c.stopAll()
+	c.wipe(0)
+	c.wipe(2)
+	must(host.Restore(c.config(0), "ours", host.RestoreRequest{Backup: backup, AcceptLoss: true, Without: []int{3}, Users: []string{"admin"}}))
+	start()
+	c.verify()
+	if users := must(c.Catalog().GetMany(ctx, "user/admin", "user/chief")); users[0].Rev == 0 || users[1].Rev != 0 {
+		t.Errorf("the users are %+v", users)
+	}
+	if got := must(c.Raft().Roster(ctx)).Withdrawn[3]; got != 3 {
+		t.Errorf("node 3's certificates are good from generation %d", got)
+	}
+}
