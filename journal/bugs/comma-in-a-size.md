@@ -5,4 +5,4 @@
 - **Cause.** The library takes any comma for a mark of thousands. A request's 0 means the default.
 - **Fix.** `api.ParseSize` serves the command and SQL, and refuses a comma. A duration that is given must be positive.
 - **Cost.** `1,000MB` is refused too.
-- **Test.** `users.txtar`, `views.txtar`.
+- **Test.** `users.txtar`, `views.txtar`, and a case each in SQL's and Python's tests.

@@ -36,6 +36,8 @@ func (s *submission) options() options {
 	for _, o := range s.Options() {
 		if all[o.Name] = o.Field; o.As == api.AsDuration {
 			all[o.Name] = (*lifetime)(o.Field.(*float64))
+		} else if o.As == api.AsPositive {
+			all[o.Name] = (*positive)(o.Field.(*float64))
 		} else if o.Range != nil {
 			all[o.Name] = listOrRange{o.Field.(*[]float64), o.Range}
 		}

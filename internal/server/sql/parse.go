@@ -231,7 +231,7 @@ func (p *parser) optionValues(field any) (terms []term) {
 		}
 	case *int, *int64:
 		natural = pg.Int8
-	case *float64:
+	case *float64, *positive:
 		natural = pg.Float8
 	case *[]string:
 		many = true
@@ -250,6 +250,9 @@ func (p *parser) optionValues(field any) (terms []term) {
 
 // lifetime is a number of seconds that is written as an interval.
 type lifetime float64
+
+// positive is a number whose 0 would be taken for the default.
+type positive float64
 
 // listOrRange is a list of numbers that may be written as LO:HI:STEP.
 type listOrRange struct {
@@ -282,6 +285,10 @@ func assign(field any, text string) {
 		*field = pg.Int8.Parse(text).(int64)
 	case *float64: // by way of numeric, which is finite
 		*field = pg.Numeric.Cast(pg.Numeric.Parse(text), pg.Float8).(float64)
+	case *positive:
+		if assign((*float64)(field), text); *field <= 0 {
+			pg.BadParameter.Raise("%.40s is not positive: give a number above 0, or leave the option out", text)
+		}
 	case *lifetime:
 		if *field = lifetime(pg.Interval.Parse(text).(int64)) / pg.Second; *field <= 0 {
 			pg.BadParameter.Raise("keep must be positive, such as '12h' or '7d'")

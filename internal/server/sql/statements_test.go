@@ -73,6 +73,7 @@ func (s site) errors(t *testing.T) {
 		`DEDISPERSE "B1937+21" WITH (dm = 'NaN')`:     "22P02",
 		`DEDISPERSE "B1937+21"`:                       "22023",
 		`FFT "B1937+21" WITH (keep = 5)`:              "22007",
+		`FFT "B1937+21" WITH (duration = 0)`:          "22023",
 		`CANCEL JOB 'nothing'`:                        "42704",
 		`DROP SIGNAL nothing`:                         "42704",
 		`DROP SIGNAL IF EXISTS nothing`:               "",
