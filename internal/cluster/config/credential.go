@@ -74,7 +74,8 @@ func OpenCredential(dir string) (*Credential, error) {
 
 // URL returns a PostgreSQL connection string, password included, that has a client try some nodes in turn.
 // They are in the query, the one form that libpq, pgx and SQLAlchemy all read.
-// These clients know nothing of withdrawn certificates. Channel binding keeps them from giving such a node the password.
+// Clients that use OpenSSL refuse the withdrawn certificates that nodesCertFile excludes. Channel binding keeps
+// libpq and pgx from giving any such node the password.
 func (c *Credential) URL(nodes ...Address) string {
 	var hosts, ports []string
 	for _, node := range nodes {
@@ -107,10 +108,17 @@ func escape(value string) string {
 	return strings.NewReplacer("+", "%20", "%2C", ",").Replace(url.QueryEscape(value))
 }
 
-func (c *Credential) setNodes(nodes []Node) {
-	c.Nodes, c.SQL, c.Withdrawn = make([]string, len(nodes)), make([]string, len(nodes)), trust.Withdrawn{}
+func withdrawnOf(nodes []Node) trust.Withdrawn {
+	w := trust.Withdrawn{}
 	for i, n := range nodes {
-		c.Withdrawn.Note(i, n.Generation, n.Removed)
+		w.Note(i, n.Generation, n.Removed)
+	}
+	return w
+}
+
+func (c *Credential) setNodes(nodes []Node) {
+	c.Nodes, c.SQL, c.Withdrawn = make([]string, len(nodes)), make([]string, len(nodes)), withdrawnOf(nodes)
+	for i, n := range nodes {
 		if !n.Removed {
 			c.Nodes[i], c.SQL[i] = string(n.Address), n.Address.SQL()
 		}

@@ -50,7 +50,7 @@ func (c *Cluster) AddUser(who api.Caller, register func(api.Account) error) erro
 		return err
 	}
 	var d draft
-	path := filepath.Join(c.Dir, "drafts", who.Name)
+	path := c.draftPath(who.Name)
 	resumed := readSettings(path, &d) == nil && d.Account.Caller == who
 	if !resumed {
 		if d, err = newDraft(who, nodes, users); err != nil {
@@ -68,16 +68,34 @@ func (c *Cluster) AddUser(who api.Caller, register func(api.Account) error) erro
 	case err != nil:
 		return err
 	}
-	dir := c.UserDir(who.Name)
-	if err := writeFiles(dir, userFiles(&d.Pair, &nodes.Cert)); err != nil {
-		return err
-	}
 	credential := Credential{header: header{format}, Cluster: c.ID, User: who.Name, SQLPassword: d.Password}
 	credential.setNodes(c.Nodes)
+	nodesCert, err := c.certForUsers()
+	if err != nil {
+		return err
+	}
+	dir := c.UserDir(who.Name)
+	if err := writeFiles(dir, userFiles(&d.Pair, &nodesCert)); err != nil {
+		return err
+	}
 	if err := writeSettings(filepath.Join(dir, clientFile), credential); err != nil {
 		return err
 	}
-	return os.Remove(path)
+	return errors.Join(os.Remove(path), disk.SyncDir(filepath.Dir(path)))
+}
+
+func (c *Cluster) draftPath(user string) string { return filepath.Join(c.Dir, "drafts", user) }
+
+// Renew is AddUser for a credential that nobody can have had before. A draft may be of one that has been handed out
+// and stolen since. It may also be on its way to the catalog, so it is registered first, and then withdrawn like any other.
+func (c *Cluster) Renew(name string, register func(api.Account) error) error {
+	who := api.Caller{Name: name}
+	if _, err := os.Stat(c.draftPath(name)); err == nil {
+		if err := c.AddUser(who, register); err != nil {
+			return err
+		}
+	}
+	return c.AddUser(who, register)
 }
 
 func newDraft(who api.Caller, nodes, users trust.Authority) (d draft, err error) {
@@ -107,7 +125,7 @@ func (c *Cluster) RenewUser(ctx context.Context, name string) (user api.User, er
 	if up < 0 {
 		return user, errs.Unavailable.Errorf("no node is serving: start the cluster first")
 	}
-	err = c.AddUser(api.Caller{Name: name}, func(a api.Account) error { return probe.Call(ctx, statuses[up].Node, RenewPath, a, &user) })
+	err = c.Renew(name, func(a api.Account) error { return probe.Call(ctx, statuses[up].Node, RenewPath, a, &user) })
 	return user, err
 }
 
@@ -127,6 +145,10 @@ func (c *Cluster) tellUsers() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	nodesCert, err := c.certForUsers()
+	if err != nil {
+		return err
+	}
 	for _, user := range users {
 		path := filepath.Join(c.UserDir(user.Name()), clientFile)
 		var credential Credential
@@ -139,6 +161,18 @@ func (c *Cluster) tellUsers() error {
 		if err := writeSettings(path, credential); err != nil {
 			return err
 		}
+		if err := disk.WriteFile(filepath.Join(c.UserDir(user.Name()), nodesCertFile), nodesCert); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// certForUsers returns the certificate by which users know the nodes, and by which SQL clients refuse withdrawn ones.
+func (c *Cluster) certForUsers() ([]byte, error) {
+	nodes, _, err := c.authorities()
+	if err != nil {
+		return nil, err
+	}
+	return nodes.Excluding(withdrawnOf(c.Nodes))
 }
