@@ -2,6 +2,9 @@ package replica
 
 import (
 	"context"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
@@ -18,14 +21,22 @@ type Writer struct {
 	filled int // bytes passed on
 	given  int // bytes that Next has returned
 	cancel context.CancelFunc
+	begin  func() // starts the copies, unless it has already
 
-	done  chan struct{} // guards the rest
+	done  chan struct{} // guards the rest, and is closed only after begin
 	piece Piece
 	err   error
 }
 
+// mostEarly bounds the pieces that are written before they are complete. A search may make a thousand in each
+// task, and each has a file and a connection open here and on another node. The limit on those is the process's.
+const mostEarly = 512
+
+var earlyWrites = semaphore.NewWeighted(mostEarly)
+
 // StreamPiece is WritePiece for size bytes of rows that are made a little at a time.
 // They get their sums and parity while they are in cache, and written and sent while the rest are made.
+// While mostEarly others are, the writing waits for Close.
 func (s *Store) StreamPiece(ctx context.Context, owner string, box signal.Box, size int64, hints Hints) (*Writer, error) {
 	if err := checkRows(box, size); err != nil {
 		return nil, err
@@ -34,10 +45,19 @@ func (s *Store) StreamPiece(ctx context.Context, owner string, box signal.Box, s
 	image := segment.NewImage(name, size)
 	ctx, cancel := context.WithCancel(ctx)
 	w := &Writer{image: image, feed: newFeed(image.Bytes, size), rows: rowSummer{piece: p}, cancel: cancel, done: make(chan struct{})}
-	go func() {
+	early := earlyWrites.TryAcquire(1)
+	write := func() {
 		defer close(w.done)
-		w.piece, w.err = s.write(ctx, segment.Job, name, p, w.feed, Target{hints: hints}, func() uint64 { return w.rows.sum })
-	}()
+		if early {
+			defer earlyWrites.Release(1)
+		}
+		if w.err = ctx.Err(); w.err == nil {
+			w.piece, w.err = s.write(ctx, segment.Job, name, p, w.feed, Target{hints: hints}, func() uint64 { return w.rows.sum })
+		}
+	}
+	if w.begin = sync.OnceFunc(func() { go write() }); early {
+		w.begin()
+	}
 	return w, nil
 }
 
@@ -78,6 +98,7 @@ func (w *Writer) Close() (Piece, error) {
 		return Piece{}, errs.Invalid.Errorf("a piece of %d bytes was closed after %d", w.feed.imageOf, w.given)
 	}
 	w.pass()
+	w.begin()
 	<-w.done
 	return w.piece, w.err
 }
@@ -85,6 +106,7 @@ func (w *Writer) Close() (Piece, error) {
 // Abort gives up the piece, and takes back the room that Next returned. After Close it does nothing.
 func (w *Writer) Abort() {
 	w.cancel()
+	w.begin()
 	<-w.done
 	w.image.Release()
 }

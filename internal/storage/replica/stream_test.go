@@ -96,3 +96,45 @@ func TestStreamIsWrittenBeforeItEndsAndLeavesNothingIfItDoesNot(t *testing.T) {
 		}
 	}
 }
+
+// The bound is the process's, so this test runs alone.
+func TestAThousandOpenStreamsHaveABoundedNumberOfFiles(t *testing.T) {
+	c, data := newCluster(t, 2), noise(300)
+	var open, most atomic.Int64 // files of node 0
+	early := make(chan bool, maxAttempts*2*mostEarly)
+	for _, disk := range c.disks[:perNode] {
+		disk.Intercept(func(op string) error {
+			if op == "create" {
+				most.Store(max(most.Load(), open.Add(1)))
+				early <- true
+			}
+			return nil
+		})
+	}
+	writers := make([]*Writer, 2*mostEarly)
+	for i := range writers {
+		w, err := c.stores[0].StreamPiece(c.ctx, "job", Blob(300).Box, 300, Hints{Alone: true})
+		c.must(err)
+		defer w.Abort()
+		writers[i] = w
+	}
+	for range mostEarly {
+		<-early
+	}
+	var last Piece
+	for _, w := range writers[:len(writers)-1] { // the last is given up before it has begun
+		room, err := w.Next(len(data))
+		c.must(err)
+		copy(room, data)
+		p, err := w.Close()
+		c.must(err)
+		open.Add(-1)
+		if p.Sum != p.SumOf(data) {
+			t.Fatalf("the piece is %+v", p)
+		}
+		last = p
+	}
+	if c.holds(last, 1, data); most.Load() > mostEarly {
+		t.Errorf("%d files were open at once", most.Load())
+	}
+}
