@@ -244,10 +244,11 @@ func (m *rowMover) move(ctx context.Context, w *version.Mover, old *version.Vers
 			return err
 		}
 		var orders []replica.Recopy
+		roster := m.files.Roster()
 		for i, p := range chunk.pieces {
 			for _, part := range m.place(p, m.ordinal) {
 				if part.Size == p.Size {
-					keep(&part.Target, p.Copies, chunk.found[i], m.sameMirrors)
+					keep(roster, &part.Target, p.Copies, chunk.found[i], m.sameMirrors)
 				}
 				part.Exact = m.patient && replica.AllSound(chunk.found[i])
 				orders = append(orders, replica.Recopy{From: p, Part: part.Piece, To: part.Target, Class: m.class})
@@ -289,8 +290,8 @@ func (m *rowMover) adopt(ctx context.Context, w *version.Mover, orders []replica
 }
 
 // keep keeps the sound copies that are already where the target wants them. A
-// scattered mirror may stay wherever it is, if it was scattered before.
-func keep(t *replica.Target, held []replica.Copy, found []replica.Condition, sameMirrors bool) {
+// scattered mirror may stay wherever it is apart from the first copy, if it was scattered before.
+func keep(roster *replica.Roster, t *replica.Target, held []replica.Copy, found []replica.Condition, sameMirrors bool) {
 	for role, c := range held {
 		switch {
 		case found[role] != replica.Sound:
@@ -298,7 +299,7 @@ func keep(t *replica.Target, held []replica.Copy, found []replica.Condition, sam
 			t.Kept[0] = &c
 		case t.Want[1] != nil && c.Site == *t.Want[1]:
 			t.Kept[1] = &c
-		case t.Want[1] == nil && sameMirrors && role == 1 && c.Node != t.Want[0].Node:
+		case t.Want[1] == nil && sameMirrors && role == 1 && roster.Apart(c.Node, t.Want[0].Node):
 			t.Kept[1] = &c
 		}
 	}

@@ -106,14 +106,21 @@ func (s *Store) Unfit(r *replica.Roster, site replica.Site) bool {
 
 // Rehouse returns goal with another site in place of each that is unfit, or that is not yet among a group's homes and
 // can't be filled: it is full, stopped for maintenance, or under maintenance as the other is. The first stays within a list if it can.
-// ok is false if there are too few nodes for that.
+// ok is false if there are too few nodes for that. Homes that are otherwise fit, but share a rack, are parted if they can be.
 func (s *Store) Rehouse(homes, goal placement.Pair, within []int) (_ placement.Pair, ok bool) {
 	r := s.Files.Roster()
 	stopping := s.Files.BothMaintained(r, goal[0].Node, goal[1].Node)
-	return s.replaceSites(r, goal, within, func(site replica.Site) bool {
+	goal, ok = s.replaceSites(r, goal, within, func(site replica.Site) bool {
 		stopped := !r.IsLive(site.Node) && s.Files.Maintained(r, site.Node)
 		return !homes.Has(site) && (r.Full[site.Segment] || stopped || stopping)
 	})
+	if ok && goal == homes && !r.Apart(homes[0].Node, homes[1].Node) {
+		parted, found := s.replaceSites(r, homes, within, func(site replica.Site) bool { return site == homes[1] })
+		if found && r.Apart(parted[0].Node, parted[1].Node) && !s.Files.Maintained(r, parted[1].Node) {
+			return parted, true
+		}
+	}
+	return goal, ok
 }
 
 // replaceSites returns goal with another site in place of each that is unfit or unwanted.
