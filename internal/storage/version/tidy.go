@@ -73,11 +73,13 @@ func (s *Store) expire(ctx context.Context, e catalog.Entry) error {
 	if err != nil || e.Key >= timeKey(expiryPrefix, now) {
 		return err
 	}
-	t := dropping{Store: s, caller: api.Caller{Admin: true}}
-	if err := t.add(ctx, []Doomed{{Ref: RefIn(e.Key), expired: true}}); err != nil || len(t.ops) == 0 {
-		return err
-	}
-	return s.Commit(ctx, t.conds, t.ops...)
+	return UntilSettled(ctx, func() error { // the versions of a name share its head
+		t := dropping{Store: s, caller: api.Caller{Admin: true}}
+		if err := t.add(ctx, []Doomed{{Ref: RefIn(e.Key), expired: true}}); err != nil || len(t.ops) == 0 {
+			return err
+		}
+		return s.Commit(ctx, t.conds, t.ops...)
+	})
 }
 
 // announce gathers the notices since the last round into one. A notice that every
