@@ -4,7 +4,7 @@
 // only the work that is due earlier stands in its way.
 //
 // The package reads no clock. Every decision is a function of the list of unfinished jobs and
-// of what is known to be cached, so a node that takes over admission has nothing to rebuild.
+// of what is known to be cached, or of a Lag that starts from that list, so a node that takes over admission has nothing to rebuild.
 package admit
 
 import (
@@ -77,7 +77,7 @@ func ClusterOf(reports []load.Report) Cluster {
 // would take if it shared an idle cluster equally with its user's other jobs.
 //
 // So small jobs go first, and a user's many jobs delay mostly each other. None starves,
-// since no job that is submitted after its deadline can pass it.
+// since no job that is submitted after its deadline can pass it. Both times are by the clock of a Lag.
 func Deadline(job *Job, submitted time.Time, jobs []*Job) time.Time {
 	seconds := job.Length
 	for _, other := range jobs {
@@ -85,7 +85,7 @@ func Deadline(job *Job, submitted time.Time, jobs []*Job) time.Time {
 			seconds += min(job.Length, other.Length)
 		}
 	}
-	return submitted.Add(time.Duration(DeadlineFactor * seconds * float64(time.Second)))
+	return submitted.Add(duration(DeadlineFactor * seconds))
 }
 
 // Start gives grants to queued jobs in the order of their deadlines, until one must wait.

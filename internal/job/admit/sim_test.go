@@ -124,11 +124,13 @@ func (w *world) run(all []*arrival) (now float64) {
 	cluster := ClusterOf(w.reports)
 	var active []*arrival
 	var jobs []*Job
+	var lag Lag
 	for steps, changed := 0, false; len(coming)+len(active) > 0; steps, now = steps+1, now+step {
+		behind := lag.Advance(epoch.Add(duration(now)), jobs)
 		for ; len(coming) > 0 && coming[0].at <= now; coming, changed = coming[1:], true {
 			a, alternatives := coming[0], w.alternatives(coming[0].log2)
 			a.job, a.left = &Job{ID: fmt.Sprint(len(coming)), User: a.user, Length: alternatives.Length(), Alternatives: alternatives}, nil
-			a.job.Due = Deadline(a.job, epoch.Add(time.Duration(a.at*1e9)), jobs)
+			a.job.Due = Deadline(a.job, epoch.Add(time.Duration(a.at*1e9)-behind), jobs)
 			active, jobs = append(active, a), append(jobs, a.job)
 			slices.SortStableFunc(active, func(a, b *arrival) int { return a.job.Due.Compare(b.job.Due) })
 		}

@@ -32,6 +32,7 @@ type admitter struct {
 		sync.Mutex
 		jobs   map[string]*entry
 		caches *admit.Caches
+		lag    admit.Lag
 		// slowDisks is plan.SlowDisks, as it was when surveyed.
 		slowDisks []int
 		surveyed  time.Time
@@ -151,7 +152,7 @@ func (a *admitter) step(active []catalog.Entry, read time.Time) (due []record, o
 			e.Work = nil
 		}
 	}
-	if waiting {
+	if a.lag(); waiting {
 		a.start(a.cluster())
 	}
 	for _, e := range a.mu.jobs {
@@ -196,6 +197,9 @@ func (a *admitter) jobs() []*admit.Job {
 	}
 	return jobs
 }
+
+// lag brings the clock of deadlines up to date, and returns how far behind it is. The lock must be held.
+func (a *admitter) lag() time.Duration { return a.mu.lag.Advance(a.Clock.Now(), a.jobs()) }
 
 // queuedBulk sums the jobs that wait. The lock must be held.
 func (a *admitter) queuedBulk() queuedBulk {

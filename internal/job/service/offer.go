@@ -74,13 +74,13 @@ func (s *Service) offer(ctx context.Context, r *record, why purpose) (v verdict,
 			queued.add(other.User, bulk(other.Job))
 		}
 	}
-	return o.consider(o.demand(jobs), jobs, queued, s.cluster()), nil
+	return o.consider(o.demand(jobs, new(admit.Lag).Advance(s.Clock.Now(), jobs)), jobs, queued, s.cluster()), nil
 }
 
 // demand returns an offered job, with its deadline.
-func (o *offer) demand(others []*admit.Job) *admit.Job {
+func (o *offer) demand(others []*admit.Job, lag time.Duration) *admit.Job {
 	job := &admit.Job{ID: o.ID, User: o.User, Length: o.Alternatives.Length(), Alternatives: o.Alternatives}
-	job.Due = admit.Deadline(job, o.Submitted, others)
+	job.Due = admit.Deadline(job, o.Submitted.Add(-lag), others)
 	return job
 }
 
@@ -105,7 +105,7 @@ func (s *Service) serveOffer(_ context.Context, o offer) (verdict, error) {
 	defer a.mu.Unlock()
 	e, known := a.mu.jobs[o.ID] // as it is if the offer came twice
 	if !known {
-		e = &entry{Job: o.demand(a.jobs()), offered: time.Now(), bulk: o.Bulk}
+		e = &entry{Job: o.demand(a.jobs(), a.lag()), offered: time.Now(), bulk: o.Bulk}
 	}
 	if o.Purpose == toReplan {
 		e.Alternatives = o.Alternatives
