@@ -226,6 +226,9 @@ type Shape struct {
 	// Layout counts those boxes once a plan is fixed, and 0 before. A move can
 	// split them, and nodes that saw different ones would cut different tasks.
 	Layout int `json:"layout,omitempty"`
+	// Widths has, for each input, how many streams each of those boxes had then, compressed. It lets a node
+	// put split boxes together again. It is nil for an input whose boxes no move changes.
+	Widths [][]byte `json:"widths,omitempty"`
 	// Passes, if set, cut a long job into sections. Methods ignore them.
 	Passes []Pass `json:"passes,omitempty"`
 }

@@ -63,11 +63,10 @@ type driver struct {
 	resigned    error           // why another node should drive; set before done is closed
 	calls       chan func(*run) // from workers
 	tracker     tracker
-	slowDisks   atomic.Pointer[[]int]     // as the admitter last gave them
-	confirmed   atomic.Pointer[time.Time] // when the job was last known to be this driver's
-	confirmedAs atomic.Pointer[record]    // its record then; nil at first
-	involved    sync.Map                  // see involve
-	phase       atomic.Int32              // set by the driver's goroutine
+	slowDisks   atomic.Pointer[[]int]  // as the admitter last gave them
+	confirmedAs atomic.Pointer[record] // the job's record when it was last known to be this driver's; nil at first
+	involved    sync.Map               // see involve
+	phase       atomic.Int32           // set by the driver's goroutine
 
 	// The rest belongs to the driver's goroutine.
 	record  *record
@@ -134,7 +133,6 @@ func (s *Service) driverFor(r *record) *driver {
 	}
 	d.takingOver = r.Epoch > 1 || d.in(running)
 	d.tracker.open(r.Job)
-	d.confirmed.Store(new(time.Now()))
 	s.mu.drivers[r.ID] = d
 	go d.watchFence(ctx)
 	go d.tendSaved(ctx)
@@ -182,17 +180,10 @@ func (d *driver) watchFence(ctx context.Context) {
 	for sleep.For(ctx, fenceEvery) {
 		if r, err := d.own(ctx); err == nil {
 			d.confirmedAs.Store(r)
-			d.confirmed.Store(new(time.Now()))
 		} else if errors.Is(err, errs.Conflict) && !d.in(committing) {
 			d.cancel()
 		}
 	}
-}
-
-// drives reports whether this node has a job's driver, and has lately seen that no other has taken its place.
-func (s *Service) drives(id string) bool {
-	d := s.driverOf(id)
-	return d != nil && time.Since(*d.confirmed.Load()) < 2*fenceEvery
 }
 
 // own returns the job's record, or errs.Conflict if the job has ended or has
@@ -296,6 +287,9 @@ func (d *driver) try(ctx context.Context) (err error) {
 		d.enter(planned)
 	}
 	d.problem.Homes = d.record.Plan.Homes
+	if err := d.problem.Rejoin(ctx, d.record.Plan.Shape); err != nil {
+		return err
+	}
 	program, err := d.problem.Program(d.record.Plan.Method, d.record.Plan.Shape)
 	if err != nil {
 		return err

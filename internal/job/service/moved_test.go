@@ -14,7 +14,13 @@ import (
 )
 
 // The workers join after a move, when the manifest that the driver planned on has gone.
-func TestAJobSurvivesItsInputBeingSplitByStream(t *testing.T) {
+func TestAJobKeepsItsPlanWhenItsInputIsSplitByStream(t *testing.T) {
+	for _, method := range []string{"blocks", "subbands", "transpose"} {
+		t.Run(method, func(t *testing.T) { splitInMidJob(t, method) })
+	}
+}
+
+func splitInMidJob(t *testing.T, method string) {
 	c := newCluster(t, 3, smallMemory)
 	ctx, store := t.Context(), c.nodes[0].Store
 	c.input.Meta.NPol, c.input.Meta.Samples = 2, c.input.Meta.Samples/2
@@ -40,12 +46,15 @@ func TestAJobSurvivesItsInputBeingSplitByStream(t *testing.T) {
 		if err := split(); err != nil {
 			t.Error(err)
 		}
+		if join.Run.Number > 1 {
+			t.Errorf("the job has started again, as run %d", join.Run.Number)
+		}
 		join.Inputs[0] = read.Handle{Ref: join.Inputs[0].Ref}
 		body, _ := json.Marshal(join)
 		r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 		next.ServeHTTP(w, r)
 	})
 	request := c.request()
-	request.Input, request.Method = "pair", "blocks"
+	request.Input, request.Method = "pair", method
 	c.verify(0, c.wait(0, c.submit(request).ID))
 }

@@ -38,14 +38,9 @@ func (s *Service) Get(ctx context.Context, id string) (job api.Job, err error) {
 func (s *Service) Wait(ctx context.Context, id string, maxWait time.Duration) (api.Job, error) {
 	deadline := time.Now().Add(maxWait)
 	for {
-		// Most clients wait at their job's driver, which need not ask the catalog.
-		if live, err := s.progress(ctx, inquiry{ID: id, Wait: time.Until(deadline)}); err == nil && maxWait > 0 {
-			if live.Job.State.Ended() {
-				return live.Job, nil
-			} else if s.drives(id) {
-				live.Job.Seconds = s.Clock.Since(live.Job.Submitted).Seconds()
-				return live.Job, ctx.Err()
-			}
+		// Most clients wait at their job's driver, which knows if it has ended the job. Only the catalog knows that nobody else has.
+		if live, err := s.progress(ctx, inquiry{ID: id, Wait: time.Until(deadline)}); err == nil && maxWait > 0 && live.Job.State.Ended() {
+			return live.Job, nil
 		}
 		job, err := s.Get(ctx, id)
 		if err != nil || job.State.Ended() {

@@ -137,7 +137,7 @@ func (s *Service) save(ctx context.Context, r *record, conds ...catalog.Cond) er
 
 // setPlan adopts a plan.
 func (r *record) setPlan(c plan.Choice, problem *worker.Problem) {
-	c.Shape.Layout, r.Definition = problem.Layout, r.args().Definition
+	c.Shape.Layout, c.Shape.Widths, r.Definition = problem.Layout, problem.Widths(), r.args().Definition
 	c.Homes = homes(problem, c.Homes)
 	c.Shape.Passes = cutSections(c, problem, r.Request.Checkpoint)
 	r.Section, r.Checkpoint, r.Repeating, r.TasksDone, r.TasksSaved = 0, nil, false, 0, 0

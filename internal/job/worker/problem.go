@@ -27,6 +27,8 @@ type Problem struct {
 	// Homes, if set, are the nodes whose caches the inputs are read through.
 	Homes  replica.Homes
 	stored [][]signal.Box
+	// rejoined is the Widths of the plan for which stored was put together again, if it was.
+	rejoined [][]byte
 }
 
 // NewProblem checks a job's arguments against its inputs.
@@ -51,11 +53,7 @@ func NewProblem(ctx context.Context, args recipe.Args, inputs []*read.Snapshot) 
 	}
 	p := &Problem{Recipe: recipe, Inputs: inputs, Listed: make([]Listing, len(inputs))}
 	for i, input := range inputs {
-		needed := input.Range(0, input.Samples)
-		if i == 0 {
-			needed = recipe.Reads()
-		}
-		l := &p.Listed[i]
+		needed, l := p.needed(i), &p.Listed[i]
 		if err := l.extend(ctx, input, needed.From, needed.To); err != nil {
 			return nil, err
 		}
@@ -66,6 +64,14 @@ func NewProblem(ctx context.Context, args recipe.Args, inputs []*read.Snapshot) 
 		}
 	}
 	return p, nil
+}
+
+// needed returns the part of an input that the job reads.
+func (p *Problem) needed(input int) signal.Box {
+	if input == 0 {
+		return p.Recipe.Reads()
+	}
+	return p.Inputs[input].Range(0, p.Inputs[input].Samples)
 }
 
 // Attach opens the problem of a job that holds its inputs.

@@ -87,6 +87,9 @@ func (w *Worker) carryOn(ctx context.Context, j Join) (*Problem, flow.Program, e
 		return nil, nil, err
 	}
 	problem.Homes = j.Homes
+	if err := problem.Rejoin(ctx, j.Shape); err != nil {
+		return nil, nil, err
+	}
 	whole, err := problem.Program(j.Method, j.Shape)
 	return problem, whole, err
 }
