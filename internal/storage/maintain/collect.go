@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -137,6 +138,11 @@ func (k *Keeper) settle(ctx context.Context, owners []uint64, open bool) (failed
 		if err != nil {
 			fail(err, ids...)
 		}
+		freed, err := k.versions.Freed(ctx, orphaning(states, files))
+		if err != nil {
+			fail(err, ids...)
+			continue
+		}
 		var group errgroup.Group
 		group.SetLimit(8)
 		for _, o := range states {
@@ -144,7 +150,7 @@ func (k *Keeper) settle(ctx context.Context, owners []uint64, open bool) (failed
 				continue
 			}
 			group.Go(func() error {
-				if err := k.settleOwner(ctx, o, files[o.ID]); err != nil {
+				if err := k.settleOwner(ctx, o, files[o.ID], freed[o.ID]); err != nil {
 					fail(err, o.ID)
 				}
 				return nil
@@ -155,7 +161,25 @@ func (k *Keeper) settle(ctx context.Context, owners []uint64, open bool) (failed
 	return failed, failure
 }
 
-func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held) error {
+// isOrphan reports whether a file was committed, and the catalog lacks its holding.
+func isOrphan(f held, o *version.Owner) bool {
+	l, labelled := parseLabel(f.Label)
+	return labelled && o.Holdings[l.holding()] == nil
+}
+
+// orphaning returns the owners that have an orphan among some files.
+func orphaning(owners []*version.Owner, files map[uint64][]held) (ids []uint64) {
+	for _, o := range owners {
+		if slices.ContainsFunc(files[o.ID], func(f held) bool { return isOrphan(f, o) }) {
+			ids = append(ids, o.ID)
+		}
+	}
+	return ids
+}
+
+// settleOwner deletes orphans only if freed is set. Otherwise the catalog has forgotten a commit, so they go to lost+found.
+func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held, freed bool) error {
+	forgotten := !freed && slices.ContainsFunc(files, func(f held) bool { return isOrphan(f, o) })
 	if o.Open() {
 		again, err := k.versions.Owners(ctx, []uint64{o.ID}, true)
 		if err != nil {
@@ -206,7 +230,20 @@ func (k *Keeper) settleOwner(ctx context.Context, o *version.Owner, files []held
 	for seg, labels := range changes {
 		seg.SetLabels(labels)
 	}
+	if forgotten {
+		return errors.Join(unread, setAside(garbage, o))
+	}
 	return errors.Join(unread, k.discard(ctx, garbage, o.Restore))
+}
+
+func setAside(files []held, o *version.Owner) (err error) {
+	if !files[0].seg.AwaitsSorting(o.ID, o.Restore) {
+		slog.Warn("the catalog has no record of some committed files, or of their drop, so they go to lost+found: see `chirpdb catalog found`", "files", len(files), "first", files[0].Name)
+	}
+	for _, f := range files {
+		err = cmp.Or(err, f.seg.SetAside(f.Name))
+	}
+	return err
 }
 
 // eachFile visits the pieces and pages that an owner's holdings keep. It goes on past a page that can't be read, and returns the first such error.

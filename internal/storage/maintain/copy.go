@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -24,20 +23,6 @@ type source struct {
 	version.Record
 	page   *manifest.Page
 	groups *placement.Groups
-}
-
-// piecesOf yields a source's pieces, each with every site at which it may be.
-func (k *Keeper) piecesOf(ctx context.Context, src *source) iter.Seq2[replica.Piece, error] {
-	return func(yield func(replica.Piece, error) bool) {
-		for p, err := range src.page.All(k.versions.Opener(ctx, segment.Background, src.groups)) {
-			if err == nil {
-				p = src.groups.Anywhere(p)
-			}
-			if !yield(p, err) {
-				return
-			}
-		}
-	}
 }
 
 // CopyFromTrash copies to a new name the caller's newest version in the trash that text covers.

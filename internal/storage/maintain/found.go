@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -33,7 +32,7 @@ func (k *Keeper) lostHere(_ context.Context, restore int64) (lost lostManifests,
 	for id, seg := range k.files.Local() {
 		sorted := seg.Sorted(restore)
 		files, err := seg.Lost()
-		lost.Partial = lost.Partial || !sorted || err != nil
+		lost.Partial = lost.Partial || !sorted && (restore != 0 || len(files) > 0) || err != nil
 		for name, size := range files {
 			if name.Serial&version.TopBit != 0 {
 				file := replica.Blob(size)
@@ -49,7 +48,7 @@ func (k *Keeper) lostHere(_ context.Context, restore int64) (lost lostManifests,
 // paired, and the nodes that may have more.
 func (k *Keeper) lostEverywhere(ctx context.Context) (files map[segment.Name]replica.Piece, partial []int, err error) {
 	restored, err := k.versions.Catalog.Get(ctx, catalog.RestoredKey)
-	if err != nil || restored.Rev == 0 {
+	if err != nil {
 		return nil, nil, err
 	}
 	files = map[segment.Name]replica.Piece{}
@@ -77,8 +76,8 @@ func (k *Keeper) lostEverywhere(ctx context.Context) (files map[segment.Name]rep
 
 // examine reads a top page in lost+found, and counts the rows that can't be had.
 func (k *Keeper) examine(ctx context.Context, file replica.Piece) (api.FoundVersion, *source, error) {
-	data := make([]byte, file.Size)
-	if err := k.files.FetchRows(ctx, segment.Background, file, file, data); err != nil {
+	data, err := k.readWhole(ctx, file)
+	if err != nil {
 		return api.FoundVersion{}, nil, err
 	}
 	record, top, err := k.decodeTop(data)
@@ -90,54 +89,7 @@ func (k *Keeper) examine(ctx context.Context, file replica.Piece) (api.FoundVers
 		return api.FoundVersion{}, nil, err
 	}
 	src := &source{*record, top, groups}
-	missing := k.missingRows(ctx, src)
-	if missing > 0 {
-		src.groups = k.trace(ctx, src)
-		missing = k.missingRows(ctx, src)
-	}
-	return api.FoundVersion{ID: file.Copies[0].File.String(), Signal: record.Signal, MissingRows: missing}, src, ctx.Err()
-}
-
-// trace returns a source's groups with the moves that the catalog has lost. It looks for one file of each group on every segment.
-func (k *Keeper) trace(ctx context.Context, src *source) *placement.Groups {
-	groups := &placement.Groups{Epoch: src.groups.Epoch, Moved: maps.Clone(src.groups.Moved)}
-	traced := map[placement.Group]bool{}
-	for p, err := range src.page.Files(k.versions.Opener(ctx, segment.Background, groups), func(*manifest.Child) bool { return true }) {
-		if err != nil {
-			break
-		}
-		g := placement.GroupOf(p)
-		if traced[g] {
-			continue
-		}
-		traced[g] = true
-		known := groups.Of(g)
-		place := placement.Place{Homes: known.Homes, Next: known.Next, Former: &known.Homes}
-		for role, c := range p.Copies {
-			if sites := k.sitesOf(ctx, p, c.File); len(sites) > 0 {
-				place.Homes[role] = sites[role%len(sites)]
-			}
-		}
-		groups.Moved[g] = place
-	}
-	return groups
-}
-
-// sitesOf returns every site that has a file of a piece.
-func (k *Keeper) sitesOf(ctx context.Context, p replica.Piece, name segment.Name) (sites []replica.Site) {
-	p.Copies = nil
-	for node, n := range k.files.Roster().Nodes {
-		for _, id := range n.Segments {
-			p.Copies = append(p.Copies, replica.Copy{Site: replica.Site{Segment: id, Node: node}, File: name})
-		}
-	}
-	found, _ := k.files.Survey(ctx, []replica.Piece{p}, replica.ByName, replica.EveryNode) // it fails only with ctx
-	for i, c := range p.Copies {
-		if found[0][i].Readable() {
-			sites = append(sites, c.Site)
-		}
-	}
-	return sites
+	return api.FoundVersion{ID: file.Copies[0].File.String(), Signal: record.Signal, MissingRows: k.missingRows(ctx, src)}, src, ctx.Err()
 }
 
 func (k *Keeper) decodeTop(data []byte) (*version.Record, *manifest.Page, error) {
@@ -155,15 +107,11 @@ func (k *Keeper) decodeTop(data []byte) (*version.Record, *manifest.Page, error)
 // missingRows counts the rows of which no copy can be found, those under a missing page included.
 func (k *Keeper) missingRows(ctx context.Context, src *source) int64 {
 	missing := src.Rows
-	for pieces, err := range manifest.Chunks(k.piecesOf(ctx, src), version.Chunk) {
+	for p, err := range k.piecesOf(ctx, src) {
 		if err != nil {
 			break
-		}
-		found, _ := k.files.Survey(ctx, pieces, replica.ByName, replica.EveryNode) // it fails only with ctx
-		for i, copies := range found {
-			if replica.ReadableCopies(copies) > 0 {
-				missing -= int64(pieces[i].Box.Streams)
-			}
+		} else if len(p.Copies) > 0 {
+			missing -= int64(p.Box.Streams)
 		}
 	}
 	return missing
@@ -237,5 +185,11 @@ func (k *Keeper) hasWhole(ctx context.Context, sig api.Signal) bool {
 	if err != nil || v.Dropped || v.Open || !v.Created.Equal(sig.Created) || v.Checksum != sig.Checksum {
 		return false
 	}
-	return k.missingRows(ctx, &source{v.Record, v.All(), v.Groups}) == 0
+	for pieces, err := range manifest.Chunks(v.All().All(k.versions.Opener(ctx, segment.Background, v.Groups)), version.Chunk) {
+		found, unasked := k.files.Survey(ctx, v.Groups.LocateAll(pieces), replica.ByName, replica.EveryNode)
+		if err != nil || unasked != nil || slices.ContainsFunc(found, func(copies []replica.Condition) bool { return replica.ReadableCopies(copies) == 0 }) {
+			return false
+		}
+	}
+	return true
 }

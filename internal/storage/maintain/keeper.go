@@ -4,8 +4,8 @@
 // (collect). From then on it looks after its groups by itself (repair): it copies one whose home is unfit,
 // and compares one with its other home after a restart. So a repair reads no manifest and changes no version.
 //
-// A labelled file is deleted in only two cases: its holding has gone, which is for ever, or its
-// group has left this segment and both the group's homes have said that they have it.
+// A labelled file is deleted in only two cases: the catalog says that it has freed its holding, which is for ever, or its
+// group has left this segment and both the group's homes have said that they have it. One that the catalog merely does not know goes to lost+found.
 //
 // Whether it is safe to go on, to stop a node or to remove one is decided from one list of doubts (doubt).
 //
@@ -77,6 +77,7 @@ type Keeper struct {
 	// copied has the names of the files that were lately restored here, by their first names.
 	copied   *lru.Cache[replica.Copy, segment.Name]
 	repairer repairer
+	lost     lostKeeper
 	restored sync.Map      // of replica.Copy: the files that are being restored here
 	leaving  sync.Map      // of share: those that are being handed over
 	gifts    sync.Map      // of share to gift: those that a move has no more need of
@@ -86,7 +87,7 @@ type Keeper struct {
 // New returns a Keeper, which does no background work until Run.
 func New(versions *version.Store, peers *rpc.Peers, decodeOld OldDecoder) *Keeper {
 	k := &Keeper{versions: versions, files: versions.Files, reader: read.New(versions), peers: peers, decodeOld: decodeOld, tidying: make(chan struct{}, 1)}
-	k.repairer.Keeper = k
+	k.repairer.Keeper, k.lost.Keeper = k, k
 	k.CountUnfinished(k.loads)
 	k.hopeless, _ = lru.New[segment.Name, time.Time](1 << 16) // only a size below 1 is refused
 	k.copied, _ = lru.New[replica.Copy, segment.Name](1 << 16)
@@ -104,6 +105,9 @@ func (k *Keeper) Routes(mux *http.ServeMux) {
 	mux.Handle("POST "+movablePath, rpc.JSON(k.repairer.movable))
 	mux.Handle("POST "+measurePath, rpc.JSON(k.measureHere))
 	mux.Handle("POST "+lostPath, rpc.JSON(k.lostHere))
+	mux.Handle("POST "+wherePath, rpc.JSON(k.whereHere))
+	mux.Handle("POST "+takeLostPath, rpc.JSON(k.takeLost))
+	mux.Handle("POST "+lostSparesPath, rpc.JSON(k.lost.sparesHere))
 }
 
 // Run does the node's background work until ctx ends. While this node is the janitor, it also runs each duty at every tick.
@@ -117,6 +121,7 @@ func (k *Keeper) Run(ctx context.Context, duties map[string]func(context.Context
 	every("watching disks", (&diskWatch{Keeper: k, announce: true}).step)
 	every("mending damaged files", k.MendDamage)
 	every("sorting files after a restore", (&sorter{Keeper: k}).step)
+	every("keeping two copies of lost+found", k.lost.step)
 	// Every busy node may ask the catalog at each step of these, so on a large cluster they are rarer.
 	// Every node of every job collects, so together they then ask no more often on 1,000 nodes than on 75.
 	slack := time.Duration(s.Catalog.Timeouts().Slack)

@@ -126,8 +126,8 @@ func (k *Keeper) restore(ctx context.Context, to replica.Copy, size int64, sourc
 	defer close(done)
 	defer k.restored.Delete(first)
 	seg := k.files.Local()[to.Segment]
-	if seg.Has(to.File, size) {
-		return nil
+	if err := seg.Reclaim(to.File); err != nil || seg.Has(to.File, size) { // which would be content with a file in lost+found
+		return err
 	}
 	if twin, ok := k.copied.Get(first); ok && seg.Has(twin, size) && seg.Link(twin, to.File.Owner) == nil && seg.Has(to.File, size) {
 		return nil

@@ -48,6 +48,9 @@ func (k *Keeper) vacant(ctx context.Context, node int) (bool, error) {
 	if err != nil || len(work) > 0 {
 		return false, err
 	}
+	if spared, err := k.lostSpares(ctx, d, node); !spared {
+		return false, err
+	}
 	if !slices.Contains(d.out(), node) {
 		return true, nil // it has said itself that it has nothing
 	}

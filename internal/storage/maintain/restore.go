@@ -3,14 +3,17 @@ package maintain
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
-// sorter moves to lost+found the files that a catalog restored with loss does not need.
+// sorter moves to lost+found the files that a catalog restored with loss does not need. After every start it reclaims those that it does.
 type sorter struct {
 	*Keeper
 	restored *catalog.Entry // read once, since no node runs through a restore
@@ -24,14 +27,17 @@ func (s *sorter) step(ctx context.Context) (failure error) {
 		}
 		s.restored = &restored
 	}
-	if s.restored.Rev == 0 {
-		return nil
-	}
 	for _, seg := range s.files.Local() {
-		owners, err := seg.Unsorted(catalog.LastRestore(*s.restored))
-		for _, owner := range owners {
-			if e := s.sort(ctx, seg, owner); e != nil {
-				err = e
+		unsorted, err := seg.Unsorted(catalog.LastRestore(*s.restored))
+		for ids := range slices.Chunk(unsorted, ownersAtOnce) {
+			owners, unread := s.versions.Owners(ctx, ids, false)
+			if unread != nil {
+				return unread
+			}
+			for _, o := range owners {
+				if e := s.sort(ctx, seg, o); e != nil {
+					err = e
+				}
 			}
 		}
 		failure = errors.Join(failure, err)
@@ -39,20 +45,48 @@ func (s *sorter) step(ctx context.Context) (failure error) {
 	return failure
 }
 
-func (s *sorter) sort(ctx context.Context, seg *segment.Segment, id uint64) error {
-	owners, err := s.versions.Owners(ctx, []uint64{id}, true)
+func (s *sorter) sort(ctx context.Context, seg *segment.Segment, o *version.Owner) error {
+	if len(o.Holdings) == 0 {
+		return seg.Sort(o.ID, func(segment.Name) bool { return o.Live || o.Old }) // a live one began after the restore
+	}
+	defer s.doubted.add(o.ID) // a file that comes back may have been dropped meanwhile
+	files := seg.Files(o.ID)  // before the owner is read again: an open ingest may be resumed at any moment
+	again, err := s.versions.Owners(ctx, []uint64{o.ID}, true)
 	if err != nil {
 		return err
 	}
-	o := owners[0]
-	needed := map[segment.Name]bool{}
-	err = s.eachFile(ctx, o, func(p replica.Piece, _ version.HoldingID) {
-		needed[p.Copies[0].File], needed[p.Copies[1].File] = true, true
+	o = again[0]
+	listed := map[segment.Name]bool{}
+	unread := s.eachFile(ctx, o, func(p replica.Piece, _ version.HoldingID) {
+		listed[p.Copies[0].File], listed[p.Copies[1].File] = true, true
 	})
-	if err != nil {
-		return err
+	if unread != nil && !s.lacksPage(ctx, o) {
+		return unread
 	}
-	defer s.doubted.add(id) // a file that comes back may have been dropped meanwhile
-	// A live owner began after the restore.
-	return seg.Sort(id, func(name segment.Name) bool { return o.Live || o.Old || needed[name] })
+	// These stay in both places. An open ingest may have ended in the lost history, as a version that shares its files.
+	// And a page that is lost may or may not list the files that no other does.
+	inBoth := slices.DeleteFunc(slices.Collect(maps.Keys(files)), func(name segment.Name) bool { return !o.Open() && (unread == nil || listed[name]) })
+	if len(inBoth) > 0 && seg.AwaitsSorting(o.ID, o.Restore) {
+		if err := seg.Preserve(inBoth...); err != nil {
+			return err
+		}
+	}
+	return seg.Sort(o.ID, func(name segment.Name) bool {
+		_, wasHere := files[name]
+		return listed[name] || unread != nil || o.Live || o.Old || !wasHere && !seg.IsLost(name)
+	})
+}
+
+// lacksPage reports whether one of an owner's pages has no copy left to wait for, as when its version was dropped after the backup.
+func (s *sorter) lacksPage(ctx context.Context, o *version.Owner) bool {
+	groups, err := s.versions.Groups(ctx)
+	if err != nil {
+		return false
+	}
+	for _, h := range o.Holdings {
+		if lost, _ := s.versions.LostPage(ctx, &manifest.Page{Children: h.Tree}, groups); lost != nil { // an error is a reason to wait
+			return true
+		}
+	}
+	return false
 }

@@ -1,151 +1,62 @@
 package segment
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
-	"fmt"
 	"io/fs"
-	"maps"
-	"slices"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 )
 
-// lostDir holds the files that a catalog restored with loss did not know. They can
-// still be read by name, but are not indexed, and nothing here ever deletes them.
+// lostDir holds committed files that the catalog does not know, as after a restore with loss. They can still be read by
+// name, but are not indexed. Nothing here ever deletes them, and an operator may at any time. A file may have a link in both places.
 const lostDir = "lost+found/"
 
-// sorting is how far a segment has got in sorting its files after a restore with loss.
-// A restore is named by a number that is not 0.
-type sorting struct {
-	restore int64
-	pending map[uint64][]Name // by owner, those in lostDir; owners with none are keys too
+func (s *Segment) walkLost(visit func(Name)) error {
+	err := s.disk.Walk(lostDir, func(text string) {
+		var name Name
+		if name.UnmarshalText([]byte(text)) == nil {
+			visit(name)
+		}
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // there is seldom one
+	}
+	return err
 }
-
-// sortedMarker names the file which shows that the sorting is done. It is in each
-// directory, so that one which was away during the restore is sorted when it returns.
-func sortedMarker(restore int64) string { return fmt.Sprint("sorted-", restore) }
 
 // Lost returns the names and sizes of the files in lost+found.
 func (s *Segment) Lost() (map[Name]int64, error) {
 	files := map[Name]int64{}
-	err := s.disk.Walk(lostDir, func(text string) {
-		var name Name
-		if name.UnmarshalText([]byte(text)) == nil {
-			if size, err := s.dataSize(lostDir + text); err == nil {
-				files[name] = size
-			}
+	err := s.walkLost(func(name Name) {
+		if size, err := s.dataSize(lostDir + name.String()); err == nil {
+			files[name] = size
 		}
 	})
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil // there is seldom one
-	}
 	return files, err
 }
 
-// unmarked returns those of the segment's directories that have not been sorted since a restore.
-// An older one that does not answer is left out, as its files are.
-func (s *Segment) unmarked(restore int64) (unmarked []Disk, err error) {
-	for i, d := range directories(s.disk) {
-		if _, err := d.Size(sortedMarker(restore)); errors.Is(err, fs.ErrNotExist) {
-			unmarked = append(unmarked, d)
-		} else if err != nil && i == 0 {
-			return nil, err
-		}
-	}
-	return unmarked, nil
+// AnyLost reports whether lost+found may have a file.
+func (s *Segment) AnyLost() (some bool) {
+	err := s.walkLost(func(Name) { some = true })
+	return some || err != nil
 }
 
-// Unsorted returns the owners that Sort must yet be given after a restore. Once there
-// are none, it records that on the disk. Calls of it and of Sort must not overlap.
-func (s *Segment) Unsorted(restore int64) ([]uint64, error) {
-	s.mu.Lock()
-	state, failure := s.sorting, s.failure
-	s.mu.Unlock()
-	if failure != nil {
-		return nil, failure
-	}
-	if state != nil && state.restore == restore && state.pending == nil {
-		return nil, nil
-	}
-	unmarked, err := s.unmarked(restore)
-	switch {
-	case err != nil:
-		return nil, err
-	case len(unmarked) == 0:
-		state = &sorting{restore: restore}
-	case state == nil || state.restore != restore:
-		lost, err := s.Lost()
-		if err != nil {
-			return nil, err
-		}
-		owners, err := s.owners()
-		if err != nil {
-			return nil, err
-		}
-		state = &sorting{restore, map[uint64][]Name{}}
-		for _, owner := range owners {
-			state.pending[owner] = nil
-		}
-		for name := range lost {
-			state.pending[name.Owner] = append(state.pending[name.Owner], name)
-		}
-	case len(state.pending) == 0:
-		for _, d := range unmarked {
-			if err := d.Sync(); err != nil { // the moves must be durable before the marker is
-				return nil, err
-			}
-			err = errors.Join(err, touch(d, sortedMarker(restore)))
-		}
-		return nil, err
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.sorting = state
-	return slices.Collect(maps.Keys(state.pending)), nil
+// IsLost reports whether a file is in lost+found.
+func (s *Segment) IsLost(name Name) bool {
+	_, err := s.disk.Size(lostDir + name.String())
+	return err == nil
 }
 
-// Sorted reports whether the disk works, and all its files have been sorted since a restore.
-func (s *Segment) Sorted(restore int64) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.failure == nil && s.sorting != nil && s.sorting.restore == restore && len(s.sorting.pending) == 0
-}
+// Losses counts the files that this process has put in lost+found.
+func (s *Segment) Losses() int64 { return s.losses.Load() }
 
-// Sort moves an owner's unneeded files to lost+found, and brings back needed ones
-// that an earlier restore put there.
-func (s *Segment) Sort(owner uint64, needed func(Name) bool) error {
-	s.mu.Lock()
-	state := cmp.Or(s.sorting, &sorting{})
-	s.mu.Unlock()
-	entries, err := s.entries(owner)
-	if err != nil {
-		return err
-	}
-	for _, e := range entries {
-		if !needed(e.Name) {
-			if err := s.setAside(e.Name); err != nil {
-				return err
-			}
-		}
-	}
-	for _, name := range state.pending[owner] {
-		if needed(name) {
-			err := s.disk.Move(lostDir+name.String(), name.String())
-			if size, sizeErr := s.dataSize(name.String()); err == nil && sizeErr == nil {
-				s.index(name, size)
-			} else if !errors.Is(err, fs.ErrNotExist) {
-				return cmp.Or(err, sizeErr)
-			}
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(state.pending, owner)
-	return nil
-}
-
-func (s *Segment) setAside(name Name) error {
-	if err := s.disk.Move(name.String(), lostDir+name.String()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+// SetAside moves a file to lost+found.
+func (s *Segment) SetAside(name Name) error {
+	if err := s.moveToLost(name.String(), name); err != nil {
 		return err
 	}
 	s.forget(name)
@@ -153,18 +64,61 @@ func (s *Segment) setAside(name Name) error {
 	return nil
 }
 
-// Discard removes a file that the catalog does not need, or moves it to lost+found if it
-// has not been sorted since restore, which is 0 if the catalog has never lost anything.
-func (s *Segment) Discard(ctx context.Context, name Name, restore int64) error {
-	s.mu.Lock()
-	sorted := restore == 0
-	if s.sorting != nil && s.sorting.restore == restore {
-		_, pending := s.sorting.pending[name.Owner]
-		sorted = !pending
+// moveToLost does nothing if there is no file at the path.
+func (s *Segment) moveToLost(path string, name Name) error {
+	defer s.losses.Add(1)
+	err := s.disk.Move(path, lostDir+name.String())
+	if err == nil {
+		err = s.disk.Remove(path) // a rename onto another link to the same file leaves both
 	}
-	s.mu.Unlock()
-	if sorted {
-		return s.Remove(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	return s.setAside(name)
+	return err
+}
+
+// Preserve durably links files into lost+found, so that they outlast their deletion from the segment.
+func (s *Segment) Preserve(names ...Name) error {
+	failures := s.names.failures.Load()
+	for _, name := range names {
+		draft := s.newDraft()
+		err := s.disk.Link(name.String(), draft)
+		if err == nil {
+			err = s.moveToLost(draft, name)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return s.syncNames(failures)
+}
+
+// WriteLost durably stores a file in lost+found.
+func (s *Segment) WriteLost(ctx context.Context, name Name, data []byte) error {
+	draft, failures := s.newDraft(), s.names.failures.Load()
+	if err := s.create(ctx, Background, draft, name, contents{bytes.NewReader(data), layout(len(data)), false}); err != nil {
+		return err
+	}
+	return cmp.Or(s.writeFailed(s.moveToLost(draft, name)), s.syncNames(failures))
+}
+
+func (s *Segment) newDraft() string { return s.probeName() + "-" + rand.Text() }
+
+// Reclaim durably links files from lost+found into the segment, which then does not depend on that directory for them.
+// It passes over one that is not there, or can't be read.
+func (s *Segment) Reclaim(names ...Name) error {
+	failures, linked := s.names.failures.Load(), false
+	for _, name := range names {
+		if !s.IsLost(name) {
+			continue
+		}
+		err := s.unlessHung(func() error { return s.link(name, name) })
+		if linked = true; err != nil && !errors.Is(err, errs.NotFound) && !errors.Is(err, errs.Corrupt) {
+			return err
+		}
+	}
+	if !linked {
+		return nil
+	}
+	return s.unlessHung(func() error { return s.syncNames(failures) })
 }

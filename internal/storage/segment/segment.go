@@ -51,9 +51,10 @@ type Segment struct {
 	probeDue time.Time
 	trial    trial
 
-	mending    sync.Map // the names that mendSoon has in hand
-	unfinished sync.Map // of path to *claim: the files that are being written
-	renaming   ioLock   // held while a path changes hands
+	mending    sync.Map     // the names that mendSoon has in hand
+	unfinished sync.Map     // of path to *claim: the files that are being written
+	losses     atomic.Int64 // see Losses
+	renaming   ioLock       // held while a path changes hands
 
 	names struct {
 		ioLock                // held during a sync of the directory

@@ -3,7 +3,6 @@ package segment
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
@@ -48,7 +47,7 @@ func (s *Segment) write(ctx context.Context, c Class, name Name, in contents) er
 
 // Replace is Write for a file that may exist, perhaps damaged. The new one takes its place in one step, and keeps its label.
 func (s *Segment) Replace(ctx context.Context, c Class, name Name, size int64, r io.Reader) error {
-	draft, failures := s.probeName()+"-"+rand.Text(), s.names.failures.Load()
+	draft, failures := s.newDraft(), s.names.failures.Load()
 	if err := s.create(ctx, c, draft, name, contents{r, layout(size), false}); err != nil {
 		return err
 	}

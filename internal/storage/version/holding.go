@@ -125,9 +125,13 @@ func (s *Store) free(ctx context.Context, e catalog.Entry) error {
 		if err != nil || h.Refs > 0 {
 			return err
 		}
-		conds := []catalog.Cond{h.Same}
-		ops := []catalog.Op{catalog.Delete(h.Same.Key), catalog.Delete(id.key(freePrefix)), catalog.Delete(id.key(commonPrefix)),
-			catalog.DeletePrefix(TailOf(id.Owner)), SweepNotice([]uint64{id.Owner})}
+		conds, ops, err := s.noteFreed(ctx, id.Owner)
+		if err != nil {
+			return err
+		}
+		conds = append(conds, h.Same)
+		ops = append(ops, catalog.Delete(h.Same.Key), catalog.Delete(id.key(freePrefix)), catalog.Delete(id.key(commonPrefix)),
+			catalog.DeletePrefix(TailOf(id.Owner)), SweepNotice([]uint64{id.Owner}))
 		if h.OldNames != "" {
 			if err := s.forgetOldNames(ctx, h.OldNames); err != nil {
 				return err

@@ -23,6 +23,7 @@ const (
 	pinPrefix      = "table/pin/"         // REF/WHO: a reader or a job needs this version
 	dropPrefix     = "table/drop/"        // REF: dropped, and to be purged once unpinned
 	freePrefix     = "table/free/"        // HOLDING: nothing refers to it, and it is to be deleted
+	freedPrefix    = "table/freed/"       // BUCKET: the last owners, of those that end so, to have had a holding deleted
 	expiryPrefix   = "table/expiry/"      // TIME/REF: to be dropped then
 	trashPrefix    = "table/trash/"       // TIME/REF: a dropped recording, to be purged then
 	trashedPrefix  = "table/trashed/"     // REF: the same recordings, in order of name

@@ -1,0 +1,206 @@
+package maintain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
+)
+
+const (
+	takeLostPath   = "/node/maintain/take-lost"
+	lostSparesPath = "/node/maintain/lost-spares"
+)
+
+// lostKeeper keeps each file of this node's lost+found in that of two active nodes. Those files are in no group, so no repair does.
+// It looks only while a node is in trouble, since at other times a missing copy is one that an operator has deleted.
+type lostKeeper struct {
+	*Keeper
+	secured atomic.Pointer[lostPass] // the last pass that succeeded
+}
+
+// lostPass is what a pass over lost+found has allowed for.
+type lostPass struct {
+	troubled []int
+	roster   string // the state and failed segments of each of those
+	losses   int64  // the sum of the segments' Losses
+}
+
+func (l *lostKeeper) due() (pass lostPass, due bool) {
+	pass.troubled = l.troubled()
+	for _, node := range pass.troubled {
+		n := l.versions.Members.Node(node)
+		pass.roster += fmt.Sprint(node, n.State, n.Failed, ";")
+	}
+	for _, seg := range l.files.Local() {
+		pass.losses += seg.Losses()
+	}
+	last := l.secured.Load()
+	return pass, last == nil || last.roster != pass.roster || last.losses != pass.losses
+}
+
+func (l *lostKeeper) step(ctx context.Context) error {
+	pass, due := l.due()
+	if !due {
+		return nil
+	}
+	l.secured.Store(nil)
+	for id, seg := range l.files.Local() {
+		if len(pass.troubled) == 0 || seg.Status().Failure != nil {
+			continue
+		}
+		if err := l.secure(ctx, id, seg); err != nil {
+			return err
+		}
+	}
+	l.secured.Store(&pass)
+	return nil
+}
+
+func (l *lostKeeper) secure(ctx context.Context, id int, seg *segment.Segment) error {
+	lost, err := seg.Lost()
+	var all []sought
+	for name, size := range lost {
+		if size > 0 && seg.Has(name, size) { // and not torn by a crash
+			all = append(all, sought{name, size})
+		}
+	}
+	var copying errgroup.Group
+	copying.SetLimit(takeWidth)
+	for files := range slices.Chunk(all, offerFiles) {
+		for i, seen := range l.where(ctx, files) {
+			copying.Go(func() error { return l.complete(ctx, files[i], l.site(id), seen) })
+		}
+	}
+	return cmp.Or(err, copying.Wait())
+}
+
+// lostOffer asks a segment to have a file in its lost+found.
+type lostOffer struct {
+	sought
+	To      int            `json:"to"`
+	Sources []replica.Copy `json:"sources"`
+}
+
+// complete gives a file here the copies that it lacks. Its other holder picks the same sites.
+func (l *lostKeeper) complete(ctx context.Context, f sought, here replica.Site, seen []sighting) error {
+	roster := l.files.Roster()
+	o := lostOffer{sought: f, Sources: []replica.Copy{{Site: here, File: f.Name}}}
+	var holders []int
+	for _, s := range seen {
+		if s.Site != here {
+			o.Sources = append(o.Sources, replica.Copy{Site: s.Site, File: f.Name})
+		}
+		if s.Lost && roster.Is(s.Node, member.Active) {
+			holders = union(holders, []int{s.Node})
+		}
+	}
+	for len(holders) < replica.Copies {
+		to, ok := l.siteForLost(roster, f.Name, holders)
+		if !ok {
+			return errs.Unavailable.Errorf("there is no node for another copy of %s", f.Name)
+		}
+		o.To = to.Segment
+		if err := l.peers.Call(ctx, to.Node, takeLostPath, o, nil); errors.Is(err, errs.Corrupt) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		holders = append(holders, to.Node)
+	}
+	return nil
+}
+
+// siteForLost picks a site on another node than the holders, and if it can in another rack.
+func (k *Keeper) siteForLost(roster *replica.Roster, name segment.Name, holders []int) (best replica.Site, ok bool) {
+	var top uint64
+	for _, site := range roster.Sites {
+		if slices.Contains(holders, site.Node) || !roster.TakesWrites(site) || !k.files.Reachable(roster, site.Node) {
+			continue
+		}
+		score := xxh3.HashStringSeed(name.String(), uint64(site.Segment)) >> 1
+		if len(holders) == 0 || roster.Apart(holders[0], site.Node) {
+			score |= 1 << 63
+		}
+		if !ok || score > top {
+			best, top, ok = site, score, true
+		}
+	}
+	return best, ok
+}
+
+// takeLost answers a lostOffer. The error is errs.Corrupt if no source will ever give the file.
+func (k *Keeper) takeLost(ctx context.Context, o lostOffer) (none struct{}, _ error) {
+	seg := k.files.Local()[o.To]
+	if seg == nil {
+		return none, errs.NotFound.Errorf("node %d has no segment %d", k.versions.Node, o.To)
+	}
+	if seg.Has(o.Name, o.Size) {
+		return none, seg.Preserve(o.Name)
+	}
+	file := replica.Blob(o.Size)
+	file.Copies = o.Sources
+	err := k.files.WithCopyBuffer(ctx, o.Size, func(data []byte) error {
+		if err := k.files.FetchSpan(ctx, segment.Background, file, segment.Span{To: o.Size}, data); err != nil {
+			return err
+		}
+		return seg.WriteLost(ctx, o.Name, data)
+	})
+	if errors.Is(err, replica.ErrEveryCopyBad) {
+		return none, errs.Corrupt.Errorf("file %s is damaged in every copy", o.Name)
+	}
+	return none, err
+}
+
+// leaver asks whether lost+found can do without a node.
+type leaver struct {
+	Node    int   `json:"node"`
+	Restore int64 `json:"restore"`
+}
+
+type lostState struct {
+	Any bool `json:"any,omitempty"`
+	// Waiting says that files have yet to be sorted or copied.
+	Waiting bool `json:"waiting,omitempty"`
+}
+
+func (l *lostKeeper) sparesHere(_ context.Context, q leaver) (state lostState, _ error) {
+	for _, seg := range l.files.Local() {
+		if seg.Status().Failure == nil {
+			state.Waiting = state.Waiting || q.Restore != 0 && !seg.Sorted(q.Restore)
+			state.Any = state.Any || seg.AnyLost()
+		}
+	}
+	if pass, due := l.due(); state.Any && (due || !slices.Contains(pass.troubled, q.Node)) {
+		state.Waiting = true
+	}
+	return state, nil
+}
+
+// lostSpares reports whether every file in lost+found has two copies without a node that is draining.
+func (k *Keeper) lostSpares(ctx context.Context, d *doubts, node int) (bool, error) {
+	restored, err := k.versions.Catalog.Get(ctx, catalog.RestoredKey)
+	if err != nil {
+		return false, err
+	}
+	replies, silent := askAll[lostState](ctx, k, lostSparesPath, leaver{node, catalog.LastRestore(restored)})
+	d.down = union(d.down, silent)
+	unseen := slices.Contains(d.out(), node) && len(d.out()) >= replica.Copies // it may share files only with another that is out
+	for _, state := range replies {
+		if state.Waiting || state.Any && unseen {
+			return false, nil
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,144 @@
+package segment
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+)
+
+// sorting is how far a segment has got in sorting its files since it was mounted. Each mount fetches what is needed from
+// lost+found. The first after a restore with loss also sets aside what is not. A restore is named by a number, and 0 is none.
+type sorting struct {
+	restore int64
+	first   bool              // some directory has not been sorted since the restore
+	pending map[uint64][]Name // by owner, those in lostDir; if first, owners with none are keys too
+}
+
+// sortedMarker names the file which shows that the sorting is done. It is in each
+// directory, so that one which was away during the restore is sorted when it returns.
+func sortedMarker(restore int64) string { return fmt.Sprint("sorted-", restore) }
+
+// unmarked returns those of the segment's directories that have not been sorted since a restore.
+// An older one that does not answer is left out, as its files are.
+func (s *Segment) unmarked(restore int64) (unmarked []Disk, err error) {
+	if restore == 0 {
+		return nil, nil
+	}
+	for i, d := range directories(s.disk) {
+		if _, err := d.Size(sortedMarker(restore)); errors.Is(err, fs.ErrNotExist) {
+			unmarked = append(unmarked, d)
+		} else if err != nil && i == 0 {
+			return nil, err
+		}
+	}
+	return unmarked, nil
+}
+
+// Unsorted returns the owners that Sort must yet be given. Once there are none, it records that on the disk.
+// Calls of it and of Sort must not overlap.
+func (s *Segment) Unsorted(restore int64) (_ []uint64, err error) {
+	s.mu.Lock()
+	state, failure := s.sorting, s.failure
+	s.mu.Unlock()
+	switch {
+	case failure != nil:
+		return nil, failure
+	case state == nil || state.restore != restore:
+		state, err = s.beginSorting(restore)
+	case state.first && len(state.pending) == 0:
+		state, err = &sorting{restore: restore}, s.markSorted(restore)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sorting = state
+	return slices.Collect(maps.Keys(state.pending)), nil
+}
+
+func (s *Segment) beginSorting(restore int64) (*sorting, error) {
+	unmarked, err := s.unmarked(restore)
+	if err != nil {
+		return nil, err
+	}
+	state := &sorting{restore, len(unmarked) > 0, map[uint64][]Name{}}
+	if state.first {
+		owners, err := s.owners()
+		if err != nil {
+			return nil, err
+		}
+		for _, owner := range owners {
+			state.pending[owner] = nil
+		}
+	}
+	return state, s.walkLost(func(name Name) { state.pending[name.Owner] = append(state.pending[name.Owner], name) })
+}
+
+func (s *Segment) markSorted(restore int64) error {
+	unmarked, err := s.unmarked(restore)
+	for _, d := range unmarked {
+		if err := d.Sync(); err != nil { // the moves must be durable before the marker is
+			return err
+		}
+		err = errors.Join(err, touch(d, sortedMarker(restore)))
+	}
+	return err
+}
+
+// Sorted reports whether the disk works, and all its files have been sorted since a restore.
+func (s *Segment) Sorted(restore int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.failure == nil && s.sorting != nil && s.sorting.restore == restore && len(s.sorting.pending) == 0
+}
+
+// AwaitsSorting reports whether an owner's files may be of the history that a restore has lost.
+func (s *Segment) AwaitsSorting(owner uint64, restore int64) bool {
+	s.mu.Lock()
+	if state := s.sorting; state != nil && state.restore == restore {
+		defer s.mu.Unlock()
+		_, pending := state.pending[owner]
+		return state.first && pending
+	}
+	s.mu.Unlock()
+	unmarked, err := s.unmarked(restore)
+	return err != nil || len(unmarked) > 0
+}
+
+// Sort reclaims an owner's needed files from lost+found. If it AwaitsSorting, the others are moved there.
+func (s *Segment) Sort(owner uint64, needed func(Name) bool) error {
+	s.mu.Lock()
+	state := cmp.Or(s.sorting, &sorting{})
+	s.mu.Unlock()
+	entries, err := s.entries(owner)
+	if err != nil {
+		return err
+	}
+	for _, e := range entries {
+		if state.first && !needed(e.Name) {
+			if err := s.SetAside(e.Name); err != nil {
+				return err
+			}
+		}
+	}
+	if err := s.Reclaim(slices.DeleteFunc(slices.Clone(state.pending[owner]), func(name Name) bool { return !needed(name) })...); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(state.pending, owner)
+	return nil
+}
+
+// Discard removes a file that the catalog does not need, or moves it to lost+found if its owner AwaitsSorting.
+func (s *Segment) Discard(ctx context.Context, name Name, restore int64) error {
+	if s.AwaitsSorting(name.Owner, restore) {
+		return s.SetAside(name)
+	}
+	return s.Remove(ctx, name)
+}

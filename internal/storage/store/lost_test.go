@@ -1,0 +1,211 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/api"
+	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/segment/segmenttest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// acceptLoss restarts every node on a backup, as after a restore with loss, and waits until they have sorted their files.
+func (c *cluster) acceptLoss(backup []catalog.Entry) {
+	c.setCatalog(backup)
+	c.commit(catalog.DeletePrefix("table/live/"), catalog.Put(catalog.RestoredKey, []byte("5")), version.NewEpoch())
+	for node := range c.stores {
+		c.boot(node)
+	}
+	c.run().found()
+}
+
+func (c *cluster) purge(name string) { c.must(second(c.stores[0].Purge(c.ctx, ann, name, 0))) }
+
+// found waits until every node has been searched, and returns what lost+found has, by name.
+func (c *cluster) found() map[string]api.FoundVersion {
+	c.t.Helper()
+	byName := map[string]api.FoundVersion{}
+	c.eventually(func() error {
+		found, err := c.stores[0].Found(c.ctx)
+		if err == nil && len(found.Unsearched) > 0 {
+			return fmt.Errorf("nodes %v are unsearched", found.Unsearched)
+		}
+		for _, v := range found.Versions {
+			byName[v.Signal.Name] = v
+		}
+		return err
+	})
+	return byName
+}
+
+// comesBack copies a version from lost+found, and compares it with src.
+func (c *cluster) comesBack(name string, src *source) {
+	c.t.Helper()
+	c.must(second(c.stores[0].BringBack(c.ctx, ann, api.BringBackRequest{ID: c.found()[name].ID, Into: name + ".back"})))
+	c.must(c.reads(name+".back", src))
+}
+
+// emptied returns an error while the disks have a file outside lost+found.
+func (c *cluster) emptied() error {
+	if left := c.onDisk(); len(left) > 0 {
+		return fmt.Errorf("the disks hold %v", slices.Collect(maps.Keys(left)))
+	}
+	return nil
+}
+
+// deleteLost deletes every lost+found, and returns how many files they had.
+func (c *cluster) deleteLost() (files int) {
+	for _, disk := range c.disks {
+		names, _ := disk.List()
+		for _, name := range names {
+			if strings.HasPrefix(name, "lost+found/") {
+				c.must(disk.Remove(name))
+				files++
+			}
+		}
+	}
+	return files
+}
+
+// drainAndRemove removes a node as `cluster remove` does, and deletes its directories.
+func (c *cluster) drainAndRemove(node int) {
+	c.t.Helper()
+	c.drain(node)
+	c.eventually(func() error {
+		if drained, err := c.stores[0].Drained(c.ctx, node); !drained {
+			return errors.Join(err, fmt.Errorf("node %d is not drained", node))
+		}
+		return nil
+	})
+	c.retire(node)
+	for id := node * perNode; id < (node+1)*perNode; id++ {
+		c.disks[id] = segmenttest.NewDisk()
+	}
+}
+
+func TestNothingListedDependsOnLostAndFound(t *testing.T) {
+	t.Parallel()
+	for name, mend := range map[string]func(*cluster){
+		"a repair": func(c *cluster) { c.chores() },
+		"a start":  func(c *cluster) { c.run().found() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3)
+			c.ingest("x", small(1), api.Distribution{})
+			c.chores()
+			for file := range c.onDisk() {
+				if file.Node == 1 || name == "a start" {
+					c.must(c.stores[file.Node].Files.Local()[file.Segment].Discard(c.ctx, file.File, 5)) // as if it had yet to be sorted
+				}
+			}
+			mend(c)
+			if c.deleteLost() == 0 {
+				t.Fatal("nothing was set aside")
+			}
+			c.must(second(c.safe()))
+		})
+	}
+}
+
+func TestFilesThatTheCatalogForgetsAreKept(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.ingest("dropped", small(1), api.Distribution{})
+	c.chores()
+	dropped, stale := c.onDisk(), c.backup()
+	c.ingest("forgotten", small(2), api.Distribution{})
+	c.chores()
+	c.setCatalog(stale)
+	c.purge("dropped")
+	c.chores()
+	for file := range dropped {
+		if _, err := c.disks[file.Segment].Size(file.File.String()); err == nil {
+			t.Errorf("%v outlasts its drop", file)
+		}
+	}
+	c.run().comesBack("forgotten", small(2))
+}
+
+func TestRemovedNodesLeaveLostAndFoundWhole(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5)
+	backup := c.backup()
+	c.ingest("x", small(1), api.Distribution{OnSegments: []int{6}, Mirrors: api.Paired})
+	c.ingest("y", newSource(2, signal.ComplexInt8, 2, 1<<19), api.Distribution{})
+	c.acceptLoss(backup)
+	c.drainAndRemove(3)
+	c.drainAndRemove(4)
+	nodes := map[string][]int{}
+	for id, disk := range c.disks {
+		c.must(disk.Walk("lost+found/", func(name string) { nodes[name] = append(nodes[name], id/perNode) }))
+	}
+	for name, holders := range nodes {
+		if len(slices.Compact(holders)) < replica.Copies {
+			t.Errorf("%s is only on nodes %v", name, holders)
+		}
+	}
+	c.comesBack("x", small(1))
+	c.comesBack("y", newSource(2, signal.ComplexInt8, 2, 1<<19))
+}
+
+func TestAnAppendThatMovedInTheLostHistoryComesBack(t *testing.T) {
+	t.Parallel()
+	c, whole := newCluster(t, 4), newSource(1, signal.Int8, 1, 1<<20)
+	spot := api.Distribution{OnSegments: []int{2}, Mirrors: api.Paired}
+	c.ingest("x", whole.part(0, 1<<19), spot)
+	c.chores()
+	backup := c.backup()
+	more := whole.part(1<<19, 1<<20)
+	request := more.request("x", spot)
+	request.Append = true
+	c.send(more, request)
+	c.chores()
+	c.beginMove(0, 4)
+	c.chores()
+	c.chores()
+	c.acceptLoss(backup)
+	c.eventually(c.settled)
+	c.comesBack("x", whole)
+}
+
+func TestAVersionDroppedSinceTheBackupDoesNotStopSorting(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	src := tiny(1)
+	c.commit(version.Register("job"))
+	c.must(second(c.publish("job", c.result("job", "gone", src, 0, 1), c.result("job", "kept", src, 1, 2))))
+	c.chores()
+	backup := c.backup()
+	c.purge("gone")
+	c.chores()
+	c.acceptLoss(backup)
+	c.deleteLost()
+	c.must(c.reads("kept", src))
+	c.purge("kept")
+	c.eventually(c.emptied)
+	if files := c.deleteLost(); files > 0 {
+		t.Errorf("%d files of a dropped version went to lost+found", files)
+	}
+}
+
+func TestAnIngestThatEndedInTheLostHistoryOutlastsItsListedPart(t *testing.T) {
+	t.Parallel()
+	c, src := newCluster(t, 3), small(1)
+	request := src.request("x", api.Distribution{})
+	in, err := c.stores[0].BeginIngest(c.ctx, ann, request)
+	c.must(err)
+	c.must(src.put(c.ctx, c.stores[0], in, 0))
+	backup := c.backup()
+	c.send(src, request)
+	c.acceptLoss(backup)
+	c.purge("x")
+	c.eventually(c.emptied)
+	c.comesBack("x", src)
+}
