@@ -15,6 +15,7 @@ var renamings = func() map[string]bool {
 }()
 
 // bAndJNames lacks a few pulsars, whose users have to choose with --pulsar. No new B names are given.
+// The pairs are model-written, and were checked against the ATNF Pulsar Catalogue.
 const bAndJNames = `
 0011+47=0014+4746 0021-72=0023-7204 0021-72=0024-7204 0031-07=0034-0721 0037+56=0040+5716 0045+33=0048+3412 0052+51=0055+5117
 0053+47=0056+4756 0059+65=0102+6537 0105+65=0108+6608 0105+68=0108+6905 0114+58=0117+5914 0136+57=0139+5814 0138+59=0141+6009
