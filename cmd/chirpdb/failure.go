@@ -37,7 +37,7 @@ func classify(err error, unknownCommand, interrupted bool) *errs.Error {
 // reportFailure says why the command failed. With --json, standard output holds
 // one JSON value: the failure, unless a report came before it.
 func reportFailure(failure *errs.Error) {
-	if global.logging {
+	if global.log != nil {
 		slog.Error(failure.Message, "kind", failure.Kind)
 		return
 	}

@@ -7,10 +7,12 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	_ "github.com/kestrel-ridge/chirpdb/internal/base/headroom"
+	"github.com/kestrel-ridge/chirpdb/internal/base/logsink"
 	_ "github.com/kestrel-ridge/chirpdb/internal/base/unmetered"
 )
 
@@ -28,8 +30,8 @@ var global struct {
 	via     []int
 	dir     string // of the commands that need a whole cluster's directory
 
-	reported bool // whether report has printed JSON
-	logging  bool // whether standard error has become a node's log
+	reported bool            // whether report has printed JSON
+	log      *logsink.Writer // set once standard error has become a node's log
 }
 
 func main() {
@@ -43,8 +45,14 @@ func main() {
 	// The first signal asks the command to stop; a second one kills it.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
-	if cmd, err := root.ExecuteContextC(ctx); err != nil {
+	cmd, err := root.ExecuteContextC(ctx)
+	if err != nil {
 		reportFailure(classify(err, cmd == root, ctx.Err() != nil))
+	}
+	if global.log != nil {
+		global.log.Flush(2 * time.Second)
+	}
+	if err != nil {
 		os.Exit(1)
 	}
 }

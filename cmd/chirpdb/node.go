@@ -6,13 +6,16 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/grpclog"
 
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/base/logsink"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
 	"github.com/kestrel-ridge/chirpdb/internal/base/priority"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/config"
@@ -81,9 +84,10 @@ func nodeCommand() *cobra.Command {
 		runtime.GOMAXPROCS(2*c.Cores + spareThreads)
 		priority.Raise(c.Cores)
 		memory.SetBudget(c.Memory)
-		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", c.ID))
+		signal.Ignore(syscall.SIGPIPE) // or the node would end with whatever reads its log
+		global.log = logsink.New(os.Stderr, func(lines int) { slog.Warn("the log stalled, and some lines were dropped", "lines", lines) })
+		slog.SetDefault(slog.New(slog.NewJSONHandler(global.log, &slog.HandlerOptions{Level: level})).With("node", c.ID))
 		grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(slog.Default().Handler(), slog.LevelError).Writer()))
-		global.logging = true
 		c.Env = nodeEnv
 		return node.Run(cmd.Context(), c)
 	}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -311,7 +312,7 @@ func (ds *Disks) Place(segments []int) error {
 	ds.take(made)
 
 	// With the record first, a crash leaves what looks like an empty disk in the right place.
-	if err := writeSettings(filepath.Join(ds.node.Dir, disksFile), ds.record); err != nil {
+	if err := ds.save(); err != nil {
 		return err
 	}
 	for id := range made {
@@ -320,6 +321,16 @@ func (ds *Disks) Place(segments []int) error {
 		}
 	}
 	return nil
+}
+
+// save writes the record only if it has changed, so that a node can start while its directory's disk is full.
+func (ds *Disks) save() error {
+	path := filepath.Join(ds.node.Dir, disksFile)
+	var saved diskRecord
+	if readSettings(path, &saved) == nil && reflect.DeepEqual(saved, ds.record) {
+		return nil
+	}
+	return writeSettings(path, ds.record)
 }
 
 // take notes the disks of segments that are about to be made.

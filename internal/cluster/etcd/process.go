@@ -87,7 +87,7 @@ type Process struct {
 // Start runs a member from this program's own binary. The process holds lock
 // open until it ends. changed is called whenever its state has changed.
 func Start(spec Spec, lock *os.File, changed func()) (*Process, error) {
-	self, err := os.Executable()
+	self, err := ownBinary()
 	if err != nil {
 		return nil, err
 	}

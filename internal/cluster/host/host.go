@@ -89,6 +89,7 @@ type Host struct {
 	node    *recovery.Node
 	view    atomic.Pointer[member.View]
 	joined  uint64 // Roster.Restored, as Join found it
+	now     atomic.Pointer[func() time.Time]
 	refused chan error
 	unsaved chan struct{} // the roster has changed
 	turn    chan struct{} // full while a node that this one relays for is joining
@@ -113,6 +114,7 @@ func Open(cfg Config) (*Host, error) {
 	}
 	cfg.Members = cmp.Or[Members](cfg.Members, children{})
 	h := &Host{cfg: cfg, refused: make(chan error, 1), unsaved: make(chan struct{}, 1), turn: make(chan struct{}, 1)}
+	h.UseClock(time.Now)
 	r, id := cfg.readRoster(), cfg.Identity
 	id.Withdraw(r.Withdrawn.With(withdrawn(cfg.Nodes)))
 	if h.disks, err = newDisks(h); err != nil {
@@ -153,6 +155,9 @@ func (h *Host) memberChanged() {
 	h.catalog.Redial()
 	h.node.Wake()
 }
+
+// UseClock has the host tell by the cluster's time which nodes are under maintenance.
+func (h *Host) UseClock(now func() time.Time) { h.now.Store(&now) }
 
 // Raft returns the catalog's membership.
 func (h *Host) Raft() catalog.Raft { return catalog.Raft{Catalog: h.catalog} }

@@ -2,10 +2,12 @@ package host
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
 
+	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
@@ -75,7 +77,8 @@ func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond, 
 	if err != nil {
 		return false, err
 	}
-	nodes := standings(view, r, c, joining)
+	records, sameRecords, touchRecords := view.Standing()
+	nodes := h.standings(records, r, c, joining)
 	if slices.Max(r.Nodes()) >= len(nodes) {
 		return true, nil // this node's view is behind the roster
 	}
@@ -89,7 +92,7 @@ func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond, 
 		return false, err
 	}
 
-	next := r
+	next, conds, ops := r, []catalog.Cond{fence, record.Same()}, []catalog.Op(nil)
 	next.Format, next.Withdrawn = recovery.Format, r.Withdrawn.With(withdrawn(view.Nodes()))
 	next.Seats, next.Next = readdress(r.Seats, nodes), readdress(r.Next, nodes)
 	switch {
@@ -100,13 +103,17 @@ func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond, 
 		if next.Next = reseat(r, nodes); next.Next == nil {
 			return false, nil
 		}
+		// Or a node could be called safe to stop by the old seats, while the new ones count on it.
+		conds, ops = append(conds, sameRecords), append(ops, touchRecords)
 	case len(r.Next) > len(r.Seats) && !nodes[r.Next[len(r.Seats)].Node].stays():
 		next.Seats, next.Next = next.Next, next.Seats // the newcomer leaves again
 	default:
 		return len(r.Next) < len(r.Seats) || nodes[r.Next[len(r.Seats)].Node].live, nil
 	}
 	next.Version++
-	if _, err := h.catalog.Commit(ctx, []catalog.Cond{fence, record.Same()}, catalog.PutJSON(catalog.RosterKey, next)); err != nil {
+	if _, err := h.catalog.Commit(ctx, conds, append(ops, catalog.PutJSON(catalog.RosterKey, next))...); errors.Is(err, errs.Conflict) {
+		return true, nil
+	} else if err != nil {
 		return false, err
 	}
 	h.node.Adopt(next)
@@ -114,8 +121,9 @@ func (h *Host) tend(ctx context.Context, view *member.View, fence catalog.Cond, 
 	return true, nil
 }
 
-func standings(view *member.View, r recovery.Roster, c recovery.Cluster, joining map[int]time.Time) (nodes []standing) {
-	for _, n := range view.Nodes() {
+func (h *Host) standings(records []member.Node, r recovery.Roster, c recovery.Cluster, joining map[int]time.Time) (nodes []standing) {
+	view := h.view.Load()
+	for _, n := range records {
 		// One that lost its seat for want of a vote is not offered another for as long again.
 		if !r.Holds(n.ID) && time.Since(joining[n.ID]) > 2*lostAfter || c.Votes(n.ID) {
 			delete(joining, n.ID)
@@ -123,7 +131,8 @@ func standings(view *member.View, r recovery.Roster, c recovery.Cluster, joining
 			joining[n.ID] = time.Now()
 		}
 		// A node can be up and its member never get going, as with a full disk.
-		nodes = append(nodes, standing{Node: n, live: view.Live(n.ID), lost: overdue(view.DownSince(n.ID)) || overdue(joining[n.ID])})
+		lost := overdue(view.DownSince(n.ID)) || overdue(joining[n.ID])
+		nodes = append(nodes, standing{Node: n, live: view.Live(n.ID), lost: lost, maintained: n.Maintained(*h.now.Load())})
 	}
 	return nodes
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
@@ -42,6 +43,24 @@ func TestSeatsSettleOneNodeAtATime(t *testing.T) {
 		}
 		if len(r.Seats) != want {
 			t.Fatalf("seed %d: %d nodes stay, and the seats are %v", seed, staying, r.Nodes())
+		}
+	}
+}
+
+func TestNoChangeOfSeatsCountsOnANodeUnderMaintenance(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes, seats int
+		maintained   []int
+	}{"a drain": {5, 5, []int{1, 2}}, "a spare": {4, 3, []int{1, 3}}} {
+		all := member.Layout(make([]member.Addrs, c.nodes), 1)
+		r := founders(all[:c.seats])
+		all[0].State = member.Draining
+		var nodes []standing
+		for _, n := range all {
+			nodes = append(nodes, standing{Node: n, live: true, maintained: slices.Contains(c.maintained, n.ID)})
+		}
+		if next := reseat(r, nodes); next != nil {
+			t.Errorf("%s changes the seats to %v, with nodes %v under maintenance", name, next, c.maintained)
 		}
 	}
 }

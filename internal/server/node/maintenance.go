@@ -98,7 +98,11 @@ func (s *services) catalogCanSpare(ctx context.Context, id int, maintained []int
 	if err != nil {
 		return err
 	}
-	roster, files := s.host.Roster(), s.store.Files
+	roster, err := s.host.Raft().Roster(ctx)
+	if err != nil {
+		return err
+	}
+	files := s.store.Files
 	for _, seats := range [][]recovery.Seat{roster.Seats, roster.Next} {
 		var away, joining []int
 		for _, seat := range seats {

@@ -1,0 +1,5 @@
+package etcd
+
+import "os"
+
+func ownBinary() (string, error) { return os.Executable() }
