@@ -13,3 +13,5 @@ Found by a model tester that had written none of the code.
 **Test.** `TestAJobThatMovesNothingChangesNoWeight`, `TestNoiseStaysLevelThroughAnyChain` and `TestVerifyFindsWrongGapsAndWeights`, in `dsp/method`.
 
 Taking other laps only as far as the job's own chirps reach is not enough: the copy is still wrong for the samples just beyond that reach.
+
+Weights had twice been seen 1% off with `--edges wrap` and gaps, and never traced. About 1,000 random jobs and chains after this fix showed no such error, so whether this was its cause is not known.

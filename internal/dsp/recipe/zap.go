@@ -29,6 +29,9 @@ const (
 	cellBlocks, leastCell = 1024, 2.5e-3
 	// An impulse takes up to mostMargin blocks on each side, as far as they last no more than longestMargin seconds.
 	mostMargin, longestMargin = 2, 260e-6
+	// In a narrowed band, what a listed time holds has rung before it is left out. All but 5e-9
+	// of an impulse's energy is within listedRinging samples, so those on each side go too.
+	listedRinging = 512
 	// LeastBlocks is the fewest blocks from which a cell's statistics are taken.
 	LeastBlocks = 32
 	// leastFolded is the share of a full sub-integration's frames that a bin must keep.
@@ -193,7 +196,7 @@ func (r *Recipe) listTimes() error {
 	if v := r.View; v != nil {
 		stored, first = v.Stored, float64(v.First)
 		if v.Narrowing != nil {
-			ringing = narrowRinging // what a listed time holds has spread so far by the time it is left out
+			ringing = listedRinging
 		}
 	}
 	seconds, err := parseRanges("--zap-time", r.Args.ZapTime, "an earlier and a later time, as in 1.5:1.6,20:21. Each is seconds from the first sample, a UTC time, or mjd:NUMBER",

@@ -149,7 +149,7 @@ func TestAListedImpulseDoesNotRingThroughANarrowBand(t *testing.T) {
 		signal.As[complex64](in.Data)[i] *= 1000
 	}
 	args := recipe.Args{Output: signal.Filterbank, Average: 64, Selection: recipe.Selection{Band: "1398:1402"}, Interference: recipe.Interference{ZapTime: "0.003:0.0031"}}
-	if result, left := verified(t, in, args); slices.Max(signal.As[float32](result.Data)) > 4 || left.Share > 0.1 {
+	if result, left := verified(t, in, args); slices.Max(signal.As[float32](result.Data)) > 4 || left.Share > 0.05 {
 		t.Errorf("noise of 2 reaches %g, and the job reports %v", slices.Max(signal.As[float32](result.Data)), left)
 	}
 	args.ZapTime = "-1:0,0.008192:1"
