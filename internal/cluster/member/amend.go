@@ -1,24 +1,33 @@
 package member
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"iter"
 	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
 )
 
+// recalledPrefix and a node's number hold the restore after which the node was drained because another remembered its removal.
+// The prefix alone is a key of every catalog that has been restored, and so of its backups.
+const recalledPrefix = "recalled/"
+
 // Amend brings the registry in a backup up to date from node self's settings, which may
 // be older or newer than it. What can only be newer is taken: nodes added, replaced or removed since,
-// and the address of self.
+// and the address of self. An earlier restore may have put a removed node back in use, so after one no removal can only be newer.
 func Amend(backup iter.Seq2[catalog.Entry, error], settings []Node, self int) iter.Seq2[catalog.Entry, error] {
 	return func(yield func(catalog.Entry, error) bool) {
 		var nodes []Node
+		restoredBefore := false
 		for e, err := range backup {
+			restoredBefore = restoredBefore || e.Key == recalledPrefix
 			if err == nil && strings.HasPrefix(e.Key, nodePrefix) {
 				nodes = append(nodes, Node{})
 				if err = json.Unmarshal(e.Value, &nodes[len(nodes)-1]); err == nil {
@@ -30,6 +39,14 @@ func Amend(backup iter.Seq2[catalog.Entry, error], settings []Node, self int) it
 			}
 		}
 		nodes = merge(nodes, settings)
+		if !restoredBefore {
+			for _, id := range removedSince(nodes, settings) {
+				nodes[id].State = Removed
+			}
+			if !yield(catalog.Entry{Key: recalledPrefix}, nil) {
+				return
+			}
+		}
 		if nodes[self].State == Removed {
 			yield(catalog.Entry{}, errs.Invalid.Errorf("node %d had been removed when the backup was taken: restore on another node", self))
 			return
@@ -50,24 +67,33 @@ func NodeIn(e catalog.Entry) (n Node, ok bool) {
 	return n, ok
 }
 
-// merge returns the nodes with whatever in known can only be newer.
+// merge returns the nodes with those that known has added or replaced since.
 func merge(nodes, known []Node) []Node {
 	nodes = slices.Clone(nodes)
 	for _, n := range known {
 		if n.ID == len(nodes) {
 			nodes = append(nodes, n)
-		} else if n.State == Removed {
-			nodes[n.ID].State = Removed
-		}
-		if n.Generation > nodes[n.ID].Generation {
+		} else if n.ID < len(nodes) && n.Generation > nodes[n.ID].Generation {
 			nodes[n.ID].Generation, nodes[n.ID].Addrs = n.Generation, n.Addrs
 		}
 	}
 	return nodes
 }
 
-// Recall amends a catalog that has just been restored with the nodes that one more node knows of. The
+// removedSince returns those of some merged nodes that only known has as removed.
+func removedSince(nodes, known []Node) (ids []int) {
+	for _, n := range known {
+		if now := at(nodes, n.ID); n.State == Removed && now.State != Removed && now.Addr == n.Addr {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
+// Recall amends a catalog that has been restored with the nodes that one more node knows of. The
 // node that restored it may have had an empty disk, and a version could lie wholly on nodes that it never knew.
+//
+// A node that is remembered as removed may have taken rows since the restore. So it is only drained, and only once.
 func Recall(ctx context.Context, c *catalog.Catalog, known []Node) error {
 	for {
 		restored, err := c.Get(ctx, catalog.RestoredKey)
@@ -79,7 +105,19 @@ func Recall(ctx context.Context, c *catalog.Catalog, known []Node) error {
 			return err
 		}
 		var ops []catalog.Op
-		for id, n := range merge(nodes, known) {
+		merged := merge(nodes, known)
+		for _, id := range removedSince(merged, known) {
+			recalled, err := c.Get(ctx, recalledPrefix+strconv.Itoa(id))
+			if err != nil {
+				return err
+			}
+			if !bytes.Equal(recalled.Value, restored.Value) {
+				if ops = append(ops, catalog.Put(recalled.Key, restored.Value)); activeBesides(merged, id) >= api.MinNodes {
+					merged[id].State = Draining
+				}
+			}
+		}
+		for id, n := range merged {
 			if id >= len(nodes) || n.State != nodes[id].State || n.Generation != nodes[id].Generation {
 				ops = append(ops, catalog.PutJSON(nodeKey(id), n))
 			}
@@ -91,4 +129,13 @@ func Recall(ctx context.Context, c *catalog.Catalog, known []Node) error {
 			return err
 		}
 	}
+}
+
+func activeBesides(nodes []Node, id int) (count int) {
+	for _, n := range nodes {
+		if n.ID != id && n.State == Active {
+			count++
+		}
+	}
+	return count
 }

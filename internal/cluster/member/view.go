@@ -30,14 +30,14 @@ type View struct {
 	evicted  sync.Map                            // a node to the last of its boots that Evict looked into
 }
 
-// state is immutable. Its slices are indexed by node, except hosts.
+// state is immutable. Its slices are indexed by node.
 type state struct {
 	rev       int64
 	nodes     []Node
 	revs      []int64
 	boots     []string // "" for a node that is down
 	downSince []time.Time
-	hosts     []int // by segment, or -1
+	hosts     map[int]int // by segment
 	changed   chan struct{}
 }
 
@@ -146,7 +146,7 @@ func (v *View) follow(ctx context.Context, changed <-chan struct{}) {
 // refresh parses only what changed, since each of a thousand nodes does it for each of the others' starts.
 func (v *View) refresh() {
 	old := v.state.Load()
-	s := &state{rev: v.follower.Rev(), changed: make(chan struct{})}
+	s := &state{rev: v.follower.Rev(), hosts: make(map[int]int, len(old.hosts)), changed: make(chan struct{})}
 	live := map[string]string{}
 	for _, e := range v.follower.Entries() {
 		if id, ok := strings.CutPrefix(e.Key, livePrefix); ok {
@@ -175,9 +175,6 @@ func (v *View) refresh() {
 		s.nodes, s.revs = append(s.nodes, n), append(s.revs, e.Rev)
 		s.boots, s.downSince = append(s.boots, boot), append(s.downSince, since)
 		for _, segment := range n.Segments {
-			for len(s.hosts) <= segment {
-				s.hosts = append(s.hosts, -1)
-			}
 			s.hosts[segment] = id
 		}
 	}
@@ -240,8 +237,8 @@ func (v *View) Addr(id int) string {
 
 // NodeOf returns the node that hosts a segment, or -1 if there is no such segment.
 func (v *View) NodeOf(segment int) int {
-	if hosts := v.state.Load().hosts; segment >= 0 && segment < len(hosts) {
-		return hosts[segment]
+	if node, ok := v.state.Load().hosts[segment]; ok {
+		return node
 	}
 	return -1
 }

@@ -1,0 +1,60 @@
+package member_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member/membertest"
+)
+
+// restored returns a cluster whose catalog was restored with loss at some time.
+func restored(t *testing.T, nodes int, micros string) *membertest.Cluster {
+	c := membertest.New(t, nodes, 1)
+	_, err := c.Catalogs[0].Commit(t.Context(), nil, catalog.Put(catalog.RestoredKey, []byte(micros)))
+	want(t, err, nil)
+	return c
+}
+
+func stateOf(t *testing.T, c *catalog.Catalog, key string) member.State {
+	e, err := c.Get(t.Context(), key)
+	want(t, err, nil)
+	n, _ := member.NodeIn(e)
+	return n.State
+}
+
+func TestARememberedRemovalOnlyDrainsANodeAndOnlyOnce(t *testing.T) {
+	t.Parallel()
+	c, ctx := restored(t, 4, "5"), t.Context()
+	settings := slices.Clone(c.Views[0].Nodes())
+	settings[3].State = member.Removed
+	for _, state := range []member.State{member.Draining, member.Active} {
+		want(t, member.Recall(ctx, c.Catalogs[0], settings), nil)
+		if got := stateOf(t, c.Catalogs[0], "member/node/000003"); got != state {
+			t.Fatalf("the node is %s, not %s", got, state)
+		}
+		want(t, c.Views[0].Activate(ctx, 3), nil)
+	}
+}
+
+func TestASecondRestoreKeepsANodeThatTheFirstPutBack(t *testing.T) {
+	t.Parallel()
+	c := membertest.New(t, 4, 1)
+	nodes := c.Views[0].Nodes()
+	settings := slices.Clone(nodes)
+	settings[3].State = member.Removed
+	stateAfter := func(entries func(func(catalog.Entry, error) bool)) (state member.State) {
+		for e, err := range member.Amend(entries, settings, 0) {
+			want(t, err, nil)
+			if n, ok := member.NodeIn(e); ok && n.ID == 3 {
+				state = n.State
+			}
+		}
+		return state
+	}
+	backup := c.Catalogs[0].All(t.Context(), "member/node/", catalog.ListOptions{})
+	if first, second := stateAfter(backup), stateAfter(member.Amend(backup, nodes, 1)); first != member.Removed || second != member.Active {
+		t.Errorf("the node is %s after a first restore, and %s after a second", first, second)
+	}
+}

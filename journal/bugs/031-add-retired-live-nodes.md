@@ -1,0 +1,11 @@
+# After a restore, adding a node retired others with no drain
+
+**Found by** a model tester that had written none of the code. Two nodes were removed after the backup, and put back in use by the restore. A later `cluster add` removed them again at once, and recordings made since the restore lost both copies.
+
+**Cause.** The cluster's directory kept its removals over the catalog's word, and gave them to the new node. At every start after a restore, a node wrote the removals in its settings into the catalog.
+
+**Fix.** The directory takes the catalog's word on removals. A node that still remembers one only drains that node, once for each restore, so the drain can be called off. The restore itself still retires such a node, since nothing runs yet, unless the backup shows an earlier restore.
+
+**Cost.** A few keys in the catalog. A node that really is gone may need `cluster remove` again.
+
+**Tests.** `TestARememberedRemovalOnlyDrainsANodeAndOnlyOnce`, `TestASecondRestoreKeepsANodeThatTheFirstPutBack`.
