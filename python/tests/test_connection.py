@@ -160,12 +160,12 @@ on_linux = pytest.mark.skipif(sys.platform != "linux", reason="it needs Linux's 
 def test_a_node_that_is_too_busy_to_read_is_waited_for(cluster, monkeypatch):
     """A paused node stands for it: its machine acknowledges, and has no room. It wakes after 3 times the limit."""
     monkeypatch.setattr(connection, "STALLED", 1)
-    monkeypatch.setattr(connection, "QUIET", 0.25)
     with chirpdb.connect(cluster.directory, via=[2]) as tied:
         nodes, pid, probes = tied._cluster, cluster.pid(2), itertools.count()
         nodes.send(nodes._addresses[2], "GET", "/v1/health")
         (idle,) = nodes.connections._idle[os.getpid(), nodes._addresses[2]]
         assert not idle.sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT)
+        idle.sock.settimeout(0.25)
         idle.sock.lives = lambda: next(probes) < 12 or os.kill(pid, signal.SIGCONT) or True
         os.kill(pid, signal.SIGSTOP)
         try:

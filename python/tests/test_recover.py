@@ -170,3 +170,15 @@ def test_undrop_returns_what_came_back(db, name):
     db.drop(name)
     db.ingest(name, [3, 4])
     assert db.undrop(name).version == 1
+
+
+def test_emptying_a_listed_trash_spares_what_has_come_back(db, name):
+    for each in f"{name}.junk", f"{name}.precious":
+        db.ingest(each, [1, 2])
+        db.drop(each)
+    junk, precious = db.list(name, trash=True)
+    db.undrop(precious.name)
+    db.drop(junk, purge=True)
+    with pytest.raises(chirpdb.Conflict):
+        db.drop(precious, purge=True)
+    assert [signal.name for signal in db.list(name) + db.list(name, trash=True)] == [precious.name]

@@ -22,7 +22,6 @@ func observationColumns() columns[api.Signal] {
 		float("mjd", func(s s) float64 { day, seconds := s.Start.MJD(); return float64(day) + seconds/86400 }),
 		boolean("recording", func(s s) bool { return s.Made == nil }),
 		text("label", func(s s) string { return s.Label() }),
-		text("maker", func(s s) string { return s.Maker }),
 	)
 }
 

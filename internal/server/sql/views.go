@@ -83,7 +83,8 @@ func versionsView() *view {
 		}
 		return string(s.Made.Request.Op)
 	})
-	return newView(query.Table{Name: "versions", Keys: []string{"name", "version"}}, signalColumns().and(op).and(made...).and(observationColumns()...), (*reader).versions)
+	maker := text("maker", func(s s) string { return s.Maker })
+	return newView(query.Table{Name: "versions", Keys: []string{"name", "version"}}, signalColumns().and(op).and(made...).and(observationColumns()...).and(maker), (*reader).versions)
 }
 
 // skew says how evenly a signal's first copies are spread.

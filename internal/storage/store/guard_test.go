@@ -4,11 +4,13 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
 	"github.com/kestrel-ridge/chirpdb/internal/base/signal"
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/event"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -109,5 +111,24 @@ func TestDropsTooLargeForOneTransactionAreAllOrNone(t *testing.T) {
 	}
 	if halfMade == 0 {
 		t.Error("the drop fitted in one transaction")
+	}
+}
+
+func TestOldVersionsOfAGrowingRecordingCanBeDropped(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	c.appendWordy("feed", 2)
+	// An append ends whenever the drop notes the time for its event, which is during its planning.
+	appends := uint64(2)
+	growing := event.By(c.ctx, event.Actor{Now: func() time.Time {
+		appends++
+		r := tiny(appends).request("feed", api.Distribution{})
+		r.Append = true
+		c.send(tiny(appends), r)
+		return time.Now()
+	}})
+	c.must(second(c.stores[1].Drop(growing, ann, "feed@1", 0)))
+	if latest := c.peek("feed").Version; latest != 3 || c.liveRecords() != 2 {
+		t.Errorf("the latest version is %d, and %d are live", latest, c.liveRecords())
 	}
 }

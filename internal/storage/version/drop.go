@@ -98,7 +98,7 @@ func (s *Store) dropAll(ctx context.Context, caller api.Caller, all []Doomed, pl
 		case t.full:
 			return t.commitInParts(ctx, reprieve.Same(), with)
 		}
-		return s.Commit(ctx, t.conds, append(t.ops, with...)...)
+		return t.commit(ctx, nil, with)
 	})
 }
 
@@ -116,6 +116,7 @@ type dropping struct {
 
 	conds []catalog.Cond
 	ops   []catalog.Op
+	heads []Head // of the names that keep their latest version
 	size  int
 	full  bool // some versions did not fit
 }
@@ -136,7 +137,7 @@ func (t *dropping) add(ctx context.Context, doomed []Doomed) error {
 	if lone {
 		prefix = RefKey(RecordPrefix, doomed[0].Ref)
 	}
-	planned, written := len(t.versions), len(t.ops)
+	planned, written, latest := len(t.versions), len(t.ops), h.Latest
 	var denied error   // for a version in the trash, which may be a former owner's
 	var spared *Record // the newest so far
 	for e, err := range t.Catalog.All(ctx, prefix, catalog.ListOptions{}) {
@@ -182,13 +183,40 @@ func (t *dropping) add(ctx context.Context, doomed []Doomed) error {
 			h.Latest = spared.Version
 		}
 	}
-	if len(t.ops) > written {
+	if h.Latest != latest {
 		t.conds, t.ops = append(t.conds, h.Same), append(t.ops, h.Put())
+	} else if len(t.ops) > written {
+		t.heads = append(t.heads, h)
 	}
 	if len(t.versions) == planned {
 		return denied
 	}
 	return nil
+}
+
+// commit makes the plan's transaction, with some further conditions and changes. A name that keeps its latest
+// version may have gained others during the planning, as a growing recording does all the time, and that is no race.
+func (t *dropping) commit(ctx context.Context, conds []catalog.Cond, ops []catalog.Op) error {
+	keys := make([]string, len(t.heads))
+	for i, h := range t.heads {
+		keys[i] = h.Same.Key
+	}
+	if len(keys) > 0 {
+		entries, err := t.Catalog.GetMany(ctx, keys...)
+		if err != nil {
+			return err
+		}
+		for i, e := range entries {
+			var now Head
+			if err := e.Decode(&now); err != nil {
+				return err
+			} else if now.Latest != t.heads[i].Latest && now.Latest <= t.heads[i].Last {
+				return ErrRaced
+			}
+			conds, ops = append(conds, e.Same()), append(ops, catalog.Put(e.Key, e.Value))
+		}
+	}
+	return t.Commit(ctx, slices.Concat(t.conds, conds), slices.Concat(t.ops, ops)...)
 }
 
 // take adds one version, which was read as e, to the plan.
@@ -205,7 +233,7 @@ func (t *dropping) take(ctx context.Context, v *Record, e catalog.Entry, purged,
 	if v.Open {
 		t.open = append(t.open, e.Same())
 	}
-	if t.full = t.full || t.size > dropBytes || len(t.ops) > catalog.MaxOps/2; t.full {
+	if t.full = t.full || t.size > dropBytes || len(t.ops)+len(t.heads) > catalog.MaxOps/2; t.full {
 		return nil
 	}
 	t.conds, t.size = append(t.conds, e.Same()), t.size+len(e.Value)

@@ -72,7 +72,7 @@ func (s *Store) finishLargeDrop(ctx context.Context) error {
 			if len(rest) == 0 {
 				part.ops = append(part.ops, catalog.Delete(largeDropKey))
 			}
-			if err = s.Commit(ctx, append(part.conds, e.Same()), part.ops...); err == nil {
+			if err = part.commit(ctx, []catalog.Cond{e.Same()}, nil); err == nil {
 				names = rest
 			}
 			return err

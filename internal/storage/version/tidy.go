@@ -78,7 +78,7 @@ func (s *Store) expire(ctx context.Context, e catalog.Entry) error {
 		if err := t.add(ctx, []Doomed{{Ref: RefIn(e.Key), expired: true}}); err != nil || len(t.ops) == 0 {
 			return err
 		}
-		return s.Commit(ctx, t.conds, t.ops...)
+		return t.commit(ctx, nil, nil)
 	})
 }
 

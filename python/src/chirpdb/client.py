@@ -95,13 +95,16 @@ class Client:
 
         With `trash`, return the dropped recordings that `undrop` can bring back.
         """
-        pages = self._pages(prefix=prefix, versions=versions, trash=trash, **where_query(where))
-        return [Signal(self._cluster, info) for info in pages]
+        signals = []
+        for page in self._pages(prefix=prefix, versions=versions, trash=trash, **where_query(where)):
+            for info in page["signals"] or ():
+                signals.append(Signal(self._cluster, info))
+                signals[-1]._listed = page["revision"], trash
+        return signals
 
     def _pages(self, after: str | None = None, **query: Any) -> Iterator[dict[str, Any]]:
         while after != "":
-            page = self._cluster.call("GET", "/v1/signals", after=after, **query)
-            yield from page["signals"] or ()
+            yield (page := self._cluster.call("GET", "/v1/signals", after=after, **query))
             after = page.get("next", "")
 
     def check(self, signal: str | Signal) -> dict[str, Any]:
@@ -112,14 +115,18 @@ class Client:
         """Remove every version of NAME, or the one that NAME@VERSION or a Signal means.
 
         A recording goes to the trash for 7 days. `purge` deletes it for good, even if it is there already.
+        A Signal from `list` that has left the trash or changed hands since is spared, with `Conflict`.
         """
         ref = reference_to(signal)
         for tries_left in reversed(range(5)):
             # The request names the last version it means. Repeated, it then spares whatever has taken the name since.
             versions = self._versions(ref, trash=False) + (self._versions(ref, trash=True) if purge else [])
             last = max(versions or [self.info(ref)], key=operator.itemgetter("version"))  # info says why there is none
+            seen = None
+            if isinstance(signal, Signal) and signal._listed and (signal._listed[1] or last["owner"] != signal.owner):
+                seen = signal._listed[0]
             try:
-                self._as_of_now("DELETE", "/v1/signal", name=ref, through=last["version"], purge=purge)
+                self._as_of_now("DELETE", "/v1/signal", None, seen, name=ref, through=last["version"], purge=purge)
                 return
             except errors.Conflict:
                 # A recording that is still growing changes by itself. The trash keeps it, whatever else has happened.
@@ -130,7 +137,8 @@ class Client:
         """Return the versions that NAME or NAME@VERSION covers. Unlike `info`, it needs none of their files."""
         name, numbered, number = ref.partition("@")
         after = f"{name}@{int(number) - 1}" if number.isdecimal() and int(number) > 1 else None
-        listed = self._pages(after, name=name, versions=True, trash=trash, limit=1 if numbered else None)
+        pages = self._pages(after, name=name, versions=True, trash=trash, limit=1 if numbered else None)
+        listed = (info for page in pages for info in page["signals"] or ())
         meant = itertools.islice(listed, 1) if numbered else listed
         return [info for info in meant if ref in (name, f"{name}@{info['version']}")]
 
@@ -149,9 +157,9 @@ class Client:
         back = self._as_of_now("POST", "/v1/undrop", name=reference_to(signal), into=into)
         return self[f"{back['name']}@{max(back['versions'])}"]
 
-    def _as_of_now(self, method: str, path: str, body: object = None, **query: Any) -> Any:
-        """Make a change that takes nothing which is made, brought back or handed over from now on."""
-        revision = self._cluster.call("GET", _REVISION)["revision"]
+    def _as_of_now(self, method: str, path: str, body: object = None, seen: int | None = None, **query: Any) -> Any:
+        """Make a change that takes nothing which is made, brought back or handed over after `seen`, or from now on."""
+        revision = seen or self._cluster.call("GET", _REVISION)["revision"]
         return self._cluster.call(method, path, body, revision=revision, request=_request_id(), **query)
 
     def _setting(self, method: str, path: str, body: object = None, limits: RetryLimits = BRIEF, **query: Any) -> Any:

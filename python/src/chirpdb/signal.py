@@ -41,6 +41,8 @@ class Signal:
         self._cluster, self._path = cluster, path
         self.info = info
         """Everything that the node said of the version. A listing leaves out its gaps and its placement."""
+        # Of one from `list`: the catalog's revision then, and whether it was in the trash.
+        self._listed: tuple[int, bool] | None = None
         self._access_when_read: dict[str, str] | None = None
         self.name: str = info["name"]
         self.version: int = info["version"]
