@@ -23,6 +23,9 @@ import (
 // repairAfter is such that about half the outages outlast it.
 const repairAfter = 6 * time.Second
 
+// tick is the pace of the nodes' background work, as much faster than usual as repairAfter is shorter.
+const tick = repairAfter / 30
+
 // cluster is the machines of one case. Their settings are real files, and all else is in memory.
 type cluster struct {
 	Case
@@ -38,6 +41,8 @@ type cluster struct {
 	mu       sync.Mutex
 	machines []*machine
 	memory   int64 // the budget of a node that starts
+	// syncTime is how long a disk takes to sync a file.
+	syncTime time.Duration
 	// twoOut has the times of the record at which two nodes were down or cut off together.
 	twoOut  []time.Duration
 	crashed bool // whether any process has been ended
@@ -107,6 +112,27 @@ func (c *cluster) addMachine() {
 	c.boot(len(c.machines) - 1)
 }
 
+// all returns every node that there has been.
+func (c *cluster) all() (nodes []int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for n := range c.machines {
+		nodes = append(nodes, n)
+	}
+	return nodes
+}
+
+// slowCopies has each file take several ticks to store, until undo is called, so that a little data is copied for as long as much would be.
+func (c *cluster) slowCopies() (undo func()) {
+	set := func(d time.Duration) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.syncTime = d
+	}
+	set(3 * tick)
+	return func() { set(0) }
+}
+
 // running returns the nodes that are meant to be running.
 func (c *cluster) running() (nodes []int) {
 	c.mu.Lock()
@@ -169,7 +195,7 @@ func (p *process) config() (c node.Config, err error) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	c.Listen, c.Memory, c.Cores, c.RepairAfter, c.Tick = c.Self().Address, p.memory, 2, repairAfter, repairAfter/30
+	c.Listen, c.Memory, c.Cores, c.RepairAfter, c.Tick = c.Self().Address, p.memory, 2, repairAfter, tick
 	return c, nil
 }
 

@@ -270,6 +270,12 @@ func (p *process) intercept(next http.Handler) http.Handler {
 
 // beforeDisk makes a step of a disk's operation. A crash or a stall comes before the operation, and so after the last.
 func (p *process) beforeDisk(op string) error {
+	if op == "sync" {
+		p.mu.Lock()
+		d := p.syncTime
+		p.mu.Unlock()
+		time.Sleep(d)
+	}
 	s := step{name: "disk:" + op, caller: p.node, callee: p}
 	f, draw := p.faults.meet(s)
 	switch _, ok := inflict(p.life, p.faults, s, f, draw, func(context.Context) any { return nil }); {

@@ -2,12 +2,9 @@ package sim
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/kestrel-ridge/chirpdb/faults/history"
 	"github.com/kestrel-ridge/chirpdb/internal/base/memory"
@@ -61,15 +58,11 @@ func (s *stage) leftovers(buffers int64) (left []string) {
 			left = append(left, fmt.Sprint("file ", name, " on node ", n))
 		}
 	}
-	s.raft.mu.Lock()
-	store := s.raft.groups[slices.Max(slices.Collect(maps.Keys(s.raft.groups)))].store
-	s.raft.mu.Unlock()
-	all, _ := store.Range(s.life, &pb.RangeRequest{RangeEnd: []byte{0}}) // the present can always be read
-	for _, kv := range all.Kvs {
+	for key, value := range s.catalogNow() {
 		// A load whose beginning was repeated is given up only after its hour. It has no files.
-		idleLoad := kindOf(kv.Key) == "table.live" && strings.Contains(string(kv.Value), `"load":true`)
-		if slices.Contains(needless, kindOf(kv.Key)) && !idleLoad {
-			left = append(left, fmt.Sprintf("key %s", kv.Key))
+		idleLoad := kindOf(key) == "table.live" && strings.Contains(string(value), `"load":true`)
+		if slices.Contains(needless, kindOf(key)) && !idleLoad {
+			left = append(left, "key "+key)
 		}
 	}
 	s.mu.Lock()

@@ -238,7 +238,7 @@ var scenarios = map[string]func(*stage){
 	"maintenance": func(s *stage) {
 		victim := s.stock()
 		s.begin()
-		s.Administer("starting maintenance", func(c *client.Client) error { _, err := c.MaintainNode(s.life, victim, 0); return err })
+		s.maintain(victim)
 		s.faults.end() // with a node stopped, another fault would be a second
 		up := s.down(true, victim)
 		time.Sleep(2 * repairAfter)
@@ -249,7 +249,7 @@ var scenarios = map[string]func(*stage){
 	},
 	"end-maintenance": func(s *stage) {
 		victim := s.stock()
-		s.Administer("starting maintenance", func(c *client.Client) error { _, err := c.MaintainNode(s.life, victim, 0); return err })
+		s.maintain(victim)
 		up := s.down(true, victim)
 		time.Sleep(2 * repairAfter)
 		s.Ingest("open")
@@ -290,12 +290,49 @@ var scenarios = map[string]func(*stage){
 	},
 	"remove-node": func(s *stage) {
 		victim := s.stock()
-		s.setLeaving(victim)
 		s.begin()
-		s.Administer("removing a node", func(c *client.Client) error { _, err := c.RemoveNode(s.life, victim); return err })
-		s.down(true, victim)
-		s.dir.Nodes[victim].Removed = true
-		s.must(s.dir.Save())
+		s.remove(victim)
+	},
+	"two-losses": func(s *stage) { // the first node never returns, and the second loses its disk as soon as status is clean
+		first, second := s.stockPair()
+		s.Trash(s.Ingest("trashed"))
+		s.age()
+		defer s.slowCopies()()
+		s.down(true, first)
+		s.begin()
+		s.awaitClear()
+		up := s.down(true, second)
+		s.setDisk(second, segmenttest.NewDisk())
+		up()
+		s.awaitClear()
+		s.remove(first)
+	},
+	"retire-stopped": func(s *stage) { // the manual's steps, each as soon as it is allowed
+		first, _ := s.stockPair()
+		s.age()
+		defer s.slowCopies()()
+		defer s.watchStatus()()
+		s.begin()
+		s.Administer("draining", func(c *client.Client) error { _, err := c.DrainNode(s.life, first, true); return err })
+		time.Sleep(5 * tick)
+		s.maintain(first)
+		s.faults.end() // with a node stopped, another fault would be a second
+		s.down(true, first)
+		s.remove(first)
+	},
+	"maintain-in-rebuild": func(s *stage) {
+		first, second := s.stockPair()
+		s.age()
+		defer s.slowCopies()()
+		defer s.watchStatus()()
+		up := s.down(true, first)
+		s.setDisk(first, segmenttest.NewDisk())
+		s.begin()
+		time.Sleep(repairAfter + 5*tick)
+		up()
+		s.maintain(second)
+		s.Administer("ending maintenance", func(c *client.Client) error { _, err := c.EndMaintenance(s.life, second); return err })
+		s.awaitClear()
 	},
 	"replace-node": func(s *stage) {
 		victim := s.stock()
@@ -349,6 +386,8 @@ type stage struct {
 	*workload.Script
 	work *workload.Workload
 	err  error // the harness's own
+	// unseenLoss is set once files have been taken from running nodes, which no status can know.
+	unseenLoss bool
 }
 
 func (s *stage) must(err error) { s.err = cmp.Or(s.err, err) }
@@ -383,6 +422,26 @@ func (s *stage) stock() (fullest int) {
 	s.BreakOff("open")
 	return s.fullest(nil)
 }
+
+// stockPair is stock, and a recording that is all in one group. It returns the nodes that have that.
+func (s *stage) stockPair() (first, second int) {
+	s.stock()
+	s.Ingest("paired")
+	ref := s.Ingest("paired")
+	first = int(s.Seed) % s.nodes()
+	s.Move(ref, client.Distribution{Key: api.ByStream, OnSegments: []int{first}, Mirrors: api.Paired})
+	s.Administer("looking", func(c *client.Client) error {
+		info, err := c.Info(s.life, ref.String())
+		if err == nil {
+			second = info.MirrorSegments[0].Node
+		}
+		return err
+	})
+	return first, second
+}
+
+// age lets pass what would be over ten minutes at the usual pace, since a new cluster takes more care than an old one.
+func (s *stage) age() { time.Sleep(310 * tick) }
 
 func (s *stage) fileCounts() map[int]int {
 	counts := map[int]int{}
@@ -426,7 +485,9 @@ func (s *stage) awaitServing() (err error) {
 func (s *stage) awaitRepair() {
 	s.work.Await(history.Finishes, s.serving)
 	time.Sleep(time.Second / 10) // for every view to show them
-	s.work.AwaitRepair()
+	if s.work.AwaitRepair() && !s.unseenLoss {
+		s.isClear()
+	}
 }
 
 func (s *stage) place(n config.Node) error {
@@ -450,6 +511,7 @@ func (s *stage) rot(n int) {
 
 // loseLargestPiece removes both copies of some rows, and nothing that lists them.
 func (s *stage) loseLargestPiece() {
+	s.unseenLoss = true
 	var largest string
 	var most int64
 	for n := range s.nodes() {

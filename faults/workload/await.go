@@ -110,11 +110,17 @@ func (w *Workload) AwaitRepair() bool {
 				}
 			}
 		}
-		if len(health.AtRisk) > 0 || len(health.Auditing) > 0 {
-			return fmt.Errorf("versions %+v lack copies, and nodes %v are being audited", health.AtRisk, health.Auditing)
+		if !health.Clear() {
+			return fmt.Errorf("some rows may lack copies: %+v", health.StorageHealth)
 		}
 		return nil
 	})
+}
+
+// AllClear reports whether the cluster's status says that every row has two copies.
+func (w *Workload) AllClear() bool {
+	health, err := w.admin.Health(w.life)
+	return err == nil && health.Clear()
 }
 
 // Stop lets each client finish its step, and take no other.

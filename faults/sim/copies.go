@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/kestrel-ridge/chirpdb/client"
+	"github.com/kestrel-ridge/chirpdb/faults/history"
+	"github.com/kestrel-ridge/chirpdb/internal/base/sleep"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
+	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
+)
+
+// This file checks what the cluster says is safe against the files on the disks. It reads the catalog's store and the
+// disks directly, and looks for each file on every machine, so it takes no node's word for where anything is.
+
+// catalogNow returns the catalog's keys and values.
+func (c *cluster) catalogNow() map[string][]byte {
+	c.raft.mu.Lock()
+	store := c.raft.groups[slices.Max(slices.Collect(maps.Keys(c.raft.groups)))].store
+	c.raft.mu.Unlock()
+	all, _ := store.Range(c.life, &pb.RangeRequest{RangeEnd: []byte{0}}) // the present can always be read
+	values := map[string][]byte{}
+	for _, kv := range all.Kvs {
+		values[string(kv.Key)] = catalog.Unseal(kv.Value)
+	}
+	return values
+}
+
+// holders has, for each file of each version, those in the trash too, the machines that have a copy.
+type holders map[string][]int
+
+// holders looks at the disks of some machines.
+func (s *stage) holders(machines []int) holders {
+	onDisk := map[string][]int{}
+	for _, n := range machines {
+		for _, name := range s.files(n) {
+			onDisk[name] = append(onDisk[name], n)
+		}
+	}
+	having := func(p replica.Piece) []int {
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(onDisk[p.Copies[0].File.String()], onDisk[p.Copies[1].File.String()]))))
+	}
+	open := func(file replica.Piece) (*manifest.Page, error) {
+		for _, n := range having(file) {
+			data := make([]byte, file.Size)
+			if f, err := s.disk(n).Clone().Open(file.Copies[0].File.String()); err == nil { // a clone's reads are no steps
+				if _, err := f.ReadAt(data, 0); err == nil && file.SumOf(data) == file.Sum {
+					return manifest.Decode(data)
+				}
+			}
+		}
+		return &manifest.Page{}, nil
+	}
+	all := holders{}
+	for ref, page := range versionsIn(s.catalogNow()) {
+		for p, err := range page.Files(open, func(*manifest.Child) bool { return true }) {
+			if s.must(err); err == nil {
+				all[fmt.Sprint("file ", p.Copies[0].File, " of ", ref)] = having(p)
+			}
+		}
+	}
+	return all
+}
+
+// versionsIn returns what lists the files of each version that has not been deleted.
+func versionsIn(values map[string][]byte) map[client.Ref]*manifest.Page {
+	pages := map[client.Ref]*manifest.Page{}
+	for key, value := range values {
+		var r version.Record
+		if !strings.HasPrefix(key, version.RecordPrefix) || json.Unmarshal(value, &r) != nil || r.Dropped && !r.InTrash {
+			continue
+		}
+		page := &manifest.Page{}
+		for key, value := range values {
+			var held version.Holding
+			var batch []replica.Piece
+			if strings.HasPrefix(key, "table/holding/") && json.Unmarshal(value, &held) == nil && held.ID == r.Holding {
+				page.Children = held.Tree
+			} else if r.Open && strings.HasPrefix(key, version.TailOf(r.Holding.Owner)) && json.Unmarshal(value, &batch) == nil {
+				page.Pieces = append(page.Pieces, batch...)
+			}
+		}
+		pages[r.Ref()] = page
+	}
+	return pages
+}
+
+// verify asks the cluster something. If the answer is yes, no file's copies on some machines may be too few.
+// The answer may be of any moment of the call, so a file counts as short only if it is so both before and after.
+func (s *stage) verify(what string, machines func() []int, ask func() bool, tooFew func(nodes []int) bool) bool {
+	before := s.holders(machines())
+	if !ask() {
+		return false
+	}
+	after := s.holders(machines())
+	for _, file := range slices.Sorted(maps.Keys(after)) {
+		if nodes, existed := before[file]; existed && tooFew(nodes) && tooFew(after[file]) {
+			s.log.Miss(history.Repaired, "%s, and %s is only on nodes %v", what, file, after[file])
+			break
+		}
+	}
+	return true
+}
+
+// isClear reports whether the cluster's status shows two copies of every row, and checks that.
+func (s *stage) isClear() bool {
+	return s.verify("status shows two copies of every row", s.running, s.work.AllClear, func(nodes []int) bool { return len(nodes) < replica.Copies })
+}
+
+// awaitClear waits for that, whether or not every node is up.
+func (s *stage) awaitClear() {
+	s.work.Await(history.Repaired, func() error {
+		if !s.isClear() {
+			return errors.New("status does not show two copies of every row")
+		}
+		return nil
+	})
+}
+
+// watchStatus checks the status again and again until stop is called. No file may be taken from a running node meanwhile.
+func (s *stage) watchStatus() (stop func()) {
+	ctx, cancel := context.WithCancel(s.life)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for sleep.For(ctx, time.Second/3) {
+			s.isClear()
+		}
+	})
+	return func() { cancel(); watching.Wait() }
+}
+
+// maintain puts a node under maintenance as soon as it is called safe to stop, and checks that every file is also elsewhere.
+func (s *stage) maintain(node int) {
+	s.Administer("starting maintenance", func(c *client.Client) (err error) {
+		s.verify(fmt.Sprint("node ", node, " is called safe to stop"), s.running, func() bool {
+			_, err = c.MaintainNode(s.life, node, 0)
+			return err == nil
+		}, func(nodes []int) bool { return slices.Equal(nodes, []int{node}) })
+		return err
+	})
+}
+
+// remove retires a node as soon as the cluster allows, and checks that every file has its two copies elsewhere.
+func (s *stage) remove(node int) {
+	s.setLeaving(node)
+	others := func() []int {
+		return slices.DeleteFunc(s.all(), func(n int) bool { return n == node || s.dir.Nodes[n].Removed })
+	}
+	s.Administer("removing a node", func(c *client.Client) (err error) {
+		s.verify(fmt.Sprint("node ", node, " has been removed"), others, func() bool {
+			_, err = c.RemoveNode(s.life, node)
+			return err == nil
+		}, func(nodes []int) bool { return len(nodes) < replica.Copies })
+		return err
+	})
+	s.down(true, node)
+	s.dir.Nodes[node].Removed = true
+	s.must(s.dir.Save())
+}
