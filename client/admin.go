@@ -156,6 +156,11 @@ func (c *Client) GiveUpNode(ctx context.Context, node int) (Node, error) {
 	return setting[Node](ctx, c, remove(nodePath(node)+"?accept_loss=true"))
 }
 
+// FinishGivingUp is to GiveUpNode as FinishRemoval is to RemoveNode.
+func (c *Client) FinishGivingUp(ctx context.Context, node int) (Node, error) {
+	return setting[Node](ctx, c, remove(nodePath(node)+"?accept_loss=true&again=true"))
+}
+
 // FinishRemoval is RemoveNode, but fails with ErrInvalid if the drain has been called off meanwhile.
 func (c *Client) FinishRemoval(ctx context.Context, node int) (Node, error) {
 	return setting[Node](ctx, c, remove(nodePath(node)+"?again=true"))

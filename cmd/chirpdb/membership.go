@@ -177,7 +177,7 @@ func removeNode(ctx context.Context, dir *config.Cluster, c *client.Client, args
 func awaitRemoval(ctx context.Context, c *client.Client, node int, acceptLoss bool) (client.Node, error) {
 	begin, again := c.RemoveNode, c.FinishRemoval
 	if acceptLoss {
-		begin, again = c.GiveUpNode, c.GiveUpNode
+		begin, again = c.GiveUpNode, c.FinishGivingUp
 	}
 	var said string
 	removed, err := begin(ctx, node)

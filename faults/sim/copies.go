@@ -53,11 +53,18 @@ func (s *stage) holders(machines []int) holders {
 		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(onDisk[p.Copies[0].File.String()], onDisk[p.Copies[1].File.String()]))))
 	}
 	open := func(file replica.Piece) (*manifest.Page, error) {
+		if page, ok := s.pages.Load(file.Copies[0].File); ok {
+			return page.(*manifest.Page), nil
+		}
 		for _, n := range having(file) {
 			data := make([]byte, file.Size)
 			if f, err := s.disk(n).Clone().Open(file.Copies[0].File.String()); err == nil { // a clone's reads are no steps
 				if _, err := f.ReadAt(data, 0); err == nil && file.SumOf(data) == file.Sum {
-					return manifest.Decode(data)
+					page, err := manifest.Decode(data)
+					if err == nil {
+						s.pages.Store(file.Copies[0].File, page)
+					}
+					return page, err
 				}
 			}
 		}

@@ -388,6 +388,7 @@ type stage struct {
 	err  error // the harness's own
 	// unseenLoss is set once files have been taken from running nodes, which no status can know.
 	unseenLoss bool
+	pages      sync.Map // by name, those that holders has read
 }
 
 func (s *stage) must(err error) { s.err = cmp.Or(s.err, err) }

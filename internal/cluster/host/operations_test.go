@@ -124,6 +124,7 @@ func TestWithdrawnCertificatesOpenNothing(t *testing.T) {
 	must(c.view.Replace(ctx, added.ID, added.Addrs, 1))
 	c.await("the replaced certificate to be refused", shut(first))
 	c.await("the second certificate to work", opens(second))
+	check(c.view.Drain(ctx, added.ID))
 	check(c.view.Remove(ctx, added.ID))
 	c.await("the removed certificate to be refused", shut(second))
 

@@ -192,6 +192,7 @@ func TestARestoreDoesNotWaitForANodeThatWasRemoved(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
 	c.write(5)
+	check(c.view.Drain(t.Context(), 2))
 	check(c.view.Remove(t.Context(), 2))
 	c.awaitMembers(0, 1, 3)
 	backup := c.backUp()

@@ -66,6 +66,7 @@ func TestRegistry(t *testing.T) {
 	want(t, v.Remove(ctx, 1), errs.Invalid)
 	_, err = v.Add(ctx, member.Addrs{Addr: "fourth:1"}, 1)
 	want(t, err, nil)
+	want(t, v.Drain(ctx, 1), nil)
 	want(t, v.Remove(ctx, 1), nil)
 	want(t, v.Activate(ctx, 1), errs.Conflict)
 	_, err = member.Join(ctx, c.Catalogs[0], 1)
@@ -155,4 +156,15 @@ func TestASpareDiskGetsOneNewSegment(t *testing.T) {
 	if err != nil || n.Segments[0] != 4 || v.NodeOf(3) != 0 || v.NodeOf(4) != 3 {
 		t.Errorf("added %+v, %v; segment 3 is on node %d", n, err, v.NodeOf(3))
 	}
+}
+
+func TestALateRemovalSparesTheMachineThatHasReplacedItsNode(t *testing.T) {
+	t.Parallel()
+	c, ctx := membertest.New(t, 4, 1), t.Context()
+	v := c.Views[0]
+	want(t, v.Drain(ctx, 3), nil)
+	c.Stop(3)
+	_, err := v.Replace(ctx, 3, v.Node(3).Addrs, 1)
+	want(t, err, nil)
+	want(t, v.Remove(ctx, 3), errs.Invalid)
 }

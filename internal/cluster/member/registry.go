@@ -167,15 +167,19 @@ func (v *View) Drain(ctx context.Context, id int) error { return v.setState(ctx,
 func (v *View) StillDraining(ctx context.Context, id int) error {
 	nodes, _, err := readNodes(ctx, v.catalog)
 	if err == nil && at(nodes, id).State == Active {
-		return errs.Invalid.Errorf("node %d has been put back in use, and so was not removed", id)
+		return errPutBack(id)
 	}
 	return err
+}
+
+func errPutBack(id int) error {
+	return errs.Invalid.Errorf("node %d has been put back in use, and so was not removed", id)
 }
 
 // Activate calls off a drain.
 func (v *View) Activate(ctx context.Context, id int) error { return v.setState(ctx, id, Active) }
 
-// Remove retires a node for good. The caller sees to it that no row is only there.
+// Remove retires a draining node for good. The caller sees to it that no row is only there.
 func (v *View) Remove(ctx context.Context, id int) error { return v.setState(ctx, id, Removed) }
 
 func (v *View) setState(ctx context.Context, id int, state State) error {
@@ -195,6 +199,9 @@ func (v *View) setState(ctx context.Context, id int, state State) error {
 		}
 		if state != Active && others < api.MinNodes {
 			return n, errs.Invalid.Errorf("without node %d there would be fewer than %d nodes, which the catalog needs to outlive any one: add a node first", id, api.MinNodes)
+		}
+		if state == Removed && n.State == Active { // as when a new machine has taken its place since the caller looked
+			return n, errPutBack(id)
 		}
 		n.State = state
 		return n, nil

@@ -162,16 +162,24 @@ func (s *services) placeNode(c *call, id int) error {
 }
 
 // removeNode drains a node, and retires it if nothing needs it any more.
-func (s *services) removeNode(c *call, id int) error {
+func (s *services) removeNode(c *call, id int) (err error) {
 	if s.members.Node(id).State == member.Removed {
 		return s.host.AwaitWithdrawals(c.ctx)
 	}
-	drain := s.members.Drain
+	acceptLoss, drain := c.flag("accept_loss"), s.members.Drain
 	if c.flag("again") {
 		drain = s.members.StillDraining
+		// A poll that can only wait takes no turn, or it would overtake every other request about the node.
+		if err := drain(c.ctx, id); err != nil {
+			return err
+		} else if err := s.removable(c.ctx, id, acceptLoss); err != nil {
+			return err
+		}
 	}
-	acceptLoss := c.flag("accept_loss")
-	if acceptLoss {
+	if c.ctx, err = s.turnAt(c.ctx, id); err != nil {
+		return err
+	}
+	if acceptLoss && id < len(s.members.Nodes()) {
 		if err := s.store.GiveUp(c.ctx, id); err != nil {
 			return err
 		}
@@ -179,8 +187,19 @@ func (s *services) removeNode(c *call, id int) error {
 	if err := drain(c.ctx, id); err != nil {
 		return err
 	}
+	if err := s.removable(c.ctx, id, acceptLoss); err != nil {
+		return err
+	}
+	if err := s.members.Remove(c.ctx, id); err != nil {
+		return err
+	}
+	return s.host.AwaitWithdrawals(c.ctx)
+}
+
+// removable returns nil if nothing needs a draining node, or else what does.
+func (s *services) removable(ctx context.Context, id int, acceptLoss bool) error {
 	if !acceptLoss {
-		if drained, err := s.store.Drained(c.ctx, id); err != nil {
+		if drained, err := s.store.Drained(ctx, id); err != nil {
 			return err
 		} else if !drained {
 			return errs.Conflict.Errorf("node %d is draining, and some of its rows do not yet have two copies elsewhere", id)
@@ -189,8 +208,5 @@ func (s *services) removeNode(c *call, id int) error {
 	if s.host.Roster().Holds(id) {
 		return errs.Conflict.Errorf("node %d still has duties in the catalog, which are being moved", id)
 	}
-	if err := s.members.Remove(c.ctx, id); err != nil {
-		return err
-	}
-	return s.host.AwaitWithdrawals(c.ctx)
+	return nil
 }

@@ -70,7 +70,7 @@ func (s *services) publicRoutes() {
 	s.forMonitors("GET /v1/status", s.clusterStatus)
 	s.forMonitors("GET /v1/nodes", func(*call) (any, error) { return s.nodeList(), nil })
 	s.forAdmins("PUT /v1/nodes/{id}", s.onNode(s.placeNode))
-	s.forAdmins("DELETE /v1/nodes/{id}", s.inTurn(s.removeNode))
+	s.forAdmins("DELETE /v1/nodes/{id}", s.onNode(s.removeNode))
 	s.forAdmins("POST /v1/nodes/{id}/drain", s.inTurn(func(c *call, id int) error { return s.members.Drain(c.ctx, id) }))
 	s.forAdmins("DELETE /v1/nodes/{id}/drain", s.inTurn(func(c *call, id int) error { return s.members.Activate(c.ctx, id) }))
 	s.forAdmins("POST /v1/nodes/{id}/maintain", s.onNode(s.serveMaintain))

@@ -122,7 +122,7 @@ func (in *Ingester) LoadPiece(ctx context.Context, caller api.Caller, id string,
 	var parts []replica.Piece
 	err = s.Files.ReceiveBatch(ctx, fmt.Sprint("piece ", index), p.Size, r, func(data []byte) (err error) {
 		b.data = data
-		parts, err = in.writeParts(ctx, l.Writer, in.place(l.Record.Signal, l.Pieces, b.whole, int(index)), b.rows)
+		parts, err = in.writePartsAs(ctx, l.Record.Class(), l.Writer, in.place(l.Record.Signal, l.Pieces, b.whole, int(index)), b.rows)
 		return s.MakeRoom(ctx, err)
 	})
 	if err != nil {

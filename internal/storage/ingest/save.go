@@ -160,11 +160,15 @@ func (b *saving) rows(part replica.Piece) []byte {
 }
 
 func (in *Ingester) writeParts(ctx context.Context, owner uint64, parts []placement.Placed, rows func(replica.Piece) []byte) ([]replica.Piece, error) {
+	return in.writePartsAs(ctx, segment.Interactive, owner, parts, rows)
+}
+
+func (in *Ingester) writePartsAs(ctx context.Context, class segment.Class, owner uint64, parts []placement.Placed, rows func(replica.Piece) []byte) ([]replica.Piece, error) {
 	pieces := make([]replica.Piece, len(parts))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, part := range parts {
 		group.Go(func() (err error) {
-			pieces[i], err = in.versions.Files.Write(ctx, segment.Interactive, replica.NewName(owner), part.Piece, rows(part.Piece), part.Target)
+			pieces[i], err = in.versions.Files.Write(ctx, class, replica.NewName(owner), part.Piece, rows(part.Piece), part.Target)
 			return err
 		})
 	}

@@ -55,11 +55,26 @@ func openDatabase(path string) (*database, error) {
 	if err == nil && path != "" {
 		err = conn.EnableChecksums("main")
 	}
-	if err = cmp.Or(err, conn.Exec(schema)); err != nil {
+	if err = cmp.Or(err, conn.Exec(schema)); err == nil {
+		err = db.verify()
+	}
+	if err != nil {
 		db.close()
 		return nil, err
 	}
 	return db, nil
+}
+
+// verify checks that the list by group agrees with the table. Rot in the log can leave pages of different ages, each with a good checksum.
+func (db *database) verify() error {
+	check, _, err := db.conn.Prepare("PRAGMA integrity_check(1)")
+	if err != nil {
+		return err
+	}
+	if check.Step() && check.ColumnText(0) != "ok" {
+		err = errors.New(check.ColumnText(0))
+	}
+	return cmp.Or(err, check.Err(), check.Close())
 }
 
 // close leaves the files as they are: the directory may be another disk's by now.

@@ -123,7 +123,9 @@ func TestHealthCountsVersionsThatCannotBeConverted(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	pieces := c.storeOld("old", newSource(1, signal.Int8, 1, 3000), 3)
-	c.stop(max(pieces[0].Copies[0].Node, pieces[0].Copies[1].Node))
+	away := max(pieces[0].Copies[0].Node, pieces[0].Copies[1].Node)
+	c.maintain(away, time.Hour) // or it would soon be lost, and no longer waited for
+	c.stop(away)
 	if health, err := c.stores[0].Health(c.ctx); err != nil || health.Clear() || len(health.AtRisk) != 1 {
 		t.Errorf("health is %+v, %v", health, err)
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/kestrel-ridge/chirpdb/internal/api"
 	"github.com/kestrel-ridge/chirpdb/internal/base/errs"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/user"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
@@ -77,6 +79,11 @@ func TestResultsLeaveTheRoomThatAnIngestHasYetToFill(t *testing.T) {
 	c.must(second(c.stores[0].BeginIngest(c.ctx, ann, request)))
 	tick(true)
 	c.ingest("other", small(2), api.Distribution{})
+	c.must(second(user.New(c.ctx, c.stores[0].Catalog, api.Account{User: api.User{Caller: ann}, Serial: "1"})))
+	head, pieces := c.dump("other")
+	c.loadPieces(c.beginLoad(head, "recording"), 0, pieces)
+	head.Recording, head.Signal.Made = nil, &api.Provenance{Job: "job"}
+	c.refused(errs.Overloaded, second(c.stores[0].LoadPiece(c.ctx, ann, c.beginLoad(head, "result"), 0, bytes.NewReader(pieces[0]))))
 	c.must(second(c.stores[0].Drop(c.ctx, ann, "long", 0)))
 	tick(false)
 }
