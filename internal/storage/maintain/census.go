@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-ridge/chirpdb/internal/cluster/catalog"
+	"github.com/kestrel-ridge/chirpdb/internal/cluster/member"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
@@ -60,8 +61,11 @@ func (j *janitor) census(ctx context.Context) error {
 		}
 	}
 	// While a node's audit lasts, its stamp stays, since another node may yet lose what this one is to be given.
+	// So does that of a node which is down, and can't show what it has.
 	audited := func(stamps []catalog.Entry) []catalog.Entry {
-		return slices.DeleteFunc(slices.Clone(stamps), func(e catalog.Entry) bool { return slices.Contains(d.auditing, version.NumberIn(e.Key)) })
+		return slices.DeleteFunc(slices.Clone(stamps), func(e catalog.Entry) bool {
+			return slices.Contains(d.auditing, version.NumberIn(e.Key)) || slices.Contains(d.down, version.NumberIn(e.Key))
+		})
 	}
 	// Whoever was out usually returns and compares, as when all nodes start, and that settles such a stamp for less.
 	overdue := func(e catalog.Entry) bool {
@@ -71,7 +75,9 @@ func (j *janitor) census(ctx context.Context) error {
 	due := len(audited(d.empty)) > 0 || slices.ContainsFunc(audited(d.uncompared), overdue) || j.olderThan(d.census.Began, censusPaces) ||
 		j.rebuildHasEnded(ctx, d, bereft)
 	for _, e := range d.empty {
-		bereft[version.NumberIn(e.Key)] += fmt.Sprint(e.Rev)
+		if node := version.NumberIn(e.Key); !d.isRebuilt(node) {
+			bereft[node] += fmt.Sprint(e.Rev)
+		}
 	}
 	troubles, began := fmt.Sprint(bereft), s.Clock.Now()
 	if !due && (len(bereft) < replica.Copies || troubles == j.counted) {
@@ -81,14 +87,18 @@ func (j *janitor) census(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := j.markLosses(ctx, losses); err != nil {
+	stamps := audited(slices.Concat(d.empty, d.uncompared))
+	if err := j.markLosses(ctx, losses, nodesIn(stamps)); err != nil {
 		return err
 	}
 	if err := s.Commit(ctx, nil, catalog.PutJSON(censusKey, censusRecord{began, catalog.LastRestore(restored), losses})); err != nil {
 		return err
 	}
 	j.counted = troubles
-	for _, e := range audited(slices.Concat(d.empty, d.uncompared)) {
+	for _, e := range stamps {
+		if node, roster := version.NumberIn(e.Key), j.files.Roster(); !roster.IsLive(node) && !roster.Is(node, member.Removed) {
+			continue // it went down meanwhile
+		}
 		if err := s.Commit(ctx, []catalog.Cond{e.Same()}, catalog.Delete(e.Key)); err != nil && !errors.Is(err, version.ErrRaced) {
 			return err
 		}
@@ -115,8 +125,9 @@ func (j *janitor) olderThan(at time.Time, paces int) bool {
 	return j.versions.Clock.Now().Sub(at).Abs() > time.Duration(paces)*j.versions.Pace
 }
 
-// markLosses walks all versions. It deletes from losses the nodes for lack of which an unmarked version is short of a copy.
-func (j *janitor) markLosses(ctx context.Context, losses map[int]loss) error {
+// markLosses walks all versions. It also marks those of which a stamped node lacks a file, since its stamp is to go.
+// It deletes from losses the nodes for lack of which an unmarked version is short of a copy.
+func (j *janitor) markLosses(ctx context.Context, losses map[int]loss, stamped []int) error {
 	var mu sync.Mutex
 	var surveys errgroup.Group
 	surveys.SetLimit(4)
@@ -129,7 +140,7 @@ func (j *janitor) markLosses(ctx context.Context, losses map[int]loss) error {
 		}
 		surveys.Go(func() error {
 			risk, _, err := j.riskOf(ctx, r.Ref(), math.MaxInt)
-			if err == nil && risk.UnavailableRows > 0 {
+			if err == nil && (risk.UnavailableRows > 0 || len(without(risk.lacking, stamped...)) < len(risk.lacking)) {
 				return j.versions.Commit(ctx, nil, version.MarkHurt(r.Ref()))
 			}
 			mu.Lock()

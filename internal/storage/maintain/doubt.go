@@ -122,8 +122,10 @@ func (d *doubts) out() []int {
 	return union(d.down, slices.Collect(maps.Keys(out)))
 }
 
-// unproven returns the nodes that may lack files without knowing it.
-func (d *doubts) unproven() []int { return union(d.auditing, nodesIn(d.empty), nodesIn(d.uncompared)) }
+// unproven returns the nodes that answer, but may lack files without knowing it.
+func (d *doubts) unproven() []int {
+	return without(union(d.auditing, nodesIn(d.empty), nodesIn(d.uncompared)), d.down...)
+}
 
 // blind reports whether some files may be known to no node that answers: one of their homes is out, and the other is too, or is unproven.
 // Only the manifests then tell of them.

@@ -73,9 +73,9 @@ func (k *Keeper) Health(ctx context.Context) (health api.StorageHealth, _ error)
 			hurtCut.CompareAndSwap(false, i < len(hurt))
 			break
 		}
-		group.Go(func() (err error) {
-			var files int
-			risks[i], files, err = k.riskOf(ctx, sorted[i], maxFiles)
+		group.Go(func() error {
+			found, files, err := k.riskOf(ctx, sorted[i], maxFiles)
+			risks[i] = found.AtRisk
 			surveyed.Add(int64(files))
 			cut.CompareAndSwap(false, files >= maxFiles)
 			hurtCut.CompareAndSwap(false, files >= maxFiles && i < len(hurt))
@@ -131,8 +131,15 @@ func (k *Keeper) addUngrouped(ctx context.Context, refs map[signal.Ref]bool, all
 
 var errEnough = errors.New("the survey has reached its limit")
 
+// assessment is what a survey of a version found.
+type assessment struct {
+	api.AtRisk
+	// lacking is those of its Nodes that have answered that they lack a copy.
+	lacking []int
+}
+
 // riskOf surveys about limit files of a version, and returns how many. Its rows are only as safe as its pages.
-func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int) (risk api.AtRisk, files int, _ error) {
+func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int) (risk assessment, files int, _ error) {
 	v, err := k.versions.LoadIfUpgraded(ctx, ref)
 	converted := v != nil
 	if err == nil && !converted {
@@ -143,7 +150,7 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int) (risk ap
 	} else if err != nil {
 		return risk, 0, err
 	}
-	risk = api.AtRisk{Ref: ref, InTrash: v.InTrash, Unconverted: !converted, Nodes: []int{}}
+	risk.AtRisk = api.AtRisk{Ref: ref, InTrash: v.InTrash, Unconverted: !converted, Nodes: []int{}}
 	if !converted { // so none of it can be read
 		risk.UnavailableRows = max(1, v.Rows)
 		return risk, 0, nil
@@ -151,6 +158,11 @@ func (k *Keeper) riskOf(ctx context.Context, ref signal.Ref, limit int) (risk ap
 	add := func(pieces []replica.Piece, found [][]replica.Condition) api.AtRisk {
 		some := replica.Assess(ref, pieces, found)
 		risk.Nodes = slices.Compact(slices.Sorted(slices.Values(append(risk.Nodes, some.Nodes...))))
+		for i, p := range pieces {
+			if role := slices.Index(found[i], replica.Gone); role >= 0 && !slices.Contains(risk.lacking, p.Copies[role].Node) {
+				risk.lacking = append(risk.lacking, p.Copies[role].Node)
+			}
+		}
 		return some
 	}
 	open := k.versions.Opener(ctx, segment.Background, v.Groups)

@@ -46,18 +46,27 @@ type janitor struct {
 // or disk is out, the node gets a stamp instead, which goes once that is true with nobody out.
 func (j *janitor) endAudits(ctx context.Context) error {
 	lists, err := j.versions.Catalog.ListMany(ctx, version.AuditPrefix, uncomparedPrefix)
-	if err != nil || len(lists[0])+len(lists[1]) == 0 {
+	if err != nil {
 		return err
 	}
 	roster := j.files.Roster()
+	down := func(n member.Node) bool { return n.State != member.Removed && !roster.IsLive(n.ID) }
+	out := slices.ContainsFunc(roster.Nodes, func(n member.Node) bool { return down(n) || n.State != member.Removed && len(n.Failed) > 0 })
+	asked := lists[0]
+	if !out {
+		asked = slices.Concat(lists...)
+	}
+	// A node that is down may return without starting again, so its audit waits for it.
+	asked = slices.DeleteFunc(asked, func(e catalog.Entry) bool {
+		node := version.NumberIn(e.Key)
+		return node < len(roster.Nodes) && down(roster.Nodes[node])
+	})
+	if len(asked) == 0 {
+		return nil
+	}
 	backlogs, silent := askAll[backlog](ctx, j.Keeper, pendingPath, struct{}{})
 	if slices.ContainsFunc(silent, roster.IsLive) {
 		return nil
-	}
-	asked := lists[0]
-	out := len(silent) > 0 || slices.ContainsFunc(roster.Nodes, func(n member.Node) bool { return n.State != member.Removed && len(n.Failed) > 0 })
-	if !out {
-		asked = slices.Concat(lists...)
 	}
 	for _, e := range asked {
 		node := version.NumberIn(e.Key)

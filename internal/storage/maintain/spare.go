@@ -26,11 +26,12 @@ func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
 	if err != nil {
 		return err
 	}
-	away := func() []int { return without(union(maintained, d.down), node) }
+	away := without(union(maintained, d.down), node)
+	starting := without(d.unproven(), away...)
 	if done, err := k.versions.Upgraded(ctx); err != nil {
 		return err
-	} else if !done && len(away()) > 0 {
-		return errs.Conflict.Errorf("node %d may not be safe to stop: nodes %v are away, and versions of an earlier release have yet to be converted. %s", node, away(), BringThemBack)
+	} else if !done && len(away) > 0 {
+		return errs.Conflict.Errorf("node %d may not be safe to stop: nodes %v are away, and versions of an earlier release have yet to be converted. %s", node, away, BringThemBack)
 	}
 	refuse := func(q exposure, why string, args ...any) error {
 		ref, err := k.anyExposed(ctx, d, q)
@@ -39,8 +40,8 @@ func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
 		}
 		return errs.Conflict.Errorf("node %d is not safe to stop: rows of %s "+why, append([]any{node, ref}, args...)...)
 	}
-	err = refuse(exposure{Nodes: union(away(), d.removed), Beside: &node},
-		"have their other copy on, or are moving to, one of nodes %v, which are down or under maintenance. %s", union(away(), d.removed), BringThemBack)
+	err = refuse(exposure{Nodes: union(away, d.removed), Beside: &node},
+		"have their other copy on, or are moving to, one of nodes %v, which are down or under maintenance. %s", union(away, d.removed), BringThemBack)
 	if err != nil {
 		return err
 	}
@@ -52,7 +53,6 @@ func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
 	if err != nil {
 		return err
 	}
-	starting := without(d.unproven(), away()...)
 	q := exposure{Nodes: starting, Beside: &node}
 	if slices.Contains(starting, node) { // any of its partners may lack what it has
 		q = exposure{Nodes: []int{node}}
@@ -63,7 +63,10 @@ func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
 	if slices.Contains(d.down, node) {
 		return errs.Unavailable.Errorf("node %d does not say what it holds, though it counts as up: try again shortly", node)
 	}
-	return k.spareOfUngrouped(ctx, node, away())
+	if late := without(d.down, away...); len(late) > 0 { // no question has allowed for them
+		return errs.Conflict.Errorf("node %d may not be safe to stop: there was no answer from nodes %v, %w", node, late, ErrCatchingUp)
+	}
+	return k.spareOfUngrouped(ctx, node, away)
 }
 
 // spareWhileDown is the rest of Spare for a node that can't say what it holds, so the others that are away must.

@@ -282,3 +282,34 @@ func TestARestoreBringsOnACensus(t *testing.T) {
 		t.Errorf("the risk is %+v", risk)
 	}
 }
+
+func TestTheAuditOfANodeThatIsCutOffWaitsForIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.paired("x", small(1))
+	c.maintain(3, time.Hour) // so that nothing is rebuilt
+	c.wipe(3)
+	c.refuse(3, "/node/maintain/offer", func() bool { return true })
+	c.run().awaitStarts()
+	routes := c.routes[3].Swap(nil)
+	c.eventually(func() error { return errIf(c.stores[0].Files.Roster().IsLive(3)) })
+	c.eventually(func() error {
+		health, err := c.stores[0].Health(c.ctx)
+		return errors.Join(err, errIf(len(health.Auditing) > 0))
+	})
+	c.routes[3].Store(routes)
+	c.eventually(func() error {
+		return errIf(!c.stores[0].Files.Roster().IsLive(3) || !c.stores[0].Files.Reachable(c.stores[0].Files.Roster(), 3))
+	})
+	if risk := c.riskOf("x"); risk.SingleRows != 8 {
+		t.Errorf("once it is back, and still empty, the risk is %+v", risk)
+	}
+}
+
+func TestANodeIsNotSparedIfItsPartnerFallsSilentMeanwhile(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.paired("x", small(1))
+	c.refuse(3, "/node/maintain/exposed", func() bool { return true })
+	c.refused(errs.Conflict, c.stores[0].Spare(c.ctx, 1, []int{2}))
+}
