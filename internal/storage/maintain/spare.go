@@ -46,7 +46,10 @@ func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
 		return err
 	}
 	if !d.roster.IsLive(node) {
-		return k.spareWhileDown(d, node)
+		if err := k.spareWhileDown(d, node); err != nil {
+			return err
+		}
+		return k.spareOfUngrouped(ctx, node, away)
 	}
 	err = refuse(exposure{Segments: d.failed, Beside: &node},
 		"have their other copy on segments %v, which have failed: wait until `chirpdb cluster status` shows two copies of every row", d.failed)
@@ -69,12 +72,15 @@ func (k *Keeper) Spare(ctx context.Context, node int, maintained []int) error {
 	return k.spareOfUngrouped(ctx, node, away)
 }
 
-// spareWhileDown is the rest of Spare for a node that can't say what it holds, so the others that are away must.
+// spareWhileDown refuses a node that can't say what it holds, unless every other can say what it shares with it.
 func (k *Keeper) spareWhileDown(d *doubts, node int) error {
 	for _, other := range without(d.down, node) {
 		if !k.files.Lost(d.roster, other) {
 			return errs.Conflict.Errorf("nodes %d and %d are both down, and some rows may have no other copy: start one of them", node, other)
 		}
+	}
+	if starting := d.unproven(); len(starting) > 0 {
+		return errs.Conflict.Errorf("node %d is down, and may have the only copies of rows that belong on nodes %v, %w", node, starting, ErrCatchingUp)
 	}
 	return nil
 }
@@ -101,7 +107,7 @@ func (k *Keeper) spareOfUngrouped(ctx context.Context, node int, away []int) err
 			if found[i].Readable() && c.Node != node && !slices.Contains(away, c.Node) {
 				return false
 			}
-			only = only || found[i].Readable() && c.Node == node
+			only = only || found[i] != replica.Gone && c.Node == node
 		}
 		return only
 	}

@@ -313,3 +313,15 @@ func TestANodeIsNotSparedIfItsPartnerFallsSilentMeanwhile(t *testing.T) {
 	c.refuse(3, "/node/maintain/exposed", func() bool { return true })
 	c.refused(errs.Conflict, c.stores[0].Spare(c.ctx, 1, []int{2}))
 }
+
+func TestANodeThatIsDownIsNotSparedBesideAnEmptyOne(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	c.paired("x", small(1))
+	c.stop(1)
+	c.wipe(3)
+	c.commit(maintain.AskAudit(3)...)
+	c.refused(errs.Conflict, c.stores[0].Spare(c.ctx, 1, nil))
+	c.run(0, 2, 3).awaitAudits()
+	c.refused(errs.Conflict, c.stores[0].Spare(c.ctx, 1, nil))
+}
