@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-ridge/chirpdb/internal/storage/manifest"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/placement"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/replica"
-	"github.com/kestrel-ridge/chirpdb/internal/storage/segment"
 	"github.com/kestrel-ridge/chirpdb/internal/storage/version"
 )
 
@@ -129,7 +128,7 @@ func (k *Keeper) copyRows(ctx context.Context, w *version.Mover, src *source, v 
 				}
 				orders = nil
 			}
-			orders, end = append(orders, replica.Recopy{From: p, Part: p, Class: segment.Job}), max(end, p.Box.To)
+			orders, end = append(orders, replica.Recopy{From: p, Part: p, Class: src.Class()}), max(end, p.Box.To)
 		}
 		if err := w.AdoptAll(ctx, orders); err != nil {
 			return err

@@ -82,6 +82,8 @@ func TestResultsLeaveTheRoomThatAnIngestHasYetToFill(t *testing.T) {
 	c.must(second(user.New(c.ctx, c.stores[0].Catalog, api.Account{User: api.User{Caller: ann}, Serial: "1"})))
 	head, pieces := c.dump("other")
 	c.loadPieces(c.beginLoad(head, "recording"), 0, pieces)
+	c.must(second(c.stores[0].Drop(c.ctx, ann, "other", 0)))
+	c.must(second(c.stores[0].Undrop(c.ctx, ann, "other", "copy")))
 	head.Recording, head.Signal.Made = nil, &api.Provenance{Job: "job"}
 	c.refused(errs.Overloaded, second(c.stores[0].LoadPiece(c.ctx, ann, c.beginLoad(head, "result"), 0, bytes.NewReader(pieces[0]))))
 	c.must(second(c.stores[0].Drop(c.ctx, ann, "long", 0)))
