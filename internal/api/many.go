@@ -109,6 +109,7 @@ func (j Job) WasCancelled() bool { return j.State == Cancelled || j.CancelledLat
 
 // checkOldest removes the jobs that have ended from the front of a list, and fails at one that was
 // cancelled. Whoever cancels a whole label reaches the oldest, but may never catch up with the newest.
+// The last stays though it has ended, since a cancellation that comes later is seen only as its mark.
 func (q Queue) checkOldest(ctx context.Context, ids *[]string) error {
 	for ; len(*ids) > 0; *ids = (*ids)[1:] {
 		job, err := q.Get(ctx, (*ids)[0])
@@ -116,6 +117,8 @@ func (q Queue) checkOldest(ctx context.Context, ids *[]string) error {
 			return err
 		} else if job.WasCancelled() {
 			return errs.Cancelled.Errorf("job %s has been cancelled, so no more are submitted", job.ID)
+		} else if len(*ids) == 1 {
+			break
 		}
 	}
 	return nil

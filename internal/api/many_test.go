@@ -112,3 +112,23 @@ func TestAJobKeepsItsKeyWhileItWaitsForRoom(t *testing.T) {
 		t.Errorf("the keys were %q: %v", keys, err)
 	}
 }
+
+func TestASetThatWaitsForRoomIsCancelledThoughAllItsJobsHaveEnded(t *testing.T) {
+	for _, refusal := range []error{errs.Retry(time.Millisecond, "full"), errs.NotFound} {
+		tries := 0
+		jobs, _, err := Queue{
+			Submit: func(_ context.Context, r JobRequest) (Job, error) {
+				if tries++; tries > 1 && tries < 5 {
+					return Job{}, refusal
+				}
+				return Job{ID: r.Input}, nil
+			},
+			Get: func(_ context.Context, id string) (Job, error) {
+				return Job{ID: id, State: Done, CancelledLate: id == "a" && tries > 3}, nil
+			},
+		}.SubmitAll(t.Context(), []JobRequest{{Input: "a"}, {Input: "b"}, {Input: "c"}, {Input: "d"}, {Input: "e"}})
+		if len(jobs) != 1 || !errors.Is(err, errs.Cancelled) {
+			t.Errorf("after %v, it submitted %d jobs and ended with %v", refusal, len(jobs), err)
+		}
+	}
+}

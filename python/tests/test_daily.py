@@ -90,6 +90,23 @@ def test_a_submission_is_cancelled_though_its_jobs_have_finished(db, noise, name
     assert len(db.jobs(label=name)) == 2
 
 
+def test_a_submission_that_waits_for_room_is_cancelled_though_its_jobs_have_ended(db, noise, name, monkeypatch):
+    scan, submit, calls = db.ingest(name, noise(64), **BAND), db._submit, []
+
+    def full_for_a_while(request):
+        calls.append(request)
+        if len(calls) == 3:
+            db.jobs(label=name).cancel()
+        if len(calls) in (2, 3, 4):
+            raise chirpdb.errors.from_reply({"kind": "overloaded", "error": "full", "retry_after": 0.01})
+        return submit(request).wait()
+
+    monkeypatch.setattr(db, "_submit", full_for_a_while)
+    with pytest.raises(chirpdb.Cancelled, match="no more are submitted"):
+        db.submit_all("fft", [scan] * 3, label=name)
+    assert len(db.jobs(label=name)) == 1
+
+
 def test_status_has_free_space_and_load(db):
     nodes = db.status()["nodes"]
     assert len(nodes) == 3

@@ -125,7 +125,13 @@ def _was_cancelled(job: Job) -> bool:
 
 
 def _check_oldest(unfinished: deque[Job]) -> None:
-    """Whoever cancels a whole label reaches its oldest job, but may never catch up with the newest."""
+    """Whoever cancels a whole label reaches its oldest job, but may never catch up with the newest.
+
+    The last stays though it has ended, since a cancellation that comes later is seen only as its mark.
+    """
     while unfinished and unfinished[0].refresh().ended:
-        if _was_cancelled(oldest := unfinished.popleft()):
+        if _was_cancelled(oldest := unfinished[0]):
             raise errors.Cancelled(f"job {oldest.id} has been cancelled, so no more are submitted")
+        if len(unfinished) == 1:
+            break
+        unfinished.popleft()
