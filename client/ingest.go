@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -120,21 +122,26 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 			return SignalInfo{}, err
 		}
 	}
-	if err := c.learnRoute(ctx, begun.Route); err != nil {
-		return SignalInfo{}, err
+	in, err := c.compare(ctx, begun, source, o)
+	// Several scans with lost rows may be like a source that has no start time. A stream can't be read again for the next.
+	for errors.Is(err, errs.Exists) && begun.Closed && source.Meta.Start == (Time{}) && source.Meta.Samples > 0 {
+		r.RestoreFrom = begun.Base + 1
+		next, none := call[api.Ingest](ctx, c, brief, post("/v1/ingest", r))
+		if errors.Is(none, errs.Exists) {
+			break
+		} else if none != nil {
+			return SignalInfo{}, none
+		}
+		begun = next
+		in, err = c.compare(ctx, begun, source, o)
 	}
-	in := &ingest{Client: c, Ingest: begun, source: source, saved: o.Saved}
-	in.window = newWindow(in.bytes(in.BatchSamples))
-	if err := in.compareStored(ctx); err != nil {
+	if err != nil {
 		return SignalInfo{}, err
 	}
 	if begun.Closed {
 		restored := slices.ContainsFunc(begun.Stored, func(s api.Stretch) bool { return s.Resend })
 		if o.Append && source.Meta.Start == (Time{}) && source.Fingerprint == source.hash && !restored {
 			return SignalInfo{}, errs.Exists.Errorf("%s already ends with these very samples, so nothing is added: if they are new ones and no repeat, give them the start %s", name, begun.End)
-		}
-		if err := in.checkEnded(); err != nil {
-			return SignalInfo{}, err
 		}
 		return c.Info(ctx, begun.String())
 	}
@@ -143,6 +150,19 @@ func (c *Client) Ingest(ctx context.Context, name string, source Source, o Inges
 		return SignalInfo{}, fmt.Errorf("%s is left open with the batches saved so far (ingest it again to resume, close it, or drop it): %w", begun.Ref, err)
 	}
 	return call[SignalInfo](ctx, c, lasting, post("/v1/ingest/close", api.CloseIngest{Ref: begun.Ref, Samples: samples}))
+}
+
+// compare takes up an ingest that has begun. It checks the source against what is stored, and restores what is lost.
+func (c *Client) compare(ctx context.Context, begun api.Ingest, source Source, o IngestOptions) (*ingest, error) {
+	if err := c.learnRoute(ctx, begun.Route); err != nil {
+		return nil, err
+	}
+	in := &ingest{Client: c, Ingest: begun, source: source, saved: o.Saved}
+	in.window = newWindow(in.bytes(in.BatchSamples))
+	if err := in.compareStored(ctx); err != nil || !begun.Closed {
+		return in, err
+	}
+	return in, in.checkWhole()
 }
 
 // learnRoute asks for the addresses of the nodes, if a route has any that the client does not know.
@@ -161,6 +181,8 @@ type ingest struct {
 	window window
 	mu     sync.Mutex // held while saved runs
 	saved  func(Batch)
+	// leftOut counts the source's samples for which the version has only blank stretches.
+	leftOut atomic.Int64
 }
 
 // batch is samples that have been read, and not yet acknowledged.
@@ -199,31 +221,45 @@ func (in *ingest) compareStored(outer context.Context) error {
 			if err != nil {
 				return err
 			}
-			if b.Again = (&api.Again{Base: in.Base, From: stored.From}); stored.Resend || in.checksum(b) != stored.Checksum {
+			b.Again = &api.Again{Base: in.Base, From: stored.From}
+			switch {
+			case !stored.Resend && in.checksum(b) == stored.Checksum:
+				in.tell(b, true)
+			case stored.Blank:
+				in.leftOut.Add(b.Samples)
+			default:
 				return in.put(ctx, b)
 			}
 			b.buffer.Release()
-			in.tell(b, true)
 			return nil
 		})
 	}
 	return cmp.Or(group.Wait(), outer.Err())
 }
 
-// checkEnded refuses a source of unknown length that goes on beyond a closed version, which has all been compared with it.
-func (in *ingest) checkEnded() error {
-	if in.source.Meta.Samples != 0 || len(in.Stored) == 0 {
+// checkWhole refuses a source that has more than a closed version, which has all been compared with it.
+func (in *ingest) checkWhole() error {
+	if len(in.Stored) == 0 {
 		return nil
 	}
 	end := in.Stored[len(in.Stored)-1].To
-	b, err := in.read(end, in.BatchSamples)
-	if err != nil {
-		return err
+	more := end < in.source.Meta.Samples
+	if in.source.Meta.Samples == 0 {
+		b, err := in.read(end, in.BatchSamples)
+		if err != nil {
+			return err
+		}
+		b.buffer.Release()
+		more = b.Samples > 0
 	}
-	if b.buffer.Release(); b.Samples > 0 {
-		return errs.Exists.Errorf("%s was closed after %d samples of this source, which has more: drop it and ingest the source again, or choose another name", in.Ref, end)
+	if !more && in.leftOut.Load() == 0 {
+		return nil
 	}
-	return nil
+	kept := end - in.leftOut.Load()
+	if slices.ContainsFunc(in.Stored, func(s api.Stretch) bool { return s.Resend }) {
+		return errs.Exists.Errorf("the lost rows of %s are stored again, but it was closed after %d samples of this source, which has more: to store them all, choose another name", in.Ref, kept)
+	}
+	return errs.Exists.Errorf("%s was closed after %d samples of this source, which has more: drop it and ingest the source again, or choose another name", in.Ref, kept)
 }
 
 func (in *ingest) checksum(b batch) string {

@@ -17,6 +17,9 @@ type IngestRequest struct {
 	// name has ever had. So a request that is acted on late opens nothing. Start with 0.
 	Last *int64 `json:"last,omitempty"`
 	Distribution
+	// RestoreFrom, if set, begins nothing. It asks to restore the next scan like the source that has lost rows and
+	// starts at or after that sample. A source with no start time may be like several, and differ from the first.
+	RestoreFrom int64 `json:"restore_from,omitempty"`
 	// Owner, if it is not the caller, needs an administrator. An append or a resumed
 	// ingest keeps the signal's owner and access, and is refused if it names others.
 	Owner string `json:"owner,omitempty"`
@@ -66,6 +69,8 @@ type Stretch struct {
 	Checksum string `json:"checksum"`
 	// Resend asks for the stretch again, because it is lost or in doubt.
 	Resend bool `json:"resend,omitempty"`
+	// Blank says that it is stored as a gap, perhaps since the ingest was closed without it. It is never to be sent.
+	Blank bool `json:"blank,omitempty"`
 }
 
 // Again says where a stretch that is sent again belongs.

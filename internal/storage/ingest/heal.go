@@ -33,20 +33,64 @@ func (in *Ingester) stretches(ctx context.Context, v *version.Version, base, end
 		}
 		for i, p := range listed {
 			if from := p.Box.From - base; len(all) == 0 || all[len(all)-1].From != from {
-				all, sum = append(all, api.Stretch{From: from, To: p.Box.To - base}), 0
+				all, sum = append(all, api.Stretch{From: from, To: p.Box.To - base, Blank: true}), 0
 			}
-			// With one copy gone and the other out of reach, nothing shows that the rows are safe, and the source may soon be deleted.
-			unread := replica.ReadableCopies(found[i]) == 0
-			doubted := unread && slices.Max(found[i]) >= replica.Stranded
-			if unread && !doubted && d == replica.ByReread {
+			doubted := mayBeLost(found[i])
+			if replica.ReadableCopies(found[i]) == 0 && !doubted && d == replica.ByReread {
 				return nil, replica.UnavailableRows(v.Ref(), p, errs.Unavailable.Errorf("neither copy is within reach, so they can't be compared with the source"))
 			}
 			last := &all[len(all)-1]
 			sum += p.Sum
-			last.Checksum, last.Resend = fmt.Sprintf("%016x", sum), last.Resend || doubted
+			last.Checksum, last.Resend, last.Blank = fmt.Sprintf("%016x", sum), last.Resend || doubted, last.Blank && blank(p)
 		}
 	}
 	return all, nil
+}
+
+// mayBeLost reports whether a piece should be stored again. With one copy gone and the other
+// out of reach, nothing shows that the rows are safe, and the source may soon be deleted.
+func mayBeLost(copies []replica.Condition) bool {
+	return replica.ReadableCopies(copies) == 0 && slices.Max(copies) >= replica.Stranded
+}
+
+// blank reports whether a piece is one gap, stored as zeros.
+func blank(p replica.Piece) bool {
+	if len(p.Gaps) != 1 || p.Gaps[0].Inherited || p.Gaps[0].Box() != p.Box {
+		return false
+	}
+	return p.SumOf(make([]byte, p.Size)) == p.Sum
+}
+
+// healGaps stores a version's lost blank pieces again, and reports whether there were any. Those
+// before a late append, or in place of a batch that never came, have no original to restore them.
+func (in *Ingester) healGaps(ctx context.Context, v *version.Version) (healed bool, _ error) {
+	blanks := func(yield func(replica.Piece, error) bool) {
+		for p, err := range v.All().Search(in.versions.Opener(ctx, segment.Interactive, v.Groups), func(t manifest.Totals) bool { return t.Gapped }) {
+			if err != nil || blank(p) && !yield(p, nil) { // a page that can't be read must not stop the healing of another scan
+				return
+			}
+		}
+	}
+	for listed, err := range manifest.Chunks(blanks, version.Chunk) {
+		if err != nil {
+			return false, err
+		}
+		_, found, err := in.versions.SurveyHomes(ctx, v.Groups, listed, replica.ByReread)
+		if err != nil {
+			return false, err
+		}
+		for i, p := range listed {
+			if !mayBeLost(found[i]) {
+				continue
+			}
+			whole := v.GapPiece(p.Box.From, p.Box.To)
+			if err := in.healEverywhere(ctx, v, &saving{whole: whole, data: make([]byte, whole.Size)}); err != nil {
+				return false, err
+			}
+			healed = true
+		}
+	}
+	return healed, nil
 }
 
 // offerHealing takes an ingest that was refused. A recording that comes back from an archive has a new
@@ -56,22 +100,29 @@ func (in *Ingester) offerHealing(ctx context.Context, caller api.Caller, r api.I
 	if err != nil || v.Ingest == nil || !caller.Owns(v.Owner) || difference(v.Meta, r.Meta) != "" {
 		return api.Ingest{}, refusal
 	}
-	scans, err := in.scansLike(ctx, v, r.Meta)
-	if err != nil {
+	scans, err := in.scansLike(ctx, v, r)
+	if err != nil || len(scans) == 0 {
 		return api.Ingest{}, refusal
 	}
-	for _, base := range scans {
-		stored, err := in.stretches(ctx, v, base, base+r.Meta.Samples, replica.ByReread)
+	gaps, err := in.healGaps(ctx, v)
+	if err != nil {
+		return api.Ingest{}, err
+	}
+	for _, scan := range scans {
+		stored, err := in.stretches(ctx, v, scan.base, scan.end, replica.ByReread)
 		if err != nil {
 			return api.Ingest{}, err
 		}
-		if !slices.ContainsFunc(stored, func(st api.Stretch) bool { return st.Resend }) {
+		if !slices.ContainsFunc(stored, func(st api.Stretch) bool { return !st.Blank && (st.Resend || gaps && len(scans) == 1) }) {
 			continue
 		}
 		for i := range stored {
-			stored[i].Resend = true
+			stored[i].Resend = !stored[i].Blank
 		}
-		return api.Ingest{Ref: v.Ref(), BatchSamples: stored[0].To, Saved: []int64{}, Closed: true, Route: []int{in.versions.Node}, Base: base, Stored: stored}, nil
+		return api.Ingest{Ref: v.Ref(), BatchSamples: stored[0].To, Saved: []int64{}, Closed: true, Route: []int{in.versions.Node}, Base: scan.base, Stored: stored}, nil
+	}
+	if gaps {
+		return api.Ingest{}, fmt.Errorf("the lost gaps of %s are stored again, but %w", v.Ref(), refusal)
 	}
 	return api.Ingest{}, refusal
 }
@@ -88,50 +139,58 @@ func (in *Ingester) canReplace(ctx context.Context, caller api.Caller, v *versio
 	return copies != nil, err
 }
 
-// scansLike returns the first samples of the finished scans that have a source's length and start time.
-func (in *Ingester) scansLike(ctx context.Context, v *version.Version, m signal.Meta) (bases []int64, _ error) {
-	from, to := int64(0), v.Samples
+// scanned is the samples [base, end) that one ingest stored.
+type scanned struct{ base, end int64 }
+
+// scansLike returns the scans that a source may be the original of. They have its start time, and
+// are no longer. A shorter one may have been closed early.
+func (in *Ingester) scansLike(ctx context.Context, v *version.Version, r api.IngestRequest) (like []scanned, _ error) {
+	m := r.Meta
+	longest, from, to := cmp.Or(m.Samples, v.Samples), int64(0), v.Samples
 	if m.Start != (signal.Time{}) { // then only one scan can match
 		at := int64(math.Round(m.Start.Sub(v.Start) * v.Rate))
-		from, to = at-2, min(to, at+m.Samples+2)
+		from, to = at-2, min(to, at+longest+2)
 	}
-	scan, base, end := -1, int64(0), int64(0)
+	number, last := -1, scanned{}
 	consider := func() {
-		if scan >= 0 && end-base == m.Samples && followsOn(m, v.Start.AddSamples(base, v.Rate)) {
-			bases = append(bases, base)
+		if number >= 0 && last.base >= r.RestoreFrom && last.end-last.base <= longest && followsOn(m, v.Start.AddSamples(last.base, v.Rate)) {
+			like = append(like, last)
 		}
 	}
 	for p, err := range v.All().During(in.versions.Opener(ctx, segment.Interactive, v.Groups), from, to) {
 		if err != nil {
 			return nil, err
 		}
-		if p.Scan != scan {
+		if p.Scan != number {
 			consider()
-			scan, base = p.Scan, p.Box.From
+			number, last.base = p.Scan, p.Box.From
 		}
-		end = p.Box.To
+		last.end = p.Box.To
 	}
 	consider()
-	return bases, nil
+	return like, nil
 }
 
 // heal compares samples with what a version holds there, and stores again any piece that may have no copy left.
-// The files keep their names, so that mends every version that shares them. Other versions of the name
-// may have the same rows in files of their own, and are mended too.
 func (in *Ingester) heal(ctx context.Context, b *saving) error {
-	s := in.versions
-	v, err := s.Load(ctx, b.Ref)
+	v, err := in.versions.Load(ctx, b.Ref)
 	if err != nil {
 		return err
 	}
 	if err := in.compare(ctx, v, b); err != nil {
 		return err
 	}
-	seen := map[segment.Name]bool{}
+	return in.healEverywhere(ctx, v, b)
+}
+
+// healEverywhere stores some rows of a version again where they are lost. The files keep their names, so that mends
+// every version that shares them. Other versions of the name may have the same rows in files of their own, and are mended too.
+func (in *Ingester) healEverywhere(ctx context.Context, v *version.Version, b *saving) error {
+	s, seen := in.versions, map[segment.Name]bool{}
 	if err := in.healVersion(ctx, v, b, seen); err != nil {
 		return err
 	}
-	for r, err := range s.Records(ctx, b.Name) {
+	for r, err := range s.Records(ctx, v.Name) {
 		if err != nil {
 			return err
 		}

@@ -111,6 +111,9 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 	if err := in.versions.CheckTerms(ctx, r.Owner, r.Access().Project); err != nil {
 		return api.Ingest{}, err
 	}
+	if r.RestoreFrom > 0 {
+		return in.offerHealing(ctx, caller, r, errs.Exists.Errorf("no later scan of %s is like this source and has lost rows", r.Name))
+	}
 	var v *version.Version
 	err := version.UntilSettled(ctx, func() (err error) {
 		v, err = in.begin(ctx, caller, r)
@@ -127,6 +130,9 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 	reply.Route = placement.New(in.versions.Files.Roster(), v.Signal, v.Ingest.Batches()).Route(v.Ingest.Scan, v.Ingest.Blocks)
 	if !v.Open {
 		reply.End = v.Start.AddSamples(v.Samples, v.Rate)
+		if _, err := in.healGaps(ctx, v); err != nil {
+			return api.Ingest{}, err
+		}
 	}
 	look := replica.ByReread // a whole ingest comes again only if something is in doubt
 	if v.Open {
@@ -139,6 +145,9 @@ func (in *Ingester) BeginIngest(ctx context.Context, caller api.Caller, r api.In
 		}
 	}
 	reply.Stored, err = in.stretches(ctx, v, reply.Base, math.MaxInt64, look)
+	for i := range reply.Stored {
+		reply.Stored[i].Blank = false // these gaps are the source's own, or resumableAs would have refused it
+	}
 	return reply, err
 }
 

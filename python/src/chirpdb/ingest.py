@@ -183,8 +183,6 @@ def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Re
     begun: dict[str, Any] = {}
     while not begun.get("version"):
         begun = cluster.call("POST", "/v1/ingest", request | {"last": begun.get("last", 0)})
-    version = {"name": name, "version": begun["version"]}
-    _send_lost(cluster, source, version, begun)
     if begun["closed"]:
         restored = any(stretch.get("resend") for stretch in begun.get("stored", ()))
         if request["append"] and "start" not in request["meta"] and not restored:
@@ -192,9 +190,9 @@ def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Re
                 f"{name} already ends with these very samples, so nothing is added: "
                 f"if they are new ones and no repeat, give start={begun['end']!r}"
             )
-        stored = Signal(cluster, cluster.call("GET", "/v1/signal", name=f"{name}@{begun['version']}"))
-        _check_no_holes(stored, begun.get("base", 0), source.samples)
-        return stored.info
+        return _restore_any(cluster, request, source, begun)
+    version = {"name": name, "version": begun["version"]}
+    _send_lost(cluster, source, version, begun)
     try:
         _send_missing(cluster, source, version, begun, report)
     except BaseException as error:
@@ -202,6 +200,31 @@ def ingest(cluster: Cluster, request: dict[str, Any], source: Source, report: Re
         raise
     info: dict[str, Any] = cluster.call("POST", "/v1/ingest/close", version | {"samples": source.samples}, LASTING)
     return info
+
+
+def _restore_any(cluster: Cluster, request: dict[str, Any], source: Source, begun: dict[str, Any]) -> dict[str, Any]:
+    """Try each scan that has lost rows and is like the source. With no start time there may be several."""
+    while True:
+        try:
+            return _restore(cluster, source, begun)
+        except errors.Exists as differs:
+            try:
+                begun = cluster.call("POST", "/v1/ingest", request | {"restore_from": begun.get("base", 0) + 1})
+            except errors.Exists:
+                raise differs from None
+
+
+def _restore(cluster: Cluster, source: Source, begun: dict[str, Any]) -> dict[str, Any]:
+    """Send what a closed version has lost of a source, and describe it if it has all of that source."""
+    _send_lost(cluster, source, {"name": begun["name"], "version": begun["version"]}, begun)
+    stored = Signal(cluster, cluster.call("GET", "/v1/signal", name=f"{begun['name']}@{begun['version']}"))
+    if (end := begun["stored"][-1]["to"]) < source.samples:
+        raise errors.Exists(
+            f"the lost rows of {stored.ref} are stored again, but it was closed after {end} samples of this array, "
+            "which has more: to store them all, choose another name"
+        )
+    _check_no_holes(stored, begun.get("base", 0), source.samples)
+    return stored.info
 
 
 def _check_no_holes(stored: Signal, base: int, samples: int) -> None:
